@@ -1,0 +1,3 @@
+module example.com/muster
+
+go 1.26
