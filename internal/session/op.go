@@ -1,0 +1,138 @@
+package session
+
+import "time"
+
+// Limits on an Op. Whoever builds one from a client's input enforces them.
+const (
+	MaxKey   = 1 << 10 // also an owner, an alias, and a tag's name or value
+	MaxValue = 1 << 20
+	MaxID    = 64
+	// MaxLabels bounds a session's tags and aliases together.
+	MaxLabels = 32
+	// MaxTTL keeps every deadline far from overflow.
+	MaxTTL = 100 * 365 * 24 * time.Hour
+)
+
+// Forever, as a TTL, means no expiry.
+const Forever time.Duration = -1
+
+// Kind says what an Op does. The values are in the log: never renumber them.
+type Kind uint8
+
+// Writes. Each comment lists the fields of Op that the kind uses, then those
+// of Result that it fills.
+const (
+	Create   Kind = iota + 1 // Key Owner Value TTL Labels ID -> Version Fence
+	Update                   // Key Fence Value IfVersion TTL Labels ID -> Version Fence
+	Handover                 // as Update, and Owner; Value only with WithValue
+	Touch                    // Key Fence TTL ID -> Version Fence
+	Delete                   // Key Fence IfVersion ID -> Version Fence
+
+	Set       // Key Value TTL, IfAbsent or IfPresent
+	Remove    // Keys -> N removed; all or nothing
+	Increment // Key Delta -> N
+	Expire    // Key TTL -> N changed; a TTL of zero deletes, Forever persists
+
+	Reserve // Key (the alias) Value (the session's key) -> Version (the token); if Exists, Value and Version of the holder
+	Revoke  // Key Labels (one Alias, with its token); Exists if the session carries it
+	Release // Key (the alias) IfVersion (the revoked token) -> N released
+
+	Subscribe   // Key (the consumer's name)
+	Acknowledge // Key Cursor
+	Unsubscribe // Key -> N removed
+
+	endOfWrites
+)
+
+// Reads.
+const (
+	Get   Kind = iota + firstRead // Key -> Session
+	Count                         // -> N
+	Scan                          // Cursor Limit, and filters: Value (a glob, with WithValue) Owner Labels -> Cursor Page
+
+	Resolve          // Key (the alias) -> Value (the session's key) Version (the token)
+	ScanReservations // Cursor Limit -> Cursor Page, each as from Resolve
+
+	Expired // Key (the consumer's name) Limit -> Cursor Page, N missed
+
+	endOfReads
+)
+
+const firstRead = 64
+
+// Writes reports whether ops of this kind go through the log.
+func (k Kind) Writes() bool { return k < firstRead }
+
+// Flags modify an Op.
+type Flags uint8
+
+// The flags.
+const (
+	WithValue Flags = 1 << iota // Value is meant, even if it is empty
+	IfAbsent                    // Set fails with Exists
+	IfPresent                   // Set fails with NotFound
+)
+
+// Op is one read or write. A Batch copies it, so its slices may point into
+// a buffer that is about to be reused.
+type Op struct {
+	Kind  Kind
+	Flags Flags
+
+	Key   []byte
+	Keys  [][]byte
+	Value []byte
+	Owner []byte
+	// ID, unless empty, makes a repetition of this write return the first
+	// outcome and change nothing.
+	ID     []byte
+	Labels Labels
+
+	Fence     uint64
+	IfVersion uint64        // zero: any version
+	TTL       time.Duration // zero: keep the expiry, which a new session lacks
+	Delta     int64
+	Cursor    uint64
+	Limit     int
+}
+
+// Status is how an Op ended. Any but OK means that it had no effect. The
+// values are in snapshots: never renumber them.
+type Status uint8
+
+// The statuses. The four conditions are checked in this order.
+const (
+	OK Status = iota
+	Exists
+	NotFound
+	Fenced
+	Conflict
+
+	Revoked    // an alias's token is too old: reserve it again
+	ReusedID   // the ID was last used with other arguments
+	NotInteger // Increment met another kind of value, or would overflow
+	TooMany    // more than MaxLabels labels, or MaxConsumers consumers
+
+	endOfStatuses
+)
+
+// Session is a session as a read sees it.
+type Session struct {
+	Key     []byte
+	Value   []byte
+	Owner   []byte // empty if a plain write made it
+	Labels  Labels
+	Version uint64
+	Fence   uint64
+	TTL     time.Duration // what is left, or Forever
+}
+
+// Result is the answer to one Op. It and its slices belong to the store, and
+// are valid only during the call that is given it.
+type Result struct {
+	Status Status
+	Session
+	N      int64
+	Cursor uint64
+	Page   []Session
+}
