@@ -1,0 +1,143 @@
+package routes
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// Config describes the fleet, and this process's place in it.
+type Config struct {
+	Defaults    []Route // by group: the addresses in fleet.toml and the preferred leader
+	Key         []byte  // the fleet-wide secret that signs datagrams
+	Group, Slot int
+	Addr        string // this process's client address, as it advertises it
+
+	// Found is given client addresses at which processes of this group have
+	// been seen, while Seek is on. They may be stale or repeated. It is called
+	// on the goroutine of Run. It may be nil.
+	Found func(addrs []string)
+}
+
+// A Gossip keeps one process's map up to date. Any goroutine may call its
+// methods; Map, Publish and Seek never wait for the network.
+type Gossip struct {
+	conn    *net.UDPConn
+	codec   *codec // used only by Run
+	post    *post
+	started time.Time
+	current atomic.Pointer[Map]
+
+	mu   sync.Mutex // guards node, and conn's read deadline, which is its timer
+	node *node
+}
+
+// New returns a Gossip that speaks through conn, a socket on the peer port:
+// the one after the client port.
+func New(cfg Config, conn *net.UDPConn) (*Gossip, error) {
+	switch {
+	case len(cfg.Key) == 0:
+		return nil, errors.New("routes: the fleet has no key to sign routing hints with")
+	case cfg.Group < 0 || cfg.Group >= len(cfg.Defaults) || cfg.Slot < 0 || cfg.Slot >= slots:
+		return nil, fmt.Errorf("routes: a fleet of %d groups has no group %d, slot %d", len(cfg.Defaults), cfg.Group, cfg.Slot)
+	case len(cfg.Addr) > maxAddr:
+		return nil, fmt.Errorf("routes: address %q is longer than %d bytes", cfg.Addr, maxAddr)
+	}
+	g := &Gossip{
+		conn:    conn,
+		codec:   newCodec(cfg.Key, cfg.Defaults),
+		post:    newPost(conn),
+		started: time.Now(),
+		node:    newNode(cfg, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), 0),
+	}
+	g.current.Store(g.node.snapshot())
+	return g, nil
+}
+
+// Map returns the current map, without taking a lock.
+func (g *Gossip) Map() *Map { return g.current.Load() }
+
+// Publish says who leads this process's group, and who is in it. Every voter
+// that knows its leader should call it whenever that or the roster may have
+// changed. Repeating a route costs a lock and a comparison.
+func (g *Gossip) Publish(r Route) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if r != g.node.own {
+		g.node.publish(r)
+		g.current.Store(g.node.snapshot())
+		g.wakeAt(0)
+	}
+}
+
+// Seek says whether this process is without a leader. While it is, it makes its
+// address known to the others of its group, and looks for theirs. Repeating a
+// value costs a lock and a comparison.
+func (g *Gossip) Seek(seeking bool) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if seeking != g.node.seeking {
+		g.node.seek(time.Since(g.started), seeking)
+		g.wakeAt(0)
+	}
+}
+
+// wakeAt can fail only on a closed socket, which Run finds out by itself.
+func (g *Gossip) wakeAt(t time.Duration) { _ = g.conn.SetReadDeadline(g.started.Add(t)) }
+
+// Run gossips until ctx ends, and then closes the socket and returns nil.
+func (g *Gossip) Run(ctx context.Context) error {
+	defer g.conn.Close()
+	defer context.AfterFunc(ctx, func() { g.conn.Close() })()
+	buf := make([]byte, maxDatagram)
+	for {
+		g.work(ctx)
+		size, from, err := g.conn.ReadFromUDPAddrPort(buf)
+		switch {
+		case ctx.Err() != nil:
+			return nil
+		case err == nil:
+			g.post.sendTo(from, g.receive(buf[:size]))
+		case !errors.Is(err, os.ErrDeadlineExceeded):
+			return fmt.Errorf("routes: %w", err)
+		}
+	}
+}
+
+// receive returns the answer to a datagram. A stranger's gets none.
+func (g *Gossip) receive(datagram []byte) [][]byte {
+	m, err := g.codec.decode(datagram)
+	if err != nil {
+		return nil
+	}
+	g.mu.Lock()
+	answer := g.node.receive(time.Since(g.started), m)
+	g.current.Store(g.node.snapshot())
+	g.mu.Unlock()
+	return g.codec.encode(answer)
+}
+
+func (g *Gossip) work(ctx context.Context) {
+	g.mu.Lock()
+	letters, wake := g.node.work(time.Since(g.started))
+	found := g.node.found
+	g.node.found = nil
+	g.wakeAt(wake)
+	g.mu.Unlock()
+
+	for _, l := range letters {
+		datagrams := g.codec.encode(l.message)
+		for _, addr := range l.to {
+			g.post.send(ctx, addr, datagrams)
+		}
+	}
+	if len(found) > 0 && g.node.Found != nil {
+		g.node.Found(found)
+	}
+}

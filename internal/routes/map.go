@@ -1,0 +1,83 @@
+// Package routes keeps the routing map: every voter's idea of who leads each
+// group, and of where its members are.
+//
+// The map is a hint and never authority. A wrong entry costs a client a
+// redirect; nothing here can seat a voter or answer a request.
+//
+// Every process starts from the same map, the one in fleet.toml, and only
+// departures from it travel. They do so in UDP datagrams, in three ways:
+//
+//   - Rumour (node.go). A voter passes news on to four fixed neighbours, in
+//     batches. With no news, nothing is sent.
+//   - Repair (repair.go). Every few seconds a voter compares a digest with one
+//     other, chosen at random. That mends whatever a rumour missed.
+//   - Rendezvous (rendezvous.go). Processes that have lost their group leave
+//     their addresses with the voters of the next two, and so find each other.
+//
+// Those three files have no socket or clock; gossip.go supplies both.
+package routes
+
+import (
+	"cmp"
+	"slices"
+)
+
+const slots = 5
+
+// A Stamp orders what is said about one group, without any clock.
+type Stamp struct {
+	Era    uint64
+	Term   uint64 // the Raft term in which the leader leads
+	Roster uint64 // any number that grows with each change of roster in an era
+}
+
+// A Route says where to find one group.
+type Route struct {
+	Stamp   Stamp         // zero for a route from fleet.toml
+	Leader  int           // a slot
+	Members [slots]string // client addresses, host:port; empty for a vacant slot
+}
+
+// LeaderAddr returns the client address of the group's leader.
+func (r *Route) LeaderAddr() string { return r.Members[r.Leader] }
+
+func (r *Route) samePlaces(o *Route) bool {
+	return r.Leader == o.Leader && r.Members == o.Members
+}
+
+// supersedes is a total order, so that voters who have heard the same routes
+// in any order agree, even on two that carry one stamp.
+func (r *Route) supersedes(o *Route) bool {
+	return cmp.Or(
+		cmp.Compare(r.Stamp.Era, o.Stamp.Era),
+		cmp.Compare(r.Stamp.Term, o.Stamp.Term),
+		cmp.Compare(r.Stamp.Roster, o.Stamp.Roster),
+		cmp.Compare(r.Leader, o.Leader),
+		slices.Compare(r.Members[:], o.Members[:]),
+	) > 0
+}
+
+// usable reports whether r has a leader and fits in a datagram.
+func (r *Route) usable() bool {
+	tooLong := func(addr string) bool { return len(addr) > maxAddr }
+	return r.Leader >= 0 && r.Leader < slots && r.LeaderAddr() != "" &&
+		!slices.ContainsFunc(r.Members[:], tooLong)
+}
+
+// A Map holds a route for every group. It never changes, so any goroutine may
+// read it, and so must nobody write to its routes.
+type Map struct {
+	// Version differs between any two maps from one Gossip that differ, and is
+	// never zero. Replies built from a map can be cached under it.
+	Version uint64
+	Routes  []*Route // by group
+}
+
+// NewMap returns a map of the given routes, which it keeps.
+func NewMap(routes []Route) *Map {
+	m := &Map{Version: 1, Routes: make([]*Route, len(routes))}
+	for group := range routes {
+		m.Routes[group] = &routes[group]
+	}
+	return m
+}

@@ -1,0 +1,173 @@
+package routes
+
+import (
+	"cmp"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+)
+
+const (
+	// fanout is how many neighbours a voter tells, and how many tell it.
+	fanout = 4
+
+	// rumourGap is the least time between two rumours from one voter. A lone
+	// change never waits for it; a wave of elections is gathered by it.
+	rumourGap = 150 * time.Millisecond
+)
+
+// A node is one voter's part in keeping the map. It has no socket, clock or
+// lock: times are monotonic, and what it wants done is returned.
+type node struct {
+	Config
+	random *rand.Rand
+
+	current *Map
+	shared  bool  // current has been handed out, so a change must copy it
+	own     Route // the latest that this voter has said of its own group
+
+	neighbours []int        // voters, each numbered slots*group + slot
+	news       map[int]bool // groups whose routes the neighbours are owed
+	nextRumour time.Duration
+
+	sums       [buckets]uint32 // of current
+	nextRepair time.Duration
+	repairGap  time.Duration
+
+	seeking  bool
+	visitors []visitor // least recently heard first
+	found    []string  // not yet handed to Config.Found
+}
+
+// A letter is a message for the voters at some client addresses.
+type letter struct {
+	to []string
+	message
+}
+
+func newNode(cfg Config, random *rand.Rand, now time.Duration) *node {
+	n := &node{
+		Config:     cfg,
+		random:     random,
+		current:    NewMap(cfg.Defaults),
+		neighbours: neighboursOf(slots*cfg.Group+cfg.Slot, slots*len(cfg.Defaults)),
+		news:       make(map[int]bool),
+	}
+	n.hurry(now)
+	return n
+}
+
+// neighboursOf returns a voter's successors in several rings, each a shuffle
+// of the fleet that every voter computes alike. So a rumour reaches everyone,
+// in about log(voters) hops, and misses a voter only if all of its
+// predecessors are down. Targets drawn afresh would miss some by chance alone.
+func neighboursOf(self, voters int) []int {
+	var neighbours []int
+	for seed := range uint64(fanout) {
+		ring := rand.New(rand.NewPCG(seed, seed)).Perm(voters)
+		neighbours = append(neighbours, ring[(slices.Index(ring, self)+1)%voters])
+	}
+	slices.Sort(neighbours)
+	return slices.Compact(neighbours)
+}
+
+// snapshot returns the map as it is now.
+func (n *node) snapshot() *Map {
+	n.shared = true
+	return n.current
+}
+
+// addrsOf returns the addresses of the given voters, other than this one's.
+func (n *node) addrsOf(voters ...int) []string {
+	var addrs []string
+	for _, voter := range voters {
+		group, slot := voter/slots, voter%slots
+		addr := cmp.Or(n.current.Routes[group].Members[slot], n.Defaults[group].Members[slot])
+		if addr != n.Addr {
+			addrs = append(addrs, addr)
+		}
+	}
+	return addrs
+}
+
+// publish records what this voter knows at first hand.
+func (n *node) publish(r Route) {
+	if r.usable() {
+		n.own = r
+		n.correct()
+	}
+}
+
+// correct puts this voter's own knowledge in the map, but only if the map is
+// wrong without it. A fleet that is as fleet.toml describes it has no news.
+func (n *node) correct() {
+	if own := n.own; own.usable() && !own.samePlaces(n.current.Routes[n.Group]) {
+		n.learn(groupRoute{n.Group, &own})
+	}
+}
+
+// learn adopts a route if it is news, and owes it to the neighbours.
+func (n *node) learn(r groupRoute) {
+	old := n.current.Routes[r.group]
+	if r.Stamp == (Stamp{}) || !r.supersedes(old) {
+		return
+	}
+	if n.shared {
+		n.current = &Map{Version: n.current.Version + 1, Routes: slices.Clone(n.current.Routes)}
+		n.shared = false
+	}
+	n.current.Routes[r.group] = r.Route
+	n.sums[r.group%buckets] ^= checksum(r.group, old) ^ checksum(r.group, r.Route)
+	n.news[r.group] = true
+	if r.group == n.Group {
+		n.discover(r.Members[:]...)
+	}
+}
+
+// receive takes in a message and returns the answer, which is often empty.
+func (n *node) receive(now time.Duration, m message) (answer message) {
+	for _, r := range m.routes {
+		n.learn(r)
+	}
+	n.correct()
+	if m.digest != nil {
+		answer = n.compare(m.digest)
+	}
+	for _, a := range m.seeking {
+		answer.seen = append(answer.seen, n.introduce(now, a)...)
+	}
+	for _, a := range m.seen {
+		if a.group == n.Group {
+			n.discover(a.addr)
+		}
+	}
+	return answer
+}
+
+// work returns what is due to be sent. Call it after every input, and at wake.
+func (n *node) work(now time.Duration) (letters []letter, wake time.Duration) {
+	if len(n.news) > 0 && now >= n.nextRumour {
+		letters = append(letters, n.rumour())
+		n.nextRumour = now + rumourGap
+	}
+	if now >= n.nextRepair {
+		letters = append(letters, n.repair(now))
+		if n.shouldVisit() {
+			letters = append(letters, n.visit())
+		}
+	}
+	if len(n.news) > 0 {
+		return letters, min(n.nextRumour, n.nextRepair)
+	}
+	return letters, n.nextRepair
+}
+
+func (n *node) rumour() letter {
+	l := letter{to: n.addrsOf(n.neighbours...)}
+	for _, group := range slices.Sorted(maps.Keys(n.news)) {
+		l.routes = append(l.routes, groupRoute{group, n.current.Routes[group]})
+	}
+	clear(n.news)
+	return l
+}

@@ -1,0 +1,76 @@
+package routes
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"time"
+)
+
+const (
+	// A process compares digests soon after it starts or loses its group, and
+	// then ever less often. The slowest pace is all that an idle fleet costs.
+	minRepairGap = 100 * time.Millisecond
+	maxRepairGap = 5 * time.Second
+
+	buckets = 128
+)
+
+// A digest sums up a map, with the groups dealt into buckets in turn.
+type digest struct {
+	isAnswer bool // and so must not be answered with another
+	sums     [buckets]uint32
+}
+
+// checksum is zero for a route from fleet.toml, so that a new map's sums are.
+func checksum(group int, r *Route) uint32 {
+	if r.Stamp == (Stamp{}) {
+		return 0
+	}
+	b := make([]byte, 0, 256)
+	for _, v := range [...]uint64{uint64(group), r.Stamp.Era, r.Stamp.Term, r.Stamp.Roster, uint64(r.Leader)} {
+		b = binary.AppendUvarint(b, v)
+	}
+	for _, addr := range r.Members {
+		b = appendAddr(b, addr)
+	}
+	sum := sha256.Sum256(b)
+	return binary.LittleEndian.Uint32(sum[:])
+}
+
+// hurry goes back to the quickest pace of repair.
+func (n *node) hurry(now time.Duration) {
+	n.repairGap = minRepairGap
+	n.scheduleRepair(now)
+}
+
+// scheduleRepair adds jitter, so that voters started together drift apart.
+func (n *node) scheduleRepair(now time.Duration) {
+	n.nextRepair = now + n.repairGap/2 + time.Duration(n.random.Int64N(int64(n.repairGap)))
+}
+
+// repair offers this voter's digest to any other.
+func (n *node) repair(now time.Duration) letter {
+	n.repairGap = min(2*n.repairGap, maxRepairGap)
+	n.scheduleRepair(now)
+	return letter{
+		to:      n.addrsOf(n.random.IntN(slots * len(n.Defaults))),
+		message: message{digest: &digest{sums: n.sums}},
+	}
+}
+
+// compare answers a digest with the routes in the buckets that differ, and with
+// this voter's digest, so that the other does likewise.
+func (n *node) compare(theirs *digest) (answer message) {
+	if theirs.sums == n.sums {
+		return message{}
+	}
+	for group, r := range n.current.Routes {
+		if b := group % buckets; theirs.sums[b] != n.sums[b] && r.Stamp != (Stamp{}) {
+			answer.routes = append(answer.routes, groupRoute{group, r})
+		}
+	}
+	if !theirs.isAnswer {
+		answer.digest = &digest{isAnswer: true, sums: n.sums}
+	}
+	return answer
+}

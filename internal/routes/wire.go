@@ -1,0 +1,240 @@
+package routes
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"hash"
+)
+
+// A datagram is a run of records, signed with the fleet's key:
+//
+//	datagram  format:1  record...  HMAC-SHA256:16
+//	route     1  group:v  era:v  term-era:v  roster:v  leader<<5|moved:1  addr...
+//	digest    2  isAnswer:1  128 x hash:4
+//	seeking   3  group:v  addr
+//	seen      4  group:v  addr
+//	addr      length:1  bytes
+//
+// Sizes are in bytes, and v is a uvarint. A route carries an address for each
+// bit set in moved: the slots that are not where fleet.toml puts them.
+//
+// Datagrams are not encrypted, since addresses are no secret. A replayed one
+// says nothing that was not once true.
+const (
+	format = 1
+
+	maxDatagram = 1350 // passes through common tunnels unfragmented
+	maxAddr     = 255
+	macSize     = 16
+)
+
+const (
+	kindRoute = 1 + iota
+	kindDigest
+	kindSeeking
+	kindSeen
+)
+
+var (
+	errForged    = errors.New("datagram is not signed with this fleet's key")
+	errMalformed = errors.New("malformed datagram")
+)
+
+// A message is what one voter has to say to another. It may take several
+// datagrams, each of which is a message by itself.
+type message struct {
+	routes  []groupRoute
+	digest  *digest
+	seeking []groupAddr // "I am here, and cannot find my group"
+	seen    []groupAddr // "try here"
+}
+
+type groupRoute struct {
+	group int
+	*Route
+}
+
+type groupAddr struct {
+	group int
+	addr  string
+}
+
+// A codec turns messages into datagrams and back.
+type codec struct {
+	defaults []Route
+	mac      hash.Hash
+}
+
+func newCodec(key []byte, defaults []Route) *codec {
+	return &codec{defaults: defaults, mac: hmac.New(sha256.New, key)}
+}
+
+func (c *codec) signature(body []byte) []byte {
+	c.mac.Reset()
+	c.mac.Write(body)
+	return c.mac.Sum(nil)[:macSize]
+}
+
+// encode packs m into as many datagrams as it needs: none if it is empty.
+func (c *codec) encode(m message) [][]byte {
+	var datagrams [][]byte
+	add := func(record []byte) {
+		last := len(datagrams) - 1
+		if last < 0 || len(datagrams[last])+len(record)+macSize > maxDatagram {
+			datagrams = append(datagrams, []byte{format})
+			last++
+		}
+		datagrams[last] = append(datagrams[last], record...)
+	}
+	var scratch [maxDatagram]byte
+	for _, r := range m.routes {
+		add(c.appendRoute(scratch[:0], r))
+	}
+	if m.digest != nil {
+		add(appendDigest(scratch[:0], m.digest))
+	}
+	for _, a := range m.seeking {
+		add(appendGroupAddr(scratch[:0], kindSeeking, a))
+	}
+	for _, a := range m.seen {
+		add(appendGroupAddr(scratch[:0], kindSeen, a))
+	}
+	for i, body := range datagrams {
+		datagrams[i] = append(body, c.signature(body)...)
+	}
+	return datagrams
+}
+
+func (c *codec) appendRoute(b []byte, r groupRoute) []byte {
+	b = append(b, kindRoute)
+	for _, v := range [...]uint64{uint64(r.group), r.Stamp.Era, r.Stamp.Term - r.Stamp.Era, r.Stamp.Roster} {
+		b = binary.AppendUvarint(b, v)
+	}
+	flags := len(b)
+	b = append(b, byte(r.Leader<<slots))
+	for slot, addr := range r.Members {
+		if addr != c.defaults[r.group].Members[slot] {
+			b[flags] |= 1 << slot
+			b = appendAddr(b, addr)
+		}
+	}
+	return b
+}
+
+func appendDigest(b []byte, d *digest) []byte {
+	b = append(b, kindDigest, 0)
+	if d.isAnswer {
+		b[len(b)-1] = 1
+	}
+	for _, sum := range d.sums {
+		b = binary.LittleEndian.AppendUint32(b, sum)
+	}
+	return b
+}
+
+func appendGroupAddr(b []byte, kind byte, a groupAddr) []byte {
+	return appendAddr(binary.AppendUvarint(append(b, kind), uint64(a.group)), a.addr)
+}
+
+func appendAddr(b []byte, addr string) []byte {
+	return append(append(b, byte(len(addr))), addr...)
+}
+
+// decode checks a datagram's signature and parses it. It keeps no reference to
+// the datagram. Every group in the result exists, and every route is usable.
+func (c *codec) decode(datagram []byte) (message, error) {
+	end := len(datagram) - macSize
+	if end < 0 || !hmac.Equal(datagram[end:], c.signature(datagram[:end])) {
+		return message{}, errForged
+	}
+	r := reader{rest: datagram[:end], defaults: c.defaults}
+	r.require(r.byte() == format)
+	var m message
+	for len(r.rest) > 0 {
+		switch r.byte() {
+		case kindRoute:
+			m.routes = append(m.routes, r.route())
+		case kindDigest:
+			m.digest = r.digest()
+		case kindSeeking:
+			m.seeking = append(m.seeking, groupAddr{r.group(), r.addr()})
+		case kindSeen:
+			m.seen = append(m.seen, groupAddr{r.group(), r.addr()})
+		default:
+			r.require(false)
+		}
+	}
+	if r.failed {
+		return message{}, errMalformed
+	}
+	return m, nil
+}
+
+// A reader consumes a datagram. After its first failure it yields zeros.
+type reader struct {
+	rest     []byte
+	defaults []Route
+	failed   bool
+}
+
+func (r *reader) require(ok bool) bool {
+	if !ok {
+		r.rest, r.failed = nil, true
+	}
+	return ok
+}
+
+func (r *reader) take(n int) []byte {
+	if !r.require(n <= len(r.rest)) {
+		return make([]byte, n)
+	}
+	b := r.rest[:n]
+	r.rest = r.rest[n:]
+	return b
+}
+
+func (r *reader) byte() byte   { return r.take(1)[0] }
+func (r *reader) addr() string { return string(r.take(int(r.byte()))) }
+
+func (r *reader) uvarint() uint64 {
+	v, n := binary.Uvarint(r.rest)
+	if r.require(n > 0) {
+		r.take(n)
+	}
+	return v
+}
+
+func (r *reader) group() int {
+	group := r.uvarint()
+	if !r.require(group < uint64(len(r.defaults))) {
+		return 0
+	}
+	return int(group)
+}
+
+func (r *reader) route() groupRoute {
+	group := r.group()
+	route := &Route{Members: r.defaults[group].Members}
+	route.Stamp.Era = r.uvarint()
+	route.Stamp.Term = route.Stamp.Era + r.uvarint()
+	route.Stamp.Roster = r.uvarint()
+	flags := r.byte()
+	route.Leader = int(flags >> slots)
+	for slot := range slots {
+		if flags&(1<<slot) != 0 {
+			route.Members[slot] = r.addr()
+		}
+	}
+	r.require(route.usable())
+	return groupRoute{group, route}
+}
+
+func (r *reader) digest() *digest {
+	d := &digest{isAnswer: r.byte() != 0}
+	for i := range d.sums {
+		d.sums[i] = binary.LittleEndian.Uint32(r.take(4))
+	}
+	return d
+}
