@@ -1,0 +1,50 @@
+// Muster is a replicated session store in which no copy of a disk can vote.
+//
+// This package holds only the command line: one file for each subcommand.
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/alecthomas/kong"
+
+	"example.com/muster/internal/fleet"
+)
+
+// commands lists the subcommands. Each has a method Run(context.Context) error,
+// whose context ends on the first SIGINT or SIGTERM.
+type commands struct {
+	Init initCmd `cmd:"" help:"Write a new fleet's fleet.toml and credentials."`
+}
+
+// fleetFlag is embedded by every subcommand that works on a fleet's folder.
+type fleetFlag struct {
+	Dir string `default:"./fleet" env:"MUSTER_DIR" placeholder:"D" help:"The fleet's folder (default: ${default})."`
+}
+
+func (f fleetFlag) load() (*fleet.Config, error) { return fleet.Load(f.Dir) }
+
+func main() {
+	if err := run(); err != nil {
+		fmt.Fprintln(os.Stderr, "muster:", err)
+		os.Exit(1)
+	}
+}
+
+func run() error {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	if len(os.Args) == 1 {
+		os.Args = append(os.Args, "--help")
+	}
+	return kong.Parse(&commands{},
+		kong.Name("muster"),
+		kong.Description("A replicated session store in which no copy of a disk can vote."),
+		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
+		kong.BindTo(ctx, (*context.Context)(nil)),
+	).Run()
+}

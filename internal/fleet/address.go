@@ -1,0 +1,147 @@
+package fleet
+
+import (
+	"fmt"
+	"iter"
+	"math"
+	"net"
+	"net/netip"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// A voter listens on three consecutive ports, and is known by the first.
+const (
+	PeerOffset    = 1
+	HTTPOffset    = 2
+	PortsPerVoter = 3
+
+	// DefaultBasePort is the first port used on each host.
+	DefaultBasePort = 7000
+	maxClientPort   = math.MaxUint16 - HTTPOffset
+)
+
+// Voter names one slot of one group.
+type Voter struct {
+	Group int `json:"group"`
+	Slot  int `json:"slot"`
+}
+
+// String returns the name used for the voter's files, such as "g3-s1".
+func (v Voter) String() string { return fmt.Sprintf("g%d-s%d", v.Group, v.Slot) }
+
+// All yields every voter of the fleet, group by group.
+func (c *Config) All() iter.Seq[Voter] {
+	return func(yield func(Voter) bool) {
+		for i := range c.Groups * Slots {
+			if !yield(Voter{Group: i / Slots, Slot: i % Slots}) {
+				return
+			}
+		}
+	}
+}
+
+// Has returns an error unless the fleet has this group and slot.
+func (c *Config) Has(group, slot int) error {
+	if group < 0 || group >= c.Groups {
+		return fmt.Errorf("there is no group %d: this fleet's groups are 0 to %d", group, c.Groups-1)
+	}
+	if slot < 0 || slot >= Slots {
+		return fmt.Errorf("there is no slot %d: a group's slots are 0 to %d", slot, Slots-1)
+	}
+	return nil
+}
+
+// Addr returns a voter's home address, as clients dial it.
+func (c *Config) Addr(group, slot int) string { return c.Voters[group][slot] }
+
+// Peers returns the home addresses of a group's voters, by slot.
+func (c *Config) Peers(group int) [Slots]string { return [Slots]string(c.Voters[group]) }
+
+// DataDir returns where a voter keeps its storage unless told otherwise.
+func (c *Config) DataDir(group, slot int) string {
+	return filepath.Join(c.Dir, "data", Voter{group, slot}.String())
+}
+
+// Preference lists a group's slots, the best leader first. It is a plain
+// rotation, because Init chooses which host gets which slot so that this order
+// spreads leaders evenly, also when a host has failed.
+func (c *Config) Preference(group int) (slots [Slots]int) {
+	for rank := range slots {
+		slots[rank] = slotOfRank(group, rank)
+	}
+	return slots
+}
+
+func slotOfRank(group, rank int) int { return (group + rank) % Slots }
+
+// SplitAddr takes a voter's client address apart.
+func SplitAddr(addr string) (host string, port int, err error) {
+	host, digits, err := net.SplitHostPort(addr)
+	if err == nil {
+		port, err = strconv.Atoi(digits)
+	}
+	if err != nil || !isHost(host) || port < 1 || port > maxClientPort {
+		return "", 0, fmt.Errorf("%q is not a voter's address: write HOST:PORT, with a port from 1 to %d", addr, maxClientPort)
+	}
+	return host, port, nil
+}
+
+// JoinAddr is the inverse of SplitAddr.
+func JoinAddr(host string, port int) string { return net.JoinHostPort(host, strconv.Itoa(port)) }
+
+// HostOf returns the host of a client address, or "" if that is malformed.
+func HostOf(addr string) string {
+	host, _, _ := SplitAddr(addr)
+	return host
+}
+
+// PeerAddr returns where the voter with this client address listens for peers.
+// A malformed address yields one that cannot be dialled.
+func PeerAddr(addr string) string { return offset(addr, PeerOffset) }
+
+// HTTPAddr is like PeerAddr, for HTTP.
+func HTTPAddr(addr string) string { return offset(addr, HTTPOffset) }
+
+func offset(addr string, by int) string {
+	host, port, err := SplitAddr(addr)
+	if err != nil {
+		return ""
+	}
+	return JoinAddr(host, port+by)
+}
+
+func isHost(host string) bool {
+	if _, err := netip.ParseAddr(host); err == nil {
+		return true
+	}
+	labels := strings.Split(strings.ToLower(strings.ReplaceAll(host, "_", "-")), ".")
+	return !slices.ContainsFunc(labels, func(label string) bool { return !isLabel(label) })
+}
+
+// checkAddresses verifies that every voter has three ports to itself.
+func (c *Config) checkAddresses() error {
+	type listener struct {
+		host string
+		port int
+	}
+	taken := make(map[listener]Voter, c.Groups*Slots)
+	for v := range c.All() {
+		if n := len(c.Voters[v.Group]); n != Slots {
+			return fmt.Errorf("voters lists %d addresses for group %d: it must list %d", n, v.Group, Slots)
+		}
+		host, port, err := SplitAddr(c.Addr(v.Group, v.Slot))
+		if err != nil {
+			return fmt.Errorf("voter %v: %w", v, err)
+		}
+		for near := port - HTTPOffset; near <= port+HTTPOffset; near++ {
+			if other, ok := taken[listener{host, near}]; ok {
+				return fmt.Errorf("voters %v and %v overlap on %s: each needs its own port and the next two", other, v, JoinAddr(host, port))
+			}
+		}
+		taken[listener{host, port}] = v
+	}
+	return nil
+}

@@ -1,0 +1,117 @@
+// Package fleet reads and writes a fleet's folder: where the voters run, how
+// keys map to groups, and the credentials that everyone proves themselves with.
+//
+//	fleet.toml                  settings, and every voter's home address
+//	credentials/ca.pem          the authorities that voters and clients trust
+//	credentials/operators.pem   the public keys that may sign orders
+//	credentials/passwords       the client passwords, one a line
+//	credentials/hints.key       the key that authenticates routing hints
+//	credentials/gG-sS.pem       one voter's certificate and key
+//	operator/                   the authority's and the operator's private keys
+//	data/gG-sS/                 one voter's storage, by default
+//
+// A voter needs fleet.toml, the four shared credentials and its own
+// certificate. Nothing here makes a process a voter: a certificate says only
+// which slot its holder may claim.
+package fleet
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/pelletier/go-toml/v2"
+)
+
+const (
+	// Slots is the number of voters in a group.
+	Slots = 5
+	// MaxGroups leaves every group at least one hash slot.
+	MaxGroups = HashSlots
+
+	configFile = "fleet.toml"
+	// format is the version of fleet.toml that this program reads and writes.
+	format = 1
+)
+
+// ErrNoFleet is wrapped by Load's error if the folder has no fleet.toml.
+var ErrNoFleet = errors.New("no fleet")
+
+// Config is a checked fleet.toml. It is safe for concurrent use.
+type Config struct {
+	// Dir is the fleet's folder.
+	Dir string `toml:"-"`
+
+	Format int `toml:"format"`
+	// Name tells this fleet from all others. It is in every certificate and
+	// every data directory, so it can never change.
+	Name   string `toml:"name"`
+	Groups int    `toml:"groups"`
+	Settings
+	// Voters holds each group's five home addresses, as clients dial them. A
+	// voter may run elsewhere: its group's roster says where.
+	Voters [][]string `toml:"voters"`
+}
+
+// Load reads and checks dir/fleet.toml.
+func Load(dir string) (*Config, error) {
+	path := filepath.Join(dir, configFile)
+	text, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%w in %s: check --dir, or make one with `muster init --dir %[2]s --groups N`", ErrNoFleet, dir)
+	}
+	if err != nil {
+		return nil, err
+	}
+	c := &Config{Dir: dir}
+	if err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(c); err != nil {
+		return nil, explainTOML(path, err)
+	}
+	c.Settings.fillDefaults()
+	if err := c.check(); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return c, nil
+}
+
+// explainTOML points at the offending line.
+func explainTOML(path string, err error) error {
+	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
+		first := unknown.Errors[0]
+		line, _ := first.Position()
+		return fmt.Errorf("%s:%d: unknown setting %q: correct or remove it", path, line, strings.Join(first.Key(), "."))
+	}
+	if bad, ok := errors.AsType[*toml.DecodeError](err); ok {
+		line, _ := bad.Position()
+		return fmt.Errorf("%s:%d: correct this line:\n%s", path, line, bad.String())
+	}
+	return fmt.Errorf("%s: %w", path, err)
+}
+
+func (c *Config) check() error {
+	switch {
+	case c.Format != format:
+		return fmt.Errorf("format is %d, and this muster reads format %d: use the version that wrote the file", c.Format, format)
+	case !isLabel(c.Name):
+		return fmt.Errorf("name is %q: it must be the lower-case letters, digits and hyphens that `muster init` wrote", c.Name)
+	case c.Groups < 1 || c.Groups > MaxGroups:
+		return fmt.Errorf("groups is %d: it must be from 1 to %d", c.Groups, MaxGroups)
+	case len(c.Voters) != c.Groups:
+		return fmt.Errorf("groups is %d but voters lists %d: a fleet keeps the number of groups that it was made with", c.Groups, len(c.Voters))
+	}
+	if err := c.Settings.check(); err != nil {
+		return err
+	}
+	return c.checkAddresses()
+}
+
+// isLabel reports whether s can be one label of a DNS name.
+func isLabel(s string) bool {
+	const maxLabel = 63
+	return s != "" && len(s) <= maxLabel && strings.Trim(s, "-") == s &&
+		strings.Trim(s, "abcdefghijklmnopqrstuvwxyz0123456789-") == ""
+}

@@ -1,0 +1,102 @@
+package fleet
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+)
+
+// Options describe a new fleet. Only Groups is needed.
+type Options struct {
+	Groups int
+	// Hosts defaults to 127.0.0.1 alone, and BasePort to DefaultBasePort.
+	Hosts    []Host
+	BasePort int
+	// Voters, if set, gives the addresses outright, in place of Hosts and BasePort.
+	Voters [][]string
+	Settings
+}
+
+// Init writes a new fleet's folder. It never touches an existing fleet.
+func Init(dir string, o Options) (*Config, error) {
+	path := filepath.Join(dir, configFile)
+	if _, err := os.Lstat(path); err == nil {
+		return nil, fmt.Errorf("%s exists already: use that fleet, or choose another --dir", path)
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	if found, _ := os.ReadDir(filepath.Join(dir, "data")); len(found) > 0 {
+		return nil, fmt.Errorf("%s has voters' data but no %s: restore that file, or choose another --dir", dir, configFile)
+	}
+	c, err := o.config(dir)
+	if err != nil {
+		return nil, err
+	}
+	if err := c.createCredentials(); err != nil {
+		return nil, err
+	}
+	// fleet.toml comes last, so that an interrupted Init can be repeated.
+	return c, writeFiles(dir, file{configFile, c.render(), public})
+}
+
+func (o Options) config(dir string) (*Config, error) {
+	const nameEntropy = 10 // base-32 digits
+	c := &Config{
+		Dir: dir, Format: format, Name: "fleet-" + strings.ToLower(rand.Text()[:nameEntropy]),
+		Groups: o.Groups, Settings: o.Settings, Voters: o.Voters,
+	}
+	c.Settings.fillDefaults()
+	if c.Voters == nil && c.Groups > 0 && c.Groups <= MaxGroups {
+		if len(o.Hosts) == 0 {
+			o.Hosts = []Host{{Name: "127.0.0.1"}}
+		}
+		c.Voters = Place(o.Groups, o.Hosts, cmp.Or(o.BasePort, DefaultBasePort))
+	}
+	return c, c.check()
+}
+
+const configText = `# A Muster fleet. Voters read this file when they start.
+format = %d
+
+# These two can never change.
+name = %q
+groups = %d
+
+# "auto": a group that lost its majority restarts by itself once all five slots
+# answer and the evidence is clear. "manual": only on "muster recover".
+roll_call = %q
+
+# What a voter does on an old backup or an outdated copy of its slot's disk.
+# "refuse": wait for "muster replace". "rebuild": treat the disk as empty.
+superseded_storage = %q
+
+# For clients and HTTP reads: "auto" (required except on loopback), "required" or "off".
+client_tls = %q
+client_password = %q
+
+# A group that holds this much answers OOM to writes that would grow it.
+max_store_mib = %d
+
+# One row a group: the client addresses of slots 0 to 4. Each voter also listens
+# on the next two ports, for peers and for HTTP.
+voters = [
+`
+
+// render writes the file from a template, since an encoder would leave out the
+// comments and the row for each group.
+func (c *Config) render() []byte {
+	var b bytes.Buffer
+	fmt.Fprintf(&b, configText, c.Format, c.Name, c.Groups,
+		c.RollCall, c.SupersededStorage, c.ClientTLS, c.ClientPassword, c.MaxStoreMiB)
+	for group, addrs := range c.Voters {
+		fmt.Fprintf(&b, "  [\"%s\"], # group %d\n", strings.Join(addrs, `", "`), group)
+	}
+	b.WriteString("]\n")
+	return b.Bytes()
+}

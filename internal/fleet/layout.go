@@ -1,0 +1,125 @@
+package fleet
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// Host is a machine that can run voters.
+type Host struct {
+	Name string
+	// Zone names the hosts that may fail together. It is empty on all hosts or none.
+	Zone string
+}
+
+// ParseHosts reads hosts written as NAME or NAME@ZONE.
+func ParseHosts(specs []string) ([]Host, error) {
+	var hosts []Host
+	for _, spec := range specs {
+		name, zone, _ := strings.Cut(spec, "@")
+		switch {
+		case !isHost(name):
+			return nil, fmt.Errorf("%q is not a host: write a name or IP address without a port, as in db1 or db1@east", spec)
+		case slices.ContainsFunc(hosts, func(h Host) bool { return h.Name == name }):
+			return nil, fmt.Errorf("host %s is listed twice: list each once", name)
+		case len(hosts) > 0 && (zone == "") != (hosts[0].Zone == ""):
+			return nil, fmt.Errorf("only one of %s and %s has a zone: give every host one, or none", hosts[0].Name, name)
+		}
+		hosts = append(hosts, Host{name, zone})
+	}
+	return hosts, nil
+}
+
+// CheckSpread returns an error unless every group can have five hosts and an
+// even share of each zone.
+func CheckSpread(hosts []Host) error {
+	if len(hosts) < Slots {
+		return fmt.Errorf("with %d hosts a group would have two voters on one of them: give at least %d", len(hosts), Slots)
+	}
+	sizes := map[string]int{}
+	for _, h := range hosts {
+		sizes[h.Zone]++
+	}
+	share := (Slots + len(sizes) - 1) / len(sizes)
+	room := 0
+	for _, size := range sizes {
+		room += min(size, share)
+	}
+	if room < Slots {
+		return fmt.Errorf("one of the %d zones would hold more than %d voters of a group: add hosts to the smaller zones", len(sizes), share)
+	}
+	return nil
+}
+
+// Place gives every voter an address. It spreads each group over as many hosts
+// and zones as there are, and voters and preferred leaders evenly over the hosts.
+func Place(groups int, hosts []Host, basePort int) [][]string {
+	sites := make([]*site, len(hosts))
+	for i, h := range hosts {
+		sites[i] = &site{Host: h, shares: map[*site]int{}, heirs: map[*site]int{}}
+	}
+	voters := make([][]string, groups)
+	for group := range voters {
+		var bySlot [Slots]*site
+		for rank, s := range placeGroup(sites) {
+			bySlot[slotOfRank(group, rank)] = s
+		}
+		for _, s := range bySlot {
+			voters[group] = append(voters[group], JoinAddr(s.Name, basePort+s.ports))
+			s.ports += PortsPerVoter
+		}
+	}
+	return voters
+}
+
+// site is a host and what has been placed on it so far.
+type site struct {
+	Host
+	voters, leaders, ports int
+	shares                 map[*site]int // groups in common with each other host
+	heirs                  map[*site]int // its leaders that each other host would inherit
+}
+
+// placeGroup returns the hosts of one more group, the best leader first.
+func placeGroup(sites []*site) []*site {
+	leader := slices.MinFunc(sites, func(a, b *site) int {
+		return cmp.Or(a.leaders-b.leaders, a.voters-b.voters)
+	})
+	leader.leaders++
+	leader.voters++
+	chosen := []*site{leader}
+	for len(chosen) < Slots {
+		next := slices.MinFunc(sites, func(a, b *site) int {
+			costA, costB := a.cost(chosen), b.cost(chosen)
+			return slices.Compare(costA[:], costB[:])
+		})
+		next.voters++
+		for _, s := range chosen {
+			s.shares[next]++
+			next.shares[s]++
+		}
+		chosen = append(chosen, next)
+	}
+	slices.SortStableFunc(chosen[1:], func(a, b *site) int { return leader.heirs[a] - leader.heirs[b] })
+	leader.heirs[chosen[1]]++
+	return chosen
+}
+
+// cost ranks s as the next host of a group, the gravest objection first. The
+// last one varies who serves with whom, so that a failed host's leaders and
+// catch-up traffic fall on many hosts and not on the same four.
+func (s *site) cost(chosen []*site) [4]int {
+	var sameHost, sameZone, familiar int
+	for _, other := range chosen {
+		if other == s {
+			sameHost++
+		}
+		if other.Zone == s.Zone {
+			sameZone++
+		}
+		familiar += s.shares[other]
+	}
+	return [...]int{sameHost, sameZone, s.voters, familiar}
+}

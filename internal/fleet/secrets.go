@@ -1,0 +1,155 @@
+package fleet
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/x509"
+	"encoding/hex"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"strings"
+)
+
+// What voters hold.
+const (
+	credentialsDir = "credentials"
+	trustFile      = "ca.pem"
+	operatorsFile  = "operators.pem"
+	passwordsFile  = "passwords"
+	hintKeyFile    = "hints.key"
+)
+
+func certificateFile(v Voter) string { return v.String() + ".pem" }
+
+// What only the operator holds.
+const (
+	operatorDir     = "operator"
+	authorityFile   = "authority.pem"
+	operatorKeyFile = "operator.key"
+)
+
+// HintKeySize is the length of the key that authenticates routing hints.
+const HintKeySize = 32
+
+func (c *Config) path(elem ...string) string {
+	return filepath.Join(c.Dir, filepath.Join(elem...))
+}
+
+// TrustPath names the file of authorities that a client must trust.
+func (c *Config) TrustPath() string { return c.path(credentialsDir, trustFile) }
+
+// PasswordsPath names the file whose first line is the password for clients.
+func (c *Config) PasswordsPath() string { return c.path(credentialsDir, passwordsFile) }
+
+// Password returns the password that clients should send.
+func (c *Config) Password() (string, error) {
+	passwords, err := readParsed(c.PasswordsPath(), parsePasswords)
+	if err != nil {
+		return "", err
+	}
+	return passwords[0], nil
+}
+
+// OperatorKey returns the key that signs orders to form, replace and recover.
+func (c *Config) OperatorKey() (ed25519.PrivateKey, error) {
+	key, err := readParsed(c.path(operatorDir, operatorKeyFile), parseOperatorKey)
+	if err != nil {
+		return nil, fmt.Errorf("this needs the operator's credential: %w", err)
+	}
+	return key, nil
+}
+
+func (c *Config) createCredentials() error {
+	authorityText, err := c.newAuthority()
+	if err != nil {
+		return err
+	}
+	authority, err := parseKeyPair(authorityText)
+	if err != nil {
+		return err
+	}
+	operatorPublic, operatorPrivate, err := newOperator()
+	if err != nil {
+		return err
+	}
+	hintKey := make([]byte, HintKeySize)
+	rand.Read(hintKey)
+	return errors.Join(
+		writeFiles(c.path(operatorDir),
+			file{authorityFile, authorityText, secret},
+			file{operatorKeyFile, operatorPrivate, secret}),
+		writeFiles(c.path(credentialsDir),
+			file{trustFile, encodeCertificate(authority.Leaf.Raw), public},
+			file{operatorsFile, operatorPublic, public},
+			file{passwordsFile, []byte(rand.Text() + "\n"), secret},
+			file{hintKeyFile, fmt.Appendf(nil, "%x\n", hintKey), secret}),
+		c.issueAll(authority))
+}
+
+func newOperator() (publicText, privateText []byte, err error) {
+	publicKey, privateKey, err := ed25519.GenerateKey(nil)
+	if err != nil {
+		return nil, nil, err
+	}
+	der, err := x509.MarshalPKIXPublicKey(publicKey)
+	if err != nil {
+		return nil, nil, err
+	}
+	privateText, err = encodePrivateKey(privateKey)
+	return pem.EncodeToMemory(&pem.Block{Type: "PUBLIC KEY", Bytes: der}), privateText, err
+}
+
+func parseOperatorKey(text []byte) (ed25519.PrivateKey, error) {
+	if block, _ := pem.Decode(text); block != nil {
+		parsed, _ := x509.ParsePKCS8PrivateKey(block.Bytes)
+		if key, ok := parsed.(ed25519.PrivateKey); ok {
+			return key, nil
+		}
+	}
+	return nil, errors.New("it holds no Ed25519 private key")
+}
+
+func parseOperators(text []byte) ([]ed25519.PublicKey, error) {
+	var keys []ed25519.PublicKey
+	for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
+		parsed, _ := x509.ParsePKIXPublicKey(block.Bytes)
+		key, ok := parsed.(ed25519.PublicKey)
+		if !ok {
+			return nil, fmt.Errorf("entry %d is not an Ed25519 public key", len(keys)+1)
+		}
+		keys = append(keys, key)
+	}
+	if len(keys) == 0 {
+		return nil, errors.New("it holds no public key")
+	}
+	return keys, nil
+}
+
+func parseTrust(text []byte) (*x509.CertPool, error) {
+	pool := x509.NewCertPool()
+	if !pool.AppendCertsFromPEM(text) {
+		return nil, errors.New("it holds no certificate")
+	}
+	return pool, nil
+}
+
+// parsePasswords insists on the final newline, so that a voter which reads the
+// file while it is being copied cannot take the start of a password for one.
+func parsePasswords(text []byte) ([]string, error) {
+	passwords := strings.Fields(string(text))
+	if len(passwords) == 0 || !bytes.HasSuffix(text, []byte("\n")) {
+		return nil, errors.New("it must hold passwords, each followed by a newline")
+	}
+	return passwords, nil
+}
+
+func parseHintKey(text []byte) ([]byte, error) {
+	key, err := hex.DecodeString(string(bytes.TrimSpace(text)))
+	if err != nil || len(key) != HintKeySize {
+		return nil, fmt.Errorf("it must hold %d hexadecimal digits", 2*HintKeySize)
+	}
+	return key, nil
+}

@@ -1,0 +1,82 @@
+package fleet
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net/netip"
+	"slices"
+	"strings"
+)
+
+const (
+	defaultMaxStoreMiB = 2048
+	largestStoreMiB    = 1 << 20
+)
+
+// Settings are the choices in fleet.toml that an operator may change. A voter
+// reads them when it starts. Empty fields mean the defaults.
+type Settings struct {
+	RollCall          string `toml:"roll_call"`          // "auto" or "manual"
+	SupersededStorage string `toml:"superseded_storage"` // "refuse" or "rebuild"
+	ClientTLS         string `toml:"client_tls"`         // "auto", "required" or "off"
+	ClientPassword    string `toml:"client_password"`    // "auto", "required" or "off"
+	MaxStoreMiB       int64  `toml:"max_store_mib"`
+}
+
+// ManualRollCall reports whether every roll call needs an operator's order.
+func (s Settings) ManualRollCall() bool { return s.RollCall == "manual" }
+
+// RebuildSuperseded reports whether a slot's superseded storage counts as empty.
+func (s Settings) RebuildSuperseded() bool { return s.SupersededStorage == "rebuild" }
+
+// MaxStoreBytes is the size at which a group refuses writes that would grow it.
+func (s Settings) MaxStoreBytes() int64 { return s.MaxStoreMiB << 20 }
+
+// NeedsTLS reports whether clients and HTTP reads must use TLS to reach a
+// voter that is known by, or listens on, these hosts.
+func (s Settings) NeedsTLS(hosts ...string) bool { return needed(s.ClientTLS, hosts) }
+
+// NeedsPassword is like NeedsTLS, for the password.
+func (s Settings) NeedsPassword(hosts ...string) bool { return needed(s.ClientPassword, hosts) }
+
+func needed(setting string, hosts []string) bool {
+	if setting != "auto" {
+		return setting != "off"
+	}
+	return slices.ContainsFunc(hosts, func(host string) bool { return !IsLoopback(host) })
+}
+
+// IsLoopback reports whether host is certain to mean this machine. It resolves
+// no names, so that voters and clients cannot disagree.
+func IsLoopback(host string) bool {
+	ip, err := netip.ParseAddr(host)
+	return host == "localhost" || err == nil && ip.IsLoopback()
+}
+
+func (s *Settings) fillDefaults() {
+	s.RollCall = cmp.Or(s.RollCall, "auto")
+	s.SupersededStorage = cmp.Or(s.SupersededStorage, "refuse")
+	s.ClientTLS = cmp.Or(s.ClientTLS, "auto")
+	s.ClientPassword = cmp.Or(s.ClientPassword, "auto")
+	s.MaxStoreMiB = cmp.Or(s.MaxStoreMiB, defaultMaxStoreMiB)
+}
+
+func (s Settings) check() error {
+	if s.MaxStoreMiB < 1 || s.MaxStoreMiB > largestStoreMiB {
+		return fmt.Errorf("max_store_mib is %d: it must be from 1 to %d", s.MaxStoreMiB, largestStoreMiB)
+	}
+	return errors.Join(
+		oneOf("roll_call", s.RollCall, "auto", "manual"),
+		oneOf("superseded_storage", s.SupersededStorage, "refuse", "rebuild"),
+		oneOf("client_tls", s.ClientTLS, "auto", "required", "off"),
+		oneOf("client_password", s.ClientPassword, "auto", "required", "off"),
+	)
+}
+
+func oneOf(setting, value string, allowed ...string) error {
+	if slices.Contains(allowed, value) {
+		return nil
+	}
+	return fmt.Errorf(`%s is %q: it must be "%s"`, setting, value, strings.Join(allowed, `" or "`))
+}
