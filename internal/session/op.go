@@ -41,7 +41,6 @@ const (
 	Acknowledge // Key Cursor
 	Unsubscribe // Key -> N removed
 
-	endOfWrites
 )
 
 // Reads.
@@ -55,7 +54,6 @@ const (
 
 	Expired // Key (the consumer's name) Limit -> Cursor Page, N missed
 
-	endOfReads
 )
 
 const firstRead = 64
@@ -112,6 +110,7 @@ const (
 	ReusedID   // the ID was last used with other arguments
 	NotInteger // Increment met another kind of value, or would overflow
 	TooMany    // more than MaxLabels labels, or MaxConsumers consumers
+	Full       // the group holds MaxSessions sessions, or as many reservations
 
 	endOfStatuses
 )

@@ -1,0 +1,78 @@
+package session
+
+import "bytes"
+
+// An alias is a second key of a session, unique in the whole fleet. It hashes
+// to a group of its own, which shares no log with the session's. Two steps
+// give a session an alias, and two take it back:
+//
+//	the alias's group                     the session's group
+//	Reserve: alias -> key, new token
+//	                                      a write adds the alias, if its
+//	                                      token has not been revoked
+//
+//	                                      Revoke the token, unless the
+//	                                      session carries the alias
+//	Release, if the token is unchanged
+//
+// Invariant: while a session carries an alias, the alias is reserved for that
+// session. A reservation ends only after its latest token was revoked, at an
+// instant when the session did not carry the alias. From that instant no write
+// with that token or an older one can add it, however slow the writer; and a
+// newer token makes the Release fail. No clock comes into it, so anyone may
+// revoke at any time, and at worst makes a writer start again.
+//
+// Revocations are never forgotten, yet take bounded room. One group gives out
+// all the tokens of a hash slot in rising order, so it is enough to keep the
+// greatest one revoked in each slot. That also refuses the odd innocent token.
+
+func (s *Store) reserve(op *Op, res *Result) Status {
+	e := lookUp(&s.reservations, op.Key)
+	if e.found && !bytes.Equal(e.value, op.Value) {
+		res.Session = e.session(s.now)
+		return Exists
+	}
+	e.value = op.Value
+	status := s.put(&s.reservations, &e)
+	res.Version = e.version
+	return status
+}
+
+// anyRevoked reports whether changes would add an alias on a revoked token.
+func (s *Store) anyRevoked(changes, carried Labels) bool {
+	for l := range changes.All() {
+		if l.Kind == Alias && l.Token <= s.revoked[l.Slot] && !carried.Has(l) {
+			return true
+		}
+	}
+	return false
+}
+
+func (s *Store) revoke(op *Op) Status {
+	e := s.live(op.Key)
+	for l := range op.Labels.All() {
+		if e.labels.Has(l) {
+			return Exists
+		}
+		s.raiseRevoked(l.Slot, l.Token)
+	}
+	return OK
+}
+
+func (s *Store) raiseRevoked(slot uint16, token uint64) {
+	if s.revoked == nil {
+		s.revoked = map[uint16]uint64{}
+	}
+	s.revoked[slot] = max(s.revoked[slot], token)
+}
+
+func (s *Store) release(op *Op, res *Result) Status {
+	if e := lookUp(&s.reservations, op.Key); e.found && e.version == op.IfVersion {
+		s.reservations.remove(e.place)
+		res.N = 1
+	}
+	return OK
+}
+
+// Reservations returns the number of aliases reserved in this group.
+func (s *Store) Reservations() int { return s.reservations.len() }

@@ -1,0 +1,69 @@
+package session
+
+import (
+	"container/heap"
+	"time"
+)
+
+// deadlines is a heap of the sessions that expire, the soonest first. Places
+// break ties, so the order of expiry does not depend on the heap's shape.
+type deadlines struct {
+	entries []deadline
+	// position has, by place, one more than the index of its entry, or zero.
+	position []int32
+}
+
+type deadline struct {
+	at    time.Duration
+	place place
+}
+
+// set gives a place a deadline or, with zero, takes it away.
+func (d *deadlines) set(p place, at time.Duration) {
+	i := -1
+	if int(p) < len(d.position) {
+		i = int(d.position[p]) - 1
+	}
+	switch {
+	case i < 0 && at != 0:
+		// Not heap.Push, which would allocate to box the entry.
+		d.entries = append(d.entries, deadline{at, p})
+		d.position = reach(d.position, int(p))
+		d.position[p] = int32(len(d.entries))
+		heap.Fix(d, len(d.entries)-1)
+	case i >= 0 && at == 0:
+		heap.Remove(d, i)
+	case i >= 0 && at != d.entries[i].at:
+		d.entries[i].at = at
+		heap.Fix(d, i)
+	}
+}
+
+// due counts the deadlines that have passed, at and below entry i.
+func (d *deadlines) due(i int, now time.Duration) int {
+	if i >= len(d.entries) || d.entries[i].at > now {
+		return 0
+	}
+	return 1 + d.due(2*i+1, now) + d.due(2*i+2, now)
+}
+
+func (d *deadlines) Len() int { return len(d.entries) }
+
+func (d *deadlines) Less(i, j int) bool {
+	a, b := d.entries[i], d.entries[j]
+	return a.at < b.at || a.at == b.at && a.place < b.place
+}
+
+func (d *deadlines) Swap(i, j int) {
+	d.entries[i], d.entries[j] = d.entries[j], d.entries[i]
+	d.position[d.entries[i].place], d.position[d.entries[j].place] = int32(i+1), int32(j+1)
+}
+
+func (d *deadlines) Push(any) { panic("session: deadlines are added by set") }
+
+func (d *deadlines) Pop() any {
+	last := len(d.entries) - 1
+	d.position[d.entries[last].place] = 0
+	d.entries = d.entries[:last]
+	return nil
+}

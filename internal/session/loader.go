@@ -1,0 +1,131 @@
+package session
+
+import (
+	"errors"
+	"fmt"
+	"time"
+)
+
+// Loader rebuilds a store from the chunks of a View. It checks the structure
+// of what it is given, and leaves finding flipped bits to its caller's checksums.
+type Loader struct {
+	store *Store
+	items uint64
+	last  uint64 // the type of the last item
+	err   error
+}
+
+// NewLoader returns a loader that awaits the first chunk.
+func NewLoader() *Loader { return &Loader{store: New()} }
+
+// Add takes the next chunk, and does not keep it. An error is final.
+func (l *Loader) Add(chunk []byte) error {
+	for d := (decoder{rest: chunk}); d.more() && l.err == nil; l.items++ {
+		err := l.item(&d)
+		if d.bad {
+			err = errors.New("it is cut short")
+		}
+		if err != nil {
+			l.err = fmt.Errorf("item %d of the snapshot: %w", l.items, err)
+		}
+	}
+	return l.err
+}
+
+// Done returns the store, if the snapshot was whole.
+func (l *Loader) Done() (*Store, error) {
+	switch {
+	case l.err != nil:
+		return nil, l.err
+	case l.last != itemEnd:
+		return nil, fmt.Errorf("the snapshot stops after %d items, before its end", l.items)
+	}
+	return l.store, nil
+}
+
+func (l *Loader) item(d *decoder) error {
+	s, item := l.store, d.uint()
+	if item < l.last || l.last == itemEnd || (item == itemHeader) != (l.items == 0) {
+		return fmt.Errorf("type %d cannot follow type %d", item, l.last)
+	}
+	l.last = item
+	switch item {
+	case itemHeader:
+		return l.header(d)
+	case itemRevoked:
+		s.raiseRevoked(uint16(d.uint()), d.uint())
+	case itemConsumer:
+		s.feed.consumers = append(s.feed.consumers, consumer{cursor: d.uint(), name: string(d.bytes())})
+	case itemEvent:
+		return l.event(d.bytes())
+	case itemSession:
+		return l.record(&s.sessions, d.uint(), d.bytes())
+	case itemReservation:
+		return l.record(&s.reservations, d.uint(), d.bytes())
+	case itemReply:
+		return l.reply(d.reply())
+	case itemEnd:
+		return l.end(d.uint())
+	default:
+		return fmt.Errorf("type %d is unknown", item)
+	}
+	return nil
+}
+
+func (l *Loader) header(d *decoder) error {
+	if format := d.uint(); format != snapshotFormat {
+		return fmt.Errorf("its format is %d and this version reads %d: upgrade this voter", format, snapshotFormat)
+	}
+	now, counter, firstEvent := d.uint(), d.uint(), d.uint()
+	if (now|counter|firstEvent)>>63 != 0 {
+		return errors.New("a number in the header is out of range")
+	}
+	l.store.now, l.store.counter, l.store.feed.first = time.Duration(now), counter, firstEvent
+	return nil
+}
+
+func (l *Loader) event(encoded []byte) error {
+	if !new(record).parse(encoded) {
+		return errors.New("the expired session is malformed")
+	}
+	l.store.feed.add(encoded)
+	return nil
+}
+
+func (l *Loader) record(t *table, p uint64, encoded []byte) error {
+	var r record
+	if !r.parse(encoded) || p >= MaxSessions || max(r.version, r.fence) > l.store.counter {
+		return errors.New("the record is malformed")
+	}
+	if _, taken := t.find(r.key); taken {
+		return fmt.Errorf("key %q comes twice", r.key)
+	}
+	if later, ok := t.used.next(place(p)); ok {
+		return fmt.Errorf("place %d comes after place %d", p, later)
+	}
+	t.insert(place(p), encoded)
+	if t == &l.store.sessions {
+		l.store.deadlines.set(place(p), r.deadline)
+	}
+	return nil
+}
+
+func (l *Loader) reply(r reply) error {
+	if r.status() >= endOfStatuses {
+		return fmt.Errorf("status %d is unknown", r.status())
+	}
+	l.store.replies.add(r)
+	return nil
+}
+
+func (l *Loader) end(items uint64) error {
+	if items != l.items {
+		return fmt.Errorf("it should be item %d: a chunk is missing or repeated", items)
+	}
+	for _, c := range l.store.feed.consumers {
+		if c.cursor > l.store.feed.end() {
+			return fmt.Errorf("consumer %q is ahead of the feed", c.name)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,88 @@
+package session
+
+import (
+	"bytes"
+	"strconv"
+)
+
+// plain performs Redis's own writes to one key. They carry no fence, so they
+// may only touch a session that has no owner.
+func (s *Store) plain(op *Op, res *Result) Status {
+	e := s.live(op.Key)
+	switch {
+	case len(e.owner) > 0:
+		return Fenced
+	case op.Kind == Set:
+		return s.set(&e, op, res)
+	case op.Kind == Increment:
+		return s.increment(&e, op.Delta, res)
+	default:
+		return s.setExpiry(&e, op, res)
+	}
+}
+
+func (s *Store) set(e *entry, op *Op, res *Result) Status {
+	switch {
+	case e.found && op.Flags&IfAbsent != 0:
+		return Exists
+	case !e.found && op.Flags&IfPresent != 0:
+		return NotFound
+	}
+	e.value = op.Value
+	return s.finish(e, op, res)
+}
+
+func (s *Store) increment(e *entry, delta int64, res *Result) Status {
+	var n int64
+	if e.found {
+		var ok bool
+		if n, ok = ParseInteger(e.value); !ok {
+			return NotInteger
+		}
+	}
+	sum := n + delta
+	if overflowed := (sum < n) != (delta < 0); overflowed {
+		return NotInteger
+	}
+	s.digits = strconv.AppendInt(s.digits[:0], sum, 10)
+	e.value, res.N = s.digits, sum
+	return s.save(e, res)
+}
+
+// ParseInteger accepts what Redis does: a 64-bit integer, written as Redis
+// would write it.
+func ParseInteger(b []byte) (int64, bool) {
+	var canonical [len("-9223372036854775808")]byte
+	if len(b) > len(canonical) {
+		return 0, false
+	}
+	n, err := strconv.ParseInt(string(b), 10, 64)
+	return n, err == nil && bytes.Equal(b, strconv.AppendInt(canonical[:0], n, 10))
+}
+
+func (s *Store) setExpiry(e *entry, op *Op, res *Result) Status {
+	if !e.found || op.TTL == Forever && e.deadline == 0 {
+		return OK
+	}
+	res.N = 1
+	if op.TTL == 0 {
+		s.drop(e.place)
+		return OK
+	}
+	return s.finish(e, op, res)
+}
+
+func (s *Store) remove(op *Op, res *Result) Status {
+	for _, key := range op.Keys {
+		if len(s.live(key).owner) > 0 {
+			return Fenced
+		}
+	}
+	for _, key := range op.Keys {
+		if e := s.live(key); e.found {
+			s.drop(e.place)
+			res.N++
+		}
+	}
+	return OK
+}

@@ -1,0 +1,75 @@
+package session
+
+import (
+	"bytes"
+	"fmt"
+)
+
+// Bounds on one page, which keep a listing from delaying the writes behind it.
+const (
+	// MaxPage is the most records that a page holds, or a scan looks at.
+	MaxPage = 1024
+	// maxPageBytes ends a page after the record that passes it.
+	maxPageBytes = 256 << 10
+)
+
+func (s *Store) read(op *Op, res *Result) Status {
+	switch op.Kind {
+	case Get:
+		return s.get(&s.sessions, op.Key, res)
+	case Resolve:
+		return s.get(&s.reservations, op.Key, res)
+	case Count:
+		res.N = int64(s.Len())
+		return OK
+	case Scan:
+		return s.scan(&s.sessions, op, res)
+	case ScanReservations:
+		return s.scan(&s.reservations, op, res)
+	case Expired:
+		return s.feed.read(op, s.now, res)
+	}
+	panic(fmt.Sprintf("session: no read is of kind %d", op.Kind))
+}
+
+func (s *Store) get(t *table, key []byte, res *Result) Status {
+	e := lookUp(t, key)
+	if !e.found || e.expired(s.now) {
+		return NotFound
+	}
+	res.Session = e.session(s.now)
+	return OK
+}
+
+// scan fills a page, which may be empty before the end. The cursor is the
+// place to go on from, or zero at the end. A record that exists from the
+// first page to the last is on exactly one.
+func (s *Store) scan(t *table, op *Op, res *Result) Status {
+	var r record
+	size := 0
+	p, more := t.used.next(place(min(op.Cursor, MaxSessions)))
+	for seen := 0; more; p, more = t.used.next(p + 1) {
+		if seen == MaxPage || size > maxPageBytes || len(res.Page) >= max(op.Limit, 1) {
+			res.Cursor = uint64(p)
+			break
+		}
+		seen++
+		if r.parse(t.at(p)); !r.expired(s.now) && r.matches(op) {
+			res.Page = append(res.Page, r.session(s.now))
+			size += len(r.key) + len(r.owner) + len(r.labels)
+		}
+	}
+	return OK
+}
+
+func (r *record) matches(filter *Op) bool {
+	if len(filter.Owner) > 0 && !bytes.Equal(r.owner, filter.Owner) {
+		return false
+	}
+	for l := range filter.Labels.All() {
+		if !r.labels.Has(l) {
+			return false
+		}
+	}
+	return filter.Flags&WithValue == 0 || glob(filter.Value, r.key)
+}

@@ -1,0 +1,147 @@
+package session
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+)
+
+// ReplyWindow is how long, in log time, the reply to a write with an ID is
+// remembered at least. Clients are promised two minutes.
+const ReplyWindow = 125 * time.Second
+
+const replyChunk = 256 // replies; 12 KiB, which is a size class of the allocator
+
+// A reply is all that is kept of a write with an ID: 48 bytes, no pointers.
+type reply struct {
+	id xxh3.Uint128 // of the key and the ID
+	// arguments is a hash of the whole op, with the status in its low byte.
+	arguments      uint64
+	version, fence uint64
+	until          uint32 // the second of log time at which it is forgotten
+	// back is the distance to the previous reply in this bucket, or zero.
+	back uint32
+}
+
+const statusMask = 0xff
+
+func (r *reply) bucket() uint32 { return uint32(r.id.Lo) }
+
+func (r *reply) status() Status { return Status(r.arguments & statusMask) }
+
+func (r *reply) forgotten(now time.Duration) bool { return time.Duration(r.until)*time.Second <= now }
+
+// replyQueue holds replies, the oldest first. A reply never changes once it
+// is in, so a copy of the list of chunks is a snapshot.
+type replyQueue struct {
+	chunks []*[replyChunk]reply
+	skip   int // replies gone from the first chunk
+	len    int
+}
+
+func (q *replyQueue) at(i int) *reply {
+	i += q.skip
+	return &q.chunks[i/replyChunk][i%replyChunk]
+}
+
+func (q *replyQueue) push(r reply) {
+	if q.skip+q.len == len(q.chunks)*replyChunk {
+		q.chunks = append(q.chunks, new([replyChunk]reply))
+	}
+	*q.at(q.len) = r
+	q.len++
+}
+
+func (q *replyQueue) pop() {
+	q.len--
+	if q.skip++; q.skip == replyChunk {
+		q.chunks[0] = nil
+		q.chunks, q.skip = q.chunks[1:], 0
+	}
+}
+
+func (q *replyQueue) clone() replyQueue { return replyQueue{slices.Clone(q.chunks), q.skip, q.len} }
+
+// replies is a replyQueue with an index. Go's maps grow a thousand slots at
+// a time, so even one of ten million never pauses; and this one is small,
+// since it holds 32 bits of each hash and leaves the rest to the queue.
+type replies struct {
+	replyQueue
+	newest map[uint32]uint32 // by bucket, the serial number of its last reply
+	first  uint32            // the serial number of the oldest; they wrap around
+}
+
+func (rs *replies) find(id xxh3.Uint128, now time.Duration) *reply {
+	serial, ok := rs.newest[uint32(id.Lo)]
+	for i := int(serial - rs.first); ok && i >= 0; {
+		r := rs.at(i)
+		if r.id == id && !r.forgotten(now) {
+			return r
+		}
+		i, ok = i-int(r.back), r.back != 0
+	}
+	return nil
+}
+
+func (rs *replies) add(r reply) {
+	if rs.newest == nil {
+		rs.newest = map[uint32]uint32{}
+	}
+	serial := rs.first + uint32(rs.len)
+	if previous, ok := rs.newest[r.bucket()]; ok {
+		r.back = serial - previous
+	}
+	rs.newest[r.bucket()] = serial
+	rs.push(r)
+}
+
+// forget drops up to limit replies whose time is over.
+func (rs *replies) forget(now time.Duration, limit int) {
+	for ; limit > 0 && rs.len > 0 && rs.at(0).forgotten(now); limit-- {
+		if bucket := rs.at(0).bucket(); rs.newest[bucket] == rs.first {
+			delete(rs.newest, bucket)
+		}
+		rs.pop()
+		rs.first++
+	}
+}
+
+// once performs a write that has an ID, unless it has been performed before.
+func (s *Store) once(op *Op, encoded []byte, res *Result) {
+	s.scratch = append(appendBytes(s.scratch[:0], op.Key), op.ID...)
+	id, arguments := xxh3.Hash128(s.scratch), xxh3.Hash(encoded)&^statusMask
+
+	switch first := s.replies.find(id, s.now); {
+	case first == nil:
+		res.Status = s.write(op, res)
+		// Dropping two for each one added outruns any size of batch.
+		s.replies.forget(s.now, 2)
+		s.replies.add(reply{
+			id: id, arguments: arguments | uint64(res.Status), version: res.Version, fence: res.Fence,
+			until: uint32((s.now+ReplyWindow)/time.Second + 1),
+		})
+	case first.arguments&^statusMask != arguments:
+		res.Status = ReusedID
+	default:
+		res.Status, res.Version, res.Fence = first.status(), first.version, first.fence
+	}
+}
+
+// replyBytes is the size of a reply in a snapshot.
+const replyBytes = 6 * 8
+
+func appendReply(buf []byte, r *reply) []byte {
+	for _, v := range [...]uint64{r.id.Hi, r.id.Lo, r.arguments, r.version, r.fence, uint64(r.until)} {
+		buf = binary.LittleEndian.AppendUint64(buf, v)
+	}
+	return buf
+}
+
+func (d *decoder) reply() reply {
+	return reply{
+		id:        xxh3.Uint128{Hi: d.fixed64(), Lo: d.fixed64()},
+		arguments: d.fixed64(), version: d.fixed64(), fence: d.fixed64(), until: uint32(d.fixed64()),
+	}
+}

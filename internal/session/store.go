@@ -1,0 +1,178 @@
+package session
+
+import "time"
+
+// Bounds on the work of one Advance. What is left over is hidden from reads
+// and writes until a later call removes it.
+const (
+	expiriesPerAdvance = 1024
+	forgetsPerAdvance  = 4096
+)
+
+// Store is the state of one group.
+type Store struct {
+	now time.Duration
+	// counter is the last version, fence or token given out. One counter for
+	// all keys is why none is reused after a delete.
+	counter uint64
+
+	sessions  table
+	deadlines deadlines // of exactly the sessions that have one
+	replies   replies
+
+	reservations table
+	revoked      map[uint16]uint64 // by hash slot of alias, the greatest token revoked here
+	feed         feed
+
+	// Memory that ops reuse, so that they allocate nothing.
+	op      Op
+	result  Result
+	scratch []byte
+	labels  Labels
+	digits  []byte
+}
+
+// New returns an empty store at log time zero.
+func New() *Store { return &Store{} }
+
+// Now returns the log time.
+func (s *Store) Now() time.Duration { return s.now }
+
+// Advance moves log time forward, never back, and expires sessions. Call it
+// once for each entry, before the entry's writes.
+func (s *Store) Advance(to time.Duration) {
+	s.now = max(s.now, to)
+	for range expiriesPerAdvance {
+		if at, ok := s.NextExpiry(); !ok || at > s.now {
+			break
+		}
+		s.expire(s.deadlines.entries[0].place)
+	}
+	s.replies.forget(s.now, forgetsPerAdvance)
+}
+
+// NextExpiry returns the log time at which Advance next has a session to
+// expire. It is in the past while Advance has a backlog.
+func (s *Store) NextExpiry() (time.Duration, bool) {
+	if len(s.deadlines.entries) == 0 {
+		return 0, false
+	}
+	return s.deadlines.entries[0].at, true
+}
+
+// Apply performs the Writes of one or more batches.
+func (s *Store) Apply(writes []byte) {
+	for d := (decoder{rest: writes}); d.more(); {
+		s.perform(&d)
+	}
+}
+
+// Run performs a batch's reads and writes in order, and calls answer once for
+// each. It changes the store exactly as Apply(b.Writes()) does.
+func (s *Store) Run(b *Batch, answer func(*Result)) {
+	writes, reads := decoder{rest: b.writes}, decoder{rest: b.reads}
+	for _, kind := range b.order {
+		if kind.Writes() {
+			answer(s.perform(&writes))
+		} else {
+			answer(s.perform(&reads))
+		}
+	}
+}
+
+func (s *Store) perform(d *decoder) *Result {
+	op, res := &s.op, &s.result
+	encoded := d.op(op)
+	*res = Result{Page: res.Page[:0]}
+	switch {
+	case !op.Kind.Writes():
+		res.Status = s.read(op, res)
+	case len(op.ID) > 0:
+		s.once(op, encoded, res)
+	default:
+		res.Status = s.write(op, res)
+	}
+	return res
+}
+
+// RaiseCounter makes every later version, fence and token greater than atLeast.
+func (s *Store) RaiseCounter(atLeast uint64) { s.counter = max(s.counter, atLeast) }
+
+// Len returns the number of sessions that have not expired.
+func (s *Store) Len() int { return s.sessions.len() - s.deadlines.due(0, s.now) }
+
+// Bytes returns roughly the size of a snapshot.
+func (s *Store) Bytes() int64 {
+	return s.sessions.bytes + s.reservations.bytes + s.feed.bytes + int64(s.replies.len)*replyBytes
+}
+
+func (s *Store) next() uint64 {
+	s.counter++
+	return s.counter
+}
+
+// An entry is a record with its place, if it has one yet. Its slices point
+// into the table, and are valid until the table changes.
+type entry struct {
+	record
+	place place
+	found bool
+}
+
+func lookUp(t *table, key []byte) (e entry) {
+	e.key = key
+	if e.place, e.found = t.find(key); e.found {
+		e.parse(t.at(e.place))
+	}
+	return e
+}
+
+// live returns a session for a write. If it is past its deadline, it expires
+// now, so that the write cannot hide it from the feed.
+func (s *Store) live(key []byte) entry {
+	e := lookUp(&s.sessions, key)
+	if e.found && e.expired(s.now) {
+		s.expire(e.place)
+		return entry{record: record{key: key}}
+	}
+	return e
+}
+
+// put stores e in t under a new version. A record without a fence takes that
+// version as its fence.
+func (s *Store) put(t *table, e *entry) Status {
+	if !e.found && t.len() == MaxSessions {
+		return Full
+	}
+	e.version = s.next()
+	if e.fence == 0 {
+		e.fence = e.version
+	}
+	s.scratch = appendRecord(s.scratch[:0], &e.record)
+	if e.found {
+		t.replace(e.place, s.scratch)
+	} else {
+		e.place = t.used.lowestFree()
+		t.insert(e.place, s.scratch)
+	}
+	return OK
+}
+
+func (s *Store) save(e *entry, res *Result) Status {
+	status := s.put(&s.sessions, e)
+	if status == OK {
+		s.deadlines.set(e.place, e.deadline)
+		res.Version, res.Fence = e.version, e.fence
+	}
+	return status
+}
+
+func (s *Store) drop(p place) {
+	s.sessions.remove(p)
+	s.deadlines.set(p, 0)
+}
+
+func (s *Store) expire(p place) {
+	s.feed.add(s.sessions.at(p))
+	s.drop(p)
+}

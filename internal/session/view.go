@@ -1,0 +1,120 @@
+package session
+
+import (
+	"maps"
+	"slices"
+	"sync"
+)
+
+// A snapshot is a series of items, cut into chunks between items. Each starts
+// with its type, and the types come in this order. Numbers are varints, and a
+// name or a record is a length and bytes.
+//
+//	header       format, log time, counter, number of the feed's first event
+//	revoked      hash slot, token
+//	consumer     cursor, name
+//	event        record
+//	session      place, record
+//	reservation  place, record
+//	reply        48 bytes
+//	end          the number of items before it
+const (
+	itemHeader = iota + 1
+	itemRevoked
+	itemConsumer
+	itemEvent
+	itemSession
+	itemReservation
+	itemReply
+	itemEnd
+)
+
+const (
+	snapshotFormat = 1
+	chunkBytes     = 256 << 10
+)
+
+// View is a store's state at one instant, for writing a snapshot while the
+// store goes on changing. Stores in the same state give the same chunks.
+// Its methods may be called on any goroutine.
+type View struct {
+	mu            sync.Mutex
+	ended, closed bool
+	items         uint64
+
+	head                   []byte // the items before the events, already encoded
+	events                 [][]byte
+	sessions, reservations cut
+	replies                replyQueue
+}
+
+// View cuts the store, copying one pointer for every 256 sessions or replies.
+// Until the view is closed, the store copies whatever it changes.
+func (s *Store) View() *View {
+	head := appendUints(nil, itemHeader, snapshotFormat, uint64(s.now), s.counter, s.feed.first)
+	for _, slot := range slices.Sorted(maps.Keys(s.revoked)) {
+		head = appendUints(head, itemRevoked, uint64(slot), s.revoked[slot])
+	}
+	for _, c := range s.feed.consumers {
+		head = appendBytes(appendUints(head, itemConsumer, c.cursor), []byte(c.name))
+	}
+	return &View{
+		head: head, items: uint64(1 + len(s.revoked) + len(s.feed.consumers)),
+		events:   slices.Clone(s.feed.events),
+		sessions: s.sessions.cut(), reservations: s.reservations.cut(),
+		replies: s.replies.clone(),
+	}
+}
+
+// Next returns the next chunk in buf's memory, or nil after the last.
+//
+// It panics if the view was closed before its end, since returning nil would
+// pass a part of the state off as the whole.
+func (v *View) Next(buf []byte) []byte {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.ended {
+		return nil
+	}
+	if v.closed {
+		panic("session: a view was closed while it was still being read")
+	}
+	buf, v.head = append(buf[:0], v.head...), nil
+	for ; len(buf) < chunkBytes && !v.ended; v.items++ {
+		buf = v.appendItem(buf)
+	}
+	return buf
+}
+
+func (v *View) appendItem(buf []byte) []byte {
+	if len(v.events) > 0 {
+		buf = appendBytes(append(buf, itemEvent), v.events[0])
+		v.events = v.events[1:]
+		return buf
+	}
+	if p, encoded := v.sessions.next(); encoded != nil {
+		return appendBytes(appendUints(buf, itemSession, uint64(p)), encoded)
+	}
+	if p, encoded := v.reservations.next(); encoded != nil {
+		return appendBytes(appendUints(buf, itemReservation, uint64(p)), encoded)
+	}
+	if v.replies.len > 0 {
+		buf = appendReply(append(buf, itemReply), v.replies.at(0))
+		v.replies.pop()
+		return buf
+	}
+	v.ended = true
+	return appendUints(buf, itemEnd, v.items)
+}
+
+// Close lets the store overwrite in place again. It may be called repeatedly.
+func (v *View) Close() {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if !v.closed {
+		v.closed = true
+		v.sessions.release()
+		v.reservations.release()
+		v.events, v.replies = nil, replyQueue{}
+	}
+}

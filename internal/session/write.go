@@ -1,0 +1,79 @@
+package session
+
+import "fmt"
+
+func (s *Store) write(op *Op, res *Result) Status {
+	switch op.Kind {
+	case Create:
+		return s.create(op, res)
+	case Update, Handover, Touch, Delete:
+		return s.change(op, res)
+	case Set, Increment, Expire:
+		return s.plain(op, res)
+	case Remove:
+		return s.remove(op, res)
+	case Reserve:
+		return s.reserve(op, res)
+	case Revoke:
+		return s.revoke(op)
+	case Release:
+		return s.release(op, res)
+	case Subscribe:
+		return s.feed.subscribe(op.Key)
+	case Acknowledge:
+		return s.feed.acknowledge(op.Key, op.Cursor)
+	case Unsubscribe:
+		return s.feed.unsubscribe(op.Key, res)
+	}
+	// Skipping it would let this voter's state part from the others'.
+	panic(fmt.Sprintf("session: the log holds a write of kind %d, which this version does not know: upgrade this voter", op.Kind))
+}
+
+func (s *Store) create(op *Op, res *Result) Status {
+	e := s.live(op.Key)
+	if e.found {
+		return Exists
+	}
+	e.owner, e.value = op.Owner, op.Value
+	return s.finish(&e, op, res)
+}
+
+// change performs the writes that need the session's fence.
+func (s *Store) change(op *Op, res *Result) Status {
+	e := s.live(op.Key)
+	switch {
+	case !e.found:
+		return NotFound
+	case op.Fence != e.fence:
+		return Fenced
+	case op.IfVersion != 0 && op.IfVersion != e.version:
+		return Conflict
+	case op.Kind == Delete:
+		s.drop(e.place)
+		res.Version, res.Fence = s.next(), e.fence
+		return OK
+	}
+	if op.Kind == Handover {
+		e.owner, e.fence = op.Owner, 0
+	}
+	if op.Kind == Update || op.Flags&WithValue != 0 {
+		e.value = op.Value
+	}
+	return s.finish(&e, op, res)
+}
+
+// finish applies an op's labels and TTL, and saves the session.
+func (s *Store) finish(e *entry, op *Op, res *Result) Status {
+	if len(op.Labels) > 0 {
+		if s.anyRevoked(op.Labels, e.labels) {
+			return Revoked
+		}
+		s.labels = e.labels.edit(s.labels[:0], op.Labels)
+		if s.labels.Count(Tag)+s.labels.Count(Alias) > MaxLabels {
+			return TooMany
+		}
+		e.labels = s.labels
+	}
+	e.setTTL(s.now, op.TTL)
+	return s.save(e, res)
+}
