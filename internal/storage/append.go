@@ -1,0 +1,161 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+)
+
+var errNoLog = errors.New("there is no log before the first Reset")
+
+// ownLog is what an Own knows of its log. It is a value: the slice is replaced, never edited,
+// so a copy taken under the lock can be used without it.
+type ownLog struct {
+	snapshot part // zero in series 0
+	closed   []part
+	open     part
+	base     uint64 // the snapshot's index
+	last     uint64 // the last entry's index, or base
+	term     uint64 // the highest recorded
+
+	// changes is odd while the lane of Append is changing files, and grows when it is done.
+	changes uint64
+}
+
+// part is one file of a log.
+type part struct {
+	ownFile
+	name    fileName
+	highest uint64 // of the indexes ever written to a segment, overwritten or not
+}
+
+func (l *ownLog) exists() bool { return l.open.name.series > 0 }
+func (l *ownLog) end() place   { return place{segment: l.open.name.number, offset: l.open.info.Size} }
+
+// follows checks that r would leave no gap in a log that ends at last.
+func (r Record) follows(last uint64) error {
+	for i, e := range r.Entries {
+		if index := e.GetIndex(); index == 0 || index > last+1 || i > 0 && index <= last {
+			return fmt.Errorf("entry %d cannot follow entry %d", index, last)
+		}
+		last = e.GetIndex()
+	}
+	return nil
+}
+
+// took notes that r is durable in the open segment.
+func (l *ownLog) took(r Record) {
+	l.term = max(l.term, r.Term)
+	if n := len(r.Entries); n > 0 {
+		l.last = max(l.base, r.Entries[n-1].GetIndex())
+		l.open.highest = max(l.open.highest, l.last)
+	}
+}
+
+func (o *Own) current() ownLog {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.log
+}
+
+// update changes what is known of the log, and returns the result.
+func (o *Own) update(change func(*ownLog)) ownLog {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	change(&o.log)
+	return o.log
+}
+
+// Append writes one record, syncs it, and checks that the data path still leads to it.
+// Before the first Reset a record may hold only a term.
+func (o *Own) Append(r Record) error {
+	return o.do("appending to the log", func() error {
+		log := o.update(func(l *ownLog) { l.changes++ })
+		if len(r.Entries) > 0 && !log.exists() {
+			return errNoLog
+		}
+		if err := r.follows(log.last); err != nil {
+			return err
+		}
+		if o.out.written >= o.dir.SegmentBytes {
+			return o.roll(log.open, r)
+		}
+		return o.extend(log.open, r)
+	})
+}
+
+// LogBytes returns how much was appended since the last snapshot began. Any goroutine may call it.
+func (o *Own) LogBytes() int64 { return o.logBytes.Load() }
+
+func (o *Own) extend(open part, r Record) error {
+	if err := o.out.addRecord(r); err != nil {
+		return err
+	}
+	if err := o.out.sync(); err != nil {
+		return err
+	}
+	info, err := o.locate(open.ownFile, o.out.written)
+	if err != nil {
+		return err
+	}
+	o.logBytes.Add(info.Size - open.info.Size)
+	o.update(func(l *ownLog) {
+		l.open.info = info
+		l.took(r)
+		l.changes++
+	})
+	return nil
+}
+
+// roll begins the next segment with r. The old one is renamed only once the new one is durable:
+// a crash in between leaves two open segments, which readers accept.
+func (o *Own) roll(old part, r Record) error {
+	name := old.name
+	name.number++
+	out, open, err := o.writeSegment(name, old.info.Size, r)
+	if err != nil {
+		return err
+	}
+	o.switchTo(out)
+
+	old.name.suffix = closedSuffix
+	old.ownFile = o.ownFile(old.name.String(), old.info)
+	if err := o.folder.Rename(old.name.with(openSuffix).String(), old.name.String()); err != nil {
+		return err
+	}
+	if err := o.folder.Sync(); err != nil {
+		return err
+	}
+	if err := o.verify(old.ownFile, open.ownFile); err != nil {
+		return err
+	}
+	o.logBytes.Add(open.info.Size)
+	o.update(func(l *ownLog) {
+		l.closed, l.open = append(slices.Clip(l.closed), old), open
+		l.took(r)
+		l.changes++
+	})
+	return nil
+}
+
+func (o *Own) switchTo(out *frameWriter) {
+	o.out.file.Close()
+	o.out = out
+}
+
+// writeSegment durably makes a segment that holds r, and leaves it open.
+func (o *Own) writeSegment(name fileName, sizeBefore int64, r Record) (*frameWriter, part, error) {
+	w, err := newDraft(o.folder, name.String(), segmentKind, name.salt(o.secret))
+	if err != nil {
+		return nil, part{}, err
+	}
+	var info Info
+	if err = errors.Join(w.add(appendNumbers(nil, uint64(sizeBefore))), w.addRecord(r)); err == nil {
+		info, err = w.publish()
+	}
+	if err != nil {
+		w.finish(err)
+		return nil, part{}, err
+	}
+	return w, part{name: name, ownFile: o.ownFile(name.String(), info)}, nil
+}

@@ -1,0 +1,151 @@
+package storage
+
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// The bodies of frames. Numbers are unsigned varints, and bytes follow their length.
+//
+//	note      | fleet | group | slot | note |
+//
+//	segment   | size of the segment before |  record  record ...
+//	record    | term | commit | first index | entry entry ... |
+//	entry     | term | type | data |
+//
+//	snapshot  | at term | at index | highest term | first segment | reach segment | reach offset | meta |
+//	          chunk  chunk ...  empty frame
+//
+// The salt of a note is its subdirectory's secret, from which the other files' salts derive.
+
+func appendNumbers(buf []byte, numbers ...uint64) []byte {
+	for _, n := range numbers {
+		buf = binary.AppendUvarint(buf, n)
+	}
+	return buf
+}
+
+func appendBytes(buf, data []byte) []byte {
+	return append(appendNumbers(buf, uint64(len(data))), data...)
+}
+
+// fields takes a body apart. After a failure it yields zeros, so callers check once.
+type fields struct {
+	rest   []byte
+	failed bool
+}
+
+func (f *fields) fail()          { f.rest, f.failed = nil, true }
+func (f *fields) complete() bool { return !f.failed && len(f.rest) == 0 }
+
+func (f *fields) number() uint64 {
+	n, size := binary.Uvarint(f.rest)
+	if size <= 0 {
+		f.fail()
+		return 0
+	}
+	f.rest = f.rest[size:]
+	return n
+}
+
+// bytes returns a part of the body, not a copy.
+func (f *fields) bytes() []byte {
+	size := f.number()
+	if size > uint64(len(f.rest)) {
+		f.fail()
+	}
+	if f.failed || size == 0 {
+		return nil
+	}
+	data := f.rest[:size:size]
+	f.rest = f.rest[size:]
+	return data
+}
+
+const malformed = "a record has a good checksum and makes no sense"
+
+type noteBody struct {
+	id   Identity
+	note []byte
+}
+
+func (n noteBody) encode() []byte {
+	buf := appendBytes(nil, []byte(n.id.Fleet))
+	return appendBytes(appendNumbers(buf, uint64(n.id.Group), uint64(n.id.Slot)), n.note)
+}
+
+func parseNote(body []byte) (n noteBody, ok bool) {
+	f := fields{rest: body}
+	n.id = Identity{Fleet: string(f.bytes()), Group: int(f.number()), Slot: int(f.number())}
+	n.note = slices.Clone(f.bytes())
+	return n, f.complete()
+}
+
+// snapshotHead ties a snapshot to the log that continues it.
+type snapshotHead struct {
+	at    Position
+	term  uint64 // the highest recorded so far, since the records that say so may be dropped
+	first uint64 // the oldest segment that may hold an entry after at
+	reach place  // the log was synced this far, so no torn tail begins earlier
+	meta  []byte
+}
+
+func (h snapshotHead) encode() []byte {
+	buf := appendNumbers(nil, h.at.Term, h.at.Index, h.term, h.first, h.reach.segment, uint64(h.reach.offset))
+	return appendBytes(buf, h.meta)
+}
+
+func parseSnapshotHead(body []byte) (h snapshotHead, ok bool) {
+	f := fields{rest: body}
+	h.at = Position{Term: f.number(), Index: f.number()}
+	h.term, h.first = f.number(), f.number()
+	h.reach = place{segment: f.number(), offset: int64(f.number())}
+	h.meta = slices.Clone(f.bytes())
+	return h, f.complete()
+}
+
+func appendRecord(buf []byte, r Record) []byte {
+	var first uint64
+	if len(r.Entries) > 0 {
+		first = r.Entries[0].GetIndex()
+	}
+	buf = appendNumbers(buf, r.Term, r.Commit, first)
+	for _, e := range r.Entries {
+		buf = appendBytes(appendNumbers(buf, e.GetTerm(), uint64(e.GetType())), e.GetData())
+	}
+	return buf
+}
+
+// record is a Record whose data still lies in a reader's buffer.
+type record struct {
+	term, commit uint64
+	entries      []entry
+}
+
+type entry struct {
+	Position
+	kind raftpb.EntryType
+	data []byte
+}
+
+// parse reuses the memory of the record before.
+func (r *record) parse(body []byte) bool {
+	f := fields{rest: body}
+	r.term, r.commit, r.entries = f.number(), f.number(), r.entries[:0]
+	for index := f.number(); len(f.rest) > 0; index++ {
+		if index == 0 || index == math.MaxUint64 {
+			return false
+		}
+		at := Position{Term: f.number(), Index: index}
+		r.entries = append(r.entries, entry{Position: at, kind: raftpb.EntryType(f.number()), data: f.bytes()})
+	}
+	return f.complete()
+}
+
+// keep returns a copy that outlives the reader's buffer.
+func (e entry) keep() *raftpb.Entry {
+	return &raftpb.Entry{Term: new(e.Term), Index: new(e.Index), Type: new(e.kind), Data: slices.Clone(e.data)}
+}

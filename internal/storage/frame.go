@@ -1,0 +1,228 @@
+package storage
+
+import (
+	"bufio"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"slices"
+	"syscall"
+)
+
+// Every file is a preamble and then frames. Integers here are little-endian.
+//
+//	preamble  | "muster" 6 | kind 1 | version 1 | salt 8 | checksum 4 |
+//	frame     | marker 8 | length 4 | checksum 4 | body ...           |
+//
+// The preamble will be the same in every version, so that a newer file is never taken for a
+// rotten one. A frame's marker is the salt plus the frame's own offset; its checksum is the
+// CRC-32C of marker, length and body.
+//
+// After a bad frame no length can be trusted, so the search for a later one tries every offset,
+// including those inside clients' values. The marker makes that one comparison an offset, and
+// a client cannot forge it, because the salt never leaves the file.
+const (
+	magic         = "muster"
+	formatVersion = 1
+	preambleBytes = 20
+	markerBytes   = 8
+	headerBytes   = 16
+
+	maxFrameBytes = 1 << 31
+	maxReadAhead  = 64 << 10
+)
+
+type kind byte
+
+const (
+	noteKind     kind = 'N'
+	segmentKind  kind = 'L'
+	snapshotKind kind = 'S'
+)
+
+// ErrVersion means that a file is intact, but in a format that this build cannot read.
+var ErrVersion = errors.New("unknown storage format; run the release that wrote it, or a later one")
+
+var le = binary.LittleEndian
+
+func checksum(sum uint32, data []byte) uint32 {
+	return crc32.Update(sum, crc32.MakeTable(crc32.Castagnoli), data)
+}
+
+func appendPreamble(buf []byte, k kind, salt uint64) []byte {
+	start := len(buf)
+	buf = append(append(buf, magic...), byte(k), formatVersion)
+	buf = le.AppendUint64(buf, salt)
+	return le.AppendUint32(buf, checksum(0, buf[start:]))
+}
+
+// fillHeader writes into header the header of a frame that will begin at offset.
+func fillHeader(header, body []byte, salt uint64, offset int64) {
+	le.PutUint64(header, salt+uint64(offset))
+	le.PutUint32(header[8:], uint32(len(body)))
+	le.PutUint32(header[12:], checksum(checksum(0, header[:12]), body))
+}
+
+// damage is a fault in what is stored, as opposed to a failure to look at it.
+type damage struct {
+	file    string
+	offset  int64
+	problem string
+}
+
+func (d *damage) Error() string {
+	return fmt.Sprintf("%s is damaged at offset %d: %s", d.file, d.offset, d.problem)
+}
+
+// errBadFrame is damage or a torn tail; only the caller can tell which.
+var errBadFrame = errors.New("a record is cut short or fails its checksum")
+
+// frameReader reads the frames of one file, as far as it reached when it was opened.
+type frameReader struct {
+	file   File
+	path   string // for messages
+	size   int64
+	offset int64 // of the next frame
+	salt   uint64
+	in     *bufio.Reader
+	header [headerBytes]byte
+	body   []byte
+}
+
+func openFrames(folder Folder, name, path string) (*frameReader, error) {
+	file, err := folder.Open(name)
+	if err != nil {
+		return nil, err
+	}
+	info, err := file.Stat()
+	if err != nil {
+		file.Close()
+		return nil, err
+	}
+	return &frameReader{file: file, path: path, size: info.Size}, nil
+}
+
+func (r *frameReader) damaged(offset int64, problem string) error {
+	return &damage{file: r.path, offset: offset, problem: problem}
+}
+
+// blame turns the errors that speak of the stored bytes into damage at the current offset.
+func (r *frameReader) blame(err error) error {
+	switch {
+	case err == io.EOF, err == io.ErrUnexpectedEOF:
+		return r.damaged(r.offset, "the file ends too soon")
+	case err == errBadFrame, errors.Is(err, syscall.EIO):
+		return r.damaged(r.offset, err.Error())
+	}
+	return err
+}
+
+func (r *frameReader) seek(offset int64) {
+	r.offset = offset
+	rest := io.NewSectionReader(r.file, offset, r.size-offset)
+	if r.in == nil {
+		r.in = bufio.NewReaderSize(rest, int(min(r.size, maxReadAhead)))
+	}
+	r.in.Reset(rest)
+}
+
+// release frees the buffers, so that a log of many files costs the memory of one.
+func (r *frameReader) release() { r.in, r.body = nil, nil }
+
+// preamble reads the start of the file, and returns the salt that it states.
+func (r *frameReader) preamble(k kind) (salt uint64, err error) {
+	r.seek(0)
+	p := make([]byte, preambleBytes)
+	if _, err := io.ReadFull(r.in, p); err != nil {
+		return 0, r.blame(err)
+	}
+	if string(p[:6]) != magic || kind(p[6]) != k || le.Uint32(p[16:]) != checksum(0, p[:16]) {
+		return 0, r.damaged(0, "it does not begin as such a file should")
+	}
+	if p[7] != formatVersion {
+		return 0, fmt.Errorf("%s has version %d: %w", r.path, p[7], ErrVersion)
+	}
+	r.offset = preambleBytes
+	return le.Uint64(p[8:]), nil
+}
+
+// head reads the preamble and the first frame of a file whose salt is known.
+func (r *frameReader) head(k kind) ([]byte, error) {
+	salt, err := r.preamble(k)
+	if err != nil {
+		return nil, err
+	}
+	if salt != r.salt {
+		return nil, r.damaged(0, "it belongs to another subdirectory, or under another name")
+	}
+	return r.need()
+}
+
+// need is next, for a frame that was synced before its file got a name.
+func (r *frameReader) need() ([]byte, error) {
+	body, err := r.next()
+	return body, r.blame(err)
+}
+
+// next returns the body of the next frame, valid until the next call, or io.EOF at the end
+// of the file. After an error the offset is still that of the frame.
+func (r *frameReader) next() ([]byte, error) {
+	room := r.size - r.offset - headerBytes
+	if r.offset == r.size {
+		return nil, io.EOF
+	} else if room < 0 {
+		return nil, errBadFrame
+	}
+	header := r.header[:]
+	if _, err := io.ReadFull(r.in, header); err != nil {
+		return nil, cutShort(err)
+	}
+	length := int64(le.Uint32(header[8:]))
+	if !r.marks(header, r.offset) || length > room {
+		return nil, errBadFrame
+	}
+	r.body = slices.Grow(r.body[:0], int(length))[:length]
+	if _, err := io.ReadFull(r.in, r.body); err != nil {
+		return nil, cutShort(err)
+	}
+	if le.Uint32(header[12:]) != checksum(checksum(0, header[:12]), r.body) {
+		return nil, errBadFrame
+	}
+	r.offset += headerBytes + length
+	return r.body, nil
+}
+
+// cutShort keeps a file that shrank while it was read from passing for one that ended cleanly.
+func cutShort(err error) error {
+	if err == io.EOF {
+		return io.ErrUnexpectedEOF
+	}
+	return err
+}
+
+func (r *frameReader) marks(data []byte, offset int64) bool {
+	return le.Uint64(data) == r.salt+uint64(offset)
+}
+
+// skip moves past a bad frame to the next marker, and reports whether there is one.
+func (r *frameReader) skip() (bool, error) {
+	r.seek(r.offset + 1)
+	for r.offset+markerBytes <= r.size {
+		window, err := r.in.Peek(int(min(int64(r.in.Size()), r.size-r.offset)))
+		if err != nil {
+			return false, r.blame(err)
+		}
+		at := 0
+		for at+markerBytes <= len(window) && !r.marks(window[at:], r.offset+int64(at)) {
+			at++
+		}
+		_, _ = r.in.Discard(at) // cannot fail after Peek
+		r.offset += int64(at)
+		if at+markerBytes <= len(window) {
+			return true, nil
+		}
+	}
+	return false, nil
+}

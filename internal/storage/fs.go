@@ -1,0 +1,53 @@
+package storage
+
+import "io"
+
+// FS is all that storage asks of a file system. Errors match fs.ErrNotExist and the like.
+type FS interface {
+	// Open returns a handle on the directory at path.
+	Open(path string) (Folder, error)
+	// Make is Open, but first creates the directory and its parents, durably.
+	Make(path string) (Folder, error)
+	// Stat describes whatever is at path now.
+	Stat(path string) (Info, error)
+}
+
+// Folder is a handle on a directory, and follows it when it is renamed.
+// A change to its names is durable only after Sync.
+type Folder interface {
+	// List returns the names in the directory, sorted.
+	List() ([]string, error)
+	Mkdir(name string) error
+	Folder(name string) (Folder, error)
+	// Create makes a file for writing, and fails if the name is taken.
+	Create(name string) (File, error)
+	// Open opens a file for reading.
+	Open(name string) (File, error)
+	// Rename replaces any file called to.
+	Rename(from, to string) error
+	// Remove removes a file or an empty directory.
+	Remove(name string) error
+	Sync() error
+	Close()
+}
+
+// File is an open file.
+type File interface {
+	io.ReaderAt
+	// Write appends at the end of the file, wherever that is now. If someone else has cut the
+	// file short, its size afterwards shows it.
+	io.Writer
+	// Flush waits until the device has been handed what was written. It makes nothing durable.
+	Flush() error
+	// Sync makes the contents durable, but not the name.
+	Sync() error
+	Stat() (Info, error)
+	Close()
+}
+
+// Info changes when a file is replaced or written, and not when it is renamed or linked to.
+type Info struct {
+	Device, Inode uint64
+	Size          int64
+	Modified      int64
+}

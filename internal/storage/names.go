@@ -1,0 +1,92 @@
+package storage
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"strconv"
+	"strings"
+)
+
+const (
+	noteName = "note"
+
+	openSuffix     = ".open"
+	closedSuffix   = ".closed"
+	snapshotSuffix = ".snapshot"
+	newSuffix      = ".new"
+	goneSuffix     = ".gone"
+	asideSuffix    = ".aside"
+
+	subdirDigits = 16
+)
+
+// fileName names a segment or a snapshot. Segments count from 0 in each series, and so do
+// snapshots.
+type fileName struct {
+	series, number uint64
+	suffix         string
+}
+
+func (n fileName) String() string {
+	return fmt.Sprintf("%04d-%08d%s", n.series, n.number, n.suffix)
+}
+
+func parseFileName(name string) (n fileName, ok bool) {
+	stem, suffix, _ := strings.Cut(name, ".")
+	series, number, _ := strings.Cut(stem, "-")
+	n.series, _ = strconv.ParseUint(series, 10, 64)
+	n.number, _ = strconv.ParseUint(number, 10, 64)
+	n.suffix = "." + suffix
+	known := n.suffix == openSuffix || n.suffix == closedSuffix || n.suffix == snapshotSuffix
+	return n, known && n.String() == name
+}
+
+func (n fileName) with(suffix string) fileName {
+	n.suffix = suffix
+	return n
+}
+
+func (n fileName) compare(m fileName) int {
+	return cmp.Or(cmp.Compare(n.series, m.series), cmp.Compare(n.number, m.number))
+}
+
+func (n fileName) kind() kind {
+	if n.suffix == snapshotSuffix {
+		return snapshotKind
+	}
+	return segmentKind
+}
+
+// salt derives a file's salt from its subdirectory's secret. It differs for every file, so
+// neither a misplaced file nor a stale block of an earlier one can pass for this one's.
+func (n fileName) salt(secret uint64) uint64 {
+	seed := append(make([]byte, 0, 32), byte(n.kind()))
+	for _, v := range [...]uint64{secret, n.series, n.number} {
+		seed = binary.LittleEndian.AppendUint64(seed, v)
+	}
+	sum := sha256.Sum256(seed)
+	return binary.LittleEndian.Uint64(sum[:])
+}
+
+// isSubdir reports whether name is that of a complete subdirectory.
+func isSubdir(name string) bool {
+	return len(name) == subdirDigits && strings.Trim(name, "0123456789abcdef") == ""
+}
+
+// isDebris reports whether name is that of a half-made or half-removed subdirectory.
+func isDebris(name string) bool {
+	return (strings.HasSuffix(name, newSuffix) || strings.HasSuffix(name, goneSuffix)) &&
+		len(name) > subdirDigits && isSubdir(name[:subdirDigits])
+}
+
+// place is a point between two records of a series.
+type place struct {
+	segment uint64
+	offset  int64
+}
+
+func (p place) before(q place) bool {
+	return p.segment < q.segment || p.segment == q.segment && p.offset < q.offset
+}

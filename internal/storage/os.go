@@ -1,0 +1,140 @@
+package storage
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"golang.org/x/sys/unix"
+)
+
+// Sessions hold subscribers' keys, so only the voter's user may read them.
+const (
+	folderMode = 0o700
+	fileMode   = 0o600
+)
+
+// OS is the machine's own file system.
+var OS FS = osFS{}
+
+type osFS struct{}
+
+func (osFS) Open(path string) (Folder, error) { return asFolder(os.OpenRoot(path)) }
+
+func (o osFS) Make(path string) (Folder, error) {
+	folder, err := o.Open(path)
+	if !errors.Is(err, fs.ErrNotExist) {
+		return folder, err
+	}
+	path = filepath.Clean(path)
+	if filepath.Dir(path) == path {
+		return nil, err
+	}
+	parent, err := o.Make(filepath.Dir(path))
+	if err != nil {
+		return nil, err
+	}
+	defer parent.Close()
+	if err := parent.Mkdir(filepath.Base(path)); err != nil && !errors.Is(err, fs.ErrExist) {
+		return nil, err
+	}
+	if err := parent.Sync(); err != nil {
+		return nil, err
+	}
+	return o.Open(path)
+}
+
+func (osFS) Stat(path string) (Info, error) {
+	return stat(path, func(st *unix.Stat_t) error { return unix.Stat(path, st) })
+}
+
+type osFolder struct{ root *os.Root }
+
+func asFolder(root *os.Root, err error) (Folder, error) {
+	if err != nil {
+		return nil, err
+	}
+	return osFolder{root}, nil
+}
+
+func (f osFolder) Mkdir(name string) error            { return f.root.Mkdir(name, folderMode) }
+func (f osFolder) Folder(name string) (Folder, error) { return asFolder(f.root.OpenRoot(name)) }
+func (f osFolder) Open(name string) (File, error)     { return asFile(f.root.Open(name)) }
+func (f osFolder) Rename(from, to string) error       { return f.root.Rename(from, to) }
+func (f osFolder) Remove(name string) error           { return f.root.Remove(name) }
+func (f osFolder) Close()                             { _ = f.root.Close() }
+
+func (f osFolder) Create(name string) (File, error) {
+	return asFile(f.root.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_EXCL|os.O_APPEND, fileMode))
+}
+
+func (f osFolder) List() ([]string, error) {
+	dir, err := f.root.Open(".")
+	if err != nil {
+		return nil, err
+	}
+	defer dir.Close()
+	names, err := dir.Readdirnames(0)
+	slices.Sort(names)
+	return names, err
+}
+
+func (f osFolder) Sync() error {
+	dir, err := f.root.Open(".")
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	return dir.Sync()
+}
+
+type osFile struct{ *os.File }
+
+func asFile(file *os.File, err error) (File, error) {
+	if err != nil {
+		return nil, err
+	}
+	return osFile{file}, nil
+}
+
+// Close has no error worth reporting: whatever mattered was synced before.
+func (f osFile) Close() { _ = f.File.Close() }
+
+func (f osFile) Sync() error {
+	return call("sync", f.Name(), func() error { return unix.Fdatasync(int(f.Fd())) })
+}
+
+func (f osFile) Flush() error {
+	err := call("flush", f.Name(), func() error {
+		return unix.SyncFileRange(int(f.Fd()), 0, 0, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
+	})
+	if errors.Is(err, errors.ErrUnsupported) {
+		return f.Sync()
+	}
+	return err
+}
+
+func (f osFile) Stat() (Info, error) {
+	return stat(f.Name(), func(st *unix.Stat_t) error { return unix.Fstat(int(f.Fd()), st) })
+}
+
+func stat(path string, fill func(*unix.Stat_t) error) (Info, error) {
+	var st unix.Stat_t
+	err := call("stat", path, func() error { return fill(&st) })
+	return Info{Device: st.Dev, Inode: st.Ino, Size: st.Size, Modified: st.Mtim.Nano()}, err
+}
+
+// call repeats a system call that a signal interrupted, and names the file in its error.
+func call(op, path string, syscall func() error) error {
+	for {
+		switch err := syscall(); err {
+		case nil:
+			return nil
+		case unix.EINTR:
+		default:
+			return &fs.PathError{Op: op, Path: path, Err: err}
+		}
+	}
+}

@@ -1,0 +1,129 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+)
+
+// Read streams the log that Look found: the snapshot's chunks, each valid only during its call,
+// and then the records. Their entries may be kept, and those that the snapshot covers are left
+// out. It ends at exactly f.Last, however the log has grown since, or fails; the owner may have
+// compacted it, and then the caller must Look again.
+//
+// Take the commit index from f and the term from Contents: records may have been dropped.
+func (d *Dir) Read(f *Found, chunk func([]byte) error, record func(Record) error) error {
+	if err := d.read(f, chunk, record); err != nil {
+		return fmt.Errorf("reading the log in %s/%s: %w", d.path, f.subdir, err)
+	}
+	return nil
+}
+
+func (d *Dir) read(f *Found, chunk func([]byte) error, record func(Record) error) error {
+	root, err := d.fs.Open(d.path)
+	if err != nil {
+		return err
+	}
+	defer root.Close()
+	sub, err := d.openSubdir(root, f.subdir)
+	if err != nil {
+		return err
+	}
+	defer sub.close()
+	snapshot, segments, err := sub.openFound(f)
+	if err != nil {
+		return err
+	}
+
+	if _, err := readSnapshotHead(snapshot); err != nil {
+		return err
+	}
+	if err := readChunks(snapshot, chunk); err != nil {
+		return err
+	}
+	replay := replay{found: f, last: f.Base, give: record}
+	for _, seg := range segments {
+		if err := replay.segment(seg); err != nil {
+			return err
+		}
+	}
+	if replay.last != f.Last {
+		return fmt.Errorf("it now ends at entry %d, not %d", replay.last.Index, f.Last.Index)
+	}
+	return nil
+}
+
+func (s *subdir) openFound(f *Found) (snapshot *frameReader, segments []segment, err error) {
+	if _, err := s.readNote(); err != nil {
+		return nil, nil, err
+	}
+	if snapshot, err = s.openPart(f.snapshot); err != nil || f.from == f.to {
+		return snapshot, nil, err
+	}
+	for number := f.from.segment; number <= f.to.segment; number++ {
+		seg, err := s.openSegment(fileName{series: f.snapshot.series, number: number})
+		if err != nil {
+			return nil, nil, err
+		}
+		segments = append(segments, seg)
+	}
+	return snapshot, segments, nil
+}
+
+// openSegment prefers the closed name, as Look does, and allows for a rename between two tries.
+func (s *subdir) openSegment(name fileName) (seg segment, err error) {
+	for _, suffix := range [...]string{closedSuffix, openSuffix, closedSuffix} {
+		seg.name = name.with(suffix)
+		if seg.frameReader, err = s.openPart(seg.name); !errors.Is(err, fs.ErrNotExist) {
+			break
+		}
+	}
+	return seg, err
+}
+
+// replay gives a caller the records of a Found.
+type replay struct {
+	found  *Found
+	last   Position
+	record record
+	give   func(Record) error
+}
+
+func (p *replay) segment(seg segment) error {
+	defer seg.release()
+	if _, err := seg.head(segmentKind); err != nil {
+		return err
+	}
+	from, to, end := p.found.from, p.found.to, seg.size
+	if seg.name.number == from.segment && from.offset > seg.offset {
+		seg.seek(from.offset)
+	}
+	if seg.name.number == to.segment {
+		end = to.offset
+	}
+	for seg.offset < end {
+		at := seg.offset
+		body, err := seg.need()
+		if err != nil {
+			return err
+		}
+		if !p.record.parse(body) || len(p.record.entries) > 0 && p.record.entries[0].Index-1 > p.last.Index {
+			return seg.damaged(at, malformed)
+		}
+		if err := p.give(p.keep()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// keep copies the current record out of the reader's buffer.
+func (p *replay) keep() Record {
+	r := Record{Term: p.record.term, Commit: p.record.commit}
+	for _, e := range p.record.entries {
+		if e.Index > p.found.Base.Index {
+			r.Entries, p.last = append(r.Entries, e.keep()), e.Position
+		}
+	}
+	return r
+}

@@ -1,0 +1,247 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// scan works out which log one subdirectory holds.
+type scan struct {
+	sub *subdir
+
+	found  *Found // nil without a sound snapshot
+	term   uint64
+	damage error // the first found; after it, records count only for their terms
+
+	snapshot *frameReader // nil in series 0
+	head     snapshotHead
+	segments []segment
+	record   record
+}
+
+type segment struct {
+	name fileName
+	*frameReader
+}
+
+func (s *scan) run() error {
+	if err := s.openFiles(); err != nil {
+		return err
+	}
+	if s.snapshot != nil {
+		if err := s.note(readChunks(s.snapshot, func([]byte) error { return nil })); err != nil {
+			return err
+		}
+		if s.damage != nil {
+			s.found = nil
+		}
+	}
+	if err := s.readSegments(); err != nil {
+		return err
+	}
+	// Short of where its snapshot saw it, a log may end in entries that were overwritten later.
+	if f := s.found; f != nil && f.to.before(s.head.reach) {
+		s.damaged(s.snapshot.damaged(preambleBytes, "the log that continues this snapshot is cut short"))
+		f.Last, f.Commit, f.Changes, f.from = f.Base, f.Base.Index, nil, f.to
+	}
+	return nil
+}
+
+func (s *scan) damaged(err error) {
+	if s.damage == nil {
+		s.damage = err
+	}
+}
+
+// note records damage, and returns any other error.
+func (s *scan) note(err error) error {
+	if _, ok := errors.AsType[*damage](err); ok {
+		s.damaged(err)
+		return nil
+	}
+	return err
+}
+
+// openFiles opens the newest snapshot and the segments that continue it. It opens them all
+// before any long read, so that a live owner has little time to remove one.
+func (s *scan) openFiles() error {
+	listed, err := s.sub.folder.List()
+	if err != nil {
+		return err
+	}
+	snapshots, segments := sortFiles(listed)
+	var series uint64
+	if n := len(snapshots); n > 0 {
+		series = snapshots[n-1].series
+		if err := s.note(s.openSnapshot(snapshots[n-1])); err != nil {
+			return err
+		}
+	} else if n := len(segments); n > 0 && segments[0].series > 0 {
+		series = segments[n-1].series
+		s.damaged(s.sub.missing(fmt.Sprintf("%04d-*%s", series, snapshotSuffix)))
+	}
+	for _, name := range segments {
+		if name.series == series && name.number >= s.head.first {
+			r, err := s.sub.openPart(name)
+			if err != nil {
+				return err
+			}
+			s.segments = append(s.segments, segment{name, r})
+		}
+	}
+	if len(s.segments) == 0 {
+		s.damaged(s.sub.missing(fileName{series, s.head.first, openSuffix}.String()))
+	}
+	return nil
+}
+
+// sortFiles orders a listing by age. A backup copied over a directory can bring back the open
+// name of a segment that has been closed since; the closed one is the longer.
+func sortFiles(listed []string) (snapshots, segments []fileName) {
+	for _, text := range listed {
+		switch name, ok := parseFileName(text); {
+		case !ok:
+		case name.kind() == snapshotKind:
+			snapshots = append(snapshots, name)
+		case name.suffix == closedSuffix || !slices.Contains(listed, name.with(closedSuffix).String()):
+			segments = append(segments, name)
+		}
+	}
+	slices.SortFunc(snapshots, fileName.compare)
+	slices.SortFunc(segments, fileName.compare)
+	return snapshots, segments
+}
+
+func (s *scan) openSnapshot(name fileName) error {
+	r, err := s.sub.openPart(name)
+	if err != nil {
+		return err
+	}
+	if s.head, err = readSnapshotHead(r); err != nil {
+		return err
+	}
+	at, start := s.head.at, place{segment: s.head.first}
+	s.snapshot, s.term = r, max(s.head.term, at.Term)
+	s.found = &Found{
+		Base: at, Last: at, Commit: at.Index, Meta: s.head.meta, Bytes: r.size,
+		subdir: s.sub.name, snapshot: name, from: start, to: start,
+	}
+	return nil
+}
+
+func (s *scan) readSegments() error {
+	for i, seg := range s.segments {
+		if want := s.head.first + uint64(i); seg.name.number != want {
+			s.damaged(s.sub.missing(fileName{seg.name.series, want, closedSuffix}.String()))
+		}
+		if i > 0 {
+			if err := s.note(s.checkJoin(s.segments[i-1], seg)); err != nil {
+				return err
+			}
+		} else if _, err := seg.head(segmentKind); s.note(err) != nil {
+			return err
+		}
+		newest := i == len(s.segments)-1
+		if err := s.note(s.readRecords(seg, newest && seg.name.suffix == openSuffix)); err != nil {
+			return err
+		}
+		if newest && seg.name.suffix == closedSuffix {
+			s.damaged(s.sub.missing(fileName{seg.name.series, seg.name.number + 1, openSuffix}.String()))
+		}
+	}
+	return nil
+}
+
+// checkJoin reads the head of seg, which says how long the segment before it was.
+func (s *scan) checkJoin(before, seg segment) error {
+	body, err := seg.head(segmentKind)
+	if err != nil {
+		return err
+	}
+	f := fields{rest: body}
+	if size := f.number(); !f.complete() || size != uint64(before.size) {
+		return before.damaged(before.size, fmt.Sprintf("the file should have %d bytes", size))
+	}
+	return nil
+}
+
+// readRecords reads a segment to its end. Only the open one may have a torn tail, and not
+// in its first record, which was synced before the file had a name.
+func (s *scan) readRecords(seg segment, open bool) error {
+	defer seg.release()
+	if s.found != nil {
+		s.found.Bytes += seg.size
+	}
+	for first := true; ; first = false {
+		at := seg.offset
+		body, err := seg.next()
+		switch {
+		case err == nil:
+			s.take(seg, at, body)
+			continue
+		case err == io.EOF && !first:
+			return nil
+		case err != errBadFrame:
+			return seg.blame(err)
+		}
+		bad := seg.blame(err)
+		later, err := seg.skip()
+		if later || first || !open {
+			s.damaged(bad)
+		}
+		if !later {
+			return err
+		}
+	}
+}
+
+// take adds a record to the log.
+func (s *scan) take(seg segment, offset int64, body []byte) {
+	r, f := &s.record, s.found
+	if !r.parse(body) {
+		s.damaged(seg.damaged(offset, malformed))
+		return
+	}
+	s.term = max(s.term, r.term)
+	for _, e := range r.entries {
+		s.term = max(s.term, e.Term)
+	}
+	if f == nil || s.damage != nil {
+		return
+	}
+	if len(r.entries) > 0 {
+		first := r.entries[0].Index
+		if first-1 > f.Last.Index {
+			s.damaged(seg.damaged(offset, fmt.Sprintf("entry %d follows entry %d", first, f.Last.Index)))
+			return
+		}
+		// This overwrites all that came before, and would do so unseen once Read has left out
+		// the entries that the snapshot covers. So Read must start no earlier.
+		if first <= f.Base.Index {
+			f.from = place{seg.name.number, offset}
+		}
+		f.overwrite(r.entries)
+	}
+	f.Commit = min(max(f.Commit, r.commit), f.Last.Index)
+	f.to = place{seg.name.number, seg.offset}
+}
+
+func (f *Found) overwrite(entries []entry) {
+	for n := len(f.Changes); n > 0 && f.Changes[n-1].GetIndex() >= entries[0].Index; n-- {
+		f.Changes = f.Changes[:n-1]
+	}
+	f.Last = f.Base
+	for _, e := range entries {
+		if e.Index <= f.Base.Index {
+			continue
+		}
+		f.Last = e.Position
+		if e.kind != raftpb.EntryNormal {
+			f.Changes = append(f.Changes, e.keep())
+		}
+	}
+}

@@ -1,0 +1,143 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+)
+
+// Reset makes the log s and then r, atomically. The highest term recorded so far is kept.
+func (o *Own) Reset(s Snapshot, r Record) error {
+	return o.do("replacing the log", func() error {
+		old := o.update(func(l *ownLog) { l.changes++ })
+		if err := r.follows(s.At.Index); err != nil {
+			return err
+		}
+		// Readers ignore a series until its snapshot appears, so the segment goes first.
+		name := fileName{series: old.open.name.series + 1, suffix: openSuffix}
+		out, open, err := o.writeSegment(name, 0, r)
+		if err != nil {
+			return err
+		}
+		o.switchTo(out)
+		log := ownLog{open: open, base: s.At.Index, last: s.At.Index, term: old.term, changes: old.changes + 1}
+		log.took(r)
+		if log.snapshot, err = o.writeSnapshot(name.with(snapshotSuffix), s, log, true); err != nil {
+			return err
+		}
+		o.update(func(l *ownLog) { *l = log })
+		o.logBytes.Store(open.info.Size)
+
+		// Until the old series is durably gone, the loss of the new snapshot would revive it.
+		if err := o.drop(old.parts(), true); err != nil {
+			return err
+		}
+		if err := o.folder.Sync(); err != nil {
+			return err
+		}
+		return o.verify(log.snapshot.ownFile, open.ownFile)
+	})
+}
+
+// Checkpoint writes s, whose last entry must be durable in the log already, and removes
+// the files that it makes needless.
+func (o *Own) Checkpoint(s Snapshot) error {
+	return o.do("writing a snapshot", func() error {
+		log := o.current()
+		if !log.exists() {
+			return errNoLog
+		}
+		if s.At.Index < log.base || s.At.Index > log.last {
+			return fmt.Errorf("index %d is outside the log, which runs from %d to %d", s.At.Index, log.base, log.last)
+		}
+		o.logBytes.Store(0)
+
+		needless := []part{log.snapshot}
+		for len(log.closed) > 0 && log.closed[0].highest <= s.At.Index {
+			needless, log.closed = append(needless, log.closed[0]), log.closed[1:]
+		}
+		name := log.snapshot.name
+		name.number++
+		snapshot, err := o.writeSnapshot(name, s, log, false)
+		if err != nil {
+			return err
+		}
+		if err := o.verify(snapshot.ownFile); err != nil {
+			return err
+		}
+		o.update(func(l *ownLog) {
+			l.snapshot, l.base, l.closed = snapshot, s.At.Index, l.closed[len(needless)-1:]
+		})
+		return o.drop(needless, false)
+	})
+}
+
+// parts lists a log's files, oldest first.
+func (l *ownLog) parts() []part {
+	if !l.exists() {
+		return slices.Concat(l.closed, []part{l.open})
+	}
+	return slices.Concat([]part{l.snapshot}, l.closed, []part{l.open})
+}
+
+// writeSnapshot durably writes s as the base of the segments in log.
+func (o *Own) writeSnapshot(name fileName, s Snapshot, log ownLog, urgent bool) (_ part, err error) {
+	head := snapshotHead{at: s.At, term: log.term, first: log.open.name.number, reach: log.end(), meta: s.Meta}
+	if len(log.closed) > 0 {
+		head.first = log.closed[0].name.number
+	}
+	w, err := newDraft(o.folder, name.String(), snapshotKind, name.salt(o.secret))
+	if err != nil {
+		return part{}, err
+	}
+	defer func() { w.finish(err) }()
+	if err := w.add(head.encode()); err != nil {
+		return part{}, err
+	}
+	if err := o.writeChunks(w, s.Next, urgent); err != nil {
+		return part{}, err
+	}
+	info, err := w.publish()
+	return part{name: name, ownFile: o.ownFile(name.String(), info)}, err
+}
+
+// writeChunks sends each step to the device before it takes the next. Left in the page cache
+// until one sync at the end, a snapshot would get in the way of every log on the disk at once.
+func (o *Own) writeChunks(w *frameWriter, next func([]byte) []byte, urgent bool) error {
+	var flushed int64
+	for chunk := next(nil); chunk != nil; chunk = next(chunk) {
+		if len(chunk) == 0 {
+			continue
+		}
+		if err := o.stopped(); err != nil {
+			return err
+		}
+		if err := w.add(chunk); err != nil {
+			return err
+		}
+		if err := w.write(); err != nil {
+			return err
+		}
+		if step := w.written - flushed; step >= o.dir.StepBytes {
+			if err := w.file.Flush(); err != nil {
+				return err
+			}
+			flushed = w.written
+			o.dir.pace(step, urgent)
+		}
+	}
+	return w.add(nil)
+}
+
+// drop removes files that the log no longer lists. Shrinking a large one by steps would be
+// gentler, but a hard-linked copy or a reader may share it.
+func (o *Own) drop(parts []part, urgent bool) error {
+	for _, p := range parts {
+		if err := o.folder.Remove(p.name.String()); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		o.dir.pace(0, urgent)
+	}
+	return nil
+}

@@ -1,0 +1,118 @@
+package storage
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+const (
+	defaultSegmentBytes = 16 << 20
+	defaultStepBytes    = 1 << 20
+)
+
+var (
+	// ErrDisturbed means that the data path no longer leads to the files that an Own wrote.
+	ErrDisturbed = errors.New("the data directory was deleted, swapped or overwritten")
+	// ErrClosed is returned by an Own after Close.
+	ErrClosed = errors.New("storage is closed")
+)
+
+// Identity says whose files a subdirectory holds.
+type Identity struct {
+	Fleet       string
+	Group, Slot int
+}
+
+func (id Identity) String() string {
+	return fmt.Sprintf("slot %d of group %d in fleet %q", id.Slot, id.Group, id.Fleet)
+}
+
+// Position is the place of an entry in a log.
+type Position struct{ Term, Index uint64 }
+
+// Compare orders logs by their last positions, as a Raft election does.
+func (p Position) Compare(q Position) int {
+	return cmp.Or(cmp.Compare(p.Term, q.Term), cmp.Compare(p.Index, q.Index))
+}
+
+// Record is what one sync stores: all of it, or none.
+type Record struct {
+	Term, Commit uint64
+	// Entries are consecutive, and overwrite any at the same or a later index.
+	Entries []*raftpb.Entry
+}
+
+// Snapshot is a state to be written, as of the entry At.
+type Snapshot struct {
+	At   Position
+	Meta []byte
+	// Next appends the next chunk to buf[:0], and returns nil at the end.
+	// [Dir.Read] gives back the same chunks, except empty ones.
+	Next func(buf []byte) []byte
+}
+
+// Contents is what a data directory held when it was looked at.
+type Contents struct {
+	Notes   [][]byte   // the latest note of each subdirectory of this identity
+	Foreign []Identity // the other identities present, which supply nothing else
+	Damage  []string   // sentences that name a file and, where there is one, an offset
+	Term    uint64     // Look only: the highest in any record or snapshot
+	Log     *Found     // Look only: the log with the greatest Last, or nil
+}
+
+// Found describes a log on disk. Of a damaged log, it describes the readable prefix.
+type Found struct {
+	Base, Last Position        // of the snapshot, and of the last entry (Base if there is none)
+	Commit     uint64          // this log's own, from Base.Index to Last.Index
+	Meta       []byte          // the snapshot's
+	Changes    []*raftpb.Entry // the surviving entries after Base that are not EntryNormal
+	Bytes      int64           // the size of its files
+
+	subdir   string
+	snapshot fileName
+	from, to place // the records that Read gives
+}
+
+// Dir is a data directory. Set its fields before the first call. Its methods may run at once
+// if the source of randomness allows that.
+type Dir struct {
+	// SegmentBytes is the size after which the log moves on to a new file.
+	SegmentBytes int64
+	// StepBytes is how much of a snapshot may wait in the page cache. A neighbour's sync
+	// queues behind no more than this.
+	StepBytes int64
+	// Pace, if set, is called after each step of a snapshot and each removal of a file, with
+	// the bytes that it wrote (none for a removal), and may sleep. Urgent is true within Reset,
+	// when the voter can do nothing until the call returns.
+	Pace func(bytes int64, urgent bool)
+
+	fs     FS
+	path   string
+	id     Identity
+	random io.Reader
+}
+
+// Open does no I/O. Every later call resolves path afresh, and Begin creates it if need be.
+func Open(fs FS, path string, id Identity, random io.Reader) *Dir {
+	return &Dir{
+		SegmentBytes: defaultSegmentBytes,
+		StepBytes:    defaultStepBytes,
+		fs:           fs,
+		path:         path,
+		id:           id,
+		random:       random,
+	}
+}
+
+// Path returns the path given to Open.
+func (d *Dir) Path() string { return d.path }
+
+func (d *Dir) pace(bytes int64, urgent bool) {
+	if d.Pace != nil {
+		d.Pace(bytes, urgent)
+	}
+}

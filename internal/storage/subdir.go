@@ -1,0 +1,101 @@
+package storage
+
+import (
+	"errors"
+	"io/fs"
+	"path/filepath"
+)
+
+// subdir is a subdirectory being read. Its files stay open until close, so that their owner
+// may delete them meanwhile.
+type subdir struct {
+	folder Folder
+	name   string
+	path   string
+	secret uint64 // known after readNote
+	opened []*frameReader
+}
+
+func (d *Dir) openSubdir(root Folder, name string) (*subdir, error) {
+	folder, err := root.Folder(name)
+	if err != nil {
+		return nil, err
+	}
+	return &subdir{folder: folder, name: name, path: filepath.Join(d.path, name)}, nil
+}
+
+func (s *subdir) close() {
+	for _, r := range s.opened {
+		r.file.Close()
+	}
+	s.folder.Close()
+}
+
+func (s *subdir) open(name string) (*frameReader, error) {
+	r, err := openFrames(s.folder, name, filepath.Join(s.path, name))
+	if err == nil {
+		s.opened = append(s.opened, r)
+	}
+	return r, err
+}
+
+// openPart opens a segment or a snapshot.
+func (s *subdir) openPart(name fileName) (*frameReader, error) {
+	r, err := s.open(name.String())
+	if err == nil {
+		r.salt = name.salt(s.secret)
+	}
+	return r, err
+}
+
+func (s *subdir) missing(name string) error {
+	return &damage{file: filepath.Join(s.path, name), problem: "the file is missing"}
+}
+
+func (s *subdir) readNote() (noteBody, error) {
+	r, err := s.open(noteName)
+	if errors.Is(err, fs.ErrNotExist) {
+		return noteBody{}, s.missing(noteName)
+	} else if err != nil {
+		return noteBody{}, err
+	}
+	if r.salt, err = r.preamble(noteKind); err != nil {
+		return noteBody{}, err
+	}
+	body, err := r.need()
+	if err != nil {
+		return noteBody{}, err
+	}
+	note, ok := parseNote(body)
+	if !ok {
+		return noteBody{}, r.damaged(preambleBytes, malformed)
+	}
+	s.secret = r.salt
+	return note, nil
+}
+
+func readSnapshotHead(r *frameReader) (snapshotHead, error) {
+	body, err := r.head(snapshotKind)
+	if err != nil {
+		return snapshotHead{}, err
+	}
+	head, ok := parseSnapshotHead(body)
+	if !ok {
+		return snapshotHead{}, r.damaged(preambleBytes, malformed)
+	}
+	return head, nil
+}
+
+// readChunks reads the rest of a snapshot.
+func readChunks(r *frameReader, chunk func([]byte) error) error {
+	defer r.release()
+	for {
+		body, err := r.need()
+		if err != nil || len(body) == 0 {
+			return err
+		}
+		if err := chunk(body); err != nil {
+			return err
+		}
+	}
+}
