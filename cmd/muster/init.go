@@ -44,7 +44,7 @@ func (c *initCmd) Run() error {
 		fmt.Printf("Next: muster up --dir %s\n", c.Dir)
 		return nil
 	}
-	if zonesOf(hosts) == 2 {
+	if len(fleet.Zones(hosts)) == 2 {
 		fmt.Println("With two zones, one holds a majority of each group: it takes three to survive the loss of any.")
 	}
 	fmt.Printf(`Next: copy fleet.toml and credentials/ to each host, keeping operator/ to yourself. Then
@@ -52,12 +52,4 @@ func (c *initCmd) Run() error {
   here, once:    muster form --dir %[1]s
 `, c.Dir)
 	return nil
-}
-
-func zonesOf(hosts []fleet.Host) int {
-	zones := map[string]bool{}
-	for _, h := range hosts {
-		zones[h.Zone] = true
-	}
-	return len(zones)
 }

@@ -65,6 +65,9 @@ func (c *Config) DataDir(group, slot int) string {
 	return filepath.Join(c.Dir, "data", Voter{group, slot}.String())
 }
 
+// LogPath returns where `muster up` keeps a voter's output.
+func (c *Config) LogPath(v Voter) string { return filepath.Join(c.Dir, "logs", v.String()+".log") }
+
 // Preference lists a group's slots, the best leader first. It is a plain
 // rotation, because Init chooses which host gets which slot so that this order
 // spreads leaders evenly, also when a host has failed.

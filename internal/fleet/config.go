@@ -8,6 +8,8 @@
 //	credentials/hints.key       the key that authenticates routing hints
 //	credentials/gG-sS.pem       one voter's certificate and key
 //	operator/                   the authority's and the operator's private keys
+//	formed                      the groups that have been formed
+//	logs/gG-sS.log              one voter's output, under muster up
 //	data/gG-sS/                 one voter's storage, by default
 //
 // A voter needs fleet.toml, the four shared credentials and its own

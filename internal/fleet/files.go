@@ -85,10 +85,15 @@ func watch[T any](path string, parse func([]byte) (T, error)) (*watched[T], erro
 // get returns the file's meaning, or the last good one if the file is missing
 // or half copied: a botched rotation must not cut a running voter off.
 func (w *watched[T]) get() T {
+	value, _ := w.getWithText()
+	return value
+}
+
+func (w *watched[T]) getWithText() (T, []byte) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	_ = w.refresh()
-	return w.value
+	return w.value, w.text
 }
 
 func (w *watched[T]) refresh() error {

@@ -32,23 +32,33 @@ func ParseHosts(specs []string) ([]Host, error) {
 	return hosts, nil
 }
 
+// Zones returns how many hosts each zone has.
+func Zones(hosts []Host) map[string]int {
+	sizes := map[string]int{}
+	for _, h := range hosts {
+		sizes[h.Zone]++
+	}
+	return sizes
+}
+
+// zoneShare is the most voters of one group that a zone should hold.
+func zoneShare(hosts []Host) int {
+	zones := len(Zones(hosts))
+	return (Slots + zones - 1) / zones
+}
+
 // CheckSpread returns an error unless every group can have five hosts and an
 // even share of each zone.
 func CheckSpread(hosts []Host) error {
 	if len(hosts) < Slots {
 		return fmt.Errorf("with %d hosts a group would have two voters on one of them: give at least %d", len(hosts), Slots)
 	}
-	sizes := map[string]int{}
-	for _, h := range hosts {
-		sizes[h.Zone]++
-	}
-	share := (Slots + len(sizes) - 1) / len(sizes)
-	room := 0
-	for _, size := range sizes {
+	share, room := zoneShare(hosts), 0
+	for _, size := range Zones(hosts) {
 		room += min(size, share)
 	}
 	if room < Slots {
-		return fmt.Errorf("one of the %d zones would hold more than %d voters of a group: add hosts to the smaller zones", len(sizes), share)
+		return fmt.Errorf("one zone would hold more than %d voters of a group: add hosts to the smaller zones", share)
 	}
 	return nil
 }
@@ -60,10 +70,11 @@ func Place(groups int, hosts []Host, basePort int) [][]string {
 	for i, h := range hosts {
 		sites[i] = &site{Host: h, shares: map[*site]int{}, heirs: map[*site]int{}}
 	}
+	share := zoneShare(hosts)
 	voters := make([][]string, groups)
 	for group := range voters {
 		var bySlot [Slots]*site
-		for rank, s := range placeGroup(sites) {
+		for rank, s := range placeGroup(sites, share) {
 			bySlot[slotOfRank(group, rank)] = s
 		}
 		for _, s := range bySlot {
@@ -83,7 +94,7 @@ type site struct {
 }
 
 // placeGroup returns the hosts of one more group, the best leader first.
-func placeGroup(sites []*site) []*site {
+func placeGroup(sites []*site, zoneShare int) []*site {
 	leader := slices.MinFunc(sites, func(a, b *site) int {
 		return cmp.Or(a.leaders-b.leaders, a.voters-b.voters)
 	})
@@ -92,7 +103,7 @@ func placeGroup(sites []*site) []*site {
 	chosen := []*site{leader}
 	for len(chosen) < Slots {
 		next := slices.MinFunc(sites, func(a, b *site) int {
-			costA, costB := a.cost(chosen), b.cost(chosen)
+			costA, costB := a.cost(chosen, zoneShare), b.cost(chosen, zoneShare)
 			return slices.Compare(costA[:], costB[:])
 		})
 		next.voters++
@@ -102,16 +113,13 @@ func placeGroup(sites []*site) []*site {
 		}
 		chosen = append(chosen, next)
 	}
-	slices.SortStableFunc(chosen[1:], func(a, b *site) int { return leader.heirs[a] - leader.heirs[b] })
 	leader.heirs[chosen[1]]++
 	return chosen
 }
 
-// cost ranks s as the next host of a group, the gravest objection first. The
-// last one varies who serves with whom, so that a failed host's leaders and
-// catch-up traffic fall on many hosts and not on the same four.
-func (s *site) cost(chosen []*site) [4]int {
-	var sameHost, sameZone, familiar int
+// cost ranks s as the next host of a group, the gravest objection first.
+func (s *site) cost(chosen []*site, zoneShare int) [6]int {
+	var sameHost, sameZone, familiar, inherits int
 	for _, other := range chosen {
 		if other == s {
 			sameHost++
@@ -119,7 +127,11 @@ func (s *site) cost(chosen []*site) [4]int {
 		if other.Zone == s.Zone {
 			sameZone++
 		}
+		// Varying who serves with whom spreads a failed host's catch-up traffic.
 		familiar += s.shares[other]
 	}
-	return [...]int{sameHost, sameZone, s.voters, familiar}
+	if len(chosen) == 1 { // s would lead once the first has failed
+		inherits = chosen[0].heirs[s]
+	}
+	return [...]int{sameHost, sameZone / zoneShare, inherits, sameZone, s.voters, familiar}
 }

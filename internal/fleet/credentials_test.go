@@ -1,0 +1,150 @@
+package fleet
+
+import (
+	"crypto/tls"
+	"errors"
+	"net"
+	"os"
+	"testing"
+)
+
+// handshake connects two ends, and returns what the server saw.
+func handshake(client, server *tls.Config) (tls.ConnectionState, error) {
+	listener := must(net.Listen("tcp", "127.0.0.1:0"))
+	defer listener.Close()
+	dialled := make(chan error)
+	go func() {
+		conn, err := tls.Dial("tcp", listener.Addr().String(), client)
+		dialled <- err
+		if err == nil {
+			conn.Close()
+		}
+	}()
+	conn := tls.Server(must(listener.Accept()), server)
+	defer conn.Close()
+	err := errors.Join(conn.Handshake(), <-dialled)
+	return conn.ConnectionState(), err
+}
+
+// copyOf returns a fleet's folder as it would be on another host.
+func copyOf(t *testing.T, c *Config) *Config {
+	dir := t.TempDir()
+	if err := os.CopyFS(dir, os.DirFS(c.Dir)); err != nil {
+		t.Fatal(err)
+	}
+	return must(Load(dir))
+}
+
+func TestPeersLearnEachOthersSlot(t *testing.T) {
+	c := newFleet(t, 2)
+	state, err := handshake(must(c.Credentials(1, 3)).PeerTLS(), must(c.Credentials(0, 0)).PeerTLS())
+	if err != nil {
+		t.Fatal(err)
+	}
+	if got := must(c.Identify(state.PeerCertificates[0])); got != (Voter{1, 3}) {
+		t.Errorf("the peer is %v", got)
+	}
+}
+
+func TestStrangersAreRefused(t *testing.T) {
+	c, other := newFleet(t, 1), newFleet(t, 1)
+	ours := must(c.Credentials(0, 0)).PeerTLS()
+	forger := copyOf(t, c)
+	if err := forger.createCredentials(); err != nil {
+		t.Fatal(err)
+	}
+	for want, config := range map[string]*tls.Config{
+		"the certificate is for " + other.Name: must(other.Credentials(0, 1)).PeerTLS(),
+		"unknown authority":                    must(forger.Credentials(0, 1)).PeerTLS(),
+	} {
+		config.VerifyConnection = nil
+		_, err := handshake(config, ours)
+		wantError(t, err, want)
+		_, err = handshake(ours, config)
+		wantError(t, err, want)
+	}
+	_, err := handshake(must(c.DialTLS()), ours)
+	wantError(t, err, "didn't provide a certificate")
+}
+
+func TestStockClientAcceptsVoter(t *testing.T) {
+	c := newFleet(t, 1)
+	for _, name := range []string{"127.0.0.1", c.ServerName()} {
+		client := &tls.Config{RootCAs: must(readParsed(c.TrustPath(), parseTrust)), ServerName: name}
+		if _, err := handshake(client, must(c.Credentials(0, 0)).ServerTLS()); err != nil {
+			t.Error(err)
+		}
+	}
+}
+
+func TestWrongCertificateIsFoundAtStart(t *testing.T) {
+	c := newFleet(t, 1)
+	if err := os.Rename(c.path(credentialsDir, "g0-s1.pem"), c.path(credentialsDir, "g0-s0.pem")); err != nil {
+		t.Fatal(err)
+	}
+	_, err := c.Credentials(0, 0)
+	wantError(t, err, "the certificate is for g0-s1, and this is g0-s0")
+	_, err = c.Credentials(0, 1)
+	wantError(t, err, "copy it from")
+}
+
+func TestHalfCopiedFilesChangeNothing(t *testing.T) {
+	c := newFleet(t, 1)
+	running, peer := must(c.Credentials(0, 0)), must(copyOf(t, c).Credentials(0, 1))
+	password := must(c.Password())
+	for _, name := range []string{trustFile, passwordsFile, "g0-s0.pem"} {
+		if err := os.Truncate(c.path(credentialsDir, name), 3); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if _, err := handshake(peer.PeerTLS(), running.PeerTLS()); err != nil {
+		t.Error(err)
+	}
+	if !running.Accepts(password) || running.Accepts(password[:3]) {
+		t.Error("the password changed")
+	}
+}
+
+func TestEachRotationStepWorksWithTheOneBefore(t *testing.T) {
+	c := newFleet(t, 1)
+	running := must(c.Credentials(0, 0))
+	original := copyOf(t, c)
+	for i, step := range []func() error{
+		c.RenewCertificates, c.BeginAuthority, c.SwitchAuthority, c.FinishAuthority, c.BeginPassword, c.FinishPassword,
+	} {
+		behind := copyOf(t, c)
+		if err := errors.Join(step(), step()); err != nil {
+			t.Fatalf("step %d: %v", i, err)
+		}
+		lagging := must(behind.Credentials(0, 0))
+		if _, err := handshake(lagging.PeerTLS(), running.PeerTLS()); err != nil {
+			t.Errorf("step %d: %v", i, err)
+		}
+		if !lagging.Accepts(must(c.Password())) {
+			t.Errorf("step %d: a lagging voter refuses the password", i)
+		}
+		if held := running.Holding(); held == lagging.Holding() || held != must(c.Credentials(0, 0)).Holding() {
+			t.Errorf("step %d: the running voter did not follow", i)
+		}
+	}
+	stale := must(original.Credentials(0, 1)).PeerTLS()
+	stale.VerifyConnection = nil
+	_, err := handshake(stale, running.PeerTLS())
+	wantError(t, err, "unknown authority")
+	if running.Accepts(must(original.Password())) {
+		t.Error("the old password still works")
+	}
+}
+
+func TestRotationStepsCannotBeSkipped(t *testing.T) {
+	c := newFleet(t, 1)
+	wantError(t, c.SwitchAuthority(), "begin` first")
+	if err := c.BeginAuthority(); err != nil {
+		t.Fatal(err)
+	}
+	wantError(t, c.FinishAuthority(), "switch` first")
+	if err := c.SwitchAuthority(); err != nil {
+		t.Fatal(err)
+	}
+	wantError(t, c.BeginAuthority(), "finish` first")
+}

@@ -1,0 +1,54 @@
+package fleet
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// formedFile lists the groups that were formed from this folder. Five empty
+// disks look the same in a new group and after a disaster, so only the
+// operator's side can remember the difference.
+const formedFile = "formed"
+
+// Formed returns the groups that are on record as formed.
+func (c *Config) Formed() (map[int]bool, error) {
+	text, err := os.ReadFile(c.path(formedFile))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	formed := map[int]bool{}
+	for _, field := range strings.Fields(string(text)) {
+		group, err := strconv.Atoi(field)
+		if err != nil || c.Has(group, 0) != nil {
+			return nil, fmt.Errorf("%s has %q: it must list the numbers of the groups that were formed", c.path(formedFile), field)
+		}
+		formed[group] = true
+	}
+	return formed, nil
+}
+
+// RecordFormed adds groups to the record.
+func (c *Config) RecordFormed(groups ...int) error {
+	formed, err := c.Formed()
+	if err != nil {
+		return err
+	}
+	before := len(formed)
+	for _, group := range groups {
+		formed[group] = true
+	}
+	if len(formed) == before {
+		return nil
+	}
+	var text []byte
+	for _, group := range slices.Sorted(maps.Keys(formed)) {
+		text = fmt.Appendln(text, group)
+	}
+	return writeFiles(c.Dir, file{formedFile, text, public})
+}

@@ -1,0 +1,192 @@
+// Package supervisor keeps many child processes running.
+//
+// One goroutine starts and reaps them all. os/exec would hold a thread for
+// each child that it waits for, which is 2,000 threads for a full fleet.
+// The price is that Run reaps every child of this process, so a program that
+// calls it must start no others.
+package supervisor
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/signal"
+	"runtime"
+	"slices"
+	"syscall"
+	"time"
+)
+
+const (
+	// A child that dies is started again after a delay, which doubles each
+	// time until it has run for settled.
+	firstDelay   = 100 * time.Millisecond
+	longestDelay = 5 * time.Second
+	settled      = 10 * time.Second
+)
+
+// Child is a program to keep running.
+type Child struct {
+	Name string
+	// Args begins with the path of the program.
+	Args []string
+	// Log is the file that its output is appended to.
+	Log string
+}
+
+// Exit tells of a child that died unasked, or could not be started.
+type Exit struct {
+	Child
+	// Cause is the signal that killed it, or else the last line that it wrote.
+	Cause string
+	// Streak counts its deaths since it last ran for long, this one included.
+	Streak int
+	// Failed is set if it gave up by itself, and no signal ended it.
+	Failed bool
+}
+
+// Supervisor runs a fixed set of children.
+type Supervisor struct {
+	Children []Child
+	// Env is the children's environment.
+	Env []string
+	// Grace is how long a child has between SIGTERM and SIGKILL.
+	Grace time.Duration
+	// Exited is called on Run's goroutine.
+	Exited func(Exit)
+
+	running map[int]*process // by pid
+	waiting []*process       // to be started, the earliest first
+}
+
+type process struct {
+	Child
+	startAt time.Time // the last start, or the next if waiting
+	streak  int
+}
+
+// Run starts the children and restarts any that dies, until ctx ends. Then it
+// stops them, and returns when all are gone. If this process is killed, so are they.
+func (s *Supervisor) Run(ctx context.Context) {
+	// Linux sends the parent-death signal when the forking thread ends.
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	deaths := make(chan os.Signal, 1)
+	signal.Notify(deaths, syscall.SIGCHLD)
+	defer signal.Stop(deaths)
+
+	s.running = map[int]*process{}
+	for _, c := range s.Children {
+		s.waiting = append(s.waiting, &process{Child: c})
+	}
+	for ctx.Err() == nil {
+		var due <-chan time.Time
+		if len(s.waiting) > 0 {
+			due = time.After(time.Until(s.waiting[0].startAt))
+		}
+		select {
+		case <-due:
+			s.startNext()
+		case <-deaths:
+			s.reap(func(p *process, status syscall.WaitStatus) {
+				if ctx.Err() == nil {
+					s.restartLater(p, causeOf(p, status), status.Exited() && status.ExitStatus() != 0)
+				}
+			})
+		case <-ctx.Done():
+		}
+	}
+	s.stopAll(deaths)
+}
+
+func (s *Supervisor) startNext() {
+	p := s.waiting[0]
+	s.waiting = s.waiting[1:]
+	p.startAt = time.Now()
+	pid, err := s.spawn(p.Child)
+	if err != nil {
+		s.restartLater(p, err.Error(), true)
+		return
+	}
+	s.running[pid] = p
+}
+
+func (s *Supervisor) spawn(c Child) (pid int, err error) {
+	log, err := openLog(c.Log)
+	if err != nil {
+		return 0, err
+	}
+	defer log.Close()
+	null, err := os.Open(os.DevNull)
+	if err != nil {
+		return 0, err
+	}
+	defer null.Close()
+	pid, err = syscall.ForkExec(c.Args[0], c.Args, &syscall.ProcAttr{
+		Env:   s.Env,
+		Files: []uintptr{null.Fd(), log.Fd(), log.Fd()},
+		Sys:   &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL},
+	})
+	if err != nil {
+		return 0, fmt.Errorf("starting %s: %w", c.Args[0], err)
+	}
+	return pid, nil
+}
+
+// reap collects every child that has died. Signals merge, so one may stand for many.
+func (s *Supervisor) reap(died func(*process, syscall.WaitStatus)) {
+	for {
+		var status syscall.WaitStatus
+		pid, _ := syscall.Wait4(-1, &status, syscall.WNOHANG, nil)
+		if pid <= 0 {
+			return
+		}
+		if p, ok := s.running[pid]; ok {
+			delete(s.running, pid)
+			died(p, status)
+		}
+	}
+}
+
+func causeOf(p *process, status syscall.WaitStatus) string {
+	switch {
+	case status.Signaled():
+		return status.Signal().String()
+	case status.ExitStatus() == 0:
+		return "stopped cleanly"
+	}
+	return fmt.Sprintf("exit status %d: %s", status.ExitStatus(), lastLine(p.Log))
+}
+
+func (s *Supervisor) restartLater(p *process, cause string, failed bool) {
+	if time.Since(p.startAt) >= settled {
+		p.streak = 0
+	}
+	const doublings = 16 // far beyond longestDelay, and far from overflow
+	p.startAt = time.Now().Add(min(firstDelay<<min(p.streak, doublings), longestDelay))
+	p.streak++
+	at, _ := slices.BinarySearchFunc(s.waiting, p, func(a, b *process) int { return a.startAt.Compare(b.startAt) })
+	s.waiting = slices.Insert(s.waiting, at, p)
+	s.Exited(Exit{Child: p.Child, Cause: cause, Streak: p.streak, Failed: failed})
+}
+
+func (s *Supervisor) stopAll(deaths <-chan os.Signal) {
+	s.signalAll(syscall.SIGTERM)
+	s.signalAll(syscall.SIGCONT) // a frozen child would sit out the grace period
+	overdue := time.After(s.Grace)
+	for len(s.running) > 0 {
+		select {
+		case <-deaths:
+			s.reap(func(*process, syscall.WaitStatus) {})
+		case <-overdue:
+			s.signalAll(syscall.SIGKILL)
+		}
+	}
+}
+
+// signalAll cannot hit a stranger: a pid is not reused until it has been reaped.
+func (s *Supervisor) signalAll(sig syscall.Signal) {
+	for pid := range s.running {
+		_ = syscall.Kill(pid, sig)
+	}
+}
