@@ -1,0 +1,135 @@
+package rig
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+)
+
+// Eventually returns nil as soon as condition does, or its last error once the
+// fleet's patience has run out.
+func (f *Fleet) Eventually(condition func() error) error {
+	ctx, cancel := context.WithTimeout(f.t.Context(), f.Patience)
+	defer cancel()
+	for pause := 5 * time.Millisecond; ; pause = min(2*pause, 100*time.Millisecond) {
+		err := condition()
+		if err == nil {
+			return nil
+		}
+		select {
+		case <-time.After(pause):
+		case <-ctx.Done():
+			return fmt.Errorf("not so after %v: %w", f.Patience, err)
+		}
+	}
+}
+
+// Await is Eventually for a condition that must come true.
+func (f *Fleet) Await(what string, condition func() error) {
+	f.t.Helper()
+	if err := f.Eventually(condition); err != nil {
+		f.t.Fatalf("waiting until %s: %v", what, err)
+	}
+}
+
+// Throughout insists that a condition holds whenever it is looked at, for a while.
+func (f *Fleet) Throughout(d time.Duration, what string, condition func() error) {
+	f.t.Helper()
+	for end := time.Now().Add(d); time.Now().Before(end); time.Sleep(20 * time.Millisecond) {
+		if err := condition(); err != nil {
+			f.t.Fatalf("expected that %s: %v", what, err)
+		}
+	}
+}
+
+// AwaitReady waits until each process has been ready.
+func (f *Fleet) AwaitReady(processes ...*Process) {
+	f.t.Helper()
+	f.Await("all are ready", AreReady(processes...))
+}
+
+// AwaitState waits until each process has been in a state.
+func (f *Fleet) AwaitState(state State, processes ...*Process) {
+	f.t.Helper()
+	f.Await("all are "+string(state), AreIn(state, processes...))
+}
+
+// Leader waits until one of the processes leads their group and is ready.
+func (f *Fleet) Leader(among ...*Process) *Process {
+	f.t.Helper()
+	var leader *Process
+	f.Await("there is a leader", func() error {
+		for _, leader = range among {
+			if status, _ := leader.Status(); status.Role == "leader" && leader.Ready() == nil {
+				return nil
+			}
+		}
+		return fmt.Errorf("none of %v leads", among)
+	})
+	return leader
+}
+
+// Followers returns the processes other than their Leader.
+func (f *Fleet) Followers(among ...*Process) []*Process {
+	f.t.Helper()
+	var followers []*Process
+	leader := f.Leader(among...)
+	for _, p := range among {
+		if p != leader {
+			followers = append(followers, p)
+		}
+	}
+	return followers
+}
+
+// AreReady is the condition that each process has been seen ready.
+func AreReady(processes ...*Process) func() error {
+	return each(processes, func(p *Process) error {
+		if err := p.Ready(); err != nil {
+			status, _ := p.Status()
+			return fmt.Errorf("is %v: %w", status, err)
+		}
+		return nil
+	})
+}
+
+// AreIn is the condition that each process has been seen in a state.
+func AreIn(state State, processes ...*Process) func() error {
+	return each(processes, func(p *Process) error {
+		status, err := p.Status()
+		if err == nil && status.State != state {
+			err = fmt.Errorf("is %v", status)
+		}
+		return err
+	})
+}
+
+// NoneReady is the condition that each process is running, and is not ready now.
+func NoneReady(processes ...*Process) func() error {
+	return func() error {
+		return each(processes, func(p *Process) error {
+			if p.Ready() == nil {
+				return errors.New("is ready")
+			}
+			return nil
+		})()
+	}
+}
+
+// each makes a condition that remembers which processes have passed, so that a
+// wait for thousands asks most of them once.
+func each(processes []*Process, test func(*Process) error) func() error {
+	return func() error {
+		for ; len(processes) > 0; processes = processes[1:] {
+			p := processes[0]
+			if !p.Running() {
+				return fmt.Errorf("%v has exited:\n%s", p, p.LogTail())
+			}
+			if err := test(p); err != nil {
+				return fmt.Errorf("%v %w", p, err)
+			}
+		}
+		return nil
+	}
+}

@@ -1,0 +1,226 @@
+// Package rig runs a fleet as real `muster serve` processes on this machine, and
+// mistreats them: it kills, pauses, copies and partitions. The process-level
+// tests and `muster drill` are both scripts over it.
+//
+// A rig sees a voter only as an operator would, through its flags, signals,
+// log and ports. No child outlives it, however it ends.
+//
+// Scripts read best without error handling, so a step that fails calls
+// T.Fatalf, as in a test. Use a Fleet from the goroutine that runs the script.
+package rig
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"time"
+
+	"example.com/muster/internal/fleet"
+)
+
+const (
+	loopback = "127.0.0.1"
+
+	// defaultPatience is long so that a busy machine fails no wait. How fast
+	// things happen is a matter for benchmarks.
+	defaultPatience = 90 * time.Second
+)
+
+// T is the script's master. A *testing.T will do.
+type T interface {
+	Helper()
+	Context() context.Context
+	// Fatalf must not return.
+	Fatalf(format string, args ...any)
+}
+
+// Options describe a fleet. Only Binary and Root are needed.
+type Options struct {
+	Binary   string // the muster program
+	Root     string // a directory for the fleet's folder, its copies and its logs
+	Groups   int    // default 1
+	Settings fleet.Settings
+	Env      []string      // added to each voter's environment
+	Patience time.Duration // how long a wait may take
+	// Network, if set, puts the voters on its first five hosts, not on loopback.
+	Network *Network
+	// Started, if set, is told of every process as it starts.
+	Started func(*Process)
+}
+
+// A Fleet is a fleet's folder, and every process that was started from it.
+type Fleet struct {
+	Options
+	Config *fleet.Config
+
+	t         T
+	web       *web
+	ports     []*Ports
+	spare     []int // reserved ports that no voter has had yet
+	dirs      int
+	processes []*Process
+	starts    map[fleet.Voter]int
+}
+
+// New writes a fleet's folder, and starts nothing.
+func New(t T, o Options) *Fleet {
+	t.Helper()
+	o.Groups = max(o.Groups, 1)
+	if o.Patience == 0 {
+		o.Patience = defaultPatience
+	}
+	f := &Fleet{Options: o, t: t, starts: map[fleet.Voter]int{}}
+	layout := fleet.Options{Groups: o.Groups, Settings: o.Settings}
+	layout.BasePort = f.reserve(o.Groups * fleet.Slots * fleet.PortsPerVoter)
+	if o.Network != nil {
+		for _, host := range o.Network.Hosts[:fleet.Slots] {
+			layout.Hosts = append(layout.Hosts, fleet.Host{Name: host})
+		}
+	}
+	var err error
+	f.Config, err = fleet.Init(filepath.Join(o.Root, "fleet"), layout)
+	f.must(err)
+	f.web, err = newWeb(f.Config)
+	f.must(err)
+	f.must(os.MkdirAll(f.LogDir(), 0o755))
+	return f
+}
+
+// Boot starts every voter at home, forms the groups and waits until all are
+// ready. It returns the processes by group and slot.
+func (f *Fleet) Boot() [][]*Process {
+	f.t.Helper()
+	groups := make([][]*Process, f.Groups)
+	for v := range f.Config.All() {
+		groups[v.Group] = append(groups[v.Group], f.Start(f.Home(v.Group, v.Slot)))
+	}
+	f.AwaitState(Unformed, f.processes...)
+	f.MustRun("form")
+	f.AwaitReady(f.processes...)
+	return groups
+}
+
+// Home returns where fleet.toml puts a voter.
+func (f *Fleet) Home(group, slot int) Place {
+	f.t.Helper()
+	host, port, err := fleet.SplitAddr(f.Config.Addr(group, slot))
+	f.must(err)
+	return Place{Group: group, Slot: slot, Data: f.Config.DataDir(group, slot), Host: host, Port: port}
+}
+
+// Beside returns a place like the given one, on ports that have not been used.
+func (f *Fleet) Beside(place Place) Place {
+	f.t.Helper()
+	if len(f.spare) == 0 {
+		first := f.reserve(blockPorts)
+		for port := first; port < first+blockPorts; port += fleet.PortsPerVoter {
+			f.spare = append(f.spare, port)
+		}
+	}
+	place.Port, f.spare = f.spare[0], f.spare[1:]
+	return place
+}
+
+// EmptyDir makes a data directory with nothing in it.
+func (f *Fleet) EmptyDir() string {
+	f.t.Helper()
+	f.dirs++
+	dir := filepath.Join(f.Root, "disks", strconv.Itoa(f.dirs))
+	f.must(os.MkdirAll(dir, 0o700))
+	return dir
+}
+
+// LogDir is where every process's output is kept.
+func (f *Fleet) LogDir() string { return filepath.Join(f.Root, "logs") }
+
+// Start starts a voter, and does not wait for it.
+func (f *Fleet) Start(place Place) *Process {
+	f.t.Helper()
+	voter := fleet.Voter{Group: place.Group, Slot: place.Slot}
+	f.starts[voter]++
+	p := &Process{Place: place, Name: fmt.Sprintf("%v.%d", voter, f.starts[voter]), fleet: f, exited: make(chan struct{})}
+	p.cmd = exec.Command(f.Binary, append([]string{"serve", "--dir", f.Config.Dir}, place.Flags()...)...)
+	p.cmd.Env = append(os.Environ(), f.Env...)
+	from := localSpawner()
+	if f.Network != nil {
+		from = f.Network.spawners[place.Host]
+	}
+	f.must(p.launch(from))
+	f.processes = append(f.processes, p)
+	if f.Started != nil {
+		f.Started(p)
+	}
+	return p
+}
+
+// Run runs a subcommand of muster on this fleet, and returns all that it printed.
+// It is the one method that any goroutine may call.
+func (f *Fleet) Run(subcommand string, args ...string) (string, error) {
+	ctx, cancel := context.WithTimeout(f.t.Context(), 2*f.Patience)
+	defer cancel()
+	var out bytes.Buffer
+	cmd := exec.CommandContext(ctx, f.Binary, append([]string{subcommand, "--dir", f.Config.Dir}, args...)...)
+	cmd.Stdout, cmd.Stderr = &out, &out
+	err := Spawn(cmd)
+	if err == nil {
+		err = cmd.Wait()
+	}
+	if err != nil {
+		err = fmt.Errorf("muster %s %q: %w\n%s", subcommand, args, err, &out)
+	}
+	return out.String(), err
+}
+
+// MustRun is Run for a subcommand that must succeed.
+func (f *Fleet) MustRun(subcommand string, args ...string) string {
+	f.t.Helper()
+	out, err := f.Run(subcommand, args...)
+	f.must(err)
+	return out
+}
+
+// Replace gives a slot to a claimant, as an operator would, and waits until it is seated.
+func (f *Fleet) Replace(with *Process) error {
+	_, err := f.Run("replace", "--group", strconv.Itoa(with.Group), "--slot", strconv.Itoa(with.Slot), "--with", with.Addr())
+	return err
+}
+
+// Processes returns every process that was ever started, in order.
+func (f *Fleet) Processes() []*Process { return f.processes }
+
+// Crashes reports every process that panicked, raced, or ended unasked.
+func (f *Fleet) Crashes() error {
+	var crashes []error
+	for _, p := range f.processes {
+		crashes = append(crashes, p.crash())
+	}
+	return errors.Join(crashes...)
+}
+
+// Close kills every process and gives back the ports. It leaves the files.
+func (f *Fleet) Close() {
+	Kill(f.processes...)
+	for _, ports := range f.ports {
+		ports.Release()
+	}
+}
+
+func (f *Fleet) reserve(n int) int {
+	f.t.Helper()
+	ports, err := ReservePorts(n)
+	f.must(err)
+	f.ports = append(f.ports, ports)
+	return ports.First
+}
+
+func (f *Fleet) must(err error) {
+	f.t.Helper()
+	if err != nil {
+		f.t.Fatalf("%v", err)
+	}
+}

@@ -1,0 +1,264 @@
+package rig
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+)
+
+// A Place is all that a voter is told when it starts.
+type Place struct {
+	Group, Slot int
+	Data        string
+	Host        string
+	Port        int
+}
+
+// Addr is the address for clients.
+func (p Place) Addr() string { return net.JoinHostPort(p.Host, strconv.Itoa(p.Port)) }
+
+// Flags are the arguments of `muster serve` that put a voter here.
+func (p Place) Flags() []string {
+	return []string{
+		"--group", strconv.Itoa(p.Group), "--slot", strconv.Itoa(p.Slot), "--data", p.Data,
+		"--host", p.Host, "--bind", p.Host, "--port", strconv.Itoa(p.Port),
+	}
+}
+
+// On returns the same place with another data directory.
+func (p Place) On(data string) Place {
+	p.Data = data
+	return p
+}
+
+// A Process is one run of `muster serve`. A restart is another Process.
+type Process struct {
+	Place
+	Name string // like g0-s2.3, for the third process of group 0, slot 2
+
+	fleet  *Fleet
+	cmd    *exec.Cmd
+	exited chan struct{}
+	doomed atomic.Bool // its exit is expected
+
+	mu      sync.Mutex
+	watches []watch
+}
+
+// A watch waits for one line of a process's log.
+type watch struct {
+	match func(line string) bool
+	then  func()
+}
+
+func (p *Process) String() string { return p.Name }
+
+// Pid returns the operating system's number for the process.
+func (p *Process) Pid() int { return p.cmd.Process.Pid }
+
+// Exited is closed once the process has ended and its log is complete.
+func (p *Process) Exited() <-chan struct{} { return p.exited }
+
+// Running reports whether the process exists, paused or not.
+func (p *Process) Running() bool {
+	select {
+	case <-p.exited:
+		return false
+	default:
+		return true
+	}
+}
+
+// Kill ends the process as kill -9 does, and waits until it is gone.
+func (p *Process) Kill() { Kill(p) }
+
+// Kill ends processes as nearly at once as it can: none gets to see another die.
+func Kill(processes ...*Process) {
+	for _, p := range processes {
+		p.signal(syscall.SIGSTOP)
+	}
+	for _, p := range processes {
+		p.doomed.Store(true)
+		p.signal(syscall.SIGKILL)
+	}
+	for _, p := range processes {
+		<-p.exited
+	}
+}
+
+// Term sends SIGTERM, and insists on a clean exit.
+func (p *Process) Term() {
+	p.fleet.t.Helper()
+	p.fleet.Term(p)
+}
+
+// Term sends SIGTERM to processes all at once, and insists on clean exits.
+func (f *Fleet) Term(processes ...*Process) {
+	f.t.Helper()
+	for _, p := range processes {
+		p.doomed.Store(true)
+		p.signal(syscall.SIGTERM)
+	}
+	for _, p := range processes {
+		if code := p.AwaitExit(); code != 0 {
+			f.t.Fatalf("%v exited with %v after SIGTERM:\n%s", p, p.cmd.ProcessState, p.LogTail())
+		}
+	}
+}
+
+// AwaitExit waits for the process to end by itself, and returns its exit code.
+func (p *Process) AwaitExit() int {
+	p.fleet.t.Helper()
+	p.doomed.Store(true)
+	p.fleet.Await(p.Name+" exits", func() error {
+		if p.Running() {
+			return fmt.Errorf("pid %d is still there", p.Pid())
+		}
+		return nil
+	})
+	return p.cmd.ProcessState.ExitCode()
+}
+
+// Restart kills the process, if it still runs, and starts another in its place.
+func (p *Process) Restart() *Process {
+	p.fleet.t.Helper()
+	p.Kill()
+	return p.fleet.Start(p.Place)
+}
+
+// Pause freezes the process with SIGSTOP. On return it runs no more instructions.
+func (p *Process) Pause() {
+	p.signal(syscall.SIGSTOP)
+	for p.Running() && !p.frozen() {
+		time.Sleep(time.Millisecond)
+	}
+}
+
+// Resume wakes a paused process.
+func (p *Process) Resume() { p.signal(syscall.SIGCONT) }
+
+// Backup returns a copy of the data directory as it was at one instant, like a
+// snapshot of a volume. A paused process stays paused.
+func (p *Process) Backup() string {
+	p.fleet.t.Helper()
+	if !p.frozen() {
+		p.Pause()
+		defer p.Resume()
+	}
+	return p.fleet.Copy(p.Data)
+}
+
+// frozen reports whether every thread has stopped. One that is inside a system
+// call, such as a write, finishes it first.
+func (p *Process) frozen() bool {
+	threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/status", p.Pid()))
+	for _, thread := range threads {
+		status, err := os.ReadFile(thread)
+		if err == nil && !strings.Contains(string(status), "State:\tT") {
+			return false
+		}
+	}
+	return len(threads) > 0
+}
+
+// signal can fail only because the process has gone, which Fleet.Crashes reports.
+func (p *Process) signal(s syscall.Signal) { _ = p.cmd.Process.Signal(s) }
+
+// OnLog calls then, once, as soon as the process logs a line that matches. The
+// process runs on meanwhile, so it may be a little further by then.
+func (p *Process) OnLog(match func(line string) bool, then func()) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.watches = append(p.watches, watch{match, then})
+}
+
+// Log returns all that the process has printed.
+func (p *Process) Log() string {
+	text, _ := os.ReadFile(p.logPath())
+	return string(text)
+}
+
+// LogTail returns the end of the log, for a failure message.
+func (p *Process) LogTail() string {
+	const lines = 12
+	all := strings.SplitAfter(p.Log(), "\n")
+	return strings.Join(all[max(0, len(all)-lines-1):], "")
+}
+
+func (p *Process) logPath() string { return filepath.Join(p.fleet.LogDir(), p.Name+".log") }
+
+// launch starts the program, and a goroutine that keeps its log and reaps it.
+func (p *Process) launch(from spawner) error {
+	log, err := os.Create(p.logPath())
+	if err != nil {
+		return err
+	}
+	output, err := p.cmd.StderrPipe()
+	if err == nil {
+		p.cmd.Stdout = p.cmd.Stderr
+		err = from.start(p.cmd)
+	}
+	if err != nil {
+		log.Close()
+		return err
+	}
+	go func() {
+		defer close(p.exited)
+		p.follow(io.TeeReader(output, log))
+		log.Close()
+		_ = p.cmd.Wait() // the outcome is in ProcessState
+	}()
+	return nil
+}
+
+func (p *Process) follow(output io.Reader) {
+	lines := bufio.NewReader(output)
+	for {
+		line, err := lines.ReadString('\n')
+		if err != nil {
+			return
+		}
+		for _, then := range p.takeWatches(line) {
+			then()
+		}
+	}
+}
+
+func (p *Process) takeWatches(line string) (due []func()) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	rest := p.watches[:0]
+	for _, w := range p.watches {
+		if w.match(line) {
+			due = append(due, w.then)
+		} else {
+			rest = append(rest, w)
+		}
+	}
+	p.watches = rest
+	return due
+}
+
+// crash says what went wrong, if the process ended unasked or the race detector spoke.
+func (p *Process) crash() error {
+	log := p.Log()
+	for _, sign := range []string{"\npanic: ", "\nfatal error: ", "\nWARNING: DATA RACE"} {
+		if _, rest, found := strings.Cut("\n"+log, sign); found {
+			return fmt.Errorf("%v crashed:%s%.4000s", p, sign, rest)
+		}
+	}
+	if !p.Running() && !p.doomed.Load() {
+		return fmt.Errorf("%v ended unasked with %v:\n%s", p, p.cmd.ProcessState, p.LogTail())
+	}
+	return nil
+}

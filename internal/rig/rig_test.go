@@ -1,0 +1,82 @@
+package rig
+
+import (
+	"net"
+	"os"
+	"path/filepath"
+	"strconv"
+	"sync"
+	"testing"
+)
+
+func TestReservedPortsNeverOverlap(t *testing.T) {
+	const holders, each = 20, 40
+	var mu sync.Mutex
+	taken := map[int]bool{}
+	var all sync.WaitGroup
+	for range holders {
+		all.Go(func() {
+			ports, err := ReservePorts(each)
+			if err != nil {
+				t.Error(err)
+				return
+			}
+			t.Cleanup(ports.Release)
+			mu.Lock()
+			defer mu.Unlock()
+			for port := ports.First; port < ports.First+each; port++ {
+				if taken[port] || port < firstPort || port >= lastPort {
+					t.Errorf("port %d was given twice, or is out of range", port)
+				}
+				taken[port] = true
+			}
+		})
+	}
+	all.Wait()
+}
+
+func TestABlockWithAStrangerInItIsPassedOver(t *testing.T) {
+	ports, err := ReservePorts(1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	first := ports.First
+	stranger, err := net.Listen("tcp", net.JoinHostPort(loopback, strconv.Itoa(first+7)))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer stranger.Close()
+	ports.Release()
+	if ports.extend((first - firstPort) / blockPorts) {
+		t.Fatal("reserved a block in which another program listens")
+	}
+}
+
+func TestALinkedTreeSharesFilesAndACopyDoesNot(t *testing.T) {
+	f := New(t, Options{Root: t.TempDir()})
+	defer f.Close()
+	write := func(dir, text string) {
+		f.must(os.MkdirAll(filepath.Join(dir, "sub"), 0o700))
+		f.must(os.WriteFile(filepath.Join(dir, "sub", "log"), []byte(text), 0o600))
+	}
+	expect := func(dir, want string) {
+		t.Helper()
+		if got, _ := os.ReadFile(filepath.Join(dir, "sub", "log")); string(got) != want {
+			t.Errorf("%s holds %q, want %q", dir, got, want)
+		}
+	}
+	original := f.EmptyDir()
+	write(original, "old")
+	copied, linked := f.Copy(original), f.HardLink(original)
+	write(original, "new")
+	expect(copied, "old")
+	expect(linked, "new")
+
+	f.Swap(original, copied)
+	expect(original, "old")
+	f.Overwrite(copied, original) // in place, so the link sees it
+	expect(linked, "old")
+	f.Wipe(copied)
+	expect(copied, "")
+	expect(linked, "old")
+}

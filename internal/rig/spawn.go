@@ -1,0 +1,48 @@
+package rig
+
+import (
+	"os/exec"
+	"runtime"
+	"sync"
+	"syscall"
+)
+
+// A spawner starts programs from one operating-system thread that lives as
+// long as this process. Linux ties two things to the thread that forks: the
+// signal that a child gets when its parent dies, which is how no voter outlives
+// a rig that crashed, and the network namespace that the child starts in.
+type spawner chan func()
+
+var localSpawner = sync.OnceValue(newSpawner)
+
+func newSpawner() spawner {
+	s := make(spawner)
+	go func() {
+		runtime.LockOSThread()
+		for f := range s {
+			f()
+		}
+	}()
+	return s
+}
+
+// do runs f on the spawner's thread.
+func (s spawner) do(f func() error) error {
+	done := make(chan error)
+	s <- func() { done <- f() }
+	return <-done
+}
+
+// start starts cmd in a process group of its own, so that Ctrl-C reaches the
+// rig alone and it can stop its children in good order.
+func (s spawner) start(cmd *exec.Cmd) error {
+	if cmd.SysProcAttr == nil {
+		cmd.SysProcAttr = new(syscall.SysProcAttr)
+	}
+	cmd.SysProcAttr.Pdeathsig = syscall.SIGKILL
+	cmd.SysProcAttr.Setpgid = true
+	return s.do(cmd.Start)
+}
+
+// Spawn is cmd.Start for a program that must not outlive this one.
+func Spawn(cmd *exec.Cmd) error { return localSpawner().start(cmd) }
