@@ -70,7 +70,7 @@ func (g *Gossip) Publish(r Route) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if r != g.node.own {
-		g.node.publish(r)
+		g.node.publish(time.Since(g.started), r)
 		g.current.Store(g.node.snapshot())
 		g.wakeAt(0)
 	}

@@ -92,18 +92,20 @@ func (n *node) addrsOf(voters ...int) []string {
 }
 
 // publish records what this voter knows at first hand.
-func (n *node) publish(r Route) {
+func (n *node) publish(now time.Duration, r Route) {
 	if r.usable() {
 		n.own = r
-		n.correct()
+		n.correct(now)
 	}
 }
 
 // correct puts this voter's own knowledge in the map, but only if the map is
 // wrong without it. A fleet that is as fleet.toml describes it has no news.
-func (n *node) correct() {
-	if own := n.own; own.usable() && !own.samePlaces(n.current.Routes[n.Group]) {
-		n.learn(groupRoute{n.Group, &own})
+func (n *node) correct(now time.Duration) {
+	listed := n.current.Routes[n.Group]
+	if n.own.usable() && n.own.supersedes(listed) && !n.own.samePlaces(listed) {
+		n.learn(groupRoute{n.Group, new(n.own)})
+		n.hurry(now) // all of the neighbours may be down, and nobody else knows
 	}
 }
 
@@ -130,7 +132,10 @@ func (n *node) receive(now time.Duration, m message) (answer message) {
 	for _, r := range m.routes {
 		n.learn(r)
 	}
-	n.correct()
+	n.correct(now)
+	if m.total != 0 && m.total != n.total() {
+		n.nextRepair = min(n.nextRepair, now+doubtGap)
+	}
 	if m.digest != nil {
 		answer = n.compare(m.digest)
 	}
@@ -164,7 +169,7 @@ func (n *node) work(now time.Duration) (letters []letter, wake time.Duration) {
 }
 
 func (n *node) rumour() letter {
-	l := letter{to: n.addrsOf(n.neighbours...)}
+	l := letter{to: n.addrsOf(n.neighbours...), message: message{total: n.total()}}
 	for _, group := range slices.Sorted(maps.Keys(n.news)) {
 		l.routes = append(l.routes, groupRoute{group, n.current.Routes[group]})
 	}

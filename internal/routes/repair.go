@@ -7,10 +7,14 @@ import (
 )
 
 const (
-	// A process compares digests soon after it starts or loses its group, and
+	// A process compares digests soon after it starts, moves or makes news, and
 	// then ever less often. The slowest pace is all that an idle fleet costs.
 	minRepairGap = 100 * time.Millisecond
 	maxRepairGap = 5 * time.Second
+
+	// doubtGap is how soon it does so once a rumour shows that a neighbour's map
+	// differs: long enough for the rest of the news to arrive by itself.
+	doubtGap = time.Second
 
 	buckets = 128
 )
@@ -35,6 +39,14 @@ func checksum(group int, r *Route) uint32 {
 	}
 	sum := sha256.Sum256(b)
 	return binary.LittleEndian.Uint32(sum[:])
+}
+
+// total is a checksum of the whole map.
+func (n *node) total() (total uint32) {
+	for _, sum := range n.sums {
+		total ^= sum
+	}
+	return total
 }
 
 // hurry goes back to the quickest pace of repair.

@@ -15,6 +15,7 @@ import (
 //	digest    2  isAnswer:1  128 x hash:4
 //	seeking   3  group:v  addr
 //	seen      4  group:v  addr
+//	total     5  hash:4
 //	addr      length:1  bytes
 //
 // Sizes are in bytes, and v is a uvarint. A route carries an address for each
@@ -35,6 +36,7 @@ const (
 	kindDigest
 	kindSeeking
 	kindSeen
+	kindTotal
 )
 
 var (
@@ -46,6 +48,7 @@ var (
 // datagrams, each of which is a message by itself.
 type message struct {
 	routes  []groupRoute
+	total   uint32 // of the sender's map, after a rumour; zero if absent
 	digest  *digest
 	seeking []groupAddr // "I am here, and cannot find my group"
 	seen    []groupAddr // "try here"
@@ -91,6 +94,9 @@ func (c *codec) encode(m message) [][]byte {
 	var scratch [maxDatagram]byte
 	for _, r := range m.routes {
 		add(c.appendRoute(scratch[:0], r))
+	}
+	if m.total != 0 {
+		add(binary.LittleEndian.AppendUint32(append(scratch[:0], kindTotal), m.total))
 	}
 	if m.digest != nil {
 		add(appendDigest(scratch[:0], m.digest))
@@ -156,6 +162,8 @@ func (c *codec) decode(datagram []byte) (message, error) {
 		switch r.byte() {
 		case kindRoute:
 			m.routes = append(m.routes, r.route())
+		case kindTotal:
+			m.total = r.uint32()
 		case kindDigest:
 			m.digest = r.digest()
 		case kindSeeking:
@@ -195,8 +203,9 @@ func (r *reader) take(n int) []byte {
 	return b
 }
 
-func (r *reader) byte() byte   { return r.take(1)[0] }
-func (r *reader) addr() string { return string(r.take(int(r.byte()))) }
+func (r *reader) byte() byte     { return r.take(1)[0] }
+func (r *reader) uint32() uint32 { return binary.LittleEndian.Uint32(r.take(4)) }
+func (r *reader) addr() string   { return string(r.take(int(r.byte()))) }
 
 func (r *reader) uvarint() uint64 {
 	v, n := binary.Uvarint(r.rest)
@@ -234,7 +243,7 @@ func (r *reader) route() groupRoute {
 func (r *reader) digest() *digest {
 	d := &digest{isAnswer: r.byte() != 0}
 	for i := range d.sums {
-		d.sums[i] = binary.LittleEndian.Uint32(r.take(4))
+		d.sums[i] = r.uint32()
 	}
 	return d
 }

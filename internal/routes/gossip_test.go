@@ -1,0 +1,104 @@
+package routes
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+)
+
+// listen opens a socket and returns the client address that goes with it.
+func listen(t testing.TB, host string) (*net.UDPConn, string) {
+	conn, err := net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { conn.Close() })
+	return conn, fmt.Sprintf("%s:%d", host, conn.LocalAddr().(*net.UDPAddr).Port-1)
+}
+
+func run(t testing.TB, cfg Config, conn *net.UDPConn) *Gossip {
+	cfg.Key = testKey
+	g, err := New(cfg, conn)
+	if err != nil {
+		t.Fatal(err)
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	done := make(chan error)
+	go func() { done <- g.Run(ctx) }()
+	t.Cleanup(func() {
+		cancel()
+		if err := <-done; err != nil {
+			t.Error(err)
+		}
+	})
+	return g
+}
+
+// runFleet starts a Gossip on a real socket for every voter.
+func runFleet(t testing.TB, groups int, host string) (defaults []Route, fleet []*Gossip) {
+	defaults = make([]Route, groups)
+	conns := make([]*net.UDPConn, slots*groups)
+	for i := range conns {
+		conns[i], defaults[i/slots].Members[i%slots] = listen(t, host)
+	}
+	for i, conn := range conns {
+		group, slot := i/slots, i%slots
+		cfg := Config{Defaults: defaults, Group: group, Slot: slot, Addr: defaults[group].Members[slot]}
+		fleet = append(fleet, run(t, cfg, conn))
+	}
+	return defaults, fleet
+}
+
+func eventually(t testing.TB, what string, done func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(time.Minute); !done(); time.Sleep(5 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("gave up waiting until %s", what)
+		}
+	}
+}
+
+func allAgree(fleet []*Gossip, want ...groupRoute) func() bool {
+	return func() bool {
+		fleet = slices.DeleteFunc(slices.Clone(fleet), func(g *Gossip) bool { return agrees(g.Map(), want) })
+		return len(fleet) == 0
+	}
+}
+
+func TestOverRealSockets(t *testing.T) {
+	for _, host := range []string{"127.0.0.1", "localhost"} {
+		t.Run(host, func(t *testing.T) {
+			defaults, fleet := runFleet(t, 4, host)
+
+			// Five new processes for group 1 find each other...
+			var mu sync.Mutex
+			found := make(map[string]bool)
+			moved := elected(defaults[1], 2)
+			for slot := range slots {
+				conn, addr := listen(t, host)
+				g := run(t, Config{Defaults: defaults, Group: 1, Slot: slot, Addr: addr, Found: func(addrs []string) {
+					mu.Lock()
+					defer mu.Unlock()
+					for _, other := range addrs {
+						found[addr+other] = true
+					}
+				}}, conn)
+				g.Seek(true)
+				moved.Members[slot], fleet[slots+slot] = addr, g
+			}
+			eventually(t, "the first finds the rest", func() bool {
+				mu.Lock()
+				defer mu.Unlock()
+				return !slices.ContainsFunc(moved.Members[1:], func(addr string) bool { return !found[moved.Members[0]+addr] })
+			})
+
+			// ...elect a leader, and tell the fleet.
+			fleet[slots+moved.Leader].Publish(moved)
+			eventually(t, "everyone knows", allAgree(fleet, groupRoute{1, &moved}))
+		})
+	}
+}

@@ -1,0 +1,88 @@
+package routes
+
+import (
+	"errors"
+	"math"
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+)
+
+func sampleMessage(defaults []Route) message {
+	r := elected(defaults[1], 2)
+	r.Members[0], r.Members[4] = "elsewhere:9000", ""
+	return message{
+		routes:  []groupRoute{{1, &r}},
+		total:   7,
+		digest:  &digest{isAnswer: true, sums: [buckets]uint32{1, 2, 3}},
+		seeking: []groupAddr{{2, "here:1"}},
+		seen:    []groupAddr{{0, "there:2"}},
+	}
+}
+
+func TestTheLargestRouteFitsInADatagram(t *testing.T) {
+	defaults := testDefaults(16384, 7000)
+	c := newCodec(testKey, defaults)
+	r := Route{Stamp: Stamp{math.MaxUint64, math.MaxUint64 - 1, math.MaxUint64}, Leader: 4}
+	for slot := range slots {
+		r.Members[slot] = strings.Repeat("x", maxAddr)
+	}
+	for _, want := range []message{{routes: []groupRoute{{16383, &r}}}, sampleMessage(defaults)} {
+		datagram := c.encode(want)[0]
+		got, err := c.decode(datagram)
+		if err != nil || len(datagram) > maxDatagram || !reflect.DeepEqual(got, want) {
+			t.Errorf("%d bytes gave %+v, %v; want %+v", len(datagram), got, err, want)
+		}
+	}
+}
+
+func TestOnlyTheFleetsKeyIsHeard(t *testing.T) {
+	defaults := testDefaults(3, 7000)
+	c := newCodec(testKey, defaults)
+	datagram := c.encode(sampleMessage(defaults))[0]
+	forgeries := newCodec([]byte("another fleet's"), defaults).encode(sampleMessage(defaults))
+	for i := range datagram {
+		flipped := slices.Clone(datagram)
+		flipped[i] ^= 1
+		forgeries = append(forgeries, flipped, datagram[:i])
+	}
+	for _, forgery := range forgeries {
+		if _, err := c.decode(forgery); !errors.Is(err, errForged) {
+			t.Fatalf("%x: got %v", forgery, err)
+		}
+	}
+}
+
+// FuzzDatagram signs its input, to get past the first check.
+func FuzzDatagram(f *testing.F) {
+	defaults := testDefaults(3, 7000)
+	c := newCodec(testKey, defaults)
+	sample := sampleMessage(defaults)
+	for _, m := range []message{sample, {routes: sample.routes}, {seeking: sample.seeking, seen: sample.seen}} {
+		datagram := c.encode(m)[0]
+		f.Add(datagram[:len(datagram)-macSize])
+	}
+	f.Fuzz(func(t *testing.T, body []byte) {
+		body = slices.Clip(body[:min(len(body), maxDatagram-macSize)])
+		m, err := c.decode(append(body, c.signature(body)...))
+		if err != nil {
+			return
+		}
+		for _, datagram := range c.encode(m) {
+			if again, err := c.decode(datagram); err != nil || !reflect.DeepEqual(again, m) {
+				t.Fatalf("%+v came back as %+v, %v", m, again, err)
+			}
+		}
+		n := newNode(Config{Defaults: defaults}, rand.New(rand.NewPCG(1, 1)), 0)
+		n.seek(0, true)
+		c.encode(n.receive(0, m))
+		n.work(maxRepairGap)
+		for group, r := range n.current.Routes {
+			if !r.usable() {
+				t.Fatalf("group %d has the route %+v", group, r)
+			}
+		}
+	})
+}
