@@ -4,13 +4,15 @@ import (
 	"fmt"
 
 	"example.com/muster/internal/fleet"
+	"example.com/muster/internal/kube"
 )
 
 type initCmd struct {
 	fleetFlag
 	Groups        int      `required:"" placeholder:"N" help:"How many groups of five voters. It can never change."`
 	BasePort      int      `default:"7000" placeholder:"P" help:"The first port on each host (default: ${default}). A voter takes three."`
-	Hosts         []string `placeholder:"HOST[@ZONE]" help:"The machines to spread the voters over (default: 127.0.0.1 alone)."`
+	Hosts         []string `xor:"where" placeholder:"HOST[@ZONE]" help:"The machines to spread the voters over (default: 127.0.0.1 alone)."`
+	Kubernetes    string   `xor:"where" placeholder:"NAMESPACE" help:"Give the voters the names of pods in this namespace, for \"muster manifests\"."`
 	AllowCrowding bool     `help:"Accept hosts that put two voters of a group on one host, or too many in one zone."`
 
 	RollCall          string `enum:"auto,manual" default:"auto" help:"Whether a group that lost its majority restarts by itself: ${enum}."`
@@ -20,36 +22,55 @@ type initCmd struct {
 }
 
 func (c *initCmd) Run() error {
-	hosts, err := fleet.ParseHosts(c.Hosts)
+	options, err := c.options()
 	if err != nil {
 		return err
 	}
-	if len(hosts) > 0 && !c.AllowCrowding {
-		if err := fleet.CheckSpread(hosts); err != nil {
-			return fmt.Errorf("%w, or pass --allow-crowding", err)
-		}
-	}
-	f, err := fleet.Init(c.Dir, fleet.Options{
-		Groups: c.Groups, Hosts: hosts, BasePort: c.BasePort,
-		Settings: fleet.Settings{
-			RollCall: c.RollCall, SupersededStorage: c.SupersededStorage,
-			ClientTLS: c.ClientTLS, ClientPassword: c.ClientPassword,
-		},
-	})
+	f, err := fleet.Init(c.Dir, options)
 	if err != nil {
 		return err
 	}
 	fmt.Printf("Wrote %s to %s: %d voters in groups of five.\n", f.Name, c.Dir, f.Groups*fleet.Slots)
-	if len(hosts) == 0 {
-		fmt.Printf("Next: muster up --dir %s\n", c.Dir)
-		return nil
-	}
-	if len(fleet.Zones(hosts)) == 2 {
+	if len(fleet.Zones(options.Hosts)) == 2 {
 		fmt.Println("With two zones, one holds a majority of each group: it takes three to survive the loss of any.")
 	}
-	fmt.Printf(`Next: copy fleet.toml and credentials/ to each host, keeping operator/ to yourself. Then
+	switch {
+	case c.Kubernetes != "":
+		fmt.Printf(`Next:
+  muster manifests --dir %s --image IMAGE | kubectl apply -f -
+  kubectl -n %s exec operator-0 -- muster form
+`, c.Dir, c.Kubernetes)
+	case len(c.Hosts) > 0:
+		fmt.Printf(`Next: copy fleet.toml and credentials/ to each host, keeping operator/ to yourself. Then
   on each host:  muster up --dir %[1]s --host NAME
   here, once:    muster form --dir %[1]s
 `, c.Dir)
+	default:
+		fmt.Printf("Next: muster up --dir %s\n", c.Dir)
+	}
 	return nil
+}
+
+func (c *initCmd) options() (fleet.Options, error) {
+	o := fleet.Options{
+		Groups: c.Groups, BasePort: c.BasePort,
+		Settings: fleet.Settings{
+			RollCall: c.RollCall, SupersededStorage: c.SupersededStorage,
+			ClientTLS: c.ClientTLS, ClientPassword: c.ClientPassword,
+		},
+	}
+	if err := fleet.CheckGroups(c.Groups); err != nil {
+		return o, err
+	}
+	if c.Kubernetes != "" {
+		o.Voters = kube.Addresses(c.Groups, c.Kubernetes, c.BasePort)
+	}
+	var err error
+	if o.Hosts, err = fleet.ParseHosts(c.Hosts); err != nil || len(o.Hosts) == 0 || c.AllowCrowding {
+		return o, err
+	}
+	if err := fleet.CheckSpread(o.Hosts); err != nil {
+		return o, fmt.Errorf("%w, or pass --allow-crowding", err)
+	}
+	return o, nil
 }

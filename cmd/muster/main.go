@@ -18,7 +18,8 @@ import (
 // commands lists the subcommands. Each has a method Run(context.Context) error,
 // whose context ends on the first SIGINT or SIGTERM.
 type commands struct {
-	Init initCmd `cmd:"" help:"Write a new fleet's fleet.toml and credentials."`
+	Init      initCmd      `cmd:"" help:"Write a new fleet's fleet.toml and credentials."`
+	Manifests manifestsCmd `cmd:"" help:"Print the Kubernetes manifests for a fleet."`
 }
 
 // fleetFlag is embedded by every subcommand that works on a fleet's folder.

@@ -100,8 +100,8 @@ func (c *Config) check() error {
 		return fmt.Errorf("format is %d, and this muster reads format %d: use the version that wrote the file", c.Format, format)
 	case !isLabel(c.Name):
 		return fmt.Errorf("name is %q: it must be the lower-case letters, digits and hyphens that `muster init` wrote", c.Name)
-	case c.Groups < 1 || c.Groups > MaxGroups:
-		return fmt.Errorf("groups is %d: it must be from 1 to %d", c.Groups, MaxGroups)
+	case CheckGroups(c.Groups) != nil:
+		return CheckGroups(c.Groups)
 	case len(c.Voters) != c.Groups:
 		return fmt.Errorf("groups is %d but voters lists %d: a fleet keeps the number of groups that it was made with", c.Groups, len(c.Voters))
 	}
@@ -109,6 +109,14 @@ func (c *Config) check() error {
 		return err
 	}
 	return c.checkAddresses()
+}
+
+// CheckGroups returns an error unless a fleet can have so many groups.
+func CheckGroups(groups int) error {
+	if groups < 1 || groups > MaxGroups {
+		return fmt.Errorf("groups is %d: it must be from 1 to %d", groups, MaxGroups)
+	}
+	return nil
 }
 
 // isLabel reports whether s can be one label of a DNS name.

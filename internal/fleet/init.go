@@ -52,7 +52,7 @@ func (o Options) config(dir string) (*Config, error) {
 		Groups: o.Groups, Settings: o.Settings, Voters: o.Voters,
 	}
 	c.Settings.fillDefaults()
-	if c.Voters == nil && c.Groups > 0 && c.Groups <= MaxGroups {
+	if c.Voters == nil && CheckGroups(c.Groups) == nil {
 		if len(o.Hosts) == 0 {
 			o.Hosts = []Host{{Name: "127.0.0.1"}}
 		}
