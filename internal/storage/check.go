@@ -25,7 +25,7 @@ func (o *Own) locate(f ownFile, size int64) (Info, error) {
 	info, err := o.dir.fs.Stat(f.path)
 	switch {
 	case err != nil:
-		return info, fmt.Errorf("%w: %w", ErrDisturbed, err)
+		return info, fmt.Errorf("%w: %v", ErrDisturbed, err)
 	case info.Device != f.info.Device || info.Inode != f.info.Inode:
 		return info, fmt.Errorf("%w: %s is another file", ErrDisturbed, f.path)
 	case info.Size != size:

@@ -59,12 +59,14 @@ func asFolder(root *os.Root, err error) (Folder, error) {
 	return osFolder{root}, nil
 }
 
-func (f osFolder) Mkdir(name string) error            { return f.root.Mkdir(name, folderMode) }
-func (f osFolder) Folder(name string) (Folder, error) { return asFolder(f.root.OpenRoot(name)) }
-func (f osFolder) Open(name string) (File, error)     { return asFile(f.root.Open(name)) }
-func (f osFolder) Rename(from, to string) error       { return f.root.Rename(from, to) }
-func (f osFolder) Remove(name string) error           { return f.root.Remove(name) }
-func (f osFolder) Close()                             { _ = f.root.Close() }
+func (f osFolder) Mkdir(name string) error        { return f.root.Mkdir(name, folderMode) }
+func (f osFolder) Open(name string) (File, error) { return asFile(f.root.Open(name)) }
+func (f osFolder) Rename(from, to string) error   { return f.root.Rename(from, to) }
+func (f osFolder) Remove(name string) error       { return f.root.Remove(name) }
+func (f osFolder) Close()                         { _ = f.root.Close() }
+
+// Folder ends the name with a dot to get the kernel's ENOTDIR for a file, not package os's own error.
+func (f osFolder) Folder(name string) (Folder, error) { return asFolder(f.root.OpenRoot(name + "/.")) }
 
 func (f osFolder) Create(name string) (File, error) {
 	return asFile(f.root.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_EXCL|os.O_APPEND, fileMode))

@@ -2,8 +2,10 @@ package storage
 
 import (
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -144,6 +146,9 @@ func (o *Own) do(what string, call func() error) error {
 	o.mu.Unlock()
 
 	err := call()
+	if errors.Is(err, fs.ErrNotExist) {
+		err = fmt.Errorf("%w: %v", ErrDisturbed, err)
+	}
 	if err != nil {
 		err = fmt.Errorf("%s in %s: %w", what, o.Path(), err)
 	}

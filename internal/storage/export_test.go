@@ -1,0 +1,26 @@
+package storage
+
+// Reframe keeps the preamble of a file and gives it these bodies, with good checksums,
+// so that a fuzzer gets past them.
+func Reframe(file []byte, bodies [][]byte) []byte {
+	w := frameWriter{salt: le.Uint64(file[8:]), pending: file[:preambleBytes:preambleBytes]}
+	for _, body := range bodies {
+		_ = w.add(body)
+	}
+	return w.pending
+}
+
+// Bodies is the inverse of Reframe, for a sound file.
+func Bodies(file []byte) (bodies [][]byte) {
+	for rest := file[preambleBytes:]; len(rest) > 0; {
+		end := headerBytes + le.Uint32(rest[8:])
+		bodies, rest = append(bodies, rest[headerBytes:end]), rest[end:]
+	}
+	return bodies
+}
+
+// SetVersion makes a file look as if another release had written it.
+func SetVersion(file []byte, version byte) {
+	file[7] = version
+	le.PutUint32(file[16:], checksum(0, file[:16]))
+}

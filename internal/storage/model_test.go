@@ -1,0 +1,268 @@
+package storage_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"example.com/muster/internal/storage"
+)
+
+var identity = storage.Identity{Fleet: "test", Group: 7, Slot: 2}
+
+// open returns a directory whose files are small enough that every test has several.
+func open(fs storage.FS, path string, seed uint64) *storage.Dir {
+	return openAs(fs, path, identity, seed)
+}
+
+func openAs(fs storage.FS, path string, id storage.Identity, seed uint64) *storage.Dir {
+	var key [32]byte
+	copy(key[:], fmt.Sprint(seed))
+	d := storage.Open(fs, path, id, rand.NewChaCha8(key))
+	d.SegmentBytes, d.StepBytes = 200, 64
+	return d
+}
+
+func check(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+// entries returns the entries from first to last. Every fifth is a change of configuration.
+func entries(term, first, last uint64) (list []*raftpb.Entry) {
+	for index := first; index <= last; index++ {
+		kind := raftpb.EntryNormal
+		if index%5 == 0 {
+			kind = raftpb.EntryConfChangeV2
+		}
+		data := fmt.Appendf(nil, "entry %d of term %d", index, term)
+		list = append(list, &raftpb.Entry{Term: &term, Index: &index, Type: &kind, Data: data})
+	}
+	return list
+}
+
+func chunksAt(at storage.Position) (chunks []string) {
+	for i := range at.Index % 4 {
+		chunks = append(chunks, fmt.Sprintf("chunk %d of the state at %v", i, at))
+	}
+	return chunks
+}
+
+func snapshot(at storage.Position) storage.Snapshot {
+	chunks := chunksAt(at)
+	return storage.Snapshot{At: at, Meta: fmt.Append(nil, at), Next: func(buf []byte) []byte {
+		if len(chunks) == 0 {
+			return nil
+		}
+		buf, chunks = append(buf[:0], chunks[0]...), chunks[1:]
+		return buf
+	}}
+}
+
+// model is the plain version of what a directory holds.
+type model struct {
+	note         string
+	term, commit uint64
+	hasLog       bool
+	base         storage.Position
+	entries      []*raftpb.Entry
+}
+
+func (m model) last() storage.Position { return m.at(m.base.Index + uint64(len(m.entries))) }
+
+func (m model) at(index uint64) storage.Position {
+	if index == m.base.Index {
+		return m.base
+	}
+	return storage.Position{Term: m.entries[index-m.base.Index-1].GetTerm(), Index: index}
+}
+
+func (m model) with(r storage.Record) model {
+	m.term, m.commit = max(m.term, r.Term), max(m.commit, r.Commit)
+	if len(r.Entries) > 0 {
+		m.entries = slices.Concat(m.entries[:r.Entries[0].GetIndex()-m.base.Index-1], r.Entries)
+	}
+	return m
+}
+
+func (m model) log() string {
+	if !m.hasLog {
+		return "no log"
+	}
+	return fmt.Sprintf("base %v, commit %d, entries %s", m.base, m.commit, describe(m.entries))
+}
+
+func (m model) String() string { return fmt.Sprintf("term %d, %s", m.term, m.log()) }
+
+func describe(list []*raftpb.Entry) string {
+	var text strings.Builder
+	for _, e := range list {
+		fmt.Fprintf(&text, "[%d %d %d %q]", e.GetTerm(), e.GetIndex(), e.GetType(), e.GetData())
+	}
+	return text.String()
+}
+
+// load reads what Look found, and checks that Look and Read agree.
+func load(d *storage.Dir, c storage.Contents) (model, error) {
+	f := c.Log
+	if f == nil {
+		return model{term: c.Term}, nil
+	}
+	m := model{hasLog: true, base: f.Base}
+	var chunks []string
+	err := d.Read(f,
+		func(chunk []byte) error { chunks = append(chunks, string(chunk)); return nil },
+		func(r storage.Record) error { m = m.with(r); return nil })
+	m.term, m.commit = c.Term, f.Commit
+	changes := slices.DeleteFunc(slices.Clone(m.entries), func(e *raftpb.Entry) bool { return e.GetType() == raftpb.EntryNormal })
+	switch {
+	case err != nil:
+		return m, err
+	case !slices.Equal(chunks, chunksAt(f.Base)) || string(f.Meta) != fmt.Sprint(f.Base):
+		return m, fmt.Errorf("the snapshot at %v has meta %q and chunks %q", f.Base, f.Meta, chunks)
+	case m.last() != f.Last || describe(changes) != describe(f.Changes):
+		return m, fmt.Errorf("found %v and changes %s, but read %v", f.Last, describe(f.Changes), m)
+	}
+	return m, nil
+}
+
+// expect checks that the directory is sound and holds one of the wanted states.
+func expect(t testing.TB, d *storage.Dir, wanted ...model) {
+	t.Helper()
+	c, err := d.Look()
+	check(t, err)
+	if len(c.Damage) > 0 {
+		t.Fatalf("damage: %q", c.Damage)
+	}
+	got, err := load(d, c)
+	check(t, err)
+	for _, want := range wanted {
+		hasNote := slices.ContainsFunc(c.Notes, func(note []byte) bool { return string(note) == want.note })
+		if got.String() == want.String() && (hasNote || want.note == "") {
+			return
+		}
+	}
+	t.Fatalf("found notes %q and\n%v\nwant one of\n%v", c.Notes, got, wanted)
+}
+
+// writer makes random calls, as a series of incarnations would, and keeps the model.
+type writer struct {
+	dir    *storage.Dir
+	own    *storage.Own
+	random *rand.Rand
+	// saved is confirmed; tried is what the call in progress would make it.
+	saved, tried model
+	ownsLog      bool
+}
+
+func newWriter(d *storage.Dir, seed uint64) *writer {
+	return &writer{dir: d, random: rand.New(rand.NewPCG(seed, 0))}
+}
+
+func (w *writer) close() {
+	if w.own != nil {
+		w.own.Close()
+	}
+}
+
+func (w *writer) run(steps ...func() error) error {
+	for _, step := range steps {
+		if err := step(); err != nil {
+			return err
+		}
+		w.saved = w.tried
+	}
+	return nil
+}
+
+func (w *writer) runRandom(steps int) error {
+	return w.run(slices.Repeat([]func() error{w.step}, steps)...)
+}
+
+func (w *writer) step() error {
+	switch n := w.random.IntN(20); {
+	case w.own == nil || n == 0:
+		return w.begin()
+	case n == 1:
+		return w.amend()
+	case n == 2:
+		return w.promise()
+	case n == 3 || !w.ownsLog:
+		return w.reset()
+	case n == 4:
+		return w.own.Check()
+	case n < 8:
+		return w.checkpoint()
+	case n < 10:
+		return w.own.Prune(n == 9)
+	}
+	return w.append()
+}
+
+func (w *writer) begin() (err error) {
+	w.close()
+	w.tried.note, w.ownsLog = fmt.Sprint("note ", w.random.Uint32()), false
+	w.own, err = w.dir.Begin([]byte(w.tried.note))
+	return err
+}
+
+func (w *writer) amend() error {
+	w.tried.note = fmt.Sprint("note ", w.random.Uint32())
+	return w.own.Amend([]byte(w.tried.note))
+}
+
+func (w *writer) promise() error {
+	w.tried.term++
+	return w.own.Append(storage.Record{Term: w.tried.term})
+}
+
+func (w *writer) reset() error {
+	term := w.saved.term + 1
+	at := storage.Position{Term: term, Index: w.saved.last().Index + 1}
+	r := storage.Record{Term: term, Commit: at.Index, Entries: entries(term, at.Index+1, at.Index+w.random.Uint64N(3))}
+	w.tried, w.ownsLog = model{note: w.saved.note, hasLog: true, base: at}.with(r), true
+	return w.own.Reset(snapshot(at), r)
+}
+
+func (w *writer) between(low, high uint64) uint64 { return low + w.random.Uint64N(high-low+1) }
+
+func (w *writer) append() error {
+	r, first := storage.Record{Term: max(w.saved.term, 1)}, w.saved.last().Index+1
+	if w.random.IntN(3) == 0 {
+		r.Term, first = r.Term+1, w.between(w.saved.commit+1, first)
+	}
+	last := w.between(first, first+3)
+	r.Entries, r.Commit = entries(r.Term, first, last), w.between(w.saved.commit, last)
+	w.tried = w.saved.with(r)
+	return w.own.Append(r)
+}
+
+func (w *writer) checkpoint() error {
+	m := w.saved
+	at := m.at(w.between(m.base.Index, m.commit))
+	w.tried.base, w.tried.entries = at, m.entries[at.Index-m.base.Index:]
+	return w.own.Checkpoint(snapshot(at))
+}
+
+// populate leaves one subdirectory with a snapshot and several segments.
+func populate(t testing.TB, d *storage.Dir) *writer {
+	t.Helper()
+	w := newWriter(d, 1)
+	t.Cleanup(w.close)
+	check(t, w.run(w.begin, w.reset, w.append, w.append, w.checkpoint))
+	check(t, w.run(slices.Repeat([]func() error{w.append}, 7)...))
+	return w
+}
