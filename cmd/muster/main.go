@@ -20,6 +20,7 @@ import (
 type commands struct {
 	Init      initCmd      `cmd:"" help:"Write a new fleet's fleet.toml and credentials."`
 	Manifests manifestsCmd `cmd:"" help:"Print the Kubernetes manifests for a fleet."`
+	Bench     benchCmd     `cmd:"" help:"Measure a running fleet under load."`
 }
 
 // fleetFlag is embedded by every subcommand that works on a fleet's folder.

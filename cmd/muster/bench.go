@@ -1,0 +1,95 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"runtime"
+	"slices"
+
+	"example.com/muster/internal/bench"
+	"example.com/muster/internal/bench/driver"
+	"example.com/muster/internal/bench/report"
+)
+
+type benchCmd struct {
+	Offer benchRunCmd   `cmd:"" name:"run" default:"withargs" help:"Offer a running fleet an open-loop load, and check every answer (the default)."`
+	Merge benchMergeCmd `cmd:"" help:"Merge the results of several client machines into one, or print one again."`
+}
+
+type benchRunCmd struct {
+	fleetFlag
+	bench.Plan `group:"How much"`
+	bench.Load `group:"Of what"`
+	benchOutput
+	Quiet bool `help:"Print no progress."`
+}
+
+type benchMergeCmd struct {
+	Results []string `arg:"" type:"existingfile" help:"Files written by muster bench --json."`
+	benchOutput
+}
+
+type benchOutput struct {
+	JSON     string        `placeholder:"FILE" help:"Also write the whole result as JSON; compressed if FILE ends in .gz."`
+	Timeline bool          `help:"Also print a line for each second."`
+	Subset   bench.Numbers `placeholder:"0-9,12" help:"Also print figures for these groups, and for all the others."`
+}
+
+func (c *benchRunCmd) Run(ctx context.Context) error {
+	config, err := c.load()
+	if err != nil {
+		return err
+	}
+	store := driver.New(config)
+	if err := store.Reach(ctx, 0); err != nil {
+		return err
+	}
+	var progress io.Writer = os.Stderr
+	if c.Quiet {
+		progress = io.Discard
+	}
+	if os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), bench.Pacers))
+	}
+	result, err := bench.Run(ctx, store, c.Load, c.Plan, progress)
+	if err != nil || c.PreloadOnly {
+		return err
+	}
+	return c.show(result)
+}
+
+func (c *benchMergeCmd) Run() error {
+	merged, err := report.Load(c.Results[0])
+	if err != nil {
+		return err
+	}
+	for _, path := range c.Results[1:] {
+		result, err := report.Load(path)
+		if err != nil {
+			return err
+		}
+		if err := merged.Merge(result); err != nil {
+			return fmt.Errorf("%s: %w", path, err)
+		}
+	}
+	return c.show(merged)
+}
+
+func (o *benchOutput) show(result *report.Result) error {
+	if o.Timeline {
+		result.PrintTimeline(os.Stdout)
+	}
+	result.Print(os.Stdout)
+	if len(o.Subset) > 0 {
+		fmt.Printf("subset     %v\n", result.Subset(func(g int) bool { return slices.Contains(o.Subset, g) }))
+		fmt.Printf("others     %v\n", result.Subset(func(g int) bool { return !slices.Contains(o.Subset, g) }))
+	}
+	if o.JSON != "" {
+		if err := result.Save(o.JSON); err != nil {
+			return err
+		}
+	}
+	return result.Check.Err()
+}

@@ -1,0 +1,197 @@
+package bench
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strconv"
+	"sync"
+	"time"
+
+	"example.com/muster/internal/bench/ledger"
+	"example.com/muster/internal/bench/report"
+)
+
+const (
+	// maxSpan bounds the operations that a lane may begin after its oldest unfinished one.
+	maxSpan = 1 << 19
+	// backoff is the pause before an operation that the store turned away is tried again.
+	backoff = 5 * time.Millisecond
+)
+
+// lane drives some of one group's keys over connections of its own. Lanes share no keys, so
+// each checks its answers alone.
+type lane struct {
+	load   *Load
+	client Client
+	names  keyNames
+
+	mu       sync.Mutex // held for a tick's requests or a read's answers, never across a system call
+	ledger   *ledger.Ledger
+	mix      mix
+	schedule schedule
+	sweep    *sweep // nil unless one is under way
+	retries  queue[retry]
+	request  Request
+	samples  samples
+	check    report.Check
+}
+
+type retry struct {
+	ticket ledger.Ticket
+	at     time.Duration
+	last   ledger.Outcome
+}
+
+// keyNames maps a lane's keys to their ranks in popularity, and so to names that do not depend
+// on how the group was divided.
+type keyNames struct {
+	prefix             string
+	group, part, parts int
+}
+
+func (n keyNames) rank(key int) int { return n.part + key*n.parts }
+
+func (n keyNames) identity(key int) uint64 { return uint64(n.group)<<32 | uint64(n.rank(key)) }
+
+func (n keyNames) appendName(buf []byte, key int) []byte {
+	return strconv.AppendInt(append(buf, n.prefix...), int64(n.rank(key)), 10)
+}
+
+// tick sends all that is due.
+func (l *lane) tick() {
+	l.mu.Lock()
+	now := clock()
+	l.sendRetries(now)
+	if l.sweep != nil {
+		l.sendSweep(now)
+	}
+	l.sendArrivals(now)
+	l.samples.handOverIfDue(now)
+	l.mu.Unlock()
+	l.client.Flush()
+}
+
+func (l *lane) sendArrivals(now time.Duration) {
+	for s := &l.schedule; !s.over() && s.due <= now; s.advance() {
+		switch {
+		case now-s.due > l.load.Deadline:
+			kind := ledger.Update
+			if l.mix.reads() {
+				kind = ledger.Read
+			}
+			l.samples.add(sample{due: s.due, took: now - s.due, kind: kind, outcome: ledger.Unsent})
+		case l.ledger.Span() < maxSpan && l.client.Room():
+			kind, key := l.mix.choose(now)
+			l.begin(kind, key, s.due, now)
+		default:
+			return
+		}
+	}
+}
+
+func (l *lane) sendRetries(now time.Duration) {
+	for l.retries.len() > 0 && l.retries.first().at <= now {
+		r := l.retries.first()
+		switch op := l.ledger.Op(r.ticket); {
+		case now-op.Due > l.deadline():
+			l.retries.pop()
+			l.finish(op, &ledger.Answer{Ticket: r.ticket, Outcome: r.last}, now)
+		case l.client.Room():
+			l.retries.pop()
+			l.send(op)
+		default:
+			return
+		}
+	}
+}
+
+func (l *lane) begin(kind ledger.Kind, key int, due, now time.Duration) {
+	op := l.ledger.Begin(kind, key, now)
+	op.Due = due
+	l.send(op)
+}
+
+func (l *lane) send(op *ledger.Op) {
+	r := &l.request
+	r.Op, r.Name, r.Value, r.TTL = op, l.names.appendName(r.Name[:0], op.Key), r.Value[:0], l.load.TTL
+	if op.Kind != ledger.Read && op.Kind != ledger.Delete {
+		r.Value = ledger.AppendValue(r.Value, l.names.identity(op.Key), op.Stamp, l.load.ValueSize)
+	}
+	l.client.Send(r)
+}
+
+// deliver takes answers from the client.
+func (l *lane) deliver(answers []ledger.Answer) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	now := clock()
+	wrote := false
+	for i := range answers {
+		a := &answers[i]
+		op := l.ledger.Op(a.Ticket)
+		op.Doubtful = op.Doubtful || a.Outcome.Doubtful()
+		wrote = wrote || op.Kind != ledger.Read && a.Outcome.Final()
+		if l.mayRetry(a.Outcome) {
+			l.tryAgain(op, a.Outcome, now)
+		} else {
+			l.finish(op, a, now)
+		}
+	}
+	if wrote {
+		l.samples.wrote(now)
+	}
+}
+
+func (l *lane) mayRetry(o ledger.Outcome) bool {
+	patient := l.sweep != nil || !l.load.NoRetry
+	return o == ledger.Moved || patient && (o.Refused() || o.Doubtful())
+}
+
+func (l *lane) tryAgain(op *ledger.Op, last ledger.Outcome, now time.Duration) {
+	at := now
+	if last == ledger.TryAgain || last == ledger.Down {
+		at += backoff
+	}
+	l.retries.push(retry{op.Ticket, at, last})
+	l.samples.add(sample{due: op.Due, retry: true})
+}
+
+func (l *lane) finish(op *ledger.Op, a *ledger.Answer, now time.Duration) {
+	if err := l.ledger.Finish(a, now); err != nil {
+		example := fmt.Sprintf("%s: %v", l.names.appendName(nil, op.Key), err)
+		l.check.Add(report.Check{Wrong: 1, Examples: []string{example}})
+	}
+	final := a.Outcome.Final()
+	if final {
+		l.check.Answers++
+	}
+	if op.Repeat {
+		return
+	}
+	if op.Kind != ledger.Read && op.Kind != ledger.Update {
+		l.mix.changed(op.Key, now)
+	}
+	if l.sweep != nil {
+		l.sweep.note(a)
+		return
+	}
+	l.samples.add(sample{due: op.Due, took: now - op.Due, kind: op.Kind, outcome: a.Outcome})
+	if final && op.Kind != ledger.Read && rand.Float64() < l.load.Repeats {
+		l.check.Repeats++
+		l.retries.push(retry{l.ledger.Repeat(op).Ticket, now, ledger.Unsent})
+	}
+}
+
+func (l *lane) deadline() time.Duration {
+	if l.sweep != nil {
+		return sweepDeadline
+	}
+	return l.load.Deadline
+}
+
+// idle reports whether the lane has nothing left to send or to wait for.
+func (l *lane) idle() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.schedule.over() && l.ledger.Span() == 0 && (l.sweep == nil || l.sweep.over())
+}

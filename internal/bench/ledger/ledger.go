@@ -1,0 +1,160 @@
+package ledger
+
+import "time"
+
+// position orders the states of one key: 2v is the session at version v, and 2v+1 its absence
+// some time after version v. Zero means that nothing is known yet.
+type position uint64
+
+func at(version uint64) position   { return position(2 * version) }
+func (p position) version() uint64 { return uint64(p / 2) }
+func (p position) absent() bool    { return p%2 == 1 }
+
+// state is a key as the last write up to some position left it.
+type state struct {
+	position     position
+	stamp, fence uint64
+	owner        Owner
+}
+
+// history is all that is remembered of a key.
+type history struct {
+	newest state    // no operation that begins from now on may see anything older
+	ended  position // the latest absence that a saved delete or create proves
+
+	// Writes that may yet turn out to have been saved. One given up in doubt counts for good.
+	openFences  int32 // creates and handovers
+	openDeletes int32
+
+	// While mortal, the session may vanish at any time from deadline on. That lasts until a create
+	// gives a fence above mortalFence.
+	mortal      bool
+	mortalFence uint64
+	deadline    time.Duration
+}
+
+// Config describes the keys of a ledger. Nobody else may write to them.
+type Config struct {
+	Keys       int
+	Identity   func(key int) uint64 // differs among all the keys in the store
+	FirstStamp uint64               // above the stamps of all earlier runs on these keys
+	TTL        time.Duration        // what an Expire asks for
+}
+
+// Ledger follows the operations on a set of keys. It is not safe for concurrent use: the order
+// of its calls is its clock, so call Begin before sending and Finish after receiving.
+// The first operation on each key must be a read, whose answer is taken on trust if intact.
+type Ledger struct {
+	config Config
+	keys   []history
+
+	// ring holds the operations from the oldest that was unfinished when the oldest now unfinished
+	// began. Any write that a read may rightly return is there, in that read's Op.before, or in
+	// doubtful.
+	ring         []Op
+	oldest, next Ticket
+	doubtful     map[uint64]*Op // writes given up with no outcome, by stamp
+}
+
+// New returns a ledger that knows nothing yet about its keys.
+func New(config Config) *Ledger {
+	return &Ledger{
+		config:   config,
+		keys:     make([]history, config.Keys),
+		ring:     make([]Op, 64),
+		doubtful: map[uint64]*Op{},
+	}
+}
+
+// Op returns an unfinished operation. Every *Op is valid until the next Begin or Repeat.
+func (l *Ledger) Op(t Ticket) *Op { return &l.ring[int(t)&(len(l.ring)-1)] }
+
+// Span is how many operations have begun since the oldest unfinished one, itself included.
+func (l *Ledger) Span() int { return int(l.next - l.oldest) }
+
+// Absent reports whether the key had no session when last seen.
+func (l *Ledger) Absent(key int) bool { return l.keys[key].newest.position.absent() }
+
+// Mortal reports whether the key's session may expire, or has. Such a key takes no second Expire.
+func (l *Ledger) Mortal(key int) bool { return l.keys[key].mortal }
+
+// Begin starts an operation, with the newest fence known for its key.
+func (l *Ledger) Begin(kind Kind, key int, now time.Duration) *Op {
+	h := &l.keys[key]
+	op := l.push(Op{
+		Kind: kind, Key: key, Stamp: l.config.FirstStamp + uint64(l.next),
+		Fence: h.newest.fence, Owner: h.newest.owner, before: h.newest,
+	})
+	h.count(kind, +1)
+	switch kind {
+	case Create:
+		op.Owner = 0
+	case Handover:
+		op.Owner = (op.Owner + 1) % Owners
+	case Expire:
+		// The store's clock may tick a little faster than ours.
+		h.mortal, h.mortalFence, h.deadline = true, op.Fence, now+l.config.TTL-l.config.TTL/1000
+	}
+	return op
+}
+
+// Repeat starts a second sending of a write that has just been given a final answer.
+func (l *Ledger) Repeat(write *Op) *Op {
+	op := l.push(*write)
+	op.Repeat, op.finished = true, false
+	return op
+}
+
+// Finish ends an operation with its last answer, final or not. It returns a *Violation if no
+// correct store could have given that answer.
+func (l *Ledger) Finish(a *Answer, now time.Duration) error {
+	op := l.Op(a.Ticket)
+	err := l.judge(op, a, now)
+	op.finished = true
+	for l.oldest < l.next && l.Op(l.oldest).finished {
+		l.oldest++
+	}
+	return err
+}
+
+func (l *Ledger) push(op Op) *Op {
+	if kept := l.firstKept(); int(l.next-kept) == len(l.ring) {
+		old := l.ring
+		l.ring = make([]Op, 2*len(old))
+		for _, op := range old {
+			*l.Op(op.Ticket) = op
+		}
+	}
+	op.Ticket, op.oldest = l.next, l.oldest
+	l.next++
+	slot := l.Op(op.Ticket)
+	*slot = op
+	return slot
+}
+
+func (l *Ledger) firstKept() Ticket {
+	if l.oldest == l.next {
+		return l.next
+	}
+	return l.Op(l.oldest).oldest
+}
+
+// write returns the write with this stamp, if a read in flight could still return its value.
+func (l *Ledger) write(stamp uint64) *Op {
+	if op := l.doubtful[stamp]; op != nil {
+		return op
+	}
+	if t := Ticket(stamp - l.config.FirstStamp); l.firstKept() <= t && t < l.next && !l.Op(t).Repeat {
+		return l.Op(t)
+	}
+	return nil
+}
+
+func (h *history) count(kind Kind, by int32) {
+	switch kind {
+	case Create, Handover:
+		h.openFences += by
+	case Delete:
+		h.openDeletes += by
+	}
+}

@@ -1,0 +1,164 @@
+package report
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"text/tabwriter"
+	"time"
+)
+
+// Summary is a result's main figures, for programs that would rather not decode histograms.
+type Summary struct {
+	Steps         []StepSummary `json:"steps"`
+	WorstGroupP99 float64       `json:"worst_group_write_p99_ms"`
+	LongestGap    float64       `json:"longest_gap_ms"`
+	SecondsP99    []float64     `json:"write_p99_ms_by_second"`
+}
+
+// StepSummary is a step's main figures.
+type StepSummary struct {
+	Rate    float64     `json:"rate"`
+	Seconds float64     `json:"seconds"`
+	Goodput float64     `json:"goodput"`
+	Holds   bool        `json:"holds"`
+	Failed  int64       `json:"failed"`
+	Write   Percentiles `json:"write_ms"`
+	Read    Percentiles `json:"read_ms"`
+}
+
+// Percentiles are in milliseconds.
+type Percentiles struct {
+	P50  float64 `json:"p50"`
+	P99  float64 `json:"p99"`
+	P999 float64 `json:"p99.9"`
+}
+
+// Summary derives the main figures.
+func (r *Result) Summary() Summary {
+	all := r.Subset(All)
+	s := Summary{WorstGroupP99: ms(all.WorstP99), LongestGap: ms(all.Gap.Length)}
+	for i := range r.Steps {
+		s.Steps = append(s.Steps, r.Steps[i].Summary())
+	}
+	for _, second := range r.Timeline {
+		s.SecondsP99 = append(s.SecondsP99, ms(second.Writes.Percentile(99)))
+	}
+	return s
+}
+
+// Summary derives the main figures.
+func (s *Step) Summary() StepSummary {
+	return StepSummary{s.Rate, s.Seconds, s.Goodput(), s.Holds(), total(s.Failed), percentiles(s.Writes), percentiles(s.Reads)}
+}
+
+func percentiles(h Histogram) Percentiles {
+	return Percentiles{ms(h.Percentile(50)), ms(h.Percentile(99)), ms(h.Percentile(99.9))}
+}
+
+func (p Percentiles) String() string { return fmt.Sprintf("%.1f / %.1f / %.1f", p.P50, p.P99, p.P999) }
+
+// Print writes the result for people to read.
+func (r *Result) Print(w io.Writer) {
+	fmt.Fprintf(w, "%d groups; %s\n\n", len(r.Groups), r.Load)
+	table := tabwriter.NewWriter(w, 0, 0, 3, ' ', 0)
+	fmt.Fprintln(table, "offered/s\tfor\tgoodput/s\twrite ms p50 / p99 / p99.9\tread ms p50 / p99 / p99.9\tfailed\tholds")
+	rows := r.Trials
+	if rows == nil {
+		rows = r.Summary().Steps
+	}
+	for _, s := range rows {
+		fmt.Fprintf(table, "%.0f\t%gs\t%.0f\t%v\t%v\t%d\t%s\n",
+			s.Rate, s.Seconds, s.Goodput, s.Write, s.Read, s.Failed, yesNo(s.Holds))
+	}
+	table.Flush()
+	fmt.Fprintln(w)
+	if r.Trials != nil && r.Steps[0].Holds() {
+		fmt.Fprintf(w, "holds      %.0f/s\n", r.Steps[0].Rate)
+	}
+	for i := range r.Steps {
+		r.Steps[i].printExceptions(w)
+	}
+	fmt.Fprintf(w, "groups     %v\n", r.Subset(All))
+	if r.Voters.Count > 0 {
+		fmt.Fprintf(w, "voters     %v\n", r.Voters)
+	}
+	fmt.Fprintf(w, "generator  %.2f cores\n", r.GeneratorCores)
+	fmt.Fprintf(w, "check      %v\n", r.Check)
+}
+
+func (s *Step) printExceptions(w io.Writer) {
+	if len(s.Unmet) > 0 {
+		fmt.Fprintf(w, "unmet      at %.0f/s, rightly: %s\n", s.Rate, list(s.Unmet))
+	}
+	if len(s.Failed) > 0 {
+		fmt.Fprintf(w, "failed     at %.0f/s: %s\n", s.Rate, list(s.Failed))
+	}
+	if s.Refusals.Count() > 0 {
+		fmt.Fprintf(w, "refusals   at %.0f/s took %v ms\n", s.Rate, percentiles(s.Refusals))
+	}
+	if s.Retries > 0 {
+		fmt.Fprintf(w, "retries    at %.0f/s: %d\n", s.Rate, s.Retries)
+	}
+}
+
+// PrintTimeline writes a line for each second.
+func (r *Result) PrintTimeline(w io.Writer) {
+	for i, second := range r.Timeline {
+		fmt.Fprintf(w, "%4ds %v\n", i, second)
+	}
+}
+
+func (s Second) String() string {
+	return fmt.Sprintf("%8d answered %8d failed   write %v ms", s.Answered, s.Failed, percentiles(s.Writes))
+}
+
+func (s Subset) String() string {
+	return fmt.Sprintf("%d: write %v ms, %d failed; worst p99 in %v %.1f ms (group %d from %v); longest gap %.0f ms (group %d at %.1fs)",
+		s.Groups, percentiles(s.Writes), s.Failed, Window, ms(s.WorstP99), s.WorstGroup, time.Duration(s.WorstWindow)*Window,
+		ms(s.Gap.Length), s.GapGroup, s.Gap.From.Seconds())
+}
+
+func (v Voters) String() string {
+	return fmt.Sprintf("%d: %.2f cores; private memory %.0f MiB in all, at most %.1f MiB each; %d elections",
+		v.Count, v.Cores, float64(v.TotalBytes)/(1<<20), float64(v.MaxBytes)/(1<<20), v.Elections)
+}
+
+func (c Check) String() string {
+	verdict := fmt.Sprintf("%d wrong of %d answers; %d IDs repeated; %d keys read back, %d of them live",
+		c.Wrong, c.Answers, c.Repeats, c.ReadBack, c.Live)
+	if c.Unread > 0 {
+		verdict += fmt.Sprintf("; %d COULD NOT BE READ BACK", c.Unread)
+	}
+	return strings.Join(append([]string{verdict}, c.Examples...), "\n  ")
+}
+
+// Err is nil only if every answer was right and every key was read back.
+func (c Check) Err() error {
+	switch {
+	case c.Wrong > 0:
+		return fmt.Errorf("the store gave %d wrong answers; unless another client wrote to the same keys, that is a bug: keep its data and logs", c.Wrong)
+	case c.Unread > 0:
+		return fmt.Errorf("%d keys could not be read back, so the run is not fully checked; see muster status", c.Unread)
+	}
+	return nil
+}
+
+func list(counts map[string]int64) string {
+	var items []string
+	for _, name := range slices.Sorted(maps.Keys(counts)) {
+		items = append(items, fmt.Sprintf("%d %s", counts[name], name))
+	}
+	return strings.Join(items, ", ")
+}
+
+func ms(d time.Duration) float64 { return float64(d.Microseconds()) / 1000 }
+
+func yesNo(b bool) string {
+	if b {
+		return "yes"
+	}
+	return "no"
+}

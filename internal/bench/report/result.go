@@ -1,0 +1,149 @@
+// Package report holds what a benchmark measured, in a form that can be saved, merged with the
+// results of other client machines, and printed. Percentiles are only ever derived, last of all.
+package report
+
+import "time"
+
+const (
+	// Window is the stretch of time over which each group's latency is judged.
+	Window = 10 * time.Second
+	// Target is the write p99 under which a load is said to hold.
+	Target = 15 * time.Millisecond
+	// maxExamples bounds the wrong answers that are kept in words.
+	maxExamples = 10
+)
+
+// Result is one run. An operation belongs to the step, second and window in which it was due.
+// A failed one is in the histograms too, as having taken at least the deadline.
+type Result struct {
+	Load     string    `json:"load"` // in words
+	Began    time.Time `json:"began"`
+	Shards   []string  `json:"shards"`
+	Steps    []Step    `json:"steps"`
+	Timeline []Second  `json:"timeline"`
+	Groups   []Group   `json:"groups"` // by ascending number
+	Check    Check     `json:"check"`
+	Voters   Voters    `json:"voters"`
+	// GeneratorCores is the CPU time that the generator itself used, for each second of the run.
+	GeneratorCores float64 `json:"generator_cores"`
+	// Trials lists every rate that a search tried. The rest then describes the best of them.
+	Trials []StepSummary `json:"trials,omitempty"`
+}
+
+// Step is a stretch of the run at one rate.
+type Step struct {
+	Rate     float64   `json:"rate"`
+	Seconds  float64   `json:"seconds"`
+	Writes   Histogram `json:"writes"`
+	Reads    Histogram `json:"reads"`
+	Refusals Histogram `json:"refusals"` // how long the store took to say no
+
+	Answered map[string]int64 `json:"answered"` // by kind of operation
+	Unmet    map[string]int64 `json:"unmet"`    // those of the answered whose condition failed
+	Failed   map[string]int64 `json:"failed"`   // by kind of operation and reason
+	Retries  int64            `json:"retries"`
+}
+
+// Second is one second of the timeline.
+type Second struct {
+	Answered int64     `json:"answered"`
+	Failed   int64     `json:"failed"`
+	Writes   Histogram `json:"writes"`
+}
+
+// Group is one group's share of the run.
+type Group struct {
+	Number  int         `json:"group"`
+	Failed  int64       `json:"failed"`
+	Gap     Gap         `json:"longest_gap"`
+	Windows []Histogram `json:"write_windows"`
+}
+
+// Gap is a time during which no write of a group was answered.
+type Gap struct {
+	From   time.Duration `json:"from_ns"`
+	Length time.Duration `json:"length_ns"`
+}
+
+// Check is the verdict on the answers, those of the preload and the warm-up included.
+type Check struct {
+	Answers  int64    `json:"answers"`
+	Repeats  int64    `json:"repeated_ids"`
+	ReadBack int64    `json:"keys_read_back"`
+	Live     int64    `json:"live_sessions"`
+	Unread   int64    `json:"keys_not_read_back"`
+	Wrong    int64    `json:"wrong"`
+	Examples []string `json:"examples,omitempty"`
+}
+
+// Voters is what the store's processes used during the run.
+type Voters struct {
+	Count      int     `json:"count"`
+	Cores      float64 `json:"cores"`
+	MaxBytes   int64   `json:"max_private_bytes"` // of any one, at any time
+	TotalBytes int64   `json:"total_private_bytes"`
+	Elections  int64   `json:"elections"`
+}
+
+// Goodput is the operations answered in time, for each second.
+func (s *Step) Goodput() float64 { return float64(total(s.Answered)) / s.Seconds }
+
+// Holds reports whether the store kept up. Reads count too: a store may not starve them to pass.
+func (s *Step) Holds() bool {
+	return s.Writes.Percentile(99) < Target && total(s.Failed)*100 < total(s.Answered)
+}
+
+// Add takes in the verdict on other answers.
+func (c *Check) Add(other Check) {
+	c.Answers += other.Answers
+	c.Repeats += other.Repeats
+	c.ReadBack += other.ReadBack
+	c.Live += other.Live
+	c.Unread += other.Unread
+	c.Wrong += other.Wrong
+	c.Examples = append(c.Examples, other.Examples[:min(len(other.Examples), maxExamples-len(c.Examples))]...)
+}
+
+// Subset is the writes of some groups.
+type Subset struct {
+	Groups      int
+	Failed      int64
+	Writes      Histogram
+	WorstP99    time.Duration // of any one group in any one Window
+	WorstGroup  int
+	WorstWindow int
+	Gap         Gap
+	GapGroup    int
+}
+
+// Subset sums up the groups for which chosen is true.
+func (r *Result) Subset(chosen func(group int) bool) Subset {
+	s := Subset{Writes: Coarse()}
+	for _, g := range r.Groups {
+		if !chosen(g.Number) {
+			continue
+		}
+		s.Groups++
+		s.Failed += g.Failed
+		if g.Gap.Length > s.Gap.Length {
+			s.Gap, s.GapGroup = g.Gap, g.Number
+		}
+		for i, window := range g.Windows {
+			s.Writes.Add(window)
+			if p99 := window.Percentile(99); p99 > s.WorstP99 {
+				s.WorstP99, s.WorstGroup, s.WorstWindow = p99, g.Number, i
+			}
+		}
+	}
+	return s
+}
+
+// All chooses every group.
+func All(int) bool { return true }
+
+func total(counts map[string]int64) (sum int64) {
+	for _, n := range counts {
+		sum += n
+	}
+	return sum
+}

@@ -1,0 +1,37 @@
+package bench
+
+import (
+	"math/rand/v2"
+	"time"
+)
+
+// schedule is a lane's arrivals: a Poisson process that takes no notice of the answers.
+// Operations that are due but cannot be sent take no memory: due merely falls behind the clock.
+type schedule struct {
+	steps   []Step // the current one first; empty once it is over
+	share   float64
+	stepEnd time.Duration
+	due     time.Duration // of the next operation
+}
+
+func newSchedule(steps []Step, share float64, start time.Duration) schedule {
+	s := schedule{steps: steps, share: share, stepEnd: start + steps[0].Length, due: start}
+	s.advance()
+	return s
+}
+
+func (s *schedule) over() bool { return len(s.steps) == 0 }
+
+func (s *schedule) advance() {
+	for {
+		wait := rand.ExpFloat64() / (s.steps[0].Rate * s.share) * float64(time.Second)
+		if wait < float64(s.stepEnd-s.due) {
+			s.due += time.Duration(wait + 0.5)
+			return
+		}
+		if s.due, s.steps = s.stepEnd, s.steps[1:]; s.over() {
+			return
+		}
+		s.stepEnd += s.steps[0].Length
+	}
+}

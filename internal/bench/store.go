@@ -1,0 +1,55 @@
+package bench
+
+import (
+	"context"
+	"time"
+
+	"example.com/muster/internal/bench/ledger"
+)
+
+// Store is the system under load. Package driver makes a Muster fleet into one.
+type Store interface {
+	Groups() int
+	// KeyPrefix begins the name of every key in a group.
+	KeyPrefix(group int) string
+	Open(ClientConfig) Client
+	// Usage reads the meters of a group's processes, by name, leaving out any that do not answer.
+	Usage(ctx context.Context, group int) map[string]Usage
+}
+
+// ClientConfig describes a Client.
+type ClientConfig struct {
+	Group       int
+	Connections int
+	Pipeline    int           // most requests in flight on a connection
+	Deadline    time.Duration // after which a silent connection is given up
+	// Deliver takes exactly one answer for each request sent. It keeps nothing, and may be called
+	// from any goroutine, but not from within Room or Send.
+	Deliver func([]ledger.Answer)
+}
+
+// Client sends requests to one group. Its methods are called from one goroutine and never block.
+type Client interface {
+	// Room reports whether Send may be called.
+	Room() bool
+	// Send queues a request, and keeps no part of it.
+	Send(*Request)
+	// Flush is called on every tick, after that tick's requests.
+	Flush()
+	Close()
+}
+
+// Request is one attempt at an operation.
+type Request struct {
+	*ledger.Op
+	Name  []byte // of the key
+	Value []byte
+	TTL   time.Duration // for an Expire
+}
+
+// Usage is a reading of one process's meters. CPU and Elections count from its start.
+type Usage struct {
+	CPU          time.Duration
+	PrivateBytes int64
+	Elections    int64
+}

@@ -1,0 +1,186 @@
+package bench
+
+import (
+	"sync"
+	"time"
+
+	"example.com/muster/internal/bench/ledger"
+	"example.com/muster/internal/bench/report"
+)
+
+// A lane hands its samples to the tally when it has this many, or has had them this long.
+const (
+	sampleBatch = 1024
+	sampleDelay = 100 * time.Millisecond
+)
+
+// sample is a finished operation, or else the news of a retry.
+type sample struct {
+	due, took time.Duration
+	kind      ledger.Kind
+	outcome   ledger.Outcome
+	retry     bool
+}
+
+// samples saves a lane from taking the tally's lock for every operation.
+type samples struct {
+	tally   *tally // nil while nothing is being measured
+	group   int
+	pending []sample
+	handed  time.Duration
+}
+
+func (s *samples) add(x sample) { s.pending = append(s.pending, x) }
+
+func (s *samples) wrote(now time.Duration) {
+	if s.tally != nil {
+		s.tally.gaps[s.group].end(min(now, s.tally.end) - s.tally.start)
+	}
+}
+
+func (s *samples) handOverIfDue(now time.Duration) {
+	if len(s.pending) >= sampleBatch || now-s.handed >= sampleDelay {
+		s.handed = now
+		s.handOver()
+	}
+}
+
+func (s *samples) handOver() {
+	if s.tally != nil {
+		s.tally.add(s.group, s.pending)
+	}
+	s.pending = s.pending[:0]
+}
+
+// gap finds the longest time between two answered writes of a group.
+type gap struct {
+	mu      sync.Mutex
+	last    time.Duration
+	longest report.Gap
+}
+
+func (g *gap) end(now time.Duration) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if now-g.last > g.longest.Length {
+		g.longest = report.Gap{From: g.last, Length: now - g.last}
+	}
+	g.last = max(g.last, now)
+}
+
+// tally gathers the operations that were due from start to end.
+type tally struct {
+	start, end, deadline time.Duration
+	stepEnds             []time.Duration // since start
+	gaps                 []gap
+
+	mu     sync.Mutex
+	result report.Result
+	counts [][ledger.Kinds][ledger.Outcomes]int64 // for each step
+}
+
+func newTally(load *Load, steps []Step, share float64, start time.Duration) *tally {
+	t := &tally{start: start, deadline: load.Deadline, gaps: make([]gap, len(load.Groups))}
+	var length time.Duration
+	for _, s := range steps {
+		length += s.Length
+		t.stepEnds = append(t.stepEnds, length)
+		t.result.Steps = append(t.result.Steps, report.Step{
+			Rate: s.Rate * share, Seconds: s.Length.Seconds(),
+			Writes: report.Fine(), Reads: report.Fine(), Refusals: report.Fine(),
+			Answered: map[string]int64{}, Unmet: map[string]int64{}, Failed: map[string]int64{},
+		})
+	}
+	t.end, t.counts = start+length, make([][ledger.Kinds][ledger.Outcomes]int64, len(steps))
+	for at := time.Duration(0); at < length; at += time.Second {
+		t.result.Timeline = append(t.result.Timeline, report.Second{Writes: report.Coarse()})
+	}
+	for _, number := range load.Groups {
+		g := report.Group{Number: number}
+		for at := time.Duration(0); at < length; at += report.Window {
+			g.Windows = append(g.Windows, report.Coarse())
+		}
+		t.result.Groups = append(t.result.Groups, g)
+	}
+	return t
+}
+
+func (t *tally) add(group int, batch []sample) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, s := range batch {
+		if t.start <= s.due && s.due < t.end {
+			t.record(&t.result.Groups[group], s)
+		}
+	}
+}
+
+func (t *tally) record(group *report.Group, s sample) {
+	at, i := s.due-t.start, 0
+	for at >= t.stepEnds[i] {
+		i++
+	}
+	step, second := &t.result.Steps[i], &t.result.Timeline[at/time.Second]
+	switch {
+	case s.retry:
+		step.Retries++
+		return
+	case s.outcome.Refused():
+		step.Refusals.Record(s.took)
+	case s.outcome.Final() && s.took > t.deadline:
+		s.outcome = ledger.Late
+	}
+	t.counts[i][s.kind][s.outcome]++
+	if s.outcome.Final() {
+		second.Answered++
+	} else {
+		second.Failed++
+		group.Failed++
+		s.took = max(s.took, t.deadline)
+	}
+	if s.kind == ledger.Read {
+		step.Reads.Record(s.took)
+		return
+	}
+	step.Writes.Record(s.took)
+	second.Writes.Record(s.took)
+	group.Windows[at/report.Window].Record(s.took)
+}
+
+// describe tells how one second has gone so far.
+func (t *tally) describe(second int) string {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.result.Timeline[second].String()
+}
+
+// finish completes the result. No lane may still refer to the tally.
+func (t *tally) finish() *report.Result {
+	for i := range t.gaps {
+		t.gaps[i].end(t.end - t.start)
+		t.result.Groups[i].Gap = t.gaps[i].longest
+	}
+	for i, counts := range t.counts {
+		for kind := range ledger.Kinds {
+			for outcome := range ledger.Outcomes {
+				count(&t.result.Steps[i], kind, outcome, counts[kind][outcome])
+			}
+		}
+	}
+	return &t.result
+}
+
+func count(step *report.Step, kind ledger.Kind, outcome ledger.Outcome, n int64) {
+	if n == 0 {
+		return
+	}
+	both := kind.String() + " " + outcome.String()
+	if !outcome.Final() {
+		step.Failed[both] = n
+		return
+	}
+	step.Answered[kind.String()] += n
+	if outcome.Unmet() {
+		step.Unmet[both] = n
+	}
+}
