@@ -1,0 +1,87 @@
+package roster
+
+import (
+	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+)
+
+const (
+	// Slots is the number of voter positions in a group.
+	Slots = 5
+	// Quorum is the number of slots that a vote or a commit needs. It is the
+	// same during a handoff, when Raft's configuration has four voters.
+	Quorum = 3
+)
+
+// A BootKey is the public half of a key pair that exists only in one
+// process's memory. It is the one thing that no copy of a disk has.
+type BootKey [ed25519.PublicKeySize]byte
+
+// String returns enough of the key to tell processes apart in a log.
+func (k BootKey) String() string                   { return hex.EncodeToString(k[:4]) }
+func (k BootKey) MarshalText() ([]byte, error)     { return hex.AppendEncode(nil, k[:]), nil }
+func (k *BootKey) UnmarshalText(text []byte) error { return unhex(k[:], text) }
+
+// A Process is a running program that holds or wants a slot.
+type Process struct {
+	Slot int     `json:"slot"`
+	Boot BootKey `json:"boot"`
+	// Addr is the host:port that it advertises to clients. It may be a name.
+	Addr string `json:"addr"`
+	// Bound is the IP:port of its peer listener. It is never a name, which
+	// would move with the pod, so whatever else answers there proves it gone.
+	Bound string `json:"bound"`
+}
+
+// An Incarnation is one boot key's place in one era of a group. It is given
+// by a committed entry and never given again.
+type Incarnation struct {
+	Era        uint64 `json:"era"`
+	Generation uint64 `json:"generation"`
+	Slot       int    `json:"slot"`
+}
+
+const slotBits = 3
+
+// RaftID returns the incarnation's Raft node id. Each era is a Raft instance
+// of its own, so the id need not name the era.
+func (i Incarnation) RaftID() uint64 { return i.Generation<<slotBits | uint64(i.Slot) }
+
+// FromRaftID is the inverse of RaftID.
+func FromRaftID(era, id uint64) Incarnation {
+	return Incarnation{Era: era, Generation: id >> slotBits, Slot: int(id & (1<<slotBits - 1))}
+}
+
+func (i Incarnation) String() string {
+	return fmt.Sprintf("slot %d generation %d of era %d", i.Slot, i.Generation, i.Era)
+}
+
+// A Seal is a random token in a voter's storage. It decides who is offered a
+// slot; safety never depends on it.
+type Seal [16]byte
+
+// Hash returns what the roster keeps of a seal. Every log holds the roster,
+// so the seal itself must stay out of it.
+func (s Seal) Hash() SealHash {
+	sum := sha256.Sum256(s[:])
+	return SealHash(sum[:len(SealHash{})])
+}
+
+func (s Seal) MarshalText() ([]byte, error)     { return hex.AppendEncode(nil, s[:]), nil }
+func (s *Seal) UnmarshalText(text []byte) error { return unhex(s[:], text) }
+
+// A SealHash names a seal without giving it away.
+type SealHash [16]byte
+
+func (h SealHash) MarshalText() ([]byte, error)     { return hex.AppendEncode(nil, h[:]), nil }
+func (h *SealHash) UnmarshalText(text []byte) error { return unhex(h[:], text) }
+
+func unhex(dst, text []byte) error {
+	if len(text) != hex.EncodedLen(len(dst)) {
+		return fmt.Errorf("want %d hex digits, got %d", hex.EncodedLen(len(dst)), len(text))
+	}
+	_, err := hex.Decode(dst, text)
+	return err
+}

@@ -1,0 +1,135 @@
+package voter
+
+import (
+	"crypto/ed25519"
+	"time"
+
+	"example.com/muster/internal/roster"
+)
+
+// claimant is the memory of a process that holds no slot.
+type claimant struct {
+	nextAsk time.Duration
+	// farewell is from the boot key that this process had before.
+	farewell *Farewell
+	// salvage is a lost Raft node's memory, until it is on a disk again.
+	salvage *salvage
+	// trouble is why the process has no subdirectory.
+	trouble error
+	// damage is what the last full look at the directory found.
+	damage string
+
+	leader  roster.Process // whoever ruled last
+	refusal Grounds
+	order   *Order
+}
+
+// becomeClaimant gives up whatever this process held, and its boot key with
+// it. A repeated ruling can then never start one Raft id twice.
+func (v *Voter) becomeClaimant() {
+	v.stopNode()
+	v.promise = nil
+	v.claimant = claimant{salvage: v.claimant.salvage}
+	if v.key != nil {
+		v.claimant.farewell = v.farewell()
+	}
+	var seed [ed25519.SeedSize]byte
+	v.fillRandom(seed[:])
+	v.key = ed25519.NewKeyFromSeed(seed[:])
+	v.self.Boot = roster.BootKey(v.key.Public().(ed25519.PublicKey))
+	v.out.Send, v.toSelf = v.out.Send[:0], nil // they spoke for the old key
+	v.abandonCall()
+	v.caller.next = v.now + v.timing.Retry + v.jitter(2*v.timing.Retry)
+	v.closeOwn()
+	v.again()
+}
+
+// moveIn gives a new claimant a subdirectory with a new seal.
+func (v *Voter) moveIn() error {
+	c := &v.claimant
+	if c.salvage != nil {
+		if err := v.writeSalvage(c.salvage); err != nil {
+			return err
+		}
+		c.salvage = nil
+	}
+	held, err := v.beginAndLook(note{Seals: []roster.Seal{v.newSeal()}, Farewell: c.farewell, Fork: v.fork})
+	if c.damage = held.Damage; c.damage != "" {
+		v.log.Error("storage is damaged; it will be rebuilt from the other voters", "damage", c.damage)
+	}
+	return err
+}
+
+// claim asks for the slot, again and again until it is given.
+func (v *Voter) claim() {
+	c := &v.claimant
+	pace := v.timing.Retry
+	if c.refusal != "" || c.trouble != nil || v.caller.finding.state == RecoveryRequired {
+		pace = v.timing.Refused
+	}
+	if !v.every(&c.nextAsk, pace) {
+		return
+	}
+	if v.own == nil {
+		if c.trouble = v.moveIn(); c.trouble != nil {
+			v.log.Error("cannot write the data directory; free some space or mend the disk", "error", c.trouble)
+			v.closeOwn()
+			return
+		}
+		v.log.Info("claiming the slot", "boot", v.self.Boot.String())
+	}
+	held, err := v.glance()
+	if err != nil {
+		v.diskFailed(err)
+		return
+	}
+	if held.Damage == "" {
+		held.Damage = c.damage
+	}
+	v.tellEveryone(&Claim{Seal: v.note.newest(), Holding: held, Order: c.order})
+	if v.fork != nil {
+		v.tellEveryone(v.fork)
+	}
+}
+
+func (v *Voter) hearRuling(leader roster.Process, r *Ruling) {
+	if v.node != nil || v.promise != nil || r.Claimant != v.self.Boot {
+		return
+	}
+	c := &v.claimant
+	c.leader = leader
+	v.sawLeader()
+	switch {
+	case r.Admitted.Generation != 0:
+		if err := v.join(r.Admitted, r.Basis); err != nil {
+			v.diskFailed(err)
+		}
+	case r.Refusal != "":
+		if r.Refusal != c.refusal {
+			v.log.Warn("refused: "+r.Refusal.Reason(), "grounds", string(r.Refusal), "next", v.replaceCommand())
+		}
+		c.refusal, c.nextAsk = r.Refusal, v.now+v.timing.Refused
+		v.caller.next = c.nextAsk + 2*v.timing.Refused
+	default:
+		c.nextAsk = min(c.nextAsk, v.now+v.timing.Retry)
+	}
+}
+
+// join starts a Raft node as a learner. It starts from the log that it finds
+// if that is of this era, and otherwise waits for a snapshot. Either way it
+// keeps the term that it finds, which may be a promise made to a roll call.
+func (v *Voter) join(me roster.Incarnation, basis roster.Basis) error {
+	held, err := v.beginAndLook(note{Seals: v.note.Seals})
+	if err != nil {
+		return err
+	}
+	start := newReplica(me.Era)
+	if basis == roster.Restart && held.Damage == "" && held.Roster != nil && held.Roster.Era == me.Era {
+		if start, err = v.load(held.log); err != nil {
+			return err
+		}
+	}
+	v.fork = nil
+	v.startNode(me, start, held.Term, basis == roster.Replacement || len(held.Forks) > 0)
+	return nil
+}

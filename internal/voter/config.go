@@ -1,0 +1,125 @@
+package voter
+
+import (
+	"crypto/ed25519"
+	"io"
+	"log/slog"
+	"time"
+
+	"example.com/muster/internal/roster"
+	"example.com/muster/internal/storage"
+)
+
+// Config is what a voter is told at start. None of it grants a vote.
+type Config struct {
+	Fleet string
+	Group int
+	Slot  int
+	// Addr and Bound are this process's addresses, as in [roster.Process].
+	Addr, Bound string
+	// Peers is where fleet.toml puts each slot.
+	Peers [roster.Slots]string
+	// Preference lists the slots in the order in which they should lead.
+	Preference [roster.Slots]int
+
+	// ManualRollCall makes a promise need an operator's signature.
+	ManualRollCall bool
+	// RebuildSuperseded treats this slot's superseded storage as empty.
+	RebuildSuperseded bool
+	// Operators are the keys that may sign an Order.
+	Operators []ed25519.PublicKey
+
+	Disk   Disk
+	Random io.Reader
+	// Wall is asked only when founding an era, to keep versions growing.
+	Wall func() time.Time
+	Log  *slog.Logger
+	// Observe, if set, is told of each Event as it happens.
+	Observe func(Event)
+
+	Timing Timing // DefaultTiming if zero
+	Limits Limits // DefaultLimits if zero
+}
+
+// Disk is a data directory. See [storage.Dir].
+type Disk interface {
+	Glance() (storage.Contents, error)
+	Look() (storage.Contents, error)
+	Read(log *storage.Found, chunk func([]byte) error, record func(storage.Record) error) error
+	Begin(note []byte) (*storage.Own, error)
+}
+
+// Timing decides how soon things happen, never whether they are safe.
+type Timing struct {
+	// Heartbeat is the time between a leader's heartbeats.
+	Heartbeat time.Duration
+	// Election is how long a follower waits on a silent leader.
+	Election time.Duration
+	// Stagger separates the campaigns of voters that lose a leader together.
+	Stagger time.Duration
+	// Idle is how long a group goes without requests before it slows its heartbeat.
+	Idle time.Duration
+	// Settle is how long a voter must be healthy before leadership returns to it.
+	Settle time.Duration
+
+	// Hold is how long a request waits for there to be a leader.
+	Hold time.Duration
+	// Round is how long a proposed request waits for its outcome.
+	Round time.Duration
+	// LogTime is the longest that log time goes uncommitted while sessions can expire.
+	LogTime time.Duration
+	// Retention is how long applied entries stay in memory for voters that lag.
+	Retention time.Duration
+
+	// Retry is the pace at which a claim, a challenge or a proposal is repeated.
+	Retry time.Duration
+	// Refused is the pace at which a refused claimant asks again.
+	Refused time.Duration
+	// Silent is how long an incumbent has to answer a claimant with the current seal.
+	Silent time.Duration
+	// SilentForRebuild is the same for a claimant whose storage is empty or damaged.
+	SilentForRebuild time.Duration
+	// Learner is how long a learner, or the receiver of a snapshot, may be silent.
+	Learner time.Duration
+
+	// Survey is how long a survey waits for answers at first; it waits longer each time.
+	Survey time.Duration
+	// Promise is the same for each later round of a roll call.
+	Promise time.Duration
+	// Deadlock is how long three live incarnations may go without a leader
+	// before a roll call may stop them.
+	Deadlock time.Duration
+}
+
+// DefaultTiming suits voters within a few milliseconds of each other.
+func DefaultTiming() Timing {
+	const ms = time.Millisecond
+	return Timing{
+		Heartbeat: 50 * ms, Election: 450 * ms, Stagger: 30 * ms, Idle: time.Second, Settle: 10 * time.Second,
+		Hold: time.Second, Round: 3 * time.Second, LogTime: 2 * time.Second, Retention: 3 * time.Second,
+		Retry: 100 * ms, Refused: 2 * time.Second, Silent: 500 * ms, SilentForRebuild: 3 * time.Second, Learner: 10 * time.Second,
+		Survey: 500 * ms, Promise: 2 * time.Second, Deadlock: 10 * time.Second,
+	}
+}
+
+// Limits bound a voter's memory and disk.
+type Limits struct {
+	// RoundBytes is the size at which a round takes no more requests.
+	RoundBytes int
+	// Rounds is how many rounds may be in flight.
+	Rounds int
+	// Backlog is how many operations may be waiting or in flight, counting a
+	// KiB of writes as one more. Creates are shed at half of it.
+	Backlog int
+	// Unsynced is how many bytes may await the leader's own disk, or a follower's acknowledgement.
+	Unsynced int
+	// Retained is how many bytes of applied entries stay in memory.
+	Retained int64
+	// Checkpoint is the least growth of the log, in bytes, between snapshots.
+	Checkpoint int64
+}
+
+// DefaultLimits suits groups of up to a few million sessions.
+func DefaultLimits() Limits {
+	return Limits{RoundBytes: 1 << 20, Rounds: 4, Backlog: 32 << 10, Unsynced: 16 << 20, Retained: 64 << 20, Checkpoint: 64 << 20}
+}

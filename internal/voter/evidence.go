@@ -1,0 +1,216 @@
+package voter
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"example.com/muster/internal/roster"
+	"example.com/muster/internal/storage"
+)
+
+// evidence is what a survey has gathered.
+type evidence struct {
+	witnesses []witness
+	// gone are boot keys whose bound address a probe has found vacated.
+	gone []roster.BootKey
+}
+
+type witness struct {
+	roster.Process
+	*Answer
+}
+
+func (e *evidence) answered(boot roster.BootKey) bool {
+	return slices.ContainsFunc(e.witnesses, func(w witness) bool { return w.Boot == boot })
+}
+
+// accountedFor reports whether p is known not to be voting out of sight.
+func (e *evidence) accountedFor(p roster.Process) bool {
+	return e.answered(p.Boot) || slices.Contains(e.gone, p.Boot) ||
+		slices.ContainsFunc(e.witnesses, func(w witness) bool {
+			return slices.ContainsFunc(w.Holding.Farewells, func(f Farewell) bool { return f.from(p.Boot) })
+		})
+}
+
+// A verdict is what follows from the evidence.
+type verdict struct {
+	// chosen is the process that would stand for each slot; nil if none answered.
+	chosen [roster.Slots]*candidate
+	// doubts are the ways in which the evidence is ambiguous. With any, only
+	// an operator may call the roll.
+	doubts []string
+	// unaccounted are the incumbents and promisers that may be alive unseen.
+	unaccounted []roster.Process
+
+	// live counts incumbents that answered, and lost those known to be gone
+	// or to have a claimant.
+	live, lost int
+	deadlocked bool // nobody has had a leader for a long time
+	blank      bool // no storage shows a trace of the group
+	forked     bool
+}
+
+type candidate struct {
+	witness
+	condition Condition
+	live      bool
+}
+
+// better orders a slot's processes: the live incarnation, then the best
+// storage, then the best log.
+func (c *candidate) better(than *candidate) bool {
+	rank := func(c *candidate) int {
+		if c.live {
+			return -1
+		}
+		return slices.Index([]Condition{Current, Damaged, Empty, Superseded, Foreign}, c.condition)
+	}
+	return than == nil || cmp.Or(
+		cmp.Compare(rank(than), rank(c)),
+		c.Holding.Last.Compare(than.Holding.Last),
+		slices.Compare(c.Boot[:], than.Boot[:]),
+	) > 0
+}
+
+// weigh applies the rule: three live incarnations, or all five slots. Seals
+// and incumbents are judged by the roster at the end of the best log surveyed.
+func (v *Voter) weigh(e *evidence) verdict {
+	verdict := verdict{blank: true, deadlocked: true}
+	best := &Holding{Roster: &roster.Roster{}}
+	for _, w := range e.witnesses {
+		if w.Holding.Roster != nil && w.Holding.Last.Compare(best.Last) > 0 {
+			best = &w.Holding
+		}
+		verdict.blank = verdict.blank && w.Holding.blank()
+		verdict.deadlocked = verdict.deadlocked && w.Leaderless >= v.timing.Deadlock
+	}
+	verdict.choose(e, best.Roster, v.cfg.RebuildSuperseded)
+	verdict.doubtSlots()
+	verdict.doubtAbsentees(e, best)
+	verdict.doubtForks(e, best.Roster)
+	if v.cfg.ManualRollCall {
+		verdict.doubt(`fleet.toml has roll_call = "manual"`)
+	}
+	return verdict
+}
+
+func (v *verdict) doubt(format string, args ...any) {
+	if doubt := fmt.Sprintf(format, args...); !slices.Contains(v.doubts, doubt) {
+		v.doubts = append(v.doubts, doubt)
+	}
+}
+
+func (v *verdict) choose(e *evidence, r *roster.Roster, rebuildSuperseded bool) {
+	for _, w := range e.witnesses {
+		seat := r.Seats[w.Slot]
+		seal := seat.Voter.Seal
+		if seat.Retired && w.Holding.holds(seat.Learner.Seal) {
+			seal = seat.Learner.Seal // it had caught up, and may have been seated
+		}
+		c := &candidate{witness: w, condition: w.Holding.condition(seal, rebuildSuperseded), live: r.Judge(w.Live) == roster.Seated}
+		if c.better(v.chosen[w.Slot]) {
+			v.chosen[w.Slot] = c
+		}
+	}
+	for slot, c := range v.chosen {
+		switch {
+		case c != nil && c.live:
+			v.live++
+		case c != nil || e.accountedFor(r.Seats[slot].Voter.Process):
+			v.lost++
+		}
+	}
+}
+
+// doubtSlots requires a process in every slot, and all but one of them on current storage.
+func (v *verdict) doubtSlots() {
+	var bare []int
+	for slot, c := range v.chosen {
+		switch {
+		case c == nil:
+			v.doubt("slot %d has no process", slot)
+		case c.condition == Superseded || c.condition == Foreign:
+			v.doubt("slot %d has only %s storage, at %s", slot, c.condition, c.Addr)
+		case c.condition != Current:
+			bare = append(bare, slot)
+		}
+	}
+	if len(bare) > 1 {
+		v.doubt("slots %v are empty or damaged", bare)
+	}
+}
+
+// doubtAbsentees requires that no quorum can be hiding: neither of the last
+// incumbents, nor of any five who have promised since and may have gone on.
+func (v *verdict) doubtAbsentees(e *evidence, best *Holding) {
+	check := func(who string, processes []roster.Process) {
+		var slots []int
+		for _, p := range processes {
+			if p != (roster.Process{}) && !e.accountedFor(p) {
+				v.unaccounted = append(v.unaccounted, p)
+				slots = append(slots, p.Slot)
+			}
+		}
+		if slots = slices.Compact(slots); len(slots) >= roster.Quorum {
+			v.doubt("%s of slots %v are silent, and could still be a quorum if paused or cut off", who, slots)
+		}
+	}
+	var incumbents []roster.Process
+	for _, seat := range best.Roster.Seats {
+		incumbents = append(incumbents, seat.Voter.Process, seat.Learner.Process)
+	}
+	check("the incumbents", incumbents)
+	for _, w := range e.witnesses {
+		for _, pledge := range w.Holding.Pledges {
+			if pledge.Term > best.Last.Term {
+				check(fmt.Sprintf("term %d's promisers", pledge.Term), pledge.Promisers[:])
+			}
+		}
+	}
+}
+
+func (v *verdict) doubtForks(e *evidence, r *roster.Roster) {
+	for _, w := range e.witnesses {
+		for _, fork := range w.Holding.Forks {
+			if !r.WritesOff(fork.Older) {
+				v.forked = true
+				v.doubt("%s", fork)
+			}
+		}
+	}
+}
+
+func (f Fork) String() string {
+	return fmt.Sprintf("the group has forked: era %d committed entries that era %d lacks", f.Older, f.Newer)
+}
+
+// complete reports whether every slot has a process.
+func (v *verdict) complete() bool { return !slices.Contains(v.chosen[:], nil) }
+
+// pledge names the five chosen, and a term above all of theirs and above floor.
+func (v *verdict) pledge(caller int, floor uint64) (p Pledge) {
+	for slot, c := range v.chosen {
+		p.Promisers[slot], floor = c.Process, max(floor, c.Holding.Term)
+	}
+	p.Term = termAbove(floor, caller)
+	return p
+}
+
+// termAbove returns the next term that belongs to a slot. Callers that picked
+// the same term would split the promises, and all fail.
+func termAbove(floor uint64, slot int) uint64 {
+	term := floor + 1
+	for term%roster.Slots != uint64(slot) {
+		term++
+	}
+	return term
+}
+
+// logs returns where each chosen process's log ends.
+func (v *verdict) logs() (ends [roster.Slots]storage.Position) {
+	for slot, c := range v.chosen {
+		ends[slot] = c.Holding.Last
+	}
+	return ends
+}

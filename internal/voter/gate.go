@@ -1,0 +1,84 @@
+package voter
+
+import (
+	"example.com/muster/internal/roster"
+)
+
+// receiveFromIncarnation is the only way in to a Raft node.
+func (v *Voter) receiveFromIncarnation(m Message) {
+	n := v.node
+	if n == nil {
+		if chunk, ok := m.Body.(*Chunk); ok && v.promise != nil {
+			v.receiveFounding(m, chunk)
+		}
+		return
+	}
+	if !n.gate(m) {
+		return
+	}
+	n.hear(m.Sender, m.From)
+	switch body := m.Body.(type) {
+	case *Raft:
+		n.stepRaft(m.Sender, body)
+	case *Chunk:
+		n.receiveSnapshot(m, body)
+	case *Challenge:
+		n.answerChallenge(m.Sender, body)
+	case *Alive:
+		n.hearAlive(m.Sender, body)
+	}
+}
+
+// gate admits or refuses one message, at the moment when it would be stepped.
+// It judges the sender first, so that a superseded incarnation is told even
+// when the one that it addressed is long gone.
+func (n *node) gate(m Message) bool {
+	switch standing := n.roster.JudgeSender(m.From, m.Sender); {
+	case standing.Refused():
+		n.counters.GateRefusals[standing]++
+		if standing != roster.Impostor && len(n.roster.Foundings) > 0 {
+			n.tell(m.From, &Fence{Target: m.Sender, Standing: standing, Roster: n.roster})
+		}
+		return false
+	case m.Sender.Era > n.me.Era:
+		n.send(m.From, Message{Sender: n.me, Body: &Hello{}}) // to be fenced in return
+		return false
+	}
+	// Raft never looks at whom a message is for, and one that was meant for
+	// this slot's previous incarnation would speak of a log that we lack.
+	return m.Receiver == n.me
+}
+
+// hearFence ends an incarnation that has been refused. If that is because a
+// newer era exists which lacks something committed here, the limits of an
+// automatic roll call have been exceeded, and neither era may go on.
+func (v *Voter) hearFence(f *Fence) {
+	n := v.node
+	if n == nil || f.Target != n.me {
+		return
+	}
+	if f.Roster.Lacks(n.roster.Founding(), n.applied.Term, n.applied.Index) {
+		v.latchFork(&Fork{Older: n.me.Era, Newer: f.Roster.Era})
+		return
+	}
+	v.log.Warn("fenced: this incarnation no longer counts", "incarnation", n.me, "standing", f.Standing.String())
+	v.becomeClaimant()
+}
+
+// hearFork latches a member of either era.
+func (v *Voter) hearFork(f *Fork) {
+	n := v.node
+	if n != nil && (n.me.Era == f.Older || n.me.Era >= f.Newer && len(n.roster.Foundings) > 0 && !n.roster.WritesOff(f.Older)) {
+		v.latchFork(f)
+	}
+}
+
+// latchFork stops the Raft node and notes the fork in storage, where every
+// later survey finds it until an operator recovers the group.
+func (v *Voter) latchFork(f *Fork) {
+	v.log.Error("the group has forked; latching", "older_era", f.Older, "newer_era", f.Newer)
+	v.counters.Forks++
+	v.fork = f
+	v.becomeClaimant()
+	v.caller.finding = finding{state: RecoveryRequired, evidence: []string{f.String()}}
+}

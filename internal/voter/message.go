@@ -1,0 +1,161 @@
+package voter
+
+import (
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"example.com/muster/internal/roster"
+	"example.com/muster/internal/storage"
+)
+
+// An Envelope is a message on its way out. It goes over a link on which
+// To.Boot was proved if there is one, and otherwise to whoever is at To.Addr.
+type Envelope struct {
+	To roster.Process
+	Message
+}
+
+// A Message passes between two processes of one group.
+type Message struct {
+	// From is vouched for by the transport; it does not travel.
+	From roster.Process
+	// Sender and Receiver are set on messages between incarnations, which pass the gate.
+	Sender, Receiver roster.Incarnation
+	Body             Body
+}
+
+// A Body is a pointer to one of the types below. Nobody changes it once it is sent.
+type Body any
+
+// Between incarnations.
+type (
+	// Raft carries a message of etcd's Raft.
+	Raft struct {
+		Message *pb.Message
+		// Idle warns a follower that heartbeats will be few.
+		Idle bool
+	}
+
+	// Hello says nothing. A Raft node without a leader sends it so that the
+	// gate can tell it if it has been superseded.
+	Hello struct{}
+
+	// Challenge asks an incumbent whose slot is claimed whether it is alive.
+	Challenge struct {
+		Nonce uint64
+		// Copied is the current seal if the claimant holds it too.
+		Copied roster.SealHash
+	}
+
+	// Alive answers a Challenge.
+	Alive struct {
+		Nonce uint64
+		// Seal is the durable successor of a copied seal.
+		Seal roster.SealHash
+	}
+
+	// Chunk is a piece of a snapshot, for a voter that lags or as a founding.
+	Chunk struct {
+		Transfer uint64
+		Sequence int
+		// Head is set on the first chunk, which has no Data.
+		Head *SnapshotHead `json:",omitempty"`
+		Last bool
+		Data []byte `json:"-"`
+	}
+
+	// SnapshotHead is all of a snapshot but its sessions.
+	SnapshotHead struct {
+		// Term is the sender's.
+		Term   uint64
+		At     storage.Position
+		Roster roster.Roster
+	}
+)
+
+// Between processes.
+type (
+	// Claim asks the leader for the sender's slot.
+	Claim struct {
+		// Seal is the one that the claimant has just written.
+		Seal    roster.SealHash
+		Holding Holding
+		// Order is an operator's replace that names the claimant.
+		Order *Order `json:",omitempty"`
+	}
+
+	// Ruling answers a Claim. With neither Admitted nor Refusal it means "wait".
+	Ruling struct {
+		Claimant roster.BootKey
+		Admitted roster.Incarnation
+		Basis    roster.Basis
+		Refusal  Grounds
+	}
+
+	// Fence tells an incarnation that the gate has refused it.
+	Fence struct {
+		Target   roster.Incarnation
+		Standing roster.Standing
+		// Roster is the refuser's, so that an older era can check for a fork.
+		Roster roster.Roster
+	}
+
+	// Fork says that era Older committed entries which era Newer lacks.
+	Fork struct {
+		Older, Newer uint64
+	}
+
+	// Farewell says, under a boot key's own signature, that it will never vote again.
+	Farewell struct {
+		Boot      roster.BootKey
+		Signature []byte
+	}
+
+	// Survey asks a process what it holds. It changes nothing.
+	Survey struct {
+		Nonce uint64
+	}
+
+	// Promise asks a process to stop its Raft node for good and make Term its own.
+	Promise struct {
+		Nonce uint64
+		Pledge
+		// Order is the operator's form or recover, if that is what this is.
+		Order *Order `json:",omitempty"`
+	}
+
+	// Report asks a promiser for its log once all five have promised.
+	Report struct {
+		Nonce, Term uint64
+	}
+
+	// Answer answers a Survey, a Promise or a Report.
+	Answer struct {
+		Nonce uint64
+		// Led and Busy answer a survey without looking at the disk: the
+		// process has a leader, or is in the middle of a roll call.
+		Led, Busy bool
+		// Live is the incarnation that it runs, if any.
+		Live       roster.Incarnation
+		Leaderless time.Duration
+		Holding    Holding
+		Known      []roster.Process
+		// Seal is the one that it wrote with its promise.
+		Seal roster.SealHash
+	}
+
+	// Found tells the holder of the best log to begin the era.
+	Found struct {
+		Term   uint64
+		Voters [roster.Slots]roster.Holder
+		// Last is where the receiver reported that its log ends.
+		Last storage.Position
+	}
+
+	// Receipt acknowledges the chunks of a transfer up to Sequence.
+	Receipt struct {
+		Transfer uint64
+		Sequence int
+	}
+)

@@ -1,0 +1,80 @@
+package voter
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+
+	"example.com/muster/internal/roster"
+)
+
+// retention decides which applied entries stay in memory. A voter that needs
+// an older one is sent a snapshot.
+type retention struct {
+	// applied is the size of all the entries ever applied.
+	applied int64
+	marks   []mark // oldest first
+}
+
+// A mark is a place at which the log may be cut.
+type mark struct {
+	index   uint64
+	at      time.Duration
+	applied int64
+}
+
+// recentIndex returns an index that was applied a moment ago. A voter that
+// has stored it is keeping up.
+func (r *retention) recentIndex() uint64 {
+	if len(r.marks) < 3 {
+		return 0
+	}
+	return r.marks[len(r.marks)-3].index
+}
+
+// compact drops entries that are old and that no follower is waiting for, or
+// that are over the limit.
+func (n *node) compact() {
+	r := &n.memory
+	if len(r.marks) > 0 {
+		if last := r.marks[len(r.marks)-1]; n.now-last.at < n.timing.Retry && r.applied-last.applied < n.limits.Retained/8 {
+			return
+		}
+	}
+	r.marks = append(r.marks, mark{index: n.applied.Index, at: n.now, applied: r.applied})
+	needed := n.oldestNeeded()
+	var cut uint64
+	for ; len(r.marks) > 1; r.marks = r.marks[1:] {
+		m := r.marks[0]
+		if size := r.applied - m.applied; m.index > needed {
+			// A follower that is sent a snapshot needs all that was written meanwhile.
+			if size <= max(n.limits.Retained, 2*n.sessions.Bytes()) {
+				break
+			}
+		} else if size <= n.limits.Retained && n.now-m.at < n.timing.Retention {
+			break
+		}
+		cut = m.index
+	}
+	if first, _ := n.entries.FirstIndex(); cut >= first {
+		must(n.entries.Compact(cut))
+	}
+}
+
+// oldestNeeded returns the index after which some follower that still answers needs the log.
+func (n *node) oldestNeeded() uint64 {
+	needed := n.applied.Index
+	if n.lead != nil {
+		n.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
+			if id != n.me.RaftID() && n.now-n.heardAt(roster.FromRaftID(n.me.Era, id)) < n.timing.Retention {
+				if p.State == tracker.StateReplicate {
+					needed = min(needed, p.Match)
+				} else {
+					needed = min(needed, p.Next-1)
+				}
+			}
+		})
+	}
+	return needed
+}

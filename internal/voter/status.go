@@ -1,0 +1,216 @@
+package voter
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"example.com/muster/internal/roster"
+)
+
+// A State is a process's situation in one word.
+type State string
+
+const (
+	Unformed         State = "unformed"
+	Waiting          State = "waiting"
+	Joining          State = "joining"
+	Serving          State = "serving"
+	NoQuorum         State = "no-quorum"
+	Refused          State = "refused"
+	RecoveryRequired State = "recovery-required"
+)
+
+// A Role is a process's part in Raft.
+type Role string
+
+const (
+	Leader   Role = "leader"
+	Follower Role = "follower"
+	Learner  Role = "learner"
+	NoRole   Role = "none"
+)
+
+// Status is what a process believes. It is for people and routing hints: only
+// [Voter.Ready] is confirmed by a quorum.
+type Status struct {
+	Group      int    `json:"group"`
+	Slot       int    `json:"slot"`
+	Era        uint64 `json:"era"`
+	Generation uint64 `json:"generation"`
+	Role       Role   `json:"role"`
+	State      State  `json:"state"`
+	Reason     string `json:"reason"`
+	// Advice is the command to run, if anything is wrong that one would mend.
+	Advice   string   `json:"advice,omitzero"`
+	Grounds  Grounds  `json:"grounds,omitzero"`
+	Evidence []string `json:"evidence,omitempty"`
+
+	Self   roster.Process  `json:"self"`
+	Leader *roster.Process `json:"leader,omitempty"`
+	Roster *roster.Roster  `json:"roster,omitempty"`
+	// Known is every other process that this one has lately heard from or of.
+	Known []roster.Process `json:"known,omitempty"`
+	// RefusedCopies are the claimants that this process has lately refused as leader.
+	RefusedCopies []RefusedCopy `json:"refused_copies,omitempty"`
+
+	Term     uint64 `json:"term"`
+	Applied  uint64 `json:"applied"`
+	Sessions int    `json:"sessions"`
+	// Lag is, on a leader, how many applied entries each slot's voter has yet to store.
+	Lag []uint64 `json:"lag,omitempty"`
+}
+
+// A RefusedCopy is a process that wants a slot and may not have it.
+type RefusedCopy struct {
+	roster.Process
+	Grounds Grounds `json:"grounds"`
+
+	at time.Duration
+}
+
+// Status returns the voter's view as of its last input.
+func (v *Voter) Status() Status {
+	s := Status{Group: v.cfg.Group, Slot: v.cfg.Slot, Role: NoRole, Self: v.self, Known: slices.Clone(v.known), Evidence: v.caller.finding.evidence}
+	switch s.State, s.Reason = v.state(); s.State {
+	case Refused:
+		s.Advice, s.Grounds = v.replaceCommand(), v.claimant.refusal
+	case RecoveryRequired:
+		s.Advice = v.recoverCommand()
+	case Unformed:
+		s.Advice = "muster form"
+	}
+	if leader, ok := v.leaderHint(); ok {
+		s.Leader = &leader
+	}
+	if v.node != nil {
+		v.node.describe(&s)
+	}
+	return s
+}
+
+func (n *node) describe(s *Status) {
+	s.Era, s.Generation, s.Term, s.Applied, s.Sessions = n.me.Era, n.me.Generation, n.term, n.applied.Index, n.sessions.Len()
+	if n.applied.Index > 0 {
+		s.Roster = new(n.roster)
+	}
+	switch {
+	case n.lead != nil:
+		s.Role = Leader
+		for _, seat := range n.roster.Seats {
+			s.Lag = append(s.Lag, n.applied.Index-min(n.applied.Index, n.match(n.roster.Incarnation(seat.Voter))))
+		}
+		for _, c := range n.lead.refused {
+			if n.now-c.at < 3*n.timing.Refused && n.roster.Seats[c.Slot].Voter.Boot != c.Boot {
+				s.RefusedCopies = append(s.RefusedCopies, c)
+			}
+		}
+	case n.standing() == roster.Seated:
+		s.Role = Follower
+	default:
+		s.Role = Learner
+	}
+}
+
+func (v *Voter) state() (State, string) {
+	n, c, found := v.node, &v.claimant, v.caller.finding
+	switch {
+	case v.stopped:
+		return Waiting, "this process has resigned"
+	case v.promise != nil:
+		return Joining, fmt.Sprintf("it has promised term %d to a roll call, and awaits the founding", v.promise.term)
+	case c.trouble != nil:
+		return Waiting, fmt.Sprintf("its data directory cannot be used (%v); free some space or mend the disk, and it will rejoin", c.trouble)
+	case c.refusal != "":
+		return Refused, c.refusal.Reason()
+	case found.state == RecoveryRequired:
+		return RecoveryRequired, "the group has lost its majority, and may not restart by itself: " + found.evidence[0]
+	case found.state == Unformed:
+		return Unformed, "all five slots are empty; if this is not a new group, restore their disks instead of forming it"
+	case n == nil && found.state != NoQuorum:
+		return Waiting, "it is asking the group for its slot"
+	case n != nil && n.standing() != roster.Seated && found.state != NoQuorum:
+		return Joining, "it has been admitted, and is catching up"
+	case n == nil || n.leader == raft.None:
+		return NoQuorum, "it cannot reach a leader, or three voters to elect one"
+	}
+	return Serving, "it holds its slot, and the group has a leader"
+}
+
+// leaderHint returns the process that is most likely to be leading.
+func (v *Voter) leaderHint() (roster.Process, bool) {
+	if v.node != nil {
+		return v.node.leaderProcess()
+	}
+	leader := v.claimant.leader
+	return leader, leader.Addr != "" && v.promise == nil && v.now-v.leaderAt < v.timing.Refused+v.timing.Election
+}
+
+func (v *Voter) replaceCommand() string {
+	return fmt.Sprintf("muster replace --group %d --slot %d --with %s", v.cfg.Group, v.cfg.Slot, v.self.Addr)
+}
+
+func (v *Voter) recoverCommand() string { return fmt.Sprintf("muster recover --group %d", v.cfg.Group) }
+
+func (n *node) recordRefusal(p roster.Process, grounds Grounds) {
+	n.counters.ClaimsRefused[grounds]++
+	refused := slices.DeleteFunc(n.lead.refused, func(c RefusedCopy) bool { return c.Addr == p.Addr })
+	n.lead.refused = append(refused[max(0, len(refused)+1-maxKnown):], RefusedCopy{Process: p, Grounds: grounds, at: n.now})
+}
+
+// Counters count what a process has done since it started.
+type Counters struct {
+	Rounds, Elections                             uint64
+	Checkpoints, SnapshotsSent, SnapshotsReceived uint64
+	Surveys, RollCalls, Forks, DiskFailures       uint64
+
+	RosterChanges map[roster.Step]uint64
+	ClaimsRefused map[Grounds]uint64
+	GateRefusals  map[roster.Standing]uint64
+}
+
+func newCounters() Counters {
+	return Counters{RosterChanges: map[roster.Step]uint64{}, ClaimsRefused: map[Grounds]uint64{}, GateRefusals: map[roster.Standing]uint64{}}
+}
+
+// Counters returns a copy of the counters.
+func (v *Voter) Counters() Counters {
+	c := v.counters
+	c.RosterChanges, c.ClaimsRefused, c.GateRefusals = maps.Clone(c.RosterChanges), maps.Clone(c.ClaimsRefused), maps.Clone(c.GateRefusals)
+	return c
+}
+
+// An Event lets a checker or a metric see inside a voter. What it points to
+// is valid only during the call.
+type Event struct {
+	Kind       EventKind
+	Who        roster.Incarnation
+	Term       uint64
+	Entry      *pb.Entry
+	Roster     *roster.Roster
+	Operations int
+}
+
+// An EventKind says what happened, and which fields of the Event are set.
+type EventKind int
+
+const (
+	Started    EventKind = iota // Who, Term, Roster: a Raft node began
+	Stopped                     // Who, Term: it stopped for good
+	Elected                     // Who, Term
+	Applied                     // Who, Term, Entry, and the Roster after it
+	Installed                   // Who, Term, Roster: a leader's snapshot was adopted
+	RoundBegan                  // Who, Term, Operations
+	Promised                    // Term
+	Founded                     // Term, Roster
+)
+
+func (v *Voter) observe(e Event) {
+	if v.cfg.Observe != nil {
+		v.cfg.Observe(e)
+	}
+}

@@ -1,0 +1,225 @@
+package voter
+
+import (
+	"slices"
+	"time"
+
+	"example.com/muster/internal/roster"
+)
+
+// caller is what a process remembers of its attempts to call the roll.
+type caller struct {
+	survey   *survey
+	rollCall *rollCall
+	// next is when the next survey may begin.
+	next time.Duration
+	// attempts counts surveys since the last leader. Each waits longer, since
+	// a large log or a crowded machine may be why the last one failed.
+	attempts int
+	// finding is what the last conclusive survey found. Only a leader or
+	// another survey changes it: no timeout does, and a restart finds it again.
+	finding finding
+}
+
+type finding struct {
+	state    State
+	evidence []string
+}
+
+// A survey gathers evidence. It changes nothing.
+type survey struct {
+	evidence
+	nonce    uint64
+	deadline time.Duration
+	asked    directory
+	probed   []roster.BootKey
+	// operators wait for a plan.
+	operators []func(Plan, error)
+}
+
+// stretch lengthens a wait by the number of failed attempts.
+func (v *Voter) stretch(d time.Duration, limit int) time.Duration {
+	return d << min(max(v.caller.attempts-1, 0), limit)
+}
+
+// sawLeader notes that the group is working.
+func (v *Voter) sawLeader() {
+	c := &v.caller
+	if c.finding.state == RecoveryRequired {
+		v.log.Info("the group has a leader again; no recovery is needed")
+	}
+	v.leaderAt, c.finding, c.attempts = v.now, finding{}, 0
+	c.next = v.now + v.timing.Survey + v.silenceLimit()
+}
+
+// call runs the timers of a process that may have to call the roll.
+func (v *Voter) call() {
+	switch c := &v.caller; {
+	case c.survey != nil:
+		if v.due(c.survey.deadline) {
+			v.concludeSurvey(v.weigh(&c.survey.evidence))
+		}
+	case c.rollCall != nil:
+		if v.due(c.rollCall.deadline) {
+			v.log.Warn("roll call abandoned: not all five answered", "term", c.rollCall.pledge.Term)
+			v.abandonCall()
+		}
+	case v.promise == nil && v.due(c.next):
+		v.beginSurvey()
+	}
+}
+
+// abandonCall drops any survey or roll call that this process is running.
+func (v *Voter) abandonCall() {
+	c := &v.caller
+	if s := c.survey; s != nil {
+		for _, done := range s.operators {
+			done(Plan{}, errBusy)
+		}
+	}
+	c.survey, c.rollCall = nil, nil
+	c.next = max(c.next, v.now+v.stretch(v.timing.Survey/2, 3)+v.jitter(v.stretch(v.timing.Survey, 2)))
+	v.again()
+}
+
+func (v *Voter) beginSurvey() {
+	v.caller.attempts++
+	s := &survey{nonce: v.dice.Uint64(), deadline: v.now + v.stretch(v.timing.Survey, 5)}
+	v.caller.survey = s
+	v.counters.Surveys++
+	v.tell(v.self, &Survey{Nonce: s.nonce})
+	v.widenSurvey(s)
+	v.due(s.deadline)
+}
+
+// widenSurvey asks every process that is known and has not been asked.
+func (v *Voter) widenSurvey(s *survey) {
+	for _, p := range v.everyone() {
+		if !s.asked.has(p.Addr) {
+			s.asked = append(s.asked, p)
+			v.tell(p, &Survey{Nonce: s.nonce})
+		}
+	}
+}
+
+func (v *Voter) answerSurvey(caller roster.Process, s *Survey) {
+	a := &Answer{Nonce: s.Nonce, Known: slices.Clone(v.known), Leaderless: v.now - v.leaderAt}
+	n := v.node
+	switch {
+	case v.led():
+		a.Led = true
+	case v.promise != nil || n != nil && n.journal.installing():
+		a.Busy = true
+	default:
+		var err error
+		if a.Holding, err = v.checkAndLook(); err != nil {
+			v.diskFailed(err)
+			return
+		}
+		if n != nil {
+			a.Live = n.me
+		}
+	}
+	v.tell(caller, a)
+}
+
+// checkAndLook is look for a process that is about to offer its storage as
+// evidence. If that has been swapped, its memory is the better witness.
+func (v *Voter) checkAndLook() (Holding, error) {
+	if err := v.own.Check(); err != nil {
+		return Holding{}, err
+	}
+	return v.look()
+}
+
+func (v *Voter) hearAnswer(from roster.Process, a *Answer) {
+	if rc := v.caller.rollCall; rc != nil && rc.nonce == a.Nonce {
+		v.advanceRollCall(rc, from, a)
+	}
+	s := v.caller.survey
+	if s == nil || s.nonce != a.Nonce || s.answered(from.Boot) {
+		return
+	}
+	for _, p := range a.Known {
+		v.learn(p)
+	}
+	switch {
+	case a.Led:
+		v.caller.attempts, v.caller.finding = 0, finding{}
+		v.endSurvey(Plan{Group: v.cfg.Group, Formed: true, Serving: true})
+		return
+	case a.Busy:
+		v.abandonCall()
+		return
+	case a.Holding.Roster != nil:
+		v.learnRoster(a.Holding.Roster)
+	}
+	s.witnesses = append(s.witnesses, witness{from, a})
+	v.widenSurvey(s)
+	v.probe(s)
+}
+
+// probe looks for proof that each incumbent who has not answered is gone, and
+// ends the survey early if nothing more could change its outcome.
+func (v *Voter) probe(s *survey) {
+	verdict := v.weigh(&s.evidence)
+	for _, p := range verdict.unaccounted {
+		if !slices.Contains(s.probed, p.Boot) {
+			s.probed = append(s.probed, p.Boot)
+			v.out.Probe = append(v.out.Probe, p)
+		}
+	}
+	if verdict.complete() && len(verdict.unaccounted) == 0 && (len(verdict.doubts) == 0 || verdict.blank) {
+		v.concludeSurvey(verdict)
+	}
+}
+
+// Probed reports on a process in Effects.Probe. It is gone if its bound
+// address refused a new connection or has another process behind it. Silence
+// is not evidence: the process may be paused or cut off.
+func (v *Voter) Probed(now time.Duration, p roster.Process, gone bool) {
+	v.now = now
+	if s := v.caller.survey; s != nil && gone {
+		s.gone = append(s.gone, p.Boot)
+		v.probe(s)
+	}
+}
+
+// concludeSurvey calls the roll, latches, or leaves the group to elect a leader.
+func (v *Voter) concludeSurvey(verdict verdict) {
+	c := &v.caller
+	operators := len(c.survey.operators) > 0
+	v.endSurvey(v.plan(verdict))
+	switch {
+	case verdict.blank:
+		if verdict.complete() {
+			c.finding = finding{state: Unformed}
+		}
+	case verdict.forked:
+		v.latch(verdict.doubts)
+	case verdict.live >= roster.Quorum && !verdict.deadlocked:
+		c.finding = finding{}
+	case len(verdict.doubts) == 0:
+		if c.finding = (finding{}); !operators {
+			v.beginRollCall(verdict.pledge(v.cfg.Slot, 0), verdict.logs(), nil)
+		}
+	case verdict.lost >= roster.Quorum || c.finding.state == RecoveryRequired:
+		v.latch(verdict.doubts)
+	default:
+		c.finding = finding{state: NoQuorum, evidence: verdict.doubts}
+	}
+}
+
+func (v *Voter) endSurvey(plan Plan) {
+	for _, done := range take(&v.caller.survey.operators) {
+		done(plan, nil)
+	}
+	v.abandonCall()
+}
+
+func (v *Voter) latch(evidence []string) {
+	if old := v.caller.finding; old.state != RecoveryRequired || !slices.Equal(old.evidence, evidence) {
+		v.log.Error("recovery required", "evidence", evidence, "next", v.recoverCommand())
+	}
+	v.caller.finding = finding{state: RecoveryRequired, evidence: evidence}
+}

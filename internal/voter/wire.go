@@ -1,0 +1,88 @@
+package voter
+
+import (
+	"bytes"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"reflect"
+	"slices"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"example.com/muster/internal/roster"
+)
+
+// A message on the wire, with integers in little-endian order:
+//
+//	+------+-----------------------+-------------------------+------
+//	| kind | sender: era, Raft id  | receiver: era, Raft id  | body
+//	|  1   |          8 + 8        |          8 + 8          |
+//	+------+-----------------------+-------------------------+------
+//
+//	Raft:    idle (1), then the message in Raft's own protobuf
+//	Chunk:   JSON, a newline, then the data
+//	others:  JSON, since they are rare and gain fields easily
+const wireHeader = 1 + 4*8
+
+// kinds gives each body its number on the wire. Append only.
+var kinds = []reflect.Type{
+	reflect.TypeFor[*Raft](), reflect.TypeFor[*Hello](), reflect.TypeFor[*Challenge](), reflect.TypeFor[*Alive](),
+	reflect.TypeFor[*Chunk](), reflect.TypeFor[*Claim](), reflect.TypeFor[*Ruling](), reflect.TypeFor[*Fence](),
+	reflect.TypeFor[*Fork](), reflect.TypeFor[*Farewell](), reflect.TypeFor[*Survey](), reflect.TypeFor[*Promise](),
+	reflect.TypeFor[*Report](), reflect.TypeFor[*Answer](), reflect.TypeFor[*Found](), reflect.TypeFor[*Receipt](),
+}
+
+// AppendMessage appends the wire form of m to buf.
+func AppendMessage(buf []byte, m Message) []byte {
+	buf = append(buf, byte(slices.Index(kinds, reflect.TypeOf(m.Body))))
+	for _, i := range [...]roster.Incarnation{m.Sender, m.Receiver} {
+		buf = binary.LittleEndian.AppendUint64(buf, i.Era)
+		buf = binary.LittleEndian.AppendUint64(buf, i.RaftID())
+	}
+	switch body := m.Body.(type) {
+	case *Raft:
+		idle := byte(0)
+		if body.Idle {
+			idle = 1
+		}
+		buf, err := proto.MarshalOptions{}.MarshalAppend(append(buf, idle), body.Message)
+		must(err)
+		return buf
+	case *Chunk:
+		return append(append(append(buf, encode(body)...), '\n'), body.Data...)
+	}
+	return append(buf, encode(m.Body)...)
+}
+
+// ParseMessage reads the wire form of a message, and keeps no part of b.
+func ParseMessage(b []byte) (Message, error) {
+	if len(b) <= wireHeader {
+		return Message{}, errors.New("message is too short")
+	}
+	if int(b[0]) >= len(kinds) {
+		return Message{}, fmt.Errorf("message is of unknown kind %d; is the peer a later version?", b[0])
+	}
+	incarnation := func(b []byte) roster.Incarnation {
+		return roster.FromRaftID(binary.LittleEndian.Uint64(b), binary.LittleEndian.Uint64(b[8:]))
+	}
+	m := Message{Sender: incarnation(b[1:]), Receiver: incarnation(b[17:]), Body: reflect.New(kinds[b[0]].Elem()).Interface()}
+	b = b[wireHeader:]
+	switch body := m.Body.(type) {
+	case *Raft:
+		body.Idle, body.Message = b[0] != 0, &pb.Message{}
+		return m, proto.Unmarshal(b[1:], body.Message)
+	case *Chunk:
+		head, data, _ := bytes.Cut(b, []byte{'\n'})
+		body.Data, b = bytes.Clone(data), head
+	}
+	return m, json.Unmarshal(b, m.Body)
+}
+
+func encode(value any) []byte {
+	b, err := json.Marshal(value)
+	must(err)
+	return b
+}
