@@ -198,3 +198,22 @@ func FuzzFrameBody(f *testing.F) {
 		s.expectReadable(t, file, storage.Reframe(data, bodies))
 	})
 }
+
+// What makes a loss visible (a closed name, the absence of the series before) has to be
+// as durable as the call that it belongs to.
+func TestFileLostAfterAPowerCutNeverShortensTheLog(t *testing.T) {
+	for seed := range uint64(500) {
+		disk := memfs.New()
+		w := newWriter(open(disk, "data", seed), seed)
+		check(t, w.run(w.begin, w.reset))
+		for range seed % 8 {
+			check(t, w.run(w.append))
+		}
+		disk.PowerCut("data", w.random)
+		files := disk.Files("data")
+		disk.RemoveAll(files[w.random.IntN(len(files))])
+		if c := must(w.dir.Look()); len(c.Damage) == 0 {
+			expect(t, w.dir, w.saved)
+		}
+	}
+}
