@@ -29,12 +29,11 @@ import "bytes"
 func (s *Store) reserve(op *Op, res *Result) Status {
 	e := lookUp(&s.reservations, op.Key)
 	if e.found && !bytes.Equal(e.value, op.Value) {
-		res.Session = e.session(s.now)
 		return Exists
 	}
 	e.value = op.Value
 	status := s.put(&s.reservations, &e)
-	res.Version = e.version
+	res.Key, res.Value, res.Version = op.Key, op.Value, e.version
 	return status
 }
 
@@ -48,13 +47,14 @@ func (s *Store) anyRevoked(changes, carried Labels) bool {
 	return false
 }
 
-func (s *Store) revoke(op *Op) Status {
+func (s *Store) revoke(op *Op, res *Result) Status {
 	e := s.live(op.Key)
 	for l := range op.Labels.All() {
 		if e.labels.Has(l) {
 			return Exists
 		}
 		s.raiseRevoked(l.Slot, l.Token)
+		res.Key, res.Version = l.Name, l.Token
 	}
 	return OK
 }

@@ -33,8 +33,8 @@ const (
 	Increment // Key Delta -> N
 	Expire    // Key TTL -> N changed; a TTL of zero deletes, Forever persists
 
-	Reserve // Key (the alias) Value (the session's key) -> Version (the token); if Exists, Value and Version of the holder
-	Revoke  // Key Labels (one Alias, with its token); Exists if the session carries it
+	Reserve // Key (the alias) Value (the session's key) -> as Resolve
+	Revoke  // Key Labels (one Alias, with its token) -> Key (the alias) Version (the token)
 	Release // Key (the alias) IfVersion (the revoked token) -> N released
 
 	Subscribe   // Key (the consumer's name)
@@ -45,11 +45,11 @@ const (
 
 // Reads.
 const (
-	Get   Kind = iota + firstRead // Key -> Session
+	Get   Kind = iota + firstRead // Key, and filters as Scan -> Session
 	Count                         // -> N
 	Scan                          // Cursor Limit, and filters: Value (a glob, with WithValue) Owner Labels -> Cursor Page
 
-	Resolve          // Key (the alias) -> Value (the session's key) Version (the token)
+	Resolve          // Key (the alias) -> Key Value (the session's key) Version (the token)
 	ScanReservations // Cursor Limit -> Cursor Page, each as from Resolve
 
 	Expired // Key (the consumer's name) Limit -> Cursor Page, N missed

@@ -16,9 +16,9 @@ const (
 func (s *Store) read(op *Op, res *Result) Status {
 	switch op.Kind {
 	case Get:
-		return s.get(&s.sessions, op.Key, res)
+		return s.get(&s.sessions, op, res)
 	case Resolve:
-		return s.get(&s.reservations, op.Key, res)
+		return s.get(&s.reservations, op, res)
 	case Count:
 		res.N = int64(s.Len())
 		return OK
@@ -32,9 +32,9 @@ func (s *Store) read(op *Op, res *Result) Status {
 	panic(fmt.Sprintf("session: no read is of kind %d", op.Kind))
 }
 
-func (s *Store) get(t *table, key []byte, res *Result) Status {
-	e := lookUp(t, key)
-	if !e.found || e.expired(s.now) {
+func (s *Store) get(t *table, op *Op, res *Result) Status {
+	e := lookUp(t, op.Key)
+	if !e.found || e.expired(s.now) || !e.matches(op) {
 		return NotFound
 	}
 	res.Session = e.session(s.now)

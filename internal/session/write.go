@@ -15,7 +15,7 @@ func (s *Store) write(op *Op, res *Result) Status {
 	case Reserve:
 		return s.reserve(op, res)
 	case Revoke:
-		return s.revoke(op)
+		return s.revoke(op, res)
 	case Release:
 		return s.release(op, res)
 	case Subscribe:
