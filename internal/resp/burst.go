@@ -1,0 +1,192 @@
+package resp
+
+import (
+	"sync"
+	"time"
+
+	"example.com/muster/internal/session"
+	"example.com/muster/internal/voter"
+)
+
+// A burst is a run of one connection's commands: a request for the voter, and
+// what is needed to turn its results into replies. It is the request's Client.
+type burst struct {
+	conn      *Conn
+	request   voter.Request
+	submitted time.Duration
+
+	// asked has the commands that are in the request, and ready the replies to
+	// those that are not, both in order. Replying merges the two.
+	asked []asked
+	ready []byte
+
+	replied   int // how many of asked
+	readySent int // bytes of ready
+	progress  progress
+	// out has the replies made while an earlier burst was unfinished.
+	out      []byte
+	finished bool
+}
+
+// asked is a command that awaits the voter.
+type asked struct {
+	command  *command
+	ops      int32
+	after    int32 // the length of ready when it arrived
+	hashSlot int16
+	resp3    bool
+}
+
+// progress is how far the reply to one command has got, if it has many ops.
+// The voter answers a request in one go, so nothing is sent in between.
+type progress struct {
+	answered, of int
+	found        int64 // ops that ended OK
+	start        int   // where the reply starts in its buffer
+	givenUp      bool
+}
+
+var idleBursts = sync.Pool{New: func() any { return new(burst) }}
+
+func newBurst(c *Conn) *burst {
+	b := idleBursts.Get().(*burst)
+	b.conn, b.request.Client = c, b
+	return b
+}
+
+func (b *burst) recycle() {
+	if b.request.Size()+cap(b.ready)+cap(b.out) > maxIdleBytes {
+		return
+	}
+	b.request.Reset()
+	*b = burst{request: voter.Request{Batch: b.request.Batch}, asked: b.asked[:0], ready: b.ready[:0], out: b.out[:0]}
+	idleBursts.Put(b)
+}
+
+func (b *burst) full() bool {
+	return b.request.Len() >= burstCommands || b.request.Size()+len(b.ready) >= burstBytes
+}
+
+// output returns the wire's own buffer if it is this burst's turn, so that
+// as a rule a value is copied only once on its way out.
+func (b *burst) output() *[]byte {
+	if b.conn.bursts[0] == b && !b.conn.closed {
+		return b.conn.wire.Output()
+	}
+	return &b.out
+}
+
+// sendReady passes on the ready replies up to an offset.
+func (b *burst) sendReady(upTo int) {
+	if replies := b.ready[b.readySent:upTo]; len(replies) > 0 {
+		out := b.output()
+		*out = append(*out, replies...)
+		if b.readySent = upTo; out != &b.out {
+			b.conn.held -= len(replies)
+		}
+	}
+}
+
+// replyTo sends what comes before a command's reply, and returns where that goes.
+func (b *burst) replyTo(a *asked) encoder {
+	b.sendReady(int(a.after))
+	return encoder{b.output(), a.resp3, &b.conn.service.stats}
+}
+
+const (
+	unreadAnswers = failure("TRYAGAIN too many replies await this connection: read them, and send shorter pipelines")
+	hugeAnswer    = failure("ERR the reply would be too big: ask for fewer keys at once")
+)
+
+// Answer implements voter.Client.
+func (b *burst) Answer(res *session.Result) {
+	c, a, p := b.conn, &b.asked[b.replied], &b.progress
+	if c.closed {
+		return
+	}
+	e := b.replyTo(a)
+	if p.answered == 0 {
+		*p = progress{of: int(a.ops), start: len(*e.buf)}
+	}
+	if res.Status == session.OK {
+		p.found++
+	}
+
+	before := len(b.out)
+	switch {
+	case p.givenUp:
+	case !a.command.kind.Writes() && c.unread() >= maxUnreadAnswers:
+		why := unreadAnswers
+		if len(*e.buf)-p.start >= maxUnread {
+			why = hugeAnswer
+		}
+		*e.buf, p.givenUp = (*e.buf)[:p.start], true
+		e.fail(why)
+	default:
+		a.command.reply(e, res, p)
+	}
+	c.held += len(b.out) - before
+
+	if p.answered++; p.answered == p.of {
+		p.answered = 0
+		b.replied++
+	}
+}
+
+// Done implements voter.Client.
+func (b *burst) Done(_ *voter.Request, refusal *voter.Refusal) {
+	c := b.conn
+	c.awaitedOps -= b.request.Len()
+	c.awaitedBytes -= b.request.Size()
+	if refusal == nil {
+		b.observe()
+	} else {
+		b.refuse(refusal)
+	}
+	b.finish()
+	c.settle()
+}
+
+// finish ends the burst, which may then be reused at once.
+func (b *burst) finish() {
+	b.sendReady(len(b.ready))
+	b.finished = true
+	b.conn.release()
+}
+
+func (b *burst) observe() {
+	s, writes := b.conn.service, 0
+	for i := range b.asked {
+		if b.asked[i].command.kind.Writes() {
+			writes++
+		}
+	}
+	reads := len(b.asked) - writes
+	s.stats.Reads += uint64(reads)
+	s.stats.Writes += uint64(writes)
+	if s.cfg.Observe != nil {
+		s.cfg.Observe(s.cfg.Backend.Now()-b.submitted, reads, writes)
+	}
+}
+
+// refuse answers every command with the voter's refusal. Clients resend by
+// themselves on all but UNKNOWN, so that is the only word for a write that may
+// have been applied, and for a refusal that this code does not know.
+func (b *burst) refuse(r *voter.Refusal) {
+	for i := range b.asked {
+		a := &b.asked[i]
+		e := b.replyTo(a)
+		before := len(b.out)
+		switch {
+		case r.Kind == voter.Moved && r.Leader != "":
+			e.moved(int(a.hashSlot), r.Leader)
+		case r.Kind == voter.Down:
+			e.fail("CLUSTERDOWN ", r.Reason)
+		case r.Kind == voter.Moved || r.Kind == voter.TryAgain || !a.command.kind.Writes():
+			e.fail("TRYAGAIN ", r.Reason)
+		default:
+			e.fail("UNKNOWN the write may or may not have been applied, so repeat it with the same ID: ", r.Reason)
+		}
+		b.conn.held += len(b.out) - before
+	}
+}

@@ -1,0 +1,237 @@
+package resp
+
+import (
+	"bytes"
+	"fmt"
+	"log/slog"
+	"slices"
+	"strings"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"example.com/muster/internal/session"
+	"example.com/muster/internal/voter"
+)
+
+var megabyte = strings.Repeat("v", session.MaxValue)
+
+func checkIdle(t interface{ Errorf(string, ...any) }, c *Conn) {
+	if len(c.bursts) != 0 || c.held != 0 || c.awaitedOps != 0 || c.awaitedBytes != 0 {
+		t.Errorf("an idle connection holds %d bursts, %d bytes of replies, and %d ops of %d bytes",
+			len(c.bursts), c.held, c.awaitedOps, c.awaitedBytes)
+	}
+}
+
+// However the bytes are split, and whichever requests are refused and in what
+// order, the nth reply belongs to the nth command.
+func TestRepliesKeepTheirOrder(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		s, b := newService(1, Config{})
+		w := dial(s)
+		var input []byte
+		var want []string
+		for i := range rapid.IntRange(1, 60).Draw(t, "commands") {
+			c := rapid.SampledFrom([][2]string{
+				{fmt.Sprint("ECHO ", i), fmt.Sprintf(`"%d"`, i)},
+				{fmt.Sprint("INCRBY k", i, " ", i), fmt.Sprint(i)},
+				{"MGET a b", "[null null]"},
+				{"EXISTS a b c", "0"},
+				{"GET", "-ERR wrong number of arguments; usage: GET key"},
+			}).Draw(t, "command")
+			input, want = append(input, frame(strings.Fields(c[0])...)...), append(want, c[1])
+		}
+		for len(input) > 0 || len(b.waiting) > 0 {
+			n := rapid.IntRange(min(1, len(input)), min(80, len(input))).Draw(t, "bytes")
+			w.send(input[:n])
+			if input = input[n:]; len(b.waiting) == 0 || len(input) > 0 && rapid.IntRange(0, 2).Draw(t, "wait") > 0 {
+				continue
+			}
+			if i := rapid.IntRange(-3, len(b.waiting)-1).Draw(t, "refuse"); i >= 0 {
+				b.finish(i, &voter.Refusal{Kind: voter.Down, Reason: "x"})
+			} else {
+				b.finish(0, nil)
+			}
+		}
+		got := show(w.read())
+		if !slices.EqualFunc(got, want, func(got, want string) bool {
+			local := want[0] == '"' || want[0] == '-'
+			return got == want || !local && got == "-CLUSTERDOWN x"
+		}) {
+			t.Fatalf("got  %q\nwant %q", got, want)
+		}
+		checkIdle(t, w.conn)
+	})
+}
+
+func TestOversizedCommandIsSkippedNotBuffered(t *testing.T) {
+	s, b := newService(1, Config{})
+	w := dial(s)
+	input := slices.Concat(
+		frame("SET", "k", strings.Repeat(megabyte, 5), "EX", "1"),
+		frame(slices.Repeat([]string{"MGET"}, maxWords+1)...),
+		frame("SET", "k", megabyte+"v"), frame("SET", "k", megabyte), frame("STRLEN", "k"))
+	for piece := range slices.Chunk(input, 9973) {
+		if w.send(piece); len(w.in) > maxFrame {
+			t.Fatalf("%d bytes are buffered", len(w.in))
+		}
+	}
+	w.serve(b)
+	want := []string{"-" + string(tooBig), "-" + string(tooBig), "-ERR a value must have 0 to 1048576 bytes, not 1048577", "+OK", "1048576"}
+	if got := show(w.read()); !slices.Equal(got, want) {
+		t.Errorf("got %q", got)
+	}
+}
+
+func TestInputWaitsForASlowVoter(t *testing.T) {
+	const n = 3 * maxAwaitedOps
+	s, b := newService(1, Config{})
+	w := dial(s)
+	w.send(bytes.Repeat(frame("INCR", "n"), n))
+	if !w.paused || w.conn.awaitedOps > maxAwaitedOps+burstCommands {
+		t.Fatalf("paused is %v, with %d ops waiting", w.paused, w.conn.awaitedOps)
+	}
+	w.serve(b)
+	if got := show(w.read()); len(got) != n || got[n-1] != fmt.Sprint(n) {
+		t.Errorf("%d replies, the last %s", len(got), got[len(got)-1])
+	}
+}
+
+func TestClientThatNeverReads(t *testing.T) {
+	var log bytes.Buffer
+	s, b := newService(1, Config{Log: slog.New(slog.NewTextHandler(&log, nil))})
+	w := dial(s)
+	w.send(slices.Concat(frame("SET", "k", megabyte), bytes.Repeat(frame("GET", "k"), 500), frame("INCR", "n")))
+	w.serve(b)
+	w.send(frame("PING"))
+	if !w.paused || w.Unsent() > maxUnreadAnswers+2*session.MaxValue || !strings.Contains(log.String(), "not reading") {
+		t.Fatalf("paused is %v, with %d bytes unsent; the log has %q", w.paused, w.Unsent(), &log)
+	}
+	// The reads that did not fit are told so, and the write has its real reply.
+	if got := show(w.read()); len(got) != 502 || got[500] != "-"+string(unreadAnswers) || got[501] != "1" {
+		t.Fatalf("%d replies, ending %q", len(got), got[len(got)-2:])
+	}
+	w.send(frame(append([]string{"MGET"}, slices.Repeat([]string{"k"}, 500)...)...))
+	w.serve(b)
+	if got := show(w.read()); !slices.Equal(got, []string{"+PONG", "-" + string(hugeAnswer)}) {
+		t.Errorf("after reading: %.200q", got)
+	}
+	checkIdle(t, w.conn)
+}
+
+func TestGreediestClientIsDropped(t *testing.T) {
+	s, b := newService(1, Config{})
+	modest := dial(s)
+	modest.send(slices.Concat(frame("SET", "k", megabyte), frame("GET", "k")))
+	modest.serve(b)
+	for range maxBuffered/maxUnreadAnswers + 1 {
+		w := dial(s)
+		w.send(bytes.Repeat(frame("GET", "k"), 40))
+		if w.serve(b); s.buffered > maxBuffered {
+			t.Fatalf("%d bytes are buffered", s.buffered)
+		}
+	}
+	if stats := s.Stats(); stats.Evictions == 0 || modest.aborted {
+		t.Errorf("%d evictions; the modest client's: %v", stats.Evictions, modest.aborted)
+	}
+}
+
+func TestStrangerGetsLittle(t *testing.T) {
+	s, _ := newService(1, Config{Accepts: func(string) bool { return false }})
+	for name, input := range map[string][]byte{
+		"big frame": frame("SET", "k", megabyte)[:100],
+		"long line": bytes.Repeat([]byte("x"), maxStrangerFrame),
+		"guessing":  bytes.Repeat(frame("AUTH", "guess"), 1000),
+	} {
+		w := dial(s)
+		if w.send(input); !w.closed || len(show(w.out)) > maxStrangerCommands+1 {
+			t.Errorf("%s: closed is %v, after %d replies", name, w.closed, len(show(w.out)))
+		}
+	}
+}
+
+func TestHalfClosedClientGetsItsReplies(t *testing.T) {
+	s, b := newService(1, Config{})
+	w := dial(s)
+	w.send(frame("INCR", "n"))
+	if w.conn.Ended(); w.closed {
+		t.Fatal("closed before the reply")
+	}
+	if w.serve(b); !w.closed || string(w.out) != ":1\r\n" {
+		t.Errorf("closed is %v, after %q", w.closed, w.out)
+	}
+}
+
+func TestVanishedClientLeavesNothingBehind(t *testing.T) {
+	s, b := newService(1, Config{})
+	w := dial(s)
+	for range 3 {
+		w.send(slices.Concat(frame("INCR", "n"), frame("PING")))
+	}
+	b.finish(1, &voter.Refusal{Kind: voter.TryAgain})
+	w.conn.Closed(nil)
+	w.serve(b)
+	checkIdle(t, w.conn)
+	if len(w.out) != 0 || s.buffered != 0 || s.Stats().Connections != 0 {
+		t.Errorf("output %q, %d bytes buffered, %+v", w.out, s.buffered, s.Stats())
+	}
+}
+
+// steadyLoad returns a function that pushes n updates and n reads through a connection.
+func steadyLoad(n int) func() {
+	s, b := newService(1, Config{})
+	w, value := dial(s), strings.Repeat("v", 1024)
+	w.send(frame("SESSION.CREATE", "imsi-001010000000001", "smf-1", value))
+	input := bytes.Repeat(slices.Concat(
+		frame("session.update", "imsi-001010000000001", "1", value, "IFVERSION", "1", "TTL", "60000", "ID", "0123456789abcdef"),
+		frame("session.get", "imsi-001010000000001")), n)
+	return func() {
+		w.send(input)
+		w.serve(b)
+		w.out = w.out[:0]
+	}
+}
+
+func BenchmarkUpdateAndRead(b *testing.B) {
+	const depth = 16
+	load := steadyLoad(depth)
+	b.ReportAllocs()
+	for b.Loop() {
+		load()
+	}
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*2*depth), "ns/command")
+}
+
+func TestNothingIsAllocatedPerCommand(t *testing.T) {
+	// A burst is allowed a few: under the race detector, sync.Pool forgets.
+	if allocs := testing.AllocsPerRun(200, steadyLoad(100)); allocs > 20 {
+		t.Errorf("%v allocations for 200 commands", allocs)
+	}
+}
+
+// Any bytes must earn well-formed replies, and the same ones however they are split.
+func FuzzConn(f *testing.F) {
+	for name, cmd := range commandsByName() {
+		f.Add(slices.Concat(frame("SET", "1", "1"), frame(append([]string{name}, slices.Repeat([]string{"1"}, max(cmd.arity, -cmd.arity)-1)...)...)), uint8(3))
+		f.Add([]byte(name+" "+strings.NewReplacer("[", "", "]", "", ".", "").Replace(cmd.usage)+"\r\n"), uint8(0))
+	}
+	f.Add([]byte("HELLO 3\nCLUSTER SHARDS\n*2\r\n$3\r\nGET\r\n$99999999\r\nxx"), uint8(1))
+	f.Fuzz(func(t *testing.T, input []byte, size uint8) {
+		if bytes.Contains(bytes.ToUpper(input), []byte("INFO")) {
+			t.Skip("INFO shows a size that depends on when the voter ran")
+		}
+		play := func(size int) []string {
+			s, b := newService(2, Config{})
+			w := dial(s)
+			for piece := range slices.Chunk(input, size) {
+				w.send(piece)
+			}
+			w.serve(b)
+			checkIdle(t, w.conn)
+			return show(w.out)
+		}
+		if whole, split := play(len(input)+1), play(int(size)+1); !slices.Equal(whole, split) {
+			t.Errorf("whole: %q\nsplit: %q", whole, split)
+		}
+	})
+}

@@ -1,0 +1,121 @@
+package resp
+
+import (
+	"bytes"
+	"errors"
+)
+
+// A client sends each command as an array of bulk strings, or as one line:
+//
+//	*2\r\n $3\r\n GET\r\n $1\r\n k\r\n        (without the spaces)
+//	GET k\r\n
+
+var (
+	errIncomplete = errors.New("the rest of the command has yet to arrive")
+	errTooBig     = errors.New("the command is too big")
+
+	errMalformed = errors.New("expected an array of bulk strings; use a Redis client")
+	errLongLine  = errors.New("the line is too long; send long values as bulk strings, as Redis clients do")
+	errQuotes    = errors.New("a command typed as one line cannot have quotes; use redis-cli")
+	errTLS       = errors.New("this port does not speak TLS; connect without it")
+	errHTTP      = errors.New("this is the port for Redis clients; HTTP is two ports up")
+)
+
+const tlsHandshake = 0x16
+
+// A framer splits a client's bytes into commands. It keeps none of them: the
+// caller offers an incomplete command again, from its start.
+type framer struct {
+	// What remains of a command that was too big: the rest of one word, and
+	// then whole words.
+	skipBytes, skipWords int
+}
+
+// next appends the words of data's first command, which point into data, and
+// returns how many bytes it consumed. There may be no words. After errTooBig
+// the stream is still in step; after any other but errIncomplete it is lost.
+func (f *framer) next(words [][]byte, data []byte, limit int) ([][]byte, int, error) {
+	switch {
+	case f.skipBytes > 0:
+		n := min(f.skipBytes, len(data))
+		f.skipBytes -= n
+		return words, n, nil
+	case f.skipWords > 0:
+		size, n, err := header(data, '$')
+		if err == nil {
+			f.skipBytes, f.skipWords = size+len("\r\n"), f.skipWords-1
+		}
+		return words, n, err
+	case data[0] == '*':
+		return f.array(words, data, limit)
+	case data[0] == tlsHandshake:
+		return words, 0, errTLS
+	}
+	return inline(words, data, min(limit, maxInline))
+}
+
+func (f *framer) array(words [][]byte, data []byte, limit int) ([][]byte, int, error) {
+	count, at, err := header(data, '*')
+	if err != nil {
+		return words, 0, err
+	}
+	for i := range count {
+		size, n, err := header(data[at:], '$')
+		if err != nil {
+			return words, 0, err
+		}
+		end := at + n + size
+		switch {
+		case end > limit || count > maxWords:
+			f.skipWords = count - i
+			return words, at, errTooBig
+		case end+2 > len(data):
+			return words, 0, errIncomplete
+		case data[end] != '\r' || data[end+1] != '\n':
+			return words, 0, errMalformed
+		}
+		words, at = append(words, data[at+n:end]), end+2
+	}
+	return words, at, nil
+}
+
+// header parses a line such as "$12\r\n", and returns its number and length.
+func header(data []byte, kind byte) (number, n int, err error) {
+	const longest = len("$536870912")
+	for i, c := range data {
+		switch {
+		case i == 0 && c == kind:
+		case i == 0 || i > longest || number > maxSkipped:
+			return 0, 0, errMalformed
+		case '0' <= c && c <= '9':
+			number = number*10 + int(c-'0')
+		case c != '\r' || i == 1 || i+1 < len(data) && data[i+1] != '\n':
+			return 0, 0, errMalformed
+		case i+1 < len(data):
+			return number, i + 2, nil
+		}
+	}
+	return 0, 0, errIncomplete
+}
+
+func inline(words [][]byte, data []byte, limit int) ([][]byte, int, error) {
+	line, _, found := bytes.Cut(data[:min(len(data), limit)], []byte("\n"))
+	switch {
+	case !found && len(data) >= limit:
+		return words, 0, errLongLine
+	case !found:
+		return words, 0, errIncomplete
+	case bytes.Contains(line, []byte(" HTTP/1.")):
+		// Closing also stops a web page from smuggling commands in a request's body.
+		return words, 0, errHTTP
+	case bytes.ContainsAny(line, `"'`):
+		return words, 0, errQuotes
+	}
+	for word := range bytes.FieldsFuncSeq(line, func(r rune) bool { return r == ' ' || r == '\t' || r == '\r' }) {
+		words = append(words, word)
+	}
+	if len(words) > maxWords {
+		return words, len(line) + 1, errTooBig
+	}
+	return words, len(line) + 1, nil
+}

@@ -1,0 +1,80 @@
+package resp
+
+import "example.com/muster/internal/session"
+
+// Bounds on one command.
+const (
+	maxWords = 1 << 10
+	// maxFrame fits the greatest value, key, owner and labels together.
+	maxFrame = session.MaxValue + (2*session.MaxLabels+8)*session.MaxKey
+	// maxStrangerFrame is enough for HELLO and AUTH.
+	maxStrangerFrame = 4 << 10
+	// maxInline bounds a command typed as one line.
+	maxInline = 16 << 10
+	// maxSkipped is the greatest length or count that is read past, so that a
+	// command that is too big gets its error on a connection that still works.
+	maxSkipped = 512 << 20
+	// maxPattern keeps a SCAN's matching short.
+	maxPattern = 128
+)
+
+// Bounds on one burst. A longer pipeline becomes several.
+const (
+	burstCommands = 512
+	burstBytes    = 256 << 10
+	// maxIdleBytes is the biggest finished burst that is kept for reuse.
+	maxIdleBytes = 2 * burstBytes
+)
+
+// Bounds on one connection.
+const (
+	// Input stops while this much awaits the voter.
+	maxAwaitedOps   = 8 << 10
+	maxAwaitedBytes = 8 << 20
+	// Input stops while this much output awaits the client. It is generous
+	// because many clients write a whole pipeline before they read any of it.
+	maxUnread = 16 << 20
+	// Reads that were let in before that may still have huge answers. Beyond
+	// this they get TRYAGAIN, which is as true of a read as its answer.
+	maxUnreadAnswers = 2 * maxUnread
+	// maxStrangerCommands is how many commands a client may send without
+	// giving a password that is accepted.
+	maxStrangerCommands = 32
+)
+
+// maxBuffered bounds the unread output and unfinished input of all
+// connections together. Beyond it the greediest is dropped.
+const maxBuffered = 256 << 20
+
+// account brings the service's total up to date with c, and enforces maxBuffered.
+func (s *Service) account(c *Conn) {
+	s.recount(c)
+	for s.buffered > maxBuffered {
+		greediest := c
+		for other := range s.conns {
+			if s.recount(other); other.buffered > greediest.buffered {
+				greediest = other
+			}
+		}
+		if s.buffered > maxBuffered {
+			s.evict(greediest)
+		}
+	}
+}
+
+func (s *Service) recount(c *Conn) {
+	s.buffered -= c.buffered
+	c.buffered = 0
+	if !c.closed {
+		c.buffered = c.unread() + c.unparsed
+	}
+	s.buffered += c.buffered
+}
+
+func (s *Service) evict(c *Conn) {
+	s.cfg.Log.Warn("dropped the client that held the most memory: make it read its replies, or send shorter pipelines",
+		"client", c.wire.RemoteAddr(), "name", c.name, "bytes", c.buffered)
+	s.stats.Evictions++
+	c.wire.Abort()
+	c.Closed(nil)
+}

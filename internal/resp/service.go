@@ -1,0 +1,119 @@
+// Package resp speaks the Redis protocol, versions 2 and 3, to clients.
+//
+// A connection here is a state machine from bytes to bytes, with no goroutine
+// or socket of its own. The commands that arrive together become one burst
+// (burst.go): a single request to the voter, however many they are. What can
+// be answered without the voter, such as a redirect or an error, waits its
+// turn inside that burst, so replies keep the order of their commands.
+//
+// table.go lists every command. Nothing is allocated for a command that
+// succeeds, and limits.go names the bound on all that a client can make a
+// voter hold. Everything runs on one goroutine, the voter's.
+package resp
+
+import (
+	"log/slog"
+	"maps"
+	"net"
+	"time"
+
+	"example.com/muster/internal/routes"
+	"example.com/muster/internal/voter"
+)
+
+// Backend is the voter, as connections see it.
+type Backend interface {
+	Submit(*voter.Request)
+	Pressure() voter.Pressure
+	StoreBytes() int64
+	// Now is a monotonic clock, read only for Config.Observe.
+	Now() time.Duration
+}
+
+// Wire is a client's socket. No method blocks or calls back into the Conn.
+type Wire interface {
+	// Output returns the buffer to append replies to, for immediate use.
+	Output() *[]byte
+	// Unsent returns how much output has yet to leave.
+	Unsent() int
+	// Pause stops input. Resume restarts it with what was left unconsumed.
+	Pause()
+	Resume()
+	// Close ends the connection after its output has left; Abort, at once.
+	Close()
+	Abort()
+	RemoteAddr() net.Addr
+}
+
+// Config describes one voter's service to its clients.
+type Config struct {
+	Backend Backend
+	// Routes returns the current routing map, which has a route for every group.
+	Routes func() *routes.Map
+	Group  int
+	// Addr is this voter's client address, as advertised.
+	Addr string
+	// MaxBytes is the size of store at which writes that grow it get OOM.
+	// Zero means no limit.
+	MaxBytes int64
+	// Accepts judges a password. If it is nil, clients need none.
+	Accepts func(password string) bool
+	// Observe, if set, is told of each request that the voter answered.
+	Observe func(took time.Duration, reads, writes int)
+	Log     *slog.Logger
+}
+
+// Stats counts what a Service has done since it was made.
+type Stats struct {
+	// Reads and Writes are the commands that the voter answered, whether or
+	// not their conditions held.
+	Reads, Writes uint64
+	// Errors counts error replies by their first word.
+	Errors map[string]uint64
+	// Evictions counts the connections dropped to keep within maxBuffered.
+	Evictions   uint64
+	Connections int // open now
+}
+
+// Service holds what the connections of one voter share.
+type Service struct {
+	cfg      Config
+	groups   int
+	commands map[string]*command
+	topology topology
+	stats    Stats
+
+	conns    map[*Conn]struct{}
+	lastID   int64
+	buffered int // the sum of every connection's buffered
+
+	// Only one command is parsed at a time, so its memory can be shared.
+	words [][]byte
+	call  call
+}
+
+// NewService returns a service with no connections.
+func NewService(cfg Config) *Service {
+	if cfg.Log == nil {
+		cfg.Log = slog.New(slog.DiscardHandler)
+	}
+	return &Service{
+		cfg: cfg, groups: len(cfg.Routes().Routes), commands: commandsByName(),
+		stats: Stats{Errors: map[string]uint64{}}, conns: map[*Conn]struct{}{},
+	}
+}
+
+// Accept starts serving a client.
+func (s *Service) Accept(wire Wire) *Conn {
+	s.lastID++
+	c := &Conn{service: s, wire: wire, id: s.lastID, authenticated: s.cfg.Accepts == nil}
+	s.conns[c] = struct{}{}
+	return c
+}
+
+// Stats returns a copy of the counters.
+func (s *Service) Stats() Stats {
+	stats := s.stats
+	stats.Errors, stats.Connections = maps.Clone(stats.Errors), len(s.conns)
+	return stats
+}

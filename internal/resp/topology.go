@@ -1,0 +1,181 @@
+package resp
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+
+	"example.com/muster/internal/fleet"
+	"example.com/muster/internal/routes"
+)
+
+// The routing map, in the three forms in which cluster clients ask for it.
+// Every group always has a master, its last known leader, and the cluster is
+// always "ok": clients give up on all groups when they see a gap in one.
+// Followers are listed too, so that a client has someone to ask after a crash.
+
+// topology caches replies, which take 2,000 nodes to render and are asked for
+// by every client at once after a failover.
+type topology struct {
+	version  uint64
+	rendered map[form][]byte
+	anchors  []string
+}
+
+type form struct {
+	name  string
+	resp3 bool
+}
+
+func (c *Conn) cluster(call *call) {
+	s := c.service
+	switch {
+	case call.option("SLOTS"):
+		c.replyTopology("slots", (*Service).slots)
+	case call.option("SHARDS"):
+		c.replyTopology("shards", (*Service).shards)
+	case call.option("NODES"):
+		c.replyTopology("nodes", (*Service).nodes)
+	case call.option("INFO"):
+		c.reply().text(lines("cluster_state:ok",
+			fmt.Sprint("cluster_slots_assigned:", fleet.HashSlots), fmt.Sprint("cluster_slots_ok:", fleet.HashSlots),
+			"cluster_slots_pfail:0", "cluster_slots_fail:0",
+			fmt.Sprint("cluster_known_nodes:", s.groups*fleet.Slots), fmt.Sprint("cluster_size:", s.groups)))
+	case call.option("MYID"):
+		c.reply().text(s.nodeID())
+	case call.option("KEYSLOT"):
+		if key := call.word(); call.failure == "" {
+			c.reply().integer(int64(fleet.HashSlot(key)))
+		}
+	default:
+		call.misuse("unknown subcommand " + quote(call.word()))
+	}
+}
+
+func (c *Conn) replyTopology(name string, render func(*Service, encoder, *routes.Map)) {
+	t, m := &c.service.topology, c.service.cfg.Routes()
+	if t.rendered == nil || t.version != m.Version {
+		t.version, t.rendered = m.Version, map[form][]byte{}
+	}
+	reply, ok := t.rendered[form{name, c.resp3}]
+	if !ok {
+		render(c.service, c.encoder(&reply), m)
+		t.rendered[form{name, c.resp3}] = reply
+	}
+	c.reply().raw(reply)
+}
+
+// A node is a voter in Redis's terms.
+type node struct {
+	id, addr, host string
+	port           int
+}
+
+// nodesOf lists a group's voters, the leader first.
+func nodesOf(group int, route *routes.Route) (nodes []node) {
+	for i := range route.Members {
+		slot := (route.Leader + i) % len(route.Members)
+		if host, port, err := fleet.SplitAddr(route.Members[slot]); err == nil {
+			nodes = append(nodes, node{fmt.Sprintf("%036x%04x", group, slot), route.Members[slot], host, port})
+		}
+	}
+	return nodes
+}
+
+// nodeID returns this process's id, which is no slot's if the map lacks it.
+func (s *Service) nodeID() string {
+	for _, n := range nodesOf(s.cfg.Group, s.cfg.Routes().Routes[s.cfg.Group]) {
+		if n.addr == s.cfg.Addr {
+			return n.id
+		}
+	}
+	return fmt.Sprintf("%036xffff", s.cfg.Group)
+}
+
+func (e encoder) hashSlotsOf(group, groups int) {
+	first, last := fleet.HashSlotsOf(group, groups)
+	e.integer(int64(first))
+	e.integer(int64(last))
+}
+
+func (s *Service) slots(e encoder, m *routes.Map) {
+	e.array(len(m.Routes))
+	for group, route := range m.Routes {
+		nodes := nodesOf(group, route)
+		e.array(2 + len(nodes))
+		e.hashSlotsOf(group, s.groups)
+		for _, n := range nodes {
+			e.array(3)
+			e.text(n.host)
+			e.integer(int64(n.port))
+			e.text(n.id)
+		}
+	}
+}
+
+func (s *Service) shards(e encoder, m *routes.Map) {
+	e.array(len(m.Routes))
+	for group, route := range m.Routes {
+		e.pairs(2)
+		e.text("slots")
+		e.array(2)
+		e.hashSlotsOf(group, s.groups)
+		e.text("nodes")
+		nodes, role := nodesOf(group, route), "master"
+		e.array(len(nodes))
+		for _, n := range nodes {
+			e.pairs(7)
+			e.text("id", n.id, "endpoint", n.host, "ip", n.host, "role", role, "health", "online", "port")
+			e.integer(int64(n.port))
+			e.text("replication-offset")
+			e.integer(0)
+			role = "replica"
+		}
+	}
+}
+
+func (s *Service) nodes(e encoder, m *routes.Map) {
+	var text strings.Builder
+	for group, route := range m.Routes {
+		nodes := nodesOf(group, route)
+		for i, n := range nodes {
+			flags, master, hashSlots := "slave", nodes[0].id, ""
+			if i == 0 {
+				first, last := fleet.HashSlotsOf(group, s.groups)
+				flags, master, hashSlots = "master", "-", fmt.Sprintf(" %d-%d", first, last)
+			}
+			if n.addr == s.cfg.Addr {
+				flags = "myself," + flags
+			}
+			fmt.Fprintf(&text, "%s %s:%d@%d %s %s 0 0 %d connected%s\n",
+				n.id, n.host, n.port, n.port+fleet.PeerOffset, flags, master, group+1, hashSlots)
+		}
+	}
+	e.text(text.String())
+}
+
+// groups replies with an anchor for each group: a key that hashes to it.
+// Commands about a whole group take one, so that a stock client routes them
+// and follows a failover as it does for any key.
+func (c *Conn) groups(*call) {
+	t := &c.service.topology
+	if t.anchors == nil {
+		t.anchors = Anchors(c.service.groups)
+	}
+	e := c.reply()
+	e.array(len(t.anchors))
+	e.text(t.anchors...)
+}
+
+// Anchors returns a key of each of so many groups.
+func Anchors(groups int) []string {
+	anchors := make([]string, groups)
+	for n, missing := 0, groups; missing > 0; n++ {
+		key := strconv.Itoa(n)
+		if group := fleet.GroupOf(fleet.HashSlot([]byte(key)), groups); anchors[group] == "" {
+			anchors[group] = key
+			missing--
+		}
+	}
+	return anchors
+}

@@ -1,0 +1,140 @@
+package session
+
+import (
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+)
+
+func chunks(v *View) (all [][]byte) {
+	defer v.Close()
+	for chunk := v.Next(nil); chunk != nil; chunk = v.Next(nil) {
+		all = append(all, chunk)
+	}
+	return all
+}
+
+func drain(v *View) []byte { return slices.Concat(chunks(v)...) }
+
+func snapshot(s *Store) []byte { return drain(s.View()) }
+
+func load(chunks ...[]byte) (*Store, error) {
+	l := NewLoader()
+	for _, chunk := range chunks {
+		if err := l.Add(chunk); err != nil {
+			return nil, err
+		}
+	}
+	return l.Done()
+}
+
+func reload(t interface{ Fatal(...any) }, s *Store) *Store {
+	loaded, err := load(chunks(s.View())...)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return loaded
+}
+
+// everything returns a store with items of every type.
+func everything(sessions, size int) *Store {
+	s := New()
+	do(s, Op{Kind: Subscribe, Key: []byte("billing")})
+	do(s, Op{Kind: Reserve, Key: []byte("ip:10.0.0.1"), Value: key(1)})
+	do(s, Op{Kind: Revoke, Key: key(1), Labels: Labels{}.Append(Label{Kind: Alias, Name: []byte("teid:1"), Slot: 5, Token: 9})})
+	do(s, Op{Kind: Delete, Key: key(0), ID: []byte("id")})
+	for i := range sessions {
+		create(s, i, size, time.Duration(i)*time.Second)
+	}
+	s.Advance(time.Second)
+	return s
+}
+
+// churn rewrites, resizes, deletes and creates sessions.
+func churn(s *Store, rng *rand.Rand, keys, ops int) {
+	for range ops {
+		k := key(rng.IntN(keys))
+		op := Op{Kind: Create, Key: k, Owner: []byte("smf-2"), Value: slices.Repeat([]byte{byte(rng.Int())}, 1<<rng.IntN(12)), ID: key(rng.Int())}
+		if found := do(s, Op{Kind: Get, Key: k}); found.Status == OK {
+			op.Kind, op.Fence = []Kind{Update, Update, Touch, Delete}[rng.IntN(4)], found.Fence
+		}
+		do(s, op)
+		s.Advance(s.Now() + 100*time.Millisecond)
+	}
+}
+
+func TestViewsAreReadWhileTheStoreChanges(t *testing.T) {
+	const keys = 2000
+	s, rng := everything(keys, 500), rand.New(rand.NewPCG(1, 1))
+	var readers sync.WaitGroup
+	for i := range 20 {
+		want, view := snapshot(s), s.View()
+		churn(s, rng, keys, 100)
+		readers.Go(func() {
+			if !slices.Equal(drain(view), want) {
+				t.Errorf("view %d changed", i)
+			}
+		})
+		churn(s, rng, keys, 400)
+	}
+	readers.Wait()
+}
+
+func TestLoadedStoreKeepsInStep(t *testing.T) {
+	const keys = 2000
+	original := everything(keys, 500)
+	churn(original, rand.New(rand.NewPCG(1, 1)), keys, 5000)
+	loaded := reload(t, original)
+	for _, s := range []*Store{original, loaded} {
+		churn(s, rand.New(rand.NewPCG(2, 2)), keys, 5000)
+	}
+	if !slices.Equal(snapshot(original), snapshot(loaded)) {
+		t.Error("the stores differ after the same writes")
+	}
+}
+
+func TestLoaderRefusesAPartOfASnapshot(t *testing.T) {
+	all := chunks(everything(1000, 1000).View())
+	if len(all) < 3 {
+		t.Fatalf("only %d chunks", len(all))
+	}
+	for i := range all {
+		if _, err := load(slices.Delete(slices.Clone(all), i, i+1)...); err == nil {
+			t.Errorf("loaded without chunk %d", i)
+		}
+		if _, err := load(slices.Insert(slices.Clone(all), i, all[i])...); err == nil {
+			t.Errorf("loaded with chunk %d twice", i)
+		}
+	}
+}
+
+func TestClosedViewDoesNotPassForComplete(t *testing.T) {
+	view := everything(3, 3).View()
+	view.Close()
+	defer func() {
+		if recover() == nil {
+			t.Error("Next returned")
+		}
+	}()
+	view.Next(nil)
+}
+
+// Whatever loads must also be usable, and survive another round.
+func FuzzLoader(f *testing.F) {
+	f.Add(snapshot(New()))
+	f.Add(snapshot(everything(5, 3)))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		s, err := load(data)
+		if err != nil {
+			return
+		}
+		if again := reload(t, s); !slices.Equal(snapshot(s), snapshot(again)) {
+			t.Fatal("the store changed on its way through a snapshot")
+		}
+		do(s, Op{Kind: Scan, Limit: MaxPage})
+		do(s, Op{Kind: Expired, Key: []byte("billing"), Limit: MaxPage})
+		churn(s, rand.New(rand.NewPCG(1, 1)), 5, 20)
+	})
+}
