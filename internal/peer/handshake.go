@@ -1,0 +1,96 @@
+package peer
+
+import (
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"net"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"example.com/muster/internal/roster"
+)
+
+const (
+	// connectTimeout ends a dial before the kernel's retries grow sparse, so
+	// that a healed partition is noticed promptly.
+	connectTimeout = time.Second + 200*time.Millisecond
+	// handshakeTimeout allows for a whole machine's voters starting at once.
+	handshakeTimeout = 5 * time.Second
+	// silenceTimeout is how long the kernel lets data go unacknowledged before
+	// it declares a link dead. Without it, a link that a partition has cut
+	// would back off for minutes, and stay useless long after the repair.
+	silenceTimeout = 2 * time.Second
+	// idleProbe is how often the kernel tests a link that carries nothing.
+	idleProbe = 5 * time.Second
+
+	exporterLabel = "EXPORTER-muster-boot-key"
+	secretSize    = 32
+)
+
+var errOtherGroup = errors.New("it belongs to another group: check its address in fleet.toml")
+
+// A proof is a connection on which a process has shown who it is.
+type proof struct {
+	conn *tls.Conn
+	from roster.Process
+	// rank is random, and the same at both ends. When two processes dial each
+	// other at once, it lets them settle on one link without a word.
+	rank uint64
+}
+
+// connect dials a peer listener, and returns a connection ready for TLS.
+func (t *Transport) connect(addr string) (*tls.Conn, error) {
+	nc, err := net.DialTimeout("tcp", addr, connectTimeout)
+	if err != nil {
+		return nil, err
+	}
+	return tls.Client(prepare(nc), t.cfg.TLS), nil
+}
+
+// prepare starts the handshake's clock, and asks the kernel to watch for
+// silence. The options fail only on a socket that is already dead, which the
+// handshake will report.
+func prepare(nc net.Conn) net.Conn {
+	tcp := nc.(*net.TCPConn)
+	tcp.SetDeadline(time.Now().Add(handshakeTimeout))
+	tcp.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: idleProbe, Interval: time.Second})
+	if raw, err := tcp.SyscallConn(); err == nil {
+		raw.Control(func(fd uintptr) {
+			unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(silenceTimeout.Milliseconds()))
+		})
+	}
+	return nc
+}
+
+// handshake learns who is on conn and, unless id is nil, tells them who we are.
+func (t *Transport) handshake(conn *tls.Conn, r role, id *identity) (proof, error) {
+	if err := conn.Handshake(); err != nil {
+		return proof{}, err
+	}
+	state := conn.ConnectionState()
+	holder, err := t.cfg.Identify(state.PeerCertificates[0])
+	if err != nil {
+		return proof{}, err
+	}
+	if holder.Group != t.cfg.Group {
+		return proof{}, fmt.Errorf("%v: %w", holder, errOtherGroup)
+	}
+	secret, err := state.ExportKeyingMaterial(exporterLabel, nil, secretSize)
+	if err != nil {
+		return proof{}, err
+	}
+	if id != nil {
+		if _, err := conn.Write(id.hello(r, secret)); err != nil {
+			return proof{}, err
+		}
+	}
+	from, err := readHello(conn, r.other(), secret)
+	if err != nil {
+		return proof{}, err
+	}
+	from.Slot = holder.Slot
+	return proof{conn, from, binary.BigEndian.Uint64(secret)}, conn.SetDeadline(time.Time{})
+}
