@@ -19,6 +19,7 @@ import (
 // whose context ends on the first SIGINT or SIGTERM.
 type commands struct {
 	Init      initCmd      `cmd:"" help:"Write a new fleet's fleet.toml and credentials."`
+	Serve     serveCmd     `cmd:"" help:"Run one voter, in the foreground."`
 	Manifests manifestsCmd `cmd:"" help:"Print the Kubernetes manifests for a fleet."`
 	Bench     benchCmd     `cmd:"" help:"Measure a running fleet under load."`
 }

@@ -117,3 +117,22 @@ func (s *Service) Stats() Stats {
 	stats.Errors, stats.Connections = maps.Clone(stats.Errors), len(s.conns)
 	return stats
 }
+
+// Len returns the number of open connections.
+func (s *Service) Len() int { return len(s.conns) }
+
+// DropStranger makes room for a client by dropping the oldest that has given
+// no password, and reports whether there was one.
+func (s *Service) DropStranger() bool {
+	var oldest *Conn
+	for c := range s.conns {
+		if !c.authenticated && (oldest == nil || c.id < oldest.id) {
+			oldest = c
+		}
+	}
+	if oldest != nil {
+		oldest.wire.Abort()
+		oldest.Closed(nil)
+	}
+	return oldest != nil
+}

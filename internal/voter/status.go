@@ -150,6 +150,17 @@ func (v *Voter) leaderHint() (roster.Process, bool) {
 	return leader, leader.Addr != "" && v.promise == nil && v.now-v.leaderAt < v.timing.Refused+v.timing.Election
 }
 
+// Leadership returns the slot that leads, its term, and the roster, or a nil
+// roster if this process is not following or leading. Unlike Status it copies
+// nothing, and so can be asked after every Work.
+func (v *Voter) Leadership() (slot int, term uint64, r *roster.Roster) {
+	n := v.node
+	if n == nil || n.leader == raft.None || n.applied.Index == 0 {
+		return 0, 0, nil
+	}
+	return roster.FromRaftID(n.me.Era, n.leader).Slot, n.term, &n.roster
+}
+
 func (v *Voter) replaceCommand() string {
 	return fmt.Sprintf("muster replace --group %d --slot %d --with %s", v.cfg.Group, v.cfg.Slot, v.self.Addr)
 }

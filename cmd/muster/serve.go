@@ -1,0 +1,48 @@
+package main
+
+import (
+	"context"
+	"log/slog"
+	"net/netip"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"example.com/muster/internal/server"
+)
+
+type serveCmd struct {
+	fleetFlag
+	Group int `required:"" placeholder:"G" help:"The voter's group, from 0."`
+	Slot  int `required:"" placeholder:"S" help:"The voter's slot, 0 to 4."`
+
+	Data string     `placeholder:"PATH" help:"Its data directory (default: D/data/gG-sS)."`
+	Port int        `placeholder:"P" help:"Its client port; it also takes P+1 for peers and P+2 for HTTP (default: as in fleet.toml)."`
+	Host string     `placeholder:"NAME" help:"The name or address that it gives to clients and peers (default: as in fleet.toml)."`
+	Bind netip.Addr `placeholder:"IP" help:"The IP address to listen on (default: the host's)."`
+
+	LogFormat string     `enum:"text,json" default:"text" placeholder:"text|json" help:"The form of the log on standard error."`
+	LogLevel  slog.Level `default:"info" placeholder:"LEVEL" help:"debug, info (the default), warn or error."`
+	Pprof     bool       `env:"MUSTER_PPROF" help:"Serve Go's profiles at /debug/pprof/ on the HTTP port."`
+}
+
+func (c *serveCmd) Run(ctx context.Context) error {
+	f, err := c.load()
+	if err != nil {
+		return err
+	}
+	signal.Ignore(syscall.SIGPIPE) // a voter outlives whatever reads its log
+	return server.Run(ctx, server.Config{
+		Fleet: f, Group: c.Group, Slot: c.Slot,
+		Data: c.Data, Host: c.Host, Port: c.Port, Bind: c.Bind,
+		Profile: c.Pprof, Log: c.logger(),
+	})
+}
+
+func (c *serveCmd) logger() *slog.Logger {
+	options := &slog.HandlerOptions{Level: c.LogLevel}
+	if c.LogFormat == "json" {
+		return slog.New(slog.NewJSONHandler(os.Stderr, options))
+	}
+	return slog.New(slog.NewTextHandler(os.Stderr, options))
+}

@@ -1,0 +1,148 @@
+package server
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/http/pprof"
+	"strconv"
+	"time"
+
+	"example.com/muster/internal/voter"
+)
+
+const (
+	// maxQuestions bounds the HTTP requests that the loop has yet to answer,
+	// including those whose clients have given up.
+	maxQuestions = 1024
+	maxOrderSize = 64 << 10
+
+	readyTimeout   = 2 * time.Second
+	commandTimeout = time.Minute
+)
+
+func (s *server) routes() http.Handler {
+	private := http.NewServeMux()
+	private.HandleFunc("GET /metrics", s.metrics)
+	private.HandleFunc("GET /v1/status", func(w http.ResponseWriter, r *http.Request) { writeJSON(w, s.view(r.Context()).status) })
+	private.HandleFunc("POST /v1/survey", s.survey)
+	private.HandleFunc("POST /v1/order", s.order)
+	if s.cfg.Profile {
+		private.HandleFunc("GET /debug/pprof/", pprof.Index)
+		private.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
+		private.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
+	}
+	mux := http.NewServeMux()
+	mux.HandleFunc("GET /livez", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "alive") })
+	mux.HandleFunc("GET /readyz", s.readyz)
+	mux.Handle("/", s.guard(private))
+	return mux
+}
+
+// guard demands TLS and a password, wherever clients need them.
+func (s *server) guard(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		_, password, _ := r.BasicAuth()
+		switch {
+		case s.needTLS && r.TLS == nil:
+			http.Error(w, "this voter needs TLS: use https, and trust credentials/ca.pem from the fleet's folder", http.StatusForbidden)
+		case s.needPassword && !s.credentials.Accepts(password):
+			w.Header().Set("WWW-Authenticate", `Basic realm="muster"`)
+			http.Error(w, "this voter needs a password from credentials/passwords, as HTTP Basic with any user name", http.StatusUnauthorized)
+		default:
+			next.ServeHTTP(w, r)
+		}
+	})
+}
+
+var errBusy = errors.New("the voter is too busy to answer; try again")
+
+// ask puts a question to the loop, which must call answer exactly once, then
+// or later.
+func ask[T any](ctx context.Context, s *server, timeout time.Duration, question func(answer func(T, error))) (T, error) {
+	type reply struct {
+		value T
+		err   error
+	}
+	var none T
+	select {
+	case s.questions <- struct{}{}:
+	default:
+		return none, errBusy
+	}
+	replies := make(chan reply, 1)
+	s.loop.Post(func() {
+		question(func(value T, err error) {
+			replies <- reply{value, err}
+			<-s.questions
+		})
+	})
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	select {
+	case r := <-replies:
+		return r.value, r.err
+	case <-ctx.Done():
+		return none, fmt.Errorf("the voter gave no answer within %v: see its status", timeout)
+	case <-s.loop.Done():
+		return none, errors.New("the voter has shut down")
+	}
+}
+
+// readyz answers 200 only on the word of a quorum, given after the request
+// arrived. The headers say which incarnation that word was about.
+func (s *server) readyz(w http.ResponseWriter, r *http.Request) {
+	who, err := ask(r.Context(), s, readyTimeout, func(answer func(voter.Status, error)) {
+		s.voter.Ready(s.loop.Now(), func(err error) { answer(s.voter.Status(), err) })
+	})
+	w.Header().Set("Cache-Control", "no-store")
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusServiceUnavailable)
+		return
+	}
+	boot, _ := who.Self.Boot.MarshalText()
+	w.Header().Set("Muster-Era", strconv.FormatUint(who.Era, 10))
+	w.Header().Set("Muster-Generation", strconv.FormatUint(who.Generation, 10))
+	w.Header().Set("Muster-Boot", string(boot))
+	fmt.Fprintln(w, "ready")
+}
+
+func (s *server) survey(w http.ResponseWriter, r *http.Request) {
+	plan, err := ask(r.Context(), s, commandTimeout, func(answer func(voter.Plan, error)) {
+		s.voter.Survey(s.loop.Now(), answer)
+	})
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusServiceUnavailable)
+		return
+	}
+	writeJSON(w, plan)
+}
+
+// order takes an operator's order. It is the voter that checks the signature.
+func (s *server) order(w http.ResponseWriter, r *http.Request) {
+	var order voter.Order
+	if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxOrderSize)).Decode(&order); err != nil {
+		http.Error(w, "that is not an order: use `muster form`, `muster replace` or `muster recover`", http.StatusBadRequest)
+		return
+	}
+	refusal, err := ask(r.Context(), s, commandTimeout, func(answer func(error, error)) {
+		answer(s.voter.Obey(s.loop.Now(), order), nil)
+	})
+	switch {
+	case err != nil:
+		http.Error(w, err.Error(), http.StatusServiceUnavailable)
+	case errors.Is(refusal, voter.ErrUnauthorized):
+		http.Error(w, refusal.Error(), http.StatusForbidden)
+	case refusal != nil:
+		http.Error(w, refusal.Error(), http.StatusConflict)
+	default:
+		fmt.Fprintln(w, "accepted")
+	}
+}
+
+func writeJSON(w http.ResponseWriter, value any) {
+	w.Header().Set("Content-Type", "application/json")
+	json.NewEncoder(w).Encode(value)
+}

@@ -1,0 +1,87 @@
+package server
+
+import (
+	"crypto/tls"
+	"errors"
+	"net"
+	"syscall"
+	"time"
+
+	"example.com/muster/internal/loop"
+	"example.com/muster/internal/resp"
+)
+
+const (
+	maxClients = 10_000
+	// reservedFiles are the descriptors that clients may not take: those for
+	// storage, peers, HTTP, and handshakes in progress on all three ports.
+	reservedFiles    = 1024
+	handshakeTimeout = 10 * time.Second
+
+	tooManyClients = "-ERR max number of clients reached: share connections, or raise the voter's limit on open files\r\n"
+	tlsRequired    = "-ERR this voter needs TLS: connect with it, and trust credentials/ca.pem from the fleet's folder\r\n"
+)
+
+func (s *server) newClients() *resp.Service {
+	cfg := resp.Config{
+		Backend: inputs{s}, Routes: s.gossip.Map,
+		Group: s.cfg.Group, Addr: s.cfg.addr(), MaxBytes: s.cfg.Fleet.MaxStoreBytes(),
+		Observe: s.timings.observeRequest, Log: s.log,
+	}
+	if s.needPassword {
+		cfg.Accepts = s.credentials.Accepts
+	}
+	return resp.NewService(cfg)
+}
+
+func (s *server) serveClients(ln net.Listener) {
+	config, limit := s.credentials.ServerTLS(), clientLimit()
+	loop.Accept(ln, s.log, func(nc net.Conn) {
+		conn := net.Conn(nc)
+		if s.needTLS {
+			if conn = secure(nc, config); conn == nil {
+				return
+			}
+		}
+		s.loop.Post(func() { s.admit(conn, limit) })
+	})
+}
+
+// secure does a client's TLS handshake. If that fails it closes nc and returns nil.
+func secure(nc net.Conn, config *tls.Config) net.Conn {
+	nc.SetDeadline(time.Now().Add(handshakeTimeout))
+	conn := tls.Server(nc, config)
+	err := conn.Handshake()
+	if err == nil {
+		nc.SetDeadline(time.Time{})
+		return conn
+	}
+	if errors.As(err, new(tls.RecordHeaderError)) {
+		nc.Write([]byte(tlsRequired))
+	}
+	nc.Close()
+	return nil
+}
+
+// admit serves a client if there is room, or if room can be made at the cost
+// of one that has given no password.
+func (s *server) admit(conn net.Conn, limit int) {
+	s.loop.Adopt(conn, func(c *loop.Conn) loop.Handler {
+		full := s.clients.Len() >= limit && !s.clients.DropStranger()
+		handler := s.clients.Accept(c)
+		if full {
+			*c.Output() = append(*c.Output(), tooManyClients...)
+			c.Close()
+		}
+		return handler
+	})
+}
+
+// clientLimit returns how many clients the limit on open files leaves room for.
+func clientLimit() int {
+	var files syscall.Rlimit
+	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) != nil {
+		return maxClients
+	}
+	return int(min(maxClients, files.Cur-min(reservedFiles, files.Cur/2)))
+}

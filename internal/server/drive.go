@@ -1,0 +1,85 @@
+package server
+
+import (
+	"time"
+
+	"example.com/muster/internal/roster"
+	"example.com/muster/internal/voter"
+)
+
+// partingTime is how long a process lives on after its voter has stopped, so
+// that its farewells and its last replies get out.
+const partingTime = 50 * time.Millisecond
+
+// work ends each turn of the loop: it lets the voter act on what has arrived,
+// and does what the voter asks.
+func (s *server) work() (wake time.Duration) {
+	now := s.loop.Now()
+	effects := s.voter.Work(now)
+	s.peers.Become(s.voter.Self(), s.voter.Key())
+	for i := range effects.Send {
+		e := &effects.Send[i]
+		s.peers.Send(e.To, func(buf []byte) []byte { return voter.AppendMessage(buf, e.Message) })
+	}
+	for _, job := range effects.Jobs {
+		s.start(job)
+	}
+	for _, p := range effects.Probe {
+		s.peers.Probe(p)
+	}
+	s.announce()
+	if s.voter.Stopped() {
+		return s.part(now)
+	}
+	return effects.Wake
+}
+
+// start runs a disk job, and later hands it back to the voter.
+func (s *server) start(job *voter.Job) {
+	go func() {
+		began := s.loop.Now()
+		err := job.Run()
+		took := s.loop.Now() - began
+		s.loop.Post(func() {
+			if !job.Background {
+				s.timings.syncs.observe(took.Seconds(), 1)
+			}
+			s.voter.Finished(s.loop.Now(), job, err)
+		})
+	}()
+}
+
+func (s *server) resign() {
+	s.log.Info("resigning")
+	s.voter.Resign(s.loop.Now())
+}
+
+// part stops the loop once partingTime is over, and returns when that is.
+func (s *server) part(now time.Duration) time.Duration {
+	if s.exitAt == 0 {
+		s.exitAt = now + partingTime
+	}
+	if now >= s.exitAt {
+		s.loop.Stop()
+	}
+	return s.exitAt
+}
+
+// inputs passes on to the voter what peers and clients send, with the time.
+type inputs struct{ *server }
+
+func (in inputs) Receive(from roster.Process, wire []byte) error {
+	m, err := voter.ParseMessage(wire)
+	if err == nil {
+		m.From = from
+		in.voter.Receive(in.Now(), m)
+	}
+	return err
+}
+
+func (in inputs) Disconnected(boot roster.BootKey)   { in.voter.Disconnected(in.Now(), boot) }
+func (in inputs) Probed(p roster.Process, gone bool) { in.voter.Probed(in.Now(), p, gone) }
+func (in inputs) Submit(r *voter.Request)            { in.voter.Submit(in.Now(), r) }
+func (in inputs) Pressure() voter.Pressure           { return in.voter.Pressure() }
+func (in inputs) StoreBytes() int64                  { return in.voter.StoreBytes() }
+func (in inputs) Now() time.Duration                 { return in.loop.Now() }

@@ -1,0 +1,94 @@
+package server
+
+import (
+	"bufio"
+	"crypto/tls"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"example.com/muster/internal/loop"
+)
+
+const (
+	httpReadTimeout = 10 * time.Second
+	httpIdleTimeout = 2 * time.Minute
+	maxHeaderBytes  = 16 << 10
+
+	// tlsHandshakeRecord is the first byte of TLS, and of no HTTP request.
+	tlsHandshakeRecord = 0x16
+)
+
+// serveHTTP speaks HTTP with and without TLS on one port, since a kubelet's
+// probes may be plain even where everything else must not be.
+//
+// Every connection stays a stranger to loop.Accept for as long as it is open.
+// That bounds their number, and idle ones cannot keep a probe out.
+func (s *server) serveHTTP(ln net.Listener) {
+	sorted := &sortedListener{Listener: ln, conns: make(chan net.Conn), closed: make(chan struct{})}
+	defer close(sorted.closed)
+	web := &http.Server{
+		Handler:        s.routes(),
+		ReadTimeout:    httpReadTimeout,
+		IdleTimeout:    httpIdleTimeout,
+		MaxHeaderBytes: maxHeaderBytes,
+		ErrorLog:       slog.NewLogLogger(s.log.Handler(), slog.LevelDebug), // strangers must not fill the log
+	}
+	defer web.SetKeepAlivesEnabled(false)
+	go web.Serve(sorted)
+	config := s.credentials.ServerTLS()
+	loop.Accept(ln, s.log, func(nc net.Conn) { sorted.sort(nc, config) })
+}
+
+// A sortedListener yields connections whose protocol is known.
+type sortedListener struct {
+	net.Listener
+	conns  chan net.Conn
+	closed chan struct{}
+}
+
+func (l *sortedListener) Accept() (net.Conn, error) {
+	select {
+	case conn := <-l.conns:
+		return conn, nil
+	case <-l.closed:
+		return nil, net.ErrClosed
+	}
+}
+
+// sort hands nc to Accept, under TLS if that is what its first byte says, and
+// waits until it is closed.
+func (l *sortedListener) sort(nc net.Conn, config *tls.Config) {
+	defer nc.Close()
+	done := make(chan struct{})
+	peeked := &peekedConn{nc, bufio.NewReaderSize(nc, 1), sync.OnceFunc(func() { close(done) })}
+	nc.SetReadDeadline(time.Now().Add(httpReadTimeout))
+	first, err := peeked.reader.Peek(1)
+	if err != nil {
+		return
+	}
+	conn := net.Conn(peeked)
+	if first[0] == tlsHandshakeRecord {
+		conn = tls.Server(conn, config)
+	}
+	select {
+	case l.conns <- conn:
+		<-done
+	case <-l.closed:
+	}
+}
+
+type peekedConn struct {
+	net.Conn
+	reader  *bufio.Reader
+	onClose func()
+}
+
+func (c *peekedConn) Read(p []byte) (int, error) { return c.reader.Read(p) }
+
+func (c *peekedConn) Close() error {
+	defer c.onClose()
+	return c.Conn.Close()
+}

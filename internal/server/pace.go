@@ -1,0 +1,37 @@
+package server
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// After each step of a snapshot, the writer rests for this many times as
+	// long as the step took.
+	checkpointRest = 3
+	catchUpRest    = 1
+	// longestStep tells a step from the gap between two snapshots.
+	longestStep = 250 * time.Millisecond
+)
+
+// A pacer keeps snapshots from starving the syncs of the logs on the same disk,
+// which may be those of dozens of voters. It limits a snapshot's share of time
+// and not its bytes a second: when the disk is crowded steps take longer, so
+// every writer backs off, without knowing of the others or of the hardware.
+type pacer struct {
+	now     func() time.Duration
+	sleep   func(time.Duration)
+	resumed atomic.Int64 // when the last rest ended
+}
+
+// pace is a storage.Dir's Pace.
+func (p *pacer) pace(_ int64, urgent bool) {
+	rest := time.Duration(checkpointRest)
+	if urgent {
+		rest = catchUpRest
+	}
+	if last := time.Duration(p.resumed.Load()); last > 0 && p.now()-last < longestStep {
+		p.sleep(rest * (p.now() - last))
+	}
+	p.resumed.Store(int64(p.now()))
+}

@@ -1,0 +1,157 @@
+// Package server is one voter's process. It connects the protocol, which does
+// no I/O, to the world, and decides nothing itself.
+//
+//	clients ── resp ──┐                 ┌── disk jobs ── storage
+//	peers ──── peer ──┼── loop ─ voter ─┤
+//	HTTP ─────────────┘                 └── routing hints
+//
+// The voter, and everything that calls it, runs on the loop's one goroutine.
+// drive.go is the place to start: it is the whole of a turn.
+package server
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"log/slog"
+	"net/netip"
+	"sync/atomic"
+	"time"
+
+	"example.com/muster/internal/fleet"
+	"example.com/muster/internal/loop"
+	"example.com/muster/internal/peer"
+	"example.com/muster/internal/resp"
+	"example.com/muster/internal/routes"
+	"example.com/muster/internal/storage"
+	"example.com/muster/internal/voter"
+)
+
+// Config says which voter to run, and where. The first three fields are needed.
+type Config struct {
+	Fleet       *fleet.Config
+	Group, Slot int
+
+	// Data, Host and Port default to what fleet.toml says.
+	Data string
+	Host string
+	Port int
+	// Bind is the address to listen on. It defaults to Host's.
+	Bind netip.Addr
+	// Profile serves net/http/pprof on the HTTP port.
+	Profile bool
+	Log     *slog.Logger
+}
+
+type server struct {
+	cfg         Config
+	log         *slog.Logger
+	credentials *fleet.Credentials
+	// These apply to clients and to HTTP. Peers always use TLS.
+	needTLS, needPassword bool
+
+	loop   *loop.Loop
+	gossip *routes.Gossip
+
+	// These belong to the loop.
+	voter   *voter.Voter
+	peers   *peer.Transport
+	clients *resp.Service
+	timings timings
+	exitAt  time.Duration // zero until the voter has stopped
+
+	questions chan struct{} // a token for each that HTTP has put to the loop
+	lastView  atomic.Pointer[view]
+}
+
+// Run runs a voter until ctx ends, and then has it resign. It returns an error
+// only if the voter cannot start: once running, a process stays up through any
+// trouble, and says what is wrong in its status.
+func Run(ctx context.Context, cfg Config) error {
+	credentials, err := cfg.Fleet.Credentials(cfg.Group, cfg.Slot)
+	if err != nil {
+		return err
+	}
+	if err := cfg.fillDefaults(); err != nil {
+		return err
+	}
+	// Peers take a refused connection for this voter's death, so the ports
+	// open before it exists, and close only once it has stopped.
+	ports, err := listen(cfg.Bind, cfg.Port)
+	if err != nil {
+		return err
+	}
+	defer ports.close()
+	s := &server{
+		cfg: cfg, log: cfg.Log, credentials: credentials,
+		needTLS:      cfg.Fleet.NeedsTLS(cfg.Host, cfg.Bind.String()),
+		needPassword: cfg.Fleet.NeedsPassword(cfg.Host, cfg.Bind.String()),
+		timings:      newTimings(),
+		questions:    make(chan struct{}, maxQuestions),
+	}
+	if err := s.assemble(ports); err != nil {
+		return err
+	}
+
+	running, stop := context.WithCancel(context.WithoutCancel(ctx))
+	defer stop()
+	go s.gossip.Run(running)
+	go s.peers.Serve(ports.peers)
+	go s.serveClients(ports.clients)
+	go s.serveHTTP(ports.http)
+	defer context.AfterFunc(ctx, func() { s.loop.Post(s.resign) })()
+	s.loop.Run(s.work)
+	return nil
+}
+
+func (c *Config) fillDefaults() error {
+	host, port, _ := fleet.SplitAddr(c.Fleet.Addr(c.Group, c.Slot))
+	c.Host, c.Port = cmp.Or(c.Host, host), cmp.Or(c.Port, port)
+	c.Data = cmp.Or(c.Data, c.Fleet.DataDir(c.Group, c.Slot))
+	c.Log = cmp.Or(c.Log, slog.Default()).With("group", c.Group, "slot", c.Slot)
+	_, _, err := fleet.SplitAddr(c.addr())
+	if err == nil && !c.Bind.IsValid() {
+		c.Bind, err = resolve(c.Host)
+	}
+	return err
+}
+
+func (c *Config) addr() string { return fleet.JoinAddr(c.Host, c.Port) }
+
+// assemble makes the parts, and starts none.
+func (s *server) assemble(ports *listeners) (err error) {
+	cfg := &s.cfg
+	if s.gossip, err = s.newGossip(ports.hints); err != nil {
+		return err
+	}
+	if s.loop, err = loop.New(); err != nil {
+		return err
+	}
+	s.voter = s.newVoter()
+	s.peers = peer.New(s.loop, peer.Config{
+		Group: cfg.Group, TLS: s.credentials.PeerTLS(), Identify: cfg.Fleet.Identify, Log: s.log,
+	}, inputs{s})
+	s.peers.Become(s.voter.Self(), s.voter.Key())
+	s.clients = s.newClients()
+	s.lastView.Store(s.look())
+	return nil
+}
+
+func (s *server) newVoter() *voter.Voter {
+	cfg, f := &s.cfg, s.cfg.Fleet
+	bound := netip.AddrPortFrom(boundIP(cfg.Bind, cfg.Host), uint16(cfg.Port+fleet.PeerOffset))
+	s.log.Info("starting", "addr", cfg.addr(), "bound", bound, "data", cfg.Data, "client_tls", s.needTLS, "client_password", s.needPassword)
+	if bound.Addr().IsUnspecified() {
+		s.log.Warn("listening on no one address, so peers cannot verify this process's death and a majority restart will need `muster recover`: give --bind this machine's IP address")
+	}
+	disk := storage.Open(storage.OS, cfg.Data, storage.Identity{Fleet: f.Name, Group: cfg.Group, Slot: cfg.Slot}, rand.Reader)
+	disk.Pace = (&pacer{now: s.loop.Now, sleep: time.Sleep}).pace
+	return voter.New(voter.Config{
+		Fleet: f.Name, Group: cfg.Group, Slot: cfg.Slot,
+		Addr: cfg.addr(), Bound: bound.String(),
+		Peers: f.Peers(cfg.Group), Preference: f.Preference(cfg.Group),
+		ManualRollCall: f.ManualRollCall(), RebuildSuperseded: f.RebuildSuperseded(),
+		Operators: s.credentials.Operators,
+		Disk:      disk, Random: rand.Reader, Wall: time.Now, Log: s.log, Observe: s.timings.observeEvent,
+	}, s.loop.Now())
+}
