@@ -1,0 +1,138 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/version"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+
+	"example.com/muster/internal/bench"
+	"example.com/muster/internal/bench/ledger"
+)
+
+// etcdInFlight bounds a client's calls, each of which is a goroutine at both ends.
+const etcdInFlight = 1000
+
+type etcdCmd struct{ trial }
+
+func (c *etcdCmd) Run(ctx context.Context) error {
+	return c.run(ctx, 1, func(p *processes) (bench.Store, string, error) {
+		store := &etcdStore{processes: p}
+		if err := store.start(); err != nil {
+			return nil, "", err
+		}
+		return store, "etcd " + version.Version + ", five members", eventually(ctx, store.findLeader)
+	})
+}
+
+// etcdStore sends puts and linearizable gets straight to the leader. A revision serves as the version.
+type etcdStore struct {
+	*processes
+	leader string
+}
+
+func (s *etcdStore) start() error {
+	self, err := os.Executable()
+	peerURL := func(m int) string { return "http://127.0.0.1:" + s.peerPort(m) }
+	var cluster []string
+	for m := range members {
+		cluster = append(cluster, fmt.Sprintf("m%d=%s", m, peerURL(m)))
+	}
+	for m := 0; m < members && err == nil; m++ {
+		err = s.processes.start(self, asMember, "--name", fmt.Sprint("m", m), "--data-dir", "data",
+			"--listen-client-urls", "http://"+s.addr(m), "--advertise-client-urls", "http://"+s.addr(m),
+			"--listen-peer-urls", peerURL(m), "--initial-advertise-peer-urls", peerURL(m),
+			"--initial-cluster", strings.Join(cluster, ","),
+			"--quota-backend-bytes", fmt.Sprint(8<<30), "--log-level", "error")
+	}
+	return err
+}
+
+func dialEtcd(addr string) *grpc.ClientConn {
+	conn, err := grpc.NewClient(addr, grpc.WithTransportCredentials(insecure.NewCredentials()))
+	if err != nil {
+		panic(err) // it does not dial, so only bad options can fail
+	}
+	return conn
+}
+
+func (s *etcdStore) findLeader(ctx context.Context) error {
+	for m := range members {
+		conn := dialEtcd(s.addr(m))
+		status, err := pb.NewMaintenanceClient(conn).Status(ctx, &pb.StatusRequest{})
+		conn.Close()
+		if err == nil && status.Leader == status.Header.MemberId {
+			s.leader = s.addr(m)
+			return nil
+		}
+	}
+	return errors.New("etcd has no leader")
+}
+
+func (s *etcdStore) KeyPrefix(int) string { return "bench:" }
+
+func (s *etcdStore) Open(config bench.ClientConfig) bench.Client {
+	conn := dialEtcd(s.leader)
+	return &etcdClient{config: config, conn: conn, kv: pb.NewKVClient(conn), calls: make(chan struct{}, etcdInFlight)}
+}
+
+type etcdClient struct {
+	config  bench.ClientConfig
+	conn    *grpc.ClientConn
+	kv      pb.KVClient
+	calls   chan struct{}
+	running sync.WaitGroup
+}
+
+func (c *etcdClient) Room() bool { return len(c.calls) < cap(c.calls) }
+func (c *etcdClient) Flush()     {}
+
+func (c *etcdClient) Close() {
+	c.conn.Close()
+	c.running.Wait()
+}
+
+func (c *etcdClient) Send(r *bench.Request) {
+	ticket, kind, key, value := r.Ticket, r.Kind, slices.Clone(r.Name), slices.Clone(r.Value)
+	c.calls <- struct{}{}
+	c.running.Go(func() {
+		ctx, cancel := context.WithTimeout(context.Background(), c.config.Deadline)
+		defer cancel()
+		var a ledger.Answer
+		if kind == ledger.Read {
+			a = c.get(ctx, key)
+		} else {
+			a = c.put(ctx, key, value)
+		}
+		a.Ticket = ticket
+		c.config.Deliver([]ledger.Answer{a})
+		<-c.calls
+	})
+}
+
+func (c *etcdClient) get(ctx context.Context, key []byte) ledger.Answer {
+	switch reply, err := c.kv.Range(ctx, &pb.RangeRequest{Key: key}); {
+	case err != nil:
+		return ledger.Answer{Outcome: ledger.Unknown}
+	case len(reply.Kvs) == 0:
+		return ledger.Answer{Outcome: ledger.Absent}
+	default:
+		return ledger.Answer{Outcome: ledger.Found, Version: uint64(reply.Kvs[0].ModRevision), Fence: 1, Value: reply.Kvs[0].Value}
+	}
+}
+
+func (c *etcdClient) put(ctx context.Context, key, value []byte) ledger.Answer {
+	reply, err := c.kv.Put(ctx, &pb.PutRequest{Key: key, Value: value})
+	if err != nil {
+		return ledger.Answer{Outcome: ledger.Unknown}
+	}
+	return ledger.Answer{Outcome: ledger.Saved, Version: uint64(reply.Header.Revision), Fence: 1}
+}
