@@ -1,0 +1,138 @@
+// Measure takes the figures of docs/benchmarks.md. Each subcommand starts a fresh fleet on this
+// machine, prints its figures last, and removes the fleet. Data goes under $TMPDIR.
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"os/signal"
+	"path/filepath"
+	"runtime"
+	"syscall"
+	"time"
+
+	"github.com/alecthomas/kong"
+
+	"example.com/muster/internal/bench"
+	"example.com/muster/internal/bench/driver"
+	"example.com/muster/internal/bench/report"
+	"example.com/muster/internal/rig"
+)
+
+type commands struct {
+	Muster string   `type:"existingfile" help:"The program to measure (default: build this tree's)."`
+	Fleet  int      `default:"1" help:"Groups in the fleet."`
+	Env    []string `placeholder:"NAME=VALUE" help:"Added to each voter's environment."`
+	Quiet  bool     `help:"Print no progress."`
+
+	Load     loadCmd     `cmd:"" help:"Run muster bench: throughput, tails, CPU and memory."`
+	Ladder   ladderCmd   `cmd:"" help:"Offer several rates, letting the fleet drain between them."`
+	Overload overloadCmd `cmd:"" help:"Offer the peak, five times the peak, and the peak again."`
+	Gap      gapCmd      `cmd:"" help:"Time the gap in a group's writes when it loses its leader."`
+	Follower followerCmd `cmd:"" help:"Measure with one follower frozen or slow."`
+	Ready    readyCmd    `cmd:"" help:"Time restarts, from the start of the process until it is ready."`
+	Profile  profileCmd  `cmd:"" help:"Profile a leader and a follower with perf, and give the gate's share."`
+}
+
+// lab is a running fleet, and the master of its rig.
+type lab struct {
+	*rig.Fleet
+	ctx      context.Context
+	voters   [][]*rig.Process // by group and slot
+	store    *driver.Fleet
+	progress io.Writer
+}
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), bench.Pacers))
+	var c commands
+	k := kong.Parse(&c)
+	root, err := os.MkdirTemp("", "measure-")
+	k.FatalIfErrorf(err)
+	if c.Muster == "" {
+		c.Muster = filepath.Join(root, "muster")
+		out, err := exec.Command("go", "build", "-o", c.Muster, "example.com/muster/cmd/muster").CombinedOutput()
+		k.FatalIfErrorf(err, "%s", out)
+	}
+
+	l := &lab{ctx: ctx, progress: os.Stderr}
+	if c.Quiet {
+		l.progress = io.Discard
+	}
+	l.Fleet = rig.New(l, rig.Options{Binary: c.Muster, Root: root, Groups: c.Fleet, Env: c.Env})
+	l.voters, l.store = l.Boot(), driver.New(l.Config)
+	l.must(k.Run(l))
+	l.must(l.Crashes())
+	l.Close()
+	k.FatalIfErrorf(os.RemoveAll(root))
+}
+
+func (l *lab) Helper()                  {}
+func (l *lab) Context() context.Context { return l.ctx }
+
+// Fatalf keeps the files. The voters die with this process.
+func (l *lab) Fatalf(format string, args ...any) {
+	fmt.Fprintf(os.Stderr, "measure: "+format+"\n", args...)
+	if l.Fleet != nil {
+		fmt.Fprintln(os.Stderr, "the fleet's data and logs are kept in", l.Root)
+	}
+	os.Exit(1)
+}
+
+func (l *lab) must(err error) {
+	if err != nil {
+		l.Fatalf("%v", err)
+	}
+}
+
+func (l *lab) sleep(d time.Duration) {
+	select {
+	case <-time.After(d):
+	case <-l.ctx.Done():
+		l.must(l.ctx.Err())
+	}
+}
+
+// preload returns a generator whose sessions are in the fleet.
+func (l *lab) preload(load bench.Load) *bench.Bench {
+	b, err := bench.New(l.store, load, l.progress)
+	l.must(err)
+	l.must(b.Preload(l.ctx))
+	return b
+}
+
+// warmup comes before every measurement.
+const warmup = 2 * time.Second
+
+// during measures the steps, and runs script from their start.
+func (l *lab) during(b *bench.Bench, script func(), steps ...bench.Step) *report.Result {
+	results := make(chan *report.Result)
+	go func() {
+		result, err := b.Measure(l.ctx, time.Now().Add(warmup), warmup, steps)
+		l.must(err)
+		results <- result
+	}()
+	l.sleep(warmup)
+	script()
+	return <-results
+}
+
+// verify reads every session back, and ends the load.
+func (l *lab) verify(b *bench.Bench) report.Check {
+	defer b.Close()
+	check, err := b.Verify(l.ctx)
+	l.must(err)
+	return check
+}
+
+// conclude verifies a run and prints it.
+func (l *lab) conclude(b *bench.Bench, result *report.Result) error {
+	result.Check = l.verify(b)
+	result.Print(os.Stdout)
+	return result.Check.Err()
+}

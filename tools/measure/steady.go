@@ -1,0 +1,82 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"time"
+
+	"example.com/muster/internal/bench"
+	"example.com/muster/internal/bench/report"
+)
+
+type loadCmd struct {
+	bench.Plan
+	bench.Load
+}
+
+func (c *loadCmd) Run(l *lab) error {
+	var empty int64
+	for _, usage := range l.store.Usage(l.ctx, 0) {
+		empty = max(empty, usage.PrivateBytes)
+	}
+	result, err := bench.Run(l.ctx, l.store, c.Load, c.Plan, l.progress)
+	if err != nil || c.PreloadOnly {
+		return err
+	}
+	result.Print(os.Stdout)
+	fmt.Printf("empty      a voter had at most %.1f MiB before the load\n", float64(empty)/(1<<20))
+	return result.Check.Err()
+}
+
+type ladderCmd struct {
+	Rates    []float64     `arg:"" help:"Operations a second, ascending. It stops at the first of which over 1% fail."`
+	Duration time.Duration `default:"10s" help:"For each rate."`
+	bench.Load
+}
+
+func (c *ladderCmd) Run(l *lab) error {
+	b := l.preload(c.Load)
+	for _, rate := range c.Rates {
+		r := l.during(b, func() {}, bench.Step{Rate: rate, Length: c.Duration})
+		s := r.Steps[0].Summary()
+		fmt.Printf("%.0f/s: write %v, read p99 %.1f ms, %d failed, %.2f+%.2f cores, %d MiB, %d elections\n",
+			rate, s.Write, s.Read.P99, s.Failed, r.Voters.Cores, r.GeneratorCores, r.Voters.MaxBytes>>20, r.Voters.Elections)
+		if float64(s.Failed) > rate*s.Seconds/100 {
+			break
+		}
+	}
+	check := l.verify(b)
+	fmt.Println(check)
+	return check.Err()
+}
+
+type overloadCmd struct {
+	Peak     float64       `required:"" help:"The highest rate that holds."`
+	Duration time.Duration `default:"20s" help:"For each of the three steps."`
+	bench.Load
+}
+
+func (c *overloadCmd) Run(l *lab) error {
+	c.NoRetry = true
+	b := l.preload(c.Load)
+	peak, flood := bench.Step{Rate: c.Peak, Length: c.Duration}, bench.Step{Rate: 5 * c.Peak, Length: c.Duration}
+	r := l.during(b, func() {}, peak, flood, peak)
+	err := l.conclude(b, r)
+	fmt.Printf("overload   goodput was %.0f%% of the peak; %s\n",
+		100*r.Steps[1].Goodput()/c.Peak, recovery(r.Timeline[2*c.Duration/time.Second:]))
+	return err
+}
+
+// recovery tells when the load first held for three seconds on end.
+func recovery(seconds []report.Second) string {
+	held := 0
+	for i, s := range seconds {
+		if held++; s.Writes.Percentile(99) >= report.Target {
+			held = 0
+		}
+		if held == 3 {
+			return fmt.Sprintf("it held again from %d s after", i-2)
+		}
+	}
+	return "it did not hold again"
+}
