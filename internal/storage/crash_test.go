@@ -117,3 +117,22 @@ func TestDiskFullAtEveryByte(t *testing.T) {
 		expect(t, w.dir, w.saved)
 	}
 }
+
+func TestDiscardGivesBackTheSpaceOfAFailedAttempt(t *testing.T) {
+	disk := memfs.New()
+	old := populate(t, open(disk, "data", 1))
+	used := disk.Usage("data")
+	disk.Limit("data", used+200)
+	w := newWriter(open(disk, "data", 2), 2)
+	for range 3 {
+		check(t, w.run(w.begin))
+		if err := w.reset(); !errors.Is(err, syscall.ENOSPC) {
+			t.Fatal(err)
+		}
+		w.own.Discard()
+	}
+	if disk.Usage("data") != used {
+		t.Fatalf("left %q", disk.Files("data"))
+	}
+	expect(t, old.dir, old.saved)
+}

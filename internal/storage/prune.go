@@ -50,6 +50,19 @@ func (o *Own) prune(name string, setAside bool) error {
 	if err := o.checkLog(); err != nil {
 		return err
 	}
+	return o.retire(name, setAside)
+}
+
+// Discard is Close, but also removes the subdirectory if it can, even after an error. It is for
+// one on which nothing has come to depend, so that a caller who keeps trying on a full disk
+// does not leave one behind each time. No other call may be running.
+func (o *Own) Discard() {
+	_ = o.retire(o.name, false) // or else the next Prune will
+	o.Close()
+}
+
+// retire durably takes a subdirectory out of readers' sight, and only then removes any file.
+func (o *Own) retire(name string, setAside bool) error {
 	// A restored backup can bring a name back, so the new name also says who moved it.
 	moved := name + "-" + o.name + goneSuffix
 	if setAside {

@@ -73,7 +73,7 @@ func (v *Voter) claim() {
 	if v.own == nil {
 		if c.trouble = v.moveIn(); c.trouble != nil {
 			v.log.Error("cannot write the data directory; free some space or mend the disk", "error", c.trouble)
-			v.closeOwn()
+			v.discardOwn()
 			return
 		}
 		v.log.Info("claiming the slot", "boot", v.self.Boot.String())

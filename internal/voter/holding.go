@@ -164,6 +164,15 @@ func (v *Voter) closeOwn() {
 	}
 }
 
+// discardOwn undoes an attempt to move in. Nobody has heard of its seal, and
+// any salvage in it is still in memory.
+func (v *Voter) discardOwn() {
+	if v.own != nil {
+		v.own.Discard()
+		v.own = nil
+	}
+}
+
 // amend durably replaces the note with an edited one.
 func (v *Voter) amend(edit func(*note)) error {
 	edit(&v.note)
