@@ -21,9 +21,10 @@ type serveCmd struct {
 	Host string     `placeholder:"NAME" help:"The name or address that it gives to clients and peers (default: as in fleet.toml)."`
 	Bind netip.Addr `placeholder:"IP" help:"The IP address to listen on (default: the host's)."`
 
-	LogFormat string     `enum:"text,json" default:"text" placeholder:"text|json" help:"The form of the log on standard error."`
-	LogLevel  slog.Level `default:"info" placeholder:"LEVEL" help:"debug, info (the default), warn or error."`
-	Pprof     bool       `env:"MUSTER_PPROF" help:"Serve Go's profiles at /debug/pprof/ on the HTTP port."`
+	MaxClients int        `placeholder:"N" help:"The most client connections (default: 10000)."`
+	LogFormat  string     `enum:"text,json" default:"text" placeholder:"text|json" help:"The form of the log on standard error."`
+	LogLevel   slog.Level `default:"info" placeholder:"LEVEL" help:"debug, info (the default), warn or error."`
+	Pprof      bool       `env:"MUSTER_PPROF" help:"Serve Go's profiles at /debug/pprof/ on the HTTP port."`
 }
 
 func (c *serveCmd) Run(ctx context.Context) error {
@@ -35,7 +36,7 @@ func (c *serveCmd) Run(ctx context.Context) error {
 	return server.Run(ctx, server.Config{
 		Fleet: f, Group: c.Group, Slot: c.Slot,
 		Data: c.Data, Host: c.Host, Port: c.Port, Bind: c.Bind,
-		Profile: c.Pprof, Log: c.logger(),
+		MaxClients: c.MaxClients, Profile: c.Pprof, Log: c.logger(),
 	})
 }
 

@@ -3,6 +3,7 @@ package server
 import (
 	"crypto/tls"
 	"errors"
+	"math"
 	"net"
 	"syscall"
 	"time"
@@ -12,13 +13,14 @@ import (
 )
 
 const (
-	maxClients = 10_000
+	// DefaultMaxClients is how many connections a voter serves unless told otherwise.
+	DefaultMaxClients = 10_000
 	// reservedFiles are the descriptors that clients may not take: those for
 	// storage, peers, HTTP, and handshakes in progress on all three ports.
 	reservedFiles    = 1024
 	handshakeTimeout = 10 * time.Second
 
-	tooManyClients = "-ERR max number of clients reached: share connections, or raise the voter's limit on open files\r\n"
+	tooManyClients = "-ERR max number of clients reached: share connections, or raise the voter's --max-clients and its limit on open files\r\n"
 	tlsRequired    = "-ERR this voter needs TLS: connect with it, and trust credentials/ca.pem from the fleet's folder\r\n"
 )
 
@@ -35,7 +37,7 @@ func (s *server) newClients() *resp.Service {
 }
 
 func (s *server) serveClients(ln net.Listener) {
-	config, limit := s.credentials.ServerTLS(), clientLimit()
+	config := s.credentials.ServerTLS()
 	loop.Accept(ln, s.log, func(nc net.Conn) {
 		conn := net.Conn(nc)
 		if s.needTLS {
@@ -43,7 +45,7 @@ func (s *server) serveClients(ln net.Listener) {
 				return
 			}
 		}
-		s.loop.Post(func() { s.admit(conn, limit) })
+		s.loop.Post(func() { s.admit(conn) })
 	})
 }
 
@@ -65,9 +67,9 @@ func secure(nc net.Conn, config *tls.Config) net.Conn {
 
 // admit serves a client if there is room, or if room can be made at the cost
 // of one that has given no password.
-func (s *server) admit(conn net.Conn, limit int) {
+func (s *server) admit(conn net.Conn) {
 	s.loop.Adopt(conn, func(c *loop.Conn) loop.Handler {
-		full := s.clients.Len() >= limit && !s.clients.DropStranger()
+		full := s.clients.Len() >= s.cfg.MaxClients && !s.clients.DropStranger()
 		handler := s.clients.Accept(c)
 		if full {
 			*c.Output() = append(*c.Output(), tooManyClients...)
@@ -77,11 +79,11 @@ func (s *server) admit(conn net.Conn, limit int) {
 	})
 }
 
-// clientLimit returns how many clients the limit on open files leaves room for.
-func clientLimit() int {
+// roomForClients returns how many clients the limit on open files leaves room for.
+func roomForClients() int {
 	var files syscall.Rlimit
 	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) != nil {
-		return maxClients
+		return math.MaxInt32
 	}
-	return int(min(maxClients, files.Cur-min(reservedFiles, files.Cur/2)))
+	return int(min(math.MaxInt32, files.Cur-min(reservedFiles, files.Cur/2)))
 }

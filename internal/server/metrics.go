@@ -24,6 +24,7 @@ var (
 	}
 	steps     = []roster.Step{roster.Admit, roster.Retire, roster.Promote, roster.Abandon, roster.Reseal, roster.Replace}
 	standings = []roster.Standing{roster.Superseded, roster.OlderEra, roster.Impostor}
+	grounds   = []voter.Grounds{voter.IncumbentAnswers, voter.SupersededStorage, voter.ForeignStorage, voter.ForkedStorage}
 	words     = []string{"MOVED", "TRYAGAIN", "CLUSTERDOWN", "UNKNOWN", "OOM", "NOAUTH", "ERR"}
 )
 
@@ -78,7 +79,7 @@ func (v *view) collectProtocol(e exporter) {
 	e.counter("snapshots_sent_total", "Snapshots streamed to other voters.", c.SnapshotsSent)
 	e.counter("snapshots_received_total", "Snapshots streamed from other voters.", c.SnapshotsReceived)
 	countBy(e, "step", "roster_changes_total", "Roster changes applied. A handoff is an admit, a retire and a seat.", c.RosterChanges, steps)
-	countBy(e, "grounds", "claims_refused_total", "Claims that this process refused as leader.", c.ClaimsRefused, nil)
+	countBy(e, "grounds", "claims_refused_total", "Claims that this process refused as leader.", c.ClaimsRefused, grounds)
 	countBy(e, "standing", "gate_refusals_total", "Messages refused because their sender no longer counts.", c.GateRefusals, standings)
 }
 

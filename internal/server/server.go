@@ -38,6 +38,8 @@ type Config struct {
 	Port int
 	// Bind is the address to listen on. It defaults to Host's.
 	Bind netip.Addr
+	// MaxClients defaults to DefaultMaxClients. The limit on open files may lower it.
+	MaxClients int
 	// Profile serves net/http/pprof on the HTTP port.
 	Profile bool
 	Log     *slog.Logger
@@ -108,6 +110,7 @@ func (c *Config) fillDefaults() error {
 	host, port, _ := fleet.SplitAddr(c.Fleet.Addr(c.Group, c.Slot))
 	c.Host, c.Port = cmp.Or(c.Host, host), cmp.Or(c.Port, port)
 	c.Data = cmp.Or(c.Data, c.Fleet.DataDir(c.Group, c.Slot))
+	c.MaxClients = min(cmp.Or(c.MaxClients, DefaultMaxClients), roomForClients())
 	c.Log = cmp.Or(c.Log, slog.Default()).With("group", c.Group, "slot", c.Slot)
 	_, _, err := fleet.SplitAddr(c.addr())
 	if err == nil && !c.Bind.IsValid() {

@@ -1,0 +1,163 @@
+package server
+
+import (
+	"net"
+	"net/http"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/muster/internal/fleet"
+	"example.com/muster/internal/voter"
+)
+
+var secured = fleet.Settings{ClientTLS: "required", ClientPassword: "required"}
+
+func TestAGroupServesThroughItsLeadersRestart(t *testing.T) {
+	g := newGroup(t, fleet.Settings{})
+	g.form()
+	first := g.leader()
+	g.expect(g.dial(first, false), "INCR n", ":1")
+	g.expect(g.dial((first+1)%fleet.Slots, false), "INCR n", "-MOVED 3432 "+g.fleet.Addr(0, first))
+	before := g.status(first)
+	if before.Counters.Writes != 1 || before.PID != os.Getpid() || before.Fleet != g.fleet.Name {
+		t.Errorf("status is %+v", before)
+	}
+
+	g.stops[first]()
+	g.expect(g.dial(g.leader(), false), "INCR n", ":2")
+
+	g.start(g.config(first))
+	g.awaitReady(first)
+	if got := g.get(first, "/readyz").header.Get("Muster-Generation"); got != strconv.FormatUint(before.Generation+1, 10) {
+		t.Errorf("generation %d came back as %q", before.Generation, got)
+	}
+}
+
+func TestOnlyProbesGetByWithoutTLSAndAPassword(t *testing.T) {
+	g := newGroup(t, secured)
+	g.form()
+	for _, c := range []struct {
+		method, prefix, path string
+		want                 int
+	}{
+		{"GET", "http://", "/livez", http.StatusOK},
+		{"GET", "http://", "/readyz", http.StatusOK},
+		{"GET", "https://", "/readyz", http.StatusOK},
+		{"GET", "http://u:" + g.password + "@", "/v1/status", http.StatusForbidden},
+		{"GET", "https://", "/v1/status", http.StatusUnauthorized},
+		{"GET", "https://u:wrong@", "/metrics", http.StatusUnauthorized},
+		{"POST", "https://", "/v1/survey", http.StatusUnauthorized},
+		{"POST", "https://", "/v1/order", http.StatusUnauthorized},
+		{"GET", "https://u:" + g.password + "@", "/debug/pprof/", http.StatusNotFound},
+	} {
+		if got := g.fetch(c.method, c.prefix, 0, c.path, nil); got.code != c.want {
+			t.Errorf("%s %s%s: got %d %q, want %d", c.method, c.prefix, c.path, got.code, got.body, c.want)
+		}
+	}
+	if got := g.post(0, "/v1/order", voter.ReplaceOrder(g.fleet.Name, 0, g.status(0).Self.Boot)); got.code != http.StatusForbidden {
+		t.Errorf("an unsigned order got %d %q", got.code, got.body)
+	}
+
+	leader := g.leader()
+	g.expect(g.dial(leader, false), "PING", "-ERR this voter needs TLS")
+	c := g.dial(leader, true)
+	g.expect(c, "SET imsi-001 subscriber-data", "-NOAUTH")
+	g.expect(c, "AUTH "+g.password, "+OK")
+	g.expect(c, "SET imsi-001 subscriber-data", "+OK")
+
+	told := g.logs.String() + g.get(leader, "/metrics").body + g.get(leader, "/v1/status").body
+	for _, secret := range []string{g.password, "imsi-001", "subscriber-data"} {
+		if strings.Contains(told, secret) {
+			t.Errorf("%q is in the log, the metrics or the status", secret)
+		}
+	}
+}
+
+func TestAtTheLimitStrangersMakeWayAndThenNewcomersAreToldWhy(t *testing.T) {
+	g := newGroup(t, fleet.Settings{ClientPassword: "required"})
+	cfg := g.config(0)
+	cfg.MaxClients = 1
+	g.start(cfg)
+	stranger := g.dial(0, false)
+	g.expect(stranger, "GET k", "-NOAUTH")
+	known := g.dial(0, false)
+	g.expect(known, "AUTH "+g.password, "+OK")
+	if reply, err := stranger.replies.ReadString('\n'); err == nil {
+		t.Errorf("the stranger is still served: %q", reply)
+	}
+	if reply, _ := g.dial(0, false).replies.ReadString('\n'); reply != tooManyClients {
+		t.Errorf("one client too many got %q", reply)
+	}
+	g.expect(known, "PING", "+PONG")
+}
+
+func TestAVoterThatCannotStartSaysWhatToDo(t *testing.T) {
+	g := newGroup(t, fleet.Settings{})
+	taken, err := net.Listen("tcp", fleet.HTTPAddr(g.fleet.Addr(0, 0)))
+	g.must(err)
+	defer taken.Close()
+	certificate := func(slot int) string {
+		return filepath.Join(filepath.Dir(g.fleet.TrustPath()), fleet.Voter{Slot: slot}.String()+".pem")
+	}
+	g.must(os.Rename(certificate(2), certificate(1)))
+	elsewhere := g.config(3)
+	elsewhere.Bind = netip.MustParseAddr("192.0.2.1")
+	for want, cfg := range map[string]Config{
+		"choose others with --port":    g.config(0),
+		"the certificate is for g0-s2": g.config(1),
+		"copy it from the folder":      g.config(2),
+		"not this machine's address":   elsewhere,
+		"there is no slot 5":           g.config(5),
+	} {
+		if err := Run(t.Context(), cfg); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, want %q", err, want)
+		}
+	}
+	taken.Close()
+	g.start(g.config(0)) // the failed start must have let go of its other ports
+}
+
+func TestAVoterWithAnUnusableDiskStaysUpAndSaysSo(t *testing.T) {
+	g := newGroup(t, fleet.Settings{})
+	cfg := g.config(0)
+	cfg.Data = filepath.Join(g.fleet.TrustPath(), "not a directory")
+	g.start(cfg)
+	g.await("the reason", func() bool { return strings.Contains(g.status(0).Reason, "data directory cannot be used") })
+	if got := g.get(0, "/readyz"); got.code != http.StatusServiceUnavailable {
+		t.Errorf("/readyz got %d %q", got.code, got.body)
+	}
+}
+
+func TestAWildcardListenerClaimsOnlyAnAddressThatIsItsOwn(t *testing.T) {
+	wildcard := netip.IPv4Unspecified()
+	for host, want := range map[string]string{"127.0.0.1": "127.0.0.1", "192.0.2.1": "0.0.0.0"} {
+		if got := boundIP(wildcard, host); got.String() != want {
+			t.Errorf("known as %s, it is bound at %v, want %s", host, got, want)
+		}
+	}
+}
+
+func TestSnapshotsRestInProportionToTheirSteps(t *testing.T) {
+	var now, rested time.Duration
+	p := pacer{now: func() time.Duration { return now }, sleep: func(d time.Duration) { now, rested = now+d, d }}
+	for _, c := range []struct {
+		step   time.Duration
+		urgent bool
+		want   time.Duration
+	}{
+		{time.Millisecond, false, 0},
+		{2 * time.Millisecond, false, 6 * time.Millisecond},
+		{10 * time.Millisecond, true, 10 * time.Millisecond},
+		{time.Minute, false, 0},
+	} {
+		now, rested = now+c.step, 0
+		if p.pace(1<<20, c.urgent); rested != c.want {
+			t.Errorf("rested %v after a step of %v, want %v", rested, c.step, c.want)
+		}
+	}
+}
