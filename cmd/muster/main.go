@@ -22,6 +22,7 @@ type commands struct {
 	Serve     serveCmd     `cmd:"" help:"Run one voter, in the foreground."`
 	Manifests manifestsCmd `cmd:"" help:"Print the Kubernetes manifests for a fleet."`
 	Bench     benchCmd     `cmd:"" help:"Measure a running fleet under load."`
+	Drill     drillCmd     `cmd:"" help:"Put a fleet through faults under load, and check every promise."`
 }
 
 // fleetFlag is embedded by every subcommand that works on a fleet's folder.

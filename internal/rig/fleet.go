@@ -10,7 +10,6 @@
 package rig
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -61,7 +60,8 @@ type Fleet struct {
 	t         T
 	web       *web
 	ports     []*Ports
-	spare     []int // reserved ports that no voter has had yet
+	spare     []int // reserved for voters away from home
+	lent      int   // how many of those are in use
 	dirs      int
 	processes []*Process
 	starts    map[fleet.Voter]int
@@ -113,17 +113,35 @@ func (f *Fleet) Home(group, slot int) Place {
 	return Place{Group: group, Slot: slot, Data: f.Config.DataDir(group, slot), Host: host, Port: port}
 }
 
-// Beside returns a place like the given one, on ports that have not been used.
+// Beside returns a place like the given one, on other ports.
 func (f *Fleet) Beside(place Place) Place {
 	f.t.Helper()
-	if len(f.spare) == 0 {
+	if f.lent == len(f.spare) {
 		first := f.reserve(blockPorts)
 		for port := first; port < first+blockPorts; port += fleet.PortsPerVoter {
 			f.spare = append(f.spare, port)
 		}
 	}
-	place.Port, f.spare = f.spare[0], f.spare[1:]
+	place.Port = f.spare[f.lent]
+	f.lent++
 	return place
+}
+
+// Sweep deletes the directories that no running process has, and takes back the
+// ports of Beside. Every running process must be at its home address.
+func (f *Fleet) Sweep() {
+	f.t.Helper()
+	inUse := map[string]bool{}
+	for _, p := range f.processes {
+		inUse[p.Data] = inUse[p.Data] || p.Running()
+	}
+	dirs, _ := filepath.Glob(filepath.Join(f.Root, "disks", "*"))
+	for _, dir := range dirs {
+		if !inUse[dir] {
+			f.must(os.RemoveAll(dir))
+		}
+	}
+	f.lent = 0
 }
 
 // EmptyDir makes a data directory with nothing in it.
@@ -156,38 +174,6 @@ func (f *Fleet) Start(place Place) *Process {
 		f.Started(p)
 	}
 	return p
-}
-
-// Run runs a subcommand of muster on this fleet, and returns all that it printed.
-// It is the one method that any goroutine may call.
-func (f *Fleet) Run(subcommand string, args ...string) (string, error) {
-	ctx, cancel := context.WithTimeout(f.t.Context(), 2*f.Patience)
-	defer cancel()
-	var out bytes.Buffer
-	cmd := exec.CommandContext(ctx, f.Binary, append([]string{subcommand, "--dir", f.Config.Dir}, args...)...)
-	cmd.Stdout, cmd.Stderr = &out, &out
-	err := Spawn(cmd)
-	if err == nil {
-		err = cmd.Wait()
-	}
-	if err != nil {
-		err = fmt.Errorf("muster %s %q: %w\n%s", subcommand, args, err, &out)
-	}
-	return out.String(), err
-}
-
-// MustRun is Run for a subcommand that must succeed.
-func (f *Fleet) MustRun(subcommand string, args ...string) string {
-	f.t.Helper()
-	out, err := f.Run(subcommand, args...)
-	f.must(err)
-	return out
-}
-
-// Replace gives a slot to a claimant, as an operator would, and waits until it is seated.
-func (f *Fleet) Replace(with *Process) error {
-	_, err := f.Run("replace", "--group", strconv.Itoa(with.Group), "--slot", strconv.Itoa(with.Slot), "--with", with.Addr())
-	return err
 }
 
 // Processes returns every process that was ever started, in order.

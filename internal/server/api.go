@@ -103,6 +103,8 @@ func (s *server) readyz(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	boot, _ := who.Self.Boot.MarshalText()
+	w.Header().Set("Muster-Group", strconv.Itoa(who.Group))
+	w.Header().Set("Muster-Slot", strconv.Itoa(who.Slot))
 	w.Header().Set("Muster-Era", strconv.FormatUint(who.Era, 10))
 	w.Header().Set("Muster-Generation", strconv.FormatUint(who.Generation, 10))
 	w.Header().Set("Muster-Boot", string(boot))

@@ -1,0 +1,124 @@
+package drill
+
+import (
+	"slices"
+
+	"example.com/muster/internal/drill/record"
+	"example.com/muster/internal/fleet"
+	"example.com/muster/internal/rig"
+)
+
+// Packets are dropped in silence, between hosts. Clients still reach every host.
+func networkScenes() []scene {
+	scenes := []scene{
+		{title: "the leader is cut off", play: func(s *stage, g group) {
+			leader := group{s.Leader(g...)}
+			s.isolate(leader)
+			s.outlast(g, leader)
+		}},
+		{title: "the leader and a follower are cut off together", play: func(s *stage, g group) {
+			leader := s.Leader(g...)
+			minority := append(s.any(1, g.without(leader)), leader)
+			s.isolate(minority)
+			s.outlast(g, minority)
+		}},
+		{title: "the leader's packets are lost, but it still gets the others'", play: func(s *stage, g group) {
+			leader := group{s.Leader(g...)}
+			s.drop(leader, g.without(leader...))
+			s.outlast(g, leader)
+		}},
+		{title: "packets to the leader are lost, but the others still get its", play: func(s *stage, g group) {
+			leader := group{s.Leader(g...)}
+			s.drop(g.without(leader...), leader)
+			s.outlast(g, leader)
+		}},
+		{title: "the leader reaches just one voter, which reaches all", play: (*stage).bridge},
+		{title: "the group splits three ways", play: (*stage).splitThreeWays},
+		{title: "a copy takes the slot of a leader that is cut off", play: (*stage).copyOfCutOff},
+	}
+	for i := range scenes {
+		scenes[i].partitions = true
+	}
+	return scenes
+}
+
+// outlast expects the majority to serve without a minority, and all to once it is back.
+func (s *stage) outlast(g, minority group) {
+	s.forbid(record.NeverGuesses, "it could not reach a quorum", minority...)
+	s.expect(record.NeverGuesses, "the majority serves", rig.AreReady(g.without(minority...)...))
+	s.expect(record.NeverGuesses, "the minority knows that it has no quorum", rig.AreIn(rig.NoQuorum, minority...))
+	s.linger()
+	s.liftBans(minority...)
+	s.heal()
+	s.expectRejoin(g...)
+}
+
+func (s *stage) bridge(g group) {
+	leader := s.Leader(g...)
+	far := s.any(3, g.without(leader))
+	s.drop(group{leader}, far)
+	s.drop(far, group{leader})
+	s.expect(record.NeverGuesses, "the majority serves", rig.AreReady(far...))
+	s.linger()
+	s.heal()
+	s.expectRejoin(g...)
+}
+
+func (s *stage) splitThreeWays(g group) {
+	drawn := s.any(5, g)
+	s.isolate(drawn[:2])
+	s.isolate(drawn[2:4])
+	s.forbid(record.NeverGuesses, "no side had a majority", g...)
+	s.expect(record.NeverGuesses, "all know that they have no quorum", rig.AreIn(rig.NoQuorum, g...))
+	s.linger()
+	s.liftBans(g...)
+	s.heal()
+	s.expectRejoin(g...)
+}
+
+func (s *stage) copyOfCutOff(g group) {
+	old := s.Leader(g...)
+	s.isolate(group{old})
+	heir := s.startHolder(s.elsewhere(old.Place).On(old.Backup()))
+	s.mark(record.Fault, "start %v on a copy of it", heir)
+	s.expect(record.OnePerSlot, heir.Name+" takes the slot", rig.AreReady(heir))
+	s.forbidRetired(old)
+	s.linger()
+	s.heal()
+	s.expectRefusal(old)
+	s.linger()
+	s.discard(old)
+}
+
+// isolate cuts the hosts of some processes off from all other hosts.
+func (s *stage) isolate(side group) {
+	inside := hosts(side)
+	outside := slices.DeleteFunc(slices.Clone(s.Network.Hosts), func(host string) bool { return slices.Contains(inside, host) })
+	s.mark(record.Fault, "cut off %v", side)
+	s.must(s.Network.Partition(inside, outside))
+}
+
+func (s *stage) drop(from, to group) {
+	s.mark(record.Fault, "drop packets from %v to %v", from, to)
+	s.must(s.Network.Drop(hosts(from), hosts(to)))
+}
+
+func (s *stage) heal() {
+	s.mark(record.Repair, "heal the network")
+	s.must(s.Network.Heal())
+}
+
+// elsewhere returns a place on the spare host that each home host has.
+func (s *stage) elsewhere(place rig.Place) rig.Place {
+	all := s.Network.Hosts
+	place.Host = all[(slices.Index(all, place.Host)+fleet.Slots)%len(all)]
+	return s.Beside(place)
+}
+
+func hosts(processes group) []string {
+	var all []string
+	for _, p := range processes {
+		all = append(all, p.Host)
+	}
+	return all
+}

@@ -1,0 +1,178 @@
+package drill
+
+import (
+	"errors"
+	"iter"
+	"slices"
+	"time"
+
+	"example.com/muster/internal/drill/record"
+	"example.com/muster/internal/rig"
+)
+
+// stormFaults is how many faults one storm brings.
+const stormFaults = 16
+
+// randomScenes alternates storms with the other drills' scenes, shuffled. The
+// seed fixes the scenes and their dice, but not how processes are scheduled.
+func randomScenes(s *stage) iter.Seq[scene] {
+	storms := []scene{
+		{title: "a storm of crashes, pauses and partitions", play: func(s *stage, g group) { s.storm(g, nil) }},
+		{title: "a storm, with copies and lost disks in two slots", play: func(s *stage, g group) { s.storm(g, s.any(2, g)) }},
+	}
+	scenes := slices.Concat(pauseScenes(), drainScenes(), diskScenes(), majorityScenes(), networkScenes())
+	end := time.Now().Add(s.opts.Length)
+	return func(yield func(scene) bool) {
+		for {
+			for n, i := range s.random.Perm(len(scenes)) {
+				for _, next := range []scene{storms[n%2], scenes[i]} {
+					if time.Now().After(end) || !yield(next) {
+						return
+					}
+				}
+			}
+		}
+	}
+}
+
+// A storm throws faults at a group without waiting for it to recover from any,
+// so that they land in the middle of elections, handoffs and roll calls.
+type storm struct {
+	*stage
+	g group
+	// unsound has the backups of the slots whose disks may be harmed.
+	unsound map[int][]string
+	copies  group
+}
+
+func (s *stage) storm(g, unsound group) {
+	st := &storm{stage: s, g: g, unsound: map[int][]string{}}
+	for _, p := range unsound {
+		st.unsound[p.Slot] = []string{p.Backup()}
+	}
+	for range stormFaults {
+		p := s.any(1, g)[0]
+		if _, harm := st.unsound[p.Slot]; harm && s.random.IntN(4) > 0 {
+			st.harmDisk(p)
+		} else {
+			st.harmProcess(p)
+		}
+		s.sleep(time.Duration(s.random.ExpFloat64() * float64(400*time.Millisecond)))
+	}
+	st.calm()
+	if len(unsound) == 0 {
+		s.expectRejoin(g...)
+	} else {
+		s.expect(record.NeverGuesses, "the group serves, with an operator's help only where it asked for it", st.mend)
+	}
+}
+
+func (st *storm) harmProcess(p *rig.Process) {
+	switch dice := st.random.IntN(10); {
+	case !p.Running():
+		st.restart(p)
+	case dice < 2:
+		st.kill(p)
+	case dice < 4:
+		st.kill(p)
+		st.restart(p)
+	case dice < 5:
+		victims := st.any(3+st.random.IntN(3), st.g)
+		st.kill(victims...)
+		st.restart(victims...)
+	case dice < 7:
+		st.mark(record.Fault, "SIGSTOP %v", p)
+		p.Pause()
+	case dice < 8 && st.Network != nil:
+		st.isolate(st.any(1+st.random.IntN(2), st.g))
+	case dice < 9 && st.Network != nil:
+		st.drop(group{p}, st.any(1+st.random.IntN(4), st.g.without(p)))
+	default:
+		st.thaw()
+	}
+}
+
+func (st *storm) harmDisk(p *rig.Process) {
+	backups := st.unsound[p.Slot]
+	backup := backups[st.random.IntN(len(backups))]
+	st.unsound[p.Slot] = append(backups, st.Copy(p.Data))
+	startBeside := func(data, what string) {
+		st.copies = append(st.copies, st.Start(st.Beside(p.Place).On(data)))
+		st.mark(record.Fault, "start %v on %s of %v", st.copies[len(st.copies)-1], what, p)
+	}
+	switch st.random.IntN(8) {
+	case 0:
+		startBeside(p.Backup(), "a copy")
+	case 1:
+		startBeside(st.Copy(backup), "an old copy")
+	case 2:
+		startBeside(st.HardLink(p.Data), "a hard-linked copy")
+	case 3:
+		startBeside(p.Data, "the directory")
+	case 4:
+		st.mark(record.Fault, "delete the files of %v", p)
+		st.Wipe(p.Data)
+	case 5:
+		st.mark(record.Fault, "restore a backup under %v", p)
+		st.Restore(p.Data, backup)
+	case 6:
+		st.mark(record.Fault, "overwrite the files of %v in place", p)
+		st.Overwrite(p.Data, backup)
+	case 7:
+		st.mark(record.Fault, "flip a bit in every file of %v", p)
+		st.Corrupt(p.Data, st.random)
+	}
+}
+
+// thaw ends every pause and partition.
+func (st *storm) thaw() {
+	st.mark(record.Repair, "SIGCONT to all")
+	for _, p := range st.g {
+		p.Resume()
+	}
+	if st.Network != nil {
+		st.heal()
+	}
+}
+
+// calm leaves one process running for each slot, whether or not it is the seated one.
+func (st *storm) calm() {
+	st.thaw()
+	if len(st.copies) > 0 {
+		st.linger()
+		st.kill(st.copies...)
+	}
+	for _, p := range st.g {
+		if !p.Running() {
+			st.restart(p)
+		}
+	}
+}
+
+// mend does what the voters tell an operator to do, and says whether all are ready.
+func (st *storm) mend() error {
+	for _, p := range st.g {
+		if status, _ := p.Status(); status.State == rig.RecoveryRequired && st.stays(p, status.State) {
+			st.mark(record.Repair, "muster recover, as %v says: %s", p, status.Reason)
+			return errors.Join(st.Recover(p.Group), rig.AreReady(st.g...)())
+		}
+	}
+	for _, p := range st.g {
+		_, harmed := st.unsound[p.Slot]
+		if status, _ := p.Status(); harmed && status.State == rig.Refused && st.hasQuorum() && st.stays(p, status.State) {
+			st.mark(record.Repair, "muster replace, as %v says: %s", p, status.Reason)
+			return errors.Join(st.Replace(p), rig.AreReady(st.g...)())
+		}
+	}
+	return rig.AreReady(st.g...)()
+}
+
+// stays gives a state the time to clear by itself that an operator would.
+func (st *storm) stays(p *rig.Process, state rig.State) bool {
+	st.sleep(3 * time.Second)
+	return rig.AreIn(state, p)() == nil
+}
+
+func (st *storm) hasQuorum() bool {
+	return slices.ContainsFunc(st.g, func(p *rig.Process) bool { return p.Ready() == nil })
+}

@@ -1,0 +1,146 @@
+// Package witness is the client side of a drill. It uses a fleet through an
+// unmodified go-redis and plain HTTP, and writes down every exchange. It judges
+// nothing, and injects no fault.
+package witness
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/tls"
+	"fmt"
+	"net/http"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+	"github.com/redis/go-redis/v9/logging"
+
+	"example.com/muster/internal/drill/record"
+	"example.com/muster/internal/fleet"
+)
+
+const (
+	// replyTimeout is how long a client waits on one process before it tries again.
+	replyTimeout = 1500 * time.Millisecond
+	// persistence is how long a write is repeated. It is well inside the two
+	// minutes for which the store remembers an ID.
+	persistence = time.Minute
+	// lifetime lets a fleet rid itself of a recorder's sessions. No record
+	// lasts so long, so the checks may take it that none expires.
+	lifetime = 12 * time.Hour
+	// seeds is how many addresses the cluster client starts from.
+	seeds = 10
+)
+
+// Options shape the load.
+type Options struct {
+	Rate       int // requests a second, over all groups
+	Clients    int // for each group
+	ValueBytes int
+	Seed       uint64
+}
+
+// A Witness is one recorder's clients. Any goroutine may use it.
+type Witness struct {
+	Options
+	log      *record.Writer
+	trust    *tls.Config // nil for plain TCP
+	password string
+	cluster  *redis.ClusterClient
+	web      *http.Client
+
+	prefix string // of its keys: no other recorder has it
+	groups []*group
+	lastID atomic.Int64
+
+	mu       sync.Mutex
+	sessions []*session // every one that it has used
+}
+
+// New makes a witness of a fleet. It connects to nothing yet.
+func New(config *fleet.Config, log *record.Writer, o Options) (*Witness, error) {
+	logging.Disable() // go-redis would report every fault that a drill causes
+	w := &Witness{Options: o, log: log, prefix: "drill:" + rand.Text()[:8]}
+	if err := w.loadCredentials(config); err != nil {
+		return nil, err
+	}
+	var addrs []string
+	for v := range config.All() {
+		if addrs = append(addrs, config.Addr(v.Group, v.Slot)); len(addrs) == seeds {
+			break
+		}
+	}
+	w.cluster = redis.NewClusterClient(&redis.ClusterOptions{
+		Addrs: addrs, TLSConfig: w.trust, Password: w.password,
+		DialTimeout: replyTimeout, DialerRetries: 1, ReadTimeout: replyTimeout, MaxRedirects: 1,
+	})
+	w.cluster.OnNewNode(w.tap)
+	w.web = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 1}, Timeout: replyTimeout}
+	for number, tag := range hashTags(config.Groups) {
+		w.groups = append(w.groups, &group{number: number, tag: tag})
+	}
+	return w, nil
+}
+
+func (w *Witness) loadCredentials(config *fleet.Config) (err error) {
+	host := fleet.HostOf(config.Addr(0, 0))
+	if config.NeedsTLS(host) {
+		if w.trust, err = config.DialTLS(); err != nil {
+			return err
+		}
+	}
+	if config.NeedsPassword(host) {
+		w.password, err = config.Password()
+	}
+	return err
+}
+
+// Close drops the connections.
+func (w *Witness) Close() {
+	w.cluster.Close()
+	w.web.CloseIdleConnections()
+}
+
+// dial returns a client of one process, which follows no redirect and never resends.
+func (w *Witness) dial(addr string, timeout time.Duration) *redis.Client {
+	client := redis.NewClient(&redis.Options{
+		Addr: addr, TLSConfig: w.trust, Password: w.password,
+		DialTimeout: timeout, DialerRetries: 1, ReadTimeout: timeout, MaxRetries: -1,
+	})
+	w.tap(client)
+	return client
+}
+
+// hashTags finds, for each group, a tag that puts a key there.
+func hashTags(groups int) []string {
+	tags := make([]string, groups)
+	for n, missing := 0, groups; missing > 0; n++ {
+		tag := strconv.Itoa(n)
+		if group := fleet.GroupOf(fleet.HashSlot([]byte(tag)), groups); tags[group] == "" {
+			tags[group] = tag
+			missing--
+		}
+	}
+	return tags
+}
+
+// newSession names a session that nobody has used, and notes it for the read-back.
+func (w *Witness) newSession(g *group) *session {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	s := &session{group: g.number, key: fmt.Sprintf("%s:{%s}%d", w.prefix, g.tag, len(w.sessions))}
+	w.sessions = append(w.sessions, s)
+	return s
+}
+
+// sleep reports whether it slept for all of d before ctx ended.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return ctx.Err() == nil
+	case <-ctx.Done():
+		return false
+	}
+}

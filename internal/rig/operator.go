@@ -1,0 +1,71 @@
+package rig
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"os/exec"
+	"regexp"
+	"strconv"
+)
+
+// Run runs a subcommand of muster on this fleet, and returns all that it printed.
+// Any goroutine may call it, and the methods below that return an error.
+func (f *Fleet) Run(subcommand string, args ...string) (string, error) {
+	ctx, cancel := context.WithTimeout(f.t.Context(), 2*f.Patience)
+	defer cancel()
+	var out bytes.Buffer
+	cmd := exec.CommandContext(ctx, f.Binary, append([]string{subcommand, "--dir", f.Config.Dir}, args...)...)
+	cmd.Stdout, cmd.Stderr = &out, &out
+	err := Spawn(cmd)
+	if err == nil {
+		err = cmd.Wait()
+	}
+	if err != nil {
+		err = fmt.Errorf("muster %s %q: %w\n%s", subcommand, args, err, &out)
+	}
+	return out.String(), err
+}
+
+// MustRun is Run for a subcommand that must succeed.
+func (f *Fleet) MustRun(subcommand string, args ...string) string {
+	f.t.Helper()
+	out, err := f.Run(subcommand, args...)
+	f.must(err)
+	return out
+}
+
+// Replace gives a slot to a claimant, as an operator would, and waits until it is seated.
+func (f *Fleet) Replace(with *Process) error {
+	_, err := f.Run("replace", "--group", strconv.Itoa(with.Group), "--slot", strconv.Itoa(with.Slot), "--with", with.Addr())
+	return err
+}
+
+var planID = regexp.MustCompile(`--confirm (\w+)`)
+
+// Plan asks what recovering a group would do, and returns the plan's name.
+func (f *Fleet) Plan(group int) (string, error) {
+	out, err := f.Run("recover", "--group", strconv.Itoa(group))
+	if match := planID.FindStringSubmatch(out); match != nil {
+		return match[1], nil
+	}
+	if err == nil {
+		err = fmt.Errorf("muster recover offered no plan:\n%s", out)
+	}
+	return "", err
+}
+
+// Confirm carries out a plan.
+func (f *Fleet) Confirm(group int, plan string) error {
+	_, err := f.Run("recover", "--group", strconv.Itoa(group), "--confirm", plan)
+	return err
+}
+
+// Recover confirms whatever plan is offered.
+func (f *Fleet) Recover(group int) error {
+	plan, err := f.Plan(group)
+	if err != nil {
+		return err
+	}
+	return f.Confirm(group, plan)
+}
