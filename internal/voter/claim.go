@@ -125,8 +125,10 @@ func (v *Voter) join(me roster.Incarnation, basis roster.Basis) error {
 	}
 	start := newReplica(me.Era)
 	if basis == roster.Restart && held.Damage == "" && held.Roster != nil && held.Roster.Era == me.Era {
-		if start, err = v.load(held.log); err != nil {
-			return err
+		if found, err := v.load(held.log); err != nil {
+			v.log.Warn("cannot start from the log found here; waiting for a snapshot instead", "error", err)
+		} else {
+			start = found
 		}
 	}
 	v.fork = nil
