@@ -90,6 +90,9 @@ func (c *fakeClient) Send(r *Request) {
 }
 
 func (c *fakeClient) translate(r *Request) *session.Op {
+	if r.Kind == ledger.Read {
+		return &session.Op{Kind: session.Get, Key: slices.Clone(r.Name)}
+	}
 	op := &session.Op{
 		Kind: [...]session.Kind{session.Get, session.Create, session.Update, session.Handover, session.Delete, session.Update}[r.Kind],
 		Key:  slices.Clone(r.Name), Value: slices.Clone(r.Value), Flags: session.WithValue,
