@@ -1,6 +1,9 @@
 package fleet
 
-import "bytes"
+import (
+	"bytes"
+	"strconv"
+)
 
 // HashSlots is the size of Redis Cluster's key space.
 const HashSlots = 16384
@@ -26,6 +29,19 @@ func GroupOf(hashSlot, groups int) int { return ((hashSlot+1)*groups - 1) / Hash
 // HashSlotsOf returns the first and last hash slot of one of so many groups.
 func HashSlotsOf(group, groups int) (first, last int) {
 	return group * HashSlots / groups, (group+1)*HashSlots/groups - 1
+}
+
+// Anchors returns a key of each of so many groups.
+func Anchors(groups int) []string {
+	anchors := make([]string, groups)
+	for n, missing := 0, groups; missing > 0; n++ {
+		key := strconv.Itoa(n)
+		if group := GroupOf(HashSlot([]byte(key)), groups); anchors[group] == "" {
+			anchors[group] = key
+			missing--
+		}
+	}
+	return anchors
 }
 
 // crcTable steps CRC-16/XMODEM a byte at a time.

@@ -2,7 +2,6 @@ package resp
 
 import (
 	"fmt"
-	"strconv"
 	"strings"
 
 	"example.com/muster/internal/fleet"
@@ -12,10 +11,15 @@ import (
 // The routing map, in the three forms in which cluster clients ask for it.
 // Every group always has a master, its last known leader, and the cluster is
 // always "ok": clients give up on all groups when they see a gap in one.
-// Followers are listed too, so that a client has someone to ask after a crash.
 
-// topology caches replies, which take 2,000 nodes to render and are asked for
-// by every client at once after a failover.
+// maxNodes is the most voters of which a map lists all. A small fleet lists its
+// followers, so that a client has someone to ask after a crash. In a large one
+// the other leaders serve for that, and a long list does harm: rueidis waits up
+// to 1 s before it asks again among 100 nodes, and up to 30 s among 1,000.
+const maxNodes = 100
+
+// topology caches replies, which are long and are asked for by every client
+// at once after a failover.
 type topology struct {
 	version  uint64
 	rendered map[form][]byte
@@ -72,8 +76,11 @@ type node struct {
 }
 
 // nodesOf lists a group's voters, the leader first.
-func nodesOf(group int, route *routes.Route) (nodes []node) {
+func (s *Service) nodesOf(group int, route *routes.Route) (nodes []node) {
 	for i := range route.Members {
+		if i > 0 && s.groups*fleet.Slots > maxNodes {
+			break
+		}
 		slot := (route.Leader + i) % len(route.Members)
 		if host, port, err := fleet.SplitAddr(route.Members[slot]); err == nil {
 			nodes = append(nodes, node{fmt.Sprintf("%036x%04x", group, slot), route.Members[slot], host, port})
@@ -84,7 +91,7 @@ func nodesOf(group int, route *routes.Route) (nodes []node) {
 
 // nodeID returns this process's id, which is no slot's if the map lacks it.
 func (s *Service) nodeID() string {
-	for _, n := range nodesOf(s.cfg.Group, s.cfg.Routes().Routes[s.cfg.Group]) {
+	for _, n := range s.nodesOf(s.cfg.Group, s.cfg.Routes().Routes[s.cfg.Group]) {
 		if n.addr == s.cfg.Addr {
 			return n.id
 		}
@@ -101,7 +108,7 @@ func (e encoder) hashSlotsOf(group, groups int) {
 func (s *Service) slots(e encoder, m *routes.Map) {
 	e.array(len(m.Routes))
 	for group, route := range m.Routes {
-		nodes := nodesOf(group, route)
+		nodes := s.nodesOf(group, route)
 		e.array(2 + len(nodes))
 		e.hashSlotsOf(group, s.groups)
 		for _, n := range nodes {
@@ -121,7 +128,7 @@ func (s *Service) shards(e encoder, m *routes.Map) {
 		e.array(2)
 		e.hashSlotsOf(group, s.groups)
 		e.text("nodes")
-		nodes, role := nodesOf(group, route), "master"
+		nodes, role := s.nodesOf(group, route), "master"
 		e.array(len(nodes))
 		for _, n := range nodes {
 			e.pairs(7)
@@ -137,7 +144,7 @@ func (s *Service) shards(e encoder, m *routes.Map) {
 func (s *Service) nodes(e encoder, m *routes.Map) {
 	var text strings.Builder
 	for group, route := range m.Routes {
-		nodes := nodesOf(group, route)
+		nodes := s.nodesOf(group, route)
 		for i, n := range nodes {
 			flags, master, hashSlots := "slave", nodes[0].id, ""
 			if i == 0 {
@@ -160,22 +167,9 @@ func (s *Service) nodes(e encoder, m *routes.Map) {
 func (c *Conn) groups(*call) {
 	t := &c.service.topology
 	if t.anchors == nil {
-		t.anchors = Anchors(c.service.groups)
+		t.anchors = fleet.Anchors(c.service.groups)
 	}
 	e := c.reply()
 	e.array(len(t.anchors))
 	e.text(t.anchors...)
-}
-
-// Anchors returns a key of each of so many groups.
-func Anchors(groups int) []string {
-	anchors := make([]string, groups)
-	for n, missing := 0, groups; missing > 0; n++ {
-		key := strconv.Itoa(n)
-		if group := fleet.GroupOf(fleet.HashSlot([]byte(key)), groups); anchors[group] == "" {
-			anchors[group] = key
-			missing--
-		}
-	}
-	return anchors
 }

@@ -1,0 +1,57 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+)
+
+// A condition failed. The call had no effect, and the answer is as
+// linearizable as a read. Test for these with [errors.Is].
+var (
+	ErrExists   = errors.New("muster: the session exists")
+	ErrNotFound = errors.New("muster: not found")
+	// ErrFenced means that the session has passed to another owner.
+	ErrFenced = errors.New("muster: fenced")
+	// ErrConflict means that the session's version is not the one given.
+	ErrConflict = errors.New("muster: conflict")
+	// ErrAliasTaken means that another session carries an alias.
+	ErrAliasTaken = errors.New("muster: the alias belongs to another session")
+)
+
+// The call was refused, and had no effect.
+var (
+	// ErrUnavailable means that the call ran out of time. If that was its
+	// context's doing, the error matches the context's too.
+	ErrUnavailable = errors.New("muster: unavailable")
+	// ErrFull means that the group has no room.
+	ErrFull = errors.New("muster: full")
+	// ErrRejected means bad input or a bad password.
+	ErrRejected = errors.New("muster: rejected")
+)
+
+// ErrUnknown means that a write was given up while it may have taken effect,
+// or may yet. Read the session to see. To be sure that the write never lands
+// later, make another that changes the version or fence which it depends on.
+var ErrUnknown = errors.New("muster: the write may or may not have been applied")
+
+// errRevoked never reaches the caller: the write reserves its aliases again.
+var errRevoked = errors.New("muster: a reservation was revoked")
+
+// conditions are the errors that Muster remembers under a write's ID, by their first word.
+var conditions = map[string]error{
+	"EXISTS": ErrExists, "NOTFOUND": ErrNotFound, "FENCED": ErrFenced, "CONFLICT": ErrConflict, "REVOKED": errRevoked,
+}
+
+func firstWord(reply error) string {
+	word, _, _ := strings.Cut(reply.Error(), " ")
+	return word
+}
+
+// refusal wraps an error reply that repeating the command would not cure.
+func refusal(reply error) error {
+	if firstWord(reply) == "OOM" {
+		return fmt.Errorf("%w: %v", ErrFull, reply)
+	}
+	return fmt.Errorf("%w: %v", ErrRejected, reply)
+}

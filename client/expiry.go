@@ -1,0 +1,146 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"sync"
+	"time"
+)
+
+// ErrMissed means that a consumer fell so far behind that expired sessions
+// were dropped before it read them.
+var ErrMissed = errors.New("muster: expired sessions were missed")
+
+// Subscribe makes the fleet keep every session that expires from now on, until
+// the consumer of this name has handled it. Call it before creating sessions.
+// Calling it again changes nothing.
+func (c *Client) Subscribe(ctx context.Context, name string) error {
+	return c.inEveryGroup(ctx, "EXPIRED.SUBSCRIBE", name)
+}
+
+// Unsubscribe forgets a consumer, and what was kept for it.
+func (c *Client) Unsubscribe(ctx context.Context, name string) error {
+	return c.inEveryGroup(ctx, "EXPIRED.UNSUBSCRIBE", name)
+}
+
+func (c *Client) inEveryGroup(ctx context.Context, command, name string) (failure error) {
+	const atOnce = 32
+	var first sync.Once
+	each(c.anchors, atOnce, func(anchor string) {
+		if _, err := c.do(ctx, lasting, command, anchor, name); err != nil {
+			first.Do(func() { failure = err })
+		}
+	})
+	return failure
+}
+
+// Consumer says what to do about sessions that expire.
+type Consumer[T any] struct {
+	// Name is the one given to Subscribe. The fleet keeps a cursor under it, so
+	// whichever process consumes under that name goes on where the last stopped.
+	Name string
+	// Prefix, if set, skips the sessions whose keys lack it.
+	Prefix string
+	// Expired is given each session as it was last written, at least once: again
+	// after a crash or an error, or if two processes consume under one name.
+	Expired func(context.Context, Session[T]) error
+	// Missed is told that so many of a group's expiries, of any prefix, were
+	// dropped unread. If it is nil, Consume returns ErrMissed instead.
+	Missed func(ctx context.Context, group int, count int64) error
+	// Poll is how often a group with no news is asked. The default is 500 ms.
+	Poll time.Duration
+}
+
+// Consume calls a consumer's functions, one call at a time, until one of them
+// fails or the context ends, and returns that error. It waits out failovers
+// and outages. It subscribes if that has not been done.
+func (s *Store[T]) Consume(ctx context.Context, consumer Consumer[T]) error {
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	var turn sync.Mutex
+	var all sync.WaitGroup
+	for group, anchor := range s.client.anchors {
+		f := feed[T]{Consumer: consumer, store: s, group: group, anchor: anchor, turn: &turn}
+		all.Go(func() { stop(f.follow(ctx)) })
+	}
+	all.Wait()
+	return context.Cause(ctx)
+}
+
+// A feed is a consumer at work in one group.
+type feed[T any] struct {
+	Consumer[T]
+	store  *Store[T]
+	group  int
+	anchor string
+	turn   *sync.Mutex // held while a function of the consumer runs
+}
+
+func (f *feed[T]) follow(ctx context.Context) error {
+	for {
+		reply, err := f.command(ctx, "EXPIRED.READ")
+		if errors.Is(err, ErrNotFound) {
+			if _, err = f.command(ctx, "EXPIRED.SUBSCRIBE"); err == nil {
+				continue
+			}
+		}
+		page := fieldsOf(reply, &err)
+		cursor, missed, events := page.text(), page.number(), page.array()
+		switch {
+		case err != nil:
+		case missed == 0 && !events.more():
+			err = sleep(ctx, cmp.Or(f.Poll, 500*time.Millisecond))
+		default:
+			if err = f.deliver(ctx, missed, events); err == nil {
+				_, err = f.command(ctx, "EXPIRED.ACK", cursor)
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// command outlasts any outage, since all of a feed's may be repeated for ever.
+func (f *feed[T]) command(ctx context.Context, name string, more ...any) (any, error) {
+	for {
+		began := time.Now()
+		reply, err := f.store.client.do(ctx, harmless, append([]any{name, f.anchor, f.Name}, more...)...)
+		if !errors.Is(err, ErrUnavailable) || time.Since(began) < patience {
+			return reply, err
+		}
+	}
+}
+
+func (f *feed[T]) deliver(ctx context.Context, missed int64, events *fields) error {
+	f.turn.Lock()
+	defer f.turn.Unlock()
+	if missed > 0 {
+		if f.Missed == nil {
+			return fmt.Errorf("%w: %d in group %d; set Consumer.Missed to repair that and go on", ErrMissed, missed, f.group)
+		}
+		if err := f.Missed(ctx, f.group, missed); err != nil {
+			return err
+		}
+	}
+	for events.more() && ctx.Err() == nil {
+		info, value := events.array().description()
+		if *events.err != nil {
+			return *events.err
+		}
+		if !strings.HasPrefix(info.Key, f.Prefix) {
+			continue
+		}
+		session, err := f.store.decode(info, value)
+		if err == nil {
+			err = f.Expired(ctx, session)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return ctx.Err()
+}

@@ -1,0 +1,90 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+)
+
+// Modify reads a session, lets change edit it, and writes it back unless
+// another write came in between, in which case it starts again. So change may
+// run more than once, and should do nothing else. An error from it ends Modify.
+//
+// change may set Value, TTL, Tags and Aliases, and Owner, which makes the write
+// a handover. Modify returns the session as written.
+//
+// The fence is the caller's own, from its Create or Handover, and not simply
+// the one that the read finds: an owner that has been replaced gets ErrFenced.
+func (s *Store[T]) Modify(ctx context.Context, key string, fence int64, change func(*Session[T]) error) (Session[T], error) {
+	for wait := backoff(0); ; {
+		session, err := s.modifyOnce(ctx, key, fence, change)
+		if err != errOvertaken {
+			return session, err
+		}
+		if err := wait.sleep(ctx); err != nil {
+			return Session[T]{}, outOfTime(err)
+		}
+	}
+}
+
+var errOvertaken = errors.New("muster: another write came between the read and this one")
+
+func (s *Store[T]) modifyOnce(ctx context.Context, key string, fence int64, change func(*Session[T]) error) (none Session[T], err error) {
+	session, err := s.Get(ctx, key)
+	if err != nil {
+		return none, err
+	}
+	if session.Fence != fence {
+		return none, fmt.Errorf("%w: %q belongs to %q", ErrFenced, key, session.Owner)
+	}
+	before := session.Info
+	before.Tags, before.Aliases = maps.Clone(before.Tags), slices.Clone(before.Aliases)
+	if err := change(&session); err != nil {
+		return none, err
+	}
+
+	args := []any{"SESSION.UPDATE", key, fence}
+	if session.Owner != before.Owner {
+		args = []any{"SESSION.HANDOVER", key, fence, session.Owner, "VALUE"}
+	}
+	session.Key = key
+	session.Stamp, err = s.writeValue(ctx, args, session.Value, edits(before, session.Info))
+	switch {
+	case errors.Is(err, ErrConflict):
+		return none, errOvertaken
+	case err != nil:
+		return none, err
+	}
+	return session, nil
+}
+
+// edits returns the options that make after of before, if nothing else has changed it.
+func edits(before, after Info) []Option {
+	options := []Option{IfVersion(before.Version)}
+	if after.TTL != before.TTL {
+		options = append(options, TTL(after.TTL))
+	}
+	for name := range before.Tags {
+		if _, kept := after.Tags[name]; !kept {
+			options = append(options, Untag(name))
+		}
+	}
+	for name, value := range after.Tags {
+		if old, had := before.Tags[name]; !had || old != value {
+			options = append(options, Tag(name, value))
+		}
+	}
+	for _, alias := range before.Aliases {
+		if !slices.Contains(after.Aliases, alias) {
+			options = append(options, Unalias(alias))
+		}
+	}
+	for _, alias := range after.Aliases {
+		if !slices.Contains(before.Aliases, alias) {
+			options = append(options, Alias(alias))
+		}
+	}
+	return options
+}

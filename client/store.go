@@ -1,0 +1,130 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"time"
+)
+
+// Forever, as a TTL, means no expiry.
+const Forever time.Duration = -1
+
+// Stamp is what a write leaves on a session. Both numbers only ever grow.
+type Stamp struct {
+	// Version changes with every write.
+	Version int64
+	// Fence changes with the owner. Writes must give the current one.
+	Fence int64
+}
+
+// Info is all of a session but its value.
+type Info struct {
+	Key   string
+	Owner string
+	Stamp
+	// TTL is the time left, or Forever.
+	TTL time.Duration
+	// Tags may be shared by many sessions. See [Client.List].
+	Tags map[string]string
+	// Aliases are further keys, each unique in the fleet. See [Store.Lookup].
+	Aliases []string
+}
+
+// Session is a session with a value of type T.
+type Session[T any] struct {
+	Info
+	Value T
+}
+
+// Codec turns values into the bytes that are stored, and back.
+type Codec[T any] struct {
+	Encode func(T) ([]byte, error)
+	Decode func([]byte) (T, error)
+}
+
+// Store is a client's view of the sessions whose values are of type T. All
+// stores share one space of keys, so give each its own prefix.
+type Store[T any] struct {
+	client *Client
+	codec  Codec[T]
+}
+
+// NewStore returns a store whose values go through a codec.
+func NewStore[T any](c *Client, codec Codec[T]) *Store[T] { return &Store[T]{c, codec} }
+
+// Bytes returns a store of values as they are.
+func Bytes(c *Client) *Store[[]byte] {
+	same := func(b []byte) ([]byte, error) { return b, nil }
+	return NewStore(c, Codec[[]byte]{same, same})
+}
+
+// JSON returns a store whose values go through encoding/json.
+func JSON[T any](c *Client) *Store[T] {
+	return NewStore(c, Codec[T]{
+		Encode: func(value T) ([]byte, error) { return json.Marshal(value) },
+		Decode: func(b []byte) (value T, err error) {
+			err = json.Unmarshal(b, &value)
+			return value, err
+		},
+	})
+}
+
+// Get reads a session. The error is ErrNotFound if there is none.
+func (s *Store[T]) Get(ctx context.Context, key string) (Session[T], error) {
+	return s.describe(ctx, "SESSION.DESCRIBE", key)
+}
+
+func (s *Store[T]) describe(ctx context.Context, args ...any) (Session[T], error) {
+	reply, err := s.client.do(ctx, harmless, args...)
+	info, value := fieldsOf(reply, &err).description()
+	if err != nil {
+		return Session[T]{}, err
+	}
+	return s.decode(info, value)
+}
+
+func (s *Store[T]) decode(info Info, encoded string) (Session[T], error) {
+	value, err := s.codec.Decode([]byte(encoded))
+	if err != nil {
+		return Session[T]{}, fmt.Errorf("muster: decoding the value of %q: %w", info.Key, err)
+	}
+	return Session[T]{info, value}, nil
+}
+
+// Create makes a session. The error is ErrExists if the key has one.
+func (s *Store[T]) Create(ctx context.Context, key, owner string, value T, options ...Option) (Stamp, error) {
+	return s.writeValue(ctx, []any{"SESSION.CREATE", key, owner}, value, options)
+}
+
+// Update replaces a session's value. Like all writes with a fence, it may
+// fail with ErrNotFound or ErrFenced.
+func (s *Store[T]) Update(ctx context.Context, key string, fence int64, value T, options ...Option) (Stamp, error) {
+	return s.writeValue(ctx, []any{"SESSION.UPDATE", key, fence}, value, options)
+}
+
+// Handover gives a session a new owner and a greater fence, so that writes
+// with the old fence fail from then on. To change the value in the same step,
+// use [Store.Modify].
+func (s *Store[T]) Handover(ctx context.Context, key string, fence int64, owner string, options ...Option) (Stamp, error) {
+	return s.client.write(ctx, []any{"SESSION.HANDOVER", key, fence, owner}, options)
+}
+
+// Touch makes a session expire after ttl from now, or never if that is Forever.
+func (s *Store[T]) Touch(ctx context.Context, key string, fence int64, ttl time.Duration) (Stamp, error) {
+	return s.client.write(ctx, []any{"SESSION.TOUCH", key, fence, milliseconds(ttl)}, nil)
+}
+
+// Delete removes a session, and so frees its aliases. Of the options it takes
+// only IfVersion.
+func (s *Store[T]) Delete(ctx context.Context, key string, fence int64, options ...Option) (Stamp, error) {
+	return s.client.write(ctx, []any{"SESSION.DELETE", key, fence}, options)
+}
+
+func (s *Store[T]) writeValue(ctx context.Context, args []any, value T, options []Option) (Stamp, error) {
+	encoded, err := s.codec.Encode(value)
+	if err != nil {
+		return Stamp{}, fmt.Errorf("muster: encoding the value of %q: %w", args[1], err)
+	}
+	return s.client.write(ctx, append(args, encoded), options)
+}

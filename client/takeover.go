@@ -1,0 +1,128 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"strings"
+	"sync"
+)
+
+// Filter selects sessions. Empty fields select all.
+type Filter struct {
+	Prefix string // of the key
+	Owner  string
+	Tags   map[string]string // all of them
+}
+
+// List yields the sessions that pass a filter, group by group, fetching small
+// pages as they are needed. One that passes from the start to the end is
+// yielded exactly once, even across failovers. It stops after an error.
+func (c *Client) List(ctx context.Context, filter Filter) iter.Seq2[Info, error] {
+	return func(yield func(Info, error) bool) {
+		for _, anchor := range c.anchors {
+			for page, err := range c.pages(ctx, anchor, filter) {
+				if err != nil {
+					yield(Info{}, err)
+					return
+				}
+				for _, info := range page {
+					if !yield(info, nil) {
+						return
+					}
+				}
+			}
+		}
+	}
+}
+
+func (c *Client) pages(ctx context.Context, anchor string, filter Filter) iter.Seq2[[]Info, error] {
+	const start, end = "0", "0"
+	args := []any{"SESSION.LIST", anchor, start}
+	if filter.Owner != "" {
+		args = append(args, "OWNER", filter.Owner)
+	}
+	for name, value := range filter.Tags {
+		args = append(args, "TAG", name, value)
+	}
+	return func(yield func([]Info, error) bool) {
+		for {
+			reply, err := c.do(ctx, harmless, args...)
+			f := fieldsOf(reply, &err)
+			args[2] = f.text()
+			var page []Info
+			for all := f.array(); all.more(); {
+				if info, _ := all.array().description(); strings.HasPrefix(info.Key, filter.Prefix) {
+					page = append(page, info)
+				}
+			}
+			if !yield(page, err) || err != nil || args[2] == end {
+				return
+			}
+		}
+	}
+}
+
+// How much of a take-over runs at once.
+const (
+	takeOverGroups    = 8
+	takeOverHandovers = 32 // in each of those groups
+)
+
+// TakeOver hands the sessions that pass a filter, as a rule those of one failed
+// owner, to the owners that heir names. From its handover on, a session's old
+// owner is fenced. TakeOver leaves a session alone if heir returns "" or its
+// present owner, or if it changes hands meanwhile, so several survivors may
+// run it at once. heir is called for one session at a time.
+//
+// It returns the sessions that it handed over, with their new fences, even
+// with an error; a group that is down does not stop the others. Nothing fences
+// a Create: if the old owner may still be running, call TakeOver again later.
+func (s *Store[T]) TakeOver(ctx context.Context, filter Filter, heir func(Info) string) ([]Info, error) {
+	var mu sync.Mutex
+	var taken []Info
+	var failure error
+	record := func(info Info, err error) {
+		mu.Lock()
+		defer mu.Unlock()
+		if err == nil {
+			taken = append(taken, info)
+		} else if failure == nil && !errors.Is(err, ErrFenced) && !errors.Is(err, ErrNotFound) {
+			failure = err
+		}
+	}
+	take := func(info Info) {
+		mu.Lock()
+		owner := heir(info)
+		mu.Unlock()
+		if owner != "" && owner != info.Owner {
+			stamp, err := s.Handover(ctx, info.Key, info.Fence, owner)
+			info.Owner, info.Stamp = owner, stamp
+			record(info, err)
+		}
+	}
+	each(s.client.anchors, takeOverGroups, func(anchor string) {
+		for page, err := range s.client.pages(ctx, anchor, filter) {
+			if err != nil {
+				record(Info{}, err)
+				return
+			}
+			each(page, takeOverHandovers, take)
+		}
+	})
+	return taken, failure
+}
+
+// each calls f on all items, so many at a time, and waits for it.
+func each[E any](items []E, atOnce int, f func(E)) {
+	var all sync.WaitGroup
+	turns := make(chan struct{}, atOnce)
+	for _, item := range items {
+		turns <- struct{}{}
+		all.Go(func() {
+			defer func() { <-turns }()
+			f(item)
+		})
+	}
+	all.Wait()
+}

@@ -1,0 +1,212 @@
+// Package sweeper removes the reservations of aliases that no session carries:
+// after a delete or an expiry, or because a client crashed between reserving
+// and writing.
+//
+// Each group's leader sweeps its own reservations, as an ordinary client of
+// the groups that hold the sessions. It needs no more authority than that, and
+// no care about timing: by the protocol in session/alias.go, a sweeper that is
+// deposed, frozen or too eager can at worst make a writer reserve again. Nor
+// does anyone wait for it, since a look-up checks the session and a writer
+// evicts an orphan that is in its way. It only gives memory back.
+package sweeper
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+	"github.com/redis/go-redis/v9/logging"
+
+	"example.com/muster/internal/fleet"
+	"example.com/muster/internal/routes"
+)
+
+const (
+	// rest is the time between passes.
+	rest = 3 * time.Second
+	// grace is the time that a writer is given to use its reservation.
+	grace = 2 * time.Second
+	// commandCost and dialCost pace a sweeper to 500 commands a second, a quarter
+	// of what a group is built for, or to 5 connections.
+	commandCost = 2 * time.Millisecond
+	dialCost    = 200 * time.Millisecond
+	// batchSize reservations are held at once. It is large so that, in a fleet
+	// of hundreds of groups, each connection still has much to ask.
+	batchSize = 16 << 10
+	// pipelineSize commands are sent at once.
+	pipelineSize = 128
+	timeout      = 2 * time.Second
+)
+
+// Config describes one voter's sweeper.
+type Config struct {
+	Group  int
+	Routes func() *routes.Map
+	// Due reports whether this voter leads its group and holds any reservation.
+	Due func() bool
+	// Credentials returns what a client needs for a host; either may be empty.
+	Credentials func(host string) (_ *tls.Config, password string, _ error)
+	Log         *slog.Logger
+}
+
+type sweeper struct{ Config }
+
+type reservation struct {
+	alias, key, token string
+	receipt           string // once revoked
+}
+
+// Run sweeps whenever that is due, until the context ends.
+func Run(ctx context.Context, cfg Config) {
+	logging.Disable() // or go-redis would print each failed dial among the voter's log lines
+	s := sweeper{cfg}
+	for sleep(ctx, rest) == nil {
+		if !s.Due() {
+			continue
+		}
+		if err := s.pass(ctx); err != nil && ctx.Err() == nil {
+			s.Log.Info("some unused aliases could not be swept, and will be tried again", "error", err)
+		}
+	}
+}
+
+// pass goes once through the reservations. It carries on past a group that is
+// down, and returns the last such error.
+func (s sweeper) pass(ctx context.Context) (failure error) {
+	const start, end = "0", "0"
+	for cursor := start; ; {
+		batch, next, err := s.scan(ctx, cursor)
+		if err != nil {
+			return err
+		}
+		if err := s.sweep(ctx, batch); err != nil {
+			failure = err
+		}
+		if cursor = next; cursor == end {
+			return failure
+		}
+	}
+}
+
+func (s sweeper) sweep(ctx context.Context, batch []*reservation) error {
+	var suspects, revoked []*reservation
+	checking := s.ask(ctx, batch,
+		func(r *reservation) []any { return []any{"SESSION.CARRIES", r.key, r.alias} },
+		func(r *reservation, carried any) {
+			if carried == int64(0) {
+				suspects = append(suspects, r)
+			}
+		})
+	if len(suspects) == 0 || sleep(ctx, grace) != nil {
+		return checking
+	}
+	revoking := s.ask(ctx, suspects,
+		func(r *reservation) []any { return []any{"SESSION.REVOKE", r.key, r.alias, r.token} },
+		func(r *reservation, receipt any) {
+			r.receipt = fmt.Sprint(receipt)
+			revoked = append(revoked, r)
+		})
+	releasing := s.ask(ctx, revoked,
+		func(r *reservation) []any { return []any{"ALIAS.RELEASE", r.alias, r.receipt} },
+		func(*reservation, any) {})
+	return errors.Join(checking, revoking, releasing)
+}
+
+// scan reads a batch of this group's reservations.
+func (s sweeper) scan(ctx context.Context, cursor string) (batch []*reservation, next string, err error) {
+	leader, err := s.dial(s.Group)
+	if err != nil {
+		return nil, "", err
+	}
+	defer leader.Close()
+	anchor := fleet.Anchors(len(s.Routes().Routes))[s.Group]
+	for {
+		reply, err := leader.Do(ctx, "ALIAS.SCAN", anchor, cursor, "COUNT", pipelineSize).Slice()
+		if err != nil {
+			return nil, "", fmt.Errorf("listing reservations: %w", err)
+		}
+		// The voter that answers runs this same program, so the shape is known.
+		cursor = reply[0].(string)
+		for _, item := range reply[1].([]any) {
+			r := item.([]any)
+			batch = append(batch, &reservation{alias: r[0].(string), key: r[1].(string), token: r[2].(string)})
+		}
+		if cursor == "0" || len(batch) >= batchSize {
+			return batch, cursor, nil
+		}
+	}
+}
+
+// ask sends a command for each reservation to the group of the command's first
+// argument, one group after another, and passes on the replies that are no errors.
+func (s sweeper) ask(ctx context.Context, batch []*reservation, command func(*reservation) []any, replied func(*reservation, any)) (failure error) {
+	groups := len(s.Routes().Routes)
+	byGroup := map[int][]*reservation{}
+	for _, r := range batch {
+		group := fleet.GroupOf(fleet.HashSlot([]byte(command(r)[1].(string))), groups)
+		byGroup[group] = append(byGroup[group], r)
+	}
+	for group, part := range byGroup {
+		if err := s.askGroup(ctx, group, part, command, replied); err != nil {
+			failure = fmt.Errorf("group %d: %w", group, err)
+		}
+	}
+	return failure
+}
+
+func (s sweeper) askGroup(ctx context.Context, group int, part []*reservation, command func(*reservation) []any, replied func(*reservation, any)) error {
+	if err := sleep(ctx, dialCost); err != nil {
+		return err
+	}
+	leader, err := s.dial(group)
+	if err != nil {
+		return err
+	}
+	defer leader.Close()
+	for chunk := range slices.Chunk(part, pipelineSize) {
+		pipeline := leader.Pipeline()
+		var cmds []*redis.Cmd
+		for _, r := range chunk {
+			cmds = append(cmds, pipeline.Do(ctx, command(r)...))
+		}
+		pipeline.Exec(ctx) // each command has its own error
+		for i, cmd := range cmds {
+			if reply, err := cmd.Result(); err == nil {
+				replied(chunk[i], reply)
+			} else if !redis.HasErrorPrefix(err, "EXISTS") {
+				return err
+			}
+		}
+		if err := sleep(ctx, time.Duration(len(chunk))*commandCost); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// dial makes a client of a group's leader. Connections are not kept, or 400
+// groups would hold 160,000 of them.
+func (s sweeper) dial(group int) (*redis.Client, error) {
+	addr := s.Routes().Routes[group].LeaderAddr()
+	config, password, err := s.Credentials(fleet.HostOf(addr))
+	if err != nil {
+		return nil, err
+	}
+	return redis.NewClient(&redis.Options{
+		Addr: addr, TLSConfig: config, Password: password, Protocol: 2, DisableIdentity: true,
+		PoolSize: 1, MaxRetries: -1, DialerRetries: 1, DialTimeout: timeout, ReadTimeout: timeout,
+	}), nil
+}
+
+func sleep(ctx context.Context, d time.Duration) error {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
+	return ctx.Err()
+}
