@@ -140,3 +140,11 @@ func (v *Voter) StoreBytes() int64 {
 	}
 	return v.node.sessions.Bytes()
 }
+
+// Reservations returns the number of aliases reserved in the group.
+func (v *Voter) Reservations() int {
+	if v.node == nil {
+		return 0
+	}
+	return v.node.sessions.Reservations()
+}
