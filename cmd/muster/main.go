@@ -18,8 +18,14 @@ import (
 // commands lists the subcommands. Each has a method Run(context.Context) error,
 // whose context ends on the first SIGINT or SIGTERM.
 type commands struct {
+	Up        upCmd        `cmd:"" help:"Run a whole fleet on this machine, making it first if need be."`
 	Init      initCmd      `cmd:"" help:"Write a new fleet's fleet.toml and credentials."`
 	Serve     serveCmd     `cmd:"" help:"Run one voter, in the foreground."`
+	Form      formCmd      `cmd:"" help:"Create the groups, once, and wait until they serve."`
+	Status    statusCmd    `cmd:"" help:"Show the fleet, and what to do about anything wrong."`
+	Replace   replaceCmd   `cmd:"" help:"Give a slot to another process."`
+	Recover   recoverCmd   `cmd:"" help:"Plan, and then confirm, the restart of a latched group."`
+	Rotate    rotateCmd    `cmd:"" help:"Change certificates, the authority or the password, with no outage."`
 	Manifests manifestsCmd `cmd:"" help:"Print the Kubernetes manifests for a fleet."`
 	Bench     benchCmd     `cmd:"" help:"Measure a running fleet under load."`
 	Drill     drillCmd     `cmd:"" help:"Put a fleet through faults under load, and check every promise."`

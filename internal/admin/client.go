@@ -60,6 +60,14 @@ func newHTTPClient(config *tls.Config) *http.Client {
 	}}
 }
 
+// Close drops the connections that are kept for the next look. The client can still be used.
+func (c *Client) Close() {
+	c.plain.CloseIdleConnections()
+	if secure, err := c.secure(); err == nil {
+		secure.CloseIdleConnections()
+	}
+}
+
 // Get requests a path, such as /readyz, from the voter with this client address.
 func (c *Client) Get(ctx context.Context, addr, path string) (*http.Response, error) {
 	return c.do(ctx, http.MethodGet, addr, path, nil)

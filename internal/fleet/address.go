@@ -60,6 +60,16 @@ func (c *Config) Addr(group, slot int) string { return c.Voters[group][slot] }
 // Peers returns the home addresses of a group's voters, by slot.
 func (c *Config) Peers(group int) [Slots]string { return [Slots]string(c.Voters[group]) }
 
+// Local reports whether every voter's home is on this machine's loopback.
+func (c *Config) Local() bool {
+	for v := range c.All() {
+		if !IsLoopback(HostOf(c.Addr(v.Group, v.Slot))) {
+			return false
+		}
+	}
+	return true
+}
+
 // DataDir returns where a voter keeps its storage unless told otherwise.
 func (c *Config) DataDir(group, slot int) string {
 	return filepath.Join(c.Dir, "data", Voter{group, slot}.String())

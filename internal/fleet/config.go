@@ -27,11 +27,13 @@ import (
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
+
+	"example.com/muster/internal/roster"
 )
 
 const (
 	// Slots is the number of voters in a group.
-	Slots = 5
+	Slots = roster.Slots
 	// MaxGroups leaves every group at least one hash slot.
 	MaxGroups = HashSlots
 

@@ -12,10 +12,16 @@ import (
 	"strings"
 )
 
+// What a fleet has unless told otherwise.
+const (
+	DefaultDir  = "./fleet"
+	DefaultHost = "127.0.0.1"
+)
+
 // Options describe a new fleet. Only Groups is needed.
 type Options struct {
 	Groups int
-	// Hosts defaults to 127.0.0.1 alone, and BasePort to DefaultBasePort.
+	// Hosts defaults to DefaultHost alone, and BasePort to DefaultBasePort.
 	Hosts    []Host
 	BasePort int
 	// Voters, if set, gives the addresses outright, in place of Hosts and BasePort.
@@ -54,7 +60,7 @@ func (o Options) config(dir string) (*Config, error) {
 	c.Settings.fillDefaults()
 	if c.Voters == nil && CheckGroups(c.Groups) == nil {
 		if len(o.Hosts) == 0 {
-			o.Hosts = []Host{{Name: "127.0.0.1"}}
+			o.Hosts = []Host{{Name: DefaultHost}}
 		}
 		c.Voters = Place(o.Groups, o.Hosts, cmp.Or(o.BasePort, DefaultBasePort))
 	}

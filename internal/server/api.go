@@ -26,7 +26,7 @@ const (
 func (s *server) routes() http.Handler {
 	private := http.NewServeMux()
 	private.HandleFunc("GET /metrics", s.metrics)
-	private.HandleFunc("GET /v1/status", func(w http.ResponseWriter, r *http.Request) { writeJSON(w, s.view(r.Context()).status) })
+	private.HandleFunc("GET /v1/status", s.status)
 	private.HandleFunc("POST /v1/survey", s.survey)
 	private.HandleFunc("POST /v1/order", s.order)
 	if s.cfg.Profile {
@@ -109,6 +109,12 @@ func (s *server) readyz(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("Muster-Generation", strconv.FormatUint(who.Generation, 10))
 	w.Header().Set("Muster-Boot", string(boot))
 	fmt.Fprintln(w, "ready")
+}
+
+func (s *server) status(w http.ResponseWriter, r *http.Request) {
+	status := s.view(r.Context()).status
+	status.Credentials = s.credentials.Holding() // it reads files, so not on the loop
+	writeJSON(w, status)
 }
 
 func (s *server) survey(w http.ResponseWriter, r *http.Request) {

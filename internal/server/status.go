@@ -5,6 +5,7 @@ import (
 	"os"
 	"time"
 
+	"example.com/muster/internal/fleet"
 	"example.com/muster/internal/peer"
 	"example.com/muster/internal/resp"
 	"example.com/muster/internal/voter"
@@ -21,6 +22,8 @@ type Status struct {
 	// Stalled means that the voter is busy, most likely with its disk, and
 	// that the rest is what it last said.
 	Stalled bool `json:"stalled,omitzero"`
+	// Credentials tell whether a step of a rotation has arrived.
+	Credentials fleet.Holding `json:"credentials"`
 
 	Counters     Counters  `json:"counters"`
 	WriteLatency Histogram `json:"write_latency"`

@@ -41,8 +41,6 @@ type Exit struct {
 	Cause string
 	// Streak counts its deaths since it last ran for long, this one included.
 	Streak int
-	// Failed is set if it gave up by itself, and no signal ended it.
-	Failed bool
 }
 
 // Supervisor runs a fixed set of children.
@@ -90,7 +88,7 @@ func (s *Supervisor) Run(ctx context.Context) {
 		case <-deaths:
 			s.reap(func(p *process, status syscall.WaitStatus) {
 				if ctx.Err() == nil {
-					s.restartLater(p, causeOf(p, status), status.Exited() && status.ExitStatus() != 0)
+					s.restartLater(p, causeOf(p, status))
 				}
 			})
 		case <-ctx.Done():
@@ -105,7 +103,7 @@ func (s *Supervisor) startNext() {
 	p.startAt = time.Now()
 	pid, err := s.spawn(p.Child)
 	if err != nil {
-		s.restartLater(p, err.Error(), true)
+		s.restartLater(p, err.Error())
 		return
 	}
 	s.running[pid] = p
@@ -158,7 +156,7 @@ func causeOf(p *process, status syscall.WaitStatus) string {
 	return fmt.Sprintf("exit status %d: %s", status.ExitStatus(), lastLine(p.Log))
 }
 
-func (s *Supervisor) restartLater(p *process, cause string, failed bool) {
+func (s *Supervisor) restartLater(p *process, cause string) {
 	if time.Since(p.startAt) >= settled {
 		p.streak = 0
 	}
@@ -167,7 +165,7 @@ func (s *Supervisor) restartLater(p *process, cause string, failed bool) {
 	p.streak++
 	at, _ := slices.BinarySearchFunc(s.waiting, p, func(a, b *process) int { return a.startAt.Compare(b.startAt) })
 	s.waiting = slices.Insert(s.waiting, at, p)
-	s.Exited(Exit{Child: p.Child, Cause: cause, Streak: p.streak, Failed: failed})
+	s.Exited(Exit{Child: p.Child, Cause: cause, Streak: p.streak})
 }
 
 func (s *Supervisor) stopAll(deaths <-chan os.Signal) {

@@ -52,7 +52,7 @@ func TestKilledChildIsRestarted(t *testing.T) {
 	if err := syscall.Kill(pid, syscall.SIGKILL); err != nil {
 		t.Fatal(err)
 	}
-	if e := <-exits; e.Cause != "killed" || e.Failed {
+	if e := <-exits; e.Cause != "killed" {
 		t.Errorf("reported %+v", e)
 	}
 	nextPid(t, child, pid)
@@ -61,7 +61,7 @@ func TestKilledChildIsRestarted(t *testing.T) {
 func TestFailureQuotesTheLastLine(t *testing.T) {
 	exits, _ := start(t, shell(t.TempDir(), "a", "echo starting; echo port in use >&2; exit 3"))
 	for streak := 1; streak <= 3; streak++ {
-		if e := <-exits; e.Cause != "exit status 3: port in use" || e.Streak != streak || !e.Failed {
+		if e := <-exits; e.Cause != "exit status 3: port in use" || e.Streak != streak {
 			t.Errorf("reported %+v", e)
 		}
 	}
@@ -69,7 +69,7 @@ func TestFailureQuotesTheLastLine(t *testing.T) {
 
 func TestMissingProgramIsReported(t *testing.T) {
 	exits, _ := start(t, Child{Args: []string{"/no/such/program"}, Log: filepath.Join(t.TempDir(), "a")})
-	if e := <-exits; !strings.Contains(e.Cause, "no such file") || !e.Failed {
+	if e := <-exits; !strings.Contains(e.Cause, "no such file") {
 		t.Errorf("reported %+v", e)
 	}
 }

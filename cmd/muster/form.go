@@ -1,0 +1,48 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"example.com/muster/internal/admin"
+)
+
+type formCmd struct {
+	fleetFlag
+	timeoutFlag
+}
+
+func (c *formCmd) Run(ctx context.Context) error {
+	f, err := c.load()
+	if err != nil {
+		return err
+	}
+	if _, err := f.OperatorKey(); err != nil {
+		return err
+	}
+	ctx, cancel := c.bound(ctx)
+	defer cancel()
+	progress := newProgress()
+	err = admin.NewClient(f).Form(ctx, func(r *admin.Report) error {
+		emptied := 0
+		for _, g := range r.Groups {
+			if g.Health == admin.Emptied {
+				emptied++
+			}
+		}
+		if emptied > 0 && emptied+r.Totals.GroupsServing == r.Totals.Groups {
+			printer().Problems(r.Problems)
+			return errors.New("a group is formed only once")
+		}
+		return progress.show(r)
+	})
+	if err != nil && ctx.Err() != nil {
+		progress.explain()
+		return errors.New("not every group is serving yet; it is safe to run this again")
+	}
+	if err == nil {
+		fmt.Printf("%s formed and serving.\n", admin.Count(f.Groups, "group"))
+	}
+	return err
+}

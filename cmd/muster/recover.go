@@ -1,0 +1,83 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"example.com/muster/internal/admin"
+)
+
+type recoverCmd struct {
+	fleetFlag
+	Group   int    `xor:"which" required:"" placeholder:"G" help:"The group to recover."`
+	All     bool   `xor:"which" required:"" help:"Instead, every latched group, in one plan."`
+	Confirm string `placeholder:"PLAN" help:"Carry out the plan with this name, if the evidence is still the same. Without it nothing changes."`
+	timeoutFlag
+}
+
+func (c *recoverCmd) Run(ctx context.Context) error {
+	f, err := c.load()
+	if err != nil {
+		return err
+	}
+	if _, err := f.OperatorKey(); err != nil {
+		return err
+	}
+	if err := f.Has(c.Group, 0); err != nil {
+		return err
+	}
+	ctx, cancel := c.bound(ctx)
+	defer cancel()
+	client := admin.NewClient(f)
+	plan, err := c.plan(ctx, client)
+	if err != nil {
+		return err
+	}
+	if c.Confirm != plan.ID {
+		return c.propose(client, plan)
+	}
+	if err := client.Recover(ctx, plan); err != nil {
+		return err
+	}
+	fmt.Printf("%s recovered and serving.\n", admin.Count(len(plan.Feasible()), "group"))
+	if left := len(plan.Groups) - len(plan.Feasible()); left > 0 {
+		return fmt.Errorf("the plan left out %s: see `%s`", admin.Count(left, "group"), client.Command("recover", "--all"))
+	}
+	return nil
+}
+
+// plan returns a plan that would recover at least one group.
+func (c *recoverCmd) plan(ctx context.Context, client *admin.Client) (*admin.Recovery, error) {
+	if !c.All {
+		plan := client.PlanRecovery(ctx, c.Group)
+		return plan, plan.Groups[0].Obstacle
+	}
+	report, err := client.Report(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if len(report.Latched()) == 0 {
+		printer().Problems(report.Problems)
+		return nil, errors.New("no group is latched, so there is nothing to recover")
+	}
+	plan := client.PlanRecovery(ctx, report.Latched()...)
+	if len(plan.Feasible()) == 0 {
+		printer().Recovery(plan)
+		return nil, errors.New("no latched group can be recovered yet")
+	}
+	return plan, nil
+}
+
+func (c *recoverCmd) propose(client *admin.Client, plan *admin.Recovery) error {
+	which := fmt.Sprint("--group ", c.Group)
+	if c.All {
+		which = "--all"
+	}
+	printer().Recovery(plan)
+	fmt.Printf("Nothing has been changed. To carry out plan %s:\n  %s\n", plan.ID, client.Command("recover", "%s --confirm %s", which, plan.ID))
+	if c.Confirm != "" {
+		return admin.ErrEvidenceChanged
+	}
+	return nil
+}

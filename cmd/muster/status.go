@@ -1,0 +1,89 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"example.com/muster/internal/admin"
+)
+
+type statusCmd struct {
+	fleetFlag
+	Group []int         `placeholder:"G" help:"Only these groups. One alone is shown in full."`
+	JSON  bool          `help:"Print JSON; with --watch, an object a line."`
+	Watch bool          `xor:"repeat" help:"Keep looking, and show the load too."`
+	Every time.Duration `default:"2s" help:"The pause between looks with --watch (default: ${default})."`
+	Wait  time.Duration `xor:"repeat" placeholder:"DURATION" help:"First wait this long at most for every voter to serve, and fail if one does not."`
+}
+
+func (c *statusCmd) Run(ctx context.Context) error {
+	f, err := c.load()
+	if err != nil {
+		return err
+	}
+	for _, group := range c.Group {
+		if err := f.Has(group, 0); err != nil {
+			return err
+		}
+	}
+	client := admin.NewClient(f)
+	if c.Watch {
+		return c.watch(ctx, client)
+	}
+	var waited error
+	if c.Wait > 0 {
+		ctx, cancel := context.WithTimeout(ctx, c.Wait)
+		defer cancel()
+		waited = client.Await(ctx, func(*admin.Report) error { return nil }, c.Group...)
+	}
+	report, err := client.Report(ctx, c.Group...)
+	switch {
+	case err != nil:
+		return err
+	case ctx.Err() != nil:
+		return ctx.Err()
+	case c.JSON:
+		encoder := json.NewEncoder(os.Stdout)
+		encoder.SetIndent("", "  ")
+		err = encoder.Encode(report)
+	default:
+		printer().Report(report)
+	}
+	if errors.Is(waited, context.DeadlineExceeded) {
+		return fmt.Errorf("not every voter was serving within %v", c.Wait)
+	}
+	return errors.Join(waited, err)
+}
+
+func (c *statusCmd) watch(ctx context.Context, client *admin.Client) error {
+	return client.Watch(ctx, c.Every, c.Group, func(report *admin.Report, load *admin.Sample) error {
+		if c.JSON {
+			return json.NewEncoder(os.Stdout).Encode(struct {
+				*admin.Report
+				Load *admin.Sample `json:"load,omitempty"`
+			}{report, load})
+		}
+		// One write for the whole screen, so that it does not flicker.
+		var screen bytes.Buffer
+		if onTerminal() {
+			const homeAndClear = "\x1b[H\x1b[J"
+			screen.WriteString(homeAndClear)
+		}
+		screen.WriteString(report.At.Format(time.TimeOnly))
+		if load != nil {
+			fmt.Fprintf(&screen, "  %.0f reads and %.0f writes a second", load.Reads, load.Writes)
+		}
+		if load != nil && load.P99 > 0 {
+			fmt.Fprintf(&screen, ", write p99 %.1f ms inside the leaders", load.P99)
+		}
+		screen.WriteString("\n")
+		admin.Printer{Writer: &screen, Colour: printer().Colour}.Report(report)
+		_, err := fmt.Println(screen.String())
+		return err
+	})
+}

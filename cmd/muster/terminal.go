@@ -1,0 +1,68 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"time"
+
+	"golang.org/x/term"
+
+	"example.com/muster/internal/admin"
+)
+
+// onTerminal reports whether standard output may be redrawn.
+func onTerminal() bool { return term.IsTerminal(int(os.Stdout.Fd())) && os.Getenv("TERM") != "dumb" }
+
+func printer() admin.Printer {
+	return admin.Printer{Writer: os.Stdout, Colour: onTerminal() && os.Getenv("NO_COLOR") == ""}
+}
+
+const (
+	// progressEvery is the least time between two lines of progress.
+	progressEvery = time.Second
+	// stuckAfter is how long a wait goes without progress before it says why.
+	stuckAfter = 8 * time.Second
+)
+
+// progress tells how a wait for the groups is going.
+type progress struct {
+	began, printed time.Time
+	line           string
+	explained      bool
+	last           *admin.Report
+}
+
+func newProgress() *progress { return &progress{began: time.Now(), printed: time.Now()} }
+
+func (p *progress) show(r *admin.Report) error {
+	p.last = r
+	t := r.Totals
+	line := fmt.Sprintf("%d of %d voters running, %d of %d groups serving", t.VotersRunning, t.Voters, t.GroupsServing, t.Groups)
+	switch quiet := time.Since(p.printed); {
+	case line != p.line && quiet >= progressEvery:
+		fmt.Printf("%5.0f s  %s\n", time.Since(p.began).Seconds(), line)
+		p.line, p.printed, p.explained = line, time.Now(), false
+	case line == p.line && quiet >= stuckAfter && !p.explained:
+		p.explain()
+	}
+	return nil
+}
+
+// explain says what is being waited for, unless that has just been said.
+func (p *progress) explain() {
+	if p.last != nil && !p.explained {
+		printer().Problems(p.last.Problems)
+		fmt.Println()
+	}
+	p.explained = true
+}
+
+// timeoutFlag is embedded by every subcommand that waits for the voters.
+type timeoutFlag struct {
+	Timeout time.Duration `default:"2m" help:"How long to wait (default: ${default})."`
+}
+
+func (f timeoutFlag) bound(ctx context.Context) (context.Context, context.CancelFunc) {
+	return context.WithTimeout(ctx, f.Timeout)
+}

@@ -1,0 +1,190 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"slices"
+	"strconv"
+	"syscall"
+	"time"
+
+	"example.com/muster/internal/admin"
+	"example.com/muster/internal/fleet"
+	"example.com/muster/internal/supervisor"
+)
+
+const (
+	// stopGrace is how long voters have to resign before they are killed.
+	stopGrace = 20 * time.Second
+	// portPatience is how long the voters of an `up` that was just killed have
+	// to let go of their ports.
+	portPatience = 2 * time.Second
+	// deathsTold is how many deaths in a row are told of one voter.
+	deathsTold = 3
+)
+
+type upCmd struct {
+	fleetFlag
+	Groups   int    `placeholder:"N" help:"How many groups of five voters, if the fleet is new."`
+	BasePort int    `placeholder:"P" help:"The first port, if the fleet is new (default: 7000). A voter takes three."`
+	Host     string `placeholder:"NAME" help:"Run only the voters that fleet.toml puts on this host, and form nothing."`
+}
+
+func (c *upCmd) Run(ctx context.Context) error {
+	f, err := c.loadOrInit()
+	if err != nil {
+		return err
+	}
+	voters, err := c.choose(f)
+	if err != nil {
+		return err
+	}
+	if err := awaitFreePorts(f, voters); err != nil {
+		return err
+	}
+	s, err := newSupervisor(f, voters)
+	if err != nil {
+		return err
+	}
+	fmt.Printf("Starting %s of %s, each its own process. Their logs are in %s/logs.\n", admin.Count(len(voters), "voter"), f.Name, f.Dir)
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	failure := make(chan error, 1)
+	go func() {
+		err := c.greet(ctx, f)
+		if ctx.Err() != nil {
+			err = nil
+		}
+		if failure <- err; err != nil {
+			stop()
+		}
+	}()
+	s.Run(ctx)
+	if err := <-failure; err != nil {
+		return err
+	}
+	fmt.Println("\nAll stopped. The same command brings back the same data.")
+	return nil
+}
+
+func (c *upCmd) loadOrInit() (*fleet.Config, error) {
+	f, err := c.load()
+	switch {
+	case errors.Is(err, fleet.ErrNoFleet) && c.Host == "" && c.Groups == 0:
+		return nil, fmt.Errorf("%s holds no fleet yet: say how large to make one, as in --groups 4", c.Dir)
+	case errors.Is(err, fleet.ErrNoFleet) && c.Host == "":
+		return fleet.Init(c.Dir, fleet.Options{Groups: c.Groups, BasePort: c.BasePort})
+	case err != nil:
+		return nil, err
+	case c.Groups != 0 && c.Groups != f.Groups:
+		return nil, fmt.Errorf("%s holds a fleet of %s, and that cannot change: leave out --groups, or choose another --dir", c.Dir, admin.Count(f.Groups, "group"))
+	}
+	if _, port, _ := fleet.SplitAddr(f.Addr(0, 0)); c.BasePort != 0 && c.BasePort != port {
+		fmt.Printf("--base-port is for a new fleet. This one keeps the ports in its fleet.toml, from %d.\n", port)
+	}
+	return f, nil
+}
+
+// choose returns the voters that are to run on this machine.
+func (c *upCmd) choose(f *fleet.Config) ([]fleet.Voter, error) {
+	voters := slices.Collect(f.All())
+	if c.Host == "" && f.Local() {
+		return voters, nil
+	}
+	voters = slices.DeleteFunc(voters, func(v fleet.Voter) bool { return fleet.HostOf(f.Addr(v.Group, v.Slot)) != c.Host })
+	if len(voters) == 0 {
+		return nil, fmt.Errorf("say which of the hosts in %s/fleet.toml this is, as in --host %s", f.Dir, fleet.HostOf(f.Addr(0, 0)))
+	}
+	return voters, nil
+}
+
+// awaitFreePorts finds out before anything starts that the fleet is running
+// already, or that another program has one of its ports.
+func awaitFreePorts(f *fleet.Config, voters []fleet.Voter) error {
+	deadline := time.Now().Add(portPatience)
+	for _, v := range voters {
+		client := f.Addr(v.Group, v.Slot)
+		for _, addr := range []string{client, fleet.PeerAddr(client), fleet.HTTPAddr(client)} {
+			for inUse(addr) {
+				if time.Now().After(deadline) {
+					return fmt.Errorf("%s is in use, and %v needs it. If this fleet is running already, see `%s`; if not, stop the program that has the port, or make a fleet with another --dir and --base-port",
+						addr, v, admin.NewClient(f).Command("status", ""))
+				}
+				time.Sleep(portPatience / 20)
+			}
+		}
+	}
+	return nil
+}
+
+func inUse(addr string) bool {
+	listener, err := net.Listen("tcp", addr)
+	if err == nil {
+		listener.Close()
+	}
+	return errors.Is(err, syscall.EADDRINUSE)
+}
+
+func newSupervisor(f *fleet.Config, voters []fleet.Voter) (*supervisor.Supervisor, error) {
+	// A restart runs whatever is at this path then, which is how an upgrade rolls.
+	self, err := os.Executable()
+	if err != nil {
+		return nil, err
+	}
+	s := &supervisor.Supervisor{Env: os.Environ(), Grace: stopGrace, Exited: tellDeath}
+	for _, v := range voters {
+		s.Children = append(s.Children, supervisor.Child{
+			Name: v.String(), Log: f.LogPath(v),
+			Args: []string{self, "serve", "--dir", f.Dir, "--group", strconv.Itoa(v.Group), "--slot", strconv.Itoa(v.Slot)},
+		})
+	}
+	return s, nil
+}
+
+func tellDeath(e supervisor.Exit) {
+	switch now := time.Now().Format(time.TimeOnly); {
+	case e.Streak < deathsTold:
+		fmt.Printf("%s %s ended (%s); restarting it\n", now, e.Name, e.Cause)
+	case e.Streak == deathsTold:
+		fmt.Printf("%s %s keeps ending; it will be restarted quietly from now on. See %s\n", now, e.Name, e.Log)
+	}
+}
+
+// greet forms a new fleet, waits until it serves, and says what to try.
+func (c *upCmd) greet(ctx context.Context, f *fleet.Config) error {
+	client, progress := admin.NewClient(f), newProgress()
+	if c.Host != "" {
+		fmt.Printf("`%s` shows the whole fleet. Ctrl-C stops these voters.\n", client.Command("status", ""))
+		return nil
+	}
+	if err := client.Form(ctx, progress.show); err != nil {
+		return err
+	}
+	client.Close()
+	printer().Problems(progress.last.Problems)
+	fmt.Printf(`Ready: %s serving after %.1f s. In another terminal, try
+
+  %s SESSION.CREATE imsi-001 smf-a hello
+  %[3]s SESSION.GET imsi-001
+  %[4]s
+
+Ctrl-C stops every voter.
+`, admin.Count(f.Groups, "group"), time.Since(progress.began).Seconds(), redisCLI(f), client.Command("status", ""))
+	return nil
+}
+
+// redisCLI returns the command that connects Redis's own client to the fleet.
+func redisCLI(f *fleet.Config) string {
+	host, port, _ := fleet.SplitAddr(f.Addr(0, 0))
+	line := fmt.Sprintf("redis-cli -c -h %s -p %d", host, port)
+	if f.NeedsTLS(host) {
+		line += " --tls --cacert " + f.TrustPath()
+	}
+	if f.NeedsPassword(host) {
+		line = fmt.Sprintf("REDISCLI_AUTH=$(head -1 %s) %s", f.PasswordsPath(), line)
+	}
+	return line
+}

@@ -1,0 +1,195 @@
+package admin
+
+import (
+	"cmp"
+	"slices"
+
+	"example.com/muster/internal/fleet"
+	"example.com/muster/internal/roster"
+	"example.com/muster/internal/server"
+	"example.com/muster/internal/voter"
+)
+
+// Health is a group's situation in one word.
+type Health string
+
+const (
+	Latched     Health = "latched"     // it waits for `muster recover`
+	Unavailable Health = "unavailable" // it has no leader
+	Emptied     Health = "emptied"     // it was formed, and its five disks are empty
+	Unformed    Health = "unformed"    // it is new, as far as anyone knows
+	Degraded    Health = "degraded"    // it serves, with fewer than five voters
+	Healthy     Health = "healthy"
+)
+
+// severity is least for the gravest.
+func (h Health) severity() int {
+	return slices.Index([]Health{Latched, Emptied, Unavailable, Unformed, Degraded, Healthy}, h)
+}
+
+// Serving reports whether clients are being answered.
+func (h Health) Serving() bool { return h == Healthy || h == Degraded }
+
+// A Condition is a process's voter.State, except that a serving one is Leader
+// or Follower, and one that does not answer is Down.
+type Condition string
+
+const (
+	Leader   Condition = "leader"
+	Follower Condition = "follower"
+	Down     Condition = "down"
+)
+
+// Serving reports whether the process holds its slot in a group with a leader.
+func (c Condition) Serving() bool { return c == Leader || c == Follower }
+
+// A Process is what is known of whoever runs, or should run, at an address.
+type Process struct {
+	Slot       int       `json:"slot"`
+	Addr       string    `json:"addr"`
+	Condition  Condition `json:"condition"`
+	Reason     string    `json:"reason"`
+	Generation uint64    `json:"generation,omitzero"`
+	PID        int       `json:"pid,omitzero"`
+
+	status *server.Status // nil if it is Down
+	err    error          // why it is Down
+}
+
+func (p Process) is(state voter.State) bool { return p.Condition == Condition(state) }
+
+// A Group is one group as its processes describe it. It is hearsay, gathered
+// over a moment: only /readyz is confirmed by a quorum.
+type Group struct {
+	Number   int    `json:"number"`
+	Health   Health `json:"health"`
+	Era      uint64 `json:"era"`
+	Sessions int    `json:"sessions"`
+	// Slots has each slot's incumbent, or if that is down its likeliest successor.
+	Slots [fleet.Slots]Process `json:"slots"`
+	// Others are all further processes that answer: claimants and refused copies.
+	Others   []Process      `json:"others,omitempty"`
+	Evidence []string       `json:"evidence,omitempty"`
+	History  []roster.Event `json:"history,omitempty"`
+	Problems []Problem      `json:"problems,omitempty"`
+
+	roster roster.Roster // the latest that anyone knows; zero if none does
+}
+
+// judge puts a group's answers together.
+func judge(number int, homes [fleet.Slots]string, answers []answer) *Group {
+	g := &Group{Number: number}
+	slices.SortFunc(answers, func(a, b answer) int { return cmp.Compare(a.addr, b.addr) })
+	var freshest *server.Status
+	for _, a := range answers {
+		if a.err != nil || slices.ContainsFunc(g.Others, func(p Process) bool { return p.status.Self.Boot == a.status.Self.Boot }) {
+			continue
+		}
+		g.Others = append(g.Others, describe(a))
+		if s := a.status; s.Roster != nil && (freshest == nil || fresher(s, freshest)) {
+			freshest = s
+		}
+	}
+	if freshest != nil {
+		g.roster, g.Era, g.Sessions, g.History = *freshest.Roster, freshest.Era, freshest.Sessions, freshest.Roster.History
+	}
+	for slot, home := range homes {
+		g.Slots[slot] = g.takeHolder(slot, home, answers)
+	}
+	g.Health = g.health()
+	for _, p := range g.running() {
+		for _, line := range p.status.Evidence {
+			if !g.Health.Serving() && !slices.Contains(g.Evidence, line) {
+				g.Evidence = append(g.Evidence, line)
+			}
+		}
+	}
+	return g
+}
+
+func fresher(a, b *server.Status) bool {
+	return cmp.Or(cmp.Compare(a.Era, b.Era), cmp.Compare(a.Applied, b.Applied)) > 0
+}
+
+func describe(a answer) Process {
+	s := a.status
+	p := Process{Slot: s.Slot, Addr: a.addr, Condition: Condition(s.State), Reason: s.Reason, Generation: s.Generation, PID: s.PID, status: s}
+	if s.State == voter.Serving {
+		p.Condition = Condition(s.Role)
+	}
+	return p
+}
+
+// takeHolder removes from Others the process that stands for a slot.
+func (g *Group) takeHolder(slot int, home string, answers []answer) Process {
+	seat := g.roster.Seats[slot]
+	for _, stands := range []func(Process) bool{
+		func(p Process) bool { return p.status.Self.Boot == seat.Voter.Boot && !seat.Retired },
+		func(p Process) bool { return p.status.Self.Boot == seat.Learner.Boot },
+		func(p Process) bool { return !p.is(voter.Refused) },
+		func(Process) bool { return true },
+	} {
+		if i := slices.IndexFunc(g.Others, func(p Process) bool { return p.Slot == slot && stands(p) }); i >= 0 {
+			p := g.Others[i]
+			g.Others = slices.Delete(g.Others, i, i+1)
+			if p.Condition.Serving() && p.status.Self.Boot != seat.Voter.Boot && p.status.Self.Boot != seat.Learner.Boot {
+				p.Condition, p.Reason = Condition(voter.Waiting), "it has been superseded, and has yet to hear so"
+			}
+			return p
+		}
+	}
+	p := Process{Slot: slot, Addr: cmp.Or(seat.Voter.Addr, home), Condition: Down, Generation: seat.Voter.Generation}
+	p.Reason = "another slot's process is at " + p.Addr
+	if i := slices.IndexFunc(answers, func(a answer) bool { return a.addr == p.Addr && a.err != nil }); i >= 0 {
+		p.err, p.Reason = answers[i].err, answers[i].err.Error()
+	}
+	return p
+}
+
+func (g *Group) health() Health {
+	serving := g.count(func(p Process) bool { return p.Condition.Serving() })
+	led := g.count(func(p Process) bool { return p.Condition == Leader }) > 0
+	switch {
+	case serving == fleet.Slots && led:
+		return Healthy
+	case serving >= roster.Quorum || led && g.count(func(p Process) bool { return p.is(voter.RecoveryRequired) }) == 0:
+		return Degraded
+	case slices.ContainsFunc(g.running(), func(p Process) bool { return p.is(voter.RecoveryRequired) }):
+		return Latched
+	case g.Era == 0 && g.count(func(p Process) bool { return p.is(voter.Unformed) }) > 0:
+		return Unformed
+	}
+	return Unavailable
+}
+
+// count counts the slots whose process passes a test.
+func (g *Group) count(test func(Process) bool) (n int) {
+	for _, p := range g.Slots {
+		if test(p) {
+			n++
+		}
+	}
+	return n
+}
+
+// running returns every process that answered.
+func (g *Group) running() []Process {
+	return slices.DeleteFunc(slices.Concat(g.Slots[:], g.Others), func(p Process) bool { return p.Condition == Down })
+}
+
+// claimants returns the processes that want a slot and do not hold it.
+func (g *Group) claimants(slot int) []Process {
+	seat := g.roster.Seats[slot]
+	return slices.DeleteFunc(g.running(), func(p Process) bool { return p.Slot != slot || p.status.Self.Boot == seat.Voter.Boot })
+}
+
+// stranded returns the refused voters that are their slots' only processes, in
+// a group that can still seat them.
+func (g *Group) stranded() (refused []Process) {
+	for _, p := range g.Slots {
+		if g.Health.Serving() && p.is(voter.Refused) && len(g.claimants(p.Slot)) == 1 {
+			refused = append(refused, p)
+		}
+	}
+	return refused
+}

@@ -1,0 +1,104 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"example.com/muster/internal/fleet"
+	"example.com/muster/internal/server"
+)
+
+const (
+	// lookTimeout bounds a look at any number of groups. Every question is
+	// asked as soon as its address is known, so frozen voters cost it once.
+	lookTimeout = 2 * time.Second
+	// maxAddresses bounds the search for one group's processes.
+	maxAddresses = 64
+)
+
+// An answer is what came from asking one address for its status.
+type answer struct {
+	addr   string
+	status *server.Status // nil if err is set
+	err    error
+}
+
+// Look asks the processes of some groups about themselves, all at once.
+func (c *Client) Look(ctx context.Context, numbers ...int) []*Group {
+	ctx, cancel := context.WithTimeout(ctx, lookTimeout)
+	defer cancel()
+	groups := make([]*Group, len(numbers))
+	var looks sync.WaitGroup
+	for i, number := range numbers {
+		looks.Go(func() { groups[i] = judge(number, c.fleet.Peers(number), c.search(ctx, number)) })
+	}
+	looks.Wait()
+	return groups
+}
+
+// everyGroup returns the numbers of all the fleet's groups.
+func (c *Client) everyGroup() []int {
+	numbers := make([]int, c.fleet.Groups)
+	for i := range numbers {
+		numbers[i] = i
+	}
+	return numbers
+}
+
+// search asks a group's home addresses, and every other that an answer
+// mentions. That finds voters that have moved, and copies that were refused.
+func (c *Client) search(ctx context.Context, group int) []answer {
+	var asked []string
+	arrivals := make(chan answer)
+	ask := func(addrs []string) {
+		for _, addr := range addrs {
+			if addr != "" && len(asked) < maxAddresses && !slices.Contains(asked, addr) {
+				asked = append(asked, addr)
+				go func() {
+					status, err := c.status(ctx, addr, group)
+					arrivals <- answer{addr, status, err}
+				}()
+			}
+		}
+	}
+	ask(c.fleet.Voters[group])
+	var answers []answer
+	for len(answers) < len(asked) {
+		a := <-arrivals
+		if answers = append(answers, a); a.err == nil {
+			ask(mentioned(a.status))
+		}
+	}
+	return answers
+}
+
+func mentioned(s *server.Status) (addrs []string) {
+	if s.Roster != nil {
+		for _, seat := range s.Roster.Seats {
+			addrs = append(addrs, seat.Voter.Addr, seat.Learner.Addr)
+		}
+	}
+	for _, refused := range s.RefusedCopies {
+		addrs = append(addrs, refused.Addr)
+	}
+	for _, known := range s.Known {
+		addrs = append(addrs, known.Addr)
+	}
+	return addrs
+}
+
+// status asks the process at an address, which must belong to the group.
+func (c *Client) status(ctx context.Context, addr string, group int) (*server.Status, error) {
+	s := new(server.Status)
+	if err := c.call(ctx, http.MethodGet, addr, "/v1/status", nil, s); err != nil {
+		return nil, err
+	}
+	if s.Fleet != c.fleet.Name || s.Group != group || c.fleet.Has(s.Group, s.Slot) != nil {
+		return nil, fmt.Errorf("%s is taken by %v of %s", addr, fleet.Voter{Group: s.Group, Slot: s.Slot}, s.Fleet)
+	}
+	return s, nil
+}

@@ -1,0 +1,97 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"example.com/muster/internal/fleet"
+)
+
+// A Report is a look at a fleet, with what to do about anything wrong.
+type Report struct {
+	Fleet  string    `json:"fleet"`
+	At     time.Time `json:"at"`
+	Totals Totals    `json:"totals"`
+	// Problems are the gravest first. Like problems of many groups are told as one.
+	Problems []Problem `json:"problems"`
+	Groups   []*Group  `json:"groups"`
+}
+
+// Totals sum up some groups.
+type Totals struct {
+	// Health is that of the worst group, and Verdict puts it in words.
+	Health        Health `json:"health"`
+	Verdict       string `json:"verdict"`
+	Groups        int    `json:"groups"`
+	GroupsServing int    `json:"groups_serving"`
+	Voters        int    `json:"voters"`
+	VotersRunning int    `json:"voters_running"`
+	VotersServing int    `json:"voters_serving"`
+	Sessions      int    `json:"sessions"`
+}
+
+// Report looks at the given groups, or with none at all of them.
+func (c *Client) Report(ctx context.Context, numbers ...int) (*Report, error) {
+	if len(numbers) == 0 {
+		numbers = c.everyGroup()
+	}
+	return c.report(c.Look(ctx, numbers...))
+}
+
+func (c *Client) report(groups []*Group) (*Report, error) {
+	formed, err := c.fleet.Formed()
+	if err != nil {
+		return nil, err
+	}
+	for _, g := range groups {
+		if g.Health == Unformed && formed[g.Number] {
+			g.Health = Emptied
+		}
+	}
+	r := &Report{Fleet: c.fleet.Name, At: time.Now(), Totals: total(groups), Groups: groups}
+	var all []Problem
+	for _, g := range groups {
+		g.Problems = c.diagnose(g, r.At)
+		all = append(all, g.Problems...)
+	}
+	r.Problems = merge(all)
+	slices.SortStableFunc(r.Problems, func(a, b Problem) int {
+		return cmp.Or(a.Health.severity()-b.Health.severity(), a.Group-b.Group)
+	})
+	return r, nil
+}
+
+func total(groups []*Group) Totals {
+	t := Totals{Health: Healthy, Groups: len(groups), Voters: len(groups) * fleet.Slots}
+	for _, g := range groups {
+		if g.Health.severity() < t.Health.severity() {
+			t.Health = g.Health
+		}
+		if g.Health.Serving() {
+			t.GroupsServing++
+		}
+		t.VotersRunning += g.count(func(p Process) bool { return p.Condition != Down })
+		t.VotersServing += g.count(func(p Process) bool { return p.Condition.Serving() })
+		t.Sessions += g.Sessions
+	}
+	switch t.Health {
+	case Healthy:
+		t.Verdict = "Every group is serving, with five voters"
+	case Degraded:
+		t.Verdict = "Every group is serving, but not every voter"
+	default:
+		t.Verdict = fmt.Sprintf("Not serving: %d of %s", t.Groups-t.GroupsServing, Count(t.Groups, "group"))
+	}
+	return t
+}
+
+// Count puts a number before a regular noun.
+func Count(n int, noun string) string {
+	if n != 1 {
+		noun += "s"
+	}
+	return fmt.Sprint(n, " ", noun)
+}
