@@ -23,6 +23,7 @@ type commands struct {
 	Serve     serveCmd     `cmd:"" help:"Run one voter, in the foreground."`
 	Form      formCmd      `cmd:"" help:"Create the groups, once, and wait until they serve."`
 	Status    statusCmd    `cmd:"" help:"Show the fleet, and what to do about anything wrong."`
+	Page      pageCmd      `cmd:"" help:"Serve the fleet page, for a browser."`
 	Replace   replaceCmd   `cmd:"" help:"Give a slot to another process."`
 	Recover   recoverCmd   `cmd:"" help:"Plan, and then confirm, the restart of a latched group."`
 	Rotate    rotateCmd    `cmd:"" help:"Change certificates, the authority or the password, with no outage."`

@@ -170,9 +170,10 @@ func (c *upCmd) greet(ctx context.Context, f *fleet.Config) error {
   %s SESSION.CREATE imsi-001 smf-a hello
   %[3]s SESSION.GET imsi-001
   %[4]s
+  %[5]s
 
 Ctrl-C stops every voter.
-`, admin.Count(f.Groups, "group"), time.Since(progress.began).Seconds(), redisCLI(f), client.Command("status", ""))
+`, admin.Count(f.Groups, "group"), time.Since(progress.began).Seconds(), redisCLI(f), client.Command("status", ""), client.Command("page", ""))
 	return nil
 }
 

@@ -67,13 +67,27 @@ func (c *Client) search(ctx context.Context, group int) []answer {
 	}
 	ask(c.fleet.Voters[group])
 	var answers []answer
-	for len(answers) < len(asked) {
+	for found := false; len(answers) < len(asked); {
 		a := <-arrivals
 		if answers = append(answers, a); a.err == nil {
+			found = true
 			ask(mentioned(a.status))
+		}
+		if len(answers) == fleet.Slots && !found {
+			ask(c.hearsay(ctx, group))
 		}
 	}
 	return answers
+}
+
+// hearsay asks the next group where one is that has left all its home addresses.
+func (c *Client) hearsay(ctx context.Context, group int) (addrs []string) {
+	for _, addr := range c.fleet.Peers((group + 1) % c.fleet.Groups) {
+		if c.call(ctx, http.MethodGet, addr, fmt.Sprint("/v1/members/", group), nil, &addrs) == nil {
+			break
+		}
+	}
+	return addrs
 }
 
 func mentioned(s *server.Status) (addrs []string) {

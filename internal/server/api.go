@@ -27,6 +27,7 @@ func (s *server) routes() http.Handler {
 	private := http.NewServeMux()
 	private.HandleFunc("GET /metrics", s.metrics)
 	private.HandleFunc("GET /v1/status", s.status)
+	private.HandleFunc("GET /v1/members/{group}", s.members)
 	private.HandleFunc("POST /v1/survey", s.survey)
 	private.HandleFunc("POST /v1/order", s.order)
 	if s.cfg.Profile {
@@ -115,6 +116,16 @@ func (s *server) status(w http.ResponseWriter, r *http.Request) {
 	status := s.view(r.Context()).status
 	status.Credentials = s.credentials.Holding() // it reads files, so not on the loop
 	writeJSON(w, status)
+}
+
+// members answers with the routing map's hint of where any group's voters are.
+func (s *server) members(w http.ResponseWriter, r *http.Request) {
+	group, err := strconv.Atoi(r.PathValue("group"))
+	if err != nil || s.cfg.Fleet.Has(group, 0) != nil {
+		http.Error(w, "there is no such group", http.StatusNotFound)
+		return
+	}
+	writeJSON(w, s.gossip.Map().Routes[group].Members)
 }
 
 func (s *server) survey(w http.ResponseWriter, r *http.Request) {
