@@ -1,0 +1,44 @@
+package client_test
+
+import (
+	"context"
+	"os"
+	"sync"
+	"testing"
+
+	"github.com/redis/go-redis/v9/logging"
+
+	"example.com/muster/client"
+	"example.com/muster/internal/rig"
+	"example.com/muster/internal/rig/rigtest"
+)
+
+var stopCalmFleet = func() {}
+
+// calmFleet is shared by the examples and the tests that harm no voter.
+var calmFleet = sync.OnceValue(func() (f *rig.Fleet) {
+	f, stopCalmFleet = rigtest.ForExamples(rig.Options{Groups: 2})
+	return f
+})
+
+func TestMain(m *testing.M) {
+	logging.Disable()
+	code := m.Run()
+	stopCalmFleet()
+	os.Exit(code)
+}
+
+// voterAddr stands for an address such as 127.0.0.1:7000.
+func voterAddr() string { return calmFleet().Config.Addr(0, 0) }
+
+// connect is the first lines of the package's example.
+func connect() *client.Client {
+	return must(client.Dial(context.Background(), client.Options{Addrs: []string{voterAddr()}}))
+}
+
+func must[V any](value V, err error) V {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}

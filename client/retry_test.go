@@ -1,0 +1,165 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+
+	"example.com/muster/client"
+)
+
+// A mishap takes the place of one attempt at a command. send makes the real one.
+type mishap func(send func() error) error
+
+type errorReply string
+
+func (e errorReply) Error() string { return string(e) }
+func (errorReply) RedisError()     {}
+
+func lostReply(send func() error) error { send(); return io.EOF }
+
+func says(reply string) mishap { return func(func() error) error { return errorReply(reply) } }
+
+// script plays its mishaps on the attempts at one command, in turn. If it is
+// endless, the last one repeats.
+type script struct {
+	command string
+	mishaps []mishap
+	endless bool
+}
+
+func (*script) DialHook(next redis.DialHook) redis.DialHook { return next }
+
+func (*script) ProcessPipelineHook(next redis.ProcessPipelineHook) redis.ProcessPipelineHook {
+	return next
+}
+
+func (s *script) ProcessHook(next redis.ProcessHook) redis.ProcessHook {
+	return func(ctx context.Context, cmd redis.Cmder) error {
+		if cmd.Name() != s.command || len(s.mishaps) == 0 {
+			return next(ctx, cmd)
+		}
+		mishap := s.mishaps[0]
+		if len(s.mishaps) > 1 || !s.endless {
+			s.mishaps = s.mishaps[1:]
+		}
+		return mishap(func() error { return next(ctx, cmd) })
+	}
+}
+
+func scripted(t *testing.T, s *script) *client.Store[[]byte] {
+	c := connect()
+	t.Cleanup(func() { c.Close() })
+	c.Redis().OnNewNode(func(node *redis.Client) { node.AddHook(s) })
+	return client.Bytes(c)
+}
+
+// An error other than ErrUnknown promises that no attempt was applied.
+func TestWriteIsUnknownOnlyIfItMayHaveBeenApplied(t *testing.T) {
+	refused := func(func() error) error { return &net.OpError{Op: "dial", Err: io.EOF} }
+	kinds := []error{client.ErrUnknown, client.ErrUnavailable, client.ErrFull, client.ErrRejected, client.ErrExists}
+	for name, c := range map[string]struct {
+		script
+		want error
+	}{
+		"lost replies":             {script{mishaps: []mishap{lostReply, lostReply}}, nil},
+		"UNKNOWN, then a failover": {script{mishaps: []mishap{says("UNKNOWN x"), refused, says("TRYAGAIN x")}}, nil},
+		"always down":              {script{mishaps: []mishap{refused, says("CLUSTERDOWN x")}, endless: true}, client.ErrUnavailable},
+		"lost, then always down":   {script{mishaps: []mishap{lostReply, says("CLUSTERDOWN x")}, endless: true}, client.ErrUnknown},
+		"full":                     {script{mishaps: []mishap{says("OOM x")}}, client.ErrFull},
+		"lost, then full":          {script{mishaps: []mishap{lostReply, says("OOM x")}}, client.ErrUnknown},
+		"lost, then locked out":    {script{mishaps: []mishap{lostReply, says("NOAUTH x")}}, client.ErrUnknown},
+		"a word from the future":   {script{mishaps: []mishap{says("NEW x")}, endless: true}, client.ErrUnknown},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c.command = "session.create"
+			store, ctx := scripted(t, &c.script), t.Context()
+			if c.endless {
+				var cancel func()
+				ctx, cancel = context.WithTimeout(ctx, time.Second)
+				defer cancel()
+			}
+			_, err := store.Create(ctx, t.Name(), "smf", nil)
+			for _, kind := range kinds {
+				if errors.Is(err, kind) != (kind == c.want) || c.want == nil && err != nil {
+					t.Fatalf("got %v, want %v", err, c.want)
+				}
+			}
+		})
+	}
+}
+
+// The slow writer: between its reservation and its write, another session
+// takes the alias. The write must fail, not make a second holder.
+func TestSlowWriterLosesItsAlias(t *testing.T) {
+	ctx, rival := t.Context(), scripted(t, &script{})
+	slow := scripted(t, &script{command: "session.create", mishaps: []mishap{func(send func() error) error {
+		must(rival.Create(ctx, "quick", "smf-2", nil, client.Alias("ip:contested")))
+		return send()
+	}}})
+	if _, err := slow.Create(ctx, "slow", "smf-1", nil, client.Alias("ip:contested")); !errors.Is(err, client.ErrAliasTaken) {
+		t.Errorf("the slow writer got %v", err)
+	}
+	if _, err := slow.Get(ctx, "slow"); !errors.Is(err, client.ErrNotFound) {
+		t.Errorf("reading its session gave %v", err)
+	}
+}
+
+func TestModifyChangesEverythingInOneWrite(t *testing.T) {
+	ctx, store := t.Context(), scripted(t, &script{})
+	first := must(store.Create(ctx, "ue", "amf-1", []byte("a"), client.Tag("x", "1"), client.Tag("y", "1"), client.Alias("guti:1")))
+	written := must(store.Modify(ctx, "ue", first.Fence, func(s *client.Session[[]byte]) error {
+		s.Owner, s.Value, s.TTL, s.Aliases[0] = "amf-2", []byte("b"), time.Hour, "guti:2"
+		s.Tags = map[string]string{"y": "2"}
+		return nil
+	}))
+	s := must(store.Lookup(ctx, "guti:2"))
+	if s.Stamp != written.Stamp || s.Fence <= first.Fence || s.Owner != "amf-2" || string(s.Value) != "b" ||
+		s.TTL <= 0 || len(s.Tags) != 1 || s.Tags["y"] != "2" || len(s.Aliases) != 1 {
+		t.Errorf("read %+v, after writing %+v", s, written)
+	}
+	if _, err := store.Modify(ctx, "ue", first.Fence, nil); !errors.Is(err, client.ErrFenced) {
+		t.Errorf("the old owner got %v", err)
+	}
+}
+
+func TestConsumerThatFellBehindIsTold(t *testing.T) {
+	const n = 70 // megabytes, of which 63 are kept
+	c, ctx := connect(), t.Context()
+	defer c.Close()
+	store := client.Bytes(c)
+	if err := c.Subscribe(ctx, "laggard"); err != nil {
+		t.Fatal(err)
+	}
+	defer c.Unsubscribe(ctx, "laggard")
+	for i := range n {
+		must(store.Create(ctx, "{big}"+strings.Repeat("i", i), "smf", make([]byte, 1<<20), client.TTL(time.Millisecond)))
+	}
+	calmFleet().Await("the last expiry", func() error {
+		for range c.List(ctx, client.Filter{Prefix: "{big}"}) {
+			return errors.New("a session is left")
+		}
+		return nil
+	})
+
+	accounted, done := int64(0), errors.New("done")
+	consumer := client.Consumer[[]byte]{Name: "laggard", Prefix: "{big}", Expired: func(context.Context, client.Session[[]byte]) error {
+		if accounted++; accounted == n {
+			return done
+		}
+		return nil
+	}}
+	if err := store.Consume(ctx, consumer); !errors.Is(err, client.ErrMissed) || accounted != 0 {
+		t.Fatalf("got %v after %d sessions", err, accounted)
+	}
+	consumer.Missed = func(_ context.Context, _ int, count int64) error { accounted += count; return nil }
+	if err := store.Consume(ctx, consumer); err != done {
+		t.Errorf("got %v after %d sessions", err, accounted)
+	}
+}
