@@ -38,9 +38,11 @@ func TestSnippetsOfCommands(t *testing.T) {
 			for _, line := range printed.FindAllStringSubmatch(snippet, -1) {
 				want += line[1] + "\n"
 			}
-			got, err := exec.CommandContext(t.Context(), c.program, c.flag, strings.Replace(snippet, "7000", fmt.Sprint(port), 1)).CombinedOutput()
-			if err != nil || string(got) != want || want == "" {
-				t.Errorf("%v\ngot:\n%s\nwant:\n%s", err, got, want)
+			var stderr strings.Builder // where redis-py logs even the errors that are caught
+			cmd := exec.CommandContext(t.Context(), c.program, c.flag, strings.Replace(snippet, "7000", fmt.Sprint(port), 1))
+			cmd.Stderr = &stderr
+			if got, err := cmd.Output(); err != nil || string(got) != want || want == "" {
+				t.Errorf("%v\n%s\ngot:\n%s\nwant:\n%s", err, &stderr, got, want)
 			}
 		})
 	}
