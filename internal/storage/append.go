@@ -26,11 +26,12 @@ type ownLog struct {
 type part struct {
 	ownFile
 	name    fileName
+	end     int64  // of a segment's records; zeros may follow
 	highest uint64 // of the indexes ever written to a segment, overwritten or not
 }
 
 func (l *ownLog) exists() bool { return l.open.name.series > 0 }
-func (l *ownLog) end() place   { return place{segment: l.open.name.number, offset: l.open.info.Size} }
+func (l *ownLog) end() place   { return place{segment: l.open.name.number, offset: l.open.end} }
 
 // follows checks that r would leave no gap in a log that ends at last.
 func (r Record) follows(last uint64) error {
@@ -91,16 +92,19 @@ func (o *Own) extend(open part, r Record) error {
 	if err := o.out.addRecord(r); err != nil {
 		return err
 	}
+	if err := o.out.zeroAhead(o.dir.AheadBytes); err != nil {
+		return err
+	}
 	if err := o.out.sync(); err != nil {
 		return err
 	}
-	info, err := o.locate(open.ownFile, o.out.written)
+	info, err := o.locate(open.ownFile, o.out.size)
 	if err != nil {
 		return err
 	}
-	o.logBytes.Add(info.Size - open.info.Size)
+	o.logBytes.Add(o.out.written - open.end)
 	o.update(func(l *ownLog) {
-		l.open.info = info
+		l.open.info, l.open.end = info, o.out.written
 		l.took(r)
 		l.changes++
 	})
@@ -112,7 +116,7 @@ func (o *Own) extend(open part, r Record) error {
 func (o *Own) roll(old part, r Record) error {
 	name := old.name
 	name.number++
-	out, open, err := o.writeSegment(name, old.info.Size, r)
+	out, open, err := o.writeSegment(name, old.end, r)
 	if err != nil {
 		return err
 	}
@@ -129,7 +133,7 @@ func (o *Own) roll(old part, r Record) error {
 	if err := o.verify(old.ownFile, open.ownFile); err != nil {
 		return err
 	}
-	o.logBytes.Add(open.info.Size)
+	o.logBytes.Add(open.end)
 	o.update(func(l *ownLog) {
 		l.closed, l.open = append(slices.Clip(l.closed), old), open
 		l.took(r)
@@ -144,18 +148,18 @@ func (o *Own) switchTo(out *frameWriter) {
 }
 
 // writeSegment durably makes a segment that holds r, and leaves it open.
-func (o *Own) writeSegment(name fileName, sizeBefore int64, r Record) (*frameWriter, part, error) {
+func (o *Own) writeSegment(name fileName, endBefore int64, r Record) (*frameWriter, part, error) {
 	w, err := newDraft(o.folder, name.String(), segmentKind, name.salt(o.secret))
 	if err != nil {
 		return nil, part{}, err
 	}
 	var info Info
-	if err = errors.Join(w.add(appendNumbers(nil, uint64(sizeBefore))), w.addRecord(r)); err == nil {
+	if err = errors.Join(w.add(appendNumbers(nil, uint64(endBefore))), w.addRecord(r)); err == nil {
 		info, err = w.publish()
 	}
 	if err != nil {
 		w.finish(err)
 		return nil, part{}, err
 	}
-	return w, part{name: name, ownFile: o.ownFile(name.String(), info)}, nil
+	return w, part{name: name, end: w.written, ownFile: o.ownFile(name.String(), info)}, nil
 }

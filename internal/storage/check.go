@@ -16,11 +16,11 @@ func (o *Own) ownFile(name string, info Info) ownFile {
 	return ownFile{path: filepath.Join(o.dir.path, o.name, name), info: info}
 }
 
-// locate checks, with one stat, that f's path leads to the same file and that it has this size.
+// locate checks, with one stat, that f's path leads to the same file and that it is no shorter than size.
 //
-// For the open segment that catches a directory that was deleted or swapped (no file, or
-// another), and one overwritten in place by its backup (too short). A backup can change no
-// other part of the log: under any other name it has the same bytes as we do.
+// For the open segment that catches a directory that was deleted or swapped, and readBack
+// catches one overwritten in place by its backup. A backup can change no other part of the log:
+// under any other name it has the same bytes as we do.
 func (o *Own) locate(f ownFile, size int64) (Info, error) {
 	info, err := o.dir.fs.Stat(f.path)
 	switch {
@@ -28,7 +28,7 @@ func (o *Own) locate(f ownFile, size int64) (Info, error) {
 		return info, fmt.Errorf("%w: %v", ErrDisturbed, err)
 	case info.Device != f.info.Device || info.Inode != f.info.Inode:
 		return info, fmt.Errorf("%w: %s is another file", ErrDisturbed, f.path)
-	case info.Size != size:
+	case info.Size < size:
 		return info, fmt.Errorf("%w: %s has %d bytes, not %d", ErrDisturbed, f.path, info.Size, size)
 	}
 	return info, nil
@@ -41,7 +41,7 @@ func (o *Own) verify(files ...ownFile) error {
 		if err != nil {
 			return err
 		}
-		if info.Modified != f.info.Modified {
+		if info != f.info {
 			return fmt.Errorf("%w: something else wrote to %s", ErrDisturbed, f.path)
 		}
 	}

@@ -34,7 +34,7 @@ func newSpecimen(t testing.TB) specimen {
 		}
 		for _, file := range s.Files("sound") {
 			if path.Ext(file) == ".open" {
-				s.open, s.tail = file, len(must(s.ReadFile(file)))
+				s.open, s.tail = file, used(must(s.ReadFile(file)))
 			}
 		}
 		check(t, w.run(w.append))
@@ -42,6 +42,9 @@ func newSpecimen(t testing.TB) specimen {
 	}
 	return s
 }
+
+// used returns the length of a file without the zeros written ahead.
+func used(file []byte) int { return len(storage.Reframe(file, storage.Bodies(file))) }
 
 // harm looks at a copy of the specimen in which one file has been harmed.
 func (s specimen) harm(t testing.TB, file string, harm func(copied string) error) (*storage.Dir, storage.Contents, error) {
@@ -71,7 +74,7 @@ func (s specimen) expectDamage(t *testing.T, what, file string, harm func(string
 func TestEveryFlippedBitIsDamageExceptInTheLastRecord(t *testing.T) {
 	s := newSpecimen(t)
 	for _, file := range s.Files("sound") {
-		for bit := range 8 * len(must(s.ReadFile(file))) {
+		for bit := range 8 * used(must(s.ReadFile(file))) {
 			flip := func(file string) error { return s.FlipBit(file, int64(bit)) }
 			if file == s.open && bit/8 >= s.tail {
 				d, _, _ := s.harm(t, file, flip)
@@ -87,7 +90,7 @@ func TestEveryTruncationIsDamageExceptOfTheOpenSegment(t *testing.T) {
 	s := newSpecimen(t)
 	for _, file := range s.Files("sound") {
 		data := must(s.ReadFile(file))
-		for size := range len(data) {
+		for size := range used(data) {
 			cut := func(file string) error { return s.Truncate(file, int64(size)) }
 			if file == s.open && size >= len(storage.Reframe(data, storage.Bodies(data)[:2])) {
 				d, _, _ := s.harm(t, file, cut)
@@ -96,6 +99,23 @@ func TestEveryTruncationIsDamageExceptOfTheOpenSegment(t *testing.T) {
 				s.expectDamage(t, fmt.Sprint("keeping bytes up to ", size), file, cut)
 			}
 		}
+	}
+}
+
+func TestZerosWrittenAheadMayRotOrGo(t *testing.T) {
+	s, tried := newSpecimen(t), 0
+	for _, file := range s.Files("sound") {
+		data := must(s.ReadFile(file))
+		for at := int64(used(data)); at < int64(len(data)); at++ {
+			d, _, _ := s.harm(t, file, func(file string) error { return s.FlipBit(file, 8*at) })
+			expect(t, d, s.history[len(s.history)-1])
+			d, _, _ = s.harm(t, file, func(file string) error { return s.Truncate(file, at) })
+			expect(t, d, s.history[len(s.history)-1])
+			tried++
+		}
+	}
+	if tried == 0 {
+		t.Fatal("no zeros were written ahead")
 	}
 }
 

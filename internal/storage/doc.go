@@ -26,7 +26,8 @@
 //
 //   - A file or subdirectory gets its name by rename, once it is complete and synced. Whatever
 //     has a name is therefore whole, or damaged.
-//   - The open segment grows. No other byte of a named file ever changes, and no file is reused.
+//   - The open segment gains records, at its end or over zeros written ahead of them. No other
+//     byte of a named file ever changes, and no file is reused.
 //   - That a segment has a successor is said by its name, not its contents. The loss of the
 //     newest segment shows, and yet a hard-linked copy stays a sound log when the original moves on.
 //   - A record is written only after the one before it is synced. So a bad record with nothing

@@ -12,7 +12,7 @@ import (
 //
 //	note      | fleet | group | slot | note |
 //
-//	segment   | size of the segment before |  record  record ...
+//	segment   | end of the records in the segment before |  record  record ...  zeros
 //	record    | term | commit | first index | entry entry ... |
 //	entry     | term | type | data |
 //

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"bufio"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -204,6 +205,22 @@ func cutShort(err error) error {
 
 func (r *frameReader) marks(data []byte, offset int64) bool {
 	return le.Uint64(data) == r.salt+uint64(offset)
+}
+
+// reconsider follows a bad frame. With no marker after it, it stays bad. With one, it was whole
+// before that marker was written, and may have been read too early from a live log: so it is read
+// again. If it is still bad, later is true and the reader has moved on to the marker.
+func (r *frameReader) reconsider() (body []byte, later bool, err error) {
+	bad := r.offset
+	if found, err := r.skip(); !found {
+		return nil, false, cmp.Or(err, errBadFrame)
+	}
+	marker := r.offset
+	r.seek(bad)
+	if body, err = r.next(); err == errBadFrame {
+		r.seek(marker)
+	}
+	return body, err == errBadFrame, err
 }
 
 // skip moves past a bad frame to the next marker, and reports whether there is one.

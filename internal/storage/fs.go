@@ -19,7 +19,7 @@ type Folder interface {
 	List() ([]string, error)
 	Mkdir(name string) error
 	Folder(name string) (Folder, error)
-	// Create makes a file for writing, and fails if the name is taken.
+	// Create makes a file for writing and reading, and fails if the name is taken.
 	Create(name string) (File, error)
 	// Open opens a file for reading.
 	Open(name string) (File, error)
@@ -34,9 +34,10 @@ type Folder interface {
 // File is an open file.
 type File interface {
 	io.ReaderAt
-	// Write appends at the end of the file, wherever that is now. If someone else has cut the
-	// file short, its size afterwards shows it.
+	// Write continues where the last Write ended.
 	io.Writer
+	// Zero really writes zeros over a range, and does not move the point where Write continues.
+	Zero(from, to int64) error
 	// Flush waits until the device has been handed what was written. It makes nothing durable.
 	Flush() error
 	// Sync makes the contents durable, but not the name.

@@ -23,7 +23,7 @@ func openAs(fs storage.FS, path string, id storage.Identity, seed uint64) *stora
 	var key [32]byte
 	copy(key[:], fmt.Sprint(seed))
 	d := storage.Open(fs, path, id, rand.NewChaCha8(key))
-	d.SegmentBytes, d.StepBytes = 200, 64
+	d.SegmentBytes, d.AheadBytes, d.StepBytes = 200, 1600, 64 // so only some records get zeros after them
 	return d
 }
 

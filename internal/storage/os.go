@@ -69,7 +69,10 @@ func (f osFolder) Close()                         { _ = f.root.Close() }
 func (f osFolder) Folder(name string) (Folder, error) { return asFolder(f.root.OpenRoot(name + "/.")) }
 
 func (f osFolder) Create(name string) (File, error) {
-	return asFile(f.root.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_EXCL|os.O_APPEND, fileMode))
+	if isDirect(name) {
+		return f.createDirect(name)
+	}
+	return asFile(f.root.OpenFile(name, os.O_RDWR|os.O_CREATE|os.O_EXCL, fileMode))
 }
 
 func (f osFolder) List() ([]string, error) {
@@ -106,6 +109,22 @@ func (f osFile) Close() { _ = f.File.Close() }
 
 func (f osFile) Sync() error {
 	return call("sync", f.Name(), func() error { return unix.Fdatasync(int(f.Fd())) })
+}
+
+// zeros is small because the page cache may keep each write as one large page, and then
+// walks all of it for every record that lands there.
+var zeros [16 << 10]byte
+
+func (f osFile) Zero(from, to int64) error {
+	for from < to {
+		const size = int64(len(zeros))
+		n, err := f.WriteAt(zeros[:min(to-from, size-from%size)], from)
+		if err != nil {
+			return err
+		}
+		from += int64(n)
+	}
+	return nil
 }
 
 func (f osFile) Flush() error {

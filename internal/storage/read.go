@@ -3,6 +3,7 @@ package storage
 import (
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 )
 
@@ -42,8 +43,8 @@ func (d *Dir) read(f *Found, chunk func([]byte) error, record func(Record) error
 		return err
 	}
 	replay := replay{found: f, last: f.Base, give: record}
-	for _, seg := range segments {
-		if err := replay.segment(seg); err != nil {
+	for i, seg := range segments {
+		if err := replay.span(seg, f.spans[i]); err != nil {
 			return err
 		}
 	}
@@ -53,15 +54,15 @@ func (d *Dir) read(f *Found, chunk func([]byte) error, record func(Record) error
 	return nil
 }
 
-func (s *subdir) openFound(f *Found) (snapshot *frameReader, segments []segment, err error) {
+func (s *subdir) openFound(f *Found) (snapshot *frameReader, segments []*frameReader, err error) {
 	if _, err := s.readNote(); err != nil {
 		return nil, nil, err
 	}
-	if snapshot, err = s.openPart(f.snapshot); err != nil || f.from == f.to {
-		return snapshot, nil, err
+	if snapshot, err = s.openPart(f.snapshot); err != nil {
+		return nil, nil, err
 	}
-	for number := f.from.segment; number <= f.to.segment; number++ {
-		seg, err := s.openSegment(fileName{series: f.snapshot.series, number: number})
+	for _, span := range f.spans {
+		seg, err := s.openSegment(fileName{series: f.snapshot.series, number: span.segment})
 		if err != nil {
 			return nil, nil, err
 		}
@@ -71,10 +72,9 @@ func (s *subdir) openFound(f *Found) (snapshot *frameReader, segments []segment,
 }
 
 // openSegment prefers the closed name, as Look does, and allows for a rename between two tries.
-func (s *subdir) openSegment(name fileName) (seg segment, err error) {
+func (s *subdir) openSegment(name fileName) (seg *frameReader, err error) {
 	for _, suffix := range [...]string{closedSuffix, openSuffix, closedSuffix} {
-		seg.name = name.with(suffix)
-		if seg.frameReader, err = s.openPart(seg.name); !errors.Is(err, fs.ErrNotExist) {
+		if seg, err = s.openPart(name.with(suffix)); !errors.Is(err, fs.ErrNotExist) {
 			break
 		}
 	}
@@ -89,19 +89,12 @@ type replay struct {
 	give   func(Record) error
 }
 
-func (p *replay) segment(seg segment) error {
+func (p *replay) span(seg *frameReader, span span) error {
 	defer seg.release()
-	if _, err := seg.head(segmentKind); err != nil {
-		return err
+	if span.to > seg.size {
+		return seg.blame(io.EOF)
 	}
-	from, to, end := p.found.from, p.found.to, seg.size
-	if seg.name.number == from.segment && from.offset > seg.offset {
-		seg.seek(from.offset)
-	}
-	if seg.name.number == to.segment {
-		end = to.offset
-	}
-	for seg.offset < end {
+	for seg.seek(span.from); seg.offset < span.to; {
 		at := seg.offset
 		body, err := seg.need()
 		if err != nil {

@@ -21,11 +21,14 @@ type scan struct {
 	head     snapshotHead
 	segments []segment
 	record   record
+	reached  place // by the records that count
 }
 
 type segment struct {
 	name fileName
 	*frameReader
+	end   int64 // of its records, if its successor says
+	fault error // in its head
 }
 
 func (s *scan) run() error {
@@ -44,9 +47,9 @@ func (s *scan) run() error {
 		return err
 	}
 	// Short of where its snapshot saw it, a log may end in entries that were overwritten later.
-	if f := s.found; f != nil && f.to.before(s.head.reach) {
+	if f := s.found; f != nil && s.reached.before(s.head.reach) {
 		s.damaged(s.snapshot.damaged(preambleBytes, "the log that continues this snapshot is cut short"))
-		f.Last, f.Commit, f.Changes, f.from = f.Base, f.Base.Index, nil, f.to
+		f.Last, f.Commit, f.Changes, f.spans = f.Base, f.Base.Index, nil, nil
 	}
 	return nil
 }
@@ -90,7 +93,7 @@ func (s *scan) openFiles() error {
 			if err != nil {
 				return err
 			}
-			s.segments = append(s.segments, segment{name, r})
+			s.segments = append(s.segments, segment{name: name, frameReader: r})
 		}
 	}
 	if len(s.segments) == 0 {
@@ -124,77 +127,87 @@ func (s *scan) openSnapshot(name fileName) error {
 	if s.head, err = readSnapshotHead(r); err != nil {
 		return err
 	}
-	at, start := s.head.at, place{segment: s.head.first}
+	at := s.head.at
 	s.snapshot, s.term = r, max(s.head.term, at.Term)
 	s.found = &Found{
 		Base: at, Last: at, Commit: at.Index, Meta: s.head.meta, Bytes: r.size,
-		subdir: s.sub.name, snapshot: name, from: start, to: start,
+		subdir: s.sub.name, snapshot: name,
 	}
 	return nil
 }
 
 func (s *scan) readSegments() error {
+	if err := s.readHeads(); err != nil {
+		return err
+	}
 	for i, seg := range s.segments {
 		if want := s.head.first + uint64(i); seg.name.number != want {
 			s.damaged(s.sub.missing(fileName{seg.name.series, want, closedSuffix}.String()))
 		}
-		if i > 0 {
-			if err := s.note(s.checkJoin(s.segments[i-1], seg)); err != nil {
-				return err
-			}
-		} else if _, err := seg.head(segmentKind); s.note(err) != nil {
+		if seg.fault != nil {
+			s.damaged(seg.fault)
+		}
+		if err := s.note(s.readRecords(seg)); err != nil {
 			return err
 		}
-		newest := i == len(s.segments)-1
-		if err := s.note(s.readRecords(seg, newest && seg.name.suffix == openSuffix)); err != nil {
-			return err
-		}
-		if newest && seg.name.suffix == closedSuffix {
+		if i == len(s.segments)-1 && seg.name.suffix == closedSuffix {
 			s.damaged(s.sub.missing(fileName{seg.name.series, seg.name.number + 1, openSuffix}.String()))
 		}
 	}
 	return nil
 }
 
-// checkJoin reads the head of seg, which says how long the segment before it was.
-func (s *scan) checkJoin(before, seg segment) error {
-	body, err := seg.head(segmentKind)
-	if err != nil {
-		return err
-	}
-	f := fields{rest: body}
-	if size := f.number(); !f.complete() || size != uint64(before.size) {
-		return before.damaged(before.size, fmt.Sprintf("the file should have %d bytes", size))
+// readHeads learns from each segment where the records of the one before it end.
+func (s *scan) readHeads() error {
+	for i := range s.segments {
+		seg := &s.segments[i]
+		body, err := seg.head(segmentKind)
+		seg.release()
+		if _, damaged := errors.AsType[*damage](err); damaged {
+			seg.fault = err
+			continue
+		} else if err != nil {
+			return err
+		}
+		f := fields{rest: body}
+		if end := int64(f.number()); !f.complete() {
+			seg.fault = seg.damaged(preambleBytes, malformed)
+		} else if i > 0 && s.segments[i-1].name.number+1 == seg.name.number {
+			s.segments[i-1].end = end
+		}
 	}
 	return nil
 }
 
-// readRecords reads a segment to its end. Only the open one may have a torn tail, and not
-// in its first record, which was synced before the file had a name.
-func (s *scan) readRecords(seg segment, open bool) error {
+// readRecords reads a segment to its end. That is no earlier than its successor says, nor than
+// the end of its first record, which was synced before the file had a name. After that,
+// bytes that are no record and have none after them are zeros or a torn tail.
+func (s *scan) readRecords(seg segment) error {
 	defer seg.release()
 	if s.found != nil {
 		s.found.Bytes += seg.size
 	}
-	for first := true; ; first = false {
+	seg.seek(seg.offset)
+	for least := max(seg.end, seg.offset+1); ; {
 		at := seg.offset
 		body, err := seg.next()
+		later := false
+		if err == errBadFrame {
+			body, later, err = seg.reconsider()
+		}
 		switch {
+		case err == nil && seg.end > 0 && at >= seg.end:
+			return seg.damaged(at, "it has a record that the next segment knows nothing of")
 		case err == nil:
 			s.take(seg, at, body)
-			continue
-		case err == io.EOF && !first:
-			return nil
-		case err != errBadFrame:
+		case later:
+			s.damaged(seg.damaged(at, err.Error()))
+		case err != io.EOF && err != errBadFrame:
 			return seg.blame(err)
-		}
-		bad := seg.blame(err)
-		later, err := seg.skip()
-		if later || first || !open {
-			s.damaged(bad)
-		}
-		if !later {
-			return err
+		case at < least:
+			return seg.damaged(at, errBadFrame.Error())
+		default:
+			return nil
 		}
 	}
 }
@@ -222,12 +235,16 @@ func (s *scan) take(seg segment, offset int64, body []byte) {
 		// This overwrites all that came before, and would do so unseen once Read has left out
 		// the entries that the snapshot covers. So Read must start no earlier.
 		if first <= f.Base.Index {
-			f.from = place{seg.name.number, offset}
+			f.spans = nil
 		}
 		f.overwrite(r.entries)
 	}
 	f.Commit = min(max(f.Commit, r.commit), f.Last.Index)
-	f.to = place{seg.name.number, seg.offset}
+	s.reached = place{seg.name.number, seg.offset}
+	if n := len(f.spans); n == 0 || f.spans[n-1].segment != seg.name.number {
+		f.spans = append(f.spans, span{segment: seg.name.number, from: offset})
+	}
+	f.spans[len(f.spans)-1].to = seg.offset
 }
 
 func (f *Found) overwrite(entries []entry) {

@@ -27,7 +27,7 @@ func (o *Own) Reset(s Snapshot, r Record) error {
 			return err
 		}
 		o.update(func(l *ownLog) { *l = log })
-		o.logBytes.Store(open.info.Size)
+		o.logBytes.Store(open.end)
 
 		// Until the old series is durably gone, the loss of the new snapshot would revive it.
 		if err := o.drop(old.parts(), true); err != nil {
@@ -117,6 +117,9 @@ func (o *Own) writeChunks(w *frameWriter, next func([]byte) []byte, urgent bool)
 			return err
 		}
 		if err := w.write(); err != nil {
+			return err
+		}
+		if err := w.readBack(); err != nil {
 			return err
 		}
 		if step := w.written - flushed; step >= o.dir.StepBytes {

@@ -11,6 +11,7 @@ import (
 
 const (
 	defaultSegmentBytes = 16 << 20
+	defaultAheadBytes   = 256 << 10
 	defaultStepBytes    = 1 << 20
 )
 
@@ -74,7 +75,13 @@ type Found struct {
 
 	subdir   string
 	snapshot fileName
-	from, to place // the records that Read gives
+	spans    []span // the records that Read gives
+}
+
+// span is a run of records in one segment.
+type span struct {
+	segment  uint64
+	from, to int64
 }
 
 // Dir is a data directory. Set its fields before the first call. Its methods may run at once
@@ -82,6 +89,9 @@ type Found struct {
 type Dir struct {
 	// SegmentBytes is the size after which the log moves on to a new file.
 	SegmentBytes int64
+	// AheadBytes is the most that the open segment is filled with zeros ahead of its records.
+	// A sync is cheaper when it need not record that the file has grown.
+	AheadBytes int64
 	// StepBytes is how much of a snapshot may wait in the page cache. A neighbour's sync
 	// queues behind no more than this.
 	StepBytes int64
@@ -98,8 +108,13 @@ type Dir struct {
 
 // Open does no I/O. Every later call resolves path afresh, and Begin creates it if need be.
 func Open(fs FS, path string, id Identity, random io.Reader) *Dir {
+	var ahead int64
+	if logWrites != "" && logWrites != "append" {
+		ahead = defaultAheadBytes
+	}
 	return &Dir{
 		SegmentBytes: defaultSegmentBytes,
+		AheadBytes:   ahead,
 		StepBytes:    defaultStepBytes,
 		fs:           fs,
 		path:         path,

@@ -1,9 +1,18 @@
 package storage
 
-import "fmt"
+import (
+	"cmp"
+	"fmt"
+	"io"
+)
 
-// maxIdleBuffer is the largest buffer that a writer keeps between writes.
-const maxIdleBuffer = 1 << 20
+const (
+	// maxIdleBuffer is the largest buffer that a writer keeps between writes.
+	maxIdleBuffer = 1 << 20
+	// minFramesAhead is how many syncs a run of zeros must serve to be worth its bytes.
+	// Larger records just grow the file, so a busy log is not written twice.
+	minFramesAhead = 16
+)
 
 // frameWriter writes one file. It begins as a draft under a temporary name.
 type frameWriter struct {
@@ -11,8 +20,13 @@ type frameWriter struct {
 	file    File
 	name    string
 	salt    uint64
-	written int64
 	pending []byte
+	marker  [markerBytes]byte // for readBack
+
+	written int64 // where the frames end
+	size    int64 // where the zeros after them end
+	// The offsets of the newest frame, and of the newest at the last readBack.
+	newest, confirmed int64
 }
 
 func newDraft(folder Folder, name string, k kind, salt uint64) (*frameWriter, error) {
@@ -40,7 +54,8 @@ func (w *frameWriter) build(appendBody func([]byte) []byte) error {
 	if int64(len(body)) > maxFrameBytes {
 		return fmt.Errorf("a record of %d bytes is too large for %s", len(body), w.name)
 	}
-	fillHeader(header, body, w.salt, w.written+int64(start))
+	w.newest = w.written + int64(start)
+	fillHeader(header, body, w.salt, w.newest)
 	return nil
 }
 
@@ -48,6 +63,7 @@ func (w *frameWriter) build(appendBody func([]byte) []byte) error {
 func (w *frameWriter) write() error {
 	n, err := w.file.Write(w.pending)
 	w.written += int64(n)
+	w.size = max(w.size, w.written)
 	w.pending = w.pending[:0]
 	if cap(w.pending) > maxIdleBuffer {
 		w.pending = nil
@@ -59,7 +75,39 @@ func (w *frameWriter) sync() error {
 	if err := w.write(); err != nil {
 		return err
 	}
-	return w.file.Sync()
+	if err := w.file.Sync(); err != nil {
+		return err
+	}
+	return w.readBack()
+}
+
+// zeroAhead makes room for later frames if the queued ones do not fit, so that their sync
+// pays for the growth once. A young file gets little: most of a fleet's logs are idle.
+func (w *frameWriter) zeroAhead(limit int64) error {
+	end := w.written + int64(len(w.pending))
+	if end <= w.size || int64(len(w.pending)) > limit/minFramesAhead {
+		return nil
+	}
+	w.size = end + min(limit, end)
+	return w.file.Zero(end, w.size)
+}
+
+// readBack checks, in the page cache, that the file still holds the newest frame and the one
+// that was newest before. If a backup was copied over the file, one of them has gone, while
+// its size may be the same and our own write hides the time of the other.
+func (w *frameWriter) readBack() error {
+	if logWrites == "direct-blind" {
+		return nil
+	}
+	for _, offset := range [...]int64{cmp.Or(w.confirmed, preambleBytes), w.newest} {
+		if _, err := w.file.ReadAt(w.marker[:], offset); err != nil && err != io.EOF {
+			return err
+		} else if err == io.EOF || le.Uint64(w.marker[:]) != w.salt+uint64(offset) {
+			return fmt.Errorf("%w: %s has lost its record at offset %d", ErrDisturbed, w.name, offset)
+		}
+	}
+	w.confirmed = w.newest
+	return nil
 }
 
 // publish makes a draft durable under its real name, and leaves it open.
@@ -70,9 +118,6 @@ func (w *frameWriter) publish() (Info, error) {
 	info, err := w.file.Stat()
 	if err != nil {
 		return Info{}, err
-	}
-	if info.Size != w.written {
-		return Info{}, fmt.Errorf("%w: %s changed while it was written", ErrDisturbed, w.name)
 	}
 	if err := w.folder.Rename(w.name+newSuffix, w.name); err != nil {
 		return Info{}, err

@@ -11,8 +11,8 @@ import (
 )
 
 // PowerCut decides the fate of everything unsynced under root. Any subset of a directory's
-// changes may survive. A file's tail may be kept, dropped or cut short, and may have holes of
-// zeros or noise. Handles on the directories, and on files that had such a tail, stop working.
+// changes may survive. So may any parts of a file's writes, and of its growth, with zeros or noise
+// in the gaps. Handles on the directories, and on files that had such writes, stop working.
 func (d *Disk) PowerCut(root string, random *rand.Rand) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -23,7 +23,7 @@ func (d *Disk) PowerCut(root string, random *rand.Rand) {
 
 func (n *node) cut(random *rand.Rand) {
 	if !n.isDir() {
-		if n.synced < len(n.data) {
+		if len(n.writes) > 0 {
 			n.cuts++
 			n.tear(random)
 		}
@@ -45,21 +45,34 @@ func (n *node) cut(random *rand.Rand) {
 // tear is harsher than a disk, which tears only between sectors: simulated records are smaller
 // than a sector, and would never be torn at all.
 func (n *node) tear(random *rand.Rand) {
-	unsynced := len(n.data) - n.synced
-	kept := [...]int{0, random.IntN(unsynced + 1), unsynced, unsynced}[random.IntN(4)]
-	n.data = slices.Clone(n.data[:n.synced+kept])
-	tail := n.data[n.synced:]
-	for kept > 0 && random.IntN(2) == 0 {
-		from := random.IntN(kept)
-		hole := tail[from : from+1+random.IntN(kept-from)]
-		clear(hole)
-		if random.IntN(2) == 0 {
-			for i := range hole {
-				hole[i] = byte(random.Uint32())
-			}
+	n.unshare()
+	for _, w := range slices.Backward(n.writes) {
+		for random.IntN(2) == 0 {
+			from := w.from + random.IntN(w.to-w.from)
+			w.undo(n.data, from, from+1+random.IntN(w.to-from), random)
+		}
+		if random.IntN(4) == 0 {
+			w.undo(n.data, w.from, w.to, random)
 		}
 	}
-	n.synced = len(n.data)
+	oldSize := n.writes[0].oldSize
+	growth := len(n.data) - oldSize
+	n.data, n.writes = n.data[:oldSize+[...]int{0, random.IntN(growth + 1), growth, growth}[random.IntN(4)]], nil
+}
+
+// undo takes back part of a write. Where the file had nothing before, that leaves zeros or noise.
+func (w write) undo(data []byte, from, to int, random *rand.Rand) {
+	noise := random.IntN(2) == 0
+	for i := from; i < to; i++ {
+		switch {
+		case i-w.from < len(w.old):
+			data[i] = w.old[i-w.from]
+		case noise:
+			data[i] = byte(random.Uint32())
+		default:
+			data[i] = 0
+		}
+	}
 }
 
 // FlipBit rots one bit of a file, and leaves its time of modification alone.
@@ -68,7 +81,7 @@ func (d *Disk) FlipBit(file string, bit int64) error {
 		if bit < 0 || bit/8 >= int64(len(n.data)) {
 			return syscall.ERANGE
 		}
-		n.data = slices.Clone(n.data)
+		n.unshare()
 		n.data[bit/8] ^= 1 << (bit % 8)
 		return nil
 	})
@@ -80,7 +93,7 @@ func (d *Disk) Truncate(file string, size int64) error {
 		if size < 0 || size > int64(len(n.data)) {
 			return syscall.ERANGE
 		}
-		d.fill(n, n.data[:size])
+		d.fill(n, &node{data: n.data[:size]})
 		return nil
 	})
 }

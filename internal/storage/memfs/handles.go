@@ -197,6 +197,7 @@ func (f *folder) Sync() error {
 type file struct {
 	handle
 	writable bool
+	offset   int64
 }
 
 func (f *file) ReadAt(p []byte, offset int64) (n int, err error) {
@@ -210,13 +211,28 @@ func (f *file) ReadAt(p []byte, offset int64) (n int, err error) {
 	return n, err
 }
 
-func (f *file) Write(p []byte) (n int, err error) {
+func (f *file) Write(p []byte) (int, error) {
+	n, err := f.writeAt(p, f.offset)
+	f.offset += int64(n)
+	return n, err
+}
+
+func (f *file) Zero(from, to int64) error {
+	_, err := f.writeAt(make([]byte, to-from), from)
+	return err
+}
+
+func (f *file) writeAt(p []byte, offset int64) (n int, err error) {
 	err = f.do(Write, f.path, func() error {
 		if !f.writable {
 			return syscall.EBADF
 		}
-		n = int(min(int64(len(p)), f.mount.disk.room(f.path)))
-		f.node.data, f.node.modified = append(f.node.data, p[:n]...), f.mount.disk.tick()
+		growth := offset + int64(len(p)) - int64(len(f.node.data))
+		excess := max(0, max(0, growth)-f.mount.disk.room(f.path))
+		if n = max(0, len(p)-int(excess)); n > 0 {
+			f.node.writeAt(p[:n], int(offset))
+			f.node.modified = f.mount.disk.tick()
+		}
 		if n < len(p) {
 			return syscall.ENOSPC
 		}
@@ -229,7 +245,7 @@ func (f *file) Flush() error { return f.do(Flush, f.path, func() error { return 
 
 func (f *file) Sync() error {
 	return f.do(Sync, f.path, func() error {
-		f.node.synced = len(f.node.data)
+		f.node.writes = f.node.writes[:0]
 		return nil
 	})
 }

@@ -76,14 +76,36 @@ type node struct {
 	modified int64
 	cuts     int // power cuts that it has been through; handles from before one are dead
 
-	// A file. Copies share data, so bytes below its length are never changed in place.
+	// A file. Undoing the writes since its last sync, newest first, gives what is durable.
 	data   []byte
-	synced int
+	shared bool // with a copy, so data must be cloned before it is changed
+	writes []write
 
 	// A directory. Applying all of unsynced to durable gives names.
 	names, durable map[string]*node
 	unsynced       []change
 	removed        bool
+}
+
+// write is one unsynced write to a file.
+type write struct {
+	from, to int
+	old      []byte // what was at from, as far as the file reached
+	oldSize  int
+}
+
+func (n *node) unshare() {
+	if n.shared {
+		n.data, n.shared = slices.Clone(n.data), false
+	}
+}
+
+func (n *node) writeAt(p []byte, from int) {
+	n.unshare()
+	size, to := len(n.data), from+len(p)
+	n.writes = append(n.writes, write{from: from, to: to, old: slices.Clone(n.data[min(from, size):min(to, size)]), oldSize: size})
+	n.data = append(n.data, make([]byte, max(0, to-size))...)
+	copy(n.data[from:], p)
 }
 
 // change is one operation on a directory: a creation has no from, and a removal no to.

@@ -28,12 +28,13 @@ func (d *Disk) graft(op Op, from, to string, file func(*node) *node) error {
 
 func (d *Disk) copyFile(n *node) *node {
 	copied := d.newFile()
-	d.fill(copied, n.data)
+	d.fill(copied, n)
 	return copied
 }
 
-func (d *Disk) fill(n *node, data []byte) {
-	n.data, n.synced, n.modified = slices.Clip(data), len(data), d.tick()
+func (d *Disk) fill(n, from *node) {
+	n.data, n.writes, n.modified = from.data, nil, d.tick()
+	n.shared, from.shared = true, true
 }
 
 func (d *Disk) clone(n *node, file func(*node) *node) *node {
@@ -62,7 +63,7 @@ func (d *Disk) overwrite(source, parent *node, name string) {
 	case target == nil || target.isDir() != source.isDir():
 		parent.set(name, d.clone(source, d.copyFile))
 	case !source.isDir():
-		d.fill(target, source.data)
+		d.fill(target, source)
 	default:
 		for _, name := range source.sorted() {
 			d.overwrite(source.names[name], target, name)
