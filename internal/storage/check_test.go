@@ -2,6 +2,8 @@ package storage_test
 
 import (
 	"errors"
+	"path"
+	"slices"
 	"testing"
 
 	"example.com/muster/internal/storage"
@@ -105,6 +107,29 @@ func TestCheckNoticesAnyFileHarmed(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestOnlyASnapshotThatNoCopySharesIsEroded(t *testing.T) {
+	onBothMachines(t, func(t *testing.T, m machine) {
+		w := populate(t, open(m, m.path("data"), 1))
+		w.dir.SegmentBytes = 10
+		for _, shared := range []bool{false, true} {
+			if shared {
+				check(t, m.Link(m.path("data"), m.path("linked")))
+			}
+			files := m.Files(m.path("data"))
+			name := path.Base(files[slices.IndexFunc(files, func(f string) bool { return path.Ext(f) == ".snapshot" })])
+			folder := must(m.Open(w.own.Path()))
+			defer folder.Close()
+			file := must(folder.Open(name))
+			defer file.Close()
+			before := must(file.Stat())
+			check(t, w.run(w.checkpoint))
+			if eroded := must(file.Stat()).Size < before.Size; eroded == shared {
+				t.Errorf("shared: %v, eroded: %v", shared, eroded)
+			}
+		}
+	})
 }
 
 func TestHardLinkedCopyAndOriginalDoNotHurtEachOther(t *testing.T) {

@@ -27,6 +27,9 @@ type Folder interface {
 	Rename(from, to string) error
 	// Remove removes a file or an empty directory.
 	Remove(name string) error
+	// Erode is Remove for a large file. If that was its last name, it then frees the space
+	// a step at a time, calling pause before each. A reader who has it open sees it shrink.
+	Erode(name string, step int64, pause func()) error
 	Sync() error
 	Close()
 }

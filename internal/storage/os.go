@@ -75,6 +75,28 @@ func (f osFolder) Create(name string) (File, error) {
 	return asFile(f.root.OpenFile(name, os.O_RDWR|os.O_CREATE|os.O_EXCL, fileMode))
 }
 
+func (f osFolder) Erode(name string, step int64, pause func()) error {
+	file, err := f.root.OpenFile(name, os.O_WRONLY, 0)
+	if err != nil {
+		return f.Remove(name)
+	}
+	defer file.Close()
+	if err := f.Remove(name); err != nil {
+		return err
+	}
+	// A file with no names can never be given one, so no copy shares this one, or ever will.
+	var st unix.Stat_t
+	if unix.Fstat(int(file.Fd()), &st) != nil || st.Nlink > 0 {
+		return nil
+	}
+	for size := st.Size - step; size > 0; size -= step {
+		if pause(); file.Truncate(size) != nil {
+			break // closing frees the rest
+		}
+	}
+	return nil
+}
+
 func (f osFolder) List() ([]string, error) {
 	dir, err := f.root.Open(".")
 	if err != nil {

@@ -90,10 +90,9 @@ func (o *Own) removeFolder(name string) error {
 		return err
 	}
 	for _, file := range names {
-		if err := folder.Remove(file); !goneOrInUse(err) {
+		if err := o.dir.remove(folder, file, false); !goneOrInUse(err) {
 			return err
 		}
-		o.dir.pace(0, false)
 	}
 	if err := o.root.Remove(name); !goneOrInUse(err) {
 		return err

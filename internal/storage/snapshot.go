@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
+	"strings"
 )
 
 // Reset makes the log s and then r, atomically. The highest term recorded so far is kept.
@@ -133,14 +134,24 @@ func (o *Own) writeChunks(w *frameWriter, next func([]byte) []byte, urgent bool)
 	return w.add(nil)
 }
 
-// drop removes files that the log no longer lists. Shrinking a large one by steps would be
-// gentler, but a hard-linked copy or a reader may share it.
+// drop removes files that the log no longer lists.
 func (o *Own) drop(parts []part, urgent bool) error {
 	for _, p := range parts {
-		if err := o.folder.Remove(p.name.String()); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if err := o.dir.remove(o.folder, p.name.String(), urgent); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
-		o.dir.pace(0, urgent)
 	}
 	return nil
+}
+
+// remove frees about a segment's worth of space at a time, since every sync on a disk may wait
+// while it discards blocks. Only snapshots are larger than that, and only they may shrink under
+// a reader: it will notice, where a shrunken segment could pass for a shorter log.
+func (d *Dir) remove(folder Folder, name string, urgent bool) error {
+	pause := func() { d.pace(0, urgent) }
+	defer pause()
+	if strings.HasSuffix(name, snapshotSuffix) {
+		return folder.Erode(name, d.SegmentBytes, pause)
+	}
+	return folder.Remove(name)
 }

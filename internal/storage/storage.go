@@ -95,8 +95,8 @@ type Dir struct {
 	// StepBytes is how much of a snapshot may wait in the page cache. A neighbour's sync
 	// queues behind no more than this.
 	StepBytes int64
-	// Pace, if set, is called after each step of a snapshot and each removal of a file, with
-	// the bytes that it wrote (none for a removal), and may sleep. Urgent is true within Reset,
+	// Pace, if set, is called after each step of writing a snapshot or removing files, with
+	// the bytes that it wrote (none in removing), and may sleep. Urgent is true within Reset,
 	// when the voter can do nothing until the call returns.
 	Pace func(bytes int64, urgent bool)
 

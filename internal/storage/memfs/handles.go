@@ -174,14 +174,36 @@ func (f *folder) Rename(from, to string) error {
 }
 
 func (f *folder) Remove(name string) error {
-	return f.with(Remove, name, func(n *node, _ string) error {
-		if len(n.names) > 0 {
-			return syscall.ENOTEMPTY
+	return f.with(Remove, name, func(n *node, _ string) error { return f.remove(name, n) })
+}
+
+func (f *folder) remove(name string, n *node) error {
+	if len(n.names) > 0 {
+		return syscall.ENOTEMPTY
+	}
+	n.removed = n.isDir()
+	f.node.change(change{from: name, node: n})
+	return nil
+}
+
+// Erode takes one step only, which is enough to trouble a reader.
+func (f *folder) Erode(name string, step int64, pause func()) error {
+	var doomed *node
+	err := f.with(Remove, name, func(n *node, _ string) error {
+		if !n.linked && int64(len(n.data)) > step {
+			doomed = n
 		}
-		n.removed = n.isDir()
-		f.node.change(change{from: name, node: n})
+		return f.remove(name, n)
+	})
+	if doomed == nil {
+		return err
+	}
+	pause()
+	_ = f.do(Remove, f.pathOf(name), func() error {
+		f.mount.disk.fill(doomed, &node{data: doomed.data[:len(doomed.data)/2]})
 		return nil
 	})
+	return nil
 }
 
 func (f *folder) Sync() error {

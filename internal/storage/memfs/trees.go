@@ -13,7 +13,10 @@ func (d *Disk) Copy(from, to string) error { return d.graft("copy", from, to, d.
 
 // Link is cp -rl: new directories, and hard links to the same files.
 func (d *Disk) Link(from, to string) error {
-	return d.graft("link", from, to, func(n *node) *node { return n })
+	return d.graft("link", from, to, func(n *node) *node {
+		n.linked = true
+		return n
+	})
 }
 
 func (d *Disk) graft(op Op, from, to string, file func(*node) *node) error {
