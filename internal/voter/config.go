@@ -62,6 +62,9 @@ type Timing struct {
 	// Settle is how long a voter must be healthy before leadership returns to it.
 	Settle time.Duration
 
+	// Pace is the least time between a busy leader's rounds. Zero starts each at once.
+	Pace time.Duration
+
 	// Hold is how long a request waits for there to be a leader.
 	Hold time.Duration
 	// Round is how long a proposed request waits for its outcome.
@@ -96,6 +99,7 @@ func DefaultTiming() Timing {
 	const ms = time.Millisecond
 	return Timing{
 		Heartbeat: 50 * ms, Election: 450 * ms, Stagger: 30 * ms, Idle: time.Second, Settle: 10 * time.Second,
+		Pace: 4 * ms,
 		Hold: time.Second, Round: 3 * time.Second, LogTime: 2 * time.Second, Retention: 3 * time.Second,
 		Retry: 100 * ms, Refused: 2 * time.Second, Silent: 500 * ms, SilentForRebuild: 3 * time.Second, Learner: 10 * time.Second,
 		Survey: 500 * ms, Promise: 2 * time.Second, Deadlock: 10 * time.Second,

@@ -46,6 +46,7 @@ type leadership struct {
 	watches    [roster.Slots]watch
 	refused    []RefusedCopy
 
+	pacer     pacer
 	stampedAt time.Duration // when it last proposed an ordinary entry
 	entry     []byte        // scratch
 }

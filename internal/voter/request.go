@@ -58,6 +58,9 @@ func (v *Voter) Submit(now time.Duration, r *Request) {
 	r.arrived, r.weight = now, r.Len()+len(r.Writes())>>10
 	v.waiting.requests = append(v.waiting.requests, r)
 	v.waiting.backlog += r.weight
+	if n := v.node; n != nil && n.lead != nil && len(n.rounds) > 0 {
+		n.lead.pacer.overlap()
+	}
 }
 
 func (v *Voter) finish(r *Request, refusal *Refusal) {

@@ -20,7 +20,8 @@ type round struct {
 	term     uint64
 	began    time.Duration
 	requests []*Request
-	isEntry  bool
+	// entryIndex is about where its entry is in the log; 0 for a round of reads.
+	entryIndex uint64
 	// index is what must be applied before a round of reads is answered; 0
 	// until a quorum has confirmed it.
 	index uint64
@@ -35,9 +36,12 @@ func (n *node) beginRounds() {
 	if len(n.waiting.requests) > 0 {
 		l.busyAt = n.now
 	}
-	for n.mayBeginRound() && (len(n.waiting.requests) > 0 || len(n.rounds) == 0 && n.due(n.nextStamp())) {
-		n.beginRound()
+	if n.due(l.pacer.next(n.timing.Pace)) {
+		for n.mayBeginRound() && (len(n.waiting.requests) > 0 || len(n.rounds) == 0 && n.due(n.nextStamp())) {
+			n.beginRound()
+		}
 	}
+	n.out.Paced = !n.due(l.pacer.next(n.timing.Pace))
 }
 
 func (n *node) mayBeginRound() bool {
@@ -71,14 +75,16 @@ func (n *node) beginRound() {
 	}
 	r.requests, l.entry = n.waiting.pop(nil, count), entry
 	_, expires := n.sessions.NextExpiry()
-	r.isEntry = len(entry) > entryHeaderSize || n.now >= n.nextStamp() || expires && n.now-l.stampedAt > staleLogTime
+	isEntry := len(entry) > entryHeaderSize || n.now >= n.nextStamp() || expires && n.now-l.stampedAt > staleLogTime
 	n.rounds = append(n.rounds, r)
 	n.observe(Event{Kind: RoundBegan, Who: n.me, Term: l.term, Operations: operations})
-	if !r.isEntry {
+	l.pacer.began(n.now, n.timing.Pace)
+	if !isEntry {
 		n.raft.ReadIndex(binary.LittleEndian.AppendUint64(nil, r.number))
 		return
 	}
-	l.stampedAt = n.now
+	last, _ := n.entries.LastIndex()
+	r.entryIndex, l.stampedAt = last+1, n.now
 	_ = n.raft.Propose(entry) // if Raft drops it, the round ends as any lost one does
 }
 
@@ -101,7 +107,7 @@ func (n *node) applyOwnRound(e *pb.Entry) bool {
 	// This entry was proposed after the earlier rounds' reads arrived, so its
 	// commit confirms them too. They must not see its writes.
 	for range at {
-		if n.rounds[0].isEntry {
+		if n.rounds[0].entryIndex != 0 {
 			n.failRounds(1, "the entry was lost")
 		} else {
 			n.answerRound()
@@ -154,7 +160,8 @@ func (n *node) popRound() *round {
 }
 
 func (n *node) answerRound() {
-	for _, request := range n.popRound().requests {
+	r := n.popRound()
+	for _, request := range r.requests {
 		n.sessions.Run(&request.Batch, request.Client.Answer)
 		n.finish(request, nil)
 	}

@@ -56,6 +56,9 @@ type Effects struct {
 	Probe []roster.Process
 	// Wake is when Work must be called again if nothing else happens.
 	Wake time.Duration
+	// Paced means that no round will begin before Wake, so the caller need not
+	// wake for clients until then.
+	Paced bool
 }
 
 // New returns a claimant with a fresh boot key.
