@@ -64,6 +64,10 @@ type Timing struct {
 
 	// Pace is the least time between a busy leader's rounds. Zero starts each at once.
 	Pace time.Duration
+	// Lag is how long two of the four followers may be kept waiting for an entry.
+	Lag time.Duration
+	// Hedge is the least time after which a round is sent to those two as well.
+	Hedge time.Duration
 
 	// Hold is how long a request waits for there to be a leader.
 	Hold time.Duration
@@ -99,7 +103,7 @@ func DefaultTiming() Timing {
 	const ms = time.Millisecond
 	return Timing{
 		Heartbeat: 50 * ms, Election: 450 * ms, Stagger: 30 * ms, Idle: time.Second, Settle: 10 * time.Second,
-		Pace: 4 * ms,
+		Pace: 4 * ms, Lag: 48 * ms, Hedge: 2 * ms,
 		Hold: time.Second, Round: 3 * time.Second, LogTime: 2 * time.Second, Retention: 3 * time.Second,
 		Retry: 100 * ms, Refused: 2 * time.Second, Silent: 500 * ms, SilentForRebuild: 3 * time.Second, Learner: 10 * time.Second,
 		Survey: 500 * ms, Promise: 2 * time.Second, Deadlock: 10 * time.Second,

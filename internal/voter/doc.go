@@ -24,6 +24,7 @@
 // changes hands), then survey.go, evidence.go and rollcall.go (a majority is
 // gone), with holding.go for what a data directory tells. The rest drives
 // etcd's Raft: node.go, election.go, rounds.go, journal.go and transfer.go.
+// None of pace.go and dispatch.go bears on safety: they make rounds cheap.
 //
 // # Driving a Voter
 //

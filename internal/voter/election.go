@@ -46,9 +46,10 @@ type leadership struct {
 	watches    [roster.Slots]watch
 	refused    []RefusedCopy
 
-	pacer     pacer
-	stampedAt time.Duration // when it last proposed an ordinary entry
-	entry     []byte        // scratch
+	pacer      pacer
+	dispatcher dispatcher
+	stampedAt  time.Duration // when it last proposed an ordinary entry
+	entry      []byte        // scratch
 }
 
 // An idle group beats this many times slower, and waits this many times longer for a leader.
@@ -144,7 +145,7 @@ func (n *node) trackLeadership() {
 	}
 	if n.lead == nil && leads {
 		n.log.Info("elected leader", "term", n.term)
-		n.lead = &leadership{term: n.term, beatAt: n.now, busyAt: n.now}
+		n.lead = &leadership{term: n.term, beatAt: n.now, busyAt: n.now, dispatcher: newDispatcher(n.cfg.Preference, n.me.Slot)}
 		n.counters.Elections++
 		n.observe(Event{Kind: Elected, Who: n.me, Term: n.term})
 	}
@@ -242,6 +243,7 @@ func (n *node) handOver(to roster.Incarnation) {
 	if l := n.lead; n.due(l.handOverBy) {
 		l.handOverBy, l.busyAt = n.now+(quorumCheckTicks+1)*n.timing.Heartbeat, n.now
 		n.log.Info("handing leadership over", "to", to)
+		n.hurry()
 		n.raft.TransferLeader(to.RaftID())
 	}
 }

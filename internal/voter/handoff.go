@@ -235,6 +235,7 @@ func (n *node) propose(step roster.Step, subject roster.Holder, basis roster.Bas
 	}
 	change := roster.Change{Step: step, Proposer: n.me.RaftID(), Version: n.roster.Seats[subject.Slot].Version, Subject: subject, Basis: basis}
 	n.lead.busyAt = n.now
+	n.hurry()
 	_ = n.raft.ProposeConfChange(&pb.ConfChange{
 		Type:    raftChanges[step].Enum(),
 		NodeId:  new(n.roster.Incarnation(subject).RaftID()),

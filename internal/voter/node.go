@@ -123,9 +123,13 @@ func (n *node) work() {
 	n.driveTransfers()
 	n.expireRounds()
 	n.confirmProbes()
-	if n.pump(); n.running() {
-		n.keepJournal()
+	if n.pump(); !n.running() {
+		return
 	}
+	if n.lead != nil {
+		n.dispatch()
+	}
+	n.keepJournal()
 }
 
 // pump takes all that Raft has ready. Committed entries are applied at once,
@@ -180,7 +184,9 @@ func (n *node) sendRaft(m *pb.Message) {
 			n.yieldToCandidate()
 		}
 	}
-	n.sendTo(to, &Raft{Message: m, Idle: n.lead != nil && n.lead.idle})
+	if !n.hold(to, m) {
+		n.sendTo(to, &Raft{Message: m, Idle: n.lead != nil && n.lead.idle})
+	}
 }
 
 // sendTo sends a message from this incarnation to another.

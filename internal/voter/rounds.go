@@ -22,6 +22,7 @@ type round struct {
 	requests []*Request
 	// entryIndex is about where its entry is in the log; 0 for a round of reads.
 	entryIndex uint64
+	hedged     bool
 	// index is what must be applied before a round of reads is answered; 0
 	// until a quorum has confirmed it.
 	index uint64
@@ -161,6 +162,9 @@ func (n *node) popRound() *round {
 
 func (n *node) answerRound() {
 	r := n.popRound()
+	if n.lead != nil {
+		n.lead.dispatcher.took(n.now - r.began)
+	}
 	for _, request := range r.requests {
 		n.sessions.Run(&request.Batch, request.Client.Answer)
 		n.finish(request, nil)

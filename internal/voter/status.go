@@ -175,7 +175,7 @@ func (n *node) recordRefusal(p roster.Process, grounds Grounds) {
 
 // Counters count what a process has done since it started.
 type Counters struct {
-	Rounds, Elections                             uint64
+	Rounds, Hedges, Elections                     uint64
 	Checkpoints, SnapshotsSent, SnapshotsReceived uint64
 	Surveys, RollCalls, Forks, DiskFailures       uint64
 
