@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"os"
 	"os/signal"
+	"runtime"
 	"syscall"
 
 	"example.com/muster/internal/server"
@@ -33,6 +34,9 @@ func (c *serveCmd) Run(ctx context.Context) error {
 		return err
 	}
 	signal.Ignore(syscall.SIGPIPE) // a voter outlives whatever reads its log
+	if !c.Pprof {
+		runtime.MemProfileRate = 0
+	}
 	return server.Run(ctx, server.Config{
 		Fleet: f, Group: c.Group, Slot: c.Slot,
 		Data: c.Data, Host: c.Host, Port: c.Port, Bind: c.Bind,

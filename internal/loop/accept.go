@@ -23,7 +23,7 @@ const (
 //
 // When too many handshakes are in progress the oldest is cut off. Turning the
 // newest away would let a few idle sockets lock everyone out.
-func Accept(ln net.Listener, log *slog.Logger, greet func(net.Conn)) {
+func Accept(ln net.Listener, log *slog.Logger, greet func(*Socket)) {
 	var waiting strangers
 	for failing := false; ; {
 		nc, err := ln.Accept()
@@ -42,7 +42,7 @@ func Accept(ln net.Listener, log *slog.Logger, greet func(net.Conn)) {
 		waiting.add(nc)
 		go func() {
 			defer waiting.remove(nc)
-			greet(nc)
+			greet(&Socket{TCPConn: nc.(*net.TCPConn)})
 		}()
 	}
 }

@@ -1,19 +1,32 @@
 package loop
 
 import (
+	"crypto/tls"
 	"errors"
 	"io"
 	"net"
+	"slices"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 const (
 	// readSize is the most that one connection contributes to a turn.
-	readSize = 32 << 10
-	// keepSize is the largest buffer that a connection holds on to when empty.
-	keepSize = 256 << 10
+	readSize = 256 << 10
+	// tlsSlack is more than TLS can hold back from one read for the next.
+	tlsSlack = 64 << 10
 	// lingerTime is how long Close waits for the other side to take our output.
 	lingerTime = 5 * time.Second
+)
+
+// Urgency says whether a connection's input wakes a loop that is dozing.
+type Urgency bool
+
+// The urgencies.
+const (
+	Patient Urgency = false
+	Urgent  Urgency = true
 )
 
 // A Handler speaks a protocol on one connection. Its methods are called on
@@ -23,7 +36,7 @@ type Handler interface {
 	// of it was consumed. The rest is offered again when more has arrived, so
 	// it is the handler that must bound it.
 	Received(data []byte) (consumed int)
-	// Drained reports that Unsent has fallen to zero.
+	// Drained reports that Unsent has fallen to zero on a paused connection.
 	Drained()
 	// Ended reports that the other side will send no more. Output still flows.
 	Ended()
@@ -35,65 +48,83 @@ type Handler interface {
 // and all are harmless once it has closed.
 type Conn struct {
 	loop    *Loop
-	nc      net.Conn
 	handler Handler
+	socket  *Socket
+	tls     *tls.Conn // over socket; nil for plain TCP
+	fd      int
+	urgency Urgency
+	watched uint32 // the events that the poller is asked for
 
-	in      []byte // received and not yet consumed
-	out     []byte // not yet given to the writer
-	spare   []byte // the buffer that the writer used last
-	writing int    // bytes that the writer holds
+	in  buffer // received and not yet consumed
+	out buffer // not yet written, or under TLS, not yet encrypted
 
-	reading bool // the reader has been asked for more
+	written writeResult
+
 	paused  bool
+	ending  bool // the other side will send no more
+	ended   bool // and the handler knows
 	dirty   bool
 	closing bool
 	closed  bool
-
-	reads  chan struct{}
-	writes chan []byte
 }
 
-// Adopt takes over nc, whose handshakes are complete, and serves it with the
-// handler that accept returns.
-func (l *Loop) Adopt(nc net.Conn, accept func(*Conn) Handler) {
-	c := &Conn{loop: l, nc: nc, reads: make(chan struct{}, 1), writes: make(chan []byte, 1)}
-	l.conns[c] = struct{}{}
+// Adopt takes over nc, and serves it with the handler that accept returns. It
+// must be a Socket, or a TLS connection over one that has done its handshake.
+func (l *Loop) Adopt(nc net.Conn, urgency Urgency, accept func(*Conn) Handler) {
+	c := &Conn{loop: l, urgency: urgency, watched: unix.EPOLLIN}
+	if c.tls, _ = nc.(*tls.Conn); c.tls != nil {
+		nc = c.tls.NetConn()
+	}
+	c.socket = nc.(*Socket)
 	c.handler = accept(c)
-	go c.reader()
-	go c.writer()
-	c.readMore()
+	var err error
+	if c.fd, err = c.socket.detach(); err == nil {
+		l.conns[int32(c.fd)] = c
+		err = l.poller.watch(unix.EPOLL_CTL_ADD, c.fd, c.watched, bool(urgency))
+	}
+	if err != nil {
+		c.finish(err)
+	} else if c.tls != nil {
+		l.later(func() { c.decrypt(nil) }) // the handshake may have read ahead
+	}
 }
 
 // RemoteAddr returns the address of the other side.
-func (c *Conn) RemoteAddr() net.Addr { return c.nc.RemoteAddr() }
+func (c *Conn) RemoteAddr() net.Addr { return c.socket.RemoteAddr() }
 
-// Output returns the buffer to append output to. It is valid until the next
-// flush, so callers ask for it each time.
+// Output returns the buffer to append output to. It is valid until the end of
+// the turn, so callers ask for it each time.
 func (c *Conn) Output() *[]byte {
 	c.markDirty()
-	return &c.out
+	return &c.out.data
 }
 
 // Unsent returns how much output the kernel has yet to accept. Nothing here
 // bounds it: a handler that sees it grow must pause, drop or abort.
-func (c *Conn) Unsent() int { return len(c.out) + c.writing }
+func (c *Conn) Unsent() int { return c.out.len() + c.socket.unsent.len() }
 
 // Pause stops input until Resume.
-func (c *Conn) Pause() { c.paused = true }
+func (c *Conn) Pause() {
+	c.paused = true
+	c.markDirty()
+}
 
 // Resume restarts input, beginning with what was left unconsumed.
 func (c *Conn) Resume() {
 	if c.paused {
 		c.paused = false
-		c.loop.Post(func() { c.offer(nil) })
+		c.markDirty()
+		c.loop.later(func() { c.offer(nil) })
 	}
 }
 
 // Close stops input, and closes the connection once its output is written.
 func (c *Conn) Close() {
-	c.closing = true
-	c.nc.SetWriteDeadline(time.Now().Add(lingerTime))
-	c.markDirty()
+	if !c.closing {
+		c.closing = true
+		c.markDirty()
+		time.AfterFunc(lingerTime, func() { c.loop.Post(c.Abort) })
+	}
 }
 
 // Abort closes the connection and discards its output.
@@ -111,93 +142,88 @@ func (c *Conn) finish(err error) {
 		return
 	}
 	c.closed, c.closing = true, true
-	delete(c.loop.conns, c)
-	close(c.reads)
-	close(c.writes)
-	go c.nc.Close() // TLS says goodbye, which can block
-	c.loop.Post(func() { c.handler.Closed(err) })
+	if c.loop.conns[int32(c.fd)] == c {
+		delete(c.loop.conns, int32(c.fd))
+		c.loop.poller.watch(unix.EPOLL_CTL_DEL, c.fd, 0, bool(c.urgency))
+		unix.Close(c.fd)
+	}
+	c.loop.later(func() {
+		c.handler.Closed(err)
+		c.in, c.out, c.socket.unsent = buffer{}, buffer{}, buffer{}
+	})
 }
 
-func (c *Conn) reader() {
-	buf := make([]byte, readSize)
-	for range c.reads {
-		n, err := c.nc.Read(buf)
-		c.loop.Post(func() { c.read(buf[:n], err) })
+// ready acts on what the poller has found.
+func (c *Conn) ready(events uint32) {
+	const broken = unix.EPOLLERR | unix.EPOLLHUP
+	if events&unix.EPOLLOUT != 0 {
+		c.markDirty()
+	}
+	switch {
+	case events&(unix.EPOLLIN|broken) != 0 && c.wantsInput():
+		c.read()
+	case events&broken != 0:
+		c.finish(unix.ECONNRESET)
 	}
 }
 
-func (c *Conn) read(data []byte, err error) {
-	switch {
-	case c.closing:
-	case len(data) > 0 || err == nil:
-		c.reading = false
-		c.offer(data)
-	case !errors.Is(err, io.EOF):
-		c.finish(err)
-	case c.paused:
-		c.reading = false // the end will be read again, after what is unconsumed
+func (c *Conn) wantsInput() bool { return !c.paused && !c.ending && !c.closing }
+
+func (c *Conn) read() {
+	n, err := rawReceive(c.fd, c.loop.sealed)
+	switch err {
+	case nil:
+		c.ending = n == 0
+		c.decrypt(c.loop.sealed[:n])
+	case unix.EAGAIN:
 	default:
-		c.handler.Ended()
+		c.finish(err)
+	}
+}
+
+// decrypt offers what came from the kernel, through TLS if there is any.
+func (c *Conn) decrypt(data []byte) {
+	if c.tls == nil {
+		c.offer(data)
+		return
+	}
+	c.socket.received = data
+	plain := c.loop.plain[:0]
+	var err error
+	for err == nil {
+		var n int
+		plain = slices.Grow(plain, 1)
+		n, err = c.tls.Read(plain[len(plain):cap(plain)])
+		plain = plain[:len(plain)+n]
+	}
+	c.ending = c.ending || err == io.EOF
+	c.offer(plain)
+	if err != io.EOF && !errors.Is(err, unix.EAGAIN) {
+		c.finish(err)
+	} else if c.Unsent() > 0 {
+		c.markDirty() // TLS may have had something to say
 	}
 }
 
 // offer gives the handler what it left unconsumed, followed by data.
 func (c *Conn) offer(data []byte) {
-	c.in = append(c.in, data...)
-	if len(c.in) > 0 && !c.paused && !c.closing {
-		if n := c.handler.Received(c.in); n == len(c.in) {
-			c.in = recycle(c.in)
-		} else if n > 0 {
-			c.in = c.in[:copy(c.in, c.in[n:])]
-		}
+	kept := c.in.len() > 0
+	if kept {
+		c.in.data = append(c.in.data, data...)
+		data = c.in.bytes()
 	}
-	c.readMore()
-}
-
-func (c *Conn) readMore() {
-	if !c.reading && !c.paused && !c.closing {
-		c.reading = true
-		c.reads <- struct{}{}
+	consumed := 0
+	if len(data) > 0 && !c.paused && !c.closing {
+		consumed = c.handler.Received(data)
 	}
-}
-
-func (c *Conn) flush() {
-	switch {
-	case c.closed:
-		c.out = nil
-	case c.writing > 0:
-	case len(c.out) > 0:
-		c.writing = len(c.out)
-		c.writes <- c.out
-		c.out, c.spare = c.spare, nil
-	case c.closing:
-		c.finish(nil)
+	if kept {
+		c.in.take(consumed)
+	} else {
+		c.in.data = append(c.in.data, data[consumed:]...)
 	}
-}
-
-func (c *Conn) writer() {
-	for buf := range c.writes {
-		_, err := c.nc.Write(buf)
-		c.loop.Post(func() { c.wrote(buf, err) })
-	}
-}
-
-func (c *Conn) wrote(buf []byte, err error) {
-	c.writing, c.spare = 0, recycle(buf)
-	switch {
-	case err != nil:
-		c.finish(err)
-	case len(c.out) > 0 || c.closing:
+	if c.ending && !c.ended && !c.paused && !c.closing {
+		c.ended = true
 		c.markDirty()
-	default:
-		c.handler.Drained()
+		c.handler.Ended()
 	}
-}
-
-// recycle empties buf for another use, unless it is too large to keep.
-func recycle(buf []byte) []byte {
-	if cap(buf) > keepSize {
-		return nil
-	}
-	return buf[:0]
 }

@@ -6,73 +6,97 @@
 // owner's work function once, and then writes what all of them had to say:
 // one write for each connection, however many messages it holds.
 //
+// A voter at its usual load spends more on being woken than on anything that
+// it does when awake, so the package is built to make a turn cost one wake-up
+// of one thread. Sockets leave Go's network poller after their handshakes
+// (socket.go), the loop sleeps in a way that leaves the runtime's other threads
+// asleep (poller.go), and it does quick disk work itself (errand.go).
+// journal/event-loop.md has the measurements.
+//
 // Only [Loop.Post], [Loop.Now] and [Loop.Done] may be called from other
 // goroutines.
 package loop
 
 import (
+	"errors"
+	"slices"
 	"sync"
 	"time"
 )
 
+// staleTurn is how long gathering input may take before the loop suspects that
+// it was held up, and gathers again before work looks at the clock.
+const staleTurn = 20 * time.Millisecond
+
+// Sleep is what the work function wants between this turn and the next.
+type Sleep struct {
+	// Until is when to take a turn even if nothing arrives.
+	Until time.Duration
+	// Doze says that input on patient connections can wait for the next turn,
+	// and need not cause one.
+	Doze bool
+}
+
 // A Loop owns a set of connections and one timer.
 type Loop struct {
 	epoch   time.Time
-	conns   map[*Conn]struct{}
-	dirty   []*Conn // have output that this turn must flush
+	work    func() Sleep
+	poller  *poller
+	errands errands
+	conns   map[int32]*Conn // by descriptor
+	dirty   []*Conn         // have output that this turn must flush
+	owed    []func()        // callbacks put off so that none runs inside another
+	trimmed time.Duration
 	stopped bool
 	done    chan struct{}
 
+	// Every connection reads through these, and keeps only an unconsumed tail.
+	sealed, plain []byte
+
 	mu     sync.Mutex
 	posted []func()
-	wake   chan struct{}
+	closed bool // Run has returned, and the poller is closed
 }
 
 // New returns a loop that is ready to Run.
 func New() (*Loop, error) {
-	return &Loop{
-		epoch: time.Now(),
-		conns: make(map[*Conn]struct{}),
-		done:  make(chan struct{}),
-		wake:  make(chan struct{}, 1),
-	}, nil
+	l := &Loop{
+		epoch:  time.Now(),
+		conns:  make(map[int32]*Conn),
+		done:   make(chan struct{}),
+		sealed: make([]byte, readSize),
+		plain:  make([]byte, readSize+tlsSlack),
+	}
+	var errPoller, errStandby error
+	l.poller, errPoller = newPoller(l.Now)
+	l.errands.standby, errStandby = newStandby()
+	return l, errors.Join(errPoller, errStandby)
 }
 
 // Now returns the monotonic time since the loop was made.
 func (l *Loop) Now() time.Duration { return time.Since(l.epoch) }
 
 // Post has f called on the loop, after everything posted before it. It never
-// blocks. Functions posted to a loop that has stopped are not called.
+// waits for the loop. Functions posted to a loop that has stopped are not called.
 func (l *Loop) Post(f func()) {
 	l.mu.Lock()
-	l.posted = append(l.posted, f)
-	l.mu.Unlock()
-	select {
-	case l.wake <- struct{}{}:
-	default:
+	defer l.mu.Unlock()
+	if l.closed {
+		return
+	}
+	if l.posted = append(l.posted, f); len(l.posted) == 1 {
+		l.poller.ring()
 	}
 }
 
 // Run takes turns until Stop is called, and then aborts every connection. It
-// calls work at the end of each turn; work returns the time at which it wants
-// another even if nothing arrives.
-func (l *Loop) Run(work func() (wake time.Duration)) {
-	defer close(l.done)
-	timer := time.NewTimer(0)
-	for !l.stopped {
-		select {
-		case <-l.wake:
-		case <-timer.C:
-		}
-		l.runPosted()
-		wake := work()
-		l.Flush()
-		timer.Reset(wake - l.Now())
-	}
-	for c := range l.conns {
-		c.Abort()
-	}
-	l.runPosted()
+// calls work at the end of each turn. Work never sees a time pass before the
+// input that arrived by then, so a stall is not mistaken for a peer's silence.
+func (l *Loop) Run(work func() Sleep) {
+	l.work = work
+	go l.standBy()
+	go l.takeTurns()
+	<-l.done
 }
 
 // Stop makes this turn the last.
@@ -81,22 +105,65 @@ func (l *Loop) Stop() { l.stopped = true }
 // Done is closed when Run returns.
 func (l *Loop) Done() <-chan struct{} { return l.done }
 
-// Flush starts writing all pending output now rather than at the turn's end.
-func (l *Loop) Flush() {
-	for _, c := range l.dirty {
-		c.dirty = false
-		c.flush()
+// takeTurns is the loop. It returns early if another goroutine has taken over.
+func (l *Loop) takeTurns() {
+	for sleep := (Sleep{}); !l.stopped; {
+		if len(l.owed) > 0 {
+			sleep = Sleep{}
+		}
+		if l.gather(sleep) > staleTurn {
+			l.gather(Sleep{})
+		}
+		sleep = l.work()
+		l.flush()
+		if !l.runErrand() {
+			return
+		}
 	}
-	clear(l.dirty)
-	l.dirty = l.dirty[:0]
+	l.shutDown()
 }
 
-func (l *Loop) runPosted() {
-	l.mu.Lock()
-	posted := l.posted
-	l.posted = nil
-	l.mu.Unlock()
-	for _, f := range posted {
-		f()
+// gather waits as asked, makes every callback that is due, and returns how
+// long those took.
+func (l *Loop) gather(sleep Sleep) time.Duration {
+	events, rung := l.poller.wait(sleep)
+	start := l.Now()
+	l.trimBuffers(start)
+	for _, e := range events {
+		if c := l.conns[e.Fd]; c != nil {
+			c.ready(e.Events)
+		}
 	}
+	if rung {
+		l.mu.Lock()
+		l.owed = append(l.owed, l.posted...)
+		l.posted = nil
+		l.mu.Unlock()
+	}
+	l.payOwed()
+	return l.Now() - start
+}
+
+// later has f called in the next turn, which then begins at once.
+func (l *Loop) later(f func()) { l.owed = append(l.owed, f) }
+
+func (l *Loop) payOwed() {
+	n := len(l.owed)
+	for i := range n {
+		l.owed[i]()
+	}
+	l.owed = slices.Delete(l.owed, 0, n)
+}
+
+func (l *Loop) shutDown() {
+	for _, c := range l.conns {
+		c.Abort()
+	}
+	l.payOwed()
+	l.mu.Lock()
+	l.closed = true
+	l.mu.Unlock()
+	l.poller.close()
+	l.errands.standby.Close()
+	close(l.done)
 }

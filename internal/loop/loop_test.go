@@ -2,23 +2,30 @@ package loop
 
 import (
 	"bytes"
+	"crypto/ed25519"
+	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"io"
 	"log/slog"
+	"math/big"
 	"math/rand/v2"
 	"net"
+	"sync"
 	"testing"
 	"time"
 )
 
 // start runs a loop with no work of its own until the test ends.
-func start(t testing.TB) *Loop {
+func start(t testing.TB) *Loop { return startWith(t, Sleep{Until: time.Hour}) }
+
+func startWith(t testing.TB, sleep Sleep) *Loop {
 	t.Helper()
 	l, err := New()
 	if err != nil {
 		t.Fatal(err)
 	}
-	go l.Run(func() time.Duration { return l.Now() + time.Hour })
+	go l.Run(func() Sleep { return sleep })
 	t.Cleanup(func() {
 		l.Post(l.Stop)
 		<-l.Done()
@@ -82,8 +89,8 @@ func (e *echo) Drained()         { e.conn.Resume() }
 func (e *echo) Ended()           { e.conn.Close() }
 func (e *echo) Closed(err error) { e.closed <- err }
 
-// connect returns a client whose other end is an echo on l.
-func connect(t testing.TB, l *Loop) (*net.TCPConn, *echo) {
+// accepted returns both ends of a new connection.
+func accepted(t testing.TB) (*net.TCPConn, *Socket) {
 	t.Helper()
 	ln := listen(t)
 	client := dial(t, ln)
@@ -91,22 +98,76 @@ func connect(t testing.TB, l *Loop) (*net.TCPConn, *echo) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	return client, &Socket{TCPConn: nc.(*net.TCPConn)}
+}
+
+func adoptEcho(l *Loop, nc net.Conn, urgency Urgency) *echo {
 	e := &echo{closed: make(chan error, 1)}
-	on(l, func() { l.Adopt(nc, func(c *Conn) Handler { e.conn = c; return e }) })
-	return client, e
+	on(l, func() { l.Adopt(nc, urgency, func(c *Conn) Handler { e.conn = c; return e }) })
+	return e
+}
+
+// connect returns a client whose other end is an echo on l.
+func connect(t testing.TB, l *Loop) (*net.TCPConn, *echo) {
+	t.Helper()
+	client, socket := accepted(t)
+	return client, adoptEcho(l, socket, Patient)
+}
+
+// connectTLS is like connect, but first lets greet talk ahead of the adoption.
+func connectTLS(t testing.TB, l *Loop, greet func(client, server *tls.Conn)) (*tls.Conn, *echo) {
+	t.Helper()
+	public, key, _ := ed25519.GenerateKey(nil)
+	cert, err := x509.CreateCertificate(nil, &x509.Certificate{SerialNumber: big.NewInt(1)}, &x509.Certificate{}, public, key)
+	if err != nil {
+		t.Fatal(err)
+	}
+	config := &tls.Config{Certificates: []tls.Certificate{{Certificate: [][]byte{cert}, PrivateKey: key}}, InsecureSkipVerify: true}
+	nc, socket := accepted(t)
+	client, server := tls.Client(nc, config), tls.Server(socket, config)
+	go server.Handshake()
+	if err := errors.Join(client.Handshake(), server.Handshake()); err != nil {
+		t.Fatal(err)
+	}
+	greet(client, server)
+	return client, adoptEcho(l, server, Patient)
+}
+
+// ping sends a line, and waits for it to come back.
+func ping(t testing.TB, client net.Conn) {
+	t.Helper()
+	client.Write([]byte("\n"))
+	if _, err := client.Read(make([]byte, 1)); err != nil {
+		t.Fatal(err)
+	}
 }
 
 // lines returns size random bytes that end in a newline.
 func lines(size int) []byte {
 	text := make([]byte, size)
-	rand.NewChaCha8([32]byte{}).Read(text)
+	rand.NewChaCha8([32]byte{byte(size)}).Read(text)
 	text[size-1] = '\n'
 	return text
 }
 
 func TestEveryByteComesBackThroughBackPressureAndHalfClose(t *testing.T) {
-	client, e := connect(t, start(t))
-	want := lines(32 << 20)
+	t.Run("plain", func(t *testing.T) {
+		client, e := connect(t, start(t))
+		checkEcho(t, client, e, 16<<20)
+	})
+	t.Run("TLS", func(t *testing.T) {
+		client, e := connectTLS(t, start(t), func(_, _ *tls.Conn) {})
+		checkEcho(t, client, e, 16<<20)
+	})
+}
+
+type halfCloser interface {
+	io.ReadWriter
+	CloseWrite() error
+}
+
+func checkEcho(t *testing.T, client halfCloser, e *echo, size int) {
+	want := lines(size)
 	go func() {
 		client.Write(want)
 		client.CloseWrite()
@@ -114,7 +175,8 @@ func TestEveryByteComesBackThroughBackPressureAndHalfClose(t *testing.T) {
 	time.Sleep(100 * time.Millisecond) // let the kernel's buffers fill
 	got, err := io.ReadAll(client)
 	if err != nil || !bytes.Equal(got, want) {
-		t.Fatalf("read %d of %d bytes, error %v", len(got), len(want), err)
+		t.Errorf("read %d of %d bytes, error %v", len(got), len(want), err)
+		return
 	}
 	if err := <-e.closed; err != nil {
 		t.Errorf("closed with %v", err)
@@ -168,11 +230,11 @@ func TestWorkIsCalledWhenItAsks(t *testing.T) {
 	}
 	const alarm = 20 * time.Millisecond
 	turns := 0
-	l.Run(func() time.Duration {
+	l.Run(func() Sleep {
 		if turns++; l.Now() >= alarm {
 			l.Stop()
 		}
-		return alarm
+		return Sleep{Until: alarm}
 	})
 	if turns > 3 {
 		t.Errorf("the loop took %d turns to wait for one alarm", turns)
@@ -181,7 +243,7 @@ func TestWorkIsCalledWhenItAsks(t *testing.T) {
 
 func TestIdleStrangersCannotLockOthersOut(t *testing.T) {
 	ln := listen(t)
-	go Accept(ln, slog.New(slog.DiscardHandler), func(nc net.Conn) {
+	go Accept(ln, slog.New(slog.DiscardHandler), func(nc *Socket) {
 		defer nc.Close()
 		io.CopyN(nc, nc, 1)
 	})
@@ -196,5 +258,44 @@ func TestIdleStrangersCannotLockOthersOut(t *testing.T) {
 	newest.Write([]byte{1})
 	if _, err := newest.Read(make([]byte, 1)); err != nil {
 		t.Errorf("the newest stranger was not served: %v", err)
+	}
+}
+
+func TestWhatTLSReadAheadIsNotLost(t *testing.T) {
+	client, _ := connectTLS(t, start(t), func(client, server *tls.Conn) {
+		client.Write([]byte("?\n"))
+		server.Read(make([]byte, 1))
+	})
+	if _, err := client.Read(make([]byte, 1)); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestACorruptRecordClosesTheConnection(t *testing.T) {
+	client, e := connectTLS(t, start(t), func(_, _ *tls.Conn) {})
+	client.NetConn().Write([]byte("this is not a TLS record"))
+	if err := <-e.closed; err == nil {
+		t.Error("closed without an error")
+	}
+}
+
+func TestConnectionsWrittenTogetherKeepTheirOwnBytes(t *testing.T) {
+	l := start(t)
+	var clients sync.WaitGroup
+	for i := range 8 {
+		client, e := connectTLS(t, l, func(_, _ *tls.Conn) {})
+		clients.Go(func() { checkEcho(t, client, e, 1<<20+i) })
+	}
+	clients.Wait()
+}
+
+func TestABufferShrinksOnlyOnceItIsIdle(t *testing.T) {
+	b := buffer{data: make([]byte, 1<<20)}
+	b.take(1<<20 - 1)
+	if b.trim(); cap(b.data) != 1<<20 {
+		t.Error("a buffer in use was given back")
+	}
+	if b.trim(); cap(b.data) > smallBuffer || b.len() != 1 {
+		t.Errorf("an idle buffer has %d of %d bytes, want 1 of few", b.len(), cap(b.data))
 	}
 }

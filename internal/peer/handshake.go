@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"example.com/muster/internal/loop"
 	"example.com/muster/internal/roster"
 )
 
@@ -43,7 +44,7 @@ type proof struct {
 
 // connect dials a peer listener, and returns a connection ready for TLS.
 func (t *Transport) connect(addr string) (*tls.Conn, error) {
-	nc, err := net.DialTimeout("tcp", addr, connectTimeout)
+	nc, err := loop.Dial(addr, connectTimeout)
 	if err != nil {
 		return nil, err
 	}
@@ -53,8 +54,7 @@ func (t *Transport) connect(addr string) (*tls.Conn, error) {
 // prepare starts the handshake's clock, and asks the kernel to watch for
 // silence. The options fail only on a socket that is already dead, which the
 // handshake will report.
-func prepare(nc net.Conn) net.Conn {
-	tcp := nc.(*net.TCPConn)
+func prepare(tcp *loop.Socket) *loop.Socket {
 	tcp.SetDeadline(time.Now().Add(handshakeTimeout))
 	tcp.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: idleProbe, Interval: time.Second})
 	if raw, err := tcp.SyscallConn(); err == nil {
@@ -62,7 +62,7 @@ func prepare(nc net.Conn) net.Conn {
 			unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(silenceTimeout.Milliseconds()))
 		})
 	}
-	return nc
+	return tcp
 }
 
 // handshake learns who is on conn and, unless id is nil, tells them who we are.

@@ -81,7 +81,7 @@ func startNode(t *testing.T, f *fleet.Config, group, slot int) *node {
 	n.ln, n.self = listen(t, "127.0.0.1:0")
 	n.self.Slot = slot
 	n.Transport = New(l, Config{Group: group, TLS: credentials.PeerTLS(), Identify: f.Identify, Log: slog.New(slog.DiscardHandler)}, n)
-	go l.Run(func() time.Duration { return l.Now() + time.Hour })
+	go l.Run(func() loop.Sleep { return loop.Sleep{Until: time.Hour} })
 	t.Cleanup(n.kill)
 	n.reincarnate()
 	go n.Serve(n.ln)
@@ -297,7 +297,7 @@ func TestProbeTakesOnlyRefusalOrAnotherProcessAsEvidence(t *testing.T) {
 	closed, refusing := listen(t, "127.0.0.1:0")
 	_, frozen := listen(t, "127.0.0.1:0")
 	rude, hangingUp := listen(t, "127.0.0.1:0")
-	go loop.Accept(rude, nil, func(nc net.Conn) { nc.Close() })
+	go loop.Accept(rude, nil, func(nc *loop.Socket) { nc.Close() })
 	otherGroup, otherFleet := startNode(t, f, 1, 1), startNode(t, newFleet(t), 0, 1)
 	closed.Close()
 	_, port, _ := net.SplitHostPort(refusing.Bound)

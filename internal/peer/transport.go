@@ -120,7 +120,7 @@ func (t *Transport) Become(self roster.Process, key ed25519.PrivateKey) {
 // connection as proof that the voter is gone, so ln must be open from before
 // the voter's first message until it has stopped for good.
 func (t *Transport) Serve(ln net.Listener) {
-	loop.Accept(ln, t.cfg.Log, func(nc net.Conn) {
+	loop.Accept(ln, t.cfg.Log, func(nc *loop.Socket) {
 		id := t.id.Load()
 		conn := tls.Server(prepare(nc), t.cfg.TLS)
 		found, err := t.handshake(conn, listener, id)
@@ -171,7 +171,7 @@ func (t *Transport) adopt(id *identity, p proof, dialed *address) *link {
 		t.makeRoom(p.from.Slot)
 	}
 	l := &link{t: t, from: p.from, rank: p.rank, dialed: dialed, heard: t.loop.Now()}
-	t.loop.Adopt(p.conn, func(c *loop.Conn) loop.Handler {
+	t.loop.Adopt(p.conn, loop.Urgent, func(c *loop.Conn) loop.Handler {
 		l.conn = c
 		return l
 	})

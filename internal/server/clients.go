@@ -38,7 +38,7 @@ func (s *server) newClients() *resp.Service {
 
 func (s *server) serveClients(ln net.Listener) {
 	config := s.credentials.ServerTLS()
-	loop.Accept(ln, s.log, func(nc net.Conn) {
+	loop.Accept(ln, s.log, func(nc *loop.Socket) {
 		conn := net.Conn(nc)
 		if s.needTLS {
 			if conn = secure(nc, config); conn == nil {
@@ -68,7 +68,7 @@ func secure(nc net.Conn, config *tls.Config) net.Conn {
 // admit serves a client if there is room, or if room can be made at the cost
 // of one that has given no password.
 func (s *server) admit(conn net.Conn) {
-	s.loop.Adopt(conn, func(c *loop.Conn) loop.Handler {
+	s.loop.Adopt(conn, loop.Patient, func(c *loop.Conn) loop.Handler {
 		full := s.clients.Len() >= s.cfg.MaxClients && !s.clients.DropStranger()
 		handler := s.clients.Accept(c)
 		if full {

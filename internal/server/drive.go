@@ -3,6 +3,7 @@ package server
 import (
 	"time"
 
+	"example.com/muster/internal/loop"
 	"example.com/muster/internal/roster"
 	"example.com/muster/internal/voter"
 )
@@ -13,7 +14,7 @@ const partingTime = 50 * time.Millisecond
 
 // work ends each turn of the loop: it lets the voter act on what has arrived,
 // and does what the voter asks.
-func (s *server) work() (wake time.Duration) {
+func (s *server) work() loop.Sleep {
 	now := s.loop.Now()
 	effects := s.voter.Work(now)
 	s.peers.Become(s.voter.Self(), s.voter.Key())
@@ -28,25 +29,27 @@ func (s *server) work() (wake time.Duration) {
 		s.peers.Probe(p)
 	}
 	s.announce()
+	s.headroom.adjust(now)
 	if s.voter.Stopped() {
-		return s.part(now)
+		return loop.Sleep{Until: s.part(now)}
 	}
-	return effects.Wake
+	return loop.Sleep{Until: effects.Wake}
 }
 
 // start runs a disk job, and later hands it back to the voter.
 func (s *server) start(job *voter.Job) {
-	go func() {
-		began := s.loop.Now()
-		err := job.Run()
-		took := s.loop.Now() - began
-		s.loop.Post(func() {
-			if !job.Background {
-				s.timings.syncs.observe(took.Seconds(), 1)
-			}
-			s.voter.Finished(s.loop.Now(), job, err)
-		})
-	}()
+	finish := func(err error) { s.voter.Finished(s.loop.Now(), job, err) }
+	if job.Background {
+		go func() {
+			err := job.Run()
+			s.loop.Post(func() { finish(err) })
+		}()
+		return
+	}
+	s.loop.Errand(job.Run, func(took time.Duration, err error) {
+		s.timings.syncs.observe(took.Seconds(), 1)
+		finish(err)
+	})
 }
 
 func (s *server) resign() {

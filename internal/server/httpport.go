@@ -39,7 +39,7 @@ func (s *server) serveHTTP(ln net.Listener) {
 	defer web.SetKeepAlivesEnabled(false)
 	go web.Serve(sorted)
 	config := s.credentials.ServerTLS()
-	loop.Accept(ln, s.log, func(nc net.Conn) { sorted.sort(nc, config) })
+	loop.Accept(ln, s.log, func(nc *loop.Socket) { sorted.sort(nc, config) })
 }
 
 // A sortedListener yields connections whose protocol is known.

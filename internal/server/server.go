@@ -56,11 +56,12 @@ type server struct {
 	gossip *routes.Gossip
 
 	// These belong to the loop.
-	voter   *voter.Voter
-	peers   *peer.Transport
-	clients *resp.Service
-	timings timings
-	exitAt  time.Duration // zero until the voter has stopped
+	voter    *voter.Voter
+	peers    *peer.Transport
+	clients  *resp.Service
+	timings  timings
+	headroom headroom
+	exitAt   time.Duration // zero until the voter has stopped
 
 	questions chan struct{} // a token for each that HTTP has put to the loop
 	lastView  atomic.Pointer[view]
@@ -95,6 +96,7 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	}
 
+	limitThreads()
 	running, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
 	go s.gossip.Run(running)

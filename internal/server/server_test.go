@@ -161,3 +161,21 @@ func TestSnapshotsRestInProportionToTheirSteps(t *testing.T) {
 		}
 	}
 }
+
+func TestHeadroomFollowsTheRateOfGarbage(t *testing.T) {
+	const mib = 1 << 20
+	for _, c := range []struct {
+		name          string
+		live, garbage uint64
+		want          int
+	}{
+		{"empty", 2 * mib, 0, 75},
+		{"usual load", 36 * mib, 2 * mib, leastPercent},
+		{"peak", 64 * mib, 300 * mib, 200},
+		{"a million sessions at peak", 1200 * mib, 360 * mib, 30},
+	} {
+		if got := gcPercent(c.live, c.garbage); got != c.want {
+			t.Errorf("%s: GOGC is %d, want %d", c.name, got, c.want)
+		}
+	}
+}

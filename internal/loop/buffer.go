@@ -1,0 +1,49 @@
+package loop
+
+import "time"
+
+const (
+	// smallBuffer is the size that a connection may keep however idle it is.
+	smallBuffer = 8 << 10
+	// trimEvery is how often larger buffers must show that they are needed.
+	trimEvery = 500 * time.Millisecond
+)
+
+// A buffer is a queue of bytes. It keeps its memory while it is well used,
+// since growing it again for each batch would cost more than filling it.
+type buffer struct {
+	data []byte // append to this
+	head int    // how much of data has been taken
+	peak int    // the longest that data has been since the last trim
+}
+
+func (b *buffer) len() int      { return len(b.data) - b.head }
+func (b *buffer) bytes() []byte { return b.data[b.head:] }
+
+// take removes n bytes from the front.
+func (b *buffer) take(n int) {
+	b.peak = max(b.peak, len(b.data))
+	if b.head += n; b.head >= b.len() {
+		b.data, b.head = b.data[:copy(b.data, b.bytes())], 0
+	}
+}
+
+// trim gives back memory that has been mostly idle since the last call.
+func (b *buffer) trim() {
+	if cap(b.data) > max(smallBuffer, 4*b.peak, 4*len(b.data)) {
+		b.data, b.head = append([]byte(nil), b.bytes()...), 0
+	}
+	b.peak = 0
+}
+
+func (l *Loop) trimBuffers(now time.Duration) {
+	if now-l.trimmed < trimEvery {
+		return
+	}
+	l.trimmed = now
+	for _, c := range l.conns {
+		c.in.trim()
+		c.out.trim()
+		c.socket.unsent.trim()
+	}
+}

@@ -1,0 +1,119 @@
+package loop
+
+import (
+	"errors"
+	"runtime"
+	"testing"
+	"time"
+)
+
+// makeBusy keeps the loop turning until it holds on to its thread.
+func makeBusy(l *Loop) {
+	runtime.GOMAXPROCS(max(2, runtime.GOMAXPROCS(0)))
+	for busy := false; !busy; {
+		on(l, func() { busy = l.poller.parking == nil })
+	}
+}
+
+func TestALoopGoesBackToParkingWhenQuiet(t *testing.T) {
+	l := start(t)
+	client, _ := connect(t, l)
+	makeBusy(l)
+	runtime.GC() // must be able to stop the world
+	ping(t, client)
+	for parked := false; !parked; {
+		time.Sleep(period)
+		on(l, func() { parked = l.poller.parking != nil })
+	}
+	ping(t, client)
+}
+
+func TestADozingLoopWakesOnlyForUrgentInput(t *testing.T) {
+	l := startWith(t, Sleep{Until: time.Hour, Doze: true})
+	patient, _ := connect(t, l)
+	urgent, socket := accepted(t)
+	adoptEcho(l, socket, Urgent)
+	makeBusy(l)
+	on(l, func() { l.poller.periodEnd = time.Hour })
+	time.Sleep(100 * time.Millisecond) // for that turn to end
+
+	patient.Write([]byte("\n"))
+	patient.SetReadDeadline(time.Now().Add(100 * time.Millisecond))
+	if n, _ := patient.Read(make([]byte, 1)); n > 0 {
+		t.Fatal("patient input woke the loop")
+	}
+	ping(t, urgent)
+	patient.SetReadDeadline(time.Now().Add(time.Minute))
+	if _, err := patient.Read(make([]byte, 1)); err != nil {
+		t.Fatalf("patient input was left out of the next turn: %v", err)
+	}
+}
+
+func TestAStuckErrandDoesNotStopTheLoop(t *testing.T) {
+	l := start(t)
+	client, _ := connect(t, l)
+	for _, prepare := range []func(*Loop){func(*Loop) {}, makeBusy} {
+		prepare(l)
+		begun, release, result := make(chan struct{}), make(chan error), make(chan error, 1)
+		on(l, func() {
+			l.errands.typical = 0
+			l.Errand(func() error { close(begun); return <-release }, func(_ time.Duration, err error) { result <- err })
+		})
+		<-begun
+		ping(t, client)
+		want := errors.New("at last")
+		release <- want
+		if got := <-result; got != want {
+			t.Errorf("the errand ended with %v", got)
+		}
+	}
+}
+
+// Errands that end just as the standby wakes must leave exactly one goroutine
+// in charge, which the race detector checks through the unguarded counter.
+func TestTheLoopHasOneOwnerThroughTakeOvers(t *testing.T) {
+	l := start(t)
+	client, _ := connect(t, l)
+	const errands = 200
+	finished, all := 0, make(chan struct{})
+	var next func(time.Duration, error)
+	next = func(time.Duration, error) {
+		if finished++; finished == errands {
+			close(all)
+			return
+		}
+		l.errands.typical = 0
+		length := patience - time.Millisecond + time.Duration(finished)*10*time.Microsecond
+		l.Errand(func() error { time.Sleep(length); return nil }, next)
+	}
+	l.Post(func() { next(0, nil) })
+	for {
+		select {
+		case <-all:
+			return
+		default:
+			ping(t, client)
+		}
+	}
+}
+
+func TestWorkSeesTheInputThatArrivedDuringAStall(t *testing.T) {
+	l, err := New()
+	if err != nil {
+		t.Fatal(err)
+	}
+	client, socket := accepted(t)
+	e := &echo{closed: make(chan error, 1)}
+	l.Adopt(socket, Urgent, func(c *Conn) Handler { e.conn = c; return e })
+	l.Post(func() {
+		client.Write([]byte("heartbeat\n"))
+		time.Sleep(2 * staleTurn)
+	})
+	l.Run(func() Sleep {
+		if e.mostUnsent == 0 {
+			t.Error("work ran before the heartbeat was read")
+		}
+		l.Stop()
+		return Sleep{}
+	})
+}

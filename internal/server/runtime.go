@@ -1,0 +1,70 @@
+package server
+
+import (
+	"os"
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+	"time"
+)
+
+// A voter has one busy goroutine. The other threads are for an append, a
+// snapshot and the collector. Go's default of one for each core has every
+// collection wake them all, in each of the voters that share the machine.
+const threads = 4
+
+// limitThreads applies threads, unless the operator has set GOMAXPROCS. With
+// few cores it allows one more than those, since a busy loop holds its own.
+func limitThreads() {
+	if os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(min(threads, runtime.GOMAXPROCS(0)+1))
+	}
+}
+
+const (
+	// collectEvery is the time between collections that headroom aims for.
+	collectEvery = time.Second
+	// Headroom is at least this share of the live heap, and at most the greater
+	// of the live heap and mostHeadroom.
+	leastPercent  = 25
+	leastHeadroom = 3 << 20
+	mostHeadroom  = 128 << 20
+	// Go scales this least heap size by GOGC too.
+	runtimeLeastHeap = 4 << 20
+)
+
+// headroom sets how much garbage may pile up between collections from how fast
+// it is made. No fixed GOGC suits both a voter at its usual load, one of
+// dozens on a machine, and a voter at its peak, which makes a hundred times
+// the garbage around the same sessions.
+type headroom struct {
+	checked   time.Duration
+	allocated uint64
+	percent   int
+}
+
+// adjust does nothing more than once a period, or if the operator has set GOGC.
+// It has no timer of its own, since that would wake an idle process.
+func (h *headroom) adjust(now time.Duration) {
+	elapsed := now - h.checked
+	if elapsed < collectEvery {
+		return
+	}
+	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}}
+	metrics.Read(samples)
+	allocated, live := samples[0].Value.Uint64(), samples[1].Value.Uint64()
+	percent := gcPercent(live, uint64(float64(allocated-h.allocated)*float64(collectEvery)/float64(elapsed)))
+	h.checked, h.allocated = now, allocated
+	// Each change stops the world, so small ones are not made.
+	if (4*percent > 5*h.percent || 5*percent < 4*h.percent) && os.Getenv("GOGC") == "" {
+		h.percent = percent
+		debug.SetGCPercent(percent)
+	}
+}
+
+// gcPercent returns the GOGC for a live heap that makes so much garbage in a period.
+func gcPercent(live, garbage uint64) int {
+	live = max(live, runtimeLeastHeap)
+	room := min(max(garbage, leastHeadroom), max(live, mostHeadroom))
+	return max(leastPercent, int(100*room/live))
+}
