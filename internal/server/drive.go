@@ -33,7 +33,7 @@ func (s *server) work() loop.Sleep {
 	if s.voter.Stopped() {
 		return loop.Sleep{Until: s.part(now)}
 	}
-	return loop.Sleep{Until: effects.Wake}
+	return loop.Sleep{Until: effects.Wake, Doze: effects.Paced}
 }
 
 // start runs a disk job, and later hands it back to the voter.
