@@ -101,9 +101,9 @@ func (p Printer) groupTable(groups []*Group) {
 }
 
 func (p Printer) groupMap(groups []*Group) {
-	p.printf("     ")
+	p.printf("  ")
 	for column := range groupsARow {
-		p.printf("  %s", p.paint("2", fmt.Sprintf("+%-4d", column)))
+		p.printf("%s", p.paint("2", fmt.Sprintf("%7s", fmt.Sprint("+", column))))
 	}
 	for i, g := range groups {
 		if i%groupsARow == 0 {

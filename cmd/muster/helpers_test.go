@@ -1,0 +1,155 @@
+package main_test
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"example.com/muster/client"
+	"example.com/muster/internal/admin"
+	"example.com/muster/internal/rig"
+)
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func wantText(t *testing.T, got string, wants ...string) {
+	t.Helper()
+	for _, want := range wants {
+		if !strings.Contains(got, want) {
+			t.Fatalf("want %q in:\n%s", want, got)
+		}
+	}
+}
+
+// mustFail runs a subcommand that must fail, and say this.
+func mustFail(t *testing.T, f *rig.Fleet, want, subcommand string, args ...string) {
+	t.Helper()
+	out, err := f.Run(subcommand, args...)
+	if err == nil {
+		t.Fatalf("muster %s succeeded:\n%s", subcommand, out)
+	}
+	wantText(t, out, want)
+}
+
+// follow runs the last command that some output suggests.
+func follow(t *testing.T, f *rig.Fleet, output string) string {
+	t.Helper()
+	_, line, _ := strings.Cut(output[strings.LastIndex(output, "  muster "):], "muster ")
+	line, _, _ = strings.Cut(line, "\n")
+	out, err := exec.Command(f.Binary, strings.Fields(line)...).CombinedOutput()
+	if err != nil {
+		t.Fatalf("muster %s: %v\n%s", line, err, out)
+	}
+	return string(out)
+}
+
+func status(t *testing.T, f *rig.Fleet) (r admin.Report) {
+	t.Helper()
+	must(t, json.Unmarshal([]byte(f.MustRun("status", "--json")), &r))
+	return r
+}
+
+// awaitStatus waits until `muster status` says all these things, and returns what it said.
+func awaitStatus(f *rig.Fleet, wants ...string) (out string) {
+	f.Await("the status", func() error {
+		out = f.MustRun("status")
+		for _, want := range wants {
+			if !strings.Contains(out, want) {
+				return fmt.Errorf("want %q in:\n%s", want, out)
+			}
+		}
+		return nil
+	})
+	return out
+}
+
+// A daemon is a subcommand that runs until it is told to stop.
+type daemon struct {
+	*exec.Cmd
+	t      *testing.T
+	f      *rig.Fleet
+	output string // a file
+}
+
+func startDaemon(t *testing.T, f *rig.Fleet, args ...string) *daemon {
+	t.Helper()
+	d := &daemon{Cmd: exec.Command(f.Binary, args...), t: t, f: f, output: filepath.Join(t.TempDir(), "output")}
+	file, err := os.Create(d.output)
+	must(t, err)
+	defer file.Close()
+	d.Stdout, d.Stderr = file, file
+	must(t, rig.Spawn(d.Cmd))
+	t.Cleanup(func() {
+		if d.ProcessState == nil {
+			d.stop(syscall.SIGTERM)
+		}
+	})
+	return d
+}
+
+// await waits until the daemon has printed some text, and returns all that it has.
+func (d *daemon) await(want string) (out string) {
+	d.t.Helper()
+	d.f.Await("the output", func() error {
+		text, err := os.ReadFile(d.output)
+		if out = string(text); err == nil && !strings.Contains(out, want) {
+			return fmt.Errorf("want %q in:\n%s", want, out)
+		}
+		return err
+	})
+	return out
+}
+
+func (d *daemon) stop(signal syscall.Signal) {
+	d.t.Helper()
+	must(d.t, d.Process.Signal(signal))
+	if err := d.Wait(); err != nil && signal != syscall.SIGKILL {
+		d.t.Errorf("%v:\n%s", err, d.await(""))
+	}
+}
+
+// witnesses is enough sessions to have some in each of a test's groups.
+const witnesses = 32
+
+func eachWitness(t *testing.T, f *rig.Fleet, do func(context.Context, *client.Store[[]byte], string) error) {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), f.Patience)
+	defer cancel()
+	addrs := []string{}
+	for _, g := range status(t, f).Groups {
+		addrs = append(addrs, g.Slots[0].Addr)
+	}
+	c, err := client.Dial(ctx, client.Options{Addrs: addrs})
+	must(t, err)
+	defer c.Close()
+	for i := range witnesses {
+		must(t, do(ctx, client.Bytes(c), fmt.Sprint("witness-", i)))
+	}
+}
+
+func writeWitnesses(t *testing.T, f *rig.Fleet) {
+	t.Helper()
+	eachWitness(t, f, func(ctx context.Context, s *client.Store[[]byte], key string) error {
+		_, err := s.Create(ctx, key, "test", []byte(key))
+		return err
+	})
+}
+
+func readWitnesses(t *testing.T, f *rig.Fleet) {
+	t.Helper()
+	eachWitness(t, f, func(ctx context.Context, s *client.Store[[]byte], key string) error {
+		_, err := s.Get(ctx, key)
+		return err
+	})
+}

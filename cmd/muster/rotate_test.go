@@ -1,0 +1,159 @@
+package main_test
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"example.com/muster/client"
+	"example.com/muster/internal/fleet"
+	"example.com/muster/internal/rig"
+	"example.com/muster/internal/rig/rigtest"
+)
+
+// hosts is a fleet on five hosts, each with its own copy of the folder.
+type hosts struct {
+	*rig.Fleet
+	t    *testing.T
+	dirs []string
+}
+
+func startHosts(t *testing.T) *hosts {
+	h := &hosts{Fleet: rigtest.New(t, rig.Options{}), t: t}
+	names := []string{"127.0.0.2", "127.0.0.3", "127.0.0.4", "127.0.0.5", "127.0.0.6"}
+	port := strconv.Itoa(h.Home(0, 0).Port)
+	must(t, os.RemoveAll(h.Config.Dir))
+	mustFail(t, h.Fleet, "--allow-crowding", "init", "--groups", "1", "--hosts", strings.Join(names[:4], ","))
+	h.MustRun("init", "--groups", "1", "--base-port", port, "--hosts", strings.Join(names, ","), "--client-tls", "required", "--client-password", "required")
+	var err error
+	h.Config, err = fleet.Load(h.Config.Dir)
+	must(t, err)
+	for _, name := range names {
+		dir := filepath.Join(h.Root, name)
+		must(t, os.CopyFS(dir, os.DirFS(h.Config.Dir)))
+		must(t, os.RemoveAll(filepath.Join(dir, "operator")))
+		h.dirs = append(h.dirs, dir)
+		startDaemon(t, h.Fleet, "up", "--dir", dir, "--host", name)
+	}
+	h.MustRun("form")
+	return h
+}
+
+// deliver copies the credentials as an operator might: in place, and in no special order.
+func (h *hosts) deliver(dirs ...string) {
+	for _, dir := range dirs {
+		must(h.t, exec.Command("cp", "-r", filepath.Join(h.Config.Dir, "credentials"), dir).Run())
+	}
+}
+
+// restart kills a voter, so that it and its peers must shake hands afresh.
+func (h *hosts) restart(slot int) {
+	must(h.t, syscall.Kill(status(h.t, h.Fleet).Groups[0].Slots[slot].PID, syscall.SIGKILL))
+	h.MustRun("status", "--wait", h.Patience.String())
+}
+
+// clientOptions reads what an operator would give to a client now.
+func (h *hosts) clientOptions() client.Options {
+	trust, err := os.ReadFile(h.Config.TrustPath())
+	must(h.t, err)
+	passwords, err := os.ReadFile(h.Config.PasswordsPath())
+	must(h.t, err)
+	roots := x509.NewCertPool()
+	roots.AppendCertsFromPEM(trust)
+	lines := strings.Fields(string(passwords))
+	return client.Options{Addrs: h.Config.Voters[0], TLS: &tls.Config{RootCAs: roots}, Password: lines[len(lines)-1]}
+}
+
+// counter is a load that makes new connections for every write.
+type counter struct {
+	mu       sync.Mutex // held for each write
+	options  client.Options
+	count    int
+	err      error
+	patience time.Duration
+}
+
+func (c *counter) run(ctx context.Context) {
+	for ; ctx.Err() == nil; time.Sleep(time.Millisecond) {
+		c.mu.Lock()
+		if c.err == nil {
+			c.err = c.increment(c.options)
+		}
+		c.mu.Unlock()
+	}
+}
+
+func (c *counter) increment(options client.Options) error {
+	ctx, cancel := context.WithTimeout(context.Background(), c.patience)
+	defer cancel()
+	conn, err := client.Dial(ctx, options)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	store := client.JSON[int](conn)
+	s, err := store.Get(ctx, "counter")
+	switch {
+	case c.count == 0 && errors.Is(err, client.ErrNotFound):
+		_, err = store.Create(ctx, "counter", "test", 1)
+	case err == nil && s.Value != c.count:
+		err = fmt.Errorf("read %d after %d writes", s.Value, c.count)
+	case err == nil:
+		_, err = store.Update(ctx, "counter", s.Fence, c.count+1)
+	}
+	c.count++
+	return err
+}
+
+// use insists that the load is unharmed, and goes on with other credentials.
+func (c *counter) use(t *testing.T, options client.Options) {
+	t.Helper()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	must(t, c.err)
+	must(t, c.increment(c.options))
+	c.options = options
+}
+
+func TestRotationUnderLoad(t *testing.T) {
+	t.Parallel()
+	h := startHosts(t)
+	first := h.clientOptions()
+	load := &counter{options: first, patience: h.Patience}
+	ctx, stop := context.WithCancel(t.Context())
+	var running sync.WaitGroup
+	running.Go(func() { load.run(ctx) })
+	defer running.Wait()
+	defer stop()
+
+	for i, line := range []string{"certificates", "authority begin", "authority switch", "authority finish", "password begin", "password finish"} {
+		step := strings.Fields(line)
+		h.MustRun("rotate", step...)
+		h.deliver(h.dirs[:2]...)
+		mustFail(t, h.Fleet, "does not hold this folder's credentials", "rotate", step...)
+		h.restart(i % fleet.Slots)
+		h.deliver(h.dirs[2:]...)
+		load.use(t, h.clientOptions())
+	}
+	load.use(t, h.clientOptions())
+
+	oldTrust, oldPassword := h.clientOptions(), h.clientOptions()
+	oldTrust.TLS, oldPassword.Password = first.TLS, first.Password
+	for what, options := range map[string]client.Options{"authority": oldTrust, "password": oldPassword} {
+		if conn, err := client.Dial(t.Context(), options); err == nil {
+			conn.Close()
+			t.Errorf("the old %s still works", what)
+		}
+	}
+}

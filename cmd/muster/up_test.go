@@ -1,0 +1,104 @@
+package main_test
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"strconv"
+	"syscall"
+	"testing"
+
+	"example.com/muster/internal/fleet"
+	"example.com/muster/internal/rig"
+	"example.com/muster/internal/rig/rigtest"
+)
+
+// newUp returns a rig whose folder does not exist yet, and the command that makes and runs it.
+func newUp(t *testing.T, groups int) (*rig.Fleet, func() *daemon) {
+	f := rigtest.New(t, rig.Options{Groups: groups})
+	must(t, os.RemoveAll(f.Config.Dir))
+	return f, func() *daemon {
+		return startDaemon(t, f, "up", "--dir", f.Config.Dir, "--groups", strconv.Itoa(groups), "--base-port", strconv.Itoa(f.Home(0, 0).Port))
+	}
+}
+
+func TestUpKeepsVotersRunningAndBringsBackTheData(t *testing.T) {
+	t.Parallel()
+	f, start := newUp(t, 2)
+	up := start()
+	wantText(t, up.await("Ctrl-C stops"), "Ready: 2 groups serving", "redis-cli -c")
+	writeWitnesses(t, f)
+	mustFail(t, f, "If this fleet is running already", "up")
+	mustFail(t, f, "a fleet of 2 groups", "up", "--groups", "3")
+
+	must(t, syscall.Kill(status(t, f).Groups[1].Slots[1].PID, syscall.SIGKILL))
+	up.await("g1-s1 ended (killed); restarting it")
+	f.MustRun("status", "--wait", f.Patience.String())
+
+	for _, signal := range []syscall.Signal{syscall.SIGINT, syscall.SIGKILL} {
+		up.stop(signal)
+		awaitStatus(f, "10 voters on 127.0.0.1 are not running")
+		up = start()
+		up.await("Ready")
+		readWitnesses(t, f)
+	}
+}
+
+func TestEmptiedGroupIsNeverFormedAgain(t *testing.T) {
+	t.Parallel()
+	f, start := newUp(t, 1)
+	up := start()
+	up.await("Ready")
+	up.stop(syscall.SIGINT)
+	must(t, os.RemoveAll(filepath.Join(f.Config.Dir, "data")))
+
+	up = start()
+	up.await("it was formed, and now all five of its disks are empty")
+	mustFail(t, f, "formed only once", "form")
+	plan := follow(t, f, awaitStatus(f, "emptied"))
+	wantText(t, plan, "Could be lost: every session")
+	follow(t, f, plan)
+	up.await("Ready")
+}
+
+func TestFormIsSafeToRepeatEvenWithoutItsRecord(t *testing.T) {
+	t.Parallel()
+	f := rigtest.New(t, rig.Options{})
+	voters := f.Boot()[0]
+	writeWitnesses(t, f)
+	era := status(t, f).Groups[0].Era
+	must(t, os.Remove(filepath.Join(f.Config.Dir, "formed")))
+	f.MustRun("form")
+	if now := status(t, f).Groups[0].Era; now != era {
+		t.Errorf("the era went from %d to %d", era, now)
+	}
+
+	// One disk with data among four empty ones must stop it too.
+	rig.Kill(voters...)
+	must(t, os.Remove(filepath.Join(f.Config.Dir, "formed")))
+	for _, p := range voters[:4] {
+		f.Wipe(p.Data)
+	}
+	for _, p := range voters {
+		p.Restart()
+	}
+	awaitStatus(f, "latched")
+	mustFail(t, f, "muster recover", "form", "--timeout", "3s")
+	follow(t, f, f.MustRun("recover", "--group", "0"))
+	readWitnesses(t, f)
+}
+
+func TestUpNamesThePortInUse(t *testing.T) {
+	t.Parallel()
+	f := rigtest.New(t, rig.Options{})
+	taken := fleet.PeerAddr(f.Config.Addr(0, 3))
+	listener, err := net.Listen("tcp", taken)
+	must(t, err)
+	defer listener.Close()
+	mustFail(t, f, fmt.Sprintf("%s is in use, and g0-s3 needs it", taken), "up")
+	if _, err := os.Stat(f.Config.DataDir(0, 0)); !errors.Is(err, os.ErrNotExist) {
+		t.Errorf("a voter was started: %v", err)
+	}
+}

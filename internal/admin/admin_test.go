@@ -1,0 +1,127 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"example.com/muster/internal/fleet"
+	"example.com/muster/internal/roster"
+	"example.com/muster/internal/server"
+	"example.com/muster/internal/voter"
+)
+
+var homes = [fleet.Slots]string{"db0:7000", "db1:7000", "db2:7000", "db3:7000", "db4:7000"}
+
+// healthy returns the answers of a group led by slot 0.
+func healthy() (answers []answer) {
+	r := &roster.Roster{Era: 1}
+	for slot, addr := range homes {
+		s := &server.Status{PID: 100 + slot}
+		s.Slot, s.Era, s.Applied, s.Roster, s.State, s.Role = slot, 1, 10, r, voter.Serving, voter.Follower
+		s.Self = roster.Process{Slot: slot, Addr: addr, Boot: roster.BootKey{1, byte(slot)}}
+		s.Credentials.Expires = time.Now().Add(2 * expiryWarning)
+		r.Seats[slot].Voter = roster.Holder{Process: s.Self, Generation: 1}
+		answers = append(answers, answer{addr: addr, status: s})
+	}
+	answers[0].status.Role = voter.Leader
+	return answers
+}
+
+func fail(a *answer, err error) { a.status, a.err = nil, &unreachableError{a.addr, err} }
+
+// text returns what `muster status` prints for groups that answer so.
+func text(t *testing.T, groups ...[]answer) string {
+	var judged []*Group
+	for number, answers := range groups {
+		judged = append(judged, judge(number, homes, answers))
+	}
+	r, err := NewClient(&fleet.Config{Dir: fleet.DefaultDir, Name: "fleet-test", Groups: len(groups)}).report(judged)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var b strings.Builder
+	Printer{Writer: &b}.Report(r)
+	return b.String()
+}
+
+func TestDeadHostIsOneProblem(t *testing.T) {
+	groups := make([][]answer, 22)
+	for i := range groups {
+		groups[i] = healthy()
+		fail(&groups[i][3], context.DeadlineExceeded)
+	}
+	fail(&groups[11][4], syscall.ECONNREFUSED)
+	const want = `Every group is serving, but not every voter.
+fleet-test: 22 of 22 groups serving, 87 of 110 voters, 0 sessions
+
+       +0     +1     +2     +3     +4     +5     +6     +7     +8     +9
+    0  L..x.  L..x.  L..x.  L..x.  L..x.  L..x.  L..x.  L..x.  L..x.  L..x.
+   10  L..x.  L..xx  L..x.  L..x.  L..x.  L..x.  L..x.  L..x.  L..x.  L..x.
+   20  L..x.  L..x.
+
+L leader   . follower   x down
+
+* 22 voters on db3 do not answer (groups 0, 1, 2, 3, 4, 5 and 16 more).
+  Look at that host and its network. For one group's details:
+    muster status --group G
+
+* Group 11: slot 4 is down: nothing is running at db4:7000.
+  Start it, on its own disk or an empty one:
+    muster serve --group 11 --slot 4
+`
+	if got := text(t, groups...); got != want {
+		t.Errorf("got:\n%s\nwant:\n%s", got, want)
+	}
+}
+
+// A leader that was frozen and replaced says that it leads, until it hears otherwise.
+func TestSupersededProcessIsNotBelieved(t *testing.T) {
+	answers, old := healthy(), healthy()[0]
+	old.status.Applied = 5
+	answers[1].status.Role = voter.Leader
+	answers[1].status.Roster.Seats[0].Voter.Boot = roster.BootKey{2}
+	answers[0] = old
+	if g := judge(0, homes, answers); g.Slots[0].Condition.Serving() || g.Health != Degraded {
+		t.Errorf("slot 0 is %s in a %s group", g.Slots[0].Condition, g.Health)
+	}
+}
+
+func TestCertificateAboutToExpire(t *testing.T) {
+	answers := healthy()
+	answers[2].status.Credentials.Expires = time.Now().Add(expiryWarning / 2)
+	if got := text(t, answers); !strings.Contains(got, "certificate of slot 2 expires") || !strings.Contains(got, "muster rotate certificates") {
+		t.Errorf("got:\n%s", got)
+	}
+}
+
+func TestLoadMergesHistogramsAndSurvivesRestarts(t *testing.T) {
+	var m meter
+	sample := func(second int64, counts ...[]uint64) *Sample {
+		answers := healthy()
+		for slot, c := range counts {
+			answers[slot].status.Counters.Writes = c[0] + c[1] + c[2]
+			answers[slot].status.WriteLatency = server.Histogram{Bounds: []float64{0.01, 0.02}, Counts: c}
+		}
+		return m.sample(&Report{At: time.Unix(second, 0), Groups: []*Group{judge(0, homes, answers)}})
+	}
+	if s := sample(0, []uint64{0, 500, 0}, []uint64{0, 0, 0}, []uint64{9, 9, 9}); s != nil {
+		t.Errorf("the first report gave %+v", s)
+	}
+	// Of 1,000 new writes 20 are slow, all on slot 1. Slot 2 has restarted.
+	s := sample(2, []uint64{980, 500, 0}, []uint64{0, 20, 0}, []uint64{1, 0, 0})
+	if s.Writes != 500 || math.Abs(s.P99-15) > 0.01 {
+		t.Errorf("got %+v, want 500 writes a second and 15 ms", s)
+	}
+}
+
+func TestManyErrorsAreCutShort(t *testing.T) {
+	err := forEach(make([]int, 400), func(int) error { return fmt.Errorf("no") })
+	if want := strings.Repeat("no\n", errorsShown) + "and 395 more"; err.Error() != want {
+		t.Errorf("got %q", err)
+	}
+}
