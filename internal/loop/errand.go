@@ -10,10 +10,12 @@ const (
 	// patience is how long the loop may be away on an errand before another
 	// goroutine takes over.
 	patience = 5 * time.Millisecond
-	// quickErrand is the longest that errands may take, on average, for the
-	// loop to go on running them itself.
-	quickErrand = time.Millisecond
-	// errandMemory is roughly how many errands that average covers.
+	// The loop runs errands itself only while they are this quick on average,
+	// and it has this little work of its own between one and the next. With
+	// more, it gains by doing that work while another thread waits.
+	quickErrand = 3 * time.Millisecond
+	littleWork  = 750 * time.Microsecond
+	// errandMemory is roughly how many errands those averages cover.
 	errandMemory = 8
 )
 
@@ -30,8 +32,11 @@ type errand struct {
 
 type errands struct {
 	next    errand // to run after this turn; zero if none
-	typical time.Duration
 	standby *standby
+
+	typical     time.Duration // the length of an errand
+	typicalWork time.Duration // the loop's own work between two
+	work        time.Duration // since the last one began
 
 	// away holds a new odd number during each errand. Whoever makes it even
 	// owns the loop.
@@ -53,12 +58,19 @@ func newStandby() (*standby, error) {
 // Errand calls run once this turn's output has been written, and then done on
 // the loop. Run may overlap later turns, so it must not touch their state.
 func (l *Loop) Errand(run func() error, done func(took time.Duration, err error)) {
-	e := errand{run, done}
-	if l.errands.next.run == nil && (l.errands.typical <= quickErrand || trialInline) && !trialHandOff {
-		l.errands.next = e
+	e, es := errand{run, done}, &l.errands
+	es.typicalWork, es.work = blend(es.typicalWork, min(es.work, 2*littleWork)), 0
+	if es.next.run == nil && (es.typical <= quickErrand && es.typicalWork <= littleWork || trialInline) && !trialHandOff {
+		es.next = e
 		return
 	}
 	go func() { l.Post(l.perform(e)) }()
+}
+
+// blend moves an average toward a sample. Callers cap their samples, so that
+// one hiccup changes no decision.
+func blend(average, sample time.Duration) time.Duration {
+	return average + (sample-average)/errandMemory
 }
 
 // perform runs e, and returns what remains to be done on the loop.
@@ -67,7 +79,7 @@ func (l *Loop) perform(e errand) (finish func()) {
 	err := e.run()
 	took := l.Now() - start
 	return func() {
-		l.errands.typical += (min(took, 2*patience) - l.errands.typical) / errandMemory
+		l.errands.typical = blend(l.errands.typical, min(took, 2*quickErrand))
 		e.done(took, err)
 	}
 }

@@ -111,11 +111,13 @@ func (l *Loop) takeTurns() {
 		if len(l.owed) > 0 {
 			sleep = Sleep{}
 		}
-		if l.gather(sleep) > staleTurn {
+		woke := l.gather(sleep)
+		if l.Now()-woke > staleTurn {
 			l.gather(Sleep{})
 		}
 		sleep = l.work()
 		l.flush()
+		l.errands.work += l.Now() - woke
 		if !l.runErrand() {
 			return
 		}
@@ -123,12 +125,12 @@ func (l *Loop) takeTurns() {
 	l.shutDown()
 }
 
-// gather waits as asked, makes every callback that is due, and returns how
-// long those took.
-func (l *Loop) gather(sleep Sleep) time.Duration {
+// gather waits as asked, makes every callback that is due, and returns when
+// the wait ended.
+func (l *Loop) gather(sleep Sleep) (woke time.Duration) {
 	events, rung := l.poller.wait(sleep)
-	start := l.Now()
-	l.trimBuffers(start)
+	woke = l.Now()
+	l.trimBuffers(woke)
 	for _, e := range events {
 		if c := l.conns[e.Fd]; c != nil {
 			c.ready(e.Events)
@@ -141,7 +143,7 @@ func (l *Loop) gather(sleep Sleep) time.Duration {
 		l.mu.Unlock()
 	}
 	l.payOwed()
-	return l.Now() - start
+	return woke
 }
 
 // later has f called in the next turn, which then begins at once.

@@ -56,7 +56,7 @@ func TestAStuckErrandDoesNotStopTheLoop(t *testing.T) {
 		prepare(l)
 		begun, release, result := make(chan struct{}), make(chan error), make(chan error, 1)
 		on(l, func() {
-			l.errands.typical = 0
+			l.errands.typical, l.errands.typicalWork = 0, 0
 			l.Errand(func() error { close(begun); return <-release }, func(_ time.Duration, err error) { result <- err })
 		})
 		<-begun
@@ -82,7 +82,7 @@ func TestTheLoopHasOneOwnerThroughTakeOvers(t *testing.T) {
 			close(all)
 			return
 		}
-		l.errands.typical = 0
+		l.errands.typical, l.errands.typicalWork = 0, 0
 		length := patience - time.Millisecond + time.Duration(finished)*10*time.Microsecond
 		l.Errand(func() error { time.Sleep(length); return nil }, next)
 	}
