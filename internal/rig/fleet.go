@@ -16,6 +16,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"time"
 
@@ -45,6 +46,7 @@ type Options struct {
 	Groups   int    // default 1
 	Settings fleet.Settings
 	Env      []string      // added to each voter's environment
+	Wrapper  []string      // a command that runs each voter's, by exec
 	Patience time.Duration // how long a wait may take
 	// Network, if set, puts the voters on its first five hosts, not on loopback.
 	Network *Network
@@ -162,7 +164,8 @@ func (f *Fleet) Start(place Place) *Process {
 	voter := fleet.Voter{Group: place.Group, Slot: place.Slot}
 	f.starts[voter]++
 	p := &Process{Place: place, Name: fmt.Sprintf("%v.%d", voter, f.starts[voter]), fleet: f, exited: make(chan struct{})}
-	p.cmd = exec.Command(f.Binary, append([]string{"serve", "--dir", f.Config.Dir}, place.Flags()...)...)
+	command := slices.Concat(f.Wrapper, []string{f.Binary, "serve", "--dir", f.Config.Dir}, place.Flags())
+	p.cmd = exec.Command(command[0], command[1:]...)
 	p.cmd.Env = append(os.Environ(), f.Env...)
 	from := localSpawner()
 	if f.Network != nil {

@@ -1,0 +1,194 @@
+package test
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"net/http"
+	"os/exec"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+	"github.com/redis/rueidis"
+
+	"example.com/muster/internal/fleet"
+	"example.com/muster/internal/rig"
+	"example.com/muster/internal/rig/rigtest"
+)
+
+// A stockClient sends one command, with its key second, and returns the reply as text.
+type stockClient func(ctx context.Context, words ...string) (string, error)
+
+func goRedis(protocol int) func(*testing.T, []string) stockClient {
+	return func(t *testing.T, addrs []string) stockClient {
+		client := redis.NewClusterClient(&redis.ClusterOptions{Addrs: addrs, Protocol: protocol})
+		t.Cleanup(func() { client.Close() })
+		return func(ctx context.Context, words ...string) (string, error) {
+			var args []any
+			for _, word := range words {
+				args = append(args, word)
+			}
+			reply, err := client.Do(ctx, args...).Result()
+			return fmt.Sprint(reply), err
+		}
+	}
+}
+
+func newRueidis(t *testing.T, addrs []string) stockClient {
+	client, err := rueidis.NewClient(rueidis.ClientOption{InitAddress: addrs, DisableCache: true})
+	must(t, err)
+	t.Cleanup(client.Close)
+	return func(ctx context.Context, words ...string) (string, error) {
+		reply, err := client.Do(ctx, client.B().Arbitrary(words[0]).Keys(words[1]).Args(words[2:]...).Build()).ToAny()
+		return fmt.Sprint(reply), err
+	}
+}
+
+// The test only repeats a command that failed. Finding the new leader is left
+// to the client, with its default settings.
+func TestStockClientsFollowAFailover(t *testing.T) {
+	for name, connect := range map[string]func(*testing.T, []string) stockClient{
+		"go-redis RESP2": goRedis(2), "go-redis RESP3": goRedis(3), "rueidis": newRueidis,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := rigtest.New(t, rig.Options{Groups: 2})
+			voters := f.Boot()
+			homes := f.Config.Peers(0)
+			client := connect(t, homes[:])
+			do := func(words ...string) (reply string) {
+				f.Await(strings.Join(words, " "), func() (err error) {
+					reply, err = client(t.Context(), words...)
+					return err
+				})
+				return reply
+			}
+			createAll := func() (replies []string) {
+				for i := range 20 {
+					replies = append(replies, do("SESSION.CREATE", fmt.Sprint("ue:", i), "smf-1", "attached", "ID", "once"))
+				}
+				return replies
+			}
+
+			first := createAll()
+			do("SET", "plain", "before")
+			f.Leader(voters[0]...).Kill()
+			f.Leader(voters[1]...).Term()
+			if again := createAll(); !slices.Equal(first, again) {
+				t.Errorf("repeated writes got %v, and at first %v", again, first)
+			}
+			expectText(t, do("SESSION.GET", "ue:7"), "attached", "smf-1")
+			expectText(t, do("GET", "plain"), "before")
+		})
+	}
+}
+
+func TestAPipelineKeepsItsOrderAcrossGroups(t *testing.T) {
+	t.Parallel()
+	f := rigtest.New(t, rig.Options{Groups: 3})
+	f.Boot()
+	client := newLedger(t, f).client
+	// Each try has keys of its own: an election may leave a plain write in doubt.
+	try := 0
+	f.Await("a pipeline is answered in full", func() error {
+		try++
+		pipeline := client.Pipeline()
+		var counts []*redis.IntCmd
+		for i := range 3000 {
+			counts = append(counts, pipeline.Incr(t.Context(), fmt.Sprint(try, ":", i%30)))
+		}
+		if _, err := pipeline.Exec(t.Context()); err != nil {
+			return err
+		}
+		for i, count := range counts {
+			if want := int64(i/30 + 1); count.Val() != want {
+				t.Fatalf("command %d of the pipeline got %d, want %d", i, count.Val(), want)
+			}
+		}
+		return nil
+	})
+}
+
+func run(t *testing.T, program string, args ...string) string {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	out, err := exec.CommandContext(ctx, program, args...).CombinedOutput()
+	if err != nil {
+		t.Fatalf("%s %q: %v\n%s", program, args, err, out)
+	}
+	return string(out)
+}
+
+func TestRedisTools(t *testing.T) {
+	t.Parallel()
+	cli, benchmark := rigtest.Need(t, "redis-cli", "redis-tools"), rigtest.Need(t, "redis-benchmark", "redis-tools")
+	f := rigtest.New(t, rig.Options{Groups: 3})
+	follower := f.Followers(f.Boot()[0]...)[0]
+	port := strconv.Itoa(follower.Port)
+
+	for i := range 10 {
+		key := fmt.Sprint("ue:", i)
+		f.Await("redis-cli creates and reads "+key, func() error {
+			run(t, cli, "-c", "-p", port, "SESSION.CREATE", key, "smf-1", "attached", "ID", "once")
+			return says(run(t, cli, "-c", "-p", port, "SESSION.GET", key), "attached", "smf-1")
+		})
+	}
+
+	// redis-benchmark counts errors as operations, so see that the keys are there.
+	leaderPort := strconv.Itoa(f.Leader(f.Processes()[:fleet.Slots]...).Port)
+	out := run(t, benchmark, "--cluster", "-p", leaderPort, "-t", "set,get", "-n", "3000", "-r", "1000", "-c", "12", "-q")
+	expectText(t, out, "3 master nodes", "SET:", "GET:", "requests per second")
+	if keys, err := newLedger(t, f).client.DBSize(t.Context()).Result(); err != nil || keys < 500 {
+		t.Errorf("the benchmark left %d keys, %v", keys, err)
+	}
+}
+
+func TestTLSAndPasswords(t *testing.T) {
+	t.Parallel()
+	f := rigtest.New(t, rig.Options{Settings: fleet.Settings{ClientTLS: "required", ClientPassword: "required"}})
+	leader := f.Leader(f.Boot()[0]...)
+	trust, err := f.Config.DialTLS()
+	must(t, err)
+	password, err := f.Config.Password()
+	must(t, err)
+	strangers, err := rigtest.New(t, rig.Options{}).Config.DialTLS()
+	must(t, err)
+
+	for _, c := range []struct {
+		name     string
+		trust    *tls.Config
+		password string
+		want     string
+	}{
+		{"no TLS", nil, password, "TLS"},
+		{"another fleet's authority", strangers, password, "certificate"},
+		{"no password", trust, "", "NOAUTH"},
+		{"a wrong password", trust, "guess", "WRONGPASS"},
+	} {
+		client := redis.NewClient(&redis.Options{Addr: leader.Addr(), TLSConfig: c.trust, Password: c.password, MaxRetries: -1})
+		if err := client.Set(t.Context(), "secret", "stolen", 0).Err(); err == nil || !strings.Contains(err.Error(), c.want) {
+			t.Errorf("with %s, a write got %v; want an error with %q", c.name, err, c.want)
+		}
+		client.Close()
+	}
+
+	client := redis.NewClusterClient(&redis.ClusterOptions{Addrs: []string{leader.Addr()}, TLSConfig: trust, Password: password})
+	defer client.Close()
+	f.Await("a client with both finds that nothing was written", func() error {
+		return says(fmt.Sprint(client.Get(t.Context(), "secret").Err()), redis.Nil.Error())
+	})
+
+	for path, open := range map[string]bool{"/livez": true, "/readyz": true, "/v1/status": false, "/metrics": false} {
+		response, err := http.Get("http://" + fleet.HTTPAddr(leader.Addr()) + path)
+		must(t, err)
+		response.Body.Close()
+		if denied := response.StatusCode/100 == 4; denied == open {
+			t.Errorf("%s without TLS or a password: %s", path, response.Status)
+		}
+	}
+}

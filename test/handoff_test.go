@@ -1,0 +1,220 @@
+package test
+
+import (
+	"bytes"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"example.com/muster/internal/fleet"
+	"example.com/muster/internal/rig"
+	"example.com/muster/internal/rig/rigtest"
+)
+
+// These follow the table of handoffs in docs/design.md, row by row.
+
+// Row 1: the current seal, and an incumbent that is silent or resigning.
+
+func TestARestartedVoterRejoins(t *testing.T) {
+	g := newGroup(t, fleet.Settings{})
+	for _, stop := range []func(*rig.Process){(*rig.Process).Kill, (*rig.Process).Term} {
+		for _, pick := range []func() *rig.Process{g.follower, func() *rig.Process { return g.Leader(g.voters...) }} {
+			old := pick()
+			before := g.status(old)
+			stop(old)
+			g.save(5)
+			g.restart(old)
+			g.expectWhole()
+			if after := g.status(g.voters[old.Slot]); after.Era == before.Era && after.Generation <= before.Generation {
+				t.Errorf("generation %d came back as %d", before.Generation, after.Generation)
+			}
+		}
+	}
+}
+
+func TestAMovedVoterRejoinsAndCounts(t *testing.T) {
+	g := newGroup(t, fleet.Settings{})
+	old := g.Leader(g.voters...)
+	old.Term()
+	moved := g.start(g.Beside(old.Place))
+	g.expectWhole()
+
+	rig.Kill(g.others(moved)[:2]...)
+	g.save(5)
+	g.verify()
+}
+
+func TestABackupOfTheLastIncarnationCatchesUp(t *testing.T) {
+	g := newGroup(t, fleet.Settings{})
+	old := g.follower()
+	backup := old.Backup()
+	g.save(20)
+	old.Kill()
+	g.Restore(old.Data, backup)
+	g.restart(old)
+	g.expectWhole()
+}
+
+func TestAFrozenVoterThatWasReplacedIsRefusedOnWaking(t *testing.T) {
+	g := newGroup(t, fleet.Settings{})
+	old := g.Leader(g.voters...)
+	old.Pause()
+	g.start(g.Beside(old.Place).On(old.Backup()))
+	g.expectWhole()
+
+	old.Resume()
+	g.expectRefused(old, "superseded")
+	g.expectWhole()
+}
+
+// Row 2: the current seal, and an incumbent that answers.
+
+func TestACopyBesideItsOriginalIsRefusedEvenOnceTheOriginalDies(t *testing.T) {
+	for name, copyOf := range map[string]func(*group, *rig.Process) string{
+		"copied":      func(_ *group, p *rig.Process) string { return p.Backup() },
+		"hard-linked": func(g *group, p *rig.Process) string { return g.HardLink(p.Data) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			g := newGroup(t, fleet.Settings{})
+			original := g.follower()
+			copied := g.Start(g.Beside(original.Place).On(copyOf(g, original)))
+			g.AwaitState(rig.Refused, copied)
+			g.expectWhole()
+
+			original.Kill()
+			g.expectRefused(copied, "superseded")
+			g.restart(original)
+			g.expectWhole()
+		})
+	}
+}
+
+func TestASecondProcessInOneDirectoryIsRefusedAndHarmless(t *testing.T) {
+	g := newGroup(t, fleet.Settings{})
+	first := g.Leader(g.voters...)
+	second := g.Start(g.Beside(first.Place))
+	g.expectRefused(second, "alive")
+	g.save(5)
+
+	second.Kill()
+	g.restart(g.voters...)
+	g.expectWhole()
+}
+
+// Row 3: storage that is superseded, or someone else's.
+
+func TestWrongStorageIsRefusedAndLeftAsItWas(t *testing.T) {
+	for _, c := range []struct {
+		name, reason string
+		storage      func(g *group) string
+	}{
+		{"superseded", "superseded", func(g *group) string { return g.supersededBackup(0) }},
+		{"another slot's", "another slot", func(g *group) string { return g.voters[1].Backup() }},
+		{"another group's", "another slot, group", func(g *group) string { return g.Processes()[fleet.Slots].Backup() }},
+		{"another fleet's", "or fleet", func(g *group) string { return rigtest.New(g.t, rig.Options{}).Boot()[0][0].Backup() }},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			t.Parallel()
+			f := rigtest.New(t, rig.Options{Groups: 2})
+			g := &group{Fleet: f, t: t, voters: f.Boot()[0], ledger: newLedger(t, f)}
+			g.save(20)
+			storage := c.storage(g)
+			before := g.Copy(storage)
+			g.voters[0].Kill()
+			claimant := g.start(g.voters[0].On(storage))
+			g.expectRefused(claimant, c.reason)
+			expectFilesKept(t, before, storage)
+
+			// Row 6: an operator's replace.
+			g.must(g.Replace(claimant))
+			g.expectWhole()
+		})
+	}
+}
+
+func expectFilesKept(t *testing.T, before, after string) {
+	t.Helper()
+	must(t, fs.WalkDir(os.DirFS(before), ".", func(name string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		was, _ := os.ReadFile(filepath.Join(before, name))
+		is, err := os.ReadFile(filepath.Join(after, name))
+		if !bytes.Equal(was, is) {
+			t.Errorf("%s was changed", name)
+		}
+		return err
+	}))
+}
+
+func TestAFleetMayOptInToRebuildingSupersededStorage(t *testing.T) {
+	g := newGroup(t, fleet.Settings{SupersededStorage: "rebuild"})
+	backup := g.supersededBackup(0)
+	g.save(20)
+	incumbent := g.voters[0]
+	claimant := g.start(g.Beside(incumbent.Place).On(backup))
+	g.expectRefused(claimant, "alive")
+
+	incumbent.Kill()
+	g.expectWhole()
+}
+
+// Row 4: empty or damaged storage, and an incumbent that is silent or resigning.
+
+func TestAnEmptyOrDamagedDiskIsRebuilt(t *testing.T) {
+	for name, harm := range map[string]func(*group, *rig.Process){
+		"wiped after a crash":    func(g *group, p *rig.Process) { p.Kill(); g.Wipe(p.Data) },
+		"wiped after a shutdown": func(g *group, p *rig.Process) { p.Term(); g.Wipe(p.Data) },
+		"damaged":                func(g *group, p *rig.Process) { p.Kill(); g.Corrupt(p.Data, rand.New(rand.NewPCG(1, 1))) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			g := newGroup(t, fleet.Settings{})
+			old := g.Leader(g.voters...)
+			harm(g, old)
+			g.restart(old)
+			g.expectWhole()
+
+			// The rebuilt disk is as good as any: with it, one more may be empty.
+			rig.Kill(g.voters...)
+			g.Wipe(g.voters[(old.Slot+1)%fleet.Slots].Data)
+			g.restart(g.voters...)
+			g.expectWhole()
+		})
+	}
+}
+
+// Row 5: empty storage, and an incumbent that answers. Then row 6: replace.
+
+func TestAHealthyVoterGivesWayOnlyToReplace(t *testing.T) {
+	for role, pick := range map[string]func(*group) *rig.Process{
+		"follower": (*group).follower,
+		"leader":   func(g *group) *rig.Process { return g.Leader(g.voters...) },
+	} {
+		t.Run(role, func(t *testing.T) {
+			g := newGroup(t, fleet.Settings{})
+			old := pick(g)
+			claimant := g.start(g.Beside(old.Place).On(g.EmptyDir()))
+			g.expectRefused(claimant, "alive")
+
+			underLoad(t, g.Fleet, func() { g.must(g.Replace(claimant)) })
+			g.expectWhole()
+			g.expectRefused(old, "superseded")
+		})
+	}
+}
+
+func TestReplaceNeedsTheOperatorsKey(t *testing.T) {
+	g := newGroup(t, fleet.Settings{})
+	claimant := g.Start(g.Beside(g.voters[0].Place).On(g.EmptyDir()))
+	g.AwaitState(rig.Refused, claimant)
+
+	stranger := rigtest.New(t, rig.Options{})
+	g.Overwrite(filepath.Join(g.Config.Dir, "operator"), filepath.Join(stranger.Config.Dir, "operator"))
+	if err := g.Replace(claimant); err == nil {
+		t.Fatal("another fleet's operator replaced a voter")
+	}
+	g.must(rig.NoneReady(claimant)())
+	g.expectWhole()
+}

@@ -1,0 +1,241 @@
+package test
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+	"github.com/redis/go-redis/v9/logging"
+
+	"example.com/muster/internal/drill/check"
+	"example.com/muster/internal/drill/record"
+	"example.com/muster/internal/drill/report"
+	"example.com/muster/internal/drill/witness"
+	"example.com/muster/internal/fleet"
+	"example.com/muster/internal/rig"
+	"example.com/muster/internal/rig/rigtest"
+)
+
+// aWhile is how long a test watches for something that must not happen. It
+// outlasts every timer after which a claimant could be let in.
+const aWhile = 4 * time.Second
+
+func init() { logging.Disable() }
+
+// A group is a fleet of one group, and a client that remembers what was saved.
+type group struct {
+	*rig.Fleet
+	*ledger
+	t      *testing.T
+	voters []*rig.Process // by slot
+}
+
+// newGroup returns a serving group that already holds some sessions.
+func newGroup(t *testing.T, settings fleet.Settings) *group {
+	t.Helper()
+	t.Parallel()
+	f := rigtest.New(t, rig.Options{Settings: settings})
+	g := &group{Fleet: f, t: t, voters: f.Boot()[0], ledger: newLedger(t, f)}
+	g.save(20)
+	return g
+}
+
+func (g *group) follower() *rig.Process { return g.Followers(g.voters...)[0] }
+
+func (g *group) others(some ...*rig.Process) []*rig.Process {
+	return slices.DeleteFunc(slices.Clone(g.voters), func(p *rig.Process) bool { return slices.Contains(some, p) })
+}
+
+// start starts the process that is meant to hold its slot from now on.
+func (g *group) start(place rig.Place) *rig.Process {
+	g.voters[place.Slot] = g.Start(place)
+	return g.voters[place.Slot]
+}
+
+// restart kills processes together, if they run, and starts others in their places.
+func (g *group) restart(processes ...*rig.Process) {
+	rig.Kill(processes...)
+	for _, p := range slices.Clone(processes) {
+		g.start(p.Place)
+	}
+}
+
+// supersededBackup returns a backup of a voter that has been restarted since.
+func (g *group) supersededBackup(slot int) string {
+	backup := g.voters[slot].Backup()
+	g.restart(g.voters[slot])
+	g.AwaitReady(g.voters...)
+	return backup
+}
+
+// expectWhole insists on five ready voters that take writes and have lost none.
+func (g *group) expectWhole() {
+	g.t.Helper()
+	g.AwaitReady(g.voters...)
+	g.save(5)
+	g.verify()
+}
+
+// expectRefused insists that a process gets refused, says why, and stays so.
+func (g *group) expectRefused(p *rig.Process, reason string) {
+	g.t.Helper()
+	g.Await(p.Name+" is refused, and says "+reason, func() error {
+		if p.Ready() == nil {
+			g.t.Fatalf("%v is ready", p)
+		}
+		if status := g.status(p); status.State != rig.Refused || !strings.Contains(status.Reason, reason) {
+			return fmt.Errorf("it is %v", status)
+		}
+		return nil
+	})
+	g.Await("its log says what to do", func() error { return says(p.Log(), "muster replace") })
+	g.expectNoService(p)
+}
+
+// expectNoService insists that for a while processes are not ready, and answer no read.
+func (g *group) expectNoService(processes ...*rig.Process) {
+	g.t.Helper()
+	var clients []*redis.Client
+	for _, p := range processes {
+		clients = append(clients, direct(g.t, p))
+	}
+	g.Throughout(aWhile, "none serves", func() error {
+		for _, client := range clients {
+			if err := client.Do(g.t.Context(), "SESSION.GET", "session:0").Err(); err == nil || err == redis.Nil {
+				return fmt.Errorf("%s answered a read", client.Options().Addr)
+			}
+		}
+		return rig.NoneReady(processes...)()
+	})
+}
+
+// status is the zero Status while a process is not yet listening.
+func (g *group) status(p *rig.Process) rig.Status {
+	status, _ := p.Status()
+	return status
+}
+
+func (g *group) must(err error) {
+	g.t.Helper()
+	must(g.t, err)
+}
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func expectText(t *testing.T, text string, wanted ...string) {
+	t.Helper()
+	must(t, says(text, wanted...))
+}
+
+func says(text string, wanted ...string) error {
+	for _, want := range wanted {
+		if !strings.Contains(text, want) {
+			return fmt.Errorf("no %q in:\n%s", want, text)
+		}
+	}
+	return nil
+}
+
+// direct returns a client of one process, which never tries again.
+func direct(t *testing.T, p *rig.Process) *redis.Client {
+	client := redis.NewClient(&redis.Options{Addr: p.Addr(), MaxRetries: -1, DialerRetries: 1})
+	t.Cleanup(func() { client.Close() })
+	return client
+}
+
+// A ledger saves sessions through a stock cluster client, and can check that all are there.
+type ledger struct {
+	fleet    *rig.Fleet
+	t        *testing.T
+	client   *redis.ClusterClient
+	versions []int64
+}
+
+func newLedger(t *testing.T, f *rig.Fleet) *ledger {
+	homes := f.Config.Peers(0)
+	client := redis.NewClusterClient(&redis.ClusterOptions{Addrs: homes[:]})
+	t.Cleanup(func() { client.Close() })
+	return &ledger{fleet: f, t: t, client: client}
+}
+
+// do repeats a command until the store answers it. A write must carry an ID.
+func (l *ledger) do(args ...any) *redis.Cmd {
+	l.t.Helper()
+	var cmd *redis.Cmd
+	l.fleet.Await(fmt.Sprintf("%v %v is answered", args[0], args[1]), func() error {
+		cmd = l.client.Do(l.t.Context(), args...)
+		err := cmd.Err()
+		if err == nil || err == redis.Nil || redis.HasErrorPrefix(err, "EXISTS") || redis.HasErrorPrefix(err, "FENCED") {
+			return nil
+		}
+		l.client.ReloadState(l.t.Context())
+		return err
+	})
+	return cmd
+}
+
+func (l *ledger) save(sessions int) {
+	l.t.Helper()
+	for range sessions {
+		key := fmt.Sprint("session:", len(l.versions))
+		reply, err := l.do("SESSION.CREATE", key, "smf-1", "value of "+key, "ID", "first").Int64Slice()
+		must(l.t, err)
+		l.versions = append(l.versions, reply[0])
+	}
+}
+
+func (l *ledger) verify() {
+	l.t.Helper()
+	for i, version := range l.versions {
+		key := fmt.Sprint("session:", i)
+		if reply, err := l.do("SESSION.GET", key).Slice(); err != nil || reply[0] != "value of "+key || reply[1] != version {
+			l.t.Fatalf("%s was saved with version %d, but reads as %v, %v", key, version, reply, err)
+		}
+	}
+}
+
+// underLoad runs faults while a drill's clients work, and checks their record.
+func underLoad(t *testing.T, f *rig.Fleet, faults func()) {
+	t.Helper()
+	path := filepath.Join(f.Root, "record.jsonl.gz")
+	log, err := record.NewWriter(path, record.Header{Groups: f.Groups})
+	must(t, err)
+	w, err := witness.New(f.Config, log, witness.Options{Rate: 1000, Clients: 8, ValueBytes: 1024})
+	must(t, err)
+	defer w.Close()
+
+	var clients sync.WaitGroup
+	loading, stop := context.WithCancel(t.Context())
+	defer stop()
+	clients.Go(func() { w.Load(loading) })
+	for v := range f.Config.All() {
+		clients.Go(func() { w.Watch(loading, f.Config.Addr(v.Group, v.Slot), v.Group, 100*time.Millisecond) })
+	}
+	time.Sleep(time.Second)
+	faults()
+	time.Sleep(time.Second)
+	stop()
+	clients.Wait()
+
+	reading, cancel := context.WithTimeout(t.Context(), f.Patience)
+	defer cancel()
+	w.ReadBack(reading)
+	must(t, log.Close())
+	r, err := record.Read(path)
+	must(t, err)
+	if verdict := check.Records([]*record.Record{r}, f.Patience); verdict.Result != check.Held {
+		report.Print(t.Output(), verdict)
+		t.FailNow()
+	}
+}
