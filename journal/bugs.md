@@ -5,3 +5,4 @@ Each has a regression test.
 - A claimant that could not read or fill its data directory made a new subdirectory at every attempt, without bound. Found in review; `TestClaimantLeavesNothingBehindWhileItsDiskFails`.
 - routes: a new leader's rumour died unheard when its four neighbours were down (`TestAWaveOfElectionsWhileAFifthOfTheFleetIsDown`).
 - routes: after a partition, a voter whose predecessors were all on the far side kept a stale map until its next slow repair (`TestRepairMendsAPartition`).
+- A go-redis client that forgot TLS saw only `EOF`: it ignores errors to its greeting, so the voter's one "needs TLS" reply was spent on `HELLO`. The voter now answers the whole greeting. (`test.TestTLSAndPasswords`)

@@ -3,8 +3,10 @@ package server
 import (
 	"crypto/tls"
 	"errors"
+	"io"
 	"math"
 	"net"
+	"strings"
 	"syscall"
 	"time"
 
@@ -19,6 +21,8 @@ const (
 	// storage, peers, HTTP, and handshakes in progress on all three ports.
 	reservedFiles    = 1024
 	handshakeTimeout = 10 * time.Second
+	// longestGreeting is how many commands a client library may send on connecting.
+	longestGreeting = 7
 
 	tooManyClients = "-ERR max number of clients reached: share connections, or raise the voter's --max-clients and its limit on open files\r\n"
 	tlsRequired    = "-ERR this voter needs TLS: connect with it, and trust credentials/ca.pem from the fleet's folder\r\n"
@@ -59,7 +63,10 @@ func secure(nc net.Conn, config *tls.Config) net.Conn {
 		return conn
 	}
 	if errors.As(err, new(tls.RecordHeaderError)) {
-		nc.Write([]byte(tlsRequired))
+		// Libraries ignore errors to their greetings, and would report only
+		// the hang-up. So there is one for each of those, and one to be seen.
+		io.WriteString(nc, strings.Repeat(tlsRequired, longestGreeting+1))
+		io.CopyN(io.Discard, nc, 64<<10)
 	}
 	nc.Close()
 	return nil
