@@ -164,7 +164,7 @@ type ledger struct {
 
 func newLedger(t *testing.T, f *rig.Fleet) *ledger {
 	homes := f.Config.Peers(0)
-	client := redis.NewClusterClient(&redis.ClusterOptions{Addrs: homes[:]})
+	client := redis.NewClusterClient(&redis.ClusterOptions{Addrs: homes[:], ReadTimeout: 2 * time.Second, MaxRedirects: 1})
 	t.Cleanup(func() { client.Close() })
 	return &ledger{fleet: f, t: t, client: client}
 }

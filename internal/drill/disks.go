@@ -85,7 +85,7 @@ func (s *stage) swapStopped(g group) {
 func (s *stage) overwrite(g group) {
 	p := s.victim(g)
 	backup := p.Backup()
-	s.linger()
+	s.work(g)
 	s.mark(record.Fault, "overwrite the files of %v in place", p)
 	s.Overwrite(p.Data, backup)
 	s.linger()
@@ -146,6 +146,7 @@ func (s *stage) supersededBackup(p *rig.Process) (next *rig.Process, backup stri
 	backup = p.Backup()
 	s.mark(record.Note, "back up %v", p)
 	s.restartInTurn(p)
+	s.awaitWrites(s.groups[p.Group])
 	return s.groups[p.Group][p.Slot], backup
 }
 

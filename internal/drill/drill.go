@@ -166,7 +166,6 @@ func (s *stage) open(d Drill) {
 		s.watch(p, watchPace(s.opts.Groups))
 	}
 	s.Started = s.watchClosely
-	s.linger()
 }
 
 func (s *stage) play(scene scene) {
@@ -177,8 +176,11 @@ func (s *stage) play(scene scene) {
 	g := s.groups[s.random.IntN(len(s.groups))]
 	s.mark(record.Scene, "%s", scene.title)
 	s.AwaitReady(g...)
+	s.awaitWrites(g)
+	s.sleep(s.opts.Linger / 3)
 	scene.play(s, g)
 	s.tidy()
+	s.awaitWrites(g)
 }
 
 // readBack gives a fleet that is still recovering time to answer.

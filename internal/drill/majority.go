@@ -37,7 +37,7 @@ func (s *stage) restartMajority(g group, restarted, stale int) {
 	for _, p := range victims[:stale] {
 		backups = append(backups, p.Backup())
 	}
-	s.linger()
+	s.work(g)
 	survivors := s.loseMajority(g, victims)
 	for i, backup := range backups {
 		s.mark(record.Fault, "roll back the directory of %v", victims[i])
@@ -79,8 +79,7 @@ func (s *stage) outvote(g group) {
 	ab, c, de := drawn[:2], drawn[2], drawn[3:]
 	backup := c.Backup()
 	s.kill(de...)
-	s.AwaitReady(drawn[:3]...)
-	s.linger() // writes are saved on A, B and C alone
+	s.work(g) // writes are saved on A, B and C alone
 	s.kill(drawn[:3]...)
 	s.mark(record.Fault, "roll back the directory of %v", c)
 	s.Restore(c.Data, backup)
@@ -110,7 +109,10 @@ func (s *stage) frozenOriginals(g group) {
 func (s *stage) cutOffOriginals(g group) {
 	originals := s.any(3, g)
 	s.isolate(originals)
-	s.copyMajority(g, originals, s.elsewhere, s.heal)
+	s.copyMajority(g, originals, s.elsewhere, func() {
+		s.awaitWrites(g)
+		s.heal()
+	})
 }
 
 // copyMajority starts copies of three originals that have gone silent. With the

@@ -232,7 +232,27 @@ func (s *stage) tidy() {
 	s.Sweep()
 }
 
-// linger lets the load run for a while.
+// awaitWrites waits until the load has had some writes saved in a group. A
+// client may take a while to find a new leader, and a fault that comes before it
+// has would have nothing to lose.
+func (s *stage) awaitWrites(g group) {
+	number := g[0].Group
+	enough := s.witness.Saved(number) + int64(s.opts.Clients) + 1 // the rest may have been sent already
+	s.Await("the load's writes are saved", func() error {
+		if missing := enough - s.witness.Saved(number); missing > 0 {
+			return fmt.Errorf("group %d is %d short", number, missing)
+		}
+		return nil
+	})
+}
+
+// work is linger for a group that should be serving.
+func (s *stage) work(g group) {
+	s.awaitWrites(g)
+	s.linger()
+}
+
+// linger leaves things as they are for a while.
 func (s *stage) linger() { s.sleep(s.opts.Linger) }
 
 func (s *stage) sleep(d time.Duration) {

@@ -35,7 +35,7 @@ func tenures(probes []*record.Probe) []*Tenure {
 		}
 		t.firstAnswered, t.lastAsked = min(t.firstAnswered, p.Until), max(t.lastAsked, p.From)
 		if last[p.To] != t {
-			t.Ready = append(t.Ready, p.Span)
+			t.Ready = append(t.Ready, record.Span{From: p.Until})
 		}
 		t.Ready[len(t.Ready)-1].Until = p.Until
 		last[p.To] = t

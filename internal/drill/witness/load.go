@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -26,6 +27,7 @@ const (
 type group struct {
 	number int
 	tag    string
+	saved  atomic.Int64 // writes of the steady load
 
 	mu  sync.Mutex
 	hot [hotSessions]struct {
@@ -111,12 +113,18 @@ func (w *Witness) Load(ctx context.Context) {
 		clients.Go(func() {
 			for due := time.Now(); sleep(ctx, time.Until(due)); {
 				due = time.Now().Add(time.Duration(2 * interval * random.Float64()))
-				w.settle(ctx, w.anyCall(w.pick(g, random), random))
+				c := w.anyCall(w.pick(g, random), random)
+				if w.settle(ctx, c); c.Command.Writes() && c.reply.Outcome == record.OK {
+					g.saved.Add(1)
+				}
 			}
 		})
 	}
 	clients.Wait()
 }
+
+// Saved returns how many of the load's writes a group has saved.
+func (w *Witness) Saved(group int) int64 { return w.groups[group].saved.Load() }
 
 // ReadBack reads every session that the witness has used, trying until ctx
 // ends. Call it once the rest has stopped.
