@@ -1,12 +1,16 @@
 package session
 
-import "time"
+import (
+	"runtime"
+	"time"
+)
 
 // Bounds on the work of one Advance. What is left over is hidden from reads
-// and writes until a later call removes it.
+// and writes until a later call gets to it.
 const (
 	expiriesPerAdvance = 1024
 	forgetsPerAdvance  = 4096
+	reclaimsPerAdvance = 4096
 )
 
 // Store is the state of one group.
@@ -49,6 +53,8 @@ func (s *Store) Advance(to time.Duration) {
 		s.expire(s.deadlines.entries[0].place)
 	}
 	s.replies.forget(s.now, forgetsPerAdvance)
+	s.sessions.reclaim(reclaimsPerAdvance)
+	s.reservations.reclaim(reclaimsPerAdvance)
 }
 
 // NextExpiry returns the log time at which Advance next has a session to
@@ -65,6 +71,7 @@ func (s *Store) Apply(writes []byte) {
 	for d := (decoder{rest: writes}); d.more(); {
 		s.perform(&d)
 	}
+	runtime.KeepAlive(s)
 }
 
 // Run performs a batch's reads and writes in order, and calls answer once for
@@ -78,6 +85,7 @@ func (s *Store) Run(b *Batch, answer func(*Result)) {
 			answer(s.perform(&reads))
 		}
 	}
+	runtime.KeepAlive(s) // and so the slabs that results point into
 }
 
 func (s *Store) perform(d *decoder) *Result {

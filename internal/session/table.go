@@ -1,119 +1,136 @@
 package session
 
 import (
-	"slices"
-	"sync/atomic"
+	"bytes"
+	"hash/maphash"
 )
 
 const pageSize = 256
 
-// A table holds encoded records, by key and by place.
-//
-// A cut shares the table's pages and cells. Each is stamped with the epoch in
-// which it was made, and a cut starts a new epoch. So while any cut is open,
-// what is older than the current epoch is copied before it is changed; all
-// else is overwritten where it is.
+// A table holds encoded records, by key and by place. It has one pointer for
+// each page or slab, and none for a record.
 type table struct {
-	index map[string]place
+	// first has, by 32 bits of a key's hash, the place that starts a chain
+	// through cell.next. Nearly every chain has one link.
+	first map[uint32]place
 	pages []*page
 	used  places
+	arena arena
+	count int
 	bytes int64
 
-	epoch uint64
-	open  atomic.Int32 // cuts not yet released
+	// Pages and blocks are stamped with the epoch in which they were made, and
+	// each cut starts a new one. See cut.go.
+	epoch uint32
+	cuts  []*cut
 }
 
 type page struct {
-	epoch uint64
-	cells [pageSize]*cell
+	cells [pageSize]cell
+	epoch uint32
 }
 
 type cell struct {
-	epoch   uint64
-	encoded []byte
+	stamped
+	next place
 }
 
-func (t *table) len() int { return len(t.index) }
-
-func (t *table) find(key []byte) (place, bool) {
-	p, ok := t.index[string(key)]
-	return p, ok
+type stamped struct {
+	block
+	epoch uint32
 }
+
+const nowhere = ^place(0)
+
+// keySeed differs between processes, which no answer or snapshot shows.
+var keySeed = maphash.MakeSeed()
+
+// bucketOf is a variable so that a test can make keys collide.
+var bucketOf = func(key []byte) uint32 { return uint32(maphash.Bytes(keySeed, key)) }
+
+func (t *table) len() int { return t.count }
+
+func (t *table) cell(p place) *cell { return &t.pages[p/pageSize].cells[p%pageSize] }
 
 // at returns the record at a place in use. It is valid until the table changes.
-func (t *table) at(p place) []byte { return t.pages[p/pageSize].cells[p%pageSize].encoded }
+func (t *table) at(p place) []byte { return t.cell(p).in(t.arena.memory) }
+
+func (t *table) chain(bucket uint32) place {
+	if p, ok := t.first[bucket]; ok {
+		return p
+	}
+	return nowhere
+}
+
+func (t *table) find(key []byte) (place, bool) {
+	for p := t.chain(bucketOf(key)); p != nowhere; p = t.cell(p).next {
+		if bytes.Equal(keyOf(t.at(p)), key) {
+			return p, true
+		}
+	}
+	return 0, false
+}
 
 // insert copies a record with a new key to a free place.
 func (t *table) insert(p place, encoded []byte) {
-	if t.index == nil {
-		t.index = map[string]place{}
+	if t.first == nil {
+		t.first = map[uint32]place{}
 	}
-	t.index[string(keyOf(encoded))] = p
+	bucket := bucketOf(keyOf(encoded))
+	*t.change(p) = cell{t.store(encoded), t.chain(bucket)}
+	t.first[bucket] = p
 	t.used.add(p)
+	t.count++
 	t.bytes += int64(len(encoded))
-	*t.slot(p) = &cell{t.epoch, slices.Clone(encoded)}
 }
 
 // replace copies a record over the one with the same key.
 func (t *table) replace(p place, encoded []byte) {
-	c := t.pages[p/pageSize].cells[p%pageSize]
-	t.bytes += int64(len(encoded) - len(c.encoded))
-	if fits := len(encoded) <= cap(c.encoded) && len(encoded) > cap(c.encoded)/2; fits && !t.shared(c.epoch) {
-		c.encoded = append(c.encoded[:0], encoded...)
+	c := t.change(p)
+	t.bytes += int64(len(encoded)) - int64(c.len)
+	if c.fits(len(encoded)) && !t.shared(c.epoch) {
+		c.len = uint32(len(encoded))
+		copy(c.in(t.arena.memory), encoded)
 		return
 	}
-	*t.slot(p) = &cell{t.epoch, slices.Clone(encoded)}
+	t.discard(c.stamped, len(t.cuts))
+	c.stamped = t.store(encoded)
 }
 
 func (t *table) remove(p place) {
-	encoded := t.at(p)
-	delete(t.index, string(keyOf(encoded)))
+	bucket, c := bucketOf(keyOf(t.at(p))), t.change(p)
+	switch before := t.first[bucket]; {
+	case before == p && c.next == nowhere:
+		delete(t.first, bucket)
+	case before == p:
+		t.first[bucket] = c.next
+	default:
+		for t.cell(before).next != p {
+			before = t.cell(before).next
+		}
+		t.change(before).next = c.next
+	}
 	t.used.remove(p)
-	t.bytes -= int64(len(encoded))
-	*t.slot(p) = nil
+	t.count--
+	t.bytes -= int64(c.len)
+	t.discard(c.stamped, len(t.cuts))
+	*c = cell{}
 }
 
-func (t *table) shared(epoch uint64) bool { return epoch < t.epoch && t.open.Load() > 0 }
+func (t *table) store(encoded []byte) stamped {
+	b := t.arena.allocate(len(encoded))
+	copy(b.in(t.arena.memory), encoded)
+	return stamped{b, t.epoch}
+}
 
-// slot returns where p's cell goes, in a page that no cut can see.
-func (t *table) slot(p place) **cell {
+// change returns p's cell, in a page that no cut can see.
+func (t *table) change(p place) *cell {
 	t.pages = reach(t.pages, int(p/pageSize))
-	pg := &t.pages[p/pageSize]
-	switch {
+	switch pg := &t.pages[p/pageSize]; {
 	case *pg == nil:
 		*pg = &page{epoch: t.epoch}
 	case t.shared((*pg).epoch):
-		*pg = &page{t.epoch, (*pg).cells}
+		*pg = &page{(*pg).cells, t.epoch}
 	}
-	return &(*pg).cells[p%pageSize]
-}
-
-// A cut is a table's records at one instant.
-type cut struct {
-	pages []*page
-	from  place
-	open  *atomic.Int32
-}
-
-func (t *table) cut() cut {
-	t.epoch++
-	t.open.Add(1)
-	return cut{pages: slices.Clone(t.pages), open: &t.open}
-}
-
-// next returns the records one by one in order of place, and then nil.
-func (c *cut) next() (place, []byte) {
-	for int(c.from/pageSize) < len(c.pages) {
-		p := c.from
-		c.from++
-		if pg := c.pages[p/pageSize]; pg != nil && pg.cells[p%pageSize] != nil {
-			return p, pg.cells[p%pageSize].encoded
-		}
-	}
-	return 0, nil
-}
-
-func (c *cut) release() {
-	c.pages = nil
-	c.open.Add(-1)
+	return t.cell(p)
 }

@@ -44,11 +44,11 @@ type View struct {
 
 	head                   []byte // the items before the events, already encoded
 	events                 [][]byte
-	sessions, reservations cut
+	sessions, reservations *cut
 	replies                replyQueue
 }
 
-// View cuts the store, copying one pointer for every 256 sessions or replies.
+// View cuts the store, copying a pointer for every hundred or so sessions or replies.
 // Until the view is closed, the store copies whatever it changes.
 func (s *Store) View() *View {
 	head := appendUints(nil, itemHeader, snapshotFormat, uint64(s.now), s.counter, s.feed.first)

@@ -1,0 +1,78 @@
+package session
+
+import (
+	"fmt"
+	"os"
+	"runtime"
+	"slices"
+	"syscall"
+)
+
+var variant = os.Getenv("MUSTER_SLABS") // heap, mapped or huge: for comparison
+
+const (
+	// heapSlabs come from Go's heap, which is cheaper for the thousands of tiny
+	// stores of a simulation, and lets the race detector see into them.
+	heapSlabs = 8
+	// regionBytes are mapped at a time: a whole number of huge pages.
+	regionBytes = 8 << 20
+	// warmSlabs spare ones keep their pages.
+	warmSlabs = 16
+)
+
+// A source supplies slabs from outside Go's heap. The collector lets a heap
+// grow to twice what is live, so there every session would cost its size again.
+//
+// The regions are unmapped once the collector finds their lease unreachable. So
+// whoever reads a slab must hold the lease, as a table and its cuts do.
+type source struct {
+	warm, cold [][]byte
+	fromHeap   int
+	lease      *lease
+}
+
+// A lease holds a pointer only so that it is never allocated together with others.
+type lease struct{ _ *byte }
+
+func (s *source) take() (slab []byte) {
+	switch {
+	case len(s.warm) > 0:
+		slab, s.warm = s.warm[len(s.warm)-1], s.warm[:len(s.warm)-1]
+		return slab
+	case s.fromHeap < heapSlabs || variant == "heap":
+		s.fromHeap++
+		return make([]byte, slabBytes)
+	case len(s.cold) == 0:
+		s.mapRegion()
+	}
+	slab, s.cold = s.cold[len(s.cold)-1], s.cold[:len(s.cold)-1]
+	return slab
+}
+
+func (s *source) give(slab []byte) {
+	if len(s.warm) < warmSlabs {
+		s.warm = append(s.warm, slab)
+		return
+	}
+	if variant == "heap" {
+		return
+	}
+	syscall.Madvise(slab, syscall.MADV_DONTNEED) // if it fails, the pages are merely kept
+	s.cold = append(s.cold, slab)
+}
+
+func (s *source) mapRegion() {
+	region, err := syscall.Mmap(-1, 0, regionBytes, syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_PRIVATE|syscall.MAP_ANON)
+	if err != nil {
+		panic(fmt.Sprintf("session: out of memory (%v): give the voter more, or lower max_store_mib", err))
+	}
+	if variant == "huge" {
+		syscall.Madvise(region, syscall.MADV_HUGEPAGE) // only advice
+	}
+	if s.lease == nil {
+		s.lease = new(lease)
+	}
+	runtime.AddCleanup(s.lease, func(region []byte) { syscall.Munmap(region) }, region)
+	s.cold = slices.AppendSeq(s.cold, slices.Chunk(region, slabBytes))
+	slices.Reverse(s.cold)
+}

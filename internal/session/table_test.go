@@ -1,0 +1,114 @@
+package session
+
+import (
+	"bytes"
+	"maps"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"testing"
+)
+
+func TestSizeClasses(t *testing.T) {
+	lastClass, lastSize := 0, uint32(0)
+	for n := uint32(1); n <= 2*MaxValue; n++ {
+		class, size := sizeClass(n)
+		if size < n || size-n > max(15, n/32) || class < lastClass || (class == lastClass) != (size == lastSize) {
+			t.Fatalf("%d bytes get class %d of %d bytes, after class %d of %d", n, class, size, lastClass, lastSize)
+		}
+		lastClass, lastSize = class, size
+	}
+}
+
+// Records of all sizes come and go under keys that collide, while cuts open
+// and close in any order. In the end every block must be back.
+func TestTableAgreesWithMap(t *testing.T) {
+	defer func(real func([]byte) uint32) { bucketOf = real }(bucketOf)
+	bucketOf = func(key []byte) uint32 { return uint32(key[len(key)-1]) }
+
+	type contents = map[place][]byte
+	var tb table
+	want, rng := contents{}, rand.New(rand.NewPCG(1, 1))
+	var cuts []*cut
+	var cutWants []contents
+	closeCut := func(i int) {
+		got := contents{}
+		for p, encoded := cuts[i].next(); encoded != nil; p, encoded = cuts[i].next() {
+			got[p] = encoded
+		}
+		if !maps.EqualFunc(got, cutWants[i], bytes.Equal) {
+			t.Fatal("a cut changed while it was open")
+		}
+		cuts[i].release()
+		cuts, cutWants = slices.Delete(cuts, i, i+1), slices.Delete(cutWants, i, i+1)
+	}
+
+	for step := range 40_000 {
+		k := key(rng.IntN(600))
+		size := []int{0, 1000, 1000, 1000, 1010, 9000, maxShared}[rng.IntN(7)]
+		encoded := appendRecord(nil, &record{key: k, value: bytes.Repeat([]byte{byte(step)}, size)})
+		switch p, found := tb.find(k); {
+		case !found:
+			p = tb.used.lowestFree()
+			tb.insert(p, encoded)
+			want[p] = encoded
+		case !bytes.Equal(tb.at(p), want[p]):
+			t.Fatalf("step %d: %s has changed", step, k)
+		case rng.IntN(3) == 0:
+			tb.remove(p)
+			delete(want, p)
+		default:
+			tb.replace(p, encoded)
+			want[p] = encoded
+		}
+		if tb.reclaim(rng.IntN(3)); rng.IntN(200) == 0 {
+			if i := rng.IntN(5); i < len(cuts) {
+				closeCut(i)
+			} else {
+				cuts, cutWants = append(cuts, tb.cut()), append(cutWants, maps.Clone(want))
+			}
+		}
+	}
+
+	for len(cuts) > 0 {
+		closeCut(0)
+	}
+	for p := range want {
+		tb.remove(p)
+	}
+	tb.reclaim(1 << 30)
+	if len(tb.arena.unused) != len(tb.arena.slabs) || len(tb.cuts)+len(tb.first)+tb.len() != 0 || tb.bytes != 0 {
+		t.Errorf("an empty table has %d slabs, %d cuts, %d buckets, and %d records of %d bytes",
+			len(tb.arena.slabs)-len(tb.arena.unused), len(tb.cuts), len(tb.first), tb.len(), tb.bytes)
+	}
+}
+
+func TestViewOutlivesItsStore(t *testing.T) {
+	s := everything(4*heapSlabs*slabBytes/1000, 1000)
+	want, view := snapshot(s), s.View()
+	for range 3 {
+		runtime.GC()
+	}
+	if !bytes.Equal(drain(view), want) {
+		t.Error("the view changed")
+	}
+}
+
+// A learner's snapshot may stall while checkpoints come and go.
+func TestStalledViewHoldsOneCopyAtMost(t *testing.T) {
+	const sessions = 1000
+	s := everything(sessions, 1000)
+	slabs := len(s.sessions.arena.slabs)
+	defer s.View().Close()
+	for range 10 {
+		checkpoint := s.View()
+		for i := 2; i < sessions; i++ {
+			do(s, Op{Kind: Touch, Key: key(i), Fence: do(s, Op{Kind: Get, Key: key(i)}).Fence})
+		}
+		checkpoint.Close()
+		s.Advance(s.Now())
+	}
+	if now := len(s.sessions.arena.slabs); now > 3*slabs {
+		t.Errorf("%d slabs have become %d", slabs, now)
+	}
+}
