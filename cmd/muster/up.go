@@ -13,6 +13,7 @@ import (
 
 	"example.com/muster/internal/admin"
 	"example.com/muster/internal/fleet"
+	"example.com/muster/internal/server"
 	"example.com/muster/internal/supervisor"
 )
 
@@ -135,6 +136,11 @@ func newSupervisor(f *fleet.Config, voters []fleet.Voter) (*supervisor.Superviso
 		return nil, err
 	}
 	s := &supervisor.Supervisor{Env: os.Environ(), Grace: stopGrace, Exited: tellDeath}
+	// By the time a voter can set this itself, Go has started threads that it
+	// never ends, and 2,000 voters would use up a kernel's default 32,768 pids.
+	if os.Getenv("GOMAXPROCS") == "" {
+		s.Env = slices.Insert(s.Env, 0, fmt.Sprint("GOMAXPROCS=", server.Threads()))
+	}
 	for _, v := range voters {
 		s.Children = append(s.Children, supervisor.Child{
 			Name: v.String(), Log: f.LogPath(v),

@@ -13,11 +13,14 @@ import (
 // collection wake them all, in each of the voters that share the machine.
 const threads = 4
 
-// limitThreads applies threads, unless the operator has set GOMAXPROCS. With
-// few cores it allows one more than those, since a busy loop holds its own.
+// Threads returns the GOMAXPROCS for a voter on this machine. With few cores it
+// is one more than those, since a busy loop holds its own.
+func Threads() int { return min(threads, runtime.GOMAXPROCS(0)+1) }
+
+// limitThreads applies Threads, unless the operator has set GOMAXPROCS.
 func limitThreads() {
 	if os.Getenv("GOMAXPROCS") == "" {
-		runtime.GOMAXPROCS(min(threads, runtime.GOMAXPROCS(0)+1))
+		runtime.GOMAXPROCS(Threads())
 	}
 }
 
