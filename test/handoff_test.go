@@ -6,7 +6,9 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
+	"time"
 
 	"example.com/muster/internal/fleet"
 	"example.com/muster/internal/rig"
@@ -217,4 +219,23 @@ func TestReplaceNeedsTheOperatorsKey(t *testing.T) {
 	}
 	g.must(rig.NoneReady(claimant)())
 	g.expectWhole()
+}
+
+// Whoever waits for readiness takes it that the next fault may come.
+func TestARebuiltVoterIsReadyOnlyOnceItsDamagedFilesAreGone(t *testing.T) {
+	g := newGroup(t, fleet.Settings{})
+	for range 3 {
+		old := g.follower()
+		old.Kill()
+		g.Corrupt(old.Data, rand.New(rand.NewPCG(1, 1)))
+		rebuilt := g.start(old.Place)
+		for deadline := time.Now().Add(g.Patience); rebuilt.Ready() != nil && time.Now().Before(deadline); {
+			// No pause: the window was a few syncs long.
+		}
+		g.restart(rebuilt)
+		g.AwaitReady(g.voters...)
+		if log := g.voters[old.Slot].Log(); strings.Contains(log, "damaged") {
+			t.Fatalf("a voter that had been ready left a damaged disk:\n%s", log)
+		}
+	}
 }

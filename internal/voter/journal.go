@@ -53,7 +53,9 @@ type journal struct {
 	planned, tidying bool
 
 	marked, setAside bool
-	checkedAt        time.Duration
+	// damaged is set until the damaged files that the claimant found are pruned.
+	damaged   bool
+	checkedAt time.Duration
 }
 
 // A write is one record, or a snapshot and one record, and what waits for it.
@@ -188,7 +190,9 @@ func (n *node) planTidying(begin func() (work func() error)) {
 	j.next.then = append(j.next.then, func() {
 		work := begin()
 		if j.planned, j.tidying = work != nil, work != nil; work != nil {
-			n.out.Jobs = append(n.out.Jobs, &Job{node: n, Background: true, Run: work, then: func() { j.planned, j.tidying = false, false }})
+			n.out.Jobs = append(n.out.Jobs, &Job{node: n, Background: true, Run: work, then: func() {
+				j.planned, j.tidying, j.damaged = false, false, j.damaged && !j.marked
+			}})
 		}
 	})
 }

@@ -55,7 +55,7 @@ const quorumCheckTicks = 10
 func (v *Voter) startNode(me roster.Incarnation, start *replica, term uint64, setAside bool) *node {
 	n := &node{Voter: v, replica: start, me: me, term: term, startedAt: v.now, entries: raft.NewMemoryStorage(), contacts: map[uint64]*contact{}}
 	tail := take(&start.tail)
-	n.journal = journal{own: v.own, setAside: setAside, term: term, commit: start.applied.Index}
+	n.journal = journal{own: v.own, setAside: setAside, damaged: v.claimant.damage != "", term: term, commit: start.applied.Index}
 	n.journal.next.dirty = true
 	if start.applied.Index > 0 {
 		must(n.entries.ApplySnapshot(start.raftSnapshot()))

@@ -64,6 +64,9 @@ func (n *node) confirmProbes() {
 }
 
 func (n *node) answerProbes() {
+	if n.journal.damaged {
+		return // ready invites the next fault, and a roll call would not yet trust this disk
+	}
 	n.probes = slices.DeleteFunc(n.probes, func(p *probe) bool {
 		confirmed := n.confirmed(p.index)
 		if confirmed {
