@@ -208,6 +208,10 @@ func (p *poller) beforeBlockingCall(now time.Duration) {
 	p.activity += blockingCall
 	if p.parking == nil && now-p.yielded > yieldEvery {
 		p.yielded = now
+		if trialYield {
+			goyield()
+			return
+		}
 		runtime.Gosched()
 	}
 }
