@@ -217,14 +217,17 @@ func (n *node) match(i roster.Incarnation) (index uint64) {
 // favour hands leadership to a more preferred voter that has been healthy for
 // a while. That spreads leaders over the hosts, and keeps routing hints right.
 func (n *node) favour(healthy []roster.Incarnation) {
-	l := n.lead
+	l, settle := n.lead, n.timing.Settle
+	if l.term == n.me.Era+1 {
+		settle = 0 // whoever won an era's first election had merely installed first
+	}
 	switch {
 	case !slices.Contains(healthy, n.me) || healthy[0] == n.me || n.roster.Seats[healthy[0].Slot].Learner.Exists():
 		l.favourite = roster.Incarnation{}
 	case healthy[0] != l.favourite:
 		l.favourite, l.favouredAt = healthy[0], n.now
-	case n.now-l.favouredAt >= n.timing.Settle:
-		l.favouredAt = n.now
+	case n.now-l.favouredAt >= settle:
+		l.favouredAt = n.now + n.timing.Settle // should this fail
 		n.handOver(l.favourite)
 	}
 }
