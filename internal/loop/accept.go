@@ -10,8 +10,9 @@ import (
 )
 
 const (
-	// maxStrangers bounds the handshakes in progress on one listener.
-	maxStrangers = 256
+	// gracePerPlace, times the number of places, is how long a stranger is safe.
+	// So idle sockets cannot slow admission below a thousand a second.
+	gracePerPlace = time.Millisecond
 	// acceptPause is the wait after a failed accept. The usual cause is a
 	// shortage of descriptors, which only time can cure.
 	acceptPause = 100 * time.Millisecond
@@ -21,10 +22,12 @@ const (
 // closed. Greet does the handshakes, and then has the connection adopted or
 // closes it.
 //
-// When too many handshakes are in progress the oldest is cut off. Turning the
-// newest away would let a few idle sockets lock everyone out.
-func Accept(ln net.Listener, log *slog.Logger, greet func(*Socket)) {
-	var waiting strangers
+// Only so many strangers are greeted at once. When every place is taken, the
+// oldest is cut off, since turning the newest away would let a few idle sockets
+// lock everyone out. But it is first given some time, while newcomers queue in
+// the kernel, since a crowd of honest clients must not trample itself.
+func Accept(ln net.Listener, places int, log *slog.Logger, greet func(*Socket)) {
+	lobby := lobby{places: places}
 	for failing := false; ; {
 		nc, err := ln.Accept()
 		if errors.Is(err, net.ErrClosed) {
@@ -39,34 +42,46 @@ func Accept(ln net.Listener, log *slog.Logger, greet func(*Socket)) {
 			continue
 		}
 		failing = false
-		waiting.add(nc)
+		for !lobby.enter(nc) {
+			time.Sleep(gracePerPlace)
+		}
 		go func() {
-			defer waiting.remove(nc)
+			defer lobby.leave(nc)
 			greet(&Socket{TCPConn: nc.(*net.TCPConn)})
 		}()
 	}
 }
 
-// strangers are the connections still in their handshakes, oldest first.
-type strangers struct {
-	mu    sync.Mutex
-	conns []net.Conn
+// A lobby holds the connections that are being greeted.
+type lobby struct {
+	places    int
+	mu        sync.Mutex
+	strangers []stranger // oldest first
 }
 
-func (s *strangers) add(nc net.Conn) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if len(s.conns) == maxStrangers {
-		s.conns[0].Close()
-		s.conns = slices.Delete(s.conns, 0, 1)
-	}
-	s.conns = append(s.conns, nc)
+type stranger struct {
+	conn  net.Conn
+	since time.Time
 }
 
-func (s *strangers) remove(nc net.Conn) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if i := slices.Index(s.conns, nc); i >= 0 {
-		s.conns = slices.Delete(s.conns, i, i+1)
+// enter reports whether there was, or could be made, a place for nc.
+func (l *lobby) enter(nc net.Conn) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(l.strangers) == l.places {
+		oldest := l.strangers[0]
+		if time.Since(oldest.since) < time.Duration(l.places)*gracePerPlace {
+			return false
+		}
+		oldest.conn.Close()
+		l.strangers = slices.Delete(l.strangers, 0, 1)
 	}
+	l.strangers = append(l.strangers, stranger{nc, time.Now()})
+	return true
+}
+
+func (l *lobby) leave(nc net.Conn) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.strangers = slices.DeleteFunc(l.strangers, func(s stranger) bool { return s.conn == nc })
 }

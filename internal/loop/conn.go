@@ -218,7 +218,7 @@ func (c *Conn) offer(data []byte) {
 	}
 	if kept {
 		c.in.take(consumed)
-	} else {
+	} else if !c.closing {
 		c.in.data = append(c.in.data, data[consumed:]...)
 	}
 	if c.ending && !c.ended && !c.paused && !c.closing {

@@ -241,18 +241,23 @@ func TestWorkIsCalledWhenItAsks(t *testing.T) {
 	}
 }
 
-func TestIdleStrangersCannotLockOthersOut(t *testing.T) {
+func TestIdleStrangersMakeWayButNotAtOnce(t *testing.T) {
 	ln := listen(t)
-	go Accept(ln, slog.New(slog.DiscardHandler), func(nc *Socket) {
+	const places = 100
+	began := time.Now()
+	go Accept(ln, places, slog.New(slog.DiscardHandler), func(nc *Socket) {
 		defer nc.Close()
 		io.CopyN(nc, nc, 1)
 	})
 	oldest := dial(t, ln)
-	for range maxStrangers {
+	for range places {
 		dial(t, ln)
 	}
 	if _, err := oldest.Read(make([]byte, 1)); !errors.Is(err, io.EOF) {
 		t.Errorf("the oldest stranger read %v, want to be cut off", err)
+	}
+	if took := time.Since(began); took < places*gracePerPlace {
+		t.Errorf("it was cut off after only %v", took)
 	}
 	newest := dial(t, ln)
 	newest.Write([]byte{1})

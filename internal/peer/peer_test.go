@@ -297,7 +297,7 @@ func TestProbeTakesOnlyRefusalOrAnotherProcessAsEvidence(t *testing.T) {
 	closed, refusing := listen(t, "127.0.0.1:0")
 	_, frozen := listen(t, "127.0.0.1:0")
 	rude, hangingUp := listen(t, "127.0.0.1:0")
-	go loop.Accept(rude, nil, func(nc *loop.Socket) { nc.Close() })
+	go loop.Accept(rude, 1, nil, func(nc *loop.Socket) { nc.Close() })
 	otherGroup, otherFleet := startNode(t, f, 1, 1), startNode(t, newFleet(t), 0, 1)
 	closed.Close()
 	_, port, _ := net.SplitHostPort(refusing.Bound)

@@ -34,6 +34,8 @@ const (
 	// maxCallers bounds the links that holders of one slot's certificate can
 	// open to us. They cannot crowd out the links that we dial ourselves.
 	maxCallers = 8
+	// maxHandshakes bounds the callers that have yet to prove anything.
+	maxHandshakes = 256
 	// complaintGap is the least time between log lines about bad peers.
 	complaintGap = 5 * time.Second
 )
@@ -120,7 +122,7 @@ func (t *Transport) Become(self roster.Process, key ed25519.PrivateKey) {
 // connection as proof that the voter is gone, so ln must be open from before
 // the voter's first message until it has stopped for good.
 func (t *Transport) Serve(ln net.Listener) {
-	loop.Accept(ln, t.cfg.Log, func(nc *loop.Socket) {
+	loop.Accept(ln, maxHandshakes, t.cfg.Log, func(nc *loop.Socket) {
 		id := t.id.Load()
 		conn := tls.Server(prepare(nc), t.cfg.TLS)
 		found, err := t.handshake(conn, listener, id)

@@ -150,6 +150,18 @@ func TestStrangerGetsLittle(t *testing.T) {
 	}
 }
 
+func TestStrangersAreFewAndTheOldestGoes(t *testing.T) {
+	s, _ := newService(1, Config{Accepts: func(string) bool { return true }})
+	known, oldest := dial(s), dial(s)
+	known.send(frame("AUTH", "right"))
+	for range maxStrangers {
+		dial(s)
+	}
+	if known.closed || !oldest.closed || s.Len() != maxStrangers+1 {
+		t.Errorf("%d are open; closed is %v for a known client and %v for the oldest stranger", s.Len(), known.closed, oldest.closed)
+	}
+}
+
 func TestHalfClosedClientGetsItsReplies(t *testing.T) {
 	s, b := newService(1, Config{})
 	w := dial(s)

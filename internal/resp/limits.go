@@ -42,6 +42,10 @@ const (
 	maxStrangerCommands = 32
 )
 
+// maxStrangers bounds the connections that have yet to give a password. Beyond
+// it the oldest is dropped.
+const maxStrangers = 2 << 10
+
 // maxBuffered bounds the unread output and unfinished input of all
 // connections together. Beyond it the greediest is dropped.
 const maxBuffered = 256 << 20

@@ -15,6 +15,7 @@ import (
 	"log/slog"
 	"maps"
 	"net"
+	"slices"
 	"time"
 
 	"example.com/muster/internal/routes"
@@ -83,9 +84,10 @@ type Service struct {
 	topology topology
 	stats    Stats
 
-	conns    map[*Conn]struct{}
-	lastID   int64
-	buffered int // the sum of every connection's buffered
+	conns     map[*Conn]struct{}
+	strangers []*Conn // that had given no password when last counted, oldest first
+	lastID    int64
+	buffered  int // the sum of every connection's buffered
 
 	// Only one command is parsed at a time, so its memory can be shared.
 	words [][]byte
@@ -108,6 +110,12 @@ func (s *Service) Accept(wire Wire) *Conn {
 	s.lastID++
 	c := &Conn{service: s, wire: wire, id: s.lastID, authenticated: s.cfg.Accepts == nil}
 	s.conns[c] = struct{}{}
+	if !c.authenticated {
+		if s.countStrangers() == maxStrangers {
+			s.DropStranger()
+		}
+		s.strangers = append(s.strangers, c)
+	}
 	return c
 }
 
@@ -124,15 +132,17 @@ func (s *Service) Len() int { return len(s.conns) }
 // DropStranger makes room for a client by dropping the oldest that has given
 // no password, and reports whether there was one.
 func (s *Service) DropStranger() bool {
-	var oldest *Conn
-	for c := range s.conns {
-		if !c.authenticated && (oldest == nil || c.id < oldest.id) {
-			oldest = c
-		}
+	if s.countStrangers() == 0 {
+		return false
 	}
-	if oldest != nil {
-		oldest.wire.Abort()
-		oldest.Closed(nil)
-	}
-	return oldest != nil
+	oldest := s.strangers[0]
+	s.strangers = slices.Delete(s.strangers, 0, 1)
+	oldest.wire.Abort()
+	oldest.Closed(nil)
+	return true
+}
+
+func (s *Service) countStrangers() int {
+	s.strangers = slices.DeleteFunc(s.strangers, func(c *Conn) bool { return c.authenticated || c.closed })
+	return len(s.strangers)
 }

@@ -19,7 +19,8 @@ const (
 	DefaultMaxClients = 10_000
 	// reservedFiles are the descriptors that clients may not take: those for
 	// storage, peers, HTTP, and handshakes in progress on all three ports.
-	reservedFiles    = 1024
+	reservedFiles    = 2048
+	maxHandshakes    = 1024
 	handshakeTimeout = 10 * time.Second
 	// longestGreeting is how many commands a client library may send on connecting.
 	longestGreeting = 7
@@ -42,14 +43,21 @@ func (s *server) newClients() *resp.Service {
 
 func (s *server) serveClients(ln net.Listener) {
 	config := s.credentials.ServerTLS()
-	loop.Accept(ln, s.log, func(nc *loop.Socket) {
+	loop.Accept(ln, maxHandshakes, s.log, func(nc *loop.Socket) {
 		conn := net.Conn(nc)
 		if s.needTLS {
 			if conn = secure(nc, config); conn == nil {
 				return
 			}
 		}
-		s.loop.Post(func() { s.admit(conn) })
+		// Waiting keeps a stalled loop from collecting descriptors without bound.
+		admitted := make(chan struct{})
+		s.loop.Post(func() { s.admit(conn); close(admitted) })
+		select {
+		case <-admitted:
+		case <-s.loop.Done():
+			nc.Close()
+		}
 	})
 }
 

@@ -116,12 +116,14 @@ func (g *group) form() {
 	}
 	key, err := g.fleet.OperatorKey()
 	g.must(err)
-	g.await("the order to be accepted", func() bool {
+	g.await("the group to form", func() bool {
 		var plan voter.Plan
 		json.Unmarshal([]byte(g.post(0, "/v1/survey", nil).body), &plan)
-		order, err := plan.Order(voter.Form, time.Now())
-		order.Sign(key)
-		return err == nil && g.post(0, "/v1/order", order).code == http.StatusOK
+		if order, err := plan.Order(voter.Form, time.Now()); err == nil {
+			order.Sign(key)
+			g.post(0, "/v1/order", order)
+		}
+		return plan.Formed
 	})
 	for slot := range fleet.Slots {
 		g.awaitReady(slot)

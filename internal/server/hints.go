@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"net"
 
 	"example.com/muster/internal/routes"
@@ -17,6 +18,12 @@ func (s *server) newGossip(conn *net.UDPConn) (*routes.Gossip, error) {
 		Group: s.cfg.Group, Slot: s.cfg.Slot, Addr: s.cfg.addr(),
 		Found: func(addrs []string) { s.loop.Post(func() { s.voter.Discover(addrs...) }) },
 	}, conn)
+}
+
+func (s *server) spreadHints(ctx context.Context) {
+	if err := s.gossip.Run(ctx); err != nil && ctx.Err() == nil {
+		s.log.Error("routing hints have stopped, so clients may need more redirects; restart this voter", "error", err)
+	}
 }
 
 // announce tells the routing map who leads this group, or that this process

@@ -15,6 +15,7 @@ import (
 const (
 	httpReadTimeout = 10 * time.Second
 	httpIdleTimeout = 2 * time.Minute
+	maxHTTPConns    = 256
 	maxHeaderBytes  = 16 << 10
 
 	// tlsHandshakeRecord is the first byte of TLS, and of no HTTP request.
@@ -39,7 +40,7 @@ func (s *server) serveHTTP(ln net.Listener) {
 	defer web.SetKeepAlivesEnabled(false)
 	go web.Serve(sorted)
 	config := s.credentials.ServerTLS()
-	loop.Accept(ln, s.log, func(nc *loop.Socket) { sorted.sort(nc, config) })
+	loop.Accept(ln, maxHTTPConns, s.log, func(nc *loop.Socket) { sorted.sort(nc, config) })
 }
 
 // A sortedListener yields connections whose protocol is known.

@@ -99,7 +99,7 @@ func Run(ctx context.Context, cfg Config) error {
 	limitThreads()
 	running, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
-	go s.gossip.Run(running)
+	go s.spreadHints(running)
 	go s.sweep(running)
 	go s.peers.Serve(ports.peers)
 	go s.serveClients(ports.clients)

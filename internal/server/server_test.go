@@ -179,3 +179,16 @@ func TestHeadroomFollowsTheRateOfGarbage(t *testing.T) {
 		}
 	}
 }
+
+func TestAStalledVoterIsAliveButNotReadyAndSaysSo(t *testing.T) {
+	g := newGroup(t, fleet.Settings{})
+	g.form()
+	g.status(0)
+	g.logs.Lock() // the loop will stop at its next log line, as it might at a disk
+	defer g.logs.Unlock()
+	go g.stops[0]()
+	g.await("the stall to show", func() bool { return g.status(0).Stalled })
+	if live, ready := g.get(0, "/livez"), g.get(0, "/readyz"); live.code != http.StatusOK || ready.code != http.StatusServiceUnavailable {
+		t.Errorf("/livez got %d and /readyz got %d", live.code, ready.code)
+	}
+}
