@@ -8,3 +8,12 @@ Each has a regression test.
 - A go-redis client that forgot TLS saw only `EOF`: it ignores errors to its greeting, so the voter's one "needs TLS" reply was spent on `HELLO`. The voter now answers the whole greeting. (`test.TestTLSAndPasswords`)
 - A voter rebuilt after damage reported ready a few syncs before it had set the damaged files aside. Killed in that window, its sound new log counted as damaged, and with one more empty disk the group latched for no good reason. Found by `TestAnEmptyOrDamagedDiskIsRebuilt` on a busy disk; `TestARebuiltVoterIsReadyOnlyOnceItsDamagedFilesAreGone` failed 5 runs of 5 before the fix.
 - A crowd of more than 256 honest TLS clients connecting at once could cut each other's handshakes off, since the oldest made way for the newest at once. Found in review; `TestIdleStrangersMakeWayButNotAtOnce`.
+- A learner that was still waiting for its snapshot could begin a checkpoint, fail, and claim again for ever. It took a checkpoint limit far below the default. Simulator; `sim.TestALearnerTakesNoCheckpointBeforeItHasALog`.
+- Every survey doubled the waits of the next roll call, so after a long outage one failed roll call cost over a minute more. Now only failed roll calls and late answers lengthen them. Simulator; `sim.TestARollCallThatFailsAfterALongOutageIsSoonTriedAgain`.
+- `recover` could be shown the answers to a survey that had begun up to 16 s earlier, and so a plan that named dead processes. Simulator; `sim.TestAPlanNamesNoProcessThatDiedBeforeItWasAskedFor`.
+- A `recover` order that arrived twice began its roll call again, with a term that all five had just promised, and so failed. Simulator; `sim.TestAnOrderGivenTwiceIsCarriedOutOnce`.
+- Three live incarnations that could elect nobody (a seat entry that can no longer commit), with ambiguous evidence, said `no-quorum` for ever and never asked for `recover`. Simulator; `sim.TestThreeDeadlockedVotersLatchIfNoRollCallMayGoAhead`.
+- A refused copy in a latched group went on advising `replace`, which needs a leader. Simulator; `sim.TestARefusedCopyToldOfALatchAdvisesRecover`.
+- Five directories that had been mixed up called themselves `unformed`, and would have obeyed `form`. Simulator; `sim.TestFiveDisksThatHaveBeenMixedUpAreNotANewGroup`.
+- A process that had just latched on a fork lost the latch to a ruling from a leader that had yet to hear of it. Simulator; `sim.TestWhenForkedErasMeetBothLatchUntilRecover`.
+- After a `recover` on five new addresses, an older era that still had a leader never met the new one, and went on serving and reporting ready. Leaders now greet the addresses that their roster lacks. Simulator; `sim.TestRecoverOutranksAndWritesOffAnEraThatItCannotSee`.

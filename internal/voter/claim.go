@@ -96,6 +96,9 @@ func (v *Voter) hearRuling(leader roster.Process, r *Ruling) {
 	if v.node != nil || v.promise != nil || r.Claimant != v.self.Boot {
 		return
 	}
+	if r.Refusal == ForkedStorage && v.fork != nil {
+		return // that leader is about to hear of the fork, and so clears no latch
+	}
 	c := &v.claimant
 	c.leader = leader
 	v.sawLeader()

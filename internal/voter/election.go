@@ -41,6 +41,7 @@ type leadership struct {
 	favourite  roster.Incarnation
 	favouredAt time.Duration
 
+	nextHello  time.Duration
 	nextChange time.Duration
 	contests   [roster.Slots]*contest
 	watches    [roster.Slots]watch
@@ -182,6 +183,7 @@ func (n *node) leadGroup() {
 		healthy := n.healthyVoters(n.memory.recentIndex())
 		l.beatAt, l.idle = n.now, n.now-l.busyAt >= n.timing.Idle && len(healthy) >= roster.Quorum
 		n.favour(healthy)
+		n.greetStrangers()
 		n.raft.Tick()
 		n.again() // to plan the next beat
 	}

@@ -1,6 +1,8 @@
 package voter
 
 import (
+	"slices"
+
 	"example.com/muster/internal/roster"
 )
 
@@ -47,6 +49,21 @@ func (n *node) gate(m Message) bool {
 	// Raft never looks at whom a message is for, and one that was meant for
 	// this slot's previous incarnation would speak of a log that we lack.
 	return m.Receiver == n.me
+}
+
+// greetStrangers has a leader say hello, at a slow pace, at the addresses that
+// its roster lacks. An older era that has a leader too would otherwise never
+// speak to this one, and would serve on unfenced.
+func (n *node) greetStrangers() {
+	if n.now < n.lead.nextHello {
+		return
+	}
+	n.lead.nextHello = n.now + n.timing.Settle
+	for _, p := range n.everyone() {
+		if !slices.ContainsFunc(n.roster.Seats[:], func(s roster.Seat) bool { return s.Voter.Addr == p.Addr }) {
+			n.send(p, Message{Sender: n.me, Body: &Hello{}})
+		}
+	}
 }
 
 // hearFence ends an incarnation that has been refused. If that is because a

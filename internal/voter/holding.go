@@ -74,8 +74,9 @@ func (h *Holding) condition(current roster.SealHash, rebuildSuperseded bool) Con
 
 func (h *Holding) holds(seal roster.SealHash) bool { return slices.Contains(h.Seals, seal) }
 
-// blank reports whether the storage shows no trace of the group.
-func (h *Holding) blank() bool { return h.Roster == nil && !h.Seated && h.Damage == "" }
+// blank reports whether the storage shows no trace of the group, nor of having
+// been mixed up with another's.
+func (h *Holding) blank() bool { return h.Roster == nil && !h.Seated && !h.Foreign && h.Damage == "" }
 
 // glance reads the notes in the directory afresh. Another process may have
 // written there since the last time, and then died.

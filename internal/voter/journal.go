@@ -139,7 +139,7 @@ func (n *node) keepJournal() {
 	case j.planned:
 	case !j.marked && n.standing() == roster.Seated:
 		n.planTidying(n.markSeated)
-	case !j.installing() && j.own.LogBytes() >= n.checkpointBytes():
+	case n.applied.Index > 0 && !j.installing() && j.own.LogBytes() >= n.checkpointBytes():
 		n.planCheckpoint()
 	}
 	if j.writing != nil || j.tidying && j.next.snapshot != nil {

@@ -249,7 +249,7 @@ func (n *node) applyEntry(e *pb.Entry) {
 	if !n.applyOwnRound(e) {
 		cc = n.apply(e)
 	}
-	n.observe(Event{Kind: Applied, Who: n.me, Term: e.GetTerm(), Entry: e, Roster: &n.roster})
+	n.observe(Event{Kind: Applied, Who: n.me, Term: e.GetTerm(), Entry: e, Roster: &n.roster, Sessions: n.sessions})
 	if e.GetType() != pb.EntryNormal && n.lead != nil {
 		n.lead.nextChange = 0
 	}

@@ -79,7 +79,9 @@ func (v *Voter) Obey(now time.Duration, o Order) error {
 	if err := v.verify(&o); err != nil {
 		return err
 	}
-	switch {
+	switch rc := v.caller.rollCall; {
+	case rc != nil && rc.pledge == o.Pledge:
+		// A repeat. Beginning again would ask for a term that all have promised already.
 	case v.own == nil || v.promise != nil:
 		return errBusy
 	case o.Kind != Replace && o.Pledge.Term%roster.Slots == uint64(v.cfg.Slot):
@@ -136,9 +138,8 @@ func (v *Voter) Survey(now time.Duration, done func(Plan, error)) {
 		done(Plan{}, errBusy)
 		return
 	}
-	if c.survey == nil {
-		c.attempts = min(c.attempts, 1) // somebody is waiting
-		v.beginSurvey()
+	if c.survey == nil || len(c.survey.operators) == 0 {
+		v.beginSurvey() // the answers to one that was under way may be from processes now gone
 	}
 	c.survey.operators = append(c.survey.operators, done)
 	c.survey.deadline = min(c.survey.deadline, now+v.timing.Promise)

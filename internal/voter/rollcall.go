@@ -54,11 +54,13 @@ func (v *Voter) beginRollCall(pledge Pledge, surveyed [roster.Slots]storage.Posi
 }
 
 func (v *Voter) askAllFive(rc *rollCall, question Body) {
-	rc.answers, rc.deadline = [roster.Slots]*Answer{}, v.now+v.stretch(v.timing.Promise, 4)
+	rc.answers, rc.deadline = [roster.Slots]*Answer{}, v.now+v.roundWait()
 	for _, p := range rc.pledge.Promisers {
 		v.tell(p, question)
 	}
 }
+
+func (v *Voter) roundWait() time.Duration { return stretch(v.timing.Promise, v.caller.failed, 4) }
 
 func (v *Voter) advanceRollCall(rc *rollCall, from roster.Process, a *Answer) {
 	if from.Boot != rc.pledge.Promisers[from.Slot].Boot {
@@ -126,13 +128,13 @@ func (v *Voter) authorized(p *Promise) bool {
 	return p.Order.Pledge == p.Pledge && v.verify(p.Order) == nil
 }
 
-func (v *Voter) extendPromise() { v.promise.deadline = v.now + 2*v.stretch(v.timing.Promise, 4) }
+func (v *Voter) extendPromise() { v.promise.deadline = v.now + 2*v.roundWait() }
 
 // awaitFounding makes a claimant of a promiser whose founding does not come.
 func (v *Voter) awaitFounding() {
 	if v.due(v.promise.deadline) {
 		v.log.Warn("no founding followed the promise", "term", v.promise.term)
-		v.caller.attempts++
+		v.caller.failed++
 		v.becomeClaimant()
 	}
 }
@@ -226,5 +228,5 @@ func (v *Voter) install(founding func(*Holding) (*replica, error)) (*node, error
 	v.fork = nil
 	v.log.Info("roster changed", "step", string(roster.Found), "era", r.roster.Era, "index", r.applied.Index)
 	v.counters.RosterChanges[roster.Found]++
-	return v.startNode(r.roster.Incarnation(r.roster.Seats[v.cfg.Slot].Voter), r, p.term, p.byOperator), nil
+	return v.startNode(r.roster.Incarnation(r.roster.Seats[v.cfg.Slot].Voter), r, p.term, p.byOperator && !held.blank()), nil
 }

@@ -10,6 +10,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"example.com/muster/internal/roster"
+	"example.com/muster/internal/session"
 )
 
 // A State is a process's situation in one word.
@@ -125,10 +126,10 @@ func (v *Voter) state() (State, string) {
 		return Joining, fmt.Sprintf("it has promised term %d to a roll call, and awaits the founding", v.promise.term)
 	case c.trouble != nil:
 		return Waiting, fmt.Sprintf("its data directory cannot be used (%v); free some space or mend the disk, and it will rejoin", c.trouble)
+	case found.state == RecoveryRequired: // before any refusal, since replace needs a leader
+		return RecoveryRequired, "the group has lost its majority, and may not restart by itself: " + found.evidence[0]
 	case c.refusal != "":
 		return Refused, c.refusal.Reason()
-	case found.state == RecoveryRequired:
-		return RecoveryRequired, "the group has lost its majority, and may not restart by itself: " + found.evidence[0]
 	case found.state == Unformed:
 		return Unformed, "all five slots are empty; if this is not a new group, restore their disks instead of forming it"
 	case n == nil && found.state != NoQuorum:
@@ -203,6 +204,7 @@ type Event struct {
 	Term       uint64
 	Entry      *pb.Entry
 	Roster     *roster.Roster
+	Sessions   *session.Store
 	Operations int
 }
 
@@ -213,7 +215,7 @@ const (
 	Started    EventKind = iota // Who, Term, Roster: a Raft node began
 	Stopped                     // Who, Term: it stopped for good
 	Elected                     // Who, Term
-	Applied                     // Who, Term, Entry, and the Roster after it
+	Applied                     // Who, Term, Entry, and the Roster and Sessions after it
 	Installed                   // Who, Term, Roster: a leader's snapshot was adopted
 	RoundBegan                  // Who, Term, Operations
 	Promised                    // Term

@@ -13,9 +13,13 @@ type caller struct {
 	rollCall *rollCall
 	// next is when the next survey may begin.
 	next time.Duration
-	// attempts counts surveys since the last leader. Each waits longer, since
-	// a large log or a crowded machine may be why the last one failed.
-	attempts int
+	// Since the last leader: attempts counts surveys, and spaces them out; late
+	// counts those that were answered too late, and failed the roll calls that
+	// came to nothing. A large log or a crowded machine may be why, so each
+	// lengthens the next wait of its kind.
+	attempts, late, failed int
+	// expired is the nonce of the last survey that ran out of time.
+	expired uint64
 	// finding is what the last conclusive survey found. Only a leader or
 	// another survey changes it: no timeout does, and a restart finds it again.
 	finding finding
@@ -37,9 +41,9 @@ type survey struct {
 	operators []func(Plan, error)
 }
 
-// stretch lengthens a wait by the number of failed attempts.
-func (v *Voter) stretch(d time.Duration, limit int) time.Duration {
-	return d << min(max(v.caller.attempts-1, 0), limit)
+// stretch doubles a wait for each failure after the first, up to a limit.
+func stretch(d time.Duration, failures, limit int) time.Duration {
+	return d << min(max(failures-1, 0), limit)
 }
 
 // sawLeader notes that the group is working.
@@ -48,7 +52,7 @@ func (v *Voter) sawLeader() {
 	if c.finding.state == RecoveryRequired {
 		v.log.Info("the group has a leader again; no recovery is needed")
 	}
-	v.leaderAt, c.finding, c.attempts = v.now, finding{}, 0
+	v.leaderAt, c.finding, c.attempts, c.late, c.failed = v.now, finding{}, 0, 0, 0
 	c.next = v.now + v.timing.Survey + v.silenceLimit()
 }
 
@@ -57,11 +61,13 @@ func (v *Voter) call() {
 	switch c := &v.caller; {
 	case c.survey != nil:
 		if v.due(c.survey.deadline) {
+			c.expired = c.survey.nonce
 			v.concludeSurvey(v.weigh(&c.survey.evidence))
 		}
 	case c.rollCall != nil:
 		if v.due(c.rollCall.deadline) {
 			v.log.Warn("roll call abandoned: not all five answered", "term", c.rollCall.pledge.Term)
+			c.failed++
 			v.abandonCall()
 		}
 	case v.promise == nil && v.due(c.next):
@@ -78,13 +84,13 @@ func (v *Voter) abandonCall() {
 		}
 	}
 	c.survey, c.rollCall = nil, nil
-	c.next = max(c.next, v.now+v.stretch(v.timing.Survey/2, 3)+v.jitter(v.stretch(v.timing.Survey, 2)))
+	c.next = max(c.next, v.now+stretch(v.timing.Survey/2, c.attempts, 3)+v.jitter(stretch(v.timing.Survey, c.attempts, 2)))
 	v.again()
 }
 
 func (v *Voter) beginSurvey() {
 	v.caller.attempts++
-	s := &survey{nonce: v.dice.Uint64(), deadline: v.now + v.stretch(v.timing.Survey, 5)}
+	s := &survey{nonce: v.dice.Uint64(), deadline: v.now + stretch(v.timing.Survey, 1+v.caller.late, 5)}
 	v.caller.survey = s
 	v.counters.Surveys++
 	v.tell(v.self, &Survey{Nonce: s.nonce})
@@ -135,6 +141,9 @@ func (v *Voter) checkAndLook() (Holding, error) {
 func (v *Voter) hearAnswer(from roster.Process, a *Answer) {
 	if rc := v.caller.rollCall; rc != nil && rc.nonce == a.Nonce {
 		v.advanceRollCall(rc, from, a)
+	}
+	if c := &v.caller; a.Nonce == c.expired {
+		c.late, c.expired = c.late+1, 0
 	}
 	s := v.caller.survey
 	if s == nil || s.nonce != a.Nonce || s.answered(from.Boot) {
@@ -203,8 +212,8 @@ func (v *Voter) concludeSurvey(verdict verdict) {
 		if c.finding = (finding{}); !operators {
 			v.beginRollCall(verdict.pledge(v.cfg.Slot, 0), verdict.logs(), nil)
 		}
-	case verdict.lost >= roster.Quorum || c.finding.state == RecoveryRequired:
-		v.latch(verdict.doubts)
+	case verdict.lost >= roster.Quorum || verdict.live >= roster.Quorum || c.finding.state == RecoveryRequired:
+		v.latch(verdict.doubts) // three that are alive and deadlocked need a roll call as much as three that are gone
 	default:
 		c.finding = finding{state: NoQuorum, evidence: verdict.doubts}
 	}
