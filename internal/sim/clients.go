@@ -1,0 +1,188 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"example.com/muster/internal/session"
+	"example.com/muster/internal/voter"
+)
+
+const (
+	owners  = 3
+	keys    = 3
+	timeout = 1500 * ms
+)
+
+// clients is the load. Partitions do not apply to it, so a client can always
+// reach a leader that has been cut off.
+type clients struct {
+	// think is the longest that a client waits between calls.
+	think time.Duration
+	// idleUntil stops new calls.
+	idleUntil time.Duration
+	// leader is where clients that have just been served went.
+	leader *Process
+
+	calls [keys][]*Call
+	// latest is the newest answer on each key, from which owners take fences.
+	latest [keys]Call
+	// open counts writes that have been neither answered nor refused for certain.
+	open    int
+	counter counter
+}
+
+// A Reply is a result or a refusal. A lost connection is a refusal of kind Unknown.
+type Reply struct {
+	session.Result
+	Refusal *voter.Refusal
+}
+
+// StartLoad starts the clients, and a watcher of every process's readiness.
+func (w *World) StartLoad(think time.Duration) {
+	w.clients.think, w.clients.leader = think, w.processes[0]
+	for range owners {
+		w.own()
+	}
+	w.repeat(w.read, 1)
+	w.repeat(w.count, 6)
+	w.watchReadiness()
+}
+
+// Idle stops new calls for a while.
+func (w *World) Idle(d time.Duration) { w.clients.idleUntil = w.now + d }
+
+// think calls next after a client's pause, of up to so many times the usual.
+func (w *World) think(pauses time.Duration, next func()) {
+	w.After(w.dice.upTo(pauses*w.clients.think), func() {
+		if w.now < w.clients.idleUntil {
+			w.think(pauses, next)
+		} else {
+			next()
+		}
+	})
+}
+
+func (w *World) repeat(call func(), pauses time.Duration) {
+	w.think(pauses, func() {
+		call()
+		w.repeat(call, pauses)
+	})
+}
+
+// Send submits one op to a process, and calls then once, within a time limit.
+func (w *World) Send(p *Process, op *session.Op, limit time.Duration, then func(Reply)) {
+	c := &connection{process: p, then: then}
+	if op.Kind.Writes() {
+		c.id = op.ID
+	}
+	request := &voter.Request{Client: c}
+	request.Add(op)
+	if p.up() {
+		p.input(func(now time.Duration) { p.voter.Submit(now, request) })
+		w.After(limit, func() { c.end(Reply{Refusal: &voter.Refusal{Kind: voter.Unknown, Reason: "timed out"}}) })
+	} else {
+		w.After(ms, func() { c.end(Reply{Refusal: &voter.Refusal{Kind: voter.Down, Reason: "connection refused"}}) })
+	}
+}
+
+// connection is the voter.Client of one request.
+type connection struct {
+	process *Process
+	id      []byte
+	reply   Reply
+	done    bool
+	then    func(Reply)
+}
+
+func (c *connection) Answer(result *session.Result) {
+	c.reply.Result, c.reply.Session, c.reply.Page = *result, cloneSession(result.Session), nil
+	for _, s := range result.Page {
+		c.reply.Page = append(c.reply.Page, cloneSession(s))
+	}
+}
+
+func (c *connection) Done(_ *voter.Request, refusal *voter.Refusal) {
+	p, w := c.process, c.process.world
+	if p.dead {
+		return
+	}
+	if c.done {
+		w.Fail("answered-twice", "%v ended one request twice", p)
+	}
+	c.done, c.reply.Refusal = true, refusal
+	w.After(w.latency(), func() {
+		if refusal == nil && len(c.id) > 0 {
+			w.referee.require(w.referee.saved(c.id), "unsaved-answer", "%v answered write %s, which no committed entry holds", p, c.id)
+		}
+		c.end(c.reply)
+	})
+}
+
+func (c *connection) end(reply Reply) {
+	if then := c.then; then != nil {
+		c.then = nil
+		then(reply)
+	}
+}
+
+func cloneSession(s session.Session) session.Session {
+	s.Key, s.Value, s.Owner, s.Labels = slices.Clone(s.Key), slices.Clone(s.Value), slices.Clone(s.Owner), slices.Clone(s.Labels)
+	return s
+}
+
+// insist sends an op to one process after another until it has a result. A
+// client that has been told "not applied" every time may also walk away, and
+// then gets that refusal.
+func (w *World) insist(op *session.Op, mayGiveUp bool, then func(Reply)) {
+	asked := w.clients.leader
+	w.Send(asked, op, timeout, func(reply Reply) {
+		if reply.Refusal == nil {
+			w.clients.leader = asked
+			then(reply)
+			return
+		}
+		w.tally["client: "+refusalNames[reply.Refusal.Kind]]++
+		if mayGiveUp = mayGiveUp && reply.Refusal.Kind != voter.Unknown; mayGiveUp && w.dice.odds(0.2) {
+			then(reply)
+			return
+		}
+		if w.clients.leader == asked && len(w.processes) > 0 {
+			if w.clients.leader = w.named[reply.Refusal.Leader]; w.clients.leader == nil {
+				w.clients.leader = pick(w.dice, w.processes...)
+			}
+		}
+		w.After(w.dice.span(20*ms, 500*ms), func() { w.insist(op, mayGiveUp, then) })
+	})
+}
+
+var refusalNames = [...]string{voter.Moved: "MOVED", voter.TryAgain: "TRYAGAIN", voter.Down: "CLUSTERDOWN", voter.Unknown: "UNKNOWN, or no reply"}
+
+// Do performs an op outside the recorded history, and runs until it has the result.
+func (w *World) Do(op session.Op) (result session.Result) {
+	answered := false
+	w.insist(&op, false, func(reply Reply) { result, answered = reply.Result, true })
+	w.Await(fmt.Sprintf("an op of kind %d on %q is answered", op.Kind, op.Key), func() bool { return answered })
+	return result
+}
+
+// AwaitWrite runs until a write that begins now has been saved.
+func (w *World) AwaitWrite() {
+	w.Do(session.Op{Kind: session.Set, Key: []byte("beacon"), ID: w.newID()})
+}
+
+func (w *World) newID() []byte { return fmt.Appendf(nil, "<%d>", w.newName()) }
+
+// drainClients waits for every write to have its answer, and then reads everything back.
+func (w *World) drainClients() {
+	w.Idle(time.Hour)
+	w.Await("every write is answered", func() bool { return w.clients.open == 0 })
+	for key := range keys {
+		call := &Call{Op: session.Op{Kind: session.Get, Key: keyName(key)}, began: w.now}
+		result := w.Do(call.Op)
+		w.clients.calls[key] = append(w.clients.calls[key], call)
+		w.answer(key, call, &result)
+	}
+	w.checkCount(w.clients.counter.floor, new(w.Do(session.Op{Kind: session.Get, Key: counterKey})))
+}

@@ -1,0 +1,19 @@
+// Package sim runs the production voter, sessions and storage on a fake clock,
+// network and disk. A seed fixes a run completely.
+//
+// A [World] is one group. A script does things to it: [Random] at random, and
+// the tests of this package by name. Whatever the script does, a referee that
+// sees every process checks the five promises at each step, and [World.Settle]
+// ends the faults and demands that the group recover. docs/simulator.md says
+// how to run it and what it leaves out.
+//
+// # Reading order
+//
+//	agenda.go, thread.go          time, and code that blocks in it
+//	process.go, network.go        what the server would be to a voter
+//	drive.go, directory.go        disks, and what operators do to them
+//	clients.go, workload.go       the load; history.go judges what it saw
+//	referee.go, readiness.go      the checks on every step
+//	soundness.go, settle.go       the limits of the promises, and liveness
+//	mischief.go, faults.go        the adversary of a random run
+package sim

@@ -1,0 +1,207 @@
+package sim
+
+import (
+	"time"
+
+	"example.com/muster/internal/roster"
+	"example.com/muster/internal/storage/memfs"
+	"example.com/muster/internal/voter"
+)
+
+// A fault is one thing that can be done to a process or its surroundings.
+type fault struct {
+	name   string
+	weight int
+	// spoils is how many slots it makes unsound: none, the victim's, or the next one too.
+	spoils int
+	// deadly faults end an incarnation.
+	deadly bool
+	do     func(m *mischief, p *Process)
+}
+
+var faults []fault
+
+func init() { // a fault can lead to another, so the list refers to itself
+	faults = []fault{
+		{"crash", 5, 0, true, func(m *mischief, p *Process) { m.reboot(p, p.Dir) }},
+		{"resign", 2, 0, true, (*mischief).resign},
+		{"power cut of a host", 3, 0, true, (*mischief).powerCut},
+		{"power cut of all hosts", 1, 0, true, (*mischief).blackOut},
+		{"move to a new address", 2, 0, true, (*mischief).move},
+		{"drain", 2, 0, true, (*mischief).drain},
+		{"pause", 5, 0, false, (*mischief).pause},
+		{"wall clock jumps", 1, 0, false, func(m *mischief, p *Process) { p.clock.wall += m.dice.upTo(2000*time.Hour) - 1000*time.Hour }},
+		{"clients fall idle", 1, 0, false, func(m *mischief, _ *Process) { m.Idle(m.dice.upTo(5 * second)) }},
+
+		{"partition", 3, 0, false, func(m *mischief, _ *Process) { m.partition(1) }},
+		{"one-way partition", 2, 0, false, func(m *mischief, _ *Process) { m.partition(0.5) }},
+		{"backups, then three slots alone", 2, 0, false, (*mischief).island},
+		{"Raft traffic stops", 1, 0, false, func(m *mischief, _ *Process) { m.blackoutUntil = m.now + m.dice.upTo(5*second) }},
+		{"connections reset", 1, 0, false, func(m *mischief, p *Process) { m.hangUp(p) }},
+
+		{"disk stalls", 2, 0, false, func(m *mischief, p *Process) { p.StallDisk(m.dice.span(100*ms, 3*second)) }},
+		{"disk fills", 1, 0, true, (*mischief).fillDisk},
+		{"system call fails", 2, 0, true, func(m *mischief, p *Process) {
+			p.FailNext(pick(m.dice, memfs.Sync, memfs.Sync, memfs.Write, memfs.Rename, memfs.Create, memfs.Read, memfs.Remove))
+		}},
+		{"backup", 3, 0, false, (*mischief).backUp},
+		{"recover, needed or not", 1, 0, false, func(m *mischief, p *Process) { m.Order(voter.Recover, p) }},
+
+		{"copy started", 3, 1, false, func(m *mischief, p *Process) { m.twin(p, p.Dir.Copy()) }},
+		{"old copy started", 1, 1, false, func(m *mischief, p *Process) { m.twin(p, m.oldCopy(p)) }},
+		{"hard-linked copy started", 2, 1, false, func(m *mischief, p *Process) { m.twin(p, p.Dir.Link()) }},
+		{"second process in a directory", 3, 1, false, func(m *mischief, p *Process) { m.twin(p, p.Dir) }},
+		{"paused, and its copy started", 3, 1, false, func(m *mischief, p *Process) {
+			m.twin(p, pick(m.dice, p.Dir.Copy(), p.Dir))
+			m.pause(p)
+		}},
+		{"healthy voter replaced", 2, 1, false, (*mischief).replace},
+		{"restarted on a backup", 2, 1, true, func(m *mischief, p *Process) { m.reboot(p, m.oldCopy(p)) }},
+		{"restarted on an empty disk", 2, 1, true, func(m *mischief, p *Process) { m.reboot(p, m.NewDirectory()) }},
+		{"directory deleted", 1, 1, true, func(_ *mischief, p *Process) { p.Dir.Delete() }},
+		{"directory swapped for a backup", 1, 1, true, func(m *mischief, p *Process) { p.Dir.Restore(m.oldCopy(p)) }},
+		{"directory overwritten by a backup", 1, 1, true, func(m *mischief, p *Process) { p.Dir.Overwrite(m.oldCopy(p)) }},
+		{"directories of two slots swapped", 1, 2, true, (*mischief).swap},
+		{"bit rot or truncation", 2, 1, true, (*mischief).damage},
+	}
+}
+
+func (m *mischief) reboot(p *Process, dir *Directory) {
+	p.Kill()
+	at := p.Place
+	at.Dir = dir
+	m.startSoon(at)
+}
+
+func (m *mischief) twin(p *Process, dir *Directory) *Process {
+	at := p.Beside(dir)
+	at.side = pick(m.dice, p.side, m.dice.IntN(sides))
+	return m.startSoon(at)
+}
+
+// resign restarts the process once it has exited, as a supervisor would.
+func (m *mischief) resign(p *Process) {
+	p.onExit = func() { m.startSoon(p.Place) }
+	p.Resign()
+}
+
+func (m *mischief) powerCut(p *Process) {
+	for _, dead := range p.Dir.PowerCut() {
+		m.startSoon(dead.Place)
+	}
+}
+
+func (m *mischief) blackOut(*Process) {
+	for _, p := range m.Processes() {
+		if !p.dead {
+			m.powerCut(p)
+		}
+	}
+}
+
+// move reschedules a pod. It keeps its volume and perhaps its name, and its old address may fall silent.
+func (m *mischief) move(p *Process) {
+	at := p.Beside(p.Dir)
+	if m.dice.odds(0.5) {
+		at.addr = p.addr
+	}
+	if m.dice.odds(0.5) {
+		p.Vanish()
+	}
+	p.Kill()
+	m.startSoon(at)
+}
+
+// drain takes most of the victim's side at once. Where the limit allows, old copies come back.
+func (m *mischief) drain(victim *Process) {
+	restores := m.dice.odds(0.5) && !m.harmless
+	for _, p := range m.Processes() {
+		switch {
+		case p.side != victim.side || m.dice.odds(0.25):
+		case restores && m.maySpoil(p.Slot, p.Slot):
+			m.reboot(p, m.oldCopy(p))
+		case m.dice.odds(0.3):
+			m.move(p)
+		default:
+			m.reboot(p, p.Dir)
+		}
+	}
+}
+
+func (m *mischief) pause(p *Process) {
+	p.Pause()
+	m.After(m.dice.span(100*ms, 2*second, 6*second), p.Resume)
+}
+
+// partition scatters the processes over sides, and cuts each direction with some chance.
+func (m *mischief) partition(chance float64) {
+	count := pick(m.dice, 2, sides)
+	for _, p := range m.processes {
+		p.side = m.dice.IntN(count)
+	}
+	for from := range sides {
+		for to := range sides {
+			m.cut[from][to] = from != to && m.dice.odds(chance)
+		}
+	}
+	m.healSoon()
+}
+
+// island prepares the classic attack: writes that only three slots hold, and backups that lack them.
+func (m *mischief) island(victim *Process) {
+	var two []*Process
+	for _, p := range m.processes {
+		if m.backUp(p); (p.Slot == victim.Slot || p.Slot == (victim.Slot+1)%roster.Slots) && p != m.Leader() {
+			two = append(two, p)
+		}
+	}
+	m.Isolate(two...)
+	m.healSoon()
+	m.later(m.dice.upTo(second), func() {
+		if leader := m.Leader(); leader != nil && m.dice.odds(0.5) {
+			m.drain(leader)
+		}
+	})
+}
+
+func (m *mischief) healSoon() {
+	for _, p := range m.processes {
+		m.tracef(p, "is on side %d of %v", p.side, m.cut)
+	}
+	m.later(m.dice.span(second, 6*second), m.Heal)
+}
+
+func (m *mischief) fillDisk(p *Process) {
+	p.Dir.Limit(m.disk.Usage(p.Dir.path) + m.dice.Int64N(2<<10))
+	m.After(m.dice.upTo(3*second), func() { p.Dir.Limit(memfs.NoLimit) })
+}
+
+func (m *mischief) backUp(p *Process) { m.backups[p.Slot] = append(m.backups[p.Slot], p.Dir.Copy()) }
+
+func (m *mischief) replace(p *Process) {
+	heir := m.twin(p, pick(m.dice, m.NewDirectory(), m.oldCopy(p)))
+	heir.boot()
+	m.later(m.dice.upTo(300*ms), func() { m.Replace(heir) })
+}
+
+func (m *mischief) swap(p *Process) {
+	p.Dir.Swap(pick(m.dice, m.inSlot((p.Slot+1)%roster.Slots)...).Dir)
+	if m.dice.odds(0.5) {
+		m.reboot(p, p.Dir)
+	}
+}
+
+// damage harms a file, and often restarts the process, which may never read it otherwise.
+func (m *mischief) damage(p *Process) {
+	files := p.Dir.Files()
+	if len(files) == 0 {
+		return
+	}
+	file := pick(m.dice, files...)
+	if size := len(p.Dir.Read(file)); size > 0 {
+		pick(m.dice, p.Dir.Rot, p.Dir.Rot, p.Dir.Truncate)(file, m.dice.IntN(size))
+	}
+	if m.dice.odds(0.6) {
+		m.reboot(p, p.Dir)
+	}
+}

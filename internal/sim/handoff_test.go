@@ -1,0 +1,387 @@
+package sim
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"example.com/muster/internal/roster"
+	"example.com/muster/internal/session"
+	"example.com/muster/internal/storage/memfs"
+	"example.com/muster/internal/voter"
+)
+
+// The first tests follow the handoff table of docs/design.md, row by row.
+
+func TestCurrentSealAndSilentIncumbentIsSeated(t *testing.T) {
+	for name, succeed := range map[string]func(w *World, p *Process) *Process{
+		"restart":   func(_ *World, p *Process) *Process { return p.Restart() },
+		"power cut": func(w *World, p *Process) *Process { p.Dir.PowerCut(); return w.Start(p.Place) },
+		"moved pod": func(_ *World, p *Process) *Process { p.Vanish(); return p.Twin(p.Dir) },
+		"copy":      func(_ *World, p *Process) *Process { p.Pause(); return p.Twin(p.Dir.Copy()) },
+		"backup": func(w *World, p *Process) *Process {
+			backup := p.Dir.Copy()
+			w.AwaitWrite()
+			return p.RestartOn(backup)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, func(w *World) {
+				_, b, _, _, _ := serving(w)
+				heir := succeed(w, b)
+				seated(w, heir)
+				w.Require("it has a new generation", heir.Status().Generation == 2)
+				w.Require("it caught up from its own log", w.Count("raft: snapshot installed") == 0)
+			})
+		})
+	}
+}
+
+func TestAResignedVotersSuccessorNeedNotWait(t *testing.T) {
+	scenario(t, func(w *World) {
+		a, _, _, _, _ := serving(w)
+		a.Resign()
+		w.Await("it has exited", a.Dead)
+		w.Require("it handed leadership on first", w.Leader() != nil)
+		heir := a.Twin(w.NewDirectory())
+		w.Require("even an empty disk is seated at once", w.Within(second, heir.Seated))
+	})
+}
+
+func TestACopyOfALiveVoterIsRefusedForGood(t *testing.T) {
+	for name, duplicate := range map[string]func(*Directory) *Directory{"copy": (*Directory).Copy, "hard links": (*Directory).Link} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, func(w *World) {
+				_, b, _, _, _ := serving(w)
+				clone := b.Twin(duplicate(b.Dir))
+				refused(w, clone, voter.IncumbentAnswers)
+				w.Require("the original is undisturbed", b.Ready() && b.Status().Generation == 1)
+				b.Kill()
+				refused(w, clone, voter.SupersededStorage)
+				clone = clone.Restart()
+				refused(w, clone, voter.SupersededStorage)
+				seated(w, w.Start(b.Place))
+			})
+		})
+	}
+}
+
+func TestASecondProcessInOneDirectoryWaitsForTheFirst(t *testing.T) {
+	scenario(t, func(w *World) {
+		_, b, _, _, _ := serving(w)
+		other := b.Twin(b.Dir)
+		refused(w, other, voter.IncumbentAnswers)
+		w.Throughout(10*second, "the first keeps its seat", b.Seated)
+		b.Kill()
+		seated(w, other) // it reads the directory for every claim, and finds each new seal
+	})
+}
+
+func TestSupersededAndForeignStorageIsRefusedAndLeftAlone(t *testing.T) {
+	scenario(t, func(w *World) {
+		_, b, c, _, _ := serving(w)
+		old, foreign := supersede(w, &b), c.Dir.Copy()
+		oldIntact, foreignIntact := unchanged(old), unchanged(foreign)
+		b = b.RestartOn(old)
+		refused(w, b, voter.SupersededStorage)
+		b = b.RestartOn(foreign)
+		refused(w, b, voter.ForeignStorage)
+		w.Throughout(15*second, "it stays refused, though the slot is free", b.Is(voter.Refused))
+		w.Require("what they found is as it was", oldIntact() && foreignIntact())
+	})
+}
+
+func TestAFleetMayOptToRebuildSupersededStorage(t *testing.T) {
+	scenario(t, func(w *World) {
+		w.RebuildSuperseded = true
+		_, b, c, _, _ := serving(w)
+		old := supersede(w, &b)
+		b = b.RestartOn(old)
+		seated(w, b)
+		refused(w, b.RestartOn(c.Dir.Copy()), voter.ForeignStorage)
+	})
+}
+
+var bareDirectories = map[string]func(w *World, p *Process) *Directory{
+	"empty":   func(w *World, _ *Process) *Directory { return w.NewDirectory() },
+	"damaged": func(_ *World, p *Process) *Directory { return damage(p.Dir.Copy()) },
+}
+
+func TestBareStorageIsRebuiltAfterALongerWait(t *testing.T) {
+	for name, bare := range bareDirectories {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, func(w *World) {
+				_, b, _, _, _ := serving(w)
+				b.Vanish()
+				heir := b.Twin(bare(w, b))
+				w.Require("it waits", !w.Within(w.Timing.SilentForRebuild, heir.Seated))
+				seated(w, heir)
+				w.Require("it was sent a snapshot", w.Count("raft: snapshot installed") == 1)
+			})
+		})
+	}
+}
+
+func TestBareStorageIsRefusedWhileTheIncumbentAnswers(t *testing.T) {
+	for name, bare := range bareDirectories {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, func(w *World) {
+				_, b, _, _, _ := serving(w)
+				refused(w, b.Twin(bare(w, b)), voter.IncumbentAnswers)
+				w.Throughout(10*second, "the incumbent keeps its seat", b.Seated)
+			})
+		})
+	}
+}
+
+func TestReplaceSeatsARefusedProcessAndSetsItsBytesAside(t *testing.T) {
+	scenario(t, func(w *World) {
+		_, b, c, _, _ := serving(w)
+		heir := b.Twin(supersede(w, &b))
+		refused(w, heir, voter.SupersededStorage)
+		w.Replace(heir)
+		seated(w, heir)
+		w.Require("its old bytes are kept", slices.ContainsFunc(heir.Dir.Files(), func(f string) bool { return strings.Contains(f, ".aside/") }))
+		refused(w, b, voter.SupersededStorage)
+
+		foreign := b.Dir.Copy()
+		intact := unchanged(foreign)
+		heir = c.RestartOn(foreign)
+		refused(w, heir, voter.ForeignStorage)
+		w.Replace(heir)
+		seated(w, heir)
+		w.Require("another slot's files are never touched", intact())
+	})
+}
+
+func TestReplacingTheLeaderHandsLeadershipOverFirst(t *testing.T) {
+	scenario(t, func(w *World) {
+		a, _, _, _, _ := serving(w)
+		heir := a.Twin(w.NewDirectory())
+		w.Replace(heir)
+		seated(w, heir)
+		w.Require("another leader retired it", w.Count("handoff: retire, of the leader itself") == 0)
+	})
+}
+
+var handoffSteps = []string{"handoff: replace", "handoff: admit", "handoff: retire", "handoff: seat"}
+
+// The incumbent wakes after 40 seconds with reads, writes and readiness checks
+// waiting. The referee is what sees to it that it serves none.
+func TestAVoterFrozenAtAnyStepOfItsHandoffWakesPowerless(t *testing.T) {
+	for _, role := range []string{"leader", "follower"} {
+		for _, step := range handoffSteps {
+			t.Run(role+" at "+strings.TrimPrefix(step, "handoff: "), func(t *testing.T) {
+				scenario(t, func(w *World) {
+					old, follower, _, _, _ := serving(w)
+					if role == "follower" {
+						old = follower
+					}
+					w.Require("it is ready at first", old.Ready())
+					heir := old.Twin(old.Dir.Copy())
+					w.Replace(heir)
+					w.AwaitNext(step)
+					old.Pause()
+					seated(w, heir)
+					w.Idle(38 * second)
+					w.Run(40 * second)
+					w.Isolate(old)
+					w.After(ms, old.Resume)
+					w.Require("it serves no read", ask(w, old, get("k0")).Refusal != nil)
+					w.Require("it is not ready", !old.Ready())
+					w.Heal()
+					refused(w, old, voter.SupersededStorage)
+				})
+			})
+		}
+	}
+}
+
+func TestAnyLeaderFinishesAHandoffFromTheLogAlone(t *testing.T) {
+	for _, step := range handoffSteps {
+		t.Run(strings.TrimPrefix(step, "handoff: "), func(t *testing.T) {
+			scenario(t, func(w *World) {
+				a, b, _, _, _ := serving(w)
+				heir := b.Twin(w.NewDirectory())
+				w.Replace(heir)
+				w.AwaitNext(step)
+				a.Kill()
+				seated(w, heir)
+				w.Start(a.Place)
+			})
+		})
+	}
+}
+
+func TestSeatFollowsRetireEvenIfTheLearnerHasDied(t *testing.T) {
+	scenario(t, func(w *World) {
+		_, b, _, _, _ := serving(w)
+		restart(&b)
+		w.AwaitNext("handoff: retire")
+		b.Kill()
+		w.AwaitNext("handoff: seat")
+		seated(w, w.Start(b.Place))
+	})
+}
+
+func TestTwoHandoffsAtOnceLeaveOneSlotVacantAtATime(t *testing.T) {
+	scenario(t, func(w *World) {
+		_, b, c, _, _ := serving(w)
+		restart(&b, &c)
+		w.Throughout(3*second, "four slots have a voter", func() bool {
+			voters, _ := w.Roster().Members()
+			return len(voters) >= roster.Slots-1
+		})
+		seated(w, b, c)
+	})
+}
+
+// A voter's own acknowledgement could commit its retirement, and leave too few to commit the seat.
+func TestRetireNeverRemovesTheThirdLiveVoter(t *testing.T) {
+	scenario(t, func(w *World) {
+		_, b, _, d, e := serving(w)
+		d.Pause()
+		e.Pause()
+		w.Replace(b.Twin(w.NewDirectory()))
+		w.Throughout(5*second, "the incumbent stays", b.Seated)
+		w.AwaitWrite()
+	})
+}
+
+// Its first seal is not the current one, which must not make the disk look superseded.
+func TestAnEmptyDiskStaysEmptyUntilItIsSeated(t *testing.T) {
+	scenario(t, func(w *World) {
+		_, b, _, _, _ := serving(w)
+		b = b.RestartOn(w.NewDirectory())
+		w.Run(20 * ms)
+		restart(&b) // with only a seal
+		w.AwaitNext("raft: snapshot installed")
+		b.Pause()
+		restart(&b) // with perhaps part of a log
+		seated(w, b)
+	})
+}
+
+func TestTwoProcessesInOneDirectoryNeverDeleteEachOthersFiles(t *testing.T) {
+	scenario(t, func(w *World) {
+		_, first, _, _, _ := serving(w)
+		restart(&first)
+		w.AwaitNext("handoff: seat")
+		first.PauseBefore(func(op memfs.Op, path string) bool { return op == memfs.Sync && strings.Contains(path, "note") })
+		w.Await("it has frozen between its seat and its pruning", first.Paused)
+		later := first.Twin(first.Dir)
+		seated(w, later)
+		first.Resume()
+		w.Throughout(5*second, "the later one keeps its files, and so its seat", later.Seated)
+	})
+}
+
+// Raft's learners never speak first, so one that was abandoned would wait for ever.
+func TestAnAbandonedLearnerIsTold(t *testing.T) {
+	scenario(t, func(w *World) {
+		_, b, _, _, _ := serving(w)
+		restart(&b)
+		w.AwaitNext("raft: node started")
+		w.Isolate(b)
+		w.AwaitNext("handoff: abandon")
+		w.Heal()
+		seated(w, b)
+		w.Require("the abandoned generation was not given again", b.Status().Generation == 3)
+	})
+}
+
+func TestARepeatedRulingNeverStartsARaftIDAgain(t *testing.T) {
+	scenario(t, func(w *World) {
+		_, b, _, _, _ := serving(w)
+		var admitted Packet
+		w.Catch(func(p Packet) bool {
+			if r, ok := p.Body.(*voter.Ruling); ok && r.Admitted.Generation == 2 {
+				admitted = p
+			}
+			return false
+		})
+		restart(&b)
+		seated(w, b)
+		w.Catch(is[voter.Claim])
+		b.FailNext(memfs.Sync)
+		w.Await("it is a claimant again", b.Is(voter.Waiting))
+		w.Run(second)
+		admitted.deliver()
+		w.Throughout(second, "it ignores the old ruling", b.Is(voter.Waiting))
+	})
+}
+
+// Raft ignores whom a message is for, and would panic at a commit index beyond the heir's log.
+func TestAMessageForThePredecessorIsDropped(t *testing.T) {
+	scenario(t, func(w *World) {
+		_, b, _, _, _ := serving(w)
+		old := b
+		late := w.Catch(func(p Packet) bool { return p.To == old })
+		w.Run(200 * ms)
+		w.Catch(is[voter.Chunk])
+		b.RestartOn(w.NewDirectory())
+		w.AwaitNext("raft: node started")
+		late.Release(old)
+		w.Run(100 * ms)
+	})
+}
+
+func TestALostSnapshotIsSentAgain(t *testing.T) {
+	scenario(t, func(w *World) {
+		_, b, _, _, _ := serving(w)
+		lost := w.Catch(is[voter.Chunk])
+		b = b.RestartOn(w.NewDirectory())
+		w.Await("a snapshot is lost", func() bool { return len(lost.Caught) > 0 })
+		lost.Lift()
+		seated(w, b)
+	})
+}
+
+func TestAnIdleGroupFinishesHandoffsWhenALeadershipTransferFails(t *testing.T) {
+	scenario(t, func(w *World) {
+		a, b, _, _, _ := w.Form()
+		w.StartLoad(second)
+		w.Idle(patience)
+		w.Catch(isTimeoutNow)
+		heir := a.Twin(w.NewDirectory())
+		w.Replace(heir)
+		seated(w, heir)
+		w.Require("the leader retired itself", w.Count("handoff: retire, of the leader itself") == 1)
+		seated(w, b.Restart())
+	})
+}
+
+func TestAnEntryProposedAfterItsProposersRetirementDoesNothing(t *testing.T) {
+	scenario(t, func(w *World) {
+		a, _, _, _, _ := serving(w)
+		w.Catch(isTimeoutNow)
+		w.Replace(a.Twin(w.NewDirectory()))
+		retiring := false
+		acks := w.Catch(func(p Packet) bool {
+			retiring = retiring || p.holds(pb.MsgApp) && strings.Contains(p.Body.(*voter.Raft).Message.String(), "retire")
+			return retiring && p.To == a
+		})
+		w.Await("it proposes its own retirement", func() bool { return retiring })
+		w.Send(a, new(create(w, "session")), timeout, func(Reply) {})
+		w.Run(100 * ms)
+		acks.Lift()
+		acks.Release(a)
+		w.Require("the write did nothing", w.Do(get("session")).Status == session.NotFound)
+		w.Require("it is in the log", w.Count("gate refused: an entry of a retired proposer") > 0)
+	})
+}
+
+func TestALearnerIsNeverReady(t *testing.T) {
+	scenario(t, func(w *World) {
+		_, b, _, d, e := serving(w)
+		d.Pause()
+		e.Pause()
+		heir := b.Twin(w.NewDirectory())
+		w.Replace(heir)
+		w.AwaitNext("raft: snapshot installed")
+		w.Run(second)
+		w.Require("it is not ready, though Raft would confirm its read", !heir.Ready())
+	})
+}

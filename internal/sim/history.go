@@ -1,0 +1,143 @@
+package sim
+
+import (
+	"fmt"
+	"math"
+	"strings"
+	"time"
+
+	"github.com/anishathalye/porcupine"
+
+	"example.com/muster/internal/session"
+)
+
+// A Call is one operation as its client saw it, from the first attempt to the
+// first answer.
+type Call struct {
+	Op session.Op
+	// Answered is false for a write that may or may not have taken effect.
+	Answered bool
+	Status   session.Status
+	Value    string
+	Owner    string
+	Version  uint64
+	Fence    uint64
+	TTL      time.Duration
+
+	began, ended time.Duration
+}
+
+func (c *Call) String() string {
+	asked := fmt.Sprintf("%v..%v kind %d %s value %q fence %d if %d ttl %v id %s", c.began, c.ended,
+		c.Op.Kind, c.Op.Key, c.Op.Value, c.Op.Fence, c.Op.IfVersion, c.Op.TTL, c.Op.ID)
+	if !c.Answered {
+		return asked + " -> no answer"
+	}
+	return fmt.Sprintf("%s -> status %d value %q version %d fence %d ttl %v", asked, c.Status, c.Value, c.Version, c.Fence, c.TTL)
+}
+
+// model is one session as the interface describes it. It shares no code with
+// package session, and knows nothing of log time: a session may vanish at any
+// true time after its deadline, and never before.
+type model struct {
+	exists       bool
+	value, owner string
+	// version and fence are zero after a write that nobody saw the answer to.
+	version, fence uint64
+	// highest is the greatest version that the key has had.
+	highest  uint64
+	deadline time.Duration // zero: none
+}
+
+// step reports whether c could have happened next, and what would follow.
+func (m model) step(c *Call) (bool, model) {
+	creates := c.Op.Kind == session.Create
+	gone := creates && c.Status == session.OK || c.Status == session.NotFound
+	if gone && m.deadline != 0 && c.ended >= m.deadline {
+		m = model{highest: m.highest}
+	}
+	switch status := m.condition(&c.Op); {
+	case c.Answered && c.Status != status:
+		return false, m
+	case status != session.OK:
+		return true, m
+	case c.Op.Kind == session.Get:
+		return m.read(c)
+	}
+	return m.write(c)
+}
+
+func (m model) condition(op *session.Op) session.Status {
+	switch {
+	case op.Kind == session.Create && m.exists:
+		return session.Exists
+	case op.Kind == session.Create:
+		return session.OK
+	case !m.exists:
+		return session.NotFound
+	case op.Kind == session.Get:
+		return session.OK
+	case op.Fence != m.fence:
+		return session.Fenced
+	case op.IfVersion != 0 && op.IfVersion != m.version:
+		return session.Conflict
+	}
+	return session.OK
+}
+
+func (m model) read(c *Call) (bool, model) {
+	if m.version == 0 && c.Version > m.highest {
+		m.version, m.highest = c.Version, c.Version
+	}
+	if m.fence == 0 {
+		m.fence = c.Fence
+	}
+	timely := m.deadline == 0 && c.TTL == session.Forever || m.deadline != 0 && c.TTL >= 0 && c.ended+c.TTL >= m.deadline
+	return timely && c.Value == m.value && c.Owner == m.owner && c.Version == m.version && c.Fence == m.fence, m
+}
+
+func (m model) write(c *Call) (bool, model) {
+	kind := c.Op.Kind
+	newOwner := kind == session.Create || kind == session.Handover
+	if c.Answered && (c.Version <= m.highest || newOwner && c.Fence <= m.fence || !newOwner && c.Fence != m.fence) {
+		return false, m
+	}
+	m.exists, m.version, m.highest = true, c.Version, max(m.highest, c.Version)
+	if newOwner {
+		m.owner, m.fence = string(c.Op.Owner), c.Fence
+	}
+	if kind == session.Create || kind == session.Update {
+		m.value = string(c.Op.Value)
+	}
+	if c.Op.TTL > 0 {
+		m.deadline = c.began + c.Op.TTL
+	}
+	if kind == session.Delete {
+		m = model{highest: m.highest}
+	}
+	return true, m
+}
+
+// linearizable reports whether some order of the calls on one key, each taking
+// effect once between its start and its end, explains all their answers.
+func linearizable(calls []*Call) bool {
+	history := make([]porcupine.Operation, len(calls))
+	for i, c := range calls {
+		if !c.Answered {
+			c.ended = math.MaxInt64 // last of all is as good as never
+		}
+		history[i] = porcupine.Operation{Input: c, Call: int64(c.began), Return: int64(c.ended)}
+	}
+	return porcupine.CheckOperations(porcupine.Model{
+		Init: func() any { return model{} },
+		Step: func(state, call, _ any) (bool, any) { return state.(model).step(call.(*Call)) },
+	}, history)
+}
+
+func describe(calls []*Call) string {
+	var b strings.Builder
+	for _, c := range calls {
+		fmt.Fprintf(&b, "\n  %v", c)
+	}
+	return b.String()
+}

@@ -1,0 +1,268 @@
+package sim
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"example.com/muster/internal/roster"
+	"example.com/muster/internal/storage/memfs"
+	"example.com/muster/internal/voter"
+)
+
+// mischief is the adversary of a random run. Each seed gives it a different
+// temper, since a little of every fault in every run finds less than a lot of
+// a few in each.
+type mischief struct {
+	*World
+	// menu is the faults that it may use, each as often as it likes to.
+	menu []*fault
+	// gap is the longest time between faults that are aimed at nothing.
+	gap time.Duration
+	// aimed is the chance of a fault right after a step of a handoff or a roll
+	// call, and midCall that of one between two system calls.
+	aimed, midCall float64
+	// These are chances for each packet.
+	loss, repeat, late, lateCall float64
+	// lies is the chance that a timer, a seal or a probe is simply wrong.
+	lies float64
+	// reckless ignores the limit on unsound slots, and harmless makes none.
+	reckless, harmless bool
+
+	backups       [roster.Slots][]*Directory
+	blackoutUntil time.Duration
+}
+
+// Random is the script of a random run: a new group under load, some seconds of
+// faults, and then the demand that it recover.
+func Random(w *World) {
+	m := newMischief(w)
+	w.Form()
+	w.StartLoad(pick(w.dice, 100*ms, 300*ms, second))
+	w.Run(w.dice.upTo(300 * ms))
+	w.mischief = m
+	m.every(m.gap, func() { m.strike(nil) })
+	m.every(pick(w.dice, second, 3*second), m.tidy)
+	w.Run(5*second + w.dice.upTo(15*second))
+	if w.dice.odds(0.3) {
+		w.Idle(time.Hour) // an idle group must recover too
+	}
+	w.Settle()
+}
+
+func newMischief(w *World) *mischief {
+	d := w.dice
+	w.ManualRollCall, w.RebuildSuperseded = d.odds(0.25), d.odds(0.2)
+	w.SegmentBytes, w.AheadBytes = pick[int64](d, 200, 2<<10, 1<<20), pick[int64](d, 0, 4<<10)
+	w.Limits.Checkpoint = pick[int64](d, 1, 8<<10, 1<<20)
+	w.Limits.Retained = pick[int64](d, 200, 1<<20)
+	w.Limits.RoundBytes = pick(d, 1, 200, 1<<20)
+	w.Limits.Rounds = pick(d, 1, w.Limits.Rounds)
+	if t := &w.Timing; d.odds(0.5) {
+		t.Pace, t.Lag, t.Hedge = pick(d, 0, t.Pace, 20*ms), pick(d, 0, t.Lag, 100*ms), pick(d, 0, t.Hedge, 50*ms)
+	}
+	if t := &w.Timing; d.odds(0.7) { // so that the slow timers run out within a run
+		t.Settle, t.Learner, t.Deadlock, t.SilentForRebuild, t.Retention = 2*second, 2*second, 2*second, second, 500*ms
+	}
+	m := &mischief{
+		World: w, gap: pick(d, 600*ms, 2*second, 4*second),
+		aimed: pick(d, 0, 0.01, 0.05), midCall: pick(d, 0, 0.0003, 0.002),
+		loss: pick(d, 0, 0, 0.01, 0.1), repeat: pick(d, 0, 0.02), late: pick(d, 0, 0.005, 0.05), lateCall: pick(d, 0, 0, 0.05, 0.3),
+		lies: pick(d, 0, 0, 0.3), reckless: d.odds(0.05), harmless: d.odds(0.15),
+	}
+	for len(m.menu) == 0 {
+		for i := range faults {
+			if f := &faults[i]; !m.harmless || f.spoils == 0 {
+				m.menu = append(m.menu, slices.Repeat([]*fault{f}, f.weight*pick(d, 0, 0, 1, 3))...)
+			}
+		}
+	}
+	w.tally["run: seeds"]++
+	for kind, is := range map[string]bool{"manual roll calls": w.ManualRollCall, "wrong timers, seals and probes": m.lies > 0, "no unsound slot": m.harmless} {
+		if is {
+			w.tally["run: seeds with "+kind]++
+		}
+	}
+	return m
+}
+
+// every does something at random intervals until the faults end.
+func (m *mischief) every(gap time.Duration, do func()) {
+	m.later(m.dice.upTo(gap), func() {
+		do()
+		m.every(gap, do)
+	})
+}
+
+// later does something unless the faults have ended by then.
+func (m *mischief) later(delay time.Duration, do func()) {
+	m.After(delay, func() {
+		if m.World.mischief != nil {
+			do()
+		}
+	})
+}
+
+// aim may strike at a step of the protocol, or a message or two after it.
+func (m *mischief) aim(p *Process, step string) {
+	if m.dice.odds(m.aimed) || strings.HasPrefix(step, "handoff") && m.dice.odds(2*m.aimed) {
+		m.later(m.dice.span(0, 3*ms), func() {
+			if m.strike(pick(m.dice, p, p, nil)) {
+				m.tally["fault aimed at "+step]++
+			}
+		})
+	}
+}
+
+// interrupt may hold a thread up before a system call, and may strike meanwhile.
+func (m *mischief) interrupt(p *Process, op memfs.Op) {
+	changes := op == memfs.Rename || op == memfs.Remove || op == memfs.Create || op == memfs.Mkdir
+	if m.dice.odds(m.midCall/4) || changes && m.dice.odds(4*m.midCall) {
+		m.later(0, func() {
+			if m.strike(p) {
+				m.tally["fault aimed at a system call"]++
+			}
+		})
+		m.sleep(ms)
+	} else if m.dice.odds(0.01) {
+		m.sleep(m.dice.span(ms, 10*ms))
+	}
+}
+
+// strike injects one fault, at p if it is given, and reports whether it could.
+func (m *mischief) strike(p *Process) bool {
+	if p == nil || p.dead {
+		if p = m.Leader(); p == nil || m.dice.odds(0.75) {
+			p = pick(m.dice, m.processes...)
+		}
+	}
+	f := pick(m.dice, m.menu...)
+	if !p.up() || f.spoils > 0 && !m.maySpoil(p.Slot, p.Slot+f.spoils-1) {
+		return false
+	}
+	if m.ManualRollCall && f.deadly && m.seatedVoters() <= roster.Quorum+1 && m.dice.odds(0.8) {
+		return false // with no roll calls, a lost majority ends the interesting part of a run
+	}
+	m.note(p, "fault: "+f.name)
+	f.do(m, p)
+	return true
+}
+
+// maySpoil reports whether two slots, or one named twice, may be made unsound.
+func (m *mischief) maySpoil(a, b int) bool {
+	const crowd = 4
+	unsound := m.Unsound(a, b%roster.Slots)
+	switch {
+	case len(m.inSlot(a)) >= crowd:
+		return false
+	case unsound > maxUnsound && m.rollCallPossible():
+		if !m.reckless {
+			return false
+		}
+		m.Excuse()
+	case unsound > maxUnsound:
+		m.tally["fault: a third or later unsound slot, with manual roll calls"]++
+	}
+	return true
+}
+
+func (m *mischief) seatedVoters() int {
+	return len(slices.DeleteFunc(m.Processes(), func(p *Process) bool { return !p.Seated() }))
+}
+
+// tidy is an operator who comes by now and then, so that slots become sound and can be spoiled again.
+func (m *mischief) tidy() {
+	slot := m.dice.IntN(roster.Slots)
+	if m.dice.odds(0.7) {
+		m.keepOne(slot)
+	}
+	for _, p := range m.Processes() {
+		if state := p.Status().State; state == voter.Refused && m.dice.odds(0.5) {
+			m.Replace(p)
+		} else if state == voter.RecoveryRequired && m.dice.odds(0.2) {
+			m.Order(voter.Recover, p)
+		}
+	}
+}
+
+// carry loses, repeats, delays or falsifies a packet.
+func (m *mischief) carry(p Packet) {
+	late, isRaft := m.late, false
+	switch body := p.Body.(type) {
+	case *voter.Raft:
+		isRaft = true
+	case *voter.Promise, *voter.Report, *voter.Found, *voter.Chunk, *voter.Ruling, *voter.Fence:
+		late += m.lateCall
+	case *voter.Claim:
+		claim := *body
+		m.forgeSeals(p.From.Slot, &claim.Holding)
+		p.Body = &claim
+	case *voter.Answer:
+		answer := *body
+		m.forgeSeals(p.From.Slot, &answer.Holding)
+		p.Body = &answer
+	}
+	if m.dice.odds(m.loss) || isRaft && m.now < m.blackoutUntil {
+		m.tally["network: lost"]++
+		return
+	}
+	delay := m.latency()
+	if m.dice.odds(late) {
+		m.tally["network: late"]++
+		delay += m.dice.span(20*ms, 500*ms, 4*second)
+	}
+	m.After(delay, p.deliver)
+	if m.dice.odds(m.repeat) {
+		m.tally["network: repeated"]++
+		again := p
+		again.Message = m.overWire(p.Message)
+		again.Message.From = p.Message.From
+		m.After(m.dice.span(ms, 100*ms, 4*second), again.deliver)
+	}
+}
+
+// forgeSeals makes storage look current, or empty, whatever it is.
+func (m *mischief) forgeSeals(slot int, h *voter.Holding) {
+	if len(h.Seals) == 0 || !m.lie("lie: seals") {
+		return
+	}
+	if m.dice.odds(0.7) {
+		h.Seals, h.Damage = append(slices.Clip(h.Seals), m.Roster().Seats[slot].Voter.Seal), ""
+	} else {
+		h.Seals, h.Seated, h.Foreign = nil, false, false
+	}
+}
+
+func (m *mischief) lie(what string) bool {
+	lie := m.dice.odds(m.lies)
+	if lie {
+		m.tally[what]++
+	}
+	return lie
+}
+
+// startSoon starts a process after a while, perhaps with timers that are wrong.
+func (m *mischief) startSoon(at Place) *Process {
+	p := m.launch(at)
+	if m.lie("lie: timers") {
+		t := &p.Timing
+		for _, d := range []*time.Duration{
+			&t.Election, &t.Stagger, &t.Idle, &t.Settle, &t.Hold, &t.Round, &t.Retention,
+			&t.Silent, &t.SilentForRebuild, &t.Learner, &t.Survey, &t.Promise, &t.Deadlock,
+		} {
+			*d = pick(m.dice, *d, *d, *d/20, *d*10)
+		}
+		t.Silent, t.Deadlock = pick(m.dice, 0, t.Silent), pick(m.dice, 0, t.Deadlock)
+		p.clock.slow = pick[time.Duration](m.dice, 1, 1, 3)
+	}
+	m.After(m.dice.span(10*ms, 300*ms, 2*second), p.boot)
+	return p
+}
+
+// oldCopy returns a copy of an earlier backup of p's slot, or else of its directory.
+func (m *mischief) oldCopy(p *Process) *Directory {
+	if backups := m.backups[p.Slot]; len(backups) > 0 {
+		return pick(m.dice, backups[len(backups)-1], pick(m.dice, backups...)).Copy()
+	}
+	return p.Dir.Copy()
+}

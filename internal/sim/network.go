@@ -1,0 +1,186 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"example.com/muster/internal/roster"
+	"example.com/muster/internal/voter"
+)
+
+const sides = 3
+
+// Network carries messages between processes. Left alone it keeps their order,
+// as the TLS connections that it stands for do; mischief does not.
+type Network struct {
+	world *World
+	// named and bound give the last process that started at each address.
+	named, bound map[string]*Process
+	// cut says which sides of a partition cannot send to which.
+	cut  [sides][sides]bool
+	nets []*Net
+	// Rejecting makes a partition a firewall that refuses connections, so
+	// that whoever is behind it looks dead.
+	Rejecting bool
+}
+
+// A Packet is a message in flight.
+type Packet struct {
+	From, To *Process
+	voter.Message
+}
+
+func (p Packet) holds(kind pb.MessageType) bool {
+	body, ok := p.Body.(*voter.Raft)
+	return ok && body.Message.GetType() == kind
+}
+
+// A Net catches packets, for a script to deliver when it likes.
+type Net struct {
+	world  *World
+	match  func(Packet) bool
+	Caught []Packet
+}
+
+// Catch holds back every matching packet from now on.
+func (n *Network) Catch(match func(Packet) bool) *Net {
+	net := &Net{world: n.world, match: match}
+	n.nets = append(n.nets, net)
+	return net
+}
+
+// Lift stops catching. What was caught stays caught.
+func (net *Net) Lift() {
+	net.world.nets = slices.DeleteFunc(net.world.nets, func(other *Net) bool { return other == net })
+}
+
+// Release delivers what was caught on its way to some processes.
+func (net *Net) Release(to ...*Process) {
+	net.Caught = slices.DeleteFunc(net.Caught, func(p Packet) bool {
+		if slices.Contains(to, p.To) {
+			p.deliver()
+		}
+		return slices.Contains(to, p.To)
+	})
+}
+
+// Isolate silently drops everything between some processes and the rest.
+func (n *Network) Isolate(some ...*Process) {
+	n.Heal()
+	n.world.tracef("network", "isolates %v", some)
+	n.cut[0][1], n.cut[1][0] = true, true
+	for _, p := range some {
+		p.side = 1
+	}
+}
+
+// Heal ends any partition.
+func (n *Network) Heal() {
+	n.world.tracef("network", "heals")
+	n.cut = [sides][sides]bool{}
+	for _, p := range n.world.processes {
+		p.side = 0
+	}
+}
+
+func (n *Network) latency() time.Duration { return ms/10 + n.world.dice.upTo(ms) }
+
+// route follows the transport: to the boot key if it is there, or else to whoever has the address.
+func (n *Network) route(to roster.Process) *Process {
+	if key := n.world.referee.keys[to.Boot]; key != nil && key.alive() {
+		return key.process
+	}
+	return n.named[to.Addr]
+}
+
+func (n *Network) send(from *Process, e voter.Envelope) {
+	w := n.world
+	w.referee.sent(from, e.Message)
+	to := n.route(e.To)
+	if to == nil || to.dead || n.cut[from.side][to.side] {
+		return
+	}
+	packet := Packet{From: from, To: to, Message: n.overWire(e.Message)}
+	packet.Message.From = from.self
+	for _, net := range n.nets {
+		if net.match(packet) {
+			net.Caught = append(net.Caught, packet)
+			return
+		}
+	}
+	if w.mischief != nil {
+		w.mischief.carry(packet)
+	} else {
+		w.After(from.lag+to.lag, packet.deliver)
+	}
+}
+
+// overWire encodes and parses a message. Raft edits what it is given, so its
+// messages always need that. The rest are JSON, which would be a quarter of a
+// run's cost, and a sample will do.
+func (n *Network) overWire(m voter.Message) voter.Message {
+	if _, isRaft := m.Body.(*voter.Raft); !isRaft && !n.world.dice.odds(0.05) {
+		return m
+	}
+	parsed, err := voter.ParseMessage(voter.AppendMessage(nil, m))
+	if err != nil {
+		n.world.Fail("wire", "%T does not survive the wire: %v", m.Body, err)
+	}
+	return parsed
+}
+
+// deliver gives the packet to its receiver, or to a successor at the same address.
+func (p Packet) deliver() {
+	to := p.To
+	if to.dead {
+		to = to.world.named[to.addr]
+	}
+	to.input(func(now time.Duration) { to.voter.Receive(now, p.Message) })
+}
+
+// hangUp closes the connections of a process's boot key.
+func (n *Network) hangUp(p *Process) {
+	boot := p.self.Boot
+	for _, peer := range n.world.processes {
+		if peer != p && !p.vanished && !n.cut[p.side][peer.side] {
+			n.world.After(n.latency(), func() {
+				peer.input(func(now time.Duration) { peer.voter.Disconnected(now, boot) })
+			})
+		}
+	}
+}
+
+// probe dials a bound address. A paused process completes no handshake, so it
+// is as silent as one that has vanished or is cut off.
+func (n *Network) probe(from *Process, target roster.Process) {
+	w := n.world
+	w.After(3*n.latency(), func() {
+		p := n.bound[target.Bound]
+		gone := p.dead && !p.vanished || !p.dead && !p.paused && p.self.Boot != target.Boot
+		if n.cut[from.side][p.side] || n.cut[p.side][from.side] {
+			gone = n.Rejecting
+		}
+		if gone || w.mischief != nil && w.mischief.lie("lie: a probe finds an address vacated") {
+			from.input(func(now time.Duration) { from.voter.Probed(now, target, true) })
+		}
+	})
+}
+
+// gossip stands in for the routing map, from which a process learns of others that have moved.
+func (n *Network) gossip() {
+	w := n.world
+	for _, p := range w.processes {
+		if p.up() && !p.Seated() {
+			var addrs []string
+			for _, q := range w.processes {
+				if q.up() && !n.cut[q.side][p.side] {
+					addrs = append(addrs, q.addr)
+				}
+			}
+			p.input(func(time.Duration) { p.voter.Discover(addrs...) })
+		}
+	}
+	w.After(2*second, n.gossip)
+}

@@ -1,0 +1,114 @@
+package sim
+
+import (
+	"crypto/ed25519"
+	"slices"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"example.com/muster/internal/roster"
+	"example.com/muster/internal/voter"
+)
+
+type operator struct {
+	key ed25519.PrivateKey
+	// signed are the roll calls that it has ordered.
+	signed []voter.Pledge
+}
+
+// Boot starts a process in each slot, on an empty directory.
+func (w *World) Boot() (five [roster.Slots]*Process) {
+	for slot := range five {
+		five[slot] = w.Start(Place{Slot: slot, Dir: w.NewDirectory(), addr: homeAddr(slot), bound: boundAddr(w.newName())})
+	}
+	w.After(2*second, w.gossip)
+	return five
+}
+
+// Form creates the group, and returns its processes by slot. The first leads.
+func (w *World) Form() (a, b, c, d, e *Process) {
+	five := w.Boot()
+	defer w.Catch(func(p Packet) bool { return p.From.Slot != 0 && p.holds(pb.MsgPreVote) }).Lift()
+	w.Await("the group is formed", func() bool {
+		if w.referee.term == 0 {
+			w.Order(voter.Form, five[0])
+			w.Within(second, func() bool { return w.referee.term != 0 })
+		}
+		return w.Leader() != nil && !slices.ContainsFunc(five[:], func(p *Process) bool { return !p.Seated() })
+	})
+	return five[0], five[1], five[2], five[3], five[4]
+}
+
+// Survey asks a process for a plan, as muster recover does at first.
+func (w *World) Survey(p *Process, then func(voter.Plan)) {
+	p.input(func(now time.Duration) {
+		p.voter.Survey(now, func(plan voter.Plan, err error) {
+			if err == nil && !p.dead {
+				w.After(w.latency(), func() { then(plan) })
+			}
+		})
+	})
+}
+
+// Order is muster form or muster recover, confirmed unread.
+func (w *World) Order(kind voter.OrderKind, p *Process) {
+	w.Survey(p, func(plan voter.Plan) {
+		// A careful operator confirms only what is promised to lose nothing.
+		if kind == voter.Form || w.referee.excused || w.Unsound() <= maxUnsound {
+			_ = w.Confirm(kind, p, plan) // the plan may turn out to need no order
+		}
+	})
+}
+
+// Confirm signs a plan, and gives it to the process that made it.
+func (w *World) Confirm(kind voter.OrderKind, p *Process, plan voter.Plan) error {
+	order, err := plan.Order(kind, epoch.Add(w.now))
+	if err == nil {
+		w.operator.signed = append(w.operator.signed, order.Pledge)
+		w.give(p, order)
+	}
+	return err
+}
+
+// Replace is muster replace: it names a claimant for its slot.
+func (w *World) Replace(p *Process) {
+	w.After(w.latency(), func() { w.give(p, voter.ReplaceOrder(fleet, 0, p.self.Boot)) })
+}
+
+func (w *World) give(p *Process, order voter.Order) {
+	order.Sign(w.operator.key)
+	p.input(func(now time.Duration) {
+		if p.voter.Obey(now, order) == nil {
+			w.note(p, "operator: "+string(order.Kind))
+		}
+	})
+}
+
+// rollCallPossible reports whether five processes could promise. With manual
+// roll calls that takes an order whose boot keys are all still waiting for it.
+func (w *World) rollCallPossible() bool {
+	w.operator.signed = slices.DeleteFunc(w.operator.signed, func(pledge voter.Pledge) bool {
+		return w.Roster().Era >= pledge.Term || slices.ContainsFunc(pledge.Promisers[:], func(p roster.Process) bool {
+			return !w.referee.keys[p.Boot].alive()
+		})
+	})
+	return !w.ManualRollCall || len(w.operator.signed) > 0
+}
+
+// keepOne leaves one process in a slot: mostly, one on the seated incarnation's directory.
+func (w *World) keepOne(slot int) {
+	processes := w.inSlot(slot)
+	keep := pick(w.dice, processes...)
+	seated := w.referee.keys[w.Roster().Seats[slot].Voter.Boot]
+	for _, p := range processes {
+		if p.Dir == seated.process.Dir && w.dice.odds(0.8) {
+			keep = p
+		}
+	}
+	for _, p := range processes {
+		if p != keep {
+			p.Kill()
+		}
+	}
+}

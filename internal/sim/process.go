@@ -1,0 +1,354 @@
+package sim
+
+import (
+	"crypto/ed25519"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"example.com/muster/internal/roster"
+	"example.com/muster/internal/storage"
+	"example.com/muster/internal/voter"
+)
+
+// maxIdleTurns is how often a voter may ask for another turn at once, with no input.
+const maxIdleTurns = 100
+
+// A Process is one production voter, and the loop that the server would give it.
+type Process struct {
+	Place
+	Settings
+
+	world *World
+	name  int
+	voter *voter.Voter // nil until it boots
+	self  roster.Process
+	// live is the incarnation that it runs, if any.
+	live    roster.Incarnation
+	everLed bool
+	clock   clock
+	drive   drive
+	lag     time.Duration // its share of a calm network's latency
+
+	dead, paused bool
+	// vanished means that its address went with it, and answers nothing at all.
+	vanished bool
+	onResume []func()
+	// onExit is what a supervisor does once the process has resigned.
+	onExit func()
+
+	inbox     []func(now time.Duration)
+	busy      bool // a turn is planned or under way
+	inTurn    bool
+	idleTurns int
+	// wakeAt is when the voter wants its next turn, and alarmAt when a timer is set for.
+	wakeAt, alarmAt time.Duration
+
+	status *voter.Status // nil if it is out of date
+	seen   voter.Status
+}
+
+// A Place is all that a successor can inherit from a process.
+type Place struct {
+	Slot int
+	Dir  *Directory
+
+	addr, bound string
+	side        int // of any partition
+}
+
+// clock is a process's own idea of time. The monotonic clock may run slow and
+// never fast, since a TTL is only as good as that; the wall clock may do anything.
+type clock struct {
+	offset time.Duration
+	slow   time.Duration // 1 for a true clock
+	wall   time.Duration
+}
+
+var epoch = time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC)
+
+func (p *Process) String() string { return fmt.Sprintf("p%d/s%d", p.name, p.Slot) }
+
+func (p *Process) now() time.Duration { return p.clock.offset + p.world.now/p.clock.slow }
+
+// Start starts a process at once.
+func (w *World) Start(at Place) *Process {
+	p := w.launch(at)
+	p.boot()
+	return p
+}
+
+// launch makes a process that has yet to boot.
+func (w *World) launch(at Place) *Process {
+	p := &Process{Place: at, Settings: w.Settings, world: w, name: w.newName(), lag: w.latency() / 2}
+	p.clock = clock{offset: w.dice.upTo(time.Hour), slow: 1}
+	w.processes = append(w.processes, p)
+	return p
+}
+
+func (p *Process) boot() {
+	w := p.world
+	if p.dead || p.voter != nil {
+		return
+	}
+	random := dice{rand.New(rand.NewPCG(w.dice.Uint64(), 0))}
+	dir := storage.Open(p.mount(), p.Dir.path, storage.Identity{Fleet: fleet, Slot: p.Slot}, random)
+	dir.SegmentBytes, dir.AheadBytes = p.SegmentBytes, p.AheadBytes
+	cfg := voter.Config{
+		Fleet: fleet, Slot: p.Slot, Addr: p.addr, Bound: p.bound,
+		ManualRollCall: p.ManualRollCall, RebuildSuperseded: p.RebuildSuperseded,
+		Operators: []ed25519.PublicKey{w.operator.key.Public().(ed25519.PublicKey)},
+		Disk:      dir, Random: random, Log: p.logger(), Timing: p.Timing, Limits: p.Limits,
+		Wall:    func() time.Time { return epoch.Add(w.now + p.clock.wall) },
+		Observe: func(e voter.Event) { w.referee.observe(p, e) },
+	}
+	for slot := range cfg.Peers {
+		cfg.Peers[slot] = homeAddr(slot)
+	}
+	p.voter = voter.New(cfg, p.now())
+	p.self = p.voter.Self()
+	w.named[p.addr], w.bound[p.bound] = p, p
+	w.tally["run: processes"]++
+	w.tracef(p, "starts at %s (%s) on %s", p.addr, p.bound, p.Dir.path)
+	p.planTurn()
+}
+
+// input queues a call to the voter.
+func (p *Process) input(call func(now time.Duration)) {
+	if p.up() {
+		p.inbox = append(p.inbox, call)
+		p.planTurn()
+	}
+}
+
+func (p *Process) up() bool { return !p.dead && p.voter != nil }
+
+func (p *Process) planTurn() {
+	if w := p.world; !p.busy {
+		p.busy = true
+		w.After(w.dice.upTo(ms/10), func() { p.whenAwake(func() { w.spawn(p, p.turn) }) })
+	}
+}
+
+// whenAwake does something now, or when a pause ends, or never if the process is dead.
+func (p *Process) whenAwake(do func()) {
+	switch {
+	case p.dead:
+	case p.paused:
+		p.onResume = append(p.onResume, do)
+	default:
+		do()
+	}
+}
+
+// turn is one pass of the server's loop: all the inputs, then Work, then its effects.
+func (p *Process) turn() {
+	p.inTurn = true
+	if p.idleTurns++; len(p.inbox) > 0 {
+		p.idleTurns = 0
+	}
+	for i := 0; i < len(p.inbox); i++ {
+		p.inbox[i](p.now())
+	}
+	p.inbox = p.inbox[:0]
+	now := p.now()
+	effects := p.voter.Work(now)
+	p.inTurn, p.busy, p.status = false, false, nil
+	if p.dead {
+		return
+	}
+	p.carryOut(effects)
+	switch {
+	case p.voter.Stopped():
+		if p.exit(); p.onExit != nil {
+			p.onExit()
+		}
+	case p.idleTurns > maxIdleTurns:
+		p.world.Fail("busy-loop", "%v keeps asking for another turn at once", p)
+	case effects.Wake <= now || len(p.inbox) > 0:
+		p.planTurn()
+	default:
+		p.idleTurns = 0
+		p.wakeAt = (effects.Wake - p.clock.offset) * p.clock.slow
+		p.setAlarm()
+	}
+}
+
+func (p *Process) carryOut(effects voter.Effects) {
+	w := p.world
+	if self := p.voter.Self(); self != p.self {
+		w.hangUp(p)
+		p.self = self
+	}
+	for _, envelope := range effects.Send {
+		w.send(p, envelope)
+	}
+	for _, target := range effects.Probe {
+		w.probe(p, target)
+	}
+	for _, job := range effects.Jobs {
+		w.spawn(p, func() {
+			w.sleep(p.jobDelay(job))
+			err := job.Run()
+			p.input(func(now time.Duration) { p.voter.Finished(now, job, err) })
+		})
+	}
+}
+
+// setAlarm gives the voter a turn when it asked for one and no sooner, so that
+// a wake-up which it forgets to ask for shows.
+func (p *Process) setAlarm() {
+	w, at := p.world, p.wakeAt
+	if p.alarmAt > w.now && p.alarmAt <= at {
+		return
+	}
+	p.alarmAt = at
+	w.After(max(at-w.now, 0), func() {
+		switch {
+		case p.dead || p.alarmAt != at:
+		case p.wakeAt <= w.now:
+			p.planTurn()
+		default:
+			p.setAlarm()
+		}
+	})
+}
+
+// Status returns what the process believed at the end of a turn.
+func (p *Process) Status() *voter.Status {
+	if p.status == nil && p.voter != nil && !p.inTurn {
+		p.seen = p.voter.Status()
+		p.status = &p.seen
+	}
+	return &p.seen
+}
+
+func (p *Process) leads() bool { return p.everLed && p.Status().Role == voter.Leader }
+
+// Is returns a condition: that the process is in a state.
+func (p *Process) Is(state voter.State) func() bool {
+	return func() bool { return p.Status().State == state }
+}
+
+// Seated reports whether the process runs its slot's current incarnation.
+func (p *Process) Seated() bool { return !p.dead && p.world.Roster().Judge(p.live) == roster.Seated }
+
+// Kill is kill -9: what the process wrote stays in the page cache.
+func (p *Process) Kill() {
+	if !p.dead {
+		p.world.tracef(p, "is killed")
+		p.exit()
+	}
+}
+
+func (p *Process) exit() {
+	w := p.world
+	p.dead = true
+	w.processes = slices.DeleteFunc(w.processes, func(q *Process) bool { return q == p })
+	p.countUp()
+	w.hangUp(p)
+	for _, t := range w.threads {
+		if t.owner == p && t != w.running {
+			w.enter(t) // every system call now fails, so it runs to its end unheard
+		}
+	}
+}
+
+// Vanish kills the process together with its address, which falls silent.
+func (p *Process) Vanish() {
+	p.vanished = true
+	p.world.referee.silent[p.Slot] = true
+	p.Kill()
+}
+
+// Resign is SIGTERM. The process exits when it is ready to.
+func (p *Process) Resign() { p.input(func(now time.Duration) { p.voter.Resign(now) }) }
+
+// Dead reports whether the process has exited.
+func (p *Process) Dead() bool { return p.dead }
+
+// Pause is SIGSTOP. Its connections stay open, and fill.
+func (p *Process) Pause() {
+	p.world.tracef(p, "is paused")
+	p.paused = true
+}
+
+// Resume is SIGCONT.
+func (p *Process) Resume() {
+	if p.paused {
+		p.world.tracef(p, "is resumed")
+	}
+	p.paused = false
+	for _, do := range p.onResume {
+		p.world.After(0, func() { p.whenAwake(do) })
+	}
+	p.onResume = nil
+}
+
+// Restart kills the process and starts another in its place.
+func (p *Process) Restart() *Process { return p.RestartOn(p.Dir) }
+
+// RestartOn kills the process and starts another at its address, on a directory.
+func (p *Process) RestartOn(dir *Directory) *Process {
+	p.Kill()
+	at := p.Place
+	at.Dir = dir
+	return p.world.Start(at)
+}
+
+// Beside returns a place for the same slot, with a new address and a directory.
+func (p *Process) Beside(dir *Directory) Place {
+	n := p.world.newName()
+	return Place{Slot: p.Slot, Dir: dir, addr: fmt.Sprintf("pod%d:7000", n), bound: boundAddr(n), side: p.side}
+}
+
+// Twin starts a second process for the slot, on a directory.
+func (p *Process) Twin(dir *Directory) *Process { return p.world.Start(p.Beside(dir)) }
+
+func homeAddr(slot int) string { return fmt.Sprintf("slot%d:7000", slot) }
+func boundAddr(n int) string   { return fmt.Sprintf("10.0.%d.%d:7001", n>>8, n&255) }
+
+// countUp adds the voter's own counters to the tally.
+func (p *Process) countUp() {
+	if p.voter == nil {
+		return
+	}
+	c, tally := p.voter.Counters(), p.world.tally
+	tally["storage: checkpoints"] += int(c.Checkpoints)
+	tally["storage: incarnations ended by their disk"] += int(c.DiskFailures)
+	tally["roll call: surveys"] += int(c.Surveys)
+	tally["roll call: called"] += int(c.RollCalls)
+	tally["roll call: forks latched"] += int(c.Forks)
+	for grounds, n := range c.ClaimsRefused {
+		tally["claim refused: "+string(grounds)] += int(n)
+	}
+	for standing, n := range c.GateRefusals {
+		tally["gate refused: "+standing.String()] += int(n)
+	}
+}
+
+// logger sends the voter's log to the trace.
+func (p *Process) logger() *slog.Logger {
+	if p.world.trace == nil {
+		return nil
+	}
+	return slog.New(slog.NewTextHandler(logWriter{p}, &slog.HandlerOptions{
+		ReplaceAttr: func(_ []string, a slog.Attr) slog.Attr {
+			if a.Key == slog.TimeKey || a.Key == slog.LevelKey {
+				return slog.Attr{}
+			}
+			return a
+		},
+	}))
+}
+
+type logWriter struct{ p *Process }
+
+func (l logWriter) Write(line []byte) (int, error) {
+	if !l.p.dead {
+		l.p.world.tracef(l.p, "%s", line[:len(line)-1])
+	}
+	return len(line), nil
+}

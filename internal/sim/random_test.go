@@ -1,0 +1,105 @@
+package sim
+
+import (
+	"bytes"
+	"flag"
+	"fmt"
+	"maps"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+)
+
+var (
+	seeds = flag.String("seeds", "", "the `seeds` to run, as N or FROM-TO, instead of the fixed set")
+	trace = flag.Bool("narrate", false, "print all that happens; for one seed")
+)
+
+const (
+	maxFailures = 5
+	traceLines  = 60
+)
+
+func TestMain(m *testing.M) {
+	debug.SetGCPercent(1000) // worlds are small and short-lived
+	os.Exit(m.Run())
+}
+
+func TestRandom(t *testing.T) {
+	count := uint64(200)
+	if testing.Short() {
+		count = 20
+	}
+	tally := play(t, count, Random)
+	for _, what := range slices.Sorted(maps.Keys(tally)) {
+		if testing.Verbose() {
+			fmt.Printf("%14d  %s\n", tally[what], what)
+		}
+	}
+}
+
+// play runs a script on seeds from 1 to last, or those of the flag, on all cores.
+func play(t *testing.T, last uint64, script func(*World)) Tally {
+	t.Helper()
+	first := uint64(1)
+	if n, _ := fmt.Sscanf(*seeds, "%d-%d", &first, &last); n == 1 {
+		last = first
+	}
+	var (
+		next, failures atomic.Uint64
+		workers        sync.WaitGroup
+		mu             sync.Mutex
+		total          = Tally{}
+	)
+	next.Store(first - 1)
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() {
+			for seed := next.Add(1); seed <= last && failures.Load() < maxFailures; seed = next.Add(1) {
+				options := Options{Seed: seed}
+				if *trace {
+					options.Trace = os.Stdout
+				}
+				tally, err := Play(options, script)
+				if err != nil {
+					failures.Add(1)
+					t.Errorf("seed %d: %v\n%s\nreplay: go test ./internal/sim -run '^%s$' -seeds %d -narrate", seed, err, endOfTrace(seed, script), t.Name(), seed)
+				}
+				mu.Lock()
+				for what, n := range tally {
+					total[what] += n
+				}
+				mu.Unlock()
+			}
+		})
+	}
+	workers.Wait()
+	return total
+}
+
+func traceOf(seed uint64, script func(*World)) string {
+	var b bytes.Buffer
+	tally, err := Play(Options{Seed: seed, Trace: &b}, script)
+	return fmt.Sprint(b.String(), tally["run: steps"], " steps; failed: ", err != nil)
+}
+
+func endOfTrace(seed uint64, script func(*World)) string {
+	lines := strings.Split(traceOf(seed, script), "\n")
+	return "the trace ends:\n" + strings.Join(lines[max(0, len(lines)-traceLines):], "\n")
+}
+
+func TestASeedReplaysExactly(t *testing.T) {
+	for seed := range uint64(8) {
+		traced := traceOf(seed, Random)
+		if traceOf(seed, Random) != traced {
+			t.Errorf("seed %d gives two traces", seed)
+		}
+		if tally, _ := Play(Options{Seed: seed}, Random); !strings.Contains(traced, fmt.Sprint("\n", tally["run: steps"], " steps")) {
+			t.Errorf("seed %d runs differently when it is traced", seed)
+		}
+	}
+}

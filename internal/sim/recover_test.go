@@ -1,0 +1,222 @@
+package sim
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"example.com/muster/internal/voter"
+)
+
+// threeCopies does what the promises do not cover: it starts copies of three
+// voters, whose originals carry on behind a firewall that makes them look dead.
+func threeCopies(w *World) (originals, copies []*Process) {
+	a, b, c, _, _ := serving(w)
+	originals = []*Process{a, b, c}
+	for _, p := range originals {
+		copies = append(copies, p.Twin(p.Dir.Copy()))
+	}
+	w.Isolate(originals...)
+	w.Rejecting = true
+	w.Require("the originals go on saving writes", ask(w, a, create(w, "older era")).Refusal == nil)
+	return originals, copies
+}
+
+// This is the stated limit, and shows that the referee can see a fork.
+func TestThreeCopiesBehindARejectingFirewallForkTheGroup(t *testing.T) {
+	t.Parallel()
+	_, err := Play(Options{Seed: 1}, func(w *World) {
+		threeCopies(w)
+		w.Run(10 * second)
+	})
+	if v, ok := errors.AsType[*Violation](err); !ok || v.Check != "fork" {
+		t.Fatalf("got %v, want a fork; if the limit has been narrowed, say so in docs/promises.md", err)
+	}
+}
+
+func TestWithManualRollCallsNoNumberOfCopiesForksTheGroup(t *testing.T) {
+	scenario(t, func(w *World) {
+		w.ManualRollCall = true
+		originals, copies := threeCopies(w)
+		latched(w, copies[0], `roll_call = "manual"`)
+		w.Require("the originals still serve", originals[0].Ready())
+	})
+}
+
+func TestWhenForkedErasMeetBothLatchUntilRecover(t *testing.T) {
+	scenario(t, func(w *World) {
+		w.Excuse()
+		originals, copies := threeCopies(w)
+		seated(w, copies...)
+		w.Heal()
+		for _, p := range []*Process{originals[0], copies[0]} {
+			latched(w, p, "the group has forked")
+		}
+		var kept []func() bool
+		for _, p := range w.Processes() {
+			kept = append(kept, unchanged(p.Dir))
+			p.Restart()
+		}
+		anyone := w.Processes()[0]
+		latched(w, anyone, "the group has forked")
+		for _, intact := range kept {
+			w.Require("every process has kept its bytes", intact())
+		}
+		recoverGroup(w, anyone)
+		w.Run(10 * second)
+		w.Require("the group serves, though both eras' copies are still about", w.Leader() != nil)
+	})
+}
+
+func TestAnOlderEraThatSavedNothingMoreIsOnlyFenced(t *testing.T) {
+	scenario(t, func(w *World) {
+		a, b, c, _, _ := serving(w)
+		a.Pause()
+		heir := a.Twin(a.Dir.Copy())
+		restart(&b, &c)
+		w.AwaitNext("roll call: era in effect")
+		a.Resume()
+		refused(w, a, voter.SupersededStorage)
+		w.Require("the new era is undisturbed", heir.Ready())
+	})
+}
+
+// Or anyone who found an old disk could stop a group by starting it.
+func TestAClaimantsFilesLatchNothing(t *testing.T) {
+	scenario(t, func(w *World) {
+		w.Excuse()
+		originals, copies := threeCopies(w)
+		seated(w, copies...)
+		restart(&originals[0], &originals[1], &originals[2])
+		w.Heal()
+		refused(w, originals[0], voter.SupersededStorage)
+		w.Throughout(10*second, "the newer era goes on", copies[0].Seated)
+	})
+}
+
+// The era that recover cannot see has had later terms, and has given out later versions.
+func TestRecoverOutranksAndWritesOffAnEraThatItCannotSee(t *testing.T) {
+	scenario(t, func(w *World) {
+		a, b, c, d, e := serving(w)
+		var backups []*Directory
+		for _, p := range w.Processes() {
+			backups = append(backups, p.Dir.Copy())
+		}
+		for range 3 {
+			restart(&a, &b, &c, &d, &e)
+			seated(w, a, b, c, d, e)
+		}
+		hidden, lost := w.Roster().Era, w.Do(create(w, "session"))
+		w.Excuse()
+		w.ManualRollCall = true
+		var restored []*Process
+		for _, p := range w.Processes() {
+			restored = append(restored, p.Twin(backups[p.Slot]))
+		}
+		w.Isolate(a, b, c, d, e)
+		latched(w, restored[0], "manual")
+		recoverGroup(w, restored[0])
+		seated(w, restored...)
+		w.Require("the recovered era is the later", w.Roster().Era > hidden)
+		again := ask(w, w.Leader(), create(w, "session"))
+		w.Require("no version or fence is given twice", again.Version > lost.Version && again.Fence > lost.Fence)
+
+		w.Heal()
+		for _, p := range []*Process{a, b, c, d, e} {
+			refused(w, p, voter.SupersededStorage)
+			p.Kill()
+		}
+		w.Require("nothing has latched", restored[0].Ready())
+	})
+}
+
+func TestRestoringAllFiveRollsBackButReusesNoFence(t *testing.T) {
+	scenario(t, func(w *World) {
+		serving(w)
+		var backups []*Directory
+		for _, p := range w.Processes() {
+			backups = append(backups, p.Dir.Copy())
+		}
+		lost := w.Do(create(w, "session"))
+		w.Excuse()
+		for slot, p := range w.Processes() {
+			p.RestartOn(backups[slot])
+		}
+		again := w.Do(create(w, "session"))
+		w.Require("no version or fence is given twice", again.Version > lost.Version && again.Fence > lost.Fence)
+	})
+}
+
+// plan is the first half of muster recover.
+func plan(w *World, p *Process) (plan voter.Plan) {
+	w.Survey(p, func(made voter.Plan) { plan = made })
+	w.Await("there is a plan", func() bool { return plan.Formed })
+	return plan
+}
+
+func manualOutage(w *World) (a, b *Process) {
+	w.ManualRollCall = true
+	a, b, c, _, _ := serving(w)
+	restart(&a, &b, &c)
+	w.Await("it latches", a.Is(voter.RecoveryRequired))
+	return a, b
+}
+
+func TestRecoverNeedsAProcessInEverySlot(t *testing.T) {
+	scenario(t, func(w *World) {
+		a, b := manualOutage(w)
+		b.Kill()
+		w.Require("no order can be made", w.Confirm(voter.Recover, a, plan(w, a)) != nil)
+		b.RestartOn(w.NewDirectory())
+		recoverGroup(w, a)
+	})
+}
+
+func TestAPlanIsVoidOnceItsEvidenceHasChanged(t *testing.T) {
+	scenario(t, func(w *World) {
+		a, b := manualOutage(w)
+		stale, era := plan(w, a), w.Roster().Era
+		restart(&b)
+		w.Require("the next plan differs", plan(w, a).ID != stale.ID)
+		w.Require("the stale one is sent", w.Confirm(voter.Recover, a, stale) == nil)
+		w.Throughout(10*second, "it founds nothing", func() bool { return w.Roster().Era == era })
+	})
+}
+
+func TestAnOrderGivenTwiceIsCarriedOutOnce(t *testing.T) {
+	scenario(t, func(w *World) {
+		a, _ := manualOutage(w)
+		p := plan(w, a)
+		for range 2 {
+			w.Require("it is sent", w.Confirm(voter.Recover, a, p) == nil)
+		}
+		w.Require("the group recovers at once", w.Within(second, a.Seated))
+	})
+}
+
+// The operator used to be given the answers to a survey that was already under way.
+func TestAPlanNamesNoProcessThatDiedBeforeItWasAskedFor(t *testing.T) {
+	scenario(t, func(w *World) {
+		a, b := manualOutage(w)
+		w.Run(time.Minute)
+		answers := w.Catch(func(p Packet) bool { return is[voter.Answer](p) && p.To == a })
+		w.Await("b answers a survey", func() bool { return len(answers.Caught) == 4 })
+		answers.Lift()
+		answers.Release(a)
+		restart(&b)
+		w.Run(20 * ms)
+		w.Require("the plan names b's successor", plan(w, a).Slots[b.Slot].Process == b.Status().Self)
+	})
+}
+
+// Replace needs a leader, so it is no advice for a group that has lost its majority.
+func TestARefusedCopyToldOfALatchAdvisesRecover(t *testing.T) {
+	scenario(t, func(w *World) {
+		a, b, c, _, _ := serving(w)
+		clone := b.Twin(b.Dir.Copy())
+		refused(w, clone, voter.IncumbentAnswers)
+		b.Kill()
+		restart(&a, &c)
+		latched(w, clone, "slot 1 has only superseded storage")
+	})
+}

@@ -1,0 +1,89 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"example.com/muster/internal/session"
+	"example.com/muster/internal/voter"
+)
+
+// Log time stands still without a leader, so the ID is still remembered.
+func TestAWriteRepeatedAfterALongOutageTakesEffectOnce(t *testing.T) {
+	scenario(t, func(w *World) {
+		a, b, c, d, e := serving(w)
+		write := create(w, "session")
+		w.Isolate(a)
+		w.Require("its outcome is unknown", ask(w, a, write).Refusal.Kind == voter.Unknown)
+		for _, p := range w.Processes() {
+			p.Kill()
+		}
+		w.Heal()
+		w.Run(3 * time.Minute)
+		restart(&a, &b, &c, &d, &e)
+		w.Require("the repeat does not find its own session in the way", w.Do(write).Status == session.OK)
+	})
+}
+
+func TestRepliesOutliveDeletesSnapshotsAndRollCalls(t *testing.T) {
+	scenario(t, func(w *World) {
+		a, b, c, d, e := serving(w)
+		first, second := create(w, "session"), create(w, "session")
+		created := w.Do(first)
+		w.Require("the second fails", w.Do(second).Status == session.Exists)
+		w.Do(session.Op{Kind: session.Delete, Key: first.Key, Fence: created.Fence})
+		restart(&a, &b, &c, &d, &e)
+		w.Require("the first is answered as before", w.Do(first).Version == created.Version)
+		w.Require("the second fails as before", w.Do(second).Status == session.Exists)
+		w.Require("neither had another effect", w.Do(get("session")).Status == session.NotFound)
+	})
+}
+
+// Its successor has committed the write, so "not applied" would be a lie.
+func TestASupersededLeaderAnswersUnknownForWhatItProposed(t *testing.T) {
+	scenario(t, func(w *World) {
+		a, _, _, _, _ := serving(w)
+		w.Catch(func(p Packet) bool { return p.To == a && is[voter.Raft](p) })
+		var reply Reply
+		w.Send(a, new(create(w, "session")), time.Minute, func(r Reply) { reply = r })
+		w.Run(20 * ms)
+		a.Pause()
+		seated(w, a.Twin(a.Dir.Copy()))
+		w.Require("the write took effect", w.Do(get("session")).Status == session.OK)
+		a.Resume()
+		w.Await("the old leader replies", func() bool { return reply.Refusal != nil })
+		w.Require("it says UNKNOWN", reply.Refusal.Kind == voter.Unknown)
+	})
+}
+
+func TestALeaderThatWakesDeposedServesNoStaleRead(t *testing.T) {
+	scenario(t, func(w *World) {
+		a, _, _, _, _ := serving(w)
+		w.Isolate(a)
+		a.Pause()
+		save(w, "session")
+		w.After(ms, a.Resume)
+		w.Require("it does not answer", ask(w, a, get("session")).Refusal != nil)
+	})
+}
+
+func TestASessionExpiresLateAndNeverEarly(t *testing.T) {
+	scenario(t, func(w *World) {
+		a, b, c, d, e := serving(w)
+		write := create(w, "session")
+		write.TTL = 20 * second
+		w.Do(write)
+		for _, p := range w.Processes() {
+			p.Kill()
+		}
+		w.Run(time.Minute)
+		restart(&a, &b, &c, &d, &e)
+		for _, p := range w.Processes() {
+			p.clock.wall = 1000 * time.Hour
+		}
+		w.Require("neither the outage nor the wall clock has counted", w.Do(get("session")).TTL > 18*second)
+		w.Idle(time.Minute)
+		w.Run(30 * second)
+		w.Require("it has expired, though the group was idle", w.Leader().Status().Sessions <= keys+1 && w.Do(get("session")).Status == session.NotFound)
+	})
+}

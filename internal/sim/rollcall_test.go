@@ -1,0 +1,383 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/muster/internal/roster"
+	"example.com/muster/internal/voter"
+)
+
+func TestFiveEmptyDisksWaitForForm(t *testing.T) {
+	t.Parallel()
+	play(t, scriptSeeds(), func(w *World) {
+		five := w.Boot()
+		noRollCall(w, 30*second)
+		w.Require("they say why", five[0].Is(voter.Unformed)())
+	})
+}
+
+// They used to call themselves unformed, which invites an operator to form an empty group.
+func TestFiveDisksThatHaveBeenMixedUpAreNotANewGroup(t *testing.T) {
+	scenario(t, func(w *World) {
+		serving(w)
+		kept, was := save(w, "session"), w.Processes()
+		for slot, p := range was {
+			p.RestartOn(was[(slot+1)%roster.Slots].Dir)
+		}
+		latched(w, w.Processes()[0], "foreign storage")
+		for slot, p := range w.Processes() {
+			p.RestartOn(was[slot].Dir)
+		}
+		kept()
+	})
+}
+
+func TestAMajorityRestartsUnaided(t *testing.T) {
+	for name, count := range map[string]int{"three": 3, "four": 4, "five": 5} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, func(w *World) {
+				serving(w)
+				kept := save(w, "session")
+				for _, p := range w.Processes()[:count] {
+					p.Dir.PowerCut()
+					w.Start(p.Place)
+				}
+				w.AwaitNext("roll call: era in effect")
+				kept()
+			})
+		})
+	}
+}
+
+func TestARollCallSurvivesAPowerCutAtEachOfItsSteps(t *testing.T) {
+	for _, step := range []string{"promise made", "report asked for", "log reported", "era founded", "era in effect"} {
+		t.Run(step, func(t *testing.T) {
+			scenario(t, func(w *World) {
+				serving(w)
+				kept := save(w, "session")
+				blackOut := func() {
+					for _, p := range w.Processes() {
+						p.Dir.PowerCut()
+						w.Start(p.Place)
+					}
+				}
+				blackOut()
+				w.AwaitNext("roll call: " + step)
+				w.Run(w.dice.upTo(5 * ms))
+				blackOut()
+				kept()
+			})
+		})
+	}
+}
+
+// This made etcd lose or fork an acknowledged write.
+func TestAnOldCopyAndTwoLaggardsAreNoMajority(t *testing.T) {
+	scenario(t, func(w *World) {
+		a, b, c, d, e := serving(w)
+		old := c.Dir.Copy()
+		d.Kill()
+		e.Kill()
+		kept := save(w, "on A, B and C")
+		a.Kill()
+		b.Kill()
+		c = c.RestartOn(old)
+		restart(&d, &e)
+		latched(w, c, "has no process")
+		restart(&a, &b)
+		kept()
+	})
+}
+
+func TestFourSlotsAreNotEnough(t *testing.T) {
+	scenario(t, func(w *World) {
+		a, b, c, d, e := serving(w)
+		oldA, oldB := a.Dir.Copy(), b.Dir.Copy()
+		w.Isolate(d, e)
+		kept := save(w, "on A, B and C")
+		c.Kill()
+		a, _ = a.RestartOn(oldA), b.RestartOn(oldB)
+		w.Heal()
+		latched(w, a, "slot 2 has no process")
+		restart(&c)
+		kept()
+	})
+}
+
+func TestAnEmptyProcessWillDoForTheFifthSlot(t *testing.T) {
+	scenario(t, func(w *World) {
+		a, b, c, d, e := serving(w)
+		kept := save(w, "session")
+		e.Vanish()
+		restart(&a, &b, &c, &d)
+		latched(w, a, "slot 4 has no process")
+		e.Twin(w.NewDirectory())
+		kept()
+	})
+}
+
+func TestAmbiguousStorageLatchesUntilRecover(t *testing.T) {
+	for evidence, spoil := range map[string]func(w *World, d, e *Process){
+		"are empty or damaged": func(w *World, d, e *Process) { d.RestartOn(w.NewDirectory()); e.RestartOn(damage(e.Dir)) },
+		"superseded storage":   func(w *World, d, _ *Process) { old := supersede(w, &d); d.RestartOn(old) },
+		"foreign storage":      func(_ *World, d, e *Process) { d.RestartOn(e.Dir.Copy()) },
+	} {
+		t.Run(evidence, func(t *testing.T) {
+			scenario(t, func(w *World) {
+				a, b, c, d, e := serving(w)
+				kept := save(w, "session")
+				spoil(w, d, e)
+				restart(&a, &b, &c)
+				latched(w, a, evidence)
+				restart(&a, &b, &c)
+				latched(w, a, evidence)
+				recoverGroup(w, a)
+				kept()
+			})
+		})
+	}
+}
+
+func TestManualRollCallsWaitForTheOperator(t *testing.T) {
+	scenario(t, func(w *World) {
+		w.ManualRollCall = true
+		a, b, c, _, _ := serving(w)
+		restart(&a, &b, &c)
+		latched(w, a, `roll_call = "manual"`)
+	})
+}
+
+func TestAVoterThatIsMerelyCutOffDoesNotLatch(t *testing.T) {
+	scenario(t, func(w *World) {
+		_, _, _, d, e := serving(w)
+		w.Isolate(d, e)
+		w.Await("it has no quorum", d.Is(voter.NoQuorum))
+		w.Throughout(20*second, "it says no more than that", d.Is(voter.NoQuorum))
+	})
+}
+
+// All five answer and nobody leads, but stopping four healthy incarnations would be folly.
+func TestALeadersRestartCallsNoRoll(t *testing.T) {
+	scenario(t, func(w *World) {
+		a, _, _, _, _ := serving(w)
+		slowElection := w.Catch(is[voter.Raft])
+		restart(&a)
+		noRollCall(w, w.Timing.Deadlock-second)
+		slowElection.Lift()
+		noRollCall(w, 5*second)
+		seated(w, a)
+	})
+}
+
+// deadlock leaves three incarnations alive that cannot elect a leader: the
+// third has been promoted by an entry that can no longer be committed.
+func deadlock(w *World) *Process {
+	a, b, c, d, e := serving(w)
+	restart(&c)
+	w.AwaitNext("handoff: retire")
+	d.Pause()
+	e.Pause()
+	w.Run(100 * ms)
+	restart(&d, &e)
+	w.Require("three are alive", a.Seated() && b.Seated() && c.Is(voter.Joining)())
+	return a
+}
+
+func TestThreeLiveVotersCallTheRollAfterTenSecondsWithoutALeader(t *testing.T) {
+	scenario(t, func(w *World) {
+		deadlock(w)
+		noRollCall(w, w.Timing.Deadlock-second)
+		w.AwaitNext("roll call: era in effect")
+	})
+}
+
+func TestThreeDeadlockedVotersLatchIfNoRollCallMayGoAhead(t *testing.T) {
+	scenario(t, func(w *World) {
+		w.ManualRollCall = true
+		latched(w, deadlock(w), `roll_call = "manual"`)
+	})
+}
+
+// Promises outlive their makers. Without the report round, two eras would both
+// save writes here, though never more than one slot is unsound.
+func TestPromisesFromTheDeadFoundNoEra(t *testing.T) {
+	scenario(t, func(w *World) {
+		w.Timing.Promise = time.Hour // as if the caller were very slow
+		serving(w)
+		at := callerOf(w, 5)
+		slot := func(i int) *Process { return w.inSlot((at + i) % roster.Slots)[0] }
+		caller, a, b, c, d := slot(0), slot(1), slot(2), slot(3), slot(4)
+
+		onlyCaller(w, caller.Slot)
+		promises, noRaft := w.Catch(is[voter.Promise]), w.Catch(is[voter.Raft])
+		w.Await("the roll is called", func() bool { return len(promises.Caught) == 4 })
+		noRaft.Lift()
+		promise := func(p *Process) {
+			deaf := w.Catch(func(m Packet) bool { return is[voter.Raft](m) && (m.To == p || m.From == p) })
+			w.Run(2 * second)
+			promises.Release(p)
+			w.AwaitNext("roll call: promise made")
+			w.Run(10 * ms)
+			deaf.Lift()
+		}
+		for _, p := range []*Process{a, b} { // each promises, loses its disk, and is rebuilt
+			w.AwaitWrite()
+			promise(p)
+			seated(w, p.RestartOn(w.NewDirectory()))
+		}
+		heir := c.Twin(w.NewDirectory())
+		w.Catch(func(m Packet) bool { return m.To == c && (m.Sender.Era == w.Roster().Era || is[voter.Fence](m)) })
+		w.Replace(heir)
+		seated(w, heir)
+
+		w.Isolate(c, d, caller)
+		promise(c)
+		promise(d)
+		w.Require("only one slot is unsound", w.Unsound() == 1)
+		w.Run(3 * second)
+		w.AwaitWrite()
+		w.Require("no era was founded", w.Count("roll call: era founded") == 1)
+		c.Kill()
+		w.Timing = voter.DefaultTiming()
+	})
+}
+
+// Two pods start on their predecessors' volumes a little before those stop.
+func TestAReportReadsTheDirectoryAgain(t *testing.T) {
+	scenario(t, func(w *World) {
+		a, b, c, _, _ := serving(w)
+		w.Isolate(a, b, c)
+		for _, p := range []*Process{a, b} {
+			p.Twin(p.Dir).side = 0
+		}
+		w.Run(second)
+		kept := save(w, "on A, B and C")
+		a.Kill()
+		b.Kill()
+		c.RestartOn(w.NewDirectory())
+		w.Heal()
+		kept()
+	})
+}
+
+// A founding is held up at one slot, whose copy goes on with the others. If the
+// promise had not passed to them, the late era would outrank theirs, and lack their writes.
+func TestAPromiseBindsWhoeverStartsOnThatStorageNext(t *testing.T) {
+	scenario(t, func(w *World) {
+		serving(w)
+		restartAll := func(but *Process) {
+			for _, p := range w.Processes() {
+				if p != but {
+					p.Restart()
+				}
+			}
+		}
+		low, high := callerOf(w, 1), callerOf(w, 5)
+		others, founds := onlyCaller(w, high), w.Catch(is[voter.Found])
+		w.Idle(5 * second)
+		w.Run(second) // all logs are now equal, so the founder is slot 0
+		restartAll(nil)
+		w.Await("the founder is told", func() bool { return len(founds.Caught) > 0 })
+		late := founds.Caught[0].To
+		founds.Lift()
+		others.Lift()
+		onlyCaller(w, low)
+
+		twin := late.Twin(late.Dir.Copy())
+		late.Pause()
+		w.Isolate(late)
+		restartAll(late)
+		kept := save(w, "in the second era")
+		founds.Release(late)
+		late.Resume()
+		w.AwaitNext("roll call: era founded")
+		w.Run(50 * ms)
+
+		w.inSlot(twin.Slot)[1].Kill()
+		w.nets = nil
+		w.Heal()
+		restartAll(nil)
+		recoverGroup(w, w.inSlot(0)[0])
+		kept()
+	})
+}
+
+func TestAnHeirTakesAnAbandonedPromiseAsItsRaftTerm(t *testing.T) {
+	scenario(t, func(w *World) {
+		serving(w)
+		caller := w.inSlot(callerOf(w, 5))[0]
+		term := w.referee.term + 5
+		onlyCaller(w, caller.Slot)
+		w.Catch(is[voter.Promise])
+		noRaft := w.Catch(is[voter.Raft])
+		w.AwaitNext("roll call: promise made")
+		noRaft.Lift()
+		restart(&caller)
+		seated(w, caller)
+		w.Require("the group has moved past the promised term", w.Leader().Status().Term > term)
+	})
+}
+
+func TestAPromiserWhoseFoundingNeverComesClaimsAgain(t *testing.T) {
+	scenario(t, func(w *World) {
+		a, b, c, _, _ := serving(w)
+		w.Catch(func(p Packet) bool { return is[voter.Chunk](p) && p.To == c && p.Receiver.Generation == 2 })
+		onlyCaller(w, a.Slot)
+		w.Isolate(c) // so that another has a better log
+		w.AwaitWrite()
+		restart(&a, &b, &c)
+		w.Heal()
+		w.AwaitNext("roll call: era in effect")
+		seated(w, c)
+	})
+}
+
+func TestCallersNeverChooseTheSameTerm(t *testing.T) {
+	scenario(t, func(w *World) {
+		a, b, c, d, e := serving(w)
+		promises := w.Catch(is[voter.Promise])
+		restart(&a, &b, &c, &d, &e)
+		w.Run(20 * second)
+		w.Require("each term is its caller's slot, modulo five", len(promises.Caught) > 0 && !slices.ContainsFunc(promises.Caught, func(p Packet) bool {
+			return p.Body.(*voter.Promise).Term%roster.Slots != uint64(p.From.Slot)
+		}))
+	})
+}
+
+func TestForgottenCopiesDoNotHoldUpARollCall(t *testing.T) {
+	scenario(t, func(w *World) {
+		a, b, c, d, e := serving(w)
+		x, y := b.Twin(b.Dir.Copy()), c.Twin(c.Dir.Copy())
+		refused(w, x, voter.IncumbentAnswers)
+		refused(w, y, voter.IncumbentAnswers)
+		restart(&a, &b, &c, &d, &e)
+		seated(w, a, b, c, d, e)
+	})
+}
+
+func TestFiveVotersThatHaveAllMovedFindEachOther(t *testing.T) {
+	scenario(t, func(w *World) {
+		serving(w)
+		for _, p := range w.Processes() {
+			p.Kill()
+			p.Twin(p.Dir)
+		}
+		seated(w, w.Processes()...)
+	})
+}
+
+// The surveys of a long outage used to lengthen the wait for a founding, to over a minute.
+func TestARollCallThatFailsAfterALongOutageIsSoonTriedAgain(t *testing.T) {
+	scenario(t, func(w *World) {
+		a, b, c, d, e := serving(w)
+		e.Kill()
+		restart(&a, &b, &c, &d)
+		w.Run(time.Minute)
+		restart(&e)
+		w.AwaitNext("roll call: report asked for")
+		restart(&e)
+		w.Require("the next succeeds within seconds", w.Within(10*second, e.Seated))
+	})
+}

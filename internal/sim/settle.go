@@ -1,0 +1,75 @@
+package sim
+
+import (
+	"slices"
+
+	"example.com/muster/internal/roster"
+	"example.com/muster/internal/storage/memfs"
+	"example.com/muster/internal/voter"
+)
+
+// Settle ends all faults, leaves one process in each slot, and demands five
+// ready voters that serve. The operator steps in only where the referee agrees
+// that the design calls for one.
+func (w *World) Settle() {
+	w.tracef("referee", "ends the faults")
+	w.mischief, w.nets = nil, nil
+	w.Heal()
+	for slot := range roster.Slots {
+		w.keepOne(slot)
+	}
+	for _, p := range w.Processes() {
+		p.mend()
+	}
+	outcome, deadline := "end: five voters, unaided", w.now+patience
+	for w.Run(200 * ms); !w.allReady(); w.Run(500 * ms) {
+		if w.now > deadline {
+			w.Fail("liveness", "the group has not recovered%s", w.describe())
+		}
+		if help := w.help(); help != "" {
+			outcome = "end: five voters, after " + help
+		}
+	}
+	w.tally[outcome]++
+	w.drainClients()
+}
+
+// mend takes away whatever is wrong with a process's surroundings.
+func (p *Process) mend() {
+	p.Resume()
+	p.drive = drive{}
+	p.Dir.Limit(memfs.NoLimit)
+	if w := p.world; p.Timing != w.Timing || p.onExit != nil {
+		p.Restart()
+	}
+	p.boot()
+}
+
+// help gives the order that some process asks for, if it has the right to.
+func (w *World) help() (given string) {
+	for _, p := range w.Processes() {
+		switch s := p.Status(); {
+		case s.State == voter.Refused && w.Leader() != nil && (w.referee.excused || !w.Sound(p.Slot) && p.Dir.misleading):
+			w.Replace(p)
+			given = "replace"
+		case s.State == voter.RecoveryRequired || s.State == voter.Unformed:
+			if why := w.mayLatch(); why != "" {
+				if w.Unsound() > maxUnsound {
+					w.Excuse()
+				}
+				w.Order(voter.Recover, p)
+				w.Run(second)
+				return "recover (" + why + ")"
+			}
+		}
+	}
+	return given
+}
+
+// allReady asks every process for /readyz.
+func (w *World) allReady() bool {
+	if w.Leader() == nil || slices.ContainsFunc(w.processes, func(p *Process) bool { return p.Status().State != voter.Serving }) {
+		return false
+	}
+	return !slices.ContainsFunc(w.Processes(), func(p *Process) bool { return !p.Ready() })
+}
