@@ -22,38 +22,28 @@ type meter struct {
 	groups []int
 
 	mu      sync.Mutex
-	last    map[string]reading
-	cpu     map[string]time.Duration // used since the first reading
-	first   map[string]time.Duration // when that was taken
+	last    map[string]Usage
+	cpu     time.Duration // used since each process's first reading
 	results report.Voters
-}
-
-type reading struct {
-	Usage
-	at time.Duration
 }
 
 // watch reads the meters from start until end.
 func watch(ctx context.Context, store Store, groups []int, start, end time.Duration) (_ report.Voters, ownCores float64) {
-	m := meter{
-		store: store, groups: groups,
-		last: map[string]reading{}, cpu: map[string]time.Duration{}, first: map[string]time.Duration{},
-	}
+	m := meter{store: store, groups: groups, last: map[string]Usage{}}
 	sleepUntil(ctx, start)
 	ownCPU := ownCPUTime()
 	period := max(meterPeriod, meterPeriodPerGroup*time.Duration(len(groups)))
-	for at := start; at < end && sleepUntil(ctx, at) == nil; at += period {
+	for clock() < end && ctx.Err() == nil {
+		next := clock() + period
 		m.read(ctx)
+		sleepUntil(ctx, min(next, end))
 	}
-	sleepUntil(ctx, end)
-	ownCores = float64(ownCPUTime()-ownCPU) / float64(end-start)
+	length := float64(clock() - start)
+	ownCores = float64(ownCPUTime()-ownCPU) / length
 	m.read(ctx)
-	for name, last := range m.last {
-		m.results.Count++
+	m.results.Count, m.results.Cores = len(m.last), float64(m.cpu)/length
+	for _, last := range m.last {
 		m.results.TotalBytes += last.PrivateBytes
-		if span := last.at - m.first[name]; span > 0 {
-			m.results.Cores += float64(m.cpu[name]) / float64(span)
-		}
 	}
 	return m.results, ownCores
 }
@@ -64,7 +54,7 @@ func (m *meter) read(ctx context.Context) {
 		wg.Go(func() {
 			for i := reader; i < len(m.groups); i += meterReaders {
 				for name, usage := range m.store.Usage(ctx, m.groups[i]) {
-					m.note(name, reading{usage, clock()})
+					m.note(name, usage)
 				}
 			}
 		})
@@ -72,18 +62,19 @@ func (m *meter) read(ctx context.Context) {
 	wg.Wait()
 }
 
-func (m *meter) note(name string, now reading) {
+func (m *meter) note(name string, now Usage) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	before, seen := m.last[name]
 	switch {
 	case !seen:
-		before, m.first[name] = now, now.at
-	case now.CPU < before.CPU || now.Elections < before.Elections:
-		before = reading{} // it has restarted
+		before = now
+	case now.CPU < before.CPU:
+		before = Usage{} // it has restarted
 	}
+	now.Elections = max(now.Elections, before.Elections) // a stalled voter gives old figures
 	m.last[name] = now
-	m.cpu[name] += now.CPU - before.CPU
+	m.cpu += now.CPU - before.CPU
 	m.results.Elections += now.Elections - before.Elections
 	m.results.MaxBytes = max(m.results.MaxBytes, now.PrivateBytes)
 }

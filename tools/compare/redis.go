@@ -20,7 +20,8 @@ import (
 const copies = 2
 
 type redisCmd struct {
-	Masters int `default:"1" help:"Masters, each of which counts as a group."`
+	Masters   int  `default:"1" help:"Masters, each of which counts as a group."`
+	NoRewrite bool `help:"Let the append-only file grow without bound, which spares Redis the stalls of rewriting it."`
 	trial
 }
 
@@ -30,8 +31,12 @@ func (c *redisCmd) Run(ctx context.Context) error {
 		return fmt.Errorf("%w; install Debian's redis-server", err)
 	}
 	title := strings.Join(strings.Fields(string(version))[:3], " ") + ", cluster, appendfsync always, WAIT 2"
+	rewriteAt := "100" // percent of growth, as by default
+	if c.NoRewrite {
+		rewriteAt, title = "0", title+", no rewrites"
+	}
 	return c.run(ctx, c.Masters, func(p *processes) (bench.Store, string, error) {
-		return redisStore{p}, title, redisStore{p}.start(ctx)
+		return redisStore{p}, title, redisStore{p}.start(ctx, rewriteAt)
 	})
 }
 
@@ -39,11 +44,11 @@ func (c *redisCmd) Run(ctx context.Context) error {
 // kinder to Redis than a WAIT for every write.
 type redisStore struct{ *processes }
 
-func (s redisStore) start(ctx context.Context) error {
+func (s redisStore) start(ctx context.Context, rewriteAt string) error {
 	for m := range members * s.groups {
 		err := s.processes.start("redis-server", "--bind", "127.0.0.1", "--port", s.port(m),
 			"--cluster-enabled", "yes", "--cluster-port", s.peerPort(m), "--repl-diskless-sync-delay", "0",
-			"--appendonly", "yes", "--appendfsync", "always", "--save", "")
+			"--appendonly", "yes", "--appendfsync", "always", "--save", "", "--auto-aof-rewrite-percentage", rewriteAt)
 		if err != nil {
 			return err
 		}

@@ -80,15 +80,24 @@ func (f *Fleet) Open(config bench.ClientConfig) bench.Client {
 // Usage implements bench.Store. It asks the voters' home addresses, and any that a redirect named.
 func (f *Fleet) Usage(ctx context.Context, group int) map[string]bench.Usage {
 	usage := map[string]bench.Usage{}
+	var mu sync.Mutex
+	var wg sync.WaitGroup
 	for _, addr := range f.routes[group].known() {
-		if metrics, err := f.metrics(ctx, addr); err == nil {
+		wg.Go(func() {
+			metrics, err := f.metrics(ctx, addr)
+			if err != nil {
+				return
+			}
+			mu.Lock()
+			defer mu.Unlock()
 			usage[addr] = bench.Usage{
 				CPU:          time.Duration(metrics["process_cpu_seconds_total"] * float64(time.Second)),
 				PrivateBytes: int64(metrics["muster_private_memory_bytes"]),
 				Elections:    int64(metrics["muster_elections_total"]),
 			}
-		}
+		})
 	}
+	wg.Wait()
 	return usage
 }
 
