@@ -17,6 +17,10 @@ type retention struct {
 	marks   []mark // oldest first
 }
 
+// absentRetention is how many times longer a leader keeps entries while a
+// voter is missing, so that one which is restarting needs no snapshot.
+const absentRetention = 5
+
 // A mark is a place at which the log may be cut.
 type mark struct {
 	index   uint64
@@ -43,7 +47,10 @@ func (n *node) compact() {
 		}
 	}
 	r.marks = append(r.marks, mark{index: n.applied.Index, at: n.now, applied: r.applied})
-	needed := n.oldestNeeded()
+	needed, keep := n.oldestNeeded(), n.timing.Retention
+	if n.lead != nil && len(n.healthyVoters(0)) < roster.Slots {
+		keep *= absentRetention
+	}
 	var cut uint64
 	for ; len(r.marks) > 1; r.marks = r.marks[1:] {
 		m := r.marks[0]
@@ -52,7 +59,7 @@ func (n *node) compact() {
 			if size <= max(n.limits.Retained, 2*n.sessions.Bytes()) {
 				break
 			}
-		} else if size <= n.limits.Retained && n.now-m.at < n.timing.Retention {
+		} else if size <= n.limits.Retained && n.now-m.at < keep {
 			break
 		}
 		cut = m.index
