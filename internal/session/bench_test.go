@@ -139,3 +139,33 @@ func peakMiB() float64 {
 	fmt.Sscan(rest, &kib)
 	return kib / 1024
 }
+
+// BenchmarkPeak times the store alone, in a group that takes 40,000 writes a
+// second in large batches, and so remembers five million replies.
+func BenchmarkPeak(b *testing.B) {
+	const batchSize, writeGap = 340, 25 * time.Microsecond
+	l := newWorkload(22_500)
+	for l.store.Now() < ReplyWindow {
+		l.batch.Reset()
+		l.write(Touch, 0, nil)
+		l.store.Advance(l.store.Now() + writeGap)
+		l.store.Apply(l.batch.Writes())
+	}
+	var out []byte
+	var inStore time.Duration
+	for b.Loop() {
+		l.batch.Reset()
+		for i := range batchSize {
+			if i%(entryWrites+entryReads) < entryWrites {
+				l.write(Update, l.pick(), l.value)
+			} else {
+				l.batch.Add(&Op{Kind: Get, Key: l.keyOf(l.pick())})
+			}
+		}
+		began := time.Now()
+		l.store.Advance(l.store.Now() + writeGap*batchSize*entryWrites/(entryWrites+entryReads))
+		l.store.Run(&l.batch, func(res *Result) { out = append(out, res.Value...) })
+		inStore, out = inStore+time.Since(began), out[:0]
+	}
+	b.ReportMetric(float64(inStore)/float64(b.N*batchSize), "ns/command")
+}
