@@ -25,6 +25,11 @@ func (d *decoder) fail() { d.rest, d.bad = nil, true }
 func (d *decoder) more() bool { return len(d.rest) > 0 }
 
 func (d *decoder) uint() uint64 {
+	if len(d.rest) > 0 && d.rest[0] < 0x80 { // as nearly all are
+		v := d.rest[0]
+		d.rest = d.rest[1:]
+		return uint64(v)
+	}
 	v, n := binary.Uvarint(d.rest)
 	if n <= 0 {
 		d.fail()

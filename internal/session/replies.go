@@ -109,9 +109,8 @@ func (rs *replies) forget(now time.Duration, limit int) {
 }
 
 // once performs a write that has an ID, unless it has been performed before.
-func (s *Store) once(op *Op, encoded []byte, res *Result) {
-	s.scratch = append(appendBytes(s.scratch[:0], op.Key), op.ID...)
-	id, arguments := xxh3.Hash128(s.scratch), xxh3.Hash(encoded)&^statusMask
+func (s *Store) once(st *step, res *Result) {
+	op, id, arguments := &st.op, st.id, xxh3.Hash(st.encoded)&^statusMask
 
 	switch first := s.replies.find(id, s.now); {
 	case first == nil:

@@ -2,6 +2,7 @@ package session
 
 import (
 	"runtime"
+	"slices"
 	"time"
 )
 
@@ -29,7 +30,8 @@ type Store struct {
 	feed         feed
 
 	// Memory that ops reuse, so that they allocate nothing.
-	op      Op
+	steps   [lookahead]step
+	warmth  uint32
 	result  Result
 	scratch []byte
 	labels  Labels
@@ -69,34 +71,47 @@ func (s *Store) NextExpiry() (time.Duration, bool) {
 // Apply performs the Writes of one or more batches.
 func (s *Store) Apply(writes []byte) {
 	for d := (decoder{rest: writes}); d.more(); {
-		s.perform(&d)
+		steps := s.steps[:0]
+		for len(steps) < lookahead && d.more() {
+			steps = d.step(steps)
+		}
+		s.performAll(steps, func(*Result) {})
 	}
-	runtime.KeepAlive(s)
 }
 
 // Run performs a batch's reads and writes in order, and calls answer once for
 // each. It changes the store exactly as Apply(b.Writes()) does.
 func (s *Store) Run(b *Batch, answer func(*Result)) {
 	writes, reads := decoder{rest: b.writes}, decoder{rest: b.reads}
-	for _, kind := range b.order {
-		if kind.Writes() {
-			answer(s.perform(&writes))
-		} else {
-			answer(s.perform(&reads))
+	for kinds := range slices.Chunk(b.order, lookahead) {
+		steps := s.steps[:0]
+		for _, kind := range kinds {
+			if kind.Writes() {
+				steps = writes.step(steps)
+			} else {
+				steps = reads.step(steps)
+			}
 		}
+		s.performAll(steps, answer)
+	}
+}
+
+func (s *Store) performAll(steps []step, answer func(*Result)) {
+	s.warm(steps)
+	for i := range steps {
+		answer(s.perform(&steps[i]))
 	}
 	runtime.KeepAlive(s) // and so the slabs that results point into
 }
 
-func (s *Store) perform(d *decoder) *Result {
-	op, res := &s.op, &s.result
-	encoded := d.op(op)
+func (s *Store) perform(st *step) *Result {
+	op, res := &st.op, &s.result
 	*res = Result{Page: res.Page[:0]}
 	switch {
 	case !op.Kind.Writes():
 		res.Status = s.read(op, res)
 	case len(op.ID) > 0:
-		s.once(op, encoded, res)
+		s.once(st, res)
 	default:
 		res.Status = s.write(op, res)
 	}

@@ -1,0 +1,54 @@
+package session
+
+import "github.com/zeebo/xxh3"
+
+// lookahead is how many ops are decoded before the first of them is performed.
+const lookahead = 16
+
+// A step is a decoded op that awaits its turn.
+type step struct {
+	op      Op
+	encoded []byte
+	id      xxh3.Uint128 // of the key and the ID, if it has one
+}
+
+// step decodes the next op onto the end of steps, which must have room.
+func (d *decoder) step(steps []step) []step {
+	steps = steps[:len(steps)+1]
+	st := &steps[len(steps)-1]
+	if st.encoded = d.op(&st.op); len(st.op.ID) > 0 {
+		var buf [MaxID + 128]byte // enough for most keys
+		st.id = xxh3.Hash128(append(appendBytes(buf[:0], st.op.Key), st.op.ID...))
+	}
+	return steps
+}
+
+// warm reads the memory that the steps are about to need, and has no other
+// effect. An op is mostly a chain of cache misses: index, cell, record. Taken
+// one link at a time for many ops, the misses overlap.
+func (s *Store) warm(steps []step) {
+	t := &s.sessions
+	var places [lookahead]place
+	var blocks [lookahead]block
+	for i := range steps {
+		places[i] = place(bucketOf(steps[i].op.Key))
+	}
+	for i := range steps {
+		places[i] = t.chain(uint32(places[i]))
+	}
+	for i := range steps {
+		if len(steps[i].op.ID) > 0 {
+			s.warmth += s.replies.newest[uint32(steps[i].id.Lo)]
+		}
+	}
+	for i := range steps {
+		if places[i] != nowhere {
+			blocks[i] = t.cell(places[i]).block
+		}
+	}
+	for _, b := range blocks[:len(steps)] {
+		if b.len > 0 {
+			s.warmth += uint32(b.in(t.arena.memory)[0])
+		}
+	}
+}
