@@ -2,11 +2,13 @@ package resp
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
 	"log/slog"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"pgregory.net/rapid"
 
@@ -189,35 +191,42 @@ func TestVanishedClientLeavesNothingBehind(t *testing.T) {
 	}
 }
 
-// steadyLoad returns a function that pushes n updates and n reads through a connection.
+// steadyLoad returns a function that pushes n updates, each with a new ID, and
+// 2n reads through a connection. The session is in cache, so this is the work
+// of the protocol and the state machine, with no waiting for memory.
 func steadyLoad(n int) func() {
+	const key, id = "imsi-001010000000001", "0123456789abcdef"
 	s, b := newService(1, Config{})
 	w, value := dial(s), strings.Repeat("v", 1024)
-	w.send(frame("SESSION.CREATE", "imsi-001010000000001", "smf-1", value))
-	input := bytes.Repeat(slices.Concat(
-		frame("session.update", "imsi-001010000000001", "1", value, "IFVERSION", "1", "TTL", "60000", "ID", "0123456789abcdef"),
-		frame("session.get", "imsi-001010000000001")), n)
+	w.send(frame("SESSION.CREATE", key, "smf-1", value))
+	three := slices.Concat(frame("session.update", key, "1", value, "TTL", "60000", "ID", id), frame("session.get", key), frame("session.get", key))
+	input, idAt, serial := bytes.Repeat(three, n), bytes.Index(three, []byte(id)), uint64(0)
 	return func() {
-		w.send(input)
+		for i := range n {
+			serial++
+			binary.BigEndian.PutUint64(input[i*len(three)+idAt:], serial)
+		}
+		b.store.Advance(b.store.Now() + time.Second)
+		w.conn.Received(input)
 		w.serve(b)
 		w.out = w.out[:0]
 	}
 }
 
-func BenchmarkUpdateAndRead(b *testing.B) {
-	const depth = 16
-	load := steadyLoad(depth)
+func BenchmarkSteadyLoad(b *testing.B) {
+	const updates = 16
+	load := steadyLoad(updates)
 	b.ReportAllocs()
 	for b.Loop() {
 		load()
 	}
-	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*2*depth), "ns/command")
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*3*updates), "ns/command")
 }
 
 func TestNothingIsAllocatedPerCommand(t *testing.T) {
 	// A burst is allowed a few: under the race detector, sync.Pool forgets.
 	if allocs := testing.AllocsPerRun(200, steadyLoad(100)); allocs > 20 {
-		t.Errorf("%v allocations for 200 commands", allocs)
+		t.Errorf("%v allocations for 300 commands", allocs)
 	}
 }
 
