@@ -26,6 +26,9 @@ type stormy struct {
 }
 
 func newStormy(t *testing.T) *stormy {
+	if testing.Short() {
+		t.Skip("a storm takes ten seconds or more")
+	}
 	t.Parallel()
 	f := rigtest.New(t, rig.Options{Groups: 2, Settings: fleet.Settings{ClientTLS: "required", ClientPassword: "required"}})
 	return &stormy{f, t, f.Boot()}
