@@ -27,35 +27,20 @@ func (d *decoder) step(steps []step) []step {
 // effect. An op is mostly a chain of cache misses: index, cell, record. Taken
 // one link at a time for many ops, the misses overlap.
 func (s *Store) warm(steps []step) {
-	// Keeping a sum stops the compiler from leaving the reads out.
-	s.warmth += s.sessions.warm(steps) + s.replies.warm(steps)
-}
-
-func (rs *replies) warm(steps []step) (sum uint32) {
-	for x := range rs.indexes {
-		var heads [lookahead]int
-		for i := range steps {
-			if heads[i] = -1; len(steps[i].op.ID) > 0 {
-				heads[i] = rs.head(&rs.indexes[x], steps[i].id)
-			}
-		}
-		for _, head := range heads[:len(steps)] {
-			if head >= 0 {
-				sum += rs.at(head).back
-			}
-		}
-	}
-	return sum
-}
-
-func (t *table) warm(steps []step) (sum uint32) {
+	t := &s.sessions
+	var buckets [lookahead]uint32
 	var places [lookahead]place
 	var blocks [lookahead]block
 	for i := range steps {
-		places[i] = place(bucketOf(steps[i].op.Key))
+		buckets[i] = bucketOf(steps[i].op.Key)
 	}
 	for i := range steps {
-		places[i] = t.chain(uint32(places[i]))
+		places[i] = t.chain(buckets[i])
+	}
+	for i := range steps {
+		if len(steps[i].op.ID) > 0 {
+			s.warmth += s.replies.newest[uint32(steps[i].id.Lo)]
+		}
 	}
 	for i := range steps {
 		if places[i] != nowhere {
@@ -64,8 +49,7 @@ func (t *table) warm(steps []step) (sum uint32) {
 	}
 	for _, b := range blocks[:len(steps)] {
 		if b.len > 0 {
-			sum += uint32(b.in(t.arena.memory)[0])
+			s.warmth += uint32(b.in(t.arena.memory)[0])
 		}
 	}
-	return sum
 }

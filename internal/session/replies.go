@@ -21,11 +21,13 @@ type reply struct {
 	arguments      uint64
 	version, fence uint64
 	until          uint32 // the second of log time at which it is forgotten
-	// back is the distance to the previous reply in its chain, or zero.
+	// back is the distance to the previous reply in this bucket, or zero.
 	back uint32
 }
 
 const statusMask = 0xff
+
+func (r *reply) bucket() uint32 { return uint32(r.id.Lo) }
 
 func (r *reply) status() Status { return Status(r.arguments & statusMask) }
 
@@ -61,6 +63,50 @@ func (q *replyQueue) pop() {
 }
 
 func (q *replyQueue) clone() replyQueue { return replyQueue{slices.Clone(q.chunks), q.skip, q.len} }
+
+// replies is a replyQueue with an index. Go's maps grow a thousand slots at
+// a time, so even one of ten million never pauses; and this one is small,
+// since it holds 32 bits of each hash and leaves the rest to the queue.
+type replies struct {
+	replyQueue
+	newest map[uint32]uint32 // by bucket, the serial number of its last reply
+	first  uint32            // the serial number of the oldest; they wrap around
+}
+
+func (rs *replies) find(id xxh3.Uint128, now time.Duration) *reply {
+	serial, ok := rs.newest[uint32(id.Lo)]
+	for i := int(serial - rs.first); ok && i >= 0; {
+		r := rs.at(i)
+		if r.id == id && !r.forgotten(now) {
+			return r
+		}
+		i, ok = i-int(r.back), r.back != 0
+	}
+	return nil
+}
+
+func (rs *replies) add(r reply) {
+	if rs.newest == nil {
+		rs.newest = map[uint32]uint32{}
+	}
+	serial := rs.first + uint32(rs.len)
+	if previous, ok := rs.newest[r.bucket()]; ok {
+		r.back = serial - previous
+	}
+	rs.newest[r.bucket()] = serial
+	rs.push(r)
+}
+
+// forget drops up to limit replies whose time is over.
+func (rs *replies) forget(now time.Duration, limit int) {
+	for ; limit > 0 && rs.len > 0 && rs.at(0).forgotten(now); limit-- {
+		if bucket := rs.at(0).bucket(); rs.newest[bucket] == rs.first {
+			delete(rs.newest, bucket)
+		}
+		rs.pop()
+		rs.first++
+	}
+}
 
 // once performs a write that has an ID, unless it has been performed before.
 func (s *Store) once(st *step, res *Result) {

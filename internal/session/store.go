@@ -31,11 +31,11 @@ type Store struct {
 
 	// Memory that ops reuse, so that they allocate nothing.
 	steps   [lookahead]step
-	warmth  uint32
 	result  Result
 	scratch []byte
 	labels  Labels
 	digits  []byte
+	warmth  uint32 // what warm has read, kept so that the compiler keeps the reads
 }
 
 // New returns an empty store at log time zero.

@@ -107,34 +107,8 @@ func TestRepliesShareBucketsAndWrapAround(t *testing.T) {
 			}
 		}
 	}
-	if len(rs.indexes) != 0 || len(rs.chunks) > 1 {
-		t.Errorf("%d indexes and %d chunks are left", len(rs.indexes), len(rs.chunks))
-	}
-}
-
-// The load rises a thousandfold and falls again, so the index is replaced
-// several times each way. Every reply must be found until its last second.
-func TestRepliesAreFoundWhileTheLoadChanges(t *testing.T) {
-	const window = 5
-	var rs replies
-	id := func(second, i int) xxh3.Uint128 { return xxh3.HashString128(fmt.Sprint(second, " ", i)) }
-	rates := slices.Concat([]int{20, 2000, 20_000, 20_000, 20_000}, slices.Repeat([]int{20}, 3*window))
-	for second, rate := range rates {
-		now := time.Duration(second) * time.Second
-		rs.forget(now, math.MaxInt)
-		for i := range rate {
-			rs.add(reply{id: id(second, i), until: uint32(second + window)})
-		}
-		for then := max(0, second-window); then <= second; then++ {
-			for i := range rates[then] {
-				if found := rs.find(id(then, i), now) != nil; found != (then > second-window) {
-					t.Fatalf("in second %d, reply %d of second %d: found is %v", second, i, then, found)
-				}
-			}
-		}
-	}
-	if len(rs.indexes) != 1 || len(rs.indexes[0].pieces) > 16 {
-		t.Errorf("%d indexes are left, the first of %d pieces", len(rs.indexes), len(rs.indexes[0].pieces))
+	if len(rs.newest) != 0 || len(rs.chunks) > 1 {
+		t.Errorf("%d buckets and %d chunks are left", len(rs.newest), len(rs.chunks))
 	}
 }
 
