@@ -88,7 +88,7 @@ func (n *node) awaitLeader(wait time.Duration) {
 
 // yieldToCandidate gives a candidate that this node supports the time to win.
 func (n *node) yieldToCandidate() {
-	n.election.campaignAt = max(n.election.campaignAt, n.now+roster.Slots*n.timing.Stagger+n.jitter(n.timing.Stagger))
+	n.election.campaignAt = max(n.election.campaignAt, n.now+roster.Slots*n.timing.Stagger+2*n.gauge.sync+n.jitter(n.timing.Stagger))
 }
 
 func (n *node) follow() {
@@ -97,7 +97,7 @@ func (n *node) follow() {
 		must(n.raft.ForgetLeader()) // or it would ignore every candidate
 	}
 	if n.standing() == roster.Seated && !n.journal.installing() && n.resignBy == 0 && n.due(e.campaignAt) {
-		retry := roster.Slots * n.timing.Stagger << min(e.campaigns/2, 3)
+		retry := roster.Slots*n.timing.Stagger<<min(e.campaigns/2, 3) + 2*n.gauge.sync // a vote waits for a sync
 		e.campaignAt, e.campaigns = n.now+retry+n.jitter(retry), e.campaigns+1
 		n.due(e.campaignAt)
 		must(n.raft.Campaign())
@@ -176,7 +176,7 @@ func (n *node) leadGroup() {
 	if l.idle && n.now-l.busyAt >= n.timing.Idle {
 		period *= idleBeats
 	}
-	if n.resignBy != 0 || n.journal.stalled(n.now, n.timing.Election) {
+	if n.resignBy != 0 || n.journal.stalled(n.now, n.timing.Election+2*n.gauge.sync) {
 		n.stepAside()
 	}
 	if n.due(l.beatAt + period) {

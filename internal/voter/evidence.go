@@ -83,7 +83,7 @@ func (v *Voter) weigh(e *evidence) verdict {
 			best = &w.Holding
 		}
 		verdict.blank = verdict.blank && w.Holding.blank()
-		verdict.deadlocked = verdict.deadlocked && w.Leaderless >= v.timing.Deadlock
+		verdict.deadlocked = verdict.deadlocked && w.Leaderless >= v.timing.Deadlock+2*v.slack()
 	}
 	verdict.choose(e, best.Roster, v.cfg.RebuildSuperseded)
 	verdict.doubtSlots()

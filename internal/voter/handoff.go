@@ -204,7 +204,9 @@ func (n *node) driveLearner(seat *roster.Seat, w *watch) {
 		n.tell(seat.Learner.Process, &Ruling{Claimant: seat.Learner.Boot, Admitted: learner, Basis: seat.Basis})
 	}
 	n.lead.busyAt = n.now
-	if n.departed(seat.Learner) || n.due(max(w.since, n.heardAt(learner))+n.timing.Learner) {
+	// Each learner that was abandoned earns the next more time: its disk may be slow.
+	patience := n.timing.Learner<<min(seat.Issued-seat.Voter.Generation-1, 2) + n.slack()
+	if n.departed(seat.Learner) || n.due(max(w.since, n.heardAt(learner))+patience) {
 		n.propose(roster.Abandon, seat.Learner, seat.Basis)
 		return
 	}

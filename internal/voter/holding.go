@@ -141,6 +141,7 @@ func (h *Holding) add(n *note) {
 // begin moves this process into a new subdirectory with this note.
 func (v *Voter) begin(n note) error {
 	v.closeOwn()
+	v.timeBegin()
 	own, err := v.cfg.Disk.Begin(encode(n))
 	if err != nil {
 		return err

@@ -153,7 +153,9 @@ func (n *node) keepJournal() {
 	j.writing, j.writingAt = &w, n.now
 	own, record := j.own, storage.Record{Term: j.term, Commit: j.commit, Entries: w.entries}
 	job := &Job{node: n, Run: func() error { return own.Append(record) }, then: func() {
-		j.writing = nil
+		if j.writing = nil; w.snapshot == nil {
+			n.gauge.took(n.now - j.writingAt)
+		}
 		n.written(&w)
 	}}
 	if w.snapshot != nil {

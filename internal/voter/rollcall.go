@@ -33,7 +33,7 @@ type rollCall struct {
 
 	reporting bool
 	nonce     uint64
-	deadline  time.Duration
+	askedAt   time.Duration
 	answers   [roster.Slots]*Answer
 }
 
@@ -41,7 +41,7 @@ type rollCall struct {
 type promise struct {
 	term       uint64
 	byOperator bool
-	deadline   time.Duration
+	heardAt    time.Duration
 	founding   inbound
 }
 
@@ -54,13 +54,13 @@ func (v *Voter) beginRollCall(pledge Pledge, surveyed [roster.Slots]storage.Posi
 }
 
 func (v *Voter) askAllFive(rc *rollCall, question Body) {
-	rc.answers, rc.deadline = [roster.Slots]*Answer{}, v.now+v.roundWait()
+	rc.answers, rc.askedAt = [roster.Slots]*Answer{}, v.now
 	for _, p := range rc.pledge.Promisers {
 		v.tell(p, question)
 	}
 }
 
-func (v *Voter) roundWait() time.Duration { return stretch(v.timing.Promise, v.caller.failed, 4) }
+func (v *Voter) roundWait() time.Duration { return v.stretch(v.timing.Promise, v.caller.failed, 4) }
 
 func (v *Voter) advanceRollCall(rc *rollCall, from roster.Process, a *Answer) {
 	if from.Boot != rc.pledge.Promisers[from.Slot].Boot {
@@ -98,6 +98,9 @@ func (v *Voter) makePromise(caller roster.Process, p *Promise) {
 	if p.Promisers[v.cfg.Slot].Boot != v.self.Boot || v.led() || v.resignBy != 0 || !v.authorized(p) {
 		return
 	}
+	if rc := v.caller.rollCall; rc != nil && rc.pledge.Term > p.Term {
+		return // its own call will win, and would be abandoned below
+	}
 	held, err := v.checkAndLook()
 	if err != nil {
 		v.diskFailed(err)
@@ -128,11 +131,11 @@ func (v *Voter) authorized(p *Promise) bool {
 	return p.Order.Pledge == p.Pledge && v.verify(p.Order) == nil
 }
 
-func (v *Voter) extendPromise() { v.promise.deadline = v.now + 2*v.roundWait() }
+func (v *Voter) extendPromise() { v.promise.heardAt = v.now }
 
 // awaitFounding makes a claimant of a promiser whose founding does not come.
 func (v *Voter) awaitFounding() {
-	if v.due(v.promise.deadline) {
+	if v.due(v.promise.heardAt + 2*v.roundWait()) {
 		v.log.Warn("no founding followed the promise", "term", v.promise.term)
 		v.caller.failed++
 		v.becomeClaimant()

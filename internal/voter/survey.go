@@ -41,11 +41,6 @@ type survey struct {
 	operators []func(Plan, error)
 }
 
-// stretch doubles a wait for each failure after the first, up to a limit.
-func stretch(d time.Duration, failures, limit int) time.Duration {
-	return d << min(max(failures-1, 0), limit)
-}
-
 // sawLeader notes that the group is working.
 func (v *Voter) sawLeader() {
 	c := &v.caller
@@ -65,7 +60,7 @@ func (v *Voter) call() {
 			v.concludeSurvey(v.weigh(&c.survey.evidence))
 		}
 	case c.rollCall != nil:
-		if v.due(c.rollCall.deadline) {
+		if v.due(c.rollCall.askedAt + v.roundWait()) {
 			v.log.Warn("roll call abandoned: not all five answered", "term", c.rollCall.pledge.Term)
 			c.failed++
 			v.abandonCall()
@@ -84,13 +79,13 @@ func (v *Voter) abandonCall() {
 		}
 	}
 	c.survey, c.rollCall = nil, nil
-	c.next = max(c.next, v.now+stretch(v.timing.Survey/2, c.attempts, 3)+v.jitter(stretch(v.timing.Survey, c.attempts, 2)))
+	c.next = max(c.next, v.now+v.stretch(v.timing.Survey/2, c.attempts, 3)+v.jitter(v.stretch(v.timing.Survey, c.attempts, 2)))
 	v.again()
 }
 
 func (v *Voter) beginSurvey() {
 	v.caller.attempts++
-	s := &survey{nonce: v.dice.Uint64(), deadline: v.now + stretch(v.timing.Survey, 1+v.caller.late, 5)}
+	s := &survey{nonce: v.dice.Uint64(), deadline: v.now + v.stretch(v.timing.Survey, 1+v.caller.late, 5)}
 	v.caller.survey = s
 	v.counters.Surveys++
 	v.tell(v.self, &Survey{Nonce: s.nonce})

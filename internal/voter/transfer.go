@@ -49,7 +49,7 @@ func (n *node) driveTransfers() {
 		case t.ended && len(t.unacked) == 0:
 			n.raft.ReportSnapshot(t.to.RaftID(), raft.SnapshotFinish)
 			return true
-		case n.roster.Judge(t.to).Refused() || n.due(t.heardAt+n.timing.Learner):
+		case n.roster.Judge(t.to).Refused() || n.due(t.heardAt+n.timing.Learner+n.slack()):
 			n.raft.ReportSnapshot(t.to.RaftID(), raft.SnapshotFailure)
 			return true
 		}

@@ -31,6 +31,7 @@ type Voter struct {
 	promise  *promise
 
 	caller   caller
+	gauge    gauge
 	known    directory
 	waiting  queue // requests that are in no round yet
 	leaderAt time.Duration
@@ -131,10 +132,15 @@ func (v *Voter) Receive(now time.Duration, m Message) {
 // Work have asked for.
 func (v *Voter) Work(now time.Duration) Effects {
 	v.now, v.out.Wake = now, now+time.Hour
-	for v.step(); len(v.toSelf) > 0; v.step() {
+	v.readGauge()
+	// What it tells itself may block on the disk, so what it tells others goes first.
+	if len(v.out.Send) == 0 {
 		for _, m := range take(&v.toSelf) {
 			v.Receive(now, m)
 		}
+	}
+	if v.step(); len(v.toSelf) > 0 {
+		v.again()
 	}
 	done := v.out
 	clear(v.spare.Send)
