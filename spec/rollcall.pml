@@ -1,0 +1,305 @@
+/* The roll call: how a group restarts when its quorum of incarnations is gone.
+ *
+ * Raft and the handoff are single steps here; handoff.pml takes them apart.
+ * Surveys, seals and timers only ever forbid a roll call, so they are left out:
+ * one may begin at any moment, even in a healthy group. A pause or a partition
+ * is a process that takes no step for a while.
+ *
+ * Claimants are not in the state. One appears at the moment that it promises or
+ * is seated, on any disk at all: the slot's own, a copy, a backup, an empty one.
+ * The slot's earlier processes may have died by then, or may live on. So there
+ * is no bound on crashes, copies, wipes or handoffs. */
+
+#ifndef TERMS
+#define TERMS 2    /* the highest term; the run starts with a leader in term 1 */
+#endif
+#ifndef UNSOUND
+#define UNSOUND 2  /* the design's limit on unsound slots */
+#endif
+#ifndef ROLL
+#define ROLL 5     /* slots that must answer a roll call */
+#endif
+
+/* ---- State ---- */
+
+/* Each term's leader or founder writes one entry, which stands for all of its
+ * writes. So a term names an entry, and also the log that ends with it. Entries
+ * are never withdrawn: one may arrive long after its author has died. */
+byte log[TERMS + 1];     /* the set of entries up to this one; 0 if none was written */
+byte era[TERMS + 1];     /* the term of the roll call that this entry descends from */
+byte stored[TERMS + 1];  /* how many slots have acknowledged it, up to three */
+byte best[TERMS + 1];    /* the greatest log among the promisers of this term */
+
+#define NOBODY   0
+#define PROMISER 'P'
+#define VOTER    'V'
+
+typedef Process {
+	byte is;
+	byte term;
+	byte last;    /* a voter's last entry */
+	bool unsound  /* a promiser that is not alone, or whose disk lacks something */
+};
+
+typedef Slot {
+	Process process[2];
+	byte promised;  /* the terms whose callers have this slot's promise in hand */
+
+	/* What the slot's own disk holds, whichever process acknowledged it. */
+	byte term;
+	byte last
+};
+Slot slot[5];
+
+#include "common.pml"
+
+#define P(s, k)      slot[s].process[k]
+#define EITHER(F, s) (F(P(s, 0)) || F(P(s, 1)))
+
+/* ---- What must hold ---- */
+
+bool no_saved_write_is_lost = true;
+bool no_stale_quorum = true;
+bool one_author_a_term = true;
+
+#define SAVED(entry) (stored[entry] == 3)
+
+/* A voter of era v that would still follow a leader from before entry u. Three
+ * of them could answer a read or a readiness probe, or fork the log. */
+#define BEHIND(p)     (p.is == VOTER && era[p.last] == v && (v < era[u] || p.term < u))
+#define HAS_BEHIND(s) EITHER(BEHIND, s)
+
+inline check() {
+	for (u : 1 .. TERMS) {
+		if
+		:: SAVED(u) ->
+			for (v : u .. TERMS) { require(no_saved_write_is_lost, !SAVED(v) || HAS(log[v], u)) }
+#ifndef LOSS_ONLY
+			for (v : 0 .. u) { require(no_stale_quorum, SLOTS_WITH(HAS_BEHIND) < 3) }
+#endif
+		:: else
+		fi
+	}
+}
+
+/* ---- Steps. Each is taken by process `me`, of slot s, with t a term. ---- */
+
+#define me   P(s, k)
+#define twin P(s, 1 - k)
+
+/* Two authors in one term are a fault that this state cannot even record. */
+#ifdef LOSS_ONLY
+#define MAY_WRITE (!log[t])
+#else
+#define MAY_WRITE true
+#endif
+
+inline write_entry(after, in_era) {
+	require(one_author_a_term, !log[t]);
+	log[t] = log[after] | BIT(t);
+	era[t] = in_era
+}
+
+/* Process j of slot n durably takes term t, which its twin's disk then lacks. */
+inline take_term(n, j) {
+	P(n, j).term = t;
+	P(n, 1 - j).unsound = P(n, 1 - j).is == PROMISER && HAS(slot[n].promised, P(n, 1 - j).term);
+	slot[n].term = MAX(slot[n].term, t)
+}
+
+inline store_entry() {
+	take_term(s, k);
+	me.is = VOTER;
+	me.last = t;
+	me.unsound = false;
+	slot[s].last = MAX(slot[s].last, t);
+	stored[t] = stored[t] + !SAVED(t)
+}
+
+inline die(who) {
+	who.is = NOBODY;
+	who.term = 0;
+	who.last = 0;
+	who.unsound = false
+}
+
+/* -- Raft, within an era. Slots a and b give their votes. -- */
+
+#define GRANTS(p) (p.is == VOTER && era[p.last] == era[me.last] && p.term <= t && p.last <= me.last)
+#define CAN_STAND (me.is == VOTER && me.term < t && MAY_WRITE && !(log[t] && era[t] == era[me.last]))
+#define CAN_WIN   (a < b && s != a && s != b && EITHER(GRANTS, a) && EITHER(GRANTS, b))
+
+inline elect() {
+	printf("three voters elect a leader for term %d\n", t);
+	write_entry(me.last, era[me.last]);
+	take_term(a, !GRANTS(P(a, 0)));
+	take_term(b, !GRANTS(P(b, 0)));
+	take_term(s, k)
+}
+
+#define CAN_APPEND (me.is == VOTER && log[t] && era[t] == era[me.last] && me.term <= t && me.last < t)
+
+inline append() {
+	printf("a voter stores entry %d\n", t);
+	store_entry()
+}
+
+/* -- The handoff. It rebuilds the slot's disk, which forgets any promise. -- */
+
+#define AT_T(p)      (p.is == VOTER && p.term == t && p.last == t)
+#define SEATS(n)     (n != s && EITHER(AT_T, n))
+#define INCUMBENT(p) (p.is == VOTER && era[p.last] == era[t] || p.is == PROMISER && p.term == era[t])
+
+/* The heir takes the place of `me`, so the incumbent is gone from the model:
+ * handoff.pml shows that it can do no harm. */
+#define CAN_SEAT (SLOTS_WITH(SEATS) >= 3 && !INCUMBENT(twin))
+
+inline seat() {
+	printf("three other slots seat a claimant in term %d\n", t);
+	slot[s].term = t;
+	store_entry()
+}
+
+/* -- The roll call with term t -- */
+
+#define HAS_PROMISED(n) HAS(slot[n].promised, t)
+#define WAITS(p)        (p.is == PROMISER && p.term == t)
+#define DOUBTFUL(p)     (WAITS(p) && p.unsound)
+#define IS_UNSOUND(n)   EITHER(DOUBTFUL, n)
+
+/* The claimant's disk ends with entry a. A voter that promises stops its Raft
+ * node for good, which is the same as dying and claiming on its own disk. */
+#define CAN_PROMISE (t > 1 && MAY_WRITE && !HAS_PROMISED(s) && !WAITS(twin) && SLOTS_WITH(HAS_PROMISED) < ROLL)
+
+inline promise() {
+	die(me);
+	me.is = PROMISER;
+#ifdef TERM_NOT_INHERITED
+	me.term = t;
+#else
+	take_term(s, k);
+#endif
+	slot[s].promised = slot[s].promised | BIT(t);
+#ifdef ANY_LOG_WINS
+	best[t] = a
+#else
+	best[t] = MAX(best[t], a)
+#endif
+}
+
+/* A slot is sound if one process runs for it, on a disk that holds all that the
+ * slot has acknowledged: entries, votes and promises. */
+#define CAN_BE_SOUND (k == 0 && slot[s].term < t && slot[s].last <= a)
+
+inline promise_soundly() {
+	printf("the only process of a slot, with log %d, promises term %d\n", a, t);
+	die(twin);
+	promise()
+}
+
+/* Otherwise the worst case is that an earlier process lives on beside it. */
+#define CAN_BE_UNSOUND (twin.is && SLOTS_WITH(IS_UNSOUND) < UNSOUND)
+
+inline promise_unsoundly() {
+	printf("a copy with log %d promises term %d\n", a, t);
+	promise();
+	me.unsound = true
+}
+
+/* The report round begins after the last promise, and a promiser never returns
+ * once it has gone. So five reports prove that there was one instant at which
+ * all five were waiting. This step is that instant. */
+#ifdef NO_REPORT_ROUND
+#define REPORTS(n) HAS_PROMISED(n)
+#else
+#define REPORTS(n) (HAS_PROMISED(n) && EITHER(WAITS, n))
+#endif
+
+/* The one assumption: few enough promisers are unsound at that instant. At any
+ * other time, any number of slots may be. */
+#define CAN_FOUND (SLOTS_WITH(REPORTS) == ROLL && WAITS(me) && MAY_WRITE && SLOTS_WITH(IS_UNSOUND) <= UNSOUND)
+
+inline found() {
+	printf("era %d is founded on log %d\n", t, best[t]);
+	write_entry(best[t], t);
+	for (u : 0 .. 4) {
+		slot[u].promised = slot[u].promised & ~BIT(t);
+		for (v : 0 .. 1) { P(u, v).unsound = P(u, v).unsound && !WAITS(P(u, v)) }
+	}
+	best[t] = 0
+}
+
+#define CAN_INSTALL (WAITS(me) && log[t] && era[t] == t && !HAS_PROMISED(s))
+
+inline install() {
+	printf("a promiser installs era %d\n", t);
+	store_entry()
+}
+
+/* A call that can never found an era has only stopped voters and raised terms,
+ * which forbids steps and allows none. The search need not go on from there. */
+#define SILENT(n)   (HAS_PROMISED(n) && !REPORTS(n))
+#define HOPELESS(n) (IS_UNSOUND(n) || ROLL == 5 && !HAS_PROMISED(n) && slot[n].last >= t)
+
+inline spot_doomed_calls() {
+	for (t : 2 .. TERMS) {
+		doomed = doomed || SLOTS_WITH(HAS_PROMISED) && (SLOTS_WITH(SILENT) || SLOTS_WITH(HOPELESS) > UNSOUND)
+	}
+}
+
+/* ---- Every order of steps ---- */
+
+/* Counterexamples show each slot's two processes as role, term and last entry. */
+#define SHOWN(p) MAX(p.is, '-'), p.term, p.last
+#define SHOW(s)  printf("  [%c %d %d  %c %d %d]", SHOWN(P(s, 0)), SHOWN(P(s, 1)))
+
+inline step() {
+	if
+	:: d_step { CAN_APPEND -> append() }
+	:: d_step { CAN_SEAT -> seat() }
+	:: d_step { CAN_FOUND -> found() }
+	:: d_step { CAN_INSTALL -> install() }
+	:: CAN_STAND ->
+		select (a : 0 .. 3);
+		select (b : 1 .. 4);
+		if :: d_step { CAN_WIN -> elect() } :: else -> goto next fi
+	:: CAN_PROMISE ->
+		select (a : 0 .. TERMS);
+		if
+		:: d_step { a < t && log[a] && CAN_BE_SOUND -> promise_soundly() }
+		:: d_step { a < t && log[a] && CAN_BE_UNSOUND -> promise_unsoundly() }
+		:: else -> goto next
+		fi
+	:: else -> goto next
+	fi
+}
+
+/* The locals are scratch, and are cleared so that they tell no two states apart. */
+init {
+	byte s, k, t, a, b, u, v;
+	bool doomed;
+
+	d_step {
+		for (u : 0 .. 4) { P(u, 0).is = VOTER; P(u, 0).term = 1; slot[u].term = 1 }
+		log[0] = BIT(0);
+		log[1] = BIT(0) | BIT(1)
+	}
+end:	do
+	:: atomic {
+		!doomed;
+		select (s : 0 .. 4);
+		if :: k = 0 :: P(s, 0).is -> k = 1 fi;
+		select (t : 1 .. TERMS);
+		step();
+		d_step {
+			c_code { for (int n = 0; n < 5; n++) SORT_DOWN(now.slot[n].process); SORT_DOWN(now.slot); };
+			SHOW(0); SHOW(1); SHOW(2); SHOW(3); SHOW(4); printf("\n");
+			check();
+			spot_doomed_calls();
+			if :: doomed -> c_code { memset(now.slot, 0, sizeof now.slot); } :: else fi;
+			skip  /* Spin forbids a d_step to end in a jump */
+		};
+next:		s = 0; k = 0; t = 0; a = 0; b = 0; u = 0; v = 0
+	}
+	od
+}

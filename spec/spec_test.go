@@ -1,0 +1,156 @@
+package spec
+
+import (
+	"embed"
+	"flag"
+	"os"
+	"os/exec"
+	"regexp"
+	"strings"
+	"testing"
+
+	"example.com/muster/internal/rig/rigtest"
+)
+
+// Embedding the models lets the test cache notice when they change.
+//
+//go:embed *.pml
+var models embed.FS
+
+var (
+	large    = flag.Bool("large", false, "also check the large bounds; see README.md for time and memory")
+	shortest = flag.Bool("shortest", false, "search breadth first, and print each mutant's counterexample")
+)
+
+// A check is a model and its bounds, written as the macros to define.
+type check struct{ model, macros string }
+
+var smallBounds = []check{
+	{"handoff", "TERMS=2 ENTRIES=4"},
+	{"handoff", "TERMS=2 ENTRIES=4 HANDOFFS=2 ADMITTED_EARLIER"},
+	{"rollcall", "TERMS=2"},
+	{"rollcall", "TERMS=3 UNSOUND=1"},
+	{"rollcall", "TERMS=4 UNSOUND=0"},
+}
+
+var largeBounds = []check{
+	{"handoff", "TERMS=3 ENTRIES=5"},
+	{"handoff", "TERMS=2 ENTRIES=5 HANDOFFS=2 ADMITTED_EARLIER"},
+	{"rollcall", "TERMS=3"},
+	{"rollcall", "TERMS=4 UNSOUND=1"},
+}
+
+// Each mutant breaks one rule, within bounds at which the design passes above.
+// LOSS_ONLY turns off the other properties, which would otherwise fail first.
+var mutants = []struct {
+	name string
+	check
+	breaks string
+}{
+	{"a copy resumes its Raft id", check{"handoff", "REUSED_ID LOSS_ONLY"}, "no_saved_write_is_lost"},
+	{"retire and seat in one entry", check{"handoff", "ONE_ENTRY_SWAP"}, "three_current_incarnations"},
+	{"two vacant slots", check{"handoff", "TWO_VACANT HANDOFFS=2 ADMITTED_EARLIER"}, "three_current_incarnations"},
+	{"seat proposed before retire is applied", check{"handoff", "TWO_PENDING"}, "three_current_incarnations"},
+	{"entries stored without their commit index", check{"handoff", "COMMIT_NOT_STORED"}, "three_current_incarnations"},
+	{"a read without a round", check{"handoff", "READ_WITHOUT_ROUND"}, "no_stale_read"},
+
+	{"a roll call of three slots", check{"rollcall", "ROLL=3 UNSOUND=1 LOSS_ONLY"}, "no_saved_write_is_lost"},
+	{"a roll call of four slots", check{"rollcall", "ROLL=4 LOSS_ONLY"}, "no_saved_write_is_lost"},
+	{"no report round", check{"rollcall", "NO_REPORT_ROUND TERMS=3 UNSOUND=1 LOSS_ONLY"}, "no_saved_write_is_lost"},
+	{"the promised term is not inherited", check{"rollcall", "TERM_NOT_INHERITED TERMS=4 UNSOUND=0 LOSS_ONLY"}, "no_saved_write_is_lost"},
+	{"any log may win", check{"rollcall", "ANY_LOG_WINS LOSS_ONLY"}, "no_saved_write_is_lost"},
+
+	// Not a broken rule: this shows that the stated limit is a real one.
+	{"three unsound slots", check{"rollcall", "UNSOUND=3 LOSS_ONLY"}, "no_saved_write_is_lost"},
+}
+
+func TestDesign(t *testing.T) {
+	checks := smallBounds
+	if *large {
+		checks = append(checks, largeBounds...)
+	}
+	for _, c := range checks {
+		t.Run(c.model+" "+c.macros, func(t *testing.T) {
+			v := newVerifier(t, c)
+			switch report := v.search(); {
+			case violation.MatchString(report):
+				t.Errorf("%s\n%s", report, v.counterexample())
+			case !strings.Contains(report, "errors: 0") || incomplete.MatchString(report):
+				t.Errorf("the search did not finish, so it shows nothing:\n%s", report)
+			default:
+				t.Log(states.FindString(report))
+			}
+		})
+	}
+}
+
+func TestMutants(t *testing.T) {
+	for _, m := range mutants {
+		t.Run(m.name, func(t *testing.T) {
+			v := newVerifier(t, m.check)
+			report := v.search()
+			if broken := violation.FindStringSubmatch(report); broken == nil || broken[1] != m.breaks {
+				t.Fatalf("Spin should have found that it breaks %s:\n%s", m.breaks, report)
+			}
+			t.Logf("breaks %s, after %s", m.breaks, states.FindString(report))
+			if *shortest {
+				t.Log(v.counterexample())
+			}
+		})
+	}
+}
+
+var (
+	violation  = regexp.MustCompile(`assertion violated (\w+)`)
+	incomplete = regexp.MustCompile(`Search not completed|depth too small|out of memory|MEMLIM`)
+	states     = regexp.MustCompile(`\d[\d.e+]* states`)
+)
+
+// A verifier is the program that Spin generates for one check.
+type verifier struct {
+	t   *testing.T
+	dir string
+}
+
+func newVerifier(t *testing.T, c check) verifier {
+	if testing.Short() {
+		t.Skip("runs no Go code that the race detector could watch")
+	}
+	spin, gcc := rigtest.Need(t, "spin", "spin"), rigtest.Need(t, "gcc", "gcc")
+	t.Parallel()
+	v := verifier{t, t.TempDir()}
+	if err := os.CopyFS(v.dir, models); err != nil {
+		t.Fatal(err)
+	}
+	var macros []string
+	for macro := range strings.FieldsSeq(c.macros) {
+		macros = append(macros, "-D"+macro)
+	}
+	v.run(spin, append(macros, "-a", c.model+".pml")...)
+
+	// There is one Promela process, so partial-order reduction has nothing to do.
+	options := []string{"-O1", "-w", "-DSAFETY", "-DNOREDUCE", "-DMEMLIM=16000", "-o", "pan", "pan.c"}
+	if *shortest {
+		options = append(options, "-DBFS")
+	}
+	v.run(gcc, options...)
+	return v
+}
+
+func (v verifier) search() string { return v.run("./pan", "-n", "-m100000") }
+
+func (v verifier) counterexample() string {
+	steps, _, _ := strings.Cut(v.run("./pan", "-r", "-S"), "spin: trail ends")
+	return steps
+}
+
+func (v verifier) run(program string, args ...string) string {
+	v.t.Helper()
+	cmd := exec.CommandContext(v.t.Context(), program, args...)
+	cmd.Dir = v.dir
+	out, err := cmd.CombinedOutput()
+	if err != nil {
+		v.t.Fatalf("%s: %v\n%s", cmd, err, out)
+	}
+	return string(out)
+}
