@@ -1,0 +1,29 @@
+package main
+
+import (
+	"fmt"
+	"os/exec"
+	"regexp"
+	"testing"
+
+	"example.com/muster/internal/rig"
+)
+
+// TestTheDemonstration runs the command that README.md gives.
+func TestTheDemonstration(t *testing.T) {
+	ports, err := rig.ReservePorts(30)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer ports.Release()
+	out, err := exec.Command("go", "run", ".", "-base-port", fmt.Sprint(ports.First)).CombinedOutput()
+	t.Logf("%s", out)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, want := range []string{`kill -9 A`, `took over [1-9]\d* sessions`, `No session and no address was lost`} {
+		if !regexp.MustCompile(want).Match(out) {
+			t.Errorf("the output lacks %q", want)
+		}
+	}
+}
