@@ -26,7 +26,7 @@ type ownLog struct {
 type part struct {
 	ownFile
 	name    fileName
-	end     int64  // of a segment's records; zeros may follow
+	end     int64  // of its frames; zeros or stale bytes may follow
 	highest uint64 // of the indexes ever written to a segment, overwritten or not
 }
 
@@ -149,7 +149,7 @@ func (o *Own) switchTo(out *frameWriter) {
 
 // writeSegment durably makes a segment that holds r, and leaves it open.
 func (o *Own) writeSegment(name fileName, endBefore int64, r Record) (*frameWriter, part, error) {
-	w, err := newDraft(o.folder, name.String(), segmentKind, name.salt(o.secret))
+	w, err := o.newDraft(name.String(), segmentKind, name.salt(o.secret))
 	if err != nil {
 		return nil, part{}, err
 	}

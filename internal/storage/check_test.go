@@ -96,7 +96,7 @@ func TestCheckNoticesAnyFileHarmed(t *testing.T) {
 			onBothMachines(t, func(t *testing.T, m machine) {
 				for i, files := 0, 1; i < files; i++ {
 					w := populate(t, open(m, m.path("data"), uint64(i)))
-					paths := m.Files(w.own.Path())
+					paths := needed(m.Files(w.own.Path()))
 					files = len(paths)
 					check(t, w.own.Check())
 					check(t, harm(m, paths[i]))
@@ -124,7 +124,7 @@ func TestOnlyASnapshotThatNoCopySharesIsEroded(t *testing.T) {
 			file := must(folder.Open(name))
 			defer file.Close()
 			before := must(file.Stat())
-			check(t, w.run(w.checkpoint))
+			check(t, w.run(w.reset))
 			if eroded := must(file.Stat()).Size < before.Size; eroded == shared {
 				t.Errorf("shared: %v, eroded: %v", shared, eroded)
 			}

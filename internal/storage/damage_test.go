@@ -26,13 +26,15 @@ type specimen struct {
 func newSpecimen(t testing.TB) specimen {
 	s := specimen{Disk: memfs.New()}
 	w := newWriter(open(s, "sound", 1), 1)
-	check(t, w.run(w.begin, w.reset, w.append, w.append, w.append, w.checkpoint))
+	check(t, w.run(w.begin, w.reset))
+	check(t, w.run(w.cycle, w.cycle)) // so that some of its files are reused ones
+	check(t, w.run(w.append, w.append, w.append, w.checkpoint))
 	s.history = []model{{hasLog: true, base: w.saved.base, commit: w.saved.base.Index}, w.saved}
 	for i := range 8 {
 		if i == 6 {
 			w.dir.SegmentBytes = 1 << 20
 		}
-		for _, file := range s.Files("sound") {
+		for _, file := range needed(s.Files("sound")) {
 			if path.Ext(file) == ".open" {
 				s.open, s.tail = file, used(must(s.ReadFile(file)))
 			}
@@ -43,7 +45,7 @@ func newSpecimen(t testing.TB) specimen {
 	return s
 }
 
-// used returns the length of a file without the zeros written ahead.
+// used returns the length of a file without the zeros or stale bytes at its end.
 func used(file []byte) int { return len(storage.Reframe(file, storage.Bodies(file))) }
 
 // harm looks at a copy of the specimen in which one file has been harmed.
@@ -73,7 +75,7 @@ func (s specimen) expectDamage(t *testing.T, what, file string, harm func(string
 
 func TestEveryFlippedBitIsDamageExceptInTheLastRecord(t *testing.T) {
 	s := newSpecimen(t)
-	for _, file := range s.Files("sound") {
+	for _, file := range needed(s.Files("sound")) {
 		for bit := range 8 * used(must(s.ReadFile(file))) {
 			flip := func(file string) error { return s.FlipBit(file, int64(bit)) }
 			if file == s.open && bit/8 >= s.tail {
@@ -88,7 +90,7 @@ func TestEveryFlippedBitIsDamageExceptInTheLastRecord(t *testing.T) {
 
 func TestEveryTruncationIsDamageExceptOfTheOpenSegment(t *testing.T) {
 	s := newSpecimen(t)
-	for _, file := range s.Files("sound") {
+	for _, file := range needed(s.Files("sound")) {
 		data := must(s.ReadFile(file))
 		for size := range used(data) {
 			cut := func(file string) error { return s.Truncate(file, int64(size)) }
@@ -102,9 +104,9 @@ func TestEveryTruncationIsDamageExceptOfTheOpenSegment(t *testing.T) {
 	}
 }
 
-func TestZerosWrittenAheadMayRotOrGo(t *testing.T) {
+func TestBytesAfterTheRecordsMayRotOrGo(t *testing.T) {
 	s, tried := newSpecimen(t), 0
-	for _, file := range s.Files("sound") {
+	for _, file := range needed(s.Files("sound")) {
 		data := must(s.ReadFile(file))
 		for at := int64(used(data)); at < int64(len(data)); at++ {
 			d, _, _ := s.harm(t, file, func(file string) error { return s.FlipBit(file, 8*at) })
@@ -115,13 +117,13 @@ func TestZerosWrittenAheadMayRotOrGo(t *testing.T) {
 		}
 	}
 	if tried == 0 {
-		t.Fatal("no zeros were written ahead")
+		t.Fatal("every file ends with a record")
 	}
 }
 
 func TestEveryMissingOrMisplacedFileIsDamage(t *testing.T) {
 	s := newSpecimen(t)
-	files := s.Files("sound")
+	files := needed(s.Files("sound"))
 	for i, file := range files {
 		s.expectDamage(t, "the loss", file, func(file string) error { s.RemoveAll(file); return nil })
 		s.expectDamage(t, "the replacement", file, func(file string) error { return s.Overwrite(files[(i+1)%len(files)], file) })
@@ -130,7 +132,7 @@ func TestEveryMissingOrMisplacedFileIsDamage(t *testing.T) {
 
 func TestTermsAfterDamageStillCount(t *testing.T) {
 	s := newSpecimen(t)
-	for _, file := range s.Files("sound") {
+	for _, file := range needed(s.Files("sound")) {
 		if path.Base(file) == "note" || file == s.open {
 			continue
 		}
@@ -166,7 +168,7 @@ func TestValueCannotPoseAsALaterRecord(t *testing.T) {
 
 func TestNewerFormatIsNotDamage(t *testing.T) {
 	s := newSpecimen(t)
-	for _, file := range s.Files("sound") {
+	for _, file := range needed(s.Files("sound")) {
 		data := must(s.ReadFile(file))
 		storage.SetVersion(data, 200)
 		if _, _, err := s.harm(t, file, func(file string) error { return s.WriteFile(file, data) }); !errors.Is(err, storage.ErrVersion) {
@@ -193,7 +195,7 @@ func (s specimen) expectReadable(t *testing.T, file string, data []byte) {
 
 func FuzzFile(f *testing.F) {
 	s := newSpecimen(f)
-	files := s.Files("sound")
+	files := needed(s.Files("sound"))
 	for i, file := range files {
 		f.Add(uint(i), must(s.ReadFile(file)))
 	}
@@ -204,7 +206,7 @@ func FuzzFile(f *testing.F) {
 
 func FuzzFrameBody(f *testing.F) {
 	s := newSpecimen(f)
-	files := s.Files("sound")
+	files := needed(s.Files("sound"))
 	for i, file := range files {
 		for j, body := range storage.Bodies(must(s.ReadFile(file))) {
 			f.Add(uint(i), uint(j), body)

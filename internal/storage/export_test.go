@@ -12,7 +12,7 @@ func Reframe(file []byte, bodies [][]byte) []byte {
 
 // Bodies is the inverse of Reframe, for a sound file.
 func Bodies(file []byte) (bodies [][]byte) {
-	for rest := file[preambleBytes:]; len(rest) >= headerBytes && le.Uint64(rest) != 0; {
+	for rest := file[preambleBytes:]; len(rest) >= headerBytes && le.Uint64(rest) == le.Uint64(file[8:])+uint64(len(file)-len(rest)); {
 		end := headerBytes + le.Uint32(rest[8:])
 		bodies, rest = append(bodies, rest[headerBytes:end]), rest[end:]
 	}

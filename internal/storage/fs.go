@@ -1,6 +1,12 @@
 package storage
 
-import "io"
+import (
+	"errors"
+	"io"
+)
+
+// ErrShared means that a file has a hard link.
+var ErrShared = errors.New("the file has another name")
 
 // FS is all that storage asks of a file system. Errors match fs.ErrNotExist and the like.
 type FS interface {
@@ -21,6 +27,9 @@ type Folder interface {
 	Folder(name string) (Folder, error)
 	// Create makes a file for writing and reading, and fails if the name is taken.
 	Create(name string) (File, error)
+	// Reuse opens a file to be written again from its start. It fails with ErrShared if the file
+	// has another name, here or anywhere.
+	Reuse(name string) (File, error)
 	// Open opens a file for reading.
 	Open(name string) (File, error)
 	// Rename replaces any file called to.

@@ -4,6 +4,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"example.com/muster/internal/storage"
@@ -29,6 +30,11 @@ type tools interface {
 }
 
 func (m machine) path(name string) string { return filepath.Join(m.root, name) }
+
+// needed leaves out the spares.
+func needed(files []string) []string {
+	return slices.DeleteFunc(files, func(file string) bool { return filepath.Ext(file) == ".spare" })
+}
 
 func onBothMachines(t *testing.T, test func(*testing.T, machine)) {
 	t.Run("memfs", func(t *testing.T) {

@@ -24,6 +24,7 @@ func openAs(fs storage.FS, path string, id storage.Identity, seed uint64) *stora
 	copy(key[:], fmt.Sprint(seed))
 	d := storage.Open(fs, path, id, rand.NewChaCha8(key))
 	d.SegmentBytes, d.AheadBytes, d.StepBytes = 200, 1600, 64 // so only some records get zeros after them
+	d.Recycle = true
 	return d
 }
 
@@ -251,10 +252,21 @@ func (w *writer) append() error {
 }
 
 func (w *writer) checkpoint() error {
-	m := w.saved
-	at := m.at(w.between(m.base.Index, m.commit))
+	return w.checkpointAt(w.between(w.saved.base.Index, w.saved.commit))
+}
+
+func (w *writer) checkpointAt(index uint64) error {
+	m, at := w.saved, w.saved.at(index)
 	w.tried.base, w.tried.entries = at, m.entries[at.Index-m.base.Index:]
 	return w.own.Checkpoint(snapshot(at))
+}
+
+// cycle fills some segments, and then makes them needless.
+func (w *writer) cycle() error {
+	if err := w.run(slices.Repeat([]func() error{w.append}, 8)...); err != nil {
+		return err
+	}
+	return w.checkpointAt(w.saved.commit)
 }
 
 // populate leaves one subdirectory with a snapshot and several segments.

@@ -16,6 +16,7 @@ const (
 	closedSuffix   = ".closed"
 	snapshotSuffix = ".snapshot"
 	newSuffix      = ".new"
+	spareSuffix    = ".spare"
 	goneSuffix     = ".gone"
 	asideSuffix    = ".aside"
 

@@ -75,6 +75,21 @@ func (f osFolder) Create(name string) (File, error) {
 	return asFile(f.root.OpenFile(name, os.O_RDWR|os.O_CREATE|os.O_EXCL, fileMode))
 }
 
+func (f osFolder) Reuse(name string) (File, error) {
+	file, err := f.root.OpenFile(name, os.O_RDWR, 0)
+	if err == nil && !hasLinks(file, 1) {
+		_ = file.Close()
+		err = ErrShared
+	}
+	return asFile(file, err)
+}
+
+// hasLinks reports whether a file is known to have exactly n names.
+func hasLinks(file *os.File, n uint64) bool {
+	var st unix.Stat_t
+	return unix.Fstat(int(file.Fd()), &st) == nil && uint64(st.Nlink) == n
+}
+
 func (f osFolder) Erode(name string, step int64, pause func()) error {
 	file, err := f.root.OpenFile(name, os.O_WRONLY, 0)
 	if err != nil {
@@ -85,11 +100,11 @@ func (f osFolder) Erode(name string, step int64, pause func()) error {
 		return err
 	}
 	// A file with no names can never be given one, so no copy shares this one, or ever will.
-	var st unix.Stat_t
-	if unix.Fstat(int(file.Fd()), &st) != nil || st.Nlink > 0 {
+	info, err := file.Stat()
+	if err != nil || !hasLinks(file, 0) {
 		return nil
 	}
-	for size := st.Size - step; size > 0; size -= step {
+	for size := info.Size() - step; size > 0; size -= step {
 		if pause(); file.Truncate(size) != nil {
 			break // closing frees the rest
 		}

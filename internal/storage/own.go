@@ -31,7 +31,8 @@ type Own struct {
 
 	mu     sync.Mutex // never held across a call to the file system
 	log    ownLog
-	calls  int // in progress; the last to leave after Close releases the handles
+	spares []part // oldest first
+	calls  int    // in progress; the last to leave after Close releases the handles
 	closed bool
 	failed error
 }
@@ -96,7 +97,7 @@ func (o *Own) Amend(note []byte) error {
 }
 
 func (o *Own) writeNote(note []byte) (err error) {
-	w, err := newDraft(o.folder, noteName, noteKind, o.secret)
+	w, err := o.newDraft(noteName, noteKind, o.secret)
 	if err != nil {
 		return err
 	}

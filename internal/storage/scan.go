@@ -207,7 +207,9 @@ func (s *scan) readRecords(seg segment) error {
 		case at < least:
 			return seg.damaged(at, errBadFrame.Error())
 		default:
-			return nil
+			// The owner may have recycled the file while we read, and it begins with the head.
+			_, err := seg.head(segmentKind)
+			return err
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"path/filepath"
 	"slices"
 	"strings"
 )
@@ -70,7 +71,7 @@ func (o *Own) Checkpoint(s Snapshot) error {
 		o.update(func(l *ownLog) {
 			l.snapshot, l.base, l.closed = snapshot, s.At.Index, l.closed[len(needless)-1:]
 		})
-		return o.drop(needless, false)
+		return o.keepSpares(needless, snapshot.end)
 	})
 }
 
@@ -88,7 +89,7 @@ func (o *Own) writeSnapshot(name fileName, s Snapshot, log ownLog, urgent bool) 
 	if len(log.closed) > 0 {
 		head.first = log.closed[0].name.number
 	}
-	w, err := newDraft(o.folder, name.String(), snapshotKind, name.salt(o.secret))
+	w, err := o.newDraft(name.String(), snapshotKind, name.salt(o.secret))
 	if err != nil {
 		return part{}, err
 	}
@@ -100,7 +101,7 @@ func (o *Own) writeSnapshot(name fileName, s Snapshot, log ownLog, urgent bool) 
 		return part{}, err
 	}
 	info, err := w.publish()
-	return part{name: name, ownFile: o.ownFile(name.String(), info)}, err
+	return part{name: name, end: w.written, ownFile: o.ownFile(name.String(), info)}, err
 }
 
 // writeChunks sends each step to the device before it takes the next. Left in the page cache
@@ -137,7 +138,7 @@ func (o *Own) writeChunks(w *frameWriter, next func([]byte) []byte, urgent bool)
 // drop removes files that the log no longer lists.
 func (o *Own) drop(parts []part, urgent bool) error {
 	for _, p := range parts {
-		if err := o.dir.remove(o.folder, p.name.String(), urgent); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if err := o.dir.remove(o.folder, filepath.Base(p.path), urgent); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	}
@@ -150,7 +151,7 @@ func (o *Own) drop(parts []part, urgent bool) error {
 func (d *Dir) remove(folder Folder, name string, urgent bool) error {
 	pause := func() { d.pace(0, urgent) }
 	defer pause()
-	if strings.HasSuffix(name, snapshotSuffix) {
+	if strings.Contains(name, snapshotSuffix) {
 		return folder.Erode(name, d.SegmentBytes, pause)
 	}
 	return folder.Remove(name)

@@ -92,6 +92,8 @@ type Dir struct {
 	// AheadBytes is the most that the open segment is filled with zeros ahead of its records.
 	// A sync is cheaper when it need not record that the file has grown.
 	AheadBytes int64
+	// Recycle keeps the files that a snapshot makes needless, to be written again.
+	Recycle bool
 	// StepBytes is how much of a snapshot may wait in the page cache. A neighbour's sync
 	// queues behind no more than this.
 	StepBytes int64
@@ -115,6 +117,7 @@ func Open(fs FS, path string, id Identity, random io.Reader) *Dir {
 	return &Dir{
 		SegmentBytes: defaultSegmentBytes,
 		AheadBytes:   ahead,
+		Recycle:      logWrites == "reuse",
 		StepBytes:    defaultStepBytes,
 		fs:           fs,
 		path:         path,

@@ -24,17 +24,20 @@ type frameWriter struct {
 	marker  [markerBytes]byte // for readBack
 
 	written int64 // where the frames end
-	size    int64 // where the zeros after them end
+	size    int64 // where the zeros or stale bytes after them end
 	// The offsets of the newest frame, and of the newest at the last readBack.
 	newest, confirmed int64
 }
 
-func newDraft(folder Folder, name string, k kind, salt uint64) (*frameWriter, error) {
-	file, err := folder.Create(name + newSuffix)
+func (o *Own) newDraft(name string, k kind, salt uint64) (*frameWriter, error) {
+	file, size, err := o.reuseSpare(k, name+newSuffix)
+	if err == nil && file == nil {
+		file, err = o.folder.Create(name + newSuffix)
+	}
 	if err != nil {
 		return nil, err
 	}
-	return &frameWriter{folder: folder, file: file, name: name, salt: salt, pending: appendPreamble(nil, k, salt)}, nil
+	return &frameWriter{folder: o.folder, file: file, name: name, salt: salt, size: size, pending: appendPreamble(nil, k, salt)}, nil
 }
 
 // add queues a frame.

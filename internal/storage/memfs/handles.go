@@ -163,6 +163,20 @@ func (f *folder) Open(name string) (opened storage.File, err error) {
 	return opened, err
 }
 
+func (f *folder) Reuse(name string) (opened storage.File, err error) {
+	err = f.with(Create, name, func(n *node, path string) error {
+		switch {
+		case n.isDir():
+			return syscall.EISDIR
+		case n.linked:
+			return storage.ErrShared
+		}
+		opened = &file{handle: f.mount.handle(n, path), writable: true}
+		return nil
+	})
+	return opened, err
+}
+
 func (f *folder) Rename(from, to string) error {
 	return f.with(Rename, from, func(n *node, _ string) error {
 		if old := f.node.names[to]; old != nil && (old.isDir() || n.isDir()) {
