@@ -101,9 +101,12 @@ func (t tappedFolder) Folder(name string) (storage.Folder, error) {
 	return t.p.tap(t.folder.Folder(name))
 }
 
-func (t tappedFolder) Create(name string) (storage.File, error) {
+func (t tappedFolder) Create(name string) (storage.File, error) { return t.open(t.folder.Create, name) }
+func (t tappedFolder) Reuse(name string) (storage.File, error)  { return t.open(t.folder.Reuse, name) }
+
+func (t tappedFolder) open(open func(string) (storage.File, error), name string) (storage.File, error) {
 	key := t.p.world.referee.keyOf(t.p)
-	f, err := t.folder.Create(name)
+	f, err := open(name)
 	if err != nil {
 		return nil, err
 	}

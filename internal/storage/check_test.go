@@ -77,6 +77,31 @@ func TestDisturbanceAtEveryOperation(t *testing.T) {
 	}
 }
 
+// With zeros ahead, a recent backup of the open segment has the same size as the segment.
+func TestOverwriteOfTheSameSizeIsNoticed(t *testing.T) {
+	for at := 1; at <= 6; at++ { // the operations of one Append, and the first of the next
+		disk, ops := memfs.New(), 0
+		w := withZerosAhead(t, disk.Mount(func(op memfs.Op, _ string) error {
+			if ops--; ops == 0 {
+				return disk.Overwrite("backup", "data")
+			}
+			return nil
+		}))
+		check(t, disk.Copy("data", "backup"))
+		if at == 1 { // otherwise the backup lacks only the record being written
+			check(t, w.run(w.append))
+		}
+		ops = at
+		err := w.run(w.append)
+		if ops > 0 || at > 2 && err == nil { // it came after the sync, and the next Append must notice
+			err = w.run(w.append)
+		}
+		if !errors.Is(err, storage.ErrDisturbed) {
+			t.Errorf("overwritten before operation %d: %v", at, err)
+		}
+	}
+}
+
 func TestCheckNoticesAnyFileHarmed(t *testing.T) {
 	harms := map[string]func(m machine, file string) error{
 		"deleted": func(m machine, file string) error { m.RemoveAll(file); return nil },

@@ -10,15 +10,19 @@ import (
 	"example.com/muster/internal/storage/memfs"
 )
 
-const (
-	crashSeeds = 20
-	crashSteps = 40
-)
+const crashSteps = 40
+
+func crashSeeds() uint64 {
+	if testing.Short() {
+		return 2
+	}
+	return 20
+}
 
 // atEveryOperation runs a writer again and again, failing its first operation, then its second,
 // and so on until it gets to the end.
 func atEveryOperation(t *testing.T, fails func(op, chosen int) bool, after func(*memfs.Disk, *writer, *rand.Rand)) {
-	for seed := range uint64(crashSeeds) {
+	for seed := range crashSeeds() {
 		for chosen, reached := 1, true; reached; chosen++ {
 			disk, op := memfs.New(), 0
 			w := newWriter(open(disk.Mount(func(memfs.Op, string) error {

@@ -121,6 +121,21 @@ func TestBytesAfterTheRecordsMayRotOrGo(t *testing.T) {
 	}
 }
 
+// No gap in the indexes gives this one away.
+func TestClosedSegmentThatLostATermIsDamage(t *testing.T) {
+	disk := memfs.New()
+	w := withZerosAhead(t, disk)
+	file := openSegment(disk, w)
+	size := used(must(disk.ReadFile(file)))
+	check(t, w.run(w.promise))
+	w.dir.SegmentBytes = 1
+	check(t, w.run(w.append))
+	check(t, disk.Truncate(strings.Replace(file, ".open", ".closed", 1), int64(size)))
+	if len(must(w.dir.Look()).Damage) == 0 {
+		t.Fatal("it went unnoticed")
+	}
+}
+
 func TestEveryMissingOrMisplacedFileIsDamage(t *testing.T) {
 	s := newSpecimen(t)
 	files := needed(s.Files("sound"))

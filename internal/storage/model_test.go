@@ -278,3 +278,22 @@ func populate(t testing.TB, d *storage.Dir) *writer {
 	check(t, w.run(slices.Repeat([]func() error{w.append}, 7)...))
 	return w
 }
+
+// withZerosAhead leaves an open segment that has room for many more records.
+func withZerosAhead(t testing.TB, fs storage.FS) *writer {
+	w := populate(t, open(fs, "data", 1))
+	w.dir.SegmentBytes, w.dir.AheadBytes = 1<<20, 1<<20
+	check(t, w.run(slices.Repeat([]func() error{w.append}, 20)...))
+	size := func() int64 { return must(fs.Stat(openSegment(fs, w))).Size }
+	for before := size(); size() == before; {
+		check(t, w.run(w.append))
+	}
+	return w
+}
+
+func openSegment(fs storage.FS, w *writer) string {
+	folder := must(fs.Open(w.own.Path()))
+	defer folder.Close()
+	names := must(folder.List())
+	return w.own.Path() + "/" + names[slices.IndexFunc(names, func(name string) bool { return strings.HasSuffix(name, ".open") })]
+}

@@ -167,3 +167,15 @@ func coroutine(body func(yield func())) (resume func() bool, stop func()) {
 	})
 	return func() bool { _, more := next(); return more }, stop
 }
+
+// Each time the reader finds zeros and looks further, the writer has filled them and gone on.
+func TestReaderOvertakenInTheZeros(t *testing.T) {
+	disk := memfs.New()
+	w := withZerosAhead(t, disk)
+	expectNoOlder(t, open(disk.Mount(func(op memfs.Op, _ string) error {
+		if op == memfs.Read {
+			return w.run(w.promise, w.promise)
+		}
+		return nil
+	}), "data", 2), w.saved)
+}

@@ -94,7 +94,13 @@ func TestReaderOvertakenByReuse(t *testing.T) {
 		disk := memfs.New()
 		w := newWriter(open(disk, "data", 1), 1)
 		w.dir.SegmentBytes, w.dir.AheadBytes = 150_000, 0
-		fill := func() { check(t, w.run(slices.Repeat([]func() error{w.append}, 1200)...)) }
+		fill := func() {
+			for range 20 {
+				r := storage.Record{Term: w.saved.term, Entries: entries(w.saved.term, w.saved.last().Index+1, w.saved.last().Index+200)}
+				r.Commit = r.Entries[0].GetIndex()
+				check(t, w.run(func() error { w.tried = w.saved.with(r); return w.own.Append(r) }))
+			}
+		}
 		check(t, w.run(w.begin, w.reset))
 		fill()
 		ops := 0
