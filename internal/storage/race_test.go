@@ -4,6 +4,7 @@ import (
 	"iter"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -169,13 +170,19 @@ func coroutine(body func(yield func())) (resume func() bool, stop func()) {
 }
 
 // Each time the reader finds zeros and looks further, the writer has filled them and gone on.
+// Under a steady load that happens at every attempt, so it must not be a reason to start again.
 func TestReaderOvertakenInTheZeros(t *testing.T) {
-	disk := memfs.New()
+	disk, attempts := memfs.New(), 0
 	w := withZerosAhead(t, disk)
-	expectNoOlder(t, open(disk.Mount(func(op memfs.Op, _ string) error {
-		if op == memfs.Read {
+	expectNoOlder(t, open(disk.Mount(func(op memfs.Op, path string) error {
+		if op == memfs.List && path == "data" {
+			attempts++
+		} else if op == memfs.Read && strings.HasSuffix(path, ".open") {
 			return w.run(w.promise, w.promise)
 		}
 		return nil
 	}), "data", 2), w.saved)
+	if attempts != 1 {
+		t.Fatalf("it took %d attempts", attempts)
+	}
 }
