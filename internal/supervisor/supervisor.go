@@ -53,8 +53,9 @@ type Supervisor struct {
 	// Exited is called on Run's goroutine.
 	Exited func(Exit)
 
-	running map[int]*process // by pid
-	waiting []*process       // to be started, the earliest first
+	running   map[int]*process // by pid
+	waiting   []*process       // to be started, the earliest first
+	notBefore time.Time        // the next start
 }
 
 type process struct {
@@ -80,7 +81,7 @@ func (s *Supervisor) Run(ctx context.Context) {
 	for ctx.Err() == nil {
 		var due <-chan time.Time
 		if len(s.waiting) > 0 {
-			due = time.After(time.Until(s.waiting[0].startAt))
+			due = time.After(max(time.Until(s.waiting[0].startAt), time.Until(s.notBefore)))
 		}
 		select {
 		case <-due:
@@ -101,6 +102,7 @@ func (s *Supervisor) startNext() {
 	p := s.waiting[0]
 	s.waiting = s.waiting[1:]
 	p.startAt = time.Now()
+	s.notBefore = p.startAt.Add(gap())
 	pid, err := s.spawn(p.Child)
 	if err != nil {
 		s.restartLater(p, err.Error())
