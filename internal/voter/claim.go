@@ -9,7 +9,7 @@ import (
 
 // claimant is the memory of a process that holds no slot.
 type claimant struct {
-	nextAsk time.Duration
+	since, nextAsk time.Duration
 	// farewell is from the boot key that this process had before.
 	farewell *Farewell
 	// salvage is a lost Raft node's memory, until it is on a disk again.
@@ -29,7 +29,7 @@ type claimant struct {
 func (v *Voter) becomeClaimant() {
 	v.stopNode()
 	v.promise = nil
-	v.claimant = claimant{salvage: v.claimant.salvage}
+	v.claimant = claimant{since: v.now, salvage: v.claimant.salvage}
 	if v.key != nil {
 		v.claimant.farewell = v.farewell()
 	}
@@ -63,11 +63,7 @@ func (v *Voter) moveIn() error {
 // claim asks for the slot, again and again until it is given.
 func (v *Voter) claim() {
 	c := &v.claimant
-	pace := v.timing.Retry
-	if c.refusal != "" || c.trouble != nil || v.caller.finding.state == RecoveryRequired {
-		pace = v.timing.Refused
-	}
-	if !v.every(&c.nextAsk, pace) {
+	if !v.every(&c.nextAsk, v.claimPace()) {
 		return
 	}
 	if v.own == nil {
@@ -90,6 +86,17 @@ func (v *Voter) claim() {
 	if v.fork != nil {
 		v.tellEveryone(v.fork)
 	}
+}
+
+// claimPace slackens while no leader answers. After a power cut every process
+// is a claimant, and their claims must leave the machine to the roll calls.
+func (v *Voter) claimPace() time.Duration {
+	c := &v.claimant
+	if c.refusal != "" || c.trouble != nil || v.caller.finding.state == RecoveryRequired {
+		return v.timing.Refused
+	}
+	unanswered := v.now - max(c.since, v.leaderAt)
+	return max(v.timing.Retry, min(unanswered/4, v.timing.Refused/2))
 }
 
 func (v *Voter) hearRuling(leader roster.Process, r *Ruling) {

@@ -37,6 +37,9 @@ type survey struct {
 	deadline time.Duration
 	asked    directory
 	probed   []roster.BootKey
+	// impatient is set halfway from beganAt to the deadline.
+	impatient bool
+	beganAt   time.Duration
 	// operators wait for a plan.
 	operators []func(Plan, error)
 }
@@ -54,6 +57,12 @@ func (v *Voter) sawLeader() {
 // call runs the timers of a process that may have to call the roll.
 func (v *Voter) call() {
 	switch c := &v.caller; {
+	case c.survey != nil && !c.survey.impatient:
+		if v.due((c.survey.beganAt + c.survey.deadline) / 2) {
+			c.survey.impatient = true
+			v.probe(c.survey)
+			v.again()
+		}
 	case c.survey != nil:
 		if v.due(c.survey.deadline) {
 			c.expired = c.survey.nonce
@@ -85,12 +94,12 @@ func (v *Voter) abandonCall() {
 
 func (v *Voter) beginSurvey() {
 	v.caller.attempts++
-	s := &survey{nonce: v.dice.Uint64(), deadline: v.now + v.stretch(v.timing.Survey, 1+v.caller.late, 5)}
+	s := &survey{nonce: v.dice.Uint64(), beganAt: v.now, deadline: v.now + v.stretch(v.timing.Survey, 1+v.caller.late, 5)}
 	v.caller.survey = s
 	v.counters.Surveys++
 	v.tell(v.self, &Survey{Nonce: s.nonce})
 	v.widenSurvey(s)
-	v.due(s.deadline)
+	v.again()
 }
 
 // widenSurvey asks every process that is known and has not been asked.
@@ -165,10 +174,13 @@ func (v *Voter) hearAnswer(from roster.Process, a *Answer) {
 
 // probe looks for proof that each incumbent who has not answered is gone, and
 // ends the survey early if nothing more could change its outcome.
+//
+// A probe costs a TLS handshake, and is wasted on a process that is about to
+// answer. So at first only those are probed whose slot another has answered for.
 func (v *Voter) probe(s *survey) {
 	verdict := v.weigh(&s.evidence)
 	for _, p := range verdict.unaccounted {
-		if !slices.Contains(s.probed, p.Boot) {
+		if (s.impatient || verdict.chosen[p.Slot] != nil) && !slices.Contains(s.probed, p.Boot) {
 			s.probed = append(s.probed, p.Boot)
 			v.out.Probe = append(v.out.Probe, p)
 		}
