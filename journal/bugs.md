@@ -18,3 +18,4 @@ Each has a regression test.
 - A process that had just latched on a fork lost the latch to a ruling from a leader that had yet to hear of it. Simulator; `sim.TestWhenForkedErasMeetBothLatchUntilRecover`.
 - After a `recover` on five new addresses, an older era that still had a leader never met the new one, and went on serving and reporting ready. Leaders now greet the addresses that their roster lacks. Simulator; `sim.TestRecoverOutranksAndWritesOffAnEraThatItCannotSee`.
 - With syncs of 600 ms or more, as when 2,000 voters share one disk, a restarted group never came back. Waits were counted from before the process's own blocking syncs and were shorter than another's; a caller promised to itself before its request had left, so the others began rival calls; and the caller with the highest term dropped its own call on promising to a lower one. Found by drills that ran beside such a fleet; `TestARollCallSucceedsOnSlowDisks`, and `voter/patience.go`.
+- When every disk was slow, leaders handed over again and again, and each election cost five more syncs. 2,000 voters on one machine; `sim.TestALeaderStaysWhenEveryDiskStalls`.

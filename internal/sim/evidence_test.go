@@ -256,3 +256,14 @@ func TestALearnerTakesNoCheckpointBeforeItHasALog(t *testing.T) {
 		w.Throughout(second, "it waits for its snapshot", b.Is(voter.Joining))
 	})
 }
+
+func TestALeaderStaysWhenEveryDiskStalls(t *testing.T) {
+	scenario(t, func(w *World) {
+		a, b, c, d, e := serving(w)
+		term := a.Status().Term
+		for i, p := range []*Process{b, c, d, e, a} {
+			p.StallDisk(5*second + time.Duration(i)*second)
+		}
+		w.Throughout(12*second, "there is no election", func() bool { return a.Status().Term == term })
+	})
+}

@@ -176,7 +176,7 @@ func (n *node) leadGroup() {
 	if l.idle && n.now-l.busyAt >= n.timing.Idle {
 		period *= idleBeats
 	}
-	if n.resignBy != 0 || n.journal.stalled(n.now, n.timing.Election+2*n.gauge.sync) {
+	if n.resignBy != 0 || n.lagsBadly() {
 		n.stepAside()
 	}
 	if n.due(l.beatAt + period) {

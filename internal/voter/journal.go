@@ -48,6 +48,11 @@ type journal struct {
 	next      write
 	writing   *write
 	writingAt time.Duration
+	// outrunAt is when the other voters committed, without it, what is being
+	// written or waits behind that. Zero if they have not.
+	outrunAt time.Duration
+	// durable is the index of the last entry written.
+	durable uint64
 	// tidying is set while a checkpoint or a prune is running, and planned
 	// from when it is decided on.
 	planned, tidying bool
@@ -97,6 +102,21 @@ func (j *journal) unsynced() int {
 // stalled reports whether one append has taken longer than limit.
 func (j *journal) stalled(now, limit time.Duration) bool {
 	return j.writing != nil && now-j.writingAt > limit
+}
+
+// lagsBadly reports whether one append has taken long, and far longer than the
+// other voters needed. If they are as slow, as when they share a disk, a new
+// leader would be no better, and electing it would cost everyone more syncs.
+func (n *node) lagsBadly() bool {
+	const farLonger = 4
+	j := &n.journal
+	if j.writing == nil || n.applied.Index <= j.durable {
+		return false
+	}
+	if j.outrunAt == 0 {
+		j.outrunAt = n.now
+	}
+	return j.stalled(n.now, max(n.timing.Election, farLonger*(j.outrunAt-j.writingAt)))
 }
 
 // store takes what Raft wants stored.
@@ -150,7 +170,7 @@ func (n *node) keepJournal() {
 		n.written(&w)
 		return
 	}
-	j.writing, j.writingAt = &w, n.now
+	j.writing, j.writingAt, j.outrunAt = &w, n.now, 0
 	own, record := j.own, storage.Record{Term: j.term, Commit: j.commit, Entries: w.entries}
 	job := &Job{node: n, Run: func() error { return own.Append(record) }, then: func() {
 		if j.writing = nil; w.snapshot == nil {
@@ -169,6 +189,11 @@ func (n *node) keepJournal() {
 
 // written releases what was waiting for a write to be durable.
 func (n *node) written(w *write) {
+	if len(w.entries) > 0 {
+		n.journal.durable = w.entries[len(w.entries)-1].GetIndex()
+	} else if w.snapshot != nil {
+		n.journal.durable = w.snapshot.At.Index
+	}
 	for _, ack := range w.acks {
 		if ack.GetTo() == n.me.RaftID() {
 			_ = n.raft.Step(ack) // it is dropped if this node has since been removed
