@@ -31,6 +31,7 @@ type clients struct {
 	// open counts writes that have been neither answered nor refused for certain.
 	open    int
 	counter counter
+	feed    feed
 }
 
 // A Reply is a result or a refusal. A lost connection is a refusal of kind Unknown.
@@ -42,9 +43,15 @@ type Reply struct {
 // StartLoad starts the clients, and a watcher of every process's readiness.
 func (w *World) StartLoad(think time.Duration) {
 	w.clients.think, w.clients.leader = think, w.processes[0]
+	w.Do(session.Op{Kind: session.Subscribe, Key: consumer})
 	for range owners {
 		w.own()
 	}
+	for _, key := range rivalKeys {
+		w.rival(key)
+	}
+	w.sweep()
+	w.consume()
 	w.repeat(w.read, 1)
 	w.repeat(w.count, 6)
 	w.watchReadiness()
@@ -179,10 +186,7 @@ func (w *World) drainClients() {
 	w.Idle(time.Hour)
 	w.Await("every write is answered", func() bool { return w.clients.open == 0 })
 	for key := range keys {
-		call := &Call{Op: session.Op{Kind: session.Get, Key: keyName(key)}, began: w.now}
-		result := w.Do(call.Op)
-		w.clients.calls[key] = append(w.clients.calls[key], call)
-		w.answer(key, call, &result)
+		w.balance(key)
 	}
 	w.checkCount(w.clients.counter.floor, new(w.Do(session.Op{Kind: session.Get, Key: counterKey})))
 }

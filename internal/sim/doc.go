@@ -13,6 +13,7 @@
 //	process.go, network.go        what the server would be to a voter
 //	drive.go, directory.go        disks, and what operators do to them
 //	clients.go, workload.go       the load; history.go judges what it saw
+//	feed.go, aliases.go           the load on expiry events and secondary keys
 //	referee.go, readiness.go      the checks on every step
 //	soundness.go, settle.go       the limits of the promises, and liveness
 //	mischief.go, faults.go        the adversary of a random run

@@ -214,6 +214,7 @@ func (r *referee) commit(p *Process, e voter.Event) {
 	r.require(slots >= roster.Quorum, "thin-commit", "%v applied entry %d, which the current incarnations of only %d slots have synced", p, index, slots)
 	if e.Entry.GetType() == pb.EntryNormal && len(data) > 0 {
 		r.checkProposer(p, e)
+		r.checkAlias(e.Sessions)
 	}
 	c := committed{term: e.Term, data: data}
 	if index%digestEvery == 0 {

@@ -83,7 +83,9 @@ func TestASessionExpiresLateAndNeverEarly(t *testing.T) {
 		}
 		w.Require("neither the outage nor the wall clock has counted", w.Do(get("session")).TTL > 18*second)
 		w.Idle(time.Minute)
-		w.Run(30 * second)
-		w.Require("it has expired, though the group was idle", w.Leader().Status().Sessions <= keys+1 && w.Do(get("session")).Status == session.NotFound)
+		w.Run(10 * second) // the load's own sessions expire
+		before := w.Leader().Status().Sessions
+		w.Run(20 * second)
+		w.Require("it has expired, though the group was idle", w.Leader().Status().Sessions == before-1)
 	})
 }

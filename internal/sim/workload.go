@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"fmt"
 	"slices"
 	"strconv"
 	"time"
@@ -86,6 +85,14 @@ func (w *World) read() {
 	})
 }
 
+func (w *World) readBack(key int) session.Status {
+	call := &Call{Op: session.Op{Kind: session.Get, Key: keyName(key)}, began: w.now}
+	result := w.Do(call.Op)
+	w.clients.calls[key] = append(w.clients.calls[key], call)
+	w.answer(key, call, &result)
+	return result.Status
+}
+
 func (w *World) answer(key int, call *Call, r *session.Result) {
 	call.Answered, call.ended = true, w.now
 	call.Status, call.Value, call.Owner, call.Version, call.Fence, call.TTL = r.Status, string(r.Value), string(r.Owner), r.Version, r.Fence, r.TTL
@@ -156,7 +163,7 @@ func (w *World) checkPipeline(before, after []int64) {
 	for i := range after {
 		for _, later := range before[i+1:] {
 			if later >= 0 && later < after[i] {
-				w.referee.require(false, "out-of-order", "a pipeline saw the counter go %s", fmt.Sprint(after))
+				w.referee.require(false, "out-of-order", "a pipeline saw the counter go %v", after)
 			}
 		}
 	}

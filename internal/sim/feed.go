@@ -1,0 +1,98 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"example.com/muster/internal/session"
+)
+
+var consumer = []byte("charging")
+
+// feed is what the one consumer of expired sessions has seen.
+type feed struct {
+	events       []expiry // by number
+	acknowledged uint64
+}
+
+type expiry struct {
+	key     string
+	version uint64
+	seen    time.Duration
+}
+
+var readFeed = session.Op{Kind: session.Expired, Key: consumer, Limit: 2}
+
+// consume reads a page of the feed, and mostly acknowledges it.
+func (w *World) consume() {
+	f := &w.clients.feed
+	again := func(Reply) { w.think(8, w.consume) }
+	floor := f.acknowledged
+	w.insist(&readFeed, false, func(page Reply) {
+		if w.takePage(floor, &page.Result); len(page.Page) == 0 || w.dice.odds(0.2) {
+			again(page)
+			return
+		}
+		w.insist(&session.Op{Kind: session.Acknowledge, Key: consumer, Cursor: page.Cursor}, false, func(done Reply) {
+			f.acknowledged = max(f.acknowledged, page.Cursor)
+			again(done)
+		})
+	})
+}
+
+// takePage requires that events are numbered without gaps, never change, and
+// never come again once they have been acknowledged.
+func (w *World) takePage(acknowledged uint64, page *session.Result) {
+	f, r := &w.clients.feed, &w.referee
+	first := page.Cursor - uint64(len(page.Page))
+	r.require(page.Status == session.OK && page.N == 0 && acknowledged <= first && first <= uint64(len(f.events)), "feed",
+		"a page begins at event %d, with %d missed, after %d were seen and %d acknowledged", first, page.N, len(f.events), acknowledged)
+	for i, s := range page.Page {
+		if number := int(first) + i; number < len(f.events) {
+			r.require(f.events[number].version == s.Version, "feed", "event %d has changed", number)
+		} else {
+			f.events = append(f.events, expiry{string(s.Key), s.Version, w.now})
+			w.tally["client: expiry events consumed"]++
+		}
+	}
+}
+
+// balance requires, once every write has been answered, that each session which
+// was created is still there, or was deleted, or has exactly one event, after its deadline.
+func (w *World) balance(key int) {
+	before := w.readBack(key)
+	for more := true; more; {
+		page := w.Do(readFeed)
+		w.takePage(0, &page)
+		w.Do(session.Op{Kind: session.Acknowledge, Key: consumer, Cursor: page.Cursor})
+		more = len(page.Page) > 0
+	}
+	if w.readBack(key) != before {
+		w.balance(key) // it expired meanwhile
+		return
+	}
+	writes := slices.DeleteFunc(slices.Clone(w.clients.calls[key]), func(c *Call) bool { return c.Status != session.OK })
+	left := 0
+	for _, c := range writes {
+		left += map[session.Kind]int{session.Create: 1, session.Delete: -1}[c.Op.Kind]
+	}
+	for _, e := range w.clients.feed.events {
+		if e.key == string(keyName(key)) {
+			left--
+			w.referee.require(e.seen >= deadline(writes, e.version), "feed", "version %d of %s was in the feed before its deadline", e.version, e.key)
+		}
+	}
+	w.referee.require(left == 0 && before == session.NotFound || left == 1 && before == session.OK, "feed",
+		"the creates of %s, less its deletes and expiry events, are %d, and reading it gives status %d", keyName(key), left, before)
+}
+
+// deadline returns the earliest true time at which a version may expire.
+func deadline(writes []*Call, version uint64) (at time.Duration) {
+	var latest uint64
+	for _, c := range writes {
+		if c.Op.TTL > 0 && latest < c.Version && c.Version <= version {
+			latest, at = c.Version, c.began+c.Op.TTL
+		}
+	}
+	return at
+}
