@@ -20,6 +20,9 @@ const (
 type clients struct {
 	// think is the longest that a client waits between calls.
 	think time.Duration
+	// ttls is the share of writes that set an expiry. While any session has
+	// one, most reads ride on entries, so some runs need none.
+	ttls float64
 	// idleUntil stops new calls.
 	idleUntil time.Duration
 	// leader is where clients that have just been served went.
@@ -42,7 +45,7 @@ type Reply struct {
 
 // StartLoad starts the clients, and a watcher of every process's readiness.
 func (w *World) StartLoad(think time.Duration) {
-	w.clients.think, w.clients.leader = think, w.processes[0]
+	w.clients.think, w.clients.ttls, w.clients.leader = think, pick(w.dice, 0, 0.3), w.processes[0]
 	w.Do(session.Op{Kind: session.Subscribe, Key: consumer})
 	for range owners {
 		w.own()

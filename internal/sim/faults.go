@@ -129,7 +129,7 @@ func (m *mischief) drain(victim *Process) {
 }
 
 func (m *mischief) pause(p *Process) {
-	p.Pause()
+	pick(m.dice, p.Pause, p.Suspend)()
 	m.After(m.dice.span(100*ms, 2*second, 6*second), p.Resume)
 }
 

@@ -255,7 +255,7 @@ func (m *mischief) startSoon(at Place) *Process {
 		t.Silent, t.Deadlock = pick(m.dice, 0, t.Silent), pick(m.dice, 0, t.Deadlock)
 		p.clock.slow = pick[time.Duration](m.dice, 1, 1, 3)
 	}
-	m.After(m.dice.span(10*ms, 300*ms, 2*second), p.boot)
+	m.After(m.dice.span(10*ms, 10*ms, 300*ms, 300*ms, 2*second, 6*second), p.boot)
 	return p
 }
 

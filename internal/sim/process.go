@@ -62,9 +62,10 @@ type Place struct {
 // clock is a process's own idea of time. The monotonic clock may run slow and
 // never fast, since a TTL is only as good as that; the wall clock may do anything.
 type clock struct {
-	offset time.Duration
-	slow   time.Duration // 1 for a true clock
-	wall   time.Duration
+	offset    time.Duration
+	slow      time.Duration // 1 for a true clock
+	wall      time.Duration
+	stoppedAt time.Duration // zero while it runs
 }
 
 var epoch = time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC)
@@ -275,12 +276,23 @@ func (p *Process) Pause() {
 	p.paused = true
 }
 
+// Suspend is Pause for a whole virtual machine: its clock stops too, so no lease would expire.
+func (p *Process) Suspend() {
+	if !p.paused {
+		p.Pause()
+		p.clock.stoppedAt = p.world.now
+	}
+}
+
 // Resume is SIGCONT.
 func (p *Process) Resume() {
 	if p.paused {
 		p.world.tracef(p, "is resumed")
 	}
-	p.paused = false
+	if c := &p.clock; c.stoppedAt != 0 {
+		c.offset -= p.world.now/c.slow - c.stoppedAt/c.slow
+	}
+	p.paused, p.clock.stoppedAt = false, 0
 	for _, do := range p.onResume {
 		p.world.After(0, func() { p.whenAwake(do) })
 	}

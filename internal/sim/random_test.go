@@ -57,9 +57,13 @@ func play(t *testing.T, last uint64, script func(*World)) Tally {
 		total          = Tally{}
 	)
 	next.Store(first - 1)
+	enough := uint64(maxFailures)
+	if flag.Lookup("test.failfast").Value.String() == "true" {
+		enough = 1
+	}
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
-			for seed := next.Add(1); seed <= last && failures.Load() < maxFailures; seed = next.Add(1) {
+			for seed := next.Add(1); seed <= last && failures.Load() < enough; seed = next.Add(1) {
 				options := Options{Seed: seed}
 				if *trace {
 					options.Trace = os.Stdout

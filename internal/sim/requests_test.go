@@ -32,7 +32,10 @@ func TestRepliesOutliveDeletesSnapshotsAndRollCalls(t *testing.T) {
 		created := w.Do(first)
 		w.Require("the second fails", w.Do(second).Status == session.Exists)
 		w.Do(session.Op{Kind: session.Delete, Key: first.Key, Fence: created.Fence})
-		restart(&a, &b, &c, &d, &e)
+		for range 2 { // the second roll call has only the first one's snapshots to go on
+			restart(&a, &b, &c, &d, &e)
+			seated(w, a, b, c, d, e)
+		}
 		w.Require("the first is answered as before", w.Do(first).Version == created.Version)
 		w.Require("the second fails as before", w.Do(second).Status == session.Exists)
 		w.Require("neither had another effect", w.Do(get("session")).Status == session.NotFound)
@@ -59,8 +62,11 @@ func TestASupersededLeaderAnswersUnknownForWhatItProposed(t *testing.T) {
 func TestALeaderThatWakesDeposedServesNoStaleRead(t *testing.T) {
 	scenario(t, func(w *World) {
 		a, _, _, _, _ := serving(w)
+		w.Idle(time.Minute)
+		w.Run(10 * second) // with no session left to expire, a read needs no entry
+		w.AwaitWrite()
 		w.Isolate(a)
-		a.Pause()
+		a.Suspend()
 		save(w, "session")
 		w.After(ms, a.Resume)
 		w.Require("it does not answer", ask(w, a, get("session")).Refusal != nil)

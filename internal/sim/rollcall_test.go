@@ -234,8 +234,8 @@ func TestPromisesFromTheDeadFoundNoEra(t *testing.T) {
 
 		w.Isolate(c, d, caller)
 		promise(c)
-		promise(d)
 		w.Require("only one slot is unsound", w.Unsound() == 1)
+		promise(d)
 		w.Run(3 * second)
 		w.AwaitWrite()
 		w.Require("no era was founded", w.Count("roll call: era founded") == 1)
@@ -248,11 +248,13 @@ func TestPromisesFromTheDeadFoundNoEra(t *testing.T) {
 func TestAReportReadsTheDirectoryAgain(t *testing.T) {
 	scenario(t, func(w *World) {
 		a, b, c, _, _ := serving(w)
-		w.Isolate(a, b, c)
-		for _, p := range []*Process{a, b} {
-			p.Twin(p.Dir).side = 0
-		}
+		w.Catch(is[voter.Claim])
+		a.Twin(a.Dir)
+		b.Twin(b.Dir)
 		w.Run(second)
+		w.AwaitWrite() // so that D and E have more than the two saw at their start
+		w.Run(100 * ms)
+		w.Isolate(a, b, c)
 		kept := save(w, "on A, B and C")
 		a.Kill()
 		b.Kill()

@@ -38,16 +38,16 @@ func (w *World) own() {
 func (w *World) nextWrite(key int) session.Op {
 	id, latest := w.newID(), &w.clients.latest[key]
 	op := session.Op{Kind: session.Create, Key: keyName(key), ID: id, Value: id, Owner: id}
-	if w.dice.odds(0.3) {
+	if w.dice.odds(w.clients.ttls) {
 		op.TTL = ms + w.dice.span(100*ms, second, 5*second)
 	}
 	if latest.Fence == 0 || w.dice.odds(0.1) {
 		return op
 	}
 	op.Kind, op.Fence = pick(w.dice, session.Update, session.Update, session.Update, session.Handover, session.Touch, session.Delete), latest.Fence
-	if op.Kind == session.Touch {
-		op.TTL += ms
-	} else if w.dice.odds(0.3) {
+	if op.Kind == session.Touch && op.TTL == 0 {
+		op.Kind = session.Update
+	} else if op.Kind != session.Touch && w.dice.odds(0.3) {
 		op.IfVersion = latest.Version
 	}
 	return op

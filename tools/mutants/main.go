@@ -1,0 +1,144 @@
+// Mutants shows that the simulator's checks can fail. It breaks the protocol in
+// one way at a time, and reports which check catches each breakage.
+//
+//	go run ./tools/mutants                      every mutant, against its named test
+//	go run ./tools/mutants -seeds 2000 report   those whose names have "report", against random seeds too
+//
+// A mutant is a few replacements in the source, given to the compiler as an
+// overlay. No file changes, and nothing of it can reach the muster binary.
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"runtime"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"text/tabwriter"
+)
+
+// coresPerMutant is about what one compilation or one test can use.
+const coresPerMutant = 4
+
+func main() {
+	seeds := flag.Int("seeds", 0, "also try up to this many random seeds on each mutant")
+	flag.Parse()
+	chosen := slices.DeleteFunc(mutants, func(m mutant) bool { return !strings.Contains(m.name, flag.Arg(0)) })
+
+	rows, errs := make([]string, len(chosen)), make([]error, len(chosen))
+	places := make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/coresPerMutant))
+	var trials sync.WaitGroup
+	for i, m := range chosen {
+		places <- struct{}{}
+		trials.Go(func() {
+			defer func() { <-places }()
+			if rows[i], errs[i] = m.try(*seeds); errs[i] != nil {
+				errs[i] = fmt.Errorf("%s: %w", m.name, errs[i])
+			}
+			fmt.Fprint(os.Stderr, ".")
+		})
+	}
+	trials.Wait()
+
+	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "\nmutant\tcaught by\tcheck\trandom seeds")
+	for i, m := range chosen {
+		fmt.Fprintf(table, "%s\t%s\n", m.name, rows[i])
+	}
+	if err := errors.Join(append(errs, table.Flush())...); err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		os.Exit(1)
+	}
+}
+
+// try returns the mutant's row of the table, and an error if it survives.
+func (m mutant) try(seeds int) (row string, err error) {
+	dir, err := os.MkdirTemp("", "mutant")
+	if err != nil {
+		return "", err
+	}
+	defer os.RemoveAll(dir)
+	simulator, err := m.build(dir)
+	if err != nil {
+		return "does not build", err
+	}
+	_, check := firstFailure(simulator, m.test)
+	if check == "" {
+		row, err = "SURVIVED\t", fmt.Errorf("%s does not catch it", m.test)
+	} else {
+		row = m.test + "\t" + check
+	}
+	if seeds == 0 {
+		return row + "\tnot tried", err
+	}
+	if seed, check := firstFailure(simulator, "TestRandom", fmt.Sprint("-seeds=1-", seeds)); check != "" {
+		return fmt.Sprintf("%s\tseed %d: %s", row, seed, check), err
+	}
+	return fmt.Sprintf("%s\tnone of %d", row, seeds), err
+}
+
+// build compiles the simulator's tests with the mutant's sources.
+func (m mutant) build(dir string) (simulator string, err error) {
+	sources, err := m.apply(".")
+	if err != nil {
+		return "", err
+	}
+	var overlay struct{ Replace map[string]string }
+	overlay.Replace = map[string]string{}
+	for file, text := range sources {
+		overlay.Replace[file] = filepath.Join(dir, strings.ReplaceAll(file, "/", "-"))
+		err = errors.Join(err, os.WriteFile(overlay.Replace[file], []byte(text), 0o600))
+	}
+	encoded, _ := json.Marshal(overlay) // strings always encode
+	overlayFile, simulator := filepath.Join(dir, "overlay.json"), filepath.Join(dir, "sim.test")
+	if err := errors.Join(err, os.WriteFile(overlayFile, encoded, 0o600)); err != nil {
+		return "", err
+	}
+	if out, err := exec.Command("go", "test", "-c", "-vet=off", "-overlay", overlayFile, "-o", simulator, "./internal/sim").CombinedOutput(); err != nil {
+		return "", fmt.Errorf("%w\n%s", err, out)
+	}
+	return simulator, nil
+}
+
+// apply returns the mutated text of each file, by its path from the repository's root.
+func (m mutant) apply(root string) (map[string]string, error) {
+	sources := map[string]string{}
+	for _, e := range m.edits {
+		file := "internal/" + e.file
+		if sources[file] == "" {
+			text, err := os.ReadFile(filepath.Join(root, file))
+			if err != nil {
+				return nil, fmt.Errorf("%w; run this from the root of the repository", err)
+			}
+			sources[file] = string(text)
+		}
+		if n := strings.Count(sources[file], e.old); n != 1 {
+			return nil, fmt.Errorf("%s has %q %d times, not once; bring tools/mutants/mutants.go up to date", file, e.old, n)
+		}
+		sources[file] = strings.Replace(sources[file], e.old, e.new, 1)
+	}
+	return sources, nil
+}
+
+var violation = regexp.MustCompile(`seed (\d+): \[([a-z-]+)\]`)
+
+// firstFailure runs one test, and returns the lowest seed that fails and the check that it fails.
+func firstFailure(simulator, test string, args ...string) (seed int, check string) {
+	run := exec.Command(simulator, append(args, "-test.failfast", "-test.run=^"+test+"$")...)
+	run.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", coresPerMutant))
+	out, _ := run.Output() // a failure that names no check catches nothing
+	for _, found := range violation.FindAllStringSubmatch(string(out), -1) {
+		if n, _ := strconv.Atoi(found[1]); check == "" || n < seed {
+			seed, check = n, found[2]
+		}
+	}
+	return seed, check
+}

@@ -1,0 +1,131 @@
+package main
+
+import "fmt"
+
+// A mutant is one deliberate breakage, and the test in internal/sim that must catch it.
+type mutant struct {
+	name, test string
+	edits      []edit
+}
+
+// An edit replaces text that occurs once in a file under internal/.
+type edit struct{ file, old, new string }
+
+// after is an edit that adds a line.
+func after(file, old, line string) edit { return edit{file, old, old + "\n" + line + "\n"} }
+
+// The start of the two functions through which a voter reads its directory and asks the five.
+const (
+	look       = "func (v *Voter) look() (Holding, error) {"
+	askAllFive = "func (v *Voter) askAllFive(rc *rollCall, question Body) {"
+)
+
+var mutants = []mutant{
+	{"a reused Raft id", "TestCurrentSealAndSilentIncumbentIsSeated", []edit{
+		after("voter/claim.go", "func (v *Voter) claim() {", `
+			if v.own != nil {
+				if h, _ := v.look(); h.Roster != nil && h.holds(h.Roster.Seats[v.cfg.Slot].Voter.Seal) {
+					_ = v.join(h.Roster.Incarnation(h.Roster.Seats[v.cfg.Slot].Voter), roster.Restart)
+					return
+				}
+			}`),
+	}},
+	{"one boot key for two Raft nodes", "TestARepeatedRulingNeverStartsARaftIDAgain", []edit{
+		{"voter/claim.go", "v.key = ed25519.NewKeyFromSeed(seed[:])", "if v.key == nil { v.key = ed25519.NewKeyFromSeed(seed[:]) }"},
+	}},
+	{"no gate", "TestAVoterFrozenAtAnyStepOfItsHandoffWakesPowerless", []edit{
+		after("voter/gate.go", "func (n *node) gate(m Message) bool {", "return true"),
+	}},
+	{"no gate on the receiver", "TestAMessageForThePredecessorIsDropped", []edit{
+		{"voter/gate.go", "return m.Receiver == n.me", "return true"},
+	}},
+	{"no gate on applied entries", "TestAnEntryProposedAfterItsProposersRetirementDoesNothing", []edit{
+		{"voter/replica.go", "!r.roster.Judge(roster.FromRaftID(r.roster.Era, h.proposer)).Refused()", "true"},
+	}},
+	{"a learner may be ready", "TestALearnerIsNeverReady", []edit{
+		{"voter/ready.go", "n.standing() != roster.Seated", "n.standing() == roster.Impostor"},
+		{"voter/rounds.go", "n.standing() == roster.Seated", "n.standing() != roster.Impostor"},
+	}},
+	{"retire needs no third voter", "TestRetireNeverRemovesTheThirdLiveVoter", []edit{
+		{"voter/handoff.go", "len(others) < roster.Quorum", "len(others) == 0"},
+	}},
+	{"no new seal for a copied voter", "TestACopyOfALiveVoterIsRefusedForGood", []edit{
+		{"voter/handoff.go", "c.Copied == n.note.newest()", "false"},
+	}},
+
+	{"a roll call of three slots", "TestAnOldCopyAndTwoLaggardsAreNoMajority", rollCallWithout(2)},
+	{"a roll call of four slots", "TestFourSlotsAreNotEnough", rollCallWithout(1)},
+	{"no report round", "TestPromisesFromTheDeadFoundNoEra", []edit{
+		{"voter/rollcall.go", "if !rc.reporting {", "if false {"},
+		{"voter/rollcall.go", "&Answer{Nonce: p.Nonce}", "&Answer{Nonce: p.Nonce, Seal: v.note.newest(), Holding: Holding{Last: held.Last}}"},
+	}},
+	{"a term not inherited", "TestAPromiseBindsWhoeverStartsOnThatStorageNext", []edit{
+		{"voter/holding.go", "h.add(&n)", "n.Term = v.note.Term; h.add(&n)"},
+	}},
+	{"the directory read only once", "TestAReportReadsTheDirectoryAgain", []edit{
+		after("voter/voter.go", "type Voter struct {", "firstLook *Holding"),
+		{"voter/holding.go", look, look + `
+			h, err := v.lookAfresh()
+			if v.firstLook == nil || v.node != nil {
+				v.firstLook = &h
+			}
+			h.Last = v.firstLook.Last
+			return h, err
+		}
+		func (v *Voter) lookAfresh() (Holding, error) {`},
+	}},
+	{"silence taken for death", "TestSilenceIsNotEvidence", []edit{
+		after("voter/evidence.go", "func (e *evidence) accountedFor(p roster.Process) bool {", "return true"),
+	}},
+	{"promisers need no accounting", "TestThePromisersOfALaterRollCallMustBeAccountedForToo", []edit{
+		{"voter/evidence.go", "pledge.Term > best.Last.Term", "false"},
+	}},
+	{"no memory saved from a lost directory", "TestVotersSaveTheirMemoryWhenAllFiveDirectoriesAreLost", []edit{
+		{"voter/journal.go", "v.claimant.salvage = n.salvage()", "_ = n"},
+	}},
+
+	{"an acknowledgement before the sync", "TestRandom", []edit{
+		{"voter/journal.go", "j.next.acks = append(j.next.acks, response)", "n.written(&write{acks: []*pb.Message{response}})"},
+	}},
+	{"an append without a sync", "TestRandom", []edit{
+		{"storage/append.go", "o.out.sync()", "o.out.write()"},
+	}},
+	{"a read without a round", "TestALeaderThatWakesDeposedServesNoStaleRead", []edit{
+		{"voter/rounds.go", "n.raft.ReadIndex(binary.LittleEndian.AppendUint64(nil, r.number))", "r.index = n.applied.Index; n.answerReads()"},
+	}},
+	{"cached readiness", "TestAVoterFrozenAtAnyStepOfItsHandoffWakesPowerless", []edit{
+		after("voter/node.go", "type node struct {", "wasReady bool"),
+		{"voter/ready.go", "p.done(nil)", "n.wasReady = true; p.done(nil)"},
+		{"voter/ready.go", "case len(n.probes) >= maxProbes:", "case n.wasReady: done(nil)\ncase len(n.probes) >= maxProbes:"},
+	}},
+	{"IDs forgotten by snapshots", "TestRepliesOutliveDeletesSnapshotsAndRollCalls", []edit{
+		{"session/view.go", "s.replies.clone()", "replyQueue{}"},
+	}},
+	{"a proposed write told no", "TestASupersededLeaderAnswersUnknownForWhatItProposed", []edit{
+		{"voter/rounds.go", "Kind: Unknown", "Kind: TryAgain"},
+	}},
+	{"log time that follows a process's clock", "TestASessionExpiresLateAndNeverEarly", []edit{
+		{"voter/election.go", "n.now-n.sessions.Now()", "0"},
+	}},
+}
+
+// rollCallWithout makes up a promise and an empty log for slots that do not answer.
+func rollCallWithout(slots int) []edit {
+	return []edit{
+		after("voter/evidence.go", "verdict.choose(e, best.Roster, v.cfg.RebuildSuperseded)", fmt.Sprintf(`
+			for slot, spare := 0, %d; slot < roster.Slots && v.now >= v.caller.survey.deadline; slot++ {
+				if absent := best.Roster.Seats[slot].Voter; verdict.chosen[slot] == nil && absent.Exists() && spare > 0 {
+					absent.Addr, spare = "absent", spare-1
+					verdict.chosen[slot] = &candidate{witness: witness{absent.Process, &Answer{}}, condition: Current}
+				}
+			}`, slots)),
+		{"voter/rollcall.go", askAllFive, askAllFive + `
+			defer func() {
+				for slot, p := range rc.pledge.Promisers {
+					if p.Addr == "absent" {
+						rc.answers[slot] = &Answer{}
+					}
+				}
+			}()`},
+	}
+}
