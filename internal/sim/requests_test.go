@@ -67,6 +67,8 @@ func TestALeaderThatWakesDeposedServesNoStaleRead(t *testing.T) {
 		w.AwaitWrite()
 		w.Isolate(a)
 		a.Suspend()
+		w.Await("another leads", func() bool { return w.Leader() != a })
+		w.clients.leader = w.Leader() // or the write would be waiting at a, and hold the read up
 		save(w, "session")
 		w.After(ms, a.Resume)
 		w.Require("it does not answer", ask(w, a, get("session")).Refusal != nil)
