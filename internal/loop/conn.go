@@ -12,8 +12,9 @@ import (
 )
 
 const (
-	// readSize is the most that one connection contributes to a turn.
-	readSize = 256 << 10
+	// readSize is the most that one connection contributes to a turn, unless
+	// its handler asks for more, up to maxReads times as much.
+	readSize, maxReads = 256 << 10, 32
 	// tlsSlack is more than TLS can hold back from one read for the next.
 	tlsSlack = 64 << 10
 	// lingerTime is how long Close waits for the other side to take our output.
@@ -60,6 +61,8 @@ type Conn struct {
 
 	written writeResult
 
+	behind  bool // the last read filled its buffer
+	readOn  bool
 	paused  bool
 	ending  bool // the other side will send no more
 	ended   bool // and the handler knows
@@ -118,6 +121,12 @@ func (c *Conn) Resume() {
 	}
 }
 
+// Behind reports whether more input was probably waiting at the last read.
+func (c *Conn) Behind() bool { return c.behind }
+
+// ReadOn, called from Received, has that input offered in this turn too.
+func (c *Conn) ReadOn() { c.readOn = true }
+
 // Close stops input, and closes the connection once its output is written.
 func (c *Conn) Close() {
 	if !c.closing {
@@ -170,11 +179,27 @@ func (c *Conn) ready(events uint32) {
 func (c *Conn) wantsInput() bool { return !c.paused && !c.ending && !c.closing }
 
 func (c *Conn) read() {
-	n, err := rawReceive(c.fd, c.loop.sealed)
+	for range maxReads {
+		c.readOn = false
+		if c.readOnce(); !c.behind || !c.readOn || !c.wantsInput() {
+			return
+		}
+	}
+}
+
+func (c *Conn) readOnce() {
+	// Moving a short tail in front of the read saves copying the read behind the tail.
+	buf, tail := c.loop.sealed, 0
+	if c.tls == nil && c.in.len() <= readSize/8 {
+		tail = copy(buf, c.in.bytes())
+	}
+	n, err := rawReceive(c.fd, buf[tail:])
+	c.behind = tail+n == len(buf)
 	switch err {
 	case nil:
 		c.ending = n == 0
-		c.decrypt(c.loop.sealed[:n])
+		c.in.take(tail)
+		c.decrypt(buf[:tail+n])
 	case unix.EAGAIN:
 	default:
 		c.finish(err)

@@ -10,6 +10,7 @@ type Conn struct {
 	service *Service
 	wire    Wire
 	framer  framer
+	flood   flood
 
 	id            int64
 	name          string
@@ -37,6 +38,7 @@ type Conn struct {
 // Received takes the whole commands at the start of data, as far as the
 // connection's bounds allow, and returns their length. It does not keep data.
 func (c *Conn) Received(data []byte) (consumed int) {
+	c.flood.watch(c.service.cfg.Backend.Now(), c.wire)
 	for consumed < len(data) && !c.ending && !c.pauseIfFull() {
 		n, more := c.take(data[consumed:])
 		if consumed += n; !more {
@@ -49,6 +51,9 @@ func (c *Conn) Received(data []byte) (consumed int) {
 	c.unparsed = len(data) - consumed
 	c.submit()
 	c.settle()
+	if c.flood.on() {
+		c.wire.ReadOn()
+	}
 	return consumed
 }
 

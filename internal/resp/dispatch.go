@@ -38,6 +38,7 @@ func (c *Conn) dispatch(words [][]byte) {
 		call.misuse("wrong number of arguments")
 	case cmd.local != nil:
 		cmd.local(c, call)
+	case c.shed(cmd):
 	default:
 		c.ask(cmd, call, words[1:])
 	}

@@ -55,6 +55,7 @@ type wire struct {
 	conn                    *Conn
 	in, out                 []byte
 	paused, closed, aborted bool
+	behind                  bool
 }
 
 func dial(s *Service) *wire {
@@ -67,6 +68,8 @@ func (w *wire) Output() *[]byte      { return &w.out }
 func (w *wire) Unsent() int          { return len(w.out) }
 func (w *wire) Pause()               { w.paused = true }
 func (w *wire) Resume()              { w.paused = false }
+func (w *wire) Behind() bool         { return w.behind }
+func (w *wire) ReadOn()              {}
 func (w *wire) Close()               { w.closed = true }
 func (w *wire) Abort()               { w.closed, w.aborted, w.out = true, true, nil }
 func (w *wire) RemoteAddr() net.Addr { return &net.TCPAddr{} }

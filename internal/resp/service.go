@@ -27,7 +27,7 @@ type Backend interface {
 	Submit(*voter.Request)
 	Pressure() voter.Pressure
 	StoreBytes() int64
-	// Now is a monotonic clock, read only for Config.Observe.
+	// Now is a monotonic clock.
 	Now() time.Duration
 }
 
@@ -40,6 +40,10 @@ type Wire interface {
 	// Pause stops input. Resume restarts it with what was left unconsumed.
 	Pause()
 	Resume()
+	// Behind reports whether more input was waiting after that being offered.
+	// ReadOn asks for it in this turn rather than the next.
+	Behind() bool
+	ReadOn()
 	// Close ends the connection after its output has left; Abort, at once.
 	Close()
 	Abort()
@@ -83,6 +87,7 @@ type Service struct {
 	commands map[string]*command
 	topology topology
 	stats    Stats
+	shed     uint64 // TRYAGAINs not yet in stats
 
 	conns     map[*Conn]struct{}
 	strangers []*Conn // that had given no password when last counted, oldest first
@@ -121,6 +126,10 @@ func (s *Service) Accept(wire Wire) *Conn {
 
 // Stats returns a copy of the counters.
 func (s *Service) Stats() Stats {
+	if s.shed > 0 {
+		s.stats.Errors["TRYAGAIN"] += s.shed
+		s.shed = 0
+	}
 	stats := s.stats
 	stats.Errors, stats.Connections = maps.Clone(stats.Errors), len(s.conns)
 	return stats

@@ -1,6 +1,7 @@
 package resp
 
 import (
+	"strings"
 	"time"
 
 	"example.com/muster/internal/session"
@@ -31,6 +32,7 @@ const (
 	opPerKey                      // and each becomes an op
 	beforeAuth                    // allowed without a password
 	endsMulti
+	sheddable // refused, rather than kept waiting, in a flood
 )
 
 func commandsByName() map[string]*command {
@@ -117,5 +119,11 @@ func commandsByName() map[string]*command {
 	local("CONFIG", -3, "GET name...", (*Conn).config)
 	local("COMMAND", -1, "[COUNT | INFO name...]", (*Conn).command)
 	local("CLUSTER", -2, "SLOTS | SHARDS | NODES | INFO | MYID | KEYSLOT key", (*Conn).cluster)
+
+	for name, cmd := range byName {
+		if strings.HasPrefix(name, "SESSION.") {
+			cmd.traits |= sheddable
+		}
+	}
 	return byName
 }

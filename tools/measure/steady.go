@@ -50,6 +50,9 @@ func (c *ladderCmd) Run(l *lab) error {
 	return check.Err()
 }
 
+// floodPipeline is deep enough that the generator is not what limits a flood.
+const floodPipeline = 1 << 17
+
 type overloadCmd struct {
 	Peak     float64       `required:"" help:"The highest rate that holds."`
 	Duration time.Duration `default:"20s" help:"For each of the three steps."`
@@ -57,7 +60,8 @@ type overloadCmd struct {
 }
 
 func (c *overloadCmd) Run(l *lab) error {
-	c.NoRetry = true
+	// Replies keep their order, so even prompt refusals wait behind the requests that were let in.
+	c.NoRetry, c.Pipeline = true, max(c.Pipeline, floodPipeline)
 	b := l.preload(c.Load)
 	peak, flood := bench.Step{Rate: c.Peak, Length: c.Duration}, bench.Step{Rate: 5 * c.Peak, Length: c.Duration}
 	r := l.during(b, func() {}, peak, flood, peak)

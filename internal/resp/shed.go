@@ -1,0 +1,67 @@
+package resp
+
+import (
+	"time"
+
+	"example.com/muster/internal/session"
+)
+
+// When the voter itself is the bottleneck, the queue forms in the kernel's socket buffers, where
+// [Backend.Pressure] cannot see it, and every answer comes seconds late. So a connection whose
+// socket has not once been empty for a while counts as flooded. From then on we read it dry in each
+// turn, keep a short queue for the voter, and refuse the rest unparsed.
+//
+// Only session commands are refused. Bulk loaders such as redis-cli --pipe keep a socket full on
+// purpose and repeat nothing, so plain commands go on being slowed down instead.
+const (
+	// floodAfter is longer than the stalls that are better waited out.
+	floodAfter = 250 * time.Millisecond
+	// floodLasts is how long after the last excess command a flood is over.
+	floodLasts = 100 * time.Millisecond
+	// A flooded connection's queue is enough to keep the voter busy by itself.
+	floodedOps, floodedBytes = maxAwaitedOps / 4, maxAwaitedBytes / 4
+)
+
+// shedReply is short and ready made, since a flood needs a million a second.
+var shedReply = []byte("-TRYAGAIN overloaded: back off\r\n")
+
+// flood follows whether a connection sends more than the voter can do.
+type flood struct {
+	behind      bool
+	behindSince time.Duration
+	until       time.Duration
+	now         time.Duration // when the input being handled was offered
+}
+
+func (f *flood) on() bool { return f.now < f.until }
+
+// watch is called with each offer of input.
+func (f *flood) watch(now time.Duration, wire Wire) {
+	f.now = now
+	switch {
+	case !wire.Behind():
+		f.behind = false
+	case !f.behind:
+		f.behind, f.behindSince = true, now
+	case now-f.behindSince >= floodAfter:
+		f.until = now + floodLasts
+	}
+}
+
+// shed refuses a command if the connection is flooded and has no room for it. Creates never find room.
+func (c *Conn) shed(cmd *command) bool {
+	if !c.flood.on() || cmd.traits&sheddable == 0 {
+		return false
+	}
+	switch {
+	case c.awaitedOps >= floodedOps || c.awaitedBytes >= floodedBytes:
+		c.flood.until = c.flood.now + floodLasts
+		c.reply().raw(shedReply)
+		c.service.shed++
+	case cmd.kind == session.Create:
+		c.reply().fail(noCreates)
+	default:
+		return false
+	}
+	return true
+}
