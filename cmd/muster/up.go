@@ -19,7 +19,7 @@ import (
 
 const (
 	// stopGrace is how long voters have to resign before they are killed.
-	stopGrace = 20 * time.Second
+	stopGrace = 30 * time.Second
 	// portPatience is how long the voters of an `up` that was just killed have
 	// to let go of their ports.
 	portPatience = 2 * time.Second

@@ -16,6 +16,8 @@ const (
 	// crowdedGap is the time between starts then. It is not longer, because the
 	// crowd may be somebody else's and never leave.
 	crowdedGap = 25 * time.Millisecond
+	// stoppingAtOnce is how many children may be between SIGTERM and their end.
+	stoppingAtOnce = 200
 )
 
 // gap returns how long to wait between one start and the next.

@@ -7,8 +7,10 @@
 package supervisor
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"os"
 	"os/signal"
 	"runtime"
@@ -54,12 +56,13 @@ type Supervisor struct {
 	Exited func(Exit)
 
 	running   map[int]*process // by pid
-	waiting   []*process       // to be started, the earliest first
+	waiting   []*process       // to be started
 	notBefore time.Time        // the next start
 }
 
 type process struct {
 	Child
+	rank    int       // its place in Children
 	startAt time.Time // the last start, or the next if waiting
 	streak  int
 }
@@ -75,17 +78,18 @@ func (s *Supervisor) Run(ctx context.Context) {
 	defer signal.Stop(deaths)
 
 	s.running = map[int]*process{}
-	for _, c := range s.Children {
-		s.waiting = append(s.waiting, &process{Child: c})
+	for rank, c := range s.Children {
+		s.waiting = append(s.waiting, &process{Child: c, rank: rank})
 	}
 	for ctx.Err() == nil {
 		var due <-chan time.Time
-		if len(s.waiting) > 0 {
-			due = time.After(max(time.Until(s.waiting[0].startAt), time.Until(s.notBefore)))
+		next := s.next()
+		if next != nil {
+			due = time.After(max(time.Until(next.startAt), time.Until(s.notBefore)))
 		}
 		select {
 		case <-due:
-			s.startNext()
+			s.start(next)
 		case <-deaths:
 			s.reap(func(p *process, status syscall.WaitStatus) {
 				if ctx.Err() == nil {
@@ -98,9 +102,21 @@ func (s *Supervisor) Run(ctx context.Context) {
 	s.stopAll(deaths)
 }
 
-func (s *Supervisor) startNext() {
-	p := s.waiting[0]
-	s.waiting = s.waiting[1:]
+// next returns the child to start next, if any is waiting. Those that are due go
+// in the order of Children, whatever order they died in: a group of voters is
+// busy and useless until all five are back.
+func (s *Supervisor) next() *process {
+	if len(s.waiting) == 0 {
+		return nil
+	}
+	now := time.Now()
+	return slices.MinFunc(s.waiting, func(a, b *process) int {
+		return cmp.Or(cmp.Compare(max(a.startAt.Sub(now), 0), max(b.startAt.Sub(now), 0)), a.rank-b.rank)
+	})
+}
+
+func (s *Supervisor) start(p *process) {
+	s.waiting = slices.DeleteFunc(s.waiting, func(q *process) bool { return q == p })
 	p.startAt = time.Now()
 	s.notBefore = p.startAt.Add(gap())
 	pid, err := s.spawn(p.Child)
@@ -165,28 +181,29 @@ func (s *Supervisor) restartLater(p *process, cause string) {
 	const doublings = 16 // far beyond longestDelay, and far from overflow
 	p.startAt = time.Now().Add(min(firstDelay<<min(p.streak, doublings), longestDelay))
 	p.streak++
-	at, _ := slices.BinarySearchFunc(s.waiting, p, func(a, b *process) int { return a.startAt.Compare(b.startAt) })
-	s.waiting = slices.Insert(s.waiting, at, p)
+	s.waiting = append(s.waiting, p)
 	s.Exited(Exit{Child: p.Child, Cause: cause, Streak: p.streak})
 }
 
+// stopAll asks the children to end, in order and a few at a time, and kills any
+// that are left after the grace period. It cannot hit a stranger: a pid is not
+// reused until it has been reaped.
 func (s *Supervisor) stopAll(deaths <-chan os.Signal) {
-	s.signalAll(syscall.SIGTERM)
-	s.signalAll(syscall.SIGCONT) // a frozen child would sit out the grace period
+	unasked := slices.SortedFunc(maps.Keys(s.running), func(a, b int) int { return s.running[a].rank - s.running[b].rank })
 	overdue := time.After(s.Grace)
 	for len(s.running) > 0 {
+		for ; len(unasked) > 0 && len(s.running)-len(unasked) < stoppingAtOnce; unasked = unasked[1:] {
+			_ = syscall.Kill(unasked[0], syscall.SIGTERM)
+			_ = syscall.Kill(unasked[0], syscall.SIGCONT) // if frozen, it would sit out the grace period
+		}
 		select {
 		case <-deaths:
 			s.reap(func(*process, syscall.WaitStatus) {})
+			unasked = slices.DeleteFunc(unasked, func(pid int) bool { return s.running[pid] == nil })
 		case <-overdue:
-			s.signalAll(syscall.SIGKILL)
+			for pid := range s.running {
+				_ = syscall.Kill(pid, syscall.SIGKILL)
+			}
 		}
-	}
-}
-
-// signalAll cannot hit a stranger: a pid is not reused until it has been reaped.
-func (s *Supervisor) signalAll(sig syscall.Signal) {
-	for pid := range s.running {
-		_ = syscall.Kill(pid, sig)
 	}
 }
