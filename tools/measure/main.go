@@ -29,7 +29,6 @@ type commands struct {
 	Quiet  bool     `help:"Print no progress."`
 
 	Load     loadCmd     `cmd:"" help:"Run muster bench: throughput, tails, CPU and memory."`
-	Stock    stockCmd    `cmd:"" help:"As load, through rueidis."`
 	Ladder   ladderCmd   `cmd:"" help:"Offer several rates, letting the fleet drain between them."`
 	Overload overloadCmd `cmd:"" help:"Offer the peak, five times the peak, and the peak again."`
 	Gap      gapCmd      `cmd:"" help:"Time the gap in a group's writes when it loses its leader."`
