@@ -96,7 +96,7 @@ func (p *Process) boot() {
 	}
 	random := dice{rand.New(rand.NewPCG(w.dice.Uint64(), 0))}
 	dir := storage.Open(p.mount(), p.Dir.path, storage.Identity{Fleet: fleet, Slot: p.Slot}, random)
-	dir.SegmentBytes, dir.AheadBytes, dir.Recycle = p.SegmentBytes, p.AheadBytes, true
+	dir.SegmentBytes, dir.AheadBytes = p.SegmentBytes, p.AheadBytes
 	cfg := voter.Config{
 		Fleet: fleet, Slot: p.Slot, Addr: p.addr, Bound: p.bound,
 		ManualRollCall: p.ManualRollCall, RebuildSuperseded: p.RebuildSuperseded,

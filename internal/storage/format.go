@@ -12,13 +12,14 @@ import (
 //
 //	note      | fleet | group | slot | note |
 //
-//	segment   | end of the records in the segment before |  record  record ...  zeros
+//	segment   | end of the records in the segment before |  record  record ...
 //	record    | term | commit | first index | entry entry ... |
 //	entry     | term | type | data |
 //
 //	snapshot  | at term | at index | highest term | first segment | reach segment | reach offset | meta |
 //	          chunk  chunk ...  empty frame
 //
+// Zeros, or the stale bytes of a reused file, may follow the last frame of a segment or snapshot.
 // The salt of a note is its subdirectory's secret, from which the other files' salts derive.
 
 func appendNumbers(buf []byte, numbers ...uint64) []byte {

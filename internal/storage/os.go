@@ -69,9 +69,6 @@ func (f osFolder) Close()                         { _ = f.root.Close() }
 func (f osFolder) Folder(name string) (Folder, error) { return asFolder(f.root.OpenRoot(name + "/.")) }
 
 func (f osFolder) Create(name string) (File, error) {
-	if isDirect(name) {
-		return f.createDirect(name)
-	}
 	return asFile(f.root.OpenFile(name, os.O_RDWR|os.O_CREATE|os.O_EXCL, fileMode))
 }
 

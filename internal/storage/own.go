@@ -147,6 +147,10 @@ func (o *Own) do(what string, call func() error) error {
 	o.mu.Unlock()
 
 	err := call()
+	if failed, ok := errors.AsType[*fs.PathError](err); ok {
+		// A handle remembers the temporary name that it was opened by, which would only confuse.
+		err = fmt.Errorf("%s: %w", failed.Op, failed.Err)
+	}
 	if errors.Is(err, fs.ErrNotExist) {
 		err = fmt.Errorf("%w: %v", ErrDisturbed, err)
 	}

@@ -181,7 +181,7 @@ func (s *scan) readHeads() error {
 
 // readRecords reads a segment to its end. That is no earlier than its successor says, nor than
 // the end of its first record, which was synced before the file had a name. After that,
-// bytes that are no record and have none after them are zeros or a torn tail.
+// bytes that are no record and have none after them are unused space or a torn tail.
 func (s *scan) readRecords(seg segment) error {
 	defer seg.release()
 	if s.found != nil {

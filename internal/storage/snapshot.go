@@ -42,7 +42,7 @@ func (o *Own) Reset(s Snapshot, r Record) error {
 	})
 }
 
-// Checkpoint writes s, whose last entry must be durable in the log already, and removes
+// Checkpoint writes s, whose last entry must be durable in the log already, and gives up
 // the files that it makes needless.
 func (o *Own) Checkpoint(s Snapshot) error {
 	return o.do("writing a snapshot", func() error {

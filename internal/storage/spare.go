@@ -12,14 +12,12 @@ import (
 //
 // That must not reach a hard-linked copy. A spare is taken only if it has no other name, and
 // a link made after that is to a name that the copy's readers ignore too. Its old bytes have
-// another salt, and so can never pass for records.
+// another salt, and so can never pass for records. A reader that still has the file open finds
+// its preamble changed, and looks again.
 
 // keepSpares turns needless files, a snapshot and then segments, into spares. It keeps about as
 // many as the log used up since the last checkpoint, so disk use stays near its peak and no higher.
 func (o *Own) keepSpares(needless []part, snapshotBytes int64) error {
-	if !o.dir.Recycle {
-		return o.drop(needless, false)
-	}
 	if old := needless[0]; old.info.Size > 2*snapshotBytes+o.dir.SegmentBytes { // the store has shrunk
 		if err := o.drop(needless[:1], false); err != nil {
 			return err

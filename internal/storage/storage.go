@@ -92,8 +92,6 @@ type Dir struct {
 	// AheadBytes is the most that the open segment is filled with zeros ahead of its records.
 	// A sync is cheaper when it need not record that the file has grown.
 	AheadBytes int64
-	// Recycle keeps the files that a snapshot makes needless, to be written again.
-	Recycle bool
 	// StepBytes is how much of a snapshot may wait in the page cache. A neighbour's sync
 	// queues behind no more than this.
 	StepBytes int64
@@ -110,14 +108,9 @@ type Dir struct {
 
 // Open does no I/O. Every later call resolves path afresh, and Begin creates it if need be.
 func Open(fs FS, path string, id Identity, random io.Reader) *Dir {
-	var ahead int64
-	if logWrites != "" && logWrites != "append" {
-		ahead = defaultAheadBytes
-	}
 	return &Dir{
 		SegmentBytes: defaultSegmentBytes,
-		AheadBytes:   ahead,
-		Recycle:      logWrites == "reuse",
+		AheadBytes:   defaultAheadBytes,
 		StepBytes:    defaultStepBytes,
 		fs:           fs,
 		path:         path,

@@ -99,9 +99,6 @@ func (w *frameWriter) zeroAhead(limit int64) error {
 // that was newest before. If a backup was copied over the file, one of them has gone, while
 // its size may be the same and our own write hides the time of the other.
 func (w *frameWriter) readBack() error {
-	if logWrites == "direct-blind" {
-		return nil
-	}
 	for _, offset := range [...]int64{cmp.Or(w.confirmed, preambleBytes), w.newest} {
 		if _, err := w.file.ReadAt(w.marker[:], offset); err != nil && err != io.EOF {
 			return err
