@@ -60,7 +60,7 @@ func newStandby() (*standby, error) {
 func (l *Loop) Errand(run func() error, done func(took time.Duration, err error)) {
 	e, es := errand{run, done}, &l.errands
 	es.typicalWork, es.work = blend(es.typicalWork, min(es.work, 2*littleWork)), 0
-	if es.next.run == nil && (es.typical <= quickErrand && es.typicalWork <= littleWork || trialInline) && !trialHandOff {
+	if es.next.run == nil && es.typical <= quickErrand && es.typicalWork <= littleWork {
 		es.next = e
 		return
 	}

@@ -25,7 +25,7 @@ func (l *Loop) flush() {
 	for _, c := range l.dirty {
 		load += writeOverhead + c.Unsent()
 	}
-	if helpers := min(load/helperLoad, len(l.dirty)-1, maxHelpers); helpers > 0 && !trialAlone {
+	if helpers := min(load/helperLoad, len(l.dirty)-1, maxHelpers); helpers > 0 {
 		writeTogether(l.dirty, helpers)
 	} else {
 		for _, c := range l.dirty {

@@ -148,7 +148,7 @@ func (p *poller) block(doze bool) {
 	switch {
 	case p.parking != nil:
 		p.spot.Read(p.peek)
-	case doze && !trialNoDoze:
+	case doze:
 		p.hold(p.urgent)
 		p.poll(p.all, 0)
 	default:
@@ -176,7 +176,7 @@ func (p *poller) beginPeriod(now time.Duration) {
 	busy := p.activity >= busyActivity || p.parking != nil && !p.parked && now < p.periodEnd+period
 	p.periodEnd, p.activity, p.parked = now+period, 0, false
 	// Holding the only processor would starve every other goroutine.
-	if busy && runtime.GOMAXPROCS(0) > 1 && !trialAlwaysPark || trialAlwaysHold {
+	if busy && runtime.GOMAXPROCS(0) > 1 {
 		p.stopParking()
 	} else if p.parking == nil {
 		p.startParking()
@@ -208,10 +208,6 @@ func (p *poller) beforeBlockingCall(now time.Duration) {
 	p.activity += blockingCall
 	if p.parking == nil && now-p.yielded > yieldEvery {
 		p.yielded = now
-		if trialYield {
-			goyield()
-			return
-		}
 		runtime.Gosched()
 	}
 }
