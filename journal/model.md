@@ -53,3 +53,4 @@ are our evidence that they did not cut away the dangerous runs.
 
 ## Not done
 Four terms with two unsound slots: we stopped it after ten minutes and 7 million states. Each further unsound slot cost 11 to 40 times the states at the other bounds.
+Two handoffs with three terms and six entries: stopped after twenty minutes, 35 million states and 8 GB.

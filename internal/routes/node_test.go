@@ -12,6 +12,13 @@ import (
 
 const fullFleet = 400 // groups: 2,000 voters
 
+func newFullFleet(t *testing.T) *fakeFleet {
+	if testing.Short() {
+		t.Skip("slow under the race detector, which has nothing to find in one goroutine")
+	}
+	return newFakeFleet(fullFleet)
+}
+
 // await runs the fleet until the given share of voters knows all of want.
 func await(t *testing.T, f *fakeFleet, share float64, limit time.Duration, want ...groupRoute) {
 	t.Helper()
@@ -26,7 +33,7 @@ func await(t *testing.T, f *fakeFleet, share float64, limit time.Duration, want 
 }
 
 func TestAFleetAsConfiguredHasNoNews(t *testing.T) {
-	f := newFakeFleet(fullFleet)
+	f := newFullFleet(t)
 	for _, r := range f.defaults {
 		f.publish(elected(r, 1))
 	}
@@ -39,7 +46,7 @@ func TestAFleetAsConfiguredHasNoNews(t *testing.T) {
 }
 
 func TestOneElectionReachesEveryoneAtOnce(t *testing.T) {
-	f := newFakeFleet(fullFleet)
+	f := newFullFleet(t)
 	r := elected(f.defaults[7], 2)
 	f.publish(r)
 	await(t, f, 1, rumourGap, groupRoute{7, &r})
@@ -52,7 +59,7 @@ func TestOneElectionReachesEveryoneAtOnce(t *testing.T) {
 func TestAWaveOfElectionsWhileAFifthOfTheFleetIsDown(t *testing.T) {
 	for _, loss := range []float64{0, 0.05} {
 		t.Run(fmt.Sprint("loss=", loss), func(t *testing.T) {
-			f := newFakeFleet(fullFleet)
+			f := newFullFleet(t)
 			f.loss = loss
 			var want []groupRoute
 			for g, r := range f.defaults {
