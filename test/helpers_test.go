@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/redis/go-redis/v9"
-	"github.com/redis/go-redis/v9/logging"
 
 	"example.com/muster/internal/drill/check"
 	"example.com/muster/internal/drill/record"
@@ -25,8 +24,6 @@ import (
 // aWhile is how long a test watches for something that must not happen. It
 // outlasts every timer after which a claimant could be let in.
 const aWhile = 4 * time.Second
-
-func init() { logging.Disable() }
 
 // A group is a fleet of one group, and a client that remembers what was saved.
 type group struct {

@@ -49,7 +49,8 @@ func (f *Fleet) Restore(dir, backup string) {
 	f.t.Helper()
 	restored := f.Copy(backup)
 	f.Swap(dir, restored)
-	f.must(os.RemoveAll(restored))
+	// A voter that holds the old directory open may add a file at any moment.
+	f.Await("the old files are deleted", func() error { return os.RemoveAll(restored) })
 }
 
 // Wipe deletes everything in a directory.
