@@ -127,6 +127,8 @@ func (r *referee) sent(p *Process, m voter.Message) {
 		} else if vote.GetType() == pb.MsgTimeoutNow {
 			w.milestone(p, "raft: leadership handed over")
 		}
+	case *voter.Fork:
+		r.require(false, "false-alarm", "%v says that %v", p, body)
 	case *voter.Alive:
 		w.milestone(p, "handoff: challenge answered")
 	case *voter.Report:

@@ -2,10 +2,12 @@ package sim
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"example.com/muster/internal/roster"
+	"example.com/muster/internal/storage/memfs"
 	"example.com/muster/internal/voter"
 )
 
@@ -303,6 +305,39 @@ func TestAPromiseBindsWhoeverStartsOnThatStorageNext(t *testing.T) {
 		restartAll(nil)
 		recoverGroup(w, w.inSlot(0)[0])
 		kept()
+	})
+}
+
+// A founding tells a promiser that it is seated, however late it comes. By then
+// a successor in the same directory may hold the slot, and writes that it has acknowledged.
+func TestALateFoundingDeletesNothingOfASuccessors(t *testing.T) {
+	scenario(t, func(w *World) {
+		a, late, c, _, _ := serving(w)
+		w.Isolate(late) // so that another has a better log
+		w.AwaitWrite()
+		restart(&a, &late, &c)
+		w.Heal()
+		founding := w.Catch(func(p Packet) bool { return is[voter.Chunk](p) && p.To == late })
+		w.AwaitNext("roll call: era in effect")
+		late.Pause()
+
+		heir := late.Twin(late.Dir)
+		w.AwaitNext("raft: node started")
+		heir.Pause() // it has made its subdirectory, and has yet to record a term there
+		late.PauseBefore(func(op memfs.Op, path string) bool { return op == memfs.Create && strings.Contains(path, "snapshot") })
+		founding.Release(late)
+		late.Resume()
+		w.Await("it has frozen in the middle of installing the founding", late.Paused)
+		heir.Resume()
+		seated(w, heir)
+
+		heir.Kill()
+		w.Isolate(late)
+		late.Resume()
+		w.Run(second)
+		late.Kill()
+		w.Heal()
+		seated(w, heir.Restart())
 	})
 }
 

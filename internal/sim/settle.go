@@ -21,9 +21,9 @@ func (w *World) Settle() {
 	for _, p := range w.Processes() {
 		p.mend()
 	}
-	outcome, deadline := "end: five voters, unaided", w.now+patience
+	outcome, began := "end: five voters, unaided", w.now
 	for w.Run(200 * ms); !w.allReady(); w.Run(500 * ms) {
-		if w.now > deadline {
+		if w.now > began+patience {
 			w.Fail("liveness", "the group has not recovered%s", w.describe())
 		}
 		if help := w.help(); help != "" {
@@ -31,6 +31,9 @@ func (w *World) Settle() {
 		}
 	}
 	w.tally[outcome]++
+	if limit := 20 * second; w.now > began+limit {
+		w.tally["end: took over "+limit.String()]++
+	}
 	w.drainClients()
 }
 

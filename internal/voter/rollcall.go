@@ -213,10 +213,11 @@ func (v *Voter) receiveFounding(m Message, c *Chunk) {
 }
 
 // install starts a Raft node in the new era, if the promised term is still
-// this storage's term.
+// this storage's term. The node takes over the promise's subdirectory. A new one
+// might be younger than a successor's, which this node would then delete.
 func (v *Voter) install(founding func(*Holding) (*replica, error)) (*node, error) {
 	p := v.promise
-	held, err := v.beginAndLook(v.note)
+	held, err := v.checkAndLook()
 	if err != nil {
 		return nil, err
 	}

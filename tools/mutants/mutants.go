@@ -74,6 +74,9 @@ var mutants = []mutant{
 		}
 		func (v *Voter) lookAfresh() (Holding, error) {`},
 	}},
+	{"a founding in a new subdirectory", "TestALateFoundingDeletesNothingOfASuccessors", []edit{
+		{"voter/rollcall.go", "p := v.promise\n\theld, err := v.checkAndLook()", "p := v.promise\n\theld, err := v.beginAndLook(v.note)"},
+	}},
 	{"silence taken for death", "TestSilenceIsNotEvidence", []edit{
 		after("voter/evidence.go", "func (e *evidence) accountedFor(p roster.Process) bool {", "return true"),
 	}},
