@@ -13,9 +13,10 @@ import (
 const (
 	// crowdedAt is how many runnable threads for each core make a machine crowded.
 	crowdedAt = 2
-	// crowdedGap is the time between starts then. It is not longer, because the
-	// crowd may be somebody else's and never leave.
-	crowdedGap = 25 * time.Millisecond
+	// Starts, at startCost each, then get one core in crowdedShare. They do not
+	// stop, because the crowd may be somebody else's and never leave.
+	startCost    = 100 * time.Millisecond
+	crowdedShare = 4
 	// stoppingAtOnce is how many children may be between SIGTERM and their end.
 	stoppingAtOnce = 200
 )
@@ -27,7 +28,7 @@ func gap() time.Duration {
 	var runnable int
 	_, _ = fmt.Sscanf(string(text), "%f %f %f %d/", &averages[0], &averages[1], &averages[2], &runnable)
 	if runnable > crowdedAt*runtime.NumCPU() {
-		return crowdedGap
+		return startCost / time.Duration(max(runtime.NumCPU()/crowdedShare, 1))
 	}
 	return 0
 }
