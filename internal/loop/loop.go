@@ -46,6 +46,7 @@ type Loop struct {
 	conns   map[int32]*Conn // by descriptor
 	dirty   []*Conn         // have output that this turn must flush
 	owed    []func()        // callbacks put off so that none runs inside another
+	behind  bool            // the last turn left input unread
 	trimmed time.Duration
 	stopped bool
 	done    chan struct{}
@@ -128,12 +129,17 @@ func (l *Loop) takeTurns() {
 // gather waits as asked, makes every callback that is due, and returns when
 // the wait ended.
 func (l *Loop) gather(sleep Sleep) (woke time.Duration) {
+	// Dozing on input that is known to be waiting would cap a connection at a
+	// few reads for each round.
+	sleep.Doze = sleep.Doze && !l.behind
 	events, rung := l.poller.wait(sleep)
+	l.behind = len(events) == maxEvents
 	woke = l.Now()
 	l.trimBuffers(woke)
 	for _, e := range events {
 		if c := l.conns[e.Fd]; c != nil {
 			c.ready(e.Events)
+			l.behind = l.behind || c.behind
 		}
 	}
 	if rung {

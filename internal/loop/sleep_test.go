@@ -117,3 +117,37 @@ func TestWorkSeesTheInputThatArrivedDuringAStall(t *testing.T) {
 		return Sleep{}
 	})
 }
+
+// tally counts input, and consumes it all.
+type tally struct {
+	echo
+	bytes int
+}
+
+func (t *tally) Received(data []byte) int {
+	t.bytes += len(data)
+	return len(data)
+}
+
+func TestALoopDoesNotDozeOnInputThatItLeftUnread(t *testing.T) {
+	l := startWith(t, Sleep{Until: time.Hour, Doze: true})
+	client, socket := accepted(t)
+	client.SetWriteBuffer(4 * readSize)
+	socket.SetReadBuffer(4 * readSize)
+	var sent int
+	h := &tally{echo: echo{closed: make(chan error, 1)}}
+	makeBusy(l)
+	on(l, func() {
+		l.poller.periodEnd = time.Hour
+		l.Adopt(socket, Patient, func(c *Conn) Handler { h.conn = c; return h })
+		client.SetWriteDeadline(time.Now().Add(100 * time.Millisecond))
+		sent, _ = client.Write(make([]byte, 3*readSize))
+	})
+	on(l, func() {}) // one turn, which cannot read it all
+	time.Sleep(200 * time.Millisecond)
+	on(l, func() {
+		if h.bytes != sent {
+			t.Errorf("%d of %d bytes were read", h.bytes, sent)
+		}
+	})
+}
