@@ -15,6 +15,7 @@
 //	clients.go, workload.go       the load; history.go judges what it saw
 //	feed.go, aliases.go           the load on expiry events and secondary keys
 //	referee.go, readiness.go      the checks on every step
+//	debts.go                      the check on every directory that a process starts on
 //	soundness.go, settle.go       the limits of the promises, and liveness
 //	mischief.go, faults.go        the adversary of a random run
 package sim

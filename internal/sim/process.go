@@ -94,6 +94,7 @@ func (p *Process) boot() {
 	if p.dead || p.voter != nil {
 		return
 	}
+	w.referee.checkDirectory(p)
 	random := dice{rand.New(rand.NewPCG(w.dice.Uint64(), 0))}
 	dir := storage.Open(p.mount(), p.Dir.path, storage.Identity{Fleet: fleet, Slot: p.Slot}, random)
 	dir.SegmentBytes, dir.AheadBytes = p.SegmentBytes, p.AheadBytes

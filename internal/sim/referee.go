@@ -33,6 +33,7 @@ type referee struct {
 	logTime time.Duration
 
 	keys      map[roster.BootKey]*bootKey
+	debts     map[home]debt
 	started   map[roster.Incarnation]bool
 	foundings map[uint64]roster.Roster
 	// unretired are the incarnations that have been started or founded, and may yet count.
@@ -74,7 +75,7 @@ func (k *bootKey) alive() bool { return !k.process.dead && k.process.self.Boot =
 
 func newReferee(w *World) referee {
 	return referee{
-		world: w, history: []committed{{}},
+		world: w, history: []committed{{}}, debts: map[home]debt{},
 		keys: map[roster.BootKey]*bootKey{}, started: map[roster.Incarnation]bool{}, foundings: map[uint64]roster.Roster{},
 		leaders: map[uint64]roster.Incarnation{}, votes: map[ballot][]roster.Incarnation{}, replaced: map[roster.Incarnation]uint64{},
 	}
@@ -121,10 +122,14 @@ func (r *referee) observe(p *Process, e voter.Event) {
 func (r *referee) sent(p *Process, m voter.Message) {
 	switch w := r.world; body := m.Body.(type) {
 	case *voter.Raft:
-		if vote := body.Message; vote.GetType() == pb.MsgVoteResp && !vote.GetReject() {
-			b := ballot{m.Receiver, vote.GetTerm()}
+		switch raft := body.Message; {
+		case raft.GetReject():
+		case raft.GetType() == pb.MsgVoteResp:
+			b := ballot{m.Receiver, raft.GetTerm()}
 			r.votes[b] = append(r.votes[b], m.Sender)
-		} else if vote.GetType() == pb.MsgTimeoutNow {
+		case raft.GetType() == pb.MsgAppResp:
+			r.acknowledged(p, storage.Position{Term: raft.GetTerm(), Index: raft.GetIndex()})
+		case raft.GetType() == pb.MsgTimeoutNow:
 			w.milestone(p, "raft: leadership handed over")
 		}
 	case *voter.Fork:

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"example.com/muster/internal/roster"
-	"example.com/muster/internal/storage"
 )
 
 // maxUnsound is the limit of the promises while a roll call is possible.
@@ -65,10 +64,7 @@ func (w *World) mayLatch() string {
 
 // stillDamaged reports whether harm that was done to a directory is yet to be
 // pruned. A voter can be seated, and so be sound, and die before it prunes.
-func (p *Process) stillDamaged() bool {
-	contents, err := storage.Open(p.world.disk, p.Dir.path, storage.Identity{Fleet: fleet, Slot: p.Slot}, nil).Look()
-	return p.Dir.harmed && err == nil && len(contents.Damage) > 0
-}
+func (p *Process) stillDamaged() bool { return p.Dir.harmed && len(p.look().Damage) > 0 }
 
 // Excuse suspends the promises, for a run that goes beyond their limits. What
 // clients have seen until now is still judged, and the group must still recover.
