@@ -48,6 +48,7 @@ func (c drainCommand) Run(h *host) error {
 		fmt.Println(groupsWith(perGroup, 3))
 		return nil
 	}
+	c.await(copyAhead)
 	var moves []func() error
 	var holders, losers []*process
 	for _, p := range slices.Clone(h.Voters) {
@@ -72,7 +73,7 @@ func (c drainCommand) Run(h *host) error {
 	}
 	h.Strays = append(h.Strays, losers...)
 
-	began := c.await()
+	began := c.await(0)
 	failures := make([]error, len(moves)+1)
 	var wg sync.WaitGroup
 	for i, move := range moves {

@@ -39,6 +39,7 @@ func (c freezeCommand) Run(h *host) error {
 	}
 	direct := redis.NewClient(&redis.Options{Addr: old.addr(), Password: password, MaxRetries: -1, ReadTimeout: 2 * c.For})
 	defer direct.Close()
+	c.await(copyAhead)
 	var crowd crowd
 	if err := crowd.create(ctx, direct, fleet.Anchors(h.config.Groups)[c.Group], c.Sessions); err != nil {
 		return err
@@ -48,7 +49,7 @@ func (c freezeCommand) Run(h *host) error {
 		return err
 	}
 
-	began, late := c.await(), make(chan []*redis.Cmd, 1)
+	began, late := c.await(0), make(chan []*redis.Cmd, 1)
 	go func() { late <- crowd.update(ctx, direct, "first") }()
 	time.Sleep(15 * time.Millisecond)
 	old.signal(syscall.SIGSTOP)

@@ -77,7 +77,11 @@ type moment struct {
 	At int64 `required:"" help:"When to act, as date +%s counts."`
 }
 
-func (m moment) await() time.Time {
-	time.Sleep(time.Until(time.Unix(m.At, 0)))
+// copyAhead is how long before the moment disks are copied.
+const copyAhead = 4 * time.Second
+
+// await sleeps until so long before the moment.
+func (m moment) await(ahead time.Duration) time.Time {
+	time.Sleep(time.Until(time.Unix(m.At, 0)) - ahead)
 	return time.Now()
 }
