@@ -204,7 +204,8 @@ func TestVotersSaveTheirMemoryWhenAllFiveDirectoriesAreLost(t *testing.T) {
 				a, era := w.Processes()[0], w.Roster().Era
 				w.Await("there is a roll call or a latch", func() bool { return w.Roster().Era != era || a.Is(voter.RecoveryRequired)() })
 				if w.Roster().Era == era {
-					w.Require("recover is possible", name == "overwritten" && w.Confirm(voter.Recover, a, plan(w, a)) == nil)
+					w.Require("there is cause to latch", name == "overwritten")
+					recoverGroup(w, a)
 				}
 				kept()
 			})

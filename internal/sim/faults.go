@@ -5,7 +5,6 @@ import (
 
 	"example.com/muster/internal/roster"
 	"example.com/muster/internal/storage/memfs"
-	"example.com/muster/internal/voter"
 )
 
 // A fault is one thing that can be done to a process or its surroundings.
@@ -45,7 +44,7 @@ func init() { // a fault can lead to another, so the list refers to itself
 			p.FailNext(pick(m.dice, memfs.Sync, memfs.Sync, memfs.Write, memfs.Rename, memfs.Create, memfs.Read, memfs.Remove))
 		}},
 		{"backup", 3, 0, false, (*mischief).backUp},
-		{"recover, needed or not", 1, 0, false, func(m *mischief, p *Process) { m.Order(voter.Recover, p) }},
+		{"recover, needed or not", 1, 0, false, (*mischief).recover},
 
 		{"copy started", 3, 1, false, func(m *mischief, p *Process) { m.twin(p, p.Dir.Copy()) }},
 		{"old copy started", 1, 1, false, func(m *mischief, p *Process) { m.twin(p, m.oldCopy(p)) }},

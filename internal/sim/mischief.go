@@ -26,7 +26,7 @@ type mischief struct {
 	loss, repeat, late, lateCall float64
 	// lies is the chance that a timer, a seal or a probe is simply wrong.
 	lies float64
-	// reckless ignores the limit on unsound slots, and harmless makes none.
+	// reckless spoils a third slot though a roll call may come, and harmless spoils none.
 	reckless, harmless bool
 
 	backups       [roster.Slots][]*Directory
@@ -37,6 +37,7 @@ type mischief struct {
 // faults, and then the demand that it recover.
 func Random(w *World) {
 	m := newMischief(w)
+	w.referee.promises = map[uint64]int{}
 	w.Form()
 	w.StartLoad(pick(w.dice, 100*ms, 300*ms, second))
 	w.Run(w.dice.upTo(300 * ms))
@@ -68,7 +69,7 @@ func newMischief(w *World) *mischief {
 		World: w, gap: pick(d, 600*ms, 2*second, 4*second),
 		aimed: pick(d, 0, 0.01, 0.05), midCall: pick(d, 0, 0.0003, 0.002),
 		loss: pick(d, 0, 0, 0.01, 0.1), repeat: pick(d, 0, 0.02), late: pick(d, 0, 0.005, 0.05), lateCall: pick(d, 0, 0, 0.05, 0.3),
-		lies: pick(d, 0, 0, 0.3), reckless: d.odds(0.05), harmless: d.odds(0.15),
+		lies: pick(d, 0, 0, 0.3), reckless: d.odds(0.15), harmless: d.odds(0.15),
 	}
 	for len(m.menu) == 0 {
 		for i := range faults {
@@ -155,15 +156,20 @@ func (m *mischief) maySpoil(a, b int) bool {
 	switch {
 	case len(m.inSlot(a)) >= crowd:
 		return false
-	case unsound > maxUnsound && m.rollCallPossible():
-		if !m.reckless {
-			return false
-		}
-		m.Excuse()
-	case unsound > maxUnsound:
-		m.tally["fault: a third or later unsound slot, with manual roll calls"]++
+	case unsound <= maxUnsound:
+		return true
+	case m.ManualRollCall || m.reckless:
+		m.tally["fault: one that leaves three or more slots unsound"]++
+		return true
 	}
-	return true
+	return false
+}
+
+// recover is an operator who, unless reckless, confirms only what is promised to lose nothing.
+func (m *mischief) recover(p *Process) {
+	if m.reckless || m.Unsound() <= maxUnsound {
+		m.Order(voter.Recover, p)
+	}
 }
 
 func (m *mischief) seatedVoters() int {
@@ -180,7 +186,7 @@ func (m *mischief) tidy() {
 		if state := p.Status().State; state == voter.Refused && m.dice.odds(0.5) {
 			m.Replace(p)
 		} else if state == voter.RecoveryRequired && m.dice.odds(0.2) {
-			m.Order(voter.Recover, p)
+			m.recover(p)
 		}
 	}
 }

@@ -11,11 +11,8 @@ import (
 	"example.com/muster/internal/voter"
 )
 
-type operator struct {
-	key ed25519.PrivateKey
-	// signed are the roll calls that it has ordered.
-	signed []voter.Pledge
-}
+// operatorKey signs the orders of every world.
+var operatorKey = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 
 // Boot starts a process in each slot, on an empty directory.
 func (w *World) Boot() (five [roster.Slots]*Process) {
@@ -54,10 +51,7 @@ func (w *World) Survey(p *Process, then func(voter.Plan)) {
 // Order is muster form or muster recover, confirmed unread.
 func (w *World) Order(kind voter.OrderKind, p *Process) {
 	w.Survey(p, func(plan voter.Plan) {
-		// A careful operator confirms only what is promised to lose nothing.
-		if kind == voter.Form || w.referee.excused || w.Unsound() <= maxUnsound {
-			_ = w.Confirm(kind, p, plan) // the plan may turn out to need no order
-		}
+		_ = w.Confirm(kind, p, plan) // the plan may turn out to need no order
 	})
 }
 
@@ -65,7 +59,6 @@ func (w *World) Order(kind voter.OrderKind, p *Process) {
 func (w *World) Confirm(kind voter.OrderKind, p *Process, plan voter.Plan) error {
 	order, err := plan.Order(kind, epoch.Add(w.now))
 	if err == nil {
-		w.operator.signed = append(w.operator.signed, order.Pledge)
 		w.give(p, order)
 	}
 	return err
@@ -77,23 +70,12 @@ func (w *World) Replace(p *Process) {
 }
 
 func (w *World) give(p *Process, order voter.Order) {
-	order.Sign(w.operator.key)
+	order.Sign(operatorKey)
 	p.input(func(now time.Duration) {
 		if p.voter.Obey(now, order) == nil {
 			w.note(p, "operator: "+string(order.Kind))
 		}
 	})
-}
-
-// rollCallPossible reports whether five processes could promise. With manual
-// roll calls that takes an order whose boot keys are all still waiting for it.
-func (w *World) rollCallPossible() bool {
-	w.operator.signed = slices.DeleteFunc(w.operator.signed, func(pledge voter.Pledge) bool {
-		return w.Roster().Era >= pledge.Term || slices.ContainsFunc(pledge.Promisers[:], func(p roster.Process) bool {
-			return !w.referee.keys[p.Boot].alive()
-		})
-	})
-	return !w.ManualRollCall || len(w.operator.signed) > 0
 }
 
 // keepOne leaves one process in a slot: mostly, one on the seated incarnation's directory.

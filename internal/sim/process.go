@@ -101,7 +101,7 @@ func (p *Process) boot() {
 	cfg := voter.Config{
 		Fleet: fleet, Slot: p.Slot, Addr: p.addr, Bound: p.bound,
 		ManualRollCall: p.ManualRollCall, RebuildSuperseded: p.RebuildSuperseded,
-		Operators: []ed25519.PublicKey{w.operator.key.Public().(ed25519.PublicKey)},
+		Operators: []ed25519.PublicKey{operatorKey.Public().(ed25519.PublicKey)},
 		Disk:      dir, Random: random, Log: p.logger(), Timing: p.Timing, Limits: p.Limits,
 		Wall:    func() time.Time { return epoch.Add(w.now + p.clock.wall) },
 		Observe: func(e voter.Event) { w.referee.observe(p, e) },

@@ -24,6 +24,8 @@ type referee struct {
 	world *World
 	// excused is set once the limits of the promises have been passed on purpose.
 	excused bool
+	// promises counts them by term. It is nil in a script, which must excuse itself.
+	promises map[uint64]int
 
 	// history is every entry that anyone has applied, by index, over all eras.
 	// An entry that only a founding applied is zero.
@@ -112,6 +114,7 @@ func (r *referee) observe(p *Process, e voter.Event) {
 	case voter.Installed:
 		w.milestone(p, "raft: snapshot installed")
 	case voter.Promised:
+		r.promised(e.Term)
 		w.milestone(p, "roll call: promise made")
 	case voter.Founded:
 		r.found(p, e.Roster)

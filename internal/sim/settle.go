@@ -57,9 +57,6 @@ func (w *World) help() (given string) {
 			given = "replace"
 		case s.State == voter.RecoveryRequired || s.State == voter.Unformed:
 			if why := w.mayLatch(); why != "" {
-				if w.Unsound() > maxUnsound {
-					w.Excuse()
-				}
 				w.Order(voter.Recover, p)
 				w.Run(second)
 				return "recover (" + why + ")"

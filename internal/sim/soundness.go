@@ -1,12 +1,14 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 
 	"example.com/muster/internal/roster"
 )
 
-// maxUnsound is the limit of the promises while a roll call is possible.
+// maxUnsound is the limit of the promises. It applies at one instant only: that
+// of a roll call's fifth promise.
 const maxUnsound = 2
 
 // Sound reports whether just one process runs for a slot, on storage that holds
@@ -66,12 +68,27 @@ func (w *World) mayLatch() string {
 // pruned. A voter can be seated, and so be sound, and die before it prunes.
 func (p *Process) stillDamaged() bool { return p.Dir.harmed && len(p.look().Damage) > 0 }
 
+// promised ends the judging of a random run if a roll call goes ahead beyond the limit.
+func (r *referee) promised(term uint64) {
+	if r.promises == nil {
+		return
+	}
+	if r.promises[term]++; r.promises[term] < roster.Slots {
+		return
+	}
+	unsound := r.world.Unsound()
+	r.world.tally[fmt.Sprintf("roll call: fifth promise with %d unsound slots", unsound)]++
+	if unsound > maxUnsound {
+		r.world.Excuse()
+	}
+}
+
 // Excuse suspends the promises, for a run that goes beyond their limits. What
 // clients have seen until now is still judged, and the group must still recover.
 func (w *World) Excuse() {
 	if !w.referee.excused {
 		w.checkHistory()
-		w.tracef("referee", "excuses whatever follows")
+		w.note("referee", "run: seeds that went beyond the limit")
 		w.referee.excused = true
 	}
 }

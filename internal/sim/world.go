@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"crypto/ed25519"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -54,9 +53,8 @@ type World struct {
 	processes []*Process // those that run or are about to
 	names     int
 
-	referee  referee
-	clients  clients
-	operator operator
+	referee referee
+	clients clients
 	// mischief is nil except during the faults of a random run.
 	mischief *mischief
 }
@@ -94,7 +92,6 @@ func newWorld(o Options) *World {
 	w.Limits.Checkpoint = 8 << 10
 	w.Network = Network{world: w, named: map[string]*Process{}, bound: map[string]*Process{}}
 	w.referee = newReferee(w)
-	w.operator.key = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 	return w
 }
 
@@ -147,9 +144,9 @@ func (w *World) AwaitNext(what string) {
 func (w *World) Count(what string) int { return w.tally[what] }
 
 // note counts and traces something that happened to a process.
-func (w *World) note(p *Process, what string) {
+func (w *World) note(who any, what string) {
 	w.tally[what]++
-	w.tracef(p, "%s", what)
+	w.tracef(who, "%s", what)
 }
 
 // milestone notes a step of the protocol, at which faults take aim.
