@@ -232,5 +232,11 @@ func (v *Voter) install(founding func(*Holding) (*replica, error)) (*node, error
 	v.fork = nil
 	v.log.Info("roster changed", "step", string(roster.Found), "era", r.roster.Era, "index", r.applied.Index)
 	v.counters.RosterChanges[roster.Found]++
-	return v.startNode(r.roster.Incarnation(r.roster.Seats[v.cfg.Slot].Voter), r, p.term, p.byOperator && !held.blank()), nil
+	n := v.startNode(r.roster.Incarnation(r.roster.Seats[v.cfg.Slot].Voter), r, p.term, p.byOperator && !held.blank())
+	if v.cfg.Slot != v.cfg.Preference[0] {
+		// All five have just answered, so let the preferred one lead. Any other
+		// would hand over to it, and both changes would be told to the whole fleet.
+		n.awaitLeader(v.slack())
+	}
+	return n, nil
 }
