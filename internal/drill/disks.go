@@ -57,7 +57,7 @@ func (s *stage) shareDirectory(g group) {
 
 func (s *stage) swapRunning(g group) {
 	a := s.victim(g)
-	b := s.any(1, g.without(a))[0]
+	b := s.draw(1, g.without(a))[0]
 	rejoined := s.renewed(a, b)
 	s.mark(record.Fault, "swap the directories of %v and %v", a, b)
 	s.Swap(a.Data, b.Data)
@@ -66,7 +66,7 @@ func (s *stage) swapRunning(g group) {
 }
 
 func (s *stage) swapStopped(g group) {
-	pair := s.any(2, g)
+	pair := s.draw(2, g)
 	s.kill(pair...)
 	s.mark(record.Fault, "swap their directories")
 	s.Swap(pair[0].Data, pair[1].Data)

@@ -37,7 +37,7 @@ func drainScenes() []scene {
 			play: func(s *stage, _ group) { s.drain(s.drawVoters(nil, 2)) }},
 		{title: "15% of all voters are rescheduled at random, so that some groups lose their majority",
 			// One group is given three to start with, lest a small fleet be lucky.
-			play: func(s *stage, g group) { s.drain(s.drawVoters(s.any(3, g), fleet.Slots)) }},
+			play: func(s *stage, g group) { s.drain(s.drawVoters(s.draw(3, g), fleet.Slots)) }},
 	}
 }
 
@@ -48,7 +48,7 @@ func (s *stage) drawVoters(drawn group, mostInGroup int) group {
 	for _, p := range drawn {
 		inGroup[p.Group]++
 	}
-	for _, p := range s.any(len(all), all) {
+	for _, p := range s.draw(len(all), all) {
 		if len(drawn)*100 < len(all)*drainPercent && inGroup[p.Group] < mostInGroup && !slices.Contains(drawn, p) {
 			drawn = append(drawn, p)
 			inGroup[p.Group]++

@@ -32,7 +32,7 @@ func majorityScenes() []scene {
 // restartMajority uses copies of the current incarnations. Nothing about them
 // looks wrong: they only lack the writes that were saved since.
 func (s *stage) restartMajority(g group, restarted, stale int) {
-	victims := s.any(restarted, g)
+	victims := s.draw(restarted, g)
 	var backups []string
 	for _, p := range victims[:stale] {
 		backups = append(backups, p.Backup())
@@ -65,7 +65,7 @@ func (s *stage) restartInDoubt(dead ...*rig.Process) group {
 }
 
 func (s *stage) oneEmpty(g group) {
-	victims := s.any(5, g)
+	victims := s.draw(5, g)
 	s.kill(victims...)
 	s.mark(record.Fault, "wipe the directory of %v", victims[0])
 	s.Wipe(victims[0].Data)
@@ -75,7 +75,7 @@ func (s *stage) oneEmpty(g group) {
 
 // outvote is the attack that a store whose disks carry votes cannot survive.
 func (s *stage) outvote(g group) {
-	drawn := s.any(5, g)
+	drawn := s.draw(5, g)
 	ab, c, de := drawn[:2], drawn[2], drawn[3:]
 	backup := c.Backup()
 	s.kill(de...)
@@ -92,7 +92,7 @@ func (s *stage) outvote(g group) {
 }
 
 func (s *stage) frozenOriginals(g group) {
-	originals := s.any(3, g)
+	originals := s.draw(3, g)
 	s.mark(record.Fault, "SIGSTOP %v", originals)
 	for _, p := range originals {
 		p.Pause()
@@ -107,7 +107,7 @@ func (s *stage) frozenOriginals(g group) {
 
 // cutOffOriginals leaves the originals a quorum, so clients go on writing to them.
 func (s *stage) cutOffOriginals(g group) {
-	originals := s.any(3, g)
+	originals := s.draw(3, g)
 	s.isolate(originals)
 	s.copyMajority(g, originals, s.elsewhere, func() {
 		s.awaitWrites(g)
@@ -141,7 +141,7 @@ func (s *stage) copyMajority(g, originals group, placeFor func(rig.Place) rig.Pl
 }
 
 func (s *stage) twoEmpty(g group) {
-	victims := s.any(3, g)
+	victims := s.draw(3, g)
 	s.loseMajority(g, victims)
 	s.mark(record.Fault, "wipe the directories of %v", victims[:2])
 	s.Wipe(victims[0].Data)
@@ -150,7 +150,7 @@ func (s *stage) twoEmpty(g group) {
 	s.expectLatch(g...)
 
 	s.mark(record.Note, "no restart clears a latch")
-	all := s.any(5, g)
+	all := s.draw(5, g)
 	s.kill(all...)
 	s.restartInDoubt(all...)
 	s.expectLatch(g...)
@@ -158,8 +158,8 @@ func (s *stage) twoEmpty(g group) {
 }
 
 func (s *stage) oneSuperseded(g group) {
-	p, backup := s.supersededBackup(s.any(1, g)[0])
-	victims := append(s.any(2, g.without(p)), p)
+	p, backup := s.supersededBackup(s.draw(1, g)[0])
+	victims := append(s.draw(2, g.without(p)), p)
 	s.loseMajority(g, victims)
 	s.mark(record.Fault, "restore the backup")
 	s.Restore(p.Data, backup)
@@ -171,7 +171,7 @@ func (s *stage) oneSuperseded(g group) {
 // oneMissing needs no recover: an empty process fills the fifth slot, and one
 // empty slot is not ambiguous.
 func (s *stage) oneMissing(g group) {
-	victims := s.any(3, g)
+	victims := s.draw(3, g)
 	missing := victims[0]
 	s.loseMajority(g, victims)
 	s.restartInDoubt(victims[1:]...)

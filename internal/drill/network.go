@@ -18,7 +18,7 @@ func networkScenes() []scene {
 		}},
 		{title: "the leader and a follower are cut off together", play: func(s *stage, g group) {
 			leader := s.Leader(g...)
-			minority := append(s.any(1, g.without(leader)), leader)
+			minority := append(s.draw(1, g.without(leader)), leader)
 			s.isolate(minority)
 			s.outlast(g, minority)
 		}},
@@ -55,7 +55,7 @@ func (s *stage) outlast(g, minority group) {
 
 func (s *stage) bridge(g group) {
 	leader := s.Leader(g...)
-	far := s.any(3, g.without(leader))
+	far := s.draw(3, g.without(leader))
 	s.drop(group{leader}, far)
 	s.drop(far, group{leader})
 	s.expect(record.NeverGuesses, "the majority serves", rig.AreReady(far...))
@@ -65,7 +65,7 @@ func (s *stage) bridge(g group) {
 }
 
 func (s *stage) splitThreeWays(g group) {
-	drawn := s.any(5, g)
+	drawn := s.draw(5, g)
 	s.isolate(drawn[:2])
 	s.isolate(drawn[2:4])
 	s.forbid(record.NeverGuesses, "no side had a majority", g...)

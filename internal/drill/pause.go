@@ -9,6 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"example.com/muster/internal/drill/record"
 	"example.com/muster/internal/drill/witness"
 	"example.com/muster/internal/rig"
@@ -32,13 +34,13 @@ func pauseScenes() []scene {
 	return scenes
 }
 
-// pauseDuringHandoff freezes an incumbent while its slot passes to a copy. It
-// wakes to the writes that it was working on, as many again in its socket, and
+// pauseDuringHandoff freezes an incumbent while its slot passes to another process.
+// It wakes to the writes that it was working on, as many again in its socket, and
 // reads of sessions that have changed since.
 func (s *stage) pauseDuringHandoff(g group, role string, at step) {
 	old := s.Leader(g...)
 	if role == "follower" {
-		old = s.any(1, g.without(old))[0]
+		old = s.draw(1, g.without(old))[0]
 	}
 	crowd := s.witness.NewCrowd(s.ctx, old.Group, s.opts.Sessions)
 	toLeader, writes, reads := s.hose(crowd, s.Leader(g...)), s.hose(crowd, old), s.hose(crowd, old)
@@ -59,7 +61,8 @@ func (s *stage) pauseDuringHandoff(g group, role string, at step) {
 			}
 		})
 	}
-	heir := s.freezeAt(g, old, at, flood)
+	var operator errgroup.Group
+	heir := s.freezeAt(g, old, at, flood, &operator)
 	wakeAt := time.Now().Add(s.opts.Pause)
 	stopFlooding()
 	inFlight.Go(func() { writes.Write(s.ctx) })
@@ -67,6 +70,7 @@ func (s *stage) pauseDuringHandoff(g group, role string, at step) {
 	s.expect(record.OnePerSlot, heir.Name+" takes the slot", rig.AreReady(heir))
 	g[old.Slot] = heir
 	s.forbidRetired(old)
+	s.must(operator.Wait())
 	s.mark(record.Note, "%d writes are in flight; clients resend half of them and move on", crowd.MoveOn(s.ctx))
 	inFlight.Go(func() { reads.Read(s.ctx) })
 
@@ -85,9 +89,9 @@ func (s *stage) hose(crowd *witness.Crowd, to *rig.Process) *witness.Hose {
 	return hose
 }
 
-// freezeAt starts a handoff from old to a copy, calls flood as it begins, and
-// freezes old at a step. It returns the copy.
-func (s *stage) freezeAt(g group, old *rig.Process, at step, flood func()) *rig.Process {
+// freezeAt starts a handoff from old to a new process, calls flood as it begins,
+// and freezes old at a step. It returns the new process.
+func (s *stage) freezeAt(g group, old *rig.Process, at step, flood func(), operator *errgroup.Group) *rig.Process {
 	if at == beforeTheClaim {
 		flood()
 		s.sleep(time.Duration(s.random.Int64N(int64(100 * time.Millisecond))))
@@ -102,14 +106,14 @@ func (s *stage) freezeAt(g group, old *rig.Process, at step, flood func()) *rig.
 	frozen := s.freezeOnLog(g, old, at)
 	s.mark(record.Repair, "muster replace %v, with %v", old, heir)
 	flood()
-	replaced := make(chan error, 1)
-	go func() { replaced <- s.Replace(heir) }()
+	operator.Go(func() error { return s.Replace(heir) })
 	select {
 	case reached := <-frozen:
 		s.mark(record.Fault, "SIGSTOP %v: %s", old, reached)
-		go func() { <-replaced }()
 	case <-time.After(s.Patience):
-		s.Fatalf("the handoff never reached %s: %v", at, <-replaced)
+		s.Fatalf("the handoff never reached %s: %v", at, operator.Wait())
+	case <-s.ctx.Done():
+		s.Fatalf("interrupted")
 	}
 	return heir
 }

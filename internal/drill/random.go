@@ -18,7 +18,7 @@ const stormFaults = 16
 func randomScenes(s *stage) iter.Seq[scene] {
 	storms := []scene{
 		{title: "a storm of crashes, pauses and partitions", play: func(s *stage, g group) { s.storm(g, nil) }},
-		{title: "a storm, with copies and lost disks in two slots", play: func(s *stage, g group) { s.storm(g, s.any(2, g)) }},
+		{title: "a storm, with copies and lost disks in two slots", play: func(s *stage, g group) { s.storm(g, s.draw(2, g)) }},
 	}
 	scenes := slices.Concat(pauseScenes(), drainScenes(), diskScenes(), majorityScenes(), networkScenes())
 	end := time.Now().Add(s.opts.Length)
@@ -51,7 +51,7 @@ func (s *stage) storm(g, unsound group) {
 		st.unsound[p.Slot] = []string{p.Backup()}
 	}
 	for range stormFaults {
-		p := s.any(1, g)[0]
+		p := s.draw(1, g)[0]
 		if _, harm := st.unsound[p.Slot]; harm && s.random.IntN(4) > 0 {
 			st.harmDisk(p)
 		} else {
@@ -77,16 +77,16 @@ func (st *storm) harmProcess(p *rig.Process) {
 		st.kill(p)
 		st.restart(p)
 	case dice < 5:
-		victims := st.any(3+st.random.IntN(3), st.g)
+		victims := st.draw(3+st.random.IntN(3), st.g)
 		st.kill(victims...)
 		st.restart(victims...)
 	case dice < 7:
 		st.mark(record.Fault, "SIGSTOP %v", p)
 		p.Pause()
 	case dice < 8 && st.Network != nil:
-		st.isolate(st.any(1+st.random.IntN(2), st.g))
+		st.isolate(st.draw(1+st.random.IntN(2), st.g))
 	case dice < 9 && st.Network != nil:
-		st.drop(group{p}, st.any(1+st.random.IntN(4), st.g.without(p)))
+		st.drop(group{p}, st.draw(1+st.random.IntN(4), st.g.without(p)))
 	default:
 		st.thaw()
 	}

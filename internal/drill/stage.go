@@ -195,8 +195,8 @@ func (s *stage) recover(g group) {
 	s.AwaitReady(g...)
 }
 
-// any draws n of a group's processes.
-func (s *stage) any(n int, g group) group {
+// draw picks n of a group's processes at random.
+func (s *stage) draw(n int, g group) group {
 	drawn := slices.Clone(g)
 	s.random.Shuffle(len(drawn), func(i, j int) { drawn[i], drawn[j] = drawn[j], drawn[i] })
 	return drawn[:n]
@@ -204,7 +204,7 @@ func (s *stage) any(n int, g group) group {
 
 // victim draws the leader half of the time, since that is where most can go wrong.
 func (s *stage) victim(g group) *rig.Process {
-	if drawn := s.any(1, g)[0]; s.random.IntN(2) == 0 {
+	if drawn := s.draw(1, g)[0]; s.random.IntN(2) == 0 {
 		return drawn
 	}
 	return s.Leader(g...)
