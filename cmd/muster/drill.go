@@ -20,6 +20,7 @@ import (
 	"example.com/muster/internal/drill/report"
 	"example.com/muster/internal/drill/witness"
 	"example.com/muster/internal/rig"
+	"example.com/muster/internal/server"
 )
 
 // checkPatience is how long the search for one session's order may take at first.
@@ -80,6 +81,7 @@ func (c *playCmd) Run(ctx context.Context, line *kong.Context) error {
 	if err := d.Run(ctx, drill.Options{
 		Options: c.options(), Out: out, Groups: int(c.Groups), Only: c.Only,
 		Pause: c.Pause, Sessions: int(c.Sessions), Linger: c.Linger, Length: c.For, Progress: os.Stdout,
+		Env: []string{fmt.Sprint("GOMAXPROCS=", server.Threads())}, // as in up: it spares each voter some threads
 	}); err != nil {
 		return err
 	}

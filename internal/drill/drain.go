@@ -93,6 +93,7 @@ func (s *stage) drain(voters group) {
 	s.mark(record.Fault, "reschedule %d voters: %d by SIGTERM, %d by kill -9, %d raced by a copy (%d of those die in the race); majorities lost: %d",
 		len(moves), len(byFate[evicted]), len(byFate[crashed]), len(byFate[raced])+len(byFate[outrun]), len(byFate[outrun]), minorities)
 
+	began := time.Now()
 	rig.Kill(byFate[crashed]...)
 	s.Term(byFate[evicted]...)
 	for _, m := range moves {
@@ -115,6 +116,7 @@ func (s *stage) drain(voters group) {
 		})
 		return errors.Join(unsettled...)
 	})
+	s.mark(record.Note, "that is %.1f s after the first was stopped", time.Since(began).Seconds())
 	s.AwaitReady(slices.Concat(s.groups...)...)
 	s.linger()
 	s.discard(losers...)

@@ -49,6 +49,7 @@ type Options struct {
 	Linger   time.Duration // how long other faults are left to do harm
 	Length   time.Duration // of the random drill
 	Only     string        // words that a scene's title must have
+	Env      []string      // added to each voter's environment
 	Progress io.Writer
 }
 
@@ -131,11 +132,14 @@ func (s *stage) perform(d Drill) {
 		return
 	}
 	defer s.Close()
+	s.liftBans(s.Processes()...)
 	for _, p := range s.Processes() {
 		p.Resume()
 	}
+	if s.Network != nil {
+		_ = s.Network.Heal() // if it fails, the read-back will show it
+	}
 	s.clients.Wait()
-	s.liftBans(s.Processes()...)
 	if s.witness != nil {
 		s.say("reading back every session")
 		readBack(s.witness)
@@ -149,7 +153,7 @@ func (s *stage) perform(d Drill) {
 func (s *stage) open(d Drill) {
 	binary, err := os.Executable()
 	s.must(err)
-	options := rig.Options{Binary: binary, Root: s.opts.Out, Groups: s.opts.Groups}
+	options := rig.Options{Binary: binary, Root: s.opts.Out, Groups: s.opts.Groups, Env: s.opts.Env}
 	if d.Partitions && rig.Isolated() {
 		options.Network, err = rig.NewNetwork(2 * fleet.Slots)
 		s.must(err)
@@ -200,7 +204,13 @@ func watchPace(groups int) time.Duration {
 func closePace(groups int) time.Duration { return min(watchPace(groups), 500*time.Millisecond) }
 
 func newHeader(title string, groups int, seed uint64) record.Header {
-	header := record.Header{Title: title, Command: "muster " + strings.Join(os.Args[1:], " "), Groups: groups}
+	header := record.Header{Title: title, Command: "muster", Groups: groups}
+	for _, arg := range os.Args[1:] {
+		if strings.Contains(arg, " ") {
+			arg = "'" + arg + "'"
+		}
+		header.Command += " " + arg
+	}
 	if !strings.Contains(header.Command, "--seed") {
 		header.Command += fmt.Sprint(" --seed ", seed)
 	}

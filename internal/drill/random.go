@@ -152,25 +152,32 @@ func (st *storm) calm() {
 // mend does what the voters tell an operator to do, and says whether all are ready.
 func (st *storm) mend() error {
 	for _, p := range st.g {
-		if status, _ := p.Status(); status.State == rig.RecoveryRequired && st.stays(p, status.State) {
-			st.mark(record.Repair, "muster recover, as %v says: %s", p, status.Reason)
+		if reason, latched := st.stays(p, rig.RecoveryRequired); latched {
+			st.mark(record.Repair, "muster recover, as %v says: %s", p, reason)
 			return errors.Join(st.Recover(p.Group), rig.AreReady(st.g...)())
 		}
 	}
 	for _, p := range st.g {
-		_, harmed := st.unsound[p.Slot]
-		if status, _ := p.Status(); harmed && status.State == rig.Refused && st.hasQuorum() && st.stays(p, status.State) {
-			st.mark(record.Repair, "muster replace, as %v says: %s", p, status.Reason)
+		if _, harmed := st.unsound[p.Slot]; !harmed || !st.hasQuorum() {
+			continue
+		}
+		if reason, refused := st.stays(p, rig.Refused); refused {
+			st.mark(record.Repair, "muster replace, as %v says: %s", p, reason)
 			return errors.Join(st.Replace(p), rig.AreReady(st.g...)())
 		}
 	}
 	return rig.AreReady(st.g...)()
 }
 
-// stays gives a state the time to clear by itself that an operator would.
-func (st *storm) stays(p *rig.Process, state rig.State) bool {
+// stays reports whether a process is in a state, and still is after the while
+// that an operator would give it to clear by itself.
+func (st *storm) stays(p *rig.Process, state rig.State) (reason string, still bool) {
+	if rig.AreIn(state, p)() != nil {
+		return "", false
+	}
 	st.sleep(3 * time.Second)
-	return rig.AreIn(state, p)() == nil
+	status, _ := p.Status()
+	return status.Reason, status.State == state
 }
 
 func (st *storm) hasQuorum() bool {

@@ -20,6 +20,8 @@ import (
 	"strconv"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"example.com/muster/internal/fleet"
 )
 
@@ -28,7 +30,12 @@ const (
 
 	// defaultPatience is long so that a busy machine fails no wait. How fast
 	// things happen is a matter for benchmarks.
-	defaultPatience = 90 * time.Second
+	defaultPatience  = 90 * time.Second
+	patiencePerGroup = time.Second / 2
+
+	// bootAhead is how many groups Boot has starting at once. Thousands of
+	// processes that start together would starve each other.
+	bootAhead = 25
 )
 
 // T is the script's master. A *testing.T will do.
@@ -74,7 +81,7 @@ func New(t T, o Options) *Fleet {
 	t.Helper()
 	o.Groups = max(o.Groups, 1)
 	if o.Patience == 0 {
-		o.Patience = defaultPatience
+		o.Patience = defaultPatience + time.Duration(o.Groups-1)*patiencePerGroup
 	}
 	f := &Fleet{Options: o, t: t, starts: map[fleet.Voter]int{}}
 	layout := fleet.Options{Groups: o.Groups, Settings: o.Settings}
@@ -97,12 +104,21 @@ func New(t T, o Options) *Fleet {
 // ready. It returns the processes by group and slot.
 func (f *Fleet) Boot() [][]*Process {
 	f.t.Helper()
+	var form errgroup.Group
+	form.Go(func() error {
+		_, err := f.Run("form", "--timeout", (2 * f.Patience).String())
+		return err
+	})
 	groups := make([][]*Process, f.Groups)
-	for v := range f.Config.All() {
-		groups[v.Group] = append(groups[v.Group], f.Start(f.Home(v.Group, v.Slot)))
+	for group := range groups {
+		if group >= bootAhead {
+			f.AwaitReady(groups[group-bootAhead]...)
+		}
+		for slot := range fleet.Slots {
+			groups[group] = append(groups[group], f.Start(f.Home(group, slot)))
+		}
 	}
-	f.AwaitState(Unformed, f.processes...)
-	f.MustRun("form")
+	f.must(form.Wait())
 	f.AwaitReady(f.processes...)
 	return groups
 }

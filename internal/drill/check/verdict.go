@@ -159,9 +159,9 @@ func (v *Verdict) evidence(r *Ruling) string {
 		return fmt.Sprintf("%s probes saw %s incarnations; %s requests and probes went to copies and the superseded",
 			Commas(c.Probes), Commas(c.Incarnations), Commas(r.Tempted))
 	case r.Promise == record.Rejoins:
-		return fmt.Sprintf("%s returns to service with no operator", Commas(r.Met))
+		return fmt.Sprintf("returns to service with no operator: %s", Commas(r.Met))
 	}
-	return fmt.Sprintf("%s refusals and latches as designed, under %s requests and probes", Commas(r.Met), Commas(r.Tempted))
+	return fmt.Sprintf("refusals and latches as designed: %s, under %s requests and probes", Commas(r.Met), Commas(r.Tempted))
 }
 
 // Commas writes a count as 1,234,567.
