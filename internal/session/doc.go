@@ -11,6 +11,8 @@
 // Read op.go for what can be asked, then store.go and write.go for the rules.
 // replies.go makes writes exactly-once, alias.go keeps secondary keys unique
 // across groups, and feed.go retains expired sessions for their consumers.
+// Underneath, table.go and arena.go keep the records where the collector need
+// not look, and cut.go shares them with snapshots in progress.
 //
 // A Store belongs to one goroutine. A View may be read on any other.
 package session

@@ -2,21 +2,18 @@ package session
 
 import (
 	"fmt"
-	"os"
 	"runtime"
 	"slices"
 	"syscall"
 )
 
-var variant = os.Getenv("MUSTER_SLABS") // heap, mapped or huge: for comparison
-
 const (
 	// heapSlabs come from Go's heap, which is cheaper for the thousands of tiny
 	// stores of a simulation, and lets the race detector see into them.
 	heapSlabs = 8
-	// regionBytes are mapped at a time: a whole number of huge pages.
+	// regionBytes are mapped at a time. Pages cost nothing until they are used.
 	regionBytes = 8 << 20
-	// warmSlabs spare ones keep their pages.
+	// warmSlabs is how many spare slabs keep their pages. The rest are cold.
 	warmSlabs = 16
 )
 
@@ -39,7 +36,7 @@ func (s *source) take() (slab []byte) {
 	case len(s.warm) > 0:
 		slab, s.warm = s.warm[len(s.warm)-1], s.warm[:len(s.warm)-1]
 		return slab
-	case s.fromHeap < heapSlabs || variant == "heap":
+	case s.fromHeap < heapSlabs:
 		s.fromHeap++
 		return make([]byte, slabBytes)
 	case len(s.cold) == 0:
@@ -54,9 +51,6 @@ func (s *source) give(slab []byte) {
 		s.warm = append(s.warm, slab)
 		return
 	}
-	if variant == "heap" {
-		return
-	}
 	syscall.Madvise(slab, syscall.MADV_DONTNEED) // if it fails, the pages are merely kept
 	s.cold = append(s.cold, slab)
 }
@@ -65,9 +59,6 @@ func (s *source) mapRegion() {
 	region, err := syscall.Mmap(-1, 0, regionBytes, syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_PRIVATE|syscall.MAP_ANON)
 	if err != nil {
 		panic(fmt.Sprintf("session: out of memory (%v): give the voter more, or lower max_store_mib", err))
-	}
-	if variant == "huge" {
-		syscall.Madvise(region, syscall.MADV_HUGEPAGE) // only advice
 	}
 	if s.lease == nil {
 		s.lease = new(lease)
