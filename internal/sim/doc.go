@@ -9,13 +9,13 @@
 //
 // # Reading order
 //
-//	agenda.go, thread.go          time, and code that blocks in it
-//	process.go, network.go        what the server would be to a voter
-//	drive.go, directory.go        disks, and what operators do to them
-//	clients.go, workload.go       the load; history.go judges what it saw
-//	feed.go, aliases.go           the load on expiry events and secondary keys
-//	referee.go, readiness.go      the checks on every step
-//	debts.go                      the check on every directory that a process starts on
-//	soundness.go, settle.go       the limits of the promises, and liveness
-//	mischief.go, faults.go        the adversary of a random run
+//	agenda.go, thread.go       time, and code that blocks in it
+//	process.go, network.go     what the server would be to a voter
+//	control.go, operator.go    what a script does to processes
+//	drive.go, directory.go     and to disks
+//	clients.go, workload.go    the load; history.go judges what it saw
+//	feed.go, aliases.go        the load on expiry events and secondary keys
+//	referee.go, commits.go     the checks at every step, with readiness.go and debts.go
+//	soundness.go, settle.go    the limit of the promises, and liveness
+//	mischief.go, faults.go     the adversary of a random run
 package sim

@@ -14,7 +14,7 @@ type drive struct {
 	stalledUntil time.Duration
 	// failing is the kind of system call that fails next, if any.
 	failing memfs.Op
-	// Before, if set, is called before each system call, and may pause the process.
+	// before, if set, is called before each system call, and may pause the process.
 	before func(op memfs.Op, path string)
 }
 

@@ -18,51 +18,47 @@ type fault struct {
 	do     func(m *mischief, p *Process)
 }
 
-var faults []fault
+var faults = []fault{
+	{"crash", 5, 0, true, func(m *mischief, p *Process) { m.reboot(p, p.Dir) }},
+	{"resign", 2, 0, true, (*mischief).resign},
+	{"power cut of a host", 3, 0, true, (*mischief).powerCut},
+	{"power cut of all hosts", 1, 0, true, (*mischief).blackOut},
+	{"move to a new address", 2, 0, true, (*mischief).move},
+	{"drain", 2, 0, true, (*mischief).drain},
+	{"pause", 5, 0, false, (*mischief).pause},
+	{"wall clock jumps", 1, 0, false, func(m *mischief, p *Process) { p.clock.wall += m.dice.upTo(2000*time.Hour) - 1000*time.Hour }},
+	{"clients fall idle", 1, 0, false, func(m *mischief, _ *Process) { m.Idle(m.dice.upTo(5 * second)) }},
 
-func init() { // a fault can lead to another, so the list refers to itself
-	faults = []fault{
-		{"crash", 5, 0, true, func(m *mischief, p *Process) { m.reboot(p, p.Dir) }},
-		{"resign", 2, 0, true, (*mischief).resign},
-		{"power cut of a host", 3, 0, true, (*mischief).powerCut},
-		{"power cut of all hosts", 1, 0, true, (*mischief).blackOut},
-		{"move to a new address", 2, 0, true, (*mischief).move},
-		{"drain", 2, 0, true, (*mischief).drain},
-		{"pause", 5, 0, false, (*mischief).pause},
-		{"wall clock jumps", 1, 0, false, func(m *mischief, p *Process) { p.clock.wall += m.dice.upTo(2000*time.Hour) - 1000*time.Hour }},
-		{"clients fall idle", 1, 0, false, func(m *mischief, _ *Process) { m.Idle(m.dice.upTo(5 * second)) }},
+	{"partition", 3, 0, false, func(m *mischief, _ *Process) { m.partition(1) }},
+	{"one-way partition", 2, 0, false, func(m *mischief, _ *Process) { m.partition(0.5) }},
+	{"backups, then three slots alone", 2, 0, false, (*mischief).island},
+	{"Raft traffic stops", 1, 0, false, func(m *mischief, _ *Process) { m.blackoutUntil = m.now + m.dice.upTo(5*second) }},
+	{"connections reset", 1, 0, false, func(m *mischief, p *Process) { m.hangUp(p) }},
 
-		{"partition", 3, 0, false, func(m *mischief, _ *Process) { m.partition(1) }},
-		{"one-way partition", 2, 0, false, func(m *mischief, _ *Process) { m.partition(0.5) }},
-		{"backups, then three slots alone", 2, 0, false, (*mischief).island},
-		{"Raft traffic stops", 1, 0, false, func(m *mischief, _ *Process) { m.blackoutUntil = m.now + m.dice.upTo(5*second) }},
-		{"connections reset", 1, 0, false, func(m *mischief, p *Process) { m.hangUp(p) }},
+	{"disk stalls", 2, 0, false, func(m *mischief, p *Process) { p.StallDisk(m.dice.span(100*ms, 3*second)) }},
+	{"disk fills", 1, 0, true, (*mischief).fillDisk},
+	{"system call fails", 2, 0, true, func(m *mischief, p *Process) {
+		p.FailNext(pick(m.dice, memfs.Sync, memfs.Sync, memfs.Write, memfs.Rename, memfs.Create, memfs.Read, memfs.Remove))
+	}},
+	{"backup", 3, 0, false, (*mischief).backUp},
+	{"recover, needed or not", 1, 0, false, (*mischief).recover},
 
-		{"disk stalls", 2, 0, false, func(m *mischief, p *Process) { p.StallDisk(m.dice.span(100*ms, 3*second)) }},
-		{"disk fills", 1, 0, true, (*mischief).fillDisk},
-		{"system call fails", 2, 0, true, func(m *mischief, p *Process) {
-			p.FailNext(pick(m.dice, memfs.Sync, memfs.Sync, memfs.Write, memfs.Rename, memfs.Create, memfs.Read, memfs.Remove))
-		}},
-		{"backup", 3, 0, false, (*mischief).backUp},
-		{"recover, needed or not", 1, 0, false, (*mischief).recover},
-
-		{"copy started", 3, 1, false, func(m *mischief, p *Process) { m.twin(p, p.Dir.Copy()) }},
-		{"old copy started", 1, 1, false, func(m *mischief, p *Process) { m.twin(p, m.oldCopy(p)) }},
-		{"hard-linked copy started", 2, 1, false, func(m *mischief, p *Process) { m.twin(p, p.Dir.Link()) }},
-		{"second process in a directory", 3, 1, false, func(m *mischief, p *Process) { m.twin(p, p.Dir) }},
-		{"paused, and its copy started", 3, 1, false, func(m *mischief, p *Process) {
-			m.twin(p, pick(m.dice, p.Dir.Copy(), p.Dir))
-			m.pause(p)
-		}},
-		{"healthy voter replaced", 2, 1, false, (*mischief).replace},
-		{"restarted on a backup", 2, 1, true, func(m *mischief, p *Process) { m.reboot(p, m.oldCopy(p)) }},
-		{"restarted on an empty disk", 2, 1, true, func(m *mischief, p *Process) { m.reboot(p, m.NewDirectory()) }},
-		{"directory deleted", 1, 1, true, func(_ *mischief, p *Process) { p.Dir.Delete() }},
-		{"directory swapped for a backup", 1, 1, true, func(m *mischief, p *Process) { p.Dir.Restore(m.oldCopy(p)) }},
-		{"directory overwritten by a backup", 1, 1, true, func(m *mischief, p *Process) { p.Dir.Overwrite(m.oldCopy(p)) }},
-		{"directories of two slots swapped", 1, 2, true, (*mischief).swap},
-		{"bit rot or truncation", 2, 1, true, (*mischief).damage},
-	}
+	{"copy started", 3, 1, false, func(m *mischief, p *Process) { m.twin(p, p.Dir.Copy()) }},
+	{"old copy started", 1, 1, false, func(m *mischief, p *Process) { m.twin(p, m.oldCopy(p)) }},
+	{"hard-linked copy started", 2, 1, false, func(m *mischief, p *Process) { m.twin(p, p.Dir.Link()) }},
+	{"second process in a directory", 3, 1, false, func(m *mischief, p *Process) { m.twin(p, p.Dir) }},
+	{"paused, and its copy started", 3, 1, false, func(m *mischief, p *Process) {
+		m.twin(p, pick(m.dice, p.Dir.Copy(), p.Dir))
+		m.pause(p)
+	}},
+	{"healthy voter replaced", 2, 1, false, (*mischief).replace},
+	{"restarted on a backup", 2, 1, true, func(m *mischief, p *Process) { m.reboot(p, m.oldCopy(p)) }},
+	{"restarted on an empty disk", 2, 1, true, func(m *mischief, p *Process) { m.reboot(p, m.NewDirectory()) }},
+	{"directory deleted", 1, 1, true, func(_ *mischief, p *Process) { p.Dir.Delete() }},
+	{"directory swapped for a backup", 1, 1, true, func(m *mischief, p *Process) { p.Dir.Restore(m.oldCopy(p)) }},
+	{"directory overwritten by a backup", 1, 1, true, func(m *mischief, p *Process) { p.Dir.Overwrite(m.oldCopy(p)) }},
+	{"directories of two slots swapped", 1, 2, true, (*mischief).swap},
+	{"bit rot or truncation", 2, 1, true, (*mischief).damage},
 }
 
 func (m *mischief) reboot(p *Process, dir *Directory) {

@@ -267,13 +267,19 @@ func TestAnEmptyDiskStaysEmptyUntilItIsSeated(t *testing.T) {
 func TestTwoProcessesInOneDirectoryNeverDeleteEachOthersFiles(t *testing.T) {
 	scenario(t, func(w *World) {
 		_, first, _, _, _ := serving(w)
+		freezeBeforePruning := func(p *Process) {
+			w.Await("it is about to be seated", func() bool { return w.Roster().Seats[p.Slot].Retired })
+			p.PauseBefore(func(op memfs.Op, _ string) bool { return op == memfs.List || op == memfs.Open })
+			w.Await("it has frozen between its seat and its pruning", func() bool { return p.Paused() && p.Seated() })
+		}
 		restart(&first)
-		w.AwaitNext("handoff: seat")
-		first.PauseBefore(func(op memfs.Op, path string) bool { return op == memfs.Sync && strings.Contains(path, "note") })
-		w.Await("it has frozen between its seat and its pruning", first.Paused)
+		freezeBeforePruning(first)
 		later := first.Twin(first.Dir)
-		seated(w, later)
+		freezeBeforePruning(later)
+		w.Isolate(first)
 		first.Resume()
+		w.Run(100 * ms)
+		later.Resume()
 		w.Throughout(5*second, "the later one keeps its files, and so its seat", later.Seated)
 	})
 }

@@ -137,6 +137,7 @@ func TestRestoringAllFiveRollsBackButReusesNoFence(t *testing.T) {
 		for _, p := range w.Processes() {
 			backups = append(backups, p.Dir.Copy())
 		}
+		w.Run(10 * second)
 		lost := w.Do(create(w, "session"))
 		w.Excuse()
 		for slot, p := range w.Processes() {

@@ -86,7 +86,19 @@ var mutants = []mutant{
 	{"no memory saved from a lost directory", "TestVotersSaveTheirMemoryWhenAllFiveDirectoriesAreLost", []edit{
 		{"voter/journal.go", "v.claimant.salvage = n.salvage()", "_ = n"},
 	}},
+	{"pruning what is there now", "TestTwoProcessesInOneDirectoryNeverDeleteEachOthersFiles", []edit{
+		{"storage/prune.go", "for _, name := range o.earlier {", "o.earlier, _ = o.root.List()\nfor _, name := range o.earlier {\nif name == o.name { continue }"},
+	}},
+	{"no latch when eras have forked", "TestWhenForkedErasMeetBothLatchUntilRecover", []edit{
+		after("voter/gate.go", "func (v *Voter) latchFork(f *Fork) {", "v.becomeClaimant(); return"),
+	}},
+	{"versions not raised by a founding", "TestRestoringAllFiveRollsBackButReusesNoFence", []edit{
+		{"voter/rollcall.go", "wall.UnixMicro()", "0*wall.UnixMicro()"},
+	}},
 
+	{"no check that a synced file is in place", "TestAVoterAcknowledgesNothingThatWentToADeletedFile", []edit{
+		after("storage/check.go", "func (o *Own) locate(f ownFile, size int64) (Info, error) {", "return f.info, nil"),
+	}},
 	{"an acknowledgement before the sync", "TestRandom", []edit{
 		{"voter/journal.go", "j.next.acks = append(j.next.acks, response)", "n.written(&write{acks: []*pb.Message{response}})"},
 	}},
