@@ -44,7 +44,7 @@ func (p popularity) draw() int {
 //
 // Reads and updates follow popularity, and never wait for each other. Handovers, deletes and
 // expiries fall on all sessions alike. Were they to follow popularity too, the hottest keys would
-// always have a new fence in flight, and most of their writes would be cheap failures.
+// often have a new fence in flight, and five times as many writes would be cheap failures.
 type mix struct {
 	load    *Load
 	ledger  *ledger.Ledger

@@ -1,0 +1,37 @@
+# Overload: the queue was in the sockets
+
+The aim: at five times the peak, keep 90% of the peak's goodput, refuse the rest promptly, and hold again within 10 s.
+
+The voter already shed load by its backlog (`Voter.Pressure`). The first run of `measure overload` showed that this does
+almost nothing when the voter's own loop is the bottleneck. The loop reads 256 KiB from a connection in a turn and stops
+at 8,192 commands in flight, so its backlog stays modest, and the real queue forms in the kernel and in the client.
+
+| offered 5 times the rate, 8 s or less | refused, of the failures | refusals took (p50) | afterwards |
+|---|--:|--:|---|
+| backlog only (035c06b; 1,000,000 a second, busy machine) | 4%; the rest timed out | 5.1 s | nothing answered in time for the next 5 s |
+| shedding by connection (4badaf7; 805,000 a second, quiet machine) | all | 29 ms | held again after 1 s |
+
+In the second, goodput was 302,000 a second, against a peak of 161,000 that holds. The two machines differ, but the
+first row's failure is not a matter of speed: `muster bench` showed answers arriving at the full rate, all too late.
+
+## Options
+1. **Read every socket dry and let the backlog decide.** Simple, but any pipeline longer than the backlog is then refused at
+   once, and `redis-cli --pipe` repeats nothing. Not built.
+2. **Refuse on other threads.** Replies must keep each connection's order, so it needs a hand-off for every burst, at all
+   loads. Not built: it would tax the case that decides the fleet's cost.
+3. **Notice a standing queue** (chosen; `resp/shed.go`). As in CoDel, a queue is bad only if it never empties. A connection
+   whose every read has been full for 250 ms is flooded. Then it is read dry in each turn, keeps 2,048 commands in flight,
+   and gets `TRYAGAIN` for the other session commands and for all creates. Plain commands are only ever slowed.
+
+A bulk loader and an overloaded open-loop client look the same from the socket. The split by command is a judgement:
+session commands have IDs and clients that repeat them.
+
+## What cost time
+The first version refused through the ordinary error path. In a profile of a flooded leader, that path was 9% of the
+samples and `memmove` 20%. The refusal is now a short constant, and the loop moves a connection's unparsed tail in front of
+the next read instead of copying the read behind it. The generator's 16,384 requests in flight on a connection also
+capped the flood at about a million a second, since refusals wait their turn behind admitted commands.
+
+## Left open
+Refusals are prompt only after the first 250 ms. A flood spread so thinly that no connection fills a read is left to the
+backlog, as before.
