@@ -22,3 +22,4 @@ Each has a regression test.
 - **Could delete acknowledged data.** A promiser that installed its founding late made a new subdirectory, believed itself seated, and pruned what it had listed: with two processes in one directory, the files of the successor that had since been seated in its place. The slot became unsound with no copy or restore involved. A founding now goes into the subdirectory made for the promise. Found by reading, after 27,000 clean seeds; `sim.TestALateFoundingDeletesNothingOfASuccessors`.
 - A leader waiting for its next paced round left the rest of a full read in the socket, which capped one connection at a few reads a round. Found in review; `TestALoopDoesNotDozeOnInputThatItLeftUnread`.
 - Under overload the queue stood in socket buffers, unseen by the backlog limit, so answers came seconds late and few were refused. Found by `measure overload`; `TestAFloodIsShedOnlyWhileItLasts`.
+- `muster bench` overstated the voters' CPU when one was frozen or stalled. Found by `measure follower`; `TestOnlyAFallInCPUTimeIsARestart`.
