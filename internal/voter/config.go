@@ -62,7 +62,7 @@ type Timing struct {
 	// Settle is how long a voter must be healthy before leadership returns to it.
 	Settle time.Duration
 
-	// Pace is the least time between a busy leader's rounds. Zero starts each at once.
+	// Pace is the time between a busy leader's rounds, unless they are large. Zero starts each at once.
 	Pace time.Duration
 	// Lag is how long two of the four followers may be kept waiting for an entry.
 	Lag time.Duration

@@ -4,13 +4,16 @@ import "time"
 
 // A pacer spaces a leader's rounds. A round costs much the same whether it
 // carries one request or fifty, so a few milliseconds of waiting save most of
-// a group's wake-ups, packets and syncs.
+// a group's wake-ups, packets and syncs. Once rounds are large that cost hardly
+// counts, so they come sooner, which keeps every stage busy and each one short.
 //
 // Waiting gathers nothing from clients that each wait for one answer before
 // they ask again; it only slows them. They give themselves away by never
 // sending while a round is in flight, and are then served at once for a while.
 type pacer struct {
 	beganAt time.Duration // the last round
+	// gap is the least time from that round to the next.
+	gap time.Duration
 	// lonely counts the rounds since a request last arrived during one.
 	lonely int
 	// offUntil is when to try pacing again.
@@ -21,24 +24,23 @@ const (
 	lonelyRounds = 12
 	// pacingOff is how many paces long a rest from pacing is.
 	pacingOff = 250
+	// fullRound is the number of operations that is worth a round of its own.
+	fullRound = 256
 )
 
 // overlap notes that a request has arrived while a round was in flight.
 func (p *pacer) overlap() { p.lonely = 0 }
 
-func (p *pacer) began(now, pace time.Duration) {
-	p.beganAt = now
+func (p *pacer) began(now, pace time.Duration, operations int) {
+	// At the rate at which this round filled, the next is full after toFill.
+	toFill := min(now-p.beganAt, time.Second) * fullRound / time.Duration(max(operations, 1))
+	p.beganAt, p.gap = now, min(pace, toFill)
 	if now < p.offUntil {
-		p.lonely = 0
+		p.lonely, p.gap = 0, 0
 	} else if p.lonely++; p.lonely > lonelyRounds {
-		p.offUntil = now + pacingOff*pace
+		p.offUntil, p.gap = now+pacingOff*pace, 0
 	}
 }
 
 // next returns the earliest time for the next round.
-func (p *pacer) next(pace time.Duration) time.Duration {
-	if p.beganAt < p.offUntil {
-		return p.beganAt
-	}
-	return p.beganAt + pace
-}
+func (p *pacer) next() time.Duration { return p.beganAt + p.gap }

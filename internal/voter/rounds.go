@@ -37,12 +37,12 @@ func (n *node) beginRounds() {
 	if len(n.waiting.requests) > 0 {
 		l.busyAt = n.now
 	}
-	if n.due(l.pacer.next(n.timing.Pace)) {
+	if n.due(l.pacer.next()) {
 		for n.mayBeginRound() && (len(n.waiting.requests) > 0 || len(n.rounds) == 0 && n.due(n.nextStamp())) {
 			n.beginRound()
 		}
 	}
-	n.out.Paced = !n.due(l.pacer.next(n.timing.Pace))
+	n.out.Paced = !n.due(l.pacer.next())
 }
 
 func (n *node) mayBeginRound() bool {
@@ -79,7 +79,7 @@ func (n *node) beginRound() {
 	isEntry := len(entry) > entryHeaderSize || n.now >= n.nextStamp() || expires && n.now-l.stampedAt > staleLogTime
 	n.rounds = append(n.rounds, r)
 	n.observe(Event{Kind: RoundBegan, Who: n.me, Term: l.term, Operations: operations})
-	l.pacer.began(n.now, n.timing.Pace)
+	l.pacer.began(n.now, n.timing.Pace, operations)
 	if !isEntry {
 		n.raft.ReadIndex(binary.LittleEndian.AppendUint64(nil, r.number))
 		return
