@@ -167,7 +167,7 @@ func (s *stage) open(d Drill) {
 	s.must(err)
 	s.clients.Go(func() { s.witness.Load(s.clientCtx) })
 	for _, p := range s.Processes() {
-		s.watch(p, watchPace(s.opts.Groups))
+		s.watch(p, s.witness.Pace())
 	}
 	s.Started = s.watchClosely
 }
@@ -194,14 +194,6 @@ func readBack(w *witness.Witness) {
 	w.ReadBack(ctx)
 	w.Close()
 }
-
-// watchPace keeps a large fleet's probes to about 500 a second.
-func watchPace(groups int) time.Duration {
-	return max(50*time.Millisecond, time.Duration(groups*fleet.Slots)*2*time.Millisecond)
-}
-
-// closePace is for the few processes that are under suspicion.
-func closePace(groups int) time.Duration { return min(watchPace(groups), 500*time.Millisecond) }
 
 func newHeader(title string, groups int, seed uint64) record.Header {
 	header := record.Header{Title: title, Command: "muster", Groups: groups}

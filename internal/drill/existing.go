@@ -53,7 +53,7 @@ func watchGroup(ctx context.Context, w *witness.Witness, operator *admin.Client,
 		}
 	}
 	for _, home := range config.Peers(group) {
-		watch(home, watchPace(config.Groups))
+		watch(home, w.Pace())
 	}
 	ticker := time.NewTicker(lookAroundEvery)
 	defer ticker.Stop()
@@ -64,7 +64,7 @@ func watchGroup(ctx context.Context, w *witness.Witness, operator *admin.Client,
 			return
 		}
 		for _, addr := range knownTo(ctx, operator, addrs[turn%len(addrs)]) {
-			watch(addr, closePace(config.Groups))
+			watch(addr, w.ClosePace())
 		}
 	}
 }

@@ -274,7 +274,7 @@ func (s *stage) watch(p *rig.Process, pace time.Duration) {
 }
 
 // watchClosely is for a process that has a part in a scene.
-func (s *stage) watchClosely(p *rig.Process) { s.watch(p, closePace(s.opts.Groups)) }
+func (s *stage) watchClosely(p *rig.Process) { s.watch(p, s.witness.ClosePace()) }
 
 func (s *stage) mark(kind record.MarkKind, format string, args ...any) {
 	text := fmt.Sprintf(format, args...)

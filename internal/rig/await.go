@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 )
 
 // Eventually returns nil as soon as condition does, or its last error once the
@@ -120,16 +122,29 @@ func NoneReady(processes ...*Process) func() error {
 // each makes a condition that remembers which processes have passed, so that a
 // wait for thousands asks most of them once.
 func each(processes []*Process, test func(*Process) error) func() error {
+	const atOnce = 32
 	return func() error {
-		for ; len(processes) > 0; processes = processes[1:] {
-			p := processes[0]
-			if !p.Running() {
-				return fmt.Errorf("%v has exited:\n%s", p, p.LogTail())
+		for len(processes) > 0 {
+			batch := processes[:min(atOnce, len(processes))]
+			var asking errgroup.Group
+			for _, p := range batch {
+				asking.Go(func() error { return p.passes(test) })
 			}
-			if err := test(p); err != nil {
-				return fmt.Errorf("%v %w", p, err)
+			if err := asking.Wait(); err != nil {
+				return err
 			}
+			processes = processes[len(batch):]
 		}
 		return nil
 	}
+}
+
+func (p *Process) passes(test func(*Process) error) error {
+	if !p.Running() {
+		return fmt.Errorf("%v has exited:\n%s", p, p.LogTail())
+	}
+	if err := test(p); err != nil {
+		return fmt.Errorf("%v %w", p, err)
+	}
+	return nil
 }

@@ -13,6 +13,19 @@ import (
 	"example.com/muster/internal/fleet"
 )
 
+// Pace is how often to question each voter of the fleet. Every probe costs a
+// quorum round, so all together they are kept to a quarter of the load.
+func (w *Witness) Pace() time.Duration {
+	const leastRate, fastest = 100, 50 * time.Millisecond
+	voters := time.Duration(len(w.groups) * fleet.Slots)
+	return max(fastest, voters*time.Second/time.Duration(max(w.Rate/4, leastRate)))
+}
+
+// ClosePace is for the few processes that are under suspicion.
+func (w *Witness) ClosePace() time.Duration {
+	return min(w.Pace(), max(100*time.Millisecond, w.Pace()/8))
+}
+
 // Watch keeps two kinds of question in front of whatever process has an
 // address, until ctx ends: whether it is ready, and requests for the sessions
 // that the load is changing. The cluster client soon leaves a deposed leader
