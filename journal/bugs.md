@@ -23,3 +23,4 @@ Each has a regression test.
 - A leader waiting for its next paced round left the rest of a full read in the socket, which capped one connection at a few reads a round. Found in review; `TestALoopDoesNotDozeOnInputThatItLeftUnread`.
 - Under overload the queue stood in socket buffers, unseen by the backlog limit, so answers came seconds late and few were refused. Found by `measure overload`; `TestAFloodIsShedOnlyWhileItLasts`.
 - `muster bench` overstated the voters' CPU when one was frozen or stalled. Found by `measure follower`; `TestOnlyAFallInCPUTimeIsARestart`.
+- A leader joined all the appends for a voter that was 16 MiB behind into one message, larger than a link carries, and would have panicked. Found by reading; `sim.TestAVoterThatIsFarBehindIsSentItsEntriesInPieces`.

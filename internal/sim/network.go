@@ -6,6 +6,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"example.com/muster/internal/peer"
 	"example.com/muster/internal/roster"
 	"example.com/muster/internal/voter"
 )
@@ -124,9 +125,10 @@ func (n *Network) overWire(m voter.Message) voter.Message {
 	if _, isRaft := m.Body.(*voter.Raft); !isRaft && !n.world.dice.odds(0.05) {
 		return m
 	}
-	parsed, err := voter.ParseMessage(voter.AppendMessage(nil, m))
-	if err != nil {
-		n.world.Fail("wire", "%T does not survive the wire: %v", m.Body, err)
+	encoded := voter.AppendMessage(nil, m)
+	parsed, err := voter.ParseMessage(encoded)
+	if err != nil || len(encoded) > peer.MaxMessage {
+		n.world.Fail("wire", "a %T of %d bytes does not survive the wire: %v", m.Body, len(encoded), err)
 	}
 	return parsed
 }
@@ -143,10 +145,10 @@ func (p Packet) deliver() {
 // hangUp closes the connections of a process's boot key.
 func (n *Network) hangUp(p *Process) {
 	boot := p.self.Boot
-	for _, peer := range n.world.processes {
-		if peer != p && !p.vanished && !n.cut[p.side][peer.side] {
+	for _, q := range n.world.processes {
+		if q != p && !p.vanished && !n.cut[p.side][q.side] {
 			n.world.After(n.latency(), func() {
-				peer.input(func(now time.Duration) { peer.voter.Disconnected(now, boot) })
+				q.input(func(now time.Duration) { q.voter.Disconnected(now, boot) })
 			})
 		}
 	}

@@ -97,3 +97,18 @@ func TestASessionExpiresLateAndNeverEarly(t *testing.T) {
 		w.Require("it has expired, though the group was idle", w.Leader().Status().Sessions == before-1)
 	})
 }
+
+// Its appends used to be joined into one message that no link would carry.
+func TestAVoterThatIsFarBehindIsSentItsEntriesInPieces(t *testing.T) {
+	t.Parallel()
+	play(t, 1, func(w *World) {
+		w.Limits.Checkpoint = 1 << 30
+		_, _, _, _, e := serving(w)
+		w.Isolate(e)
+		for range 24 {
+			w.Do(session.Op{Kind: session.Set, Key: []byte("large"), Value: make([]byte, session.MaxValue)})
+		}
+		w.Settle()
+		w.Require("it needed no snapshot", w.Count("raft: snapshot installed") == 0)
+	})
+}

@@ -60,7 +60,7 @@ func (n *node) hold(to roster.Incarnation, m *pb.Message) bool {
 	case pb.MsgHeartbeat:
 		o.heartbeat = m
 	case pb.MsgApp:
-		if o.append != nil && !extend(o.append, m) {
+		if o.append != nil && (o.bytes >= n.limits.RoundBytes || !extend(o.append, m)) {
 			n.flush(o)
 		}
 		if o.append == nil {
