@@ -40,6 +40,9 @@ func Random(w *World) {
 	w.referee.promises = map[uint64]int{}
 	w.Form()
 	w.StartLoad(pick(w.dice, 100*ms, 300*ms, second))
+	if w.dice.odds(0.01) {
+		w.addBallast()
+	}
 	w.Run(w.dice.upTo(300 * ms))
 	w.mischief = m
 	m.every(m.gap, func() { m.strike(nil) })

@@ -11,6 +11,14 @@ import (
 
 func keyName(key int) []byte { return []byte{'k', byte('0' + key)} }
 
+// addBallast gives snapshots more chunks than a transfer sends at once. It makes a run many times dearer.
+func (w *World) addBallast() {
+	for range 6 {
+		w.Do(session.Op{Kind: session.Set, Key: w.newID(), Value: make([]byte, 256<<10)})
+	}
+	w.tally["run: seeds with large snapshots"]++
+}
+
 // own is a network function: it writes one session after another, repeating each
 // write under its ID. A write that was refused for certain leaves the history,
 // so if it takes effect all the same, nothing explains what is read.
