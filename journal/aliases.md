@@ -49,7 +49,7 @@ The session's group could tell the alias's group when a session lets go. That ne
 acknowledgements, and still a check for writers that crashed. Since only memory waits on the sweeper, each leader simply
 walks its reservations as an ordinary client, at 500 commands a second. It keeps no connections, since 400 leaders
 would hold 160,000, and it does nothing at all in a group without reservations. The cost: a group with 90,000 aliases
-takes about three minutes to find an orphan, and pays those 500 reads a second all the time.
+takes three minutes to find an orphan, or over ten among 400 groups, and pays for those reads all the time.
 
 ## Take-over has no index
 

@@ -54,7 +54,7 @@ read and `GOGC=100`; three runs each of
 
 **The guess was wrong about why slabs would win.** Scanning a million pointers was only 2 to 3% of the time. Slabs in the heap
 remove that and little else. What matters is that the collector lets the heap double, and only leaving the heap avoids
-it. The longest entries are the machine's scheduler, and tell the variants no way apart. Cutting a snapshot of a million
+it. The longest entries are the machine's scheduler, and do not tell the variants apart. Cutting a snapshot of a million
 sessions took under 0.2 ms in all of them.
 
 In real voters, which lower `GOGC` by themselves, the gap is smaller (`go run ./tools/measure load`, single runs):
@@ -68,7 +68,7 @@ In real voters, which lower `GOGC` by themselves, the gap is smaller (`go run ./
 | | mapped slabs | 1,257 | 1.14 | 24 |
 | | huge slabs | 1,264 and 1,259 | 1.20 and 1.04 | 512 and 16 |
 
-In all three a leader reached 91 to 107 MiB at some point of the first run. Sampling later runs showed such peaks only in
+In all three a voter reached 91 to 107 MiB at some point of the first run. Sampling later runs showed such peaks only in
 the seconds after all 22,500 sessions are created in one burst.
 
 **Mapped slabs were kept.** Huge pages save about a tenth of the store's time, but the first touch of each one stops the
