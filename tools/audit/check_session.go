@@ -1,0 +1,216 @@
+package main
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+	"time"
+)
+
+// The checker needs no search. Every write is resent until its outcome is known, and a success
+// has a version, so a session's writes can only have happened in one order. That gives the states
+// that it went through, and for each a window in which it began. A read names its state, and
+// narrows the windows on either side. A window that closes is a breach of linearizability.
+//
+// A null or a failed condition names no state. It must fit one that could have been current at
+// the time, but narrows nothing: the checker can miss a contradiction between two of them, and
+// never accuses falsely.
+
+// A state is what a session was between two changes.
+type state struct {
+	began   span // at some instant of which it began
+	cause   *op  // the write that made it; nil for the start, and for an expiry
+	present bool
+	stamp
+	value, owner int32
+	ttl          int32
+	deadline     time.Duration // the soonest that it may expire
+}
+
+// verdict returns what a command must get in this state.
+func (s *state) verdict(o *op) outcome {
+	switch {
+	case o.verb == create && s.present:
+		return exists
+	case o.verb == create:
+		return done
+	case !s.present:
+		return absent
+	case o.verb != get && o.quoted.fence != s.fence:
+		return fenced
+	case o.quoted.version != 0 && o.quoted.version != s.version:
+		return conflict
+	}
+	return done
+}
+
+// after returns the state that a successful write leaves.
+func (s state) after(o *op) state {
+	if o.verb == create {
+		s = state{}
+	}
+	s.began, s.cause, s.present, s.stamp = o.span, o, o.verb != remove, o.got
+	if o.value != 0 {
+		s.value = o.value
+	}
+	if o.verb == create || o.verb == handover {
+		s.owner = o.owner
+	}
+	if o.ttl != 0 {
+		s.ttl, s.deadline = o.ttl, o.from+time.Duration(o.ttl)*time.Millisecond
+	}
+	return s
+}
+
+// A timeline is the states of one session.
+type timeline struct {
+	*ledger
+	states    []state
+	byVersion map[int64]int
+}
+
+func checkSession(l *ledger, ops []op, events []event, drained bool) {
+	var writes, reads, others []*op
+	for i := range ops {
+		o := &ops[i]
+		if o.reworded {
+			l.judge(certain, o.outcome != rejectedID, "%v was turned away, yet its ID had been used", o)
+		}
+		if !l.judge(answered, o.outcome != undecided && (o.outcome != rejectedID || o.reworded), "%v has no outcome", o) || o.outcome == rejectedID {
+			return // nothing can be said of this session's states
+		}
+		switch {
+		case o.outcome != done:
+			others = append(others, o)
+		case o.verb == get:
+			reads = append(reads, o)
+		default:
+			writes = append(writes, o)
+		}
+	}
+	t := &timeline{ledger: l, states: []state{{}}, byVersion: map[int64]int{}}
+	t.replay(writes)
+	for _, o := range reads {
+		t.placeRead(o)
+	}
+	t.closeWindows()
+	for _, o := range others {
+		t.fit(o)
+	}
+	t.checkPipelines(slices.Concat(writes, reads))
+	t.checkEvents(events, drained)
+}
+
+// replay runs the successful writes in the order of their versions.
+func (t *timeline) replay(writes []*op) {
+	slices.SortFunc(writes, func(a, b *op) int { return cmp.Compare(a.got.version, b.got.version) })
+	var highest stamp
+	latest := &op{} // of the writes so far, the last to be sent
+	for _, o := range writes {
+		if o.verb == create {
+			t.mayExpire()
+		}
+		s := t.states[len(t.states)-1]
+		t.judge(saved, s.verdict(o) == done, "%v succeeded, which it cannot have after %v", o, s.cause)
+		grown := o.got.fence == o.quoted.fence
+		if o.verb == create || o.verb == handover {
+			grown = o.got.fence > highest.fence
+		}
+		t.judge(growth, grown && o.got.version > highest.version && o.to >= latest.from, "%v came after %v and %v", o, s.cause, latest)
+		if highest = (stamp{o.got.version, max(highest.fence, o.got.fence)}); o.from > latest.from {
+			latest = o
+		}
+		t.byVersion[o.got.version] = len(t.states)
+		t.states = append(t.states, s.after(o))
+	}
+	t.mayExpire()
+	t.states = append(t.states, state{began: span{forever, forever}})
+}
+
+// mayExpire adds an expiry, at a time unknown, if the last state has a TTL.
+func (t *timeline) mayExpire() {
+	if s := t.states[len(t.states)-1]; s.present && s.ttl > 0 {
+		t.states = append(t.states, state{began: span{0, forever}, deadline: s.deadline})
+	}
+}
+
+func blame(o *op) rule {
+	if o.readBack {
+		return saved
+	}
+	return linear
+}
+
+func (t *timeline) placeRead(o *op) {
+	at := t.byVersion[o.got.version]
+	s, next := &t.states[at], &t.states[at+1]
+	ttlFits := s.ttl == 0 && o.ttl == -1 || s.ttl > 0 && 0 <= o.ttl && o.ttl <= s.ttl
+	right := s.present && s.stamp == o.got && s.value == o.value && s.owner == o.owner && ttlFits
+	if t.judge(blame(o), right && (next.cause == nil || o.from <= next.cause.to), "%v is not what %v left, or came after %v", o, s.cause, next.cause) {
+		s.began.to, next.began.from = min(s.began.to, o.to), max(next.began.from, o.from)
+	}
+}
+
+// closeWindows makes each state begin no sooner than the one before, and no later than the next.
+func (t *timeline) closeWindows() {
+	for i := 1; i < len(t.states); i++ {
+		s := &t.states[i]
+		s.began.from = max(s.began.from, t.states[i-1].began.from)
+		t.judge(linear, s.began.from <= s.began.to, "%v must have taken effect after %v, but was seen by %v", s.cause, s.began.from, s.began.to)
+	}
+	for i := len(t.states) - 2; i > 0; i-- {
+		s := &t.states[i]
+		if s.began.to = min(s.began.to, t.states[i+1].began.to); s.cause == nil {
+			t.judge(notEarly, s.deadline <= s.began.to, "%v was due at %v, but gone by %v", t.states[i-1].cause, s.deadline, s.began.to)
+		}
+	}
+}
+
+// fit finds a state in which a null or a failed condition was the right answer.
+func (t *timeline) fit(o *op) {
+	first := sort.Search(len(t.states)-1, func(i int) bool { return t.states[i+1].began.to >= o.from })
+	fits, early := false, false
+	for i := first; !fits && t.states[i].began.from <= o.to; i++ {
+		if s := &t.states[i]; s.verdict(o) == o.outcome {
+			fits = s.cause != nil || s.deadline <= o.to
+			early = !fits
+		}
+	}
+	if early {
+		t.judge(notEarly, false, "%v came before the deadline of %v", o, t.states[first].cause)
+	} else {
+		t.judge(blame(o), fits, "%v fits no state since %v", o, t.states[first].cause)
+	}
+}
+
+// checkPipelines requires one connection's commands to meet the versions in order. It leaves out
+// writes that an earlier connection may have carried.
+func (t *timeline) checkPipelines(ops []*op) {
+	ops = slices.DeleteFunc(ops, func(o *op) bool { return o.doubted })
+	slices.SortFunc(ops, func(a, b *op) int {
+		return cmp.Or(cmp.Compare(a.place.conn, b.place.conn), cmp.Compare(a.place.command, b.place.command))
+	})
+	for i := 1; i < len(ops); i++ {
+		if a, b := ops[i-1], ops[i]; a.place.conn == b.place.conn && b.sent < a.to {
+			t.judge(inOrder, a.got.version < b.got.version || a.got.version == b.got.version && b.verb == get, "%v overtook %v", b, a)
+		}
+	}
+}
+
+// checkEvents requires an event for every expiry, and an expiry for every event.
+func (t *timeline) checkEvents(events []event, drained bool) {
+	told := map[int64]bool{}
+	for _, e := range events {
+		at := t.byVersion[e.version]
+		s, next := t.states[at], t.states[at+1]
+		if t.judge(reported, s.present && s.ttl > 0 && next.cause == nil && s.value == e.value, "event %v is no expiry of %v", e, s.cause) {
+			t.judge(notEarly, s.deadline <= e.at, "%v was due at %v, but reported at %v", s.cause, s.deadline, e.at)
+		}
+		told[e.version] = true
+	}
+	for i := 1; drained && i < len(t.states)-1; i++ {
+		if before := t.states[i-1]; t.states[i].cause == nil {
+			t.judge(reported, told[before.version], "no event followed %v", before.cause)
+		}
+	}
+}

@@ -1,0 +1,337 @@
+package main
+
+import (
+	"os"
+	"regexp"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+)
+
+// A fault begins with five ready voters, and leaves a process running in each slot.
+type fault struct {
+	name    string
+	mayNeed need
+	run     func(g *group, voters []*process)
+}
+
+// A need is the most that a group may require to get over a fault.
+type need int
+
+const (
+	nothing  need = iota
+	rollCall      // and so the operator, where roll calls are manual
+	operator
+)
+
+var withinLimits = []fault{
+	{"kill one or two", nothing, func(g *group, v []*process) { g.restart(g.few(v)) }},
+	{"kill three to five", rollCall, killMajority},
+	{"kill at random, mid-handoff and mid-roll-call", rollCall, killAtRandom},
+	{"kill five, start four", rollCall, startFour},
+	{"kill five, restore two from slow copies", operator, restoreTwo(slowly)},
+	{"kill five, restore two from hard links", operator, restoreTwo(linked)},
+	{"kill five, wipe one", rollCall, wipe(slots, 1)},
+	{"kill five, wipe two", operator, wipe(slots, 2)},
+	{"kill two, wipe both", nothing, wipe(2, 2)},
+	{"kill two, corrupt both", nothing, corruptTwo},
+	{"kill two, swap their disks", operator, swapStopped},
+	{"pause one or two", nothing, pause},
+	{"pause all in turns, during a handoff", nothing, stutter},
+	{"cut off one or two", nothing, cutOff},
+	{"cut one way", nothing, cutOneWay},
+	{"clone two live voters: slow copies", nothing, cloneLive(slowly)},
+	{"clone two live voters: hard links", nothing, cloneLive(linked)},
+	{"clone two live voters: same directory", nothing, cloneLive(shared)},
+	{"clone a paused voter: hard links", nothing, supersede(frozen, linked)},
+	{"clone a cut-off voter: slow copy", nothing, supersede(dropped, slowly)},
+	{"clone a paused voter: same directory", nothing, shareWithPaused},
+	{"clone three paused voters", rollCall, cloneThree(frozen)},
+	{"clone three cut-off voters", rollCall, cloneThree(dropped)},
+	{"restore a superseded backup", operator, restoreSuperseded},
+	{"delete live disks", nothing, deleteLive},
+	{"overwrite live disks in place", nothing, overwriteLive},
+	{"swap live disks", nothing, func(g *group, v []*process) { g.swap(v[0], v[1]); time.Sleep(time.Second) }},
+}
+
+// With manual roll calls the promises cover any number of copies.
+var withinManualLimits = []fault{
+	{"clone three behind a rejecting firewall", rollCall, cloneThree(rejected)},
+	{"start five backups, then the real disks", rollCall, tryFiveBackups},
+}
+
+var beyondLimits = []fault{
+	{"five backups restored", operator, func(g *group, v []*process) { g.rollBack(v, quickly) }},
+	{"three clones behind a rejecting firewall", operator, fork},
+	{"five disks wiped and recovered", operator, wipe(slots, slots)},
+	{"five live disks taken away", operator, takeAllDisks},
+}
+
+// lastRestart comes before the reading back, so that what is read has come from the disks.
+var lastRestart = fault{"the last restart", rollCall, func(g *group, v []*process) { g.restart(v) }}
+
+func matching(faults []fault, pattern string) []fault {
+	re := regexp.MustCompile(pattern)
+	return slices.DeleteFunc(slices.Clone(faults), func(f fault) bool { return !re.MatchString(f.name) })
+}
+
+// A copier returns a disk on which a clone can start.
+type copier func(from, to string) string
+
+func quickly(from, to string) string { copyOver(from, to, 0); return to }
+func slowly(from, to string) string  { copyOver(from, to, 25*time.Millisecond); return to }
+func linked(from, to string) string  { hardLink(from, to); return to }
+func shared(from, _ string) string   { return from }
+
+// A silencer keeps voters from being heard by the rest of their group.
+type silencer func(g *group, ps []*process) (undo func())
+
+func dropped(g *group, ps []*process) func()  { return g.isolate("dropped", hostsOf(ps)) }
+func rejected(g *group, ps []*process) func() { return g.isolate("rejected", hostsOf(ps)) }
+func frozen(g *group, ps []*process) func() {
+	g.signal(syscall.SIGSTOP, ps...)
+	return func() { g.signal(syscall.SIGCONT, ps...) }
+}
+
+func (g *group) few(v []*process) []*process { return v[:1+g.dice.IntN(2)] }
+
+func (g *group) restart(ps []*process) {
+	g.kill(ps...)
+	g.wait(0, time.Second)
+	g.revive(ps...)
+}
+
+func (g *group) backUp(ps []*process, how copier) []string {
+	var all sync.WaitGroup
+	disks := make([]string, len(ps))
+	for i, p := range ps {
+		to := g.newDisk()
+		all.Go(func() { disks[i] = how(p.disk, to) })
+	}
+	all.Wait()
+	return disks
+}
+
+func (g *group) clone(ps []*process, disks []string) (clones []*process) {
+	for i, p := range ps {
+		clones = append(clones, g.start(p.slot, g.away[p.slot], disks[i]))
+	}
+	return clones
+}
+
+// rollBack kills all five, and restarts some of them on copies a few seconds old.
+func (g *group) rollBack(ps []*process, how copier) {
+	all, disks := g.running, g.backUp(ps, how)
+	g.wait(time.Second, 5*time.Second)
+	g.kill(all...)
+	g.revive(without(all, ps)...)
+	for i, p := range ps {
+		g.start(p.slot, p.host, disks[i])
+	}
+}
+
+func (g *group) swap(a, b *process) {
+	aside := g.newDisk()
+	must(os.Rename(a.disk, aside))
+	if os.Rename(b.disk, a.disk) == nil { // unless a live voter has made its directory again
+		_ = os.Rename(aside, b.disk)
+	}
+}
+
+// expectLatch requires that the whole group says recovery-required, and serves nothing.
+func (g *group) expectLatch(start func()) {
+	lift := g.forbid(latches, g.hosts()...)
+	start()
+	g.expect(latches, "recovery-required", g.running...)
+	lift()
+}
+
+func killMajority(g *group, v []*process) {
+	dead := v[:3+g.dice.IntN(3)]
+	if g.kill(dead...); g.Manual {
+		g.expectLatch(func() { g.revive(dead...) })
+	} else {
+		g.revive(dead...)
+	}
+}
+
+func killAtRandom(g *group, _ []*process) {
+	for range 15 {
+		p := g.running[g.dice.IntN(slots)]
+		g.kill(p)
+		g.revive(p)
+		g.wait(0, 700*time.Millisecond)
+	}
+}
+
+// startFour also restarts one of the four, which must not clear the latch.
+func startFour(g *group, v []*process) {
+	g.kill(v...)
+	g.expectLatch(func() { g.revive(v[1:]...) })
+	g.expectLatch(func() { g.restart(g.running[:1]) })
+	g.revive(v[0])
+}
+
+func restoreTwo(how copier) func(*group, []*process) {
+	return func(g *group, v []*process) { g.rollBack(v[:2], how) }
+}
+
+func wipe(killed, wiped int) func(*group, []*process) {
+	return func(g *group, v []*process) {
+		g.kill(v[:killed]...)
+		for _, p := range v[:wiped] {
+			must(os.RemoveAll(p.disk))
+		}
+		if killed == slots && wiped == 2 {
+			g.expectLatch(func() { g.revive(v...) })
+		} else {
+			g.revive(v[:killed]...)
+		}
+	}
+}
+
+func corruptTwo(g *group, v []*process) {
+	g.kill(v[:2]...)
+	rot(v[0].disk, ".open", g.dice.Int64N(100_000))
+	rot(v[1].disk, []string{".snapshot", ".closed"}[g.dice.IntN(2)], g.dice.Int64N(100_000))
+	g.revive(v[:2]...)
+}
+
+func swapStopped(g *group, v []*process) {
+	g.kill(v[:2]...)
+	// An earlier swap of live disks may have left each the other's files, but never its current seal.
+	g.swap(v[0], v[1])
+	lift := g.forbid(noCopy, hostsOf(v[:2])...)
+	g.revive(v[:2]...)
+	g.expect(noCopy, "refused", v[:2]...)
+	lift()
+}
+
+func pause(g *group, v []*process) {
+	defer frozen(g, g.few(v))()
+	g.wait(300*time.Millisecond, 4*time.Second)
+}
+
+// stutter's pauses are about as long as the election timeout.
+func stutter(g *group, v []*process) {
+	g.restart(v[:1])
+	for range 12 {
+		thaw := frozen(g, g.few(g.victims()))
+		g.wait(0, 900*time.Millisecond)
+		thaw()
+	}
+}
+
+func cutOff(g *group, v []*process) {
+	side := g.few(v)
+	defer dropped(g, side)()
+	defer g.forbid(majority, hostsOf(side)...)()
+	g.wait(2*time.Second, 5*time.Second)
+}
+
+func cutOneWay(g *group, v []*process) {
+	from, to := hostsOf(v[:2]), hostsOf(v[2:])
+	if g.dice.IntN(2) == 0 {
+		from, to = to, from
+	}
+	defer block("dropped", from, to)()
+	g.wait(2*time.Second, 5*time.Second)
+}
+
+// cloneLive bans neither clone nor original, since a clone may win if its original stalls.
+// The record shows whether both were ever the voter.
+func cloneLive(how copier) func(*group, []*process) {
+	return func(g *group, v []*process) {
+		g.clone(v[:2], g.backUp(v[:2], how))
+		for range 4 {
+			g.wait(0, time.Second)
+			thaw := frozen(g, v[:1])
+			g.wait(0, 700*time.Millisecond)
+			thaw()
+		}
+	}
+}
+
+// supersede lets a clone take a silent voter's slot. From then on the original is the copy.
+func supersede(silence silencer, how copier) func(*group, []*process) {
+	return func(g *group, v []*process) {
+		disks := g.backUp(v[:1], how)
+		undo := silence(g, v[:1])
+		clone := g.clone(v[:1], disks)[0]
+		seated := g.await(func() bool { return clone.host.probe().ready })
+		g.judge(rejoins, seated, "%s", g.describe(seated))
+		defer g.forbid(noCopy, v[0].host)()
+		g.wait(0, 2*time.Second)
+		undo()
+		g.expect(noCopy, "refused", v[0])
+	}
+}
+
+// shareWithPaused wakes the original at any step of the handoff, or after the clone has
+// deleted its files.
+func shareWithPaused(g *group, v []*process) {
+	thaw := frozen(g, v[:1])
+	g.clone(v[:1], g.backUp(v[:1], shared))
+	g.wait(500*time.Millisecond, 2500*time.Millisecond)
+	thaw()
+	g.wait(time.Second, 3*time.Second)
+}
+
+// cloneThree gives five slots a process each while three originals may still be a quorum.
+func cloneThree(silence silencer) func(*group, []*process) {
+	return func(g *group, v []*process) {
+		disks := g.backUp(v[:3], quickly)
+		defer silence(g, v[:3])()
+		time.Sleep(100 * time.Millisecond) // a signal stops a process soon, not at once
+		defer g.forbid(latches, without(g.hosts(), hostsOf(v[:3]))...)()
+		g.expect(latches, "recovery-required", g.clone(v[:3], disks)...)
+	}
+}
+
+func restoreSuperseded(g *group, v []*process) {
+	p, backup := v[0], g.backUp(v[:1], quickly)[0]
+	g.restart(v[:1])
+	g.settle(false)
+	g.kill(without(g.running, v)...)
+	defer g.forbid(noCopy, p.host)()
+	g.expect(noCopy, "refused", g.start(p.slot, p.host, backup))
+	time.Sleep(3 * time.Second) // long enough for an empty disk to be given the slot
+}
+
+func deleteLive(g *group, v []*process) {
+	for _, p := range g.few(v) {
+		_ = os.RemoveAll(p.disk) // its voter may be making it again
+	}
+	time.Sleep(time.Second)
+}
+
+func overwriteLive(g *group, v []*process) {
+	disks := g.backUp(v[:2], quickly)
+	g.wait(0, 2*time.Second)
+	for i, disk := range disks {
+		copyOver(disk, v[i].disk, 0)
+	}
+	time.Sleep(time.Second)
+}
+
+func tryFiveBackups(g *group, v []*process) {
+	g.rollBack(v, quickly)
+	g.expectLatch(func() {})
+	g.kill(g.running...)
+	g.revive(v...)
+}
+
+func fork(g *group, v []*process) {
+	disks := g.backUp(v[:3], quickly)
+	defer rejected(g, v[:3])()
+	g.clone(v[:3], disks)
+	time.Sleep(6 * time.Second)
+}
+
+func takeAllDisks(g *group, v []*process) {
+	for _, p := range v {
+		must(os.Rename(p.disk, g.newDisk()))
+	}
+	time.Sleep(time.Second)
+}

@@ -1,0 +1,247 @@
+package main
+
+import (
+	"fmt"
+	"log"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"syscall"
+	"time"
+)
+
+// patience is how long a group may take to come back, or to latch, once a fault is in place.
+const patience = time.Minute
+
+// A group has two hosts for each slot. Between faults, one voter runs on each home host and
+// nothing else runs. Only the goroutine that inflicts faults may use dice, running and disks.
+type group struct {
+	*fleet
+	number     int
+	home, away [slots]*host
+	dice       *rand.Rand
+	running    []*process
+	disks      int
+	fault      string
+	known      [keysPerGroup]belief
+}
+
+type process struct {
+	slot   int
+	host   *host
+	disk   string
+	cmd    *exec.Cmd
+	doomed atomic.Bool
+	exited chan struct{}
+}
+
+func (g *group) hosts() []*host { return slices.Concat(g.home[:], g.away[:]) }
+
+// openLog opens the one file that has a group's faults and all its voters' output.
+func (g *group) openLog() *os.File {
+	f, err := os.OpenFile(filepath.Join(g.Dir, fmt.Sprintf("group-%d.log", g.number)), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	must(err)
+	return f
+}
+
+func (g *group) note(format string, args ...any) {
+	f := g.openLog()
+	defer f.Close()
+	fmt.Fprintf(f, "AUDIT %.3fs %s\n", now().Seconds(), fmt.Sprintf(format, args...))
+}
+
+func (g *group) newDisk() string {
+	g.disks++
+	return filepath.Join(g.Dir, "disks", fmt.Sprint(g.number, "-", g.disks))
+}
+
+func (g *group) wait(least, most time.Duration) {
+	time.Sleep(least + time.Duration(g.dice.Int64N(int64(most-least))))
+}
+
+func (g *group) start(slot int, h *host, disk string) *process {
+	g.note("start slot %d on %s with disk %s", slot, h, filepath.Base(disk))
+	p := &process{slot: slot, host: h, disk: disk, exited: make(chan struct{})}
+	p.cmd = exec.Command(g.Muster, "serve", "--dir", g.Dir, "--group", fmt.Sprint(g.number), "--slot", fmt.Sprint(slot),
+		"--data", disk, "--host", h.ip(), "--bind", h.ip())
+	out := g.openLog()
+	defer out.Close()
+	p.cmd.Stderr = out
+	h.inside(func() { must(p.cmd.Start()) })
+	go func() {
+		err := p.cmd.Wait()
+		g.judge(noCrash, p.doomed.Load(), "the voter on %s ended at %v: %v", h, now(), err)
+		close(p.exited)
+	}()
+	g.running = append(g.running, p)
+	return p
+}
+
+// revive starts dead processes again, on the same hosts and disks.
+func (g *group) revive(dead ...*process) {
+	for _, p := range dead {
+		g.start(p.slot, p.host, p.disk)
+	}
+}
+
+func (g *group) signal(s syscall.Signal, ps ...*process) {
+	for _, p := range ps {
+		_ = p.cmd.Process.Signal(s) // if it has crashed, start has said so
+	}
+	g.note("%v: %v", s, hostsOf(ps))
+}
+
+func (g *group) end(s syscall.Signal, ps ...*process) {
+	for _, p := range ps {
+		p.doomed.Store(true)
+	}
+	g.signal(s, ps...)
+	for _, p := range ps {
+		<-p.exited
+	}
+	g.running = without(g.running, ps)
+}
+
+func (g *group) kill(ps ...*process) { g.end(syscall.SIGKILL, ps...) }
+
+// victims returns the running voters in a random order, but mostly with the leader first.
+func (g *group) victims() []*process {
+	ps := slices.Clone(g.running)
+	g.dice.Shuffle(len(ps), func(i, j int) { ps[i], ps[j] = ps[j], ps[i] })
+	if g.dice.IntN(4) > 0 {
+		at := max(0, slices.IndexFunc(ps, func(p *process) bool { return p.host.status().Role == "leader" }))
+		ps[0], ps[at] = ps[at], ps[0]
+	}
+	return ps
+}
+
+// inflict runs a fault, and then sees the group back to five voters at home.
+func (g *group) inflict(f fault) bool {
+	if g.abandoned.Err() != nil {
+		return false
+	}
+	if g.fault = f.name; f.name != lastRestart.name {
+		log.Printf("group %d: %s", g.number, f.name)
+		g.add(g.Faults, f.name, 1)
+	}
+	g.note("FAULT %s", f.name)
+	f.run(g, g.victims())
+	ok := g.settle(f.mayNeed == operator || f.mayNeed == rollCall && g.Manual)
+	for _, p := range g.running {
+		if ok && p.host != g.home[p.slot] {
+			g.end(syscall.SIGTERM, p)
+			g.start(p.slot, g.home[p.slot], p.disk)
+			ok = g.settle(false)
+		}
+	}
+	if !ok {
+		g.abandon()
+	}
+	disks, _ := filepath.Glob(filepath.Join(g.Dir, "disks", fmt.Sprint(g.number, "-*")))
+	for _, disk := range disks {
+		if !slices.ContainsFunc(g.running, func(p *process) bool { return p.disk == disk }) {
+			_ = os.RemoveAll(disk) // or else it goes with the rest
+		}
+	}
+	return ok
+}
+
+// settle waits until each slot has one process, and that one is ready. It stops whichever of
+// two has lost the slot. If aided, it also does what refused and latched voters ask for.
+func (g *group) settle(aided bool) bool {
+	settled := g.await(func() bool {
+		var ready []*process
+		for _, p := range g.running {
+			if p.host.probe().ready {
+				ready = slices.DeleteFunc(ready, func(other *process) bool { return other.slot == p.slot })
+				ready = append(ready, p)
+			}
+		}
+		if len(ready) < slots && aided {
+			g.aid(ready)
+		} else if len(ready) == slots && len(g.running) > slots {
+			g.kill(without(g.running, ready)...)
+			return false
+		}
+		return len(ready) == slots
+	})
+	return g.judge(map[bool]rule{false: rejoins, true: mends}[aided], settled, "%s", g.describe(settled))
+}
+
+func (g *group) aid(ready []*process) {
+	for _, p := range g.running {
+		switch state := p.host.status().State; {
+		case (state == "recovery-required" || state == "unformed") && len(ready) == 0:
+			if plan := g.operator("recover"); len(plan) > 2 && plan[len(plan)-2] == "--confirm" {
+				g.add(g.Counts, "operator: recover", 1)
+				g.operator("recover", "--confirm", plan[len(plan)-1])
+			}
+			return
+		case state == "refused" && len(ready) > 0 && !slices.ContainsFunc(ready, func(r *process) bool { return r.slot == p.slot }):
+			g.add(g.Counts, "operator: replace", 1)
+			g.operator("replace", "--slot", fmt.Sprint(p.slot), "--with", p.host.addr())
+			return
+		}
+	}
+}
+
+func (g *group) await(done func() bool) bool {
+	for end := now() + patience; !done(); time.Sleep(50 * time.Millisecond) {
+		if now() > end {
+			return false
+		}
+	}
+	return true
+}
+
+// expect requires one of the processes to reach a state, and lets the clients try them for a while more.
+func (g *group) expect(r rule, state string, ps ...*process) {
+	reached := g.await(func() bool {
+		return slices.ContainsFunc(ps, func(p *process) bool { return p.host.status().State == state })
+	})
+	g.judge(r, reached, "nobody became %s: %s", state, g.describe(reached))
+	g.wait(time.Second, 2*time.Second)
+}
+
+// describe says what each process thinks, unless all is well.
+func (g *group) describe(well bool) string {
+	text := fmt.Sprintf("group %d at %v, after %q", g.number, now(), g.fault)
+	for _, p := range g.running {
+		if !well {
+			text += fmt.Sprintf("\n  slot %d on %s: %v", p.slot, p.host, p.host.status())
+		}
+	}
+	return text
+}
+
+// forbid records that, until lift is called, these hosts must answer no request and never be ready.
+func (g *group) forbid(r rule, hosts ...*host) (lift func()) {
+	from, fault := now(), g.fault
+	return func() {
+		for _, h := range hosts {
+			keep(g.history, &g.bans, ban{rule: r, fault: fault, host: h.number, span: span{from, now()}})
+		}
+	}
+}
+
+// isolate parts some hosts from the rest of the group, by one of the firewall's sets.
+func (g *group) isolate(set string, side []*host) (heal func()) {
+	g.note("%s: %v", set, side)
+	rest := without(g.hosts(), side)
+	out, in := block(set, side, rest), block(set, rest, side)
+	return func() { out(); in(); g.note("healed") }
+}
+
+func hostsOf(ps []*process) (hosts []*host) {
+	for _, p := range ps {
+		hosts = append(hosts, p.host)
+	}
+	return hosts
+}
+
+func without[T comparable](all, some []T) []T {
+	return slices.DeleteFunc(slices.Clone(all), func(x T) bool { return slices.Contains(some, x) })
+}

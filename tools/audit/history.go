@@ -1,0 +1,134 @@
+package main
+
+import (
+	"fmt"
+	"math"
+	"sync"
+	"time"
+)
+
+const forever = time.Duration(math.MaxInt64)
+
+// A span runs from just before something was sent to just after its answer came.
+type span struct{ from, to time.Duration }
+
+func (s span) within(other span) bool   { return other.from <= s.from && s.to <= other.to }
+func (s span) overlaps(other span) bool { return s.from <= other.to && other.from <= s.to }
+func (s span) String() string           { return fmt.Sprintf("%.6f-%.6fs", s.from.Seconds(), s.to.Seconds()) }
+
+type place struct{ conn, command uint32 }
+
+type verb uint8
+
+const (
+	get verb = iota
+	create
+	update
+	handover
+	touch
+	remove
+)
+
+var verbs = []string{"GET", "CREATE", "UPDATE", "HANDOVER", "TOUCH", "DELETE"}
+
+type outcome uint8
+
+const (
+	undecided outcome = iota
+	done
+	absent // a null, or NOTFOUND
+	exists
+	fenced
+	conflict
+	rejectedID // ERR
+)
+
+var outcomes = []string{"undecided", "done", "NOTFOUND", "EXISTS", "FENCED", "CONFLICT", "ERR"}
+
+// An op is one session command, with all its attempts. Its span begins with the first attempt
+// that was not turned away.
+type op struct {
+	span
+	sent  time.Duration // the last attempt
+	place place
+	// quoted are the fence and IFVERSION sent, and got those returned.
+	quoted, got stamp
+	// value and owner are serial numbers. A write sets them, and a read finds them.
+	value, owner int32
+	id           int32
+	ttl          int32 // in milliseconds; 0 for none
+	key          uint16
+	host         uint8
+	verb         verb
+	outcome      outcome
+	// doubted is set by an UNKNOWN. reworded is set when the op was turned away, and then sent
+	// with its old ID and a new value: had the first been applied, the second would get ERR.
+	doubted, reworded bool
+	readBack          bool
+}
+
+type stamp struct{ version, fence int64 }
+
+func (o *op) String() string {
+	return fmt.Sprintf("[%v %s %s quoting %v, value %d, ttl %d, by host %d: %s %v]",
+		o.span, verbs[o.verb], keyName(o.key), o.quoted, o.value, o.ttl, o.host, outcomes[o.outcome], o.got)
+}
+
+// A repeat is a finished write sent again, as it was or with another value.
+type repeat struct{ first, again op }
+
+// An event is an expiry that a consumer was told of.
+type event struct {
+	version int64
+	value   int32
+	at      time.Duration
+}
+
+// A probe is one answer from /readyz.
+type probe struct {
+	span
+	group, slot, host int
+	ready             bool
+	era, generation   uint64
+	boot              string
+}
+
+// A ban is a time in which a host may neither serve nor be ready.
+type ban struct {
+	span
+	rule  rule
+	fault string
+	host  int
+}
+
+// A tenure is a session's time with an alias: it may have carried it, and it surely did.
+type tenure struct {
+	alias, key     string
+	maybe, certain span
+}
+
+// A lookup found key by an alias, or "" for nothing.
+type lookup struct {
+	span
+	alias, key string
+}
+
+// A history is all that the clients saw.
+type history struct {
+	lock    sync.Mutex
+	ops     [groups * keysPerGroup][]op
+	events  [groups * keysPerGroup][]event
+	repeats []repeat
+	probes  []probe
+	bans    []ban
+	tenures []tenure
+	lookups []lookup
+	// drained says of each group that its consumer read to the end, and missed nothing.
+	drained [groups]bool
+}
+
+func keep[T any](h *history, list *[]T, item T) {
+	h.lock.Lock()
+	defer h.lock.Unlock()
+	*list = append(*list, item)
+}

@@ -1,0 +1,249 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	crand "crypto/rand"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	keysPerGroup = 2000
+	hotKeys      = 16 // these get a fifth of the load
+	lanes        = 8  // connections to a group, all using the same keys
+	pipeline     = 144
+	longestTTL   = 1500 * time.Millisecond
+)
+
+// A belief is the last that any client heard of a session. It only steers the load.
+type belief struct{ version, fence atomic.Int64 }
+
+var serials atomic.Int32
+
+func keyName(key uint16) string { return hashTags[key/keysPerGroup] + strconv.Itoa(int(key)) }
+
+var filler = func() (text string) {
+	for len(text) < 8<<10 {
+		text += crand.Text()
+	}
+	return text
+}()
+
+// valueOf returns the value with this serial number. At 1.3 KB on average, the load fills
+// enough log for a checkpoint every few seconds.
+func valueOf(serial int32) string {
+	mixed := uint32(serial) * 2654435761
+	return strconv.Itoa(int(serial)) + ":" + filler[mixed%4096:][:mixed>>12%2600]
+}
+
+// serialOf returns -1 unless every byte of the value is right.
+func serialOf(value string) int32 {
+	number, _, _ := strings.Cut(value, ":")
+	if serial, _ := strconv.Atoi(number); valueOf(int32(serial)) == value {
+		return int32(serial)
+	}
+	return -1
+}
+
+func (o *op) words() []string {
+	text := func(n int64) string { return strconv.FormatInt(n, 10) }
+	words := []string{"SESSION." + verbs[o.verb], keyName(o.key)}
+	switch fence, owner := text(o.quoted.fence), text(int64(o.owner)); o.verb {
+	case get:
+		return words
+	case create:
+		words = append(words, owner, valueOf(o.value))
+	case update:
+		words = append(words, fence, valueOf(o.value))
+	case handover:
+		words = append(words, fence, owner, "VALUE", valueOf(o.value))
+	case touch:
+		return append(words, fence, text(int64(o.ttl)), "ID", text(int64(o.id)))
+	case remove:
+		words = append(words, fence)
+	}
+	if o.ttl > 0 {
+		words = append(words, "TTL", text(int64(o.ttl)))
+	}
+	if o.quoted.version > 0 {
+		words = append(words, "IFVERSION", text(o.quoted.version))
+	}
+	return append(words, "ID", text(int64(o.id)))
+}
+
+// absorb takes in an attempt, and reports whether the op is finished.
+func (g *group) absorb(o *op, a attempt) bool {
+	if !o.doubted {
+		o.from = a.from
+	}
+	if !a.final() {
+		o.doubted = o.doubted || o.verb != get && !a.turnedAway()
+		return false
+	}
+	o.sent, o.to, o.place, o.host = a.from, a.to, a.place, uint8(a.host)
+	switch word := a.word(); {
+	case word != "":
+		o.outcome = outcome(max(0, slices.Index(outcomes, word)))
+	case a.value == nil:
+		o.outcome = absent
+	case o.verb == get:
+		owner, _ := strconv.Atoi(a.at(2).text())
+		o.outcome, o.got = done, stamp{a.at(1).number(), a.at(3).number()}
+		o.value, o.owner, o.ttl = serialOf(a.at(0).text()), int32(owner), int32(a.at(4).number())
+	default:
+		o.outcome, o.got = done, stamp{a.at(0).number(), a.at(1).number()}
+	}
+	if o.outcome == undecided {
+		g.judge(answered, false, "%v got %v", o, a.value)
+	}
+	return true
+}
+
+func (g *group) record(o op) {
+	keep(g.history, &g.ops[o.key], o)
+	switch b := &g.known[o.key%keysPerGroup]; {
+	case o.outcome == absent, o.outcome == done && o.verb == remove:
+		b.fence.Store(0)
+	case o.outcome == done:
+		b.version.Store(o.got.version)
+		b.fence.Store(o.got.fence)
+	}
+}
+
+// invent returns an op on a key. Every fourth key's sessions expire.
+func (g *group) invent(dice *rand.Rand, key int) op {
+	o := op{key: uint16(g.number*keysPerGroup + key), id: serials.Add(1)}
+	fence, mortal := g.known[key].fence.Load(), key%4 == 3
+	switch n := dice.IntN(100); {
+	case n < 35:
+		return o
+	case n < 38 || fence == 0:
+		o.verb = create
+	case n < 42:
+		o.verb = handover
+	case n < 44:
+		o.verb = remove
+	case n < 50 && mortal:
+		o.verb = touch
+	default:
+		o.verb = update
+	}
+	if o.verb != touch && o.verb != remove {
+		o.value, o.owner = o.id, o.id
+	}
+	if o.verb != create {
+		o.quoted.fence = fence
+	}
+	if o.verb != create && o.verb != touch && dice.IntN(4) == 0 {
+		o.quoted.version = g.known[key].version.Load()
+	}
+	if mortal && (o.verb == create || o.verb == touch) {
+		o.ttl = 1 + dice.Int32N(int32(longestTTL.Milliseconds()))
+	}
+	return o
+}
+
+// load starts every client that changes anything.
+func (g *group) load(ctx context.Context, clients *sync.WaitGroup) {
+	for lane := range lanes {
+		clients.Go(func() { g.runLane(ctx, rand.New(rand.NewPCG(g.Seed, uint64(100*(g.number+1)+lane)))) })
+	}
+	for range aliasClients {
+		clients.Go(func() { g.contendForAliases(ctx) })
+	}
+	clients.Go(func() { g.increment(ctx) })
+	clients.Go(func() { g.consume(ctx) })
+	clients.Go(func() {
+		for l := g.newLink(); ctx.Err() == nil; {
+			l.list(100 * time.Millisecond)
+		}
+	})
+}
+
+// runLane sends pipelines with runs of commands on one key, and resends each write until its
+// outcome is known. One finished write in a hundred goes again up to a minute later.
+func (g *group) runLane(ctx context.Context, dice *rand.Rand) {
+	l, pace := g.newLink(), time.NewTicker(time.Second*lanes*pipeline/time.Duration(g.Rate))
+	var batch []op
+	var later []repeat
+	for key := 0; g.abandoned.Err() == nil && (ctx.Err() == nil || len(batch) > 0); {
+		for ctx.Err() == nil && len(batch) < pipeline {
+			if dice.IntN(2) == 0 {
+				key = dice.IntN([]int{hotKeys, keysPerGroup}[min(1, dice.IntN(5))])
+			}
+			batch = append(batch, g.invent(dice, key))
+		}
+		var commands [][]string
+		for i := range batch {
+			commands = append(commands, batch[i].words())
+		}
+		unfinished := batch[:0]
+		for i, a := range l.exchange(commands...) {
+			if o := batch[i]; g.absorb(&o, a) {
+				if g.record(o); o.verb != get && dice.IntN(100) == 0 {
+					later = append(later, repeat{first: o, again: op{sent: now() + time.Duration(dice.Int64N(int64(time.Minute)))}})
+				}
+			} else if o.verb != get {
+				if !o.doubted && o.value != 0 && a.value != neverSent {
+					o.value, o.reworded = serials.Add(1), true
+				}
+				unfinished = append(unfinished, o)
+			}
+		}
+		if batch = unfinished; len(batch) == 0 {
+			later = l.resend(later)
+			<-pace.C
+		}
+	}
+	for _, o := range batch {
+		g.record(o)
+	}
+}
+
+// resend makes the repeats that are due, and returns the rest.
+func (l *link) resend(later []repeat) []repeat {
+	slices.SortFunc(later, func(a, b repeat) int { return cmp.Compare(a.again.sent, b.again.sent) })
+	var commands [][]string
+	for i := 0; i < len(later) && later[i].again.sent < now(); i++ {
+		r := &later[i]
+		if r.again, r.again.got = r.first, (stamp{}); r.first.value != 0 && r.first.id%3 == 0 {
+			r.again.value = serials.Add(1)
+		}
+		commands = append(commands, r.again.words())
+	}
+	if len(commands) == 0 {
+		return later
+	}
+	unfinished := later[len(commands):]
+	for i, a := range l.exchange(commands...) {
+		if r := later[i]; l.absorb(&r.again, a) {
+			keep(l.history, &l.repeats, r)
+		} else {
+			unfinished = append(unfinished, r)
+		}
+	}
+	return unfinished
+}
+
+// readBack reads every session and event, once all that can expire has.
+func (g *group) readBack() {
+	time.Sleep(longestTTL + time.Second)
+	l := g.newLink()
+	for key := 0; key < keysPerGroup && g.abandoned.Err() == nil; {
+		o := op{key: uint16(g.number*keysPerGroup + key), readBack: true}
+		if g.absorb(&o, l.exchange(o.words())[0]) {
+			g.record(o)
+			key++
+		}
+	}
+	l.list(0)
+	for l.readEvents() {
+	}
+	g.drained[g.number] = g.abandoned.Err() == nil
+}

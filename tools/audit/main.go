@@ -1,0 +1,134 @@
+// Audit attacks a muster binary from outside, and checks what its clients saw against each
+// promise in the documents. It imports nothing of Muster's: its Redis client, process control
+// and checker are its own, so that a mistake in the drills cannot hide the same one here.
+//
+//	go run ./tools/audit [-seed N] [-duration 3m] [-muster BINARY]
+//
+// It needs ip (iproute2), nft (nftables) and user namespaces, but not root. The voters' data,
+// up to 10 GB, goes under $TMPDIR. docs/audit.md says what it does and what it has found.
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"flag"
+	"fmt"
+	"log"
+	"os"
+	"os/exec"
+	"os/signal"
+	"path/filepath"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// planVariable hands a plan to the copy of this program that carries it out.
+const planVariable = "MUSTER_AUDIT_PLAN"
+
+// A plan describes one fleet's life.
+type plan struct {
+	Name, Dir, Muster string
+	Seed              uint64
+	Duration          time.Duration
+	Rate              int
+	Manual            bool
+	Only              string
+	// Beyond marks a fleet that suffers one fault outside the stated limits.
+	Beyond bool
+}
+
+func main() {
+	log.SetFlags(log.Ltime)
+	if text := os.Getenv(planVariable); text != "" {
+		var p plan
+		must(json.Unmarshal([]byte(text), &p))
+		must(json.NewEncoder(os.Stdout).Encode(newFleet(p).audit()))
+		return
+	}
+	var p plan
+	flag.Uint64Var(&p.Seed, "seed", 1, "chooses the faults and the load, though not their timing")
+	flag.DurationVar(&p.Duration, "duration", 3*time.Minute, "how long to go on beginning faults")
+	flag.IntVar(&p.Rate, "rate", 15000, "operations a second for each of the four groups")
+	flag.StringVar(&p.Muster, "muster", "", "the binary to audit (default: build ./cmd/muster)")
+	flag.StringVar(&p.Only, "only", "", "use only the faults whose names match this regular expression")
+	flag.Parse()
+
+	var err error
+	p.Dir, err = os.MkdirTemp("", "muster-audit-")
+	must(err)
+	if p.Muster == "" {
+		p.Muster = filepath.Join(p.Dir, "muster")
+		run("", "go", "build", "-o", p.Muster, "example.com/muster/cmd/muster")
+	}
+	within, beyond, err := auditAll(p)
+	if err != nil {
+		log.Fatalf("the audit could not finish: %v; its logs are in %s", err, p.Dir)
+	}
+	if !summarize(os.Stdout, within, beyond) {
+		log.Fatalf("FAILED with seed %d; the logs are in %s", p.Seed, p.Dir)
+	}
+	fmt.Printf("\nEvery promise held, with seed %d.\n", p.Seed)
+	must(os.RemoveAll(p.Dir))
+}
+
+// auditAll runs a fleet with automatic roll calls and one with manual ones. Beside them it runs
+// a short-lived fleet for each fault beyond the limits.
+func auditAll(base plan) (within, beyond []*ledger, err error) {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	var all errgroup.Group
+	within = make([]*ledger, 2)
+	for i, name := range []string{"auto", "manual"} {
+		p := base
+		p.Name, p.Manual, p.Seed = name, name == "manual", 2*base.Seed+uint64(i)
+		all.Go(func() (err error) {
+			within[i], err = p.isolate(ctx)
+			return err
+		})
+	}
+	all.Go(func() error {
+		for i, f := range matching(beyondLimits, base.Only) {
+			p := base
+			p.Name, p.Beyond, p.Only, p.Rate = fmt.Sprint("beyond-", i), true, f.name, base.Rate/10
+			l, err := p.isolate(ctx)
+			if err != nil {
+				return err
+			}
+			beyond = append(beyond, l)
+		}
+		return nil
+	})
+	err = all.Wait()
+	return within, beyond, err
+}
+
+// isolate carries out the plan in namespaces of its own, where it may make networks, and
+// where every process ends when it does.
+func (p plan) isolate(ctx context.Context) (*ledger, error) {
+	p.Dir = filepath.Join(p.Dir, p.Name)
+	defer os.RemoveAll(filepath.Join(p.Dir, "disks"))
+	text, _ := json.Marshal(p)
+	cmd := exec.CommandContext(ctx, "/proc/self/exe")
+	cmd.Env = append(os.Environ(), planVariable+"="+string(text), "PATH="+os.Getenv("PATH")+":/usr/sbin:/sbin")
+	cmd.Stderr = os.Stderr
+	cmd.SysProcAttr = &syscall.SysProcAttr{
+		Cloneflags:  syscall.CLONE_NEWUSER | syscall.CLONE_NEWNET | syscall.CLONE_NEWPID,
+		UidMappings: []syscall.SysProcIDMap{{HostID: os.Getuid(), Size: 1}},
+		GidMappings: []syscall.SysProcIDMap{{HostID: os.Getgid(), Size: 1}},
+	}
+	out, err := cmd.Output()
+	if err != nil {
+		return nil, fmt.Errorf("fleet %s: %w", p.Name, err)
+	}
+	l := &ledger{}
+	return l, json.Unmarshal(out, l)
+}
+
+// must ends the audit, without a verdict, if its own machinery fails.
+func must(err error) {
+	if err != nil {
+		log.Panic(err)
+	}
+}

@@ -1,0 +1,80 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"path/filepath"
+	"strconv"
+	"sync"
+	"time"
+)
+
+// watch asks every host, whatever runs there, for readiness and for a hot session. A request
+// is thus always waiting for a paused voter that wakes, and for a clone that starts.
+func (g *group) watch(ctx context.Context, watchers *sync.WaitGroup) {
+	every := func(pace time.Duration, do func()) {
+		watchers.Go(func() {
+			for ; ctx.Err() == nil; time.Sleep(pace) {
+				do()
+			}
+		})
+	}
+	for i, h := range g.hosts() {
+		every(40*time.Millisecond, func() {
+			if p := h.probe(); p.to > 0 {
+				p.group, p.slot = g.number, i%slots
+				keep(g.history, &g.probes, p)
+			}
+		})
+		l := &link{group: g, to: h, pinned: true}
+		every(25*time.Millisecond, func() {
+			o := op{key: uint16(g.number*keysPerGroup + rand.N(hotKeys))}
+			if g.absorb(&o, l.exchange(o.words())[0]) {
+				g.record(o)
+			}
+		})
+	}
+	seen := map[string]bool{}
+	every(500*time.Millisecond, func() {
+		for _, ending := range []string{".snapshot", ".spare"} {
+			paths, _ := filepath.Glob(filepath.Join(g.Dir, "disks", strconv.Itoa(g.number)+"-*", "*", "*"+ending))
+			for _, path := range paths {
+				if name := filepath.Base(filepath.Dir(path)) + filepath.Base(path); !seen[name] {
+					seen[name] = true
+					g.add(g.Counts, "files seen: *"+ending, 1)
+				}
+			}
+		}
+	})
+}
+
+var web = &http.Client{Timeout: 1500 * time.Millisecond, Transport: &http.Transport{}}
+
+// probe asks /readyz. Without an answer, the probe's span has no end.
+func (h *host) probe() probe {
+	p := probe{host: h.number, span: span{from: now()}}
+	response, err := web.Get(h.url() + "/readyz")
+	if err != nil {
+		return p
+	}
+	defer response.Body.Close()
+	p.to, p.ready, p.boot = now(), response.StatusCode == http.StatusOK, response.Header.Get("Muster-Boot")
+	p.era, _ = strconv.ParseUint(response.Header.Get("Muster-Era"), 10, 64)
+	p.generation, _ = strconv.ParseUint(response.Header.Get("Muster-Generation"), 10, 64)
+	_, _ = io.Copy(io.Discard, response.Body) // to keep the connection
+	return p
+}
+
+type status struct{ State, Role, Reason string }
+
+// status returns zero if nothing answers.
+func (h *host) status() (s status) {
+	if response, err := web.Get(h.url() + "/v1/status"); err == nil {
+		defer response.Body.Close()
+		_ = json.NewDecoder(response.Body).Decode(&s)
+	}
+	return s
+}

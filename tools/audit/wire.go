@@ -1,0 +1,173 @@
+package main
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"time"
+)
+
+// A refusal is an error reply.
+type refusal string
+
+// These stand for the replies that a client does not get.
+const (
+	neverSent refusal = "TRYAGAIN no connection"
+	lost      refusal = "UNKNOWN the connection was lost"
+)
+
+// A reply is nil, or holds an int64, a string, a refusal or a []reply. Asking for another
+// shape gives a zero, which no check accepts.
+type reply struct{ value any }
+
+func (r reply) number() int64  { n, _ := r.value.(int64); return n }
+func (r reply) text() string   { s, _ := r.value.(string); return s }
+func (r reply) items() []reply { items, _ := r.value.([]reply); return items }
+
+func (r reply) at(i int) reply {
+	if items := r.items(); i < len(items) {
+		return items[i]
+	}
+	return reply{}
+}
+
+// word returns the first word of an error, and "" for any other reply.
+func (r reply) word() string {
+	text, _ := r.value.(refusal)
+	word, _, _ := strings.Cut(string(text), " ")
+	return word
+}
+
+// turnedAway reports whether the reply says "not applied, for certain; ask again".
+func (r reply) turnedAway() bool {
+	return slices.Contains([]string{"MOVED", "TRYAGAIN", "CLUSTERDOWN"}, r.word())
+}
+
+func (r reply) final() bool { return !r.turnedAway() && r.word() != "UNKNOWN" }
+
+func readReply(in *bufio.Reader) (reply, error) {
+	line, err := in.ReadString('\n')
+	if err != nil || len(line) < 3 {
+		return reply{}, io.ErrUnexpectedEOF
+	}
+	kind, rest := line[0], line[1:len(line)-2]
+	n, _ := strconv.ParseInt(rest, 10, 64)
+	switch {
+	case kind == '-':
+		return reply{refusal(rest)}, nil
+	case kind == ':':
+		return reply{n}, nil
+	case kind != '$' && kind != '*':
+		return reply{rest}, nil
+	case n < 0:
+		return reply{}, nil
+	case kind == '$':
+		body := make([]byte, n+2)
+		_, err = io.ReadFull(in, body)
+		return reply{string(body[:n])}, err
+	}
+	items := make([]reply, n)
+	for i := 0; i < len(items) && err == nil; i++ {
+		items[i], err = readReply(in)
+	}
+	return reply{items}, err
+}
+
+// An attempt is one command sent once.
+type attempt struct {
+	reply
+	span
+	host int
+	// place is the connection's number, then the command's on that connection.
+	place place
+}
+
+// A link is one client's connection to a group. It follows the leader, unless it is pinned.
+type link struct {
+	*group
+	to     *host
+	pinned bool
+	conn   net.Conn
+	in     *bufio.Reader
+	next   place
+}
+
+var connections atomic.Uint32
+
+func (g *group) newLink() *link { return &link{group: g, to: g.home[0]} }
+
+// exchange sends commands as one pipeline, in pieces so that it spans several of the leader's
+// rounds. It is sometimes patient enough to outlast a pause.
+func (l *link) exchange(commands ...[]string) []attempt {
+	const piece = 48
+	attempts := make([]attempt, len(commands))
+	if l.conn == nil {
+		if l.conn, _ = net.DialTimeout("tcp", l.to.addr(), time.Second); l.conn == nil {
+			for i := range attempts {
+				attempts[i].value = neverSent
+			}
+			l.follow(reply{neverSent})
+			return attempts
+		}
+		l.in, l.next = bufio.NewReaderSize(l.conn, 64<<10), place{conn: connections.Add(1)}
+	}
+	err := l.conn.SetDeadline(time.Now().Add(time.Second + rand.N(4*time.Second)))
+	var out []byte
+	for i, words := range commands {
+		attempts[i] = attempt{span: span{from: now()}, host: l.to.number, place: l.next}
+		l.next.command++
+		out = fmt.Appendf(out, "*%d\r\n", len(words))
+		for _, word := range words {
+			out = append(append(append(strconv.AppendInt(append(out, '$'), int64(len(word)), 10), "\r\n"...), word...), "\r\n"...)
+		}
+		if last := i == len(commands)-1; err == nil && (last || i%piece == piece-1) {
+			if _, err = l.conn.Write(out); !last {
+				time.Sleep(time.Millisecond)
+			}
+			out = out[:0]
+		}
+	}
+	for i := range attempts {
+		if err == nil {
+			attempts[i].reply, err = readReply(l.in)
+		}
+		if attempts[i].to = now(); err != nil {
+			attempts[i].value = lost
+		}
+	}
+	l.follow(attempts[len(attempts)-1].reply)
+	return attempts
+}
+
+// follow chooses where the next exchange goes.
+func (l *link) follow(last reply) {
+	if last.final() || l.pinned && last.value != lost {
+		return
+	}
+	if l.conn != nil {
+		l.conn.Close()
+		l.conn = nil
+	}
+	text, _ := last.value.(refusal)
+	if leader := l.byAddr[string(text)[strings.LastIndex(string(text), " ")+1:]]; last.word() == "MOVED" && leader != nil {
+		l.to = leader
+	} else if !l.pinned {
+		l.to = l.hosts()[rand.N(2*slots)]
+	}
+	time.Sleep(5 * time.Millisecond)
+}
+
+// call repeats a command, which must bear repeating, until its outcome is known.
+func (l *link) call(words ...string) reply {
+	for {
+		if a := l.exchange(words)[0]; a.final() || l.abandoned.Err() != nil {
+			return a.reply
+		}
+	}
+}
