@@ -84,20 +84,31 @@ func New(t T, o Options) *Fleet {
 		o.Patience = defaultPatience + time.Duration(o.Groups-1)*patiencePerGroup
 	}
 	f := &Fleet{Options: o, t: t, starts: map[fleet.Voter]int{}}
-	layout := fleet.Options{Groups: o.Groups, Settings: o.Settings}
-	layout.BasePort = f.reserve(o.Groups * fleet.Slots * fleet.PortsPerVoter)
-	if o.Network != nil {
-		for _, host := range o.Network.Hosts[:fleet.Slots] {
-			layout.Hosts = append(layout.Hosts, fleet.Host{Name: host})
-		}
-	}
 	var err error
-	f.Config, err = fleet.Init(filepath.Join(o.Root, "fleet"), layout)
+	f.Config, err = fleet.Init(filepath.Join(o.Root, "fleet"), fleet.Options{Groups: o.Groups, Settings: o.Settings, Voters: f.layOut()})
 	f.must(err)
 	f.web, err = newWeb(f.Config)
 	f.must(err)
 	f.must(os.MkdirAll(f.LogDir(), 0o755))
 	return f
+}
+
+// layOut gives every voter a home. A large fleet gets several runs of ports,
+// since other rigs may have left no one run that is long enough.
+func (f *Fleet) layOut() (voters [][]string) {
+	const groupsInARun = 8
+	hosts := []fleet.Host{{Name: loopback}}
+	if f.Network != nil {
+		hosts = nil
+		for _, name := range f.Network.Hosts[:fleet.Slots] {
+			hosts = append(hosts, fleet.Host{Name: name})
+		}
+	}
+	for len(voters) < f.Groups {
+		groups := min(groupsInARun, f.Groups-len(voters))
+		voters = append(voters, fleet.Place(groups, hosts, f.reserve(groups*blockPorts))...)
+	}
+	return voters
 }
 
 // Boot starts every voter at home, forms the groups and waits until all are

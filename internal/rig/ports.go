@@ -30,9 +30,6 @@ type Ports struct {
 func ReservePorts(n int) (*Ports, error) {
 	need := (n + blockPorts - 1) / blockPorts
 	start := rand.IntN(blocks)
-	if need > blocks/4 {
-		start = 0 // a long run fits only if it does not straddle the end
-	}
 	run := new(Ports)
 	for i := range blocks + need {
 		block := (start + i) % blocks
