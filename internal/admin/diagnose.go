@@ -133,7 +133,10 @@ func (c *Client) downProblem(g *Group, p Process) Problem {
 		return problem
 	}
 	if !errors.Is(p.err, syscall.ECONNREFUSED) {
-		problem.Advice = "Look at its process, its host and the network. A copy or an empty disk may safely be started in its place."
+		problem.Advice = "Look at its process, its host and the network."
+		if g.Health.Serving() {
+			problem.Advice += " Another process may safely be started for the slot meanwhile."
+		}
 		problem.many = remedy{what: "voters on " + host + " do not answer", advice: "Look at that host and its network. For one group's details:", command: c.Command("status", "--group G")}
 		return problem
 	}

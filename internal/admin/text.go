@@ -15,6 +15,8 @@ const (
 	groupsARow = 10
 	// problemsShown bounds the problems in a report's text.
 	problemsShown = 12
+	// fullPlansUpTo is the most groups whose recovery is shown slot by slot.
+	fullPlansUpTo = 3
 )
 
 type mark struct {
@@ -52,10 +54,7 @@ func (p Printer) paint(colour, text string) string {
 
 // Report writes a report: in full for one group, and ever more briefly for more.
 func (p Printer) Report(r *Report) {
-	t := r.Totals
-	colour := map[bool]string{true: "1;32", false: "1;31"}[t.Health.Serving()]
-	p.printf("%s\n%s: %d of %s serving, %d of %d voters, %s\n\n", p.paint(colour, t.Verdict+"."),
-		r.Fleet, t.GroupsServing, Count(t.Groups, "group"), t.VotersServing, t.Voters, Count(t.Sessions, "session"))
+	p.totals(r.Fleet, r.Totals)
 	switch {
 	case len(r.Groups) == 1:
 		p.group(r.Groups[0])
@@ -69,8 +68,29 @@ func (p Printer) Report(r *Report) {
 	p.Problems(r.Problems)
 }
 
+func (p Printer) totals(fleet string, t Totals) {
+	if t.Groups > 1 {
+		p.printf("%s\n", p.paintHealth(t.Health, t.Verdict+"."))
+	}
+	p.printf("%s: %d of %s serving, %d of %d voters", fleet, t.GroupsServing, Count(t.Groups, "group"), t.VotersServing, t.Voters)
+	if t.GroupsServing == t.Groups { // the others cannot count theirs
+		p.printf(", %s", Count(t.Sessions, "session"))
+	}
+	p.printf("\n\n")
+}
+
+func (p Printer) paintHealth(h Health, text string) string {
+	switch h {
+	case Healthy:
+		return p.paint("1;32", text)
+	case Degraded:
+		return p.paint("1;33", text)
+	}
+	return p.paint("1;31", text)
+}
+
 func (p Printer) group(g *Group) {
-	p.printf("Group %d is %s, in era %d.\n", g.Number, g.Health, g.Era)
+	p.printf("%s\n", p.paintHealth(g.Health, fmt.Sprintf("Group %d is %s.", g.Number, g.Health)))
 	p.table(func(p Printer) {
 		p.printf("  SLOT\tSTATE\tGENERATION\tADDRESS\tPID\n")
 		for _, process := range append(g.Slots[:], g.Others...) {
@@ -90,13 +110,16 @@ func (p Printer) groupTable(groups []*Group) {
 	const row = "%5v  %s  %-11s  %8v  %s\n"
 	p.printf(row, "GROUP", "SLOTS", "HEALTH", "SESSIONS", "LEADER")
 	for _, g := range groups {
-		leader := "-"
+		leader, sessions := "-", "-"
+		if g.Health.Serving() {
+			sessions = fmt.Sprint(g.Sessions)
+		}
 		for _, process := range g.Slots {
 			if process.Condition == Leader {
 				leader = process.Addr
 			}
 		}
-		p.printf(row, g.Number, p.slots(g), g.Health, g.Sessions, leader)
+		p.printf(row, g.Number, p.slots(g), g.Health, sessions, leader)
 	}
 }
 
@@ -164,27 +187,44 @@ func (p Printer) Problems(problems []Problem) {
 // Recovery writes what a recovery would do, and what it could lose.
 func (p Printer) Recovery(r *Recovery) {
 	for _, g := range r.Groups {
-		if g.Obstacle != nil {
-			p.printf("Group %d is left out: %v.\n\n", g.Group, g.Obstacle)
+		switch {
+		case g.Obstacle != nil:
+			p.printf("Group %d is left out: %v.\n", g.Group, g.Obstacle)
 			continue
+		case len(r.Groups) <= fullPlansUpTo:
+			p.fullPlan(g.Plan)
+		default:
+			p.briefPlan(g.Plan)
 		}
-		p.printf("Group %d would seat these five, and write off every other process:\n", g.Group)
-		p.table(func(p Printer) {
-			p.printf("  SLOT\tADDRESS\tSTORAGE\tLOG\n")
-			for slot, s := range g.Plan.Slots {
-				log := "none"
-				if s.Last.Index > 0 {
-					log = fmt.Sprintf("to entry %d of term %d", s.Last.Index, s.Last.Term)
-					if slot == g.Plan.Winner {
-						log += "  <- this log wins"
-					}
-				}
-				p.printf("  %d\t%s\t%s\t%s\n", slot, s.Process.Addr, s.Condition, log)
-			}
-		})
-		for _, doubt := range g.Plan.Doubts {
-			p.printf("  Evidence: %s.\n", doubt)
-		}
-		p.printf("  %s %s.\n\n", p.paint("1;31", "Could be lost:"), g.Plan.Risk)
+		p.printf("  %s %s.\n", p.paint("1;31", "Could be lost:"), g.Plan.Risk)
 	}
+	p.printf("\n")
+}
+
+func (p Printer) fullPlan(plan voter.Plan) {
+	p.printf("Group %d would seat these five, and write off every other process:\n", plan.Group)
+	p.table(func(p Printer) {
+		p.printf("  SLOT\tADDRESS\tSTORAGE\tLOG\n")
+		for slot, s := range plan.Slots {
+			log := "none"
+			if s.Last.Index > 0 {
+				log = fmt.Sprintf("to entry %d of term %d", s.Last.Index, s.Last.Term)
+				if slot == plan.Winner {
+					log += "  <- this log wins"
+				}
+			}
+			p.printf("  %d\t%s\t%s\t%s\n", slot, s.Process.Addr, s.Condition, log)
+		}
+	})
+	for _, doubt := range plan.Doubts {
+		p.printf("  Evidence: %s.\n", doubt)
+	}
+}
+
+func (p Printer) briefPlan(plan voter.Plan) {
+	var storage []voter.Condition
+	for _, s := range plan.Slots {
+		storage = append(storage, s.Condition)
+	}
+	p.printf("Group %d has storage %v, and would go on from slot %d's.\n", plan.Group, storage, plan.Winner)
 }

@@ -17,7 +17,7 @@ function drawFigures({ fleet, totals, samples }) {
   show("serving", `${totals.groups_serving} / ${totals.groups}`);
   show("voters", `${exact(totals.voters_serving)} of ${exact(totals.voters)} voters`);
   show("sessions", exact(totals.sessions));
-  show("each", `${exact(totals.sessions / Math.max(1, totals.groups_serving))} in a group, on average`);
+  show("each", totals.groups_serving < totals.groups ? "in the groups that serve" : "in all groups");
   if (!samples?.length) return;
   const now = samples.at(-1);
   show("load", exact(now.reads + now.writes));
@@ -49,7 +49,7 @@ function drawDetail(group) {
   if (!group) return;
   const state = (p) => [cell(p.condition), p.condition];
   show("detail",
-    h("div", { class: "title" }, h("h2", {}, `Group ${group.number} `, h("small", {}, `era ${group.era} · ${exact(group.sessions)} sessions`)),
+    h("div", { class: "title" }, h("h2", {}, `Group ${group.number} `, group.era > 0 && h("small", {}, `era ${group.era} · ${exact(group.sessions)} sessions`)),
       h("span", { class: `badge ${group.health}` }, group.health)),
     table(["Slot", "State", "Generation", "Address"], group.slots.map((p) => [p.slot, state(p), p.generation || "–", p.addr])),
     (group.problems ?? []).map((p) => drawProblem(p)),
