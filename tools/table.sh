@@ -1,0 +1,51 @@
+#!/bin/bash
+# Measures rows of the table in docs/benchmarks.md, each on a fresh fleet: tools/table.sh ROW...
+# With no arguments it measures them all, once, which takes about half an hour.
+#
+# PEAK is what one group holds on this machine (tools/compare.sh finds it), and MACHINE what
+# MACHINE_GROUPS groups hold together. MUSTER names another build to measure, such as the baseline's.
+set -euo pipefail
+cd "$(dirname "$0")/.."
+peak=${PEAK:-200000} machine=${MACHINE:-600000} groups=${MACHINE_GROUPS:-8}
+half=$((peak / 2))
+
+bin=$(mktemp -d)
+trap 'rm -rf "$bin"' EXIT
+go build -o "$bin" ./cmd/muster ./tools/measure ./tools/skeleton
+measure() { "$bin/measure" --quiet --muster "${MUSTER:-$bin/muster}" "$@"; }
+skeleton() { "$bin/skeleton" local -seconds 60 "$@"; }
+
+row() {
+	printf '\n== %s\n' "$1"
+	case $1 in
+	group) measure load --rate "$peak" --duration 180s ;;
+	machine)
+		skeleton -groups 8 -rate $((machine / 8)) -pace 2ms
+		measure --fleet "$groups" load --rate "$machine" --duration 180s
+		;;
+	share)
+		skeleton -groups 20 -pace 4ms
+		measure --fleet 20 load --duration 60s
+		;;
+	tails) measure load --rate $half --duration 60s ;;
+	gate) measure profile ;;
+	gaps) measure gap kill stop term replace --rate $half ;;
+	follower)
+		measure follower --rate $half
+		measure follower --rate $half --slow --turns 4
+		;;
+	ready) measure ready ;;
+	memory) measure load --warmup 20s --duration 180s ;;
+	overload) measure overload --peak "$peak" ;;
+	4k) measure ladder 20000 40000 60000 80000 --value-size 4096 ;;
+	16k) measure ladder 5000 10000 15000 20000 --value-size 16384 ;;
+	writes) measure ladder 40000 80000 120000 --writes 70 --reads 30 ;;
+	hot) measure ladder 100000 200000 300000 --hot 0.9 ;;
+	connections) measure ladder 20000 40000 60000 80000 --connections 1000 --pipeline 1 ;;
+	million) measure load --sessions 1000000 --rate $half --duration 60s ;;
+	*) echo "no such row; choose from: ${rows[*]}" >&2 && exit 2 ;;
+	esac
+}
+
+rows=(group machine share tails gate gaps follower ready memory overload 4k 16k writes hot connections million)
+for name in "${@:-${rows[@]}}"; do row "$name"; done
