@@ -1,6 +1,7 @@
 package voter
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -14,23 +15,27 @@ import (
 // A quorum is the leader and two followers, so only two are sent each round at
 // once. The other two get several rounds together a little later, which costs
 // them one wake-up and one sync instead of many. If a round is slow it goes to
-// all four, and whoever held it up joins the back of the line.
+// all four, and the two that have lately been quickest become the prompt ones.
 //
 // Raft cannot tell any of this from a slow network, so none of it bears on safety.
 type dispatcher struct {
 	// line holds the other four slots. The first two are prompt.
-	line []*outbox
-	// typical is about the median time that a round takes.
-	typical time.Duration
+	line []*follower
 	// hurryUntil suspends all holding back, while the roster or the leader changes.
 	hurryUntil time.Duration
 }
 
 const promptFollowers = roster.Quorum - 1
 
-// An outbox is what is being held back from one slot's voter.
+// A follower is another slot's voter, as the dispatcher sees it.
+type follower struct {
+	slot int
+	outbox
+	watch stopwatch
+}
+
+// An outbox is what is being held back from a follower.
 type outbox struct {
-	slot      int
 	append    *pb.Message
 	heartbeat *pb.Message
 	bytes     int
@@ -43,10 +48,14 @@ func newDispatcher(preference [roster.Slots]int, self int) dispatcher {
 	var d dispatcher
 	for _, slot := range preference {
 		if slot != self {
-			d.line = append(d.line, &outbox{slot: slot})
+			d.line = append(d.line, &follower{slot: slot})
 		}
 	}
 	return d
+}
+
+func (d *dispatcher) follower(slot int) *follower {
+	return d.line[slices.IndexFunc(d.line, func(f *follower) bool { return f.slot == slot })]
 }
 
 // hold puts a message in its outbox, and reports false if it is to go at once.
@@ -54,30 +63,29 @@ func (n *node) hold(to roster.Incarnation, m *pb.Message) bool {
 	if n.lead == nil || to.Slot == n.me.Slot || n.roster.Judge(to) != roster.Seated {
 		return false
 	}
-	d := &n.lead.dispatcher
-	o := d.line[slices.IndexFunc(d.line, func(o *outbox) bool { return o.slot == to.Slot })]
+	f := n.lead.dispatcher.follower(to.Slot)
 	switch m.GetType() {
 	case pb.MsgHeartbeat:
-		o.heartbeat = m
+		f.heartbeat = m
 	case pb.MsgApp:
-		if o.append != nil && (o.bytes >= n.limits.RoundBytes || !extend(o.append, m)) {
-			n.flush(o)
+		if f.append != nil && (f.bytes >= n.limits.RoundBytes || !extend(f.append, m)) {
+			n.flush(f)
 		}
-		if o.append == nil {
-			o.append = m
+		if f.append == nil {
+			f.append = m
 		}
 		if len(m.GetEntries()) == 0 {
 			return true // news of a commit can wait for the next round or heartbeat
 		}
 		for _, e := range m.GetEntries() {
-			o.bytes += len(e.GetData())
+			f.bytes += len(e.GetData())
 		}
 	default:
-		n.flush(o)
+		n.flush(f)
 		return false
 	}
-	if !o.urged {
-		o.urged, o.since = true, n.now
+	if !f.urged {
+		f.urged, f.since = true, n.now
 	}
 	return true
 }
@@ -96,69 +104,55 @@ func (n *node) dispatch() {
 	d := &n.lead.dispatcher
 	everyone := n.hedge() || !n.lead.ready || n.lead.idle || n.now < d.hurryUntil
 	prompt := promptFollowers
-	if n.journal.stalled(n.now, n.hedgeDelay()) {
+	if delay := n.hedgeDelay(); n.gauge.sync > delay || n.journal.stalled(n.now, delay) {
 		prompt++ // in place of the leader's own disk
 	}
-	for place, o := range d.line {
+	for place, f := range d.line {
 		switch {
-		case everyone || place < prompt && o.urged || o.bytes >= n.limits.RoundBytes/2:
-			n.flush(o)
-		case !o.urged:
-		case n.now == n.lead.pacer.beganAt && n.now >= o.since+n.timing.Lag/2, n.due(o.since + n.timing.Lag):
+		case everyone || place < prompt && f.urged || f.bytes >= n.limits.RoundBytes/2:
+			n.flush(f)
+		case !f.urged:
+		case n.now == n.lead.pacer.beganAt && n.now >= f.since+n.timing.Lag/2, n.due(f.since + n.timing.Lag):
 			// Leaving with a round saves the leader a wake-up of its own.
-			if o.bytes > 0 {
-				o.heartbeat = nil
+			if f.bytes > 0 {
+				f.heartbeat = nil
 			}
-			n.flush(o)
+			n.flush(f)
 		}
 	}
 }
 
-func (n *node) flush(o *outbox) {
-	for _, m := range [...]*pb.Message{o.append, o.heartbeat} {
+func (n *node) flush(f *follower) {
+	for _, m := range [...]*pb.Message{f.append, f.heartbeat} {
 		if m != nil {
 			n.sendTo(roster.FromRaftID(n.me.Era, m.GetTo()), &Raft{Message: m, Idle: n.lead.idle})
+			f.watch.start(n.now, m)
 		}
 	}
-	*o = outbox{slot: o.slot}
+	f.outbox = outbox{}
 }
 
+// hedgeDelay is twice what the slower of the prompt followers usually takes.
 func (n *node) hedgeDelay() time.Duration {
-	return min(max(2*n.lead.dispatcher.typical, n.timing.Hedge), n.timing.Lag)
+	line := n.lead.dispatcher.line
+	return min(max(2*line[0].watch.usual, 2*line[1].watch.usual, n.timing.Hedge), n.timing.Lag)
 }
 
-// hedge reports whether a round has just become overdue.
+// hedge reports whether a round has just become overdue, and if so puts the
+// quickest followers first.
 func (n *node) hedge() bool {
 	at := slices.IndexFunc(n.rounds, func(r *round) bool { return !r.hedged })
 	if at < 0 || !n.due(n.rounds[at].began+n.hedgeDelay()) {
 		return false
 	}
-	overdue, d := n.rounds[at], &n.lead.dispatcher
 	for _, r := range n.rounds {
 		r.hedged = true
 	}
 	n.counters.Hedges++
-	var keep, demote []*outbox
-	for place, o := range d.line {
-		voter := n.roster.Incarnation(n.roster.Seats[o.slot].Voter)
-		behind := n.heardAt(voter) <= overdue.began || n.match(voter) < overdue.entryIndex
-		if place < promptFollowers && behind || n.now-n.heardAt(voter) > 2*(n.timing.Heartbeat+n.timing.Lag) {
-			demote = append(demote, o)
-		} else {
-			keep = append(keep, o)
-		}
-	}
-	d.line = append(keep, demote...)
+	slices.SortStableFunc(n.lead.dispatcher.line, func(a, b *follower) int {
+		return cmp.Compare(a.watch.expected(n.now), b.watch.expected(n.now))
+	})
 	return true
-}
-
-// took moves the estimate of a typical round a step toward this one.
-func (d *dispatcher) took(t time.Duration) {
-	if step := d.typical/16 + time.Microsecond; t > d.typical {
-		d.typical += step
-	} else {
-		d.typical -= step
-	}
 }
 
 // hurry sends everything at once for a moment.
@@ -166,4 +160,41 @@ func (n *node) hurry() {
 	if n.lead != nil {
 		n.lead.dispatcher.hurryUntil = n.now + n.timing.Retry
 	}
+}
+
+// A stopwatch times a follower's answers, one at a time.
+type stopwatch struct {
+	// usual is a moving average of the time that it takes to store entries.
+	usual   time.Duration
+	running bool
+	since   time.Duration
+	index   uint64 // the entry that is awaited; 0 if any answer will do
+}
+
+func (w *stopwatch) start(now time.Duration, m *pb.Message) {
+	if !w.running {
+		w.running, w.since = true, now
+	}
+	if count := len(m.GetEntries()); w.index == 0 && count > 0 {
+		w.index = m.GetIndex() + uint64(count)
+	}
+}
+
+// hear takes any message from the follower. No sample counts for more than limit.
+func (w *stopwatch) hear(now time.Duration, m *pb.Message, limit time.Duration) {
+	if w.index != 0 {
+		if m.GetType() != pb.MsgAppResp || m.GetIndex() < w.index {
+			return
+		}
+		w.usual += (min(now-w.since, limit) - w.usual) / 8
+	}
+	w.running, w.index = false, 0
+}
+
+// expected guesses how long the next answer will take.
+func (w *stopwatch) expected(now time.Duration) time.Duration {
+	if w.running {
+		return max(w.usual, now-w.since)
+	}
+	return w.usual
 }

@@ -170,6 +170,9 @@ func (n *node) stepRaft(sender roster.Incarnation, body *Raft) {
 	if kind := m.GetType(); (kind == pb.MsgApp || kind == pb.MsgHeartbeat) && m.GetTerm() >= n.term {
 		n.hearLeader(body.Idle)
 	}
+	if n.lead != nil && sender.Slot != n.me.Slot {
+		n.lead.dispatcher.follower(sender.Slot).watch.hear(n.now, m, 2*n.hedgeDelay())
+	}
 	_ = n.raft.Step(m) // it objects only to messages that it is right to drop
 }
 

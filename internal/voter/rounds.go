@@ -20,9 +20,8 @@ type round struct {
 	term     uint64
 	began    time.Duration
 	requests []*Request
-	// entryIndex is about where its entry is in the log; 0 for a round of reads.
-	entryIndex uint64
-	hedged     bool
+	isEntry  bool
+	hedged   bool
 	// index is what must be applied before a round of reads is answered; 0
 	// until a quorum has confirmed it.
 	index uint64
@@ -76,16 +75,15 @@ func (n *node) beginRound() {
 	}
 	r.requests, l.entry = n.waiting.pop(nil, count), entry
 	_, expires := n.sessions.NextExpiry()
-	isEntry := len(entry) > entryHeaderSize || n.now >= n.nextStamp() || expires && n.now-l.stampedAt > staleLogTime
+	r.isEntry = len(entry) > entryHeaderSize || n.now >= n.nextStamp() || expires && n.now-l.stampedAt > staleLogTime
 	n.rounds = append(n.rounds, r)
 	n.observe(Event{Kind: RoundBegan, Who: n.me, Term: l.term, Operations: operations})
 	l.pacer.began(n.now, n.timing.Pace, operations)
-	if !isEntry {
+	if !r.isEntry {
 		n.raft.ReadIndex(binary.LittleEndian.AppendUint64(nil, r.number))
 		return
 	}
-	last, _ := n.entries.LastIndex()
-	r.entryIndex, l.stampedAt = last+1, n.now
+	l.stampedAt = n.now
 	_ = n.raft.Propose(entry) // if Raft drops it, the round ends as any lost one does
 }
 
@@ -108,7 +106,7 @@ func (n *node) applyOwnRound(e *pb.Entry) bool {
 	// This entry was proposed after the earlier rounds' reads arrived, so its
 	// commit confirms them too. They must not see its writes.
 	for range at {
-		if n.rounds[0].entryIndex != 0 {
+		if n.rounds[0].isEntry {
 			n.failRounds(1, "the entry was lost")
 		} else {
 			n.answerRound()
@@ -161,11 +159,7 @@ func (n *node) popRound() *round {
 }
 
 func (n *node) answerRound() {
-	r := n.popRound()
-	if n.lead != nil {
-		n.lead.dispatcher.took(n.now - r.began)
-	}
-	for _, request := range r.requests {
+	for _, request := range n.popRound().requests {
 		n.sessions.Run(&request.Batch, request.Client.Answer)
 		n.finish(request, nil)
 	}
