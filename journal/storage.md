@@ -13,7 +13,7 @@ uses the log as evidence, so a log that comes back *silently shorter* can lose a
 ## Why not a library
 
 Each log that we know of repairs a torn tail by truncating it, and several recycle files (etcd's `wal`,
-Pebble, tidwall/wal, HashiCorp's raft-wal). Through a hard link, either destroys the live original. Most also
+Pebble, tidwall/wal, HashiCorp's raft-wal). Through a hard link, and with no check for one, either destroys the live original. Most also
 take a lock file, which is copied or defeated with the bytes. This was judged from their designs; none was
 built or measured. We use `os.Root` for directory handles and `hash/crc32` for checksums.
 
@@ -30,7 +30,7 @@ successor. The first idea was a closing record. It fails with hard links: the co
 the closing record, lacks the successor, and turns damaged because of what another process did. A rename belongs
 to one directory only. It had a second benefit that was not planned: a closed segment no longer has the name under
 which any backup holds a shorter version of it. So a restore over a live directory can harm only the open segment,
-and the check after each sync needs one `stat`, not one for every file.
+and the check after each sync looks at one file, not at all of them.
 
 **Series.** `Reset` must replace a snapshot and a log together. The new segment is written first, in a new series
 that readers ignore until its snapshot is renamed into place. Series 0, which holds only terms, exists from the
@@ -72,8 +72,8 @@ synced, and a damaged log that stops short of that offers no entries at all.
   unsound, as if restored from a backup; the design allows for two of those.
 - A whole subdirectory that is removed from a stopped voter's directory leaves no trace.
 
-Disk use is one snapshot (two while the next is written), the log since then, and at most one segment more. A restart
-needs room for a second snapshot until it is seated. What `replace` sets aside is the operator's to delete.
+Disk use is two snapshots, the log between two checkpoints, and a few segments more. A restart
+needs room for one more snapshot until it is seated. What `replace` sets aside is the operator's to delete.
 
 ## How it is tested
 
@@ -88,3 +88,4 @@ syncs after closing a segment and after dropping the old series, which matter on
 file come together; `TestFileLostAfterAPowerCutNeverShortensTheLog` now catches both.
 
 `Look` verifies 3.7 GB/s from the page cache (`-bench Look`). A process's whole life on `memfs` takes 134 µs (`-bench Simulated`).
+Both are as of 7efd175.

@@ -66,7 +66,7 @@ func BenchmarkAppend(b *testing.B) {
 	}
 }
 
-// Each operation writes a snapshot of 512 MiB and removes the one before, while a neighbour appends.
+// Each operation writes a snapshot of 512 MiB while a neighbour appends.
 func BenchmarkAppendBesideSnapshots(b *testing.B) {
 	for _, step := range []int64{256 << 10, 1 << 20, 8 << 20, 1 << 40} {
 		b.Run(fmt.Sprint("step=", step>>10, "KiB"), func(b *testing.B) {

@@ -119,9 +119,6 @@ func Open(fs FS, path string, id Identity, random io.Reader) *Dir {
 	}
 }
 
-// Path returns the path given to Open.
-func (d *Dir) Path() string { return d.path }
-
 func (d *Dir) pace(bytes int64, urgent bool) {
 	if d.Pace != nil {
 		d.Pace(bytes, urgent)

@@ -37,7 +37,7 @@ var (
 	ahead    = flag.Int64("ahead", 256<<10, "how far to write zeros ahead")
 	block    = flag.Int64("block", 4096, "alignment of direct writes")
 	duration = flag.Duration("for", 4*time.Second, "length of each run")
-	ways     = flag.String("ways", "append,append+dsync,append+direct+dsync,fallocate,ahead,ahead+dsync,ahead+direct,ahead+direct+dsync",
+	ways     = flag.String("ways", "append,append+dsync,fallocate,ahead,ahead+direct+dsync,reuse,reuse+direct+dsync",
 		"ways to try: append, fallocate, ahead or reuse (overwrite one file), with any of +direct, +dsync and +keep (remove nothing)")
 )
 
