@@ -1,12 +1,14 @@
 package main
 
 import (
+	"context"
 	"os"
 	"regexp"
 	"slices"
 	"sync"
-	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // A fault begins with five ready voters, and leaves a process running in each slot.
@@ -39,6 +41,9 @@ var withinLimits = []fault{
 	{"kill two, swap their disks", operator, swapStopped},
 	{"pause one or two", nothing, pause},
 	{"pause all in turns, during a handoff", nothing, stutter},
+	{"overload, while the followers stall", nothing, overload},
+	{"fill one to five disks, and kill some", rollCall, fillDisks},
+	{"a storm of overlapping faults", operator, storm},
 	{"cut off one or two", nothing, cutOff},
 	{"cut one way", nothing, cutOneWay},
 	{"clone two live voters: slow copies", nothing, cloneLive(slowly)},
@@ -74,77 +79,6 @@ var lastRestart = fault{"the last restart", rollCall, func(g *group, v []*proces
 func matching(faults []fault, pattern string) []fault {
 	re := regexp.MustCompile(pattern)
 	return slices.DeleteFunc(slices.Clone(faults), func(f fault) bool { return !re.MatchString(f.name) })
-}
-
-// A copier returns a disk on which a clone can start.
-type copier func(from, to string) string
-
-func quickly(from, to string) string { copyOver(from, to, 0); return to }
-func slowly(from, to string) string  { copyOver(from, to, 25*time.Millisecond); return to }
-func linked(from, to string) string  { hardLink(from, to); return to }
-func shared(from, _ string) string   { return from }
-
-// A silencer keeps voters from being heard by the rest of their group.
-type silencer func(g *group, ps []*process) (undo func())
-
-func dropped(g *group, ps []*process) func()  { return g.isolate("dropped", hostsOf(ps)) }
-func rejected(g *group, ps []*process) func() { return g.isolate("rejected", hostsOf(ps)) }
-func frozen(g *group, ps []*process) func() {
-	g.signal(syscall.SIGSTOP, ps...)
-	return func() { g.signal(syscall.SIGCONT, ps...) }
-}
-
-func (g *group) few(v []*process) []*process { return v[:1+g.dice.IntN(2)] }
-
-func (g *group) restart(ps []*process) {
-	g.kill(ps...)
-	g.wait(0, time.Second)
-	g.revive(ps...)
-}
-
-func (g *group) backUp(ps []*process, how copier) []string {
-	var all sync.WaitGroup
-	disks := make([]string, len(ps))
-	for i, p := range ps {
-		to := g.newDisk()
-		all.Go(func() { disks[i] = how(p.disk, to) })
-	}
-	all.Wait()
-	return disks
-}
-
-func (g *group) clone(ps []*process, disks []string) (clones []*process) {
-	for i, p := range ps {
-		clones = append(clones, g.start(p.slot, g.away[p.slot], disks[i]))
-	}
-	return clones
-}
-
-// rollBack kills all five, and restarts some of them on copies a few seconds old.
-func (g *group) rollBack(ps []*process, how copier) {
-	all, disks := g.running, g.backUp(ps, how)
-	g.wait(time.Second, 5*time.Second)
-	g.kill(all...)
-	g.revive(without(all, ps)...)
-	for i, p := range ps {
-		g.start(p.slot, p.host, disks[i])
-	}
-}
-
-func (g *group) swap(a, b *process) {
-	aside := g.newDisk()
-	must(os.Rename(a.disk, aside))
-	if os.Rename(b.disk, a.disk) == nil { // unless a live voter has made its directory again
-		_ = os.Rename(aside, b.disk)
-	}
-}
-
-// expectLatch requires that the whole group says recovery-required, and serves nothing.
-func (g *group) expectLatch(start func()) {
-	lift := g.forbid(latches, g.hosts()...)
-	start()
-	g.expect(latches, "recovery-required", g.running...)
-	lift()
 }
 
 func killMajority(g *group, v []*process) {
@@ -200,7 +134,6 @@ func corruptTwo(g *group, v []*process) {
 
 func swapStopped(g *group, v []*process) {
 	g.kill(v[:2]...)
-	// An earlier swap of live disks may have left each the other's files, but never its current seal.
 	g.swap(v[0], v[1])
 	lift := g.forbid(noCopy, hostsOf(v[:2])...)
 	g.revive(v[:2]...)
@@ -221,6 +154,61 @@ func stutter(g *group, v []*process) {
 		g.wait(0, 900*time.Millisecond)
 		thaw()
 	}
+}
+
+// overload adds deep pipelines, until the leader must shed some commands from the middle of them.
+func overload(g *group, v []*process) {
+	var flood sync.WaitGroup
+	ctx, stop := context.WithTimeout(g.abandoned, 1500*time.Millisecond)
+	defer stop()
+	for lane := range uint64(lanes) {
+		flood.Go(func() { g.runLane(ctx, lanes+lane, 6000) })
+	}
+	thaw := frozen(g, v[1:4])
+	time.Sleep(400 * time.Millisecond)
+	thaw()
+	flood.Wait()
+}
+
+// fillDisks makes writes fail part of the way through, by a limit on the size of files.
+func fillDisks(g *group, v []*process) {
+	limit := func(bytes uint64, ps []*process) {
+		for _, p := range ps {
+			_ = unix.Prlimit(p.cmd.Process.Pid, unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: bytes, Max: unix.RLIM_INFINITY}, nil) // it may have crashed
+		}
+	}
+	full := v[:1+g.dice.IntN(slots)]
+	limit(1<<20+g.dice.Uint64N(1<<20), full)
+	g.wait(2*time.Second, 4*time.Second)
+	g.restart(full[:g.dice.IntN(len(full)+1)])
+	limit(unix.RLIM_INFINITY, g.running)
+}
+
+// storm kills, pauses and cuts off any processes, with no time to recover in between, while
+// two slots also have one clone after another.
+func storm(g *group, v []*process) {
+	undo := []func(){func() {}, func() {}}
+	for range 20 {
+		ps := g.victims()
+		switch n := g.dice.IntN(6); n {
+		case 0, 1:
+			undo[n]()
+			undo[n] = []silencer{frozen, dropped}[n](g, ps[:g.dice.IntN(3)+1])
+		case 2:
+			dead := ps[:1+g.dice.IntN(len(ps))]
+			g.kill(dead...)
+			g.revive(dead...)
+		default:
+			slot := v[g.dice.IntN(2)].slot
+			ps = slices.DeleteFunc(ps, func(p *process) bool { return p.slot != slot })
+			g.kill(ps[1:]...)
+			disk := []copier{quickly, linked, shared}[n-3](ps[0].disk, g.newDisk())
+			g.start(slot, without([]*host{g.home[slot], g.away[slot]}, hostsOf(ps[:1]))[0], disk)
+		}
+		g.wait(0, 800*time.Millisecond)
+	}
+	undo[0]()
+	undo[1]()
 }
 
 func cutOff(g *group, v []*process) {

@@ -104,7 +104,8 @@ func summarize(out io.Writer, within, beyond []*ledger) bool {
 	}
 	for _, l := range beyond {
 		for name := range l.Faults {
-			fmt.Fprintf(w, "\nBeyond the limits, %s: %d of %d rules broke.\n", name, len(l.Broken), len(rules))
+			fmt.Fprintf(w, "\nBeyond the limits, %s: %d of %d rules broke, and recover was run %d times.\n",
+				name, len(l.Broken), len(rules), l.Counts["operator: recover"])
 		}
 		for _, r := range slices.Sorted(maps.Keys(l.Broken)) {
 			fmt.Fprintf(w, "  %s\t%d of %d\n", r, l.Broken[r], l.Checked[r])

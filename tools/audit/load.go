@@ -35,11 +35,14 @@ var filler = func() (text string) {
 	return text
 }()
 
-// valueOf returns the value with this serial number. At 1.3 KB on average, the load fills
-// enough log for a checkpoint every few seconds.
+// valueOf returns the value with this serial number. At 1.3 KB on average, and a few of 1 MiB,
+// the load fills enough log for a checkpoint every few seconds.
 func valueOf(serial int32) string {
-	mixed := uint32(serial) * 2654435761
-	return strconv.Itoa(int(serial)) + ":" + filler[mixed%4096:][:mixed>>12%2600]
+	head, mixed := strconv.Itoa(int(serial))+":", uint32(serial)*2654435761
+	if serial%10007 == 0 {
+		return (head + strings.Repeat(filler, 1<<20/len(filler)+1))[:1<<20]
+	}
+	return head + filler[mixed%4096:][:mixed>>12%2600]
 }
 
 // serialOf returns -1 unless every byte of the value is right.
@@ -152,7 +155,7 @@ func (g *group) invent(dice *rand.Rand, key int) op {
 // load starts every client that changes anything.
 func (g *group) load(ctx context.Context, clients *sync.WaitGroup) {
 	for lane := range lanes {
-		clients.Go(func() { g.runLane(ctx, rand.New(rand.NewPCG(g.Seed, uint64(100*(g.number+1)+lane)))) })
+		clients.Go(func() { g.runLane(ctx, uint64(lane), pipeline) })
 	}
 	for range aliasClients {
 		clients.Go(func() { g.contendForAliases(ctx) })
@@ -167,13 +170,14 @@ func (g *group) load(ctx context.Context, clients *sync.WaitGroup) {
 }
 
 // runLane sends pipelines with runs of commands on one key, and resends each write until its
-// outcome is known. One finished write in a hundred goes again up to a minute later.
-func (g *group) runLane(ctx context.Context, dice *rand.Rand) {
+// outcome is known. One finished write in a hundred goes again up to 90 seconds later.
+func (g *group) runLane(ctx context.Context, lane uint64, depth int) {
+	dice := rand.New(rand.NewPCG(g.Seed, (lane+1)*100+uint64(g.number)))
 	l, pace := g.newLink(), time.NewTicker(time.Second*lanes*pipeline/time.Duration(g.Rate))
 	var batch []op
 	var later []repeat
 	for key := 0; g.abandoned.Err() == nil && (ctx.Err() == nil || len(batch) > 0); {
-		for ctx.Err() == nil && len(batch) < pipeline {
+		for ctx.Err() == nil && len(batch) < depth {
 			if dice.IntN(2) == 0 {
 				key = dice.IntN([]int{hotKeys, keysPerGroup}[min(1, dice.IntN(5))])
 			}
@@ -187,7 +191,7 @@ func (g *group) runLane(ctx context.Context, dice *rand.Rand) {
 		for i, a := range l.exchange(commands...) {
 			if o := batch[i]; g.absorb(&o, a) {
 				if g.record(o); o.verb != get && dice.IntN(100) == 0 {
-					later = append(later, repeat{first: o, again: op{sent: now() + time.Duration(dice.Int64N(int64(time.Minute)))}})
+					later = append(later, repeat{first: o, again: op{sent: now() + time.Duration(dice.Int64N(int64(90*time.Second)))}})
 				}
 			} else if o.verb != get {
 				if !o.doubted && o.value != 0 && a.value != neverSent {
