@@ -120,6 +120,9 @@ func (r *referee) sent(p *Process, m voter.Message) {
 		case raft.GetType() == pb.MsgTimeoutNow:
 			w.milestone(p, "raft: leadership handed over")
 		}
+	case *voter.Promise:
+		// Judged here, since the roll call itself would excuse a run with three unsound slots.
+		r.require(!p.ManualRollCall || body.Order != nil, "unordered", "%v calls the roll, which only an operator may", p)
 	case *voter.Fork:
 		r.require(false, "false-alarm", "%v says that %v", p, body)
 	case *voter.Alive:
