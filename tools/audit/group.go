@@ -150,8 +150,9 @@ func (g *group) inflict(f fault) bool {
 }
 
 // settle waits until each slot has one process, and that one is ready. It stops whichever of
-// two has lost the slot. If aided, it also does what refused and latched voters ask for.
+// two has lost the slot. If aided, it soon also does what refused and latched voters ask for.
 func (g *group) settle(aided bool) bool {
+	from := now()
 	settled := g.await(func() bool {
 		var ready []*process
 		for _, p := range g.running {
@@ -160,7 +161,7 @@ func (g *group) settle(aided bool) bool {
 				ready = append(ready, p)
 			}
 		}
-		if len(ready) < slots && aided {
+		if len(ready) < slots && aided && now()-from > 2*time.Second {
 			g.aid(ready)
 		} else if len(ready) == slots && len(g.running) > slots {
 			g.kill(without(g.running, ready)...)
@@ -168,6 +169,8 @@ func (g *group) settle(aided bool) bool {
 		}
 		return len(ready) == slots
 	})
+	g.note("settled after %v", now()-from)
+	g.raise("longest wait for five voters, ms", int((now() - from).Milliseconds()))
 	return g.judge(map[bool]rule{false: rejoins, true: mends}[aided], settled, "%s", g.describe(settled))
 }
 

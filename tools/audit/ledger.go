@@ -76,6 +76,13 @@ func (l *ledger) add(table map[string]int, what string, n int) {
 	table[what] += n
 }
 
+// raise keeps the greatest n in Counts.
+func (l *ledger) raise(what string, n int) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.Counts[what] = max(l.Counts[what], n)
+}
+
 // summarize prints the tables, and reports whether every rule held within the limits.
 func summarize(out io.Writer, within, beyond []*ledger) bool {
 	auto, manual, held := within[0], within[1], true

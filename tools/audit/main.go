@@ -53,6 +53,7 @@ func main() {
 	flag.IntVar(&p.Rate, "rate", 15000, "operations a second for each of the four groups")
 	flag.StringVar(&p.Muster, "muster", "", "the binary to audit (default: build ./cmd/muster)")
 	flag.StringVar(&p.Only, "only", "", "use only the faults whose names match this regular expression")
+	keepLogs := flag.Bool("keep", false, "keep the logs even if every promise held")
 	flag.Parse()
 
 	var err error
@@ -70,7 +71,11 @@ func main() {
 		log.Fatalf("FAILED with seed %d; the logs are in %s", p.Seed, p.Dir)
 	}
 	fmt.Printf("\nEvery promise held, with seed %d.\n", p.Seed)
-	must(os.RemoveAll(p.Dir))
+	if *keepLogs {
+		fmt.Println("The logs are in", p.Dir)
+	} else {
+		must(os.RemoveAll(p.Dir))
+	}
 }
 
 // auditAll runs a fleet with automatic roll calls and one with manual ones. Beside them it runs
