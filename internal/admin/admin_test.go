@@ -40,7 +40,7 @@ func text(t *testing.T, groups ...[]answer) string {
 	for number, answers := range groups {
 		judged = append(judged, judge(number, homes, answers))
 	}
-	r, err := NewClient(&fleet.Config{Dir: fleet.DefaultDir, Name: "fleet-test", Groups: len(groups)}).report(judged)
+	r, err := NewClient(&fleet.Config{Dir: fleet.DefaultDir, Name: "fleet-test", Groups: len(groups)}).report(time.Now(), judged)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -24,11 +24,12 @@ const (
 
 // A Problem is something wrong, and what to do about it.
 type Problem struct {
-	Group   int    `json:"group"`
-	Health  Health `json:"health"` // how grave it is
-	What    string `json:"what"`
-	Advice  string `json:"advice,omitzero"`
-	Command string `json:"command,omitzero"`
+	Group    int      `json:"group"`
+	Health   Health   `json:"health"` // how grave it is
+	What     string   `json:"what"`
+	Evidence []string `json:"evidence,omitempty"`
+	Advice   string   `json:"advice,omitzero"`
+	Command  string   `json:"command,omitzero"`
 
 	// many is how to tell of this problem and its like, which have the same
 	// many. Its What follows their number.
@@ -75,10 +76,10 @@ func (c *Client) diagnose(g *Group, now time.Time) (problems []Problem) {
 }
 
 func (c *Client) groupProblem(g *Group) Problem {
-	p := Problem{Health: g.Health, Command: c.Command("recover", "--group %d", g.Number)}
+	p := Problem{Health: g.Health, Evidence: g.evidence(), Command: c.Command("recover", "--group %d", g.Number)}
 	switch {
 	case g.Health == Latched:
-		p.What = "it has lost its majority, and may not restart by itself: " + strings.Join(g.Evidence, "; ")
+		p.What = "it has lost its majority, and may not restart by itself"
 		p.Advice = "It clears if the missing voters return with their own disks. If they cannot, see what a recovery would lose:"
 		p.many = remedy{"groups have lost their majority, and may not restart by themselves",
 			"Each clears if its missing voters return with their own disks. If they cannot, see what a recovery would lose:", c.Command("recover", "--all")}
@@ -90,7 +91,7 @@ func (c *Client) groupProblem(g *Group) Problem {
 		p.What, p.Advice, p.Command = "it has not been formed", "If the fleet is new:", c.Command("form", "")
 		p.many = remedy{"groups have not been formed", p.Advice, p.Command}
 	case g.Health == Unavailable && len(g.running()) > 0:
-		p.What = strings.Join(append([]string{"it has no leader"}, g.Evidence...), "; ")
+		p.What = "it has no leader"
 		p.Advice, p.Command = "It goes on by itself when three live voters can reach each other, or all five slots have a process.", ""
 		p.many = remedy{"groups have no leader", "Each goes on by itself when three live voters can reach each other, or all five slots have a process.", ""}
 	default:

@@ -55,7 +55,7 @@ func (c *Client) await(ctx context.Context, numbers []int, progress Progress, st
 		if err != nil {
 			return err
 		}
-		report, err := c.report(slices.DeleteFunc(slices.Clone(latest), func(g *Group) bool { return g == nil }))
+		report, err := c.report(began, slices.DeleteFunc(slices.Clone(latest), func(g *Group) bool { return g == nil }))
 		if err != nil {
 			return err
 		}

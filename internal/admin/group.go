@@ -69,7 +69,6 @@ type Group struct {
 	Slots [fleet.Slots]Process `json:"slots"`
 	// Others are all further processes that answer: claimants and refused copies.
 	Others   []Process      `json:"others,omitempty"`
-	Evidence []string       `json:"evidence,omitempty"`
 	History  []roster.Event `json:"history,omitempty"`
 	Problems []Problem      `json:"problems,omitempty"`
 
@@ -97,14 +96,19 @@ func judge(number int, homes [fleet.Slots]string, answers []answer) *Group {
 		g.Slots[slot] = g.takeHolder(slot, home, answers)
 	}
 	g.Health = g.health()
+	return g
+}
+
+// evidence returns the reasons that the group's processes give for not calling the roll.
+func (g *Group) evidence() (lines []string) {
 	for _, p := range g.running() {
 		for _, line := range p.status.Evidence {
-			if !g.Health.Serving() && !slices.Contains(g.Evidence, line) {
-				g.Evidence = append(g.Evidence, line)
+			if !slices.Contains(lines, line) {
+				lines = append(lines, line)
 			}
 		}
 	}
-	return g
+	return lines
 }
 
 func fresher(a, b *server.Status) bool {

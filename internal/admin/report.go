@@ -38,10 +38,12 @@ func (c *Client) Report(ctx context.Context, numbers ...int) (*Report, error) {
 	if len(numbers) == 0 {
 		numbers = c.everyGroup()
 	}
-	return c.report(c.Look(ctx, numbers...))
+	// Those that answer do so at once, however long the others are waited for.
+	began := time.Now()
+	return c.report(began, c.Look(ctx, numbers...))
 }
 
-func (c *Client) report(groups []*Group) (*Report, error) {
+func (c *Client) report(at time.Time, groups []*Group) (*Report, error) {
 	formed, err := c.fleet.Formed()
 	if err != nil {
 		return nil, err
@@ -51,7 +53,7 @@ func (c *Client) report(groups []*Group) (*Report, error) {
 			g.Health = Emptied
 		}
 	}
-	r := &Report{Fleet: c.fleet.Name, At: time.Now(), Totals: total(groups), Groups: groups}
+	r := &Report{Fleet: c.fleet.Name, At: at, Totals: total(groups), Groups: groups}
 	var all []Problem
 	for _, g := range groups {
 		g.Problems = c.diagnose(g, r.At)

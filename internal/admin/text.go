@@ -172,6 +172,9 @@ func (p Printer) Problems(problems []Problem) {
 		} else {
 			p.printf("\n* Group %d: %s.\n", problem.Group, problem.What)
 		}
+		for _, line := range problem.Evidence {
+			p.printf("  Evidence: %s.\n", line)
+		}
 		if problem.Advice != "" {
 			p.printf("  %s\n", problem.Advice)
 		}

@@ -28,11 +28,11 @@ func troubled() *admin.Report {
 	}
 	g := r.Groups[7]
 	g.Health, g.Slots[4].Condition = admin.Latched, admin.Down
-	g.Evidence = []string{"slot 4 has <b>no</b> process"}
 	g.Others = []admin.Process{{Slot: 1, Condition: "refused", Addr: "copy:7000"}}
 	g.History = []roster.Event{{Step: roster.Admit, Basis: roster.Rebuild}}
 	g.Problems = []admin.Problem{{Group: 7, Health: admin.Latched, What: "it is latched", Command: "muster recover --group 7"}}
-	r.Problems = g.Problems
+	g.Problems[0].Evidence = []string{"slot 4 has <b>no</b> process"}
+	r.Problems = append(g.Problems, admin.Problem{Group: 9, Health: admin.Degraded, What: "slot 0 is down"})
 	return r
 }
 
@@ -61,7 +61,8 @@ func TestPageInABrowser(t *testing.T) {
 		`>9.5 ms<`:                              1,
 		`<polyline`:                             3,
 		`NaN`:                                   0,
-		`<code>muster recover --group 7</code>`: 2,
+		`<code>muster recover --group 7</code>`: 1,
+		`<b>Group 9</b>`:                        1,
 		`slot 4 has &lt;b&gt;no`:                1,
 		`copy:7000`:                             1,
 		`admit (rebuild)`:                       1,

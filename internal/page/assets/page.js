@@ -17,7 +17,7 @@ function drawFigures({ fleet, totals, samples }) {
   show("serving", `${totals.groups_serving} / ${totals.groups}`);
   show("voters", `${exact(totals.voters_serving)} of ${exact(totals.voters)} voters`);
   show("sessions", exact(totals.sessions));
-  show("each", totals.groups_serving < totals.groups ? "in the groups that serve" : "in all groups");
+  show("each", totals.groups_serving < totals.groups ? "in serving groups" : "in all groups");
   if (!samples?.length) return;
   const now = samples.at(-1);
   show("load", exact(now.reads + now.writes));
@@ -33,15 +33,18 @@ function drawGroups(tiles) {
   show("groups", tiles.map(tile)).className = tiles.length <= fewGroups ? "few" : "";
 }
 
-function drawProblem({ health, what, advice, command }, link = false) {
+function drawProblem({ health, what, evidence = [], advice, command }, link = false) {
   return h("div", { class: `problem ${health}` },
-    h("p", {}, link, what), !!advice && h("small", {}, advice), !!command && h("code", {}, command));
+    h("p", {}, link, what),
+    evidence.map((line) => h("p", { class: "evidence" }, "Evidence: ", line)),
+    !!advice && h("small", {}, advice), !!command && h("code", {}, command));
 }
 
-function drawAttention(problems) {
+function drawAttention(all) {
+  const problems = (all ?? []).filter((p) => `${p.group}` !== selected());
   const link = ({ group }) => group >= 0 && [h("a", { href: `#g${group}` }, h("b", {}, `Group ${group}`)), ": "];
-  show("attention", h("h2", {}, "Needs attention"),
-    problems?.length ? problems.map((p) => drawProblem(p, link(p))) : h("p", {}, "Nothing. Choose a group to see its voters and its history."));
+  show("attention", h("h2", {}, selected() ? "Elsewhere" : "Needs attention"),
+    problems.length ? problems.map((p) => drawProblem(p, link(p))) : h("p", {}, "Nothing is wrong. Choose any group to see its voters and its history."));
 }
 
 function drawDetail(group) {
@@ -53,7 +56,6 @@ function drawDetail(group) {
       h("span", { class: `badge ${group.health}` }, group.health)),
     table(["Slot", "State", "Generation", "Address"], group.slots.map((p) => [p.slot, state(p), p.generation || "–", p.addr])),
     (group.problems ?? []).map((p) => drawProblem(p)),
-    section("Evidence", group.evidence, (lines) => h("ul", {}, lines.map((line) => h("li", {}, line)))),
     section("Claimants and refused copies", group.others, (others) =>
       table(["Slot", "State", "Address"], others.map((p) => [p.slot, state(p), p.addr]))),
     section("Roster history, newest first", group.history, (events) =>
