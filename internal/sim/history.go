@@ -119,8 +119,11 @@ func (m model) write(c *Call) (bool, model) {
 }
 
 // linearizable reports whether some order of the calls on one key, each taking
-// effect once between its start and its end, explains all their answers.
-func linearizable(calls []*Call) bool {
+// effect once between its start and its end, explains all their answers. It gives
+// up after maxSteps, which unlike a timeout is the same on every machine.
+func linearizable(calls []*Call) (ok, gaveUp bool) {
+	const maxSteps = 5_000_000
+	steps := 0
 	history := make([]porcupine.Operation, len(calls))
 	for i, c := range calls {
 		if !c.Answered {
@@ -128,10 +131,16 @@ func linearizable(calls []*Call) bool {
 		}
 		history[i] = porcupine.Operation{Input: c, Call: int64(c.began), Return: int64(c.ended)}
 	}
-	return porcupine.CheckOperations(porcupine.Model{
+	ok = porcupine.CheckOperations(porcupine.Model{
 		Init: func() any { return model{} },
-		Step: func(state, call, _ any) (bool, any) { return state.(model).step(call.(*Call)) },
+		Step: func(state, call, _ any) (bool, any) {
+			if steps++; steps > maxSteps {
+				return false, state
+			}
+			return state.(model).step(call.(*Call))
+		},
 	}, history)
+	return ok, !ok && steps > maxSteps
 }
 
 func describe(calls []*Call) string {
