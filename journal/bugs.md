@@ -24,3 +24,6 @@ Each has a regression test.
 - Under overload the queue stood in socket buffers, unseen by the backlog limit, so answers came seconds late and few were refused. Found by `measure overload`; `TestAFloodIsShedOnlyWhileItLasts`.
 - `muster bench` overstated the voters' CPU when one was frozen or stalled. Found by `measure follower`; `TestOnlyAFallInCPUTimeIsARestart`.
 - A leader joined all the appends for a voter that was 16 MiB behind into one message, larger than a link carries, and would have panicked. Found by reading; `sim.TestAVoterThatIsFarBehindIsSentItsEntriesInPieces`.
+- 2,000 voters under `muster up` would have used up a kernel's default 32,768 pids, with threads that Go starts before `serve` can lower GOMAXPROCS. 2,000 voters on one machine; `TestUpKeepsVotersRunningAndBringsBackTheData`.
+- After `kill -9` of a whole fleet, `up` restarted a group's voters seconds apart, and the groups latched meanwhile. 500 voters on one machine; `supervisor.TestDueChildrenStartInTheirOwnOrder`.
+- A claimant that no leader answered asked ten times a second for ever, which for 2,000 of them is most of a machine. 2,000 voters on one machine; `sim.TestUnansweredClaimsSlowDown`.

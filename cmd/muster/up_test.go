@@ -1,6 +1,7 @@
 package main_test
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"net"
@@ -33,7 +34,13 @@ func TestUpKeepsVotersRunningAndBringsBackTheData(t *testing.T) {
 	mustFail(t, f, "If this fleet is running already", "up")
 	mustFail(t, f, "a fleet of 2 groups", "up", "--groups", "3")
 
-	must(t, syscall.Kill(status(t, f).Groups[1].Slots[1].PID, syscall.SIGKILL))
+	pid := status(t, f).Groups[1].Slots[1].PID
+	environment, err := os.ReadFile(fmt.Sprintf("/proc/%d/environ", pid))
+	must(t, err)
+	if !bytes.Contains(environment, []byte("GOMAXPROCS=")) {
+		t.Error("a voter starts with a thread for every core")
+	}
+	must(t, syscall.Kill(pid, syscall.SIGKILL))
 	up.await("g1-s1 ended (killed); restarting it")
 	f.MustRun("status", "--wait", f.Patience.String())
 

@@ -418,3 +418,23 @@ func TestARollCallThatFailsAfterALongOutageIsSoonTriedAgain(t *testing.T) {
 		w.Require("the next succeeds within seconds", w.Within(10*second, e.Seated))
 	})
 }
+
+func TestUnansweredClaimsSlowDown(t *testing.T) {
+	scenario(t, func(w *World) {
+		a, b, c, d, e := serving(w)
+		for _, p := range []*Process{a, b, c, d} {
+			p.Pause()
+		}
+		e.Restart()
+		w.Run(5 * second)
+		claims := 0
+		w.Catch(func(p Packet) bool {
+			if is[voter.Claim](p) {
+				claims++
+			}
+			return false
+		})
+		w.Run(10 * second)
+		w.Require("it asks each of four peers about once a second", claims > 0 && claims <= 4*15)
+	})
+}

@@ -108,3 +108,15 @@ func TestChildrenCostNoThreads(t *testing.T) {
 		t.Errorf("%d children took %d threads", len(children), grown)
 	}
 }
+
+func TestDueChildrenStartInTheirOwnOrder(t *testing.T) {
+	now := time.Now()
+	s := &Supervisor{waiting: []*process{
+		{rank: 2, startAt: now.Add(-time.Minute)},
+		{rank: 0, startAt: now.Add(time.Hour)},
+		{rank: 1, startAt: now.Add(-time.Second)},
+	}}
+	if next := s.next(); next.rank != 1 {
+		t.Errorf("child %d is next", next.rank)
+	}
+}
