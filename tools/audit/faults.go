@@ -45,7 +45,10 @@ var withinLimits = []fault{
 	{"fill one to five disks, and kill some", rollCall, fillDisks},
 	{"a storm of overlapping faults", operator, storm},
 	{"cut off one or two", nothing, cutOff},
+	{"cut off a leader that only reads", nothing, temptLeader(false)},
+	{"cut off and pause a leader that only reads", nothing, temptLeader(true)},
 	{"cut one way", nothing, cutOneWay},
+	{"deafen the leader", nothing, deafen},
 	{"clone two live voters: slow copies", nothing, cloneLive(slowly)},
 	{"clone two live voters: hard links", nothing, cloneLive(linked)},
 	{"clone two live voters: same directory", nothing, cloneLive(shared)},
@@ -189,7 +192,7 @@ func fillDisks(g *group, v []*process) {
 func storm(g *group, v []*process) {
 	undo := []func(){func() {}, func() {}}
 	for range 20 {
-		ps := g.victims()
+		ps := g.shuffled()
 		switch n := g.dice.IntN(6); n {
 		case 0, 1:
 			undo[n]()
@@ -218,6 +221,25 @@ func cutOff(g *group, v []*process) {
 	g.wait(2*time.Second, 5*time.Second)
 }
 
+// temptLeader keeps writes away from a leader first. A read that queues behind a write that
+// cannot commit is never answered, which would hide a stale one.
+func temptLeader(andPause bool) func(*group, []*process) {
+	return func(g *group, v []*process) {
+		leader := leaderFirst(v)[:1]
+		g.shunned.Store(leader[0].host)
+		defer g.shunned.Store(nil)
+		time.Sleep(300 * time.Millisecond)
+		defer dropped(g, leader)()
+		defer g.forbid(majority, leader[0].host)()
+		if andPause {
+			thaw := frozen(g, leader)
+			time.Sleep(2 * time.Second)
+			thaw()
+		}
+		time.Sleep(2 * time.Second)
+	}
+}
+
 func cutOneWay(g *group, v []*process) {
 	from, to := hostsOf(v[:2]), hostsOf(v[2:])
 	if g.dice.IntN(2) == 0 {
@@ -225,6 +247,13 @@ func cutOneWay(g *group, v []*process) {
 	}
 	defer block("dropped", from, to)()
 	g.wait(2*time.Second, 5*time.Second)
+}
+
+// deafen makes a leader give up on writes that the others have, and will commit.
+func deafen(g *group, v []*process) {
+	v = leaderFirst(v)
+	defer block("dropped", hostsOf(v[1:]), hostsOf(v[:1]))()
+	time.Sleep(4 * time.Second)
 }
 
 // cloneLive bans neither clone nor original, since a clone may win if its original stalls.

@@ -27,6 +27,8 @@ type group struct {
 	disks      int
 	fault      string
 	known      [keysPerGroup]belief
+	// shunned is a host that only the watchers may send to.
+	shunned atomic.Pointer[host]
 }
 
 type process struct {
@@ -107,15 +109,24 @@ func (g *group) end(s syscall.Signal, ps ...*process) {
 
 func (g *group) kill(ps ...*process) { g.end(syscall.SIGKILL, ps...) }
 
-// victims returns the running voters in a random order, but mostly with the leader first.
-func (g *group) victims() []*process {
+func (g *group) shuffled() []*process {
 	ps := slices.Clone(g.running)
 	g.dice.Shuffle(len(ps), func(i, j int) { ps[i], ps[j] = ps[j], ps[i] })
-	if g.dice.IntN(4) > 0 {
-		at := max(0, slices.IndexFunc(ps, func(p *process) bool { return p.host.status().Role == "leader" }))
-		ps[0], ps[at] = ps[at], ps[0]
-	}
 	return ps
+}
+
+func leaderFirst(ps []*process) []*process {
+	at := max(0, slices.IndexFunc(ps, func(p *process) bool { return p.host.status().Role == "leader" }))
+	ps[0], ps[at] = ps[at], ps[0]
+	return ps
+}
+
+// victims returns the running voters in a random order, but mostly with the leader first.
+func (g *group) victims() []*process {
+	if g.dice.IntN(4) == 0 {
+		return g.shuffled()
+	}
+	return leaderFirst(g.shuffled())
 }
 
 // inflict runs a fault, and then sees the group back to five voters at home.

@@ -119,10 +119,11 @@ func (g *group) record(o op) {
 	}
 }
 
-// invent returns an op on a key. Every fourth key's sessions expire.
+// invent returns an op on a key. Every fourth session of group 0 expires, and none of group 1:
+// while any can, most reads go through the log, and so by another path.
 func (g *group) invent(dice *rand.Rand, key int) op {
 	o := op{key: uint16(g.number*keysPerGroup + key), id: serials.Add(1)}
-	fence, mortal := g.known[key].fence.Load(), key%4 == 3
+	fence, mortal := g.known[key].fence.Load(), g.number == 0 && key%4 == 3
 	switch n := dice.IntN(100); {
 	case n < 35:
 		return o

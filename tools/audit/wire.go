@@ -102,20 +102,28 @@ var connections atomic.Uint32
 
 func (g *group) newLink() *link { return &link{group: g, to: g.home[0]} }
 
+func (l *link) connect() bool {
+	if !l.pinned && l.to == l.shunned.Load() {
+		return false
+	}
+	if l.conn == nil {
+		l.conn, _ = net.DialTimeout("tcp", l.to.addr(), time.Second)
+		l.in, l.next = bufio.NewReaderSize(l.conn, 16<<10), place{conn: connections.Add(1)}
+	}
+	return l.conn != nil
+}
+
 // exchange sends commands as one pipeline, in pieces so that it spans several of the leader's
 // rounds. It is sometimes patient enough to outlast a pause.
 func (l *link) exchange(commands ...[]string) []attempt {
 	const piece = 48
 	attempts := make([]attempt, len(commands))
-	if l.conn == nil {
-		if l.conn, _ = net.DialTimeout("tcp", l.to.addr(), time.Second); l.conn == nil {
-			for i := range attempts {
-				attempts[i].value = neverSent
-			}
-			l.follow(reply{neverSent})
-			return attempts
+	if !l.connect() {
+		for i := range attempts {
+			attempts[i].value = neverSent
 		}
-		l.in, l.next = bufio.NewReaderSize(l.conn, 64<<10), place{conn: connections.Add(1)}
+		l.follow(reply{neverSent})
+		return attempts
 	}
 	err := l.conn.SetDeadline(time.Now().Add(time.Second + rand.N(4*time.Second)))
 	var out []byte
