@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
@@ -37,7 +38,7 @@ func (c freezeCommand) Run(h *host) error {
 	if err != nil {
 		return err
 	}
-	direct := redis.NewClient(&redis.Options{Addr: old.addr(), Password: password, MaxRetries: -1, ReadTimeout: 2 * c.For})
+	direct := redis.NewClient(&redis.Options{Addr: old.addr(), Password: password, MaxRetries: -1, PoolSize: c.Sessions, ReadTimeout: 2 * c.For})
 	defer direct.Close()
 	c.await(copyAhead)
 	var crowd crowd
@@ -49,9 +50,8 @@ func (c freezeCommand) Run(h *host) error {
 		return err
 	}
 
-	began, late := c.await(0), make(chan []*redis.Cmd, 1)
-	go func() { late <- crowd.update(ctx, direct, "first") }()
-	time.Sleep(15 * time.Millisecond)
+	began := c.await(0)
+	late := crowd.flood(ctx, direct)
 	old.signal(syscall.SIGSTOP)
 	defer old.signal(syscall.SIGCONT)
 	h.succeed(old, heir)
@@ -71,7 +71,7 @@ func (c freezeCommand) Run(h *host) error {
 	if err := watchNeverReady([]*process{old}, 10*time.Second); err != nil {
 		return err
 	}
-	return crowd.check(ctx, routed, <-late, first, second)
+	return crowd.check(ctx, routed, late(), first, second)
 }
 
 func (c *crowd) create(ctx context.Context, client *redis.Client, tag string, sessions int) error {
@@ -99,6 +99,27 @@ func (c *crowd) update(ctx context.Context, client redis.Cmdable, id string) (re
 	}
 	_, _ = pipe.Exec(ctx) // each reply has its own error
 	return replies
+}
+
+// flood sends the first updates in many pipelines, and returns as soon as one
+// has been answered: the rest are then at every stage. Wait gives all the replies.
+func (c *crowd) flood(ctx context.Context, client *redis.Client) (wait func() []*redis.Cmd) {
+	const pipeline = 100
+	replies, answered := make([]*redis.Cmd, len(c.keys)), make(chan struct{}, len(c.keys))
+	var wg sync.WaitGroup
+	for from := 0; from < len(c.keys); from += pipeline {
+		to := min(from+pipeline, len(c.keys))
+		wg.Go(func() {
+			part := crowd{keys: c.keys[from:to], fences: c.fences[from:to]}
+			copy(replies[from:], part.update(ctx, client, "first"))
+			answered <- struct{}{}
+		})
+	}
+	<-answered
+	return func() []*redis.Cmd {
+		wg.Wait()
+		return replies
+	}
 }
 
 // check requires that the frozen leader's answers agree with its successor's,
