@@ -111,6 +111,25 @@ A fixed 25 would meet it, and is simpler, but cost 2 to 27% more CPU at the peak
 **Dozing stays, `goyield` does not.** Each saves about 3%. Dozing should save more with real clients, which do not
 send on a shared 1 ms tick as the load generator does. `goyield` needs a `linkname` into the runtime.
 
+## The peak was the pace
+
+With reused log files and a faster session store, one group saturated above 300,000 a second, yet missed 15 ms well
+before that. A round every 4 ms then carries a thousand operations, and each stage (read, send, sync, apply, reply)
+waits for the whole of the one before. So a round now begins once it is likely to be full (`voter/pace.go`). This is
+write p99 in ms at 22fc25d on the EPYC with `fullRound` edited, three runs of `ladder 200000 250000 --duration 5s`.
+Runs so short say nothing of a full window of remembered replies.
+
+| operations in a full round | 200,000/s | 250,000/s | 8 groups, 600,000/s |
+|---|---|---|---|
+| no limit: always 4 ms | 12.8, 14.9, 13.7 | 14.4, 19.1, 17.2 | 54, 24, 26 |
+| 512 | 10.7, 12.5, 12.6 | 16.5, 17.9, 15.5 | |
+| 256 | 10.3, 11.5, 11.6 | 13.4, 14.5, 18.0 | 22, 23, 21 |
+| **256, and a loaded loop does not doze** | 10.1, 11.0, 10.8 | 14.2, 13.4, 12.4 | |
+| 128 | 8.5, 10.9, 10.9 | 10.5, 16.2, 13.1 | |
+
+It costs about a tenth more CPU at these rates, and changes nothing below 64,000 a second. 128 is as good for one
+group, but asks twice the syncs of a disk that several busy groups may share, and was not tried with those.
+
 ## What went wrong on the way
 
 - Buffers above 1 MiB were dropped after use, to bound memory. At 200,000 a second each batch then grew a new one,

@@ -130,8 +130,8 @@ func (l *Loop) takeTurns() {
 // the wait ended.
 func (l *Loop) gather(sleep Sleep) (woke time.Duration) {
 	// Dozing on input that is known to be waiting would cap a connection at a
-	// few reads for each round.
-	sleep.Doze = sleep.Doze && !l.behind
+	// few reads for each round. And a loop with much to do should read early.
+	sleep.Doze = sleep.Doze && !l.behind && l.errands.typicalWork <= littleWork
 	events, rung := l.poller.wait(sleep)
 	l.behind = len(events) == maxEvents
 	woke = l.Now()
