@@ -339,11 +339,16 @@ func tryFiveBackups(g *group, v []*process) {
 	g.revive(v...)
 }
 
+// fork lets two eras serve at once. When they meet, both are to latch.
 func fork(g *group, v []*process) {
 	disks := g.backUp(v[:3], quickly)
-	defer rejected(g, v[:3])()
-	g.clone(v[:3], disks)
+	heal := rejected(g, v[:3])
+	clones := g.clone(v[:3], disks)
 	time.Sleep(6 * time.Second)
+	heal()
+	g.expect(latches, "recovery-required", v[:3]...)
+	g.expect(latches, "recovery-required", clones...)
+	g.expectLatch(func() {})
 }
 
 func takeAllDisks(g *group, v []*process) {

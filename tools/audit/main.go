@@ -2,7 +2,7 @@
 // promise in the documents. It imports nothing of Muster's: its Redis client, process control
 // and checker are its own, so that a mistake in the drills cannot hide the same one here.
 //
-//	go run ./tools/audit [-seed N] [-duration 3m] [-muster BINARY]
+//	go run ./tools/audit [-seed N] [-duration 160s] [-muster BINARY]
 //
 // It needs ip (iproute2), nft (nftables) and user namespaces, but not root. The voters' data,
 // up to 10 GB, goes under $TMPDIR. docs/audit.md says what it does and what it has found.
@@ -49,7 +49,7 @@ func main() {
 	}
 	var p plan
 	flag.Uint64Var(&p.Seed, "seed", 1, "chooses the faults and the load, though not their timing")
-	flag.DurationVar(&p.Duration, "duration", 3*time.Minute, "how long to go on beginning faults")
+	flag.DurationVar(&p.Duration, "duration", 160*time.Second, "how long to go on beginning faults")
 	flag.IntVar(&p.Rate, "rate", 15000, "operations a second for each of the four groups")
 	flag.StringVar(&p.Muster, "muster", "", "the binary to audit (default: build ./cmd/muster)")
 	flag.StringVar(&p.Only, "only", "", "use only the faults whose names match this regular expression")
