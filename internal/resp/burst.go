@@ -64,7 +64,7 @@ func (b *burst) recycle() {
 }
 
 func (b *burst) full() bool {
-	return b.request.Len() >= burstCommands || b.request.Size()+len(b.ready) >= burstBytes
+	return b.request.Cost() >= burstCommands || b.request.Size()+len(b.ready) >= burstBytes
 }
 
 // output returns the wire's own buffer if it is this burst's turn, so that
@@ -136,7 +136,7 @@ func (b *burst) Answer(res *session.Result) {
 // Done implements voter.Client.
 func (b *burst) Done(_ *voter.Request, refusal *voter.Refusal) {
 	c := b.conn
-	c.awaitedOps -= b.request.Len()
+	c.awaitedOps -= b.request.Cost()
 	c.awaitedBytes -= b.request.Size()
 	if refusal == nil {
 		b.observe()

@@ -16,7 +16,7 @@ type Conn struct {
 	name          string
 	resp3         bool
 	authenticated bool
-	stranger      int  // commands received before authentication
+	stranger      int  // commands, even empty ones, received before authentication
 	inMulti       bool // between a MULTI, which was refused, and its end
 
 	// bursts are those whose replies are not all on the wire, oldest first.
@@ -83,8 +83,13 @@ func (c *Conn) take(data []byte) (n int, more bool) {
 		limit = maxStrangerFrame
 	}
 	words, n, err := c.framer.next(s.words[:0], data, limit)
+	if !c.authenticated && err == nil {
+		c.stranger++
+	}
 	switch {
 	case err == errIncomplete:
+	case !c.authenticated && c.stranger > maxStrangerCommands:
+		c.hangUp(needPassword)
 	case err == errTooBig && c.authenticated:
 		c.reply().fail(tooBig)
 	case err == errTooBig:
@@ -134,7 +139,7 @@ func (c *Conn) submit() {
 		b.finish()
 		return
 	}
-	c.awaitedOps += b.request.Len()
+	c.awaitedOps += b.request.Cost()
 	c.awaitedBytes += b.request.Size()
 	b.submitted = c.service.cfg.Backend.Now()
 	c.service.cfg.Backend.Submit(&b.request)

@@ -99,6 +99,42 @@ func TestInputWaitsForASlowVoter(t *testing.T) {
 	}
 }
 
+func TestScansCountAsTheWorkThatTheyAre(t *testing.T) {
+	s, b := newService(1, Config{})
+	w := dial(s)
+	w.send(bytes.Repeat(frame("SCAN", "0"), 1000))
+	if !w.paused || len(b.waiting) == 0 || b.waiting[0].Len() > 10 {
+		t.Fatalf("paused is %v, with %d requests waiting", w.paused, len(b.waiting))
+	}
+	w.serve(b)
+	checkIdle(t, w.conn)
+}
+
+func TestNoCommandSwellsAFullStoreWithoutEnd(t *testing.T) {
+	const limit, sessions = 16 << 10, 200
+	long := megabyte[:session.MaxKey]
+	for name, swell := range map[string]func(n string) []byte{
+		"tags":    func(n string) []byte { return frame("SESSION.UPDATE", n, n, "", "TAG", long, long) },
+		"owners":  func(n string) []byte { return frame("SESSION.HANDOVER", n, n, long) },
+		"replies": func(n string) []byte { return frame("SESSION.DELETE", "absent", "1", "ID", n) },
+	} {
+		s, b := newService(1, Config{MaxBytes: limit})
+		w := dial(s)
+		run := func(command []byte) { w.send(command); w.serve(b) }
+		for n := range sessions {
+			run(frame("SESSION.CREATE", fmt.Sprint(n+1), "smf", ""))
+		}
+		for n := range 25 * sessions {
+			run(swell(fmt.Sprint(n + 1)))
+		}
+		w.read()
+		run(frame("SESSION.DELETE", fmt.Sprint(sessions), fmt.Sprint(sessions)))
+		if reply := show(w.read())[0]; b.StoreBytes() > 3*limit || reply[0] == '-' {
+			t.Errorf("%s: the store has %d bytes, and a delete gets %s", name, b.StoreBytes(), reply)
+		}
+	}
+}
+
 func TestClientThatNeverReads(t *testing.T) {
 	var log bytes.Buffer
 	s, b := newService(1, Config{Log: slog.New(slog.NewTextHandler(&log, nil))})
@@ -141,9 +177,11 @@ func TestGreediestClientIsDropped(t *testing.T) {
 func TestStrangerGetsLittle(t *testing.T) {
 	s, _ := newService(1, Config{Accepts: func(string) bool { return false }})
 	for name, input := range map[string][]byte{
-		"big frame": frame("SET", "k", megabyte)[:100],
-		"long line": bytes.Repeat([]byte("x"), maxStrangerFrame),
-		"guessing":  bytes.Repeat(frame("AUTH", "guess"), 1000),
+		"big frame":    frame("SET", "k", megabyte)[:100],
+		"long line":    bytes.Repeat([]byte("x"), maxStrangerFrame),
+		"blank lines":  bytes.Repeat([]byte("\n"), 1000),
+		"empty arrays": bytes.Repeat([]byte("*0\r\n"), 1000),
+		"guessing":     bytes.Repeat(frame("AUTH", "guess"), 1000),
 	} {
 		w := dial(s)
 		if w.send(input); !w.closed || len(show(w.out)) > maxStrangerCommands+1 {

@@ -21,12 +21,6 @@ func (c *Conn) dispatch(words [][]byte) {
 	call.reset(words[1:])
 	cmd := c.service.commands[string(call.upper(words[0]))]
 
-	if !c.authenticated {
-		if c.stranger++; c.stranger > maxStrangerCommands {
-			c.hangUp(needPassword)
-			return
-		}
-	}
 	switch {
 	case !c.authenticated && (cmd == nil || cmd.traits&beforeAuth == 0):
 		call.fail(needPassword)
@@ -106,14 +100,30 @@ func (s *Service) hashSlot(cmd *command, call *call, args [][]byte) int {
 // proposed, so that TRYAGAIN and OOM mean "not applied" for certain.
 func (s *Service) admit(op *session.Op) failure {
 	creates := op.Kind == session.Create || op.Kind == session.Reserve
-	grows := creates || op.Kind == session.Increment || op.Kind.Writes() && len(op.Value) > 0 || op.Kind == session.Set
 	switch pressure := s.cfg.Backend.Pressure(); {
 	case pressure == voter.ShedAll:
 		return overloaded
 	case pressure == voter.ShedCreates && creates:
 		return noCreates
-	case grows && s.cfg.MaxBytes > 0 && s.cfg.Backend.StoreBytes() >= s.cfg.MaxBytes:
+	case op.Kind.Writes() && s.cfg.MaxBytes > 0 && !s.hasRoom(op):
 		return storeFull
 	}
 	return ""
+}
+
+// hasRoom lets a full store's sessions be handed over, extended and deleted.
+// But owners, labels and remembered replies take room too, so not without end.
+func (s *Service) hasRoom(write *session.Op) bool {
+	used, limit := s.cfg.Backend.StoreBytes(), s.cfg.MaxBytes
+	switch kind := write.Kind; {
+	case used < limit:
+		return true
+	case len(write.Value) > 0 || kind == session.Create || kind == session.Reserve || kind == session.Set || kind == session.Increment:
+		return false
+	case len(write.ID) > 0 && s.cfg.Backend.ReplyBytes() >= limit:
+		return false
+	case kind == session.Update || kind == session.Handover:
+		return used < overdraft*limit
+	}
+	return true
 }

@@ -25,6 +25,7 @@ type backend struct {
 func (b *backend) Submit(r *voter.Request)  { b.waiting = append(b.waiting, r) }
 func (b *backend) Pressure() voter.Pressure { return b.pressure }
 func (b *backend) StoreBytes() int64        { return b.store.Bytes() }
+func (b *backend) ReplyBytes() int64        { return b.store.ReplyBytes() }
 func (b *backend) Now() time.Duration       { return b.store.Now() }
 
 // finish runs or refuses the ith waiting request.

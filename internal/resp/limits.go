@@ -42,6 +42,9 @@ const (
 	maxStrangerCommands = 32
 )
 
+// overdraft times its limit is the size at which a store takes no more owners or labels.
+const overdraft = 2
+
 // maxStrangers bounds the connections that have yet to give a password. Beyond
 // it the oldest is dropped.
 const maxStrangers = 2 << 10

@@ -27,6 +27,8 @@ type Backend interface {
 	Submit(*voter.Request)
 	Pressure() voter.Pressure
 	StoreBytes() int64
+	// ReplyBytes is the part of StoreBytes that is remembered replies.
+	ReplyBytes() int64
 	// Now is a monotonic clock.
 	Now() time.Duration
 }

@@ -85,4 +85,5 @@ func (in inputs) Probed(p roster.Process, gone bool) { in.voter.Probed(in.Now(),
 func (in inputs) Submit(r *voter.Request)            { in.voter.Submit(in.Now(), r) }
 func (in inputs) Pressure() voter.Pressure           { return in.voter.Pressure() }
 func (in inputs) StoreBytes() int64                  { return in.voter.StoreBytes() }
+func (in inputs) ReplyBytes() int64                  { return in.voter.ReplyBytes() }
 func (in inputs) Now() time.Duration                 { return in.loop.Now() }

@@ -12,11 +12,15 @@ import (
 type Batch struct {
 	writes, reads []byte
 	order         []Kind
+	pages         int // ops that answer with one
 }
 
 // Add appends a copy of op.
 func (b *Batch) Add(op *Op) {
 	b.order = append(b.order, op.Kind)
+	if op.Kind == Scan || op.Kind == ScanReservations || op.Kind == Expired {
+		b.pages++
+	}
 	if op.Kind.Writes() {
 		b.writes = appendOp(b.writes, op)
 	} else {
@@ -25,10 +29,13 @@ func (b *Batch) Add(op *Op) {
 }
 
 // Reset empties the batch and keeps its memory.
-func (b *Batch) Reset() { b.writes, b.reads, b.order = b.writes[:0], b.reads[:0], b.order[:0] }
+func (b *Batch) Reset() { *b = Batch{writes: b.writes[:0], reads: b.reads[:0], order: b.order[:0]} }
 
 // Len returns the number of ops.
 func (b *Batch) Len() int { return len(b.order) }
+
+// Cost is like Len, but counts the reading of a page as the many ops that it is worth.
+func (b *Batch) Cost() int { return len(b.order) + b.pages*(pageCost-1) }
 
 // Size returns the number of bytes that the ops take, reads included.
 func (b *Batch) Size() int { return len(b.writes) + len(b.reads) }
@@ -68,7 +75,7 @@ func (d *decoder) op(op *Op) (encoded []byte) {
 		op.Keys = append(op.Keys, d.bytes())
 	}
 	if d.bad {
-		panic(fmt.Sprintf("session: op cut short: %.64x", start))
+		panic(fmt.Sprintf("session: an op of kind %d is cut short at %d bytes", op.Kind, len(start)))
 	}
 	return start[:len(start)-len(d.rest)]
 }

@@ -39,7 +39,7 @@ func (s *Store) warm(steps []step) {
 	}
 	for i := range steps {
 		if len(steps[i].op.ID) > 0 {
-			s.warmth += s.replies.newest[uint32(steps[i].id.Lo)]
+			s.warmth += s.replies.newest[replyBucket(steps[i].id)]
 		}
 	}
 	for i := range steps {

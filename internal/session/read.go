@@ -11,6 +11,10 @@ const (
 	MaxPage = 1024
 	// maxPageBytes ends a page after the record that passes it.
 	maxPageBytes = 256 << 10
+	// maxPageEffort does the same for the bytes that its filters may have compared.
+	maxPageEffort = 64 << 10
+	// pageCost is how many ops a page counts for in a queue.
+	pageCost = 128
 )
 
 func (s *Store) read(op *Op, res *Result) Status {
@@ -46,10 +50,12 @@ func (s *Store) get(t *table, op *Op, res *Result) Status {
 // first page to the last is on exactly one.
 func (s *Store) scan(t *table, op *Op, res *Result) Status {
 	var r record
-	size := 0
+	size, effort := 0, 0
+	// A record is compared with each label, and each byte of the pattern.
+	labels, pattern := op.Labels.Count(Tag)+op.Labels.Count(Alias), len(op.Value)
 	p, more := t.used.next(place(min(op.Cursor, MaxSessions)))
 	for seen := 0; more; p, more = t.used.next(p + 1) {
-		if seen == MaxPage || size > maxPageBytes || len(res.Page) >= max(op.Limit, 1) {
+		if seen == MaxPage || size > maxPageBytes || effort > maxPageEffort || len(res.Page) >= max(op.Limit, 1) {
 			res.Cursor = uint64(p)
 			break
 		}
@@ -58,6 +64,7 @@ func (s *Store) scan(t *table, op *Op, res *Result) Status {
 			res.Page = append(res.Page, r.session(s.now))
 			size += len(r.key) + len(r.owner) + len(r.labels)
 		}
+		effort += labels*len(r.labels) + pattern*len(r.key)
 	}
 	return OK
 }

@@ -2,6 +2,7 @@ package session
 
 import (
 	"encoding/binary"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -27,7 +28,14 @@ type reply struct {
 
 const statusMask = 0xff
 
-func (r *reply) bucket() uint32 { return uint32(r.id.Lo) }
+// bucketKey differs between processes. Ids must be the same everywhere, so a
+// client can compute them, and could otherwise put all its replies in one chain.
+var bucketKey = xxh3.Uint128{Hi: rand.Uint64() | 1, Lo: rand.Uint64() | 1}
+
+// replyBucket is a multiply-shift hash, and a variable so that a test can make ids collide.
+var replyBucket = func(id xxh3.Uint128) uint32 { return uint32((id.Hi*bucketKey.Hi + id.Lo*bucketKey.Lo) >> 32) }
+
+func (r *reply) bucket() uint32 { return replyBucket(r.id) }
 
 func (r *reply) status() Status { return Status(r.arguments & statusMask) }
 
@@ -74,7 +82,7 @@ type replies struct {
 }
 
 func (rs *replies) find(id xxh3.Uint128, now time.Duration) *reply {
-	serial, ok := rs.newest[uint32(id.Lo)]
+	serial, ok := rs.newest[replyBucket(id)]
 	for i := int(serial - rs.first); ok && i >= 0; {
 		r := rs.at(i)
 		if r.id == id && !r.forgotten(now) {

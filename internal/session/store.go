@@ -126,8 +126,11 @@ func (s *Store) Len() int { return s.sessions.len() - s.deadlines.due(0, s.now) 
 
 // Bytes returns roughly the size of a snapshot.
 func (s *Store) Bytes() int64 {
-	return s.sessions.bytes + s.reservations.bytes + s.feed.bytes + int64(s.replies.len)*replyBytes
+	return s.sessions.bytes + s.reservations.bytes + s.feed.bytes + s.ReplyBytes()
 }
+
+// ReplyBytes returns the part of Bytes that is remembered replies.
+func (s *Store) ReplyBytes() int64 { return int64(s.replies.len) * replyBytes }
 
 func (s *Store) next() uint64 {
 	s.counter++

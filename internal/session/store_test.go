@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -92,6 +93,8 @@ func TestScanStopsEarlyWhenNothingMatches(t *testing.T) {
 }
 
 func TestRepliesShareBucketsAndWrapAround(t *testing.T) {
+	defer func(usual func(xxh3.Uint128) uint32) { replyBucket = usual }(replyBucket)
+	replyBucket = func(id xxh3.Uint128) uint32 { return uint32(id.Lo) }
 	rs := replies{first: math.MaxUint32 - 300}
 	id := func(i int) xxh3.Uint128 { return xxh3.Uint128{Hi: uint64(i), Lo: uint64(i % 3)} }
 	const n = 1000
@@ -109,6 +112,36 @@ func TestRepliesShareBucketsAndWrapAround(t *testing.T) {
 	}
 	if len(rs.newest) != 0 || len(rs.chunks) > 1 {
 		t.Errorf("%d buckets and %d chunks are left", len(rs.newest), len(rs.chunks))
+	}
+}
+
+func TestAClientCannotChooseItsRepliesBucket(t *testing.T) {
+	var rs replies
+	const n = 1000
+	for i := range n {
+		rs.add(reply{id: xxh3.Uint128{Hi: xxh3.HashSeed(nil, uint64(i)), Lo: 7}})
+	}
+	if len(rs.newest) < n/2 {
+		t.Errorf("%d replies whose ids end alike are in %d buckets", n, len(rs.newest))
+	}
+}
+
+func TestACostlyFilterEndsAPageEarly(t *testing.T) {
+	s, long := New(), strings.Repeat("a", MaxKey-4)
+	var tags Labels
+	for i := range MaxLabels {
+		tags = tags.Append(Label{Kind: Tag, Name: fmt.Append(nil, long, i)})
+	}
+	for i := range 10 {
+		do(s, Op{Kind: Create, Key: fmt.Append(nil, long, i), Owner: []byte("smf"), Labels: tags})
+	}
+	for name, op := range map[string]Op{
+		"pattern": {Kind: Scan, Limit: MaxPage, Flags: WithValue, Value: []byte("*" + long[:126] + "b")},
+		"tags":    {Kind: Scan, Limit: MaxPage, Labels: tags.Append(Label{Kind: Tag, Name: []byte("absent")})},
+	} {
+		if res := do(s, op); res.Cursor != 1 {
+			t.Errorf("%s: the cursor is %d, want the page to end after one session", name, res.Cursor)
+		}
 	}
 }
 

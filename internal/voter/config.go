@@ -117,7 +117,7 @@ type Limits struct {
 	// Rounds is how many rounds may be in flight.
 	Rounds int
 	// Backlog is how many operations may be waiting or in flight, counting a
-	// KiB of writes as one more. Creates are shed at half of it.
+	// KiB of them as one more. Creates are shed at half of it.
 	Backlog int
 	// Unsynced is how many bytes may await the leader's own disk, or a follower's acknowledgement.
 	Unsynced int

@@ -55,7 +55,7 @@ type queue struct {
 // Submit hands the voter a request.
 func (v *Voter) Submit(now time.Duration, r *Request) {
 	v.now = now
-	r.arrived, r.weight = now, r.Len()+len(r.Writes())>>10
+	r.arrived, r.weight = now, r.Cost()+r.Size()>>10
 	v.waiting.requests = append(v.waiting.requests, r)
 	v.waiting.backlog += r.weight
 	if n := v.node; n != nil && n.lead != nil && len(n.rounds) > 0 {
@@ -142,6 +142,14 @@ func (v *Voter) StoreBytes() int64 {
 		return 0
 	}
 	return v.node.sessions.Bytes()
+}
+
+// ReplyBytes returns the part of StoreBytes that is remembered replies.
+func (v *Voter) ReplyBytes() int64 {
+	if v.node == nil {
+		return 0
+	}
+	return v.node.sessions.ReplyBytes()
 }
 
 // Reservations returns the number of aliases reserved in the group.
