@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -47,6 +48,24 @@ func TestAResignedVotersSuccessorNeedNotWait(t *testing.T) {
 		w.Require("it handed leadership on first", w.Leader() != nil)
 		heir := a.Twin(w.NewDirectory())
 		w.Require("even an empty disk is seated at once", w.Within(second, heir.Seated))
+	})
+}
+
+// Containers on two hosts can have one private address, and an intruder can pick any.
+func TestBindingALiveVotersAddressInAnotherNetworkTakesNoSeat(t *testing.T) {
+	scenario(t, func(w *World) {
+		_, b, _, _, _ := w.Form()
+		for range 5 {
+			w.Run(3 * second) // until the group is idle
+			place := b.Place
+			place.Dir, place.addr = w.NewDirectory(), fmt.Sprintf("intruder%d:7000", w.newName())
+			intruder := w.Start(place)
+			w.bound[b.bound] = b
+			w.Await("it is refused", func() bool { return intruder.Status().Grounds != "" || intruder.Seated() })
+			w.Require("the incumbent keeps its seat", b.Ready() && b.Status().Generation == 1)
+			intruder.Kill()
+		}
+		w.StartLoad(400 * ms)
 	})
 }
 

@@ -118,6 +118,7 @@ func (v *Voter) Disconnected(now time.Duration, boot roster.BootKey) {
 	if n == nil {
 		return
 	}
+	n.noteHangUp(boot)
 	if n.lead != nil {
 		n.lead.busyAt = now
 	} else if leader, ok := n.leaderProcess(); ok && leader.Boot == boot {

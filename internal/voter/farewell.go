@@ -68,8 +68,21 @@ func (n *node) noteDepartures(claimant roster.Process, farewells []Farewell) {
 				return true
 			}
 		}
-		return h.Bound == claimant.Bound && h.Boot != claimant.Boot && n.now-n.heardAt(n.roster.Incarnation(h)) > n.timing.Heartbeat
+		return h.Bound == claimant.Bound && h.Boot != claimant.Boot && n.fellSilent(n.roster.Incarnation(h))
 	})
+}
+
+// fellSilent guards against a claimant that has an incumbent's address only in
+// a network of its own. An idle group's beats are further apart than Heartbeat.
+func (n *node) fellSilent(i roster.Incarnation) bool {
+	silence := n.now - n.heardAt(i)
+	return silence > n.timing.Election || silence > n.timing.Heartbeat && n.contact(i).hungUp
+}
+
+func (n *node) noteHangUp(boot roster.BootKey) {
+	for _, c := range n.contacts {
+		c.hungUp = c.hungUp || c.process.Boot == boot
+	}
 }
 
 func (n *node) markDeparted(gone func(roster.Holder) bool) {

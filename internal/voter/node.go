@@ -43,6 +43,7 @@ type node struct {
 type contact struct {
 	process  roster.Process
 	heardAt  time.Duration
+	hungUp   bool // since it was last heard
 	departed bool
 }
 
@@ -224,7 +225,7 @@ func (n *node) hear(i roster.Incarnation, from roster.Process) {
 	if c.process.Boot != from.Boot {
 		n.meet(from)
 	}
-	c.process, c.heardAt = from, n.now
+	c.process, c.heardAt, c.hungUp = from, n.now, false
 }
 
 func (n *node) heardAt(i roster.Incarnation) time.Duration { return n.contact(i).heardAt }

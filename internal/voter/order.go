@@ -70,9 +70,6 @@ func (v *Voter) verify(o *Order) error {
 	return nil
 }
 
-// SetOperators replaces the keys that may sign an order.
-func (v *Voter) SetOperators(keys []ed25519.PublicKey) { v.cfg.Operators = keys }
-
 // Obey starts to carry out an order. Status shows what comes of it.
 func (v *Voter) Obey(now time.Duration, o Order) error {
 	v.now = now
