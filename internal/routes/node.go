@@ -15,6 +15,9 @@ const (
 	// rumourGap is the least time between two rumours from one voter. A lone
 	// change never waits for it; a wave of elections is gathered by it.
 	rumourGap = 150 * time.Millisecond
+
+	// insistAfter is longer than a deposed leader goes on believing that it leads.
+	insistAfter = 5 * time.Second
 )
 
 // A node is one voter's part in keeping the map. It has no socket, clock or
@@ -26,6 +29,8 @@ type node struct {
 	current *Map
 	shared  bool  // current has been handed out, so a change must copy it
 	own     Route // the latest that this voter has said of its own group
+	// insistAt is when this leader will overrule the map, or zero if they agree.
+	insistAt time.Duration
 
 	neighbours []int        // voters, each numbered slots*group + slot
 	news       map[int]bool // groups whose routes the neighbours are owed
@@ -109,6 +114,25 @@ func (n *node) correct(now time.Duration) {
 	}
 }
 
+// insist has a leader outbid a route that contradicts it for too long. That was
+// stamped by some other run of the group: a copy of the fleet with the same key,
+// or the group itself before it was restored. It would otherwise stand for good.
+func (n *node) insist(now time.Duration) {
+	listed := n.current.Routes[n.Group]
+	switch leads := !n.seeking && n.own.LeaderAddr() == n.Addr; {
+	case !leads || n.own.samePlaces(listed):
+		n.insistAt = 0
+	case n.insistAt == 0:
+		n.insistAt = now + insistAfter
+	case now >= n.insistAt:
+		truth := n.own
+		truth.Stamp = Stamp{Era: listed.Stamp.Era, Term: listed.Stamp.Term + 1}
+		n.learn(groupRoute{n.Group, &truth})
+		n.hurry(now)
+		n.insistAt = 0
+	}
+}
+
 // learn adopts a route if it is news, and owes it to the neighbours.
 func (n *node) learn(r groupRoute) {
 	old := n.current.Routes[r.group]
@@ -152,6 +176,7 @@ func (n *node) receive(now time.Duration, m message) (answer message) {
 
 // work returns what is due to be sent. Call it after every input, and at wake.
 func (n *node) work(now time.Duration) (letters []letter, wake time.Duration) {
+	n.insist(now)
 	if len(n.news) > 0 && now >= n.nextRumour {
 		letters = append(letters, n.rumour())
 		n.nextRumour = now + rumourGap
@@ -162,10 +187,14 @@ func (n *node) work(now time.Duration) (letters []letter, wake time.Duration) {
 			letters = append(letters, n.visit())
 		}
 	}
+	wake = n.nextRepair
 	if len(n.news) > 0 {
-		return letters, min(n.nextRumour, n.nextRepair)
+		wake = min(wake, n.nextRumour)
 	}
-	return letters, n.nextRepair
+	if n.insistAt != 0 {
+		wake = min(wake, n.insistAt)
+	}
+	return letters, wake
 }
 
 func (n *node) rumour() letter {

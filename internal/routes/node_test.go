@@ -94,6 +94,33 @@ func TestLateNewsFromADeposedLeaderIsCorrected(t *testing.T) {
 	await(t, f, 1, 0, groupRoute{3, &current})
 }
 
+func TestLeadersOverruleRoutesFromAnotherFleetWithTheSameKey(t *testing.T) {
+	f := newFakeFleet(20)
+	var forged message
+	for g, r := range f.defaults {
+		f.publish(elected(r, 1))
+		r.Stamp = Stamp{Era: 1 << 60, Term: 1 << 60}
+		for slot := range slots {
+			r.Members[slot] = "elsewhere:7000"
+		}
+		forged.routes = append(forged.routes, groupRoute{g, &r})
+	}
+	for _, r := range f.defaults {
+		for _, addr := range r.Members {
+			f.voters[addr].receive(f.now, forged)
+			f.work(f.voters[addr])
+		}
+	}
+	f.run(time.Minute)
+	for addr, v := range f.voters {
+		for g, listed := range v.current.Routes {
+			if !listed.samePlaces(&f.defaults[g]) {
+				t.Fatalf("%s still sends group %d's clients to %s", addr, g, listed.LeaderAddr())
+			}
+		}
+	}
+}
+
 func TestARestartedVoterCatchesUpQuickly(t *testing.T) {
 	f := newFakeFleet(200)
 	var want []groupRoute

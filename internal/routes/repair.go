@@ -3,6 +3,7 @@ package routes
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"slices"
 	"time"
 )
 
@@ -60,14 +61,17 @@ func (n *node) scheduleRepair(now time.Duration) {
 	n.nextRepair = now + n.repairGap/2 + time.Duration(n.random.Int64N(int64(n.repairGap)))
 }
 
-// repair offers this voter's digest to any other.
+// repair offers this voter's digest to any other. It tries that one's home too,
+// since a map that is wrong about everyone would otherwise reach nobody.
 func (n *node) repair(now time.Duration) letter {
 	n.repairGap = min(2*n.repairGap, maxRepairGap)
 	n.scheduleRepair(now)
-	return letter{
-		to:      n.addrsOf(n.random.IntN(slots * len(n.Defaults))),
-		message: message{digest: &digest{sums: n.sums}},
+	other := n.random.IntN(slots * len(n.Defaults))
+	to := n.addrsOf(other)
+	if home := n.Defaults[other/slots].Members[other%slots]; home != n.Addr && !slices.Contains(to, home) {
+		to = append(to, home)
 	}
+	return letter{to: to, message: message{digest: &digest{sums: n.sums}}}
 }
 
 // compare answers a digest with the routes in the buckets that differ, and with

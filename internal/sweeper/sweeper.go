@@ -130,16 +130,29 @@ func (s sweeper) scan(ctx context.Context, cursor string) (batch []*reservation,
 		if err != nil {
 			return nil, "", fmt.Errorf("listing reservations: %w", err)
 		}
-		// The voter that answers runs this same program, so the shape is known.
-		cursor = reply[0].(string)
-		for _, item := range reply[1].([]any) {
-			r := item.([]any)
-			batch = append(batch, &reservation{alias: r[0].(string), key: r[1].(string), token: r[2].(string)})
-		}
-		if cursor == "0" || len(batch) >= batchSize {
-			return batch, cursor, nil
+		if batch, cursor, err = appendPage(batch, reply); err != nil || cursor == "0" || len(batch) >= batchSize {
+			return batch, cursor, err
 		}
 	}
+}
+
+var errNotAPage = errors.New("what answers at the leader's address is not a voter of this version")
+
+// appendPage parses a reply to ALIAS.SCAN. The address that it came from was
+// only a hint, so it may have any shape.
+func appendPage(batch []*reservation, reply []any) (_ []*reservation, cursor string, _ error) {
+	if len(reply) != 2 {
+		return nil, "", errNotAPage
+	}
+	items, _ := reply[1].([]any)
+	for _, item := range items {
+		r, _ := item.([]any)
+		if len(r) != 3 {
+			return nil, "", errNotAPage
+		}
+		batch = append(batch, &reservation{alias: fmt.Sprint(r[0]), key: fmt.Sprint(r[1]), token: fmt.Sprint(r[2])})
+	}
+	return batch, fmt.Sprint(reply[0]), nil
 }
 
 // ask sends a command for each reservation to the group of the command's first
