@@ -27,3 +27,14 @@ Each has a regression test.
 - 2,000 voters under `muster up` would have used up a kernel's default 32,768 pids, with threads that Go starts before `serve` can lower GOMAXPROCS. 2,000 voters on one machine; `TestUpKeepsVotersRunningAndBringsBackTheData`.
 - After `kill -9` of a whole fleet, `up` restarted a group's voters seconds apart, and the groups latched meanwhile. 500 voters on one machine; `supervisor.TestDueChildrenStartInTheirOwnOrder`.
 - A claimant that no leader answered asked ten times a second for ever, which for 2,000 of them is most of a machine. 2,000 voters on one machine; `sim.TestUnansweredClaimsSlowDown`.
+- Blank lines from a client without a password were not counted against it; 50 such connections stalled a leader for 5.8 s and deposed it. Found by the security audit; `resp.TestStrangerGetsLittle`.
+- Twenty `SCAN`s with a costly `MATCH` stalled a leader for 13 s, and a read's size counted for nothing in the backlog. Found by the security audit; `session.TestACostlyFilterEndsAPageEarly`, `resp.TestScansCountAsTheWorkThatTheyAre`, `voter.TestLargeOrCostlyReadsFillTheBacklog`.
+- Tags, owners and remembered replies could grow a full store without end. Found by the security audit; `resp.TestNoCommandSwellsAFullStoreWithoutEnd`.
+- A client's password was enough for `POST /v1/survey`, and asking in a loop held back the roll call after a power cut. Found by the security audit; `server.TestASurveyNeedsTheOperatorsPermitForThatVoter`.
+- Idle connections to the HTTP port could cut off an operator's survey. Found by the security audit; `server.TestStrangersCannotCrowdOutAnOperatorsSurvey`.
+- A claimant that bound an idle incumbent's address in another network was admitted without a challenge, even on an empty disk. Found by the security audit; `sim.TestBindingALiveVotersAddressInAnotherNetworkTakesNoSeat`.
+- A route with a higher era, from another fleet with the same `hints.key`, misdirected a group's clients for good. Found by the security audit; `routes.TestLeadersOverruleRoutesFromAnotherFleetWithTheSameKey`.
+- A client could choose `ID`s that put all remembered replies in one hash chain, on every voter. Found by the security audit; `session.TestAClientCannotChooseItsRepliesBucket`.
+- The sweeper would have panicked on a reply of the wrong shape from a hinted address. Found by the security audit; `sweeper.TestAReplyOfAnyShapeIsSurvived`.
+- `/readyz` told anyone why a voter was not ready, with paths and addresses. Found by the security audit; `server.TestOnlyThoseWhoMayReadTheStatusLearnWhyAVoterIsNotReady`.
+- Unfinished TLS handshakes took a voter from 25 to 386 MiB. Found by the security audit; `loop.TestAStrangersHandshakeIsRationed`.

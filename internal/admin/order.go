@@ -34,10 +34,16 @@ func (c *Client) survey(ctx context.Context, g *Group) (plan voter.Plan, caller 
 	defer cancel()
 	err = fmt.Errorf("no process of group %d is running: start one in each slot, on an empty directory if need be", g.Number)
 	for _, slot := range c.fleet.Preference(g.Number) {
-		if p := g.Slots[slot]; p.Condition != Down {
-			if err = c.call(ctx, http.MethodPost, p.Addr, "/v1/survey", nil, &plan); err == nil {
-				return plan, p.Addr, nil
-			}
+		p := g.Slots[slot]
+		if p.Condition == Down {
+			continue
+		}
+		var permit fleet.Permit
+		if permit, err = c.fleet.Permit(fleet.Voter{Group: g.Number, Slot: slot}); err != nil {
+			break
+		}
+		if err = c.call(ctx, http.MethodPost, p.Addr, "/v1/survey", permit, &plan); err == nil {
+			return plan, p.Addr, nil
 		}
 	}
 	return plan, "", err

@@ -1,6 +1,7 @@
 package loop
 
 import (
+	"errors"
 	"net"
 	"time"
 
@@ -15,6 +16,8 @@ import (
 type Socket struct {
 	*net.TCPConn
 	adopted  bool
+	rationed bool
+	ration   int    // what Read may yet return, if rationed
 	received []byte // for Read to hand over
 	unsent   buffer // what Write was given
 }
@@ -28,11 +31,32 @@ func Dial(addr string, timeout time.Duration) (*Socket, error) {
 	return &Socket{TCPConn: nc.(*net.TCPConn)}, nil
 }
 
+// handshakeRation is several times any honest handshake. crypto/tls by itself
+// would hold a quarter of a megabyte for a stranger that never finishes one.
+const handshakeRation = 12 << 10
+
+var errLongHandshake = errors.New("its handshake is too long")
+
+// Ration bounds what can be read until the socket is adopted.
+func (s *Socket) Ration() { s.rationed, s.ration = true, handshakeRation }
+
+func (s *Socket) readKernel(p []byte) (int, error) {
+	if !s.rationed {
+		return s.TCPConn.Read(p)
+	}
+	if s.ration == 0 {
+		return 0, errLongHandshake
+	}
+	n, err := s.TCPConn.Read(p[:min(len(p), s.ration)])
+	s.ration -= n
+	return n, err
+}
+
 // Read implements net.Conn. Once adopted, it fails with EAGAIN for want of
 // bytes. That is a temporary error, after which crypto/tls can carry on.
 func (s *Socket) Read(p []byte) (int, error) {
 	if !s.adopted {
-		return s.TCPConn.Read(p)
+		return s.readKernel(p)
 	}
 	if len(s.received) == 0 {
 		return 0, unix.EAGAIN

@@ -55,6 +55,7 @@ func (t *Transport) connect(addr string) (*tls.Conn, error) {
 // silence. The options fail only on a socket that is already dead, which the
 // handshake will report.
 func prepare(tcp *loop.Socket) *loop.Socket {
+	tcp.Ration()
 	tcp.SetDeadline(time.Now().Add(handshakeTimeout))
 	tcp.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: idleProbe, Interval: time.Second})
 	if raw, err := tcp.SyscallConn(); err == nil {

@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"time"
 
+	"example.com/muster/internal/fleet"
 	"example.com/muster/internal/voter"
 )
 
@@ -45,17 +46,23 @@ func (s *server) routes() http.Handler {
 // guard demands TLS and a password, wherever clients need them.
 func (s *server) guard(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		_, password, _ := r.BasicAuth()
 		switch {
-		case s.needTLS && r.TLS == nil:
+		case s.lacksTLS(r):
 			http.Error(w, "this voter needs TLS: use https, and trust credentials/ca.pem from the fleet's folder", http.StatusForbidden)
-		case s.needPassword && !s.credentials.Accepts(password):
+		case s.lacksPassword(r):
 			w.Header().Set("WWW-Authenticate", `Basic realm="muster"`)
 			http.Error(w, "this voter needs a password from credentials/passwords, as HTTP Basic with any user name", http.StatusUnauthorized)
 		default:
 			next.ServeHTTP(w, r)
 		}
 	})
+}
+
+func (s *server) lacksTLS(r *http.Request) bool { return s.needTLS && r.TLS == nil }
+
+func (s *server) lacksPassword(r *http.Request) bool {
+	_, password, _ := r.BasicAuth()
+	return s.needPassword && !s.credentials.Accepts(password)
 }
 
 var errBusy = errors.New("the voter is too busy to answer; try again")
@@ -100,7 +107,11 @@ func (s *server) readyz(w http.ResponseWriter, r *http.Request) {
 	})
 	w.Header().Set("Cache-Control", "no-store")
 	if err != nil {
-		http.Error(w, err.Error(), http.StatusServiceUnavailable)
+		reason := err.Error()
+		if s.lacksTLS(r) || s.lacksPassword(r) {
+			reason = "not ready: `muster status` says why" // a reason may name files and addresses
+		}
+		http.Error(w, reason, http.StatusServiceUnavailable)
 		return
 	}
 	boot, _ := who.Self.Boot.MarshalText()
@@ -129,6 +140,13 @@ func (s *server) members(w http.ResponseWriter, r *http.Request) {
 }
 
 func (s *server) survey(w http.ResponseWriter, r *http.Request) {
+	var permit fleet.Permit
+	err := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxOrderSize)).Decode(&permit)
+	if err != nil || !s.credentials.Honours(permit, fleet.Voter{Group: s.cfg.Group, Slot: s.cfg.Slot}) {
+		http.Error(w, "the request is not signed with this fleet's operator credential: use `muster form` or `muster recover`", http.StatusForbidden)
+		return
+	}
+	shelter(w, r)
 	plan, err := ask(r.Context(), s, commandTimeout, func(answer func(voter.Plan, error)) {
 		s.voter.Survey(s.loop.Now(), answer)
 	})

@@ -62,7 +62,8 @@ func (s *server) serveClients(ln net.Listener) {
 }
 
 // secure does a client's TLS handshake. If that fails it closes nc and returns nil.
-func secure(nc net.Conn, config *tls.Config) net.Conn {
+func secure(nc *loop.Socket, config *tls.Config) net.Conn {
+	nc.Ration()
 	nc.SetDeadline(time.Now().Add(handshakeTimeout))
 	conn := tls.Server(nc, config)
 	err := conn.Handshake()
@@ -74,7 +75,7 @@ func secure(nc net.Conn, config *tls.Config) net.Conn {
 		// Libraries ignore errors to their greetings, and would report only
 		// the hang-up. So there is one for each of those, and one to be seen.
 		io.WriteString(nc, strings.Repeat(tlsRequired, longestGreeting+1))
-		io.CopyN(io.Discard, nc, 64<<10)
+		io.CopyN(io.Discard, nc.TCPConn, 64<<10)
 	}
 	nc.Close()
 	return nil

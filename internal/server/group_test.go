@@ -118,7 +118,7 @@ func (g *group) form() {
 	g.must(err)
 	g.await("the group to form", func() bool {
 		var plan voter.Plan
-		json.Unmarshal([]byte(g.post(0, "/v1/survey", nil).body), &plan)
+		json.Unmarshal([]byte(g.survey(0).body), &plan)
 		if order, err := plan.Order(voter.Form, time.Now()); err == nil {
 			order.Sign(key)
 			g.post(0, "/v1/order", order)
@@ -149,6 +149,14 @@ func (g *group) get(slot int, path string) page {
 func (g *group) post(slot int, path string, value any) page {
 	body, _ := json.Marshal(value)
 	return g.fetch("POST", "https://user:"+g.password+"@", slot, path, body)
+}
+
+func (g *group) survey(slot int) page {
+	permit, err := g.fleet.Permit(fleet.Voter{Slot: slot})
+	if err != nil {
+		return page{body: err.Error()}
+	}
+	return g.post(slot, "/v1/survey", permit)
 }
 
 func (g *group) fetch(method, prefix string, slot int, path string, body []byte) page {

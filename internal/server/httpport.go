@@ -2,6 +2,7 @@ package server
 
 import (
 	"bufio"
+	"context"
 	"crypto/tls"
 	"log/slog"
 	"net"
@@ -26,12 +27,14 @@ const (
 // probes may be plain even where everything else must not be.
 //
 // Every connection stays a stranger to loop.Accept for as long as it is open.
-// That bounds their number, and idle ones cannot keep a probe out.
+// That bounds their number, and idle ones cannot keep a probe out. For the one
+// exception, see shelter.
 func (s *server) serveHTTP(ln net.Listener) {
 	sorted := &sortedListener{Listener: ln, conns: make(chan net.Conn), closed: make(chan struct{})}
 	defer close(sorted.closed)
 	web := &http.Server{
 		Handler:        s.routes(),
+		ConnContext:    rememberConn,
 		ReadTimeout:    httpReadTimeout,
 		IdleTimeout:    httpIdleTimeout,
 		MaxHeaderBytes: maxHeaderBytes,
@@ -41,6 +44,22 @@ func (s *server) serveHTTP(ln net.Listener) {
 	go web.Serve(sorted)
 	config := s.credentials.ServerTLS()
 	loop.Accept(ln, maxHTTPConns, s.log, func(nc *loop.Socket) { sorted.sort(nc, config) })
+}
+
+type connKey struct{}
+
+func rememberConn(ctx context.Context, conn net.Conn) context.Context {
+	if secure, ok := conn.(*tls.Conn); ok {
+		conn = secure.NetConn()
+	}
+	return context.WithValue(ctx, connKey{}, conn)
+}
+
+// shelter keeps strangers from crowding out an operator's request, which may
+// take seconds. The connection ends with the request.
+func shelter(w http.ResponseWriter, r *http.Request) {
+	w.Header().Set("Connection", "close")
+	r.Context().Value(connKey{}).(*peekedConn).release()
 }
 
 // A sortedListener yields connections whose protocol is known.
@@ -60,14 +79,14 @@ func (l *sortedListener) Accept() (net.Conn, error) {
 }
 
 // sort hands nc to Accept, under TLS if that is what its first byte says, and
-// waits until it is closed.
+// waits until it is closed or sheltered.
 func (l *sortedListener) sort(nc net.Conn, config *tls.Config) {
-	defer nc.Close()
 	done := make(chan struct{})
 	peeked := &peekedConn{nc, bufio.NewReaderSize(nc, 1), sync.OnceFunc(func() { close(done) })}
 	nc.SetReadDeadline(time.Now().Add(httpReadTimeout))
 	first, err := peeked.reader.Peek(1)
 	if err != nil {
+		nc.Close()
 		return
 	}
 	conn := net.Conn(peeked)
@@ -78,18 +97,19 @@ func (l *sortedListener) sort(nc net.Conn, config *tls.Config) {
 	case l.conns <- conn:
 		<-done
 	case <-l.closed:
+		nc.Close()
 	}
 }
 
 type peekedConn struct {
 	net.Conn
 	reader  *bufio.Reader
-	onClose func()
+	release func()
 }
 
 func (c *peekedConn) Read(p []byte) (int, error) { return c.reader.Read(p) }
 
 func (c *peekedConn) Close() error {
-	defer c.onClose()
+	defer c.release()
 	return c.Conn.Close()
 }

@@ -1,0 +1,89 @@
+package server
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/muster/internal/fleet"
+)
+
+func TestASurveyNeedsTheOperatorsPermitForThatVoter(t *testing.T) {
+	g := newGroup(t, secured)
+	g.start(g.config(0))
+	other, err := fleet.Init(t.TempDir(), fleet.Options{Groups: 1})
+	g.must(err)
+	other.Name = g.fleet.Name
+	forged, err := other.Permit(fleet.Voter{})
+	g.must(err)
+	misplaced, err := g.fleet.Permit(fleet.Voter{Slot: 1})
+	g.must(err)
+	for name, permit := range map[string]fleet.Permit{"no permit": nil, "another operator's": forged, "another voter's": misplaced} {
+		if got := g.post(0, "/v1/survey", permit); got.code != http.StatusForbidden {
+			t.Errorf("%s got %d %q", name, got.code, got.body)
+		}
+	}
+}
+
+func TestStrangersCannotCrowdOutAnOperatorsSurvey(t *testing.T) {
+	g := newGroup(t, fleet.Settings{})
+	g.start(g.config(0))
+	g.logs.Lock() // the loop stops at its next log line, so that a survey lasts
+	defer g.logs.Unlock()
+	go g.stops[0]()
+	g.await("the stall to show", func() bool { return g.status(0).Stalled })
+
+	permit, err := g.fleet.Permit(fleet.Voter{})
+	g.must(err)
+	body, _ := json.Marshal(permit)
+	g.await("a survey to outlast the crowd", func() bool {
+		conns := make([]net.Conn, 2+maxHTTPConns)
+		for i := range conns {
+			conns[i], err = net.Dial("tcp", fleet.HTTPAddr(g.fleet.Addr(0, 0)))
+			g.must(err)
+			defer conns[i].Close()
+			if i == 0 {
+				fmt.Fprintf(conns[0], "POST /v1/survey HTTP/1.1\r\nHost: x\r\nContent-Length: %d\r\n\r\n%s", len(body), body)
+			}
+		}
+		operator, oldestStranger := conns[0], conns[1]
+		io.Copy(io.Discard, oldestStranger) // until it is cut off
+		operator.SetReadDeadline(time.Now().Add(100 * time.Millisecond))
+		_, err := operator.Read(make([]byte, 1))
+		return errors.Is(err, os.ErrDeadlineExceeded)
+	})
+}
+
+func TestOnlyThoseWhoMayReadTheStatusLearnWhyAVoterIsNotReady(t *testing.T) {
+	g := newGroup(t, secured)
+	cfg := g.config(0)
+	cfg.Data = filepath.Join(g.fleet.TrustPath(), "not a directory")
+	g.start(cfg)
+	g.await("the reason", func() bool { return strings.Contains(g.get(0, "/readyz").body, g.fleet.Dir) })
+	if got := g.fetch("GET", "https://", 0, "/readyz", nil); got.code != http.StatusServiceUnavailable || strings.Contains(got.body, g.fleet.Dir) {
+		t.Errorf("a stranger got %d %q", got.code, got.body)
+	}
+}
+
+func TestAVoterThatIsKnownOffLoopbackDemandsTLSAndAPasswordUnasked(t *testing.T) {
+	g := newGroup(t, fleet.Settings{})
+	cfg := g.config(0)
+	cfg.Host, cfg.Bind = "192.0.2.1", netip.MustParseAddr(fleet.DefaultHost)
+	g.start(cfg)
+	g.expect(g.dial(0, false), "PING", "-ERR this voter needs TLS")
+	g.expect(g.dial(0, true), "PING", "-NOAUTH")
+	for prefix, want := range map[string]int{"http://": http.StatusForbidden, "https://": http.StatusUnauthorized} {
+		if got := g.fetch("GET", prefix, 0, "/metrics", nil); got.code != want {
+			t.Errorf("%s got %d %q", prefix, got.code, got.body)
+		}
+	}
+}
