@@ -1,12 +1,12 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"time"
-
-	"github.com/anishathalye/porcupine"
 
 	"example.com/muster/internal/session"
 )
@@ -119,28 +119,36 @@ func (m model) write(c *Call) (bool, model) {
 }
 
 // linearizable reports whether some order of the calls on one key, each taking
-// effect once between its start and its end, explains all their answers. It gives
-// up after maxSteps, which unlike a timeout is the same on every machine.
-func linearizable(calls []*Call) (ok, gaveUp bool) {
-	const maxSteps = 5_000_000
-	steps := 0
-	history := make([]porcupine.Operation, len(calls))
-	for i, c := range calls {
+// effect once between its start and its end, explains all their answers.
+func linearizable(calls []*Call) bool {
+	for _, c := range calls {
 		if !c.Answered {
 			c.ended = math.MaxInt64 // last of all is as good as never
 		}
-		history[i] = porcupine.Operation{Input: c, Call: int64(c.began), Return: int64(c.ended)}
 	}
-	ok = porcupine.CheckOperations(porcupine.Model{
-		Init: func() any { return model{} },
-		Step: func(state, call, _ any) (bool, any) {
-			if steps++; steps > maxSteps {
-				return false, state
-			}
-			return state.(model).step(call.(*Call))
-		},
-	}, history)
-	return ok, !ok && steps > maxSteps
+	return model{}.explains(nil, slices.SortedStableFunc(slices.Values(calls), func(a, b *Call) int { return cmp.Compare(a.began, b.began) }))
+}
+
+// explains searches for an order of the calls that are open, and then of the
+// later ones. An answer that fits now and changes nothing need never be tried
+// elsewhere. That is the reason not to use Porcupine, which tries every subset of
+// the dozens of reads that a paused leader answers together.
+func (m model) explains(open, later []*Call) bool {
+	for len(later) > 0 && !slices.ContainsFunc(open, func(c *Call) bool { return c.ended < later[0].began }) {
+		open, later = append(slices.Clip(open), later[0]), later[1:]
+	}
+	without := func(i int) []*Call { return slices.Concat(open[:i], open[i+1:]) }
+	for i, c := range open {
+		if ok, next := m.step(c); ok && next == m && c.Answered {
+			return m.explains(without(i), later)
+		}
+	}
+	for i, c := range open {
+		if ok, next := m.step(c); ok && next.explains(without(i), later) {
+			return true
+		}
+	}
+	return len(open) == 0
 }
 
 func describe(calls []*Call) string {

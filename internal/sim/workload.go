@@ -114,12 +114,7 @@ func (w *World) answer(key int, call *Call, r *session.Result) {
 // checkHistory judges everything that the owners and readers saw.
 func (w *World) checkHistory() {
 	for key, calls := range w.clients.calls {
-		if w.referee.excused {
-			return
-		}
-		if ok, gaveUp := linearizable(calls); gaveUp {
-			w.Fail("unknown", "the search for an order of the calls on %s ran too long:%s", keyName(key), describe(calls))
-		} else if !ok {
+		if !w.referee.excused && !linearizable(calls) {
 			w.Fail("not-linearizable", "no order explains the calls on %s:%s", keyName(key), describe(calls))
 		}
 	}
