@@ -38,3 +38,5 @@ Each has a regression test.
 - The sweeper would have panicked on a reply of the wrong shape from a hinted address. Found by the security audit; `sweeper.TestAReplyOfAnyShapeIsSurvived`.
 - `/readyz` told anyone why a voter was not ready, with paths and addresses. Found by the security audit; `server.TestOnlyThoseWhoMayReadTheStatusLearnWhyAVoterIsNotReady`.
 - Unfinished TLS handshakes took a voter from 25 to 386 MiB. Found by the security audit; `loop.TestAStrangersHandshakeIsRationed`.
+- A copy took the slot of a live voter whose disk was slow: the incumbent wrote its new seal before it answered the challenge, and so seemed silent. Safe, but not what the table says. The process tests on a saturated disk; `sim.TestACopyDoesNotOustAnIncumbentWhoseDiskIsSlow`.
+- `up` explained a stuck start once, and then kept quiet when the reason changed. The process tests on a saturated disk; `TestProgressExplainsEachNewReasonOnce`.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"strings"
 	"time"
 
 	"golang.org/x/term"
@@ -27,13 +28,16 @@ const (
 
 // progress tells how a wait for the groups is going.
 type progress struct {
+	out            admin.Printer
 	began, printed time.Time
 	line           string
-	explained      bool
+	explained      string // the problems that were last told
 	last           *admin.Report
 }
 
-func newProgress() *progress { return &progress{began: time.Now(), printed: time.Now()} }
+func newProgress() *progress {
+	return &progress{out: printer(), began: time.Now(), printed: time.Now()}
+}
 
 func (p *progress) show(r *admin.Report) error {
 	p.last = r
@@ -41,9 +45,9 @@ func (p *progress) show(r *admin.Report) error {
 	line := fmt.Sprintf("%d of %d voters running, %d of %d groups serving", t.VotersRunning, t.Voters, t.GroupsServing, t.Groups)
 	switch quiet := time.Since(p.printed); {
 	case line != p.line && quiet >= progressEvery:
-		fmt.Printf("%5.0f s  %s\n", time.Since(p.began).Seconds(), line)
-		p.line, p.printed, p.explained = line, time.Now(), false
-	case line == p.line && quiet >= stuckAfter && !p.explained:
+		fmt.Fprintf(p.out, "%5.0f s  %s\n", time.Since(p.began).Seconds(), line)
+		p.line, p.printed = line, time.Now()
+	case line == p.line && quiet >= stuckAfter:
 		p.explain()
 	}
 	return nil
@@ -51,11 +55,15 @@ func (p *progress) show(r *admin.Report) error {
 
 // explain says what is being waited for, unless that has just been said.
 func (p *progress) explain() {
-	if p.last != nil && !p.explained {
-		printer().Problems(p.last.Problems)
-		fmt.Println()
+	if p.last == nil {
+		return
 	}
-	p.explained = true
+	var text strings.Builder
+	admin.Printer{Writer: &text, Colour: p.out.Colour}.Problems(p.last.Problems)
+	if text.String() != p.explained {
+		p.explained, p.printed = text.String(), time.Now()
+		fmt.Fprintln(p.out, p.explained)
+	}
 }
 
 // timeoutFlag is embedded by every subcommand that waits for the voters.

@@ -410,3 +410,14 @@ func TestALearnerIsNeverReady(t *testing.T) {
 		w.Require("it is not ready, though Raft would confirm its read", !heir.Ready())
 	})
 }
+
+func TestACopyDoesNotOustAnIncumbentWhoseDiskIsSlow(t *testing.T) {
+	scenario(t, func(w *World) {
+		_, b, _, _, _ := serving(w)
+		dir := b.Dir.Copy()
+		b.StallDisk(4 * second)
+		copied := b.Twin(dir)
+		w.Throughout(6*second, "the incumbent keeps its slot", b.Seated)
+		w.Await("the copy is refused", copied.Is(voter.Refused))
+	})
+}

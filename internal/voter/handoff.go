@@ -46,8 +46,12 @@ type contest struct {
 
 	since, askedAt, nextChallenge time.Duration
 
-	answered bool
-	reseal   roster.SealHash // from the incumbent's answer, if copied
+	// resealing means that the incumbent of a copied seal has shown that it is
+	// alive, and is being asked for a new seal. It is asked in two steps because
+	// the second waits for its disk, and a slow disk must not pass for silence.
+	resealing bool
+	answered  bool
+	reseal    roster.SealHash // from the incumbent's answer, if copied
 }
 
 // A watch is what a leader remembers of a learner. Losing it costs only time:
@@ -128,6 +132,9 @@ func (n *node) decideContest(c *contest, seat *roster.Seat) (over bool) {
 	if c.basis == roster.Rebuild {
 		patience = n.timing.SilentForRebuild
 	}
+	if c.resealing {
+		patience = n.timing.Learner + n.slack()
+	}
 	switch {
 	case c.answered && (!c.copied || seat.Voter.Seal == c.reseal):
 		// A copy is refused only once the new seal is committed, so that it
@@ -146,7 +153,7 @@ func (n *node) decideContest(c *contest, seat *roster.Seat) (over bool) {
 		n.propose(roster.Admit, c.claimant, c.basis)
 	case n.every(&c.nextChallenge, n.timing.Retry):
 		challenge := &Challenge{Nonce: c.nonce}
-		if c.copied {
+		if c.resealing {
 			challenge.Copied = seat.Voter.Seal
 		}
 		n.sendTo(n.roster.Incarnation(seat.Voter), challenge)
@@ -172,7 +179,11 @@ func (n *node) hearAlive(incumbent roster.Incarnation, a *Alive) {
 	if n.lead == nil {
 		return
 	}
-	if c := n.lead.contests[incumbent.Slot]; c != nil && c.nonce == a.Nonce {
+	switch c := n.lead.contests[incumbent.Slot]; {
+	case c == nil || c.nonce != a.Nonce:
+	case c.copied && !c.resealing:
+		c.resealing, c.nonce, c.nextChallenge = true, n.dice.Uint64(), n.now
+	default:
 		c.answered, c.reseal = true, a.Seal
 	}
 }

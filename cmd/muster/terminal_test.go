@@ -1,0 +1,30 @@
+package main
+
+import (
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"example.com/muster/internal/admin"
+)
+
+func TestProgressExplainsEachNewReasonOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var out strings.Builder
+		p := newProgress()
+		p.out = admin.Printer{Writer: &out}
+		reasons := []string{"it has no leader", "its disks are empty"}
+		for _, reason := range reasons {
+			for range 60 {
+				time.Sleep(time.Second)
+				_ = p.show(&admin.Report{Problems: []admin.Problem{{What: reason}}})
+			}
+		}
+		for _, reason := range reasons {
+			if strings.Count(out.String(), reason) != 1 {
+				t.Errorf("want %q once in:\n%s", reason, &out)
+			}
+		}
+	})
+}
