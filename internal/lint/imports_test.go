@@ -17,7 +17,8 @@ const internal = "example.com/muster/internal/"
 // mayImport lists, for the packages on a request's path, the others that they may use.
 var mayImport = map[string][]string{
 	"roster":  {},
-	"session": {},
+	"pages":   {},
+	"session": {"pages"},
 	"storage": {},
 	"loop":    {},
 	"routes":  {"roster"},

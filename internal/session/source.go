@@ -4,7 +4,8 @@ import (
 	"fmt"
 	"runtime"
 	"slices"
-	"syscall"
+
+	"example.com/muster/internal/pages"
 )
 
 const (
@@ -51,19 +52,19 @@ func (s *source) give(slab []byte) {
 		s.warm = append(s.warm, slab)
 		return
 	}
-	syscall.Madvise(slab, syscall.MADV_DONTNEED) // if it fails, the pages are merely kept
+	pages.Release(slab)
 	s.cold = append(s.cold, slab)
 }
 
 func (s *source) mapRegion() {
-	region, err := syscall.Mmap(-1, 0, regionBytes, syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_PRIVATE|syscall.MAP_ANON)
+	region, err := pages.Map(regionBytes)
 	if err != nil {
 		panic(fmt.Sprintf("session: out of memory (%v): give the voter more, or lower max_store_mib", err))
 	}
 	if s.lease == nil {
 		s.lease = new(lease)
 	}
-	runtime.AddCleanup(s.lease, func(region []byte) { syscall.Munmap(region) }, region)
+	runtime.AddCleanup(s.lease, pages.Unmap, region)
 	s.cold = slices.AppendSeq(s.cold, slices.Chunk(region, slabBytes))
 	slices.Reverse(s.cold)
 }
