@@ -438,3 +438,24 @@ func TestUnansweredClaimsSlowDown(t *testing.T) {
 		w.Require("it asks each of four peers about once a second", claims > 0 && claims <= 4*15)
 	})
 }
+
+// Each survey used to cost its own reading of the log. A slow reader fell ever
+// further behind the five callers, who took it for absent.
+func TestARollCallWaitsForAVoterWhoseLogIsSlowToRead(t *testing.T) {
+	scenario(t, func(w *World) {
+		w.ManualRollCall = w.dice.odds(0.5)
+		a, b, c, d, e := serving(w)
+		restart(&a, &b, &c, &d, &e)
+		e.drive.before = func(op memfs.Op, path string) {
+			if op == memfs.Open && strings.HasSuffix(path, ".snapshot") {
+				w.sleep(2500 * ms)
+			}
+		}
+		for end := w.now + time.Minute; !w.Within(12*second, a.Seated); {
+			w.Require("the group restarts", w.now < end)
+			if w.ManualRollCall {
+				w.Order(voter.Recover, a)
+			}
+		}
+	})
+}

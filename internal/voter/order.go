@@ -127,6 +127,9 @@ type PlanSlot struct {
 // maxOperators bounds the callers that may wait for one survey.
 const maxOperators = 16
 
+// longestPlan bounds an operator's wait. A survey is that long only after late answers.
+const longestPlan = 10 * time.Second
+
 // Survey gathers evidence for an operator, and calls done from a later Work or input.
 func (v *Voter) Survey(now time.Duration, done func(Plan, error)) {
 	v.now = now
@@ -139,7 +142,7 @@ func (v *Voter) Survey(now time.Duration, done func(Plan, error)) {
 		v.beginSurvey() // the answers to one that was under way may be from processes now gone
 	}
 	c.survey.operators = append(c.survey.operators, done)
-	c.survey.deadline = min(c.survey.deadline, now+v.timing.Promise)
+	c.survey.deadline = min(c.survey.deadline, now+longestPlan)
 }
 
 func (v *Voter) plan(verdict verdict) Plan {

@@ -60,7 +60,10 @@ func (v *Voter) askAllFive(rc *rollCall, question Body) {
 	}
 }
 
-func (v *Voter) roundWait() time.Duration { return v.stretch(v.timing.Promise, v.caller.failed, 4) }
+// roundWait allows for late surveys too: each round has the same logs read again.
+func (v *Voter) roundWait() time.Duration {
+	return v.stretch(v.timing.Promise, v.caller.failed+v.caller.late, 4)
+}
 
 func (v *Voter) advanceRollCall(rc *rollCall, from roster.Process, a *Answer) {
 	if from.Boot != rc.pledge.Promisers[from.Slot].Boot {

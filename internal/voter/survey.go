@@ -18,8 +18,8 @@ type caller struct {
 	// came to nothing. A large log or a crowded machine may be why, so each
 	// lengthens the next wait of its kind.
 	attempts, late, failed int
-	// expired is the nonce of the last survey that ran out of time.
-	expired uint64
+	// expired is set from when a survey runs out of time until a late answer is counted.
+	expired bool
 	// finding is what the last conclusive survey found. Only a leader or
 	// another survey changes it: no timeout does, and a restart finds it again.
 	finding finding
@@ -65,7 +65,7 @@ func (v *Voter) call() {
 		}
 	case c.survey != nil:
 		if v.due(c.survey.deadline) {
-			c.expired = c.survey.nonce
+			c.expired = true
 			v.concludeSurvey(v.weigh(&c.survey.evidence))
 		}
 	case c.rollCall != nil:
@@ -112,8 +112,20 @@ func (v *Voter) widenSurvey(s *survey) {
 	}
 }
 
-func (v *Voter) answerSurvey(caller roster.Process, s *Survey) {
-	a := &Answer{Nonce: s.Nonce, Known: slices.Clone(v.known), Leaderless: v.now - v.leaderAt}
+// A question is a survey that has yet to be answered.
+type question struct {
+	from  roster.Process
+	nonce uint64
+}
+
+// answerSurveys gives one look at the directory to all who have asked since the
+// last. With a look each, a long log would keep it ever further behind.
+func (v *Voter) answerSurveys() {
+	questions := take(&v.questions)
+	if len(questions) == 0 || v.stopped || v.own == nil {
+		return
+	}
+	a := Answer{Known: slices.Clone(v.known), Leaderless: v.now - v.leaderAt}
 	n := v.node
 	switch {
 	case v.led():
@@ -130,7 +142,10 @@ func (v *Voter) answerSurvey(caller roster.Process, s *Survey) {
 			a.Live = n.me
 		}
 	}
-	v.tell(caller, a)
+	for _, q := range questions {
+		a.Nonce = q.nonce
+		v.tell(q.from, new(a))
+	}
 }
 
 // checkAndLook is look for a process that is about to offer its storage as
@@ -143,14 +158,17 @@ func (v *Voter) checkAndLook() (Holding, error) {
 }
 
 func (v *Voter) hearAnswer(from roster.Process, a *Answer) {
-	if rc := v.caller.rollCall; rc != nil && rc.nonce == a.Nonce {
+	c, s := &v.caller, v.caller.survey
+	switch rc := c.rollCall; {
+	case rc != nil && rc.nonce == a.Nonce:
 		v.advanceRollCall(rc, from, a)
-	}
-	if c := &v.caller; a.Nonce == c.expired {
-		c.late, c.expired = c.late+1, 0
-	}
-	s := v.caller.survey
-	if s == nil || s.nonce != a.Nonce || s.answered(from.Boot) {
+		return
+	case s == nil || s.nonce != a.Nonce:
+		if c.expired { // it may be several surveys late
+			c.late, c.expired = c.late+1, false
+		}
+		return
+	case s.answered(from.Boot):
 		return
 	}
 	for _, p := range a.Known {

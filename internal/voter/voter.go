@@ -30,12 +30,13 @@ type Voter struct {
 	node     *node
 	promise  *promise
 
-	caller   caller
-	gauge    gauge
-	known    directory
-	waiting  queue // requests that are in no round yet
-	leaderAt time.Duration
-	fork     *Fork // seen by a live incarnation of this process, and told to all
+	caller    caller
+	questions []question
+	gauge     gauge
+	known     directory
+	waiting   queue // requests that are in no round yet
+	leaderAt  time.Duration
+	fork      *Fork // seen by a live incarnation of this process, and told to all
 
 	resignBy time.Duration // 0 unless it is resigning
 	stopped  bool
@@ -114,7 +115,7 @@ func (v *Voter) Receive(now time.Duration, m Message) {
 	case *Farewell:
 		v.hearFarewell(body)
 	case *Survey:
-		v.answerSurvey(m.From, body)
+		v.questions = append(v.questions, question{m.From, body.Nonce})
 	case *Answer:
 		v.hearAnswer(m.From, body)
 	case *Promise:
@@ -150,6 +151,7 @@ func (v *Voter) Work(now time.Duration) Effects {
 }
 
 func (v *Voter) step() {
+	v.answerSurveys()
 	switch {
 	case v.stopped:
 	case v.node != nil:
