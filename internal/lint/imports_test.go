@@ -17,8 +17,8 @@ const internal = "example.com/muster/internal/"
 // mayImport lists, for the packages on a request's path, the others that they may use.
 var mayImport = map[string][]string{
 	"roster":  {},
-	"pages":   {},
-	"session": {"pages"},
+	"offheap": {},
+	"session": {"offheap"},
 	"storage": {},
 	"loop":    {},
 	"routes":  {"roster"},

@@ -5,7 +5,7 @@ import (
 	"runtime"
 	"slices"
 
-	"example.com/muster/internal/pages"
+	"example.com/muster/internal/offheap"
 )
 
 const (
@@ -52,19 +52,19 @@ func (s *source) give(slab []byte) {
 		s.warm = append(s.warm, slab)
 		return
 	}
-	pages.Release(slab)
+	offheap.Release(slab)
 	s.cold = append(s.cold, slab)
 }
 
 func (s *source) mapRegion() {
-	region, err := pages.Map(regionBytes)
+	region, err := offheap.Map(regionBytes)
 	if err != nil {
 		panic(fmt.Sprintf("session: out of memory (%v): give the voter more, or lower max_store_mib", err))
 	}
 	if s.lease == nil {
 		s.lease = new(lease)
 	}
-	runtime.AddCleanup(s.lease, pages.Unmap, region)
+	runtime.AddCleanup(s.lease, offheap.Unmap, region)
 	s.cold = slices.AppendSeq(s.cold, slices.Chunk(region, slabBytes))
 	slices.Reverse(s.cold)
 }

@@ -1,6 +1,6 @@
-// Package pages supplies memory from outside Go's heap. It is apart from package
+// Package offheap supplies memory from outside Go's heap. It is apart from package
 // session so that the state machine can be held to making no other system call.
-package pages
+package offheap
 
 import "syscall"
 
