@@ -76,7 +76,10 @@ func (r *Roster) Apply(index uint64, c Change) bool {
 }
 
 func (r *Roster) record(step Step, index uint64, who Holder, basis Basis) {
-	event := Event{Step: step, Index: index, Era: r.Era, Slot: who.Slot, Generation: who.Generation, Addr: who.Addr, Basis: basis}
+	event := Event{
+		Step: step, Index: index, Era: r.Era, Basis: basis,
+		Slot: who.Slot, Generation: who.Generation, Addr: who.Addr,
+	}
 	r.History = appendBounded(r.History, event, maxHistory)
 }
 

@@ -49,7 +49,8 @@ func (r *Roster) Judge(i Incarnation) Standing {
 // JudgeSender judges a process that says it is incarnation i. The transport
 // has proved the process's slot and boot key.
 func (r *Roster) JudgeSender(from Process, i Incarnation) Standing {
-	if holder, known := r.Holder(i); from.Slot != i.Slot || known && holder.Boot != from.Boot {
+	holder, known := r.Holder(i)
+	if from.Slot != i.Slot || known && holder.Boot != from.Boot {
 		return Impostor
 	}
 	return r.Judge(i)

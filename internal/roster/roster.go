@@ -103,10 +103,11 @@ func (r *Roster) Vacant() bool {
 func (r *Roster) Check() error {
 	for slot, seat := range r.Seats {
 		voter, learner := seat.Voter, seat.Learner
+		latest := learner.Generation == seat.Issued && learner.Generation > voter.Generation
 		switch {
 		case !voter.Exists() || voter.Slot != slot || voter.Generation > seat.Issued:
 			return fmt.Errorf("slot %d has no proper voter", slot)
-		case learner.Exists() && (learner.Slot != slot || learner.Generation != seat.Issued || learner.Generation <= voter.Generation):
+		case learner.Exists() && (learner.Slot != slot || !latest):
 			return fmt.Errorf("slot %d has a learner that is not its latest generation", slot)
 		case seat.Retired && !learner.Exists():
 			return fmt.Errorf("slot %d is vacant with nobody to seat", slot)

@@ -20,8 +20,8 @@ type claimant struct {
 	damage string
 
 	leader  roster.Process // whoever ruled last
-	refusal Grounds
-	order   *Order
+	refusal Grounds        // why it was last refused
+	order   *Order         // an operator's replace, to go with its claims
 }
 
 // becomeClaimant gives up whatever this process held, and its boot key with
@@ -54,7 +54,8 @@ func (v *Voter) moveIn() error {
 		c.salvage = nil
 	}
 	held, err := v.beginAndLook(note{Seals: []roster.Seal{v.newSeal()}, Farewell: c.farewell, Fork: v.fork})
-	if c.damage = held.Damage; c.damage != "" {
+	c.damage = held.Damage
+	if c.damage != "" {
 		v.log.Error("storage is damaged; it will be rebuilt from the other voters", "damage", c.damage)
 	}
 	return err
@@ -67,7 +68,8 @@ func (v *Voter) claim() {
 		return
 	}
 	if v.own == nil {
-		if c.trouble = v.moveIn(); c.trouble != nil {
+		c.trouble = v.moveIn()
+		if c.trouble != nil {
 			v.log.Error("cannot write the data directory; free some space or mend the disk", "error", c.trouble)
 			v.discardOwn()
 			return
@@ -120,7 +122,7 @@ func (v *Voter) hearRuling(leader roster.Process, r *Ruling) {
 		}
 		c.refusal, c.nextAsk = r.Refusal, v.now+v.timing.Refused
 		v.caller.next = c.nextAsk + 2*v.timing.Refused
-	default:
+	default: // a contest or a handoff is under way
 		c.nextAsk = min(c.nextAsk, v.now+v.timing.Retry)
 	}
 }
@@ -142,6 +144,7 @@ func (v *Voter) join(me roster.Incarnation, basis roster.Basis) error {
 		}
 	}
 	v.fork = nil
-	v.startNode(me, start, held.Term, basis == roster.Replacement || len(held.Forks) > 0)
+	setAside := basis == roster.Replacement || len(held.Forks) > 0
+	v.startNode(me, start, held.Term, setAside)
 	return nil
 }

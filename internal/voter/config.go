@@ -86,7 +86,8 @@ type Timing struct {
 	Silent time.Duration
 	// SilentForRebuild is the same for a claimant whose storage is empty or damaged.
 	SilentForRebuild time.Duration
-	// Learner is how long a learner, or the receiver of a snapshot, may be silent.
+	// Learner is how long a learner, the receiver of a snapshot, or an incumbent
+	// that is writing a new seal may be silent.
 	Learner time.Duration
 
 	// Survey is how long a survey waits for answers at first; it waits longer each time.
@@ -105,7 +106,8 @@ func DefaultTiming() Timing {
 		Heartbeat: 50 * ms, Election: 450 * ms, Stagger: 30 * ms, Idle: time.Second, Settle: 10 * time.Second,
 		Pace: 4 * ms, Lag: 48 * ms, Hedge: 2 * ms,
 		Hold: time.Second, Round: 3 * time.Second, LogTime: 2 * time.Second, Retention: 3 * time.Second,
-		Retry: 100 * ms, Refused: 2 * time.Second, Silent: 500 * ms, SilentForRebuild: 3 * time.Second, Learner: 10 * time.Second,
+		Retry: 100 * ms, Refused: 2 * time.Second,
+		Silent: 500 * ms, SilentForRebuild: 3 * time.Second, Learner: 10 * time.Second,
 		Survey: 500 * ms, Promise: 2 * time.Second, Deadlock: 10 * time.Second,
 	}
 }
@@ -116,8 +118,8 @@ type Limits struct {
 	RoundBytes int
 	// Rounds is how many rounds may be in flight.
 	Rounds int
-	// Backlog is how many operations may be waiting or in flight, counting a
-	// KiB of them as one more. Creates are shed at half of it.
+	// Backlog is how much work may be waiting or in flight: the Cost of each
+	// request, and one more for each KiB. Creates are shed at half of it.
 	Backlog int
 	// Unsynced is how many bytes may await the leader's own disk, or a follower's acknowledgement.
 	Unsynced int
@@ -129,5 +131,8 @@ type Limits struct {
 
 // DefaultLimits suits groups of up to a few million sessions.
 func DefaultLimits() Limits {
-	return Limits{RoundBytes: 1 << 20, Rounds: 4, Backlog: 32 << 10, Unsynced: 16 << 20, Retained: 64 << 20, Checkpoint: 64 << 20}
+	return Limits{
+		RoundBytes: 1 << 20, Rounds: 4, Backlog: 32 << 10,
+		Unsynced: 16 << 20, Retained: 64 << 20, Checkpoint: 64 << 20,
+	}
 }

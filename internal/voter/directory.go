@@ -23,7 +23,12 @@ func (v *Voter) learn(p roster.Process) {
 	if p.Addr == "" || p.Addr == v.self.Addr || v.known.has(p.Addr) {
 		return
 	}
-	v.known = append(v.known[max(0, len(v.known)+1-maxKnown):], p)
+	v.known = appendDropping(v.known, p)
+}
+
+// appendDropping appends to a list of at most maxKnown, dropping the oldest.
+func appendDropping[T any](list []T, item T) []T {
+	return append(list[max(0, len(list)+1-maxKnown):], item)
 }
 
 func (v *Voter) learnRoster(r *roster.Roster) {

@@ -31,7 +31,7 @@ const promptFollowers = roster.Quorum - 1
 type follower struct {
 	slot int
 	outbox
-	watch stopwatch
+	stopwatch stopwatch
 }
 
 // An outbox is what is being held back from a follower.
@@ -58,8 +58,8 @@ func (d *dispatcher) follower(slot int) *follower {
 	return d.line[slices.IndexFunc(d.line, func(f *follower) bool { return f.slot == slot })]
 }
 
-// hold puts a message in its outbox, and reports false if it is to go at once.
-func (n *node) hold(to roster.Incarnation, m *pb.Message) bool {
+// holdBack puts a message in its outbox, and reports false if it is to go at once.
+func (n *node) holdBack(to roster.Incarnation, m *pb.Message) bool {
 	if n.lead == nil || to.Slot == n.me.Slot || n.roster.Judge(to) != roster.Seated {
 		return false
 	}
@@ -107,13 +107,13 @@ func (n *node) dispatch() {
 	if delay := n.hedgeDelay(); n.gauge.sync > delay || n.journal.stalled(n.now, delay) {
 		prompt++ // in place of the leader's own disk
 	}
+	roundBegan := n.now == n.lead.pacer.beganAt // leaving with a round saves the leader a wake-up
 	for place, f := range d.line {
 		switch {
 		case everyone || place < prompt && f.urged || f.bytes >= n.limits.RoundBytes/2:
 			n.flush(f)
 		case !f.urged:
-		case n.now == n.lead.pacer.beganAt && n.now >= f.since+n.timing.Lag/2, n.due(f.since + n.timing.Lag):
-			// Leaving with a round saves the leader a wake-up of its own.
+		case roundBegan && n.now >= f.since+n.timing.Lag/2, n.due(f.since + n.timing.Lag):
 			if f.bytes > 0 {
 				f.heartbeat = nil
 			}
@@ -126,7 +126,7 @@ func (n *node) flush(f *follower) {
 	for _, m := range [...]*pb.Message{f.append, f.heartbeat} {
 		if m != nil {
 			n.sendTo(roster.FromRaftID(n.me.Era, m.GetTo()), &Raft{Message: m, Idle: n.lead.idle})
-			f.watch.start(n.now, m)
+			f.stopwatch.start(n.now, m)
 		}
 	}
 	f.outbox = outbox{}
@@ -135,7 +135,7 @@ func (n *node) flush(f *follower) {
 // hedgeDelay is twice what the slower of the prompt followers usually takes.
 func (n *node) hedgeDelay() time.Duration {
 	line := n.lead.dispatcher.line
-	return min(max(2*line[0].watch.usual, 2*line[1].watch.usual, n.timing.Hedge), n.timing.Lag)
+	return min(max(2*line[0].stopwatch.usual, 2*line[1].stopwatch.usual, n.timing.Hedge), n.timing.Lag)
 }
 
 // hedge reports whether a round has just become overdue, and if so puts the
@@ -150,7 +150,7 @@ func (n *node) hedge() bool {
 	}
 	n.counters.Hedges++
 	slices.SortStableFunc(n.lead.dispatcher.line, func(a, b *follower) int {
-		return cmp.Compare(a.watch.expected(n.now), b.watch.expected(n.now))
+		return cmp.Compare(a.stopwatch.expected(n.now), b.stopwatch.expected(n.now))
 	})
 	return true
 }
@@ -160,41 +160,4 @@ func (n *node) hurry() {
 	if n.lead != nil {
 		n.lead.dispatcher.hurryUntil = n.now + n.timing.Retry
 	}
-}
-
-// A stopwatch times a follower's answers, one at a time.
-type stopwatch struct {
-	// usual is a moving average of the time that it takes to store entries.
-	usual   time.Duration
-	running bool
-	since   time.Duration
-	index   uint64 // the entry that is awaited; 0 if any answer will do
-}
-
-func (w *stopwatch) start(now time.Duration, m *pb.Message) {
-	if !w.running {
-		w.running, w.since = true, now
-	}
-	if count := len(m.GetEntries()); w.index == 0 && count > 0 {
-		w.index = m.GetIndex() + uint64(count)
-	}
-}
-
-// hear takes any message from the follower. No sample counts for more than limit.
-func (w *stopwatch) hear(now time.Duration, m *pb.Message, limit time.Duration) {
-	if w.index != 0 {
-		if m.GetType() != pb.MsgAppResp || m.GetIndex() < w.index {
-			return
-		}
-		w.usual += (min(now-w.since, limit) - w.usual) / 8
-	}
-	w.running, w.index = false, 0
-}
-
-// expected guesses how long the next answer will take.
-func (w *stopwatch) expected(now time.Duration) time.Duration {
-	if w.running {
-		return max(w.usual, now-w.since)
-	}
-	return w.usual
 }

@@ -16,6 +16,7 @@ type evidence struct {
 	gone []roster.BootKey
 }
 
+// A witness is a process that has answered.
 type witness struct {
 	roster.Process
 	*Answer
@@ -27,10 +28,8 @@ func (e *evidence) answered(boot roster.BootKey) bool {
 
 // accountedFor reports whether p is known not to be voting out of sight.
 func (e *evidence) accountedFor(p roster.Process) bool {
-	return e.answered(p.Boot) || slices.Contains(e.gone, p.Boot) ||
-		slices.ContainsFunc(e.witnesses, func(w witness) bool {
-			return slices.ContainsFunc(w.Holding.Farewells, func(f Farewell) bool { return f.from(p.Boot) })
-		})
+	tookLeave := func(w witness) bool { return anyFrom(w.Holding.Farewells, p.Boot) }
+	return e.answered(p.Boot) || slices.Contains(e.gone, p.Boot) || slices.ContainsFunc(e.witnesses, tookLeave)
 }
 
 // A verdict is what follows from the evidence.
@@ -51,6 +50,7 @@ type verdict struct {
 	forked     bool
 }
 
+// A candidate is a witness, judged by the best roster.
 type candidate struct {
 	witness
 	condition Condition
@@ -101,6 +101,7 @@ func (v *verdict) doubt(format string, args ...any) {
 	}
 }
 
+// choose picks the best process for each slot, and counts the live and the lost.
 func (v *verdict) choose(e *evidence, r *roster.Roster, rebuildSuperseded bool) {
 	for _, w := range e.witnesses {
 		seat := r.Seats[w.Slot]
@@ -108,7 +109,8 @@ func (v *verdict) choose(e *evidence, r *roster.Roster, rebuildSuperseded bool) 
 		if seat.Retired && w.Holding.holds(seat.Learner.Seal) {
 			seal = seat.Learner.Seal // it had caught up, and may have been seated
 		}
-		c := &candidate{witness: w, condition: w.Holding.condition(seal, rebuildSuperseded), live: r.Judge(w.Live) == roster.Seated}
+		live := r.Judge(w.Live) == roster.Seated
+		c := &candidate{witness: w, condition: w.Holding.condition(seal, rebuildSuperseded), live: live}
 		if c.better(v.chosen[w.Slot]) {
 			v.chosen[w.Slot] = c
 		}
@@ -152,7 +154,8 @@ func (v *verdict) doubtAbsentees(e *evidence, best *Holding) {
 				slots = append(slots, p.Slot)
 			}
 		}
-		if slots = slices.Compact(slots); len(slots) >= roster.Quorum {
+		slots = slices.Compact(slots) // a voter and its learner are one slot
+		if len(slots) >= roster.Quorum {
 			v.doubt("%s of slots %v are silent, and could still be a quorum if paused or cut off", who, slots)
 		}
 	}
@@ -170,6 +173,7 @@ func (v *verdict) doubtAbsentees(e *evidence, best *Holding) {
 	}
 }
 
+// doubtForks requires that an operator has settled every fork on record.
 func (v *verdict) doubtForks(e *evidence, r *roster.Roster) {
 	for _, w := range e.witnesses {
 		for _, fork := range w.Holding.Forks {
@@ -181,20 +185,29 @@ func (v *verdict) doubtForks(e *evidence, r *roster.Roster) {
 	}
 }
 
-func (f Fork) String() string {
-	return fmt.Sprintf("the group has forked: era %d committed entries that era %d lacks", f.Older, f.Newer)
-}
-
 // complete reports whether every slot has a process.
 func (v *verdict) complete() bool { return !slices.Contains(v.chosen[:], nil) }
 
-// pledge names the five chosen, and a term above all of theirs and above floor.
-func (v *verdict) pledge(caller int, floor uint64) (p Pledge) {
+// quorate reports whether the live incarnations can be left to elect a leader.
+func (v *verdict) quorate() bool { return v.live >= roster.Quorum && !v.deadlocked }
+
+// pledge names the five chosen, and a term above all of theirs.
+func (v *verdict) pledge(caller int) Pledge {
+	p := Pledge{Term: termAbove(v.term(), caller)}
 	for slot, c := range v.chosen {
-		p.Promisers[slot], floor = c.Process, max(floor, c.Holding.Term)
+		p.Promisers[slot] = c.Process
 	}
-	p.Term = termAbove(floor, caller)
 	return p
+}
+
+// term returns the highest among the chosen.
+func (v *verdict) term() (highest uint64) {
+	for _, c := range v.chosen {
+		if c != nil {
+			highest = max(highest, c.Holding.Term)
+		}
+	}
+	return highest
 }
 
 // termAbove returns the next term that belongs to a slot. Callers that picked

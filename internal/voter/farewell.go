@@ -2,6 +2,7 @@ package voter
 
 import (
 	"crypto/ed25519"
+	"slices"
 	"time"
 
 	"example.com/muster/internal/roster"
@@ -19,10 +20,15 @@ func (f *Farewell) from(boot roster.BootKey) bool {
 	return f.Boot == boot && ed25519.Verify(boot[:], farewellText, f.Signature)
 }
 
+func anyFrom(farewells []Farewell, boot roster.BootKey) bool {
+	return slices.ContainsFunc(farewells, func(f Farewell) bool { return f.from(boot) })
+}
+
 // Resign begins an orderly shutdown. The caller goes on driving the voter
 // until Stopped, and sends the last Effects before it exits.
 func (v *Voter) Resign(now time.Duration) {
-	if v.now = now; v.resignBy == 0 {
+	v.now = now
+	if v.resignBy == 0 {
 		v.resignBy = now + 2*v.timing.Election
 	}
 }
@@ -34,7 +40,9 @@ func (v *Voter) Stopped() bool { return v.stopped }
 // then leaves word that this incarnation is gone, so that its successor need
 // not wait and a roll call need not wonder.
 func (v *Voter) leave() {
-	if n := v.node; v.stopped || n != nil && (n.lead != nil || n.handingOver() || len(n.rounds) > 0) && !v.due(v.resignBy) {
+	n := v.node
+	busy := n != nil && (n.lead != nil || n.handingOver() || len(n.rounds) > 0)
+	if v.stopped || busy && !v.due(v.resignBy) {
 		return
 	}
 	v.stopNode()
@@ -63,12 +71,8 @@ func (v *Voter) hearFarewell(f *Farewell) {
 // its having bound their address.
 func (n *node) noteDepartures(claimant roster.Process, farewells []Farewell) {
 	n.markDeparted(func(h roster.Holder) bool {
-		for _, f := range farewells {
-			if f.from(h.Boot) {
-				return true
-			}
-		}
-		return h.Bound == claimant.Bound && h.Boot != claimant.Boot && n.fellSilent(n.roster.Incarnation(h))
+		displaced := h.Bound == claimant.Bound && h.Boot != claimant.Boot
+		return anyFrom(farewells, h.Boot) || displaced && n.fellSilent(n.roster.Incarnation(h))
 	})
 }
 
@@ -77,12 +81,6 @@ func (n *node) noteDepartures(claimant roster.Process, farewells []Farewell) {
 func (n *node) fellSilent(i roster.Incarnation) bool {
 	silence := n.now - n.heardAt(i)
 	return silence > n.timing.Election || silence > n.timing.Heartbeat && n.contact(i).hungUp
-}
-
-func (n *node) noteHangUp(boot roster.BootKey) {
-	for _, c := range n.contacts {
-		c.hungUp = c.hungUp || c.process.Boot == boot
-	}
 }
 
 func (n *node) markDeparted(gone func(roster.Holder) bool) {
@@ -95,4 +93,5 @@ func (n *node) markDeparted(gone func(roster.Holder) bool) {
 	}
 }
 
+// departed reports whether h is known to be gone, so that nobody need wait for it.
 func (n *node) departed(h roster.Holder) bool { return n.contact(n.roster.Incarnation(h)).departed }

@@ -1,8 +1,6 @@
 package voter
 
 import (
-	"slices"
-
 	"example.com/muster/internal/roster"
 )
 
@@ -38,12 +36,12 @@ func (n *node) gate(m Message) bool {
 	switch standing := n.roster.JudgeSender(m.From, m.Sender); {
 	case standing.Refused():
 		n.counters.GateRefusals[standing]++
-		if standing != roster.Impostor && len(n.roster.Foundings) > 0 {
+		if standing != roster.Impostor && n.hasRoster() {
 			n.tell(m.From, &Fence{Target: m.Sender, Standing: standing, Roster: n.roster})
 		}
 		return false
 	case m.Sender.Era > n.me.Era:
-		n.send(m.From, Message{Sender: n.me, Body: &Hello{}}) // to be fenced in return
+		n.greet(m.From) // to be fenced in return
 		return false
 	}
 	// Raft never looks at whom a message is for, and one that was meant for
@@ -51,20 +49,8 @@ func (n *node) gate(m Message) bool {
 	return m.Receiver == n.me
 }
 
-// greetStrangers has a leader say hello, at a slow pace, at the addresses that
-// its roster lacks. An older era that has a leader too would otherwise never
-// speak to this one, and would serve on unfenced.
-func (n *node) greetStrangers() {
-	if n.now < n.lead.nextHello {
-		return
-	}
-	n.lead.nextHello = n.now + n.timing.Settle
-	for _, p := range n.everyone() {
-		if !slices.ContainsFunc(n.roster.Seats[:], func(s roster.Seat) bool { return s.Voter.Addr == p.Addr }) {
-			n.send(p, Message{Sender: n.me, Body: &Hello{}})
-		}
-	}
-}
+// greet has another process's gate judge this incarnation.
+func (n *node) greet(p roster.Process) { n.send(p, Message{Sender: n.me, Body: &Hello{}}) }
 
 // hearFence ends an incarnation that has been refused. If that is because a
 // newer era exists which lacks something committed here, the limits of an
@@ -80,22 +66,4 @@ func (v *Voter) hearFence(f *Fence) {
 	}
 	v.log.Warn("fenced: this incarnation no longer counts", "incarnation", n.me, "standing", f.Standing.String())
 	v.becomeClaimant()
-}
-
-// hearFork latches a member of either era.
-func (v *Voter) hearFork(f *Fork) {
-	n := v.node
-	if n != nil && (n.me.Era == f.Older || n.me.Era >= f.Newer && len(n.roster.Foundings) > 0 && !n.roster.WritesOff(f.Older)) {
-		v.latchFork(f)
-	}
-}
-
-// latchFork stops the Raft node and notes the fork in storage, where every
-// later survey finds it until an operator recovers the group.
-func (v *Voter) latchFork(f *Fork) {
-	v.log.Error("the group has forked; latching", "older_era", f.Older, "newer_era", f.Newer)
-	v.counters.Forks++
-	v.fork = f
-	v.becomeClaimant()
-	v.caller.finding = finding{state: RecoveryRequired, evidence: []string{f.String()}}
 }

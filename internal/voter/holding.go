@@ -10,24 +10,11 @@ import (
 	"example.com/muster/internal/storage"
 )
 
-// A note is what a process writes in each subdirectory that it makes.
-type note struct {
-	Term  uint64        `json:"term,omitzero"`
-	Seals []roster.Seal `json:"seals"`
-	// Seated marks storage on which a voter has sat. Without it, storage that
-	// lacks the current seal is merely empty.
-	Seated   bool      `json:"seated,omitzero"`
-	Pledge   *Pledge   `json:"pledge,omitempty"`
-	Farewell *Farewell `json:"farewell,omitempty"`
-	Fork     *Fork     `json:"fork,omitempty"`
-}
-
-// newest returns the hash of the seal that was written last.
-func (n *note) newest() roster.SealHash { return n.Seals[len(n.Seals)-1].Hash() }
-
 // A Holding sums up a data directory: all its subdirectories, whoever wrote them.
 type Holding struct {
-	Term      uint64
+	// Term is the highest in any note or log.
+	Term uint64
+	// Seals and the lists below are those of all the notes together.
 	Seals     []roster.SealHash
 	Seated    bool       `json:",omitzero"`
 	Foreign   bool       `json:",omitzero"`
@@ -43,7 +30,7 @@ type Holding struct {
 	log *storage.Found
 }
 
-// A Condition is the first column of the handoff table.
+// A Condition is the first column of the handoff table in docs/design.md.
 type Condition string
 
 const (
@@ -93,6 +80,7 @@ func (v *Voter) look() (Holding, error) {
 
 var errSealGone = errors.New("the seal that this process wrote is no longer in its data directory")
 
+// sumUp takes the results of a Glance or a Look.
 func (v *Voter) sumUp(c storage.Contents, err error) (Holding, error) {
 	if err != nil {
 		return Holding{}, err
@@ -136,52 +124,4 @@ func (h *Holding) add(n *note) {
 	if n.Fork != nil {
 		h.Forks = append(h.Forks, *n.Fork)
 	}
-}
-
-// begin moves this process into a new subdirectory with this note.
-func (v *Voter) begin(n note) error {
-	v.closeOwn()
-	v.timeBegin()
-	own, err := v.cfg.Disk.Begin(encode(n))
-	if err != nil {
-		return err
-	}
-	v.own, v.note = own, n
-	return nil
-}
-
-// beginAndLook looks second. The subdirectories that begin lists will be
-// deleted one day, so no term that is in them may go unseen.
-func (v *Voter) beginAndLook(n note) (Holding, error) {
-	if err := v.begin(n); err != nil {
-		return Holding{}, err
-	}
-	return v.look()
-}
-
-func (v *Voter) closeOwn() {
-	if v.own != nil {
-		v.own.Close()
-		v.own = nil
-	}
-}
-
-// discardOwn undoes an attempt to move in. Nobody has heard of its seal, and
-// any salvage in it is still in memory.
-func (v *Voter) discardOwn() {
-	if v.own != nil {
-		v.own.Discard()
-		v.own = nil
-	}
-}
-
-// amend durably replaces the note with an edited one.
-func (v *Voter) amend(edit func(*note)) error {
-	edit(&v.note)
-	return v.own.Amend(encode(v.note))
-}
-
-func (v *Voter) newSeal() (seal roster.Seal) {
-	v.fillRandom(seal[:])
-	return seal
 }

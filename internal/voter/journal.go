@@ -1,13 +1,11 @@
 package voter
 
 import (
-	"math"
 	"time"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"example.com/muster/internal/roster"
 	"example.com/muster/internal/storage"
 )
 
@@ -57,15 +55,19 @@ type journal struct {
 	// from when it is decided on.
 	planned, tidying bool
 
-	marked, setAside bool
+	// marked is set once the note says that this node is seated.
+	marked bool
+	// setAside keeps the older subdirectories out of sight, instead of deleting them.
+	setAside bool
 	// damaged is set until the damaged files that the claimant found are pruned.
-	damaged   bool
-	checkedAt time.Duration
+	damaged bool
+
+	checkedAt time.Duration // when own last passed a Check
 }
 
 // A write is one record, or a snapshot and one record, and what waits for it.
 type write struct {
-	dirty    bool
+	dirty    bool // there is something to write
 	snapshot *storage.Snapshot
 	release  func() // of the snapshot
 	entries  []*pb.Entry
@@ -77,14 +79,16 @@ type write struct {
 func (j *journal) add(entries []*pb.Entry) {
 	j.next.entries = overwrite(j.next.entries, entries)
 	for _, e := range entries {
-		j.next.dirty, j.next.bytes = true, j.next.bytes+len(e.GetData())
+		j.next.dirty = true
+		j.next.bytes += len(e.GetData())
 	}
 }
 
 // reset makes the next write start the log afresh from a replica.
 func (j *journal) reset(r *replica) {
 	snapshot, view := r.snapshot()
-	j.next.dirty, j.next.snapshot, j.next.release, j.next.entries = true, &snapshot, view.Close, nil
+	j.next.snapshot, j.next.release = &snapshot, view.Close
+	j.next.dirty, j.next.entries = true, nil
 }
 
 // installing reports whether the log on disk has yet to be replaced by a snapshot.
@@ -104,27 +108,13 @@ func (j *journal) stalled(now, limit time.Duration) bool {
 	return j.writing != nil && now-j.writingAt > limit
 }
 
-// lagsBadly reports whether one append has taken long, and far longer than the
-// other voters needed. If they are as slow, as when they share a disk, a new
-// leader would be no better, and electing it would cost everyone more syncs.
-func (n *node) lagsBadly() bool {
-	const farLonger = 4
-	j := &n.journal
-	if j.writing == nil || n.applied.Index <= j.durable {
-		return false
-	}
-	if j.outrunAt == 0 {
-		j.outrunAt = n.now
-	}
-	return j.stalled(n.now, max(n.timing.Election, farLonger*(j.outrunAt-j.writingAt)))
-}
-
 // store takes what Raft wants stored.
 func (n *node) store(m *pb.Message) {
 	j := &n.journal
 	if snapshot := m.GetSnapshot(); snapshot != nil {
 		must(n.entries.ApplySnapshot(snapshot))
-		if n.adoptSnapshot(); !n.running() {
+		n.adoptSnapshot()
+		if !n.running() {
 			return
 		}
 		j.reset(n.replica)
@@ -155,34 +145,38 @@ func (n *node) keepJournal() {
 			return
 		}
 	}
-	switch {
-	case j.planned:
-	case !j.marked && n.standing() == roster.Seated:
-		n.planTidying(n.markSeated)
-	case n.applied.Index > 0 && !j.installing() && j.own.LogBytes() >= n.checkpointBytes():
-		n.planCheckpoint()
+	n.planTidying()
+	mustWait := j.writing != nil || j.tidying && j.next.snapshot != nil // a Reset never overlaps a chore
+	if !mustWait {
+		n.beginWrite()
 	}
-	if j.writing != nil || j.tidying && j.next.snapshot != nil {
-		return
-	}
+}
+
+// beginWrite hands all that has gathered to a Job.
+func (n *node) beginWrite() {
+	j := &n.journal
 	w := j.next
-	if j.next = (write{}); !w.dirty {
+	j.next = write{}
+	if !w.dirty {
 		n.written(&w)
 		return
 	}
 	j.writing, j.writingAt, j.outrunAt = &w, n.now, 0
 	own, record := j.own, storage.Record{Term: j.term, Commit: j.commit, Entries: w.entries}
-	job := &Job{node: n, Run: func() error { return own.Append(record) }, then: func() {
-		if j.writing = nil; w.snapshot == nil {
+	job := &Job{node: n, Background: w.snapshot != nil}
+	job.Run = func() error {
+		if w.snapshot == nil {
+			return own.Append(record)
+		}
+		defer w.release()
+		return own.Reset(*w.snapshot, record)
+	}
+	job.then = func() {
+		j.writing = nil
+		if w.snapshot == nil {
 			n.gauge.took(n.now - j.writingAt)
 		}
 		n.written(&w)
-	}}
-	if w.snapshot != nil {
-		job.Background, job.Run = true, func() error {
-			defer w.release()
-			return own.Reset(*w.snapshot, record)
-		}
 	}
 	n.out.Jobs = append(n.out.Jobs, job)
 }
@@ -207,101 +201,4 @@ func (n *node) written(w *write) {
 			then()
 		}
 	}
-}
-
-// planTidying calls begin once all that has been applied is durable here, and
-// runs the work that it returns, if any.
-func (n *node) planTidying(begin func() (work func() error)) {
-	j := &n.journal
-	j.planned = true
-	j.next.then = append(j.next.then, func() {
-		work := begin()
-		if j.planned, j.tidying = work != nil, work != nil; work != nil {
-			n.out.Jobs = append(n.out.Jobs, &Job{node: n, Background: true, Run: work, then: func() {
-				j.planned, j.tidying, j.damaged = false, false, j.damaged && !j.marked
-			}})
-		}
-	})
-}
-
-// markSeated marks the storage, and then deletes what was there before this
-// node began: it is seated, and holds its own copy.
-func (n *node) markSeated() func() error {
-	if err := n.amend(func(note *note) { note.Seated = true }); err != nil {
-		n.diskFailed(err)
-		return nil
-	}
-	n.journal.marked = true
-	n.log.Info("seated", "incarnation", n.me)
-	own, setAside := n.journal.own, n.journal.setAside
-	return func() error { return own.Prune(setAside) }
-}
-
-// checkpointBytes is how far the log may grow past a snapshot. It grows with
-// the sessions, so that snapshots are a bounded share of what is written, and
-// differs by slot, so that a group's voters do not all write one at once.
-func (n *node) checkpointBytes() int64 {
-	return max(n.limits.Checkpoint, 3*n.sessions.Bytes()) * int64(10+n.me.Slot) / 10
-}
-
-func (n *node) planCheckpoint() {
-	of, own := n.replica, n.journal.own
-	snapshot, view := of.snapshot()
-	n.planTidying(func() func() error {
-		if n.replica != of {
-			return nil // a later snapshot has arrived
-		}
-		n.counters.Checkpoints++
-		return func() error {
-			defer view.Close()
-			return own.Checkpoint(snapshot)
-		}
-	})
-}
-
-// A salvage is what a node knew when its disk failed it. If the directory was
-// deleted or swapped for an old one, this may be the only good copy.
-type salvage struct {
-	*replica
-	note note
-}
-
-// diskFailed ends the incarnation. Local checks may take authority away, and never grant it.
-func (v *Voter) diskFailed(err error) {
-	v.log.Error("giving up this incarnation: its storage cannot be trusted", "error", err)
-	v.counters.DiskFailures++
-	if n := v.node; n != nil {
-		if n.pump(); n.running() {
-			v.claimant.salvage = n.salvage()
-		}
-	}
-	v.becomeClaimant()
-	v.claimant.trouble, v.claimant.nextAsk = err, v.now+v.timing.Retry
-}
-
-func (n *node) salvage() *salvage {
-	s := &salvage{replica: n.replica, note: n.note}
-	s.note.Term = max(s.note.Term, n.term)
-	if last, _ := n.entries.LastIndex(); last > n.applied.Index {
-		var err error
-		s.tail, err = n.entries.Entries(n.applied.Index+1, last+1, math.MaxUint64)
-		must(err)
-	}
-	return s
-}
-
-// writeSalvage writes the log first and the seals last, so that a salvage cut
-// short never passes for the whole.
-func (v *Voter) writeSalvage(s *salvage) error {
-	if err := v.begin(note{Term: s.note.Term, Seals: []roster.Seal{v.newSeal()}}); err != nil {
-		return err
-	}
-	if s.applied.Index > 0 {
-		snapshot, view := s.snapshot()
-		defer view.Close()
-		if err := v.own.Reset(snapshot, storage.Record{Term: s.note.Term, Commit: s.applied.Index, Entries: s.tail}); err != nil {
-			return err
-		}
-	}
-	return v.amend(func(n *note) { *n = s.note })
 }

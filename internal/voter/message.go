@@ -37,21 +37,21 @@ type (
 		Idle bool
 	}
 
-	// Hello says nothing. A Raft node without a leader sends it so that the
-	// gate can tell it if it has been superseded.
+	// Hello says nothing. It is sent so that the receiver's gate judges the
+	// sender: by a node without a leader, and by a leader to strangers.
 	Hello struct{}
 
 	// Challenge asks an incumbent whose slot is claimed whether it is alive.
 	Challenge struct {
 		Nonce uint64
-		// Copied is the current seal if the claimant holds it too.
+		// Copied, if set, is a seal that the incumbent must replace before it answers.
 		Copied roster.SealHash
 	}
 
 	// Alive answers a Challenge.
 	Alive struct {
 		Nonce uint64
-		// Seal is the durable successor of a copied seal.
+		// Seal is the incumbent's newest, and is durable.
 		Seal roster.SealHash
 	}
 

@@ -37,7 +37,10 @@ func (p *pacer) began(now, pace time.Duration, operations int) {
 	p.beganAt, p.gap = now, min(pace, toFill)
 	if now < p.offUntil {
 		p.lonely, p.gap = 0, 0
-	} else if p.lonely++; p.lonely > lonelyRounds {
+		return
+	}
+	p.lonely++
+	if p.lonely > lonelyRounds {
 		p.offUntil, p.gap = now+pacingOff*pace, 0
 	}
 }

@@ -11,15 +11,15 @@ import (
 	"example.com/muster/internal/roster"
 )
 
-// A probe is a readiness check. It is a read of nothing, which a follower may make too.
-type probe struct {
+// A readyCheck is a read of nothing, which a follower may make too.
+type readyCheck struct {
 	done    func(error)
 	arrived time.Duration
 	// number names its ReadIndex, and index is the answer. Each is 0 until then.
 	number, index uint64
 }
 
-const maxProbes = 256
+const maxChecks = 256
 
 var (
 	errNotSeated   = errors.New("this process holds no seat")
@@ -35,26 +35,26 @@ func (v *Voter) Ready(now time.Duration, done func(error)) {
 	case n == nil || n.standing() != roster.Seated || v.caller.finding.state != "":
 		_, reason := v.state()
 		done(errors.New(reason))
-	case len(n.probes) >= maxProbes:
+	case len(n.checks) >= maxChecks:
 		done(errors.New("too many readiness checks at once"))
 	default:
-		n.probes = append(n.probes, &probe{done: done, arrived: now})
+		n.checks = append(n.checks, &readyCheck{done: done, arrived: now})
 	}
 }
 
-// confirmProbes begins one ReadIndex for all the probes that have none.
-func (n *node) confirmProbes() {
+// confirmChecks begins one ReadIndex for all the checks that have none.
+func (n *node) confirmChecks() {
 	var number uint64
-	n.probes = slices.DeleteFunc(n.probes, func(p *probe) bool {
-		if n.due(p.arrived + n.timing.Hold) {
-			p.done(errUnconfirmed)
+	n.checks = slices.DeleteFunc(n.checks, func(c *readyCheck) bool {
+		if n.due(c.arrived + n.timing.Hold) {
+			c.done(errUnconfirmed)
 			return true
 		}
-		if p.number == 0 && n.leader != raft.None {
+		if c.number == 0 && n.leader != raft.None {
 			if number == 0 {
 				number = n.nextNumber()
 			}
-			p.number = number
+			c.number = number
 		}
 		return false
 	})
@@ -63,21 +63,21 @@ func (n *node) confirmProbes() {
 	}
 }
 
-func (n *node) answerProbes() {
+func (n *node) answerChecks() {
 	if n.journal.damaged {
 		return // ready invites the next fault, and a roll call would not yet trust this disk
 	}
-	n.probes = slices.DeleteFunc(n.probes, func(p *probe) bool {
-		confirmed := n.confirmed(p.index)
+	n.checks = slices.DeleteFunc(n.checks, func(c *readyCheck) bool {
+		confirmed := n.confirmed(c.index)
 		if confirmed {
-			p.done(nil)
+			c.done(nil)
 		}
 		return confirmed
 	})
 }
 
-func (n *node) failProbes(err error) {
-	for _, p := range take(&n.probes) {
-		p.done(err)
+func (n *node) failChecks(err error) {
+	for _, c := range take(&n.checks) {
+		c.done(err)
 	}
 }

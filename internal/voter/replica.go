@@ -66,7 +66,8 @@ func (r *replica) openEntry(e *pb.Entry) (h entryHeader, writes []byte, ok bool)
 // applyChange applies a configuration entry, and returns nil if it had no effect.
 func applyChange(r *roster.Roster, e *pb.Entry) *pb.ConfChange {
 	cc, change := &pb.ConfChange{}, roster.Change{}
-	if proto.Unmarshal(e.GetData(), cc) != nil || json.Unmarshal(cc.GetContext(), &change) != nil || !r.Apply(e.GetIndex(), change) {
+	readable := proto.Unmarshal(e.GetData(), cc) == nil && json.Unmarshal(cc.GetContext(), &change) == nil
+	if !readable || !r.Apply(e.GetIndex(), change) {
 		return nil
 	}
 	return cc

@@ -1,6 +1,7 @@
 package voter
 
 import (
+	"slices"
 	"time"
 
 	"example.com/muster/internal/session"
@@ -68,13 +69,11 @@ func (v *Voter) finish(r *Request, refusal *Refusal) {
 	r.Client.Done(r, refusal)
 }
 
-// pop removes the first n requests, appending them to dst.
-func (q *queue) pop(dst []*Request, n int) []*Request {
-	dst = append(dst, q.requests[:n]...)
-	rest := copy(q.requests, q.requests[n:])
-	clear(q.requests[rest:])
-	q.requests = q.requests[:rest]
-	return dst
+// pop removes the first n requests.
+func (q *queue) pop(n int) []*Request {
+	first := slices.Clone(q.requests[:n])
+	q.requests = slices.Delete(q.requests, 0, n)
+	return first
 }
 
 // turnAway refuses the waiting requests that will not be served here. During
@@ -87,7 +86,8 @@ func (v *Voter) turnAway() {
 	}
 	refusal, count := v.certainRefusal(), len(q.requests)
 	if refusal == nil {
-		for count = 0; count < len(q.requests) && v.due(q.requests[count].arrived+v.timing.Hold); {
+		count = 0
+		for count < len(q.requests) && v.due(q.requests[count].arrived+v.timing.Hold) {
 			count++
 		}
 		if count == 0 {
@@ -95,7 +95,7 @@ func (v *Voter) turnAway() {
 		}
 		refusal = &Refusal{Kind: TryAgain, Reason: "the group is busy or between leaders"}
 	}
-	for _, r := range q.pop(nil, count) {
+	for _, r := range q.pop(count) {
 		v.finish(r, refusal)
 	}
 }
@@ -109,53 +109,9 @@ func (v *Voter) certainRefusal() *Refusal {
 	if leader, ok := v.leaderHint(); ok && state != Refused {
 		return &Refusal{Kind: Moved, Leader: leader.Addr}
 	}
-	if v.stopped || state == Refused || state == RecoveryRequired || state == Unformed || v.now-v.leaderAt > v.timing.Round {
+	needsOperator := state == Refused || state == RecoveryRequired || state == Unformed
+	if v.stopped || needsOperator || v.now-v.leaderAt > v.timing.Round {
 		return &Refusal{Kind: Down, Reason: reason}
 	}
 	return nil
-}
-
-// Pressure tells the front end what to turn away before submitting it.
-type Pressure int
-
-const (
-	Calm Pressure = iota
-	// ShedCreates keeps what capacity there is for sessions that exist.
-	ShedCreates
-	ShedAll
-)
-
-// Pressure reports how far behind the voter is.
-func (v *Voter) Pressure() Pressure {
-	switch backlog := v.waiting.backlog; {
-	case backlog >= v.limits.Backlog:
-		return ShedAll
-	case backlog >= v.limits.Backlog/2:
-		return ShedCreates
-	}
-	return Calm
-}
-
-// StoreBytes returns the approximate size of the group's sessions.
-func (v *Voter) StoreBytes() int64 {
-	if v.node == nil {
-		return 0
-	}
-	return v.node.sessions.Bytes()
-}
-
-// ReplyBytes returns the part of StoreBytes that is remembered replies.
-func (v *Voter) ReplyBytes() int64 {
-	if v.node == nil {
-		return 0
-	}
-	return v.node.sessions.ReplyBytes()
-}
-
-// Reservations returns the number of aliases reserved in the group.
-func (v *Voter) Reservations() int {
-	if v.node == nil {
-		return 0
-	}
-	return v.node.sessions.Reservations()
 }

@@ -40,9 +40,10 @@ func (r *retention) recentIndex() uint64 {
 // compact drops entries that are old and that no follower is waiting for, or
 // that are over the limit.
 func (n *node) compact() {
-	r := &n.memory
+	r := &n.retention
 	if len(r.marks) > 0 {
-		if last := r.marks[len(r.marks)-1]; n.now-last.at < n.timing.Retry && r.applied-last.applied < n.limits.Retained/8 {
+		last := r.marks[len(r.marks)-1]
+		if n.now-last.at < n.timing.Retry && r.applied-last.applied < n.limits.Retained/8 {
 			return
 		}
 	}
@@ -72,16 +73,17 @@ func (n *node) compact() {
 // oldestNeeded returns the index after which some follower that still answers needs the log.
 func (n *node) oldestNeeded() uint64 {
 	needed := n.applied.Index
-	if n.lead != nil {
-		n.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
-			if id != n.me.RaftID() && n.now-n.heardAt(roster.FromRaftID(n.me.Era, id)) < n.timing.Retention {
-				if p.State == tracker.StateReplicate {
-					needed = min(needed, p.Match)
-				} else {
-					needed = min(needed, p.Next-1)
-				}
-			}
-		})
+	if n.lead == nil {
+		return needed
 	}
+	n.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
+		switch {
+		case id == n.me.RaftID() || n.now-n.heardAt(roster.FromRaftID(n.me.Era, id)) >= n.timing.Retention:
+		case p.State == tracker.StateReplicate:
+			needed = min(needed, p.Match)
+		default:
+			needed = min(needed, p.Next-1)
+		}
+	})
 	return needed
 }

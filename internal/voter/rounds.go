@@ -37,18 +37,23 @@ func (n *node) beginRounds() {
 		l.busyAt = n.now
 	}
 	if n.due(l.pacer.next()) {
-		for n.mayBeginRound() && (len(n.waiting.requests) > 0 || len(n.rounds) == 0 && n.due(n.nextStamp())) {
+		for n.mayBeginRound() && n.needsRound() {
 			n.beginRound()
 		}
 	}
 	n.out.Paced = !n.due(l.pacer.next())
 }
 
+// mayBeginRound holds rounds back while too much is in flight, or leadership is passing.
 func (n *node) mayBeginRound() bool {
 	if len(n.rounds) >= n.limits.Rounds || n.journal.unsynced() >= n.limits.Unsynced {
 		return false
 	}
 	return n.lead.handOverBy == 0 || n.raft.BasicStatus().LeadTransferee == raft.None
+}
+
+func (n *node) needsRound() bool {
+	return len(n.waiting.requests) > 0 || len(n.rounds) == 0 && n.due(n.nextStamp())
 }
 
 // nextStamp returns when log time must be committed even if nobody writes.
@@ -58,7 +63,8 @@ func (n *node) nextStamp() time.Duration {
 	if !expires {
 		return l.stampedAt + 5*n.timing.LogTime
 	}
-	return min(l.stampedAt+n.timing.LogTime, max(l.stampedAt+stampGap, l.epoch+min(expiry, n.sessions.Now()+n.timing.LogTime)))
+	expiresAt := l.epoch + min(expiry, n.sessions.Now()+n.timing.LogTime)
+	return min(l.stampedAt+n.timing.LogTime, max(l.stampedAt+stampGap, expiresAt))
 }
 
 func (n *node) beginRound() {
@@ -73,9 +79,10 @@ func (n *node) beginRound() {
 		entry = append(entry, request.Writes()...)
 		count, operations = count+1, operations+request.Len()
 	}
-	r.requests, l.entry = n.waiting.pop(nil, count), entry
+	r.requests, l.entry = n.waiting.pop(count), entry
 	_, expires := n.sessions.NextExpiry()
-	r.isEntry = len(entry) > entryHeaderSize || n.now >= n.nextStamp() || expires && n.now-l.stampedAt > staleLogTime
+	mustStamp := n.now >= n.nextStamp() || expires && n.now-l.stampedAt > staleLogTime
+	r.isEntry = len(entry) > entryHeaderSize || mustStamp
 	n.rounds = append(n.rounds, r)
 	n.observe(Event{Kind: RoundBegan, Who: n.me, Term: l.term, Operations: operations})
 	l.pacer.began(n.now, n.timing.Pace, operations)
@@ -87,7 +94,7 @@ func (n *node) beginRound() {
 	_ = n.raft.Propose(entry) // if Raft drops it, the round ends as any lost one does
 }
 
-// nextNumber returns a number that this process has never given to a round or a probe.
+// nextNumber returns a number that this process has never given to a round or a readyCheck.
 func (n *node) nextNumber() uint64 {
 	n.counters.Rounds++
 	return n.counters.Rounds
@@ -129,21 +136,21 @@ func (n *node) confirmReads(states []raft.ReadState) {
 				r.index = s.Index
 			}
 		}
-		for _, p := range n.probes {
-			if p.number == number {
-				p.index = s.Index
+		for _, c := range n.checks {
+			if c.number == number {
+				c.index = s.Index
 			}
 		}
 	}
 	n.answerReads()
 }
 
-// answerReads answers the confirmed rounds of reads that no write is ahead of, and the probes.
+// answerReads answers the confirmed rounds of reads that no write is ahead of, and the readiness checks.
 func (n *node) answerReads() {
 	for len(n.rounds) > 0 && n.confirmed(n.rounds[0].index) {
 		n.answerRound()
 	}
-	n.answerProbes()
+	n.answerChecks()
 }
 
 // confirmed reports whether a read with this index may be answered. Raft

@@ -2,15 +2,12 @@ package voter
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
-	pb "go.etcd.io/raft/v3/raftpb"
 
 	"example.com/muster/internal/roster"
-	"example.com/muster/internal/session"
 )
 
 // A State is a process's situation in one word.
@@ -76,8 +73,12 @@ type RefusedCopy struct {
 
 // Status returns the voter's view as of its last input.
 func (v *Voter) Status() Status {
-	s := Status{Group: v.cfg.Group, Slot: v.cfg.Slot, Role: NoRole, Self: v.self, Known: slices.Clone(v.known), Evidence: v.caller.finding.evidence}
-	switch s.State, s.Reason = v.state(); s.State {
+	s := Status{
+		Group: v.cfg.Group, Slot: v.cfg.Slot, Role: NoRole, Self: v.self,
+		Known: slices.Clone(v.known), Evidence: v.caller.finding.evidence,
+	}
+	s.State, s.Reason = v.state()
+	switch s.State {
 	case Refused:
 		s.Advice, s.Grounds = v.replaceCommand(), v.claimant.refusal
 	case RecoveryRequired:
@@ -95,7 +96,8 @@ func (v *Voter) Status() Status {
 }
 
 func (n *node) describe(s *Status) {
-	s.Era, s.Generation, s.Term, s.Applied, s.Sessions = n.me.Era, n.me.Generation, n.term, n.applied.Index, n.sessions.Len()
+	s.Era, s.Generation = n.me.Era, n.me.Generation
+	s.Term, s.Applied, s.Sessions = n.term, n.applied.Index, n.sessions.Len()
 	if n.applied.Index > 0 {
 		s.Roster = new(n.roster)
 	}
@@ -103,7 +105,8 @@ func (n *node) describe(s *Status) {
 	case n.lead != nil:
 		s.Role = Leader
 		for _, seat := range n.roster.Seats {
-			s.Lag = append(s.Lag, n.applied.Index-min(n.applied.Index, n.match(n.roster.Incarnation(seat.Voter))))
+			stored := n.match(n.roster.Incarnation(seat.Voter))
+			s.Lag = append(s.Lag, n.applied.Index-min(n.applied.Index, stored))
 		}
 		for _, c := range n.lead.refused {
 			if n.now-c.at < 3*n.timing.Refused && n.roster.Seats[c.Slot].Voter.Boot != c.Boot {
@@ -125,7 +128,8 @@ func (v *Voter) state() (State, string) {
 	case v.promise != nil:
 		return Joining, fmt.Sprintf("it has promised term %d to a roll call, and awaits the founding", v.promise.term)
 	case c.trouble != nil:
-		return Waiting, fmt.Sprintf("its data directory cannot be used (%v); free some space or mend the disk, and it will rejoin", c.trouble)
+		return Waiting, fmt.Sprintf("its data directory cannot be used (%v); "+
+			"free some space or mend the disk, and it will rejoin", c.trouble)
 	case found.state == RecoveryRequired: // before any refusal, since replace needs a leader
 		return RecoveryRequired, "the group has lost its majority, and may not restart by itself: " + found.evidence[0]
 	case c.refusal != "":
@@ -171,59 +175,5 @@ func (v *Voter) recoverCommand() string { return fmt.Sprintf("muster recover --g
 func (n *node) recordRefusal(p roster.Process, grounds Grounds) {
 	n.counters.ClaimsRefused[grounds]++
 	refused := slices.DeleteFunc(n.lead.refused, func(c RefusedCopy) bool { return c.Addr == p.Addr })
-	n.lead.refused = append(refused[max(0, len(refused)+1-maxKnown):], RefusedCopy{Process: p, Grounds: grounds, at: n.now})
-}
-
-// Counters count what a process has done since it started.
-type Counters struct {
-	Rounds, Hedges, Elections                     uint64
-	Checkpoints, SnapshotsSent, SnapshotsReceived uint64
-	Surveys, RollCalls, Forks, DiskFailures       uint64
-
-	RosterChanges map[roster.Step]uint64
-	ClaimsRefused map[Grounds]uint64
-	GateRefusals  map[roster.Standing]uint64
-}
-
-func newCounters() Counters {
-	return Counters{RosterChanges: map[roster.Step]uint64{}, ClaimsRefused: map[Grounds]uint64{}, GateRefusals: map[roster.Standing]uint64{}}
-}
-
-// Counters returns a copy of the counters.
-func (v *Voter) Counters() Counters {
-	c := v.counters
-	c.RosterChanges, c.ClaimsRefused, c.GateRefusals = maps.Clone(c.RosterChanges), maps.Clone(c.ClaimsRefused), maps.Clone(c.GateRefusals)
-	return c
-}
-
-// An Event lets a checker or a metric see inside a voter. What it points to
-// is valid only during the call.
-type Event struct {
-	Kind       EventKind
-	Who        roster.Incarnation
-	Term       uint64
-	Entry      *pb.Entry
-	Roster     *roster.Roster
-	Sessions   *session.Store
-	Operations int
-}
-
-// An EventKind says what happened, and which fields of the Event are set.
-type EventKind int
-
-const (
-	Started    EventKind = iota // Who, Term, Roster: a Raft node began
-	Stopped                     // Who, Term: it stopped for good
-	Elected                     // Who, Term
-	Applied                     // Who, Term, Entry, and the Roster and Sessions after it
-	Installed                   // Who, Term, Roster: a leader's snapshot was adopted
-	RoundBegan                  // Who, Term, Operations
-	Promised                    // Term
-	Founded                     // Term, Roster
-)
-
-func (v *Voter) observe(e Event) {
-	if v.cfg.Observe != nil {
-		v.cfg.Observe(e)
-	}
+	n.lead.refused = appendDropping(refused, RefusedCopy{Process: p, Grounds: grounds, at: n.now})
 }

@@ -231,11 +231,11 @@ func (v *Voter) concludeSurvey(verdict verdict) {
 		}
 	case verdict.forked:
 		v.latch(verdict.doubts)
-	case verdict.live >= roster.Quorum && !verdict.deadlocked:
+	case verdict.quorate():
 		c.finding = finding{}
 	case len(verdict.doubts) == 0:
 		if c.finding = (finding{}); !operators {
-			v.beginRollCall(verdict.pledge(v.cfg.Slot, 0), verdict.logs(), nil)
+			v.beginRollCall(verdict.pledge(v.cfg.Slot), verdict.logs(), nil)
 		}
 	case verdict.lost >= roster.Quorum || verdict.live >= roster.Quorum || c.finding.state == RecoveryRequired:
 		v.latch(verdict.doubts) // three that are alive and deadlocked need a roll call as much as three that are gone

@@ -43,29 +43,30 @@ func (n *node) sendChunk(t *transfer, c *Chunk) {
 	n.sendTo(t.to, c)
 }
 
-func (n *node) driveTransfers() {
-	n.endTransfers(func(t *transfer) bool {
-		switch {
-		case t.ended && len(t.unacked) == 0:
-			n.raft.ReportSnapshot(t.to.RaftID(), raft.SnapshotFinish)
-			return true
-		case n.roster.Judge(t.to).Refused() || n.due(t.heardAt+n.timing.Learner+n.slack()):
-			n.raft.ReportSnapshot(t.to.RaftID(), raft.SnapshotFailure)
-			return true
+func (n *node) driveTransfers() { n.endTransfers(n.driveTransfer) }
+
+// driveTransfer fills a transfer's window, or sends it again if receipts have stopped.
+func (n *node) driveTransfer(t *transfer) (over bool) {
+	switch {
+	case t.ended && len(t.unacked) == 0:
+		n.raft.ReportSnapshot(t.to.RaftID(), raft.SnapshotFinish)
+		return true
+	case n.roster.Judge(t.to).Refused() || n.due(t.heardAt+n.timing.Learner+n.slack()):
+		n.raft.ReportSnapshot(t.to.RaftID(), raft.SnapshotFailure)
+		return true
+	}
+	for !t.ended && len(t.unacked) < transferWindow {
+		data := t.view.Next(nil)
+		n.sendChunk(t, &Chunk{Data: data, Last: data == nil})
+	}
+	if n.due(max(t.heardAt, t.resentAt) + n.timing.Election) {
+		t.resentAt = n.now
+		n.again()
+		for _, c := range t.unacked {
+			n.sendTo(t.to, c)
 		}
-		for !t.ended && len(t.unacked) < transferWindow {
-			data := t.view.Next(nil)
-			n.sendChunk(t, &Chunk{Data: data, Last: data == nil})
-		}
-		if n.due(max(t.heardAt, t.resentAt) + n.timing.Election) {
-			t.resentAt = n.now
-			n.again()
-			for _, c := range t.unacked {
-				n.sendTo(t.to, c)
-			}
-		}
-		return false
-	})
+	}
+	return false
 }
 
 func (n *node) dropTransfers() { n.endTransfers(func(*transfer) bool { return true }) }
@@ -135,7 +136,8 @@ func (n *node) receiveSnapshot(m Message, c *Chunk) {
 	if whole == nil || whole.roster.Era != n.me.Era || n.inbound.head.Term == n.me.Era {
 		return
 	}
-	if n.pump(); !n.running() {
+	n.pump()
+	if !n.running() {
 		return
 	}
 	n.received = whole
@@ -150,7 +152,7 @@ func (n *node) receiveSnapshot(m Message, c *Chunk) {
 // adoptSnapshot replaces the replica with the one that Raft has accepted.
 func (n *node) adoptSnapshot() {
 	n.failRounds(len(n.rounds), "this voter fell behind")
-	n.replica, n.memory = n.received, retention{}
+	n.replica, n.retention = n.received, retention{}
 	n.counters.SnapshotsReceived++
 	n.log.Info("installed a snapshot", "index", n.applied.Index, "sessions", n.sessions.Len())
 	n.observe(Event{Kind: Installed, Who: n.me, Term: n.applied.Term, Roster: &n.roster})

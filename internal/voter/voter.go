@@ -174,9 +174,11 @@ func (v *Voter) due(t time.Duration) bool {
 	if v.now >= t {
 		return true
 	}
-	v.out.Wake = min(v.out.Wake, t)
+	v.wakeAt(t)
 	return false
 }
+
+func (v *Voter) wakeAt(t time.Duration) { v.out.Wake = min(v.out.Wake, t) }
 
 // every reports whether *next has come, and if so moves it a period ahead.
 func (v *Voter) every(next *time.Duration, period time.Duration) bool {
@@ -184,7 +186,7 @@ func (v *Voter) every(next *time.Duration, period time.Duration) bool {
 		return false
 	}
 	*next = v.now + period
-	v.due(*next)
+	v.wakeAt(*next)
 	return true
 }
 

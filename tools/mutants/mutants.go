@@ -50,7 +50,7 @@ var mutants = []mutant{
 		{"voter/handoff.go", "len(others) < roster.Quorum", "len(others) == 0"},
 	}},
 	{"no new seal for a copied voter", "TestACopyOfALiveVoterIsRefusedForGood", []edit{
-		{"voter/handoff.go", "c.Copied == n.note.newest()", "false"},
+		{"voter/contest.go", "c.Copied == n.note.newest()", "false"},
 	}},
 
 	{"a roll call of three slots", "TestAnOldCopyAndTwoLaggardsAreNoMajority", rollCallWithout(2)},
@@ -84,13 +84,13 @@ var mutants = []mutant{
 		{"voter/evidence.go", "pledge.Term > best.Last.Term", "false"},
 	}},
 	{"no memory saved from a lost directory", "TestVotersSaveTheirMemoryWhenAllFiveDirectoriesAreLost", []edit{
-		{"voter/journal.go", "v.claimant.salvage = n.salvage()", "_ = n"},
+		{"voter/salvage.go", "v.claimant.salvage = n.salvage()", "_ = n"},
 	}},
 	{"pruning what is there now", "TestTwoProcessesInOneDirectoryNeverDeleteEachOthersFiles", []edit{
 		{"storage/prune.go", "for _, name := range o.earlier {", "o.earlier, _ = o.root.List()\nfor _, name := range o.earlier {\nif name == o.name { continue }"},
 	}},
 	{"no latch when eras have forked", "TestWhenForkedErasMeetBothLatchUntilRecover", []edit{
-		after("voter/gate.go", "func (v *Voter) latchFork(f *Fork) {", "v.becomeClaimant(); return"),
+		after("voter/fork.go", "func (v *Voter) latchFork(f *Fork) {", "v.becomeClaimant(); return"),
 	}},
 	{"versions not raised by a founding", "TestRestoringAllFiveRollsBackButReusesNoFence", []edit{
 		{"voter/rollcall.go", "wall.UnixMicro()", "0*wall.UnixMicro()"},
@@ -110,8 +110,8 @@ var mutants = []mutant{
 	}},
 	{"cached readiness", "TestAVoterFrozenAtAnyStepOfItsHandoffWakesPowerless", []edit{
 		after("voter/node.go", "type node struct {", "wasReady bool"),
-		{"voter/ready.go", "p.done(nil)", "n.wasReady = true; p.done(nil)"},
-		{"voter/ready.go", "case len(n.probes) >= maxProbes:", "case n.wasReady: done(nil)\ncase len(n.probes) >= maxProbes:"},
+		{"voter/ready.go", "c.done(nil)", "n.wasReady = true; c.done(nil)"},
+		{"voter/ready.go", "case len(n.checks) >= maxChecks:", "case n.wasReady: done(nil)\ncase len(n.checks) >= maxChecks:"},
 	}},
 	{"IDs forgotten by snapshots", "TestRepliesOutliveDeletesSnapshotsAndRollCalls", []edit{
 		{"session/view.go", "s.replies.clone()", "replyQueue{}"},
@@ -120,7 +120,7 @@ var mutants = []mutant{
 		{"voter/rounds.go", "Kind: Unknown", "Kind: TryAgain"},
 	}},
 	{"log time that follows a process's clock", "TestASessionExpiresLateAndNeverEarly", []edit{
-		{"voter/election.go", "n.now-n.sessions.Now()", "0"},
+		{"voter/leader.go", "n.now-n.sessions.Now()", "0"},
 	}},
 }
 

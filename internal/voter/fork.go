@@ -1,0 +1,54 @@
+package voter
+
+import (
+	"fmt"
+	"slices"
+
+	"example.com/muster/internal/roster"
+)
+
+// An automatic roll call with more than two unsound slots can leave saved writes
+// behind in an older era. Nobody can prevent that, but when the two eras meet
+// it shows, and then neither goes on until an operator has chosen between them.
+
+// greetStrangers has a leader say hello, at a slow pace, at the addresses that
+// its roster lacks. An older era that has a leader too would otherwise never
+// speak to this one, and would serve on unfenced.
+func (n *node) greetStrangers() {
+	if n.now < n.lead.nextHello {
+		return
+	}
+	n.lead.nextHello = n.now + n.timing.Settle
+	for _, p := range n.everyone() {
+		if !slices.ContainsFunc(n.roster.Seats[:], func(s roster.Seat) bool { return s.Voter.Addr == p.Addr }) {
+			n.greet(p)
+		}
+	}
+}
+
+// hearFork latches a member of either era.
+func (v *Voter) hearFork(f *Fork) {
+	n := v.node
+	if n == nil {
+		return
+	}
+	inOlder := n.me.Era == f.Older
+	inNewer := n.me.Era >= f.Newer && n.hasRoster() && !n.roster.WritesOff(f.Older)
+	if inOlder || inNewer {
+		v.latchFork(f)
+	}
+}
+
+// latchFork stops the Raft node and notes the fork in storage, where every
+// later survey finds it until an operator recovers the group.
+func (v *Voter) latchFork(f *Fork) {
+	v.log.Error("the group has forked; latching", "older_era", f.Older, "newer_era", f.Newer)
+	v.counters.Forks++
+	v.fork = f
+	v.becomeClaimant()
+	v.caller.finding = finding{state: RecoveryRequired, evidence: []string{f.String()}}
+}
+
+func (f Fork) String() string {
+	return fmt.Sprintf("the group has forked: era %d committed entries that era %d lacks", f.Older, f.Newer)
+}
