@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/tls"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -207,8 +208,41 @@ func (g *group) dial(slot int, secure bool) client {
 
 func (g *group) expect(c client, command, prefix string) {
 	g.Helper()
+	g.must(c.check(command, prefix))
+}
+
+// errRepeat is a reply that tells a client to send its command again.
+var errRepeat = errors.New("told to repeat")
+
+func (c client) check(command, prefix string) error {
 	fmt.Fprintf(c, "%s\r\n", command)
-	if reply, err := c.replies.ReadString('\n'); !strings.HasPrefix(reply, prefix) {
-		g.Fatalf("%s: got %q, %v; want %q", command, reply, err, prefix)
+	reply, err := c.replies.ReadString('\n')
+	if strings.HasPrefix(reply, prefix) {
+		return nil
 	}
+	if strings.HasPrefix(reply, "-TRYAGAIN") || strings.HasPrefix(reply, "-UNKNOWN") {
+		err = errRepeat
+	}
+	return errors.Join(fmt.Errorf("%s: got %q, want %q", command, reply, prefix), err)
+}
+
+// withLeader runs try until it succeeds, and returns the slot that led. A slow
+// disk may unseat a leader at any time, so a failure is excused if that has
+// happened, or if the voter said to repeat. Any other fails the test at once.
+func (g *group) withLeader(try func(leader int) error) (leader int) {
+	g.Helper()
+	g.await("an undisturbed try", func() bool {
+		leader = g.leader()
+		term := g.status(leader).Term
+		err := try(leader)
+		if err == nil {
+			return true
+		}
+		if now := g.status(leader); !errors.Is(err, errRepeat) && now.Role == voter.Leader && now.Term == term {
+			g.Fatal(err)
+		}
+		g.Log(err)
+		return false
+	})
+	return leader
 }

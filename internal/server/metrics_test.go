@@ -1,6 +1,8 @@
 package server
 
 import (
+	"fmt"
+	"math"
 	"os"
 	"os/exec"
 	"regexp"
@@ -30,9 +32,27 @@ func TestAlertsAreWellFormedAndFireWhenTheyShould(t *testing.T) {
 func TestALeaderExportsEveryMetricThatAnAlertUses(t *testing.T) {
 	g := newGroup(t, fleet.Settings{})
 	g.form()
-	leader := g.leader()
-	g.expect(g.dial(leader, false), "SET k v", "+OK")
-	scrape := g.get(leader, "/metrics").body
+	var scrape string
+	leader := g.withLeader(func(leader int) error {
+		before := g.get(leader, "/metrics").body
+		if err := g.dial(leader, false).check("SET k v", "+OK"); err != nil {
+			return err
+		}
+		scrape = g.get(leader, "/metrics").body
+		for _, count := range []string{`muster_request_duration_seconds_count\{.*kind="write".*\}`, `muster_round_operations_count\{.*\}`} {
+			if grown := sample(scrape, count) - sample(before, count); grown != 1 {
+				return fmt.Errorf("one write added %v to %s", grown, count)
+			}
+		}
+		if sample(scrape, `muster_state\{.*state="serving"\}`) != 1 || sample(scrape, `muster_leader\{.*\}`) != 1 {
+			return fmt.Errorf("it is not shown as a serving leader:\n%s", scrape)
+		}
+		return nil
+	})
+	// Three followers can commit a write before the leader's own disk has it.
+	g.await("a sync to be timed", func() bool {
+		return sample(g.get(leader, "/metrics").body, `muster_sync_duration_seconds_count\{.*\}`) > 0
+	})
 
 	alerts, err := os.ReadFile(alertsPath)
 	g.must(err)
@@ -41,17 +61,17 @@ func TestALeaderExportsEveryMetricThatAnAlertUses(t *testing.T) {
 			t.Errorf("an alert uses %s, which is not exported", name)
 		}
 	}
-	for _, want := range []string{
-		`muster_request_duration_seconds_count\{.*kind="write".*\} 1\n`,
-		`muster_round_operations_count\{.*\} 1\n`,
-		`muster_sync_duration_seconds_count\{.*\} [1-9]`,
-		`muster_state\{.*state="serving"\} 1\n`,
-		`muster_private_memory_bytes\{.*\} [1-9]`,
-		`process_cpu_seconds_total \d`,
-	} {
-		if !regexp.MustCompile(want).MatchString(scrape) {
-			t.Errorf("nothing matches %s in:\n%s", want, scrape)
-		}
+	if !(sample(scrape, `muster_private_memory_bytes\{.*\}`) > 0 && sample(scrape, `process_cpu_seconds_total`) >= 0) {
+		t.Errorf("the process's memory or processor time is missing from:\n%s", scrape)
 	}
 	promtool(t, scrape, "check", "metrics")
+}
+
+// sample returns the value of the series that matches, or NaN if there is none.
+func sample(scrape, series string) float64 {
+	value := math.NaN()
+	if match := regexp.MustCompile(`\n` + series + ` (.*)`).FindStringSubmatch(scrape); match != nil {
+		fmt.Sscan(match[1], &value)
+	}
+	return value
 }

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"fmt"
 	"net"
 	"net/http"
 	"net/netip"
@@ -20,16 +21,22 @@ var secured = fleet.Settings{ClientTLS: "required", ClientPassword: "required"}
 func TestAGroupServesThroughItsLeadersRestart(t *testing.T) {
 	g := newGroup(t, fleet.Settings{})
 	g.form()
-	first := g.leader()
-	g.expect(g.dial(first, false), "INCR n", ":1")
-	g.expect(g.dial((first+1)%fleet.Slots, false), "INCR n", "-MOVED 3432 "+g.fleet.Addr(0, first))
-	before := g.status(first)
-	if before.Counters.Writes != 1 || before.PID != os.Getpid() || before.Fleet != g.fleet.Name {
-		t.Errorf("status is %+v", before)
-	}
+	var before Status
+	key := "{n}" // each try has its own, since an election may leave a write in doubt
+	first := g.withLeader(func(leader int) error {
+		key += "+"
+		writes := g.status(leader).Counters.Writes
+		if err := g.dial(leader, false).check("INCR "+key, ":1"); err != nil {
+			return err
+		}
+		if before = g.status(leader); before.Counters.Writes != writes+1 || before.PID != os.Getpid() || before.Fleet != g.fleet.Name {
+			return fmt.Errorf("status is %+v", before)
+		}
+		return g.dial((leader+1)%fleet.Slots, false).check("INCR "+key, "-MOVED 3432 "+g.fleet.Addr(0, leader))
+	})
 
 	g.stops[first]()
-	g.expect(g.dial(g.leader(), false), "INCR n", ":2")
+	g.withLeader(func(leader int) error { return g.dial(leader, false).check("INCRBY "+key+" 0", ":1\r") })
 
 	g.start(g.config(first))
 	g.awaitReady(first)
@@ -63,12 +70,13 @@ func TestOnlyProbesGetByWithoutTLSAndAPassword(t *testing.T) {
 		t.Errorf("an unsigned order got %d %q", got.code, got.body)
 	}
 
-	leader := g.leader()
-	g.expect(g.dial(leader, false), "PING", "-ERR this voter needs TLS")
-	c := g.dial(leader, true)
-	g.expect(c, "SET imsi-001 subscriber-data", "-NOAUTH")
-	g.expect(c, "AUTH "+g.password, "+OK")
-	g.expect(c, "SET imsi-001 subscriber-data", "+OK")
+	leader := g.withLeader(func(leader int) error {
+		g.expect(g.dial(leader, false), "PING", "-ERR this voter needs TLS")
+		c := g.dial(leader, true)
+		g.expect(c, "SET imsi-001 subscriber-data", "-NOAUTH")
+		g.expect(c, "AUTH "+g.password, "+OK")
+		return c.check("SET imsi-001 subscriber-data", "+OK")
+	})
 
 	told := g.logs.String() + g.get(leader, "/metrics").body + g.get(leader, "/v1/status").body
 	for _, secret := range []string{g.password, "imsi-001", "subscriber-data"} {
