@@ -15,7 +15,11 @@ import (
 // election there does not make instances look dead.
 const (
 	leasePrefix = "smf:instance:"
-	leaseTime   = 3 * time.Second
+	// leaseTime must outlast the store's slowest writes, since its clock does run
+	// while a disk is slow. It leaves room for a renewal to time out once.
+	leaseTime      = 10 * time.Second
+	renewEvery     = leaseTime / 20
+	attemptTimeout = leaseTime * 4 / 10
 )
 
 // Every instance consumes under the same two names, and so goes on from where
@@ -47,7 +51,7 @@ func (s *smf) keepLease(ctx context.Context) error {
 		if err := s.renewLease(ctx); err != nil {
 			return err
 		}
-		time.Sleep(leaseTime / 6)
+		time.Sleep(renewEvery)
 	}
 }
 

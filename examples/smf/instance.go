@@ -16,7 +16,7 @@ import (
 
 // runInstance prints the URL of its API, and serves until ctx ends or anything fails.
 func runInstance(ctx context.Context, name, musterAddr, upfAddr string) error {
-	muster, err := client.Dial(ctx, client.Options{Addrs: []string{musterAddr}})
+	muster, err := client.Dial(ctx, client.Options{Addrs: []string{musterAddr}, AttemptTimeout: attemptTimeout})
 	if err != nil {
 		return err
 	}

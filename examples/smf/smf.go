@@ -77,6 +77,10 @@ func (s *smf) allocate(ctx context.Context, subscriber string) error {
 	}
 	for _, host := range rand.Perm(poolSize) {
 		p := pduSession{Subscriber: subscriber, IP: netip.AddrFrom4([4]byte{10, 45, 0, byte(1 + host)}), SEID: rand.Uint64() | 1}
+		// A read waits for no disk, so it is the cheap way past addresses in use.
+		if _, err := s.sessions.Lookup(ctx, ipAlias(p.IP)); err == nil {
+			continue
+		}
 		_, err := s.sessions.Create(ctx, sessionPrefix+subscriber, s.name, p,
 			client.Alias(ipAlias(p.IP)), client.Alias(seidAlias(p.SEID)), client.TTL(setUpTime))
 		if !errors.Is(err, client.ErrAliasTaken) {

@@ -2,7 +2,6 @@ package main
 
 import (
 	"bufio"
-	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -13,9 +12,10 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
 	"syscall"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 )
 
 // A stage is the processes that the demonstration needs.
@@ -146,15 +146,10 @@ func retry(ctx context.Context, f func() error) error {
 
 // each calls f(0) to f(n-1), a few at a time.
 func each(n int, f func(int) error) error {
-	var all sync.WaitGroup
-	errs, turns := make([]error, n), make(chan struct{}, 16)
+	var all errgroup.Group
+	all.SetLimit(16)
 	for i := range n {
-		turns <- struct{}{}
-		all.Go(func() {
-			errs[i] = f(i)
-			<-turns
-		})
+		all.Go(func() error { return f(i) })
 	}
-	all.Wait()
-	return cmp.Or(errs...)
+	return all.Wait()
 }
