@@ -26,15 +26,12 @@ func (c *Client) Unsubscribe(ctx context.Context, name string) error {
 	return c.inEveryGroup(ctx, "EXPIRED.UNSUBSCRIBE", name)
 }
 
-func (c *Client) inEveryGroup(ctx context.Context, command, name string) (failure error) {
+func (c *Client) inEveryGroup(ctx context.Context, command, name string) error {
 	const atOnce = 32
-	var first sync.Once
-	each(c.anchors, atOnce, func(anchor string) {
-		if _, err := c.do(ctx, lasting, command, anchor, name); err != nil {
-			first.Do(func() { failure = err })
-		}
+	return each(c.anchors, atOnce, func(anchor string) error {
+		_, err := c.do(ctx, lasting, command, anchor, name)
+		return err
 	})
-	return failure
 }
 
 // Consumer says what to do about sessions that expire.

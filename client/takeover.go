@@ -1,11 +1,14 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"iter"
 	"strings"
 	"sync"
+
+	"golang.org/x/sync/errgroup"
 )
 
 // Filter selects sessions. Empty fields select all.
@@ -81,48 +84,42 @@ const (
 func (s *Store[T]) TakeOver(ctx context.Context, filter Filter, heir func(Info) string) ([]Info, error) {
 	var mu sync.Mutex
 	var taken []Info
-	var failure error
-	record := func(info Info, err error) {
-		mu.Lock()
-		defer mu.Unlock()
-		if err == nil {
-			taken = append(taken, info)
-		} else if failure == nil && !errors.Is(err, ErrFenced) && !errors.Is(err, ErrNotFound) {
-			failure = err
-		}
-	}
-	take := func(info Info) {
+	take := func(info Info) (err error) {
 		mu.Lock()
 		owner := heir(info)
 		mu.Unlock()
-		if owner != "" && owner != info.Owner {
-			stamp, err := s.Handover(ctx, info.Key, info.Fence, owner)
-			info.Owner, info.Stamp = owner, stamp
-			record(info, err)
+		if owner == "" || owner == info.Owner {
+			return nil
 		}
+		info.Owner = owner
+		if info.Stamp, err = s.Handover(ctx, info.Key, info.Fence, owner); errors.Is(err, ErrFenced) || errors.Is(err, ErrNotFound) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		taken = append(taken, info)
+		return nil
 	}
-	each(s.client.anchors, takeOverGroups, func(anchor string) {
+	err := each(s.client.anchors, takeOverGroups, func(anchor string) (failure error) {
 		for page, err := range s.client.pages(ctx, anchor, filter) {
 			if err != nil {
-				record(Info{}, err)
-				return
+				return cmp.Or(failure, err)
 			}
-			each(page, takeOverHandovers, take)
+			failure = cmp.Or(failure, each(page, takeOverHandovers, take))
 		}
+		return failure
 	})
-	return taken, failure
+	return taken, err
 }
 
-// each calls f on all items, so many at a time, and waits for it.
-func each[E any](items []E, atOnce int, f func(E)) {
-	var all sync.WaitGroup
-	turns := make(chan struct{}, atOnce)
+// each calls f on all items, so many at a time, and returns the first error.
+func each[E any](items []E, atOnce int, f func(E) error) error {
+	var all errgroup.Group
+	all.SetLimit(atOnce)
 	for _, item := range items {
-		turns <- struct{}{}
-		all.Go(func() {
-			defer func() { <-turns }()
-			f(item)
-		})
+		all.Go(func() error { return f(item) })
 	}
-	all.Wait()
+	return all.Wait()
 }

@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/signal"
 	"syscall"
+	"time"
 
 	"github.com/alecthomas/kong"
 
@@ -38,6 +39,15 @@ type fleetFlag struct {
 }
 
 func (f fleetFlag) load() (*fleet.Config, error) { return fleet.Load(f.Dir) }
+
+// timeoutFlag is embedded by every subcommand that waits for the voters.
+type timeoutFlag struct {
+	Timeout time.Duration `default:"2m" help:"How long to wait (default: ${default})."`
+}
+
+func (f timeoutFlag) bound(ctx context.Context) (context.Context, context.CancelFunc) {
+	return context.WithTimeout(ctx, f.Timeout)
+}
 
 func main() {
 	if err := run(); err != nil {

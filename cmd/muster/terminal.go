@@ -1,11 +1,7 @@
 package main
 
 import (
-	"context"
-	"fmt"
 	"os"
-	"strings"
-	"time"
 
 	"golang.org/x/term"
 
@@ -17,60 +13,4 @@ func onTerminal() bool { return term.IsTerminal(int(os.Stdout.Fd())) && os.Geten
 
 func printer() admin.Printer {
 	return admin.Printer{Writer: os.Stdout, Colour: onTerminal() && os.Getenv("NO_COLOR") == ""}
-}
-
-const (
-	// progressEvery is the least time between two lines of progress.
-	progressEvery = time.Second
-	// stuckAfter is how long a wait goes without progress before it says why.
-	stuckAfter = 8 * time.Second
-)
-
-// progress tells how a wait for the groups is going.
-type progress struct {
-	out            admin.Printer
-	began, printed time.Time
-	line           string
-	explained      string // the problems that were last told
-	last           *admin.Report
-}
-
-func newProgress() *progress {
-	return &progress{out: printer(), began: time.Now(), printed: time.Now()}
-}
-
-func (p *progress) show(r *admin.Report) error {
-	p.last = r
-	t := r.Totals
-	line := fmt.Sprintf("%d of %d voters running, %d of %d groups serving", t.VotersRunning, t.Voters, t.GroupsServing, t.Groups)
-	switch quiet := time.Since(p.printed); {
-	case line != p.line && quiet >= progressEvery:
-		fmt.Fprintf(p.out, "%5.0f s  %s\n", time.Since(p.began).Seconds(), line)
-		p.line, p.printed = line, time.Now()
-	case line == p.line && quiet >= stuckAfter:
-		p.explain()
-	}
-	return nil
-}
-
-// explain says what is being waited for, unless that has just been said.
-func (p *progress) explain() {
-	if p.last == nil {
-		return
-	}
-	var text strings.Builder
-	admin.Printer{Writer: &text, Colour: p.out.Colour}.Problems(p.last.Problems)
-	if text.String() != p.explained {
-		p.explained, p.printed = text.String(), time.Now()
-		fmt.Fprintln(p.out, p.explained)
-	}
-}
-
-// timeoutFlag is embedded by every subcommand that waits for the voters.
-type timeoutFlag struct {
-	Timeout time.Duration `default:"2m" help:"How long to wait (default: ${default})."`
-}
-
-func (f timeoutFlag) bound(ctx context.Context) (context.Context, context.CancelFunc) {
-	return context.WithTimeout(ctx, f.Timeout)
 }

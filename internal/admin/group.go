@@ -197,3 +197,9 @@ func (g *Group) stranded() (refused []Process) {
 	}
 	return refused
 }
+
+// settled reports whether a group serves, and has no voter about to join it.
+func (g *Group) settled() bool {
+	steady := g.count(func(p Process) bool { return p.Condition.Serving() || p.Condition == Down || p.is(voter.Refused) })
+	return g.Health.Serving() && steady == fleet.Slots
+}

@@ -19,8 +19,6 @@ const (
 	// askTimeout bounds a survey or the delivery of an order. A survey reads
 	// five whole logs.
 	askTimeout = 30 * time.Second
-	// pollEvery is the least pause between looks at a group that is being waited for.
-	pollEvery = 50 * time.Millisecond
 	// parallelOrders is how many groups are surveyed or ordered at once.
 	parallelOrders = 32
 	// errorsShown is how many of their failures are told.
@@ -85,19 +83,4 @@ func forEach[T any](items []T, work func(T) error) error {
 		errs = append(errs[:errorsShown], fmt.Errorf("and %d more", len(errs)-errorsShown))
 	}
 	return errors.Join(errs...)
-}
-
-// pause sleeps, and reports whether ctx is still alive.
-func pause(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
-}
-
-// settled reports whether a group serves, and has no voter about to join it.
-func (g *Group) settled() bool {
-	steady := g.count(func(p Process) bool { return p.Condition.Serving() || p.Condition == Down || p.is(voter.Refused) })
-	return g.Health.Serving() && steady == fleet.Slots
 }

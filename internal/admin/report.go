@@ -89,11 +89,3 @@ func total(groups []*Group) Totals {
 	}
 	return t
 }
-
-// Count puts a number before a regular noun.
-func Count(n int, noun string) string {
-	if n != 1 {
-		noun += "s"
-	}
-	return fmt.Sprint(n, " ", noun)
-}

@@ -23,7 +23,7 @@ func (c *Config) Formed() (map[int]bool, error) {
 		return nil, err
 	}
 	formed := map[int]bool{}
-	for _, field := range strings.Fields(string(text)) {
+	for field := range strings.FieldsSeq(string(text)) {
 		group, err := strconv.Atoi(field)
 		if err != nil || c.Has(group, 0) != nil {
 			return nil, fmt.Errorf("%s has %q: it must list the numbers of the groups that were formed", c.path(formedFile), field)

@@ -1,0 +1,65 @@
+package admin
+
+import (
+	"context"
+	"slices"
+	"time"
+)
+
+// pollEvery is the least pause between looks at a group that is being waited for.
+const pollEvery = 50 * time.Millisecond
+
+// Progress is told how the groups stand after each look. An error ends the wait.
+type Progress func(*Report) error
+
+// Await waits until the given groups, or with none all groups, are healthy.
+func (c *Client) Await(ctx context.Context, progress Progress, numbers ...int) error {
+	return c.await(ctx, numbers, progress, func(pending []*Group) ([]*Group, error) {
+		return slices.DeleteFunc(pending, func(g *Group) bool { return g.Health == Healthy }), nil
+	})
+}
+
+// await looks at groups again and again, until step leaves none pending.
+func (c *Client) await(ctx context.Context, numbers []int, progress Progress, step func([]*Group) ([]*Group, error)) error {
+	if len(numbers) == 0 {
+		numbers = c.everyGroup()
+	}
+	latest := make([]*Group, c.fleet.Groups)
+	for {
+		began := time.Now()
+		pending := c.Look(ctx, numbers...)
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+		for _, g := range pending {
+			latest[g.Number] = g
+		}
+		// Resting as long as the look took leaves a crowded machine to the voters.
+		rest := max(pollEvery, min(time.Since(began), time.Second))
+		pending, err := step(pending)
+		if err != nil {
+			return err
+		}
+		report, err := c.report(began, slices.DeleteFunc(slices.Clone(latest), func(g *Group) bool { return g == nil }))
+		if err != nil {
+			return err
+		}
+		if err := progress(report); err != nil || len(pending) == 0 {
+			return err
+		}
+		numbers = nil
+		for _, g := range pending {
+			numbers = append(numbers, g.Number)
+		}
+		pause(ctx, rest)
+	}
+}
+
+// pause sleeps, and reports whether ctx is still alive.
+func pause(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}
