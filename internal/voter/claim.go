@@ -38,7 +38,7 @@ func (v *Voter) becomeClaimant() {
 	v.key = ed25519.NewKeyFromSeed(seed[:])
 	v.self.Boot = roster.BootKey(v.key.Public().(ed25519.PublicKey))
 	v.out.Send, v.toSelf = v.out.Send[:0], nil // they spoke for the old key
-	v.abandonCall()
+	v.endCall()
 	v.caller.next = v.now + v.timing.Retry + v.jitter(2*v.timing.Retry)
 	v.closeOwn()
 	v.again()

@@ -20,11 +20,30 @@
 //
 // # Reading order
 //
-// The clone-proofing protocol is in gate.go, claim.go and handoff.go (one slot
-// changes hands), then survey.go, evidence.go and rollcall.go (a majority is
-// gone), with holding.go for what a data directory tells. The rest drives
-// etcd's Raft: node.go, election.go, rounds.go, journal.go and transfer.go.
-// None of pace.go and dispatch.go bears on safety: they make rounds cheap.
+// Start with voter.go and message.go. The clone-proofing protocol is then:
+//
+//	gate.go       who may speak to a Raft node
+//	note.go       what a process writes in its data directory
+//	holding.go    and what it makes of all that it finds there
+//
+//	claim.go      one slot changes hands: a process asks for it,
+//	ruling.go     the leader judges its storage,
+//	contest.go    challenges the incumbent,
+//	handoff.go    and commits admit, retire and seat
+//
+//	caller.go     a majority is gone: a process notices,
+//	survey.go     asks who is there,
+//	evidence.go   weighs the answers,
+//	rollcall.go   and calls the roll;
+//	promise.go    all five stop and report,
+//	founding.go   and the best log begins an era
+//
+// Its edges are farewell.go (an orderly exit), salvage.go (a disk that fails),
+// fork.go (two eras meet), and plan.go and order.go (an operator decides).
+//
+// The rest drives etcd's Raft: node.go, election.go, leader.go, rounds.go,
+// apply.go, journal.go and transfer.go. Nothing in pace.go, dispatch.go,
+// patience.go or succession.go bears on safety.
 //
 // # Driving a Voter
 //

@@ -191,6 +191,12 @@ func (v *verdict) complete() bool { return !slices.Contains(v.chosen[:], nil) }
 // quorate reports whether the live incarnations can be left to elect a leader.
 func (v *verdict) quorate() bool { return v.live >= roster.Quorum && !v.deadlocked }
 
+// needsRollCall reports whether waiting cannot help: three incumbents are lost,
+// or three are alive and deadlocked.
+func (v *verdict) needsRollCall() bool {
+	return v.lost >= roster.Quorum || v.live >= roster.Quorum && v.deadlocked
+}
+
 // pledge names the five chosen, and a term above all of theirs.
 func (v *verdict) pledge(caller int) Pledge {
 	p := Pledge{Term: termAbove(v.term(), caller)}

@@ -46,7 +46,7 @@ func (v *Voter) leave() {
 		return
 	}
 	v.stopNode()
-	v.abandonCall()
+	v.endCall()
 	v.promise, v.stopped = nil, true
 	v.turnAway()
 	farewell := v.farewell()

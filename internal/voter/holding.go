@@ -78,6 +78,15 @@ func (v *Voter) look() (Holding, error) {
 	return h, err
 }
 
+// checkAndLook is look for a process that is about to offer its storage as
+// evidence. If that has been swapped, its memory is the better witness.
+func (v *Voter) checkAndLook() (Holding, error) {
+	if err := v.own.Check(); err != nil {
+		return Holding{}, err
+	}
+	return v.look()
+}
+
 var errSealGone = errors.New("the seal that this process wrote is no longer in its data directory")
 
 // sumUp takes the results of a Glance or a Look.

@@ -2,8 +2,6 @@ package voter
 
 import (
 	"crypto/ed25519"
-	"crypto/sha256"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"slices"
@@ -61,11 +59,13 @@ var errBusy = errors.New("this process is in the middle of a roll call or a rest
 
 func (v *Voter) verify(o *Order) error {
 	text := o.signedText()
-	if !slices.ContainsFunc(v.cfg.Operators, func(key ed25519.PublicKey) bool { return ed25519.Verify(key, text, o.Signature) }) {
+	signedBy := func(key ed25519.PublicKey) bool { return ed25519.Verify(key, text, o.Signature) }
+	if !slices.ContainsFunc(v.cfg.Operators, signedBy) {
 		return ErrUnauthorized
 	}
 	if o.Fleet != v.cfg.Fleet || o.Group != v.cfg.Group {
-		return fmt.Errorf("the order is for group %d of fleet %s, and this is group %d of fleet %s", o.Group, o.Fleet, v.cfg.Group, v.cfg.Fleet)
+		return fmt.Errorf("the order is for group %d of fleet %s, and this is group %d of fleet %s",
+			o.Group, o.Fleet, v.cfg.Group, v.cfg.Fleet)
 	}
 	return nil
 }
@@ -82,7 +82,7 @@ func (v *Voter) Obey(now time.Duration, o Order) error {
 	case v.own == nil || v.promise != nil:
 		return errBusy
 	case o.Kind != Replace && o.Pledge.Term%roster.Slots == uint64(v.cfg.Slot):
-		v.abandonCall()
+		v.endCall()
 		v.beginRollCall(o.Pledge, o.Logs, &o)
 	case o.replaces(v.self) && v.node == nil:
 		v.claimant.order, v.claimant.nextAsk = &o, now
@@ -90,120 +90,4 @@ func (v *Voter) Obey(now time.Duration, o Order) error {
 		return errors.New("the order is not for this process as it is now; run the command again")
 	}
 	return nil
-}
-
-// A Plan is what a form or a recover would do, given the evidence of one survey.
-type Plan struct {
-	// ID changes whenever the evidence does.
-	ID    string `json:"id"`
-	Fleet string `json:"fleet"`
-	Group int    `json:"group"`
-	// Formed is false if no storage that was surveyed shows a trace of the group.
-	Formed bool `json:"formed"`
-	// Serving means that the group has a leader, or the voters to elect one.
-	// If it has a leader, the rest of the plan is empty.
-	Serving bool `json:"serving"`
-
-	// Caller is the slot of the process that made the plan, and must be given the order.
-	Caller int                    `json:"caller"`
-	Term   uint64                 `json:"term"`
-	Slots  [roster.Slots]PlanSlot `json:"slots"`
-	// Winner is the slot whose log the group would go on from.
-	Winner int `json:"winner"`
-	// Doubts are why no roll call goes ahead by itself.
-	Doubts []string `json:"doubts,omitempty"`
-	// Risk says what could be lost.
-	Risk string `json:"risk"`
-}
-
-// A PlanSlot is the process that would be seated in a slot.
-type PlanSlot struct {
-	Present   bool             `json:"present"`
-	Process   roster.Process   `json:"process,omitzero"`
-	Condition Condition        `json:"condition,omitzero"`
-	Last      storage.Position `json:"last,omitzero"`
-}
-
-// maxOperators bounds the callers that may wait for one survey.
-const maxOperators = 16
-
-// longestPlan bounds an operator's wait. A survey is that long only after late answers.
-const longestPlan = 10 * time.Second
-
-// Survey gathers evidence for an operator, and calls done from a later Work or input.
-func (v *Voter) Survey(now time.Duration, done func(Plan, error)) {
-	v.now = now
-	c := &v.caller
-	if v.own == nil || v.resignBy != 0 || c.rollCall != nil || c.survey != nil && len(c.survey.operators) >= maxOperators {
-		done(Plan{}, errBusy)
-		return
-	}
-	if c.survey == nil || len(c.survey.operators) == 0 {
-		v.beginSurvey() // the answers to one that was under way may be from processes now gone
-	}
-	c.survey.operators = append(c.survey.operators, done)
-	c.survey.deadline = min(c.survey.deadline, now+longestPlan)
-}
-
-func (v *Voter) plan(verdict verdict) Plan {
-	p := Plan{
-		Fleet: v.cfg.Fleet, Group: v.cfg.Group, Formed: !verdict.blank, Doubts: verdict.doubts,
-		Serving: verdict.live >= roster.Quorum && !verdict.deadlocked && !verdict.forked,
-	}
-	current := 0
-	for slot, c := range verdict.chosen {
-		if c == nil {
-			continue
-		}
-		p.Slots[slot] = PlanSlot{Present: true, Process: c.Process, Condition: c.condition, Last: c.Holding.Last}
-		if c.Holding.Last.Compare(p.Slots[p.Winner].Last) > 0 {
-			p.Winner = slot
-		}
-		if c.condition == Current {
-			current++
-		}
-	}
-	digest := sha256.Sum256(encode(p.Slots))
-	p.ID, p.Caller, p.Risk = hex.EncodeToString(digest[:6]), v.cfg.Slot, risk(p.Slots[p.Winner].Last, current, &verdict)
-	for _, c := range verdict.chosen {
-		if c != nil {
-			p.Term = max(p.Term, c.Holding.Term)
-		}
-	}
-	return p
-}
-
-func risk(best storage.Position, current int, verdict *verdict) string {
-	after := fmt.Sprintf("any write after entry %d of term %d", best.Index, best.Term)
-	switch {
-	case best.Index == 0:
-		return "every session: no slot has a log, so the group would start empty"
-	case verdict.forked:
-		return "every write since the fork that only the losing era holds"
-	case current < roster.Quorum:
-		return fmt.Sprintf("%s, since only %d of the five slots have current storage", after, current)
-	case len(verdict.unaccounted) >= roster.Quorum:
-		return after + " that the silent voters have saved, or go on to save before they hear of this recovery"
-	}
-	return "nothing if three of the slots marked current are on their own latest storage; if they are copies or backups, " + after
-}
-
-// Order returns the unsigned order that carries out the plan. Its term is above
-// the wall clock in milliseconds, to outrank eras that the survey could not see.
-func (p Plan) Order(kind OrderKind, wall time.Time) (Order, error) {
-	switch {
-	case kind == Form && p.Formed:
-		return Order{}, fmt.Errorf("group %d has been formed already", p.Group)
-	case p.Serving:
-		return Order{}, fmt.Errorf("group %d has a quorum and needs no recovery", p.Group)
-	}
-	o := Order{Kind: kind, Fleet: p.Fleet, Group: p.Group}
-	for slot, s := range p.Slots {
-		if !s.Present {
-			return Order{}, fmt.Errorf("group %d has no process in slot %d; start one, on an empty directory if need be", p.Group, slot)
-		}
-		o.Pledge.Promisers[slot], o.Logs[slot] = s.Process, s.Last
-	}
-	o.Pledge.Term = termAbove(max(p.Term, uint64(max(wall.UnixMilli(), 0))), p.Caller)
-	return o, nil
 }

@@ -26,24 +26,26 @@ type Voter struct {
 	own  *storage.Own // the subdirectory that it writes; nil while the disk fails it
 	note note         // the note in own
 
+	// The three states of the diagram in doc.go.
 	claimant claimant
 	node     *node
 	promise  *promise
 
 	caller    caller
-	questions []question
-	gauge     gauge
-	known     directory
-	waiting   queue // requests that are in no round yet
-	leaderAt  time.Duration
-	fork      *Fork // seen by a live incarnation of this process, and told to all
+	questions []question    // surveys that it has yet to answer
+	leaderAt  time.Duration // when it last heard from a leader, or was one
+	fork      *Fork         // seen by a live incarnation of this process, and told to all
+
+	gauge   gauge
+	known   directory
+	waiting queue // requests that are in no round yet
 
 	resignBy time.Duration // 0 unless it is resigning
 	stopped  bool
 	counters Counters
 
-	now        time.Duration
-	out, spare Effects
+	now        time.Duration // as of the latest input
+	out, spare Effects       // being gathered; and last returned, whose memory is used next
 	toSelf     []Message
 }
 
@@ -77,7 +79,8 @@ func New(cfg Config, now time.Duration) *Voter {
 	if cfg.Log == nil {
 		cfg.Log = slog.New(slog.DiscardHandler)
 	}
-	v := &Voter{cfg: cfg, timing: cfg.Timing, limits: cfg.Limits, log: cfg.Log, counters: newCounters(), now: now, leaderAt: now}
+	v := &Voter{cfg: cfg, timing: cfg.Timing, limits: cfg.Limits, log: cfg.Log, counters: newCounters()}
+	v.now, v.leaderAt = now, now
 	var seed [32]byte
 	v.fillRandom(seed[:])
 	v.dice = rand.New(rand.NewChaCha8(seed))
@@ -123,7 +126,7 @@ func (v *Voter) Receive(now time.Duration, m Message) {
 	case *Report:
 		v.report(m.From, body)
 	case *Found:
-		v.found(body)
+		v.beginEra(body)
 	case *Receipt:
 		v.hearReceipt(body)
 	}
@@ -140,7 +143,8 @@ func (v *Voter) Work(now time.Duration) Effects {
 			v.Receive(now, m)
 		}
 	}
-	if v.step(); len(v.toSelf) > 0 {
+	v.step()
+	if len(v.toSelf) > 0 {
 		v.again()
 	}
 	done := v.out
@@ -165,37 +169,8 @@ func (v *Voter) step() {
 	if v.resignBy != 0 {
 		v.leave()
 	} else if v.own != nil {
-		v.call()
+		v.driveCaller()
 	}
-}
-
-// due reports whether t has come, and otherwise arranges to wake for it.
-func (v *Voter) due(t time.Duration) bool {
-	if v.now >= t {
-		return true
-	}
-	v.wakeAt(t)
-	return false
-}
-
-func (v *Voter) wakeAt(t time.Duration) { v.out.Wake = min(v.out.Wake, t) }
-
-// every reports whether *next has come, and if so moves it a period ahead.
-func (v *Voter) every(next *time.Duration, period time.Duration) bool {
-	if !v.due(*next) {
-		return false
-	}
-	*next = v.now + period
-	v.wakeAt(*next)
-	return true
-}
-
-// again asks for another Work at once, after a change of state.
-func (v *Voter) again() { v.out.Wake = v.now }
-
-// jitter returns a random duration below limit.
-func (v *Voter) jitter(limit time.Duration) time.Duration {
-	return time.Duration(v.dice.Int64N(int64(max(limit, 1))))
 }
 
 func (v *Voter) fillRandom(b []byte) {

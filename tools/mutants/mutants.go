@@ -57,7 +57,7 @@ var mutants = []mutant{
 	{"a roll call of four slots", "TestFourSlotsAreNotEnough", rollCallWithout(1)},
 	{"no report round", "TestPromisesFromTheDeadFoundNoEra", []edit{
 		{"voter/rollcall.go", "if !rc.reporting {", "if false {"},
-		{"voter/rollcall.go", "&Answer{Nonce: p.Nonce}", "&Answer{Nonce: p.Nonce, Seal: v.note.newest(), Holding: Holding{Last: held.Last}}"},
+		{"voter/promise.go", "&Answer{Nonce: p.Nonce}", "&Answer{Nonce: p.Nonce, Seal: v.note.newest(), Holding: Holding{Last: held.Last}}"},
 	}},
 	{"a term not inherited", "TestAPromiseBindsWhoeverStartsOnThatStorageNext", []edit{
 		{"voter/holding.go", "h.add(&n)", "n.Term = v.note.Term; h.add(&n)"},
@@ -75,7 +75,7 @@ var mutants = []mutant{
 		func (v *Voter) lookAfresh() (Holding, error) {`},
 	}},
 	{"a founding in a new subdirectory", "TestALateFoundingDeletesNothingOfASuccessors", []edit{
-		{"voter/rollcall.go", "p := v.promise\n\theld, err := v.checkAndLook()", "p := v.promise\n\theld, err := v.beginAndLook(v.note)"},
+		{"voter/founding.go", "held, err := v.checkAndLook()", "held, err := v.beginAndLook(v.note)"},
 	}},
 	{"silence taken for death", "TestSilenceIsNotEvidence", []edit{
 		after("voter/evidence.go", "func (e *evidence) accountedFor(p roster.Process) bool {", "return true"),
@@ -93,7 +93,7 @@ var mutants = []mutant{
 		after("voter/fork.go", "func (v *Voter) latchFork(f *Fork) {", "v.becomeClaimant(); return"),
 	}},
 	{"versions not raised by a founding", "TestRestoringAllFiveRollsBackButReusesNoFence", []edit{
-		{"voter/rollcall.go", "wall.UnixMicro()", "0*wall.UnixMicro()"},
+		{"voter/founding.go", "wall.UnixMicro()", "0*wall.UnixMicro()"},
 	}},
 
 	{"no check that a synced file is in place", "TestAVoterAcknowledgesNothingThatWentToADeletedFile", []edit{
