@@ -23,7 +23,8 @@ func (b *buffer) bytes() []byte { return b.data[b.head:] }
 // take removes n bytes from the front.
 func (b *buffer) take(n int) {
 	b.peak = max(b.peak, len(b.data))
-	if b.head += n; b.head >= b.len() {
+	b.head += n
+	if b.head >= b.len() {
 		b.data, b.head = b.data[:copy(b.data, b.bytes())], 0
 	}
 }

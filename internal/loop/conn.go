@@ -75,13 +75,15 @@ type Conn struct {
 // must be a Socket, or a TLS connection over one that has done its handshake.
 func (l *Loop) Adopt(nc net.Conn, urgency Urgency, accept func(*Conn) Handler) {
 	c := &Conn{loop: l, urgency: urgency, watched: unix.EPOLLIN}
-	if c.tls, _ = nc.(*tls.Conn); c.tls != nil {
+	c.tls, _ = nc.(*tls.Conn)
+	if c.tls != nil {
 		nc = c.tls.NetConn()
 	}
 	c.socket = nc.(*Socket)
 	c.handler = accept(c)
 	var err error
-	if c.fd, err = c.socket.detach(); err == nil {
+	c.fd, err = c.socket.detach()
+	if err == nil {
 		l.conns[int32(c.fd)] = c
 		err = l.poller.watch(unix.EPOLL_CTL_ADD, c.fd, c.watched, bool(urgency))
 	}
@@ -181,7 +183,8 @@ func (c *Conn) wantsInput() bool { return !c.paused && !c.ending && !c.closing }
 func (c *Conn) read() {
 	for range maxReads {
 		c.readOn = false
-		if c.readOnce(); !c.behind || !c.readOn || !c.wantsInput() {
+		c.readOnce()
+		if !c.behind || !c.readOn || !c.wantsInput() {
 			return
 		}
 	}

@@ -85,7 +85,8 @@ func (l *Loop) Post(f func()) {
 	if l.closed {
 		return
 	}
-	if l.posted = append(l.posted, f); len(l.posted) == 1 {
+	l.posted = append(l.posted, f)
+	if len(l.posted) == 1 {
 		l.poller.ring()
 	}
 }

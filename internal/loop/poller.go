@@ -113,7 +113,8 @@ func (p *poller) ring() {
 // wait sleeps as asked, and returns what is ready and whether the bell rang.
 func (p *poller) wait(sleep Sleep) (events []unix.EpollEvent, rung bool) {
 	now := p.now()
-	if p.activity++; now >= p.periodEnd {
+	p.activity++
+	if now >= p.periodEnd {
 		p.beginPeriod(now)
 	}
 	if sleep.Until <= now {

@@ -80,7 +80,8 @@ func readHello(from io.Reader, r role, secret []byte) (roster.Process, error) {
 		return p, err
 	}
 	if v := binary.BigEndian.Uint16(header); v != version {
-		return p, fmt.Errorf("it speaks peer format %d and this binary speaks %d: run releases that share a format", v, version)
+		return p, fmt.Errorf("it speaks peer format %d and this binary speaks %d: run releases that share a format",
+			v, version)
 	}
 	size := int(binary.BigEndian.Uint16(header[2:]))
 	if size < len(p.Boot)+2+ed25519.SignatureSize || size > maxHelloSize {

@@ -192,7 +192,8 @@ func (t *Transport) makeRoom(slot int) {
 	callers := 0
 	for _, l := range t.links {
 		if l.dialed == nil && l.from.Slot == slot {
-			if callers++; quietest == nil || l.heard < quietest.heard {
+			callers++
+			if quietest == nil || l.heard < quietest.heard {
 				quietest = l
 			}
 		}
@@ -218,6 +219,7 @@ func (t *Transport) reject(addr string, err error) {
 	}
 	t.rejected.Add(1)
 	t.complaints.Do(func() {
-		t.cfg.Log.Warn("rejected a peer; every voter needs its own certificate from this fleet's `muster init`", "peer", addr, "error", err)
+		t.cfg.Log.Warn("rejected a peer; every voter needs its own certificate from this fleet's `muster init`",
+			"peer", addr, "error", err)
 	})
 }

@@ -22,7 +22,8 @@ func (s *Service) role(otherwise string) string {
 func (c *Conn) info(*call) {
 	s := c.service
 	c.reply().text(lines(
-		"# Server", "redis_version:"+redisVersion, "server_name:muster", "redis_mode:cluster", fmt.Sprint("muster_group:", s.cfg.Group), "",
+		"# Server", "redis_version:"+redisVersion, "server_name:muster", "redis_mode:cluster",
+		fmt.Sprint("muster_group:", s.cfg.Group), "",
 		"# Clients", fmt.Sprint("connected_clients:", len(s.conns)), "",
 		"# Memory", fmt.Sprint("used_memory:", s.cfg.Backend.StoreBytes()), fmt.Sprint("maxmemory:", s.cfg.MaxBytes), "",
 		"# Persistence", "loading:0", "",

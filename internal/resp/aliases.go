@@ -50,7 +50,8 @@ func (c *call) ticket(subject uint64, otherwise failure) uint64 {
 // reservedAlias parses an alias and the token that reserved it for key.
 func (c *call) reservedAlias(key []byte) {
 	alias := c.name("an alias")
-	token := c.ticket(tokenSubject(alias, key), "ERR that is not a token for this alias and key: get one from ALIAS.RESERVE")
+	token := c.ticket(tokenSubject(alias, key), "ERR that is not a token for this alias and key: "+
+		"get one from ALIAS.RESERVE")
 	c.label(session.Label{Kind: session.Alias, Name: alias, Slot: uint16(fleet.HashSlot(alias)), Token: token})
 }
 
@@ -73,7 +74,8 @@ func parseCarries(c *call, op *session.Op) {
 
 func parseAliasScan(c *call, op *session.Op) {
 	c.key() // the anchor only routes
-	if op.Cursor, op.Limit = c.cursor(), defaultPage; c.option("COUNT") {
+	op.Cursor, op.Limit = c.cursor(), defaultPage
+	if c.option("COUNT") {
 		op.Limit = c.count()
 	}
 }

@@ -81,7 +81,8 @@ func (b *burst) sendReady(upTo int) {
 	if replies := b.ready[b.readySent:upTo]; len(replies) > 0 {
 		out := b.output()
 		*out = append(*out, replies...)
-		if b.readySent = upTo; out != &b.out {
+		b.readySent = upTo
+		if out != &b.out {
 			b.conn.held -= len(replies)
 		}
 	}
@@ -127,7 +128,8 @@ func (b *burst) Answer(res *session.Result) {
 	}
 	c.held += len(b.out) - before
 
-	if p.answered++; p.answered == p.of {
+	p.answered++
+	if p.answered == p.of {
 		p.answered = 0
 		b.replied++
 	}

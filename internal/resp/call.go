@@ -117,7 +117,8 @@ func (c *call) sessionTTL() time.Duration {
 
 // label adds to the op's labels. It allows enough to replace all of a session's.
 func (c *call) label(l session.Label) {
-	if c.labels++; c.labels > 2*session.MaxLabels {
+	c.labels++
+	if c.labels > 2*session.MaxLabels {
 		c.fail(tooMany)
 	}
 	if c.failure == "" {
@@ -126,5 +127,6 @@ func (c *call) label(l session.Label) {
 }
 
 func (c *call) tag() {
-	c.label(session.Label{Kind: session.Tag, Name: c.name("a tag's name"), Value: c.bytes("a tag's value", 0, session.MaxKey)})
+	name := c.name("a tag's name")
+	c.label(session.Label{Kind: session.Tag, Name: name, Value: c.bytes("a tag's value", 0, session.MaxKey)})
 }

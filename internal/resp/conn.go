@@ -12,12 +12,12 @@ type Conn struct {
 	framer  framer
 	flood   flood
 
-	id            int64
-	name          string
-	resp3         bool
-	authenticated bool
-	stranger      int  // commands, even empty ones, received before authentication
-	inMulti       bool // between a MULTI, which was refused, and its end
+	id               int64
+	name             string
+	resp3            bool
+	authenticated    bool
+	strangerCommands int  // received before authentication, even empty ones
+	inMulti          bool // between a MULTI, which was refused, and its end
 
 	// bursts are those whose replies are not all on the wire, oldest first.
 	// The last may be filling: not yet submitted, and only during Received.
@@ -41,7 +41,8 @@ func (c *Conn) Received(data []byte) (consumed int) {
 	c.flood.watch(c.service.cfg.Backend.Now(), c.wire)
 	for consumed < len(data) && !c.ending && !c.pauseIfFull() {
 		n, more := c.take(data[consumed:])
-		if consumed += n; !more {
+		consumed += n
+		if !more {
 			break
 		}
 		if c.filling != nil && c.filling.full() {
@@ -84,11 +85,11 @@ func (c *Conn) take(data []byte) (n int, more bool) {
 	}
 	words, n, err := c.framer.next(s.words[:0], data, limit)
 	if !c.authenticated && err == nil {
-		c.stranger++
+		c.strangerCommands++
 	}
 	switch {
 	case err == errIncomplete:
-	case !c.authenticated && c.stranger > maxStrangerCommands:
+	case !c.authenticated && c.strangerCommands > maxStrangerCommands:
 		c.hangUp(needPassword)
 	case err == errTooBig && c.authenticated:
 		c.reply().fail(tooBig)
@@ -175,7 +176,8 @@ func (c *Conn) pauseIfFull() bool {
 	}
 	if c.wire.Unsent() >= maxUnread && !c.warned {
 		c.warned = true
-		c.service.cfg.Log.Warn("a client is not reading its replies, so its commands will wait: make it read while it writes, or send shorter pipelines",
+		c.service.cfg.Log.Warn("a client is not reading its replies, so its commands will wait: "+
+			"make it read while it writes, or send shorter pipelines",
 			"client", c.wire.RemoteAddr(), "name", c.name, "unread_bytes", c.wire.Unsent())
 	}
 	c.paused = true

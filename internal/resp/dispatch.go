@@ -9,10 +9,12 @@ import (
 const (
 	needPassword = failure("NOAUTH send AUTH or HELLO with a password from the fleet's credentials/passwords")
 	inMulti      = failure("ERR there are no transactions, so nothing is run between MULTI and EXEC: send DISCARD to go on")
-	crossGroup   = failure("CROSSSLOT these keys are in different groups: give them one {hash tag}, or send a command for each")
-	overloaded   = failure("TRYAGAIN this group is overloaded: back off, then repeat the command")
-	noCreates    = failure("TRYAGAIN this group is overloaded, and serves the sessions that it has before new ones: back off, then repeat the command")
-	storeFull    = failure("OOM this group is full: delete sessions, or raise max_store_mib in fleet.toml")
+	crossGroup   = failure("CROSSSLOT these keys are in different groups: " +
+		"give them one {hash tag}, or send a command for each")
+	overloaded = failure("TRYAGAIN this group is overloaded: back off, then repeat the command")
+	noCreates  = failure("TRYAGAIN this group is overloaded, and serves the sessions that it has before new ones: " +
+		"back off, then repeat the command")
+	storeFull = failure("OOM this group is full: delete sessions, or raise max_store_mib in fleet.toml")
 )
 
 // dispatch replies to one command, or adds it to the burst that is filling.
@@ -60,7 +62,8 @@ func (c *Conn) ask(cmd *command, call *call, args [][]byte) {
 		c.reply().moved(hashSlot, s.cfg.Routes().Routes[group].LeaderAddr())
 		return
 	}
-	if call.failure = s.admit(op); call.failure != "" {
+	call.failure = s.admit(op)
+	if call.failure != "" {
 		return
 	}
 
@@ -118,7 +121,8 @@ func (s *Service) hasRoom(write *session.Op) bool {
 	switch kind := write.Kind; {
 	case used < limit:
 		return true
-	case len(write.Value) > 0 || kind == session.Create || kind == session.Reserve || kind == session.Set || kind == session.Increment:
+	case len(write.Value) > 0, kind == session.Create, kind == session.Reserve,
+		kind == session.Set, kind == session.Increment:
 		return false
 	case len(write.ID) > 0 && s.cfg.Backend.ReplyBytes() >= limit:
 		return false

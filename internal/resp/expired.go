@@ -10,7 +10,8 @@ import (
 var feedFailures = map[session.Status]failure{
 	session.NotFound: "NOTFOUND this group has no such consumer: send EXPIRED.SUBSCRIBE first",
 	session.Conflict: "CONFLICT the cursor is past the end of the feed: take one from EXPIRED.READ in this group",
-	session.TooMany:  failure(fmt.Sprintf("ERR a group may have %d consumers: send EXPIRED.UNSUBSCRIBE for one that is gone", session.MaxConsumers)),
+	session.TooMany: failure(fmt.Sprintf("ERR a group may have %d consumers: "+
+		"send EXPIRED.UNSUBSCRIBE for one that is gone", session.MaxConsumers)),
 }
 
 func parseConsumer(c *call, op *session.Op) {
@@ -20,7 +21,8 @@ func parseConsumer(c *call, op *session.Op) {
 
 func parseFeedRead(c *call, op *session.Op) {
 	parseConsumer(c, op)
-	if op.Limit = defaultPage; c.option("COUNT") {
+	op.Limit = defaultPage
+	if c.option("COUNT") {
 		op.Limit = c.count()
 	}
 }

@@ -10,7 +10,8 @@ const maxClientName = 256
 func (c *Conn) hello(call *call) {
 	resp3, name := c.resp3, c.name
 	if call.more() {
-		if resp3 = call.option("3"); !resp3 && !call.option("2") {
+		resp3 = call.option("3")
+		if !resp3 && !call.option("2") {
 			call.fail("NOPROTO the protocol's version must be 2 or 3")
 		}
 	}

@@ -59,7 +59,8 @@ func (s *Service) account(c *Conn) {
 	for s.buffered > maxBuffered {
 		greediest := c
 		for other := range s.conns {
-			if s.recount(other); other.buffered > greediest.buffered {
+			s.recount(other)
+			if other.buffered > greediest.buffered {
 				greediest = other
 			}
 		}

@@ -43,7 +43,8 @@ func parseSetEX(unit time.Duration) func(*call, *session.Op) {
 
 func parseIncrement(sign int64) func(*call, *session.Op) {
 	return func(c *call, op *session.Op) {
-		if op.Key, op.Delta = c.key(), sign; c.more() {
+		op.Key, op.Delta = c.key(), sign
+		if c.more() {
 			op.Delta *= c.integer("an increment", -math.MaxInt64, math.MaxInt64)
 		}
 	}

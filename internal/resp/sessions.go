@@ -82,7 +82,8 @@ func parseDelete(c *call, op *session.Op) {
 }
 
 func parseDescribe(c *call, op *session.Op) {
-	if op.Key = c.key(); c.option("ALIAS") {
+	op.Key = c.key()
+	if c.option("ALIAS") {
 		c.label(session.Label{Kind: session.Alias, Name: c.name("an alias")})
 	}
 }
@@ -111,9 +112,10 @@ var tooMany = failure(fmt.Sprintf("ERR a session may have %d tags and aliases in
 
 // failures has the error for each status, where a command has none of its own.
 var failures = map[session.Status]failure{
-	session.Exists:     "EXISTS a session has this key already",
-	session.NotFound:   "NOTFOUND no session has this key",
-	session.Fenced:     "FENCED the session has an owner and a fence that this write does not hold: stop acting for it, or read it and hand it over",
+	session.Exists:   "EXISTS a session has this key already",
+	session.NotFound: "NOTFOUND no session has this key",
+	session.Fenced: "FENCED the session has an owner and a fence that this write does not hold: " +
+		"stop acting for it, or read it and hand it over",
 	session.Conflict:   "CONFLICT the session has another version: read it again",
 	session.Revoked:    "REVOKED an alias's token is too old: reserve the alias again, and write with a new ID",
 	session.ReusedID:   "ERR this ID was used with other arguments: give each write an ID of its own",

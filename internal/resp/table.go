@@ -52,10 +52,13 @@ func commandsByName() map[string]*command {
 	}
 
 	// sessions.go
-	op("SESSION.CREATE", -4, "key owner value [TTL ms] [TAG name value]... [ALIAS alias token]... [ID id]", session.Create, parseCreate, replyWritten)
+	op("SESSION.CREATE", -4, "key owner value [TTL ms] [TAG name value]... [ALIAS alias token]... [ID id]",
+		session.Create, parseCreate, replyWritten)
 	op("SESSION.GET", 2, "key", session.Get, parseKey, replySession)
-	op("SESSION.UPDATE", -4, "key fence value [IFVERSION v] [TTL ms] "+labelEdits+" [ID id]", session.Update, parseUpdate, replyWritten)
-	op("SESSION.HANDOVER", -4, "key fence new-owner [IFVERSION v] [VALUE value] [TTL ms] "+labelEdits+" [ID id]", session.Handover, parseHandover, replyWritten)
+	op("SESSION.UPDATE", -4, "key fence value [IFVERSION v] [TTL ms] "+labelEdits+" [ID id]",
+		session.Update, parseUpdate, replyWritten)
+	op("SESSION.HANDOVER", -4, "key fence new-owner [IFVERSION v] [VALUE value] [TTL ms] "+labelEdits+" [ID id]",
+		session.Handover, parseHandover, replyWritten)
 	op("SESSION.TOUCH", -4, "key fence ttl_ms [ID id]", session.Touch, parseTouch, replyWritten)
 	op("SESSION.DELETE", -3, "key fence [IFVERSION v] [ID id]", session.Delete, parseDelete, replyWritten)
 	op("SESSION.DESCRIBE", -2, "key [ALIAS alias]", session.Get, parseDescribe, replyDescription)

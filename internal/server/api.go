@@ -48,10 +48,12 @@ func (s *server) guard(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch {
 		case s.lacksTLS(r):
-			http.Error(w, "this voter needs TLS: use https, and trust credentials/ca.pem from the fleet's folder", http.StatusForbidden)
+			http.Error(w, "this voter needs TLS: use https, and trust credentials/ca.pem from the fleet's folder",
+				http.StatusForbidden)
 		case s.lacksPassword(r):
 			w.Header().Set("WWW-Authenticate", `Basic realm="muster"`)
-			http.Error(w, "this voter needs a password from credentials/passwords, as HTTP Basic with any user name", http.StatusUnauthorized)
+			http.Error(w, "this voter needs a password from credentials/passwords, as HTTP Basic with any user name",
+				http.StatusUnauthorized)
 		default:
 			next.ServeHTTP(w, r)
 		}
@@ -143,7 +145,8 @@ func (s *server) survey(w http.ResponseWriter, r *http.Request) {
 	var permit fleet.Permit
 	err := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxOrderSize)).Decode(&permit)
 	if err != nil || !s.credentials.Honours(permit, fleet.Voter{Group: s.cfg.Group, Slot: s.cfg.Slot}) {
-		http.Error(w, "the request is not signed with this fleet's operator credential: use `muster form` or `muster recover`", http.StatusForbidden)
+		http.Error(w, "the request is not signed with this fleet's operator credential: "+
+			"use `muster form` or `muster recover`", http.StatusForbidden)
 		return
 	}
 	shelter(w, r)
@@ -161,7 +164,8 @@ func (s *server) survey(w http.ResponseWriter, r *http.Request) {
 func (s *server) order(w http.ResponseWriter, r *http.Request) {
 	var order voter.Order
 	if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxOrderSize)).Decode(&order); err != nil {
-		http.Error(w, "that is not an order: use `muster form`, `muster replace` or `muster recover`", http.StatusBadRequest)
+		http.Error(w, "that is not an order: use `muster form`, `muster replace` or `muster recover`",
+			http.StatusBadRequest)
 		return
 	}
 	refusal, err := ask(r.Context(), s, commandTimeout, func(answer func(error, error)) {

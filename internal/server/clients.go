@@ -25,8 +25,9 @@ const (
 	// longestGreeting is how many commands a client library may send on connecting.
 	longestGreeting = 7
 
-	tooManyClients = "-ERR max number of clients reached: share connections, or raise the voter's --max-clients and its limit on open files\r\n"
-	tlsRequired    = "-ERR this voter needs TLS: connect with it, and trust credentials/ca.pem from the fleet's folder\r\n"
+	tooManyClients = "-ERR max number of clients reached: " +
+		"share connections, or raise the voter's --max-clients and its limit on open files\r\n"
+	tlsRequired = "-ERR this voter needs TLS: connect with it, and trust credentials/ca.pem from the fleet's folder\r\n"
 )
 
 func (s *server) newClients() *resp.Service {
@@ -46,7 +47,8 @@ func (s *server) serveClients(ln net.Listener) {
 	loop.Accept(ln, maxHandshakes, s.log, func(nc *loop.Socket) {
 		conn := net.Conn(nc)
 		if s.needTLS {
-			if conn = secure(nc, config); conn == nil {
+			conn = secure(nc, config)
+			if conn == nil {
 				return
 			}
 		}

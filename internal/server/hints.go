@@ -30,7 +30,8 @@ func (s *server) spreadHints(ctx context.Context) {
 // is looking for them.
 func (s *server) announce() {
 	leader, term, r := s.voter.Leadership()
-	if s.gossip.Seek(r == nil); r == nil {
+	s.gossip.Seek(r == nil)
+	if r == nil {
 		return
 	}
 	route := routes.Route{Stamp: routes.Stamp{Era: r.Era, Term: term}, Leader: leader}

@@ -8,7 +8,9 @@ import (
 )
 
 // latencyBounds are closest around 15 ms, the p99 that writes must hold.
-var latencyBounds = []float64{.00025, .0005, .001, .002, .003, .004, .006, .008, .01, .0125, .015, .02, .03, .05, .1, .25, .5, 1, 2.5}
+var latencyBounds = []float64{
+	.00025, .0005, .001, .002, .003, .004, .006, .008, .01, .0125, .015, .02, .03, .05, .1, .25, .5, 1, 2.5,
+}
 
 var batchBounds = []float64{1, 2, 4, 8, 16, 32, 64, 128, 256, 512, 1024, 4096}
 

@@ -48,10 +48,12 @@ func (ls *listeners) close() {
 func explainListen(err error, port int) error {
 	switch {
 	case errors.Is(err, syscall.EADDRINUSE):
-		return fmt.Errorf("%w: this voter needs ports %d to %d, so stop what has them (is it running already?) or choose others with --port",
+		return fmt.Errorf("%w: this voter needs ports %d to %d, "+
+			"so stop what has them (is it running already?) or choose others with --port",
 			err, port, port+fleet.HTTPOffset)
 	case errors.Is(err, syscall.EADDRNOTAVAIL):
-		return fmt.Errorf("%w: that is not this machine's address, so run the voter where fleet.toml puts it, or give --host or --bind", err)
+		return fmt.Errorf("%w: that is not this machine's address, so run the voter where fleet.toml puts it, "+
+			"or give --host or --bind", err)
 	case errors.Is(err, syscall.EACCES):
 		return fmt.Errorf("%w: choose a port above 1023 with --port", err)
 	}

@@ -58,14 +58,16 @@ func (v *view) collectStanding(e exporter) {
 		e.with("state", state).gauge("state", "1 for the state that this process is in.", oneIf(s.State == state))
 	}
 	e.gauge("leader", "1 if this process believes that it leads its group.", oneIf(s.Role == voter.Leader))
-	e.gauge("stalled", "1 if the voter was too busy to answer this scrape, so that its other figures are old.", oneIf(s.Stalled))
+	e.gauge("stalled", "1 if the voter was too busy to answer this scrape, so that its other figures are old.",
+		oneIf(s.Stalled))
 	e.gauge("era", "The term of the roll call that began this era.", float64(s.Era))
 	e.gauge("generation", "This incarnation's number in its slot, or 0 for a claimant.", float64(s.Generation))
 	e.gauge("term", "The Raft term.", float64(s.Term))
 	e.gauge("applied_index", "The last log entry applied.", float64(s.Applied))
 	e.gauge("refused_copies", "Claimants that this leader has lately refused.", float64(len(s.RefusedCopies)))
 	for slot, lag := range s.Lag {
-		e.with("of_slot", slot).gauge("lag_entries", "Entries that this leader has applied and a slot's voter has yet to store.", float64(lag))
+		e.with("of_slot", slot).gauge("lag_entries",
+			"Entries that this leader has applied and a slot's voter has yet to store.", float64(lag))
 	}
 }
 
@@ -78,9 +80,11 @@ func (v *view) collectProtocol(e exporter) {
 	e.counter("forks_total", "Times that this process saw two eras that had both committed.", c.Forks)
 	e.counter("snapshots_sent_total", "Snapshots streamed to other voters.", c.SnapshotsSent)
 	e.counter("snapshots_received_total", "Snapshots streamed from other voters.", c.SnapshotsReceived)
-	countBy(e, "step", "roster_changes_total", "Roster changes applied. A handoff is an admit, a retire and a seat.", c.RosterChanges, steps)
+	countBy(e, "step", "roster_changes_total", "Roster changes applied. A handoff is an admit, a retire and a seat.",
+		c.RosterChanges, steps)
 	countBy(e, "grounds", "claims_refused_total", "Claims that this process refused as leader.", c.ClaimsRefused, grounds)
-	countBy(e, "standing", "gate_refusals_total", "Messages refused because their sender no longer counts.", c.GateRefusals, standings)
+	countBy(e, "standing", "gate_refusals_total", "Messages refused because their sender no longer counts.",
+		c.GateRefusals, standings)
 }
 
 func (v *view) collectClients(e exporter) {
@@ -98,7 +102,8 @@ func (v *view) collectClients(e exporter) {
 func (v *view) collectMachine(e exporter) {
 	e.histogram("sync_duration_seconds", "Time to append one record to the log and sync it.", v.timings.syncs)
 	e.counter("checkpoints_total", "Snapshots written to shorten the log.", v.voter.Checkpoints)
-	e.counter("disk_failures_total", "Incarnations given up because storage failed, filled up or was disturbed.", v.voter.DiskFailures)
+	e.counter("disk_failures_total", "Incarnations given up because storage failed, filled up or was disturbed.",
+		v.voter.DiskFailures)
 	e.gauge("peer_links", "Open links to other processes of the group.", float64(v.peers.Links))
 	e.counter("peer_messages_sent_total", "Messages sent to peers.", v.peers.MessagesSent)
 	e.counter("peer_sent_bytes_total", "Bytes sent to peers, before TLS.", v.peers.BytesSent)
@@ -143,7 +148,8 @@ func (e exporter) counter(name, help string, value uint64) {
 func (e exporter) histogram(name, help string, h Histogram) {
 	atMost, count := make(map[float64]uint64, len(h.Bounds)), uint64(0)
 	for i, n := range h.Counts {
-		if count += n; i < len(h.Bounds) {
+		count += n
+		if i < len(h.Bounds) {
 			atMost[h.Bounds[i]] = count
 		}
 	}

@@ -146,11 +146,14 @@ func (s *server) assemble(ports *listeners) (err error) {
 func (s *server) newVoter() *voter.Voter {
 	cfg, f := &s.cfg, s.cfg.Fleet
 	bound := netip.AddrPortFrom(boundIP(cfg.Bind, cfg.Host), uint16(cfg.Port+fleet.PeerOffset))
-	s.log.Info("starting", "addr", cfg.addr(), "bound", bound, "data", cfg.Data, "client_tls", s.needTLS, "client_password", s.needPassword)
+	s.log.Info("starting", "addr", cfg.addr(), "bound", bound, "data", cfg.Data,
+		"client_tls", s.needTLS, "client_password", s.needPassword)
 	if bound.Addr().IsUnspecified() {
-		s.log.Warn("listening on no one address, so peers cannot verify this process's death and a majority restart will need `muster recover`: give --bind this machine's IP address")
+		s.log.Warn("listening on no one address, so peers cannot verify this process's death " +
+			"and a majority restart will need `muster recover`: give --bind this machine's IP address")
 	}
-	disk := storage.Open(storage.OS, cfg.Data, storage.Identity{Fleet: f.Name, Group: cfg.Group, Slot: cfg.Slot}, rand.Reader)
+	id := storage.Identity{Fleet: f.Name, Group: cfg.Group, Slot: cfg.Slot}
+	disk := storage.Open(storage.OS, cfg.Data, id, rand.Reader)
 	disk.Pace = (&pacer{now: s.loop.Now, sleep: time.Sleep}).pace
 	return voter.New(voter.Config{
 		Fleet: f.Name, Group: cfg.Group, Slot: cfg.Slot,

@@ -61,7 +61,8 @@ func (a *arena) allocate(n int) block {
 	if size > maxShared {
 		return block{slab: a.addSlab(make([]byte, size)), len: uint32(n)}
 	}
-	if a.roomy = reach(a.roomy, class); len(a.roomy[class]) == 0 {
+	a.roomy = reach(a.roomy, class)
+	if len(a.roomy[class]) == 0 {
 		a.list(class, a.addSlab(a.source.take()))
 	}
 	b := block{slab: a.roomy[class][len(a.roomy[class])-1], len: uint32(n)}
@@ -71,7 +72,8 @@ func (a *arena) allocate(n int) block {
 	} else {
 		b.offset, s.fresh = s.fresh, s.fresh+size
 	}
-	if s.used++; a.full(b.slab, size) {
+	s.used++
+	if a.full(b.slab, size) {
 		a.unlist(class, b.slab)
 	}
 	return b
@@ -88,7 +90,8 @@ func (a *arena) free(b block) {
 	}
 	s := &a.slabs[b.slab]
 	s.free = append(s.free, b.offset)
-	if s.used--; s.used == 0 {
+	s.used--
+	if s.used == 0 {
 		a.unlist(class, b.slab)
 		a.source.give(a.memory[b.slab])
 		a.removeSlab(b.slab)

@@ -110,7 +110,8 @@ func (f *feed) read(op *Op, now time.Duration, res *Result) Status {
 	res.Cursor = max(f.consumers[i].cursor, f.first)
 	res.N = int64(res.Cursor - f.consumers[i].cursor)
 	var r record
-	for size := 0; res.Cursor < f.end() && size <= maxPageBytes && len(res.Page) < min(max(op.Limit, 1), MaxPage); res.Cursor++ {
+	limit := min(max(op.Limit, 1), MaxPage)
+	for size := 0; res.Cursor < f.end() && size <= maxPageBytes && len(res.Page) < limit; res.Cursor++ {
 		event := f.events[res.Cursor-f.first]
 		r.parse(event)
 		res.Page = append(res.Page, r.session(now))

@@ -16,7 +16,8 @@ type step struct {
 func (d *decoder) step(steps []step) []step {
 	steps = steps[:len(steps)+1]
 	st := &steps[len(steps)-1]
-	if st.encoded = d.op(&st.op); len(st.op.ID) > 0 {
+	st.encoded = d.op(&st.op)
+	if len(st.op.ID) > 0 {
 		var buf [MaxID + 128]byte // enough for most keys
 		st.id = xxh3.Hash128(append(appendBytes(buf[:0], st.op.Key), st.op.ID...))
 	}

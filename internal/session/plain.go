@@ -36,7 +36,8 @@ func (s *Store) increment(e *entry, delta int64, res *Result) Status {
 	var n int64
 	if e.found {
 		var ok bool
-		if n, ok = ParseInteger(e.value); !ok {
+		n, ok = ParseInteger(e.value)
+		if !ok {
 			return NotInteger
 		}
 	}

@@ -60,7 +60,8 @@ func (s *Store) scan(t *table, op *Op, res *Result) Status {
 			break
 		}
 		seen++
-		if r.parse(t.at(p)); !r.expired(s.now) && r.matches(op) {
+		r.parse(t.at(p))
+		if !r.expired(s.now) && r.matches(op) {
 			res.Page = append(res.Page, r.session(s.now))
 			size += len(r.key) + len(r.owner) + len(r.labels)
 		}

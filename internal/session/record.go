@@ -57,5 +57,8 @@ func (r *record) session(now time.Duration) Session {
 	if r.deadline != 0 {
 		ttl = max(r.deadline-now, 0)
 	}
-	return Session{Key: r.key, Value: r.value, Owner: r.owner, Labels: r.labels, Version: r.version, Fence: r.fence, TTL: ttl}
+	return Session{
+		Key: r.key, Value: r.value, Owner: r.owner, Labels: r.labels,
+		Version: r.version, Fence: r.fence, TTL: ttl,
+	}
 }

@@ -64,7 +64,8 @@ func (q *replyQueue) push(r reply) {
 
 func (q *replyQueue) pop() {
 	q.len--
-	if q.skip++; q.skip == replyChunk {
+	q.skip++
+	if q.skip == replyChunk {
 		q.chunks[0] = nil
 		q.chunks, q.skip = q.chunks[1:], 0
 	}

@@ -147,7 +147,8 @@ type entry struct {
 
 func lookUp(t *table, key []byte) (e entry) {
 	e.key = key
-	if e.place, e.found = t.find(key); e.found {
+	e.place, e.found = t.find(key)
+	if e.found {
 		e.parse(t.at(e.place))
 	}
 	return e

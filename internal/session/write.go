@@ -26,7 +26,8 @@ func (s *Store) write(op *Op, res *Result) Status {
 		return s.feed.unsubscribe(op.Key, res)
 	}
 	// Skipping it would let this voter's state part from the others'.
-	panic(fmt.Sprintf("session: the log holds a write of kind %d, which this version does not know: upgrade this voter", op.Kind))
+	panic(fmt.Sprintf("session: the log holds a write of kind %d, which this version does not know: upgrade this voter",
+		op.Kind))
 }
 
 func (s *Store) create(op *Op, res *Result) Status {

@@ -154,7 +154,8 @@ func (o *Own) writeSegment(name fileName, endBefore int64, r Record) (*frameWrit
 		return nil, part{}, err
 	}
 	var info Info
-	if err = errors.Join(w.add(appendNumbers(nil, uint64(endBefore))), w.addRecord(r)); err == nil {
+	err = errors.Join(w.add(appendNumbers(nil, uint64(endBefore))), w.addRecord(r))
+	if err == nil {
 		info, err = w.publish()
 	}
 	if err != nil {

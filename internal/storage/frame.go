@@ -217,7 +217,8 @@ func (r *frameReader) reconsider() (body []byte, later bool, err error) {
 	}
 	marker := r.offset
 	r.seek(bad)
-	if body, err = r.next(); err == errBadFrame {
+	body, err = r.next()
+	if err == errBadFrame {
 		r.seek(marker)
 	}
 	return body, err == errBadFrame, err

@@ -1,7 +1,6 @@
 package storage
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -28,27 +27,27 @@ func (d *Dir) Look() (Contents, error) { return d.look(true) }
 func (d *Dir) look(logs bool) (Contents, error) {
 	var suspected []string
 	for range maxLooks {
-		s := survey{logs: logs}
-		switch err := s.directory(d); {
+		a := attempt{logs: logs}
+		switch err := a.directory(d); {
 		case errors.Is(err, errChanged):
 		case err != nil:
 			return Contents{}, fmt.Errorf("reading %s: %w", d.path, err)
-		case len(s.Damage) == 0 || slices.Equal(s.Damage, suspected):
-			return s.Contents, nil
+		case len(a.Damage) == 0 || slices.Equal(a.Damage, suspected):
+			return a.Contents, nil
 		}
-		suspected = s.Damage
+		suspected = a.Damage
 	}
 	return Contents{}, fmt.Errorf("reading %s: %w", d.path, errChanged)
 }
 
-// survey is one attempt to read a directory.
-type survey struct {
+// An attempt reads a directory once.
+type attempt struct {
 	Contents
 	logs       bool
 	logDamaged bool
 }
 
-func (s *survey) directory(d *Dir) error {
+func (a *attempt) directory(d *Dir) error {
 	root, err := d.fs.Open(d.path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
@@ -59,7 +58,7 @@ func (s *survey) directory(d *Dir) error {
 	names, err := root.List()
 	for _, name := range names {
 		if err == nil && isSubdir(name) {
-			err = s.subdirectory(d, root, name)
+			err = a.subdirectory(d, root, name)
 		}
 	}
 	// A subdirectory that has gone was pruned in favour of one that we may have read too early.
@@ -69,7 +68,7 @@ func (s *survey) directory(d *Dir) error {
 	return err
 }
 
-func (s *survey) subdirectory(d *Dir, root Folder, name string) error {
+func (a *attempt) subdirectory(d *Dir, root Folder, name string) error {
 	sub, err := d.openSubdir(root, name)
 	if err != nil {
 		return ignoreNotDir(err)
@@ -77,16 +76,16 @@ func (s *survey) subdirectory(d *Dir, root Folder, name string) error {
 	defer sub.close()
 	note, err := sub.readNote()
 	if err != nil {
-		return s.report(err)
+		return a.report(err)
 	}
 	if note.id != d.id {
-		if !slices.Contains(s.Foreign, note.id) {
-			s.Foreign = append(s.Foreign, note.id)
+		if !slices.Contains(a.Foreign, note.id) {
+			a.Foreign = append(a.Foreign, note.id)
 		}
 		return nil
 	}
-	s.Notes = append(s.Notes, note.note)
-	if !s.logs {
+	a.Notes = append(a.Notes, note.note)
+	if !a.logs {
 		return nil
 	}
 
@@ -94,34 +93,37 @@ func (s *survey) subdirectory(d *Dir, root Folder, name string) error {
 	if err := scan.run(); err != nil {
 		return err
 	}
-	s.Term = max(s.Term, scan.term)
-	s.offer(scan.found, scan.damage != nil)
-	return s.report(scan.damage)
+	a.Term = max(a.Term, scan.term)
+	a.offer(scan.found, scan.damage != nil)
+	return a.report(scan.damage)
 }
 
 // report records damage, and returns any other error.
-func (s *survey) report(err error) error {
+func (a *attempt) report(err error) error {
 	if d, ok := errors.AsType[*damage](err); ok {
-		s.Damage = append(s.Damage, d.Error())
+		a.Damage = append(a.Damage, d.Error())
 		return nil
 	}
 	return err
 }
 
 // offer keeps the longer log; of equals, the sound one, and then the further committed.
-func (s *survey) offer(f *Found, damaged bool) {
+func (a *attempt) offer(f *Found, damaged bool) {
 	if f == nil {
 		return
 	}
-	if best := s.Log; best != nil {
-		order := f.Last.Compare(best.Last)
-		if order == 0 && damaged != s.logDamaged {
-			if damaged {
-				return
-			}
-		} else if cmp.Or(order, cmp.Compare(f.Commit, best.Commit)) <= 0 {
-			return
-		}
+	var better bool
+	switch best := a.Log; {
+	case best == nil:
+		better = true
+	case f.Last != best.Last:
+		better = f.Last.Compare(best.Last) > 0
+	case damaged != a.logDamaged:
+		better = !damaged
+	default:
+		better = f.Commit > best.Commit
 	}
-	s.Log, s.logDamaged = f, damaged
+	if better {
+		a.Log, a.logDamaged = f, damaged
+	}
 }

@@ -102,7 +102,8 @@ func (f osFolder) Erode(name string, step int64, pause func()) error {
 		return nil
 	}
 	for size := info.Size() - step; size > 0; size -= step {
-		if pause(); file.Truncate(size) != nil {
+		pause()
+		if file.Truncate(size) != nil {
 			break // closing frees the rest
 		}
 	}

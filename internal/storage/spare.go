@@ -67,7 +67,8 @@ func (o *Own) reuseSpare(k kind, draft string) (File, int64, error) {
 	file, err := o.folder.Reuse(draft)
 	if err == nil {
 		var info Info
-		if info, err = file.Stat(); err == nil {
+		info, err = file.Stat()
+		if err == nil {
 			return file, info.Size, nil
 		}
 		file.Close()

@@ -37,7 +37,10 @@ func (o *Own) newDraft(name string, k kind, salt uint64) (*frameWriter, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &frameWriter{folder: o.folder, file: file, name: name, salt: salt, size: size, pending: appendPreamble(nil, k, salt)}, nil
+	return &frameWriter{
+		folder: o.folder, file: file, name: name, size: size,
+		salt: salt, pending: appendPreamble(nil, k, salt),
+	}, nil
 }
 
 // add queues a frame.
