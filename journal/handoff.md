@@ -34,12 +34,15 @@ need three, as five do, so removing first costs nothing provided that only one s
 
 - **A copy is told "refused" only after the reseal commits.** Refusing on the incumbent's answer is one round
   sooner, but if the incumbent died in that round, a copy that had been refused would then be seated.
+- **The challenge to a copied voter is two steps.** As one, its answer waited for the new seal to be synced, so on a
+  saturated disk a live incumbent seemed silent and its copy was seated. Now it first answers from memory.
 - **A damaged copy that holds the current seal causes a reseal too.** `cp -r` of a running voter can be
   inconsistent. Without the reseal it would count as merely damaged, and be rebuilt once the original died.
 - **Reseal and replace are configuration entries** that change nothing in Raft. Then the roster at the end of a log
   can be had from the snapshot's header and those few entries, without loading any sessions, which every survey needs.
-- **No wait when the incumbent is provably gone:** the claimant holds its signed farewell, or has bound its address.
-  That covers SIGTERM and a restart in place. Otherwise 500 ms, or 3 s for empty storage.
+- **No wait when the incumbent is provably gone:** the claimant holds its signed farewell, or has bound its address
+  and it has fallen silent. (The address alone was enough at first, but a copy in a network of its own can have the
+  same one.) That covers SIGTERM and a restart in place. Otherwise 500 ms, or 3 s for empty storage.
 - **Snapshots travel as ordinary messages,** four chunks ahead of the receipts, not on a stream of their own. They
   pass the same gate, the simulator loses and reorders them like any other, and a founding uses the same code.
 - **Entries are applied before the leader's own sync.** With `AsyncStorageWrites`, Raft holds back committed entries

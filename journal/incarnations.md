@@ -42,8 +42,9 @@ reusing the Raft id broke at seed 2.
   afford, and they draw from `crypto/rand`, which the prototype had to replace to replay a seed, one run to a
   process. Followers keep deadlines and call `Campaign` and `ForgetLeader`; only leaders tick.
 - **Rare disk steps are calls, not effects.** Writing a seal or a promise must not be overtaken by anything. As
-  effects, each would need a state of its own in which every message is deferred. The voter calls a four-method
-  `Disk` instead, and the simulator injects its faults beneath that. The cost: a slow disk blocks the voter for those steps.
+  effects, each would need a state of its own in which every message is deferred. The voter calls storage
+  directly instead, and the simulator injects its faults beneath that. The cost: a slow disk blocks the voter for those steps,
+  so whoever waits on one must allow for it (see [handoff.md](handoff.md) and [roll-call.md](roll-call.md)).
 - **Control messages are JSON.** They are rare, and new fields need no new version. Only Raft's messages and
   snapshot data, which are nearly all the bytes, are binary.
 

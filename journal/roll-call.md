@@ -28,7 +28,8 @@ and one dead pod wait until something, even an empty process, runs in the fifth 
 - **A separate era counter** let an abandoned roll call leave a later era with older data. The promise is the Raft term.
 - **Three paused voters and three copies forked the group** with no partition at all. Silence is no longer evidence:
   an incumbent must answer, have signed a farewell, or be proved gone from its address.
-- **An ordinary leader restart began a roll call,** stopping four healthy voters. Three live incarnations now veto it.
+- **An ordinary leader restart began a roll call,** stopping four healthy voters. Three live incarnations now veto it,
+  unless they have elected nobody for ten seconds.
 - **Callers that picked the same term split the promises** in lockstep. Each slot has its own terms, modulo five.
 - **Resigning over a swapped directory threw away the only good copy.** The voter writes its memory out first.
 - **`recover` could pick an era below the real one,** and reissue fences. It takes both from the wall clock.
@@ -41,11 +42,15 @@ and one dead pod wait until something, even an empty process, runs in the fifth 
   which on a busy leader would be a latency spike whenever a neighbour restarts. Refusing only withholds authority.
 - **Learners count as incumbents** when accounting for absentees: the seat entry may be in a log that nobody surveyed.
 - **A promise gets a subdirectory of its own.** Otherwise a twin in the same directory could list the claimant's
-  subdirectory, miss the promise written into it later, and delete it.
+  subdirectory, miss the promise written into it later, and delete it. The founding goes into that same one: at first
+  it had another, which, if it came late, was younger than a successor's and pruned it.
 - **Make the subdirectory first and look second,** for the same reason: no term may be deleted unseen.
 - **An order names five boot keys, their logs and the term.** The term can be promised once, so a signed order
   cannot be replayed, and the roll call stops if any log has changed since the operator saw the plan.
 - **A founding alone is not a fork.** An era that was installed on one unsound slot and then superseded has a
   "committed" entry that no later era has. Only entries after a founding count.
-- **Every wait doubles after a failure.** A survey of a million sessions takes seconds, and so does one among 2,000
-  processes starting together. The protocol has no clock to measure that with, and needs none.
+- **Waits double after a failure.** A survey of a million sessions takes seconds, and so does one among 2,000
+  processes starting together. We thought that doubling would be enough, and it was not: with syncs of 600 ms a
+  group never came back, so the waits now also grow with the time that a sync takes (`voter/patience.go`).
+- **Surveys that wait together share one look at the directory.** With a look for each, a voter whose log was slow to
+  read fell ever further behind, and the others latched on a slot that seemed to have no process.

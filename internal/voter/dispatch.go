@@ -90,7 +90,9 @@ func (n *node) holdBack(to roster.Incarnation, m *pb.Message) bool {
 	return true
 }
 
-// extend joins an append to the one before it, if it carries straight on.
+// extend joins an append to the one before it, if it carries straight on. It
+// takes the later commit index, as Raft would have: a voter that stores a
+// configuration entry must learn with it that the one before is committed.
 func extend(m, next *pb.Message) bool {
 	if next.GetTo() != m.GetTo() || next.GetIndex() != m.GetIndex()+uint64(len(m.GetEntries())) {
 		return false

@@ -68,7 +68,8 @@ func ParseMessage(b []byte) (Message, error) {
 	incarnation := func(b []byte) roster.Incarnation {
 		return roster.FromRaftID(binary.LittleEndian.Uint64(b), binary.LittleEndian.Uint64(b[8:]))
 	}
-	m := Message{Sender: incarnation(b[1:]), Receiver: incarnation(b[17:]), Body: reflect.New(kinds[b[0]].Elem()).Interface()}
+	m := Message{Sender: incarnation(b[1:]), Receiver: incarnation(b[17:])}
+	m.Body = reflect.New(kinds[b[0]].Elem()).Interface()
 	b = b[wireHeader:]
 	switch body := m.Body.(type) {
 	case *Raft:
