@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"runtime/debug"
+	"slices"
 	"syscall"
 	"time"
 
@@ -19,6 +21,8 @@ import (
 // commands lists the subcommands. Each has a method Run(context.Context) error,
 // whose context ends on the first SIGINT or SIGTERM.
 type commands struct {
+	Version kong.VersionFlag `help:"Show which build this is."`
+
 	Up        upCmd        `cmd:"" help:"Run a whole fleet on this machine, making it first if need be."`
 	Init      initCmd      `cmd:"" help:"Write a new fleet's fleet.toml and credentials."`
 	Serve     serveCmd     `cmd:"" help:"Run one voter, in the foreground."`
@@ -59,13 +63,22 @@ func main() {
 func run() error {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
-	if len(os.Args) == 1 {
-		os.Args = append(os.Args, "--help")
+	if len(os.Args) == 1 || os.Args[1] == "help" {
+		os.Args = append(slices.Delete(os.Args, 1, min(2, len(os.Args))), "--help")
 	}
 	return kong.Parse(&commands{},
 		kong.Name("muster"),
 		kong.Description("A replicated session store in which no copy of a disk can vote."),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
+		kong.Vars{"version": version()},
 		kong.BindTo(ctx, (*context.Context)(nil)),
 	).Run()
+}
+
+// version names the commit that the binary was built from, if Go recorded it.
+func version() string {
+	if build, ok := debug.ReadBuildInfo(); ok {
+		return "muster " + build.Main.Version
+	}
+	return "muster (unknown)"
 }

@@ -77,7 +77,7 @@ func (c *upCmd) loadOrInit() (*fleet.Config, error) {
 	case errors.Is(err, fleet.ErrNoFleet) && c.Host == "" && c.Groups == 0:
 		return nil, fmt.Errorf("%s holds no fleet yet: say how large to make one, as in --groups 4", c.Dir)
 	case errors.Is(err, fleet.ErrNoFleet) && c.Host == "":
-		return fleet.Init(c.Dir, fleet.Options{Groups: c.Groups, BasePort: c.BasePort})
+		return c.initOnFreePorts()
 	case err != nil:
 		return nil, err
 	case c.Groups != 0 && c.Groups != f.Groups:
@@ -87,6 +87,20 @@ func (c *upCmd) loadOrInit() (*fleet.Config, error) {
 		fmt.Printf("--base-port is for a new fleet. This one keeps the ports in its fleet.toml, from %d.\n", port)
 	}
 	return f, nil
+}
+
+// initOnFreePorts writes no fleet whose ports are taken, since a fleet keeps
+// its ports, and so would ignore the --base-port of the next attempt.
+func (c *upCmd) initOnFreePorts() (*fleet.Config, error) {
+	options := fleet.Options{Groups: c.Groups, BasePort: c.BasePort}
+	draft, err := options.Draft(c.Dir)
+	if err != nil {
+		return nil, err
+	}
+	if addr, v := takenPort(draft, slices.Collect(draft.All())); addr != "" {
+		return nil, fmt.Errorf("%s is in use, and %v would need it: stop the program that has the port, or choose another --base-port", addr, v)
+	}
+	return fleet.Init(c.Dir, options)
 }
 
 // choose returns the voters that are to run on this machine.
@@ -105,20 +119,28 @@ func (c *upCmd) choose(f *fleet.Config) ([]fleet.Voter, error) {
 // awaitFreePorts finds out before anything starts that the fleet is running
 // already, or that another program has one of its ports.
 func awaitFreePorts(f *fleet.Config, voters []fleet.Voter) error {
+	if addr, v := takenPort(f, voters); addr != "" {
+		return fmt.Errorf("%s is in use, and %v needs it. If this fleet is running already, see `%s`; if not, stop the program that has the port, or make a fleet with another --dir and --base-port",
+			addr, v, admin.NewClient(f).Command("status", ""))
+	}
+	return nil
+}
+
+// takenPort returns the first of the voters' addresses that stays in use, and whose it is; or "".
+func takenPort(f *fleet.Config, voters []fleet.Voter) (string, fleet.Voter) {
 	deadline := time.Now().Add(portPatience)
 	for _, v := range voters {
 		client := f.Addr(v.Group, v.Slot)
 		for _, addr := range []string{client, fleet.PeerAddr(client), fleet.HTTPAddr(client)} {
 			for inUse(addr) {
 				if time.Now().After(deadline) {
-					return fmt.Errorf("%s is in use, and %v needs it. If this fleet is running already, see `%s`; if not, stop the program that has the port, or make a fleet with another --dir and --base-port",
-						addr, v, admin.NewClient(f).Command("status", ""))
+					return addr, v
 				}
 				time.Sleep(portPatience / 20)
 			}
 		}
 	}
-	return nil
+	return "", fleet.Voter{}
 }
 
 func inUse(addr string) bool {

@@ -6,8 +6,10 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -107,5 +109,27 @@ func TestUpNamesThePortInUse(t *testing.T) {
 	mustFail(t, f, fmt.Sprintf("%s is in use, and g0-s3 needs it", taken), "up")
 	if _, err := os.Stat(f.Config.DataDir(0, 0)); !errors.Is(err, os.ErrNotExist) {
 		t.Errorf("a voter was started: %v", err)
+	}
+}
+
+func TestUpWritesNoFleetOnAPortInUse(t *testing.T) {
+	t.Parallel()
+	f, _ := newUp(t, 1)
+	listener, err := net.Listen("tcp", f.Config.Addr(0, 2))
+	must(t, err)
+	defer listener.Close()
+	mustFail(t, f, "choose another --base-port", "up", "--groups", "1", "--base-port", strconv.Itoa(f.Home(0, 0).Port))
+	if _, err := fleet.Load(f.Config.Dir); !errors.Is(err, fleet.ErrNoFleet) {
+		t.Errorf("the next --base-port would be ignored, since a fleet was written: %v", err)
+	}
+}
+
+func TestHelpAndVersion(t *testing.T) {
+	t.Parallel()
+	f := rigtest.New(t, rig.Options{})
+	for args, want := range map[string]string{"": "Commands:", "help": "Commands:", "help up": "--base-port", "--version": "muster "} {
+		out, err := exec.Command(f.Binary, strings.Fields(args)...).CombinedOutput()
+		must(t, err)
+		wantText(t, string(out), want)
 	}
 }

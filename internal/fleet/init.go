@@ -40,7 +40,7 @@ func Init(dir string, o Options) (*Config, error) {
 	if found, _ := os.ReadDir(filepath.Join(dir, "data")); len(found) > 0 {
 		return nil, fmt.Errorf("%s has voters' data but no %s: restore that file, or choose another --dir", dir, configFile)
 	}
-	c, err := o.config(dir)
+	c, err := o.Draft(dir)
 	if err != nil {
 		return nil, err
 	}
@@ -51,7 +51,8 @@ func Init(dir string, o Options) (*Config, error) {
 	return c, writeFiles(dir, file{configFile, c.render(), public})
 }
 
-func (o Options) config(dir string) (*Config, error) {
+// Draft lays out a new fleet and checks it, without writing anything.
+func (o Options) Draft(dir string) (*Config, error) {
 	const nameEntropy = 10 // base-32 digits
 	c := &Config{
 		Dir: dir, Format: format, Name: "fleet-" + strings.ToLower(rand.Text()[:nameEntropy]),

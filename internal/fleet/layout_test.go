@@ -45,7 +45,7 @@ func TestPlacementIsSpreadAndEven(t *testing.T) {
 		for _, groups := range []int{1, 4, 40, 400} {
 			t.Run(fmt.Sprint(zones, groups), func(t *testing.T) {
 				hosts := hostsIn(zones...)
-				c := must(Options{Groups: groups, Hosts: hosts}.config(""))
+				c := must(Options{Groups: groups, Hosts: hosts}.Draft(""))
 				checkGroups(t, c, hosts, (Slots+len(zones)-1)/len(zones))
 				checkBalance(t, c, hosts)
 			})
@@ -100,7 +100,7 @@ func TestCrowdedLayoutsAreRefused(t *testing.T) {
 
 func TestZonesOutrankBalance(t *testing.T) {
 	for share, hosts := range map[int][]Host{1: hostsIn(2, 2, 2, 2, 2), 2: hostsIn(9, 2, 1), 3: hostsIn(9, 2)} {
-		checkGroups(t, must(Options{Groups: 400, Hosts: hosts}.config("")), hosts, share)
+		checkGroups(t, must(Options{Groups: 400, Hosts: hosts}.Draft("")), hosts, share)
 	}
 }
 

@@ -61,8 +61,11 @@ func (c *Config) BeginAuthority() error {
 // certificate. The old authority is still trusted.
 func (c *Config) SwitchAuthority() error {
 	text, err := os.ReadFile(c.path(operatorDir, nextAuthorityFile))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
 	if err != nil || !c.trusts(text) {
-		return errors.Join(err, errors.New("no new authority is trusted yet: run `muster rotate authority begin` first"))
+		return errors.New("no new authority is trusted yet: run `muster rotate authority begin` first")
 	}
 	if err := writeFiles(c.path(operatorDir), file{authorityFile, text, secret}); err != nil {
 		return err

@@ -131,7 +131,7 @@ func (v *verdict) doubtSlots() {
 	for slot, c := range v.chosen {
 		switch {
 		case c == nil:
-			v.doubt("slot %d has no process", slot)
+			v.doubt("slot %d has no process that answers", slot)
 		case c.condition == Superseded || c.condition == Foreign:
 			v.doubt("slot %d has only %s storage, at %s", slot, c.condition, c.Addr)
 		case c.condition != Current:
