@@ -38,7 +38,7 @@ func TestSnippetsOfCommands(t *testing.T) {
 			for _, line := range printed.FindAllStringSubmatch(snippet, -1) {
 				want += line[1] + "\n"
 			}
-			var stderr strings.Builder // where redis-py logs even the errors that are caught
+			var stderr strings.Builder
 			cmd := exec.CommandContext(t.Context(), c.program, c.flag, strings.Replace(snippet, "7000", fmt.Sprint(port), 1))
 			cmd.Stderr = &stderr
 			if got, err := cmd.Output(); err != nil || string(got) != want || want == "" {

@@ -1,4 +1,33 @@
 # The journal
 
 One file for each key decision: the problem, the options with their numbers, the choice, and what failed.
-[bugs.md](bugs.md) has a line for every bug found.
+
+| the protocol | |
+|---|---|
+| [incarnations](incarnations.md) | why a disk never carries a vote |
+| [handoff](handoff.md) | how a slot passes from one process to the next, and why not by joint consensus |
+| [roll-call](roll-call.md) | how a group restarts once its majority is gone |
+| [model](model.md) | what Spin can show about those two, and what it took |
+
+| the parts | |
+|---|---|
+| [storage](storage.md) | a log that two processes can share without a lock |
+| [sessions](sessions.md) | the state machine, and where its bytes live |
+| [aliases](aliases.md) | secondary keys, take-over and expiry events, with no shared log |
+| [client-protocol](client-protocol.md) | why Redis Cluster, and what stock clients really do |
+| [peer-links](peer-links.md) | links that know which copy is speaking |
+| [routing](routing.md) | telling 2,000 voters who leads 400 groups |
+| [fleet-folder](fleet-folder.md) | addresses, placement, credentials and their rotation |
+
+| speed | |
+|---|---|
+| [load-generator](load-generator.md) | an open loop that checks every answer |
+| [event-loop](event-loop.md) | what a wake-up costs, and a voter that wakes one thread |
+| [log-writes](log-writes.md) | how the log reaches the disk |
+| [overload](overload.md) | keeping goodput at five times the peak |
+| [scale-one-machine](scale-one-machine.md) | 2,000 voters on one machine, and a collapse |
+
+| what went wrong | |
+|---|---|
+| [bugs](bugs.md) | a line for every bug found, with its regression test |
+| [first-use](first-use.md) | what confused a new user, and what changed |

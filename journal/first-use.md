@@ -1,0 +1,41 @@
+# The first use
+
+Someone who had written none of Muster started from the README and typed what the documents said, on a 32-vCPU Xeon 2.3 GHz virtual machine
+shared with other work. Nothing gave a wrong answer. What failed was mostly the step between two documents.
+
+## What confused, and what changed
+
+| what happened | what changed |
+|---|---|
+| With the first port taken, `up` wrote the fleet and then failed. The natural second try, with `--base-port`, failed on the same port, since a fleet keeps its ports | `up` checks the ports before it writes a new fleet |
+| The README's session expired after a minute, had the same key as the one that `up` suggests, and quoted a fence without saying that yours will differ | no TTL, another key, real replies, and a sentence |
+| `up` suggests `muster status`, but after `go run` there is no `muster` | the README builds it and puts it on the path |
+| `status` straight after starting the copy showed nothing, and the README did not say what to expect | a pause, and the output |
+| The README said "slot" and "voter" before it said what they are | one sentence does |
+| The copy's reason for being refused changed after two seconds | the runbook says why |
+| No document mentioned `/metrics`, the alert rules, or what `reseal` and `found` mean on the fleet page | [monitoring.md](../docs/monitoring.md) |
+| The runbook said that damaged files are kept in `*.aside`. A rebuild deletes them, unless it cannot read whose they are | the runbook was corrected. Keeping them would leave a second copy of the store on a failing disk |
+| After moving a voter with `replace`, the runbook said to stop the original. `up` restarts it, and nothing restarts the new one | three more steps, which were then followed |
+| With three voters frozen, `status` said both "slot 0 has no process" and "it is frozen" | "has no process that answers" |
+| A rolling upgrade had no way to tell builds apart, and `muster help` was an error | `--version` and `help` |
+| `rotate authority switch`, out of order, began with a missing file's name | it says only which step comes first |
+| The Python snippet printed a traceback, and seemed to have failed | it turns down redis-py's logger |
+| `go get` cannot fetch the client | [commands.md](../docs/commands.md) gives the `replace` line |
+
+## What was tried, and worked
+
+- A Go program outside the repository: aliases that clash and change, listing, take-over, a fenced write, an expiry event. Both snippets, and the SMF example.
+- Every `SESSION` command and the plain ones by hand, with the order of their errors, repeated `ID`s, and each size limit and one byte more.
+- Malformed frames, six bad `fleet.toml`s, wrong certificates, a full disk (an 8 MiB tmpfs), a damaged snapshot, and a client that never reads
+  1 MiB replies (the voter stopped reading at 142 MiB resident). Each error said what to do.
+- Every runbook entry and every rotation, on three groups over five loopback hosts with TLS and passwords. All but the latch and the last step of the
+  password's rotation ran under `muster drill record`: 32,631 operations in two runs, all linearizable.
+- A real Prometheus scraping all 15 voters over TLS. `MusterRecoveryRequired` was firing for every group 25 s after three hosts were killed.
+- `status --watch`, the page in Chromium, `bench` and `drill disks`. The manifests were generated, not applied.
+
+## Left as it is
+
+- `go run ... up` exits with 1 after Ctrl-C, though every voter has resigned. That is the `go` command's doing.
+- After a power cut with a host still off, `status` offers `recover` above the line that names the host. Its first sentence is right, and `recover` alone changes nothing.
+- `drill check` says "0 faults" of a record made while faults were injected by hand, and does not judge promises 4 and 5: it cannot see them.
+- `status` does not show which build each voter runs.
