@@ -39,7 +39,7 @@ type drillCmd struct {
 }
 
 type loadFlags struct {
-	Rate       int    `default:"2000" help:"Requests a second, over all groups (default: ${default})."`
+	Rate       int    `default:"2000" help:"Requests a second at most, over all groups (default: ${default})."`
 	Clients    int    `default:"4" help:"Clients for each group (default: ${default})."`
 	ValueBytes int    `default:"1024" help:"The size of a session (default: ${default})."`
 	Seed       uint64 `help:"Fixes the choice of faults and requests (default: a random one)."`
