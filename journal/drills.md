@@ -79,6 +79,7 @@ try at sending before promising did nothing, since the message to self was still
 | just after 276eec5 | the same, seed 1 | | | unknown after 32 s: the rig could not delete a directory in which a voter was making a file |
 | 4fd936f | the same, seed 1, with the rig mended | 697 | 88,278 | held |
 | 4fd936f | `disks --seed 2 --rate 600 --value-bytes 65536 --linger 5s`, so that logs grow fast | 27 | 29,296 | held |
+| d6c8b64 | `drain`; `disks`; `majority`; `network`, with seed 2 | 2; 27; 34; 10 | 34,569; 65,531; 85,348; 44,699 | held |
 
 ## 300 voters out of 2,000
 `muster drill drain --groups 400 --clients 1 --seed 1`, with other work on about half of the cores throughout:
@@ -88,7 +89,6 @@ try at sending before promising did nothing, since the message to self was still
 | b595155 | 2,000 | | none: stopped by hand in the first wave, as the load average passed 2,000 |
 | a2870cf | 300 | 41 s; 62 s | held |
 | 5ecc59b | 300 | 97 s; | none: stopped in the second wave, after 30 s with over 1,000 runnable threads |
-MOREDRAIN
 
 After the first I lowered the rate, and tied the probes' pace to it: a group with any traffic at all sends heartbeats six times as often, so 400 of them fill this machine before
 any fault. Before the wave a write took 2 ms; during it, seconds, in every group. A profile of the third run showed no one culprit. Routing
