@@ -27,7 +27,8 @@ One file for each key decision: the problem, the options with their numbers, the
 | [overload](overload.md) | keeping goodput at five times the peak |
 | [scale-one-machine](scale-one-machine.md) | 2,000 voters on one machine, and a collapse |
 
-| what went wrong | |
+| finding what is wrong | |
 |---|---|
+| [drills](drills.md) | faults under load, and judging the record |
 | [bugs](bugs.md) | a line for every bug found, with its regression test |
 | [first-use](first-use.md) | what confused a new user, and what changed |

@@ -20,12 +20,14 @@ shared with other work. Nothing gave a wrong answer. What failed was mostly the 
 | A rolling upgrade had no way to tell builds apart, and `muster help` was an error | `--version` and `help` |
 | `rotate authority switch`, out of order, began with a missing file's name | it says only which step comes first |
 | The Python snippet printed a traceback, and seemed to have failed | it turns down redis-py's logger |
+| `bench` printed "unmet at 6375/s" under a rate that held, and its `--groups 1` is a group's number where `up`'s is a count | both say what they mean |
 | `go get` cannot fetch the client | [commands.md](../docs/commands.md) gives the `replace` line |
 
 ## What was tried, and worked
 
 - A Go program outside the repository: aliases that clash and change, listing, take-over, a fenced write, an expiry event. Both snippets, and the SMF example.
-- Every `SESSION` command and the plain ones by hand, with the order of their errors, repeated `ID`s, and each size limit and one byte more.
+- Every `SESSION` command and the main plain ones by hand, with the order of their errors, repeated `ID`s, and the longest key, value and `ID`, and one byte more.
+- An abandoned reservation was gone within about 20 s. A consumer that fell 80 MB behind was told, after a failover, that it had missed 13 events.
 - Malformed frames, six bad `fleet.toml`s, wrong certificates, a full disk (an 8 MiB tmpfs), a damaged snapshot, and a client that never reads
   1 MiB replies (the voter stopped reading at 142 MiB resident). Each error said what to do.
 - Every runbook entry and every rotation, on three groups over five loopback hosts with TLS and passwords. All but the latch and the last step of the

@@ -43,7 +43,7 @@ type Load struct {
 	Deadline    time.Duration `default:"5s" help:"An operation not answered by then has failed, and any failure counts as this slow."`
 	NoRetry     bool          `help:"Fail an operation at its first refusal other than MOVED, as in a test of overload."`
 
-	Groups Numbers `placeholder:"0-9,12" help:"Load only these groups."`
+	Groups Numbers `placeholder:"0-9,12" help:"Load only the groups with these numbers, counting from 0."`
 	Shard  Shard   `default:"0/1" placeholder:"I/N" help:"Be client machine I of N, counting from 0: take a share of the keys and of the rate."`
 }
 

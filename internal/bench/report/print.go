@@ -91,7 +91,7 @@ func (r *Result) Print(w io.Writer) {
 
 func (s *Step) printExceptions(w io.Writer) {
 	if len(s.Unmet) > 0 {
-		fmt.Fprintf(w, "unmet      at %.0f/s, rightly: %s\n", s.Rate, list(s.Unmet))
+		fmt.Fprintf(w, "unmet      conditions at %.0f/s, which are right answers: %s\n", s.Rate, list(s.Unmet))
 	}
 	if len(s.Failed) > 0 {
 		fmt.Fprintf(w, "failed     at %.0f/s: %s\n", s.Rate, list(s.Failed))
