@@ -95,7 +95,9 @@ func (c *Conn) write() {
 // needed next.
 func (c *Conn) afterWrite() {
 	drained := c.Unsent() == 0
-	if err := c.written.err; c.closed || c.closing && drained || err != nil && err != unix.EAGAIN {
+	err := c.written.err
+	failed := err != nil && err != unix.EAGAIN
+	if failed || c.closed || c.closing && drained {
 		c.finish(err)
 		return
 	}

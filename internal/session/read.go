@@ -55,7 +55,8 @@ func (s *Store) scan(t *table, op *Op, res *Result) Status {
 	labels, pattern := op.Labels.Count(Tag)+op.Labels.Count(Alias), len(op.Value)
 	p, more := t.used.next(place(min(op.Cursor, MaxSessions)))
 	for seen := 0; more; p, more = t.used.next(p + 1) {
-		if seen == MaxPage || size > maxPageBytes || effort > maxPageEffort || len(res.Page) >= max(op.Limit, 1) {
+		spent := seen == MaxPage || size > maxPageBytes || effort > maxPageEffort
+		if spent || len(res.Page) >= max(op.Limit, 1) {
 			res.Cursor = uint64(p)
 			break
 		}

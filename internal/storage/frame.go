@@ -77,6 +77,11 @@ func (d *damage) Error() string {
 	return fmt.Sprintf("%s is damaged at offset %d: %s", d.file, d.offset, d.problem)
 }
 
+func isDamage(err error) bool {
+	_, is := errors.AsType[*damage](err)
+	return is
+}
+
 // errBadFrame is damage or a torn tail; only the caller can tell which.
 var errBadFrame = errors.New("a record is cut short or fails its checksum")
 

@@ -37,7 +37,7 @@ func (o *Own) prune(name string, setAside bool) error {
 	}
 	note, err := sub.readNote()
 	sub.close()
-	if _, damaged := errors.AsType[*damage](err); damaged {
+	if isDamage(err) {
 		setAside = true
 	} else if err != nil || note.id != o.dir.id {
 		return err

@@ -1,7 +1,6 @@
 package storage
 
 import (
-	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -36,7 +35,7 @@ func (s *scan) run() error {
 		return err
 	}
 	if s.snapshot != nil {
-		if err := s.note(readChunks(s.snapshot, func([]byte) error { return nil })); err != nil {
+		if err := s.report(readChunks(s.snapshot, func([]byte) error { return nil })); err != nil {
 			return err
 		}
 		if s.damage != nil {
@@ -60,9 +59,9 @@ func (s *scan) damaged(err error) {
 	}
 }
 
-// note records damage, and returns any other error.
-func (s *scan) note(err error) error {
-	if _, ok := errors.AsType[*damage](err); ok {
+// report records damage, and returns any other error.
+func (s *scan) report(err error) error {
+	if isDamage(err) {
 		s.damaged(err)
 		return nil
 	}
@@ -80,7 +79,7 @@ func (s *scan) openFiles() error {
 	var series uint64
 	if n := len(snapshots); n > 0 {
 		series = snapshots[n-1].series
-		if err := s.note(s.openSnapshot(snapshots[n-1])); err != nil {
+		if err := s.report(s.openSnapshot(snapshots[n-1])); err != nil {
 			return err
 		}
 	} else if n := len(segments); n > 0 && segments[0].series > 0 {
@@ -147,7 +146,7 @@ func (s *scan) readSegments() error {
 		if seg.fault != nil {
 			s.damaged(seg.fault)
 		}
-		if err := s.note(s.readRecords(seg)); err != nil {
+		if err := s.report(s.readRecords(seg)); err != nil {
 			return err
 		}
 		if i == len(s.segments)-1 && seg.name.suffix == closedSuffix {
@@ -163,7 +162,7 @@ func (s *scan) readHeads() error {
 		seg := &s.segments[i]
 		body, err := seg.head(segmentKind)
 		seg.release()
-		if _, damaged := errors.AsType[*damage](err); damaged {
+		if isDamage(err) {
 			seg.fault = err
 			continue
 		} else if err != nil {

@@ -103,9 +103,11 @@ func (w *frameWriter) zeroAhead(limit int64) error {
 // its size may be the same and our own write hides the time of the other.
 func (w *frameWriter) readBack() error {
 	for _, offset := range [...]int64{cmp.Or(w.confirmed, preambleBytes), w.newest} {
-		if _, err := w.file.ReadAt(w.marker[:], offset); err != nil && err != io.EOF {
+		_, err := w.file.ReadAt(w.marker[:], offset)
+		if err != nil && err != io.EOF {
 			return err
-		} else if err == io.EOF || le.Uint64(w.marker[:]) != w.salt+uint64(offset) {
+		}
+		if err == io.EOF || le.Uint64(w.marker[:]) != w.salt+uint64(offset) {
 			return fmt.Errorf("%w: %s has lost its record at offset %d", ErrDisturbed, w.name, offset)
 		}
 	}

@@ -150,7 +150,6 @@ func (n *node) hedge() bool {
 	for _, r := range n.rounds {
 		r.hedged = true
 	}
-	n.counters.Hedges++
 	slices.SortStableFunc(n.lead.dispatcher.line, func(a, b *follower) int {
 		return cmp.Compare(a.stopwatch.expected(n.now), b.stopwatch.expected(n.now))
 	})

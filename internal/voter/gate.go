@@ -1,8 +1,6 @@
 package voter
 
-import (
-	"example.com/muster/internal/roster"
-)
+import "example.com/muster/internal/roster"
 
 // receiveFromIncarnation is the only way in to a Raft node.
 func (v *Voter) receiveFromIncarnation(m Message) {

@@ -107,7 +107,8 @@ func (v *Voter) stopNode() {
 	v.observe(Event{Kind: Stopped, Who: n.me, Term: n.term})
 }
 
-// running is false once the node has been stopped, as anything that it applies may do.
+// running is false once the node has stopped. Any entry that it applies may
+// stop it, so whoever has pumped or applied must ask again.
 func (n *node) running() bool { return n.node == n }
 
 func (n *node) standing() roster.Standing { return n.roster.Judge(n.me) }

@@ -1,8 +1,6 @@
 package voter
 
-import (
-	"example.com/muster/internal/roster"
-)
+import "example.com/muster/internal/roster"
 
 // A note is what a process writes in each subdirectory that it makes, for
 // whoever reads the directory next.

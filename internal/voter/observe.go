@@ -11,9 +11,8 @@ import (
 
 // Counters count what a process has done since it started.
 type Counters struct {
-	Rounds, Hedges, Elections                     uint64
-	Checkpoints, SnapshotsSent, SnapshotsReceived uint64
-	Surveys, RollCalls, Forks, DiskFailures       uint64
+	Checkpoints, SnapshotsSent, SnapshotsReceived      uint64
+	Elections, Surveys, RollCalls, Forks, DiskFailures uint64
 
 	RosterChanges map[roster.Step]uint64
 	ClaimsRefused map[Grounds]uint64

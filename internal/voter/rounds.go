@@ -96,8 +96,8 @@ func (n *node) beginRound() {
 
 // nextNumber returns a number that this process has never given to a round or a readyCheck.
 func (n *node) nextNumber() uint64 {
-	n.counters.Rounds++
-	return n.counters.Rounds
+	n.lastNumber++
+	return n.lastNumber
 }
 
 // applyOwnRound applies an entry if it is that of a round in flight here.

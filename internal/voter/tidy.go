@@ -1,8 +1,6 @@
 package voter
 
-import (
-	"example.com/muster/internal/roster"
-)
+import "example.com/muster/internal/roster"
 
 // A node tidies its directory in the background, one chore at a time. Once it is
 // seated it deletes what was there before it; after that it writes checkpoints.

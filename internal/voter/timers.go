@@ -1,8 +1,6 @@
 package voter
 
-import (
-	"time"
-)
+import "time"
 
 // The voter has no timers to set or cancel. Each Work asks afresh what is due,
 // and the earliest answer that is not yet becomes Effects.Wake. So a call of due

@@ -36,9 +36,10 @@ type Voter struct {
 	leaderAt  time.Duration // when it last heard from a leader, or was one
 	fork      *Fork         // seen by a live incarnation of this process, and told to all
 
-	gauge   gauge
-	known   directory
-	waiting queue // requests that are in no round yet
+	gauge      gauge
+	known      directory
+	waiting    queue  // requests that are in no round yet
+	lastNumber uint64 // see nextNumber
 
 	resignBy time.Duration // 0 unless it is resigning
 	stopped  bool
