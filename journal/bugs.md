@@ -43,3 +43,4 @@ Each has a regression test.
 - A voter whose log took seconds to read was reported as "no process" for over a minute after a restart of all five, and `recover` could not see it either. Each survey cost its own reading, so its answers fell several surveys behind, where they no longer counted as late; and an operator's survey never waited over 2 s. Waiting surveys now share one reading, and late answers lengthen every wait of a roll call. Found by `tools/audit` on a `-race` binary; `sim.TestARollCallWaitsForAVoterWhoseLogIsSlowToRead`.
 - The example SMF's lease of 3 s lapsed when syncs took 1.5 s, so a healthy instance stopped; and it paid a sync for each address in use that it tried. Found by CI on a saturated disk; `smf.TestTheDemonstration`, with syncs delayed by `strace`.
 - `up` wrote a new fleet before it found one of its ports taken, and then ignored the `--base-port` of the next attempt. Found on [first use](first-use.md); `TestUpWritesNoFleetOnAPortInUse`.
+- A flooded connection refused every create, so their retries kept the flood going. Found by 180 s runs at 200,000 a second; `TestAFloodIsShedOnlyWhileItLasts`, `TestRetriesBackOff`.

@@ -21,7 +21,7 @@ first row's failure is not a matter of speed: `muster bench` showed answers arri
    loads. Not built: it would tax the case that decides the fleet's cost.
 3. **Notice a standing queue** (chosen; `resp/shed.go`). As in CoDel, a queue is bad only if it never empties. A connection
    whose every read has been full for 250 ms is flooded. Then it is read dry in each turn, keeps 2,048 commands in flight,
-   and gets `TRYAGAIN` for the other session commands and for all creates. Plain commands are only ever slowed.
+   and gets `TRYAGAIN` for the other session commands; creates get half that room. Plain commands are only ever slowed.
 
 A bulk loader and an overloaded open-loop client look the same from the socket. The split by command is a judgement:
 session commands have IDs and clients that repeat them.
@@ -31,6 +31,12 @@ The first version refused through the ordinary error path. In a profile of a flo
 samples and `memmove` 20%. The refusal is now a short constant, and the loop moves a connection's unparsed tail in front of
 the next read instead of copying the read behind it. The generator's 16,384 requests in flight on a connection also
 capped the flood at about a million a second, since refusals wait their turn behind admitted commands.
+
+## A flood that fed itself
+At first a flooded connection refused every create. In two of three 180 s runs at 200,000 to 240,000 a second (4463eb1), a
+flood began and went on for much of the run: the generator repeated each refused create every 5 ms, 56 and 79 million retries in all,
+and those alone kept the sockets full. Both sides were wrong. Creates now get half a flooded connection's room, so their
+retries drain, and the generator doubles its pause up to 320 ms, as a real client would.
 
 ## Left open
 Refusals are prompt only after the first 250 ms. A flood spread so thinly that no connection fills a read is left to the

@@ -100,6 +100,13 @@ func TestRefusalsCountAsSlow(t *testing.T) {
 	}
 }
 
+func TestRetriesBackOff(t *testing.T) {
+	r := run(t, fakeStore{groups: 1, capacity: 1}, "--sessions 100 --connections 1 --rate 2000 --duration 3s")
+	if s := r.Steps[0]; s.Retries == 0 || s.Retries > 25*2000*3 {
+		t.Errorf("6,000 operations were retried %d times", s.Retries)
+	}
+}
+
 func TestSearchFindsTheLimit(t *testing.T) {
 	// With room for 20 in a tick, Poisson arrivals overflow 1% of the time at about 14.5 a tick.
 	r := run(t, fakeStore{groups: 1, capacity: 20}, "--sessions 100 --connections 1 --no-retry --search --warmup 0s --duration 2s")

@@ -14,8 +14,9 @@ import (
 const (
 	// maxSpan bounds the operations that a lane may begin after its oldest unfinished one.
 	maxSpan = 1 << 19
-	// backoff is the pause before an operation that the store turned away is tried again.
-	backoff = 5 * time.Millisecond
+	// An operation that the store turned away is tried again after a pause of backoff, which
+	// doubles with each refusal until it has taken so many lengths.
+	backoff, backoffLengths = 5 * time.Millisecond, 7
 )
 
 // lane drives some of one group's keys over connections of its own. Lanes share no keys, so
@@ -29,8 +30,8 @@ type lane struct {
 	ledger   *ledger.Ledger
 	mix      mix
 	schedule schedule
-	sweep    *sweep // nil unless one is under way
-	retries  queue[retry]
+	sweep    *sweep                           // nil unless one is under way
+	retries  [1 + backoffLengths]queue[retry] // by their pause, so that each is in order of time
 	request  Request
 	samples  samples
 	check    report.Check
@@ -61,7 +62,9 @@ func (n keyNames) appendName(buf []byte, key int) []byte {
 func (l *lane) tick() {
 	l.mu.Lock()
 	now := clock()
-	l.sendRetries(now)
+	for i := range l.retries {
+		l.sendRetries(&l.retries[i], now)
+	}
 	if l.sweep != nil {
 		l.sendSweep(now)
 	}
@@ -89,15 +92,15 @@ func (l *lane) sendArrivals(now time.Duration) {
 	}
 }
 
-func (l *lane) sendRetries(now time.Duration) {
-	for l.retries.len() > 0 && l.retries.first().at <= now {
-		r := l.retries.first()
+func (l *lane) sendRetries(q *queue[retry], now time.Duration) {
+	for q.len() > 0 && q.first().at <= now {
+		r := q.first()
 		switch op := l.ledger.Op(r.ticket); {
 		case now-op.Due > l.deadline():
-			l.retries.pop()
+			q.pop()
 			l.finish(op, &ledger.Answer{Ticket: r.ticket, Outcome: r.last}, now)
 		case l.client.Room():
-			l.retries.pop()
+			q.pop()
 			l.send(op)
 		default:
 			return
@@ -148,11 +151,12 @@ func (l *lane) mayRetry(o ledger.Outcome) bool {
 }
 
 func (l *lane) tryAgain(op *ledger.Op, last ledger.Outcome, now time.Duration) {
-	at := now
 	if last == ledger.TryAgain || last == ledger.Down {
-		at += backoff
+		op.Busy = min(op.Busy+1, backoffLengths)
+		l.retries[op.Busy].push(retry{op.Ticket, now + backoff<<(op.Busy-1), last})
+	} else {
+		l.retries[0].push(retry{op.Ticket, now, last})
 	}
-	l.retries.push(retry{op.Ticket, at, last})
 	l.samples.add(sample{due: op.Due, retry: true})
 }
 
@@ -178,7 +182,7 @@ func (l *lane) finish(op *ledger.Op, a *ledger.Answer, now time.Duration) {
 	l.samples.add(sample{due: op.Due, took: now - op.Due, kind: op.Kind, outcome: a.Outcome})
 	if final && op.Kind != ledger.Read && rand.Float64() < l.load.Repeats {
 		l.check.Repeats++
-		l.retries.push(retry{l.ledger.Repeat(op).Ticket, now, ledger.Unsent})
+		l.retries[0].push(retry{l.ledger.Repeat(op).Ticket, now, ledger.Unsent})
 	}
 }
 

@@ -48,7 +48,8 @@ func (f *flood) watch(now time.Duration, wire Wire) {
 	}
 }
 
-// shed refuses a command if the connection is flooded and has no room for it. Creates never find room.
+// shed refuses a command if the connection is flooded and has no room for it. Creates have half
+// the room. With none, their own retries could keep a flood going for ever.
 func (c *Conn) shed(cmd *command) bool {
 	if !c.flood.on() || cmd.traits&sheddable == 0 {
 		return false
@@ -58,7 +59,7 @@ func (c *Conn) shed(cmd *command) bool {
 		c.flood.until = c.flood.now + floodLasts
 		c.reply().raw(shedReply)
 		c.service.shed++
-	case cmd.kind == session.Create:
+	case cmd.kind == session.Create && (c.awaitedOps >= floodedOps/2 || c.awaitedBytes >= floodedBytes/2):
 		c.reply().fail(noCreates)
 	default:
 		return false

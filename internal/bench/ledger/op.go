@@ -104,6 +104,7 @@ type Op struct {
 	Fence  uint64
 	Owner  Owner         // who owns the session if this write is saved
 	Due    time.Duration // when it was meant to start; for the caller's use
+	Busy   uint8         // how often the store was too busy for it; likewise
 	Repeat bool          // a finished write sent once more, to see that the reply is the same
 
 	// Doubtful is set by the caller once any attempt may have taken effect.
