@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"crypto/tls"
 	"fmt"
 	"slices"
 	"strings"
@@ -38,20 +39,30 @@ func (c freezeCommand) Run(h *host) error {
 	if err != nil {
 		return err
 	}
-	direct := redis.NewClient(&redis.Options{Addr: old.addr(), Password: password, MaxRetries: -1, PoolSize: c.Sessions, ReadTimeout: 2 * c.For})
+	var secure *tls.Config
+	if h.config.NeedsTLS(cli.Host) {
+		if secure, err = h.config.DialTLS(); err != nil {
+			return err
+		}
+	}
+	direct := redis.NewClient(&redis.Options{
+		Addr: old.addr(), Password: password, TLSConfig: secure,
+		MaxRetries: -1, PoolSize: c.Sessions, ReadTimeout: 2 * c.For,
+	})
 	defer direct.Close()
 	c.await(copyAhead)
 	var crowd crowd
 	if err := crowd.create(ctx, direct, fleet.Anchors(h.config.Groups)[c.Group], c.Sessions); err != nil {
 		return err
 	}
+	crowd.flood(ctx, direct, "warm")() // opens the connections
 	heir, err := h.copyOf(old)
 	if err != nil {
 		return err
 	}
 
 	began := c.await(0)
-	late := crowd.flood(ctx, direct)
+	late := crowd.flood(ctx, direct, "first")
 	old.signal(syscall.SIGSTOP)
 	defer old.signal(syscall.SIGCONT)
 	h.succeed(old, heir)
@@ -62,7 +73,7 @@ func (c freezeCommand) Run(h *host) error {
 	if err := h.awaitReady([]*process{heir}, began, c.For); err != nil {
 		return err
 	}
-	routed := redis.NewClusterClient(&redis.ClusterOptions{Addrs: []string{heir.addr()}, Password: password})
+	routed := redis.NewClusterClient(&redis.ClusterOptions{Addrs: []string{heir.addr()}, Password: password, TLSConfig: secure})
 	defer routed.Close()
 	first, second := crowd.update(ctx, routed, "first"), crowd.update(ctx, routed, "second")
 
@@ -101,9 +112,9 @@ func (c *crowd) update(ctx context.Context, client redis.Cmdable, id string) (re
 	return replies
 }
 
-// flood sends the first updates in many pipelines, and returns as soon as one
+// flood sends updates in many pipelines, and returns as soon as one
 // has been answered: the rest are then at every stage. Wait gives all the replies.
-func (c *crowd) flood(ctx context.Context, client *redis.Client) (wait func() []*redis.Cmd) {
+func (c *crowd) flood(ctx context.Context, client *redis.Client, id string) (wait func() []*redis.Cmd) {
 	const pipeline = 100
 	replies, answered := make([]*redis.Cmd, len(c.keys)), make(chan struct{}, len(c.keys))
 	var wg sync.WaitGroup
@@ -111,7 +122,7 @@ func (c *crowd) flood(ctx context.Context, client *redis.Client) (wait func() []
 		to := min(from+pipeline, len(c.keys))
 		wg.Go(func() {
 			part := crowd{keys: c.keys[from:to], fences: c.fences[from:to]}
-			copy(replies[from:], part.update(ctx, client, "first"))
+			copy(replies[from:], part.update(ctx, client, id))
 			answered <- struct{}{}
 		})
 	}
