@@ -44,3 +44,4 @@ Each has a regression test.
 - The example SMF's lease of 3 s lapsed when syncs took 1.5 s, so a healthy instance stopped; and it paid a sync for each address in use that it tried. Found by CI on a saturated disk; `smf.TestTheDemonstration`, with syncs delayed by `strace`.
 - `up` wrote a new fleet before it found one of its ports taken, and then ignored the `--base-port` of the next attempt. Found on [first use](first-use.md); `TestUpWritesNoFleetOnAPortInUse`.
 - A flooded connection refused every create, so their retries kept the flood going. Found by 180 s runs at 200,000 a second; `TestAFloodIsShedOnlyWhileItLasts`, `TestRetriesBackOff`.
+- The load generator backed off without jitter, so operations refused together came back together, and a store with little room served few of them. Found by CI; `bench.TestRetriesBackOff`.

@@ -36,7 +36,7 @@ capped the flood at about a million a second, since refusals wait their turn beh
 At first a flooded connection refused every create. In two of three 180 s runs at 200,000 to 240,000 a second (4463eb1), a
 flood began and went on for much of the run: the generator repeated each refused create every 5 ms, 56 and 79 million retries in all,
 and those alone kept the sockets full. Both sides were wrong. Creates now get half a flooded connection's room, so their
-retries drain, and the generator doubles its pause up to 320 ms, as a real client would.
+retries drain, and the generator doubles its pause up to about 320 ms, as a real client would.
 
 ## Left open
 Refusals are prompt only after the first 250 ms. A flood spread so thinly that no connection fills a read is left to the

@@ -15,7 +15,8 @@ const (
 	// maxSpan bounds the operations that a lane may begin after its oldest unfinished one.
 	maxSpan = 1 << 19
 	// An operation that the store turned away is tried again after a pause of backoff, which
-	// doubles with each refusal until it has taken so many lengths.
+	// doubles with each refusal until it has taken so many lengths. Each pause is drawn from
+	// around its length, or operations that were refused together would come back together.
 	backoff, backoffLengths = 5 * time.Millisecond, 7
 )
 
@@ -30,17 +31,11 @@ type lane struct {
 	ledger   *ledger.Ledger
 	mix      mix
 	schedule schedule
-	sweep    *sweep                           // nil unless one is under way
-	retries  [1 + backoffLengths]queue[retry] // by their pause, so that each is in order of time
+	sweep    *sweep // nil unless one is under way
+	retries  retries
 	request  Request
 	samples  samples
 	check    report.Check
-}
-
-type retry struct {
-	ticket ledger.Ticket
-	at     time.Duration
-	last   ledger.Outcome
 }
 
 // keyNames maps a lane's keys to their ranks in popularity, and so to names that do not depend
@@ -62,9 +57,7 @@ func (n keyNames) appendName(buf []byte, key int) []byte {
 func (l *lane) tick() {
 	l.mu.Lock()
 	now := clock()
-	for i := range l.retries {
-		l.sendRetries(&l.retries[i], now)
-	}
+	l.sendRetries(now)
 	if l.sweep != nil {
 		l.sendSweep(now)
 	}
@@ -92,15 +85,15 @@ func (l *lane) sendArrivals(now time.Duration) {
 	}
 }
 
-func (l *lane) sendRetries(q *queue[retry], now time.Duration) {
-	for q.len() > 0 && q.first().at <= now {
-		r := q.first()
+func (l *lane) sendRetries(now time.Duration) {
+	for len(l.retries) > 0 && l.retries[0].at <= now {
+		r := l.retries[0]
 		switch op := l.ledger.Op(r.ticket); {
 		case now-op.Due > l.deadline():
-			q.pop()
+			l.retries.dropFirst()
 			l.finish(op, &ledger.Answer{Ticket: r.ticket, Outcome: r.last}, now)
 		case l.client.Room():
-			q.pop()
+			l.retries.dropFirst()
 			l.send(op)
 		default:
 			return
@@ -151,12 +144,13 @@ func (l *lane) mayRetry(o ledger.Outcome) bool {
 }
 
 func (l *lane) tryAgain(op *ledger.Op, last ledger.Outcome, now time.Duration) {
+	at := now
 	if last == ledger.TryAgain || last == ledger.Down {
 		op.Busy = min(op.Busy+1, backoffLengths)
-		l.retries[op.Busy].push(retry{op.Ticket, now + backoff<<(op.Busy-1), last})
-	} else {
-		l.retries[0].push(retry{op.Ticket, now, last})
+		length := backoff << (op.Busy - 1)
+		at += length/2 + rand.N(length)
 	}
+	l.retries.add(retry{op.Ticket, at, last})
 	l.samples.add(sample{due: op.Due, retry: true})
 }
 
@@ -182,7 +176,7 @@ func (l *lane) finish(op *ledger.Op, a *ledger.Answer, now time.Duration) {
 	l.samples.add(sample{due: op.Due, took: now - op.Due, kind: op.Kind, outcome: a.Outcome})
 	if final && op.Kind != ledger.Read && rand.Float64() < l.load.Repeats {
 		l.check.Repeats++
-		l.retries[0].push(retry{l.ledger.Repeat(op).Ticket, now, ledger.Unsent})
+		l.retries.add(retry{l.ledger.Repeat(op).Ticket, now, ledger.Unsent})
 	}
 }
 
