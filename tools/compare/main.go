@@ -30,9 +30,10 @@ func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	var commands struct {
-		Etcd  etcdCmd  `cmd:"" help:"Start five members of etcd, and measure them."`
-		Redis redisCmd `cmd:"" help:"Start a Redis Cluster with four replicas to a master, and measure it."`
-		Plot  plotCmd  `cmd:"" help:"Draw write p99 against load."`
+		Etcd     etcdCmd     `cmd:"" help:"Start five members of etcd, and measure them."`
+		Redis    redisCmd    `cmd:"" help:"Start a Redis Cluster with four replicas to a master, and measure it."`
+		Plot     plotCmd     `cmd:"" help:"Draw write p99 against load."`
+		Timeline timelineCmd `cmd:"" help:"Draw write p99 against time."`
 	}
 	k := kong.Parse(&commands, kong.BindTo(ctx, (*context.Context)(nil)))
 	k.FatalIfErrorf(k.Run())

@@ -33,14 +33,8 @@ func (c *plotCmd) Run() error {
 	if err != nil {
 		return fmt.Errorf("%s: %w", c.CSV, err)
 	}
-	p := plot.New()
-	p.Title.Text, p.X.Label.Text, p.Y.Label.Text = c.Title, "operations a second", "write p99, ms"
-	p.X.Scale, p.Y.Scale = plot.LogScale{}, plot.LogScale{}
-	p.X.Tick.Marker, p.Y.Tick.Marker = plot.TickerFunc(ticks), plot.TickerFunc(ticks)
-	p.Legend.Top, p.Legend.Left = true, true
-	target := plotter.NewFunction(func(float64) float64 { return float64(report.Target.Milliseconds()) })
-	target.Dashes, target.Color = plotutil.Dashes(1), color.Gray{Y: 100}
-	p.Add(target)
+	p := latencyPlot(c.Title, "operations a second")
+	p.X.Scale, p.X.Tick.Marker = plot.LogScale{}, plot.TickerFunc(ticks)
 	for i, name := range names {
 		points, pointsErr := plotter.NewScatter(runs[name])
 		line, lineErr := plotter.NewLine(medians(runs[name]))
@@ -52,10 +46,24 @@ func (c *plotCmd) Run() error {
 		p.Add(line, points)
 		p.Legend.Add(name, line, points)
 	}
-	p.Legend.Add(report.Target.String(), target)
 	p.Y.Min, p.Y.Max = 1, ceiling
-	return p.Save(20*vg.Centimeter, 11*vg.Centimeter, strings.TrimSuffix(c.CSV, ".csv")+".svg")
+	return save(p, strings.TrimSuffix(c.CSV, ".csv")+".svg")
 }
+
+// latencyPlot returns an empty plot of write p99, with the target marked.
+func latencyPlot(title, xLabel string) *plot.Plot {
+	p := plot.New()
+	p.Title.Text, p.X.Label.Text, p.Y.Label.Text = title, xLabel, "write p99, ms"
+	p.Y.Scale, p.Y.Tick.Marker = plot.LogScale{}, plot.TickerFunc(ticks)
+	p.Legend.Top, p.Legend.Left = true, true
+	target := plotter.NewFunction(func(float64) float64 { return float64(report.Target.Milliseconds()) })
+	target.Dashes, target.Color = plotutil.Dashes(1), color.Gray{Y: 100}
+	p.Add(target)
+	p.Legend.Add(report.Target.String(), target)
+	return p
+}
+
+func save(p *plot.Plot, path string) error { return p.Save(20*vg.Centimeter, 11*vg.Centimeter, path) }
 
 func readRuns(path string) (names []string, runs map[string]plotter.XYs, err error) {
 	f, err := os.Open(path)
