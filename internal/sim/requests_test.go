@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	pb "go.etcd.io/raft/v3/raftpb"
+
 	"example.com/muster/internal/session"
 	"example.com/muster/internal/voter"
 )
@@ -110,5 +112,18 @@ func TestAVoterThatIsFarBehindIsSentItsEntriesInPieces(t *testing.T) {
 		}
 		w.Settle()
 		w.Require("it needed no snapshot", w.Count("raft: snapshot installed") == 0)
+	})
+}
+
+// Raft forgets a ReadIndex when leadership changes, and tells nobody.
+func TestAVoterStaysReadyWhileLeadershipIsHandedOver(t *testing.T) {
+	scenario(t, func(w *World) {
+		a, _, _, _, e := serving(w)
+		lost := w.Catch(func(p Packet) bool { return p.To == a && p.holds(pb.MsgReadIndex) })
+		w.After(20*ms, a.Resign)
+		w.Require("it is ready", e.Ready())
+		w.Require("the old leader never heard it ask", len(lost.Caught) > 0)
+		w.Await("it has resigned", a.Dead)
+		a.Restart()
 	})
 }

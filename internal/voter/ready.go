@@ -17,6 +17,7 @@ type readyCheck struct {
 	arrived time.Duration
 	// number names its ReadIndex, and index is the answer. Each is 0 until then.
 	number, index uint64
+	term          uint64 // in which it was asked
 }
 
 const maxChecks = 256
@@ -42,7 +43,8 @@ func (v *Voter) Ready(now time.Duration, done func(error)) {
 	}
 }
 
-// confirmChecks begins one ReadIndex for all the checks that have none.
+// confirmChecks begins one ReadIndex for all the checks that have none. Raft
+// drops those of an earlier term without a word, so they are begun again.
 func (n *node) confirmChecks() {
 	var number uint64
 	n.checks = slices.DeleteFunc(n.checks, func(c *readyCheck) bool {
@@ -50,11 +52,11 @@ func (n *node) confirmChecks() {
 			c.done(errUnconfirmed)
 			return true
 		}
-		if c.number == 0 && n.leader != raft.None {
+		if c.index == 0 && c.term < n.term && n.leader != raft.None {
 			if number == 0 {
 				number = n.nextNumber()
 			}
-			c.number = number
+			c.number, c.term = number, n.term
 		}
 		return false
 	})
