@@ -28,7 +28,7 @@ type referee struct {
 
 	keys      map[roster.BootKey]*bootKey
 	debts     map[home]debt
-	started   map[roster.Incarnation]bool
+	started   map[roster.Incarnation]roster.BootKey
 	foundings map[uint64]roster.Roster
 	// unretired are the incarnations that have been started or founded, and may yet count.
 	unretired []*bootKey
@@ -63,7 +63,7 @@ func (k *bootKey) alive() bool { return !k.process.dead && k.process.self.Boot =
 func newReferee(w *World) referee {
 	return referee{
 		world: w, history: []committed{{}}, debts: map[home]debt{},
-		keys: map[roster.BootKey]*bootKey{}, started: map[roster.Incarnation]bool{}, foundings: map[uint64]roster.Roster{},
+		keys: map[roster.BootKey]*bootKey{}, started: map[roster.Incarnation]roster.BootKey{}, foundings: map[uint64]roster.Roster{},
 		leaders: map[uint64]roster.Incarnation{}, votes: map[ballot][]roster.Incarnation{}, replaced: map[roster.Incarnation]uint64{},
 	}
 }
@@ -108,6 +108,9 @@ func (r *referee) observe(p *Process, e voter.Event) {
 
 // sent reads what a process sends, whether or not it arrives.
 func (r *referee) sent(p *Process, m voter.Message) {
+	if m.Sender != (roster.Incarnation{}) && r.started[m.Sender] != p.self.Boot {
+		r.require(false, "id-reused", "%v speaks as %v, which another boot key started", p, m.Sender)
+	}
 	switch w := r.world; body := m.Body.(type) {
 	case *voter.Raft:
 		switch raft := body.Message; {
@@ -139,9 +142,10 @@ func (r *referee) sent(p *Process, m voter.Message) {
 }
 
 func (r *referee) start(p *Process, who roster.Incarnation) {
-	r.require(!r.started[who], "id-reused", "%v started %v, which has run before", p, who)
+	_, again := r.started[who]
+	r.require(!again, "id-reused", "%v started %v, which has run before", p, who)
 	key := r.keyOf(p)
-	r.started[who], key.incarnation, p.live = true, who, who
+	r.started[who], key.incarnation, p.live = key.boot, who, who
 	r.unretired, p.Dir.misleading = append(r.unretired, key), true
 	r.world.milestone(p, "raft: node started")
 }
