@@ -101,9 +101,9 @@ func TestRefusalsCountAsSlow(t *testing.T) {
 }
 
 func TestRetriesBackOff(t *testing.T) {
-	r := run(t, fakeStore{groups: 1, capacity: 5}, "--sessions 100 --connections 1 --rate 10000 --duration 1s")
-	if s := r.Steps[0]; s.Retries == 0 || s.Retries > 25*10000 {
-		t.Errorf("10,000 operations were retried %d times", s.Retries)
+	r := run(t, fakeStore{groups: 1, capacity: 1}, "--sessions 100 --connections 1 --rate 2000 --duration 3s")
+	if s := r.Steps[0]; s.Retries == 0 || s.Retries > 25*2000*3 {
+		t.Errorf("6,000 operations were retried %d times", s.Retries)
 	}
 }
 
