@@ -30,6 +30,7 @@ One file for each key decision: the problem, the options with their numbers, the
 
 | finding what is wrong | |
 |---|---|
+| [simulator](simulator.md) | the production code under 100,000 seeds, and what random search misses |
 | [drills](drills.md) | faults under load, and judging the record |
 | [bugs](bugs.md) | a line for every bug found, with its regression test |
 | [first-use](first-use.md) | what confused a new user, and what changed |
