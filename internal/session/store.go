@@ -14,6 +14,11 @@ const (
 	reclaimsPerAdvance = 4096
 )
 
+// forgetGrace is how long Advance leaves forgotten replies to the writes, which
+// drop two each. A whole second's replies are forgotten at once, and dropping
+// them at once would stall a busy group every second.
+const forgetGrace = 2 * time.Second
+
 // Store is the state of one group.
 type Store struct {
 	now time.Duration
@@ -54,7 +59,7 @@ func (s *Store) Advance(to time.Duration) {
 		}
 		s.expire(s.deadlines.entries[0].place)
 	}
-	s.replies.forget(s.now, forgetsPerAdvance)
+	s.replies.forget(s.now-forgetGrace, forgetsPerAdvance)
 	s.sessions.reclaim(reclaimsPerAdvance)
 	s.reservations.reclaim(reclaimsPerAdvance)
 }

@@ -215,3 +215,16 @@ func TestGlob(t *testing.T) {
 		}
 	}
 }
+
+func TestASecondsRepliesAreNotDroppedAtOnce(t *testing.T) {
+	s := New()
+	for i := range 100 {
+		do(s, Op{Kind: Delete, Key: key(0), Fence: 1, ID: key(i)})
+	}
+	if s.Advance(ReplyWindow + time.Second); s.replies.len != 100 {
+		t.Fatalf("%d replies are left for the writes to drop", s.replies.len)
+	}
+	if s.Advance(s.Now() + forgetGrace); s.replies.len != 0 {
+		t.Fatalf("an idle store keeps %d forgotten replies", s.replies.len)
+	}
+}
