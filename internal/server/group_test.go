@@ -211,8 +211,12 @@ func (g *group) expect(c client, command, prefix string) {
 	g.must(c.check(command, prefix))
 }
 
-// errRepeat is a reply that tells a client to send its command again.
-var errRepeat = errors.New("told to repeat")
+var (
+	// errRepeat is a reply that tells a client to send its command again.
+	errRepeat = errors.New("told to repeat")
+	// errWrong is a result other than the one that was due.
+	errWrong = errors.New("wrong answer")
+)
 
 func (c client) check(command, prefix string) error {
 	fmt.Fprintf(c, "%s\r\n", command)
@@ -220,15 +224,19 @@ func (c client) check(command, prefix string) error {
 	if strings.HasPrefix(reply, prefix) {
 		return nil
 	}
-	if strings.HasPrefix(reply, "-TRYAGAIN") || strings.HasPrefix(reply, "-UNKNOWN") {
+	switch {
+	case strings.HasPrefix(reply, "-TRYAGAIN") || strings.HasPrefix(reply, "-UNKNOWN"):
 		err = errRepeat
+	case err == nil && !strings.HasPrefix(reply, "-") && !strings.HasPrefix(prefix, "-"):
+		err = errWrong
 	}
 	return errors.Join(fmt.Errorf("%s: got %q, want %q", command, reply, prefix), err)
 }
 
 // withLeader runs try until it succeeds, and returns the slot that led. A slow
 // disk may unseat a leader at any time, so a failure is excused if that has
-// happened, or if the voter said to repeat. Any other fails the test at once.
+// happened, or if the voter said to repeat. Any other fails the test at once,
+// and so does a wrong answer, which no election excuses.
 func (g *group) withLeader(try func(leader int) error) (leader int) {
 	g.Helper()
 	g.await("an undisturbed try", func() bool {
@@ -238,7 +246,9 @@ func (g *group) withLeader(try func(leader int) error) (leader int) {
 		if err == nil {
 			return true
 		}
-		if now := g.status(leader); !errors.Is(err, errRepeat) && now.Role == voter.Leader && now.Term == term {
+		now := g.status(leader)
+		undisturbed := now.Role == voter.Leader && now.Term == term
+		if errors.Is(err, errWrong) || undisturbed && !errors.Is(err, errRepeat) {
 			g.Fatal(err)
 		}
 		g.Log(err)
