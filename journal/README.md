@@ -27,6 +27,7 @@ One file for each key decision: the problem, the options with their numbers, the
 | [log-writes](log-writes.md) | how the log reaches the disk |
 | [overload](overload.md) | keeping goodput at five times the peak |
 | [scale-one-machine](scale-one-machine.md) | 2,000 voters on one machine, and a collapse |
+| [scale](scale.md) | the whole fleet on a hundred machines, and why it missed 15 ms |
 
 | finding what is wrong | |
 |---|---|
