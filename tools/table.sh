@@ -6,7 +6,7 @@
 # MACHINE_GROUPS groups hold together. MUSTER names another build to measure, such as the baseline's.
 set -euo pipefail
 cd "$(dirname "$0")/.."
-peak=${PEAK:-200000} machine=${MACHINE:-600000} groups=${MACHINE_GROUPS:-8}
+peak=${PEAK:-180000} machine=${MACHINE:-450000} groups=${MACHINE_GROUPS:-4}
 half=$((peak / 2))
 
 bin=$(mktemp -d)
