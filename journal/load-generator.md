@@ -69,7 +69,7 @@ mistake of ours. It is the rewriting of its append-only file, which stalls it fo
 - **A cliff at second 125**, which no short trial could show. At 150,000 a second, each second's write p99 went from 10 ms to
   25 ms and stayed there. Replies are forgotten by whole seconds, and `Advance` dropped 4,096 an entry until that second's
   44,000 were gone. I first blamed the large snapshots; the per-second timeline showed the step, at the age of the first IDs.
-  Since ba0a276 the writes drop two each instead, and at 180,000 the seconds after 125 are about 2 ms slower than those before.
+  Since ba0a276 the writes drop two each instead, and in the one run at 180,000 that held, the seconds after 125 were about 2 ms slower than those before.
 - **A meter that read 31 cores for five voters** while one was frozen. It divided each process's CPU time by the time
   between that process's own readings, and took any counter that fell for a restart. It now divides by the run's length
   and believes only a fall in CPU time.

@@ -41,3 +41,5 @@ retries drain, and the generator doubles its pause up to about 320 ms, as a real
 ## Left open
 Refusals are prompt only after the first 250 ms. A flood spread so thinly that no connection fills a read is left to the
 backlog, as before.
+Clients that retry can still prolong a flood: four groups offered 450,000 a second for 180 s made 156 million retries and
+answered 388,000. Whether the retries or the disk held them there was not found out.

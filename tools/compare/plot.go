@@ -46,7 +46,7 @@ func (c *plotCmd) Run() error {
 		p.Add(line, points)
 		p.Legend.Add(name, line, points)
 	}
-	p.Y.Min, p.Y.Max = 1, ceiling
+	p.X.Min, p.Y.Min, p.Y.Max = p.X.Min/3, 1, ceiling // with room for the legend
 	return save(p, strings.TrimSuffix(c.CSV, ".csv")+".svg")
 }
 
