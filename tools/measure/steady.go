@@ -12,6 +12,7 @@ import (
 type loadCmd struct {
 	bench.Plan
 	bench.Load
+	Timeline bool `help:"First print a line for each second."`
 }
 
 func (c *loadCmd) Run(l *lab) error {
@@ -22,6 +23,9 @@ func (c *loadCmd) Run(l *lab) error {
 	result, err := bench.Run(l.ctx, l.store, c.Load, c.Plan, l.progress)
 	if err != nil || c.PreloadOnly {
 		return err
+	}
+	if c.Timeline {
+		result.PrintTimeline(os.Stdout)
 	}
 	result.Print(os.Stdout)
 	fmt.Printf("empty      a voter had at most %.1f MiB before the load\n", float64(empty)/(1<<20))
