@@ -33,8 +33,9 @@ type Options struct {
 	// Password is a line of the fleet's credentials/passwords.
 	Password string
 	// AttemptTimeout is how long a silent voter is waited for before another
-	// is looked for. The default is one second. It must be longer than a write
-	// takes on the fleet's disks, or every attempt is given up before its reply.
+	// is looked for. The default is one second. If two attempts time out, a
+	// call doubles it for each further one, so writes that take longer than this
+	// on the fleet's disks still succeed, but only after several tries.
 	AttemptTimeout time.Duration
 	// Connections bounds the calls in flight to one group. The default is 64.
 	Connections int

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"os"
 	"time"
 
 	"github.com/redis/go-redis/v9"
@@ -15,6 +16,9 @@ const (
 	// patience bounds a command whose context allows longer. It stays well
 	// inside the two minutes for which an ID is remembered.
 	patience = 90 * time.Second
+
+	// mostDoublings bounds how far an attempt's timeout grows.
+	mostDoublings = 5
 
 	firstBackoff   = 2 * time.Millisecond
 	longestBackoff = 100 * time.Millisecond
@@ -47,10 +51,13 @@ func (c *Client) do(ctx context.Context, effect effect, args ...any) (any, error
 		return errors.Join(certain, cause)
 	}
 
-	for wait := backoff(0); ctx.Err() == nil; {
+	for wait, silences := backoff(0), 0; ctx.Err() == nil; {
 		cmd := once{redis.NewCmd(ctx, args...)}
 		cmd.SetFirstKeyPos(1)
-		err := c.cluster.Process(ctx, cmd)
+		err := c.attempt(ctx, cmd, silences)
+		if silences++; !errors.Is(err, os.ErrDeadlineExceeded) {
+			silences = 0
+		}
 		switch judge(err) {
 		case answered:
 			return cmd.Val(), answer(err)
@@ -65,6 +72,20 @@ func (c *Client) do(ctx context.Context, effect effect, args ...any) (any, error
 		}
 	}
 	return nil, giveUp(ErrUnavailable, ctx.Err(), ctx.Err())
+}
+
+// attempt sends a command once, after so many attempts on end have timed out.
+// One silence is as a rule a frozen leader, whose successor the routing map is
+// about to name. More may be a slow disk, so from then on the wait doubles.
+func (c *Client) attempt(ctx context.Context, cmd once, silences int) error {
+	if silences < 2 {
+		return c.cluster.Process(ctx, cmd)
+	}
+	leader, err := c.cluster.MasterForKey(ctx, cmd.Args()[1].(string))
+	if err != nil {
+		return err
+	}
+	return leader.WithTimeout(c.cluster.Options().ReadTimeout<<min(silences-1, mostDoublings)).Process(ctx, cmd)
 }
 
 // A verdict is what one attempt shows.

@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -92,6 +93,47 @@ func TestWriteIsUnknownOnlyIfItMayHaveBeenApplied(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// slowDisk is a connection on which the reply to a create comes late.
+type slowDisk struct {
+	net.Conn
+	delay time.Duration // of the next reply
+}
+
+func (c *slowDisk) Write(p []byte) (int, error) {
+	if bytes.Contains(p, []byte("SESSION.CREATE")) {
+		c.delay = 1500 * time.Millisecond
+	}
+	return c.Conn.Write(p)
+}
+
+func (c *slowDisk) Read(p []byte) (int, error) {
+	time.Sleep(c.delay)
+	c.delay = 0
+	return c.Conn.Read(p)
+}
+
+type slowDisks struct{ *script }
+
+func (slowDisks) DialHook(next redis.DialHook) redis.DialHook {
+	return func(ctx context.Context, network, addr string) (net.Conn, error) {
+		conn, err := next(ctx, network, addr)
+		if err != nil {
+			return nil, err
+		}
+		return &slowDisk{Conn: conn}, nil
+	}
+}
+
+func TestAWriteSlowerThanTheAttemptTimeoutGetsItsAnswer(t *testing.T) {
+	t.Parallel()
+	c := connect()
+	defer c.Close()
+	c.Redis().OnNewNode(func(node *redis.Client) { node.AddHook(slowDisks{new(script)}) })
+	if _, err := client.Bytes(c).Create(t.Context(), t.Name(), "smf", nil); err != nil {
+		t.Error(err)
 	}
 }
 

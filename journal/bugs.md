@@ -47,3 +47,4 @@ Each has a regression test.
 - The load generator backed off without jitter, so operations refused together came back together, and a store with little room served few of them. Found by CI; `bench.TestRetriesBackOff`.
 - `/readyz` said 503 for a healthy voter if leadership was handed over meanwhile: Raft dropped its `ReadIndex`, and nobody asked again. Found by a flake in `internal/server`; `sim.TestAVoterStaysReadyWhileLeadershipIsHandedOver`.
 - Each second's remembered replies were dropped in one lump, so write p99 more than doubled after 125 s at a high rate. Found by a 180 s run; `TestASecondsRepliesAreNotDroppedAtOnce`.
+- The Go client gave every attempt the same second, so on disks that took longer every write ended in `ErrUnknown`. A call now doubles its wait after two timeouts. Found on reading; `client.TestAWriteSlowerThanTheAttemptTimeoutGetsItsAnswer`.
