@@ -124,6 +124,18 @@ func (c *Config) DialTLS() (*tls.Config, error) {
 	}, nil
 }
 
+// ClientCredentials returns what a voter on a host asks of its clients. Each is
+// zero if it is not needed.
+func (c *Config) ClientCredentials(host string) (config *tls.Config, password string, err error) {
+	if c.NeedsTLS(host) {
+		config, err = c.DialTLS()
+	}
+	if err == nil && c.NeedsPassword(host) {
+		password, err = c.Password()
+	}
+	return config, password, err
+}
+
 // Accepts reports whether a client's password is one of the fleet's. Its timing
 // gives away neither the passwords nor their lengths.
 func (cr *Credentials) Accepts(password string) bool {

@@ -2,7 +2,6 @@ package server
 
 import (
 	"context"
-	"crypto/tls"
 
 	"example.com/muster/internal/sweeper"
 )
@@ -10,7 +9,7 @@ import (
 // sweep reclaims unused aliases whenever this voter leads, until ctx ends.
 func (s *server) sweep(ctx context.Context) {
 	sweeper.Run(ctx, sweeper.Config{
-		Group: s.cfg.Group, Routes: s.gossip.Map, Credentials: s.clientCredentials, Log: s.log,
+		Group: s.cfg.Group, Routes: s.gossip.Map, Credentials: s.cfg.Fleet.ClientCredentials, Log: s.log,
 		Due: func() bool {
 			if s.gossip.Map().Routes[s.cfg.Group].LeaderAddr() != s.cfg.addr() {
 				return false
@@ -25,16 +24,4 @@ func (s *server) sweep(ctx context.Context) {
 			}
 		},
 	})
-}
-
-// clientCredentials returns what the voter on a host asks of its clients.
-func (s *server) clientCredentials(host string) (config *tls.Config, password string, err error) {
-	f := s.cfg.Fleet
-	if f.NeedsTLS(host) {
-		config, err = f.DialTLS()
-	}
-	if err == nil && f.NeedsPassword(host) {
-		password, err = f.Password()
-	}
-	return config, password, err
 }

@@ -99,7 +99,7 @@ func (s redisStore) serving(ctx context.Context, member *redis.Client, m int) er
 	return nil
 }
 
-func (s redisStore) KeyPrefix(group int) string { return driver.KeyPrefix(group, s.groups) }
+func (s redisStore) KeyPrefix(group int) string { return driver.KeyPrefixes(s.groups)[group] }
 
 func (s redisStore) Open(config bench.ClientConfig) bench.Client {
 	c := &redisClient{config: config, master: s.dial(config.Group * members), batches: make(chan []command), done: make(chan struct{})}

@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"crypto/tls"
 	"fmt"
 	"slices"
 	"strings"
@@ -35,15 +34,9 @@ func (c freezeCommand) Run(h *host) error {
 		return nil
 	}
 	ctx, old := context.Background(), h.Voters[at]
-	password, err := h.config.Password()
+	secure, password, err := h.config.ClientCredentials(cli.Host)
 	if err != nil {
 		return err
-	}
-	var secure *tls.Config
-	if h.config.NeedsTLS(cli.Host) {
-		if secure, err = h.config.DialTLS(); err != nil {
-			return err
-		}
 	}
 	direct := redis.NewClient(&redis.Options{
 		Addr: old.addr(), Password: password, TLSConfig: secure,

@@ -40,8 +40,8 @@ func New(config *fleet.Config) *Fleet {
 		DisableCompression: true,
 		DialTLSContext:     f.dialHTTPS,
 	}}
-	for g := range config.Groups {
-		f.routes = append(f.routes, newRoute(f, g))
+	for g, prefix := range KeyPrefixes(config.Groups) {
+		f.routes = append(f.routes, newRoute(f, g, prefix))
 	}
 	return f
 }
@@ -63,13 +63,12 @@ func (f *Fleet) Groups() int { return f.config.Groups }
 // KeyPrefix implements bench.Store.
 func (f *Fleet) KeyPrefix(group int) string { return f.routes[group].prefix }
 
-// KeyPrefix returns a prefix whose hash tag falls in one of so many groups.
-func KeyPrefix(group, groups int) string {
-	for tag := 0; ; tag++ {
-		if fleet.GroupOf(fleet.HashSlot([]byte(strconv.Itoa(tag))), groups) == group {
-			return fmt.Sprintf("bench:{%d}:", tag)
-		}
+// KeyPrefixes returns, for each of so many groups, a prefix whose hash tag falls in it.
+func KeyPrefixes(groups int) (prefixes []string) {
+	for _, tag := range fleet.Anchors(groups) {
+		prefixes = append(prefixes, "bench:{"+tag+"}:")
 	}
+	return prefixes
 }
 
 // Open implements bench.Store.

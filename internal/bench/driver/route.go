@@ -29,9 +29,9 @@ type route struct {
 	until   time.Time
 }
 
-func newRoute(f *Fleet, group int) *route {
+func newRoute(f *Fleet, group int, prefix string) *route {
 	homes := f.config.Peers(group)
-	r := &route{fleet: f, prefix: KeyPrefix(group, f.config.Groups), voters: homes[:], probing: map[string]bool{}}
+	r := &route{fleet: f, prefix: prefix, voters: homes[:], probing: map[string]bool{}}
 	preferred := homes[f.config.Preference(group)[0]]
 	r.leader.Store(&preferred)
 	return r

@@ -9,7 +9,6 @@ import (
 	"crypto/tls"
 	"fmt"
 	"net/http"
-	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -62,10 +61,11 @@ type Witness struct {
 // New makes a witness of a fleet. It connects to nothing yet.
 func New(config *fleet.Config, log *record.Writer, o Options) (*Witness, error) {
 	logging.Disable() // go-redis would report every fault that a drill causes
-	w := &Witness{Options: o, log: log, prefix: "drill:" + rand.Text()[:8]}
-	if err := w.loadCredentials(config); err != nil {
+	trust, password, err := config.ClientCredentials(fleet.HostOf(config.Addr(0, 0)))
+	if err != nil {
 		return nil, err
 	}
+	w := &Witness{Options: o, log: log, trust: trust, password: password, prefix: "drill:" + rand.Text()[:8]}
 	var addrs []string
 	for v := range config.All() {
 		if addrs = append(addrs, config.Addr(v.Group, v.Slot)); len(addrs) == seeds {
@@ -78,23 +78,10 @@ func New(config *fleet.Config, log *record.Writer, o Options) (*Witness, error) 
 	})
 	w.cluster.OnNewNode(w.tap)
 	w.web = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 1}, Timeout: replyTimeout}
-	for number, tag := range hashTags(config.Groups) {
+	for number, tag := range fleet.Anchors(config.Groups) {
 		w.groups = append(w.groups, &group{number: number, tag: tag})
 	}
 	return w, nil
-}
-
-func (w *Witness) loadCredentials(config *fleet.Config) (err error) {
-	host := fleet.HostOf(config.Addr(0, 0))
-	if config.NeedsTLS(host) {
-		if w.trust, err = config.DialTLS(); err != nil {
-			return err
-		}
-	}
-	if config.NeedsPassword(host) {
-		w.password, err = config.Password()
-	}
-	return err
 }
 
 // Close drops the connections.
@@ -111,19 +98,6 @@ func (w *Witness) dial(addr string, timeout time.Duration) *redis.Client {
 	})
 	w.tap(client)
 	return client
-}
-
-// hashTags finds, for each group, a tag that puts a key there.
-func hashTags(groups int) []string {
-	tags := make([]string, groups)
-	for n, missing := 0, groups; missing > 0; n++ {
-		tag := strconv.Itoa(n)
-		if group := fleet.GroupOf(fleet.HashSlot([]byte(tag)), groups); tags[group] == "" {
-			tags[group] = tag
-			missing--
-		}
-	}
-	return tags
 }
 
 // newSession names a session that nobody has used, and notes it for the read-back.
