@@ -2,6 +2,7 @@ package drill
 
 import (
 	"fmt"
+	"slices"
 
 	"example.com/muster/internal/drill/record"
 	"example.com/muster/internal/rig"
@@ -93,7 +94,7 @@ func (s *stage) overwrite(g group) {
 }
 
 func (s *stage) deleteUnder(processes ...*rig.Process) {
-	victims := group(processes).without() // the group itself changes below
+	victims := slices.Clone(group(processes)) // the group itself changes below
 	rejoined := s.renewed(victims...)
 	s.mark(record.Fault, "delete the files of %v", victims)
 	for _, p := range victims {

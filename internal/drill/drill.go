@@ -5,7 +5,7 @@
 // fleet, mistreats it, says what the design expects, and leaves it healthy
 // again. Meanwhile a witness keeps up the load and watches every process. The
 // scenes are in pause.go, drain.go, disks.go, majority.go, network.go and
-// random.go, and the words that they are written in are in stage.go.
+// random.go, and the words that they are written in are in act.go and expect.go.
 //
 //	drill -> rig      starts and mistreats processes
 //	drill -> witness  -> record  what clients sent and got back

@@ -12,7 +12,6 @@ import (
 
 	"example.com/muster/internal/drill/record"
 	"example.com/muster/internal/drill/witness"
-	"example.com/muster/internal/fleet"
 	"example.com/muster/internal/rig"
 )
 
@@ -47,12 +46,6 @@ func (g group) String() string {
 	return strings.Join(names, ", ")
 }
 
-// A ban is in force until it is lifted, and only then recorded.
-type ban struct {
-	process *rig.Process
-	record.Ban
-}
-
 // Helper, Context and Fatalf make a stage a rig.T.
 func (s *stage) Helper()                  {}
 func (s *stage) Context() context.Context { return s.ctx }
@@ -65,171 +58,6 @@ func (s *stage) must(err error) {
 		s.find(0, "the drill stopped early", err)
 		runtime.Goexit()
 	}
-}
-
-// expect waits for what a promise says will happen, and ends the script if it does not.
-func (s *stage) expect(promise record.Promise, what string, condition func() error) {
-	began := time.Now()
-	err := s.Eventually(condition)
-	s.must(s.ctx.Err())
-	if s.find(promise, what, err); err != nil {
-		runtime.Goexit()
-	}
-	s.mark(record.Note, "%s (after %.1f s)", what, time.Since(began).Seconds())
-}
-
-func (s *stage) find(promise record.Promise, what string, err error) {
-	finding := record.Finding{At: s.log.Now(), Promise: promise, Text: what}
-	if err != nil {
-		finding.Failure = err.Error()
-		s.mark(record.Note, "FAILED: %s: %v", what, err)
-	}
-	s.log.Finding(finding)
-}
-
-// expectRejoin expects processes to be ready with no operator's help.
-func (s *stage) expectRejoin(processes ...*rig.Process) {
-	s.expect(record.Rejoins, fmt.Sprintf("ready again unaided: %v", group(processes)), rig.AreReady(processes...))
-}
-
-// expectRefusal expects a process to say that it is refused.
-func (s *stage) expectRefusal(p *rig.Process) {
-	s.expect(record.OnePerSlot, p.Name+" is refused", rig.AreIn(rig.Refused, p))
-}
-
-// expectLatch expects processes to call for recovery, and lets them stew.
-func (s *stage) expectLatch(processes ...*rig.Process) {
-	s.expect(record.NeverGuesses, "the group latches recovery-required", rig.AreIn(rig.RecoveryRequired, processes...))
-	s.linger()
-}
-
-// settleRace waits until one of two processes for a slot is ready and the other
-// refused. Either may win: who gets a slot is a matter of timers.
-func (s *stage) settleRace(a, b *rig.Process) (winner, loser *rig.Process) {
-	s.expect(record.OnePerSlot, fmt.Sprintf("one of %v and %v is refused", a, b), func() error {
-		var err error
-		winner, loser, err = raceResult(a, b)
-		return err
-	})
-	s.groups[winner.Group][winner.Slot] = winner
-	return winner, loser
-}
-
-func raceResult(a, b *rig.Process) (winner, loser *rig.Process, err error) {
-	if rig.AreIn(rig.Refused, a)() == nil {
-		a, b = b, a
-	}
-	if err := rig.AreIn(rig.Refused, b)(); err != nil {
-		return nil, nil, err
-	}
-	return a, b, rig.AreReady(a)()
-}
-
-// forbid records that from now on these processes must not be ready, nor answer.
-func (s *stage) forbid(promise record.Promise, why string, processes ...*rig.Process) {
-	for _, p := range processes {
-		s.bans = append(s.bans, ban{p, record.Ban{To: p.Addr(), Span: record.Span{From: s.log.Now()}, Promise: promise, Why: why}})
-	}
-}
-
-// forbidRetired is forbid for a process whose slot has gone to another for good.
-func (s *stage) forbidRetired(p *rig.Process) {
-	s.forbid(record.OnePerSlot, "it had been superseded", p)
-	s.bans[len(s.bans)-1].Retired = true
-}
-
-// liftBans must come before whatever would let the processes serve again.
-func (s *stage) liftBans(processes ...*rig.Process) {
-	s.bans = slices.DeleteFunc(s.bans, func(b ban) bool {
-		if !slices.Contains(processes, b.process) {
-			return false
-		}
-		b.Until = s.log.Now()
-		s.log.Ban(b.Ban)
-		return true
-	})
-}
-
-// kill is kill -9, as a fault.
-func (s *stage) kill(processes ...*rig.Process) {
-	s.mark(record.Fault, "kill -9 %v", group(processes))
-	s.discard(processes...)
-}
-
-// discard does away with processes that have played their part.
-func (s *stage) discard(processes ...*rig.Process) {
-	rig.Kill(processes...)
-	s.liftBans(processes...)
-}
-
-// restart starts new processes in the places of dead ones.
-func (s *stage) restart(dead ...*rig.Process) group {
-	var started group
-	for _, p := range dead {
-		started = append(started, s.startHolder(p.Place))
-	}
-	s.mark(record.Repair, "start %v", started)
-	return started
-}
-
-// startHolder starts the process that should hold its slot from now on.
-func (s *stage) startHolder(place rig.Place) *rig.Process {
-	p := s.Start(place)
-	s.groups[p.Group][p.Slot] = p
-	return p
-}
-
-// replace is the operator's answer to a refusal.
-func (s *stage) replace(with *rig.Process) {
-	s.liftBans(with)
-	s.mark(record.Repair, "muster replace, with %v", with)
-	s.must(s.Replace(with))
-	s.groups[with.Group][with.Slot] = with
-}
-
-// recover is the operator's answer to a latch.
-func (s *stage) recover(g group) {
-	s.liftBans(g...)
-	s.mark(record.Repair, "muster recover, confirmed")
-	s.Await("a plan is confirmed", func() error { return s.Recover(g[0].Group) })
-	s.AwaitReady(g...)
-}
-
-// draw picks n of a group's processes at random.
-func (s *stage) draw(n int, g group) group {
-	drawn := slices.Clone(g)
-	s.random.Shuffle(len(drawn), func(i, j int) { drawn[i], drawn[j] = drawn[j], drawn[i] })
-	return drawn[:n]
-}
-
-// victim draws the leader half of the time, since that is where most can go wrong.
-func (s *stage) victim(g group) *rig.Process {
-	if drawn := s.draw(1, g)[0]; s.random.IntN(2) == 0 {
-		return drawn
-	}
-	return s.Leader(g...)
-}
-
-// tidy moves every voter back to its home address, one slot at a time, so that
-// the next scene finds the fleet as the first did.
-func (s *stage) tidy() {
-	for slot := range fleet.Slots {
-		var away, back group
-		for _, g := range s.groups {
-			if p := g[slot]; p.Addr() != s.Config.Addr(p.Group, slot) {
-				away = append(away, p)
-			}
-		}
-		if len(away) == 0 {
-			continue
-		}
-		s.Term(away...)
-		for _, p := range away {
-			back = append(back, s.startHolder(s.Home(p.Group, slot).On(p.Data)))
-		}
-		s.expect(record.Rejoins, fmt.Sprintf("slot %d is home again in %d of the groups", slot, len(back)), rig.AreReady(back...))
-	}
-	s.Sweep()
 }
 
 // awaitWrites waits until the load has had some writes saved in a group. A

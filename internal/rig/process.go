@@ -3,42 +3,15 @@ package rig
 import (
 	"fmt"
 	"io"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
 )
-
-// A Place is all that a voter is told when it starts.
-type Place struct {
-	Group, Slot int
-	Data        string
-	Host        string
-	Port        int
-}
-
-// Addr is the address for clients.
-func (p Place) Addr() string { return net.JoinHostPort(p.Host, strconv.Itoa(p.Port)) }
-
-// Flags are the arguments of `muster serve` that put a voter here.
-func (p Place) Flags() []string {
-	return []string{
-		"--group", strconv.Itoa(p.Group), "--slot", strconv.Itoa(p.Slot), "--data", p.Data,
-		"--host", p.Host, "--bind", p.Host, "--port", strconv.Itoa(p.Port),
-	}
-}
-
-// On returns the same place with another data directory.
-func (p Place) On(data string) Place {
-	p.Data = data
-	return p
-}
 
 // A Process is one run of `muster serve`. A restart is another Process.
 type Process struct {

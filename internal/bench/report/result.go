@@ -88,7 +88,7 @@ type Voters struct {
 // Goodput is the operations answered in time, for each second.
 func (s *Step) Goodput() float64 { return float64(total(s.Answered)) / s.Seconds }
 
-// Holds reports whether the store kept up. Reads count too: a store may not starve them to pass.
+// Holds reports whether the store kept up. Failed reads count too: a store may not starve them to pass.
 func (s *Step) Holds() bool {
 	return s.Writes.Percentile(99) < Target && total(s.Failed)*100 < total(s.Answered)
 }
@@ -103,43 +103,6 @@ func (c *Check) Add(other Check) {
 	c.Wrong += other.Wrong
 	c.Examples = append(c.Examples, other.Examples[:min(len(other.Examples), maxExamples-len(c.Examples))]...)
 }
-
-// Subset is the writes of some groups.
-type Subset struct {
-	Groups      int
-	Failed      int64
-	Writes      Histogram
-	WorstP99    time.Duration // of any one group in any one Window
-	WorstGroup  int
-	WorstWindow int
-	Gap         Gap
-	GapGroup    int
-}
-
-// Subset sums up the groups for which chosen is true.
-func (r *Result) Subset(chosen func(group int) bool) Subset {
-	s := Subset{Writes: Coarse()}
-	for _, g := range r.Groups {
-		if !chosen(g.Number) {
-			continue
-		}
-		s.Groups++
-		s.Failed += g.Failed
-		if g.Gap.Length > s.Gap.Length {
-			s.Gap, s.GapGroup = g.Gap, g.Number
-		}
-		for i, window := range g.Windows {
-			s.Writes.Add(window)
-			if p99 := window.Percentile(99); p99 > s.WorstP99 {
-				s.WorstP99, s.WorstGroup, s.WorstWindow = p99, g.Number, i
-			}
-		}
-	}
-	return s
-}
-
-// All chooses every group.
-func All(int) bool { return true }
 
 func total(counts map[string]int64) (sum int64) {
 	for _, n := range counts {

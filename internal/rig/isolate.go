@@ -1,0 +1,61 @@
+package rig
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"syscall"
+)
+
+// isolatedEnv marks a process that Isolate started.
+const isolatedEnv = "MUSTER_RIG_ISOLATED"
+
+// Isolated reports whether this process has a network namespace to itself.
+func Isolated() bool { return os.Getenv(isolatedEnv) != "" }
+
+// Isolate runs this program again, with the same arguments, in new user and
+// network namespaces, and returns its exit code. In there it may build networks
+// without being root, and cannot touch the machine's own.
+func Isolate(ctx context.Context) (int, error) {
+	self, err := os.Executable()
+	if err != nil {
+		return 0, err
+	}
+	cmd := exec.CommandContext(ctx, self, os.Args[1:]...)
+	cmd.Env = append(os.Environ(), isolatedEnv+"=1")
+	cmd.Stdout, cmd.Stderr = os.Stdout, os.Stderr
+	cmd.Cancel = func() error { return cmd.Process.Signal(os.Interrupt) }
+	cmd.SysProcAttr = newNamespaces()
+	if err := Spawn(cmd); err != nil {
+		return 0, err
+	}
+	if err := cmd.Wait(); cmd.ProcessState == nil {
+		return 0, err
+	}
+	return cmd.ProcessState.ExitCode(), nil
+}
+
+// CanIsolate says why this machine cannot give a rig a Network, if it cannot.
+func CanIsolate() error {
+	ip, err := ipProgram()
+	if err != nil {
+		return err
+	}
+	cmd := exec.Command(ip, "link", "add", "name", "near", "type", "veth", "peer", "name", "far")
+	cmd.SysProcAttr = newNamespaces()
+	if out, err := cmd.CombinedOutput(); err != nil {
+		return fmt.Errorf("cannot make a private network (%w %s): allow unprivileged user namespaces, or run as root",
+			err, bytes.TrimSpace(out))
+	}
+	return nil
+}
+
+func newNamespaces() *syscall.SysProcAttr {
+	return &syscall.SysProcAttr{
+		Cloneflags:  syscall.CLONE_NEWUSER | syscall.CLONE_NEWNET,
+		UidMappings: []syscall.SysProcIDMap{{HostID: os.Getuid(), Size: 1}},
+		GidMappings: []syscall.SysProcIDMap{{HostID: os.Getgid(), Size: 1}},
+	}
+}
