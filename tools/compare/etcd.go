@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/version"
@@ -24,7 +25,7 @@ const etcdInFlight = 1000
 type etcdCmd struct{ trial }
 
 func (c *etcdCmd) Run(ctx context.Context) error {
-	return c.run(ctx, 1, func(p *processes) (bench.Store, string, error) {
+	return c.run(ctx, 1, func(p *processes) (cluster, string, error) {
 		store := &etcdStore{processes: p}
 		if err := store.start(); err != nil {
 			return nil, "", err
@@ -34,23 +35,20 @@ func (c *etcdCmd) Run(ctx context.Context) error {
 }
 
 // etcdStore sends puts and linearizable gets straight to the leader. A revision serves as the version.
-type etcdStore struct {
-	*processes
-	leader string
-}
+type etcdStore struct{ *processes }
 
 func (s *etcdStore) start() error {
 	self, err := os.Executable()
 	peerURL := func(m int) string { return "http://127.0.0.1:" + s.peerPort(m) }
-	var cluster []string
+	var peers []string
 	for m := range members {
-		cluster = append(cluster, fmt.Sprintf("m%d=%s", m, peerURL(m)))
+		peers = append(peers, fmt.Sprintf("m%d=%s", m, peerURL(m)))
 	}
 	for m := 0; m < members && err == nil; m++ {
 		err = s.processes.start(self, asMember, "--name", fmt.Sprint("m", m), "--data-dir", "data",
 			"--listen-client-urls", "http://"+s.addr(m), "--advertise-client-urls", "http://"+s.addr(m),
 			"--listen-peer-urls", peerURL(m), "--initial-advertise-peer-urls", peerURL(m),
-			"--initial-cluster", strings.Join(cluster, ","),
+			"--initial-cluster", strings.Join(peers, ","),
 			"--quota-backend-bytes", fmt.Sprint(8<<30), "--log-level", "error")
 	}
 	return err
@@ -70,7 +68,7 @@ func (s *etcdStore) findLeader(ctx context.Context) error {
 		status, err := pb.NewMaintenanceClient(conn).Status(ctx, &pb.StatusRequest{})
 		conn.Close()
 		if err == nil && status.Leader == status.Header.MemberId {
-			s.leader = s.addr(m)
+			s.leader.Store(int32(m))
 			return nil
 		}
 	}
@@ -80,14 +78,17 @@ func (s *etcdStore) findLeader(ctx context.Context) error {
 func (s *etcdStore) KeyPrefix(int) string { return "bench:" }
 
 func (s *etcdStore) Open(config bench.ClientConfig) bench.Client {
-	conn := dialEtcd(s.leader)
-	return &etcdClient{config: config, conn: conn, kv: pb.NewKVClient(conn), calls: make(chan struct{}, etcdInFlight)}
+	c := &etcdClient{config: config, leader: &s.leader, calls: make(chan struct{}, etcdInFlight)}
+	for m := range members {
+		c.conns[m] = dialEtcd(s.addr(m))
+	}
+	return c
 }
 
 type etcdClient struct {
 	config  bench.ClientConfig
-	conn    *grpc.ClientConn
-	kv      pb.KVClient
+	conns   [members]*grpc.ClientConn // each connects at its first call
+	leader  *atomic.Int32
 	calls   chan struct{}
 	running sync.WaitGroup
 }
@@ -96,9 +97,13 @@ func (c *etcdClient) Room() bool { return len(c.calls) < cap(c.calls) }
 func (c *etcdClient) Flush()     {}
 
 func (c *etcdClient) Close() {
-	c.conn.Close()
+	for _, conn := range c.conns {
+		conn.Close()
+	}
 	c.running.Wait()
 }
+
+func (c *etcdClient) kv() pb.KVClient { return pb.NewKVClient(c.conns[c.leader.Load()]) }
 
 func (c *etcdClient) Send(r *bench.Request) {
 	ticket, kind, key, value := r.Ticket, r.Kind, slices.Clone(r.Name), slices.Clone(r.Value)
@@ -119,7 +124,7 @@ func (c *etcdClient) Send(r *bench.Request) {
 }
 
 func (c *etcdClient) get(ctx context.Context, key []byte) ledger.Answer {
-	switch reply, err := c.kv.Range(ctx, &pb.RangeRequest{Key: key}); {
+	switch reply, err := c.kv().Range(ctx, &pb.RangeRequest{Key: key}); {
 	case err != nil:
 		return ledger.Answer{Outcome: ledger.Unknown}
 	case len(reply.Kvs) == 0:
@@ -130,7 +135,7 @@ func (c *etcdClient) get(ctx context.Context, key []byte) ledger.Answer {
 }
 
 func (c *etcdClient) put(ctx context.Context, key, value []byte) ledger.Answer {
-	reply, err := c.kv.Put(ctx, &pb.PutRequest{Key: key, Value: value})
+	reply, err := c.kv().Put(ctx, &pb.PutRequest{Key: key, Value: value})
 	if err != nil {
 		return ledger.Answer{Outcome: ledger.Unknown}
 	}

@@ -12,11 +12,14 @@ import (
 	"os"
 	"os/signal"
 	"syscall"
+	"time"
 
 	"github.com/alecthomas/kong"
+	"github.com/redis/go-redis/v9/logging"
 	"go.etcd.io/etcd/server/v3/etcdmain"
 
 	"example.com/muster/internal/bench"
+	"example.com/muster/internal/bench/report"
 )
 
 // asMember is the first argument with which this program runs itself as a member of etcd.
@@ -27,6 +30,7 @@ func main() {
 		etcdmain.Main(os.Args[1:])
 		return
 	}
+	logging.Disable() // go-redis would report every dial of a dead member
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	var commands struct {
@@ -43,10 +47,18 @@ func main() {
 type trial struct {
 	bench.Plan
 	bench.Load
+	KillLeader time.Duration `placeholder:"AFTER" help:"Kill the leader of group 0 so far into the measurement, to time the gap in its writes. Needs --rate."`
+}
+
+// A cluster is a store that can say where a group's leader has gone.
+type cluster interface {
+	bench.Store
+	// findLeader sets processes.leader, unless group 0 has no leader.
+	findLeader(context.Context) error
 }
 
 // run starts a store among fresh processes, measures it, and removes every trace.
-func (t trial) run(ctx context.Context, groups int, start func(*processes) (_ bench.Store, title string, _ error)) (err error) {
+func (t trial) run(ctx context.Context, groups int, start func(*processes) (_ cluster, title string, _ error)) (err error) {
 	p, err := newProcesses(groups)
 	if err != nil {
 		return err
@@ -58,8 +70,13 @@ func (t trial) run(ctx context.Context, groups int, start func(*processes) (_ be
 	}
 	// Without IDs, a write cannot safely be sent twice.
 	t.Handovers, t.Creates, t.Deletes, t.Expiries, t.Repeats, t.NoRetry = 0, 0, 0, 0, 0, true
-	result, err := bench.Run(ctx, store, t.Load, t.Plan, os.Stderr)
-	if err != nil || t.PreloadOnly {
+	var result *report.Result
+	if t.KillLeader > 0 {
+		result, err = t.loseLeader(ctx, store, p)
+	} else {
+		result, err = bench.Run(ctx, store, t.Load, t.Plan, os.Stderr)
+	}
+	if err != nil || result == nil {
 		return err
 	}
 	fmt.Println(title)

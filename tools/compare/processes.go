@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -28,6 +29,7 @@ type processes struct {
 	root    string
 	ports   *rig.Ports
 	running []*exec.Cmd
+	leader  atomic.Int32 // of group 0, as last found
 }
 
 func newProcesses(groups int) (*processes, error) {
@@ -103,6 +105,6 @@ func eventually(ctx context.Context, step func(context.Context) error) error {
 		if err := step(ctx); err == nil || ctx.Err() != nil {
 			return err
 		}
-		time.Sleep(100 * time.Millisecond)
+		time.Sleep(10 * time.Millisecond)
 	}
 }

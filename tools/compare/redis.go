@@ -7,6 +7,8 @@ import (
 	"os/exec"
 	"slices"
 	"strings"
+	"sync/atomic"
+	"time"
 
 	"github.com/redis/go-redis/v9"
 
@@ -20,12 +22,16 @@ import (
 const copies = 2
 
 type redisCmd struct {
-	Masters   int  `default:"1" help:"Masters, each of which counts as a group."`
-	NoRewrite bool `help:"Let the append-only file grow without bound, which spares Redis the stalls of rewriting it."`
+	Masters     int           `default:"1" help:"Masters, each of which counts as a group."`
+	NoRewrite   bool          `help:"Let the append-only file grow without bound, which spares Redis the stalls of rewriting it."`
+	NodeTimeout time.Duration `default:"15s" help:"cluster-node-timeout, by default Redis's own."`
 	trial
 }
 
 func (c *redisCmd) Run(ctx context.Context) error {
+	if c.KillLeader > 0 && c.Masters < 3 {
+		return errors.New("only a majority of masters can promote a replica: add --masters 3 --groups 0")
+	}
 	version, err := exec.Command("redis-server", "--version").Output()
 	if err != nil {
 		return fmt.Errorf("%w; install Debian's redis-server", err)
@@ -35,8 +41,8 @@ func (c *redisCmd) Run(ctx context.Context) error {
 	if c.NoRewrite {
 		rewriteAt, title = "0", title+", no rewrites"
 	}
-	return c.run(ctx, c.Masters, func(p *processes) (bench.Store, string, error) {
-		return redisStore{p}, title, redisStore{p}.start(ctx, rewriteAt)
+	return c.run(ctx, c.Masters, func(p *processes) (cluster, string, error) {
+		return redisStore{p}, title, redisStore{p}.start(ctx, rewriteAt, c.NodeTimeout)
 	})
 }
 
@@ -44,10 +50,11 @@ func (c *redisCmd) Run(ctx context.Context) error {
 // kinder to Redis than a WAIT for every write.
 type redisStore struct{ *processes }
 
-func (s redisStore) start(ctx context.Context, rewriteAt string) error {
+func (s redisStore) start(ctx context.Context, rewriteAt string, nodeTimeout time.Duration) error {
 	for m := range members * s.groups {
 		err := s.processes.start("redis-server", "--bind", "127.0.0.1", "--port", s.port(m),
 			"--cluster-enabled", "yes", "--cluster-port", s.peerPort(m), "--repl-diskless-sync-delay", "0",
+			"--cluster-node-timeout", fmt.Sprint(nodeTimeout.Milliseconds()),
 			"--appendonly", "yes", "--appendfsync", "always", "--save", "", "--auto-aof-rewrite-percentage", rewriteAt)
 		if err != nil {
 			return err
@@ -66,7 +73,7 @@ func (s redisStore) start(ctx context.Context, rewriteAt string) error {
 }
 
 func (s redisStore) dial(m int) *redis.Client {
-	return redis.NewClient(&redis.Options{Addr: s.addr(m), Protocol: 2, MaxRetries: -1, PoolSize: 1, ReadTimeout: startup})
+	return redis.NewClient(&redis.Options{Addr: s.addr(m), Protocol: 2, MaxRetries: -1, DialerRetries: 1, PoolSize: 1, ReadTimeout: startup})
 }
 
 func (s redisStore) meet(ctx context.Context, member *redis.Client, m int) error {
@@ -99,10 +106,28 @@ func (s redisStore) serving(ctx context.Context, member *redis.Client, m int) er
 	return nil
 }
 
+func (s redisStore) findLeader(ctx context.Context) error {
+	for m := range members {
+		member := s.dial(m)
+		info := member.Info(ctx, "replication").Val()
+		if member.Close(); strings.Contains(info, "role:master") {
+			s.leader.Store(int32(m))
+			return nil
+		}
+	}
+	return errors.New("group 0 has no master")
+}
+
 func (s redisStore) KeyPrefix(group int) string { return driver.KeyPrefixes(s.groups)[group] }
 
 func (s redisStore) Open(config bench.ClientConfig) bench.Client {
-	c := &redisClient{config: config, master: s.dial(config.Group * members), batches: make(chan []command), done: make(chan struct{})}
+	c := &redisClient{config: config, master: new(atomic.Int32), batches: make(chan []command), done: make(chan struct{})}
+	if config.Group == 0 {
+		c.master = &s.leader
+	}
+	for m := range members {
+		c.conns[m] = s.dial(config.Group*members + m)
+	}
 	go c.serve()
 	return c
 }
@@ -111,7 +136,8 @@ func (s redisStore) Open(config bench.ClientConfig) bench.Client {
 // applies each key's writes in the order of their stamps, which can therefore serve as versions.
 type redisClient struct {
 	config  bench.ClientConfig
-	master  *redis.Client
+	conns   [members]*redis.Client // each connects at its first pipeline
+	master  *atomic.Int32
 	next    []command
 	batches chan []command
 	done    chan struct{}
@@ -142,7 +168,9 @@ func (c *redisClient) Flush() {
 
 func (c *redisClient) Close() {
 	close(c.batches)
-	c.master.Close()
+	for _, conn := range c.conns {
+		conn.Close()
+	}
 	<-c.done
 }
 
@@ -154,7 +182,7 @@ func (c *redisClient) serve() {
 }
 
 func (c *redisClient) exchange(ctx context.Context, batch []command) []ledger.Answer {
-	pipe := c.master.Pipeline()
+	pipe := c.conns[c.master.Load()].Pipeline()
 	for _, cmd := range batch {
 		if len(cmd.value) == 0 {
 			pipe.Get(ctx, cmd.key)
