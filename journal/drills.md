@@ -96,5 +96,7 @@ rumours were a seventh of the fleet's samples, and the scheduler a fifth. Nothin
 
 ## Left as it is
 - A leader greets every address that it has known, every ten seconds, so that an older era is fenced. If another group's voter has since got that address, both log a
-  rejected peer each time: 4,079 lines in one drain of 2,000, where the rig reuses ports. It is harmless, and misleading.
+  rejected peer each time: 4,079 lines in one drain of 2,000, where the rig reuses ports. It is harmless, and misleading. The cost is bounded: at most 32
+  remembered addresses. The time is not, on purpose. A partition may heal after any delay, and a refused connection may be a firewall's,
+  so forgetting an address for its age or its refusals could leave an older era serving unfenced.
 - go-redis with its default timeouts is slow to give up on a frozen leader: it stretched a test with 4 s of watching to 26 s. Set `ReadTimeout`.
