@@ -20,7 +20,7 @@ func NewLoader() *Loader { return &Loader{store: New()} }
 
 // Add takes the next chunk, and does not keep it. An error is final.
 func (l *Loader) Add(chunk []byte) error {
-	for d := (decoder{rest: chunk}); d.more() && l.err == nil; l.items++ {
+	for d := (decoder{rest: chunk}); d.more() && l.err == nil; {
 		err := l.item(&d)
 		if d.bad {
 			err = errors.New("it is cut short")
@@ -45,10 +45,16 @@ func (l *Loader) Done() (*Store, error) {
 
 func (l *Loader) item(d *decoder) error {
 	s, item := l.store, d.uint()
-	if item < l.last || l.last == itemEnd || (item == itemHeader) != (l.items == 0) {
+	switch {
+	case item == itemAnnex && l.items == 0:
+		return l.annex(d)
+	case item == itemAnnexed && l.items == 0:
+		return l.annexed(d.uint(), d.uint())
+	case item < l.last || l.last == itemEnd || (item == itemHeader) != (l.items == 0):
 		return fmt.Errorf("type %d cannot follow type %d", item, l.last)
 	}
 	l.last = item
+	l.items++
 	switch item {
 	case itemHeader:
 		return l.header(d)
@@ -119,7 +125,7 @@ func (l *Loader) reply(r reply) error {
 }
 
 func (l *Loader) end(items uint64) error {
-	if items != l.items {
+	if items != l.items-1 { // it has been counted itself
 		return fmt.Errorf("it should be item %d: a chunk is missing or repeated", items)
 	}
 	for _, c := range l.store.feed.consumers {

@@ -47,7 +47,10 @@ type replyQueue struct {
 	chunks []*[replyChunk]reply
 	skip   int // replies gone from the first chunk
 	len    int
+	first  uint64 // the number of the oldest; each store does its own counting
 }
+
+func (q *replyQueue) end() uint64 { return q.first + uint64(q.len) }
 
 func (q *replyQueue) at(i int) *reply {
 	i += q.skip
@@ -64,6 +67,7 @@ func (q *replyQueue) push(r reply) {
 
 func (q *replyQueue) pop() {
 	q.len--
+	q.first++
 	q.skip++
 	if q.skip == replyChunk {
 		q.chunks[0] = nil
@@ -71,20 +75,28 @@ func (q *replyQueue) pop() {
 	}
 }
 
-func (q *replyQueue) clone() replyQueue { return replyQueue{slices.Clone(q.chunks), q.skip, q.len} }
+func (q *replyQueue) clone() replyQueue {
+	return replyQueue{slices.Clone(q.chunks), q.skip, q.len, q.first}
+}
+
+// take removes the n oldest replies, and returns them.
+func (q *replyQueue) take(n int) replyQueue {
+	front, gone := replyQueue{q.chunks, q.skip, n, q.first}, q.skip+n
+	*q = replyQueue{q.chunks[gone/replyChunk:], gone % replyChunk, q.len - n, q.first + uint64(n)}
+	return front
+}
 
 // replies is a replyQueue with an index. Go's maps grow a thousand slots at
 // a time, so even one of ten million never pauses; and this one is small,
 // since it holds 32 bits of each hash and leaves the rest to the queue.
 type replies struct {
 	replyQueue
-	newest map[uint32]uint32 // by bucket, the serial number of its last reply
-	first  uint32            // the serial number of the oldest; they wrap around
+	newest map[uint32]uint32 // by bucket, the low half of its last reply's number
 }
 
 func (rs *replies) find(id xxh3.Uint128, now time.Duration) *reply {
 	serial, ok := rs.newest[replyBucket(id)]
-	for i := int(serial - rs.first); ok && i >= 0; {
+	for i := int(serial - uint32(rs.first)); ok && i >= 0; {
 		r := rs.at(i)
 		if r.id == id && !r.forgotten(now) {
 			return r
@@ -98,7 +110,7 @@ func (rs *replies) add(r reply) {
 	if rs.newest == nil {
 		rs.newest = map[uint32]uint32{}
 	}
-	serial := rs.first + uint32(rs.len)
+	serial := uint32(rs.end())
 	if previous, ok := rs.newest[r.bucket()]; ok {
 		r.back = serial - previous
 	}
@@ -109,12 +121,15 @@ func (rs *replies) add(r reply) {
 // forget drops up to limit replies whose time is over.
 func (rs *replies) forget(now time.Duration, limit int) {
 	for ; limit > 0 && rs.len > 0 && rs.at(0).forgotten(now); limit-- {
-		if bucket := rs.at(0).bucket(); rs.newest[bucket] == rs.first {
-			delete(rs.newest, bucket)
-		}
-		rs.pop()
-		rs.first++
+		rs.dropOldest()
 	}
+}
+
+func (rs *replies) dropOldest() {
+	if bucket := rs.at(0).bucket(); rs.newest[bucket] == uint32(rs.first) {
+		delete(rs.newest, bucket)
+	}
+	rs.pop()
 }
 
 // once performs a write that has an ID, unless it has been performed before.

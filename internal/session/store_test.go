@@ -95,7 +95,7 @@ func TestScanStopsEarlyWhenNothingMatches(t *testing.T) {
 func TestRepliesShareBucketsAndWrapAround(t *testing.T) {
 	defer func(usual func(xxh3.Uint128) uint32) { replyBucket = usual }(replyBucket)
 	replyBucket = func(id xxh3.Uint128) uint32 { return uint32(id.Lo) }
-	rs := replies{first: math.MaxUint32 - 300}
+	rs := replies{replyQueue: replyQueue{first: math.MaxUint32 - 300}}
 	id := func(i int) xxh3.Uint128 { return xxh3.Uint128{Hi: uint64(i), Lo: uint64(i % 3)} }
 	const n = 1000
 	for i := range n {

@@ -18,6 +18,8 @@ import (
 //	reservation  place, record
 //	reply        48 bytes
 //	end          the number of items before it
+//
+// On disk, the items of annex.go may come before all these, and are not counted.
 const (
 	itemHeader = iota + 1
 	itemRevoked
@@ -27,6 +29,9 @@ const (
 	itemReservation
 	itemReply
 	itemEnd
+
+	itemAnnex
+	itemAnnexed
 )
 
 const (

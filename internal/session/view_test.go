@@ -138,3 +138,32 @@ func FuzzLoader(f *testing.F) {
 		churn(s, rand.New(rand.NewPCG(1, 1)), 5, 20)
 	})
 }
+
+// The annexes of the first view that had each are kept, as storage would.
+func TestAnnexesOfEarlierViewsCompleteALaterOne(t *testing.T) {
+	for _, size := range []uint64{1, 100, replyChunk, 700} {
+		s, rng, kept := New(), rand.New(rand.NewPCG(size, 1)), map[uint64][][]byte{}
+		for range 30 {
+			churn(s, rng, 50, rng.IntN(400)) // in all, five times as long as a reply is remembered
+			view := s.View()
+			first, annexes := view.Detach(size)
+			var all [][]byte
+			for i, next := range annexes {
+				number := first + uint64(i)
+				if kept[number] == nil {
+					kept[number] = [][]byte{next(nil)}
+				}
+				all = append(all, kept[number]...)
+			}
+			all = append(all, chunks(view)...)
+			if loaded, err := load(all...); err != nil || !slices.Equal(snapshot(loaded), snapshot(s)) {
+				t.Fatalf("with annexes of %d, the store changed on its way through a snapshot (%v)", size, err)
+			}
+			if len(annexes) > 0 {
+				if _, err := load(slices.Delete(all, 0, 1)...); err == nil {
+					t.Fatalf("loaded without the first annex of %d", size)
+				}
+			}
+		}
+	}
+}

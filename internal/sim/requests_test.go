@@ -1,6 +1,9 @@
 package sim
 
 import (
+	"fmt"
+	"path"
+	"slices"
 	"testing"
 	"time"
 
@@ -41,6 +44,31 @@ func TestRepliesOutliveDeletesSnapshotsAndRollCalls(t *testing.T) {
 		w.Require("the first is answered as before", w.Do(first).Version == created.Version)
 		w.Require("the second fails as before", w.Do(second).Status == session.Exists)
 		w.Require("neither had another effect", w.Do(get("session")).Status == session.NotFound)
+	})
+}
+
+// The oldest annex also holds replies that have since been forgotten.
+func TestRepliesComeBackFromAnnexesThatEarlierSnapshotsWrote(t *testing.T) {
+	scenario(t, func(w *World) {
+		w.Limits.Checkpoint, w.Limits.Annex = 1, 4
+		a, b, c, d, e := serving(w)
+		w.Idle(time.Hour)
+		var writes []session.Op
+		var versions []uint64
+		for i := range 100 {
+			writes = append(writes, create(w, fmt.Sprint("session ", i)))
+			created := w.Do(writes[i])
+			versions = append(versions, created.Version)
+			w.Do(session.Op{Kind: session.Delete, Key: writes[i].Key, Fence: created.Fence})
+			w.Run(2 * second)
+		}
+		annexes := slices.DeleteFunc(a.Dir.Files(), func(file string) bool { return path.Ext(file) != ".annex" })
+		w.Require("the annexes hold two minutes' replies", len(annexes) >= 55/4 && len(annexes) < 80/4)
+		restart(&a, &b, &c, &d, &e)
+		seated(w, a, b, c, d, e)
+		for i := len(writes) - 55; i < len(writes); i++ {
+			w.Require("a repeat is answered as before", w.Do(writes[i]).Version == versions[i])
+		}
 	})
 }
 

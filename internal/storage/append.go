@@ -12,6 +12,7 @@ var errNoLog = errors.New("there is no log before the first Reset")
 // so a copy taken under the lock can be used without it.
 type ownLog struct {
 	snapshot part // zero in series 0
+	annexes  []part
 	closed   []part
 	open     part
 	base     uint64 // the snapshot's index

@@ -48,6 +48,15 @@ func (o *Own) verify(files ...ownFile) error {
 	return nil
 }
 
+func (o *Own) verifyParts(parts []part) error {
+	for _, p := range parts {
+		if err := o.verify(p.ownFile); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // Check returns ErrDisturbed if any of the files was deleted, swapped, overwritten or cut short.
 // It costs a stat for each, and reads none.
 func (o *Own) Check() error {

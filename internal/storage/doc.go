@@ -12,6 +12,7 @@
 //	  5be0c7a1d29f3e48/             one incarnation's files
 //	    note                        fleet, group and slot, and the caller's note
 //	    0001-00000004.snapshot      the newest snapshot names the first segment that it needs
+//	    0001-00000031.annex         a part of its state that never changes, which later ones share
 //	    0001-00000005.closed.spare  needless, and kept to be written over
 //	    0001-00000007.closed        a segment that has a successor
 //	    0001-00000008.open          the segment that takes new records

@@ -17,9 +17,10 @@ import (
 //	entry     | term | type | data |
 //
 //	snapshot  | at term | at index | highest term | first segment | reach segment | reach offset | meta |
-//	          chunk  chunk ...  empty frame
+//	          | first annex | annexes |  chunk  chunk ...  empty frame
+//	annex     empty frame  chunk  chunk ...  empty frame
 //
-// Zeros, or the stale bytes of a reused file, may follow the last frame of a segment or snapshot.
+// Zeros, or the stale bytes of a reused file, may follow the last frame of any but a note.
 // The salt of a note is its subdirectory's secret, from which the other files' salts derive.
 
 func appendNumbers(buf []byte, numbers ...uint64) []byte {
@@ -92,11 +93,13 @@ type snapshotHead struct {
 	first uint64 // the oldest segment that may hold an entry after at
 	reach place  // the log was synced this far, so no torn tail begins earlier
 	meta  []byte
+
+	firstAnnex, annexes uint64 // the number of the first that it needs, and how many
 }
 
 func (h snapshotHead) encode() []byte {
 	buf := appendNumbers(nil, h.at.Term, h.at.Index, h.term, h.first, h.reach.segment, uint64(h.reach.offset))
-	return appendBytes(buf, h.meta)
+	return appendNumbers(appendBytes(buf, h.meta), h.firstAnnex, h.annexes)
 }
 
 func parseSnapshotHead(body []byte) (h snapshotHead, ok bool) {
@@ -105,6 +108,9 @@ func parseSnapshotHead(body []byte) (h snapshotHead, ok bool) {
 	h.term, h.first = f.number(), f.number()
 	h.reach = place{segment: f.number(), offset: int64(f.number())}
 	h.meta = slices.Clone(f.bytes())
+	if len(f.rest) > 0 { // version 1 had no annexes
+		h.firstAnnex, h.annexes = f.number(), f.number()
+	}
 	return h, f.complete()
 }
 

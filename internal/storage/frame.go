@@ -26,7 +26,7 @@ import (
 // a client cannot forge it, because the salt never leaves the file.
 const (
 	magic         = "muster"
-	formatVersion = 1
+	formatVersion = 2
 	preambleBytes = 20
 	markerBytes   = 8
 	headerBytes   = 16
@@ -41,6 +41,7 @@ const (
 	noteKind     kind = 'N'
 	segmentKind  kind = 'L'
 	snapshotKind kind = 'S'
+	annexKind    kind = 'A'
 )
 
 // ErrVersion means that a file is intact, but in a format that this build cannot read.
@@ -147,7 +148,7 @@ func (r *frameReader) preamble(k kind) (salt uint64, err error) {
 	if string(p[:6]) != magic || kind(p[6]) != k || le.Uint32(p[16:]) != checksum(0, p[:16]) {
 		return 0, r.damaged(0, "it does not begin as such a file should")
 	}
-	if p[7] != formatVersion {
+	if p[7] < 1 || p[7] > formatVersion {
 		return 0, fmt.Errorf("%s has version %d: %w", r.path, p[7], ErrVersion)
 	}
 	r.offset = preambleBytes

@@ -54,6 +54,22 @@ func entries(term, first, last uint64) (list []*raftpb.Entry) {
 	return list
 }
 
+// annexesAt returns a window of annexes that slides along with the log.
+func annexesAt(at storage.Position) (first, end uint64) {
+	return at.Index / 8, at.Index/8 + min(at.Index/4, 2)
+}
+
+func annex(number uint64) []string {
+	return []string{fmt.Sprint("annex ", number), fmt.Sprint("more of annex ", number)}
+}
+
+func stateAt(at storage.Position) (chunks []string) {
+	for number, end := annexesAt(at); number < end; number++ {
+		chunks = append(chunks, annex(number)...)
+	}
+	return append(chunks, chunksAt(at)...)
+}
+
 func chunksAt(at storage.Position) (chunks []string) {
 	for i := range at.Index % 4 {
 		chunks = append(chunks, fmt.Sprintf("chunk %d of the state at %v", i, at))
@@ -62,14 +78,22 @@ func chunksAt(at storage.Position) (chunks []string) {
 }
 
 func snapshot(at storage.Position) storage.Snapshot {
-	chunks := chunksAt(at)
-	return storage.Snapshot{At: at, Meta: fmt.Append(nil, at), Next: func(buf []byte) []byte {
+	first, end := annexesAt(at)
+	s := storage.Snapshot{At: at, Meta: fmt.Append(nil, at), FirstAnnex: first, Next: give(chunksAt(at))}
+	for number := first; number < end; number++ {
+		s.Annexes = append(s.Annexes, give(annex(number)))
+	}
+	return s
+}
+
+func give(chunks []string) storage.Chunks {
+	return func(buf []byte) []byte {
 		if len(chunks) == 0 {
 			return nil
 		}
 		buf, chunks = append(buf[:0], chunks[0]...), chunks[1:]
 		return buf
-	}}
+	}
 }
 
 // model is the plain version of what a directory holds.
@@ -131,7 +155,7 @@ func load(d *storage.Dir, c storage.Contents) (model, error) {
 	switch {
 	case err != nil:
 		return m, err
-	case !slices.Equal(chunks, chunksAt(f.Base)) || string(f.Meta) != fmt.Sprint(f.Base):
+	case !slices.Equal(chunks, stateAt(f.Base)) || string(f.Meta) != fmt.Sprint(f.Base):
 		return m, fmt.Errorf("the snapshot at %v has meta %q and chunks %q", f.Base, f.Meta, chunks)
 	case m.last() != f.Last || describe(changes) != describe(f.Changes):
 		return m, fmt.Errorf("found %v and changes %s, but read %v", f.Last, describe(f.Changes), m)

@@ -15,6 +15,7 @@ const (
 	openSuffix     = ".open"
 	closedSuffix   = ".closed"
 	snapshotSuffix = ".snapshot"
+	annexSuffix    = ".annex"
 	newSuffix      = ".new"
 	spareSuffix    = ".spare"
 	goneSuffix     = ".gone"
@@ -23,8 +24,8 @@ const (
 	subdirDigits = 16
 )
 
-// fileName names a segment or a snapshot. Segments count from 0 in each series, and so do
-// snapshots.
+// fileName names a file of a log. Segments count from 0 in each series, and so do snapshots.
+// The caller numbers the annexes.
 type fileName struct {
 	series, number uint64
 	suffix         string
@@ -40,8 +41,7 @@ func parseFileName(name string) (n fileName, ok bool) {
 	n.series, _ = strconv.ParseUint(series, 10, 64)
 	n.number, _ = strconv.ParseUint(number, 10, 64)
 	n.suffix = "." + suffix
-	known := n.suffix == openSuffix || n.suffix == closedSuffix || n.suffix == snapshotSuffix
-	return n, known && n.String() == name
+	return n, n.kind() != 0 && n.String() == name
 }
 
 func (n fileName) with(suffix string) fileName {
@@ -53,12 +53,11 @@ func (n fileName) compare(m fileName) int {
 	return cmp.Or(cmp.Compare(n.series, m.series), cmp.Compare(n.number, m.number))
 }
 
-func (n fileName) kind() kind {
-	if n.suffix == snapshotSuffix {
-		return snapshotKind
-	}
-	return segmentKind
+var kinds = map[string]kind{
+	openSuffix: segmentKind, closedSuffix: segmentKind, snapshotSuffix: snapshotKind, annexSuffix: annexKind,
 }
+
+func (n fileName) kind() kind { return kinds[n.suffix] }
 
 // salt derives a file's salt from its subdirectory's secret. It differs for every file, so
 // neither a misplaced file nor a stale block of an earlier one can pass for this one's.

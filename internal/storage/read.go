@@ -7,7 +7,7 @@ import (
 	"io/fs"
 )
 
-// Read streams the log that Look found: the snapshot's chunks, each valid only during its call,
+// Read streams the log that Look found: the state's chunks, each valid only during its call,
 // and then the records. Their entries may be kept, and those that the snapshot covers are left
 // out. It ends at exactly f.Last, however the log has grown since, or fails; the owner may have
 // compacted it, and then the caller must Look again.
@@ -31,19 +31,19 @@ func (d *Dir) read(f *Found, chunk func([]byte) error, record func(Record) error
 		return err
 	}
 	defer sub.close()
-	snapshot, segments, err := sub.openFound(f)
+	files, err := sub.openFound(f)
 	if err != nil {
 		return err
 	}
 
-	if _, err := readSnapshotHead(snapshot); err != nil {
+	if _, err := readSnapshotHead(files.snapshot); err != nil {
 		return err
 	}
-	if err := readChunks(snapshot, chunk); err != nil {
+	if err := readState(files.annexes, files.snapshot, chunk); err != nil {
 		return err
 	}
 	replay := replay{found: f, last: f.Base, give: record}
-	for i, seg := range segments {
+	for i, seg := range files.segments {
 		if err := replay.span(seg, f.spans[i]); err != nil {
 			return err
 		}
@@ -54,21 +54,33 @@ func (d *Dir) read(f *Found, chunk func([]byte) error, record func(Record) error
 	return nil
 }
 
-func (s *subdir) openFound(f *Found) (snapshot *frameReader, segments []*frameReader, err error) {
+type foundFiles struct {
+	snapshot          *frameReader
+	annexes, segments []*frameReader
+}
+
+func (s *subdir) openFound(f *Found) (files foundFiles, err error) {
 	if _, err := s.readNote(); err != nil {
-		return nil, nil, err
+		return files, err
 	}
-	if snapshot, err = s.openPart(f.snapshot); err != nil {
-		return nil, nil, err
+	if files.snapshot, err = s.openPart(f.snapshot); err != nil {
+		return files, err
+	}
+	for _, name := range f.annexes {
+		annex, err := s.openPart(name)
+		if err != nil {
+			return files, err
+		}
+		files.annexes = append(files.annexes, annex)
 	}
 	for _, span := range f.spans {
 		seg, err := s.openSegment(fileName{series: f.snapshot.series, number: span.segment})
 		if err != nil {
-			return nil, nil, err
+			return files, err
 		}
-		segments = append(segments, seg)
+		files.segments = append(files.segments, seg)
 	}
-	return snapshot, segments, nil
+	return files, nil
 }
 
 // openSegment prefers the closed name, as Look does, and allows for a rename between two tries.

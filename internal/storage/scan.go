@@ -18,6 +18,7 @@ type scan struct {
 
 	snapshot *frameReader // nil in series 0
 	head     snapshotHead
+	annexes  []*frameReader
 	segments []segment
 	record   record
 	reached  place // by the records that count
@@ -35,7 +36,7 @@ func (s *scan) run() error {
 		return err
 	}
 	if s.snapshot != nil {
-		if err := s.report(readChunks(s.snapshot, func([]byte) error { return nil })); err != nil {
+		if err := s.report(readState(s.annexes, s.snapshot, func([]byte) error { return nil })); err != nil {
 			return err
 		}
 		if s.damage != nil {
@@ -68,7 +69,7 @@ func (s *scan) report(err error) error {
 	return err
 }
 
-// openFiles opens the newest snapshot and the segments that continue it. It opens them all
+// openFiles opens the newest snapshot, its annexes and the segments that continue it. It opens them all
 // before any long read, so that a live owner has little time to remove one.
 func (s *scan) openFiles() error {
 	listed, err := s.sub.folder.List()
@@ -79,7 +80,7 @@ func (s *scan) openFiles() error {
 	var series uint64
 	if n := len(snapshots); n > 0 {
 		series = snapshots[n-1].series
-		if err := s.report(s.openSnapshot(snapshots[n-1])); err != nil {
+		if err := s.report(s.openSnapshot(snapshots[n-1], listed)); err != nil {
 			return err
 		}
 	} else if n := len(segments); n > 0 && segments[0].series > 0 {
@@ -106,7 +107,7 @@ func (s *scan) openFiles() error {
 func sortFiles(listed []string) (snapshots, segments []fileName) {
 	for _, text := range listed {
 		switch name, ok := parseFileName(text); {
-		case !ok:
+		case !ok || name.kind() == annexKind:
 		case name.kind() == snapshotKind:
 			snapshots = append(snapshots, name)
 		case name.suffix == closedSuffix || !slices.Contains(listed, name.with(closedSuffix).String()):
@@ -118,7 +119,7 @@ func sortFiles(listed []string) (snapshots, segments []fileName) {
 	return snapshots, segments
 }
 
-func (s *scan) openSnapshot(name fileName) error {
+func (s *scan) openSnapshot(name fileName, listed []string) error {
 	r, err := s.sub.openPart(name)
 	if err != nil {
 		return err
@@ -131,6 +132,18 @@ func (s *scan) openSnapshot(name fileName) error {
 	s.found = &Found{
 		Base: at, Last: at, Commit: at.Index, Meta: s.head.meta, Bytes: r.size,
 		subdir: s.sub.name, snapshot: name,
+	}
+	for i := range s.head.annexes {
+		annex := fileName{name.series, s.head.firstAnnex + i, annexSuffix}
+		if !slices.Contains(listed, annex.String()) {
+			return s.sub.missing(annex.String())
+		}
+		r, err := s.sub.openPart(annex)
+		if err != nil {
+			return err
+		}
+		s.annexes, s.found.annexes = append(s.annexes, r), append(s.found.annexes, annex)
+		s.found.Bytes += r.size
 	}
 	return nil
 }

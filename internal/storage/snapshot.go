@@ -16,7 +16,7 @@ func (o *Own) Reset(s Snapshot, r Record) error {
 		if err := r.follows(s.At.Index); err != nil {
 			return err
 		}
-		// Readers ignore a series until its snapshot appears, so the segment goes first.
+		// Readers ignore a series until its snapshot appears, so the other files go first.
 		name := fileName{series: old.open.name.series + 1, suffix: openSuffix}
 		out, open, err := o.writeSegment(name, 0, r)
 		if err != nil {
@@ -25,6 +25,9 @@ func (o *Own) Reset(s Snapshot, r Record) error {
 		o.switchTo(out)
 		log := ownLog{open: open, base: s.At.Index, last: s.At.Index, term: old.term, changes: old.changes + 1}
 		log.took(r)
+		if log.annexes, err = o.writeAnnexes(name.series, s, nil, true); err != nil {
+			return err
+		}
 		if log.snapshot, err = o.writeSnapshot(name.with(snapshotSuffix), s, log, true); err != nil {
 			return err
 		}
@@ -38,7 +41,7 @@ func (o *Own) Reset(s Snapshot, r Record) error {
 		if err := o.folder.Sync(); err != nil {
 			return err
 		}
-		return o.verify(log.snapshot.ownFile, open.ownFile)
+		return o.verifyParts(log.parts())
 	})
 }
 
@@ -59,17 +62,25 @@ func (o *Own) Checkpoint(s Snapshot) error {
 		for len(log.closed) > 0 && log.closed[0].highest <= s.At.Index {
 			needless, log.closed = append(needless, log.closed[0]), log.closed[1:]
 		}
+		covered := len(needless) - 1
+		for len(log.annexes) > 0 && log.annexes[0].name.number < s.FirstAnnex {
+			needless, log.annexes = append(needless, log.annexes[0]), log.annexes[1:]
+		}
 		name := log.snapshot.name
 		name.number++
+		annexes, err := o.writeAnnexes(name.series, s, log.annexes, false)
+		if err != nil {
+			return err
+		}
 		snapshot, err := o.writeSnapshot(name, s, log, false)
 		if err != nil {
 			return err
 		}
-		if err := o.verify(snapshot.ownFile); err != nil {
+		if err := o.verifyParts(append([]part{snapshot}, annexes...)); err != nil {
 			return err
 		}
 		o.update(func(l *ownLog) {
-			l.snapshot, l.base, l.closed = snapshot, s.At.Index, l.closed[len(needless)-1:]
+			l.snapshot, l.annexes, l.base, l.closed = snapshot, annexes, s.At.Index, l.closed[covered:]
 		})
 		return o.keepSpares(needless, snapshot.end)
 	})
@@ -80,24 +91,47 @@ func (l *ownLog) parts() []part {
 	if !l.exists() {
 		return slices.Concat(l.closed, []part{l.open})
 	}
-	return slices.Concat([]part{l.snapshot}, l.closed, []part{l.open})
+	return slices.Concat([]part{l.snapshot}, l.annexes, l.closed, []part{l.open})
 }
 
-// writeSnapshot durably writes s as the base of the segments in log.
-func (o *Own) writeSnapshot(name fileName, s Snapshot, log ownLog, urgent bool) (_ part, err error) {
-	head := snapshotHead{at: s.At, term: log.term, first: log.open.name.number, reach: log.end(), meta: s.Meta}
+// writeAnnexes returns the files of all of s's annexes, given those of its first few.
+func (o *Own) writeAnnexes(series uint64, s Snapshot, files []part, urgent bool) ([]part, error) {
+	if len(files) > len(s.Annexes) || len(files) > 0 && files[0].name.number != s.FirstAnnex {
+		return nil, errors.New("the snapshot's annexes are older than the log's")
+	}
+	for i := len(files); i < len(s.Annexes); i++ {
+		annex, err := o.writeWhole(fileName{series, s.FirstAnnex + uint64(i), annexSuffix}, nil, s.Annexes[i], urgent)
+		if err != nil {
+			return nil, err
+		}
+		files = append(slices.Clip(files), annex)
+	}
+	return files, nil
+}
+
+// writeSnapshot writes s, whose annexes are durable, as the base of the segments in log.
+func (o *Own) writeSnapshot(name fileName, s Snapshot, log ownLog, urgent bool) (part, error) {
+	head := snapshotHead{
+		at: s.At, term: log.term, first: log.open.name.number, reach: log.end(), meta: s.Meta,
+		firstAnnex: s.FirstAnnex, annexes: uint64(len(s.Annexes)),
+	}
 	if len(log.closed) > 0 {
 		head.first = log.closed[0].name.number
 	}
-	w, err := o.newDraft(name.String(), snapshotKind, name.salt(o.secret))
+	return o.writeWhole(name, head.encode(), s.Next, urgent)
+}
+
+// writeWhole durably makes a snapshot or an annex.
+func (o *Own) writeWhole(name fileName, head []byte, next Chunks, urgent bool) (_ part, err error) {
+	w, err := o.newDraft(name.String(), name.kind(), name.salt(o.secret))
 	if err != nil {
 		return part{}, err
 	}
 	defer func() { w.finish(err) }()
-	if err := w.add(head.encode()); err != nil {
+	if err := w.add(head); err != nil {
 		return part{}, err
 	}
-	if err := o.writeChunks(w, s.Next, urgent); err != nil {
+	if err := o.writeChunks(w, next, urgent); err != nil {
 		return part{}, err
 	}
 	info, err := w.publish()
@@ -106,7 +140,7 @@ func (o *Own) writeSnapshot(name fileName, s Snapshot, log ownLog, urgent bool) 
 
 // writeChunks sends each step to the device before it takes the next. Left in the page cache
 // until one sync at the end, a snapshot would get in the way of every log on the disk at once.
-func (o *Own) writeChunks(w *frameWriter, next func([]byte) []byte, urgent bool) error {
+func (o *Own) writeChunks(w *frameWriter, next Chunks, urgent bool) error {
 	var flushed int64
 	for chunk := next(nil); chunk != nil; chunk = next(chunk) {
 		if len(chunk) == 0 {

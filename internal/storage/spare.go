@@ -8,14 +8,14 @@ import (
 
 // Writing over blocks that a file already has is far cheaper than freeing them and finding new
 // ones. So a checkpoint keeps the files that it makes needless as spares, under names that readers
-// ignore, and the next segments and the next snapshot are written over them.
+// ignore, and the next files of their kind are written over them.
 //
 // That must not reach a hard-linked copy. A spare is taken only if it has no other name, and
 // a link made after that is to a name that the copy's readers ignore too. Its old bytes have
 // another salt, and so can never pass for records. A reader that still has the file open finds
 // its preamble changed, and looks again.
 
-// keepSpares turns needless files, a snapshot and then segments, into spares. It keeps about as
+// keepSpares turns needless files, a snapshot and then the others, into spares. It keeps about as
 // many as the log used up since the last checkpoint, so disk use stays near its peak and no higher.
 func (o *Own) keepSpares(needless []part, snapshotBytes int64) error {
 	if old := needless[0]; old.info.Size > 2*snapshotBytes+o.dir.SegmentBytes { // the store has shrunk

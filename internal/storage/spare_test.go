@@ -74,13 +74,9 @@ func TestSparesMayBeDeleted(t *testing.T) {
 func TestLargeSnapshotIsNotKeptForASmallStore(t *testing.T) {
 	disk := memfs.New()
 	w := populate(t, open(disk, "data", 1))
-	chunks := 100
-	check(t, w.own.Checkpoint(storage.Snapshot{At: w.saved.base, Next: func([]byte) []byte {
-		if chunks--; chunks < 0 {
-			return nil
-		}
-		return make([]byte, 1000)
-	}}))
+	large := snapshot(w.saved.base)
+	large.Next = give(slices.Repeat([]string{string(make([]byte, 1000))}, 100))
+	check(t, w.own.Checkpoint(large))
 	check(t, w.run(w.cycle))
 	if used := disk.Usage("data"); used > 10_000 {
 		t.Fatalf("%d bytes in %q", used, disk.Files("data"))

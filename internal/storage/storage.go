@@ -51,10 +51,17 @@ type Record struct {
 type Snapshot struct {
 	At   Position
 	Meta []byte
-	// Next appends the next chunk to buf[:0], and returns nil at the end.
-	// [Dir.Read] gives back the same chunks, except empty ones.
-	Next func(buf []byte) []byte
+	// Annexes come first in the state, and never change. They are numbered from FirstAnnex,
+	// and a Checkpoint writes only those whose numbers the log does not have yet.
+	FirstAnnex uint64
+	Annexes    []Chunks
+	// Next is the rest of the state.
+	Next Chunks
 }
+
+// Chunks appends the next chunk to buf[:0], and returns nil at the end.
+// [Dir.Read] gives back the same chunks, except empty ones.
+type Chunks = func(buf []byte) []byte
 
 // Contents is what a data directory held when it was looked at.
 type Contents struct {
@@ -75,6 +82,7 @@ type Found struct {
 
 	subdir   string
 	snapshot fileName
+	annexes  []fileName
 	spans    []span // the records that Read gives
 }
 

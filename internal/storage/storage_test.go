@@ -148,6 +148,7 @@ func TestSettingAsideKeepsTheBytes(t *testing.T) {
 }
 
 func TestDiskUseIsBounded(t *testing.T) {
+	const annexes = 4 * 125 // two, and two spares
 	disk := memfs.New()
 	w := newWriter(open(disk, "data", 1), 1)
 	for range 20 {
@@ -157,7 +158,7 @@ func TestDiskUseIsBounded(t *testing.T) {
 			if check(t, w.run(w.append)); w.own.LogBytes() > 500 {
 				check(t, w.run(w.checkpoint))
 			}
-			if used := disk.Usage("data"); used > 5000 {
+			if used := disk.Usage("data"); used > 5000+annexes {
 				t.Fatalf("%d bytes in %q", used, disk.Files("data"))
 			}
 		}
@@ -190,4 +191,21 @@ func TestSnapshotsAreFlushedAndPacedInSteps(t *testing.T) {
 		t.Fatalf("stopped after %d steps with %v", paces, err)
 	}
 	expect(t, d, w.saved)
+}
+
+func TestAnAnnexIsWrittenOnce(t *testing.T) {
+	w := populate(t, open(memfs.New(), "data", 1))
+	check(t, w.run(w.cycle))
+	again := snapshot(w.saved.base)
+	if len(again.Annexes) == 0 {
+		t.Fatal("the snapshot has no annex")
+	}
+	clear(again.Annexes) // reading one would panic
+	check(t, w.own.Checkpoint(again))
+	expect(t, w.dir, w.saved)
+
+	again.FirstAnnex--
+	if w.own.Checkpoint(again) == nil {
+		t.Fatal("a snapshot was written that needs an annex which has gone")
+	}
 }

@@ -39,7 +39,7 @@ func (s *subdir) open(name string) (*frameReader, error) {
 	return r, err
 }
 
-// openPart opens a segment or a snapshot.
+// openPart opens a file of a log.
 func (s *subdir) openPart(name fileName) (*frameReader, error) {
 	r, err := s.open(name.String())
 	if err == nil {
@@ -86,7 +86,19 @@ func readSnapshotHead(r *frameReader) (snapshotHead, error) {
 	return head, nil
 }
 
-// readChunks reads the rest of a snapshot.
+// readState reads a snapshot whose head has been read, with its annexes before it.
+func readState(annexes []*frameReader, snapshot *frameReader, chunk func([]byte) error) error {
+	for _, annex := range annexes {
+		if _, err := annex.head(annexKind); err != nil {
+			return err
+		}
+		if err := readChunks(annex, chunk); err != nil {
+			return err
+		}
+	}
+	return readChunks(snapshot, chunk)
+}
+
 func readChunks(r *frameReader, chunk func([]byte) error) error {
 	defer r.release()
 	for {

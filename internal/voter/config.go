@@ -127,12 +127,14 @@ type Limits struct {
 	Retained int64
 	// Checkpoint is the least growth of the log, in bytes, between snapshots.
 	Checkpoint int64
+	// Annex is how many remembered replies share a file, which successive snapshots share in turn.
+	Annex uint64
 }
 
 // DefaultLimits suits groups of up to a few million sessions.
 func DefaultLimits() Limits {
 	return Limits{
 		RoundBytes: 1 << 20, Rounds: 4, Backlog: 32 << 10,
-		Unsynced: 16 << 20, Retained: 64 << 20, Checkpoint: 64 << 20,
+		Unsynced: 16 << 20, Retained: 64 << 20, Checkpoint: 64 << 20, Annex: 1 << 16,
 	}
 }

@@ -85,8 +85,8 @@ func (j *journal) add(entries []*pb.Entry) {
 }
 
 // reset makes the next write start the log afresh from a replica.
-func (j *journal) reset(r *replica) {
-	snapshot, view := r.snapshot()
+func (j *journal) reset(r *replica, limits Limits) {
+	snapshot, view := r.snapshot(limits)
 	j.next.snapshot, j.next.release = &snapshot, view.Close
 	j.next.dirty, j.next.entries = true, nil
 }
@@ -117,7 +117,7 @@ func (n *node) store(m *pb.Message) {
 		if !n.running() {
 			return
 		}
-		j.reset(n.replica)
+		j.reset(n.replica, n.limits)
 	}
 	must(n.entries.Append(m.GetEntries()))
 	j.add(m.GetEntries())

@@ -72,7 +72,7 @@ func (n *node) startRaft() {
 	if n.applied.Index > 0 {
 		must(n.entries.ApplySnapshot(n.raftSnapshot()))
 		must(n.entries.Append(tail))
-		n.journal.reset(n.replica)
+		n.journal.reset(n.replica, n.limits)
 		n.journal.add(tail)
 	}
 	must(n.entries.SetHardState(&pb.HardState{Term: new(n.term), Commit: new(n.applied.Index)}))

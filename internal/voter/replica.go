@@ -102,9 +102,11 @@ func (r *replica) last() storage.Position {
 }
 
 // snapshot cuts the state at the applied position. Whoever reads it closes the view.
-func (r *replica) snapshot() (storage.Snapshot, *session.View) {
+func (r *replica) snapshot(limits Limits) (storage.Snapshot, *session.View) {
 	view := r.sessions.View()
-	return storage.Snapshot{At: r.applied, Meta: encode(r.roster), Next: view.Next}, view
+	s := storage.Snapshot{At: r.applied, Meta: encode(r.roster), Next: view.Next}
+	s.FirstAnnex, s.Annexes = view.Detach(limits.Annex)
+	return s, view
 }
 
 // load reads a log that was found, applied as far as that log itself knows to be committed.

@@ -46,7 +46,7 @@ func (v *Voter) writeSalvage(s *salvage) error {
 		return err
 	}
 	if s.applied.Index > 0 {
-		snapshot, view := s.snapshot()
+		snapshot, view := s.snapshot(v.limits)
 		defer view.Close()
 		record := storage.Record{Term: s.note.Term, Commit: s.applied.Index, Entries: s.tail}
 		if err := v.own.Reset(snapshot, record); err != nil {

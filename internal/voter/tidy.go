@@ -55,12 +55,13 @@ func (n *node) markSeated() chore {
 // the sessions, so that snapshots are a bounded share of what is written, and
 // differs by slot, so that a group's voters do not all write one at once.
 func (n *node) checkpointBytes() int64 {
-	return max(n.limits.Checkpoint, 3*n.sessions.Bytes()) * int64(10+n.me.Slot) / 10
+	rewritten := n.sessions.Bytes() - n.sessions.ReplyBytes() // replies go in annexes
+	return max(n.limits.Checkpoint, 3*rewritten) * int64(10+n.me.Slot) / 10
 }
 
 func (n *node) planCheckpoint() {
 	of, own := n.replica, n.journal.own
-	snapshot, view := of.snapshot()
+	snapshot, view := of.snapshot(n.limits)
 	n.planChore(func() chore {
 		if n.replica != of {
 			return nil // a later snapshot has arrived
