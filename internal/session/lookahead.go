@@ -31,6 +31,7 @@ func (s *Store) warm(steps []step) {
 	t := &s.sessions
 	var buckets [lookahead]uint32
 	var places [lookahead]place
+	var slots [lookahead]*slot
 	var blocks [lookahead]block
 	for i := range steps {
 		buckets[i] = bucketOf(steps[i].op.Key)
@@ -40,7 +41,12 @@ func (s *Store) warm(steps []step) {
 	}
 	for i := range steps {
 		if len(steps[i].op.ID) > 0 {
-			s.warmth += s.replies.newest[replyBucket(steps[i].id)]
+			slots[i] = s.replies.firstSlot(steps[i].id)
+		}
+	}
+	for _, sl := range slots[:len(steps)] {
+		if sl != nil {
+			s.warmth += sl.hash
 		}
 	}
 	for i := range steps {

@@ -2,7 +2,6 @@ package session
 
 import (
 	"encoding/binary"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -22,20 +21,9 @@ type reply struct {
 	arguments      uint64
 	version, fence uint64
 	until          uint32 // the second of log time at which it is forgotten
-	// back is the distance to the previous reply in this bucket, or zero.
-	back uint32
 }
 
 const statusMask = 0xff
-
-// bucketKey differs between processes. Ids must be the same everywhere, so a
-// client can compute them, and could otherwise put all its replies in one chain.
-var bucketKey = xxh3.Uint128{Hi: rand.Uint64() | 1, Lo: rand.Uint64() | 1}
-
-// replyBucket is a multiply-shift hash, and a variable so that a test can make ids collide.
-var replyBucket = func(id xxh3.Uint128) uint32 { return uint32((id.Hi*bucketKey.Hi + id.Lo*bucketKey.Lo) >> 32) }
-
-func (r *reply) bucket() uint32 { return replyBucket(r.id) }
 
 func (r *reply) status() Status { return Status(r.arguments & statusMask) }
 
@@ -84,52 +72,6 @@ func (q *replyQueue) take(n int) replyQueue {
 	front, gone := replyQueue{q.chunks, q.skip, n, q.first}, q.skip+n
 	*q = replyQueue{q.chunks[gone/replyChunk:], gone % replyChunk, q.len - n, q.first + uint64(n)}
 	return front
-}
-
-// replies is a replyQueue with an index. Go's maps grow a thousand slots at
-// a time, so even one of ten million never pauses; and this one is small,
-// since it holds 32 bits of each hash and leaves the rest to the queue.
-type replies struct {
-	replyQueue
-	newest map[uint32]uint32 // by bucket, the low half of its last reply's number
-}
-
-func (rs *replies) find(id xxh3.Uint128, now time.Duration) *reply {
-	serial, ok := rs.newest[replyBucket(id)]
-	for i := int(serial - uint32(rs.first)); ok && i >= 0; {
-		r := rs.at(i)
-		if r.id == id && !r.forgotten(now) {
-			return r
-		}
-		i, ok = i-int(r.back), r.back != 0
-	}
-	return nil
-}
-
-func (rs *replies) add(r reply) {
-	if rs.newest == nil {
-		rs.newest = map[uint32]uint32{}
-	}
-	serial := uint32(rs.end())
-	if previous, ok := rs.newest[r.bucket()]; ok {
-		r.back = serial - previous
-	}
-	rs.newest[r.bucket()] = serial
-	rs.push(r)
-}
-
-// forget drops up to limit replies whose time is over.
-func (rs *replies) forget(now time.Duration, limit int) {
-	for ; limit > 0 && rs.len > 0 && rs.at(0).forgotten(now); limit-- {
-		rs.dropOldest()
-	}
-}
-
-func (rs *replies) dropOldest() {
-	if bucket := rs.at(0).bucket(); rs.newest[bucket] == uint32(rs.first) {
-		delete(rs.newest, bucket)
-	}
-	rs.pop()
 }
 
 // once performs a write that has an ID, unless it has been performed before.

@@ -93,8 +93,8 @@ func TestScanStopsEarlyWhenNothingMatches(t *testing.T) {
 }
 
 func TestRepliesShareBucketsAndWrapAround(t *testing.T) {
-	defer func(usual func(xxh3.Uint128) uint32) { replyBucket = usual }(replyBucket)
-	replyBucket = func(id xxh3.Uint128) uint32 { return uint32(id.Lo) }
+	defer func(usual func(xxh3.Uint128) uint64) { replyHash = usual }(replyHash)
+	replyHash = func(id xxh3.Uint128) uint64 { return -id.Lo << 32 }
 	rs := replies{replyQueue: replyQueue{first: math.MaxUint32 - 300}}
 	id := func(i int) xxh3.Uint128 { return xxh3.Uint128{Hi: uint64(i), Lo: uint64(i % 3)} }
 	const n = 1000
@@ -110,8 +110,36 @@ func TestRepliesShareBucketsAndWrapAround(t *testing.T) {
 			}
 		}
 	}
-	if len(rs.newest) != 0 || len(rs.chunks) > 1 {
-		t.Errorf("%d buckets and %d chunks are left", len(rs.newest), len(rs.chunks))
+	if slots := allSlots(&rs); len(slots) != 0 || len(rs.chunks) > 1 {
+		t.Errorf("%d slots and %d chunks are left", len(slots), len(rs.chunks))
+	}
+}
+
+func allSlots(rs *replies) (all []slot) {
+	for _, s := range rs.shards {
+		all = append(all, s.slots...)
+	}
+	return all
+}
+
+func TestTheIndexFollowsTheRepliesAsTheyComeAndGo(t *testing.T) {
+	var rs replies
+	id := func(number uint64) xxh3.Uint128 { return xxh3.Hash128Seed(nil, number) }
+	for second, rate := range []int{10, 50_000, 50_000, 50_000, 50_000, 50_000, 3000, 3000, 3000, 1} {
+		now := time.Duration(second) * time.Second
+		for range rate {
+			rs.forget(now, 2)
+			rs.add(reply{id: id(rs.end()), version: rs.end(), until: uint32(second + 2)})
+		}
+		rs.forget(now, rs.len)
+		for number := range rs.end() {
+			if r := rs.find(id(number), now); (r != nil) != (number >= rs.first) || r != nil && r.version != number {
+				t.Fatalf("at %v, reply %d is %+v", now, number, r)
+			}
+		}
+		if slots := len(allSlots(&rs)); slots > 8*rs.len {
+			t.Fatalf("at %v, %d replies have %d slots", now, rs.len, slots)
+		}
 	}
 }
 
@@ -121,8 +149,12 @@ func TestAClientCannotChooseItsRepliesBucket(t *testing.T) {
 	for i := range n {
 		rs.add(reply{id: xxh3.Uint128{Hi: xxh3.HashSeed(nil, uint64(i)), Lo: 7}})
 	}
-	if len(rs.newest) < n/2 {
-		t.Errorf("%d replies whose ids end alike are in %d buckets", n, len(rs.newest))
+	hashes := map[uint32]bool{}
+	for _, sl := range allSlots(&rs) {
+		hashes[sl.hash] = true
+	}
+	if len(hashes) < n/2 {
+		t.Errorf("%d replies whose ids end alike have %d hashes", n, len(hashes))
 	}
 }
 

@@ -1,0 +1,134 @@
+package session
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/zeebo/xxh3"
+)
+
+// replies is a replyQueue with an index.
+//
+// A busy group has millions, so any look at the index misses the cache. This
+// one is made to miss once for each write, at an address that is known ahead:
+// forgetting a reply leaves its slot alone, and stale slots go when their
+// shard fills and is rebuilt. Shards are small, so that is never a pause.
+type replies struct {
+	replyQueue
+	shards *[1 << shardBits]shard // nil until the first reply
+}
+
+const shardBits = 9
+
+// A shard is an open-addressed table, at most three quarters used.
+type shard struct {
+	slots      []slot
+	used, live int32
+}
+
+type slot struct {
+	hash   uint32 // odd, or zero if the slot is unused
+	number uint32 // the low half of the reply's
+}
+
+// hashKey differs between processes. Ids must be the same everywhere, so a
+// client can compute them, and could otherwise make all its replies collide.
+var hashKey = xxh3.Uint128{Hi: rand.Uint64() | 1, Lo: rand.Uint64() | 1}
+
+// replyHash is a multiply-shift hash, and a variable so that a test can make ids collide.
+var replyHash = func(id xxh3.Uint128) uint64 { return id.Hi*hashKey.Hi + id.Lo*hashKey.Lo }
+
+func (rs *replies) locate(id xxh3.Uint128) (s *shard, hash uint32) {
+	h := replyHash(id)
+	return &rs.shards[h>>(64-shardBits)], uint32(h>>(32-shardBits)) | 1
+}
+
+// home is where the search for a hash begins.
+func (s *shard) home(hash uint32) int { return int(uint64(hash) * uint64(len(s.slots)) >> 32) }
+
+func (s *shard) after(i int) int {
+	if i+1 == len(s.slots) {
+		return 0
+	}
+	return i + 1
+}
+
+func (s *shard) insert(sl slot) {
+	i := s.home(sl.hash)
+	for s.slots[i].hash != 0 {
+		i = s.after(i)
+	}
+	s.slots[i] = sl
+	s.used++
+}
+
+// position returns where a slot's reply is in the queue, if it still is.
+func (rs *replies) position(sl slot) (int, bool) {
+	i := int(sl.number - uint32(rs.first))
+	return i, sl.hash != 0 && i < rs.len
+}
+
+// firstSlot returns the slot that find would look at first, or nil.
+func (rs *replies) firstSlot(id xxh3.Uint128) *slot {
+	if rs.len > 0 {
+		if s, hash := rs.locate(id); s.live > 0 {
+			return &s.slots[s.home(hash)]
+		}
+	}
+	return nil
+}
+
+func (rs *replies) find(id xxh3.Uint128, now time.Duration) *reply {
+	if rs.len == 0 {
+		return nil
+	}
+	s, hash := rs.locate(id)
+	for i := s.home(hash); s.live > 0 && s.slots[i].hash != 0; i = s.after(i) {
+		if s.slots[i].hash != hash {
+			continue
+		}
+		if at, ok := rs.position(s.slots[i]); ok && rs.at(at).id == id && !rs.at(at).forgotten(now) {
+			return rs.at(at)
+		}
+	}
+	return nil
+}
+
+func (rs *replies) add(r reply) {
+	if rs.shards == nil {
+		rs.shards = new([1 << shardBits]shard)
+	}
+	s, hash := rs.locate(r.id)
+	if s.live++; 4*int(s.used+1) > 3*len(s.slots) {
+		rs.rebuild(s, hash)
+	}
+	s.insert(slot{hash, uint32(rs.end())})
+	rs.push(r)
+}
+
+// rebuild gives a shard between two and three slots for each live reply. With
+// one ratio for all, they would all fill at the same moment.
+func (rs *replies) rebuild(s *shard, dice uint32) {
+	old := s.slots
+	s.slots, s.used = make([]slot, 2*uint64(s.live)+uint64(s.live)*uint64(dice)>>32), 0
+	for _, sl := range old {
+		if _, ok := rs.position(sl); ok {
+			s.insert(sl)
+		}
+	}
+}
+
+// forget drops up to limit replies whose time is over.
+func (rs *replies) forget(now time.Duration, limit int) {
+	for ; limit > 0 && rs.len > 0 && rs.at(0).forgotten(now); limit-- {
+		rs.dropOldest()
+	}
+}
+
+func (rs *replies) dropOldest() {
+	s, hash := rs.locate(rs.at(0).id)
+	rs.pop()
+	if s.live--; 8*int(s.live) < len(s.slots) {
+		rs.rebuild(s, hash)
+	}
+}
