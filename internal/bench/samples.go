@@ -32,7 +32,7 @@ func (s *samples) add(x sample) { s.pending = append(s.pending, x) }
 
 func (s *samples) wrote(now time.Duration) {
 	if s.tally != nil {
-		s.tally.gaps[s.group].end(min(now, s.tally.end) - s.tally.start)
+		s.tally.endGap(s.group, min(now, s.tally.end)-s.tally.start)
 	}
 }
 

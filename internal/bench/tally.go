@@ -12,16 +12,17 @@ import (
 type gap struct {
 	mu      sync.Mutex
 	last    time.Duration
-	longest report.Gap
+	longest []report.Gap // by the step in which each began
 }
 
-func (g *gap) end(now time.Duration) {
+func (t *tally) endGap(group int, now time.Duration) {
+	g := &t.gaps[group]
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if now-g.last > g.longest.Length {
-		g.longest = report.Gap{From: g.last, Length: now - g.last}
+	if now > g.last {
+		longest := &g.longest[t.stepAt(g.last)]
+		*longest, g.last = longest.OrLonger(report.Gap{From: g.last, Length: now - g.last}), now
 	}
-	g.last = max(g.last, now)
 }
 
 // tally gathers the operations that were due from start to end.
@@ -36,7 +37,7 @@ type tally struct {
 }
 
 func newTally(load *Load, steps []Step, share float64, start time.Duration) *tally {
-	t := &tally{start: start, deadline: load.Deadline, gaps: make([]gap, len(load.Groups))}
+	t := &tally{start: start, deadline: load.Deadline}
 	var length time.Duration
 	for _, s := range steps {
 		length += s.Length
@@ -52,6 +53,7 @@ func newTally(load *Load, steps []Step, share float64, start time.Duration) *tal
 		t.result.Timeline = append(t.result.Timeline, report.Second{Writes: report.Coarse()})
 	}
 	for _, number := range load.Groups {
+		t.gaps = append(t.gaps, gap{longest: make([]report.Gap, len(steps))})
 		g := report.Group{Number: number}
 		for at := time.Duration(0); at < length; at += report.Window {
 			g.Windows = append(g.Windows, report.Coarse())
@@ -71,11 +73,16 @@ func (t *tally) add(group int, batch []sample) {
 	}
 }
 
-func (t *tally) record(group *report.Group, s sample) {
-	at, i := s.due-t.start, 0
+func (t *tally) stepAt(at time.Duration) (i int) {
 	for at >= t.stepEnds[i] {
 		i++
 	}
+	return i
+}
+
+func (t *tally) record(group *report.Group, s sample) {
+	at := s.due - t.start
+	i := t.stepAt(at)
 	step, second := &t.result.Steps[i], &t.result.Timeline[at/time.Second]
 	switch {
 	case s.retry:
@@ -113,8 +120,11 @@ func (t *tally) describe(second int) string {
 // finish completes the result. No lane may still refer to the tally.
 func (t *tally) finish() *report.Result {
 	for i := range t.gaps {
-		t.gaps[i].end(t.end - t.start)
-		t.result.Groups[i].Gap = t.gaps[i].longest
+		t.endGap(i, t.end-t.start)
+		for j, gap := range t.gaps[i].longest {
+			group, step := &t.result.Groups[i], &t.result.Steps[j]
+			group.Gap, step.Gap = group.Gap.OrLonger(gap), step.Gap.OrLonger(gap)
+		}
 	}
 	for i, counts := range t.counts {
 		for kind := range ledger.Kinds {

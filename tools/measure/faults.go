@@ -3,39 +3,52 @@ package main
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
+	"strings"
 	"time"
 
 	"example.com/muster/internal/bench"
+	"example.com/muster/internal/bench/report"
 	"example.com/muster/internal/rig"
 )
 
 type gapCmd struct {
-	Faults []string `arg:"" enum:"kill,stop,term,replace" help:"What befalls the leader of group 0: kill, stop, term or replace."`
-	Rate   float64  `default:"20000" help:"Operations a second."`
-	Trials int      `default:"5" help:"For each fault."`
+	Faults   []string      `arg:"" enum:"kill,stop,term,replace" help:"What befalls the leader of group 0: kill, stop, term or replace."`
+	Rate     float64       `default:"20000" help:"Operations a second."`
+	Trials   int           `default:"3" help:"How often each fault happens in its run."`
+	Duration time.Duration `default:"60s" help:"Of each fault's run."`
+	Age      time.Duration `help:"Untimed load before the first run. After 125s the remembered replies are at their largest."`
 	bench.Load
 }
 
-// gapTrial is long enough to show a gap far beyond any target.
-const gapTrial = 3 * time.Second
+// outage is how long a fault goes unrepaired: enough to show a gap far beyond any target.
+const outage = 2 * time.Second
 
+// Run keeps the load on throughout a run. So a trial's gap is the longest of the fault, the
+// repair, and any return of leadership to the repaired voter.
 func (c *gapCmd) Run(l *lab) error {
 	b := l.preload(c.Load)
+	l.age(b, c.Rate, c.Age)
+	trial := bench.Step{Rate: c.Rate, Length: c.Duration / time.Duration(c.Trials)}
 	for _, fault := range c.Faults {
+		r := l.during(b, func() {
+			for range c.Trials {
+				end := time.Now().Add(trial.Length)
+				l.sleep(outage/8 + rand.N(outage/8)) // out of step with any timer
+				leader := l.Leader(l.voters[0]...)
+				repair := l.strike(leader, fault)
+				l.sleep(outage)
+				l.voters[0][leader.Slot] = repair()
+				l.AwaitReady(l.voters[0]...)
+				l.sleep(time.Until(end))
+			}
+		}, slices.Repeat([]bench.Step{trial}, c.Trials)...)
 		var gaps []int64
-		var failed int64
-		for range c.Trials {
-			leader := l.Leader(l.voters[0]...)
-			var repair func() *rig.Process
-			r := l.during(b, func() {
-				l.sleep(rand.N(gapTrial / 10)) // out of step with any timer
-				repair = l.strike(leader, fault)
-			}, bench.Step{Rate: c.Rate, Length: gapTrial})
-			gaps, failed = append(gaps, r.Groups[0].Gap.Length.Milliseconds()), failed+r.Groups[0].Failed
-			l.voters[0][leader.Slot] = repair()
-			l.AwaitReady(l.voters[0]...)
+		for _, s := range r.Steps {
+			gaps = append(gaps, s.Gap.Length.Milliseconds())
+			fmt.Fprintf(l.progress, "%v from %s\n", s.Gap.Length, r.Began.Add(s.Gap.From).Format(time.StampMilli))
 		}
-		fmt.Printf("%-8s at %.0f/s: longest gaps %v ms, %d failed\n", fault, c.Rate, gaps, failed)
+		fmt.Printf("%-8s at %.0f/s for %v: longest gaps %v ms, %d failed\n", fault, c.Rate, c.Duration, gaps, r.Groups[0].Failed)
 	}
 	check := l.verify(b)
 	fmt.Println(check)
@@ -62,22 +75,63 @@ func (l *lab) strike(p *rig.Process, fault string) (repair func() *rig.Process) 
 }
 
 type followerCmd struct {
-	Rate     float64       `required:"" help:"Operations a second."`
-	Duration time.Duration `default:"60s"`
-	Slow     bool          `help:"Let it run for 20 ms in every 100, instead of freezing it."`
-	Turns    int           `default:"1" help:"How many followers of group 0 take a turn, one after another."`
+	Turns []time.Duration `arg:"" help:"For how long each follower of group 0 in turn is frozen, such as 1s 30s."`
+	Rate  float64         `required:"" help:"Operations a second."`
+	Slow  bool            `help:"Let it run for 20 ms in every 100, instead of freezing it."`
+	Rest  time.Duration   `default:"10s" help:"After each turn, for the follower to catch up."`
+	Age   time.Duration   `help:"Untimed load before the run. After 125s the remembered replies are at their largest."`
 	bench.Load
 }
 
+// tick is the length of a step, and so how closely a catch-up's own latency is picked out.
+const tick = 100 * time.Millisecond
+
 func (c *followerCmd) Run(l *lab) error {
 	b := l.preload(c.Load)
+	l.age(b, c.Rate, c.Age)
+	var length time.Duration
+	for _, turn := range c.Turns {
+		length += turn + c.Rest
+	}
+	type turn struct {
+		began, freed, ready time.Time
+		means               string
+	}
+	var turns []turn
 	followers := l.Followers(l.voters[0]...)
-	result := l.during(b, func() {
-		for turn := range c.Turns {
-			c.hinder(l, followers[turn%len(followers)], c.Duration/time.Duration(c.Turns))
+	r := l.during(b, func() {
+		for i, length := range c.Turns {
+			p, t := followers[i%len(followers)], turn{began: time.Now(), means: "log"}
+			logged := len(p.Log())
+			c.hinder(l, p, length)
+			t.freed = time.Now()
+			l.AwaitReady(p)
+			t.ready = time.Now()
+			if strings.Contains(p.Log()[logged:], "installed a snapshot") {
+				t.means = "snapshot"
+			}
+			turns = append(turns, t)
+			l.sleep(time.Until(t.began.Add(length + c.Rest)))
 		}
-	}, bench.Step{Rate: c.Rate, Length: c.Duration})
-	return l.conclude(b, result)
+	}, slices.Repeat([]bench.Step{{Rate: c.Rate, Length: tick}}, int(length/tick))...)
+	for i, t := range turns {
+		fmt.Printf("hindered for %v: write p99 %.1f ms; caught up by %s in %.1f s: p99 %.1f ms\n",
+			c.Turns[i], p99(r, t.began, t.freed), t.means, t.ready.Sub(t.freed).Seconds(), p99(r, t.freed, t.ready))
+	}
+	fmt.Printf("at %.0f/s for %v: write p99 %.1f ms, %d failed, %d elections, at most %d MiB\n",
+		c.Rate, length, p99(r, r.Began, r.Began.Add(length)), r.Groups[0].Failed, r.Voters.Elections, r.Voters.MaxBytes>>20)
+	check := l.verify(b)
+	fmt.Println(check)
+	return check.Err()
+}
+
+// p99 is that of the writes in the ticks that overlap a stretch of time, in milliseconds.
+func p99(r *report.Result, from, to time.Time) float64 {
+	writes := report.Fine()
+	for i := max(from.Sub(r.Began)/tick, 0); i <= to.Sub(r.Began)/tick && int(i) < len(r.Steps); i++ {
+		writes.Add(r.Steps[i].Writes)
+	}
+	return writes.Percentile(99).Seconds() * 1000
 }
 
 func (c *followerCmd) hinder(l *lab, p *rig.Process, length time.Duration) {
@@ -113,7 +167,7 @@ func (c *readyCmd) Run(l *lab) error {
 		for range c.Trials {
 			l.during(b, func() {
 				times = append(times, l.restart(restart.choose()).Milliseconds())
-			}, bench.Step{Rate: c.Rate, Length: gapTrial})
+			}, bench.Step{Rate: c.Rate, Length: 3 * time.Second})
 		}
 		fmt.Printf("kill -9 of %s at %.0f/s: ready after %v ms\n", restart.of, c.Rate, times)
 	}

@@ -27,6 +27,7 @@ type commands struct {
 	Fleet  int      `default:"1" help:"Groups in the fleet."`
 	Env    []string `placeholder:"NAME=VALUE" help:"Added to each voter's environment."`
 	Quiet  bool     `help:"Print no progress."`
+	Logs   string   `placeholder:"DIR" help:"Copy the voters' logs here."`
 
 	Load     loadCmd     `cmd:"" help:"Run muster bench: throughput, tails, CPU and memory."`
 	Ladder   ladderCmd   `cmd:"" help:"Offer several rates, letting the fleet drain between them."`
@@ -34,6 +35,7 @@ type commands struct {
 	Gap      gapCmd      `cmd:"" help:"Time the gap in a group's writes when it loses its leader."`
 	Follower followerCmd `cmd:"" help:"Measure with one follower frozen or slow."`
 	Ready    readyCmd    `cmd:"" help:"Time restarts, from the start of the process until it is ready."`
+	Memory   memoryCmd   `cmd:"" help:"Find a voter's greatest private memory: empty, while sessions are loaded, and under load."`
 	Profile  profileCmd  `cmd:"" help:"Profile a leader and a follower with perf, and give the gate's share."`
 }
 
@@ -69,6 +71,9 @@ func main() {
 	l.must(k.Run(l))
 	l.must(l.Crashes())
 	l.Close()
+	if c.Logs != "" {
+		k.FatalIfErrorf(os.CopyFS(c.Logs, os.DirFS(l.LogDir())))
+	}
 	k.FatalIfErrorf(os.RemoveAll(root))
 }
 
@@ -104,6 +109,13 @@ func (l *lab) preload(load bench.Load) *bench.Bench {
 	l.must(err)
 	l.must(b.Preload(l.ctx))
 	return b
+}
+
+// age offers a load, and measures nothing.
+func (l *lab) age(b *bench.Bench, rate float64, length time.Duration) {
+	if length > 0 {
+		l.during(b, func() {}, bench.Step{Rate: rate, Length: length})
+	}
 }
 
 // warmup comes before every measurement.

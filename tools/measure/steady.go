@@ -16,10 +16,6 @@ type loadCmd struct {
 }
 
 func (c *loadCmd) Run(l *lab) error {
-	var empty int64
-	for _, usage := range l.store.Usage(l.ctx, 0) {
-		empty = max(empty, usage.PrivateBytes)
-	}
 	result, err := bench.Run(l.ctx, l.store, c.Load, c.Plan, l.progress)
 	if err != nil || c.PreloadOnly {
 		return err
@@ -28,7 +24,6 @@ func (c *loadCmd) Run(l *lab) error {
 		result.PrintTimeline(os.Stdout)
 	}
 	result.Print(os.Stdout)
-	fmt.Printf("empty      a voter had at most %.1f MiB before the load\n", float64(empty)/(1<<20))
 	return result.Check.Err()
 }
 

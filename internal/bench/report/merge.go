@@ -46,6 +46,7 @@ func (s *Step) add(other *Step) {
 	s.Reads.Add(other.Reads)
 	s.Refusals.Add(other.Refusals)
 	s.Retries += other.Retries
+	s.Gap = s.Gap.OrLonger(other.Gap)
 	addCounts(s.Answered, other.Answered)
 	addCounts(s.Unmet, other.Unmet)
 	addCounts(s.Failed, other.Failed)
@@ -65,9 +66,7 @@ func (r *Result) addGroup(other Group) {
 	}
 	g := &r.Groups[i]
 	g.Failed += other.Failed
-	if other.Gap.Length > g.Gap.Length {
-		g.Gap = other.Gap
-	}
+	g.Gap = g.Gap.OrLonger(other.Gap)
 	for w, window := range other.Windows {
 		g.Windows[w].Add(window)
 	}

@@ -42,6 +42,7 @@ type Step struct {
 	Unmet    map[string]int64 `json:"unmet"`    // those of the answered whose condition failed
 	Failed   map[string]int64 `json:"failed"`   // by kind of operation and reason
 	Retries  int64            `json:"retries"`
+	Gap      Gap              `json:"longest_gap"` // of those that began in it, in any group
 }
 
 // Second is one second of the timeline.
@@ -63,6 +64,14 @@ type Group struct {
 type Gap struct {
 	From   time.Duration `json:"from_ns"`
 	Length time.Duration `json:"length_ns"`
+}
+
+// OrLonger returns the longer of two gaps.
+func (g Gap) OrLonger(other Gap) Gap {
+	if other.Length > g.Length {
+		return other
+	}
+	return g
 }
 
 // Check is the verdict on the answers, those of the preload and the warm-up included.
