@@ -121,8 +121,12 @@ type Limits struct {
 	// Backlog is how much work may be waiting or in flight: the Cost of each
 	// request, and one more for each KiB. Creates are shed at half of it.
 	Backlog int
-	// Unsynced is how many bytes may await the leader's own disk, or a follower's acknowledgement.
+	// Unsynced is how many bytes may await the leader's own disk.
 	Unsynced int
+	// Window is how many bytes may await a follower's acknowledgement.
+	Window int
+	// CatchUp is how many bytes a second a voter that is behind may gain on a busy leader.
+	CatchUp int64
 	// Retained is how many bytes of applied entries stay in memory.
 	Retained int64
 	// Checkpoint is the least growth of the log, in bytes, between snapshots.
@@ -135,6 +139,7 @@ type Limits struct {
 func DefaultLimits() Limits {
 	return Limits{
 		RoundBytes: 1 << 20, Rounds: 4, Backlog: 32 << 10,
-		Unsynced: 16 << 20, Retained: 64 << 20, Checkpoint: 64 << 20, Annex: 1 << 16,
+		Unsynced: 16 << 20, Window: 4 << 20, CatchUp: 64 << 20,
+		Retained: 64 << 20, Checkpoint: 64 << 20, Annex: 1 << 16,
 	}
 }

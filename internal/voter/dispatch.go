@@ -58,12 +58,20 @@ func (d *dispatcher) follower(slot int) *follower {
 	return d.line[slices.IndexFunc(d.line, func(f *follower) bool { return f.slot == slot })]
 }
 
+// follower returns nil unless this node leads, and i is another seated voter.
+func (n *node) follower(i roster.Incarnation) *follower {
+	if n.lead == nil || i.Slot == n.me.Slot || n.roster.Judge(i) != roster.Seated {
+		return nil
+	}
+	return n.lead.dispatcher.follower(i.Slot)
+}
+
 // holdBack puts a message in its outbox, and reports false if it is to go at once.
 func (n *node) holdBack(to roster.Incarnation, m *pb.Message) bool {
-	if n.lead == nil || to.Slot == n.me.Slot || n.roster.Judge(to) != roster.Seated {
+	f := n.follower(to)
+	if f == nil {
 		return false
 	}
-	f := n.lead.dispatcher.follower(to.Slot)
 	switch m.GetType() {
 	case pb.MsgHeartbeat:
 		f.heartbeat = m
@@ -77,9 +85,7 @@ func (n *node) holdBack(to roster.Incarnation, m *pb.Message) bool {
 		if len(m.GetEntries()) == 0 {
 			return true // news of a commit can wait for the next round or heartbeat
 		}
-		for _, e := range m.GetEntries() {
-			f.bytes += len(e.GetData())
-		}
+		f.bytes += entryBytes(m)
 	default:
 		n.flush(f)
 		return false
@@ -94,11 +100,15 @@ func (n *node) holdBack(to roster.Incarnation, m *pb.Message) bool {
 // takes the later commit index, as Raft would have: a voter that stores a
 // configuration entry must learn with it that the one before is committed.
 func extend(m, next *pb.Message) bool {
-	if next.GetTo() != m.GetTo() || next.GetIndex() != m.GetIndex()+uint64(len(m.GetEntries())) {
+	if !carriesOn(m, next) {
 		return false
 	}
 	m.Entries, m.Commit = append(slices.Clip(m.Entries), next.Entries...), next.Commit // the old slice is Raft's
 	return true
+}
+
+func carriesOn(m, next *pb.Message) bool {
+	return next.GetTo() == m.GetTo() && next.GetIndex() == m.GetIndex()+uint64(len(m.GetEntries()))
 }
 
 // dispatch sends whatever should be held no longer.
@@ -127,7 +137,7 @@ func (n *node) dispatch() {
 func (n *node) flush(f *follower) {
 	for _, m := range [...]*pb.Message{f.append, f.heartbeat} {
 		if m != nil {
-			n.sendTo(roster.FromRaftID(n.me.Era, m.GetTo()), &Raft{Message: m, Idle: n.lead.idle})
+			n.sendToRaft(roster.FromRaftID(n.me.Era, m.GetTo()), m)
 			f.stopwatch.start(n.now, m)
 		}
 	}
@@ -151,9 +161,18 @@ func (n *node) hedge() bool {
 		r.hedged = true
 	}
 	slices.SortStableFunc(n.lead.dispatcher.line, func(a, b *follower) int {
-		return cmp.Compare(a.stopwatch.expected(n.now), b.stopwatch.expected(n.now))
+		return cmp.Compare(n.expected(a), n.expected(b))
 	})
 	return true
+}
+
+// expected guesses how long a follower would take to store the next round. One
+// that is catching up answers heartbeats quickly, and is of no use.
+func (n *node) expected(f *follower) time.Duration {
+	if !n.keepsUp(n.roster.Incarnation(n.roster.Seats[f.slot].Voter)) {
+		return time.Hour
+	}
+	return f.stopwatch.expected(n.now)
 }
 
 // hurry sends everything at once for a moment.

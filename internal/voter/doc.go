@@ -43,7 +43,7 @@
 //
 // The rest drives etcd's Raft: node.go, election.go, leader.go, rounds.go,
 // apply.go, journal.go and transfer.go. Nothing in pace.go, dispatch.go,
-// patience.go or succession.go bears on safety.
+// catchup.go, patience.go or succession.go bears on safety.
 //
 // # Driving a Voter
 //

@@ -36,6 +36,7 @@ type leadership struct {
 
 	pacer      pacer
 	dispatcher dispatcher
+	catchUp    catchUp
 	stampedAt  time.Duration // when it last proposed an ordinary entry
 	entry      []byte        // scratch
 }
@@ -116,6 +117,9 @@ func (n *node) healthyVoters(index uint64) (healthy []roster.Incarnation) {
 	}
 	return healthy
 }
+
+// keepsUp reports whether an incarnation has stored what was applied a moment ago.
+func (n *node) keepsUp(i roster.Incarnation) bool { return n.match(i) >= n.retention.recentIndex() }
 
 // match returns how much of this leader's log an incarnation has durably stored.
 func (n *node) match(i roster.Incarnation) (index uint64) {

@@ -87,9 +87,9 @@ func (n *node) startRaft() {
 		DisableProposalForwarding: true,
 		HeartbeatTick:             1,
 		ElectionTick:              quorumCheckTicks,
-		MaxSizePerMsg:             uint64(n.limits.RoundBytes),
+		MaxSizePerMsg:             uint64(n.limits.RoundBytes+3) / 4,
 		MaxInflightMsgs:           4096,
-		MaxInflightBytes:          uint64(max(n.limits.Unsynced, n.limits.RoundBytes)),
+		MaxInflightBytes:          uint64(max(n.limits.Window, n.limits.RoundBytes)),
 		Logger:                    raftLogger{n.log},
 	})
 	must(err)
@@ -135,6 +135,7 @@ func (n *node) work() {
 	}
 	if n.lead != nil {
 		n.dispatch()
+		n.sendRations()
 	}
 	n.keepJournal()
 }
@@ -194,9 +195,13 @@ func (n *node) sendRaft(m *pb.Message) {
 			n.yieldToCandidate()
 		}
 	}
-	if !n.holdBack(to, m) {
-		n.sendTo(to, &Raft{Message: m, Idle: n.lead != nil && n.lead.idle})
+	if !n.holdOld(to, m) && !n.holdBack(to, m) {
+		n.sendToRaft(to, m)
 	}
+}
+
+func (n *node) sendToRaft(to roster.Incarnation, m *pb.Message) {
+	n.sendTo(to, &Raft{Message: m, Idle: n.lead != nil && n.lead.idle})
 }
 
 // raftSnapshot describes the replica to Raft. The sessions travel apart.

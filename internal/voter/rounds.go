@@ -85,6 +85,7 @@ func (n *node) beginRound() {
 	r.isEntry = len(entry) > entryHeaderSize || mustStamp
 	n.rounds = append(n.rounds, r)
 	n.observe(Event{Kind: RoundBegan, Who: n.me, Term: l.term, Operations: operations})
+	n.grantRation(len(entry))
 	l.pacer.began(n.now, n.timing.Pace, operations)
 	if !r.isEntry {
 		n.raft.ReadIndex(binary.LittleEndian.AppendUint64(nil, r.number))

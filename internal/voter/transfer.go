@@ -21,6 +21,8 @@ type transfer struct {
 	unacked []*Chunk
 	next    int
 	ended   bool // the last chunk has been cut
+	ration  ration
+	room    int // for the next chunk, going by the last
 
 	heardAt, resentAt time.Duration
 }
@@ -55,8 +57,9 @@ func (n *node) driveTransfer(t *transfer) (over bool) {
 		n.raft.ReportSnapshot(t.to.RaftID(), raft.SnapshotFailure)
 		return true
 	}
-	for !t.ended && len(t.unacked) < transferWindow {
-		data := t.view.Next(nil)
+	for !t.ended && len(t.unacked) < transferWindow && n.mayDraw(&t.ration) {
+		data := t.view.Next(make([]byte, 0, t.room))
+		t.ration, t.room = t.ration+ration(len(data)), len(data)+len(data)/64
 		n.sendChunk(t, &Chunk{Data: data, Last: data == nil})
 	}
 	if n.due(max(t.heardAt, t.resentAt) + n.timing.Election) {

@@ -1,0 +1,108 @@
+package voter
+
+import (
+	"slices"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"example.com/muster/internal/roster"
+)
+
+// A voter that has fallen behind is owed megabytes, and copying, encrypting and
+// sending them all at once would hold up the leader's clients. So while rounds are
+// going out, each takes along a ration of old entries or of a snapshot: as much as
+// the round itself holds, so as to keep pace, and Limits.CatchUp on top.
+//
+// If the group cannot commit without that voter, rounds stop, and so does rationing.
+
+// catchUp is a leader's account of what it sends to those that are behind.
+type catchUp struct {
+	// granted is the sum of all rations, and lapsed that of all but the last.
+	granted, lapsed int64
+	laggards        []*laggard
+}
+
+// A ration is how much of what has been granted is used up, for one receiver.
+type ration int64
+
+// A laggard is an incarnation for which appends are waiting.
+type laggard struct {
+	who     roster.Incarnation
+	appends []*pb.Message // each carries on from the one before
+	ration  ration
+}
+
+// lull is how long after the last round rationing ends.
+func (n *node) lull() time.Duration { return 3 * n.timing.Pace }
+
+// grantRation is called as a round of so many bytes begins.
+func (n *node) grantRation(bytes int) {
+	c, since := &n.lead.catchUp, min(n.now-n.lead.pacer.beganAt, n.lull())
+	c.lapsed = c.granted
+	c.granted += int64(bytes) + n.limits.CatchUp*int64(since)/int64(time.Second)
+}
+
+// mayDraw reports whether one more piece may be sent. It may overdraw the ration.
+func (n *node) mayDraw(r *ration) bool {
+	if n.lead == nil {
+		return true // a founding
+	}
+	c := &n.lead.catchUp
+	if n.due(n.lead.pacer.beganAt + n.lull()) {
+		*r = ration(c.lapsed)
+		return true
+	}
+	*r = max(*r, ration(c.lapsed))
+	return *r < ration(c.granted)
+}
+
+// holdOld queues an append that is for a voter that is behind, and reports
+// whether it was one. Raft offers all others their entries before they are applied.
+func (n *node) holdOld(to roster.Incarnation, m *pb.Message) bool {
+	if n.lead == nil || m.GetType() != pb.MsgApp {
+		return false
+	}
+	c := &n.lead.catchUp
+	at := slices.IndexFunc(c.laggards, func(l *laggard) bool { return l.who == to })
+	if at < 0 {
+		if len(m.GetEntries()) == 0 || m.GetIndex() >= n.applied.Index {
+			return false
+		}
+		if f := n.follower(to); f != nil {
+			n.flush(f)
+		}
+		c.laggards = append(c.laggards, &laggard{who: to, appends: []*pb.Message{m}})
+		return true
+	}
+	l := c.laggards[at]
+	switch last := l.appends[len(l.appends)-1]; {
+	case !carriesOn(last, m):
+		l.appends = []*pb.Message{m} // Raft has given the others up
+	case len(m.GetEntries()) == 0:
+		extend(last, m)
+	default:
+		l.appends = append(l.appends, m)
+	}
+	return true
+}
+
+// sendRations sends what waits for each laggard, as far as its ration goes.
+func (n *node) sendRations() {
+	c := &n.lead.catchUp
+	c.laggards = slices.DeleteFunc(c.laggards, func(l *laggard) bool {
+		for len(l.appends) > 0 && n.mayDraw(&l.ration) {
+			n.sendToRaft(l.who, l.appends[0])
+			l.ration += ration(entryBytes(l.appends[0]))
+			l.appends = slices.Delete(l.appends, 0, 1)
+		}
+		return len(l.appends) == 0
+	})
+}
+
+func entryBytes(m *pb.Message) (bytes int) {
+	for _, e := range m.GetEntries() {
+		bytes += len(e.GetData())
+	}
+	return bytes
+}
