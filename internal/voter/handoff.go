@@ -41,8 +41,9 @@ type watch struct {
 	generation uint64
 	index      uint64 // at or after the admit entry
 	since      time.Duration
-	// retireSelfAt is when a leader stops trying to step aside for its own retirement.
-	retireSelfAt time.Duration
+	// A leader that is itself to be retired waits for the learner until levelBy,
+	// and tries to step aside until retireSelfAt.
+	levelBy, retireSelfAt time.Duration
 }
 
 // driveLearner retires the incumbent once that leaves the group no weaker, or
@@ -64,18 +65,32 @@ func (n *node) driveLearner(seat *roster.Seat, w *watch) {
 	if n.match(learner) < w.index || len(others) < roster.Quorum {
 		return
 	}
-	if inThisSlot(n.me) {
-		if w.retireSelfAt == 0 {
-			w.retireSelfAt = n.now + 4*n.timing.Election
-		}
-		if !n.due(w.retireSelfAt) {
-			n.handOver(others[0])
-			return
-		}
+	if inThisSlot(n.me) && n.makeWayFor(learner, w) {
+		return
 	}
 	if !n.roster.Vacant() {
 		n.propose(roster.Retire, seat.Voter, seat.Basis)
 	}
+}
+
+// makeWayFor has another voter retire this leader, and reports false once it
+// has given that up. It first waits for the learner to come level: the others
+// have not kept the log for it, and would have to send a second snapshot.
+func (n *node) makeWayFor(learner roster.Incarnation, w *watch) (trying bool) {
+	if w.levelBy == 0 {
+		w.levelBy = n.now + n.timing.Learner
+	}
+	if w.retireSelfAt == 0 {
+		if !n.keepsUp(learner) && !n.due(w.levelBy) {
+			return true
+		}
+		w.retireSelfAt = n.now + 4*n.timing.Election
+	}
+	if n.due(w.retireSelfAt) {
+		return false
+	}
+	n.stepAside()
+	return true
 }
 
 // patienceWithLearner is how long a learner may be silent. Each one that was

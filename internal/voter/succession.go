@@ -44,9 +44,10 @@ func (n *node) lagsBadly() bool {
 	return j.stalled(n.now, max(n.timing.Election, farLonger*(j.outrunAt-j.writingAt)))
 }
 
-// stepAside hands leadership to the best other voter, if there is one.
+// stepAside hands leadership to the best other voter, if there is one. Writes stop
+// until that has the whole log, so those that helped to commit the last entry come first.
 func (n *node) stepAside() {
-	for _, i := range n.healthyVoters(n.retention.recentIndex()) {
+	for _, i := range append(n.healthyVoters(n.applied.Index), n.healthyVoters(n.retention.recentIndex())...) {
 		if i != n.me {
 			n.handOver(i)
 			return
