@@ -52,7 +52,7 @@ func (n *node) applyEntry(e *pb.Entry) {
 func (n *node) rosterChanged() {
 	if n.standing().Refused() {
 		n.log.Warn("retired: this incarnation no longer counts", "incarnation", n.me)
-		n.becomeClaimant()
+		n.retire(roster.Process{})
 		return
 	}
 	n.learnRoster(&n.roster)

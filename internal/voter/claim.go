@@ -18,6 +18,9 @@ type claimant struct {
 	trouble error
 	// damage is what the last full look at the directory found.
 	damage string
+	// retired means that it has sat on this storage and lost the slot. Its claims
+	// will be refused whatever is in its log, so it need not read that through.
+	retired bool
 
 	leader  roster.Process // whoever ruled last
 	refusal Grounds        // why it was last refused
@@ -44,6 +47,21 @@ func (v *Voter) becomeClaimant() {
 	v.again()
 }
 
+// retire is becomeClaimant for a node that has learnt from a process that the
+// roster has superseded it. It may have led until a moment ago, so it sends its
+// clients on before it turns to the disk: to the leader, or else to that process.
+func (n *node) retire(informant roster.Process) {
+	if leader, ok := n.leaderProcess(); ok && n.lead == nil {
+		informant = leader
+	}
+	n.becomeClaimant()
+	if n.journal.marked {
+		c := &n.claimant
+		c.retired, c.leader, c.nextAsk = true, informant, n.now+n.timing.Retry
+		n.caller.next += n.timing.Retry
+	}
+}
+
 // moveIn gives a new claimant a subdirectory with a new seal.
 func (v *Voter) moveIn() error {
 	c := &v.claimant
@@ -53,7 +71,11 @@ func (v *Voter) moveIn() error {
 		}
 		c.salvage = nil
 	}
-	held, err := v.beginAndLook(note{Seals: []roster.Seal{v.newSeal()}, Farewell: c.farewell, Fork: v.fork})
+	first := note{Seals: []roster.Seal{v.newSeal()}, Farewell: c.farewell, Fork: v.fork}
+	if c.retired {
+		return v.begin(first)
+	}
+	held, err := v.beginAndLook(first)
 	c.damage = held.Damage
 	if c.damage != "" {
 		v.log.Error("storage is damaged; it will be rebuilt from the other voters", "damage", c.damage)

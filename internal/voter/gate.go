@@ -53,7 +53,7 @@ func (n *node) greet(p roster.Process) { n.send(p, Message{Sender: n.me, Body: &
 // hearFence ends an incarnation that has been refused. If that is because a
 // newer era exists which lacks something committed here, the limits of an
 // automatic roll call have been exceeded, and neither era may go on.
-func (v *Voter) hearFence(f *Fence) {
+func (v *Voter) hearFence(from roster.Process, f *Fence) {
 	n := v.node
 	if n == nil || f.Target != n.me {
 		return
@@ -63,5 +63,9 @@ func (v *Voter) hearFence(f *Fence) {
 		return
 	}
 	v.log.Warn("fenced: this incarnation no longer counts", "incarnation", n.me, "standing", f.Standing.String())
-	v.becomeClaimant()
+	if f.Standing == roster.Superseded {
+		n.retire(from)
+	} else {
+		v.becomeClaimant()
+	}
 }

@@ -113,7 +113,7 @@ func (v *Voter) Receive(now time.Duration, m Message) {
 	case *Ruling:
 		v.hearRuling(m.From, body)
 	case *Fence:
-		v.hearFence(body)
+		v.hearFence(m.From, body)
 	case *Fork:
 		v.hearFork(body)
 	case *Farewell:
