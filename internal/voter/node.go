@@ -177,6 +177,7 @@ func (n *node) stepRaft(sender roster.Incarnation, body *Raft) {
 	}
 	if (kind == pb.MsgApp || kind == pb.MsgHeartbeat) && m.GetTerm() >= n.term {
 		n.hearLeader(body.Idle)
+		n.retention.everywhere = body.Everywhere
 	}
 	if n.lead != nil && sender.Slot != n.me.Slot {
 		n.lead.dispatcher.follower(sender.Slot).stopwatch.hear(n.now, m, 2*n.hedgeDelay())
@@ -201,7 +202,7 @@ func (n *node) sendRaft(m *pb.Message) {
 }
 
 func (n *node) sendToRaft(to roster.Incarnation, m *pb.Message) {
-	n.sendTo(to, &Raft{Message: m, Idle: n.lead != nil && n.lead.idle})
+	n.sendTo(to, &Raft{Message: m, Idle: n.lead != nil && n.lead.idle, Everywhere: n.retention.everywhere})
 }
 
 // raftSnapshot describes the replica to Raft. The sessions travel apart.

@@ -15,6 +15,9 @@ type retention struct {
 	// applied is the size of all the entries ever applied.
 	applied int64
 	marks   []mark // oldest first
+	// everywhere is an index that every member has stored, as far as the leader
+	// knows. One that restarts will find it on its disk, so nobody needs it again.
+	everywhere uint64
 }
 
 // absentRetention is how many times longer a leader keeps entries while a
@@ -37,14 +40,29 @@ func (r *retention) recentIndex() uint64 {
 	return r.marks[len(r.marks)-3].index
 }
 
-// compact drops entries that are old and that no follower is waiting for, or
-// that are over the limit.
+// compact drops the entries that are everywhere, and those that have been kept long enough.
 func (n *node) compact() {
+	r := &n.retention
+	if n.lead != nil {
+		r.everywhere = n.applied.Index
+		n.raft.WithProgress(func(_ uint64, _ raft.ProgressType, p tracker.Progress) {
+			r.everywhere = min(r.everywhere, p.Match)
+		})
+	}
+	cut := max(min(r.everywhere, n.applied.Index), n.outlived())
+	if first, _ := n.entries.FirstIndex(); cut >= first {
+		must(n.entries.Compact(cut))
+	}
+}
+
+// outlived returns the last of the entries that have just become old with no
+// follower waiting for them, or have gone over the limit. It is 0 if there are none.
+func (n *node) outlived() (cut uint64) {
 	r := &n.retention
 	if len(r.marks) > 0 {
 		last := r.marks[len(r.marks)-1]
 		if n.now-last.at < n.timing.Retry && r.applied-last.applied < n.limits.Retained/8 {
-			return
+			return 0
 		}
 	}
 	r.marks = append(r.marks, mark{index: n.applied.Index, at: n.now, applied: r.applied})
@@ -52,7 +70,6 @@ func (n *node) compact() {
 	if n.lead != nil && len(n.healthyVoters(0)) < roster.Slots {
 		keep *= absentRetention
 	}
-	var cut uint64
 	for ; len(r.marks) > 1; r.marks = r.marks[1:] {
 		m := r.marks[0]
 		if size := r.applied - m.applied; m.index > needed {
@@ -65,9 +82,7 @@ func (n *node) compact() {
 		}
 		cut = m.index
 	}
-	if first, _ := n.entries.FirstIndex(); cut >= first {
-		must(n.entries.Compact(cut))
-	}
+	return cut
 }
 
 // oldestNeeded returns the index after which some follower that still answers needs the log.
