@@ -29,9 +29,8 @@ const (
 	collectEvery = time.Second
 	// Headroom is at least this share of the live heap, and at most the greater
 	// of the live heap and mostHeadroom.
-	leastPercent  = 25
-	leastHeadroom = 3 << 20
-	mostHeadroom  = 128 << 20
+	leastPercent = 25
+	mostHeadroom = 128 << 20
 	// Go scales this least heap size by GOGC too.
 	runtimeLeastHeap = 4 << 20
 )
@@ -39,10 +38,12 @@ const (
 // headroom sets how much garbage may pile up between collections from how fast
 // it is made. No fixed GOGC suits both a voter at its usual load, one of
 // dozens on a machine, and a voter at its peak, which makes a hundred times
-// the garbage around the same sessions.
+// the garbage around the same sessions. It goes by the quieter of the last two
+// periods, since room given to a burst would come too late and only cost memory.
 type headroom struct {
 	checked   time.Duration
 	allocated uint64
+	garbage   uint64 // in the last period
 	percent   int
 }
 
@@ -50,24 +51,27 @@ type headroom struct {
 // It has no timer of its own, since that would wake an idle process.
 func (h *headroom) adjust(now time.Duration) {
 	elapsed := now - h.checked
-	if elapsed < collectEvery {
+	if elapsed < collectEvery && h.percent > 0 {
 		return
 	}
 	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}}
 	metrics.Read(samples)
 	allocated, live := samples[0].Value.Uint64(), samples[1].Value.Uint64()
-	percent := gcPercent(live, uint64(float64(allocated-h.allocated)*float64(collectEvery)/float64(elapsed)))
-	h.checked, h.allocated = now, allocated
+	garbage := uint64(float64(allocated-h.allocated) * float64(collectEvery) / float64(max(elapsed, collectEvery)))
+	percent := gcPercent(live, min(garbage, h.garbage))
+	h.checked, h.allocated, h.garbage = now, allocated, garbage
 	// Each change stops the world, so small ones are not made.
-	if (4*percent > 5*h.percent || 5*percent < 4*h.percent) && os.Getenv("GOGC") == "" {
+	if 4*percent > 5*h.percent || 5*percent < 4*h.percent {
 		h.percent = percent
-		debug.SetGCPercent(percent)
+		if os.Getenv("GOGC") == "" {
+			debug.SetGCPercent(percent)
+		}
 	}
 }
 
 // gcPercent returns the GOGC for a live heap that makes so much garbage in a period.
 func gcPercent(live, garbage uint64) int {
 	live = max(live, runtimeLeastHeap)
-	room := min(max(garbage, leastHeadroom), max(live, mostHeadroom))
+	room := min(garbage, max(live, mostHeadroom))
 	return max(leastPercent, int(100*room/live))
 }

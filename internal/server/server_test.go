@@ -177,7 +177,7 @@ func TestHeadroomFollowsTheRateOfGarbage(t *testing.T) {
 		live, garbage uint64
 		want          int
 	}{
-		{"empty", 2 * mib, 0, 75},
+		{"empty", 2 * mib, 0, leastPercent},
 		{"usual load", 36 * mib, 2 * mib, leastPercent},
 		{"peak", 64 * mib, 300 * mib, 200},
 		{"a million sessions at peak", 1200 * mib, 360 * mib, 30},
