@@ -127,8 +127,9 @@ type Limits struct {
 	Window int
 	// CatchUp is how many bytes a second a voter that is behind may gain on a busy leader.
 	CatchUp int64
-	// Retained is how many bytes of applied entries stay in memory.
-	Retained int64
+	// Retained is how many bytes of applied entries stay in memory, and Spare
+	// how many do once every member has stored them.
+	Retained, Spare int64
 	// Checkpoint is the least growth of the log, in bytes, between snapshots.
 	Checkpoint int64
 	// Annex is how many remembered replies share a file, which successive snapshots share in turn.
@@ -140,6 +141,6 @@ func DefaultLimits() Limits {
 	return Limits{
 		RoundBytes: 1 << 20, Rounds: 4, Backlog: 32 << 10,
 		Unsynced: 16 << 20, Window: 4 << 20, CatchUp: 64 << 20,
-		Retained: 64 << 20, Checkpoint: 64 << 20, Annex: 1 << 16,
+		Retained: 64 << 20, Spare: 1 << 20, Checkpoint: 64 << 20, Annex: 1 << 16,
 	}
 }

@@ -14,9 +14,10 @@ import (
 type retention struct {
 	// applied is the size of all the entries ever applied.
 	applied int64
-	marks   []mark // oldest first
+	marks   []mark  // oldest first
+	recent  [3]mark // a Timing.Retry or more apart, oldest first
 	// everywhere is an index that every member has stored, as far as the leader
-	// knows. One that restarts will find it on its disk, so nobody needs it again.
+	// knows. Only one that restarts on an older disk will need it again.
 	everywhere uint64
 }
 
@@ -33,56 +34,52 @@ type mark struct {
 
 // recentIndex returns an index that was applied a moment ago. A voter that
 // has stored it is keeping up.
-func (r *retention) recentIndex() uint64 {
-	if len(r.marks) < 3 {
-		return 0
-	}
-	return r.marks[len(r.marks)-3].index
-}
+func (r *retention) recentIndex() uint64 { return r.recent[0].index }
 
-// compact drops the entries that are everywhere, and those that have been kept long enough.
+// compact drops entries that are old and that no follower is waiting for, or
+// that are over a limit.
 func (n *node) compact() {
 	r := &n.retention
-	if n.lead != nil {
-		r.everywhere = n.applied.Index
-		n.raft.WithProgress(func(_ uint64, _ raft.ProgressType, p tracker.Progress) {
-			r.everywhere = min(r.everywhere, p.Match)
-		})
+	here := mark{index: n.applied.Index, at: n.now, applied: r.applied}
+	if n.now-r.recent[2].at >= n.timing.Retry {
+		r.recent = [...]mark{r.recent[1], r.recent[2], here}
+	} else if len(r.marks) > 0 && r.applied-r.marks[len(r.marks)-1].applied < n.limits.Spare/2 {
+		return
 	}
-	cut := max(min(r.everywhere, n.applied.Index), n.outlived())
+	r.marks = append(r.marks, here)
+	needed, keep := n.oldestNeeded(), n.timing.Retention
+	if n.lead != nil {
+		r.everywhere = n.leastMatch()
+		if len(n.healthyVoters(0)) < roster.Slots {
+			keep *= absentRetention
+		}
+	}
+	var cut uint64
+	for ; len(r.marks) > 1; r.marks = r.marks[1:] {
+		m, limit := r.marks[0], n.limits.Retained
+		if m.index <= r.everywhere {
+			limit = min(limit, n.limits.Spare)
+		}
+		if size := r.applied - m.applied; m.index > needed {
+			// A follower that is sent a snapshot needs all that was written meanwhile.
+			if size <= max(limit, 2*n.sessions.Bytes()) {
+				break
+			}
+		} else if size <= limit && n.now-m.at < keep {
+			break
+		}
+		cut = m.index
+	}
 	if first, _ := n.entries.FirstIndex(); cut >= first {
 		must(n.entries.Compact(cut))
 	}
 }
 
-// outlived returns the last of the entries that have just become old with no
-// follower waiting for them, or have gone over the limit. It is 0 if there are none.
-func (n *node) outlived() (cut uint64) {
-	r := &n.retention
-	if len(r.marks) > 0 {
-		last := r.marks[len(r.marks)-1]
-		if n.now-last.at < n.timing.Retry && r.applied-last.applied < n.limits.Retained/8 {
-			return 0
-		}
-	}
-	r.marks = append(r.marks, mark{index: n.applied.Index, at: n.now, applied: r.applied})
-	needed, keep := n.oldestNeeded(), n.timing.Retention
-	if n.lead != nil && len(n.healthyVoters(0)) < roster.Slots {
-		keep *= absentRetention
-	}
-	for ; len(r.marks) > 1; r.marks = r.marks[1:] {
-		m := r.marks[0]
-		if size := r.applied - m.applied; m.index > needed {
-			// A follower that is sent a snapshot needs all that was written meanwhile.
-			if size <= max(n.limits.Retained, 2*n.sessions.Bytes()) {
-				break
-			}
-		} else if size <= n.limits.Retained && n.now-m.at < keep {
-			break
-		}
-		cut = m.index
-	}
-	return cut
+// leastMatch returns how much of a leader's log every member has stored, whether or not it still answers.
+func (n *node) leastMatch() uint64 {
+	least := n.applied.Index
+	n.raft.WithProgress(func(_ uint64, _ raft.ProgressType, p tracker.Progress) { least = min(least, p.Match) })
+	return least
 }
 
 // oldestNeeded returns the index after which some follower that still answers needs the log.

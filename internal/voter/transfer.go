@@ -49,6 +49,9 @@ func (n *node) driveTransfers() { n.endTransfers(n.driveTransfer) }
 
 // driveTransfer fills a transfer's window, or sends it again if receipts have stopped.
 func (n *node) driveTransfer(t *transfer) (over bool) {
+	if len(t.unacked) == 0 {
+		t.heardAt = n.now // while a chunk awaits its ration, the receiver has nothing to answer
+	}
 	switch {
 	case t.ended && len(t.unacked) == 0:
 		n.raft.ReportSnapshot(t.to.RaftID(), raft.SnapshotFinish)

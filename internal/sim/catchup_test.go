@@ -1,0 +1,157 @@
+package sim
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/muster/internal/session"
+	"example.com/muster/internal/storage/memfs"
+	"example.com/muster/internal/voter"
+)
+
+// The default limits are far beyond what a simulated group ever writes.
+func TestRandomWithTightLimits(t *testing.T) {
+	play(t, 20*scriptSeeds(), func(w *World) {
+		w.Limits.Window, w.Limits.CatchUp, w.Limits.Spare = pick(w.dice, 1, 1000), pick[int64](w.dice, 1, 10_000), pick[int64](w.dice, 0, 500)
+		w.Timing.Pace = 50 * ms // so that rationing goes on between rounds
+		Random(w)
+	})
+}
+
+// keepBusy has a leader begin a round at every pace.
+func keepBusy(w *World, leader *Process, d time.Duration) {
+	for at := time.Duration(0); at < d; at += ms {
+		w.After(at, func() { w.Send(leader, new(get("busy")), timeout, func(Reply) {}) })
+	}
+}
+
+// fill saves so many sessions of 64 KiB.
+func fill(w *World, count int) {
+	for i := range count {
+		w.Do(session.Op{Kind: session.Set, Key: fmt.Append(nil, "large", i), Value: make([]byte, 64<<10)})
+	}
+}
+
+// All at once, 16 MiB kept a leader from its clients for up to 300 ms.
+func TestABusyLeaderRationsWhatALaggardIsSent(t *testing.T) {
+	for means, snapshots := range map[string]int{"log": 0, "snapshot": 1} {
+		t.Run(means, func(t *testing.T) {
+			scenario(t, func(w *World) {
+				w.Limits.Checkpoint, w.Limits.CatchUp = 1<<30, 8<<20
+				a, _, _, _, e := serving(w)
+				w.Isolate(e)
+				fill(w, 48)
+				if snapshots > 0 {
+					w.Run(20 * second)
+				}
+				keepBusy(w, a, second)
+				w.Run(100 * ms)
+				w.Heal()
+				sent := 0
+				w.Catch(func(p Packet) bool {
+					if p.To == e {
+						sent += len(voter.AppendMessage(nil, p.Message))
+					}
+					return false
+				})
+				w.Throughout(100*ms, "it is sent no more than its rations, and a probe", func() bool { return sent < 3<<19 })
+				level := a.Status().Applied
+				w.Require("it catches up meanwhile", w.Within(750*ms, func() bool { return e.Status().Applied >= level }))
+				w.Require("by "+means, w.Count("raft: snapshot installed") == snapshots)
+			})
+		})
+	}
+}
+
+func TestALaggardThatTheQuorumNeedsIsNotRationed(t *testing.T) {
+	scenario(t, func(w *World) {
+		w.Limits.Checkpoint, w.Limits.CatchUp = 1<<30, 1
+		a, _, c, d, e := serving(w)
+		w.Isolate(e)
+		fill(w, 48)
+		w.Isolate(c, d)
+		keepBusy(w, a, second)
+		began := w.now
+		w.Require("a write is soon saved", ask(w, a, create(w, "session")).Refusal == nil && w.now-began < 200*ms)
+	})
+}
+
+func TestFollowersKeepTheLogForAVoterThatIsAway(t *testing.T) {
+	scenario(t, func(w *World) {
+		w.Limits.Spare = 1
+		a, _, _, _, e := serving(w)
+		e.Kill()
+		fill(w, 4)
+		w.Run(second)
+		seated(w, a.Restart(), e.Restart())
+		w.Require("the next leader had all that it lacked", w.Count("raft: snapshot installed") == 0)
+	})
+}
+
+func TestEntriesThatAreEverywhereAreSoonForgotten(t *testing.T) {
+	scenario(t, func(w *World) {
+		w.Limits.Spare = 64 << 10
+		_, b, _, _, _ := serving(w)
+		backup := b.Dir.Copy()
+		fill(w, 4)
+		w.Run(300 * ms)
+		fill(w, 1)
+		seated(w, b.RestartOn(backup))
+		w.Require("a backup from before them needs a snapshot", w.Count("raft: snapshot installed") == 1)
+	})
+}
+
+func TestALeaderThatIsReplacedFirstBringsItsHeirLevel(t *testing.T) {
+	scenario(t, func(w *World) {
+		a, _, _, _, _ := serving(w)
+		heir := a.Twin(w.NewDirectory())
+		w.Replace(heir)
+		w.Await("the heir has its snapshot", func() bool { return w.Count("raft: snapshot installed") > 0 })
+		late := w.Catch(func(p Packet) bool { return p.From == heir && is[voter.Raft](p) })
+		w.Run(20 * ms)
+		w.Catch(func(p Packet) bool { return p.To == heir && is[voter.Raft](p) })
+		keepWriting := func() bool { w.Do(create(w, string(w.newID()))); w.Run(50 * ms); return w.Leader() == a }
+		for range 10 {
+			keepWriting()
+		}
+		late.Release(a)
+		for range 4 {
+			w.Require("it leads while the heir is behind", keepWriting())
+		}
+		w.nets = nil
+		seated(w, heir)
+		w.Require("another leader retired it", w.Count("handoff: retire, of the leader itself") == 0)
+	})
+}
+
+func TestALeaderHandsOverToAVoterThatIsLevel(t *testing.T) {
+	scenario(t, func(w *World) {
+		a, b, _, _, _ := serving(w)
+		b.Pause()
+		w.Do(create(w, "session"))
+		a.Resign()
+		w.Require("it does not wait for its favourite", w.Within(50*ms, func() bool { return w.Leader() != nil && w.Leader() != a }))
+		b.Resume()
+		w.Await("it has resigned", a.Dead)
+		a.Restart()
+	})
+}
+
+func TestARetiredLeaderRedirectsItsClientsWithoutReadingItsLog(t *testing.T) {
+	scenario(t, func(w *World) {
+		a, _, _, _, _ := serving(w)
+		heir, key := a.Twin(w.NewDirectory()), a.self.Boot
+		w.Replace(heir)
+		w.Await("it is retired", func() bool { return a.Status().Self.Boot != key })
+		a.PauseBefore(func(_ memfs.Op, path string) bool { return strings.HasSuffix(path, ".snapshot") })
+		a.StallDisk(second)
+		began := w.now
+		w.Require("it redirects at once", ask(w, a, get("session")).Refusal.Kind == voter.Moved && w.now-began < 10*ms)
+		a.StallDisk(0)
+		refused(w, a, voter.SupersededStorage)
+		w.Require("it never opened its snapshot", !a.Paused())
+		a.Kill()
+	})
+}
