@@ -35,8 +35,6 @@ type (
 		Message *pb.Message
 		// Idle warns a follower that heartbeats will be few.
 		Idle bool
-		// Everywhere is an index that the leader knows every member to have stored.
-		Everywhere uint64
 	}
 
 	// Hello says nothing. It is sent so that the receiver's gate judges the

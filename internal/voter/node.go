@@ -177,7 +177,9 @@ func (n *node) stepRaft(sender roster.Incarnation, body *Raft) {
 	}
 	if (kind == pb.MsgApp || kind == pb.MsgHeartbeat) && m.GetTerm() >= n.term {
 		n.hearLeader(body.Idle)
-		n.retention.everywhere = body.Everywhere
+	}
+	if kind == pb.MsgApp {
+		n.retention.everywhere = m.GetRejectHint() // see sendToRaft
 	}
 	if n.lead != nil && sender.Slot != n.me.Slot {
 		n.lead.dispatcher.follower(sender.Slot).stopwatch.hear(n.now, m, 2*n.hedgeDelay())
@@ -202,7 +204,11 @@ func (n *node) sendRaft(m *pb.Message) {
 }
 
 func (n *node) sendToRaft(to roster.Incarnation, m *pb.Message) {
-	n.sendTo(to, &Raft{Message: m, Idle: n.lead != nil && n.lead.idle, Everywhere: n.retention.everywhere})
+	if m.GetType() == pb.MsgApp {
+		// Raft has no use for this field in an append, so a voter of any version can take it.
+		m.RejectHint = new(n.retention.everywhere)
+	}
+	n.sendTo(to, &Raft{Message: m, Idle: n.lead != nil && n.lead.idle})
 }
 
 // raftSnapshot describes the replica to Raft. The sessions travel apart.

@@ -22,12 +22,10 @@ import (
 //	|  1   |          8 + 8        |          8 + 8          |
 //	+------+-----------------------+-------------------------+------
 //
-//	Raft:    idle (1), everywhere (8), then the message in Raft's own protobuf
+//	Raft:    idle (1), then the message in Raft's own protobuf
 //	Chunk:   JSON, a newline, then the data
 //	others:  JSON, since they are rare and gain fields easily
-const wireHeader, raftHeader = 1 + 4*8, 1 + 8
-
-var errTooShort = errors.New("message is too short")
+const wireHeader = 1 + 4*8
 
 // kinds gives each body its number on the wire. Append only.
 var kinds = []reflect.Type{
@@ -50,8 +48,7 @@ func AppendMessage(buf []byte, m Message) []byte {
 		if body.Idle {
 			idle = 1
 		}
-		buf = binary.LittleEndian.AppendUint64(append(buf, idle), body.Everywhere)
-		buf, err := proto.MarshalOptions{}.MarshalAppend(buf, body.Message)
+		buf, err := proto.MarshalOptions{}.MarshalAppend(append(buf, idle), body.Message)
 		must(err)
 		return buf
 	case *Chunk:
@@ -63,7 +60,7 @@ func AppendMessage(buf []byte, m Message) []byte {
 // ParseMessage reads the wire form of a message, and keeps no part of b.
 func ParseMessage(b []byte) (Message, error) {
 	if len(b) <= wireHeader {
-		return Message{}, errTooShort
+		return Message{}, errors.New("message is too short")
 	}
 	if int(b[0]) >= len(kinds) {
 		return Message{}, fmt.Errorf("message is of unknown kind %d; is the peer a later version?", b[0])
@@ -76,11 +73,8 @@ func ParseMessage(b []byte) (Message, error) {
 	b = b[wireHeader:]
 	switch body := m.Body.(type) {
 	case *Raft:
-		if len(b) < raftHeader {
-			return Message{}, errTooShort
-		}
-		body.Idle, body.Everywhere, body.Message = b[0] != 0, binary.LittleEndian.Uint64(b[1:]), &pb.Message{}
-		return m, proto.Unmarshal(b[raftHeader:], body.Message)
+		body.Idle, body.Message = b[0] != 0, &pb.Message{}
+		return m, proto.Unmarshal(b[1:], body.Message)
 	case *Chunk:
 		head, data, _ := bytes.Cut(b, []byte{'\n'})
 		body.Data, b = bytes.Clone(data), head

@@ -17,7 +17,7 @@ func sampleMessages() (all []Message) {
 	}
 	return append(all,
 		Message{Sender: sender, Receiver: receiver, Body: &Chunk{Transfer: 1, Sequence: 2, Data: []byte("two\nlines")}},
-		Message{Sender: sender, Receiver: receiver, Body: &Raft{Idle: true, Everywhere: 2, Message: &pb.Message{
+		Message{Sender: sender, Receiver: receiver, Body: &Raft{Idle: true, Message: &pb.Message{
 			Type: pb.MsgApp.Enum(), Entries: []*pb.Entry{{Index: new(uint64(3)), Data: []byte("writes")}},
 		}}},
 	)
