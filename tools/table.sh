@@ -1,6 +1,6 @@
 #!/bin/bash
 # Measures rows of the table in docs/benchmarks.md, each on a fresh fleet: tools/table.sh ROW...
-# With no arguments it measures them all, once, which takes about half an hour.
+# With no arguments it measures them all, once, which takes about three quarters of an hour.
 #
 # PEAK is what one group holds on this machine (tools/compare.sh finds it), and MACHINE what
 # MACHINE_GROUPS groups hold together. MUSTER names another build to measure, such as the baseline's.
@@ -29,13 +29,13 @@ row() {
 		;;
 	tails) measure load --rate $half --duration 60s ;;
 	gate) measure profile ;;
-	gaps) measure gap kill stop term replace --rate $half ;;
+	gaps) measure gap kill stop term replace --rate $half --age 125s ;;
 	follower)
-		measure follower --rate $half
-		measure follower --rate $half --slow --turns 4
+		measure follower 2s 30s 2s 10s --rate $half --age 125s
+		measure follower 15s 15s 15s 15s --slow --rest 2s --rate $half
 		;;
 	ready) measure ready ;;
-	memory) measure load --warmup 20s --duration 180s ;;
+	memory) measure memory ;;
 	overload) measure overload --peak "$peak" ;;
 	4k) measure ladder 20000 40000 60000 80000 --value-size 4096 ;;
 	16k) measure ladder 5000 10000 15000 20000 --value-size 16384 ;;

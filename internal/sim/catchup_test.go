@@ -65,7 +65,7 @@ func TestABusyLeaderRationsWhatALaggardIsSent(t *testing.T) {
 	}
 }
 
-func TestALaggardThatTheQuorumNeedsIsNotRationed(t *testing.T) {
+func TestALaggardThatTheQuorumNeedsIsSoonLevel(t *testing.T) {
 	scenario(t, func(w *World) {
 		w.Limits.Checkpoint, w.Limits.CatchUp = 1<<30, 1
 		a, _, c, d, e := serving(w)

@@ -14,12 +14,13 @@ import (
 // going out, each takes along a ration of old entries or of a snapshot: as much as
 // the round itself holds, so as to keep pace, and Limits.CatchUp on top.
 //
-// If the group cannot commit without that voter, rounds stop, and so does rationing.
+// If the group cannot commit without that voter, rounds stop, and a lull brings far more.
 
 // catchUp is a leader's account of what it sends to those that are behind.
 type catchUp struct {
 	// granted is the sum of all rations, and lapsed that of all but the last.
 	granted, lapsed int64
+	nextInLull      time.Duration
 	laggards        []*laggard
 }
 
@@ -33,14 +34,19 @@ type laggard struct {
 	ration  ration
 }
 
-// lull is how long after the last round rationing ends.
+// lullRation is granted every millisecond during a lull. It still keeps each turn
+// short, since the lull may be a hand-over that must not be held up.
+const lullRation = 512 << 10
+
+// lull is how long a leader must have begun no round for there to be one.
 func (n *node) lull() time.Duration { return 3 * n.timing.Pace }
+
+func (c *catchUp) grant(bytes int64) { c.lapsed, c.granted = c.granted, c.granted+bytes }
 
 // grantRation is called as a round of so many bytes begins.
 func (n *node) grantRation(bytes int) {
-	c, since := &n.lead.catchUp, min(n.now-n.lead.pacer.beganAt, n.lull())
-	c.lapsed = c.granted
-	c.granted += int64(bytes) + n.limits.CatchUp*int64(since)/int64(time.Second)
+	since := min(n.now-n.lead.pacer.beganAt, n.lull())
+	n.lead.catchUp.grant(int64(bytes) + n.limits.CatchUp*int64(since)/int64(time.Second))
 }
 
 // mayDraw reports whether one more piece may be sent. It may overdraw the ration.
@@ -49,9 +55,8 @@ func (n *node) mayDraw(r *ration) bool {
 		return true // a founding
 	}
 	c := &n.lead.catchUp
-	if n.due(n.lead.pacer.beganAt + n.lull()) {
-		*r = ration(c.lapsed)
-		return true
+	if n.due(n.lead.pacer.beganAt+n.lull()) && n.every(&c.nextInLull, time.Millisecond) {
+		c.grant(lullRation)
 	}
 	*r = max(*r, ration(c.lapsed))
 	return *r < ration(c.granted)
