@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -72,6 +73,48 @@ func TestAThiefWithAVotersFolderCanOrderNothing(t *testing.T) {
 	}
 	g.expectNoService(append(g.others(), copied)...)
 	g.must(g.Recover(0))
+	g.expectWhole()
+}
+
+// The thief trusts an authority of their own beside the fleet's, and so can form an era with four invented voters.
+func TestAThiefsOwnEraFencesNoVoter(t *testing.T) {
+	g := newGroup(t, fleet.Settings{})
+	thief := rigtest.New(t, rig.Options{})
+	read := func(f *rig.Fleet, name string) string {
+		text, err := os.ReadFile(filepath.Join(f.Config.Dir, name))
+		g.must(err)
+		return string(text)
+	}
+	write := func(name, text string) {
+		g.must(os.WriteFile(filepath.Join(thief.Config.Dir, name), []byte(text), 0o600))
+	}
+	write("fleet.toml", strings.ReplaceAll(read(thief, "fleet.toml"), thief.Config.Name, g.Config.Name))
+	thief.Config.Name = g.Config.Name
+	g.must(thief.Config.RenewCertificates())
+	write("credentials/ca.pem", read(thief, "credentials/ca.pem")+read(g.Fleet, "credentials/ca.pem"))
+	write("credentials/g0-s0.pem", read(g.Fleet, "credentials/g0-s0.pem"))
+	invented := thief.Boot()[0]
+
+	// The stolen voter learns the true addresses, and says hello at them once it has no leader.
+	write("fleet.toml", strings.Replace(read(g.Fleet, "fleet.toml"), g.voters[0].Addr(), invented[0].Addr(), 1))
+	stolen := invented[0].Restart()
+	thief.AwaitReady(stolen)
+	rig.Kill(invented[1:]...)
+	g.Await("it fences those who answer", func() error {
+		page, _ := thief.Get(stolen.Addr(), "/metrics")
+		if !regexp.MustCompile(`standing="older-era"} [1-9]`).Match(page) {
+			return errors.New("it has refused nobody")
+		}
+		return nil
+	})
+	g.Throughout(aWhile, "no voter believes it", func() error {
+		for _, p := range g.voters {
+			if status := g.status(p); status.Generation != 1 {
+				return fmt.Errorf("%v is %v in generation %d", p, status, status.Generation)
+			}
+		}
+		return nil
+	})
 	g.expectWhole()
 }
 

@@ -29,7 +29,7 @@ import (
 // someone who has copied the voter's certificate along with its disk.
 const (
 	// version covers the hello, the framing and the messages in the frames.
-	version = 1
+	version = 2
 
 	helloHeaderSize = 4
 	maxHelloSize    = 1024

@@ -46,6 +46,12 @@ func (r *Roster) Judge(i Incarnation) Standing {
 	return Superseded
 }
 
+// Names reports whether process p is the voter or learner i.
+func (r *Roster) Names(p Process, i Incarnation) bool {
+	holder, known := r.Holder(i)
+	return known && holder.Slot == p.Slot && holder.Boot == p.Boot
+}
+
 // JudgeSender judges a process that says it is incarnation i. The transport
 // has proved the process's slot and boot key.
 func (r *Roster) JudgeSender(from Process, i Incarnation) Standing {

@@ -200,7 +200,7 @@ func (m *mischief) carry(p Packet) {
 	switch body := p.Body.(type) {
 	case *voter.Raft:
 		isRaft = true
-	case *voter.Promise, *voter.Report, *voter.Found, *voter.Chunk, *voter.Ruling, *voter.Fence:
+	case *voter.Promise, *voter.Report, *voter.Found, *voter.Chunk, *voter.Ruling, *voter.Fence, *voter.Opinion, *voter.Pledged:
 		late += m.lateCall
 	case *voter.Claim:
 		claim := *body

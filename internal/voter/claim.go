@@ -127,17 +127,15 @@ func (v *Voter) hearRuling(leader roster.Process, r *Ruling) {
 	if v.node != nil || v.promise != nil || r.Claimant != v.self.Boot {
 		return
 	}
-	if r.Refusal == ForkedStorage && v.fork != nil {
-		return // that leader is about to hear of the fork, and so clears no latch
-	}
 	c := &v.claimant
+	if r.Refusal == ForkedStorage && v.fork != nil && v.now < c.since+v.timing.Settle {
+		return // that leader is about to hear of the fork from a second slot, and so clears no latch
+	}
 	c.leader = leader
 	v.sawLeader()
 	switch {
 	case r.Admitted.Generation != 0:
-		if err := v.join(r.Admitted, r.Basis); err != nil {
-			v.diskFailed(err)
-		}
+		v.inquire() // it joins once two slots' rosters say the same
 	case r.Refusal != "":
 		if r.Refusal != c.refusal {
 			v.log.Warn("refused: "+r.Refusal.Reason(), "grounds", string(r.Refusal), "next", v.replaceCommand())

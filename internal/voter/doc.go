@@ -23,6 +23,7 @@
 // Start with voter.go and message.go. The clone-proofing protocol is then:
 //
 //	gate.go       who may speak to a Raft node
+//	hearsay.go    and why one slot's word is never enough
 //	note.go       what a process writes in its data directory
 //	holding.go    and what it makes of all that it finds there
 //

@@ -26,16 +26,28 @@ func (n *node) greetStrangers() {
 	}
 }
 
-// hearFork latches a member of either era.
-func (v *Voter) hearFork(f *Fork) {
+// forkWith returns the zero Fork unless r's era lacks what has been committed here.
+func (n *node) forkWith(r *roster.Roster) Fork {
+	if !r.Lacks(n.roster.Founding(), n.applied.Term, n.applied.Index) {
+		return Fork{}
+	}
+	return Fork{Older: n.me.Era, Newer: r.Era}
+}
+
+// hearFork latches a member of either era, once two slots have latched.
+func (v *Voter) hearFork(from roster.Process, f *Fork) {
+	v.heard[from.Slot].fork = *f
 	n := v.node
 	if n == nil {
 		return
 	}
 	inOlder := n.me.Era == f.Older
 	inNewer := n.me.Era >= f.Newer && n.hasRoster() && !n.roster.WritesOff(f.Older)
-	if inOlder || inNewer {
+	switch seconded := v.slotsSaying(func(h hearsay) bool { return h.fork == *f }) > 1; {
+	case seconded && (inOlder || inNewer):
 		v.latchFork(f)
+	case inOlder:
+		v.inquire() // to see the fork for itself
 	}
 }
 

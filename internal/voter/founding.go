@@ -11,7 +11,7 @@ import (
 // beginEra runs on the promiser that reported the best log. It makes the
 // founding, installs it, and sends it to the other four.
 func (v *Voter) beginEra(f *Found) {
-	if !v.promised(f.Term) {
+	if !v.mayFound(f.Term) {
 		return
 	}
 	held, err := v.lookAsPromised()
@@ -56,7 +56,7 @@ func (r *replica) found(term uint64, byOperator bool, voters [roster.Slots]roste
 
 // receiveFounding runs on the other four.
 func (v *Voter) receiveFounding(m Message, c *Chunk) {
-	if !v.promised(m.Sender.Era) {
+	if !v.mayFound(m.Sender.Era) {
 		return
 	}
 	v.extendPromise()

@@ -35,11 +35,14 @@ func (n *node) gate(m Message) bool {
 	case standing.Refused():
 		n.counters.GateRefusals[standing]++
 		if standing != roster.Impostor && n.hasRoster() {
-			n.tell(m.From, &Fence{Target: m.Sender, Standing: standing, Roster: n.roster})
+			n.tell(m.From, &Fence{Target: m.Sender, Roster: n.roster})
 		}
 		return false
 	case m.Sender.Era > n.me.Era:
 		n.greet(m.From) // to be fenced in return
+		return false
+	case standing == roster.Newer && !n.vouchedFor(m):
+		n.inquire()
 		return false
 	}
 	// Raft never looks at whom a message is for, and one that was meant for
@@ -50,22 +53,28 @@ func (n *node) gate(m Message) bool {
 // greet has another process's gate judge this incarnation.
 func (n *node) greet(p roster.Process) { n.send(p, Message{Sender: n.me, Body: &Hello{}}) }
 
-// hearFence ends an incarnation that has been refused. If that is because a
+// hearFence takes a refusal as one slot's opinion, and asks for a second.
+func (v *Voter) hearFence(from roster.Process, f *Fence) {
+	if n := v.node; n != nil && f.Target == n.me {
+		if v.hearOpinion(from, &f.Roster); n.running() {
+			v.inquire()
+		}
+	}
+}
+
+// fenced ends an incarnation that has been refused. If that is because a
 // newer era exists which lacks something committed here, the limits of an
 // automatic roll call have been exceeded, and neither era may go on.
-func (v *Voter) hearFence(from roster.Process, f *Fence) {
-	n := v.node
-	if n == nil || f.Target != n.me {
+func (n *node) fenced(informant roster.Process, by *roster.Roster) {
+	if fork := n.forkWith(by); fork != (Fork{}) {
+		n.latchFork(&fork)
 		return
 	}
-	if f.Roster.Lacks(n.roster.Founding(), n.applied.Term, n.applied.Index) {
-		v.latchFork(&Fork{Older: n.me.Era, Newer: f.Roster.Era})
-		return
-	}
-	v.log.Warn("fenced: this incarnation no longer counts", "incarnation", n.me, "standing", f.Standing.String())
-	if f.Standing == roster.Superseded {
-		n.retire(from)
+	standing := by.Judge(n.me)
+	n.log.Warn("fenced: this incarnation no longer counts", "incarnation", n.me, "standing", standing.String())
+	if standing == roster.Superseded {
+		n.retire(informant)
 	} else {
-		v.becomeClaimant()
+		n.becomeClaimant()
 	}
 }

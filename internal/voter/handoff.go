@@ -52,7 +52,7 @@ func (n *node) driveLearner(seat *roster.Seat, w *watch) {
 	learner := n.roster.Incarnation(seat.Learner)
 	if w.generation != learner.Generation {
 		*w = watch{generation: learner.Generation, index: n.applied.Index, since: n.now}
-		n.tell(seat.Learner.Process, &Ruling{Claimant: seat.Learner.Boot, Admitted: learner, Basis: seat.Basis})
+		n.tell(seat.Learner.Process, &Ruling{Claimant: seat.Learner.Boot, Admitted: learner})
 	}
 	n.lead.busyAt = n.now
 	if n.departed(seat.Learner) || n.due(max(w.since, n.heardAt(learner))+n.patienceWithLearner(seat)) {

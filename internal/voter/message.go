@@ -89,15 +89,21 @@ type (
 	Ruling struct {
 		Claimant roster.BootKey
 		Admitted roster.Incarnation
-		Basis    roster.Basis
 		Refusal  Grounds
 	}
 
 	// Fence tells an incarnation that the gate has refused it.
 	Fence struct {
-		Target   roster.Incarnation
-		Standing roster.Standing
+		Target roster.Incarnation
 		// Roster is the refuser's, so that an older era can check for a fork.
+		Roster roster.Roster
+	}
+
+	// Inquiry asks a member for its Opinion.
+	Inquiry struct{}
+
+	// Opinion is the roster that a member has applied.
+	Opinion struct {
 		Roster roster.Roster
 	}
 
@@ -123,6 +129,11 @@ type (
 		Pledge
 		// Order is the operator's form or recover, if that is what this is.
 		Order *Order `json:",omitempty"`
+	}
+
+	// Pledged tells the other promisers that the sender has promised.
+	Pledged struct {
+		Term uint64
 	}
 
 	// Report asks a promiser for its log once all five have promised.

@@ -48,6 +48,9 @@ func (v *Voter) makePromise(caller roster.Process, p *Promise) {
 	v.extendPromise()
 	v.log.Info("promised", "term", p.Term)
 	v.observe(Event{Kind: Promised, Term: p.Term})
+	for _, promiser := range p.Promisers {
+		v.tell(promiser, &Pledged{Term: p.Term})
+	}
 	v.tell(caller, &Answer{Nonce: p.Nonce})
 }
 
@@ -72,6 +75,13 @@ func (v *Voter) awaitFounding() {
 }
 
 func (v *Voter) promised(term uint64) bool { return v.promise != nil && v.promise.term == term }
+
+// mayFound reports whether this process has promised a term, and has more than
+// the caller's word that the others who did are real. It allows for one lost message.
+func (v *Voter) mayFound(term uint64) bool {
+	promisers := v.slotsSaying(func(h hearsay) bool { return h.promised == term })
+	return v.promised(term) && (v.promise.byOperator || promisers >= roster.Slots-1)
+}
 
 // report says where the log ends, from a fresh look: a predecessor may have
 // written to this directory since the survey, or a twin promised a later term.

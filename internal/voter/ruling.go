@@ -49,7 +49,7 @@ func (v *Voter) judge(from roster.Process, c *Claim) {
 	case from.Boot == seat.Voter.Boot:
 		return // a late copy of a claim that was granted
 	case from.Boot == seat.Learner.Boot:
-		ruling.Admitted, ruling.Basis = n.roster.Incarnation(seat.Learner), seat.Basis
+		ruling.Admitted = n.roster.Incarnation(seat.Learner)
 	case from.Boot == seat.Replacement:
 		n.enterContest(claimant, roster.Replacement, false)
 	case c.Order.replaces(from) && v.verify(c.Order) == nil:

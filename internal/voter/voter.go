@@ -36,6 +36,9 @@ type Voter struct {
 	leaderAt  time.Duration // when it last heard from a leader, or was one
 	fork      *Fork         // seen by a live incarnation of this process, and told to all
 
+	heard       [roster.Slots]hearsay
+	nextInquiry time.Duration
+
 	gauge      gauge
 	known      directory
 	waiting    queue  // requests that are in no round yet
@@ -115,7 +118,11 @@ func (v *Voter) Receive(now time.Duration, m Message) {
 	case *Fence:
 		v.hearFence(m.From, body)
 	case *Fork:
-		v.hearFork(body)
+		v.hearFork(m.From, body)
+	case *Inquiry:
+		v.giveOpinion(m.From)
+	case *Opinion:
+		v.hearOpinion(m.From, &body.Roster)
 	case *Farewell:
 		v.hearFarewell(body)
 	case *Survey:
@@ -124,6 +131,8 @@ func (v *Voter) Receive(now time.Duration, m Message) {
 		v.hearAnswer(m.From, body)
 	case *Promise:
 		v.makePromise(m.From, body)
+	case *Pledged:
+		v.heard[m.From.Slot].promised = body.Term
 	case *Report:
 		v.report(m.From, body)
 	case *Found:

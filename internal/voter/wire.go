@@ -33,6 +33,7 @@ var kinds = []reflect.Type{
 	reflect.TypeFor[*Chunk](), reflect.TypeFor[*Claim](), reflect.TypeFor[*Ruling](), reflect.TypeFor[*Fence](),
 	reflect.TypeFor[*Fork](), reflect.TypeFor[*Farewell](), reflect.TypeFor[*Survey](), reflect.TypeFor[*Promise](),
 	reflect.TypeFor[*Report](), reflect.TypeFor[*Answer](), reflect.TypeFor[*Found](), reflect.TypeFor[*Receipt](),
+	reflect.TypeFor[*Inquiry](), reflect.TypeFor[*Opinion](), reflect.TypeFor[*Pledged](),
 }
 
 // AppendMessage appends the wire form of m to buf.

@@ -53,6 +53,14 @@ var mutants = []mutant{
 		{"voter/contest.go", "c.Copied == n.note.newest()", "false"},
 	}},
 
+	{"one slot's word fences", "TestOneCertificateFencesNobody", anyWordIsSeconded},
+	{"one slot's word admits", "TestOneCertificateAdmitsNobody", anyWordIsSeconded},
+	{"one slot's word latches", "TestOneCertificateLatchesNobody", anyWordIsSeconded},
+	{"one slot's word founds an era", "TestOneCertificateFoundsNoEraWithARestartingVoter", anyWordIsSeconded},
+	{"a newer voter needs nobody to vouch", "TestOneCertificateLeadsNobody", []edit{
+		{"voter/gate.go", "!n.vouchedFor(m)", "false"},
+	}},
+
 	{"a roll call of three slots", "TestAnOldCopyAndTwoLaggardsAreNoMajority", rollCallWithout(2)},
 	{"a roll call of four slots", "TestFourSlotsAreNotEnough", rollCallWithout(1)},
 	{"no report round", "TestPromisesFromTheDeadFoundNoEra", []edit{
@@ -123,6 +131,8 @@ var mutants = []mutant{
 		{"voter/leader.go", "n.now-n.sessions.Now()", "0"},
 	}},
 }
+
+var anyWordIsSeconded = []edit{{"voter/hearsay.go", "count++", "count += roster.Slots"}}
 
 // rollCallWithout makes up a promise and an empty log for slots that do not answer.
 func rollCallWithout(slots int) []edit {
