@@ -7,6 +7,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"golang.org/x/time/rate"
 )
 
 const (
@@ -16,6 +18,9 @@ const (
 	// acceptPause is the wait after a failed accept. The usual cause is a
 	// shortage of descriptors, which only time can cure.
 	acceptPause = 100 * time.Millisecond
+	// refusalsPerPause bounds what turning a flood away costs. It is high
+	// because honest callers wait in the kernel's queue behind the flood.
+	refusalsPerPause, refusalPause = 8, time.Millisecond
 )
 
 // Accept calls greet on a new goroutine for each connection to ln, until ln is
@@ -26,8 +31,11 @@ const (
 // oldest is cut off, since turning the newest away would let a few idle sockets
 // lock everyone out. But it is first given some time, while newcomers queue in
 // the kernel, since a crowd of honest clients must not trample itself.
+//
+// Each stranger pays a toll (see toll.go), until [Socket.Trust] gives it back.
 func Accept(ln net.Listener, places int, log *slog.Logger, greet func(*Socket)) {
-	lobby := lobby{places: places}
+	lobby, toll, turn := lobby{places: places}, newToll(places), make(chan struct{}, 1)
+	refused, complaints := 0, rate.Sometimes{Interval: time.Minute}
 	for failing := false; ; {
 		nc, err := ln.Accept()
 		if errors.Is(err, net.ErrClosed) {
@@ -42,46 +50,58 @@ func Accept(ln net.Listener, places int, log *slog.Logger, greet func(*Socket)) 
 			continue
 		}
 		failing = false
-		for !lobby.enter(nc) {
+		socket := &Socket{TCPConn: nc.(*net.TCPConn), turn: turn}
+		if socket.refund = toll.pay(uptime(), nc.RemoteAddr().(*net.TCPAddr).IP); socket.refund == nil {
+			complaints.Do(func() {
+				log.Warn("turning away a flood of connections that show no credential", "listener", ln.Addr(), "from", nc.RemoteAddr())
+			})
+			socket.SetLinger(0)
+			socket.Close()
+			if refused++; refused%refusalsPerPause == 0 {
+				time.Sleep(refusalPause)
+			}
+			continue
+		}
+		for !lobby.enter(socket) {
 			time.Sleep(gracePerPlace)
 		}
 		go func() {
-			defer lobby.leave(nc)
-			greet(&Socket{TCPConn: nc.(*net.TCPConn)})
+			defer lobby.leave(socket)
+			greet(socket)
 		}()
 	}
 }
+
+var started = time.Now()
+
+func uptime() time.Duration { return time.Since(started) }
 
 // A lobby holds the connections that are being greeted.
 type lobby struct {
 	places    int
 	mu        sync.Mutex
-	strangers []stranger // oldest first
+	strangers []*Socket // oldest first
 }
 
-type stranger struct {
-	conn  net.Conn
-	since time.Time
-}
-
-// enter reports whether there was, or could be made, a place for nc.
-func (l *lobby) enter(nc net.Conn) bool {
+// enter reports whether there was, or could be made, a place for s.
+func (l *lobby) enter(s *Socket) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if len(l.strangers) == l.places {
 		oldest := l.strangers[0]
-		if time.Since(oldest.since) < time.Duration(l.places)*gracePerPlace {
+		if uptime() < time.Duration(oldest.safeUntil.Load()) {
 			return false
 		}
-		oldest.conn.Close()
+		oldest.Close()
 		l.strangers = slices.Delete(l.strangers, 0, 1)
 	}
-	l.strangers = append(l.strangers, stranger{nc, time.Now()})
+	s.safeUntil.Store(int64(uptime() + time.Duration(l.places)*gracePerPlace))
+	l.strangers = append(l.strangers, s)
 	return true
 }
 
-func (l *lobby) leave(nc net.Conn) {
+func (l *lobby) leave(s *Socket) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.strangers = slices.DeleteFunc(l.strangers, func(s stranger) bool { return s.conn == nc })
+	l.strangers = slices.DeleteFunc(l.strangers, func(other *Socket) bool { return other == s })
 }

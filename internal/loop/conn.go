@@ -17,6 +17,9 @@ const (
 	readSize, maxReads = 256 << 10, 32
 	// tlsSlack is more than TLS can hold back from one read for the next.
 	tlsSlack = 64 << 10
+	// strangerRecords is how many TLS records of data may come before Trust.
+	// crypto/tls lets each bring sixteen others, which may each change a key.
+	strangerRecords = 12
 	// lingerTime is how long Close waits for the other side to take our output.
 	lingerTime = 5 * time.Second
 )
@@ -60,6 +63,7 @@ type Conn struct {
 	out buffer // not yet written, or under TLS, not yet encrypted
 
 	written writeResult
+	records int // received before Trust
 
 	behind  bool // the last read filled its buffer
 	readOn  bool
@@ -96,6 +100,9 @@ func (l *Loop) Adopt(nc net.Conn, urgency Urgency, accept func(*Conn) Handler) {
 
 // RemoteAddr returns the address of the other side.
 func (c *Conn) RemoteAddr() net.Addr { return c.socket.RemoteAddr() }
+
+// Trust says that the other side has shown a credential, or needs none.
+func (c *Conn) Trust() { c.socket.Trust() }
 
 // Output returns the buffer to append output to. It is valid until the end of
 // the turn, so callers ask for it each time.
@@ -223,6 +230,14 @@ func (c *Conn) decrypt(data []byte) {
 		plain = slices.Grow(plain, 1)
 		n, err = c.tls.Read(plain[len(plain):cap(plain)])
 		plain = plain[:len(plain)+n]
+		if n > 0 && c.socket.rationed.Load() {
+			c.offer(plain) // the password may be in it
+			plain = plain[:0]
+			if c.records++; c.records >= strangerRecords && c.socket.rationed.Load() {
+				c.Close()
+				return
+			}
+		}
 	}
 	c.ending = c.ending || err == io.EOF
 	c.offer(plain)

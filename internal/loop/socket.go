@@ -1,8 +1,11 @@
 package loop
 
 import (
+	"crypto/tls"
 	"errors"
 	"net"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -16,10 +19,17 @@ import (
 type Socket struct {
 	*net.TCPConn
 	adopted  bool
-	rationed bool
-	ration   int    // what Read may yet return, if rationed
 	received []byte // for Read to hand over
 	unsent   buffer // what Write was given
+
+	// These bound what a stranger can cost.
+	rationed  atomic.Bool
+	ration    int // what Read may yet return before adoption, if rationed
+	refund    func()
+	trusted   sync.Once
+	turn      chan struct{} // shared by all that one listener has accepted
+	shaking   bool          // Handshake is running
+	safeUntil atomic.Int64  // the uptime before which the lobby will not cut it off
 }
 
 // Dial connects to addr.
@@ -37,11 +47,45 @@ const handshakeRation = 12 << 10
 
 var errLongHandshake = errors.New("its handshake is too long")
 
-// Ration bounds what can be read until the socket is adopted.
-func (s *Socket) Ration() { s.rationed, s.ration = true, handshakeRation }
+// Ration bounds the TLS that the other side may send until it is trusted.
+func (s *Socket) Ration() {
+	s.ration = handshakeRation
+	s.rationed.Store(true)
+}
+
+// Trust says that the other side has shown a credential, or needs none.
+func (s *Socket) Trust() {
+	s.rationed.Store(false)
+	if s.refund != nil {
+		s.trusted.Do(s.refund)
+	}
+}
+
+// Handshake does the handshake of a TLS connection over s. Those of one listener
+// take turns to compute, or a crowd would have every thread and the loop none.
+func (s *Socket) Handshake(conn *tls.Conn) error {
+	if s.turn != nil {
+		s.awaitTurn()
+		s.shaking = true
+		defer func() { s.shaking = false; <-s.turn }()
+	}
+	return conn.Handshake()
+}
+
+// awaitTurn stops the lobby's clock, since the delay is not the stranger's doing.
+func (s *Socket) awaitTurn() {
+	began := uptime()
+	s.safeUntil.Add(int64(time.Hour))
+	s.turn <- struct{}{}
+	s.safeUntil.Add(int64(uptime() - began - time.Hour))
+}
 
 func (s *Socket) readKernel(p []byte) (int, error) {
-	if !s.rationed {
+	if s.shaking {
+		<-s.turn
+		defer s.awaitTurn()
+	}
+	if !s.rationed.Load() {
 		return s.TCPConn.Read(p)
 	}
 	if s.ration == 0 {
@@ -70,7 +114,7 @@ func (s *Socket) Read(p []byte) (int, error) {
 // cannot carry on after a short write.
 func (s *Socket) Write(p []byte) (int, error) {
 	if !s.adopted {
-		return s.TCPConn.Write(p)
+		return s.TCPConn.Write(p) // a handshake's messages are too small to block
 	}
 	s.unsent.data = append(s.unsent.data, p...)
 	return len(p), nil

@@ -68,7 +68,8 @@ func prepare(tcp *loop.Socket) *loop.Socket {
 
 // handshake learns who is on conn and, unless id is nil, tells them who we are.
 func (t *Transport) handshake(conn *tls.Conn, r role, id *identity) (proof, error) {
-	if err := conn.Handshake(); err != nil {
+	socket := conn.NetConn().(*loop.Socket)
+	if err := socket.Handshake(conn); err != nil {
 		return proof{}, err
 	}
 	state := conn.ConnectionState()
@@ -79,6 +80,7 @@ func (t *Transport) handshake(conn *tls.Conn, r role, id *identity) (proof, erro
 	if holder.Group != t.cfg.Group {
 		return proof{}, fmt.Errorf("%v: %w", holder, errOtherGroup)
 	}
+	socket.Trust()
 	secret, err := state.ExportKeyingMaterial(exporterLabel, nil, secretSize)
 	if err != nil {
 		return proof{}, err

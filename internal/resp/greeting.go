@@ -64,6 +64,7 @@ func (c *Conn) checkPassword(call *call) {
 	case call.failure != "":
 	case accepts == nil || accepts(string(password)):
 		c.authenticated = true
+		c.wire.Trust()
 	default:
 		call.fail("WRONGPASS that is not a password from the fleet's credentials/passwords")
 	}

@@ -67,6 +67,7 @@ func dial(s *Service) *wire {
 
 func (w *wire) Output() *[]byte      { return &w.out }
 func (w *wire) Unsent() int          { return len(w.out) }
+func (w *wire) Trust()               {}
 func (w *wire) Pause()               { w.paused = true }
 func (w *wire) Resume()              { w.paused = false }
 func (w *wire) Behind() bool         { return w.behind }

@@ -49,6 +49,8 @@ type Wire interface {
 	// Close ends the connection after its output has left; Abort, at once.
 	Close()
 	Abort()
+	// Trust says that the client has given its password, or needs none.
+	Trust()
 	RemoteAddr() net.Addr
 }
 
@@ -117,7 +119,9 @@ func (s *Service) Accept(wire Wire) *Conn {
 	s.lastID++
 	c := &Conn{service: s, wire: wire, id: s.lastID, authenticated: s.cfg.Accepts == nil}
 	s.conns[c] = struct{}{}
-	if !c.authenticated {
+	if c.authenticated {
+		wire.Trust()
+	} else {
 		if s.countStrangers() == maxStrangers {
 			s.DropStranger()
 		}

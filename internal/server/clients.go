@@ -68,7 +68,7 @@ func secure(nc *loop.Socket, config *tls.Config) net.Conn {
 	nc.Ration()
 	nc.SetDeadline(time.Now().Add(handshakeTimeout))
 	conn := tls.Server(nc, config)
-	err := conn.Handshake()
+	err := nc.Handshake(conn)
 	if err == nil {
 		nc.SetDeadline(time.Time{})
 		return conn

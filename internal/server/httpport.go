@@ -33,7 +33,7 @@ func (s *server) serveHTTP(ln net.Listener) {
 	sorted := &sortedListener{Listener: ln, conns: make(chan net.Conn), closed: make(chan struct{})}
 	defer close(sorted.closed)
 	web := &http.Server{
-		Handler:        s.routes(),
+		Handler:        s.greet(s.routes()),
 		ConnContext:    rememberConn,
 		ReadTimeout:    httpReadTimeout,
 		IdleTimeout:    httpIdleTimeout,
@@ -53,6 +53,18 @@ func rememberConn(ctx context.Context, conn net.Conn) context.Context {
 		conn = secure.NetConn()
 	}
 	return context.WithValue(ctx, connKey{}, conn)
+}
+
+// greet gives a stranger one request for its toll.
+func (s *server) greet(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if s.lacksPassword(r) {
+			w.Header().Set("Connection", "close")
+		} else {
+			r.Context().Value(connKey{}).(*peekedConn).Trust()
+		}
+		next.ServeHTTP(w, r)
+	})
 }
 
 // shelter keeps strangers from crowding out an operator's request, which may
@@ -80,19 +92,22 @@ func (l *sortedListener) Accept() (net.Conn, error) {
 
 // sort hands nc to Accept, under TLS if that is what its first byte says, and
 // waits until it is closed or sheltered.
-func (l *sortedListener) sort(nc net.Conn, config *tls.Config) {
+func (l *sortedListener) sort(nc *loop.Socket, config *tls.Config) {
 	done := make(chan struct{})
 	peeked := &peekedConn{nc, bufio.NewReaderSize(nc, 1), sync.OnceFunc(func() { close(done) })}
-	nc.SetReadDeadline(time.Now().Add(httpReadTimeout))
+	nc.SetDeadline(time.Now().Add(httpReadTimeout))
 	first, err := peeked.reader.Peek(1)
+	conn := net.Conn(peeked)
+	if err == nil && first[0] == tlsHandshakeRecord {
+		secure := tls.Server(conn, config)
+		nc.Ration()
+		conn, err = secure, nc.Handshake(secure)
+	}
 	if err != nil {
 		nc.Close()
 		return
 	}
-	conn := net.Conn(peeked)
-	if first[0] == tlsHandshakeRecord {
-		conn = tls.Server(conn, config)
-	}
+	nc.SetDeadline(time.Time{})
 	select {
 	case l.conns <- conn:
 		<-done
@@ -102,7 +117,7 @@ func (l *sortedListener) sort(nc net.Conn, config *tls.Config) {
 }
 
 type peekedConn struct {
-	net.Conn
+	*loop.Socket
 	reader  *bufio.Reader
 	release func()
 }
@@ -111,5 +126,5 @@ func (c *peekedConn) Read(p []byte) (int, error) { return c.reader.Read(p) }
 
 func (c *peekedConn) Close() error {
 	defer c.release()
-	return c.Conn.Close()
+	return c.Socket.Close()
 }

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -84,6 +85,55 @@ func TestAVoterThatIsKnownOffLoopbackDemandsTLSAndAPasswordUnasked(t *testing.T)
 	for prefix, want := range map[string]int{"http://": http.StatusForbidden, "https://": http.StatusUnauthorized} {
 		if got := g.fetch("GET", prefix, 0, "/metrics", nil); got.code != want {
 			t.Errorf("%s got %d %q", prefix, got.code, got.body)
+		}
+	}
+}
+
+func TestAFloodOfHandshakesIsTurnedAwayAndAProbeIsNot(t *testing.T) {
+	g := newGroup(t, secured)
+	g.start(g.config(0))
+	near, far := net.Pipe()
+	defer far.Close()
+	go tls.Client(near, &tls.Config{ServerName: "flood"}).Handshake()
+	hello := make([]byte, 16<<10)
+	size, err := far.Read(hello)
+	g.must(err)
+
+	addr, flooder := g.fleet.Addr(0, 0), net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 1, 1)}}
+	for _, to := range []string{addr, fleet.PeerAddr(addr), fleet.HTTPAddr(addr)} {
+		began := time.Now()
+		for answered := 0; ; answered++ {
+			if most := 2*maxHandshakes + 100 + 55*time.Since(began).Seconds(); float64(answered) > most {
+				t.Fatalf("%s has answered %d handshakes that came to nothing", to, answered)
+			}
+			conn, err := flooder.Dial("tcp", to)
+			if err == nil {
+				conn.Write(hello[:size])
+				_, err = conn.Read(make([]byte, 1))
+				conn.Close()
+			}
+			if err != nil {
+				break
+			}
+		}
+		if got := g.fetch("GET", "https://", 0, "/livez", nil); got.code != http.StatusOK {
+			t.Errorf("a probe got %d %q", got.code, got.body)
+		}
+		g.expect(g.dial(0, true), "AUTH "+g.password, "+OK")
+	}
+}
+
+func TestAStrangerGetsFewTLSRecordsAndAClientAnyNumber(t *testing.T) {
+	g := newGroup(t, secured)
+	g.start(g.config(0))
+	for _, greeting := range []string{"", "AUTH " + g.password + "\r\n"} {
+		c := g.dial(0, true)
+		io.WriteString(c, greeting)
+		for _, b := range []byte("PING " + strings.Repeat("x", 100) + "\r\nQUIT\r\n") {
+			c.Write([]byte{b})
+		}
+		if replies, _ := io.ReadAll(c.replies); (len(replies) > 0) != (greeting != "") || strings.Contains(string(replies), "xxx") != (greeting != "") {
+			t.Errorf("after %d bytes of greeting, got %q", len(greeting), replies)
 		}
 	}
 }
