@@ -174,8 +174,10 @@ func TestNothingThatAVoterTellsHoldsASecretOrASubscribersData(t *testing.T) {
 	}
 	hintKey, err := os.ReadFile(filepath.Join(f.Config.Dir, "credentials", "hints.key"))
 	must(t, err)
-	for _, secret := range []string{private, fmt.Sprintf("%x", private), password, strings.TrimSpace(string(hintKey)), "PRIVATE KEY"} {
-		if strings.Contains(told, secret) {
+	groupKey, err := os.ReadFile(filepath.Join(f.Config.Dir, "credentials", "g0.key"))
+	must(t, err)
+	for _, secret := range []string{private, fmt.Sprintf("%x", private), password, string(hintKey), string(groupKey), "PRIVATE KEY"} {
+		if strings.Contains(told, strings.TrimSpace(secret)) {
 			t.Errorf("%q is in a log, a metric, a status or a profile", secret)
 		}
 	}
@@ -185,7 +187,7 @@ func TestOnlyItsOwnerCanReadAFleetsSecretsOrData(t *testing.T) {
 	t.Parallel()
 	f := rigtest.New(t, rig.Options{Wrapper: []string{"sh", "-c", `umask 0 && exec "$@"`, "sh"}})
 	f.Term(f.Boot()[0]...)
-	public := map[string]bool{"fleet.toml": true, "formed": true, "ca.pem": true, "operators.pem": true}
+	public := map[string]bool{"fleet.toml": true, "routes.pub": true, "formed": true, "ca.pem": true, "operators.pem": true}
 	must(t, filepath.WalkDir(f.Config.Dir, func(path string, entry fs.DirEntry, err error) error {
 		if err != nil || entry.IsDir() || public[entry.Name()] {
 			return err

@@ -2,19 +2,21 @@
 // keys map to groups, and the credentials that everyone proves themselves with.
 //
 //	fleet.toml                  settings, and every voter's home address
+//	routes.pub                  the public keys that check each group's route
 //	credentials/ca.pem          the authorities that voters and clients trust
 //	credentials/operators.pem   the public keys that may sign orders
 //	credentials/passwords       the client passwords, one a line
 //	credentials/hints.key       the key that authenticates routing hints
+//	credentials/gG.key          the key that signs one group's route
 //	credentials/gG-sS.pem       one voter's certificate and key
 //	operator/                   the authority's and the operator's private keys
 //	formed                      the groups that have been formed
 //	logs/gG-sS.log              one voter's output, under muster up
 //	data/gG-sS/                 one voter's storage, by default
 //
-// A voter needs fleet.toml, the four shared credentials and its own
-// certificate. Nothing here makes a process a voter: a certificate says only
-// which slot its holder may claim.
+// A voter needs fleet.toml, routes.pub, the four shared credentials, its group's
+// key and its own certificate. Nothing here makes a process a voter: a
+// certificate says only which slot its holder may claim.
 package fleet
 
 import (

@@ -17,6 +17,9 @@ type Credentials struct {
 	Operators []ed25519.PublicKey
 	// HintKey authenticates routing hints. Every voter has the same one.
 	HintKey []byte
+	// GroupKey signs this group's route, and GroupKeys check every group's.
+	GroupKey  ed25519.PrivateKey
+	GroupKeys []ed25519.PublicKey
 
 	fleet       *Config
 	certificate *watched[*tls.Certificate]
@@ -45,7 +48,10 @@ func (c *Config) Credentials(group, slot int) (*Credentials, error) {
 	if cr.Operators, err = readParsed(c.path(credentialsDir, operatorsFile), parseOperators); err != nil {
 		return nil, err
 	}
-	if cr.HintKey, err = readParsed(c.path(credentialsDir, hintKeyFile), parseHintKey); err != nil {
+	if cr.HintKey, err = readParsed(c.path(credentialsDir, hintKeyFile), parseKey); err != nil {
+		return nil, err
+	}
+	if cr.GroupKey, cr.GroupKeys, err = c.routeKeys(group); err != nil {
 		return nil, err
 	}
 	return cr, nil

@@ -5,7 +5,6 @@ import (
 	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/x509"
-	"encoding/hex"
 	"encoding/pem"
 	"errors"
 	"fmt"
@@ -30,9 +29,6 @@ const (
 	authorityFile   = "authority.pem"
 	operatorKeyFile = "operator.key"
 )
-
-// HintKeySize is the length of the key that authenticates routing hints.
-const HintKeySize = 32
 
 func (c *Config) path(elem ...string) string {
 	return filepath.Join(c.Dir, filepath.Join(elem...))
@@ -75,7 +71,7 @@ func (c *Config) createCredentials() error {
 	if err != nil {
 		return err
 	}
-	hintKey := make([]byte, HintKeySize)
+	hintKey := make([]byte, keySize)
 	rand.Read(hintKey)
 	return errors.Join(
 		writeFiles(c.path(operatorDir),
@@ -86,6 +82,7 @@ func (c *Config) createCredentials() error {
 			file{operatorsFile, operatorPublic, public},
 			file{passwordsFile, []byte(rand.Text() + "\n"), secret},
 			file{hintKeyFile, fmt.Appendf(nil, "%x\n", hintKey), secret}),
+		c.createRouteKeys(),
 		c.issueAll(authority))
 }
 
@@ -144,12 +141,4 @@ func parsePasswords(text []byte) ([]string, error) {
 		return nil, errors.New("it must hold passwords, each followed by a newline")
 	}
 	return passwords, nil
-}
-
-func parseHintKey(text []byte) ([]byte, error) {
-	key, err := hex.DecodeString(string(bytes.TrimSpace(text)))
-	if err != nil || len(key) != HintKeySize {
-		return nil, fmt.Errorf("it must hold %d hexadecimal digits", 2*HintKeySize)
-	}
-	return key, nil
 }

@@ -71,6 +71,9 @@ func (c cluster) mount(t *testing.T, pod core.PodSpec) *fleet.Config {
 	root := t.TempDir()
 	for _, m := range pod.Containers[0].VolumeMounts {
 		for name, data := range volumes[m.Name] {
+			if m.SubPath != "" && name != m.SubPath {
+				continue
+			}
 			path := filepath.Join(root, m.MountPath, strings.TrimPrefix(name, m.SubPath))
 			check(t, os.MkdirAll(filepath.Dir(path), 0o755))
 			check(t, os.WriteFile(path, data, 0o600))

@@ -11,6 +11,7 @@ kind: ConfigMap
 metadata: {name: muster, namespace: {{quote .Namespace}}}
 binaryData:
   fleet.toml: {{base64 "fleet.toml"}}
+  routes.pub: {{base64 "routes.pub"}}
 ---
 apiVersion: v1
 kind: Secret
@@ -97,6 +98,7 @@ data:
   operators.pem: {{base64 "credentials/operators.pem"}}
   passwords: {{base64 "credentials/passwords"}}
   hints.key: {{base64 "credentials/hints.key"}}
+  g{{$group}}.key: {{base64 (printf "credentials/g%d.key" $group)}}
   {{.}}.pem: {{base64 (printf "credentials/%v.pem" .)}}
 ---
 # One StatefulSet for each voter, because the pods of a set share their secrets.
@@ -157,6 +159,7 @@ spec:
           securityContext: {{template "container-security"}}
           volumeMounts:
             - {name: config, mountPath: /fleet/fleet.toml, subPath: fleet.toml}
+            - {name: config, mountPath: /fleet/routes.pub, subPath: routes.pub}
             - {name: secret, mountPath: /fleet/credentials}
             - {name: data, mountPath: /data}
       volumes:

@@ -38,7 +38,9 @@ func BenchmarkSpread(b *testing.B) {
 				for group := range elections {
 					r := elected(defaults[group], term)
 					want = append(want, groupRoute{group, &r})
-					fleet[slots*group+r.Leader].Publish(r)
+					for _, voter := range fleet[slots*group:][:slots] { // or the last leader would insist
+						voter.Publish(r)
+					}
 				}
 				eventually(b, "everyone knows", allAgree(fleet, want...))
 				b.StopTimer()
@@ -110,7 +112,7 @@ func idleVoter(group, slot int) {
 	if err != nil {
 		panic(err)
 	}
-	g, err := New(Config{Defaults: defaults, Key: testKey, Group: group, Slot: slot, Addr: addr}, conn)
+	g, err := New(withKeys(Config{Defaults: defaults, Group: group, Slot: slot, Addr: addr}), conn)
 	if err != nil {
 		panic(err)
 	}

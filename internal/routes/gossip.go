@@ -2,6 +2,7 @@ package routes
 
 import (
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -18,6 +19,9 @@ type Config struct {
 	Key         []byte  // the fleet-wide secret that signs datagrams
 	Group, Slot int
 	Addr        string // this process's client address, as it advertises it
+
+	GroupKey  ed25519.PrivateKey  // signs this group's route
+	GroupKeys []ed25519.PublicKey // by group
 
 	// Found is given client addresses at which processes of this group have
 	// been seen, while Seek is on. They may be stale or repeated. It is called
@@ -42,8 +46,8 @@ type Gossip struct {
 // the one after the client port.
 func New(cfg Config, conn *net.UDPConn) (*Gossip, error) {
 	switch {
-	case len(cfg.Key) == 0:
-		return nil, errors.New("routes: the fleet has no key to sign routing hints with")
+	case len(cfg.Key) == 0 || len(cfg.GroupKey) == 0 || len(cfg.GroupKeys) != len(cfg.Defaults):
+		return nil, errors.New("routes: the fleet lacks a key to sign routing hints with")
 	case cfg.Group < 0 || cfg.Group >= len(cfg.Defaults) || cfg.Slot < 0 || cfg.Slot >= slots:
 		return nil, fmt.Errorf("routes: a fleet of %d groups has no group %d, slot %d", len(cfg.Defaults), cfg.Group, cfg.Slot)
 	case len(cfg.Addr) > maxAddr:
@@ -113,26 +117,27 @@ func (g *Gossip) Run(ctx context.Context) error {
 // receive returns the answer to a datagram. A stranger's gets none.
 func (g *Gossip) receive(datagram []byte) [][]byte {
 	m, err := g.codec.decode(datagram)
-	if err != nil {
+	if err != nil || !g.node.check(&m, g.Map()) {
 		return nil
 	}
 	g.mu.Lock()
 	answer := g.node.receive(time.Since(g.started), m)
 	g.current.Store(g.node.snapshot())
 	g.mu.Unlock()
-	return g.codec.encode(answer)
+	return g.codec.encode(g.node.sign(answer))
 }
 
 func (g *Gossip) work(ctx context.Context) {
 	g.mu.Lock()
 	letters, wake := g.node.work(time.Since(g.started))
+	g.current.Store(g.node.snapshot())
 	found := g.node.found
 	g.node.found = nil
 	g.wakeAt(wake)
 	g.mu.Unlock()
 
 	for _, l := range letters {
-		datagrams := g.codec.encode(l.message)
+		datagrams := g.codec.encode(g.node.sign(l.message))
 		for _, addr := range l.to {
 			g.post.send(ctx, addr, datagrams)
 		}

@@ -2,6 +2,7 @@ package routes
 
 import (
 	"context"
+	"crypto/ed25519"
 	"fmt"
 	"net"
 	"slices"
@@ -20,9 +21,24 @@ func listen(t testing.TB, host string) (*net.UDPConn, string) {
 	return conn, fmt.Sprintf("%s:%d", host, conn.LocalAddr().(*net.UDPAddr).Port-1)
 }
 
+func groupKey(group int) ed25519.PrivateKey {
+	return ed25519.NewKeyFromSeed(fmt.Appendf(nil, "%32d", group))
+}
+
+var groupKeys = sync.OnceValue(func() (keys []ed25519.PublicKey) {
+	for group := range fullFleet {
+		keys = append(keys, groupKey(group).Public().(ed25519.PublicKey))
+	}
+	return keys
+})
+
+func withKeys(cfg Config) Config {
+	cfg.Key, cfg.GroupKey, cfg.GroupKeys = testKey, groupKey(cfg.Group), groupKeys()[:len(cfg.Defaults)]
+	return cfg
+}
+
 func run(t testing.TB, cfg Config, conn *net.UDPConn) *Gossip {
-	cfg.Key = testKey
-	g, err := New(cfg, conn)
+	g, err := New(withKeys(cfg), conn)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -100,5 +116,41 @@ func TestOverRealSockets(t *testing.T) {
 			fleet[slots+moved.Leader].Publish(moved)
 			eventually(t, "everyone knows", allAgree(fleet, groupRoute{1, &moved}))
 		})
+	}
+}
+
+func TestOnlyAGroupItselfCanSayWhereItIs(t *testing.T) {
+	defaults := testDefaults(3, 7000)
+	conn, _ := listen(t, "127.0.0.1")
+	g, err := New(withKeys(Config{Defaults: defaults}), conn)
+	if err != nil {
+		t.Fatal(err)
+	}
+	// believed has one group sign a route, which may be altered on its way.
+	believed := func(signer int, alter func(*groupRoute)) bool {
+		r := elected(defaults[1], 2)
+		cfg := withKeys(Config{Defaults: defaults, Group: signer})
+		m := cfg.sign(message{routes: []groupRoute{{1, &r}}})
+		alter(&m.routes[0])
+		before := g.Map().Version
+		g.receive(g.codec.encode(m)[0])
+		return g.Map().Version != before
+	}
+	for what, alter := range map[string]func(*groupRoute){
+		"no signature":    func(r *groupRoute) { r.signature = signature{} },
+		"another address": func(r *groupRoute) { r.Members[r.Leader] = "elsewhere:7000" },
+		"another leader":  func(r *groupRoute) { r.Leader = 0 },
+		"a later stamp":   func(r *groupRoute) { r.Stamp.Term++ },
+		"another group":   func(r *groupRoute) { r.group = 2 },
+	} {
+		if believed(1, alter) {
+			t.Errorf("a route with %s was believed", what)
+		}
+	}
+	if believed(2, func(*groupRoute) {}) {
+		t.Error("one group spoke for another")
+	}
+	if !believed(1, func(*groupRoute) {}) {
+		t.Error("a group's own route was not believed")
 	}
 }

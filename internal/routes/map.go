@@ -14,7 +14,8 @@
 //   - Rendezvous (rendezvous.go). Processes that have lost their group leave
 //     their addresses with the voters of the next two, and so find each other.
 //
-// Those three files have no socket or clock; gossip.go supplies both.
+// Those three files have no socket or clock; gossip.go supplies both, and
+// signature.go sees that only a group itself can say where it is.
 package routes
 
 import (
@@ -36,6 +37,8 @@ type Route struct {
 	Stamp   Stamp         // zero for a route from fleet.toml
 	Leader  int           // a slot
 	Members [slots]string // client addresses, host:port; empty for a vacant slot
+
+	signature signature // zero if this voter made the route
 }
 
 // LeaderAddr returns the client address of the group's leader.

@@ -115,7 +115,7 @@ func (n *node) correct(now time.Duration) {
 }
 
 // insist has a leader outbid a route that contradicts it for too long. That was
-// stamped by some other run of the group: a copy of the fleet with the same key,
+// stamped by some other run of the group: a copy of the fleet with the same keys,
 // or the group itself before it was restored. It would otherwise stand for good.
 func (n *node) insist(now time.Duration) {
 	listed := n.current.Routes[n.Group]

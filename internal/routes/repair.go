@@ -31,15 +31,19 @@ func checksum(group int, r *Route) uint32 {
 	if r.Stamp == (Stamp{}) {
 		return 0
 	}
-	b := make([]byte, 0, 256)
+	sum := sha256.Sum256(appendWhole(make([]byte, 0, 256), group, r))
+	return binary.LittleEndian.Uint32(sum[:])
+}
+
+// appendWhole appends all that a route says.
+func appendWhole(b []byte, group int, r *Route) []byte {
 	for _, v := range [...]uint64{uint64(group), r.Stamp.Era, r.Stamp.Term, r.Stamp.Roster, uint64(r.Leader)} {
 		b = binary.AppendUvarint(b, v)
 	}
 	for _, addr := range r.Members {
 		b = appendAddr(b, addr)
 	}
-	sum := sha256.Sum256(b)
-	return binary.LittleEndian.Uint32(sum[:])
+	return b
 }
 
 // total is a checksum of the whole map.

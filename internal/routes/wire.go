@@ -11,7 +11,7 @@ import (
 // A datagram is a run of records, signed with the fleet's key:
 //
 //	datagram  format:1  record...  HMAC-SHA256:16
-//	route     1  group:v  era:v  term-era:v  roster:v  leader<<5|moved:1  addr...
+//	route     1  group:v  era:v  term-era:v  roster:v  leader<<5|moved:1  addr...  Ed25519:64
 //	digest    2  isAnswer:1  128 x hash:4
 //	seeking   3  group:v  addr
 //	seen      4  group:v  addr
@@ -24,10 +24,10 @@ import (
 // Datagrams are not encrypted, since addresses are no secret. A replayed one
 // says nothing that was not once true.
 const (
-	format = 1
+	format = 2
 
 	maxDatagram = 1350 // passes through common tunnels unfragmented
-	maxAddr     = 255
+	maxAddr     = 240
 	macSize     = 16
 )
 
@@ -126,7 +126,7 @@ func (c *codec) appendRoute(b []byte, r groupRoute) []byte {
 			b = appendAddr(b, addr)
 		}
 	}
-	return b
+	return append(b, r.signature[:]...)
 }
 
 func appendDigest(b []byte, d *digest) []byte {
@@ -236,6 +236,7 @@ func (r *reader) route() groupRoute {
 			route.Members[slot] = r.addr()
 		}
 	}
+	route.signature = signature(r.take(len(route.signature)))
 	r.require(route.usable())
 	return groupRoute{group, route}
 }

@@ -15,6 +15,7 @@ func (s *server) newGossip(conn *net.UDPConn) (*routes.Gossip, error) {
 	}
 	return routes.New(routes.Config{
 		Defaults: defaults, Key: s.credentials.HintKey,
+		GroupKey: s.credentials.GroupKey, GroupKeys: s.credentials.GroupKeys,
 		Group: s.cfg.Group, Slot: s.cfg.Slot, Addr: s.cfg.addr(),
 		Found: func(addrs []string) { s.loop.Post(func() { s.voter.Discover(addrs...) }) },
 	}, conn)

@@ -151,6 +151,21 @@ func TestOneCertificateFoundsNoEraWithARestartingVoter(t *testing.T) {
 	})
 }
 
+// One incarnation of an older era looks just like a thief, so its fork is shown and stops nothing.
+func TestAForkThatOnlyOneSlotSawIsShownAndLatchesNobodyElse(t *testing.T) {
+	scenario(t, func(w *World) {
+		w.Excuse()
+		originals, copies := threeCopies(w)
+		seated(w, copies...)
+		originals[1].Kill()
+		originals[2].Kill()
+		w.Heal()
+		refused(w, originals[0], voter.ForkedStorage)
+		w.Require("the newer era goes on", copies[0].Ready())
+		originals[0].Kill()
+	})
+}
+
 // The price of those rules must not be that a voter which has missed a handoff follows nobody.
 func TestALaggardElectsALeaderThatItHasNotHeardOf(t *testing.T) {
 	scenario(t, func(w *World) {
