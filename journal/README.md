@@ -7,7 +7,8 @@ One file for each key decision: the problem, the options with their numbers, the
 | [incarnations](incarnations.md) | why a disk never carries a vote |
 | [handoff](handoff.md) | how a slot passes from one process to the next, and why not by joint consensus |
 | [roll-call](roll-call.md) | how a group restarts once its majority is gone |
-| [model](model.md) | what Spin can show about those two, and what it took |
+| [hearsay](hearsay.md) | why one slot's word is never enough |
+| [model](model.md) | what Spin can show about handoffs and roll calls, and what it took |
 
 | the parts | |
 |---|---|
@@ -17,6 +18,7 @@ One file for each key decision: the problem, the options with their numbers, the
 | [client-protocol](client-protocol.md) | why Redis Cluster, and what stock clients really do |
 | [peer-links](peer-links.md) | links that know which copy is speaking |
 | [routing](routing.md) | telling 2,000 voters who leads 400 groups |
+| [floods](floods.md) | a toll for strangers' handshakes |
 | [fleet-folder](fleet-folder.md) | addresses, placement, credentials and their rotation |
 
 | speed | |

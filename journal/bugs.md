@@ -48,3 +48,7 @@ Each has a regression test.
 - `/readyz` said 503 for a healthy voter if leadership was handed over meanwhile: Raft dropped its `ReadIndex`, and nobody asked again. Found by a flake in `internal/server`; `sim.TestAVoterStaysReadyWhileLeadershipIsHandedOver`.
 - Each second's remembered replies were dropped in one lump, so write p99 more than doubled after 125 s at a high rate. Found by a 180 s run; `TestASecondsRepliesAreNotDroppedAtOnce`.
 - The Go client gave every attempt the same second, so on disks that took longer every write ended in `ErrUnknown`. A call now doubles its wait after two timeouts. Found on reading; `client.TestAWriteSlowerThanTheAttemptTimeoutGetsItsAnswer`.
+- One stolen certificate and a home-made authority could fence, latch, lead or recruit a group's voters. The first was found by the security audit, the rest while mending it; `test.TestAThiefsOwnEraFencesNoVoter`, and `sim.TestOneCertificateFencesNobody` and its four neighbours.
+- Any voter's `hints.key` could misdirect every group's clients. Found by the security audit; `routes.TestOnlyAGroupItselfCanSayWhereItIs`.
+- Replayed TLS hellos took all of a leader's cores, failed its probes and deposed it. Found by `tools/flood`; `server.TestAFloodOfHandshakesIsTurnedAwayAndAProbeIsNot`.
+- A client with no password could send any number of small TLS records, each with sixteen changes of key, for the loop to work through. Found by reading; `server.TestAStrangerGetsFewTLSRecordsAndAClientAnyNumber`.

@@ -73,7 +73,31 @@ includes 2,000 otherwise idle Go runtimes.
   sender's whole map, and a voter that differs repairs within a second. All knew after 1.05 s, and the slowest voter in the wave
   went from 4.0 s to 1.2 s. Under loss it did not help the slowest (7.6 s before, 8.4 s after).
 
+## Signed routes
+At first one key, `hints.key`, vouched for everything. So any voter's credentials could misdirect every group's clients. Now each group signs its own route.
+Every voter checks every new route, so the cost is that of one check, times 2,000 for an election and 800,000 for the worst wave.
+
+| a route carries | bytes | to check | |
+|---|---|---|---|
+| nothing | about 12 | | as it was |
+| a voter's certificate and its signature | about 600 | two P-256 signatures, 84 µs each | no new credential, but two routes to a datagram, and routes that stop verifying when the authority is rotated. Not built |
+| a signature over its addresses only | about 12, unless a voter moved | seldom | a forger could still name a dead voter as every group's leader. Not built |
+| **its group's Ed25519 signature** | about 76 | 50 µs | chosen. Every voter has the public keys, in `routes.pub` |
+
+| 2,000 real sockets in one process, on 7 busy cores | unsigned | signed |
+|---|---|---|
+| one election, until all know | 71 ms; 0.15 core-seconds | 181 ms; 0.43 core-seconds |
+| 400 at one instant | 2.2 s; 6.1 core-seconds | 18.7 s; 63 core-seconds |
+| the wave on the fake clock | 92,000 datagrams; all know after 1.2 s | 219,000; 1.6 s |
+| the same, with 5% loss | 8.4 s | 17.4 s, and 95% after 0.8 s as before |
+
+So a wave costs ten times what it did: 31 ms for each voter, off its loop. The 18.7 s is 2,000 voters queueing for seven cores. An idle fleet sends no
+routes, and so checks nothing: 0.23 cores, against 0.27 unsigned. The tables further up are from before this change.
+
+We had hoped to delete two things, and could not. `hints.key` keeps strangers from having a voter check signatures, or answer a small digest with the whole map.
+And a leader must still overrule a route that its own group signed, before it was restored from backups.
+
 ## Limits
 - If UDP is blocked, maps stay as in `fleet.toml` and clients pay redirects. Five moved processes then cannot meet.
 - A fleet of one group has nobody else to meet at: one process must be at an address that the others know.
-- Any voter holds the key, and could mislead the map. That costs redirects, never a wrong answer.
+- A voter's credentials can mislead the map about its own group, and crowd other groups' visitors out of a rendezvous. That costs time, never a wrong answer.

@@ -1,0 +1,46 @@
+# Hearsay: what one stolen certificate may say
+
+## The problem
+The security audit stole one voter's certificate, added an authority of its own to that voter's `ca.pem`, and formed a newer era with
+four invented voters. The real voters never spoke to those four. But they believed the fifth when it fenced them.
+
+Reading the code for everything else that is taken on one process's word found four more ways in, all open to the same thief:
+
+- A `Ruling` admits a restarting voter to the thief's era, where it deletes its own log.
+- A roll call of invented voters may include one real claimant, whose storage counts as the one bare slot. The thief needs no operator for it.
+- A `Fork` latches a whole group.
+- The thief picks its era's number, so it can pick the true one. Then its voter looks newer than the roster, and the gate lets it lead.
+
+The first two matter twice over: a voter that the thief has won is a second real certificate.
+An order signed with the thief's own key, `recover` included, moves only the thief's own processes, and so ends in one of these.
+
+## Options
+These were weighed on paper. Only the last was built.
+
+| option | why not |
+|---|---|
+| the binary refuses an authority that the fleet's did not endorse | it is the thief's own process that would refuse, and one changed line undoes it |
+| each era carries five certificates' signatures over its founding | an era outlives the authority that signed it, so rotation would have to sign it again or trust retired authorities for ever. Certificates enter the core. And the proof is in every copy of a disk, so it says nothing of who shows it |
+| **one slot's word is never enough** | chosen |
+
+What is true was committed by three slots, so a second slot can always confirm it, over a link that the receiver has checked against its
+own authorities of the moment. Nothing is signed or stored, and rotation does not come into it. The rule is in `voter/hearsay.go`.
+
+A roll call has no roster yet to confirm, so there each promiser tells the others, and needs four slots' word before it founds or installs.
+Three would let a thief take two restarting voters; five would let one lost message spoil the call. An operator's order needs none.
+
+## What it costs
+- **Time.** One more round trip for a claimant, or for a voter that meets a leader it has not heard of. In the simulator the median restart took
+  150 ms before and after, over 100 seeds, since it waits on heartbeats; the quickest went from 53 to 113 ms.
+- **Recovery.** Of `go test ./internal/sim -run Random -seeds 1-3000 -v`, 1,832 ended unaided before and 1,790 after, and 8 and 12 took over 20 s.
+  All passed. The same seed takes another path after any change, so we cannot tell those differences from chance.
+- **A fork needs two live incarnations of the older era** to latch the newer, where one did. One alone is exactly what a thief looks like. It latches
+  itself, is shown as refused, and stops the next roll call that surveys it. Forks lie beyond the promises' limits.
+- **A rare wait.** If the only live quorum is a new voter and two that have both missed its admission, nobody vouches for it. They wait for a fourth.
+  Its seat was stored by one of those two slots, so that slot must have changed hands at the same time. We have not seen it.
+
+## What is left
+A roll call believes all five slots, by design. So while a group has lost its majority, the thief is a witness: it can say that it has a leader, or offer
+a better log. And a promise is made on the caller's word, so the thief can keep a restarting voter waiting, and raise its term.
+`roll_call = "manual"` stops the promises and the better log, but only a new authority silences the thief.
+The models are unchanged: these rules only forbid steps.
