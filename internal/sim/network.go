@@ -160,6 +160,9 @@ func (n *Network) probe(from *Process, target roster.Process) {
 	w := n.world
 	w.After(3*n.latency(), func() {
 		p := n.bound[target.Bound]
+		if p == nil {
+			return // a thief has made the address up
+		}
 		gone := p.dead && !p.vanished || !p.dead && !p.paused && p.self.Boot != target.Boot
 		if n.cut[from.side][p.side] || n.cut[p.side][from.side] {
 			gone = n.Rejecting
