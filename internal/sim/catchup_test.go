@@ -65,6 +65,20 @@ func TestABusyLeaderRationsWhatALaggardIsSent(t *testing.T) {
 	}
 }
 
+func TestASnapshotIsNotGivenUpWhileItAwaitsItsRation(t *testing.T) {
+	scenario(t, func(w *World) {
+		w.Limits.CatchUp, w.Timing.Learner = 512<<10, 200*ms
+		a, _, _, _, e := serving(w)
+		w.Isolate(e)
+		fill(w, 8)
+		w.Run(20 * second)
+		keepBusy(w, a, 3*second)
+		w.Run(100 * ms)
+		w.Heal()
+		w.Require("it arrives", w.Within(2*second, func() bool { return w.Count("raft: snapshot installed") > 0 }))
+	})
+}
+
 func TestALaggardThatTheQuorumNeedsIsSoonLevel(t *testing.T) {
 	scenario(t, func(w *World) {
 		w.Limits.Checkpoint, w.Limits.CatchUp = 1<<30, 1
