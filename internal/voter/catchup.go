@@ -24,8 +24,13 @@ type catchUp struct {
 	laggards        []*laggard
 }
 
-// A ration is how much of what has been granted is used up, for one receiver.
-type ration int64
+// A ration is one receiver's use of what has been granted.
+type ration struct {
+	used    int64
+	drawnAt time.Duration
+}
+
+func (r *ration) draw(now time.Duration, bytes int) { r.used, r.drawnAt = r.used+int64(bytes), now }
 
 // A laggard is an incarnation for which appends are waiting.
 type laggard struct {
@@ -49,7 +54,8 @@ func (n *node) grantRation(bytes int) {
 	n.lead.catchUp.grant(int64(bytes) + n.limits.CatchUp*int64(since)/int64(time.Second))
 }
 
-// mayDraw reports whether one more piece may be sent. It may overdraw the ration.
+// mayDraw reports whether one more piece may be sent. It may overdraw the ration,
+// but no debt keeps a receiver waiting for longer than Timing.Retry.
 func (n *node) mayDraw(r *ration) bool {
 	if n.lead == nil {
 		return true // a founding
@@ -58,8 +64,8 @@ func (n *node) mayDraw(r *ration) bool {
 	if n.due(n.lead.pacer.beganAt+n.lull()) && n.every(&c.nextInLull, time.Millisecond) {
 		c.grant(lullRation)
 	}
-	*r = max(*r, ration(c.lapsed))
-	return *r < ration(c.granted)
+	r.used = max(r.used, c.lapsed)
+	return r.used < c.granted || n.due(r.drawnAt+n.timing.Retry)
 }
 
 // holdOld queues an append that is for a voter that is behind, and reports
@@ -98,7 +104,7 @@ func (n *node) sendRations() {
 	c.laggards = slices.DeleteFunc(c.laggards, func(l *laggard) bool {
 		for len(l.appends) > 0 && n.mayDraw(&l.ration) {
 			n.sendToRaft(l.who, l.appends[0])
-			l.ration += ration(entryBytes(l.appends[0]))
+			l.ration.draw(n.now, entryBytes(l.appends[0]))
 			l.appends = slices.Delete(l.appends, 0, 1)
 		}
 		return len(l.appends) == 0

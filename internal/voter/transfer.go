@@ -49,9 +49,6 @@ func (n *node) driveTransfers() { n.endTransfers(n.driveTransfer) }
 
 // driveTransfer fills a transfer's window, or sends it again if receipts have stopped.
 func (n *node) driveTransfer(t *transfer) (over bool) {
-	if len(t.unacked) == 0 {
-		t.heardAt = n.now // while a chunk awaits its ration, the receiver has nothing to answer
-	}
 	switch {
 	case t.ended && len(t.unacked) == 0:
 		n.raft.ReportSnapshot(t.to.RaftID(), raft.SnapshotFinish)
@@ -62,7 +59,8 @@ func (n *node) driveTransfer(t *transfer) (over bool) {
 	}
 	for !t.ended && len(t.unacked) < transferWindow && n.mayDraw(&t.ration) {
 		data := t.view.Next(make([]byte, 0, t.room))
-		t.ration, t.room = t.ration+ration(len(data)), len(data)+len(data)/64
+		t.ration.draw(n.now, len(data))
+		t.room = len(data) + len(data)/64
 		n.sendChunk(t, &Chunk{Data: data, Last: data == nil})
 	}
 	if n.due(max(t.heardAt, t.resentAt) + n.timing.Election) {
