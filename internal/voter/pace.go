@@ -4,15 +4,15 @@ import "time"
 
 // A pacer spaces a leader's rounds. A round costs much the same whether it
 // carries one request or fifty, so a few milliseconds of waiting save most of
-// a group's wake-ups, packets and syncs. Once rounds are large that cost hardly
-// counts, so they come sooner, which keeps every stage busy and each one short.
+// a group's wake-ups, packets and syncs. Once a round is full that cost hardly
+// counts, so it begins at once, which keeps every stage busy and each one short.
 //
 // Waiting gathers nothing from clients that each wait for one answer before
 // they ask again; it only slows them. They give themselves away by never
 // sending while a round is in flight, and are then served at once for a while.
 type pacer struct {
 	beganAt time.Duration // the last round
-	// gap is the least time from that round to the next.
+	// gap is the least time from that round to one that is not full.
 	gap time.Duration
 	// lonely counts the rounds since a request last arrived during one.
 	lonely int
@@ -31,10 +31,8 @@ const (
 // overlap notes that a request has arrived while a round was in flight.
 func (p *pacer) overlap() { p.lonely = 0 }
 
-func (p *pacer) began(now, pace time.Duration, operations int) {
-	// At the rate at which this round filled, the next is full after toFill.
-	toFill := min(now-p.beganAt, time.Second) * fullRound / time.Duration(max(operations, 1))
-	p.beganAt, p.gap = now, min(pace, toFill)
+func (p *pacer) began(now, pace time.Duration) {
+	p.beganAt, p.gap = now, pace
 	if now < p.offUntil {
 		p.lonely, p.gap = 0, 0
 		return
@@ -45,5 +43,10 @@ func (p *pacer) began(now, pace time.Duration, operations int) {
 	}
 }
 
-// next returns the earliest time for the next round.
-func (p *pacer) next() time.Duration { return p.beganAt + p.gap }
+// next returns the earliest time for a round of so many operations.
+func (p *pacer) next(operations int) time.Duration {
+	if operations >= fullRound {
+		return p.beganAt
+	}
+	return p.beganAt + p.gap
+}

@@ -7,10 +7,10 @@ import (
 
 func TestOnlyLargeRoundsComeSoonerThanThePace(t *testing.T) {
 	const pace = 4 * time.Millisecond
-	for operations, want := range map[int]time.Duration{0: pace, 8: pace, fullRound: pace, 4 * fullRound: pace / 4} {
+	for operations, want := range map[int]time.Duration{0: pace, 8: pace, fullRound - 1: pace, fullRound: 0} {
 		var p pacer
-		if p.began(pace, pace, operations); p.next() != pace+want {
-			t.Errorf("a round of %d is followed after %v, want %v", operations, p.next()-pace, want)
+		if p.began(pace, pace); p.next(operations) != pace+want {
+			t.Errorf("a round of %d comes after %v, want %v", operations, p.next(operations)-pace, want)
 		}
 	}
 }

@@ -48,7 +48,8 @@ type Refusal struct {
 
 // A queue holds requests until a round takes them.
 type queue struct {
-	requests []*Request
+	requests   []*Request
+	operations int // in those
 	// backlog is the weight of every request that is not done, here or in a round.
 	backlog int
 }
@@ -58,6 +59,7 @@ func (v *Voter) Submit(now time.Duration, r *Request) {
 	v.now = now
 	r.arrived, r.weight = now, r.Cost()+r.Size()>>10
 	v.waiting.requests = append(v.waiting.requests, r)
+	v.waiting.operations += r.Len()
 	v.waiting.backlog += r.weight
 	if n := v.node; n != nil && n.lead != nil && len(n.rounds) > 0 {
 		n.lead.pacer.overlap()
@@ -73,6 +75,9 @@ func (v *Voter) finish(r *Request, refusal *Refusal) {
 func (q *queue) pop(n int) []*Request {
 	first := slices.Clone(q.requests[:n])
 	q.requests = slices.Delete(q.requests, 0, n)
+	for _, r := range first {
+		q.operations -= r.Len()
+	}
 	return first
 }
 

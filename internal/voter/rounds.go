@@ -36,12 +36,12 @@ func (n *node) beginRounds() {
 	if len(n.waiting.requests) > 0 {
 		l.busyAt = n.now
 	}
-	if n.due(l.pacer.next()) {
+	if n.due(l.pacer.next(n.waiting.operations)) {
 		for n.mayBeginRound() && n.needsRound() {
 			n.beginRound()
 		}
 	}
-	n.out.Paced = !n.due(l.pacer.next())
+	n.out.Paced = !n.due(l.pacer.next(n.waiting.operations))
 }
 
 // mayBeginRound holds rounds back while too much is in flight, or leadership is passing.
@@ -86,7 +86,7 @@ func (n *node) beginRound() {
 	n.rounds = append(n.rounds, r)
 	n.observe(Event{Kind: RoundBegan, Who: n.me, Term: l.term, Operations: operations})
 	n.grantRation(len(entry))
-	l.pacer.began(n.now, n.timing.Pace, operations)
+	l.pacer.began(n.now, n.timing.Pace)
 	if !r.isEntry {
 		n.raft.ReadIndex(binary.LittleEndian.AppendUint64(nil, r.number))
 		return
