@@ -27,6 +27,8 @@ func limitThreads() {
 const (
 	// collectEvery is the time between collections that headroom aims for.
 	collectEvery = time.Second
+	// adjustEvery is a period. It outlasts the loading of a usual group's sessions.
+	adjustEvery = 500 * time.Millisecond
 	// Headroom is at least this share of the live heap, and at most the greater
 	// of the live heap and mostHeadroom.
 	leastPercent = 25
@@ -43,7 +45,7 @@ const (
 type headroom struct {
 	checked   time.Duration
 	allocated uint64
-	garbage   uint64 // in the last period
+	garbage   uint64 // made per collectEvery, in the last period
 	percent   int
 }
 
@@ -51,13 +53,13 @@ type headroom struct {
 // It has no timer of its own, since that would wake an idle process.
 func (h *headroom) adjust(now time.Duration) {
 	elapsed := now - h.checked
-	if elapsed < collectEvery && h.percent > 0 {
+	if elapsed < adjustEvery && h.percent > 0 {
 		return
 	}
 	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}}
 	metrics.Read(samples)
 	allocated, live := samples[0].Value.Uint64(), samples[1].Value.Uint64()
-	garbage := uint64(float64(allocated-h.allocated) * float64(collectEvery) / float64(max(elapsed, collectEvery)))
+	garbage := uint64(float64(allocated-h.allocated) * float64(collectEvery) / float64(max(elapsed, adjustEvery)))
 	percent := gcPercent(live, min(garbage, h.garbage))
 	h.checked, h.allocated, h.garbage = now, allocated, garbage
 	// Each change stops the world, so small ones are not made.
@@ -69,7 +71,7 @@ func (h *headroom) adjust(now time.Duration) {
 	}
 }
 
-// gcPercent returns the GOGC for a live heap that makes so much garbage in a period.
+// gcPercent returns the GOGC for a live heap that makes so much garbage per collectEvery.
 func gcPercent(live, garbage uint64) int {
 	live = max(live, runtimeLeastHeap)
 	room := min(garbage, max(live, mostHeadroom))
