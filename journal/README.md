@@ -26,6 +26,7 @@ One file for each key decision: the problem, the options with their numbers, the
 | [load-generator](load-generator.md) | an open loop that checks every answer |
 | [event-loop](event-loop.md) | what a wake-up costs, and a voter that wakes one thread |
 | [rounds](rounds.md) | when a round begins, and why only two followers get it at once |
+| [failover](failover.md) | why `replace` stalled, how a voter catches up unnoticed, and memory during a bulk load |
 | [log-writes](log-writes.md) | how the log reaches the disk |
 | [overload](overload.md) | keeping goodput at five times the peak |
 | [scale-one-machine](scale-one-machine.md) | 2,000 voters on one machine, and a collapse |

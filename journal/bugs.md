@@ -52,3 +52,5 @@ Each has a regression test.
 - Any voter's `hints.key` could misdirect every group's clients. Found by the security audit; `routes.TestOnlyAGroupItselfCanSayWhereItIs`.
 - Replayed TLS hellos took all of a leader's cores, failed its probes and deposed it. Found by `tools/flood`; `server.TestAFloodOfHandshakesIsTurnedAwayAndAProbeIsNot`.
 - A client with no password could send any number of small TLS records, each with sixteen changes of key, for the loop to work through. Found by reading; `server.TestAStrangerGetsFewTLSRecordsAndAClientAnyNumber`.
+- A leader encoded 16 MiB for a voter that was behind in one turn, and its clients waited up to 300 ms. Found by [logging slow turns](failover.md); `sim.TestABusyLeaderRationsWhatALaggardIsSent`.
+- A snapshot that awaited a small ration was given up and begun again for ever. Found by `sim.TestRandomWithTightLimits`; `sim.TestASnapshotIsNotGivenUpWhileItAwaitsItsRation`.

@@ -61,9 +61,9 @@ send while a round is in flight. After twelve rounds without an overlap the pace
   follower instead, and makes the two quickest prompt. It is simpler to reason about and stays, but it was not the cause: restarting two machines of
   five gave a p99 of 210 ms before (one run) and 182 and 186 ms after. What is left is most likely 80 voters catching up at once from
   the three machines that serve everything meanwhile; that was not shown.
-- **`replace` of a busy leader** misses its 100 ms. The retired process rereads its directory before it redirects its clients, which looked like the cause. Making it
+- **`replace` of a busy leader** missed its 100 ms. The retired process rereads its directory before it redirects its clients, which looked like the cause. Making it
   redirect for 100 ms first showed no gain on a busy machine at 80,000 a second (46 to 224 ms in ten tries, against 54 to 131), and little with 250,000 sessions (79 to 145, against 82 to 245),
-  so it was not kept.
+  so it was not kept then. The cause is in [failover.md](failover.md).
 - **Smaller late batches** (`Lag` of 12 ms) gave 14.1 ms for eight groups at 450,000 a second, against 15.4 and 21.6; a pace of 2 ms gave 16.0. Those
   are single 20 s runs, and the spread between two equal ones is larger than either difference. Neither was kept.
 

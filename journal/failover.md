@@ -1,0 +1,72 @@
+# Catching up and handing over, unnoticed
+
+**Chosen:** a busy leader rations what it sends to a voter that is behind. A leader that is being replaced first brings its heir
+level. Entries that every member has stored are forgotten after 1 MiB.
+
+All figures are for one group on a 32-vCPU Xeon virtual machine that was busy with other work, at 90,000 operations a second unless they say
+otherwise. Old and new ran alternately, and every answer was checked. "Before" is 176e424 on disk and for memory, and 57386da on tmpfs.
+
+## The problem
+
+`replace` of a busy leader stopped writes for 30 to 112 ms, and now and then for 350. Two guesses had been made, and both were wrong:
+that the retired process kept its clients waiting while it reread its directory, and that 350 ms was a hand-over being given up.
+
+A scratch build logged every turn of the loop over 6 ms, with its thread's CPU time. Each long gap was **one turn of 60 to 300 ms, nearly all
+of it CPU**, in the old leader as it began the hand-over, and then another in the new one. The learner's first acknowledgement did two things at once. It
+showed that the learner had stored the admit entry, which began the hand-over. And it opened Raft's window of 16 MiB, which the leader
+encoded into a buffer that grew by a quarter at a time, on fresh pages. The new leader then did the same, and sometimes had to send a second snapshot.
+
+So the cause was not in `replace` at all. A voter that rejoined after SIGTERM made gaps of 60 to 136 ms in the same way. The old `measure gap`
+missed those, since it repaired each fault after the load had stopped.
+
+## What changed
+
+| | commit |
+|---|---|
+| Old entries and snapshot chunks leave with the rounds, in pieces of 256 KiB: as much as the round holds, and 64 MiB a second more. With no rounds, 512 KiB a millisecond (`voter/catchup.go`). A follower that is behind is never made a prompt one | 4754b05, 1d28437 |
+| The leader waits until its heir keeps up, for 10 s at most, and hands over to a voter that has the last entry committed | 253ef6d |
+| A retired voter redirects its clients for 100 ms before it touches its disk, and does not read its log through. That reading took 60 to 110 ms, but mostly came a second after the clients had left | 79ef76f |
+
+| longest gap, ms | before | after |
+|---|---|---|
+| `replace`, on disk: `measure gap replace --rate 90000 --duration 40s --trials 5`, three runs | 80–214, 77–156, 93–228 | **22–35, 20–47, 19–41** |
+| `replace`, on tmpfs, five trials, after 40 s of load | 81–245; with the cores crowded, 89–543 | 10–21; after 125 s, 10–14 |
+| SIGTERM and the restart, the same | 74–112 | 9–18; after 170 s, 10–14 |
+| `kill -9` and the restart, on tmpfs | 41–102, in the first 30 s | after 215 s, 71–147 |
+| SIGSTOP, on tmpfs | 488–557 | 515–569 |
+
+| write p99 during a catch-up, ms: `measure follower 2s 8s 2s 8s --rest 5s --rate 90000` | before | after |
+|---|---|---|
+| on tmpfs, one quiet run | 12–18 | 8–11 |
+| on one shared disk, three runs | 32–113, 39–142, 33–98 | 11–18, 15–27, 11–21 |
+| the same runs, as a whole | 72, 77, 92 | 11.8, 16.6, 12.4 |
+
+**On a shared disk the half second of a catch-up still often misses 15 ms.** The same runs had 9 to 25 ms with the follower frozen, so there was little room.
+A ration of 24 MiB a second did not help: over twelve catch-ups each, the median p99 was 15.6 ms against 15.8, the worst 23 against 74, and they took twice as long.
+
+**The window** (`Limits.Window`) still matters with rations, since all of it piles up in the buffer for a frozen follower. In three freezes of a second
+each, p99 was 7 to 9 ms with 4 MiB, 8 to 9 with 8, and 18 to 35 with 16. It is 8, which leaves a slow disk the more slack.
+
+**The price:** under load a large snapshot takes longer, about a second for each 64 MiB.
+
+## Memory during a bulk load
+
+`measure memory` loads 22,500 sessions in 0.3 s. A voter then held them twice, once as entries kept for three seconds, and the collector's headroom doubled the entries.
+
+| the most, in MiB | leader | followers |
+|---|---|---|
+| before, three runs of 180 s | 86–90 | 63–71 |
+| forgetting what is everywhere (19398c2) | 63–74 | 45–52 |
+| and headroom only for garbage that lasts (6d39928), three runs of 180 s | **54–57** | 42–48 |
+
+The leader tells the followers what every member has stored, in a field that Raft does not use in an append. While a voter is away that index stands still, so all of
+them keep what it will need. Forgetting at once (19398c2) failed two scenarios, rightly: a torn tail or a fresh backup then cost a whole snapshot. Hence the spare 1 MiB.
+
+The collector now starts with a quarter for headroom, and gets more only after two busy periods. With periods of a second, a step from idle
+to saturation went worse than before in three runs of four. They are now half a second (the leader's most was 53 to 61 MiB in six short runs). Whether that closes the difference
+could not be shown: on that machine, at those rates, equal runs differed a hundredfold.
+
+## What went wrong
+
+A piece may overdraw its ration, and the debt had no bound. Under the simulator's tiny rations a snapshot waited so long between chunks that it was given up
+and begun again, for ever. Excusing the wait left it crawling, which another seed found. Now no debt holds a piece back for more than 100 ms.
