@@ -54,3 +54,4 @@ Each has a regression test.
 - A client with no password could send any number of small TLS records, each with sixteen changes of key, for the loop to work through. Found by reading; `server.TestAStrangerGetsFewTLSRecordsAndAClientAnyNumber`.
 - A leader encoded 16 MiB for a voter that was behind in one turn, and its clients waited up to 300 ms. Found by [logging slow turns](failover.md); `sim.TestABusyLeaderRationsWhatALaggardIsSent`.
 - A snapshot that awaited a small ration was given up and begun again for ever. Found by `sim.TestRandomWithTightLimits`; `sim.TestASnapshotIsNotGivenUpWhileItAwaitsItsRation`.
+- The referee took a right answer for an unsaved one, if an older era's leader found a write committed only after the next era had inherited it. It checked nothing else about such entries, and now holds them to the founder's disk and to three synced slots. Found by 600 seeds of one scenario; `sim.TestALeaderThatWakesInANewerEraMayAnswerWhatThatEraInherited`.

@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"encoding/binary"
 	"hash/crc32"
+	"maps"
 	"slices"
 
 	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 
 	"example.com/muster/internal/roster"
 	"example.com/muster/internal/session"
@@ -22,6 +24,8 @@ type committed struct {
 	data   []byte
 	seats  *[roster.Slots]roster.Seat
 	digest uint32
+	// inherited is what a founder's log had here, if nobody had applied it.
+	inherited *pb.Entry
 }
 
 // apply holds every process to one history. A lost write shows here as soon
@@ -39,7 +43,39 @@ func (r *referee) apply(p *Process, e voter.Event) {
 	} else if c := &r.history[index]; c.term != 0 {
 		r.require(c.term == e.Term && bytes.Equal(c.data, e.Entry.GetData()), "fork", "%v applied entry %d of term %d, and another had that of term %d", p, index, e.Term, c.term)
 		r.require(c.seats == nil || *c.seats == e.Roster.Seats && c.digest == digest(e.Sessions), "diverged", "%v has a different state at entry %d", p, index)
+	} else {
+		r.commitLate(p, e, c)
 	}
+}
+
+// commitLate judges an entry that an older era finds committed only after a
+// newer has begun, as a leader does that wakes to acknowledgements sent long ago.
+func (r *referee) commitLate(p *Process, e voter.Event, c *committed) {
+	data, index := e.Entry.GetData(), e.Entry.GetIndex()
+	same := c.inherited.GetTerm() == e.Term && bytes.Equal(c.inherited.GetData(), data)
+	r.require(same, "fork", "%v applied entry %d of term %d, and the next era went on from one of term %d", p, index, e.Term, c.inherited.GetTerm())
+	slots := r.durableOn(e.Roster, data)
+	r.require(slots >= roster.Quorum, "thin-commit", "%v applied entry %d, which its era's incarnations of only %d slots have synced", p, index, slots)
+	c.term, c.data = e.Term, data
+	r.world.note(p, "roll call: the older era applied what the newer had inherited")
+}
+
+// inherit reads from a founder's disk the entries that its era goes on from.
+func (r *referee) inherit(p *Process, era uint64) {
+	log := p.look().Log
+	if log == nil {
+		return
+	}
+	entries := map[uint64]*pb.Entry{}
+	maps.Copy(entries, r.inheritances[log.Base.Term]) // if it begins with a founding that came to nothing
+	// What cannot be read is not inherited, and so fails whoever applies it.
+	_ = p.unwatched().Read(log, func([]byte) error { return nil }, func(record storage.Record) error {
+		for _, e := range record.Entries {
+			entries[e.GetIndex()] = proto.CloneOf(e)
+		}
+		return nil
+	})
+	r.inheritances[era] = entries
 }
 
 // enterEra adds a founding to the history, once something has been committed after it.
@@ -48,7 +84,9 @@ func (r *referee) enterEra(p *Process, era uint64) {
 	f := founded.Founding()
 	from := storage.Position{Term: f.LastTerm, Index: f.Index - 1}
 	r.require(from.Index >= r.last.Index && from.Term >= r.last.Term, "fork", "era %d goes on from %v, but %v had been committed", era, from, r.last)
-	r.history = append(r.history, make([]committed, max(0, int(f.Index)-len(r.history)))...)
+	for index := uint64(len(r.history)); index < f.Index; index++ {
+		r.history = append(r.history, committed{inherited: r.inheritances[era][index]})
+	}
 	r.history = append(r.history[:f.Index], committed{term: era})
 	r.last, r.roster = storage.Position{Term: era, Index: f.Index}, founded
 	for slot := range r.silent {
@@ -60,7 +98,7 @@ func (r *referee) enterEra(p *Process, era uint64) {
 // commit adds an entry to the history, the first time that anyone applies it.
 func (r *referee) commit(p *Process, e voter.Event) {
 	data, index := e.Entry.GetData(), e.Entry.GetIndex()
-	slots := r.durableOn(data)
+	slots := r.durableOn(&r.roster, data)
 	r.require(slots >= roster.Quorum, "thin-commit", "%v applied entry %d, which the current incarnations of only %d slots have synced", p, index, slots)
 	if e.Entry.GetType() == pb.EntryNormal && len(data) > 0 {
 		r.checkProposer(p, e)
@@ -81,11 +119,11 @@ func (r *referee) commit(p *Process, e voter.Event) {
 
 // durableOn counts slots whose voter has synced these bytes. A retired voter
 // counts until its successor is seated, and the successor only from then on.
-func (r *referee) durableOn(data []byte) (slots int) {
+func (r *referee) durableOn(members *roster.Roster, data []byte) (slots int) {
 	const recent = 4 << 10 // nearly always enough, and much quicker
 	for _, window := range [...]int{recent, 1 << 30} {
 		slots = 0
-		for _, seat := range r.roster.Seats {
+		for _, seat := range members.Seats {
 			if key := r.keys[seat.Voter.Boot]; bytes.Contains(key.synced[max(0, len(key.synced)-window):], data) {
 				slots++
 			}

@@ -40,7 +40,11 @@ func (r *referee) checkDirectory(p *Process) {
 
 // look reads the process's directory in one instant, and without its knowledge.
 func (p *Process) look() storage.Contents {
-	contents, err := storage.Open(p.world.disk, p.Dir.path, storage.Identity{Fleet: fleet, Slot: p.Slot}, nil).Look()
+	contents, err := p.unwatched().Look()
 	p.Dir.check(err)
 	return contents
+}
+
+func (p *Process) unwatched() *storage.Dir {
+	return storage.Open(p.world.disk, p.Dir.path, storage.Identity{Fleet: fleet, Slot: p.Slot}, nil)
 }

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	pb "go.etcd.io/raft/v3/raftpb"
+
 	"example.com/muster/internal/voter"
 )
 
@@ -219,5 +221,29 @@ func TestARefusedCopyToldOfALatchAdvisesRecover(t *testing.T) {
 		b.Kill()
 		restart(&a, &c)
 		latched(w, clone, "slot 1 has only superseded storage")
+	})
+}
+
+// Its answer is right: three slots had stored the write, so the roll call kept it.
+func TestALeaderThatWakesInANewerEraMayAnswerWhatThatEraInherited(t *testing.T) {
+	scenario(t, func(w *World) {
+		a, b, c, _, _ := serving(w)
+		w.Idle(time.Hour)
+		w.AwaitWrite()
+		w.Run(100 * ms)
+		acks := w.Catch(func(p Packet) bool { return p.To == a && p.holds(pb.MsgAppResp) })
+		var reply *Reply
+		w.Send(a, new(create(w, "late")), time.Minute, func(r Reply) { reply = &r })
+		w.Run(100 * ms)
+		a.Pause()
+		acks.Lift()
+		acks.Release(a)
+		a.Twin(a.Dir.Copy())
+		restart(&b, &c)
+		w.AwaitNext("roll call: era in effect")
+		a.Resume()
+		w.Await("it answers", func() bool { return reply != nil })
+		w.Require("the write is saved", reply.Refusal == nil && w.Do(get("late")).Version == reply.Version)
+		refused(w, a, voter.SupersededStorage)
 	})
 }

@@ -20,7 +20,7 @@ type referee struct {
 	promises map[uint64]int
 
 	// history is every entry that anyone has applied, by index, over all eras.
-	// An entry that only a founding applied is zero.
+	// An entry that only a founding applied has no term.
 	history []committed
 	last    storage.Position
 	roster  roster.Roster
@@ -30,6 +30,8 @@ type referee struct {
 	debts     map[home]debt
 	started   map[roster.Incarnation]roster.BootKey
 	foundings map[uint64]roster.Roster
+	// inheritances are the founders' logs, by era and index.
+	inheritances map[uint64]map[uint64]*pb.Entry
 	// unretired are the incarnations that have been started or founded, and may yet count.
 	unretired []*bootKey
 	// silent marks slots in which an address has vanished since the last seating.
@@ -62,7 +64,7 @@ func (k *bootKey) alive() bool { return !k.process.dead && k.process.self.Boot =
 
 func newReferee(w *World) referee {
 	return referee{
-		world: w, history: []committed{{}}, debts: map[home]debt{},
+		world: w, history: []committed{{}}, debts: map[home]debt{}, inheritances: map[uint64]map[uint64]*pb.Entry{},
 		keys: map[roster.BootKey]*bootKey{}, started: map[roster.Incarnation]roster.BootKey{}, foundings: map[uint64]roster.Roster{},
 		leaders: map[uint64]roster.Incarnation{}, votes: map[ballot][]roster.Incarnation{}, replaced: map[roster.Incarnation]uint64{},
 	}
@@ -154,6 +156,7 @@ func (r *referee) found(p *Process, founded *roster.Roster) {
 	_, again := r.foundings[founded.Era]
 	r.require(!again, "two-leaders", "era %d was founded twice", founded.Era)
 	r.foundings[founded.Era] = *founded
+	r.inherit(p, founded.Era)
 	// Even if it never takes effect, it is the best log that the next survey will find.
 	for _, seat := range founded.Seats {
 		key := r.keys[seat.Voter.Boot]
