@@ -70,6 +70,24 @@ func TestWhenForkedErasMeetBothLatchUntilRecover(t *testing.T) {
 	})
 }
 
+func TestOneWitnessThatMeetsOneVoterLatchesBothEras(t *testing.T) {
+	scenario(t, func(w *World) {
+		w.Excuse()
+		originals, copies := threeCopies(w)
+		seated(w, copies...)
+		witness := originals[0]
+		originals[1].Kill()
+		originals[2].Kill()
+		w.Catch(func(p Packet) bool {
+			return p.From == witness && p.To != copies[1] || p.To == witness && p.From != copies[1]
+		})
+		w.Heal()
+		for _, p := range w.Processes() {
+			latched(w, p, "the group has forked")
+		}
+	})
+}
+
 func TestAnOlderEraThatSavedNothingMoreIsOnlyFenced(t *testing.T) {
 	scenario(t, func(w *World) {
 		a, b, c, _, _ := serving(w)

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -79,11 +80,20 @@ func TestOneCertificateFencesNobody(t *testing.T) {
 	})
 }
 
-func TestOneCertificateLatchesNobody(t *testing.T) {
+// This is the stated limit: a lone witness of a fork is believed, and a thief can pose as one.
+func TestOneCertificateCanLatchAGroupUntilRecover(t *testing.T) {
 	scenario(t, func(w *World) {
-		serving(w)
-		era := w.Roster().Era
-		undisturbed(w, func(p *Process) { newThief(1, era+1).tell(p, &voter.Fork{Older: era, Newer: era + 1}) })
+		a, _, _, _, _ := serving(w)
+		kept, era := save(w, "session"), w.Roster().Era
+		thief := newThief(1, era+1)
+		undisturbed(w, func(p *Process) { thief.tell(p, &voter.Fork{Older: math.MaxUint64}) }) // no recover could write that off
+		w.Excuse()
+		thief.tell(a, &voter.Fork{Older: era, Newer: era + 1})
+		for _, p := range w.Processes() {
+			latched(w, p, "the group has forked")
+		}
+		recoverGroup(w, a)
+		kept()
 	})
 }
 
@@ -151,21 +161,6 @@ func TestOneCertificateFoundsNoEraWithARestartingVoter(t *testing.T) {
 	})
 }
 
-// One incarnation of an older era looks just like a thief, so its fork is shown and stops nothing.
-func TestAForkThatOnlyOneSlotSawIsShownAndLatchesNobodyElse(t *testing.T) {
-	scenario(t, func(w *World) {
-		w.Excuse()
-		originals, copies := threeCopies(w)
-		seated(w, copies...)
-		originals[1].Kill()
-		originals[2].Kill()
-		w.Heal()
-		refused(w, originals[0], voter.ForkedStorage)
-		w.Require("the newer era goes on", copies[0].Ready())
-		originals[0].Kill()
-	})
-}
-
 // The price of those rules must not be that a voter which has missed a handoff follows nobody.
 func TestALaggardElectsALeaderThatItHasNotHeardOf(t *testing.T) {
 	scenario(t, func(w *World) {
@@ -180,5 +175,34 @@ func TestALaggardElectsALeaderThatItHasNotHeardOf(t *testing.T) {
 		w.Require("they elect the newcomer", w.Within(3*second, func() bool { return w.Leader() == b }))
 		w.Require("all three serve", b.Ready() && c.Ready() && e.Ready())
 		restart(&a, &d)
+	})
+}
+
+// It knows no address at which anyone could vouch, until it asks the stranger itself.
+func TestALaggardFollowsAGroupThatHasAllMovedAway(t *testing.T) {
+	scenario(t, func(w *World) {
+		a, b, c, d, e := serving(w)
+		w.Isolate(e)
+		for _, p := range []*Process{a, b, c, d} {
+			p.Kill()
+			seated(w, p.Twin(p.Dir))
+		}
+		w.Heal()
+		w.Require("it is ready", w.Within(3*second, e.Ready))
+	})
+}
+
+// A refused claimant asks slowly, and the first opinions that it gets may come too soon.
+func TestAReplacementAsksAgainPromptlyForItsSecondOpinion(t *testing.T) {
+	scenario(t, func(w *World) {
+		_, b, _, _, _ := serving(w)
+		clone := b.Twin(w.NewDirectory())
+		refused(w, clone, voter.IncumbentAnswers)
+		opinions := w.Catch(is[voter.Opinion])
+		w.Replace(clone)
+		w.Await("it has asked", func() bool { return len(opinions.Caught) > 0 })
+		w.Run(300 * ms)
+		opinions.Lift()
+		w.Require("it joins", w.Within(500*ms, func() bool { return clone.live != roster.Incarnation{} }))
 	})
 }

@@ -127,15 +127,16 @@ func (v *Voter) hearRuling(leader roster.Process, r *Ruling) {
 	if v.node != nil || v.promise != nil || r.Claimant != v.self.Boot {
 		return
 	}
-	c := &v.claimant
-	if r.Refusal == ForkedStorage && v.fork != nil && v.now < c.since+v.timing.Settle {
-		return // that leader is about to hear of the fork from a second slot, and so clears no latch
+	if r.Refusal == ForkedStorage && v.fork != nil {
+		return // that leader is about to hear of the fork, and so clears no latch
 	}
+	c := &v.claimant
 	c.leader = leader
 	v.sawLeader()
 	switch {
 	case r.Admitted.Generation != 0:
 		v.inquire() // it joins once two slots' rosters say the same
+		c.nextAsk = min(c.nextAsk, v.now+v.timing.Retry)
 	case r.Refusal != "":
 		if r.Refusal != c.refusal {
 			v.log.Warn("refused: "+r.Refusal.Reason(), "grounds", string(r.Refusal), "next", v.replaceCommand())

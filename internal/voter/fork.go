@@ -26,28 +26,17 @@ func (n *node) greetStrangers() {
 	}
 }
 
-// forkWith returns the zero Fork unless r's era lacks what has been committed here.
-func (n *node) forkWith(r *roster.Roster) Fork {
-	if !r.Lacks(n.roster.Founding(), n.applied.Term, n.applied.Index) {
-		return Fork{}
-	}
-	return Fork{Older: n.me.Era, Newer: r.Era}
-}
-
-// hearFork latches a member of either era, once two slots have latched.
-func (v *Voter) hearFork(from roster.Process, f *Fork) {
-	v.heard[from.Slot].fork = *f
+// hearFork latches a member of either era. Nobody may be left to bear the witness
+// out, so here one slot's word is enough: a false alarm costs only a recover.
+func (v *Voter) hearFork(f *Fork) {
 	n := v.node
-	if n == nil {
+	if n == nil || f.Older >= f.Newer { // no recover might write that off
 		return
 	}
 	inOlder := n.me.Era == f.Older
 	inNewer := n.me.Era >= f.Newer && n.hasRoster() && !n.roster.WritesOff(f.Older)
-	switch seconded := v.slotsSaying(func(h hearsay) bool { return h.fork == *f }) > 1; {
-	case seconded && (inOlder || inNewer):
+	if inOlder || inNewer {
 		v.latchFork(f)
-	case inOlder:
-		v.inquire() // to see the fork for itself
 	}
 }
 

@@ -42,6 +42,7 @@ func (n *node) gate(m Message) bool {
 		n.greet(m.From) // to be fenced in return
 		return false
 	case standing == roster.Newer && !n.vouchedFor(m):
+		n.meet(m.From) // its roster says where the others have gone
 		n.inquire()
 		return false
 	}
@@ -62,14 +63,8 @@ func (v *Voter) hearFence(from roster.Process, f *Fence) {
 	}
 }
 
-// fenced ends an incarnation that has been refused. If that is because a
-// newer era exists which lacks something committed here, the limits of an
-// automatic roll call have been exceeded, and neither era may go on.
+// fenced ends an incarnation that has been refused.
 func (n *node) fenced(informant roster.Process, by *roster.Roster) {
-	if fork := n.forkWith(by); fork != (Fork{}) {
-		n.latchFork(&fork)
-		return
-	}
 	standing := by.Judge(n.me)
 	n.log.Warn("fenced: this incarnation no longer counts", "incarnation", n.me, "standing", standing.String())
 	if standing == roster.Superseded {

@@ -14,16 +14,16 @@ import (
 //	"you are admitted"              two slots' rosters must name it as the learner
 //	"I am newer than your roster"   another slot's roster must name the speaker
 //	"you no longer count"           two slots' rosters must refuse it
-//	"the group has forked"          two slots must have latched
 //	"this is the era you promised"  four slots must have said that they promised
 //
 // What is true has been committed by three slots, so a second is easy to find:
 // the process sends an Inquiry to everyone, and each member gives its Opinion.
+//
+// The exception is word of a fork (fork.go), which it is safer to believe.
 
 // hearsay is the latest that the holders of one slot's certificate have said.
 type hearsay struct {
 	roster   *roster.Roster
-	fork     Fork
 	promised uint64
 }
 
@@ -54,7 +54,7 @@ func (v *Voter) giveOpinion(to roster.Process) {
 	}
 }
 
-// hearOpinion acts on a roster if another slot's bears it out.
+// hearOpinion acts on a roster if another slot's bears it out, or if it shows a fork.
 func (v *Voter) hearOpinion(from roster.Process, r *roster.Roster) {
 	v.heard[from.Slot].roster = r
 	v.learnRoster(r)
@@ -62,7 +62,9 @@ func (v *Voter) hearOpinion(from roster.Process, r *roster.Roster) {
 		return agrees(r) && v.slotsSaying(func(h hearsay) bool { return h.roster != nil && agrees(h.roster) }) > 1
 	}
 	if n := v.node; n != nil {
-		if seconded(func(o *roster.Roster) bool { return o.Judge(n.me).Refused() && n.forkWith(o) == n.forkWith(r) }) {
+		if r.Lacks(n.roster.Founding(), n.applied.Term, n.applied.Index) {
+			v.latchFork(&Fork{Older: n.me.Era, Newer: r.Era})
+		} else if seconded(func(o *roster.Roster) bool { return o.Judge(n.me).Refused() }) {
 			n.fenced(from, r)
 		}
 		return

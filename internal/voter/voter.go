@@ -118,7 +118,7 @@ func (v *Voter) Receive(now time.Duration, m Message) {
 	case *Fence:
 		v.hearFence(m.From, body)
 	case *Fork:
-		v.hearFork(m.From, body)
+		v.hearFork(body)
 	case *Inquiry:
 		v.giveOpinion(m.From)
 	case *Opinion:

@@ -55,7 +55,6 @@ var mutants = []mutant{
 
 	{"one slot's word fences", "TestOneCertificateFencesNobody", anyWordIsSeconded},
 	{"one slot's word admits", "TestOneCertificateAdmitsNobody", anyWordIsSeconded},
-	{"one slot's word latches", "TestOneCertificateLatchesNobody", anyWordIsSeconded},
 	{"one slot's word founds an era", "TestOneCertificateFoundsNoEraWithARestartingVoter", anyWordIsSeconded},
 	{"a newer voter needs nobody to vouch", "TestOneCertificateLeadsNobody", []edit{
 		{"voter/gate.go", "!n.vouchedFor(m)", "false"},
