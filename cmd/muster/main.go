@@ -31,7 +31,7 @@ type commands struct {
 	Page      pageCmd      `cmd:"" help:"Serve the fleet page, for a browser."`
 	Replace   replaceCmd   `cmd:"" help:"Give a slot to another process."`
 	Recover   recoverCmd   `cmd:"" help:"Plan, and then confirm, the restart of a latched group."`
-	Rotate    rotateCmd    `cmd:"" help:"Change certificates, the authority or the password, with no outage."`
+	Rotate    rotateCmd    `cmd:"" help:"Change certificates, the authority, the password or the keys for routes, with no outage."`
 	Manifests manifestsCmd `cmd:"" help:"Print the Kubernetes manifests for a fleet."`
 	Bench     benchCmd     `cmd:"" help:"Measure a running fleet under load."`
 	Drill     drillCmd     `cmd:"" help:"Put a fleet through faults under load, and check every promise."`

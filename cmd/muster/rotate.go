@@ -11,7 +11,7 @@ import (
 
 type rotateCmd struct {
 	fleetFlag
-	What      string `arg:"" enum:"certificates,authority,password" help:"One of: ${enum}."`
+	What      string `arg:"" enum:"certificates,authority,password,routes" help:"One of: ${enum}."`
 	Step      string `arg:"" optional:"" help:"For the authority: begin, switch or finish. For the password: begin or finish."`
 	Unchecked bool   `help:"Do not first check that the last step has reached every voter."`
 }
@@ -32,9 +32,10 @@ func (c *rotateCmd) step() (rotationStep, error) {
 		{"authority", "finish"}: {(*fleet.Config).FinishAuthority, "ca.pem trusts only the new authority.", ""},
 		{"password", "begin"}:   {(*fleet.Config).BeginPassword, "The last line of passwords is a second password. Move your clients to it.", "finish"},
 		{"password", "finish"}:  {(*fleet.Config).FinishPassword, "Only the new password is accepted.", ""},
+		{"routes", ""}:          {(*fleet.Config).RenewRouteKeys, "Every group has a new key for its route.", ""},
 	}[[2]string{c.What, c.Step}]
 	if !ok {
-		return step, errors.New("say one of: certificates; authority begin, switch or finish; password begin or finish")
+		return step, errors.New("say one of: certificates; authority begin, switch or finish; password begin or finish; routes")
 	}
 	return step, nil
 }
@@ -49,7 +50,8 @@ func (c *rotateCmd) Run(ctx context.Context) error {
 		return err
 	}
 	client := admin.NewClient(f)
-	if !c.Unchecked {
+	routes := c.What == "routes" // they are only hints, so new keys cut nobody off
+	if !c.Unchecked && !routes {
 		if err := client.CheckCredentials(ctx); err != nil {
 			return fmt.Errorf("%w\nA step could cut off a voter that lacks the last one. Copy credentials/ to it, or pass --unchecked", err)
 		}
@@ -58,7 +60,11 @@ func (c *rotateCmd) Run(ctx context.Context) error {
 		return err
 	}
 	fmt.Println(step.done)
-	fmt.Println("Copy credentials/ to any voter that has a folder of its own. None needs a restart.")
+	if routes {
+		fmt.Println("Copy routes.pub and credentials/ to any voter that has a folder of its own. Voters read these keys when they start.")
+	} else {
+		fmt.Println("Copy credentials/ to any voter that has a folder of its own. None needs a restart.")
+	}
 	if step.then != "" {
 		fmt.Println("Then:", client.Command("rotate "+c.What+" "+step.then, ""))
 	}

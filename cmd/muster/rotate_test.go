@@ -157,3 +157,13 @@ func TestRotationUnderLoad(t *testing.T) {
 		}
 	}
 }
+
+func TestAFolderWithNoKeysForRoutesIsMendedAsItsErrorSays(t *testing.T) {
+	t.Parallel()
+	f := rigtest.New(t, rig.Options{})
+	must(t, os.Remove(filepath.Join(f.Config.Dir, "routes.pub")))
+	must(t, os.Remove(filepath.Join(f.Config.Dir, "credentials", "g0.key")))
+	mustFail(t, f, "muster rotate routes", "serve", "--group", "0", "--slot", "0")
+	f.MustRun("rotate", "routes")
+	f.Boot()
+}

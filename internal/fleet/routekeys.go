@@ -5,6 +5,8 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"io/fs"
+	"os"
 	"strings"
 )
 
@@ -17,7 +19,8 @@ const routeKeysFile = "routes.pub"
 
 func routeKeyFile(group int) string { return fmt.Sprintf("g%d.key", group) }
 
-func (c *Config) createRouteKeys() error {
+// RenewRouteKeys gives every group a new key.
+func (c *Config) RenewRouteKeys() error {
 	var keys []file
 	var list []byte
 	for group := range c.Groups {
@@ -33,6 +36,10 @@ func (c *Config) createRouteKeys() error {
 
 // routeKeys returns one group's key, and every group's public one.
 func (c *Config) routeKeys(group int) (ed25519.PrivateKey, []ed25519.PublicKey, error) {
+	if _, err := os.Stat(c.path(routeKeysFile)); errors.Is(err, fs.ErrNotExist) {
+		return nil, nil, fmt.Errorf("%s is missing: copy it and %s/ from the operator's folder. If an earlier build made that, "+
+			"first run `muster rotate routes --dir %s` there, once", c.path(routeKeysFile), credentialsDir, c.Dir)
+	}
 	seed, err := readParsed(c.path(credentialsDir, routeKeyFile(group)), parseKey)
 	if err != nil {
 		return nil, nil, err

@@ -82,7 +82,7 @@ func (c *Config) createCredentials() error {
 			file{operatorsFile, operatorPublic, public},
 			file{passwordsFile, []byte(rand.Text() + "\n"), secret},
 			file{hintKeyFile, fmt.Appendf(nil, "%x\n", hintKey), secret}),
-		c.createRouteKeys(),
+		c.RenewRouteKeys(),
 		c.issueAll(authority))
 }
 

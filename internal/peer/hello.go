@@ -80,7 +80,7 @@ func readHello(from io.Reader, r role, secret []byte) (roster.Process, error) {
 		return p, err
 	}
 	if v := binary.BigEndian.Uint16(header); v != version {
-		return p, fmt.Errorf("it speaks peer format %d and this binary speaks %d: run releases that share a format",
+		return p, fmt.Errorf("it speaks peer format %d and this binary speaks %d: stop all of the group's voters, and start them on one build",
 			v, version)
 	}
 	size := int(binary.BigEndian.Uint16(header[2:]))
