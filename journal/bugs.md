@@ -48,10 +48,14 @@ Each has a regression test.
 - `/readyz` said 503 for a healthy voter if leadership was handed over meanwhile: Raft dropped its `ReadIndex`, and nobody asked again. Found by a flake in `internal/server`; `sim.TestAVoterStaysReadyWhileLeadershipIsHandedOver`.
 - Each second's remembered replies were dropped in one lump, so write p99 more than doubled after 125 s at a high rate. Found by a 180 s run; `TestASecondsRepliesAreNotDroppedAtOnce`.
 - The Go client gave every attempt the same second, so on disks that took longer every write ended in `ErrUnknown`. A call now doubles its wait after two timeouts. Found on reading; `client.TestAWriteSlowerThanTheAttemptTimeoutGetsItsAnswer`.
-- One stolen certificate and a home-made authority could fence, latch, lead or recruit a group's voters. The first was found by the security audit, the rest while mending it; `test.TestAThiefsOwnEraFencesNoVoter`, and `sim.TestOneCertificateFencesNobody` and its four neighbours.
+- One stolen certificate and a home-made authority could fence, lead or recruit a group's voters. The first was found by the security audit, the rest while mending it; `test.TestAThiefsOwnEraFencesNoVoter`, and `sim.TestOneCertificateFencesNobody` and its neighbours.
 - Any voter's `hints.key` could misdirect every group's clients. Found by the security audit; `routes.TestOnlyAGroupItselfCanSayWhereItIs`.
 - Replayed TLS hellos took all of a leader's cores, failed its probes and deposed it. Found by `tools/flood`; `server.TestAFloodOfHandshakesIsTurnedAwayAndAProbeIsNot`.
 - A client with no password could send any number of small TLS records, each with sixteen changes of key, for the loop to work through. Found by reading; `server.TestAStrangerGetsFewTLSRecordsAndAClientAnyNumber`.
 - A leader encoded 16 MiB for a voter that was behind in one turn, and its clients waited up to 300 ms. Found by [logging slow turns](failover.md); `sim.TestABusyLeaderRationsWhatALaggardIsSent`.
 - A snapshot that awaited a small ration was given up and begun again for ever. Found by `sim.TestRandomWithTightLimits`; `sim.TestASnapshotIsNotGivenUpWhileItAwaitsItsRation`.
 - The referee took a right answer for an unsaved one, if an older era's leader found a write committed only after the next era had inherited it. It checked nothing else about such entries, and now holds them to the founder's disk and to three synced slots. Found by 600 seeds of one scenario; `sim.TestALeaderThatWakesInANewerEraMayAnswerWhatThatEraInherited`.
+- With second opinions, a fork that had one surviving witness left the newer era serving. Found by review; `sim.TestOneWitnessThatMeetsOneVoterLatchesBothEras`.
+- A voter that was cut off while the other four moved asked for second opinions only at their old addresses, and did not follow the new leader. Found by review; `sim.TestALaggardFollowsAGroupThatHasAllMovedAway`.
+- A replacement whose second opinion was lost or early waited two seconds to ask again. Found by review; `sim.TestAReplacementAsksAgainPromptlyForItsSecondOpinion`.
+- A fleet's folder from before signed routes could not be started, and the error said to copy a file that did not exist. Found by review; `TestAFolderWithNoKeysForRoutesIsMendedAsItsErrorSays`.

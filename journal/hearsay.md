@@ -34,10 +34,18 @@ Three would let a thief take two restarting voters; five would let one lost mess
   150 ms before and after, over 100 seeds, since it waits on heartbeats; the quickest went from 53 to 113 ms.
 - **Recovery.** Of `go test ./internal/sim -run Random -seeds 1-3000 -v`, 1,832 ended unaided before and 1,790 after, and 8 and 12 took over 20 s.
   All passed. The same seed takes another path after any change, so we cannot tell those differences from chance.
-- **A fork needs two live incarnations of the older era** to latch the newer, where one did. One alone is exactly what a thief looks like. It latches
-  itself, is shown as refused, and stops the next roll call that surveys it. Forks lie beyond the promises' limits.
+- **Two links, not one.** A claimant or a laggard that can reach only the leader waits until it can reach a second slot. A superseded voter that can reach
+  only one is not told, though it is never ready.
 - **A rare wait.** If the only live quorum is a new voter and two that have both missed its admission, nobody vouches for it. They wait for a fourth.
   Its seat was stored by one of those two slots, so that slot must have changed hands at the same time. We have not seen it.
+
+## A fork needs one witness
+At first a fork too needed two slots (`afb69a5`). But then an older era with one survivor latched only itself, and the newer served on without writes that
+had been saved. That traded promise 5 for availability against a liar, which is the wrong way round: a false latch costs a `recover`, and a missed one is silent.
+So one live incarnation that meets one voter of the newer era latches both, as before.
+
+We looked for a way to authenticate the witness, and each would ignore some honest one. The newer era cannot know its boot key, since it may have been seated
+after the fork. And whatever a disk could prove is in the thief's copy too. So a thief can latch a group. It cannot name an era that `recover` would not write off.
 
 ## What is left
 A roll call believes all five slots, by design. So while a group has lost its majority, the thief is a witness: it can say that it has a leader, or offer
