@@ -59,3 +59,4 @@ Each has a regression test.
 - A voter that was cut off while the other four moved asked for second opinions only at their old addresses, and did not follow the new leader. Found by review; `sim.TestALaggardFollowsAGroupThatHasAllMovedAway`.
 - A replacement whose second opinion was lost or early waited two seconds to ask again. Found by review; `sim.TestAReplacementAsksAgainPromptlyForItsSecondOpinion`.
 - A fleet's folder from before signed routes could not be started, and the error said to copy a file that did not exist. Found by review; `TestAFolderWithNoKeysForRoutesIsMendedAsItsErrorSays`.
+- After two overlapping handoffs, three live voters could elect nobody, since neither of two could vouch for the third. Found by review; `sim.TestAnyThreeLiveVotersCanVouchForTheirLeader`.

@@ -36,8 +36,9 @@ Three would let a thief take two restarting voters; five would let one lost mess
   All passed. The same seed takes another path after any change, so we cannot tell those differences from chance.
 - **Two links, not one.** A claimant or a laggard that can reach only the leader waits until it can reach a second slot. A superseded voter that can reach
   only one is not told, though it is never ready.
-- **A rare wait.** If the only live quorum is a new voter and two that have both missed its admission, nobody vouches for it. They wait for a fourth.
-  Its seat was stored by one of those two slots, so that slot must have changed hands at the same time. We have not seen it.
+- **A stricter handoff.** Three live voters elected nobody if one was new and the other two had both missed its admission. We thought that too rare to
+  mend, until two overlapping handoffs and one laggard did it on demand. Now a learner must have stored the latest seating before its incumbent is retired.
+  So of any two other voters, one either stored the newcomer's seat as a voter or has caught up past it since.
 
 ## A fork needs one witness
 At first a fork too needed two slots (`afb69a5`). But then an older era with one survivor latched only itself, and the newer served on without writes that

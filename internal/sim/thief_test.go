@@ -206,3 +206,26 @@ func TestAReplacementAsksAgainPromptlyForItsSecondOpinion(t *testing.T) {
 		w.Require("it joins", w.Within(500*ms, func() bool { return clone.live != roster.Incarnation{} }))
 	})
 }
+
+// A learner that had missed another's handoff used to be seated all the same, and could vouch for nobody.
+func TestAnyThreeLiveVotersCanVouchForTheirLeader(t *testing.T) {
+	scenario(t, func(w *World) {
+		a, b, c, d, e := serving(w)
+		w.Isolate(e)
+		b.Kill()
+		heir := c.Twin(w.NewDirectory())
+		refused(w, heir, voter.IncumbentAnswers)
+		w.Replace(heir)
+		w.AwaitNext("raft: snapshot installed")
+		w.Run(500 * ms)
+		w.Isolate(e, heir)
+		restart(&b)
+		seated(w, b)
+		w.Run(second)
+		a.Kill()
+		d.Kill()
+		w.Heal()
+		w.Require("the three that are left serve", w.Within(5*second, func() bool { return w.Leader() != nil && b.Ready() }))
+		restart(&a, &d)
+	})
+}

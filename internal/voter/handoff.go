@@ -39,7 +39,7 @@ func (n *node) driveHandoffs() {
 // any leader can finish a handoff from the roster alone.
 type watch struct {
 	generation uint64
-	index      uint64 // at or after the admit entry
+	index      uint64 // at or after the admit entry, and any other slot's seat entry
 	since      time.Duration
 	// A leader that is itself to be retired waits for the learner until levelBy,
 	// and tries to step aside until retireSelfAt.
@@ -58,6 +58,9 @@ func (n *node) driveLearner(seat *roster.Seat, w *watch) {
 	if n.departed(seat.Learner) || n.due(max(w.since, n.heardAt(learner))+n.patienceWithLearner(seat)) {
 		n.propose(roster.Abandon, seat.Learner, seat.Basis)
 		return
+	}
+	if last := n.roster.History[len(n.roster.History)-1]; last.Step == roster.Promote {
+		w.index = max(w.index, last.Index) // the learner may have to vouch for that voter
 	}
 	// Three other slots must be able to commit the seat entry that follows.
 	inThisSlot := func(i roster.Incarnation) bool { return i.Slot == learner.Slot }
