@@ -12,7 +12,7 @@ import (
 const (
 	defaultSegmentBytes = 16 << 20
 	defaultAheadBytes   = 256 << 10
-	defaultStepBytes    = 1 << 20
+	defaultStepBytes    = 256 << 10
 )
 
 var (

@@ -141,6 +141,6 @@ func DefaultLimits() Limits {
 	return Limits{
 		RoundBytes: 1 << 20, Rounds: 4, Backlog: 32 << 10,
 		Unsynced: 16 << 20, Window: 8 << 20, CatchUp: 64 << 20,
-		Retained: 64 << 20, Spare: 1 << 20, Checkpoint: 64 << 20, Annex: 1 << 16,
+		Retained: 64 << 20, Spare: 1 << 20, Checkpoint: 128 << 20, Annex: 1 << 16,
 	}
 }

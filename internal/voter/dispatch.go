@@ -27,6 +27,10 @@ type dispatcher struct {
 
 const promptFollowers = roster.Quorum - 1
 
+// A late batch leaves once it is this fraction of the largest round. On a disk
+// that voters share, prompt syncs queue behind it.
+const lateShare = 5
+
 // A follower is another slot's voter, as the dispatcher sees it.
 type follower struct {
 	slot int
@@ -122,7 +126,7 @@ func (n *node) dispatch() {
 	roundBegan := n.now == n.lead.pacer.beganAt // leaving with a round saves the leader a wake-up
 	for place, f := range d.line {
 		switch {
-		case everyone || place < prompt && f.urged || f.bytes >= n.limits.RoundBytes/2:
+		case everyone || place < prompt && f.urged || f.bytes >= n.limits.RoundBytes/lateShare:
 			n.flush(f)
 		case !f.urged:
 		case roundBegan && n.now >= f.since+n.timing.Lag/2, n.due(f.since + n.timing.Lag):
