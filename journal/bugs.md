@@ -60,3 +60,5 @@ Each has a regression test.
 - A replacement whose second opinion was lost or early waited two seconds to ask again. Found by review; `sim.TestAReplacementAsksAgainPromptlyForItsSecondOpinion`.
 - A fleet's folder from before signed routes could not be started, and the error said to copy a file that did not exist. Found by review; `TestAFolderWithNoKeysForRoutesIsMendedAsItsErrorSays`.
 - After two overlapping handoffs, three live voters could elect nobody, since neither of two could vouch for the third. Found by review; `sim.TestAnyThreeLiveVotersCanVouchForTheirLeader`.
+- Of the rounds that a leader began in one turn, only the last brought a ration, so under a load of large values a laggard could lose ground for as long as the load lasted. Found by review; `sim.TestRoundsThatBeginTogetherAllBringARation`.
+- A founder that came to lead charged all that it had sent of the founding to the ration of any voter still receiving it, which then got ten chunks a second until that was paid. Found by review; `sim.TestWhatWasSentOfAFoundingIsNotOwedToTheRation`.

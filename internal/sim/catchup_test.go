@@ -79,6 +79,48 @@ func TestASnapshotIsNotGivenUpWhileItAwaitsItsRation(t *testing.T) {
 	})
 }
 
+// Only the last of them used to count, so the laggard lost ground for as long as the load lasted.
+func TestRoundsThatBeginTogetherAllBringARation(t *testing.T) {
+	scenario(t, func(w *World) {
+		w.Limits.Checkpoint, w.Limits.RoundBytes, w.Limits.CatchUp = 1<<30, 1<<10, 128<<10
+		w.Timing.Pace = 20 * ms // so that there is no lull
+		a, _, _, _, e := serving(w)
+		w.Isolate(e)
+		write := session.Op{Kind: session.Set, Key: []byte("large"), Value: make([]byte, 1<<10)}
+		for at := time.Duration(0); at < 3*second; at += 25 * ms {
+			for range w.Limits.Rounds {
+				w.After(at, func() { w.Send(a, &write, timeout, func(Reply) {}) })
+			}
+		}
+		w.Run(300 * ms)
+		w.Heal()
+		w.Require("it gains on the leader", w.Within(2*second, func() bool { return e.Status().Applied+8 >= a.Status().Applied }))
+	})
+}
+
+// The founder may come to lead before the last voter has the whole founding.
+func TestWhatWasSentOfAFoundingIsNotOwedToTheRation(t *testing.T) {
+	scenario(t, func(w *World) {
+		w.Limits.Checkpoint, w.Limits.CatchUp = 1<<30, 4<<20
+		a, b, c, d, e := serving(w)
+		w.Idle(time.Hour)
+		fill(w, 40) // ten chunks
+		w.Run(second)
+		restart(&a, &b, &c, &d, &e)
+		late := w.Catch(func(p Packet) bool {
+			receipt, ok := p.Message.Body.(*voter.Receipt)
+			return ok && p.From == e && receipt.Sequence > 3
+		})
+		w.Await("the founder leads", func() bool { return w.Leader() == a })
+		w.Require("it has not sent all", len(late.Caught) > 0 && late.Caught[0].To == a)
+		keepBusy(w, a, second)
+		w.Run(10 * ms)
+		late.Lift()
+		late.Release(a)
+		w.Require("the rest soon follows", w.Within(350*ms, e.Is(voter.Serving)))
+	})
+}
+
 func TestALaggardThatTheQuorumNeedsIsSoonLevel(t *testing.T) {
 	scenario(t, func(w *World) {
 		w.Limits.Checkpoint, w.Limits.CatchUp = 1<<30, 1

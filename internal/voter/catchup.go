@@ -18,10 +18,10 @@ import (
 
 // catchUp is a leader's account of what it sends to those that are behind.
 type catchUp struct {
-	// granted is the sum of all rations, and lapsed that of all but the last.
-	granted, lapsed int64
-	nextInLull      time.Duration
-	laggards        []*laggard
+	// granted is the sum of all rations, and lapsed that of those before grantedAt.
+	granted, lapsed       int64
+	grantedAt, nextInLull time.Duration
+	laggards              []*laggard
 }
 
 // A ration is one receiver's use of what has been granted.
@@ -46,23 +46,30 @@ const lullRation = 512 << 10
 // lull is how long a leader must have begun no round for there to be one.
 func (n *node) lull() time.Duration { return 3 * n.timing.Pace }
 
-func (c *catchUp) grant(bytes int64) { c.lapsed, c.granted = c.granted, c.granted+bytes }
+// grant lets earlier rations lapse, but not those of this turn: nobody has had the chance to draw them.
+func (c *catchUp) grant(now time.Duration, bytes int64) {
+	if now > c.grantedAt {
+		c.lapsed, c.grantedAt = c.granted, now
+	}
+	c.granted += bytes
+}
 
 // grantRation is called as a round of so many bytes begins.
 func (n *node) grantRation(bytes int) {
 	since := min(n.now-n.lead.pacer.beganAt, n.lull())
-	n.lead.catchUp.grant(int64(bytes) + n.limits.CatchUp*int64(since)/int64(time.Second))
+	n.lead.catchUp.grant(n.now, int64(bytes)+n.limits.CatchUp*int64(since)/int64(time.Second))
 }
 
 // mayDraw reports whether one more piece may be sent. It may overdraw the ration,
 // but no debt keeps a receiver waiting for longer than Timing.Retry.
 func (n *node) mayDraw(r *ration) bool {
 	if n.lead == nil {
-		return true // a founding
+		r.used = 0 // a founding, which must not be in debt when the founder comes to lead
+		return true
 	}
 	c := &n.lead.catchUp
 	if n.due(n.lead.pacer.beganAt+n.lull()) && n.every(&c.nextInLull, time.Millisecond) {
-		c.grant(lullRation)
+		c.grant(n.now, lullRation)
 	}
 	r.used = max(r.used, c.lapsed)
 	return r.used < c.granted || n.due(r.drawnAt+n.timing.Retry)
