@@ -6,6 +6,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/zeebo/xxh3"
 )
 
 func chunks(v *View) (all [][]byte) {
@@ -164,6 +166,36 @@ func TestAnnexesOfEarlierViewsCompleteALaterOne(t *testing.T) {
 					t.Fatalf("loaded without the first annex of %d", size)
 				}
 			}
+		}
+	}
+}
+
+// Annexes of the size that voters use have many chunks, and need not begin where a block of replies does.
+func TestALargeAnnexComesInChunks(t *testing.T) {
+	const size = 3*chunkBytes/replyBytes + 1
+	s := New()
+	s.replies.first = 1000
+	for n := range uint64(2*size + 500) {
+		s.replies.add(reply{id: xxh3.Hash128Seed(nil, n), version: n, until: 1})
+	}
+	view := s.View()
+	_, annexes := view.Detach(size)
+	var all [][]byte
+	for _, next := range annexes {
+		for chunk := next(nil); chunk != nil; chunk = next(nil) {
+			all = append(all, chunk)
+		}
+	}
+	if len(annexes) != 2 || len(all) < 6 {
+		t.Fatalf("%d annexes have %d chunks", len(annexes), len(all))
+	}
+	all = append(all, chunks(view)...)
+	if loaded, err := load(all...); err != nil || !slices.Equal(snapshot(loaded), snapshot(s)) {
+		t.Fatalf("the store changed on its way through a snapshot (%v)", err)
+	}
+	for i := range all {
+		if _, err := load(slices.Delete(slices.Clone(all), i, i+1)...); err == nil {
+			t.Errorf("loaded without chunk %d", i)
 		}
 	}
 }

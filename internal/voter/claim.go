@@ -18,8 +18,8 @@ type claimant struct {
 	trouble error
 	// damage is what the last full look at the directory found.
 	damage string
-	// retired means that it has sat on this storage and lost the slot. Its claims
-	// will be refused whatever is in its log, so it need not read that through.
+	// retired means that it has sat on this storage and lost the slot, so it does not
+	// read the log through before it claims. If it is admitted after all, join does.
 	retired bool
 
 	leader  roster.Process // whoever ruled last

@@ -123,6 +123,12 @@ var mutants = []mutant{
 	{"IDs forgotten by snapshots", "TestRepliesOutliveDeletesSnapshotsAndRollCalls", []edit{
 		{"session/view.go", "s.replies.clone()", "replyQueue{}"},
 	}},
+	{"an annex of the wrong replies", "TestRepliesComeBackFromAnnexesThatEarlierSnapshotsWrote", []edit{
+		{"session/annex.go", "run.at(i)", "run.at(i / 2)"},
+	}},
+	{"a snapshot without its newest annex", "TestRepliesComeBackFromAnnexesThatEarlierSnapshotsWrote", []edit{
+		{"storage/snapshot.go", "i < len(s.Annexes); i++", "i < len(s.Annexes)-1; i++"},
+	}},
 	{"a proposed write told no", "TestASupersededLeaderAnswersUnknownForWhatItProposed", []edit{
 		{"voter/rounds.go", "Kind: Unknown", "Kind: TryAgain"},
 	}},
