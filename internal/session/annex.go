@@ -61,7 +61,7 @@ func (l *Loader) annexed(first, end uint64) error {
 		return fmt.Errorf("it needs replies %d to %d, and the annexes have %d to %d", first, end, rs.first, rs.end())
 	}
 	for rs.first < first {
-		rs.dropOldest()
+		rs.pop()
 	}
 	return nil
 }

@@ -12,6 +12,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/zeebo/xxh3"
 )
 
 // BenchmarkStore puts a store under roughly the load of `muster bench`, with
@@ -168,4 +170,18 @@ func BenchmarkPeak(b *testing.B) {
 		inStore, out = inStore+time.Since(began), out[:0]
 	}
 	b.ReportMetric(float64(inStore)/float64(b.N*batchSize), "ns/command")
+}
+
+// BenchmarkLoadReplies loads what a group remembers at 60,000 operations a second.
+func BenchmarkLoadReplies(b *testing.B) {
+	s := New()
+	for n := range uint64(2_300_000) {
+		s.replies.add(reply{id: xxh3.Hash128Seed(nil, n), until: 1})
+	}
+	all := chunks(s.View())
+	for b.Loop() {
+		if _, err := load(all...); err != nil {
+			b.Fatal(err)
+		}
+	}
 }

@@ -120,7 +120,7 @@ func (l *Loader) reply(r reply) error {
 	if r.status() >= endOfStatuses {
 		return fmt.Errorf("status %d is unknown", r.status())
 	}
-	l.store.replies.add(r)
+	l.store.replies.push(r) // the index is made at the end
 	return nil
 }
 
@@ -133,5 +133,6 @@ func (l *Loader) end(items uint64) error {
 			return fmt.Errorf("consumer %q is ahead of the feed", c.name)
 		}
 	}
+	l.store.replies.index()
 	return nil
 }

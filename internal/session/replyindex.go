@@ -106,6 +106,27 @@ func (rs *replies) add(r reply) {
 	rs.push(r)
 }
 
+// index makes the index of a queue that was filled without one. It sorts the
+// slots by shard first, so that it works in the cache, as adding each would not.
+func (rs *replies) index() {
+	if rs.len == 0 {
+		return
+	}
+	rs.shards = new([1 << shardBits]shard)
+	for i := range rs.len {
+		s, hash := rs.locate(rs.at(i).id)
+		if s.live++; s.slots == nil {
+			s.slots = make([]slot, 0, rs.len>>shardBits*9/8)
+		}
+		s.slots = append(s.slots, slot{hash, uint32(rs.first) + uint32(i)})
+	}
+	for i := range rs.shards {
+		if s := &rs.shards[i]; s.live > 0 {
+			rs.rebuild(s, s.slots[0].hash)
+		}
+	}
+}
+
 // rebuild gives a shard between two and three slots for each live reply. With
 // one ratio for all, they would all fill at the same moment.
 func (rs *replies) rebuild(s *shard, dice uint32) {
@@ -121,14 +142,10 @@ func (rs *replies) rebuild(s *shard, dice uint32) {
 // forget drops up to limit replies whose time is over.
 func (rs *replies) forget(now time.Duration, limit int) {
 	for ; limit > 0 && rs.len > 0 && rs.at(0).forgotten(now); limit-- {
-		rs.dropOldest()
-	}
-}
-
-func (rs *replies) dropOldest() {
-	s, hash := rs.locate(rs.at(0).id)
-	rs.pop()
-	if s.live--; 8*int(s.live) < len(s.slots) {
-		rs.rebuild(s, hash)
+		s, hash := rs.locate(rs.at(0).id)
+		rs.pop()
+		if s.live--; 8*int(s.live) < len(s.slots) {
+			rs.rebuild(s, hash)
+		}
 	}
 }

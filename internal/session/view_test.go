@@ -190,8 +190,18 @@ func TestALargeAnnexComesInChunks(t *testing.T) {
 		t.Fatalf("%d annexes have %d chunks", len(annexes), len(all))
 	}
 	all = append(all, chunks(view)...)
-	if loaded, err := load(all...); err != nil || !slices.Equal(snapshot(loaded), snapshot(s)) {
+	loaded, err := load(all...)
+	if err != nil || !slices.Equal(snapshot(loaded), snapshot(s)) {
 		t.Fatalf("the store changed on its way through a snapshot (%v)", err)
+	}
+	for n := range uint64(s.replies.len) {
+		if r := loaded.replies.find(xxh3.Hash128Seed(nil, n), 0); r == nil || r.version != n {
+			t.Fatalf("reply %d is found as %+v", n, r)
+		}
+		loaded.replies.forget(time.Second, 1)
+	}
+	if slots := allSlots(&loaded.replies); len(slots) != 0 {
+		t.Errorf("%d slots outlive the replies", len(slots))
 	}
 	for i := range all {
 		if _, err := load(slices.Delete(slices.Clone(all), i, i+1)...); err == nil {
