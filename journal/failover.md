@@ -70,3 +70,6 @@ could not be shown: on that machine, at those rates, equal runs differed a hundr
 
 A piece may overdraw its ration, and the debt had no bound. Under the simulator's tiny rations a snapshot waited so long between chunks that it was given up
 and begun again, for ever. Excusing the wait left it crawling, which another seed found. Now no debt holds a piece back for more than 100 ms.
+
+A review found two more holes in the account. A ration lapsed as soon as the next was granted, even in the same turn, so four rounds begun together
+brought one. And what a founder had sent before it led was owed afterwards.

@@ -93,3 +93,9 @@ cell, then record, one op after another. `BenchmarkPeak` has five million replie
 The second row also has a shortcut for one-byte numbers in the decoder. The third was meant to turn several misses in
 Go's map into one, but walking chains through the queue cost what the map had. It was removed. Go's maps have grown
 1,024 slots at a time since 1.24, so the map never pauses either.
+
+## Loading replies
+
+A restart under load spent most of its time adding replies to the index one by one, at a cache miss each. The loader now fills the queue first,
+and sorts the slots by shard before it places them. 2.3 million replies, the window at 60,000 operations a second, load in 0.3 s instead of 1.0
+(`go test ./internal/session -bench LoadReplies`, on a busy 32-vCPU Xeon virtual machine).
