@@ -46,7 +46,7 @@ func (c *gapCmd) Run(l *lab) error {
 		var gaps []int64
 		for _, s := range r.Steps {
 			gaps = append(gaps, s.Gap.Length.Milliseconds())
-			fmt.Fprintf(l.progress, "%v from %s\n", s.Gap.Length, r.Began.Add(s.Gap.From).Format(time.StampMilli))
+			fmt.Fprintf(l.progress, "%v from %s; failed: %v\n", s.Gap.Length, r.Began.Add(s.Gap.From).Format(time.StampMilli), s.Failed)
 		}
 		fmt.Printf("%-8s at %.0f/s for %v: longest gaps %v ms, %d failed\n", fault, c.Rate, c.Duration, gaps, r.Groups[0].Failed)
 	}
