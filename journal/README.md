@@ -28,6 +28,8 @@ One file for each key decision: the problem, the options with their numbers, the
 | [rounds](rounds.md) | when a round begins, and why only two followers get it at once |
 | [failover](failover.md) | why `replace` stalled, how a voter catches up unnoticed, and memory during a bulk load |
 | [log-writes](log-writes.md) | how the log reaches the disk |
+| [replies](replies.md) | two minutes of remembered replies, on disk and in memory |
+| [peak](peak.md) | the last milliseconds at the peak, and why not 850,000 on one disk |
 | [overload](overload.md) | keeping goodput at five times the peak |
 | [scale-one-machine](scale-one-machine.md) | 2,000 voters on one machine, and a collapse |
 | [scale](scale.md) | the whole fleet on a hundred machines, and why it missed 15 ms |

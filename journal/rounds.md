@@ -1,6 +1,6 @@
 # When a round begins, and who is sent it
 
-**Chosen:** a busy leader begins a round every 4 ms, or sooner once about 256 operations are due. It sends the round at
+**Chosen:** a busy leader begins a round every 4 ms, or at once when 256 operations are waiting ([peak.md](peak.md)). It sends the round at
 once to two followers, and to the other two with the next several rounds.
 
 ## The problem
@@ -79,4 +79,4 @@ Eight groups at 450,000 a second on a 32-vCPU EPYC, one 20 s run each:
 
 With few snapshots the first eight or ten seconds were the best of all, at 11 to 14 ms, and then the disk all but stopped. No file is
 reused until a snapshot frees it, and this virtual disk takes only some 12 to 14 GB of fresh blocks at that speed. The footprint matters more than the bytes.
-Fewer groups helped more than any setting: four held 450,000 at 11.6 ms on 5.6 cores, where eight took 8.4.
+Fewer groups helped more than any setting: four held 450,000 at 11.6 ms on 5.6 cores, where eight took 8.4. [replies.md](replies.md) and [peak.md](peak.md) take this further.

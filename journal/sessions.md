@@ -92,7 +92,8 @@ cell, then record, one op after another. `BenchmarkPeak` has five million replie
 
 The second row also has a shortcut for one-byte numbers in the decoder. The third was meant to turn several misses in
 Go's map into one, but walking chains through the queue cost what the map had. It was removed. Go's maps have grown
-1,024 slots at a time since 1.24, so the map never pauses either.
+1,024 slots at a time since 1.24, so the map never paused either. Longer runs later
+showed what it did cost, and a different index replaced it: see [replies.md](replies.md).
 
 ## Loading replies
 
