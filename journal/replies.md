@@ -39,7 +39,7 @@ A profile at 135 s showed why: Go's map of replies was a fifth of a follower's t
 An annex obeys the rules that a snapshot does: it has its name only once it is whole, never changes, and becomes a spare when no snapshot needs it. A snapshot
 names the annexes that it needs, so a missing one is damage. Storage does not know what is in them. Between voters a snapshot is still one stream, in the same format.
 
-After 140 s at 450,000 a second, twenty voters had 7.2 GB on disk, of which 4 GB were annexes, and it had stopped growing. The bytes written a second are no fewer:
+After 140 s at 450,000 a second, twenty voters had 7.2 GB on disk, of which 4 GB were annexes. The bytes written a second are no fewer:
 the gain is a footprint that is reused after seconds, and snapshots of 23 MB where they were 220.
 
 ## In memory
@@ -49,8 +49,8 @@ costs is three things: a directory and then a group for each look-up, behind bra
 rehashing in waves, since its tables all fill together.
 
 Replies leave in the order in which they came, so a slot can tell from its number alone that it is stale, and nothing need be deleted. The index (176e424) is 512
-open-addressed shards. A write touches one slot, whose address is computed and read sixteen operations ahead. A shard is rebuilt when it fills, in about
-the time of one sync, and to a random size, so that they do not fill together. No library's table can know that its entries expire by themselves.
+open-addressed shards. A write touches one slot, whose address is computed and read sixteen operations ahead. A shard, at most a few hundred KB, is rebuilt when it fills,
+to a random size, so that they do not fill together. No library's table can know that its entries expire by themselves.
 
 `go test -run - -bench Peak -benchtime 60000x ./internal/session`, old and new side by side on the Xeon, in ns a command:
 
