@@ -173,6 +173,22 @@ func TestALeadersRestartCallsNoRoll(t *testing.T) {
 	})
 }
 
+func TestVotersCampaignOnceMoreBeforeTheyCountAsDeadlocked(t *testing.T) {
+	scenario(t, func(w *World) {
+		a, _, _, _, _ := serving(w)
+		silence := w.Catch(is[voter.Raft])
+		restart(&a)
+		w.Run(w.Timing.Deadlock - second)
+		silence.Caught = nil
+		w.Run(900 * ms)
+		campaigners := map[*Process]bool{}
+		for _, p := range silence.Caught {
+			campaigners[p.From] = true
+		}
+		w.Require("all four have campaigned", len(campaigners) == 4)
+	})
+}
+
 // deadlock leaves three incarnations alive that cannot elect a leader: the
 // third has been promoted by an entry that can no longer be committed.
 func deadlock(w *World) *Process {

@@ -76,6 +76,11 @@ func (n *node) follow() {
 	if eligible && n.due(e.campaignAt) {
 		retry := roster.Slots*n.timing.Stagger<<min(e.campaigns/2, 3) + 2*n.gauge.sync // a vote waits for a sync
 		e.campaignAt, e.campaigns = n.now+retry+n.jitter(retry), e.campaigns+1
+		// However far it has backed off, it tries once more before a roll call would stop it.
+		last := n.leaderAt + n.timing.Deadlock - n.timing.Election + time.Duration(n.me.Slot)*n.timing.Stagger
+		if n.now+roster.Slots*n.timing.Stagger+2*n.gauge.sync < last {
+			e.campaignAt = min(e.campaignAt, last)
+		}
 		n.wakeAt(e.campaignAt)
 		must(n.raft.Campaign())
 	}
