@@ -475,3 +475,23 @@ func TestARollCallWaitsForAVoterWhoseLogIsSlowToRead(t *testing.T) {
 		}
 	})
 }
+
+// Rival callers used to cost a slow voter one reading of its log each, and the winner its call.
+func TestAPromiserDoesNotReadItsLogForACallThatHasLost(t *testing.T) {
+	scenario(t, func(w *World) {
+		a, b, c, d, e := serving(w)
+		onlyCaller(w, a.Slot)
+		w.Catch(is[voter.Report])
+		calls := w.Catch(func(p Packet) bool { return is[voter.Promise](p) && p.To == e })
+		restart(&a, &b, &c, &d, &e)
+		w.Await("it is called", func() bool { return len(calls.Caught) > 0 })
+		call := calls.Caught[0]
+		call.deliver()
+		w.Run(100 * ms)
+		looked := false
+		e.drive.before = func(memfs.Op, string) { looked = true }
+		call.deliver()
+		w.Run(100 * ms)
+		w.Require("it leaves its disk alone", !looked)
+	})
+}

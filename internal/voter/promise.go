@@ -25,6 +25,9 @@ func (v *Voter) makePromise(caller roster.Process, p *Promise) {
 	if rc := v.caller.rollCall; rc != nil && rc.pledge.Term > p.Term {
 		return // its own call will win, and would be abandoned below
 	}
+	if v.promise != nil && p.Term <= v.promise.term {
+		return // without a look, which would keep the winner waiting
+	}
 	held, err := v.checkAndLook()
 	if err != nil {
 		v.diskFailed(err)
