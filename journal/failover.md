@@ -36,7 +36,7 @@ missed those, since it repaired each fault after the load had stopped.
 | SIGSTOP, on tmpfs | 488–557 | 515–569 |
 
 **With nearly every core of the machine busy** it was worse. `measure gap kill stop term replace --rate 90000 --age 30s` on tmpfs gave 66–77, 493–551, 48–81, and for
-`replace` 123, 106 and 27 ms, with 5,085 operations failed and none wrong. The failures are unexplained: two more runs of `replace` had none, and gaps of 16 to 84 ms. In
+`replace` 123, 106 and 27 ms, with 5,085 operations failed and none wrong. The failures were [a flood that outlasted its cause](overload.md#a-flood-that-outlasted-its-cause). Two more runs of `replace` had none, and gaps of 16 to 84 ms. In
 the second, write p99 reached 590 ms for a moment, so the group may simply have been at its limit.
 
 | write p99 during a catch-up, ms: `measure follower 2s 8s 2s 8s --rest 5s --rate 90000` | before | after |

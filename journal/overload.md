@@ -20,7 +20,7 @@ first row's failure is not a matter of speed: `muster bench` showed answers arri
 2. **Refuse on other threads.** Replies must keep each connection's order, so it needs a hand-off for every burst, at all
    loads. Not built: it would tax the case that decides the fleet's cost.
 3. **Notice a standing queue** (chosen; `resp/shed.go`). As in CoDel, a queue is bad only if it never empties. A connection
-   whose every read has been full for 250 ms is flooded. Then it is read dry in each turn, keeps 2,048 commands in flight,
+   whose every read has been full for 250 ms is flooded. Then it is read dry in each turn, keeps 2,048 commands in flight (now 6,144: see below),
    and gets `TRYAGAIN` for the other session commands; creates get half that room. Plain commands are only ever slowed.
 
 A bulk loader and an overloaded open-loop client look the same from the socket. The split by command is a judgement:
@@ -37,6 +37,22 @@ At first a flooded connection refused every create. In two of three 180 s runs a
 flood began and went on for much of the run: the generator repeated each refused create every 5 ms, 56 and 79 million retries in all,
 and those alone kept the sockets full. Both sides were wrong. Creates now get half a flooded connection's room, so their
 retries drain, and the generator doubles its pause up to about 320 ms, as a real client would.
+
+## A flood that outlasted its cause
+A `replace` on a crowded machine left a gap of 123 ms, and yet 5,085 operations failed. On three cores at 110,000 a second it happened in one run of three, and
+the sessions read back afterwards showed that creates had been refused for seconds. The backlog from the gap had begun a flood. A connection with 2,048 commands in flight
+gets 2,048 done for each round trip, so at 19 ms it could no longer carry a load that it had carried before, and the retries kept it there.
+
+A flooded connection now keeps 6,144. Old and new ran side by side on three cores each, swapping cores, with data on tmpfs:
+
+    taskset -c 0-2 go run ./tools/measure load --steps 110000:5s,400000:1s,110000:24s --timeline
+
+| in flight | failed in the 24 s after the burst | seconds with a p99 over 100 ms |
+|--:|---|---|
+| 2,048 | 3,446; 33,852; 179,220; 9,883; 7,792; 8,593 | 8, 17, 25, 11, 9, 10 |
+| **6,144** | 274; 0; 763; 358; 0; 0 | 8, 4, 9, 9, 6, 5 |
+
+The price is that a refusal waits behind three times as many admitted commands.
 
 ## Left open
 Refusals are prompt only after the first 250 ms. A flood spread so thinly that no connection fills a read is left to the

@@ -9,7 +9,7 @@ import (
 // When the voter itself is the bottleneck, the queue forms in the kernel's socket buffers, where
 // [Backend.Pressure] cannot see it, and every answer comes seconds late. So a connection whose
 // socket has not once been empty for a while counts as flooded. From then on we read it dry in each
-// turn, keep a short queue for the voter, and refuse the rest unparsed.
+// turn, keep a bounded queue for the voter, and refuse the rest unparsed.
 //
 // Only session commands are refused. Bulk loaders such as redis-cli --pipe keep a socket full on
 // purpose and repeat nothing, so plain commands go on being slowed down instead.
@@ -18,8 +18,9 @@ const (
 	floodAfter = 250 * time.Millisecond
 	// floodLasts is how long after the last excess command a flood is over.
 	floodLasts = 100 * time.Millisecond
-	// A flooded connection's queue is enough to keep the voter busy by itself.
-	floodedOps, floodedBytes = maxAwaitedOps / 4, maxAwaitedBytes / 4
+	// A flooded connection's queue is nearly as long as any. With a short one it would get less
+	// done than before, and its client's retries could keep the flood going.
+	floodedOps, floodedBytes = maxAwaitedOps * 3 / 4, maxAwaitedBytes * 3 / 4
 )
 
 // shedReply is short and ready made, since a flood needs a million a second.
