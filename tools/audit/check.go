@@ -35,8 +35,12 @@ func (h *history) checkRepeats(l *ledger) {
 		if r.again.value != r.first.value {
 			right = r.again.outcome == rejectedID
 		}
-		if r.again.to-r.first.from < idWindow {
+		switch age := r.again.to - r.first.from; {
+		case age < idWindow:
 			l.judge(once, right, "%v, sent again, became %v", &r.first, &r.again)
+			l.Counts["oldest ID checked, ms"] = max(l.Counts["oldest ID checked, ms"], int(age.Milliseconds()))
+		case !right:
+			l.Counts["IDs seen forgotten, after two minutes"]++
 		}
 	}
 }

@@ -131,6 +131,11 @@ func (g *group) torment() {
 			return
 		}
 	}
+	for _, f := range matching(closing, g.Only) {
+		if g.wait(time.Second, 4*time.Second); !g.inflict(f) {
+			return
+		}
+	}
 }
 
 // operator runs one of the operator's commands on a group. It may fail: settle will try again.

@@ -36,7 +36,7 @@ var filler = func() (text string) {
 }()
 
 // valueOf returns the value with this serial number. At 1.3 KB on average, and a few of 1 MiB,
-// the load fills enough log for a checkpoint every few seconds.
+// the load fills enough log for a checkpoint about every ten seconds.
 func valueOf(serial int32) string {
 	head, mixed := strconv.Itoa(int(serial))+":", uint32(serial)*2654435761
 	if serial%10007 == 0 {
@@ -172,6 +172,7 @@ func (g *group) load(ctx context.Context, clients *sync.WaitGroup) {
 
 // runLane sends pipelines with runs of commands on one key, and resends each write until its
 // outcome is known. One finished write in a hundred goes again up to 90 seconds later.
+// Some handovers go again around the time that their IDs are forgotten, when they can only fail.
 func (g *group) runLane(ctx context.Context, lane uint64, depth int) {
 	dice := rand.New(rand.NewPCG(g.Seed, (lane+1)*100+uint64(g.number)))
 	l, pace := g.newLink(), time.NewTicker(time.Second*lanes*pipeline/time.Duration(g.Rate))
@@ -193,6 +194,9 @@ func (g *group) runLane(ctx context.Context, lane uint64, depth int) {
 			if o := batch[i]; g.absorb(&o, a) {
 				if g.record(o); o.verb != get && dice.IntN(100) == 0 {
 					later = append(later, repeat{first: o, again: op{sent: now() + time.Duration(dice.Int64N(int64(90*time.Second)))}})
+				}
+				if o.verb == handover && o.outcome == done && o.id%4 == 0 {
+					later = append(later, repeat{first: o, again: op{sent: o.from + 90*time.Second + rand.N(50*time.Second)}})
 				}
 			} else if o.verb != get {
 				if !o.doubted && o.value != 0 && a.value != neverSent {

@@ -39,7 +39,7 @@ func (g *group) watch(ctx context.Context, watchers *sync.WaitGroup) {
 	}
 	seen := map[string]bool{}
 	every(500*time.Millisecond, func() {
-		for _, ending := range []string{".snapshot", ".spare"} {
+		for _, ending := range []string{".snapshot", ".snapshot.spare", ".closed.spare", ".annex", ".annex.spare"} {
 			paths, _ := filepath.Glob(filepath.Join(g.Dir, "disks", strconv.Itoa(g.number)+"-*", "*", "*"+ending))
 			for _, path := range paths {
 				if name := filepath.Base(filepath.Dir(path)) + filepath.Base(path); !seen[name] {

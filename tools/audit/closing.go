@@ -1,0 +1,122 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+)
+
+// closing faults come after the shuffled ones, in every group. By then each voter has
+// annexes, the files that hold its older replies, and has begun to drop them.
+var closing = []fault{
+	{"kill two, spoil an annex of each", nothing, spoilAnnexes(2, 2)},
+	{"kill five, spoil an annex of one", rollCall, spoilAnnexes(slots, 1)},
+	{"kill five, spoil an annex of two", operator, spoilAnnexes(slots, 2)},
+	{"spoil an annex under two live voters, kill five", operator, spoilLiveAnnexes},
+	{"replace a healthy leader", nothing, replaceLeader(false)},
+	{"replace a healthy leader, and kill it", nothing, replaceLeader(true)},
+	{"need a laggard for the quorum", nothing, needLaggard},
+	{"restart four in turn, behind the fifth's back", nothing, outgrow},
+}
+
+// awaitAnnexes gives each voter time to write two. At a low rate it may not; the counts show that.
+func (g *group) awaitAnnexes(ps []*process) {
+	g.await(func() bool {
+		return !slices.ContainsFunc(ps, func(p *process) bool { return len(annexes(p)) < 2 })
+	})
+	time.Sleep(time.Second) // for the snapshot that needs them
+}
+
+func annexes(p *process) []string {
+	names, _ := filepath.Glob(filepath.Join(p.disk, strings.Repeat("?", 16), "*.annex")) // not those set aside
+	return names
+}
+
+// spoil damages the last annex but one: the oldest may be needless, and the newest not yet needed.
+func (g *group) spoil(p *process) {
+	names := annexes(p)
+	if len(names) < 2 {
+		return
+	}
+	name, other := names[len(names)-2], names[len(names)-1]
+	how := []string{"deleted", "cut short", "rotten", "overwritten by the next"}[g.dice.IntN(4)]
+	switch how { // a live voter may have dropped the file meanwhile
+	case "deleted":
+		_ = os.Remove(name)
+	case "cut short":
+		_ = os.Truncate(name, g.dice.Int64N(1000))
+	case "rotten":
+		rot(p.disk, filepath.Base(name), g.dice.Int64N(1000))
+	default:
+		copyOver(other, name, 0)
+	}
+	g.note("%s: %s", name, how)
+	g.add(g.Counts, "annexes "+how, 1)
+}
+
+func spoilAnnexes(killed, spoiled int) func(*group, []*process) {
+	return func(g *group, v []*process) {
+		g.awaitAnnexes(v[:spoiled])
+		g.kill(v[:killed]...)
+		for _, p := range v[:spoiled] {
+			g.spoil(p)
+		}
+		g.revive(v[:killed]...)
+	}
+}
+
+func spoilLiveAnnexes(g *group, v []*process) {
+	g.awaitAnnexes(v[:2])
+	g.spoil(v[0])
+	g.spoil(v[1])
+	g.wait(0, 5*time.Second)
+	g.restart(v)
+}
+
+// replaceLeader gives a leader's slot to an empty process, so that it must hand over under load.
+func replaceLeader(andKill bool) func(*group, []*process) {
+	return func(g *group, v []*process) {
+		leader := leaderFirst(v)[0]
+		heir := g.start(leader.slot, g.away[leader.slot], g.newDisk())
+		g.expect(noCopy, "refused", heir)
+		ordered := make(chan struct{})
+		go func() {
+			defer close(ordered)
+			g.operator("replace", "--slot", fmt.Sprint(heir.slot), "--with", heir.host.addr())
+		}()
+		if andKill {
+			g.wait(0, 1500*time.Millisecond)
+			g.kill(leader)
+		}
+		<-ordered
+		seated := g.await(func() bool { return heir.host.probe().ready })
+		if g.judge(mends, seated, "%s", g.describe(seated)) && !andKill {
+			defer g.forbid(noCopy, leader.host)()
+			g.expect(noCopy, "refused", leader)
+		}
+	}
+}
+
+// needLaggard leaves no quorum without a voter that is catching up on its ration.
+func needLaggard(g *group, v []*process) {
+	thaw := frozen(g, v[4:])
+	g.wait(2*time.Second, 8*time.Second)
+	thaw()
+	g.wait(0, 200*time.Millisecond)
+	g.restart(v[:2])
+}
+
+// outgrow makes a voter follow incarnations of which it has heard nothing.
+func outgrow(g *group, v []*process) {
+	heal := dropped(g, v[4:])
+	for _, p := range v[:4] {
+		g.restart([]*process{p})
+		seated := g.await(func() bool { return p.host.probe().ready })
+		g.judge(rejoins, seated, "%s", g.describe(seated))
+	}
+	heal()
+	g.restart(leaderFirst(without(g.running, v))[:1])
+}
