@@ -18,7 +18,11 @@ type replies struct {
 	shards *[1 << shardBits]shard // nil until the first reply
 }
 
-const shardBits = 9
+const (
+	shardBits = 9
+	// leastSlots spares a small store a rebuild for every few replies.
+	leastSlots = 64
+)
 
 // A shard is an open-addressed table, at most three quarters used.
 type shard struct {
@@ -131,7 +135,7 @@ func (rs *replies) index() {
 // one ratio for all, they would all fill at the same moment.
 func (rs *replies) rebuild(s *shard, dice uint32) {
 	old := s.slots
-	s.slots, s.used = make([]slot, 2*uint64(s.live)+uint64(s.live)*uint64(dice)>>32), 0
+	s.slots, s.used = make([]slot, max(leastSlots, 2*uint64(s.live)+uint64(s.live)*uint64(dice)>>32)), 0
 	for _, sl := range old {
 		if _, ok := rs.position(sl); ok {
 			s.insert(sl)
@@ -144,7 +148,9 @@ func (rs *replies) forget(now time.Duration, limit int) {
 	for ; limit > 0 && rs.len > 0 && rs.at(0).forgotten(now); limit-- {
 		s, hash := rs.locate(rs.at(0).id)
 		rs.pop()
-		if s.live--; 8*int(s.live) < len(s.slots) {
+		if s.live--; s.live == 0 {
+			*s = shard{}
+		} else if len(s.slots) > max(leastSlots, 8*int(s.live)) {
 			rs.rebuild(s, hash)
 		}
 	}

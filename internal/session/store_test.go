@@ -137,7 +137,7 @@ func TestTheIndexFollowsTheRepliesAsTheyComeAndGo(t *testing.T) {
 				t.Fatalf("at %v, reply %d is %+v", now, number, r)
 			}
 		}
-		if slots := len(allSlots(&rs)); slots > 8*rs.len {
+		if slots := len(allSlots(&rs)); slots > 8*rs.len+leastSlots*min(rs.len, len(rs.shards)) {
 			t.Fatalf("at %v, %d replies have %d slots", now, rs.len, slots)
 		}
 	}
