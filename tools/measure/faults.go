@@ -147,13 +147,15 @@ func (c *followerCmd) hinder(l *lab, p *rig.Process, length time.Duration) {
 }
 
 type readyCmd struct {
-	Rate   float64 `default:"2125" help:"Operations a second meanwhile."`
-	Trials int     `default:"3" help:"For each kind of restart."`
+	Rate   float64       `default:"2125" help:"Operations a second meanwhile."`
+	Trials int           `default:"3" help:"For each kind of restart."`
+	Age    time.Duration `help:"Untimed load before the first restart. After 125s the remembered replies are at their largest."`
 	bench.Load
 }
 
 func (c *readyCmd) Run(l *lab) error {
 	b := l.preload(c.Load)
+	l.age(b, c.Rate, c.Age)
 	group := l.voters[0]
 	for _, restart := range []struct {
 		of     string

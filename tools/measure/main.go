@@ -19,6 +19,7 @@ import (
 	"example.com/muster/internal/bench"
 	"example.com/muster/internal/bench/driver"
 	"example.com/muster/internal/bench/report"
+	"example.com/muster/internal/fleet"
 	"example.com/muster/internal/rig"
 )
 
@@ -26,6 +27,7 @@ type commands struct {
 	Muster string   `type:"existingfile" help:"The program to measure (default: build this tree's)."`
 	Fleet  int      `default:"1" help:"Groups in the fleet."`
 	Env    []string `placeholder:"NAME=VALUE" help:"Added to each voter's environment."`
+	Secure bool     `help:"Make clients use TLS and the password, as they must off loopback."`
 	Quiet  bool     `help:"Print no progress."`
 	Logs   string   `placeholder:"DIR" help:"Copy the voters' logs here."`
 
@@ -66,7 +68,11 @@ func main() {
 	if c.Quiet {
 		l.progress = io.Discard
 	}
-	l.Fleet = rig.New(l, rig.Options{Binary: c.Muster, Root: root, Groups: c.Fleet, Env: c.Env})
+	options := rig.Options{Binary: c.Muster, Root: root, Groups: c.Fleet, Env: c.Env}
+	if c.Secure {
+		options.Settings = fleet.Settings{ClientTLS: "required", ClientPassword: "required"}
+	}
+	l.Fleet = rig.New(l, options)
 	l.voters, l.store = l.Boot(), driver.New(l.Config)
 	l.must(k.Run(l))
 	l.must(l.Crashes())
