@@ -1,9 +1,11 @@
 #!/bin/bash
 # Measures rows of the table in docs/benchmarks.md, each on a fresh fleet: tools/table.sh ROW...
-# With no arguments it measures them all, once, which takes about three quarters of an hour.
+# With no arguments it measures them all, once, which takes about an hour.
 #
 # PEAK is what one group holds on this machine (tools/compare.sh finds it), and MACHINE what
 # MACHINE_GROUPS groups hold together. MUSTER names another build to measure, such as the baseline's.
+# The rates of the other loads were found with `measure ladder`. Data goes under TMPDIR, and the
+# million needs 40 GB there.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 peak=${PEAK:-180000} machine=${MACHINE:-450000} groups=${MACHINE_GROUPS:-4}
@@ -13,6 +15,7 @@ bin=$(mktemp -d)
 trap 'rm -rf "$bin"' EXIT
 go build -o "$bin" ./cmd/muster ./tools/measure ./tools/skeleton
 measure() { "$bin/measure" --quiet --muster "${MUSTER:-$bin/muster}" "$@"; }
+minute() { measure load --duration 60s --rate "$@"; }
 skeleton() { "$bin/skeleton" local -seconds 60 "$@"; }
 
 row() {
@@ -27,25 +30,29 @@ row() {
 		skeleton -groups 20 -pace 4ms
 		measure --fleet 20 load --duration 60s
 		;;
-	tails) measure load --rate $half --duration 60s ;;
-	gate) measure profile ;;
+	tails) minute $half ;;
+	gate) measure profile --duration 60s ;;
 	gaps) measure gap kill stop term replace --rate $half --age 125s ;;
 	follower)
 		measure follower 2s 30s 2s 10s --rate $half --age 125s
 		measure follower 15s 15s 15s 15s --slow --rest 2s --rate $half
 		;;
-	ready) measure ready ;;
+	ready)
+		measure ready --trials 5
+		measure ready --trials 5 --rate $half --age 130s
+		;;
 	memory) measure memory ;;
 	overload) measure overload --peak "$peak" ;;
-	4k) measure ladder 20000 40000 60000 80000 --value-size 4096 ;;
-	16k) measure ladder 5000 10000 15000 20000 --value-size 16384 ;;
-	writes) measure ladder 40000 80000 120000 --writes 70 --reads 30 ;;
-	hot) measure ladder 100000 200000 300000 --hot 0.9 ;;
-	connections) measure ladder 20000 40000 60000 80000 --connections 1000 --pipeline 1 ;;
-	million) measure load --sessions 1000000 --rate $half --duration 60s ;;
+	4k) minute 60000 --value-size 4096 ;;
+	16k) minute 20000 --value-size 16384 ;;
+	writes) minute 120000 --writes 70 --reads 30 ;;
+	hot) minute 300000 --hot 0.9 ;;
+	connections) minute 80000 --connections 1000 --pipeline 1 ;;
+	million) measure load --sessions 1000000 --rate $half --duration 145s ;; # long enough for a snapshot
+	secure) minute $half --secure ;;
 	*) echo "no such row; choose from: ${rows[*]}" >&2 && exit 2 ;;
 	esac
 }
 
-rows=(group machine share tails gate gaps follower ready memory overload 4k 16k writes hot connections million)
+rows=(group machine share tails gate gaps follower ready memory overload 4k 16k writes hot connections million secure)
 for name in "${@:-${rows[@]}}"; do row "$name"; done
