@@ -53,6 +53,20 @@ each, p99 was 7 to 9 ms with 4 MiB, 8 to 9 with 8, and 18 to 35 with 16. It is 8
 
 **The price:** under load a large snapshot takes longer, about a second for each 64 MiB.
 
+## A restart under load
+
+`measure ready --trials 5 --rate 90000 --age 130s`, once on each of three 8-vCPU EPYC virtual machines, **misses the 2 s**: a voter is ready after 2.4 to 4.1 s.
+At 45,000 it takes 1.2 to 1.7 s. In a typical restart 0.6 s pass before its Raft node starts, 1.2 s until it has applied its own admission, and 0.5 s until it has applied its seat.
+
+The guess was the ration. Three other machines ran a build with four times as much, and it explains little:
+
+| `Limits.CatchUp` | ready after a restart | caught up after 10 or 30 s frozen | write p99 meanwhile |
+|---|--:|--:|--:|
+| **64 MiB a second** | 2.4–4.1 s | 4.8–5.9 s | 6.1–8.4 ms |
+| 256 | 2.2–2.8 s | 0.7–0.8 s | 6.5–9.7 ms |
+
+The larger ration does bring a frozen follower back seven times as fast, on these quick disks. It stays at 64, since it has not been tried with `replace` or on the slower disk above.
+
 ## Memory during a bulk load
 
 `measure memory` loads 22,500 sessions in 0.3 s. A voter then held them twice, once as entries kept for three seconds, and the collector's headroom doubled the entries.
