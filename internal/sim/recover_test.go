@@ -42,6 +42,7 @@ func TestWithManualRollCallsNoNumberOfCopiesForksTheGroup(t *testing.T) {
 		originals, copies := threeCopies(w)
 		latched(w, copies[0], `roll_call = "manual"`)
 		w.Require("the originals still serve", originals[0].Ready())
+		pick(w.dice, copies...).Kill() // or Settle might keep all three, and recover from them: that is beyond the limit
 	})
 }
 
