@@ -64,3 +64,4 @@ Each has a regression test.
 - A founder that came to lead charged all that it had sent of the founding to the ration of any voter still receiving it, which then got ten chunks a second until that was paid. Found by review; `sim.TestWhatWasSentOfAFoundingIsNotOwedToTheRation`.
 - Campaigns could back off past the ten seconds after which live voters call the roll, so four that could have elected a leader were stopped instead. Found by `sim.TestALeadersRestartCallsNoRoll` with `-seeds 1-200`; `sim.TestVotersCampaignOnceMoreBeforeTheyCountAsDeadlocked`.
 - A voter with a slow disk read its log again for each rival caller whose term it had already passed, and so answered the winner too late. Found by `sim.TestARollCallWaitsForAVoterWhoseLogIsSlowToRead` with `-seeds 1-200`; `sim.TestAPromiserDoesNotReadItsLogForACallThatHasLost`.
+- Once in a thousand seeds a scenario's clean-up killed three originals and confirmed `recover` on their copies, and the referee rightly saw writes lost. That is beyond the limit; the scenario now stops one copy first. Found by 600 seeds of `sim.TestWithManualRollCallsNoNumberOfCopiesForksTheGroup`.
