@@ -23,7 +23,7 @@ row() {
 	case $1 in
 	group) measure load --rate "$peak" --duration 180s ;;
 	machine)
-		skeleton -groups 8 -rate $((machine / 8)) -pace 2ms
+		skeleton -groups "$groups" -rate $((machine * 4 / 3 / groups)) -pace 2ms # the target is 75% of this
 		measure --fleet "$groups" load --rate "$machine" --duration 180s
 		;;
 	share)
