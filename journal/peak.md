@@ -17,6 +17,21 @@ A throwaway build timed each stage of a leader. These are the median and the 99t
 The guess had been the leader's CPU, and it had a third to spare. A round takes two syncs, its own and the one that it arrives behind, so for a whole machine
 the disk's queue is nearly everything. And one group began 536 rounds a second where 700 were meant, with 2.5 ms of the tail spent before a round began.
 
+## Before these changes
+
+Before [the annexes and the new index](replies.md), one group at 180,000 a second for 180 s had a write p99 of 12.4, 18.3 and 28.8 ms. With them (176e424), these are single runs of 22 s on an EPYC that was
+slow that hour. The skeleton had 9.9 ms there with four groups at 600,000, and 16.9 at 450,000.
+
+| load | write p99, ms |
+|---|---|
+| one group at 180,000; at 250,000 | 18.3 (14.8 with rounds of 128); 93 |
+| four groups at 450,000 | 34 |
+| the same, with one constant edited | 256 MiB between snapshots 25; steps of 256 KiB 40; late batches after 12 ms 44; rounds of 128 or 512, 33 and 31 |
+| three groups, and two, at 450,000 | 57; fell behind |
+| four at 600,000 | 1,557 |
+
+No constant helped enough. Trials on the Xeon while it was busy with other work ranged from 15 ms to seconds whatever the setting, and were not used.
+
 ## Counting, not predicting
 
 The pacer used to set each gap from how fast the round before had filled. Requests come in bursts, so a round that just missed one was small, and was
