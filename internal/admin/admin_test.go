@@ -9,9 +9,9 @@ import (
 	"testing"
 	"time"
 
+	"example.com/muster/internal/adminapi"
 	"example.com/muster/internal/fleet"
 	"example.com/muster/internal/roster"
-	"example.com/muster/internal/server"
 	"example.com/muster/internal/voter"
 )
 
@@ -21,7 +21,7 @@ var homes = [fleet.Slots]string{"db0:7000", "db1:7000", "db2:7000", "db3:7000", 
 func healthy() (answers []answer) {
 	r := &roster.Roster{Era: 1}
 	for slot, addr := range homes {
-		s := &server.Status{PID: 100 + slot}
+		s := &adminapi.Status{PID: 100 + slot}
 		s.Slot, s.Era, s.Applied, s.Roster, s.State, s.Role = slot, 1, 10, r, voter.Serving, voter.Follower
 		s.Self = roster.Process{Slot: slot, Addr: addr, Boot: roster.BootKey{1, byte(slot)}}
 		s.Credentials.Expires = time.Now().Add(2 * expiryWarning)
@@ -105,7 +105,7 @@ func TestLoadMergesHistogramsAndSurvivesRestarts(t *testing.T) {
 		answers := healthy()
 		for slot, c := range counts {
 			answers[slot].status.Counters.Writes = c[0] + c[1] + c[2]
-			answers[slot].status.WriteLatency = server.Histogram{Bounds: []float64{0.01, 0.02}, Counts: c}
+			answers[slot].status.WriteLatency = adminapi.Histogram{Bounds: []float64{0.01, 0.02}, Counts: c}
 		}
 		return m.sample(&Report{At: time.Unix(second, 0), Groups: []*Group{judge(0, homes, answers)}})
 	}

@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"slices"
 
+	"example.com/muster/internal/adminapi"
 	"example.com/muster/internal/fleet"
 	"example.com/muster/internal/roster"
-	"example.com/muster/internal/server"
 	"example.com/muster/internal/voter"
 )
 
@@ -52,8 +52,8 @@ type Process struct {
 	Generation uint64    `json:"generation,omitzero"`
 	PID        int       `json:"pid,omitzero"`
 
-	status *server.Status // nil if it is Down
-	err    error          // why it is Down
+	status *adminapi.Status // nil if it is Down
+	err    error            // why it is Down
 }
 
 func (p Process) is(state voter.State) bool { return p.Condition == Condition(state) }
@@ -79,7 +79,7 @@ type Group struct {
 func judge(number int, homes [fleet.Slots]string, answers []answer) *Group {
 	g := &Group{Number: number}
 	slices.SortFunc(answers, func(a, b answer) int { return cmp.Compare(a.addr, b.addr) })
-	var freshest *server.Status
+	var freshest *adminapi.Status
 	for _, a := range answers {
 		if a.err != nil || slices.ContainsFunc(g.Others, func(p Process) bool { return p.status.Self.Boot == a.status.Self.Boot }) {
 			continue
@@ -111,7 +111,7 @@ func (g *Group) evidence() (lines []string) {
 	return lines
 }
 
-func fresher(a, b *server.Status) bool {
+func fresher(a, b *adminapi.Status) bool {
 	return cmp.Or(cmp.Compare(a.Era, b.Era), cmp.Compare(a.Applied, b.Applied)) > 0
 }
 

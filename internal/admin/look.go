@@ -8,8 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"example.com/muster/internal/adminapi"
 	"example.com/muster/internal/fleet"
-	"example.com/muster/internal/server"
 )
 
 const (
@@ -23,7 +23,7 @@ const (
 // An answer is what came from asking one address for its status.
 type answer struct {
 	addr   string
-	status *server.Status // nil if err is set
+	status *adminapi.Status // nil if err is set
 	err    error
 }
 
@@ -83,14 +83,14 @@ func (c *Client) search(ctx context.Context, group int) []answer {
 // hearsay asks the next group where one is that has left all its home addresses.
 func (c *Client) hearsay(ctx context.Context, group int) (addrs []string) {
 	for _, addr := range c.fleet.Peers((group + 1) % c.fleet.Groups) {
-		if c.call(ctx, http.MethodGet, addr, fmt.Sprint("/v1/members/", group), nil, &addrs) == nil {
+		if c.call(ctx, http.MethodGet, addr, fmt.Sprint(adminapi.MembersPath, group), nil, &addrs) == nil {
 			break
 		}
 	}
 	return addrs
 }
 
-func mentioned(s *server.Status) (addrs []string) {
+func mentioned(s *adminapi.Status) (addrs []string) {
 	if s.Roster != nil {
 		for _, seat := range s.Roster.Seats {
 			addrs = append(addrs, seat.Voter.Addr, seat.Learner.Addr)
@@ -106,9 +106,9 @@ func mentioned(s *server.Status) (addrs []string) {
 }
 
 // status asks the process at an address, which must belong to the group.
-func (c *Client) status(ctx context.Context, addr string, group int) (*server.Status, error) {
-	s := new(server.Status)
-	if err := c.call(ctx, http.MethodGet, addr, "/v1/status", nil, s); err != nil {
+func (c *Client) status(ctx context.Context, addr string, group int) (*adminapi.Status, error) {
+	s := new(adminapi.Status)
+	if err := c.call(ctx, http.MethodGet, addr, adminapi.StatusPath, nil, s); err != nil {
 		return nil, err
 	}
 	if s.Fleet != c.fleet.Name || s.Group != group || c.fleet.Has(s.Group, s.Slot) != nil {

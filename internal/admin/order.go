@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"example.com/muster/internal/adminapi"
 	"example.com/muster/internal/fleet"
 	"example.com/muster/internal/voter"
 )
@@ -40,7 +41,7 @@ func (c *Client) survey(ctx context.Context, g *Group) (plan voter.Plan, caller 
 		if permit, err = c.fleet.Permit(fleet.Voter{Group: g.Number, Slot: slot}); err != nil {
 			break
 		}
-		if err = c.call(ctx, http.MethodPost, p.Addr, "/v1/survey", permit, &plan); err == nil {
+		if err = c.call(ctx, http.MethodPost, p.Addr, adminapi.SurveyPath, permit, &plan); err == nil {
 			return plan, p.Addr, nil
 		}
 	}
@@ -53,7 +54,7 @@ func (c *Client) deliver(ctx context.Context, addr string, order voter.Order, ke
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
 	order.Sign(key)
-	return c.call(ctx, http.MethodPost, addr, "/v1/order", order, nil)
+	return c.call(ctx, http.MethodPost, addr, adminapi.OrderPath, order, nil)
 }
 
 // forbidden reports whether a voter rejects the operator's credentials, which

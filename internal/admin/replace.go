@@ -8,8 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"example.com/muster/internal/adminapi"
 	"example.com/muster/internal/fleet"
-	"example.com/muster/internal/server"
 	"example.com/muster/internal/voter"
 )
 
@@ -97,7 +97,7 @@ func (c *Client) onlyClaimant(g *Group, slot int) (string, error) {
 	return "", fmt.Errorf("several processes are asking for slot %d of group %d: choose --with %s", slot, g.Number, strings.Join(addrs, " or --with "))
 }
 
-func (c *Client) claimantStatus(ctx context.Context, v fleet.Voter, addr string) (*server.Status, error) {
+func (c *Client) claimantStatus(ctx context.Context, v fleet.Voter, addr string) (*adminapi.Status, error) {
 	ctx, cancel := context.WithTimeout(ctx, lookTimeout)
 	defer cancel()
 	s, err := c.status(ctx, addr, v.Group)

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"example.com/muster/internal/server"
+	"example.com/muster/internal/adminapi"
 )
 
 // A Sample is the fleet's load between two reports.
@@ -38,7 +38,7 @@ func (c *Client) Watch(ctx context.Context, every time.Duration, numbers []int, 
 // A meter turns the voters' counters into rates. The zero value is ready.
 type meter struct {
 	at   time.Time
-	last map[processID]*server.Status
+	last map[processID]*adminapi.Status
 }
 
 // processID outlives a boot key, as the counters do.
@@ -52,8 +52,8 @@ type processID struct {
 // put in one histogram, since an average of percentiles means nothing.
 func (m *meter) sample(r *Report) *Sample {
 	sample, seconds := &Sample{At: r.At}, r.At.Sub(m.at).Seconds()
-	var latency server.Histogram
-	current := map[processID]*server.Status{}
+	var latency adminapi.Histogram
+	current := map[processID]*adminapi.Status{}
 	for _, g := range r.Groups {
 		for _, p := range g.running() {
 			id, now := processID{p.Addr, p.PID}, p.status
@@ -76,7 +76,7 @@ func (m *meter) sample(r *Report) *Sample {
 }
 
 // addGrowth adds to sum what a histogram gained, unless its buckets differ.
-func addGrowth(sum *server.Histogram, was, now server.Histogram) {
+func addGrowth(sum *adminapi.Histogram, was, now adminapi.Histogram) {
 	if sum.Counts == nil {
 		sum.Bounds, sum.Counts = now.Bounds, make([]uint64, len(now.Bounds)+1)
 	}
@@ -89,7 +89,7 @@ func addGrowth(sum *server.Histogram, was, now server.Histogram) {
 }
 
 // quantile interpolates within a bucket. Beyond the last bound it returns that.
-func quantile(h server.Histogram, q float64) float64 {
+func quantile(h adminapi.Histogram, q float64) float64 {
 	var rank, lower float64
 	for _, count := range h.Counts {
 		rank += q * float64(count)

@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"time"
 
+	"example.com/muster/internal/adminapi"
 	"example.com/muster/internal/fleet"
 	"example.com/muster/internal/voter"
 )
@@ -26,19 +27,19 @@ const (
 
 func (s *server) routes() http.Handler {
 	private := http.NewServeMux()
-	private.HandleFunc("GET /metrics", s.metrics)
-	private.HandleFunc("GET /v1/status", s.status)
-	private.HandleFunc("GET /v1/members/{group}", s.members)
-	private.HandleFunc("POST /v1/survey", s.survey)
-	private.HandleFunc("POST /v1/order", s.order)
+	private.HandleFunc("GET "+adminapi.MetricsPath, s.metrics)
+	private.HandleFunc("GET "+adminapi.StatusPath, s.status)
+	private.HandleFunc("GET "+adminapi.MembersPath+"{group}", s.members)
+	private.HandleFunc("POST "+adminapi.SurveyPath, s.survey)
+	private.HandleFunc("POST "+adminapi.OrderPath, s.order)
 	if s.cfg.Profile {
 		private.HandleFunc("GET /debug/pprof/", pprof.Index)
 		private.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
 		private.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
 	}
 	mux := http.NewServeMux()
-	mux.HandleFunc("GET /livez", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "alive") })
-	mux.HandleFunc("GET /readyz", s.readyz)
+	mux.HandleFunc("GET "+adminapi.LivePath, func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "alive") })
+	mux.HandleFunc("GET "+adminapi.ReadyPath, s.readyz)
 	mux.Handle("/", s.guard(private))
 	return mux
 }

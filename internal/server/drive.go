@@ -47,7 +47,7 @@ func (s *server) start(job *voter.Job) {
 		return
 	}
 	s.loop.Errand(job.Run, func(took time.Duration, err error) {
-		s.timings.syncs.observe(took.Seconds(), 1)
+		s.timings.syncs.Observe(took.Seconds(), 1)
 		finish(err)
 	})
 }

@@ -17,6 +17,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/muster/internal/adminapi"
 	"example.com/muster/internal/fleet"
 	"example.com/muster/internal/rig"
 	"example.com/muster/internal/voter"
@@ -172,7 +173,7 @@ func (g *group) fetch(method, prefix string, slot int, path string, body []byte)
 	return page{response.StatusCode, response.Header, string(text)}
 }
 
-func (g *group) status(slot int) (s Status) {
+func (g *group) status(slot int) (s adminapi.Status) {
 	g.must(json.Unmarshal([]byte(g.get(slot, "/v1/status").body), &s))
 	return s
 }

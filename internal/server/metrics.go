@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"example.com/muster/internal/adminapi"
 	"example.com/muster/internal/roster"
 	"example.com/muster/internal/voter"
 )
@@ -145,7 +146,7 @@ func (e exporter) counter(name, help string, value uint64) {
 	e.to <- prometheus.MustNewConstMetric(e.desc(name, help), prometheus.CounterValue, float64(value))
 }
 
-func (e exporter) histogram(name, help string, h Histogram) {
+func (e exporter) histogram(name, help string, h adminapi.Histogram) {
 	atMost, count := make(map[float64]uint64, len(h.Bounds)), uint64(0)
 	for i, n := range h.Counts {
 		count += n

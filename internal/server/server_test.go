@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/muster/internal/adminapi"
 	"example.com/muster/internal/fleet"
 	"example.com/muster/internal/voter"
 )
@@ -21,7 +22,7 @@ var secured = fleet.Settings{ClientTLS: "required", ClientPassword: "required"}
 func TestAGroupServesThroughItsLeadersRestart(t *testing.T) {
 	g := newGroup(t, fleet.Settings{})
 	g.form()
-	var before Status
+	var before adminapi.Status
 	key := "{n}" // each try has its own, since an election may leave a write in doubt
 	first := g.withLeader(func(leader int) error {
 		key += "+"
