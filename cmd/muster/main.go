@@ -8,12 +8,12 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
-	"runtime/debug"
 	"slices"
 	"syscall"
 	"time"
 
 	"github.com/alecthomas/kong"
+	"github.com/willabides/kongplete"
 
 	"example.com/muster/internal/fleet"
 )
@@ -21,7 +21,7 @@ import (
 // commands lists the subcommands. Each has a method Run(context.Context) error,
 // whose context ends on the first SIGINT or SIGTERM.
 type commands struct {
-	Version kong.VersionFlag `help:"Show which build this is."`
+	VersionFlag kong.VersionFlag `name:"version" help:"Show which build this is."`
 
 	Up        upCmd        `cmd:"" help:"Run a whole fleet on this machine, making it first if need be."`
 	Init      initCmd      `cmd:"" help:"Write a new fleet's fleet.toml and credentials."`
@@ -35,6 +35,9 @@ type commands struct {
 	Manifests manifestsCmd `cmd:"" help:"Print the Kubernetes manifests for a fleet."`
 	Bench     benchCmd     `cmd:"" help:"Measure a running fleet under load."`
 	Drill     drillCmd     `cmd:"" help:"Put a fleet through faults under load, and check every promise."`
+
+	Version    versionCmd    `cmd:"" help:"Show which build this is."`
+	Completion completionCmd `cmd:"" help:"Print the script that lets a shell complete muster's commands."`
 }
 
 // fleetFlag is embedded by every subcommand that works on a fleet's folder.
@@ -66,19 +69,15 @@ func run() error {
 	if len(os.Args) == 1 || os.Args[1] == "help" {
 		os.Args = append(slices.Delete(os.Args, 1, min(2, len(os.Args))), "--help")
 	}
-	return kong.Parse(&commands{},
+	parser := kong.Must(&commands{},
 		kong.Name("muster"),
 		kong.Description("A replicated session store in which no copy of a disk can vote."),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
 		kong.Vars{"version": version()},
 		kong.BindTo(ctx, (*context.Context)(nil)),
-	).Run()
-}
-
-// version names the commit that the binary was built from, if Go recorded it.
-func version() string {
-	if build, ok := debug.ReadBuildInfo(); ok {
-		return "muster " + build.Main.Version
-	}
-	return "muster (unknown)"
+	)
+	kongplete.Complete(parser) // exits, if a shell is asking
+	command, err := parser.Parse(os.Args[1:])
+	parser.FatalIfErrorf(err)
+	return command.Run()
 }

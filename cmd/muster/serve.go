@@ -22,6 +22,9 @@ type serveCmd struct {
 	Host string     `placeholder:"NAME" help:"The name or address that it gives to clients and peers (default: as in fleet.toml)."`
 	Bind netip.Addr `placeholder:"IP" help:"The IP address to listen on (default: the host's)."`
 
+	Machine string `env:"MUSTER_MACHINE" placeholder:"NAME" help:"The machine that it runs on, such as a pod's node, for the fleet page and the metrics (default: the host)."`
+	Zone    string `env:"MUSTER_ZONE" placeholder:"NAME" help:"That machine's zone (default: as in fleet.toml)."`
+
 	MaxClients int        `placeholder:"N" help:"The most client connections (default: 10000)."`
 	LogFormat  string     `enum:"text,json" default:"text" placeholder:"text|json" help:"The form of the log on standard error."`
 	LogLevel   slog.Level `default:"info" placeholder:"LEVEL" help:"debug, info (the default), warn or error."`
@@ -39,7 +42,7 @@ func (c *serveCmd) Run(ctx context.Context) error {
 	}
 	return server.Run(ctx, server.Config{
 		Fleet: f, Group: c.Group, Slot: c.Slot,
-		Data: c.Data, Host: c.Host, Port: c.Port, Bind: c.Bind,
+		Data: c.Data, Host: c.Host, Port: c.Port, Bind: c.Bind, Machine: c.Machine, Zone: c.Zone,
 		MaxClients: c.MaxClients, Profile: c.Pprof, Log: c.logger(),
 	})
 }

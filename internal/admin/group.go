@@ -3,6 +3,7 @@ package admin
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"example.com/muster/internal/adminapi"
 	"example.com/muster/internal/fleet"
@@ -51,6 +52,13 @@ type Process struct {
 	Reason     string    `json:"reason"`
 	Generation uint64    `json:"generation,omitzero"`
 	PID        int       `json:"pid,omitzero"`
+	// Machine is the address's host, unless the process says otherwise.
+	Machine string         `json:"machine"`
+	Zone    string         `json:"zone,omitzero"`
+	Build   string         `json:"build,omitzero"`
+	Started time.Time      `json:"started,omitzero"`
+	Stalled bool           `json:"stalled,omitzero"`
+	Usage   adminapi.Usage `json:"usage,omitzero"`
 
 	status *adminapi.Status // nil if it is Down
 	err    error            // why it is Down
@@ -118,6 +126,7 @@ func fresher(a, b *adminapi.Status) bool {
 func describe(a answer) Process {
 	s := a.status
 	p := Process{Slot: s.Slot, Addr: a.addr, Condition: Condition(s.State), Reason: s.Reason, Generation: s.Generation, PID: s.PID, status: s}
+	p.Machine, p.Zone, p.Build, p.Started, p.Stalled, p.Usage = s.Machine, s.Zone, s.Build, s.Started, s.Stalled, s.Usage
 	if s.State == voter.Serving {
 		p.Condition = Condition(s.Role)
 	}

@@ -10,6 +10,9 @@ import (
 	"example.com/muster/internal/fleet"
 )
 
+// unknownBuild is that of voters from before builds were reported.
+const unknownBuild = "unknown"
+
 // A Report is a look at a fleet, with what to do about anything wrong.
 type Report struct {
 	Fleet  string    `json:"fleet"`
@@ -31,6 +34,8 @@ type Totals struct {
 	VotersRunning int    `json:"voters_running"`
 	VotersServing int    `json:"voters_serving"`
 	Sessions      int    `json:"sessions"`
+	// Builds counts the slots' running processes by their build.
+	Builds map[string]int `json:"builds"`
 }
 
 // Report looks at the given groups, or with none at all of them.
@@ -52,6 +57,8 @@ func (c *Client) report(at time.Time, groups []*Group) (*Report, error) {
 		if g.Health == Unformed && formed[g.Number] {
 			g.Health = Emptied
 		}
+		c.locate(g.Slots[:])
+		c.locate(g.Others)
 	}
 	r := &Report{Fleet: c.fleet.Name, At: at, Totals: total(groups), Groups: groups}
 	var all []Problem
@@ -66,8 +73,17 @@ func (c *Client) report(at time.Time, groups []*Group) (*Report, error) {
 	return r, nil
 }
 
+// locate fills in the machine and the zone of processes that did not name them.
+func (c *Client) locate(processes []Process) {
+	for i := range processes {
+		p := &processes[i]
+		p.Machine = cmp.Or(p.Machine, fleet.HostOf(p.Addr))
+		p.Zone = cmp.Or(p.Zone, c.fleet.ZoneOf(p.Machine))
+	}
+}
+
 func total(groups []*Group) Totals {
-	t := Totals{Health: Healthy, Groups: len(groups), Voters: len(groups) * fleet.Slots}
+	t := Totals{Health: Healthy, Groups: len(groups), Voters: len(groups) * fleet.Slots, Builds: map[string]int{}}
 	for _, g := range groups {
 		if g.Health.severity() < t.Health.severity() {
 			t.Health = g.Health
@@ -78,6 +94,11 @@ func total(groups []*Group) Totals {
 		t.VotersRunning += g.count(func(p Process) bool { return p.Condition != Down })
 		t.VotersServing += g.count(func(p Process) bool { return p.Condition.Serving() })
 		t.Sessions += g.Sessions
+		for _, p := range g.Slots {
+			if p.Condition != Down {
+				t.Builds[cmp.Or(p.Build, unknownBuild)]++
+			}
+		}
 	}
 	switch t.Health {
 	case Healthy:

@@ -1,8 +1,11 @@
 package admin
 
 import (
+	"cmp"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 	"strings"
 	"text/tabwriter"
 
@@ -74,7 +77,23 @@ func (p Printer) totals(fleet string, t Totals) {
 	if t.GroupsServing == t.Groups { // the others cannot count theirs
 		p.printf(", %s", Count(t.Sessions, "session"))
 	}
-	p.printf("\n\n")
+	p.printf("\n")
+	p.builds(t.Builds)
+	p.printf("\n")
+}
+
+// builds says how far an upgrade has come.
+func (p Printer) builds(voters map[string]int) {
+	names := slices.Sorted(maps.Keys(voters))
+	switch {
+	case len(names) == 1 && names[0] != unknownBuild:
+		p.printf("Build: %s\n", names[0])
+	case len(names) > 1:
+		for i, name := range names {
+			names[i] += " on " + Count(voters[name], "voter")
+		}
+		p.printf("Builds: %s\n", strings.Join(names, ", "))
+	}
 }
 
 func (p Printer) paintHealth(h Health, text string) string {
@@ -90,9 +109,10 @@ func (p Printer) paintHealth(h Health, text string) string {
 func (p Printer) group(g *Group) {
 	p.printf("%s\n", p.paintHealth(g.Health, fmt.Sprintf("Group %d is %s.", g.Number, g.Health)))
 	p.table(func(p Printer) {
-		p.printf("  SLOT\tSTATE\tGENERATION\tADDRESS\tPID\n")
+		p.printf("  SLOT\tSTATE\tGENERATION\tADDRESS\tPID\tBUILD\n")
 		for _, process := range append(g.Slots[:], g.Others...) {
-			p.printf("  %d\t%s\t%s\t%s\t%s\n", process.Slot, process.Condition, orDash(process.Generation), process.Addr, orDash(process.PID))
+			p.printf("  %d\t%s\t%s\t%s\t%s\t%s\n", process.Slot, process.Condition, orDash(process.Generation), process.Addr,
+				orDash(process.PID), cmp.Or(process.Build, "-"))
 		}
 	})
 }

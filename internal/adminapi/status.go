@@ -1,6 +1,8 @@
 package adminapi
 
 import (
+	"time"
+
 	"example.com/muster/internal/fleet"
 	"example.com/muster/internal/voter"
 )
@@ -10,6 +12,13 @@ type Status struct {
 	voter.Status
 	Fleet string `json:"fleet"`
 	PID   int    `json:"pid"`
+	// Build is what `muster version` prints for this process.
+	Build string `json:"build"`
+	// Started tells two processes apart even if they have one address and one PID.
+	Started time.Time `json:"started"`
+	// Machine and Zone say which voters may slow down or fail together.
+	Machine string `json:"machine"`
+	Zone    string `json:"zone,omitzero"`
 	// Stalled means that the voter is busy, most likely with its disk, and
 	// that the rest is what it last said.
 	Stalled bool `json:"stalled,omitzero"`
@@ -18,10 +27,26 @@ type Status struct {
 
 	Counters     Counters  `json:"counters"`
 	WriteLatency Histogram `json:"write_latency"`
+	ReadLatency  Histogram `json:"read_latency"`
+	SyncLatency  Histogram `json:"sync_latency"`
+	Usage        Usage     `json:"usage"`
+}
+
+// Usage is what a process takes of its machine. Sizes are in bytes.
+type Usage struct {
+	// Memory is resident, and shared with no other process.
+	Memory int64 `json:"memory"`
+	// CPUSeconds counts from the process's start.
+	CPUSeconds float64 `json:"cpu_seconds"`
+	// These describe the file system of its data directory, or are zero if that is unknown.
+	DiskFree int64 `json:"disk_free"`
+	DiskSize int64 `json:"disk_size"`
 }
 
 // Counters are the commands that this process has answered as leader.
 type Counters struct {
 	Reads  uint64 `json:"reads"`
 	Writes uint64 `json:"writes"`
+	// TurnedAway are the replies TRYAGAIN, CLUSTERDOWN, UNKNOWN and OOM, in any role.
+	TurnedAway uint64 `json:"turned_away"`
 }

@@ -61,6 +61,8 @@ type Config struct {
 	// Voters holds each group's five home addresses, as clients dial them. A
 	// voter may run elsewhere: its group's roster says where.
 	Voters [][]string `toml:"voters"`
+	// Zones lists each zone's machines. Nothing that a voter decides depends on it.
+	Zones map[string][]string `toml:"zones"`
 }
 
 // Load reads and checks dir/fleet.toml.
@@ -110,6 +112,9 @@ func (c *Config) check() error {
 		return fmt.Errorf("groups is %d but voters lists %d: a fleet keeps the number of groups that it was made with", c.Groups, len(c.Voters))
 	}
 	if err := c.Settings.check(); err != nil {
+		return err
+	}
+	if err := c.checkZones(); err != nil {
 		return err
 	}
 	return c.checkAddresses()

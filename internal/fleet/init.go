@@ -56,7 +56,7 @@ func (o Options) Draft(dir string) (*Config, error) {
 	const nameEntropy = 10 // base-32 digits
 	c := &Config{
 		Dir: dir, Format: format, Name: "fleet-" + strings.ToLower(rand.Text()[:nameEntropy]),
-		Groups: o.Groups, Settings: o.Settings, Voters: o.Voters,
+		Groups: o.Groups, Settings: o.Settings, Voters: o.Voters, Zones: byZone(o.Hosts),
 	}
 	c.Settings.fillDefaults()
 	if c.Voters == nil && CheckGroups(c.Groups) == nil {
@@ -105,5 +105,6 @@ func (c *Config) render() []byte {
 		fmt.Fprintf(&b, "  [\"%s\"], # group %d\n", strings.Join(addrs, `", "`), group)
 	}
 	b.WriteString("]\n")
+	b.WriteString(c.renderZones())
 	return b.Bytes()
 }

@@ -1,11 +1,10 @@
 package server
 
 import (
-	"bytes"
 	"fmt"
 	"maps"
 	"net/http"
-	"os"
+	"runtime"
 	"strconv"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -46,7 +45,11 @@ func (v *view) Describe(chan<- *prometheus.Desc) {}
 func (v *view) Collect(to chan<- prometheus.Metric) {
 	e := exporter{to, prometheus.Labels{
 		"fleet": v.status.Fleet, "group": strconv.Itoa(v.status.Group), "slot": strconv.Itoa(v.status.Slot),
+		"machine": v.status.Machine,
 	}}
+	if v.status.Zone != "" {
+		e = e.with("zone", v.status.Zone)
+	}
 	v.collectStanding(e)
 	v.collectProtocol(e)
 	v.collectClients(e)
@@ -110,16 +113,12 @@ func (v *view) collectMachine(e exporter) {
 	e.counter("peer_sent_bytes_total", "Bytes sent to peers, before TLS.", v.peers.BytesSent)
 	e.counter("peer_messages_dropped_total", "Messages given up for want of a link, or of room on one.", v.peers.Dropped)
 	e.counter("peers_rejected_total", "Peer connections with a bad certificate, hello or message.", v.peers.Rejected)
-	e.gauge("private_memory_bytes", "Resident memory that no other process shares.", privateMemory())
-}
-
-// privateMemory leaves out the binary, which all the voters on a machine share.
-func privateMemory() float64 {
-	status, _ := os.ReadFile("/proc/self/status")
-	_, line, _ := bytes.Cut(status, []byte("RssAnon:"))
-	var kib float64
-	fmt.Sscan(string(line), &kib)
-	return kib * 1024
+	e.gauge("private_memory_bytes", "Resident memory that no other process shares.", float64(v.status.Usage.Memory))
+	if u := v.status.Usage; u.DiskSize > 0 {
+		e.gauge("disk_free_bytes", "Free space on the data directory's file system.", float64(u.DiskFree))
+		e.gauge("disk_size_bytes", "The size of that file system.", float64(u.DiskSize))
+	}
+	e.with("version", v.status.Build).with("go_version", runtime.Version()).gauge("build_info", "1, labelled with this process's build.", 1)
 }
 
 // An exporter sends metrics that have the same labels.

@@ -18,6 +18,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.com/muster/internal/build"
 	"example.com/muster/internal/fleet"
 	"example.com/muster/internal/loop"
 	"example.com/muster/internal/peer"
@@ -38,6 +39,8 @@ type Config struct {
 	Port int
 	// Bind is the address to listen on. It defaults to Host's.
 	Bind netip.Addr
+	// Machine defaults to Host, and Zone to what fleet.toml says of the machine.
+	Machine, Zone string
 	// MaxClients defaults to DefaultMaxClients. The limit on open files may lower it.
 	MaxClients int
 	// Profile serves net/http/pprof on the HTTP port.
@@ -64,6 +67,8 @@ type server struct {
 	exitAt   time.Duration // zero until the voter has stopped
 
 	questions chan struct{} // a token for each that HTTP has put to the loop
+	started   time.Time
+	disk      diskGauge
 	lastView  atomic.Pointer[view]
 }
 
@@ -89,6 +94,7 @@ func Run(ctx context.Context, cfg Config) error {
 		cfg: cfg, log: cfg.Log, credentials: credentials,
 		needTLS:      cfg.Fleet.NeedsTLS(cfg.Host, cfg.Bind.String()),
 		needPassword: cfg.Fleet.NeedsPassword(cfg.Host, cfg.Bind.String()),
+		started:      time.Now(),
 		timings:      newTimings(),
 		questions:    make(chan struct{}, maxQuestions),
 	}
@@ -112,6 +118,8 @@ func Run(ctx context.Context, cfg Config) error {
 func (c *Config) fillDefaults() error {
 	host, port, _ := fleet.SplitAddr(c.Fleet.Addr(c.Group, c.Slot))
 	c.Host, c.Port = cmp.Or(c.Host, host), cmp.Or(c.Port, port)
+	c.Machine = cmp.Or(c.Machine, c.Host)
+	c.Zone = cmp.Or(c.Zone, c.Fleet.ZoneOf(c.Machine))
 	c.Data = cmp.Or(c.Data, c.Fleet.DataDir(c.Group, c.Slot))
 	c.MaxClients = min(cmp.Or(c.MaxClients, DefaultMaxClients), roomForClients())
 	c.Log = cmp.Or(c.Log, slog.Default()).With("group", c.Group, "slot", c.Slot)
@@ -146,7 +154,7 @@ func (s *server) assemble(ports *listeners) (err error) {
 func (s *server) newVoter() *voter.Voter {
 	cfg, f := &s.cfg, s.cfg.Fleet
 	bound := netip.AddrPortFrom(boundIP(cfg.Bind, cfg.Host), uint16(cfg.Port+fleet.PeerOffset))
-	s.log.Info("starting", "addr", cfg.addr(), "bound", bound, "data", cfg.Data,
+	s.log.Info("starting", "build", build.Version(), "addr", cfg.addr(), "bound", bound, "data", cfg.Data,
 		"client_tls", s.needTLS, "client_password", s.needPassword)
 	if bound.Addr().IsUnspecified() {
 		s.log.Warn("listening on no one address, so peers cannot verify this process's death " +

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/muster/internal/adminapi"
+	"example.com/muster/internal/build"
 	"example.com/muster/internal/peer"
 	"example.com/muster/internal/resp"
 	"example.com/muster/internal/voter"
@@ -31,7 +32,12 @@ func (s *server) look() *view {
 	v.storeBytes, v.storeLimit = s.voter.StoreBytes(), s.cfg.Fleet.MaxStoreBytes()
 	v.status = adminapi.Status{
 		Status: s.voter.Status(), Fleet: s.cfg.Fleet.Name, PID: os.Getpid(),
-		Counters: adminapi.Counters{Reads: v.clients.Reads, Writes: v.clients.Writes}, WriteLatency: v.timings.writes,
+		Build: build.Version(), Started: s.started, Machine: s.cfg.Machine, Zone: s.cfg.Zone,
+		Counters:     adminapi.Counters{Reads: v.clients.Reads, Writes: v.clients.Writes},
+		WriteLatency: v.timings.writes, ReadLatency: v.timings.reads, SyncLatency: v.timings.syncs,
+	}
+	for _, word := range []string{"TRYAGAIN", "CLUSTERDOWN", "UNKNOWN", "OOM"} {
+		v.status.Counters.TurnedAway += v.clients.Errors[word]
 	}
 	return v
 }
@@ -44,9 +50,9 @@ func (s *server) view(ctx context.Context) *view {
 		answer(v, nil)
 	})
 	if err != nil {
-		stale := *s.lastView.Load()
-		stale.status.Stalled = true
-		return &stale
+		v = s.lastView.Load()
 	}
-	return v
+	own := *v // other requests may be reading v
+	own.status.Stalled, own.status.Usage = err != nil, s.usage()
+	return &own
 }

@@ -1,0 +1,20 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"runtime"
+
+	"example.com/muster/internal/build"
+)
+
+type versionCmd struct{}
+
+func (versionCmd) Run(context.Context) error {
+	_, err := fmt.Println(version())
+	return err
+}
+
+func version() string {
+	return fmt.Sprintf("muster %s (%s, %s/%s)", build.Version(), runtime.Version(), runtime.GOOS, runtime.GOARCH)
+}

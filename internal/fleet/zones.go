@@ -1,0 +1,56 @@
+package fleet
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+)
+
+// ZoneOf returns the zone that fleet.toml gives a machine, or "".
+func (c *Config) ZoneOf(machine string) string {
+	for zone, machines := range c.Zones {
+		if slices.Contains(machines, machine) {
+			return zone
+		}
+	}
+	return ""
+}
+
+func (c *Config) checkZones() error {
+	zoneOf := map[string]string{}
+	for _, zone := range slices.Sorted(maps.Keys(c.Zones)) {
+		for _, machine := range c.Zones[zone] {
+			if other, listed := zoneOf[machine]; listed {
+				return fmt.Errorf("zones lists %s in %q and in %q: list each machine once", machine, other, zone)
+			}
+			zoneOf[machine] = zone
+		}
+	}
+	return nil
+}
+
+// byZone lists the hosts of each zone. It is nil if they have no zones.
+func byZone(hosts []Host) (zones map[string][]string) {
+	for _, h := range hosts {
+		if h.Zone != "" {
+			if zones == nil {
+				zones = map[string][]string{}
+			}
+			zones[h.Zone] = append(zones[h.Zone], h.Name)
+		}
+	}
+	return zones
+}
+
+// renderZones returns the lines of fleet.toml that list the zones, if there are any.
+func (c *Config) renderZones() string {
+	if len(c.Zones) == 0 {
+		return ""
+	}
+	text := "\n# The machines of each zone, as the fleet page and the metrics name them.\n"
+	for _, zone := range slices.Sorted(maps.Keys(c.Zones)) {
+		text += fmt.Sprintf("zones.%q = [\"%s\"]\n", zone, strings.Join(c.Zones[zone], `", "`))
+	}
+	return text
+}

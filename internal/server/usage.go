@@ -1,0 +1,63 @@
+package server
+
+import (
+	"fmt"
+	"os"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"example.com/muster/internal/adminapi"
+)
+
+// usage returns what the process takes of its machine. It never waits for the disk.
+func (s *server) usage() adminapi.Usage {
+	u := adminapi.Usage{Memory: privateMemory(), CPUSeconds: cpuTime().Seconds()}
+	u.DiskFree, u.DiskSize = s.disk.read(s.cfg.Data)
+	return u
+}
+
+// privateMemory leaves out the binary, which all the voters on a machine share.
+func privateMemory() int64 {
+	statm, _ := os.ReadFile("/proc/self/statm")
+	var size, resident, shared int64
+	fmt.Sscan(string(statm), &size, &resident, &shared)
+	return (resident - shared) * int64(os.Getpagesize())
+}
+
+func cpuTime() time.Duration {
+	var u unix.Rusage
+	unix.Getrusage(unix.RUSAGE_SELF, &u)
+	return time.Duration(u.Utime.Nano() + u.Stime.Nano())
+}
+
+// diskPatience is how long a status or a scrape waits to learn the free space.
+const diskPatience = 50 * time.Millisecond
+
+// A diskGauge measures a file system that may hang. At most one measurement is
+// in flight, and readers make do with the last one while it is.
+type diskGauge struct {
+	measuring  atomic.Bool
+	free, size atomic.Int64 // zero until a measurement has succeeded
+}
+
+func (g *diskGauge) read(path string) (free, size int64) {
+	if g.measuring.CompareAndSwap(false, true) {
+		done := make(chan struct{})
+		go func() {
+			defer close(done)
+			defer g.measuring.Store(false)
+			var fs unix.Statfs_t
+			if unix.Statfs(path, &fs) == nil {
+				g.free.Store(int64(fs.Bavail) * fs.Bsize)
+				g.size.Store(int64(fs.Blocks) * fs.Bsize)
+			}
+		}()
+		select {
+		case <-done:
+		case <-time.After(diskPatience):
+		}
+	}
+	return g.free.Load(), g.size.Load()
+}
