@@ -44,6 +44,10 @@ type Consumer[T any] struct {
 	// Expired is given each session as it was last written, at least once: again
 	// after a crash or an error, or if two processes consume under one name.
 	Expired func(context.Context, Session[T]) error
+	// Undecodable is given, in place of Expired, each session whose value the
+	// store's codec rejects, such as somebody's plain key, with the codec's
+	// error. If it is nil, such sessions are skipped.
+	Undecodable func(context.Context, Session[[]byte], error) error
 	// Missed is told that so many of a group's expiries, of any prefix, were
 	// dropped unread. If it is nil, Consume returns ErrMissed instead.
 	Missed func(ctx context.Context, group int, count int64) error
@@ -132,8 +136,13 @@ func (f *feed[T]) deliver(ctx context.Context, missed int64, events *fields) err
 			continue
 		}
 		session, err := f.store.decode(info, value)
-		if err == nil {
+		switch {
+		case err == nil:
 			err = f.Expired(ctx, session)
+		case f.Undecodable != nil:
+			err = f.Undecodable(ctx, Session[[]byte]{info, []byte(value)}, err)
+		default:
+			continue // the value will never decode, so stopping here would block all later events for good
 		}
 		if err != nil {
 			return err

@@ -65,3 +65,4 @@ Each has a regression test.
 - Campaigns could back off past the ten seconds after which live voters call the roll, so four that could have elected a leader were stopped instead. Found by `sim.TestALeadersRestartCallsNoRoll` with `-seeds 1-200`; `sim.TestVotersCampaignOnceMoreBeforeTheyCountAsDeadlocked`.
 - A voter with a slow disk read its log again for each rival caller whose term it had already passed, and so answered the winner too late. Found by `sim.TestARollCallWaitsForAVoterWhoseLogIsSlowToRead` with `-seeds 1-200`; `sim.TestAPromiserDoesNotReadItsLogForACallThatHasLost`.
 - Once in a thousand seeds a scenario's clean-up killed three originals and confirmed `recover` on their copies, and the referee rightly saw writes lost. That is beyond the limit; the scenario now stops one copy first. Found by 600 seeds of `sim.TestWithManualRollCallsNoNumberOfCopiesForksTheGroup`.
+- One expired value that the codec rejected, such as a plain key, stopped the Go client's `Consume` for good, since the event was never acknowledged. It now goes to `Consumer.Undecodable`, or is skipped. Found by an outside trial; `client.TestAValueThatDoesNotDecodeBlocksNoOtherEvent`.

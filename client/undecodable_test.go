@@ -1,0 +1,43 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"example.com/muster/client"
+)
+
+func TestAValueThatDoesNotDecodeBlocksNoOtherEvent(t *testing.T) {
+	c, ctx := connect(), t.Context()
+	defer c.Close()
+	for _, name := range []string{"skips", "is told"} {
+		if err := c.Subscribe(ctx, name); err != nil {
+			t.Fatal(err)
+		}
+		defer c.Unsubscribe(ctx, name)
+	}
+	numbers := client.JSON[int](c)
+	must(client.Bytes(c).Create(ctx, "{poison}lock", "smf", []byte("held"), client.TTL(time.Millisecond)))
+	must(numbers.Create(ctx, "{poison}number", "smf", 7, client.TTL(20*time.Millisecond)))
+
+	done := errors.New("done")
+	consumer := client.Consumer[int]{Name: "skips", Prefix: "{poison}", Poll: 10 * time.Millisecond,
+		Expired: func(_ context.Context, s client.Session[int]) error {
+			if s.Value != 7 {
+				t.Errorf("got %+v", s)
+			}
+			return done
+		}}
+	if err := numbers.Consume(ctx, consumer); err != done {
+		t.Errorf("the event behind the bad one was not delivered: %v", err)
+	}
+
+	var bad client.Session[[]byte]
+	consumer.Name = "is told"
+	consumer.Undecodable = func(_ context.Context, s client.Session[[]byte], _ error) error { bad = s; return nil }
+	if err := numbers.Consume(ctx, consumer); err != done || bad.Key != "{poison}lock" || string(bad.Value) != "held" {
+		t.Errorf("got %v, and was told of %+v", err, bad)
+	}
+}
