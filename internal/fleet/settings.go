@@ -7,6 +7,8 @@ import (
 	"net/netip"
 	"slices"
 	"strings"
+
+	"example.com/muster/internal/memory"
 )
 
 const (
@@ -32,6 +34,9 @@ func (s Settings) RebuildSuperseded() bool { return s.SupersededStorage == "rebu
 
 // MaxStoreBytes is the size at which a group refuses writes that would grow it.
 func (s Settings) MaxStoreBytes() int64 { return s.MaxStoreMiB << 20 }
+
+// VoterMemoryMiB is the memory that one voter may come to use, and so the limit to give its container.
+func (s Settings) VoterMemoryMiB() int64 { return memory.ForStore(s.MaxStoreBytes()).Total >> 20 }
 
 // NeedsTLS reports whether clients and HTTP reads must use TLS to reach a
 // voter that is known by, or listens on, these hosts.

@@ -130,6 +130,8 @@ type Limits struct {
 	// Retained is how many bytes of applied entries stay in memory, and Spare
 	// how many do once every member has stored them.
 	Retained, Spare int64
+	// RetainedForCatchUp is the most that stay for a follower that is still waiting for them.
+	RetainedForCatchUp int64
 	// Checkpoint is the least growth of the log, in bytes, between snapshots.
 	Checkpoint int64
 	// Annex is how many remembered replies share a file, which successive snapshots share in turn.
@@ -141,6 +143,7 @@ func DefaultLimits() Limits {
 	return Limits{
 		RoundBytes: 1 << 20, Rounds: 4, Backlog: 32 << 10,
 		Unsynced: 16 << 20, Window: 8 << 20, CatchUp: 64 << 20,
-		Retained: 64 << 20, Spare: 1 << 20, Checkpoint: 128 << 20, Annex: 1 << 16,
+		Retained: 64 << 20, Spare: 1 << 20, RetainedForCatchUp: 2 << 30,
+		Checkpoint: 128 << 20, Annex: 1 << 16,
 	}
 }

@@ -62,7 +62,7 @@ func (n *node) compact() {
 		}
 		if size := r.applied - m.applied; m.index > needed {
 			// A follower that is sent a snapshot needs all that was written meanwhile.
-			if size <= max(limit, 2*n.sessions.Bytes()) {
+			if size <= max(limit, min(2*n.sessions.Bytes(), n.limits.RetainedForCatchUp)) {
 				break
 			}
 		} else if size <= limit && n.now-m.at < keep {

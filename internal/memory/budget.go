@@ -1,0 +1,53 @@
+// Package memory says how much memory a voter needs, and holds its process to that.
+//
+// budget.go has the formula that the documents and the Kubernetes manifests use.
+// docs/memory.md explains it to operators.
+package memory
+
+// The formula is storeCopies * max_store_mib + baseBytes.
+const (
+	// storeCopies allows for three copies of the store, each with its overdraft
+	// and its fragmentation, and for the log. The three are the store itself,
+	// the old records that a snapshot in progress still reads, and the snapshot
+	// that a voter which has fallen behind is receiving.
+	storeCopies = 4
+	// baseBytes is the runtime, and the least that buffers and the log are given.
+	baseBytes = 128 << 20
+)
+
+// A Budget divides a voter's memory. All figures are in bytes.
+type Budget struct {
+	// Total bounds the memory of the process.
+	Total int64
+	// Store is the size at which the group answers OOM to writes that would grow it.
+	Store int64
+}
+
+// ForStore returns the budget of a voter whose store may grow to the given size.
+func ForStore(store int64) Budget {
+	return Budget{Total: storeCopies*store + baseBytes, Store: store}
+}
+
+// Within returns the budget with its store made smaller, if that is needed to fit a limit.
+// Below LeastTotal the formula no longer holds, and the store gets a token share.
+func (b Budget) Within(limit int64) Budget {
+	if limit >= b.Total {
+		return b
+	}
+	store := max((limit-baseBytes)/storeCopies, leastStore)
+	return Budget{Total: limit, Store: store}
+}
+
+const leastStore = 1 << 20
+
+// LeastTotal is the smallest limit under which a voter is known to fit.
+const LeastTotal = storeCopies*leastStore + baseBytes
+
+// Log is the share of the applied entries that are kept in case a voter lags.
+func (b Budget) Log() int64 { return min(8<<20+b.Store/4, 64<<20) }
+
+// Clients is the share of all clients' unparsed commands and unread replies.
+func (b Budget) Clients() int64 { return min(40<<20+b.Store/4, 256<<20) }
+
+// Requests is the share of the requests that are waiting or in flight.
+func (b Budget) Requests() int64 { return min(8<<20+b.Store/8, 32<<20) }
