@@ -198,7 +198,7 @@ func TestUnusedAliasesAreSweptWithNoClientRunning(t *testing.T) {
 	c = f.dial()
 	f.Await("only the aliases in use to be left", func() error {
 		var left []any
-		for _, anchor := range fleet.Anchors(len(f.voters)) {
+		for _, anchor := range f.Config.Keyspace().Anchors() {
 			page, err := c.Redis().Do(ctx, "ALIAS.SCAN", anchor, 0, "COUNT", 1000).Slice()
 			if err != nil {
 				return err

@@ -30,6 +30,7 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
+	"example.com/muster/internal/keyspace"
 	"example.com/muster/internal/roster"
 )
 
@@ -37,7 +38,7 @@ const (
 	// Slots is the number of voters in a group.
 	Slots = roster.Slots
 	// MaxGroups leaves every group at least one hash slot.
-	MaxGroups = HashSlots
+	MaxGroups = keyspace.HashSlots
 
 	configFile = "fleet.toml"
 	// format is the version of fleet.toml that this program reads and writes.
@@ -134,3 +135,6 @@ func isLabel(s string) bool {
 	return s != "" && len(s) <= maxLabel && strings.Trim(s, "-") == s &&
 		strings.Trim(s, "abcdefghijklmnopqrstuvwxyz0123456789-") == ""
 }
+
+// Keyspace returns the map from hash slots to groups.
+func (c *Config) Keyspace() keyspace.Map { return keyspace.Even(c.Groups) }

@@ -17,16 +17,17 @@ const internal = "example.com/muster/internal/"
 // mayImport lists, for the packages on a request's or an order's path, the others that they may use.
 var mayImport = map[string][]string{
 	"roster":   {},
+	"keyspace": {},
 	"offheap":  {},
 	"session":  {"offheap"},
 	"storage":  {},
 	"loop":     {},
-	"routes":   {"roster"},
+	"routes":   {"keyspace", "roster"},
 	"voter":    {"roster", "session", "storage"},
 	"peer":     {"roster", "voter", "loop", "fleet"},
 	"adminapi": {"voter", "fleet"},
 	"admin":    {"adminapi", "voter", "roster", "fleet"},
-	"resp":     {"session", "voter", "routes", "fleet"},
+	"resp":     {"keyspace", "session", "voter", "routes", "fleet"},
 }
 
 // pure are the packages that the simulator runs as they are.

@@ -6,7 +6,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"example.com/muster/internal/fleet"
+	"example.com/muster/internal/keyspace"
 	"example.com/muster/internal/session"
 )
 
@@ -52,7 +52,7 @@ func (c *call) reservedAlias(key []byte) {
 	alias := c.name("an alias")
 	token := c.ticket(tokenSubject(alias, key), "ERR that is not a token for this alias and key: "+
 		"get one from ALIAS.RESERVE")
-	c.label(session.Label{Kind: session.Alias, Name: alias, Slot: uint16(fleet.HashSlot(alias)), Token: token})
+	c.label(session.Label{Kind: session.Alias, Name: alias, Slot: uint16(keyspace.HashSlot(alias)), Token: token})
 }
 
 func parseReserve(c *call, op *session.Op) { op.Key, op.Value = c.name("an alias"), c.key() }

@@ -1,7 +1,7 @@
 package resp
 
 import (
-	"example.com/muster/internal/fleet"
+	"example.com/muster/internal/keyspace"
 	"example.com/muster/internal/session"
 	"example.com/muster/internal/voter"
 )
@@ -54,12 +54,13 @@ func (c *Conn) ask(cmd *command, call *call, args [][]byte) {
 	if call.more() {
 		call.misuse("unexpected " + quote(call.rest[0]))
 	}
-	hashSlot := s.hashSlot(cmd, call, args)
+	routes := s.cfg.Routes()
+	hashSlot := s.hashSlot(routes.Keyspace, cmd, call, args)
 	if call.failure != "" {
 		return
 	}
-	if group := fleet.GroupOf(hashSlot, s.groups); group != s.cfg.Group {
-		c.reply().moved(hashSlot, s.cfg.Routes().Routes[group].LeaderAddr())
+	if group := routes.Keyspace.Owner(hashSlot); group != s.cfg.Group {
+		c.reply().moved(hashSlot, routes.Routes[group].LeaderAddr())
 		return
 	}
 	call.failure = s.admit(op)
@@ -85,14 +86,13 @@ func (c *Conn) ask(cmd *command, call *call, args [][]byte) {
 
 // hashSlot returns where a command belongs. Unlike Redis, it takes keys of
 // different hash slots together if one group has them all.
-func (s *Service) hashSlot(cmd *command, call *call, args [][]byte) int {
+func (s *Service) hashSlot(m keyspace.Map, cmd *command, call *call, args [][]byte) int {
 	if cmd.traits&keyless != 0 {
-		first, _ := fleet.HashSlotsOf(s.cfg.Group, s.groups)
-		return first
+		return m.RangesOf(s.cfg.Group)[0].First
 	}
-	hashSlot := fleet.HashSlot(args[0])
+	hashSlot := keyspace.HashSlot(args[0])
 	for _, key := range call.op.Keys {
-		if fleet.GroupOf(fleet.HashSlot(key), s.groups) != fleet.GroupOf(hashSlot, s.groups) {
+		if m.OwnerOfKey(key) != m.Owner(hashSlot) {
 			call.fail(crossGroup)
 		}
 	}

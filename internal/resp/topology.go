@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"example.com/muster/internal/fleet"
+	"example.com/muster/internal/keyspace"
 	"example.com/muster/internal/routes"
 )
 
@@ -42,14 +43,14 @@ func (c *Conn) cluster(call *call) {
 		c.replyTopology("nodes", (*Service).nodes)
 	case call.option("INFO"):
 		c.reply().text(lines("cluster_state:ok",
-			fmt.Sprint("cluster_slots_assigned:", fleet.HashSlots), fmt.Sprint("cluster_slots_ok:", fleet.HashSlots),
+			fmt.Sprint("cluster_slots_assigned:", keyspace.HashSlots), fmt.Sprint("cluster_slots_ok:", keyspace.HashSlots),
 			"cluster_slots_pfail:0", "cluster_slots_fail:0",
 			fmt.Sprint("cluster_known_nodes:", s.groups*fleet.Slots), fmt.Sprint("cluster_size:", s.groups)))
 	case call.option("MYID"):
 		c.reply().text(s.nodeID())
 	case call.option("KEYSLOT"):
 		if key := call.word(); call.failure == "" {
-			c.reply().integer(int64(fleet.HashSlot(key)))
+			c.reply().integer(int64(keyspace.HashSlot(key)))
 		}
 	default:
 		call.misuse("unknown subcommand " + quote(call.word()))
@@ -99,18 +100,18 @@ func (s *Service) nodeID() string {
 	return fmt.Sprintf("%036xffff", s.cfg.Group)
 }
 
-func (e encoder) hashSlotsOf(group, groups int) {
-	first, last := fleet.HashSlotsOf(group, groups)
-	e.integer(int64(first))
-	e.integer(int64(last))
+func (e encoder) hashSlots(r keyspace.Range) {
+	e.integer(int64(r.First))
+	e.integer(int64(r.Last))
 }
 
 func (s *Service) slots(e encoder, m *routes.Map) {
-	e.array(len(m.Routes))
-	for group, route := range m.Routes {
-		nodes := s.nodesOf(group, route)
+	ranges := m.Keyspace.Ranges()
+	e.array(len(ranges))
+	for _, r := range ranges {
+		nodes := s.nodesOf(r.Group, m.Routes[r.Group])
 		e.array(2 + len(nodes))
-		e.hashSlotsOf(group, s.groups)
+		e.hashSlots(r)
 		for _, n := range nodes {
 			e.array(3)
 			e.text(n.host)
@@ -125,8 +126,11 @@ func (s *Service) shards(e encoder, m *routes.Map) {
 	for group, route := range m.Routes {
 		e.pairs(2)
 		e.text("slots")
-		e.array(2)
-		e.hashSlotsOf(group, s.groups)
+		ranges := m.Keyspace.RangesOf(group)
+		e.array(2 * len(ranges))
+		for _, r := range ranges {
+			e.hashSlots(r)
+		}
 		e.text("nodes")
 		nodes, role := s.nodesOf(group, route), "master"
 		e.array(len(nodes))
@@ -148,8 +152,10 @@ func (s *Service) nodes(e encoder, m *routes.Map) {
 		for i, n := range nodes {
 			flags, master, hashSlots := "slave", nodes[0].id, ""
 			if i == 0 {
-				first, last := fleet.HashSlotsOf(group, s.groups)
-				flags, master, hashSlots = "master", "-", fmt.Sprintf(" %d-%d", first, last)
+				flags, master = "master", "-"
+				for _, r := range m.Keyspace.RangesOf(group) {
+					hashSlots += fmt.Sprintf(" %d-%d", r.First, r.Last)
+				}
 			}
 			if n.addr == s.cfg.Addr {
 				flags = "myself," + flags
@@ -167,7 +173,7 @@ func (s *Service) nodes(e encoder, m *routes.Map) {
 func (c *Conn) groups(*call) {
 	t := &c.service.topology
 	if t.anchors == nil {
-		t.anchors = fleet.Anchors(c.service.groups)
+		t.anchors = c.service.cfg.Routes().Keyspace.Anchors()
 	}
 	e := c.reply()
 	e.array(len(t.anchors))

@@ -21,6 +21,8 @@ package routes
 import (
 	"cmp"
 	"slices"
+
+	"example.com/muster/internal/keyspace"
 )
 
 const slots = 5
@@ -74,11 +76,13 @@ type Map struct {
 	// never zero. Replies built from a map can be cached under it.
 	Version uint64
 	Routes  []*Route // by group
+	// Keyspace says which group owns each hash slot.
+	Keyspace keyspace.Map
 }
 
 // NewMap returns a map of the given routes, which it keeps.
 func NewMap(routes []Route) *Map {
-	m := &Map{Version: 1, Routes: make([]*Route, len(routes))}
+	m := &Map{Version: 1, Routes: make([]*Route, len(routes)), Keyspace: keyspace.Even(len(routes))}
 	for group := range routes {
 		m.Routes[group] = &routes[group]
 	}

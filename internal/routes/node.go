@@ -140,7 +140,7 @@ func (n *node) learn(r groupRoute) {
 		return
 	}
 	if n.shared {
-		n.current = &Map{Version: n.current.Version + 1, Routes: slices.Clone(n.current.Routes)}
+		n.current = &Map{Version: n.current.Version + 1, Routes: slices.Clone(n.current.Routes), Keyspace: n.current.Keyspace}
 		n.shared = false
 	}
 	n.current.Routes[r.group] = r.Route

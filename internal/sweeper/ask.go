@@ -14,10 +14,10 @@ import (
 // ask sends a command for each reservation to the group of the command's first
 // argument, one group after another, and passes on the replies that are no errors.
 func (s sweeper) ask(ctx context.Context, batch []*reservation, command func(*reservation) []any, replied func(*reservation, any)) (failure error) {
-	groups := len(s.Routes().Routes)
+	keyspace := s.Routes().Keyspace
 	byGroup := map[int][]*reservation{}
 	for _, r := range batch {
-		group := fleet.GroupOf(fleet.HashSlot([]byte(command(r)[1].(string))), groups)
+		group := keyspace.OwnerOfKey([]byte(command(r)[1].(string)))
 		byGroup[group] = append(byGroup[group], r)
 	}
 	for group, part := range byGroup {

@@ -20,7 +20,6 @@ import (
 
 	"github.com/redis/go-redis/v9/logging"
 
-	"example.com/muster/internal/fleet"
 	"example.com/muster/internal/routes"
 )
 
@@ -122,7 +121,7 @@ func (s sweeper) scan(ctx context.Context, cursor string) (batch []*reservation,
 		return nil, "", err
 	}
 	defer leader.Close()
-	anchor := fleet.Anchors(len(s.Routes().Routes))[s.Group]
+	anchor := s.Routes().Keyspace.Anchors()[s.Group]
 	for {
 		reply, err := leader.Do(ctx, "ALIAS.SCAN", anchor, cursor, "COUNT", pipelineSize).Slice()
 		if err != nil {

@@ -15,7 +15,7 @@ import (
 	"example.com/muster/internal/bench"
 	"example.com/muster/internal/bench/driver"
 	"example.com/muster/internal/bench/ledger"
-	"example.com/muster/internal/fleet"
+	"example.com/muster/internal/keyspace"
 )
 
 // copies is how many replicas must have a write, so that three of five members do.
@@ -86,7 +86,8 @@ func (s redisStore) meet(ctx context.Context, member *redis.Client, m int) error
 
 func (s redisStore) takeRole(ctx context.Context, member *redis.Client, m int) error {
 	if m%members == 0 {
-		first, last := fleet.HashSlotsOf(m/members, s.groups)
+		owned := keyspace.Even(s.groups).RangesOf(m / members)[0]
+		first, last := owned.First, owned.Last
 		return member.Do(ctx, "CLUSTER", "ADDSLOTSRANGE", first, last).Err()
 	}
 	master := s.dial(m - m%members)

@@ -10,8 +10,6 @@ import (
 	"time"
 
 	"github.com/redis/go-redis/v9"
-
-	"example.com/muster/internal/fleet"
 )
 
 type freezeCommand struct {
@@ -45,7 +43,7 @@ func (c freezeCommand) Run(h *host) error {
 	defer direct.Close()
 	c.await(copyAhead)
 	var crowd crowd
-	if err := crowd.create(ctx, direct, fleet.Anchors(h.config.Groups)[c.Group], c.Sessions); err != nil {
+	if err := crowd.create(ctx, direct, h.config.Keyspace().Anchors()[c.Group], c.Sessions); err != nil {
 		return err
 	}
 	crowd.flood(ctx, direct, "warm")() // opens the connections

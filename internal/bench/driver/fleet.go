@@ -19,6 +19,7 @@ import (
 
 	"example.com/muster/internal/bench"
 	"example.com/muster/internal/fleet"
+	"example.com/muster/internal/keyspace"
 )
 
 // patience bounds a dial, a probe and a reading of a voter's meters.
@@ -65,7 +66,7 @@ func (f *Fleet) KeyPrefix(group int) string { return f.routes[group].prefix }
 
 // KeyPrefixes returns, for each of so many groups, a prefix whose hash tag falls in it.
 func KeyPrefixes(groups int) (prefixes []string) {
-	for _, tag := range fleet.Anchors(groups) {
+	for _, tag := range keyspace.Even(groups).Anchors() {
 		prefixes = append(prefixes, "bench:{"+tag+"}:")
 	}
 	return prefixes

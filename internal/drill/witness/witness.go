@@ -78,7 +78,7 @@ func New(config *fleet.Config, log *record.Writer, o Options) (*Witness, error) 
 	})
 	w.cluster.OnNewNode(w.tap)
 	w.web = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 1}, Timeout: replyTimeout}
-	for number, tag := range fleet.Anchors(config.Groups) {
+	for number, tag := range config.Keyspace().Anchors() {
 		w.groups = append(w.groups, &group{number: number, tag: tag})
 	}
 	return w, nil

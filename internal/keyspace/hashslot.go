@@ -1,9 +1,8 @@
-package fleet
+// Package keyspace divides the keys among the groups, as Redis Cluster does:
+// a key hashes to one of 16,384 hash slots, and a Map gives each an owner.
+package keyspace
 
-import (
-	"bytes"
-	"strconv"
-)
+import "bytes"
 
 // HashSlots is the size of Redis Cluster's key space.
 const HashSlots = 16384
@@ -21,27 +20,6 @@ func HashSlot(key []byte) int {
 		crc = crc<<8 ^ crcTable[byte(crc>>8)^b]
 	}
 	return int(crc % HashSlots)
-}
-
-// GroupOf returns which of so many groups holds a hash slot.
-func GroupOf(hashSlot, groups int) int { return ((hashSlot+1)*groups - 1) / HashSlots }
-
-// HashSlotsOf returns the first and last hash slot of one of so many groups.
-func HashSlotsOf(group, groups int) (first, last int) {
-	return group * HashSlots / groups, (group+1)*HashSlots/groups - 1
-}
-
-// Anchors returns a key of each of so many groups.
-func Anchors(groups int) []string {
-	anchors := make([]string, groups)
-	for n, missing := 0, groups; missing > 0; n++ {
-		key := strconv.Itoa(n)
-		if group := GroupOf(HashSlot([]byte(key)), groups); anchors[group] == "" {
-			anchors[group] = key
-			missing--
-		}
-	}
-	return anchors
 }
 
 // crcTable steps CRC-16/XMODEM a byte at a time.
