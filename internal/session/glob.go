@@ -1,10 +1,13 @@
 package session
 
-// glob matches a key against one of Redis's patterns: *, ?, [a-c], [^a] and
+// Glob matches a key against one of Redis's patterns: *, ?, [a-c], [^a] and
 // backslash. path.Match will not do, since keys are bytes, in which a slash is
 // nothing special. Only the last star is ever retried, so the cost is at most
 // the product of the two lengths.
-func glob(pattern, key []byte) bool {
+func Glob(pattern, key []byte) bool {
+	if len(key) == 0 { // in Redis, not even ** matches it
+		return len(pattern) == 0 || string(pattern) == "*"
+	}
 	var afterStar, retry []byte
 	for len(key) > 0 {
 		if len(pattern) > 0 && pattern[0] == '*' {
@@ -45,12 +48,13 @@ func matchClass(pattern []byte, c byte) (rest []byte, ok bool) {
 		pattern = pattern[1:]
 	}
 	for len(pattern) > 0 && pattern[0] != ']' {
-		var low byte
-		low, pattern = literal(pattern)
+		low, rest := literal(pattern)
 		high := low
-		if len(pattern) > 1 && pattern[0] == '-' && pattern[1] != ']' {
-			high, pattern = literal(pattern[1:])
+		// As in Redis, a range cannot start with an escape, and any byte can end one, even ].
+		if pattern[0] != '\\' && len(rest) > 1 && rest[0] == '-' {
+			high, rest = rest[1], rest[2:]
 		}
+		pattern = rest
 		ok = ok || min(low, high) <= c && c <= max(low, high)
 	}
 	return pattern[min(1, len(pattern)):], ok != negated

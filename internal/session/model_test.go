@@ -1,8 +1,10 @@
 package session
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
+	"math"
 	"math/big"
 	"slices"
 	"testing"
@@ -87,6 +89,8 @@ func (m *model) perform(op Op) outcome {
 		return outcome{N: int64(len(m.sessions))}
 	case op.Kind == Remove:
 		return m.remove(op.Keys)
+	case op.Kind == SetMany:
+		return m.setMany(op.Keys)
 	case op.Kind == Get && found:
 		ttl := Forever
 		if s.deadline != 0 {
@@ -105,6 +109,19 @@ func (m *model) perform(op Op) outcome {
 		delete(m.sessions, string(op.Key))
 		m.counter++
 		return outcome{Version: m.counter, Fence: s.fence}
+	case op.Kind == SetExpired:
+		delete(m.sessions, string(op.Key))
+		return outcome{}
+	case op.Kind == ExpireIf:
+		old := cmp.Or(s.deadline, math.MaxInt64)
+		for flag, holds := range map[Flags]bool{
+			IfPersistent: s.deadline == 0, IfVolatile: s.deadline != 0, IfLater: m.now+op.TTL > old, IfSooner: m.now+op.TTL < old,
+		} {
+			if op.Flags&flag != 0 && !holds {
+				return outcome{}
+			}
+		}
+		return m.perform(Op{Kind: Expire, Key: op.Key, TTL: op.TTL})
 	case op.Kind == Expire && (!found || op.TTL == Forever && s.deadline == 0):
 		return outcome{}
 	case op.Kind == Expire && op.TTL == 0:
@@ -173,6 +190,18 @@ func (m *model) remove(keys [][]byte) (o outcome) {
 	return o
 }
 
+func (m *model) setMany(pairs [][]byte) outcome {
+	for pair := range slices.Chunk(pairs, 2) {
+		if m.sessions[string(pair[0])].owner != "" {
+			return outcome{Status: Fenced}
+		}
+	}
+	for pair := range slices.Chunk(pairs, 2) {
+		m.perform(Op{Kind: Set, Key: pair[0], Value: pair[1], TTL: Forever})
+	}
+	return outcome{}
+}
+
 // draw makes an op that as often as not meets its conditions.
 func (m *model) draw(t *rapid.T) Op {
 	pick := func(what string, from ...string) []byte { return []byte(rapid.SampledFrom(from).Draw(t, what)) }
@@ -183,7 +212,7 @@ func (m *model) draw(t *rapid.T) Op {
 	ttl := func() time.Duration {
 		return rapid.SampledFrom([]time.Duration{0, Forever, time.Millisecond, time.Second, time.Minute}).Draw(t, "ttl")
 	}
-	kinds := []Kind{Create, Update, Handover, Touch, Delete, Set, Remove, Increment, Expire, Get, Count}
+	kinds := []Kind{Create, Update, Handover, Touch, Delete, Set, Remove, Increment, Expire, SetMany, SetExpired, ExpireIf, Get, Count}
 	op := Op{Kind: rapid.SampledFrom(kinds).Draw(t, "kind"), Key: key()}
 	s := m.sessions[string(op.Key)]
 
@@ -202,7 +231,12 @@ func (m *model) draw(t *rapid.T) Op {
 		if op.Kind == Touch {
 			op.Flags = 0
 		}
-	case Set:
+	case SetMany:
+		op.Keys = [][]byte{op.Key, value(), key(), value()}
+	case ExpireIf:
+		op.TTL = max(0, ttl())
+		op.Flags = rapid.SampledFrom([]Flags{IfPersistent, IfVolatile, IfLater, IfSooner, IfVolatile | IfSooner}).Draw(t, "flags")
+	case Set, SetExpired:
 		op.Value, op.TTL, op.Flags = value(), ttl(), rapid.SampledFrom([]Flags{0, IfAbsent, IfPresent}).Draw(t, "flags")
 	case Remove:
 		op.Keys = [][]byte{op.Key, key()}

@@ -41,6 +41,12 @@ const (
 	Acknowledge // Key Cursor
 	Unsubscribe // Key -> N removed
 
+	// A voter stops at a kind that it does not know, but would ignore a new flag.
+	// So a new behaviour always gets a new kind. These came after the first release.
+
+	SetMany    // Keys, which are key, value, key, value...; all or nothing
+	SetExpired // as Set, with an expiry that has passed: it leaves the key absent
+	ExpireIf   // as Expire, if all of IfPersistent, IfVolatile, IfLater and IfSooner that are set hold
 )
 
 // Reads.
@@ -69,6 +75,11 @@ const (
 	WithValue Flags = 1 << iota // Value is meant, even if it is empty
 	IfAbsent                    // Set fails with Exists
 	IfPresent                   // Set fails with NotFound
+
+	IfPersistent // the key has no expiry
+	IfVolatile   // it has one
+	IfLater      // the new expiry is after the old, where none counts as the latest
+	IfSooner     // it is before the old
 )
 
 // Op is one read or write. A Batch copies it, so its slices may point into

@@ -2,7 +2,9 @@ package session
 
 import (
 	"bytes"
+	"slices"
 	"strconv"
+	"time"
 )
 
 // plain performs Redis's own writes to one key. They carry no fence, so they
@@ -12,7 +14,7 @@ func (s *Store) plain(op *Op, res *Result) Status {
 	switch {
 	case len(e.owner) > 0:
 		return Fenced
-	case op.Kind == Set:
+	case op.Kind == Set, op.Kind == SetExpired:
 		return s.set(&e, op, res)
 	case op.Kind == Increment:
 		return s.increment(&e, op.Delta, res)
@@ -27,9 +29,35 @@ func (s *Store) set(e *entry, op *Op, res *Result) Status {
 		return Exists
 	case !e.found && op.Flags&IfPresent != 0:
 		return NotFound
+	case op.Kind == SetExpired:
+		if e.found {
+			s.drop(e.place)
+		}
+		return OK
 	}
 	e.value = op.Value
 	return s.finish(e, op, res)
+}
+
+// setMany finds every reason to fail before it changes anything.
+func (s *Store) setMany(op *Op, res *Result) Status {
+	added := 0
+	for pair := range slices.Chunk(op.Keys, 2) {
+		if e := s.live(pair[0]); len(e.owner) > 0 {
+			return Fenced
+		} else if !e.found {
+			added++
+		}
+	}
+	if s.sessions.len()+added > MaxSessions {
+		return Full
+	}
+	for pair := range slices.Chunk(op.Keys, 2) {
+		e := s.live(pair[0])
+		e.value, e.deadline = pair[1], 0
+		s.save(&e, res)
+	}
+	return OK
 }
 
 func (s *Store) increment(e *entry, delta int64, res *Result) Status {
@@ -62,7 +90,7 @@ func ParseInteger(b []byte) (int64, bool) {
 }
 
 func (s *Store) setExpiry(e *entry, op *Op, res *Result) Status {
-	if !e.found || op.TTL == Forever && e.deadline == 0 {
+	if !e.found || op.TTL == Forever && e.deadline == 0 || op.Kind == ExpireIf && !op.Flags.allowExpiry(e.deadline, s.now+op.TTL) {
 		return OK
 	}
 	res.N = 1
@@ -71,6 +99,20 @@ func (s *Store) setExpiry(e *entry, op *Op, res *Result) Status {
 		return OK
 	}
 	return s.finish(e, op, res)
+}
+
+// allowExpiry judges the conditions of an ExpireIf. An old deadline of zero means none.
+func (f Flags) allowExpiry(old, next time.Duration) bool {
+	volatile := old != 0
+	switch {
+	case f&IfPersistent != 0 && volatile, f&IfVolatile != 0 && !volatile:
+		return false
+	case f&IfLater != 0:
+		return volatile && next > old
+	case f&IfSooner != 0:
+		return !volatile || next < old
+	}
+	return true
 }
 
 func (s *Store) remove(op *Op, res *Result) Status {

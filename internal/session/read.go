@@ -80,5 +80,5 @@ func (r *record) matches(filter *Op) bool {
 			return false
 		}
 	}
-	return filter.Flags&WithValue == 0 || glob(filter.Value, r.key)
+	return filter.Flags&WithValue == 0 || Glob(filter.Value, r.key)
 }

@@ -238,11 +238,11 @@ func TestGlob(t *testing.T) {
 	}{
 		{"*", "", true}, {"*", "a/b", true}, {"", "a", false}, {"a*c", "abcbc", true}, {"a*c", "abcb", false},
 		{"*a*b*", "xxaxxbxx", true}, {"h?llo", "hello", true}, {"h?llo", "hllo", false},
-		{"[a-c]", "b", true}, {"[^a-c]", "b", false}, {"[ab-]", "-", true}, {`[\]]`, "]", true},
+		{"[a-c]", "b", true}, {"[^a-c]", "b", false}, {"[ab-]", "-", false}, {"[ab-]", "^", true}, {"**", "", false}, {`[\]]`, "]", true},
 		{`a\*`, "a*", true}, {`a\*`, "ab", false}, {"[a", "a", true}, {`\`, `\`, true},
 		{"*a*a*a*a*a*a*a*a*a*a*a*a*a*a*a*b", "aaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaa", false},
 	} {
-		if got := glob([]byte(c.pattern), []byte(c.key)); got != c.want {
+		if got := Glob([]byte(c.pattern), []byte(c.key)); got != c.want {
 			t.Errorf("glob(%q, %q) = %v", c.pattern, c.key, got)
 		}
 	}

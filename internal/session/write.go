@@ -8,8 +8,10 @@ func (s *Store) write(op *Op, res *Result) Status {
 		return s.create(op, res)
 	case Update, Handover, Touch, Delete:
 		return s.change(op, res)
-	case Set, Increment, Expire:
+	case Set, SetExpired, Increment, Expire, ExpireIf:
 		return s.plain(op, res)
+	case SetMany:
+		return s.setMany(op, res)
 	case Remove:
 		return s.remove(op, res)
 	case Reserve:
