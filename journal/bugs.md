@@ -66,3 +66,5 @@ Each has a regression test.
 - A voter with a slow disk read its log again for each rival caller whose term it had already passed, and so answered the winner too late. Found by `sim.TestARollCallWaitsForAVoterWhoseLogIsSlowToRead` with `-seeds 1-200`; `sim.TestAPromiserDoesNotReadItsLogForACallThatHasLost`.
 - Once in a thousand seeds a scenario's clean-up killed three originals and confirmed `recover` on their copies, and the referee rightly saw writes lost. That is beyond the limit; the scenario now stops one copy first. Found by 600 seeds of `sim.TestWithManualRollCallsNoNumberOfCopiesForksTheGroup`.
 - One expired value that the codec rejected, such as a plain key, stopped the Go client's `Consume` for good, since the event was never acknowledged. It now goes to `Consumer.Undecodable`, or is skipped. Found by an outside trial; `client.TestAValueThatDoesNotDecodeBlocksNoOtherEvent`.
+- In a fleet of more than 20 groups a follower left itself out of `CLUSTER NODES`, and `redis-cli --cluster check` crashed for want of the line that says `myself`. Found by an outside trial; `resp.TestClusterNodesAlwaysSaysWhichNodeIsMyself`.
+- Commands that were said to work as in Redis had only been checked against our own reading of its manual. `TTL` rounded up, an `EXPIRE` that overflows deleted the key, `INFO` ignored its sections, `CONFIG GET` its patterns, some `MATCH` classes matched other keys, and repeated options, dates and quoted inline commands were refused. Found by an outside trial; `test.TestCommandsWorkAsInRedis` now compares with a real `redis-server`.

@@ -6,6 +6,8 @@ import (
 	"maps"
 	"slices"
 	"strings"
+
+	"example.com/muster/internal/session"
 )
 
 // The commands by which clients and tools learn what they are talking to.
@@ -13,40 +15,64 @@ import (
 // role returns "master" or, in the word that the reply at hand uses, the
 // opposite. Like all of the routing map, it is a hint.
 func (s *Service) role(otherwise string) string {
-	if s.cfg.Routes().Routes[s.cfg.Group].LeaderAddr() == s.cfg.Addr {
+	if s.cfg.Routes().Routes[s.cfg.Group].Leader == s.cfg.Slot {
 		return "master"
 	}
 	return otherwise
 }
 
-func (c *Conn) info(*call) {
+// info replies with the sections that are named, or with all of them. As in
+// Redis, a name that is no section adds nothing.
+func (c *Conn) info(call *call) {
 	s := c.service
-	c.reply().text(lines(
-		"# Server", "redis_version:"+redisVersion, "server_name:muster", "redis_mode:cluster",
-		fmt.Sprint("muster_group:", s.cfg.Group), "",
-		"# Clients", fmt.Sprint("connected_clients:", len(s.conns)), "",
-		"# Memory", fmt.Sprint("used_memory:", s.cfg.Backend.StoreBytes()), fmt.Sprint("maxmemory:", s.cfg.MaxBytes), "",
-		"# Persistence", "loading:0", "",
-		"# Replication", "role:"+s.role("slave"), "",
-		"# Cluster", "cluster_enabled:1",
-	))
+	wanted := func(section string) bool {
+		return !call.more() || slices.ContainsFunc(call.rest, func(word []byte) bool {
+			name := string(call.upper(word))
+			return strings.EqualFold(name, section) || name == "ALL" || name == "DEFAULT" || name == "EVERYTHING"
+		})
+	}
+	var sections []string
+	section := func(name string, fields ...string) {
+		if wanted(name) {
+			sections = append(sections, lines("# "+name)+lines(fields...))
+		}
+	}
+	section("Server", "redis_version:"+redisVersion, "server_name:muster", "redis_mode:cluster",
+		fmt.Sprint("muster_group:", s.cfg.Group))
+	section("Clients", fmt.Sprint("connected_clients:", len(s.conns)))
+	section("Memory", fmt.Sprint("used_memory:", s.cfg.Backend.StoreBytes()), fmt.Sprint("maxmemory:", s.cfg.MaxBytes))
+	section("Persistence", "loading:0")
+	section("Replication", "role:"+s.role("slave"))
+	section("Cluster", "cluster_enabled:1")
+	c.reply().verbatim(strings.Join(sections, "\r\n"))
 }
 
 func lines(each ...string) string { return strings.Join(each, "\r\n") + "\r\n" }
 
-// settings are those that tools ask for, with the values nearest the truth.
-var settings = map[string]string{"save": "", "appendonly": "yes", "appendfsync": "always", "databases": "1"}
+// settings returns those that tools ask for, with the values nearest the truth.
+func (s *Service) settings() [][2]string {
+	return [][2]string{
+		{"appendfsync", "always"}, {"appendonly", "yes"}, {"databases", "1"},
+		{"maxmemory", fmt.Sprint(s.cfg.MaxBytes)}, {"maxmemory-policy", "noeviction"}, {"save", ""},
+	}
+}
 
 func (c *Conn) config(call *call) {
 	if !call.option("GET") {
 		call.misuse("settings are changed in fleet.toml")
 		return
 	}
+	var patterns [][]byte
+	for call.more() {
+		patterns = append(patterns, bytes.ToLower(call.bytes("a pattern", 0, maxPattern)))
+	}
+	if call.failure != "" {
+		return
+	}
 	var known []string
-	for _, word := range call.rest {
-		name := string(bytes.ToLower(word))
-		if value, ok := settings[name]; ok {
-			known = append(known, name, value)
+	for _, setting := range c.service.settings() {
+		if slices.ContainsFunc(patterns, func(pattern []byte) bool { return session.Glob(pattern, []byte(setting[0])) }) {
+			known = append(known, setting[:]...)
 		}
 	}
 	e := c.reply()
@@ -60,7 +86,9 @@ func (c *Conn) command(call *call) {
 	commands := c.service.commands
 	switch {
 	case call.option("COUNT"):
-		c.reply().integer(int64(len(commands)))
+		if call.ended() {
+			c.reply().integer(int64(len(commands)))
+		}
 	case call.more() && !call.option("INFO"):
 		call.misuse("unknown subcommand " + quote(call.word()))
 	case call.more():
@@ -92,19 +120,19 @@ func (e encoder) command(cmd *command) {
 	firstKey, lastKey, step := 1, 1, 1
 	if cmd.traits&keyless != 0 {
 		firstKey, lastKey, step = 0, 0, 0
-	} else if cmd.traits&allKeys != 0 {
-		lastKey = -1
+	} else if cmd.traits&(allKeys|keysAndValues) != 0 {
+		lastKey, step = -1, cmd.keyStep()
 	}
 
 	e.array(10)
 	e.text(strings.ToLower(cmd.name))
 	e.integer(int64(cmd.arity))
-	e.array(1)
+	e.set(1)
 	e.simple(flag)
 	for _, position := range [...]int{firstKey, lastKey, step} {
 		e.integer(int64(position))
 	}
 	for range 4 { // categories, tips, key specifications and subcommands
-		e.array(0)
+		e.set(0)
 	}
 }

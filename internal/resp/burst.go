@@ -30,11 +30,13 @@ type burst struct {
 
 // asked is a command that awaits the voter.
 type asked struct {
-	command  *command
-	ops      int32
-	after    int32 // the length of ready when it arrived
-	hashSlot int16
-	resp3    bool
+	command    *command
+	ops        int32
+	after      int32 // the length of ready when it arrived
+	hashSlot   int16
+	resp3      bool
+	writes     bool
+	readsFirst bool // its ops are a read of a key, and then a write to it
 }
 
 // progress is how far the reply to one command has got, if it has many ops.
@@ -95,8 +97,10 @@ func (b *burst) replyTo(a *asked) encoder {
 }
 
 const (
-	unreadAnswers = failure("TRYAGAIN too many replies await this connection: read them, and send shorter pipelines")
-	hugeAnswer    = failure("ERR the reply would be too big: ask for fewer keys at once")
+	unreadAnswers  = failure("TRYAGAIN too many replies await this connection: read them, and send shorter pipelines")
+	unreadOldValue = failure("UNKNOWN the write ran, but its reply was dropped, since too many await this connection: " +
+		"read them, and send shorter pipelines")
+	hugeAnswer = failure("ERR the reply would be too big: ask for fewer keys at once")
 )
 
 // Answer implements voter.Client.
@@ -116,13 +120,18 @@ func (b *burst) Answer(res *session.Result) {
 	before := len(b.out)
 	switch {
 	case p.givenUp:
-	case !a.command.kind.Writes() && c.unread() >= maxUnreadAnswers:
+	case !a.writes && c.unread() >= maxUnreadAnswers:
 		why := unreadAnswers
 		if len(*e.buf)-p.start >= maxUnread {
 			why = hugeAnswer
 		}
 		*e.buf, p.givenUp = (*e.buf)[:p.start], true
 		e.fail(why)
+	case a.readsFirst && p.answered == 0 && c.unread() >= maxUnreadAnswers:
+		p.givenUp = true
+		e.fail(unreadOldValue)
+	case a.readsFirst:
+		replyOldValue(e, res, p)
 	default:
 		a.command.reply(e, res, p)
 	}
@@ -159,7 +168,7 @@ func (b *burst) finish() {
 func (b *burst) observe() {
 	s, writes := b.conn.service, 0
 	for i := range b.asked {
-		if b.asked[i].command.kind.Writes() {
+		if b.asked[i].writes {
 			writes++
 		}
 	}
@@ -184,7 +193,7 @@ func (b *burst) refuse(r *voter.Refusal) {
 			e.moved(int(a.hashSlot), r.Leader)
 		case r.Kind == voter.Down:
 			e.fail("CLUSTERDOWN ", r.Reason)
-		case r.Kind == voter.Moved || r.Kind == voter.TryAgain || !a.command.kind.Writes():
+		case r.Kind == voter.Moved || r.Kind == voter.TryAgain || !a.writes:
 			e.fail("TRYAGAIN ", r.Reason)
 		default:
 			e.fail("UNKNOWN the write may or may not have been applied, so repeat it with the same ID: ", r.Reason)

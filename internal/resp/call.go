@@ -3,6 +3,7 @@ package resp
 import (
 	"fmt"
 	"math"
+	"strconv"
 	"time"
 
 	"example.com/muster/internal/session"
@@ -16,7 +17,9 @@ type call struct {
 	labels  int
 	failure failure
 	misused bool // the failure should be followed by the command's usage
-	folded  [24]byte
+	// readsFirst means that the reply is the key's value from just before the op.
+	readsFirst bool
+	folded     [24]byte
 }
 
 func (c *call) reset(args [][]byte) {
@@ -35,6 +38,14 @@ func (c *call) fail(f failure) {
 func (c *call) misuse(what failure) {
 	c.misused = c.misused || c.failure == ""
 	c.fail("ERR " + what)
+}
+
+// ended insists that no argument is left, and reports whether the call is sound.
+func (c *call) ended() bool {
+	if c.more() {
+		c.misuse("unexpected " + quote(c.rest[0]))
+	}
+	return c.failure == ""
 }
 
 // quote makes a client's word fit to be shown back to it.
@@ -85,7 +96,10 @@ func (c *call) name(what string) []byte { return c.bytes(what, 1, session.MaxKey
 func (c *call) value() []byte { return c.bytes("a value", 0, session.MaxValue) }
 
 func (c *call) integer(what string, least, greatest int64) int64 {
-	word := c.word()
+	return c.integerOf(c.word(), what, least, greatest)
+}
+
+func (c *call) integerOf(word []byte, what string, least, greatest int64) int64 {
 	n, ok := session.ParseInteger(word)
 	if !ok || n < least || n > greatest {
 		c.fail(failure(fmt.Sprintf("ERR %s must be an integer from %d to %d, not %s", what, least, greatest, quote(word))))
@@ -99,7 +113,14 @@ func (c *call) positive(what string) uint64 { return uint64(c.integer(what, 1, m
 // fence takes zero too. No session has it, so it earns FENCED.
 func (c *call) fence() uint64 { return uint64(c.integer("a fence", 0, math.MaxInt64)) }
 
-func (c *call) cursor() uint64 { return uint64(c.integer("a cursor", 0, math.MaxInt64)) }
+func (c *call) cursor() uint64 {
+	word := c.word()
+	n, err := strconv.ParseUint(string(word), 10, 64)
+	if err != nil {
+		c.fail("ERR a cursor must be 0, or what the last page returned, not " + quote(word))
+	}
+	return n
+}
 
 func (c *call) count() int { return int(min(c.positive("COUNT"), session.MaxPage)) }
 

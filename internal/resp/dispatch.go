@@ -51,9 +51,7 @@ func (c *Conn) ask(cmd *command, call *call, args [][]byte) {
 	s, op := c.service, &call.op
 	op.Kind = cmd.kind
 	cmd.parse(call, op)
-	if call.more() {
-		call.misuse("unexpected " + quote(call.rest[0]))
-	}
+	call.ended()
 	routes := s.cfg.Routes()
 	hashSlot := s.hashSlot(routes.Keyspace, cmd, call, args)
 	if call.failure != "" {
@@ -70,6 +68,9 @@ func (c *Conn) ask(cmd *command, call *call, args [][]byte) {
 
 	b := c.fill()
 	before := b.request.Len()
+	if call.readsFirst {
+		b.request.Add(&session.Op{Kind: session.Get, Key: op.Key})
+	}
 	if cmd.traits&opPerKey != 0 {
 		op.Keys = op.Keys[:0]
 		for _, op.Key = range args {
@@ -81,6 +82,7 @@ func (c *Conn) ask(cmd *command, call *call, args [][]byte) {
 	b.asked = append(b.asked, asked{
 		command: cmd, ops: int32(b.request.Len() - before),
 		after: int32(len(b.ready)), hashSlot: int16(hashSlot), resp3: c.resp3,
+		writes: op.Kind.Writes(), readsFirst: call.readsFirst,
 	})
 }
 
@@ -91,8 +93,8 @@ func (s *Service) hashSlot(m keyspace.Map, cmd *command, call *call, args [][]by
 		return m.RangesOf(s.cfg.Group)[0].First
 	}
 	hashSlot := keyspace.HashSlot(args[0])
-	for _, key := range call.op.Keys {
-		if m.OwnerOfKey(key) != m.Owner(hashSlot) {
+	for i := 0; i < len(call.op.Keys); i += cmd.keyStep() {
+		if key := call.op.Keys[i]; m.OwnerOfKey(key) != m.Owner(hashSlot) {
 			call.fail(crossGroup)
 		}
 	}
@@ -122,7 +124,7 @@ func (s *Service) hasRoom(write *session.Op) bool {
 	case used < limit:
 		return true
 	case len(write.Value) > 0, kind == session.Create, kind == session.Reserve,
-		kind == session.Set, kind == session.Increment:
+		kind == session.Set, kind == session.SetMany, kind == session.Increment:
 		return false
 	case len(write.ID) > 0 && s.cfg.Backend.ReplyBytes() >= limit:
 		return false

@@ -44,6 +44,25 @@ func (e encoder) text(each ...string) {
 	}
 }
 
+// verbatim appends text that is meant for people, which version 3 marks as such.
+func (e encoder) verbatim(s string) {
+	if !e.resp3 {
+		e.text(s)
+		return
+	}
+	e.line('=', int64(len("txt:")+len(s)))
+	*e.buf = append(append(append(*e.buf, "txt:"...), s...), '\r', '\n')
+}
+
+// set starts a set, which version 2 sends as an array.
+func (e encoder) set(n int) {
+	if e.resp3 {
+		e.line('~', int64(n))
+	} else {
+		e.array(n)
+	}
+}
+
 // cursor appends a number as a bulk string, which is how Redis sends cursors.
 func (e encoder) cursor(n uint64) {
 	var digits [20]byte

@@ -16,7 +16,7 @@ var (
 
 	errMalformed = errors.New("expected an array of bulk strings; use a Redis client")
 	errLongLine  = errors.New("the line is too long; send long values as bulk strings, as Redis clients do")
-	errQuotes    = errors.New("a command typed as one line cannot have quotes; use redis-cli")
+	errQuotes    = errors.New("unbalanced quotes in request")
 	errTLS       = errors.New("this port does not speak TLS; connect without it")
 	errHTTP      = errors.New("this is the port for Redis clients; HTTP is two ports up")
 )
@@ -46,6 +46,13 @@ func (f *framer) next(words [][]byte, data []byte, limit int) ([][]byte, int, er
 			f.skipBytes, f.skipWords = size+len("\r\n"), f.skipWords-1
 		}
 		return words, n, err
+	case bytes.HasPrefix(data, []byte("*-")):
+		// Redis takes an array of negative length, such as the null one, for an empty command.
+		_, n, err := header(data[1:], '-')
+		if err != nil {
+			return words, 0, err
+		}
+		return words, 1 + n, nil
 	case data[0] == '*':
 		return f.array(words, data, limit)
 	case data[0] == tlsHandshake:
@@ -96,26 +103,4 @@ func header(data []byte, kind byte) (number, n int, err error) {
 		}
 	}
 	return 0, 0, errIncomplete
-}
-
-func inline(words [][]byte, data []byte, limit int) ([][]byte, int, error) {
-	line, _, found := bytes.Cut(data[:min(len(data), limit)], []byte("\n"))
-	switch {
-	case !found && len(data) >= limit:
-		return words, 0, errLongLine
-	case !found:
-		return words, 0, errIncomplete
-	case bytes.Contains(line, []byte(" HTTP/1.")):
-		// Closing also stops a web page from smuggling commands in a request's body.
-		return words, 0, errHTTP
-	case bytes.ContainsAny(line, `"'`):
-		return words, 0, errQuotes
-	}
-	for word := range bytes.FieldsFuncSeq(line, func(r rune) bool { return r == ' ' || r == '\t' || r == '\r' }) {
-		words = append(words, word)
-	}
-	if len(words) > maxWords {
-		return words, len(line) + 1, errTooBig
-	}
-	return words, len(line) + 1, nil
 }

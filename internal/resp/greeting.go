@@ -1,5 +1,10 @@
 package resp
 
+import (
+	"math"
+	"slices"
+)
+
 // The commands by which clients set up a connection.
 
 // redisVersion is what clients are told, since they choose features by it.
@@ -7,11 +12,19 @@ const redisVersion = "7.2.0"
 
 const maxClientName = 256
 
+func (c *call) clientName() string {
+	name := c.bytes("a name", 0, maxClientName)
+	if slices.ContainsFunc(name, func(b byte) bool { return b < '!' || b > '~' }) {
+		c.fail("ERR a client's name can have no spaces, line breaks or special characters")
+	}
+	return string(name)
+}
+
 func (c *Conn) hello(call *call) {
 	resp3, name := c.resp3, c.name
 	if call.more() {
-		resp3 = call.option("3")
-		if !resp3 && !call.option("2") {
+		version := call.integer("the protocol's version", math.MinInt64, math.MaxInt64)
+		if resp3 = version == 3; !resp3 && version != 2 {
 			call.fail("NOPROTO the protocol's version must be 2 or 3")
 		}
 	}
@@ -21,7 +34,7 @@ func (c *Conn) hello(call *call) {
 			call.word() // there is one user, whatever it is called
 			c.checkPassword(call)
 		case call.option("SETNAME"):
-			name = string(call.bytes("a name", 0, maxClientName))
+			name = call.clientName()
 		default:
 			call.misuse("unexpected " + quote(call.word()))
 		}
@@ -104,19 +117,32 @@ func (c *Conn) selectDatabase(call *call) {
 func (c *Conn) client(call *call) {
 	switch {
 	case call.option("ID"):
-		c.reply().integer(c.id)
+		if call.ended() {
+			c.reply().integer(c.id)
+		}
 	case call.option("GETNAME"):
-		if c.name == "" {
+		switch {
+		case !call.ended():
+		case c.name == "":
 			c.reply().null()
-		} else {
+		default:
 			c.reply().text(c.name)
 		}
 	case call.option("SETNAME"):
-		if name := call.bytes("a name", 0, maxClientName); call.failure == "" {
-			c.name = string(name)
+		if name := call.clientName(); call.ended() {
+			c.name = name
 		}
 		c.agree(call)
-	case call.option("SETINFO"), call.option("NO-EVICT"), call.option("NO-TOUCH"):
+	case call.option("SETINFO"):
+		call.word()
+		call.word()
+		call.ended()
+		c.agree(call)
+	case call.option("NO-EVICT"), call.option("NO-TOUCH"):
+		if !call.option("ON") && !call.option("OFF") {
+			call.misuse("expected ON or OFF")
+		}
+		call.ended()
 		c.agree(call)
 	case call.option("TRACKING"), call.option("CACHING"):
 		call.fail("ERR a client-side cache would give stale reads: turn it off (in rueidis, set DisableCache)")
@@ -133,11 +159,17 @@ func (c *Conn) multi(call *call) {
 }
 
 func (c *Conn) exec(call *call) {
+	if !c.inMulti {
+		call.fail("ERR EXEC without MULTI")
+	}
 	c.inMulti = false
 	call.fail("EXECABORT there are no transactions, and nothing was run: use IFVERSION, or a plain pipeline")
 }
 
 func (c *Conn) discard(call *call) {
+	if !c.inMulti {
+		call.fail("ERR DISCARD without MULTI")
+	}
 	c.inMulti = false
 	c.agree(call)
 }

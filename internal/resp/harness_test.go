@@ -131,7 +131,9 @@ func showOne(data []byte) (string, []byte) {
 		return string(line[1:]), rest
 	case kind == '$' && string(rest[n:n+2]) == "\r\n":
 		return strconv.Quote(string(rest[:min(n, 1000)])), rest[n+2:]
-	case kind == '*' || kind == '%':
+	case kind == '=' && string(rest[:4]) == "txt:" && string(rest[n:n+2]) == "\r\n":
+		return strconv.Quote(string(rest[4:n])), rest[n+2:]
+	case kind == '*' || kind == '%' || kind == '~':
 		brackets := "[%s]"
 		if kind == '%' {
 			brackets, n = "{%s}", 2*n

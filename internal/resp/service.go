@@ -58,8 +58,8 @@ type Wire interface {
 type Config struct {
 	Backend Backend
 	// Routes returns the current routing map, which has a route for every group.
-	Routes func() *routes.Map
-	Group  int
+	Routes      func() *routes.Map
+	Group, Slot int
 	// Addr is this voter's client address, as advertised.
 	Addr string
 	// MaxBytes is the size of store at which writes that grow it get OOM.

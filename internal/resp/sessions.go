@@ -177,16 +177,15 @@ func (e encoder) state(s *session.Session) {
 	e.integer(int64(s.Version))
 	e.bulk(s.Owner)
 	e.integer(int64(s.Fence))
-	e.ttl(s.TTL, time.Millisecond)
+	e.integer(milliseconds(s.TTL))
 }
 
-// ttl rounds up, so that a session that exists never shows zero.
-func (e encoder) ttl(left, unit time.Duration) {
+// milliseconds rounds a TTL up, so that a session that exists never shows zero.
+func milliseconds(left time.Duration) int64 {
 	if left == session.Forever {
-		e.integer(-1)
-	} else {
-		e.integer(int64((left + unit - 1) / unit))
+		return -1
 	}
+	return (left + time.Millisecond - 1).Milliseconds()
 }
 
 // description appends [key, value, version, owner, fence, ttl_ms, [name, value, ...], [alias, ...]].

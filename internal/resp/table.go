@@ -27,16 +27,26 @@ type command struct {
 type traits uint8
 
 const (
-	keyless    traits = 1 << iota // about the group of the voter that gets it
-	allKeys                       // every argument is a key
-	opPerKey                      // and each becomes an op
-	beforeAuth                    // allowed without a password
+	keyless       traits = 1 << iota // about the group of the voter that gets it
+	allKeys                          // every argument is a key
+	keysAndValues                    // or every other one
+	opPerKey                         // each key becomes an op
+	beforeAuth                       // allowed without a password
 	endsMulti
 	sheddable // refused, rather than kept waiting, in a flood
 )
 
+// keyStep is the distance from one key to the next, in a command with several.
+func (cmd *command) keyStep() int {
+	if cmd.traits&keysAndValues != 0 {
+		return 2
+	}
+	return 1
+}
+
 func commandsByName() map[string]*command {
 	const labelEdits = "[TAG name value]... [UNTAG name]... [ALIAS alias token]... [UNALIAS alias]..."
+	const expiries = "EX seconds | PX ms | EXAT unix-seconds | PXAT unix-ms"
 	byName := map[string]*command{}
 	type (
 		parser  = func(*call, *session.Op)
@@ -87,7 +97,10 @@ func commandsByName() map[string]*command {
 	op("TYPE", 2, "key", session.Get, parseKey, replyType)
 	op("TTL", 2, "key", session.Get, parseKey, replyTTL(time.Second))
 	op("PTTL", 2, "key", session.Get, parseKey, replyTTL(time.Millisecond))
-	op("SET", -3, "key value [NX | XX] [EX seconds | PX ms | KEEPTTL]", session.Set, parseSet, replySet)
+	op("SET", -3, "key value [NX | XX] [GET] ["+expiries+" | KEEPTTL]", session.Set, parseSet, replySet)
+	op("MSET", -3, "key value [key value]...", session.SetMany, parseMSet, replySet).traits = keysAndValues
+	op("GETDEL", 2, "key", session.Expire, parseGetDel, replyValue)
+	op("GETEX", -2, "key ["+expiries+" | PERSIST]", session.Expire, parseGetEx, replyValue)
 	op("SETNX", 3, "key value", session.Set, parseSetNX, replySucceeded)
 	op("SETEX", 4, "key seconds value", session.Set, parseSetEX(time.Second), replySet)
 	op("PSETEX", 4, "key ms value", session.Set, parseSetEX(time.Millisecond), replySet)
@@ -97,16 +110,16 @@ func commandsByName() map[string]*command {
 	op("DECR", 2, "key", session.Increment, parseIncrement(-1), replyInteger)
 	op("INCRBY", 3, "key n", session.Increment, parseIncrement(+1), replyInteger)
 	op("DECRBY", 3, "key n", session.Increment, parseIncrement(-1), replyInteger)
-	op("EXPIRE", 3, "key seconds", session.Expire, parseExpire(time.Second), replyInteger)
-	op("PEXPIRE", 3, "key ms", session.Expire, parseExpire(time.Millisecond), replyInteger)
+	op("EXPIRE", -3, "key seconds [NX | XX] [GT | LT]", session.Expire, parseExpire(time.Second), replyInteger)
+	op("PEXPIRE", -3, "key ms [NX | XX] [GT | LT]", session.Expire, parseExpire(time.Millisecond), replyInteger)
 	op("PERSIST", 2, "key", session.Expire, parsePersist, replyInteger)
-	op("SCAN", -2, "cursor [MATCH pattern] [COUNT n] [TYPE string]", session.Scan, parseScan, replyKeys).traits = keyless
+	op("SCAN", -2, "cursor [MATCH pattern] [COUNT n] [TYPE type]", session.Scan, parseScan, replyKeys).traits = keyless
 	op("DBSIZE", 1, "", session.Count, func(*call, *session.Op) {}, replyInteger).traits = keyless
 
 	// greeting.go
 	local("HELLO", -1, "[2 | 3 [AUTH user password] [SETNAME name]]", (*Conn).hello).traits |= beforeAuth
 	local("AUTH", -2, "[user] password", (*Conn).auth).traits |= beforeAuth
-	local("QUIT", 1, "", (*Conn).quit).traits |= beforeAuth | endsMulti
+	local("QUIT", -1, "", (*Conn).quit).traits |= beforeAuth | endsMulti
 	local("PING", -1, "[message]", (*Conn).ping)
 	local("ECHO", 2, "message", (*Conn).ping)
 	local("SELECT", 2, "0", (*Conn).selectDatabase)
@@ -118,9 +131,9 @@ func commandsByName() map[string]*command {
 	local("DISCARD", 1, "", (*Conn).discard).traits |= endsMulti
 
 	// about.go and topology.go
-	local("INFO", -1, "", (*Conn).info)
-	local("CONFIG", -3, "GET name...", (*Conn).config)
-	local("COMMAND", -1, "[COUNT | INFO name...]", (*Conn).command)
+	local("INFO", -1, "[section]...", (*Conn).info)
+	local("CONFIG", -3, "GET pattern...", (*Conn).config)
+	local("COMMAND", -1, "[COUNT | INFO [name]...]", (*Conn).command)
 	local("CLUSTER", -2, "SLOTS | SHARDS | NODES | INFO | MYID | KEYSLOT key", (*Conn).cluster)
 
 	for name, cmd := range byName {

@@ -1,7 +1,9 @@
 package resp
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 
 	"example.com/muster/internal/fleet"
@@ -35,6 +37,12 @@ type form struct {
 func (c *Conn) cluster(call *call) {
 	s := c.service
 	switch {
+	case call.option("KEYSLOT"):
+		if key := call.word(); call.ended() {
+			c.reply().integer(int64(keyspace.HashSlot(key)))
+		}
+	case len(call.rest) > 1:
+		call.misuse("unknown subcommand, or too many arguments for " + quote(call.word()))
 	case call.option("SLOTS"):
 		c.replyTopology("slots", (*Service).slots)
 	case call.option("SHARDS"):
@@ -42,16 +50,12 @@ func (c *Conn) cluster(call *call) {
 	case call.option("NODES"):
 		c.replyTopology("nodes", (*Service).nodes)
 	case call.option("INFO"):
-		c.reply().text(lines("cluster_state:ok",
+		c.reply().verbatim(lines("cluster_state:ok",
 			fmt.Sprint("cluster_slots_assigned:", keyspace.HashSlots), fmt.Sprint("cluster_slots_ok:", keyspace.HashSlots),
 			"cluster_slots_pfail:0", "cluster_slots_fail:0",
 			fmt.Sprint("cluster_known_nodes:", s.groups*fleet.Slots), fmt.Sprint("cluster_size:", s.groups)))
 	case call.option("MYID"):
-		c.reply().text(s.nodeID())
-	case call.option("KEYSLOT"):
-		if key := call.word(); call.failure == "" {
-			c.reply().integer(int64(keyspace.HashSlot(key)))
-		}
+		c.reply().text(s.myself(s.cfg.Routes()).id)
 	default:
 		call.misuse("unknown subcommand " + quote(call.word()))
 	}
@@ -76,6 +80,12 @@ type node struct {
 	port           int
 }
 
+// newNode reports whether addr is one. That of a vacant slot is empty.
+func newNode(group, slot int, addr string) (node, bool) {
+	host, port, err := fleet.SplitAddr(addr)
+	return node{fmt.Sprintf("%036x%04x", group, slot), addr, host, port}, err == nil
+}
+
 // nodesOf lists a group's voters, the leader first.
 func (s *Service) nodesOf(group int, route *routes.Route) (nodes []node) {
 	for i := range route.Members {
@@ -83,21 +93,18 @@ func (s *Service) nodesOf(group int, route *routes.Route) (nodes []node) {
 			break
 		}
 		slot := (route.Leader + i) % len(route.Members)
-		if host, port, err := fleet.SplitAddr(route.Members[slot]); err == nil {
-			nodes = append(nodes, node{fmt.Sprintf("%036x%04x", group, slot), route.Members[slot], host, port})
+		if n, ok := newNode(group, slot, route.Members[slot]); ok {
+			nodes = append(nodes, n)
 		}
 	}
 	return nodes
 }
 
-// nodeID returns this process's id, which is no slot's if the map lacks it.
-func (s *Service) nodeID() string {
-	for _, n := range s.nodesOf(s.cfg.Group, s.cfg.Routes().Routes[s.cfg.Group]) {
-		if n.addr == s.cfg.Addr {
-			return n.id
-		}
-	}
-	return fmt.Sprintf("%036xffff", s.cfg.Group)
+// myself returns this process's slot as a node, at the address that the map
+// gives it, which need not be the one that this process advertises.
+func (s *Service) myself(m *routes.Map) node {
+	n, _ := newNode(s.cfg.Group, s.cfg.Slot, cmp.Or(m.Routes[s.cfg.Group].Members[s.cfg.Slot], s.cfg.Addr))
+	return n
 }
 
 func (e encoder) hashSlots(r keyspace.Range) {
@@ -145,10 +152,15 @@ func (s *Service) shards(e encoder, m *routes.Map) {
 	}
 }
 
+// nodes always lists this process, since Redis's tools look for the line that says "myself".
 func (s *Service) nodes(e encoder, m *routes.Map) {
 	var text strings.Builder
+	myself := s.myself(m)
 	for group, route := range m.Routes {
 		nodes := s.nodesOf(group, route)
+		if group == s.cfg.Group && !slices.Contains(nodes, myself) {
+			nodes = append(nodes, myself)
+		}
 		for i, n := range nodes {
 			flags, master, hashSlots := "slave", nodes[0].id, ""
 			if i == 0 {
@@ -157,14 +169,14 @@ func (s *Service) nodes(e encoder, m *routes.Map) {
 					hashSlots += fmt.Sprintf(" %d-%d", r.First, r.Last)
 				}
 			}
-			if n.addr == s.cfg.Addr {
+			if n == myself {
 				flags = "myself," + flags
 			}
 			fmt.Fprintf(&text, "%s %s:%d@%d %s %s 0 0 %d connected%s\n",
 				n.id, n.host, n.port, n.port+fleet.PeerOffset, flags, master, group+1, hashSlots)
 		}
 	}
-	e.text(text.String())
+	e.verbatim(text.String())
 }
 
 // groups replies with an anchor for each group: a key that hashes to it.

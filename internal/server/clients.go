@@ -33,7 +33,7 @@ const (
 func (s *server) newClients() *resp.Service {
 	cfg := resp.Config{
 		Backend: inputs{s}, Routes: s.gossip.Map,
-		Group: s.cfg.Group, Addr: s.cfg.addr(), MaxBytes: s.cfg.Fleet.MaxStoreBytes(),
+		Group: s.cfg.Group, Slot: s.cfg.Slot, Addr: s.cfg.addr(), MaxBytes: s.cfg.Fleet.MaxStoreBytes(),
 		Observe: s.timings.observeRequest, Log: s.log,
 	}
 	if s.needPassword {

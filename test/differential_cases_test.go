@@ -1,0 +1,120 @@
+package test
+
+import (
+	"strconv"
+	"strings"
+	"time"
+)
+
+// commandsAsInRedis are those of which docs/commands.md says so.
+const commandsAsInRedis = `GET MGET EXISTS STRLEN TYPE TTL PTTL SCAN DBSIZE SET SETNX SETEX PSETEX MSET GETDEL GETEX
+	DEL UNLINK INCR DECR INCRBY DECRBY EXPIRE PEXPIRE PERSIST HELLO AUTH QUIT PING ECHO SELECT INFO READONLY READWRITE`
+
+// Each script starts on a new connection to an empty store.
+var fixedCases = []string{
+	"SET k 0; INCRBY k -9223372036854775808; DECR k; GET k; SET k 0; DECRBY k -9223372036854775808",
+	"SET k 9223372036854775807; INCR k; DECRBY k -1; GET k",
+	"SET k v NX NX; SET k w XX XX GET GET; SET k v NX XX; SET k x NX GET; SET new x NX GET; GET k",
+	"SET k v EX 1000 EX 2000; TTL k; SET k v EX x EX 3000; TTL k; SET k v EX 1 PX 1; SET k v KEEPTTL KEEPTTL; TTL k",
+	"SET k v EX; SET k v EX 0; SET k v PERSIST; SET k v EX 9223372036854775807; SETEX k 0 v; PSETEX k -1 v; EXISTS k",
+	"SET k v EXAT 4000000000; TTL k; SET k v PXAT 4000000000000; TTL k; SET k v EXAT 0",
+	"SET k v; SET k w NX EXAT 1; GET k; SET k w GET PXAT 1; GET k; SET k w NX PXAT 1; SET k w XX PXAT 1; EXISTS k",
+	"SET k v; EXPIRE k -9223372036854775808; EXPIRE k -9223372036854776; GET k; EXPIRE k -9223372036854775; GET k",
+	"SET k v; PEXPIRE k 9223372036854775807; PEXPIRE k -9223372036854775808; GET k; SET k v; PEXPIRE k 0; GET k",
+	"SET k v; EXPIRE k 2000 XX; EXPIRE k 2000 GT; EXPIRE k 2000 XX LT; EXPIRE k 2000 LT; EXPIRE k 3000 NX; EXPIRE k 3000 gt; TTL k",
+	"SET k v; EXPIRE k 1 NX XX; EXPIRE k 1 NX GT; EXPIRE k 1 GT LT; EXPIRE k 1 EX; EXPIRE k -1 GT; TTL k; EXPIRE k -1 LT; TTL k",
+	"SET k v; GETEX k EX 1000; GETEX k; TTL k; GETEX k PERSIST; TTL k; GETEX k EX 0; GETEX k KEEPTTL; GETEX k NX; GETEX k PXAT 1; GET k",
+	"SET k v; GETDEL k; GETDEL k; GETDEL; GETDEL k k",
+	"SET {t}a v EX 1000; MSET {t}a 1 {t}b 2 {t}a 3; MGET {t}a {t}b; TTL {t}a; MSET {t}a; MSET {t}a 1 {t}b; MGET {t}a {t}b",
+	"SET k v; SCAN 0 TYPE hash; SCAN 0 TYPE STRING; SCAN 0 TYPE hash TYPE string; SCAN 00; SCAN x; SCAN 0 COUNT 0; SCAN 0 MATCH",
+	"SCAN 18446744073709551615; SCAN 18446744073709551616",
+	"SELECT 0; SELECT 00; SELECT 1; PING; PING a; PING a b; ECHO a; ECHO; READONLY; READWRITE; NONESUCH; QUIT now",
+	"CLIENT GETNAME; CLIENT SETNAME a\x01b; CLIENT SETNAME smf; CLIENT SETNAME a b; CLIENT GETNAME; CLIENT SETNAME ; CLIENT GETNAME",
+	"CLIENT SETINFO; CLIENT ID 1; CLIENT GETNAME 1; CLIENT NO-EVICT; CLIENT NO-EVICT on; CLIENT",
+	"HELLO 4; HELLO x; HELLO 2 SETNAME; HELLO 3 SETNAME a\x01; HELLO 2 AUTH default; AUTH default any; AUTH a b c",
+	"CONFIG GET databases; CONFIG GET save; CONFIG GET datab* DATABASES; CONFIG GET maxmemory-policy; CONFIG GET nonesuch; CONFIG GET",
+	"CLUSTER KEYSLOT {a}b; CLUSTER KEYSLOT; CLUSTER KEYSLOT a b; CLUSTER SLOTS 1; CLUSTER NONESUCH; COMMAND COUNT 1; COMMAND INFO nonesuch",
+	"EXEC; DISCARD",
+}
+
+// rawCases are bytes that no client library would send. Each gets one reply.
+var rawCases = []string{
+	"ECHO \"a b\"\r\n", "ECHO a\"b c\"\n", "ECHO ''\r\n", "  ECHO\t'it\\'s \\n'  \r\n", "ECHO \"\\x41\\x4\\n\\q\\\"\"\r\n",
+	"ECHO it's\r\n", "ECHO \"a\"b\r\n", "ECHO \"a\\\"\r\n",
+	"*-1\r\nPING\r\n", "*0\r\n\r\nPING\r\n", "*1\r\n$-1\r\n", "*1\r\n+PING\r\n",
+}
+
+// deliberateDifferences has Muster's last reply to each script. docs/commands.md gives the reasons.
+var deliberateDifferences = map[string]string{
+	"SET k v EX 4000000000":                   "-ERR",
+	"SET k v; EXPIRE k 4000000000":            "-ERR",
+	"GETEX missing EX 0":                      "-ERR",
+	"DEL" + strings.Repeat(" k", 1024):        "-ERR",
+	"SET " + strings.Repeat("k", 1025) + " v": "-ERR",
+	"EXISTS a b":                              ":0",
+	"AUTH any":                                "+OK",
+	"SCAN -1":                                 "-ERR",
+	"COMMAND DOCS get":                        "-ERR",
+	"CLIENT TRACKING ON":                      "-ERR",
+}
+
+// commandShapes are random commands, in which a word in lower case stands for a random argument.
+var commandShapes = []string{
+	"GET key", "STRLEN key", "TYPE key", "TTL key", "PTTL key", "MGET key key key", "EXISTS key key",
+	// Redis counts an expired key until something looks for it.
+	"EXISTS {t} {t}a {t}b {t}\r\n; DBSIZE",
+	"SET key value", "SET key value option", "SET key value option option", "SET key value option option option",
+	"SETNX key value", "SETEX key seconds value", "PSETEX key ms value", "MSET key value key value", "MSET key value key",
+	"GETDEL key", "GETEX key", "DEL key key", "UNLINK key",
+	// Redis checks the time of a GETEX only if the key exists.
+	"SETNX {t}a value; GETEX {t}a option", "SETNX {t}a value; GETEX {t}a option option",
+	"INCR key", "DECR key", "INCRBY key value", "DECRBY key value", "PERSIST key",
+	"EXPIRE key seconds", "PEXPIRE key ms", "EXPIRE key seconds condition", "PEXPIRE key ms condition condition",
+}
+
+func (g *generator) commands(n int) (commands [][]string) {
+	for range n {
+		for _, shape := range commandsOf(g.pick(commandShapes...)) {
+			commands = append(commands, g.fill(shape))
+		}
+	}
+	return commands
+}
+
+func (g *generator) fill(shape []string) (words []string) {
+	for _, word := range shape {
+		switch word {
+		case "option":
+			option := g.pick("NX", "Xx", "GET", "KEEPTTL", "PERSIST", "EX seconds", "PX ms", "EXAT date", "PXAT 1")
+			words = append(words, g.fill(strings.Fields(option))...)
+			continue
+		case "key":
+			word = g.pick("{t}", "{t}a", "{t}b", "{t}\r\n")
+		case "value":
+			word = g.pick("0", "1", "-1", "7", "-0", "+1", " 1", "01", "1.0", "", "x",
+				"9223372036854775807", "-9223372036854775808", "9223372036854775808")
+		case "condition":
+			word = g.pick("NX", "XX", "GT", "Lt")
+		case "seconds":
+			word = g.time(time.Second, 0)
+		case "ms":
+			word = g.time(time.Millisecond, 0)
+		case "date":
+			word = g.time(time.Second, time.Now().Unix())
+		}
+		words = append(words, word)
+	}
+	return words
+}
+
+// ttlStep keeps any two expiries so far apart that the time which a test takes cannot reorder them.
+const ttlStep = time.Hour
+
+func (g *generator) time(unit time.Duration, from int64) string {
+	if g.IntN(4) == 0 {
+		return g.pick("0", "-1", "x", "+5", "9223372036854775807", "-9223372036854775808")
+	}
+	ttl := time.Duration(1+g.ttls[0]) * ttlStep
+	g.ttls = g.ttls[1:]
+	return strconv.FormatInt(from+int64(ttl/unit), 10)
+}
