@@ -1,0 +1,109 @@
+package test
+
+import (
+	"bufio"
+	"bytes"
+	"fmt"
+	"io"
+	"net"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"example.com/muster/internal/fleet"
+	"example.com/muster/internal/rig/rigtest"
+)
+
+// The example's first leader dies just after applying a write whose reply never
+// arrives, and its second is frozen. Nothing else writes meanwhile, so the versions
+// are consecutive exactly if each write was applied once.
+func TestTheCExampleWritesExactlyOnceAcrossFailovers(t *testing.T) {
+	const updates, lostReply, frozenAt = 600, 100, 200
+	program := compileCExample(t)
+	g := newGroup(t, fleet.Settings{})
+	first := g.Leader(g.voters...)
+
+	var lost atomic.Bool
+	proxy := loseReply(t, first.Addr(), lostReply, func() { lost.Store(true); first.Kill() })
+	args := []string{"pdu:c", fmt.Sprint(updates), proxy}
+	for _, p := range g.voters {
+		args = append(args, p.Addr())
+	}
+	var stderr strings.Builder
+	example := exec.CommandContext(t.Context(), program, args...)
+	example.Stderr = &stderr
+	stdout, err := example.StdoutPipe()
+	g.must(err)
+	g.must(example.Start())
+
+	var n, version, offset int64
+	for lines := bufio.NewScanner(stdout); lines.Scan(); {
+		_, err := fmt.Sscanf(lines.Text(), "wrote %d as version %d", &n, &version)
+		g.must(err)
+		if n == 1 {
+			offset = version - n
+		}
+		if version != offset+n {
+			t.Fatalf("update %d has version %d, not %d", n, version, offset+n)
+		}
+		if n == frozenAt {
+			g.Leader(g.others(first)...).Pause()
+		}
+	}
+	if err := example.Wait(); err != nil || n != updates || !lost.Load() {
+		t.Fatalf("it ended after %d updates with %v: %s (a reply was lost: %v)", n, err, &stderr, lost.Load())
+	}
+	for _, p := range g.others(first) {
+		p.Resume()
+	}
+	g.Await("the session is as last written", func() error {
+		got, err := direct(t, g.Leader(g.others(first)...)).Do(t.Context(), "SESSION.GET", "pdu:c").Slice()
+		if err == nil && (got[0] != fmt.Sprint(updates) || got[1] != version) {
+			t.Fatalf("the session is %v after version %d", got, version)
+		}
+		return err
+	})
+}
+
+func compileCExample(t *testing.T) string {
+	cc := rigtest.Need(t, "cc", "gcc")
+	if exec.Command(cc, "-fsyntax-only", "-include", "hiredis/hiredis.h", "-xc", "/dev/null").Run() != nil {
+		rigtest.Skip(t, fmt.Errorf("hiredis is missing: install libhiredis-dev"))
+	}
+	program := filepath.Join(t.TempDir(), "session")
+	out, err := exec.Command(cc, "-Wall", "-Wextra", "-Werror", "../examples/c/session.c", "-lhiredis", "-o", program).CombinedOutput()
+	if err != nil {
+		t.Fatalf("%v\n%s", err, out)
+	}
+	return program
+}
+
+// loseReply returns an address that passes one connection on to a voter. In place
+// of the nth reply, it calls then and hangs up. The client must not pipeline.
+func loseReply(t *testing.T, voter string, nth int, then func()) string {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	t.Cleanup(func() { listener.Close() })
+	server, err := net.Dial("tcp", voter)
+	must(t, err)
+	go func() {
+		defer server.Close()
+		client, err := listener.Accept()
+		if listener.Close(); err != nil {
+			return
+		}
+		defer client.Close()
+		go io.Copy(server, client)
+		for buf := make([]byte, 4096); ; {
+			n, err := server.Read(buf)
+			if nth -= bytes.Count(buf[:n], []byte("*")); nth <= 0 || err != nil {
+				then()
+				return
+			}
+			client.Write(buf[:n])
+		}
+	}()
+	return listener.Addr().String()
+}
