@@ -119,6 +119,21 @@ func TestLoadMergesHistogramsAndSurvivesRestarts(t *testing.T) {
 	}
 }
 
+func TestLoadCountsWhatAVoterDidWhileItDidNotAnswer(t *testing.T) {
+	var m meter
+	sample := func(second int64, syncs uint64, answering int) *Sample {
+		answers := healthy()
+		answers[4].status.Machine = "slow"
+		answers[4].status.SyncLatency = adminapi.Histogram{Bounds: []float64{1}, Counts: []uint64{0, syncs}}
+		return m.sample(&Report{At: time.Unix(second, 0), Groups: []*Group{judge(0, homes, answers[:answering])}})
+	}
+	sample(0, 10, 5)
+	sample(2, 11, 4)
+	if got := sample(4, 12, 5).Machines["slow"]; got == nil || got.Syncs.Count() != 2 {
+		t.Errorf("got %+v, want 2 syncs", got)
+	}
+}
+
 func TestManyErrorsAreCutShort(t *testing.T) {
 	err := forEach(make([]int, 400), func(int) error { return fmt.Errorf("no") })
 	if want := strings.Repeat("no\n", errorsShown) + "and 395 more"; err.Error() != want {

@@ -2,7 +2,7 @@ package admin
 
 import (
 	"context"
-	"slices"
+	"maps"
 	"time"
 
 	"example.com/muster/internal/adminapi"
@@ -10,13 +10,41 @@ import (
 
 // A Sample is the fleet's load between two reports.
 type Sample struct {
-	At time.Time `json:"at"`
+	Since time.Time `json:"since"`
+	At    time.Time `json:"at"`
 	// Reads and Writes are per second.
 	Reads  float64 `json:"reads"`
 	Writes float64 `json:"writes"`
 	// P99 is in milliseconds, from a write's arrival at its leader to its
 	// reply. It is zero if there was no write.
 	P99 float64 `json:"p99_ms,omitzero"`
+	// Machines has what the voters of each machine did.
+	Machines map[string]*Activity `json:"-"`
+}
+
+// Total returns what all the voters did.
+func (s *Sample) Total() (total Activity) {
+	for _, a := range s.Machines {
+		total.Add(*a)
+	}
+	return total
+}
+
+// Activity is what some voters did in some time. It keeps whole histograms,
+// because histograms can be added up and percentiles cannot.
+type Activity struct {
+	Reads, Writes, Syncs adminapi.Histogram
+	TurnedAway           uint64
+	CPUSeconds           float64
+}
+
+// Add adds to a, which shares no memory with other afterwards.
+func (a *Activity) Add(other Activity) {
+	a.Reads.Add(other.Reads)
+	a.Writes.Add(other.Writes)
+	a.Syncs.Add(other.Syncs)
+	a.TurnedAway += other.TurnedAway
+	a.CPUSeconds += other.CPUSeconds
 }
 
 // Watch reports on the given groups, or with none on all, again and again until
@@ -35,74 +63,70 @@ func (c *Client) Watch(ctx context.Context, every time.Duration, numbers []int, 
 	}
 }
 
-// A meter turns the voters' counters into rates. The zero value is ready.
+// forgetAfter is how long a meter remembers a process that does not answer.
+const forgetAfter = 5 * time.Minute
+
+// A meter turns the voters' counters into what happened between two reports.
+// The zero value is ready.
 type meter struct {
 	at   time.Time
-	last map[processID]*adminapi.Status
+	last map[processID]reading
 }
 
 // processID outlives a boot key, as the counters do.
 type processID struct {
-	addr string
-	pid  int
+	addr    string
+	pid     int
+	started int64
+}
+
+type reading struct {
+	at     time.Time
+	status *adminapi.Status
 }
 
 // sample returns the load since the last report, or nil for the first.
-// A process counts only if both reports have it, and the latencies of all are
-// put in one histogram, since an average of percentiles means nothing.
+//
+// A process counts from its second answer on. If it misses some reports, what it
+// did meanwhile goes into the next that it answers: the slowest voters are the
+// likeliest to miss one, and leaving them out would flatter the percentiles.
 func (m *meter) sample(r *Report) *Sample {
-	sample, seconds := &Sample{At: r.At}, r.At.Sub(m.at).Seconds()
-	var latency adminapi.Histogram
-	current := map[processID]*adminapi.Status{}
+	first := m.last == nil
+	if first {
+		m.last = map[processID]reading{}
+	}
+	sample, seconds := &Sample{At: r.At, Since: m.at, Machines: map[string]*Activity{}}, r.At.Sub(m.at).Seconds()
 	for _, g := range r.Groups {
 		for _, p := range g.running() {
-			id, now := processID{p.Addr, p.PID}, p.status
-			current[id] = now
-			// In containers a restarted process has the same pid, but smaller counts.
-			if was, ok := m.last[id]; ok && now.Counters.Reads >= was.Counters.Reads && now.Counters.Writes >= was.Counters.Writes {
-				sample.Reads += float64(now.Counters.Reads-was.Counters.Reads) / seconds
-				sample.Writes += float64(now.Counters.Writes-was.Counters.Writes) / seconds
-				addGrowth(&latency, was.WriteLatency, now.WriteLatency)
+			id, now := processID{p.Addr, p.PID, p.Started.UnixNano()}, p.status
+			was := m.last[id].status
+			m.last[id] = reading{r.At, now}
+			if was == nil || now.Counters.Reads < was.Counters.Reads || now.Counters.Writes < was.Counters.Writes {
+				continue // it is new, or has restarted
 			}
+			sample.Reads += float64(now.Counters.Reads-was.Counters.Reads) / seconds
+			sample.Writes += float64(now.Counters.Writes-was.Counters.Writes) / seconds
+			if sample.Machines[p.Machine] == nil {
+				sample.Machines[p.Machine] = new(Activity)
+			}
+			sample.Machines[p.Machine].Add(activityBetween(was, now))
 		}
 	}
 	const percentile, msPerSecond = 0.99, 1000
-	sample.P99 = quantile(latency, percentile) * msPerSecond
-	if m.last == nil {
-		sample = nil
+	sample.P99 = sample.Total().Writes.Quantile(percentile) * msPerSecond
+	m.at = r.At
+	maps.DeleteFunc(m.last, func(_ processID, last reading) bool { return r.At.Sub(last.at) > forgetAfter })
+	if first {
+		return nil
 	}
-	m.at, m.last = r.At, current
 	return sample
 }
 
-// addGrowth adds to sum what a histogram gained, unless its buckets differ.
-func addGrowth(sum *adminapi.Histogram, was, now adminapi.Histogram) {
-	if sum.Counts == nil {
-		sum.Bounds, sum.Counts = now.Bounds, make([]uint64, len(now.Bounds)+1)
+func activityBetween(was, now *adminapi.Status) Activity {
+	return Activity{
+		Reads: now.ReadLatency.Since(was.ReadLatency), Writes: now.WriteLatency.Since(was.WriteLatency),
+		Syncs:      now.SyncLatency.Since(was.SyncLatency),
+		TurnedAway: now.Counters.TurnedAway - min(now.Counters.TurnedAway, was.Counters.TurnedAway),
+		CPUSeconds: now.Usage.CPUSeconds - was.Usage.CPUSeconds,
 	}
-	if !slices.Equal(sum.Bounds, now.Bounds) || len(now.Counts) != len(sum.Counts) || len(was.Counts) != len(sum.Counts) {
-		return
-	}
-	for i, count := range now.Counts {
-		sum.Counts[i] += count - min(count, was.Counts[i])
-	}
-}
-
-// quantile interpolates within a bucket. Beyond the last bound it returns that.
-func quantile(h adminapi.Histogram, q float64) float64 {
-	var rank, lower float64
-	for _, count := range h.Counts {
-		rank += q * float64(count)
-	}
-	if rank == 0 {
-		return 0
-	}
-	for i, upper := range h.Bounds {
-		count := float64(h.Counts[i])
-		if rank <= count {
-			return lower + (upper-lower)*rank/count
-		}
-		rank, lower = rank-count, upper
-	}
-	return lower
 }

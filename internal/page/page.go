@@ -1,44 +1,56 @@
-// Package page serves the fleet page: every group at a glance, the load over
-// time, and one group in full. It only reads, and needs nothing from outside.
+// Package page serves the fleet page: every group and machine at a glance, load
+// and latency over time, and recent events. It only reads, and needs nothing
+// from outside: the charts are drawn by uPlot, which is in assets/uplot.
+//
+// The voters keep nothing for the page. All that it shows of the past comes from
+// comparing one report with the next (history.go and events.go).
 package page
 
 import (
 	"embed"
-	"encoding/json"
 	"io/fs"
 	"net"
 	"net/http"
 	"slices"
-	"strconv"
 	"strings"
 	"sync"
+	"time"
 
 	"example.com/muster/internal/admin"
 	"example.com/muster/internal/fleet"
-	"example.com/muster/internal/voter"
 )
 
 //go:embed assets
 var assets embed.FS
 
-// maxSamples is a quarter of an hour, at a report every two seconds.
-const maxSamples = 450
-
-// A Page shows the last report that it was given. The zero value is ready.
+// A Page shows the last report that it was given, and up to a day of what went
+// before. It keeps that in memory alone. The zero value is ready.
 type Page struct {
-	mu      sync.Mutex
-	report  *admin.Report
-	samples []admin.Sample
+	mu     sync.Mutex
+	report *admin.Report
+	// began is when the first report was made.
+	began    time.Time
+	history  history
+	events   eventLog
+	troubled []machineRow // the machines that have stood out in the last minute
 }
 
-// Update takes a report, and the load since the one before if that is known.
+// Update takes a report, which it keeps and may change, and the load since the
+// report before if that is known.
 func (p *Page) Update(report *admin.Report, load *admin.Sample) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.report = report
-	if load != nil {
-		p.samples = append(p.samples[max(0, len(p.samples)+1-maxSamples):], *load)
+	if p.report = report; p.began.IsZero() {
+		p.began = report.At
 	}
+	if load != nil {
+		p.history.add(load)
+	}
+	p.events.observeGroups(report)
+	machines, _ := p.machines(lastOf(time.Minute, report.At))
+	troubled := slices.DeleteFunc(machines, func(m machineRow) bool { return len(m.Troubles) == 0 })
+	p.events.observeMachines(report.At, p.troubled, troubled)
+	p.troubled = troubled
 }
 
 // Handler serves the page to this machine alone.
@@ -64,49 +76,4 @@ func hostOf(r *http.Request) string {
 		return host
 	}
 	return strings.Trim(r.Host, "[]")
-}
-
-// view is what the page draws. Only the chosen group comes in full.
-type view struct {
-	Fleet    string          `json:"fleet"`
-	Totals   admin.Totals    `json:"totals"`
-	Samples  []admin.Sample  `json:"samples"`
-	Problems []admin.Problem `json:"problems"`
-	Tiles    []tile          `json:"tiles"`
-	Group    *admin.Group    `json:"group,omitempty"`
-}
-
-type tile struct {
-	Health admin.Health                 `json:"health"`
-	Slots  [fleet.Slots]admin.Condition `json:"slots"`
-	// Refused is set if a refused copy runs beside a slot's own process.
-	Refused bool `json:"refused,omitzero"`
-}
-
-func (p *Page) serveView(w http.ResponseWriter, r *http.Request) {
-	p.mu.Lock()
-	report, samples := p.report, p.samples
-	p.mu.Unlock()
-	if report == nil {
-		w.WriteHeader(http.StatusNoContent)
-		return
-	}
-	v := view{Fleet: report.Fleet, Totals: report.Totals, Samples: samples, Problems: report.Problems}
-	for _, g := range report.Groups {
-		v.Tiles = append(v.Tiles, tileOf(g))
-		if strconv.Itoa(g.Number) == r.FormValue("group") {
-			v.Group = g
-		}
-	}
-	w.Header().Set("Content-Type", "application/json")
-	_ = json.NewEncoder(w).Encode(v) // the browser has gone
-}
-
-func tileOf(g *admin.Group) tile {
-	t := tile{Health: g.Health}
-	for slot, p := range g.Slots {
-		t.Slots[slot] = p.Condition
-	}
-	t.Refused = slices.ContainsFunc(g.Others, func(p admin.Process) bool { return p.Condition == admin.Condition(voter.Refused) })
-	return t
 }

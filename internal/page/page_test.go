@@ -2,6 +2,7 @@ package page
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"os/exec"
@@ -10,21 +11,59 @@ import (
 	"time"
 
 	"example.com/muster/internal/admin"
+	"example.com/muster/internal/adminapi"
 	"example.com/muster/internal/rig/rigtest"
 	"example.com/muster/internal/roster"
 )
 
-// troubled returns 400 groups, of which group 7 is latched and has a refused copy.
-func troubled() *admin.Report {
-	r := &admin.Report{Fleet: "fleet-test", Totals: admin.Totals{
-		Health: admin.Latched, Verdict: "Not serving: 1 of 400 groups", Groups: 400, GroupsServing: 399, Sessions: 9_000_000,
-	}}
-	for number := range r.Totals.Groups {
+var start = time.Unix(1_800_000_000, 0)
+
+func second(n int) time.Time { return start.Add(time.Duration(n) * time.Second) }
+
+// sound returns a healthy fleet in which every four groups share five machines.
+func sound(at time.Time, groups int) *admin.Report {
+	r := &admin.Report{Fleet: "fleet-test", At: at}
+	for number := range groups {
 		g := &admin.Group{Number: number, Health: admin.Healthy}
 		for slot := range g.Slots {
-			g.Slots[slot] = admin.Process{Slot: slot, Condition: admin.Follower}
+			machine := fmt.Sprint("db", number%((groups+3)/4)*5+slot)
+			g.Slots[slot] = admin.Process{
+				Slot: slot, Condition: admin.Follower, Addr: fmt.Sprint(machine, ":", 7000+number),
+				Machine: machine, Zone: fmt.Sprint("zone", slot%3), Build: "v1", Started: start,
+				Usage: adminapi.Usage{Memory: 50 << 20, DiskFree: 50 << 30, DiskSize: 100 << 30},
+			}
 		}
+		g.Slots[0].Condition = admin.Leader
 		r.Groups = append(r.Groups, g)
+	}
+	return r
+}
+
+// taking returns observations that all fall in the millisecond below ms, which is 1, 10 or 40.
+func taking(ms float64, count int) adminapi.Histogram {
+	h := adminapi.NewHistogram([]float64{.001, .009, .01, .039, .04})
+	h.Observe(ms/1000, count)
+	return h
+}
+
+// load returns two seconds in which each of some machines did the same, but for one whose syncs were slow.
+func load(at time.Time, machines int, slow string) *admin.Sample {
+	s := &admin.Sample{Since: at.Add(-2 * time.Second), At: at, Machines: map[string]*admin.Activity{}}
+	for i := range machines {
+		s.Machines[fmt.Sprint("db", i)] = &admin.Activity{Reads: taking(1, 2400), Writes: taking(10, 1000), Syncs: taking(1, 200), CPUSeconds: 1}
+	}
+	if slow != "" {
+		s.Machines[slow].Syncs = taking(40, 200)
+	}
+	return s
+}
+
+// troubled returns 400 groups, of which group 7 is latched and has a refused copy.
+func troubled(at time.Time) *admin.Report {
+	r := sound(at, 400)
+	r.Totals = admin.Totals{
+		Health: admin.Latched, Verdict: "Not serving: 1 of 400 groups", Groups: 400, GroupsServing: 399, Sessions: 9_000_000,
+		Builds: map[string]int{"v1": 1998, "v2": 1},
 	}
 	g := r.Groups[7]
 	g.Health, g.Slots[4].Condition = admin.Latched, admin.Down
@@ -39,40 +78,60 @@ func troubled() *admin.Report {
 func TestPageInABrowser(t *testing.T) {
 	chromium := rigtest.Need(t, "chromium", "chromium")
 	var p Page
-	for second := range maxSamples + 10 {
-		p.Update(troubled(), &admin.Sample{At: time.Unix(int64(second), 0), Reads: 600_000, Writes: 250_000, P99: 9.5})
+	p.Update(sound(start, 400), nil)
+	for n := 2; n <= 20; n += 2 {
+		p.Update(troubled(second(n)), load(second(n), 500, "db42"))
 	}
 	server := httptest.NewServer(p.Handler())
 	defer server.Close()
-	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
-	defer cancel()
-	out, err := exec.CommandContext(ctx, chromium, "--headless", "--no-sandbox", "--disable-background-networking",
-		"--user-data-dir="+rigtest.Dir(t), "--virtual-time-budget=3000", "--dump-dom", server.URL+"/#g7").Output()
-	if err != nil {
-		t.Fatal(err)
-	}
-	for text, want := range map[string]int{
-		`<a class="tile `:                       400,
-		`<a class="tile latched"`:               1,
-		`<span class="copied">7<`:               1,
-		`Not serving: 1 of 400 groups`:          1,
-		`>9,000,000<`:                           1,
-		`>850,000<`:                             1,
-		`>9.5 ms<`:                              1,
-		`<polyline`:                             3,
-		`NaN`:                                   0,
-		`<code>muster recover --group 7</code>`: 1,
-		`<b>Group 9</b>`:                        1,
-		`slot 4 has &lt;b&gt;no`:                1,
-		`copy:7000`:                             1,
-		`admit (rebuild)`:                       1,
+	for choices, wants := range map[string]map[string]int{
+		"group=7": {
+			`<a class="tile `:                       400,
+			`<a class="tile latched"`:               1,
+			`<span class="copied">7<`:               1,
+			`Not serving: 1 of 400 groups`:          1,
+			`>9,000,000<`:                           1,
+			`<b>v2</b> on 1 voter<`:                 1,
+			`<b>600K</b>`:                           1,
+			`<b>250K</b>`:                           1,
+			`<b>9.5<small> ms`:                      1,
+			`<canvas`:                               4,
+			`NaN`:                                   0,
+			`undefined`:                             0,
+			`<code>muster recover --group 7</code>`: 1,
+			`>Group 9</a>`:                          1,
+			`slot 4 has &lt;b&gt;no`:                1,
+			`<td>copy:7000`:                         1,
+			`admit (rebuild)`:                       1,
+			`500 machines in 3 zones`:               1,
+			`<tr class="machine warning"`:           2,
+			`has slow syncs: its p99 is 40.0 ms`:    1,
+			`is latched, and does not serve`:        1,
+		},
+		"machine=db42&last=1h": {
+			`Only db42`:                    1,
+			`aria-current="true">1h<`:      1,
+			`<b>39.5<small> ms`:            1,
+			`<a class="tile healthy" href`: 4,
+			`db42 has slow syncs`:          1,
+			`is latched, and does not`:     0,
+			`NaN`:                          0,
+			`undefined`:                    0,
+		},
+		"last=forever": {`last must be a duration`: 1},
 	} {
-		if got := strings.Count(string(out), text); got != want {
-			t.Errorf("the page has %q %d times, want %d", text, got, want)
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+		defer cancel()
+		out, err := exec.CommandContext(ctx, chromium, "--headless", "--no-sandbox", "--disable-background-networking",
+			"--user-data-dir="+rigtest.Dir(t), "--virtual-time-budget=3000", "--dump-dom", server.URL+"/#"+choices).Output()
+		if err != nil {
+			t.Fatal(err)
 		}
-	}
-	if len(p.samples) != maxSamples {
-		t.Errorf("%d samples are kept", len(p.samples))
+		for text, want := range wants {
+			if got := strings.Count(string(out), text); got != want {
+				t.Errorf("#%s has %q %d times, want %d", choices, text, got, want)
+			}
+		}
 	}
 }
 

@@ -1,28 +1,45 @@
 // Everything that a voter says reaches the page as text, never as markup.
 
-const svgTags = new Set(["line", "polyline", "text"]);
-
-// h makes an element.
+// h makes an element. A child that is false is left out.
 export function h(tag, attributes, ...children) {
-  const element = svgTags.has(tag) ? document.createElementNS("http://www.w3.org/2000/svg", tag) : document.createElement(tag);
+  const element = document.createElement(tag);
   for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, value);
   element.append(...children.flat(Infinity).filter((child) => child !== false));
   return element;
 }
 
-// show gives an element these children. It leaves alone those that have not
-// changed, so that focus, scrolling and a selected command survive a refresh.
+// show gives an element these children. It leaves alone whatever has not changed,
+// so that focus, scrolling and a selected command survive a refresh.
 export function show(id, ...children) {
   const parent = document.getElementById(id);
-  const wanted = [...h("div", {}, children).childNodes];
-  wanted.forEach((node, i) => {
-    const old = parent.childNodes[i];
-    if (!old) parent.append(node);
-    else if (!old.isEqualNode(node)) old.replaceWith(node);
-  });
-  while (parent.childNodes.length > wanted.length) parent.lastChild.remove();
+  adopt(parent, h("div", {}, children));
   return parent;
 }
 
+function adopt(parent, model) {
+  const wanted = [...model.childNodes];
+  wanted.forEach((node, i) => {
+    const old = parent.childNodes[i];
+    if (!old) parent.append(node);
+    else if (!old.cloneNode().isEqualNode(node.cloneNode())) old.replaceWith(node);
+    else if (!old.isEqualNode(node)) adopt(old, node);
+  });
+  while (parent.childNodes.length > wanted.length) parent.lastChild.remove();
+}
+
+export const table = (heads, rows) =>
+  h("table", {}, h("tr", {}, heads.map((head) => h("th", {}, head))), rows.map((row) => h("tr", {}, row.map((value) => h("td", {}, value)))));
+
+export const cell = (condition) => h("i", { class: `cell ${condition}` });
+
 export const exact = new Intl.NumberFormat("en", { maximumFractionDigits: 0 }).format;
 export const brief = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 }).format;
+export const count = (n, noun) => `${exact(n)} ${noun}${n === 1 ? "" : "s"}`;
+export const millis = (ms) => (ms < 100 ? ms.toFixed(1) : exact(ms));
+export const clock = (time) => new Date(time).toLocaleTimeString("en-GB");
+
+export function bytes(n) {
+  const power = Math.min(4, Math.floor(Math.log2(Math.max(n, 1)) / 10));
+  const scaled = n / 1024 ** power;
+  return `${scaled.toFixed(scaled < 10 ? 1 : 0)} ${["B", "KiB", "MiB", "GiB", "TiB"][power]}`;
+}

@@ -1,82 +1,62 @@
-import { chart } from "./chart.js";
-import { brief, exact, h, show } from "./dom.js";
+import { address, choices, chosen, toFleet, toGroup } from "./address.js";
+import { drawCharts } from "./charts.js";
+import { drawAttention, drawDetail, drawEvents } from "./detail.js";
+import { cell, clock, count, exact, h, show } from "./dom.js";
+import { drawMachines } from "./machines.js";
 
 const refreshEvery = 2000; // milliseconds
 const fewGroups = 48; // up to this many are drawn large
+const ranges = ["1m", "5m", "15m", "1h", "6h", "24h"];
+const defaultRange = "5m";
 const legend = ["leader", "follower", "joining", "no-quorum", "refused", "recovery-required", "down", "unformed"];
 
-const cell = (condition) => h("i", { class: `cell ${condition}` });
-const selected = () => location.hash.match(/^#g(\d+)$/)?.[1];
-const table = (heads, rows) =>
-  h("table", {}, h("tr", {}, heads.map((head) => h("th", {}, head))), rows.map((row) => h("tr", {}, row.map((value) => h("td", {}, value)))));
-const section = (title, items, draw) => items?.length > 0 && [h("h3", {}, title), draw(items)];
-
-function drawFigures({ fleet, totals, samples }) {
+function drawHeader({ fleet, totals, now }) {
+  const builds = Object.entries(totals.builds ?? {});
+  const figure = (value, label) => h("li", {}, h("b", {}, value), " ", label);
+  document.title = `${totals.health === "healthy" ? "" : `(${totals.health}) `}Muster ${fleet}`;
   show("fleet", fleet);
   show("verdict", totals.verdict).className = totals.health;
-  show("serving", `${totals.groups_serving} / ${totals.groups}`);
-  show("voters", `${exact(totals.voters_serving)} of ${exact(totals.voters)} voters`);
-  show("sessions", exact(totals.sessions));
-  show("each", totals.groups_serving < totals.groups ? "in serving groups" : "in all groups");
-  if (!samples?.length) return;
-  const now = samples.at(-1);
-  show("load", exact(now.reads + now.writes));
-  show("p99", "p99_ms" in now ? `${brief(now.p99_ms)} ms` : "no writes");
-  chart("load-chart", samples, ["reads", "writes"]);
-  chart("p99-chart", samples, ["p99_ms"]);
+  show("totals",
+    figure(`${totals.groups_serving} / ${totals.groups}`, "groups"),
+    figure(`${exact(totals.voters_serving)} / ${exact(totals.voters)}`, "voters"),
+    figure(exact(totals.sessions), totals.groups_serving < totals.groups ? "sessions in serving groups" : "sessions"),
+    builds.map(([build, voters]) => h("li", {}, "build ", h("b", {}, build), builds.length > 1 && ` on ${count(voters, "voter")}`)));
+  show("as-of", `as of ${clock(now)}`);
 }
 
-function drawGroups(tiles) {
+function drawRange({ from, to, began }) {
+  const zoomed = chosen("from") !== null;
+  const machine = chosen("machine");
+  show("scope", machine ? [`Only ${machine} `, h("a", { href: toFleet() }, "(show the fleet)")] : "The whole fleet");
+  show("hint", zoomed ? `${clock(from)} to ${clock(to)}` : [from < began && `Watching since ${clock(began)}. `, "Drag across a chart to zoom in."]);
+  show("ranges", ranges.map((last) =>
+    h("a", { href: address({ last, from: null, to: null }), "aria-current": !zoomed && last === (chosen("last") ?? defaultRange) }, last)));
+}
+
+function drawGroups({ tiles, voters, group }) {
+  const onMachine = new Set(voters?.map((p) => p.group));
   const tile = ({ health, slots, refused }, n) =>
-    h("a", { class: `tile ${health}`, href: `#g${n}`, title: `Group ${n} is ${health}: ${slots.join(", ")}`, "aria-current": selected() === `${n}` },
-      h("span", { class: refused ? "copied" : "" }, n), slots.map(cell));
+    h("a", {
+      class: `tile ${health}${voters && !onMachine.has(n) ? " dimmed" : ""}`, href: group?.number === n ? toFleet() : toGroup(n),
+      title: `Group ${n} is ${health}: ${slots.join(", ")}`, "aria-current": group?.number === n,
+    }, h("span", { class: refused ? "copied" : "" }, n), slots.map(cell));
   show("groups", tiles.map(tile)).className = tiles.length <= fewGroups ? "few" : "";
 }
 
-function drawProblem({ health, what, evidence = [], advice, command }, link = false) {
-  return h("div", { class: `problem ${health}` },
-    h("p", {}, link, what),
-    evidence.map((line) => h("p", { class: "evidence" }, "Evidence: ", line)),
-    !!advice && h("small", {}, advice), !!command && h("code", {}, command));
-}
-
-function drawAttention(all) {
-  const problems = (all ?? []).filter((p) => `${p.group}` !== selected());
-  const link = ({ group }) => group >= 0 && [h("a", { href: `#g${group}` }, h("b", {}, `Group ${group}`)), ": "];
-  show("attention", h("h2", {}, selected() ? "Elsewhere" : "Needs attention"),
-    problems.length ? problems.map((p) => drawProblem(p, link(p))) : h("p", {}, "Nothing is wrong. Choose any group to see its voters and its history."));
-}
-
-function drawDetail(group) {
-  document.getElementById("detail").hidden = !group;
-  if (!group) return;
-  const state = (p) => [cell(p.condition), p.condition];
-  show("detail",
-    h("div", { class: "title" }, h("h2", {}, `Group ${group.number} `, group.era > 0 && h("small", {}, `era ${group.era} · ${exact(group.sessions)} sessions`)),
-      h("span", { class: `badge ${group.health}` }, group.health)),
-    table(["Slot", "State", "Generation", "Address"], group.slots.map((p) => [p.slot, state(p), p.generation || "–", p.addr])),
-    (group.problems ?? []).map((p) => drawProblem(p)),
-    section("Claimants and refused copies", group.others, (others) =>
-      table(["Slot", "State", "Address"], others.map((p) => [p.slot, state(p), p.addr]))),
-    section("Roster history, newest first", group.history, (events) =>
-      h("div", { class: "history" }, table(["Era", "Index", "Step", "Slot", "Gen.", "Address"],
-        events.toReversed().map((e) => [e.era, e.index, e.basis ? `${e.step} (${e.basis})` : e.step, e.slot, e.generation || "–", e.addr])))));
-}
+const complain = (text) => (show("verdict", text).className = "unavailable");
 
 async function refresh() {
-  const asked = selected();
+  const asked = location.hash;
   try {
-    const response = await fetch(`view.json?group=${asked ?? ""}`);
+    const response = await fetch(`view.json?${choices()}`);
     if (response.status === 204) return; // the first look at the fleet is not over
+    if (!response.ok) return complain(`This address is wrong: ${await response.text()}`);
     const view = await response.json();
-    if (asked !== selected()) return;
-    drawFigures(view);
-    drawGroups(view.tiles);
-    drawAttention(view.problems);
-    drawDetail(view.group);
+    if (asked !== location.hash) return;
+    for (const draw of [drawHeader, drawRange, drawMachines, drawGroups, drawDetail, drawAttention, drawEvents, drawCharts]) draw(view);
   } catch (error) {
     console.error(error);
-    show("verdict", "Out of date: muster page does not answer").className = "unavailable";
+    complain("Out of date: muster page does not answer");
   }
 }
 
