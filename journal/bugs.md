@@ -68,3 +68,9 @@ Each has a regression test.
 - One expired value that the codec rejected, such as a plain key, stopped the Go client's `Consume` for good, since the event was never acknowledged. It now goes to `Consumer.Undecodable`, or is skipped. Found by an outside trial; `client.TestAValueThatDoesNotDecodeBlocksNoOtherEvent`.
 - In a fleet of more than 20 groups a follower left itself out of `CLUSTER NODES`, and `redis-cli --cluster check` crashed for want of the line that says `myself`. Found by an outside trial; `resp.TestClusterNodesAlwaysSaysWhichNodeIsMyself`.
 - Commands that were said to work as in Redis had only been checked against our own reading of its manual. `TTL` rounded up, an `EXPIRE` that overflows deleted the key, `INFO` ignored its sections, `CONFIG GET` its patterns, some `MATCH` classes matched other keys, and repeated options, dates and quoted inline commands were refused. Found by an outside trial; `test.TestCommandsWorkAsInRedis` now compares with a real `redis-server`.
+- Commands were weighed by their number and their own length, so a pipeline of `SESSION.TOUCH` on a session of 1 MiB stalled all five voters, and a restart replayed every touch. Weight now includes the records that a command copies, and so does the decision to write a checkpoint. Found by an outside trial; `resp.TestCommandsOnALargeSessionAreWeighedByItsSize`, `session.TestRewritingALargeRecordIsHiddenWork`.
+- Sixty `MGET`s of 250 bytes each built 32 MiB replies in one turn, and their buffers kept that capacity uncounted: gigabytes, and an election. Found by an outside trial; `resp.TestNewcomerIsLetInHoweverManyAreGreedy`, `resp.TestCommandsHeavierThanAnyShareTakeTurns`.
+- Each `DBSIZE` counted every overdue session, so a pipeline of them during a mass expiry deposed the leader. Found by an outside trial; `session.TestOverdueSessionsAreCountedOncePerLogTime`.
+- A write that had been applied, resent with its ID to a full group, got `OOM`, which means "not applied". Found by an outside trial; the transcript `admission`.
+- Under overload one command was refused and the connection's next was applied. ioredis resent the first, so the older value stayed, and `redis-cli --pipe` lost keys. The same could follow `MOVED` around an election. Found by an outside trial; `resp.TestOverloadRefusesNothingOnAnOrderedConnection`, `resp.TestNothingSucceedsAfterARefusal`.
+- Commands that need no voter, such as `COMMAND`, were not weighed at all, and one read could hold 32,000 of them. Found by reading the table; `resp.TestCommandsThatNeedNoVoterAreSpreadOverTurns`.

@@ -7,6 +7,8 @@ const (
 	smallBuffer = 8 << 10
 	// trimEvery is how often larger buffers must show that they are needed.
 	trimEvery = 500 * time.Millisecond
+	// maxSpare bounds the unused capacity that all output buffers keep between turns.
+	maxSpare = 32 << 20
 )
 
 // A buffer is a queue of bytes. It keeps its memory while it is well used,
@@ -32,9 +34,31 @@ func (b *buffer) take(n int) {
 // trim gives back memory that has been mostly idle since the last call.
 func (b *buffer) trim() {
 	if cap(b.data) > max(smallBuffer, 4*b.peak, 4*len(b.data)) {
-		b.data, b.head = append([]byte(nil), b.bytes()...), 0
+		b.shrink()
 	}
 	b.peak = 0
+}
+
+func (b *buffer) shrink() { b.data, b.head = append([]byte(nil), b.bytes()...), 0 }
+
+// spare returns the capacity that shrinking would free, if that is worth the copy.
+func (b *buffer) spare() int {
+	if cap(b.data) <= max(smallBuffer, 3*b.len()) {
+		return 0
+	}
+	return cap(b.data) - b.len()
+}
+
+// limitSpare enforces maxSpare after a change to c's output buffer. Waiting for
+// the next trim would let a few large replies to each of many clients hold gigabytes.
+func (c *Conn) limitSpare() {
+	l := c.loop
+	l.spare -= c.spare
+	if l.spare+c.out.spare() > maxSpare {
+		c.out.shrink()
+	}
+	c.spare = c.out.spare()
+	l.spare += c.spare
 }
 
 func (l *Loop) trimBuffers(now time.Duration) {
@@ -45,6 +69,7 @@ func (l *Loop) trimBuffers(now time.Duration) {
 	for _, c := range l.conns {
 		c.in.trim()
 		c.out.trim()
+		c.limitSpare()
 		c.socket.unsent.trim()
 	}
 }

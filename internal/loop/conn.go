@@ -62,12 +62,15 @@ type Conn struct {
 	in  buffer // received and not yet consumed
 	out buffer // not yet written, or under TLS, not yet encrypted
 
+	spare int // out's part of the loop's spare
+
 	written writeResult
 	records int // received before Trust
 
 	behind  bool // the last read filled its buffer
 	readOn  bool
 	paused  bool
+	resumed bool // and its unconsumed input has yet to be offered again
 	ending  bool // the other side will send no more
 	ended   bool // and the handler knows
 	dirty   bool
@@ -124,10 +127,23 @@ func (c *Conn) Pause() {
 // Resume restarts input, beginning with what was left unconsumed.
 func (c *Conn) Resume() {
 	if c.paused {
-		c.paused = false
+		c.paused, c.resumed = false, true
 		c.markDirty()
-		c.loop.later(func() { c.offer(nil) })
+		c.loop.later(c.offerAgain)
 	}
+}
+
+// offerAgain ends a pause. It reads only if less than one read is left over,
+// or a handler that takes a little between pauses would collect input without end.
+func (c *Conn) offerAgain() {
+	c.resumed = false
+	if c.in.len() >= readSize {
+		c.behind = true
+		c.offer(nil)
+	} else if !c.wantsInput() || !c.read() {
+		c.offer(nil)
+	}
+	c.loop.behind = c.loop.behind || c.behind
 }
 
 // Behind reports whether more input was probably waiting at the last read.
@@ -168,6 +184,7 @@ func (c *Conn) finish(err error) {
 	c.loop.later(func() {
 		c.handler.Closed(err)
 		c.in, c.out, c.socket.unsent = buffer{}, buffer{}, buffer{}
+		c.limitSpare()
 	})
 }
 
@@ -178,6 +195,7 @@ func (c *Conn) ready(events uint32) {
 		c.markDirty()
 	}
 	switch {
+	case c.resumed: // offerAgain comes later in this turn
 	case events&(unix.EPOLLIN|broken) != 0 && c.wantsInput():
 		c.read()
 	case events&broken != 0:
@@ -187,17 +205,19 @@ func (c *Conn) ready(events uint32) {
 
 func (c *Conn) wantsInput() bool { return !c.paused && !c.ending && !c.closing }
 
-func (c *Conn) read() {
+// read reports whether there was anything to read, and so an offer was made.
+func (c *Conn) read() (offered bool) {
 	for range maxReads {
 		c.readOn = false
-		c.readOnce()
+		offered = c.readOnce() || offered
 		if !c.behind || !c.readOn || !c.wantsInput() {
-			return
+			break
 		}
 	}
+	return offered
 }
 
-func (c *Conn) readOnce() {
+func (c *Conn) readOnce() (offered bool) {
 	// Moving a short tail in front of the read saves copying the read behind the tail.
 	buf, tail := c.loop.sealed, 0
 	if c.tls == nil && c.in.len() <= readSize/8 {
@@ -214,6 +234,7 @@ func (c *Conn) readOnce() {
 	default:
 		c.finish(err)
 	}
+	return err == nil
 }
 
 // decrypt offers what came from the kernel, through TLS if there is any.

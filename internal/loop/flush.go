@@ -101,6 +101,7 @@ func (c *Conn) afterWrite() {
 		c.finish(err)
 		return
 	}
+	c.limitSpare()
 	if c.paused && c.written.any && drained {
 		c.loop.later(c.drained)
 	}

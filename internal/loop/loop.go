@@ -48,6 +48,7 @@ type Loop struct {
 	owed    []func()        // callbacks put off so that none runs inside another
 	behind  bool            // the last turn left input unread
 	trimmed time.Duration
+	spare   int // unused capacity in output buffers
 	stopped bool
 	done    chan struct{}
 

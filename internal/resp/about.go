@@ -62,6 +62,9 @@ func (c *Conn) config(call *call) {
 		call.misuse("settings are changed in fleet.toml")
 		return
 	}
+	if len(call.rest) > maxPatterns {
+		call.misuse("too many patterns")
+	}
 	var patterns [][]byte
 	for call.more() {
 		patterns = append(patterns, bytes.ToLower(call.bytes("a pattern", 0, maxPattern)))

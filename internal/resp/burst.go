@@ -1,6 +1,7 @@
 package resp
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -14,6 +15,9 @@ type burst struct {
 	conn      *Conn
 	request   voter.Request
 	submitted time.Duration
+	// weight is that of its commands, and shared the part that counts in Service.awaited.
+	weight, shared int
+	grows          []keyGrowth // what its writes have added to Service.growth
 
 	// asked has the commands that are in the request, and ready the replies to
 	// those that are not, both in order. Replying merges the two.
@@ -61,12 +65,15 @@ func (b *burst) recycle() {
 		return
 	}
 	b.request.Reset()
-	*b = burst{request: voter.Request{Batch: b.request.Batch}, asked: b.asked[:0], ready: b.ready[:0], out: b.out[:0]}
+	*b = burst{
+		request: voter.Request{Batch: b.request.Batch},
+		grows:   b.grows[:0], asked: b.asked[:0], ready: b.ready[:0], out: b.out[:0],
+	}
 	idleBursts.Put(b)
 }
 
 func (b *burst) full() bool {
-	return b.request.Cost() >= burstCommands || b.request.Size()+len(b.ready) >= burstBytes
+	return b.weight >= burstWeight || b.request.Size()+len(b.ready) >= burstBytes
 }
 
 // output returns the wire's own buffer if it is this burst's turn, so that
@@ -96,17 +103,16 @@ func (b *burst) replyTo(a *asked) encoder {
 	return encoder{b.output(), a.resp3, &b.conn.service.stats}
 }
 
-const (
-	unreadAnswers  = failure("TRYAGAIN too many replies await this connection: read them, and send shorter pipelines")
-	unreadOldValue = failure("UNKNOWN the write ran, but its reply was dropped, since too many await this connection: " +
-		"read them, and send shorter pipelines")
-	hugeAnswer = failure("ERR the reply would be too big: ask for fewer keys at once")
-)
+const hugeAnswer = failure("ERR the reply would be too big: ask for fewer keys at once")
 
 // Answer implements voter.Client.
 func (b *burst) Answer(res *session.Result) {
 	c, a, p := b.conn, &b.asked[b.replied], &b.progress
-	if c.closed {
+	if c.closed || b.request.Withdrawn {
+		return
+	}
+	if c.unread() >= maxOverrun {
+		c.service.evict(c)
 		return
 	}
 	e := b.replyTo(a)
@@ -120,19 +126,17 @@ func (b *burst) Answer(res *session.Result) {
 	before := len(b.out)
 	switch {
 	case p.givenUp:
-	case !a.writes && c.unread() >= maxUnreadAnswers:
-		why := unreadAnswers
-		if len(*e.buf)-p.start >= maxUnread {
-			why = hugeAnswer
-		}
+	case res.Status == session.NotPerformed:
 		*e.buf, p.givenUp = (*e.buf)[:p.start], true
-		e.fail(why)
-	case a.readsFirst && p.answered == 0 && c.unread() >= maxUnreadAnswers:
-		p.givenUp = true
-		e.fail(unreadOldValue)
+		e.fail(storeFull)
+	case p.answered > 0 && !a.writes && len(*e.buf)-p.start+len(res.Value) > maxReply:
+		*e.buf, p.givenUp = (*e.buf)[:p.start], true
+		e.fail(hugeAnswer)
 	case a.readsFirst:
+		reserve(e.buf, len(res.Value), p)
 		replyOldValue(e, res, p)
 	default:
+		reserve(e.buf, len(res.Value), p)
 		a.command.reply(e, res, p)
 	}
 	c.held += len(b.out) - before
@@ -144,15 +148,26 @@ func (b *burst) Answer(res *session.Result) {
 	}
 }
 
+// reserve makes room for a value, and for the rest of its reply should the other
+// values be as large. Append alone would copy a large buffer five times as it grows.
+func reserve(buf *[]byte, value int, p *progress) {
+	if cap(*buf)-len(*buf) < value+session.MaxKey {
+		*buf = slices.Grow(*buf, max(len(*buf), min(value*(p.of-p.answered), maxReply))+session.MaxKey)
+	}
+}
+
 // Done implements voter.Client.
 func (b *burst) Done(_ *voter.Request, refusal *voter.Refusal) {
 	c := b.conn
-	c.awaitedOps -= b.request.Cost()
-	c.awaitedBytes -= b.request.Size()
+	c.uncharge(b)
+	if refusal == nil && b.request.Withdrawn {
+		refusal = overtook
+	}
 	if refusal == nil {
 		b.observe()
 	} else {
 		b.refuse(refusal)
+		c.refuseAfter(b)
 	}
 	b.finish()
 	c.settle()

@@ -17,6 +17,7 @@ type Conn struct {
 	resp3            bool
 	authenticated    bool
 	strangerCommands int  // received before authentication, even empty ones
+	unordered        bool // see order.go
 	inMulti          bool // between a MULTI, which was refused, and its end
 
 	// bursts are those whose replies are not all on the wire, oldest first.
@@ -24,35 +25,47 @@ type Conn struct {
 	bursts  []*burst
 	filling *burst
 
-	awaitedOps, awaitedBytes int // in bursts that the voter has
-	held                     int // bytes of replies in bursts, awaiting their turn
-	unparsed                 int // bytes that Received last left with the wire
-	buffered                 int // this connection's share of Service.buffered
+	// awaited is the weight of its commands that the voter has, and spent that
+	// of those answered without the voter in turn spentIn. See share.go.
+	awaited, spent int
+	spentIn        uint64
+	// wanted is the weight of the command that it could not yet afford, if any.
+	wanted int
 
-	paused bool
-	warned bool // the log has said that this client does not read
-	ending bool // no more input counts; close after the last reply
-	closed bool
+	held     int // bytes of replies in bursts, awaiting their turn
+	unparsed int // bytes that Received last left with the wire
+	buffered int // this connection's share of Service.buffered
+
+	paused  bool
+	queued  bool // it is in Service.paused
+	starved bool // no command of its has reached the voter since it joined that
+	warned  bool // the log has said that this client does not read
+	ending  bool // no more input counts; close after the last reply
+	closed  bool
 }
 
 // Received takes the whole commands at the start of data, as far as the
 // connection's bounds allow, and returns their length. It does not keep data.
 func (c *Conn) Received(data []byte) (consumed int) {
-	c.flood.watch(c.service.cfg.Backend.Now(), c.wire)
-	for consumed < len(data) && !c.ending && !c.pauseIfFull() {
-		n, more := c.take(data[consumed:])
-		consumed += n
-		if !more {
+	c.service.clock = c.service.cfg.Backend.Now()
+	c.flood.now, c.wanted = c.service.clock, 0
+	for more := true; more && consumed < len(data) && !c.ending; {
+		if c.full() {
+			c.pause()
 			break
 		}
+		var n int
+		n, more = c.take(data[consumed:])
+		consumed += n
 		if c.filling != nil && c.filling.full() {
 			c.submit()
 		}
 	}
 	c.unparsed = len(data) - consumed
+	c.flood.watch(c.paused || c.wire.Behind())
 	c.submit()
 	c.settle()
-	if c.flood.on() {
+	if c.unordered && c.flood.on() {
 		c.wire.ReadOn()
 	}
 	return consumed
@@ -73,6 +86,7 @@ func (c *Conn) Closed(error) {
 	c.closed, c.ending = true, true
 	c.service.recount(c)
 	delete(c.service.conns, c)
+	delete(c.service.refused, c)
 }
 
 var tooBig = failure(fmt.Sprintf("ERR the command is too big: a value may have 1 MiB, and a command %d words", maxWords))
@@ -83,6 +97,7 @@ func (c *Conn) take(data []byte) (n int, more bool) {
 	if !c.authenticated {
 		limit = maxStrangerFrame
 	}
+	output, outcome := c.output(), answered
 	words, n, err := c.framer.next(s.words[:0], data, limit)
 	if !c.authenticated && err == nil {
 		c.strangerCommands++
@@ -98,7 +113,18 @@ func (c *Conn) take(data []byte) (n int, more bool) {
 	case err != nil:
 		c.hangUp("ERR Protocol error: " + failure(err.Error()))
 	case len(words) > 0:
-		c.dispatch(words)
+		outcome = c.dispatch(words)
+	}
+	switch outcome {
+	case postponed:
+		n, err = 0, errIncomplete
+		c.pause()
+	case answered:
+		began := s.clock
+		s.clock = s.cfg.Backend.Now()
+		c.spend(localWeight(s.clock-began, n, c.output()-output))
+	case wasShed:
+		c.spend(shedWeight(n))
 	}
 	clear(words) // or they would keep the wire's buffer alive
 	s.words = words
@@ -140,8 +166,7 @@ func (c *Conn) submit() {
 		b.finish()
 		return
 	}
-	c.awaitedOps += b.request.Cost()
-	c.awaitedBytes += b.request.Size()
+	_, b.request.Withdrawn = c.service.refused[c]
 	b.submitted = c.service.cfg.Backend.Now()
 	c.service.cfg.Backend.Submit(&b.request)
 }
@@ -166,23 +191,14 @@ func (c *Conn) release() {
 
 func (c *Conn) unread() int { return c.wire.Unsent() + c.held }
 
-func (c *Conn) full() bool {
-	return c.awaitedOps >= maxAwaitedOps || c.awaitedBytes >= maxAwaitedBytes || c.unread() >= maxUnread
-}
-
-func (c *Conn) pauseIfFull() bool {
-	if !c.full() {
-		return false
+// output grows by the length of each reply that is made without the voter.
+func (c *Conn) output() int {
+	if c.filling != nil {
+		return len(c.filling.ready)
+	} else if len(c.bursts) > 0 {
+		return 0
 	}
-	if c.wire.Unsent() >= maxUnread && !c.warned {
-		c.warned = true
-		c.service.cfg.Log.Warn("a client is not reading its replies, so its commands will wait: "+
-			"make it read while it writes, or send shorter pipelines",
-			"client", c.wire.RemoteAddr(), "name", c.name, "unread_bytes", c.wire.Unsent())
-	}
-	c.paused = true
-	c.wire.Pause()
-	return true
+	return c.wire.Unsent()
 }
 
 // settle acts on any change in what the connection holds.
@@ -194,8 +210,5 @@ func (c *Conn) settle() {
 		c.wire.Close()
 	case c.ending:
 		c.wire.Pause()
-	case c.paused && !c.full():
-		c.paused = false
-		c.wire.Resume()
 	}
 }

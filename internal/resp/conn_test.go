@@ -19,9 +19,9 @@ import (
 var megabyte = strings.Repeat("v", session.MaxValue)
 
 func checkIdle(t interface{ Errorf(string, ...any) }, c *Conn) {
-	if len(c.bursts) != 0 || c.held != 0 || c.awaitedOps != 0 || c.awaitedBytes != 0 {
-		t.Errorf("an idle connection holds %d bursts, %d bytes of replies, and %d ops of %d bytes",
-			len(c.bursts), c.held, c.awaitedOps, c.awaitedBytes)
+	if s := c.service; len(c.bursts) != 0 || c.held != 0 || c.awaited != 0 || s.awaited != 0 || len(s.growth) != 0 {
+		t.Errorf("an idle connection holds %d bursts, %d bytes of replies, a weight of %d of the %d in all, and growth %v",
+			len(c.bursts), c.held, c.awaited, s.awaited, s.growth)
 	}
 }
 
@@ -31,8 +31,8 @@ func TestRepliesKeepTheirOrder(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		s, b := newService(1, Config{})
 		w := dial(s)
-		var input []byte
-		var want []string
+		// Without this, a refusal would be followed only by others.
+		input, want := frame("CLIENT", "UNORDERED"), []string{"+OK"}
 		for i := range rapid.IntRange(1, 60).Draw(t, "commands") {
 			c := rapid.SampledFrom([][2]string{
 				{fmt.Sprint("ECHO ", i), fmt.Sprintf(`"%d"`, i)},
@@ -57,7 +57,7 @@ func TestRepliesKeepTheirOrder(t *testing.T) {
 		}
 		got := show(w.read())
 		if !slices.EqualFunc(got, want, func(got, want string) bool {
-			local := want[0] == '"' || want[0] == '-'
+			local := want[0] == '"' || want[0] == '-' || want[0] == '+'
 			return got == want || !local && got == "-CLUSTERDOWN x"
 		}) {
 			t.Fatalf("got  %q\nwant %q", got, want)
@@ -86,12 +86,13 @@ func TestOversizedCommandIsSkippedNotBuffered(t *testing.T) {
 }
 
 func TestInputWaitsForASlowVoter(t *testing.T) {
-	const n = 3 * maxAwaitedOps
+	const most = 8 << 10
+	const n = 3 * most
 	s, b := newService(1, Config{})
 	w := dial(s)
 	w.send(bytes.Repeat(frame("INCR", "n"), n))
-	if !w.paused || w.conn.awaitedOps > maxAwaitedOps+burstCommands {
-		t.Fatalf("paused is %v, with %d ops waiting", w.paused, w.conn.awaitedOps)
+	if !w.paused || b.ops() > most {
+		t.Fatalf("paused is %v, with %d ops waiting", w.paused, b.ops())
 	}
 	w.serve(b)
 	if got := show(w.read()); len(got) != n || got[n-1] != fmt.Sprint(n) {
@@ -142,16 +143,21 @@ func TestClientThatNeverReads(t *testing.T) {
 	w.send(slices.Concat(frame("SET", "k", megabyte), bytes.Repeat(frame("GET", "k"), 500), frame("INCR", "n")))
 	w.serve(b)
 	w.send(frame("PING"))
-	if !w.paused || w.Unsent() > maxUnreadAnswers+2*session.MaxValue || !strings.Contains(log.String(), "not reading") {
+	if !w.paused || w.Unsent() > 2*maxUnread+2*session.MaxValue || !strings.Contains(log.String(), "not reading") {
 		t.Fatalf("paused is %v, with %d bytes unsent; the log has %q", w.paused, w.Unsent(), &log)
 	}
-	// The reads that did not fit are told so, and the write has its real reply.
-	if got := show(w.read()); len(got) != 502 || got[500] != "-"+string(unreadAnswers) || got[501] != "1" {
-		t.Fatalf("%d replies, ending %q", len(got), got[len(got)-2:])
+	// Once it reads, every command gets its real reply.
+	var got []string
+	for w.Unsent() > 0 {
+		got = append(got, show(w.read())...)
+		w.serve(b)
+	}
+	if len(got) != 503 || got[500][0] != '"' || got[501] != "1" || got[502] != "+PONG" {
+		t.Fatalf("%d replies, ending %.20q", len(got), got[len(got)-3:])
 	}
 	w.send(frame(append([]string{"MGET"}, slices.Repeat([]string{"k"}, 500)...)...))
 	w.serve(b)
-	if got := show(w.read()); !slices.Equal(got, []string{"+PONG", "-" + string(hugeAnswer)}) {
+	if got := show(w.read()); !slices.Equal(got, []string{"-" + string(hugeAnswer)}) {
 		t.Errorf("after reading: %.200q", got)
 	}
 	checkIdle(t, w.conn)
@@ -162,7 +168,7 @@ func TestGreediestClientIsDropped(t *testing.T) {
 	modest := dial(s)
 	modest.send(slices.Concat(frame("SET", "k", megabyte), frame("GET", "k")))
 	modest.serve(b)
-	for range maxBuffered/maxUnreadAnswers + 1 {
+	for range maxBuffered/maxUnread + 1 {
 		w := dial(s)
 		w.send(bytes.Repeat(frame("GET", "k"), 40))
 		if w.serve(b); s.buffered > maxBuffered {

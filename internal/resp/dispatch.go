@@ -3,7 +3,6 @@ package resp
 import (
 	"example.com/muster/internal/keyspace"
 	"example.com/muster/internal/session"
-	"example.com/muster/internal/voter"
 )
 
 const (
@@ -11,14 +10,21 @@ const (
 	inMulti      = failure("ERR there are no transactions, so nothing is run between MULTI and EXEC: send DISCARD to go on")
 	crossGroup   = failure("CROSSSLOT these keys are in different groups: " +
 		"give them one {hash tag}, or send a command for each")
-	overloaded = failure("TRYAGAIN this group is overloaded: back off, then repeat the command")
-	noCreates  = failure("TRYAGAIN this group is overloaded, and serves the sessions that it has before new ones: " +
-		"back off, then repeat the command")
 	storeFull = failure("OOM this group is full: delete sessions, or raise max_store_mib in fleet.toml")
 )
 
-// dispatch replies to one command, or adds it to the burst that is filling.
-func (c *Conn) dispatch(words [][]byte) {
+// An outcome is what became of a command when it was read.
+type outcome int
+
+const (
+	answered  outcome = iota // without the voter
+	passedOn                 // it is in the burst that is filling
+	postponed                // nothing was done, and it must be read again
+	wasShed                  // it was refused unparsed
+)
+
+// dispatch handles one command.
+func (c *Conn) dispatch(words [][]byte) (result outcome) {
 	call := &c.service.call
 	call.reset(words[1:])
 	cmd := c.service.commands[string(call.upper(words[0]))]
@@ -35,8 +41,9 @@ func (c *Conn) dispatch(words [][]byte) {
 	case cmd.local != nil:
 		cmd.local(c, call)
 	case c.shed(cmd):
+		result = wasShed
 	default:
-		c.ask(cmd, call, words[1:])
+		result = c.ask(cmd, call, words[1:])
 	}
 
 	if call.misused {
@@ -44,10 +51,12 @@ func (c *Conn) dispatch(words [][]byte) {
 	} else if call.failure != "" {
 		c.reply().fail(call.failure)
 	}
+	return result
 }
 
-// ask passes a command on to the voter, if it is sound, ours and welcome.
-func (c *Conn) ask(cmd *command, call *call, args [][]byte) {
+// ask passes a command on to the voter, if it is sound, belongs to this group,
+// and fits in the connection's share.
+func (c *Conn) ask(cmd *command, call *call, args [][]byte) outcome {
 	s, op := c.service, &call.op
 	op.Kind = cmd.kind
 	cmd.parse(call, op)
@@ -55,18 +64,23 @@ func (c *Conn) ask(cmd *command, call *call, args [][]byte) {
 	routes := s.cfg.Routes()
 	hashSlot := s.hashSlot(routes.Keyspace, cmd, call, args)
 	if call.failure != "" {
-		return
+		return answered
 	}
 	if group := routes.Keyspace.Owner(hashSlot); group != s.cfg.Group {
 		c.reply().moved(hashSlot, routes.Routes[group].LeaderAddr())
-		return
+		return answered
 	}
-	call.failure = s.admit(op)
-	if call.failure != "" {
-		return
+	weight := op.Weight(s.recordBytes)
+	if call.readsFirst {
+		weight += session.KeyWeight + s.recordBytes(op.Key)
+	}
+	if !c.affords(weight) {
+		c.wanted = weight
+		return postponed
 	}
 
 	b := c.fill()
+	c.charge(b, op, weight)
 	before := b.request.Len()
 	if call.readsFirst {
 		b.request.Add(&session.Op{Kind: session.Get, Key: op.Key})
@@ -74,16 +88,17 @@ func (c *Conn) ask(cmd *command, call *call, args [][]byte) {
 	if cmd.traits&opPerKey != 0 {
 		op.Keys = op.Keys[:0]
 		for _, op.Key = range args {
-			b.request.Add(op)
+			s.add(&b.request.Batch, op)
 		}
 	} else {
-		b.request.Add(op)
+		s.add(&b.request.Batch, op)
 	}
 	b.asked = append(b.asked, asked{
 		command: cmd, ops: int32(b.request.Len() - before),
 		after: int32(len(b.ready)), hashSlot: int16(hashSlot), resp3: c.resp3,
 		writes: op.Kind.Writes(), readsFirst: call.readsFirst,
 	})
+	return passedOn
 }
 
 // hashSlot returns where a command belongs. Unlike Redis, it takes keys of
@@ -101,19 +116,15 @@ func (s *Service) hashSlot(m keyspace.Map, cmd *command, call *call, args [][]by
 	return hashSlot
 }
 
-// admit decides on load and space. It does so here, before anything is
-// proposed, so that TRYAGAIN and OOM mean "not applied" for certain.
-func (s *Service) admit(op *session.Op) failure {
-	creates := op.Kind == session.Create || op.Kind == session.Reserve
-	switch pressure := s.cfg.Backend.Pressure(); {
-	case pressure == voter.ShedAll:
-		return overloaded
-	case pressure == voter.ShedCreates && creates:
-		return noCreates
-	case op.Kind.Writes() && s.cfg.MaxBytes > 0 && !s.hasRoom(op):
-		return storeFull
+// add puts an op in a batch. A write for which the store has no room is not
+// proposed, but it cannot be refused here: an earlier attempt with its ID may have
+// been applied, and only a linearizable read of the remembered replies can tell.
+func (s *Service) add(batch *session.Batch, op *session.Op) {
+	if op.Kind.Writes() && s.cfg.MaxBytes > 0 && !s.hasRoom(op) {
+		batch.AddRecall(op)
+	} else {
+		batch.Add(op)
 	}
-	return ""
 }
 
 // hasRoom lets a full store's sessions be handed over, extended and deleted.

@@ -133,6 +133,11 @@ func (c *Conn) client(call *call) {
 			c.name = name
 		}
 		c.agree(call)
+	case call.option("UNORDERED"):
+		if call.ended() {
+			c.allowReordering()
+		}
+		c.agree(call)
 	case call.option("SETINFO"):
 		call.word()
 		call.word()

@@ -16,17 +16,26 @@ import (
 // backend stands in for a voter: a real store, and requests that wait until
 // the test says what becomes of them.
 type backend struct {
-	store    *session.Store
-	waiting  []*voter.Request
-	pressure voter.Pressure
-	routes   *routes.Map
+	store   *session.Store
+	waiting []*voter.Request
+	follows bool
+	routes  *routes.Map
 }
 
-func (b *backend) Submit(r *voter.Request)  { b.waiting = append(b.waiting, r) }
-func (b *backend) Pressure() voter.Pressure { return b.pressure }
-func (b *backend) StoreBytes() int64        { return b.store.Bytes() }
-func (b *backend) ReplyBytes() int64        { return b.store.ReplyBytes() }
-func (b *backend) Now() time.Duration       { return b.store.Now() }
+func (b *backend) Submit(r *voter.Request)    { b.waiting = append(b.waiting, r) }
+func (b *backend) Leads() bool                { return !b.follows }
+func (b *backend) RecordBytes(key []byte) int { return b.store.RecordBytes(key) }
+func (b *backend) StoreBytes() int64          { return b.store.Bytes() }
+func (b *backend) ReplyBytes() int64          { return b.store.ReplyBytes() }
+func (b *backend) Now() time.Duration         { return b.store.Now() }
+
+// ops returns how many ops are waiting.
+func (b *backend) ops() (n int) {
+	for _, r := range b.waiting {
+		n += r.Len()
+	}
+	return n
+}
 
 // finish runs or refuses the ith waiting request.
 func (b *backend) finish(i int, refusal *voter.Refusal) {
@@ -76,7 +85,13 @@ func (w *wire) Close()               { w.closed = true }
 func (w *wire) Abort()               { w.closed, w.aborted, w.out = true, true, nil }
 func (w *wire) RemoteAddr() net.Addr { return &net.TCPAddr{} }
 
+// send begins a turn of the loop, in which the connection is offered data after what it left.
 func (w *wire) send(data []byte) {
+	w.conn.service.EndTurn()
+	w.offer(data)
+}
+
+func (w *wire) offer(data []byte) {
 	if w.in = append(w.in, data...); len(w.in) > 0 && !w.paused && !w.closed {
 		w.in = w.in[:copy(w.in, w.in[w.conn.Received(w.in):])]
 	}
@@ -86,13 +101,17 @@ func (w *wire) read() []byte {
 	out := w.out
 	w.out = nil
 	w.conn.Drained()
+	w.conn.service.EndTurn()
 	return out
 }
 
 // serve runs every request, and those that this lets in.
 func (w *wire) serve(b *backend) {
-	for w.send(nil); len(b.waiting) > 0; w.send(nil) {
-		b.finish(0, nil)
+	for left := -1; len(b.waiting) > 0 || len(w.in) != left; w.send(nil) {
+		if left = len(w.in); len(b.waiting) > 0 {
+			b.finish(0, nil)
+			left = -1
+		}
 	}
 }
 

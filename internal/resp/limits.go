@@ -14,29 +14,28 @@ const (
 	// maxSkipped is the greatest length or count that is read past, so that a
 	// command that is too big gets its error on a connection that still works.
 	maxSkipped = 512 << 20
-	// maxPattern keeps a SCAN's matching short.
-	maxPattern = 128
+	// maxPattern keeps the matching of SCAN and CONFIG GET short, as does maxPatterns.
+	maxPattern, maxPatterns = 128, 32
 )
 
 // Bounds on one burst. A longer pipeline becomes several.
 const (
-	burstCommands = 512
-	burstBytes    = 256 << 10
+	burstWeight = 512 * session.KeyWeight
+	burstBytes  = 256 << 10
 	// maxIdleBytes is the biggest finished burst that is kept for reuse.
 	maxIdleBytes = 2 * burstBytes
 )
 
 // Bounds on one connection.
 const (
-	// Input stops while this much awaits the voter.
-	maxAwaitedOps   = 8 << 10
-	maxAwaitedBytes = 8 << 20
 	// Input stops while this much output awaits the client. It is generous
 	// because many clients write a whole pipeline before they read any of it.
 	maxUnread = 16 << 20
-	// Reads that were let in before that may still have huge answers. Beyond
-	// this they get TRYAGAIN, which is as true of a read as its answer.
-	maxUnreadAnswers = 2 * maxUnread
+	// maxReply bounds the reply to one command that names many keys.
+	maxReply = 16<<20 + 64<<10
+	// maxOverrun is the unread output at which a connection is dropped at once.
+	// Only commands that were weighed before a new leader had caught up can reach it.
+	maxOverrun = 4 * maxUnread
 	// maxStrangerCommands is how many commands a client may send without
 	// giving a password that is accepted.
 	maxStrangerCommands = 32

@@ -8,7 +8,8 @@
 //
 // table.go lists every command. Nothing is allocated for a command that
 // succeeds, and limits.go names the bound on all that a client can make a
-// voter hold. Everything runs on one goroutine, the voter's.
+// voter hold. share.go divides the voter among connections, and order.go keeps
+// each one's commands in order. Everything runs on one goroutine, the voter's.
 package resp
 
 import (
@@ -25,7 +26,10 @@ import (
 // Backend is the voter, as connections see it.
 type Backend interface {
 	Submit(*voter.Request)
-	Pressure() voter.Pressure
+	// Leads reports whether the voter would try to serve a request.
+	Leads() bool
+	// RecordBytes is [session.Store.RecordBytes].
+	RecordBytes(key []byte) int
 	StoreBytes() int64
 	// ReplyBytes is the part of StoreBytes that is remembered replies.
 	ReplyBytes() int64
@@ -98,6 +102,16 @@ type Service struct {
 	lastID    int64
 	buffered  int // the sum of every connection's buffered
 
+	// awaited is the weight of all that the voter has, and spent that of the
+	// commands answered without it in this turn. See share.go.
+	awaited, spent int
+	clock          time.Duration // when the offer of input began, or its last such command ended
+	turn           uint64
+	growth         growth
+	paused         []*Conn // in the order in which they began to wait
+	exception      exception
+	refused        map[*Conn]struct{} // see order.go
+
 	// Only one command is parsed at a time, so its memory can be shared.
 	words [][]byte
 	call  call
@@ -111,6 +125,7 @@ func NewService(cfg Config) *Service {
 	return &Service{
 		cfg: cfg, groups: len(cfg.Routes().Routes), commands: commandsByName(),
 		stats: Stats{Errors: map[string]uint64{}}, conns: map[*Conn]struct{}{},
+		growth: growth{}, refused: map[*Conn]struct{}{},
 	}
 }
 
@@ -128,6 +143,14 @@ func (s *Service) Accept(wire Wire) *Conn {
 		s.strangers = append(s.strangers, c)
 	}
 	return c
+}
+
+// EndTurn must be called at the end of each turn of the loop, after the voter has worked.
+func (s *Service) EndTurn() {
+	s.turn++
+	s.spent = 0
+	s.endRefused()
+	s.resumePaused()
 }
 
 // Stats returns a copy of the counters.

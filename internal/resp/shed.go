@@ -6,21 +6,18 @@ import (
 	"example.com/muster/internal/session"
 )
 
-// When the voter itself is the bottleneck, the queue forms in the kernel's socket buffers, where
-// [Backend.Pressure] cannot see it, and every answer comes seconds late. So a connection whose
-// socket has not once been empty for a while counts as flooded. From then on we read it dry in each
-// turn, keep a bounded queue for the voter, and refuse the rest unparsed.
+// A client that sends more than its share is slowed down, and its commands queue in its socket.
+// That suits a bulk loader. But if the client's callers arrive at their own pace, the queue only
+// grows, and soon every answer comes too late to be of use.
 //
-// Only session commands are refused. Bulk loaders such as redis-cli --pipe keep a socket full on
-// purpose and repeat nothing, so plain commands go on being slowed down instead.
+// So a connection on which we have not once caught up for a while counts as flooded. If it has
+// sent CLIENT UNORDERED, we then read it dry in each turn, and refuse unparsed what does not fit in
+// its share. Any other connection is only ever slowed down: see order.go.
 const (
 	// floodAfter is longer than the stalls that are better waited out.
 	floodAfter = 250 * time.Millisecond
 	// floodLasts is how long after the last excess command a flood is over.
 	floodLasts = 100 * time.Millisecond
-	// A flooded connection's queue is nearly as long as any. With a short one it would get less
-	// done than before, and its client's retries could keep the flood going.
-	floodedOps, floodedBytes = maxAwaitedOps * 3 / 4, maxAwaitedBytes * 3 / 4
 )
 
 // shedReply is short and ready made, since a flood needs a million a second.
@@ -36,34 +33,33 @@ type flood struct {
 
 func (f *flood) on() bool { return f.now < f.until }
 
-// watch is called with each offer of input.
-func (f *flood) watch(now time.Duration, wire Wire) {
-	f.now = now
+// watch is called after each offer of input, and is told whether any is still waiting.
+func (f *flood) watch(behind bool) {
 	switch {
-	case !wire.Behind():
+	case !behind:
 		f.behind = false
 	case !f.behind:
-		f.behind, f.behindSince = true, now
-	case now-f.behindSince >= floodAfter:
-		f.until = now + floodLasts
+		f.behind, f.behindSince = true, f.now
+	case f.now-f.behindSince >= floodAfter:
+		f.until = f.now + floodLasts
 	}
 }
 
-// shed refuses a command if the connection is flooded and has no room for it. Creates have half
-// the room. With none, their own retries could keep a flood going for ever.
+// shed refuses a command if the connection is flooded and has nearly used its share. The rest of
+// the share lets in a command of any usual weight, which would otherwise pause the connection.
+// Creates have half the share. With none, their own retries could keep a flood going for ever.
 func (c *Conn) shed(cmd *command) bool {
-	if !c.flood.on() || cmd.traits&sheddable == 0 {
+	if !c.unordered || !c.flood.on() || c.awaited == 0 {
 		return false
 	}
-	switch {
-	case c.awaitedOps >= floodedOps || c.awaitedBytes >= floodedBytes:
+	switch share := c.service.share(0); {
+	case c.awaited >= share-share/32:
 		c.flood.until = c.flood.now + floodLasts
-		c.reply().raw(shedReply)
-		c.service.shed++
-	case cmd.kind == session.Create && (c.awaitedOps >= floodedOps/2 || c.awaitedBytes >= floodedBytes/2):
-		c.reply().fail(noCreates)
+	case c.awaited >= share/2 && (cmd.kind == session.Create || cmd.kind == session.Reserve):
 	default:
 		return false
 	}
+	c.reply().raw(shedReply)
+	c.service.shed++
 	return true
 }

@@ -1,7 +1,6 @@
 package resp
 
 import (
-	"strings"
 	"time"
 
 	"example.com/muster/internal/session"
@@ -33,7 +32,6 @@ const (
 	opPerKey                         // each key becomes an op
 	beforeAuth                       // allowed without a password
 	endsMulti
-	sheddable // refused, rather than kept waiting, in a flood
 )
 
 // keyStep is the distance from one key to the next, in a command with several.
@@ -123,7 +121,7 @@ func commandsByName() map[string]*command {
 	local("PING", -1, "[message]", (*Conn).ping)
 	local("ECHO", 2, "message", (*Conn).ping)
 	local("SELECT", 2, "0", (*Conn).selectDatabase)
-	local("CLIENT", -2, "ID | GETNAME | SETNAME name | SETINFO name value", (*Conn).client)
+	local("CLIENT", -2, "ID | GETNAME | SETNAME name | SETINFO name value | UNORDERED", (*Conn).client)
 	local("READONLY", 1, "", (*Conn).agree)
 	local("READWRITE", 1, "", (*Conn).agree)
 	local("MULTI", 1, "", (*Conn).multi)
@@ -136,10 +134,5 @@ func commandsByName() map[string]*command {
 	local("COMMAND", -1, "[COUNT | INFO [name]...]", (*Conn).command)
 	local("CLUSTER", -2, "SLOTS | SHARDS | NODES | INFO | MYID | KEYSLOT key", (*Conn).cluster)
 
-	for name, cmd := range byName {
-		if strings.HasPrefix(name, "SESSION.") {
-			cmd.traits |= sheddable
-		}
-	}
 	return byName
 }

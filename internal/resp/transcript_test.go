@@ -21,7 +21,7 @@ import (
 //	raw                    as run, with one Go string literal for the bytes
 //	finish request=I [refuse=KIND]   the voter answers one of those that it kept
 //	advance ms=N           log time passes
-//	pressure level=N       0 calm, 1 shed creates, 2 shed all
+//	voter leads=BOOL       the voter gains or loses leadership
 //	lead group=G slot=S    the routing map changes
 func TestTranscripts(t *testing.T) {
 	refusals := map[string]*voter.Refusal{
@@ -66,8 +66,8 @@ func TestTranscripts(t *testing.T) {
 				b.finish(number("request"), refusals[text("refuse")])
 			case "advance":
 				b.store.Advance(b.store.Now() + time.Duration(number("ms"))*time.Millisecond)
-			case "pressure":
-				b.pressure = []voter.Pressure{voter.Calm, voter.ShedCreates, voter.ShedAll}[number("level")]
+			case "voter":
+				b.follows = text("leads") == "false"
 			case "lead":
 				b.routes.Routes[number("group")].Leader = number("slot")
 				b.routes.Version++

@@ -17,6 +17,7 @@ const partingTime = 50 * time.Millisecond
 func (s *server) work() loop.Sleep {
 	now := s.loop.Now()
 	effects := s.voter.Work(now)
+	s.clients.EndTurn()
 	s.peers.Become(s.voter.Self(), s.voter.Key())
 	for i := range effects.Send {
 		e := &effects.Send[i]
@@ -83,7 +84,8 @@ func (in inputs) Receive(from roster.Process, wire []byte) error {
 func (in inputs) Disconnected(boot roster.BootKey)   { in.voter.Disconnected(in.Now(), boot) }
 func (in inputs) Probed(p roster.Process, gone bool) { in.voter.Probed(in.Now(), p, gone) }
 func (in inputs) Submit(r *voter.Request)            { in.voter.Submit(in.Now(), r) }
-func (in inputs) Pressure() voter.Pressure           { return in.voter.Pressure() }
+func (in inputs) Leads() bool                        { return in.voter.Leads() }
+func (in inputs) RecordBytes(key []byte) int         { return in.voter.RecordBytes(key) }
 func (in inputs) StoreBytes() int64                  { return in.voter.StoreBytes() }
 func (in inputs) ReplyBytes() int64                  { return in.voter.ReplyBytes() }
 func (in inputs) Now() time.Duration                 { return in.loop.Now() }

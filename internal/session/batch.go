@@ -12,15 +12,11 @@ import (
 type Batch struct {
 	writes, reads []byte
 	order         []Kind
-	pages         int // ops that answer with one
 }
 
 // Add appends a copy of op.
 func (b *Batch) Add(op *Op) {
 	b.order = append(b.order, op.Kind)
-	if op.Kind == Scan || op.Kind == ScanReservations || op.Kind == Expired {
-		b.pages++
-	}
 	if op.Kind.Writes() {
 		b.writes = appendOp(b.writes, op)
 	} else {
@@ -28,14 +24,18 @@ func (b *Batch) Add(op *Op) {
 	}
 }
 
+// AddRecall appends a write that is not to be performed, as a read. Its result is
+// the remembered reply if the write's ID has one, and otherwise NotPerformed.
+func (b *Batch) AddRecall(write *Op) {
+	b.order = append(b.order, recall)
+	b.reads = appendOp(b.reads, write)
+}
+
 // Reset empties the batch and keeps its memory.
 func (b *Batch) Reset() { *b = Batch{writes: b.writes[:0], reads: b.reads[:0], order: b.order[:0]} }
 
 // Len returns the number of ops.
 func (b *Batch) Len() int { return len(b.order) }
-
-// Cost is like Len, but counts the reading of a page as the many ops that it is worth.
-func (b *Batch) Cost() int { return len(b.order) + b.pages*(pageCost-1) }
 
 // Size returns the number of bytes that the ops take, reads included.
 func (b *Batch) Size() int { return len(b.writes) + len(b.reads) }

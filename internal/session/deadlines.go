@@ -11,6 +11,9 @@ type deadlines struct {
 	entries []deadline
 	// position has, by place, one more than the index of its entry, or zero.
 	position []int32
+	// passed is the number of deadlines that are no later than countedAt.
+	passed    int
+	countedAt time.Duration
 }
 
 type deadline struct {
@@ -23,6 +26,12 @@ func (d *deadlines) set(p place, at time.Duration) {
 	i := -1
 	if int(p) < len(d.position) {
 		i = int(d.position[p]) - 1
+	}
+	if i >= 0 && d.entries[i].at <= d.countedAt {
+		d.passed--
+	}
+	if at != 0 && at <= d.countedAt {
+		d.passed++
 	}
 	switch {
 	case i < 0 && at != 0:
@@ -37,6 +46,15 @@ func (d *deadlines) set(p place, at time.Duration) {
 		d.entries[i].at = at
 		heap.Fix(d, i)
 	}
+}
+
+// overdue returns the number of deadlines that have passed. Counting them takes
+// milliseconds in a mass expiry, so it is done only once for each log time.
+func (d *deadlines) overdue(now time.Duration) int {
+	if now != d.countedAt {
+		d.passed, d.countedAt = d.due(0, now), now
+	}
+	return d.passed
 }
 
 // due counts the deadlines that have passed, at and below entry i.

@@ -10,13 +10,14 @@ type step struct {
 	op      Op
 	encoded []byte
 	id      xxh3.Uint128 // of the key and the ID, if it has one
+	recall  bool
 }
 
 // step decodes the next op onto the end of steps, which must have room.
 func (d *decoder) step(steps []step) []step {
 	steps = steps[:len(steps)+1]
 	st := &steps[len(steps)-1]
-	st.encoded = d.op(&st.op)
+	st.encoded, st.recall = d.op(&st.op), false
 	if len(st.op.ID) > 0 {
 		var buf [MaxID + 128]byte // enough for most keys
 		st.id = xxh3.Hash128(append(appendBytes(buf[:0], st.op.Key), st.op.ID...))

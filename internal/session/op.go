@@ -64,6 +64,9 @@ const (
 
 const firstRead = 64
 
+// recall marks, in a Batch's order, an op that was added by AddRecall.
+const recall Kind = 255
+
 // Writes reports whether ops of this kind go through the log.
 func (k Kind) Writes() bool { return k < firstRead }
 
@@ -125,6 +128,10 @@ const (
 
 	endOfStatuses
 )
+
+// NotPerformed is the status of a recalled write that has no remembered reply.
+// It is never stored.
+const NotPerformed Status = 255
 
 // Session is a session as a read sees it.
 type Session struct {

@@ -13,8 +13,6 @@ const (
 	maxPageBytes = 256 << 10
 	// maxPageEffort does the same for the bytes that its filters may have compared.
 	maxPageEffort = 64 << 10
-	// pageCost is how many ops a page counts for in a queue.
-	pageCost = 128
 )
 
 func (s *Store) read(op *Op, res *Result) Status {

@@ -79,6 +79,8 @@ func (s *Store) once(st *step, res *Result) {
 	op, id, arguments := &st.op, st.id, xxh3.Hash(st.encoded)&^statusMask
 
 	switch first := s.replies.find(id, s.now); {
+	case first == nil && st.recall:
+		res.Status = NotPerformed
 	case first == nil:
 		res.Status = s.write(op, res)
 		// Dropping two for each one added outruns any size of batch.

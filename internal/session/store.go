@@ -34,6 +34,8 @@ type Store struct {
 	revoked      map[uint16]uint64 // by hash slot of alias, the greatest token revoked here
 	feed         feed
 
+	hiddenWork int64 // not replicated; see HiddenWork
+
 	// Memory that ops reuse, so that they allocate nothing.
 	steps   [lookahead]step
 	result  Result
@@ -95,6 +97,7 @@ func (s *Store) Run(b *Batch, answer func(*Result)) {
 				steps = writes.step(steps)
 			} else {
 				steps = reads.step(steps)
+				steps[len(steps)-1].recall = kind == recall
 			}
 		}
 		s.performAll(steps, answer)
@@ -117,6 +120,8 @@ func (s *Store) perform(st *step) *Result {
 		res.Status = s.read(op, res)
 	case len(op.ID) > 0:
 		s.once(st, res)
+	case st.recall:
+		res.Status = NotPerformed
 	default:
 		res.Status = s.write(op, res)
 	}
@@ -127,7 +132,7 @@ func (s *Store) perform(st *step) *Result {
 func (s *Store) RaiseCounter(atLeast uint64) { s.counter = max(s.counter, atLeast) }
 
 // Len returns the number of sessions that have not expired.
-func (s *Store) Len() int { return s.sessions.len() - s.deadlines.due(0, s.now) }
+func (s *Store) Len() int { return s.sessions.len() - s.deadlines.overdue(s.now) }
 
 // Bytes returns roughly the size of a snapshot.
 func (s *Store) Bytes() int64 {
@@ -181,6 +186,7 @@ func (s *Store) put(t *table, e *entry) Status {
 		e.fence = e.version
 	}
 	s.scratch = appendRecord(s.scratch[:0], &e.record)
+	s.hiddenWork += int64(max(0, len(s.scratch)-smallRecord))
 	if e.found {
 		t.replace(e.place, s.scratch)
 	} else {

@@ -18,6 +18,8 @@ type table struct {
 	arena arena
 	count int
 	bytes int64
+	// heldLarge is set for good by the first record that is not small.
+	heldLarge bool
 
 	// Pages and blocks are stamped with the epoch in which they were made, and
 	// each cut starts a new one. See cut.go.
@@ -118,6 +120,7 @@ func (t *table) remove(p place) {
 }
 
 func (t *table) store(encoded []byte) stamped {
+	t.heldLarge = t.heldLarge || len(encoded) > smallRecord
 	b := t.arena.allocate(len(encoded))
 	copy(b.in(t.arena.memory), encoded)
 	return stamped{b, t.epoch}

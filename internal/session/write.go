@@ -68,6 +68,7 @@ func (s *Store) change(op *Op, res *Result) Status {
 // finish applies an op's labels and TTL, and saves the session.
 func (s *Store) finish(e *entry, op *Op, res *Result) Status {
 	if len(op.Labels) > 0 {
+		s.hiddenWork += int64(labelsWeight(op.Labels))
 		if s.anyRevoked(op.Labels, e.labels) {
 			return Revoked
 		}

@@ -118,9 +118,6 @@ type Limits struct {
 	RoundBytes int
 	// Rounds is how many rounds may be in flight.
 	Rounds int
-	// Backlog is how much work may be waiting or in flight: the Cost of each
-	// request, and one more for each KiB. Creates are shed at half of it.
-	Backlog int
 	// Unsynced is how many bytes may await the leader's own disk.
 	Unsynced int
 	// Window is how many bytes may await a follower's acknowledgement.
@@ -141,7 +138,7 @@ type Limits struct {
 // DefaultLimits suits groups of up to a few million sessions.
 func DefaultLimits() Limits {
 	return Limits{
-		RoundBytes: 1 << 20, Rounds: 4, Backlog: 32 << 10,
+		RoundBytes: 1 << 20, Rounds: 4,
 		Unsynced: 16 << 20, Window: 8 << 20, CatchUp: 64 << 20,
 		Retained: 64 << 20, Spare: 1 << 20, RetainedForCatchUp: 2 << 30,
 		Checkpoint: 128 << 20, Annex: 1 << 16,

@@ -87,6 +87,7 @@ func (j *journal) add(entries []*pb.Entry) {
 // reset makes the next write start the log afresh from a replica.
 func (j *journal) reset(r *replica, limits Limits) {
 	snapshot, view := r.snapshot(limits)
+	r.savedWork = r.sessions.HiddenWork()
 	j.next.snapshot, j.next.release = &snapshot, view.Close
 	j.next.dirty, j.next.entries = true, nil
 }

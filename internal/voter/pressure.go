@@ -1,24 +1,14 @@
 package voter
 
-// Pressure tells the front end what to turn away before submitting it.
-type Pressure int
+// Leads reports whether the voter believes that it leads, and so would try to serve a request.
+func (v *Voter) Leads() bool { return v.node != nil && v.node.lead != nil }
 
-const (
-	Calm Pressure = iota
-	// ShedCreates keeps what capacity there is for sessions that exist.
-	ShedCreates
-	ShedAll
-)
-
-// Pressure reports how far behind the voter is.
-func (v *Voter) Pressure() Pressure {
-	switch backlog := v.waiting.backlog; {
-	case backlog >= v.limits.Backlog:
-		return ShedAll
-	case backlog >= v.limits.Backlog/2:
-		return ShedCreates
+// RecordBytes is [session.Store.RecordBytes], as of what has been applied here.
+func (v *Voter) RecordBytes(key []byte) int {
+	if v.node == nil {
+		return 0
 	}
-	return Calm
+	return v.node.sessions.RecordBytes(key)
 }
 
 // StoreBytes returns the approximate size of the group's sessions.

@@ -22,6 +22,8 @@ type replica struct {
 	sessions *session.Store
 	// tail is the log after applied, while no Raft node holds it.
 	tail []*pb.Entry
+	// savedWork is the sessions' HiddenWork when a snapshot was last cut for the disk.
+	savedWork int64
 }
 
 func newReplica(era uint64) *replica {

@@ -12,9 +12,11 @@ import (
 type Request struct {
 	session.Batch
 	Client Client
+	// Withdrawn may be set at any time. Unless the request is already in a
+	// round, it is then refused, and none of it is applied.
+	Withdrawn bool
 
 	arrived time.Duration
-	weight  int
 }
 
 // A Client is told what became of its Request, from within a call to the voter.
@@ -50,25 +52,17 @@ type Refusal struct {
 type queue struct {
 	requests   []*Request
 	operations int // in those
-	// backlog is the weight of every request that is not done, here or in a round.
-	backlog int
 }
 
-// Submit hands the voter a request.
+// Submit hands the voter a request. The caller bounds how many it has not finished.
 func (v *Voter) Submit(now time.Duration, r *Request) {
 	v.now = now
-	r.arrived, r.weight = now, r.Cost()+r.Size()>>10
+	r.arrived = now
 	v.waiting.requests = append(v.waiting.requests, r)
 	v.waiting.operations += r.Len()
-	v.waiting.backlog += r.weight
 	if n := v.node; n != nil && n.lead != nil && len(n.rounds) > 0 {
 		n.lead.pacer.overlap()
 	}
-}
-
-func (v *Voter) finish(r *Request, refusal *Refusal) {
-	v.waiting.backlog -= r.weight
-	r.Client.Done(r, refusal)
 }
 
 // pop removes the first n requests.
@@ -79,6 +73,18 @@ func (q *queue) pop(n int) []*Request {
 		q.operations -= r.Len()
 	}
 	return first
+}
+
+// refuseWithdrawn refuses the waiting requests that have been withdrawn.
+func (q *queue) refuseWithdrawn() {
+	q.requests = slices.DeleteFunc(q.requests, func(r *Request) bool {
+		if !r.Withdrawn {
+			return false
+		}
+		q.operations -= r.Len()
+		r.Client.Done(r, &Refusal{Kind: TryAgain, Reason: "an earlier command on this connection was refused"})
+		return true
+	})
 }
 
 // turnAway refuses the waiting requests that will not be served here. During
@@ -101,13 +107,13 @@ func (v *Voter) turnAway() {
 		refusal = &Refusal{Kind: TryAgain, Reason: "the group is busy or between leaders"}
 	}
 	for _, r := range q.pop(count) {
-		v.finish(r, refusal)
+		r.Client.Done(r, refusal)
 	}
 }
 
 // certainRefusal returns nil if waiting might help.
 func (v *Voter) certainRefusal() *Refusal {
-	if v.node != nil && v.node.lead != nil {
+	if v.Leads() {
 		return nil
 	}
 	state, reason := v.state()

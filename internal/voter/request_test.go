@@ -6,19 +6,35 @@ import (
 	"example.com/muster/internal/session"
 )
 
-func TestLargeOrCostlyReadsFillTheBacklog(t *testing.T) {
-	for name, op := range map[string]session.Op{
-		"large":  {Kind: session.Get, Labels: make([]byte, 128<<10)},
-		"costly": {Kind: session.Scan},
-	} {
-		v := &Voter{limits: DefaultLimits()}
-		for range 256 {
-			r := new(Request)
-			r.Add(&op)
-			v.Submit(0, r)
-		}
-		if v.Pressure() != ShedAll {
-			t.Errorf("256 %s reads weigh only %d", name, v.waiting.backlog)
-		}
+// withdrawer withdraws another request when its own is refused.
+type withdrawer struct {
+	next    *Request
+	refusal *Refusal
+}
+
+func (w *withdrawer) Answer(*session.Result) {}
+
+func (w *withdrawer) Done(_ *Request, refusal *Refusal) {
+	if w.refusal = refusal; w.next != nil {
+		w.next.Withdrawn = true
+	}
+}
+
+func TestWithdrawnRequestsLeaveTheQueue(t *testing.T) {
+	var v Voter
+	var requests [3]Request
+	clients := [3]withdrawer{{next: &requests[2]}}
+	for i := range requests {
+		requests[i].Client = &clients[i]
+		requests[i].Add(&session.Op{Kind: session.Set})
+		v.Submit(0, &requests[i])
+	}
+	requests[0].Withdrawn = true
+	v.waiting.refuseWithdrawn()
+	if clients[0].refusal == nil || clients[1].refusal != nil || clients[2].refusal == nil {
+		t.Errorf("the refusals are %+v", clients)
+	}
+	if q := v.waiting; len(q.requests) != 1 || q.requests[0] != &requests[1] || q.operations != 1 {
+		t.Errorf("the queue is %+v", q)
 	}
 }

@@ -33,6 +33,7 @@ const stampGap, staleLogTime = 10 * time.Millisecond, 100 * time.Millisecond
 
 func (n *node) beginRounds() {
 	l := n.lead
+	n.waiting.refuseWithdrawn()
 	if len(n.waiting.requests) > 0 {
 		l.busyAt = n.now
 	}
@@ -169,7 +170,7 @@ func (n *node) popRound() *round {
 func (n *node) answerRound() {
 	for _, request := range n.popRound().requests {
 		n.sessions.Run(&request.Batch, request.Client.Answer)
-		n.finish(request, nil)
+		request.Client.Done(request, nil)
 	}
 }
 
@@ -180,9 +181,9 @@ func (n *node) failRounds(count int, reason string) {
 	for range count {
 		for _, request := range n.popRound().requests {
 			if len(request.Writes()) > 0 {
-				n.finish(request, unknown)
+				request.Client.Done(request, unknown)
 			} else {
-				n.finish(request, tryAgain)
+				request.Client.Done(request, tryAgain)
 			}
 		}
 	}

@@ -11,7 +11,7 @@ func (n *node) planTidying() {
 	case j.planned:
 	case !j.marked && n.standing() == roster.Seated:
 		n.planChore(n.markSeated)
-	case n.applied.Index > 0 && !j.installing() && j.own.LogBytes() >= n.checkpointBytes():
+	case n.applied.Index > 0 && !j.installing() && n.replayBytes() >= n.checkpointBytes():
 		n.planCheckpoint()
 	}
 }
@@ -51,6 +51,13 @@ func (n *node) markSeated() chore {
 	return func() error { return own.Prune(setAside) }
 }
 
+// replayBytes measures what a restart would replay, in bytes of an ordinary log.
+// A write of forty bytes can rewrite a record of a megabyte, so length is not enough.
+func (n *node) replayBytes() int64 {
+	const workPerByte = 16
+	return n.journal.own.LogBytes() + (n.sessions.HiddenWork()-n.savedWork)/workPerByte
+}
+
 // checkpointBytes is how far the log may grow past a snapshot. It grows with
 // the sessions, so that snapshots are a bounded share of what is written, and
 // differs by slot, so that a group's voters do not all write one at once.
@@ -62,6 +69,7 @@ func (n *node) checkpointBytes() int64 {
 func (n *node) planCheckpoint() {
 	of, own := n.replica, n.journal.own
 	snapshot, view := of.snapshot(n.limits)
+	of.savedWork = of.sessions.HiddenWork()
 	n.planChore(func() chore {
 		if n.replica != of {
 			return nil // a later snapshot has arrived

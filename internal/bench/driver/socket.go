@@ -51,9 +51,18 @@ func (f *Fleet) introduce(s *socket, host string) error {
 		}
 		s.Conn = secure
 	}
-	if !f.config.NeedsPassword(host) {
-		return nil
+	if f.config.NeedsPassword(host) {
+		if err := f.authenticate(s); err != nil {
+			return err
+		}
 	}
+	// The operations on a connection are independent, so under overload some may be refused.
+	// An older voter does that unasked, and its error is of no interest.
+	_, err := s.ask("CLIENT", "UNORDERED")
+	return err
+}
+
+func (f *Fleet) authenticate(s *socket) error {
 	password, err := f.password()
 	if err != nil {
 		return err

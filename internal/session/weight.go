@@ -1,0 +1,93 @@
+package session
+
+import "slices"
+
+// The weight of an op is an upper estimate of what it costs a group, in time
+// and in memory. One unit is one byte of a reply, which takes about a nanosecond
+// to copy, encrypt and send. journal/fairness.md has the measurements.
+const (
+	// KeyWeight is for finding one key and for copying a small record.
+	KeyWeight = 2 << 10
+	// byteWeight is for each byte of the op itself. Those of a write are sent
+	// to four voters and stored by five.
+	byteWeight = 8
+	// pageWeight is for a page of a listing, at the bounds in read.go.
+	pageWeight = 1 << 20
+
+	// smallRecord is the greatest record that KeyWeight covers.
+	smallRecord = 2 << 10
+	// MaxRecord is more than the size of any record.
+	MaxRecord = MaxValue + (2*MaxLabels+3)*MaxKey
+)
+
+// Weight returns the op's weight. It assumes that the op copies the whole record
+// of each key that it names, either into a reply or into a new record, and asks
+// recordBytes how large that record may be by the time the op runs.
+func (op *Op) Weight(recordBytes func(key []byte) int) int {
+	weight := byteWeight*op.size() + labelsWeight(op.Labels)
+	switch {
+	case op.Kind == Scan || op.Kind == ScanReservations || op.Kind == Expired:
+		return weight + pageWeight
+	case len(op.Keys) == 0:
+		return weight + KeyWeight + recordBytes(op.Key)
+	}
+	for i, key := range op.Keys {
+		if op.Kind != SetMany || i%2 == 0 {
+			weight += KeyWeight + recordBytes(key)
+		}
+	}
+	return weight
+}
+
+// Growth calls grow with how many bytes the op may add to each record. It leaves
+// out a small write that replaces what it names, since no number of those make a
+// record much larger.
+func (op *Op) Growth(grow func(key []byte, bytes int)) {
+	switch size := op.size(); {
+	case op.Kind == SetMany:
+		for pair := range slices.Chunk(op.Keys, 2) {
+			if size := len(pair[0]) + len(pair[1]); size > smallRecord {
+				grow(pair[0], size)
+			}
+		}
+	case !op.Kind.Writes() || len(op.Keys) > 0:
+	case size > smallRecord || len(op.Labels) > 0 && op.Kind != Create:
+		grow(op.Key, size)
+	}
+}
+
+func (op *Op) size() int {
+	size := len(op.Key) + len(op.Value) + len(op.Owner) + len(op.ID) + len(op.Labels)
+	for _, key := range op.Keys {
+		size += len(key)
+	}
+	return size
+}
+
+// labelsWeight is for comparing each of an op's labels with its others, and
+// with those of the session.
+func labelsWeight(labels Labels) int {
+	const comparison = 16
+	n := 0
+	for range labels.All() {
+		n++
+	}
+	return comparison * n * (n + MaxLabels)
+}
+
+// RecordBytes returns the size of a session's record, or zero if it is small or
+// absent. It is free in a store that has only ever held small records.
+func (s *Store) RecordBytes(key []byte) int {
+	if !s.sessions.heldLarge {
+		return 0
+	}
+	if p, ok := s.sessions.find(key); ok && len(s.sessions.at(p)) > smallRecord {
+		return len(s.sessions.at(p))
+	}
+	return 0
+}
+
+// HiddenWork returns the weight of the work that writes have done on this store
+// and that their size in the log does not show: rewriting large records, and
+// editing labels. Replaying the log does that work again.
+func (s *Store) HiddenWork() int64 { return s.hiddenWork }
