@@ -79,10 +79,7 @@ func (c *Client) groupProblem(g *Group) Problem {
 	p := Problem{Health: g.Health, Evidence: g.evidence(), Command: c.Command("recover", "--group %d", g.Number)}
 	switch {
 	case g.Health == Latched:
-		p.What = "it has lost its majority, and may not restart by itself"
-		p.Advice = "It clears if the missing voters return with their own disks. If they cannot, see what a recovery would lose:"
-		p.many = remedy{"groups have lost their majority, and may not restart by themselves",
-			"Each clears if its missing voters return with their own disks. If they cannot, see what a recovery would lose:", c.Command("recover", "--all")}
+		return c.latchProblem(g)
 	case g.Health == Emptied:
 		p.What = "it was formed, and now all five of its disks are empty"
 		p.Advice = "Check the mounts, or restore the disks. To start it again with no sessions:"

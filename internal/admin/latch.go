@@ -1,0 +1,34 @@
+package admin
+
+import (
+	"slices"
+	"strings"
+)
+
+// latchProblem says whether a latch can clear by itself, and what to run if not.
+// The advice differs, because an operator who waits for the wrong kind of latch
+// prolongs an outage, and one who recovers the wrong kind may lose writes.
+func (c *Client) latchProblem(g *Group) Problem {
+	p := Problem{
+		Health: Latched, What: "it has lost its majority, and may not restart by itself",
+		Evidence: g.evidence(), Command: c.Command("recover", "--group %d", g.Number),
+	}
+	switch {
+	case c.fleet.ManualRollCall():
+		p.Advice = `Waiting will not help, since roll_call is "manual". With a process in every slot, see what a recovery would lose:`
+	case g.count(func(p Process) bool { return p.Condition == Down }) > 0:
+		p.Advice = "A restart needs a process in every slot: start the missing voters, on their own disks if those survive. If the latch stays, see what a recovery would lose:"
+	case slices.ContainsFunc(p.Evidence, tellsOfHiddenQuorum):
+		p.Advice = "Waiting helps only if the old voters' IP addresses come back, as a machine's does when it restarts. A deleted pod's own IP address never does. " +
+			"If they will not, make sure that the old voters have stopped, and see what a recovery would lose:"
+	default:
+		p.Advice = "Waiting will not help. If the evidence names a slot's storage, start that slot on its own latest disk. Otherwise see what a recovery would lose:"
+	}
+	p.many = remedy{"groups have lost their majority, and may not restart by themselves", p.Advice, c.Command("recover", "--all")}
+	return p
+}
+
+// tellsOfHiddenQuorum recognizes the evidence that three old voters are not known to be gone.
+func tellsOfHiddenQuorum(evidence string) bool {
+	return strings.Contains(evidence, "still be a quorum")
+}
