@@ -19,6 +19,7 @@ type initCmd struct {
 	SupersededStorage string `enum:"refuse,rebuild" default:"refuse" help:"What a voter does on an outdated copy of its disk: ${enum}."`
 	ClientTLS         string `enum:"auto,required,off" default:"auto" help:"TLS for clients: ${enum}. Auto requires it except on loopback."`
 	ClientPassword    string `enum:"auto,required,off" default:"auto" help:"A password for clients: ${enum}."`
+	MaxStoreMiB       int64  `name:"max-store-mib" placeholder:"MIB" help:"The size at which a group answers OOM. It decides how much memory a voter needs (default: 2048)."`
 }
 
 func (c *initCmd) Run() error {
@@ -36,9 +37,12 @@ func (c *initCmd) Run() error {
 	}
 	switch {
 	case c.Kubernetes != "":
+		fmt.Printf("Each pod will ask for %d MiB of memory, because max_store_mib is %d in fleet.toml.\n", f.VoterMemoryMiB(), f.MaxStoreMiB)
 		fmt.Printf(`Next:
-  muster manifests --dir %s --image IMAGE | kubectl apply -f -
-  kubectl -n %s exec operator-0 -- muster form
+  kubectl create namespace %[2]s
+  kubectl label namespace %[2]s pod-security.kubernetes.io/enforce=privileged   # voters use the host's network
+  muster manifests --dir %[1]s --image IMAGE | kubectl apply -f -
+  kubectl -n %[2]s exec operator-0 -- muster form
 `, c.Dir, c.Kubernetes)
 	case len(c.Hosts) > 0:
 		fmt.Printf(`Next: copy fleet.toml, routes.pub and credentials/ to each host, keeping operator/ to yourself. Then
@@ -56,7 +60,7 @@ func (c *initCmd) options() (fleet.Options, error) {
 		Groups: c.Groups, BasePort: c.BasePort,
 		Settings: fleet.Settings{
 			RollCall: c.RollCall, SupersededStorage: c.SupersededStorage,
-			ClientTLS: c.ClientTLS, ClientPassword: c.ClientPassword,
+			ClientTLS: c.ClientTLS, ClientPassword: c.ClientPassword, MaxStoreMiB: c.MaxStoreMiB,
 		},
 	}
 	if err := fleet.CheckGroups(c.Groups); err != nil {

@@ -9,11 +9,22 @@ import (
 
 type manifestsCmd struct {
 	fleetFlag
-	Image        string `required:"" help:"The container image, built from deploy/Dockerfile."`
-	Storage      string `default:"8Gi" help:"Each voter's volume."`
-	StorageClass string `help:"The volumes' storage class (default: the cluster's)."`
-	Memory       string `default:"256Mi" help:"The memory requested for each voter."`
-	CPU          string `default:"250m" help:"The CPU requested for each voter."`
+	Image   string `required:"" help:"The container image, built from deploy/Dockerfile."`
+	Network string `enum:"host,pod" default:"host" placeholder:"host|pod" help:"Whose IP address a voter binds (default: host). With pod, a group that loses three pods at once needs \"muster recover\"."`
+	Secrets string `enum:"include,omit,only" default:"include" placeholder:"include|omit|only" help:"Without its Secrets the output is safe to commit, and to overlay."`
+
+	Memory               string `placeholder:"SIZE" help:"Each voter's memory request and limit (default: what max_store_mib calls for)."`
+	CPU                  string `placeholder:"CORES" help:"The CPU requested for each voter (default: 250m)."`
+	Storage              string `placeholder:"SIZE" help:"Each voter's volume (default: 8Gi)."`
+	StorageClass         string `placeholder:"NAME" help:"The class of the voters' volumes (default: the cluster's)."`
+	OperatorStorage      string `placeholder:"SIZE" help:"The volume for the operator's folder (default: 1Gi)."`
+	OperatorStorageClass string `placeholder:"NAME" help:"Its class, which should outlive any node (default: the cluster's)."`
+
+	PriorityClass string            `placeholder:"NAME" help:"An existing priority class (default: make one)."`
+	PullSecret    []string          `placeholder:"NAME" help:"Secrets for pulling the image."`
+	NodeSelector  map[string]string `placeholder:"LABEL=VALUE" help:"Run only on nodes with this label."`
+	Tolerate      []string          `placeholder:"KEY[=VALUE][:EFFECT]" help:"Run on nodes with this taint too."`
+	PodMonitor    bool              `help:"Add a PodMonitor, for clusters that have the Prometheus Operator."`
 }
 
 func (c *manifestsCmd) Run() error {
@@ -23,8 +34,13 @@ func (c *manifestsCmd) Run() error {
 	}
 	// The output goes straight to kubectl, which must get all of it or none.
 	var text bytes.Buffer
-	options := kube.Options{Image: c.Image, Storage: c.Storage, StorageClass: c.StorageClass, Memory: c.Memory, CPU: c.CPU}
-	if err := kube.Write(&text, f, options); err != nil {
+	if err := kube.Write(&text, f, kube.Options{
+		Image: c.Image, PodNetwork: c.Network == "pod", NoSecrets: c.Secrets == "omit", OnlySecrets: c.Secrets == "only",
+		Memory: c.Memory, CPU: c.CPU, Storage: c.Storage, StorageClass: c.StorageClass,
+		OperatorStorage: c.OperatorStorage, OperatorStorageClass: c.OperatorStorageClass,
+		PriorityClass: c.PriorityClass, PullSecrets: c.PullSecret, NodeSelector: c.NodeSelector,
+		Tolerations: c.Tolerate, PodMonitor: c.PodMonitor,
+	}); err != nil {
 		return err
 	}
 	_, err = text.WriteTo(os.Stdout)

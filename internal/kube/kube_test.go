@@ -10,7 +10,9 @@ import (
 
 	apps "k8s.io/api/apps/v1"
 	core "k8s.io/api/core/v1"
+	networking "k8s.io/api/networking/v1"
 	policy "k8s.io/api/policy/v1"
+	scheduling "k8s.io/api/scheduling/v1"
 	meta "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apimachinery/pkg/labels"
 	"sigs.k8s.io/yaml"
@@ -18,7 +20,7 @@ import (
 	"example.com/muster/internal/fleet"
 )
 
-var options = Options{Image: "example.com/muster:1", Storage: "8Gi", Memory: "256Mi", CPU: "250m", StorageClass: "fast"}
+var options = Options{Image: "example.com/muster:1", Storage: "8Gi", CPU: "250m", StorageClass: "fast"}
 
 // cluster holds decoded manifests by kind and name.
 type cluster map[string]meta.Object
@@ -37,8 +39,17 @@ func check(t *testing.T, err error) {
 
 // apply generates a fleet's manifests and decodes them, allowing no unknown field.
 func apply(t *testing.T) (*fleet.Config, cluster) {
+	f := newFleet(t)
+	return f, decode(t, f, options)
+}
+
+func newFleet(t *testing.T) *fleet.Config {
 	f, err := fleet.Init(t.TempDir(), fleet.Options{Groups: 2, Voters: Addresses(2, "core", 7000)})
 	check(t, err)
+	return f
+}
+
+func decode(t *testing.T, f *fleet.Config, options Options) cluster {
 	var text bytes.Buffer
 	check(t, Write(&text, f, options))
 	c := cluster{}
@@ -48,14 +59,16 @@ func apply(t *testing.T) (*fleet.Config, cluster) {
 		object := map[string]meta.Object{
 			"v1 ConfigMap": &core.ConfigMap{}, "v1 Secret": &core.Secret{}, "v1 Service": &core.Service{},
 			"apps/v1 StatefulSet": &apps.StatefulSet{}, "policy/v1 PodDisruptionBudget": &policy.PodDisruptionBudget{},
+			"networking.k8s.io/v1 NetworkPolicy": &networking.NetworkPolicy{}, "scheduling.k8s.io/v1 PriorityClass": &scheduling.PriorityClass{},
+			"monitoring.coreos.com/v1 PodMonitor": &podMonitor{},
 		}[kind.APIVersion+" "+kind.Kind]
 		check(t, yaml.UnmarshalStrict(document, object))
-		if object.GetNamespace() != "core" {
+		if inNamespace := kind.Kind != "PriorityClass"; inNamespace != (object.GetNamespace() == "core") {
 			t.Errorf("%s is in namespace %q", object.GetName(), object.GetNamespace())
 		}
 		c[fmt.Sprintf("%T %s", object, object.GetName())] = object
 	}
-	return f, c
+	return c
 }
 
 // mount lays out the files that a pod would see, and loads its fleet.
@@ -88,7 +101,7 @@ func TestEachPodHasItsNameAndOnlyItsOwnKey(t *testing.T) {
 	f, c := apply(t)
 	for v := range f.All() {
 		set := get[*apps.StatefulSet](c, v.String())
-		if name := fmt.Sprintf("%s-0.%s.%s.svc:7000", set.Name, set.Spec.ServiceName, set.Namespace); name != f.Addr(v.Group, v.Slot) {
+		if name := fmt.Sprintf("%s-0.%s.%s.svc:%d", set.Name, set.Spec.ServiceName, set.Namespace, 7000+3*(5*v.Group+v.Slot)); name != f.Addr(v.Group, v.Slot) {
 			t.Errorf("%v is named %s", v, name)
 		}
 		inPod := c.mount(t, set.Spec.Template.Spec)

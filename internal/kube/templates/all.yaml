@@ -1,0 +1,42 @@
+{{- define "pod-basics" -}}
+      automountServiceAccountToken: false
+      enableServiceLinks: false
+      securityContext: {runAsNonRoot: true, runAsUser: 65532, runAsGroup: 65532, fsGroup: 65532, fsGroupChangePolicy: OnRootMismatch, seccompProfile: {type: RuntimeDefault}}
+      priorityClassName: {{quote (or .Options.PriorityClass (print "muster-" .Namespace))}}
+      {{- with .Options.PullSecrets}}
+      imagePullSecrets:
+        {{- range .}}
+        - {name: {{quote .}}}
+        {{- end}}
+      {{- end}}
+      {{- with .Options.NodeSelector}}
+      nodeSelector:
+        {{- range $label, $value := .}}
+        {{quote $label}}: {{quote $value}}
+        {{- end}}
+      {{- end}}
+      tolerations:
+        # A StatefulSet cannot replace a pod on a node that does not answer, so an
+        # eviction would only stop the pod when its node is heard from again.
+        - {key: node.kubernetes.io/not-ready, operator: Exists, effect: NoExecute}
+        - {key: node.kubernetes.io/unreachable, operator: Exists, effect: NoExecute}
+        {{- range .Tolerations}}
+        - {key: {{quote .Key}}, operator: {{.Operator}}, value: {{quote .Value}}, effect: {{quote .Effect}}}
+        {{- end}}
+{{- end -}}
+{{- define "container-security" -}}
+{allowPrivilegeEscalation: false, readOnlyRootFilesystem: true, capabilities: {drop: [ALL]}}
+{{- end -}}
+# Written by "muster manifests".
+{{- if not .Options.NoSecrets}}
+# This holds private keys and passwords: pipe it to kubectl, and do not commit it.
+{{- template "secrets.yaml" .}}
+{{- if not .Options.OnlySecrets}}
+---
+{{- end}}
+{{- end}}
+{{- if not .Options.OnlySecrets}}
+{{- template "fleet.yaml" .}}
+{{- template "operator.yaml" .}}
+{{- template "groups.yaml" .}}
+{{- end}}

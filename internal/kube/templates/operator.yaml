@@ -1,0 +1,59 @@
+{{- /* The pod in which an operator's commands run. */}}
+---
+# A place inside the cluster for "muster form", "status", "replace" and
+# "recover", which also serves the fleet page. No voter depends on it.
+apiVersion: apps/v1
+kind: StatefulSet
+metadata: {name: operator, namespace: {{quote .Namespace}}, labels: {app: muster-operator}}
+spec:
+  replicas: 1
+  persistentVolumeClaimRetentionPolicy: {whenDeleted: Retain, whenScaled: Retain}
+  selector:
+    matchLabels: {app: muster-operator}
+  template:
+    metadata:
+      labels: {app: muster-operator}
+    spec:
+      {{template "pod-basics" .}}
+      containers:
+        - name: muster
+          image: {{quote .Options.Image}}
+          args: [page]
+          env:
+            - {name: MUSTER_DIR, value: /fleet}
+          resources:
+            requests: {cpu: 100m, memory: 256Mi}
+            limits: {memory: 2Gi}
+          securityContext: {{template "container-security"}}
+          volumeMounts:
+            - {name: record, mountPath: /fleet}
+            - {name: config, mountPath: /fleet/fleet.toml, subPath: fleet.toml}
+            - {name: config, mountPath: /fleet/routes.pub, subPath: routes.pub}
+            - {name: secret, mountPath: /fleet/credentials}
+            - {name: secret, mountPath: /fleet/operator}
+      volumes:
+        - name: config
+          configMap: {name: muster}
+        - name: secret
+          secret: {secretName: muster-operator, defaultMode: 0440}
+  # The operator's folder. It remembers which groups were formed, and has no replicas.
+  volumeClaimTemplates:
+    - metadata: {name: record}
+      spec:
+        accessModes: [ReadWriteOnce]
+        {{- with .Options.OperatorStorageClass}}
+        storageClassName: {{quote .}}
+        {{- end}}
+        resources:
+          requests: {storage: {{quote .Options.OperatorStorage}}}
+---
+# The operator's pod holds the key that signs orders. Nothing needs to connect to
+# it: "kubectl exec" and "port-forward" do not use the network.
+apiVersion: networking.k8s.io/v1
+kind: NetworkPolicy
+metadata: {name: muster-operator, namespace: {{quote .Namespace}}}
+spec:
+  podSelector:
+    matchLabels: {app: muster-operator}
+  policyTypes: [Ingress]
+{{- /* The next template begins its own line. */ -}}
