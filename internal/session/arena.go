@@ -5,34 +5,49 @@ import (
 	"slices"
 )
 
-// An arena holds records in slabs, each cut into blocks of one size. A block is
-// named by numbers, so that a million records are no work for the collector.
-// A slab that empties can be cut again for any size.
+// An arena holds records in slabs, each divided into blocks of one size. A block is
+// identified by numbers, not by a pointer, so the garbage collector has no work to do
+// for it. A slab that becomes empty can be reused for any size, and compact.go empties
+// slabs when too many are only partly used.
 type arena struct {
-	memory [][]byte // by slab
-	slabs  []slab
-	// roomy lists, for each size class, the slabs that have a free block.
-	roomy  [][]uint32
-	unused []uint32 // numbers of slabs that have no memory
-	source source
+	memory  [][]byte // by slab
+	slabs   []slab
+	classes []class  // by size class
+	unused  []uint32 // numbers of slabs that have no memory
+	source  source
+
+	// inUse counts the slabs that belong to a class. surplus counts how many
+	// fewer would do if every class were packed tightly.
+	inUse, surplus int
+}
+
+// A class is the slabs of one block size.
+type class struct {
+	partial []uint32 // the slabs that have a free block
+	free    uint32   // the number of free blocks in those
 }
 
 type slab struct {
-	used  int32
-	fresh uint32   // where the blocks that have never been used begin
-	free  []uint32 // offsets of the other free blocks
-	// position is the slab's index in roomy, while it is there.
+	blockSize uint32 // zero if the slab is unused, or holds one large record
+	used      uint32
+	fresh     uint32   // where the blocks that have never been used begin
+	free      []uint32 // offsets of the other free blocks
+	// position is the slab's index in its class's partial list, while it is there.
 	position int32
+	// epoch is the table's epoch when the slab was taken. None of its blocks is older.
+	epoch uint32
 }
 
-// A block is a record's room in an arena. The zero block is none.
+func (s *slab) capacity() uint32 { return slabBytes / s.blockSize }
+
+// A block is the space that one record takes in an arena. The zero value means no block.
 type block struct {
 	slab, offset, len uint32
 }
 
 const (
 	slabBytes = 128 << 10
-	// maxShared is the greatest record that shares a slab. Greater ones have one to themselves.
+	// maxShared is the largest record that shares a slab. A larger one is allocated by itself.
 	maxShared = slabBytes / 4
 )
 
@@ -56,16 +71,18 @@ func (b block) in(memory [][]byte) []byte {
 	return memory[b.slab][b.offset : b.offset+b.len : b.offset+b.len]
 }
 
-func (a *arena) allocate(n int) block {
-	class, size := sizeClass(uint32(n))
+func (a *arena) allocate(n int, epoch uint32) block {
+	number, size := sizeClass(uint32(n))
 	if size > maxShared {
-		return block{slab: a.addSlab(make([]byte, size)), len: uint32(n)}
+		return block{slab: a.addSlab(make([]byte, size), slab{}), len: uint32(n)}
 	}
-	a.roomy = reach(a.roomy, class)
-	if len(a.roomy[class]) == 0 {
-		a.list(class, a.addSlab(a.source.take()))
+	a.classes = reach(a.classes, number)
+	c := &a.classes[number]
+	if len(c.partial) == 0 {
+		a.inUse++
+		a.list(c, a.addSlab(a.source.take(), slab{blockSize: size, epoch: epoch}))
 	}
-	b := block{slab: a.roomy[class][len(a.roomy[class])-1], len: uint32(n)}
+	b := block{slab: c.partial[len(c.partial)-1], len: uint32(n)}
 	s := &a.slabs[b.slab]
 	if last := len(s.free) - 1; last >= 0 {
 		b.offset, s.free = s.free[last], s.free[:last]
@@ -73,59 +90,80 @@ func (a *arena) allocate(n int) block {
 		b.offset, s.fresh = s.fresh, s.fresh+size
 	}
 	s.used++
-	if a.full(b.slab, size) {
-		a.unlist(class, b.slab)
+	a.setFree(c, s, c.free-1)
+	if s.used == s.capacity() {
+		a.unlist(c, b.slab)
 	}
 	return b
 }
 
 func (a *arena) free(b block) {
-	class, size := sizeClass(b.len)
-	if size > maxShared {
+	s := &a.slabs[b.slab]
+	if s.blockSize == 0 {
 		a.removeSlab(b.slab)
 		return
 	}
-	if a.full(b.slab, size) {
-		a.list(class, b.slab)
+	c := a.classOf(s)
+	if s.used == s.capacity() {
+		a.list(c, b.slab)
 	}
-	s := &a.slabs[b.slab]
 	s.free = append(s.free, b.offset)
 	s.used--
+	a.setFree(c, s, c.free+1)
 	if s.used == 0 {
-		a.unlist(class, b.slab)
-		a.source.give(a.memory[b.slab])
-		a.removeSlab(b.slab)
+		a.unlist(c, b.slab)
+		a.giveBack(b.slab)
 	}
 }
 
-func (a *arena) full(i, size uint32) bool { return uint32(a.slabs[i].used) == slabBytes/size }
+func (a *arena) classOf(s *slab) *class {
+	number, _ := sizeClass(s.blockSize)
+	return &a.classes[number]
+}
 
-func (a *arena) addSlab(memory []byte) (i uint32) {
+// setFree sets the number of free blocks in the class of s, and keeps surplus up to date.
+func (a *arena) setFree(c *class, s *slab, free uint32) {
+	a.surplus += int(free/s.capacity()) - int(c.free/s.capacity())
+	c.free = free
+}
+
+func (a *arena) addSlab(memory []byte, s slab) (i uint32) {
 	if last := len(a.unused) - 1; last >= 0 {
 		i, a.unused = a.unused[last], a.unused[:last]
 	} else {
 		i = uint32(len(a.slabs))
 		a.slabs, a.memory = append(a.slabs, slab{}), append(a.memory, nil)
 	}
-	a.memory[i] = memory
+	a.memory[i], a.slabs[i] = memory, s
 	return i
 }
 
+// giveBack returns the memory of a slab that is on no list and holds no record.
+func (a *arena) giveBack(i uint32) {
+	a.inUse--
+	a.source.give(a.memory[i])
+	a.removeSlab(i)
+}
+
 func (a *arena) removeSlab(i uint32) {
-	a.memory[i], a.slabs[i] = nil, slab{free: a.slabs[i].free[:0]}
+	a.memory[i], a.slabs[i] = nil, slab{}
 	a.unused = append(a.unused, i)
 }
 
-func (a *arena) list(class int, i uint32) {
-	a.slabs[i].position = int32(len(a.roomy[class]))
-	a.roomy[class] = append(a.roomy[class], i)
+// list offers a slab's free blocks to its class.
+func (a *arena) list(c *class, i uint32) {
+	s := &a.slabs[i]
+	s.position = int32(len(c.partial))
+	c.partial = append(c.partial, i)
+	a.setFree(c, s, c.free+s.capacity()-s.used)
 }
 
-func (a *arena) unlist(class int, i uint32) {
-	list, position := a.roomy[class], a.slabs[i].position
-	last := list[len(list)-1]
-	list[position], a.slabs[last].position = last, position
-	a.roomy[class] = list[:len(list)-1]
+// unlist undoes list.
+func (a *arena) unlist(c *class, i uint32) {
+	s, last := &a.slabs[i], c.partial[len(c.partial)-1]
+	c.partial[s.position], a.slabs[last].position = last, s.position
+	c.partial = c.partial[:len(c.partial)-1]
+	a.setFree(c, s, c.free-(s.capacity()-s.used))
 }
 
 // frozen returns the memory of the blocks that exist now.

@@ -66,6 +66,16 @@ func (t *table) reclaim(limit int) {
 	}
 }
 
+// unreclaimed counts the blocks that released cuts still hold.
+func (t *table) unreclaimed() (blocks int) {
+	for _, c := range t.cuts {
+		if c.released.Load() {
+			blocks += len(c.left)
+		}
+	}
+	return blocks
+}
+
 // next returns the records one by one in order of place, and then nil.
 func (c *cut) next() (place, []byte) {
 	for int(c.from/pageSize) < len(c.pages) {

@@ -2,6 +2,7 @@ package session
 
 import (
 	"container/heap"
+	"slices"
 	"time"
 )
 
@@ -15,6 +16,9 @@ type deadlines struct {
 	passed    int
 	countedAt time.Duration
 }
+
+// leastDeadlines is the capacity below which the heap is not worth shrinking.
+const leastDeadlines = 32 << 10
 
 type deadline struct {
 	at    time.Duration
@@ -57,6 +61,10 @@ func (d *deadlines) overdue(now time.Duration) int {
 	return d.passed
 }
 
+func (d *deadlines) anyDue(now time.Duration) bool {
+	return len(d.entries) > 0 && d.entries[0].at <= now
+}
+
 // due counts the deadlines that have passed, at and below entry i.
 func (d *deadlines) due(i int, now time.Duration) int {
 	if i >= len(d.entries) || d.entries[i].at > now {
@@ -83,5 +91,8 @@ func (d *deadlines) Pop() any {
 	last := len(d.entries) - 1
 	d.position[d.entries[last].place] = 0
 	d.entries = d.entries[:last]
+	if cap(d.entries) > leastDeadlines && last < cap(d.entries)/2 {
+		d.entries = slices.Clone(d.entries)
+	}
 	return nil
 }

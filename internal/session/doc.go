@@ -13,7 +13,8 @@
 // across groups, and feed.go retains expired sessions for their consumers.
 // view.go, annex.go and loader.go are snapshots.
 // Underneath, table.go and arena.go keep the records where the collector need
-// not look, and cut.go shares them with snapshots in progress.
+// not look, cut.go shares them with snapshots in progress, compact.go undoes
+// fragmentation, and size.go counts the memory that all of this takes.
 //
 // A Store belongs to one goroutine. A View may be read on any other.
 package session

@@ -8,27 +8,44 @@ import (
 // Bounds on the feed of expired sessions.
 const (
 	MaxConsumers = 64
-	// MaxFeedBytes is how much is retained for consumers that lag. It holds
+	// MaxFeedBytes is how much is kept for consumers that are not active. It holds
 	// all of a group's usual 22,500 sessions twice over.
 	MaxFeedBytes = 64 << 20
+	// MaxEventAge is how long after its expiry an event may be kept beyond MaxFeedBytes.
+	// It stops a consumer that is always too slow from filling the store.
+	MaxEventAge = 10 * time.Minute
 	// eventOverhead is what an event costs beyond its record.
 	eventOverhead = 32
 )
 
-// feed retains expired sessions until every consumer has acknowledged them.
-// With no consumer it keeps nothing. Events are numbered without gaps, so a
-// consumer that the bound has overtaken learns exactly how many it missed.
+// feed keeps expired sessions until every consumer has acknowledged them.
+// With no consumer it keeps nothing.
+//
+// Beyond MaxFeedBytes the oldest events are dropped, unless an active consumer still
+// needs them. Keeping those is safe even in a mass expiry, because an event takes no more
+// memory than its session did. Events are numbered without gaps, so a consumer learns
+// exactly how many it missed.
 type feed struct {
 	events    [][]byte // encoded records, which never change
 	first     uint64   // the number of events[0]
 	bytes     int64
 	consumers []consumer
+	// subscriptions counts the Subscribe ops that were Versioned.
+	subscriptions uint64
 }
 
 type consumer struct {
 	name   string
 	cursor uint64 // the first event that it has not acknowledged; at most end()
+	// subscription is the feed's count of subscriptions when this consumer last subscribed.
+	subscription uint64
+	// activeUntil is the log time until which it counts as active. An Acknowledge
+	// with a TTL extends it. Early versions logged no TTL, so their logs replay as before.
+	activeUntil time.Duration
 }
+
+// version identifies the consumer's latest subscription, and is never zero.
+func (c *consumer) version() uint64 { return c.subscription + 1 }
 
 func (f *feed) end() uint64 { return f.first + uint64(len(f.events)) }
 
@@ -36,14 +53,40 @@ func (f *feed) find(name []byte) int {
 	return slices.IndexFunc(f.consumers, func(c consumer) bool { return c.name == string(name) })
 }
 
-func (f *feed) add(encoded []byte) {
+// add takes the record of a session that has expired, just before the table removes it.
+func (f *feed) add(encoded []byte, now time.Duration) {
 	if len(f.consumers) == 0 {
 		return
 	}
-	f.events = append(f.events, slices.Clone(encoded))
+	if len(encoded) <= maxShared {
+		encoded = slices.Clone(encoded) // its block will be reused, which a large record's never is
+	}
+	f.push(encoded)
+	f.enforceLimit(now)
+}
+
+func (f *feed) push(encoded []byte) {
+	f.events = append(f.events, encoded)
 	f.bytes += int64(len(encoded) + eventOverhead)
-	for f.bytes > MaxFeedBytes {
-		f.dropFirst()
+}
+
+// enforceLimit drops the oldest events while the feed is over MaxFeedBytes. It stops
+// at one that an active consumer needs, unless that is older than MaxEventAge.
+func (f *feed) enforceLimit(now time.Duration) {
+	if f.bytes <= MaxFeedBytes {
+		return
+	}
+	needed := f.end()
+	for _, c := range f.consumers {
+		if now < c.activeUntil {
+			needed = min(needed, c.cursor)
+		}
+	}
+	var r record
+	for ; f.bytes > MaxFeedBytes; f.dropFirst() {
+		if f.first >= needed && r.parse(f.events[0]) && now-r.deadline < MaxEventAge {
+			return
+		}
 	}
 }
 
@@ -52,9 +95,12 @@ func (f *feed) dropFirst() {
 	f.events[0] = nil
 	f.events = f.events[1:]
 	f.first++
+	if len(f.events) == 0 {
+		f.events = nil // or the array of a mass expiry would stay
+	}
 }
 
-// trim drops what no consumer still needs.
+// trim drops the events that every consumer has acknowledged.
 func (f *feed) trim() {
 	needed := f.end()
 	for _, c := range f.consumers {
@@ -65,38 +111,63 @@ func (f *feed) trim() {
 	}
 }
 
-// subscribe starts a consumer at the present. One that exists keeps its cursor.
-func (f *feed) subscribe(name []byte) Status {
-	if f.find(name) >= 0 {
+// subscribe starts a new consumer at the end of the feed. An existing one keeps its
+// cursor. Either way the consumer gets a new version, so that an Unsubscribe which names
+// an earlier one fails however late it arrives.
+func (f *feed) subscribe(op *Op) Status {
+	i := f.find(op.Key)
+	if i < 0 {
+		if len(f.consumers) == MaxConsumers {
+			return TooMany
+		}
+		i, f.consumers = len(f.consumers), append(f.consumers, consumer{name: string(op.Key), cursor: f.end()})
+	}
+	if op.Flags&Versioned != 0 {
+		f.subscriptions++
+		f.consumers[i].subscription = f.subscriptions
+	}
+	return OK
+}
+
+func (f *feed) unsubscribe(op *Op, res *Result) Status {
+	i := f.find(op.Key)
+	switch {
+	case i < 0:
 		return OK
+	case op.IfVersion != 0 && op.IfVersion != f.consumers[i].version():
+		return Conflict
 	}
-	if len(f.consumers) == MaxConsumers {
-		return TooMany
-	}
-	f.consumers = append(f.consumers, consumer{string(name), f.end()})
+	f.consumers = slices.Delete(f.consumers, i, i+1)
+	f.trim()
+	res.N = 1
 	return OK
 }
 
-func (f *feed) unsubscribe(name []byte, res *Result) Status {
-	if i := f.find(name); i >= 0 {
-		f.consumers = slices.Delete(f.consumers, i, i+1)
-		f.trim()
-		res.N = 1
-	}
-	return OK
-}
-
-// acknowledge moves a consumer's cursor forward, so repeating it is harmless.
-func (f *feed) acknowledge(name []byte, cursor uint64) Status {
-	i := f.find(name)
+// acknowledge only ever moves a consumer's cursor forward, so repeating it is harmless.
+func (f *feed) acknowledge(op *Op, now time.Duration) Status {
+	i := f.find(op.Key)
 	switch {
 	case i < 0:
 		return NotFound
-	case cursor > f.end():
+	case op.Cursor > f.end():
 		return Conflict
 	}
-	f.consumers[i].cursor = max(f.consumers[i].cursor, cursor)
+	c := &f.consumers[i]
+	c.cursor = max(c.cursor, op.Cursor)
+	if op.TTL > 0 {
+		c.activeUntil = now + op.TTL
+	}
 	f.trim()
+	return OK
+}
+
+// consumerVersion answers a Subscription read.
+func (f *feed) consumerVersion(op *Op, res *Result) Status {
+	i := f.find(op.Key)
+	if i < 0 {
+		return NotFound
+	}
+	res.Version = f.consumers[i].version()
 	return OK
 }
 
@@ -109,6 +180,7 @@ func (f *feed) read(op *Op, now time.Duration, res *Result) Status {
 	}
 	res.Cursor = max(f.consumers[i].cursor, f.first)
 	res.N = int64(res.Cursor - f.consumers[i].cursor)
+	res.Key, res.TTL = op.Key, max(f.consumers[i].activeUntil-now, 0)
 	var r record
 	limit := min(max(op.Limit, 1), MaxPage)
 	for size := 0; res.Cursor < f.end() && size <= maxPageBytes && len(res.Page) < limit; res.Cursor++ {

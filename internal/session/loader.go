@@ -3,6 +3,7 @@ package session
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 )
 
@@ -50,6 +51,10 @@ func (l *Loader) item(d *decoder) error {
 		return l.annex(d)
 	case item == itemAnnexed && l.items == 0:
 		return l.annexed(d.uint(), d.uint())
+	case item == itemSubscriptions && l.items > 0 && l.last <= itemConsumer:
+		l.last = itemEvent
+		l.items++
+		return l.subscriptions(d)
 	case item < l.last || l.last == itemEnd || (item == itemHeader) != (l.items == 0):
 		return fmt.Errorf("type %d cannot follow type %d", item, l.last)
 	}
@@ -90,11 +95,24 @@ func (l *Loader) header(d *decoder) error {
 	return nil
 }
 
+func (l *Loader) subscriptions(d *decoder) error {
+	f := &l.store.feed
+	f.subscriptions = d.uint()
+	for i := range f.consumers {
+		c := &f.consumers[i]
+		c.subscription, c.activeUntil = d.uint(), time.Duration(d.uint())
+		if c.subscription > f.subscriptions || c.activeUntil < 0 {
+			return fmt.Errorf("the subscription of consumer %q is out of range", c.name)
+		}
+	}
+	return nil
+}
+
 func (l *Loader) event(encoded []byte) error {
 	if !new(record).parse(encoded) {
 		return errors.New("the expired session is malformed")
 	}
-	l.store.feed.add(encoded)
+	l.store.feed.push(slices.Clone(encoded))
 	return nil
 }
 

@@ -38,7 +38,7 @@ func (s *Store) warm(steps []step) {
 		buckets[i] = bucketOf(steps[i].op.Key)
 	}
 	for i := range steps {
-		places[i] = t.chain(buckets[i])
+		places[i] = t.index.chain(buckets[i])
 	}
 	for i := range steps {
 		if len(steps[i].op.ID) > 0 {

@@ -37,9 +37,9 @@ const (
 	Revoke  // Key Labels (one Alias, with its token) -> Key (the alias) Version (the token)
 	Release // Key (the alias) IfVersion (the revoked token) -> N released
 
-	Subscribe   // Key (the consumer's name)
-	Acknowledge // Key Cursor
-	Unsubscribe // Key -> N removed
+	Subscribe   // Key (the consumer's name) ID, Versioned
+	Acknowledge // Key Cursor TTL (for how long the consumer counts as active)
+	Unsubscribe // Key IfVersion (from Subscription) -> N removed
 
 	// A voter stops at a kind that it does not know, but would ignore a new flag.
 	// So a new behaviour always gets a new kind. These came after the first release.
@@ -58,7 +58,8 @@ const (
 	Resolve          // Key (the alias) -> Key Value (the session's key) Version (the token)
 	ScanReservations // Cursor Limit -> Cursor Page, each as from Resolve
 
-	Expired // Key (the consumer's name) Limit -> Cursor Page, N missed
+	Expired      // Key (the consumer's name) Limit -> Cursor Page, N missed, Key, TTL (what is left of Acknowledge's)
+	Subscription // Key (the consumer's name) -> Version
 
 )
 
@@ -84,6 +85,9 @@ const (
 	IfLater      // the new expiry is after the old, where none counts as the latest
 	IfSooner     // it is before the old
 )
+
+// Versioned makes Subscribe give the consumer a new version. Early logs lack it.
+const Versioned Flags = 1 << 7
 
 // Op is one read or write. A Batch copies it, so its slices may point into
 // a buffer that is about to be reused.

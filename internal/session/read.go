@@ -30,6 +30,8 @@ func (s *Store) read(op *Op, res *Result) Status {
 		return s.scan(&s.reservations, op, res)
 	case Expired:
 		return s.feed.read(op, s.now, res)
+	case Subscription:
+		return s.feed.consumerVersion(op, res)
 	}
 	panic(fmt.Sprintf("session: no read is of kind %d", op.Kind))
 }

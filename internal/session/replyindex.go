@@ -143,6 +143,11 @@ func (rs *replies) rebuild(s *shard, dice uint32) {
 	}
 }
 
+// overdue reports whether more than n replies are ready to be dropped.
+func (rs *replies) overdue(now time.Duration, n int) bool {
+	return rs.len > n && rs.at(n).forgotten(now)
+}
+
 // forget drops up to limit replies whose time is over.
 func (rs *replies) forget(now time.Duration, limit int) {
 	for ; limit > 0 && rs.len > 0 && rs.at(0).forgotten(now); limit-- {

@@ -34,7 +34,8 @@ type Store struct {
 	revoked      map[uint16]uint64 // by hash slot of alias, the greatest token revoked here
 	feed         feed
 
-	hiddenWork int64 // not replicated; see HiddenWork
+	hiddenWork     int64 // not replicated; see HiddenWork
+	compactionOwed int   // bytes written or expired since the last step of compaction
 
 	// Memory that ops reuse, so that they allocate nothing.
 	steps   [lookahead]step
@@ -55,21 +56,29 @@ func (s *Store) Now() time.Duration { return s.now }
 // once for each entry, before the entry's writes.
 func (s *Store) Advance(to time.Duration) {
 	s.now = max(s.now, to)
+	before := s.sessions.bytes
 	for range expiriesPerAdvance {
-		if at, ok := s.NextExpiry(); !ok || at > s.now {
+		if !s.deadlines.anyDue(s.now) {
 			break
 		}
 		s.expire(s.deadlines.entries[0].place)
 	}
+	s.feed.enforceLimit(s.now)
 	s.replies.forget(s.now-forgetGrace, forgetsPerAdvance)
 	s.sessions.reclaim(reclaimsPerAdvance)
 	s.reservations.reclaim(reclaimsPerAdvance)
+	s.compact(compactionPerAdvance + int(before-s.sessions.bytes))
 }
 
-// NextExpiry returns the log time at which Advance next has a session to
-// expire. It is in the past while Advance has a backlog.
+// NextExpiry returns the log time at which Advance next has a session to expire.
+// It is not in the future while Advance has a backlog, whether of sessions to
+// expire or of memory to free, so that the leader keeps calling it in an idle group.
 func (s *Store) NextExpiry() (time.Duration, bool) {
-	if len(s.deadlines.entries) == 0 {
+	switch {
+	case s.deadlines.anyDue(s.now):
+	case s.replies.overdue(s.now-forgetGrace, forgetsPerAdvance), s.sessions.unreclaimed() > reclaimsPerAdvance:
+		return s.now, true
+	case len(s.deadlines.entries) == 0:
 		return 0, false
 	}
 	return s.deadlines.entries[0].at, true
@@ -115,6 +124,9 @@ func (s *Store) performAll(steps []step, answer func(*Result)) {
 func (s *Store) perform(st *step) *Result {
 	op, res := &st.op, &s.result
 	*res = Result{Page: res.Page[:0]}
+	if op.Kind.Writes() {
+		s.compact(len(st.encoded) + (1+len(op.Keys))*writeOverhead)
+	}
 	switch {
 	case !op.Kind.Writes():
 		res.Status = s.read(op, res)
@@ -133,14 +145,6 @@ func (s *Store) RaiseCounter(atLeast uint64) { s.counter = max(s.counter, atLeas
 
 // Len returns the number of sessions that have not expired.
 func (s *Store) Len() int { return s.sessions.len() - s.deadlines.overdue(s.now) }
-
-// Bytes returns roughly the size of a snapshot.
-func (s *Store) Bytes() int64 {
-	return s.sessions.bytes + s.reservations.bytes + s.feed.bytes + s.ReplyBytes()
-}
-
-// ReplyBytes returns the part of Bytes that is remembered replies.
-func (s *Store) ReplyBytes() int64 { return int64(s.replies.len) * replyBytes }
 
 func (s *Store) next() uint64 {
 	s.counter++
@@ -211,6 +215,6 @@ func (s *Store) drop(p place) {
 }
 
 func (s *Store) expire(p place) {
-	s.feed.add(s.sessions.at(p))
+	s.feed.add(s.sessions.at(p), s.now)
 	s.drop(p)
 }

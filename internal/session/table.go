@@ -1,23 +1,24 @@
 package session
 
-import (
-	"bytes"
-	"hash/maphash"
-)
+import "bytes"
 
 const pageSize = 256
 
-// A table holds encoded records, by key and by place. It has one pointer for
-// each page or slab, and none for a record.
+// A table holds encoded records, which can be found by key and by place. It has one
+// pointer for each page or slab, and none for a record.
 type table struct {
-	// first has, by 32 bits of a key's hash, the place that starts a chain
-	// through cell.next. Nearly every chain has one link.
-	first map[uint32]place
-	pages []*page
-	used  places
-	arena arena
-	count int
-	bytes int64
+	index keyIndex
+	// pages hold a cell for each place. A page that has no record is nil.
+	pages     []*page
+	sparePage *page // an empty one, so that a record that comes and goes allocates nothing
+	used      places
+	arena     arena
+
+	count, pagesInUse int
+	// bytes is the length of all records, and padding what Go's allocator adds to the large ones.
+	bytes, padding int64
+	// searched is the slab at which compaction last stopped searching.
+	searched int
 	// heldLarge is set for good by the first record that is not small.
 	heldLarge bool
 
@@ -29,12 +30,14 @@ type table struct {
 
 type page struct {
 	cells [pageSize]cell
+	count int32
 	epoch uint32
 }
 
+// A cell says where the record at one place is.
 type cell struct {
 	stamped
-	next place
+	next place // the next record in the same bucket of the index
 }
 
 type stamped struct {
@@ -44,12 +47,6 @@ type stamped struct {
 
 const nowhere = ^place(0)
 
-// keySeed differs between processes, which no answer or snapshot shows.
-var keySeed = maphash.MakeSeed()
-
-// bucketOf is a variable so that a test can make keys collide.
-var bucketOf = func(key []byte) uint32 { return uint32(maphash.Bytes(keySeed, key)) }
-
 func (t *table) len() int { return t.count }
 
 func (t *table) cell(p place) *cell { return &t.pages[p/pageSize].cells[p%pageSize] }
@@ -57,15 +54,8 @@ func (t *table) cell(p place) *cell { return &t.pages[p/pageSize].cells[p%pageSi
 // at returns the record at a place in use. It is valid until the table changes.
 func (t *table) at(p place) []byte { return t.cell(p).in(t.arena.memory) }
 
-func (t *table) chain(bucket uint32) place {
-	if p, ok := t.first[bucket]; ok {
-		return p
-	}
-	return nowhere
-}
-
 func (t *table) find(key []byte) (place, bool) {
-	for p := t.chain(bucketOf(key)); p != nowhere; p = t.cell(p).next {
+	for p := t.index.chain(bucketOf(key)); p != nowhere; p = t.cell(p).next {
 		if bytes.Equal(keyOf(t.at(p)), key) {
 			return p, true
 		}
@@ -75,21 +65,24 @@ func (t *table) find(key []byte) (place, bool) {
 
 // insert copies a record with a new key to a free place.
 func (t *table) insert(p place, encoded []byte) {
-	if t.first == nil {
-		t.first = map[uint32]place{}
+	t.pages = reach(t.pages, int(p/pageSize))
+	if t.pages[p/pageSize] == nil {
+		t.pages[p/pageSize] = t.newPage()
 	}
 	bucket := bucketOf(keyOf(encoded))
-	*t.change(p) = cell{t.store(encoded), t.chain(bucket)}
-	t.first[bucket] = p
+	*t.change(p) = cell{t.store(encoded), t.index.chain(bucket)}
+	t.index.setChain(bucket, p)
 	t.used.add(p)
+	t.pages[p/pageSize].count++
 	t.count++
-	t.bytes += int64(len(encoded))
+	t.account(uint32(len(encoded)), +1)
 }
 
 // replace copies a record over the one with the same key.
 func (t *table) replace(p place, encoded []byte) {
 	c := t.change(p)
-	t.bytes += int64(len(encoded)) - int64(c.len)
+	t.account(c.len, -1)
+	t.account(uint32(len(encoded)), +1)
 	if c.fits(len(encoded)) && !t.shared(c.epoch) {
 		c.len = uint32(len(encoded))
 		copy(c.in(t.arena.memory), encoded)
@@ -101,12 +94,9 @@ func (t *table) replace(p place, encoded []byte) {
 
 func (t *table) remove(p place) {
 	bucket, c := bucketOf(keyOf(t.at(p))), t.change(p)
-	switch before := t.first[bucket]; {
-	case before == p && c.next == nowhere:
-		delete(t.first, bucket)
-	case before == p:
-		t.first[bucket] = c.next
-	default:
+	if before := t.index.chain(bucket); before == p {
+		t.index.setChain(bucket, c.next)
+	} else {
 		for t.cell(before).next != p {
 			before = t.cell(before).next
 		}
@@ -114,26 +104,38 @@ func (t *table) remove(p place) {
 	}
 	t.used.remove(p)
 	t.count--
-	t.bytes -= int64(c.len)
+	t.account(c.len, -1)
 	t.discard(c.stamped, len(t.cuts))
 	*c = cell{}
+
+	pg := t.pages[p/pageSize]
+	if pg.count--; pg.count == 0 {
+		t.pages[p/pageSize], t.sparePage = nil, pg
+		t.pagesInUse--
+	}
 }
 
 func (t *table) store(encoded []byte) stamped {
 	t.heldLarge = t.heldLarge || len(encoded) > smallRecord
-	b := t.arena.allocate(len(encoded))
+	b := t.arena.allocate(len(encoded), t.epoch)
 	copy(b.in(t.arena.memory), encoded)
 	return stamped{b, t.epoch}
 }
 
-// change returns p's cell, in a page that no cut can see.
+func (t *table) newPage() *page {
+	pg := t.sparePage
+	if pg == nil {
+		pg = new(page)
+	}
+	pg.epoch, t.sparePage = t.epoch, nil
+	t.pagesInUse++
+	return pg
+}
+
+// change returns p's cell for writing. If a cut can see its page, it first copies the page.
 func (t *table) change(p place) *cell {
-	t.pages = reach(t.pages, int(p/pageSize))
-	switch pg := &t.pages[p/pageSize]; {
-	case *pg == nil:
-		*pg = &page{epoch: t.epoch}
-	case t.shared((*pg).epoch):
-		*pg = &page{(*pg).cells, t.epoch}
+	if pg := t.pages[p/pageSize]; t.shared(pg.epoch) {
+		t.pages[p/pageSize] = &page{pg.cells, pg.count, t.epoch}
 	}
 	return t.cell(p)
 }

@@ -77,9 +77,13 @@ func TestTableAgreesWithMap(t *testing.T) {
 		tb.remove(p)
 	}
 	tb.reclaim(1 << 30)
-	if len(tb.arena.unused) != len(tb.arena.slabs) || len(tb.cuts)+len(tb.first)+tb.len() != 0 || tb.bytes != 0 {
+	buckets := 0
+	for _, shard := range tb.index {
+		buckets += len(shard.first)
+	}
+	if len(tb.arena.unused) != len(tb.arena.slabs) || len(tb.cuts)+buckets+tb.len() != 0 || tb.bytes != 0 {
 		t.Errorf("an empty table has %d slabs, %d cuts, %d buckets, and %d records of %d bytes",
-			len(tb.arena.slabs)-len(tb.arena.unused), len(tb.cuts), len(tb.first), tb.len(), tb.bytes)
+			len(tb.arena.slabs)-len(tb.arena.unused), len(tb.cuts), buckets, tb.len(), tb.bytes)
 	}
 }
 

@@ -10,14 +10,16 @@ import (
 // with its type, and the types come in this order. Numbers are varints, and a
 // name or a record is a length and bytes.
 //
-//	header       format, log time, counter, number of the feed's first event
-//	revoked      hash slot, token
-//	consumer     cursor, name
-//	event        record
-//	session      place, record
-//	reservation  place, record
-//	reply        48 bytes
-//	end          the number of items before it
+//	header         format, log time, counter, number of the feed's first event
+//	revoked        hash slot, token
+//	consumer       cursor, name
+//	subscriptions  their count, then each consumer's subscription and activeUntil;
+//	               left out if all of these are zero
+//	event          record
+//	session        place, record
+//	reservation    place, record
+//	reply          48 bytes
+//	end            the number of items before it
 //
 // On disk, the items of annex.go may come before all these, and are not counted.
 const (
@@ -32,6 +34,8 @@ const (
 
 	itemAnnex
 	itemAnnexed
+
+	itemSubscriptions
 )
 
 const (
@@ -63,8 +67,15 @@ func (s *Store) View() *View {
 	for _, c := range s.feed.consumers {
 		head = appendBytes(appendUints(head, itemConsumer, c.cursor), []byte(c.name))
 	}
+	items := uint64(1 + len(s.revoked) + len(s.feed.consumers))
+	if s.feed.subscriptions > 0 || slices.ContainsFunc(s.feed.consumers, func(c consumer) bool { return c.activeUntil > 0 }) {
+		head, items = appendUints(head, itemSubscriptions, s.feed.subscriptions), items+1
+		for _, c := range s.feed.consumers {
+			head = appendUints(head, c.subscription, uint64(c.activeUntil))
+		}
+	}
 	return &View{
-		head: head, items: uint64(1 + len(s.revoked) + len(s.feed.consumers)),
+		head: head, items: items,
 		events:   slices.Clone(s.feed.events),
 		sessions: s.sessions.cut(), reservations: s.reservations.cut(),
 		replies: s.replies.clone(),

@@ -21,11 +21,11 @@ func (s *Store) write(op *Op, res *Result) Status {
 	case Release:
 		return s.release(op, res)
 	case Subscribe:
-		return s.feed.subscribe(op.Key)
+		return s.feed.subscribe(op)
 	case Acknowledge:
-		return s.feed.acknowledge(op.Key, op.Cursor)
+		return s.feed.acknowledge(op, s.now)
 	case Unsubscribe:
-		return s.feed.unsubscribe(op.Key, res)
+		return s.feed.unsubscribe(op, res)
 	}
 	// Skipping it would let this voter's state part from the others'.
 	panic(fmt.Sprintf("session: the log holds a write of kind %d, which this version does not know: upgrade this voter",

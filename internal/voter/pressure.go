@@ -11,12 +11,12 @@ func (v *Voter) RecordBytes(key []byte) int {
 	return v.node.sessions.RecordBytes(key)
 }
 
-// StoreBytes returns the approximate size of the group's sessions.
+// StoreBytes returns the memory that the group's data needs, which max_store_mib limits.
 func (v *Voter) StoreBytes() int64 {
 	if v.node == nil {
 		return 0
 	}
-	return v.node.sessions.Bytes()
+	return v.node.sessions.Memory()
 }
 
 // ReplyBytes returns the part of StoreBytes that is remembered replies.
@@ -24,7 +24,7 @@ func (v *Voter) ReplyBytes() int64 {
 	if v.node == nil {
 		return 0
 	}
-	return v.node.sessions.ReplyBytes()
+	return v.node.sessions.ReplyMemory()
 }
 
 // Reservations returns the number of aliases reserved in the group.

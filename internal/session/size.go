@@ -1,0 +1,49 @@
+package session
+
+// What the parts of a store take in memory, beyond the bytes of its records.
+const (
+	// pageBytes is a page of cells, as Go's allocator rounds it.
+	pageBytes = 5376
+	// indexEntryBytes is an entry of the keyIndex, at a Go map's usual load.
+	indexEntryBytes = 16
+	// deadlineBytes is an entry in the heap of deadlines, its position, and room to grow.
+	deadlineBytes = 24
+	// replyMemoryBytes is a remembered reply and its three slots in the index.
+	replyMemoryBytes = replyBytes + 3*8
+	// heapPageBytes is the unit in which Go allocates a record that is too large for a slab.
+	heapPageBytes = 8 << 10
+)
+
+// Memory returns the memory that the store's contents need, indexes included. It is what
+// max_store_mib limits. Stores in the same state give the same figure.
+//
+// The store may really hold about a tenth more, because blocks are rounded up and
+// compaction tolerates some free ones. While a View is open it also holds the old
+// copy of each record that has changed.
+func (s *Store) Memory() int64 {
+	deadlines := int64(len(s.deadlines.entries)) * deadlineBytes
+	return s.sessions.memory() + s.reservations.memory() + deadlines + s.feed.bytes + s.ReplyMemory()
+}
+
+// ReplyMemory returns the part of Memory that is remembered replies.
+func (s *Store) ReplyMemory() int64 { return int64(s.replies.len) * replyMemoryBytes }
+
+// Bytes returns roughly the size of a snapshot.
+func (s *Store) Bytes() int64 {
+	return s.sessions.bytes + s.reservations.bytes + s.feed.bytes + s.ReplyBytes()
+}
+
+// ReplyBytes returns the part of Bytes that is remembered replies.
+func (s *Store) ReplyBytes() int64 { return int64(s.replies.len) * replyBytes }
+
+func (t *table) memory() int64 {
+	return t.bytes + t.padding + int64(t.pagesInUse)*pageBytes + int64(t.count)*indexEntryBytes
+}
+
+// account adds a record of n bytes to the table's sizes or, with a sign of -1, takes it away.
+func (t *table) account(n uint32, sign int64) {
+	t.bytes += sign * int64(n)
+	if n > maxShared {
+		t.padding += sign * int64(-n%heapPageBytes)
+	}
+}
