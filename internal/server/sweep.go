@@ -10,17 +10,17 @@ import (
 func (s *server) sweep(ctx context.Context) {
 	sweeper.Run(ctx, sweeper.Config{
 		Group: s.cfg.Group, Routes: s.gossip.Map, Credentials: s.cfg.Fleet.ClientCredentials, Log: s.log,
-		Due: func() bool {
+		Reservations: func() int {
 			if s.gossip.Map().Routes[s.cfg.Group].LeaderAddr() != s.cfg.addr() {
-				return false
+				return 0
 			}
 			reservations := make(chan int, 1)
 			s.loop.Post(func() { reservations <- s.voter.Reservations() })
 			select {
 			case n := <-reservations:
-				return n > 0
+				return n
 			case <-ctx.Done():
-				return false
+				return 0
 			}
 		},
 	})

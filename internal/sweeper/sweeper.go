@@ -2,133 +2,157 @@
 // after a delete or an expiry, or because a client crashed between reserving
 // and writing.
 //
-// Each group's leader sweeps its own reservations, as an ordinary client of
-// the groups that hold the sessions. It needs no more authority than that, and
-// no care about timing: by the protocol in session/alias.go, a sweeper that is
-// deposed, frozen or too eager can at worst make a writer reserve again. Nor
-// does anyone wait for it, since a look-up checks the session and a writer
-// evicts an orphan that is in its way. It only gives memory back.
+// Each group's leader sweeps its own reservations, as an ordinary client of the groups
+// that hold the sessions. Timing cannot make that unsafe: by the protocol in
+// session/alias.go, a sweeper that is deposed, frozen or too early can at worst make a
+// writer reserve again. Nobody waits for the sweeper either, since a look-up checks the
+// session and a writer removes an unused reservation that is in its way. Its only job is
+// to give memory back, and pace.go makes it do so as fast as sessions end.
 package sweeper
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/redis/go-redis/v9/logging"
+	"golang.org/x/sync/errgroup"
 
 	"example.com/muster/internal/routes"
 )
 
 const (
-	// rest is the time between passes.
-	rest = 3 * time.Second
-	// grace is the time that a writer is given to use its reservation.
-	grace = 2 * time.Second
-	// commandCost and dialCost pace a sweeper to 500 commands a second, a quarter
-	// of what a group is built for, or to 5 connections.
-	commandCost = 2 * time.Millisecond
-	dialCost    = 200 * time.Millisecond
-	// batchSize reservations are held at once. It is large so that, in a fleet
-	// of hundreds of groups, each connection still has much to ask.
-	batchSize = 16 << 10
-	// pipelineSize commands are sent at once.
-	pipelineSize = 128
-	timeout      = 2 * time.Second
+	// passInterval is the least time from the start of one pass to the start of the next.
+	passInterval = 3 * time.Second
+	// batchBytes is the memory for the reservations that are checked together. It is
+	// large so that, in a fleet of hundreds of groups, each connection has much to ask.
+	batchBytes = 2 << 20
+	// pageSize reservations are listed at a time.
+	pageSize = 1024
 )
 
 // Config describes one voter's sweeper.
 type Config struct {
 	Group  int
 	Routes func() *routes.Map
-	// Due reports whether this voter leads its group and holds any reservation.
-	Due func() bool
+	// Reservations returns how many the group holds, or zero unless this voter leads it.
+	Reservations func() int
 	// Credentials returns what a client needs for a host; either may be empty.
 	Credentials func(host string) (_ *tls.Config, password string, _ error)
 	Log         *slog.Logger
 }
 
-type sweeper struct{ Config }
+type sweeper struct {
+	Config
+	pacer pacer
+	ages  ages
+}
 
 type reservation struct {
 	alias, key, token string
+	unused            bool   // when it was checked
 	receipt           string // once revoked
 }
 
-// Run sweeps whenever that is due, until the context ends.
+// size is about what a reservation costs the sweeper in memory.
+func (r *reservation) size() int { return len(r.alias) + len(r.key) + 2*len(r.token) + 96 }
+
+// Run sweeps whenever this voter leads a group that has reservations, until the context ends.
 func Run(ctx context.Context, cfg Config) {
 	logging.Disable() // or go-redis would print each failed dial among the voter's log lines
-	s := sweeper{cfg}
-	for sleep(ctx, rest) == nil {
-		if !s.Due() {
+	s := &sweeper{Config: cfg, pacer: pacer{reservations: cfg.Reservations, sleep: sleep}}
+	for began := time.Now(); sleep(ctx, passInterval-time.Since(began)) == nil; {
+		began = time.Now()
+		count := s.Reservations()
+		if count == 0 {
 			continue
 		}
+		s.pacer.beginPass(count)
 		if err := s.pass(ctx); err != nil && ctx.Err() == nil {
 			s.Log.Info("some unused aliases could not be swept, and will be tried again", "error", err)
 		}
 	}
 }
 
-// pass goes once through the reservations. It carries on past a group that is
-// down, and returns the last such error.
-func (s sweeper) pass(ctx context.Context) (failure error) {
+// pass goes once through the reservations. It checks each batch while it frees the
+// unused ones of the batch before. It carries on past a group that is down.
+func (s *sweeper) pass(ctx context.Context) error {
 	const start, end = "0", "0"
+	var freeing errgroup.Group
+	freeing.SetLimit(1)
+	var failure error
 	for cursor := start; ; {
 		batch, next, err := s.scan(ctx, cursor)
 		if err != nil {
-			return err
+			return errors.Join(err, freeing.Wait())
 		}
-		if err := s.sweep(ctx, batch); err != nil {
-			failure = err
+		s.ages.saw(batch, time.Now())
+		unused, err := s.check(ctx, s.ages.old(batch))
+		failure = cmp.Or(failure, err)
+		if len(unused) > 0 {
+			freeing.Go(func() error { return s.free(ctx, unused) })
 		}
 		if cursor = next; cursor == end {
-			return failure
+			return errors.Join(failure, freeing.Wait())
 		}
 	}
 }
 
-func (s sweeper) sweep(ctx context.Context, batch []*reservation) error {
-	var suspects, revoked []*reservation
-	checking := s.ask(ctx, batch,
-		func(r *reservation) []any { return []any{"SESSION.CARRIES", r.key, r.alias} },
-		func(r *reservation, carried any) {
-			if carried == int64(0) {
-				suspects = append(suspects, r)
+// check returns the reservations whose sessions do not carry the alias.
+func (s *sweeper) check(ctx context.Context, batch []*reservation) (unused []*reservation, _ error) {
+	err := s.ask(ctx, batch, step{
+		command: func(r *reservation) []any { return []any{"SESSION.CARRIES", r.key, r.alias} },
+		replied: func(r *reservation, carried any) {
+			if r.unused = carried == int64(0); r.unused {
+				s.pacer.unused.Add(1)
 			}
-		})
-	if len(suspects) == 0 || sleep(ctx, grace) != nil {
-		return checking
-	}
-	revoking := s.ask(ctx, suspects,
-		func(r *reservation) []any { return []any{"SESSION.REVOKE", r.key, r.alias, r.token} },
-		func(r *reservation, receipt any) {
-			r.receipt = fmt.Sprint(receipt)
-			revoked = append(revoked, r)
-		})
-	releasing := s.ask(ctx, revoked,
-		func(r *reservation) []any { return []any{"ALIAS.RELEASE", r.alias, r.receipt} },
-		func(*reservation, any) {})
-	return errors.Join(checking, revoking, releasing)
+		},
+		paced: true,
+	})
+	return slices.DeleteFunc(batch, func(r *reservation) bool { return !r.unused }), err
+}
+
+// free revokes and releases reservations. Revoking fails for one that has been used since it was checked.
+func (s *sweeper) free(ctx context.Context, unused []*reservation) error {
+	revoking := s.ask(ctx, unused, step{
+		command: func(r *reservation) []any { return []any{"SESSION.REVOKE", r.key, r.alias, r.token} },
+		replied: func(r *reservation, receipt any) { r.receipt = fmt.Sprint(receipt) },
+	})
+	revoked := slices.DeleteFunc(unused, func(r *reservation) bool { return r.receipt == "" })
+	releasing := s.ask(ctx, revoked, step{
+		command: func(r *reservation) []any { return []any{"ALIAS.RELEASE", r.alias, r.receipt} },
+		replied: func(*reservation, any) {},
+	})
+	return errors.Join(revoking, releasing)
 }
 
 // scan reads a batch of this group's reservations.
-func (s sweeper) scan(ctx context.Context, cursor string) (batch []*reservation, next string, err error) {
+func (s *sweeper) scan(ctx context.Context, cursor string) (batch []*reservation, next string, err error) {
 	leader, err := s.dial(s.Group)
 	if err != nil {
 		return nil, "", err
 	}
 	defer leader.Close()
 	anchor := s.Routes().Keyspace.Anchors()[s.Group]
-	for {
-		reply, err := leader.Do(ctx, "ALIAS.SCAN", anchor, cursor, "COUNT", pipelineSize).Slice()
+	for size := 0; ; {
+		reply, err := leader.Do(ctx, "ALIAS.SCAN", anchor, cursor, "COUNT", pageSize).Slice()
 		if err != nil {
 			return nil, "", fmt.Errorf("listing reservations: %w", err)
 		}
-		if batch, cursor, err = appendPage(batch, reply); err != nil || cursor == "0" || len(batch) >= batchSize {
-			return batch, cursor, err
+		before := len(batch)
+		if batch, cursor, err = appendPage(batch, reply); err != nil {
+			return nil, "", err
+		}
+		for _, r := range batch[before:] {
+			size += r.size()
+		}
+		if cursor == "0" || size >= batchBytes {
+			return batch, cursor, nil
 		}
 	}
 }
@@ -150,12 +174,4 @@ func appendPage(batch []*reservation, reply []any) (_ []*reservation, cursor str
 		batch = append(batch, &reservation{alias: fmt.Sprint(r[0]), key: fmt.Sprint(r[1]), token: fmt.Sprint(r[2])})
 	}
 	return batch, fmt.Sprint(reply[0]), nil
-}
-
-func sleep(ctx context.Context, d time.Duration) error {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
-	}
-	return ctx.Err()
 }
