@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"strings"
@@ -16,22 +17,35 @@ var ErrMissed = errors.New("muster: expired sessions were missed")
 
 // Subscribe makes the fleet keep every session that expires from now on, until
 // the consumer of this name has handled it. Call it before creating sessions.
-// Calling it again changes nothing.
+// A consumer that exists keeps its place.
 func (c *Client) Subscribe(ctx context.Context, name string) error {
-	return c.inEveryGroup(ctx, "EXPIRED.SUBSCRIBE", name)
+	return c.inEveryGroup(func(anchor string) error { return c.subscribe(ctx, anchor, name) })
 }
 
-// Unsubscribe forgets a consumer, and what was kept for it.
+// subscribe sends an ID, so that a delayed copy cannot undo a later Unsubscribe.
+func (c *Client) subscribe(ctx context.Context, anchor, name string) error {
+	_, err := c.do(ctx, lasting, "EXPIRED.SUBSCRIBE", anchor, name, "ID", rand.Text())
+	return err
+}
+
+// Unsubscribe forgets a consumer, and what was kept for it. It never undoes a
+// Subscribe that is called after it has returned, even if it returned an error.
 func (c *Client) Unsubscribe(ctx context.Context, name string) error {
-	return c.inEveryGroup(ctx, "EXPIRED.UNSUBSCRIBE", name)
-}
-
-func (c *Client) inEveryGroup(ctx context.Context, command, name string) error {
-	const atOnce = 32
-	return each(c.anchors, atOnce, func(anchor string) error {
-		_, err := c.do(ctx, lasting, command, anchor, name)
+	return c.inEveryGroup(func(anchor string) error {
+		version, err := c.do(ctx, harmless, "EXPIRED.VERSION", anchor, name)
+		if err == nil {
+			_, err = c.do(ctx, lasting, "EXPIRED.UNSUBSCRIBE", anchor, name, "IFVERSION", version)
+		}
+		if errors.Is(err, ErrNotFound) || errors.Is(err, ErrConflict) {
+			return nil // there was no such consumer, or a concurrent Subscribe came after this call
+		}
 		return err
 	})
+}
+
+func (c *Client) inEveryGroup(do func(anchor string) error) error {
+	const atOnce = 32
+	return each(c.anchors, atOnce, do)
 }
 
 // Consumer says what to do about sessions that expire.
@@ -84,7 +98,7 @@ func (f *feed[T]) follow(ctx context.Context) error {
 	for {
 		reply, err := f.command(ctx, "EXPIRED.READ")
 		if errors.Is(err, ErrNotFound) {
-			if _, err = f.command(ctx, "EXPIRED.SUBSCRIBE"); err == nil {
+			if _, err = f.command(ctx, "EXPIRED.SUBSCRIBE", "ID", rand.Text()); err == nil {
 				continue
 			}
 		}

@@ -15,7 +15,7 @@ import (
 type Credentials struct {
 	// Operators may sign orders.
 	Operators []ed25519.PublicKey
-	// HintKey authenticates routing hints. Every voter has the same one.
+	// HintKey authenticates routing hints and alias tokens. Every voter has the same one.
 	HintKey []byte
 	// GroupKey signs this group's route, and GroupKeys check every group's.
 	GroupKey  ed25519.PrivateKey

@@ -47,7 +47,4 @@ const LeastTotal = storeCopies*leastStore + baseBytes
 func (b Budget) Log() int64 { return min(8<<20+b.Store/4, 64<<20) }
 
 // Clients is the share of all clients' unparsed commands and unread replies.
-func (b Budget) Clients() int64 { return min(40<<20+b.Store/4, 256<<20) }
-
-// Requests is the share of the requests that are waiting or in flight.
-func (b Budget) Requests() int64 { return min(8<<20+b.Store/8, 32<<20) }
+func (b Budget) Clients() int64 { return min(48<<20+b.Store/2, 256<<20) }

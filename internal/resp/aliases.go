@@ -1,57 +1,37 @@
 package resp
 
 import (
-	"encoding/binary"
-	"encoding/hex"
-
-	"github.com/zeebo/xxh3"
-
 	"example.com/muster/internal/keyspace"
 	"example.com/muster/internal/session"
 )
 
-// The protocol of session/alias.go has clients carry numbers between groups,
-// and an alias stays unique only if they carry the right ones. So a number
-// travels as a ticket, with a checksum of what it was issued for: a token
-// says that an alias was reserved for a key, a receipt that it was revoked.
-// This catches mistakes. It is not meant to stop a client that has the
-// password and could delete the sessions anyway.
-type ticket [12]byte
+const (
+	notAToken   = failure("ERR that is not a token for this alias and key: get one from ALIAS.RESERVE")
+	notAReceipt = failure("ERR that is not a receipt for this alias: get one from SESSION.REVOKE")
+)
 
-func newTicket(number, subject uint64) (t ticket) {
-	binary.BigEndian.PutUint64(t[:], number)
-	binary.BigEndian.PutUint32(t[8:], uint32(xxh3.HashSeed(t[:8], subject)))
-	return t
+func (e encoder) ticket(number uint64, subject subject) {
+	e.bulk(e.service.tickets.issue(number, subject))
 }
 
-func tokenSubject(alias, key []byte) uint64 { return xxh3.HashSeed(key, xxh3.Hash(alias)) }
-
-func receiptSubject(alias []byte) uint64 { return xxh3.HashSeed(alias, 1) }
-
-func (e encoder) ticket(number, subject uint64) {
-	var text [2 * len(ticket{})]byte
-	t := newTicket(number, subject)
-	e.bulk(hex.AppendEncode(text[:0], t[:]))
-}
-
-func (c *call) ticket(subject uint64, otherwise failure) uint64 {
-	var t ticket
-	word := c.word()
-	if len(word) == hex.EncodedLen(len(t)) {
-		_, err := hex.Decode(t[:], word)
-		if number := binary.BigEndian.Uint64(t[:]); err == nil && t == newTicket(number, subject) {
-			return number
-		}
+// ticket parses a ticket that this fleet issued for the subject, and returns its number.
+func (c *call) ticket(subject subject, otherwise failure) uint64 {
+	number, ok := c.tickets.verify(c.word(), subject)
+	if !ok {
+		c.fail(otherwise)
 	}
-	c.fail(otherwise)
-	return 0
+	return number
 }
 
 // reservedAlias parses an alias and the token that reserved it for key.
 func (c *call) reservedAlias(key []byte) {
 	alias := c.name("an alias")
-	token := c.ticket(tokenSubject(alias, key), "ERR that is not a token for this alias and key: "+
-		"get one from ALIAS.RESERVE")
+	var token uint64
+	if c.op.Kind != session.Revoke && c.more() && isUnkeyedToken(c.rest[0], alias, key, &token) {
+		c.word()
+	} else {
+		token = c.ticket(tokenFor(alias, key), notAToken)
+	}
 	c.label(session.Label{Kind: session.Alias, Name: alias, Slot: uint16(keyspace.HashSlot(alias)), Token: token})
 }
 
@@ -64,7 +44,7 @@ func parseRevoke(c *call, op *session.Op) {
 
 func parseRelease(c *call, op *session.Op) {
 	op.Key = c.name("an alias")
-	op.IfVersion = c.ticket(receiptSubject(op.Key), "ERR that is not a receipt for this alias: get one from SESSION.REVOKE")
+	op.IfVersion = c.ticket(receiptFor(op.Key), notAReceipt)
 }
 
 func parseCarries(c *call, op *session.Op) {
@@ -81,7 +61,7 @@ func parseAliasScan(c *call, op *session.Op) {
 }
 
 func (e encoder) token(reservation *session.Session) {
-	e.ticket(reservation.Version, tokenSubject(reservation.Key, reservation.Value))
+	e.ticket(reservation.Version, tokenFor(reservation.Key, reservation.Value))
 }
 
 func replyReserved(e encoder, res *session.Result, _ *progress) {
@@ -96,7 +76,7 @@ func replyRevoked(e encoder, res *session.Result, _ *progress) {
 	if res.Status == session.Exists {
 		e.fail("EXISTS the session carries the alias")
 	} else if !e.failed(res) {
-		e.ticket(res.Version, receiptSubject(res.Key))
+		e.ticket(res.Version, receiptFor(res.Key))
 	}
 }
 

@@ -100,7 +100,7 @@ func (b *burst) sendReady(upTo int) {
 // replyTo sends what comes before a command's reply, and returns where that goes.
 func (b *burst) replyTo(a *asked) encoder {
 	b.sendReady(int(a.after))
-	return encoder{b.output(), a.resp3, &b.conn.service.stats}
+	return encoder{b.output(), a.resp3, b.conn.service}
 }
 
 const hugeAnswer = failure("ERR the reply would be too big: ask for fewer keys at once")

@@ -12,6 +12,7 @@ import (
 // A call is one command being parsed. The first mistake sticks and ends the
 // arguments, so a parser reads straight through and checks nothing.
 type call struct {
+	tickets *tickets
 	rest    [][]byte
 	op      session.Op
 	labels  int
@@ -24,7 +25,7 @@ type call struct {
 
 func (c *call) reset(args [][]byte) {
 	clear(c.op.Keys)
-	*c = call{rest: args, op: session.Op{Keys: c.op.Keys[:0], Labels: c.op.Labels[:0]}}
+	*c = call{tickets: c.tickets, rest: args, op: session.Op{Keys: c.op.Keys[:0], Labels: c.op.Labels[:0]}}
 }
 
 func (c *call) more() bool { return len(c.rest) > 0 }

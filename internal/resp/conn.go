@@ -136,7 +136,7 @@ func (c *Conn) hangUp(why failure) {
 	c.ending = true
 }
 
-func (c *Conn) encoder(buf *[]byte) encoder { return encoder{buf, c.resp3, &c.service.stats} }
+func (c *Conn) encoder(buf *[]byte) encoder { return encoder{buf, c.resp3, c.service} }
 
 // reply returns where to put the reply to a command that needs no voter.
 func (c *Conn) reply() encoder {

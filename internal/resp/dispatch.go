@@ -126,21 +126,3 @@ func (s *Service) add(batch *session.Batch, op *session.Op) {
 		batch.Add(op)
 	}
 }
-
-// hasRoom lets a full store's sessions be handed over, extended and deleted.
-// But owners, labels and remembered replies take room too, so not without end.
-func (s *Service) hasRoom(write *session.Op) bool {
-	used, limit := s.cfg.Backend.StoreBytes(), s.cfg.MaxBytes
-	switch kind := write.Kind; {
-	case used < limit:
-		return true
-	case len(write.Value) > 0, kind == session.Create, kind == session.Reserve,
-		kind == session.Set, kind == session.SetMany, kind == session.Increment:
-		return false
-	case len(write.ID) > 0 && s.cfg.Backend.ReplyBytes() >= limit:
-		return false
-	case kind == session.Update || kind == session.Handover:
-		return used < overdraft*limit
-	}
-	return true
-}

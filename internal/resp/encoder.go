@@ -7,9 +7,9 @@ import (
 
 // An encoder appends replies to a buffer, in one version of the protocol.
 type encoder struct {
-	buf   *[]byte
-	resp3 bool
-	stats *Stats
+	buf     *[]byte
+	resp3   bool
+	service *Service
 }
 
 func (e encoder) line(kind byte, n int64) {
@@ -97,7 +97,7 @@ type failure string
 // line breaks, which would end the reply early, become spaces.
 func (e encoder) fail(f failure, more ...string) {
 	word, _, _ := strings.Cut(string(f), " ")
-	e.stats.Errors[word]++
+	e.service.stats.Errors[word]++
 
 	start := len(*e.buf)
 	buf := append(append(*e.buf, '-'), f...)

@@ -2,8 +2,10 @@ package resp
 
 import (
 	"fmt"
+	"time"
 
 	"example.com/muster/internal/session"
+	"example.com/muster/internal/voter"
 )
 
 // feedFailures has the errors for statuses that mean something else for a feed.
@@ -19,6 +21,19 @@ func parseConsumer(c *call, op *session.Op) {
 	op.Key = c.name("a consumer's name")
 }
 
+func parseSubscribe(c *call, op *session.Op) {
+	parseConsumer(c, op)
+	op.Flags = session.Versioned
+	c.writeOptions(op, withID)
+}
+
+func parseUnsubscribe(c *call, op *session.Op) {
+	parseConsumer(c, op)
+	if c.option("IFVERSION") {
+		op.IfVersion = c.positive("a version")
+	}
+}
+
 func parseFeedRead(c *call, op *session.Op) {
 	parseConsumer(c, op)
 	op.Limit = defaultPage
@@ -29,15 +44,29 @@ func parseFeedRead(c *call, op *session.Op) {
 
 func parseAcknowledge(c *call, op *session.Op) {
 	parseConsumer(c, op)
-	op.Cursor = c.cursor()
+	op.Cursor, op.TTL = c.cursor(), activeFor
 }
 
 func replyFeedOK(e encoder, res *session.Result, _ *progress) {
-	if res.Status != session.OK {
-		e.fail(feedFailures[res.Status])
+	if failure, special := feedFailures[res.Status]; special {
+		e.fail(failure)
+	} else if !e.failed(res) {
+		e.ok()
+	}
+}
+
+func replyConsumerVersion(e encoder, res *session.Result, _ *progress) {
+	if !e.absent(res) {
+		e.integer(int64(res.Version))
+	}
+}
+
+func replyUnsubscribed(e encoder, res *session.Result, _ *progress) {
+	if res.Status == session.Conflict {
+		e.fail("CONFLICT the consumer has subscribed again since it had that version")
 		return
 	}
-	e.ok()
+	e.integer(res.N)
 }
 
 // replyFeed appends [cursor, missed, [description, ...]].
@@ -45,6 +74,9 @@ func replyFeed(e encoder, res *session.Result, _ *progress) {
 	if res.Status != session.OK {
 		e.fail(feedFailures[res.Status])
 		return
+	}
+	if res.TTL < activeFor-renewAfter {
+		e.service.keepActive(res.Key)
 	}
 	e.array(3)
 	e.cursor(res.Cursor)
@@ -54,3 +86,24 @@ func replyFeed(e encoder, res *session.Result, _ *progress) {
 		e.description(&res.Page[i], true)
 	}
 }
+
+// A consumer that has read or acknowledged within the last minute is active, and the
+// group keeps its events even in a mass expiry. All voters must agree on who is active,
+// and they do not see reads. So the leader logs one read in every renewAfter.
+const (
+	activeFor  = time.Minute + renewAfter
+	renewAfter = 20 * time.Second
+)
+
+// keepActive logs an acknowledgement of no events. If it is lost, the next read repeats it.
+func (s *Service) keepActive(consumer []byte) {
+	request := &voter.Request{Client: noClient{}}
+	request.Add(&session.Op{Kind: session.Acknowledge, Key: consumer, TTL: activeFor})
+	s.cfg.Backend.Submit(request)
+}
+
+// noClient ignores the outcome of a request.
+type noClient struct{}
+
+func (noClient) Answer(*session.Result)              {}
+func (noClient) Done(*voter.Request, *voter.Refusal) {}

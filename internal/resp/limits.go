@@ -41,21 +41,17 @@ const (
 	maxStrangerCommands = 32
 )
 
-// overdraft times its limit is the size at which a store takes no more owners or labels.
-const overdraft = 2
-
 // maxStrangers bounds the connections that have yet to give a password. Beyond
 // it the oldest is dropped.
 const maxStrangers = 2 << 10
 
-// maxBuffered bounds the unread output and unfinished input of all
-// connections together. Beyond it the greediest is dropped.
+// maxBuffered is the default of Config.MaxBuffered.
 const maxBuffered = 256 << 20
 
-// account brings the service's total up to date with c, and enforces maxBuffered.
+// account brings the service's total up to date with c, and enforces Config.MaxBuffered.
 func (s *Service) account(c *Conn) {
 	s.recount(c)
-	for s.buffered > maxBuffered {
+	for s.buffered > s.cfg.MaxBuffered {
 		greediest := c
 		for other := range s.conns {
 			s.recount(other)
@@ -63,7 +59,7 @@ func (s *Service) account(c *Conn) {
 				greediest = other
 			}
 		}
-		if s.buffered > maxBuffered {
+		if s.buffered > s.cfg.MaxBuffered {
 			s.evict(greediest)
 		}
 	}

@@ -13,6 +13,7 @@
 package resp
 
 import (
+	"cmp"
 	"log/slog"
 	"maps"
 	"net"
@@ -69,6 +70,13 @@ type Config struct {
 	// MaxBytes is the size of store at which writes that grow it get OOM.
 	// Zero means no limit.
 	MaxBytes int64
+	// MaxBuffered bounds the unread output and unfinished input of all connections
+	// together. Beyond it the one that holds most is dropped. Zero means 256 MiB.
+	MaxBuffered int
+	// MemoryShort, if set, reports whether the process is near its memory limit.
+	MemoryShort func() bool
+	// TicketKey is the secret that authenticates alias tokens. All of a fleet's voters need the same one.
+	TicketKey []byte
 	// Accepts judges a password. If it is nil, clients need none.
 	Accepts func(password string) bool
 	// Observe, if set, is told of each request that the voter answered.
@@ -94,6 +102,7 @@ type Service struct {
 	groups   int
 	commands map[string]*command
 	topology topology
+	tickets  *tickets
 	stats    Stats
 	shed     uint64 // TRYAGAINs not yet in stats
 
@@ -122,7 +131,10 @@ func NewService(cfg Config) *Service {
 	if cfg.Log == nil {
 		cfg.Log = slog.New(slog.DiscardHandler)
 	}
+	cfg.MaxBuffered = cmp.Or(cfg.MaxBuffered, maxBuffered)
+	tickets := newTickets(cfg.TicketKey)
 	return &Service{
+		tickets: tickets, call: call{tickets: tickets},
 		cfg: cfg, groups: len(cfg.Routes().Routes), commands: commandsByName(),
 		stats: Stats{Errors: map[string]uint64{}}, conns: map[*Conn]struct{}{},
 		growth: growth{}, refused: map[*Conn]struct{}{},

@@ -38,7 +38,10 @@ func localWeight(took time.Duration, inputBytes, replyBytes int) int {
 func shedWeight(inputBytes int) int { return 128 + inputBytes/4 }
 
 // share returns how much weight a connection may have in flight, if more is added to the total.
-func (s *Service) share(more int) int { return (awaitedBudget - s.awaited - more) / shareOfFree }
+func (s *Service) share(more int) int {
+	budget := min(awaitedBudget, s.cfg.MaxBuffered/4*3) // so that a small voter has room for the replies
+	return (budget - s.awaited - more) / shareOfFree
+}
 
 func (c *Conn) fits(weight int) bool { return c.awaited+weight <= c.service.share(weight) }
 

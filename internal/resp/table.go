@@ -82,10 +82,11 @@ func commandsByName() map[string]*command {
 	op("SESSION.REVOKE", 4, "key alias token", session.Revoke, parseRevoke, replyRevoked)
 
 	// expired.go
-	op("EXPIRED.SUBSCRIBE", 3, "anchor consumer", session.Subscribe, parseConsumer, replyFeedOK)
+	op("EXPIRED.SUBSCRIBE", -3, "anchor consumer [ID id]", session.Subscribe, parseSubscribe, replyFeedOK)
 	op("EXPIRED.READ", -3, "anchor consumer [COUNT n]", session.Expired, parseFeedRead, replyFeed)
 	op("EXPIRED.ACK", 4, "anchor consumer cursor", session.Acknowledge, parseAcknowledge, replyFeedOK)
-	op("EXPIRED.UNSUBSCRIBE", 3, "anchor consumer", session.Unsubscribe, parseConsumer, replyInteger)
+	op("EXPIRED.VERSION", 3, "anchor consumer", session.Subscription, parseConsumer, replyConsumerVersion)
+	op("EXPIRED.UNSUBSCRIBE", -3, "anchor consumer [IFVERSION v]", session.Unsubscribe, parseUnsubscribe, replyUnsubscribed)
 
 	// plain.go
 	op("GET", 2, "key", session.Get, parseKey, replyValue)

@@ -33,7 +33,8 @@ const (
 func (s *server) newClients() *resp.Service {
 	cfg := resp.Config{
 		Backend: inputs{s}, Routes: s.gossip.Map,
-		Group: s.cfg.Group, Slot: s.cfg.Slot, Addr: s.cfg.addr(), MaxBytes: s.cfg.Fleet.MaxStoreBytes(),
+		Group: s.cfg.Group, Slot: s.cfg.Slot, Addr: s.cfg.addr(), TicketKey: s.credentials.HintKey,
+		MaxBytes: s.budget.Store, MaxBuffered: int(s.budget.Clients()), MemoryShort: s.governor.Short,
 		Observe: s.timings.observeRequest, Log: s.log,
 	}
 	if s.needPassword {

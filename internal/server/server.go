@@ -21,6 +21,7 @@ import (
 	"example.com/muster/internal/build"
 	"example.com/muster/internal/fleet"
 	"example.com/muster/internal/loop"
+	"example.com/muster/internal/memory"
 	"example.com/muster/internal/peer"
 	"example.com/muster/internal/resp"
 	"example.com/muster/internal/routes"
@@ -54,6 +55,7 @@ type server struct {
 	credentials *fleet.Credentials
 	// These apply to clients and to HTTP. Peers always use TLS.
 	needTLS, needPassword bool
+	budget                memory.Budget
 
 	loop   *loop.Loop
 	gossip *routes.Gossip
@@ -64,6 +66,7 @@ type server struct {
 	clients  *resp.Service
 	timings  timings
 	headroom headroom
+	governor *memory.Governor
 	exitAt   time.Duration // zero until the voter has stopped
 
 	questions chan struct{} // a token for each that HTTP has put to the loop
@@ -141,6 +144,8 @@ func (s *server) assemble(ports *listeners) (err error) {
 	if s.loop, err = loop.New(); err != nil {
 		return err
 	}
+	s.budget = s.newBudget()
+	s.governor = memory.NewGovernor(s.budget, s.log)
 	s.voter = s.newVoter()
 	s.peers = peer.New(s.loop, peer.Config{
 		Group: cfg.Group, TLS: s.credentials.PeerTLS(), Identify: cfg.Fleet.Identify, Log: s.log,
@@ -170,5 +175,6 @@ func (s *server) newVoter() *voter.Voter {
 		ManualRollCall: f.ManualRollCall(), RebuildSuperseded: f.RebuildSuperseded(),
 		Operators: s.credentials.Operators,
 		Disk:      disk, Random: rand.Reader, Wall: time.Now, Log: s.log, Observe: s.timings.observeEvent,
+		Limits: limitsWithin(s.budget),
 	}, s.loop.Now())
 }

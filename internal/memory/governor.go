@@ -1,0 +1,122 @@
+package memory
+
+import (
+	"fmt"
+	"log/slog"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	checkEvery = 50 * time.Millisecond
+	// collectEvery is how often a process that is short of memory collects garbage,
+	// to find out whether it still is.
+	collectEvery = 500 * time.Millisecond
+
+	// Percentages of Budget.Total. The rest is for the program's own text, the kernel's
+	// buffers, and what can be allocated between two checks.
+	watchPercent   = 50 // below this, nothing needs doing
+	shortPercent   = 80 // of memory that is in use, and so cannot be collected
+	collectPercent = 85 // the garbage collector keeps the process below this
+)
+
+// A Governor holds a process to its budget by what the kernel says that it uses.
+//
+// The limits on the store, the log and the buffers normally leave it nothing to do. But the
+// garbage collector cannot see the sessions, which are outside its heap, so the governor
+// tells it how much is left for it. And if the memory in use still nears the total, for
+// example on a leader that is sending several snapshots, it reports that memory is short.
+//
+// It belongs to one goroutine.
+type Governor struct {
+	total    int64
+	log      *slog.Logger
+	resident func() int64
+
+	heapLimit            int64 // as last given to the runtime
+	short                bool
+	nextCheck, collectAt time.Duration
+	collecting           atomic.Bool
+}
+
+// NewGovernor returns a governor for this process.
+func NewGovernor(b Budget, log *slog.Logger) *Governor {
+	g := &Governor{total: b.Total, log: log, resident: anonymousMemory()}
+	g.limitHeap(g.share(collectPercent))
+	return g
+}
+
+// Short reports whether writes that could add to the process's memory should be refused.
+func (g *Governor) Short() bool { return g.short }
+
+// Check may be called as often as the process wakes. The governor has no timer of its own,
+// since that would wake an idle process.
+func (g *Governor) Check(now time.Duration) {
+	if now < g.nextCheck {
+		return
+	}
+	g.nextCheck = now + checkEvery
+	var offHeap, inUse int64
+	if resident := g.resident(); resident >= g.share(watchPercent) {
+		held, live := goMemory()
+		offHeap = max(resident-held, 0)
+		inUse = min(offHeap+live, resident)
+	}
+	g.limitHeap(max(g.share(collectPercent)-offHeap, g.share(collectPercent-shortPercent)))
+
+	if short := inUse >= g.share(shortPercent); short != g.short {
+		g.short = short
+		if short {
+			g.log.Warn("memory is short: answering OOM to writes that could add to it", "mib", inUse>>20, "limit_mib", g.total>>20)
+		} else {
+			g.log.Info("memory is no longer short")
+		}
+	}
+	if g.short && now >= g.collectAt && g.collecting.CompareAndSwap(false, true) {
+		g.collectAt = now + collectEvery
+		go func() {
+			defer g.collecting.Store(false)
+			runtime.GC()
+		}()
+	}
+}
+
+func (g *Governor) share(percent int64) int64 { return g.total / 100 * percent }
+
+// limitHeap sets Go's soft memory limit, unless the operator has. Each change stops
+// the world, so small ones are not made.
+func (g *Governor) limitHeap(limit int64) {
+	if max(limit-g.heapLimit, g.heapLimit-limit) > g.share(2) && os.Getenv("GOMEMLIMIT") == "" {
+		g.heapLimit = limit
+		debug.SetMemoryLimit(limit)
+	}
+}
+
+// goMemory returns what the Go runtime holds, and the part of that which was live at the last collection.
+func goMemory() (held, live int64) {
+	samples := []metrics.Sample{
+		{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"},
+		{Name: "/memory/classes/heap/free:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/live:bytes"},
+	}
+	metrics.Read(samples)
+	value := func(i int) int64 { return int64(samples[i].Value.Uint64()) }
+	held = value(0) - value(1)
+	return held, held - value(2) - value(3) + value(4)
+}
+
+// anonymousMemory returns a function that gives the process's resident memory, less the
+// pages of files, which the kernel can take back. It gives zero if /proc cannot be read.
+func anonymousMemory() func() int64 {
+	statm, _ := os.Open("/proc/self/statm") // reading a nil file fails too
+	buf := make([]byte, 128)
+	return func() int64 {
+		n, _ := statm.ReadAt(buf, 0)
+		var size, resident, files int64
+		fmt.Sscan(string(buf[:n]), &size, &resident, &files)
+		return (resident - files) * int64(os.Getpagesize())
+	}
+}
