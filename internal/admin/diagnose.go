@@ -173,7 +173,7 @@ func merge(problems []Problem) []Problem {
 		case len(like) >= mergeFrom:
 			gravest := slices.MinFunc(like, func(a, b Problem) int { return a.Health.severity() - b.Health.severity() })
 			merged = append(merged, Problem{
-				Group: WholeFleet, Health: gravest.Health, Advice: p.many.advice, Command: p.many.command,
+				Group: WholeFleet, Health: gravest.Health, Advice: cmp.Or(p.many.advice, adviceFor(like)), Command: p.many.command,
 				What: fmt.Sprintf("%d %s (%s)", len(like), p.many.what, groupsOf(like)),
 			})
 			delete(alike, p.many)
@@ -182,6 +182,24 @@ func merge(problems []Problem) []Problem {
 		}
 	}
 	return merged
+}
+
+// adviceFor gives each distinct advice of some problems once, and says which groups it is for.
+func adviceFor(problems []Problem) string {
+	var parts []string
+	for rest := slices.Clone(problems); len(rest) > 0; {
+		advice := rest[0].Advice
+		same := slices.DeleteFunc(slices.Clone(rest), func(p Problem) bool { return p.Advice != advice })
+		if len(same) == len(problems) {
+			return advice
+		}
+		rest = slices.DeleteFunc(rest, func(p Problem) bool { return p.Advice == advice })
+		if len(rest) > 0 { // only the last leads on to the command
+			advice = strings.TrimSuffix(advice, ":") + "."
+		}
+		parts = append(parts, "("+groupsOf(same)+") "+advice)
+	}
+	return strings.Join(parts, " ")
 }
 
 // groupsOf names the first few groups that have these problems.

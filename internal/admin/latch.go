@@ -24,7 +24,7 @@ func (c *Client) latchProblem(g *Group) Problem {
 	default:
 		p.Advice = "Waiting will not help. If the evidence names a slot's storage, start that slot on its own latest disk. Otherwise see what a recovery would lose:"
 	}
-	p.many = remedy{"groups have lost their majority, and may not restart by themselves", p.Advice, c.Command("recover", "--all")}
+	p.many = remedy{what: "groups have lost their majority, and may not restart by themselves", command: c.Command("recover", "--all")}
 	return p
 }
 

@@ -11,6 +11,7 @@ import (
 
 func TestALatchSaysWhetherWaitingCanHelp(t *testing.T) {
 	const silent = "the incumbents of slots [0 1 2] are silent, and could still be a quorum if paused or cut off"
+	var problems []Problem
 	for _, c := range []struct {
 		evidence, rollCall, want string
 		missing                  bool
@@ -29,8 +30,16 @@ func TestALatchSaysWhetherWaitingCanHelp(t *testing.T) {
 		}
 		client := NewClient(&fleet.Config{Dir: fleet.DefaultDir, Settings: fleet.Settings{RollCall: c.rollCall}})
 		got := client.groupProblem(judge(0, homes, answers))
-		if !strings.Contains(got.Advice, c.want) || got.many.advice != got.Advice || got.Command != "muster recover --group 0" {
+		if !strings.Contains(got.Advice, c.want) || got.Command != "muster recover --group 0" {
 			t.Errorf("%+v: got %+v", c, got)
+		}
+		got.Group = len(problems)
+		problems = append(problems, got)
+	}
+	merged := merge(problems)
+	for _, p := range problems {
+		if len(merged) != 1 || !strings.Contains(merged[0].Advice, strings.TrimSuffix(p.Advice, ":")) {
+			t.Errorf("the advice for group %d is not in %+v", p.Group, merged)
 		}
 	}
 }
