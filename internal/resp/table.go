@@ -137,3 +137,12 @@ func commandsByName() map[string]*command {
 
 	return byName
 }
+
+// Usages returns, by name, the arguments that each command takes, as docs/commands.md writes them.
+func Usages() map[string]string {
+	usages := map[string]string{}
+	for name, cmd := range commandsByName() {
+		usages[name] = cmd.usage
+	}
+	return usages
+}

@@ -1,0 +1,185 @@
+package hostile
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"regexp"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"example.com/muster/internal/fleet"
+	"example.com/muster/internal/rig"
+	"example.com/muster/internal/rig/rigtest"
+	"example.com/muster/internal/session"
+)
+
+const storeMiB = 128
+
+// A group is five real voters to attack. It is replaced when an attack has filled
+// its store, which would leave the next with nothing but OOM.
+type group struct {
+	*rig.Fleet
+	t      testing.TB
+	voters []*rig.Process
+}
+
+func newGroup(t testing.TB) *group {
+	if testing.Short() {
+		t.Skip("the race detector, which runs the short tests, multiplies a voter's memory")
+	}
+	g := &group{t: t}
+	g.boot()
+	return g
+}
+
+func (g *group) boot() {
+	if g.Fleet != nil {
+		rig.Kill(g.voters...)
+		os.RemoveAll(g.Config.Dir)
+	}
+	g.Fleet = rigtest.New(g.t, rig.Options{Settings: fleet.Settings{MaxStoreMiB: storeMiB}})
+	g.voters = g.Boot()[0]
+	// Leadership passes to the preferred voter soon after the group has formed.
+	preferred := g.voters[g.Config.Preference(0)[0]]
+	g.Await("the preferred voter leads", func() error {
+		if g.Leader(g.voters...) != preferred {
+			return errors.New("it does not")
+		}
+		return nil
+	})
+	// Long keys make every listing with a pattern costly.
+	c := g.dial()
+	defer c.Close()
+	c.setAll(100, func(i int) string { return numbered(i, session.MaxKey) }, "")
+}
+
+func (g *group) dial() *client { return dial(g.Leader(g.voters...).Addr(), g.Patience) }
+
+func (g *group) elections() (n int) {
+	for _, p := range g.voters {
+		n += strings.Count(p.Log(), "elected leader")
+	}
+	return n
+}
+
+func number(text, after string) int {
+	n, _ := strconv.Atoi(regexp.MustCompile(`(?m)^` + after + `\s*(\d+)`).FindStringSubmatch(text)[1])
+	return n
+}
+
+// peakMiB returns the most memory that any voter has ever had resident.
+func (g *group) peakMiB() (most int) {
+	for _, p := range g.voters {
+		status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", p.Pid()))
+		if err != nil {
+			g.t.Fatalf("%v has gone: %v", p, err)
+		}
+		most = max(most, number(string(status), "VmHWM:")>>10)
+	}
+	return most
+}
+
+// An outcome is what one attack did.
+type outcome struct {
+	attack    *attack
+	gap       time.Duration // the longest between two of the bystander's writes
+	elections int
+	peakMiB   int
+	err       error
+}
+
+// suffer runs an attack until it has lasted for some time, and the bystander has made some writes.
+func (g *group) suffer(prepare func(*client) *attack, least time.Duration, writes int) (o outcome) {
+	bystander := g.dial()
+	if number(bystander.must("INFO", "memory"), "used_memory:") > storeMiB<<20/2 {
+		bystander.Close()
+		g.boot()
+		bystander = g.dial()
+	}
+	defer bystander.Close()
+	elections := g.elections()
+	defer func() {
+		if r := recover(); r != nil {
+			failed, ok := r.(setback)
+			if !ok {
+				panic(r)
+			}
+			o.err = failed.error
+			time.Sleep(time.Second) // for the election, if that was the cause
+		}
+		o.elections, o.peakMiB = g.elections()-elections, g.peakMiB()
+	}()
+
+	// A touch is a write that even a full store takes.
+	fence := bystander.replace("bystander", "")
+	o.attack = prepare(bystander)
+	stop := o.attack.launch(bystander.RemoteAddr().String(), g.Patience)
+	defer func() { o.err = stop() }()
+	for began, last := time.Now(), time.Now(); writes > 0 || time.Since(began) < least; writes-- {
+		bystander.must("SESSION.TOUCH", "bystander", fence, "-1")
+		o.gap, last = max(o.gap, time.Since(last)), time.Now()
+		time.Sleep(time.Millisecond)
+	}
+	return o
+}
+
+// launch starts the attack. It connects again if its connection is closed, as by QUIT.
+// Stopping it returns an error if a reply was malformed, or was a refusal that it had not agreed to.
+func (a *attack) launch(addr string, patience time.Duration) (stop func() error) {
+	var (
+		running sync.WaitGroup
+		stopped atomic.Bool
+		wrong   error
+	)
+	connect := func() *client {
+		c := dial(addr, patience)
+		c.Conn.(*net.TCPConn).SetLinger(0)
+		if a.unordered {
+			c.must("CLIENT", "UNORDERED")
+		}
+		return c
+	}
+	var current atomic.Pointer[client]
+	current.Store(connect())
+	running.Go(func() {
+		defer func() { recover() }() // from a setback, which the bystander will meet too
+		for ; !stopped.Load(); current.Store(connect()) {
+			c := current.Load()
+			if a.deaf {
+				c.flood(a.commands)
+			} else {
+				running.Go(func() { c.flood(a.commands) })
+				wrong = errors.Join(wrong, a.listen(c))
+			}
+			c.Close()
+		}
+		current.Load().Close()
+	})
+	return func() error {
+		stopped.Store(true)
+		current.Load().Close()
+		running.Wait()
+		return wrong
+	}
+}
+
+// listen reads replies until the connection ends, or one is wrong.
+func (a *attack) listen(c *client) (err error) {
+	var atoms []string
+	for err == nil {
+		atoms, err = c.read(atoms[:0])
+		if !a.unordered && isError(atoms, "TRYAGAIN") {
+			return fmt.Errorf("an ordered connection got %s", atoms[0])
+		}
+	}
+	if errors.Is(err, errMalformed) {
+		return err
+	}
+	return nil
+}
