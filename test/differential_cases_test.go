@@ -1,6 +1,7 @@
 package test
 
 import (
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -8,7 +9,8 @@ import (
 
 // commandsAsInRedis are those of which docs/commands.md says so.
 const commandsAsInRedis = `GET MGET EXISTS STRLEN TYPE TTL PTTL SCAN DBSIZE SET SETNX SETEX PSETEX MSET GETDEL GETEX
-	DEL UNLINK INCR DECR INCRBY DECRBY EXPIRE PEXPIRE PERSIST HELLO AUTH QUIT PING ECHO SELECT INFO READONLY READWRITE`
+	DEL UNLINK INCR DECR INCRBY DECRBY EXPIRE PEXPIRE PERSIST HELLO AUTH QUIT PING ECHO SELECT INFO READONLY READWRITE
+	MULTI DISCARD WATCH UNWATCH`
 
 // Each script starts on a new connection to an empty store.
 var fixedCases = []string{
@@ -34,7 +36,17 @@ var fixedCases = []string{
 	"HELLO 4; HELLO x; HELLO 2 SETNAME; HELLO 3 SETNAME a\x01; HELLO 2 AUTH default; AUTH default any; AUTH a b c",
 	"CONFIG GET databases; CONFIG GET save; CONFIG GET datab* DATABASES; CONFIG GET maxmemory-policy; CONFIG GET nonesuch; CONFIG GET",
 	"CLUSTER KEYSLOT {a}b; CLUSTER KEYSLOT; CLUSTER KEYSLOT a b; CLUSTER SLOTS 1; CLUSTER NONESUCH; COMMAND COUNT 1; COMMAND INFO nonesuch",
-	"EXEC; DISCARD",
+	"EXEC; DISCARD; UNWATCH; WATCH; MULTI; EXEC; MULTI; MULTI; SET k v; DISCARD; GET k; MULTI; SET k v; EXEC now; EXEC; GET k",
+	"MULTI; PING; SET k v; ECHO a; INCR k; SET k v EX 0; PING a b; GETDEL k; SELECT 0; DBSIZE; SCAN 0; UNWATCH; EXEC",
+	"MULTI; SET k v; NONESUCH; SET k w; EXEC; MULTI; SET k v; GET; EXEC; GET k; MULTI; PING; EXEC",
+	"MULTI; SET a 1; SET b 2; EXEC; MULTI; SET a 1; MGET a b; EXEC; MULTI; SET a 1; SET b 2; GET; EXEC; GET a",
+	"MULTI; WATCH k; SET k v; EXEC; WATCH k; MULTI; EXEC; WATCH k; SET k v; MULTI; EXEC; MULTI; GET k; EXEC",
+	"WATCH k; SET k v; DEL k; MULTI; SET k w; EXEC; WATCH k; DEL k; MULTI; SET k w; EXEC",
+	"SET k v; WATCH k; DEL k; SET k v; WATCH k; MULTI; GET k; EXEC; WATCH k; SETNX k w; PERSIST k; MULTI; GET k; EXEC",
+	"WATCH k; SET k v; UNWATCH; MULTI; GET k; EXEC; WATCH k; SET k v; MULTI; DISCARD; MULTI; GET k; EXEC",
+	"WATCH k; SET k v; MULTI; UNWATCH; EXEC; WATCH k; SET k v; EXEC; MULTI; EXEC; WATCH k; SET k v; MULTI; GET; EXEC; MULTI; EXEC",
+	"WATCH a; MULTI; SET b 1; EXEC; WATCH {t}a; SET {t}b 1; DEL {t}b; MULTI; SET {t}a 1; EXEC",
+	"MULTI; SET k v; QUIT",
 }
 
 // rawCases are bytes that no client library would send. Each gets one reply.
@@ -53,6 +65,7 @@ var deliberateDifferences = map[string]string{
 	"SET " + strings.Repeat("k", 1025) + " v": "-ERR",
 	"EXISTS a b":                              ":0",
 	"AUTH any":                                "+OK",
+	"MULTI; INFO; EXEC":                       "-EXECABORT",
 	"SCAN -1":                                 "-ERR",
 	"COMMAND DOCS get":                        "-ERR",
 	"CLIENT TRACKING ON":                      "-ERR",
@@ -79,6 +92,16 @@ func (g *generator) commands(n int) (commands [][]string) {
 		}
 	}
 	return commands
+}
+
+// transaction returns commands for one connection, those to send on another
+// after the first part, and the rest for the first connection.
+func (g *generator) transaction() (watch, meanwhile, rest [][]string) {
+	watch = append(commandsOf(g.pick("PING", "UNWATCH")), g.fill(strings.Fields(g.pick("WATCH key", "WATCH key key", "GET key"))))
+	rest = append(commandsOf("MULTI"), g.commands(g.IntN(6))...)
+	// What these would say inside EXEC's reply depends on time.
+	rest = slices.DeleteFunc(rest, func(words []string) bool { return strings.HasSuffix(words[0], "TTL") })
+	return watch, g.commands(g.IntN(3)), append(rest, commandsOf(g.pick("EXEC", "EXEC", "EXEC", "DISCARD", "NONESUCH; EXEC"))...)
 }
 
 func (g *generator) fill(shape []string) (words []string) {

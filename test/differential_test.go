@@ -72,6 +72,16 @@ func TestCommandsWorkAsInRedis(t *testing.T) {
 					p.agree(g.commands(100)...)
 				}
 			})
+			run(fmt.Sprint("transactions", seed), func(_ *testing.T, dial func() *pair) {
+				p, other, g := dial(), dial(), newGenerator(seed)
+				p.empty()
+				for range 250 {
+					watch, meanwhile, rest := g.transaction()
+					p.agree(watch...)
+					other.agree(meanwhile...)
+					p.agree(rest...)
+				}
+			})
 		}
 	}
 }

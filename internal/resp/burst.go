@@ -34,13 +34,15 @@ type burst struct {
 
 // asked is a command that awaits the voter.
 type asked struct {
-	command    *command
-	ops        int32
-	after      int32 // the length of ready when it arrived
-	hashSlot   int16
-	resp3      bool
-	writes     bool
-	readsFirst bool // its ops are a read of a key, and then a write to it
+	command     *command
+	transaction *transaction // if the command is EXEC
+	ops         int32
+	after       int32 // the length of ready when it arrived
+	hashSlot    int16
+	resp3       bool
+	writes      bool
+	heavy       bool // it is not to be performed, because of its weight
+	readsFirst  bool // its ops are a read of a key, and then a write to it
 }
 
 // progress is how far the reply to one command has got, if it has many ops.
@@ -65,6 +67,7 @@ func (b *burst) recycle() {
 		return
 	}
 	b.request.Reset()
+	clear(b.asked)
 	*b = burst{
 		request: voter.Request{Batch: b.request.Batch},
 		grows:   b.grows[:0], asked: b.asked[:0], ready: b.ready[:0], out: b.out[:0],
@@ -74,6 +77,37 @@ func (b *burst) recycle() {
 
 func (b *burst) full() bool {
 	return b.weight >= burstWeight || b.request.Size()+len(b.ready) >= burstBytes
+}
+
+// add puts a command's ops in the request. A write that is not to be performed is not
+// proposed, but it cannot be refused here: an earlier attempt with its ID may have
+// been applied, and only a linearizable read of the remembered replies can tell.
+func (b *burst) add(cmd *command, call *call, perform bool) asked {
+	s, op, before := b.conn.service, &call.op, b.request.Len()
+	op.Growth(func(key []byte, bytes int) { b.grows = s.growth.add(b.grows, key, bytes) })
+	if call.readsFirst {
+		b.request.Add(&session.Op{Kind: session.Get, Key: op.Key})
+	}
+	switch {
+	case cmd.traits&opPerKey != 0:
+		for _, key := range op.Keys {
+			b.request.Add(&session.Op{Kind: op.Kind, Key: key})
+		}
+	case op.Kind.Writes() && !perform:
+		b.request.AddRecall(op)
+	default:
+		b.request.Add(op)
+	}
+	return asked{
+		command: cmd, ops: int32(b.request.Len() - before), readsFirst: call.readsFirst,
+		writes: op.Kind.Writes() && op.Kind != session.Watch, // which is as safe to repeat as a read
+	}
+}
+
+// await gives a command whose ops have been added its place among the replies.
+func (b *burst) await(a asked, hashSlot int) {
+	a.after, a.hashSlot, a.resp3 = int32(len(b.ready)), int16(hashSlot), b.conn.resp3
+	b.asked = append(b.asked, a)
 }
 
 // output returns the wire's own buffer if it is this burst's turn, so that
@@ -107,7 +141,7 @@ const hugeAnswer = failure("ERR the reply would be too big: ask for fewer keys a
 
 // Answer implements voter.Client.
 func (b *burst) Answer(res *session.Result) {
-	c, a, p := b.conn, &b.asked[b.replied], &b.progress
+	c, a := b.conn, &b.asked[b.replied]
 	if c.closed || b.request.Withdrawn {
 		return
 	}
@@ -115,23 +149,39 @@ func (b *burst) Answer(res *session.Result) {
 		c.service.evict(c)
 		return
 	}
+	if a.command.kind == session.Watch {
+		c.watches.note(res)
+	}
 	e := b.replyTo(a)
+	before := len(b.out)
+	if a.answer(e, res, &b.progress) {
+		b.replied++
+	}
+	c.held += len(b.out) - before
+}
+
+// answer adds the result of the command's next op to its reply, and reports whether that was the last.
+func (a *asked) answer(e encoder, res *session.Result, p *progress) (last bool) {
 	if p.answered == 0 {
 		*p = progress{of: int(a.ops), start: len(*e.buf)}
 	}
 	if res.Status == session.OK {
 		p.found++
 	}
-
-	before := len(b.out)
+	giveUp := func(why failure) {
+		*e.buf, p.givenUp = (*e.buf)[:p.start], true
+		e.fail(why)
+	}
 	switch {
 	case p.givenUp:
+	case a.transaction != nil:
+		a.transaction.answer(e, res, p)
+	case res.Status == session.NotPerformed && a.heavy:
+		giveUp("ERR " + tooHeavy)
 	case res.Status == session.NotPerformed:
-		*e.buf, p.givenUp = (*e.buf)[:p.start], true
-		e.fail(storeFull)
+		giveUp(storeFull)
 	case p.answered > 0 && !a.writes && len(*e.buf)-p.start+len(res.Value) > maxReply:
-		*e.buf, p.givenUp = (*e.buf)[:p.start], true
-		e.fail(hugeAnswer)
+		giveUp(hugeAnswer)
 	case a.readsFirst:
 		reserve(e.buf, len(res.Value), p)
 		replyOldValue(e, res, p)
@@ -139,13 +189,10 @@ func (b *burst) Answer(res *session.Result) {
 		reserve(e.buf, len(res.Value), p)
 		a.command.reply(e, res, p)
 	}
-	c.held += len(b.out) - before
-
-	p.answered++
-	if p.answered == p.of {
+	if p.answered++; p.answered == p.of {
 		p.answered = 0
-		b.replied++
 	}
+	return p.answered == 0
 }
 
 // reserve makes room for a value, and for the rest of its reply should the other
@@ -160,6 +207,9 @@ func reserve(buf *[]byte, value int, p *progress) {
 func (b *burst) Done(_ *voter.Request, refusal *voter.Refusal) {
 	c := b.conn
 	c.uncharge(b)
+	if c.watches.awaited == b {
+		c.watches.awaited = nil
+	}
 	if refusal == nil && b.request.Withdrawn {
 		refusal = overtook
 	}
@@ -203,12 +253,16 @@ func (b *burst) refuse(r *voter.Refusal) {
 		a := &b.asked[i]
 		e := b.replyTo(a)
 		before := len(b.out)
+		notApplied := r.Kind == voter.Moved || r.Kind == voter.TryAgain || r.Kind == voter.Down || !a.writes
 		switch {
+		case notApplied && a.transaction != nil && a.transaction.guarded:
+			// A client would resend it without its WATCH. This makes it start again from there.
+			e.nullArray()
 		case r.Kind == voter.Moved && r.Leader != "":
 			e.moved(int(a.hashSlot), r.Leader)
 		case r.Kind == voter.Down:
 			e.fail("CLUSTERDOWN ", r.Reason)
-		case r.Kind == voter.Moved || r.Kind == voter.TryAgain || !a.writes:
+		case notApplied:
 			e.fail("TRYAGAIN ", r.Reason)
 		default:
 			e.fail("UNKNOWN the write may or may not have been applied, so repeat it with the same ID: ", r.Reason)

@@ -18,7 +18,11 @@ type Conn struct {
 	authenticated    bool
 	strangerCommands int  // received before authentication, even empty ones
 	unordered        bool // see order.go
-	inMulti          bool // between a MULTI, which was refused, and its end
+
+	transaction *transaction // between MULTI and its end
+	watches     watches
+	// diverted, if set, takes the reply of a command that is being queued.
+	diverted *[]byte
 
 	// bursts are those whose replies are not all on the wire, oldest first.
 	// The last may be filling: not yet submitted, and only during Received.
@@ -108,6 +112,7 @@ func (c *Conn) take(data []byte) (n int, more bool) {
 		c.hangUp(needPassword)
 	case err == errTooBig && c.authenticated:
 		c.reply().fail(tooBig)
+		c.transaction.doom(doomed)
 	case err == errTooBig:
 		c.hangUp(needPassword)
 	case err != nil:
@@ -140,6 +145,9 @@ func (c *Conn) encoder(buf *[]byte) encoder { return encoder{buf, c.resp3, c.ser
 
 // reply returns where to put the reply to a command that needs no voter.
 func (c *Conn) reply() encoder {
+	if c.diverted != nil {
+		return c.encoder(c.diverted)
+	}
 	if len(c.bursts) == 0 {
 		return c.encoder(c.wire.Output())
 	}

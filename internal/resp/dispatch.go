@@ -2,12 +2,12 @@ package resp
 
 import (
 	"example.com/muster/internal/keyspace"
+	"example.com/muster/internal/routes"
 	"example.com/muster/internal/session"
 )
 
 const (
 	needPassword = failure("NOAUTH send AUTH or HELLO with a password from the fleet's credentials/passwords")
-	inMulti      = failure("ERR there are no transactions, so nothing is run between MULTI and EXEC: send DISCARD to go on")
 	crossGroup   = failure("CROSSSLOT these keys are in different groups: " +
 		"give them one {hash tag}, or send a command for each")
 	storeFull = failure("OOM this group is full: delete sessions, or raise max_store_mib in fleet.toml")
@@ -32,47 +32,57 @@ func (c *Conn) dispatch(words [][]byte) (result outcome) {
 	switch {
 	case !c.authenticated && (cmd == nil || cmd.traits&beforeAuth == 0):
 		call.fail(needPassword)
-	case c.inMulti && (cmd == nil || cmd.traits&endsMulti == 0):
-		call.fail(inMulti)
 	case cmd == nil:
 		call.fail("ERR unknown command " + quote(words[0]) + ": docs/commands.md lists those that Muster has")
+		c.transaction.doom(doomed)
 	case len(words) != cmd.arity && (cmd.arity > 0 || len(words) < -cmd.arity):
 		call.misuse("wrong number of arguments")
+		c.transaction.doom(doomed)
+	case c.transaction != nil && cmd.traits&neverQueued == 0:
+		c.enqueue(cmd, call)
 	case cmd.local != nil:
 		cmd.local(c, call)
+	case cmd.mayAsk != nil:
+		result = cmd.mayAsk(c, cmd, call)
 	case c.shed(cmd):
 		result = wasShed
 	default:
 		result = c.ask(cmd, call, words[1:])
 	}
 
-	if call.misused {
-		c.reply().fail(call.failure, "; usage: ", cmd.name, " ", cmd.usage)
-	} else if call.failure != "" {
-		c.reply().fail(call.failure)
+	if call.failure != "" {
+		c.reply().mistake(cmd, call)
 	}
 	return result
+}
+
+// mistake replies with the error of a call that has failed.
+func (e encoder) mistake(cmd *command, call *call) {
+	if call.misused {
+		e.fail(call.failure, "; usage: ", cmd.name, " ", cmd.usage)
+	} else {
+		e.fail(call.failure)
+	}
 }
 
 // ask passes a command on to the voter, if it is sound, belongs to this group,
 // and fits in the connection's share.
 func (c *Conn) ask(cmd *command, call *call, args [][]byte) outcome {
-	s, op := c.service, &call.op
-	op.Kind = cmd.kind
-	cmd.parse(call, op)
-	call.ended()
-	routes := s.cfg.Routes()
-	hashSlot := s.hashSlot(routes.Keyspace, cmd, call, args)
+	s := c.service
+	call.parse(cmd)
+	hashSlot := s.hashSlot(cmd, call, args)
 	if call.failure != "" {
 		return answered
 	}
-	if group := routes.Keyspace.Owner(hashSlot); group != s.cfg.Group {
-		c.reply().moved(hashSlot, routes.Routes[group].LeaderAddr())
+	if route := s.elsewhere(hashSlot); route != nil {
+		c.reply().moved(hashSlot, route.LeaderAddr())
 		return answered
 	}
-	weight := op.Weight(s.recordBytes)
-	if call.readsFirst {
-		weight += session.KeyWeight + s.recordBytes(op.Key)
+	weight := call.weight(s.recordBytes)
+	// Like a write that has no room, this may have been applied before, when its sessions were smaller.
+	heavy := cmd.kind == session.Atomic && weight > maxTransactionWeight
+	if heavy {
+		weight = call.weight(func([]byte) int { return 0 })
 	}
 	if !c.affords(weight) {
 		c.wanted = weight
@@ -80,49 +90,66 @@ func (c *Conn) ask(cmd *command, call *call, args [][]byte) outcome {
 	}
 
 	b := c.fill()
-	c.charge(b, op, weight)
-	before := b.request.Len()
-	if call.readsFirst {
-		b.request.Add(&session.Op{Kind: session.Get, Key: op.Key})
-	}
-	if cmd.traits&opPerKey != 0 {
-		op.Keys = op.Keys[:0]
-		for _, op.Key = range args {
-			s.add(&b.request.Batch, op)
-		}
-	} else {
-		s.add(&b.request.Batch, op)
-	}
-	b.asked = append(b.asked, asked{
-		command: cmd, ops: int32(b.request.Len() - before),
-		after: int32(len(b.ready)), hashSlot: int16(hashSlot), resp3: c.resp3,
-		writes: op.Kind.Writes(), readsFirst: call.readsFirst,
-	})
+	c.charge(b, weight)
+	a := b.add(cmd, call, !heavy && s.mayPerform(&call.op))
+	a.heavy = heavy
+	b.await(a, hashSlot)
 	return passedOn
 }
 
+// parse makes the call's op.
+func (c *call) parse(cmd *command) {
+	c.op.Kind = cmd.kind
+	cmd.parse(c, &c.op)
+	c.ended()
+}
+
+func (c *call) weight(recordBytes func(key []byte) int) int {
+	weight := c.op.Weight(recordBytes)
+	if c.readsFirst {
+		weight += session.KeyWeight + recordBytes(c.op.Key)
+	}
+	return weight
+}
+
+// elsewhere returns the route to a hash slot's group, or nil if that is this one.
+func (s *Service) elsewhere(hashSlot int) *routes.Route {
+	if m := s.cfg.Routes(); hashSlot != noHashSlot && m.Keyspace.Owner(hashSlot) != s.cfg.Group {
+		return m.Routes[m.Keyspace.Owner(hashSlot)]
+	}
+	return nil
+}
+
+// ownHashSlot stands for the hash slot of a command that has no key.
+func (s *Service) ownHashSlot() int { return s.cfg.Routes().Keyspace.RangesOf(s.cfg.Group)[0].First }
+
 // hashSlot returns where a command belongs. Unlike Redis, it takes keys of
 // different hash slots together if one group has them all.
-func (s *Service) hashSlot(m keyspace.Map, cmd *command, call *call, args [][]byte) int {
+func (s *Service) hashSlot(cmd *command, call *call, args [][]byte) int {
 	if cmd.traits&keyless != 0 {
-		return m.RangesOf(s.cfg.Group)[0].First
+		return s.ownHashSlot()
 	}
 	hashSlot := keyspace.HashSlot(args[0])
 	for i := 0; i < len(call.op.Keys); i += cmd.keyStep() {
-		if key := call.op.Keys[i]; m.OwnerOfKey(key) != m.Owner(hashSlot) {
+		if m := s.cfg.Routes().Keyspace; m.OwnerOfKey(call.op.Keys[i]) != m.Owner(hashSlot) {
 			call.fail(crossGroup)
 		}
 	}
 	return hashSlot
 }
 
-// add puts an op in a batch. A write for which the store has no room is not
-// proposed, but it cannot be refused here: an earlier attempt with its ID may have
-// been applied, and only a linearizable read of the remembered replies can tell.
-func (s *Service) add(batch *session.Batch, op *session.Op) {
-	if op.Kind.Writes() && s.cfg.MaxBytes > 0 && !s.hasRoom(op) {
-		batch.AddRecall(op)
-	} else {
-		batch.Add(op)
+// mayPerform reports whether the store has room for an op.
+func (s *Service) mayPerform(op *session.Op) bool {
+	switch {
+	case !op.Kind.Writes() || s.cfg.MaxBytes == 0:
+		return true
+	case op.Kind == session.Atomic:
+		for _, part := range op.Parts() {
+			if part.ID = op.ID; !s.hasRoom(part) {
+				return false
+			}
+		}
+		return true
 	}
+	return s.hasRoom(op)
 }

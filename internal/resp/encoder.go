@@ -89,6 +89,14 @@ func (e encoder) null() {
 	}
 }
 
+func (e encoder) nullArray() {
+	if e.resp3 {
+		e.null()
+	} else {
+		e.array(-1)
+	}
+}
+
 // A failure is the text of an error reply. Its first word says whether the
 // command took effect: see docs/commands.md.
 type failure string

@@ -155,26 +155,3 @@ func (c *Conn) client(call *call) {
 		call.misuse("unknown subcommand " + quote(call.word()))
 	}
 }
-
-// multi refuses a transaction together with its commands. Clients send those
-// without waiting, and would be misled if they ran one by one.
-func (c *Conn) multi(call *call) {
-	c.inMulti = true
-	call.fail(inMulti)
-}
-
-func (c *Conn) exec(call *call) {
-	if !c.inMulti {
-		call.fail("ERR EXEC without MULTI")
-	}
-	c.inMulti = false
-	call.fail("EXECABORT there are no transactions, and nothing was run: use IFVERSION, or a plain pipeline")
-}
-
-func (c *Conn) discard(call *call) {
-	if !c.inMulti {
-		call.fail("ERR DISCARD without MULTI")
-	}
-	c.inMulti = false
-	c.agree(call)
-}

@@ -142,6 +142,8 @@ func showOne(data []byte) (string, []byte) {
 	switch kind := line[0]; {
 	case kind == '_':
 		return "null3", rest
+	case string(line) == "*-1":
+		return "null-array", rest
 	case string(line) == "$-1":
 		return "null", rest
 	case kind == '+' || kind == '-':

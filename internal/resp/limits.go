@@ -69,7 +69,10 @@ func (s *Service) recount(c *Conn) {
 	s.buffered -= c.buffered
 	c.buffered = 0
 	if !c.closed {
-		c.buffered = c.unread() + c.unparsed
+		c.buffered = c.unread() + c.unparsed + c.watches.bytes
+		if c.transaction != nil {
+			c.buffered += c.transaction.bytes
+		}
 	}
 	s.buffered += c.buffered
 }

@@ -80,7 +80,10 @@ func parseMSet(c *call, op *session.Op) {
 	}
 }
 
-func parseGetDel(c *call, op *session.Op) { op.Key, c.readsFirst = c.key(), true } // a TTL of zero deletes
+func parseGetDel(c *call, op *session.Op) {
+	op.Key, c.readsFirst = c.key(), true
+	op.Keys = append(op.Keys, op.Key)
+}
 
 func parseGetEx(c *call, op *session.Op) {
 	op.Key = c.key()

@@ -116,12 +116,13 @@ var failures = map[session.Status]failure{
 	session.NotFound: "NOTFOUND no session has this key",
 	session.Fenced: "FENCED the session has an owner and a fence that this write does not hold: " +
 		"stop acting for it, or read it and hand it over",
-	session.Conflict:   "CONFLICT the session has another version: read it again",
-	session.Revoked:    "REVOKED an alias's token is too old: reserve the alias again, and write with a new ID",
-	session.ReusedID:   "ERR this ID was used with other arguments: give each write an ID of its own",
-	session.NotInteger: "ERR value is not an integer or out of range",
-	session.TooMany:    tooMany,
-	session.Full:       "OOM this group holds as many keys as it can: delete some, or use a fleet with more groups",
+	session.Conflict:    "CONFLICT the session has another version: read it again",
+	session.Revoked:     "REVOKED an alias's token is too old: reserve the alias again, and write with a new ID",
+	session.ReusedID:    "ERR this ID was used with other arguments: give each write an ID of its own",
+	session.NotInteger:  "ERR value is not an integer or out of range",
+	session.RepeatedKey: "ERR each write must be to a key of its own",
+	session.TooMany:     tooMany,
+	session.Full:        "OOM this group holds as many keys as it can: delete some, or use a fleet with more groups",
 }
 
 // failed replies with the error for res, if it has one.

@@ -58,8 +58,8 @@ func (c *Conn) affords(weight int) bool {
 	return c.fits(weight) || c.service.exception.offered == c && c.awaited == 0
 }
 
-// charge accounts for an op that is being added to b. It must be affordable.
-func (c *Conn) charge(b *burst, op *session.Op, weight int) {
+// charge accounts for a command that is being added to b. It must be affordable.
+func (c *Conn) charge(b *burst, weight int) {
 	s := c.service
 	if c.fits(weight) {
 		s.awaited, b.shared = s.awaited+weight, b.shared+weight
@@ -67,7 +67,6 @@ func (c *Conn) charge(b *burst, op *session.Op, weight int) {
 		s.exception = exception{used: b}
 	}
 	c.awaited, b.weight, c.starved = c.awaited+weight, b.weight+weight, false
-	op.Growth(func(key []byte, bytes int) { b.grows = s.growth.add(b.grows, key, bytes) })
 }
 
 // uncharge undoes every charge to b.
@@ -96,7 +95,7 @@ func (c *Conn) spend(weight int) {
 func (c *Conn) full() bool {
 	s := c.service
 	spentEnough := c.spentIn == s.turn && c.spent > 0 && c.spent >= (turnBudget-s.spent)/shareOfFree
-	return spentEnough || c.unread() >= maxUnread
+	return spentEnough || c.unread() >= maxUnread || c.watches.awaited != nil
 }
 
 // pause stops c's input until resumePaused finds that it has room.

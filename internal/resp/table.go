@@ -16,6 +16,8 @@ type command struct {
 	traits traits
 
 	local func(*Conn, *call)
+	// mayAsk is for a command that needs both the connection's state and the voter.
+	mayAsk func(*Conn, *command, *call) outcome
 
 	kind  session.Kind
 	parse func(*call, *session.Op)
@@ -31,7 +33,8 @@ const (
 	keysAndValues                    // or every other one
 	opPerKey                         // each key becomes an op
 	beforeAuth                       // allowed without a password
-	endsMulti
+	neverQueued                      // runs at once, even in a transaction
+	stateless                        // local, and its reply depends only on its arguments
 )
 
 // keyStep is the distance from one key to the next, in a command with several.
@@ -98,7 +101,7 @@ func commandsByName() map[string]*command {
 	op("PTTL", 2, "key", session.Get, parseKey, replyTTL(time.Millisecond))
 	op("SET", -3, "key value [NX | XX] [GET] ["+expiries+" | KEEPTTL]", session.Set, parseSet, replySet)
 	op("MSET", -3, "key value [key value]...", session.SetMany, parseMSet, replySet).traits = keysAndValues
-	op("GETDEL", 2, "key", session.Expire, parseGetDel, replyValue)
+	op("GETDEL", 2, "key", session.Remove, parseGetDel, replyValue)
 	op("GETEX", -2, "key ["+expiries+" | PERSIST]", session.Expire, parseGetEx, replyValue)
 	op("SETNX", 3, "key value", session.Set, parseSetNX, replySucceeded)
 	op("SETEX", 4, "key seconds value", session.Set, parseSetEX(time.Second), replySet)
@@ -118,16 +121,22 @@ func commandsByName() map[string]*command {
 	// greeting.go
 	local("HELLO", -1, "[2 | 3 [AUTH user password] [SETNAME name]]", (*Conn).hello).traits |= beforeAuth
 	local("AUTH", -2, "[user] password", (*Conn).auth).traits |= beforeAuth
-	local("QUIT", -1, "", (*Conn).quit).traits |= beforeAuth | endsMulti
-	local("PING", -1, "[message]", (*Conn).ping)
-	local("ECHO", 2, "message", (*Conn).ping)
-	local("SELECT", 2, "0", (*Conn).selectDatabase)
+	local("QUIT", -1, "", (*Conn).quit).traits |= beforeAuth | neverQueued
+	local("PING", -1, "[message]", (*Conn).ping).traits |= stateless
+	local("ECHO", 2, "message", (*Conn).ping).traits |= stateless
+	local("SELECT", 2, "0", (*Conn).selectDatabase).traits |= stateless
 	local("CLIENT", -2, "ID | GETNAME | SETNAME name | SETINFO name value | UNORDERED", (*Conn).client)
 	local("READONLY", 1, "", (*Conn).agree)
 	local("READWRITE", 1, "", (*Conn).agree)
-	local("MULTI", 1, "", (*Conn).multi)
-	local("EXEC", 1, "", (*Conn).exec).traits |= endsMulti
-	local("DISCARD", 1, "", (*Conn).discard).traits |= endsMulti
+
+	// transaction.go, watch.go and atomic.go
+	local("MULTI", 1, "", (*Conn).multi).traits |= neverQueued
+	local("DISCARD", 1, "", (*Conn).discard).traits |= neverQueued
+	local("UNWATCH", 1, "", (*Conn).unwatch)
+	byName["EXEC"] = &command{name: "EXEC", arity: -1, traits: keyless | neverQueued, mayAsk: (*Conn).exec}
+	watch := op("WATCH", -2, "key...", session.Watch, parseKeys, replyWatched)
+	watch.traits, watch.mayAsk = allKeys|opPerKey|neverQueued, (*Conn).watch
+	op("SESSION.ATOMIC", -4, "anchor count word... [count word...]... [ID id]", session.Atomic, parseAtomic(byName), replyAtomic)
 
 	// about.go and topology.go
 	local("INFO", -1, "[section]...", (*Conn).info)

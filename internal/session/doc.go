@@ -11,7 +11,7 @@
 // Read op.go for what can be asked, then store.go and write.go for the rules.
 // replies.go makes writes exactly-once, alias.go keeps secondary keys unique
 // across groups, and feed.go retains expired sessions for their consumers.
-// view.go, annex.go and loader.go are snapshots.
+// watch.go and atomic.go are for transactions. view.go, annex.go and loader.go are snapshots.
 // Underneath, table.go and arena.go keep the records where the collector need
 // not look, cut.go shares them with snapshots in progress, compact.go undoes
 // fragmentation, and size.go counts the memory that all of this takes.

@@ -55,6 +55,10 @@ func (l *Loader) item(d *decoder) error {
 		l.last = itemEvent
 		l.items++
 		return l.subscriptions(d)
+	case item == itemAbsences && l.items > 0 && l.last <= itemEvent && s.absences.added == 0:
+		l.last = itemEvent
+		l.items++
+		return l.absences(d)
 	case item < l.last || l.last == itemEnd || (item == itemHeader) != (l.items == 0):
 		return fmt.Errorf("type %d cannot follow type %d", item, l.last)
 	}

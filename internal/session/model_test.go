@@ -20,6 +20,7 @@ type model struct {
 	counter  uint64
 	sessions map[string]modelSession
 	replies  map[[2]string]modelReply
+	watches  []modelWatch
 }
 
 type modelSession struct {
@@ -41,6 +42,7 @@ type outcome struct {
 	Version, Fence     uint64
 	N                  int64
 	Value, Owner, Tags string
+	Parts              string
 	TTL                time.Duration
 }
 
@@ -48,6 +50,9 @@ func outcomeOf(kind Kind, res *Result) outcome {
 	o := outcome{Status: res.Status, N: res.N}
 	if kind <= Delete || kind == Get {
 		o.Version, o.Fence = res.Version, res.Fence
+	}
+	for _, written := range res.Page {
+		o.Parts += fmt.Sprintln(written.Version, written.Fence)
 	}
 	if kind == Get && res.Status == OK {
 		tags := map[string]string{}
@@ -60,6 +65,7 @@ func outcomeOf(kind Kind, res *Result) outcome {
 }
 
 func (m *model) advance(by time.Duration) {
+	defer m.noticeChanges()()
 	m.now += by
 	maps.DeleteFunc(m.sessions, func(_ string, s modelSession) bool { return s.deadline != 0 && s.deadline <= m.now })
 	maps.DeleteFunc(m.replies, func(_ [2]string, r modelReply) bool {
@@ -68,6 +74,7 @@ func (m *model) advance(by time.Duration) {
 }
 
 func (m *model) do(op Op) outcome {
+	defer m.noticeChanges()()
 	if len(op.ID) == 0 {
 		return m.perform(op)
 	}
@@ -89,6 +96,8 @@ func (m *model) perform(op Op) outcome {
 		return outcome{N: int64(len(m.sessions))}
 	case op.Kind == Remove:
 		return m.remove(op.Keys)
+	case op.Kind == Atomic:
+		return m.atomic(op)
 	case op.Kind == SetMany:
 		return m.setMany(op.Keys)
 	case op.Kind == Get && found:
@@ -110,6 +119,7 @@ func (m *model) perform(op Op) outcome {
 		m.counter++
 		return outcome{Version: m.counter, Fence: s.fence}
 	case op.Kind == SetExpired:
+		m.breakWatches(string(op.Key))
 		delete(m.sessions, string(op.Key))
 		return outcome{}
 	case op.Kind == ExpireIf:
@@ -204,6 +214,13 @@ func (m *model) setMany(pairs [][]byte) outcome {
 
 // draw makes an op that as often as not meets its conditions.
 func (m *model) draw(t *rapid.T) Op {
+	if rapid.IntRange(0, 7).Draw(t, "atomic") == 7 {
+		return m.drawAtomic(t)
+	}
+	return m.drawOf(t, Create, Update, Handover, Touch, Delete, Set, Remove, Increment, Expire, SetMany, SetExpired, ExpireIf, Get, Count)
+}
+
+func (m *model) drawOf(t *rapid.T, kinds ...Kind) Op {
 	pick := func(what string, from ...string) []byte { return []byte(rapid.SampledFrom(from).Draw(t, what)) }
 	key := func() []byte { return pick("key", "", "a", "b", "c", "d", "e") }
 	value := func() []byte {
@@ -212,7 +229,6 @@ func (m *model) draw(t *rapid.T) Op {
 	ttl := func() time.Duration {
 		return rapid.SampledFrom([]time.Duration{0, Forever, time.Millisecond, time.Second, time.Minute}).Draw(t, "ttl")
 	}
-	kinds := []Kind{Create, Update, Handover, Touch, Delete, Set, Remove, Increment, Expire, SetMany, SetExpired, ExpireIf, Get, Count}
 	op := Op{Kind: rapid.SampledFrom(kinds).Draw(t, "kind"), Key: key()}
 	s := m.sessions[string(op.Key)]
 
@@ -258,26 +274,53 @@ func TestStoreAgreesWithModel(t *testing.T) {
 		views := map[*View][]byte{}
 		var history []Op
 
-		t.Repeat(map[string]func(*rapid.T){
-			"batch": func(t *rapid.T) {
-				var batch Batch
-				var ops []Op
-				var want []outcome
-				for range rapid.IntRange(1, 12).Draw(t, "ops") {
-					op := m.draw(t)
-					if len(history) > 0 && rapid.IntRange(0, 4).Draw(t, "repeat") == 0 {
-						op = rapid.SampledFrom(history).Draw(t, "earlier")
-					}
-					batch.Add(&op)
-					ops, want, history = append(ops, op), append(want, m.do(op)), append(history, op)
+		// A batch may be a transaction, whose writes all depend on a guard.
+		runBatch := func(t *rapid.T, guarded bool) {
+			var batch Batch
+			var ops []Op
+			var want []outcome
+			passes := true
+			if guarded {
+				ops, want = []Op{{}}, []outcome{{}}
+				if ops[0], passes = m.drawGuard(t); !passes {
+					want[0].Status = Conflict
 				}
-				leader.Run(&batch, func(res *Result) {
-					if got := outcomeOf(ops[0].Kind, res); got != want[0] {
-						t.Fatalf("%+v\n got %+v\nwant %+v", ops[0], got, want[0])
-					}
-					ops, want = ops[1:], want[1:]
-				})
-				follower.Apply(batch.Writes())
+			}
+			for range rapid.IntRange(1, 12).Draw(t, "ops") {
+				op := m.draw(t)
+				if len(history) > 0 && rapid.IntRange(0, 4).Draw(t, "repeat") == 0 {
+					op = rapid.SampledFrom(history).Draw(t, "earlier")
+				}
+				if guarded && op.Kind.Writes() {
+					ops[0].Limit++
+				}
+				result := outcome{Status: Skipped}
+				if passes || !op.Kind.Writes() {
+					result = m.do(op)
+				}
+				ops, want, history = append(ops, op), append(want, result), append(history, op)
+			}
+			for i := range ops {
+				batch.Add(&ops[i])
+			}
+			leader.Run(&batch, func(res *Result) {
+				if got := outcomeOf(ops[0].Kind, res); got != want[0] {
+					t.Fatalf("%+v\n got %+v\nwant %+v", ops[0], got, want[0])
+				}
+				ops, want = ops[1:], want[1:]
+			})
+			follower.Apply(batch.Writes())
+		}
+
+		t.Repeat(map[string]func(*rapid.T){
+			"batch":       func(t *rapid.T) { runBatch(t, false) },
+			"transaction": func(t *rapid.T) { runBatch(t, true) },
+			"watch": func(t *rapid.T) {
+				op := m.drawOf(t, Get)
+				op.Kind = Watch
+				m.watch(string(op.Key))
+				m.watches[len(m.watches)-1].version = do(leader, op).Version
+				do(follower, op)
 			},
 			"advance": func(t *rapid.T) {
 				m.advance(rapid.SampledFrom([]time.Duration{time.Millisecond, time.Second, time.Minute, ReplyWindow}).Draw(t, "by"))

@@ -47,6 +47,10 @@ const (
 	SetMany    // Keys, which are key, value, key, value...; all or nothing
 	SetExpired // as Set, with an expiry that has passed: it leaves the key absent
 	ExpireIf   // as Expire, if all of IfPersistent, IfVolatile, IfLater and IfSooner that are set hold
+
+	Watch  // Key -> Key Version, which an absent key has too
+	Guard  // AddWatched, Limit: after Conflict, that many of the next writes are Skipped
+	Atomic // Key ID AddPart -> Page (the Version and Fence of each), or N (which one failed)
 )
 
 // Reads.
@@ -124,11 +128,12 @@ const (
 	Fenced
 	Conflict
 
-	Revoked    // an alias's token is too old: reserve it again
-	ReusedID   // the ID was last used with other arguments
-	NotInteger // Increment met another kind of value, or would overflow
-	TooMany    // more than MaxLabels labels, or MaxConsumers consumers
-	Full       // the group holds MaxSessions sessions, or as many reservations
+	Revoked     // an alias's token is too old: reserve it again
+	ReusedID    // the ID was last used with other arguments
+	NotInteger  // Increment met another kind of value, or would overflow
+	TooMany     // more than MaxLabels labels, or MaxConsumers consumers
+	Full        // the group holds MaxSessions sessions, or as many reservations
+	RepeatedKey // two parts of an Atomic op have one key
 
 	endOfStatuses
 )
@@ -136,6 +141,10 @@ const (
 // NotPerformed is the status of a recalled write that has no remembered reply.
 // It is never stored.
 const NotPerformed Status = 255
+
+// Skipped is the status of a write whose Guard failed. It is never stored, so
+// the write's ID can be used again.
+const Skipped Status = 254
 
 // Session is a session as a read sees it.
 type Session struct {

@@ -33,6 +33,7 @@ func (s *Store) set(e *entry, op *Op, res *Result) Status {
 		if e.found {
 			s.drop(e.place)
 		}
+		s.absences.end(e.key)
 		return OK
 	}
 	e.value = op.Value

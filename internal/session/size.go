@@ -22,7 +22,8 @@ const (
 // copy of each record that has changed.
 func (s *Store) Memory() int64 {
 	deadlines := int64(len(s.deadlines.entries)) * deadlineBytes
-	return s.sessions.memory() + s.reservations.memory() + deadlines + s.feed.bytes + s.ReplyMemory()
+	absences := int64(len(s.absences.ring)) * absenceBytes
+	return s.sessions.memory() + s.reservations.memory() + deadlines + absences + s.feed.bytes + s.ReplyMemory()
 }
 
 // ReplyMemory returns the part of Memory that is remembered replies.

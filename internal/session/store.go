@@ -33,6 +33,10 @@ type Store struct {
 	reservations table
 	revoked      map[uint16]uint64 // by hash slot of alias, the greatest token revoked here
 	feed         feed
+	absences     absences
+
+	// skipping is how many more writes a failed Guard cancels. It is zero between batches.
+	skipping int
 
 	hiddenWork     int64 // not replicated; see HiddenWork
 	compactionOwed int   // bytes written or expired since the last step of compaction
@@ -130,12 +134,18 @@ func (s *Store) perform(st *step) *Result {
 	switch {
 	case !op.Kind.Writes():
 		res.Status = s.read(op, res)
+	case s.skipping > 0 && !st.recall:
+		s.skipping--
+		res.Status = Skipped
 	case len(op.ID) > 0:
 		s.once(st, res)
 	case st.recall:
 		res.Status = NotPerformed
 	default:
 		res.Status = s.write(op, res)
+	}
+	if op.Kind == Atomic {
+		res.expand(op)
 	}
 	return res
 }
@@ -203,6 +213,9 @@ func (s *Store) put(t *table, e *entry) Status {
 func (s *Store) save(e *entry, res *Result) Status {
 	status := s.put(&s.sessions, e)
 	if status == OK {
+		if !e.found {
+			s.absences.end(e.key)
+		}
 		s.deadlines.set(e.place, e.deadline)
 		res.Version, res.Fence = e.version, e.fence
 	}

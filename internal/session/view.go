@@ -15,6 +15,7 @@ import (
 //	consumer       cursor, name
 //	subscriptions  their count, then each consumer's subscription and activeUntil;
 //	               left out if all of these are zero
+//	absences       see watch.go; left out if no absent key has ever been watched
 //	event          record
 //	session        place, record
 //	reservation    place, record
@@ -36,6 +37,7 @@ const (
 	itemAnnexed
 
 	itemSubscriptions
+	itemAbsences
 )
 
 const (
@@ -73,6 +75,9 @@ func (s *Store) View() *View {
 		for _, c := range s.feed.consumers {
 			head = appendUints(head, c.subscription, uint64(c.activeUntil))
 		}
+	}
+	if len(s.absences.ring) > 0 {
+		head, items = s.absences.appendTo(appendUints(head, itemAbsences)), items+1
 	}
 	return &View{
 		head: head, items: items,

@@ -28,6 +28,10 @@ func (op *Op) Weight(recordBytes func(key []byte) int) int {
 	switch {
 	case op.Kind == Scan || op.Kind == ScanReservations || op.Kind == Expired:
 		return weight + pageWeight
+	case op.Kind == Atomic:
+		for _, part := range op.Parts() {
+			weight += KeyWeight + 2*labelsWeight(part.Labels) // it is checked, and then made
+		}
 	case len(op.Keys) == 0:
 		return weight + KeyWeight + recordBytes(op.Key)
 	}
@@ -43,17 +47,33 @@ func (op *Op) Weight(recordBytes func(key []byte) int) int {
 // out a small write that replaces what it names, since no number of those make a
 // record much larger.
 func (op *Op) Growth(grow func(key []byte, bytes int)) {
-	switch size := op.size(); {
+	switch {
 	case op.Kind == SetMany:
 		for pair := range slices.Chunk(op.Keys, 2) {
 			if size := len(pair[0]) + len(pair[1]); size > smallRecord {
 				grow(pair[0], size)
 			}
 		}
+	case op.Kind == Atomic:
+		for _, part := range op.Parts() {
+			if size := part.growth(); size > 0 {
+				grow(part.Key, size)
+			}
+		}
 	case !op.Kind.Writes() || len(op.Keys) > 0:
-	case size > smallRecord || len(op.Labels) > 0 && op.Kind != Create:
-		grow(op.Key, size)
+	default:
+		if size := op.growth(); size > 0 {
+			grow(op.Key, size)
+		}
 	}
+}
+
+// growth is Growth for a write to one key.
+func (op *Op) growth() int {
+	if size := op.size(); size > smallRecord || len(op.Labels) > 0 && op.Kind != Create {
+		return size
+	}
+	return 0
 }
 
 func (op *Op) size() int {

@@ -14,6 +14,12 @@ func (s *Store) write(op *Op, res *Result) Status {
 		return s.setMany(op, res)
 	case Remove:
 		return s.remove(op, res)
+	case Watch:
+		return s.watch(op, res)
+	case Guard:
+		return s.guard(op)
+	case Atomic:
+		return s.atomic(op, res)
 	case Reserve:
 		return s.reserve(op, res)
 	case Revoke:
@@ -32,10 +38,26 @@ func (s *Store) write(op *Op, res *Result) Status {
 		op.Kind))
 }
 
+// admits checks the conditions of a write to a session.
+func (e *entry) admits(op *Op) Status {
+	switch {
+	case op.Kind == Create && e.found:
+		return Exists
+	case op.Kind == Create:
+	case !e.found:
+		return NotFound
+	case op.Fence != e.fence:
+		return Fenced
+	case op.IfVersion != 0 && op.IfVersion != e.version:
+		return Conflict
+	}
+	return OK
+}
+
 func (s *Store) create(op *Op, res *Result) Status {
 	e := s.live(op.Key)
-	if e.found {
-		return Exists
+	if status := e.admits(op); status != OK {
+		return status
 	}
 	e.owner, e.value = op.Owner, op.Value
 	return s.finish(&e, op, res)
@@ -44,14 +66,10 @@ func (s *Store) create(op *Op, res *Result) Status {
 // change performs the writes that need the session's fence.
 func (s *Store) change(op *Op, res *Result) Status {
 	e := s.live(op.Key)
-	switch {
-	case !e.found:
-		return NotFound
-	case op.Fence != e.fence:
-		return Fenced
-	case op.IfVersion != 0 && op.IfVersion != e.version:
-		return Conflict
-	case op.Kind == Delete:
+	if status := e.admits(op); status != OK {
+		return status
+	}
+	if op.Kind == Delete {
 		s.drop(e.place)
 		res.Version, res.Fence = s.next(), e.fence
 		return OK
@@ -67,17 +85,26 @@ func (s *Store) change(op *Op, res *Result) Status {
 
 // finish applies an op's labels and TTL, and saves the session.
 func (s *Store) finish(e *entry, op *Op, res *Result) Status {
-	if len(op.Labels) > 0 {
-		s.hiddenWork += int64(labelsWeight(op.Labels))
-		if s.anyRevoked(op.Labels, e.labels) {
-			return Revoked
-		}
-		s.labels = e.labels.edit(s.labels[:0], op.Labels)
-		if s.labels.Count(Tag)+s.labels.Count(Alias) > MaxLabels {
-			return TooMany
-		}
-		e.labels = s.labels
+	if status := s.editLabels(e, op); status != OK {
+		return status
 	}
 	e.setTTL(s.now, op.TTL)
 	return s.save(e, res)
+}
+
+// editLabels changes the entry, and not the store.
+func (s *Store) editLabels(e *entry, op *Op) Status {
+	if len(op.Labels) == 0 {
+		return OK
+	}
+	s.hiddenWork += int64(labelsWeight(op.Labels))
+	if s.anyRevoked(op.Labels, e.labels) {
+		return Revoked
+	}
+	s.labels = e.labels.edit(s.labels[:0], op.Labels)
+	if s.labels.Count(Tag)+s.labels.Count(Alias) > MaxLabels {
+		return TooMany
+	}
+	e.labels = s.labels
+	return OK
 }
