@@ -1,0 +1,237 @@
+package test
+
+import (
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"regexp"
+	"runtime/debug"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+
+	"example.com/muster/internal/fleet"
+	"example.com/muster/internal/rig"
+	"example.com/muster/internal/rig/rigtest"
+)
+
+func TestVotersStayWithinTheMemoryFormula(t *testing.T) {
+	settings := fleet.Settings{MaxStoreMiB: 32}
+	strainMemory(t, rig.Options{Settings: settings}, settings.VoterMemoryMiB())
+}
+
+// The voters have the default max_store_mib, which needs thirty times this limit.
+func TestVotersUnderACgroupLimitAnswerOOMAndLive(t *testing.T) {
+	const limitMiB = 256
+	strainMemory(t, rig.Options{Wrapper: inOwnCgroup(t, limitMiB)}, limitMiB)
+}
+
+// strainMemory fills a group in every way that takes memory, and checks each voter's peak
+// after each. The rig fails the test if a voter is killed.
+func strainMemory(t *testing.T, o rig.Options, limitMiB int64) {
+	if info, ok := debug.ReadBuildInfo(); ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+		t.Skip("the race detector multiplies memory")
+	}
+	t.Parallel()
+	f := rigtest.New(t, o)
+	g := &group{Fleet: f, t: t, voters: f.Boot()[0], ledger: newLedger(t, f)}
+	g.save(20)
+	for _, stage := range []struct {
+		name string
+		run  func(*group)
+	}{
+		{"fragmentation", fragment}, {"large values and clients that do not read", hoardReplies},
+		{"catching up", catchUpWhenFull}, {"events", expireEverything}, {"remembered replies", fillWithReplies},
+		{"a restart", func(g *group) { g.restart(g.voters...) }},
+	} {
+		stage.run(g)
+		g.AwaitReady(g.voters...)
+		var peaks []int64
+		for _, p := range g.voters {
+			peaks = append(peaks, peakMiB(t, p))
+		}
+		if t.Logf("after %s the peaks are %v MiB", stage.name, peaks); slices.Max(peaks) > limitMiB {
+			t.Fatalf("that is over %d MiB", limitMiB)
+		}
+	}
+	g.verify()
+}
+
+// fragment fills the store with one size after another, and keeps one key in each slab.
+func fragment(g *group) {
+	var kept []string
+	for _, size := range []int{0, 1100, 1200, 1300, 1400, 1500, 1600, 1700, 1800, 1900, 2000, 33_000} {
+		keys := g.fill(fmt.Sprint(size, ":"), size)
+		for chunk := range slices.Chunk(keys, min((128<<10)/(size+50), 1000)) {
+			kept, chunk[0] = append(kept, chunk[0]), "absent"
+		}
+		g.remove(keys)
+	}
+	g.remove(kept)
+}
+
+func hoardReplies(g *group) {
+	keys := g.fill("large:", 1<<20)
+	var clients sync.WaitGroup
+	for range 40 {
+		conn, err := net.Dial("tcp", g.Leader(g.voters...).Addr())
+		g.must(err)
+		clients.Go(func() {
+			defer conn.Close()
+			conn.Write([]byte(strings.Repeat("GET "+keys[0]+"\r\n", 200)))
+			time.Sleep(2 * time.Second)
+		})
+	}
+	clients.Wait()
+	g.remove(keys)
+}
+
+// catchUpWhenFull rewrites a nearly full store while two voters at a time need its snapshot.
+func catchUpWhenFull(g *group) {
+	keys := g.fill("full:", 1000)
+	spare := len(keys) / 20
+	g.remove(keys[:spare])
+	keys = keys[spare:]
+	value := strings.Repeat("w", 1000)
+	rewrite := func() { g.pipeline(len(keys), func(i int) []any { return []any{"SET", keys[i], value} }) }
+	for range 2 {
+		laggards := g.Followers(g.voters...)[:2]
+		for _, p := range laggards {
+			p.Pause()
+		}
+		rewrite()
+		rewrite()
+		time.Sleep(3 * time.Second) // until the leader stops keeping its log for them
+		rewrite()
+		for _, p := range laggards {
+			p.Resume()
+		}
+		rewrite()
+		rewrite()
+		g.AwaitReady(g.voters...)
+	}
+	g.remove(keys)
+}
+
+func expireEverything(g *group) {
+	g.do("EXPIRED.SUBSCRIBE", "0", "billing")
+	keys := g.fill("expiring:", 1000)
+	g.pipeline(len(keys), func(i int) []any { return []any{"PEXPIRE", keys[i*7919%len(keys)], 500} })
+	time.Sleep(time.Second)
+	g.do("EXPIRED.UNSUBSCRIBE", "0", "billing")
+	g.remove(keys)
+}
+
+func fillWithReplies(g *group) {
+	const tooMany = 2_000_000
+	if g.pipeline(tooMany, func(i int) []any { return []any{"SESSION.DELETE", "absent", 1, "ID", i} }) == tooMany {
+		g.t.Fatal("no write got OOM")
+	}
+}
+
+// fill sets keys until the group answers OOM, and returns them.
+func (g *group) fill(prefix string, size int) (keys []string) {
+	value := strings.Repeat("v", size)
+	tooMany := (100 << 20) / (size + 64)
+	n := g.pipeline(tooMany, func(i int) []any { return []any{"SET", prefix + strconv.Itoa(i), value} })
+	if n == tooMany {
+		g.t.Fatalf("%d values of %d bytes got no OOM", n, size)
+	}
+	for i := range n {
+		keys = append(keys, prefix+strconv.Itoa(i))
+	}
+	return keys
+}
+
+func (g *group) remove(keys []string) {
+	for chunk := range slices.Chunk(keys, 1000) {
+		args := []any{"DEL"}
+		for _, key := range chunk {
+			args = append(args, key)
+		}
+		g.do(args...)
+	}
+}
+
+// pipeline sends up to n commands that are safe to repeat, a few MiB at a time, and
+// returns how many it sent. It stops after the first pipeline in which one got OOM.
+func (g *group) pipeline(n int, command func(i int) []any) (sent int) {
+	leader := direct(g.t, g.Leader(g.running()...))
+	atOnce := min(10_000, (4<<20)/len(fmt.Sprint(command(0)...)))
+	for full := false; sent < n && !full; sent = min(sent+atOnce, n) {
+		g.Await("a pipeline is answered", func() error {
+			cmds, _ := leader.Pipelined(g.t.Context(), func(p redis.Pipeliner) error {
+				for i := sent; i < min(sent+atOnce, n); i++ {
+					p.Do(g.t.Context(), command(i)...)
+				}
+				return nil
+			})
+			for _, cmd := range cmds {
+				if err := cmd.Err(); redis.HasErrorPrefix(err, "OOM") {
+					full = true
+				} else if err != nil && !redis.HasErrorPrefix(err, "NOTFOUND") {
+					leader = direct(g.t, g.Leader(g.running()...))
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	return sent
+}
+
+// running returns the voters that are not paused.
+func (g *group) running() []*rig.Process {
+	return slices.DeleteFunc(slices.Clone(g.voters), func(p *rig.Process) bool { return procStatus(g.t, p, "State") == "T" })
+}
+
+func peakMiB(t *testing.T, p *rig.Process) int64 {
+	kib, err := strconv.ParseInt(procStatus(t, p, "VmHWM"), 10, 64)
+	must(t, err)
+	return kib >> 10
+}
+
+func procStatus(t *testing.T, p *rig.Process, field string) string {
+	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", p.Pid()))
+	match := regexp.MustCompile(field + `:\s+(\w+)`).FindSubmatch(status)
+	if match == nil {
+		t.Fatalf("%v has no %s (%v): was it killed?", p, field, err)
+	}
+	return string(match[1])
+}
+
+// inOwnCgroup returns a wrapper that runs each voter under a memory limit, in a cgroup
+// below the test's own. It skips the test where no such cgroup can be made.
+func inOwnCgroup(t *testing.T, limitMiB int) []string {
+	self, _ := os.ReadFile("/proc/self/cgroup")
+	parent, limitFile := "", "memory.max"
+	if v1 := regexp.MustCompile(`(?m)^\d+:memory:(.*)$`).FindSubmatch(self); v1 != nil {
+		parent, limitFile = "/sys/fs/cgroup/memory"+string(v1[1]), "memory.limit_in_bytes"
+	} else if v2 := regexp.MustCompile(`(?m)^0::(.*)$`).FindSubmatch(self); v2 != nil {
+		parent = "/sys/fs/cgroup" + string(v2[1])
+	} else {
+		t.Skip("this machine has no cgroups")
+	}
+	prefix := filepath.Join(parent, fmt.Sprint("muster-", os.Getpid(), "-"))
+	t.Cleanup(func() { // runs after the rig has killed the voters
+		made, _ := filepath.Glob(prefix + "*")
+		for _, dir := range made {
+			os.Remove(dir)
+		}
+	})
+	if err := os.Mkdir(prefix+"probe", 0o755); err != nil {
+		t.Skip("cannot make a cgroup:", err)
+	}
+	if _, err := os.Stat(filepath.Join(prefix+"probe", limitFile)); err != nil {
+		t.Skip("cannot limit a cgroup's memory:", err)
+	}
+	script := fmt.Sprintf(`g=%q$$; mkdir "$g" && echo %d > "$g/%s" && echo $$ > "$g/cgroup.procs" && exec "$@"`,
+		prefix, limitMiB<<20, limitFile)
+	return []string{"sh", "-c", script, "sh"}
+}
