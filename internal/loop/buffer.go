@@ -1,14 +1,17 @@
 package loop
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 const (
 	// smallBuffer is the size that a connection may keep however idle it is.
 	smallBuffer = 8 << 10
 	// trimEvery is how often larger buffers must show that they are needed.
 	trimEvery = 500 * time.Millisecond
-	// maxSpare bounds the unused capacity that all output buffers keep between turns.
-	maxSpare = 32 << 20
+	// defaultMaxSpare is the default of Loop.MaxSpare.
+	defaultMaxSpare = 32 << 20
 )
 
 // A buffer is a queue of bytes. It keeps its memory while it is well used,
@@ -49,12 +52,12 @@ func (b *buffer) spare() int {
 	return cap(b.data) - b.len()
 }
 
-// limitSpare enforces maxSpare after a change to c's output buffer. Waiting for
+// limitSpare enforces MaxSpare after a change to c's output buffer. Waiting for
 // the next trim would let a few large replies to each of many clients hold gigabytes.
 func (c *Conn) limitSpare() {
 	l := c.loop
 	l.spare -= c.spare
-	if l.spare+c.out.spare() > maxSpare {
+	if l.spare+c.out.spare() > cmp.Or(l.MaxSpare, defaultMaxSpare) {
 		c.out.shrink()
 	}
 	c.spare = c.out.spare()

@@ -39,6 +39,10 @@ type Sleep struct {
 
 // A Loop owns a set of connections and one timer.
 type Loop struct {
+	// MaxSpare bounds the unused capacity that all output buffers keep between turns.
+	// It may be set before Run.
+	MaxSpare int
+
 	epoch   time.Time
 	work    func() Sleep
 	poller  *poller

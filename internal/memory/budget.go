@@ -47,4 +47,11 @@ const LeastTotal = storeCopies*leastStore + baseBytes
 func (b Budget) Log() int64 { return min(8<<20+b.Store/4, 64<<20) }
 
 // Clients is the share of all clients' unparsed commands and unread replies.
-func (b Budget) Clients() int64 { return min(48<<20+b.Store/2, 256<<20) }
+// Buffers grow by doubling, so these may really take twice as much.
+func (b Budget) Clients() int64 { return min(32<<20+b.Store/4, 256<<20) }
+
+// SpareBuffers is the share of the empty buffers that are kept for later replies.
+func (b Budget) SpareBuffers() int64 { return b.Clients() / 8 }
+
+// Garbage is the most that a small heap may grow by between collections.
+func (b Budget) Garbage() int64 { return b.Total / 8 }

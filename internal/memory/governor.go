@@ -19,9 +19,9 @@ const (
 
 	// Percentages of Budget.Total. The rest is for the program's own text, the kernel's
 	// buffers, and what can be allocated between two checks.
-	watchPercent   = 50 // below this, nothing needs doing
-	shortPercent   = 80 // of memory that is in use, and so cannot be collected
-	collectPercent = 85 // the garbage collector keeps the process below this
+	watchPercent   = 40 // below this, nothing needs doing
+	shortPercent   = 70 // of memory that is in use, and so cannot be collected
+	collectPercent = 75 // the garbage collector keeps the process below this
 )
 
 // A Governor holds a process to its budget by what the kernel says that it uses.

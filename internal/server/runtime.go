@@ -43,6 +43,7 @@ const (
 // the garbage around the same sessions. It goes by the quieter of the last two
 // periods, since room given to a burst would come too late and only cost memory.
 type headroom struct {
+	budget    uint64 // lowers mostHeadroom for a voter with little memory
 	checked   time.Duration
 	allocated uint64
 	garbage   uint64 // made per collectEvery, in the last period
@@ -60,7 +61,7 @@ func (h *headroom) adjust(now time.Duration) {
 	metrics.Read(samples)
 	allocated, live := samples[0].Value.Uint64(), samples[1].Value.Uint64()
 	garbage := uint64(float64(allocated-h.allocated) * float64(collectEvery) / float64(max(elapsed, adjustEvery)))
-	percent := gcPercent(live, min(garbage, h.garbage))
+	percent := gcPercent(live, min(garbage, h.garbage, max(live, h.budget)))
 	h.checked, h.allocated, h.garbage = now, allocated, garbage
 	// Each change stops the world, so small ones are not made.
 	if 4*percent > 5*h.percent || 5*percent < 4*h.percent {

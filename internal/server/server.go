@@ -145,6 +145,7 @@ func (s *server) assemble(ports *listeners) (err error) {
 		return err
 	}
 	s.budget = s.newBudget()
+	s.loop.MaxSpare, s.headroom.budget = int(s.budget.SpareBuffers()), uint64(s.budget.Garbage())
 	s.governor = memory.NewGovernor(s.budget, s.log)
 	s.voter = s.newVoter()
 	s.peers = peer.New(s.loop, peer.Config{
