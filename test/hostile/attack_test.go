@@ -81,7 +81,11 @@ func newAttack(seed uint64, c *client) *attack {
 	}
 	args := newArguments(random, c, a.target)
 	for _, name := range names {
-		a.commands = append(a.commands, args.command(name))
+		if name == "EXEC" {
+			a.commands = append(a.commands, args.transaction()...)
+		} else {
+			a.commands = append(a.commands, args.command(name))
+		}
 	}
 	return a
 }
@@ -89,7 +93,7 @@ func newAttack(seed uint64, c *client) *attack {
 func (a *attack) String() string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "seed %d, on %s, deaf %v, unordered %v:", a.seed, a.target.name, a.deaf, a.unordered)
-	for _, words := range a.commands {
+	for _, words := range slices.CompactFunc(slices.Clone(a.commands), slices.Equal) {
 		fmt.Fprintf(&text, " %.20q (%d words, %d bytes)", words[:min(len(words), 8)], len(words), len(frame(nil, words...)))
 	}
 	return text.String()
@@ -119,6 +123,9 @@ func newArguments(random *rand.Rand, c *client, t target) *arguments {
 // command returns one random form of a command that fits in a frame. A
 // placeholder has one style throughout, so that repetitions add up.
 func (a *arguments) command(name string) []string {
+	if name == "SESSION.ATOMIC" {
+		return a.atomic()
+	}
 	for {
 		words, size, styles := []string{name}, 0, map[string]func(int) string{}
 		for i, word := range expand(a.random, parseUsage(usages[name])) {
