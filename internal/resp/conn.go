@@ -18,6 +18,7 @@ type Conn struct {
 	authenticated    bool
 	strangerCommands int  // received before authentication, even empty ones
 	unordered        bool // see order.go
+	asking           bool // it has a SESSION.LEADER that waits
 
 	transaction *transaction // between MULTI and its end
 	watches     watches

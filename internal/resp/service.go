@@ -98,13 +98,14 @@ type Stats struct {
 
 // Service holds what the connections of one voter share.
 type Service struct {
-	cfg      Config
-	groups   int
-	commands map[string]*command
-	topology topology
-	tickets  *tickets
-	stats    Stats
-	shed     uint64 // TRYAGAINs not yet in stats
+	cfg       Config
+	groups    int
+	commands  map[string]*command
+	topology  topology
+	questions questions
+	tickets   *tickets
+	stats     Stats
+	shed      uint64 // TRYAGAINs not yet in stats
 
 	conns     map[*Conn]struct{}
 	strangers []*Conn // that had given no password when last counted, oldest first

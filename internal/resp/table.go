@@ -75,6 +75,7 @@ func commandsByName() map[string]*command {
 	op("SESSION.DESCRIBE", -2, "key [ALIAS alias]", session.Get, parseDescribe, replyDescription)
 	op("SESSION.LIST", -3, "anchor cursor [OWNER owner] [TAG name value]... [COUNT n]", session.Scan, parseList, replyList)
 	local("SESSION.GROUPS", 1, "", (*Conn).groups)
+	local("SESSION.LEADER", -2, "anchor [UNLESS address WAIT ms]", (*Conn).leader) // leader.go
 
 	// aliases.go
 	op("ALIAS.RESERVE", 3, "alias key", session.Reserve, parseReserve, replyReserved)

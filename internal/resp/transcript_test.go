@@ -74,6 +74,7 @@ func TestTranscripts(t *testing.T) {
 			default:
 				t.Fatalf("unknown directive %q", d.Cmd)
 			}
+			s.AnswerQuestions(b.Now(), 0)
 			replies := show(w.read())
 			if w.closed {
 				replies = append(replies, "(closed)")

@@ -30,12 +30,13 @@ func (s *server) work() loop.Sleep {
 		s.peers.Probe(p)
 	}
 	s.announce()
+	wake := s.clients.AnswerQuestions(now, effects.Wake)
 	s.headroom.adjust(now)
 	s.governor.Check(now)
 	if s.voter.Stopped() {
 		return loop.Sleep{Until: s.part(now)}
 	}
-	return loop.Sleep{Until: effects.Wake, Doze: effects.Paced}
+	return loop.Sleep{Until: wake, Doze: effects.Paced}
 }
 
 // start runs a disk job, and later hands it back to the voter.
