@@ -43,13 +43,13 @@ func (c *Client) reserveAll(ctx context.Context, aliases []string, key string) (
 	return slices.Concat(options...), cmp.Or(errs...)
 }
 
-func (c *Client) reserve(ctx context.Context, alias, key string) (token any, err error) {
+func (c *Client) reserve(ctx context.Context, alias, key string) (token string, err error) {
 	for {
-		if token, err = c.do(ctx, harmless, "ALIAS.RESERVE", alias, key); !errors.Is(err, ErrExists) {
+		if token, err = textOf(c.do(ctx, harmless, "ALIAS.RESERVE", alias, key)); !errors.Is(err, ErrExists) {
 			return token, err
 		}
 		if err := c.evict(ctx, alias, key); err != nil {
-			return nil, err
+			return "", err
 		}
 	}
 }
@@ -65,7 +65,7 @@ func (c *Client) evict(ctx context.Context, alias, forKey string) error {
 	case err != nil:
 		return err
 	}
-	receipt, err := c.do(ctx, harmless, "SESSION.REVOKE", holder, alias, token)
+	receipt, err := textOf(c.do(ctx, harmless, "SESSION.REVOKE", holder, alias, token))
 	switch {
 	case errors.Is(err, ErrExists):
 		return fmt.Errorf("%w: %q carries %q", ErrAliasTaken, holder, alias)

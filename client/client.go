@@ -1,15 +1,23 @@
 // Package client is the Go client for Muster.
 //
-// It adds to go-redis what a stock client cannot know: every write carries an
-// ID and is repeated, through failovers and lost replies, until its outcome is
-// certain. So a call that returns nil took effect exactly once, and a call
-// that returns an error took none, unless the error is [ErrUnknown].
+// Every write carries an ID and is repeated, through failovers and lost
+// replies, until its outcome is certain. So a call that returns nil took effect
+// exactly once, and a call that returns an error took none, unless the error is
+// [ErrUnknown].
 //
 // [Dial] a fleet, then make a [Store] for each type of session. A Store reads
 // and writes sessions by key, finds them by alias ([Store.Lookup]), hands a
 // failed owner's sessions to others ([Store.TakeOver]) and reports those that
-// expire ([Store.Consume]). Everything is safe for concurrent use.
+// expire ([Store.Consume]).
+//
+// Everything is safe for concurrent use, and one Client is enough for a process:
+// the calls of all its goroutines share one connection to each group. The client
+// bounds the calls that it holds ([Options.MaxCalls]), and logs nothing.
 package client
+
+// To follow a call, read retry.go (the caller's goroutine), group.go (the queue,
+// and which voter it goes to) and conn.go (the connection). watchdog.go notices
+// that calls are late, and search.go then finds the new leader.
 
 import (
 	"cmp"
@@ -17,10 +25,16 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/redis/go-redis/v9"
-	"github.com/redis/go-redis/v9/maintnotifications"
+
+	"example.com/muster/client/internal/coalesce"
+	"example.com/muster/internal/keyspace"
 )
 
 // Options say how to reach a fleet. On loopback, Addrs is enough.
@@ -28,65 +42,128 @@ type Options struct {
 	// Addrs are the client addresses of a few voters, of any groups. They are
 	// only a way in: the client learns the rest from them.
 	Addrs []string
-	// TLS should trust the fleet's credentials/ca.pem.
+	// TLS should trust the fleet's credentials/ca.pem. Voters are verified by the
+	// fleet's server name, NAME.muster.internal, since their addresses change. If
+	// ServerName is empty, the first voter is verified by its host in Addrs, and
+	// the name is taken from its certificate.
 	TLS *tls.Config
 	// Password is a line of the fleet's credentials/passwords.
 	Password string
-	// AttemptTimeout is how long a silent voter is waited for before another
-	// is looked for. The default is one second. If two attempts time out, a
-	// call doubles it for each further one, so writes that take longer than this
-	// on the fleet's disks still succeed, but only after several tries.
+	// MaxCalls bounds the calls in progress. Beyond it a call fails at once with
+	// ErrOverloaded. A call counts once more for each 4 KiB that it sends. No
+	// group may have more calls than are still free, so one group gets at most
+	// half, and groups that are down leave room for the rest. The default is 65,536.
+	MaxCalls int
+	// AttemptTimeout is how long a connection to a voter that still leads may be
+	// silent before its calls are repeated on a fresh one. It doubles while that
+	// keeps happening, so writes that take longer on the fleet's disks still
+	// succeed. A failover does not wait for it. The default is 500 ms.
 	AttemptTimeout time.Duration
-	// Connections bounds the calls in flight to one group. The default is 64.
-	Connections int
+	// Dialer, if set, opens connections in place of a [net.Dialer]. TLS is added
+	// to what it returns.
+	Dialer func(ctx context.Context, network, addr string) (net.Conn, error)
 }
 
 // Client is a connection to a fleet.
 type Client struct {
-	cluster *redis.ClusterClient
-	// anchors has, for each group, a key that routes to it.
-	anchors []string
+	options Options // with the defaults filled in
+	groups  []*group
+	anchors []string // for each group, a key that routes to it
+	owners  []uint16 // for each hash slot, an index into groups
+	poller  *coalesce.Poller
+
+	// load is the weight of the calls in progress, and the sum of the groups' loads.
+	load atomic.Int64
+	// busy wakes the watchdog when load leaves zero.
+	busy chan struct{}
+
+	ctx     context.Context // ends at Close, and with it every goroutine and connection
+	cancel  context.CancelFunc
+	workers sync.WaitGroup
+
+	retries, overloads, leaderChanges atomic.Uint64
+
+	redisMu sync.Mutex
+	redis   *redis.ClusterClient // nil until it is asked for
 }
 
-// Dial connects to a fleet. It fails at once if no voter answers.
+// Dial connects to a fleet. It fails at once if no voter answers. The connection
+// to a group is made at the first call that needs it.
 func Dial(ctx context.Context, o Options) (*Client, error) {
-	if len(o.Addrs) == 0 {
+	switch {
+	case len(o.Addrs) == 0:
 		return nil, errors.New("muster: Options.Addrs is empty: give it a voter's address, such as 127.0.0.1:7000")
+	case o.MaxCalls < 0 || o.AttemptTimeout < 0:
+		return nil, errors.New("muster: Options.MaxCalls and Options.AttemptTimeout cannot be negative")
 	}
-	timeout := cmp.Or(o.AttemptTimeout, time.Second)
-	c := &Client{cluster: redis.NewClusterClient(&redis.ClusterOptions{
-		Addrs: o.Addrs, TLSConfig: o.TLS, Password: o.Password, PoolSize: cmp.Or(o.Connections, 64),
-		DialTimeout: timeout, DialerRetries: 1, ReadTimeout: timeout, ContextTimeoutEnabled: true,
-		Protocol: 2, DisableIdentity: true, DisableRoutingPolicies: true,
-		MaintNotificationsConfig: &maintnotifications.Config{Mode: maintnotifications.ModeDisabled},
-	})}
-	if err := c.findAnchors(ctx); err != nil {
-		c.Close()
+	o.Addrs, o.TLS = slices.Clone(o.Addrs), o.TLS.Clone()
+	o.MaxCalls, o.AttemptTimeout = cmp.Or(o.MaxCalls, 1<<16), cmp.Or(o.AttemptTimeout, 500*time.Millisecond)
+	if o.Dialer == nil {
+		o.Dialer = new(net.Dialer).DialContext
+	}
+	l, err := discover(ctx, o)
+	if err != nil {
 		return nil, fmt.Errorf("muster: cannot reach the fleet through %v (is it running, and are TLS and the password right?): %w", o.Addrs, err)
 	}
+	if o.TLS != nil {
+		o.TLS = o.TLS.Clone() // attempts at other addresses may still be reading the original
+		o.TLS.ServerName = cmp.Or(o.TLS.ServerName, l.serverName)
+	}
+
+	c := &Client{options: o, anchors: l.anchors, owners: l.owners, busy: make(chan struct{}, 1)}
+	if c.poller, err = coalesce.New(c.load.Load); err != nil {
+		return nil, fmt.Errorf("muster: %w", err)
+	}
+	c.ctx, c.cancel = context.WithCancel(context.Background())
+	for i, anchor := range l.anchors {
+		c.groups = append(c.groups, newGroup(c, anchor, l.voters[i]))
+	}
+	for _, g := range c.groups {
+		c.workers.Go(g.run)
+	}
+	c.workers.Go(c.watch)
 	return c, nil
 }
 
-// findAnchors asks each voter that it was given in turn, since the cluster
-// client would ask only leaders, and the one that it chose might be down.
-func (c *Client) findAnchors(ctx context.Context) (err error) {
-	o := c.cluster.Options()
-	for _, addr := range o.Addrs {
-		voter := redis.NewClient(&redis.Options{
-			Addr: addr, TLSConfig: o.TLSConfig, Password: o.Password, MaxRetries: -1,
-			DialTimeout: o.DialTimeout, DialerRetries: 1, ReadTimeout: o.ReadTimeout, ContextTimeoutEnabled: true,
-		})
-		c.anchors, err = voter.Do(ctx, "SESSION.GROUPS").StringSlice()
-		if voter.Close(); err == nil {
-			break
-		}
+// Close closes the connections. Calls in progress fail.
+func (c *Client) Close() error {
+	c.cancel()
+	for _, g := range c.groups {
+		g.close()
 	}
-	return err
+	c.workers.Wait()
+	c.poller.Close()
+
+	c.redisMu.Lock()
+	defer c.redisMu.Unlock()
+	if c.redis != nil {
+		return c.redis.Close()
+	}
+	return nil
 }
 
-// Close closes the connections. Calls in progress fail.
-func (c *Client) Close() error { return c.cluster.Close() }
+// groupOf returns the group that serves a key.
+func (c *Client) groupOf(key []byte) *group { return c.groups[c.owners[keyspace.HashSlot(key)]] }
 
-// Redis returns the client underneath, for plain commands such as INCR. Those
-// have no ID, and it may send one twice.
-func (c *Client) Redis() *redis.ClusterClient { return c.cluster }
+// Voters returns the client addresses of the voters that hold a key, as last heard.
+func (c *Client) Voters(key string) []string {
+	g := c.groupOf([]byte(key))
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return slices.Clone(g.route.members)
+}
+
+// Stats are a client's counters, for an application's metrics.
+type Stats struct {
+	// Retries counts the attempts at commands other than their first.
+	Retries uint64
+	// Overloads counts the calls that failed with ErrOverloaded.
+	Overloads uint64
+	// LeaderChanges counts the times that the client turned to another voter.
+	LeaderChanges uint64
+}
+
+// Stats returns the counts since Dial.
+func (c *Client) Stats() Stats {
+	return Stats{Retries: c.retries.Load(), Overloads: c.overloads.Load(), LeaderChanges: c.leaderChanges.Load()}
+}

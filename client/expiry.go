@@ -32,7 +32,7 @@ func (c *Client) subscribe(ctx context.Context, anchor, name string) error {
 // Subscribe that is called after it has returned, even if it returned an error.
 func (c *Client) Unsubscribe(ctx context.Context, name string) error {
 	return c.inEveryGroup(func(anchor string) error {
-		version, err := c.do(ctx, harmless, "EXPIRED.VERSION", anchor, name)
+		version, err := numberOf(c.do(ctx, harmless, "EXPIRED.VERSION", anchor, name))
 		if err == nil {
 			_, err = c.do(ctx, lasting, "EXPIRED.UNSUBSCRIBE", anchor, name, "IFVERSION", version)
 		}
@@ -120,10 +120,13 @@ func (f *feed[T]) follow(ctx context.Context) error {
 }
 
 // command outlasts any outage, since all of a feed's may be repeated for ever.
-func (f *feed[T]) command(ctx context.Context, name string, more ...any) (any, error) {
+func (f *feed[T]) command(ctx context.Context, name string, more ...any) ([]byte, error) {
 	for {
 		began := time.Now()
 		reply, err := f.store.client.do(ctx, harmless, append([]any{name, f.anchor, f.Name}, more...)...)
+		if err == ErrOverloaded && sleep(ctx, longestBackoff) == nil {
+			continue
+		}
 		if !errors.Is(err, ErrUnavailable) || time.Since(began) < patience {
 			return reply, err
 		}
@@ -154,7 +157,7 @@ func (f *feed[T]) deliver(ctx context.Context, missed int64, events *fields) err
 		case err == nil:
 			err = f.Expired(ctx, session)
 		case f.Undecodable != nil:
-			err = f.Undecodable(ctx, Session[[]byte]{info, []byte(value)}, err)
+			err = f.Undecodable(ctx, Session[[]byte]{info, value}, err)
 		default:
 			continue // the value will never decode, so stopping here would block all later events for good
 		}

@@ -1,46 +1,168 @@
 package client
 
 import (
+	"bytes"
 	"errors"
+	"math"
 	"time"
 )
 
+// A rawReply is a whole reply as it arrived, in version 2 of the Redis protocol.
+// Read it with fieldsOf, textOf or numberOf.
+type rawReply []byte
+
 var errBadReply = errors.New("muster: a reply has the wrong shape: is this a Muster fleet?")
+
+// maxReply is more than a voter sends, and bounds what something else can make a client hold.
+const maxReply = 128 << 20
+
+// replyLength returns the length of the first reply in buf, or 0 if it is not all there.
+func replyLength(buf []byte) (int, error) {
+	end := 0
+	for elements := int64(1); elements > 0; elements-- {
+		kind, n, length := header(buf[end:])
+		switch {
+		case length == 0 && len(buf) <= maxReply:
+			return 0, nil
+		case length <= 0 || kind != ':' && (n < -1 || n > maxReply-int64(end)):
+			return 0, errBadReply
+		case kind == '*':
+			elements += max(n, 0)
+		case kind == '$' && n >= 0:
+			length += int(n) + len("\r\n")
+		}
+		if end += length; end > len(buf) {
+			return 0, nil
+		}
+	}
+	return end, nil
+}
+
+// header reads an element's first line: its type, and the number if that type has one.
+// The length is 0 if the line is not all there, and -1 if it makes no sense.
+func header(buf []byte) (kind byte, n int64, length int) {
+	if len(buf) == 0 {
+		return 0, 0, 0
+	}
+	switch kind = buf[0]; kind {
+	case '+', '-':
+		if length = bytes.IndexByte(buf, '\n') + 1; length > 0 && buf[length-2] != '\r' {
+			length = -1
+		}
+		return kind, 0, length
+	case ':', '$', '*':
+	default:
+		return 0, 0, -1
+	}
+	i, sign := 1, int64(1)
+	if len(buf) > 1 && buf[1] == '-' {
+		i, sign = 2, -1
+	}
+	for ; i < len(buf) && '0' <= buf[i] && buf[i] <= '9'; i++ {
+		if n = 10*n + int64(buf[i]-'0'); n < 0 || n > math.MaxInt64/10 && i+1 < len(buf) && buf[i+1] != '\r' {
+			return 0, 0, -1
+		}
+	}
+	switch {
+	case i+2 > len(buf):
+		return 0, 0, 0
+	case buf[i] != '\r' || buf[i+1] != '\n':
+		return 0, 0, -1
+	}
+	return kind, sign * n, i + 2
+}
+
+// An errorReply is an error that a voter sent.
+type errorReply string
+
+func (e errorReply) Error() string { return string(e) }
+
+// errorIn returns the error that a whole reply is, if it is one.
+func errorIn(reply []byte) error {
+	if reply[0] != '-' {
+		return nil
+	}
+	return errorReply(reply[1 : len(reply)-len("\r\n")])
+}
+
+func isNull(reply []byte) bool { return string(reply) == "$-1\r\n" || string(reply) == "*-1\r\n" }
 
 // fields reads the elements of an array reply in turn. One that is missing or
 // of another type reads as zero and sets *err, which nested arrays share.
 type fields struct {
-	rest []any
+	rest []byte // whole elements
 	err  *error
 }
 
-func fieldsOf(reply any, err *error) *fields {
-	return (&fields{[]any{reply}, err}).array()
+func fieldsOf(reply []byte, err *error) *fields {
+	f := fields{reply, err}
+	f.take('*')
+	return &f
 }
 
-func next[V any](f *fields) (value V) {
-	ok := f.more()
-	if ok {
-		value, ok = f.rest[0].(V)
-		ok, f.rest = ok || f.rest[0] == nil, f.rest[1:]
+// textOf reads a reply that is one string.
+func textOf(reply []byte, err error) (string, error) {
+	text := (&fields{reply, &err}).text()
+	return text, err
+}
+
+// numberOf reads a reply that is one integer.
+func numberOf(reply []byte, err error) (int64, error) {
+	n := (&fields{reply, &err}).number()
+	return n, err
+}
+
+// take passes the next element's first line, and returns its number.
+func (f *fields) take(want byte) int64 {
+	kind, n, length := header(f.rest)
+	if kind != want {
+		if f.rest = nil; *f.err == nil {
+			*f.err = errBadReply
+		}
+		return -1
 	}
-	if !ok && *f.err == nil {
-		*f.err = errBadReply
-	}
-	return value
+	f.rest = f.rest[length:]
+	return n
 }
 
 func (f *fields) more() bool { return len(f.rest) > 0 }
 
-func (f *fields) text() string { return next[string](f) }
+// bytes returns part of the reply itself.
+func (f *fields) bytes() []byte {
+	n := f.take('$')
+	if n < 0 {
+		return nil
+	}
+	b := f.rest[:n:n]
+	f.rest = f.rest[n+2:]
+	return b
+}
 
-func (f *fields) number() int64 { return next[int64](f) }
+func (f *fields) text() string { return string(f.bytes()) }
 
-func (f *fields) array() *fields { return &fields{next[[]any](f), f.err} }
+func (f *fields) number() int64 {
+	if n := f.take(':'); *f.err == nil {
+		return n
+	}
+	return 0
+}
+
+func (f *fields) array() *fields { return &fields{f.elements(), f.err} }
+
+func (f *fields) elements() []byte {
+	whole := f.rest
+	if f.take('*'); f.rest == nil {
+		return nil
+	}
+	length, _ := replyLength(whole)
+	elements := whole[len(whole)-len(f.rest) : length]
+	f.rest = whole[length:]
+	return elements
+}
 
 // description reads a session as SESSION.DESCRIBE gives it.
-func (f *fields) description() (info Info, value string) {
-	info.Key, value = f.text(), f.text()
+func (f *fields) description() (info Info, value []byte) {
+	info.Key, value = f.text(), f.bytes()
 	info.Version, info.Owner, info.Fence = f.number(), f.text(), f.number()
 	if info.TTL = time.Duration(f.number()) * time.Millisecond; info.TTL < 0 {
 		info.TTL = Forever

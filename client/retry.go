@@ -5,11 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"net"
-	"os"
 	"time"
-
-	"github.com/redis/go-redis/v9"
 )
 
 const (
@@ -17,18 +13,9 @@ const (
 	// inside the two minutes for which an ID is remembered.
 	patience = 90 * time.Second
 
-	// mostDoublings bounds how far an attempt's timeout grows.
-	mostDoublings = 5
-
 	firstBackoff   = 2 * time.Millisecond
-	longestBackoff = 100 * time.Millisecond
+	longestBackoff = 200 * time.Millisecond
 )
-
-// once is a command that go-redis may redirect, but must not resend: only by
-// seeing every failure can do tell "not applied" from "unknown".
-type once struct{ *redis.Cmd }
-
-func (once) NoRetry() bool { return true }
 
 // effect says whether it matters that a command given up may have been applied.
 type effect bool
@@ -40,52 +27,73 @@ const (
 
 // do sends a command that is safe to repeat until it gets an answer. The first
 // argument after its name routes it. A null reply is ErrNotFound.
-func (c *Client) do(ctx context.Context, effect effect, args ...any) (any, error) {
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	maybeApplied := false
-	giveUp := func(certain, last, cause error) error {
-		if maybeApplied && effect == lasting {
-			return errors.Join(fmt.Errorf("%w: %v", ErrUnknown, last), cause)
-		}
-		return errors.Join(certain, cause)
-	}
-
-	for wait, silences := backoff(0), 0; ctx.Err() == nil; {
-		cmd := once{redis.NewCmd(ctx, args...)}
-		cmd.SetFirstKeyPos(1)
-		err := c.attempt(ctx, cmd, silences)
-		if silences++; !errors.Is(err, os.ErrDeadlineExceeded) {
-			silences = 0
-		}
-		switch judge(err) {
-		case answered:
-			return cmd.Val(), answer(err)
-		case refused:
-			return nil, giveUp(refusal(err), err, nil)
-		case uncertain:
-			maybeApplied = true
-		}
-		c.cluster.ReloadState(context.WithoutCancel(ctx))
-		if wait.sleep(ctx) != nil || errors.Is(err, redis.ErrClosed) {
-			return nil, giveUp(fmt.Errorf("%w: %v", ErrUnavailable, err), err, ctx.Err())
-		}
-	}
-	return nil, giveUp(ErrUnavailable, ctx.Err(), ctx.Err())
+func (c *Client) do(ctx context.Context, effect effect, args ...any) (rawReply, error) {
+	call := newCall(args)
+	defer call.recycle()
+	return c.perform(ctx, effect, call)
 }
 
-// attempt sends a command once, after so many attempts on end have timed out.
-// One silence is as a rule a frozen leader, whose successor the routing map is
-// about to name. More may be a slow disk, so from then on the wait doubles.
-func (c *Client) attempt(ctx context.Context, cmd once, silences int) error {
-	if silences < 2 {
-		return c.cluster.Process(ctx, cmd)
+// perform is do, for a command that has been built.
+//
+// It is the only place that repeats a command, and it begins an attempt only when the
+// last has ended. So it sees every attempt that a voter may have received, and any
+// error but ErrUnknown means that none of them was applied.
+func (c *Client) perform(ctx context.Context, effect effect, call *call) ([]byte, error) {
+	g, weight := c.groupOf(call.key), call.weight()
+	if !c.admit(g, weight) {
+		return nil, ErrOverloaded
 	}
-	leader, err := c.cluster.MasterForKey(ctx, cmd.Args()[1].(string))
-	if err != nil {
-		return err
+	defer c.release(g, weight)
+
+	call.expires = clock() + patience
+	maybeApplied := false
+	for wait := backoff(0); ; c.retries.Add(1) {
+		reply, sent, err := g.attempt(ctx, call)
+		verdict := judge(sent, err)
+		if verdict == answered {
+			return answer(reply, err)
+		}
+		maybeApplied = maybeApplied || verdict == uncertain
+		if verdict != refused && c.mayRepeat(ctx, g, call, err, &wait) {
+			continue
+		}
+		switch {
+		case maybeApplied && effect == lasting:
+			return nil, errors.Join(fmt.Errorf("%w: %v", ErrUnknown, err), ctx.Err())
+		case verdict == refused:
+			return nil, refusal(err)
+		default:
+			return nil, errors.Join(fmt.Errorf("%w: %v", ErrUnavailable, err), ctx.Err())
+		}
 	}
-	return leader.WithTimeout(c.cluster.Options().ReadTimeout<<min(silences-1, mostDoublings)).Process(ctx, cmd)
+}
+
+// mayRepeat waits as long as a failed attempt calls for, and reports whether there is time for another.
+func (c *Client) mayRepeat(ctx context.Context, g *group, call *call, failure error, wait *backoff) bool {
+	// After any other failure the group changes its connection, and paces that itself.
+	if reply, ok := failure.(errorReply); ok && !turnsAway(reply) {
+		wait.sleepUnless(ctx, g.nextChange())
+	}
+	return ctx.Err() == nil && c.ctx.Err() == nil && clock() < call.expires
+}
+
+// admit counts a call as in progress, if its group has fewer than are still free.
+// Shared-buffer switches divide their memory by the same rule.
+func (c *Client) admit(g *group, weight int64) bool {
+	if g.load.Load() >= int64(c.options.MaxCalls)-c.load.Load() {
+		c.overloads.Add(1)
+		return false
+	}
+	g.load.Add(weight)
+	if c.load.Add(weight) == weight {
+		signal(c.busy)
+	}
+	return true
+}
+
+func (c *Client) release(g *group, weight int64) {
+	g.load.Add(-weight)
+	c.load.Add(-weight)
 }
 
 // A verdict is what one attempt shows.
@@ -98,15 +106,14 @@ const (
 	uncertain
 )
 
-func judge(err error) verdict {
-	var reply redis.Error
-	var network *net.OpError
+func judge(sent bool, err error) verdict {
+	reply, isReply := err.(errorReply)
 	switch {
-	case err == nil || err == redis.Nil:
+	case err == nil:
 		return answered
-	case errors.As(err, &network) && network.Op == "dial", errors.Is(err, redis.ErrPoolTimeout):
+	case !isReply && !sent:
 		return notApplied
-	case !errors.As(err, &reply):
+	case !isReply:
 		return uncertain
 	}
 	switch word := firstWord(reply); word {
@@ -122,23 +129,39 @@ func judge(err error) verdict {
 	}
 }
 
-func answer(err error) error {
-	switch err {
-	case nil:
-		return nil
-	case redis.Nil:
-		return ErrNotFound
+// turnsAway reports whether a reply means that its voter will serve no call for now.
+func turnsAway(reply errorReply) bool {
+	word := firstWord(reply)
+	return word == "MOVED" || word == "CLUSTERDOWN"
+}
+
+func answer(reply []byte, err error) ([]byte, error) {
+	switch {
+	case err != nil:
+		return nil, fmt.Errorf("%w (%v)", conditions[firstWord(err)], err)
+	case isNull(reply):
+		return nil, ErrNotFound
 	}
-	return fmt.Errorf("%w (%v)", conditions[firstWord(err)], err)
+	return reply, nil
 }
 
 // backoff is the longest that the last wait could have been. Waits are random,
 // so that two writers who keep undoing each other's work fall out of step.
 type backoff time.Duration
 
-func (b *backoff) sleep(ctx context.Context) error {
+func (b *backoff) next() time.Duration {
 	*b = backoff(min(max(2*time.Duration(*b), firstBackoff), longestBackoff))
-	return sleep(ctx, rand.N(time.Duration(*b)))
+	return rand.N(time.Duration(*b))
+}
+
+func (b *backoff) sleep(ctx context.Context) error { return sleep(ctx, b.next()) }
+
+func (b *backoff) sleepUnless(ctx context.Context, woken <-chan struct{}) {
+	select {
+	case <-time.After(b.next()):
+	case <-woken:
+	case <-ctx.Done():
+	}
 }
 
 func sleep(ctx context.Context, d time.Duration) error {
@@ -147,6 +170,14 @@ func sleep(ctx context.Context, d time.Duration) error {
 	case <-ctx.Done():
 	}
 	return ctx.Err()
+}
+
+// signal wakes whoever waits on a channel with room for one, now or next.
+func signal(c chan<- struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
 }
 
 // outOfTime is the error of a call that stopped between two commands.

@@ -1,69 +1,18 @@
 package client_test
 
 import (
-	"bytes"
 	"context"
 	"errors"
-	"io"
-	"net"
 	"strings"
 	"testing"
 	"time"
 
-	"github.com/redis/go-redis/v9"
-
 	"example.com/muster/client"
 )
 
-// A mishap takes the place of one attempt at a command. send makes the real one.
-type mishap func(send func() error) error
-
-type errorReply string
-
-func (e errorReply) Error() string { return string(e) }
-func (errorReply) RedisError()     {}
-
-func lostReply(send func() error) error { send(); return io.EOF }
-
-func says(reply string) mishap { return func(func() error) error { return errorReply(reply) } }
-
-// script plays its mishaps on the attempts at one command, in turn. If it is
-// endless, the last one repeats.
-type script struct {
-	command string
-	mishaps []mishap
-	endless bool
-}
-
-func (*script) DialHook(next redis.DialHook) redis.DialHook { return next }
-
-func (*script) ProcessPipelineHook(next redis.ProcessPipelineHook) redis.ProcessPipelineHook {
-	return next
-}
-
-func (s *script) ProcessHook(next redis.ProcessHook) redis.ProcessHook {
-	return func(ctx context.Context, cmd redis.Cmder) error {
-		if cmd.Name() != s.command || len(s.mishaps) == 0 {
-			return next(ctx, cmd)
-		}
-		mishap := s.mishaps[0]
-		if len(s.mishaps) > 1 || !s.endless {
-			s.mishaps = s.mishaps[1:]
-		}
-		return mishap(func() error { return next(ctx, cmd) })
-	}
-}
-
-func scripted(t *testing.T, s *script) *client.Store[[]byte] {
-	c := connect()
-	t.Cleanup(func() { c.Close() })
-	c.Redis().OnNewNode(func(node *redis.Client) { node.AddHook(s) })
-	return client.Bytes(c)
-}
-
 // An error other than ErrUnknown promises that no attempt was applied.
 func TestWriteIsUnknownOnlyIfItMayHaveBeenApplied(t *testing.T) {
-	refused := func(func() error) error { return &net.OpError{Op: "dial", Err: io.EOF} }
+	refused := says("MOVED 0 127.0.0.1:1") // where nothing listens
 	kinds := []error{client.ErrUnknown, client.ErrUnavailable, client.ErrFull, client.ErrRejected, client.ErrExists}
 	for name, c := range map[string]struct {
 		script
@@ -96,43 +45,11 @@ func TestWriteIsUnknownOnlyIfItMayHaveBeenApplied(t *testing.T) {
 	}
 }
 
-// slowDisk is a connection on which the reply to a create comes late.
-type slowDisk struct {
-	net.Conn
-	delay time.Duration // of the next reply
-}
-
-func (c *slowDisk) Write(p []byte) (int, error) {
-	if bytes.Contains(p, []byte("SESSION.CREATE")) {
-		c.delay = 1500 * time.Millisecond
-	}
-	return c.Conn.Write(p)
-}
-
-func (c *slowDisk) Read(p []byte) (int, error) {
-	time.Sleep(c.delay)
-	c.delay = 0
-	return c.Conn.Read(p)
-}
-
-type slowDisks struct{ *script }
-
-func (slowDisks) DialHook(next redis.DialHook) redis.DialHook {
-	return func(ctx context.Context, network, addr string) (net.Conn, error) {
-		conn, err := next(ctx, network, addr)
-		if err != nil {
-			return nil, err
-		}
-		return &slowDisk{Conn: conn}, nil
-	}
-}
-
 func TestAWriteSlowerThanTheAttemptTimeoutGetsItsAnswer(t *testing.T) {
 	t.Parallel()
-	c := connect()
-	defer c.Close()
-	c.Redis().OnNewNode(func(node *redis.Client) { node.AddHook(slowDisks{new(script)}) })
-	if _, err := client.Bytes(c).Create(t.Context(), t.Name(), "smf", nil); err != nil {
+	slowDisk := func(send func() error) error { time.Sleep(1500 * time.Millisecond); return send() }
+	store := scripted(t, &script{command: "session.create", mishaps: []mishap{slowDisk}, endless: true})
+	if _, err := store.Create(t.Context(), t.Name(), "smf", nil); err != nil {
 		t.Error(err)
 	}
 }

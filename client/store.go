@@ -84,8 +84,8 @@ func (s *Store[T]) describe(ctx context.Context, args ...any) (Session[T], error
 	return s.decode(info, value)
 }
 
-func (s *Store[T]) decode(info Info, encoded string) (Session[T], error) {
-	value, err := s.codec.Decode([]byte(encoded))
+func (s *Store[T]) decode(info Info, encoded []byte) (Session[T], error) {
+	value, err := s.codec.Decode(encoded)
 	if err != nil {
 		return Session[T]{}, fmt.Errorf("muster: decoding the value of %q: %w", info.Key, err)
 	}
@@ -104,27 +104,33 @@ func (s *Store[T]) Update(ctx context.Context, key string, fence int64, value T,
 }
 
 // Handover gives a session a new owner and a greater fence, so that writes
-// with the old fence fail from then on. To change the value in the same step,
-// use [Store.Modify].
+// with the old fence fail from then on. It keeps the value.
 func (s *Store[T]) Handover(ctx context.Context, key string, fence int64, owner string, options ...Option) (Stamp, error) {
-	return s.client.write(ctx, []any{"SESSION.HANDOVER", key, fence, owner}, options)
+	return s.client.write(ctx, newCall([]any{"SESSION.HANDOVER", key, fence, owner}), options)
+}
+
+// HandoverWith is Handover, and replaces the value in the same write.
+func (s *Store[T]) HandoverWith(ctx context.Context, key string, fence int64, owner string, value T, options ...Option) (Stamp, error) {
+	return s.writeValue(ctx, []any{"SESSION.HANDOVER", key, fence, owner, "VALUE"}, value, options)
 }
 
 // Touch makes a session expire after ttl from now, or never if that is Forever.
 func (s *Store[T]) Touch(ctx context.Context, key string, fence int64, ttl time.Duration) (Stamp, error) {
-	return s.client.write(ctx, []any{"SESSION.TOUCH", key, fence, milliseconds(ttl)}, nil)
+	return s.client.write(ctx, newCall([]any{"SESSION.TOUCH", key, fence, milliseconds(ttl)}), nil)
 }
 
 // Delete removes a session, and so frees its aliases. Of the options it takes
-// only IfVersion.
+// only IfVersion and ID.
 func (s *Store[T]) Delete(ctx context.Context, key string, fence int64, options ...Option) (Stamp, error) {
-	return s.client.write(ctx, []any{"SESSION.DELETE", key, fence}, options)
+	return s.client.write(ctx, newCall([]any{"SESSION.DELETE", key, fence}), options)
 }
 
 func (s *Store[T]) writeValue(ctx context.Context, args []any, value T, options []Option) (Stamp, error) {
+	call := newCall(args)
 	encoded, err := s.codec.Encode(value)
 	if err != nil {
-		return Stamp{}, fmt.Errorf("muster: encoding the value of %q: %w", args[1], err)
+		return Stamp{}, fmt.Errorf("muster: encoding the value of %q: %w", string(call.key), err)
 	}
-	return s.client.write(ctx, append(args, encoded), options)
+	call.add(encoded)
+	return s.client.write(ctx, call, options)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 )
@@ -12,11 +13,12 @@ import (
 type Option func(*write)
 
 type write struct {
-	args    []any
+	command *command
 	aliases []string // to be reserved first
+	id      string
 }
 
-func option(args ...any) Option { return func(w *write) { w.args = append(w.args, args...) } }
+func option(args ...any) Option { return func(w *write) { w.command.add(args...) } }
 
 // IfVersion makes a write fail with ErrConflict unless the session has this version.
 func IfVersion(version int64) Option { return option("IFVERSION", version) }
@@ -45,6 +47,13 @@ func Alias(alias string) Option {
 // Unalias removes an alias, if the session has it.
 func Unalias(alias string) Option { return option("UNALIAS", alias) }
 
+// ID gives a write this ID, of up to 64 bytes, in place of a random one. If the
+// write is made again within two minutes, with the same ID and arguments and from
+// any process, it has no second effect and gets the first outcome. That is one way
+// to settle ErrUnknown. Only a result or a failed condition settles it: any other
+// error speaks of the later call alone. ID cannot be combined with Alias.
+func ID(id string) Option { return func(w *write) { w.id = id } }
+
 // milliseconds rounds up, so that nothing expires early.
 func milliseconds(ttl time.Duration) int64 {
 	switch {
@@ -57,26 +66,44 @@ func milliseconds(ttl time.Duration) int64 {
 }
 
 // write performs a command whose first argument is a session's key, exactly once.
-func (c *Client) write(ctx context.Context, args []any, options []Option) (Stamp, error) {
-	w := write{args: args}
+// It recycles the call.
+func (c *Client) write(ctx context.Context, call *call, options []Option) (Stamp, error) {
+	defer call.recycle()
+	w := &write{command: &call.command}
 	for _, apply := range options {
-		apply(&w)
+		apply(w)
 	}
-	for wait := backoff(0); ; {
-		reserved, err := c.reserveAll(ctx, w.aliases, args[1].(string))
+	if len(w.aliases) == 0 {
+		return c.writeOnce(ctx, call, w.id)
+	}
+	if w.id != "" {
+		return Stamp{}, fmt.Errorf("%w: a write cannot have both ID and Alias", ErrRejected)
+	}
+	for wait, unreserved := backoff(0), call.command; ; call.command = unreserved {
+		reserved, err := c.reserveAll(ctx, w.aliases, string(call.key))
 		if err != nil {
 			return Stamp{}, err
 		}
 		// REVOKED is remembered under its ID like any outcome, so no copy of
 		// that attempt can succeed later, and the next may safely have a new ID.
-		reply, err := c.do(ctx, lasting, slices.Concat(w.args, reserved, []any{"ID", rand.Text()})...)
-		if !errors.Is(err, errRevoked) {
-			f := fieldsOf(reply, &err)
-			stamp := Stamp{Version: f.number(), Fence: f.number()}
+		call.add(reserved...)
+		if stamp, err := c.writeOnce(ctx, call, ""); !errors.Is(err, errRevoked) {
 			return stamp, err
 		}
 		if err := wait.sleep(ctx); err != nil {
 			return Stamp{}, outOfTime(err)
 		}
 	}
+}
+
+// writeOnce performs a write under one ID, which is random if none is given.
+func (c *Client) writeOnce(ctx context.Context, call *call, id string) (Stamp, error) {
+	if id == "" {
+		id = rand.Text()
+	}
+	call.add("ID", id)
+	reply, err := c.perform(ctx, lasting, call)
+	f := fieldsOf(reply, &err)
+	stamp := Stamp{Version: f.number(), Fence: f.number()}
+	return stamp, err
 }

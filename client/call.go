@@ -1,0 +1,104 @@
+package client
+
+import (
+	"sync"
+	"time"
+)
+
+// A call is one command, through all its attempts. At most one attempt exists at a
+// time: it is in its group's queue, or in flight on one connection.
+type call struct {
+	command
+	key []byte // the word that routes it
+	// expires is when the call may no longer be sent, since its ID could be
+	// forgotten before the attempt arrives. It is a reading of clock.
+	expires time.Duration
+
+	// The group's mutex guards these.
+	list       *callList // the one that it is in, if any
+	prev, next *call
+
+	// Whoever takes the call out of its list ends the attempt: it sets one of reply
+	// and err, and then sends to done, which has room.
+	reply []byte
+	err   error
+	sent  bool // a voter may have received this attempt
+	done  chan struct{}
+
+	abandoned bool // its caller has left while it was in flight, so it cannot be reused
+}
+
+// maxIdleCommand is the largest buffer that an idle call keeps.
+const maxIdleCommand = 64 << 10
+
+var idleCalls = sync.Pool{New: func() any { return &call{done: make(chan struct{}, 1)} }}
+
+// newCall begins a command. The first argument after its name routes it.
+func newCall(words []any) *call {
+	c := idleCalls.Get().(*call)
+	c.add(words[:2]...)
+	end := len(c.body) - len("\r\n")
+	c.key = c.body[end-len(words[1].(string)) : end]
+	c.add(words[2:]...)
+	return c
+}
+
+func (c *call) recycle() {
+	if !c.abandoned && cap(c.body) <= maxIdleCommand {
+		*c = call{command: command{body: c.body[:0]}, done: c.done}
+		idleCalls.Put(c)
+	}
+}
+
+// weight is what a call counts toward Options.MaxCalls.
+func (c *call) weight() int64 { return 1 + int64(len(c.body)>>12) }
+
+func (c *call) finish(reply []byte, err error) {
+	c.reply, c.err = reply, err
+	c.done <- struct{}{}
+}
+
+// A callList is a queue from which any call can be removed.
+type callList struct {
+	first, last *call
+	len         int
+}
+
+func (l *callList) push(c *call) {
+	c.list, c.prev, c.next = l, l.last, nil
+	if l.last == nil {
+		l.first = c
+	} else {
+		l.last.next = c
+	}
+	l.last = c
+	l.len++
+}
+
+func (l *callList) remove(c *call) *call {
+	if c.prev == nil {
+		l.first = c.next
+	} else {
+		c.prev.next = c.next
+	}
+	if c.next == nil {
+		l.last = c.prev
+	} else {
+		c.next.prev = c.prev
+	}
+	c.list, c.prev, c.next = nil, nil, nil
+	l.len--
+	return c
+}
+
+// fail ends the attempts of all the calls.
+func (l *callList) fail(err error) {
+	for l.first != nil {
+		l.remove(l.first).finish(nil, err)
+	}
+}
+
+var epoch = time.Now()
+
+// clock is monotonic, and cheaper than time.Now.
+func clock() time.Duration { return time.Since(epoch) }

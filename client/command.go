@@ -1,0 +1,41 @@
+package client
+
+import "strconv"
+
+// A command is a request in the Redis protocol, built a word at a time.
+type command struct {
+	words int
+	body  []byte // the words as bulk strings, without the header that counts them
+}
+
+// add appends words, each a string, a []byte or an integer.
+func (c *command) add(words ...any) {
+	for _, word := range words {
+		var digits [20]byte
+		switch word := word.(type) {
+		case string:
+			c.body = appendBulk(c.body, word)
+		case []byte:
+			c.body = appendBulk(c.body, word)
+		case int64:
+			c.body = appendBulk(c.body, strconv.AppendInt(digits[:0], word, 10))
+		case int:
+			c.body = appendBulk(c.body, strconv.AppendInt(digits[:0], int64(word), 10))
+		default:
+			panic("muster: a command has a word of an unknown type")
+		}
+	}
+	c.words += len(words)
+}
+
+func (c *command) appendTo(buf []byte) []byte {
+	return append(appendHeader(buf, '*', c.words), c.body...)
+}
+
+func appendBulk[T string | []byte](buf []byte, word T) []byte {
+	return append(append(appendHeader(buf, '$', len(word)), word...), '\r', '\n')
+}
+
+func appendHeader(buf []byte, kind byte, n int) []byte {
+	return append(strconv.AppendInt(append(buf, kind), int64(n), 10), '\r', '\n')
+}

@@ -1,0 +1,185 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"strings"
+	"time"
+)
+
+const (
+	// maxInFlight is less than a voter takes from one connection. In an overload the
+	// excess therefore waits in the group's queue, where a call that is given up
+	// costs the fleet nothing and is known not to have been applied.
+	maxInFlight = 4096
+	// maxWrite is the size at which a batch takes no more commands.
+	maxWrite = 256 << 10
+	// drainTime is how long a voter that has turned one call away has to answer
+	// the others in flight. Those answers keep their outcomes certain.
+	drainTime = 100 * time.Millisecond
+)
+
+// A conn carries a group's calls to one voter. One goroutine writes commands and
+// another reads the replies, which come in the same order.
+type conn struct {
+	group  *group
+	addr   string
+	ctx    context.Context // ends when the conn is reset, or the client closed
+	cancel context.CancelFunc
+
+	// The group's mutex guards these.
+	socket   *socket // nil until it is connected
+	inFlight callList
+	silence  time.Duration // for which calls have been in flight with no input, as the watchdog counts
+}
+
+// write sends the queued calls in batches, until the group stops using c.
+func (c *conn) write() {
+	context.AfterFunc(c.ctx, func() { c.fail(errClosed) })
+	var batch []byte
+	for {
+		var inUse, more bool
+		if batch, inUse, more = c.nextBatch(batch[:0]); !inUse {
+			return
+		}
+		if len(batch) > 0 {
+			if _, err := c.socket.Write(batch); err != nil {
+				c.fail(err)
+			}
+		}
+		if !more {
+			if cap(batch) > 2*maxWrite {
+				batch = nil
+			}
+			<-c.group.wake
+			c.group.client.poller.AwaitTurn()
+		}
+	}
+}
+
+// nextBatch moves calls from the queue into flight, and appends their commands to batch.
+func (c *conn) nextBatch(batch []byte) (_ []byte, inUse, more bool) {
+	g := c.group
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.conn != c {
+		return batch, false, false
+	}
+	for now := clock(); g.queue.len > 0 && c.inFlight.len < maxInFlight; {
+		if len(batch) >= maxWrite {
+			return batch, true, true
+		}
+		call := g.queue.remove(g.queue.first)
+		if now >= call.expires {
+			call.finish(nil, errNoAnswer)
+			continue
+		}
+		call.sent = true
+		c.inFlight.push(call)
+		batch = call.appendTo(batch)
+	}
+	return batch, true, false
+}
+
+// An arrival is a reply on its way from the socket to its call.
+type arrival struct {
+	call  *call
+	reply []byte
+	err   error
+}
+
+// read gives each reply to its call, until the connection ends.
+func (c *conn) read() {
+	var arrivals []arrival
+	var err error
+	for err == nil {
+		for err = c.socket.fill(); err == nil; {
+			var reply []byte
+			if reply, err = c.socket.next(); reply == nil {
+				break
+			}
+			a := arrival{err: errorIn(reply)}
+			if a.err == nil {
+				a.reply = bytes.Clone(reply)
+			}
+			arrivals = append(arrivals, a)
+		}
+		c.match(arrivals)
+		for _, a := range arrivals {
+			if a.call != nil {
+				a.call.finish(a.reply, a.err)
+			}
+		}
+		clear(arrivals)
+		arrivals = arrivals[:0]
+	}
+	c.fail(err)
+}
+
+// match finds the calls that replies belong to, and acts on what they say of the voter.
+func (c *conn) match(arrivals []arrival) {
+	g := c.group
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if len(arrivals) > c.inFlight.len {
+		c.reset(errBadReply) // or it has been reset already
+		return
+	}
+	if c.inFlight.len == maxInFlight {
+		signal(g.wake)
+	}
+	c.silence = 0
+	for i := range arrivals {
+		a := &arrivals[i]
+		a.call = c.inFlight.remove(c.inFlight.first)
+		switch verdict := judge(true, a.err); {
+		case g.conn != c:
+		case verdict == answered || verdict == refused:
+			g.served()
+		case turnsAway(a.err.(errorReply)):
+			c.leave(a.err)
+		}
+	}
+	if g.conn != c && c.inFlight.len == 0 {
+		c.reset(errSuperseded)
+	}
+}
+
+// leave sends no more calls to a voter that has said MOVED or CLUSTERDOWN. The next
+// connection resolves the name again, which matters if this voter is a refused copy.
+// The group's mutex must be held.
+func (c *conn) leave(reply error) {
+	g := c.group
+	g.conn = nil
+	signal(g.wake)
+	time.AfterFunc(drainTime, func() { c.fail(errSuperseded) })
+	if words := strings.Fields(reply.Error()); words[0] == "MOVED" && len(words) == 3 && words[2] != c.addr {
+		g.turnTo(words[2])
+	} else {
+		g.failed = fmt.Errorf("%s: %w", c.addr, reply)
+		g.suspect()
+	}
+}
+
+func (c *conn) fail(cause error) {
+	c.group.mu.Lock()
+	defer c.group.mu.Unlock()
+	c.reset(cause)
+}
+
+// reset closes the connection, and only then ends the attempts in flight, whose outcomes
+// are unknown. It may be called any number of times. The group's mutex must be held.
+func (c *conn) reset(cause error) {
+	if g := c.group; g.conn == c {
+		g.conn = nil
+		signal(g.wake)
+	}
+	c.cancel()
+	if c.socket != nil {
+		c.socket.Close()
+	}
+	if c.inFlight.len > 0 {
+		c.inFlight.fail(fmt.Errorf("%s: %w", c.addr, cause))
+	}
+}

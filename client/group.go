@@ -1,0 +1,228 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+var (
+	errClosed     = errors.New("the client is closed")
+	errNoAnswer   = errors.New("no answer came in time")
+	errSuperseded = errors.New("another voter leads the group now")
+)
+
+// A group is the client's way to one group of the fleet: a queue of calls, and a
+// connection to the voter that it takes for the leader. A call stays in the queue
+// until a connection is ready to send it, so one that fails there was not applied.
+type group struct {
+	client *Client
+	anchor string
+	load   atomic.Int64  // the weight of its calls in progress
+	wake   chan struct{} // tells run that there may be something to send
+	// lastLeader is route.leader, for other groups' searches, which do not hold mu.
+	lastLeader atomic.Pointer[string]
+
+	mu     sync.Mutex
+	queue  callList
+	conn   *conn // that new calls go to; nil if there is none
+	closed bool
+
+	route route
+	// failed is why route.leader could not be used, if that is the latest news of it.
+	failed error
+	// changed is closed and replaced whenever route.leader changes.
+	changed chan struct{}
+	// redial spaces connections that serve nothing.
+	redial backoff
+
+	lateness lateness    // watchdog.go
+	searcher searchState // search.go
+}
+
+func newGroup(c *Client, anchor string, voters []string) *group {
+	g := &group{
+		client: c, anchor: anchor, route: route{leader: voters[0], members: voters},
+		wake: make(chan struct{}, 1), changed: make(chan struct{}),
+	}
+	g.lastLeader.Store(&voters[0])
+	return g
+}
+
+// attempt sends a call once, and waits until that attempt has ended or ctx has.
+// An error reply is returned as an errorReply.
+func (g *group) attempt(ctx context.Context, c *call) (reply []byte, sent bool, err error) {
+	if ctx.Err() != nil {
+		return nil, false, errNoAnswer
+	}
+	g.mu.Lock()
+	if g.closed {
+		g.mu.Unlock()
+		return nil, false, errClosed
+	}
+	c.sent = false
+	g.queue.push(c)
+	first := g.queue.len == 1
+	g.mu.Unlock()
+	if first {
+		signal(g.wake)
+	}
+
+	select {
+	case <-c.done:
+		return c.reply, c.sent, c.err
+	case <-ctx.Done():
+	}
+	g.mu.Lock()
+	switch c.list {
+	case nil: // the attempt is just ending
+		g.mu.Unlock()
+		<-c.done
+		return c.reply, c.sent, c.err
+	case &g.queue:
+		g.queue.remove(c)
+	default: // it keeps its place, since replies are matched by their order
+		c.abandoned, c.body = true, nil
+	}
+	defer g.mu.Unlock()
+	return nil, c.abandoned, g.whyUnanswered()
+}
+
+// whyUnanswered is the error of a call that ran out of time. It is never an
+// errorReply, which would be taken for the reply to that call.
+func (g *group) whyUnanswered() error { return errors.New(cmp.Or(g.failed, errNoAnswer).Error()) }
+
+// run connects whenever calls wait for a connection, and writes them to it.
+func (g *group) run() {
+	for g.awaitCalls() {
+		g.mu.Lock()
+		ctx, cancel := context.WithCancel(g.client.ctx)
+		c := &conn{group: g, addr: g.route.leader, ctx: ctx, cancel: cancel}
+		g.conn = c
+		g.mu.Unlock()
+
+		if err := g.connect(c); err != nil {
+			g.cannotUse(c, err)
+			continue
+		}
+		g.client.workers.Go(c.read)
+		c.write()
+	}
+}
+
+// awaitCalls returns when it is time for another connection, or false once the client is closed.
+func (g *group) awaitCalls() bool {
+	ctx := g.client.ctx
+	g.mu.Lock()
+	wait, changed := g.redial, g.changed
+	g.redial.next()
+	g.mu.Unlock()
+	if wait > 0 {
+		wait.sleepUnless(ctx, changed)
+	}
+	for ctx.Err() == nil {
+		g.mu.Lock()
+		waiting := g.queue.len > 0
+		g.mu.Unlock()
+		if waiting {
+			return true
+		}
+		select {
+		case <-g.wake:
+		case <-ctx.Done():
+		}
+	}
+	return false
+}
+
+// connect is the one place where the client begins to use a connection for a group's
+// calls, whether to another voter or afresh to the same. No call is sent on it before
+// connect has returned nil, so this is where to check anything about that voter.
+func (g *group) connect(c *conn) error {
+	o := &g.client.options
+	ctx, cancel := context.WithTimeout(c.ctx, o.dialTimeout())
+	defer cancel()
+	s, err := o.open(ctx, c.addr, g.client.poller)
+	if err != nil {
+		return err
+	}
+	// The calls are independent, so the voter may refuse some and serve later ones.
+	var r route
+	if _, err = s.exchange(ctx, "CLIENT", "UNORDERED"); err == nil || errors.As(err, new(errorReply)) {
+		r, err = s.askRoute(ctx, g.anchor)
+	}
+
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if err = cmp.Or(err, c.ctx.Err()); err != nil {
+		s.Close()
+		return err
+	}
+	c.socket, g.route.members = s, r.members
+	if r.leader == c.addr {
+		g.route = r
+	}
+	return nil
+}
+
+// cannotUse acts on a failure to connect.
+func (g *group) cannotUse(c *conn, err error) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.conn != c {
+		return // it was given up for another voter
+	}
+	c.reset(err)
+	var reply errorReply
+	if errors.As(err, &reply) && (firstWord(reply) == "NOAUTH" || firstWord(reply) == "WRONGPASS") {
+		g.queue.fail(reply)
+	}
+	g.failed = err
+	g.suspect()
+}
+
+func (g *group) nextChange() <-chan struct{} {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.changed
+}
+
+func (g *group) close() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.closed = true
+	g.queue.fail(errClosed)
+	g.searcher.keep(nil)
+}
+
+// turnTo makes another voter the one to connect to. g.mu must be held, as for all below.
+func (g *group) turnTo(addr string) {
+	if addr != g.route.leader {
+		g.route.leader, g.failed = addr, nil
+		g.lastLeader.Store(&addr)
+		g.lateness.forgive()
+		close(g.changed)
+		g.changed = make(chan struct{})
+		g.client.leaderChanges.Add(1)
+	}
+}
+
+// served notes that the voter in use has decided a call.
+func (g *group) served() {
+	g.failed, g.redial = nil, 0
+	g.lateness.forgive()
+}
+
+// expire fails the queued calls that may no longer be sent.
+func (g *group) expire(now time.Duration) {
+	for c := g.queue.first; c != nil; {
+		next := c.next
+		if now >= c.expires {
+			g.queue.remove(c).finish(nil, g.whyUnanswered())
+		}
+		c = next
+	}
+}

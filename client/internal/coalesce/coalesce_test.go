@@ -1,0 +1,85 @@
+package coalesce
+
+import (
+	"bytes"
+	"crypto/rand"
+	"errors"
+	"io"
+	mathrand "math/rand/v2"
+	"net"
+	"sync"
+	"testing"
+)
+
+// pair returns the two ends of a connection, the first served by p.
+func pair(t *testing.T, p *Poller) (near, far net.Conn) {
+	ln, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer ln.Close()
+	tcp, err := net.Dial("tcp", ln.Addr().String())
+	if err == nil {
+		far, err = ln.Accept()
+	}
+	if err == nil {
+		near, err = p.Adopt(tcp.(*net.TCPConn))
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { near.Close(); far.Close() })
+	return near, far
+}
+
+// start returns a poller that pauses in some turns and not in others.
+func start(t *testing.T) *Poller {
+	p, err := New(func() int64 { return mathrand.Int64N(100) })
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(p.Close)
+	return p
+}
+
+// The largest echo fills the kernel's buffers, and the last bytes of each arrive with its end.
+func TestNoWakeUpIsLost(t *testing.T) {
+	p := start(t)
+	var all sync.WaitGroup
+	for size := 1; size <= 16<<20; size *= 4 {
+		near, far := pair(t, p)
+		sent := make([]byte, size)
+		rand.Read(sent)
+		all.Go(func() { io.CopyN(far, far, int64(size)); far.Close() })
+		all.Go(func() { p.AwaitTurn(); near.Write(sent) })
+		all.Go(func() {
+			if got, err := io.ReadAll(near); err != nil || !bytes.Equal(got, sent) {
+				t.Errorf("%d of %d bytes came back: %v", len(got), size, err)
+			}
+		})
+	}
+	near, far := pair(t, p)
+	go io.Copy(far, far)
+	for range 2000 {
+		p.AwaitTurn()
+		near.Write([]byte("?"))
+		if _, err := near.Read(make([]byte, 8)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	all.Wait()
+}
+
+func TestCloseInterruptsReadsAndWrites(t *testing.T) {
+	near, far := pair(t, start(t))
+	errs := make(chan error)
+	go func() { _, err := near.Read(make([]byte, 1)); errs <- err }()
+	go func() { _, err := near.Write(make([]byte, 64<<20)); errs <- err }()
+	far.Read(make([]byte, 1))
+	near.Close()
+	for range 2 {
+		if err := <-errs; !errors.Is(err, net.ErrClosed) {
+			t.Errorf("got %v", err)
+		}
+	}
+}

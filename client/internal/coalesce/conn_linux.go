@@ -1,0 +1,144 @@
+package coalesce
+
+import (
+	"errors"
+	"io"
+	"net"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// A conn is a TCP connection that a Poller serves. One goroutine may read while another
+// writes. It has no deadlines: to interrupt it, close it.
+type conn struct {
+	poller        *Poller
+	local, remote net.Addr
+
+	// mu is held, for reading, during each system call, so that fd is not closed and reused meanwhile.
+	mu sync.RWMutex
+	fd int // -1 once closed
+
+	// Events are edge-triggered. Each channel holds one that has not been waited for.
+	readable, writable chan struct{}
+	// drained is set while the last read emptied the socket, which saves a read that would find nothing.
+	drained bool
+	// ending is set once the other side has finished, after which no more events come.
+	ending atomic.Bool
+}
+
+// Adopt closes tcp, and returns the same connection as served by p.
+func (p *Poller) Adopt(tcp *net.TCPConn) (net.Conn, error) {
+	defer tcp.Close()
+	c := &conn{
+		poller: p, local: tcp.LocalAddr(), remote: tcp.RemoteAddr(), drained: true,
+		readable: make(chan struct{}, 1), writable: make(chan struct{}, 1),
+	}
+	raw, err := tcp.SyscallConn()
+	if err != nil {
+		return nil, err
+	}
+	if closed := raw.Control(func(fd uintptr) { c.fd, err = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0) }); closed != nil || err != nil {
+		return nil, errors.Join(closed, os.NewSyscallError("fcntl", err))
+	}
+
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	event := unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLOUT | unix.EPOLLRDHUP | unix.EPOLLET, Fd: int32(c.fd)}
+	if err := unix.EpollCtl(p.sockets, unix.EPOLL_CTL_ADD, c.fd, &event); err != nil {
+		unix.Close(c.fd)
+		return nil, os.NewSyscallError("epoll_ctl", err)
+	}
+	p.conns[event.Fd] = c
+	return c, nil
+}
+
+func (c *conn) ready(events uint32) {
+	const ended = unix.EPOLLRDHUP | unix.EPOLLHUP | unix.EPOLLERR
+	if events&ended != 0 {
+		c.ending.Store(true)
+	}
+	if events&(unix.EPOLLIN|ended) != 0 {
+		signal(c.readable)
+	}
+	if events&(unix.EPOLLOUT|ended) != 0 {
+		signal(c.writable)
+	}
+}
+
+func signal(c chan<- struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}
+
+func (c *conn) Read(p []byte) (int, error) {
+	for len(p) > 0 {
+		if c.drained {
+			<-c.readable
+		}
+		n, err := c.transfer(unix.SYS_RECVFROM, p)
+		c.drained = err == unix.EAGAIN || err == nil && n < len(p) && !c.ending.Load()
+		switch {
+		case err == nil && n == 0:
+			c.drained = false
+			return 0, io.EOF
+		case err != unix.EAGAIN:
+			return n, err
+		}
+	}
+	return 0, nil
+}
+
+func (c *conn) Write(p []byte) (written int, _ error) {
+	for written < len(p) {
+		n, err := c.transfer(unix.SYS_SENDTO, p[written:])
+		if written += n; err == unix.EAGAIN {
+			<-c.writable
+		} else if err != nil {
+			return written, err
+		}
+	}
+	return written, nil
+}
+
+func (c *conn) transfer(call uintptr, p []byte) (int, error) {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	for c.fd >= 0 {
+		n, _, errno := unix.RawSyscall6(call, uintptr(c.fd), uintptr(unsafe.Pointer(&p[0])), uintptr(len(p)), unix.MSG_NOSIGNAL, 0, 0)
+		if errno == 0 {
+			return int(n), nil
+		} else if errno != unix.EINTR {
+			return 0, errno
+		}
+	}
+	return 0, net.ErrClosed
+}
+
+func (c *conn) Close() error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.fd < 0 {
+		return net.ErrClosed
+	}
+	p := c.poller
+	p.mu.Lock()
+	delete(p.conns, int32(c.fd))
+	p.mu.Unlock()
+	err := unix.Close(c.fd) // which also takes it out of the epoll set
+	c.fd = -1
+	c.ready(unix.EPOLLHUP)
+	return err
+}
+
+func (c *conn) LocalAddr() net.Addr              { return c.local }
+func (c *conn) RemoteAddr() net.Addr             { return c.remote }
+func (c *conn) SetDeadline(time.Time) error      { return os.ErrNoDeadline }
+func (c *conn) SetReadDeadline(time.Time) error  { return os.ErrNoDeadline }
+func (c *conn) SetWriteDeadline(time.Time) error { return os.ErrNoDeadline }

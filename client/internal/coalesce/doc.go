@@ -1,0 +1,16 @@
+// Package coalesce lets a busy client serve all its connections in turns, as a network
+// card coalesces interrupts.
+//
+// With calls spread over hundreds of groups, each command and each reply travels alone.
+// Go's network poller then wakes a thread for nearly every packet, which on a small
+// virtual machine costs more than all the rest of a call. A [Poller] takes connections
+// away from it. Between turns nothing waits on them, so a packet wakes nobody, and
+// commands gather into fewer writes. Each turn wakes every reader that has input, and
+// every writer that waits for it.
+//
+// The pause between turns grows with the calls in progress, up to a millisecond. A
+// client with few calls has no pause, and one with many pauses for less time than it
+// will spend on them, so a fixed number of calling goroutines loses little throughput.
+//
+// Only Linux has this. Elsewhere a Poller does nothing.
+package coalesce

@@ -1,0 +1,20 @@
+//go:build !linux
+
+package coalesce
+
+import "net"
+
+// Poller leaves connections to Go's network poller.
+type Poller struct{}
+
+// New returns a Poller.
+func New(calls func() int64) (*Poller, error) { return new(Poller), nil }
+
+// Adopt returns conn.
+func (*Poller) Adopt(conn *net.TCPConn) (net.Conn, error) { return conn, nil }
+
+// AwaitTurn returns at once.
+func (*Poller) AwaitTurn() {}
+
+// Close does nothing.
+func (*Poller) Close() {}

@@ -1,0 +1,151 @@
+package coalesce
+
+import (
+	"cmp"
+	"fmt"
+	"os"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// The pause between turns is pausePerCall for each call in progress, but none if
+	// that is less than shortestPause, and at most longestPause.
+	pausePerCall                = 2 * time.Microsecond
+	shortestPause, longestPause = 100 * time.Microsecond, time.Millisecond
+
+	maxEvents = 1024
+)
+
+// Poller serves connections in turns.
+//
+// Its goroutine sleeps in Go's network poller, on the epoll set alarm. That holds a timer,
+// and the set of sockets, which is armed only when there is to be no pause.
+type Poller struct {
+	calls func() int64
+
+	sockets, timer int
+	alarm          *os.File
+	alarmFD        int
+
+	// turn is closed when the pause ends. It is nil if there is none.
+	turn atomic.Pointer[chan struct{}]
+
+	mu      sync.Mutex
+	conns   map[int32]*conn // by descriptor
+	stopped chan struct{}
+	close   sync.Once
+}
+
+// New starts a Poller. calls returns how many calls are in progress.
+func New(calls func() int64) (*Poller, error) {
+	p := &Poller{calls: calls, conns: map[int32]*conn{}, stopped: make(chan struct{})}
+	var errs [3]error
+	p.sockets, errs[0] = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	p.alarmFD, errs[1] = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	p.timer, errs[2] = unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_CLOEXEC|unix.TFD_NONBLOCK)
+	if err := cmp.Or(cmp.Or(errs[:]...),
+		unix.SetNonblock(p.alarmFD, true),
+		unix.EpollCtl(p.alarmFD, unix.EPOLL_CTL_ADD, p.timer, &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLET}),
+		unix.EpollCtl(p.alarmFD, unix.EPOLL_CTL_ADD, p.sockets, &unix.EpollEvent{Events: unix.EPOLLONESHOT}),
+	); err != nil {
+		for _, fd := range []int{p.sockets, p.alarmFD, p.timer} {
+			unix.Close(fd)
+		}
+		return nil, fmt.Errorf("making a poller: %w: check the limit on open files", err)
+	}
+	p.alarm = os.NewFile(uintptr(p.alarmFD), "epoll")
+	raw, _ := p.alarm.SyscallConn() // fails only for a nil file
+	go p.run(raw)
+	return p, nil
+}
+
+// Close stops the Poller. Its connections must have been closed.
+func (p *Poller) Close() {
+	p.close.Do(func() {
+		p.alarm.Close()
+		<-p.stopped
+		unix.Close(p.sockets)
+		unix.Close(p.timer)
+	})
+}
+
+// AwaitTurn returns when it is time to write.
+func (p *Poller) AwaitTurn() {
+	if turn := p.turn.Load(); turn != nil {
+		<-*turn
+	}
+}
+
+func (p *Poller) run(alarm syscall.RawConn) {
+	defer close(p.stopped)
+	defer p.beginPause(nil)
+	events := make([]unix.EpollEvent, maxEvents)
+	armed := false
+	// The function returns false to sleep until alarm is ready again, which it does until Close.
+	alarm.Read(func(uintptr) bool {
+		if armed && poll(p.alarmFD, events) == 0 {
+			return false
+		}
+		p.wakeReady(events)
+		p.arm()
+		armed = true
+		return false
+	})
+}
+
+// wakeReady wakes the goroutines whose connections can be read or written.
+func (p *Poller) wakeReady(events []unix.EpollEvent) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for n := len(events); n == len(events); {
+		n = poll(p.sockets, events)
+		for _, e := range events[:n] {
+			if c := p.conns[e.Fd]; c != nil {
+				c.ready(e.Events)
+			}
+		}
+	}
+}
+
+// arm lets the waiting writers go, and sets what begins the next turn: the timer or any socket.
+func (p *Poller) arm() {
+	pause := min(time.Duration(p.calls())*pausePerCall, longestPause)
+	if pause < shortestPause {
+		p.beginPause(nil)
+		event := unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLONESHOT}
+		unix.RawSyscall6(unix.SYS_EPOLL_CTL, uintptr(p.alarmFD), unix.EPOLL_CTL_MOD, uintptr(p.sockets), uintptr(unsafe.Pointer(&event)), 0, 0)
+		return
+	}
+	turn := make(chan struct{})
+	p.beginPause(&turn)
+	spec := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(pause))}
+	unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, uintptr(p.timer), 0, uintptr(unsafe.Pointer(&spec)), 0, 0, 0)
+}
+
+// beginPause ends the last pause, and begins one that lasts until turn is closed, unless that is nil.
+func (p *Poller) beginPause(turn *chan struct{}) {
+	if last := p.turn.Swap(turn); last != nil {
+		close(*last)
+	}
+}
+
+// poll returns how many events are ready in a set, without waiting.
+//
+// This and the other system calls here never block, so they are made without telling the Go
+// runtime. Otherwise its monitor would hand the processor to another thread during a slow one.
+func poll(set int, events []unix.EpollEvent) int {
+	for {
+		n, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(set), uintptr(unsafe.Pointer(&events[0])), uintptr(len(events)), 0, 0, 0)
+		if errno == 0 {
+			return int(n)
+		} else if errno != unix.EINTR {
+			return 0
+		}
+	}
+}

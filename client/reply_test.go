@@ -1,0 +1,55 @@
+package client
+
+import (
+	"errors"
+	"math"
+	"reflect"
+	"testing"
+	"time"
+)
+
+const described = "*8\r\n$1\r\nk\r\n$4\r\na\r\nb\r\n:9223372036854775807\r\n$3\r\nsmf\r\n:6\r\n:20\r\n" +
+	"*2\r\n$1\r\nx\r\n$0\r\n\r\n*1\r\n$2\r\nip\r\n"
+
+var wholeReplies = []string{described, "*2\r\n:7\r\n:6\r\n", "$-1\r\n", "*0\r\n", "+OK\r\n", "-MOVED 1 h:2\r\n"}
+
+func TestAReplyIsTakenOnlyWhenWhole(t *testing.T) {
+	for _, reply := range wholeReplies {
+		for cut := range len(reply) {
+			if n, err := replyLength([]byte(reply[:cut])); n != 0 || err != nil {
+				t.Errorf("%q gave %d, %v", reply[:cut], n, err)
+			}
+		}
+		if n, err := replyLength([]byte(reply + "*2")); n != len(reply) || err != nil {
+			t.Errorf("%q gave %d, %v", reply, n, err)
+		}
+	}
+	for _, reply := range []string{"\n", "-\n", "HTTP/1.1 400\r\n", "*2\r\n:x\r\n", "*5\r\n$-5\r\n", "*5\r\n$99999999999\r\n", ":99999999999999999999\r\n"} {
+		if _, err := replyLength([]byte(reply)); !errors.Is(err, errBadReply) {
+			t.Errorf("%q gave %v", reply, err)
+		}
+	}
+}
+
+func TestADescriptionIsRead(t *testing.T) {
+	var err error
+	info, value := fieldsOf([]byte(described), &err).description()
+	want := Info{"k", "smf", Stamp{math.MaxInt64, 6}, 20 * time.Millisecond, map[string]string{"x": ""}, []string{"ip"}}
+	if err != nil || string(value) != "a\r\nb" || !reflect.DeepEqual(info, want) {
+		t.Errorf("got %+v, %q, %v", info, value, err)
+	}
+}
+
+// Whatever a server sends, the client neither panics nor loops.
+func FuzzReply(f *testing.F) {
+	for _, reply := range wholeReplies {
+		f.Add([]byte(reply))
+	}
+	f.Fuzz(func(t *testing.T, input []byte) {
+		if n, _ := replyLength(input); n > 0 {
+			err := errorIn(input[:n])
+			fieldsOf(input[:n], &err).description()
+			(&layout{anchors: []string{"a"}, owners: make([]uint16, 1<<14)}).readRanges(input[:n])
+		}
+	})
+}

@@ -1,0 +1,123 @@
+package client_test
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"net"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"example.com/muster/client"
+)
+
+// A mishap takes the place of one attempt at a command. send makes the real one.
+// If the mishap returns nil, the client gets the real reply; if an errorReply, that;
+// and if any other error, it loses the connection.
+type mishap func(send func() error) error
+
+type errorReply string
+
+func (e errorReply) Error() string { return string(e) }
+
+func lostReply(send func() error) error { send(); return io.EOF }
+
+func says(reply string) mishap { return func(func() error) error { return errorReply(reply) } }
+
+// script stands between a client and the calm fleet, and plays its mishaps on the
+// attempts at one command, in turn. If it is endless, the last one repeats.
+type script struct {
+	command string // in lower case
+	mishaps []mishap
+	endless bool
+}
+
+// A stage plays a script on all of a client's connections.
+type stage struct {
+	mu sync.Mutex
+	*script
+	dials atomic.Int64
+}
+
+func scripted(t *testing.T, s *script) *client.Store[[]byte] {
+	return client.Bytes((&stage{script: s}).connect(t, client.Options{}))
+}
+
+func (s *stage) connect(t *testing.T, o client.Options) *client.Client {
+	o.Addrs, o.Dialer = []string{voterAddr()}, s.dial
+	c := must(client.Dial(t.Context(), o))
+	t.Cleanup(func() { c.Close() })
+	return c
+}
+
+func (s *stage) dial(ctx context.Context, network, addr string) (net.Conn, error) {
+	s.dials.Add(1)
+	voter, err := new(net.Dialer).DialContext(ctx, network, addr)
+	if err != nil {
+		return nil, err
+	}
+	near, far := net.Pipe()
+	go s.relay(&framed{Conn: far}, &framed{Conn: voter})
+	return near, nil
+}
+
+func (s *stage) relay(caller, voter *framed) {
+	defer caller.Close()
+	defer voter.Close()
+	for {
+		command, err := caller.next()
+		if err != nil {
+			return
+		}
+		var reply []byte
+		err = s.mishapFor(command)(func() (err error) {
+			if _, err = voter.Write(command); err == nil {
+				reply, err = voter.next()
+			}
+			return err
+		})
+		if text, ok := err.(errorReply); ok {
+			reply = []byte("-" + text + "\r\n")
+		} else if err != nil {
+			return
+		}
+		caller.Write(reply)
+	}
+}
+
+func (s *stage) mishapFor(command []byte) mishap {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	name := bytes.SplitN(command, []byte("\r\n"), 4)[2]
+	if !strings.EqualFold(string(name), s.command) || len(s.mishaps) == 0 {
+		return func(send func() error) error { return send() }
+	}
+	next := s.mishaps[0]
+	if len(s.mishaps) > 1 || !s.endless {
+		s.mishaps = s.mishaps[1:]
+	}
+	return next
+}
+
+// framed reads whole commands or replies.
+type framed struct {
+	net.Conn
+	in []byte
+}
+
+func (f *framed) next() ([]byte, error) {
+	for buf := make([]byte, 64<<10); ; {
+		n, err := client.ReplyLength(f.in)
+		if n > 0 || err != nil {
+			whole := f.in[:n]
+			f.in = f.in[n:]
+			return whole, err
+		}
+		if n, err = f.Read(buf); err != nil {
+			return nil, err
+		}
+		f.in = append(f.in, buf[:n]...)
+	}
+}

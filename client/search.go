@@ -1,0 +1,230 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"math/rand/v2"
+	"slices"
+	"time"
+)
+
+// When a group's calls are late, the client asks one follower to answer as soon as the
+// leader has changed. Only that question goes to the follower, never a call: one that
+// froze while relaying a write could deliver it after its ID had been forgotten.
+const (
+	// questionWait is how long a follower holds the question. The next goes to another,
+	// in case this one is cut off from the election.
+	questionWait = 200 * time.Millisecond
+	// askNextAfter is how long a voter has to show that it is alive before another is
+	// tried as well. A follower often fails together with its leader.
+	askNextAfter = 30 * time.Millisecond
+	// maxAsking bounds the voters that are being tried at once.
+	maxAsking = 6
+	// A voter that did not help is left alone for a quarter of the time that the search
+	// has taken, within these bounds, so that a long outage causes few connections.
+	shortestRest, longestRest = 20 * time.Millisecond, time.Second
+)
+
+// A route is a voter's answer to SESSION.LEADER. It is a hint: a wrong one costs a redirect.
+type route struct {
+	era, term int64
+	leader    string
+	members   []string
+}
+
+func (r route) newerThan(o route) bool {
+	return cmp.Or(cmp.Compare(r.era, o.era), cmp.Compare(r.term, o.term)) > 0
+}
+
+func (s *socket) askRoute(ctx context.Context, anchor string, options ...any) (r route, err error) {
+	reply, err := s.exchange(ctx, append([]any{"SESSION.LEADER", anchor}, options...)...)
+	f := fieldsOf(reply, &err)
+	r.era, r.term, r.leader = f.number(), f.number(), f.text()
+	for members := f.array(); members.more(); {
+		r.members = append(r.members, members.text())
+	}
+	return r, err
+}
+
+// searchState is what a group keeps between searches. The group's mutex guards it.
+type searchState struct {
+	running bool
+	// spare is the connection to the follower that was last asked. Keeping it saves
+	// a handshake each time that a group is slow for a moment.
+	spare *socket
+}
+
+func (s *searchState) keep(spare *socket) {
+	if s.spare != nil {
+		s.spare.Close()
+	}
+	s.spare = spare
+}
+
+// suspect sees that a search is running. g.mu must be held.
+func (g *group) suspect() {
+	g.lateness.waited = max(g.lateness.waited, lateAfter)
+	if !g.searcher.running && !g.closed {
+		g.searcher.running = true
+		g.client.workers.Go(g.search)
+	}
+}
+
+// An inquiry is how far the asking of one voter has got.
+type inquiry int
+
+const (
+	over      inquiry = iota
+	calling           // it has not answered yet
+	listening         // it is alive, and holds the question
+	resting           // it did not help
+)
+
+type progress struct {
+	addr    string
+	inquiry inquiry
+}
+
+// search keeps one live voter holding the question, for as long as the group is late.
+func (g *group) search() {
+	began, turn := clock(), rand.N(1<<16)
+	inquiries, news := map[string]inquiry{}, make(chan progress)
+	var lastBegun time.Duration
+	for first := true; ; first = false {
+		wanted := true
+		for _, state := range inquiries {
+			wanted = wanted && state != listening && (state != calling || clock()-lastBegun >= askNextAfter)
+		}
+		g.mu.Lock()
+		late := g.lateness.late() && g.load.Load() > 0 && !g.closed
+		if !late && len(inquiries) == 0 {
+			g.searcher.running = false
+			g.mu.Unlock()
+			return
+		}
+		if late && wanted && len(inquiries) < maxAsking {
+			turn++
+			if addr := g.whomToAsk(first, turn); inquiries[addr] == over {
+				inquiries[addr], lastBegun = calling, clock()
+				go g.inquire(addr, min(max((clock()-began)/4, shortestRest), longestRest), news)
+			}
+		}
+		g.mu.Unlock()
+
+		select {
+		case p := <-news:
+			if inquiries[p.addr] = p.inquiry; p.inquiry == over {
+				delete(inquiries, p.addr)
+			}
+		case <-time.After(watchEvery):
+		}
+	}
+}
+
+// whomToAsk goes round the followers, and then picks a voter from elsewhere in the
+// fleet, which knows where the group is even if all its voters have moved. g.mu must be held.
+func (g *group) whomToAsk(first bool, turn int) string {
+	followers := slices.DeleteFunc(slices.Clone(g.route.members), func(addr string) bool { return addr == g.route.leader })
+	if spare := g.searcher.spare; first && spare != nil && slices.Contains(followers, spare.addr) {
+		return spare.addr
+	}
+	if first && len(followers) > 0 {
+		return followers[turn%len(followers)]
+	}
+	if turn %= len(followers) + 1; turn < len(followers) {
+		return followers[turn]
+	}
+	c := g.client
+	if other := c.groups[rand.N(len(c.groups))]; other != g && rand.N(2) == 0 {
+		return *other.lastLeader.Load()
+	}
+	return c.options.Addrs[rand.N(len(c.options.Addrs))]
+}
+
+func (g *group) inquire(addr string, rest time.Duration, news chan<- progress) {
+	if !g.ask(addr, func() { news <- progress{addr, listening} }) {
+		news <- progress{addr, resting}
+		sleep(g.client.ctx, rest)
+	}
+	news <- progress{addr, over}
+}
+
+// ask asks a voter who leads, and if that is no news, to tell us when it changes.
+// It reports whether the voter was of use: it was alive, and not behind us.
+func (g *group) ask(addr string, listening func()) bool {
+	o := &g.client.options
+	ctx, cancel := context.WithTimeout(g.client.ctx, o.dialTimeout())
+	defer cancel()
+	s, err := g.socketTo(ctx, addr)
+	if err != nil {
+		return false
+	}
+	began := clock()
+	r, err := s.askRoute(ctx, g.anchor)
+	if err == nil && g.hear(r) == agrees {
+		listening()
+		ctx, cancel := context.WithTimeout(ctx, questionWait+askNextAfter+2*(clock()-began))
+		defer cancel()
+		r, err = s.askRoute(ctx, g.anchor, "UNLESS", r.leader, "WAIT", questionWait.Milliseconds())
+	}
+	if err != nil {
+		s.Close()
+		return false
+	}
+	useful := g.hear(r) != outdated
+
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.searcher.keep(s); g.closed {
+		g.searcher.keep(nil)
+	}
+	return useful
+}
+
+func (g *group) socketTo(ctx context.Context, addr string) (*socket, error) {
+	g.mu.Lock()
+	if s := g.searcher.spare; s != nil && s.addr == addr {
+		g.searcher.spare = nil
+		g.mu.Unlock()
+		return s, nil
+	}
+	g.mu.Unlock()
+	return g.client.options.open(ctx, addr, nil)
+}
+
+// A hint is how another voter's route compares with ours.
+type hint int
+
+const (
+	agrees hint = iota
+	followed
+	outdated
+)
+
+// hear acts on a route. If it names a leader of a later term, the calls in flight are
+// repeated there. A route that is no newer is followed only if ours leads nowhere.
+func (g *group) hear(r route) hint {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	newer := r.newerThan(g.route)
+	switch {
+	case r.leader == g.route.leader:
+		if newer {
+			g.redial = 0 // it has been elected again
+		}
+		if !g.route.newerThan(r) {
+			g.route = r
+		}
+		return agrees
+	case newer:
+		g.redial = 0
+	case g.failed == nil:
+		return outdated
+	}
+	if g.conn != nil {
+		g.conn.reset(errSuperseded)
+	}
+	g.turnTo(r.leader)
+	g.route = r
+	return followed
+}

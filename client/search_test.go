@@ -1,0 +1,94 @@
+package client_test
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"example.com/muster/client"
+	"example.com/muster/internal/rig"
+)
+
+// No timeout can end these calls, and the frozen voters never wake. The client was given
+// only the leader's address, and the follower that it may ask first is frozen too.
+func TestAFollowerNamesTheSuccessorOfAFrozenLeader(t *testing.T) {
+	f, ctx := newStormy(t), t.Context()
+	leader := f.Leader(f.voters[0]...)
+	c := must(client.Dial(ctx, client.Options{
+		Addrs: []string{f.Config.Addr(0, leader.Slot)}, AttemptTimeout: time.Hour,
+		TLS: must(f.Config.DialTLS()), Password: must(f.Config.Password()),
+	}))
+	defer c.Close()
+	store := client.Bytes(c)
+	must(store.Create(ctx, "{b}before", "smf", nil))
+
+	for _, p := range []*rig.Process{f.Followers(f.voters[0]...)[0], leader} {
+		p.Pause()
+	}
+	var all sync.WaitGroup
+	for i := range 100 {
+		all.Go(func() {
+			if _, err := store.Create(ctx, fmt.Sprint("{b}", i), "smf", nil); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	all.Wait()
+}
+
+// A name can lead to a refused copy at one moment, and to the leader at the next.
+func TestAClientLeavesAVoterThatSaysClusterDown(t *testing.T) {
+	var copies atomic.Int64
+	refusing := &stage{script: &script{command: "session.create", mishaps: []mishap{says("CLUSTERDOWN a copy")}, endless: true}}
+	c := must(client.Dial(t.Context(), client.Options{
+		Addrs: []string{voterAddr()},
+		Dialer: func(ctx context.Context, network, addr string) (net.Conn, error) {
+			if copies.Add(1) <= 5 {
+				return refusing.dial(ctx, network, addr)
+			}
+			return new(net.Dialer).DialContext(ctx, network, addr)
+		},
+	}))
+	defer c.Close()
+	if _, err := client.Bytes(c).Create(t.Context(), t.Name(), "smf", nil); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestVotersAreVerifiedByTheFleetsName(t *testing.T) {
+	f := newStormy(t)
+	roots := x509.NewCertPool()
+	roots.AppendCertsFromPEM(must(os.ReadFile(f.Config.TrustPath())))
+	var mu sync.Mutex
+	var names []string
+	config := &tls.Config{RootCAs: roots, VerifyConnection: func(s tls.ConnectionState) error {
+		mu.Lock()
+		defer mu.Unlock()
+		names = append(names, s.ServerName)
+		return nil
+	}}
+	options := client.Options{Addrs: []string{f.Config.Addr(0, 0)}, TLS: config, Password: must(f.Config.Password())}
+	c := must(client.Dial(t.Context(), options))
+	if _, err := client.Bytes(c).Get(t.Context(), "none"); !errors.Is(err, client.ErrNotFound) {
+		t.Fatal(err)
+	}
+	c.Close()
+	if later := slices.Compact(names[1:]); !slices.Equal(later, []string{f.Config.ServerName()}) {
+		t.Errorf("after the first voter, it verified %q", later)
+	}
+
+	config.ServerName = "another.muster.internal"
+	if _, err := client.Dial(t.Context(), options); err == nil || !strings.Contains(err.Error(), "certificate") {
+		t.Errorf("with another fleet's name, Dial gave %v", err)
+	}
+}

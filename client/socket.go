@@ -1,0 +1,135 @@
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"net"
+	"time"
+
+	"example.com/muster/client/internal/coalesce"
+)
+
+// A socket's buffer starts at minRead. It doubles whenever a read fills it, up to
+// maxRead, and beyond that only for as long as one reply needs.
+const minRead, maxRead = 4 << 10, 256 << 10
+
+// A socket is an authenticated connection to a voter, and the input not yet taken from it.
+type socket struct {
+	net.Conn // plain, or TLS
+	addr     string
+	in       []byte
+	taken    int // bytes at the start of in
+}
+
+func (o *Options) dialTimeout() time.Duration { return max(o.AttemptTimeout, 3*time.Second) }
+
+// dialTLS connects, with TLS if the options ask for it, and through a poller if one is given.
+func (o *Options) dialTLS(ctx context.Context, addr string, poller *coalesce.Poller) (net.Conn, error) {
+	conn, err := o.Dialer(ctx, "tcp", addr)
+	if err != nil {
+		return nil, err
+	}
+	if tcp, ok := conn.(*net.TCPConn); ok {
+		// Closing then resets the connection. Otherwise the kernel would go on
+		// trying to deliver writes that were abandoned, perhaps minutes later.
+		tcp.SetLinger(0)
+		if poller != nil {
+			if conn, err = poller.Adopt(tcp); err != nil {
+				return nil, err
+			}
+		}
+	}
+	if o.TLS == nil {
+		return conn, nil
+	}
+	config := o.TLS.Clone()
+	config.DynamicRecordSizingDisabled = true // or a batch takes a system call for each packet
+	if config.ServerName == "" {
+		config.ServerName, _, _ = net.SplitHostPort(addr)
+	}
+	secure := tls.Client(conn, config)
+	if err := secure.HandshakeContext(ctx); err != nil {
+		conn.Close()
+		return nil, fmt.Errorf("%s: %w", addr, err)
+	}
+	return secure, nil
+}
+
+// open connects to a voter and gives it the password.
+func (o *Options) open(ctx context.Context, addr string, poller *coalesce.Poller) (*socket, error) {
+	conn, err := o.dialTLS(ctx, addr, poller)
+	if err != nil {
+		return nil, err
+	}
+	s := &socket{Conn: conn, addr: addr, in: make([]byte, 0, minRead)}
+	if o.Password != "" {
+		if _, err := s.exchange(ctx, "AUTH", o.Password); err != nil {
+			s.Close()
+			return nil, err
+		}
+	}
+	return s, nil
+}
+
+// Close never blocks. It leaves out TLS's closing alert, which could.
+func (s *socket) Close() error {
+	if secure, ok := s.Conn.(*tls.Conn); ok {
+		return secure.NetConn().Close()
+	}
+	return s.Conn.Close()
+}
+
+// exchange sends one command, with nothing else in flight, and waits for its reply,
+// which is valid until the next. After an error the socket is of no more use.
+func (s *socket) exchange(ctx context.Context, words ...any) (reply []byte, err error) {
+	stop := context.AfterFunc(ctx, func() { s.Close() })
+	var c command
+	c.add(words...)
+	_, err = s.Write(c.appendTo(nil))
+	for err == nil && reply == nil {
+		if reply, err = s.next(); err == nil && reply == nil {
+			err = s.fill()
+		}
+	}
+	if !stop() {
+		err = ctx.Err()
+	}
+	if err == nil {
+		err = errorIn(reply)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", s.addr, err)
+	}
+	return reply, nil
+}
+
+// next takes a whole reply from the input, or returns nil if there is none yet.
+// The reply is valid until fill.
+func (s *socket) next() ([]byte, error) {
+	n, err := replyLength(s.in[s.taken:])
+	if n == 0 {
+		return nil, err
+	}
+	s.taken += n
+	return s.in[s.taken-n : s.taken], nil
+}
+
+// fill waits for more input.
+func (s *socket) fill() error {
+	rest, full := s.in[s.taken:], len(s.in) == cap(s.in)
+	switch {
+	case full && (cap(s.in) < maxRead || s.taken == 0):
+		s.in = append(make([]byte, 0, 2*cap(s.in)), rest...)
+	case cap(s.in) > maxRead && len(rest) == 0:
+		s.in = make([]byte, 0, maxRead)
+	case s.taken > 0:
+		s.in = append(s.in[:0], rest...)
+	}
+	s.taken = 0
+	n, err := s.Read(s.in[len(s.in):cap(s.in)])
+	if s.in = s.in[:len(s.in)+n]; n > 0 {
+		return nil // an error will come again
+	}
+	return err
+}

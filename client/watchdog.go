@@ -1,0 +1,78 @@
+package client
+
+import (
+	"errors"
+	"time"
+)
+
+// One goroutine looks at every group each watchEvery, so that a call needs no timer of
+// its own. It counts its own rounds rather than reading a clock: if this process is
+// paused or starved, that must not make every group look late at once.
+const (
+	watchEvery = 10 * time.Millisecond
+	// lateAfter is how long a group may decide no call before a follower is asked who leads.
+	// Asking is cheap and changes nothing, unless there is a new leader.
+	lateAfter = 30 * time.Millisecond
+	// expireEvery is how often queues are searched for calls that are out of time.
+	expireEvery = time.Second
+
+	// The attempt timeout doubles with each stall, so many times at most, until there has
+	// been none for stallMemory. A stalled connection thus costs one repeat, and a slow
+	// disk does not have each of its writes sent twice.
+	mostDoublings = 5
+	stallMemory   = time.Minute
+)
+
+var errStalled = errors.New("the connection stalled")
+
+// lateness is what the watchdog remembers of a group. The group's mutex guards it.
+type lateness struct {
+	waited    time.Duration // by calls, since one was last decided or the leader changed
+	stalls    int
+	lastStall time.Duration
+}
+
+func (l *lateness) late() bool { return l.waited >= lateAfter }
+
+func (l *lateness) forgive() { l.waited = 0 }
+
+func (c *Client) watch() {
+	for round := time.Duration(0); sleep(c.ctx, watchEvery) == nil; round += watchEvery {
+		for _, g := range c.groups {
+			if g.load.Load() > 0 {
+				g.inspect(round%expireEvery == 0)
+			}
+		}
+		if c.load.Load() == 0 {
+			select {
+			case <-c.busy:
+			case <-c.ctx.Done():
+			}
+		}
+	}
+}
+
+// inspect is called each watchEvery while the group has calls in progress.
+func (g *group) inspect(expire bool) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	l, now := &g.lateness, clock()
+	if l.waited += watchEvery; l.late() {
+		g.suspect()
+	}
+	if expire {
+		g.expire(now)
+	}
+
+	c := g.conn
+	if c == nil || c.inFlight.len == 0 {
+		return
+	}
+	if now-l.lastStall > stallMemory {
+		l.stalls = 0
+	}
+	if c.silence += watchEvery; c.silence > g.client.options.AttemptTimeout<<l.stalls {
+		l.stalls, l.lastStall = min(l.stalls+1, mostDoublings), now
+		c.reset(errStalled)
+	}
+}
