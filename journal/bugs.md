@@ -78,3 +78,4 @@ Each has a regression test.
 - `status`, the page and the runbook said to wait for every latch, including those that no waiting clears. Found by an outside trial; `admin.TestALatchSaysWhetherWaitingCanHelp`.
 - The manifests requested 256 MiB for a voter that could store 2,048 MiB. Found by an outside trial; `kube.TestMemoryFollowsTheSizeOfTheStore`.
 - The deployment page put the configuration and credentials on the data disk, so a host whose disk had been replaced failed at its next restart. Found by an outside trial; the data disk is now mounted at `data/`.
+- `muster bench` left 22,500 sessions a group in the fleet, with no expiry and no warning. It now deletes them, also after an interrupt, unless given `--keep`. Found by an outside trial; `target.TestARunLeavesNoSessionsUnlessAskedTo`.

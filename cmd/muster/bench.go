@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -9,12 +10,12 @@ import (
 	"slices"
 
 	"example.com/muster/internal/bench"
-	"example.com/muster/internal/bench/driver"
 	"example.com/muster/internal/bench/report"
+	"example.com/muster/internal/bench/target"
 )
 
 type benchCmd struct {
-	Offer benchRunCmd   `cmd:"" name:"run" default:"withargs" help:"Offer a running fleet an open-loop load, and check every answer (the default)."`
+	Offer benchRunCmd   `cmd:"" name:"run" default:"withargs" help:"Offer a running fleet an open-loop load through the Go client, and check every answer (the default)."`
 	Merge benchMergeCmd `cmd:"" help:"Merge the results of several client machines into one, or print one again."`
 }
 
@@ -42,10 +43,11 @@ func (c *benchRunCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	store := driver.New(config)
-	if err := store.Reach(ctx, 0); err != nil {
+	store, err := target.Dial(ctx, config, c.Connections)
+	if err != nil {
 		return err
 	}
+	defer store.Close()
 	var progress io.Writer = os.Stderr
 	if c.Quiet {
 		progress = io.Discard
@@ -53,11 +55,15 @@ func (c *benchRunCmd) Run(ctx context.Context) error {
 	if os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), bench.Pacers))
 	}
+	if c.Keep || c.PreloadOnly {
+		defer fmt.Fprintln(os.Stderr, "the sessions, named bench:*, stay in the fleet with no expiry; a run without --keep deletes them")
+	}
 	result, err := bench.Run(ctx, store, c.Load, c.Plan, progress)
-	if err != nil || c.PreloadOnly {
+	if result == nil || ctx.Err() != nil {
 		return err
 	}
-	return c.show(result)
+	defer fmt.Println(store.Summary())
+	return errors.Join(c.show(result), err)
 }
 
 func (c *benchMergeCmd) Run() error {

@@ -4,9 +4,8 @@
 // those moments, so a store that stalls is charged for all that should have been sent meanwhile.
 //
 // Each group's keys are divided among a few lanes. A lane has its own schedule, ledger and
-// connections. A few pacer goroutines visit all the lanes once a tick, and send what is due in one
-// write each; answers are checked by the goroutine that reads them. Nothing is allocated or
-// scheduled for an operation. Read lane.go first, then package ledger.
+// Client. A few pacer goroutines visit all the lanes once a tick, and send what is due; answers
+// are checked by the goroutine that gets them. Read lane.go first, then package ledger.
 package bench
 
 import (
@@ -43,8 +42,8 @@ func sleepUntil(ctx context.Context, t time.Duration) error {
 	return ctx.Err()
 }
 
-// Bench is a load connected to a store. Call Preload, Measure any number of times, Verify, and Close.
-// After any error, only Close.
+// Bench is a load connected to a store. Call Preload, Measure any number of times, Verify, Remove
+// and Close. After any error, only the last two.
 type Bench struct {
 	store    Store
 	load     Load
@@ -74,9 +73,11 @@ func New(store Store, load Load, progress io.Writer) (*Bench, error) {
 	lanes, shards := min(connections, maxLanes), load.Shard.Of
 	hands := deal(&load, shards*lanes)
 	for i, group := range load.Groups {
+		first := 0
 		for n := range lanes {
 			part := (load.Shard.Index+group)%shards + n*shards
-			b.addLane(i, part, hands, (connections+n)/lanes)
+			b.addLane(i, part, hands, first, (connections+n)/lanes)
+			first += (load.Connections + n) / lanes
 		}
 	}
 	for first := range min(Pacers, len(b.lanes)) {
@@ -85,7 +86,7 @@ func New(store Store, load Load, progress io.Writer) (*Bench, error) {
 	return b, nil
 }
 
-func (b *Bench) addLane(index, part int, hands []popularity, connections int) {
+func (b *Bench) addLane(index, part int, hands []popularity, firstConnection, connections int) {
 	group, keys := b.load.Groups[index], len(hands[part])
 	l := &lane{load: &b.load, samples: samples{group: index}, names: keyNames{
 		prefix: fmt.Sprintf("%s%d:", b.store.KeyPrefix(group), b.load.ValueSize),
@@ -96,7 +97,8 @@ func (b *Bench) addLane(index, part int, hands []popularity, connections int) {
 	})
 	l.mix = mix{load: &b.load, ledger: l.ledger, popular: hands[part], keys: make([]keyUse, keys)}
 	l.client = b.store.Open(ClientConfig{
-		Group: group, Connections: connections, Pipeline: b.load.Pipeline, Deadline: b.load.Deadline, Deliver: l.deliver,
+		Group: group, Connections: connections, FirstConnection: firstConnection,
+		Pipeline: b.load.Pipeline, Deadline: b.load.Deadline, Deliver: l.deliver,
 	})
 	b.lanes = append(b.lanes, l)
 	b.share += b.shareOf(l)
@@ -208,6 +210,31 @@ func (b *Bench) Verify(ctx context.Context) (report.Check, error) {
 	}
 	b.eachLane(func(l *lane) { check.Add(l.check) })
 	return check, err
+}
+
+// Remove stops any load, and deletes the sessions.
+func (b *Bench) Remove(ctx context.Context) error {
+	b.eachLane(func(l *lane) {
+		l.schedule, l.samples.tally = schedule{}, nil
+		if l.sweep != nil {
+			l.sweep.next = l.sweep.keys
+		}
+	})
+	if err := b.awaitIdle(ctx); err != nil {
+		return err
+	}
+	for _, kind := range []ledger.Kind{ledger.Read, ledger.Delete} {
+		sweeps, err := b.sweep(ctx, kind)
+		if err != nil {
+			return err
+		}
+		for i, s := range sweeps {
+			if s.err != nil {
+				return fmt.Errorf("group %d: %w", b.lanes[i].names.group, s.err)
+			}
+		}
+	}
+	return nil
 }
 
 func (b *Bench) eachLane(do func(*lane)) {

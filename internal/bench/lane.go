@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"strconv"
@@ -20,7 +21,7 @@ const (
 	backoff, backoffLengths = 5 * time.Millisecond, 7
 )
 
-// lane drives some of one group's keys over connections of its own. Lanes share no keys, so
+// lane drives some of one group's keys through a Client of its own. Lanes share no keys, so
 // each checks its answers alone.
 type lane struct {
 	load   *Load
@@ -110,6 +111,7 @@ func (l *lane) begin(kind ledger.Kind, key int, due, now time.Duration) {
 func (l *lane) send(op *ledger.Op) {
 	r := &l.request
 	r.Op, r.Name, r.Value, r.TTL = op, l.names.appendName(r.Name[:0], op.Key), r.Value[:0], l.load.TTL
+	r.Deadline = op.Due + l.deadline()
 	if op.Kind != ledger.Read && op.Kind != ledger.Delete {
 		r.Value = ledger.AppendValue(r.Value, l.names.identity(op.Key), op.Stamp, l.load.ValueSize)
 	}
@@ -120,32 +122,35 @@ func (l *lane) send(op *ledger.Op) {
 func (l *lane) deliver(answers []ledger.Answer) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	now := clock()
-	wrote := false
+	delivered, wrote := clock(), time.Duration(0)
 	for i := range answers {
 		a := &answers[i]
+		now := cmp.Or(a.At, delivered)
 		op := l.ledger.Op(a.Ticket)
 		op.Doubtful = op.Doubtful || a.Outcome.Doubtful()
-		wrote = wrote || op.Kind != ledger.Read && a.Outcome.Final()
+		if op.Kind != ledger.Read && a.Outcome.Final() {
+			wrote = max(wrote, now)
+		}
 		if l.mayRetry(a.Outcome) {
 			l.tryAgain(op, a.Outcome, now)
 		} else {
 			l.finish(op, a, now)
 		}
 	}
-	if wrote {
-		l.samples.wrote(now)
+	if wrote > 0 {
+		l.samples.wrote(wrote)
 	}
 }
 
+// mayRetry does not repeat a timed operation that the Go client has shed: that is a failure.
 func (l *lane) mayRetry(o ledger.Outcome) bool {
-	patient := l.sweep != nil || !l.load.NoRetry
+	patient := l.sweep != nil || !l.load.NoRetry && o != ledger.Overloaded
 	return o == ledger.Moved || patient && (o.Refused() || o.Doubtful())
 }
 
 func (l *lane) tryAgain(op *ledger.Op, last ledger.Outcome, now time.Duration) {
 	at := now
-	if last == ledger.TryAgain || last == ledger.Down {
+	if last.Refused() && last != ledger.Moved {
 		op.Busy = min(op.Busy+1, backoffLengths)
 		length := backoff << (op.Busy - 1)
 		at += length/2 + rand.N(length)

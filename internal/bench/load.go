@@ -37,11 +37,11 @@ type Load struct {
 	TTL       time.Duration `default:"1s" help:"How long such a session has left."`
 	Repeats   float64       `default:"0.001" help:"Share of answered writes sent again with the same ID, as a check."`
 
-	Connections int           `default:"0" help:"Connections to each group (0: one, or four in all if that is more)."`
-	Pipeline    int           `default:"16384" help:"Most requests in flight on a connection; 1 turns pipelining off."`
+	Connections int           `default:"0" help:"Connections to each group. For Muster, that is so many clients (0: one)."`
+	Pipeline    int           `default:"16384" help:"Most calls in progress on a connection; 1 turns pipelining off."`
 	Tick        time.Duration `default:"1ms" help:"How often due requests are sent. The wait counts as latency."`
 	Deadline    time.Duration `default:"5s" help:"An operation not answered by then has failed, and any failure counts as this slow."`
-	NoRetry     bool          `help:"Fail an operation at its first refusal other than MOVED, as in a test of overload."`
+	NoRetry     bool          `help:"Never offer a refused or doubtful operation again. The Go client's own retries stay."`
 
 	Groups Numbers `placeholder:"0-9,12" help:"Load only the groups with these numbers, counting from 0."`
 	Shard  Shard   `default:"0/1" placeholder:"I/N" help:"Be client machine I of N, counting from 0: take a share of the keys and of the rate."`

@@ -30,10 +30,12 @@ type Plan struct {
 	Warmup      time.Duration `default:"2s" help:"Checked but untimed load before the measurement."`
 	StartAt     int64         `xor:"start" placeholder:"UNIX-TIME" help:"Begin to measure at this second, as date +%s counts. Give all shards the same."`
 	PreloadOnly bool          `help:"Create the sessions and stop. A later run finds them, and so starts sooner."`
+	Keep        bool          `help:"Leave the sessions in the fleet, where they never expire. A later run without this deletes them."`
 }
 
-// Run carries out a plan from preload to read-back. A wrong answer is no error: see Result.Check.
-// With PreloadOnly there is no result.
+// Run carries out a plan from preload to read-back, and then deletes the sessions, even
+// after an interrupt, unless the plan keeps them. A wrong answer is no error: see Result.Check.
+// With PreloadOnly there is no result. If only the deleting fails, there is a result and an error.
 func Run(ctx context.Context, store Store, load Load, plan Plan, progress io.Writer) (*report.Result, error) {
 	if plan.Search && load.Shard.Of > 1 {
 		return nil, errors.New("shards cannot search together; give them the same --steps instead")
@@ -43,6 +45,22 @@ func Run(ctx context.Context, store Store, load Load, plan Plan, progress io.Wri
 		return nil, err
 	}
 	defer b.Close()
+	if plan.Keep || plan.PreloadOnly {
+		return b.carryOut(ctx, plan)
+	}
+	result, err := b.carryOut(ctx, plan)
+	fmt.Fprintln(progress, "deleting the sessions")
+	// Deleting takes about as long as loading did, so it gets a limit only once we are told to stop.
+	removing, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancel()
+	defer context.AfterFunc(ctx, func() { time.AfterFunc(sweepDeadline, cancel) })()
+	if failure := b.Remove(removing); failure != nil {
+		err = errors.Join(err, fmt.Errorf("some sessions named bench:* are left; run again with the same load to delete them: %w", failure))
+	}
+	return result, err
+}
+
+func (b *Bench) carryOut(ctx context.Context, plan Plan) (*report.Result, error) {
 	if err := b.Preload(ctx); err != nil || plan.PreloadOnly {
 		return nil, err
 	}
@@ -55,7 +73,7 @@ func Run(ctx context.Context, store Store, load Load, plan Plan, progress io.Wri
 	if err != nil {
 		return nil, err
 	}
-	fmt.Fprintln(progress, "reading every session back")
+	fmt.Fprintln(b.progress, "reading every session back")
 	result.Check, err = b.Verify(ctx)
 	return result, err
 }

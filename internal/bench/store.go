@@ -7,7 +7,7 @@ import (
 	"example.com/muster/internal/bench/ledger"
 )
 
-// Store is the system under load. Package driver makes a Muster fleet into one.
+// Store is the system under load. Package target makes a Muster fleet into one.
 type Store interface {
 	Groups() int
 	// KeyPrefix begins the name of every key in a group.
@@ -21,8 +21,11 @@ type Store interface {
 type ClientConfig struct {
 	Group       int
 	Connections int
-	Pipeline    int           // most requests in flight on a connection
-	Deadline    time.Duration // after which a silent connection is given up
+	// FirstConnection numbers the first of those among the group's. It is 0 in every
+	// lane if the load does not say how many there are to be, so that they may share one.
+	FirstConnection int
+	Pipeline        int           // most requests in flight on a connection
+	Deadline        time.Duration // after which a silent connection is given up
 	// Deliver takes exactly one answer for each request sent. It keeps nothing, and may be called
 	// from any goroutine, but not from within Room or Send.
 	Deliver func([]ledger.Answer)
@@ -42,9 +45,10 @@ type Client interface {
 // Request is one attempt at an operation.
 type Request struct {
 	*ledger.Op
-	Name  []byte // of the key
-	Value []byte
-	TTL   time.Duration // for an Expire
+	Name     []byte // of the key
+	Value    []byte
+	TTL      time.Duration // for an Expire
+	Deadline time.Duration // by the generator's clock, when the operation has failed
 }
 
 // Usage is a reading of one process's meters. CPU and Elections count from its start.

@@ -18,7 +18,7 @@ const (
 
 // sweep visits every key of a lane once, as fast as the store answers, and is not timed.
 type sweep struct {
-	kind            ledger.Kind // Read, or Create for the keys that are absent
+	kind            ledger.Kind // Read; Create, for the keys that are absent; or Delete, for the rest
 	next, keys      int
 	answered, found int64
 	lastSent        time.Duration
@@ -47,6 +47,7 @@ func (l *lane) sendSweep(now time.Duration) {
 		switch {
 		case s.kind == ledger.Create && !l.ledger.Absent(s.next):
 			l.mix.changed(s.next, now) // an earlier run may have left it to expire
+		case s.kind == ledger.Delete && l.ledger.Absent(s.next):
 		case l.client.Room():
 			s.lastSent = now
 			l.begin(s.kind, s.next, now, now)

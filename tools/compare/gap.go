@@ -11,7 +11,7 @@ import (
 )
 
 // loseLeader measures one rate, and kills group 0's leader meanwhile. The members are then polled
-// as often as Muster's driver polls its voters, so that the gap is the store's and not a client's.
+// every 10 ms, so that the gap is the store's and not a client's.
 func (t trial) loseLeader(ctx context.Context, store cluster, p *processes) (*report.Result, error) {
 	if t.Rate == 0 || t.KillLeader >= t.Duration {
 		return nil, errors.New("--kill-leader needs a --rate, and must come before the --duration ends")

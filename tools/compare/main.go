@@ -74,6 +74,7 @@ func (t trial) run(ctx context.Context, groups int, start func(*processes) (_ cl
 	if t.KillLeader > 0 {
 		result, err = t.loseLeader(ctx, store, p)
 	} else {
+		t.Keep = true // the whole store is about to be removed
 		result, err = bench.Run(ctx, store, t.Load, t.Plan, os.Stderr)
 	}
 	if err != nil || result == nil {

@@ -13,8 +13,8 @@ import (
 	"github.com/redis/go-redis/v9"
 
 	"example.com/muster/internal/bench"
-	"example.com/muster/internal/bench/driver"
 	"example.com/muster/internal/bench/ledger"
+	"example.com/muster/internal/bench/target"
 	"example.com/muster/internal/keyspace"
 )
 
@@ -119,7 +119,7 @@ func (s redisStore) findLeader(ctx context.Context) error {
 	return errors.New("group 0 has no master")
 }
 
-func (s redisStore) KeyPrefix(group int) string { return driver.KeyPrefixes(s.groups)[group] }
+func (s redisStore) KeyPrefix(group int) string { return target.KeyPrefixes(s.groups)[group] }
 
 func (s redisStore) Open(config bench.ClientConfig) bench.Client {
 	c := &redisClient{config: config, master: new(atomic.Int32), batches: make(chan []command), done: make(chan struct{})}

@@ -11,14 +11,15 @@ import (
 	"os/signal"
 	"path/filepath"
 	"runtime"
+	"runtime/pprof"
 	"syscall"
 	"time"
 
 	"github.com/alecthomas/kong"
 
 	"example.com/muster/internal/bench"
-	"example.com/muster/internal/bench/driver"
 	"example.com/muster/internal/bench/report"
+	"example.com/muster/internal/bench/target"
 	"example.com/muster/internal/fleet"
 	"example.com/muster/internal/rig"
 )
@@ -28,6 +29,9 @@ type commands struct {
 	Fleet  int      `default:"1" help:"Groups in the fleet."`
 	Env    []string `placeholder:"NAME=VALUE" help:"Added to each voter's environment."`
 	Secure bool     `help:"Make clients use TLS and the password, as they must off loopback."`
+	Client string   `default:"shipped" enum:"shipped,driver,rueidis,rueidis-delay,go-redis,go-redis-auto" help:"What the load goes through."`
+	Cores  int      `help:"Keep this process, which is the client's, to so many cores, and the voters to the others."`
+	Pprof  string   `placeholder:"FILE" help:"Write a CPU profile of this process."`
 	Quiet  bool     `help:"Print no progress."`
 	Logs   string   `placeholder:"DIR" help:"Copy the voters' logs here."`
 
@@ -46,7 +50,9 @@ type lab struct {
 	*rig.Fleet
 	ctx      context.Context
 	voters   [][]*rig.Process // by group and slot
-	store    *driver.Fleet
+	client   string
+	cores    int
+	target   *target.Fleet // nil until there is a load
 	progress io.Writer
 }
 
@@ -64,7 +70,7 @@ func main() {
 		k.FatalIfErrorf(err, "%s", out)
 	}
 
-	l := &lab{ctx: ctx, progress: os.Stderr}
+	l := &lab{ctx: ctx, client: c.Client, cores: c.Cores, progress: os.Stderr}
 	if c.Quiet {
 		l.progress = io.Discard
 	}
@@ -73,8 +79,14 @@ func main() {
 		options.Settings = fleet.Settings{ClientTLS: "required", ClientPassword: "required"}
 	}
 	l.Fleet = rig.New(l, options)
-	l.voters, l.store = l.Boot(), driver.New(l.Config)
+	l.voters = l.Boot()
+	if c.Pprof != "" {
+		file, err := os.Create(c.Pprof)
+		l.must(err)
+		l.must(pprof.StartCPUProfile(file))
+	}
 	l.must(k.Run(l))
+	pprof.StopCPUProfile()
 	l.must(l.Crashes())
 	l.Close()
 	if c.Logs != "" {
@@ -109,9 +121,20 @@ func (l *lab) sleep(d time.Duration) {
 	}
 }
 
+// store connects to the fleet for a load.
+func (l *lab) store(load bench.Load) bench.Store {
+	if l.cores > 0 {
+		l.confine()
+	}
+	var err error
+	l.target, err = target.Dial(l.ctx, l.Config, load.Connections)
+	l.must(err)
+	return l.through(l.client, l.target)
+}
+
 // preload returns a generator whose sessions are in the fleet.
 func (l *lab) preload(load bench.Load) *bench.Bench {
-	b, err := bench.New(l.store, load, l.progress)
+	b, err := bench.New(l.store(load), load, l.progress)
 	l.must(err)
 	l.must(b.Preload(l.ctx))
 	return b
@@ -152,5 +175,6 @@ func (l *lab) verify(b *bench.Bench) report.Check {
 func (l *lab) conclude(b *bench.Bench, result *report.Result) error {
 	result.Check = l.verify(b)
 	result.Print(os.Stdout)
+	fmt.Println(l.target.Summary())
 	return result.Check.Err()
 }

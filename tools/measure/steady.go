@@ -16,7 +16,8 @@ type loadCmd struct {
 }
 
 func (c *loadCmd) Run(l *lab) error {
-	result, err := bench.Run(l.ctx, l.store, c.Load, c.Plan, l.progress)
+	c.Keep = true // the whole fleet is about to be removed
+	result, err := bench.Run(l.ctx, l.store(c.Load), c.Load, c.Plan, l.progress)
 	if err != nil || c.PreloadOnly {
 		return err
 	}
@@ -24,6 +25,7 @@ func (c *loadCmd) Run(l *lab) error {
 		result.PrintTimeline(os.Stdout)
 	}
 	result.Print(os.Stdout)
+	fmt.Println(l.target.Summary())
 	return result.Check.Err()
 }
 
@@ -38,8 +40,8 @@ func (c *ladderCmd) Run(l *lab) error {
 	for _, rate := range c.Rates {
 		r := l.during(b, func() {}, bench.Step{Rate: rate, Length: c.Duration})
 		s := r.Steps[0].Summary()
-		fmt.Printf("%.0f/s: write %v, read p99 %.1f ms, %d failed, %.2f+%.2f cores, %d MiB, %d elections\n",
-			rate, s.Write, s.Read.P99, s.Failed, r.Voters.Cores, r.GeneratorCores, r.Voters.MaxBytes>>20, r.Voters.Elections)
+		fmt.Printf("%.0f/s: write %v, read p99 %.1f ms, %d failed, %.2f+%.2f cores (the client %.1f µs a call), %d MiB, %d elections\n",
+			rate, s.Write, s.Read.P99, s.Failed, r.Voters.Cores, r.GeneratorCores, 1e6*r.GeneratorCores/r.Steps[0].Goodput(), r.Voters.MaxBytes>>20, r.Voters.Elections)
 		if float64(s.Failed) > rate*s.Seconds/100 {
 			break
 		}
@@ -54,6 +56,7 @@ const floodPipeline = 1 << 17
 
 type overloadCmd struct {
 	Peak     float64       `required:"" help:"The highest rate that holds."`
+	Times    float64       `default:"5" help:"The flood, as a multiple of the peak."`
 	Duration time.Duration `default:"20s" help:"For each of the three steps."`
 	bench.Load
 }
@@ -62,7 +65,7 @@ func (c *overloadCmd) Run(l *lab) error {
 	// Replies keep their order, so even prompt refusals wait behind the requests that were let in.
 	c.NoRetry, c.Pipeline = true, max(c.Pipeline, floodPipeline)
 	b := l.preload(c.Load)
-	peak, flood := bench.Step{Rate: c.Peak, Length: c.Duration}, bench.Step{Rate: 5 * c.Peak, Length: c.Duration}
+	peak, flood := bench.Step{Rate: c.Peak, Length: c.Duration}, bench.Step{Rate: c.Times * c.Peak, Length: c.Duration}
 	r := l.during(b, func() {}, peak, flood, peak)
 	err := l.conclude(b, r)
 	fmt.Printf("overload   goodput was %.0f%% of the peak; %s\n",

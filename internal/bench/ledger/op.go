@@ -47,6 +47,8 @@ const (
 
 	Moved
 	TryAgain
+	Overloaded  // the Go client had too many calls in progress
+	Unavailable // the Go client ran out of time, and is sure that nothing was applied
 	Down
 	Rejected // bad input, not allowed, or full
 	Unsent   // the deadline passed before any connection had room
@@ -60,7 +62,7 @@ const (
 func (o Outcome) String() string {
 	return [Outcomes]string{
 		"saved", "found", "absent", "garbled", "EXISTS", "NOTFOUND", "FENCED", "CONFLICT",
-		"MOVED", "TRYAGAIN", "CLUSTERDOWN", "rejected", "unsent", "UNKNOWN", "lost", "late",
+		"MOVED", "TRYAGAIN", "overloaded", "unavailable", "CLUSTERDOWN", "rejected", "unsent", "UNKNOWN", "lost", "late",
 	}[o]
 }
 
@@ -89,10 +91,11 @@ type Ticket uint64
 type Answer struct {
 	Ticket         Ticket
 	Outcome        Outcome
-	Version, Fence uint64 // Saved and Found
-	Owner          Owner  // Found
-	Expires        bool   // Found
-	Value          []byte // Found: the value. Rejected: the error's text. Never kept.
+	Version, Fence uint64        // Saved and Found
+	Owner          Owner         // Found
+	Expires        bool          // Found
+	Value          []byte        // Found: the value. Rejected: the error's text. Never kept.
+	At             time.Duration // when it came, if that was before it is delivered; for the caller's use
 }
 
 // Op is one operation, through all its attempts.
