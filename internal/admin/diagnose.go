@@ -87,6 +87,10 @@ func (c *Client) groupProblem(g *Group) Problem {
 	case g.Health == Unformed:
 		p.What, p.Advice, p.Command = "it has not been formed", "If the fleet is new:", c.Command("form", "")
 		p.many = remedy{"groups have not been formed", p.Advice, p.Command}
+	case g.deadEnd != "":
+		p.What = "its clients are not served: " + g.deadEnd
+		p.Advice, p.Command = "The voters mend that within seconds. If it lasts, check where that name leads from here and from their hosts.", ""
+		p.many = remedy{"groups send their clients where they are not served", "If it lasts, check where the voters' names lead. For one group's details:", c.Command("status", "--group G")}
 	case g.Health == Unavailable && len(g.running()) > 0:
 		p.What = "it has no leader"
 		p.Advice, p.Command = "It goes on by itself when three live voters can reach each other, or all five slots have a process.", ""

@@ -16,7 +16,7 @@ type Health string
 
 const (
 	Latched     Health = "latched"     // it waits for `muster recover`
-	Unavailable Health = "unavailable" // it has no leader
+	Unavailable Health = "unavailable" // it has no leader that clients can reach
 	Emptied     Health = "emptied"     // it was formed, and its five disks are empty
 	Unformed    Health = "unformed"    // it is new, as far as anyone knows
 	Degraded    Health = "degraded"    // it serves, with fewer than five voters
@@ -81,12 +81,14 @@ type Group struct {
 	Problems []Problem      `json:"problems,omitempty"`
 
 	roster roster.Roster // the latest that anyone knows; zero if none does
+	// deadEnd says how redirects fail, in a group that would otherwise be serving.
+	deadEnd string
 }
 
 // judge puts a group's answers together.
 func judge(number int, homes [fleet.Slots]string, answers []answer) *Group {
 	g := &Group{Number: number}
-	slices.SortFunc(answers, func(a, b answer) int { return cmp.Compare(a.addr, b.addr) })
+	slices.SortFunc(answers, func(a, b answer) int { return cmp.Or(a.detour()-b.detour(), cmp.Compare(a.addr, b.addr)) })
 	var freshest *adminapi.Status
 	for _, a := range answers {
 		if a.err != nil || slices.ContainsFunc(g.Others, func(p Process) bool { return p.status.Self.Boot == a.status.Self.Boot }) {
@@ -103,7 +105,11 @@ func judge(number int, homes [fleet.Slots]string, answers []answer) *Group {
 	for slot, home := range homes {
 		g.Slots[slot] = g.takeHolder(slot, home, answers)
 	}
-	g.Health = g.health()
+	if g.Health = g.health(); g.Health.Serving() {
+		if g.deadEnd = g.followRedirects(answers); g.deadEnd != "" {
+			g.Health = Unavailable
+		}
+	}
 	return g
 }
 

@@ -10,14 +10,17 @@ import (
 
 	"example.com/muster/internal/adminapi"
 	"example.com/muster/internal/fleet"
+	"example.com/muster/internal/roster"
 )
 
 const (
 	// lookTimeout bounds a look at any number of groups. Every question is
 	// asked as soon as its address is known, so frozen voters cost it once.
 	lookTimeout = 2 * time.Second
+	// namePatience is how long names have to answer before bound addresses are asked.
+	namePatience = lookTimeout / 4
 	// maxAddresses bounds the search for one group's processes.
-	maxAddresses = 64
+	maxAddresses = 128
 )
 
 // An answer is what came from asking one address for its status.
@@ -25,6 +28,14 @@ type answer struct {
 	addr   string
 	status *adminapi.Status // nil if err is set
 	err    error
+}
+
+// detour is 1 if the process was found at another address than it advertises, and otherwise 0.
+func (a answer) detour() int {
+	if a.err == nil && a.addr != a.status.Self.Addr {
+		return 1
+	}
+	return 0
 }
 
 // Look asks the processes of some groups about themselves, all at once.
@@ -51,6 +62,7 @@ func (c *Client) everyGroup() []int {
 
 // search asks a group's home addresses, and every other that an answer
 // mentions. That finds voters that have moved, and copies that were refused.
+// Where a name has not led to the process that bears it, the bound address is asked too.
 func (c *Client) search(ctx context.Context, group int) []answer {
 	var asked []string
 	arrivals := make(chan answer)
@@ -67,17 +79,52 @@ func (c *Client) search(ctx context.Context, group int) []answer {
 	}
 	ask(c.fleet.Voters[group])
 	var answers []answer
+	namesAreLate, waitForNames := time.After(namePatience), true
 	for found := false; len(answers) < len(asked); {
-		a := <-arrivals
-		if answers = append(answers, a); a.err == nil {
-			found = true
-			ask(mentioned(a.status))
+		select {
+		case <-namesAreLate:
+			waitForNames = false
+		case a := <-arrivals:
+			if answers = append(answers, a); a.err == nil {
+				found = true
+				ask(mentioned(a.status))
+			}
+			if len(answers) == fleet.Slots && !found {
+				ask(c.hearsay(ctx, group))
+			}
 		}
-		if len(answers) == fleet.Slots && !found {
-			ask(c.hearsay(ctx, group))
+		if len(answers) == len(asked) || !waitForNames {
+			ask(missing(answers))
 		}
 	}
 	return answers
+}
+
+// missing returns the bound addresses of the processes that matter and have not
+// answered: members, refused copies, and anyone in a slot that has shown nobody.
+// The rest of what voters know is mostly of pods that are long gone.
+func missing(answers []answer) (addrs []string) {
+	answers = slices.DeleteFunc(slices.Clone(answers), func(a answer) bool { return a.err != nil })
+	for _, a := range answers {
+		var wanted []roster.Process
+		if a.status.Roster != nil {
+			wanted = a.status.Roster.Processes()
+		}
+		for _, refused := range a.status.RefusedCopies {
+			wanted = append(wanted, refused.Process)
+		}
+		for _, known := range a.status.Known {
+			if !slices.ContainsFunc(answers, func(b answer) bool { return b.status.Slot == known.Slot }) {
+				wanted = append(wanted, known)
+			}
+		}
+		for _, p := range wanted {
+			if !slices.ContainsFunc(answers, func(b answer) bool { return b.status.Self.Boot == p.Boot }) {
+				addrs = append(addrs, p.DirectAddr())
+			}
+		}
+	}
+	return addrs
 }
 
 // hearsay asks the next group where one is that has left all its home addresses.
@@ -91,6 +138,7 @@ func (c *Client) hearsay(ctx context.Context, group int) (addrs []string) {
 }
 
 func mentioned(s *adminapi.Status) (addrs []string) {
+	addrs = append(addrs, s.Redirect)
 	if s.Roster != nil {
 		for _, seat := range s.Roster.Seats {
 			addrs = append(addrs, seat.Voter.Addr, seat.Learner.Addr)

@@ -3,6 +3,7 @@ package admin
 import (
 	"fmt"
 
+	"example.com/muster/internal/roster"
 	"example.com/muster/internal/voter"
 )
 
@@ -21,6 +22,10 @@ func (p Printer) Recovery(r *Recovery) {
 		default:
 			p.briefPlan(g.Plan)
 		}
+		for _, alive := range g.Plan.Alive {
+			p.printf("  %s a voter of slot %d runs at %s, but does not answer the survey. Stop it first, if you can.\n",
+				p.paint("1;31", "Still alive:"), alive.Slot, alive.DirectAddr())
+		}
 		p.printf("  %s %s.\n", p.paint("1;31", "Could be lost:"), g.Plan.Risk)
 	}
 	p.printf("\n")
@@ -38,12 +43,20 @@ func (p Printer) fullPlan(plan voter.Plan) {
 					log += "  <- this log wins"
 				}
 			}
-			p.printf("  %d\t%s\t%s\t%s\n", slot, s.Process.Addr, s.Condition, log)
+			p.printf("  %d\t%s\t%s\t%s\n", slot, whereabouts(s.Process), s.Condition, log)
 		}
 	})
 	for _, doubt := range plan.Doubts {
 		p.printf("  Evidence: %s.\n", doubt)
 	}
+}
+
+// whereabouts adds the bound address to a name, which other processes may have too.
+func whereabouts(p roster.Process) string {
+	if direct := p.DirectAddr(); direct != p.Addr {
+		return fmt.Sprintf("%s (%s)", p.Addr, direct)
+	}
+	return p.Addr
 }
 
 func (p Printer) briefPlan(plan voter.Plan) {

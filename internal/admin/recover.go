@@ -30,6 +30,8 @@ type GroupRecovery struct {
 	Plan  voter.Plan
 	// Obstacle, if set, is why the group is left out.
 	Obstacle error
+
+	caller string // where the process that made the plan was found
 }
 
 // Feasible returns the groups that the plan would recover.
@@ -51,8 +53,8 @@ func (r *Report) Latched() (numbers []int) {
 func (c *Client) PlanRecovery(ctx context.Context, numbers ...int) *Recovery {
 	r := &Recovery{Groups: make([]GroupRecovery, len(numbers))}
 	_ = forEach(numbers, func(number int) error {
-		plan, _, err := c.planOne(ctx, number)
-		r.Groups[slices.Index(numbers, number)] = GroupRecovery{number, plan, err}
+		plan, caller, err := c.planOne(ctx, number)
+		r.Groups[slices.Index(numbers, number)] = GroupRecovery{number, plan, err, caller}
 		return nil
 	})
 	digest := sha256.New()
@@ -84,7 +86,7 @@ func (c *Client) Recover(ctx context.Context, r *Recovery) error {
 		return err
 	}
 	return forEach(r.Feasible(), func(g GroupRecovery) error {
-		if err := c.recoverOne(ctx, g.Plan, key); err != nil {
+		if err := c.recoverOne(ctx, g.Plan, g.caller, key); err != nil {
 			return fmt.Errorf("group %d: %w", g.Group, err)
 		}
 		return nil
@@ -96,19 +98,19 @@ var ErrEvidenceChanged = errors.New("the evidence is not what was confirmed: loo
 
 // recoverOne orders the roll call, and again for as long as it fails and the
 // evidence stays exactly what was confirmed.
-func (c *Client) recoverOne(ctx context.Context, confirmed voter.Plan, key ed25519.PrivateKey) error {
+func (c *Client) recoverOne(ctx context.Context, confirmed voter.Plan, caller string, key ed25519.PrivateKey) error {
 	for plan := confirmed; ; {
 		order, err := plan.Order(voter.Recover, time.Now())
 		if err != nil {
 			return err
 		}
-		if err := c.deliver(ctx, plan.Slots[plan.Caller].Process.Addr, order, key); forbidden(err) {
+		if err := c.deliver(ctx, caller, order, key); forbidden(err) {
 			return err
 		}
 		if err := c.awaitRollCall(ctx, plan.Group); !errors.Is(err, errNoFounding) {
 			return err
 		}
-		if plan, _, err = c.planOne(ctx, plan.Group); plan.Serving {
+		if plan, caller, err = c.planOne(ctx, plan.Group); plan.Serving {
 			return nil
 		} else if err != nil {
 			return err

@@ -1,11 +1,15 @@
 package peer
 
 import (
+	"cmp"
+	"context"
 	"crypto/tls"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"net"
+	"net/netip"
+	"strconv"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -31,7 +35,10 @@ const (
 	secretSize    = 32
 )
 
-var errOtherGroup = errors.New("it belongs to another group: check its address in fleet.toml")
+var (
+	errOtherGroup = errors.New("it belongs to another group: check its address in fleet.toml")
+	errNoAddress  = errors.New("the name has no address")
+)
 
 // A proof is a connection on which a process has shown who it is.
 type proof struct {
@@ -42,13 +49,48 @@ type proof struct {
 	rank uint64
 }
 
-// connect dials a peer listener, and returns a connection ready for TLS.
-func (t *Transport) connect(addr string) (*tls.Conn, error) {
-	nc, err := loop.Dial(addr, connectTimeout)
+// connect dials a peer listener, and returns a connection ready for TLS. If a
+// name has several IP addresses, it tries them in turn.
+func (t *Transport) connect(hostPort string) (*tls.Conn, error) {
+	addrs, err := t.resolve(hostPort)
+	for _, addr := range addrs {
+		var nc *loop.Socket
+		if nc, err = loop.Dial(addr.String(), connectTimeout); err == nil {
+			return tls.Client(prepare(nc), t.cfg.TLS), nil
+		}
+	}
+	return nil, err
+}
+
+// resolve returns the addresses that hostPort stands for: at least one, or else an error.
+func (t *Transport) resolve(hostPort string) (addrs []netip.AddrPort, err error) {
+	if addr, err := netip.ParseAddrPort(hostPort); err == nil {
+		return []netip.AddrPort{unmap(addr)}, nil
+	}
+	host, digits, _ := net.SplitHostPort(hostPort)
+	port, err := strconv.ParseUint(digits, 10, 16)
 	if err != nil {
 		return nil, err
 	}
-	return tls.Client(prepare(nc), t.cfg.TLS), nil
+	ctx, cancel := context.WithTimeout(context.Background(), connectTimeout)
+	defer cancel()
+	var ips []netip.Addr
+	if t.cfg.Resolve != nil {
+		ips, err = t.cfg.Resolve(ctx, host)
+	} else {
+		ips, err = net.DefaultResolver.LookupNetIP(ctx, "ip", host)
+	}
+	for _, ip := range ips {
+		addrs = append(addrs, netip.AddrPortFrom(ip.Unmap(), uint16(port)))
+	}
+	if len(addrs) == 0 {
+		return nil, cmp.Or(err, errNoAddress)
+	}
+	return addrs, nil
+}
+
+func unmap(addr netip.AddrPort) netip.AddrPort {
+	return netip.AddrPortFrom(addr.Addr().Unmap(), addr.Port())
 }
 
 // prepare starts the handshake's clock, and asks the kernel to watch for
@@ -78,6 +120,12 @@ func (t *Transport) handshake(conn *tls.Conn, r role, id *identity) (proof, erro
 		return proof{}, err
 	}
 	if holder.Group != t.cfg.Group {
+		if r == listener {
+			// A dialler that has found its old peer's address reused goes away without a hello. That is no fault.
+			if _, err := conn.Read(make([]byte, 1)); err != nil {
+				return proof{}, err
+			}
+		}
 		return proof{}, fmt.Errorf("%v: %w", holder, errOtherGroup)
 	}
 	socket.Trust()

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/netip"
 	"syscall"
 	"time"
 
@@ -31,6 +32,7 @@ type link struct {
 	t      *Transport
 	conn   *loop.Conn
 	from   roster.Process
+	remote netip.AddrPort
 	rank   uint64
 	dialed *address // nil if the other side dialled
 	heard  time.Duration
@@ -109,11 +111,15 @@ func (l *link) Closed(err error) {
 		return
 	}
 	l.drop()
-	hungUp := errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) ||
-		errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.EPIPE)
-	if hungUp && l.t.linkTo(l.from.Boot) == nil {
+	if hungUp(err) && l.t.linkTo(l.from.Boot) == nil {
 		l.t.receiver.Disconnected(l.from.Boot)
 	}
+}
+
+// hungUp reports whether the other side closed or reset a connection.
+func hungUp(err error) bool {
+	return errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) ||
+		errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.EPIPE)
 }
 
 func (l *link) drop() {

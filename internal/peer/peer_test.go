@@ -2,6 +2,7 @@ package peer
 
 import (
 	"bytes"
+	"context"
 	"crypto/ed25519"
 	"crypto/tls"
 	"encoding/binary"
@@ -9,7 +10,9 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"net/netip"
 	"strconv"
+	"sync"
 	"testing"
 	"time"
 
@@ -32,11 +35,14 @@ func newFleet(t testing.TB) *fleet.Config {
 // A node is a transport on its own loop, with channels for what it is told.
 type node struct {
 	*Transport
-	self     roster.Process
-	ln       net.Listener
-	messages chan message
-	hangUps  chan roster.BootKey
-	verdicts chan bool
+	self      roster.Process
+	ln        net.Listener
+	messages  chan message
+	hangUps   chan roster.BootKey
+	verdicts  chan roster.Presence
+	locations chan [2]roster.Presence
+	// names maps host names to IP addresses, for this node alone.
+	names sync.Map
 }
 
 type message struct {
@@ -52,8 +58,19 @@ func (n *node) Receive(from roster.Process, m []byte) error {
 	return nil
 }
 
-func (n *node) Disconnected(boot roster.BootKey)   { n.hangUps <- boot }
-func (n *node) Probed(_ roster.Process, gone bool) { n.verdicts <- gone }
+func (n *node) Disconnected(boot roster.BootKey)               { n.hangUps <- boot }
+func (n *node) Probed(_ roster.Process, found roster.Presence) { n.verdicts <- found }
+
+func (n *node) Located(_ roster.Process, atName, atBound roster.Presence) {
+	n.locations <- [2]roster.Presence{atName, atBound}
+}
+
+func (n *node) lookUp(_ context.Context, host string) ([]netip.Addr, error) {
+	if ip, ok := n.names.Load(host); ok {
+		return []netip.Addr{netip.MustParseAddr(ip.(string))}, nil
+	}
+	return nil, &net.DNSError{IsNotFound: true}
+}
 
 // listen returns a peer listener, and the process that would be behind it.
 func listen(t *testing.T, addr string) (net.Listener, roster.Process) {
@@ -69,6 +86,11 @@ func listen(t *testing.T, addr string) (net.Listener, roster.Process) {
 
 func startNode(t *testing.T, f *fleet.Config, group, slot int) *node {
 	t.Helper()
+	return startNodeAt(t, f, group, slot, "127.0.0.1:0")
+}
+
+func startNodeAt(t *testing.T, f *fleet.Config, group, slot int, bound string) *node {
+	t.Helper()
 	credentials, err := f.Credentials(group, slot)
 	if err != nil {
 		t.Fatal(err)
@@ -77,10 +99,10 @@ func startNode(t *testing.T, f *fleet.Config, group, slot int) *node {
 	if err != nil {
 		t.Fatal(err)
 	}
-	n := &node{messages: make(chan message, 1024), hangUps: make(chan roster.BootKey, 64), verdicts: make(chan bool, 1)}
-	n.ln, n.self = listen(t, "127.0.0.1:0")
+	n := &node{messages: make(chan message, 1024), hangUps: make(chan roster.BootKey, 64), verdicts: make(chan roster.Presence, 1), locations: make(chan [2]roster.Presence, 1)}
+	n.ln, n.self = listen(t, bound)
 	n.self.Slot = slot
-	n.Transport = New(l, Config{Group: group, TLS: credentials.PeerTLS(), Identify: f.Identify, Log: slog.New(slog.DiscardHandler)}, n)
+	n.Transport = New(l, Config{Group: group, TLS: credentials.PeerTLS(), Identify: f.Identify, Resolve: n.lookUp, Log: slog.New(slog.DiscardHandler)}, n)
 	go l.Run(func() loop.Sleep { return loop.Sleep{Until: time.Hour} })
 	t.Cleanup(n.kill)
 	n.reincarnate()
@@ -304,27 +326,27 @@ func TestProbeTakesOnlyRefusalOrAnotherProcessAsEvidence(t *testing.T) {
 	for _, c := range []struct {
 		name string
 		p    roster.Process
-		gone bool
+		want roster.Presence
 	}{
-		{"refused", at(refusing.Bound), true},
-		{"another boot key", at(live.self.Bound), true},
-		{"another group", at(otherGroup.self.Bound), true},
-		{"alive", live.self, false},
-		{"frozen", at(frozen.Bound), false},
-		{"hangs up", at(hangingUp.Bound), false},
-		{"unverifiable", at(otherFleet.self.Bound), false},
-		{"a name", at("localhost:" + port), false},
-		{"a wildcard", at("0.0.0.0:" + port), false},
+		{"refused", at(refusing.Bound), roster.Gone},
+		{"another boot key", at(live.self.Bound), roster.Gone},
+		{"another group", at(otherGroup.self.Bound), roster.Gone},
+		{"alive", live.self, roster.Alive},
+		{"frozen", at(frozen.Bound), roster.Unknown},
+		{"hangs up", at(hangingUp.Bound), roster.Unknown},
+		{"unverifiable", at(otherFleet.self.Bound), roster.Unknown},
+		{"a name", at("localhost:" + port), roster.Unknown},
+		{"a wildcard", at("0.0.0.0:" + port), roster.Unknown},
 	} {
 		prober.do(func() { prober.Probe(c.p) })
-		if gone := next(t, prober.verdicts); gone != c.gone {
-			t.Errorf("%s: gone = %v", c.name, gone)
+		if found := next(t, prober.verdicts); found != c.want {
+			t.Errorf("%s: found %v, want %v", c.name, found, c.want)
 		}
 	}
 	if len(live.hangUps) > 0 {
 		t.Error("a probe was taken for a link")
 	}
-	if reachable("192.0.2.1:7001", refusing.Bound) {
+	if refusing.BoundFor(roster.Process{Bound: "192.0.2.1:7001"}) {
 		t.Error("this machine's loopback was taken for another's")
 	}
 }

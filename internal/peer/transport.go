@@ -12,6 +12,7 @@
 package peer
 
 import (
+	"context"
 	"crypto/ed25519"
 	"crypto/tls"
 	"crypto/x509"
@@ -19,6 +20,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"net/netip"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -49,7 +51,9 @@ type Config struct {
 	TLS *tls.Config
 	// Identify reads a verified certificate.
 	Identify func(*x509.Certificate) (fleet.Voter, error)
-	Log      *slog.Logger
+	// Resolve looks a host name up. If it is nil, the system's resolver does.
+	Resolve func(ctx context.Context, host string) ([]netip.Addr, error)
+	Log     *slog.Logger
 }
 
 // A Receiver is told, on the loop, what the transport learns.
@@ -61,7 +65,9 @@ type Receiver interface {
 	// is a good reason to suspect its death, and no proof.
 	Disconnected(roster.BootKey)
 	// Probed gives the verdict of a Probe.
-	Probed(p roster.Process, gone bool)
+	Probed(p roster.Process, found roster.Presence)
+	// Located gives the result of a Locate.
+	Located(p roster.Process, atName, atBound roster.Presence)
 }
 
 // Stats are counts since the process started, and the links open now.
@@ -80,10 +86,10 @@ type Transport struct {
 	loop     *loop.Loop
 	receiver Receiver
 
-	links     []*link // few enough to search; in order of rank
-	addresses map[string]*address
-	probing   map[roster.Process]bool
-	stats     Stats
+	links             []*link // few enough to search; in order of rank
+	addresses         map[string]*address
+	probing, locating map[roster.Process]bool
+	stats             Stats
 
 	// Handshakes use these from their own goroutines.
 	id         atomic.Pointer[identity]
@@ -99,6 +105,7 @@ func New(l *loop.Loop, cfg Config, receiver Receiver) *Transport {
 		receiver:   receiver,
 		addresses:  make(map[string]*address),
 		probing:    make(map[roster.Process]bool),
+		locating:   make(map[roster.Process]bool),
 		complaints: rate.Sometimes{Interval: complaintGap},
 	}
 }
@@ -137,12 +144,25 @@ func (t *Transport) Serve(ln net.Listener) {
 
 // Send sends the message that encode appends, at the end of this turn. It goes
 // to the process with to's boot key if there is a link to it, and otherwise to
-// whoever is at to's address.
+// whoever is at to's bound address and whoever is at its name.
 func (t *Transport) Send(to roster.Process, encode func([]byte) []byte) {
 	if l := t.linkTo(to.Boot); l != nil {
 		l.send(encode)
 	} else {
-		t.sendByAddress(to, encode)
+		t.Broadcast([]roster.Process{to}, encode)
+	}
+}
+
+// Broadcast is Send for several entries. A process that more than one of them
+// leads to gets the message once.
+func (t *Transport) Broadcast(to []roster.Process, encode func([]byte) []byte) {
+	m := &letter{message: encode(nil)}
+	for _, p := range to {
+		if l := t.linkTo(p.Boot); l != nil {
+			m.sendOver(l)
+		} else {
+			t.sendByAddress(p, m)
+		}
 	}
 }
 
@@ -163,9 +183,9 @@ func (t *Transport) linkTo(boot roster.BootKey) *link {
 }
 
 // adopt makes a link of a connection on which we introduced ourselves as id.
-// It returns nil if that incarnation has ended since.
+// It returns nil if that incarnation has ended since, or has dialled itself.
 func (t *Transport) adopt(id *identity, p proof, dialed *address) *link {
-	if id != t.id.Load() {
+	if id != t.id.Load() || p.from.Boot == id.self.Boot {
 		go p.conn.Close()
 		return nil
 	}
@@ -173,6 +193,7 @@ func (t *Transport) adopt(id *identity, p proof, dialed *address) *link {
 		t.makeRoom(p.from.Slot)
 	}
 	l := &link{t: t, from: p.from, rank: p.rank, dialed: dialed, heard: t.loop.Now()}
+	l.remote = unmap(p.conn.RemoteAddr().(*net.TCPAddr).AddrPort())
 	t.loop.Adopt(p.conn, loop.Urgent, func(c *loop.Conn) loop.Handler {
 		l.conn = c
 		return l
@@ -205,9 +226,7 @@ func (t *Transport) makeRoom(slot int) {
 
 func (t *Transport) forget(l *link) {
 	t.links = slices.DeleteFunc(t.links, func(other *link) bool { return other == l })
-	if l.dialed != nil {
-		l.dialed.link = nil
-	}
+	t.detach(l)
 }
 
 // reject counts and logs a connection that went wrong, unless it only went

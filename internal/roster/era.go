@@ -1,5 +1,7 @@
 package roster
 
+import "slices"
+
 // A Founding is the entry with which a roll call begins an era.
 type Founding struct {
 	// Era is the roll call's term, and the term of the entry.
@@ -11,7 +13,11 @@ type Founding struct {
 	ByOperator bool `json:"by_operator,omitzero"`
 }
 
-const maxFoundings = 32
+const (
+	maxFoundings = 32
+	// maxFormer allows for a few roll calls in quick succession.
+	maxFormer = 3 * Slots
+)
 
 // Found begins an era with five new incarnations. It gives them their generations.
 func (r *Roster) Found(f Founding, voters [Slots]Holder) {
@@ -20,6 +26,12 @@ func (r *Roster) Found(f Founding, voters [Slots]Holder) {
 		r.Foundings = nil
 	}
 	r.Foundings = appendBounded(r.Foundings, f, maxFoundings)
+	for _, p := range r.Processes() {
+		samePlace := func(q Process) bool { return q.Addr == p.Addr && q.Bound == p.Bound }
+		if !samePlace(voters[p.Slot].Process) {
+			r.Former = appendBounded(slices.DeleteFunc(slices.Clone(r.Former), samePlace), p, maxFormer)
+		}
+	}
 	for slot, voter := range voters {
 		old := r.Seats[slot]
 		voter.Generation = old.Issued + 1

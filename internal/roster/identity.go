@@ -28,10 +28,12 @@ func (k *BootKey) UnmarshalText(text []byte) error { return unhex(k[:], text) }
 type Process struct {
 	Slot int     `json:"slot"`
 	Boot BootKey `json:"boot"`
-	// Addr is the host:port that it advertises to clients. It may be a name.
+	// Addr is the host:port that it advertises to clients. It may be a name,
+	// and another live process may have the same one.
 	Addr string `json:"addr"`
 	// Bound is the IP:port of its peer listener. It is never a name, which
-	// would move with the pod, so whatever else answers there proves it gone.
+	// would move with the pod, so whatever else answers there proves it gone,
+	// unless it is a wildcard: see [Process.BoundFor].
 	Bound string `json:"bound"`
 }
 

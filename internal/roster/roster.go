@@ -55,6 +55,9 @@ type Roster struct {
 	// Foundings is this era's descent, oldest first, since an operator last
 	// formed or recovered the group.
 	Foundings []Founding `json:"foundings,omitempty"`
+	// Former are the last members of earlier eras, oldest first. A roll call
+	// takes them for dead, and leaders go on greeting them in case they are not.
+	Former []Process `json:"former,omitempty"`
 	// History is the latest changes, oldest first, for people to read.
 	History []Event `json:"history,omitempty"`
 }
@@ -86,6 +89,18 @@ func (r *Roster) Members() (voters, learners []uint64) {
 		}
 	}
 	return voters, learners
+}
+
+// Processes returns the voters, retired or not, and the learners.
+func (r *Roster) Processes() (all []Process) {
+	for i := range r.Seats {
+		for _, h := range [...]Holder{r.Seats[i].Voter, r.Seats[i].Learner} {
+			if h.Exists() {
+				all = append(all, h.Process)
+			}
+		}
+	}
+	return all
 }
 
 // Vacant reports whether some slot is between retire and seat.

@@ -119,7 +119,7 @@ func (n *node) correct(now time.Duration) {
 // or the group itself before it was restored. It would otherwise stand for good.
 func (n *node) insist(now time.Duration) {
 	listed := n.current.Routes[n.Group]
-	switch leads := !n.seeking && n.own.LeaderAddr() == n.Addr; {
+	switch leads := !n.seeking && n.own.usable() && n.own.Leader == n.Slot; {
 	case !leads || n.own.samePlaces(listed):
 		n.insistAt = 0
 	case n.insistAt == 0:

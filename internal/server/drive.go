@@ -21,13 +21,21 @@ func (s *server) work() loop.Sleep {
 	s.peers.Become(s.voter.Self(), s.voter.Key())
 	for i := range effects.Send {
 		e := &effects.Send[i]
-		s.peers.Send(e.To, func(buf []byte) []byte { return voter.AppendMessage(buf, e.Message) })
+		encode := func(buf []byte) []byte { return voter.AppendMessage(buf, e.Message) }
+		if e.ToAll != nil {
+			s.peers.Broadcast(e.ToAll, encode)
+		} else {
+			s.peers.Send(e.To, encode)
+		}
 	}
 	for _, job := range effects.Jobs {
 		s.start(job)
 	}
 	for _, p := range effects.Probe {
 		s.peers.Probe(p)
+	}
+	for _, p := range effects.Locate {
+		s.peers.Locate(p)
 	}
 	s.announce()
 	wake := s.clients.AnswerQuestions(now, effects.Wake)
@@ -83,11 +91,16 @@ func (in inputs) Receive(from roster.Process, wire []byte) error {
 	return err
 }
 
-func (in inputs) Disconnected(boot roster.BootKey)   { in.voter.Disconnected(in.Now(), boot) }
-func (in inputs) Probed(p roster.Process, gone bool) { in.voter.Probed(in.Now(), p, gone) }
-func (in inputs) Submit(r *voter.Request)            { in.voter.Submit(in.Now(), r) }
-func (in inputs) Leads() bool                        { return in.voter.Leads() }
-func (in inputs) RecordBytes(key []byte) int         { return in.voter.RecordBytes(key) }
-func (in inputs) StoreBytes() int64                  { return in.voter.StoreBytes() }
-func (in inputs) ReplyBytes() int64                  { return in.voter.ReplyBytes() }
-func (in inputs) Now() time.Duration                 { return in.loop.Now() }
+func (in inputs) Probed(p roster.Process, found roster.Presence) { in.voter.Probed(in.Now(), p, found) }
+
+func (in inputs) Located(p roster.Process, atName, atBound roster.Presence) {
+	in.voter.Located(in.Now(), p, atName, atBound)
+}
+
+func (in inputs) Disconnected(boot roster.BootKey) { in.voter.Disconnected(in.Now(), boot) }
+func (in inputs) Submit(r *voter.Request)          { in.voter.Submit(in.Now(), r) }
+func (in inputs) Leads() bool                      { return in.voter.Leads() }
+func (in inputs) RecordBytes(key []byte) int       { return in.voter.RecordBytes(key) }
+func (in inputs) StoreBytes() int64                { return in.voter.StoreBytes() }
+func (in inputs) ReplyBytes() int64                { return in.voter.ReplyBytes() }
+func (in inputs) Now() time.Duration               { return in.loop.Now() }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 
+	"example.com/muster/internal/roster"
 	"example.com/muster/internal/routes"
 )
 
@@ -36,13 +37,36 @@ func (s *server) announce() {
 		return
 	}
 	route := routes.Route{Stamp: routes.Stamp{Era: r.Era, Term: term}, Leader: leader}
+	var members [roster.Slots]roster.Process
 	for slot := range r.Seats {
 		seat := &r.Seats[slot]
-		route.Stamp.Roster += seat.Version
-		route.Members[slot] = seat.Voter.Addr
-		if seat.Retired {
-			route.Members[slot] = seat.Learner.Addr // it is certain to be seated next
+		route.Stamp.Roster += seat.Version << revisionBits
+		if members[slot] = seat.Voter.Process; seat.Retired {
+			members[slot] = seat.Learner.Process // it is certain to be seated next
 		}
+		route.Members[slot] = members[slot].Addr
+	}
+	route.Members[leader] = s.voter.ClientAddr(members[leader])
+	if leader == s.cfg.Slot {
+		route.Stamp.Roster += s.revision.of(route.Members[leader])
 	}
 	s.gossip.Publish(route)
+}
+
+// revisionBits is the room for revisions below the roster's part of a stamp.
+const revisionBits = 20
+
+// A revision counts the changes of the address at which a leader wants clients.
+// Voters may disagree on whether its name leads to it, and with the revision in
+// its stamp, the leader's latest word outranks all others.
+type revision struct {
+	addr  string
+	count uint64
+}
+
+func (r *revision) of(addr string) uint64 {
+	if addr != r.addr {
+		r.addr, r.count = addr, r.count%(1<<revisionBits-1)+1
+	}
+	return r.count
 }

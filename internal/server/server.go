@@ -67,6 +67,7 @@ type server struct {
 	timings  timings
 	headroom headroom
 	governor *memory.Governor
+	revision revision
 	exitAt   time.Duration // zero until the voter has stopped
 
 	questions chan struct{} // a token for each that HTTP has put to the loop

@@ -159,7 +159,7 @@ func (w *World) insist(op *session.Op, mayGiveUp bool, then func(Reply)) {
 			return
 		}
 		if w.clients.leader == asked && len(w.processes) > 0 {
-			if w.clients.leader = w.named[reply.Refusal.Leader]; w.clients.leader == nil {
+			if w.clients.leader = w.atClientAddr(reply.Refusal.Leader); w.clients.leader == nil {
 				w.clients.leader = pick(w.dice, w.processes...)
 			}
 		}

@@ -170,7 +170,8 @@ func (r *referee) rosterChanged(p *Process, change roster.Event, old roster.Inca
 }
 
 func (r *referee) seated(slot int) {
-	r.silent[slot] = r.keys[r.roster.Seats[slot].Voter.Boot].process.vanished
+	p := r.keys[r.roster.Seats[slot].Voter.Boot].process
+	r.silent[slot] = p.vanished || p.dead && p.socket.private
 }
 
 // saved reports whether a committed entry holds a write's ID.

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
@@ -41,6 +40,9 @@ func (p *Process) Kill() {
 func (p *Process) exit() {
 	w := p.world
 	p.dead = true
+	if p.socket.private {
+		w.referee.silent[p.Slot] = true // nobody can probe it
+	}
 	w.processes = slices.DeleteFunc(w.processes, func(q *Process) bool { return q == p })
 	p.countUp()
 	w.hangUp(p)
@@ -104,14 +106,5 @@ func (p *Process) RestartOn(dir *Directory) *Process {
 	return p.world.Start(at)
 }
 
-// Beside returns a place for the same slot, with a new address and a directory.
-func (p *Process) Beside(dir *Directory) Place {
-	n := p.world.newName()
-	return Place{Slot: p.Slot, Dir: dir, addr: fmt.Sprintf("pod%d:7000", n), bound: boundAddr(n), side: p.side}
-}
-
 // Twin starts a second process for the slot, on a directory.
 func (p *Process) Twin(dir *Directory) *Process { return p.world.Start(p.Beside(dir)) }
-
-func homeAddr(slot int) string { return fmt.Sprintf("slot%d:7000", slot) }
-func boundAddr(n int) string   { return fmt.Sprintf("10.0.%d.%d:7001", n>>8, n&255) }

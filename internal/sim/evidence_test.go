@@ -105,7 +105,7 @@ func TestThePromisersOfALaterRollCallMustBeAccountedForToo(t *testing.T) {
 			p.Twin(backups[p])
 		}
 		// The incumbents' addresses have other processes behind them: the promisers.
-		latched(w, d, "promisers of slots [0 1 2] are silent")
+		latched(w, d, "promisers of slots [0 1 2] could still be a quorum")
 		for _, p := range w.Processes()[5:] {
 			p.Kill()
 		}

@@ -63,26 +63,26 @@ var faults = []fault{
 
 func (m *mischief) reboot(p *Process, dir *Directory) {
 	p.Kill()
-	at := p.Place
+	at := m.restartPlace(p)
 	at.Dir = dir
 	m.startSoon(at)
 }
 
 func (m *mischief) twin(p *Process, dir *Directory) *Process {
-	at := p.Beside(dir)
+	at := m.newPod(p, dir)
 	at.side = pick(m.dice, p.side, m.dice.IntN(sides))
 	return m.startSoon(at)
 }
 
 // resign restarts the process once it has exited, as a supervisor would.
 func (m *mischief) resign(p *Process) {
-	p.onExit = func() { m.startSoon(p.Place) }
+	p.onExit = func() { m.startSoon(m.restartPlace(p)) }
 	p.Resign()
 }
 
 func (m *mischief) powerCut(p *Process) {
 	for _, dead := range p.Dir.PowerCut() {
-		m.startSoon(dead.Place)
+		m.startSoon(m.restartPlace(dead))
 	}
 }
 
@@ -96,10 +96,7 @@ func (m *mischief) blackOut(*Process) {
 
 // move reschedules a pod. It keeps its volume and perhaps its name, and its old address may fall silent.
 func (m *mischief) move(p *Process) {
-	at := p.Beside(p.Dir)
-	if m.dice.odds(0.5) {
-		at.addr = p.addr
-	}
+	at := m.newPod(p, p.Dir)
 	if m.dice.odds(0.5) {
 		p.Vanish()
 	}

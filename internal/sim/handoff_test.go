@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -57,10 +56,7 @@ func TestBindingALiveVotersAddressInAnotherNetworkTakesNoSeat(t *testing.T) {
 		_, b, _, _, _ := w.Form()
 		for range 5 {
 			w.Run(3 * second) // until the group is idle
-			place := b.Place
-			place.Dir, place.addr = w.NewDirectory(), fmt.Sprintf("intruder%d:7000", w.newName())
-			intruder := w.Start(place)
-			w.bound[b.bound] = b
+			intruder := w.Start(b.Beside(w.NewDirectory()).Binding(b.bound))
 			w.Await("it is refused", func() bool { return intruder.Status().Grounds != "" || intruder.Seated() })
 			w.Require("the incumbent keeps its seat", b.Ready() && b.Status().Generation == 1)
 			intruder.Kill()

@@ -28,6 +28,17 @@ type mischief struct {
 	lies float64
 	// reckless spoils a third slot though a roll call may come, and harmless spoils none.
 	reckless, harmless bool
+	// keepsZombies leaves copies and superseded processes running to the end.
+	keepsZombies bool
+
+	// namesakes is the chance that a new pod has the name of the one that it
+	// copies or succeeds, and newIPs that a restart gets a new IP address.
+	namesakes, newIPs float64
+	// lateNames is the chance that a name is slow to follow its pod, or never does.
+	lateNames float64
+	// Processes of the slot natted may bind a wildcard, or their original's
+	// address. If two slots did, and lost their names, they could never meet.
+	natted int
 
 	backups       [roster.Slots][]*Directory
 	blackoutUntil time.Duration
@@ -72,7 +83,8 @@ func newMischief(w *World) *mischief {
 		World: w, gap: pick(d, 600*ms, 2*second, 4*second),
 		aimed: pick(d, 0, 0.01, 0.05), midCall: pick(d, 0, 0.0003, 0.002),
 		loss: pick(d, 0, 0, 0.01, 0.1), repeat: pick(d, 0, 0.02), late: pick(d, 0, 0.005, 0.05), lateCall: pick(d, 0, 0, 0.05, 0.3),
-		lies: pick(d, 0, 0, 0.3), reckless: d.odds(0.15), harmless: d.odds(0.15),
+		lies: pick(d, 0, 0, 0.3), reckless: d.odds(0.15), harmless: d.odds(0.15), keepsZombies: d.odds(0.3),
+		namesakes: pick(d, 0, 0.5, 1, 1), newIPs: pick(d, 0, 0.5, 1), lateNames: pick(d, 0, 0.3, 1), natted: d.IntN(2 * roster.Slots),
 	}
 	for len(m.menu) == 0 {
 		for i := range faults {
@@ -182,7 +194,7 @@ func (m *mischief) seatedVoters() int {
 // tidy is an operator who comes by now and then, so that slots become sound and can be spoiled again.
 func (m *mischief) tidy() {
 	slot := m.dice.IntN(roster.Slots)
-	if m.dice.odds(0.7) {
+	if m.dice.odds(0.7) && !m.keepsZombies {
 		m.keepOne(slot)
 	}
 	for _, p := range m.Processes() {
@@ -266,6 +278,37 @@ func (m *mischief) startSoon(at Place) *Process {
 	}
 	m.After(m.dice.span(10*ms, 10*ms, 300*ms, 300*ms, 2*second, 6*second), p.boot)
 	return p
+}
+
+// newPod returns a place for a copy or a successor of p.
+func (m *mischief) newPod(p *Process, dir *Directory) Place {
+	at := p.Beside(dir)
+	if m.dice.odds(m.namesakes) {
+		m.tally["address: a new pod has an old name"]++
+		at.addr = p.addr
+	}
+	if p.Slot == m.natted {
+		m.tally["address: a new pod binds a wildcard, or its original's address"]++
+		at = at.Binding(pick(m.dice, wildcard, p.bound))
+	}
+	return at
+}
+
+// restartPlace is where p comes back after a crash: under its name, but perhaps with a new IP address.
+func (m *mischief) restartPlace(p *Process) Place {
+	if p.socket.private || !m.dice.odds(m.newIPs) {
+		return p.Place
+	}
+	m.tally["address: a restart has a new IP address"]++
+	return p.Namesake(p.Dir)
+}
+
+func (m *mischief) nameDelay() time.Duration {
+	if !m.dice.odds(m.lateNames) {
+		return 0
+	}
+	m.tally["address: a name is late"]++
+	return pick(m.dice, m.dice.span(100*ms, 5*second), m.dice.span(100*ms, 5*second), time.Hour)
 }
 
 // oldCopy returns a copy of an earlier backup of p's slot, or else of its directory.

@@ -17,8 +17,12 @@ const sides = 3
 // as the TLS connections that it stands for do; mischief does not.
 type Network struct {
 	world *World
-	// named and bound give the last process that started at each address.
-	named, bound map[string]*Process
+	// named and bound say where each name and each bound address leads.
+	named, bound map[string]*socket
+	// links gives the process at the second key's end.
+	links map[link]*Process
+	// NameDelay is how long a name takes to follow a process that starts.
+	NameDelay time.Duration
 	// cut says which sides of a partition cannot send to which.
 	cut  [sides][sides]bool
 	nets []*Net
@@ -88,22 +92,19 @@ func (n *Network) Heal() {
 
 func (n *Network) latency() time.Duration { return ms/10 + n.world.dice.upTo(ms) }
 
-// route follows the transport: to the boot key if it is there, or else to whoever has the address.
-func (n *Network) route(to roster.Process) *Process {
-	if key := n.world.referee.keys[to.Boot]; key != nil && key.alive() {
-		return key.process
+func (n *Network) send(from *Process, e voter.Envelope) {
+	n.world.referee.sent(from, e.Message)
+	if e.ToAll == nil {
+		e.ToAll = []roster.Process{e.To}
 	}
-	return n.named[to.Addr]
+	for _, to := range n.route(from, e.ToAll...) {
+		n.post(from, to, e.Message)
+	}
 }
 
-func (n *Network) send(from *Process, e voter.Envelope) {
+func (n *Network) post(from, to *Process, m voter.Message) {
 	w := n.world
-	w.referee.sent(from, e.Message)
-	to := n.route(e.To)
-	if to == nil || to.dead || n.cut[from.side][to.side] {
-		return
-	}
-	packet := Packet{From: from, To: to, Message: n.overWire(e.Message)}
+	packet := Packet{From: from, To: to, Message: n.overWire(m)}
 	packet.Message.From = from.self
 	for _, net := range n.nets {
 		if net.match(packet) {
@@ -137,7 +138,7 @@ func (n *Network) overWire(m voter.Message) voter.Message {
 func (p Packet) deliver() {
 	to := p.To
 	if to.dead {
-		to = to.world.named[to.addr]
+		to = to.socket.listener
 	}
 	to.input(func(now time.Duration) { to.voter.Receive(now, p.Message) })
 }
@@ -146,31 +147,14 @@ func (p Packet) deliver() {
 func (n *Network) hangUp(p *Process) {
 	boot := p.self.Boot
 	for _, q := range n.world.processes {
+		delete(n.links, link{boot, q.self.Boot})
+		delete(n.links, link{q.self.Boot, boot})
 		if q != p && !p.vanished && !n.cut[p.side][q.side] {
 			n.world.After(n.latency(), func() {
 				q.input(func(now time.Duration) { q.voter.Disconnected(now, boot) })
 			})
 		}
 	}
-}
-
-// probe dials a bound address. A paused process completes no handshake, so it
-// is as silent as one that has vanished or is cut off.
-func (n *Network) probe(from *Process, target roster.Process) {
-	w := n.world
-	w.After(3*n.latency(), func() {
-		p := n.bound[target.Bound]
-		if p == nil {
-			return // a thief has made the address up
-		}
-		gone := p.dead && !p.vanished || !p.dead && !p.paused && p.self.Boot != target.Boot
-		if n.cut[from.side][p.side] || n.cut[p.side][from.side] {
-			gone = n.Rejecting
-		}
-		if gone || w.mischief != nil && w.mischief.lie("lie: a probe finds an address vacated") {
-			from.input(func(now time.Duration) { from.voter.Probed(now, target, true) })
-		}
-	})
 }
 
 // gossip stands in for the routing map, from which a process learns of others that have moved.

@@ -17,7 +17,11 @@ var operatorKey = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 // Boot starts a process in each slot, on an empty directory.
 func (w *World) Boot() (five [roster.Slots]*Process) {
 	for slot := range five {
-		five[slot] = w.Start(Place{Slot: slot, Dir: w.NewDirectory(), addr: homeAddr(slot), bound: boundAddr(w.newName())})
+		at := Place{Slot: slot, Dir: w.NewDirectory(), addr: homeAddr(slot), bound: boundAddr(w.newName()), socket: &socket{}}
+		if w.Wildcards {
+			at = at.Binding(wildcard)
+		}
+		five[slot] = w.Start(at)
 	}
 	w.After(2*second, w.gossip)
 	return five

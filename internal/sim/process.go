@@ -55,6 +55,7 @@ type Place struct {
 	Dir  *Directory
 
 	addr, bound string
+	socket      *socket
 	side        int // of any partition
 }
 
@@ -110,7 +111,7 @@ func (p *Process) boot() {
 	}
 	p.voter = voter.New(cfg, p.now())
 	p.self = p.voter.Self()
-	w.named[p.addr], w.bound[p.bound] = p, p
+	w.listen(p)
 	w.tally["run: processes"]++
 	w.tracef(p, "starts at %s (%s) on %s", p.addr, p.bound, p.Dir.path)
 	p.planTurn()
@@ -188,6 +189,9 @@ func (p *Process) carryOut(effects voter.Effects) {
 	}
 	for _, target := range effects.Probe {
 		w.probe(p, target)
+	}
+	for _, target := range effects.Locate {
+		w.locate(p, target)
 	}
 	for _, job := range effects.Jobs {
 		w.spawn(p, func() {

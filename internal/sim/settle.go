@@ -8,18 +8,21 @@ import (
 	"example.com/muster/internal/voter"
 )
 
-// Settle ends all faults, leaves one process in each slot, and demands five
-// ready voters that serve. The operator steps in only where the referee agrees
+// Settle ends all faults, and demands that the group come to rest beside its
+// duplicates. Then it leaves one process in each slot, and demands five ready
+// voters that serve. The operator steps in only where the referee agrees
 // that the design calls for one.
 func (w *World) Settle() {
 	w.tracef("referee", "ends the faults")
 	w.mischief, w.nets = nil, nil
 	w.Heal()
+	w.settleWithDuplicates()
 	for slot := range roster.Slots {
 		w.keepOne(slot)
 	}
 	for _, p := range w.Processes() {
 		p.mend()
+		w.PointName(p)
 	}
 	outcome, began := "end: five voters, unaided", w.now
 	for w.Run(200 * ms); !w.allReady(); w.Run(500 * ms) {

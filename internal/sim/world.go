@@ -31,6 +31,8 @@ type Options struct {
 // Settings are what the next process starts with.
 type Settings struct {
 	ManualRollCall, RebuildSuperseded bool
+	// Wildcards has a new group's processes listen on every address, each in a network of its own.
+	Wildcards bool
 
 	Timing                   voter.Timing
 	Limits                   voter.Limits
@@ -90,7 +92,7 @@ func newWorld(o Options) *World {
 	w := &World{dice: dice{rand.New(rand.NewPCG(o.Seed, 0))}, trace: o.Trace, tally: Tally{}, disk: memfs.New()}
 	w.Settings = Settings{Timing: voter.DefaultTiming(), Limits: voter.DefaultLimits(), SegmentBytes: 4 << 10}
 	w.Limits.Checkpoint, w.Limits.Annex = 8<<10, 16
-	w.Network = Network{world: w, named: map[string]*Process{}, bound: map[string]*Process{}}
+	w.Network = Network{world: w, named: map[string]*socket{}, bound: map[string]*socket{}, links: map[link]*Process{}}
 	w.referee = newReferee(w)
 	return w
 }
@@ -166,8 +168,8 @@ func (w *World) tracef(who any, format string, args ...any) {
 func (w *World) describe() (all string) {
 	for _, p := range w.processes {
 		s := p.Status()
-		all += fmt.Sprintf("\n  %v on %s: %s, %s, era %d generation %d term %d applied %d: %s %q",
-			p, p.Dir.path, s.State, s.Role, s.Era, s.Generation, s.Term, s.Applied, s.Reason, s.Evidence)
+		all += fmt.Sprintf("\n  %v at %s (%s) on %s: %s, %s, era %d generation %d term %d applied %d: %s %q",
+			p, p.addr, p.bound, p.Dir.path, s.State, s.Role, s.Era, s.Generation, s.Term, s.Applied, s.Reason, s.Evidence)
 	}
 	return all
 }

@@ -55,7 +55,7 @@ func (n *node) rosterChanged() {
 		n.retire(roster.Process{})
 		return
 	}
-	n.learnRoster(&n.roster)
+	n.adoptRoster(&n.roster)
 	maps.DeleteFunc(n.contacts, func(id uint64, _ *contact) bool {
 		return n.roster.Judge(roster.FromRaftID(n.me.Era, id)).Refused()
 	})

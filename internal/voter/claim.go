@@ -24,7 +24,9 @@ type claimant struct {
 
 	leader  roster.Process // whoever ruled last
 	refusal Grounds        // why it was last refused
-	order   *Order         // an operator's replace, to go with its claims
+	// namesake means that it was refused while it had a voter's name.
+	namesake bool
+	order    *Order // an operator's replace, to go with its claims
 }
 
 // becomeClaimant gives up whatever this process held, and its boot key with
@@ -138,10 +140,11 @@ func (v *Voter) hearRuling(leader roster.Process, r *Ruling) {
 		v.inquire() // it joins once two slots' rosters say the same
 		c.nextAsk = min(c.nextAsk, v.now+v.timing.Retry)
 	case r.Refusal != "":
-		if r.Refusal != c.refusal {
+		news := r.Refusal != c.refusal
+		c.refusal, c.namesake, c.nextAsk = r.Refusal, r.Namesake, v.now+v.timing.Refused
+		if news {
 			v.log.Warn("refused: "+r.Refusal.Reason(), "grounds", string(r.Refusal), "next", v.replaceCommand())
 		}
-		c.refusal, c.nextAsk = r.Refusal, v.now+v.timing.Refused
 		v.caller.next = c.nextAsk + 2*v.timing.Refused
 	default: // a contest or a handoff is under way
 		c.nextAsk = min(c.nextAsk, v.now+v.timing.Retry)

@@ -8,10 +8,12 @@ import (
 
 // A contact is what a node knows of another incarnation beyond the roster.
 type contact struct {
-	process  roster.Process
-	heardAt  time.Duration
-	hungUp   bool // since it was last heard
-	departed bool // for good: see farewell.go
+	process roster.Process
+	heardAt time.Duration
+	hungUp  bool // since it was last heard
+	// displaced is set, until it is next heard, if a claimant has bound its address.
+	displaced bool
+	resigned  bool // it has signed a farewell
 }
 
 func (n *node) contact(i roster.Incarnation) *contact {
@@ -28,7 +30,7 @@ func (n *node) hear(i roster.Incarnation, from roster.Process) {
 	if c.process.Boot != from.Boot {
 		n.meet(from)
 	}
-	c.process, c.heardAt, c.hungUp = from, n.now, false
+	c.process, c.heardAt, c.hungUp, c.displaced = from, n.now, false, false
 }
 
 func (n *node) heardAt(i roster.Incarnation) time.Duration { return n.contact(i).heardAt }

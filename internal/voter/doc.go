@@ -40,7 +40,9 @@
 //	founding.go   and the best log begins an era
 //
 // Its edges are farewell.go (an orderly exit), salvage.go (a disk that fails),
-// fork.go (two eras meet), and plan.go and order.go (an operator decides).
+// fork.go (two eras meet), probe.go (evidence of death), and plan.go and
+// order.go (an operator decides). directory.go and redirect.go say where to
+// find processes, for peers and for clients.
 //
 // The rest drives etcd's Raft: node.go, election.go, leader.go, rounds.go,
 // apply.go, journal.go and transfer.go. Nothing in pace.go, dispatch.go,

@@ -85,9 +85,7 @@ func (n *node) follow() {
 		must(n.raft.Campaign())
 	}
 	if n.due(n.leaderAt+n.silenceLimit()) && n.every(&e.nextHello, n.timing.Election) {
-		for _, p := range n.everyone() {
-			n.greet(p)
-		}
+		n.greet(n.everyone()...)
 	}
 }
 
@@ -96,6 +94,8 @@ func (n *node) follow() {
 // silence. If not, PreVote keeps the mistake from disturbing anyone.
 func (v *Voter) Disconnected(now time.Duration, boot roster.BootKey) {
 	v.now = now
+	v.part(boot)
+	v.probeAfterHangUp(boot)
 	n := v.node
 	if n == nil {
 		return

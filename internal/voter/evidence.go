@@ -12,8 +12,8 @@ import (
 // evidence is what a survey has gathered.
 type evidence struct {
 	witnesses []witness
-	// gone are boot keys whose bound address a probe has found vacated.
-	gone []roster.BootKey
+	// found is what probes have shown of the processes that have not answered.
+	found map[roster.Process]roster.Presence
 }
 
 // A witness is a process that has answered.
@@ -29,7 +29,7 @@ func (e *evidence) answered(boot roster.BootKey) bool {
 // accountedFor reports whether p is known not to be voting out of sight.
 func (e *evidence) accountedFor(p roster.Process) bool {
 	tookLeave := func(w witness) bool { return anyFrom(w.Holding.Farewells, p.Boot) }
-	return e.answered(p.Boot) || slices.Contains(e.gone, p.Boot) || slices.ContainsFunc(e.witnesses, tookLeave)
+	return e.answered(p.Boot) || e.found[p] == roster.Gone || slices.ContainsFunc(e.witnesses, tookLeave)
 }
 
 // A verdict is what follows from the evidence.
@@ -41,6 +41,8 @@ type verdict struct {
 	doubts []string
 	// unaccounted are the incumbents and promisers that may be alive unseen.
 	unaccounted []roster.Process
+	// alive are those of them that a probe has reached.
+	alive []roster.Process
 
 	// live counts incumbents that answered, and lost those known to be gone
 	// or to have a claimant.
@@ -148,22 +150,29 @@ func (v *verdict) doubtSlots() {
 func (v *verdict) doubtAbsentees(e *evidence, best *Holding) {
 	check := func(who string, processes []roster.Process) {
 		var slots []int
+		silent := true
 		for _, p := range processes {
 			if p != (roster.Process{}) && !e.accountedFor(p) {
 				v.unaccounted = append(v.unaccounted, p)
 				slots = append(slots, p.Slot)
+				if e.found[p] == roster.Alive {
+					silent = false
+					if !slices.Contains(v.alive, p) {
+						v.alive = append(v.alive, p)
+					}
+				}
 			}
 		}
 		slots = slices.Compact(slots) // a voter and its learner are one slot
-		if len(slots) >= roster.Quorum {
+		switch {
+		case len(slots) < roster.Quorum:
+		case silent:
 			v.doubt("%s of slots %v are silent, and could still be a quorum if paused or cut off", who, slots)
+		default:
+			v.doubt("%s of slots %v could still be a quorum: they do not answer the survey, but not all are dead", who, slots)
 		}
 	}
-	var incumbents []roster.Process
-	for _, seat := range best.Roster.Seats {
-		incumbents = append(incumbents, seat.Voter.Process, seat.Learner.Process)
-	}
-	check("the incumbents", incumbents)
+	check("the incumbents", best.Roster.Processes())
 	for _, w := range e.witnesses {
 		for _, pledge := range w.Holding.Pledges {
 			if pledge.Term > best.Last.Term {

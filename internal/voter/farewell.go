@@ -62,36 +62,35 @@ func (v *Voter) leave() {
 
 func (v *Voter) hearFarewell(f *Farewell) {
 	if v.node != nil && f.from(f.Boot) {
-		v.node.markDeparted(func(h roster.Holder) bool { return h.Boot == f.Boot })
+		v.node.noteDepartures(roster.Process{}, []Farewell{*f})
 		v.Disconnected(v.now, f.Boot)
 	}
 }
 
-// noteDepartures records who is proved gone by a claimant's farewells, or by
-// its having bound their address.
+// noteDepartures records who is shown to be gone by a claimant's farewells, or
+// by its having bound their address. A process never counts itself as departed.
 func (n *node) noteDepartures(claimant roster.Process, farewells []Farewell) {
-	n.markDeparted(func(h roster.Holder) bool {
-		displaced := h.Bound == claimant.Bound && h.Boot != claimant.Boot
-		return anyFrom(farewells, h.Boot) || displaced && n.fellSilent(n.roster.Incarnation(h))
-	})
-}
-
-// fellSilent guards against a claimant that has an incumbent's address only in
-// a network of its own. An idle group's beats are further apart than Heartbeat.
-func (n *node) fellSilent(i roster.Incarnation) bool {
-	silence := n.now - n.heardAt(i)
-	return silence > n.timing.Election || silence > n.timing.Heartbeat && n.contact(i).hungUp
-}
-
-func (n *node) markDeparted(gone func(roster.Holder) bool) {
 	for _, seat := range n.roster.Seats {
 		for _, h := range []roster.Holder{seat.Voter, seat.Learner} {
-			if h.Exists() && !n.departed(h) && gone(h) {
-				n.contact(n.roster.Incarnation(h)).departed = true
+			if h.Exists() && h.Boot != n.self.Boot && !n.departed(h) {
+				c := n.contact(n.roster.Incarnation(h))
+				c.resigned = anyFrom(farewells, h.Boot)
+				c.displaced = claimant.Displaces(h.Process) && n.fellSilent(c)
 			}
 		}
 	}
 }
 
-// departed reports whether h is known to be gone, so that nobody need wait for it.
-func (n *node) departed(h roster.Holder) bool { return n.contact(n.roster.Incarnation(h)).departed }
+// fellSilent guards against a claimant that has an incumbent's address only in
+// a network of its own. An idle group's beats are further apart than Heartbeat,
+// and a leader had no reason to hear from a voter before it was elected.
+func (n *node) fellSilent(c *contact) bool {
+	silence := n.now - max(c.heardAt, n.lead.since)
+	return silence > n.timing.Election || silence > n.timing.Heartbeat && c.hungUp
+}
+
+// departed reports whether h is taken to be gone, so that nobody need wait for it.
+func (n *node) departed(h roster.Holder) bool {
+	c := n.contact(n.roster.Incarnation(h))
+	return c.resigned || c.displaced
+}

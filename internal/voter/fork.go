@@ -11,19 +11,26 @@ import (
 // behind in an older era. Nobody can prevent that, but when the two eras meet
 // it shows, and then neither goes on until an operator has chosen between them.
 
-// greetStrangers has a leader say hello, at a slow pace, at the addresses that
-// its roster lacks. An older era that has a leader too would otherwise never
-// speak to this one, and would serve on unfenced.
+// greetStrangers has a leader say hello, at a slow pace, to every process that
+// its roster lacks, and to the members of earlier eras. An older era that has a
+// leader too would otherwise never speak to this one, and would serve on
+// unfenced. A refused connection ends no greeting: a firewall that refuses is
+// just how an era comes to be left behind alive.
 func (n *node) greetStrangers() {
 	if n.now < n.lead.nextHello {
 		return
 	}
 	n.lead.nextHello = n.now + n.timing.Settle
-	for _, p := range n.everyone() {
-		if !slices.ContainsFunc(n.roster.Seats[:], func(s roster.Seat) bool { return s.Voter.Addr == p.Addr }) {
-			n.greet(p)
-		}
+	members := n.roster.Processes()
+	strangers := slices.DeleteFunc(append(n.everyone(), n.roster.Former...), func(p roster.Process) bool {
+		return slices.ContainsFunc(members, func(member roster.Process) bool {
+			return p.Boot == member.Boot || p.Boot == roster.BootKey{} && p.Addr == member.Addr
+		})
+	})
+	if n.reachOf(n.self) != ByName {
+		strangers = append(strangers, roster.Process{Addr: n.self.Addr}) // whoever has taken its name
 	}
+	n.greet(strangers...)
 }
 
 // hearFork latches a member of either era. Nobody may be left to bear the witness

@@ -6,6 +6,7 @@ import "example.com/muster/internal/roster"
 func (v *Voter) receiveFromIncarnation(m Message) {
 	n := v.node
 	if n == nil {
+		v.meet(m.From) // perhaps a leader that this process has no other way to reach
 		if chunk, ok := m.Body.(*Chunk); ok && v.promise != nil {
 			v.receiveFounding(m, chunk)
 		}
@@ -22,6 +23,8 @@ func (v *Voter) receiveFromIncarnation(m Message) {
 		n.receiveSnapshot(m, body)
 	case *Challenge:
 		n.answerChallenge(m.Sender, body)
+	case *Hello:
+		n.hearReach(m.Sender, body.Reach)
 	case *Alive:
 		n.hearAlive(m.Sender, body)
 	}
@@ -51,8 +54,8 @@ func (n *node) gate(m Message) bool {
 	return m.Receiver == n.me
 }
 
-// greet has another process's gate judge this incarnation.
-func (n *node) greet(p roster.Process) { n.send(p, Message{Sender: n.me, Body: &Hello{}}) }
+// greet has other processes' gates judge this incarnation.
+func (n *node) greet(ps ...roster.Process) { n.broadcast(ps, Message{Sender: n.me, Body: &Hello{}}) }
 
 // hearFence takes a refusal as one slot's opinion, and asks for a second.
 func (v *Voter) hearFence(from roster.Process, f *Fence) {

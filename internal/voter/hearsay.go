@@ -49,7 +49,7 @@ func (v *Voter) inquire() {
 func (v *Voter) giveOpinion(to roster.Process) {
 	if n := v.node; n != nil && n.hasRoster() {
 		r := n.roster
-		r.History = nil
+		r.History, r.Former = nil, nil
 		v.tell(to, &Opinion{Roster: r})
 	}
 }

@@ -110,7 +110,9 @@ func (v *Voter) sumUp(c storage.Contents, err error) (Holding, error) {
 			c.Damage = append(c.Damage, err.Error())
 		} else {
 			h.Last, h.Roster, h.log = c.Log.Last, r, c.Log
-			v.learnRoster(r)
+			if v.node == nil {
+				v.adoptRoster(r)
+			}
 		}
 	}
 	if len(c.Damage) > 0 {

@@ -11,7 +11,8 @@ import (
 
 // leadership is a leader's memory of one term.
 type leadership struct {
-	term uint64
+	term  uint64
+	since time.Duration
 	// ready is set once it has applied an entry of its term, and so all earlier ones.
 	ready bool
 	// epoch is the moment on this process's clock at which log time was zero,
@@ -31,8 +32,10 @@ type leadership struct {
 	nextHello  time.Duration
 	nextChange time.Duration
 	contests   [roster.Slots]*contest
+	nominees   [roster.Slots]nominee
 	watches    [roster.Slots]watch
 	refused    []RefusedCopy
+	reports    [roster.Slots]reachReport
 
 	pacer      pacer
 	dispatcher dispatcher
@@ -53,7 +56,7 @@ func (n *node) trackLeadership() {
 	}
 	if n.lead == nil && leads {
 		n.log.Info("elected leader", "term", n.term)
-		n.lead = &leadership{term: n.term, beatAt: n.now, busyAt: n.now}
+		n.lead = &leadership{term: n.term, since: n.now, beatAt: n.now, busyAt: n.now}
 		n.lead.dispatcher = newDispatcher(n.cfg.Preference, n.me.Slot)
 		n.counters.Elections++
 		n.observe(Event{Kind: Elected, Who: n.me, Term: n.term})
@@ -91,7 +94,7 @@ func (n *node) leadGroup() {
 	if n.due(l.beatAt + period) {
 		healthy := n.healthyVoters(n.retention.recentIndex())
 		l.beatAt, l.idle = n.now, n.now-l.busyAt >= n.timing.Idle && len(healthy) >= roster.Quorum
-		n.favour(healthy)
+		n.favour(n.makeWayForClients(healthy))
 		n.greetStrangers()
 		n.raft.Tick()
 		n.again() // to plan the next beat

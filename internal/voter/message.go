@@ -10,9 +10,12 @@ import (
 )
 
 // An Envelope is a message on its way out. It goes over a link on which
-// To.Boot was proved if there is one, and otherwise to whoever is at To.Addr.
+// To.Boot was proved if there is one, and otherwise to whoever is at To's bound
+// address and whoever is at its name. It never comes back to its sender.
 type Envelope struct {
 	To roster.Process
+	// ToAll, if set, is used instead of To. A process that several entries lead to gets one copy.
+	ToAll []roster.Process
 	Message
 }
 
@@ -37,9 +40,12 @@ type (
 		Idle bool
 	}
 
-	// Hello says nothing. It is sent so that the receiver's gate judges the
-	// sender: by a node without a leader, and by a leader to strangers.
-	Hello struct{}
+	// Hello is sent so that the receiver's gate judges the sender: by a node
+	// without a leader, and by a leader to strangers. A follower also sends one
+	// when its leader's name leads elsewhere, and when that has ended.
+	Hello struct {
+		Reach Reach `json:",omitzero"`
+	}
 
 	// Challenge asks an incumbent whose slot is claimed whether it is alive.
 	Challenge struct {
@@ -90,6 +96,8 @@ type (
 		Claimant roster.BootKey
 		Admitted roster.Incarnation
 		Refusal  Grounds
+		// Namesake means that the claimant has a voter's name, and so may get that voter's clients.
+		Namesake bool `json:",omitzero"`
 	}
 
 	// Fence tells an incarnation that the gate has refused it.

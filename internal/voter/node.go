@@ -55,7 +55,7 @@ func (v *Voter) startNode(me roster.Incarnation, start *replica, term uint64, se
 	v.caller.finding, v.leaderAt = finding{}, v.now
 	v.caller.next = v.now + v.timing.Promise
 	n.awaitLeader(0)
-	v.learnRoster(&n.roster)
+	v.adoptRoster(&n.roster)
 	v.log.Info("started a Raft node", "incarnation", me, "from_index", start.applied.Index)
 	v.observe(Event{Kind: Started, Who: me, Term: term, Roster: &n.roster})
 	if n.standing().Refused() {

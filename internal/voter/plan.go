@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
+	"slices"
 	"time"
 
 	"example.com/muster/internal/roster"
@@ -28,6 +29,9 @@ type Plan struct {
 	Slots  [roster.Slots]PlanSlot `json:"slots"`
 	// Winner is the slot whose log the group would go on from.
 	Winner int `json:"winner"`
+	// Alive are the incumbents and promisers that a probe has reached, but that
+	// did not answer the survey. The plan would write them off while they run.
+	Alive []roster.Process `json:"alive,omitempty"`
 	// Doubts are why no roll call goes ahead by itself.
 	Doubts []string `json:"doubts,omitempty"`
 	// Risk says what could be lost.
@@ -68,6 +72,7 @@ func (v *Voter) plan(verdict verdict) Plan {
 	p := Plan{
 		Fleet: v.cfg.Fleet, Group: v.cfg.Group, Caller: v.cfg.Slot, Term: verdict.term(),
 		Formed: !verdict.blank, Serving: verdict.quorate() && !verdict.forked, Doubts: verdict.doubts,
+		Alive: slices.SortedFunc(slices.Values(verdict.alive), func(a, b roster.Process) int { return slices.Compare(a.Boot[:], b.Boot[:]) }),
 	}
 	current := 0
 	for slot, c := range verdict.chosen {
@@ -82,7 +87,7 @@ func (v *Voter) plan(verdict verdict) Plan {
 			current++
 		}
 	}
-	digest := sha256.Sum256(encode(p.Slots))
+	digest := sha256.Sum256(append(encode(p.Slots), encode(p.Alive)...))
 	p.ID = hex.EncodeToString(digest[:6])
 	p.Risk = risk(p.Slots[p.Winner].Last, current, &verdict)
 	return p
@@ -98,7 +103,7 @@ func risk(best storage.Position, current int, verdict *verdict) string {
 	case current < roster.Quorum:
 		return fmt.Sprintf("%s, since only %d of the five slots have current storage", after, current)
 	case len(verdict.unaccounted) >= roster.Quorum:
-		return after + " that the silent voters have saved, or go on to save before they hear of this recovery"
+		return after + " that the voters which do not answer have saved, or go on to save before they hear of this recovery"
 	}
 	return "nothing if three of the slots marked current are on their own latest storage; " +
 		"if they are copies or backups, " + after

@@ -116,10 +116,10 @@ func (v *Voter) certainRefusal() *Refusal {
 	if v.Leads() {
 		return nil
 	}
-	state, reason := v.state()
-	if leader, ok := v.leaderHint(); ok && state != Refused {
-		return &Refusal{Kind: Moved, Leader: leader.Addr}
+	if addr, ok := v.redirect(); ok {
+		return &Refusal{Kind: Moved, Leader: addr}
 	}
+	state, reason := v.state()
 	needsOperator := state == Refused || state == RecoveryRequired || state == Unformed
 	if v.stopped || needsOperator || v.now-v.leaderAt > v.timing.Round {
 		return &Refusal{Kind: Down, Reason: reason}

@@ -2,6 +2,7 @@ package voter
 
 import (
 	"slices"
+	"time"
 
 	"example.com/muster/internal/roster"
 )
@@ -53,7 +54,7 @@ func (v *Voter) judge(from roster.Process, c *Claim) {
 	case from.Boot == seat.Replacement:
 		n.enterContest(claimant, roster.Replacement, false)
 	case c.Order.replaces(from) && v.verify(c.Order) == nil:
-		n.propose(roster.Replace, roster.Holder{Process: from}, "")
+		n.nominate(from)
 	case slices.ContainsFunc(c.Holding.Forks, func(f Fork) bool { return !n.roster.WritesOff(f.Older) }):
 		ruling.Refusal = ForkedStorage
 	case seat.Learner.Exists() && c.Holding.holds(seat.Learner.Seal):
@@ -70,9 +71,28 @@ func (v *Voter) judge(from roster.Process, c *Claim) {
 	n.rule(from, ruling)
 }
 
+// A nominee is the claimant whose replace order a leader is carrying out.
+type nominee struct {
+	boot  roster.BootKey
+	until time.Duration
+}
+
+// nominate commits an operator's choice of claimant. If two claimants of a slot
+// both bring orders, each gets the time to be admitted before the other's is taken up.
+func (n *node) nominate(claimant roster.Process) {
+	current := &n.lead.nominees[claimant.Slot]
+	if n.now >= current.until {
+		*current = nominee{claimant.Boot, n.now + n.timing.Refused}
+	}
+	if current.boot == claimant.Boot {
+		n.propose(roster.Replace, roster.Holder{Process: claimant}, "")
+	}
+}
+
 func (n *node) rule(claimant roster.Process, r *Ruling) {
 	if r.Refusal != "" {
 		n.recordRefusal(claimant, r.Refusal)
+		r.Namesake = n.isNamesake(claimant)
 	}
 	n.tell(claimant, r)
 }

@@ -50,7 +50,9 @@ type Status struct {
 
 	Self   roster.Process  `json:"self"`
 	Leader *roster.Process `json:"leader,omitempty"`
-	Roster *roster.Roster  `json:"roster,omitempty"`
+	// Redirect is the address to which it sends clients. A leader gives its own.
+	Redirect string         `json:"redirect,omitzero"`
+	Roster   *roster.Roster `json:"roster,omitempty"`
 	// Known is every other process that this one has lately heard from or of.
 	Known []roster.Process `json:"known,omitempty"`
 	// RefusedCopies are the claimants that this process has lately refused as leader.
@@ -75,7 +77,7 @@ type RefusedCopy struct {
 func (v *Voter) Status() Status {
 	s := Status{
 		Group: v.cfg.Group, Slot: v.cfg.Slot, Role: NoRole, Self: v.self,
-		Known: slices.Clone(v.known), Evidence: v.caller.finding.evidence,
+		Known: v.known.all(), Evidence: v.caller.finding.evidence,
 	}
 	s.State, s.Reason = v.state()
 	switch s.State {
@@ -88,6 +90,9 @@ func (v *Voter) Status() Status {
 	}
 	if leader, ok := v.leaderHint(); ok {
 		s.Leader = &leader
+	}
+	if addr, ok := v.redirect(); ok {
+		s.Redirect = addr
 	}
 	if v.node != nil {
 		v.node.describe(&s)
@@ -167,13 +172,17 @@ func (v *Voter) Leadership() (slot int, term uint64, r *roster.Roster) {
 }
 
 func (v *Voter) replaceCommand() string {
-	return fmt.Sprintf("muster replace --group %d --slot %d --with %s", v.cfg.Group, v.cfg.Slot, v.self.Addr)
+	addr := v.self.Addr
+	if v.claimant.namesake {
+		addr = v.self.DirectAddr()
+	}
+	return fmt.Sprintf("muster replace --group %d --slot %d --with %s", v.cfg.Group, v.cfg.Slot, addr)
 }
 
 func (v *Voter) recoverCommand() string { return fmt.Sprintf("muster recover --group %d", v.cfg.Group) }
 
 func (n *node) recordRefusal(p roster.Process, grounds Grounds) {
 	n.counters.ClaimsRefused[grounds]++
-	refused := slices.DeleteFunc(n.lead.refused, func(c RefusedCopy) bool { return c.Addr == p.Addr })
+	refused := slices.DeleteFunc(n.lead.refused, func(c RefusedCopy) bool { return c.Addr == p.Addr && c.Bound == p.Bound })
 	n.lead.refused = appendDropping(refused, RefusedCopy{Process: p, Grounds: grounds, at: n.now})
 }

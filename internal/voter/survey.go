@@ -10,9 +10,8 @@ import (
 // A survey gathers evidence. It changes nothing.
 type survey struct {
 	evidence
-	nonce  uint64
-	asked  directory
-	probed []roster.BootKey
+	nonce         uint64
+	asked, probed []roster.Process
 
 	beganAt, deadline time.Duration
 	// impatient is set halfway to the deadline.
@@ -25,6 +24,7 @@ func (v *Voter) beginSurvey() {
 	v.caller.surveys++
 	wait := v.stretch(v.timing.Survey, 1+v.caller.lateSurveys, 5)
 	s := &survey{nonce: v.dice.Uint64(), beganAt: v.now, deadline: v.now + wait}
+	s.found = map[roster.Process]roster.Presence{}
 	v.caller.survey = s
 	v.counters.Surveys++
 	v.tell(v.self, &Survey{Nonce: s.nonce})
@@ -36,6 +36,7 @@ func (v *Voter) driveSurvey(s *survey) {
 	switch {
 	case s.impatient && v.due(s.deadline):
 		v.caller.expired = true
+		v.recallGone(s)
 		v.concludeSurvey(v.weigh(&s.evidence))
 	case !s.impatient && v.due((s.beganAt+s.deadline)/2):
 		s.impatient = true
@@ -46,18 +47,21 @@ func (v *Voter) driveSurvey(s *survey) {
 
 // widenSurvey asks every process that is known and has not been asked.
 func (v *Voter) widenSurvey(s *survey) {
-	for _, p := range v.everyone() {
-		if !s.asked.has(p.Addr) {
-			s.asked = append(s.asked, p)
-			v.tell(p, &Survey{Nonce: s.nonce})
-		}
-	}
+	fresh := slices.DeleteFunc(v.everyone(), func(p roster.Process) bool { return slices.Contains(s.asked, p) || s.answered(p.Boot) })
+	s.asked = append(s.asked, fresh...)
+	v.broadcast(fresh, Message{Body: &Survey{Nonce: s.nonce}})
 }
 
 // A question is a survey that has yet to be answered.
 type question struct {
 	from  roster.Process
 	nonce uint64
+}
+
+func (v *Voter) hearSurvey(from roster.Process, s *Survey) {
+	if !slices.Contains(v.asked, s.Nonce) {
+		v.asked, v.questions = appendDropping(v.asked, s.Nonce), append(v.questions, question{from, s.Nonce})
+	}
 }
 
 // answerSurveys gives one look at the directory to all who have asked since the
@@ -67,7 +71,7 @@ func (v *Voter) answerSurveys() {
 	if len(questions) == 0 || v.stopped || v.own == nil {
 		return
 	}
-	a := Answer{Known: slices.Clone(v.known), Leaderless: v.now - v.leaderAt}
+	a := Answer{Known: v.known.all(), Leaderless: v.now - v.leaderAt}
 	n := v.node
 	switch {
 	case v.led():
@@ -121,25 +125,14 @@ func (v *Voter) advanceSurvey(s *survey, from roster.Process, a *Answer) {
 func (v *Voter) probe(s *survey) {
 	verdict := v.weigh(&s.evidence)
 	for _, p := range verdict.unaccounted {
-		if (s.impatient || verdict.chosen[p.Slot] != nil) && !slices.Contains(s.probed, p.Boot) {
-			s.probed = append(s.probed, p.Boot)
+		if (s.impatient || verdict.chosen[p.Slot] != nil) && !slices.Contains(s.probed, p) {
+			s.probed = append(s.probed, p)
 			v.out.Probe = append(v.out.Probe, p)
 		}
 	}
 	heardAll := verdict.complete() && len(verdict.unaccounted) == 0
 	if heardAll && (len(verdict.doubts) == 0 || verdict.blank) {
 		v.concludeSurvey(verdict)
-	}
-}
-
-// Probed reports on a process in Effects.Probe. It is gone if its bound
-// address refused a new connection or has another process behind it. Silence
-// is not evidence: the process may be paused or cut off.
-func (v *Voter) Probed(now time.Duration, p roster.Process, gone bool) {
-	v.now = now
-	if s := v.caller.survey; s != nil && gone {
-		s.gone = append(s.gone, p.Boot)
-		v.probe(s)
 	}
 }
 

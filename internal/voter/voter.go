@@ -33,14 +33,22 @@ type Voter struct {
 
 	caller    caller
 	questions []question    // surveys that it has yet to answer
+	asked     []uint64      // the nonces of the latest surveys, each of which may arrive by several ways
 	leaderAt  time.Duration // when it last heard from a leader, or was one
 	fork      *Fork         // seen by a live incarnation of this process, and told to all
 
 	heard       [roster.Slots]hearsay
 	nextInquiry time.Duration
 
+	known directory
+	// gone are processes that a probe has found gone, and that have not been heard from since.
+	gone       []roster.Process
+	nextReview time.Duration
+
+	names         [roster.Slots]nameCheck
+	nextNameCheck time.Duration
+
 	gauge      gauge
-	known      directory
 	waiting    queue  // requests that are in no round yet
 	lastNumber uint64 // see nextNumber
 
@@ -62,6 +70,8 @@ type Effects struct {
 	Jobs []*Job
 	// Probe asks whether each process is gone. See Probed.
 	Probe []roster.Process
+	// Locate asks which of each process's addresses lead to it. See Located.
+	Locate []roster.Process
 	// Wake is when Work must be called again if nothing else happens.
 	Wake time.Duration
 	// Paced means that no round will begin before Wake, so the caller need not
@@ -102,6 +112,7 @@ func (v *Voter) Self() roster.Process { return v.self }
 // Receive hands the voter a message from a peer of its own group.
 func (v *Voter) Receive(now time.Duration, m Message) {
 	v.now = now
+	v.forgetGone(m.From.Boot)
 	if v.stopped || v.own == nil {
 		return // a process that cannot write its storage must not speak for it
 	}
@@ -126,7 +137,7 @@ func (v *Voter) Receive(now time.Duration, m Message) {
 	case *Farewell:
 		v.hearFarewell(body)
 	case *Survey:
-		v.questions = append(v.questions, question{m.From, body.Nonce})
+		v.hearSurvey(m.From, body)
 	case *Answer:
 		v.hearAnswer(m.From, body)
 	case *Promise:
@@ -176,6 +187,8 @@ func (v *Voter) step() {
 		v.claim()
 	}
 	v.turnAway()
+	v.checkNames()
+	v.reviewGone()
 	if v.resignBy != 0 {
 		v.leave()
 	} else if v.own != nil {

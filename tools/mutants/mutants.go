@@ -20,7 +20,9 @@ const (
 	askAllFive = "func (v *Voter) askAllFive(rc *rollCall, question Body) {"
 )
 
-var mutants = []mutant{
+var mutants = append(coreMutants, addressMutants...)
+
+var coreMutants = []mutant{
 	{"a reused Raft id", "TestCurrentSealAndSilentIncumbentIsSeated", []edit{
 		after("voter/claim.go", "func (v *Voter) claim() {", `
 			if v.own != nil {

@@ -1,0 +1,45 @@
+package admin
+
+import (
+	"fmt"
+	"slices"
+)
+
+// followRedirects does what a client would do from each voter that serves. It
+// returns a description of the first dead end, or "" if there is none.
+func (g *Group) followRedirects(answers []answer) string {
+	for _, p := range g.Slots {
+		if !p.Condition.Serving() {
+			continue
+		}
+		if end := follow(p.status.Redirect, answers); end != "" {
+			return fmt.Sprintf("slot %d sends them to %s, and %s", p.Slot, p.status.Redirect, end)
+		}
+	}
+	return ""
+}
+
+// follow returns what stops a client that is sent to addr, or "" if nothing is known to.
+func follow(addr string, answers []answer) string {
+	// The answers are from different moments, so in a change of leader two
+	// voters may name each other. That is no evidence, and ends the loop.
+	for range answers {
+		i := slices.IndexFunc(answers, func(a answer) bool { return a.addr == addr })
+		if i < 0 {
+			break
+		}
+		switch a := answers[i]; {
+		case a.err != nil:
+			return a.err.Error()
+		case describe(a).Condition == Leader:
+			return ""
+		case a.status.Redirect == addr:
+			return fmt.Sprintf("the process at %s sends them back to itself", addr)
+		case a.status.Redirect == "" && !describe(a).Condition.Serving():
+			return fmt.Sprintf("the process at %s turns them away: %s", addr, a.status.Reason)
+		default:
+			addr = a.status.Redirect
+		}
+	}
+	return ""
+}

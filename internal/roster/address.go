@@ -1,0 +1,61 @@
+package roster
+
+import (
+	"net/netip"
+	"strings"
+)
+
+// A process is its boot key. Its two addresses only say where to look for it:
+// a copy of a pod has its original's name, and containers on different hosts
+// can bind the same IP address.
+
+// A Presence is what a new connection to an address showed about one process.
+type Presence int
+
+const (
+	// Unknown is silence, a reset or a failed handshake, none of which shows anything.
+	Unknown Presence = iota
+	// Alive means that the process answered, and proved its boot key.
+	Alive
+	// Gone means that the connection was refused, or that another process answered.
+	Gone
+)
+
+func (p Presence) String() string { return [...]string{"unknown", "alive", "gone"}[p] }
+
+// boundIP returns the one IP address that p has bound. A wildcard is none.
+func (p Process) boundIP() (netip.Addr, bool) {
+	bound, err := netip.ParseAddrPort(p.Bound)
+	return bound.Addr(), err == nil && !bound.Addr().IsUnspecified()
+}
+
+// BoundFor reports whether p's bound address means to the observer what it
+// means to p. Only then is it worth dialling, and is anything found there
+// evidence. Wildcard and loopback addresses lead to the dialler's own machine.
+func (p Process) BoundFor(observer Process) bool {
+	there, ok := p.boundIP()
+	here, _ := observer.boundIP()
+	return ok && (here.IsLoopback() || !there.IsLoopback())
+}
+
+// Displaces reports whether p has bound the very address that another process had.
+func (p Process) Displaces(other Process) bool {
+	return p.Boot != other.Boot && p.Bound == other.Bound && other.BoundFor(p)
+}
+
+// SharesName reports whether p is another process that advertises the same client address.
+func (p Process) SharesName(other Process) bool { return p.Boot != other.Boot && p.Addr == other.Addr }
+
+// DirectAddr returns p's client address with the bound IP address in place of
+// the name. It returns Addr itself if p has bound a wildcard.
+func (p Process) DirectAddr() string {
+	ip, ok := p.boundIP()
+	colon := strings.LastIndexByte(p.Addr, ':')
+	switch {
+	case !ok || colon < 0:
+		return p.Addr
+	case ip.Is6():
+		return "[" + ip.String() + "]" + p.Addr[colon:]
+	}
+	return ip.String() + p.Addr[colon:]
+}
