@@ -79,3 +79,4 @@ Each has a regression test.
 - The manifests requested 256 MiB for a voter that could store 2,048 MiB. Found by an outside trial; `kube.TestMemoryFollowsTheSizeOfTheStore`.
 - The deployment page put the configuration and credentials on the data disk, so a host whose disk had been replaced failed at its next restart. Found by an outside trial; the data disk is now mounted at `data/`.
 - `muster bench` left 22,500 sessions a group in the fleet, with no expiry and no warning. It now deletes them, also after an interrupt, unless given `--keep`. Found by an outside trial; `target.TestARunLeavesNoSessionsUnlessAskedTo`.
+- A write with `ALIAS` inside `MULTI` or `SESSION.ATOMIC` crashed the voter, since its parser had no key to verify the token with. Found by `hostile.BenchmarkBystander`; `resp.TestWritesInATransactionMayAddAliases`.

@@ -23,7 +23,7 @@ func parseAtomic(commands map[string]*command) func(*call, *session.Op) {
 			if c.failure != "" {
 				return
 			}
-			part := call{rest: c.rest[:count-1]}
+			part := call{tickets: c.tickets, rest: c.rest[:count-1]}
 			c.rest = c.rest[count-1:]
 			switch cmd := commands[string(c.upper(name))]; {
 			case cmd == nil || cmd.kind < session.Create || cmd.kind > session.Delete:

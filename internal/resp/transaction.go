@@ -85,7 +85,7 @@ func (t *transaction) doom(why failure) {
 func (c *Conn) enqueue(cmd *command, shared *call) {
 	t := c.transaction
 	q, size := queued{asked: asked{command: cmd}}, queuedOverhead
-	own := new(call)
+	own := &call{tickets: shared.tickets}
 	for _, word := range shared.rest {
 		own.rest, size = append(own.rest, bytes.Clone(word)), size+len(word)+wordOverhead
 	}

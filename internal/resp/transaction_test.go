@@ -102,3 +102,21 @@ func TestAnUnfinishedTransactionCountsAsBufferedUntilItsConnectionCloses(t *test
 		t.Errorf("%d bytes and %d keys are left", s.buffered, b.store.Len())
 	}
 }
+
+func TestWritesInATransactionMayAddAliases(t *testing.T) {
+	s, b := newService(1, Config{})
+	w := dial(s)
+	ask := func(command string) string {
+		w.send(frame(strings.Fields(command)...))
+		w.serve(b)
+		return strings.Trim(show(w.read())[0], `"`)
+	}
+	ask("SESSION.ATOMIC j 7 SESSION.CREATE j smf v ALIAS teid " + ask("ALIAS.RESERVE teid j"))
+	token := ask("ALIAS.RESERVE ip k")
+	ask("MULTI")
+	ask("SESSION.CREATE k smf v ALIAS ip " + token)
+	ask("EXEC")
+	if got := ask("SESSION.CARRIES j teid") + ask("SESSION.CARRIES k ip"); got != "11" {
+		t.Errorf("the sessions carry their aliases: %s", got)
+	}
+}
