@@ -95,11 +95,20 @@ func hoardReplies(g *group) {
 // catchUpWhenFull rewrites a nearly full store while two voters at a time need its snapshot.
 func catchUpWhenFull(g *group) {
 	keys := g.fill("full:", 1000)
-	spare := len(keys) / 20
+	spare := len(keys) / 6 // the last pipeline may have gone well past the limit
 	g.remove(keys[:spare])
 	keys = keys[spare:]
 	value := strings.Repeat("w", 1000)
-	rewrite := func() { g.pipeline(len(keys), func(i int) []any { return []any{"SET", keys[i], value} }) }
+	rewrite := func() {
+		sent := 0
+		g.Await("every key has been rewritten", func() error { // OOM is in order while memory is short
+			rest := keys[sent:]
+			if sent += g.pipeline(len(rest), func(i int) []any { return []any{"SET", rest[i], value} }); sent < len(keys) {
+				return fmt.Errorf("OOM after %d", sent)
+			}
+			return nil
+		})
+	}
 	for range 2 {
 		laggards := g.Followers(g.voters...)[:2]
 		for _, p := range laggards {

@@ -27,8 +27,9 @@ import (
 )
 
 const (
-	// passInterval is the least time from the start of one pass to the start of the next.
-	passInterval = 3 * time.Second
+	// The least time from the start of one pass to the start of the next. It is
+	// shorter while the number of reservations is changing.
+	quietInterval, busyInterval = 3 * time.Second, time.Second
 	// batchBytes is the memory for the reservations that are checked together. It is
 	// large so that, in a fleet of hundreds of groups, each connection has much to ask.
 	batchBytes = 2 << 20
@@ -66,10 +67,12 @@ func (r *reservation) size() int { return len(r.alias) + len(r.key) + 2*len(r.to
 func Run(ctx context.Context, cfg Config) {
 	logging.Disable() // or go-redis would print each failed dial among the voter's log lines
 	s := &sweeper{Config: cfg, pacer: pacer{reservations: cfg.Reservations, sleep: sleep}}
-	for began := time.Now(); sleep(ctx, passInterval-time.Since(began)) == nil; {
-		began = time.Now()
-		count := s.Reservations()
-		if count == 0 {
+	for next, before := time.Now().Add(quietInterval), 0; sleep(ctx, time.Until(next)) == nil; {
+		count, interval := s.Reservations(), quietInterval
+		if count != before {
+			interval = busyInterval
+		}
+		if next, before = time.Now().Add(interval), count; count == 0 {
 			continue
 		}
 		s.pacer.beginPass(count)
