@@ -27,9 +27,9 @@ Each has a regression test.
 - 2,000 voters under `muster up` would have used up a kernel's default 32,768 pids, with threads that Go starts before `serve` can lower GOMAXPROCS. 2,000 voters on one machine; `TestUpKeepsVotersRunningAndBringsBackTheData`.
 - After `kill -9` of a whole fleet, `up` restarted a group's voters seconds apart, and the groups latched meanwhile. 500 voters on one machine; `supervisor.TestDueChildrenStartInTheirOwnOrder`.
 - A claimant that no leader answered asked ten times a second for ever, which for 2,000 of them is most of a machine. 2,000 voters on one machine; `sim.TestUnansweredClaimsSlowDown`.
-- Blank lines from a client without a password were not counted against it; 50 such connections stalled a leader for 5.8 s and deposed it. Found by the security audit; `resp.TestStrangerGetsLittle`.
-- Twenty `SCAN`s with a costly `MATCH` stalled a leader for 13 s, and a read's size counted for nothing in the backlog. Found by the security audit; `session.TestACostlyFilterEndsAPageEarly`, `resp.TestScansCountAsTheWorkThatTheyAre`, `voter.TestLargeOrCostlyReadsFillTheBacklog`.
-- Tags, owners and remembered replies could grow a full store without end. Found by the security audit; `resp.TestNoCommandSwellsAFullStoreWithoutEnd`.
+- Blank lines from a client without a password were not counted against it; 50 such connections stalled a leader for 5.8 s and deposed it. Found by the security audit; `frontend.TestUnauthenticatedClientGetsLittle`.
+- Twenty `SCAN`s with a costly `MATCH` stalled a leader for 13 s, and a read's size counted for nothing in the backlog. Found by the security audit; `session.TestACostlyFilterEndsAPageEarly`, `frontend.TestScansCountAsTheWorkThatTheyAre`, `voter.TestLargeOrCostlyReadsFillTheBacklog`.
+- Tags, owners and remembered replies could grow a full store without end. Found by the security audit; `frontend.TestNoCommandSwellsAFullStoreWithoutEnd`.
 - A client's password was enough for `POST /v1/survey`, and asking in a loop held back the roll call after a power cut. Found by the security audit; `server.TestASurveyNeedsTheOperatorsPermitForThatVoter`.
 - Idle connections to the HTTP port could cut off an operator's survey. Found by the security audit; `server.TestStrangersCannotCrowdOutAnOperatorsSurvey`.
 - A claimant that bound an idle incumbent's address in another network was admitted without a challenge, even on an empty disk. Found by the security audit; `sim.TestBindingALiveVotersAddressInAnotherNetworkTakesNoSeat`.
@@ -66,17 +66,17 @@ Each has a regression test.
 - A voter with a slow disk read its log again for each rival caller whose term it had already passed, and so answered the winner too late. Found by `sim.TestARollCallWaitsForAVoterWhoseLogIsSlowToRead` with `-seeds 1-200`; `sim.TestAPromiserDoesNotReadItsLogForACallThatHasLost`.
 - Once in a thousand seeds a scenario's clean-up killed three originals and confirmed `recover` on their copies, and the referee rightly saw writes lost. That is beyond the limit; the scenario now stops one copy first. Found by 600 seeds of `sim.TestWithManualRollCallsNoNumberOfCopiesForksTheGroup`.
 - One expired value that the codec rejected, such as a plain key, stopped the Go client's `Consume` for good, since the event was never acknowledged. It now goes to `Consumer.Undecodable`, or is skipped. Found by an outside trial; `client.TestAValueThatDoesNotDecodeBlocksNoOtherEvent`.
-- In a fleet of more than 20 groups a follower left itself out of `CLUSTER NODES`, and `redis-cli --cluster check` crashed for want of the line that says `myself`. Found by an outside trial; `resp.TestClusterNodesAlwaysSaysWhichNodeIsMyself`.
+- In a fleet of more than 20 groups a follower left itself out of `CLUSTER NODES`, and `redis-cli --cluster check` crashed for want of the line that says `myself`. Found by an outside trial; `frontend.TestClusterNodesAlwaysSaysWhichNodeIsMyself`.
 - Commands that were said to work as in Redis had only been checked against our own reading of its manual. `TTL` rounded up, an `EXPIRE` that overflows deleted the key, `INFO` ignored its sections, `CONFIG GET` its patterns, some `MATCH` classes matched other keys, and repeated options, dates and quoted inline commands were refused. Found by an outside trial; `test.TestCommandsWorkAsInRedis` now compares with a real `redis-server`.
-- Commands were weighed by their number and their own length, so a pipeline of `SESSION.TOUCH` on a session of 1 MiB stalled all five voters, and a restart replayed every touch. Weight now includes the records that a command copies, and so does the decision to write a checkpoint. Found by an outside trial; `resp.TestCommandsOnALargeSessionAreWeighedByItsSize`, `session.TestRewritingALargeRecordIsHiddenWork`.
-- Sixty `MGET`s of 250 bytes each built 32 MiB replies in one turn, and their buffers kept that capacity uncounted: gigabytes, and an election. Found by an outside trial; `resp.TestNewcomerIsLetInHoweverManyAreGreedy`, `resp.TestCommandsHeavierThanAnyShareTakeTurns`.
+- Commands were weighed by their number and their own length, so a pipeline of `SESSION.TOUCH` on a session of 1 MiB stalled all five voters, and a restart replayed every touch. Weight now includes the records that a command copies, and so does the decision to write a checkpoint. Found by an outside trial; `frontend.TestCommandsOnALargeSessionAreWeighedByItsSize`, `session.TestRewritingALargeRecordIsHiddenWork`.
+- Sixty `MGET`s of 250 bytes each built 32 MiB replies in one turn, and their buffers kept that capacity uncounted: gigabytes, and an election. Found by an outside trial; `frontend.TestNewcomerIsLetInHoweverManyAreGreedy`, `frontend.TestCommandsHeavierThanAnyShareTakeTurns`.
 - Each `DBSIZE` counted every overdue session, so a pipeline of them during a mass expiry deposed the leader. Found by an outside trial; `session.TestOverdueSessionsAreCountedOncePerLogTime`.
 - A write that had been applied, resent with its ID to a full group, got `OOM`, which means "not applied". Found by an outside trial; the transcript `admission`.
-- Under overload one command was refused and the connection's next was applied. ioredis resent the first, so the older value stayed, and `redis-cli --pipe` lost keys. The same could follow `MOVED` around an election. Found by an outside trial; `resp.TestOverloadRefusesNothingOnAnOrderedConnection`, `resp.TestNothingSucceedsAfterARefusal`.
-- Commands that need no voter, such as `COMMAND`, were not weighed at all, and one read could hold 32,000 of them. Found by reading the table; `resp.TestCommandsThatNeedNoVoterAreSpreadOverTurns`.
+- Under overload one command was refused and the connection's next was applied. ioredis resent the first, so the older value stayed, and `redis-cli --pipe` lost keys. The same could follow `MOVED` around an election. Found by an outside trial; `frontend.TestOverloadRefusesNothingOnAnOrderedConnection`, `frontend.TestNothingSucceedsAfterARefusal`.
+- Commands that need no voter, such as `COMMAND`, were not weighed at all, and one read could hold 32,000 of them. Found by reading the table; `frontend.TestCommandsThatNeedNoVoterAreSpreadOverTurns`.
 - With the manifests as they were, three pods killed together, or a site's power cut, latched a group for good, since a pod's old IP address neither answers nor refuses. Found by an outside trial; `kube.TestByDefaultAnyVoterCanBindAnyNodesAddress` and `muster drill pods`.
 - `status`, the page and the runbook said to wait for every latch, including those that no waiting clears. Found by an outside trial; `admin.TestALatchSaysWhetherWaitingCanHelp`.
 - The manifests requested 256 MiB for a voter that could store 2,048 MiB. Found by an outside trial; `kube.TestMemoryFollowsTheSizeOfTheStore`.
 - The deployment page put the configuration and credentials on the data disk, so a host whose disk had been replaced failed at its next restart. Found by an outside trial; the data disk is now mounted at `data/`.
 - `muster bench` left 22,500 sessions a group in the fleet, with no expiry and no warning. It now deletes them, also after an interrupt, unless given `--keep`. Found by an outside trial; `target.TestARunLeavesNoSessionsUnlessAskedTo`.
-- A write with `ALIAS` inside `MULTI` or `SESSION.ATOMIC` crashed the voter, since its parser had no key to verify the token with. Found by `hostile.BenchmarkBystander`; `resp.TestWritesInATransactionMayAddAliases`.
+- A write with `ALIAS` inside `MULTI` or `SESSION.ATOMIC` crashed the voter, since its parser had no key to verify the token with. Found by `hostile.BenchmarkBystander`; `frontend.TestWritesInATransactionMayAddAliases`.

@@ -19,7 +19,7 @@ first row's failure is not a matter of speed: `muster bench` showed answers arri
    once, and `redis-cli --pipe` repeats nothing. Not built.
 2. **Refuse on other threads.** Replies must keep each connection's order, so it needs a hand-off for every burst, at all
    loads. Not built: it would tax the case that decides the fleet's cost.
-3. **Notice a standing queue** (chosen; `resp/shed.go`). As in CoDel, a queue is bad only if it never empties. A connection
+3. **Notice a standing queue** (chosen; `frontend/shed.go`). As in CoDel, a queue is bad only if it never empties. A connection
    whose every read has been full for 250 ms is flooded. Then it is read dry in each turn, keeps 2,048 commands in flight (now 6,144: see below),
    and gets `TRYAGAIN` for the other session commands; creates get half that room. Plain commands are only ever slowed.
 

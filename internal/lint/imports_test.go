@@ -27,7 +27,9 @@ var mayImport = map[string][]string{
 	"peer":     {"roster", "voter", "loop", "fleet"},
 	"adminapi": {"voter", "fleet"},
 	"admin":    {"adminapi", "voter", "roster", "fleet"},
-	"resp":     {"keyspace", "session", "voter", "routes", "fleet"},
+	"frontend": {"frontend/resp", "keyspace", "session", "voter", "routes", "fleet"},
+
+	"frontend/resp": {"keyspace", "session"},
 }
 
 // pure are the packages that the simulator runs as they are.

@@ -10,8 +10,8 @@ import (
 	"syscall"
 	"time"
 
+	"example.com/muster/internal/frontend"
 	"example.com/muster/internal/loop"
-	"example.com/muster/internal/resp"
 )
 
 const (
@@ -30,8 +30,8 @@ const (
 	tlsRequired = "-ERR this voter needs TLS: connect with it, and trust credentials/ca.pem from the fleet's folder\r\n"
 )
 
-func (s *server) newClients() *resp.Service {
-	cfg := resp.Config{
+func (s *server) newClients() *frontend.Service {
+	cfg := frontend.Config{
 		Backend: inputs{s}, Routes: s.gossip.Map,
 		Group: s.cfg.Group, Slot: s.cfg.Slot, Addr: s.cfg.addr(), TicketKey: s.credentials.HintKey,
 		MaxBytes: s.budget.Store, MaxBuffered: int(s.budget.Clients()), MemoryShort: s.governor.Short,
@@ -40,7 +40,7 @@ func (s *server) newClients() *resp.Service {
 	if s.needPassword {
 		cfg.Accepts = s.credentials.Accepts
 	}
-	return resp.NewService(cfg)
+	return frontend.NewService(cfg)
 }
 
 func (s *server) serveClients(ln net.Listener) {
@@ -88,7 +88,7 @@ func secure(nc *loop.Socket, config *tls.Config) net.Conn {
 // of one that has given no password.
 func (s *server) admit(conn net.Conn) {
 	s.loop.Adopt(conn, loop.Patient, func(c *loop.Conn) loop.Handler {
-		full := s.clients.Len() >= s.cfg.MaxClients && !s.clients.DropStranger()
+		full := s.clients.Len() >= s.cfg.MaxClients && !s.clients.DropUnauthenticated()
 		handler := s.clients.Accept(c)
 		if full {
 			*c.Output() = append(*c.Output(), tooManyClients...)

@@ -38,7 +38,7 @@ func (s *server) work() loop.Sleep {
 		s.peers.Locate(p)
 	}
 	s.announce()
-	wake := s.clients.AnswerQuestions(now, effects.Wake)
+	wake := s.clients.AnswerLeaderWaits(now, effects.Wake)
 	s.headroom.adjust(now)
 	s.governor.Check(now)
 	if s.voter.Stopped() {

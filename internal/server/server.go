@@ -1,9 +1,9 @@
 // Package server is one voter's process. It connects the protocol, which does
 // no I/O, to the world, and decides nothing itself.
 //
-//	clients ── resp ──┐                 ┌── disk jobs ── storage
-//	peers ──── peer ──┼── loop ─ voter ─┤
-//	HTTP ─────────────┘                 └── routing hints
+//	clients ── frontend ──┐                 ┌── disk jobs ── storage
+//	peers ────── peer ────┼── loop ─ voter ─┤
+//	HTTP ─────────────────┘                 └── routing hints
 //
 // The voter, and everything that calls it, runs on the loop's one goroutine.
 // drive.go is the place to start: it is the whole of a turn.
@@ -20,10 +20,10 @@ import (
 
 	"example.com/muster/internal/build"
 	"example.com/muster/internal/fleet"
+	"example.com/muster/internal/frontend"
 	"example.com/muster/internal/loop"
 	"example.com/muster/internal/memory"
 	"example.com/muster/internal/peer"
-	"example.com/muster/internal/resp"
 	"example.com/muster/internal/routes"
 	"example.com/muster/internal/storage"
 	"example.com/muster/internal/voter"
@@ -63,7 +63,7 @@ type server struct {
 	// These belong to the loop.
 	voter    *voter.Voter
 	peers    *peer.Transport
-	clients  *resp.Service
+	clients  *frontend.Service
 	timings  timings
 	headroom headroom
 	governor *memory.Governor

@@ -7,8 +7,8 @@ import (
 
 	"example.com/muster/internal/adminapi"
 	"example.com/muster/internal/build"
+	"example.com/muster/internal/frontend"
 	"example.com/muster/internal/peer"
-	"example.com/muster/internal/resp"
 	"example.com/muster/internal/voter"
 )
 
@@ -19,7 +19,7 @@ const stallTimeout = 250 * time.Millisecond
 type view struct {
 	status  adminapi.Status
 	voter   voter.Counters
-	clients resp.Stats
+	clients frontend.Stats
 	peers   peer.Stats
 	timings timings
 

@@ -9,12 +9,12 @@ import (
 	"strings"
 	"time"
 
-	"example.com/muster/internal/resp"
+	"example.com/muster/internal/frontend"
 	"example.com/muster/internal/session"
 )
 
 var (
-	usages   = resp.Usages()
+	usages   = frontend.Usages()
 	commands = slices.Sorted(maps.Keys(usages))
 	megabyte = strings.Repeat("v", session.MaxValue)
 )

@@ -1,0 +1,267 @@
+package frontend
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"example.com/muster/internal/frontend/resp"
+	"example.com/muster/internal/session"
+	"example.com/muster/internal/voter"
+)
+
+// A burst is a run of one connection's commands: a request for the voter, and
+// what is needed to turn its results into replies. It is the request's Client.
+type burst struct {
+	conn      *Conn
+	request   voter.Request
+	submitted time.Duration
+	// weight is that of its commands, and shared the part that counts in Service.inFlight.
+	weight, shared int
+	grows          []keyGrowth // what its writes have added to Service.growth
+
+	// pending has the commands that are in the request, and ready the replies to
+	// those that are not, both in order. Replying merges the two.
+	pending []pending
+	ready   []byte
+
+	replied   int // how many of pending
+	readySent int // bytes of ready
+	progress  resp.Progress
+	// out has the replies made while an earlier burst was unfinished.
+	out      []byte
+	finished bool
+}
+
+// pending is a command that awaits the voter.
+type pending struct {
+	command     *command
+	transaction *transaction // if the command is EXEC
+	ops         int32
+	after       int32 // the length of ready when it arrived
+	hashSlot    int16
+	resp3       bool
+	writes      bool
+	heavy       bool // it is too heavy to be performed
+	readsFirst  bool // its ops are a read of a key, and then a write to it
+}
+
+var idleBursts = sync.Pool{New: func() any { return new(burst) }}
+
+func newBurst(c *Conn) *burst {
+	b := idleBursts.Get().(*burst)
+	b.conn, b.request.Client = c, b
+	return b
+}
+
+func (b *burst) recycle() {
+	if b.request.Size()+cap(b.ready)+cap(b.out) > maxIdleBytes {
+		return
+	}
+	b.request.Reset()
+	clear(b.pending)
+	*b = burst{
+		request: voter.Request{Batch: b.request.Batch},
+		grows:   b.grows[:0], pending: b.pending[:0], ready: b.ready[:0], out: b.out[:0],
+	}
+	idleBursts.Put(b)
+}
+
+func (b *burst) full() bool {
+	return b.weight >= burstWeight || b.request.Size()+len(b.ready) >= burstBytes
+}
+
+// add puts a command's ops in the request. A write that is not to be performed is not
+// proposed, but it cannot be refused here: an earlier attempt with its ID may have
+// been applied, and only a linearizable read of the remembered replies can tell.
+func (b *burst) add(cmd *command, call *resp.Call, perform bool) pending {
+	s, op, before := b.conn.service, &call.Op, b.request.Len()
+	op.Growth(func(key []byte, bytes int) { b.grows = s.growth.add(b.grows, key, bytes) })
+	if call.ReadsFirst {
+		b.request.Add(&session.Op{Kind: session.Get, Key: op.Key})
+	}
+	switch {
+	case cmd.Traits&resp.OpPerKey != 0:
+		for _, key := range op.Keys {
+			b.request.Add(&session.Op{Kind: op.Kind, Key: key})
+		}
+	case op.Kind.Writes() && !perform:
+		b.request.AddRecall(op)
+	default:
+		b.request.Add(op)
+	}
+	return pending{
+		command: cmd, ops: int32(b.request.Len() - before), readsFirst: call.ReadsFirst,
+		writes: op.Kind.Writes() && op.Kind != session.Watch, // which is as safe to repeat as a read
+	}
+}
+
+// await gives a command whose ops have been added its place among the replies.
+func (b *burst) await(a pending, hashSlot int) {
+	a.after, a.hashSlot, a.resp3 = int32(len(b.ready)), int16(hashSlot), b.conn.resp3
+	b.pending = append(b.pending, a)
+}
+
+// output returns the wire's own buffer if it is this burst's turn, so that
+// as a rule a value is copied only once on its way out.
+func (b *burst) output() *[]byte {
+	if b.conn.bursts[0] == b && !b.conn.closed {
+		return b.conn.wire.Output()
+	}
+	return &b.out
+}
+
+// sendReady passes on the ready replies up to an offset.
+func (b *burst) sendReady(upTo int) {
+	if replies := b.ready[b.readySent:upTo]; len(replies) > 0 {
+		out := b.output()
+		*out = append(*out, replies...)
+		b.readySent = upTo
+		if out != &b.out {
+			b.conn.held -= len(replies)
+		}
+	}
+}
+
+// replyTo sends what comes before a command's reply, and returns where that goes.
+func (b *burst) replyTo(a *pending) resp.Encoder {
+	b.sendReady(int(a.after))
+	return b.conn.service.codec.Encoder(b.output(), a.resp3)
+}
+
+const replyTooBig = resp.Failure("ERR the reply would be too big: ask for fewer keys at once")
+
+// Answer implements voter.Client.
+func (b *burst) Answer(res *session.Result) {
+	c, a := b.conn, &b.pending[b.replied]
+	if c.closed || b.request.Withdrawn {
+		return
+	}
+	if c.unread() >= maxOverrun {
+		c.service.evict(c)
+		return
+	}
+	if a.command.Kind == session.Watch {
+		c.watches.note(res)
+	}
+	e := b.replyTo(a)
+	before := len(b.out)
+	if a.answer(c.service, e, res, &b.progress) {
+		b.replied++
+	}
+	c.held += len(b.out) - before
+}
+
+// answer adds the result of the command's next op to its reply, and reports whether that was the last.
+func (a *pending) answer(s *Service, e resp.Encoder, res *session.Result, p *resp.Progress) (last bool) {
+	if p.Answered == 0 {
+		*p = resp.Progress{Of: int(a.ops), Start: len(*e.Buf)}
+	}
+	if res.Status == session.OK {
+		p.Found++
+	}
+	giveUp := func(why resp.Failure) {
+		*e.Buf, p.GivenUp = (*e.Buf)[:p.Start], true
+		e.Fail(why)
+	}
+	switch {
+	case p.GivenUp:
+	case a.transaction != nil:
+		a.transaction.answer(s, e, res, p)
+	case res.Status == session.NotPerformed && a.heavy:
+		giveUp("ERR " + tooHeavy)
+	case res.Status == session.NotPerformed:
+		giveUp(storeFull)
+	case p.Answered > 0 && !a.writes && len(*e.Buf)-p.Start+len(res.Value) > maxReply:
+		giveUp(replyTooBig)
+	case a.readsFirst:
+		reserve(e.Buf, len(res.Value), p)
+		resp.ReplyOldValue(e, res, p)
+	default:
+		reserve(e.Buf, len(res.Value), p)
+		a.command.Reply(e, res, p)
+		if a.command.Kind == session.Expired && resp.NeedsRenewal(res) {
+			s.keepActive(res.Key)
+		}
+	}
+	if p.Answered++; p.Answered == p.Of {
+		p.Answered = 0
+	}
+	return p.Answered == 0
+}
+
+// reserve makes room for a value, and for the rest of its reply should the other
+// values be as large. Append alone would copy a large buffer five times as it grows.
+func reserve(buf *[]byte, value int, p *resp.Progress) {
+	if cap(*buf)-len(*buf) < value+session.MaxKey {
+		*buf = slices.Grow(*buf, max(len(*buf), min(value*(p.Of-p.Answered), maxReply))+session.MaxKey)
+	}
+}
+
+// Done implements voter.Client.
+func (b *burst) Done(_ *voter.Request, refusal *voter.Refusal) {
+	c := b.conn
+	c.uncharge(b)
+	if c.watches.awaited == b {
+		c.watches.awaited = nil
+	}
+	if refusal == nil && b.request.Withdrawn {
+		refusal = afterRefusal
+	}
+	if refusal == nil {
+		b.observe()
+	} else {
+		b.refuse(refusal)
+		c.refuseAfter(b)
+	}
+	b.finish()
+	c.settle()
+}
+
+// finish ends the burst, which may then be reused at once.
+func (b *burst) finish() {
+	b.sendReady(len(b.ready))
+	b.finished = true
+	b.conn.release()
+}
+
+func (b *burst) observe() {
+	s, writes := b.conn.service, 0
+	for i := range b.pending {
+		if b.pending[i].writes {
+			writes++
+		}
+	}
+	reads := len(b.pending) - writes
+	s.stats.Reads += uint64(reads)
+	s.stats.Writes += uint64(writes)
+	if s.cfg.Observe != nil {
+		s.cfg.Observe(s.cfg.Backend.Now()-b.submitted, reads, writes)
+	}
+}
+
+// refuse answers every command with the voter's refusal. Clients resend by
+// themselves on all but UNKNOWN, so that is the only word for a write that may
+// have been applied, and for a refusal that this code does not know.
+func (b *burst) refuse(r *voter.Refusal) {
+	for i := range b.pending {
+		a := &b.pending[i]
+		e := b.replyTo(a)
+		before := len(b.out)
+		notApplied := r.Kind == voter.Moved || r.Kind == voter.TryAgain || r.Kind == voter.Down || !a.writes
+		switch {
+		case notApplied && a.transaction != nil && a.transaction.guarded:
+			// A client would resend it without its WATCH. This makes it start again from there.
+			e.NullArray()
+		case r.Kind == voter.Moved && r.Leader != "":
+			e.Moved(int(a.hashSlot), r.Leader)
+		case r.Kind == voter.Down:
+			e.Fail("CLUSTERDOWN ", r.Reason)
+		case notApplied:
+			e.Fail("TRYAGAIN ", r.Reason)
+		default:
+			e.Fail("UNKNOWN the write may or may not have been applied, so repeat it with the same ID: ", r.Reason)
+		}
+		b.conn.held += len(b.out) - before
+	}
+}

@@ -1,0 +1,225 @@
+package frontend
+
+import (
+	"fmt"
+	"slices"
+
+	"example.com/muster/internal/frontend/resp"
+)
+
+// Conn is the state of one client's connection.
+type Conn struct {
+	service *Service
+	wire    Wire
+	framer  resp.Framer
+	flood   flood
+
+	id                 int64
+	name               string
+	resp3              bool
+	authenticated      bool
+	commandsBeforeAuth int  // received before authentication, even empty ones
+	unordered          bool // see order.go
+	awaitsLeader       bool // it has a SESSION.LEADER that waits
+
+	transaction *transaction // between MULTI and its end
+	watches     watches
+	// diverted, if set, takes the reply of a command that is being queued.
+	diverted *[]byte
+
+	// bursts are those whose replies are not all on the wire, oldest first.
+	// The last may be filling: not yet submitted, and only during Received.
+	bursts  []*burst
+	filling *burst
+
+	// inFlight is the weight of its commands that the voter has, and spent that
+	// of those answered without the voter in turn spentIn. See share.go.
+	inFlight, spent int
+	spentIn         uint64
+	// wanted is the weight of the command that it could not yet afford, if any.
+	wanted int
+
+	held     int // bytes of replies in bursts, awaiting their turn
+	unparsed int // bytes that Received last left with the wire
+	buffered int // this connection's share of Service.buffered
+
+	paused  bool
+	queued  bool // it is in Service.paused
+	starved bool // none of its commands has reached the voter since it was queued
+	warned  bool // the log has said that this client does not read
+	ending  bool // no more input counts; close after the last reply
+	closed  bool
+}
+
+// Received takes the whole commands at the start of data, as far as the
+// connection's bounds allow, and returns their length. It does not keep data.
+func (c *Conn) Received(data []byte) (consumed int) {
+	c.service.clock = c.service.cfg.Backend.Now()
+	c.flood.now, c.wanted = c.service.clock, 0
+	for more := true; more && consumed < len(data) && !c.ending; {
+		if c.full() {
+			c.pause()
+			break
+		}
+		var n int
+		n, more = c.take(data[consumed:])
+		consumed += n
+		if c.filling != nil && c.filling.full() {
+			c.submit()
+		}
+	}
+	c.unparsed = len(data) - consumed
+	c.flood.watch(c.paused || c.wire.Behind())
+	c.submit()
+	c.settle()
+	if c.unordered && c.flood.on() {
+		c.wire.ReadOn()
+	}
+	return consumed
+}
+
+// Drained tells c that the wire has sent all its output.
+func (c *Conn) Drained() { c.settle() }
+
+// Ended tells c that the client will send no more. It still gets its replies.
+func (c *Conn) Ended() {
+	c.ending = true
+	c.settle()
+}
+
+// Closed tells c that the wire is gone. What the voter has already been given
+// runs its course.
+func (c *Conn) Closed(error) {
+	c.closed, c.ending = true, true
+	c.service.recount(c)
+	delete(c.service.conns, c)
+	delete(c.service.refused, c)
+}
+
+var tooBig = resp.Failure(fmt.Sprintf("ERR the command is too big: a value may have 1 MiB, and a command %d words", resp.MaxWords))
+
+// take handles the first command in data, and reports whether to go on.
+func (c *Conn) take(data []byte) (n int, more bool) {
+	s, limit := c.service, resp.MaxFrame
+	if !c.authenticated {
+		limit = maxFrameBeforeAuth
+	}
+	output, outcome := c.output(), answered
+	words, n, err := c.framer.Next(s.words[:0], data, limit)
+	if !c.authenticated && err == nil {
+		c.commandsBeforeAuth++
+	}
+	switch {
+	case err == resp.ErrIncomplete:
+	case !c.authenticated && c.commandsBeforeAuth > maxCommandsBeforeAuth:
+		c.hangUp(needPassword)
+	case err == resp.ErrTooBig && c.authenticated:
+		c.reply().Fail(tooBig)
+		c.transaction.abort(earlierError)
+	case err == resp.ErrTooBig:
+		c.hangUp(needPassword)
+	case err != nil:
+		c.hangUp("ERR Protocol error: " + resp.Failure(err.Error()))
+	case len(words) > 0:
+		outcome = c.dispatch(words)
+	}
+	switch outcome {
+	case postponed:
+		n, err = 0, resp.ErrIncomplete
+		c.pause()
+	case answered:
+		began := s.clock
+		s.clock = s.cfg.Backend.Now()
+		c.spend(localWeight(s.clock-began, n, c.output()-output))
+	case wasShed:
+		c.spend(shedWeight(n))
+	}
+	clear(words) // or they would keep the wire's buffer alive
+	s.words = words
+	return n, err != resp.ErrIncomplete
+}
+
+func (c *Conn) hangUp(why resp.Failure) {
+	c.reply().Fail(why)
+	c.ending = true
+}
+
+func (c *Conn) encoder(buf *[]byte) resp.Encoder { return c.service.codec.Encoder(buf, c.resp3) }
+
+// reply returns where to put the reply to a command that needs no voter.
+func (c *Conn) reply() resp.Encoder {
+	if c.diverted != nil {
+		return c.encoder(c.diverted)
+	}
+	if len(c.bursts) == 0 {
+		return c.encoder(c.wire.Output())
+	}
+	return c.encoder(&c.fill().ready)
+}
+
+// fill returns the burst that is filling, which it starts if there is none.
+func (c *Conn) fill() *burst {
+	if c.filling == nil {
+		c.filling = newBurst(c)
+		c.bursts = append(c.bursts, c.filling)
+	}
+	return c.filling
+}
+
+func (c *Conn) submit() {
+	b := c.filling
+	if b == nil {
+		return
+	}
+	c.filling = nil
+	c.held += len(b.ready)
+	if b.request.Len() == 0 {
+		b.finish()
+		return
+	}
+	_, b.request.Withdrawn = c.service.refused[c]
+	b.submitted = c.service.cfg.Backend.Now()
+	c.service.cfg.Backend.Submit(&b.request)
+}
+
+// release moves to the wire the replies whose turn has come.
+func (c *Conn) release() {
+	n := 0
+	for _, b := range c.bursts {
+		if len(b.out) > 0 && !c.closed {
+			c.encoder(c.wire.Output()).Raw(b.out)
+		}
+		c.held -= len(b.out)
+		b.out = b.out[:0]
+		if !b.finished {
+			break
+		}
+		b.recycle()
+		n++
+	}
+	c.bursts = slices.Delete(c.bursts, 0, n)
+}
+
+func (c *Conn) unread() int { return c.wire.Unsent() + c.held }
+
+// output returns a count that grows by the length of each reply made without the voter.
+func (c *Conn) output() int {
+	if c.filling != nil {
+		return len(c.filling.ready)
+	} else if len(c.bursts) > 0 {
+		return 0
+	}
+	return c.wire.Unsent()
+}
+
+// settle acts on any change in what the connection holds.
+func (c *Conn) settle() {
+	c.service.account(c)
+	switch {
+	case c.closed:
+	case c.ending && len(c.bursts) == 0:
+		c.wire.Close()
+	case c.ending:
+		c.wire.Pause()
+	}
+}

@@ -1,0 +1,25 @@
+// Package frontend serves clients. It decides where each command belongs, when it
+// may go to the voter, and what its client is told if it cannot. Package resp does
+// the parsing and encoding.
+//
+// A connection is a state machine from bytes to bytes, with no goroutine or socket
+// of its own, and everything runs on the voter's goroutine. The commands that arrive
+// together form a burst, which is one request to the voter. A reply that needs no
+// voter, such as a redirect or an error, waits inside the burst, so that replies
+// keep the order of their commands. Nothing is allocated for an ordinary command
+// that succeeds.
+//
+// A command passes through these files:
+//
+//	conn.go      reads it from the connection's input
+//	dispatch.go  finds it in table.go, and checks the password and the arguments
+//	route.go     redirects it if its keys belong to another group
+//	share.go     makes it wait if its connection has used its share of the voter
+//	shed.go      refuses it instead, if the client prefers that under overload
+//	room.go      decides whether the store has room for it
+//	burst.go     gives it to the voter, and turns the results into a reply
+//	order.go     keeps later commands from overtaking it if the voter refuses it
+//
+// limits.go bounds the memory that clients can make a voter hold. The other files
+// are commands that need a connection's state or the routing map.
+package frontend

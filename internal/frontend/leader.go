@@ -1,0 +1,108 @@
+package frontend
+
+import (
+	"slices"
+	"time"
+
+	"example.com/muster/internal/frontend/resp"
+	"example.com/muster/internal/routes"
+)
+
+// SESSION.LEADER tells a client who leads a group, at once or as soon as that changes.
+// A follower learns of a new leader from its first message, so a client that has asked
+// one need not poll, nor wait out a timeout on the old leader.
+
+const (
+	// maxLeaderWait bounds how long one such command holds up its connection's replies.
+	maxLeaderWait = time.Second
+	// leaderWaitStep is how late a wait may end. It bounds how often all are looked at.
+	leaderWaitStep = 10 * time.Millisecond
+)
+
+// A leaderWait is a SESSION.LEADER that waits. Its burst keeps its place among the replies.
+type leaderWait struct {
+	burst  *burst
+	resp3  bool
+	group  int
+	unless string
+	until  time.Duration
+}
+
+// leaderWaits has at most one for each connection.
+type leaderWaits struct {
+	waiting []leaderWait
+	version uint64        // of the routing map, when they were last looked at
+	due     time.Duration // when to look again even if the map is the same
+}
+
+func (c *Conn) leader(call *resp.Call) {
+	s := c.service
+	m := s.cfg.Routes()
+	q := leaderWait{resp3: c.resp3, group: m.Keyspace.OwnerOfKey(call.Key())}
+	if call.Option("UNLESS") {
+		if q.unless = string(call.Name("an address")); !call.Option("WAIT") {
+			call.Misuse("UNLESS needs WAIT")
+		}
+		q.until = s.cfg.Backend.Now() + time.Duration(call.Integer("WAIT", 1, maxLeaderWait.Milliseconds()))*time.Millisecond
+	}
+	if call.More() {
+		call.Misuse("unexpected " + resp.Quote(call.Word()))
+	}
+	switch route := m.Routes[q.group]; {
+	case call.Failure != "":
+	case q.until == 0 || route.LeaderAddr() != q.unless || c.awaitsLeader:
+		appendRoute(c.reply(), route)
+	default:
+		c.submit()
+		q.burst, c.awaitsLeader = newBurst(c), true
+		c.bursts = append(c.bursts, q.burst)
+		if len(s.leaderWaits.waiting) == 0 || q.until < s.leaderWaits.due {
+			s.leaderWaits.due = q.until
+		}
+		s.leaderWaits.waiting = append(s.leaderWaits.waiting, q)
+		s.leaderWaits.version = min(s.leaderWaits.version, m.Version)
+	}
+}
+
+// AnswerLeaderWaits replies to each SESSION.LEADER whose leader has changed or whose wait
+// is over. Call it at the end of every turn. It returns when the next turn is needed,
+// which is no later than wake.
+func (s *Service) AnswerLeaderWaits(now, wake time.Duration) time.Duration {
+	qs := &s.leaderWaits
+	if len(qs.waiting) == 0 {
+		return wake
+	}
+	if m := s.cfg.Routes(); m.Version != qs.version || now >= qs.due {
+		qs.version, qs.due = m.Version, now+maxLeaderWait
+		qs.waiting = slices.DeleteFunc(qs.waiting, func(q leaderWait) bool {
+			route := m.Routes[q.group]
+			if route.LeaderAddr() == q.unless && now < q.until && !q.burst.conn.closed {
+				qs.due = min(qs.due, max(q.until, now+leaderWaitStep))
+				return false
+			}
+			q.answer(route)
+			return true
+		})
+	}
+	return min(wake, qs.due)
+}
+
+func (q leaderWait) answer(route *routes.Route) {
+	b, c := q.burst, q.burst.conn
+	appendRoute(c.service.codec.Encoder(&b.ready, q.resp3), route)
+	c.held += len(b.ready)
+	c.awaitsLeader = false
+	b.finish()
+	c.settle()
+}
+
+// appendRoute appends [era, term, leader, [member, ...]].
+func appendRoute(e resp.Encoder, r *routes.Route) {
+	e.Array(4)
+	e.Integer(int64(r.Stamp.Era))
+	e.Integer(int64(r.Stamp.Term))
+	e.Text(r.LeaderAddr())
+	members := slices.DeleteFunc(slices.Clone(r.Members[:]), func(addr string) bool { return addr == "" })
+	e.Array(len(members))
+	e.Text(members...)
+}

@@ -1,0 +1,55 @@
+package frontend
+
+import (
+	"encoding/binary"
+	"encoding/hex"
+	"strings"
+	"testing"
+
+	"github.com/zeebo/xxh3"
+)
+
+// asker returns a function that sends one command to a new voter, and checks how its reply begins.
+func asker(t *testing.T, cfg Config) (ask func(want string, words ...string) string, _ *backend) {
+	s, b := newService(1, cfg)
+	w := dial(s)
+	return func(want string, words ...string) string {
+		t.Helper()
+		w.send(frame(words...))
+		w.serve(b)
+		got := show(w.read())[0]
+		if !strings.HasPrefix(got, want) {
+			t.Errorf("%.60q: got %s, want %s...", words, got, want)
+		}
+		return strings.Trim(got, `"`)
+	}, b
+}
+
+// unkeyedToken makes a token as early versions did.
+func unkeyedToken(number uint64, alias, key string) string {
+	token := binary.BigEndian.AppendUint64(nil, number)
+	checksum := xxh3.HashSeed(token, xxh3.HashStringSeed(key, xxh3.HashString(alias)))
+	return hex.EncodeToString(binary.BigEndian.AppendUint32(token, uint32(checksum)))
+}
+
+func TestOnlyThisFleetsTokensCanBeRevoked(t *testing.T) {
+	ask, _ := asker(t, Config{TicketKey: []byte("production")})
+	staging, stagingVoter := asker(t, Config{TicketKey: []byte("staging")})
+	stagingVoter.store.RaiseCounter(1 << 50)
+	foreign := staging(`"`, "ALIAS.RESERVE", "ip", "k")
+	genuine := ask(`"`, "ALIAS.RESERVE", "ip", "k")
+
+	for _, token := range []string{foreign, foreign[:16] + genuine[16:], unkeyedToken(1<<62, "ip", "k")} {
+		ask("-ERR that is not a token", "SESSION.REVOKE", "k", "ip", token)
+	}
+	ask("-ERR that is not a receipt", "ALIAS.RELEASE", "ip", staging(`"`, "SESSION.REVOKE", "k", "ip", foreign))
+	ask("-ERR that is not a token", "SESSION.CREATE", "k", "smf", "v", "ALIAS", "ip", foreign)
+	ask("[", "SESSION.CREATE", "k", "smf", "v", "ALIAS", "ip", genuine)
+}
+
+func TestATokenFromBeforeAnUpgradeStillAddsItsAlias(t *testing.T) {
+	ask, _ := asker(t, Config{TicketKey: []byte("production")})
+	token := ask(`"`, "ALIAS.RESERVE", "ip", "k")
+	first := ask("[", "SESSION.CREATE", "k", "smf", "v", "ALIAS", "ip", unkeyedToken(1, "ip", "k"), "ID", "x")
+	ask(first, "SESSION.CREATE", "k", "smf", "v", "ALIAS", "ip", token, "ID", "x")
+}

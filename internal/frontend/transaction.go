@@ -1,0 +1,245 @@
+package frontend
+
+import (
+	"fmt"
+	"strings"
+
+	"example.com/muster/internal/frontend/resp"
+	"example.com/muster/internal/session"
+)
+
+// A transaction is the commands between MULTI and EXEC. The connection keeps them,
+// and EXEC puts all their ops in one request. A request's writes are one log entry,
+// and its ops run with nothing in between, so the voter needs to know no more.
+// If keys are watched (watch.go), a Guard goes first.
+//
+// As in Redis, a command that fails does not stop or undo the others. For that
+// there is SESSION.ATOMIC (atomic.go).
+type transaction struct {
+	queue []queued
+	bytes int // the memory of queue
+	// hashSlot is that of its keys, or noHashSlot until it has one.
+	hashSlot int
+	// failure, if set, is the reply that EXEC will get. The queue is then dropped.
+	failure resp.Failure
+
+	// From EXEC on: whether a Guard's result is still to come, how many commands
+	// have their replies, and how far the next has got.
+	guarded  bool
+	replied  int
+	progress resp.Progress
+}
+
+// A queued command is either for the voter, or has its reply already.
+type queued struct {
+	call    *resp.Call
+	pending pending
+	reply   []byte
+}
+
+// Bounds on one transaction, which holds up its group for as long as it runs.
+const (
+	maxTransactionWeight = 24 << 20
+	// maxQueuedBytes bounds the memory of its commands before EXEC can weigh them.
+	// Each counts for queuedOverhead more than its words, and each word for wordOverhead.
+	maxQueuedBytes               = 4 << 20
+	queuedOverhead, wordOverhead = 512, 32
+)
+
+const (
+	earlierError = resp.Failure("EXECABORT the transaction was discarded, because of an earlier error")
+	tooHeavy     = "the transaction would read or write too many bytes: divide it"
+)
+
+func (c *Conn) multi(call *resp.Call) {
+	if c.transaction != nil {
+		call.Fail("ERR MULTI calls can not be nested")
+		return
+	}
+	c.transaction = &transaction{hashSlot: resp.NoHashSlot}
+	c.replyOK(call)
+}
+
+func (c *Conn) discard(call *resp.Call) {
+	if c.transaction == nil {
+		call.Fail("ERR DISCARD without MULTI")
+		return
+	}
+	c.transaction = nil
+	c.unwatch(call)
+}
+
+// abort makes EXEC fail, if there is a transaction. It is for a command that
+// could not be queued: clients send EXEC without waiting to hear of that.
+func (t *transaction) abort(why resp.Failure) {
+	if t != nil && t.failure == "" {
+		*t = transaction{failure: why}
+	}
+}
+
+// enqueue adds a command to the transaction.
+func (c *Conn) enqueue(cmd *command, shared *resp.Call) {
+	t := c.transaction
+	q, size := queued{pending: pending{command: cmd}}, queuedOverhead
+	own := shared.Clone()
+	for _, word := range own.Args {
+		size += len(word) + wordOverhead
+	}
+
+	hashSlot := resp.NoHashSlot
+	switch {
+	case t.bytes+size > maxQueuedBytes:
+		shared.Fail(resp.Failure(fmt.Sprintf("ERR a transaction's commands may have %d MiB in all", maxQueuedBytes>>20)))
+	case cmd.local == nil:
+		hashSlot = own.ParseForOneHashSlot(cmd.Command)
+	case cmd.rules&stateless != 0:
+		c.diverted = &q.reply
+		cmd.local(c, own)
+		c.diverted = nil
+	case cmd.Name == "UNWATCH": // EXEC will do that
+		c.encoder(&q.reply).OK()
+	default:
+		shared.Fail("ERR " + resp.Failure(cmd.Name) + " is not allowed in a transaction")
+	}
+
+	// Redis finds a bad argument only when the command runs, and the others run
+	// all the same. With Muster's own commands we need not copy that.
+	if own.Failure == resp.CrossHashSlot || own.Failure != "" && strings.Contains(cmd.Name, ".") {
+		shared.Failure, shared.Misused = own.Failure, own.Misused
+	}
+	switch elsewhere := c.service.elsewhere(hashSlot); {
+	case shared.Failure != "":
+		t.abort(earlierError)
+		return
+	case elsewhere != nil:
+		c.reply().Moved(hashSlot, elsewhere.LeaderAddr())
+		t.abort(earlierError)
+		return
+	case own.Failure != "":
+		c.encoder(&q.reply).Mistake(cmd.Command, own)
+	case cmd.local == nil:
+		q.call = own
+	}
+
+	if hashSlot != resp.NoHashSlot && t.failure == "" {
+		if t.hashSlot == resp.NoHashSlot {
+			t.hashSlot = hashSlot
+		} else if t.hashSlot != hashSlot {
+			t.abort(resp.CrossHashSlot)
+		}
+	}
+	if t.failure == "" {
+		t.queue, t.bytes = append(t.queue, q), t.bytes+size+len(q.reply)
+	}
+	c.reply().Simple("QUEUED")
+}
+
+func (c *Conn) exec(cmd *command, call *resp.Call) outcome {
+	result := answered
+	switch t := c.transaction; {
+	case t == nil:
+		call.Fail("ERR EXEC without MULTI")
+		return answered
+	case call.More():
+		call.Fail("EXECABORT the transaction was discarded, because EXEC takes no arguments")
+	case t.failure != "":
+		call.Fail(t.failure)
+	case c.watches.missing > 0:
+		c.reply().NullArray()
+	default:
+		result = c.submitTransaction(cmd, call)
+	}
+	if result != postponed {
+		c.transaction, c.watches = nil, watches{}
+	}
+	return result
+}
+
+func (c *Conn) submitTransaction(exec *command, call *resp.Call) outcome {
+	s, t, guard := c.service, c.transaction, c.watches.guard()
+	t.guarded = len(guard.Keys) > 0
+	weight := t.weigh(s, &guard)
+	switch {
+	case weight == 0:
+		e := c.reply()
+		e.Array(len(t.queue))
+		t.sendReady(e)
+		return answered
+	case weight > maxTransactionWeight:
+		call.Fail("EXECABORT " + tooHeavy)
+		return answered
+	case !c.affords(weight):
+		c.wanted = weight
+		return postponed
+	}
+
+	// If one write has no room, none is performed: each gets OOM, or its ID's first reply.
+	perform, writes := true, 0
+	for _, q := range t.queue {
+		if q.call != nil && q.call.Op.Kind.Writes() {
+			perform, writes = perform && s.mayPerform(&q.call.Op), writes+1
+		}
+	}
+	b := c.fill()
+	c.charge(b, weight)
+	before := b.request.Len()
+	if t.guarded {
+		if perform {
+			guard.Limit = writes
+		}
+		b.request.Add(&guard)
+	}
+	for i := range t.queue {
+		if q := &t.queue[i]; q.call != nil {
+			q.pending, q.call = b.add(q.pending.command, q.call, perform), nil
+		}
+	}
+	if t.hashSlot == resp.NoHashSlot {
+		t.hashSlot = s.ownHashSlot()
+	}
+	b.await(pending{command: exec, transaction: t, ops: int32(b.request.Len() - before), writes: writes > 0}, t.hashSlot)
+	return forwarded
+}
+
+// weigh returns zero if the transaction has nothing for the voter. A record
+// counts at the size that the commands before may have given it.
+func (t *transaction) weigh(s *Service, guard *session.Op) (weight int) {
+	if t.guarded {
+		weight = guard.Weight(s.recordBytes)
+	}
+	grown := map[string]int{}
+	recordBytes := func(key []byte) int { return min(s.recordBytes(key)+grown[string(key)], session.MaxRecord) }
+	for _, q := range t.queue {
+		if q.call != nil && weight <= maxTransactionWeight {
+			weight += q.call.Weight(recordBytes)
+			q.call.Op.Growth(func(key []byte, bytes int) { grown[string(key)] += bytes })
+		}
+	}
+	return weight
+}
+
+// answer adds the result of the transaction's next op to EXEC's reply, whose progress is p.
+func (t *transaction) answer(s *Service, e resp.Encoder, res *session.Result, p *resp.Progress) {
+	if p.Answered == 0 {
+		if t.guarded && res.Status != session.OK {
+			e.NullArray()
+			p.GivenUp = true
+			return
+		}
+		e.Array(len(t.queue))
+		if t.sendReady(e); t.guarded {
+			return
+		}
+	}
+	if t.queue[t.replied].pending.answer(s, e, res, &t.progress) {
+		t.replied++
+		t.sendReady(e)
+	}
+}
+
+// sendReady passes on replies up to the next command that awaits the voter.
+func (t *transaction) sendReady(e resp.Encoder) {
+	for ; t.replied < len(t.queue) && t.queue[t.replied].reply != nil; t.replied++ {
+		e.Raw(t.queue[t.replied].reply)
+	}
+}
