@@ -4,7 +4,7 @@
 // docs/memory.md explains it to operators.
 package memory
 
-// The formula is storeCopies * max_store_mib + baseBytes.
+// The formula is storeCopies * max_store_mib + baseBytes, and at least LeastTotal.
 const (
 	// storeCopies allows for three copies of the store, each with its overdraft
 	// and its fragmentation, and for the log. The three are the store itself,
@@ -13,6 +13,9 @@ const (
 	storeCopies = 4
 	// baseBytes is the runtime, and the least that buffers and the log are given.
 	baseBytes = 128 << 20
+	// LeastTotal is the smallest limit under which a voter is known to fit. However small
+	// its store is, clients that do not read their replies can bring it close to this.
+	LeastTotal = 256 << 20
 )
 
 // A Budget divides a voter's memory. All figures are in bytes.
@@ -25,23 +28,15 @@ type Budget struct {
 
 // ForStore returns the budget of a voter whose store may grow to the given size.
 func ForStore(store int64) Budget {
-	return Budget{Total: storeCopies*store + baseBytes, Store: store}
+	return Budget{Total: max(storeCopies*store+baseBytes, LeastTotal), Store: store}
 }
 
 // Within returns the budget with its store made smaller, if that is needed to fit a limit.
-// Below LeastTotal the formula no longer holds, and the store gets a token share.
 func (b Budget) Within(limit int64) Budget {
-	if limit >= b.Total {
-		return b
-	}
+	const leastStore = 1 << 20
 	store := max((limit-baseBytes)/storeCopies, leastStore)
-	return Budget{Total: limit, Store: store}
+	return Budget{Total: min(b.Total, limit), Store: min(b.Store, store)}
 }
-
-const leastStore = 1 << 20
-
-// LeastTotal is the smallest limit under which a voter is known to fit.
-const LeastTotal = storeCopies*leastStore + baseBytes
 
 // Log is the share of the applied entries that are kept in case a voter lags.
 func (b Budget) Log() int64 { return min(8<<20+b.Store/4, 64<<20) }

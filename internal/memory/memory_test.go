@@ -16,6 +16,8 @@ func TestABudgetFitsItsLimit(t *testing.T) {
 		{128, math.MaxInt32, 128, 640},
 		{128, 640, 128, 640},
 		{2048, 256, 32, 256},
+		{4, 200, 4, 200},
+		{4, 1000, 4, 256},
 		{2048, 64, 1, 64},
 	} {
 		if got := ForStore(c.store * mib).Within(c.limit * mib); got != (Budget{Total: c.wantTotal * mib, Store: c.wantStore * mib}) {

@@ -20,7 +20,7 @@ func (s *server) newBudget() memory.Budget {
 	budget := wanted.Within(int64(min(limit, math.MaxInt64)))
 	switch {
 	case budget.Total < memory.LeastTotal:
-		s.log.Error("the memory limit is too low for any voter, which may be killed under load: raise it",
+		s.log.Error("the memory limit is so low that clients which do not read their replies could get this voter killed: raise it",
 			"limit_mib", budget.Total>>20, "least_mib", memory.LeastTotal>>20, "store_mib", budget.Store>>20)
 	case budget != wanted:
 		s.log.Warn("the memory limit is too low for max_store_mib, so this voter answers OOM sooner when it leads: "+
