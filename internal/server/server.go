@@ -176,7 +176,7 @@ func (s *server) newVoter() *voter.Voter {
 		Peers: f.Peers(cfg.Group), Preference: f.Preference(cfg.Group),
 		ManualRollCall: f.ManualRollCall(), RebuildSuperseded: f.RebuildSuperseded(),
 		Operators: s.credentials.Operators,
-		Disk:      disk, Random: rand.Reader, Wall: time.Now, Log: s.log, Observe: s.timings.observeEvent,
+		Disk:      disk, Random: rand.Reader, Clock: s.loop.Now, Wall: time.Now, Log: s.log, Observe: s.timings.observeEvent,
 		Limits: limitsWithin(s.budget),
 	}, s.loop.Now())
 }

@@ -24,6 +24,7 @@ type committed struct {
 	data   []byte
 	seats  *[roster.Slots]roster.Seat
 	digest uint32
+	change bool // a configuration entry
 	// inherited is what a founder's log had here, if nobody had applied it.
 	inherited *pb.Entry
 }
@@ -104,7 +105,7 @@ func (r *referee) commit(p *Process, e voter.Event) {
 		r.checkProposer(p, e)
 		r.checkAlias(e.Sessions)
 	}
-	c := committed{term: e.Term, data: data}
+	c := committed{term: e.Term, data: data, change: e.Entry.GetType() != pb.EntryNormal}
 	if index%digestEvery == 0 {
 		c.seats, c.digest = new(e.Roster.Seats), digest(e.Sessions)
 	}
@@ -114,6 +115,22 @@ func (r *referee) commit(p *Process, e voter.Event) {
 	r.world.tally["raft: entries committed"]++
 	if change := r.roster.History[len(r.roster.History)-1]; change.Index == index {
 		r.rosterChanged(p, change, before.Incarnation(before.Seats[change.Slot].Voter))
+	}
+}
+
+// checkAppend requires that whoever is sent a configuration entry learns with it
+// that the one before is committed. Raft applies such entries on commit, and a
+// voter that was two behind could be elected by a quorum that overlaps no other.
+func (r *referee) checkAppend(p *Process, m *pb.Message) {
+	for _, e := range m.GetEntries() {
+		if e.GetType() == pb.EntryNormal {
+			continue
+		}
+		for i := m.GetCommit() + 1; i < min(e.GetIndex(), uint64(len(r.history))); i++ {
+			c := &r.history[i]
+			r.require(!c.change || c.term != e.GetTerm(), "stale-commit",
+				"%v sends configuration entry %d with commit index %d, which is short of the one at %d", p, e.GetIndex(), m.GetCommit(), i)
+		}
 	}
 }
 

@@ -18,6 +18,10 @@ type Directory struct {
 	misleading bool
 	// harmed is set once it, or what it was copied from, has been disturbed.
 	harmed bool
+
+	// These last through restarts, and through the demand that the group recover. See poordisk.go.
+	slowness Slowness
+	tight    bool
 }
 
 // A host has one page cache and one power supply. Hard links stay within it.

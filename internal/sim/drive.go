@@ -45,6 +45,9 @@ func (p *Process) systemCall(op memfs.Op, path string) error {
 	if p.drive.before != nil && !p.dead {
 		p.drive.before(op, path)
 	}
+	if delay := p.Dir.slowness.of(op, path); delay > 0 && !p.dead {
+		w.sleep(delay)
+	}
 	switch {
 	case p.dead:
 	case op == memfs.Sync:

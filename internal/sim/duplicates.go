@@ -23,9 +23,10 @@ func (w *World) settleWithDuplicates() {
 	}
 	began := w.now
 	for w.Run(200 * ms); !w.atRest(); w.Run(500 * ms) {
-		if w.now > began+patience {
+		if w.now > began+patience+w.allowanceForDisks() {
 			w.Fail("liveness", "the group has not come to rest beside its duplicates%s", w.describe())
 		}
+		w.bearWithDisks(began)
 	}
 }
 

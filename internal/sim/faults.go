@@ -37,6 +37,8 @@ var faults = []fault{
 
 	{"disk stalls", 2, 0, false, func(m *mischief, p *Process) { p.StallDisk(m.dice.span(100*ms, 3*second)) }},
 	{"disk fills", 1, 0, true, (*mischief).fillDisk},
+	{"disk is slow from now on", 1, 0, false, (*mischief).slowDisk},
+	{"disk is nearly full from now on", 1, 0, true, func(m *mischief, p *Process) { p.Dir.Tighten(m.dice.Int64N(2 << 10)) }},
 	{"system call fails", 2, 0, true, func(m *mischief, p *Process) {
 		p.FailNext(pick(m.dice, memfs.Sync, memfs.Sync, memfs.Write, memfs.Rename, memfs.Create, memfs.Read, memfs.Remove))
 	}},
@@ -166,6 +168,13 @@ func (m *mischief) healSoon() {
 func (m *mischief) fillDisk(p *Process) {
 	p.Dir.Limit(m.disk.Usage(p.Dir.path) + m.dice.Int64N(2<<10))
 	m.After(m.dice.upTo(3*second), func() { p.Dir.Limit(memfs.NoLimit) })
+}
+
+func (m *mischief) slowDisk(p *Process) {
+	p.Dir.Slow(pick(m.dice,
+		Slowness{Log: m.dice.span(second, 5*second, 25*second)},
+		Slowness{Sync: m.dice.span(100*ms, 100*ms, 3*second)},
+	))
 }
 
 func (m *mischief) backUp(p *Process) { m.backups[p.Slot] = append(m.backups[p.Slot], p.Dir.Copy()) }

@@ -197,6 +197,7 @@ func (m *mischief) tidy() {
 	if m.dice.odds(0.7) && !m.keepsZombies {
 		m.keepOne(slot)
 	}
+	m.freeSpace()
 	for _, p := range m.Processes() {
 		if state := p.Status().State; state == voter.Refused && m.dice.odds(0.5) {
 			m.Replace(p)

@@ -103,6 +103,7 @@ func (p *Process) boot() {
 		ManualRollCall: p.ManualRollCall, RebuildSuperseded: p.RebuildSuperseded,
 		Operators: []ed25519.PublicKey{operatorKey.Public().(ed25519.PublicKey)},
 		Disk:      dir, Random: random, Log: p.logger(), Timing: p.Timing, Limits: p.Limits,
+		Clock:   p.now,
 		Wall:    func() time.Time { return epoch.Add(w.now + p.clock.wall) },
 		Observe: func(e voter.Event) { w.referee.observe(p, e) },
 	}
@@ -160,6 +161,9 @@ func (p *Process) turn() {
 	p.inTurn, p.busy, p.status = false, false, nil
 	if p.dead {
 		return
+	}
+	if p.Dir.slowness != (Slowness{}) {
+		p.Status() // it may never be caught between two turns
 	}
 	p.carryOut(effects)
 	switch {

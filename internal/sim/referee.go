@@ -120,6 +120,8 @@ func (r *referee) sent(p *Process, m voter.Message) {
 		case raft.GetType() == pb.MsgVoteResp:
 			b := ballot{m.Receiver, raft.GetTerm()}
 			r.votes[b] = append(r.votes[b], m.Sender)
+		case raft.GetType() == pb.MsgApp:
+			r.checkAppend(p, raft)
 		case raft.GetType() == pb.MsgAppResp:
 			r.acknowledged(p, storage.Position{Term: raft.GetTerm(), Index: raft.GetIndex()})
 		case raft.GetType() == pb.MsgTimeoutNow:

@@ -11,7 +11,8 @@ import (
 // Settle ends all faults, and demands that the group come to rest beside its
 // duplicates. Then it leaves one process in each slot, and demands five ready
 // voters that serve. The operator steps in only where the referee agrees
-// that the design calls for one.
+// that the design calls for one. Slow and nearly full disks stay as they are
+// until both demands have been met.
 func (w *World) Settle() {
 	w.tracef("referee", "ends the faults")
 	w.mischief, w.nets = nil, nil
@@ -26,9 +27,10 @@ func (w *World) Settle() {
 	}
 	outcome, began := "end: five voters, unaided", w.now
 	for w.Run(200 * ms); !w.allReady(); w.Run(500 * ms) {
-		if w.now > began+patience {
+		if w.now > began+patience+w.allowanceForDisks() {
 			w.Fail("liveness", "the group has not recovered%s", w.describe())
 		}
+		w.bearWithDisks(began)
 		if help := w.help(); help != "" {
 			outcome = "end: five voters, after " + help
 		}
@@ -37,6 +39,7 @@ func (w *World) Settle() {
 	if limit := 20 * second; w.now > began+limit {
 		w.tally["end: took over "+limit.String()]++
 	}
+	w.mendDisks()
 	w.drainClients()
 }
 
@@ -44,7 +47,9 @@ func (w *World) Settle() {
 func (p *Process) mend() {
 	p.Resume()
 	p.drive = drive{}
-	p.Dir.Limit(memfs.NoLimit)
+	if !p.Dir.tight {
+		p.Dir.Limit(memfs.NoLimit)
+	}
 	if w := p.world; p.Timing != w.Timing || p.onExit != nil {
 		p.Restart()
 	}

@@ -11,13 +11,18 @@ import (
 
 // Reset makes the log s and then r, atomically. The highest term recorded so far is kept.
 func (o *Own) Reset(s Snapshot, r Record) error {
-	return o.do("replacing the log", func() error {
+	return o.do("replacing the log", func() (err error) {
 		old := o.update(func(l *ownLog) { l.changes++ })
 		if err := r.follows(s.At.Index); err != nil {
 			return err
 		}
 		// Readers ignore a series until its snapshot appears, so the other files go first.
 		name := fileName{series: old.open.name.series + 1, suffix: openSuffix}
+		defer func() {
+			if IsFull(err) {
+				o.dropUnfinished(name.series)
+			}
+		}()
 		out, open, err := o.writeSegment(name, 0, r)
 		if err != nil {
 			return err
@@ -43,6 +48,20 @@ func (o *Own) Reset(s Snapshot, r Record) error {
 		}
 		return o.verifyParts(log.parts())
 	})
+}
+
+// dropUnfinished removes the files of a series unless its snapshot has appeared. Otherwise
+// every attempt on a disk that is too full would leave it fuller.
+func (o *Own) dropUnfinished(series uint64) {
+	names, err := o.folder.List()
+	if err != nil || slices.Contains(names, fileName{series: series, suffix: snapshotSuffix}.String()) {
+		return
+	}
+	for _, name := range names {
+		if n, ok := parseFileName(name); ok && n.series == series {
+			_ = o.folder.Remove(name) // or else the next Prune will
+		}
+	}
 }
 
 // Checkpoint writes s, whose last entry must be durable in the log already, and gives up

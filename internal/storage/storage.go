@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"syscall"
 
 	"go.etcd.io/raft/v3/raftpb"
 )
@@ -21,6 +22,9 @@ var (
 	// ErrClosed is returned by an Own after Close.
 	ErrClosed = errors.New("storage is closed")
 )
+
+// IsFull reports whether an error means that the disk, or the user's quota on it, is full.
+func IsFull(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
 
 // Identity says whose files a subdirectory holds.
 type Identity struct {

@@ -30,6 +30,15 @@ type caller struct {
 	surveys, lateSurveys, failedCalls int
 	// expired is set from when a survey runs out of time until a late answer is counted.
 	expired bool
+	// failedTerm is that of the last roll call counted in failedCalls.
+	failedTerm uint64
+}
+
+// countFailure counts a roll call once, though this process may have both called and promised it.
+func (c *caller) countFailure(term uint64) {
+	if term != c.failedTerm {
+		c.failedCalls, c.failedTerm = c.failedCalls+1, term
+	}
 }
 
 // A finding is a state that a survey has shown the group to be in, if any, and why.
@@ -63,6 +72,9 @@ func (v *Voter) driveCaller() {
 
 // hearAnswer passes an answer to whatever is waiting for it.
 func (v *Voter) hearAnswer(from roster.Process, a *Answer) {
+	if a.DiskTime != 0 {
+		v.hearDiskTime(from.Slot, a.DiskTime)
+	}
 	switch c := &v.caller; {
 	case c.rollCall != nil && c.rollCall.nonce == a.Nonce:
 		v.advanceRollCall(c.rollCall, from, a)
@@ -83,7 +95,7 @@ func (v *Voter) endCall() {
 		}
 	}
 	c.survey, c.rollCall = nil, nil
-	rest := v.stretch(v.timing.Survey/2, c.surveys, 3) + v.jitter(v.stretch(v.timing.Survey, c.surveys, 2))
+	rest := v.backOff(v.timing.Survey/2, c.surveys, 3) + v.jitter(v.backOff(v.timing.Survey, c.surveys, 2))
 	c.next = max(c.next, v.now+rest)
 	v.again()
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/muster/internal/roster"
+	"example.com/muster/internal/storage"
 )
 
 // claimant is the memory of a process that holds no slot.
@@ -67,13 +68,18 @@ func (n *node) retire(informant roster.Process) {
 // moveIn gives a new claimant a subdirectory with a new seal.
 func (v *Voter) moveIn() error {
 	c := &v.claimant
-	if c.salvage != nil {
-		if err := v.writeSalvage(c.salvage); err != nil {
+	if v.diskWasFull {
+		if err := v.checkRoom(); err != nil {
 			return err
 		}
-		c.salvage = nil
 	}
 	first := note{Seals: []roster.Seal{v.newSeal()}, Farewell: c.farewell, Fork: v.fork}
+	if s := c.salvage; s != nil {
+		if err := v.writeSalvage(s); err != nil {
+			return err
+		}
+		first.Term, c.salvage = s.note.Term, nil
+	}
 	if c.retired {
 		return v.begin(first)
 	}
@@ -96,6 +102,9 @@ func (v *Voter) claim() {
 		if c.trouble != nil {
 			v.log.Error("cannot write the data directory; free some space or mend the disk", "error", c.trouble)
 			v.discardOwn()
+			v.diskWasFull = v.diskWasFull || storage.IsFull(c.trouble)
+			c.nextAsk = max(c.nextAsk, v.now+v.timing.Retry) // a slow attempt must leave time to answer for its status
+			v.wakeAt(c.nextAsk)
 			return
 		}
 		v.log.Info("claiming the slot", "boot", v.self.Boot.String())
@@ -108,7 +117,7 @@ func (v *Voter) claim() {
 	if held.Damage == "" {
 		held.Damage = c.damage
 	}
-	v.tellEveryone(&Claim{Seal: v.note.newest(), Holding: held, Order: c.order})
+	v.tellEveryone(&Claim{Seal: v.note.newest(), Holding: held, Order: c.order, DiskTime: v.gauge.diskTime()})
 	if v.fork != nil {
 		v.tellEveryone(v.fork)
 	}
@@ -152,15 +161,17 @@ func (v *Voter) hearRuling(leader roster.Process, r *Ruling) {
 }
 
 // join starts a Raft node as a learner. It starts from the log that it finds
-// if that is of this era, and otherwise waits for a snapshot. Either way it
-// keeps the term that it finds, which may be a promise made to a roll call.
+// if that is of this era, and otherwise waits for a snapshot. It also waits for
+// one if its disk has been full, since a copy of a stale log followed by a
+// snapshot takes twice the room. Either way it keeps the term that it finds,
+// which may be a promise made to a roll call.
 func (v *Voter) join(me roster.Incarnation, basis roster.Basis) error {
 	held, err := v.beginAndLook(note{Seals: v.note.Seals})
 	if err != nil {
 		return err
 	}
 	start := newReplica(me.Era)
-	if basis == roster.Restart && held.Damage == "" && held.Roster != nil && held.Roster.Era == me.Era {
+	if basis == roster.Restart && !v.diskWasFull && held.Damage == "" && held.Roster != nil && held.Roster.Era == me.Era {
 		if found, err := v.load(held.log); err != nil {
 			v.log.Warn("cannot start from the log found here; waiting for a snapshot instead", "error", err)
 		} else {
@@ -169,6 +180,6 @@ func (v *Voter) join(me roster.Incarnation, basis roster.Basis) error {
 	}
 	v.fork = nil
 	setAside := basis == roster.Replacement || len(held.Forks) > 0
-	v.startNode(me, start, held.Term, setAside)
+	v.startNode(me, start, held.Term, setAside).journal.found = held.Last
 	return nil
 }

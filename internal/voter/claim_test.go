@@ -19,7 +19,7 @@ func TestClaimantLeavesNothingBehindWhileItsDiskFails(t *testing.T) {
 		}
 		return nil
 	})
-	v := New(Config{Disk: storage.Open(unreadable, "data", storage.Identity{}, rand.Reader), Random: rand.Reader}, 0)
+	v := New(Config{Disk: storage.Open(unreadable, "data", storage.Identity{}, rand.Reader), Random: rand.Reader, Clock: func() time.Duration { return 0 }}, 0)
 	for now := time.Duration(0); now < time.Minute; now += time.Second {
 		v.Work(now)
 	}

@@ -31,6 +31,9 @@ type Config struct {
 
 	Disk   Disk
 	Random io.Reader
+	// Clock is the clock that every call's now comes from. The voter reads it
+	// only around calls that block on the disk.
+	Clock func() time.Duration
 	// Wall is asked only when founding an era, to keep versions growing.
 	Wall func() time.Time
 	Log  *slog.Logger

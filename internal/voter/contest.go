@@ -47,6 +47,7 @@ var merit = map[roster.Basis]int{roster.Rebuild: 1, roster.Restart: 2, roster.Re
 func (n *node) enterContest(claimant roster.Holder, basis roster.Basis, copied bool) {
 	seat := &n.roster.Seats[claimant.Slot]
 	if seat.Learner.Exists() {
+		n.noteRival(claimant.Slot, basis == roster.Replacement)
 		return // one handoff at a time
 	}
 	c := n.lead.contests[claimant.Slot]
@@ -78,7 +79,7 @@ func (n *node) decideContest(c *contest, seat *roster.Seat) (over bool) {
 		resealed := seat.Voter
 		resealed.Seal = c.newSeal
 		n.propose(roster.Reseal, resealed, "")
-	case n.due(c.claimedAt + n.timing.Refused):
+	case n.due(c.claimedAt + n.timing.Refused + n.slotSlack(c.claimant.Slot)):
 		return true // the claimant has gone away
 	case c.basis == roster.Replacement || n.departed(seat.Voter) || n.due(c.since+n.patienceIn(c)):
 		n.propose(roster.Admit, c.claimant, c.basis)

@@ -85,7 +85,7 @@ func (v *Voter) weigh(e *evidence) verdict {
 			best = &w.Holding
 		}
 		verdict.blank = verdict.blank && w.Holding.blank()
-		verdict.deadlocked = verdict.deadlocked && w.Leaderless >= v.timing.Deadlock+2*v.slack()
+		verdict.deadlocked = verdict.deadlocked && w.Leaderless >= v.timing.Deadlock+2*v.slack()+v.groupSlack()
 	}
 	verdict.choose(e, best.Roster, v.cfg.RebuildSuperseded)
 	verdict.doubtSlots()

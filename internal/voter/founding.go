@@ -92,6 +92,7 @@ func (v *Voter) install(r *replica, held *Holding) *node {
 	me := r.roster.Incarnation(r.roster.Seats[v.cfg.Slot].Voter)
 	setAside := v.promise.byOperator && !held.blank() // a recover keeps what it may have given up
 	n := v.startNode(me, r, v.promise.term, setAside)
+	n.journal.found = held.Last
 	if v.cfg.Slot != v.cfg.Preference[0] {
 		// All five have just answered, so let the preferred one lead. Any other
 		// would hand over to it, and both changes would be told to the whole fleet.

@@ -41,21 +41,39 @@ type watch struct {
 	generation uint64
 	index      uint64 // at or after the admit entry, and any other slot's seat entry
 	since      time.Duration
+	// match is how much of the log the learner has stored, and progressAt is when that last grew.
+	match      uint64
+	progressAt time.Duration
+	// rivalAt is when another process last claimed the slot, and namedAt when
+	// one did that an operator has named. They are zero if none has.
+	rivalAt, namedAt time.Duration
+	// timeouts counts the learners before this one that ran out of time, since
+	// one was last seated. timedOut is set once this one has.
+	timeouts int
+	timedOut bool
 	// A leader that is itself to be retired waits for the learner until levelBy,
 	// and tries to step aside until retireSelfAt.
 	levelBy, retireSelfAt time.Duration
 }
 
 // driveLearner retires the incumbent once that leaves the group no weaker, or
-// abandons a learner that has gone.
+// abandons a learner that has gone or is stuck.
 func (n *node) driveLearner(seat *roster.Seat, w *watch) {
 	learner := n.roster.Incarnation(seat.Learner)
 	if w.generation != learner.Generation {
-		*w = watch{generation: learner.Generation, index: n.applied.Index, since: n.now}
+		if w.generation == seat.Voter.Generation {
+			w.timeouts = 0 // the last one was seated
+		} else if w.timedOut {
+			w.timeouts++
+		}
+		*w = watch{generation: learner.Generation, index: n.applied.Index, since: n.now, progressAt: n.now, timeouts: w.timeouts}
 		n.tell(seat.Learner.Process, &Ruling{Claimant: seat.Learner.Boot, Admitted: learner})
 	}
 	n.lead.busyAt = n.now
-	if n.departed(seat.Learner) || n.due(max(w.since, n.heardAt(learner))+n.patienceWithLearner(seat)) {
+	if match := n.match(learner); match > w.match || match >= n.applied.Index {
+		w.match, w.progressAt = match, n.now
+	}
+	if n.departed(seat.Learner) || n.givesUpOn(seat, w) {
 		n.propose(roster.Abandon, seat.Learner, seat.Basis)
 		return
 	}
@@ -96,11 +114,26 @@ func (n *node) makeWayFor(learner roster.Incarnation, w *watch) (trying bool) {
 	return true
 }
 
-// patienceWithLearner is how long a learner may be silent. Each one that was
-// abandoned earns the next more time: its disk may be slow.
-func (n *node) patienceWithLearner(seat *roster.Seat) time.Duration {
-	abandoned := seat.Issued - seat.Voter.Generation - 1
-	return n.timing.Learner<<min(abandoned, 2) + n.slack()
+// givesUpOn reports whether a learner has been silent for too long, or has
+// stored nothing for too long while another process asks for the slot. A learner
+// whose disk hangs still answers heartbeats.
+//
+// Each learner that runs out of time earns the next twice as much, since its disk
+// may merely be slow. A claimant that an operator has named need not wait for that.
+func (n *node) givesUpOn(seat *roster.Seat, w *watch) bool {
+	abandoned := int(min(seat.Issued-seat.Voter.Generation-1, 2)) // perhaps by another leader
+	patience := doubled(n.timing.Learner, max(abandoned, w.timeouts)) + n.slack()
+	heardAt := max(w.since, n.heardAt(n.roster.Incarnation(seat.Learner)))
+	w.timedOut = w.timedOut || n.due(heardAt+patience+n.slotSlack(seat.Learner.Slot)) || w.rivalAt > w.progressAt+patience
+	return w.timedOut || w.namedAt > w.progressAt+n.timing.Learner
+}
+
+// noteRival records a claim that has to wait for the handoff under way.
+func (n *node) noteRival(slot int, named bool) {
+	w := &n.lead.watches[slot]
+	if w.rivalAt = n.now; named {
+		w.namedAt = n.now
+	}
 }
 
 // propose offers a change, conditional on the seat as it is now. Raft drops

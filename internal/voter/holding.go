@@ -71,7 +71,9 @@ func (v *Voter) glance() (Holding, error) { return v.sumUp(v.cfg.Disk.Glance()) 
 
 // look is glance, and reads the logs too.
 func (v *Voter) look() (Holding, error) {
-	h, err := v.sumUp(v.cfg.Disk.Look())
+	var h Holding
+	var err error
+	v.gauge.look = v.block(func() { h, err = v.sumUp(v.cfg.Disk.Look()) })
 	if err == nil && h.Seated && h.log == nil && h.Damage == "" {
 		h.Damage = "a voter has sat on this storage, but it has no log"
 	}

@@ -49,8 +49,9 @@ type journal struct {
 	// outrunAt is when the other voters committed, without it, what is being
 	// written or waits behind that. Zero if they have not.
 	outrunAt time.Duration
-	// durable is the index of the last entry written.
-	durable uint64
+	// durable is the position of the last entry written, and found is where the
+	// log ended that the data directory held when this node began.
+	durable, found storage.Position
 	// tidying is set while a checkpoint or a prune is running, and planned
 	// from when it is decided on.
 	planned, tidying bool
@@ -185,9 +186,9 @@ func (n *node) beginWrite() {
 // written releases what was waiting for a write to be durable.
 func (n *node) written(w *write) {
 	if len(w.entries) > 0 {
-		n.journal.durable = w.entries[len(w.entries)-1].GetIndex()
+		n.journal.durable = positionOf(w.entries[len(w.entries)-1])
 	} else if w.snapshot != nil {
-		n.journal.durable = w.snapshot.At.Index
+		n.journal.durable = w.snapshot.At
 	}
 	for _, ack := range w.acks {
 		if ack.GetTo() == n.me.RaftID() {

@@ -89,6 +89,9 @@ type (
 		Holding Holding
 		// Order is an operator's replace that names the claimant.
 		Order *Order `json:",omitempty"`
+		// DiskTime is how long the sender last took to read its directory and to
+		// make a subdirectory. It lengthens others' timeouts, and decides nothing.
+		DiskTime time.Duration `json:",omitzero"`
 	}
 
 	// Ruling answers a Claim. With neither Admitted nor Refusal it means "wait".
@@ -162,6 +165,8 @@ type (
 		Known      []roster.Process
 		// Seal is the one that it wrote with its promise.
 		Seal roster.SealHash
+		// DiskTime is as in a Claim, in the answer to a survey that made it look.
+		DiskTime time.Duration `json:",omitzero"`
 	}
 
 	// Found tells the holder of the best log to begin the era.

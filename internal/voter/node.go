@@ -53,7 +53,7 @@ func (v *Voter) startNode(me roster.Incarnation, start *replica, term uint64, se
 	n.startRaft()
 	v.node, v.promise, v.claimant = n, nil, claimant{}
 	v.caller.finding, v.leaderAt = finding{}, v.now
-	v.caller.next = v.now + v.timing.Promise
+	v.caller.next = v.now + v.timing.Promise + v.groupSlack() // the others may still be installing a founding
 	n.awaitLeader(0)
 	v.adoptRoster(&n.roster)
 	v.log.Info("started a Raft node", "incarnation", me, "from_index", start.applied.Index)

@@ -1,6 +1,9 @@
 package voter
 
-import "example.com/muster/internal/roster"
+import (
+	"example.com/muster/internal/roster"
+	"example.com/muster/internal/storage"
+)
 
 // A note is what a process writes in each subdirectory that it makes, for
 // whoever reads the directory next.
@@ -24,8 +27,12 @@ func (n *note) newest() roster.SealHash { return n.Seals[len(n.Seals)-1].Hash() 
 // begin moves this process into a new subdirectory with this note.
 func (v *Voter) begin(n note) error {
 	v.closeOwn()
-	v.timeBegin()
-	own, err := v.cfg.Disk.Begin(encode(n))
+	var own *storage.Own
+	var err error
+	v.gauge.begin = v.block(func() { own, err = v.cfg.Disk.Begin(encode(n)) })
+	v.gauge.took(v.gauge.begin / syncsPerBegin)
+	// Processes that a slow disk has held up together must not all call the roll as it lets them go.
+	v.caller.next = max(v.caller.next, v.now+v.jitter(v.slack()/2))
 	if err != nil {
 		return err
 	}

@@ -1,51 +1,82 @@
 package voter
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // Most of a roll call, a handoff or an election is spent waiting for another
-// process's disk, and giving up costs everyone more syncs. With fixed timeouts,
-// a disk that many voters share never recovers once it has fallen behind. So
-// those waits grow with the time that a sync takes here.
+// process's disk, and giving up costs everyone more reads and syncs. A timeout
+// with a fixed ceiling would fail for ever on a disk that is slower than that.
+// So these waits have none. They grow in three ways:
+//
+//   - with the time that a sync takes here, since voters often share a disk;
+//   - with the time that the other process says its own disk takes;
+//   - by doubling, each time that one has run out in full and was too short.
+//
+// A wait that doubles is never much longer than the time already lost, so a
+// process that has really died delays the group in proportion, and no more.
 
 const (
 	// syncsPerBegin is how many syncs it takes to make a subdirectory.
 	syncsPerBegin = 5
 	// syncsPerStep is how many another process may have to get through before it answers.
 	syncsPerStep = 3 * syncsPerBegin
-	// longestSync bounds the estimate, since a pause looks like a slow sync.
-	longestSync = 2 * time.Second
+	// plausibleSync is the longest sync that is believed the first time. Beyond
+	// it the estimate at most doubles with each sync, since a pause looks the same.
+	plausibleSync = 2 * time.Second
+	// looksPerStep is how many times another process may read its directory before it answers.
+	looksPerStep = 4
+	// years keeps sums of waits from overflowing.
+	years time.Duration = 1 << 56
 )
 
-// A gauge knows how long the latest sync took.
+// A gauge knows how long this process's disk has lately taken.
 type gauge struct {
 	sync time.Duration
-	// The voter has no clock, so a call that blocks is timed by the next Work.
-	blocked   bool
-	blockedAt time.Duration
+	// look and begin are the time to read the directory through, and to make a subdirectory.
+	look, begin time.Duration
 }
 
-func (g *gauge) took(d time.Duration) { g.sync = min(d, longestSync) }
+func (g *gauge) took(d time.Duration) { g.sync = min(d, max(plausibleSync, 2*g.sync)) }
 
-// timeBegin is called as the voter blocks to make a subdirectory.
-func (v *Voter) timeBegin() {
-	v.gauge.blocked, v.gauge.blockedAt = true, v.now
-	v.again()
+// diskTime is what this process tells the others of its disk. See Claim.DiskTime.
+func (g *gauge) diskTime() time.Duration { return g.look + g.begin }
+
+// block runs a call that waits for the disk, and returns how long it took. It
+// brings v.now up to date, or a wait that began next would be over already.
+func (v *Voter) block(call func()) time.Duration {
+	began := v.cfg.Clock()
+	call()
+	v.now = v.cfg.Clock()
+	return v.now - began
 }
 
-// readGauge ends timeBegin. Processes that a slow disk has held up together
-// must not all call the roll as it lets them go.
-func (v *Voter) readGauge() {
-	if g := &v.gauge; g.blocked {
-		g.blocked = false
-		g.took((v.now - g.blockedAt) / syncsPerBegin)
-		v.caller.next = max(v.caller.next, v.now+v.jitter(v.slack()/2))
-	}
+// hearDiskTime records what a process has said of its disk. Its slot's next
+// word replaces it, so a figure that a pause has inflated does not last.
+func (v *Voter) hearDiskTime(slot int, d time.Duration) { v.diskTimes[slot] = min(max(d, 0), years) }
+
+// slotSlack is what to add to a wait for a slot's process to read its directory.
+func (v *Voter) slotSlack(slot int) time.Duration { return looksPerStep * v.diskTimes[slot] }
+
+// groupSlack is slotSlack for the slowest slot.
+func (v *Voter) groupSlack() time.Duration {
+	return looksPerStep * max(slices.Max(v.diskTimes[:]), v.gauge.diskTime())
 }
 
 // slack is what to add to a wait for another process's disk.
 func (v *Voter) slack() time.Duration { return syncsPerStep * v.gauge.sync }
 
-// stretch doubles a wait for each failure after the first, up to a limit, and adds the slack.
-func (v *Voter) stretch(d time.Duration, failures, limit int) time.Duration {
-	return d<<min(max(failures-1, 0), limit) + v.slack()
+// doubled doubles d a number of times. It stops only to avoid overflow.
+func doubled(d time.Duration, times int) time.Duration {
+	for ; times > 0 && d < years; times-- {
+		d *= 2
+	}
+	return d
+}
+
+// backOff is a pause between attempts. It doubles for each attempt after the
+// first, and may have a limit because nothing fails when a pause is too short.
+func (v *Voter) backOff(d time.Duration, attempts, limit int) time.Duration {
+	return doubled(d, min(attempts-1, limit)) + v.slack()
 }

@@ -49,7 +49,8 @@ type PlanSlot struct {
 // maxOperators bounds the callers that may wait for one survey.
 const maxOperators = 16
 
-// longestPlan bounds an operator's wait. A survey is that long only after late answers.
+// longestPlan bounds an operator's wait once every slot has answered. A survey
+// is that long only after late answers.
 const longestPlan = 10 * time.Second
 
 // Survey gathers evidence for an operator, and calls done from a later Work or input.

@@ -72,7 +72,7 @@ func (v *Voter) extendPromise() { v.promise.heardAt = v.now }
 func (v *Voter) awaitFounding() {
 	if v.due(v.promise.heardAt + 2*v.roundWait()) {
 		v.log.Warn("no founding followed the promise", "term", v.promise.term)
-		v.caller.failedCalls++
+		v.caller.countFailure(v.promise.term)
 		v.becomeClaimant()
 	}
 }

@@ -112,7 +112,12 @@ func (r *replica) snapshot(limits Limits) (storage.Snapshot, *session.View) {
 }
 
 // load reads a log that was found, applied as far as that log itself knows to be committed.
-func (v *Voter) load(log *storage.Found) (*replica, error) {
+func (v *Voter) load(log *storage.Found) (r *replica, err error) {
+	v.block(func() { r, err = readReplica(v.cfg.Disk, log) })
+	return r, err
+}
+
+func readReplica(disk Disk, log *storage.Found) (*replica, error) {
 	r, loader := &replica{applied: log.Base}, session.NewLoader()
 	err := decodeRoster(log.Meta, &r.roster)
 	endSnapshot := func() (err error) {
@@ -122,7 +127,7 @@ func (v *Voter) load(log *storage.Found) (*replica, error) {
 		return err
 	}
 	if err == nil {
-		err = v.cfg.Disk.Read(log, loader.Add, func(record storage.Record) error {
+		err = disk.Read(log, loader.Add, func(record storage.Record) error {
 			if err := endSnapshot(); err != nil {
 				return err
 			}

@@ -56,14 +56,14 @@ func (v *Voter) askAllFive(rc *rollCall, question Body) {
 func (v *Voter) driveRollCall(rc *rollCall) {
 	if v.due(rc.askedAt + v.roundWait()) {
 		v.log.Warn("roll call abandoned: not all five answered", "term", rc.pledge.Term)
-		v.caller.failedCalls++
+		v.caller.countFailure(rc.pledge.Term)
 		v.endCall()
 	}
 }
 
 // roundWait allows for late surveys too: each round has the same logs read again.
 func (v *Voter) roundWait() time.Duration {
-	return v.stretch(v.timing.Promise, v.caller.failedCalls+v.caller.lateSurveys, 4)
+	return doubled(v.timing.Promise, max(v.caller.failedCalls, v.caller.lateSurveys)-1) + v.slack() + v.groupSlack()
 }
 
 func (v *Voter) advanceRollCall(rc *rollCall, from roster.Process, a *Answer) {

@@ -189,8 +189,11 @@ func (n *node) failRounds(count int, reason string) {
 	}
 }
 
+// roundSlack allows for the sync under way, for a round's own, and for one more.
+func (n *node) roundSlack() time.Duration { return 3 * n.gauge.sync }
+
 func (n *node) expireRounds() {
-	for len(n.rounds) > 0 && n.due(n.rounds[0].began+n.timing.Round) {
+	for len(n.rounds) > 0 && n.due(n.rounds[0].began+n.timing.Round+n.roundSlack()) {
 		n.failRounds(1, "no quorum answered in time")
 		n.again()
 	}

@@ -58,7 +58,7 @@ func (v *Voter) judge(from roster.Process, c *Claim) {
 	case slices.ContainsFunc(c.Holding.Forks, func(f Fork) bool { return !n.roster.WritesOff(f.Older) }):
 		ruling.Refusal = ForkedStorage
 	case seat.Learner.Exists() && c.Holding.holds(seat.Learner.Seal):
-		// The handoff under way decides which seal is current.
+		n.noteRival(from.Slot, false) // the handoff under way decides which seal is current
 	case condition == Superseded:
 		ruling.Refusal = SupersededStorage
 	case condition == Foreign:

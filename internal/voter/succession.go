@@ -35,7 +35,7 @@ func (n *node) favour(healthy []roster.Incarnation) {
 func (n *node) lagsBadly() bool {
 	const farLonger = 4
 	j := &n.journal
-	if j.writing == nil || n.applied.Index <= j.durable {
+	if j.writing == nil || n.applied.Index <= j.durable.Index {
 		return false
 	}
 	if j.outrunAt == 0 {

@@ -13,7 +13,9 @@ type survey struct {
 	nonce         uint64
 	asked, probed []roster.Process
 
-	beganAt, deadline time.Duration
+	// It ends at the deadline if every slot has answered, and otherwise at the limit
+	// plus the time for slow disks. An operator may bring the deadline forward.
+	beganAt, deadline, limit time.Duration
 	// impatient is set halfway to the deadline.
 	impatient bool
 	// operators wait for a plan.
@@ -22,8 +24,8 @@ type survey struct {
 
 func (v *Voter) beginSurvey() {
 	v.caller.surveys++
-	wait := v.stretch(v.timing.Survey, 1+v.caller.lateSurveys, 5)
-	s := &survey{nonce: v.dice.Uint64(), beganAt: v.now, deadline: v.now + wait}
+	wait := doubled(v.timing.Survey, v.caller.lateSurveys) + v.slack()
+	s := &survey{nonce: v.dice.Uint64(), beganAt: v.now, deadline: v.now + wait, limit: v.now + wait}
 	s.found = map[roster.Process]roster.Presence{}
 	v.caller.survey = s
 	v.counters.Surveys++
@@ -34,7 +36,7 @@ func (v *Voter) beginSurvey() {
 
 func (v *Voter) driveSurvey(s *survey) {
 	switch {
-	case s.impatient && v.due(s.deadline):
+	case s.impatient && v.due(s.deadline) && (s.everySlot() || v.due(s.limit+v.groupSlack())):
 		v.caller.expired = true
 		v.recallGone(s)
 		v.concludeSurvey(v.weigh(&s.evidence))
@@ -43,6 +45,15 @@ func (v *Voter) driveSurvey(s *survey) {
 		v.probe(s)
 		v.again()
 	}
+}
+
+// everySlot reports whether some process has answered for each slot.
+func (s *survey) everySlot() bool {
+	var answered [roster.Slots]bool
+	for _, w := range s.witnesses {
+		answered[w.Slot] = true
+	}
+	return !slices.Contains(answered[:], false)
 }
 
 // widenSurvey asks every process that is known and has not been asked.
@@ -84,6 +95,7 @@ func (v *Voter) answerSurveys() {
 			v.diskFailed(err)
 			return
 		}
+		a.DiskTime = v.gauge.diskTime()
 		if n != nil {
 			a.Live = n.me
 		}

@@ -45,7 +45,7 @@ func (n *node) markSeated() chore {
 		n.diskFailed(err)
 		return nil
 	}
-	n.journal.marked = true
+	n.journal.marked, n.diskWasFull = true, false
 	n.log.Info("seated", "incarnation", n.me)
 	own, setAside := n.journal.own, n.journal.setAside
 	return func() error { return own.Prune(setAside) }

@@ -53,7 +53,7 @@ func (n *node) driveTransfer(t *transfer) (over bool) {
 	case t.ended && len(t.unacked) == 0:
 		n.raft.ReportSnapshot(t.to.RaftID(), raft.SnapshotFinish)
 		return true
-	case n.roster.Judge(t.to).Refused() || n.due(t.heardAt+n.timing.Learner+n.slack()):
+	case n.roster.Judge(t.to).Refused() || n.due(t.heardAt+n.timing.Learner+n.slack()+n.slotSlack(t.to.Slot)):
 		n.raft.ReportSnapshot(t.to.RaftID(), raft.SnapshotFailure)
 		return true
 	}

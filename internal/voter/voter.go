@@ -25,6 +25,8 @@ type Voter struct {
 
 	own  *storage.Own // the subdirectory that it writes; nil while the disk fails it
 	note note         // the note in own
+	// diskWasFull is set from when a write finds no room until this process is seated.
+	diskWasFull bool
 
 	// The three states of the diagram in doc.go.
 	claimant claimant
@@ -49,8 +51,9 @@ type Voter struct {
 	nextNameCheck time.Duration
 
 	gauge      gauge
-	waiting    queue  // requests that are in no round yet
-	lastNumber uint64 // see nextNumber
+	diskTimes  [roster.Slots]time.Duration // as each slot last reported
+	waiting    queue                       // requests that are in no round yet
+	lastNumber uint64                      // see nextNumber
 
 	resignBy time.Duration // 0 unless it is resigning
 	stopped  bool
@@ -123,6 +126,7 @@ func (v *Voter) Receive(now time.Duration, m Message) {
 	v.meet(m.From)
 	switch body := m.Body.(type) {
 	case *Claim:
+		v.hearDiskTime(m.From.Slot, body.DiskTime)
 		v.judge(m.From, body)
 	case *Ruling:
 		v.hearRuling(m.From, body)
@@ -157,11 +161,10 @@ func (v *Voter) Receive(now time.Duration, m Message) {
 // Work have asked for.
 func (v *Voter) Work(now time.Duration) Effects {
 	v.now, v.out.Wake = now, now+time.Hour
-	v.readGauge()
 	// What it tells itself may block on the disk, so what it tells others goes first.
 	if len(v.out.Send) == 0 {
 		for _, m := range take(&v.toSelf) {
-			v.Receive(now, m)
+			v.Receive(v.now, m)
 		}
 	}
 	v.step()

@@ -132,7 +132,7 @@ var violation = regexp.MustCompile(`seed (\d+): \[([a-z-]+)\]`)
 
 // firstFailure runs one test, and returns the lowest seed that fails and the check that it fails.
 func firstFailure(simulator, test string, args ...string) (seed int, check string) {
-	run := exec.Command(simulator, append(args, "-test.failfast", "-test.run=^"+test+"$")...)
+	run := exec.Command(simulator, append(args, "-test.failfast", "-test.timeout=5m", "-test.run=^"+test+"$")...)
 	run.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", coresPerMutant))
 	out, _ := run.Output() // a failure that names no check catches nothing
 	for _, found := range violation.FindAllStringSubmatch(string(out), -1) {

@@ -137,6 +137,42 @@ var coreMutants = []mutant{
 	{"log time that follows a process's clock", "TestASessionExpiresLateAndNeverEarly", []edit{
 		{"voter/leader.go", "n.now-n.sessions.Now()", "0"},
 	}},
+
+	{"a needless salvage is kept", "TestANearlyFullDiskRejoinsOnceThereIsRoomForOneCopy", []edit{
+		{"voter/salvage.go", "if needless {", "if needless && false {"},
+	}},
+	{"a full disk copies its stale log", "TestANearlyFullDiskRejoinsOnceThereIsRoomForOneCopy", []edit{
+		{"voter/claim.go", " && !v.diskWasFull", ""},
+	}},
+	{"a backup passes for an intact log", "TestAFullDiskThatLostItsLogStillSavesItsMemory", []edit{
+		{"voter/salvage.go", " && h.Last.Compare(s.stored) >= 0", ""},
+	}},
+	{"no check for room to promise", "TestADiskWithNoRoomToPromiseAsksForSpace", []edit{
+		after("voter/salvage.go", "func (v *Voter) checkRoom() (err error) {", "return nil"),
+	}},
+	{"a ceiling on waits for a slow log", "TestAVoterRejoinsHoweverLongItsLogTakesToRead/21s", ceilings},
+	{"a ceiling on a roll call's waits", "TestAGroupRestartsHoweverSlowItsDisks/one_log_takes_17_s", ceilings},
+	{"a ceiling on the time of a sync", "TestALeaderIsElectedAndWritesHoweverSlowTheSyncs", []edit{
+		{"voter/patience.go", "max(plausibleSync, 2*g.sync)", "plausibleSync"},
+	}},
+	{"a ceiling on an operator's survey", "TestRecoverWaitsForASlowLog", []edit{
+		{"voter/survey.go", "(s.everySlot() || v.due(s.limit+v.groupSlack()))", "true"},
+	}},
+	{"a clock that stands still while the disk blocks", "TestASlowFounderDeliversALargeFounding", []edit{
+		{"voter/patience.go", "v.now = v.cfg.Clock()\n\treturn v.now - began", "return 0 * began"},
+	}},
+	{"a hung learner keeps its slot", "TestALearnerWithAHungDiskGivesWayToARestart", []edit{
+		{"voter/handoff.go", " || w.rivalAt > w.progressAt+patience", ""},
+	}},
+	{"replace waits like any claim", "TestReplaceOverridesALearnerThatMakesNoProgress", []edit{
+		{"voter/handoff.go", " || w.namedAt > w.progressAt+n.timing.Learner", ""},
+	}},
+}
+
+// ceilings keeps a wait from doubling more than twice, and from growing with a peer's disk.
+var ceilings = []edit{
+	{"voter/patience.go", "for ; times > 0 && d < years; times-- {", "for times = min(times, 2); times > 0; times-- {"},
+	{"voter/patience.go", "looksPerStep = 4", "looksPerStep = 0"},
 }
 
 var anyWordIsSeconded = []edit{{"voter/hearsay.go", "count++", "count += roster.Slots"}}
