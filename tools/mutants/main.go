@@ -66,17 +66,21 @@ func (m mutant) try(seeds int) (row string, err error) {
 		return "", err
 	}
 	defer os.RemoveAll(dir)
-	simulator, err := m.build(dir)
+	pkg, test := "sim", m.test
+	if before, name, ok := strings.Cut(m.test, ".Test"); ok {
+		pkg, test = before, "Test"+name
+	}
+	simulator, err := m.build(dir, pkg)
 	if err != nil {
 		return "does not build", err
 	}
-	_, check := firstFailure(simulator, m.test)
+	_, check := firstFailure(simulator, test)
 	if check == "" {
 		row, err = "SURVIVED\t", fmt.Errorf("%s does not catch it", m.test)
 	} else {
 		row = m.test + "\t" + check
 	}
-	if seeds == 0 {
+	if seeds == 0 || pkg != "sim" {
 		return row + "\tnot tried", err
 	}
 	if seed, check := firstFailure(simulator, "TestRandom", fmt.Sprint("-seeds=1-", seeds)); check != "" {
@@ -85,8 +89,8 @@ func (m mutant) try(seeds int) (row string, err error) {
 	return fmt.Sprintf("%s\tnone of %d", row, seeds), err
 }
 
-// build compiles the simulator's tests with the mutant's sources.
-func (m mutant) build(dir string) (simulator string, err error) {
+// build compiles a package's tests with the mutant's sources.
+func (m mutant) build(dir, pkg string) (simulator string, err error) {
 	sources, err := m.apply(".")
 	if err != nil {
 		return "", err
@@ -102,7 +106,7 @@ func (m mutant) build(dir string) (simulator string, err error) {
 	if err := errors.Join(err, os.WriteFile(overlayFile, encoded, 0o600)); err != nil {
 		return "", err
 	}
-	if out, err := exec.Command("go", "test", "-c", "-vet=off", "-overlay", overlayFile, "-o", simulator, "./internal/sim").CombinedOutput(); err != nil {
+	if out, err := exec.Command("go", "test", "-c", "-vet=off", "-overlay", overlayFile, "-o", simulator, "./internal/"+pkg).CombinedOutput(); err != nil {
 		return "", fmt.Errorf("%w\n%s", err, out)
 	}
 	return simulator, nil
@@ -128,7 +132,11 @@ func (m mutant) apply(root string) (map[string]string, error) {
 	return sources, nil
 }
 
-var violation = regexp.MustCompile(`seed (\d+): \[([a-z-]+)\]`)
+// A simulated run names its seed and its check. Other tests name only a check.
+var (
+	violation   = regexp.MustCompile(`seed (\d+): \[([a-z-]+)\]`)
+	failedCheck = regexp.MustCompile(`_test.go:\d+: \[([a-z-]+)\]`)
+)
 
 // firstFailure runs one test, and returns the lowest seed that fails and the check that it fails.
 func firstFailure(simulator, test string, args ...string) (seed int, check string) {
@@ -139,6 +147,9 @@ func firstFailure(simulator, test string, args ...string) (seed int, check strin
 		if n, _ := strconv.Atoi(found[1]); check == "" || n < seed {
 			seed, check = n, found[2]
 		}
+	}
+	if found := failedCheck.FindSubmatch(out); check == "" && found != nil {
+		check = string(found[1])
 	}
 	return seed, check
 }

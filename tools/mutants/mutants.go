@@ -2,7 +2,8 @@ package main
 
 import "fmt"
 
-// A mutant is one deliberate breakage, and the test in internal/sim that must catch it.
+// A mutant is one deliberate breakage, and the test that must catch it. That is in
+// internal/sim, unless its name begins with another package under internal/ and a dot.
 type mutant struct {
 	name, test string
 	edits      []edit
@@ -113,6 +114,18 @@ var coreMutants = []mutant{
 	}},
 	{"an append without a sync", "TestRandom", []edit{
 		{"storage/append.go", "o.out.sync()", "o.out.write()"},
+	}},
+	{"a log's sync that does nothing", "server.TestNoWriteIsAcknowledgedUnlessTheKernelHasSyncedIt", []edit{
+		after("storage/os.go", "func (f osFile) Sync() error {", "return nil"),
+	}},
+	{"a reply before the kernel's sync", "server.TestNoWriteIsAcknowledgedUnlessTheKernelHasSyncedIt", []edit{
+		{"storage/append.go", "if err := o.out.sync(); err != nil {", "go o.out.file.Sync()\nif err := o.out.write(); err != nil {"},
+	}},
+	{"a directory's sync that does nothing", "storage.TestNothingIsDurableUnlessTheKernelHasSyncedIt", []edit{
+		after("storage/os.go", "func (f osFolder) Sync() error {", "return nil"),
+	}},
+	{"a joined append keeps the old commit index", "TestAConfigurationEntryBringsNewsThatTheLastIsCommitted", []edit{
+		{"voter/dispatch.go", "next.Entries...), next.Commit", "next.Entries...), m.Commit"},
 	}},
 	{"a read without a round", "TestALeaderThatWakesDeposedServesNoStaleRead", []edit{
 		{"voter/rounds.go", "n.raft.ReadIndex(binary.LittleEndian.AppendUint64(nil, r.number))", "r.index = n.applied.Index; n.answerReads()"},
