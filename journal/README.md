@@ -8,6 +8,7 @@ One file for each key decision: the problem, the options with their numbers, the
 | [handoff](handoff.md) | how a slot passes from one process to the next, and why not by joint consensus |
 | [roll-call](roll-call.md) | how a group restarts once its majority is gone |
 | [hearsay](hearsay.md) | why one slot's word is never enough |
+| [identity](identity.md) | copies that share names, restarts that change addresses, and what proves a death |
 | [model](model.md) | what Spin can show about handoffs and roll calls, and what it took |
 
 | the parts | |

@@ -80,3 +80,11 @@ Each has a regression test.
 - The deployment page put the configuration and credentials on the data disk, so a host whose disk had been replaced failed at its next restart. Found by an outside trial; the data disk is now mounted at `data/`.
 - `muster bench` left 22,500 sessions a group in the fleet, with no expiry and no warning. It now deletes them, also after an interrupt, unless given `--keep`. Found by an outside trial; `target.TestARunLeavesNoSessionsUnlessAskedTo`.
 - A write with `ALIAS` inside `MULTI` or `SESSION.ATOMIC` crashed the voter, since its parser had no key to verify the token with. Found by `hostile.BenchmarkBystander`; `frontend.TestWritesInATransactionMayAddAliases`.
+- A write with `ALIAS` inside `MULTI` or `SESSION.ATOMIC` crashed the voter, since its parser had no key to verify the token with. Found by `hostile.BenchmarkBystander`; `resp.TestWritesInATransactionMayAddAliases`.
+- With `--bind 0.0.0.0`, any claim had the leader's bound address, so the leader took itself for departed: a copy of its disk was seated, and restarted followers never rejoined. Found by an outside trial; `sim.TestWithWildcardsACopyOfTheLeaderIsRefused`, `sim.TestWithWildcardsTwoRestartsRejoin`, `sim.TestBindingTheLeadersAddressInAnotherNetworkTakesNoSeat`.
+- A voter that had been silent for a moment while a claimant had its address counted as departed for good, so the next copy of it was seated unchallenged. Found in review; `sim.TestAVoterThatSpeaksAgainIsNoLongerTakenForDisplaced`.
+- A copy that took the live leader's name never reached it, got every redirected client, and refused them all, while `status` said that the group served. Found by an outside trial; `sim.TestACopyThatTakesTheLeadersNameIsRefusedAndStrandsNoClient`, `server.TestClientsAndStatusFindALeaderWhoseNameLeadsElsewhere`, `admin.TestAGroupIsServingOnlyIfItsRedirectsLeadToItsLeader`.
+- A refused process with the leader's name replaced the leader in a claimant's directory, and kept that slot's restart out. Found by an outside trial; `sim.TestARefusedProcessWithTheLeadersNameKeepsNoRestartOut`.
+- After `recover` under the same names, both eras went on acknowledging writes on a whole network, and the plan had called voters silent that its probes had reached. Found by an outside trial; `sim.TestFiveCopiesUnderTheSameNamesFindTheirOriginals`, `sim.TestLeadersGreetThePreviousEraEvenWhereItRefuses`, `sim.TestAPlanShowsTheIncumbentsFoundAliveAndDependsOnThem`.
+- A link that had been dialled by name was used for that name for as long as it lasted, even after the name had moved. Found in review; `peer.TestANameIsDialledAgainWhenItHasMoved`.
+- Two claimants of one slot that both held a `replace` order overwrote each other in the roster for ever, and neither was admitted. Simulator; `sim.TestTwoReplaceOrdersForOneSlotAreCarriedOutInTurn`.
