@@ -19,7 +19,7 @@ One file for each key decision: the problem, the options with their numbers, the
 | [client-protocol](client-protocol.md) | why Redis Cluster, and what stock clients really do |
 | [peer-links](peer-links.md) | links that know which copy is speaking |
 | [routing](routing.md) | telling 2,000 voters who leads 400 groups |
-| [floods](floods.md) | a toll for strangers' handshakes |
+| [floods](floods.md) | limiting handshakes that never authenticate |
 | [fleet-folder](fleet-folder.md) | addresses, placement, credentials and their rotation |
 
 | speed | |

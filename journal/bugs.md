@@ -7,7 +7,7 @@ Each has a regression test.
 - routes: after a partition, a voter whose predecessors were all on the far side kept a stale map until its next slow repair (`TestRepairMendsAPartition`).
 - A go-redis client that forgot TLS saw only `EOF`: it ignores errors to its greeting, so the voter's one "needs TLS" reply was spent on `HELLO`. The voter now answers the whole greeting. (`test.TestTLSAndPasswords`)
 - A voter rebuilt after damage reported ready a few syncs before it had set the damaged files aside. Killed in that window, its sound new log counted as damaged, and with one more empty disk the group latched for no good reason. Found by `TestAnEmptyOrDamagedDiskIsRebuilt` on a busy disk; `TestARebuiltVoterIsReadyOnlyOnceItsDamagedFilesAreGone` failed 5 runs of 5 before the fix.
-- A crowd of more than 256 honest TLS clients connecting at once could cut each other's handshakes off, since the oldest made way for the newest at once. Found in review; `TestIdleStrangersMakeWayButNotAtOnce`.
+- A crowd of more than 256 honest TLS clients connecting at once could cut each other's handshakes off, since the oldest made way for the newest at once. Found in review; `TestIdleHandshakesMakeWayButNotAtOnce`.
 - A learner that was still waiting for its snapshot could begin a checkpoint, fail, and claim again for ever. It took a checkpoint limit far below the default. Simulator; `sim.TestALearnerTakesNoCheckpointBeforeItHasALog`.
 - Every survey doubled the waits of the next roll call, so after a long outage one failed roll call cost over a minute more. Now only failed roll calls and late answers lengthen them. Simulator; `sim.TestARollCallThatFailsAfterALongOutageIsSoonTriedAgain`.
 - `recover` could be shown the answers to a survey that had begun up to 16 s earlier, and so a plan that named dead processes. Simulator; `sim.TestAPlanNamesNoProcessThatDiedBeforeItWasAskedFor`.
@@ -20,7 +20,7 @@ Each has a regression test.
 - With syncs of 600 ms or more, as when 2,000 voters share one disk, a restarted group never came back. Waits were counted from before the process's own blocking syncs and were shorter than another's; a caller promised to itself before its request had left, so the others began rival calls; and the caller with the highest term dropped its own call on promising to a lower one. Found by drills that ran beside such a fleet; `TestARollCallSucceedsOnSlowDisks`, and `voter/patience.go`.
 - When every disk was slow, leaders handed over again and again, and each election cost five more syncs. 2,000 voters on one machine; `sim.TestALeaderStaysWhenEveryDiskStalls`.
 - **Could delete acknowledged data.** A promiser that installed its founding late made a new subdirectory, believed itself seated, and pruned what it had listed: with two processes in one directory, the files of the successor that had since been seated in its place. The slot became unsound with no copy or restore involved. A founding now goes into the subdirectory made for the promise. Found by reading; no random seed has found it. `sim.TestALateFoundingDeletesNothingOfASuccessors`.
-- A leader waiting for its next paced round left the rest of a full read in the socket, which capped one connection at a few reads a round. Found in review; `TestALoopDoesNotDozeOnInputThatItLeftUnread`.
+- A leader waiting for its next paced round left the rest of a full read in the socket, which capped one connection at a few reads a round. Found in review; `TestALoopDoesNotSleepOnInputThatItLeftUnread`.
 - Under overload the queue stood in socket buffers, unseen by the backlog limit, so answers came seconds late and few were refused. Found by `measure overload`; `TestAFloodIsShedOnlyWhileItLasts`.
 - `muster bench` overstated the voters' CPU when one was frozen or stalled. Found by `measure follower`; `TestOnlyAFallInCPUTimeIsARestart`.
 - A leader joined all the appends for a voter that was 16 MiB behind into one message, larger than a link carries, and would have panicked. Found by reading; `sim.TestAVoterThatIsFarBehindIsSentItsEntriesInPieces`.
@@ -37,7 +37,7 @@ Each has a regression test.
 - A client could choose `ID`s that put all remembered replies in one hash chain, on every voter. Found by the security audit; `session.TestAClientCannotChooseItsRepliesBucket`.
 - The sweeper would have panicked on a reply of the wrong shape from a hinted address. Found by the security audit; `sweeper.TestAReplyOfAnyShapeIsSurvived`.
 - `/readyz` told anyone why a voter was not ready, with paths and addresses. Found by the security audit; `server.TestOnlyThoseWhoMayReadTheStatusLearnWhyAVoterIsNotReady`.
-- Unfinished TLS handshakes took a voter from 25 to 386 MiB. Found by the security audit; `loop.TestAStrangersHandshakeIsRationed`.
+- Unfinished TLS handshakes took a voter from 25 to 386 MiB. Found by the security audit; `loop.TestAnUntrustedHandshakeIsLimitedInLength`.
 - A copy took the slot of a live voter whose disk was slow: the incumbent wrote its new seal before it answered the challenge, and so seemed silent. Safe, but not what the table says. The process tests on a saturated disk; `sim.TestACopyDoesNotOustAnIncumbentWhoseDiskIsSlow`.
 - `up` explained a stuck start once, and then kept quiet when the reason changed. The process tests on a saturated disk; `TestProgressExplainsEachNewReasonOnce`.
 - A voter whose log took seconds to read was reported as "no process" for over a minute after a restart of all five, and `recover` could not see it either. Each survey cost its own reading, so its answers fell several surveys behind, where they no longer counted as late; and an operator's survey never waited over 2 s. Waiting surveys now share one reading, and late answers lengthen every wait of a roll call. Found by `tools/audit` on a `-race` binary; `sim.TestARollCallWaitsForAVoterWhoseLogIsSlowToRead`.

@@ -92,7 +92,7 @@ but falls silent whenever its disk does, and appends on another thread, which co
 to make followers synchronous and leaders not. But a stalled follower also stops confirming reads, and voters that
 share a disk stall together. So the voter keeps Raft's `AsyncStorageWrites`, and never knows where its job ran. The
 loop runs the append itself, after sending the round, and if that takes over 5 ms another goroutine becomes the loop
-(`loop/errand.go`). It hands appends off from the start while they average over 3 ms, or while it has work of its
+(`loop/blocking.go`). It hands appends off from the start while they average over 3 ms, or while it has work of its
 own to overlap with them; the `inline` row shows why.
 
 The first rule was to hand off whenever syncs averaged over 1 ms. On a crowded disk, which is where CPU is also
@@ -108,7 +108,7 @@ the append then queue behind each other, and 32 cost a tenth more.
 **The collector's headroom follows the rate of garbage** (`server/runtime.go`). `GOGC=100` breaks the 64 MiB limit.
 A fixed 25 would meet it, and is simpler, but cost 2 to 27% more CPU at the peak. That is a narrow win, for 50 lines.
 
-**Dozing stays, `goyield` does not.** Each saves about 3%. Dozing should save more with real clients, which do not
+**Sleeping through clients' input (`Sleep.UrgentOnly`) stays, and `goyield` does not.** Each saves about 3%. The first should save more with real clients, which do not
 send on a shared 1 ms tick as the load generator does. `goyield` needs a `linkname` into the runtime.
 
 ## The peak was the pace
@@ -124,7 +124,7 @@ Runs so short say nothing of a full window of remembered replies.
 | no limit: always 4 ms | 12.8, 14.9, 13.7 | 14.4, 19.1, 17.2 | 54, 24, 26 |
 | 512 | 10.7, 12.5, 12.6 | 16.5, 17.9, 15.5 | |
 | 256 | 10.3, 11.5, 11.6 | 13.4, 14.5, 18.0 | 22, 23, 21 |
-| **256, and a loaded loop does not doze** | 10.1, 11.0, 10.8 | 14.2, 13.4, 12.4 | |
+| **256, and a loaded loop wakes for all input** | 10.1, 11.0, 10.8 | 14.2, 13.4, 12.4 | |
 | 128 | 8.5, 10.9, 10.9 | 10.5, 16.2, 13.1 | |
 
 It costs about a tenth more CPU at these rates, and changes nothing below 64,000 a second. 128 is as good for one

@@ -1,17 +1,17 @@
-# Floods: a toll for strangers' handshakes
+# Floods: limiting handshakes that never authenticate
 
 ## The problem
-Replaying one TLS hello costs a stranger nothing, and a voter about half a millisecond. The number of handshakes at once was bounded, and their
+Replaying one TLS hello costs an attacker nothing, and a voter about half a millisecond. The number of handshakes at once was bounded, and their
 rate was not. A thousand goroutines that are ready to compute also stand between the loop and a thread, so the flood deposed the leader.
 
 ## What we built
-- **A toll** (`loop/toll.go`). Each connection pays, and is refunded when it shows a password or a certificate. We first thought of a plain limit on
+- **A token bucket** (`loop/limiter.go`). Each connection takes a token, which is returned when it shows a password or a certificate. We first thought of a plain limit on
   the rate, but any that stops a flood also stops 10,000 clients that reconnect after a failover. With refunds, only failures count.
-- **A small purse for each address**, beside the shared one. Otherwise the flood takes every coin, and probes and peers get none.
-- **Those who cannot pay are reset**, and not made to wait. The kernel's queue is in order of arrival, so whoever waits holds up the honest.
-- **Handshakes take turns**, one computing at a time on each port, since the purse allows for a crowd of 2,048 at once.
+- **A small bucket for each address**, beside the shared one. Otherwise the flood takes every token, and probes and peers get none.
+- **Connections that get no token are reset**, and not made to wait. The kernel's queue is in order of arrival, so whoever waits holds up the honest.
+- **Handshakes take turns**, one computing at a time on each port, since the bucket allows for a crowd of 2,048 at once.
   Time spent waiting for a turn does not count toward being cut off as idle.
-- **A stranger gets one HTTP request, or twelve TLS records**, for its toll. A limit in bytes would not do: a client may put its password and
+- **A client without a password gets one HTTP request, or twelve TLS records** for its token. A limit in bytes would not do: a client may put its password and
   16 KiB of commands in one record, and that many bytes could be 600 changes of key.
 
 ## Numbers
@@ -29,10 +29,10 @@ shared with other work. Each row is one run of `muster bench --rate 20000 --dura
 | after | 500 | 100 | 0.80 | 8.7 ms | **8 of 32** | **25 of 31**; 106 ms |
 
 Without a flood, p99 moves between 6 and 10 ms by itself. Under one, the voter resets 13,000 connections a second and answers a few hundred hellos,
-most of them from its first full purse.
+most of them from its first full bucket.
 
 The price: 4,000 honest clients that connect at once were all served in 1.7 to 2.1 s, where it took 1.1 to 1.4 s (three runs each, on 7 cores).
 
 ## Limits
-- From more than twenty addresses, a flood competes with newcomers for the small purses too. Connections that are open do not notice.
-- Strangers who send their twelve records at one instant could still hold the loop up. Floods of records were bounded by reading, and not measured.
+- From more than twenty addresses, a flood competes with newcomers for the small buckets too. Connections that are open do not notice.
+- Unauthenticated clients who send their twelve records at one instant could still hold the loop up. Floods of records were bounded by reading, and not measured.

@@ -12,30 +12,29 @@ import (
 )
 
 const (
-	// gracePerPlace, times the number of places, is how long a stranger is safe.
-	// So idle sockets cannot slow admission below a thousand a second.
-	gracePerPlace = time.Millisecond
+	// gracePerPending, times maxPending, is how long a new connection is safe from being
+	// cut off. So idle sockets cannot slow admission below a thousand a second.
+	gracePerPending = time.Millisecond
 	// acceptPause is the wait after a failed accept. The usual cause is a
 	// shortage of descriptors, which only time can cure.
 	acceptPause = 100 * time.Millisecond
 	// refusalsPerPause bounds what turning a flood away costs. It is high
-	// because honest callers wait in the kernel's queue behind the flood.
+	// because honest clients wait in the kernel's queue behind the flood.
 	refusalsPerPause, refusalPause = 8, time.Millisecond
 )
 
-// Accept calls greet on a new goroutine for each connection to ln, until ln is
-// closed. Greet does the handshakes, and then has the connection adopted or
-// closes it.
+// Accept calls handshake on a new goroutine for each connection to ln, until ln is
+// closed. That function must have the connection adopted, or close it.
 //
-// Only so many strangers are greeted at once. When every place is taken, the
-// oldest is cut off, since turning the newest away would let a few idle sockets
-// lock everyone out. But it is first given some time, while newcomers queue in
-// the kernel, since a crowd of honest clients must not trample itself.
+// At most maxPending handshakes run at once. Beyond that the oldest is cut off,
+// since refusing the newest would let a few idle sockets lock everyone out. The
+// oldest first gets a grace period, while new connections queue in the kernel, so
+// that many honest clients that connect together do not cut each other off.
 //
-// Each stranger pays a toll (see toll.go), until [Socket.Trust] gives it back.
-func Accept(ln net.Listener, places int, log *slog.Logger, greet func(*Socket)) {
-	lobby, toll, turn := lobby{places: places}, newToll(places), make(chan struct{}, 1)
-	refused, complaints := 0, rate.Sometimes{Interval: time.Minute}
+// Each connection takes a token (see limiter.go), which [Socket.Trust] returns.
+func Accept(ln net.Listener, maxPending int, log *slog.Logger, handshake func(*Socket)) {
+	pending, limiter, turn := pendingHandshakes{limit: maxPending}, newHandshakeLimiter(maxPending), make(chan struct{}, 1)
+	refused, warnings := 0, rate.Sometimes{Interval: time.Minute}
 	for failing := false; ; {
 		nc, err := ln.Accept()
 		if errors.Is(err, net.ErrClosed) {
@@ -51,8 +50,8 @@ func Accept(ln net.Listener, places int, log *slog.Logger, greet func(*Socket)) 
 		}
 		failing = false
 		socket := &Socket{TCPConn: nc.(*net.TCPConn), turn: turn}
-		if socket.refund = toll.pay(uptime(), nc.RemoteAddr().(*net.TCPAddr).IP); socket.refund == nil {
-			complaints.Do(func() {
+		if socket.refund = limiter.admit(uptime(), nc.RemoteAddr().(*net.TCPAddr).IP); socket.refund == nil {
+			warnings.Do(func() {
 				log.Warn("turning away a flood of connections that show no credential", "listener", ln.Addr(), "from", nc.RemoteAddr())
 			})
 			socket.SetLinger(0)
@@ -62,12 +61,12 @@ func Accept(ln net.Listener, places int, log *slog.Logger, greet func(*Socket)) 
 			}
 			continue
 		}
-		for !lobby.enter(socket) {
-			time.Sleep(gracePerPlace)
+		for !pending.enter(socket) {
+			time.Sleep(gracePerPending)
 		}
 		go func() {
-			defer lobby.leave(socket)
-			greet(socket)
+			defer pending.leave(socket)
+			handshake(socket)
 		}()
 	}
 }
@@ -76,32 +75,32 @@ var started = time.Now()
 
 func uptime() time.Duration { return time.Since(started) }
 
-// A lobby holds the connections that are being greeted.
-type lobby struct {
-	places    int
-	mu        sync.Mutex
-	strangers []*Socket // oldest first
+// pendingHandshakes holds the connections whose handshake function is running.
+type pendingHandshakes struct {
+	limit   int
+	mu      sync.Mutex
+	sockets []*Socket // oldest first
 }
 
-// enter reports whether there was, or could be made, a place for s.
-func (l *lobby) enter(s *Socket) bool {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if len(l.strangers) == l.places {
-		oldest := l.strangers[0]
+// enter reports whether there was, or could be made, room for s.
+func (p *pendingHandshakes) enter(s *Socket) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if len(p.sockets) == p.limit {
+		oldest := p.sockets[0]
 		if uptime() < time.Duration(oldest.safeUntil.Load()) {
 			return false
 		}
 		oldest.Close()
-		l.strangers = slices.Delete(l.strangers, 0, 1)
+		p.sockets = slices.Delete(p.sockets, 0, 1)
 	}
-	s.safeUntil.Store(int64(uptime() + time.Duration(l.places)*gracePerPlace))
-	l.strangers = append(l.strangers, s)
+	s.safeUntil.Store(int64(uptime() + time.Duration(p.limit)*gracePerPending))
+	p.sockets = append(p.sockets, s)
 	return true
 }
 
-func (l *lobby) leave(s *Socket) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.strangers = slices.DeleteFunc(l.strangers, func(other *Socket) bool { return other == s })
+func (p *pendingHandshakes) leave(s *Socket) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.sockets = slices.DeleteFunc(p.sockets, func(other *Socket) bool { return other == s })
 }

@@ -17,20 +17,20 @@ const (
 	readSize, maxReads = 256 << 10, 32
 	// tlsSlack is more than TLS can hold back from one read for the next.
 	tlsSlack = 64 << 10
-	// strangerRecords is how many TLS records of data may come before Trust.
-	// crypto/tls lets each bring sixteen others, which may each change a key.
-	strangerRecords = 12
+	// maxUntrustedRecords is how many TLS records of data may come before Trust.
+	// crypto/tls accepts sixteen key updates with each, and those are costly.
+	maxUntrustedRecords = 12
 	// lingerTime is how long Close waits for the other side to take our output.
 	lingerTime = 5 * time.Second
 )
 
-// Urgency says whether a connection's input wakes a loop that is dozing.
+// Urgency says whether a connection's input wakes a loop that sleeps with UrgentOnly.
 type Urgency bool
 
 // The urgencies.
 const (
-	Patient Urgency = false
-	Urgent  Urgency = true
+	Deferrable Urgency = false
+	Urgent     Urgency = true
 )
 
 // A Handler speaks a protocol on one connection. Its methods are called on
@@ -219,7 +219,7 @@ func (c *Conn) read() (offered bool) {
 
 func (c *Conn) readOnce() (offered bool) {
 	// Moving a short tail in front of the read saves copying the read behind the tail.
-	buf, tail := c.loop.sealed, 0
+	buf, tail := c.loop.raw, 0
 	if c.tls == nil && c.in.len() <= readSize/8 {
 		tail = copy(buf, c.in.bytes())
 	}
@@ -251,10 +251,10 @@ func (c *Conn) decrypt(data []byte) {
 		plain = slices.Grow(plain, 1)
 		n, err = c.tls.Read(plain[len(plain):cap(plain)])
 		plain = plain[:len(plain)+n]
-		if n > 0 && c.socket.rationed.Load() {
+		if n > 0 && c.socket.limited.Load() {
 			c.offer(plain) // the password may be in it
 			plain = plain[:0]
-			if c.records++; c.records >= strangerRecords && c.socket.rationed.Load() {
+			if c.records++; c.records >= maxUntrustedRecords && c.socket.limited.Load() {
 				c.Close()
 				return
 			}

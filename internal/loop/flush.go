@@ -8,9 +8,9 @@ import (
 )
 
 const (
-	// sealSize is how much is encrypted for one write: little enough to still
+	// encryptSize is how much is encrypted for one write: little enough to still
 	// be in the processor's cache when the kernel copies it.
-	sealSize = 128 << 10
+	encryptSize = 128 << 10
 
 	// A write costs about as much as this many more bytes in it.
 	writeOverhead = 8 << 10
@@ -81,7 +81,7 @@ func (c *Conn) write() {
 	c.written.any = c.Unsent() > 0
 	for c.Unsent() > 0 && err == nil && !c.closed {
 		if wire.len() == 0 {
-			n, err = c.tls.Write(c.out.bytes()[:min(c.out.len(), sealSize)])
+			n, err = c.tls.Write(c.out.bytes()[:min(c.out.len(), encryptSize)])
 			c.out.take(n)
 		} else {
 			n, err = rawSend(c.fd, wire.bytes())

@@ -10,7 +10,7 @@
 // it does when awake, so the package is built to make a turn cost one wake-up
 // of one thread. Sockets leave Go's network poller after their handshakes
 // (socket.go), the loop sleeps in a way that leaves the runtime's other threads
-// asleep (poller.go), and it does quick disk work itself (errand.go).
+// asleep (poller.go), and it does quick disk work inline (blocking.go).
 // journal/event-loop.md has the measurements.
 //
 // Only [Loop.Post], [Loop.Now] and [Loop.Done] may be called from other
@@ -32,9 +32,9 @@ const staleTurn = 20 * time.Millisecond
 type Sleep struct {
 	// Until is when to take a turn even if nothing arrives.
 	Until time.Duration
-	// Doze says that input on patient connections can wait for the next turn,
-	// and need not cause one.
-	Doze bool
+	// UrgentOnly says that only input on urgent connections should start a turn
+	// before then. Other input waits for the next turn.
+	UrgentOnly bool
 }
 
 // A Loop owns a set of connections and one timer.
@@ -43,21 +43,21 @@ type Loop struct {
 	// It may be set before Run.
 	MaxSpare int
 
-	epoch   time.Time
-	work    func() Sleep
-	poller  *poller
-	errands errands
-	conns   map[int32]*Conn // by descriptor
-	dirty   []*Conn         // have output that this turn must flush
-	owed    []func()        // callbacks put off so that none runs inside another
-	behind  bool            // the last turn left input unread
-	trimmed time.Duration
-	spare   int // unused capacity in output buffers
-	stopped bool
-	done    chan struct{}
+	epoch    time.Time
+	work     func() Sleep
+	poller   *poller
+	blocking blockingCalls
+	conns    map[int32]*Conn // by descriptor
+	dirty    []*Conn         // have output that this turn must flush
+	deferred []func()        // callbacks put off so that none runs inside another
+	behind   bool            // the last turn left input unread
+	trimmed  time.Duration
+	spare    int // unused capacity in output buffers
+	stopped  bool
+	done     chan struct{}
 
 	// Every connection reads through these, and keeps only an unconsumed tail.
-	sealed, plain []byte
+	raw, plain []byte
 
 	mu     sync.Mutex
 	posted []func()
@@ -67,15 +67,15 @@ type Loop struct {
 // New returns a loop that is ready to Run.
 func New() (*Loop, error) {
 	l := &Loop{
-		epoch:  time.Now(),
-		conns:  make(map[int32]*Conn),
-		done:   make(chan struct{}),
-		sealed: make([]byte, readSize),
-		plain:  make([]byte, readSize+tlsSlack),
+		epoch: time.Now(),
+		conns: make(map[int32]*Conn),
+		done:  make(chan struct{}),
+		raw:   make([]byte, readSize),
+		plain: make([]byte, readSize+tlsSlack),
 	}
 	var errPoller, errStandby error
 	l.poller, errPoller = newPoller(l.Now)
-	l.errands.standby, errStandby = newStandby()
+	l.blocking.standby, errStandby = newStandby()
 	return l, errors.Join(errPoller, errStandby)
 }
 
@@ -92,13 +92,13 @@ func (l *Loop) Post(f func()) {
 	}
 	l.posted = append(l.posted, f)
 	if len(l.posted) == 1 {
-		l.poller.ring()
+		l.poller.wake()
 	}
 }
 
 // Run takes turns until Stop is called, and then aborts every connection. It
-// calls work at the end of each turn. Work never sees a time pass before the
-// input that arrived by then, so a stall is not mistaken for a peer's silence.
+// calls work at the end of each turn. Work is called only after the input that has
+// arrived was handled, so that it does not mistake a stall here for a peer's silence.
 func (l *Loop) Run(work func() Sleep) {
 	l.work = work
 	go l.standBy()
@@ -115,7 +115,7 @@ func (l *Loop) Done() <-chan struct{} { return l.done }
 // takeTurns is the loop. It returns early if another goroutine has taken over.
 func (l *Loop) takeTurns() {
 	for sleep := (Sleep{}); !l.stopped; {
-		if len(l.owed) > 0 {
+		if len(l.deferred) > 0 {
 			sleep = Sleep{}
 		}
 		woke := l.gather(sleep)
@@ -124,8 +124,8 @@ func (l *Loop) takeTurns() {
 		}
 		sleep = l.work()
 		l.flush()
-		l.errands.work += l.Now() - woke
-		if !l.runErrand() {
+		l.blocking.work += l.Now() - woke
+		if !l.runInline() {
 			return
 		}
 	}
@@ -135,10 +135,10 @@ func (l *Loop) takeTurns() {
 // gather waits as asked, makes every callback that is due, and returns when
 // the wait ended.
 func (l *Loop) gather(sleep Sleep) (woke time.Duration) {
-	// Dozing on input that is known to be waiting would cap a connection at a
+	// Deferring input that is known to be waiting would cap a connection at a
 	// few reads for each round. And a loop with much to do should read early.
-	sleep.Doze = sleep.Doze && !l.behind && l.errands.typicalWork <= littleWork
-	events, rung := l.poller.wait(sleep)
+	sleep.UrgentOnly = sleep.UrgentOnly && !l.behind && l.blocking.typicalWork <= littleWork
+	events, woken := l.poller.wait(sleep)
 	l.behind = len(events) == maxEvents
 	woke = l.Now()
 	l.trimBuffers(woke)
@@ -148,36 +148,36 @@ func (l *Loop) gather(sleep Sleep) (woke time.Duration) {
 			l.behind = l.behind || c.behind
 		}
 	}
-	if rung {
+	if woken {
 		l.mu.Lock()
-		l.owed = append(l.owed, l.posted...)
+		l.deferred = append(l.deferred, l.posted...)
 		l.posted = nil
 		l.mu.Unlock()
 	}
-	l.payOwed()
+	l.runDeferred()
 	return woke
 }
 
 // later has f called in the next turn, which then begins at once.
-func (l *Loop) later(f func()) { l.owed = append(l.owed, f) }
+func (l *Loop) later(f func()) { l.deferred = append(l.deferred, f) }
 
-func (l *Loop) payOwed() {
-	n := len(l.owed)
+func (l *Loop) runDeferred() {
+	n := len(l.deferred)
 	for i := range n {
-		l.owed[i]()
+		l.deferred[i]()
 	}
-	l.owed = slices.Delete(l.owed, 0, n)
+	l.deferred = slices.Delete(l.deferred, 0, n)
 }
 
 func (l *Loop) shutDown() {
 	for _, c := range l.conns {
 		c.Abort()
 	}
-	l.payOwed()
+	l.runDeferred()
 	l.mu.Lock()
 	l.closed = true
 	l.mu.Unlock()
 	l.poller.close()
-	l.errands.standby.Close()
+	l.blocking.standby.Close()
 	close(l.done)
 }

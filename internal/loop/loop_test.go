@@ -111,7 +111,7 @@ func adoptEcho(l *Loop, nc net.Conn, urgency Urgency) *echo {
 func connect(t testing.TB, l *Loop) (*net.TCPConn, *echo) {
 	t.Helper()
 	client, socket := accepted(t)
-	return client, adoptEcho(l, socket, Patient)
+	return client, adoptEcho(l, socket, Deferrable)
 }
 
 // connectTLS is like connect, but first lets greet talk ahead of the adoption.
@@ -130,7 +130,7 @@ func connectTLS(t testing.TB, l *Loop, greet func(client, server *tls.Conn)) (*t
 		t.Fatal(err)
 	}
 	greet(client, server)
-	return client, adoptEcho(l, server, Patient)
+	return client, adoptEcho(l, server, Deferrable)
 }
 
 // ping sends a line, and waits for it to come back.
@@ -241,28 +241,28 @@ func TestWorkIsCalledWhenItAsks(t *testing.T) {
 	}
 }
 
-func TestIdleStrangersMakeWayButNotAtOnce(t *testing.T) {
+func TestIdleHandshakesMakeWayButNotAtOnce(t *testing.T) {
 	ln := listen(t)
-	const places = 100
+	const maxPending = 100
 	began := time.Now()
-	go Accept(ln, places, slog.New(slog.DiscardHandler), func(nc *Socket) {
+	go Accept(ln, maxPending, slog.New(slog.DiscardHandler), func(nc *Socket) {
 		defer nc.Close()
 		io.CopyN(nc, nc, 1)
 	})
 	oldest := dial(t, ln)
-	for range places {
+	for range maxPending {
 		dial(t, ln)
 	}
 	if _, err := oldest.Read(make([]byte, 1)); !errors.Is(err, io.EOF) {
-		t.Errorf("the oldest stranger read %v, want to be cut off", err)
+		t.Errorf("the oldest connection read %v, want to be cut off", err)
 	}
-	if took := time.Since(began); took < places*gracePerPlace {
+	if took := time.Since(began); took < maxPending*gracePerPending {
 		t.Errorf("it was cut off after only %v", took)
 	}
 	newest := dial(t, ln)
 	newest.Write([]byte{1})
 	if _, err := newest.Read(make([]byte, 1)); err != nil {
-		t.Errorf("the newest stranger was not served: %v", err)
+		t.Errorf("the newest connection was not served: %v", err)
 	}
 }
 

@@ -21,9 +21,9 @@ const (
 	// The loop counts as busy for one period after a period with this much
 	// activity. A turn counts as one, and a system call that blocks as many,
 	// in proportion to what each would cost a parked loop.
-	period       = 250 * time.Millisecond
-	busyActivity = 100
-	blockingCall = 16
+	period           = 250 * time.Millisecond
+	busyActivity     = 100
+	blockingActivity = 16
 
 	// The runtime preempts a goroutine that has run for 10 ms.
 	yieldEvery = 5 * time.Millisecond
@@ -44,16 +44,16 @@ type poller struct {
 	now func() time.Duration
 
 	all    int // an epoll set of everything
-	urgent int // the same without patient connections
-	bell   int // an eventfd that other goroutines ring
+	urgent int // the same without deferrable connections
+	wakeup int // an eventfd that other goroutines write to
 	timer  int // a timerfd
 	alarm  time.Duration
 	events []unix.EpollEvent
 	found  int // how many of events the last poll filled
 
-	parking *os.File // all, as Go's network poller knows it; nil while busy
-	spot    syscall.RawConn
-	peek    func(uintptr) bool
+	parking     *os.File // all, as Go's network poller knows it; nil while busy
+	parkingConn syscall.RawConn
+	pollNow     func(uintptr) bool
 
 	periodEnd time.Duration
 	activity  int
@@ -63,7 +63,7 @@ type poller struct {
 
 func newPoller(now func() time.Duration) (*poller, error) {
 	p := &poller{now: now, events: make([]unix.EpollEvent, maxEvents), parked: true}
-	p.peek = func(uintptr) bool {
+	p.pollNow = func(uintptr) bool {
 		ready := p.poll(p.all, 0)
 		p.parked = p.parked || !ready
 		return ready
@@ -71,13 +71,13 @@ func newPoller(now func() time.Duration) (*poller, error) {
 	var errs [4]error
 	p.all, errs[0] = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	p.urgent, errs[1] = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
-	p.bell, errs[2] = unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
+	p.wakeup, errs[2] = unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
 	p.timer, errs[3] = newTimer()
 	err := cmp.Or(errs[:]...)
 	if err == nil {
 		err = errors.Join(
 			unix.SetNonblock(p.all, true),
-			p.watch(unix.EPOLL_CTL_ADD, p.bell, unix.EPOLLIN, true),
+			p.watch(unix.EPOLL_CTL_ADD, p.wakeup, unix.EPOLLIN, true),
 			p.watch(unix.EPOLL_CTL_ADD, p.timer, unix.EPOLLIN, true))
 	}
 	if err != nil {
@@ -88,7 +88,7 @@ func newPoller(now func() time.Duration) (*poller, error) {
 
 func (p *poller) close() {
 	p.stopParking()
-	for _, fd := range []int{p.all, p.urgent, p.bell, p.timer} {
+	for _, fd := range []int{p.all, p.urgent, p.wakeup, p.timer} {
 		unix.Close(fd)
 	}
 }
@@ -103,15 +103,15 @@ func (p *poller) watch(op, fd int, events uint32, urgent bool) error {
 	return err
 }
 
-// ring ends a wait. Any goroutine may call it.
-func (p *poller) ring() {
+// wake ends a wait. Any goroutine may call it.
+func (p *poller) wake() {
 	var one [8]byte
 	binary.NativeEndian.PutUint64(one[:], 1)
-	rawWrite(p.bell, one[:])
+	rawWrite(p.wakeup, one[:])
 }
 
-// wait sleeps as asked, and returns what is ready and whether the bell rang.
-func (p *poller) wait(sleep Sleep) (events []unix.EpollEvent, rung bool) {
+// wait sleeps as asked, and returns what is ready and whether wake was called.
+func (p *poller) wait(sleep Sleep) (events []unix.EpollEvent, woken bool) {
 	now := p.now()
 	p.activity++
 	if now >= p.periodEnd {
@@ -121,19 +121,19 @@ func (p *poller) wait(sleep Sleep) (events []unix.EpollEvent, rung bool) {
 		p.poll(p.all, 0)
 	} else {
 		p.setAlarm(sleep.Until, now)
-		p.block(sleep.Doze)
+		p.block(sleep.UrgentOnly)
 	}
 	for _, e := range p.events[:p.found] {
 		var count [8]byte
 		switch int(e.Fd) {
-		case p.bell:
-			rawRead(p.bell, count[:])
-			rung = true
+		case p.wakeup:
+			rawRead(p.wakeup, count[:])
+			woken = true
 		case p.timer:
 			p.alarm = 0 // so it will be set again, which also silences it
 		}
 	}
-	return p.events[:p.found], rung
+	return p.events[:p.found], woken
 }
 
 // setAlarm leaves alone an alarm that is early but still far off. A follower
@@ -145,11 +145,11 @@ func (p *poller) setAlarm(at, now time.Duration) {
 	}
 }
 
-func (p *poller) block(doze bool) {
+func (p *poller) block(urgentOnly bool) {
 	switch {
 	case p.parking != nil:
-		p.spot.Read(p.peek)
-	case doze:
+		p.parkingConn.Read(p.pollNow)
+	case urgentOnly:
 		p.hold(p.urgent)
 		p.poll(p.all, 0)
 	default:
@@ -190,7 +190,7 @@ func (p *poller) beginPeriod(now time.Duration) {
 func (p *poller) startParking() {
 	if fd, err := duplicate(p.all); err == nil {
 		p.parking = os.NewFile(uintptr(fd), "epoll")
-		p.spot, _ = p.parking.SyscallConn()
+		p.parkingConn, _ = p.parking.SyscallConn()
 	}
 }
 
@@ -206,7 +206,7 @@ func (p *poller) stopParking() {
 // overdue for preemption and in a system call. It would take the thread's
 // processor away, count that as work, and return to its fast pace.
 func (p *poller) beforeBlockingCall(now time.Duration) {
-	p.activity += blockingCall
+	p.activity += blockingActivity
 	if p.parking == nil && now-p.yielded > yieldEvery {
 		p.yielded = now
 		runtime.Gosched()

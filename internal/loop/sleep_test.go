@@ -28,63 +28,63 @@ func TestALoopGoesBackToParkingWhenQuiet(t *testing.T) {
 	ping(t, client)
 }
 
-func TestADozingLoopWakesOnlyForUrgentInput(t *testing.T) {
-	l := startWith(t, Sleep{Until: time.Hour, Doze: true})
-	patient, _ := connect(t, l)
+func TestALoopCanSleepThroughAllButUrgentInput(t *testing.T) {
+	l := startWith(t, Sleep{Until: time.Hour, UrgentOnly: true})
+	deferrable, _ := connect(t, l)
 	urgent, socket := accepted(t)
 	adoptEcho(l, socket, Urgent)
 	makeBusy(l)
 	on(l, func() { l.poller.periodEnd = time.Hour })
 	time.Sleep(100 * time.Millisecond) // for that turn to end
 
-	patient.Write([]byte("\n"))
-	patient.SetReadDeadline(time.Now().Add(100 * time.Millisecond))
-	if n, _ := patient.Read(make([]byte, 1)); n > 0 {
-		t.Fatal("patient input woke the loop")
+	deferrable.Write([]byte("\n"))
+	deferrable.SetReadDeadline(time.Now().Add(100 * time.Millisecond))
+	if n, _ := deferrable.Read(make([]byte, 1)); n > 0 {
+		t.Fatal("deferrable input woke the loop")
 	}
 	ping(t, urgent)
-	patient.SetReadDeadline(time.Now().Add(time.Minute))
-	if _, err := patient.Read(make([]byte, 1)); err != nil {
-		t.Fatalf("patient input was left out of the next turn: %v", err)
+	deferrable.SetReadDeadline(time.Now().Add(time.Minute))
+	if _, err := deferrable.Read(make([]byte, 1)); err != nil {
+		t.Fatalf("deferrable input was left out of the next turn: %v", err)
 	}
 }
 
-func TestAStuckErrandDoesNotStopTheLoop(t *testing.T) {
+func TestAStuckInlineCallDoesNotStopTheLoop(t *testing.T) {
 	l := start(t)
 	client, _ := connect(t, l)
 	for _, prepare := range []func(*Loop){func(*Loop) {}, makeBusy} {
 		prepare(l)
 		begun, release, result := make(chan struct{}), make(chan error), make(chan error, 1)
 		on(l, func() {
-			l.errands.typical, l.errands.typicalWork = 0, 0
-			l.Errand(func() error { close(begun); return <-release }, func(_ time.Duration, err error) { result <- err })
+			l.blocking.typical, l.blocking.typicalWork = 0, 0
+			l.RunBlocking(func() error { close(begun); return <-release }, func(_ time.Duration, err error) { result <- err })
 		})
 		<-begun
 		ping(t, client)
 		want := errors.New("at last")
 		release <- want
 		if got := <-result; got != want {
-			t.Errorf("the errand ended with %v", got)
+			t.Errorf("the call ended with %v", got)
 		}
 	}
 }
 
-// Errands that end just as the standby wakes must leave exactly one goroutine
+// Inline calls that end just as the standby wakes must leave exactly one goroutine
 // in charge, which the race detector checks through the unguarded counter.
 func TestTheLoopHasOneOwnerThroughTakeOvers(t *testing.T) {
 	l := start(t)
 	client, _ := connect(t, l)
-	const errands = 200
+	const calls = 200
 	finished, all := 0, make(chan struct{})
 	var next func(time.Duration, error)
 	next = func(time.Duration, error) {
-		if finished++; finished == errands {
+		if finished++; finished == calls {
 			close(all)
 			return
 		}
-		l.errands.typical, l.errands.typicalWork = 0, 0
-		length := patience - time.Millisecond + time.Duration(finished)*10*time.Microsecond
-		l.Errand(func() error { time.Sleep(length); return nil }, next)
+		l.blocking.typical, l.blocking.typicalWork = 0, 0
+		length := takeoverAfter - time.Millisecond + time.Duration(finished)*10*time.Microsecond
+		l.RunBlocking(func() error { time.Sleep(length); return nil }, next)
 	}
 	l.Post(func() { next(0, nil) })
 	for {
@@ -129,8 +129,8 @@ func (t *tally) Received(data []byte) int {
 	return len(data)
 }
 
-func TestALoopDoesNotDozeOnInputThatItLeftUnread(t *testing.T) {
-	l := startWith(t, Sleep{Until: time.Hour, Doze: true})
+func TestALoopDoesNotSleepOnInputThatItLeftUnread(t *testing.T) {
+	l := startWith(t, Sleep{Until: time.Hour, UrgentOnly: true})
 	client, socket := accepted(t)
 	client.SetWriteBuffer(4 * readSize)
 	socket.SetReadBuffer(4 * readSize)
@@ -139,7 +139,7 @@ func TestALoopDoesNotDozeOnInputThatItLeftUnread(t *testing.T) {
 	makeBusy(l)
 	on(l, func() {
 		l.poller.periodEnd = time.Hour
-		l.Adopt(socket, Patient, func(c *Conn) Handler { h.conn = c; return h })
+		l.Adopt(socket, Deferrable, func(c *Conn) Handler { h.conn = c; return h })
 		client.SetWriteDeadline(time.Now().Add(100 * time.Millisecond))
 		sent, _ = client.Write(make([]byte, 3*readSize))
 	})

@@ -22,14 +22,14 @@ type Socket struct {
 	received []byte // for Read to hand over
 	unsent   buffer // what Write was given
 
-	// These bound what a stranger can cost.
-	rationed  atomic.Bool
-	ration    int // what Read may yet return before adoption, if rationed
-	refund    func()
-	trusted   sync.Once
-	turn      chan struct{} // shared by all that one listener has accepted
-	shaking   bool          // Handshake is running
-	safeUntil atomic.Int64  // the uptime before which the lobby will not cut it off
+	// These bound what an unauthenticated connection can cost.
+	limited     atomic.Bool
+	bytesLeft   int // what Read may yet return before adoption, if limited
+	refund      func()
+	trusted     sync.Once
+	turn        chan struct{} // shared by all that one listener has accepted
+	inHandshake bool          // Handshake is running
+	safeUntil   atomic.Int64  // the uptime before which Accept will not cut it off
 }
 
 // Dial connects to addr.
@@ -41,38 +41,38 @@ func Dial(addr string, timeout time.Duration) (*Socket, error) {
 	return &Socket{TCPConn: nc.(*net.TCPConn)}, nil
 }
 
-// handshakeRation is several times any honest handshake. crypto/tls by itself
-// would hold a quarter of a megabyte for a stranger that never finishes one.
-const handshakeRation = 12 << 10
+// maxHandshakeBytes is several times any honest handshake. crypto/tls by itself
+// would hold a quarter of a megabyte for a client that never finishes one.
+const maxHandshakeBytes = 12 << 10
 
 var errLongHandshake = errors.New("its handshake is too long")
 
-// Ration bounds the TLS that the other side may send until it is trusted.
-func (s *Socket) Ration() {
-	s.ration = handshakeRation
-	s.rationed.Store(true)
+// LimitUntilTrusted bounds the TLS that the other side may send until it is trusted.
+func (s *Socket) LimitUntilTrusted() {
+	s.bytesLeft = maxHandshakeBytes
+	s.limited.Store(true)
 }
 
 // Trust says that the other side has shown a credential, or needs none.
 func (s *Socket) Trust() {
-	s.rationed.Store(false)
+	s.limited.Store(false)
 	if s.refund != nil {
 		s.trusted.Do(s.refund)
 	}
 }
 
 // Handshake does the handshake of a TLS connection over s. Those of one listener
-// take turns to compute, or a crowd would have every thread and the loop none.
+// compute one at a time, or many at once would leave the loop no thread.
 func (s *Socket) Handshake(conn *tls.Conn) error {
 	if s.turn != nil {
 		s.awaitTurn()
-		s.shaking = true
-		defer func() { s.shaking = false; <-s.turn }()
+		s.inHandshake = true
+		defer func() { s.inHandshake = false; <-s.turn }()
 	}
 	return conn.Handshake()
 }
 
-// awaitTurn stops the lobby's clock, since the delay is not the stranger's doing.
+// awaitTurn extends the grace period by the wait, which is not the client's fault.
 func (s *Socket) awaitTurn() {
 	began := uptime()
 	s.safeUntil.Add(int64(time.Hour))
@@ -81,18 +81,18 @@ func (s *Socket) awaitTurn() {
 }
 
 func (s *Socket) readKernel(p []byte) (int, error) {
-	if s.shaking {
+	if s.inHandshake {
 		<-s.turn
 		defer s.awaitTurn()
 	}
-	if !s.rationed.Load() {
+	if !s.limited.Load() {
 		return s.TCPConn.Read(p)
 	}
-	if s.ration == 0 {
+	if s.bytesLeft == 0 {
 		return 0, errLongHandshake
 	}
-	n, err := s.TCPConn.Read(p[:min(len(p), s.ration)])
-	s.ration -= n
+	n, err := s.TCPConn.Read(p[:min(len(p), s.bytesLeft)])
+	s.bytesLeft -= n
 	return n, err
 }
 

@@ -7,16 +7,16 @@ import (
 	"time"
 )
 
-func TestAStrangersHandshakeIsRationed(t *testing.T) {
+func TestAnUntrustedHandshakeIsLimitedInLength(t *testing.T) {
 	ln, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer ln.Close()
 	go func() {
-		if stranger, err := ln.Accept(); err == nil {
-			stranger.Write(make([]byte, 2*handshakeRation))
-			stranger.Close()
+		if client, err := ln.Accept(); err == nil {
+			client.Write(make([]byte, 2*maxHandshakeBytes))
+			client.Close()
 		}
 	}()
 	socket, err := Dial(ln.Addr().String(), time.Minute)
@@ -24,8 +24,8 @@ func TestAStrangersHandshakeIsRationed(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer socket.Close()
-	socket.Ration()
-	if got, err := io.ReadAll(socket); len(got) != handshakeRation || err != errLongHandshake {
+	socket.LimitUntilTrusted()
+	if got, err := io.ReadAll(socket); len(got) != maxHandshakeBytes || err != errLongHandshake {
 		t.Errorf("read %d bytes, and then %v", len(got), err)
 	}
 }

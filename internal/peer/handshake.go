@@ -97,7 +97,7 @@ func unmap(addr netip.AddrPort) netip.AddrPort {
 // silence. The options fail only on a socket that is already dead, which the
 // handshake will report.
 func prepare(tcp *loop.Socket) *loop.Socket {
-	tcp.Ration()
+	tcp.LimitUntilTrusted()
 	tcp.SetDeadline(time.Now().Add(handshakeTimeout))
 	tcp.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: idleProbe, Interval: time.Second})
 	if raw, err := tcp.SyscallConn(); err == nil {

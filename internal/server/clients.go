@@ -66,7 +66,7 @@ func (s *server) serveClients(ln net.Listener) {
 
 // secure does a client's TLS handshake. If that fails it closes nc and returns nil.
 func secure(nc *loop.Socket, config *tls.Config) net.Conn {
-	nc.Ration()
+	nc.LimitUntilTrusted()
 	nc.SetDeadline(time.Now().Add(handshakeTimeout))
 	conn := tls.Server(nc, config)
 	err := nc.Handshake(conn)
@@ -87,7 +87,7 @@ func secure(nc *loop.Socket, config *tls.Config) net.Conn {
 // admit serves a client if there is room, or if room can be made at the cost
 // of one that has given no password.
 func (s *server) admit(conn net.Conn) {
-	s.loop.Adopt(conn, loop.Patient, func(c *loop.Conn) loop.Handler {
+	s.loop.Adopt(conn, loop.Deferrable, func(c *loop.Conn) loop.Handler {
 		full := s.clients.Len() >= s.cfg.MaxClients && !s.clients.DropUnauthenticated()
 		handler := s.clients.Accept(c)
 		if full {

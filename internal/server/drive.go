@@ -44,7 +44,7 @@ func (s *server) work() loop.Sleep {
 	if s.voter.Stopped() {
 		return loop.Sleep{Until: s.part(now)}
 	}
-	return loop.Sleep{Until: wake, Doze: effects.Paced}
+	return loop.Sleep{Until: wake, UrgentOnly: effects.Paced}
 }
 
 // start runs a disk job, and later hands it back to the voter.
@@ -57,7 +57,7 @@ func (s *server) start(job *voter.Job) {
 		}()
 		return
 	}
-	s.loop.Errand(job.Run, func(took time.Duration, err error) {
+	s.loop.RunBlocking(job.Run, func(took time.Duration, err error) {
 		s.timings.syncs.Observe(took.Seconds(), 1)
 		finish(err)
 	})

@@ -26,7 +26,7 @@ const (
 // serveHTTP speaks HTTP with and without TLS on one port, since a kubelet's
 // probes may be plain even where everything else must not be.
 //
-// Every connection stays a stranger to loop.Accept for as long as it is open.
+// loop.Accept counts every connection as a pending handshake for as long as it is open.
 // That bounds their number, and idle ones cannot keep a probe out. For the one
 // exception, see shelter.
 func (s *server) serveHTTP(ln net.Listener) {
@@ -38,7 +38,7 @@ func (s *server) serveHTTP(ln net.Listener) {
 		ReadTimeout:    httpReadTimeout,
 		IdleTimeout:    httpIdleTimeout,
 		MaxHeaderBytes: maxHeaderBytes,
-		ErrorLog:       slog.NewLogLogger(s.log.Handler(), slog.LevelDebug), // strangers must not fill the log
+		ErrorLog:       slog.NewLogLogger(s.log.Handler(), slog.LevelDebug), // unauthenticated clients must not fill the log
 	}
 	defer web.SetKeepAlivesEnabled(false)
 	go web.Serve(sorted)
@@ -55,7 +55,7 @@ func rememberConn(ctx context.Context, conn net.Conn) context.Context {
 	return context.WithValue(ctx, connKey{}, conn)
 }
 
-// greet gives a stranger one request for its toll.
+// greet allows a connection without the password one request.
 func (s *server) greet(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if s.lacksPassword(r) {
@@ -67,7 +67,7 @@ func (s *server) greet(next http.Handler) http.Handler {
 	})
 }
 
-// shelter keeps strangers from crowding out an operator's request, which may
+// shelter keeps idle connections from crowding out an operator's request, which may
 // take seconds. The connection ends with the request.
 func shelter(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("Connection", "close")
@@ -100,7 +100,7 @@ func (l *sortedListener) sort(nc *loop.Socket, config *tls.Config) {
 	conn := net.Conn(peeked)
 	if err == nil && first[0] == tlsHandshakeRecord {
 		secure := tls.Server(conn, config)
-		nc.Ration()
+		nc.LimitUntilTrusted()
 		conn, err = secure, nc.Handshake(secure)
 	}
 	if err != nil {
