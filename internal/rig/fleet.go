@@ -1,5 +1,5 @@
 // Package rig runs a fleet as real `muster serve` processes on this machine, and
-// mistreats them: it kills, pauses, copies and partitions. The process-level
+// mistreats them: it kills, pauses, copies, moves and partitions. The process-level
 // tests and `muster drill` are both scripts over it.
 //
 // A rig sees a voter only as an operator would, through its flags, signals,
@@ -54,8 +54,11 @@ type Options struct {
 	Env      []string      // added to each voter's environment
 	Wrapper  []string      // a command that runs each voter's, by exec
 	Patience time.Duration // how long a wait may take
-	// Network, if set, puts the voters on its first five hosts, not on loopback.
+	// Network, if set, puts the voters on its first five hosts, not on loopback,
+	// and makes them known by names.
 	Network *Network
+	// Pods starts every voter from the output of `muster manifests`. It needs a Network.
+	Pods bool
 	// Started, if set, is told of every process as it starts.
 	Started func(*Process)
 }
@@ -73,6 +76,8 @@ type Fleet struct {
 	dirs      int
 	processes []*Process
 	starts    map[fleet.Voter]int
+	homes     map[fleet.Voter]string // machines
+	manifests manifests
 }
 
 // New writes a fleet's folder, and starts nothing.
@@ -82,13 +87,16 @@ func New(t T, o Options) *Fleet {
 	if o.Patience == 0 {
 		o.Patience = defaultPatience + time.Duration(o.Groups-1)*patiencePerGroup
 	}
-	f := &Fleet{Options: o, t: t, starts: map[fleet.Voter]int{}}
+	f := &Fleet{Options: o, t: t, starts: map[fleet.Voter]int{}, homes: map[fleet.Voter]string{}}
 	var err error
 	f.Config, err = fleet.Init(filepath.Join(o.Root, "fleet"), fleet.Options{Groups: o.Groups, Settings: o.Settings, Voters: f.layOut()})
 	f.must(err)
 	f.web, err = newWeb(f.Config)
 	f.must(err)
 	f.must(os.MkdirAll(f.LogDir(), 0o755))
+	if f.Pods {
+		f.Apply()
+	}
 	return f
 }
 
@@ -121,22 +129,34 @@ func (f *Fleet) LogDir() string { return filepath.Join(f.Root, "logs") }
 // Start starts a voter, and does not wait for it.
 func (f *Fleet) Start(place Place) *Process {
 	f.t.Helper()
-	voter := fleet.Voter{Group: place.Group, Slot: place.Slot}
+	voter := place.voter()
 	f.starts[voter]++
 	p := &Process{Place: place, Name: fmt.Sprintf("%v.%d", voter, f.starts[voter]), fleet: f, exited: make(chan struct{})}
-	command := slices.Concat(f.Wrapper, []string{f.Binary, "serve", "--dir", f.Config.Dir}, place.Flags())
-	p.cmd = exec.Command(command[0], command[1:]...)
-	p.cmd.Env = append(os.Environ(), f.Env...)
-	from := localSpawner()
-	if f.Network != nil {
-		from = f.Network.spawners[place.Host]
+	p.cmd = f.command(p)
+	if f.Network == nil {
+		f.must(p.launch(localSpawner()))
+	} else {
+		f.must(p.launch(f.Network.byIP[place.Host].spawner))
+		f.Network.names.publish(p)
 	}
-	f.must(p.launch(from))
 	f.processes = append(f.processes, p)
 	if f.Started != nil {
 		f.Started(p)
 	}
 	return p
+}
+
+func (f *Fleet) command(p *Process) *exec.Cmd {
+	args, env := append([]string{"serve", "--dir", f.Config.Dir}, p.Flags()...), []string(nil)
+	if f.Pods {
+		var err error
+		args, env, err = f.manifests.prepare(p.Place, filepath.Join(f.Root, "pods", p.Name))
+		f.must(err)
+	}
+	line := slices.Concat(f.Wrapper, []string{f.Binary}, args)
+	cmd := exec.Command(line[0], line[1:]...)
+	cmd.Env = slices.Concat(os.Environ(), env, f.Env)
+	return cmd
 }
 
 // Processes returns every process that was ever started, in order.

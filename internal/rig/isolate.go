@@ -9,25 +9,32 @@ import (
 	"syscall"
 )
 
-// isolatedEnv marks a process that Isolate started.
+// isolatedEnv marks a process that IsolatedCommand started.
 const isolatedEnv = "MUSTER_RIG_ISOLATED"
 
 // Isolated reports whether this process has a network namespace to itself.
 func Isolated() bool { return os.Getenv(isolatedEnv) != "" }
 
-// Isolate runs this program again, with the same arguments, in new user and
-// network namespaces, and returns its exit code. In there it may build networks
-// without being root, and cannot touch the machine's own.
+// IsolatedCommand returns a command that runs in new user, network and mount
+// namespaces. In there it may build networks without being root, and cannot
+// touch the machine's own.
+func IsolatedCommand(ctx context.Context, program string, args ...string) *exec.Cmd {
+	cmd := exec.CommandContext(ctx, program, args...)
+	cmd.Env = append(os.Environ(), isolatedEnv+"=1")
+	cmd.Cancel = func() error { return cmd.Process.Signal(os.Interrupt) }
+	cmd.SysProcAttr = newNamespaces()
+	return cmd
+}
+
+// Isolate runs this program again as an IsolatedCommand, with the same
+// arguments, and returns its exit code.
 func Isolate(ctx context.Context) (int, error) {
 	self, err := os.Executable()
 	if err != nil {
 		return 0, err
 	}
-	cmd := exec.CommandContext(ctx, self, os.Args[1:]...)
-	cmd.Env = append(os.Environ(), isolatedEnv+"=1")
+	cmd := IsolatedCommand(ctx, self, os.Args[1:]...)
 	cmd.Stdout, cmd.Stderr = os.Stdout, os.Stderr
-	cmd.Cancel = func() error { return cmd.Process.Signal(os.Interrupt) }
-	cmd.SysProcAttr = newNamespaces()
 	if err := Spawn(cmd); err != nil {
 		return 0, err
 	}
@@ -54,7 +61,7 @@ func CanIsolate() error {
 
 func newNamespaces() *syscall.SysProcAttr {
 	return &syscall.SysProcAttr{
-		Cloneflags:  syscall.CLONE_NEWUSER | syscall.CLONE_NEWNET,
+		Cloneflags:  syscall.CLONE_NEWUSER | syscall.CLONE_NEWNET | syscall.CLONE_NEWNS,
 		UidMappings: []syscall.SysProcIDMap{{HostID: os.Getuid(), Size: 1}},
 		GidMappings: []syscall.SysProcIDMap{{HostID: os.Getgid(), Size: 1}},
 	}

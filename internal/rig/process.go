@@ -29,6 +29,9 @@ type Process struct {
 
 func (p *Process) String() string { return p.Name }
 
+// Fleet returns the fleet that started the process.
+func (p *Process) Fleet() *Fleet { return p.fleet }
+
 // Pid returns the operating system's number for the process.
 func (p *Process) Pid() int { return p.cmd.Process.Pid }
 

@@ -86,6 +86,9 @@ func Binary(t testing.TB) string {
 
 // build puts the program beside the test's own, where `go test` will delete it.
 var build = sync.OnceValues(func() (string, error) {
+	if path := os.Getenv(binaryEnv); path != "" {
+		return path, nil
+	}
 	self, err := os.Executable()
 	if err != nil {
 		return "", err
