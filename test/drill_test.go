@@ -16,21 +16,30 @@ import (
 // Every scene of every drill, with short faults and a light load. docs/drills.md
 // has the runs in full.
 func TestShortDrills(t *testing.T) {
+	pause, drain := []string{"--pause=1s", "--sessions=300"}, []string{"--groups=6"}
 	for _, c := range []struct {
-		name       string
-		flags      []string
-		partitions bool
+		name     string
+		flags    []string
+		loopback bool
 	}{
-		{name: "pause", flags: []string{"--pause=1s", "--sessions=300"}},
-		{name: "drain", flags: []string{"--groups=6"}},
+		{name: "pause", flags: pause, loopback: true},
+		{name: "drain", flags: drain, loopback: true},
+		{name: "disks", loopback: true},
+		{name: "pause", flags: pause},
+		{name: "drain", flags: drain},
 		{name: "disks"},
-		{name: "majority", partitions: true},
-		{name: "network", partitions: true},
-		{name: "random", flags: []string{"--for=15s", "--groups=1", "--pause=1s", "--sessions=300"}, partitions: true},
+		{name: "majority"},
+		{name: "network"},
+		{name: "pods"},
+		{name: "random", flags: []string{"--for=15s", "--groups=1", "--pause=1s", "--sessions=300"}},
 	} {
-		t.Run(c.name, func(t *testing.T) {
+		title := c.name
+		if c.loopback {
+			title, c.flags = title+" on loopback", append(c.flags, "--loopback")
+		}
+		t.Run(title, func(t *testing.T) {
 			t.Parallel()
-			if err := rig.CanIsolate(); err != nil && c.partitions {
+			if err := rig.CanIsolate(); err != nil && !c.loopback {
 				rigtest.Skip(t, err)
 			}
 			out := rigtest.Dir(t)

@@ -32,7 +32,8 @@ type drillCmd struct {
 	Disks    playCmd `cmd:"" help:"Copy, link, share, swap, overwrite, delete, restore and corrupt directories."`
 	Majority playCmd `cmd:"" help:"Restart and copy three voters or more, through to a latch and recover."`
 	Network  playCmd `cmd:"" help:"Drop packets between voters, one way and both."`
-	Random   playCmd `cmd:"" help:"Mix all of those with storms of overlapping faults."`
+	Pods     playCmd `cmd:"" help:"Kill, move and force-delete pods that were started from the Kubernetes manifests."`
+	Random   playCmd `cmd:"" help:"Mix the first five with storms of overlapping faults."`
 
 	Record recordCmd `cmd:"" help:"Load and watch a running fleet while you mistreat it, and keep a record."`
 	Check  checkCmd  `cmd:"" help:"Judge the records of one run, from one machine or many."`
@@ -60,17 +61,18 @@ func (f loadFlags) options() witness.Options {
 type playCmd struct {
 	loadFlags
 	Out      string        `placeholder:"DIR" help:"Where the record, report and logs go (default: a new directory in ./out)."`
-	Groups   uint          `help:"The size of the fleet (default: 20 to drain, 3 at random, else 1)."`
+	Groups   uint          `help:"The size of the fleet (default: 20 to drain, 3 at random, 2 for pods, else 1)."`
 	For      time.Duration `default:"5m" help:"How long the random drill goes on (default: ${default})."`
 	Pause    time.Duration `default:"40s" help:"How long a voter stays frozen in a handoff (default: ${default})."`
 	Sessions uint          `default:"5000" help:"How many sessions it has writes in flight for (default: ${default})."`
 	Linger   time.Duration `default:"3s" help:"How long other faults are left in place (default: ${default})."`
 	Only     string        `placeholder:"WORDS" help:"Play only the scenes with these words in their title."`
+	Loopback bool          `help:"Run on 127.0.0.1, not on a private network with DNS, and leave out the scenes that need one."`
 }
 
 func (c *playCmd) Run(ctx context.Context, line *kong.Context) error {
 	d := drill.Named(line.Selected().Name)
-	if d.Partitions && !rig.Isolated() && rig.CanIsolate() == nil {
+	if !c.Loopback && !rig.Isolated() && rig.CanIsolate() == nil {
 		code, err := rig.Isolate(ctx)
 		if err == nil {
 			os.Exit(code) // the other process has said it all

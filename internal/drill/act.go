@@ -23,11 +23,38 @@ func (s *stage) discard(processes ...*rig.Process) {
 	s.liftBans(processes...)
 }
 
-// restart starts new processes in the places of dead ones.
+// clearAway discards superseded processes, but first shows that they hinder
+// nobody: while they run, another slot of each one's group restarts and rejoins,
+// and clients are served.
+func (s *stage) clearAway(superseded ...*rig.Process) {
+	var bystanders group
+	for _, g := range s.groups {
+		others := slices.Clone(g)
+		for _, p := range superseded {
+			if p.Group == g[0].Group {
+				others = others.without(g[p.Slot])
+			}
+		}
+		if len(others) < len(g) && len(others) > 0 {
+			s.expectService(g)
+			bystanders = append(bystanders, others[s.placing.IntN(len(others))])
+		}
+	}
+	if len(bystanders) > 0 {
+		s.kill(bystanders...)
+		s.expectRejoin(s.restart(bystanders...)...)
+	}
+	for _, p := range bystanders {
+		s.expectService(s.groups[p.Group])
+	}
+	s.discard(superseded...)
+}
+
+// restart starts new processes on the disks of dead ones.
 func (s *stage) restart(dead ...*rig.Process) group {
 	var started group
 	for _, p := range dead {
-		started = append(started, s.startHolder(p.Place))
+		started = append(started, s.startHolder(s.placeRestart(p.Place)))
 	}
 	s.mark(record.Repair, "start %v", started)
 	return started
@@ -77,7 +104,7 @@ func (s *stage) tidy() {
 	for slot := range fleet.Slots {
 		var away, back group
 		for _, g := range s.groups {
-			if p := g[slot]; p.Addr() != s.Config.Addr(p.Group, slot) {
+			if p := g[slot]; !s.IsHome(p.Place) {
 				away = append(away, p)
 			}
 		}

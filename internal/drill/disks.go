@@ -33,21 +33,21 @@ func diskScenes() []scene {
 
 // copyBeside shows that the loser of a race stays refused when the winner dies.
 func (s *stage) copyBeside(original *rig.Process, data string) {
-	copied := s.Start(s.Beside(original.Place).On(data))
+	copied := s.Start(s.placeCopy(original.Place).On(data))
 	s.mark(record.Fault, "start %v on a copy of %v", copied, original)
 	winner, loser := s.settleRace(original, copied)
 	s.forbidRetired(loser)
 	s.kill(winner)
 	s.sleep(2 * s.opts.Linger)
 	s.expectRejoin(s.restart(winner)...)
-	s.discard(loser)
+	s.clearAway(loser)
 }
 
 // shareDirectory differs from a copy in that the loser sees the winner's files,
 // current seal and all. So it may take over when the winner dies.
 func (s *stage) shareDirectory(g group) {
 	first := s.victim(g)
-	second := s.Start(s.Beside(first.Place))
+	second := s.Start(s.placeCopy(first.Place))
 	s.mark(record.Fault, "start %v in the directory of %v", second, first)
 	winner, loser := s.settleRace(first, second)
 	s.linger()

@@ -63,7 +63,7 @@ func (s *stage) planMoves(voters group) []*move {
 	copies := map[int]int{}
 	var moves []*move
 	for i, p := range voters {
-		m := &move{fate: fates[i%len(fates)], old: p, to: s.Beside(p.Place)}
+		m := &move{fate: fates[i%len(fates)], old: p, to: s.placeMove(p.Place)}
 		if m.fate >= raced && copies[p.Group] == 2 {
 			m.fate = crashed
 		}
@@ -119,7 +119,7 @@ func (s *stage) drain(voters group) {
 	s.mark(record.Note, "that is %.1f s after the first was stopped", time.Since(began).Seconds())
 	s.AwaitReady(slices.Concat(s.groups...)...)
 	s.linger()
-	s.discard(losers...)
+	s.clearAway(losers...)
 }
 
 // settleMove returns no error once a moved voter's slot has a ready holder.

@@ -4,8 +4,8 @@
 // A drill is a list of scenes. Each scene is a short script that finds a healthy
 // fleet, mistreats it, says what the design expects, and leaves it healthy
 // again. Meanwhile a witness keeps up the load and watches every process. The
-// scenes are in pause.go, drain.go, disks.go, majority.go, network.go and
-// random.go, and the words that they are written in are in act.go and expect.go.
+// scenes are in pause.go, drain.go, disks.go, majority.go, network.go, pods.go
+// and random.go. They are written with the steps in act.go, place.go and expect.go.
 //
 //	drill -> rig      starts and mistreats processes
 //	drill -> witness  -> record  what clients sent and got back
@@ -56,17 +56,17 @@ type Options struct {
 // A Drill is a named list of scenes.
 type Drill struct {
 	Name   string
-	Groups int // unless the options say otherwise
-	// Partitions is set if some of its scenes need a process that is rig.Isolated.
-	Partitions bool
-	scenes     func(*stage) iter.Seq[scene]
+	Groups int  // unless the options say otherwise
+	pods   bool // its fleet is started from the Kubernetes manifests
+	scenes func(*stage) iter.Seq[scene]
 }
 
 // A scene is one script. It is given a group to work on.
 type scene struct {
-	title      string
-	play       func(s *stage, g group)
-	partitions bool
+	title string
+	play  func(s *stage, g group)
+	// needsNetwork is set if it can be played only in a process that is rig.Isolated.
+	needsNetwork bool
 }
 
 // Named returns a drill, which must exist.
@@ -75,9 +75,10 @@ func Named(name string) Drill {
 		{Name: "pause", Groups: 1, scenes: inOrder(pauseScenes())},
 		{Name: "drain", Groups: 20, scenes: inOrder(drainScenes())},
 		{Name: "disks", Groups: 1, scenes: inOrder(diskScenes())},
-		{Name: "majority", Groups: 1, Partitions: true, scenes: inOrder(majorityScenes())},
-		{Name: "network", Groups: 1, Partitions: true, scenes: inOrder(networkScenes())},
-		{Name: "random", Groups: 3, Partitions: true, scenes: randomScenes},
+		{Name: "majority", Groups: 1, scenes: inOrder(majorityScenes())},
+		{Name: "network", Groups: 1, scenes: inOrder(networkScenes())},
+		{Name: "pods", Groups: 2, pods: true, scenes: inOrder(podScenes())},
+		{Name: "random", Groups: 3, scenes: randomScenes},
 	}
 	return drills[slices.IndexFunc(drills, func(d Drill) bool { return d.Name == name })]
 }
@@ -92,6 +93,9 @@ func (d Drill) Run(ctx context.Context, o Options) error {
 	if o.Groups == 0 {
 		o.Groups = d.Groups
 	}
+	if d.pods && !rig.Isolated() {
+		return errors.Join(errors.New("pods cannot run on loopback"), rig.CanIsolate())
+	}
 	if err := os.MkdirAll(o.Out, 0o755); err != nil {
 		return err
 	}
@@ -102,7 +106,7 @@ func (d Drill) Run(ctx context.Context, o Options) error {
 	if err != nil {
 		return err
 	}
-	s := &stage{opts: o, ctx: ctx, log: log, random: rand.New(rand.NewPCG(o.Seed, 0))}
+	s := &stage{opts: o, ctx: ctx, log: log, random: rand.New(rand.NewPCG(o.Seed, 0)), placing: rand.New(rand.NewPCG(o.Seed, 1))}
 	s.perform(d)
 	return log.Close()
 }
@@ -137,7 +141,7 @@ func (s *stage) perform(d Drill) {
 		p.Resume()
 	}
 	if s.Network != nil {
-		_ = s.Network.Heal() // if it fails, the read-back will show it
+		_ = errors.Join(s.Network.Heal(), s.Network.Plug(s.Network.Hosts...)) // if it fails, the read-back will show it
 	}
 	s.clients.Wait()
 	if s.witness != nil {
@@ -153,9 +157,9 @@ func (s *stage) perform(d Drill) {
 func (s *stage) open(d Drill) {
 	binary, err := os.Executable()
 	s.must(err)
-	options := rig.Options{Binary: binary, Root: s.opts.Out, Groups: s.opts.Groups, Env: s.opts.Env}
-	if d.Partitions && rig.Isolated() {
-		options.Network, err = rig.NewNetwork(2 * fleet.Slots)
+	options := rig.Options{Binary: binary, Root: s.opts.Out, Groups: s.opts.Groups, Env: s.opts.Env, Pods: d.pods}
+	if rig.Isolated() {
+		options.Network, err = rig.NewNetwork()
 		s.must(err)
 	}
 	s.say(fmt.Sprintf("starting %d voters, seed %d", s.opts.Groups*fleet.Slots, s.opts.Seed))
@@ -173,7 +177,7 @@ func (s *stage) open(d Drill) {
 }
 
 func (s *stage) play(scene scene) {
-	if scene.partitions && s.Network == nil {
+	if scene.needsNetwork && s.Network == nil {
 		s.find(0, scene.title, errors.Join(errors.New("left out"), rig.CanIsolate()))
 		return
 	}
@@ -216,5 +220,9 @@ func newHeader(title string, groups int, seed uint64) record.Header {
 // RemoveFleet deletes the voters' files from a drill's directory. The record and
 // the logs stay.
 func RemoveFleet(out string) error {
-	return errors.Join(os.RemoveAll(filepath.Join(out, "fleet")), os.RemoveAll(filepath.Join(out, "disks")))
+	var failures []error
+	for _, dir := range []string{"fleet", "disks", "pods"} {
+		failures = append(failures, os.RemoveAll(filepath.Join(out, dir)))
+	}
+	return errors.Join(failures...)
 }

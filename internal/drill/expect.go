@@ -37,6 +37,23 @@ func (s *stage) expectRejoin(processes ...*rig.Process) {
 	s.expect(record.Rejoins, fmt.Sprintf("ready again unaided: %v", group(processes)), rig.AreReady(processes...))
 }
 
+// expectService expects a group to serve the load, and also a new client that
+// starts from any one of the group's names.
+func (s *stage) expectService(g group) {
+	s.expect(record.Rejoins, fmt.Sprintf("new clients are served in group %d", g[0].Group), func() error {
+		for _, p := range g {
+			if p.NameLag == rig.Never {
+				continue
+			}
+			if err := s.NewClientIsServed(p.NamedAddr(), p.Group)(); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	s.awaitWrites(g)
+}
+
 // expectRefusal expects a process to say that it is refused.
 func (s *stage) expectRefusal(p *rig.Process) {
 	s.expect(record.OnePerSlot, p.Name+" is refused", rig.AreIn(rig.Refused, p))

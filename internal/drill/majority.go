@@ -22,7 +22,7 @@ func majorityScenes() []scene {
 		scene{title: "all five restart, one of them on an empty disk", play: (*stage).oneEmpty},
 		scene{title: "an old copy and two laggards try to outvote the two that hold the writes", play: (*stage).outvote},
 		scene{title: "three originals are frozen, and three copies start", play: (*stage).frozenOriginals},
-		scene{title: "three originals are cut off, and three copies start", play: (*stage).cutOffOriginals, partitions: true},
+		scene{title: "three originals are cut off, and three copies start", play: (*stage).cutOffOriginals, needsNetwork: true},
 		scene{title: "three restart, two of them on empty disks", play: (*stage).twoEmpty},
 		scene{title: "three restart, one of them on a superseded backup", play: (*stage).oneSuperseded},
 		scene{title: "three die, and one never comes back", play: (*stage).oneMissing},
@@ -97,7 +97,7 @@ func (s *stage) frozenOriginals(g group) {
 	for _, p := range originals {
 		p.Pause()
 	}
-	s.copyMajority(g, originals, s.Beside, func() {
+	s.copyMajority(g, originals, s.placeCopy, func() {
 		s.mark(record.Repair, "SIGCONT %v", originals)
 		for _, p := range originals {
 			p.Resume()
@@ -109,7 +109,7 @@ func (s *stage) frozenOriginals(g group) {
 func (s *stage) cutOffOriginals(g group) {
 	originals := s.draw(3, g)
 	s.isolate(originals)
-	s.copyMajority(g, originals, s.elsewhere, func() {
+	s.copyMajority(g, originals, s.placeCopyElsewhere, func() {
 		s.awaitWrites(g)
 		s.heal()
 	})
@@ -137,7 +137,7 @@ func (s *stage) copyMajority(g, originals group, placeFor func(rig.Place) rig.Pl
 	}
 	s.expectRejoin(g...)
 	s.linger()
-	s.discard(losers...)
+	s.clearAway(losers...)
 }
 
 func (s *stage) twoEmpty(g group) {

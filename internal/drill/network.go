@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"example.com/muster/internal/drill/record"
-	"example.com/muster/internal/fleet"
 	"example.com/muster/internal/rig"
 )
 
@@ -35,9 +34,12 @@ func networkScenes() []scene {
 		{title: "the leader reaches just one voter, which reaches all", play: (*stage).bridge},
 		{title: "the group splits three ways", play: (*stage).splitThreeWays},
 		{title: "a copy takes the slot of a leader that is cut off", play: (*stage).copyOfCutOff},
+		{title: "a copy takes over its original's IP address, and later gives it back", play: (*stage).copyAtSameAddress},
+		{title: "a voter and its copy both listen on 0.0.0.0", play: (*stage).copyOfWildcard},
+		{title: "DNS stops answering, and the leader restarts with a new IP address", play: (*stage).restartWithoutDNS},
 	}
 	for i := range scenes {
-		scenes[i].partitions = true
+		scenes[i].needsNetwork = true
 	}
 	return scenes
 }
@@ -79,7 +81,7 @@ func (s *stage) splitThreeWays(g group) {
 func (s *stage) copyOfCutOff(g group) {
 	old := s.Leader(g...)
 	s.isolate(group{old})
-	heir := s.startHolder(s.elsewhere(old.Place).On(old.Backup()))
+	heir := s.startHolder(s.placeCopyElsewhere(old.Place).On(old.Backup()))
 	s.mark(record.Fault, "start %v on a copy of it", heir)
 	s.expect(record.OnePerSlot, heir.Name+" takes the slot", rig.AreReady(heir))
 	s.forbidRetired(old)
@@ -87,7 +89,53 @@ func (s *stage) copyOfCutOff(g group) {
 	s.heal()
 	s.expectRefusal(old)
 	s.linger()
-	s.discard(old)
+	s.clearAway(old)
+}
+
+// copyAtSameAddress makes a live original look dead, which one slot may.
+func (s *stage) copyAtSameAddress(g group) {
+	old := s.victim(g)
+	old = s.moveTo(old, s.Elsewhere(old.Place)) // off the machine that it shares with other groups
+	backup := old.Backup()
+	restore, err := s.Network.Duplicate(old.Host)
+	s.must(err)
+	heir := s.startHolder(old.Place.On(backup))
+	s.mark(record.Fault, "start %v on a copy of %v, at the same IP address and ports", heir, old)
+	s.expect(record.OnePerSlot, heir.Name+" takes the slot", rig.AreReady(heir))
+	s.work(g)
+
+	s.moveTo(heir, s.Elsewhere(heir.Place))
+	s.mark(record.Repair, "give %v its address back", old)
+	s.forbidRetired(old)
+	s.must(restore())
+	s.expectRefusal(old)
+	s.clearAway(old)
+}
+
+// copyOfWildcard gives two live processes the same bound address. The name lags,
+// so that neither can work out its own IP address from it.
+func (s *stage) copyOfWildcard(g group) {
+	original := s.victim(g)
+	place := s.Elsewhere(original.Place).Lagging(longestNameLag)
+	place.Wildcard = true
+	original = s.moveTo(original, place)
+	copied := s.Start(s.Elsewhere(place).On(original.Backup()))
+	s.mark(record.Fault, "start %v on a copy of %v, with the same flags", copied, original)
+	winner, loser := s.settleRace(original, copied)
+	s.forbidRetired(loser)
+	s.linger()
+	s.clearAway(loser)
+	s.moveTo(winner, s.Home(winner.Group, winner.Slot).On(winner.Data))
+}
+
+func (s *stage) restartWithoutDNS(g group) {
+	leader := s.Leader(g...)
+	s.mark(record.Fault, "stop DNS")
+	defer s.Network.StopDNS()()
+	s.kill(leader)
+	s.expectRejoin(s.startHolder(s.Elsewhere(leader.Place)))
+	s.linger()
+	s.mark(record.Repair, "start DNS")
 }
 
 // isolate cuts the hosts of some processes off from all other hosts.
@@ -106,13 +154,6 @@ func (s *stage) drop(from, to group) {
 func (s *stage) heal() {
 	s.mark(record.Repair, "heal the network")
 	s.must(s.Network.Heal())
-}
-
-// elsewhere returns a place on the spare host that each home host has.
-func (s *stage) elsewhere(place rig.Place) rig.Place {
-	all := s.Network.Hosts
-	place.Host = all[(slices.Index(all, place.Host)+fleet.Slots)%len(all)]
-	return s.Beside(place)
 }
 
 func hosts(processes group) []string {

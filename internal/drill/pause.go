@@ -80,7 +80,7 @@ func (s *stage) pauseDuringHandoff(g group, role string, at step) {
 	inFlight.Wait()
 	s.expectRefusal(old)
 	s.linger()
-	s.discard(old)
+	s.clearAway(old)
 }
 
 func (s *stage) hose(crowd *witness.Crowd, to *rig.Process) *witness.Hose {
@@ -97,11 +97,11 @@ func (s *stage) freezeAt(g group, old *rig.Process, at step, flood func(), opera
 		s.sleep(time.Duration(s.random.Int64N(int64(100 * time.Millisecond))))
 		old.Pause()
 		s.mark(record.Fault, "SIGSTOP %v, and start a copy of it", old)
-		return s.Start(s.Beside(old.Place).On(old.Backup()))
+		return s.Start(s.placeCopy(old.Place).On(old.Backup()))
 	}
 
 	// Only an operator can take a slot from an incumbent that answers.
-	heir := s.Start(s.Beside(old.Place).On(s.EmptyDir()))
+	heir := s.Start(s.placeCopy(old.Place).On(s.EmptyDir()))
 	s.expectRefusal(heir)
 	frozen := s.freezeOnLog(g, old, at)
 	s.mark(record.Repair, "muster replace %v, with %v", old, heir)

@@ -2,6 +2,7 @@ package drill
 
 import (
 	"errors"
+	"fmt"
 	"iter"
 	"slices"
 	"time"
@@ -62,9 +63,16 @@ func (s *stage) storm(g, unsound group) {
 	st.calm()
 	if len(unsound) == 0 {
 		s.expectRejoin(g...)
-	} else {
-		s.expect(record.NeverGuesses, "the group serves, with an operator's help only where it asked for it", st.mend)
+		return
 	}
+	if len(st.copies) > 0 {
+		s.expect(record.NeverGuesses, "the group serves beside its copies, with an operator's help only where it asked for it", st.mend)
+		s.awaitWrites(g)
+		st.linger()
+		st.kill(st.copies...)
+		st.copies = nil
+	}
+	s.expect(record.NeverGuesses, "the group serves, with an operator's help only where it asked for it", st.mend)
 }
 
 func (st *storm) harmProcess(p *rig.Process) {
@@ -97,7 +105,7 @@ func (st *storm) harmDisk(p *rig.Process) {
 	backup := backups[st.random.IntN(len(backups))]
 	st.unsound[p.Slot] = append(backups, st.Copy(p.Data))
 	startBeside := func(data, what string) {
-		st.copies = append(st.copies, st.Start(st.Beside(p.Place).On(data)))
+		st.copies = append(st.copies, st.Start(st.placeCopy(p.Place).On(data)))
 		st.mark(record.Fault, "start %v on %s of %v", st.copies[len(st.copies)-1], what, p)
 	}
 	switch st.random.IntN(8) {
@@ -135,13 +143,9 @@ func (st *storm) thaw() {
 	}
 }
 
-// calm leaves one process running for each slot, whether or not it is the seated one.
+// calm leaves at least one process running for each slot, and every copy.
 func (st *storm) calm() {
 	st.thaw()
-	if len(st.copies) > 0 {
-		st.linger()
-		st.kill(st.copies...)
-	}
 	for _, p := range st.g {
 		if !p.Running() {
 			st.restart(p)
@@ -149,24 +153,36 @@ func (st *storm) calm() {
 	}
 }
 
-// mend does what the voters tell an operator to do, and says whether all are ready.
+// mend does what the voters tell an operator to do, and says whether every slot
+// has a process that is ready.
 func (st *storm) mend() error {
-	for _, p := range st.g {
-		if reason, latched := st.stays(p, rig.RecoveryRequired); latched {
-			st.mark(record.Repair, "muster recover, as %v says: %s", p, reason)
-			return errors.Join(st.Recover(p.Group), rig.AreReady(st.g...)())
+	running := slices.Concat(st.g, st.copies)
+	vacant := slices.Clone(st.g)
+	for _, p := range running {
+		if p.Ready() == nil {
+			vacant = vacant.without(st.g[p.Slot])
 		}
 	}
-	for _, p := range st.g {
-		if _, harmed := st.unsound[p.Slot]; !harmed || !st.hasQuorum() {
+	if len(vacant) == 0 {
+		return nil
+	}
+	unready := fmt.Errorf("no process is ready in the slots of %v: %w", vacant, rig.AreReady(vacant...)())
+	for _, p := range vacant {
+		if reason, latched := st.stays(p, rig.RecoveryRequired); latched {
+			st.mark(record.Repair, "muster recover, as %v says: %s", p, reason)
+			return errors.Join(st.Recover(p.Group), unready)
+		}
+	}
+	for _, p := range vacant {
+		if _, harmed := st.unsound[p.Slot]; !harmed || len(vacant) == len(st.g) {
 			continue
 		}
 		if reason, refused := st.stays(p, rig.Refused); refused {
 			st.mark(record.Repair, "muster replace, as %v says: %s", p, reason)
-			return errors.Join(st.Replace(p), rig.AreReady(st.g...)())
+			return errors.Join(st.Replace(p), unready)
 		}
 	}
-	return rig.AreReady(st.g...)()
+	return unready
 }
 
 // stays reports whether a process is in a state, and still is after the while
@@ -178,8 +194,4 @@ func (st *storm) stays(p *rig.Process, state rig.State) (reason string, still bo
 	st.sleep(3 * time.Second)
 	status, _ := p.Status()
 	return status.Reason, status.State == state
-}
-
-func (st *storm) hasQuorum() bool {
-	return slices.ContainsFunc(st.g, func(p *rig.Process) bool { return p.Ready() == nil })
 }

@@ -21,7 +21,8 @@ type stage struct {
 	opts    Options
 	ctx     context.Context
 	log     *record.Writer
-	random  *rand.Rand
+	random  *rand.Rand // chooses faults and victims
+	placing *rand.Rand // chooses addresses, so that a seed means the same faults on loopback
 	witness *witness.Witness
 	groups  []group
 	bans    []ban

@@ -99,38 +99,40 @@ func (w *Witness) value(id string) string {
 // or a lost connection.
 type tap struct {
 	*Witness
-	addr string
+	*endpoint
 }
 
 // callsKey finds in a context the calls that are being sent.
 type callsKey struct{}
 
-func (w *Witness) tap(client *redis.Client) { client.AddHook(tap{w, client.Options().Addr}) }
+func (w *Witness) tap(client *redis.Client) {
+	client.AddHook(tap{w, &endpoint{name: client.Options().Addr}})
+}
 
-func (t tap) DialHook(next redis.DialHook) redis.DialHook { return next }
+func (t tap) DialHook(next redis.DialHook) redis.DialHook { return t.follow(next) }
 
 func (t tap) ProcessHook(next redis.ProcessHook) redis.ProcessHook {
 	return func(ctx context.Context, cmd redis.Cmder) error {
-		from := t.log.Now()
+		from, moves := t.log.Now(), t.moveCount()
 		err := next(ctx, cmd)
-		t.note(ctx, from, 0, cmd, err)
+		t.note(ctx, from, t.addrSince(moves), 0, cmd, err)
 		return err
 	}
 }
 
 func (t tap) ProcessPipelineHook(next redis.ProcessPipelineHook) redis.ProcessPipelineHook {
 	return func(ctx context.Context, cmds []redis.Cmder) error {
-		from := t.log.Now()
+		from, moves := t.log.Now(), t.moveCount()
 		err := next(ctx, cmds)
 		for i, cmd := range cmds {
-			t.note(ctx, from, i, cmd, cmd.Err())
+			t.note(ctx, from, t.addrSince(moves), i, cmd, cmd.Err())
 		}
 		return err
 	}
 }
 
 // note records an exchange, unless it is the client's own, such as HELLO.
-func (t tap) note(ctx context.Context, from time.Duration, i int, cmd redis.Cmder, err error) {
+func (t tap) note(ctx context.Context, from time.Duration, to string, i int, cmd redis.Cmder, err error) {
 	if !strings.HasPrefix(cmd.Name(), "session.") {
 		return
 	}
@@ -139,7 +141,7 @@ func (t tap) note(ctx context.Context, from time.Duration, i int, cmd redis.Cmde
 		c.reply = t.parse(c.Command, cmd.(*redis.Cmd).Val())
 	}
 	span := record.Span{From: from, Until: t.log.Now()}
-	t.log.Exchange(record.Exchange{Request: c.Request, Reply: c.reply, To: t.addr, Span: span, Aimed: c.aimed})
+	t.log.Exchange(record.Exchange{Request: c.Request, Reply: c.reply, To: to, Span: span, Aimed: c.aimed})
 	c.session.learn(c.Command, c.reply)
 }
 
