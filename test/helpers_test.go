@@ -2,6 +2,7 @@ package test
 
 import (
 	"context"
+	"crypto/tls"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -146,9 +147,21 @@ func says(text string, wanted ...string) error {
 
 // direct returns a client of one process, which never tries again.
 func direct(t *testing.T, p *rig.Process) *redis.Client {
-	client := redis.NewClient(&redis.Options{Addr: p.Addr(), MaxRetries: -1, DialerRetries: 1})
+	trust, password := clientCredentials(t, p.Fleet())
+	client := redis.NewClient(&redis.Options{Addr: p.Addr(), TLSConfig: trust, Password: password, MaxRetries: -1, DialerRetries: 1})
 	t.Cleanup(func() { client.Close() })
 	return client
+}
+
+// clientCredentials are those that a fleet on a network needs. On loopback a
+// test that wants any presents them itself.
+func clientCredentials(t *testing.T, f *rig.Fleet) (trust *tls.Config, password string) {
+	if f.Network != nil {
+		var err error
+		trust, password, err = f.Config.ClientCredentials(f.Network.Hosts[0])
+		must(t, err)
+	}
+	return trust, password
 }
 
 // underLoad runs faults while a drill's clients work, and checks their record.

@@ -20,7 +20,10 @@ type ledger struct {
 
 func newLedger(t *testing.T, f *rig.Fleet) *ledger {
 	homes := f.Config.Peers(0)
-	client := redis.NewClusterClient(&redis.ClusterOptions{Addrs: homes[:], ReadTimeout: 2 * time.Second, MaxRedirects: 1})
+	trust, password := clientCredentials(t, f)
+	client := redis.NewClusterClient(&redis.ClusterOptions{
+		Addrs: homes[:], TLSConfig: trust, Password: password, ReadTimeout: 2 * time.Second, MaxRedirects: 1,
+	})
 	t.Cleanup(func() { client.Close() })
 	return &ledger{fleet: f, t: t, client: client}
 }

@@ -1,0 +1,155 @@
+package test
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"example.com/muster/internal/rig"
+	"example.com/muster/internal/rig/rigtest"
+)
+
+// In these tests a copy has its original's name and a restart has a new IP
+// address, as on Kubernetes. `muster drill pods` does the like under load.
+
+// onNetwork gives a test a serving group on a private network with DNS.
+func onNetwork(t *testing.T, o rig.Options, test func(*group)) {
+	rigtest.OnNetwork(t, o, func(f *rig.Fleet) {
+		g := &group{Fleet: f, t: t, voters: f.Boot()[0], ledger: newLedger(t, f)}
+		g.save(20)
+		test(g)
+	})
+}
+
+var pods = rig.Options{Pods: true}
+
+// expectNewClientsServed insists that a new client can start from any voter's name.
+func (g *group) expectNewClientsServed() {
+	g.t.Helper()
+	for _, addr := range g.Config.Peers(0) {
+		g.Await("a new client is served", g.NewClientIsServed(addr, 0))
+	}
+}
+
+// reschedule starts dead pods again on other nodes.
+func (g *group) reschedule(dead ...*rig.Process) {
+	for _, p := range slices.Clone(dead) {
+		g.start(g.Elsewhere(p.Place))
+	}
+}
+
+// listenOnWildcards restarts each voter with --bind 0.0.0.0. Its name leads
+// nowhere as it starts, so all five know no better address of their own.
+func (g *group) listenOnWildcards() {
+	for _, p := range g.voters {
+		p.Term()
+		place := p.Place.Lagging(500 * time.Millisecond)
+		place.Wildcard = true
+		g.start(place)
+		g.AwaitReady(g.voters...)
+	}
+}
+
+func TestACopyOfALeaderOnAWildcardAddressIsRefused(t *testing.T) {
+	onNetwork(t, rig.Options{}, func(g *group) {
+		g.listenOnWildcards()
+		leader := g.Leader(g.voters...)
+		copied := g.Start(g.Elsewhere(leader.Place).On(leader.Backup()))
+		g.expectRefused(copied, "superseded")
+		g.expectWhole()
+	})
+}
+
+func TestFollowersOnWildcardAddressesRejoin(t *testing.T) {
+	onNetwork(t, rig.Options{}, func(g *group) {
+		g.listenOnWildcards()
+		g.restart(g.Followers(g.voters...)[:2]...)
+		g.expectWhole()
+	})
+}
+
+func TestACopyUnderTheLeadersNameStrandsNoClient(t *testing.T) {
+	onNetwork(t, pods, func(g *group) {
+		leader := g.Leader(g.voters...)
+		copied := g.Start(g.Elsewhere(leader.Place).On(leader.Backup()))
+		g.expectRefused(copied, "superseded")
+		g.expectNewClientsServed()
+		expectText(t, g.MustRun("status"), "5 of 5 voters", "a second process for slot "+strconv.Itoa(leader.Slot))
+
+		g.MustRun("replace", "--group", "0", "--slot", strconv.Itoa(leader.Slot), "--with", copied.NamedAddr())
+		g.voters[leader.Slot] = copied
+		g.AwaitState(rig.Refused, leader)
+		g.expectNewClientsServed()
+		g.expectWhole()
+	})
+}
+
+func TestASupersededProcessUnderTheLeadersNameKeepsNobodyOut(t *testing.T) {
+	onNetwork(t, pods, func(g *group) {
+		old := g.voters[g.Config.Preference(0)[0]]
+		old.Pause()
+		heir := g.start(g.Elsewhere(old.Place).On(old.Backup()))
+		g.AwaitReady(heir)
+		old.Resume()
+		g.AwaitState(rig.Refused, old)
+		g.Leader(heir)
+
+		// The first restart dies between its admission and its seating, if it is quick enough.
+		follower := g.follower()
+		follower.Kill()
+		first := g.start(g.Elsewhere(follower.Place))
+		heir.OnLog(func(line string) bool { return says(line, "step=admit") == nil }, first.Pause)
+		g.Await("it is admitted", func() error { return says(heir.Log(), fmt.Sprint("step=admit of_slot=", first.Slot)) })
+		first.Kill()
+		g.reschedule(first)
+		g.expectWhole()
+		g.expectNewClientsServed()
+	})
+}
+
+// An operator who recovers a group beside its living voters makes two eras.
+// That is beyond the promises, but it must be warned of, and must not last.
+func TestRecoveringBesideLiveVotersUnderTheSameNamesFencesThem(t *testing.T) {
+	onNetwork(t, pods, func(g *group) {
+		originals := slices.Clone(g.voters)
+		var old, spare []string
+		for _, p := range originals {
+			old, spare = append(old, p.Host), append(spare, g.Elsewhere(p.Place).Host)
+		}
+		g.must(g.Network.Partition(old, spare))
+		for _, p := range originals {
+			g.start(g.Elsewhere(p.Place).On(p.Backup()))
+		}
+		g.AwaitState(rig.RecoveryRequired, g.voters...)
+		g.Await("the plan is confirmed", func() error { return g.Recover(0) })
+		g.AwaitReady(g.voters...)
+
+		g.must(g.Network.Heal())
+		g.AwaitState(rig.Refused, originals...)
+		g.expectNoService(originals...)
+		g.expectNewClientsServed()
+	})
+}
+
+func TestThreeKilledPodsNeedNoOperator(t *testing.T) {
+	onNetwork(t, pods, func(g *group) {
+		g.Delete(g.voters[:3]...)
+		g.reschedule(g.voters[:3]...)
+		g.expectWhole()
+	})
+}
+
+func TestPodsNeedNoOperatorOnceTheirOldNodesReturn(t *testing.T) {
+	onNetwork(t, pods, func(g *group) {
+		nodes := g.Network.Hosts[:len(g.voters)]
+		g.reschedule(g.CutPower(nodes...)...)
+		g.AwaitState(rig.RecoveryRequired, g.voters...)
+		g.Await("the status says what to wait for", func() error {
+			return says(g.MustRun("status"), "only if the old voters' IP addresses come back", "muster recover")
+		})
+		g.must(g.Network.Plug(nodes...))
+		g.expectWhole()
+	})
+}
