@@ -61,6 +61,11 @@ var withinLimits = []fault{
 	{"delete live disks", nothing, deleteLive},
 	{"overwrite live disks in place", nothing, overwriteLive},
 	{"swap live disks", nothing, func(g *group, v []*process) { g.swap(v[0], v[1]); time.Sleep(time.Second) }},
+	{"move one or two to new addresses", nothing, move(1, 2)},
+	{"move three to five to new addresses", rollCall, move(3, slots)},
+	{"move five, while their old hosts are silent", rollCall, moveFromSilentHosts},
+	{"move a voter twice, beside a superseded one", nothing, moveBesideSuperseded},
+	{"clone a live voter: both on 0.0.0.0", nothing, cloneWildcard},
 }
 
 // With manual roll calls the promises cover any number of copies.

@@ -27,7 +27,8 @@ type fleet struct {
 	*ledger
 	*history
 	groups [groups]*group
-	byAddr map[string]*host
+	byAddr map[string]*host // by IP address and port
+	names  *directory
 	// abandoned ends when a group stays down, so that no client waits for it for ever.
 	abandoned context.Context
 	abandon   func()
@@ -43,11 +44,12 @@ func newFleet(p plan) *fleet {
 	f := &fleet{plan: p, ledger: newLedger(p.Name), history: &history{}, byAddr: map[string]*host{}}
 	f.abandoned, f.abandon = context.WithCancel(context.Background())
 	becomeRouter()
+	f.names = newDirectory(p.Dir)
 	var hosts []*host
 	var homes []string
 	for number := range 2 * groups * slots {
 		h := newHost(number)
-		hosts, homes, f.byAddr[h.addr()] = append(hosts, h), append(homes, h.ip()), h
+		hosts, homes, f.byAddr[h.addr()] = append(hosts, h), append(homes, h.name()), h
 	}
 	rollCall := map[bool]string{false: "auto", true: "manual"}[p.Manual]
 	run("", p.Muster, "init", "--dir", p.Dir, "--groups", fmt.Sprint(groups), "--roll-call", rollCall,
@@ -61,9 +63,9 @@ func newFleet(p plan) *fleet {
 	for number := range groups {
 		g := &group{fleet: f, number: number, dice: rand.New(rand.NewPCG(p.Seed, uint64(number)))}
 		for slot, addr := range config.Voters[number] {
-			g.home[slot] = f.byAddr[addr]
+			g.home[slot] = hosts[slices.Index(homes, strings.TrimSuffix(addr, ":7000"))]
 			g.away[slot] = hosts[groups*slots+g.home[slot].number]
-			g.start(slot, g.home[slot], g.newDisk())
+			g.launch(&process{slot: slot, host: g.home[slot], disk: g.newDisk()}, 0)
 		}
 		f.groups[number] = g
 	}

@@ -32,12 +32,13 @@ type group struct {
 }
 
 type process struct {
-	slot   int
-	host   *host
-	disk   string
-	cmd    *exec.Cmd
-	doomed atomic.Bool
-	exited chan struct{}
+	slot     int
+	host     *host
+	disk     string
+	wildcard bool // it listens on 0.0.0.0
+	cmd      *exec.Cmd
+	doomed   atomic.Bool
+	exited   chan struct{}
 }
 
 func (g *group) hosts() []*host { return slices.Concat(g.home[:], g.away[:]) }
@@ -64,11 +65,20 @@ func (g *group) wait(least, most time.Duration) {
 	time.Sleep(least + time.Duration(g.dice.Int64N(int64(most-least))))
 }
 
+// start starts a voter, of which its name may tell late.
 func (g *group) start(slot int, h *host, disk string) *process {
-	g.note("start slot %d on %s with disk %s", slot, h, filepath.Base(disk))
-	p := &process{slot: slot, host: h, disk: disk, exited: make(chan struct{})}
-	p.cmd = exec.Command(g.Muster, "serve", "--dir", g.Dir, "--group", fmt.Sprint(g.number), "--slot", fmt.Sprint(slot),
-		"--data", disk, "--host", h.ip(), "--bind", h.ip())
+	return g.launch(&process{slot: slot, host: h, disk: disk}, anyLag())
+}
+
+func (g *group) launch(p *process, nameLag lag) *process {
+	h, bind := p.host, p.host.ip()
+	if p.wildcard {
+		bind = "0.0.0.0"
+	}
+	g.note("start slot %d on %s with disk %s, bound to %s and named after %v", p.slot, h, filepath.Base(p.disk), bind, nameLag)
+	p.exited = make(chan struct{})
+	p.cmd = exec.Command(g.Muster, "serve", "--dir", g.Dir, "--group", fmt.Sprint(g.number), "--slot", fmt.Sprint(p.slot),
+		"--data", p.disk, "--bind", bind)
 	out := g.openLog()
 	defer out.Close()
 	p.cmd.Stderr = out
@@ -78,6 +88,7 @@ func (g *group) start(slot int, h *host, disk string) *process {
 		g.judge(noCrash, p.doomed.Load(), "the voter on %s ended at %v: %v", h, now(), err)
 		close(p.exited)
 	}()
+	go g.names.publish(p, nameLag)
 	g.running = append(g.running, p)
 	return p
 }
@@ -142,7 +153,7 @@ func (g *group) inflict(f fault) bool {
 	f.run(g, g.victims())
 	ok := g.settle(f.mayNeed == operator || f.mayNeed == rollCall && g.Manual)
 	for _, p := range g.running {
-		if ok && p.host != g.home[p.slot] {
+		if ok && (p.host != g.home[p.slot] || p.wildcard) {
 			g.end(syscall.SIGTERM, p)
 			g.start(p.slot, g.home[p.slot], p.disk)
 			ok = g.settle(false)
@@ -161,9 +172,10 @@ func (g *group) inflict(f fault) bool {
 }
 
 // settle waits until each slot has one process, and that one is ready. It stops whichever of
-// two has lost the slot. If aided, it soon also does what refused and latched voters ask for.
+// two has lost the slot, but only once the group has shown that it lives with them. If aided,
+// it soon also does what refused and latched voters ask for.
 func (g *group) settle(aided bool) bool {
-	from := now()
+	from, tried := now(), false
 	settled := g.await(func() bool {
 		var ready []*process
 		for _, p := range g.running {
@@ -175,7 +187,12 @@ func (g *group) settle(aided bool) bool {
 		if len(ready) < slots && aided && now()-from > 2*time.Second {
 			g.aid(ready)
 		} else if len(ready) == slots && len(g.running) > slots {
-			g.kill(without(g.running, ready)...)
+			if losers := without(g.running, ready); tried {
+				g.kill(losers...)
+			} else {
+				g.tryBeside(losers, ready)
+			}
+			tried = true
 			return false
 		}
 		return len(ready) == slots
@@ -183,6 +200,20 @@ func (g *group) settle(aided bool) bool {
 	g.note("settled after %v", now()-from)
 	g.raise("longest wait for five voters, ms", int((now() - from).Milliseconds()))
 	return g.judge(map[bool]rule{false: rejoins, true: mends}[aided], settled, "%s", g.describe(settled))
+}
+
+// tryBeside requires that new clients are served while the losers run, and restarts a voter
+// of another slot, which must then find its way back among them.
+func (g *group) tryBeside(losers, ready []*process) {
+	served := g.await(g.servesNewClients)
+	g.judge(reachable, served, "%s", g.describe(served))
+	for _, p := range ready {
+		if !slices.ContainsFunc(losers, func(l *process) bool { return l.slot == p.slot }) {
+			g.kill(p)
+			g.revive(p)
+			return
+		}
+	}
 }
 
 func (g *group) aid(ready []*process) {

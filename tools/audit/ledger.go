@@ -18,6 +18,7 @@ const (
 	linear    rule = "2 sessions are linearizable"
 	oneHolder rule = "3 one ready process a slot"
 	noCopy    rule = "3 a superseded copy is refused"
+	reachable rule = "3 no client is stranded at a copy"
 	rejoins   rule = "4 voters rejoin unaided"
 	latches   rule = "5 doubt latches the group"
 	mends     rule = "5 replace and recover mend it"
@@ -36,7 +37,7 @@ const (
 	noCrash   rule = "no voter exits by itself"
 )
 
-var rules = []rule{saved, majority, linear, oneHolder, noCopy, rejoins, latches, mends, certain, once, growth,
+var rules = []rule{saved, majority, linear, oneHolder, noCopy, reachable, rejoins, latches, mends, certain, once, growth,
 	inOrder, notEarly, reported, oneAlias, findable, listed, counted, bounded, answered, noCrash}
 
 // maxExamples is how many breaches of a rule are spelled out.

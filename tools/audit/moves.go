@@ -1,6 +1,7 @@
 package main
 
 import (
+	"math/rand/v2"
 	"os"
 	"sync"
 	"syscall"
@@ -46,9 +47,14 @@ func (g *group) backUp(ps []*process, how copier) []string {
 	return disks
 }
 
+// clone starts copies under their originals' names. Some never get the name.
 func (g *group) clone(ps []*process, disks []string) (clones []*process) {
 	for i, p := range ps {
-		clones = append(clones, g.start(p.slot, g.away[p.slot], disks[i]))
+		nameLag := anyLag()
+		if rand.N(4) == 0 {
+			nameLag = never
+		}
+		clones = append(clones, g.launch(&process{slot: p.slot, host: g.away[p.slot], disk: disks[i]}, nameLag))
 	}
 	return clones
 }

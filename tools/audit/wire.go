@@ -44,6 +44,15 @@ func (r reply) word() string {
 	return word
 }
 
+// movedTo returns the address in a redirect, and "" for any other reply.
+func (r reply) movedTo() string {
+	if r.word() != "MOVED" {
+		return ""
+	}
+	text := string(r.value.(refusal))
+	return text[strings.LastIndex(text, " ")+1:]
+}
+
 // turnedAway reports whether the reply says "not applied, for certain; ask again".
 func (r reply) turnedAway() bool {
 	return slices.Contains([]string{"MOVED", "TRYAGAIN", "CLUSTERDOWN"}, r.word())
@@ -162,8 +171,7 @@ func (l *link) follow(last reply) {
 		l.conn.Close()
 		l.conn = nil
 	}
-	text, _ := last.value.(refusal)
-	if leader := l.byAddr[string(text)[strings.LastIndex(string(text), " ")+1:]]; last.word() == "MOVED" && leader != nil {
+	if leader := l.resolve(last.movedTo()); leader != nil {
 		l.to = leader
 	} else if !l.pinned {
 		l.to = l.hosts()[rand.N(2*slots)]
