@@ -3,13 +3,14 @@
 // tests and `muster drill` are both scripts over it.
 //
 // A rig sees a voter only as an operator would, through its flags, signals,
-// log and ports. No child outlives it, however it ends.
+// log and ports. No child outlives it, however it ends, unless it is detached.
 //
 // Scripts read best without error handling, so a step that fails calls
 // T.Fatalf, as in a test. Use a Fleet from the goroutine that runs the script.
 package rig
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -49,6 +50,7 @@ type T interface {
 type Options struct {
 	Binary   string // the muster program
 	Root     string // a directory for the fleet's folder, its copies and its logs
+	Logs     string // default Root/logs
 	Groups   int    // default 1
 	Settings fleet.Settings
 	Env      []string      // added to each voter's environment
@@ -59,6 +61,8 @@ type Options struct {
 	Network *Network
 	// Pods starts every voter from the output of `muster manifests`. It needs a Network.
 	Pods bool
+	// Detach lets the voters outlive this process.
+	Detach bool
 	// Started, if set, is told of every process as it starts.
 	Started func(*Process)
 }
@@ -83,21 +87,37 @@ type Fleet struct {
 // New writes a fleet's folder, and starts nothing.
 func New(t T, o Options) *Fleet {
 	t.Helper()
+	f := newFleet(t, o)
+	config, err := fleet.Init(filepath.Join(o.Root, "fleet"), fleet.Options{Groups: f.Groups, Settings: o.Settings, Voters: f.layOut()})
+	f.must(err)
+	f.open(config)
+	return f
+}
+
+// Open is New for a folder that exists already.
+func Open(t T, config *fleet.Config, o Options) *Fleet {
+	t.Helper()
+	o.Groups = config.Groups
+	f := newFleet(t, o)
+	f.open(config)
+	return f
+}
+
+func newFleet(t T, o Options) *Fleet {
 	o.Groups = max(o.Groups, 1)
-	if o.Patience == 0 {
-		o.Patience = defaultPatience + time.Duration(o.Groups-1)*patiencePerGroup
-	}
-	f := &Fleet{Options: o, t: t, starts: map[fleet.Voter]int{}, homes: map[fleet.Voter]string{}}
-	var err error
-	f.Config, err = fleet.Init(filepath.Join(o.Root, "fleet"), fleet.Options{Groups: o.Groups, Settings: o.Settings, Voters: f.layOut()})
+	o.Patience = cmp.Or(o.Patience, defaultPatience+time.Duration(o.Groups-1)*patiencePerGroup)
+	return &Fleet{Options: o, t: t, starts: map[fleet.Voter]int{}, homes: map[fleet.Voter]string{}}
+}
+
+func (f *Fleet) open(config *fleet.Config) {
+	f.t.Helper()
+	web, err := newWeb(config)
 	f.must(err)
-	f.web, err = newWeb(f.Config)
-	f.must(err)
+	f.Config, f.web = config, web
 	f.must(os.MkdirAll(f.LogDir(), 0o755))
 	if f.Pods {
 		f.Apply()
 	}
-	return f
 }
 
 // Boot starts every voter at home, forms the groups and waits until all are
@@ -124,18 +144,19 @@ func (f *Fleet) Boot() [][]*Process {
 }
 
 // LogDir is where every process's output is kept.
-func (f *Fleet) LogDir() string { return filepath.Join(f.Root, "logs") }
+func (f *Fleet) LogDir() string { return cmp.Or(f.Logs, filepath.Join(f.Root, "logs")) }
 
 // Start starts a voter, and does not wait for it.
 func (f *Fleet) Start(place Place) *Process {
 	f.t.Helper()
-	voter := place.voter()
-	f.starts[voter]++
-	p := &Process{Place: place, Name: fmt.Sprintf("%v.%d", voter, f.starts[voter]), fleet: f, exited: make(chan struct{})}
+	p := f.newProcess(place)
 	p.cmd = f.command(p)
-	if f.Network == nil {
+	switch {
+	case f.Detach:
+		f.must(p.launchDetached())
+	case f.Network == nil:
 		f.must(p.launch(localSpawner()))
-	} else {
+	default:
 		f.must(p.launch(f.Network.byIP[place.Host].spawner))
 		f.Network.names.publish(p)
 	}
@@ -144,6 +165,12 @@ func (f *Fleet) Start(place Place) *Process {
 		f.Started(p)
 	}
 	return p
+}
+
+func (f *Fleet) newProcess(place Place) *Process {
+	voter := place.voter()
+	f.starts[voter]++
+	return &Process{Place: place, Name: fmt.Sprintf("%v.%d", voter, f.starts[voter]), fleet: f, exited: make(chan struct{})}
 }
 
 func (f *Fleet) command(p *Process) *exec.Cmd {

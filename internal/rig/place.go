@@ -16,7 +16,7 @@ import (
 type Place struct {
 	Group, Slot int
 	Data        string
-	// Host is the IP address at which the rig reaches it. Node is its machine's,
+	// Host is the address at which the rig reaches it. Node is its machine's,
 	// which is the same unless it is a pod with an address of its own.
 	Host, Node string
 	Port       int
@@ -40,14 +40,17 @@ func (p Place) voter() fleet.Voter { return fleet.Voter{Group: p.Group, Slot: p.
 
 // Flags are the arguments of `muster serve` that put a voter here.
 func (p Place) Flags() []string {
-	bind := p.Host
-	if p.Wildcard {
-		bind = "0.0.0.0"
-	}
-	return []string{
+	flags := []string{
 		"--group", strconv.Itoa(p.Group), "--slot", strconv.Itoa(p.Slot), "--data", p.Data,
-		"--host", cmp.Or(p.DNSName, p.Host), "--bind", bind, "--port", strconv.Itoa(p.Port),
+		"--host", cmp.Or(p.DNSName, p.Host), "--port", strconv.Itoa(p.Port),
 	}
+	switch {
+	case p.Wildcard:
+		return append(flags, "--bind", "0.0.0.0")
+	case p.DNSName != "":
+		return append(flags, "--bind", p.Host)
+	}
+	return flags
 }
 
 // Lagging returns the same place with another NameLag.
@@ -154,10 +157,14 @@ func (f *Fleet) Beside(place Place) Place {
 // EmptyDir makes a data directory with nothing in it.
 func (f *Fleet) EmptyDir() string {
 	f.t.Helper()
-	f.dirs++
-	dir := filepath.Join(f.Root, "disks", strconv.Itoa(f.dirs))
-	f.must(os.MkdirAll(dir, 0o700))
-	return dir
+	for {
+		f.dirs++
+		dir := filepath.Join(f.Root, "disks", strconv.Itoa(f.dirs))
+		if _, err := os.Stat(dir); err != nil { // an earlier rig may have made some
+			f.must(os.MkdirAll(dir, 0o700))
+			return dir
+		}
+	}
 }
 
 // Sweep deletes the directories that no running process has, and takes back the

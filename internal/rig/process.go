@@ -86,6 +86,7 @@ func (f *Fleet) Term(processes ...*Process) {
 }
 
 // AwaitExit waits for the process to end by itself, and returns its exit code.
+// That of an adopted process cannot be known, and counts as zero.
 func (p *Process) AwaitExit() int {
 	p.fleet.t.Helper()
 	p.doomed.Store(true)
@@ -95,6 +96,9 @@ func (p *Process) AwaitExit() int {
 		}
 		return nil
 	})
+	if p.cmd.ProcessState == nil {
+		return 0
+	}
 	return p.cmd.ProcessState.ExitCode()
 }
 
@@ -141,7 +145,11 @@ func (p *Process) frozen() bool {
 }
 
 // signal can fail only because the process has gone, which Fleet.Crashes reports.
-func (p *Process) signal(s syscall.Signal) { _ = p.cmd.Process.Signal(s) }
+func (p *Process) signal(s syscall.Signal) {
+	if p.Running() { // or else an adopted pid could be a stranger's
+		_ = p.cmd.Process.Signal(s)
+	}
+}
 
 // launch starts the program, and a goroutine that keeps its log and reaps it.
 func (p *Process) launch(from spawner) error {

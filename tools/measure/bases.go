@@ -32,7 +32,7 @@ func (b base) Open(config bench.ClientConfig) bench.Client { return b.open(confi
 func (l *lab) through(name string, shipped bench.Store) bench.Store {
 	addr := l.Config.Addr(0, 0)
 	tls, password, err := l.Config.ClientCredentials(fleet.HostOf(addr))
-	l.must(err)
+	l.Must(err)
 	var do func(context.Context, []string) (any, error)
 	switch name {
 	case "shipped":
@@ -48,7 +48,7 @@ func (l *lab) through(name string, shipped bench.Store) bench.Store {
 			options.MaxFlushDelay = 500_000
 		}
 		c, err := rueidis.NewClient(options)
-		l.must(err)
+		l.Must(err)
 		do = func(ctx context.Context, words []string) (any, error) {
 			reply, err := c.Do(ctx, c.B().Arbitrary(words[0]).Keys(words[1]).Args(words[2:]...).Build()).ToAny()
 			if rueidis.IsRedisNil(err) {
@@ -66,7 +66,7 @@ func (l *lab) through(name string, shipped bench.Store) bench.Store {
 		process := c.Process
 		if name == "go-redis-auto" {
 			pipeliner, err := c.AutoPipeline()
-			l.must(err)
+			l.Must(err)
 			process = pipeliner.Process
 		}
 		do = func(ctx context.Context, words []string) (any, error) {

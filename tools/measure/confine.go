@@ -14,7 +14,7 @@ import (
 // A voter that is started later shares this process's.
 func (l *lab) confine() {
 	var ours, theirs unix.CPUSet
-	l.must(unix.SchedGetaffinity(0, &theirs))
+	l.Must(unix.SchedGetaffinity(0, &theirs))
 	if theirs.Count() <= l.cores {
 		l.Fatalf("--cores must be less than the %d that there are", theirs.Count())
 	}
@@ -34,7 +34,7 @@ func (l *lab) confine() {
 // pin sets the processors of every thread of a process. New threads inherit them.
 func (l *lab) pin(pid int, cpus *unix.CPUSet) {
 	threads, err := os.ReadDir(fmt.Sprintf("/proc/%d/task", pid))
-	l.must(err)
+	l.Must(err)
 	for _, thread := range threads {
 		id, _ := strconv.Atoi(thread.Name())
 		unix.SchedSetaffinity(id, cpus) // it may have ended

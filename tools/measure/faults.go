@@ -68,7 +68,7 @@ func (l *lab) strike(p *rig.Process, fault string) (repair func() *rig.Process) 
 	case "replace":
 		successor := l.Start(l.Beside(p.Place).On(l.EmptyDir()))
 		l.AwaitState(rig.Refused, successor)
-		l.must(l.Replace(successor))
+		l.Must(l.Replace(successor))
 		return func() *rig.Process { p.Kill(); return successor }
 	}
 	return p.Restart

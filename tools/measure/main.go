@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"os/exec"
 	"os/signal"
 	"path/filepath"
 	"runtime"
@@ -48,7 +47,7 @@ type commands struct {
 // lab is a running fleet, and the master of its rig.
 type lab struct {
 	*rig.Fleet
-	ctx      context.Context
+	rig.Program
 	voters   [][]*rig.Process // by group and slot
 	client   string
 	cores    int
@@ -66,11 +65,10 @@ func main() {
 	k.FatalIfErrorf(err)
 	if c.Muster == "" {
 		c.Muster = filepath.Join(root, "muster")
-		out, err := exec.Command("go", "build", "-o", c.Muster, "example.com/muster/cmd/muster").CombinedOutput()
-		k.FatalIfErrorf(err, "%s", out)
+		k.FatalIfErrorf(rig.Build(c.Muster))
 	}
 
-	l := &lab{ctx: ctx, client: c.Client, cores: c.Cores, progress: os.Stderr}
+	l := &lab{Program: rig.Program{Ctx: ctx, Epilogue: "the fleet's data and logs are kept in " + root}, client: c.Client, cores: c.Cores, progress: os.Stderr}
 	if c.Quiet {
 		l.progress = io.Discard
 	}
@@ -82,12 +80,12 @@ func main() {
 	l.voters = l.Boot()
 	if c.Pprof != "" {
 		file, err := os.Create(c.Pprof)
-		l.must(err)
-		l.must(pprof.StartCPUProfile(file))
+		l.Must(err)
+		l.Must(pprof.StartCPUProfile(file))
 	}
-	l.must(k.Run(l))
+	l.Must(k.Run(l))
 	pprof.StopCPUProfile()
-	l.must(l.Crashes())
+	l.Must(l.Crashes())
 	l.Close()
 	if c.Logs != "" {
 		k.FatalIfErrorf(os.CopyFS(c.Logs, os.DirFS(l.LogDir())))
@@ -95,29 +93,11 @@ func main() {
 	k.FatalIfErrorf(os.RemoveAll(root))
 }
 
-func (l *lab) Helper()                  {}
-func (l *lab) Context() context.Context { return l.ctx }
-
-// Fatalf keeps the files. The voters die with this process.
-func (l *lab) Fatalf(format string, args ...any) {
-	fmt.Fprintf(os.Stderr, "measure: "+format+"\n", args...)
-	if l.Fleet != nil {
-		fmt.Fprintln(os.Stderr, "the fleet's data and logs are kept in", l.Root)
-	}
-	os.Exit(1)
-}
-
-func (l *lab) must(err error) {
-	if err != nil {
-		l.Fatalf("%v", err)
-	}
-}
-
 func (l *lab) sleep(d time.Duration) {
 	select {
 	case <-time.After(d):
-	case <-l.ctx.Done():
-		l.must(l.ctx.Err())
+	case <-l.Ctx.Done():
+		l.Must(l.Ctx.Err())
 	}
 }
 
@@ -127,16 +107,16 @@ func (l *lab) store(load bench.Load) bench.Store {
 		l.confine()
 	}
 	var err error
-	l.target, err = target.Dial(l.ctx, l.Config, load.Connections)
-	l.must(err)
+	l.target, err = target.Dial(l.Ctx, l.Config, load.Connections)
+	l.Must(err)
 	return l.through(l.client, l.target)
 }
 
 // preload returns a generator whose sessions are in the fleet.
 func (l *lab) preload(load bench.Load) *bench.Bench {
 	b, err := bench.New(l.store(load), load, l.progress)
-	l.must(err)
-	l.must(b.Preload(l.ctx))
+	l.Must(err)
+	l.Must(b.Preload(l.Ctx))
 	return b
 }
 
@@ -154,8 +134,8 @@ const warmup = 2 * time.Second
 func (l *lab) during(b *bench.Bench, script func(), steps ...bench.Step) *report.Result {
 	results := make(chan *report.Result)
 	go func() {
-		result, err := b.Measure(l.ctx, time.Now().Add(warmup), warmup, steps)
-		l.must(err)
+		result, err := b.Measure(l.Ctx, time.Now().Add(warmup), warmup, steps)
+		l.Must(err)
 		results <- result
 	}()
 	l.sleep(warmup)
@@ -166,8 +146,8 @@ func (l *lab) during(b *bench.Bench, script func(), steps ...bench.Step) *report
 // verify reads every session back, and ends the load.
 func (l *lab) verify(b *bench.Bench) report.Check {
 	defer b.Close()
-	check, err := b.Verify(l.ctx)
-	l.must(err)
+	check, err := b.Verify(l.Ctx)
+	l.Must(err)
 	return check
 }
 

@@ -56,7 +56,7 @@ func (c *profileCmd) count(stacks string) (all, gate int) {
 }
 
 func (l *lab) perf(args ...string) string {
-	out, err := exec.CommandContext(l.ctx, "perf", args...).Output()
+	out, err := exec.CommandContext(l.Ctx, "perf", args...).Output()
 	if err != nil {
 		l.Fatalf("perf %s: %v; it needs Debian's linux-perf, and root or kernel.perf_event_paranoid=1", args[0], err)
 	}

@@ -1,18 +1,16 @@
 package main
 
 import (
-	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
 	"strconv"
 	"strings"
-	"sync"
-	"syscall"
 	"time"
 
 	"example.com/muster/internal/fleet"
+	"example.com/muster/internal/rig"
 )
 
 type drainCommand struct {
@@ -42,66 +40,59 @@ func (c drainCommand) plan(groups int) (chosen []seat, perGroup map[int]int) {
 }
 
 func (c drainCommand) Run(h *host) error {
-	chosen, perGroup := c.plan(h.config.Groups)
+	chosen, perGroup := c.plan(h.Config.Groups)
 	if c.Plan {
 		fmt.Println(groupsWith(perGroup, 1))
 		fmt.Println(groupsWith(perGroup, 3))
 		return nil
 	}
 	c.await(copyAhead)
-	var moves []func() error
-	var holders, losers []*process
-	for _, p := range slices.Clone(h.Voters) {
+	var stopped, raced []*rig.Process
+	var copies []rig.Place
+	for _, p := range h.voters {
 		switch at := slices.Index(chosen, seat{p.Group, p.Slot}); {
 		case at >= c.Copies:
-			heir := &process{Group: p.Group, Slot: p.Slot, Data: p.Data, Port: h.newPort()}
-			h.succeed(p, heir)
-			moves, holders = append(moves, func() error { return c.move(h, p, heir) }), append(holders, heir)
+			stopped = append(stopped, p)
 		case at >= 0:
-			clone, err := h.copyOf(p)
-			if err != nil {
-				return err
-			}
-			moves = append(moves, func() error { return c.race(h, p, clone) })
-			if c.Originals == "die" {
-				h.succeed(p, clone)
-				holders = append(holders, clone)
-			} else {
-				holders, losers = append(holders, p), append(losers, clone)
-			}
+			raced, copies = append(raced, p), append(copies, h.moved(p.Place).On(h.Copy(p.Data)))
 		}
 	}
-	h.Strays = append(h.Strays, losers...)
 
 	began := c.await(0)
-	failures := make([]error, len(moves)+1)
-	var wg sync.WaitGroup
-	for i, move := range moves {
-		wg.Go(func() { failures[i] = move() })
+	var holders, losers []*rig.Process
+	for i, p := range raced {
+		if c.Originals == "die" {
+			holders = append(holders, h.startHeir(p, copies[i]))
+		} else {
+			holders, losers = append(holders, p), append(losers, h.startStray(copies[i]))
+		}
 	}
-	wg.Go(func() { failures[len(moves)] = watchNeverReady(losers, c.Race) })
-	wg.Wait()
-	return errors.Join(errors.Join(failures...), h.awaitReady(holders, began, time.Minute))
-}
-
-// move stops a voter and starts another on its directory, at a new address.
-func (c drainCommand) move(h *host, p, heir *process) error {
+	race := make(chan error, 1)
+	go func() { race <- c.race(raced, losers) }()
 	if c.Kill {
-		p.signal(syscall.SIGKILL)
+		rig.Kill(stopped...)
 	} else {
-		p.signal(syscall.SIGTERM)
+		h.Term(stopped...)
 	}
-	p.awaitExit()
-	return h.start(heir)
+	for _, p := range stopped {
+		holders = append(holders, h.startHeir(p, h.moved(p.Place)))
+	}
+	h.Must(<-race)
+	h.awaitReady(holders, began, time.Minute)
+	return nil
 }
 
-func (c drainCommand) race(h *host, original, clone *process) error {
-	err := h.start(clone)
-	if c.Originals == "die" {
-		time.Sleep(c.Race)
-		original.signal(syscall.SIGKILL)
+// race returns once it is over. Meanwhile no copy that should lose may be ready.
+func (c drainCommand) race(originals, losers []*rig.Process) error {
+	for end := time.Now().Add(c.Race); len(originals) > 0 && time.Now().Before(end); time.Sleep(50 * time.Millisecond) {
+		if err := rig.NoneReady(losers...)(); err != nil {
+			return err
+		}
 	}
-	return err
+	if c.Originals == "die" {
+		rig.Kill(originals...)
+	}
+	return nil
 }
 
 // groupsWith lists the groups that lose at least so many voters, as bench's --subset takes them.

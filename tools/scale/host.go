@@ -1,163 +1,115 @@
 package main
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
-	"net/http"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
-	"strconv"
-	"strings"
-	"sync"
-	"syscall"
 	"time"
 
 	"example.com/muster/internal/fleet"
+	"example.com/muster/internal/rig"
 )
 
-// A host is the processes on this machine. It is kept in a file between commands.
+// A host is a rig for this machine's voters. Its processes outlive each command,
+// and the next adopts them from a file.
 type host struct {
-	// Voters are the processes that should hold a slot, and Strays those that should not.
-	Voters, Strays []*process
-	NextPort       int
-
-	config *fleet.Config
+	*rig.Fleet
+	rig.Program
+	// voters are the processes that should hold a slot, and strays those that should not.
+	voters, strays []*rig.Process
+	nextPort       int
 }
 
-type process struct {
-	Group, Slot int
-	Data        string
-	Port, PID   int
+// A state is a host as it is kept between commands.
+type state struct {
+	Voters, Strays []savedProcess
+	NextPort       int
+}
+
+type savedProcess struct {
+	rig.Place
+	PID int // zero if it has never run
 }
 
 func stateFile() string { return filepath.Join(cli.Dir, "processes-"+cli.Host+".json") }
 
-func openHost(config *fleet.Config) (*host, error) {
-	h := &host{config: config}
-	saved, err := os.ReadFile(stateFile())
-	if !errors.Is(err, fs.ErrNotExist) {
-		return h, errors.Join(err, json.Unmarshal(saved, h))
+// openHost runs the muster program that lies beside this one.
+func openHost(config *fleet.Config) *host {
+	h := &host{Program: rig.Program{Ctx: context.Background()}}
+	binary := filepath.Join(filepath.Dir(os.Args[0]), "muster")
+	h.Fleet = rig.Open(h.Program, config, rig.Options{Binary: binary, Root: cli.Data, Logs: cli.Logs, Detach: true})
+
+	var s state
+	if saved, err := os.ReadFile(stateFile()); errors.Is(err, fs.ErrNotExist) {
+		s = h.firstState()
+	} else {
+		h.Must(errors.Join(err, json.Unmarshal(saved, &s)))
 	}
-	for group := range config.Groups {
-		for slot := range fleet.Slots {
-			if name, port, _ := fleet.SplitAddr(config.Addr(group, slot)); name == cli.Host {
-				data := filepath.Join(cli.Data, fmt.Sprintf("g%d-s%d", group, slot))
-				h.Voters = append(h.Voters, &process{Group: group, Slot: slot, Data: data, Port: port})
-				h.NextPort = max(h.NextPort, port+fleet.PortsPerVoter)
-			}
+	adopt := func(saved []savedProcess) (processes []*rig.Process) {
+		for _, p := range saved {
+			processes = append(processes, h.Adopt(p.Place, p.PID))
+		}
+		return processes
+	}
+	h.voters, h.strays, h.nextPort = adopt(s.Voters), adopt(s.Strays), s.NextPort
+	return h
+}
+
+func (h *host) firstState() (s state) {
+	for v := range h.Config.All() {
+		if home := h.Home(v.Group, v.Slot); home.Host == cli.Host {
+			s.Voters = append(s.Voters, savedProcess{Place: home.On(filepath.Join(cli.Data, v.String()))})
+			s.NextPort = max(s.NextPort, home.Port+fleet.PortsPerVoter)
 		}
 	}
-	return h, os.MkdirAll(cli.Logs, 0o755)
+	return s
 }
 
-func (h *host) save() error {
-	state, err := json.Marshal(h)
-	return errors.Join(err, os.WriteFile(stateFile(), state, 0o644))
-}
-
-func (h *host) newPort() int {
-	h.NextPort += fleet.PortsPerVoter
-	return h.NextPort - fleet.PortsPerVoter
-}
-
-// copyOf copies a running voter's directory, as a volume snapshot would.
-func (h *host) copyOf(p *process) (*process, error) {
-	clone := &process{Group: p.Group, Slot: p.Slot, Port: h.newPort()}
-	clone.Data = filepath.Join(cli.Data, fmt.Sprintf("g%d-s%d-copy%d", p.Group, p.Slot, clone.Port))
-	var err error
-	for range 3 { // a file may be deleted under cp
-		if err = errors.Join(os.RemoveAll(clone.Data), exec.Command("cp", "-r", p.Data, clone.Data).Run()); err == nil {
-			break
+func (h *host) save() {
+	describe := func(processes []*rig.Process) (saved []savedProcess) {
+		for _, p := range processes {
+			saved = append(saved, savedProcess{p.Place, p.Pid()})
 		}
+		return saved
 	}
-	return clone, err
+	text, err := json.Marshal(state{describe(h.voters), describe(h.strays), h.nextPort})
+	h.Must(errors.Join(err, os.WriteFile(stateFile(), text, 0o644)))
 }
 
-// start runs the muster program that lies beside this one, and lets it outlive this one.
-func (h *host) start(p *process) error {
-	if p.running() {
-		return nil
-	}
-	log, err := os.OpenFile(filepath.Join(cli.Logs, fmt.Sprintf("g%d-s%d-%d.log", p.Group, p.Slot, p.Port)), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o644)
-	if err != nil {
-		return err
-	}
-	defer log.Close()
-	cmd := exec.Command(filepath.Join(filepath.Dir(os.Args[0]), "muster"), "serve", "--dir", cli.Dir,
-		"--group", strconv.Itoa(p.Group), "--slot", strconv.Itoa(p.Slot), "--data", p.Data, "--port", strconv.Itoa(p.Port))
-	cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = log, log, &syscall.SysProcAttr{Setsid: true}
-	if err := cmd.Start(); err != nil {
-		return err
-	}
-	p.PID = cmd.Process.Pid
-	return nil
+// moved returns a place like the given one, on ports that this host has never used.
+func (h *host) moved(place rig.Place) rig.Place {
+	place.Port = h.nextPort
+	h.nextPort += fleet.PortsPerVoter
+	return place
 }
 
-// running checks the command line, since the pid may have passed to another program.
-func (p *process) running() bool {
-	args, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", p.PID))
-	return strings.Contains(string(args), "\x00"+p.Data+"\x00")
+// startStray starts a process that should not get its slot. Like startHeir it
+// saves the state at once, so that no failure can leave a process unrecorded.
+func (h *host) startStray(place rig.Place) *rig.Process {
+	p := h.Start(place)
+	h.strays = append(h.strays, p)
+	h.save()
+	return p
 }
 
-func (p *process) signal(s syscall.Signal) {
-	if p.running() {
-		_ = syscall.Kill(p.PID, s) // it may just have ended
+// startHeir starts the process that is to hold old's slot from now on.
+func (h *host) startHeir(old *rig.Process, place rig.Place) *rig.Process {
+	heir := h.Start(place)
+	if h.voters[slices.Index(h.voters, old)] = heir; old.Running() {
+		h.strays = append(h.strays, old)
 	}
-}
-
-func (p *process) awaitExit() {
-	for p.running() {
-		time.Sleep(10 * time.Millisecond)
-	}
-}
-
-func (p *process) addr() string { return fleet.JoinAddr(cli.Host, p.Port) }
-
-func (p *process) ready() bool {
-	client := http.Client{Timeout: 2 * time.Second}
-	response, err := client.Get("http://" + fleet.HTTPAddr(p.addr()) + "/readyz")
-	if err != nil {
-		return false
-	}
-	defer response.Body.Close()
-	return response.StatusCode == http.StatusOK
+	h.save()
+	return heir
 }
 
 // awaitReady prints how long after a moment the last of the processes was ready.
-func (h *host) awaitReady(processes []*process, since time.Time, limit time.Duration) error {
-	failures := make([]error, len(processes))
-	var wg sync.WaitGroup
-	for i, p := range processes {
-		wg.Go(func() {
-			for ; !p.ready(); time.Sleep(100 * time.Millisecond) {
-				if time.Since(since) > limit {
-					failures[i] = fmt.Errorf("group %d slot %d at %s is not ready after %s", p.Group, p.Slot, p.addr(), limit)
-					return
-				}
-			}
-		})
-	}
-	wg.Wait()
-	if err := errors.Join(failures...); err != nil {
-		return err
-	}
+func (h *host) awaitReady(processes []*rig.Process, since time.Time, limit time.Duration) {
+	h.Patience = limit - time.Since(since)
+	h.AwaitReady(processes...)
 	fmt.Printf("%d ready after %.1fs\n", len(processes), time.Since(since).Seconds())
-	return nil
 }
-
-// watchNeverReady asks processes for their readiness for a while, and fails if one has it.
-func watchNeverReady(processes []*process, d time.Duration) error {
-	for end := time.Now().Add(d); len(processes) > 0 && time.Now().Before(end); time.Sleep(50 * time.Millisecond) {
-		if at := slices.IndexFunc(processes, (*process).ready); at >= 0 {
-			return fmt.Errorf("the process at %s was ready, and should not hold its slot", processes[at].addr())
-		}
-	}
-	return nil
-}
-
-// succeed records that heir is to hold p's slot.
-func (h *host) succeed(p, heir *process) { h.Voters[slices.Index(h.Voters, p)] = heir }

@@ -8,8 +8,9 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
-	"syscall"
+	"slices"
 	"time"
 
 	"github.com/alecthomas/kong"
@@ -33,41 +34,38 @@ func main() {
 	ctx := kong.Parse(&cli)
 	config, err := fleet.Load(cli.Dir)
 	ctx.FatalIfErrorf(err)
-	h, err := openHost(config)
-	ctx.FatalIfErrorf(err)
-	err = ctx.Run(h)
-	ctx.FatalIfErrorf(h.save())
-	ctx.FatalIfErrorf(err)
+	ctx.FatalIfErrorf(ctx.Run(openHost(config)))
 }
 
 type startCommand struct {
-	Wait time.Duration `default:"1m" help:"How long to wait for readiness; 0 for a fleet that is not formed yet."`
+	Wait      time.Duration `default:"1m" help:"How long to wait for readiness; 0 for a fleet that is not formed yet."`
+	SparePort int           `help:"The first port for voters that move (default: the next after this host's voters')."`
 }
 
 func (c startCommand) Run(h *host) error {
 	began := time.Now()
-	for _, p := range h.Voters {
-		if err := h.start(p); err != nil {
-			return err
+	h.nextPort = cmp.Or(c.SparePort, h.nextPort)
+	for _, p := range h.voters {
+		if !p.Running() {
+			h.startHeir(p, p.Place)
 		}
 	}
-	if c.Wait == 0 {
-		return nil
+	if c.Wait > 0 {
+		h.awaitReady(h.voters, began, c.Wait)
 	}
-	return h.awaitReady(h.Voters, began, c.Wait)
+	return nil
 }
 
 type stopCommand struct{}
 
 func (stopCommand) Run(h *host) error {
-	all := append(h.Voters, h.Strays...)
+	all := slices.Concat(h.voters, h.strays)
 	for _, p := range all {
-		p.signal(syscall.SIGTERM)
+		p.Resume() // a freeze that failed leaves its leader paused
 	}
-	for _, p := range all {
-		p.awaitExit()
-	}
-	h.Strays = nil
+	h.Term(all...)
+	h.strays = nil
+	h.save()
 	fmt.Printf("stopped %d processes\n", len(all))
 	return nil
 }

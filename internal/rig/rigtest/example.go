@@ -2,14 +2,13 @@ package rigtest
 
 import (
 	"context"
-	"fmt"
 	"os"
 
 	"example.com/muster/internal/rig"
 )
 
-// ForExamples boots a fleet for code that has no testing.TB, and so panics if
-// it cannot. The caller must call stop, as a rule from TestMain.
+// ForExamples boots a fleet for code that has no testing.TB, and ends the program
+// if it cannot. The caller must call stop, as a rule from TestMain.
 func ForExamples(o rig.Options) (f *rig.Fleet, stop func()) {
 	var err error
 	if o.Binary, err = build(); err != nil {
@@ -18,16 +17,10 @@ func ForExamples(o rig.Options) (f *rig.Fleet, stop func()) {
 	if o.Root, err = os.MkdirTemp("", "muster-test-"); err != nil {
 		panic(err)
 	}
-	f = rig.New(panicking{}, o)
+	f = rig.New(rig.Program{Ctx: context.Background()}, o)
 	f.Boot()
 	return f, func() {
 		f.Close()
 		os.RemoveAll(o.Root)
 	}
 }
-
-type panicking struct{}
-
-func (panicking) Helper()                           {}
-func (panicking) Context() context.Context          { return context.Background() }
-func (panicking) Fatalf(format string, args ...any) { panic(fmt.Sprintf(format, args...)) }

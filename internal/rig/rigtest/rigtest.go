@@ -94,12 +94,12 @@ var build = sync.OnceValues(func() (string, error) {
 		return "", err
 	}
 	path := self + ".muster"
-	args := []string{"build", "-o", path}
+	var flags []string
 	if info, ok := debug.ReadBuildInfo(); ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
-		args = append(args, "-race")
+		flags = []string{"-race"}
 	}
-	if out, err := exec.Command("go", append(args, "example.com/muster/cmd/muster")...).CombinedOutput(); err != nil {
-		return "", fmt.Errorf("building muster: %w\n%s", err, out)
+	if err := rig.Build(path, flags...); err != nil {
+		return "", err
 	}
 	return path, dependOnSources()
 })
