@@ -39,5 +39,7 @@ One file for each key decision: the problem, the options with their numbers, the
 |---|---|
 | [simulator](simulator.md) | the production code under 100,000 seeds, and what random search misses |
 | [drills](drills.md) | faults under load, and judging the record |
+| [pods](pods.md) | why voters use the host's network on Kubernetes, and how that is tested without Kubernetes |
+| [harnesses](harnesses.md) | which launchers and fault injectors were merged, and which stay apart |
 | [bugs](bugs.md) | a line for every bug found, with its regression test |
 | [first-use](first-use.md) | what confused a new user, and what changed |

@@ -75,6 +75,9 @@ Each has a regression test.
 - Under overload one command was refused and the connection's next was applied. ioredis resent the first, so the older value stayed, and `redis-cli --pipe` lost keys. The same could follow `MOVED` around an election. Found by an outside trial; `frontend.TestOverloadRefusesNothingOnAnOrderedConnection`, `frontend.TestNothingSucceedsAfterARefusal`.
 - Commands that need no voter, such as `COMMAND`, were not weighed at all, and one read could hold 32,000 of them. Found by reading the table; `frontend.TestCommandsThatNeedNoVoterAreSpreadOverTurns`.
 - With the manifests as they were, three pods killed together, or a site's power cut, latched a group for good, since a pod's old IP address neither answers nor refuses. Found by an outside trial; `kube.TestByDefaultAnyVoterCanBindAnyNodesAddress` and `muster drill pods`.
+- Under overload one command was refused and the connection's next was applied. ioredis resent the first, so the older value stayed, and `redis-cli --pipe` lost keys. The same could follow `MOVED` around an election. Found by an outside trial; `resp.TestOverloadRefusesNothingOnAnOrderedConnection`, `resp.TestNothingSucceedsAfterARefusal`.
+- Commands that need no voter, such as `COMMAND`, were not weighed at all, and one read could hold 32,000 of them. Found by reading the table; `resp.TestCommandsThatNeedNoVoterAreSpreadOverTurns`.
+- With the manifests as they were, three pods killed together, or a site's power cut, latched a group for good, since a pod's old IP address neither answers nor refuses. Found by an outside trial; `test.TestThreeKilledPodsNeedNoOperator` and `test.TestPodsNeedNoOperatorOnceTheirOldNodesReturn`.
 - `status`, the page and the runbook said to wait for every latch, including those that no waiting clears. Found by an outside trial; `admin.TestALatchSaysWhetherWaitingCanHelp`.
 - The manifests requested 256 MiB for a voter that could store 2,048 MiB. Found by an outside trial; `kube.TestMemoryFollowsTheSizeOfTheStore`.
 - The deployment page put the configuration and credentials on the data disk, so a host whose disk had been replaced failed at its next restart. Found by an outside trial; the data disk is now mounted at `data/`.

@@ -1,0 +1,24 @@
+# Harnesses: what was merged, and what stays apart
+
+A review counted four programs that launch a fleet and five that inject faults. Each copy is a place where a new kind of fault, such as a restart at a new IP address,
+has to be added again. We went through them, and asked of each whether it differs for a reason.
+
+| harness | what it had of its own | decision |
+|---|---|---|
+| `internal/rig` | launching, signals, disks, networks | the one launcher and injector for real processes |
+| `internal/drill`, `test` | scripts over the rig | unchanged |
+| `tools/scale` | process control, `cp -r`, a readiness probe, and a client and checker for a frozen leader; no test | **merged** |
+| `tools/measure` | scripts over the rig, with its own build step and failure handling | those two moved to the rig, and are shared with `rigtest` and `scale` |
+| `tools/audit` | everything | stays: it imports nothing of Muster's, so that one mistake cannot blind both it and the drills |
+| `internal/sim` | faults on a simulated clock, network and disk | stays: it has no processes to share |
+| `examples/smf`, and the tests of `up` | they run `muster up` | stay: that is the product's own launcher, and an example should use only what a user has |
+
+`tools/scale` had not used the rig because its voters must outlive each command, while the rig makes sure that none outlives it. The rig now has `Options.Detach` and
+`Adopt` for that. Two things changed for `scale`:
+
+- `freeze` uses the pause drill's clients and checks. It used to compare two updates of each session with one final read. Now every request is recorded and checked
+  for linearizability, and the woken leader is also sent reads. Its writes go in one pipeline instead of fifty, and half of them are resent instead of all.
+- `drain` stops all of a host's voters before it starts their successors, as the drill does. It used to start each as soon as its predecessor had ended, so new
+  figures for a drain may be slightly worse than those in [docs/scale.md](../docs/scale.md), which were taken the old way.
+
+It has a test now, which runs each of its commands on one host.
