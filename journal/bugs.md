@@ -91,3 +91,4 @@ Each has a regression test.
 - After `recover` under the same names, both eras went on acknowledging writes on a whole network, and the plan had called voters silent that its probes had reached. Found by an outside trial; `sim.TestFiveCopiesUnderTheSameNamesFindTheirOriginals`, `sim.TestLeadersGreetThePreviousEraEvenWhereItRefuses`, `sim.TestAPlanShowsTheIncumbentsFoundAliveAndDependsOnThem`.
 - A link that had been dialled by name was used for that name for as long as it lasted, even after the name had moved. Found in review; `peer.TestANameIsDialledAgainWhenItHasMoved`.
 - Two claimants of one slot that both held a `replace` order overwrote each other in the roster for ever, and neither was admitted. Simulator; `sim.TestTwoReplaceOrdersForOneSlotAreCarriedOutInTurn`.
+- A connection that was paused and resumed read another 256 KiB each time, however much it had left over, so its input could pile up until it was dropped. Found by reading; `loop.TestInputDoesNotPileUpBehindAHandlerThatKeepsPausing`.

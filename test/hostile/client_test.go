@@ -25,13 +25,21 @@ var errMalformed = errors.New("a malformed reply")
 // A setback is a failure of the fuzzer's own commands. After an election it is to be expected.
 type setback struct{ error }
 
-func dial(addr string, patience time.Duration) *client {
+func tryDial(addr string, patience time.Duration) (*client, error) {
 	conn, err := net.Dial("tcp", addr)
+	if err != nil {
+		return nil, err
+	}
+	conn.SetDeadline(time.Now().Add(patience))
+	return &client{conn, bufio.NewReaderSize(conn, 256<<10)}, nil
+}
+
+func dial(addr string, patience time.Duration) *client {
+	c, err := tryDial(addr, patience)
 	if err != nil {
 		panic(setback{err})
 	}
-	conn.SetDeadline(time.Now().Add(patience))
-	return &client{conn, bufio.NewReaderSize(conn, 256<<10)}
+	return c
 }
 
 func frame(buf []byte, words ...string) []byte {
