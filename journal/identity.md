@@ -61,6 +61,9 @@ rest before duplicates are killed. Against the first version of these rules, whi
   the two was always killed before liveness was checked. (1 seed of 2,500.)
 - A pause during a sync inflated one learner's estimate of its disk so far that it took over 100 s to show its group's latch. It was slow, not stuck. (1 seed of 2,500.)
 
+Random search now finds this kind of fault unaided. With `go run ./tools/mutants -seeds 600`, a leader that counts itself as departed was caught by seed 434,
+a process that takes its namesake for itself by seed 51, one directory entry for each name by seed 77, and redirects always by name by seed 29.
+
 Two new mutants survived at first, both because the call to the leader's own name, or the claimant's noting of whoever greets it, covered for the rule that had
 been broken. One scenario now takes the names away, and the other mutant breaks both rules.
 
