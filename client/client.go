@@ -8,9 +8,9 @@
 // [Dial] a fleet, then make a [Store] for each type of session. A Store reads
 // and writes sessions by key, finds them by alias ([Store.Lookup]), hands a
 // failed owner's sessions to others ([Store.TakeOver]) and reports those that
-// expire ([Store.Consume]).
+// expire ([Store.Consume]). A [Transaction] writes several sessions, all or none.
 //
-// Everything is safe for concurrent use, and one Client is enough for a process:
+// Everything else is safe for concurrent use, and one Client is enough for a process:
 // the calls of all its goroutines share one connection to each group. The client
 // bounds the calls that it holds ([Options.MaxCalls]), and logs nothing.
 package client

@@ -25,7 +25,7 @@ This was settled by argument; only the last was built.
   default, so that a kind of refusal added later errs on the safe side.
 - **They give up on the whole cluster if one hash slot has no master**, so the map always shows a group's last known leader.
 - **They send `MULTI`, the commands and `EXEC` without waiting.** Refusing only `MULTI` would run the commands one by
-  one while the client reports a failure. All of them are refused.
+  one while the client reports a failure. All of them were refused, until there were [transactions](transactions.md).
 - **rueidis wants `CLIENT TRACKING`.** Acknowledging it would let the client serve stale reads, so it gets an error that
   names the option to set.
 - **rueidis waits longer before it rereads the map the more nodes the map has**: in v1.0.80's source, up to 1 s below
