@@ -1,5 +1,5 @@
-// Package offheap supplies memory from outside Go's heap. It is apart from package
-// session so that the state machine can be held to making no other system call.
+// Package offheap supplies memory from outside Go's heap. It is separate from package
+// session so that a test can forbid that package to make any system call itself.
 package offheap
 
 import "syscall"
@@ -10,7 +10,7 @@ func Map(size int) ([]byte, error) {
 }
 
 // Release lets the system take back the pages under b, which stays usable but
-// may lose its contents. If that fails, the pages are merely kept.
+// may lose its contents. If that fails, the pages just stay resident.
 func Release(b []byte) { syscall.Madvise(b, syscall.MADV_DONTNEED) }
 
 // Unmap frees a region that Map returned. Nothing may touch it afterwards.

@@ -19,12 +19,13 @@ import "bytes"
 // session. A reservation ends only after its latest token was revoked, at an
 // instant when the session did not carry the alias. From that instant no write
 // with that token or an older one can add it, however slow the writer; and a
-// newer token makes the Release fail. No clock comes into it, so anyone may
+// newer token makes the Release fail. None of this depends on a clock, so anyone may
 // revoke at any time, and at worst makes a writer start again.
 //
-// Revocations are never forgotten, yet take bounded room. One group gives out
+// Revocations are never forgotten, yet take bounded memory. One group gives out
 // all the tokens of a hash slot in rising order, so it is enough to keep the
-// greatest one revoked in each slot. That also refuses the odd innocent token.
+// greatest revoked token of each hash slot. The price is that an older token for
+// another alias of that hash slot is refused too, and its writer must reserve again.
 
 func (s *Store) reserve(op *Op, res *Result) Status {
 	e := lookUp(&s.reservations, op.Key)
@@ -48,7 +49,7 @@ func (s *Store) anyRevoked(changes, carried Labels) bool {
 }
 
 func (s *Store) revoke(op *Op, res *Result) Status {
-	e := s.live(op.Key)
+	e := s.lookUpForWrite(op.Key)
 	for l := range op.Labels.All() {
 		if e.labels.Has(l) {
 			return Exists
@@ -68,7 +69,7 @@ func (s *Store) raiseRevoked(slot uint16, token uint64) {
 
 func (s *Store) release(op *Op, res *Result) Status {
 	if e := lookUp(&s.reservations, op.Key); e.found && e.version == op.IfVersion {
-		s.reservations.remove(e.place)
+		s.reservations.remove(e.row)
 		res.N = 1
 	}
 	return OK

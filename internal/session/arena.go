@@ -14,7 +14,7 @@ type arena struct {
 	slabs   []slab
 	classes []class  // by size class
 	unused  []uint32 // numbers of slabs that have no memory
-	source  source
+	pool    slabPool
 
 	// inUse counts the slabs that belong to a class. surplus counts how many
 	// fewer would do if every class were packed tightly.
@@ -76,11 +76,11 @@ func (a *arena) allocate(n int, epoch uint32) block {
 	if size > maxShared {
 		return block{slab: a.addSlab(make([]byte, size), slab{}), len: uint32(n)}
 	}
-	a.classes = reach(a.classes, number)
+	a.classes = growTo(a.classes, number)
 	c := &a.classes[number]
 	if len(c.partial) == 0 {
 		a.inUse++
-		a.list(c, a.addSlab(a.source.take(), slab{blockSize: size, epoch: epoch}))
+		a.list(c, a.addSlab(a.pool.take(), slab{blockSize: size, epoch: epoch}))
 	}
 	b := block{slab: c.partial[len(c.partial)-1], len: uint32(n)}
 	s := &a.slabs[b.slab]
@@ -141,7 +141,7 @@ func (a *arena) addSlab(memory []byte, s slab) (i uint32) {
 // giveBack returns the memory of a slab that is on no list and holds no record.
 func (a *arena) giveBack(i uint32) {
 	a.inUse--
-	a.source.give(a.memory[i])
+	a.pool.give(a.memory[i])
 	a.removeSlab(i)
 }
 

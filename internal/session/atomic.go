@@ -54,7 +54,7 @@ func (s *Store) checkParts(op *Op) (int, Status) {
 	}
 	creates := 0
 	for i, part := range op.Parts() {
-		e := s.live(part.Key)
+		e := s.lookUpForWrite(part.Key)
 		status := e.admits(part)
 		if status == OK && part.Kind != Delete {
 			status = s.editLabels(&e, part)

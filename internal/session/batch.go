@@ -63,8 +63,8 @@ func appendOp(buf []byte, op *Op) []byte {
 	return buf
 }
 
-// op decodes the next op and returns its encoding. Ops come from a Batch,
-// under checksums all the way, so one that does not parse is a bug.
+// op decodes the next op and returns its encoding. Ops are encoded by a Batch and protected
+// by checksums everywhere after that, so one that does not parse is a bug.
 func (d *decoder) op(op *Op) (encoded []byte) {
 	start := d.rest
 	op.Kind, op.Flags, op.Fence, op.IfVersion = Kind(d.uint()), Flags(d.uint()), d.uint(), d.uint()

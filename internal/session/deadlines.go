@@ -6,11 +6,11 @@ import (
 	"time"
 )
 
-// deadlines is a heap of the sessions that expire, the soonest first. Places
+// deadlines is a heap of the sessions that expire, the soonest first. Rows
 // break ties, so the order of expiry does not depend on the heap's shape.
 type deadlines struct {
 	entries []deadline
-	// position has, by place, one more than the index of its entry, or zero.
+	// position has, by row, one more than the index of its entry, or zero.
 	position []int32
 	// passed is the number of deadlines that are no later than countedAt.
 	passed    int
@@ -21,12 +21,12 @@ type deadlines struct {
 const leastDeadlines = 32 << 10
 
 type deadline struct {
-	at    time.Duration
-	place place
+	at  time.Duration
+	row row
 }
 
-// set gives a place a deadline or, with zero, takes it away.
-func (d *deadlines) set(p place, at time.Duration) {
+// set gives a row a deadline or, with zero, takes it away.
+func (d *deadlines) set(p row, at time.Duration) {
 	i := -1
 	if int(p) < len(d.position) {
 		i = int(d.position[p]) - 1
@@ -41,7 +41,7 @@ func (d *deadlines) set(p place, at time.Duration) {
 	case i < 0 && at != 0:
 		// Not heap.Push, which would allocate to box the entry.
 		d.entries = append(d.entries, deadline{at, p})
-		d.position = reach(d.position, int(p))
+		d.position = growTo(d.position, int(p))
 		d.position[p] = int32(len(d.entries))
 		heap.Fix(d, len(d.entries)-1)
 	case i >= 0 && at == 0:
@@ -77,19 +77,19 @@ func (d *deadlines) Len() int { return len(d.entries) }
 
 func (d *deadlines) Less(i, j int) bool {
 	a, b := d.entries[i], d.entries[j]
-	return a.at < b.at || a.at == b.at && a.place < b.place
+	return a.at < b.at || a.at == b.at && a.row < b.row
 }
 
 func (d *deadlines) Swap(i, j int) {
 	d.entries[i], d.entries[j] = d.entries[j], d.entries[i]
-	d.position[d.entries[i].place], d.position[d.entries[j].place] = int32(i+1), int32(j+1)
+	d.position[d.entries[i].row], d.position[d.entries[j].row] = int32(i+1), int32(j+1)
 }
 
 func (d *deadlines) Push(any) { panic("session: deadlines are added by set") }
 
 func (d *deadlines) Pop() any {
 	last := len(d.entries) - 1
-	d.position[d.entries[last].place] = 0
+	d.position[d.entries[last].row] = 0
 	d.entries = d.entries[:last]
 	if cap(d.entries) > leastDeadlines && last < cap(d.entries)/2 {
 		d.entries = slices.Clone(d.entries)

@@ -2,19 +2,25 @@
 // versions, owners, fences and expiries, and the replies remembered for
 // writes that carry an ID.
 //
-// It does no I/O and reads no clock. What a Store does is a function of the
-// calls to Advance, Apply and RaiseCounter, so every voter that applies one
-// log holds the same state. Reads change nothing, not even a session that
-// they find expired. A Store loaded from a snapshot cannot be told from the
-// one that the snapshot was cut from: even scan cursors carry over.
+// It does no I/O and reads no clock. A Store's state depends only on the calls to
+// Advance, Apply and RaiseCounter, so every voter that applies the same log holds the
+// same state. Reads change nothing, even if they find a session that has expired. A
+// Store loaded from a snapshot behaves exactly as the original does, and accepts its
+// scan cursors.
 //
-// Read op.go for what can be asked, then store.go and write.go for the rules.
-// replies.go makes writes exactly-once, alias.go keeps secondary keys unique
-// across groups, and feed.go retains expired sessions for their consumers.
-// watch.go and atomic.go are for transactions. view.go, annex.go and loader.go are snapshots.
-// Underneath, table.go and arena.go keep the records where the collector need
-// not look, cut.go shares them with snapshots in progress, compact.go undoes
-// fragmentation, and size.go counts the memory that all of this takes.
+// The files, in reading order:
+//
+//	op.go, batch.go             the operations, and how they are encoded in the log
+//	store.go, write.go, read.go what they do; plain.go has Redis's own writes
+//	replies.go, replyindex.go   remembered replies, which make a write exactly-once
+//	alias.go                    secondary keys that are unique across groups
+//	feed.go                     expired sessions, kept for their consumers
+//	watch.go, atomic.go         transactions
+//	view.go, loader.go          writing and loading snapshots
+//	annex.go                    the part of a snapshot that later ones share
+//	table.go, arena.go          where records are kept, outside Go's heap
+//	tablesnapshot.go            copy-on-write, while a snapshot is being read
+//	compact.go, size.go         undoing fragmentation, and counting memory
 //
 // A Store belongs to one goroutine. A View may be read on any other.
 package session

@@ -128,12 +128,12 @@ func (l *Loader) record(t *table, p uint64, encoded []byte) error {
 	if _, taken := t.find(r.key); taken {
 		return fmt.Errorf("key %q comes twice", r.key)
 	}
-	if later, ok := t.used.next(place(p)); ok {
-		return fmt.Errorf("place %d comes after place %d", p, later)
+	if later, ok := t.used.next(row(p)); ok {
+		return fmt.Errorf("row %d comes after row %d", p, later)
 	}
-	t.insert(place(p), encoded)
+	t.insert(row(p), encoded)
 	if t == &l.store.sessions {
-		l.store.deadlines.set(place(p), r.deadline)
+		l.store.deadlines.set(row(p), r.deadline)
 	}
 	return nil
 }
@@ -147,7 +147,7 @@ func (l *Loader) reply(r reply) error {
 }
 
 func (l *Loader) end(items uint64) error {
-	if items != l.items-1 { // it has been counted itself
+	if items != l.items-1 { // l.items includes this item
 		return fmt.Errorf("it should be item %d: a chunk is missing or repeated", items)
 	}
 	for _, c := range l.store.feed.consumers {

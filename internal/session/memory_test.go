@@ -22,7 +22,7 @@ func realMemory(s *Store) int64 {
 	runtime.ReadMemStats(&stats)
 	slabs := 0
 	for _, a := range []*arena{&s.sessions.arena, &s.reservations.arena} {
-		slabs += a.inUse + len(a.source.warm) - a.source.fromHeap
+		slabs += a.inUse + len(a.pool.resident) - a.pool.fromHeap
 	}
 	return int64(stats.HeapAlloc) + int64(max(slabs, 0))*slabBytes
 }

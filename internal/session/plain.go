@@ -10,7 +10,7 @@ import (
 // plain performs Redis's own writes to one key. They carry no fence, so they
 // may only touch a session that has no owner.
 func (s *Store) plain(op *Op, res *Result) Status {
-	e := s.live(op.Key)
+	e := s.lookUpForWrite(op.Key)
 	switch {
 	case len(e.owner) > 0:
 		return Fenced
@@ -31,7 +31,7 @@ func (s *Store) set(e *entry, op *Op, res *Result) Status {
 		return NotFound
 	case op.Kind == SetExpired:
 		if e.found {
-			s.drop(e.place)
+			s.drop(e.row)
 		}
 		s.absences.end(e.key)
 		return OK
@@ -44,7 +44,7 @@ func (s *Store) set(e *entry, op *Op, res *Result) Status {
 func (s *Store) setMany(op *Op, res *Result) Status {
 	added := 0
 	for pair := range slices.Chunk(op.Keys, 2) {
-		if e := s.live(pair[0]); len(e.owner) > 0 {
+		if e := s.lookUpForWrite(pair[0]); len(e.owner) > 0 {
 			return Fenced
 		} else if !e.found {
 			added++
@@ -54,7 +54,7 @@ func (s *Store) setMany(op *Op, res *Result) Status {
 		return Full
 	}
 	for pair := range slices.Chunk(op.Keys, 2) {
-		e := s.live(pair[0])
+		e := s.lookUpForWrite(pair[0])
 		e.value, e.deadline = pair[1], 0
 		s.save(&e, res)
 	}
@@ -96,7 +96,7 @@ func (s *Store) setExpiry(e *entry, op *Op, res *Result) Status {
 	}
 	res.N = 1
 	if op.TTL == 0 {
-		s.drop(e.place)
+		s.drop(e.row)
 		return OK
 	}
 	return s.finish(e, op, res)
@@ -118,13 +118,13 @@ func (f Flags) allowExpiry(old, next time.Duration) bool {
 
 func (s *Store) remove(op *Op, res *Result) Status {
 	for _, key := range op.Keys {
-		if len(s.live(key).owner) > 0 {
+		if len(s.lookUpForWrite(key).owner) > 0 {
 			return Fenced
 		}
 	}
 	for _, key := range op.Keys {
-		if e := s.live(key); e.found {
-			s.drop(e.place)
+		if e := s.lookUpForWrite(key); e.found {
+			s.drop(e.row)
 			res.N++
 		}
 	}

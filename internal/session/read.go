@@ -9,9 +9,9 @@ import (
 const (
 	// MaxPage is the most records that a page holds, or a scan looks at.
 	MaxPage = 1024
-	// maxPageBytes ends a page after the record that passes it.
+	// maxPageBytes ends a page after the record that takes it past this size.
 	maxPageBytes = 256 << 10
-	// maxPageEffort does the same for the bytes that its filters may have compared.
+	// maxPageEffort ends it likewise once its filters may have compared this many bytes.
 	maxPageEffort = 64 << 10
 )
 
@@ -46,14 +46,14 @@ func (s *Store) get(t *table, op *Op, res *Result) Status {
 }
 
 // scan fills a page, which may be empty before the end. The cursor is the
-// place to go on from, or zero at the end. A record that exists from the
-// first page to the last is on exactly one.
+// row to go on from, or zero at the end. A record that exists from the
+// first page to the last appears on exactly one page.
 func (s *Store) scan(t *table, op *Op, res *Result) Status {
 	var r record
 	size, effort := 0, 0
 	// A record is compared with each label, and each byte of the pattern.
 	labels, pattern := op.Labels.Count(Tag)+op.Labels.Count(Alias), len(op.Value)
-	p, more := t.used.next(place(min(op.Cursor, MaxSessions)))
+	p, more := t.used.next(row(min(op.Cursor, MaxSessions)))
 	for seen := 0; more; p, more = t.used.next(p + 1) {
 		spent := seen == MaxPage || size > maxPageBytes || effort > maxPageEffort
 		if spent || len(res.Page) >= max(op.Limit, 1) {

@@ -29,13 +29,13 @@ func (r *reply) status() Status { return Status(r.arguments & statusMask) }
 
 func (r *reply) forgotten(now time.Duration) bool { return time.Duration(r.until)*time.Second <= now }
 
-// replyQueue holds replies, the oldest first. A reply never changes once it
-// is in, so a copy of the list of chunks is a snapshot.
+// replyQueue holds replies, the oldest first. A reply never changes once it has
+// been added, so a snapshot needs to copy only the list of chunks.
 type replyQueue struct {
 	chunks []*[replyChunk]reply
 	skip   int // replies gone from the first chunk
 	len    int
-	first  uint64 // the number of the oldest; each store does its own counting
+	first  uint64 // the sequence number of the oldest, which may differ between voters
 }
 
 func (q *replyQueue) end() uint64 { return q.first + uint64(q.len) }
@@ -74,16 +74,16 @@ func (q *replyQueue) take(n int) replyQueue {
 	return front
 }
 
-// once performs a write that has an ID, unless it has been performed before.
-func (s *Store) once(st *step, res *Result) {
-	op, id, arguments := &st.op, st.id, xxh3.Hash(st.encoded)&^statusMask
+// writeOnce performs a write that has an ID, or returns the remembered reply if it has been performed.
+func (s *Store) writeOnce(next *decodedOp, res *Result) {
+	op, id, arguments := &next.op, next.id, xxh3.Hash(next.encoded)&^statusMask
 
 	switch first := s.replies.find(id, s.now); {
-	case first == nil && st.recall:
+	case first == nil && next.recall:
 		res.Status = NotPerformed
 	case first == nil:
 		res.Status = s.write(op, res)
-		// Dropping two for each one added outruns any size of batch.
+		// Dropping two for each one added keeps up with any rate of writes.
 		s.replies.forget(s.now, 2)
 		s.replies.add(reply{
 			id: id, arguments: arguments | uint64(res.Status), version: res.Version, fence: res.Fence,

@@ -7,12 +7,12 @@ import (
 	"github.com/zeebo/xxh3"
 )
 
-// replies is a replyQueue with an index.
+// replies is a replyQueue with a hash index.
 //
-// A busy group has millions, so any look at the index misses the cache. This
-// one is made to miss once for each write, at an address that is known ahead:
-// forgetting a reply leaves its slot alone, and stale slots go when their
-// shard fills and is rebuilt. Shards are small, so that is never a pause.
+// A busy group has millions of replies, so every access to the index misses the cache.
+// This index needs one access for each write, at an address that can be prefetched.
+// Dropping a reply does not touch it: the reply's slot just becomes stale, and is removed
+// when its shard fills and is rebuilt. Shards are small, so a rebuild is short.
 type replies struct {
 	replyQueue
 	shards *[1 << shardBits]shard // nil until the first reply
@@ -20,7 +20,7 @@ type replies struct {
 
 const (
 	shardBits = 9
-	// leastSlots spares a small store a rebuild for every few replies.
+	// leastSlots keeps a small store from rebuilding a shard every few replies.
 	leastSlots = 64
 )
 
@@ -32,11 +32,11 @@ type shard struct {
 
 type slot struct {
 	hash   uint32 // odd, or zero if the slot is unused
-	number uint32 // the low half of the reply's
+	number uint32 // the low 32 bits of the reply's sequence number
 }
 
-// hashKey differs between processes. Ids must be the same everywhere, so a
-// client can compute them, and could otherwise make all its replies collide.
+// hashKey is random in each process. A reply's id is the same on every voter, so a client
+// can compute it, and without a secret key could make all of its replies collide.
 var hashKey = xxh3.Uint128{Hi: rand.Uint64() | 1, Lo: rand.Uint64() | 1}
 
 // replyHash is a multiply-shift hash, and a variable so that a test can make ids collide.
@@ -66,7 +66,7 @@ func (s *shard) insert(sl slot) {
 	s.used++
 }
 
-// position returns where a slot's reply is in the queue, if it still is.
+// position returns the index in the queue of a slot's reply, and false if the slot is unused or stale.
 func (rs *replies) position(sl slot) (int, bool) {
 	i := int(sl.number - uint32(rs.first))
 	return i, sl.hash != 0 && i < rs.len
@@ -110,8 +110,8 @@ func (rs *replies) add(r reply) {
 	rs.push(r)
 }
 
-// index makes the index of a queue that was filled without one. It sorts the
-// slots by shard first, so that it works in the cache, as adding each would not.
+// index builds the index of a queue that was filled without one. It groups the slots by
+// shard first, so that each shard is built within the processor's cache.
 func (rs *replies) index() {
 	if rs.len == 0 {
 		return
@@ -131,11 +131,11 @@ func (rs *replies) index() {
 	}
 }
 
-// rebuild gives a shard between two and three slots for each live reply. With
-// one ratio for all, they would all fill at the same moment.
-func (rs *replies) rebuild(s *shard, dice uint32) {
+// rebuild removes a shard's stale slots, and resizes it to a random ratio of two to three
+// slots for each live reply. With one fixed ratio, all shards would fill at the same moment.
+func (rs *replies) rebuild(s *shard, random uint32) {
 	old := s.slots
-	s.slots, s.used = make([]slot, max(leastSlots, 2*uint64(s.live)+uint64(s.live)*uint64(dice)>>32)), 0
+	s.slots, s.used = make([]slot, max(leastSlots, 2*uint64(s.live)+uint64(s.live)*uint64(random)>>32)), 0
 	for _, sl := range old {
 		if _, ok := rs.position(sl); ok {
 			s.insert(sl)

@@ -6,28 +6,28 @@ import (
 	"time"
 )
 
-// Bounds on the work of one Advance. What is left over is hidden from reads
-// and writes until a later call gets to it.
+// Bounds on the work of one Advance. Expired sessions and replies that it leaves
+// for a later call are already invisible to reads and writes.
 const (
 	expiriesPerAdvance = 1024
 	forgetsPerAdvance  = 4096
 	reclaimsPerAdvance = 4096
 )
 
-// forgetGrace is how long Advance leaves forgotten replies to the writes, which
-// drop two each. A whole second's replies are forgotten at once, and dropping
-// them at once would stall a busy group every second.
+// forgetGrace is how long Advance waits before it drops expired replies. A whole second's
+// replies expire at once, and dropping them together would stall a busy group every
+// second. During the grace each write drops two, which normally leaves none for Advance.
 const forgetGrace = 2 * time.Second
 
 // Store is the state of one group.
 type Store struct {
 	now time.Duration
-	// counter is the last version, fence or token given out. One counter for
-	// all keys is why none is reused after a delete.
+	// counter is the last version, fence or token given out. All keys share it,
+	// so no number is reused after a delete.
 	counter uint64
 
 	sessions  table
-	deadlines deadlines // of exactly the sessions that have one
+	deadlines deadlines // has an entry for each session that expires, and no others
 	replies   replies
 
 	reservations table
@@ -42,12 +42,12 @@ type Store struct {
 	compactionOwed int   // bytes written or expired since the last step of compaction
 
 	// Memory that ops reuse, so that they allocate nothing.
-	steps   [lookahead]step
-	result  Result
-	scratch []byte
-	labels  Labels
-	digits  []byte
-	warmth  uint32 // what warm has read, kept so that the compiler keeps the reads
+	decoded    [lookahead]decodedOp
+	result     Result
+	scratch    []byte
+	labels     Labels
+	digits     []byte
+	prefetched uint32 // a sum of what prefetch reads, so that the compiler cannot drop those reads
 }
 
 // New returns an empty store at log time zero.
@@ -65,7 +65,7 @@ func (s *Store) Advance(to time.Duration) {
 		if !s.deadlines.anyDue(s.now) {
 			break
 		}
-		s.expire(s.deadlines.entries[0].place)
+		s.expire(s.deadlines.entries[0].row)
 	}
 	s.feed.enforceLimit(s.now)
 	s.replies.forget(s.now-forgetGrace, forgetsPerAdvance)
@@ -91,11 +91,11 @@ func (s *Store) NextExpiry() (time.Duration, bool) {
 // Apply performs the Writes of one or more batches.
 func (s *Store) Apply(writes []byte) {
 	for d := (decoder{rest: writes}); d.more(); {
-		steps := s.steps[:0]
-		for len(steps) < lookahead && d.more() {
-			steps = d.step(steps)
+		ops := s.decoded[:0]
+		for len(ops) < lookahead && d.more() {
+			ops = d.appendDecoded(ops)
 		}
-		s.performAll(steps, func(*Result) {})
+		s.performAll(ops, func(*Result) {})
 	}
 }
 
@@ -104,42 +104,42 @@ func (s *Store) Apply(writes []byte) {
 func (s *Store) Run(b *Batch, answer func(*Result)) {
 	writes, reads := decoder{rest: b.writes}, decoder{rest: b.reads}
 	for kinds := range slices.Chunk(b.order, lookahead) {
-		steps := s.steps[:0]
+		ops := s.decoded[:0]
 		for _, kind := range kinds {
 			if kind.Writes() {
-				steps = writes.step(steps)
+				ops = writes.appendDecoded(ops)
 			} else {
-				steps = reads.step(steps)
-				steps[len(steps)-1].recall = kind == recall
+				ops = reads.appendDecoded(ops)
+				ops[len(ops)-1].recall = kind == recall
 			}
 		}
-		s.performAll(steps, answer)
+		s.performAll(ops, answer)
 	}
 }
 
-func (s *Store) performAll(steps []step, answer func(*Result)) {
-	s.warm(steps)
-	for i := range steps {
-		answer(s.perform(&steps[i]))
+func (s *Store) performAll(ops []decodedOp, answer func(*Result)) {
+	s.prefetch(ops)
+	for i := range ops {
+		answer(s.perform(&ops[i]))
 	}
-	runtime.KeepAlive(s) // and so the slabs that results point into
+	runtime.KeepAlive(s) // results point into slabs, which are unmapped once s is unreachable
 }
 
-func (s *Store) perform(st *step) *Result {
-	op, res := &st.op, &s.result
+func (s *Store) perform(next *decodedOp) *Result {
+	op, res := &next.op, &s.result
 	*res = Result{Page: res.Page[:0]}
 	if op.Kind.Writes() {
-		s.compact(len(st.encoded) + (1+len(op.Keys))*writeOverhead)
+		s.compact(len(next.encoded) + (1+len(op.Keys))*writeOverhead)
 	}
 	switch {
 	case !op.Kind.Writes():
 		res.Status = s.read(op, res)
-	case s.skipping > 0 && !st.recall:
+	case s.skipping > 0 && !next.recall:
 		s.skipping--
 		res.Status = Skipped
 	case len(op.ID) > 0:
-		s.once(st, res)
-	case st.recall:
+		s.writeOnce(next, res)
+	case next.recall:
 		res.Status = NotPerformed
 	default:
 		res.Status = s.write(op, res)
@@ -156,34 +156,34 @@ func (s *Store) RaiseCounter(atLeast uint64) { s.counter = max(s.counter, atLeas
 // Len returns the number of sessions that have not expired.
 func (s *Store) Len() int { return s.sessions.len() - s.deadlines.overdue(s.now) }
 
-func (s *Store) next() uint64 {
+func (s *Store) nextVersion() uint64 {
 	s.counter++
 	return s.counter
 }
 
-// An entry is a record with its place, if it has one yet. Its slices point
+// An entry is a record with its row, if it has one yet. Its slices point
 // into the table, and are valid until the table changes.
 type entry struct {
 	record
-	place place
+	row   row
 	found bool
 }
 
 func lookUp(t *table, key []byte) (e entry) {
 	e.key = key
-	e.place, e.found = t.find(key)
+	e.row, e.found = t.find(key)
 	if e.found {
-		e.parse(t.at(e.place))
+		e.parse(t.at(e.row))
 	}
 	return e
 }
 
-// live returns a session for a write. If it is past its deadline, it expires
-// now, so that the write cannot hide it from the feed.
-func (s *Store) live(key []byte) entry {
+// lookUpForWrite finds a session. If its deadline has passed, it is expired first, so
+// that its event reaches the feed before the write can replace it.
+func (s *Store) lookUpForWrite(key []byte) entry {
 	e := lookUp(&s.sessions, key)
 	if e.found && e.expired(s.now) {
-		s.expire(e.place)
+		s.expire(e.row)
 		return entry{record: record{key: key}}
 	}
 	return e
@@ -195,17 +195,17 @@ func (s *Store) put(t *table, e *entry) Status {
 	if !e.found && t.len() == MaxSessions {
 		return Full
 	}
-	e.version = s.next()
+	e.version = s.nextVersion()
 	if e.fence == 0 {
 		e.fence = e.version
 	}
 	s.scratch = appendRecord(s.scratch[:0], &e.record)
 	s.hiddenWork += int64(max(0, len(s.scratch)-smallRecord))
 	if e.found {
-		t.replace(e.place, s.scratch)
+		t.replace(e.row, s.scratch)
 	} else {
-		e.place = t.used.lowestFree()
-		t.insert(e.place, s.scratch)
+		e.row = t.used.lowestFree()
+		t.insert(e.row, s.scratch)
 	}
 	return OK
 }
@@ -216,18 +216,18 @@ func (s *Store) save(e *entry, res *Result) Status {
 		if !e.found {
 			s.absences.end(e.key)
 		}
-		s.deadlines.set(e.place, e.deadline)
+		s.deadlines.set(e.row, e.deadline)
 		res.Version, res.Fence = e.version, e.fence
 	}
 	return status
 }
 
-func (s *Store) drop(p place) {
+func (s *Store) drop(p row) {
 	s.sessions.remove(p)
 	s.deadlines.set(p, 0)
 }
 
-func (s *Store) expire(p place) {
+func (s *Store) expire(p row) {
 	s.feed.add(s.sessions.at(p), s.now)
 	s.drop(p)
 }

@@ -4,14 +4,14 @@ import "bytes"
 
 const pageSize = 256
 
-// A table holds encoded records, which can be found by key and by place. It has one
+// A table holds encoded records, which can be found by key and by row. It has one
 // pointer for each page or slab, and none for a record.
 type table struct {
 	index keyIndex
-	// pages hold a cell for each place. A page that has no record is nil.
+	// pages hold a cell for each row. A page that has no record is nil.
 	pages     []*page
 	sparePage *page // an empty one, so that a record that comes and goes allocates nothing
-	used      places
+	used      rowSet
 	arena     arena
 
 	count, pagesInUse int
@@ -22,10 +22,10 @@ type table struct {
 	// heldLarge is set for good by the first record that is not small.
 	heldLarge bool
 
-	// Pages and blocks are stamped with the epoch in which they were made, and
-	// each cut starts a new one. See cut.go.
-	epoch uint32
-	cuts  []*cut
+	// Pages and blocks record the epoch in which they were made, and each
+	// snapshot starts a new one. See tablesnapshot.go.
+	epoch     uint32
+	snapshots []*tableSnapshot
 }
 
 type page struct {
@@ -34,28 +34,28 @@ type page struct {
 	epoch uint32
 }
 
-// A cell says where the record at one place is.
+// A cell says where the record at one row is.
 type cell struct {
-	stamped
-	next place // the next record in the same bucket of the index
+	epochBlock
+	next row // the next record in the same bucket of the index
 }
 
-type stamped struct {
+type epochBlock struct {
 	block
 	epoch uint32
 }
 
-const nowhere = ^place(0)
+const noRow = ^row(0)
 
 func (t *table) len() int { return t.count }
 
-func (t *table) cell(p place) *cell { return &t.pages[p/pageSize].cells[p%pageSize] }
+func (t *table) cell(p row) *cell { return &t.pages[p/pageSize].cells[p%pageSize] }
 
-// at returns the record at a place in use. It is valid until the table changes.
-func (t *table) at(p place) []byte { return t.cell(p).in(t.arena.memory) }
+// at returns the record at a row in use. It is valid until the table changes.
+func (t *table) at(p row) []byte { return t.cell(p).in(t.arena.memory) }
 
-func (t *table) find(key []byte) (place, bool) {
-	for p := t.index.chain(bucketOf(key)); p != nowhere; p = t.cell(p).next {
+func (t *table) find(key []byte) (row, bool) {
+	for p := t.index.chain(bucketOf(key)); p != noRow; p = t.cell(p).next {
 		if bytes.Equal(keyOf(t.at(p)), key) {
 			return p, true
 		}
@@ -63,14 +63,14 @@ func (t *table) find(key []byte) (place, bool) {
 	return 0, false
 }
 
-// insert copies a record with a new key to a free place.
-func (t *table) insert(p place, encoded []byte) {
-	t.pages = reach(t.pages, int(p/pageSize))
+// insert copies a record with a new key to a free row.
+func (t *table) insert(p row, encoded []byte) {
+	t.pages = growTo(t.pages, int(p/pageSize))
 	if t.pages[p/pageSize] == nil {
 		t.pages[p/pageSize] = t.newPage()
 	}
 	bucket := bucketOf(keyOf(encoded))
-	*t.change(p) = cell{t.store(encoded), t.index.chain(bucket)}
+	*t.writableCell(p) = cell{t.store(encoded), t.index.chain(bucket)}
 	t.index.setChain(bucket, p)
 	t.used.add(p)
 	t.pages[p/pageSize].count++
@@ -79,8 +79,8 @@ func (t *table) insert(p place, encoded []byte) {
 }
 
 // replace copies a record over the one with the same key.
-func (t *table) replace(p place, encoded []byte) {
-	c := t.change(p)
+func (t *table) replace(p row, encoded []byte) {
+	c := t.writableCell(p)
 	t.account(c.len, -1)
 	t.account(uint32(len(encoded)), +1)
 	if c.fits(len(encoded)) && !t.shared(c.epoch) {
@@ -88,24 +88,24 @@ func (t *table) replace(p place, encoded []byte) {
 		copy(c.in(t.arena.memory), encoded)
 		return
 	}
-	t.discard(c.stamped, len(t.cuts))
-	c.stamped = t.store(encoded)
+	t.discard(c.epochBlock, len(t.snapshots))
+	c.epochBlock = t.store(encoded)
 }
 
-func (t *table) remove(p place) {
-	bucket, c := bucketOf(keyOf(t.at(p))), t.change(p)
+func (t *table) remove(p row) {
+	bucket, c := bucketOf(keyOf(t.at(p))), t.writableCell(p)
 	if before := t.index.chain(bucket); before == p {
 		t.index.setChain(bucket, c.next)
 	} else {
 		for t.cell(before).next != p {
 			before = t.cell(before).next
 		}
-		t.change(before).next = c.next
+		t.writableCell(before).next = c.next
 	}
 	t.used.remove(p)
 	t.count--
 	t.account(c.len, -1)
-	t.discard(c.stamped, len(t.cuts))
+	t.discard(c.epochBlock, len(t.snapshots))
 	*c = cell{}
 
 	pg := t.pages[p/pageSize]
@@ -115,11 +115,11 @@ func (t *table) remove(p place) {
 	}
 }
 
-func (t *table) store(encoded []byte) stamped {
+func (t *table) store(encoded []byte) epochBlock {
 	t.heldLarge = t.heldLarge || len(encoded) > smallRecord
 	b := t.arena.allocate(len(encoded), t.epoch)
 	copy(b.in(t.arena.memory), encoded)
-	return stamped{b, t.epoch}
+	return epochBlock{b, t.epoch}
 }
 
 func (t *table) newPage() *page {
@@ -132,8 +132,8 @@ func (t *table) newPage() *page {
 	return pg
 }
 
-// change returns p's cell for writing. If a cut can see its page, it first copies the page.
-func (t *table) change(p place) *cell {
+// writableCell returns p's cell. If a snapshot can see its page, it first copies the page.
+func (t *table) writableCell(p row) *cell {
 	if pg := t.pages[p/pageSize]; t.shared(pg.epoch) {
 		t.pages[p/pageSize] = &page{pg.cells, pg.count, t.epoch}
 	}

@@ -20,27 +20,27 @@ func TestSizeClasses(t *testing.T) {
 	}
 }
 
-// Records of all sizes come and go under keys that collide, while cuts open
+// Records of all sizes come and go under keys that collide, while snapshots open
 // and close in any order. In the end every block must be back.
 func TestTableAgreesWithMap(t *testing.T) {
 	defer func(real func([]byte) uint32) { bucketOf = real }(bucketOf)
 	bucketOf = func(key []byte) uint32 { return uint32(key[len(key)-1]) }
 
-	type contents = map[place][]byte
+	type contents = map[row][]byte
 	var tb table
 	want, rng := contents{}, rand.New(rand.NewPCG(1, 1))
-	var cuts []*cut
-	var cutWants []contents
-	closeCut := func(i int) {
+	var snapshots []*tableSnapshot
+	var snapshotWants []contents
+	closeSnapshot := func(i int) {
 		got := contents{}
-		for p, encoded := cuts[i].next(); encoded != nil; p, encoded = cuts[i].next() {
+		for p, encoded := snapshots[i].next(); encoded != nil; p, encoded = snapshots[i].next() {
 			got[p] = encoded
 		}
-		if !maps.EqualFunc(got, cutWants[i], bytes.Equal) {
-			t.Fatal("a cut changed while it was open")
+		if !maps.EqualFunc(got, snapshotWants[i], bytes.Equal) {
+			t.Fatal("a snapshot changed while it was open")
 		}
-		cuts[i].release()
-		cuts, cutWants = slices.Delete(cuts, i, i+1), slices.Delete(cutWants, i, i+1)
+		snapshots[i].release()
+		snapshots, snapshotWants = slices.Delete(snapshots, i, i+1), slices.Delete(snapshotWants, i, i+1)
 	}
 
 	for step := range 40_000 {
@@ -62,16 +62,16 @@ func TestTableAgreesWithMap(t *testing.T) {
 			want[p] = encoded
 		}
 		if tb.reclaim(rng.IntN(3)); rng.IntN(200) == 0 {
-			if i := rng.IntN(5); i < len(cuts) {
-				closeCut(i)
+			if i := rng.IntN(5); i < len(snapshots) {
+				closeSnapshot(i)
 			} else {
-				cuts, cutWants = append(cuts, tb.cut()), append(cutWants, maps.Clone(want))
+				snapshots, snapshotWants = append(snapshots, tb.snapshot()), append(snapshotWants, maps.Clone(want))
 			}
 		}
 	}
 
-	for len(cuts) > 0 {
-		closeCut(0)
+	for len(snapshots) > 0 {
+		closeSnapshot(0)
 	}
 	for p := range want {
 		tb.remove(p)
@@ -81,9 +81,9 @@ func TestTableAgreesWithMap(t *testing.T) {
 	for _, shard := range tb.index {
 		buckets += len(shard.first)
 	}
-	if len(tb.arena.unused) != len(tb.arena.slabs) || len(tb.cuts)+buckets+tb.len() != 0 || tb.bytes != 0 {
-		t.Errorf("an empty table has %d slabs, %d cuts, %d buckets, and %d records of %d bytes",
-			len(tb.arena.slabs)-len(tb.arena.unused), len(tb.cuts), buckets, tb.len(), tb.bytes)
+	if len(tb.arena.unused) != len(tb.arena.slabs) || len(tb.snapshots)+buckets+tb.len() != 0 || tb.bytes != 0 {
+		t.Errorf("an empty table has %d slabs, %d snapshots, %d buckets, and %d records of %d bytes",
+			len(tb.arena.slabs)-len(tb.arena.unused), len(tb.snapshots), buckets, tb.len(), tb.bytes)
 	}
 }
 

@@ -6,7 +6,7 @@ import (
 	"sync"
 )
 
-// A snapshot is a series of items, cut into chunks between items. Each starts
+// A snapshot is a series of items, divided into chunks between items. Each starts
 // with its type, and the types come in this order. Numbers are varints, and a
 // name or a record is a length and bytes.
 //
@@ -17,8 +17,8 @@ import (
 //	               left out if all of these are zero
 //	absences       see watch.go; left out if no absent key has ever been watched
 //	event          record
-//	session        place, record
-//	reservation    place, record
+//	session        row, record
+//	reservation    row, record
 //	reply          48 bytes
 //	end            the number of items before it
 //
@@ -55,12 +55,12 @@ type View struct {
 
 	head                   []byte // the items before the events, already encoded
 	events                 [][]byte
-	sessions, reservations *cut
+	sessions, reservations *tableSnapshot
 	replies                replyQueue
 }
 
-// View cuts the store, copying a pointer for every hundred or so sessions or replies.
-// Until the view is closed, the store copies whatever it changes.
+// View takes a snapshot of the store. That copies only one pointer for every hundred or so
+// sessions or replies. Until the view is closed, the store copies whatever it changes.
 func (s *Store) View() *View {
 	head := appendUints(nil, itemHeader, snapshotFormat, uint64(s.now), s.counter, s.feed.first)
 	for _, slot := range slices.Sorted(maps.Keys(s.revoked)) {
@@ -82,15 +82,15 @@ func (s *Store) View() *View {
 	return &View{
 		head: head, items: items,
 		events:   slices.Clone(s.feed.events),
-		sessions: s.sessions.cut(), reservations: s.reservations.cut(),
+		sessions: s.sessions.snapshot(), reservations: s.reservations.snapshot(),
 		replies: s.replies.clone(),
 	}
 }
 
 // Next returns the next chunk in buf's memory, or nil after the last.
 //
-// It panics if the view was closed before its end, since returning nil would
-// pass a part of the state off as the whole.
+// It panics if the view was closed before its end, since returning nil would make
+// an incomplete snapshot look complete.
 func (v *View) Next(buf []byte) []byte {
 	v.mu.Lock()
 	defer v.mu.Unlock()

@@ -99,7 +99,7 @@ func (l *Loader) absences(d *decoder) error {
 
 // versionOf returns zero for an absent key that nobody is watching.
 func (s *Store) versionOf(key []byte) uint64 {
-	if e := s.live(key); e.found {
+	if e := s.lookUpForWrite(key); e.found {
 		return e.version
 	}
 	return s.absences.version(key)
@@ -108,7 +108,7 @@ func (s *Store) versionOf(key []byte) uint64 {
 func (s *Store) watch(op *Op, res *Result) Status {
 	res.Key = op.Key
 	if res.Version = s.versionOf(op.Key); res.Version == 0 {
-		res.Version = s.next()
+		res.Version = s.nextVersion()
 		s.absences.add(absence{xxh3.Hash(op.Key), res.Version})
 	}
 	return OK

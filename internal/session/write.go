@@ -33,7 +33,7 @@ func (s *Store) write(op *Op, res *Result) Status {
 	case Unsubscribe:
 		return s.feed.unsubscribe(op, res)
 	}
-	// Skipping it would let this voter's state part from the others'.
+	// Skipping it would make this voter's state differ from the others'.
 	panic(fmt.Sprintf("session: the log holds a write of kind %d, which this version does not know: upgrade this voter",
 		op.Kind))
 }
@@ -55,7 +55,7 @@ func (e *entry) admits(op *Op) Status {
 }
 
 func (s *Store) create(op *Op, res *Result) Status {
-	e := s.live(op.Key)
+	e := s.lookUpForWrite(op.Key)
 	if status := e.admits(op); status != OK {
 		return status
 	}
@@ -65,13 +65,13 @@ func (s *Store) create(op *Op, res *Result) Status {
 
 // change performs the writes that need the session's fence.
 func (s *Store) change(op *Op, res *Result) Status {
-	e := s.live(op.Key)
+	e := s.lookUpForWrite(op.Key)
 	if status := e.admits(op); status != OK {
 		return status
 	}
 	if op.Kind == Delete {
-		s.drop(e.place)
-		res.Version, res.Fence = s.next(), e.fence
+		s.drop(e.row)
+		res.Version, res.Fence = s.nextVersion(), e.fence
 		return OK
 	}
 	if op.Kind == Handover {

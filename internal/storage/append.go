@@ -8,31 +8,32 @@ import (
 
 var errNoLog = errors.New("there is no log before the first Reset")
 
-// ownLog is what an Own knows of its log. It is a value: the slice is replaced, never edited,
-// so a copy taken under the lock can be used without it.
+// ownLog describes the files of an Own's log. Its slices are replaced and never edited,
+// so a copy taken under the lock can be used after the lock is released.
 type ownLog struct {
-	snapshot part // zero in series 0
-	annexes  []part
-	closed   []part
-	open     part
+	snapshot logFile // zero in series 0
+	annexes  []logFile
+	closed   []logFile
+	open     logFile
 	base     uint64 // the snapshot's index
 	last     uint64 // the last entry's index, or base
 	term     uint64 // the highest recorded
 
-	// changes is odd while the lane of Append is changing files, and grows when it is done.
+	// changes is incremented before and after each Append or Reset, as in a seqlock.
+	// So it is odd while one of them is changing files.
 	changes uint64
 }
 
-// part is one file of a log.
-type part struct {
+// logFile is one file of a log.
+type logFile struct {
 	ownFile
 	name    fileName
-	end     int64  // of its frames; zeros or stale bytes may follow
-	highest uint64 // of the indexes ever written to a segment, overwritten or not
+	end     int64  // the offset at which its frames end; zeros or stale bytes may follow
+	highest uint64 // the highest index ever written to a segment, even if it was overwritten
 }
 
-func (l *ownLog) exists() bool { return l.open.name.series > 0 }
-func (l *ownLog) end() place   { return place{segment: l.open.name.number, offset: l.open.end} }
+func (l *ownLog) exists() bool   { return l.open.name.series > 0 }
+func (l *ownLog) end() logOffset { return logOffset{segment: l.open.name.number, offset: l.open.end} }
 
 // follows checks that r would leave no gap in a log that ends at last.
 func (r Record) follows(last uint64) error {
@@ -45,8 +46,8 @@ func (r Record) follows(last uint64) error {
 	return nil
 }
 
-// took notes that r is durable in the open segment.
-func (l *ownLog) took(r Record) {
+// recordAppended records that r is durable in the open segment.
+func (l *ownLog) recordAppended(r Record) {
 	l.term = max(l.term, r.Term)
 	if n := len(r.Entries); n > 0 {
 		l.last = max(l.base, r.Entries[n-1].GetIndex())
@@ -89,7 +90,7 @@ func (o *Own) Append(r Record) error {
 // LogBytes returns how much was appended since the last snapshot began. Any goroutine may call it.
 func (o *Own) LogBytes() int64 { return o.logBytes.Load() }
 
-func (o *Own) extend(open part, r Record) error {
+func (o *Own) extend(open logFile, r Record) error {
 	if err := o.out.addRecord(r); err != nil {
 		return err
 	}
@@ -106,7 +107,7 @@ func (o *Own) extend(open part, r Record) error {
 	o.logBytes.Add(o.out.written - open.end)
 	o.update(func(l *ownLog) {
 		l.open.info, l.open.end = info, o.out.written
-		l.took(r)
+		l.recordAppended(r)
 		l.changes++
 	})
 	return nil
@@ -114,7 +115,7 @@ func (o *Own) extend(open part, r Record) error {
 
 // roll begins the next segment with r. The old one is renamed only once the new one is durable:
 // a crash in between leaves two open segments, which readers accept.
-func (o *Own) roll(old part, r Record) error {
+func (o *Own) roll(old logFile, r Record) error {
 	name := old.name
 	name.number++
 	out, open, err := o.writeSegment(name, old.end, r)
@@ -137,7 +138,7 @@ func (o *Own) roll(old part, r Record) error {
 	o.logBytes.Add(open.end)
 	o.update(func(l *ownLog) {
 		l.closed, l.open = append(slices.Clip(l.closed), old), open
-		l.took(r)
+		l.recordAppended(r)
 		l.changes++
 	})
 	return nil
@@ -149,10 +150,10 @@ func (o *Own) switchTo(out *frameWriter) {
 }
 
 // writeSegment durably makes a segment that holds r, and leaves it open.
-func (o *Own) writeSegment(name fileName, endBefore int64, r Record) (*frameWriter, part, error) {
+func (o *Own) writeSegment(name fileName, endBefore int64, r Record) (*frameWriter, logFile, error) {
 	w, err := o.newDraft(name.String(), segmentKind, name.salt(o.secret))
 	if err != nil {
-		return nil, part{}, err
+		return nil, logFile{}, err
 	}
 	var info Info
 	err = errors.Join(w.add(appendNumbers(nil, uint64(endBefore))), w.addRecord(r))
@@ -161,7 +162,7 @@ func (o *Own) writeSegment(name fileName, endBefore int64, r Record) (*frameWrit
 	}
 	if err != nil {
 		w.finish(err)
-		return nil, part{}, err
+		return nil, logFile{}, err
 	}
-	return w, part{name: name, end: w.written, ownFile: o.ownFile(name.String(), info)}, nil
+	return w, logFile{name: name, end: w.written, ownFile: o.ownFile(name.String(), info)}, nil
 }

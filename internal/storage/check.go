@@ -6,9 +6,9 @@ import (
 	"slices"
 )
 
-// ownFile is a file as this process left it.
+// ownFile is the state of a file after this process last wrote it.
 type ownFile struct {
-	path string // by way of the data path, not of a handle: it is where the next process will look
+	path string // through the data path, as the next process would reach it, and not through a handle
 	info Info
 }
 
@@ -18,9 +18,9 @@ func (o *Own) ownFile(name string, info Info) ownFile {
 
 // locate checks, with one stat, that f's path leads to the same file and that it is no shorter than size.
 //
-// For the open segment that catches a directory that was deleted or swapped, and readBack
-// catches one overwritten in place by its backup. A backup can change no other part of the log:
-// under any other name it has the same bytes as we do.
+// Called on the open segment, it detects a directory that was deleted or swapped. readBack
+// detects one that was overwritten in place by its own backup. Only the open segment needs these
+// checks on each append, because the backup's other files have the same bytes as ours.
 func (o *Own) locate(f ownFile, size int64) (Info, error) {
 	info, err := o.dir.fs.Stat(f.path)
 	switch {
@@ -34,7 +34,7 @@ func (o *Own) locate(f ownFile, size int64) (Info, error) {
 	return info, nil
 }
 
-// verify checks that files are in their places, and that nobody has written to them.
+// verify checks that files are still at their paths, and that nobody has written to them.
 func (o *Own) verify(files ...ownFile) error {
 	for _, f := range files {
 		info, err := o.locate(f, f.info.Size)
@@ -48,7 +48,7 @@ func (o *Own) verify(files ...ownFile) error {
 	return nil
 }
 
-func (o *Own) verifyParts(parts []part) error {
+func (o *Own) verifyLogFiles(parts []logFile) error {
 	for _, p := range parts {
 		if err := o.verify(p.ownFile); err != nil {
 			return err
@@ -61,17 +61,17 @@ func (o *Own) verifyParts(parts []part) error {
 // It costs a stat for each, and reads none.
 func (o *Own) Check() error {
 	return o.do("checking the files", func() error {
-		if err := o.verify(o.note); err != nil {
+		if err := o.verify(o.manifest); err != nil {
 			return err
 		}
 		return o.checkLog()
 	})
 }
 
-// checkLog excuses a file that another lane changed or dropped meanwhile.
+// checkLog verifies the log's files. It ignores a mismatch in one that a concurrent call changed or dropped.
 func (o *Own) checkLog() error {
 	before := o.current()
-	for _, p := range before.parts() {
+	for _, p := range before.files() {
 		err := o.verify(p.ownFile)
 		if err == nil {
 			continue
@@ -80,7 +80,7 @@ func (o *Own) checkLog() error {
 		if p == before.open && (now.changes%2 == 1 || now.changes != before.changes) {
 			continue // Append checks it
 		}
-		if slices.Contains(now.parts(), p) {
+		if slices.Contains(now.files(), p) {
 			return err
 		}
 	}

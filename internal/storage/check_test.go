@@ -134,7 +134,7 @@ func TestCheckNoticesAnyFileHarmed(t *testing.T) {
 	}
 }
 
-func TestOnlyASnapshotThatNoCopySharesIsEroded(t *testing.T) {
+func TestOnlyASnapshotThatNoCopySharesIsRemovedGradually(t *testing.T) {
 	onBothMachines(t, func(t *testing.T, m machine) {
 		w := populate(t, open(m, m.path("data"), 1))
 		w.dir.SegmentBytes = 10

@@ -1,8 +1,8 @@
-// Package storage keeps a voter's log, snapshots and notes on disk.
+// Package storage keeps a voter's log, snapshots and manifest on disk.
 //
-// A disk never carries a vote, so nothing here grants authority. The package has two duties:
-// to give back everything that it confirmed, or else say that it cannot; and to let any number
-// of processes share a directory, or hard links to its files, with no lock between them.
+// A disk never carries a vote, so nothing here grants authority. The package makes two promises.
+// It gives back everything that it confirmed as stored, or reports that it cannot. And any number
+// of processes may share a directory, or hard links to its files, with no lock between them.
 //
 // # Layout
 //
@@ -10,32 +10,33 @@
 //
 //	data/
 //	  5be0c7a1d29f3e48/             one incarnation's files
-//	    note                        fleet, group and slot, and the caller's note
-//	    0001-00000004.snapshot      the newest snapshot names the first segment that it needs
-//	    0001-00000031.annex         a part of its state that never changes, which later ones share
-//	    0001-00000005.closed.spare  needless, and kept to be written over
-//	    0001-00000007.closed        a segment that has a successor
-//	    0001-00000008.open          the segment that takes new records
+//	    note                        the manifest: fleet, group, slot, and a small value of the caller's
+//	    0001-00000004.snapshot      the newest snapshot names the first log segment that it needs
+//	    0001-00000031.annex         a reply segment: state that never changes, shared by snapshots
+//	    0001-00000005.closed.spare  an obsolete file, kept to be overwritten
+//	    0001-00000007.closed        a log segment that has a successor
+//	    0001-00000008.open          the log segment that takes new records
 //	  93aa04f6e1b87d25.new/         being made
 //	  0c41d7e95f2ab360-*.gone/      being removed
 //	  71f2e8b04a6c59d3-*.aside/     kept for an operator, and never read again
 //
 // The first number in a file's name is its series. Series 0 has no snapshot and records only
-// terms. Each [Own.Reset] begins a new one, and the arrival of its snapshot makes it the log.
-// Names that fit none of these patterns are ignored.
+// terms. Each [Own.Reset] begins a new series, which replaces the old one at the moment its
+// snapshot gets its name. Names that fit none of these patterns are ignored.
 //
 // # Rules
 //
-//   - A file or subdirectory gets its name by rename, once it is complete and synced. Whatever
-//     has a name is therefore whole, or damaged.
-//   - The open segment gains records, at its end or over bytes that mean nothing. No other byte
-//     of a log ever changes. A file is reused only once it is out of every log (see spare.go).
-//   - That a segment has a successor is said by its name, not its contents. The loss of the
-//     newest segment shows, and yet a hard-linked copy stays a sound log when the original moves on.
+//   - A file or subdirectory gets its name by a rename, once it is complete and synced. So one
+//     that has its name and is incomplete has been damaged.
+//   - Records are appended to the open segment, possibly over zeros or stale bytes. No other byte
+//     of a log ever changes. A file is reused only once no log contains it (see spare.go).
+//   - A segment's name, not its contents, says whether it has a successor. So the loss of the
+//     newest segment is detected. And a hard-linked copy, which has its own names, is still a
+//     valid log after the original has begun a new segment.
 //   - A record is written only after the one before it is synced. So a bad record with nothing
 //     after it is a torn tail, and one with a record after it is damage.
-//   - A sync to a deleted file succeeds, so every write ends by checking that the data path still
-//     leads to the file written.
+//   - Syncing a deleted file succeeds, so every write ends by checking that the data path still
+//     leads to the file that was written.
 //
 // Every call is synchronous. The package starts no goroutine and reads no clock, so that it
 // runs unchanged in the simulator, on package memfs.

@@ -10,18 +10,18 @@ import (
 
 // The bodies of frames. Numbers are unsigned varints, and bytes follow their length.
 //
-//	note      | fleet | group | slot | note |
+//	manifest  | fleet | group | slot | value |
 //
 //	segment   | end of the records in the segment before |  record  record ...
 //	record    | term | commit | first index | entry entry ... |
 //	entry     | term | type | data |
 //
-//	snapshot  | at term | at index | highest term | first segment | reach segment | reach offset | meta |
+//	snapshot  | at term | at index | highest term | first segment | synced segment | synced offset | meta |
 //	          | first annex | annexes |  chunk  chunk ...  empty frame
 //	annex     empty frame  chunk  chunk ...  empty frame
 //
-// Zeros, or the stale bytes of a reused file, may follow the last frame of any but a note.
-// The salt of a note is its subdirectory's secret, from which the other files' salts derive.
+// Zeros, or the stale bytes of a reused file, may follow the last frame of any but a manifest.
+// The salt of a manifest is its subdirectory's secret, from which the other files' salts derive.
 
 func appendNumbers(buf []byte, numbers ...uint64) []byte {
 	for _, n := range numbers {
@@ -34,7 +34,7 @@ func appendBytes(buf, data []byte) []byte {
 	return append(appendNumbers(buf, uint64(len(data))), data...)
 }
 
-// fields takes a body apart. After a failure it yields zeros, so callers check once.
+// fields parses a frame's body. After a failure it returns zeros, so callers need check only at the end.
 type fields struct {
 	rest   []byte
 	failed bool
@@ -69,36 +69,36 @@ func (f *fields) bytes() []byte {
 
 const malformed = "a record has a good checksum and makes no sense"
 
-type noteBody struct {
-	id   Identity
-	note []byte
+type manifestBody struct {
+	id    Identity
+	value []byte
 }
 
-func (n noteBody) encode() []byte {
+func (n manifestBody) encode() []byte {
 	buf := appendBytes(nil, []byte(n.id.Fleet))
-	return appendBytes(appendNumbers(buf, uint64(n.id.Group), uint64(n.id.Slot)), n.note)
+	return appendBytes(appendNumbers(buf, uint64(n.id.Group), uint64(n.id.Slot)), n.value)
 }
 
-func parseNote(body []byte) (n noteBody, ok bool) {
+func parseManifest(body []byte) (n manifestBody, ok bool) {
 	f := fields{rest: body}
 	n.id = Identity{Fleet: string(f.bytes()), Group: int(f.number()), Slot: int(f.number())}
-	n.note = slices.Clone(f.bytes())
+	n.value = slices.Clone(f.bytes())
 	return n, f.complete()
 }
 
 // snapshotHead ties a snapshot to the log that continues it.
 type snapshotHead struct {
-	at    Position
-	term  uint64 // the highest recorded so far, since the records that say so may be dropped
-	first uint64 // the oldest segment that may hold an entry after at
-	reach place  // the log was synced this far, so no torn tail begins earlier
-	meta  []byte
+	at       Position
+	term     uint64    // the highest term so far, kept here because the records that have it may be dropped
+	first    uint64    // the oldest segment that may hold an entry after at
+	syncedTo logOffset // the log was synced this far, so a bad record before it is damage, not a torn tail
+	meta     []byte
 
 	firstAnnex, annexes uint64 // the number of the first that it needs, and how many
 }
 
 func (h snapshotHead) encode() []byte {
-	buf := appendNumbers(nil, h.at.Term, h.at.Index, h.term, h.first, h.reach.segment, uint64(h.reach.offset))
+	buf := appendNumbers(nil, h.at.Term, h.at.Index, h.term, h.first, h.syncedTo.segment, uint64(h.syncedTo.offset))
 	return appendNumbers(appendBytes(buf, h.meta), h.firstAnnex, h.annexes)
 }
 
@@ -106,7 +106,7 @@ func parseSnapshotHead(body []byte) (h snapshotHead, ok bool) {
 	f := fields{rest: body}
 	h.at = Position{Term: f.number(), Index: f.number()}
 	h.term, h.first = f.number(), f.number()
-	h.reach = place{segment: f.number(), offset: int64(f.number())}
+	h.syncedTo = logOffset{segment: f.number(), offset: int64(f.number())}
 	h.meta = slices.Clone(f.bytes())
 	if len(f.rest) > 0 { // version 1 had no annexes
 		h.firstAnnex, h.annexes = f.number(), f.number()

@@ -35,7 +35,7 @@ func readSample(t *testing.T, sample string, base storage.Position) {
 		file, data, _ := strings.Cut(strings.TrimSpace(line), " ")
 		check(t, disk.WriteFile(file, must(hex.DecodeString(data))))
 	}
-	want := model{note: "a note", term: 2, commit: 9, hasLog: true, base: base}
+	want := model{manifest: "a note", term: 2, commit: 9, hasLog: true, base: base}
 	want.entries = append(entries(1, base.Index+1, 8), entries(2, 9, 10)...)
 	expect(t, open(disk, "data", 1), want)
 }

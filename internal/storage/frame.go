@@ -17,13 +17,13 @@ import (
 //	preamble  | "muster" 6 | kind 1 | version 1 | salt 8 | checksum 4 |
 //	frame     | marker 8 | length 4 | checksum 4 | body ...           |
 //
-// The preamble will be the same in every version, so that a newer file is never taken for a
-// rotten one. A frame's marker is the salt plus the frame's own offset; its checksum is the
+// The preamble must keep this layout in every version, so that a newer file is never mistaken for a
+// corrupt one. A frame's marker is the salt plus the frame's own offset; its checksum is the
 // CRC-32C of marker, length and body.
 //
 // After a bad frame no length can be trusted, so the search for a later one tries every offset,
-// including those inside clients' values. The marker makes that one comparison an offset, and
-// a client cannot forge it, because the salt never leaves the file.
+// including those inside clients' values. Thanks to the marker, that costs one comparison for each
+// offset. A client cannot forge a marker, because it never learns the salt.
 const (
 	magic         = "muster"
 	formatVersion = 2
@@ -38,7 +38,7 @@ const (
 type kind byte
 
 const (
-	noteKind     kind = 'N'
+	manifestKind kind = 'N'
 	segmentKind  kind = 'L'
 	snapshotKind kind = 'S'
 	annexKind    kind = 'A'
@@ -67,7 +67,7 @@ func fillHeader(header, body []byte, salt uint64, offset int64) {
 	le.PutUint32(header[12:], checksum(checksum(0, header[:12]), body))
 }
 
-// damage is a fault in what is stored, as opposed to a failure to look at it.
+// damage is an error in the stored bytes, as opposed to a failure to read them.
 type damage struct {
 	file    string
 	offset  int64
@@ -86,7 +86,7 @@ func isDamage(err error) bool {
 // errBadFrame is damage or a torn tail; only the caller can tell which.
 var errBadFrame = errors.New("a record is cut short or fails its checksum")
 
-// frameReader reads the frames of one file, as far as it reached when it was opened.
+// frameReader reads the frames of one file, up to the size that the file had when it was opened.
 type frameReader struct {
 	file   File
 	path   string // for messages
@@ -115,8 +115,8 @@ func (r *frameReader) damaged(offset int64, problem string) error {
 	return &damage{file: r.path, offset: offset, problem: problem}
 }
 
-// blame turns the errors that speak of the stored bytes into damage at the current offset.
-func (r *frameReader) blame(err error) error {
+// asDamage converts an error that means bad stored bytes into damage at the current offset.
+func (r *frameReader) asDamage(err error) error {
 	switch {
 	case err == io.EOF, err == io.ErrUnexpectedEOF:
 		return r.damaged(r.offset, "the file ends too soon")
@@ -143,7 +143,7 @@ func (r *frameReader) preamble(k kind) (salt uint64, err error) {
 	r.seek(0)
 	p := make([]byte, preambleBytes)
 	if _, err := io.ReadFull(r.in, p); err != nil {
-		return 0, r.blame(err)
+		return 0, r.asDamage(err)
 	}
 	if string(p[:6]) != magic || kind(p[6]) != k || le.Uint32(p[16:]) != checksum(0, p[:16]) {
 		return 0, r.damaged(0, "it does not begin as such a file should")
@@ -164,13 +164,13 @@ func (r *frameReader) head(k kind) ([]byte, error) {
 	if salt != r.salt {
 		return nil, r.damaged(0, "it belongs to another subdirectory, or under another name")
 	}
-	return r.need()
+	return r.nextRequired()
 }
 
-// need is next, for a frame that was synced before its file got a name.
-func (r *frameReader) need() ([]byte, error) {
+// nextRequired is next for a frame that must exist, because it was synced before its file got its name.
+func (r *frameReader) nextRequired() ([]byte, error) {
 	body, err := r.next()
-	return body, r.blame(err)
+	return body, r.asDamage(err)
 }
 
 // next returns the body of the next frame, valid until the next call, or io.EOF at the end
@@ -187,7 +187,7 @@ func (r *frameReader) next() ([]byte, error) {
 		return nil, cutShort(err)
 	}
 	length := int64(le.Uint32(header[8:]))
-	if !r.marks(header, r.offset) || length > room {
+	if !r.isMarker(header, r.offset) || length > room {
 		return nil, errBadFrame
 	}
 	r.body = slices.Grow(r.body[:0], int(length))[:length]
@@ -201,7 +201,7 @@ func (r *frameReader) next() ([]byte, error) {
 	return r.body, nil
 }
 
-// cutShort keeps a file that shrank while it was read from passing for one that ended cleanly.
+// cutShort turns EOF into an error, so that a file which shrank while being read does not seem to end cleanly.
 func cutShort(err error) error {
 	if err == io.EOF {
 		return io.ErrUnexpectedEOF
@@ -209,14 +209,15 @@ func cutShort(err error) error {
 	return err
 }
 
-func (r *frameReader) marks(data []byte, offset int64) bool {
+func (r *frameReader) isMarker(data []byte, offset int64) bool {
 	return le.Uint64(data) == r.salt+uint64(offset)
 }
 
-// reconsider follows a bad frame. With no marker after it, it stays bad. With one, it was whole
-// before that marker was written, and may have been read too early from a live log: so it is read
-// again. If it is still bad, later is true and the reader has moved on to the marker.
-func (r *frameReader) reconsider() (body []byte, later bool, err error) {
+// retryBadFrame is called after a bad frame. If no marker follows, the frame may be a torn tail,
+// and stays bad. If one does, the frame was complete before that marker was written. It may have been
+// read while a live writer was still writing it, so it is read again. If it is still bad, later is
+// true and the reader has moved on to the marker.
+func (r *frameReader) retryBadFrame() (body []byte, later bool, err error) {
 	bad := r.offset
 	if found, err := r.skip(); !found {
 		return nil, false, cmp.Or(err, errBadFrame)
@@ -236,10 +237,10 @@ func (r *frameReader) skip() (bool, error) {
 	for r.offset+markerBytes <= r.size {
 		window, err := r.in.Peek(int(min(int64(r.in.Size()), r.size-r.offset)))
 		if err != nil {
-			return false, r.blame(err)
+			return false, r.asDamage(err)
 		}
 		at := 0
-		for at+markerBytes <= len(window) && !r.marks(window[at:], r.offset+int64(at)) {
+		for at+markerBytes <= len(window) && !r.isMarker(window[at:], r.offset+int64(at)) {
 			at++
 		}
 		_, _ = r.in.Discard(at) // cannot fail after Peek

@@ -18,8 +18,8 @@ type FS interface {
 	Stat(path string) (Info, error)
 }
 
-// Folder is a handle on a directory, and follows it when it is renamed.
-// A change to its names is durable only after Sync.
+// Folder is a handle on a directory, and stays valid if the directory is renamed.
+// Creating, renaming or removing a file in it is durable only after Sync.
 type Folder interface {
 	// List returns the names in the directory, sorted.
 	List() ([]string, error)
@@ -36,9 +36,9 @@ type Folder interface {
 	Rename(from, to string) error
 	// Remove removes a file or an empty directory.
 	Remove(name string) error
-	// Erode is Remove for a large file. If that was its last name, it then frees the space
+	// RemoveGradually is Remove for a large file. If that was its last name, it then frees the space
 	// a step at a time, calling pause before each. A reader who has it open sees it shrink.
-	Erode(name string, step int64, pause func()) error
+	RemoveGradually(name string, step int64, pause func()) error
 	Sync() error
 	Close()
 }
@@ -48,9 +48,9 @@ type File interface {
 	io.ReaderAt
 	// Write continues where the last Write ended.
 	io.Writer
-	// Zero really writes zeros over a range, and does not move the point where Write continues.
+	// Zero writes actual zeros over a range, not a hole. It does not move the point where Write continues.
 	Zero(from, to int64) error
-	// Flush waits until the device has been handed what was written. It makes nothing durable.
+	// Flush waits until what was written has been sent to the device. It makes nothing durable.
 	Flush() error
 	// Sync makes the contents durable, but not the name.
 	Sync() error
@@ -58,7 +58,8 @@ type File interface {
 	Close()
 }
 
-// Info changes when a file is replaced or written, and not when it is renamed or linked to.
+// Info identifies a file and its state. It changes when the file is replaced or written,
+// but not when it is renamed or linked to.
 type Info struct {
 	Device, Inode uint64
 	Size          int64

@@ -98,7 +98,7 @@ func give(chunks []string) storage.Chunks {
 
 // model is the plain version of what a directory holds.
 type model struct {
-	note         string
+	manifest     string
 	term, commit uint64
 	hasLog       bool
 	base         storage.Position
@@ -174,12 +174,12 @@ func expect(t testing.TB, d *storage.Dir, wanted ...model) {
 	got, err := load(d, c)
 	check(t, err)
 	for _, want := range wanted {
-		hasNote := slices.ContainsFunc(c.Notes, func(note []byte) bool { return string(note) == want.note })
-		if got.String() == want.String() && (hasNote || want.note == "") {
+		hasNote := slices.ContainsFunc(c.Notes, func(manifest []byte) bool { return string(manifest) == want.manifest })
+		if got.String() == want.String() && (hasNote || want.manifest == "") {
 			return
 		}
 	}
-	t.Fatalf("found notes %q and\n%v\nwant one of\n%v", c.Notes, got, wanted)
+	t.Fatalf("found manifests %q and\n%v\nwant one of\n%v", c.Notes, got, wanted)
 }
 
 // writer makes random calls, as a series of incarnations would, and keeps the model.
@@ -238,14 +238,14 @@ func (w *writer) step() error {
 
 func (w *writer) begin() (err error) {
 	w.close()
-	w.tried.note, w.ownsLog = fmt.Sprint("note ", w.random.Uint32()), false
-	w.own, err = w.dir.Begin([]byte(w.tried.note))
+	w.tried.manifest, w.ownsLog = fmt.Sprint("note ", w.random.Uint32()), false
+	w.own, err = w.dir.Begin([]byte(w.tried.manifest))
 	return err
 }
 
 func (w *writer) amend() error {
-	w.tried.note = fmt.Sprint("note ", w.random.Uint32())
-	return w.own.Amend([]byte(w.tried.note))
+	w.tried.manifest = fmt.Sprint("note ", w.random.Uint32())
+	return w.own.Amend([]byte(w.tried.manifest))
 }
 
 func (w *writer) promise() error {
@@ -257,7 +257,7 @@ func (w *writer) reset() error {
 	term := w.saved.term + 1
 	at := storage.Position{Term: term, Index: w.saved.last().Index + 1}
 	r := storage.Record{Term: term, Commit: at.Index, Entries: entries(term, at.Index+1, at.Index+w.random.Uint64N(3))}
-	w.tried, w.ownsLog = model{note: w.saved.note, hasLog: true, base: at}.with(r), true
+	w.tried, w.ownsLog = model{manifest: w.saved.manifest, hasLog: true, base: at}.with(r), true
 	return w.own.Reset(snapshot(at), r)
 }
 
@@ -284,7 +284,7 @@ func (w *writer) checkpointAt(index uint64) error {
 	return w.own.Checkpoint(snapshot(at))
 }
 
-// cycle fills some segments, and then makes them needless.
+// cycle fills some segments, and then makes them obsolete.
 func (w *writer) cycle() error {
 	if err := w.run(slices.Repeat([]func() error{w.append}, 8)...); err != nil {
 		return err

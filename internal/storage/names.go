@@ -10,7 +10,8 @@ import (
 )
 
 const (
-	noteName = "note"
+	// These names are part of the format on disk.
+	manifestName = "note"
 
 	openSuffix     = ".open"
 	closedSuffix   = ".closed"
@@ -59,8 +60,8 @@ var kinds = map[string]kind{
 
 func (n fileName) kind() kind { return kinds[n.suffix] }
 
-// salt derives a file's salt from its subdirectory's secret. It differs for every file, so
-// neither a misplaced file nor a stale block of an earlier one can pass for this one's.
+// salt derives a file's salt from its subdirectory's secret. Every file has a different one, so
+// neither a misplaced file nor stale bytes of an earlier file can be mistaken for this file's.
 func (n fileName) salt(secret uint64) uint64 {
 	seed := append(make([]byte, 0, 32), byte(n.kind()))
 	for _, v := range [...]uint64{secret, n.series, n.number} {
@@ -75,18 +76,18 @@ func isSubdir(name string) bool {
 	return len(name) == subdirDigits && strings.Trim(name, "0123456789abcdef") == ""
 }
 
-// isDebris reports whether name is that of a half-made or half-removed subdirectory.
-func isDebris(name string) bool {
+// isLeftover reports whether name is that of a half-made or half-removed subdirectory.
+func isLeftover(name string) bool {
 	return (strings.HasSuffix(name, newSuffix) || strings.HasSuffix(name, goneSuffix)) &&
 		len(name) > subdirDigits && isSubdir(name[:subdirDigits])
 }
 
-// place is a point between two records of a series.
-type place struct {
+// logOffset is a point between two records of a series.
+type logOffset struct {
 	segment uint64
 	offset  int64
 }
 
-func (p place) before(q place) bool {
+func (p logOffset) before(q logOffset) bool {
 	return p.segment < q.segment || p.segment == q.segment && p.offset < q.offset
 }

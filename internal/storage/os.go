@@ -65,7 +65,7 @@ func (f osFolder) Rename(from, to string) error   { return f.root.Rename(from, t
 func (f osFolder) Remove(name string) error       { return f.root.Remove(name) }
 func (f osFolder) Close()                         { _ = f.root.Close() }
 
-// Folder ends the name with a dot to get the kernel's ENOTDIR for a file, not package os's own error.
+// Folder appends "/." to the name so that a file gives the kernel's ENOTDIR, not package os's own error.
 func (f osFolder) Folder(name string) (Folder, error) { return asFolder(f.root.OpenRoot(name + "/.")) }
 
 func (f osFolder) Create(name string) (File, error) {
@@ -87,7 +87,7 @@ func hasLinks(file *os.File, n uint64) bool {
 	return unix.Fstat(int(file.Fd()), &st) == nil && uint64(st.Nlink) == n
 }
 
-func (f osFolder) Erode(name string, step int64, pause func()) error {
+func (f osFolder) RemoveGradually(name string, step int64, pause func()) error {
 	file, err := f.root.OpenFile(name, os.O_WRONLY, 0)
 	if err != nil {
 		return f.Remove(name)
@@ -146,8 +146,8 @@ func (f osFile) Sync() error {
 	return call("sync", f.Name(), func() error { return unix.Fdatasync(int(f.Fd())) })
 }
 
-// zeros is small because the page cache may keep each write as one large page, and then
-// walks all of it for every record that lands there.
+// zeros is small because the page cache may keep each write as one large page, and would then
+// process that whole page for every record written into it.
 var zeros [16 << 10]byte
 
 func (f osFile) Zero(from, to int64) error {

@@ -13,10 +13,12 @@ import (
 
 // Own is the subdirectory that one incarnation writes.
 //
-// Its methods form three lanes, and one call from each may run at once: Append and Reset;
-// Checkpoint and Prune; Amend and Check. Reset must not overlap Checkpoint. No lane ever waits
-// for another. After any error, every later call fails: the kernel may have dropped the pages
-// that it could not write, and a second sync would not say so.
+// Its methods form three sets: Append and Reset; Checkpoint and Prune; Amend and Check.
+// Calls in different sets may run concurrently, and never wait for each other, except that
+// Reset must not overlap Checkpoint. Calls in the same set must not overlap.
+//
+// After any error, every later call fails. The kernel may have dropped the pages that it
+// could not write, and a second sync would not report that.
 type Own struct {
 	dir     *Dir
 	root    Folder // the data directory as it was at Begin, wherever it is now
@@ -25,33 +27,33 @@ type Own struct {
 	secret  uint64
 	earlier []string // what root held before this subdirectory existed
 
-	note     ownFile      // belongs to the lane of Amend
-	out      *frameWriter // the open segment; belongs to the lane of Append
+	manifest ownFile      // used only by Amend and Check
+	out      *frameWriter // the open segment; used only by Append and Reset
 	logBytes atomic.Int64
 
 	mu     sync.Mutex // never held across a call to the file system
 	log    ownLog
-	spares []part // oldest first
-	calls  int    // in progress; the last to leave after Close releases the handles
+	spares []logFile // oldest first
+	calls  int       // in progress; the last to leave after Close releases the handles
 	closed bool
 	failed error
 }
 
-// Begin lists what is in the directory, and then durably makes a new subdirectory with this note.
-func (d *Dir) Begin(note []byte) (*Own, error) {
+// Begin lists what is in the directory, and then durably makes a new subdirectory with this manifest.
+func (d *Dir) Begin(manifest []byte) (*Own, error) {
 	random := make([]byte, 8+subdirDigits/2)
 	if _, err := io.ReadFull(d.random, random); err != nil {
 		return nil, fmt.Errorf("naming a subdirectory of %s: %w", d.path, err)
 	}
 	o := &Own{dir: d, secret: le.Uint64(random), name: hex.EncodeToString(random[8:])}
-	if err := o.begin(note); err != nil {
+	if err := o.begin(manifest); err != nil {
 		o.release()
 		return nil, fmt.Errorf("making a subdirectory of %s: %w", d.path, err)
 	}
 	return o, nil
 }
 
-func (o *Own) begin(note []byte) (err error) {
+func (o *Own) begin(manifest []byte) (err error) {
 	if o.root, err = o.dir.fs.Make(o.dir.path); err != nil {
 		return err
 	}
@@ -62,22 +64,22 @@ func (o *Own) begin(note []byte) (err error) {
 	if err := o.root.Mkdir(draft); err != nil {
 		return err
 	}
-	if err := o.furnish(draft, note); err != nil {
+	if err := o.populate(draft, manifest); err != nil {
 		_ = o.removeFolder(draft) // or else the next Prune will
 		return err
 	}
 	if err := o.root.Sync(); err != nil {
 		return err
 	}
-	return o.verify(o.note)
+	return o.verify(o.manifest)
 }
 
-// furnish fills the draft of the subdirectory, and gives it its name.
-func (o *Own) furnish(draft string, note []byte) (err error) {
+// populate writes the first files of the new subdirectory, and then renames it to its real name.
+func (o *Own) populate(draft string, manifest []byte) (err error) {
 	if o.folder, err = o.root.Folder(draft); err != nil {
 		return err
 	}
-	if err := o.writeNote(note); err != nil {
+	if err := o.writeManifest(manifest); err != nil {
 		return err
 	}
 	if o.out, o.log.open, err = o.writeSegment(fileName{suffix: openSuffix}, 0, Record{}); err != nil {
@@ -86,27 +88,27 @@ func (o *Own) furnish(draft string, note []byte) (err error) {
 	return o.root.Rename(draft, o.name)
 }
 
-// Amend durably replaces the note. It writes a new file, so a hard-linked copy keeps the old note.
-func (o *Own) Amend(note []byte) error {
-	return o.do("writing a note", func() error {
-		if err := o.writeNote(note); err != nil {
+// Amend durably replaces the manifest. It writes a new file, so a hard-linked copy keeps the old manifest.
+func (o *Own) Amend(manifest []byte) error {
+	return o.do("writing the manifest", func() error {
+		if err := o.writeManifest(manifest); err != nil {
 			return err
 		}
-		return o.verify(o.note)
+		return o.verify(o.manifest)
 	})
 }
 
-func (o *Own) writeNote(note []byte) (err error) {
-	w, err := o.newDraft(noteName, noteKind, o.secret)
+func (o *Own) writeManifest(manifest []byte) (err error) {
+	w, err := o.newDraft(manifestName, manifestKind, o.secret)
 	if err != nil {
 		return err
 	}
 	defer func() { w.finish(err) }()
-	if err := w.add(noteBody{id: o.dir.id, note: note}.encode()); err != nil {
+	if err := w.add(manifestBody{id: o.dir.id, value: manifest}.encode()); err != nil {
 		return err
 	}
 	info, err := w.publish()
-	o.note = o.ownFile(noteName, info)
+	o.manifest = o.ownFile(manifestName, info)
 	return err
 }
 
@@ -148,7 +150,7 @@ func (o *Own) do(what string, call func() error) error {
 
 	err := call()
 	if failed, ok := errors.AsType[*fs.PathError](err); ok {
-		// A handle remembers the temporary name that it was opened by, which would only confuse.
+		// The path in the error is the temporary name that the file was opened by, which would mislead.
 		err = fmt.Errorf("%s: %w", failed.Op, failed.Err)
 	}
 	if errors.Is(err, fs.ErrNotExist) {
@@ -171,7 +173,7 @@ func (o *Own) do(what string, call func() error) error {
 	return err
 }
 
-// stopped tells a long call that its result is no longer wanted.
+// stopped returns an error if a long call should give up, because of Close or an earlier failure.
 func (o *Own) stopped() error {
 	o.mu.Lock()
 	defer o.mu.Unlock()

@@ -7,11 +7,11 @@ import (
 )
 
 // Prune removes the subdirectories that were there before Begin made this one, except foreign
-// ones. With setAside it keeps them under names that Look ignores. One whose note is unreadable
+// ones. With setAside it keeps them under names that Look ignores. One whose manifest is unreadable
 // might be foreign, and is always set aside.
 //
-// Of two processes in one directory, only the later has listed the other's subdirectory.
-// So they cannot delete each other's, and the newest log survives.
+// If two processes share a directory, only the one that began later saw the other's
+// subdirectory. So they cannot both delete the other's, and the newest log survives.
 func (o *Own) Prune(setAside bool) error {
 	return o.do("removing older subdirectories", func() error {
 		for _, name := range o.earlier {
@@ -25,7 +25,7 @@ func (o *Own) Prune(setAside bool) error {
 }
 
 func (o *Own) prune(name string, setAside bool) error {
-	if isDebris(name) {
+	if isLeftover(name) {
 		return o.removeFolder(name)
 	}
 	if !isSubdir(name) {
@@ -35,35 +35,37 @@ func (o *Own) prune(name string, setAside bool) error {
 	if err != nil {
 		return ignoreNotDir(err)
 	}
-	note, err := sub.readNote()
+	manifest, err := sub.readManifest()
 	sub.close()
 	if isDamage(err) {
 		setAside = true
-	} else if err != nil || note.id != o.dir.id {
+	} else if err != nil || manifest.id != o.dir.id {
 		return err
 	}
 
-	// Give up another copy only while ours is whole.
+	// Remove another copy of the log only after checking that ours is intact.
 	if log := o.current(); !log.exists() {
 		return errNoLog
 	}
 	if err := o.checkLog(); err != nil {
 		return err
 	}
-	return o.retire(name, setAside)
+	return o.hideSubdir(name, setAside)
 }
 
-// Discard is Close, but also removes the subdirectory if it can, even after an error. It is for
-// one on which nothing has come to depend, so that a caller who keeps trying on a full disk
-// does not leave one behind each time. No other call may be running.
+// Discard closes the subdirectory and tries to remove it, even after an error. Use it only if
+// nothing depends on what was written. It lets a caller retry on a full disk without leaving a
+// subdirectory behind each time. No other call may be running.
 func (o *Own) Discard() {
-	_ = o.retire(o.name, false) // or else the next Prune will
+	_ = o.hideSubdir(o.name, false) // or else the next Prune will
 	o.Close()
 }
 
-// retire durably takes a subdirectory out of readers' sight, and only then removes any file.
-func (o *Own) retire(name string, setAside bool) error {
-	// A restored backup can bring a name back, so the new name also says who moved it.
+// hideSubdir durably renames a subdirectory so that readers ignore it. Unless it is
+// being set aside, its files are then removed.
+func (o *Own) hideSubdir(name string, setAside bool) error {
+	// Restoring a backup can bring back a subdirectory that was hidden before. Adding our
+	// own name keeps the new name unique.
 	moved := name + "-" + o.name + goneSuffix
 	if setAside {
 		moved = name + "-" + o.name + asideSuffix

@@ -77,8 +77,8 @@ func TestReaderBesideWriter(t *testing.T) {
 	})
 }
 
-// lanes returns a loop for each lane of an Own, and what the directory holds after them.
-func lanes(own *storage.Own, rounds uint64) (loops []func() error, final func() model) {
+// callSets returns a loop for each set of calls that an Own allows at once, and what the directory holds after them.
+func callSets(own *storage.Own, rounds uint64) (loops []func() error, final func() model) {
 	const term = 1
 	var durable atomic.Uint64
 	base := storage.Position{Term: term}
@@ -103,7 +103,7 @@ func lanes(own *storage.Own, rounds uint64) (loops []func() error, final func() 
 		repeat(func() error { _ = own.Amend([]byte("amended")); return own.Check() }),
 	}
 	return loops, func() model {
-		return model{note: "amended", term: term, commit: rounds, hasLog: true, base: base, entries: entries(term, base.Index+1, rounds)}
+		return model{manifest: "amended", term: term, commit: rounds, hasLog: true, base: base, entries: entries(term, base.Index+1, rounds)}
 	}
 }
 
@@ -114,10 +114,10 @@ func beginLog(t *testing.T, d *storage.Dir) *storage.Own {
 	return own
 }
 
-func TestLanesAtOnce(t *testing.T) {
+func TestCallSetsAtOnce(t *testing.T) {
 	onBothMachines(t, func(t *testing.T, m machine) {
 		d := open(m, m.path("data"), 1)
-		loops, final := lanes(beginLog(t, d), 100)
+		loops, final := callSets(beginLog(t, d), 100)
 		var running sync.WaitGroup
 		for _, loop := range loops {
 			running.Go(func() {
@@ -131,11 +131,11 @@ func TestLanesAtOnce(t *testing.T) {
 	})
 }
 
-func TestLanesInterleaved(t *testing.T) {
+func TestCallSetsInterleaved(t *testing.T) {
 	for seed := range uint64(300) {
 		disk, random, pause := memfs.New(), rand.New(rand.NewPCG(seed, 2)), func() {}
 		own := beginLog(t, open(disk.Mount(func(memfs.Op, string) error { pause(); return nil }), "data", seed))
-		loops, final := lanes(own, 15)
+		loops, final := callSets(own, 15)
 		var resumes []func() bool
 		for _, loop := range loops {
 			resume, _ := coroutine(func(yield func()) {

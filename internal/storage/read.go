@@ -7,12 +7,12 @@ import (
 	"io/fs"
 )
 
-// Read streams the log that Look found: the state's chunks, each valid only during its call,
-// and then the records. Their entries may be kept, and those that the snapshot covers are left
-// out. It ends at exactly f.Last, however the log has grown since, or fails; the owner may have
-// compacted it, and then the caller must Look again.
+// Read streams a log that Look found: first the snapshot's chunks, each valid only during its
+// call, and then the records. The caller may keep their entries. Entries that the snapshot covers
+// are left out. Read ends at exactly f.Last, even if the log has grown since. It fails if the log's
+// owner has compacted it meanwhile, and the caller must then call Look again.
 //
-// Take the commit index from f and the term from Contents: records may have been dropped.
+// Take the commit index from f and the term from Contents, since Read may skip records.
 func (d *Dir) Read(f *Found, chunk func([]byte) error, record func(Record) error) error {
 	if err := d.read(f, chunk, record); err != nil {
 		return fmt.Errorf("reading the log in %s/%s: %w", d.path, f.subdir, err)
@@ -42,7 +42,7 @@ func (d *Dir) read(f *Found, chunk func([]byte) error, record func(Record) error
 	if err := readState(files.annexes, files.snapshot, chunk); err != nil {
 		return err
 	}
-	replay := replay{found: f, last: f.Base, give: record}
+	replay := replay{found: f, last: f.Base, emit: record}
 	for i, seg := range files.segments {
 		if err := replay.span(seg, f.spans[i]); err != nil {
 			return err
@@ -60,14 +60,14 @@ type foundFiles struct {
 }
 
 func (s *subdir) openFound(f *Found) (files foundFiles, err error) {
-	if _, err := s.readNote(); err != nil {
+	if _, err := s.readManifest(); err != nil {
 		return files, err
 	}
-	if files.snapshot, err = s.openPart(f.snapshot); err != nil {
+	if files.snapshot, err = s.openLogFile(f.snapshot); err != nil {
 		return files, err
 	}
 	for _, name := range f.annexes {
-		annex, err := s.openPart(name)
+		annex, err := s.openLogFile(name)
 		if err != nil {
 			return files, err
 		}
@@ -86,7 +86,7 @@ func (s *subdir) openFound(f *Found) (files foundFiles, err error) {
 // openSegment prefers the closed name, as Look does, and allows for a rename between two tries.
 func (s *subdir) openSegment(name fileName) (seg *frameReader, err error) {
 	for _, suffix := range [...]string{closedSuffix, openSuffix, closedSuffix} {
-		if seg, err = s.openPart(name.with(suffix)); !errors.Is(err, fs.ErrNotExist) {
+		if seg, err = s.openLogFile(name.with(suffix)); !errors.Is(err, fs.ErrNotExist) {
 			break
 		}
 	}
@@ -98,24 +98,24 @@ type replay struct {
 	found  *Found
 	last   Position
 	record record
-	give   func(Record) error
+	emit   func(Record) error
 }
 
 func (p *replay) span(seg *frameReader, span span) error {
 	defer seg.release()
 	if span.to > seg.size {
-		return seg.blame(io.EOF)
+		return seg.asDamage(io.EOF)
 	}
 	for seg.seek(span.from); seg.offset < span.to; {
 		at := seg.offset
-		body, err := seg.need()
+		body, err := seg.nextRequired()
 		if err != nil {
 			return err
 		}
 		if !p.record.parse(body) || len(p.record.entries) > 0 && p.record.entries[0].Index-1 > p.last.Index {
 			return seg.damaged(at, malformed)
 		}
-		if err := p.give(p.keep()); err != nil {
+		if err := p.emit(p.keep()); err != nil {
 			return err
 		}
 	}

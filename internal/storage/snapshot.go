@@ -9,7 +9,8 @@ import (
 	"strings"
 )
 
-// Reset makes the log s and then r, atomically. The highest term recorded so far is kept.
+// Reset atomically replaces the log with the snapshot s followed by the record r.
+// The highest term recorded so far is kept.
 func (o *Own) Reset(s Snapshot, r Record) error {
 	return o.do("replacing the log", func() (err error) {
 		old := o.update(func(l *ownLog) { l.changes++ })
@@ -29,7 +30,7 @@ func (o *Own) Reset(s Snapshot, r Record) error {
 		}
 		o.switchTo(out)
 		log := ownLog{open: open, base: s.At.Index, last: s.At.Index, term: old.term, changes: old.changes + 1}
-		log.took(r)
+		log.recordAppended(r)
 		if log.annexes, err = o.writeAnnexes(name.series, s, nil, true); err != nil {
 			return err
 		}
@@ -39,14 +40,14 @@ func (o *Own) Reset(s Snapshot, r Record) error {
 		o.update(func(l *ownLog) { *l = log })
 		o.logBytes.Store(open.end)
 
-		// Until the old series is durably gone, the loss of the new snapshot would revive it.
-		if err := o.drop(old.parts(), true); err != nil {
+		// Until the old series is durably gone, losing the new snapshot would make readers use the old series.
+		if err := o.drop(old.files(), true); err != nil {
 			return err
 		}
 		if err := o.folder.Sync(); err != nil {
 			return err
 		}
-		return o.verifyParts(log.parts())
+		return o.verifyLogFiles(log.files())
 	})
 }
 
@@ -64,8 +65,8 @@ func (o *Own) dropUnfinished(series uint64) {
 	}
 }
 
-// Checkpoint writes s, whose last entry must be durable in the log already, and gives up
-// the files that it makes needless.
+// Checkpoint writes s, whose last entry must be durable in the log already, and releases
+// the files that it makes obsolete.
 func (o *Own) Checkpoint(s Snapshot) error {
 	return o.do("writing a snapshot", func() error {
 		log := o.current()
@@ -77,13 +78,13 @@ func (o *Own) Checkpoint(s Snapshot) error {
 		}
 		o.logBytes.Store(0)
 
-		needless := []part{log.snapshot}
+		obsolete := []logFile{log.snapshot}
 		for len(log.closed) > 0 && log.closed[0].highest <= s.At.Index {
-			needless, log.closed = append(needless, log.closed[0]), log.closed[1:]
+			obsolete, log.closed = append(obsolete, log.closed[0]), log.closed[1:]
 		}
-		covered := len(needless) - 1
+		covered := len(obsolete) - 1
 		for len(log.annexes) > 0 && log.annexes[0].name.number < s.FirstAnnex {
-			needless, log.annexes = append(needless, log.annexes[0]), log.annexes[1:]
+			obsolete, log.annexes = append(obsolete, log.annexes[0]), log.annexes[1:]
 		}
 		name := log.snapshot.name
 		name.number++
@@ -95,31 +96,31 @@ func (o *Own) Checkpoint(s Snapshot) error {
 		if err != nil {
 			return err
 		}
-		if err := o.verifyParts(append([]part{snapshot}, annexes...)); err != nil {
+		if err := o.verifyLogFiles(append([]logFile{snapshot}, annexes...)); err != nil {
 			return err
 		}
 		o.update(func(l *ownLog) {
 			l.snapshot, l.annexes, l.base, l.closed = snapshot, annexes, s.At.Index, l.closed[covered:]
 		})
-		return o.keepSpares(needless, snapshot.end)
+		return o.keepSpares(obsolete, snapshot.end)
 	})
 }
 
-// parts lists a log's files, oldest first.
-func (l *ownLog) parts() []part {
+// files lists a log's files, oldest first.
+func (l *ownLog) files() []logFile {
 	if !l.exists() {
-		return slices.Concat(l.closed, []part{l.open})
+		return slices.Concat(l.closed, []logFile{l.open})
 	}
-	return slices.Concat([]part{l.snapshot}, l.annexes, l.closed, []part{l.open})
+	return slices.Concat([]logFile{l.snapshot}, l.annexes, l.closed, []logFile{l.open})
 }
 
 // writeAnnexes returns the files of all of s's annexes, given those of its first few.
-func (o *Own) writeAnnexes(series uint64, s Snapshot, files []part, urgent bool) ([]part, error) {
+func (o *Own) writeAnnexes(series uint64, s Snapshot, files []logFile, urgent bool) ([]logFile, error) {
 	if len(files) > len(s.Annexes) || len(files) > 0 && files[0].name.number != s.FirstAnnex {
 		return nil, errors.New("the snapshot's annexes are older than the log's")
 	}
 	for i := len(files); i < len(s.Annexes); i++ {
-		annex, err := o.writeWhole(fileName{series, s.FirstAnnex + uint64(i), annexSuffix}, nil, s.Annexes[i], urgent)
+		annex, err := o.writeChunkedFile(fileName{series, s.FirstAnnex + uint64(i), annexSuffix}, nil, s.Annexes[i], urgent)
 		if err != nil {
 			return nil, err
 		}
@@ -129,36 +130,36 @@ func (o *Own) writeAnnexes(series uint64, s Snapshot, files []part, urgent bool)
 }
 
 // writeSnapshot writes s, whose annexes are durable, as the base of the segments in log.
-func (o *Own) writeSnapshot(name fileName, s Snapshot, log ownLog, urgent bool) (part, error) {
+func (o *Own) writeSnapshot(name fileName, s Snapshot, log ownLog, urgent bool) (logFile, error) {
 	head := snapshotHead{
-		at: s.At, term: log.term, first: log.open.name.number, reach: log.end(), meta: s.Meta,
+		at: s.At, term: log.term, first: log.open.name.number, syncedTo: log.end(), meta: s.Meta,
 		firstAnnex: s.FirstAnnex, annexes: uint64(len(s.Annexes)),
 	}
 	if len(log.closed) > 0 {
 		head.first = log.closed[0].name.number
 	}
-	return o.writeWhole(name, head.encode(), s.Next, urgent)
+	return o.writeChunkedFile(name, head.encode(), s.Next, urgent)
 }
 
-// writeWhole durably makes a snapshot or an annex.
-func (o *Own) writeWhole(name fileName, head []byte, next Chunks, urgent bool) (_ part, err error) {
+// writeChunkedFile durably makes a snapshot or an annex.
+func (o *Own) writeChunkedFile(name fileName, head []byte, next Chunks, urgent bool) (_ logFile, err error) {
 	w, err := o.newDraft(name.String(), name.kind(), name.salt(o.secret))
 	if err != nil {
-		return part{}, err
+		return logFile{}, err
 	}
 	defer func() { w.finish(err) }()
 	if err := w.add(head); err != nil {
-		return part{}, err
+		return logFile{}, err
 	}
 	if err := o.writeChunks(w, next, urgent); err != nil {
-		return part{}, err
+		return logFile{}, err
 	}
 	info, err := w.publish()
-	return part{name: name, end: w.written, ownFile: o.ownFile(name.String(), info)}, err
+	return logFile{name: name, end: w.written, ownFile: o.ownFile(name.String(), info)}, err
 }
 
-// writeChunks sends each step to the device before it takes the next. Left in the page cache
-// until one sync at the end, a snapshot would get in the way of every log on the disk at once.
+// writeChunks flushes to the device after every Dir.StepBytes. If a whole snapshot waited in the
+// page cache for one sync at the end, that sync would delay every log on the same disk.
 func (o *Own) writeChunks(w *frameWriter, next Chunks, urgent bool) error {
 	var flushed int64
 	for chunk := next(nil); chunk != nil; chunk = next(chunk) {
@@ -189,7 +190,7 @@ func (o *Own) writeChunks(w *frameWriter, next Chunks, urgent bool) error {
 }
 
 // drop removes files that the log no longer lists.
-func (o *Own) drop(parts []part, urgent bool) error {
+func (o *Own) drop(parts []logFile, urgent bool) error {
 	for _, p := range parts {
 		if err := o.dir.remove(o.folder, filepath.Base(p.path), urgent); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
@@ -198,14 +199,14 @@ func (o *Own) drop(parts []part, urgent bool) error {
 	return nil
 }
 
-// remove frees about a segment's worth of space at a time, since every sync on a disk may wait
-// while it discards blocks. Only snapshots are larger than that, and only they may shrink under
-// a reader: it will notice, where a shrunken segment could pass for a shorter log.
+// remove deletes a file. Discarding many blocks at once can delay every sync on the disk, so a
+// snapshot is freed in steps of a segment's size. Other files are no larger than that. They also must
+// not shrink under a reader: a truncated snapshot is detected, but a truncated segment can seem a shorter log.
 func (d *Dir) remove(folder Folder, name string, urgent bool) error {
 	pause := func() { d.pace(0, urgent) }
 	defer pause()
 	if strings.Contains(name, snapshotSuffix) {
-		return folder.Erode(name, d.SegmentBytes, pause)
+		return folder.RemoveGradually(name, d.SegmentBytes, pause)
 	}
 	return folder.Remove(name)
 }

@@ -6,31 +6,31 @@ import (
 	"slices"
 )
 
-// Writing over blocks that a file already has is far cheaper than freeing them and finding new
-// ones. So a checkpoint keeps the files that it makes needless as spares, under names that readers
-// ignore, and the next files of their kind are written over them.
+// Overwriting a file's blocks is far cheaper than freeing them and allocating new ones. So a
+// checkpoint renames the files that it makes obsolete to spares, which readers ignore, and the
+// next files of the same kind are written over them.
 //
-// That must not reach a hard-linked copy. A spare is taken only if it has no other name, and
-// a link made after that is to a name that the copy's readers ignore too. Its old bytes have
-// another salt, and so can never pass for records. A reader that still has the file open finds
-// its preamble changed, and looks again.
+// This is safe in three ways. A hard-linked copy is never overwritten: a spare is used only if it
+// has no other link, and a link made later copies a name that readers ignore. A spare's old bytes
+// are never read as records, because they have another salt. And a reader that still has the old
+// file open finds that its preamble has changed, and scans again.
 
-// keepSpares turns needless files, a snapshot and then the others, into spares. It keeps about as
-// many as the log used up since the last checkpoint, so disk use stays near its peak and no higher.
-func (o *Own) keepSpares(needless []part, snapshotBytes int64) error {
-	if old := needless[0]; old.info.Size > 2*snapshotBytes+o.dir.SegmentBytes { // the store has shrunk
-		if err := o.drop(needless[:1], false); err != nil {
+// keepSpares turns obsolete files into spares. The first of them is the old snapshot. It keeps about
+// as many spares as the log used files since the last checkpoint, so they do not raise peak disk use.
+func (o *Own) keepSpares(obsolete []logFile, snapshotBytes int64) error {
+	if old := obsolete[0]; old.info.Size > 2*snapshotBytes+o.dir.SegmentBytes { // the store has shrunk
+		if err := o.drop(obsolete[:1], false); err != nil {
 			return err
 		}
-		needless = needless[1:]
+		obsolete = obsolete[1:]
 	}
-	kept := make([]part, len(needless))
-	for i, p := range needless {
+	kept := make([]logFile, len(obsolete))
+	for i, p := range obsolete {
 		name := p.name.String() + spareSuffix
 		if err := o.folder.Rename(p.name.String(), name); err != nil {
 			return err
 		}
-		kept[i] = part{name: p.name, ownFile: o.ownFile(name, p.info)}
+		kept[i] = logFile{name: p.name, ownFile: o.ownFile(name, p.info)}
 	}
 	o.mu.Lock()
 	all := slices.Concat(o.spares, kept)
@@ -40,12 +40,12 @@ func (o *Own) keepSpares(needless []part, snapshotBytes int64) error {
 	return o.drop(all[:excess], false)
 }
 
-func (o *Own) takeSpare(k kind) (spare part, ok bool) {
+func (o *Own) takeSpare(k kind) (spare logFile, ok bool) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	i := slices.IndexFunc(o.spares, func(p part) bool { return p.name.kind() == k })
+	i := slices.IndexFunc(o.spares, func(p logFile) bool { return p.name.kind() == k })
 	if i < 0 {
-		return part{}, false
+		return logFile{}, false
 	}
 	spare = o.spares[i]
 	o.spares = slices.Delete(o.spares, i, i+1)
@@ -53,14 +53,14 @@ func (o *Own) takeSpare(k kind) (spare part, ok bool) {
 }
 
 // reuseSpare opens a spare of this kind under the name draft, and returns its size.
-// It returns no file if there is no spare that is ours alone.
+// It returns no file if there is no spare, or the spare has a hard link.
 func (o *Own) reuseSpare(k kind, draft string) (File, int64, error) {
 	spare, ok := o.takeSpare(k)
 	if !ok {
 		return nil, 0, nil
 	}
 	if err := o.folder.Rename(spare.name.String()+spareSuffix, draft); errors.Is(err, fs.ErrNotExist) {
-		return nil, 0, nil // an operator wanted the space
+		return nil, 0, nil // an operator may delete spares to free space
 	} else if err != nil {
 		return nil, 0, err
 	}

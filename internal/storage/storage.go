@@ -36,7 +36,7 @@ func (id Identity) String() string {
 	return fmt.Sprintf("slot %d of group %d in fleet %q", id.Slot, id.Group, id.Fleet)
 }
 
-// Position is the place of an entry in a log.
+// Position identifies an entry in a log.
 type Position struct{ Term, Index uint64 }
 
 // Compare orders logs by their last positions, as a Raft election does.
@@ -67,10 +67,10 @@ type Snapshot struct {
 // [Dir.Read] gives back the same chunks, except empty ones.
 type Chunks = func(buf []byte) []byte
 
-// Contents is what a data directory held when it was looked at.
+// Contents is what a scan found in a data directory.
 type Contents struct {
-	Notes   [][]byte   // the latest note of each subdirectory of this identity
-	Foreign []Identity // the other identities present, which supply nothing else
+	Notes   [][]byte   // the latest manifest of each subdirectory of this identity
+	Foreign []Identity // the identities of other voters whose subdirectories are here; those are not read further
 	Damage  []string   // sentences that name a file and, where there is one, an offset
 	Term    uint64     // Look only: the highest in any record or snapshot
 	Log     *Found     // Look only: the log with the greatest Last, or nil
@@ -79,8 +79,8 @@ type Contents struct {
 // Found describes a log on disk. Of a damaged log, it describes the readable prefix.
 type Found struct {
 	Base, Last Position        // of the snapshot, and of the last entry (Base if there is none)
-	Commit     uint64          // this log's own, from Base.Index to Last.Index
-	Meta       []byte          // the snapshot's
+	Commit     uint64          // the commit index that this log records, between Base.Index and Last.Index
+	Meta       []byte          // the snapshot's Meta
 	Changes    []*raftpb.Entry // the surviving entries after Base that are not EntryNormal
 	Bytes      int64           // the size of its files
 
@@ -96,16 +96,16 @@ type span struct {
 	from, to int64
 }
 
-// Dir is a data directory. Set its fields before the first call. Its methods may run at once
-// if the source of randomness allows that.
+// Dir is a data directory. Set its fields before the first call. Its methods may be called
+// concurrently if its source of randomness is safe for that.
 type Dir struct {
 	// SegmentBytes is the size after which the log moves on to a new file.
 	SegmentBytes int64
 	// AheadBytes is the most that the open segment is filled with zeros ahead of its records.
 	// A sync is cheaper when it need not record that the file has grown.
 	AheadBytes int64
-	// StepBytes is how much of a snapshot may wait in the page cache. A neighbour's sync
-	// queues behind no more than this.
+	// StepBytes is how much of a snapshot may wait in the page cache. That bounds how much
+	// a sync of another file on the same disk may have to wait behind.
 	StepBytes int64
 	// Pace, if set, is called after each step of writing a snapshot or removing files, with
 	// the bytes that it wrote (none in removing), and may sleep. Urgent is true within Reset,

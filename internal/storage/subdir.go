@@ -6,13 +6,13 @@ import (
 	"path/filepath"
 )
 
-// subdir is a subdirectory being read. Its files stay open until close, so that their owner
-// may delete them meanwhile.
+// subdir is a subdirectory being read. Its files stay open until close, so reading
+// carries on even if their owner deletes them.
 type subdir struct {
 	folder Folder
 	name   string
 	path   string
-	secret uint64 // known after readNote
+	secret uint64 // known after readManifest
 	opened []*frameReader
 }
 
@@ -39,8 +39,8 @@ func (s *subdir) open(name string) (*frameReader, error) {
 	return r, err
 }
 
-// openPart opens a file of a log.
-func (s *subdir) openPart(name fileName) (*frameReader, error) {
+// openLogFile opens a file of a log.
+func (s *subdir) openLogFile(name fileName) (*frameReader, error) {
 	r, err := s.open(name.String())
 	if err == nil {
 		r.salt = name.salt(s.secret)
@@ -52,26 +52,26 @@ func (s *subdir) missing(name string) error {
 	return &damage{file: filepath.Join(s.path, name), problem: "the file is missing"}
 }
 
-func (s *subdir) readNote() (noteBody, error) {
-	r, err := s.open(noteName)
+func (s *subdir) readManifest() (manifestBody, error) {
+	r, err := s.open(manifestName)
 	if errors.Is(err, fs.ErrNotExist) {
-		return noteBody{}, s.missing(noteName)
+		return manifestBody{}, s.missing(manifestName)
 	} else if err != nil {
-		return noteBody{}, err
+		return manifestBody{}, err
 	}
-	if r.salt, err = r.preamble(noteKind); err != nil {
-		return noteBody{}, err
+	if r.salt, err = r.preamble(manifestKind); err != nil {
+		return manifestBody{}, err
 	}
-	body, err := r.need()
+	body, err := r.nextRequired()
 	if err != nil {
-		return noteBody{}, err
+		return manifestBody{}, err
 	}
-	note, ok := parseNote(body)
+	manifest, ok := parseManifest(body)
 	if !ok {
-		return noteBody{}, r.damaged(preambleBytes, malformed)
+		return manifestBody{}, r.damaged(preambleBytes, malformed)
 	}
 	s.secret = r.salt
-	return note, nil
+	return manifest, nil
 }
 
 func readSnapshotHead(r *frameReader) (snapshotHead, error) {
@@ -102,7 +102,7 @@ func readState(annexes []*frameReader, snapshot *frameReader, chunk func([]byte)
 func readChunks(r *frameReader, chunk func([]byte) error) error {
 	defer r.release()
 	for {
-		body, err := r.need()
+		body, err := r.nextRequired()
 		if err != nil || len(body) == 0 {
 			return err
 		}

@@ -9,8 +9,8 @@ import (
 const (
 	// maxIdleBuffer is the largest buffer that a writer keeps between writes.
 	maxIdleBuffer = 1 << 20
-	// minFramesAhead is how many syncs a run of zeros must serve to be worth its bytes.
-	// Larger records just grow the file, so a busy log is not written twice.
+	// Zeros are written ahead only if at least minFramesAhead records of the current size fit in
+	// them. Larger records just grow the file, so that a busy log is not written twice.
 	minFramesAhead = 16
 )
 
@@ -87,8 +87,8 @@ func (w *frameWriter) sync() error {
 	return w.readBack()
 }
 
-// zeroAhead makes room for later frames if the queued ones do not fit, so that their sync
-// pays for the growth once. A young file gets little: most of a fleet's logs are idle.
+// zeroAhead extends the file with zeros if the queued frames do not fit in it, so that later syncs
+// need not record a new size. A small file is only doubled, since most of a fleet's logs are idle.
 func (w *frameWriter) zeroAhead(limit int64) error {
 	end := w.written + int64(len(w.pending))
 	if end <= w.size || int64(len(w.pending)) > limit/minFramesAhead {
@@ -98,9 +98,9 @@ func (w *frameWriter) zeroAhead(limit int64) error {
 	return w.file.Zero(end, w.size)
 }
 
-// readBack checks, in the page cache, that the file still holds the newest frame and the one
-// that was newest before. If a backup was copied over the file, one of them has gone, while
-// its size may be the same and our own write hides the time of the other.
+// readBack checks, in the page cache, that the file still holds its newest frame, and the one that
+// was newest at the last check. If a backup was copied over the file, one of them is gone. A stat
+// cannot show that: the size may be the same, and our own write has replaced the modification time.
 func (w *frameWriter) readBack() error {
 	for _, offset := range [...]int64{cmp.Or(w.confirmed, preambleBytes), w.newest} {
 		_, err := w.file.ReadAt(w.marker[:], offset)

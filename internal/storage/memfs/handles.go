@@ -200,8 +200,8 @@ func (f *folder) remove(name string, n *node) error {
 	return nil
 }
 
-// Erode takes one step only, which is enough to trouble a reader.
-func (f *folder) Erode(name string, step int64, pause func()) error {
+// RemoveGradually takes one step only, which is enough to trouble a reader.
+func (f *folder) RemoveGradually(name string, step int64, pause func()) error {
 	var doomed *node
 	err := f.with(Remove, name, func(n *node, _ string) error {
 		if !n.linked && int64(len(n.data)) > step {

@@ -7,27 +7,27 @@ import (
 	"slices"
 )
 
-// maxLooks bounds the attempts to read a directory that keeps changing. A live writer renames
-// a file at most every few milliseconds, and an attempt is at risk only while it opens them.
-const maxLooks = 50
+// maxScanAttempts bounds the attempts to read a directory that keeps changing. A live writer
+// renames a file at most every few milliseconds, and that spoils an attempt only while it is opening files.
+const maxScanAttempts = 50
 
 // errChanged means that a name went away between being listed and being opened.
 var errChanged = errors.New("another process keeps changing it")
 
-// Glance returns the notes and identities, and any damage to them. It reads no log.
-func (d *Dir) Glance() (Contents, error) { return d.look(false) }
+// Glance returns the manifests and identities, and any damage to them. It reads no log.
+func (d *Dir) Glance() (Contents, error) { return d.scanUntilStable(false) }
 
 // Look verifies every checksum and returns what it found, holding one record in memory at a time.
 // The log is at least as long as any that was confirmed before the call, unless there is Damage.
 // Other processes may be writing, compacting and pruning meanwhile.
-func (d *Dir) Look() (Contents, error) { return d.look(true) }
+func (d *Dir) Look() (Contents, error) { return d.scanUntilStable(true) }
 
-// look believes in damage only when two attempts in a row see the same. A race with a writer can
-// look like a missing file, but names are never reused, so it cannot look the same twice.
-func (d *Dir) look(logs bool) (Contents, error) {
+// scanUntilStable reports damage only when two attempts in a row find the same. A race with a writer
+// can make a file seem to be missing, but names are never reused, so not the same file twice.
+func (d *Dir) scanUntilStable(logs bool) (Contents, error) {
 	var suspected []string
-	for range maxLooks {
-		a := attempt{logs: logs}
+	for range maxScanAttempts {
+		a := dirScan{logs: logs}
 		switch err := a.directory(d); {
 		case errors.Is(err, errChanged):
 		case err != nil:
@@ -40,14 +40,14 @@ func (d *Dir) look(logs bool) (Contents, error) {
 	return Contents{}, fmt.Errorf("reading %s: %w", d.path, errChanged)
 }
 
-// An attempt reads a directory once.
-type attempt struct {
+// A dirScan is one attempt to read a directory.
+type dirScan struct {
 	Contents
 	logs       bool
 	logDamaged bool
 }
 
-func (a *attempt) directory(d *Dir) error {
+func (a *dirScan) directory(d *Dir) error {
 	root, err := d.fs.Open(d.path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
@@ -61,45 +61,46 @@ func (a *attempt) directory(d *Dir) error {
 			err = a.subdirectory(d, root, name)
 		}
 	}
-	// A subdirectory that has gone was pruned in favour of one that we may have read too early.
+	// A subdirectory has been pruned, so another one has replaced it. This attempt may have
+	// read that other one before it was complete, and must be repeated.
 	if errors.Is(err, fs.ErrNotExist) {
 		return errChanged
 	}
 	return err
 }
 
-func (a *attempt) subdirectory(d *Dir, root Folder, name string) error {
+func (a *dirScan) subdirectory(d *Dir, root Folder, name string) error {
 	sub, err := d.openSubdir(root, name)
 	if err != nil {
 		return ignoreNotDir(err)
 	}
 	defer sub.close()
-	note, err := sub.readNote()
+	manifest, err := sub.readManifest()
 	if err != nil {
 		return a.report(err)
 	}
-	if note.id != d.id {
-		if !slices.Contains(a.Foreign, note.id) {
-			a.Foreign = append(a.Foreign, note.id)
+	if manifest.id != d.id {
+		if !slices.Contains(a.Foreign, manifest.id) {
+			a.Foreign = append(a.Foreign, manifest.id)
 		}
 		return nil
 	}
-	a.Notes = append(a.Notes, note.note)
+	a.Notes = append(a.Notes, manifest.value)
 	if !a.logs {
 		return nil
 	}
 
-	scan := scan{sub: sub}
+	scan := logScan{sub: sub}
 	if err := scan.run(); err != nil {
 		return err
 	}
 	a.Term = max(a.Term, scan.term)
-	a.offer(scan.found, scan.damage != nil)
+	a.keepBestLog(scan.found, scan.damage != nil)
 	return a.report(scan.damage)
 }
 
 // report records damage, and returns any other error.
-func (a *attempt) report(err error) error {
+func (a *dirScan) report(err error) error {
 	if d, ok := errors.AsType[*damage](err); ok {
 		a.Damage = append(a.Damage, d.Error())
 		return nil
@@ -107,8 +108,9 @@ func (a *attempt) report(err error) error {
 	return err
 }
 
-// offer keeps the longer log; of equals, the sound one, and then the further committed.
-func (a *attempt) offer(f *Found, damaged bool) {
+// keepBestLog keeps the log that ends later. Between equals it prefers an undamaged one,
+// and then the one with the higher commit index.
+func (a *dirScan) keepBestLog(f *Found, damaged bool) {
 	if f == nil {
 		return
 	}

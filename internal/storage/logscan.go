@@ -8,30 +8,30 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-// scan works out which log one subdirectory holds.
-type scan struct {
+// logScan works out which log one subdirectory holds.
+type logScan struct {
 	sub *subdir
 
-	found  *Found // nil without a sound snapshot
+	found  *Found // nil unless there is an intact snapshot
 	term   uint64
-	damage error // the first found; after it, records count only for their terms
+	damage error // the first damage found; of later records, only the terms are used
 
 	snapshot *frameReader // nil in series 0
 	head     snapshotHead
 	annexes  []*frameReader
 	segments []segment
 	record   record
-	reached  place // by the records that count
+	reached  logOffset // the end of the last record that is part of found
 }
 
 type segment struct {
 	name fileName
 	*frameReader
-	end   int64 // of its records, if its successor says
-	fault error // in its head
+	end   int64 // where its records end according to the next segment, or zero
+	fault error // damage to its first frame
 }
 
-func (s *scan) run() error {
+func (s *logScan) run() error {
 	if err := s.openFiles(); err != nil {
 		return err
 	}
@@ -46,22 +46,23 @@ func (s *scan) run() error {
 	if err := s.readSegments(); err != nil {
 		return err
 	}
-	// Short of where its snapshot saw it, a log may end in entries that were overwritten later.
-	if f := s.found; f != nil && s.reached.before(s.head.reach) {
+	// If the log ends before the point that the snapshot says was synced, its last entries
+	// may have been overwritten by records that are now lost. So none of them can be trusted.
+	if f := s.found; f != nil && s.reached.before(s.head.syncedTo) {
 		s.damaged(s.snapshot.damaged(preambleBytes, "the log that continues this snapshot is cut short"))
 		f.Last, f.Commit, f.Changes, f.spans = f.Base, f.Base.Index, nil, nil
 	}
 	return nil
 }
 
-func (s *scan) damaged(err error) {
+func (s *logScan) damaged(err error) {
 	if s.damage == nil {
 		s.damage = err
 	}
 }
 
 // report records damage, and returns any other error.
-func (s *scan) report(err error) error {
+func (s *logScan) report(err error) error {
 	if isDamage(err) {
 		s.damaged(err)
 		return nil
@@ -71,7 +72,7 @@ func (s *scan) report(err error) error {
 
 // openFiles opens the newest snapshot, its annexes and the segments that continue it. It opens them all
 // before any long read, so that a live owner has little time to remove one.
-func (s *scan) openFiles() error {
+func (s *logScan) openFiles() error {
 	listed, err := s.sub.folder.List()
 	if err != nil {
 		return err
@@ -89,7 +90,7 @@ func (s *scan) openFiles() error {
 	}
 	for _, name := range segments {
 		if name.series == series && name.number >= s.head.first {
-			r, err := s.sub.openPart(name)
+			r, err := s.sub.openLogFile(name)
 			if err != nil {
 				return err
 			}
@@ -119,8 +120,8 @@ func sortFiles(listed []string) (snapshots, segments []fileName) {
 	return snapshots, segments
 }
 
-func (s *scan) openSnapshot(name fileName, listed []string) error {
-	r, err := s.sub.openPart(name)
+func (s *logScan) openSnapshot(name fileName, listed []string) error {
+	r, err := s.sub.openLogFile(name)
 	if err != nil {
 		return err
 	}
@@ -138,7 +139,7 @@ func (s *scan) openSnapshot(name fileName, listed []string) error {
 		if !slices.Contains(listed, annex.String()) {
 			return s.sub.missing(annex.String())
 		}
-		r, err := s.sub.openPart(annex)
+		r, err := s.sub.openLogFile(annex)
 		if err != nil {
 			return err
 		}
@@ -148,7 +149,7 @@ func (s *scan) openSnapshot(name fileName, listed []string) error {
 	return nil
 }
 
-func (s *scan) readSegments() error {
+func (s *logScan) readSegments() error {
 	if err := s.readHeads(); err != nil {
 		return err
 	}
@@ -170,7 +171,7 @@ func (s *scan) readSegments() error {
 }
 
 // readHeads learns from each segment where the records of the one before it end.
-func (s *scan) readHeads() error {
+func (s *logScan) readHeads() error {
 	for i := range s.segments {
 		seg := &s.segments[i]
 		body, err := seg.head(segmentKind)
@@ -191,10 +192,10 @@ func (s *scan) readHeads() error {
 	return nil
 }
 
-// readRecords reads a segment to its end. That is no earlier than its successor says, nor than
-// the end of its first record, which was synced before the file had a name. After that,
-// bytes that are no record and have none after them are unused space or a torn tail.
-func (s *scan) readRecords(seg segment) error {
+// readRecords reads all of a segment's records. There must be at least one, since the first was
+// synced before the file got its name, and they must reach the end that the next segment states.
+// Beyond that, bad bytes with no record after them are unused space or a torn tail.
+func (s *logScan) readRecords(seg segment) error {
 	defer seg.release()
 	if s.found != nil {
 		s.found.Bytes += seg.size
@@ -205,7 +206,7 @@ func (s *scan) readRecords(seg segment) error {
 		body, err := seg.next()
 		later := false
 		if err == errBadFrame {
-			body, later, err = seg.reconsider()
+			body, later, err = seg.retryBadFrame()
 		}
 		switch {
 		case err == nil && seg.end > 0 && at >= seg.end:
@@ -215,11 +216,11 @@ func (s *scan) readRecords(seg segment) error {
 		case later:
 			s.damaged(seg.damaged(at, err.Error()))
 		case err != io.EOF && err != errBadFrame:
-			return seg.blame(err)
+			return seg.asDamage(err)
 		case at < least:
 			return seg.damaged(at, errBadFrame.Error())
 		default:
-			// The owner may have recycled the file while we read, and it begins with the head.
+			// The owner may have reused the file while it was being read. That changes its head first.
 			_, err := seg.head(segmentKind)
 			return err
 		}
@@ -227,7 +228,7 @@ func (s *scan) readRecords(seg segment) error {
 }
 
 // take adds a record to the log.
-func (s *scan) take(seg segment, offset int64, body []byte) {
+func (s *logScan) take(seg segment, offset int64, body []byte) {
 	r, f := &s.record, s.found
 	if !r.parse(body) {
 		s.damaged(seg.damaged(offset, malformed))
@@ -246,15 +247,15 @@ func (s *scan) take(seg segment, offset int64, body []byte) {
 			s.damaged(seg.damaged(offset, fmt.Sprintf("entry %d follows entry %d", first, f.Last.Index)))
 			return
 		}
-		// This overwrites all that came before, and would do so unseen once Read has left out
-		// the entries that the snapshot covers. So Read must start no earlier.
+		// This record overwrites every earlier entry after the snapshot. Read leaves out the entries
+		// that the snapshot covers, so its caller might not see that. Read must therefore start here.
 		if first <= f.Base.Index {
 			f.spans = nil
 		}
 		f.overwrite(r.entries)
 	}
 	f.Commit = min(max(f.Commit, r.commit), f.Last.Index)
-	s.reached = place{seg.name.number, seg.offset}
+	s.reached = logOffset{seg.name.number, seg.offset}
 	if n := len(f.spans); n == 0 || f.spans[n-1].segment != seg.name.number {
 		f.spans = append(f.spans, span{segment: seg.name.number, from: offset})
 	}

@@ -1,0 +1,57 @@
+package session
+
+import "math/bits"
+
+// MaxSessions bounds the sessions of one group, and its reservations.
+const MaxSessions = 1 << 24
+
+// A row is a record's number in its table. It stays the same until the record is removed.
+// Scans go in order of row, so a cursor stays valid whatever happens to other records.
+type row uint32
+
+// A rowSet is the rows that are in use. A new record takes the lowest free one. That
+// choice depends only on the set, so a voter that loaded a snapshot makes the same choice
+// as one that applied the whole log.
+type rowSet struct {
+	words []uint64
+	full  int // words before this one have no free row
+}
+
+func (set *rowSet) lowestFree() row {
+	for ; set.full < len(set.words); set.full++ {
+		if free := ^set.words[set.full]; free != 0 {
+			return row(set.full*64 + bits.TrailingZeros64(free))
+		}
+	}
+	return row(len(set.words) * 64)
+}
+
+// next returns the first row in use at or after from.
+func (set *rowSet) next(from row) (row, bool) {
+	mask := ^uint64(0) << (from % 64)
+	for i := int(from / 64); i < len(set.words); i++ {
+		if used := set.words[i] & mask; used != 0 {
+			return row(i*64 + bits.TrailingZeros64(used)), true
+		}
+		mask = ^uint64(0)
+	}
+	return 0, false
+}
+
+func (set *rowSet) add(p row) {
+	set.words = growTo(set.words, int(p/64))
+	set.words[p/64] |= 1 << (p % 64)
+}
+
+func (set *rowSet) remove(p row) {
+	set.words[p/64] &^= 1 << (p % 64)
+	set.full = min(set.full, int(p/64))
+}
+
+// growTo extends s with zeros until i is a valid index.
+func growTo[T any](s []T, i int) []T {
+	if i < len(s) {
+		return s
+	}
+	return append(s, make([]T, i+1-len(s))...)
+}

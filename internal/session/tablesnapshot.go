@@ -1,0 +1,96 @@
+package session
+
+import (
+	"slices"
+	"sync/atomic"
+)
+
+// A tableSnapshot is a table's records at one instant, which another goroutine may read.
+//
+// It is copy-on-write. Taking one starts a new epoch, and it shares every page and block
+// of earlier epochs with the table. The table copies those before changing them, and
+// changes newer ones in place.
+//
+// A shared block that the table no longer needs is retired to the newest snapshot. When
+// that is released, the block passes to the snapshot before, if that can see it, and is
+// otherwise freed. So however long a snapshot stays open, it holds one copy of the table at most.
+type tableSnapshot struct {
+	// These belong to the reading goroutine.
+	pages   []*page
+	memory  [][]byte
+	mapping *mapping // keeps memory mapped
+	from    row
+
+	released atomic.Bool
+
+	// These belong to the table's goroutine.
+	epoch   uint32
+	retired []epochBlock
+}
+
+func (t *table) snapshot() *tableSnapshot {
+	t.reclaim(0)
+	t.epoch++
+	snap := &tableSnapshot{pages: slices.Clone(t.pages), memory: t.arena.frozen(), mapping: t.arena.pool.mapping, epoch: t.epoch}
+	t.snapshots = append(t.snapshots, snap)
+	return snap
+}
+
+// shared reports whether a snapshot may see the pages and blocks that were made in an epoch.
+func (t *table) shared(epoch uint32) bool {
+	return len(t.snapshots) > 0 && epoch < t.snapshots[len(t.snapshots)-1].epoch
+}
+
+// discard frees a block, or retires it if one of t.snapshots[:older] can see it.
+func (t *table) discard(b epochBlock, older int) {
+	if older > 0 && b.epoch < t.snapshots[older-1].epoch {
+		t.snapshots[older-1].retired = append(t.snapshots[older-1].retired, b)
+	} else {
+		t.arena.free(b.block)
+	}
+}
+
+// reclaim frees or passes on up to limit retired blocks of released snapshots, and
+// forgets the snapshots that have none left.
+func (t *table) reclaim(limit int) {
+	for i := len(t.snapshots) - 1; i >= 0; i-- {
+		snap := t.snapshots[i]
+		if !snap.released.Load() {
+			continue
+		}
+		for ; len(snap.retired) > 0 && limit > 0; limit-- {
+			t.discard(snap.retired[len(snap.retired)-1], i)
+			snap.retired = snap.retired[:len(snap.retired)-1]
+		}
+		if len(snap.retired) == 0 {
+			t.snapshots = slices.Delete(t.snapshots, i, i+1)
+		}
+	}
+}
+
+// unreclaimed counts the retired blocks of released snapshots.
+func (t *table) unreclaimed() (blocks int) {
+	for _, snap := range t.snapshots {
+		if snap.released.Load() {
+			blocks += len(snap.retired)
+		}
+	}
+	return blocks
+}
+
+// next returns the records one by one in order of row, and then nil.
+func (snap *tableSnapshot) next() (row, []byte) {
+	for int(snap.from/pageSize) < len(snap.pages) {
+		p := snap.from
+		snap.from++
+		if pg := snap.pages[p/pageSize]; pg != nil && pg.cells[p%pageSize].len > 0 {
+			return p, pg.cells[p%pageSize].in(snap.memory)
+		}
+	}
+	return 0, nil
+}
+
+func (snap *tableSnapshot) release() {
+	snap.pages, snap.memory, snap.mapping = nil, nil, nil
+	snap.released.Store(true)
+}
