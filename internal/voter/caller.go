@@ -32,6 +32,7 @@ type caller struct {
 	expired bool
 	// failedTerm is that of the last roll call counted in failedCalls.
 	failedTerm uint64
+	diskTimes  diskTimes
 }
 
 // countFailure counts a roll call once, though this process may have both called and promised it.
@@ -54,7 +55,7 @@ func (v *Voter) sawLeader() {
 		v.log.Info("the group has a leader again; no recovery is needed")
 	}
 	v.leaderAt, c.finding = v.now, finding{}
-	c.surveys, c.lateSurveys, c.failedCalls = 0, 0, 0
+	c.surveys, c.lateSurveys, c.failedCalls, c.diskTimes = 0, 0, 0, diskTimes{}
 	c.next = v.now + v.timing.Survey + v.silenceLimit()
 }
 
@@ -73,7 +74,7 @@ func (v *Voter) driveCaller() {
 // hearAnswer passes an answer to whatever is waiting for it.
 func (v *Voter) hearAnswer(from roster.Process, a *Answer) {
 	if a.DiskTime != 0 {
-		v.hearDiskTime(from.Slot, a.DiskTime)
+		v.caller.diskTimes.hear(from.Slot, a.DiskTime)
 	}
 	switch c := &v.caller; {
 	case c.rollCall != nil && c.rollCall.nonce == a.Nonce:

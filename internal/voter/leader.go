@@ -34,6 +34,7 @@ type leadership struct {
 	contests   [roster.Slots]*contest
 	nominees   [roster.Slots]nominee
 	watches    [roster.Slots]watch
+	diskTimes  diskTimes
 	refused    []RefusedCopy
 	reports    [roster.Slots]reachReport
 

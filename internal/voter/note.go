@@ -29,8 +29,8 @@ func (v *Voter) begin(n note) error {
 	v.closeOwn()
 	var own *storage.Own
 	var err error
-	v.gauge.begin = v.block(func() { own, err = v.cfg.Disk.Begin(encode(n)) })
-	v.gauge.took(v.gauge.begin / syncsPerBegin)
+	took := v.block(func() { own, err = v.cfg.Disk.Begin(encode(n)) })
+	v.gauge.took(took / syncsPerBegin)
 	// Processes that a slow disk has held up together must not all call the roll as it lets them go.
 	v.caller.next = max(v.caller.next, v.now+v.jitter(v.slack()/2))
 	if err != nil {

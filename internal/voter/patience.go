@@ -3,6 +3,8 @@ package voter
 import (
 	"slices"
 	"time"
+
+	"example.com/muster/internal/roster"
 )
 
 // Most of a roll call, a handoff or an election is spent waiting for another
@@ -34,14 +36,14 @@ const (
 // A gauge knows how long this process's disk has lately taken.
 type gauge struct {
 	sync time.Duration
-	// look and begin are the time to read the directory through, and to make a subdirectory.
-	look, begin time.Duration
+	// look is the time to read the directory through.
+	look time.Duration
 }
 
 func (g *gauge) took(d time.Duration) { g.sync = min(d, max(plausibleSync, 2*g.sync)) }
 
 // diskTime is what this process tells the others of its disk. See Claim.DiskTime.
-func (g *gauge) diskTime() time.Duration { return g.look + g.begin }
+func (g *gauge) diskTime() time.Duration { return g.look + syncsPerBegin*g.sync }
 
 // block runs a call that waits for the disk, and returns how long it took. It
 // brings v.now up to date, or a wait that began next would be over already.
@@ -52,16 +54,24 @@ func (v *Voter) block(call func()) time.Duration {
 	return v.now - began
 }
 
-// hearDiskTime records what a process has said of its disk. Its slot's next
-// word replaces it, so a figure that a pause has inflated does not last.
-func (v *Voter) hearDiskTime(slot int, d time.Duration) { v.diskTimes[slot] = min(max(d, 0), years) }
+// diskTimes is what each slot's process has last said of its disk. A pause can
+// inflate a figure, so a leader keeps its own for one term, and a process that
+// has no leader keeps its own until it has one.
+type diskTimes [roster.Slots]time.Duration
 
-// slotSlack is what to add to a wait for a slot's process to read its directory.
-func (v *Voter) slotSlack(slot int) time.Duration { return looksPerStep * v.diskTimes[slot] }
+func (t *diskTimes) hear(slot int, d time.Duration) { t[slot] = min(max(d, 0), years) }
 
-// groupSlack is slotSlack for the slowest slot.
+// slotSlack is what a leader or a founder adds to a wait for a slot's process to read its directory.
+func (n *node) slotSlack(slot int) time.Duration {
+	if n.lead != nil {
+		return looksPerStep * n.lead.diskTimes[slot]
+	}
+	return looksPerStep * n.caller.diskTimes[slot]
+}
+
+// groupSlack is what a process without a leader adds to a wait for all five slots.
 func (v *Voter) groupSlack() time.Duration {
-	return looksPerStep * max(slices.Max(v.diskTimes[:]), v.gauge.diskTime())
+	return looksPerStep * max(slices.Max(v.caller.diskTimes[:]), v.gauge.diskTime())
 }
 
 // slack is what to add to a wait for another process's disk.

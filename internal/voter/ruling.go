@@ -39,6 +39,7 @@ func (v *Voter) judge(from roster.Process, c *Claim) {
 	if n == nil || n.lead == nil || !n.lead.ready {
 		return
 	}
+	n.lead.diskTimes.hear(from.Slot, c.DiskTime)
 	seat := &n.roster.Seats[from.Slot]
 	n.noteDepartures(from, c.Holding.Farewells)
 	claimant := roster.Holder{Process: from, Generation: seat.Issued + 1, Seal: c.Seal}

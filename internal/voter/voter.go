@@ -51,9 +51,8 @@ type Voter struct {
 	nextNameCheck time.Duration
 
 	gauge      gauge
-	diskTimes  [roster.Slots]time.Duration // as each slot last reported
-	waiting    queue                       // requests that are in no round yet
-	lastNumber uint64                      // see nextNumber
+	waiting    queue  // requests that are in no round yet
+	lastNumber uint64 // see nextNumber
 
 	resignBy time.Duration // 0 unless it is resigning
 	stopped  bool
@@ -126,7 +125,7 @@ func (v *Voter) Receive(now time.Duration, m Message) {
 	v.meet(m.From)
 	switch body := m.Body.(type) {
 	case *Claim:
-		v.hearDiskTime(m.From.Slot, body.DiskTime)
+		v.caller.diskTimes.hear(m.From.Slot, body.DiskTime)
 		v.judge(m.From, body)
 	case *Ruling:
 		v.hearRuling(m.From, body)
