@@ -122,6 +122,7 @@ func (c *connection) Done(_ *voter.Request, refusal *voter.Refusal) {
 		w.Fail("answered-twice", "%v ended one request twice", p)
 	}
 	c.done, c.reply.Refusal = true, refusal
+	p.recordReply(&c.reply)
 	w.After(w.latency(), func() {
 		if refusal == nil && len(c.id) > 0 {
 			w.referee.require(w.referee.saved(c.id), "unsaved-answer", "%v answered write %s, which no committed entry holds", p, c.id)

@@ -42,6 +42,7 @@ func (p *Process) Paused() bool { return p.paused }
 // a crash or another process can come between any two steps of storage.
 func (p *Process) systemCall(op memfs.Op, path string) error {
 	w := p.world
+	p.record("call", []byte(op), []byte(path))
 	if p.drive.before != nil && !p.dead {
 		p.drive.before(op, path)
 	}
@@ -113,17 +114,19 @@ func (t tappedFolder) open(open func(string) (storage.File, error), name string)
 	if err != nil {
 		return nil, err
 	}
-	return &tappedFile{File: f, key: key}, nil
+	return &tappedFile{File: f, p: t.p, key: key}, nil
 }
 
 type tappedFile struct {
 	storage.File
+	p        *Process
 	key      *bootKey
 	unsynced []byte
 }
 
 func (t *tappedFile) Write(b []byte) (int, error) {
 	n, err := t.File.Write(b)
+	t.p.record("write", b[:n])
 	t.unsynced = append(t.unsynced, b[:n]...)
 	return n, err
 }

@@ -94,6 +94,7 @@ func (n *Network) latency() time.Duration { return ms/10 + n.world.dice.upTo(ms)
 
 func (n *Network) send(from *Process, e voter.Envelope) {
 	n.world.referee.sent(from, e.Message)
+	from.recordMessage(e)
 	if e.ToAll == nil {
 		e.ToAll = []roster.Process{e.To}
 	}

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"flag"
 	"fmt"
 	"maps"
@@ -13,6 +14,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 )
 
 var (
@@ -94,6 +96,29 @@ func traceOf(seed uint64, script func(*World)) string {
 func endOfTrace(seed uint64, script func(*World)) string {
 	lines := strings.Split(traceOf(seed, script), "\n")
 	return "the trace ends:\n" + strings.Join(lines[max(0, len(lines)-traceLines):], "\n")
+}
+
+func TestADigestTellsRunsApartAndChangesNothing(t *testing.T) {
+	run := func(seed uint64, timing time.Duration) (digest string, steps int) {
+		sum := sha256.New()
+		tally, _ := Play(Options{Seed: seed, Digest: sum}, func(w *World) {
+			w.Timing.Heartbeat += timing
+			Random(w)
+		})
+		return string(sum.Sum(nil)), tally["run: steps"]
+	}
+	for seed := range uint64(3) {
+		digest, steps := run(seed, 0)
+		if again, _ := run(seed, 0); again != digest {
+			t.Errorf("seed %d gives two digests", seed)
+		}
+		if other, _ := run(seed, time.Nanosecond); other == digest {
+			t.Errorf("seed %d has the same digest with a different heartbeat", seed)
+		}
+		if tally, _ := Play(Options{Seed: seed}, Random); tally["run: steps"] != steps {
+			t.Errorf("seed %d runs differently when it is digested", seed)
+		}
+	}
 }
 
 func TestASeedReplaysExactly(t *testing.T) {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"strconv"
 	"time"
 
 	"example.com/muster/internal/roster"
@@ -27,6 +28,7 @@ func (p *Process) askReady(then func(ready bool)) {
 			if p.dead {
 				return
 			}
+			p.record("ready", strconv.AppendBool(nil, err == nil))
 			if err == nil {
 				was, is := asked.Judge(p.live), r.roster.Judge(p.live)
 				r.require(!was.Refused(), "superseded-ready", "%v is ready as %v, which was %v before it was asked", p, p.live, was)

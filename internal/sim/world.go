@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"hash"
 	"io"
 	"math/rand/v2"
 	"slices"
@@ -26,6 +27,8 @@ type Options struct {
 	Seed uint64
 	// Trace, if set, is told all that happens. That changes nothing in the run.
 	Trace io.Writer
+	// Digest, if set, is fed all that the voters do. See fingerprint.go. That changes nothing either.
+	Digest hash.Hash
 }
 
 // Settings are what the next process starts with.
@@ -45,9 +48,10 @@ type World struct {
 	Settings
 	Network
 
-	dice  dice
-	trace io.Writer
-	tally Tally
+	dice        dice
+	trace       io.Writer
+	fingerprint fingerprint
+	tally       Tally
 
 	disk      *memfs.Disk
 	threads   []*thread
@@ -89,7 +93,7 @@ func Play(o Options, script func(*World)) (tally Tally, err error) {
 }
 
 func newWorld(o Options) *World {
-	w := &World{dice: dice{rand.New(rand.NewPCG(o.Seed, 0))}, trace: o.Trace, tally: Tally{}, disk: memfs.New()}
+	w := &World{dice: dice{rand.New(rand.NewPCG(o.Seed, 0))}, trace: o.Trace, fingerprint: fingerprint{Hash: o.Digest}, tally: Tally{}, disk: memfs.New()}
 	w.Settings = Settings{Timing: voter.DefaultTiming(), Limits: voter.DefaultLimits(), SegmentBytes: 4 << 10}
 	w.Limits.Checkpoint, w.Limits.Annex = 8<<10, 16
 	w.Network = Network{world: w, named: map[string]*socket{}, bound: map[string]*socket{}, links: map[link]*Process{}}
