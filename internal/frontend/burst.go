@@ -71,17 +71,17 @@ func (b *burst) full() bool {
 	return b.weight >= burstWeight || b.request.Size()+len(b.ready) >= burstBytes
 }
 
-// add puts a command's ops in the request. A write that is not to be performed is not
+// add puts a command's ops in the request, and notes them in a. A write that is not to be performed is not
 // proposed, but it cannot be refused here: an earlier attempt with its ID may have
 // been applied, and only a linearizable read of the remembered replies can tell.
-func (b *burst) add(cmd *command, call *resp.Call, perform bool) pending {
+func (b *burst) add(a *pending, call *resp.Call, perform bool) {
 	s, op, before := b.conn.service, &call.Op, b.request.Len()
 	op.Growth(func(key []byte, bytes int) { b.grows = s.growth.add(b.grows, key, bytes) })
 	if call.ReadsFirst {
 		b.request.Add(&session.Op{Kind: session.Get, Key: op.Key})
 	}
 	switch {
-	case cmd.Traits&resp.OpPerKey != 0:
+	case a.command.Traits&resp.OpPerKey != 0:
 		for _, key := range op.Keys {
 			b.request.Add(&session.Op{Kind: op.Kind, Key: key})
 		}
@@ -90,16 +90,17 @@ func (b *burst) add(cmd *command, call *resp.Call, perform bool) pending {
 	default:
 		b.request.Add(op)
 	}
-	return pending{
-		command: cmd, ops: int32(b.request.Len() - before), readsFirst: call.ReadsFirst,
-		writes: op.Kind.Writes() && op.Kind != session.Watch, // which is as safe to repeat as a read
-	}
+	a.ops, a.readsFirst = int32(b.request.Len()-before), call.ReadsFirst
+	a.writes = op.Kind.Writes() && op.Kind != session.Watch // which is as safe to repeat as a read
 }
 
-// await gives a command whose ops have been added its place among the replies.
-func (b *burst) await(a pending, hashSlot int) {
-	a.after, a.hashSlot, a.resp3 = int32(len(b.ready)), int16(hashSlot), b.conn.resp3
-	b.pending = append(b.pending, a)
+// await gives a command its place among the replies. The caller fills in the rest
+// there: returning a pending by value cost a twentieth of a command's time.
+func (b *burst) await(cmd *command, hashSlot int) *pending {
+	b.pending = append(b.pending, pending{})
+	a := &b.pending[len(b.pending)-1]
+	a.command, a.after, a.hashSlot, a.resp3 = cmd, int32(len(b.ready)), int16(hashSlot), b.conn.resp3
+	return a
 }
 
 // output returns the wire's own buffer if it is this burst's turn, so that

@@ -82,8 +82,8 @@ func (c *Conn) forward(cmd *command, call *resp.Call, args [][]byte) outcome {
 
 	b := c.fill()
 	c.charge(b, weight)
-	a := b.add(cmd, call, !heavy && s.mayPerform(&call.Op))
+	a := b.await(cmd, hashSlot)
 	a.heavy = heavy
-	b.await(a, hashSlot)
+	b.add(a, call, !heavy && s.mayPerform(&call.Op))
 	return forwarded
 }

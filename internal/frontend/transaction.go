@@ -191,13 +191,15 @@ func (c *Conn) submitTransaction(exec *command, call *resp.Call) outcome {
 	}
 	for i := range t.queue {
 		if q := &t.queue[i]; q.call != nil {
-			q.pending, q.call = b.add(q.pending.command, q.call, perform), nil
+			b.add(&q.pending, q.call, perform)
+			q.call = nil
 		}
 	}
 	if t.hashSlot == resp.NoHashSlot {
 		t.hashSlot = s.ownHashSlot()
 	}
-	b.await(pending{command: exec, transaction: t, ops: int32(b.request.Len() - before), writes: writes > 0}, t.hashSlot)
+	a := b.await(exec, t.hashSlot)
+	a.transaction, a.ops, a.writes = t, int32(b.request.Len()-before), writes > 0
 	return forwarded
 }
 

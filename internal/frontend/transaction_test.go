@@ -122,3 +122,24 @@ func TestWritesInATransactionMayAddAliases(t *testing.T) {
 		t.Errorf("the sessions carry their aliases: %s", got)
 	}
 }
+
+// Most of these have too few or the wrong arguments, which is as much of a test.
+func TestACommandRepliesInATransactionAsItDoesAlone(t *testing.T) {
+	for name, cmd := range commandsByName() {
+		for count := 0; count < 6 && cmd.rules&neverQueued == 0; count++ {
+			words := append([]string{name}, slices.Repeat([]string{"1"}, count)...)
+			play := func(commands ...[]string) string {
+				s, b := newService(1, Config{})
+				return converse(dial(s), b, append(repeat(1, "SET", "1", "1"), commands...)...)
+			}
+			queued := play(inTransaction(words)...)
+			if strings.HasPrefix(queued, "-EXECABORT") && cmd.local != nil && cmd.rules&stateless == 0 {
+				continue // it is not allowed there
+			}
+			alone := play(words)
+			if queued != "["+alone+"]" && !(strings.HasPrefix(queued, "-EXECABORT") && strings.HasPrefix(alone, "-ERR")) {
+				t.Errorf("%v gets %s alone, and %s in a transaction", words, alone, queued)
+			}
+		}
+	}
+}
