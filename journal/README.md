@@ -15,6 +15,7 @@ One file for each key decision: the problem, the options with their numbers, the
 |---|---|
 | [storage](storage.md) | a log that two processes can share without a lock |
 | [sessions](sessions.md) | the state machine, and where its bytes live |
+| [memory](memory.md) | making `max_store_mib` bound what a voter really holds |
 | [aliases](aliases.md) | secondary keys, take-over and expiry events, with no shared log |
 | [client-protocol](client-protocol.md) | why Redis Cluster, and what stock clients really do |
 | [peer-links](peer-links.md) | links that know which copy is speaking |

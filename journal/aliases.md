@@ -77,3 +77,46 @@ time, pinned to the same core so as to share its noise (the machine of [sessions
 That is 35 to 75 ns a command, or 3.5 to 10% of parsing and applying with everything in cache. But those are a small
 part of the job. A group at 30,000 commands a second used 1.04 to 1.20 cores, 35 µs a command or more, of which this is
 under 0.5% even counting each write on five voters. The sweeper's share is one timer every three seconds.
+
+## Later: three things that an outside trial broke
+
+### The sweeper's pace
+
+At 500 commands a second, and three for each unused reservation, a group freed 166 a second. Faster churn ended in `OOM` with no session.
+A higher fixed pace would only move the limit, and make every quiet group pay. An outbox in the session's group would still need the
+polling, for writers that crash. So the pace now follows the churn: each new reservation earns four checks without waiting, and each unused
+one found earns eight. Revoking and releasing are never slowed. The two seconds of grace were a sleep in every batch, and so a limit too.
+They are now read from the tokens, which only rise.
+
+On a busy 32-vCPU Xeon, with sessions made and deleted for 45 s and sampled every 15:
+
+| sessions a second | unused reservations |
+|--:|---|
+| 400 | 1,240, 1,640, 1,640 |
+| 10,000 | 48,000, 24,576, 41,000 |
+
+A client that did nothing but reserve, as fast as it could, got 2.9 million reservations in 40 s out of a store of 64 MiB. It did fill the
+store at times, and ten seconds after it stopped the store was empty. Fleets of more than two groups have not been measured.
+
+### Tokens need a key
+
+A checksum caught slips, and that was thought enough, since a client with the password can delete sessions anyway. But a deleted session can be
+made again, and a revoked number can never be lowered. One genuine token from a staging fleet blocked a hash slot.
+
+Raising the alias's counter past the bad number would have handed the client control of the counter. Mixing in the fleet's name would not stop a forgery,
+or a staging fleet of the same name. So tokens and receipts carry an HMAC, under a key derived from `hints.key`, which every voter of every existing
+fleet already has. Old tokens may still add an alias, so that a write repeated across the upgrade gets its first reply. They may not revoke.
+During the upgrade, a group that is still old refuses new tokens. A number that was raised before the upgrade stays raised.
+
+### Events in a mass expiry
+
+The bound of 64 MiB was meant for a consumer that had gone, but sessions expire faster than any consumer reads: a prompt one missed 29,152 of 100,000.
+It now misses none. An event takes no more memory than its session did, so keeping it costs nothing new. The hard part is that all voters must agree
+on who is still there, and an idle consumer only reads, which they do not see.
+
+The first design, not committed, started a timer when events began to wait. That also kept everything for a consumer that had subscribed and never read.
+Instead the leader logs one read in every twenty seconds, as an acknowledgement of nothing with a TTL. The TTL is in the log, so old logs, which have none,
+drop the same events as before. Holding sessions back from expiring until the feed had room was not built: it would let one consumer delay all the others.
+
+An `ID` on `EXPIRED.UNSUBSCRIBE` would stop a delayed copy only if another copy had arrived first, and only for two minutes. A version that every
+subscription changes stops it always, at the price of one read.

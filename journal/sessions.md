@@ -14,8 +14,8 @@ the start and another loaded a snapshot yesterday.
 - **Reads change nothing.** Redis expires a key when it is read. Here only the leader runs reads, so an overdue session
   is hidden from them and removed by the next entry. The same hiding lets an entry remove at most 1,024, so that a
   mass expiry is no pause.
-- **A new session takes the lowest free place.** A free list would be faster, but its order is history, which a snapshot
-  would have to carry. Places are also scan cursors, so `SCAN` and take-over survive a failover at no further cost.
+- **A new session takes the lowest free row.** A free list would be faster, but its order is history, which a snapshot
+  would have to carry. Rows are also scan cursors, so `SCAN` and take-over survive a failover at no further cost.
 - **One counter gives all versions and fences**, so nothing need be kept of a deleted session.
 
 `TestStoreAgreesWithModel` checks a leader against plain maps, and after every step compares its snapshot, byte for byte,
@@ -77,7 +77,7 @@ that caused the 512 ms above is not known.)
 
 What slabs cost: 300 lines, and memory that the runtime does not guard. The first eight slabs come from the heap, so
 that simulations map nothing and the race detector sees most tests. Like Go's own allocator they never move a record,
-so a slab is given back only when all of it is free.
+so a slab is given back only when all of it is free. That turned out to be a bug, and they are now [compacted](memory.md).
 
 ## Cache misses
 
