@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"testing"
 	"time"
 
@@ -137,6 +138,37 @@ func TestAGroupRestartsHoweverSlowItsDisks(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestTwoProcessesOfOneSlotDoNotSplitEveryRollCall(t *testing.T) {
+	scenario(t, func(w *World) {
+		a, b, c, d, e := serving(w)
+		w.Idle(100 * time.Hour)
+		restart(&a, &b, &c, &d, &e)
+		a.Dir.Slow(Slowness{Log: 6 * second})
+		for range 3 {
+			e.Twin(e.Dir.Copy())
+		}
+		callers := map[uint64]*Process{}
+		w.Catch(func(p Packet) bool {
+			if promise, ok := p.Body.(*voter.Promise); ok {
+				callers[promise.Term] = cmp.Or(callers[promise.Term], p.From)
+				w.Require("each term has one caller", callers[promise.Term] == p.From)
+			}
+			return false
+		})
+		eventually(w, "there is a leader", func() bool { return w.Leader() != nil })
+	})
+}
+
+func TestCopiesInASlowDirectoryDoNotTakeTheSlotInTurn(t *testing.T) {
+	scenario(t, func(w *World) {
+		_, b, _, _, _ := serving(w)
+		w.Idle(100 * time.Hour)
+		b.Dir.Slow(Slowness{Sync: 6 * second})
+		b.Twin(b.Dir)
+		w.Throughout(5*time.Minute, "the incumbent keeps its seat", b.Seated)
+	})
 }
 
 // The founder reads its log twice, and only then begins to send it.

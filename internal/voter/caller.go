@@ -117,7 +117,9 @@ func (v *Voter) concludeSurvey(verdict verdict) {
 		c.finding = finding{}
 	case len(verdict.doubts) == 0:
 		c.finding = finding{}
-		if !forOperator {
+		// Two processes of one slot would pick one term and split the promises. A slow
+		// disk answers both at the same moment, so they would do that every time.
+		if !forOperator && verdict.chosen[v.cfg.Slot].Boot == v.self.Boot {
 			v.beginRollCall(verdict.pledge(v.cfg.Slot), verdict.logs(), nil)
 		}
 	case verdict.needsRollCall() || c.finding.state == RecoveryRequired:

@@ -95,13 +95,17 @@ func (n *node) decideContest(c *contest, seat *roster.Seat) (over bool) {
 
 // patienceIn is how long a contest waits for the incumbent.
 func (n *node) patienceIn(c *contest) time.Duration {
+	var busy time.Duration
+	if slot := c.claimant.Slot; n.lead.contested[slot] {
+		busy = n.slotSlack(slot) // it may be writing a seal for another copy
+	}
 	switch {
 	case c.stage == resealing:
-		return n.timing.Learner + n.slack()
+		return n.timing.Learner + n.slack() + busy
 	case c.basis == roster.Rebuild:
-		return n.timing.SilentForRebuild
+		return n.timing.SilentForRebuild + busy
 	}
-	return n.timing.Silent
+	return n.timing.Silent + busy
 }
 
 // answerChallenge shows that the incumbent is alive. If its seal has been
@@ -121,6 +125,7 @@ func (n *node) hearAlive(incumbent roster.Incarnation, a *Alive) {
 	if n.lead == nil {
 		return
 	}
+	n.lead.contested[incumbent.Slot] = true
 	c := n.lead.contests[incumbent.Slot]
 	if c == nil || c.nonce != a.Nonce {
 		return

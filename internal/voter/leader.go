@@ -33,6 +33,7 @@ type leadership struct {
 	nextChange time.Duration
 	contests   [roster.Slots]*contest
 	nominees   [roster.Slots]nominee
+	contested  [roster.Slots]bool // an incumbent has answered a challenge, so the slot has had two live processes
 	watches    [roster.Slots]watch
 	diskTimes  diskTimes
 	refused    []RefusedCopy

@@ -174,6 +174,12 @@ var coreMutants = []mutant{
 	{"a clock that stands still while the disk blocks", "TestASlowFounderDeliversALargeFounding", []edit{
 		{"voter/patience.go", "v.now = v.cfg.Clock()\n\treturn v.now - began", "return 0 * began"},
 	}},
+	{"any process of a slot calls the roll", "TestTwoProcessesOfOneSlotDoNotSplitEveryRollCall", []edit{
+		{"voter/caller.go", " && verdict.chosen[v.cfg.Slot].Boot == v.self.Boot", ""},
+	}},
+	{"writing a seal passes for silence", "TestCopiesInASlowDirectoryDoNotTakeTheSlotInTurn", []edit{
+		{"voter/contest.go", "n.lead.contested[incumbent.Slot] = true", ""},
+	}},
 	{"a hung learner keeps its slot", "TestALearnerWithAHungDiskGivesWayToARestart", []edit{
 		{"voter/handoff.go", " || w.rivalAt > w.progressAt+patience", ""},
 	}},
