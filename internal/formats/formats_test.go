@@ -1,0 +1,96 @@
+package formats
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"encoding/json"
+	"fmt"
+	"strings"
+	"testing"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"example.com/muster/internal/adminapi"
+	"example.com/muster/internal/golden"
+	"example.com/muster/internal/roster"
+	"example.com/muster/internal/voter"
+)
+
+const messageHeader = 1 + 4*8
+
+// This test names no message type but Raft's. It asks the parser what each kind's number means.
+func TestPeerMessages(t *testing.T) {
+	var text strings.Builder
+	m := voter.Message{
+		Sender: roster.Incarnation{Era: 7, Generation: 2, Slot: 4}, Receiver: roster.Incarnation{Era: 8, Generation: 9, Slot: 1},
+		Body: &voter.Raft{Idle: true, Message: &pb.Message{Type: pb.MsgApp.Enum(), Entries: []*pb.Entry{{Data: []byte("writes")}}}},
+	}
+	fmt.Fprintf(&text, "%x\n", voter.AppendMessage(nil, m))
+	for kind := 1; kind < 256; kind++ {
+		blank := append(append([]byte{byte(kind)}, make([]byte, messageHeader-1)...), "{}"...)
+		m, err := voter.ParseMessage(blank)
+		if err != nil {
+			continue
+		}
+		fmt.Fprintf(&text, "\nkind %d, empty: %s\n", kind, bytes.TrimSpace(voter.AppendMessage(nil, m)[messageHeader:]))
+		golden.Fill(m.Body)
+		wire := voter.AppendMessage(nil, m)
+		body, data, hasData := bytes.Cut(wire[messageHeader:], []byte("\n"))
+		fmt.Fprintf(&text, "kind %d, full: %s", wire[0], indent(t, body))
+		if hasData {
+			fmt.Fprintf(&text, "and after a newline: %x\n", data)
+		}
+		if parsed, err := voter.ParseMessage(wire); err != nil || !bytes.Equal(voter.AppendMessage(nil, parsed), wire) {
+			t.Errorf("kind %d loses something on the wire: %v", kind, err)
+		}
+	}
+	golden.Check(t, "messages", text.String())
+}
+
+func TestJSON(t *testing.T) {
+	for name, value := range map[string]any{
+		"roster": new(roster.Roster), // in every snapshot
+		"change": new(roster.Change), // in a configuration entry
+		"status": new(adminapi.Status),
+		"plan":   new(voter.Plan),
+		"order":  new(voter.Order),
+	} {
+		t.Run(name, func(t *testing.T) {
+			encoded, err := json.Marshal(golden.Fill(value))
+			if err != nil {
+				t.Fatal(err)
+			}
+			golden.Check(t, name, indent(t, encoded))
+		})
+	}
+}
+
+// These values travel inside the JSON above, or are hashed or signed.
+func TestConstants(t *testing.T) {
+	order := golden.Fill(new(voter.Order))
+	order.Sign(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)))
+	var text strings.Builder
+	for _, line := range [][]any{
+		{"steps", roster.Admit, roster.Retire, roster.Promote, roster.Abandon, roster.Reseal, roster.Replace, roster.Found},
+		{"bases", roster.Restart, roster.Rebuild, roster.Replacement},
+		{"orders", voter.Form, voter.Recover, voter.Replace},
+		{"grounds", voter.IncumbentAnswers, voter.SupersededStorage, voter.ForeignStorage, voter.ForkedStorage},
+		{"conditions", voter.Current, voter.Empty, voter.Damaged, voter.Superseded, voter.Foreign},
+		{"states", voter.Unformed, voter.Waiting, voter.Joining, voter.Serving, voter.NoQuorum, voter.Refused, voter.RecoveryRequired},
+		{"roles", voter.Leader, voter.Follower, voter.Learner, voter.NoRole},
+		{"reaches", voter.ByName, voter.ByAddress, voter.Unreachable},
+		{"a seal's hash", fmt.Sprintf("%x", roster.Seal{1}.Hash())},
+		{"an order's signature", fmt.Sprintf("%x", order.Signature)},
+	} {
+		fmt.Fprintf(&text, "%s: %v\n", line[0], line[1:])
+	}
+	golden.Check(t, "constants", text.String())
+}
+
+func indent(t *testing.T, encoded []byte) string {
+	var b bytes.Buffer
+	if err := json.Indent(&b, encoded, "", " "); err != nil {
+		t.Fatal(err)
+	}
+	return b.String() + "\n"
+}

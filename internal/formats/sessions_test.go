@@ -1,0 +1,78 @@
+package formats
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/muster/internal/golden"
+	"example.com/muster/internal/session"
+)
+
+func TestWritesInALogEntry(t *testing.T) {
+	var b session.Batch
+	b.Add(&session.Op{
+		Kind: session.Update, Flags: session.WithValue, Key: []byte("key"), Keys: [][]byte{[]byte("a"), []byte("b")},
+		Value: []byte("value"), Owner: []byte("owner"), ID: []byte("id"),
+		Labels: session.Labels{}.Append(session.Label{Kind: session.Alias, Name: []byte("name"), Value: []byte("tag"), Slot: 8, Token: 9}),
+		Fence:  2, IfVersion: 3, TTL: 4, Delta: -5, Cursor: 6, Limit: 7,
+	})
+	golden.Check(t, "writes", fmt.Sprintf("an op with every field %x\nkinds %d\nflags %d\nlabels %d\nstatuses %d\n", b.Writes(),
+		[]any{
+			session.Create, session.Update, session.Handover, session.Touch, session.Delete, session.Set, session.Remove,
+			session.Increment, session.Expire, session.Reserve, session.Revoke, session.Release, session.Subscribe, session.Acknowledge,
+			session.Unsubscribe, session.SetMany, session.SetExpired, session.ExpireIf, session.Watch, session.Guard, session.Atomic,
+		},
+		[]any{
+			session.WithValue, session.IfAbsent, session.IfPresent, session.IfPersistent, session.IfVolatile,
+			session.IfLater, session.IfSooner, session.Versioned,
+		},
+		[]any{session.Tag, session.Alias, session.Untag, session.Unalias},
+		[]any{
+			session.OK, session.Exists, session.NotFound, session.Fenced, session.Conflict, session.Revoked,
+			session.ReusedID, session.NotInteger, session.TooMany, session.Full, session.RepeatedKey,
+		}))
+}
+
+// The store holds one of each thing that a snapshot can.
+func TestSnapshot(t *testing.T) {
+	s := session.New()
+	apply := func(op session.Op) (version uint64) {
+		var b session.Batch
+		b.Add(&op)
+		s.Run(&b, func(r *session.Result) {
+			if version = r.Version; r.Status != session.OK {
+				t.Fatalf("an op of kind %d has status %d", op.Kind, r.Status)
+			}
+		})
+		return version
+	}
+	tag := session.Labels{}.Append(session.Label{Kind: session.Tag, Name: []byte("site"), Value: []byte("north")})
+	apply(session.Op{Kind: session.Subscribe, Flags: session.Versioned, Key: []byte("consumer")})
+	apply(session.Op{Kind: session.Create, Key: []byte("kept"), Owner: []byte("smf"), Value: []byte("v"), TTL: time.Hour, Labels: tag, ID: []byte("1")})
+	apply(session.Op{Kind: session.Create, Key: []byte("expires"), Owner: []byte("smf"), TTL: time.Second, ID: []byte("2")})
+	apply(session.Op{Kind: session.Set, Key: []byte("plain"), Value: []byte("v"), ID: []byte("3")})
+	token := apply(session.Op{Kind: session.Reserve, Key: []byte("alias"), Value: []byte("absent")})
+	apply(session.Op{Kind: session.Revoke, Key: []byte("absent"),
+		Labels: session.Labels{}.Append(session.Label{Kind: session.Alias, Name: []byte("alias"), Slot: 8, Token: token})})
+	apply(session.Op{Kind: session.Watch, Key: []byte("watched")})
+	s.Advance(2 * time.Second)
+
+	var text strings.Builder
+	dump := func(what string, next func([]byte) []byte) {
+		for chunk := next(nil); chunk != nil; chunk = next(nil) {
+			fmt.Fprintf(&text, "%s %x\n", what, chunk)
+		}
+	}
+	sent, stored := s.View(), s.View()
+	defer sent.Close()
+	defer stored.Close()
+	dump("as sent to a peer", sent.Next)
+	first, segments := stored.Detach(2)
+	for i, next := range segments {
+		dump(fmt.Sprint("reply segment ", first+uint64(i)), next)
+	}
+	dump("as stored", stored.Next)
+	golden.Check(t, "snapshot", text.String())
+}
