@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"log"
 	"os"
 	"os/signal"
 	"path/filepath"
@@ -29,6 +30,7 @@ type commands struct {
 	Env    []string `placeholder:"NAME=VALUE" help:"Added to each voter's environment."`
 	Secure bool     `help:"Make clients use TLS and the password, as they must off loopback."`
 	Client string   `default:"shipped" enum:"shipped,driver,rueidis,rueidis-delay,go-redis,go-redis-auto" help:"What the load goes through."`
+	Stub   bool     `help:"Put one process that replicates nothing in place of the voters, to measure a client of hundreds of groups."`
 	Cores  int      `help:"Keep this process, which is the client's, to so many cores, and the voters to the others."`
 	Pprof  string   `placeholder:"FILE" help:"Write a CPU profile of this process."`
 	Quiet  bool     `help:"Print no progress."`
@@ -49,6 +51,7 @@ type lab struct {
 	*rig.Fleet
 	rig.Program
 	voters   [][]*rig.Process // by group and slot
+	stub     *os.Process      // in place of the voters, if there is one
 	client   string
 	cores    int
 	target   *target.Fleet // nil until there is a load
@@ -56,6 +59,9 @@ type lab struct {
 }
 
 func main() {
+	if dir := os.Getenv(stubEnv); dir != "" {
+		log.Fatal(runStub(dir))
+	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), bench.Pacers))
@@ -77,7 +83,12 @@ func main() {
 		options.Settings = fleet.Settings{ClientTLS: "required", ClientPassword: "required"}
 	}
 	l.Fleet = rig.New(l, options)
-	l.voters = l.Boot()
+	if c.Stub {
+		l.stub = l.startStub()
+		defer l.stub.Kill()
+	} else {
+		l.voters = l.Boot()
+	}
 	if c.Pprof != "" {
 		file, err := os.Create(c.Pprof)
 		l.Must(err)
