@@ -75,7 +75,8 @@ type Client struct {
 	// load is the weight of the calls in progress, and the sum of the groups' loads.
 	load atomic.Int64
 	// busy wakes the watchdog when load leaves zero.
-	busy chan struct{}
+	busy    chan struct{}
+	watched atomic.Int64 // see watchTime
 
 	ctx     context.Context // ends at Close, and with it every goroutine and connection
 	cancel  context.CancelFunc

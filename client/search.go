@@ -93,7 +93,7 @@ func (g *group) search() {
 	for first := true; ; first = false {
 		wanted := true
 		for _, state := range inquiries {
-			wanted = wanted && state != listening && (state != calling || clock()-lastBegun >= askNextAfter)
+			wanted = wanted && state != listening && (state != calling || g.client.watchTime()-lastBegun >= askNextAfter)
 		}
 		g.mu.Lock()
 		late := g.lateness.late() && g.load.Load() > 0 && !g.closed
@@ -105,7 +105,7 @@ func (g *group) search() {
 		if late && wanted && len(inquiries) < maxAsking {
 			turn++
 			if addr := g.whomToAsk(first, turn); inquiries[addr] == over {
-				inquiries[addr], lastBegun = calling, clock()
+				inquiries[addr], lastBegun = calling, g.client.watchTime()
 				go g.inquire(addr, min(max((clock()-began)/4, shortestRest), longestRest), news)
 			}
 		}

@@ -2,6 +2,7 @@ package client
 
 import (
 	"errors"
+	"runtime"
 	"time"
 )
 
@@ -36,11 +37,18 @@ func (l *lateness) late() bool { return l.waited >= lateAfter }
 
 func (l *lateness) forgive() { l.waited = 0 }
 
+// watchTime advances by watchEvery with each of the watchdog's rounds.
+func (c *Client) watchTime() time.Duration { return time.Duration(c.watched.Load()) }
+
 func (c *Client) watch() {
-	for round := time.Duration(0); sleep(c.ctx, watchEvery) == nil; round += watchEvery {
+	for sleep(c.ctx, watchEvery) == nil {
+		// Let the readers that have input run first, however busy the process is.
+		c.poller.AwaitTurn()
+		runtime.Gosched()
+		c.watched.Add(int64(watchEvery))
 		for _, g := range c.groups {
 			if g.load.Load() > 0 {
-				g.inspect(round%expireEvery == 0)
+				g.inspect(c.watchTime()%expireEvery == 0)
 			}
 		}
 		if c.load.Load() == 0 {

@@ -43,7 +43,7 @@ func (c *benchRunCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	store, err := target.Dial(ctx, config, c.Connections)
+	store, err := target.Dial(ctx, config, c.Load)
 	if err != nil {
 		return err
 	}

@@ -3,10 +3,18 @@ package bench
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/muster/internal/bench/ledger"
 )
+
+// Callers bounds the goroutines of all the lanes that share it. When there are that many,
+// operations wait in the schedule, which takes no memory, and are timed as always.
+type Callers struct {
+	Limit int64
+	count atomic.Int64
+}
 
 // Blocking makes a Client of a library whose calls wait for their answers. It uses the
 // library as an application does: each call in progress has a goroutine, and a context
@@ -14,9 +22,9 @@ import (
 //
 // An answer is timed when its call returns, and checked at the lane's next tick, so that
 // thousands of goroutines do not queue for the lane's lock.
-func Blocking(config ClientConfig, perform func(ctx context.Context, connection int, r *Request) ledger.Answer) Client {
-	b := &blocking{config: config, perform: perform, inFlight: make([]int, config.Connections)}
-	b.ctx, b.cancel = context.WithCancel(context.Background())
+func (all *Callers) Blocking(config ClientConfig, perform func(ctx context.Context, connection int, r *Request) ledger.Answer) Client {
+	b := &blocking{all: all, config: config, perform: perform, inFlight: make([]int, config.Connections)}
+	b.closing, b.close = context.WithCancel(context.Background())
 	return b
 }
 
@@ -24,6 +32,7 @@ func Blocking(config ClientConfig, perform func(ctx context.Context, connection 
 const spareCallers = 16
 
 type blocking struct {
+	all     *Callers
 	config  ClientConfig
 	perform func(context.Context, int, *Request) ledger.Answer
 
@@ -36,19 +45,16 @@ type blocking struct {
 	mu       sync.Mutex
 	returned []*caller // with answers that have yet to be delivered
 
-	// Calls whose deadlines are within 1% of each other share a context, which ends at deadline.
-	shared   context.Context
-	deadline time.Duration
-
-	ctx     context.Context
-	cancel  context.CancelFunc
+	closing context.Context
+	close   context.CancelFunc
 	running sync.WaitGroup
 }
 
-// A caller is a goroutine that makes one call for each context that it is sent. It has
+// A caller is a goroutine that makes one call each time that it is told to begin. It has
 // its own copy of the request, since the lane reuses the original.
 type caller struct {
-	begin      chan context.Context
+	begin      chan struct{}
+	cancel     context.CancelFunc // of its latest context
 	request    Request
 	op         ledger.Op
 	connection int
@@ -56,6 +62,9 @@ type caller struct {
 }
 
 func (b *blocking) Room() bool {
+	if len(b.idle) == 0 && b.callers >= spareCallers && b.all.count.Load() >= b.all.Limit {
+		return false
+	}
 	for range b.inFlight {
 		if b.inFlight[b.turn] < b.config.Pipeline {
 			return true
@@ -67,10 +76,11 @@ func (b *blocking) Room() bool {
 
 func (b *blocking) Send(r *Request) {
 	if len(b.idle) == 0 {
-		c := &caller{begin: make(chan context.Context, 1)}
+		c := &caller{begin: make(chan struct{}, 1)}
 		b.running.Go(func() { b.serve(c) })
 		b.idle = append(b.idle, c)
 		b.callers++
+		b.all.count.Add(1)
 	}
 	c := b.takeIdle()
 	c.op, c.connection = *r.Op, b.turn
@@ -91,7 +101,18 @@ func (b *blocking) takeIdle() *caller {
 }
 
 func (b *blocking) serve(c *caller) {
-	for ctx := range c.begin {
+	// A context is used again while it ends no more than a tenth late. An answer
+	// that comes in that tenth is counted as a failure all the same.
+	var ctx context.Context
+	var ends time.Duration
+	c.cancel = func() {}
+	defer func() { c.cancel() }()
+	for range c.begin {
+		if want, slack := c.request.Deadline, b.config.Deadline/10; ends < want || ends > want+slack {
+			c.cancel()
+			ends = want + slack
+			ctx, c.cancel = context.WithTimeout(b.closing, ends-clock())
+		}
 		c.answer = b.perform(ctx, b.config.FirstConnection+c.connection, &c.request)
 		c.answer.Ticket, c.answer.At = c.op.Ticket, clock()
 		b.mu.Lock()
@@ -102,7 +123,7 @@ func (b *blocking) serve(c *caller) {
 
 func (b *blocking) Flush() {
 	for _, c := range b.due {
-		c.begin <- b.contextUntil(c.request.Deadline)
+		c.begin <- struct{}{}
 	}
 	b.mu.Lock()
 	returned := b.returned
@@ -124,25 +145,17 @@ func (b *blocking) Flush() {
 	for range (2*len(b.idle) - b.callers - spareCallers) / 256 {
 		close(b.takeIdle().begin)
 		b.callers--
+		b.all.count.Add(-1)
 	}
-}
-
-func (b *blocking) contextUntil(deadline time.Duration) context.Context {
-	if slack := b.config.Deadline / 100; deadline > b.deadline || deadline < b.deadline-slack {
-		b.deadline = deadline + slack
-		var cancel context.CancelFunc
-		b.shared, cancel = context.WithTimeout(b.ctx, b.deadline-clock())
-		_ = cancel // it ends by itself, or with b.ctx
-	}
-	return b.shared
 }
 
 func (b *blocking) Close() {
-	for b.cancel(); len(b.idle) < b.callers; time.Sleep(time.Millisecond) {
+	for b.close(); len(b.idle) < b.callers; time.Sleep(time.Millisecond) {
 		b.Flush()
 	}
 	for _, c := range b.idle {
 		close(c.begin)
 	}
+	b.all.count.Add(-int64(b.callers))
 	b.running.Wait()
 }

@@ -39,6 +39,7 @@ type Load struct {
 
 	Connections int           `default:"0" help:"Connections to each group. For Muster, that is so many clients (0: one)."`
 	Pipeline    int           `default:"16384" help:"Most calls in progress on a connection; 1 turns pipelining off."`
+	MaxCalls    int           `default:"65536" help:"The Go client's bound on its calls in progress, beyond which it fails them."`
 	Tick        time.Duration `default:"1ms" help:"How often due requests are sent. The wait counts as latency."`
 	Deadline    time.Duration `default:"5s" help:"An operation not answered by then has failed, and any failure counts as this slow."`
 	NoRetry     bool          `help:"Never offer a refused or doubtful operation again. The Go client's own retries stay."`
@@ -61,6 +62,8 @@ func (l *Load) check(groups int) error {
 		return errors.New("--hot and --repeats must be from 0 to 1")
 	case l.Connections < 0 || l.Pipeline < 1 || l.Pipeline > maxSpan:
 		return fmt.Errorf("--connections cannot be negative, and --pipeline must be from 1 to %d", maxSpan)
+	case l.MaxCalls < 1:
+		return errors.New("--max-calls must be positive")
 	case l.Tick <= 0 || l.TTL < time.Millisecond || l.Deadline < l.Tick || l.Deadline > maxDeadline:
 		return fmt.Errorf("--tick must be positive, --ttl at least 1ms, and --deadline from one tick to %v", maxDeadline)
 	case len(l.Groups) > 0 && slices.Max(l.Groups) >= groups:

@@ -80,8 +80,9 @@ func (l *lab) through(name string, shipped bench.Store) bench.Store {
 			return cmd.Result()
 		}
 	}
+	callers := &bench.Callers{Limit: 1 << 16}
 	return base{shipped, func(config bench.ClientConfig) bench.Client {
-		return bench.Blocking(config, func(ctx context.Context, _ int, r *bench.Request) ledger.Answer {
+		return callers.Blocking(config, func(ctx context.Context, _ int, r *bench.Request) ledger.Answer {
 			return answerOf(do(ctx, wordsOf(r)))
 		})
 	}}

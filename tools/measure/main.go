@@ -118,7 +118,7 @@ func (l *lab) store(load bench.Load) bench.Store {
 		l.confine()
 	}
 	var err error
-	l.target, err = target.Dial(l.Ctx, l.Config, load.Connections)
+	l.target, err = target.Dial(l.Ctx, l.Config, load)
 	l.Must(err)
 	return l.through(l.client, l.target)
 }

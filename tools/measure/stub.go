@@ -29,15 +29,15 @@ const stubEnv = "MEASURE_STUB"
 
 func (l *lab) startStub() *os.Process {
 	self, err := os.Executable()
-	l.must(err)
+	l.Must(err)
 	cmd := exec.Command(self)
 	cmd.Env, cmd.Stderr = append(os.Environ(), stubEnv+"="+l.Config.Dir), os.Stderr
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	listening, err := cmd.StdoutPipe()
-	l.must(err)
-	l.must(cmd.Start())
+	l.Must(err)
+	l.Must(cmd.Start())
 	_, err = listening.Read(make([]byte, 1))
-	l.must(err)
+	l.Must(err)
 	return cmd.Process
 }
 

@@ -19,6 +19,10 @@ const (
 	pausePerCall                = 2 * time.Microsecond
 	shortestPause, longestPause = 100 * time.Microsecond, time.Millisecond
 
+	// Few connections gather their calls sooner, so the pause is also at most
+	// basePause, and pausePerConn for each connection.
+	basePause, pausePerConn = 200 * time.Microsecond, 20 * time.Microsecond
+
 	maxEvents = 1024
 )
 
@@ -92,15 +96,15 @@ func (p *Poller) run(alarm syscall.RawConn) {
 		if armed && poll(p.alarmFD, events) == 0 {
 			return false
 		}
-		p.wakeReady(events)
-		p.arm()
+		p.arm(p.wakeReady(events))
 		armed = true
 		return false
 	})
 }
 
 // wakeReady wakes the goroutines whose connections can be read or written.
-func (p *Poller) wakeReady(events []unix.EpollEvent) {
+// It returns how many connections there are.
+func (p *Poller) wakeReady(events []unix.EpollEvent) int {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for n := len(events); n == len(events); {
@@ -111,11 +115,12 @@ func (p *Poller) wakeReady(events []unix.EpollEvent) {
 			}
 		}
 	}
+	return len(p.conns)
 }
 
 // arm lets the waiting writers go, and sets what begins the next turn: the timer or any socket.
-func (p *Poller) arm() {
-	pause := min(time.Duration(p.calls())*pausePerCall, longestPause)
+func (p *Poller) arm(conns int) {
+	pause := min(time.Duration(p.calls())*pausePerCall, basePause+time.Duration(conns)*pausePerConn, longestPause)
 	if pause < shortestPause {
 		p.beginPause(nil)
 		event := unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLONESHOT}

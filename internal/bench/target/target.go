@@ -22,6 +22,7 @@ type Fleet struct {
 	config   *fleet.Config
 	options  client.Options
 	prefixes []string
+	callers  bench.Callers
 	http     *http.Client
 
 	// clients has one client, which all lanes share, unless the load asks for more
@@ -29,9 +30,9 @@ type Fleet struct {
 	clients []*client.Client
 }
 
-// Dial connects to a fleet with so many clients, or one if that is 0. Give it the
-// load's Connections. It reads credentials only if the voters need them.
-func Dial(ctx context.Context, config *fleet.Config, clients int) (_ *Fleet, err error) {
+// Dial connects to a fleet with the clients that a load needs.
+// It reads credentials only if the voters need them.
+func Dial(ctx context.Context, config *fleet.Config, load bench.Load) (_ *Fleet, err error) {
 	f := &Fleet{config: config, prefixes: KeyPrefixes(config.Groups)}
 	for group := range min(config.Groups, seedGroups) {
 		homes := config.Peers(group)
@@ -40,8 +41,11 @@ func Dial(ctx context.Context, config *fleet.Config, clients int) (_ *Fleet, err
 	if f.options.TLS, f.options.Password, err = config.ClientCredentials(fleet.HostOf(f.options.Addrs[0])); err != nil {
 		return nil, err
 	}
+	f.options.MaxCalls = load.MaxCalls
+	// There are enough callers for the client to reach its own bound first.
+	f.callers.Limit = int64(load.MaxCalls + load.MaxCalls/4)
 	f.http = &http.Client{Timeout: meterTimeout, Transport: &http.Transport{DisableCompression: true, TLSClientConfig: f.options.TLS}}
-	for range max(clients, 1) {
+	for range max(load.Connections, 1) {
 		c, err := client.Dial(ctx, f.options)
 		if err != nil {
 			f.Close()
@@ -98,7 +102,7 @@ func (f *Fleet) Open(config bench.ClientConfig) bench.Client {
 	for _, c := range f.clients {
 		stores = append(stores, client.Bytes(c))
 	}
-	return bench.Blocking(config, func(ctx context.Context, connection int, r *bench.Request) ledger.Answer {
+	return f.callers.Blocking(config, func(ctx context.Context, connection int, r *bench.Request) ledger.Answer {
 		return perform(ctx, stores[connection], r)
 	})
 }

@@ -27,7 +27,7 @@ func TestLoadFollowsLeadersOverTLS(t *testing.T) {
 	if _, err := kong.Must(&load).Parse([]string{"--sessions=200", "--connections=6", "--deadline=1m", "--repeats=0.1"}); err != nil {
 		t.Fatal(err)
 	}
-	store, err := target.Dial(t.Context(), f.Config, load.Connections)
+	store, err := target.Dial(t.Context(), f.Config, load)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -66,7 +66,7 @@ func TestLoadFollowsLeadersOverTLS(t *testing.T) {
 func TestARunLeavesNoSessionsUnlessAskedTo(t *testing.T) {
 	f := rigtest.New(t, rig.Options{Groups: 2})
 	f.Boot()
-	store, err := target.Dial(t.Context(), f.Config, 0)
+	store, err := target.Dial(t.Context(), f.Config, bench.Load{MaxCalls: 1 << 16})
 	if err != nil {
 		t.Fatal(err)
 	}
