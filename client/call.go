@@ -50,9 +50,6 @@ func (c *call) recycle() {
 	}
 }
 
-// weight is what a call counts toward Options.MaxCalls.
-func (c *call) weight() int64 { return 1 + int64(len(c.body)>>12) }
-
 func (c *call) finish(reply []byte, err error) {
 	c.reply, c.err = reply, err
 	c.done <- struct{}{}

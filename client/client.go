@@ -15,7 +15,7 @@
 // bounds the calls that it holds ([Options.MaxCalls]), and logs nothing.
 package client
 
-// To follow a call, read retry.go (the caller's goroutine), group.go (the queue,
+// To follow a call, read retry.go (the caller's goroutine), admission.go, group.go (the queue,
 // and which voter it goes to) and conn.go (the connection). watchdog.go notices
 // that calls are late, and search.go then finds the new leader.
 
@@ -50,9 +50,11 @@ type Options struct {
 	// Password is a line of the fleet's credentials/passwords.
 	Password string
 	// MaxCalls bounds the calls in progress. Beyond it a call fails at once with
-	// ErrOverloaded. A call counts once more for each 4 KiB that it sends. No
-	// group may have more calls than are still free, so one group gets at most
-	// half, and groups that are down leave room for the rest. The default is 65,536.
+	// ErrOverloaded. No group may have more calls than are still free, so one group
+	// gets at most half, and groups that are down leave room for the rest. The whole
+	// bound is for outages and bursts: if more than an eighth of it stays in use for
+	// half a second while calls are being served, that eighth becomes the bound until
+	// the overload ends. The default is 65,536.
 	MaxCalls int
 	// AttemptTimeout is how long a connection to a voter that still leads may be
 	// silent before its calls are repeated on a fresh one. It doubles while that
@@ -72,9 +74,8 @@ type Client struct {
 	owners  []uint16 // for each hash slot, an index into groups
 	poller  *coalesce.Poller
 
-	// load is the weight of the calls in progress, and the sum of the groups' loads.
-	load atomic.Int64
-	// busy wakes the watchdog when load leaves zero.
+	admission admission
+	// busy wakes the watchdog when a call begins and is the only one.
 	busy    chan struct{}
 	watched atomic.Int64 // see watchTime
 
@@ -82,7 +83,7 @@ type Client struct {
 	cancel  context.CancelFunc
 	workers sync.WaitGroup
 
-	retries, overloads, leaderChanges atomic.Uint64
+	retries, leaderChanges atomic.Uint64
 
 	redisMu sync.Mutex
 	redis   *redis.ClusterClient // nil until it is asked for
@@ -112,7 +113,9 @@ func Dial(ctx context.Context, o Options) (*Client, error) {
 	}
 
 	c := &Client{options: o, anchors: l.anchors, owners: l.owners, busy: make(chan struct{}, 1)}
-	if c.poller, err = coalesce.New(c.load.Load); err != nil {
+	c.admission.maxCalls = int64(o.MaxCalls)
+	c.admission.bound.Store(c.admission.maxCalls)
+	if c.poller, err = coalesce.New(c.admission.calls.Load); err != nil {
 		return nil, fmt.Errorf("muster: %w", err)
 	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
@@ -166,5 +169,5 @@ type Stats struct {
 
 // Stats returns the counts since Dial.
 func (c *Client) Stats() Stats {
-	return Stats{Retries: c.retries.Load(), Overloads: c.overloads.Load(), LeaderChanges: c.leaderChanges.Load()}
+	return Stats{Retries: c.retries.Load(), Overloads: c.admission.refusals.Load(), LeaderChanges: c.leaderChanges.Load()}
 }

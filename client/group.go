@@ -21,7 +21,7 @@ var (
 type group struct {
 	client *Client
 	anchor string
-	load   atomic.Int64  // the weight of its calls in progress
+	share  share
 	wake   chan struct{} // tells run that there may be something to send
 	// lastLeader is route.leader, for other groups' searches, which do not hold mu.
 	lastLeader atomic.Pointer[string]

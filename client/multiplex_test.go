@@ -29,7 +29,8 @@ func (h hold) mishap(send func() error) error {
 
 // More calls than a connection takes at once, some far larger than a socket's buffers.
 func TestConcurrentCallsEachGetTheirOwnReply(t *testing.T) {
-	c, ctx := connect(), t.Context()
+	ctx := t.Context()
+	c := must(client.Dial(ctx, client.Options{Addrs: []string{voterAddr()}, MaxCalls: 1 << 20}))
 	defer c.Close()
 	store := client.Bytes(c)
 	var all sync.WaitGroup

@@ -39,11 +39,14 @@ func (c *Client) do(ctx context.Context, effect effect, args ...any) (rawReply, 
 // last has ended. So it sees every attempt that a voter may have received, and any
 // error but ErrUnknown means that none of them was applied.
 func (c *Client) perform(ctx context.Context, effect effect, call *call) ([]byte, error) {
-	g, weight := c.groupOf(call.key), call.weight()
-	if !c.admit(g, weight) {
+	g := c.groupOf(call.key)
+	switch c.admission.admit(&g.share) {
+	case 0:
 		return nil, ErrOverloaded
+	case 1:
+		signal(c.busy)
 	}
-	defer c.release(g, weight)
+	defer c.admission.release(&g.share)
 
 	call.expires = clock() + patience
 	maybeApplied := false
@@ -75,25 +78,6 @@ func (c *Client) mayRepeat(ctx context.Context, g *group, call *call, failure er
 		wait.sleepUnless(ctx, g.nextChange())
 	}
 	return ctx.Err() == nil && c.ctx.Err() == nil && clock() < call.expires
-}
-
-// admit counts a call as in progress, if its group has fewer than are still free.
-// Shared-buffer switches divide their memory by the same rule.
-func (c *Client) admit(g *group, weight int64) bool {
-	if g.load.Load() >= int64(c.options.MaxCalls)-c.load.Load() {
-		c.overloads.Add(1)
-		return false
-	}
-	g.load.Add(weight)
-	if c.load.Add(weight) == weight {
-		signal(c.busy)
-	}
-	return true
-}
-
-func (c *Client) release(g *group, weight int64) {
-	g.load.Add(-weight)
-	c.load.Add(-weight)
 }
 
 // A verdict is what one attempt shows.

@@ -96,7 +96,7 @@ func (g *group) search() {
 			wanted = wanted && state != listening && (state != calling || g.client.watchTime()-lastBegun >= askNextAfter)
 		}
 		g.mu.Lock()
-		late := g.lateness.late() && g.load.Load() > 0 && !g.closed
+		late := g.lateness.late() && g.share.calls.Load() > 0 && !g.closed
 		if !late && len(inquiries) == 0 {
 			g.searcher.running = false
 			g.mu.Unlock()

@@ -46,12 +46,16 @@ func (c *Client) watch() {
 		c.poller.AwaitTurn()
 		runtime.Gosched()
 		c.watched.Add(int64(watchEvery))
+		var census census
 		for _, g := range c.groups {
-			if g.load.Load() > 0 {
+			if g.share.calls.Load() > 0 {
 				g.inspect(c.watchTime()%expireEvery == 0)
+				census.add(&g.share)
 			}
 		}
-		if c.load.Load() == 0 {
+		c.admission.review(clock(), census)
+		// A lowered bound must be lifted before the watchdog rests.
+		if a := &c.admission; a.calls.Load() == 0 && a.bound.Load() == a.maxCalls {
 			select {
 			case <-c.busy:
 			case <-c.ctx.Done():
@@ -68,6 +72,7 @@ func (g *group) inspect(expire bool) {
 	if l.waited += watchEvery; l.late() {
 		g.suspect()
 	}
+	g.share.stalled.Store(l.late())
 	if expire {
 		g.expire(now)
 	}

@@ -1,0 +1,83 @@
+package client
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+// A queue helps while a group is between leaders, or after a burst, because it then drains.
+// One that stands while its calls are being served only adds delay, and its thousands of
+// waiting goroutines slow the process down. So there are two bounds, as in CoDel:
+// Options.MaxCalls always, and an eighth of it once the queue has stood for standingAfter.
+//
+// Under either bound a group may have no more calls than are still free, which is how
+// switches share their buffers. So no group, or set of groups, can shut out the others.
+const (
+	standingShare = 8
+	standingAfter = 500 * time.Millisecond
+	// calmAfter is how long no group must have been at the lower bound for it to be lifted.
+	calmAfter = 100 * time.Millisecond
+)
+
+// admission decides which calls may begin.
+type admission struct {
+	maxCalls int64
+	// calls are in progress. It is the sum of the groups' shares.
+	calls atomic.Int64
+	// bound applies to the groups that are being served: maxCalls, or less.
+	bound    atomic.Int64
+	refusals atomic.Uint64
+
+	// Only the watchdog uses these. They are readings of clock, and of refusals.
+	crowdedFrom, crowdedAt time.Duration
+	lastRefusals           uint64
+}
+
+// A share is one group's part in admission.
+type share struct {
+	calls   atomic.Int64
+	stalled atomic.Bool // its calls were late in the watchdog's last round
+}
+
+// admit counts a call as in progress, if there is room. It returns how many then are, or 0 if there is none.
+func (a *admission) admit(s *share) int64 {
+	if need := s.calls.Load() + a.calls.Load(); need >= a.bound.Load() && (need >= a.maxCalls || !s.stalled.Load()) {
+		a.refusals.Add(1)
+		return 0
+	}
+	s.calls.Add(1)
+	return a.calls.Add(1)
+}
+
+func (a *admission) release(s *share) {
+	s.calls.Add(-1)
+	a.calls.Add(-1)
+}
+
+// A census counts the calls in progress in one round of the watchdog.
+type census struct{ stalled, served, mostServed int64 }
+
+func (c *census) add(s *share) {
+	if calls := s.calls.Load(); s.stalled.Load() {
+		c.stalled += calls
+	} else {
+		c.served, c.mostServed = c.served+calls, max(c.mostServed, calls)
+	}
+}
+
+// review lowers or lifts the bound.
+func (a *admission) review(now time.Duration, c census) {
+	lower, refusals := max(a.maxCalls/standingShare, min(a.maxCalls, 64)), a.refusals.Load()
+	if now-a.crowdedAt > calmAfter {
+		a.crowdedFrom = now
+	}
+	standing := now-a.crowdedFrom >= standingAfter
+	if c.served+c.mostServed >= lower || standing && refusals > a.lastRefusals {
+		a.crowdedAt = now
+	}
+	if a.lastRefusals = refusals; standing {
+		a.bound.Store(min(lower+c.stalled, a.maxCalls))
+	} else {
+		a.bound.Store(a.maxCalls)
+	}
+}

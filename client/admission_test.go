@@ -1,0 +1,46 @@
+package client
+
+import (
+	"testing"
+	"time"
+)
+
+func TestOnlyAQueueThatStandsWhileItIsServedIsCutShort(t *testing.T) {
+	a := &admission{maxCalls: 8000}
+	a.bound.Store(a.maxCalls)
+	var busy, other share
+	now := time.Hour
+	// offer keeps so many calls wanting to be in progress in busy, and returns how many are at the end.
+	offer := func(calls int64, length time.Duration) int64 {
+		for end := now + length; now < end; now += watchEvery {
+			for busy.calls.Load() > 0 {
+				a.release(&busy)
+			}
+			for range calls {
+				a.admit(&busy)
+			}
+			var c census
+			c.add(&busy)
+			a.review(now, c)
+			if a.admit(&other) == 0 && busy.calls.Load() < a.bound.Load() {
+				t.Fatal("another group was shut out")
+			} else if other.calls.Load() > 0 {
+				a.release(&other)
+			}
+		}
+		return busy.calls.Load()
+	}
+	expect := func(what string, got, want int64) {
+		t.Helper()
+		if got != want {
+			t.Errorf("%s: %d calls in progress, want %d", what, got, want)
+		}
+	}
+	expect("a burst", offer(9000, standingAfter/2), 4000)
+	expect("a standing queue", offer(9000, standingAfter), 500)
+	expect("one that goes on", offer(3000, 10*standingAfter), 500)
+	expect("calm", offer(100, 2*calmAfter), 100)
+	expect("another burst", offer(3000, standingAfter/2), 3000)
+	busy.stalled.Store(true)
+	expect("an outage", offer(9000, 10*standingAfter), 4000)
+}
