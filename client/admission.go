@@ -45,6 +45,10 @@ func (a *admission) admit(s *share) int64 {
 		a.refusals.Add(1)
 		return 0
 	}
+	return a.count(s)
+}
+
+func (a *admission) count(s *share) int64 {
 	s.calls.Add(1)
 	return a.calls.Add(1)
 }

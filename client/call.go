@@ -25,7 +25,9 @@ type call struct {
 	sent  bool // a voter may have received this attempt
 	done  chan struct{}
 
-	abandoned bool // its caller has left while it was in flight, so it cannot be reused
+	// abandonedIn is set if its caller has left while it was in flight. It then cannot be
+	// reused, and counts among that group's calls until the attempt ends.
+	abandonedIn *group
 }
 
 // maxIdleCommand is the largest buffer that an idle call keeps.
@@ -44,13 +46,17 @@ func newCall(words []any) *call {
 }
 
 func (c *call) recycle() {
-	if !c.abandoned && cap(c.body) <= maxIdleCommand {
+	if c.abandonedIn == nil && cap(c.body) <= maxIdleCommand {
 		*c = call{command: command{body: c.body[:0]}, done: c.done}
 		idleCalls.Put(c)
 	}
 }
 
 func (c *call) finish(reply []byte, err error) {
+	if g := c.abandonedIn; g != nil {
+		g.client.admission.release(&g.share)
+		return
+	}
 	c.reply, c.err = reply, err
 	c.done <- struct{}{}
 }

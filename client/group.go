@@ -85,10 +85,11 @@ func (g *group) attempt(ctx context.Context, c *call) (reply []byte, sent bool, 
 	case &g.queue:
 		g.queue.remove(c)
 	default: // it keeps its place, since replies are matched by their order
-		c.abandoned, c.body = true, nil
+		c.abandonedIn, c.body = g, nil
+		g.client.admission.count(&g.share)
 	}
 	defer g.mu.Unlock()
-	return nil, c.abandoned, g.whyUnanswered()
+	return nil, c.sent, g.whyUnanswered()
 }
 
 // whyUnanswered is the error of a call that ran out of time. It is never an
@@ -216,8 +217,17 @@ func (g *group) served() {
 	g.lateness.forgive()
 }
 
-// expire fails the queued calls that may no longer be sent.
+// expire fails the queued calls that may no longer be sent. If one has been in flight
+// for too long since then, it resets the connection, so that the kernel stops sending it.
 func (g *group) expire(now time.Duration) {
+	if g.conn != nil {
+		for c := g.conn.inFlight.first; c != nil; c = c.next {
+			if now >= c.expires+lastAttemptTime {
+				g.conn.reset(errNoAnswer)
+				break
+			}
+		}
+	}
 	for c := g.queue.first; c != nil; {
 		next := c.next
 		if now >= c.expires {

@@ -9,9 +9,10 @@ import (
 )
 
 const (
-	// patience bounds a command whose context allows longer. It stays well
-	// inside the two minutes for which an ID is remembered.
-	patience = 90 * time.Second
+	// No attempt at a command begins after patience, even if its context allows longer,
+	// and the last has lastAttemptTime more. Together they stay inside the two minutes
+	// for which an ID is remembered.
+	patience, lastAttemptTime = 90 * time.Second, 10 * time.Second
 
 	firstBackoff   = 2 * time.Millisecond
 	longestBackoff = 200 * time.Millisecond
@@ -103,7 +104,7 @@ func judge(sent bool, err error) verdict {
 	switch word := firstWord(reply); word {
 	case "MOVED", "TRYAGAIN", "CLUSTERDOWN":
 		return notApplied
-	case "ERR", "OOM", "NOAUTH", "NOPERM", "WRONGPASS":
+	case "ERR", "CROSSSLOT", "OOM", "NOAUTH", "NOPERM", "WRONGPASS":
 		return refused
 	default:
 		if conditions[word] != nil {

@@ -150,7 +150,7 @@ func (g *group) inquire(addr string, rest time.Duration, news chan<- progress) {
 }
 
 // ask asks a voter who leads, and if that is no news, to tell us when it changes.
-// It reports whether the voter was of use: it was alive, and not behind us.
+// It reports whether the voter was of use: it had news, or is a follower that is not behind us.
 func (g *group) ask(addr string, listening func()) bool {
 	o := &g.client.options
 	ctx, cancel := context.WithTimeout(g.client.ctx, o.dialTimeout())
@@ -161,7 +161,12 @@ func (g *group) ask(addr string, listening func()) bool {
 	}
 	began := clock()
 	r, err := s.askRoute(ctx, g.anchor)
+	// Only the leader's own followers hear of an election at once.
 	if err == nil && g.hear(r) == agrees {
+		if addr == r.leader || !slices.Contains(r.members, addr) {
+			s.Close()
+			return false
+		}
 		listening()
 		ctx, cancel := context.WithTimeout(ctx, questionWait+askNextAfter+2*(clock()-began))
 		defer cancel()
@@ -218,8 +223,10 @@ func (g *group) hear(r route) hint {
 		return agrees
 	case newer:
 		g.redial = 0
-	case g.failed == nil:
+	case g.failed == nil && g.route.newerThan(r):
 		return outdated
+	case g.failed == nil:
+		return agrees // in one term it is one leader, whether by name or by IP
 	}
 	if g.conn != nil {
 		g.conn.reset(errSuperseded)

@@ -46,6 +46,20 @@ func TestAFollowerNamesTheSuccessorOfAFrozenLeader(t *testing.T) {
 	all.Wait()
 }
 
+func TestAnotherGroupSaysWhereTheFollowersAre(t *testing.T) {
+	f, ctx := newStormy(t), t.Context()
+	leader := f.Leader(f.voters[0]...)
+	c := must(client.Dial(ctx, client.Options{
+		Addrs: []string{f.Config.Addr(0, leader.Slot)}, TLS: must(f.Config.DialTLS()), Password: must(f.Config.Password()),
+	}))
+	defer c.Close()
+	c.ForgetFollowers()
+	leader.Kill()
+	if _, err := client.Bytes(c).Create(ctx, "{b}", "smf", nil); err != nil {
+		t.Error(err)
+	}
+}
+
 // A name can lead to a refused copy at one moment, and to the leader at the next.
 func TestAClientLeavesAVoterThatSaysClusterDown(t *testing.T) {
 	var copies atomic.Int64
