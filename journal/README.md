@@ -18,6 +18,7 @@ One file for each key decision: the problem, the options with their numbers, the
 | [memory](memory.md) | making `max_store_mib` bound what a voter really holds |
 | [aliases](aliases.md) | secondary keys, take-over and expiry events, with no shared log |
 | [client-protocol](client-protocol.md) | why Redis Cluster, and what stock clients really do |
+| [transactions](transactions.md) | `WATCH` in a replicated log, and all or nothing with one remembered reply |
 | [peer-links](peer-links.md) | links that know which copy is speaking |
 | [routing](routing.md) | telling 2,000 voters who leads 400 groups |
 | [floods](floods.md) | limiting handshakes that never authenticate |
