@@ -55,6 +55,8 @@ func (c *Client) formNew(ctx context.Context, groups []*Group) error {
 
 // formOne returns only errors that another attempt would meet again.
 func (c *Client) formOne(ctx context.Context, g *Group, key ed25519.PrivateKey) error {
+	ctx, cancel := context.WithTimeout(ctx, askTimeout) // the disks are empty
+	defer cancel()
 	plan, caller, err := c.survey(ctx, g)
 	if err == nil {
 		var order voter.Order

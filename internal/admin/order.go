@@ -17,8 +17,7 @@ import (
 )
 
 const (
-	// askTimeout bounds a survey or the delivery of an order. A survey reads
-	// five whole logs.
+	// askTimeout bounds a request that reads no log. Whoever makes one tries again.
 	askTimeout = 30 * time.Second
 	// parallelOrders is how many groups are surveyed or ordered at once.
 	parallelOrders = 32
@@ -29,8 +28,6 @@ const (
 // survey has a process of the group gather the evidence for a roll call. The
 // plan's order must go to that process, whose address is returned.
 func (c *Client) survey(ctx context.Context, g *Group) (plan voter.Plan, caller string, err error) {
-	ctx, cancel := context.WithTimeout(ctx, askTimeout)
-	defer cancel()
 	err = fmt.Errorf("no process of group %d is running: start one in each slot, on an empty directory if need be", g.Number)
 	for _, slot := range c.fleet.Preference(g.Number) {
 		p := g.Slots[slot]

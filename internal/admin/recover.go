@@ -66,17 +66,42 @@ func (c *Client) PlanRecovery(ctx context.Context, numbers ...int) *Recovery {
 }
 
 // planOne returns a group's plan, and an error if it cannot be carried out.
+//
+// A survey reads five whole logs, so only the operator's timeout bounds it. It
+// gets half of what is left, so that one hung disk leaves time for the other groups.
 func (c *Client) planOne(ctx context.Context, number int) (plan voter.Plan, caller string, err error) {
-	for {
-		plan, caller, err = c.survey(ctx, c.Look(ctx, number)[0])
-		if !busy(err) || !pause(ctx, pollEvery) {
-			break
+	if deadline, ok := ctx.Deadline(); ok {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, time.Until(deadline)/2)
+		defer cancel()
+	}
+	for again := true; again; {
+		g := c.Look(ctx, number)[0]
+		plan, caller, err = c.survey(ctx, g)
+		if slot, ok := stalledAndMissing(g, plan); ok && err == nil {
+			err = fmt.Errorf("slot %d of group %d %w", slot, number, errStalled)
 		}
+		again = (busy(err) || errors.Is(err, errStalled)) && pause(ctx, pollEvery)
+	}
+	if err != nil && ctx.Err() != nil {
+		err = fmt.Errorf("%w; if a disk is slow, run this again with a longer --timeout", err)
 	}
 	if err == nil {
 		_, err = plan.Order(voter.Recover, time.Now())
 	}
 	return plan, caller, err
+}
+
+var errStalled = errors.New("is running, but is too busy with its disk to answer")
+
+// stalledAndMissing finds a slot that a plan lacks only because its process is slow.
+func stalledAndMissing(g *Group, plan voter.Plan) (slot int, found bool) {
+	for slot, s := range plan.Slots {
+		if !plan.Serving && !s.Present && g.Slots[slot].Stalled {
+			return slot, true
+		}
+	}
+	return 0, false
 }
 
 // Recover carries out a confirmed plan, and waits until its groups serve.

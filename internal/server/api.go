@@ -23,6 +23,8 @@ const (
 
 	readyTimeout   = 2 * time.Second
 	commandTimeout = time.Minute
+	// A survey reads five logs, however long that takes.
+	whileTheClientWaits time.Duration = 1 << 62
 )
 
 func (s *server) routes() http.Handler {
@@ -151,7 +153,7 @@ func (s *server) survey(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	shelter(w, r)
-	plan, err := ask(r.Context(), s, commandTimeout, func(answer func(voter.Plan, error)) {
+	plan, err := ask(r.Context(), s, whileTheClientWaits, func(answer func(voter.Plan, error)) {
 		s.voter.Survey(s.loop.Now(), answer)
 	})
 	if err != nil {
