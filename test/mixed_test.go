@@ -1,0 +1,87 @@
+package test
+
+import (
+	"flag"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"example.com/muster/internal/rig"
+	"example.com/muster/internal/rig/rigtest"
+)
+
+var against = flag.String("against", "", "the `commit`, or the path of a muster program, to mix with this tree's")
+
+// Two builds share a group under load, and a drill's checker judges what the clients saw:
+//
+//	go test ./test -run Mixed -against 47451f2
+//
+// Without -against both builds are this tree's, which tests only the test.
+func TestMixedBuildsServeUnderLoad(t *testing.T) {
+	t.Parallel()
+	f := rigtest.New(t, rig.Options{})
+	ours, theirs := f.Binary, otherBuild(t, f)
+	f.Binary = theirs
+	g := &group{Fleet: f, t: t, voters: f.Boot()[0], ledger: newLedger(t, f)}
+	g.save(20)
+	builds := [...]string{theirs, theirs, theirs, theirs, theirs}
+	start := func(slot int) {
+		f.Binary = builds[slot]
+		g.start(g.voters[slot].Place)
+	}
+	change := func(slot int, build string) {
+		g.voters[slot].Term()
+		builds[slot] = build
+		start(slot)
+		g.expectWhole()
+	}
+	crash := func(slots ...int) {
+		for _, slot := range slots {
+			g.voters[slot].Kill()
+		}
+		for _, slot := range slots {
+			start(slot)
+		}
+		g.expectWhole()
+	}
+	// rebuild has a voter take a snapshot from the leader.
+	rebuild := func(slot int) {
+		g.voters[slot].Kill()
+		g.must(os.RemoveAll(g.voters[slot].Data))
+		crash(slot)
+	}
+
+	underLoad(t, f, func() {
+		// An upgrade. Slot 0 is the preferred leader, so both builds come to lead the other.
+		change(4, ours)
+		change(3, ours)
+		rebuild(3)
+		crash(0, 1, 2, 3, 4) // a roll call
+		change(0, ours)
+		crash(0, 1, 2, 3, 4)
+		rebuild(1)
+		change(1, ours)
+		change(2, ours)
+		// And back again, on the disks that this tree has written.
+		for slot := range builds {
+			change(slot, theirs)
+		}
+	})
+}
+
+// otherBuild returns the program that -against names, building it if need be.
+func otherBuild(t *testing.T, f *rig.Fleet) string {
+	if *against == "" {
+		return f.Binary
+	}
+	if filepath.IsAbs(*against) {
+		return *against
+	}
+	tree := t.TempDir()
+	const script = `git -C .. archive -o "$1/tree.tar" "$2" && cd "$1" && tar xf tree.tar && go build -trimpath ./cmd/muster`
+	if out, err := exec.Command("sh", "-c", script, "sh", tree, *against).CombinedOutput(); err != nil {
+		t.Fatalf("building %s: %v\n%s", *against, err, out)
+	}
+	return filepath.Join(tree, "muster")
+}
