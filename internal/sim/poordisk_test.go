@@ -171,6 +171,17 @@ func TestCopiesInASlowDirectoryDoNotTakeTheSlotInTurn(t *testing.T) {
 	})
 }
 
+func TestASlowReaderInALiveVotersDirectoryIsRefused(t *testing.T) {
+	scenario(t, func(w *World) {
+		w.Limits.Checkpoint = 1
+		_, b, _, _, _ := serving(w)
+		b.Dir.Slow(Slowness{Log: second})
+		twin := b.Twin(b.Dir)
+		w.Await("it is refused", twin.Is(voter.Refused))
+		twin.Kill()
+	})
+}
+
 // The founder reads its log twice, and only then begins to send it.
 func TestASlowFounderDeliversALargeFounding(t *testing.T) {
 	scenario(t, func(w *World) {

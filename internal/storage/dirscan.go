@@ -11,8 +11,9 @@ import (
 // renames a file at most every few milliseconds, and that spoils an attempt only while it is opening files.
 const maxScanAttempts = 50
 
-// errChanged means that a name went away between being listed and being opened.
-var errChanged = errors.New("another process keeps changing it")
+// ErrChanging means that a name went away between being listed and being opened. Callers
+// see it only if that has happened in every attempt.
+var ErrChanging = errors.New("another process keeps changing it")
 
 // Glance returns the manifests and identities, and any damage to them. It reads no log.
 func (d *Dir) Glance() (Contents, error) { return d.scanUntilStable(false) }
@@ -29,7 +30,7 @@ func (d *Dir) scanUntilStable(logs bool) (Contents, error) {
 	for range maxScanAttempts {
 		a := dirScan{logs: logs}
 		switch err := a.directory(d); {
-		case errors.Is(err, errChanged):
+		case errors.Is(err, ErrChanging):
 		case err != nil:
 			return Contents{}, fmt.Errorf("reading %s: %w", d.path, err)
 		case len(a.Damage) == 0 || slices.Equal(a.Damage, suspected):
@@ -37,7 +38,7 @@ func (d *Dir) scanUntilStable(logs bool) (Contents, error) {
 		}
 		suspected = a.Damage
 	}
-	return Contents{}, fmt.Errorf("reading %s: %w", d.path, errChanged)
+	return Contents{}, fmt.Errorf("reading %s: %w", d.path, ErrChanging)
 }
 
 // A dirScan is one attempt to read a directory.
@@ -64,7 +65,7 @@ func (a *dirScan) directory(d *Dir) error {
 	// A subdirectory has been pruned, so another one has replaced it. This attempt may have
 	// read that other one before it was complete, and must be repeated.
 	if errors.Is(err, fs.ErrNotExist) {
-		return errChanged
+		return ErrChanging
 	}
 	return err
 }

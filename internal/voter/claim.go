@@ -2,6 +2,7 @@ package voter
 
 import (
 	"crypto/ed25519"
+	"errors"
 	"time"
 
 	"example.com/muster/internal/roster"
@@ -84,6 +85,11 @@ func (v *Voter) moveIn() error {
 		return v.begin(first)
 	}
 	held, err := v.beginAndLook(first)
+	if v.own != nil && errors.Is(err, storage.ErrChanging) {
+		// A slow reader may never keep up with a live voter in the same directory.
+		// It claims on the seals alone, and if it is admitted, join reads the log.
+		return nil
+	}
 	c.damage = held.Damage
 	if c.damage != "" {
 		v.log.Error("storage is damaged; it will be rebuilt from the other voters", "damage", c.damage)
@@ -107,6 +113,8 @@ func (v *Voter) claim() {
 			v.wakeAt(c.nextAsk)
 			return
 		}
+		// However long that took, a leader gets time to answer before a survey reads the log again.
+		v.caller.next = max(v.caller.next, v.now+v.timing.Retry)
 		v.log.Info("claiming the slot", "boot", v.self.Boot.String())
 	}
 	held, err := v.glance()

@@ -180,6 +180,9 @@ var coreMutants = []mutant{
 	{"writing a seal passes for silence", "TestCopiesInASlowDirectoryDoNotTakeTheSlotInTurn", []edit{
 		{"voter/contest.go", "n.lead.contested[incumbent.Slot] = true", ""},
 	}},
+	{"a claim needs a log that holds still", "TestASlowReaderInALiveVotersDirectoryIsRefused", []edit{
+		{"voter/claim.go", "v.own != nil && errors.Is(", "false && errors.Is("},
+	}},
 	{"a hung learner keeps its slot", "TestALearnerWithAHungDiskGivesWayToARestart", []edit{
 		{"voter/handoff.go", " || w.rivalAt > w.progressAt+patience", ""},
 	}},
