@@ -17,7 +17,7 @@ Each has a regression test.
 - Five directories that had been mixed up called themselves `unformed`, and would have obeyed `form`. Simulator; `sim.TestFiveDisksThatHaveBeenMixedUpAreNotANewGroup`.
 - A process that had just latched on a fork lost the latch to a ruling from a leader that had yet to hear of it. Simulator; `sim.TestWhenForkedErasMeetBothLatchUntilRecover`.
 - After a `recover` on five new addresses, an older era that still had a leader never met the new one, and went on serving and reporting ready. Leaders now greet the addresses that their roster lacks. Simulator; `sim.TestRecoverOutranksAndWritesOffAnEraThatItCannotSee`.
-- With syncs of 600 ms or more, as when 2,000 voters share one disk, a restarted group never came back. Waits were counted from before the process's own blocking syncs and were shorter than another's; a caller promised to itself before its request had left, so the others began rival calls; and the caller with the highest term dropped its own call on promising to a lower one. Found by drills that ran beside such a fleet; `TestARollCallSucceedsOnSlowDisks`, and `voter/patience.go`.
+- With syncs of 600 ms or more, as when 2,000 voters share one disk, a restarted group never came back. Waits were counted from before the process's own blocking syncs and were shorter than another's; a caller promised to itself before its request had left, so the others began rival calls; and the caller with the highest term dropped its own call on promising to a lower one. Found by drills that ran beside such a fleet; `TestARollCallSucceedsOnSlowDisks`, and `voter/flow/estimate.go`.
 - When every disk was slow, leaders handed over again and again, and each election cost five more syncs. 2,000 voters on one machine; `sim.TestALeaderStaysWhenEveryDiskStalls`.
 - **Could delete acknowledged data.** A promiser that installed its founding late made a new subdirectory, believed itself seated, and pruned what it had listed: with two processes in one directory, the files of the successor that had since been seated in its place. The slot became unsound with no copy or restore involved. A founding now goes into the subdirectory made for the promise. Found by reading; no random seed has found it. `sim.TestALateFoundingDeletesNothingOfASuccessors`.
 - A leader waiting for its next paced round left the rest of a full read in the socket, which capped one connection at a few reads a round. Found in review; `TestALoopDoesNotSleepOnInputThatItLeftUnread`.

@@ -115,7 +115,7 @@ send on a shared 1 ms tick as the load generator does. `goyield` needs a `linkna
 
 With reused log files and a faster session store, one group saturated above 300,000 a second, yet missed 15 ms well
 before that. A round every 4 ms then carries a thousand operations, and each stage (read, send, sync, apply, reply)
-waits for the whole of the one before. So a round now begins once it is likely to be full (`voter/pace.go`). This is
+waits for the whole of the one before. So a round now begins once it is likely to be full (`voter/flow/pace.go`). This is
 write p99 in ms at 22fc25d on the EPYC with `fullRound` edited, three runs of `ladder 200000 250000 --duration 5s`.
 Runs so short say nothing of a full window of remembered replies.
 

@@ -23,7 +23,7 @@ missed those, since it repaired each fault after the load had stopped.
 
 | | commit |
 |---|---|
-| Old entries and snapshot chunks leave with the rounds, in pieces of 256 KiB: as much as the round holds, and 64 MiB a second more. With no rounds, 512 KiB a millisecond (`voter/catchup.go`). A follower that is behind is never made a prompt one | 4754b05, 1d28437 |
+| Old entries and snapshot chunks leave with the rounds, in pieces of 256 KiB: as much as the round holds, and 64 MiB a second more. With no rounds, 512 KiB a millisecond (`voter/flow/catchup.go`). A follower that is behind is never made a prompt one | 4754b05, 1d28437 |
 | The leader waits until its heir keeps up, for 10 s at most, and hands over to a voter that has the last entry committed | 253ef6d |
 | A retired voter redirects its clients for 100 ms before it touches its disk, and does not read its log through. That reading took 60 to 110 ms, but mostly came a second after the clients had left | 79ef76f |
 

@@ -24,7 +24,7 @@ These were weighed on paper. Only the last was built.
 | **one slot's word is never enough** | chosen |
 
 What is true was committed by three slots, so a second slot can always confirm it, over a link that the receiver has checked against its
-own authorities of the moment. Nothing is signed or stored, and rotation does not come into it. The rule is in `voter/hearsay.go`.
+own authorities of the moment. Nothing is signed or stored, and rotation does not come into it. The rule is in `voter/evidence/reports.go`.
 
 A roll call has no roster yet to confirm, so there each promiser tells the others, and needs four slots' word before it founds or installs.
 Three would let a thief take two restarting voters; five would let one lost message spoil the call. An operator's order needs none.

@@ -51,6 +51,6 @@ and one dead pod wait until something, even an empty process, runs in the fifth 
   "committed" entry that no later era has. Only entries after a founding count.
 - **Waits double after a failure.** A survey of a million sessions takes seconds, and so does one among 2,000
   processes starting together. We thought that doubling would be enough, and it was not: with syncs of 600 ms a
-  group never came back, so the waits now also grow with the time that a sync takes (`voter/patience.go`).
+  group never came back, so the waits now also grow with the time that a sync takes (`voter/flow/estimate.go`).
 - **Surveys that wait together share one look at the directory.** With a look for each, a voter whose log was slow to
   read fell ever further behind, and the others latched on a slot that seemed to have no process.

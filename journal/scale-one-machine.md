@@ -29,7 +29,7 @@ ext4's journal was waiting for tasks that could get no CPU. Whatever began it, f
    the others have committed without it, four times faster.
 3. **Every survey probed peers that were about to answer**, a TLS handshake each. Probes took 9% of the machine's samples on the dialling side alone. A survey now
    probes at once only where another process has answered for the slot, and otherwise waits half its time.
-4. **Roll calls timed out before a sync could finish**, and each failure cost more syncs. Those waits now grow with the time that a sync takes (`voter/patience.go`).
+4. **Roll calls timed out before a sync could finish**, and each failure cost more syncs. Those waits now grow with the time that a sync takes (`voter/flow/estimate.go`).
 
 `up` also stopped causing the crowd: while more than two threads a core are runnable, starts get a quarter of the cores. A window of groups that are
 starting was the alternative, and was not built, because it would not cover restarts or `up --host`. These changes went in together, so I cannot say what each was worth.

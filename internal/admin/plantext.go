@@ -5,6 +5,7 @@ import (
 
 	"example.com/muster/internal/roster"
 	"example.com/muster/internal/voter"
+	"example.com/muster/internal/voter/evidence"
 )
 
 // fullPlansUpTo is the most groups whose recovery is shown slot by slot.
@@ -60,7 +61,7 @@ func whereabouts(p roster.Process) string {
 }
 
 func (p Printer) briefPlan(plan voter.Plan) {
-	var storage []voter.Condition
+	var storage []evidence.Condition
 	for _, s := range plan.Slots {
 		storage = append(storage, s.Condition)
 	}

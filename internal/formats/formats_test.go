@@ -14,6 +14,8 @@ import (
 	"example.com/muster/internal/golden"
 	"example.com/muster/internal/roster"
 	"example.com/muster/internal/voter"
+	"example.com/muster/internal/voter/directory"
+	"example.com/muster/internal/voter/evidence"
 )
 
 const messageHeader = 1 + 4*8
@@ -74,11 +76,11 @@ func TestConstants(t *testing.T) {
 		{"steps", roster.Admit, roster.Retire, roster.Promote, roster.Abandon, roster.Reseal, roster.Replace, roster.Found},
 		{"bases", roster.Restart, roster.Rebuild, roster.Replacement},
 		{"orders", voter.Form, voter.Recover, voter.Replace},
-		{"grounds", voter.IncumbentAnswers, voter.SupersededStorage, voter.ForeignStorage, voter.ForkedStorage},
-		{"conditions", voter.Current, voter.Empty, voter.Damaged, voter.Superseded, voter.Foreign},
+		{"grounds", evidence.IncumbentAnswers, evidence.SupersededStorage, evidence.ForeignStorage, evidence.ForkedStorage},
+		{"conditions", evidence.Current, evidence.Empty, evidence.Damaged, evidence.Superseded, evidence.Foreign},
 		{"states", voter.Unformed, voter.Waiting, voter.Joining, voter.Serving, voter.NoQuorum, voter.Refused, voter.RecoveryRequired},
 		{"roles", voter.Leader, voter.Follower, voter.Learner, voter.NoRole},
-		{"reaches", voter.ByName, voter.ByAddress, voter.Unreachable},
+		{"reaches", directory.ByName, directory.ByAddress, directory.Unreachable},
 		{"a seal's hash", fmt.Sprintf("%x", roster.Seal{1}.Hash())},
 		{"an order's signature", fmt.Sprintf("%x", order.Signature)},
 	} {

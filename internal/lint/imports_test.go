@@ -16,24 +16,28 @@ const internal = "example.com/muster/internal/"
 
 // mayImport lists, for the packages on a request's or an order's path, the others that they may use.
 var mayImport = map[string][]string{
-	"roster":   {},
-	"keyspace": {},
-	"offheap":  {},
-	"session":  {"offheap"},
-	"storage":  {},
-	"loop":     {},
-	"routes":   {"keyspace", "roster"},
-	"voter":    {"roster", "session", "storage"},
-	"peer":     {"roster", "voter", "loop", "fleet"},
-	"adminapi": {"voter", "fleet"},
-	"admin":    {"adminapi", "voter", "roster", "fleet"},
-	"frontend": {"frontend/resp", "keyspace", "session", "voter", "routes", "fleet"},
+	"roster":          {},
+	"keyspace":        {},
+	"offheap":         {},
+	"session":         {"offheap"},
+	"storage":         {},
+	"loop":            {},
+	"routes":          {"keyspace", "roster"},
+	"replica":         {"roster", "session", "storage"},
+	"voter/evidence":  {"roster", "storage"},
+	"voter/flow":      {"roster", "replica"},
+	"voter/directory": {"roster"},
+	"voter":           {"roster", "session", "storage", "replica", "voter/evidence", "voter/flow", "voter/directory"},
+	"peer":            {"roster", "voter", "loop", "fleet"},
+	"adminapi":        {"voter", "fleet"},
+	"admin":           {"adminapi", "voter", "voter/evidence", "roster", "fleet"},
+	"frontend":        {"frontend/resp", "keyspace", "session", "voter", "routes", "fleet"},
 
 	"frontend/resp": {"keyspace", "session"},
 }
 
 // pure are the packages that the simulator runs as they are.
-var pure = []string{"roster", "session", "voter"}
+var pure = []string{"roster", "session", "replica", "voter", "voter/evidence", "voter/flow", "voter/directory"}
 
 func load(t *testing.T, name string) *build.Package {
 	t.Helper()

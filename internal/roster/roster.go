@@ -58,7 +58,7 @@ type Roster struct {
 	// Former are the last members of earlier eras, oldest first. A roll call
 	// takes them for dead, and leaders go on greeting them in case they are not.
 	Former []Process `json:"former,omitempty"`
-	// History is the latest changes, oldest first, for people to read.
+	// History is the latest changes, oldest first. The protocol reads only the last; the rest are for people.
 	History []Event `json:"history,omitempty"`
 }
 
@@ -102,6 +102,9 @@ func (r *Roster) Processes() (all []Process) {
 	}
 	return all
 }
+
+// LastChange returns the latest line of the history. Every founded roster has one.
+func (r *Roster) LastChange() Event { return r.History[len(r.History)-1] }
 
 // Vacant reports whether some slot is between retire and seat.
 func (r *Roster) Vacant() bool {

@@ -14,6 +14,7 @@ import (
 	"example.com/muster/internal/adminapi"
 	"example.com/muster/internal/roster"
 	"example.com/muster/internal/voter"
+	"example.com/muster/internal/voter/evidence"
 )
 
 // The values that each label can have. Every one is exported from the start,
@@ -24,7 +25,7 @@ var (
 	}
 	steps     = []roster.Step{roster.Admit, roster.Retire, roster.Promote, roster.Abandon, roster.Reseal, roster.Replace}
 	standings = []roster.Standing{roster.Superseded, roster.OlderEra, roster.Impostor}
-	grounds   = []voter.Grounds{voter.IncumbentAnswers, voter.SupersededStorage, voter.ForeignStorage, voter.ForkedStorage}
+	grounds   = []evidence.Grounds{evidence.IncumbentAnswers, evidence.SupersededStorage, evidence.ForeignStorage, evidence.ForkedStorage}
 	words     = []string{"MOVED", "TRYAGAIN", "CLUSTERDOWN", "UNKNOWN", "OOM", "NOAUTH", "ERR"}
 )
 

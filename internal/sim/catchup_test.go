@@ -9,6 +9,7 @@ import (
 	"example.com/muster/internal/session"
 	"example.com/muster/internal/storage/memfs"
 	"example.com/muster/internal/voter"
+	"example.com/muster/internal/voter/evidence"
 )
 
 // The default limits are far beyond what a simulated group ever writes.
@@ -206,7 +207,7 @@ func TestARetiredLeaderRedirectsItsClientsWithoutReadingItsLog(t *testing.T) {
 		began := w.now
 		w.Require("it redirects at once", ask(w, a, get("session")).Refusal.Kind == voter.Moved && w.now-began < 10*ms)
 		a.StallDisk(0)
-		refused(w, a, voter.SupersededStorage)
+		refused(w, a, evidence.SupersededStorage)
 		w.Require("it never opened its snapshot", !a.Paused())
 		a.Kill()
 	})

@@ -9,6 +9,7 @@ import (
 	"example.com/muster/internal/roster"
 	"example.com/muster/internal/storage"
 	"example.com/muster/internal/voter"
+	"example.com/muster/internal/voter/evidence"
 )
 
 // copiesOfThreeCutOff starts copies of three voters, which go on behind a silent partition.
@@ -90,7 +91,7 @@ func TestAVerdictIsDroppedOnHearingFromItsBootKey(t *testing.T) {
 		defer onlyCaller(w, d.Slot).Lift()
 		w.Run(d.Timing.Election)
 		d.input(func(now time.Duration) { d.voter.Probed(now, b.self, roster.Gone) })
-		Packet{To: d, Message: voter.Message{From: b.self, Body: &voter.Inquiry{}}}.deliver()
+		Packet{To: d, Message: voter.Message{From: b.self, Body: &voter.RosterRequest{}}}.deliver()
 		latched(w, d, "the incumbents of slots [0 1 2] are silent")
 		kill(copies...)
 	})
@@ -117,7 +118,7 @@ func TestOneCertificateAttachesNoClosedPortToAnothersBootKey(t *testing.T) {
 			return i >= 0
 		})
 		lie := &voter.Answer{Nonce: nonce, Known: forged.Processes()}
-		lie.Holding = voter.Holding{Roster: &forged, Last: storage.Position{Term: w.referee.term + 1, Index: 1}}
+		lie.Storage = evidence.Summary{Roster: &forged, Last: storage.Position{Term: w.referee.term + 1, Index: 1}}
 		Packet{To: d, Message: voter.Message{From: newThief(a.Slot, 1).Process, Body: lie}}.deliver()
 		w.Run(second)
 		surveys.Lift()

@@ -11,6 +11,7 @@ import (
 	"example.com/muster/internal/session"
 	"example.com/muster/internal/storage/memfs"
 	"example.com/muster/internal/voter"
+	"example.com/muster/internal/voter/evidence"
 )
 
 // The first tests follow the handoff table of docs/design.md, row by row.
@@ -71,12 +72,12 @@ func TestACopyOfALiveVoterIsRefusedForGood(t *testing.T) {
 			scenario(t, func(w *World) {
 				_, b, _, _, _ := serving(w)
 				clone := b.Twin(duplicate(b.Dir))
-				refused(w, clone, voter.IncumbentAnswers)
+				refused(w, clone, evidence.IncumbentAnswers)
 				w.Require("the original is undisturbed", b.Ready() && b.Status().Generation == 1)
 				b.Kill()
-				refused(w, clone, voter.SupersededStorage)
+				refused(w, clone, evidence.SupersededStorage)
 				clone = clone.Restart()
-				refused(w, clone, voter.SupersededStorage)
+				refused(w, clone, evidence.SupersededStorage)
 				seated(w, w.Start(b.Place))
 			})
 		})
@@ -87,7 +88,7 @@ func TestASecondProcessInOneDirectoryWaitsForTheFirst(t *testing.T) {
 	scenario(t, func(w *World) {
 		_, b, _, _, _ := serving(w)
 		other := b.Twin(b.Dir)
-		refused(w, other, voter.IncumbentAnswers)
+		refused(w, other, evidence.IncumbentAnswers)
 		w.Throughout(10*second, "the first keeps its seat", b.Seated)
 		b.Kill()
 		seated(w, other) // it reads the directory for every claim, and finds each new seal
@@ -100,9 +101,9 @@ func TestSupersededAndForeignStorageIsRefusedAndLeftAlone(t *testing.T) {
 		old, foreign := supersede(w, &b), c.Dir.Copy()
 		oldIntact, foreignIntact := unchanged(old), unchanged(foreign)
 		b = b.RestartOn(old)
-		refused(w, b, voter.SupersededStorage)
+		refused(w, b, evidence.SupersededStorage)
 		b = b.RestartOn(foreign)
-		refused(w, b, voter.ForeignStorage)
+		refused(w, b, evidence.ForeignStorage)
 		w.Throughout(15*second, "it stays refused, though the slot is free", b.Is(voter.Refused))
 		w.Require("what they found is as it was", oldIntact() && foreignIntact())
 	})
@@ -115,7 +116,7 @@ func TestAFleetMayOptToRebuildSupersededStorage(t *testing.T) {
 		old := supersede(w, &b)
 		b = b.RestartOn(old)
 		seated(w, b)
-		refused(w, b.RestartOn(c.Dir.Copy()), voter.ForeignStorage)
+		refused(w, b.RestartOn(c.Dir.Copy()), evidence.ForeignStorage)
 	})
 }
 
@@ -144,7 +145,7 @@ func TestBareStorageIsRefusedWhileTheIncumbentAnswers(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			scenario(t, func(w *World) {
 				_, b, _, _, _ := serving(w)
-				refused(w, b.Twin(bare(w, b)), voter.IncumbentAnswers)
+				refused(w, b.Twin(bare(w, b)), evidence.IncumbentAnswers)
 				w.Throughout(10*second, "the incumbent keeps its seat", b.Seated)
 			})
 		})
@@ -155,16 +156,16 @@ func TestReplaceSeatsARefusedProcessAndSetsItsBytesAside(t *testing.T) {
 	scenario(t, func(w *World) {
 		_, b, c, _, _ := serving(w)
 		heir := b.Twin(supersede(w, &b))
-		refused(w, heir, voter.SupersededStorage)
+		refused(w, heir, evidence.SupersededStorage)
 		w.Replace(heir)
 		seated(w, heir)
 		w.Require("its old bytes are kept", slices.ContainsFunc(heir.Dir.Files(), func(f string) bool { return strings.Contains(f, ".aside/") }))
-		refused(w, b, voter.SupersededStorage)
+		refused(w, b, evidence.SupersededStorage)
 
 		foreign := b.Dir.Copy()
 		intact := unchanged(foreign)
 		heir = c.RestartOn(foreign)
-		refused(w, heir, voter.ForeignStorage)
+		refused(w, heir, evidence.ForeignStorage)
 		w.Replace(heir)
 		seated(w, heir)
 		w.Require("another slot's files are never touched", intact())
@@ -207,7 +208,7 @@ func TestAVoterFrozenAtAnyStepOfItsHandoffWakesPowerless(t *testing.T) {
 					w.Require("it serves no read", ask(w, old, get("k0")).Refusal != nil)
 					w.Require("it is not ready", !old.Ready())
 					w.Heal()
-					refused(w, old, voter.SupersededStorage)
+					refused(w, old, evidence.SupersededStorage)
 				})
 			})
 		}

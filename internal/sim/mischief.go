@@ -8,6 +8,7 @@ import (
 	"example.com/muster/internal/roster"
 	"example.com/muster/internal/storage/memfs"
 	"example.com/muster/internal/voter"
+	"example.com/muster/internal/voter/evidence"
 )
 
 // mischief is the adversary of a random run. Each seed gives it a different
@@ -213,15 +214,15 @@ func (m *mischief) carry(p Packet) {
 	switch body := p.Body.(type) {
 	case *voter.Raft:
 		isRaft = true
-	case *voter.Promise, *voter.Report, *voter.Found, *voter.Chunk, *voter.Ruling, *voter.Fence, *voter.Opinion, *voter.Pledged:
+	case *voter.Prepare, *voter.Report, *voter.BeginEra, *voter.Chunk, *voter.Ruling, *voter.Rejected, *voter.RosterReply, *voter.PromiseNotice:
 		late += m.lateCall
 	case *voter.Claim:
 		claim := *body
-		m.forgeSeals(p.From.Slot, &claim.Holding)
+		m.forgeSeals(p.From.Slot, &claim.Storage)
 		p.Body = &claim
 	case *voter.Answer:
 		answer := *body
-		m.forgeSeals(p.From.Slot, &answer.Holding)
+		m.forgeSeals(p.From.Slot, &answer.Storage)
 		p.Body = &answer
 	}
 	if m.dice.odds(m.loss) || isRaft && m.now < m.blackoutUntil {
@@ -244,7 +245,7 @@ func (m *mischief) carry(p Packet) {
 }
 
 // forgeSeals makes storage look current, or empty, whatever it is.
-func (m *mischief) forgeSeals(slot int, h *voter.Holding) {
+func (m *mischief) forgeSeals(slot int, h *evidence.Summary) {
 	if len(h.Seals) == 0 || !m.lie("lie: seals") {
 		return
 	}

@@ -7,6 +7,8 @@ import (
 
 	"example.com/muster/internal/roster"
 	"example.com/muster/internal/voter"
+	"example.com/muster/internal/voter/directory"
+	"example.com/muster/internal/voter/evidence"
 )
 
 // namesake starts a copy of p under p's name, which from then on leads to the copy.
@@ -22,7 +24,7 @@ func noClientIsStranded(w *World, from ...*Process) {
 func TestBindingTheLeadersAddressInAnotherNetworkTakesNoSeat(t *testing.T) {
 	scenario(t, func(w *World) {
 		a, _, _, _, _ := serving(w)
-		refused(w, w.Start(a.Beside(w.NewDirectory()).Binding(a.bound)), voter.IncumbentAnswers)
+		refused(w, w.Start(a.Beside(w.NewDirectory()).Binding(a.bound)), evidence.IncumbentAnswers)
 		w.Require("the leader keeps its seat", a.Ready() && a.Status().Generation == 1)
 	})
 }
@@ -31,7 +33,7 @@ func TestWithWildcardsACopyOfTheLeaderIsRefused(t *testing.T) {
 	scenario(t, func(w *World) {
 		w.Wildcards = true
 		a, _, _, _, _ := serving(w)
-		refused(w, w.Start(a.Beside(a.Dir.Copy()).Binding(wildcard)), voter.IncumbentAnswers)
+		refused(w, w.Start(a.Beside(a.Dir.Copy()).Binding(wildcard)), evidence.IncumbentAnswers)
 		w.Require("the leader keeps its seat", a.Ready() && a.Status().Generation == 1)
 	})
 }
@@ -55,7 +57,7 @@ func TestAWildcardDisplacesNobody(t *testing.T) {
 		empty := w.Start(b.Beside(w.NewDirectory()).Binding(wildcard))
 		w.Run(second) // less than a rebuild must wait
 		b.Resume()
-		refused(w, empty, voter.IncumbentAnswers)
+		refused(w, empty, evidence.IncumbentAnswers)
 	})
 }
 
@@ -66,11 +68,11 @@ func TestAVoterThatSpeaksAgainIsNoLongerTakenForDisplaced(t *testing.T) {
 		b.Pause()
 		w.Run(second)
 		intruder := w.Start(c.Beside(w.NewDirectory()).Binding(b.bound))
-		refused(w, intruder, voter.IncumbentAnswers)
+		refused(w, intruder, evidence.IncumbentAnswers)
 		intruder.Kill()
 		b.Resume()
 		w.Run(second)
-		refused(w, b.Twin(b.Dir.Copy()), voter.IncumbentAnswers)
+		refused(w, b.Twin(b.Dir.Copy()), evidence.IncumbentAnswers)
 	})
 }
 
@@ -78,7 +80,7 @@ func TestACopyThatTakesTheLeadersNameIsRefusedAndStrandsNoClient(t *testing.T) {
 	scenario(t, func(w *World) {
 		a, b, c, d, e := serving(w)
 		clone := namesake(w, a)
-		refused(w, clone, voter.IncumbentAnswers)
+		refused(w, clone, evidence.IncumbentAnswers)
 		noClientIsStranded(w, clone, b, c, d, e)
 		w.Require("the voters give the bound address", w.Within(3*second, func() bool {
 			return a.Status().Redirect == a.self.DirectAddr() && b.Status().Redirect == a.self.DirectAddr()
@@ -87,7 +89,7 @@ func TestACopyThatTakesTheLeadersNameIsRefusedAndStrandsNoClient(t *testing.T) {
 
 		w.Replace(clone)
 		seated(w, clone)
-		refused(w, a, voter.SupersededStorage)
+		refused(w, a, evidence.SupersededStorage)
 		w.Await("clients go by name again", func() bool { return w.Leader() == clone && b.Status().Redirect == clone.addr })
 		noClientIsStranded(w, a, b, c, d, e)
 	})
@@ -108,7 +110,7 @@ func TestACopyWithTheLeadersNameAndAddressIsRefused(t *testing.T) {
 	scenario(t, func(w *World) {
 		a, _, _, _, _ := serving(w)
 		clone := w.Start(a.Namesake(a.Dir.Copy()).Binding(a.bound))
-		refused(w, clone, voter.IncumbentAnswers)
+		refused(w, clone, evidence.IncumbentAnswers)
 		noClientIsStranded(w, clone)
 	})
 }
@@ -119,7 +121,7 @@ func TestALeaderOnAWildcardHandsOverWhenItLosesItsName(t *testing.T) {
 		w.Wildcards = true
 		a, b, c, d, e := serving(w)
 		clone := w.Start(a.Namesake(a.Dir.Copy()).Binding(wildcard))
-		refused(w, clone, voter.IncumbentAnswers)
+		refused(w, clone, evidence.IncumbentAnswers)
 		noClientIsStranded(w, clone, b, c, d, e)
 		leader := w.Leader()
 		w.Throughout(30*second, "leadership does not return to it", func() bool { return w.Leader() == leader })
@@ -147,7 +149,7 @@ func TestClientsGetTheBoundAddressUntilTheLeadersNameFollowsIt(t *testing.T) {
 func TestOneCertificateDoesNotChangeTheLeadersAddress(t *testing.T) {
 	scenario(t, func(w *World) {
 		a, b, _, _, _ := serving(w)
-		Packet{To: a, Message: voter.Message{From: b.self, Sender: b.live, Receiver: a.live, Body: &voter.Hello{Reach: voter.Unreachable}}}.deliver()
+		Packet{To: a, Message: voter.Message{From: b.self, Sender: b.live, Receiver: a.live, Body: &voter.Hello{Reach: directory.Unreachable}}}.deliver()
 		w.Throughout(3*second, "it leads under its name", func() bool { return w.Leader() == a && a.Status().Redirect == a.addr })
 	})
 }
@@ -159,7 +161,7 @@ func TestARefusedProcessWithTheLeadersNameKeepsNoRestartOut(t *testing.T) {
 		a := namesake(w, zombie)
 		seated(w, a)
 		zombie.Resume()
-		refused(w, zombie, voter.SupersededStorage)
+		refused(w, zombie, evidence.SupersededStorage)
 		w.Await("the successor leads", func() bool { return w.Leader() == a })
 		c.Kill()
 		c = w.Start(c.Namesake(c.Dir))
@@ -180,7 +182,7 @@ func TestNoCrowdOfProcessesEvictsTheRosterFromADirectory(t *testing.T) {
 		w.Run(second)
 		for i := range 100 {
 			from := roster.Process{Slot: a.Slot, Boot: roster.BootKey{1, byte(i)}, Addr: a.addr, Bound: boundAddr(1000 + i)}
-			Packet{To: b, Message: voter.Message{From: from, Body: &voter.Inquiry{}}}.deliver()
+			Packet{To: b, Message: voter.Message{From: from, Body: &voter.RosterRequest{}}}.deliver()
 		}
 		w.Run(10 * ms)
 		w.Require("it still knows the leader, and not all of the crowd", slices.Contains(b.Status().Known, a.self) && len(b.Status().Known) < 20)

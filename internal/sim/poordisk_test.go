@@ -151,7 +151,7 @@ func TestTwoProcessesOfOneSlotDoNotSplitEveryRollCall(t *testing.T) {
 		}
 		callers := map[uint64]*Process{}
 		w.Catch(func(p Packet) bool {
-			if promise, ok := p.Body.(*voter.Promise); ok {
+			if promise, ok := p.Body.(*voter.Prepare); ok {
 				callers[promise.Term] = cmp.Or(callers[promise.Term], p.From)
 				w.Require("each term has one caller", callers[promise.Term] == p.From)
 			}

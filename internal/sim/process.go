@@ -165,6 +165,9 @@ func (p *Process) turn() {
 	if p.Dir.slowness != (Slowness{}) {
 		p.Status() // it may never be caught between two turns
 	}
+	if err := p.voter.Check(); err != nil {
+		p.world.Fail("invariant", "%v: %v", p, err)
+	}
 	p.carryOut(effects)
 	switch {
 	case p.voter.Stopped():

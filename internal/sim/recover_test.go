@@ -8,6 +8,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"example.com/muster/internal/voter"
+	"example.com/muster/internal/voter/evidence"
 )
 
 // threeCopies does what the promises do not cover: it starts copies of three
@@ -97,7 +98,7 @@ func TestAnOlderEraThatSavedNothingMoreIsOnlyFenced(t *testing.T) {
 		restart(&b, &c)
 		w.AwaitNext("roll call: era in effect")
 		a.Resume()
-		refused(w, a, voter.SupersededStorage)
+		refused(w, a, evidence.SupersededStorage)
 		w.Require("the new era is undisturbed", heir.Ready())
 	})
 }
@@ -110,7 +111,7 @@ func TestAClaimantsFilesLatchNothing(t *testing.T) {
 		seated(w, copies...)
 		restart(&originals[0], &originals[1], &originals[2])
 		w.Heal()
-		refused(w, originals[0], voter.SupersededStorage)
+		refused(w, originals[0], evidence.SupersededStorage)
 		w.Throughout(10*second, "the newer era goes on", copies[0].Seated)
 	})
 }
@@ -144,7 +145,7 @@ func TestRecoverOutranksAndWritesOffAnEraThatItCannotSee(t *testing.T) {
 
 		w.Heal()
 		for _, p := range []*Process{a, b, c, d, e} {
-			refused(w, p, voter.SupersededStorage)
+			refused(w, p, evidence.SupersededStorage)
 			p.Kill()
 		}
 		w.Require("nothing has latched", restored[0].Ready())
@@ -236,7 +237,7 @@ func TestARefusedCopyToldOfALatchAdvisesRecover(t *testing.T) {
 	scenario(t, func(w *World) {
 		a, b, c, _, _ := serving(w)
 		clone := b.Twin(b.Dir.Copy())
-		refused(w, clone, voter.IncumbentAnswers)
+		refused(w, clone, evidence.IncumbentAnswers)
 		b.Kill()
 		restart(&a, &c)
 		latched(w, clone, "slot 1 has only superseded storage")
@@ -263,6 +264,6 @@ func TestALeaderThatWakesInANewerEraMayAnswerWhatThatEraInherited(t *testing.T) 
 		a.Resume()
 		w.Await("it answers", func() bool { return reply != nil })
 		w.Require("the write is saved", reply.Refusal == nil && w.Do(get("late")).Version == reply.Version)
-		refused(w, a, voter.SupersededStorage)
+		refused(w, a, evidence.SupersededStorage)
 	})
 }

@@ -127,7 +127,7 @@ func (r *referee) sent(p *Process, m voter.Message) {
 		case raft.GetType() == pb.MsgTimeoutNow:
 			w.milestone(p, "raft: leadership handed over")
 		}
-	case *voter.Promise:
+	case *voter.Prepare:
 		// Judged here, since the roll call itself would excuse a run with three unsound slots.
 		r.require(!p.ManualRollCall || body.Order != nil, "unordered", "%v calls the roll, which only an operator may", p)
 	case *voter.Fork:
@@ -136,7 +136,7 @@ func (r *referee) sent(p *Process, m voter.Message) {
 		w.milestone(p, "handoff: challenge answered")
 	case *voter.Report:
 		w.milestone(p, "roll call: report asked for")
-	case *voter.Found:
+	case *voter.BeginEra:
 		w.milestone(p, "roll call: founder told")
 	case *voter.Answer:
 		if body.Seal != (roster.SealHash{}) {

@@ -9,6 +9,7 @@ import (
 	"example.com/muster/internal/roster"
 	"example.com/muster/internal/storage/memfs"
 	"example.com/muster/internal/voter"
+	"example.com/muster/internal/voter/evidence"
 )
 
 func TestFiveEmptyDisksWaitForForm(t *testing.T) {
@@ -229,7 +230,7 @@ func TestPromisesFromTheDeadFoundNoEra(t *testing.T) {
 		caller, a, b, c, d := slot(0), slot(1), slot(2), slot(3), slot(4)
 
 		onlyCaller(w, caller.Slot)
-		promises, noRaft := w.Catch(is[voter.Promise]), w.Catch(is[voter.Raft])
+		promises, noRaft := w.Catch(is[voter.Prepare]), w.Catch(is[voter.Raft])
 		w.Await("the roll is called", func() bool { return len(promises.Caught) == 4 })
 		noRaft.Lift()
 		promise := func(p *Process) {
@@ -246,7 +247,7 @@ func TestPromisesFromTheDeadFoundNoEra(t *testing.T) {
 			seated(w, p.RestartOn(w.NewDirectory()))
 		}
 		heir := c.Twin(w.NewDirectory())
-		w.Catch(func(m Packet) bool { return m.To == c && (m.Sender.Era == w.Roster().Era || is[voter.Fence](m)) })
+		w.Catch(func(m Packet) bool { return m.To == c && (m.Sender.Era == w.Roster().Era || is[voter.Rejected](m)) })
 		w.Replace(heir)
 		seated(w, heir)
 
@@ -295,7 +296,7 @@ func TestAPromiseBindsWhoeverStartsOnThatStorageNext(t *testing.T) {
 			}
 		}
 		low, high := callerOf(w, 1), callerOf(w, 5)
-		others, founds := onlyCaller(w, high), w.Catch(is[voter.Found])
+		others, founds := onlyCaller(w, high), w.Catch(is[voter.BeginEra])
 		w.Idle(5 * second)
 		w.Run(second) // all logs are now equal, so the founder is slot 0
 		restartAll(nil)
@@ -363,7 +364,7 @@ func TestAnHeirTakesAnAbandonedPromiseAsItsRaftTerm(t *testing.T) {
 		caller := w.inSlot(callerOf(w, 5))[0]
 		term := w.referee.term + 5
 		onlyCaller(w, caller.Slot)
-		w.Catch(is[voter.Promise])
+		w.Catch(is[voter.Prepare])
 		noRaft := w.Catch(is[voter.Raft])
 		w.AwaitNext("roll call: promise made")
 		noRaft.Lift()
@@ -390,11 +391,11 @@ func TestAPromiserWhoseFoundingNeverComesClaimsAgain(t *testing.T) {
 func TestCallersNeverChooseTheSameTerm(t *testing.T) {
 	scenario(t, func(w *World) {
 		a, b, c, d, e := serving(w)
-		promises := w.Catch(is[voter.Promise])
+		promises := w.Catch(is[voter.Prepare])
 		restart(&a, &b, &c, &d, &e)
 		w.Run(20 * second)
 		w.Require("each term is its caller's slot, modulo five", len(promises.Caught) > 0 && !slices.ContainsFunc(promises.Caught, func(p Packet) bool {
-			return p.Body.(*voter.Promise).Term%roster.Slots != uint64(p.From.Slot)
+			return p.Body.(*voter.Prepare).Term%roster.Slots != uint64(p.From.Slot)
 		}))
 	})
 }
@@ -403,8 +404,8 @@ func TestForgottenCopiesDoNotHoldUpARollCall(t *testing.T) {
 	scenario(t, func(w *World) {
 		a, b, c, d, e := serving(w)
 		x, y := b.Twin(b.Dir.Copy()), c.Twin(c.Dir.Copy())
-		refused(w, x, voter.IncumbentAnswers)
-		refused(w, y, voter.IncumbentAnswers)
+		refused(w, x, evidence.IncumbentAnswers)
+		refused(w, y, evidence.IncumbentAnswers)
 		restart(&a, &b, &c, &d, &e)
 		seated(w, a, b, c, d, e)
 	})
@@ -482,7 +483,7 @@ func TestAPromiserDoesNotReadItsLogForACallThatHasLost(t *testing.T) {
 		a, b, c, d, e := serving(w)
 		onlyCaller(w, a.Slot)
 		w.Catch(is[voter.Report])
-		calls := w.Catch(func(p Packet) bool { return is[voter.Promise](p) && p.To == e })
+		calls := w.Catch(func(p Packet) bool { return is[voter.Prepare](p) && p.To == e })
 		restart(&a, &b, &c, &d, &e)
 		w.Await("it is called", func() bool { return len(calls.Caught) > 0 })
 		call := calls.Caught[0]

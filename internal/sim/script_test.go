@@ -12,6 +12,7 @@ import (
 	"example.com/muster/internal/roster"
 	"example.com/muster/internal/session"
 	"example.com/muster/internal/voter"
+	"example.com/muster/internal/voter/evidence"
 )
 
 // scriptSeeds is how many seeds each script gets. They vary only its timing and its load.
@@ -50,7 +51,7 @@ func seated(w *World, ps ...*Process) {
 }
 
 // refused waits until p is refused on these grounds, and checks that it is not ready.
-func refused(w *World, p *Process, grounds voter.Grounds) {
+func refused(w *World, p *Process, grounds evidence.Grounds) {
 	w.Await(p.String()+" is refused: "+string(grounds), func() bool { return p.Status().Grounds == grounds })
 	w.Require("it is not ready, and says what to run", !p.Ready() && strings.HasPrefix(p.Status().Advice, "muster replace"))
 }

@@ -11,6 +11,7 @@ import (
 	"example.com/muster/internal/session"
 	"example.com/muster/internal/storage"
 	"example.com/muster/internal/voter"
+	"example.com/muster/internal/voter/evidence"
 )
 
 // A thief has one slot's certificate, and says what it likes from an era of its own making.
@@ -75,7 +76,7 @@ func TestOneCertificateFencesNobody(t *testing.T) {
 		serving(w)
 		thief := newThief(1, w.Roster().Era+1)
 		undisturbed(w, func(p *Process) {
-			thief.tell(p, &voter.Fence{Target: p.live, Roster: thief.roster}, &voter.Opinion{Roster: thief.roster})
+			thief.tell(p, &voter.Rejected{Target: p.live, Roster: thief.roster}, &voter.RosterReply{Roster: thief.roster})
 		})
 	})
 }
@@ -106,7 +107,7 @@ func TestOneCertificateLeadsNobody(t *testing.T) {
 		seat.Voter.Generation, seat.Issued = 2, 2
 		term := w.Leader().Status().Term + 1
 		undisturbed(w, func(p *Process) {
-			thief.tell(p, &voter.Opinion{Roster: thief.roster})
+			thief.tell(p, &voter.RosterReply{Roster: thief.roster})
 			thief.send(p, &voter.Raft{Message: &pb.Message{
 				Type: pb.MsgHeartbeat.Enum(), From: new(thief.incarnation(thief.Slot).RaftID()), To: new(p.live.RaftID()), Term: &term,
 			}})
@@ -125,7 +126,7 @@ func TestOneCertificateAdmitsNobody(t *testing.T) {
 		seat := &thief.roster.Seats[c.Slot]
 		seat.Learner, seat.Issued = roster.Holder{Process: c.self, Generation: 2}, 2
 		admitted := &voter.Ruling{Claimant: c.self.Boot, Admitted: thief.roster.Incarnation(seat.Learner)}
-		thief.tell(c, admitted, &voter.Opinion{Roster: thief.roster})
+		thief.tell(c, admitted, &voter.RosterReply{Roster: thief.roster})
 		w.Throughout(second, "it starts no Raft node", func() bool { return c.live == roster.Incarnation{} })
 	})
 }
@@ -139,11 +140,11 @@ func TestOneCertificateFoundsNoEraWithARestartingVoter(t *testing.T) {
 		w.Run(100 * ms)
 		era := w.Leader().Status().Term + 1
 		thief := newThief(1, era, c)
-		promise, found := &voter.Promise{Pledge: voter.Pledge{Term: era}}, &voter.Found{Term: era}
+		promise, found := &voter.Prepare{Ballot: evidence.Ballot{Term: era}}, &voter.BeginEra{Term: era}
 		for slot, seat := range thief.roster.Seats {
 			promise.Promisers[slot], found.Voters[slot] = seat.Voter.Process, seat.Voter
 		}
-		thief.tell(c, promise, &voter.Pledged{Term: era})
+		thief.tell(c, promise, &voter.PromiseNotice{Term: era})
 		w.AwaitNext("roll call: promise made")
 		w.Run(100 * ms)
 
@@ -197,8 +198,8 @@ func TestAReplacementAsksAgainPromptlyForItsSecondOpinion(t *testing.T) {
 	scenario(t, func(w *World) {
 		_, b, _, _, _ := serving(w)
 		clone := b.Twin(w.NewDirectory())
-		refused(w, clone, voter.IncumbentAnswers)
-		opinions := w.Catch(is[voter.Opinion])
+		refused(w, clone, evidence.IncumbentAnswers)
+		opinions := w.Catch(is[voter.RosterReply])
 		w.Replace(clone)
 		w.Await("it has asked", func() bool { return len(opinions.Caught) > 0 })
 		w.Run(300 * ms)
@@ -214,7 +215,7 @@ func TestAnyThreeLiveVotersCanVouchForTheirLeader(t *testing.T) {
 		w.Isolate(e)
 		b.Kill()
 		heir := c.Twin(w.NewDirectory())
-		refused(w, heir, voter.IncumbentAnswers)
+		refused(w, heir, evidence.IncumbentAnswers)
 		w.Replace(heir)
 		w.AwaitNext("raft: snapshot installed")
 		w.Run(500 * ms)

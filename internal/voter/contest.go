@@ -1,13 +1,94 @@
 package voter
 
 import (
+	"slices"
 	"time"
 
 	"example.com/muster/internal/roster"
+	"example.com/muster/internal/voter/directory"
+	"example.com/muster/internal/voter/evidence"
 )
 
-// A contest is a claim that waits on the incumbent. If that is silent, the
-// claimant is admitted. If it answers, the claimant is refused, but a claimant
+// judge is the leader's answer to a claim. It keeps no queue: a claimant asks until it is admitted.
+func (l *leader) judge(from roster.Process, c *Claim) {
+	l.diskTimes.Heard(from.Slot, c.DiskTime)
+	seat := &l.Roster.Seats[from.Slot]
+	l.markDeparted(&c.Storage, func(h roster.Holder, heard *contact) bool {
+		return from.Displaces(h.Process) && l.fellSilent(heard)
+	})
+	claimant := roster.Holder{Process: from, Generation: seat.Issued + 1, Seal: c.Seal}
+	ruling := &Ruling{Claimant: from.Boot}
+	switch {
+	case from.Boot == seat.Voter.Boot:
+		return // a late copy of a claim that was granted
+	case from.Boot == seat.Learner.Boot:
+		ruling.Admitted = l.Roster.Incarnation(seat.Learner)
+	case from.Boot == seat.Replacement:
+		l.enterContest(claimant, roster.Replacement, false)
+	case c.Order.replaces(from) && c.Order.verify(&l.cfg) == nil:
+		l.nominate(from)
+	default:
+		var basis roster.Basis
+		basis, ruling.Refusal = evidence.JudgeClaim(&l.Roster, from.Slot, &c.Storage, l.cfg.RebuildSuperseded)
+		if ruling.Refusal == "" {
+			l.enterContest(claimant, basis, c.Storage.Holds(seat.Voter.Seal))
+		}
+	}
+	l.rule(from, ruling)
+}
+
+// A nominee is the claimant whose replace order a leader is carrying out.
+type nominee struct {
+	boot  roster.BootKey
+	until time.Duration
+}
+
+// nominate commits an operator's choice of claimant. If two claimants of a slot
+// both bring orders, each gets the time to be admitted before the other's is taken up.
+func (l *leader) nominate(claimant roster.Process) {
+	current := &l.nominees[claimant.Slot]
+	if l.now >= current.until {
+		*current = nominee{claimant.Boot, l.now + l.timing.Refused}
+	}
+	if current.boot == claimant.Boot {
+		l.propose(roster.Replace, roster.Holder{Process: claimant}, "")
+	}
+}
+
+// fellSilent guards against a claimant that has an incumbent's address only in a
+// network of its own. An idle group's heartbeats are further apart than Heartbeat,
+// and a leader had no reason to hear from a voter before it was elected.
+func (l *leader) fellSilent(c *contact) bool {
+	silence := l.now - max(c.heardAt, l.since)
+	return silence > l.timing.Election || silence > l.timing.Heartbeat && c.disconnected
+}
+
+// rule sends a ruling, and records a refusal for the status.
+func (l *leader) rule(claimant roster.Process, r *Ruling) {
+	if r.Refusal != "" {
+		l.counters.ClaimsRefused[r.Refusal]++
+		samePlace := func(c RefusedCopy) bool { return c.Addr == claimant.Addr && c.Bound == claimant.Bound }
+		l.refused = directory.AppendBounded(slices.DeleteFunc(l.refused, samePlace), RefusedCopy{claimant, r.Refusal, l.now})
+		r.Namesake = l.isNamesake(claimant)
+	}
+	l.tell(claimant, r)
+}
+
+// isNamesake reports whether a claimant may be getting a voter's clients. One
+// that has simply been started in a dead voter's place is not.
+func (l *leader) isNamesake(claimant roster.Process) bool {
+	for _, seat := range l.Roster.Seats {
+		if h := seat.Voter; claimant.SharesName(h.Process) {
+			c := l.contact(l.Roster.Incarnation(h))
+			alive := h.Boot == l.self.Boot || !c.disconnected && l.now-c.heardAt < idleSilences*l.timing.Election
+			return alive || !claimant.Displaces(h.Process)
+		}
+	}
+	return false
+}
+
+// A contest is a claim that depends on the incumbent. If the incumbent is silent,
+// the claimant is admitted. If it answers, the claimant is refused. But a claimant
 // that holds the current seal must first be left with an old one:
 //
 //	leader ── Challenge ─────────────▶ incumbent   Alive, at once
@@ -15,14 +96,12 @@ import (
 //	leader commits the reseal, and refuses the claimant
 //
 // There are two challenges because the second waits for the incumbent's disk,
-// and a slow disk must not pass for silence.
+// and a slow disk must not be mistaken for silence.
 type contest struct {
 	claimant roster.Holder
 	basis    roster.Basis
-	// copied means that the claimant holds the current seal.
-	copied bool
-	// version is the seat's. The contest is void once that changes.
-	version uint64
+	copied   bool   // the claimant holds the current seal
+	version  uint64 // the seat's; the contest is void once that changes
 
 	stage   stage
 	nonce   uint64          // of this stage's challenge
@@ -40,98 +119,93 @@ const (
 	answered
 )
 
-// merit says which of two claims to one slot displaces the other.
-var merit = map[roster.Basis]int{roster.Rebuild: 1, roster.Restart: 2, roster.Replacement: 3}
+// priority says which of two claims to one slot displaces the other.
+var priority = map[roster.Basis]int{roster.Rebuild: 1, roster.Restart: 2, roster.Replacement: 3}
 
-// enterContest opens a contest for the slot, unless one at least as deserving is open.
-func (n *node) enterContest(claimant roster.Holder, basis roster.Basis, copied bool) {
-	seat := &n.roster.Seats[claimant.Slot]
-	if seat.Learner.Exists() {
-		n.noteRival(claimant.Slot, basis == roster.Replacement)
-		return // one handoff at a time
+// enterContest opens a contest for the slot, unless one of at least its priority is open.
+func (l *leader) enterContest(claimant roster.Holder, basis roster.Basis, copied bool) {
+	seat := &l.Roster.Seats[claimant.Slot]
+	if seat.Learner.Exists() { // one handoff at a time
+		l.learners[claimant.Slot].recordRival(l.now, basis == roster.Replacement)
+		return
 	}
-	c := n.lead.contests[claimant.Slot]
-	if c == nil || merit[basis] > merit[c.basis] {
+	c := l.contests[claimant.Slot]
+	if c == nil || priority[basis] > priority[c.basis] {
 		c = &contest{
 			claimant: claimant, basis: basis, copied: copied,
-			version: seat.Version, nonce: n.dice.Uint64(), since: n.now,
+			version: seat.Version, nonce: l.rng.Uint64(), since: l.now,
 		}
-		n.lead.contests[claimant.Slot] = c
+		l.contests[claimant.Slot] = c
 	}
 	if c.claimant.Boot == claimant.Boot {
-		c.claimedAt = n.now
+		c.claimedAt = l.now
 	}
-	n.lead.busyAt = n.now
+	l.busyAt = l.now
 }
 
 // decideContest admits the claimant if the incumbent is silent, and refuses
 // it if the incumbent answers. It reports whether the contest is over.
-func (n *node) decideContest(c *contest, seat *roster.Seat) (over bool) {
+func (l *leader) decideContest(c *contest, seat *roster.Seat) (over bool) {
 	switch {
 	case c.stage == answered && (!c.copied || seat.Voter.Seal == c.newSeal):
 		// A copy is refused only once the new seal is committed, so that it
 		// stays refused whatever becomes of the incumbent.
-		n.rule(c.claimant.Process, &Ruling{Claimant: c.claimant.Boot, Refusal: IncumbentAnswers})
+		l.rule(c.claimant.Process, &Ruling{Claimant: c.claimant.Boot, Refusal: evidence.IncumbentAnswers})
 		return true
 	case c.version != seat.Version:
 		return true
 	case c.stage == answered:
 		resealed := seat.Voter
 		resealed.Seal = c.newSeal
-		n.propose(roster.Reseal, resealed, "")
-	case n.due(c.claimedAt + n.timing.Refused + n.slotSlack(c.claimant.Slot)):
+		l.propose(roster.Reseal, resealed, "")
+	case l.due(c.claimedAt + l.timing.Refused + l.diskTimes.Slack(c.claimant.Slot)):
 		return true // the claimant has gone away
-	case c.basis == roster.Replacement || n.departed(seat.Voter) || n.due(c.since+n.patienceIn(c)):
-		n.propose(roster.Admit, c.claimant, c.basis)
-	case n.every(&c.nextChallenge, n.timing.Retry):
+	case c.basis == roster.Replacement || l.departed(seat.Voter) || l.due(c.since+l.challengeTimeout(c)):
+		l.propose(roster.Admit, c.claimant, c.basis)
+	case l.every(&c.nextChallenge, l.timing.Retry):
 		challenge := &Challenge{Nonce: c.nonce}
 		if c.stage == resealing {
 			challenge.Copied = seat.Voter.Seal
 		}
-		n.sendTo(n.roster.Incarnation(seat.Voter), challenge)
+		l.sendTo(l.Roster.Incarnation(seat.Voter), challenge)
 	}
 	return false
 }
 
-// patienceIn is how long a contest waits for the incumbent.
-func (n *node) patienceIn(c *contest) time.Duration {
+func (l *leader) challengeTimeout(c *contest) time.Duration {
 	var busy time.Duration
-	if slot := c.claimant.Slot; n.lead.contested[slot] {
-		busy = n.slotSlack(slot) // it may be writing a seal for another copy
+	if slot := c.claimant.Slot; l.contested[slot] {
+		busy = l.diskTimes.Slack(slot) // the incumbent may be writing a seal for another copy
 	}
 	switch {
 	case c.stage == resealing:
-		return n.timing.Learner + n.slack() + busy
+		return l.timing.Learner + l.disk.Slack() + busy
 	case c.basis == roster.Rebuild:
-		return n.timing.SilentForRebuild + busy
+		return l.timing.SilentForRebuild + busy
 	}
-	return n.timing.Silent + busy
+	return l.timing.Silent + busy
 }
 
-// answerChallenge shows that the incumbent is alive. If its seal has been
-// copied it first writes a new one, to a new file that no copy shares.
-func (n *node) answerChallenge(leader roster.Incarnation, c *Challenge) {
-	if c.Copied == n.note.newest() {
-		seals := []roster.Seal{n.note.Seals[len(n.note.Seals)-1], n.newSeal()}
-		if err := n.amend(func(note *note) { note.Seals = seals }); err != nil {
-			n.diskFailed(err)
+// answerChallenge is the incumbent's side. If its seal has been copied, it
+// first writes a new one, to a new file that no copy shares.
+func (m *member) answerChallenge(leader roster.Incarnation, c *Challenge) {
+	if c.Copied == m.dir.seal() {
+		if err := m.dir.reseal(); err != nil {
+			m.voter.diskFailed(err)
 			return
 		}
 	}
-	n.sendTo(leader, &Alive{Nonce: c.Nonce, Seal: n.note.newest()})
+	m.sendTo(leader, &Alive{Nonce: c.Nonce, Seal: m.dir.seal()})
 }
 
-func (n *node) hearAlive(incumbent roster.Incarnation, a *Alive) {
-	if n.lead == nil {
-		return
-	}
-	n.lead.contested[incumbent.Slot] = true
-	c := n.lead.contests[incumbent.Slot]
+func (l *leader) receiveAlive(incumbent roster.Incarnation, a *Alive) {
+	l.contested[incumbent.Slot] = true
+	c := l.contests[incumbent.Slot]
 	if c == nil || c.nonce != a.Nonce {
 		return
 	}
 	if c.copied && c.stage == challenging {
-		c.stage, c.nonce, c.nextChallenge = resealing, n.dice.Uint64(), n.now
+		c.stage, c.nonce, c.nextChallenge = resealing, l.rng.Uint64(), l.now
 	} else {
 		c.stage, c.newSeal = answered, a.Seal
 	}

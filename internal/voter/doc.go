@@ -7,52 +7,40 @@
 // quorum has seated it under a Raft id that has never been used. The disk
 // serves for a fast catch-up, and as evidence in a roll call.
 //
-//	              admitted, retire, seat
+// A [Voter] has exactly one of three roles, and each role owns its state:
+//
+//	              admitted by the leader
 //	claimant ────────────────────────────────▶ member (runs a Raft node)
 //	  ▲  ▲ │ ◀──────────────────────────────── │   ▲
-//	  │  │ │   retired, fenced, disk trouble   │   │
+//	  │  │ │   retired, rejected, disk failed  │   │
 //	  │  │ │                                   │   │ founding
-//	  │  │ └──────── promise ──▶ promised ◀────┘   │ installed
+//	  │  │ └──────── Prepare ──▶ promiser ◀────┘   │ installed
 //	  │  └────────── no founding ──┘ └─────────────┘
 //	start
 //
 // Each arrow into claimant makes a new boot key.
 //
-// # Reading order
+// # Layers
 //
-// Start with voter.go and message.go. The clone-proofing protocol is then:
+// Calls point down this list. The one way up is the transitions interface,
+// through which a role asks to be replaced.
 //
-//	gate.go       who may speak to a Raft node
-//	hearsay.go    and why one slot's word is never enough
-//	note.go       what a process writes in its data directory
-//	holding.go    and what it makes of all that it finds there
+//	Voter                        inputs, and changes of role
+//	claimant, promiser, member   the roles
+//	leader                       a member's state for one term as leader
+//	logWriter, rounds, ...       a member's other parts
+//	node                         one Raft id, its replica and its contacts
+//	dataDir, coordinator         what outlives a role: the subdirectory, and surveys and roll calls
+//	env                          time, randomness, the log, outgoing messages
+//	evidence, flow, directory    pure packages that know nothing of the voter
 //
-//	claim.go      one slot changes hands: a process asks for it,
-//	ruling.go     the leader judges its storage,
-//	contest.go    challenges the incumbent,
-//	handoff.go    and commits admit, retire and seat
-//
-//	caller.go     a majority is gone: a process notices,
-//	survey.go     asks who is there,
-//	evidence.go   weighs the answers,
-//	rollcall.go   and calls the roll;
-//	promise.go    all five stop and report,
-//	founding.go   and the best log begins an era
-//
-// Its edges are farewell.go (an orderly exit), salvage.go (a disk that fails),
-// fork.go (two eras meet), probe.go (evidence of death), and plan.go and
-// order.go (an operator decides). directory.go and redirect.go say where to
-// find processes, for peers and for clients.
-//
-// The rest drives etcd's Raft: node.go, election.go, leader.go, rounds.go,
-// apply.go, journal.go and transfer.go. Nothing in pace.go, dispatch.go,
-// catchup.go, patience.go or succession.go bears on safety.
+// docs/architecture.md gives a reading order, and says which files bear on safety.
 //
 // # Driving a Voter
 //
-// A Voter opens no socket, starts no goroutine and reads no clock. One
+// A Voter opens no socket, starts no goroutine, and is told the time. One
 // goroutine hands it whatever has happened, calls [Voter.Work], and carries
 // out the [Effects]. The log is written by a [Job] that the caller runs where
 // it likes. Rare steps that nothing may overtake, such as writing a seal or a
-// promise, call the [Disk] directly.
+// promise, call the [Disk] directly and block.
 package voter

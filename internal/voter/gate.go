@@ -3,76 +3,110 @@ package voter
 import "example.com/muster/internal/roster"
 
 // receiveFromIncarnation is the only way in to a Raft node.
-func (v *Voter) receiveFromIncarnation(m Message) {
-	n := v.node
-	if n == nil {
-		v.meet(m.From) // perhaps a leader that this process has no other way to reach
-		if chunk, ok := m.Body.(*Chunk); ok && v.promise != nil {
-			v.receiveFounding(m, chunk)
-		}
+func (m *member) receiveFromIncarnation(msg Message) {
+	if !m.gate(msg) {
 		return
 	}
-	if !n.gate(m) {
-		return
-	}
-	n.hear(m.Sender, m.From)
-	switch body := m.Body.(type) {
+	m.heardFrom(msg.Sender, msg.From)
+	switch body := msg.Body.(type) {
 	case *Raft:
-		n.stepRaft(m.Sender, body)
+		m.step(msg.Sender, body)
 	case *Chunk:
-		n.receiveSnapshot(m, body)
+		m.receiveSnapshot(msg, body)
 	case *Challenge:
-		n.answerChallenge(m.Sender, body)
+		m.answerChallenge(msg.Sender, body)
 	case *Hello:
-		n.hearReach(m.Sender, body.Reach)
+		if m.leader != nil {
+			m.leader.recordReach(msg.Sender.Slot, body.Reach)
+		}
 	case *Alive:
-		n.hearAlive(m.Sender, body)
+		if m.leader != nil {
+			m.leader.receiveAlive(msg.Sender, body)
+		}
 	}
 }
 
 // gate admits or refuses one message, at the moment when it would be stepped.
-// It judges the sender first, so that a superseded incarnation is told even
+// It judges the sender first, so that a superseded incarnation is told so even
 // when the one that it addressed is long gone.
-func (n *node) gate(m Message) bool {
-	switch standing := n.roster.JudgeSender(m.From, m.Sender); {
+func (m *member) gate(msg Message) bool {
+	switch standing := m.Roster.JudgeSender(msg.From, msg.Sender); {
 	case standing.Refused():
-		n.counters.GateRefusals[standing]++
-		if standing != roster.Impostor && n.hasRoster() {
-			n.tell(m.From, &Fence{Target: m.Sender, Roster: n.roster})
+		m.counters.GateRefusals[standing]++
+		if standing != roster.Impostor && m.hasRoster() {
+			m.tell(msg.From, &Rejected{Target: msg.Sender, Roster: m.Roster})
 		}
 		return false
-	case m.Sender.Era > n.me.Era:
-		n.greet(m.From) // to be fenced in return
+	case msg.Sender.Era > m.me.Era:
+		m.greet(msg.From) // to be rejected in return
 		return false
-	case standing == roster.Newer && !n.vouchedFor(m):
-		n.meet(m.From) // its roster says where the others have gone
-		n.inquire()
+	case standing == roster.Newer && !m.reports.Vouch(msg.From, msg.Sender):
+		m.known.Meet(msg.From) // its roster says where the others have gone
+		m.reports.request()
 		return false
 	}
 	// Raft never looks at whom a message is for, and one that was meant for
-	// this slot's previous incarnation would speak of a log that we lack.
-	return m.Receiver == n.me
+	// this slot's previous incarnation would refer to a log that this one lacks.
+	return msg.Receiver == m.me
 }
 
-// greet has other processes' gates judge this incarnation.
-func (n *node) greet(ps ...roster.Process) { n.broadcast(ps, Message{Sender: n.me, Body: &Hello{}}) }
+// receive takes the messages that need no incarnation. None of them reaches Raft.
+func (m *member) receive(from roster.Process, body Body) {
+	switch body := body.(type) {
+	case *Claim:
+		if m.leader != nil && m.leader.ready {
+			m.leader.judge(from, body)
+		}
+	case *Rejected:
+		if body.Target == m.me { // it is one slot's report, so ask for a second
+			m.reports.recordRoster(from, &body.Roster)
+			if m.compareRoster(from, &body.Roster); !m.stopped {
+				m.reports.request()
+			}
+		}
+	case *RosterReply:
+		m.compareRoster(from, &body.Roster)
+	case *RosterRequest:
+		if r := m.Roster; m.hasRoster() {
+			r.History, r.Former = nil, nil
+			m.tell(from, &RosterReply{Roster: r})
+		}
+	case *Fork:
+		m.receiveFork(body)
+	case *Receipt:
+		m.transfers.acknowledge(body)
+	}
+}
 
-// hearFence takes a refusal as one slot's opinion, and asks for a second.
-func (v *Voter) hearFence(from roster.Process, f *Fence) {
-	if n := v.node; n != nil && f.Target == n.me {
-		if v.hearOpinion(from, &f.Roster); n.running() {
-			v.inquire()
+// compareRoster ends this incarnation if a peer's roster shows a fork, or if it and another slot's both refuse it.
+func (m *member) compareRoster(from roster.Process, r *roster.Roster) {
+	switch {
+	case r.Lacks(m.Roster.Founding(), m.Applied.Term, m.Applied.Index):
+		m.voter.latchFork(&Fork{Older: m.me.Era, Newer: r.Era})
+	case m.reports.Confirm(r, func(other *roster.Roster) bool { return other.Judge(m.me).Refused() }):
+		standing := r.Judge(m.me)
+		m.log.Warn("fenced: this incarnation no longer counts", "incarnation", m.me, "standing", standing.String())
+		if standing == roster.Superseded {
+			m.retire(from)
+		} else {
+			m.voter.becomeClaimant()
 		}
 	}
 }
 
-// fenced ends an incarnation that has been refused.
-func (n *node) fenced(informant roster.Process, by *roster.Roster) {
-	standing := by.Judge(n.me)
-	n.log.Warn("fenced: this incarnation no longer counts", "incarnation", n.me, "standing", standing.String())
-	if standing == roster.Superseded {
-		n.retire(informant)
-	} else {
-		n.becomeClaimant()
+// receiveFork latches a member of either era.
+//
+// An automatic roll call with more than two unsound slots can leave saved writes
+// behind in an older era. That shows when the two eras meet, and then neither goes
+// on until an operator has chosen between them. One slot's report is enough here,
+// since nobody may be left to confirm it, and a false alarm costs only a recover.
+func (m *member) receiveFork(f *Fork) {
+	if f.Older >= f.Newer {
+		return // a recover might be unable to write that off
+	}
+	inOlder := m.me.Era == f.Older
+	inNewer := m.me.Era >= f.Newer && m.hasRoster() && !m.Roster.WritesOff(f.Older)
+	if inOlder || inNewer {
+		m.voter.latchFork(f)
 	}
 }

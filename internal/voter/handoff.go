@@ -7,6 +7,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"example.com/muster/internal/roster"
+	"example.com/muster/internal/voter/flow"
 )
 
 // A slot changes hands in three configuration entries, so that it never has two
@@ -16,101 +17,92 @@ import (
 //	retire   the incumbent stops counting, and the gate closes on it
 //	seat     the learner becomes the voter
 
-// driveHandoffs takes the next step for every slot that is changing hands.
-func (n *node) driveHandoffs() {
-	for slot := range n.roster.Seats {
-		if seat := &n.roster.Seats[slot]; seat.Retired {
-			// Even if the learner has died: four voters need three, as five do.
-			n.propose(roster.Promote, seat.Learner, seat.Basis)
-		}
-	}
-	for slot := range n.roster.Seats {
-		seat := &n.roster.Seats[slot]
-		if c := n.lead.contests[slot]; c != nil && n.decideContest(c, seat) {
-			n.lead.contests[slot] = nil
-		}
-		if seat.Learner.Exists() && !seat.Retired {
-			n.driveLearner(seat, &n.lead.watches[slot])
-		}
-	}
-}
-
-// A watch is what a leader remembers of a learner. Losing it costs only time:
-// any leader can finish a handoff from the roster alone.
-type watch struct {
+// learnerProgress is what a leader remembers of a slot's learner. Losing it
+// costs only time: any leader can finish a handoff from the roster alone.
+type learnerProgress struct {
 	generation uint64
-	index      uint64 // at or after the admit entry, and any other slot's seat entry
 	since      time.Duration
-	// match is how much of the log the learner has stored, and progressAt is when that last grew.
+	// target is what the learner must store: the admit entry, and any later seat entry of another slot.
+	target uint64
+	// match is how much it has stored, and progressAt is when that last grew.
 	match      uint64
 	progressAt time.Duration
 	// rivalAt is when another process last claimed the slot, and namedAt when
 	// one did that an operator has named. They are zero if none has.
 	rivalAt, namedAt time.Duration
-	// timeouts counts the learners before this one that ran out of time, since
-	// one was last seated. timedOut is set once this one has.
+	// timeouts counts the learners before this one that timed out, since one
+	// was last seated. timedOut is set once this one has.
 	timeouts int
 	timedOut bool
-	// A leader that is itself to be retired waits for the learner until levelBy,
-	// and tries to step aside until retireSelfAt.
-	levelBy, retireSelfAt time.Duration
+	// A leader that is itself to be retired waits for the learner until caughtUpBy,
+	// and then tries to step aside until retireSelfAt.
+	caughtUpBy, retireSelfAt time.Duration
+}
+
+// recordRival records a claim that has to wait for the handoff under way.
+func (p *learnerProgress) recordRival(now time.Duration, named bool) {
+	if p.rivalAt = now; named {
+		p.namedAt = now
+	}
 }
 
 // driveLearner retires the incumbent once that leaves the group no weaker, or
 // abandons a learner that has gone or is stuck.
-func (n *node) driveLearner(seat *roster.Seat, w *watch) {
-	learner := n.roster.Incarnation(seat.Learner)
-	if w.generation != learner.Generation {
-		if w.generation == seat.Voter.Generation {
-			w.timeouts = 0 // the last one was seated
-		} else if w.timedOut {
-			w.timeouts++
+func (l *leader) driveLearner(seat *roster.Seat, p *learnerProgress) {
+	learner := l.Roster.Incarnation(seat.Learner)
+	if p.generation != learner.Generation {
+		if p.generation == seat.Voter.Generation {
+			p.timeouts = 0 // the last one was seated
+		} else if p.timedOut {
+			p.timeouts++
 		}
-		*w = watch{generation: learner.Generation, index: n.applied.Index, since: n.now, progressAt: n.now, timeouts: w.timeouts}
-		n.tell(seat.Learner.Process, &Ruling{Claimant: seat.Learner.Boot, Admitted: learner})
+		*p = learnerProgress{
+			generation: learner.Generation, target: l.Applied.Index, since: l.now, progressAt: l.now, timeouts: p.timeouts,
+		}
+		l.tell(seat.Learner.Process, &Ruling{Claimant: seat.Learner.Boot, Admitted: learner})
 	}
-	n.lead.busyAt = n.now
-	if match := n.match(learner); match > w.match || match >= n.applied.Index {
-		w.match, w.progressAt = match, n.now
+	l.busyAt = l.now
+	if match := l.match(learner); match > p.match || match >= l.Applied.Index {
+		p.match, p.progressAt = match, l.now
 	}
-	if n.departed(seat.Learner) || n.givesUpOn(seat, w) {
-		n.propose(roster.Abandon, seat.Learner, seat.Basis)
+	if l.departed(seat.Learner) || l.givesUpOn(seat, p) {
+		l.propose(roster.Abandon, seat.Learner, seat.Basis)
 		return
 	}
-	if last := n.roster.History[len(n.roster.History)-1]; last.Step == roster.Promote {
-		w.index = max(w.index, last.Index) // the learner may have to vouch for that voter
+	if last := l.Roster.LastChange(); last.Step == roster.Promote {
+		p.target = max(p.target, last.Index) // the learner may have to vouch for that voter
 	}
 	// Three other slots must be able to commit the seat entry that follows.
 	inThisSlot := func(i roster.Incarnation) bool { return i.Slot == learner.Slot }
-	others := slices.DeleteFunc(n.healthyVoters(w.index), inThisSlot)
-	if n.match(learner) < w.index || len(others) < roster.Quorum {
+	others := slices.DeleteFunc(l.healthyVoters(p.target), inThisSlot)
+	if l.match(learner) < p.target || len(others) < roster.Quorum {
 		return
 	}
-	if inThisSlot(n.me) && n.makeWayFor(learner, w) {
+	if inThisSlot(l.me) && l.stepAsideFor(learner, p) {
 		return
 	}
-	if !n.roster.Vacant() {
-		n.propose(roster.Retire, seat.Voter, seat.Basis)
+	if !l.Roster.Vacant() {
+		l.propose(roster.Retire, seat.Voter, seat.Basis)
 	}
 }
 
-// makeWayFor has another voter retire this leader, and reports false once it
-// has given that up. It first waits for the learner to come level: the others
+// stepAsideFor has another voter retire this leader, and reports false once it
+// has given that up. It first waits for the learner to catch up: the others
 // have not kept the log for it, and would have to send a second snapshot.
-func (n *node) makeWayFor(learner roster.Incarnation, w *watch) (trying bool) {
-	if w.levelBy == 0 {
-		w.levelBy = n.now + n.timing.Learner
+func (l *leader) stepAsideFor(learner roster.Incarnation, p *learnerProgress) (trying bool) {
+	if p.caughtUpBy == 0 {
+		p.caughtUpBy = l.now + l.timing.Learner
 	}
-	if w.retireSelfAt == 0 {
-		if !n.keepsUp(learner) && !n.due(w.levelBy) {
+	if p.retireSelfAt == 0 {
+		if !l.keepsUp(learner) && !l.due(p.caughtUpBy) {
 			return true
 		}
-		w.retireSelfAt = n.now + 4*n.timing.Election
+		p.retireSelfAt = l.now + 4*l.timing.Election
 	}
-	if n.due(w.retireSelfAt) {
+	if l.due(p.retireSelfAt) {
 		return false
 	}
-	n.stepAside()
+	l.stepAside()
 	return true
 }
 
@@ -118,44 +110,36 @@ func (n *node) makeWayFor(learner roster.Incarnation, w *watch) (trying bool) {
 // stored nothing for too long while another process asks for the slot. A learner
 // whose disk hangs still answers heartbeats.
 //
-// Each learner that runs out of time earns the next twice as much, since its disk
-// may merely be slow. A claimant that an operator has named need not wait for that.
-func (n *node) givesUpOn(seat *roster.Seat, w *watch) bool {
+// Each learner that times out earns the next twice as long, since its disk may
+// merely be slow. A claimant that an operator has named need not wait for that.
+func (l *leader) givesUpOn(seat *roster.Seat, p *learnerProgress) bool {
 	abandoned := int(min(seat.Issued-seat.Voter.Generation-1, 2)) // perhaps by another leader
-	patience := doubled(n.timing.Learner, max(abandoned, w.timeouts)) + n.slack()
-	heardAt := max(w.since, n.heardAt(n.roster.Incarnation(seat.Learner)))
-	w.timedOut = w.timedOut || n.due(heardAt+patience+n.slotSlack(seat.Learner.Slot)) || w.rivalAt > w.progressAt+patience
-	return w.timedOut || w.namedAt > w.progressAt+n.timing.Learner
+	timeout := flow.Doubled(l.timing.Learner, max(abandoned, p.timeouts)) + l.disk.Slack()
+	heardAt := max(p.since, l.heardAt(l.Roster.Incarnation(seat.Learner)))
+	p.timedOut = p.timedOut || l.due(heardAt+timeout+l.diskTimes.Slack(seat.Learner.Slot)) || p.rivalAt > p.progressAt+timeout
+	return p.timedOut || p.namedAt > p.progressAt+l.timing.Learner
 }
 
-// noteRival records a claim that has to wait for the handoff under way.
-func (n *node) noteRival(slot int, named bool) {
-	w := &n.lead.watches[slot]
-	if w.rivalAt = n.now; named {
-		w.namedAt = n.now
-	}
-}
-
-// propose offers a change, conditional on the seat as it is now. Raft drops
-// configuration entries without a word while another is pending, so callers
-// go on proposing until the change shows in the roster.
-func (n *node) propose(step roster.Step, subject roster.Holder, basis roster.Basis) {
-	if !n.every(&n.lead.nextChange, n.timing.Retry) {
+// propose offers a change, conditional on the seat as it is now. Raft silently
+// drops configuration entries while another is pending, so callers go on
+// proposing until the change shows in the roster.
+func (l *leader) propose(step roster.Step, subject roster.Holder, basis roster.Basis) {
+	if !l.every(&l.nextChange, l.timing.Retry) {
 		return
 	}
-	version := n.roster.Seats[subject.Slot].Version
-	change := roster.Change{Step: step, Proposer: n.me.RaftID(), Version: version, Subject: subject, Basis: basis}
-	n.lead.busyAt = n.now
-	n.hurry()
-	_ = n.raft.ProposeConfChange(&pb.ConfChange{
+	version := l.Roster.Seats[subject.Slot].Version
+	change := roster.Change{Step: step, Proposer: l.me.RaftID(), Version: version, Subject: subject, Basis: basis}
+	l.busyAt = l.now
+	l.dispatcher.Hurry(l.now)
+	_ = l.raft.ProposeConfChange(&pb.ConfChange{
 		Type:    raftChanges[step].Enum(),
-		NodeId:  new(n.roster.Incarnation(subject).RaftID()),
+		NodeId:  new(l.Roster.Incarnation(subject).RaftID()),
 		Context: encode(change),
 	})
 }
 
-// raftChanges is what each step means to Raft. No step is joint, and none
-// lets one slot have two voters.
+// raftChanges is what each step means to Raft. No step uses joint consensus,
+// and none lets one slot have two voters.
 var raftChanges = map[roster.Step]pb.ConfChangeType{
 	roster.Admit:   pb.ConfChangeAddLearnerNode,
 	roster.Retire:  pb.ConfChangeRemoveNode,

@@ -1,137 +1,122 @@
 package voter
 
 import (
+	"slices"
 	"time"
 
-	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/tracker"
-
 	"example.com/muster/internal/roster"
+	"example.com/muster/internal/voter/directory"
+	"example.com/muster/internal/voter/flow"
 )
 
-// leadership is a leader's memory of one term.
-type leadership struct {
-	term  uint64
-	since time.Duration
-	// ready is set once it has applied an entry of its term, and so all earlier ones.
+// A leader is the state of a member for one term in which it leads. All of it
+// may be lost without harm: the next leader works from the log alone.
+type leader struct {
+	*node
+	queue  *queue
+	rounds *rounds
+	writer *logWriter
+	term   uint64
+	since  time.Duration // when it was elected
+	// ready is set once it has applied an entry of its term, and so all earlier
+	// ones. Until then it proposes nothing and judges no claim.
 	ready bool
-	// epoch is the moment on this process's clock at which log time was zero,
-	// had it never stood still.
+	// epoch is the time on this process's clock at which log time would have
+	// been zero, had log time never stood still.
 	epoch time.Duration
 
 	// beatAt is the last heartbeat, and busyAt the last time that there was work.
 	beatAt, busyAt time.Duration
-	// idle is what the last heartbeat told the followers: that the next may be slow.
-	idle bool
-	// handOverBy is when a transfer of leadership is taken to have failed.
-	handOverBy time.Duration
-	// favourite is the voter that should lead instead, healthy since favouredAt.
-	favourite  roster.Incarnation
-	favouredAt time.Duration
+	idle           bool // the last heartbeat told the followers that the next may be slow
+	nextHello      time.Duration
 
-	nextHello  time.Duration
-	nextChange time.Duration
+	// Handoffs: contest.go and handoff.go.
 	contests   [roster.Slots]*contest
 	nominees   [roster.Slots]nominee
 	contested  [roster.Slots]bool // an incumbent has answered a challenge, so the slot has had two live processes
-	watches    [roster.Slots]watch
-	diskTimes  diskTimes
+	learners   [roster.Slots]learnerProgress
+	diskTimes  flow.DiskTimes
 	refused    []RefusedCopy
-	reports    [roster.Slots]reachReport
+	nextChange time.Duration // when another configuration entry may be proposed
 
-	pacer      pacer
-	dispatcher dispatcher
-	catchUp    catchUp
+	// Rounds: propose.go and outgoing.go.
+	pacer      flow.Pacer
+	dispatcher *flow.Dispatcher
+	catchUp    *flow.CatchUp
 	stampedAt  time.Duration // when it last proposed an ordinary entry
 	entry      []byte        // scratch
+
+	succession succession
 }
 
-// trackLeadership notices that this node has begun or ceased to lead.
-func (n *node) trackLeadership() {
-	leads := n.leader == n.me.RaftID()
-	if n.lead != nil && (!leads || n.lead.term != n.term) {
-		n.log.Info("no longer leading", "term", n.term)
-		n.lead, n.steppedDownAt = nil, n.now
-		n.dropTransfers()
-		n.election.slow = false
-		n.awaitLeader(n.timing.Election)
-	}
-	if n.lead == nil && leads {
-		n.log.Info("elected leader", "term", n.term)
-		n.lead = &leadership{term: n.term, since: n.now, beatAt: n.now, busyAt: n.now}
-		n.lead.dispatcher = newDispatcher(n.cfg.Preference, n.me.Slot)
-		n.counters.Elections++
-		n.observe(Event{Kind: Elected, Who: n.me, Term: n.term})
-	}
+func newLeader(n *node, q *queue, r *rounds, w *logWriter) *leader {
+	l := &leader{node: n, queue: q, rounds: r, writer: w, term: n.term, since: n.now, beatAt: n.now, busyAt: n.now}
+	l.dispatcher = flow.NewDispatcher(&n.flow, n.cfg.Preference, n.me.Slot, l.sendNow)
+	l.catchUp = flow.NewCatchUp(&n.flow, l.sendNow)
+	return l
 }
 
-// enterTerm runs before the first entry of a term is applied.
-func (n *node) enterTerm(term uint64) {
-	stale := 0
-	for stale < len(n.rounds) && n.rounds[stale].term < term {
-		stale++
-	}
-	n.failRounds(stale, "the leader changed")
-	if l := n.lead; l != nil && l.term == term {
-		l.ready, l.epoch = true, n.now-n.sessions.Now()
-	}
-}
+// enterTerm runs before the first entry of this leader's term is applied.
+func (l *leader) enterTerm() { l.ready, l.epoch = true, l.now-l.Sessions.Now() }
 
-// leadGroup does whatever is due on a leader.
-func (n *node) leadGroup() {
-	l := n.lead
-	n.election.campaigns = 0
-	n.sawLeader()
+func (l *leader) work() {
 	if l.ready {
-		n.driveHandoffs()
-		n.beginRounds()
+		l.driveHandoffs()
+		l.beginRounds()
 	}
-	period, quiet := n.timing.Heartbeat, n.now-l.busyAt >= n.timing.Idle
+	period, quiet := l.timing.Heartbeat, l.now-l.busyAt >= l.timing.Idle
 	if l.idle && quiet {
 		period *= idleBeats
 	}
-	if n.resignBy != 0 || n.lagsBadly() {
-		n.stepAside()
+	if l.resigning() || l.writer.fallsBehind() {
+		l.stepAside()
 	}
-	if n.due(l.beatAt + period) {
-		healthy := n.healthyVoters(n.retention.recentIndex())
-		l.beatAt, l.idle = n.now, n.now-l.busyAt >= n.timing.Idle && len(healthy) >= roster.Quorum
-		n.favour(n.makeWayForClients(healthy))
-		n.greetStrangers()
-		n.raft.Tick()
-		n.again() // to plan the next beat
+	if l.due(l.beatAt + period) {
+		healthy := l.healthyVoters(l.retention.RecentIndex())
+		l.beatAt, l.idle = l.now, l.now-l.busyAt >= l.timing.Idle && len(healthy) >= roster.Quorum
+		l.yieldToPreferred(l.yieldIfUnreachable(healthy))
+		l.greetOutsiders()
+		l.raft.Tick()
+		l.again() // to schedule the next heartbeat
 	}
 }
 
-// healthyVoters returns the voters that have stored an index and still
-// answer, this one included, in the order of preference.
-func (n *node) healthyVoters(index uint64) (healthy []roster.Incarnation) {
-	patience := n.timing.Election
-	if n.lead.idle {
-		patience += idleBeats * n.timing.Heartbeat
-	}
-	for _, slot := range n.cfg.Preference {
-		seat := &n.roster.Seats[slot]
-		i := n.roster.Incarnation(seat.Voter)
-		if seat.Retired || n.match(i) < index || n.departed(seat.Voter) {
-			continue
-		}
-		if i == n.me || n.now-n.heardAt(i) < patience {
-			healthy = append(healthy, i)
+// driveHandoffs takes the next step for every slot that is changing hands.
+func (l *leader) driveHandoffs() {
+	for slot := range l.Roster.Seats {
+		if seat := &l.Roster.Seats[slot]; seat.Retired {
+			// Even if the learner has died: four voters need three, as five do.
+			l.propose(roster.Promote, seat.Learner, seat.Basis)
 		}
 	}
-	return healthy
+	for slot := range l.Roster.Seats {
+		seat := &l.Roster.Seats[slot]
+		if c := l.contests[slot]; c != nil && l.decideContest(c, seat) {
+			l.contests[slot] = nil
+		}
+		if seat.Learner.Exists() && !seat.Retired {
+			l.driveLearner(seat, &l.learners[slot])
+		}
+	}
 }
 
-// keepsUp reports whether an incarnation has stored what was applied a moment ago.
-func (n *node) keepsUp(i roster.Incarnation) bool { return n.match(i) >= n.retention.recentIndex() }
-
-// match returns how much of this leader's log an incarnation has durably stored.
-func (n *node) match(i roster.Incarnation) (index uint64) {
-	n.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
-		if id == i.RaftID() {
-			index = p.Match
-		}
+// greetOutsiders says hello, at a slow pace, to every process that the roster lacks,
+// and to the members of earlier eras. An older era that has a leader too would
+// otherwise never meet this one, and would go on serving. A refused connection ends
+// no greeting, since a firewall that refuses is just how a live era comes to be left behind.
+func (l *leader) greetOutsiders() {
+	if l.now < l.nextHello {
+		return
+	}
+	l.nextHello = l.now + l.timing.Settle
+	members := l.Roster.Processes()
+	outsiders := slices.DeleteFunc(append(l.everyone(), l.Roster.Former...), func(p roster.Process) bool {
+		return slices.ContainsFunc(members, func(member roster.Process) bool {
+			return p.Boot == member.Boot || p.Boot == roster.BootKey{} && p.Addr == member.Addr
+		})
 	})
-	return index
+	if l.reachOf(l.self) != directory.ByName {
+		outsiders = append(outsiders, roster.Process{Addr: l.self.Addr}) // whoever has taken its name
+	}
+	l.greet(outsiders...)
 }

@@ -7,6 +7,8 @@ import (
 
 	"example.com/muster/internal/roster"
 	"example.com/muster/internal/storage"
+	"example.com/muster/internal/voter/directory"
+	"example.com/muster/internal/voter/evidence"
 )
 
 // An Envelope is a message on its way out. It goes over a link on which
@@ -41,10 +43,10 @@ type (
 	}
 
 	// Hello is sent so that the receiver's gate judges the sender: by a node
-	// without a leader, and by a leader to strangers. A follower also sends one
+	// without a leader, and by a leader to processes outside its roster. A follower also sends one
 	// when its leader's name leads elsewhere, and when that has ended.
 	Hello struct {
-		Reach Reach `json:",omitzero"`
+		Reach directory.Reach `json:",omitzero"`
 	}
 
 	// Challenge asks an incumbent whose slot is claimed whether it is alive.
@@ -86,7 +88,7 @@ type (
 	Claim struct {
 		// Seal is the one that the claimant has just written.
 		Seal    roster.SealHash
-		Holding Holding
+		Storage evidence.Summary `json:"Holding"`
 		// Order is an operator's replace that names the claimant.
 		Order *Order `json:",omitempty"`
 		// DiskTime is how long the sender last took to read its directory and to
@@ -98,52 +100,47 @@ type (
 	Ruling struct {
 		Claimant roster.BootKey
 		Admitted roster.Incarnation
-		Refusal  Grounds
+		Refusal  evidence.Grounds
 		// Namesake means that the claimant has a voter's name, and so may get that voter's clients.
 		Namesake bool `json:",omitzero"`
 	}
 
-	// Fence tells an incarnation that the gate has refused it.
-	Fence struct {
+	// Rejected tells an incarnation that the gate has refused it.
+	Rejected struct {
 		Target roster.Incarnation
-		// Roster is the refuser's, so that an older era can check for a fork.
+		// Roster is that of the voter that refused it, so that an older era can check for a fork.
 		Roster roster.Roster
 	}
 
-	// Inquiry asks a member for its Opinion.
-	Inquiry struct{}
+	// RosterRequest asks a member for the roster that it has applied.
+	RosterRequest struct{}
 
-	// Opinion is the roster that a member has applied.
-	Opinion struct {
+	// RosterReply answers a RosterRequest.
+	RosterReply struct {
 		Roster roster.Roster
 	}
 
-	// Fork says that era Older committed entries which era Newer lacks.
-	Fork struct {
-		Older, Newer uint64
-	}
+	// Fork reports a fork to both of its eras.
+	Fork = evidence.Fork
 
-	// Farewell says, under a boot key's own signature, that it will never vote again.
-	Farewell struct {
-		Boot      roster.BootKey
-		Signature []byte
-	}
+	// ShutdownNotice tells the others that they need not wait for the sender.
+	ShutdownNotice = evidence.ShutdownNotice
 
 	// Survey asks a process what it holds. It changes nothing.
 	Survey struct {
 		Nonce uint64
 	}
 
-	// Promise asks a process to stop its Raft node for good and make Term its own.
-	Promise struct {
+	// Prepare asks a process to promise: to stop its Raft node for good and make Term its own.
+	Prepare struct {
 		Nonce uint64
-		Pledge
+		evidence.Ballot
 		// Order is the operator's form or recover, if that is what this is.
 		Order *Order `json:",omitempty"`
 	}
 
-	// Pledged tells the other promisers that the sender has promised.
-	Pledged struct {
+	// PromiseNotice tells the other promisers that the sender has promised.
+	PromiseNotice struct {
 		Term uint64
 	}
 
@@ -152,25 +149,26 @@ type (
 		Nonce, Term uint64
 	}
 
-	// Answer answers a Survey, a Promise or a Report.
+	// Answer answers a Survey, a Prepare or a Report.
 	Answer struct {
 		Nonce uint64
-		// Led and Busy answer a survey without looking at the disk: the
-		// process has a leader, or is in the middle of a roll call.
-		Led, Busy bool
+		// HasLeader and Busy answer a survey without a scan of the disk. Busy
+		// means that the process is in the middle of a roll call.
+		HasLeader bool `json:"Led"`
+		Busy      bool
 		// Live is the incarnation that it runs, if any.
 		Live       roster.Incarnation
 		Leaderless time.Duration
-		Holding    Holding
+		Storage    evidence.Summary `json:"Holding"`
 		Known      []roster.Process
 		// Seal is the one that it wrote with its promise.
 		Seal roster.SealHash
-		// DiskTime is as in a Claim, in the answer to a survey that made it look.
+		// DiskTime is as in a Claim, in the answer to a survey that made it scan its logs.
 		DiskTime time.Duration `json:",omitzero"`
 	}
 
-	// Found tells the holder of the best log to begin the era.
-	Found struct {
+	// BeginEra tells the holder of the best log to begin the era.
+	BeginEra struct {
 		Term   uint64
 		Voters [roster.Slots]roster.Holder
 		// Last is where the receiver reported that its log ends.

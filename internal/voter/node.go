@@ -1,81 +1,53 @@
 package voter
 
 import (
+	"encoding/binary"
+	"maps"
 	"time"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 
+	"example.com/muster/internal/replica"
 	"example.com/muster/internal/roster"
+	"example.com/muster/internal/voter/evidence"
+	"example.com/muster/internal/voter/flow"
 )
 
-// A node is the part of a voter that lives and dies with one Raft id. It never
-// restarts and so never forgets, which is the one setting in which Raft's
-// proof asks nothing of a disk.
+// A node is one Raft id: etcd's Raft, the replica that it drives, and what is
+// known of the other incarnations. It never restarts and so never forgets, which
+// is the one setting in which Raft's proof asks nothing of a disk.
+//
+// A member's parts all build on its node, which knows nothing of them.
 type node struct {
-	*Voter
-	*replica
-	me roster.Incarnation
+	*env
+	// The roster never refuses me, and names this process's boot key if it knows me.
+	// Its voters and learners are exactly Raft's.
+	*replica.Replica
+	me      roster.Incarnation
+	stopped bool // for good
 
 	raft      *raft.RawNode
 	entries   *raft.MemoryStorage
-	journal   journal
-	retention retention
+	retention flow.Retention
+	// term and leaderID are Raft's, as of the last Ready. No applied entry has a later term.
+	term, leaderID uint64
 
-	// term and leader are Raft's, as of the last Ready.
-	term, leader uint64
-	lead         *leadership // nil unless it leads
-	election     election
-	contacts     map[uint64]*contact // by Raft id
-
-	startedAt, steppedDownAt time.Duration
-
-	rounds    []*round // in flight, oldest first
-	checks    []*readyCheck
-	transfers []*transfer
-	inbound   inbound
-	// received is a snapshot that Raft has been offered.
-	received *replica
+	contacts map[uint64]*contact // by Raft id
 }
 
-// Raft's timers are not used: see election.go. A tick is a leader's heartbeat.
+// Only a leader's Raft node is ticked, once for each heartbeat: see election.go.
 const quorumCheckTicks = 10
 
-// startNode starts the Raft node of a new incarnation from a replica, which
-// it first copies to its own subdirectory. Once it is seated it deletes the
-// older subdirectories, or sets them aside.
-func (v *Voter) startNode(me roster.Incarnation, start *replica, term uint64, setAside bool) *node {
-	n := &node{Voter: v, replica: start, me: me, term: term, startedAt: v.now, contacts: map[uint64]*contact{}}
-	n.journal = journal{
-		own: v.own, term: term, commit: start.applied.Index, next: write{dirty: true},
-		setAside: setAside, damaged: v.claimant.damage != "",
-	}
-	n.startRaft()
-	v.node, v.promise, v.claimant = n, nil, claimant{}
-	v.caller.finding, v.leaderAt = finding{}, v.now
-	v.caller.next = v.now + v.timing.Promise + v.groupSlack() // the others may still be installing a founding
-	n.awaitLeader(0)
-	v.adoptRoster(&n.roster)
-	v.log.Info("started a Raft node", "incarnation", me, "from_index", start.applied.Index)
-	v.observe(Event{Kind: Started, Who: me, Term: term, Roster: &n.roster})
-	if n.standing().Refused() {
-		v.becomeClaimant() // the log that it found had already moved on
-	}
-	v.again()
-	return n
-}
-
-// startRaft gives the replica to Raft, and to the journal as its first write.
-func (n *node) startRaft() {
+func newNode(e *env, s start, tail []*pb.Entry) *node {
+	n := &node{env: e, Replica: s.replica, me: s.me, term: s.term, contacts: map[uint64]*contact{}}
 	n.entries = raft.NewMemoryStorage()
-	tail := take(&n.tail)
-	if n.applied.Index > 0 {
-		must(n.entries.ApplySnapshot(n.raftSnapshot()))
+	if n.Applied.Index > 0 {
+		must(n.entries.ApplySnapshot(n.RaftSnapshot()))
 		must(n.entries.Append(tail))
-		n.journal.reset(n.replica, n.limits)
-		n.journal.add(tail)
 	}
-	must(n.entries.SetHardState(&pb.HardState{Term: new(n.term), Commit: new(n.applied.Index)}))
+	must(n.entries.SetHardState(&pb.HardState{Term: new(n.term), Commit: new(n.Applied.Index)}))
 	var err error
 	n.raft, err = raft.NewRawNode(&raft.Config{
 		ID:                        n.me.RaftID(),
@@ -93,138 +65,134 @@ func (n *node) startRaft() {
 		Logger:                    raftLogger{n.log},
 	})
 	must(err)
+	return n
 }
 
-// stopNode stops the Raft node, if any, for good.
-func (v *Voter) stopNode() {
-	n := v.node
-	if n == nil {
-		return
-	}
-	v.node = nil
-	n.failRounds(len(n.rounds), "this voter has lost its seat")
-	n.failChecks(errNotSeated)
-	v.observe(Event{Kind: Stopped, Who: n.me, Term: n.term})
-}
-
-// running is false once the node has stopped. Any entry that it applies may
-// stop it, so whoever has pumped or applied must ask again.
-func (n *node) running() bool { return n.node == n }
-
-func (n *node) standing() roster.Standing { return n.roster.Judge(n.me) }
-
-// hasRoster is false for a learner that is still waiting for its snapshot.
-func (n *node) hasRoster() bool { return len(n.roster.Foundings) > 0 }
-
-func (n *node) work() {
-	n.pump()
-	if !n.running() {
-		return
-	}
-	if n.lead != nil {
-		n.leadGroup()
-	} else {
-		n.follow()
-	}
-	n.driveTransfers()
-	n.expireRounds()
-	n.confirmChecks()
-	n.pump()
-	if !n.running() {
-		return
-	}
-	if n.lead != nil {
-		n.dispatch()
-		n.sendRations()
-	}
-	n.keepJournal()
-}
-
-// pump takes all that Raft has ready. Committed entries are applied at once,
-// so none is ever outstanding when a snapshot is stepped.
-func (n *node) pump() {
-	for n.running() && n.raft.HasReady() {
-		rd := n.raft.Ready()
-		if rd.HardState != nil {
-			n.term = rd.GetTerm()
-		}
-		if rd.SoftState != nil {
-			n.leader = rd.Lead
-		}
-		n.trackLeadership()
-		for _, m := range rd.Messages {
-			switch m.GetTo() {
-			case raft.LocalAppendThread:
-				n.store(m)
-			case raft.LocalApplyThread:
-				n.applyAll(m)
-			default:
-				n.sendRaft(m)
-			}
-			if !n.running() {
-				return
-			}
-		}
-		n.confirmReads(rd.ReadStates)
-	}
-}
-
-func (n *node) stepRaft(sender roster.Incarnation, body *Raft) {
-	m, kind := body.Message, body.Message.GetType()
-	// Raft trusts From, and would take a snapshot that has no sessions behind it.
-	if m.GetFrom() != sender.RaftID() || kind == pb.MsgSnap || kind == pb.MsgProp {
-		return
-	}
-	if (kind == pb.MsgApp || kind == pb.MsgHeartbeat) && m.GetTerm() >= n.term {
-		n.hearLeader(body.Idle)
-	}
-	if kind == pb.MsgApp {
-		n.retention.everywhere = m.GetRejectHint() // see sendToRaft
-	}
-	if n.lead != nil && sender.Slot != n.me.Slot {
-		n.lead.dispatcher.follower(sender.Slot).stopwatch.hear(n.now, m, 2*n.hedgeDelay())
-	}
-	_ = n.raft.Step(m) // it objects only to messages that it is right to drop
-}
-
-func (n *node) sendRaft(m *pb.Message) {
-	to := roster.FromRaftID(n.me.Era, m.GetTo())
-	switch m.GetType() {
-	case pb.MsgSnap:
-		n.beginTransfer(to)
-		return
-	case pb.MsgPreVoteResp, pb.MsgVoteResp:
-		if !m.GetReject() {
-			n.yieldToCandidate()
-		}
-	}
-	if !n.holdOld(to, m) && !n.holdBack(to, m) {
-		n.sendToRaft(to, m)
-	}
-}
-
-func (n *node) sendToRaft(to roster.Incarnation, m *pb.Message) {
-	if m.GetType() == pb.MsgApp {
-		// Raft has no use for this field in an append, so a voter of any version can take it.
-		m.RejectHint = new(n.retention.everywhere)
-	}
-	n.sendTo(to, &Raft{Message: m, Idle: n.lead != nil && n.lead.idle})
-}
-
-// raftSnapshot describes the replica to Raft. The sessions travel apart.
-func (r *replica) raftSnapshot() *pb.Snapshot {
-	voters, learners := r.roster.Members()
-	return &pb.Snapshot{Metadata: &pb.SnapshotMetadata{
-		Term: new(r.applied.Term), Index: new(r.applied.Index),
-		ConfState: &pb.ConfState{Voters: voters, Learners: learners},
-	}}
-}
-
-// raftStorage cuts snapshots on demand. An older one might not name the
+// raftStorage makes snapshots on demand. An older one might not name the
 // learner that needs it, which would then ignore it for ever.
 type raftStorage struct {
 	*raft.MemoryStorage
 	node *node
 }
 
-func (s raftStorage) Snapshot() (*pb.Snapshot, error) { return s.node.raftSnapshot(), nil }
+func (s raftStorage) Snapshot() (*pb.Snapshot, error) { return s.node.RaftSnapshot(), nil }
+
+func (n *node) standing() roster.Standing { return n.Roster.Judge(n.me) }
+
+// hasRoster is false for a learner that is still waiting for its snapshot.
+func (n *node) hasRoster() bool { return len(n.Roster.Foundings) > 0 }
+
+func (n *node) incarnation(raftID uint64) roster.Incarnation {
+	return roster.FromRaftID(n.me.Era, raftID)
+}
+
+// readIndex asks a quorum to confirm the commit index. The answer carries the number.
+func (n *node) readIndex(number uint64) {
+	n.raft.ReadIndex(binary.LittleEndian.AppendUint64(nil, number))
+}
+
+// confirmed reports whether a read with this read index may be answered. Raft
+// confirms reads for learners too, so this is the gate for reads.
+func (n *node) confirmed(index uint64) bool {
+	return index != 0 && n.Applied.Index >= index && n.standing() == roster.Seated
+}
+
+// match returns how much of this leader's log an incarnation has durably stored.
+func (n *node) match(i roster.Incarnation) (index uint64) {
+	n.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
+		if id == i.RaftID() {
+			index = p.Match
+		}
+	})
+	return index
+}
+
+// sendTo sends a message from this incarnation to another.
+func (n *node) sendTo(to roster.Incarnation, body Body) {
+	if p, ok := n.locate(to); ok {
+		n.send(p, Message{Sender: n.me, Receiver: to, Body: body})
+	}
+}
+
+func (n *node) sendRaft(m *pb.Message, idle bool) {
+	body := &Raft{Message: m, Idle: idle}
+	body.setStoredByAll(n.retention.StoredByAll)
+	n.sendTo(n.incarnation(m.GetTo()), body)
+}
+
+// greet has other processes' gates judge this incarnation.
+func (n *node) greet(ps ...roster.Process) { n.broadcast(ps, Message{Sender: n.me, Body: &Hello{}}) }
+
+// locate finds an incarnation's process, even if it is newer than this node's roster.
+func (n *node) locate(i roster.Incarnation) (roster.Process, bool) {
+	if holder, ok := n.Roster.Holder(i); ok {
+		return holder.Process, true
+	}
+	if c := n.contacts[i.RaftID()]; c != nil && c.process.Addr != "" {
+		return c.process, true
+	}
+	return roster.Process{}, false
+}
+
+func (n *node) leaderHint() (roster.Process, bool) {
+	if n.leaderID == raft.None {
+		return roster.Process{}, false
+	}
+	return n.locate(n.incarnation(n.leaderID))
+}
+
+// A contact is what a node knows of another incarnation beyond the roster.
+type contact struct {
+	process      roster.Process
+	heardAt      time.Duration
+	disconnected bool // since it was last heard
+	displaced    bool // since it was last heard, a claimant has bound its address
+	resigned     bool // it has signed a shutdown notice
+}
+
+func (n *node) contact(i roster.Incarnation) *contact {
+	c := n.contacts[i.RaftID()]
+	if c == nil {
+		c = &contact{}
+		n.contacts[i.RaftID()] = c
+	}
+	return c
+}
+
+func (n *node) heardFrom(i roster.Incarnation, from roster.Process) {
+	c := n.contact(i)
+	if c.process.Boot != from.Boot {
+		n.known.Meet(from)
+	}
+	c.process, c.heardAt, c.disconnected, c.displaced = from, n.now, false, false
+}
+
+func (n *node) heardAt(i roster.Incarnation) time.Duration { return n.contact(i).heardAt }
+
+// departed reports whether h is taken to be gone, so that nobody need wait for it.
+func (n *node) departed(h roster.Holder) bool {
+	c := n.contact(n.Roster.Incarnation(h))
+	return c.resigned || c.displaced
+}
+
+func (n *node) markDisconnected(boot roster.BootKey) {
+	for _, c := range n.contacts {
+		c.disconnected = c.disconnected || c.process.Boot == boot
+	}
+}
+
+// markDeparted records which of the other members have a shutdown notice in the storage, or have been displaced.
+func (n *node) markDeparted(storage *evidence.Summary, displaced func(roster.Holder, *contact) bool) {
+	for _, seat := range n.Roster.Seats {
+		for _, h := range []roster.Holder{seat.Voter, seat.Learner} {
+			if h.Exists() && h.Boot != n.self.Boot && !n.departed(h) {
+				c := n.contact(n.Roster.Incarnation(h))
+				c.resigned, c.displaced = storage.ShutDown(h.Boot), displaced(h, c)
+			}
+		}
+	}
+}
+
+func (n *node) forgetRetired() {
+	maps.DeleteFunc(n.contacts, func(id uint64, _ *contact) bool { return n.Roster.Judge(n.incarnation(id)).Refused() })
+}

@@ -7,6 +7,7 @@ import (
 
 	"example.com/muster/internal/roster"
 	"example.com/muster/internal/session"
+	"example.com/muster/internal/voter/evidence"
 )
 
 // Counters count what a process has done since it started.
@@ -15,14 +16,14 @@ type Counters struct {
 	Elections, Surveys, RollCalls, Forks, DiskFailures uint64
 
 	RosterChanges map[roster.Step]uint64
-	ClaimsRefused map[Grounds]uint64
+	ClaimsRefused map[evidence.Grounds]uint64
 	GateRefusals  map[roster.Standing]uint64
 }
 
 func newCounters() Counters {
 	return Counters{
 		RosterChanges: map[roster.Step]uint64{},
-		ClaimsRefused: map[Grounds]uint64{},
+		ClaimsRefused: map[evidence.Grounds]uint64{},
 		GateRefusals:  map[roster.Standing]uint64{},
 	}
 }
@@ -61,9 +62,3 @@ const (
 	Promised                    // Term
 	Founded                     // Term, Roster
 )
-
-func (v *Voter) observe(e Event) {
-	if v.cfg.Observe != nil {
-		v.cfg.Observe(e)
-	}
-}

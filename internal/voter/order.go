@@ -5,10 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"example.com/muster/internal/roster"
 	"example.com/muster/internal/storage"
+	"example.com/muster/internal/voter/evidence"
 )
 
 // An OrderKind is one of the three things that only an operator may do.
@@ -26,8 +26,8 @@ type Order struct {
 	Kind  OrderKind `json:"kind"`
 	Fleet string    `json:"fleet"`
 	Group int       `json:"group"`
-	// Pledge and Logs are the evidence that a form or recover was confirmed against.
-	Pledge Pledge                         `json:"pledge,omitzero"`
+	// Ballot and Logs are the evidence that a form or recover was confirmed against.
+	Ballot evidence.Ballot                `json:"pledge,omitzero"`
 	Logs   [roster.Slots]storage.Position `json:"logs,omitzero"`
 	// Claimant is who is to have the slot after a replace.
 	Claimant  roster.BootKey `json:"claimant,omitzero"`
@@ -55,39 +55,16 @@ func (o *Order) replaces(claimant roster.Process) bool {
 // ErrUnauthorized means that an order is not the operator's.
 var ErrUnauthorized = errors.New("the order is not signed with this fleet's operator credential")
 
-var errBusy = errors.New("this process is in the middle of a roll call or a restart; try again in a moment")
-
-func (v *Voter) verify(o *Order) error {
+// verify checks that the order is signed by an operator, and is for this group.
+func (o *Order) verify(cfg *Config) error {
 	text := o.signedText()
 	signedBy := func(key ed25519.PublicKey) bool { return ed25519.Verify(key, text, o.Signature) }
-	if !slices.ContainsFunc(v.cfg.Operators, signedBy) {
+	if !slices.ContainsFunc(cfg.Operators, signedBy) {
 		return ErrUnauthorized
 	}
-	if o.Fleet != v.cfg.Fleet || o.Group != v.cfg.Group {
+	if o.Fleet != cfg.Fleet || o.Group != cfg.Group {
 		return fmt.Errorf("the order is for group %d of fleet %s, and this is group %d of fleet %s",
-			o.Group, o.Fleet, v.cfg.Group, v.cfg.Fleet)
-	}
-	return nil
-}
-
-// Obey starts to carry out an order. Status shows what comes of it.
-func (v *Voter) Obey(now time.Duration, o Order) error {
-	v.now = now
-	if err := v.verify(&o); err != nil {
-		return err
-	}
-	switch rc := v.caller.rollCall; {
-	case rc != nil && rc.pledge == o.Pledge:
-		// A repeat. Beginning again would ask for a term that all have promised already.
-	case v.own == nil || v.promise != nil:
-		return errBusy
-	case o.Kind != Replace && o.Pledge.Term%roster.Slots == uint64(v.cfg.Slot):
-		v.endCall()
-		v.beginRollCall(o.Pledge, o.Logs, &o)
-	case o.replaces(v.self) && v.node == nil:
-		v.claimant.order, v.claimant.nextAsk = &o, now
-	default:
-		return errors.New("the order is not for this process as it is now; run the command again")
+			o.Group, o.Fleet, cfg.Group, cfg.Fleet)
 	}
 	return nil
 }

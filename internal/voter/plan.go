@@ -9,6 +9,7 @@ import (
 
 	"example.com/muster/internal/roster"
 	"example.com/muster/internal/storage"
+	"example.com/muster/internal/voter/evidence"
 )
 
 // A Plan is what a form or a recover would do, given the evidence of one survey.
@@ -23,10 +24,10 @@ type Plan struct {
 	// If it has a leader, the rest of the plan is empty.
 	Serving bool `json:"serving"`
 
-	// Caller is the slot of the process that made the plan, and must be given the order.
-	Caller int                    `json:"caller"`
-	Term   uint64                 `json:"term"`
-	Slots  [roster.Slots]PlanSlot `json:"slots"`
+	// Coordinator is the slot of the process that made the plan, and must be given the order.
+	Coordinator int                    `json:"caller"`
+	Term        uint64                 `json:"term"`
+	Slots       [roster.Slots]PlanSlot `json:"slots"`
 	// Winner is the slot whose log the group would go on from.
 	Winner int `json:"winner"`
 	// Alive are the incumbents and promisers that a probe has reached, but that
@@ -40,70 +41,47 @@ type Plan struct {
 
 // A PlanSlot is the process that would be seated in a slot.
 type PlanSlot struct {
-	Present   bool             `json:"present"`
-	Process   roster.Process   `json:"process,omitzero"`
-	Condition Condition        `json:"condition,omitzero"`
-	Last      storage.Position `json:"last,omitzero"`
+	Present   bool               `json:"present"`
+	Process   roster.Process     `json:"process,omitzero"`
+	Condition evidence.Condition `json:"condition,omitzero"`
+	Last      storage.Position   `json:"last,omitzero"`
 }
 
-// maxOperators bounds the callers that may wait for one survey.
-const maxOperators = 16
-
-// longestPlan bounds an operator's wait once every slot has answered. A survey
-// is that long only after late answers.
-const longestPlan = 10 * time.Second
-
-// Survey gathers evidence for an operator, and calls done from a later Work or input.
-func (v *Voter) Survey(now time.Duration, done func(Plan, error)) {
-	v.now = now
-	c := &v.caller
-	crowded := c.survey != nil && len(c.survey.operators) >= maxOperators
-	if v.own == nil || v.resignBy != 0 || c.rollCall != nil || crowded {
-		done(Plan{}, errBusy)
-		return
-	}
-	if c.survey == nil || len(c.survey.operators) == 0 {
-		v.beginSurvey() // the answers to one that was under way may be from processes now gone
-	}
-	c.survey.operators = append(c.survey.operators, done)
-	c.survey.deadline = min(c.survey.deadline, now+longestPlan)
-}
-
-func (v *Voter) plan(verdict verdict) Plan {
+func newPlan(cfg *Config, verdict *evidence.Verdict) Plan {
 	p := Plan{
-		Fleet: v.cfg.Fleet, Group: v.cfg.Group, Caller: v.cfg.Slot, Term: verdict.term(),
-		Formed: !verdict.blank, Serving: verdict.quorate() && !verdict.forked, Doubts: verdict.doubts,
-		Alive: slices.SortedFunc(slices.Values(verdict.alive), func(a, b roster.Process) int { return slices.Compare(a.Boot[:], b.Boot[:]) }),
+		Fleet: cfg.Fleet, Group: cfg.Group, Coordinator: cfg.Slot, Term: verdict.Term(),
+		Formed: !verdict.Blank, Serving: verdict.Quorate() && !verdict.Forked, Doubts: verdict.Doubts,
+		Alive: slices.SortedFunc(slices.Values(verdict.Alive), func(a, b roster.Process) int { return slices.Compare(a.Boot[:], b.Boot[:]) }),
 	}
 	current := 0
-	for slot, c := range verdict.chosen {
+	for slot, c := range verdict.Chosen {
 		if c == nil {
 			continue
 		}
-		p.Slots[slot] = PlanSlot{Present: true, Process: c.Process, Condition: c.condition, Last: c.Holding.Last}
-		if c.Holding.Last.Compare(p.Slots[p.Winner].Last) > 0 {
+		p.Slots[slot] = PlanSlot{Present: true, Process: c.Process, Condition: c.Condition, Last: c.Storage.Last}
+		if c.Storage.Last.Compare(p.Slots[p.Winner].Last) > 0 {
 			p.Winner = slot
 		}
-		if c.condition == Current {
+		if c.Condition == evidence.Current {
 			current++
 		}
 	}
 	digest := sha256.Sum256(append(encode(p.Slots), encode(p.Alive)...))
 	p.ID = hex.EncodeToString(digest[:6])
-	p.Risk = risk(p.Slots[p.Winner].Last, current, &verdict)
+	p.Risk = risk(p.Slots[p.Winner].Last, current, verdict)
 	return p
 }
 
-func risk(best storage.Position, current int, verdict *verdict) string {
+func risk(best storage.Position, current int, verdict *evidence.Verdict) string {
 	after := fmt.Sprintf("any write after entry %d of term %d", best.Index, best.Term)
 	switch {
 	case best.Index == 0:
 		return "every session: no slot has a log, so the group would start empty"
-	case verdict.forked:
+	case verdict.Forked:
 		return "every write since the fork that only the losing era holds"
 	case current < roster.Quorum:
 		return fmt.Sprintf("%s, since only %d of the five slots have current storage", after, current)
-	case len(verdict.unaccounted) >= roster.Quorum:
+	case len(verdict.Unaccounted) >= roster.Quorum:
 		return after + " that the voters which do not answer have saved, or go on to save before they hear of this recovery"
 	}
 	return "nothing if three of the slots marked current are on their own latest storage; " +
@@ -125,8 +103,8 @@ func (p Plan) Order(kind OrderKind, wall time.Time) (Order, error) {
 			return Order{}, fmt.Errorf("group %d has no process in slot %d; "+
 				"start one, on an empty directory if need be", p.Group, slot)
 		}
-		o.Pledge.Promisers[slot], o.Logs[slot] = s.Process, s.Last
+		o.Ballot.Promisers[slot], o.Logs[slot] = s.Process, s.Last
 	}
-	o.Pledge.Term = termAbove(max(p.Term, uint64(max(wall.UnixMilli(), 0))), p.Caller)
+	o.Ballot.Term = evidence.TermAbove(max(p.Term, uint64(max(wall.UnixMilli(), 0))), p.Coordinator)
 	return o, nil
 }

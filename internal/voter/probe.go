@@ -5,65 +5,68 @@ import (
 	"time"
 
 	"example.com/muster/internal/roster"
+	"example.com/muster/internal/voter/directory"
 )
 
+// deaths remembers the processes that a probe has found gone, until they are heard from.
+//
 // A roll call may rest on the death of an incumbent, so only one thing counts as
 // evidence of it: a new connection to the address that the process itself
 // bound, as a roster or a promise records it, is refused or finds another
 // process there.
 //
 // That evidence is short-lived where addresses vanish with their pods. So a
-// process also probes a member that has hung up, and remembers the verdict. It
+// process also probes a member that has disconnected, and remembers the result. It
 // tells nobody, uses it only where a fresh probe meets silence, and goes on
-// checking it: verdicts that were wrong for a moment would otherwise add up.
+// checking it: results that were wrong for a moment would otherwise add up.
 //
-// Verdicts are about a boot key and an address together. Any certificate can
-// offer a roster that puts another's boot key at a closed port.
+// A result is about a boot key and an address together, since any certificate
+// can offer a roster that puts another's boot key at a closed port.
+type deaths struct {
+	*env
+	gone       []roster.Process
+	nextReview time.Duration
+}
 
-// Probed reports on a process in Effects.Probe.
-func (v *Voter) Probed(now time.Duration, p roster.Process, found roster.Presence) {
-	v.now = now
+func (d *deaths) record(p roster.Process, found roster.Presence) {
 	switch {
 	case found == roster.Alive:
-		v.forgetGone(p.Boot)
-	case found == roster.Gone && !slices.Contains(v.gone, p):
-		v.gone = appendDropping(v.gone, p)
-	}
-	if s := v.caller.survey; s != nil && found != roster.Unknown && slices.Contains(s.probed, p) {
-		s.found[p] = found
-		v.probe(s)
+		d.forget(p.Boot)
+	case found == roster.Gone && !slices.Contains(d.gone, p):
+		d.gone = directory.AppendBounded(d.gone, p)
 	}
 }
 
-// probeAfterHangUp looks for a member's death while its address may still refuse connections.
-func (v *Voter) probeAfterHangUp(boot roster.BootKey) {
-	if i := slices.IndexFunc(v.known.members, hasKey(boot)); i >= 0 {
-		v.out.Probe = append(v.out.Probe, v.known.members[i])
+func (d *deaths) forget(boot roster.BootKey) {
+	d.gone = slices.DeleteFunc(d.gone, func(p roster.Process) bool { return p.Boot == boot })
+}
+
+// disconnected looks for a member's death while its address may still refuse connections.
+func (d *deaths) disconnected(boot roster.BootKey) {
+	if p, ok := d.known.Member(boot); ok {
+		d.out.Probe = append(d.out.Probe, p)
 	}
 }
 
-func (v *Voter) forgetGone(boot roster.BootKey) {
-	if len(v.gone) > 0 {
-		v.gone = slices.DeleteFunc(v.gone, hasKey(boot))
-	}
-}
-
-// reviewGone probes again those that are thought to be gone, since followers do
-// not speak to each other. While there is no leader, surveys do that instead.
-func (v *Voter) reviewGone() {
-	if len(v.gone) == 0 || v.now < v.nextReview || !v.led() {
+// review probes again those that are thought to be gone, since followers do not
+// speak to each other. It is called while there is a leader; otherwise surveys do the same.
+func (d *deaths) review() {
+	if len(d.gone) == 0 || d.now < d.nextReview {
 		return
 	}
-	v.nextReview = v.now + v.timing.Refused
-	v.gone = slices.DeleteFunc(v.gone, func(p roster.Process) bool { return !slices.Contains(v.known.members, p) })
-	v.out.Probe = append(v.out.Probe, v.gone...)
+	d.nextReview = d.now + d.timing.Refused
+	d.gone = slices.DeleteFunc(d.gone, func(p roster.Process) bool {
+		member, _ := d.known.Member(p.Boot)
+		return member != p
+	})
+	d.out.Probe = append(d.out.Probe, d.gone...)
 }
 
-// recallGone fills in for the probes of a survey that have met silence.
-func (v *Voter) recallGone(s *survey) {
-	for _, p := range v.gone {
-		if s.found[p] == roster.Unknown {
-			s.found[p] = roster.Gone
+// recall fills in for the probes of a survey that have met silence.
+func (d *deaths) recall(probed map[roster.Process]roster.Presence) {
+	for _, p := range d.gone {
+		if probed[p] == roster.Unknown {
+			probed[p] = roster.Gone
 		}
 	}
 }

@@ -1,102 +1,104 @@
 package voter
 
 import (
-	"time"
+	"slices"
 
 	"example.com/muster/internal/roster"
+	"example.com/muster/internal/voter/directory"
 )
 
-// A promise is a process's part in a roll call, from when it has stopped until
-// it installs the founding or gives up.
-type promise struct {
-	term       uint64
-	byOperator bool
-	heardAt    time.Duration
-	founding   inbound
+// A process in any role answers a coordinator's Survey and Prepare. The second
+// makes it a promiser, which takes the roll call from there (promiser.go).
+
+type pendingSurvey struct {
+	from  roster.Process
+	nonce uint64
 }
 
-// makePromise stops this process's Raft node for good, and makes the roll
-// call's term its own. It has to be the Raft term, so that whoever next starts
-// on this storage is bound by it too.
-func (v *Voter) makePromise(caller roster.Process, p *Promise) {
-	if p.Promisers[v.cfg.Slot].Boot != v.self.Boot || v.led() || v.resignBy != 0 || !v.authorized(p) {
+func (v *Voter) receiveSurvey(from roster.Process, s *Survey) {
+	if !slices.Contains(v.nonces, s.Nonce) {
+		v.nonces, v.surveys = directory.AppendBounded(v.nonces, s.Nonce), append(v.surveys, pendingSurvey{from, s.Nonce})
+	}
+}
+
+// answerSurveys scans the directory once for all who have asked since the last
+// Work. With a scan each, a process with a long log would fall ever further behind.
+func (v *Voter) answerSurveys() {
+	surveys := take(&v.surveys)
+	if len(surveys) == 0 || v.stopped || v.dir.own == nil {
 		return
 	}
-	if rc := v.caller.rollCall; rc != nil && rc.pledge.Term > p.Term {
-		return // its own call will win, and would be abandoned below
+	a := Answer{Known: v.known.All(), Leaderless: v.now - v.coordinator.leaderAt}
+	switch m := v.member(); {
+	case m != nil && m.hasLeader():
+		a.HasLeader = true
+	case v.promiser() != nil || m != nil && m.writer.installing():
+		a.Busy = true
+	default:
+		found, err := v.dir.checkAndScan()
+		if err != nil {
+			v.diskFailed(err)
+			return
+		}
+		a.Storage, a.DiskTime = found.Summary, v.disk.DiskTime()
+		if m != nil {
+			a.Live = m.me
+		}
 	}
-	if v.promise != nil && p.Term <= v.promise.term {
-		return // without a look, which would keep the winner waiting
+	for _, s := range surveys {
+		a.Nonce = s.nonce
+		v.tell(s.from, new(a))
 	}
-	held, err := v.checkAndLook()
+}
+
+// promise stops this process's Raft node for good, and makes the roll call's
+// term its own. It has to be the Raft term, so that whoever next starts on this
+// storage is bound by it too.
+func (v *Voter) promise(coordinator roster.Process, p *Prepare) {
+	m, earlier := v.member(), v.promiser()
+	if p.Promisers[v.cfg.Slot].Boot != v.self.Boot || m != nil && m.hasLeader() || v.resigning() || !v.authorized(p) {
+		return
+	}
+	// These two need no scan, which would keep the winning coordinator waiting.
+	if v.coordinator.outranks(p.Term) || earlier != nil && p.Term <= earlier.term {
+		return
+	}
+	found, err := v.dir.checkAndScan()
 	if err != nil {
 		v.diskFailed(err)
 		return
 	}
-	if p.Term <= held.Term || v.node != nil && p.Term <= v.node.term {
+	if p.Term <= found.Term || m != nil && p.Term <= m.term {
 		return
 	}
-	if p.Order != nil && p.Order.Kind == Form && !held.blank() {
+	if p.Order != nil && p.Order.Kind == Form && !found.Blank() {
 		return // a form may overwrite nothing
 	}
-	v.stopNode()
-	if rc := v.caller.rollCall; rc == nil || rc.nonce != p.Nonce {
-		v.endCall()
+	c := v.claimant()
+	next := &promiser{
+		env: v.env, shared: v.shared, term: p.Term, byOperator: p.Order != nil,
+		damaged: c != nil && c.damage != "" || earlier != nil && earlier.damaged,
 	}
-	if err := v.begin(note{Term: p.Term, Seals: []roster.Seal{v.newSeal()}, Pledge: &p.Pledge}); err != nil {
+	v.setRole(next)
+	v.coordinator.yieldTo(p)
+	if err := v.dir.begin(manifest{Term: p.Term, Seals: []roster.Seal{v.dir.newSeal()}, Ballot: &p.Ballot}); err != nil {
 		v.diskFailed(err)
 		return
 	}
-	v.promise = &promise{term: p.Term, byOperator: p.Order != nil}
-	v.extendPromise()
+	next.heardAt = v.now
 	v.log.Info("promised", "term", p.Term)
 	v.observe(Event{Kind: Promised, Term: p.Term})
 	for _, promiser := range p.Promisers {
-		v.tell(promiser, &Pledged{Term: p.Term})
+		v.tell(promiser, &PromiseNotice{Term: p.Term})
 	}
-	v.tell(caller, &Answer{Nonce: p.Nonce})
+	v.tell(coordinator, &Answer{Nonce: p.Nonce})
 }
 
-// authorized takes an operator's word for exactly this pledge, or, unless roll
-// calls are manual, the caller's.
-func (v *Voter) authorized(p *Promise) bool {
+// authorized requires an operator's signature on exactly this ballot, if there
+// is an order or roll calls are manual.
+func (v *Voter) authorized(p *Prepare) bool {
 	if p.Order == nil {
 		return !v.cfg.ManualRollCall
 	}
-	return p.Order.Pledge == p.Pledge && v.verify(p.Order) == nil
-}
-
-func (v *Voter) extendPromise() { v.promise.heardAt = v.now }
-
-// awaitFounding makes a claimant of a promiser whose founding does not come.
-func (v *Voter) awaitFounding() {
-	if v.due(v.promise.heardAt + 2*v.roundWait()) {
-		v.log.Warn("no founding followed the promise", "term", v.promise.term)
-		v.caller.countFailure(v.promise.term)
-		v.becomeClaimant()
-	}
-}
-
-func (v *Voter) promised(term uint64) bool { return v.promise != nil && v.promise.term == term }
-
-// mayFound reports whether this process has promised a term, and has more than
-// the caller's word that the others who did are real. It allows for one lost message.
-func (v *Voter) mayFound(term uint64) bool {
-	promisers := v.slotsSaying(func(h hearsay) bool { return h.promised == term })
-	return v.promised(term) && (v.promise.byOperator || promisers >= roster.Slots-1)
-}
-
-// report says where the log ends, from a fresh look: a predecessor may have
-// written to this directory since the survey, or a twin promised a later term.
-func (v *Voter) report(caller roster.Process, r *Report) {
-	if !v.promised(r.Term) {
-		return
-	}
-	held, err := v.checkAndLook()
-	if err != nil {
-		v.diskFailed(err)
-	} else if held.Term == r.Term {
-		v.extendPromise()
-		v.tell(caller, &Answer{Nonce: r.Nonce, Seal: v.note.newest(), Holding: Holding{Last: held.Last}})
-	}
+	return p.Order.Ballot == p.Ballot && p.Order.verify(&v.cfg) == nil
 }

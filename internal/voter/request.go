@@ -51,18 +51,12 @@ type Refusal struct {
 // A queue holds requests until a round takes them.
 type queue struct {
 	requests   []*Request
-	operations int // in those
+	operations int // the sum of their lengths
 }
 
-// Submit hands the voter a request. The caller bounds how many it has not finished.
-func (v *Voter) Submit(now time.Duration, r *Request) {
-	v.now = now
-	r.arrived = now
-	v.waiting.requests = append(v.waiting.requests, r)
-	v.waiting.operations += r.Len()
-	if n := v.node; n != nil && n.lead != nil && len(n.rounds) > 0 {
-		n.lead.pacer.overlap()
-	}
+func (q *queue) push(r *Request) {
+	q.requests = append(q.requests, r)
+	q.operations += r.Len()
 }
 
 // pop removes the first n requests.
@@ -85,44 +79,4 @@ func (q *queue) refuseWithdrawn() {
 		r.Client.Done(r, &Refusal{Kind: TryAgain, Reason: "an earlier command on this connection was refused"})
 		return true
 	})
-}
-
-// turnAway refuses the waiting requests that will not be served here. During
-// an election it holds them for a moment instead, since clients use up their
-// retries faster than a leader can be elected.
-func (v *Voter) turnAway() {
-	q := &v.waiting
-	if len(q.requests) == 0 {
-		return
-	}
-	refusal, count := v.certainRefusal(), len(q.requests)
-	if refusal == nil {
-		count = 0
-		for count < len(q.requests) && v.due(q.requests[count].arrived+v.timing.Hold) {
-			count++
-		}
-		if count == 0 {
-			return
-		}
-		refusal = &Refusal{Kind: TryAgain, Reason: "the group is busy or between leaders"}
-	}
-	for _, r := range q.pop(count) {
-		r.Client.Done(r, refusal)
-	}
-}
-
-// certainRefusal returns nil if waiting might help.
-func (v *Voter) certainRefusal() *Refusal {
-	if v.Leads() {
-		return nil
-	}
-	if addr, ok := v.redirect(); ok {
-		return &Refusal{Kind: Moved, Leader: addr}
-	}
-	state, reason := v.state()
-	needsOperator := state == Refused || state == RecoveryRequired || state == Unformed
-	if v.stopped || needsOperator || v.now-v.leaderAt > v.timing.Round {
-		return &Refusal{Kind: Down, Reason: reason}
-	}
-	return nil
 }

@@ -21,20 +21,20 @@ func (w *withdrawer) Done(_ *Request, refusal *Refusal) {
 }
 
 func TestWithdrawnRequestsLeaveTheQueue(t *testing.T) {
-	var v Voter
+	var q queue
 	var requests [3]Request
 	clients := [3]withdrawer{{next: &requests[2]}}
 	for i := range requests {
 		requests[i].Client = &clients[i]
 		requests[i].Add(&session.Op{Kind: session.Set})
-		v.Submit(0, &requests[i])
+		q.push(&requests[i])
 	}
 	requests[0].Withdrawn = true
-	v.waiting.refuseWithdrawn()
+	q.refuseWithdrawn()
 	if clients[0].refusal == nil || clients[1].refusal != nil || clients[2].refusal == nil {
 		t.Errorf("the refusals are %+v", clients)
 	}
-	if q := v.waiting; len(q.requests) != 1 || q.requests[0] != &requests[1] || q.operations != 1 {
+	if len(q.requests) != 1 || q.requests[0] != &requests[1] || q.operations != 1 {
 		t.Errorf("the queue is %+v", q)
 	}
 }

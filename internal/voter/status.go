@@ -2,12 +2,12 @@ package voter
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
 
 	"example.com/muster/internal/roster"
+	"example.com/muster/internal/voter/evidence"
 )
 
 // A State is a process's situation in one word.
@@ -44,9 +44,9 @@ type Status struct {
 	State      State  `json:"state"`
 	Reason     string `json:"reason"`
 	// Advice is the command to run, if anything is wrong that one would mend.
-	Advice   string   `json:"advice,omitzero"`
-	Grounds  Grounds  `json:"grounds,omitzero"`
-	Evidence []string `json:"evidence,omitempty"`
+	Advice   string           `json:"advice,omitzero"`
+	Grounds  evidence.Grounds `json:"grounds,omitzero"`
+	Evidence []string         `json:"evidence,omitempty"`
 
 	Self   roster.Process  `json:"self"`
 	Leader *roster.Process `json:"leader,omitempty"`
@@ -68,7 +68,7 @@ type Status struct {
 // A RefusedCopy is a process that wants a slot and may not have it.
 type RefusedCopy struct {
 	roster.Process
-	Grounds Grounds `json:"grounds"`
+	Grounds evidence.Grounds `json:"grounds"`
 
 	at time.Duration
 }
@@ -77,48 +77,48 @@ type RefusedCopy struct {
 func (v *Voter) Status() Status {
 	s := Status{
 		Group: v.cfg.Group, Slot: v.cfg.Slot, Role: NoRole, Self: v.self,
-		Known: v.known.all(), Evidence: v.caller.finding.evidence,
+		Known: v.known.All(), Evidence: v.coordinator.finding.evidence,
 	}
 	s.State, s.Reason = v.state()
 	switch s.State {
 	case Refused:
-		s.Advice, s.Grounds = v.replaceCommand(), v.claimant.refusal
+		s.Advice, s.Grounds = v.claimant().replaceCommand(), v.claimant().refusal
 	case RecoveryRequired:
-		s.Advice = v.recoverCommand()
+		s.Advice = v.coordinator.recoverCommand()
 	case Unformed:
 		s.Advice = "muster form"
 	}
-	if leader, ok := v.leaderHint(); ok {
+	if leader, ok := v.role.leaderHint(); ok {
 		s.Leader = &leader
 	}
 	if addr, ok := v.redirect(); ok {
 		s.Redirect = addr
 	}
-	if v.node != nil {
-		v.node.describe(&s)
+	if m := v.member(); m != nil {
+		m.describe(&s)
 	}
 	return s
 }
 
-func (n *node) describe(s *Status) {
-	s.Era, s.Generation = n.me.Era, n.me.Generation
-	s.Term, s.Applied, s.Sessions = n.term, n.applied.Index, n.sessions.Len()
-	if n.applied.Index > 0 {
-		s.Roster = new(n.roster)
+func (m *member) describe(s *Status) {
+	s.Era, s.Generation = m.me.Era, m.me.Generation
+	s.Term, s.Applied, s.Sessions = m.term, m.Applied.Index, m.Sessions.Len()
+	if m.Applied.Index > 0 {
+		s.Roster = new(m.Roster)
 	}
 	switch {
-	case n.lead != nil:
+	case m.leader != nil:
 		s.Role = Leader
-		for _, seat := range n.roster.Seats {
-			stored := n.match(n.roster.Incarnation(seat.Voter))
-			s.Lag = append(s.Lag, n.applied.Index-min(n.applied.Index, stored))
+		for _, seat := range m.Roster.Seats {
+			stored := m.match(m.Roster.Incarnation(seat.Voter))
+			s.Lag = append(s.Lag, m.Applied.Index-min(m.Applied.Index, stored))
 		}
-		for _, c := range n.lead.refused {
-			if n.now-c.at < 3*n.timing.Refused && n.roster.Seats[c.Slot].Voter.Boot != c.Boot {
+		for _, c := range m.leader.refused {
+			if m.now-c.at < 3*m.timing.Refused && m.Roster.Seats[c.Slot].Voter.Boot != c.Boot {
 				s.RefusedCopies = append(s.RefusedCopies, c)
 			}
 		}
-	case n.standing() == roster.Seated:
+	case m.standing() == roster.Seated:
 		s.Role = Follower
 	default:
 		s.Role = Learner
@@ -126,63 +126,38 @@ func (n *node) describe(s *Status) {
 }
 
 func (v *Voter) state() (State, string) {
-	n, c, found := v.node, &v.claimant, v.caller.finding
+	m, c, found := v.member(), v.claimant(), v.coordinator.finding
 	switch {
 	case v.stopped:
 		return Waiting, "this process has resigned"
-	case v.promise != nil:
-		return Joining, fmt.Sprintf("it has promised term %d to a roll call, and awaits the founding", v.promise.term)
-	case c.trouble != nil:
+	case v.promiser() != nil:
+		return Joining, fmt.Sprintf("it has promised term %d to a roll call, and awaits the founding", v.promiser().term)
+	case c != nil && c.diskError != nil:
 		return Waiting, fmt.Sprintf("its data directory cannot be used (%v); "+
-			"free some space or mend the disk, and it will rejoin", c.trouble)
+			"free some space or mend the disk, and it will rejoin", c.diskError)
 	case found.state == RecoveryRequired: // before any refusal, since replace needs a leader
 		return RecoveryRequired, "the group has lost its majority, and may not restart by itself: " + found.evidence[0]
-	case c.refusal != "":
+	case c != nil && c.refusal != "":
 		return Refused, c.refusal.Reason()
 	case found.state == Unformed:
 		return Unformed, "all five slots are empty; if this is not a new group, restore their disks instead of forming it"
-	case n == nil && found.state != NoQuorum:
+	case m == nil && found.state != NoQuorum:
 		return Waiting, "it is asking the group for its slot"
-	case n != nil && n.standing() != roster.Seated && found.state != NoQuorum:
+	case m != nil && m.standing() != roster.Seated && found.state != NoQuorum:
 		return Joining, "it has been admitted, and is catching up"
-	case n == nil || n.leader == raft.None:
+	case m == nil || m.leaderID == raft.None:
 		return NoQuorum, "it cannot reach a leader, or three voters to elect one"
 	}
 	return Serving, "it holds its slot, and the group has a leader"
-}
-
-// leaderHint returns the process that is most likely to be leading.
-func (v *Voter) leaderHint() (roster.Process, bool) {
-	if v.node != nil {
-		return v.node.leaderProcess()
-	}
-	leader := v.claimant.leader
-	return leader, leader.Addr != "" && v.promise == nil && v.now-v.leaderAt < v.timing.Refused+v.timing.Election
 }
 
 // Leadership returns the slot that leads, its term, and the roster, or a nil
 // roster if this process is not following or leading. Unlike Status it copies
 // nothing, and so can be asked after every Work.
 func (v *Voter) Leadership() (slot int, term uint64, r *roster.Roster) {
-	n := v.node
-	if n == nil || n.leader == raft.None || n.applied.Index == 0 {
+	m := v.member()
+	if m == nil || m.leaderID == raft.None || m.Applied.Index == 0 {
 		return 0, 0, nil
 	}
-	return roster.FromRaftID(n.me.Era, n.leader).Slot, n.term, &n.roster
-}
-
-func (v *Voter) replaceCommand() string {
-	addr := v.self.Addr
-	if v.claimant.namesake {
-		addr = v.self.DirectAddr()
-	}
-	return fmt.Sprintf("muster replace --group %d --slot %d --with %s", v.cfg.Group, v.cfg.Slot, addr)
-}
-
-func (v *Voter) recoverCommand() string { return fmt.Sprintf("muster recover --group %d", v.cfg.Group) }
-
-func (n *node) recordRefusal(p roster.Process, grounds Grounds) {
-	n.counters.ClaimsRefused[grounds]++
-	refused := slices.DeleteFunc(n.lead.refused, func(c RefusedCopy) bool { return c.Addr == p.Addr && c.Bound == p.Bound })
-	n.lead.refused = appendDropping(refused, RefusedCopy{Process: p, Grounds: grounds, at: n.now})
+	return roster.FromRaftID(m.me.Era, m.leaderID).Slot, m.term, &m.Roster
 }

@@ -5,153 +5,73 @@ import (
 	"time"
 
 	"example.com/muster/internal/roster"
+	"example.com/muster/internal/voter/evidence"
 )
 
-// A survey gathers evidence. It changes nothing.
+// A survey gathers evidence for a coordinator. It changes nothing.
 type survey struct {
-	evidence
-	nonce         uint64
-	asked, probed []roster.Process
+	*env
+	evidence.Survey
+	nonce          uint64
+	asked, probing []roster.Process
 
 	// It ends at the deadline if every slot has answered, and otherwise at the limit
 	// plus the time for slow disks. An operator may bring the deadline forward.
 	beganAt, deadline, limit time.Duration
-	// impatient is set halfway to the deadline.
-	impatient bool
-	// operators wait for a plan.
-	operators []func(Plan, error)
+	probeAll                 bool                // set halfway to the deadline
+	operators                []func(Plan, error) // waiting for a plan
 }
 
-func (v *Voter) beginSurvey() {
-	v.caller.surveys++
-	wait := doubled(v.timing.Survey, v.caller.lateSurveys) + v.slack()
-	s := &survey{nonce: v.dice.Uint64(), beganAt: v.now, deadline: v.now + wait, limit: v.now + wait}
-	s.found = map[roster.Process]roster.Presence{}
-	v.caller.survey = s
-	v.counters.Surveys++
-	v.tell(v.self, &Survey{Nonce: s.nonce})
-	v.widenSurvey(s)
-	v.again()
+func newSurvey(e *env, timeout time.Duration) *survey {
+	s := &survey{env: e, nonce: e.rng.Uint64(), beganAt: e.now, deadline: e.now + timeout, limit: e.now + timeout}
+	s.Probed = map[roster.Process]roster.Presence{}
+	e.counters.Surveys++
+	e.tell(e.self, &Survey{Nonce: s.nonce})
+	s.askEveryone()
+	e.again()
+	return s
 }
 
-func (v *Voter) driveSurvey(s *survey) {
-	switch {
-	case s.impatient && v.due(s.deadline) && (s.everySlot() || v.due(s.limit+v.groupSlack())):
-		v.caller.expired = true
-		v.recallGone(s)
-		v.concludeSurvey(v.weigh(&s.evidence))
-	case !s.impatient && v.due((s.beganAt+s.deadline)/2):
-		s.impatient = true
-		v.probe(s)
-		v.again()
-	}
-}
-
-// everySlot reports whether some process has answered for each slot.
-func (s *survey) everySlot() bool {
-	var answered [roster.Slots]bool
-	for _, w := range s.witnesses {
-		answered[w.Slot] = true
-	}
-	return !slices.Contains(answered[:], false)
-}
-
-// widenSurvey asks every process that is known and has not been asked.
-func (v *Voter) widenSurvey(s *survey) {
-	fresh := slices.DeleteFunc(v.everyone(), func(p roster.Process) bool { return slices.Contains(s.asked, p) || s.answered(p.Boot) })
+// askEveryone asks each known process that has not been asked yet.
+func (s *survey) askEveryone() {
+	fresh := slices.DeleteFunc(s.everyone(), func(p roster.Process) bool { return slices.Contains(s.asked, p) || s.Answered(p.Boot) })
 	s.asked = append(s.asked, fresh...)
-	v.broadcast(fresh, Message{Body: &Survey{Nonce: s.nonce}})
+	s.broadcast(fresh, Message{Body: &Survey{Nonce: s.nonce}})
 }
 
-// A question is a survey that has yet to be answered.
-type question struct {
-	from  roster.Process
-	nonce uint64
-}
-
-func (v *Voter) hearSurvey(from roster.Process, s *Survey) {
-	if !slices.Contains(v.asked, s.Nonce) {
-		v.asked, v.questions = appendDropping(v.asked, s.Nonce), append(v.questions, question{from, s.Nonce})
+func (s *survey) timedOut(slack time.Duration) bool {
+	var answered [roster.Slots]bool
+	for _, r := range s.Respondents {
+		answered[r.Slot] = true
 	}
+	return s.due(s.deadline) && (!slices.Contains(answered[:], false) || s.due(s.limit+slack))
 }
 
-// answerSurveys gives one look at the directory to all who have asked since the
-// last. With a look each, a long log would keep it ever further behind.
-func (v *Voter) answerSurveys() {
-	questions := take(&v.questions)
-	if len(questions) == 0 || v.stopped || v.own == nil {
-		return
+// add records an answer, and asks any processes that it has revealed.
+func (s *survey) add(from roster.Process, a *Answer) {
+	if a.Storage.Roster != nil {
+		s.known.Learn(a.Storage.Roster.Processes()...)
 	}
-	a := Answer{Known: v.known.all(), Leaderless: v.now - v.leaderAt}
-	n := v.node
-	switch {
-	case v.led():
-		a.Led = true
-	case v.promise != nil || n != nil && n.journal.installing():
-		a.Busy = true
-	default:
-		var err error
-		if a.Holding, err = v.checkAndLook(); err != nil {
-			v.diskFailed(err)
-			return
-		}
-		a.DiskTime = v.gauge.diskTime()
-		if n != nil {
-			a.Live = n.me
+	s.Respondents = append(s.Respondents,
+		evidence.Respondent{Process: from, Storage: a.Storage, Live: a.Live, Leaderless: a.Leaderless})
+	s.askEveryone()
+}
+
+func (s *survey) weigh(slack time.Duration) evidence.Verdict {
+	return s.Weigh(evidence.Policy{
+		ManualRollCall: s.cfg.ManualRollCall, RebuildSuperseded: s.cfg.RebuildSuperseded,
+		Deadlock: s.timing.Deadlock + 2*s.disk.Slack() + slack,
+	})
+}
+
+// probe looks for proof that the unaccounted processes are gone. A probe costs a TLS
+// handshake, which is wasted on a process that is about to answer. So at first
+// it probes only those for whose slot another process has answered.
+func (s *survey) probe(verdict *evidence.Verdict) {
+	for _, p := range verdict.Unaccounted {
+		if (s.probeAll || verdict.Chosen[p.Slot] != nil) && !slices.Contains(s.probing, p) {
+			s.probing = append(s.probing, p)
+			s.out.Probe = append(s.out.Probe, p)
 		}
 	}
-	for _, q := range questions {
-		a.Nonce = q.nonce
-		v.tell(q.from, new(a))
-	}
-}
-
-func (v *Voter) advanceSurvey(s *survey, from roster.Process, a *Answer) {
-	if s.answered(from.Boot) {
-		return
-	}
-	for _, p := range a.Known {
-		v.learn(p)
-	}
-	switch {
-	case a.Led:
-		v.caller.surveys, v.caller.finding = 0, finding{}
-		v.endSurvey(Plan{Group: v.cfg.Group, Formed: true, Serving: true})
-		return
-	case a.Busy:
-		v.endCall()
-		return
-	case a.Holding.Roster != nil:
-		v.learnRoster(a.Holding.Roster)
-	}
-	s.witnesses = append(s.witnesses, witness{from, a})
-	v.widenSurvey(s)
-	v.probe(s)
-}
-
-// probe looks for proof that each incumbent who has not answered is gone, and
-// ends the survey early if nothing more could change its outcome.
-//
-// A probe costs a TLS handshake, and is wasted on a process that is about to
-// answer. So at first only those are probed whose slot another has answered for.
-func (v *Voter) probe(s *survey) {
-	verdict := v.weigh(&s.evidence)
-	for _, p := range verdict.unaccounted {
-		if (s.impatient || verdict.chosen[p.Slot] != nil) && !slices.Contains(s.probed, p) {
-			s.probed = append(s.probed, p)
-			v.out.Probe = append(v.out.Probe, p)
-		}
-	}
-	heardAll := verdict.complete() && len(verdict.unaccounted) == 0
-	if heardAll && (len(verdict.doubts) == 0 || verdict.blank) {
-		v.concludeSurvey(verdict)
-	}
-}
-
-// endSurvey gives the plan to any operators who are waiting.
-func (v *Voter) endSurvey(plan Plan) {
-	for _, done := range take(&v.caller.survey.operators) {
-		done(plan, nil)
-	}
-	v.endCall()
 }

@@ -5,11 +5,18 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
-	pb "go.etcd.io/raft/v3/raftpb"
 
+	"example.com/muster/internal/replica"
 	"example.com/muster/internal/roster"
 	"example.com/muster/internal/session"
+	"example.com/muster/internal/voter/flow"
 )
+
+// transfers holds the snapshots that a member is sending, at most one to each incarnation.
+type transfers struct {
+	*node
+	active []*transfer
+}
 
 // A transfer streams a snapshot over the ordinary link, a few chunks ahead of
 // the receipts, so that it never holds up other messages for long.
@@ -18,83 +25,82 @@ type transfer struct {
 	to   roster.Incarnation
 	view *session.View
 	// unacked are the chunks in flight, and next is the sequence after them.
-	unacked []*Chunk
-	next    int
-	ended   bool // the last chunk has been cut
-	ration  ration
-	room    int // for the next chunk, going by the last
+	unacked  []*Chunk
+	next     int
+	ended    bool // the last chunk has been made
+	account  flow.Account
+	sizeHint int // for the next chunk's buffer
 
 	heardAt, resentAt time.Duration
 }
 
 const transferWindow = 4
 
-// beginTransfer sends the state as it is now.
-func (n *node) beginTransfer(to roster.Incarnation) {
-	n.endTransfers(func(t *transfer) bool { return t.to == to })
-	t := &transfer{id: n.dice.Uint64(), to: to, view: n.sessions.View(), heardAt: n.now}
-	n.transfers = append(n.transfers, t)
-	n.counters.SnapshotsSent++
-	n.sendChunk(t, &Chunk{Head: &SnapshotHead{Term: n.term, At: n.applied, Roster: n.roster}})
-	n.again()
+// begin sends the state as it is now.
+func (ts *transfers) begin(to roster.Incarnation) {
+	ts.end(func(t *transfer) bool { return t.to == to })
+	t := &transfer{id: ts.rng.Uint64(), to: to, view: ts.Sessions.View(), heardAt: ts.now}
+	ts.active = append(ts.active, t)
+	ts.counters.SnapshotsSent++
+	ts.sendChunk(t, &Chunk{Head: &SnapshotHead{Term: ts.term, At: ts.Applied, Roster: ts.Roster}})
+	ts.again()
 }
 
-func (n *node) sendChunk(t *transfer, c *Chunk) {
+func (ts *transfers) sendChunk(t *transfer, c *Chunk) {
 	c.Transfer, c.Sequence = t.id, t.next
 	t.unacked, t.next, t.ended = append(t.unacked, c), t.next+1, c.Last
-	n.sendTo(t.to, c)
+	ts.sendTo(t.to, c)
 }
 
-func (n *node) driveTransfers() { n.endTransfers(n.driveTransfer) }
+func (ts *transfers) work(budget *flow.CatchUp, diskTimes *flow.DiskTimes) {
+	ts.end(func(t *transfer) bool { return ts.drive(t, budget, diskTimes) })
+}
 
-// driveTransfer fills a transfer's window, or sends it again if receipts have stopped.
-func (n *node) driveTransfer(t *transfer) (over bool) {
+// drive fills a transfer's window, or sends it again if receipts have stopped.
+func (ts *transfers) drive(t *transfer, budget *flow.CatchUp, diskTimes *flow.DiskTimes) (over bool) {
 	switch {
 	case t.ended && len(t.unacked) == 0:
-		n.raft.ReportSnapshot(t.to.RaftID(), raft.SnapshotFinish)
+		ts.raft.ReportSnapshot(t.to.RaftID(), raft.SnapshotFinish)
 		return true
-	case n.roster.Judge(t.to).Refused() || n.due(t.heardAt+n.timing.Learner+n.slack()+n.slotSlack(t.to.Slot)):
-		n.raft.ReportSnapshot(t.to.RaftID(), raft.SnapshotFailure)
+	case ts.Roster.Judge(t.to).Refused() || ts.due(t.heardAt+ts.timing.Learner+ts.disk.Slack()+diskTimes.Slack(t.to.Slot)):
+		ts.raft.ReportSnapshot(t.to.RaftID(), raft.SnapshotFailure)
 		return true
 	}
-	for !t.ended && len(t.unacked) < transferWindow && n.mayDraw(&t.ration) {
-		data := t.view.Next(make([]byte, 0, t.room))
-		t.ration.draw(n.now, len(data))
-		t.room = len(data) + len(data)/64
-		n.sendChunk(t, &Chunk{Data: data, Last: data == nil})
+	for !t.ended && len(t.unacked) < transferWindow && budget.Allows(ts.now, &t.account) {
+		data := t.view.Next(make([]byte, 0, t.sizeHint))
+		t.account.Spend(ts.now, len(data))
+		t.sizeHint = len(data) + len(data)/64
+		ts.sendChunk(t, &Chunk{Data: data, Last: data == nil})
 	}
-	if n.due(max(t.heardAt, t.resentAt) + n.timing.Election) {
-		t.resentAt = n.now
-		n.again()
+	if ts.due(max(t.heardAt, t.resentAt) + ts.timing.Election) {
+		t.resentAt = ts.now
+		ts.again()
 		for _, c := range t.unacked {
-			n.sendTo(t.to, c)
+			ts.sendTo(t.to, c)
 		}
 	}
 	return false
 }
 
-func (n *node) dropTransfers() { n.endTransfers(func(*transfer) bool { return true }) }
+func (ts *transfers) acknowledge(r *Receipt) {
+	for _, t := range ts.active {
+		if t.id == r.Transfer && len(t.unacked) > 0 && r.Sequence >= t.unacked[0].Sequence {
+			t.unacked = slices.DeleteFunc(t.unacked, func(c *Chunk) bool { return c.Sequence <= r.Sequence })
+			t.heardAt = ts.now
+		}
+	}
+}
 
-func (n *node) endTransfers(over func(*transfer) bool) {
-	n.transfers = slices.DeleteFunc(n.transfers, func(t *transfer) bool {
+func (ts *transfers) dropAll() { ts.end(func(*transfer) bool { return true }) }
+
+func (ts *transfers) end(over func(*transfer) bool) {
+	ts.active = slices.DeleteFunc(ts.active, func(t *transfer) bool {
 		ended := over(t)
 		if ended {
 			t.view.Close()
 		}
 		return ended
 	})
-}
-
-func (v *Voter) hearReceipt(r *Receipt) {
-	if v.node == nil {
-		return
-	}
-	for _, t := range v.node.transfers {
-		if t.id == r.Transfer && len(t.unacked) > 0 && r.Sequence >= t.unacked[0].Sequence {
-			t.unacked = slices.DeleteFunc(t.unacked, func(c *Chunk) bool { return c.Sequence <= r.Sequence })
-			t.heardAt = v.now
-		}
-	}
 }
 
 // inbound is the receiving end of the latest transfer.
@@ -105,8 +111,8 @@ type inbound struct {
 	loader *session.Loader // nil once it has ended
 }
 
-// receiveChunk returns the replica when its last chunk has arrived.
-func (v *Voter) receiveChunk(in *inbound, from roster.Process, c *Chunk) (whole *replica) {
+// receive acknowledges a chunk, and returns the replica if that was the last.
+func (in *inbound) receive(e *env, from roster.Process, c *Chunk) (whole *replica.Replica) {
 	if c.Transfer != in.id && c.Head != nil && c.Head.Roster.Check() == nil {
 		*in = inbound{id: c.Transfer, next: 1, head: c.Head, loader: session.NewLoader()}
 	}
@@ -116,49 +122,19 @@ func (v *Voter) receiveChunk(in *inbound, from roster.Process, c *Chunk) (whole 
 	if c.Sequence == in.next && in.loader != nil {
 		var err error
 		if c.Last {
-			whole = &replica{applied: in.head.At, roster: in.head.Roster}
-			whole.sessions, err = in.loader.Done()
+			whole = &replica.Replica{Applied: in.head.At, Roster: in.head.Roster}
+			whole.Sessions, err = in.loader.Done()
 			in.loader = nil
 		} else {
 			err = in.loader.Add(c.Data)
 		}
 		if err != nil {
-			v.log.Error("a snapshot from a peer is unusable", "from", from.Addr, "error", err)
+			e.log.Error("a snapshot from a peer is unusable", "from", from.Addr, "error", err)
 			*in = inbound{}
 			return nil
 		}
 		in.next++
 	}
-	v.tell(from, &Receipt{Transfer: in.id, Sequence: in.next - 1})
+	e.tell(from, &Receipt{Transfer: in.id, Sequence: in.next - 1})
 	return whole
-}
-
-// receiveSnapshot offers Raft a snapshot once it is whole.
-func (n *node) receiveSnapshot(m Message, c *Chunk) {
-	whole := n.receiveChunk(&n.inbound, m.From, c)
-	// A founding that comes again is no leader's word.
-	if whole == nil || whole.roster.Era != n.me.Era || n.inbound.head.Term == n.me.Era {
-		return
-	}
-	n.pump()
-	if !n.running() {
-		return
-	}
-	n.received = whole
-	_ = n.raft.Step(&pb.Message{
-		Type: pb.MsgSnap.Enum(), From: new(m.Sender.RaftID()), To: new(n.me.RaftID()),
-		Term: new(n.inbound.head.Term), Snapshot: whole.raftSnapshot(),
-	})
-	n.pump()
-	n.received = nil
-}
-
-// adoptSnapshot replaces the replica with the one that Raft has accepted.
-func (n *node) adoptSnapshot() {
-	n.failRounds(len(n.rounds), "this voter fell behind")
-	n.replica, n.retention = n.received, retention{}
-	n.counters.SnapshotsReceived++
-	n.log.Info("installed a snapshot", "index", n.applied.Index, "sessions", n.sessions.Len())
-	n.observe(Event{Kind: Installed, Who: n.me, Term: n.applied.Term, Roster: &n.roster})
-	n.rosterChanged()
 }

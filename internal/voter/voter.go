@@ -2,65 +2,28 @@ package voter
 
 import (
 	"crypto/ed25519"
-	"io"
 	"log/slog"
-	"math/rand/v2"
 	"time"
 
 	"example.com/muster/internal/roster"
-	"example.com/muster/internal/storage"
+	"example.com/muster/internal/voter/evidence"
 )
 
-// A Voter is one process's part in its group. At most one of node and promise
-// is set; with neither it is a claimant.
+// A Voter is one process's part in its group. It passes each input to the part
+// that owns the matter, and makes every change of role (roles.go).
 type Voter struct {
-	cfg    Config
-	timing Timing
-	limits Limits
-	log    *slog.Logger
-	dice   *rand.Rand // for timers and nonces; keys and seals come from cfg.Random
+	*env
+	shared
+	key  ed25519.PrivateKey // the boot key; env.self.Boot is its public half
+	role role               // never nil
 
-	key  ed25519.PrivateKey
-	self roster.Process
-
-	own  *storage.Own // the subdirectory that it writes; nil while the disk fails it
-	note note         // the note in own
-	// diskWasFull is set from when a write finds no room until this process is seated.
-	diskWasFull bool
-
-	// The three states of the diagram in doc.go.
-	claimant claimant
-	node     *node
-	promise  *promise
-
-	caller    caller
-	questions []question    // surveys that it has yet to answer
-	asked     []uint64      // the nonces of the latest surveys, each of which may arrive by several ways
-	leaderAt  time.Duration // when it last heard from a leader, or was one
-	fork      *Fork         // seen by a live incarnation of this process, and told to all
-
-	heard       [roster.Slots]hearsay
-	nextInquiry time.Duration
-
-	known directory
-	// gone are processes that a probe has found gone, and that have not been heard from since.
-	gone       []roster.Process
-	nextReview time.Duration
-
-	names         [roster.Slots]nameCheck
+	// fork has been seen by an incarnation of this process. It is nil in a member.
+	fork          *Fork
+	surveys       []pendingSurvey // not yet answered
+	nonces        []uint64        // of the latest surveys, each of which may arrive by several routes
 	nextNameCheck time.Duration
-
-	gauge      gauge
-	waiting    queue  // requests that are in no round yet
-	lastNumber uint64 // see nextNumber
-
-	resignBy time.Duration // 0 unless it is resigning
-	stopped  bool
-	counters Counters
-
-	now        time.Duration // as of the latest input
-	out, spare Effects       // being gathered; and last returned, whose memory is used next
-	toSelf     []Message
+	stopped       bool    // if set, role is a claimant that does nothing
+	spare         Effects // last returned, and whose memory is used next
 }
 
 // Effects is the work that the caller owes the voter. It is valid until the
@@ -95,12 +58,10 @@ func New(cfg Config, now time.Duration) *Voter {
 	if cfg.Log == nil {
 		cfg.Log = slog.New(slog.DiscardHandler)
 	}
-	v := &Voter{cfg: cfg, timing: cfg.Timing, limits: cfg.Limits, log: cfg.Log, counters: newCounters()}
-	v.now, v.leaderAt = now, now
-	var seed [32]byte
-	v.fillRandom(seed[:])
-	v.dice = rand.New(rand.NewChaCha8(seed))
-	v.self = roster.Process{Slot: cfg.Slot, Addr: cfg.Addr, Bound: cfg.Bound}
+	e := newEnv(cfg, now)
+	v := &Voter{env: e}
+	c := &coordinator{env: e, leaderAt: now, deaths: deaths{env: e}}
+	v.shared = shared{voter: v, dir: &dataDir{env: e, coordinator: c}, reports: &peerReports{env: e}, coordinator: c, queue: &queue{}}
 	v.becomeClaimant()
 	return v
 }
@@ -111,56 +72,11 @@ func (v *Voter) Key() ed25519.PrivateKey { return v.key }
 // Self returns this process as its peers know it.
 func (v *Voter) Self() roster.Process { return v.self }
 
-// Receive hands the voter a message from a peer of its own group.
-func (v *Voter) Receive(now time.Duration, m Message) {
-	v.now = now
-	v.forgetGone(m.From.Boot)
-	if v.stopped || v.own == nil {
-		return // a process that cannot write its storage must not speak for it
-	}
-	if m.Sender != (roster.Incarnation{}) {
-		v.receiveFromIncarnation(m)
-		return
-	}
-	v.meet(m.From)
-	switch body := m.Body.(type) {
-	case *Claim:
-		v.caller.diskTimes.hear(m.From.Slot, body.DiskTime)
-		v.judge(m.From, body)
-	case *Ruling:
-		v.hearRuling(m.From, body)
-	case *Fence:
-		v.hearFence(m.From, body)
-	case *Fork:
-		v.hearFork(body)
-	case *Inquiry:
-		v.giveOpinion(m.From)
-	case *Opinion:
-		v.hearOpinion(m.From, &body.Roster)
-	case *Farewell:
-		v.hearFarewell(body)
-	case *Survey:
-		v.hearSurvey(m.From, body)
-	case *Answer:
-		v.hearAnswer(m.From, body)
-	case *Promise:
-		v.makePromise(m.From, body)
-	case *Pledged:
-		v.heard[m.From.Slot].promised = body.Term
-	case *Report:
-		v.report(m.From, body)
-	case *Found:
-		v.beginEra(body)
-	case *Receipt:
-		v.hearReceipt(body)
-	}
-}
-
 // Work does whatever is due, and returns all that the calls since the last
 // Work have asked for.
 func (v *Voter) Work(now time.Duration) Effects {
 	v.now, v.out.Wake = now, now+time.Hour
-	// What it tells itself may block on the disk, so what it tells others goes first.
+	// Messages to itself may block on the disk, so those to others go first.
 	if len(v.out.Send) == 0 {
 		for _, m := range take(&v.toSelf) {
 			v.Receive(v.now, m)
@@ -179,40 +95,90 @@ func (v *Voter) Work(now time.Duration) Effects {
 
 func (v *Voter) step() {
 	v.answerSurveys()
-	switch {
-	case v.stopped:
-	case v.node != nil:
-		v.node.work()
-	case v.promise != nil:
-		v.awaitFounding()
-	default:
-		v.claim()
+	if !v.stopped {
+		v.role.work()
 	}
-	v.turnAway()
+	v.refuseWaiting()
 	v.checkNames()
-	v.reviewGone()
-	if v.resignBy != 0 {
-		v.leave()
-	} else if v.own != nil {
-		v.driveCaller()
+	if m := v.member(); m != nil && m.hasLeader() {
+		v.coordinator.deaths.review()
+	}
+	if v.resigning() {
+		v.shutDown()
+	} else if v.dir.own != nil {
+		v.coordinator.work(v.promiser() == nil)
 	}
 }
 
-func (v *Voter) fillRandom(b []byte) {
-	_, err := io.ReadFull(v.cfg.Random, b)
-	must(err)
+// Receive hands the voter a message from a peer of its own group.
+func (v *Voter) Receive(now time.Duration, m Message) {
+	v.now = now
+	v.coordinator.deaths.forget(m.From.Boot)
+	if v.stopped || v.dir.own == nil {
+		return // a process that cannot write its storage must not speak for it
+	}
+	if m.Sender != (roster.Incarnation{}) {
+		v.role.receiveFromIncarnation(m)
+		return
+	}
+	v.known.Meet(m.From)
+	switch body := m.Body.(type) {
+	case *Survey:
+		v.receiveSurvey(m.From, body)
+	case *Answer:
+		v.coordinator.receiveAnswer(m.From, body)
+	case *Prepare:
+		v.promise(m.From, body)
+	case *PromiseNotice:
+		v.reports.recordPromise(m.From, body.Term)
+	case *Claim:
+		v.coordinator.diskTimes.Heard(m.From.Slot, body.DiskTime)
+		v.role.receive(m.From, body)
+	case *ShutdownNotice:
+		if member := v.member(); member != nil && body.Valid() {
+			member.markDeparted(&evidence.Summary{Shutdowns: []ShutdownNotice{*body}}, func(roster.Holder, *contact) bool { return false })
+			v.Disconnected(v.now, body.Boot)
+		}
+	case *RosterReply:
+		v.reports.recordRoster(m.From, &body.Roster)
+		v.role.receive(m.From, body)
+	default:
+		v.role.receive(m.From, body)
+	}
 }
 
-// take empties a slice and returns what it held.
-func take[T any](s *[]T) []T {
-	held := *s
-	*s = nil
-	return held
+// Finished hands back a Job that has been run.
+func (v *Voter) Finished(now time.Duration, job *Job, err error) {
+	v.now = now
+	switch {
+	case job.node.stopped: // whatever it stored will never be acknowledged
+	case err != nil:
+		v.diskFailed(err)
+	default:
+		job.then()
+	}
 }
 
-// must panics on an error that only a bug of ours can cause.
-func must(err error) {
-	if err != nil {
-		panic(err)
+// Probed reports on a process in Effects.Probe.
+func (v *Voter) Probed(now time.Duration, p roster.Process, found roster.Presence) {
+	v.now = now
+	v.coordinator.probed(p, found)
+}
+
+// Disconnected reports that a peer has closed its last link.
+func (v *Voter) Disconnected(now time.Duration, boot roster.BootKey) {
+	v.now = now
+	v.known.Disconnected(boot)
+	v.coordinator.deaths.disconnected(boot)
+	if m := v.member(); m != nil {
+		m.disconnected(boot)
+	}
+}
+
+// Discover tells the voter of client addresses at which the routing map has
+// seen processes of its group.
+func (v *Voter) Discover(addrs ...string) {
+	for _, addr := range addrs {
+		v.known.Learn(roster.Process{Addr: addr})
 	}
 }

@@ -30,10 +30,20 @@ const wireHeader = 1 + 4*8
 // kinds gives each body its number on the wire. Append only.
 var kinds = []reflect.Type{
 	reflect.TypeFor[*Raft](), reflect.TypeFor[*Hello](), reflect.TypeFor[*Challenge](), reflect.TypeFor[*Alive](),
-	reflect.TypeFor[*Chunk](), reflect.TypeFor[*Claim](), reflect.TypeFor[*Ruling](), reflect.TypeFor[*Fence](),
-	reflect.TypeFor[*Fork](), reflect.TypeFor[*Farewell](), reflect.TypeFor[*Survey](), reflect.TypeFor[*Promise](),
-	reflect.TypeFor[*Report](), reflect.TypeFor[*Answer](), reflect.TypeFor[*Found](), reflect.TypeFor[*Receipt](),
-	reflect.TypeFor[*Inquiry](), reflect.TypeFor[*Opinion](), reflect.TypeFor[*Pledged](),
+	reflect.TypeFor[*Chunk](), reflect.TypeFor[*Claim](), reflect.TypeFor[*Ruling](), reflect.TypeFor[*Rejected](),
+	reflect.TypeFor[*Fork](), reflect.TypeFor[*ShutdownNotice](), reflect.TypeFor[*Survey](), reflect.TypeFor[*Prepare](),
+	reflect.TypeFor[*Report](), reflect.TypeFor[*Answer](), reflect.TypeFor[*BeginEra](), reflect.TypeFor[*Receipt](),
+	reflect.TypeFor[*RosterRequest](), reflect.TypeFor[*RosterReply](), reflect.TypeFor[*PromiseNotice](),
+}
+
+// An append also tells the follower how much of the log every member has stored (see
+// [flow.Retention]). That travels in RejectHint, for which Raft has no use in an append.
+func (r *Raft) storedByAll() uint64 { return r.Message.GetRejectHint() }
+
+func (r *Raft) setStoredByAll(index uint64) {
+	if r.Message.GetType() == pb.MsgApp {
+		r.Message.RejectHint = &index
+	}
 }
 
 // AppendMessage appends the wire form of m to buf.

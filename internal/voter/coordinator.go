@@ -1,0 +1,269 @@
+package voter
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"example.com/muster/internal/roster"
+	"example.com/muster/internal/storage"
+	"example.com/muster/internal/voter/evidence"
+	"example.com/muster/internal/voter/flow"
+)
+
+// A coordinator restarts a group that has lost its majority. Every process has
+// one. While it hears of no leader it repeats these steps, more slowly each time:
+//
+//  1. Survey: ask everyone what they hold, and probe those who are silent (survey.go).
+//  2. Weigh the answers (package evidence).
+//  3. Leave the group to elect a leader, or latch, or run a roll call (rollcall.go).
+type coordinator struct {
+	*env
+	// At most one of these is set.
+	survey   *survey
+	rollCall *rollCall
+
+	deaths    deaths
+	diskTimes flow.DiskTimes // since the last leader
+
+	leaderAt time.Duration // when this process last heard from a leader, or was one
+	next     time.Duration // when the next survey may begin
+	// finding is what the last conclusive survey found. Only a leader or another
+	// survey changes it: no timeout does, and a restart finds it again.
+	finding finding
+
+	// These count since the last leader. They lengthen the timeouts, since a large
+	// log or a crowded machine may be why the attempts have failed.
+	surveys, lateSurveys, failedRollCalls int
+	// expired is set from when a survey times out until a late answer is counted.
+	expired    bool
+	failedTerm uint64 // of the last roll call counted in failedRollCalls
+}
+
+// A finding is the state that a survey has shown the group to be in, if any.
+type finding struct {
+	state    State
+	evidence []string // not empty if state is RecoveryRequired
+}
+
+var errBusy = errors.New("this process is in the middle of a roll call or a restart; try again in a moment")
+
+func (c *coordinator) latched() bool { return c.finding.state == RecoveryRequired }
+
+func (c *coordinator) groupSlack() time.Duration { return c.diskTimes.GroupSlack(&c.disk) }
+
+func (c *coordinator) surveyAt(t time.Duration) { c.next = t }
+
+// sawLeader records that the group is working. Its leader may now be silent for the time given.
+func (c *coordinator) sawLeader(silence time.Duration) {
+	if c.latched() {
+		c.log.Info("the group has a leader again; no recovery is needed")
+	}
+	c.leaderAt, c.finding = c.now, finding{}
+	c.surveys, c.lateSurveys, c.failedRollCalls, c.diskTimes = 0, 0, 0, flow.DiskTimes{}
+	c.surveyAt(c.now + c.timing.Survey + silence)
+}
+
+// memberStarted gives a new Raft node time to find its leader.
+func (c *coordinator) memberStarted() {
+	c.leaderAt, c.finding = c.now, finding{}
+	c.surveyAt(c.now + c.timing.Promise + c.groupSlack()) // the others may still be installing a founding
+}
+
+// afterBlocking keeps processes that a slow disk has held up together from all beginning a survey at once.
+func (c *coordinator) afterBlocking() { c.surveyAt(max(c.next, c.now+c.jitter(c.disk.Slack()/2))) }
+
+func (c *coordinator) work(maySurvey bool) {
+	switch {
+	case c.survey != nil:
+		c.driveSurvey(c.survey)
+	case c.rollCall != nil:
+		if c.due(c.rollCall.askedAt + c.roundTimeout()) {
+			c.log.Warn("roll call abandoned: not all five answered", "term", c.rollCall.ballot.Term)
+			c.rollCallFailed(c.rollCall.ballot.Term)
+			c.abandon()
+		}
+	case maySurvey && c.due(c.next):
+		c.beginSurvey()
+	}
+}
+
+func (c *coordinator) receiveAnswer(from roster.Process, a *Answer) {
+	if a.DiskTime != 0 {
+		c.diskTimes.Heard(from.Slot, a.DiskTime)
+	}
+	switch rc, s := c.rollCall, c.survey; {
+	case rc != nil && rc.nonce == a.Nonce:
+		if rc.receive(from, a) {
+			c.abandon()
+			rc.chooseFounder()
+		}
+	case s != nil && s.nonce == a.Nonce:
+		c.receiveSurveyAnswer(s, from, a)
+	case c.expired: // it may be several surveys late
+		c.lateSurveys++
+		c.expired = false
+	}
+}
+
+// abandon drops any survey or roll call that is under way, and schedules the next survey.
+func (c *coordinator) abandon() {
+	if c.survey != nil {
+		for _, done := range c.survey.operators {
+			done(Plan{}, errBusy)
+		}
+	}
+	c.survey, c.rollCall = nil, nil
+	rest := c.disk.Backoff(c.timing.Survey/2, c.surveys, 3) + c.jitter(c.disk.Backoff(c.timing.Survey, c.surveys, 2))
+	c.surveyAt(max(c.next, c.now+rest))
+	c.again()
+}
+
+func (c *coordinator) beginSurvey() {
+	c.surveys++
+	c.survey = newSurvey(c.env, flow.Doubled(c.timing.Survey, c.lateSurveys)+c.disk.Slack())
+}
+
+const (
+	// maxOperators bounds the operators that may wait for one survey.
+	maxOperators = 16
+	// longestPlan bounds their wait once every slot has answered. A survey is that long only after late answers.
+	longestPlan = 10 * time.Second
+)
+
+// surveyForOperator runs a survey whose only outcome is a plan.
+func (c *coordinator) surveyForOperator(done func(Plan, error)) {
+	if c.rollCall != nil || c.survey != nil && len(c.survey.operators) >= maxOperators {
+		done(Plan{}, errBusy)
+		return
+	}
+	if c.survey == nil || len(c.survey.operators) == 0 {
+		c.beginSurvey() // the answers to one that was under way may be from processes now gone
+	}
+	c.survey.operators = append(c.survey.operators, done)
+	c.survey.deadline = min(c.survey.deadline, c.now+longestPlan)
+}
+
+func (c *coordinator) driveSurvey(s *survey) {
+	switch {
+	case s.probeAll && s.timedOut(c.groupSlack()):
+		c.expired = true
+		c.deaths.recall(s.Probed)
+		c.conclude(s.weigh(c.groupSlack()))
+	case !s.probeAll && c.due((s.beganAt+s.deadline)/2):
+		s.probeAll = true
+		c.advance(s)
+		c.again()
+	}
+}
+
+func (c *coordinator) receiveSurveyAnswer(s *survey, from roster.Process, a *Answer) {
+	if s.Answered(from.Boot) {
+		return
+	}
+	c.known.Learn(a.Known...)
+	switch {
+	case a.HasLeader:
+		c.surveys, c.finding = 0, finding{}
+		c.endSurvey(Plan{Group: c.cfg.Group, Formed: true, Serving: true})
+	case a.Busy:
+		c.abandon()
+	default:
+		s.add(from, a)
+		c.advance(s)
+	}
+}
+
+func (c *coordinator) probed(p roster.Process, found roster.Presence) {
+	c.deaths.record(p, found)
+	if s := c.survey; s != nil && found != roster.Unknown && slices.Contains(s.probing, p) {
+		s.Probed[p] = found
+		c.advance(s)
+	}
+}
+
+// advance probes whoever is unaccounted for, and concludes early if nothing more could change the verdict.
+func (c *coordinator) advance(s *survey) {
+	verdict := s.weigh(c.groupSlack())
+	s.probe(&verdict)
+	if verdict.Complete() && len(verdict.Unaccounted) == 0 && (len(verdict.Doubts) == 0 || verdict.Blank) {
+		c.conclude(verdict)
+	}
+}
+
+// conclude begins a roll call, latches, or leaves the group to elect a leader.
+func (c *coordinator) conclude(verdict evidence.Verdict) {
+	forOperator := len(c.survey.operators) > 0
+	c.endSurvey(newPlan(&c.cfg, &verdict))
+	switch {
+	case verdict.Blank:
+		if verdict.Complete() {
+			c.finding = finding{state: Unformed}
+		}
+	case verdict.Forked:
+		c.latch(verdict.Doubts)
+	case verdict.Quorate():
+		c.finding = finding{}
+	case len(verdict.Doubts) == 0:
+		c.finding = finding{}
+		// Two processes of one slot would pick the same term and split the promises. A slow
+		// disk answers both at the same moment, so they would do that every time.
+		if !forOperator && verdict.Chosen[c.cfg.Slot].Boot == c.self.Boot {
+			ballot, logs := verdict.Ballot(c.cfg.Slot)
+			c.beginRollCall(ballot, logs, nil)
+		}
+	case verdict.NeedsRollCall() || c.latched():
+		c.latch(verdict.Doubts)
+	default:
+		c.finding = finding{state: NoQuorum, evidence: verdict.Doubts}
+	}
+}
+
+func (c *coordinator) endSurvey(plan Plan) {
+	for _, done := range take(&c.survey.operators) {
+		done(plan, nil)
+	}
+	c.abandon()
+}
+
+// latch records that the group needs a roll call, and why none may go ahead without an operator.
+func (c *coordinator) latch(doubts []string) {
+	if !c.latched() || !slices.Equal(c.finding.evidence, doubts) {
+		c.log.Error("recovery required", "evidence", doubts, "next", c.recoverCommand())
+	}
+	c.finding = finding{state: RecoveryRequired, evidence: doubts}
+}
+
+func (c *coordinator) recoverCommand() string {
+	return fmt.Sprintf("muster recover --group %d", c.cfg.Group)
+}
+
+func (c *coordinator) beginRollCall(ballot evidence.Ballot, logs [roster.Slots]storage.Position, order *Order) {
+	c.rollCall = newRollCall(c.env, ballot, logs, order)
+}
+
+// rollCallFailed counts a roll call once, though this process may have both run it and promised to it.
+func (c *coordinator) rollCallFailed(term uint64) {
+	if term != c.failedTerm {
+		c.failedRollCalls, c.failedTerm = c.failedRollCalls+1, term
+	}
+}
+
+// roundTimeout is how long each round of a roll call may take. It allows for
+// late surveys too, since each round has the same logs read again.
+func (c *coordinator) roundTimeout() time.Duration {
+	return flow.Doubled(c.timing.Promise, max(c.failedRollCalls, c.lateSurveys)-1) + c.disk.Slack() + c.groupSlack()
+}
+
+// outranks reports whether this process is itself running a roll call with a higher term.
+func (c *coordinator) outranks(term uint64) bool {
+	return c.rollCall != nil && c.rollCall.ballot.Term > term
+}
+
+// yieldTo abandons whatever is under way, unless p is from this process's own roll call.
+func (c *coordinator) yieldTo(p *Prepare) {
+	if c.rollCall == nil || c.rollCall.nonce != p.Nonce {
+		c.abandon()
+	}
+}

@@ -1,0 +1,50 @@
+package evidence
+
+import "example.com/muster/internal/roster"
+
+// Reports holds the latest that each slot has told this process.
+//
+// A process must often rely on its peers for something that its own roster
+// cannot show. But a certificate is stored on a disk, and whoever has copied one
+// can invent a whole era and report anything from it. So one slot is never believed:
+//
+//	"you are admitted"              two slots' rosters must name it as the learner
+//	"I am newer than your roster"   another slot's roster must name the speaker
+//	"you no longer count"           two slots' rosters must refuse it
+//	"this is the era you promised"  four slots must have said that they promised
+//
+// What is true has been committed by three slots, so a second report is easy to
+// get. The exception is a report of a fork, which it is safer to believe.
+type Reports [roster.Slots]Report
+
+// A Report is the last roster that a slot sent, and the last term that it said it had promised.
+type Report struct {
+	Roster   *roster.Roster
+	Promised uint64
+}
+
+// Confirm reports whether r, which has been recorded, and another slot's roster both pass a test.
+func (rs *Reports) Confirm(r *roster.Roster, test func(*roster.Roster) bool) bool {
+	return test(r) && rs.count(func(report Report) bool { return report.Roster != nil && test(report.Roster) }) > 1
+}
+
+// Vouch reports whether a slot other than p's own knows p as the incarnation i.
+func (rs *Reports) Vouch(p roster.Process, i roster.Incarnation) bool {
+	others := *rs
+	others[p.Slot] = Report{}
+	return others.count(func(report Report) bool { return report.Roster != nil && report.Roster.Names(p, i) }) > 0
+}
+
+// Promised reports whether enough slots have promised a term. It allows for one lost message.
+func (rs *Reports) Promised(term uint64) bool {
+	return rs.count(func(report Report) bool { return report.Promised == term }) >= roster.Slots-1
+}
+
+func (rs *Reports) count(test func(Report) bool) (count int) {
+	for _, report := range rs {
+		if test(report) {
+			count++
+		}
+	}
+	return count
+}

@@ -1,0 +1,121 @@
+package flow
+
+import (
+	"slices"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"example.com/muster/internal/replica"
+)
+
+// CatchUp limits the rate at which a leader sends old entries and snapshots.
+//
+// A voter that has fallen behind needs megabytes, and sending them all at once
+// would hold up the leader's clients. So each round grants every such voter a
+// budget: the size of the round itself, to keep pace, plus Config.CatchUp a second.
+// If the group cannot commit without that voter, rounds stop and the budget is far larger.
+type CatchUp struct {
+	cfg  *Config
+	send func(*pb.Message)
+	// granted is the sum of all grants. expired is the sum of those before grantedAt.
+	granted, expired                  int64
+	grantedAt, roundAt, nextIdleGrant time.Duration
+	laggards                          []*laggard
+}
+
+// An Account is one receiver's use of the budget.
+type Account struct {
+	used   int64
+	usedAt time.Duration
+}
+
+// Spend records that bytes have been sent.
+func (a *Account) Spend(now time.Duration, bytes int) { a.used, a.usedAt = a.used+int64(bytes), now }
+
+// A laggard is a Raft node that is behind, and for which appends are waiting.
+type laggard struct {
+	id      uint64
+	appends []*pb.Message // never empty; each continues the one before
+	account Account
+}
+
+// idleGrant is granted every millisecond while no rounds begin. It still keeps each
+// turn short, since the cause may be a transfer of leadership that must not be delayed.
+const idleGrant = 512 << 10
+
+// NewCatchUp returns a leader's catch-up budget.
+func NewCatchUp(cfg *Config, send func(*pb.Message)) *CatchUp { return &CatchUp{cfg: cfg, send: send} }
+
+// idleGap is the time without a new round after which idleGrant applies.
+func (c *CatchUp) idleGap() time.Duration { return 3 * c.cfg.Pace }
+
+// grant expires unused grants, except those of this turn, which nobody has had a chance to use.
+func (c *CatchUp) grant(now time.Duration, bytes int64) {
+	if now > c.grantedAt {
+		c.expired, c.grantedAt = c.granted, now
+	}
+	c.granted += bytes
+}
+
+// RoundBegan makes the grant for a round of so many bytes.
+func (c *CatchUp) RoundBegan(now time.Duration, bytes int) {
+	since := min(now-c.roundAt, c.idleGap())
+	c.roundAt = now
+	c.grant(now, int64(bytes)+c.cfg.CatchUp*int64(since)/int64(time.Second))
+}
+
+// Allows reports whether one more message may be sent. That message may overdraw
+// the account, but no debt keeps a receiver waiting for longer than Config.Retry.
+// A nil CatchUp, as a founder has before it leads, allows everything and keeps no debt.
+func (c *CatchUp) Allows(now time.Duration, a *Account) bool {
+	if c == nil {
+		a.used = 0
+		return true
+	}
+	if c.cfg.Due(c.roundAt+c.idleGap()) && c.cfg.Due(c.nextIdleGrant) {
+		c.nextIdleGrant = now + time.Millisecond
+		c.cfg.Due(c.nextIdleGrant) // asks for the wake-up
+		c.grant(now, idleGrant)
+	}
+	a.used = max(a.used, c.expired)
+	return a.used < c.granted || c.cfg.Due(a.usedAt+c.cfg.Retry)
+}
+
+// Hold queues an append if its receiver is behind: Raft sends every other voter its
+// entries before the leader has applied them. first means that the queue was empty.
+func (c *CatchUp) Hold(m *pb.Message, applied uint64) (held, first bool) {
+	if m.GetType() != pb.MsgApp {
+		return false, false
+	}
+	at := slices.IndexFunc(c.laggards, func(l *laggard) bool { return l.id == m.GetTo() })
+	if at < 0 {
+		if len(m.GetEntries()) == 0 || m.GetIndex() >= applied {
+			return false, false
+		}
+		c.laggards = append(c.laggards, &laggard{id: m.GetTo(), appends: []*pb.Message{m}})
+		return true, true
+	}
+	l := c.laggards[at]
+	switch last := l.appends[len(l.appends)-1]; {
+	case !replica.Continues(last, m):
+		l.appends = []*pb.Message{m} // Raft has given up the earlier ones
+	case len(m.GetEntries()) == 0:
+		replica.Extend(last, m)
+	default:
+		l.appends = append(l.appends, m)
+	}
+	return true, false
+}
+
+// Dispatch sends what waits for each laggard, as far as the budget allows.
+func (c *CatchUp) Dispatch(now time.Duration) {
+	c.laggards = slices.DeleteFunc(c.laggards, func(l *laggard) bool {
+		for len(l.appends) > 0 && c.Allows(now, &l.account) {
+			c.send(l.appends[0])
+			l.account.Spend(now, entryBytes(l.appends[0]))
+			l.appends = slices.Delete(l.appends, 0, 1)
+		}
+		return len(l.appends) == 0
+	})
+}

@@ -1,0 +1,60 @@
+package flow
+
+import "time"
+
+// Retention decides which applied entries stay in memory. A voter that needs
+// an older one is sent a snapshot.
+type Retention struct {
+	// Applied is the total size of the entries applied so far.
+	Applied int64
+	// StoredByAll is an index that every member has stored, as far as the leader
+	// knows. Only a voter that restarts on an older disk will need it again.
+	StoredByAll uint64
+
+	points []cutPoint  // oldest first
+	recent [3]cutPoint // at least Config.Retry apart, oldest first
+}
+
+// A cutPoint is an index at which the log may be truncated.
+type cutPoint struct {
+	index   uint64
+	at      time.Duration
+	applied int64
+}
+
+// RecentIndex returns an index that was applied a moment ago. A voter that has stored it is keeping up.
+func (r *Retention) RecentIndex() uint64 { return r.recent[0].index }
+
+// Advance records the applied index, and reports whether it is time to call Cut.
+func (r *Retention) Advance(cfg *Config, now time.Duration, index uint64) bool {
+	here := cutPoint{index: index, at: now, applied: r.Applied}
+	if now-r.recent[2].at >= cfg.Retry {
+		r.recent = [...]cutPoint{r.recent[1], r.recent[2], here}
+	} else if len(r.points) > 0 && r.Applied-r.points[len(r.points)-1].applied < cfg.Spare/2 {
+		return false
+	}
+	r.points = append(r.points, here)
+	return true
+}
+
+// Cut returns the index up to which entries can be dropped, or 0. Entries stay
+// for the time keep, within the size limits. Those after the index needed stay
+// until they are twice the size of a snapshot, since a follower that is being
+// sent one needs all that is written meanwhile.
+func (r *Retention) Cut(cfg *Config, now, keep time.Duration, needed uint64, snapshotBytes int64) (cut uint64) {
+	for ; len(r.points) > 1; r.points = r.points[1:] {
+		p, limit := r.points[0], cfg.Retained
+		if p.index <= r.StoredByAll {
+			limit = min(limit, cfg.Spare)
+		}
+		if size := r.Applied - p.applied; p.index > needed {
+			if size <= max(limit, min(2*snapshotBytes, cfg.RetainedForCatchUp)) {
+				break
+			}
+		} else if size <= limit && now-p.at < keep {
+			break
+		}
+		cut = p.index
+	}
+	return cut
+}

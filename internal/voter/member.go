@@ -1,0 +1,315 @@
+package voter
+
+import (
+	"cmp"
+	"encoding/binary"
+	"math"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"example.com/muster/internal/replica"
+	"example.com/muster/internal/roster"
+	"example.com/muster/internal/voter/flow"
+)
+
+// A member is an incarnation: a learner or a seated voter. It drives its Raft
+// node, and hands what comes out to the parts below.
+//
+// Any entry that it applies may retire it. So code that has called pump or
+// applied an entry must check stopped before it goes on.
+type member struct {
+	*node
+	shared
+	writer      *logWriter
+	maintenance *maintenance
+	election    *election
+	rounds      *rounds
+	readiness   *readiness
+	transfers   *transfers
+	// leader is set exactly when Raft says that this node leads, and is of Raft's term.
+	leader        *leader
+	steppedDownAt time.Duration
+
+	inbound  inbound
+	received *replica.Replica // a snapshot, while it is being offered to Raft
+}
+
+// newMember starts from a replica, which it first copies to its own subdirectory.
+func newMember(e *env, s shared, from start) *member {
+	tail := take(&from.replica.Tail)
+	n := newNode(e, from, tail)
+	m := &member{
+		node: n, shared: s, election: newElection(n, s.coordinator),
+		rounds: &rounds{node: n}, readiness: &readiness{node: n}, transfers: &transfers{node: n},
+	}
+	m.writer = newLogWriter(n, s.dir.own, from.found, tail, m.route)
+	m.maintenance = &maintenance{node: n, shared: s, writer: m.writer, setAside: from.setAside, damaged: from.damaged}
+	return m
+}
+
+func (m *member) stop() {
+	m.stopped = true
+	m.rounds.failAll("this voter has lost its seat")
+	m.readiness.failAll()
+	m.observe(Event{Kind: Stopped, Who: m.me, Term: m.term})
+}
+
+// retire ends an incarnation that the roster has superseded. It may have led until
+// a moment ago, so its clients are redirected: to the leader, or else to the informant.
+func (m *member) retire(informant roster.Process) {
+	if leader, ok := m.leaderHint(); ok && m.leader == nil {
+		informant = leader
+	}
+	if c := m.voter.becomeClaimant(); m.maintenance.markedSeated {
+		c.afterRetirement(informant)
+	}
+}
+
+// salvage returns all that this member has in memory, or nil if it turns out to be retired.
+func (m *member) salvage() *salvage {
+	if m.pump(); m.stopped {
+		return nil
+	}
+	s := &salvage{Replica: m.Replica, manifest: m.dir.manifest, stored: cmp.Or(m.writer.durable, m.writer.found)}
+	s.manifest.Term = max(s.manifest.Term, m.term)
+	if last, _ := m.entries.LastIndex(); last > m.Applied.Index {
+		var err error
+		s.Tail, err = m.entries.Entries(m.Applied.Index+1, last+1, math.MaxUint64)
+		must(err)
+	}
+	return s
+}
+
+// hasLeader reports whether this member leads, or has lately heard from a leader.
+func (m *member) hasLeader() bool { return m.leader != nil || m.election.heardLeader() }
+
+// serving reports whether stopping now would interrupt requests or a change of leader.
+func (m *member) serving() bool {
+	awaitsSuccessor := m.leaderID == raft.None && m.steppedDownAt > 0 && m.coordinator.leaderAt <= m.steppedDownAt
+	return m.leader != nil || awaitsSuccessor || len(m.rounds.inFlight) > 0
+}
+
+func (m *member) work() {
+	if m.pump(); m.stopped {
+		return
+	}
+	if m.leader != nil {
+		m.election.lead()
+		m.leader.work()
+		m.transfers.work(m.leader.catchUp, &m.leader.diskTimes)
+	} else {
+		m.election.follow(m.standing() == roster.Seated && !m.writer.installing() && !m.resigning())
+		m.transfers.work(nil, &m.coordinator.diskTimes) // a founder's
+	}
+	m.rounds.expire()
+	m.readiness.work()
+	if m.pump(); m.stopped {
+		return
+	}
+	if m.leader != nil {
+		m.leader.dispatch()
+	}
+	if err := m.writer.checkPath(); err != nil {
+		m.voter.diskFailed(err)
+		return
+	}
+	m.maintenance.plan()
+	m.writer.flush(m.maintenance.running)
+}
+
+// disconnected campaigns at once if the peer was the leader, which has then most
+// likely died. If it has not, PreVote keeps the mistake from disturbing anyone.
+func (m *member) disconnected(boot roster.BootKey) {
+	m.markDisconnected(boot)
+	if m.leader != nil {
+		m.leader.busyAt = m.now
+	} else if leader, ok := m.leaderHint(); ok && leader.Boot == boot {
+		m.election.lostLeader(0)
+		must(m.raft.ForgetLeader())
+	}
+}
+
+// step gives Raft a message that has passed the gate.
+func (m *member) step(sender roster.Incarnation, body *Raft) {
+	msg, kind := body.Message, body.Message.GetType()
+	// Raft trusts From, and would accept a snapshot that has no sessions behind it.
+	if msg.GetFrom() != sender.RaftID() || kind == pb.MsgSnap || kind == pb.MsgProp {
+		return
+	}
+	if (kind == pb.MsgApp || kind == pb.MsgHeartbeat) && msg.GetTerm() >= m.term {
+		m.election.hearLeader(body.Idle)
+	}
+	if kind == pb.MsgApp {
+		m.retention.StoredByAll = body.storedByAll()
+	}
+	if m.leader != nil && sender.Slot != m.me.Slot {
+		m.leader.dispatcher.Heard(m.now, sender.Slot, msg)
+	}
+	_ = m.raft.Step(msg) // it objects only to messages that it is right to drop
+}
+
+// pump takes all that Raft has ready. Committed entries are applied at once,
+// so none is ever outstanding when a snapshot is stepped.
+func (m *member) pump() {
+	for !m.stopped && m.raft.HasReady() {
+		rd := m.raft.Ready()
+		if rd.HardState != nil {
+			m.term = rd.GetTerm()
+		}
+		if rd.SoftState != nil {
+			m.leaderID = rd.Lead
+		}
+		m.trackLeadership()
+		for _, msg := range rd.Messages {
+			switch msg.GetTo() {
+			case raft.LocalAppendThread:
+				m.store(msg)
+			case raft.LocalApplyThread:
+				m.applyAll(msg)
+			default:
+				m.route(msg)
+			}
+			if m.stopped {
+				return
+			}
+		}
+		for _, read := range rd.ReadStates {
+			if len(read.RequestCtx) == 8 { // see readIndex
+				number := binary.LittleEndian.Uint64(read.RequestCtx)
+				m.rounds.confirm(number, read.Index)
+				m.readiness.confirm(number, read.Index)
+			}
+		}
+		m.answerReads()
+	}
+}
+
+func (m *member) trackLeadership() {
+	leads := m.leaderID == m.me.RaftID()
+	if m.leader != nil && (!leads || m.leader.term != m.term) {
+		m.log.Info("no longer leading", "term", m.term)
+		m.leader, m.steppedDownAt = nil, m.now
+		m.transfers.dropAll()
+		m.election.lostLeader(m.timing.Election)
+	}
+	if m.leader == nil && leads {
+		m.log.Info("elected leader", "term", m.term)
+		m.leader = newLeader(m.node, m.queue, m.rounds, m.writer)
+		m.counters.Elections++
+		m.observe(Event{Kind: Elected, Who: m.me, Term: m.term})
+	}
+}
+
+// route sends a message that Raft has addressed to a peer.
+func (m *member) route(msg *pb.Message) {
+	switch kind := msg.GetType(); {
+	case kind == pb.MsgSnap:
+		m.transfers.begin(m.incarnation(msg.GetTo()))
+		return
+	case (kind == pb.MsgPreVoteResp || kind == pb.MsgVoteResp) && !msg.GetReject():
+		m.election.yieldToCandidate()
+	}
+	if m.leader != nil {
+		m.leader.route(msg)
+	} else {
+		m.sendRaft(msg, false)
+	}
+}
+
+// store takes what Raft wants stored.
+func (m *member) store(msg *pb.Message) {
+	if snapshot := msg.GetSnapshot(); snapshot != nil {
+		must(m.entries.ApplySnapshot(snapshot))
+		m.rounds.failAll("this voter fell behind")
+		m.Replica, m.retention = m.received, flow.Retention{}
+		m.counters.SnapshotsReceived++
+		m.log.Info("installed a snapshot", "index", m.Applied.Index, "sessions", m.Sessions.Len())
+		m.observe(Event{Kind: Installed, Who: m.me, Term: m.Applied.Term, Roster: &m.Roster})
+		if m.rosterChanged(); m.stopped {
+			return
+		}
+		m.writer.reset()
+	}
+	m.writer.store(msg)
+}
+
+// receiveSnapshot offers Raft a snapshot once its last chunk has arrived.
+func (m *member) receiveSnapshot(msg Message, c *Chunk) {
+	whole := m.inbound.receive(m.env, msg.From, c)
+	// A snapshot whose term is the era's is a repeat of the founding, and not from a leader.
+	if whole == nil || whole.Roster.Era != m.me.Era || m.inbound.head.Term == m.me.Era {
+		return
+	}
+	if m.pump(); m.stopped {
+		return
+	}
+	m.received = whole
+	_ = m.raft.Step(&pb.Message{
+		Type: pb.MsgSnap.Enum(), From: new(msg.Sender.RaftID()), To: new(m.me.RaftID()),
+		Term: new(m.inbound.head.Term), Snapshot: whole.RaftSnapshot(),
+	})
+	m.pump()
+	m.received = nil
+}
+
+// applyAll applies the entries that Raft has found committed.
+func (m *member) applyAll(msg *pb.Message) {
+	for _, e := range msg.GetEntries() {
+		if m.apply(e); m.stopped {
+			return
+		}
+	}
+	for _, response := range msg.GetResponses() {
+		must(m.raft.Step(response))
+	}
+	m.answerReads()
+	compact(m.node, m.leader)
+}
+
+func (m *member) apply(e *pb.Entry) {
+	m.retention.Applied += int64(len(e.GetData()))
+	if e.GetTerm() > m.Applied.Term {
+		m.rounds.failBefore(e.GetTerm())
+		if m.leader != nil && m.leader.term == e.GetTerm() {
+			m.leader.enterTerm()
+		}
+	}
+	var cc *pb.ConfChange
+	if !m.rounds.apply(e) {
+		cc = m.Apply(e)
+	}
+	m.observe(Event{Kind: Applied, Who: m.me, Term: e.GetTerm(), Entry: e, Roster: &m.Roster, Sessions: m.Sessions})
+	if e.GetType() != pb.EntryNormal && m.leader != nil {
+		m.leader.nextChange = 0 // Raft will accept another now
+	}
+	if cc == nil {
+		return // a change whose condition failed never reaches Raft
+	}
+	m.raft.ApplyConfChange(cc)
+	change := m.Roster.LastChange()
+	m.counters.RosterChanges[change.Step]++
+	m.log.Info("roster changed", "step", string(change.Step), "of_slot", change.Slot, "generation", change.Generation,
+		"addr", change.Addr, "basis", string(change.Basis), "era", change.Era, "index", change.Index)
+	m.rosterChanged()
+}
+
+// rosterChanged stops the member if it has applied its own retirement, or a snapshot has skipped over that.
+func (m *member) rosterChanged() {
+	if m.standing().Refused() {
+		m.log.Warn("retired: this incarnation no longer counts", "incarnation", m.me)
+		m.retire(roster.Process{})
+		return
+	}
+	m.known.Adopt(&m.Roster)
+	m.forgetRetired()
+}
+
+func (m *member) answerReads() {
+	m.rounds.answerReads()
+	// Being ready invites the next fault, and a roll call would not yet trust a damaged disk.
+	if !m.maintenance.damaged {
+		m.readiness.answer()
+	}
+}

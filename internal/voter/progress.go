@@ -1,0 +1,70 @@
+package voter
+
+import (
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+
+	"example.com/muster/internal/roster"
+)
+
+// healthyVoters returns the voters that have stored an index and still
+// answer, this one included, in the order of preference.
+func (l *leader) healthyVoters(index uint64) (healthy []roster.Incarnation) {
+	timeout := l.timing.Election
+	if l.idle {
+		timeout += idleBeats * l.timing.Heartbeat
+	}
+	for _, slot := range l.cfg.Preference {
+		seat := &l.Roster.Seats[slot]
+		i := l.Roster.Incarnation(seat.Voter)
+		if seat.Retired || l.match(i) < index || l.departed(seat.Voter) {
+			continue
+		}
+		if i == l.me || l.now-l.heardAt(i) < timeout {
+			healthy = append(healthy, i)
+		}
+	}
+	return healthy
+}
+
+// keepsUp reports whether an incarnation has stored what was applied a moment ago.
+func (l *leader) keepsUp(i roster.Incarnation) bool { return l.match(i) >= l.retention.RecentIndex() }
+
+// absentRetention is how many times longer a leader keeps entries while a
+// voter is missing, so that one which is restarting needs no snapshot.
+const absentRetention = 5
+
+// compact drops from memory the applied entries that no follower is likely to need. l is nil on a follower.
+func compact(n *node, l *leader) {
+	if !n.retention.Advance(&n.flow, n.now, n.Applied.Index) {
+		return
+	}
+	needed, keep := n.Applied.Index, n.timing.Retention
+	if l != nil {
+		n.retention.StoredByAll, needed = l.leastStored()
+		if len(l.healthyVoters(0)) < roster.Slots {
+			keep *= absentRetention
+		}
+	}
+	cut := n.retention.Cut(&n.flow, n.now, keep, needed, n.Sessions.Bytes())
+	if first, _ := n.entries.FirstIndex(); cut >= first {
+		must(n.entries.Compact(cut))
+	}
+}
+
+// leastStored returns how much of the log every member has stored, and the
+// index after which some follower that still answers needs it.
+func (l *leader) leastStored() (byAll, needed uint64) {
+	byAll, needed = l.Applied.Index, l.Applied.Index
+	l.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
+		byAll = min(byAll, p.Match)
+		switch {
+		case id == l.me.RaftID() || l.now-l.heardAt(l.incarnation(id)) >= l.timing.Retention:
+		case p.State == tracker.StateReplicate:
+			needed = min(needed, p.Match)
+		default:
+			needed = min(needed, p.Next-1)
+		}
+	})
+	return byAll, needed
+}

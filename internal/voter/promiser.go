@@ -1,0 +1,150 @@
+package voter
+
+import (
+	"errors"
+	"time"
+
+	"example.com/muster/internal/replica"
+	"example.com/muster/internal/roster"
+	"example.com/muster/internal/storage"
+	"example.com/muster/internal/voter/evidence"
+)
+
+// A promiser has stopped for a roll call. It reports its log, and then founds
+// the new era, or installs another's founding, or gives up.
+type promiser struct {
+	*env
+	shared
+	term       uint64 // durable: its manifest has the same term
+	byOperator bool
+	damaged    bool // see start
+	heardAt    time.Duration
+	founding   inbound
+}
+
+// work makes a claimant of a promiser whose founding does not come.
+func (p *promiser) work() {
+	if p.due(p.heardAt + 2*p.coordinator.roundTimeout()) {
+		p.log.Warn("no founding followed the promise", "term", p.term)
+		p.coordinator.rollCallFailed(p.term)
+		p.voter.becomeClaimant()
+	}
+}
+
+func (p *promiser) receive(from roster.Process, body Body) {
+	var err error
+	switch body := body.(type) {
+	case *Report:
+		err = p.report(from, body)
+	case *BeginEra:
+		err = p.found(body)
+	}
+	if err != nil {
+		p.voter.diskFailed(err)
+	}
+}
+
+// report says where the log ends, from a fresh scan: since the survey, a predecessor
+// may have written to this directory, or another process in it promised a later term.
+func (p *promiser) report(coordinator roster.Process, r *Report) error {
+	if r.Term != p.term {
+		return nil
+	}
+	found, err := p.dir.checkAndScan()
+	if err == nil && found.Term == r.Term {
+		p.heardAt = p.now
+		p.tell(coordinator, &Answer{Nonce: r.Nonce, Seal: p.dir.seal(), Storage: evidence.Summary{Last: found.Last}})
+	}
+	return err
+}
+
+// mayFound reports whether term is the promised one, and the other promisers are
+// known to be real: from their own messages or an operator, not from the coordinator alone.
+func (p *promiser) mayFound(term uint64) bool {
+	return term == p.term && (p.byOperator || p.reports.Promised(term))
+}
+
+// found runs on the promiser that reported the best log. It makes the
+// founding, installs it, and sends it to the other four.
+func (p *promiser) found(b *BeginEra) error {
+	if !p.mayFound(b.Term) {
+		return nil
+	}
+	found, err := p.scanAsPromised()
+	if err != nil {
+		return err
+	}
+	state, err := p.loadReported(&found, b.Last)
+	if err != nil {
+		return err
+	}
+	state.Found(b.Term, p.byOperator, b.Voters, p.cfg.Wall())
+	p.observe(Event{Kind: Founded, Term: b.Term, Roster: &state.Roster})
+	m := p.install(state, &found)
+	for slot, seat := range m.Roster.Seats {
+		if slot != p.cfg.Slot {
+			m.transfers.begin(m.Roster.Incarnation(seat.Voter))
+		}
+	}
+	return nil
+}
+
+func (p *promiser) loadReported(found *contents, reported storage.Position) (*replica.Replica, error) {
+	switch {
+	case found.Last.Compare(reported) < 0:
+		return nil, errors.New("the log is shorter than when it was reported")
+	case found.log == nil:
+		return replica.New(0), nil
+	}
+	return p.dir.load(found)
+}
+
+// receiveFromIncarnation takes the founding on the other four.
+func (p *promiser) receiveFromIncarnation(m Message) {
+	p.known.Meet(m.From)
+	chunk, ok := m.Body.(*Chunk)
+	if !ok || !p.mayFound(m.Sender.Era) {
+		return
+	}
+	p.heardAt = p.now
+	state := p.founding.receive(p.env, m.From, chunk)
+	if state == nil || state.Roster.Seats[p.cfg.Slot].Voter.Boot != p.self.Boot {
+		return
+	}
+	if found, err := p.scanAsPromised(); err != nil {
+		p.voter.diskFailed(err)
+	} else {
+		p.install(state, &found)
+	}
+}
+
+// scanAsPromised fails unless the promised term is still this storage's term.
+func (p *promiser) scanAsPromised() (contents, error) {
+	found, err := p.dir.checkAndScan()
+	if err == nil && found.Term != p.term {
+		err = errors.New("another process has promised a later term on this storage")
+	}
+	return found, err
+}
+
+// install starts a Raft node in the new era. The node takes over the promise's
+// subdirectory. A new one might be younger than a successor's, which this node
+// would then delete.
+func (p *promiser) install(state *replica.Replica, found *contents) *member {
+	p.coordinator.abandon()
+	p.log.Info("roster changed", "step", string(roster.Found), "era", state.Roster.Era, "index", state.Applied.Index)
+	p.counters.RosterChanges[roster.Found]++
+	m := p.voter.becomeMember(start{
+		me: state.Roster.Incarnation(state.Roster.Seats[p.cfg.Slot].Voter), replica: state, term: p.term, found: found.Last,
+		setAside: p.byOperator && !found.Blank(), // a recover keeps what it may have given up
+		damaged:  p.damaged,
+	})
+	if p.cfg.Slot != p.cfg.Preference[0] {
+		// All five have just answered, so let the preferred one lead. Any other
+		// would hand over to it, and both changes would be announced to the whole fleet.
+		m.election.campaignAfter(p.disk.Slack())
+	}
+	return m
+}
+
+func (p *promiser) leaderHint() (roster.Process, bool) { return roster.Process{}, false }

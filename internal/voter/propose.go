@@ -1,0 +1,71 @@
+package voter
+
+import (
+	"time"
+
+	"example.com/muster/internal/replica"
+)
+
+// stampGap is the least time between entries that only move log time, and
+// staleLogTime the most by which log time may lag when a read reports a TTL.
+const stampGap, staleLogTime = 10 * time.Millisecond, 100 * time.Millisecond
+
+// beginRounds turns the waiting requests into rounds, when the pacer says so.
+func (l *leader) beginRounds() {
+	l.queue.refuseWithdrawn()
+	if len(l.queue.requests) > 0 {
+		l.busyAt = l.now
+	}
+	if l.due(l.pacer.Next(l.queue.operations)) {
+		for l.mayBeginRound() && l.needsRound() {
+			l.beginRound()
+		}
+	}
+	l.out.Paced = !l.due(l.pacer.Next(l.queue.operations))
+}
+
+// mayBeginRound holds rounds back while too much is in flight, or leadership is passing.
+func (l *leader) mayBeginRound() bool {
+	return len(l.rounds.inFlight) < l.limits.Rounds && l.writer.unsyncedBytes() < l.limits.Unsynced && !l.transferring()
+}
+
+func (l *leader) needsRound() bool {
+	return len(l.queue.requests) > 0 || len(l.rounds.inFlight) == 0 && l.due(l.nextStamp())
+}
+
+// nextStamp returns when log time must be committed even if nobody writes.
+func (l *leader) nextStamp() time.Duration {
+	expiry, expires := l.Sessions.NextExpiry()
+	if !expires {
+		return l.stampedAt + 5*l.timing.LogTime
+	}
+	expiresAt := l.epoch + min(expiry, l.Sessions.Now()+l.timing.LogTime)
+	return min(l.stampedAt+l.timing.LogTime, max(l.stampedAt+stampGap, expiresAt))
+}
+
+func (l *leader) beginRound() {
+	r := &round{number: l.nextNumber(), term: l.term, began: l.now}
+	entry := replica.Header{Proposer: l.me.RaftID(), Round: r.number, LogTime: l.now - l.epoch}.Append(l.entry[:0])
+	count, operations := 0, 0
+	for _, request := range l.queue.requests {
+		if len(entry) >= l.limits.RoundBytes+replica.HeaderSize {
+			break
+		}
+		entry = append(entry, request.Writes()...)
+		count, operations = count+1, operations+request.Len()
+	}
+	r.requests, l.entry = l.queue.pop(count), entry
+	_, expires := l.Sessions.NextExpiry()
+	mustStamp := l.now >= l.nextStamp() || expires && l.now-l.stampedAt > staleLogTime
+	r.isEntry = len(entry) > replica.HeaderSize || mustStamp
+	l.rounds.inFlight = append(l.rounds.inFlight, r)
+	l.observe(Event{Kind: RoundBegan, Who: l.me, Term: l.term, Operations: operations})
+	l.catchUp.RoundBegan(l.now, len(entry))
+	l.pacer.Began(l.now, l.timing.Pace)
+	if !r.isEntry {
+		l.readIndex(r.number)
+		return
+	}
+	l.stampedAt = l.now
+	_ = l.raft.Propose(entry) // if Raft drops it, the round ends as any lost one does
+}

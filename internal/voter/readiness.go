@@ -1,0 +1,85 @@
+package voter
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+)
+
+// readiness holds a member's pending readiness checks. Each is a linearizable
+// read of nothing, which a follower may make too.
+type readiness struct {
+	*node
+	checks []*readyCheck // at most maxChecks
+}
+
+type readyCheck struct {
+	done    func(error)
+	arrived time.Duration
+	// number names its ReadIndex, and index is the answer. Each is 0 until then.
+	number, index uint64
+	term          uint64 // in which it was asked
+}
+
+const maxChecks = 256
+
+var (
+	errNotSeated   = errors.New("this process holds no seat")
+	errUnconfirmed = errors.New("no quorum confirmed this voter in time")
+)
+
+func (r *readiness) add(done func(error)) {
+	if len(r.checks) >= maxChecks {
+		done(errors.New("too many readiness checks at once"))
+		return
+	}
+	r.checks = append(r.checks, &readyCheck{done: done, arrived: r.now})
+}
+
+// work begins one ReadIndex for all the checks that have none. Raft silently
+// drops those of an earlier term, so they are begun again.
+func (r *readiness) work() {
+	var number uint64
+	r.checks = slices.DeleteFunc(r.checks, func(c *readyCheck) bool {
+		if r.due(c.arrived + r.timing.Hold) {
+			c.done(errUnconfirmed)
+			return true
+		}
+		if c.index == 0 && c.term < r.term && r.leaderID != raft.None {
+			if number == 0 {
+				number = r.nextNumber()
+			}
+			c.number, c.term = number, r.term
+		}
+		return false
+	})
+	if number != 0 {
+		r.readIndex(number)
+	}
+}
+
+func (r *readiness) confirm(number, index uint64) {
+	for _, c := range r.checks {
+		if c.number == number {
+			c.index = index
+		}
+	}
+}
+
+func (r *readiness) answer() {
+	r.checks = slices.DeleteFunc(r.checks, func(c *readyCheck) bool {
+		confirmed := r.confirmed(c.index)
+		if confirmed {
+			c.done(nil)
+		}
+		return confirmed
+	})
+}
+
+func (r *readiness) failAll() {
+	for _, c := range take(&r.checks) {
+		c.done(errNotSeated)
+	}
+}

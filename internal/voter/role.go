@@ -1,0 +1,65 @@
+package voter
+
+import (
+	"example.com/muster/internal/replica"
+	"example.com/muster/internal/roster"
+	"example.com/muster/internal/storage"
+)
+
+// A role is a *claimant, a *promiser or a *member. Each owns the state of that
+// role, which is dropped when the role changes.
+type role interface {
+	// work does whatever is due.
+	work()
+	// receive takes a message from a process, and ignores those that are for other roles.
+	receive(from roster.Process, body Body)
+	// receiveFromIncarnation takes a message that has a Sender.
+	receiveFromIncarnation(Message)
+	// leaderHint returns the process that is most likely to be leading.
+	leaderHint() (roster.Process, bool)
+	// check verifies the invariants that are stated beside the role's fields.
+	check() error
+}
+
+// shared is the parts of a Voter that outlive roles, and that it lends to each.
+type shared struct {
+	voter       transitions
+	dir         *dataDir
+	reports     *peerReports
+	coordinator *coordinator
+	queue       *queue
+}
+
+// transitions is all that a role may ask of its Voter. Each call ends the
+// calling role before it returns. They are implemented in transitions.go.
+type transitions interface {
+	becomeClaimant() *claimant
+	becomeMember(start) *member
+	diskFailed(error)
+	latchFork(*Fork)
+}
+
+// A start is what a new incarnation begins from.
+type start struct {
+	me      roster.Incarnation
+	replica *replica.Replica
+	// term is the highest in the data directory, which may be a promise to a roll call.
+	term uint64
+	// found is where the best log in the data directory ends.
+	found storage.Position
+	// setAside keeps the older subdirectories for an operator, instead of deleting them.
+	setAside bool
+	// damaged means that one of the older subdirectories is damaged.
+	damaged bool
+}
+
+func (v *Voter) claimant() *claimant { c, _ := v.role.(*claimant); return c }
+func (v *Voter) promiser() *promiser { p, _ := v.role.(*promiser); return p }
+func (v *Voter) member() *member     { m, _ := v.role.(*member); return m }
+
+func (v *Voter) leader() *leader {
+	if m := v.member(); m != nil {
+		return m.leader
+	}
+	return nil
+}

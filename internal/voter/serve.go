@@ -1,0 +1,105 @@
+package voter
+
+import (
+	"errors"
+	"time"
+
+	"example.com/muster/internal/roster"
+)
+
+// Submit hands the voter a request. The caller bounds how many are unfinished.
+func (v *Voter) Submit(now time.Duration, r *Request) {
+	v.now, r.arrived = now, now
+	v.queue.push(r)
+	if l := v.leader(); l != nil && len(l.rounds.inFlight) > 0 {
+		l.pacer.Overlap()
+	}
+}
+
+// refuseWaiting refuses the waiting requests that will not be served here. During
+// an election it holds them for a moment instead, since clients use up their
+// retries faster than a leader can be elected.
+func (v *Voter) refuseWaiting() {
+	q := v.queue
+	if len(q.requests) == 0 {
+		return
+	}
+	refusal, count := v.certainRefusal(), len(q.requests)
+	if refusal == nil {
+		count = 0
+		for count < len(q.requests) && v.due(q.requests[count].arrived+v.timing.Hold) {
+			count++
+		}
+		if count == 0 {
+			return
+		}
+		refusal = &Refusal{Kind: TryAgain, Reason: "the group is busy or between leaders"}
+	}
+	for _, r := range q.pop(count) {
+		r.Client.Done(r, refusal)
+	}
+}
+
+// certainRefusal returns nil if waiting might help.
+func (v *Voter) certainRefusal() *Refusal {
+	if v.Leads() {
+		return nil
+	}
+	if addr, ok := v.redirect(); ok {
+		return &Refusal{Kind: Moved, Leader: addr}
+	}
+	state, reason := v.state()
+	needsOperator := state == Refused || state == RecoveryRequired || state == Unformed
+	if v.stopped || needsOperator || v.now-v.coordinator.leaderAt > v.timing.Round {
+		return &Refusal{Kind: Down, Reason: reason}
+	}
+	return nil
+}
+
+// Ready calls done with nil if this process is its slot's current incarnation,
+// as confirmed by a quorum after this call. Nothing is cached, since a process
+// can be frozen between any two instructions.
+func (v *Voter) Ready(now time.Duration, done func(error)) {
+	v.now = now
+	if m := v.member(); m != nil && m.standing() == roster.Seated && v.coordinator.finding.state == "" {
+		m.readiness.add(done)
+		return
+	}
+	_, reason := v.state()
+	done(errors.New(reason))
+}
+
+// Leads reports whether the voter believes that it leads, and so would try to serve a request.
+func (v *Voter) Leads() bool { return v.leader() != nil }
+
+// RecordBytes is [session.Store.RecordBytes], as of what has been applied here.
+func (v *Voter) RecordBytes(key []byte) int {
+	if m := v.member(); m != nil {
+		return m.Sessions.RecordBytes(key)
+	}
+	return 0
+}
+
+// StoreBytes returns the memory that the group's data needs, which max_store_mib limits.
+func (v *Voter) StoreBytes() int64 {
+	if m := v.member(); m != nil {
+		return m.Sessions.Memory()
+	}
+	return 0
+}
+
+// ReplyBytes returns the part of StoreBytes that is remembered replies.
+func (v *Voter) ReplyBytes() int64 {
+	if m := v.member(); m != nil {
+		return m.Sessions.ReplyMemory()
+	}
+	return 0
+}
+
+// Reservations returns the number of aliases reserved in the group.
+func (v *Voter) Reservations() int {
+	if m := v.member(); m != nil {
+		return m.Sessions.Reservations()
+	}
+	return 0
+}

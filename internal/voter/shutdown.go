@@ -1,0 +1,43 @@
+package voter
+
+import (
+	"time"
+
+	"example.com/muster/internal/voter/evidence"
+)
+
+// Resign begins an orderly shutdown. The caller goes on driving the voter
+// until Stopped, and sends the last Effects before it exits.
+func (v *Voter) Resign(now time.Duration) {
+	v.now = now
+	if !v.resigning() {
+		v.resignBy = now + 2*v.timing.Election
+	}
+}
+
+// Stopped reports whether the voter has resigned.
+func (v *Voter) Stopped() bool { return v.stopped }
+
+// shutDown waits for leadership to pass and for proposed requests to end. Then it
+// sends and stores a shutdown notice, so that its successor need not wait for
+// it, and a roll call can account for it.
+func (v *Voter) shutDown() {
+	if m := v.member(); v.stopped || m != nil && m.serving() && !v.due(v.resignBy) {
+		return
+	}
+	if v.claimant() == nil {
+		v.setRole(&claimant{env: v.env, shared: v.shared})
+	}
+	v.coordinator.abandon()
+	v.stopped = true
+	v.refuseWaiting()
+	notice := evidence.SignShutdown(v.key)
+	v.tellEveryone(notice)
+	if v.dir.own != nil {
+		if err := v.dir.amend(func(m *manifest) { m.Shutdown = notice }); err != nil {
+			v.log.Warn("could not store a shutdown notice", "error", err)
+		}
+		v.dir.close()
+	}
+	v.log.Info("resigned")
+}
