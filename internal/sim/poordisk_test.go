@@ -2,10 +2,12 @@ package sim
 
 import (
 	"cmp"
+	"slices"
 	"testing"
 	"time"
 
 	"example.com/muster/internal/session"
+	"example.com/muster/internal/storage/memfs"
 	"example.com/muster/internal/voter"
 )
 
@@ -174,9 +176,15 @@ func TestCopiesInASlowDirectoryDoNotTakeTheSlotInTurn(t *testing.T) {
 func TestASlowReaderInALiveVotersDirectoryIsRefused(t *testing.T) {
 	scenario(t, func(w *World) {
 		w.Limits.Checkpoint = 1
-		_, b, _, _, _ := serving(w)
-		b.Dir.Slow(Slowness{Log: second})
+		_, b, _, _, _ := w.Form()
+		w.StartLoad(100 * ms) // so that all of the reader's attempts fit in the time allowed
 		twin := b.Twin(b.Dir)
+		// The voter renames the snapshot each time that the reader is about to open it.
+		twin.drive.before = func(op memfs.Op, path string) {
+			for (Slowness{Log: 1}).of(op, path) > 0 && slices.Contains(b.Dir.Files(), path) && !twin.dead {
+				w.sleep(100 * ms)
+			}
+		}
 		w.Await("it is refused", twin.Is(voter.Refused))
 		twin.Kill()
 	})
