@@ -38,6 +38,7 @@ type pending struct {
 	command     *command
 	transaction *transaction // if the command is EXEC
 	ops         int32
+	weight      int32 // of the burst so far, which bounds the length of its reply
 	after       int32 // the length of ready when it arrived
 	hashSlot    int16
 	resp3       bool
@@ -100,13 +101,18 @@ func (b *burst) await(cmd *command, hashSlot int) *pending {
 	b.pending = append(b.pending, pending{})
 	a := &b.pending[len(b.pending)-1]
 	a.command, a.after, a.hashSlot, a.resp3 = cmd, int32(len(b.ready)), int16(hashSlot), b.conn.resp3
+	a.weight = int32(min(b.weight, maxReply))
 	return a
 }
 
 // output returns the wire's own buffer if it is this burst's turn, so that
-// as a rule a value is copied only once on its way out.
-func (b *burst) output() *[]byte {
+// as a rule a value is copied only once on its way out. At the start of a reply,
+// expected is about how long that will be. In the middle of one it is zero.
+func (b *burst) output(expected int) *[]byte {
 	if b.conn.bursts[0] == b && !b.conn.closed {
+		if expected > 0 {
+			b.conn.wire.Reserve(expected)
+		}
 		return b.conn.wire.Output()
 	}
 	return &b.out
@@ -115,7 +121,7 @@ func (b *burst) output() *[]byte {
 // sendReady passes on the ready replies up to an offset.
 func (b *burst) sendReady(upTo int) {
 	if replies := b.ready[b.readySent:upTo]; len(replies) > 0 {
-		out := b.output()
+		out := b.output(len(replies))
 		*out = append(*out, replies...)
 		b.readySent = upTo
 		if out != &b.out {
@@ -125,9 +131,9 @@ func (b *burst) sendReady(upTo int) {
 }
 
 // replyTo sends what comes before a command's reply, and returns where that goes.
-func (b *burst) replyTo(a *pending) resp.Encoder {
+func (b *burst) replyTo(a *pending, expected int) resp.Encoder {
 	b.sendReady(int(a.after))
-	return b.conn.service.codec.Encoder(b.output(), a.resp3)
+	return b.conn.service.codec.Encoder(b.output(expected), a.resp3)
 }
 
 const replyTooBig = resp.Failure("ERR the reply would be too big: ask for fewer keys at once")
@@ -145,7 +151,11 @@ func (b *burst) Answer(res *session.Result) {
 	if a.command.Kind == session.Watch {
 		c.watches.note(res)
 	}
-	e := b.replyTo(a)
+	expected := 0
+	if b.progress.Answered == 0 {
+		expected = a.expectedBytes(res, int(a.ops))
+	}
+	e := b.replyTo(a, expected)
 	before := len(b.out)
 	if a.answer(c.service, e, res, &b.progress) {
 		b.replied++
@@ -176,10 +186,10 @@ func (a *pending) answer(s *Service, e resp.Encoder, res *session.Result, p *res
 	case p.Answered > 0 && !a.writes && len(*e.Buf)-p.Start+len(res.Value) > maxReply:
 		giveUp(replyTooBig)
 	case a.readsFirst:
-		reserve(e.Buf, len(res.Value), p)
+		a.reserve(e.Buf, res, p)
 		resp.ReplyOldValue(e, res, p)
 	default:
-		reserve(e.Buf, len(res.Value), p)
+		a.reserve(e.Buf, res, p)
 		a.command.Reply(e, res, p)
 		if a.command.Kind == session.Expired && resp.NeedsRenewal(res) {
 			s.keepActive(res.Key)
@@ -191,11 +201,23 @@ func (a *pending) answer(s *Service, e resp.Encoder, res *session.Result, p *res
 	return p.Answered == 0
 }
 
-// reserve makes room for a value, and for the rest of its reply should the other
-// values be as large. Append alone would copy a large buffer five times as it grows.
-func reserve(buf *[]byte, value int, p *resp.Progress) {
-	if cap(*buf)-len(*buf) < value+session.MaxKey {
-		*buf = slices.Grow(*buf, max(len(*buf), min(value*(p.Of-p.Answered), maxReply))+session.MaxKey)
+// replyRoom is enough for most replies, apart from their values.
+const replyRoom = 4 << 10
+
+// expectedBytes estimates the length of a reply to so many ops, from the result of the first.
+func (a *pending) expectedBytes(res *session.Result, ops int) int {
+	bytes := len(res.Value) + len(res.Labels)
+	for i := range res.Page {
+		bytes += len(res.Page[i].Key) + len(res.Page[i].Value) + len(res.Page[i].Labels)
+	}
+	return min(bytes*ops, int(a.weight)) + replyRoom
+}
+
+// reserve makes room in the middle of a reply that has outgrown its estimate.
+// Append alone would copy a large buffer five times as it grows.
+func (a *pending) reserve(buf *[]byte, res *session.Result, p *resp.Progress) {
+	if cap(*buf)-len(*buf) < len(res.Value) {
+		*buf = slices.Grow(*buf, max(len(*buf), a.expectedBytes(res, p.Of-p.Answered)))
 	}
 }
 
@@ -247,7 +269,7 @@ func (b *burst) observe() {
 func (b *burst) refuse(r *voter.Refusal) {
 	for i := range b.pending {
 		a := &b.pending[i]
-		e := b.replyTo(a)
+		e := b.replyTo(a, replyRoom)
 		before := len(b.out)
 		notApplied := r.Kind == voter.Moved || r.Kind == voter.TryAgain || r.Kind == voter.Down || !a.writes
 		switch {

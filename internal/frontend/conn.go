@@ -152,6 +152,7 @@ func (c *Conn) reply() resp.Encoder {
 		return c.encoder(c.diverted)
 	}
 	if len(c.bursts) == 0 {
+		c.wire.Reserve(replyRoom)
 		return c.encoder(c.wire.Output())
 	}
 	return c.encoder(&c.fill().ready)
@@ -187,6 +188,7 @@ func (c *Conn) release() {
 	n := 0
 	for _, b := range c.bursts {
 		if len(b.out) > 0 && !c.closed {
+			c.wire.Reserve(len(b.out))
 			c.encoder(c.wire.Output()).Raw(b.out)
 		}
 		c.held -= len(b.out)

@@ -66,6 +66,7 @@ type wire struct {
 	conn                    *Conn
 	in, out                 []byte
 	paused, closed, aborted bool
+	reserved                int
 	behind                  bool
 }
 
@@ -77,6 +78,7 @@ func dial(s *Service) *wire {
 
 func (w *wire) Output() *[]byte      { return &w.out }
 func (w *wire) Unsent() int          { return len(w.out) }
+func (w *wire) Reserve(n int)        { w.reserved += n }
 func (w *wire) Trust()               {}
 func (w *wire) Pause()               { w.paused = true }
 func (w *wire) Resume()              { w.paused = false }

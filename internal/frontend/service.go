@@ -31,6 +31,9 @@ type Backend interface {
 type Wire interface {
 	// Output returns the buffer to append replies to, for immediate use.
 	Output() *[]byte
+	// Reserve makes room for n more bytes of output. It may begin a new buffer, so it
+	// must not be called in the middle of a reply.
+	Reserve(n int)
 	// Unsent returns how much output has yet to leave.
 	Unsent() int
 	// Pause stops input. Resume restarts it with what was left unconsumed.

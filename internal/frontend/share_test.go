@@ -110,3 +110,17 @@ func TestLargeOrCostlyReadsFillAShare(t *testing.T) {
 		}
 	}
 }
+
+func TestRoomIsReservedForLargeRepliesAndNotMuchMore(t *testing.T) {
+	s, b := newService(1, Config{})
+	loader := dial(s)
+	loader.send(frame("SET", "big", megabyte))
+	loader.serve(b)
+	for _, command := range []string{"GET big", "MGET big big big", "MGET big" + strings.Repeat(" absent", 500)} {
+		w := dial(s)
+		w.send(frame(strings.Fields(command)...))
+		if w.serve(b); w.reserved < w.Unsent() || w.reserved > 3*w.Unsent() {
+			t.Errorf("%.20s: %d bytes were reserved for %d", command, w.reserved, w.Unsent())
+		}
+	}
+}

@@ -1,6 +1,12 @@
 package loop
 
-import "testing"
+import (
+	"bytes"
+	"crypto/tls"
+	"io"
+	"math/rand/v2"
+	"testing"
+)
 
 // sipper takes a little input, and then pauses until the next turn.
 type sipper struct {
@@ -51,4 +57,29 @@ func TestOutputBuffersKeepLittleUnusedCapacity(t *testing.T) {
 			t.Errorf("they keep %d bytes", total)
 		}
 	})
+}
+
+func TestReservedOutputArrivesWholeAndInOrder(t *testing.T) {
+	l := start(t)
+	plain, plainEnd := connect(t, l)
+	secure, secureEnd := connectTLS(t, l, func(_, _ *tls.Conn) {})
+	want := make([]byte, 10*chunkSize)
+	rand.NewChaCha8([32]byte{}).Read(want)
+	for client, e := range map[io.Reader]*echo{plain: plainEnd, secure: secureEnd} {
+		for i, rest := 0, want; len(rest) > 0; i++ {
+			n := min(len(rest), []int{100, chunkSize / 3, chunkSize + 1, chunkSize}[i%4])
+			on(l, func() {
+				e.conn.Reserve(n)
+				*e.conn.Output() = append(*e.conn.Output(), rest[:n]...)
+				if held := len(e.conn.out.data); held > chunkSize+1 {
+					t.Errorf("one buffer has %d bytes", held)
+				}
+			})
+			rest = rest[n:]
+		}
+		got := make([]byte, len(want))
+		if _, err := io.ReadFull(client, got); err != nil || !bytes.Equal(got, want) {
+			t.Errorf("the output differs; error %v", err)
+		}
+	}
 }

@@ -62,6 +62,10 @@ type Conn struct {
 	in  buffer // received and not yet consumed
 	out buffer // not yet written, or under TLS, not yet encrypted
 
+	// earlier is output that goes before out, and earlierBytes its length. See output.go.
+	earlier      []buffer
+	earlierBytes int
+
 	spare int // out's part of the loop's spare
 
 	written writeResult
@@ -116,7 +120,7 @@ func (c *Conn) Output() *[]byte {
 
 // Unsent returns how much output the kernel has yet to accept. Nothing here
 // bounds it: a handler that sees it grow must pause, drop or abort.
-func (c *Conn) Unsent() int { return c.out.len() + c.socket.unsent.len() }
+func (c *Conn) Unsent() int { return c.earlierBytes + c.out.len() + c.socket.unsent.len() }
 
 // Pause stops input until Resume.
 func (c *Conn) Pause() {
@@ -184,6 +188,7 @@ func (c *Conn) finish(err error) {
 	c.loop.later(func() {
 		c.handler.Closed(err)
 		c.in, c.out, c.socket.unsent = buffer{}, buffer{}, buffer{}
+		c.earlier, c.earlierBytes = nil, 0
 		c.limitSpare()
 	})
 }

@@ -72,20 +72,21 @@ type writeResult struct {
 // write sends until all is sent or the kernel will take no more. It touches
 // nothing but c.
 func (c *Conn) write() {
-	wire := &c.out
-	if c.tls != nil {
-		wire = &c.socket.unsent
-	}
+	encrypted := &c.socket.unsent
 	var n int
 	var err error
 	c.written.any = c.Unsent() > 0
-	for c.Unsent() > 0 && err == nil && !c.closed {
-		if wire.len() == 0 {
-			n, err = c.tls.Write(c.out.bytes()[:min(c.out.len(), encryptSize)])
-			c.out.take(n)
-		} else {
-			n, err = rawSend(c.fd, wire.bytes())
-			wire.take(n)
+	for output := c.nextOutput(); c.Unsent() > 0 && err == nil && !c.closed; output = c.nextOutput() {
+		switch {
+		case c.tls == nil:
+			n, err = rawSend(c.fd, output)
+			c.takeOutput(n)
+		case encrypted.len() == 0:
+			n, err = c.tls.Write(output[:min(len(output), encryptSize)])
+			c.takeOutput(n)
+		default:
+			n, err = rawSend(c.fd, encrypted.bytes())
+			encrypted.take(n)
 		}
 	}
 	c.written.err = err
