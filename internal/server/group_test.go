@@ -181,7 +181,9 @@ func (g *group) status(slot int) (s adminapi.Status) {
 func (g *group) leader() (slot int) {
 	g.await("a leader", func() bool {
 		for slot = range fleet.Slots {
-			if strings.Contains(g.get(slot, "/v1/status").body, `"role":"leader"`) {
+			// A server that has just stopped may still repeat its last status, marked as stalled.
+			status := g.get(slot, "/v1/status").body
+			if strings.Contains(status, `"role":"leader"`) && !strings.Contains(status, `"stalled":true`) {
 				return true
 			}
 		}
