@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net"
@@ -12,16 +13,25 @@ import (
 	"example.com/muster/internal/page"
 )
 
-// pageTimeout bounds a browser's request.
-const pageTimeout = 10 * time.Second
+const (
+	// pageTimeout bounds a browser's request.
+	pageTimeout = 10 * time.Second
+	// By default the page asks at most this many voters a second, so that what
+	// it costs a large fleet does not grow with the fleet.
+	statusesPerSecond = 400
+	shortestPause     = 2 * time.Second
+)
 
 type pageCmd struct {
 	fleetFlag
 	Port  int           `default:"6999" placeholder:"P" help:"The port, on loopback: the page has no password (default: ${default})."`
-	Every time.Duration `default:"2s" help:"The pause between looks at the fleet (default: ${default})."`
+	Every time.Duration `placeholder:"DURATION" help:"The pause between looks at the fleet (default: 2s, or 1s for every 400 voters if that is longer)."`
 }
 
 func (c *pageCmd) Run(ctx context.Context) error {
+	if c.Every < 0 {
+		return fmt.Errorf("--every is %v: give a pause such as 5s", c.Every)
+	}
 	f, err := c.load()
 	if err != nil {
 		return err
@@ -35,7 +45,8 @@ func (c *pageCmd) Run(ctx context.Context) error {
 	defer server.Close()
 	go server.Serve(listener)
 	fmt.Printf("The page of %s is at http://%s/ until Ctrl-C.\n", f.Name, listener.Addr())
-	return admin.NewClient(f).Watch(ctx, c.Every, nil, func(report *admin.Report, load *admin.Sample) error {
+	every := cmp.Or(c.Every, max(shortestPause, time.Duration(f.Groups*fleet.Slots)*time.Second/statusesPerSecond))
+	return admin.NewClient(f).Watch(ctx, every, nil, func(report *admin.Report, load *admin.Sample) error {
 		p.Update(report, load)
 		return nil
 	})

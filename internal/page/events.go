@@ -34,9 +34,9 @@ type event struct {
 	At   time.Time `json:"at"`
 	Tone tone      `json:"tone"`
 	What string    `json:"what"`
-	// Groups and Machine say what it concerns. Either may be empty.
-	Groups  []int  `json:"groups,omitempty"`
-	Machine string `json:"machine,omitzero"`
+	// Groups and Machines say what it concerns. Either may be empty.
+	Groups   []int    `json:"groups,omitempty"`
+	Machines []string `json:"machines,omitempty"`
 
 	// many tells of this event and its like, after their number.
 	many string
@@ -85,7 +85,7 @@ func (l *eventLog) observeGroups(r *admin.Report) {
 			}
 		}
 	}
-	l.append(merge(found)...)
+	l.append(found)
 }
 
 // update returns the events that lead from the memory to g, causes before effects.
@@ -99,7 +99,7 @@ func (m *groupMemory) update(g *admin.Group) (events []event) {
 func (m *slotMemory) update(p *admin.Process) (events []event) {
 	tell := func(t tone, what string) {
 		events = append(events, event{
-			Tone: t, Machine: p.Machine,
+			Tone: t, Machines: []string{p.Machine},
 			What: fmt.Sprintf("slot %d on %s %s", p.Slot, p.Machine, what), many: fmt.Sprintf("voters on %s %s", p.Machine, what),
 		})
 	}
@@ -131,7 +131,7 @@ func (m *groupMemory) updateRefused(g *admin.Group) (events []event) {
 		}
 		if refused = append(refused, p.Addr); !slices.Contains(m.refused, p.Addr) {
 			events = append(events, event{
-				Tone: warning, Machine: p.Machine, many: "processes on " + p.Machine + " were refused their slots",
+				Tone: warning, Machines: []string{p.Machine}, many: "processes on " + p.Machine + " were refused their slots",
 				What: fmt.Sprintf("the process at %s was refused slot %d", p.Addr, p.Slot),
 			})
 		}
@@ -172,7 +172,10 @@ func (m *groupMemory) updateLeader(g *admin.Group) []event {
 	}
 	p := leaders[0]
 	m.leader = p.Addr
-	return []event{{Tone: plain, What: fmt.Sprintf("slot %d on %s became the leader", p.Slot, p.Machine), many: "groups changed their leader"}}
+	return []event{{
+		Tone: plain, Machines: []string{p.Machine}, many: "groups changed their leader",
+		What: fmt.Sprintf("slot %d on %s became the leader", p.Slot, p.Machine),
+	}}
 }
 
 func (m *groupMemory) updateHealth(g *admin.Group) []event {
@@ -194,41 +197,50 @@ func (l *eventLog) observeMachines(at time.Time, before, now []machineRow) {
 			return m.Name == name && slices.ContainsFunc(m.Troubles, func(t trouble) bool { return t.Kind == kind })
 		})
 	}
+	var found []event
+	tell := func(t tone, machine, one, many string) {
+		found = append(found, event{At: at, Tone: t, Machines: []string{machine}, What: machine + one, many: "machines" + many})
+	}
 	for _, m := range before {
 		for _, t := range m.Troubles {
 			if !has(now, m.Name, t.Kind) {
-				l.append(event{At: at, Tone: relief, Machine: m.Name, What: m.Name + " no longer shows " + t.Kind})
+				tell(relief, m.Name, " no longer shows "+t.Kind, " no longer show "+t.Kind)
 			}
 		}
 	}
 	for _, m := range now {
 		for _, t := range m.Troubles {
 			if !has(before, m.Name, t.Kind) {
-				l.append(event{At: at, Tone: warning, Machine: m.Name, What: m.Name + " has " + t.Kind})
+				tell(warning, m.Name, " has "+t.Kind, " have "+t.Kind)
 			}
 		}
 	}
+	l.append(found)
 }
 
-func (l *eventLog) append(events ...event) {
-	l.events = append(l.events, events...)
+// append takes the events of one report.
+func (l *eventLog) append(events []event) {
+	l.events = append(l.events, merge(events)...)
 	l.events = l.events[max(0, len(l.events)-maxEvents):]
 }
 
 // merge tells like events as one, so that a dead machine is a line and not a page.
 func merge(events []event) (merged []event) {
-	alike := map[string][]int{}
+	alike := map[string][]event{}
 	for _, e := range events {
-		alike[e.many] = append(alike[e.many], e.Groups...)
+		alike[e.many] = append(alike[e.many], e)
 	}
 	for _, e := range events {
-		switch groups := alike[e.many]; {
-		case len(groups) >= mergeFrom:
-			e.What = fmt.Sprint(len(groups), " ", e.many)
-			e.Groups = slices.Compact(groups)
-			merged = append(merged, e)
+		switch like := alike[e.many]; {
+		case len(like) >= mergeFrom:
+			all := event{At: e.At, Tone: e.Tone, What: fmt.Sprint(len(like), " ", e.many)}
+			for _, one := range like {
+				all.Groups, all.Machines = append(all.Groups, one.Groups...), append(all.Machines, one.Machines...)
+			}
+			all.Groups, all.Machines = slices.Compact(all.Groups), slices.Compact(all.Machines)
+			merged = append(merged, all)
 			delete(alike, e.many)
-		case len(groups) > 0:
+		case len(like) > 0:
 			merged = append(merged, e)
 		}
 	}

@@ -131,7 +131,7 @@ func (p *Page) view(query url.Values) (*view, error) {
 	v.Whole = figuresOf(sum(points))
 	v.Machines, v.Zones = p.machines(during)
 	for _, e := range slices.Backward(p.events.events) {
-		wanted := (machine == "" || e.Machine == machine) && (v.Group == nil || slices.Contains(e.Groups, v.Group.Number))
+		wanted := (machine == "" || slices.Contains(e.Machines, machine)) && (v.Group == nil || slices.Contains(e.Groups, v.Group.Number))
 		if wanted && e.At.After(during.from) && !e.At.After(during.to) && len(v.Events) < eventsShown {
 			v.Events = append(v.Events, e)
 		}

@@ -7,7 +7,9 @@ const writeTarget = 15; // the p99 that writes must hold, in milliseconds
 
 const latency = (kind) => ({
   unit: "ms",
-  whole: "over the range",
+  whole: "whole range",
+  // On a linear scale, one bad second would flatten the rest of the day.
+  scale: { distr: 3, range: (_, least, most) => [least < 1 ? 0.1 : 1, Math.max(most || 0, writeTarget) * 1.5] },
   format: millis,
   lines: [["p50", "p50", "leader"], ["p99", "p99", "joining"], ["p99.9", "p999", "faint"]].map(([label, field, colour]) => (
     { label, colour, read: (point) => (point[kind].count ? point[kind][field] : null) })),
@@ -16,7 +18,8 @@ const latency = (kind) => ({
 // Each chart is drawn in the element of its name.
 const charts = {
   rates: {
-    whole: "mean of the range",
+    whole: "mean",
+    scale: { range: (_, least, most) => [0, (most || 1) * 1.08] },
     format: brief,
     lines: [["reads", "reads", "leader"], ["writes", "writes", "joining"], ["turned away", "turned_away", "alarm"]].map(([label, field, colour]) => (
       { label, colour, read: (point) => point.rates[field] })),
@@ -46,7 +49,7 @@ function drawKey(id, index) {
 function drawMarks(plot, target) {
   const { ctx, bbox } = plot;
   ctx.save();
-  if (target < plot.scales.y.max) {
+  if (target) {
     ctx.fillStyle = paint("faint")();
     const dash = 4 * uPlot.pxRatio;
     for (let x = 0; x < bbox.width; x += 2 * dash) ctx.fillRect(bbox.left + x, Math.round(plot.valToPos(target, "y", true)), dash, 1);
@@ -69,18 +72,20 @@ function zoom(plot) {
 // A page that has just started does not squeeze its few points into a corner.
 const timeRange = () => [Math.max(view.from, Math.min(view.began, view.to - shortestSpan)), view.to];
 
+const decades = (_, axis, least, most) => [0.1, 1, 10, 100, 1000].filter((value) => value >= least && value <= most);
+
 function create(id) {
-  const { lines, target } = charts[id];
+  const { lines, scale, target } = charts[id];
   const element = document.getElementById(id);
   const axis = { stroke: paint("faint"), font: "10px system-ui, sans-serif", ticks: { show: false }, grid: { stroke: paint("line"), width: 1 } };
   const plot = new uPlot({
     width: element.clientWidth, height, ms: 1, padding: [6, 14, 0, 0],
     legend: { show: false },
     cursor: { y: false, sync: { key: "time" }, drag: { setScale: false, dist: 4 } },
-    scales: { x: { range: timeRange }, y: { range: (_, least, most) => [0, (most || 1) * 1.08] } },
+    scales: { x: { range: timeRange }, y: scale },
     axes: [
       { ...axis, size: 20, gap: 8, space: 60, grid: { show: false }, values: (_, times, i, space, step) => times.map((t) => clock(t).slice(0, step < 60_000 ? 8 : 5)) },
-      { ...axis, size: 36, space: 18, values: (_, values) => values.map(brief) },
+      { ...axis, size: 36, space: 18, values: (_, values) => values.map(brief), ...(scale.distr && { splits: decades, filter: (_, all) => all }) },
     ],
     series: [{}, ...lines.map(({ colour }) => ({ stroke: paint(colour), width: 1.5, points: { show: false } }))],
     hooks: { setCursor: [(p) => drawKey(id, p.cursor.idx)], setSelect: [zoom], draw: [(p) => drawMarks(p, target)] },

@@ -3,7 +3,7 @@
 import { chosen, toFleet, toGroup, toMachine } from "./address.js";
 import { bytes, cell, clock, count, h, show, table } from "./dom.js";
 
-const groupsNamed = 4; // of an event that concerns many
+const fewNamed = 4; // of the groups or machines of one event
 
 const section = (title, items, draw) => items?.length > 0 && [h("h3", {}, title), draw(items)];
 const state = (p) => [cell(p.condition), p.condition, !!p.stalled && ", stalled"];
@@ -59,13 +59,14 @@ export function drawAttention({ problems, troubled, group }) {
 }
 
 export function drawEvents({ events, group }) {
-  const several = (groups) => [
-    " (groups ", groups.slice(0, groupsNamed).map((g, i) => [i > 0 && ", ", groupLink(g)]),
-    groups.length > groupsNamed && ` and ${groups.length - groupsNamed} more`, ")",
+  const several = (noun, items, link) => items.length > 1 && [
+    ` (${noun}`, items.slice(0, fewNamed).map((item, i) => [i > 0 && ", ", link(item)]),
+    items.length > fewNamed && ` and ${items.length - fewNamed} more`, ")",
   ];
-  const line = ({ at, tone, what, groups = [] }) =>
+  const line = ({ at, tone, what, groups = [], machines = [] }) =>
     h("li", { class: tone }, h("time", { datetime: at }, clock(at)),
-      h("span", {}, groups.length === 1 && [groupLink(groups[0], `Group ${groups[0]}`), ": "], what, groups.length > 1 && several(groups)));
+      h("span", {}, groups.length === 1 && [groupLink(groups[0], `Group ${groups[0]}`), ": "], what,
+        groups.length ? several("groups ", groups, groupLink) : several("", machines, machineLink)));
   show("events-of", group ? `of group ${group.number}` : !!chosen("machine") && `on ${chosen("machine")}`);
   show("events", events ? events.map(line) : h("li", {}, "None in this range."));
 }

@@ -26,8 +26,8 @@ const columns = {
   cores: { title: "Cores", draw: (m) => m.cores.toFixed(2), number: (m) => m.cores },
   memory: { title: "Memory", draw: (m) => (m.memory ? bytes(m.memory) : "–"), number: (m) => m.memory },
   disk: {
-    title: "Fullest disk", number: used,
-    draw: (m) => (m.disk_size ? flag(has(m, "little disk space"), `${exact(100 * used(m))}% used, ${bytes(m.disk_free)} free`) : "–"),
+    title: "Disk free", number: used,
+    draw: (m) => (m.disk_size ? flag(has(m, "little disk space"), `${bytes(m.disk_free)}, ${exact(100 - 100 * used(m))}%`) : "–"),
   },
   build: { title: "Build", draw: (m) => builds(m) || "–", text: builds },
 };
@@ -50,8 +50,9 @@ export function drawMachines({ machines, zones }) {
   show("machine-count", count(machines.length, "machine"), zones.length > 0 && ` in ${count(zones.length, "zone")}`);
   show("machines", h("table", {},
     h("thead", {},
-      h("tr", {}, head(null, { title: "Machine" }), shown.map(([key, column]) => head(key, column))),
-      zones.map((z) => h("tr", { class: "zone" }, h("td", {}, `All of ${z.name}`), cells({ ...z, zone: count(z.machines, "machine") })))),
+      h("tr", {}, head(null, { title: "Machine" }), shown.map(([key, column]) => head(key, column)))),
+    h("tbody", {}, zones.map((z) =>
+      h("tr", { class: "zone" }, h("td", {}, `All of ${z.name}`), cells({ ...z, zone: count(z.machines, "machine") })))),
     h("tbody", {}, machines.toSorted(compare).map((m) =>
       h("tr", { class: `machine ${tone(m)}`, "aria-current": chosen("machine") === m.name }, h("td", {}, link(m)), cells(m))))));
 }
