@@ -43,5 +43,6 @@ One file for each key decision: the problem, the options with their numbers, the
 | [drills](drills.md) | faults under load, and judging the record |
 | [pods](pods.md) | why voters use the host's network on Kubernetes, and how that is tested without Kubernetes |
 | [harnesses](harnesses.md) | which launchers and fault injectors were merged, and which stay apart |
+| [shipped](shipped.md) | running the image and the systemd unit with no registry, and what that found |
 | [bugs](bugs.md) | a line for every bug found, with its regression test |
 | [first-use](first-use.md) | what confused a new user, and what changed |

@@ -100,3 +100,5 @@ Each has a regression test.
 - A consumer that kept up still lost events when more than 64 MiB of sessions expired together. Found by an outside trial; `session.TestAnActiveConsumerMissesNothingInAMassExpiry`, `client.TestARunningConsumerMissesNothingInAMassExpiry`.
 - A delayed copy of an `Unsubscribe` undid a later `Subscribe`, and events were lost without a sign. Found by an outside trial; `session.TestALateUnsubscribeCannotUndoALaterSubscribe`.
 - A client that read large replies a little more slowly than they were made had its one output buffer grown and copied again and again, in turns of up to 130 ms. Found by `hostile.BenchmarkBystander`; `loop.TestReservedOutputArrivesWholeAndInOrder`.
+- The systemd unit stayed failed for good after five quick restarts. Found by booting it; `shipped.TestTheUnitUnderSystemd`.
+- In the image, a new volume at `/data` belonged to root, so a voter could not write it. Found by running it; `shipped.TestAFleetInContainers`.

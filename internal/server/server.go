@@ -130,6 +130,10 @@ func (c *Config) fillDefaults() error {
 	_, _, err := fleet.SplitAddr(c.addr())
 	if err == nil && !c.Bind.IsValid() {
 		c.Bind, err = resolve(c.Host)
+		if c.Bind.IsLoopback() && !fleet.IsLoopback(c.Host) {
+			c.Log.Warn("the host's name leads to loopback here, so no other machine can reach this voter: "+
+				"correct /etc/hosts, or set MUSTER_BIND to this machine's IP address", "host", c.Host, "ip", c.Bind)
+		}
 	}
 	return err
 }
