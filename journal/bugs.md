@@ -102,3 +102,4 @@ Each has a regression test.
 - A client that read large replies a little more slowly than they were made had its one output buffer grown and copied again and again, in turns of up to 130 ms. Found by `hostile.BenchmarkBystander`; `loop.TestReservedOutputArrivesWholeAndInOrder`.
 - The systemd unit stayed failed for good after five quick restarts. Found by booting it; `shipped.TestTheUnitUnderSystemd`.
 - In the image, a new volume at `/data` belonged to root, so a voter could not write it. Found by running it; `shipped.TestAFleetInContainers`.
+- A voter whose name had several addresses tried to listen on the first, even if that was another container's. Found by `shipped.TestAFleetInContainers`; `server.TestOfANamesAddressesAVoterListensOnItsOwn`.

@@ -28,6 +28,9 @@ address has fallen silent must be timed out before its slot changes hands.
   stayed `failed` after the file was back. It now has `StartLimitIntervalSec=0`.
 - **A volume at `/data` could not be written.** A new Docker volume takes its owner from the image's directory, and the image had only `/fleet`.
   Kubernetes would have hidden this, through `fsGroup`.
+- **A replacement container could not start while its original ran.** Docker's DNS gives a shared name both addresses, in random order, and a voter with
+  no `--bind` took the first. In 4 starts of 8 that was the original's, and it exited. It now takes the one that is its own. The first version of the test passed `--bind`,
+  as the manifests do, and so missed this.
 
 These came from reading the files while writing the tests:
 

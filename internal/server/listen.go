@@ -1,11 +1,13 @@
 package server
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/netip"
+	"slices"
 	"syscall"
 
 	"example.com/muster/internal/fleet"
@@ -60,15 +62,33 @@ func explainListen(err error, port int) error {
 	return err
 }
 
-// resolve returns the IP address to listen on for a host, preferring IPv4 as
-// Go's own listeners do.
+// resolve returns the IP address to listen on for a host.
 func resolve(host string) (netip.Addr, error) {
-	addr, err := net.ResolveIPAddr("ip", host)
+	ips, err := net.DefaultResolver.LookupNetIP(context.Background(), "ip", host)
 	if err != nil {
 		return netip.Addr{}, fmt.Errorf("%w: say which IP address to listen on with --bind", err)
 	}
-	ip, _ := netip.AddrFromSlice(addr.IP)
-	return ip.Unmap().WithZone(addr.Zone), nil
+	return chooseIP(ips), nil
+}
+
+// chooseIP picks among a name's addresses. While a container and its
+// replacement both run, the name leads to both, so one of this machine's comes
+// first. After that it prefers IPv4, as Go's own listeners do.
+func chooseIP(ips []netip.Addr) netip.Addr {
+	for i, ip := range ips {
+		ips[i] = ip.Unmap()
+	}
+	slices.SortStableFunc(ips, func(a, b netip.Addr) int { return a.BitLen() - b.BitLen() })
+	return ips[max(0, slices.IndexFunc(ips, isLocal))]
+}
+
+// isLocal reports whether this machine can listen on an address.
+func isLocal(ip netip.Addr) bool {
+	test, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(netip.AddrPortFrom(ip, 0)))
+	if err == nil {
+		test.Close()
+	}
+	return err == nil
 }
 
 // boundIP returns the address at which others can later check that this
@@ -79,13 +99,8 @@ func boundIP(listening netip.Addr, host string) netip.Addr {
 		return listening
 	}
 	ip, err := resolve(host)
-	if err != nil || ip.IsLoopback() != fleet.IsLoopback(host) {
+	if err != nil || ip.IsLoopback() != fleet.IsLoopback(host) || !isLocal(ip) {
 		return listening
 	}
-	test, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(netip.AddrPortFrom(ip, 0)))
-	if err != nil {
-		return listening
-	}
-	test.Close()
 	return ip
 }
