@@ -82,6 +82,9 @@ func (g *group) launch(p *process, nameLag lag) *process {
 	out := g.openLog()
 	defer out.Close()
 	p.cmd.Stderr = out
+	// If it shared the audit's process group, and the shell that began the audit ended while
+	// it was paused, the kernel would send it SIGHUP.
+	p.cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	h.inside(func() { must(p.cmd.Start()) })
 	go func() {
 		err := p.cmd.Wait()
