@@ -48,4 +48,23 @@ every such request. So the drill's client keeps each name's connections at one I
 The five tests in `test/names_test.go` about copies and wildcards were run before and after the voters learned to go by boot keys. Before, each waited out its 90 s: two copies
 were never refused, two restarts never rejoined, and an old era went on serving. After, all passed. The two tests of killed pods passed on both, as they should: that fix is in the manifests.
 
+The audit with its new names and faults was pointed at 47451f2, which it used to pass. It reported stranded clients twice, and voters that did not rejoin four times.
+
+## Runs
+On a 32-vCPU virtual machine shared with other work, so the times are only a guide. The drills ran at 8a3d43f, and the audit at 0ff8d58.
+
+| run | faults | operations checked | result |
+|---|---|---|---|
+| `muster drill pods`, seeds 2, 3 and 4, as `nobody` on two cores | 28 each | 125,000 to 130,000 each | held |
+| `muster drill pods --groups 20 --only 'site loses'` | 2 | 38,421 | held; 100 voters were ready 5.6 s after they were scheduled, and 2.8 s after their old nodes returned |
+| `muster drill random --for 7m --groups 2 --seed 4 --rate 500 --pause 2s --sessions 300 --linger 1s` | 457 | 170,486 | held |
+| `go run ./tools/audit -seed 2 -rate 1500 -duration 300s` | 189, of all 48 kinds | 2.3 million | held |
+
+With seed 2, a group whose three pods had been killed had five ready voters 1.0 s after they were scheduled. After a latch of 90 s, a group was ready 1.5 s after its old nodes returned.
+
+The first run of that audit, at 8a3d43f, failed: a paused voter died of SIGHUP. That came at the moment when the shell that had started the audit ended, and Linux hangs up a process group that is
+orphaned with a stopped member. The audit now gives each voter a process group of its own. The run in the table has the same seed, and its shell ended at the same point.
+
+One wait is still long. A pod that was killed again 0.3 s after it started took 11 s to rejoin, while its group went on serving. We did not look into why.
+
 No Kubernetes cluster has run any of this.
