@@ -96,7 +96,10 @@ On a busy 32-vCPU Xeon, with sessions made and deleted for 45 s and sampled ever
 | 10,000 | 48,000, 24,576, 41,000 |
 
 A client that did nothing but reserve, as fast as it could, got 2.9 million reservations in 40 s out of a store of 64 MiB. It did fill the
-store at times, and ten seconds after it stopped the store was empty. Fleets of more than two groups have not been measured.
+store at times, and ten seconds after it stopped the store was empty.
+
+In a fleet of 20 groups, one group held 45,000 aliases in use whose sessions were in all twenty, while 1,000 more a second came and went. Over 90 s it had
+between 51,300 and 60,000 reservations, and no writer was refused. Larger fleets have not been measured.
 
 ### Tokens need a key
 

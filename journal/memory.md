@@ -38,6 +38,16 @@ would have let the same attack work for as long as one was open.
 
 The trial's workload now ends with 71 to 90 MiB in each voter, of which 24 were there at the start.
 
+It costs the usual load nothing that could be measured. Before (`3f9b3df`) and after (`1bd8884`), alternately, on an otherwise idle
+32-vCPU EPYC virtual machine whose own speed drifted from run to run; in ns a command:
+
+| `GOMAXPROCS=2 go test ./internal/session -run - -bench ...` | before | after |
+|---|---|---|
+| `'Store/sessions=22500$' -benchtime 200000x` | 894 / 1,034 / 853 | 1,065 / 855 / 735 |
+| `Peak -benchtime 40000x` | 776 / 524 / 449 | 715 / 450 / 422 |
+
+The longest entry was 1.0 to 1.7 ms before, and 1.0, 1.3 and 5.9 ms after.
+
 ## The budget
 
 The first version gave clients' buffers 48 MiB + half the store, and told the collector to stay under 85% of the total. It looked

@@ -1,140 +1,188 @@
 package storage
 
 import (
-	"cmp"
+	"encoding/hex"
+	"errors"
 	"fmt"
 	"io"
+	"io/fs"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
 )
 
-const (
-	// maxIdleBuffer is the largest buffer that a writer keeps between writes.
-	maxIdleBuffer = 1 << 20
-	// Zeros are written ahead only if at least minFramesAhead records of the current size fit in
-	// them. Larger records just grow the file, so that a busy log is not written twice.
-	minFramesAhead = 16
-)
-
-// frameWriter writes one file. It begins as a draft under a temporary name.
-type frameWriter struct {
+// Own is the subdirectory that one incarnation writes.
+//
+// Its methods form three sets: Append and Reset; Checkpoint and Prune; Amend and Check.
+// Calls in different sets may run concurrently, and never wait for each other, except that
+// Reset must not overlap Checkpoint. Calls in the same set must not overlap.
+//
+// After any error, every later call fails. The kernel may have dropped the pages that it
+// could not write, and a second sync would not report that.
+type Own struct {
+	dir     *Dir
+	root    Folder // the data directory as it was at Begin, wherever it is now
 	folder  Folder
-	file    File
 	name    string
-	salt    uint64
-	pending []byte
-	marker  [markerBytes]byte // for readBack
+	secret  uint64
+	earlier []string // what root held before this subdirectory existed
 
-	written int64 // where the frames end
-	size    int64 // where the zeros or stale bytes after them end
-	// The offsets of the newest frame, and of the newest at the last readBack.
-	newest, confirmed int64
+	manifest ownFile      // used only by Amend and Check
+	out      *frameWriter // the open segment; used only by Append and Reset
+	logBytes atomic.Int64
+
+	mu     sync.Mutex // never held across a call to the file system
+	log    ownLog
+	spares []logFile // oldest first
+	calls  int       // in progress; the last to leave after Close releases the handles
+	closed bool
+	failed error
 }
 
-func (o *Own) newDraft(name string, k kind, salt uint64) (*frameWriter, error) {
-	file, size, err := o.reuseSpare(k, name+newSuffix)
-	if err == nil && file == nil {
-		file, err = o.folder.Create(name + newSuffix)
+// Begin lists what is in the directory, and then durably makes a new subdirectory with this manifest.
+func (d *Dir) Begin(manifest []byte) (*Own, error) {
+	random := make([]byte, 8+subdirDigits/2)
+	if _, err := io.ReadFull(d.random, random); err != nil {
+		return nil, fmt.Errorf("naming a subdirectory of %s: %w", d.path, err)
+	}
+	o := &Own{dir: d, secret: le.Uint64(random), name: hex.EncodeToString(random[8:])}
+	if err := o.begin(manifest); err != nil {
+		o.release()
+		return nil, fmt.Errorf("making a subdirectory of %s: %w", d.path, err)
+	}
+	return o, nil
+}
+
+func (o *Own) begin(manifest []byte) (err error) {
+	if o.root, err = o.dir.fs.Make(o.dir.path); err != nil {
+		return err
+	}
+	if o.earlier, err = o.root.List(); err != nil {
+		return err
+	}
+	draft := o.name + newSuffix
+	if err := o.root.Mkdir(draft); err != nil {
+		return err
+	}
+	if err := o.populate(draft, manifest); err != nil {
+		_ = o.removeFolder(draft) // or else the next Prune will
+		return err
+	}
+	if err := o.root.Sync(); err != nil {
+		return err
+	}
+	return o.verify(o.manifest)
+}
+
+// populate writes the first files of the new subdirectory, and then renames it to its real name.
+func (o *Own) populate(draft string, manifest []byte) (err error) {
+	if o.folder, err = o.root.Folder(draft); err != nil {
+		return err
+	}
+	if err := o.writeManifest(manifest); err != nil {
+		return err
+	}
+	if o.out, o.log.open, err = o.writeSegment(fileName{suffix: openSuffix}, 0, Record{}); err != nil {
+		return err
+	}
+	return o.root.Rename(draft, o.name)
+}
+
+// Amend durably replaces the manifest. It writes a new file, so a hard-linked copy keeps the old manifest.
+func (o *Own) Amend(manifest []byte) error {
+	return o.do("writing the manifest", func() error {
+		if err := o.writeManifest(manifest); err != nil {
+			return err
+		}
+		return o.verify(o.manifest)
+	})
+}
+
+func (o *Own) writeManifest(manifest []byte) (err error) {
+	w, err := o.newDraft(manifestName, manifestKind, o.secret)
+	if err != nil {
+		return err
+	}
+	defer func() { w.finish(err) }()
+	if err := w.add(manifestBody{id: o.dir.id, value: manifest}.encode()); err != nil {
+		return err
+	}
+	info, err := w.publish()
+	o.manifest = o.ownFile(manifestName, info)
+	return err
+}
+
+// Path returns the path of the subdirectory.
+func (o *Own) Path() string { return filepath.Join(o.dir.path, o.name) }
+
+// Close keeps the files. It does not wait for calls in progress; a snapshot being written
+// stops at its next chunk.
+func (o *Own) Close() {
+	o.mu.Lock()
+	idle := !o.closed && o.calls == 0
+	o.closed = true
+	o.mu.Unlock()
+	if idle {
+		o.release()
+	}
+}
+
+func (o *Own) release() {
+	if o.out != nil {
+		o.out.file.Close()
+	}
+	for _, folder := range []Folder{o.folder, o.root} {
+		if folder != nil {
+			folder.Close()
+		}
+	}
+}
+
+// do runs one call, unless an earlier one failed.
+func (o *Own) do(what string, call func() error) error {
+	o.mu.Lock()
+	if err := o.stoppedLocked(); err != nil {
+		o.mu.Unlock()
+		return err
+	}
+	o.calls++
+	o.mu.Unlock()
+
+	err := call()
+	if failed, ok := errors.AsType[*fs.PathError](err); ok {
+		// The path in the error is the temporary name that the file was opened by, which would mislead.
+		err = fmt.Errorf("%s: %w", failed.Op, failed.Err)
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		err = fmt.Errorf("%w: %v", ErrDisturbed, err)
 	}
 	if err != nil {
-		return nil, err
+		err = fmt.Errorf("%s in %s: %w", what, o.Path(), err)
 	}
-	return &frameWriter{
-		folder: o.folder, file: file, name: name, size: size,
-		salt: salt, pending: appendPreamble(nil, k, salt),
-	}, nil
-}
 
-// add queues a frame.
-func (w *frameWriter) add(body []byte) error {
-	return w.build(func(buf []byte) []byte { return append(buf, body...) })
-}
-
-// addRecord queues a frame that holds r.
-func (w *frameWriter) addRecord(r Record) error {
-	return w.build(func(buf []byte) []byte { return appendRecord(buf, r) })
-}
-
-func (w *frameWriter) build(appendBody func([]byte) []byte) error {
-	start := len(w.pending)
-	w.pending = appendBody(append(w.pending, make([]byte, headerBytes)...))
-	header, body := w.pending[start:][:headerBytes], w.pending[start+headerBytes:]
-	if int64(len(body)) > maxFrameBytes {
-		return fmt.Errorf("a record of %d bytes is too large for %s", len(body), w.name)
+	o.mu.Lock()
+	if o.failed == nil {
+		o.failed = err
 	}
-	w.newest = w.written + int64(start)
-	fillHeader(header, body, w.salt, w.newest)
-	return nil
-}
-
-// write hands the queued frames to the file system, in one call.
-func (w *frameWriter) write() error {
-	n, err := w.file.Write(w.pending)
-	w.written += int64(n)
-	w.size = max(w.size, w.written)
-	w.pending = w.pending[:0]
-	if cap(w.pending) > maxIdleBuffer {
-		w.pending = nil
+	o.calls--
+	last := o.closed && o.calls == 0
+	o.mu.Unlock()
+	if last {
+		o.release()
 	}
 	return err
 }
 
-func (w *frameWriter) sync() error {
-	if err := w.write(); err != nil {
-		return err
-	}
-	if err := w.file.Sync(); err != nil {
-		return err
-	}
-	return w.readBack()
+// stopped returns an error if a long call should give up, because of Close or an earlier failure.
+func (o *Own) stopped() error {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.stoppedLocked()
 }
 
-// zeroAhead extends the file with zeros if the queued frames do not fit in it, so that later syncs
-// need not record a new size. A small file is only doubled, since most of a fleet's logs are idle.
-func (w *frameWriter) zeroAhead(limit int64) error {
-	end := w.written + int64(len(w.pending))
-	if end <= w.size || int64(len(w.pending)) > limit/minFramesAhead {
-		return nil
+func (o *Own) stoppedLocked() error {
+	if o.closed {
+		return ErrClosed
 	}
-	w.size = end + min(limit, end)
-	return w.file.Zero(end, w.size)
-}
-
-// readBack checks, in the page cache, that the file still holds its newest frame, and the one that
-// was newest at the last check. If a backup was copied over the file, one of them is gone. A stat
-// cannot show that: the size may be the same, and our own write has replaced the modification time.
-func (w *frameWriter) readBack() error {
-	for _, offset := range [...]int64{cmp.Or(w.confirmed, preambleBytes), w.newest} {
-		_, err := w.file.ReadAt(w.marker[:], offset)
-		if err != nil && err != io.EOF {
-			return err
-		}
-		if err == io.EOF || le.Uint64(w.marker[:]) != w.salt+uint64(offset) {
-			return fmt.Errorf("%w: %s has lost its record at offset %d", ErrDisturbed, w.name, offset)
-		}
-	}
-	w.confirmed = w.newest
-	return nil
-}
-
-// publish makes a draft durable under its real name, and leaves it open.
-func (w *frameWriter) publish() (Info, error) {
-	if err := w.sync(); err != nil {
-		return Info{}, err
-	}
-	info, err := w.file.Stat()
-	if err != nil {
-		return Info{}, err
-	}
-	if err := w.folder.Rename(w.name+newSuffix, w.name); err != nil {
-		return Info{}, err
-	}
-	return info, w.folder.Sync()
-}
-
-// finish closes the file. After a failure it also removes the draft, which may be what filled
-// the disk; if even that fails, the draft goes when its subdirectory is pruned.
-func (w *frameWriter) finish(err error) {
-	if err != nil {
-		_ = w.folder.Remove(w.name + newSuffix)
-	}
-	w.file.Close()
+	return o.failed
 }

@@ -1,0 +1,140 @@
+package storage
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+)
+
+const (
+	// maxIdleBuffer is the largest buffer that a writer keeps between writes.
+	maxIdleBuffer = 1 << 20
+	// Zeros are written ahead only if at least minFramesAhead records of the current size fit in
+	// them. Larger records just grow the file, so that a busy log is not written twice.
+	minFramesAhead = 16
+)
+
+// frameWriter writes one file. It begins as a draft under a temporary name.
+type frameWriter struct {
+	folder  Folder
+	file    File
+	name    string
+	salt    uint64
+	pending []byte
+	marker  [markerBytes]byte // for readBack
+
+	written int64 // where the frames end
+	size    int64 // where the zeros or stale bytes after them end
+	// The offsets of the newest frame, and of the newest at the last readBack.
+	newest, confirmed int64
+}
+
+func (o *Own) newDraft(name string, k kind, salt uint64) (*frameWriter, error) {
+	file, size, err := o.reuseSpare(k, name+newSuffix)
+	if err == nil && file == nil {
+		file, err = o.folder.Create(name + newSuffix)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return &frameWriter{
+		folder: o.folder, file: file, name: name, size: size,
+		salt: salt, pending: appendPreamble(nil, k, salt),
+	}, nil
+}
+
+// add queues a frame.
+func (w *frameWriter) add(body []byte) error {
+	return w.build(func(buf []byte) []byte { return append(buf, body...) })
+}
+
+// addRecord queues a frame that holds r.
+func (w *frameWriter) addRecord(r Record) error {
+	return w.build(func(buf []byte) []byte { return appendRecord(buf, r) })
+}
+
+func (w *frameWriter) build(appendBody func([]byte) []byte) error {
+	start := len(w.pending)
+	w.pending = appendBody(append(w.pending, make([]byte, headerBytes)...))
+	header, body := w.pending[start:][:headerBytes], w.pending[start+headerBytes:]
+	if int64(len(body)) > maxFrameBytes {
+		return fmt.Errorf("a record of %d bytes is too large for %s", len(body), w.name)
+	}
+	w.newest = w.written + int64(start)
+	fillHeader(header, body, w.salt, w.newest)
+	return nil
+}
+
+// write hands the queued frames to the file system, in one call.
+func (w *frameWriter) write() error {
+	n, err := w.file.Write(w.pending)
+	w.written += int64(n)
+	w.size = max(w.size, w.written)
+	w.pending = w.pending[:0]
+	if cap(w.pending) > maxIdleBuffer {
+		w.pending = nil
+	}
+	return err
+}
+
+func (w *frameWriter) sync() error {
+	if err := w.write(); err != nil {
+		return err
+	}
+	if err := w.file.Sync(); err != nil {
+		return err
+	}
+	return w.readBack()
+}
+
+// zeroAhead extends the file with zeros if the queued frames do not fit in it, so that later syncs
+// need not record a new size. A small file is only doubled, since most of a fleet's logs are idle.
+func (w *frameWriter) zeroAhead(limit int64) error {
+	end := w.written + int64(len(w.pending))
+	if end <= w.size || int64(len(w.pending)) > limit/minFramesAhead {
+		return nil
+	}
+	w.size = end + min(limit, end)
+	return w.file.Zero(end, w.size)
+}
+
+// readBack checks, in the page cache, that the file still holds its newest frame, and the one that
+// was newest at the last check. If a backup was copied over the file, one of them is gone. A stat
+// cannot show that: the size may be the same, and our own write has replaced the modification time.
+func (w *frameWriter) readBack() error {
+	for _, offset := range [...]int64{cmp.Or(w.confirmed, preambleBytes), w.newest} {
+		_, err := w.file.ReadAt(w.marker[:], offset)
+		if err != nil && err != io.EOF {
+			return err
+		}
+		if err == io.EOF || le.Uint64(w.marker[:]) != w.salt+uint64(offset) {
+			return fmt.Errorf("%w: %s has lost its record at offset %d", ErrDisturbed, w.name, offset)
+		}
+	}
+	w.confirmed = w.newest
+	return nil
+}
+
+// publish makes a draft durable under its real name, and leaves it open.
+func (w *frameWriter) publish() (Info, error) {
+	if err := w.sync(); err != nil {
+		return Info{}, err
+	}
+	info, err := w.file.Stat()
+	if err != nil {
+		return Info{}, err
+	}
+	if err := w.folder.Rename(w.name+newSuffix, w.name); err != nil {
+		return Info{}, err
+	}
+	return info, w.folder.Sync()
+}
+
+// finish closes the file. After a failure it also removes the draft, which may be what filled
+// the disk; if even that fails, the draft goes when its subdirectory is pruned.
+func (w *frameWriter) finish(err error) {
+	if err != nil {
+		_ = w.folder.Remove(w.name + newSuffix)
+	}
+	w.file.Close()
+}
