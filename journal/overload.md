@@ -58,4 +58,4 @@ The price is that a refusal waits behind three times as many admitted commands.
 Refusals are prompt only after the first 250 ms. A flood spread so thinly that no connection fills a read is left to the
 backlog, as before.
 Clients that retry can still prolong a flood: four groups offered 450,000 a second for 180 s made 156 million retries and
-answered 388,000. That was before the longer queue and [the annexes](replies.md), and which of them it lacked was not found out.
+answered 388,000. That was before the longer queue and [the reply segments](replies.md), and which of them it lacked was not found out.

@@ -19,7 +19,7 @@ the disk's queue is nearly everything. And one group began 536 rounds a second w
 
 ## Before these changes
 
-Before [the annexes and the new index](replies.md), one group at 180,000 a second for 180 s had a write p99 of 12.4, 18.3 and 28.8 ms. With them (176e424), these are single runs of 22 s on an EPYC that was
+Before [the reply segments and the new index](replies.md), one group at 180,000 a second for 180 s had a write p99 of 12.4, 18.3 and 28.8 ms. With them (176e424), these are single runs of 22 s on an EPYC that was
 slow that hour. The skeleton had 9.9 ms there with four groups at 600,000, and 16.9 at 450,000.
 
 | load | write p99, ms |

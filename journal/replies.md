@@ -1,6 +1,6 @@
 # What two minutes of remembered replies cost
 
-**Chosen:** a reply goes to disk once, in an *annex* that successive snapshots share; and it is found through an index of our own
+**Chosen:** a reply goes to disk once, in an *annex* that successive snapshots share (the code now calls it a reply segment); and it is found through an index of our own
 that is never deleted from.
 
 ## The problem

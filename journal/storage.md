@@ -72,9 +72,9 @@ synced, and a damaged log that stops short of that offers no entries at all.
   unsound, as if restored from a backup; the design allows for two of those.
 - A whole subdirectory that is removed from a stopped voter's directory leaves no trace.
 
-Disk use is two snapshots, the log between two checkpoints, and a few segments more. Remembered replies are in annexes, which
+Disk use is two snapshots, the log between two checkpoints, and a few segments more. Remembered replies are in reply segments, which
 snapshots share, so they count once; those that a checkpoint no longer needs stay as spares until the next. A restart
-needs room for one more snapshot, with its annexes, until it is seated. What `replace` sets aside is the operator's to delete.
+needs room for one more snapshot, with its reply segments, until it is seated. What `replace` sets aside is the operator's to delete.
 
 ## How it is tested
 

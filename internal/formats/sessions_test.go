@@ -69,7 +69,7 @@ func TestSnapshot(t *testing.T) {
 	defer sent.Close()
 	defer stored.Close()
 	dump("as sent to a peer", sent.Next)
-	first, segments := stored.Detach(2)
+	first, segments := stored.SplitReplies(2)
 	for i, next := range segments {
 		dump(fmt.Sprint("reply segment ", first+uint64(i)), next)
 	}

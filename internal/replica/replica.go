@@ -70,7 +70,7 @@ func (r *Replica) Snapshot(segmentReplies uint64) (storage.Snapshot, *session.Vi
 	}
 	view := r.Sessions.View()
 	s := storage.Snapshot{At: r.Applied, Meta: meta, Next: view.Next}
-	s.FirstAnnex, s.Annexes = view.Detach(segmentReplies)
+	s.FirstReplySegment, s.ReplySegments = view.SplitReplies(segmentReplies)
 	return s, view
 }
 
@@ -85,11 +85,11 @@ func (r *Replica) RaftSnapshot() *pb.Snapshot {
 
 // A Reader reads a log that was found on disk. See [storage.Dir].
 type Reader interface {
-	Read(log *storage.Found, chunk func([]byte) error, record func(storage.Record) error) error
+	Read(log *storage.LogInfo, chunk func([]byte) error, record func(storage.Record) error) error
 }
 
 // Load reads a log, and applies it as far as that log itself knows it to be committed.
-func Load(disk Reader, log *storage.Found) (*Replica, error) {
+func Load(disk Reader, log *storage.LogInfo) (*Replica, error) {
 	r, loader := &Replica{Applied: log.Base}, session.NewLoader()
 	err := decodeRoster(log.Meta, &r.Roster)
 	endSnapshot := func() (err error) {
@@ -119,7 +119,7 @@ func Load(disk Reader, log *storage.Found) (*Replica, error) {
 }
 
 // RosterAtEnd returns the roster after the whole of a log, without loading its sessions.
-func RosterAtEnd(log *storage.Found) (*roster.Roster, error) {
+func RosterAtEnd(log *storage.LogInfo) (*roster.Roster, error) {
 	r := &roster.Roster{}
 	if err := decodeRoster(log.Meta, r); err != nil {
 		return nil, err

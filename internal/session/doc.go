@@ -17,7 +17,7 @@
 //	feed.go                     expired sessions, kept for their consumers
 //	watch.go, atomic.go         transactions
 //	view.go, loader.go          writing and loading snapshots
-//	annex.go                    the part of a snapshot that later ones share
+//	replysegment.go             the part of a snapshot that later ones share
 //	table.go, arena.go          where records are kept, outside Go's heap
 //	tablesnapshot.go            copy-on-write, while a snapshot is being read
 //	compact.go, size.go         undoing fragmentation, and counting memory

@@ -47,10 +47,10 @@ func (l *Loader) Done() (*Store, error) {
 func (l *Loader) item(d *decoder) error {
 	s, item := l.store, d.uint()
 	switch {
-	case item == itemAnnex && l.items == 0:
-		return l.annex(d)
-	case item == itemAnnexed && l.items == 0:
-		return l.annexed(d.uint(), d.uint())
+	case item == itemReplySegment && l.items == 0:
+		return l.replySegment(d)
+	case item == itemReplyRange && l.items == 0:
+		return l.replyRange(d.uint(), d.uint())
 	case item == itemSubscriptions && l.items > 0 && l.last <= itemConsumer:
 		l.last = itemEvent
 		l.items++

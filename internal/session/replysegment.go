@@ -2,43 +2,45 @@ package session
 
 import "fmt"
 
-// A busy store's replies outweigh its sessions ten times over, and never change.
-// So that a disk need not take them again with every snapshot, most of them can be
-// set apart in annexes, which come first:
+// A busy store's remembered replies take ten times the space of its sessions, and they never
+// change. To avoid writing them to disk again with every snapshot, most of them can be split off
+// into reply segments, which successive snapshots share. A snapshot then begins with these items:
 //
-//	annex    number of a reply, how many, 48 bytes for each
-//	annexed  numbers of the first reply that counts, and of the one after the last
+//	reply segment  sequence number of its first reply, a count, and 48 bytes for each
+//	reply range    sequence numbers of the first reply that is still remembered, and of
+//	               the one after the last in a segment
 
-// Detach takes most of the replies out of a view that has not been read, as annexes
-// that give chunks as Next does. Annex n ends before reply (n+1)*size, and one from an
-// earlier view of the same store will do in place of one with the same number.
-func (v *View) Detach(size uint64) (first uint64, annexes []func(buf []byte) []byte) {
+// SplitReplies moves most of the replies out of a view that has not been read yet, and returns
+// them as segments numbered from first. Each gives chunks as Next does. Segment n ends before
+// reply (n+1)*size, so a segment with the same number from an earlier view of this store can be
+// used instead.
+func (v *View) SplitReplies(size uint64) (first uint64, replySegments []func(buf []byte) []byte) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	oldest := v.replies.first
 	for end := (oldest/size + 1) * size; end <= v.replies.end(); end += size {
-		annex := v.replies.take(int(end - v.replies.first))
-		annexes = append(annexes, annex.nextAnnexChunk)
+		replySegment := v.replies.take(int(end - v.replies.first))
+		replySegments = append(replySegments, replySegment.nextReplySegmentChunk)
 	}
-	if len(annexes) > 0 {
-		v.head = append(appendUints(nil, itemAnnexed, oldest, v.replies.first), v.head...)
+	if len(replySegments) > 0 {
+		v.head = append(appendUints(nil, itemReplyRange, oldest, v.replies.first), v.head...)
 	}
-	return oldest / size, annexes
+	return oldest / size, replySegments
 }
 
-func (q *replyQueue) nextAnnexChunk(buf []byte) []byte {
+func (q *replyQueue) nextReplySegmentChunk(buf []byte) []byte {
 	if q.len == 0 {
 		return nil
 	}
 	run := q.take(min(q.len, chunkBytes/replyBytes))
-	buf = appendUints(buf[:0], itemAnnex, run.first, uint64(run.len))
+	buf = appendUints(buf[:0], itemReplySegment, run.first, uint64(run.len))
 	for i := range run.len {
 		buf = appendReply(buf, run.at(i))
 	}
 	return buf
 }
 
-func (l *Loader) annex(d *decoder) error {
+func (l *Loader) replySegment(d *decoder) error {
 	rs, first, count := &l.store.replies, d.uint(), d.uint()
 	if rs.len == 0 {
 		rs.first = first
@@ -54,11 +56,11 @@ func (l *Loader) annex(d *decoder) error {
 	return nil
 }
 
-// annexed drops the replies that were forgotten after the first annex was written.
-func (l *Loader) annexed(first, end uint64) error {
+// replyRange drops the replies that were forgotten after the first reply segment was written.
+func (l *Loader) replyRange(first, end uint64) error {
 	rs := &l.store.replies
 	if first < rs.first || first > end || end != rs.end() {
-		return fmt.Errorf("it needs replies %d to %d, and the annexes have %d to %d", first, end, rs.first, rs.end())
+		return fmt.Errorf("it needs replies %d to %d, and the reply segments have %d to %d", first, end, rs.first, rs.end())
 	}
 	for rs.first < first {
 		rs.pop()

@@ -22,7 +22,7 @@ import (
 //	reply          48 bytes
 //	end            the number of items before it
 //
-// On disk, the items of annex.go may come before all these, and are not counted.
+// On disk, the items of replysegment.go may come before all these, and are not counted.
 const (
 	itemHeader = iota + 1
 	itemRevoked
@@ -33,8 +33,8 @@ const (
 	itemReply
 	itemEnd
 
-	itemAnnex
-	itemAnnexed
+	itemReplySegment
+	itemReplyRange
 
 	itemSubscriptions
 	itemAbsences

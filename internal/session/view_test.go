@@ -141,16 +141,16 @@ func FuzzLoader(f *testing.F) {
 	})
 }
 
-// The annexes of the first view that had each are kept, as storage would.
-func TestAnnexesOfEarlierViewsCompleteALaterOne(t *testing.T) {
+// The reply segments of the first view that had each are kept, as storage would.
+func TestReplySegmentsOfEarlierViewsCompleteALaterOne(t *testing.T) {
 	for _, size := range []uint64{1, 100, replyChunk, 700} {
 		s, rng, kept := New(), rand.New(rand.NewPCG(size, 1)), map[uint64][][]byte{}
 		for range 30 {
 			churn(s, rng, 50, rng.IntN(400)) // in all, five times as long as a reply is remembered
 			view := s.View()
-			first, annexes := view.Detach(size)
+			first, replySegments := view.SplitReplies(size)
 			var all [][]byte
-			for i, next := range annexes {
+			for i, next := range replySegments {
 				number := first + uint64(i)
 				if kept[number] == nil {
 					kept[number] = [][]byte{next(nil)}
@@ -159,19 +159,19 @@ func TestAnnexesOfEarlierViewsCompleteALaterOne(t *testing.T) {
 			}
 			all = append(all, chunks(view)...)
 			if loaded, err := load(all...); err != nil || !slices.Equal(snapshot(loaded), snapshot(s)) {
-				t.Fatalf("with annexes of %d, the store changed on its way through a snapshot (%v)", size, err)
+				t.Fatalf("with reply segments of %d, the store changed on its way through a snapshot (%v)", size, err)
 			}
-			if len(annexes) > 0 {
+			if len(replySegments) > 0 {
 				if _, err := load(slices.Delete(all, 0, 1)...); err == nil {
-					t.Fatalf("loaded without the first annex of %d", size)
+					t.Fatalf("loaded without the first reply segment of %d", size)
 				}
 			}
 		}
 	}
 }
 
-// Annexes of the size that voters use have many chunks, and need not begin where a block of replies does.
-func TestALargeAnnexComesInChunks(t *testing.T) {
+// Reply segments of the size that voters use have many chunks, and need not begin where a block of replies does.
+func TestALargeReplySegmentComesInChunks(t *testing.T) {
 	const size = 3*chunkBytes/replyBytes + 1
 	s := New()
 	s.replies.first = 1000
@@ -179,15 +179,15 @@ func TestALargeAnnexComesInChunks(t *testing.T) {
 		s.replies.add(reply{id: xxh3.Hash128Seed(nil, n), version: n, until: 1})
 	}
 	view := s.View()
-	_, annexes := view.Detach(size)
+	_, replySegments := view.SplitReplies(size)
 	var all [][]byte
-	for _, next := range annexes {
+	for _, next := range replySegments {
 		for chunk := next(nil); chunk != nil; chunk = next(nil) {
 			all = append(all, chunk)
 		}
 	}
-	if len(annexes) != 2 || len(all) < 6 {
-		t.Fatalf("%d annexes have %d chunks", len(annexes), len(all))
+	if len(replySegments) != 2 || len(all) < 6 {
+		t.Fatalf("%d reply segments have %d chunks", len(replySegments), len(all))
 	}
 	all = append(all, chunks(view)...)
 	loaded, err := load(all...)

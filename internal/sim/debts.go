@@ -40,7 +40,7 @@ func (r *referee) checkDirectory(p *Process) {
 
 // look reads the process's directory in one instant, and without its knowledge.
 func (p *Process) look() storage.Contents {
-	contents, err := p.unwatched().Look()
+	contents, err := p.unwatched().ScanLogs()
 	p.Dir.check(err)
 	return contents
 }

@@ -47,10 +47,10 @@ func TestRepliesOutliveDeletesSnapshotsAndRollCalls(t *testing.T) {
 	})
 }
 
-// The oldest annex also holds replies that have since been forgotten.
-func TestRepliesComeBackFromAnnexesThatEarlierSnapshotsWrote(t *testing.T) {
+// The oldest reply segment also holds replies that have since been forgotten.
+func TestRepliesComeBackFromReplySegmentsThatEarlierSnapshotsWrote(t *testing.T) {
 	scenario(t, func(w *World) {
-		w.Limits.Checkpoint, w.Limits.Annex = 1, 4
+		w.Limits.Checkpoint, w.Limits.SegmentReplies = 1, 4
 		a, b, c, d, e := serving(w)
 		w.Idle(time.Hour)
 		var writes []session.Op
@@ -62,8 +62,8 @@ func TestRepliesComeBackFromAnnexesThatEarlierSnapshotsWrote(t *testing.T) {
 			w.Do(session.Op{Kind: session.Delete, Key: writes[i].Key, Fence: created.Fence})
 			w.Run(2 * second)
 		}
-		annexes := slices.DeleteFunc(a.Dir.Files(), func(file string) bool { return path.Ext(file) != ".annex" })
-		w.Require("the annexes hold two minutes' replies", len(annexes) >= 55/4 && len(annexes) < 80/4)
+		replySegments := slices.DeleteFunc(a.Dir.Files(), func(file string) bool { return path.Ext(file) != ".annex" })
+		w.Require("the reply segments hold two minutes' replies", len(replySegments) >= 55/4 && len(replySegments) < 80/4)
 		restart(&a, &b, &c, &d, &e)
 		seated(w, a, b, c, d, e)
 		for i := len(writes) - 55; i < len(writes); i++ {

@@ -95,7 +95,7 @@ func Play(o Options, script func(*World)) (tally Tally, err error) {
 func newWorld(o Options) *World {
 	w := &World{dice: dice{rand.New(rand.NewPCG(o.Seed, 0))}, trace: o.Trace, fingerprint: fingerprint{Hash: o.Digest}, tally: Tally{}, disk: memfs.New()}
 	w.Settings = Settings{Timing: voter.DefaultTiming(), Limits: voter.DefaultLimits(), SegmentBytes: 4 << 10}
-	w.Limits.Checkpoint, w.Limits.Annex = 8<<10, 16
+	w.Limits.Checkpoint, w.Limits.SegmentReplies = 8<<10, 16
 	w.Network = Network{world: w, named: map[string]*socket{}, bound: map[string]*socket{}, links: map[link]*Process{}}
 	w.referee = newReferee(w)
 	return w

@@ -8,16 +8,16 @@ import (
 
 var errNoLog = errors.New("there is no log before the first Reset")
 
-// ownLog describes the files of an Own's log. Its slices are replaced and never edited,
+// writtenLog describes the files of a Writer's log. Its slices are replaced and never edited,
 // so a copy taken under the lock can be used after the lock is released.
-type ownLog struct {
-	snapshot logFile // zero in series 0
-	annexes  []logFile
-	closed   []logFile
-	open     logFile
-	base     uint64 // the snapshot's index
-	last     uint64 // the last entry's index, or base
-	term     uint64 // the highest recorded
+type writtenLog struct {
+	snapshot      logFile // zero in series 0
+	replySegments []logFile
+	closed        []logFile
+	open          logFile
+	base          uint64 // the snapshot's index
+	last          uint64 // the last entry's index, or base
+	term          uint64 // the highest recorded
 
 	// changes is incremented before and after each Append or Reset, as in a seqlock.
 	// So it is odd while one of them is changing files.
@@ -26,14 +26,16 @@ type ownLog struct {
 
 // logFile is one file of a log.
 type logFile struct {
-	ownFile
+	writtenFile
 	name    fileName
 	end     int64  // the offset at which its frames end; zeros or stale bytes may follow
 	highest uint64 // the highest index ever written to a segment, even if it was overwritten
 }
 
-func (l *ownLog) exists() bool   { return l.open.name.series > 0 }
-func (l *ownLog) end() logOffset { return logOffset{segment: l.open.name.number, offset: l.open.end} }
+func (l *writtenLog) exists() bool { return l.open.name.series > 0 }
+func (l *writtenLog) end() logOffset {
+	return logOffset{segment: l.open.name.number, offset: l.open.end}
+}
 
 // follows checks that r would leave no gap in a log that ends at last.
 func (r Record) follows(last uint64) error {
@@ -47,7 +49,7 @@ func (r Record) follows(last uint64) error {
 }
 
 // recordAppended records that r is durable in the open segment.
-func (l *ownLog) recordAppended(r Record) {
+func (l *writtenLog) recordAppended(r Record) {
 	l.term = max(l.term, r.Term)
 	if n := len(r.Entries); n > 0 {
 		l.last = max(l.base, r.Entries[n-1].GetIndex())
@@ -55,14 +57,14 @@ func (l *ownLog) recordAppended(r Record) {
 	}
 }
 
-func (o *Own) current() ownLog {
+func (o *Writer) current() writtenLog {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	return o.log
 }
 
 // update changes what is known of the log, and returns the result.
-func (o *Own) update(change func(*ownLog)) ownLog {
+func (o *Writer) update(change func(*writtenLog)) writtenLog {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	change(&o.log)
@@ -71,9 +73,9 @@ func (o *Own) update(change func(*ownLog)) ownLog {
 
 // Append writes one record, syncs it, and checks that the data path still leads to it.
 // Before the first Reset a record may hold only a term.
-func (o *Own) Append(r Record) error {
+func (o *Writer) Append(r Record) error {
 	return o.do("appending to the log", func() error {
-		log := o.update(func(l *ownLog) { l.changes++ })
+		log := o.update(func(l *writtenLog) { l.changes++ })
 		if len(r.Entries) > 0 && !log.exists() {
 			return errNoLog
 		}
@@ -88,9 +90,9 @@ func (o *Own) Append(r Record) error {
 }
 
 // LogBytes returns how much was appended since the last snapshot began. Any goroutine may call it.
-func (o *Own) LogBytes() int64 { return o.logBytes.Load() }
+func (o *Writer) LogBytes() int64 { return o.logBytes.Load() }
 
-func (o *Own) extend(open logFile, r Record) error {
+func (o *Writer) extend(open logFile, r Record) error {
 	if err := o.out.addRecord(r); err != nil {
 		return err
 	}
@@ -100,12 +102,12 @@ func (o *Own) extend(open logFile, r Record) error {
 	if err := o.out.sync(); err != nil {
 		return err
 	}
-	info, err := o.locate(open.ownFile, o.out.size)
+	info, err := o.locate(open.writtenFile, o.out.size)
 	if err != nil {
 		return err
 	}
 	o.logBytes.Add(o.out.written - open.end)
-	o.update(func(l *ownLog) {
+	o.update(func(l *writtenLog) {
 		l.open.info, l.open.end = info, o.out.written
 		l.recordAppended(r)
 		l.changes++
@@ -115,7 +117,7 @@ func (o *Own) extend(open logFile, r Record) error {
 
 // roll begins the next segment with r. The old one is renamed only once the new one is durable:
 // a crash in between leaves two open segments, which readers accept.
-func (o *Own) roll(old logFile, r Record) error {
+func (o *Writer) roll(old logFile, r Record) error {
 	name := old.name
 	name.number++
 	out, open, err := o.writeSegment(name, old.end, r)
@@ -125,18 +127,18 @@ func (o *Own) roll(old logFile, r Record) error {
 	o.switchTo(out)
 
 	old.name.suffix = closedSuffix
-	old.ownFile = o.ownFile(old.name.String(), old.info)
+	old.writtenFile = o.writtenFile(old.name.String(), old.info)
 	if err := o.folder.Rename(old.name.with(openSuffix).String(), old.name.String()); err != nil {
 		return err
 	}
 	if err := o.folder.Sync(); err != nil {
 		return err
 	}
-	if err := o.verify(old.ownFile, open.ownFile); err != nil {
+	if err := o.verify(old.writtenFile, open.writtenFile); err != nil {
 		return err
 	}
 	o.logBytes.Add(open.end)
-	o.update(func(l *ownLog) {
+	o.update(func(l *writtenLog) {
 		l.closed, l.open = append(slices.Clip(l.closed), old), open
 		l.recordAppended(r)
 		l.changes++
@@ -144,13 +146,13 @@ func (o *Own) roll(old logFile, r Record) error {
 	return nil
 }
 
-func (o *Own) switchTo(out *frameWriter) {
+func (o *Writer) switchTo(out *frameWriter) {
 	o.out.file.Close()
 	o.out = out
 }
 
 // writeSegment durably makes a segment that holds r, and leaves it open.
-func (o *Own) writeSegment(name fileName, endBefore int64, r Record) (*frameWriter, logFile, error) {
+func (o *Writer) writeSegment(name fileName, endBefore int64, r Record) (*frameWriter, logFile, error) {
 	w, err := o.newDraft(name.String(), segmentKind, name.salt(o.secret))
 	if err != nil {
 		return nil, logFile{}, err
@@ -164,5 +166,5 @@ func (o *Own) writeSegment(name fileName, endBefore int64, r Record) (*frameWrit
 		w.finish(err)
 		return nil, logFile{}, err
 	}
-	return w, logFile{name: name, end: w.written, ownFile: o.ownFile(name.String(), info)}, nil
+	return w, logFile{name: name, end: w.written, writtenFile: o.writtenFile(name.String(), info)}, nil
 }

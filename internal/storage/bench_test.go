@@ -16,7 +16,7 @@ import (
 // benchLog is a log with the default sizes.
 type benchLog struct {
 	dir  *storage.Dir
-	own  *storage.Own
+	own  *storage.Writer
 	last uint64
 }
 
@@ -92,7 +92,7 @@ func BenchmarkLook(b *testing.B) {
 		check(b, l.append(data))
 	}
 	for b.Loop() {
-		b.SetBytes(must(l.dir.Look()).Log.Bytes)
+		b.SetBytes(must(l.dir.ScanLogs()).Log.Bytes)
 	}
 }
 
@@ -100,7 +100,7 @@ func BenchmarkLook(b *testing.B) {
 func BenchmarkSimulatedProcess(b *testing.B) {
 	w := newWriter(open(memfs.New(), "data", 1), 1)
 	for b.Loop() {
-		must(w.dir.Look())
+		must(w.dir.ScanLogs())
 		check(b, w.run(w.begin, w.reset))
 		check(b, w.run(slices.Repeat([]func() error{w.append}, 10)...))
 		check(b, w.own.Prune(false))

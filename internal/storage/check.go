@@ -6,14 +6,14 @@ import (
 	"slices"
 )
 
-// ownFile is the state of a file after this process last wrote it.
-type ownFile struct {
+// writtenFile is the state of a file after this process last wrote it.
+type writtenFile struct {
 	path string // through the data path, as the next process would reach it, and not through a handle
 	info Info
 }
 
-func (o *Own) ownFile(name string, info Info) ownFile {
-	return ownFile{path: filepath.Join(o.dir.path, o.name, name), info: info}
+func (o *Writer) writtenFile(name string, info Info) writtenFile {
+	return writtenFile{path: filepath.Join(o.dir.path, o.name, name), info: info}
 }
 
 // locate checks, with one stat, that f's path leads to the same file and that it is no shorter than size.
@@ -21,7 +21,7 @@ func (o *Own) ownFile(name string, info Info) ownFile {
 // Called on the open segment, it detects a directory that was deleted or swapped. readBack
 // detects one that was overwritten in place by its own backup. Only the open segment needs these
 // checks on each append, because the backup's other files have the same bytes as ours.
-func (o *Own) locate(f ownFile, size int64) (Info, error) {
+func (o *Writer) locate(f writtenFile, size int64) (Info, error) {
 	info, err := o.dir.fs.Stat(f.path)
 	switch {
 	case err != nil:
@@ -35,7 +35,7 @@ func (o *Own) locate(f ownFile, size int64) (Info, error) {
 }
 
 // verify checks that files are still at their paths, and that nobody has written to them.
-func (o *Own) verify(files ...ownFile) error {
+func (o *Writer) verify(files ...writtenFile) error {
 	for _, f := range files {
 		info, err := o.locate(f, f.info.Size)
 		if err != nil {
@@ -48,9 +48,9 @@ func (o *Own) verify(files ...ownFile) error {
 	return nil
 }
 
-func (o *Own) verifyLogFiles(parts []logFile) error {
+func (o *Writer) verifyLogFiles(parts []logFile) error {
 	for _, p := range parts {
-		if err := o.verify(p.ownFile); err != nil {
+		if err := o.verify(p.writtenFile); err != nil {
 			return err
 		}
 	}
@@ -59,7 +59,7 @@ func (o *Own) verifyLogFiles(parts []logFile) error {
 
 // Check returns ErrDisturbed if any of the files was deleted, swapped, overwritten or cut short.
 // It costs a stat for each, and reads none.
-func (o *Own) Check() error {
+func (o *Writer) Check() error {
 	return o.do("checking the files", func() error {
 		if err := o.verify(o.manifest); err != nil {
 			return err
@@ -69,10 +69,10 @@ func (o *Own) Check() error {
 }
 
 // checkLog verifies the log's files. It ignores a mismatch in one that a concurrent call changed or dropped.
-func (o *Own) checkLog() error {
+func (o *Writer) checkLog() error {
 	before := o.current()
 	for _, p := range before.files() {
-		err := o.verify(p.ownFile)
+		err := o.verify(p.writtenFile)
 		if err == nil {
 			continue
 		}

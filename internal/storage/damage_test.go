@@ -54,7 +54,7 @@ func (s specimen) harm(t testing.TB, file string, harm func(copied string) error
 	check(t, s.Copy("sound", "harmed"))
 	check(t, harm(strings.Replace(file, "sound", "harmed", 1)))
 	d := open(s, "harmed", 2)
-	c, err := d.Look()
+	c, err := d.ScanLogs()
 	return d, c, err
 }
 
@@ -131,7 +131,7 @@ func TestClosedSegmentThatLostATermIsDamage(t *testing.T) {
 	w.dir.SegmentBytes = 1
 	check(t, w.run(w.append))
 	check(t, disk.Truncate(strings.Replace(file, ".open", ".closed", 1), int64(size)))
-	if len(must(w.dir.Look()).Damage) == 0 {
+	if len(must(w.dir.ScanLogs()).Damage) == 0 {
 		t.Fatal("it went unnoticed")
 	}
 }
@@ -192,7 +192,7 @@ func TestNewerFormatIsNotDamage(t *testing.T) {
 	}
 }
 
-// expectReadable holds for any bytes at all: Look does not fail, and Read gives what it promised.
+// expectReadable holds for any bytes at all: ScanLogs does not fail, and Read gives what it promised.
 func (s specimen) expectReadable(t *testing.T, file string, data []byte) {
 	d, c, err := s.harm(t, file, func(file string) error { return s.WriteFile(file, data) })
 	if errors.Is(err, storage.ErrVersion) {
@@ -249,7 +249,7 @@ func TestFileLostAfterAPowerCutNeverShortensTheLog(t *testing.T) {
 		disk.PowerCut("data", w.random)
 		files := disk.Files("data")
 		disk.RemoveAll(files[w.random.IntN(len(files))])
-		if c := must(w.dir.Look()); len(c.Damage) == 0 {
+		if c := must(w.dir.ScanLogs()); len(c.Damage) == 0 {
 			expect(t, w.dir, w.saved)
 		}
 	}

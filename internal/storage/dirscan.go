@@ -15,13 +15,13 @@ const maxScanAttempts = 50
 // see it only if that has happened in every attempt.
 var ErrChanging = errors.New("another process keeps changing it")
 
-// Glance returns the manifests and identities, and any damage to them. It reads no log.
-func (d *Dir) Glance() (Contents, error) { return d.scanUntilStable(false) }
+// ReadManifests returns the manifests and identities, and any damage to them. It reads no log.
+func (d *Dir) ReadManifests() (Contents, error) { return d.scanUntilStable(false) }
 
-// Look verifies every checksum and returns what it found, holding one record in memory at a time.
+// ScanLogs verifies every checksum and returns what it found, holding one record in memory at a time.
 // The log is at least as long as any that was confirmed before the call, unless there is Damage.
 // Other processes may be writing, compacting and pruning meanwhile.
-func (d *Dir) Look() (Contents, error) { return d.scanUntilStable(true) }
+func (d *Dir) ScanLogs() (Contents, error) { return d.scanUntilStable(true) }
 
 // scanUntilStable reports damage only when two attempts in a row find the same. A race with a writer
 // can make a file seem to be missing, but names are never reused, so not the same file twice.
@@ -86,7 +86,7 @@ func (a *dirScan) subdirectory(d *Dir, root Folder, name string) error {
 		}
 		return nil
 	}
-	a.Notes = append(a.Notes, manifest.value)
+	a.Manifests = append(a.Manifests, manifest.value)
 	if !a.logs {
 		return nil
 	}
@@ -111,7 +111,7 @@ func (a *dirScan) report(err error) error {
 
 // keepBestLog keeps the log that ends later. Between equals it prefers an undamaged one,
 // and then the one with the higher commit index.
-func (a *dirScan) keepBestLog(f *Found, damaged bool) {
+func (a *dirScan) keepBestLog(f *LogInfo, damaged bool) {
 	if f == nil {
 		return
 	}

@@ -21,7 +21,7 @@
 //	  71f2e8b04a6c59d3-*.aside/     kept for an operator, and never read again
 //
 // The first number in a file's name is its series. Series 0 has no snapshot and records only
-// terms. Each [Own.Reset] begins a new series, which replaces the old one at the moment its
+// terms. Each [Writer.Reset] begins a new series, which replaces the old one at the moment its
 // snapshot gets its name. Names that fit none of these patterns are ignored.
 //
 // # Rules

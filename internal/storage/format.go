@@ -17,8 +17,9 @@ import (
 //	entry     | term | type | data |
 //
 //	snapshot  | at term | at index | highest term | first segment | synced segment | synced offset | meta |
-//	          | first annex | annexes |  chunk  chunk ...  empty frame
-//	annex     empty frame  chunk  chunk ...  empty frame
+//	          | first reply segment | reply segments |  chunk  chunk ...  empty frame
+//	reply segment
+//	          empty frame  chunk  chunk ...  empty frame
 //
 // Zeros, or the stale bytes of a reused file, may follow the last frame of any but a manifest.
 // The salt of a manifest is its subdirectory's secret, from which the other files' salts derive.
@@ -94,12 +95,12 @@ type snapshotHead struct {
 	syncedTo logOffset // the log was synced this far, so a bad record before it is damage, not a torn tail
 	meta     []byte
 
-	firstAnnex, annexes uint64 // the number of the first that it needs, and how many
+	firstReplySegment, replySegments uint64 // the number of the first that it needs, and how many
 }
 
 func (h snapshotHead) encode() []byte {
 	buf := appendNumbers(nil, h.at.Term, h.at.Index, h.term, h.first, h.syncedTo.segment, uint64(h.syncedTo.offset))
-	return appendNumbers(appendBytes(buf, h.meta), h.firstAnnex, h.annexes)
+	return appendNumbers(appendBytes(buf, h.meta), h.firstReplySegment, h.replySegments)
 }
 
 func parseSnapshotHead(body []byte) (h snapshotHead, ok bool) {
@@ -108,8 +109,8 @@ func parseSnapshotHead(body []byte) (h snapshotHead, ok bool) {
 	h.term, h.first = f.number(), f.number()
 	h.syncedTo = logOffset{segment: f.number(), offset: int64(f.number())}
 	h.meta = slices.Clone(f.bytes())
-	if len(f.rest) > 0 { // version 1 had no annexes
-		h.firstAnnex, h.annexes = f.number(), f.number()
+	if len(f.rest) > 0 { // version 1 had no reply segments
+		h.firstReplySegment, h.replySegments = f.number(), f.number()
 	}
 	return h, f.complete()
 }

@@ -22,7 +22,7 @@ func TestReadsVersion1(t *testing.T) {
 
 func TestReadsVersion2(t *testing.T) {
 	const sample = "testdata/version2.txt"
-	base := storage.Position{Term: 1, Index: 5} // late enough to have an annex
+	base := storage.Position{Term: 1, Index: 5} // late enough to have a reply segment
 	if *rewrite {
 		check(t, os.WriteFile(sample, dumpSample(t, base), 0o644))
 	}

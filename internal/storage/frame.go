@@ -38,10 +38,10 @@ const (
 type kind byte
 
 const (
-	manifestKind kind = 'N'
-	segmentKind  kind = 'L'
-	snapshotKind kind = 'S'
-	annexKind    kind = 'A'
+	manifestKind     kind = 'N'
+	segmentKind      kind = 'L'
+	snapshotKind     kind = 'S'
+	replySegmentKind kind = 'A'
 )
 
 // ErrVersion means that a file is intact, but in a format that this build cannot read.

@@ -29,7 +29,7 @@ type frameWriter struct {
 	newest, confirmed int64
 }
 
-func (o *Own) newDraft(name string, k kind, salt uint64) (*frameWriter, error) {
+func (o *Writer) newDraft(name string, k kind, salt uint64) (*frameWriter, error) {
 	file, size, err := o.reuseSpare(k, name+newSuffix)
 	if err == nil && file == nil {
 		file, err = o.folder.Create(name + newSuffix)

@@ -12,16 +12,16 @@ import (
 type logScan struct {
 	sub *subdir
 
-	found  *Found // nil unless there is an intact snapshot
+	found  *LogInfo // nil unless there is an intact snapshot
 	term   uint64
 	damage error // the first damage found; of later records, only the terms are used
 
-	snapshot *frameReader // nil in series 0
-	head     snapshotHead
-	annexes  []*frameReader
-	segments []segment
-	record   record
-	reached  logOffset // the end of the last record that is part of found
+	snapshot      *frameReader // nil in series 0
+	head          snapshotHead
+	replySegments []*frameReader
+	segments      []segment
+	record        record
+	reached       logOffset // the end of the last record that is part of found
 }
 
 type segment struct {
@@ -36,7 +36,7 @@ func (s *logScan) run() error {
 		return err
 	}
 	if s.snapshot != nil {
-		if err := s.report(readState(s.annexes, s.snapshot, func([]byte) error { return nil })); err != nil {
+		if err := s.report(readState(s.replySegments, s.snapshot, func([]byte) error { return nil })); err != nil {
 			return err
 		}
 		if s.damage != nil {
@@ -70,8 +70,8 @@ func (s *logScan) report(err error) error {
 	return err
 }
 
-// openFiles opens the newest snapshot, its annexes and the segments that continue it. It opens them all
-// before any long read, so that a live owner has little time to remove one.
+// openFiles opens the newest snapshot, its reply segments and the log segments that continue it.
+// It opens them all before any long read, so that a live owner has little time to remove one.
 func (s *logScan) openFiles() error {
 	listed, err := s.sub.folder.List()
 	if err != nil {
@@ -108,7 +108,7 @@ func (s *logScan) openFiles() error {
 func sortFiles(listed []string) (snapshots, segments []fileName) {
 	for _, text := range listed {
 		switch name, ok := parseFileName(text); {
-		case !ok || name.kind() == annexKind:
+		case !ok || name.kind() == replySegmentKind:
 		case name.kind() == snapshotKind:
 			snapshots = append(snapshots, name)
 		case name.suffix == closedSuffix || !slices.Contains(listed, name.with(closedSuffix).String()):
@@ -130,20 +130,20 @@ func (s *logScan) openSnapshot(name fileName, listed []string) error {
 	}
 	at := s.head.at
 	s.snapshot, s.term = r, max(s.head.term, at.Term)
-	s.found = &Found{
+	s.found = &LogInfo{
 		Base: at, Last: at, Commit: at.Index, Meta: s.head.meta, Bytes: r.size,
 		subdir: s.sub.name, snapshot: name,
 	}
-	for i := range s.head.annexes {
-		annex := fileName{name.series, s.head.firstAnnex + i, annexSuffix}
-		if !slices.Contains(listed, annex.String()) {
-			return s.sub.missing(annex.String())
+	for i := range s.head.replySegments {
+		replySegment := fileName{name.series, s.head.firstReplySegment + i, replySegmentSuffix}
+		if !slices.Contains(listed, replySegment.String()) {
+			return s.sub.missing(replySegment.String())
 		}
-		r, err := s.sub.openLogFile(annex)
+		r, err := s.sub.openLogFile(replySegment)
 		if err != nil {
 			return err
 		}
-		s.annexes, s.found.annexes = append(s.annexes, r), append(s.found.annexes, annex)
+		s.replySegments, s.found.replySegments = append(s.replySegments, r), append(s.found.replySegments, replySegment)
 		s.found.Bytes += r.size
 	}
 	return nil
@@ -262,7 +262,7 @@ func (s *logScan) take(seg segment, offset int64, body []byte) {
 	f.spans[len(f.spans)-1].to = seg.offset
 }
 
-func (f *Found) overwrite(entries []entry) {
+func (f *LogInfo) overwrite(entries []entry) {
 	for n := len(f.Changes); n > 0 && f.Changes[n-1].GetIndex() >= entries[0].Index; n-- {
 		f.Changes = f.Changes[:n-1]
 	}

@@ -54,18 +54,18 @@ func entries(term, first, last uint64) (list []*raftpb.Entry) {
 	return list
 }
 
-// annexesAt returns a window of annexes that slides along with the log.
-func annexesAt(at storage.Position) (first, end uint64) {
+// replySegmentsAt returns a window of reply segments that slides along with the log.
+func replySegmentsAt(at storage.Position) (first, end uint64) {
 	return at.Index / 8, at.Index/8 + min(at.Index/4, 2)
 }
 
-func annex(number uint64) []string {
+func replySegment(number uint64) []string {
 	return []string{fmt.Sprint("annex ", number), fmt.Sprint("more of annex ", number)}
 }
 
 func stateAt(at storage.Position) (chunks []string) {
-	for number, end := annexesAt(at); number < end; number++ {
-		chunks = append(chunks, annex(number)...)
+	for number, end := replySegmentsAt(at); number < end; number++ {
+		chunks = append(chunks, replySegment(number)...)
 	}
 	return append(chunks, chunksAt(at)...)
 }
@@ -78,10 +78,10 @@ func chunksAt(at storage.Position) (chunks []string) {
 }
 
 func snapshot(at storage.Position) storage.Snapshot {
-	first, end := annexesAt(at)
-	s := storage.Snapshot{At: at, Meta: fmt.Append(nil, at), FirstAnnex: first, Next: give(chunksAt(at))}
+	first, end := replySegmentsAt(at)
+	s := storage.Snapshot{At: at, Meta: fmt.Append(nil, at), FirstReplySegment: first, Next: give(chunksAt(at))}
 	for number := first; number < end; number++ {
-		s.Annexes = append(s.Annexes, give(annex(number)))
+		s.ReplySegments = append(s.ReplySegments, give(replySegment(number)))
 	}
 	return s
 }
@@ -139,7 +139,7 @@ func describe(list []*raftpb.Entry) string {
 	return text.String()
 }
 
-// load reads what Look found, and checks that Look and Read agree.
+// load reads what ScanLogs found, and checks that ScanLogs and Read agree.
 func load(d *storage.Dir, c storage.Contents) (model, error) {
 	f := c.Log
 	if f == nil {
@@ -166,7 +166,7 @@ func load(d *storage.Dir, c storage.Contents) (model, error) {
 // expect checks that the directory is sound and holds one of the wanted states.
 func expect(t testing.TB, d *storage.Dir, wanted ...model) {
 	t.Helper()
-	c, err := d.Look()
+	c, err := d.ScanLogs()
 	check(t, err)
 	if len(c.Damage) > 0 {
 		t.Fatalf("damage: %q", c.Damage)
@@ -174,18 +174,18 @@ func expect(t testing.TB, d *storage.Dir, wanted ...model) {
 	got, err := load(d, c)
 	check(t, err)
 	for _, want := range wanted {
-		hasNote := slices.ContainsFunc(c.Notes, func(manifest []byte) bool { return string(manifest) == want.manifest })
+		hasNote := slices.ContainsFunc(c.Manifests, func(manifest []byte) bool { return string(manifest) == want.manifest })
 		if got.String() == want.String() && (hasNote || want.manifest == "") {
 			return
 		}
 	}
-	t.Fatalf("found manifests %q and\n%v\nwant one of\n%v", c.Notes, got, wanted)
+	t.Fatalf("found manifests %q and\n%v\nwant one of\n%v", c.Manifests, got, wanted)
 }
 
 // writer makes random calls, as a series of incarnations would, and keeps the model.
 type writer struct {
 	dir    *storage.Dir
-	own    *storage.Own
+	own    *storage.Writer
 	random *rand.Rand
 	// saved is confirmed; tried is what the call in progress would make it.
 	saved, tried model
@@ -245,7 +245,7 @@ func (w *writer) begin() (err error) {
 
 func (w *writer) amend() error {
 	w.tried.manifest = fmt.Sprint("note ", w.random.Uint32())
-	return w.own.Amend([]byte(w.tried.manifest))
+	return w.own.ReplaceManifest([]byte(w.tried.manifest))
 }
 
 func (w *writer) promise() error {

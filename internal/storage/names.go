@@ -13,20 +13,20 @@ const (
 	// These names are part of the format on disk.
 	manifestName = "note"
 
-	openSuffix     = ".open"
-	closedSuffix   = ".closed"
-	snapshotSuffix = ".snapshot"
-	annexSuffix    = ".annex"
-	newSuffix      = ".new"
-	spareSuffix    = ".spare"
-	goneSuffix     = ".gone"
-	asideSuffix    = ".aside"
+	openSuffix         = ".open"
+	closedSuffix       = ".closed"
+	snapshotSuffix     = ".snapshot"
+	replySegmentSuffix = ".annex"
+	newSuffix          = ".new"
+	spareSuffix        = ".spare"
+	goneSuffix         = ".gone"
+	asideSuffix        = ".aside"
 
 	subdirDigits = 16
 )
 
 // fileName names a file of a log. Segments count from 0 in each series, and so do snapshots.
-// The caller numbers the annexes.
+// The caller numbers the reply segments.
 type fileName struct {
 	series, number uint64
 	suffix         string
@@ -55,7 +55,7 @@ func (n fileName) compare(m fileName) int {
 }
 
 var kinds = map[string]kind{
-	openSuffix: segmentKind, closedSuffix: segmentKind, snapshotSuffix: snapshotKind, annexSuffix: annexKind,
+	openSuffix: segmentKind, closedSuffix: segmentKind, snapshotSuffix: snapshotKind, replySegmentSuffix: replySegmentKind,
 }
 
 func (n fileName) kind() kind { return kinds[n.suffix] }

@@ -7,12 +7,12 @@ import (
 )
 
 // Prune removes the subdirectories that were there before Begin made this one, except foreign
-// ones. With setAside it keeps them under names that Look ignores. One whose manifest is unreadable
+// ones. With setAside it keeps them under names that ScanLogs ignores. One whose manifest is unreadable
 // might be foreign, and is always set aside.
 //
 // If two processes share a directory, only the one that began later saw the other's
 // subdirectory. So they cannot both delete the other's, and the newest log survives.
-func (o *Own) Prune(setAside bool) error {
+func (o *Writer) Prune(setAside bool) error {
 	return o.do("removing older subdirectories", func() error {
 		for _, name := range o.earlier {
 			if err := o.prune(name, setAside); err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -24,7 +24,7 @@ func (o *Own) Prune(setAside bool) error {
 	})
 }
 
-func (o *Own) prune(name string, setAside bool) error {
+func (o *Writer) prune(name string, setAside bool) error {
 	if isLeftover(name) {
 		return o.removeFolder(name)
 	}
@@ -56,14 +56,14 @@ func (o *Own) prune(name string, setAside bool) error {
 // Discard closes the subdirectory and tries to remove it, even after an error. Use it only if
 // nothing depends on what was written. It lets a caller retry on a full disk without leaving a
 // subdirectory behind each time. No other call may be running.
-func (o *Own) Discard() {
+func (o *Writer) Discard() {
 	_ = o.hideSubdir(o.name, false) // or else the next Prune will
 	o.Close()
 }
 
 // hideSubdir durably renames a subdirectory so that readers ignore it. Unless it is
 // being set aside, its files are then removed.
-func (o *Own) hideSubdir(name string, setAside bool) error {
+func (o *Writer) hideSubdir(name string, setAside bool) error {
 	// Restoring a backup can bring back a subdirectory that was hidden before. Adding our
 	// own name keeps the new name unique.
 	moved := name + "-" + o.name + goneSuffix
@@ -81,7 +81,7 @@ func (o *Own) hideSubdir(name string, setAside bool) error {
 
 // removeFolder removes a subdirectory that readers already ignore. If its owner is alive and
 // adds a file meanwhile, the rest is left to the next Prune.
-func (o *Own) removeFolder(name string) error {
+func (o *Writer) removeFolder(name string) error {
 	folder, err := o.root.Folder(name)
 	if err != nil {
 		return ignoreNotDir(err)

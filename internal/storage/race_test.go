@@ -13,10 +13,10 @@ import (
 	"example.com/muster/internal/storage/memfs"
 )
 
-// expectNoOlder checks a Look that began after floor was confirmed.
+// expectNoOlder checks a ScanLogs that began after floor was confirmed.
 func expectNoOlder(t *testing.T, d *storage.Dir, floor model) {
 	t.Helper()
-	c, err := d.Look()
+	c, err := d.ScanLogs()
 	switch {
 	case err != nil || len(c.Damage) > 0:
 		t.Errorf("damage %q, error %v", c.Damage, err)
@@ -77,8 +77,8 @@ func TestReaderBesideWriter(t *testing.T) {
 	})
 }
 
-// callSets returns a loop for each set of calls that an Own allows at once, and what the directory holds after them.
-func callSets(own *storage.Own, rounds uint64) (loops []func() error, final func() model) {
+// callSets returns a loop for each set of calls that a Writer allows at once, and what the directory holds after them.
+func callSets(own *storage.Writer, rounds uint64) (loops []func() error, final func() model) {
 	const term = 1
 	var durable atomic.Uint64
 	base := storage.Position{Term: term}
@@ -100,14 +100,14 @@ func callSets(own *storage.Own, rounds uint64) (loops []func() error, final func
 			base.Index = durable.Load()
 			return own.Checkpoint(snapshot(base))
 		}),
-		repeat(func() error { _ = own.Amend([]byte("amended")); return own.Check() }),
+		repeat(func() error { _ = own.ReplaceManifest([]byte("amended")); return own.Check() }),
 	}
 	return loops, func() model {
 		return model{manifest: "amended", term: term, commit: rounds, hasLog: true, base: base, entries: entries(term, base.Index+1, rounds)}
 	}
 }
 
-func beginLog(t *testing.T, d *storage.Dir) *storage.Own {
+func beginLog(t *testing.T, d *storage.Dir) *storage.Writer {
 	own := must(d.Begin(nil))
 	t.Cleanup(own.Close)
 	check(t, own.Reset(snapshot(storage.Position{Term: 1}), storage.Record{Term: 1}))

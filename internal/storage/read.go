@@ -7,20 +7,20 @@ import (
 	"io/fs"
 )
 
-// Read streams a log that Look found: first the snapshot's chunks, each valid only during its
+// Read streams a log that ScanLogs found: first the snapshot's chunks, each valid only during its
 // call, and then the records. The caller may keep their entries. Entries that the snapshot covers
 // are left out. Read ends at exactly f.Last, even if the log has grown since. It fails if the log's
-// owner has compacted it meanwhile, and the caller must then call Look again.
+// owner has compacted it meanwhile, and the caller must then call ScanLogs again.
 //
 // Take the commit index from f and the term from Contents, since Read may skip records.
-func (d *Dir) Read(f *Found, chunk func([]byte) error, record func(Record) error) error {
+func (d *Dir) Read(f *LogInfo, chunk func([]byte) error, record func(Record) error) error {
 	if err := d.read(f, chunk, record); err != nil {
 		return fmt.Errorf("reading the log in %s/%s: %w", d.path, f.subdir, err)
 	}
 	return nil
 }
 
-func (d *Dir) read(f *Found, chunk func([]byte) error, record func(Record) error) error {
+func (d *Dir) read(f *LogInfo, chunk func([]byte) error, record func(Record) error) error {
 	root, err := d.fs.Open(d.path)
 	if err != nil {
 		return err
@@ -39,7 +39,7 @@ func (d *Dir) read(f *Found, chunk func([]byte) error, record func(Record) error
 	if _, err := readSnapshotHead(files.snapshot); err != nil {
 		return err
 	}
-	if err := readState(files.annexes, files.snapshot, chunk); err != nil {
+	if err := readState(files.replySegments, files.snapshot, chunk); err != nil {
 		return err
 	}
 	replay := replay{found: f, last: f.Base, emit: record}
@@ -55,23 +55,23 @@ func (d *Dir) read(f *Found, chunk func([]byte) error, record func(Record) error
 }
 
 type foundFiles struct {
-	snapshot          *frameReader
-	annexes, segments []*frameReader
+	snapshot                *frameReader
+	replySegments, segments []*frameReader
 }
 
-func (s *subdir) openFound(f *Found) (files foundFiles, err error) {
+func (s *subdir) openFound(f *LogInfo) (files foundFiles, err error) {
 	if _, err := s.readManifest(); err != nil {
 		return files, err
 	}
 	if files.snapshot, err = s.openLogFile(f.snapshot); err != nil {
 		return files, err
 	}
-	for _, name := range f.annexes {
-		annex, err := s.openLogFile(name)
+	for _, name := range f.replySegments {
+		replySegment, err := s.openLogFile(name)
 		if err != nil {
 			return files, err
 		}
-		files.annexes = append(files.annexes, annex)
+		files.replySegments = append(files.replySegments, replySegment)
 	}
 	for _, span := range f.spans {
 		seg, err := s.openSegment(fileName{series: f.snapshot.series, number: span.segment})
@@ -83,7 +83,7 @@ func (s *subdir) openFound(f *Found) (files foundFiles, err error) {
 	return files, nil
 }
 
-// openSegment prefers the closed name, as Look does, and allows for a rename between two tries.
+// openSegment prefers the closed name, as ScanLogs does, and allows for a rename between two tries.
 func (s *subdir) openSegment(name fileName) (seg *frameReader, err error) {
 	for _, suffix := range [...]string{closedSuffix, openSuffix, closedSuffix} {
 		if seg, err = s.openLogFile(name.with(suffix)); !errors.Is(err, fs.ErrNotExist) {
@@ -93,9 +93,9 @@ func (s *subdir) openSegment(name fileName) (seg *frameReader, err error) {
 	return seg, err
 }
 
-// replay gives a caller the records of a Found.
+// replay gives a caller the records of a LogInfo.
 type replay struct {
-	found  *Found
+	found  *LogInfo
 	last   Position
 	record record
 	emit   func(Record) error

@@ -18,14 +18,14 @@ func TestNothingIsDurableUnlessTheKernelHasSyncedIt(t *testing.T) {
 	for _, c := range []struct {
 		name      string
 		makesFile bool
-		do        func(*storage.Dir, *storage.Own) error
+		do        func(*storage.Dir, *storage.Writer) error
 	}{
-		{"Append", false, func(_ *storage.Dir, o *storage.Own) error { return o.Append(record) }},
-		{"Append to a new segment", true, func(d *storage.Dir, o *storage.Own) error { d.SegmentBytes = 1; return o.Append(record) }},
-		{"Amend", true, func(_ *storage.Dir, o *storage.Own) error { return o.Amend([]byte("new")) }},
-		{"Reset", true, func(_ *storage.Dir, o *storage.Own) error { return o.Reset(snapshot, record) }},
-		{"Checkpoint", true, func(_ *storage.Dir, o *storage.Own) error { return o.Checkpoint(snapshot) }},
-		{"Begin", true, func(d *storage.Dir, _ *storage.Own) error { _, err := d.Begin([]byte("next")); return err }},
+		{"Append", false, func(_ *storage.Dir, o *storage.Writer) error { return o.Append(record) }},
+		{"Append to a new segment", true, func(d *storage.Dir, o *storage.Writer) error { d.SegmentBytes = 1; return o.Append(record) }},
+		{"ReplaceManifest", true, func(_ *storage.Dir, o *storage.Writer) error { return o.ReplaceManifest([]byte("new")) }},
+		{"Reset", true, func(_ *storage.Dir, o *storage.Writer) error { return o.Reset(snapshot, record) }},
+		{"Checkpoint", true, func(_ *storage.Dir, o *storage.Writer) error { return o.Checkpoint(snapshot) }},
+		{"Begin", true, func(d *storage.Dir, _ *storage.Writer) error { _, err := d.Begin([]byte("next")); return err }},
 	} {
 		calls := map[string]uint32{"fdatasync": failsync.Fdatasync}
 		if c.makesFile {

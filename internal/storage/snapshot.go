@@ -11,9 +11,9 @@ import (
 
 // Reset atomically replaces the log with the snapshot s followed by the record r.
 // The highest term recorded so far is kept.
-func (o *Own) Reset(s Snapshot, r Record) error {
+func (o *Writer) Reset(s Snapshot, r Record) error {
 	return o.do("replacing the log", func() (err error) {
-		old := o.update(func(l *ownLog) { l.changes++ })
+		old := o.update(func(l *writtenLog) { l.changes++ })
 		if err := r.follows(s.At.Index); err != nil {
 			return err
 		}
@@ -29,15 +29,15 @@ func (o *Own) Reset(s Snapshot, r Record) error {
 			return err
 		}
 		o.switchTo(out)
-		log := ownLog{open: open, base: s.At.Index, last: s.At.Index, term: old.term, changes: old.changes + 1}
+		log := writtenLog{open: open, base: s.At.Index, last: s.At.Index, term: old.term, changes: old.changes + 1}
 		log.recordAppended(r)
-		if log.annexes, err = o.writeAnnexes(name.series, s, nil, true); err != nil {
+		if log.replySegments, err = o.writeReplySegments(name.series, s, nil, true); err != nil {
 			return err
 		}
 		if log.snapshot, err = o.writeSnapshot(name.with(snapshotSuffix), s, log, true); err != nil {
 			return err
 		}
-		o.update(func(l *ownLog) { *l = log })
+		o.update(func(l *writtenLog) { *l = log })
 		o.logBytes.Store(open.end)
 
 		// Until the old series is durably gone, losing the new snapshot would make readers use the old series.
@@ -53,7 +53,7 @@ func (o *Own) Reset(s Snapshot, r Record) error {
 
 // dropUnfinished removes the files of a series unless its snapshot has appeared. Otherwise
 // every attempt on a disk that is too full would leave it fuller.
-func (o *Own) dropUnfinished(series uint64) {
+func (o *Writer) dropUnfinished(series uint64) {
 	names, err := o.folder.List()
 	if err != nil || slices.Contains(names, fileName{series: series, suffix: snapshotSuffix}.String()) {
 		return
@@ -67,7 +67,7 @@ func (o *Own) dropUnfinished(series uint64) {
 
 // Checkpoint writes s, whose last entry must be durable in the log already, and releases
 // the files that it makes obsolete.
-func (o *Own) Checkpoint(s Snapshot) error {
+func (o *Writer) Checkpoint(s Snapshot) error {
 	return o.do("writing a snapshot", func() error {
 		log := o.current()
 		if !log.exists() {
@@ -83,12 +83,12 @@ func (o *Own) Checkpoint(s Snapshot) error {
 			obsolete, log.closed = append(obsolete, log.closed[0]), log.closed[1:]
 		}
 		covered := len(obsolete) - 1
-		for len(log.annexes) > 0 && log.annexes[0].name.number < s.FirstAnnex {
-			obsolete, log.annexes = append(obsolete, log.annexes[0]), log.annexes[1:]
+		for len(log.replySegments) > 0 && log.replySegments[0].name.number < s.FirstReplySegment {
+			obsolete, log.replySegments = append(obsolete, log.replySegments[0]), log.replySegments[1:]
 		}
 		name := log.snapshot.name
 		name.number++
-		annexes, err := o.writeAnnexes(name.series, s, log.annexes, false)
+		replySegments, err := o.writeReplySegments(name.series, s, log.replySegments, false)
 		if err != nil {
 			return err
 		}
@@ -96,44 +96,44 @@ func (o *Own) Checkpoint(s Snapshot) error {
 		if err != nil {
 			return err
 		}
-		if err := o.verifyLogFiles(append([]logFile{snapshot}, annexes...)); err != nil {
+		if err := o.verifyLogFiles(append([]logFile{snapshot}, replySegments...)); err != nil {
 			return err
 		}
-		o.update(func(l *ownLog) {
-			l.snapshot, l.annexes, l.base, l.closed = snapshot, annexes, s.At.Index, l.closed[covered:]
+		o.update(func(l *writtenLog) {
+			l.snapshot, l.replySegments, l.base, l.closed = snapshot, replySegments, s.At.Index, l.closed[covered:]
 		})
 		return o.keepSpares(obsolete, snapshot.end)
 	})
 }
 
 // files lists a log's files, oldest first.
-func (l *ownLog) files() []logFile {
+func (l *writtenLog) files() []logFile {
 	if !l.exists() {
 		return slices.Concat(l.closed, []logFile{l.open})
 	}
-	return slices.Concat([]logFile{l.snapshot}, l.annexes, l.closed, []logFile{l.open})
+	return slices.Concat([]logFile{l.snapshot}, l.replySegments, l.closed, []logFile{l.open})
 }
 
-// writeAnnexes returns the files of all of s's annexes, given those of its first few.
-func (o *Own) writeAnnexes(series uint64, s Snapshot, files []logFile, urgent bool) ([]logFile, error) {
-	if len(files) > len(s.Annexes) || len(files) > 0 && files[0].name.number != s.FirstAnnex {
-		return nil, errors.New("the snapshot's annexes are older than the log's")
+// writeReplySegments returns the files of all of s's reply segments, given those of its first few.
+func (o *Writer) writeReplySegments(series uint64, s Snapshot, files []logFile, urgent bool) ([]logFile, error) {
+	if len(files) > len(s.ReplySegments) || len(files) > 0 && files[0].name.number != s.FirstReplySegment {
+		return nil, errors.New("the snapshot's reply segments are older than the log's")
 	}
-	for i := len(files); i < len(s.Annexes); i++ {
-		annex, err := o.writeChunkedFile(fileName{series, s.FirstAnnex + uint64(i), annexSuffix}, nil, s.Annexes[i], urgent)
+	for i := len(files); i < len(s.ReplySegments); i++ {
+		replySegment, err := o.writeChunkedFile(fileName{series, s.FirstReplySegment + uint64(i), replySegmentSuffix}, nil, s.ReplySegments[i], urgent)
 		if err != nil {
 			return nil, err
 		}
-		files = append(slices.Clip(files), annex)
+		files = append(slices.Clip(files), replySegment)
 	}
 	return files, nil
 }
 
-// writeSnapshot writes s, whose annexes are durable, as the base of the segments in log.
-func (o *Own) writeSnapshot(name fileName, s Snapshot, log ownLog, urgent bool) (logFile, error) {
+// writeSnapshot writes s, whose reply segments are durable, as the base of the segments in log.
+func (o *Writer) writeSnapshot(name fileName, s Snapshot, log writtenLog, urgent bool) (logFile, error) {
 	head := snapshotHead{
 		at: s.At, term: log.term, first: log.open.name.number, syncedTo: log.end(), meta: s.Meta,
-		firstAnnex: s.FirstAnnex, annexes: uint64(len(s.Annexes)),
+		firstReplySegment: s.FirstReplySegment, replySegments: uint64(len(s.ReplySegments)),
 	}
 	if len(log.closed) > 0 {
 		head.first = log.closed[0].name.number
@@ -141,8 +141,8 @@ func (o *Own) writeSnapshot(name fileName, s Snapshot, log ownLog, urgent bool) 
 	return o.writeChunkedFile(name, head.encode(), s.Next, urgent)
 }
 
-// writeChunkedFile durably makes a snapshot or an annex.
-func (o *Own) writeChunkedFile(name fileName, head []byte, next Chunks, urgent bool) (_ logFile, err error) {
+// writeChunkedFile durably makes a snapshot or a reply segment.
+func (o *Writer) writeChunkedFile(name fileName, head []byte, next Chunks, urgent bool) (_ logFile, err error) {
 	w, err := o.newDraft(name.String(), name.kind(), name.salt(o.secret))
 	if err != nil {
 		return logFile{}, err
@@ -155,12 +155,12 @@ func (o *Own) writeChunkedFile(name fileName, head []byte, next Chunks, urgent b
 		return logFile{}, err
 	}
 	info, err := w.publish()
-	return logFile{name: name, end: w.written, ownFile: o.ownFile(name.String(), info)}, err
+	return logFile{name: name, end: w.written, writtenFile: o.writtenFile(name.String(), info)}, err
 }
 
 // writeChunks flushes to the device after every Dir.StepBytes. If a whole snapshot waited in the
 // page cache for one sync at the end, that sync would delay every log on the same disk.
-func (o *Own) writeChunks(w *frameWriter, next Chunks, urgent bool) error {
+func (o *Writer) writeChunks(w *frameWriter, next Chunks, urgent bool) error {
 	var flushed int64
 	for chunk := next(nil); chunk != nil; chunk = next(chunk) {
 		if len(chunk) == 0 {
@@ -190,7 +190,7 @@ func (o *Own) writeChunks(w *frameWriter, next Chunks, urgent bool) error {
 }
 
 // drop removes files that the log no longer lists.
-func (o *Own) drop(parts []logFile, urgent bool) error {
+func (o *Writer) drop(parts []logFile, urgent bool) error {
 	for _, p := range parts {
 		if err := o.dir.remove(o.folder, filepath.Base(p.path), urgent); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err

@@ -17,7 +17,7 @@ import (
 
 // keepSpares turns obsolete files into spares. The first of them is the old snapshot. It keeps about
 // as many spares as the log used files since the last checkpoint, so they do not raise peak disk use.
-func (o *Own) keepSpares(obsolete []logFile, snapshotBytes int64) error {
+func (o *Writer) keepSpares(obsolete []logFile, snapshotBytes int64) error {
 	if old := obsolete[0]; old.info.Size > 2*snapshotBytes+o.dir.SegmentBytes { // the store has shrunk
 		if err := o.drop(obsolete[:1], false); err != nil {
 			return err
@@ -30,7 +30,7 @@ func (o *Own) keepSpares(obsolete []logFile, snapshotBytes int64) error {
 		if err := o.folder.Rename(p.name.String(), name); err != nil {
 			return err
 		}
-		kept[i] = logFile{name: p.name, ownFile: o.ownFile(name, p.info)}
+		kept[i] = logFile{name: p.name, writtenFile: o.writtenFile(name, p.info)}
 	}
 	o.mu.Lock()
 	all := slices.Concat(o.spares, kept)
@@ -40,7 +40,7 @@ func (o *Own) keepSpares(obsolete []logFile, snapshotBytes int64) error {
 	return o.drop(all[:excess], false)
 }
 
-func (o *Own) takeSpare(k kind) (spare logFile, ok bool) {
+func (o *Writer) takeSpare(k kind) (spare logFile, ok bool) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	i := slices.IndexFunc(o.spares, func(p logFile) bool { return p.name.kind() == k })
@@ -54,7 +54,7 @@ func (o *Own) takeSpare(k kind) (spare logFile, ok bool) {
 
 // reuseSpare opens a spare of this kind under the name draft, and returns its size.
 // It returns no file if there is no spare, or the spare has a hard link.
-func (o *Own) reuseSpare(k kind, draft string) (File, int64, error) {
+func (o *Writer) reuseSpare(k kind, draft string) (File, int64, error) {
 	spare, ok := o.takeSpare(k)
 	if !ok {
 		return nil, 0, nil

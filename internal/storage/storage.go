@@ -17,9 +17,9 @@ const (
 )
 
 var (
-	// ErrDisturbed means that the data path no longer leads to the files that an Own wrote.
+	// ErrDisturbed means that the data path no longer leads to the files that a Writer wrote.
 	ErrDisturbed = errors.New("the data directory was deleted, swapped or overwritten")
-	// ErrClosed is returned by an Own after Close.
+	// ErrClosed is returned by a Writer after Close.
 	ErrClosed = errors.New("storage is closed")
 )
 
@@ -55,10 +55,10 @@ type Record struct {
 type Snapshot struct {
 	At   Position
 	Meta []byte
-	// Annexes come first in the state, and never change. They are numbered from FirstAnnex,
+	// ReplySegments come first in the state, and never change. They are numbered from FirstReplySegment,
 	// and a Checkpoint writes only those whose numbers the log does not have yet.
-	FirstAnnex uint64
-	Annexes    []Chunks
+	FirstReplySegment uint64
+	ReplySegments     []Chunks
 	// Next is the rest of the state.
 	Next Chunks
 }
@@ -69,25 +69,25 @@ type Chunks = func(buf []byte) []byte
 
 // Contents is what a scan found in a data directory.
 type Contents struct {
-	Notes   [][]byte   // the latest manifest of each subdirectory of this identity
-	Foreign []Identity // the identities of other voters whose subdirectories are here; those are not read further
-	Damage  []string   // sentences that name a file and, where there is one, an offset
-	Term    uint64     // Look only: the highest in any record or snapshot
-	Log     *Found     // Look only: the log with the greatest Last, or nil
+	Manifests [][]byte   // the latest manifest of each subdirectory of this identity
+	Foreign   []Identity // the identities of other voters whose subdirectories are here; those are not read further
+	Damage    []string   // sentences that name a file and, where there is one, an offset
+	Term      uint64     // ScanLogs only: the highest in any record or snapshot
+	Log       *LogInfo   // ScanLogs only: the log with the greatest Last, or nil
 }
 
-// Found describes a log on disk. Of a damaged log, it describes the readable prefix.
-type Found struct {
+// LogInfo describes a log on disk. Of a damaged log, it describes the readable prefix.
+type LogInfo struct {
 	Base, Last Position        // of the snapshot, and of the last entry (Base if there is none)
 	Commit     uint64          // the commit index that this log records, between Base.Index and Last.Index
 	Meta       []byte          // the snapshot's Meta
 	Changes    []*raftpb.Entry // the surviving entries after Base that are not EntryNormal
 	Bytes      int64           // the size of its files
 
-	subdir   string
-	snapshot fileName
-	annexes  []fileName
-	spans    []span // the records that Read gives
+	subdir        string
+	snapshot      fileName
+	replySegments []fileName
+	spans         []span // the records that Read gives
 }
 
 // span is a run of records in one segment.

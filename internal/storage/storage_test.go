@@ -45,11 +45,11 @@ func TestTermOutlivesTheRecordThatHeldIt(t *testing.T) {
 
 func TestMisuseIsRefused(t *testing.T) {
 	at := storage.Position{Term: 1, Index: 4}
-	for name, call := range map[string]func(*storage.Own) error{
-		"a gap":              func(o *storage.Own) error { return o.Append(storage.Record{Entries: entries(1, 6, 6)}) },
-		"a gap after a base": func(o *storage.Own) error { return o.Reset(snapshot(at), storage.Record{Entries: entries(1, 6, 6)}) },
-		"an early snapshot":  func(o *storage.Own) error { return o.Checkpoint(snapshot(storage.Position{Term: 1, Index: 5})) },
-		"a stale snapshot":   func(o *storage.Own) error { return o.Checkpoint(snapshot(storage.Position{Term: 1, Index: 3})) },
+	for name, call := range map[string]func(*storage.Writer) error{
+		"a gap":              func(o *storage.Writer) error { return o.Append(storage.Record{Entries: entries(1, 6, 6)}) },
+		"a gap after a base": func(o *storage.Writer) error { return o.Reset(snapshot(at), storage.Record{Entries: entries(1, 6, 6)}) },
+		"an early snapshot":  func(o *storage.Writer) error { return o.Checkpoint(snapshot(storage.Position{Term: 1, Index: 5})) },
+		"a stale snapshot":   func(o *storage.Writer) error { return o.Checkpoint(snapshot(storage.Position{Term: 1, Index: 3})) },
 	} {
 		d := open(memfs.New(), "data", 1)
 		own := must(d.Begin(nil))
@@ -63,7 +63,7 @@ func TestMisuseIsRefused(t *testing.T) {
 
 func TestReadStopsWhereLookDid(t *testing.T) {
 	w := populate(t, open(memfs.New(), "data", 1))
-	found, want := must(w.dir.Look()), w.saved
+	found, want := must(w.dir.ScanLogs()), w.saved
 	check(t, w.run(w.append, w.append, w.append, w.append))
 	if got := must(load(w.dir, found)); got.String() != want.String() {
 		t.Fatalf("read %v, want %v", got, want)
@@ -85,7 +85,7 @@ func TestForeignAndUnknownFilesAreLeftAlone(t *testing.T) {
 
 		w := newWriter(open(m, data, 2), 2)
 		defer w.close()
-		if c := must(w.dir.Look()); !slices.Equal(c.Foreign, []storage.Identity{other}) || len(c.Notes) > 0 {
+		if c := must(w.dir.ScanLogs()); !slices.Equal(c.Foreign, []storage.Identity{other}) || len(c.Manifests) > 0 {
 			t.Fatalf("found %+v", c)
 		}
 		expect(t, w.dir, model{})
@@ -148,7 +148,7 @@ func TestSettingAsideKeepsTheBytes(t *testing.T) {
 }
 
 func TestDiskUseIsBounded(t *testing.T) {
-	const annexes = 4 * 125 // two, and two spares
+	const replySegments = 4 * 125 // two, and two spares
 	disk := memfs.New()
 	w := newWriter(open(disk, "data", 1), 1)
 	for range 20 {
@@ -158,7 +158,7 @@ func TestDiskUseIsBounded(t *testing.T) {
 			if check(t, w.run(w.append)); w.own.LogBytes() > 500 {
 				check(t, w.run(w.checkpoint))
 			}
-			if used := disk.Usage("data"); used > 5000+annexes {
+			if used := disk.Usage("data"); used > 5000+replySegments {
 				t.Fatalf("%d bytes in %q", used, disk.Files("data"))
 			}
 		}
@@ -193,19 +193,19 @@ func TestSnapshotsAreFlushedAndPacedInSteps(t *testing.T) {
 	expect(t, d, w.saved)
 }
 
-func TestAnAnnexIsWrittenOnce(t *testing.T) {
+func TestAReplySegmentIsWrittenOnce(t *testing.T) {
 	w := populate(t, open(memfs.New(), "data", 1))
 	check(t, w.run(w.cycle))
 	again := snapshot(w.saved.base)
-	if len(again.Annexes) == 0 {
-		t.Fatal("the snapshot has no annex")
+	if len(again.ReplySegments) == 0 {
+		t.Fatal("the snapshot has no reply segment")
 	}
-	clear(again.Annexes) // reading one would panic
+	clear(again.ReplySegments) // reading one would panic
 	check(t, w.own.Checkpoint(again))
 	expect(t, w.dir, w.saved)
 
-	again.FirstAnnex--
+	again.FirstReplySegment--
 	if w.own.Checkpoint(again) == nil {
-		t.Fatal("a snapshot was written that needs an annex which has gone")
+		t.Fatal("a snapshot was written that needs a reply segment which has gone")
 	}
 }

@@ -86,13 +86,13 @@ func readSnapshotHead(r *frameReader) (snapshotHead, error) {
 	return head, nil
 }
 
-// readState reads a snapshot whose head has been read, with its annexes before it.
-func readState(annexes []*frameReader, snapshot *frameReader, chunk func([]byte) error) error {
-	for _, annex := range annexes {
-		if _, err := annex.head(annexKind); err != nil {
+// readState reads a snapshot whose head has been read, with its reply segments before it.
+func readState(replySegments []*frameReader, snapshot *frameReader, chunk func([]byte) error) error {
+	for _, replySegment := range replySegments {
+		if _, err := replySegment.head(replySegmentKind); err != nil {
 			return err
 		}
-		if err := readChunks(annex, chunk); err != nil {
+		if err := readChunks(replySegment, chunk); err != nil {
 			return err
 		}
 	}

@@ -11,15 +11,15 @@ import (
 	"sync/atomic"
 )
 
-// Own is the subdirectory that one incarnation writes.
+// A Writer writes the subdirectory of one incarnation, which no other process writes to.
 //
-// Its methods form three sets: Append and Reset; Checkpoint and Prune; Amend and Check.
+// Its methods form three sets: Append and Reset; Checkpoint and Prune; ReplaceManifest and Check.
 // Calls in different sets may run concurrently, and never wait for each other, except that
 // Reset must not overlap Checkpoint. Calls in the same set must not overlap.
 //
 // After any error, every later call fails. The kernel may have dropped the pages that it
 // could not write, and a second sync would not report that.
-type Own struct {
+type Writer struct {
 	dir     *Dir
 	root    Folder // the data directory as it was at Begin, wherever it is now
 	folder  Folder
@@ -27,12 +27,12 @@ type Own struct {
 	secret  uint64
 	earlier []string // what root held before this subdirectory existed
 
-	manifest ownFile      // used only by Amend and Check
+	manifest writtenFile  // used only by ReplaceManifest and Check
 	out      *frameWriter // the open segment; used only by Append and Reset
 	logBytes atomic.Int64
 
 	mu     sync.Mutex // never held across a call to the file system
-	log    ownLog
+	log    writtenLog
 	spares []logFile // oldest first
 	calls  int       // in progress; the last to leave after Close releases the handles
 	closed bool
@@ -40,12 +40,12 @@ type Own struct {
 }
 
 // Begin lists what is in the directory, and then durably makes a new subdirectory with this manifest.
-func (d *Dir) Begin(manifest []byte) (*Own, error) {
+func (d *Dir) Begin(manifest []byte) (*Writer, error) {
 	random := make([]byte, 8+subdirDigits/2)
 	if _, err := io.ReadFull(d.random, random); err != nil {
 		return nil, fmt.Errorf("naming a subdirectory of %s: %w", d.path, err)
 	}
-	o := &Own{dir: d, secret: le.Uint64(random), name: hex.EncodeToString(random[8:])}
+	o := &Writer{dir: d, secret: le.Uint64(random), name: hex.EncodeToString(random[8:])}
 	if err := o.begin(manifest); err != nil {
 		o.release()
 		return nil, fmt.Errorf("making a subdirectory of %s: %w", d.path, err)
@@ -53,7 +53,7 @@ func (d *Dir) Begin(manifest []byte) (*Own, error) {
 	return o, nil
 }
 
-func (o *Own) begin(manifest []byte) (err error) {
+func (o *Writer) begin(manifest []byte) (err error) {
 	if o.root, err = o.dir.fs.Make(o.dir.path); err != nil {
 		return err
 	}
@@ -75,7 +75,7 @@ func (o *Own) begin(manifest []byte) (err error) {
 }
 
 // populate writes the first files of the new subdirectory, and then renames it to its real name.
-func (o *Own) populate(draft string, manifest []byte) (err error) {
+func (o *Writer) populate(draft string, manifest []byte) (err error) {
 	if o.folder, err = o.root.Folder(draft); err != nil {
 		return err
 	}
@@ -88,8 +88,8 @@ func (o *Own) populate(draft string, manifest []byte) (err error) {
 	return o.root.Rename(draft, o.name)
 }
 
-// Amend durably replaces the manifest. It writes a new file, so a hard-linked copy keeps the old manifest.
-func (o *Own) Amend(manifest []byte) error {
+// ReplaceManifest durably replaces the manifest. It writes a new file, so a hard-linked copy keeps the old manifest.
+func (o *Writer) ReplaceManifest(manifest []byte) error {
 	return o.do("writing the manifest", func() error {
 		if err := o.writeManifest(manifest); err != nil {
 			return err
@@ -98,7 +98,7 @@ func (o *Own) Amend(manifest []byte) error {
 	})
 }
 
-func (o *Own) writeManifest(manifest []byte) (err error) {
+func (o *Writer) writeManifest(manifest []byte) (err error) {
 	w, err := o.newDraft(manifestName, manifestKind, o.secret)
 	if err != nil {
 		return err
@@ -108,16 +108,16 @@ func (o *Own) writeManifest(manifest []byte) (err error) {
 		return err
 	}
 	info, err := w.publish()
-	o.manifest = o.ownFile(manifestName, info)
+	o.manifest = o.writtenFile(manifestName, info)
 	return err
 }
 
 // Path returns the path of the subdirectory.
-func (o *Own) Path() string { return filepath.Join(o.dir.path, o.name) }
+func (o *Writer) Path() string { return filepath.Join(o.dir.path, o.name) }
 
 // Close keeps the files. It does not wait for calls in progress; a snapshot being written
 // stops at its next chunk.
-func (o *Own) Close() {
+func (o *Writer) Close() {
 	o.mu.Lock()
 	idle := !o.closed && o.calls == 0
 	o.closed = true
@@ -127,7 +127,7 @@ func (o *Own) Close() {
 	}
 }
 
-func (o *Own) release() {
+func (o *Writer) release() {
 	if o.out != nil {
 		o.out.file.Close()
 	}
@@ -139,7 +139,7 @@ func (o *Own) release() {
 }
 
 // do runs one call, unless an earlier one failed.
-func (o *Own) do(what string, call func() error) error {
+func (o *Writer) do(what string, call func() error) error {
 	o.mu.Lock()
 	if err := o.stoppedLocked(); err != nil {
 		o.mu.Unlock()
@@ -174,13 +174,13 @@ func (o *Own) do(what string, call func() error) error {
 }
 
 // stopped returns an error if a long call should give up, because of Close or an earlier failure.
-func (o *Own) stopped() error {
+func (o *Writer) stopped() error {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	return o.stoppedLocked()
 }
 
-func (o *Own) stoppedLocked() error {
+func (o *Writer) stoppedLocked() error {
 	if o.closed {
 		return ErrClosed
 	}

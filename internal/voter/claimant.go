@@ -146,7 +146,7 @@ func (c *claimant) writeSalvage(s *salvage) error {
 	found, err := c.dir.scanLogs()
 	needless := err == nil && s.intactIn(&found)
 	if s.Applied.Index > 0 {
-		snapshot, view := s.Snapshot(c.limits.Annex)
+		snapshot, view := s.Snapshot(c.limits.SegmentReplies)
 		defer view.Close()
 		record := storage.Record{Term: s.manifest.Term, Commit: s.Applied.Index, Entries: s.Tail}
 		if err := c.dir.own.Reset(snapshot, record); err != nil {

@@ -46,10 +46,10 @@ type Config struct {
 
 // Disk is a data directory. See [storage.Dir].
 type Disk interface {
-	Glance() (storage.Contents, error)
-	Look() (storage.Contents, error)
-	Read(log *storage.Found, chunk func([]byte) error, record func(storage.Record) error) error
-	Begin(note []byte) (*storage.Own, error)
+	ReadManifests() (storage.Contents, error)
+	ScanLogs() (storage.Contents, error)
+	Read(log *storage.LogInfo, chunk func([]byte) error, record func(storage.Record) error) error
+	Begin(note []byte) (*storage.Writer, error)
 }
 
 // Timing decides how soon things happen, never whether they are safe.
@@ -134,8 +134,8 @@ type Limits struct {
 	RetainedForCatchUp int64
 	// Checkpoint is the least growth of the log, in bytes, between snapshots.
 	Checkpoint int64
-	// Annex is how many remembered replies share a file, which successive snapshots share in turn.
-	Annex uint64
+	// SegmentReplies is how many remembered replies go in one reply segment, a file that successive snapshots share.
+	SegmentReplies uint64
 }
 
 // DefaultLimits suits groups of up to a few million sessions.
@@ -144,6 +144,6 @@ func DefaultLimits() Limits {
 		RoundBytes: 1 << 20, Rounds: 4,
 		Unsynced: 16 << 20, Window: 8 << 20, CatchUp: 64 << 20,
 		Retained: 64 << 20, Spare: 1 << 20, RetainedForCatchUp: 2 << 30,
-		Checkpoint: 128 << 20, Annex: 1 << 16,
+		Checkpoint: 128 << 20, SegmentReplies: 1 << 16,
 	}
 }

@@ -18,8 +18,8 @@ import (
 type dataDir struct {
 	*env
 	coordinator *coordinator
-	own         *storage.Own // nil while the disk is failing
-	manifest    manifest     // the one in own; it has at least one seal
+	own         *storage.Writer // nil while the disk is failing
+	manifest    manifest        // the one in own; it has at least one seal
 	// wasFull is set from when a write finds no room until this process is seated.
 	wasFull bool
 	// ofMember is set while a Raft node runs, whose roster is newer than any on disk.
@@ -48,7 +48,7 @@ func (m *manifest) seal() roster.SealHash { return m.Seals[len(m.Seals)-1].Hash(
 // contents is what a read of the directory found.
 type contents struct {
 	evidence.Summary
-	log *storage.Found // the best one, if the logs were scanned and there is one
+	log *storage.LogInfo // the best one, if the logs were scanned and there is one
 }
 
 func (d *dataDir) seal() roster.SealHash { return d.manifest.seal() }
@@ -61,7 +61,7 @@ func (d *dataDir) newSeal() (seal roster.Seal) {
 // begin moves this process into a new subdirectory with this manifest.
 func (d *dataDir) begin(m manifest) error {
 	d.close()
-	var own *storage.Own
+	var own *storage.Writer
 	var err error
 	d.disk.MadeSubdirectory(d.block(func() { own, err = d.cfg.Disk.Begin(encode(m)) }))
 	d.coordinator.afterBlocking()
@@ -84,7 +84,7 @@ func (d *dataDir) beginAndScan(m manifest) (contents, error) {
 // amend durably replaces the manifest with an edited one.
 func (d *dataDir) amend(edit func(*manifest)) error {
 	edit(&d.manifest)
-	return d.own.Amend(encode(d.manifest))
+	return d.own.ReplaceManifest(encode(d.manifest))
 }
 
 // reseal adds a new seal, and keeps the last one.
@@ -117,7 +117,7 @@ const roomForManifests = 64 << 10
 // none to promise would spoil every roll call, and never say that it needs space.
 func (d *dataDir) checkRoom() (err error) {
 	d.block(func() {
-		var trial *storage.Own
+		var trial *storage.Writer
 		if trial, err = d.cfg.Disk.Begin(append(encode(manifest{}), bytes.Repeat([]byte{' '}, roomForManifests)...)); err == nil {
 			trial.Discard()
 		}
@@ -126,11 +126,11 @@ func (d *dataDir) checkRoom() (err error) {
 }
 
 // readManifests summarizes the directory without its logs.
-func (d *dataDir) readManifests() (contents, error) { return d.summarize(d.cfg.Disk.Glance()) }
+func (d *dataDir) readManifests() (contents, error) { return d.summarize(d.cfg.Disk.ReadManifests()) }
 
 // scanLogs summarizes the manifests and the logs.
 func (d *dataDir) scanLogs() (c contents, err error) {
-	d.disk.Scan = d.block(func() { c, err = d.summarize(d.cfg.Disk.Look()) })
+	d.disk.Scan = d.block(func() { c, err = d.summarize(d.cfg.Disk.ScanLogs()) })
 	if err == nil && c.Seated && c.log == nil && c.Damage == "" {
 		c.Damage = "a voter has sat on this storage, but it has no log"
 	}
@@ -159,7 +159,7 @@ func (d *dataDir) summarize(found storage.Contents, err error) (contents, error)
 		return contents{}, err
 	}
 	c := contents{Summary: evidence.Summary{Term: found.Term, Foreign: len(found.Foreign) > 0}}
-	for _, raw := range found.Notes {
+	for _, raw := range found.Manifests {
 		var m manifest
 		if err := json.Unmarshal(raw, &m); err != nil {
 			found.Damage = append(found.Damage, fmt.Sprintf("unreadable note: %v", err))

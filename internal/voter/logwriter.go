@@ -30,7 +30,7 @@ type Job struct {
 // included, waits until the write that holds its entries has been synced.
 type logWriter struct {
 	*node
-	own  *storage.Own
+	own  *storage.Writer
 	send func(*pb.Message) // for acknowledgements to peers
 	// hardTerm and commit go in every record, so that a log never disagrees with them.
 	hardTerm, commit uint64
@@ -60,7 +60,7 @@ type write struct {
 }
 
 // newLogWriter makes a copy of the node's replica and tail its first write.
-func newLogWriter(n *node, own *storage.Own, found storage.Position, tail []*pb.Entry, send func(*pb.Message)) *logWriter {
+func newLogWriter(n *node, own *storage.Writer, found storage.Position, tail []*pb.Entry, send func(*pb.Message)) *logWriter {
 	w := &logWriter{node: n, own: own, found: found, send: send, hardTerm: n.term, commit: n.Applied.Index}
 	w.next.dirty = true
 	if n.Applied.Index > 0 {
@@ -73,7 +73,7 @@ func newLogWriter(n *node, own *storage.Own, found storage.Position, tail []*pb.
 // snapshot captures the replica for the disk.
 func (w *logWriter) snapshot() (storage.Snapshot, *session.View) {
 	w.savedWork = w.Sessions.HiddenWork()
-	return w.Snapshot(w.limits.Annex)
+	return w.Snapshot(w.limits.SegmentReplies)
 }
 
 // replayBytes measures what a restart would replay, in bytes of an ordinary log.

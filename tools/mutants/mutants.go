@@ -107,7 +107,7 @@ var coreMutants = []mutant{
 	}},
 
 	{"no check that a synced file is in place", "TestAVoterAcknowledgesNothingThatWentToADeletedFile", []edit{
-		after("storage/check.go", "func (o *Own) locate(f ownFile, size int64) (Info, error) {", "return f.info, nil"),
+		after("storage/check.go", "func (o *Writer) locate(f writtenFile, size int64) (Info, error) {", "return f.info, nil"),
 	}},
 	{"an acknowledgement before the sync", "TestRandom", []edit{
 		{"voter/logwriter.go", "w.next.acks = append(w.next.acks, response)", "w.written(&write{acks: []*pb.Message{response}})"},
@@ -138,11 +138,11 @@ var coreMutants = []mutant{
 	{"IDs forgotten by snapshots", "TestRepliesOutliveDeletesSnapshotsAndRollCalls", []edit{
 		{"session/view.go", "s.replies.clone()", "replyQueue{}"},
 	}},
-	{"an annex of the wrong replies", "TestRepliesComeBackFromAnnexesThatEarlierSnapshotsWrote", []edit{
-		{"session/annex.go", "run.at(i)", "run.at(i / 2)"},
+	{"a reply segment of the wrong replies", "TestRepliesComeBackFromReplySegmentsThatEarlierSnapshotsWrote", []edit{
+		{"session/replysegment.go", "run.at(i)", "run.at(i / 2)"},
 	}},
-	{"a snapshot without its newest annex", "TestRepliesComeBackFromAnnexesThatEarlierSnapshotsWrote", []edit{
-		{"storage/snapshot.go", "i < len(s.Annexes); i++", "i < len(s.Annexes)-1; i++"},
+	{"a snapshot without its newest reply segment", "TestRepliesComeBackFromReplySegmentsThatEarlierSnapshotsWrote", []edit{
+		{"storage/snapshot.go", "i < len(s.ReplySegments); i++", "i < len(s.ReplySegments)-1; i++"},
 	}},
 	{"a proposed write told no", "TestASupersededLeaderAnswersUnknownForWhatItProposed", []edit{
 		{"voter/rounds.go", "Kind: Unknown", "Kind: TryAgain"},
