@@ -34,6 +34,7 @@ One file for each key decision: the problem, the options with their numbers, the
 | [replies](replies.md) | two minutes of remembered replies, on disk and in memory |
 | [peak](peak.md) | the last milliseconds at the peak, and why not 850,000 on one disk |
 | [overload](overload.md) | keeping goodput at five times the peak |
+| [fairness](fairness.md) | what a command weighs, who goes next, and why overload no longer refuses part of a pipeline |
 | [scale-one-machine](scale-one-machine.md) | 2,000 voters on one machine, and a collapse |
 | [scale](scale.md) | the whole fleet on a hundred machines, and why it missed 15 ms |
 

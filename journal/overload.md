@@ -2,7 +2,10 @@
 
 The aim: at five times the peak, keep 90% of the peak's goodput, refuse the rest promptly, and hold again within 10 s.
 
-The voter already shed load by its backlog (`Voter.Pressure`). The first run of `measure overload` showed that this does
+This is how shedding began. It is now only for connections that ask for it, and a connection's room is counted by weight:
+see [fairness](fairness.md).
+
+The voter already shed load by its backlog. The first run of `measure overload` showed that this does
 almost nothing when the voter's own loop is the bottleneck. The loop reads 256 KiB from a connection in a turn and stops
 at 8,192 commands in flight, so its backlog stays modest, and the real queue forms in the kernel and in the client.
 

@@ -4,7 +4,7 @@ import "slices"
 
 // The weight of an op is an upper estimate of what it costs a group, in time
 // and in memory. One unit is one byte of a reply, which takes about a nanosecond
-// to copy, encrypt and send. journal/fairness.md has the measurements.
+// to copy, encrypt and send. See journal/fairness.md.
 const (
 	// KeyWeight is for finding one key and for copying a small record.
 	KeyWeight = 2 << 10

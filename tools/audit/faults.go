@@ -164,7 +164,7 @@ func stutter(g *group, v []*process) {
 	}
 }
 
-// overload adds deep pipelines, until the leader must shed some commands from the middle of them.
+// overload adds deep pipelines, until the leader must stop reading in the middle of them.
 func overload(g *group, v []*process) {
 	var flood sync.WaitGroup
 	ctx, stop := context.WithTimeout(g.abandoned, 1500*time.Millisecond)
