@@ -9,6 +9,7 @@ One file for each key decision: the problem, the options with their numbers, the
 | [roll-call](roll-call.md) | how a group restarts once its majority is gone |
 | [hearsay](hearsay.md) | why one slot's word is never enough |
 | [identity](identity.md) | copies that share names, restarts that change addresses, and what proves a death |
+| [slow-disks](slow-disks.md) | why no timeout has a ceiling, and how a voter on a full disk rejoins |
 | [model](model.md) | what Spin can show about handoffs and roll calls, and what it took |
 
 | the parts | |
@@ -41,6 +42,7 @@ One file for each key decision: the problem, the options with their numbers, the
 | finding what is wrong | |
 |---|---|
 | [simulator](simulator.md) | the production code under 100,000 seeds, and what random search misses |
+| [pinning](pinning.md) | golden formats, trace digests, and tying an acknowledgement to the real sync |
 | [drills](drills.md) | faults under load, and judging the record |
 | [pods](pods.md) | why voters use the host's network on Kubernetes, and how that is tested without Kubernetes |
 | [harnesses](harnesses.md) | which launchers and fault injectors were merged, and which stay apart |

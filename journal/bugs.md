@@ -103,3 +103,14 @@ Each has a regression test.
 - The systemd unit stayed failed for good after five quick restarts. Found by booting it; `shipped.TestTheUnitUnderSystemd`.
 - In the image, a new volume at `/data` belonged to root, so a voter could not write it. Found by running it; `shipped.TestAFleetInContainers`.
 - A voter whose name had several addresses tried to listen on the first, even if that was another container's. Found by `shipped.TestAFleetInContainers`; `server.TestOfANamesAddressesAVoterListensOnItsOwn`.
+- A voter on a nearly full disk spent whatever space was freed on a needless copy of its intact log, and never rejoined. Found by an outside trial; `sim.TestANearlyFullDiskRejoinsOnceThereIsRoomForOneCopy`.
+- Timeouts had ceilings, so a log that took 17 s to read kept a group down even through `recover`, and one that took 21 s kept its voter out. Found by an outside trial; `sim.TestAGroupRestartsHoweverSlowItsDisks`, `sim.TestAVoterRejoinsHoweverLongItsLogTakesToRead`, `sim.TestRecoverWaitsForASlowLog`.
+- A learner with a hung disk blocked its slot, even against `replace`. Found by an outside trial; `sim.TestALearnerWithAHungDiskGivesWayToARestart`, `sim.TestReplaceOverridesALearnerThatMakesNoProgress`.
+- With syncs of over ten seconds no election could finish, and with syncs of over three every write timed out. Found by reading every timeout; `sim.TestALeaderIsElectedAndWritesHoweverSlowTheSyncs`.
+- A founder timed its transfers from before it read its log, and so gave up a large founding at once if the reading was slow. Found by reading every timeout; `sim.TestASlowFounderDeliversALargeFounding`.
+- A disk with room for a claim but not for a promise spoiled every roll call, and never asked for space. Found by `sim.TestRandomWithTightLimits`; `sim.TestADiskWithNoRoomToPromiseAsksForSpace`.
+- Beside a slow disk, two processes of one slot called the roll with one term at one moment, every time. Found by `sim.TestRandom`; `sim.TestTwoProcessesOfOneSlotDoNotSplitEveryRollCall`.
+- An incumbent whose disk was much slower than the leader's passed for silent while it wrote a new seal, so processes in one directory took the slot in turn. Found by `sim.TestRandom`; `sim.TestCopiesInASlowDirectoryDoNotTakeTheSlotInTurn`.
+- A slow reader in a live voter's directory never got to claim, and so was never refused. Found by `sim.TestRandom`; `sim.TestASlowReaderInALiveVotersDirectoryIsRefused`.
+- No test failed if the real syncs did nothing, or if a joined append kept the old commit index. Found by an outside trial; `server.TestNoWriteIsAcknowledgedUnlessTheKernelHasSyncedIt`, `storage.TestNothingIsDurableUnlessTheKernelHasSyncedIt`, `sim.TestAConfigurationEntryBringsNewsThatTheLastIsCommitted`.
+- The README's limit counted only copies and backups, though two backups and one empty disk can lose a write too. Found by an outside trial; `sim.TestTwoBackupsAndOneEmptyDiskAreBeyondTheLimit`.

@@ -15,7 +15,8 @@ target is about 1.2 GB a second over five copies.
 
 ## Ways of writing, alone
 
-`tools/syncbench` runs many logs with no store around them. Its "reuse" overwrites one file for ever: the most that
+`tools/syncbench` ran many logs with no store around them. It has been deleted: its last change is `992aea2`, and the commands below
+work in a checkout of `47451f2`. Its "reuse" overwrites one file for ever: the most that
 reuse could give.
 
 100 logs, 200 records of 3,000 bytes a second each; then as fast as they go

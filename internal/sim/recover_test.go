@@ -7,6 +7,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"example.com/muster/internal/session"
 	"example.com/muster/internal/voter"
 	"example.com/muster/internal/voter/evidence"
 )
@@ -167,6 +168,24 @@ func TestRestoringAllFiveRollsBackButReusesNoFence(t *testing.T) {
 		}
 		again := w.Do(create(w, "session"))
 		w.Require("no version or fence is given twice", again.Version > lost.Version && again.Fence > lost.Fence)
+	})
+}
+
+// An empty disk is as unsound as a backup, and a roll call accepts one. The README's limits say so.
+func TestTwoBackupsAndOneEmptyDiskAreBeyondTheLimit(t *testing.T) {
+	scenario(t, func(w *World) {
+		a, b, c, d, e := serving(w)
+		oldA, oldB := a.Dir.Copy(), b.Dir.Copy()
+		d.Kill()
+		e.Kill()
+		w.Do(create(w, "on A, B and C"))
+		a.RestartOn(oldA)
+		b.RestartOn(oldB)
+		c.RestartOn(w.NewDirectory())
+		restart(&d, &e)
+		w.Require("three slots are unsound", w.Unsound() == maxUnsound+1)
+		w.Excuse()
+		w.Require("the write is lost", w.Do(get("on A, B and C")).Status == session.NotFound)
 	})
 }
 

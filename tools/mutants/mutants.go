@@ -164,7 +164,7 @@ var coreMutants = []mutant{
 		after("voter/datadir.go", "func (d *dataDir) checkRoom() (err error) {", "return nil"),
 	}},
 	{"a ceiling on waits for a slow log", "TestAVoterRejoinsHoweverLongItsLogTakesToRead/21s", ceilings},
-	{"a ceiling on a roll call's waits", "TestAGroupRestartsHoweverSlowItsDisks/one_log_takes_17_s", ceilings},
+	{"a ceiling on a roll call's waits", "TestAGroupRestartsHoweverSlowItsDisks/every_log_takes_40_s", ceilings},
 	{"a ceiling on the time of a sync", "TestALeaderIsElectedAndWritesHoweverSlowTheSyncs", []edit{
 		{"voter/flow/estimate.go", "max(plausibleSync, 2*e.Sync)", "plausibleSync"},
 	}},
