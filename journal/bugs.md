@@ -114,3 +114,4 @@ Each has a regression test.
 - A slow reader in a live voter's directory never got to claim, and so was never refused. Found by `sim.TestRandom`; `sim.TestASlowReaderInALiveVotersDirectoryIsRefused`.
 - No test failed if the real syncs did nothing, or if a joined append kept the old commit index. Found by an outside trial; `server.TestNoWriteIsAcknowledgedUnlessTheKernelHasSyncedIt`, `storage.TestNothingIsDurableUnlessTheKernelHasSyncedIt`, `sim.TestAConfigurationEntryBringsNewsThatTheLastIsCommitted`.
 - The README's limit counted only copies and backups, though two backups and one empty disk can lose a write too. Found by an outside trial; `sim.TestTwoBackupsAndOneEmptyDiskAreBeyondTheLimit`.
+- Refused processes in a slow incumbent's directory kept it so busy with new seals that it was seldom ready. Found by `sim.TestRandom`; `sim.TestCopiesInASlowDirectoryLeaveTheIncumbentTimeToWork`.

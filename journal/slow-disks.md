@@ -19,7 +19,7 @@ The simulator had missed them because its disks were slow or full for at most th
 | a round of a roll call, and a promise | at most 32 s and 64 s, plus syncs | as a survey, and doubles with each failed call |
 | a silent learner | at most 40 s, plus syncs | doubles with each that ran out of time, and adds its disk time |
 | a claimant between two claims, a snapshot's receiver, three voters without a leader | fixed, or growing with our own syncs | add the reported disk time |
-| an incumbent that is challenged | 500 ms, or 10 s for a new seal | adds the disk time, once the slot is known to have two live processes |
+| an incumbent that is challenged | 500 ms, or 10 s for a new seal | adds the time that the claimant takes to write, once the slot is known to have two live processes |
 | the estimate of a sync, which lengthens all of these and elections | at most 2 s | beyond 2 s it at most doubles with each sync, since one long sync may be a pause |
 | a proposed write | 3 s | 3 s and three syncs |
 | `recover`'s survey | 30 s in the command, 60 s in the server | half of what is left of `--timeout` |
@@ -59,7 +59,7 @@ Abandoning every learner that makes no progress would punish a large snapshot or
 for the slot. A claimant that an operator has named waits ten seconds without progress. Any other waits as long as for a silent learner.
 
 ## What the simulator found next
-Random runs now have disks that stay slow or nearly full while recovery is demanded. A few thousand seeds found five more failures, each now a named scenario or part of one:
+Random runs now have disks that stay slow or nearly full while recovery is demanded. A few thousand seeds found seven more failures, each now a named scenario or part of one:
 
 - A disk with room for a claim but not for a promise spoiled every roll call, and never asked for space.
 - Slow attempts on a full disk followed each other with no pause, so the status never said why.
@@ -67,6 +67,8 @@ Random runs now have disks that stay slow or nearly full while recovery is deman
   Letting a promiser answer both would let two callers choose two founders. Now only the process that the survey chose for its slot calls.
 - An incumbent that took long to write a new seal passed for silent, and processes in one directory took the slot in turn.
 - A slow reader in a live voter's directory could never finish, and so never claimed or was refused.
+- Our first cure for the silent incumbent added the claimant's whole disk time to a challenge. After a long read, a dead incumbent was given over an hour.
+- Refused processes in a slow incumbent's directory kept it writing seals all the time. They now claim less often on a slow disk.
 
 ## What remains
 - A disk that is slower than the group's writes never catches up while they last. The simulator stops its clients after 20 s for that reason.

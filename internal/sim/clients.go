@@ -23,6 +23,8 @@ type clients struct {
 	// ttls is the share of writes that set an expiry. While any session has
 	// one, most reads ride on entries, so some runs need none.
 	ttls float64
+	// ballast is the size of the large values that addBallast has saved.
+	ballast int64
 	// idleUntil stops new calls.
 	idleUntil time.Duration
 	// leader is where clients that have just been served went.

@@ -66,6 +66,7 @@ func (w *World) freeSpace() {
 
 // stateBytes estimates the size of a snapshot, from the voters' memory and their files.
 func (w *World) stateBytes() (most int64) {
+	most = w.clients.ballast // which may be only in logs, and in the memory of voters that have stopped
 	for _, p := range w.processes {
 		if p.up() && !p.inTurn {
 			most = max(most, p.voter.StoreBytes())

@@ -190,6 +190,33 @@ func TestASlowReaderInALiveVotersDirectoryIsRefused(t *testing.T) {
 	})
 }
 
+// Each of their claims has the incumbent write a seal, during which it answers nobody.
+func TestCopiesInASlowDirectoryLeaveTheIncumbentTimeToWork(t *testing.T) {
+	scenario(t, func(w *World) {
+		_, b, _, _, _ := serving(w)
+		w.Idle(100 * time.Hour)
+		b.Dir.Slow(Slowness{Sync: 2 * second})
+		for _, twin := range []*Process{b.Twin(b.Dir), b.Twin(b.Dir)} {
+			w.Await("it is refused", twin.Is(voter.Refused))
+		}
+		seals := w.Count("handoff: reseal")
+		w.Run(2 * time.Minute)
+		w.Require("it spends under half of its time on seals", w.Count("handoff: reseal")-seals < 15)
+	})
+}
+
+func TestALongReadDoesNotDelayTheChallengeOfADeadIncumbent(t *testing.T) {
+	scenario(t, func(w *World) {
+		_, b, _, _, _ := serving(w)
+		w.Idle(100 * time.Hour)
+		b.Dir.Slow(Slowness{Log: 30 * second})
+		twin := b.Twin(b.Dir)
+		w.Await("it is refused", twin.Is(voter.Refused))
+		b.Vanish()
+		w.Require("it is admitted in seconds", w.Within(10*second, func() bool { return w.Count("handoff: admit") > 0 }))
+	})
+}
+
 // The founder reads its log twice, and only then begins to send it.
 func TestASlowFounderDeliversALargeFounding(t *testing.T) {
 	scenario(t, func(w *World) {

@@ -15,6 +15,7 @@ func keyName(key int) []byte { return []byte{'k', byte('0' + key)} }
 func (w *World) addBallast() {
 	for range 6 {
 		w.Do(session.Op{Kind: session.Set, Key: w.newID(), Value: make([]byte, 256<<10)})
+		w.clients.ballast += 256 << 10
 	}
 	w.tally["run: seeds with large snapshots"]++
 }

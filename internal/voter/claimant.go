@@ -76,6 +76,8 @@ func (c *claimant) work() {
 			c.wakeAt(c.nextClaim)
 			return
 		}
+		// However long that took, a leader gets time to answer before a survey reads the log again.
+		c.coordinator.surveyAt(max(c.coordinator.next, c.now+c.timing.Retry))
 		c.log.Info("claiming the slot", "boot", c.self.Boot.String())
 	}
 	found, err := c.dir.readManifests()
@@ -86,7 +88,7 @@ func (c *claimant) work() {
 	if found.Damage == "" {
 		found.Damage = c.damage
 	}
-	c.tellEveryone(&Claim{Seal: c.dir.seal(), Storage: found.Summary, Order: c.order, DiskTime: c.disk.DiskTime()})
+	c.tellEveryone(&Claim{Seal: c.dir.seal(), Storage: found.Summary, Order: c.order, DiskTime: c.disk.DiskTime(), WriteTime: c.disk.WriteTime()})
 	if c.fork != nil {
 		c.tellEveryone(c.fork)
 	}
@@ -101,6 +103,10 @@ func (c *claimant) claimInterval() time.Duration {
 	unanswered := c.now - max(c.since, c.coordinator.leaderAt)
 	return max(c.timing.Retry, min(unanswered/4, c.timing.Refused/2))
 }
+
+// refusedInterval allows for a slow disk. Each claim from the incumbent's own
+// directory has it write a new seal, and it must have time left for its work.
+func (c *claimant) refusedInterval() time.Duration { return c.timing.Refused + c.disk.Slack() }
 
 // makeSubdirectory writes out any salvage, and then a new seal.
 func (c *claimant) makeSubdirectory() error {
@@ -123,7 +129,6 @@ func (c *claimant) makeSubdirectory() error {
 	if c.dir.own != nil && errors.Is(err, storage.ErrChanging) {
 		// A slow reader may never keep up with a live voter in the same directory.
 		// It claims on the seals alone, and if it is admitted, join reads the log.
-		c.coordinator.surveyAt(max(c.coordinator.next, c.now+c.timing.Refused))
 		return nil
 	}
 	c.damage = found.Damage
@@ -191,7 +196,7 @@ func (c *claimant) receiveRuling(leader roster.Process, r *Ruling) {
 		c.nextClaim = min(c.nextClaim, c.now+c.timing.Retry)
 	case r.Refusal != "":
 		news := r.Refusal != c.refusal
-		c.refusal, c.namesake, c.nextClaim = r.Refusal, r.Namesake, c.now+c.timing.Refused
+		c.refusal, c.namesake, c.nextClaim = r.Refusal, r.Namesake, c.now+c.refusedInterval()
 		if news {
 			c.log.Warn("refused: "+r.Refusal.Reason(), "grounds", string(r.Refusal), "next", c.replaceCommand())
 		}
@@ -236,5 +241,5 @@ func (c *claimant) replaceCommand() string {
 }
 
 func (c *claimant) leaderHint() (roster.Process, bool) {
-	return c.leader, c.leader.Addr != "" && c.now-c.coordinator.leaderAt < c.timing.Refused+c.timing.Election
+	return c.leader, c.leader.Addr != "" && c.now-c.coordinator.leaderAt < c.refusedInterval()+c.timing.Election
 }

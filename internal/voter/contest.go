@@ -12,6 +12,7 @@ import (
 // judge is the leader's answer to a claim. It keeps no queue: a claimant asks until it is admitted.
 func (l *leader) judge(from roster.Process, c *Claim) {
 	l.diskTimes.Heard(from.Slot, c.DiskTime)
+	l.writeTimes.Heard(from.Slot, c.WriteTime)
 	seat := &l.Roster.Seats[from.Slot]
 	l.markDeparted(&c.Storage, func(h roster.Holder, heard *contact) bool {
 		return from.Displaces(h.Process) && l.fellSilent(heard)
@@ -175,7 +176,7 @@ func (l *leader) decideContest(c *contest, seat *roster.Seat) (over bool) {
 func (l *leader) challengeTimeout(c *contest) time.Duration {
 	var busy time.Duration
 	if slot := c.claimant.Slot; l.contested[slot] {
-		busy = l.diskTimes.Slack(slot) // the incumbent may be writing a seal for another copy
+		busy = l.writeTimes.Slack(slot) // the incumbent may be writing a seal for another copy
 	}
 	switch {
 	case c.stage == resealing:

@@ -36,6 +36,7 @@ type leader struct {
 	contested  [roster.Slots]bool // an incumbent has answered a challenge, so the slot has had two live processes
 	learners   [roster.Slots]learnerProgress
 	diskTimes  flow.DiskTimes
+	writeTimes flow.DiskTimes
 	refused    []RefusedCopy
 	nextChange time.Duration // when another configuration entry may be proposed
 

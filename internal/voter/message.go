@@ -94,6 +94,8 @@ type (
 		// DiskTime is how long the sender last took to read its directory and to
 		// make a subdirectory. It lengthens others' timeouts, and decides nothing.
 		DiskTime time.Duration `json:",omitzero"`
+		// WriteTime is the second part of that alone.
+		WriteTime time.Duration `json:",omitzero"`
 	}
 
 	// Ruling answers a Claim. With neither Admitted nor Refusal it means "wait".

@@ -183,6 +183,12 @@ var coreMutants = []mutant{
 	{"a claim needs a log that holds still", "TestASlowReaderInALiveVotersDirectoryIsRefused", []edit{
 		{"voter/claimant.go", "c.dir.own != nil && errors.Is(", "false && errors.Is("},
 	}},
+	{"a slow copy claims as often as any", "TestCopiesInASlowDirectoryLeaveTheIncumbentTimeToWork", []edit{
+		{"voter/claimant.go", "return c.timing.Refused + c.disk.Slack()", "return c.timing.Refused"},
+	}},
+	{"a slow read lengthens a challenge", "TestALongReadDoesNotDelayTheChallengeOfADeadIncumbent", []edit{
+		{"voter/contest.go", "busy = l.writeTimes", "busy = l.diskTimes"},
+	}},
 	{"a hung learner keeps its slot", "TestALearnerWithAHungDiskGivesWayToARestart", []edit{
 		{"voter/handoff.go", " || p.rivalAt > p.progressAt+timeout", ""},
 	}},

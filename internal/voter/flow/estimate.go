@@ -46,7 +46,10 @@ func (e *DiskEstimator) Synced(d time.Duration) { e.Sync = min(d, max(plausibleS
 func (e *DiskEstimator) MadeSubdirectory(d time.Duration) { e.Synced(d / syncsPerSubdirectory) }
 
 // DiskTime is what this process tells the others of its disk.
-func (e *DiskEstimator) DiskTime() time.Duration { return e.Scan + syncsPerSubdirectory*e.Sync }
+func (e *DiskEstimator) DiskTime() time.Duration { return e.Scan + e.WriteTime() }
+
+// WriteTime is the part of DiskTime that it takes to make a subdirectory.
+func (e *DiskEstimator) WriteTime() time.Duration { return syncsPerSubdirectory * e.Sync }
 
 // Slack is what to add to a timeout that includes another process's syncs.
 func (e *DiskEstimator) Slack() time.Duration { return syncsPerStep * e.Sync }
