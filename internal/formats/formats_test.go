@@ -70,6 +70,7 @@ func TestJSON(t *testing.T) {
 // These values travel inside the JSON above, or are hashed or signed.
 func TestConstants(t *testing.T) {
 	order := golden.Fill(new(voter.Order))
+	order.Ledger = nil // as in a fleet that has never moved a hash slot, whose voters may be older
 	order.Sign(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)))
 	var text strings.Builder
 	for _, line := range [][]any{

@@ -49,7 +49,7 @@ func TestGroupsSplitHashSlotsEvenlyInOrder(t *testing.T) {
 
 // Stored sessions and clients' anchors depend on these, so they can never change.
 func TestTheEvenSplitIsPinned(t *testing.T) {
-	if got, want := Even(3).Ranges(), []Range{{0, 5460, 0}, {5461, 10921, 1}, {10922, 16383, 2}}; !slices.Equal(got, want) {
+	if got, want := Even(3).Ranges(), []Range{{0, 5460, 0, 0}, {5461, 10921, 1, 0}, {10922, 16383, 2, 0}}; !slices.Equal(got, want) {
 		t.Errorf("got %v, want %v", got, want)
 	}
 	if got, want := Even(2).Anchors(), []string{"2", "0"}; !slices.Equal(got, want) {

@@ -1,55 +1,146 @@
 package keyspace
 
 import (
+	"encoding/json"
 	"fmt"
 	"slices"
-	"strconv"
+	"sort"
 )
 
-// A Map says which group owns each hash slot. It never changes once made, so
-// it may be copied and shared between goroutines.
+// A Map gives each hash slot an owner and an epoch, which counts the times that
+// it has moved. A Map never changes once made, so it may be copied and shared
+// between goroutines.
 //
-// Every hash slot has exactly one owner. Callers must not assume that a group's
-// hash slots are contiguous, although Even makes them so.
+// Every hash slot has exactly one owner. A group's hash slots need not be
+// contiguous, and a group may have none.
 type Map struct {
-	groups int
+	// firstGroups is the fleet's first group count, which decides the owners of epoch 0.
+	firstGroups int
+	groups      int
 	// ranges cover all the hash slots in rising order, with no gap or overlap.
+	// Neighbours differ in owner or epoch.
 	ranges []Range
 	// owners says the same by hash slot, since every command looks one up.
 	owners *[HashSlots]uint16
 }
 
-// A Range is a run of hash slots with one owner. Last is part of it.
+// A Range is a run of hash slots with one owner and one epoch. Last is part of it.
 type Range struct {
-	First, Last int
-	Group       int
+	First int    `json:"first"`
+	Last  int    `json:"last"`
+	Group int    `json:"group"`
+	Epoch uint32 `json:"epoch,omitzero"`
 }
 
-// Even returns the map that splits the hash slots evenly over so many groups,
-// in order. There must be from 1 to HashSlots groups.
+// Len returns the number of hash slots in the range.
+func (r Range) Len() int { return r.Last - r.First + 1 }
+
+// CheckRanges verifies that ranges from outside are within bounds, in rising order, and disjoint.
+func CheckRanges(ranges []Range) error {
+	next := 0
+	for _, r := range ranges {
+		if r.First < next || r.Last < r.First || r.Last >= HashSlots || r.Group < 0 || r.Group >= HashSlots {
+			return fmt.Errorf("hash slots %d-%d of group %d are out of bounds or out of order", r.First, r.Last, r.Group)
+		}
+		next = r.Last + 1
+	}
+	return nil
+}
+
+// Even returns the map of epoch 0, which splits the hash slots evenly over so
+// many groups, in order. There must be from 1 to HashSlots groups.
 func Even(groups int) Map {
 	if groups < 1 || groups > HashSlots {
 		panic(fmt.Sprintf("keyspace: the hash slots cannot be split over %d groups", groups))
 	}
-	m := Map{groups: groups, owners: new([HashSlots]uint16)}
+	m := Map{firstGroups: groups, groups: groups, owners: new([HashSlots]uint16)}
 	for group := range groups {
-		r := Range{First: group * HashSlots / groups, Last: (group+1)*HashSlots/groups - 1, Group: group}
-		m.ranges = append(m.ranges, r)
-		for hashSlot := r.First; hashSlot <= r.Last; hashSlot++ {
-			m.owners[hashSlot] = uint16(group)
-		}
+		m.add(m.firstRange(group))
 	}
 	return m
 }
 
-// Groups returns the number of groups.
+// firstRange returns what one of the first groups owned at epoch 0.
+func (m Map) firstRange(group int) Range {
+	return Range{First: group * HashSlots / m.firstGroups, Last: (group+1)*HashSlots/m.firstGroups - 1, Group: group}
+}
+
+// add appends the next range to a map that is being made.
+func (m *Map) add(r Range) {
+	m.ranges, m.groups = appendRange(m.ranges, r), max(m.groups, r.Group+1)
+	for hashSlot := r.First; hashSlot <= r.Last; hashSlot++ {
+		m.owners[hashSlot] = uint16(r.Group)
+	}
+}
+
+// appendRange appends r, or extends the last range if r continues it.
+func appendRange(ranges []Range, r Range) []Range {
+	if n := len(ranges) - 1; n >= 0 && ranges[n].Last+1 == r.First && ranges[n].Group == r.Group && ranges[n].Epoch == r.Epoch {
+		ranges[n].Last = r.Last
+		return ranges
+	}
+	return append(ranges, r)
+}
+
+// With returns the map in which each hash slot of news has its owner from there,
+// if its epoch there is higher. The ranges must pass [CheckRanges]. If none of them
+// is news, the result is the [Map.Same] as m.
+func (m Map) With(news ...Range) Map {
+	var newer []Range
+	for _, r := range news {
+		for _, old := range m.Within(r) {
+			if r.Epoch > old.Epoch {
+				newer = append(newer, Range{old.First, old.Last, r.Group, r.Epoch})
+			}
+		}
+	}
+	if len(newer) == 0 {
+		return m
+	}
+	next, from := Map{firstGroups: m.firstGroups, groups: m.groups, owners: new([HashSlots]uint16)}, 0
+	keepUpTo := func(end int) {
+		for _, old := range m.Within(Range{First: from, Last: end - 1}) {
+			next.add(old)
+		}
+	}
+	for _, r := range newer {
+		keepUpTo(r.First)
+		next.add(r)
+		from = r.Last + 1
+	}
+	keepUpTo(HashSlots)
+	return next
+}
+
+// WithGroups returns the same map for a fleet of at least so many groups. Those that it adds own nothing.
+func (m Map) WithGroups(groups int) Map {
+	m.groups = max(m.groups, groups)
+	return m
+}
+
+// Same reports, cheaply, whether one map is a copy of the other. Maps that
+// were made separately are not the same, even if they are equal.
+func (m Map) Same(other Map) bool { return m.owners == other.owners && m.groups == other.groups }
+
+// Groups returns a number above that of every group in the map.
 func (m Map) Groups() int { return m.groups }
+
+// FirstGroups returns the number of groups with which the fleet began.
+func (m Map) FirstGroups() int { return m.firstGroups }
 
 // Owner returns the group that owns a hash slot.
 func (m Map) Owner(hashSlot int) int { return int(m.owners[hashSlot]) }
 
 // OwnerOfKey returns the group that owns a key's hash slot.
 func (m Map) OwnerOfKey(key []byte) int { return m.Owner(HashSlot(key)) }
+
+// Epoch returns the number of times that a hash slot has moved.
+func (m Map) Epoch(hashSlot int) uint32 { return m.ranges[search(m.ranges, hashSlot)].Epoch }
+
+// search returns the index of the first range that does not end before a hash slot.
+func search(ranges []Range, hashSlot int) int {
+	return sort.Search(len(ranges), func(i int) bool { return ranges[i].Last >= hashSlot })
+}
 
 // Ranges returns every range, in the order of their hash slots.
 func (m Map) Ranges() []Range { return slices.Clone(m.ranges) }
@@ -64,20 +155,46 @@ func (m Map) RangesOf(group int) (ranges []Range) {
 	return ranges
 }
 
-// Anchors returns, for each group, a short key that the group owns. A command
-// about a whole group takes one, so that clients route it like any other.
-func (m Map) Anchors() []string {
-	owning := map[int]bool{}
-	for _, r := range m.ranges {
-		owning[r.Group] = true
-	}
-	anchors := make([]string, m.groups)
-	for n := 0; len(owning) > 0; n++ {
-		key := strconv.Itoa(n)
-		if group := m.OwnerOfKey([]byte(key)); owning[group] {
-			anchors[group] = key
-			delete(owning, group)
+// Within returns the map's ranges from bounds.First to bounds.Last, cut to fit.
+func (m Map) Within(bounds Range) (ranges []Range) {
+	for _, r := range m.ranges[search(m.ranges, bounds.First):] {
+		if r.First, r.Last = max(r.First, bounds.First), min(r.Last, bounds.Last); r.First > r.Last {
+			break
 		}
+		ranges = append(ranges, r)
 	}
-	return anchors
+	return ranges
+}
+
+// Moved returns the ranges that have left epoch 0.
+func (m Map) Moved() []Range {
+	return slices.DeleteFunc(m.Ranges(), func(r Range) bool { return r.Epoch == 0 })
+}
+
+// mapJSON leaves out what follows from the first group count.
+type mapJSON struct {
+	FirstGroups int     `json:"first_groups"`
+	Moved       []Range `json:"moved,omitempty"`
+}
+
+// MarshalJSON implements json.Marshaler. Equal maps give the same bytes.
+func (m Map) MarshalJSON() ([]byte, error) { return json.Marshal(mapJSON{m.firstGroups, m.Moved()}) }
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (m *Map) UnmarshalJSON(text []byte) error {
+	var j mapJSON
+	if err := json.Unmarshal(text, &j); err != nil {
+		return err
+	}
+	if *m = (Map{}); j.FirstGroups == 0 {
+		return nil
+	}
+	if j.FirstGroups < 1 || j.FirstGroups > HashSlots {
+		return fmt.Errorf("a fleet cannot have begun with %d groups", j.FirstGroups)
+	}
+	if err := CheckRanges(j.Moved); err != nil {
+		return err
+	}
+	*m = Even(j.FirstGroups).With(j.Moved...)
+	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"example.com/muster/internal/keyspace"
 	"example.com/muster/internal/roster"
 	"example.com/muster/internal/storage"
 	"example.com/muster/internal/voter/evidence"
@@ -30,8 +31,11 @@ type Order struct {
 	Ballot evidence.Ballot                `json:"pledge,omitzero"`
 	Logs   [roster.Slots]storage.Position `json:"logs,omitzero"`
 	// Claimant is who is to have the slot after a replace.
-	Claimant  roster.BootKey `json:"claimant,omitzero"`
-	Signature []byte         `json:"signature,omitempty"`
+	Claimant roster.BootKey `json:"claimant,omitzero"`
+	// Ledger tells a form or a recover which hash slots are the group's. It is nil
+	// only if the fleet still has its first groups, and has never ordered a move.
+	Ledger    *keyspace.Ledger `json:"ledger,omitempty"`
+	Signature []byte           `json:"signature,omitempty"`
 }
 
 // ReplaceOrder returns an unsigned order that gives a claimant its slot.
@@ -65,6 +69,9 @@ func (o *Order) verify(cfg *Config) error {
 	if o.Fleet != cfg.Fleet || o.Group != cfg.Group {
 		return fmt.Errorf("the order is for group %d of fleet %s, and this is group %d of fleet %s",
 			o.Group, o.Fleet, cfg.Group, cfg.Fleet)
+	}
+	if o.Ledger != nil {
+		return o.Ledger.Check()
 	}
 	return nil
 }

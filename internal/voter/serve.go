@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"example.com/muster/internal/keyspace"
 	"example.com/muster/internal/roster"
 )
 
@@ -102,4 +103,10 @@ func (v *Voter) Reservations() int {
 		return m.Sessions.Reservations()
 	}
 	return 0
+}
+
+// Ownership returns what has been applied here about hash slots. It is nil if
+// this process is no member, or if its group has never heard of a move.
+func (v *Voter) Ownership() *keyspace.Ownership {
+	return nil
 }

@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
+	"example.com/muster/internal/keyspace"
 	"example.com/muster/internal/roster"
 	"example.com/muster/internal/voter/evidence"
 )
@@ -63,6 +64,24 @@ type Status struct {
 	Sessions int    `json:"sessions"`
 	// Lag is, on a leader, how many applied entries each slot's voter has yet to store.
 	Lag []uint64 `json:"lag,omitempty"`
+
+	// HashSlots are the group's claims. It is nil, and not empty, if the group has
+	// never heard of a move, and so has what it was first given.
+	HashSlots []keyspace.Range `json:"hash_slots,omitzero"`
+	// Moves are those under way, from this group or to it.
+	Moves []MoveStatus `json:"moves,omitempty"`
+}
+
+// A MoveStatus describes a move that is under way.
+type MoveStatus struct {
+	Move  keyspace.Move  `json:"move"`
+	Stage keyspace.Stage `json:"stage"`
+	// Bytes is how much of the parcel the group holds.
+	Bytes int64 `json:"bytes"`
+	// Seconds is the log time since the freeze, or since the first piece arrived.
+	Seconds float64 `json:"seconds"`
+	// Reason is, on the source's leader, why its last attempt to send the parcel failed.
+	Reason string `json:"reason,omitzero"`
 }
 
 // A RefusedCopy is a process that wants a slot and may not have it.

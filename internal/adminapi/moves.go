@@ -1,0 +1,28 @@
+package adminapi
+
+import "example.com/muster/internal/keyspace"
+
+const (
+	// MovePath takes a POST of a signed keyspace.Move, at the leader of its source or of its
+	// target, and answers with a [MoveProgress] that a quorum has confirmed.
+	//
+	// The source carries the order out, and waits up to a second for the drop before it
+	// answers. The target only reports. Repeating the order is safe, and is the remedy if
+	// the source has dropped and the target has not installed.
+	//
+	// It answers 403 if the signature is bad, 400 if the move is not this group's, 421 if the
+	// voter does not lead, and 503 if it cannot tell just now. A 421 has the leader's
+	// client address in the header LeaderHeader.
+	MovePath     = "/v1/move"
+	LeaderHeader = "Muster-Leader"
+
+	// ParcelPath is where the source's leader posts the parcel to the target's.
+	ParcelPath = "/v1/parcel"
+)
+
+// MoveProgress is the reply to a POST to MovePath.
+type MoveProgress struct {
+	Stage keyspace.Stage `json:"stage"`
+	// Reason says why the move has got no further, if that is known.
+	Reason string `json:"reason,omitzero"`
+}

@@ -1,0 +1,75 @@
+package keyspace
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"strconv"
+)
+
+// An anchor is a key that stands for a whole group in a command, so that clients
+// route the command like any other. Once a move has touched the group, its anchor
+// also carries a digest of the hash slots and epochs that the map gives it:
+//
+//	{42}:anchor:9f3c0a51d27be640
+//
+// The group refuses the command unless that is exactly what it serves. So if every
+// anchor of one map is accepted, the commands have covered every hash slot.
+const (
+	anchorInfix  = "}:anchor:"
+	digestDigits = 16
+)
+
+// Unmoved is the digest of a group that has just what it was first given, and of a bare key.
+const Unmoved = 0
+
+// Digest identifies a group with its hash slots and their epochs. It is below 1<<63.
+func (m Map) Digest(group int) uint64 { return m.digest(group, m.RangesOf(group)) }
+
+func (m Map) digest(group int, ranges []Range) uint64 {
+	if len(ranges) == 1 && ranges[0] == m.firstRange(group) {
+		return Unmoved
+	}
+	var text []byte
+	for _, r := range ranges {
+		text = fmt.Appendf(text, "%d-%d %d %d\n", r.First, r.Last, r.Group, r.Epoch)
+	}
+	sum := sha256.Sum256(text)
+	return binary.BigEndian.Uint64(sum[:])>>1 | 1
+}
+
+// Anchors returns each group's anchor, which is empty if the group owns nothing.
+// A group's anchor changes exactly when its hash slots or their epochs do.
+func (m Map) Anchors() []string {
+	owning := map[int][]Range{}
+	for _, r := range m.ranges {
+		owning[r.Group] = append(owning[r.Group], r)
+	}
+	anchors := make([]string, m.groups)
+	var key []byte
+	for n := int64(0); len(owning) > 0; n++ {
+		key = strconv.AppendInt(key[:0], n, 10)
+		group := m.OwnerOfKey(key)
+		ranges, wanted := owning[group]
+		if !wanted {
+			continue
+		}
+		delete(owning, group)
+		anchors[group] = string(key)
+		if digest := m.digest(group, ranges); digest != Unmoved {
+			anchors[group] = fmt.Sprintf("{%s%s%0*x", key, anchorInfix, digestDigits, digest)
+		}
+	}
+	return anchors
+}
+
+// DigestOf returns the digest that an anchor carries.
+func DigestOf(anchor []byte) uint64 {
+	if _, digits, _ := bytes.Cut(anchor, []byte(anchorInfix)); len(digits) == digestDigits {
+		if digest, err := strconv.ParseUint(string(digits), 16, 63); err == nil {
+			return digest
+		}
+	}
+	return Unmoved
+}

@@ -1,0 +1,42 @@
+package keyspace
+
+import "slices"
+
+// An Ownership is what one group's replicated state says about hash slots. It never
+// changes once made, so a new pointer means news, and any goroutine may read it.
+type Ownership struct {
+	Group int
+	// Map is the truth about which hash slots Group serves. Of the others it
+	// knows only where they went from here, or where they once were.
+	Map Map
+	// Frozen are the moves from here that have yet to be dropped. Map already gives their hash slots to the target.
+	Frozen []Move
+}
+
+// Serves reports whether the group answers for a hash slot.
+func (o *Ownership) Serves(hashSlot int) bool { return o.Map.Owner(hashSlot) == o.Group }
+
+// IsFrozen reports whether a hash slot has left the group, and may not have arrived.
+func (o *Ownership) IsFrozen(hashSlot int) bool {
+	return !o.Serves(hashSlot) && slices.ContainsFunc(o.Frozen, func(m Move) bool { return m.Has(hashSlot) })
+}
+
+// Claims returns the hash slots for which clients should come to this group, in rising
+// order: those that it serves, and the frozen ones at the epochs at which it served them.
+func (o *Ownership) Claims() (claims []Range) {
+	ranges := o.Map.RangesOf(o.Group)
+	for _, m := range o.Frozen {
+		for _, frozen := range m.HashSlots {
+			for _, r := range o.Map.Within(frozen) {
+				if r.Epoch == frozen.Epoch {
+					ranges = append(ranges, Range{r.First, r.Last, o.Group, r.Epoch - 1})
+				}
+			}
+		}
+	}
+	slices.SortFunc(ranges, func(a, b Range) int { return a.First - b.First })
+	for _, r := range ranges {
+		claims = appendRange(claims, r)
+	}
+	return claims
+}
