@@ -52,9 +52,9 @@ func (r *Replica) applyTail(index uint64) {
 
 // Found begins an era. It applies the whole log, committed or not, and then
 // the founding entry, which seats the five voters.
-func (r *Replica) Found(term uint64, byOperator bool, voters [roster.Slots]roster.Holder, wall time.Time) {
+func (r *Replica) Found(id roster.FoundingID, term uint64, byOperator bool, voters [roster.Slots]roster.Holder, wall time.Time) {
 	r.applyTail(^uint64(0))
-	f := roster.Founding{Era: term, Index: r.Applied.Index + 1, LastTerm: r.Applied.Term, ByOperator: byOperator}
+	f := roster.Founding{Era: term, Index: r.Applied.Index + 1, LastTerm: r.Applied.Term, ByOperator: byOperator, ID: id}
 	r.Roster.Found(f, voters)
 	r.Applied = storage.Position{Term: term, Index: f.Index}
 	// After a recover, a lost log may have issued any version so far.

@@ -1,6 +1,17 @@
 package roster
 
-import "slices"
+import (
+	"encoding/hex"
+	"slices"
+)
+
+// A FoundingID is random. It tells apart two foundings that are otherwise equal,
+// as they are when one backup has been restored twice. It is zero in a founding
+// that a build without IDs has made or stored.
+type FoundingID [8]byte
+
+func (id FoundingID) MarshalText() ([]byte, error)     { return hex.AppendEncode(nil, id[:]), nil }
+func (id *FoundingID) UnmarshalText(text []byte) error { return unhex(id[:], text) }
 
 // A Founding is the entry with which a roll call begins an era.
 type Founding struct {
@@ -11,10 +22,13 @@ type Founding struct {
 	LastTerm uint64 `json:"last_term"`
 	// ByOperator marks a form or a recover, which writes off all earlier eras.
 	ByOperator bool `json:"by_operator,omitzero"`
+
+	ID FoundingID `json:"id,omitzero"`
 }
 
 const (
-	maxFoundings = 32
+	// MaxFoundings bounds Roster.Foundings, and Roster.Earlier.
+	MaxFoundings = 32
 	// maxFormer allows for a few roll calls in quick succession.
 	maxFormer = 3 * Slots
 )
@@ -22,10 +36,14 @@ const (
 // Found begins an era with five new incarnations. It gives them their generations.
 func (r *Roster) Found(f Founding, voters [Slots]Holder) {
 	r.Era = f.Era
+	dropped := max(0, len(r.Foundings)+1-MaxFoundings)
 	if f.ByOperator {
-		r.Foundings = nil
+		dropped = len(r.Foundings)
 	}
-	r.Foundings = appendBounded(r.Foundings, f, maxFoundings)
+	for _, old := range r.Foundings[:dropped] {
+		r.Earlier = appendBounded(r.Earlier, old, MaxFoundings)
+	}
+	r.Foundings = slices.Concat(r.Foundings[dropped:], []Founding{f})
 	for _, p := range r.Processes() {
 		samePlace := func(q Process) bool { return q.Addr == p.Addr && q.Bound == p.Bound }
 		if !samePlace(voters[p.Slot].Process) {

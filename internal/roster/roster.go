@@ -55,6 +55,9 @@ type Roster struct {
 	// Foundings is this era's descent, oldest first, since an operator last
 	// formed or recovered the group.
 	Foundings []Founding `json:"foundings,omitempty"`
+	// Earlier are the foundings that came before those, oldest first. They serve
+	// only to tell a client whether a recovery has kept its writes.
+	Earlier []Founding `json:"earlier,omitempty"`
 	// Former are the last members of earlier eras, oldest first. A roll call
 	// takes them for dead, and leaders go on greeting them in case they are not.
 	Former []Process `json:"former,omitempty"`

@@ -68,7 +68,7 @@ func (m *member) receive(from roster.Process, body Body) {
 		m.compareRoster(from, &body.Roster)
 	case *RosterRequest:
 		if r := m.Roster; m.hasRoster() {
-			r.History, r.Former = nil, nil
+			r.History, r.Former, r.Earlier = nil, nil, nil
 			m.tell(from, &RosterReply{Roster: r})
 		}
 	case *Fork:

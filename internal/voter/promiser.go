@@ -78,7 +78,9 @@ func (p *promiser) found(b *BeginEra) error {
 	if err != nil {
 		return err
 	}
-	state.Found(b.Term, p.byOperator, b.Voters, p.cfg.Wall())
+	var id roster.FoundingID
+	p.fillRandom(id[:])
+	state.Found(id, b.Term, p.byOperator, b.Voters, p.cfg.Wall())
 	p.observe(Event{Kind: Founded, Term: b.Term, Roster: &state.Roster})
 	m := p.install(state, &found)
 	for slot, seat := range m.Roster.Seats {
