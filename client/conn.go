@@ -53,7 +53,6 @@ func (c *conn) write() {
 				batch = nil
 			}
 			<-c.group.wake
-			c.group.client.poller.AwaitTurn()
 		}
 	}
 }

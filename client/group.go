@@ -68,7 +68,7 @@ func (g *group) attempt(ctx context.Context, c *call) (reply []byte, sent bool, 
 	first := g.queue.len == 1
 	g.mu.Unlock()
 	if first {
-		signal(g.wake)
+		g.client.poller.WakeInTurn(g.wake)
 	}
 
 	select {

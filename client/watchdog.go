@@ -41,9 +41,10 @@ func (l *lateness) forgive() { l.waited = 0 }
 func (c *Client) watchTime() time.Duration { return time.Duration(c.watched.Load()) }
 
 func (c *Client) watch() {
-	for sleep(c.ctx, watchEvery) == nil {
+	for turn := make(chan struct{}, 1); sleep(c.ctx, watchEvery) == nil; {
 		// Let the readers that have input run first, however busy the process is.
-		c.poller.AwaitTurn()
+		c.poller.WakeInTurn(turn)
+		<-turn
 		runtime.Gosched()
 		c.watched.Add(int64(watchEvery))
 		var census census

@@ -42,6 +42,12 @@ func start(t *testing.T) *Poller {
 	return p
 }
 
+func awaitTurn(p *Poller) {
+	turn := make(chan struct{}, 1)
+	p.WakeInTurn(turn)
+	<-turn
+}
+
 // The largest echo fills the kernel's buffers, and the last bytes of each arrive with its end.
 func TestNoWakeUpIsLost(t *testing.T) {
 	p := start(t)
@@ -51,7 +57,7 @@ func TestNoWakeUpIsLost(t *testing.T) {
 		sent := make([]byte, size)
 		rand.Read(sent)
 		all.Go(func() { io.CopyN(far, far, int64(size)); far.Close() })
-		all.Go(func() { p.AwaitTurn(); near.Write(sent) })
+		all.Go(func() { awaitTurn(p); near.Write(sent) })
 		all.Go(func() {
 			if got, err := io.ReadAll(near); err != nil || !bytes.Equal(got, sent) {
 				t.Errorf("%d of %d bytes came back: %v", len(got), size, err)
@@ -61,7 +67,7 @@ func TestNoWakeUpIsLost(t *testing.T) {
 	near, far := pair(t, p)
 	go io.Copy(far, far)
 	for range 2000 {
-		p.AwaitTurn()
+		awaitTurn(p)
 		near.Write([]byte("?"))
 		if _, err := near.Read(make([]byte, 8)); err != nil {
 			t.Fatal(err)

@@ -70,13 +70,6 @@ func (c *conn) ready(events uint32) {
 	}
 }
 
-func signal(c chan<- struct{}) {
-	select {
-	case c <- struct{}{}:
-	default:
-	}
-}
-
 func (c *conn) Read(p []byte) (int, error) {
 	for len(p) > 0 {
 		if c.drained {

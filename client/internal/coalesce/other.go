@@ -13,8 +13,8 @@ func New(calls func() int64) (*Poller, error) { return new(Poller), nil }
 // Adopt returns conn.
 func (*Poller) Adopt(conn *net.TCPConn) (net.Conn, error) { return conn, nil }
 
-// AwaitTurn returns at once.
-func (*Poller) AwaitTurn() {}
+// WakeInTurn sends to c at once, unless it is full.
+func (*Poller) WakeInTurn(c chan<- struct{}) { signal(c) }
 
 // Close does nothing.
 func (*Poller) Close() {}

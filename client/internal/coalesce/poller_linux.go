@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"time"
 	"unsafe"
@@ -37,8 +36,10 @@ type Poller struct {
 	alarm          *os.File
 	alarmFD        int
 
-	// turn is closed when the pause ends. It is nil if there is none.
-	turn atomic.Pointer[chan struct{}]
+	turnMu  sync.Mutex
+	pausing bool
+	waiting []chan<- struct{} // for the end of the pause
+	woken   []chan<- struct{} // the last turn's, whose memory the next one reuses
 
 	mu      sync.Mutex
 	conns   map[int32]*conn // by descriptor
@@ -79,16 +80,20 @@ func (p *Poller) Close() {
 	})
 }
 
-// AwaitTurn returns when it is time to write.
-func (p *Poller) AwaitTurn() {
-	if turn := p.turn.Load(); turn != nil {
-		<-*turn
+// WakeInTurn sends to c when it is time to write, unless c is then full.
+func (p *Poller) WakeInTurn(c chan<- struct{}) {
+	p.turnMu.Lock()
+	defer p.turnMu.Unlock()
+	if p.pausing {
+		p.waiting = append(p.waiting, c)
+	} else {
+		signal(c)
 	}
 }
 
 func (p *Poller) run(alarm syscall.RawConn) {
 	defer close(p.stopped)
-	defer p.beginPause(nil)
+	defer p.endPause(false)
 	events := make([]unix.EpollEvent, maxEvents)
 	armed := false
 	// The function returns false to sleep until alarm is ready again, which it does until Close.
@@ -121,22 +126,23 @@ func (p *Poller) wakeReady(events []unix.EpollEvent) int {
 // arm lets the waiting writers go, and sets what begins the next turn: the timer or any socket.
 func (p *Poller) arm(conns int) {
 	pause := min(time.Duration(p.calls())*pausePerCall, basePause+time.Duration(conns)*pausePerConn, longestPause)
+	p.endPause(pause >= shortestPause)
 	if pause < shortestPause {
-		p.beginPause(nil)
 		event := unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLONESHOT}
 		unix.RawSyscall6(unix.SYS_EPOLL_CTL, uintptr(p.alarmFD), unix.EPOLL_CTL_MOD, uintptr(p.sockets), uintptr(unsafe.Pointer(&event)), 0, 0)
 		return
 	}
-	turn := make(chan struct{})
-	p.beginPause(&turn)
 	spec := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(pause))}
 	unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, uintptr(p.timer), 0, uintptr(unsafe.Pointer(&spec)), 0, 0, 0)
 }
 
-// beginPause ends the last pause, and begins one that lasts until turn is closed, unless that is nil.
-func (p *Poller) beginPause(turn *chan struct{}) {
-	if last := p.turn.Swap(turn); last != nil {
-		close(*last)
+// endPause wakes those who waited for it, and says whether another pause begins.
+func (p *Poller) endPause(another bool) {
+	p.turnMu.Lock()
+	p.pausing, p.waiting, p.woken = another, p.woken[:0], p.waiting
+	p.turnMu.Unlock()
+	for _, c := range p.woken {
+		signal(c)
 	}
 }
 

@@ -14,3 +14,10 @@
 //
 // Only Linux has this. Elsewhere a Poller does nothing.
 package coalesce
+
+func signal(c chan<- struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}
