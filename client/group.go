@@ -151,10 +151,8 @@ func (g *group) connect(c *conn) error {
 		return err
 	}
 	// The calls are independent, so the voter may refuse some and serve later ones.
-	var r route
-	if _, err = s.exchange(ctx, "CLIENT", "UNORDERED"); err == nil || errors.As(err, new(errorReply)) {
-		r, err = s.askRoute(ctx, g.anchor)
-	}
+	s.post("CLIENT", "UNORDERED")
+	r, err := s.askRoute(ctx, g.anchor)
 
 	g.mu.Lock()
 	defer g.mu.Unlock()

@@ -58,7 +58,7 @@ func (s *stage) dial(ctx context.Context, network, addr string) (net.Conn, error
 	if err != nil {
 		return nil, err
 	}
-	near, far := net.Pipe()
+	near, far := net.Pipe() // which has no buffer, but the relay reads a whole batch at once
 	go s.relay(&framed{Conn: far}, &framed{Conn: voter})
 	return near, nil
 }

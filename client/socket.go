@@ -14,12 +14,15 @@ import (
 // maxRead, and beyond that only for as long as one reply needs.
 const minRead, maxRead = 4 << 10, 256 << 10
 
-// A socket is an authenticated connection to a voter, and the input not yet taken from it.
+// A socket is a connection to a voter, and the input not yet taken from it.
 type socket struct {
 	net.Conn // plain, or TLS
 	addr     string
 	in       []byte
 	taken    int // bytes at the start of in
+
+	posted  []byte // commands for the next exchange
+	awaited int    // and how many they are
 }
 
 func (o *Options) dialTimeout() time.Duration { return max(o.AttemptTimeout, 3*time.Second) }
@@ -56,7 +59,7 @@ func (o *Options) dialTLS(ctx context.Context, addr string, poller *coalesce.Pol
 	return secure, nil
 }
 
-// open connects to a voter and gives it the password.
+// open connects to a voter. The password goes with the first exchange.
 func (o *Options) open(ctx context.Context, addr string, poller *coalesce.Poller) (*socket, error) {
 	conn, err := o.dialTLS(ctx, addr, poller)
 	if err != nil {
@@ -64,10 +67,7 @@ func (o *Options) open(ctx context.Context, addr string, poller *coalesce.Poller
 	}
 	s := &socket{Conn: conn, addr: addr, in: make([]byte, 0, minRead)}
 	if o.Password != "" {
-		if _, err := s.exchange(ctx, "AUTH", o.Password); err != nil {
-			s.Close()
-			return nil, err
-		}
+		s.post("AUTH", o.Password)
 	}
 	return s, nil
 }
@@ -80,23 +80,31 @@ func (s *socket) Close() error {
 	return s.Conn.Close()
 }
 
-// exchange sends one command, with nothing else in flight, and waits for its reply,
-// which is valid until the next. After an error the socket is of no more use.
-func (s *socket) exchange(ctx context.Context, words ...any) (reply []byte, err error) {
-	stop := context.AfterFunc(ctx, func() { s.Close() })
+// post adds a command to the next exchange, which saves a round trip.
+func (s *socket) post(words ...any) {
 	var c command
 	c.add(words...)
-	_, err = s.Write(c.appendTo(nil))
-	for err == nil && reply == nil {
-		if reply, err = s.next(); err == nil && reply == nil {
+	s.posted = c.appendTo(s.posted)
+	s.awaited++
+}
+
+// exchange sends the posted commands and one more, with nothing else in flight. It returns
+// the last reply, which is valid until the next exchange, or the first error. After an
+// error the socket is of no more use.
+func (s *socket) exchange(ctx context.Context, words ...any) (reply []byte, err error) {
+	stop := context.AfterFunc(ctx, func() { s.Close() })
+	s.post(words...)
+	_, err = s.Write(s.posted)
+	for s.posted = nil; err == nil && s.awaited > 0; {
+		if reply, err = s.next(); reply != nil {
+			s.awaited--
+			err = errorIn(reply)
+		} else if err == nil {
 			err = s.fill()
 		}
 	}
 	if !stop() {
 		err = ctx.Err()
-	}
-	if err == nil {
-		err = errorIn(reply)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", s.addr, err)

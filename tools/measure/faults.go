@@ -3,6 +3,9 @@ package main
 import (
 	"fmt"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -43,16 +46,36 @@ func (c *gapCmd) Run(l *lab) error {
 				l.sleep(time.Until(end))
 			}
 		}, slices.Repeat([]bench.Step{trial}, c.Trials)...)
-		var gaps []int64
+		var gaps, sinceElection []int64
 		for _, s := range r.Steps {
 			gaps = append(gaps, s.Gap.Length.Milliseconds())
+			if elected, ok := l.election(r.Began.Add(s.Gap.From), s.Gap.Length); ok {
+				sinceElection = append(sinceElection, (s.Gap.Length - elected).Milliseconds())
+			}
 			fmt.Fprintf(l.progress, "%v from %s; failed: %v\n", s.Gap.Length, r.Began.Add(s.Gap.From).Format(time.StampMilli), s.Failed)
 		}
-		fmt.Printf("%-8s at %.0f/s for %v: longest gaps %v ms, %d failed\n", fault, c.Rate, c.Duration, gaps, r.Groups[0].Failed)
+		fmt.Printf("%-8s at %.0f/s for %v: longest gaps %v ms, of which %v after the election; %d failed\n",
+			fault, c.Rate, c.Duration, gaps, sinceElection, r.Groups[0].Failed)
 	}
 	check := l.verify(b)
 	fmt.Println(check)
 	return check.Err()
+}
+
+var electedLine = regexp.MustCompile(`time=(\S+) .*"elected leader" group=0 `)
+
+// election returns how far into a gap group 0 elected a leader, if it did.
+func (l *lab) election(from time.Time, length time.Duration) (after time.Duration, found bool) {
+	logs, _ := filepath.Glob(filepath.Join(l.LogDir(), "*"))
+	for _, path := range logs {
+		text, _ := os.ReadFile(path)
+		for _, match := range electedLine.FindAllSubmatch(text, -1) {
+			if at, err := time.Parse(time.RFC3339, string(match[1])); err == nil && at.After(from) && at.Sub(from) < length {
+				after, found = max(after, at.Sub(from)), true
+			}
+		}
+	}
+	return after, found
 }
 
 // strike does a fault to a voter. Repair returns the process that has its slot afterwards.
