@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -28,8 +29,13 @@ func (all *Callers) Blocking(config ClientConfig, perform func(ctx context.Conte
 	return b
 }
 
-// spareCallers is how many idle callers a lane keeps, beyond one for each that is busy.
-const spareCallers = 16
+const (
+	// A lane may have fewestCallers whatever the limit.
+	fewestCallers = 16
+	// Callers that were not needed for retireAfter end. Every collection scans every goroutine's
+	// stack, and all calls wait for that, so those left over from one stall would cause the next.
+	retireAfter = 40 * time.Millisecond
+)
 
 type blocking struct {
 	all     *Callers
@@ -40,6 +46,8 @@ type blocking struct {
 	turn      int   // the connection for the next request
 	callers   int
 	idle, due []*caller
+	unneeded  int // the fewest that have been idle since retired
+	retired   time.Duration
 	answers   []ledger.Answer
 
 	mu       sync.Mutex
@@ -62,7 +70,7 @@ type caller struct {
 }
 
 func (b *blocking) Room() bool {
-	if len(b.idle) == 0 && b.callers >= spareCallers && b.all.count.Load() >= b.all.Limit {
+	if len(b.idle) == 0 && b.callers >= fewestCallers && b.all.count.Load() >= b.all.Limit {
 		return false
 	}
 	for range b.inFlight {
@@ -125,11 +133,14 @@ func (b *blocking) Flush() {
 	for _, c := range b.due {
 		c.begin <- struct{}{}
 	}
+	clear(b.due)
+	b.retire(clock())
 	b.mu.Lock()
 	returned := b.returned
 	b.returned = b.due[:0]
 	b.mu.Unlock()
 	b.due = returned[:0]
+	defer clear(returned)
 
 	for _, c := range returned {
 		b.answers, c.answer = append(b.answers, c.answer), ledger.Answer{}
@@ -141,12 +152,20 @@ func (b *blocking) Flush() {
 		clear(b.answers)
 		b.answers = b.answers[:0]
 	}
-	// A stall leaves many callers behind. They go a few at a time, in case it comes again.
-	for range (2*len(b.idle) - b.callers - spareCallers) / 256 {
-		close(b.takeIdle().begin)
-		b.callers--
-		b.all.count.Add(-1)
+}
+
+// retire ends the callers that have been idle since it last did so.
+func (b *blocking) retire(now time.Duration) {
+	if b.unneeded = min(b.unneeded, len(b.idle)); now < b.retired+retireAfter {
+		return
 	}
+	for _, c := range b.idle[:b.unneeded] {
+		close(c.begin)
+	}
+	b.idle = slices.Delete(b.idle, 0, b.unneeded)
+	b.callers -= b.unneeded
+	b.all.count.Add(-int64(b.unneeded))
+	b.unneeded, b.retired = len(b.idle), now
 }
 
 func (b *blocking) Close() {
