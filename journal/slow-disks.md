@@ -66,7 +66,7 @@ Random runs now have disks that stay slow or nearly full while recovery is deman
 - Two processes of one slot chose the same term, and a slow voter answered both at one moment, so they split the promises every time.
   Letting a promiser answer both would let two callers choose two founders. Now only the process that the survey chose for its slot calls.
 - An incumbent that took long to write a new seal passed for silent, and processes in one directory took the slot in turn.
-- A slow reader in a live voter's directory could never finish, and so never claimed or was refused.
+- A slow reader in a live voter's directory could never finish, and so never claimed or was refused. A survey then made it start all over again.
 - Our first cure for the silent incumbent added the claimant's whole disk time to a challenge. After a long read, a dead incumbent was given over an hour.
 - Refused processes in a slow incumbent's directory kept it writing seals all the time. They now claim less often on a slow disk.
 
@@ -74,4 +74,5 @@ Random runs now have disks that stay slow or nearly full while recovery is deman
 - A disk that is slower than the group's writes never catches up while they last. The simulator stops its clients after 20 s for that reason.
 - A voter whose disk is full answers no survey, so a roll call waits until space is freed.
 - An attempt to join that stores its copy and then fails leaves that copy until the voter is seated. Each failed roll call leaves two small subdirectories likewise.
+- A second process in a live voter's directory, on a slow disk, makes 50 attempts to read it before it claims, which can take many minutes.
 - Slow syncs are tested with real processes (`test.TestARollCallSucceedsOnSlowDisks`), but slow reads only in the simulator.

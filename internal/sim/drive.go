@@ -18,6 +18,9 @@ type drive struct {
 	before func(op memfs.Op, path string)
 }
 
+// A sync that is stalled for longer than longStall wakes that often, to see whether its disk has been mended.
+const longStall = 5 * second
+
 // StallDisk makes every sync wait until d has passed.
 func (p *Process) StallDisk(d time.Duration) { p.drive.stalledUntil = p.world.now + d }
 
@@ -52,6 +55,9 @@ func (p *Process) systemCall(op memfs.Op, path string) error {
 	switch {
 	case p.dead:
 	case op == memfs.Sync:
+		for p.drive.stalledUntil > w.now+longStall && !p.dead {
+			w.sleep(longStall)
+		}
 		w.sleep(w.dice.upTo(ms) + max(p.drive.stalledUntil-w.now, 0))
 	case w.mischief != nil:
 		w.mischief.interrupt(p, op)

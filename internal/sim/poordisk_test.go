@@ -186,6 +186,9 @@ func TestASlowReaderInALiveVotersDirectoryIsRefused(t *testing.T) {
 			}
 		}
 		w.Await("it is refused", twin.Is(voter.Refused))
+		boot := twin.self.Boot
+		Packet{From: b, To: twin, Message: voter.Message{From: b.self, Body: &voter.Survey{}}}.deliver()
+		w.Throughout(time.Minute, "a survey that it cannot answer changes nothing", func() bool { return twin.self.Boot == boot })
 		twin.Kill()
 	})
 }

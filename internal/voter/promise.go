@@ -1,9 +1,11 @@
 package voter
 
 import (
+	"errors"
 	"slices"
 
 	"example.com/muster/internal/roster"
+	"example.com/muster/internal/storage"
 	"example.com/muster/internal/voter/directory"
 )
 
@@ -36,6 +38,9 @@ func (v *Voter) answerSurveys() {
 		a.Busy = true
 	default:
 		found, err := v.dir.checkAndScan()
+		if m == nil && errors.Is(err, storage.ErrChanging) {
+			return // a live voter writes here. Starting afresh would only read it all again
+		}
 		if err != nil {
 			v.diskFailed(err)
 			return

@@ -189,6 +189,9 @@ var coreMutants = []mutant{
 	{"a slow read lengthens a challenge", "TestALongReadDoesNotDelayTheChallengeOfADeadIncumbent", []edit{
 		{"voter/contest.go", "busy = l.writeTimes", "busy = l.diskTimes"},
 	}},
+	{"a survey restarts a slow reader", "TestASlowReaderInALiveVotersDirectoryIsRefused", []edit{
+		{"voter/promise.go", "m == nil && errors.Is(", "false && errors.Is("},
+	}},
 	{"a hung learner keeps its slot", "TestALearnerWithAHungDiskGivesWayToARestart", []edit{
 		{"voter/handoff.go", " || p.rivalAt > p.progressAt+timeout", ""},
 	}},
