@@ -23,6 +23,7 @@ One file for each key decision: the problem, the options with their numbers, the
 | [peer-links](peer-links.md) | links that know which copy is speaking |
 | [routing](routing.md) | telling 2,000 voters who leads 400 groups |
 | [floods](floods.md) | limiting handshakes that never authenticate |
+| [fleet-page](fleet-page.md) | machines, percentiles over a range and events, with nothing kept in the voters |
 | [fleet-folder](fleet-folder.md) | addresses, placement, credentials and their rotation |
 
 | speed | |

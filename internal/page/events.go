@@ -16,6 +16,9 @@ const (
 	maxEvents = 1000
 	// mergeFrom is how many like events of one report are told as one.
 	mergeFrom = 3
+	// widespreadFrom is on how many machines something must happen at once to be
+	// told for the fleet, and not for each of them.
+	widespreadFrom = 5
 )
 
 // A tone says how an event should look.
@@ -38,8 +41,9 @@ type event struct {
 	Groups   []int    `json:"groups,omitempty"`
 	Machines []string `json:"machines,omitempty"`
 
-	// many tells of this event and its like, after their number.
-	many string
+	// many tells of this event and its like, after their number. If it names a
+	// machine, widespread says the same without one.
+	many, widespread string
 }
 
 // An eventLog holds recent events, the oldest first. The zero value is ready.
@@ -101,6 +105,7 @@ func (m *slotMemory) update(p *admin.Process) (events []event) {
 		events = append(events, event{
 			Tone: t, Machines: []string{p.Machine},
 			What: fmt.Sprintf("slot %d on %s %s", p.Slot, p.Machine, what), many: fmt.Sprintf("voters on %s %s", p.Machine, what),
+			widespread: "voters on many machines " + what,
 		})
 	}
 	if p.Condition == admin.Down {
@@ -220,8 +225,24 @@ func (l *eventLog) observeMachines(at time.Time, before, now []machineRow) {
 
 // append takes the events of one report.
 func (l *eventLog) append(events []event) {
-	l.events = append(l.events, merge(events)...)
+	l.events = append(l.events, merge(widen(events))...)
 	l.events = l.events[max(0, len(l.events)-maxEvents):]
+}
+
+// widen makes events alike that happened on many machines, as when a zone fails.
+func widen(events []event) []event {
+	forms := map[string][]string{} // for each widespread event, how each machine would tell it
+	for _, e := range events {
+		if e.widespread != "" && !slices.Contains(forms[e.widespread], e.many) {
+			forms[e.widespread] = append(forms[e.widespread], e.many)
+		}
+	}
+	for i, e := range events {
+		if len(forms[e.widespread]) >= widespreadFrom {
+			events[i].many = e.widespread
+		}
+	}
+	return events
 }
 
 // merge tells like events as one, so that a dead machine is a line and not a page.
@@ -237,7 +258,7 @@ func merge(events []event) (merged []event) {
 			for _, one := range like {
 				all.Groups, all.Machines = append(all.Groups, one.Groups...), append(all.Machines, one.Machines...)
 			}
-			all.Groups, all.Machines = slices.Compact(all.Groups), slices.Compact(all.Machines)
+			all.Groups, all.Machines = slices.Compact(all.Groups), slices.Compact(slices.Sorted(slices.Values(all.Machines)))
 			merged = append(merged, all)
 			delete(alike, e.many)
 		case len(like) > 0:

@@ -108,6 +108,13 @@ func TestEvents(t *testing.T) {
 	}
 	step(func(*admin.Group) {}, "[0 1 2 3] 4 voters on db0 answered again", "[0 1 2 3] 4 groups changed their leader")
 
+	step(func(g *admin.Group) {
+		for slot := range g.Slots {
+			g.Slots[slot].Condition = admin.Down
+		}
+	}, "[0 1 2 3] 20 voters on many machines stopped answering")
+	step(func(*admin.Group) {}, "[0 1 2 3] 20 voters on many machines answered again")
+
 	// A group without a roster for a while does not tell its old history again.
 	step(func(g *admin.Group) {
 		if g.Number == 2 {

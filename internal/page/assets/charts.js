@@ -79,7 +79,7 @@ function create(id) {
   const element = document.getElementById(id);
   const axis = { stroke: paint("faint"), font: "10px system-ui, sans-serif", ticks: { show: false }, grid: { stroke: paint("line"), width: 1 } };
   const plot = new uPlot({
-    width: element.clientWidth, height, ms: 1, padding: [6, 14, 0, 0],
+    width: element.clientWidth, height, ms: 1, padding: [6, 22, 0, 0],
     legend: { show: false },
     cursor: { y: false, sync: { key: "time" }, drag: { setScale: false, dist: 4 } },
     scales: { x: { range: timeRange }, y: scale },

@@ -35,7 +35,8 @@ export const cell = (condition) => h("i", { class: `cell ${condition}` });
 export const exact = new Intl.NumberFormat("en", { maximumFractionDigits: 0 }).format;
 export const brief = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 }).format;
 export const count = (n, noun) => `${exact(n)} ${noun}${n === 1 ? "" : "s"}`;
-export const millis = (ms) => (ms < 100 ? ms.toFixed(1) : exact(ms));
+const lastBucket = 2500; // the voters' histograms cannot tell longer times apart
+export const millis = (ms) => (ms < 100 ? ms.toFixed(1) : ms < lastBucket ? exact(ms) : `>${lastBucket}`);
 export const clock = (time) => new Date(time).toLocaleTimeString("en-GB");
 
 export function bytes(n) {
