@@ -42,6 +42,8 @@ It was viewed with 3 groups on 6 machines, and with 2,000 real voters on 100 loo
 - The same spike marked many machines slow and then cleared them, which filled the list of events. Like events of one look are now one line, as those of groups were.
 - In another run the voters were starved of processor time, and most stopped answering in time. Hundreds of lines such as "slot 3 on db75 answered again" hid all else.
   What happens on five machines or more at once is now one line.
+- At 8 writes a second for each machine, a minute's p99 rests on five writes, and healthy machines were marked and cleared by chance. Writes are now judged only from 1,000 on.
+  The picture in the documents is from just before that change.
 - At 1,280 pixels the table lost its last columns, and the charts' titles wrapped.
 
 ## What it costs

@@ -16,8 +16,9 @@ const (
 	// Comparing machines with each other needs no tuning for the kind of disk.
 	slowFactor = 3
 	slowFloor  = 5.0 // milliseconds
-	// fewestToJudge is how many observations a p99 needs to mean anything.
-	fewestToJudge = 100
+	// A machine is judged only on this many observations. Writes need more, since
+	// one late round delays several. A very slow disk cannot make many syncs.
+	fewestSyncs, fewestWrites = 100, 1000
 	// A disk is nearly full once less than this share of it is free.
 	nearlyFull = 0.1
 )
@@ -143,8 +144,8 @@ func (m *machineRow) freeShare() float64 { return float64(m.DiskFree) / float64(
 // markTroubles finds the machines that stand out. Voters that are down or
 // stalled are left to the report's own problems.
 func markTroubles(machines []machineRow) {
-	markSlow(machines, "slow syncs", func(m *machineRow) percentiles { return m.Syncs })
-	markSlow(machines, "slow writes", func(m *machineRow) percentiles { return m.Writes })
+	markSlow(machines, "slow syncs", fewestSyncs, func(m *machineRow) percentiles { return m.Syncs })
+	markSlow(machines, "slow writes", fewestWrites, func(m *machineRow) percentiles { return m.Writes })
 	for i := range machines {
 		if m := &machines[i]; m.DiskSize > 0 && m.freeShare() < nearlyFull {
 			m.Troubles = append(m.Troubles, trouble{"little disk space", fmt.Sprintf("%.0f%% is free", 100*m.freeShare())})
@@ -152,10 +153,10 @@ func markTroubles(machines []machineRow) {
 	}
 }
 
-func markSlow(machines []machineRow, kind string, measure func(*machineRow) percentiles) {
+func markSlow(machines []machineRow, kind string, fewest uint64, measure func(*machineRow) percentiles) {
 	var judged []*machineRow
 	for i := range machines {
-		if measure(&machines[i]).Count >= fewestToJudge {
+		if measure(&machines[i]).Count >= fewest {
 			judged = append(judged, &machines[i])
 		}
 	}

@@ -99,7 +99,7 @@ export function drawCharts(newest) {
   const points = view.points ?? [];
   for (const [id, chart] of Object.entries(charts)) {
     chart.plot ??= create(id);
-    chart.plot.setData([points.map((point) => point.at), ...chart.lines.map(({ read }) => points.map(read))]);
+    chart.plot.setData([points.map((point) => Math.min(point.at, view.to)), ...chart.lines.map(({ read }) => points.map(read))]);
     drawKey(id, chart.plot.cursor.idx);
   }
 }
