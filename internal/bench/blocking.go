@@ -10,8 +10,10 @@ import (
 	"example.com/muster/internal/bench/ledger"
 )
 
-// Callers bounds the goroutines of all the lanes that share it. When there are that many,
-// operations wait in the schedule, which takes no memory, and are timed as always.
+// Callers is a pool of goroutines for all the lanes that share it, like an application's
+// pool of workers. No lane may have more than are still free, so one that is stalled leaves
+// some for the others. An operation that finds none waits in the schedule, which takes no
+// memory, and is timed from when it was due as always.
 type Callers struct {
 	Limit int64
 	count atomic.Int64
@@ -70,7 +72,7 @@ type caller struct {
 }
 
 func (b *blocking) Room() bool {
-	if len(b.idle) == 0 && b.callers >= fewestCallers && b.all.count.Load() >= b.all.Limit {
+	if len(b.idle) == 0 && b.callers >= fewestCallers && int64(b.callers) >= b.all.Limit-b.all.count.Load() {
 		return false
 	}
 	for range b.inFlight {

@@ -39,6 +39,8 @@ type Load struct {
 
 	Connections int           `default:"0" help:"Connections to each group. For Muster, that is so many clients (0: one)."`
 	Pipeline    int           `default:"16384" help:"Most calls in progress on a connection; 1 turns pipelining off."`
+	Callers     int           `default:"4096" help:"Goroutines that call the Go client. To see it shed load, give a quarter of --max-calls or more."`
+	Ballast     int           `default:"256" help:"MiB of untouched heap, which makes collections as rare as in a process that holds that much."`
 	MaxCalls    int           `default:"65536" help:"The Go client's bound on its calls in progress, beyond which it fails them."`
 	Tick        time.Duration `default:"1ms" help:"How often due requests are sent. The wait counts as latency."`
 	Deadline    time.Duration `default:"5s" help:"An operation not answered by then has failed, and any failure counts as this slow."`
@@ -62,8 +64,8 @@ func (l *Load) check(groups int) error {
 		return errors.New("--hot and --repeats must be from 0 to 1")
 	case l.Connections < 0 || l.Pipeline < 1 || l.Pipeline > maxSpan:
 		return fmt.Errorf("--connections cannot be negative, and --pipeline must be from 1 to %d", maxSpan)
-	case l.MaxCalls < 1:
-		return errors.New("--max-calls must be positive")
+	case l.Callers < 1 || l.MaxCalls < 1 || l.Ballast < 0:
+		return errors.New("--callers and --max-calls must be positive, and --ballast cannot be negative")
 	case l.Tick <= 0 || l.TTL < time.Millisecond || l.Deadline < l.Tick || l.Deadline > maxDeadline:
 		return fmt.Errorf("--tick must be positive, --ttl at least 1ms, and --deadline from one tick to %v", maxDeadline)
 	case len(l.Groups) > 0 && slices.Max(l.Groups) >= groups:

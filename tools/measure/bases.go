@@ -29,7 +29,7 @@ type base struct {
 
 func (b base) Open(config bench.ClientConfig) bench.Client { return b.open(config) }
 
-func (l *lab) through(name string, shipped bench.Store) bench.Store {
+func (l *lab) through(name string, shipped bench.Store, load bench.Load) bench.Store {
 	addr := l.Config.Addr(0, 0)
 	tls, password, err := l.Config.ClientCredentials(fleet.HostOf(addr))
 	l.Must(err)
@@ -80,7 +80,7 @@ func (l *lab) through(name string, shipped bench.Store) bench.Store {
 			return cmd.Result()
 		}
 	}
-	callers := &bench.Callers{Limit: 1 << 16}
+	callers := &bench.Callers{Limit: int64(load.Callers)}
 	return base{shipped, func(config bench.ClientConfig) bench.Client {
 		return callers.Blocking(config, func(ctx context.Context, _ int, r *bench.Request) ledger.Answer {
 			return answerOf(do(ctx, wordsOf(r)))

@@ -120,7 +120,7 @@ func (l *lab) store(load bench.Load) bench.Store {
 	var err error
 	l.target, err = target.Dial(l.Ctx, l.Config, load)
 	l.Must(err)
-	return l.through(l.client, l.target)
+	return l.through(l.client, l.target, load)
 }
 
 // preload returns a generator whose sessions are in the fleet.

@@ -64,6 +64,7 @@ type overloadCmd struct {
 func (c *overloadCmd) Run(l *lab) error {
 	// Replies keep their order, so even prompt refusals wait behind the requests that were let in.
 	c.NoRetry, c.Pipeline = true, max(c.Pipeline, floodPipeline)
+	c.Callers = max(c.Callers, c.MaxCalls/4) // twice the bound that the client keeps in an overload
 	b := l.preload(c.Load)
 	peak, flood := bench.Step{Rate: c.Peak, Length: c.Duration}, bench.Step{Rate: c.Times * c.Peak, Length: c.Duration}
 	r := l.during(b, func() {}, peak, flood, peak)

@@ -22,6 +22,7 @@ type Fleet struct {
 	config   *fleet.Config
 	options  client.Options
 	prefixes []string
+	ballast  []byte // see Load.Ballast
 	callers  bench.Callers
 	http     *http.Client
 
@@ -42,8 +43,7 @@ func Dial(ctx context.Context, config *fleet.Config, load bench.Load) (_ *Fleet,
 		return nil, err
 	}
 	f.options.MaxCalls = load.MaxCalls
-	// There are enough callers for the client to reach its own bound first.
-	f.callers.Limit = int64(load.MaxCalls + load.MaxCalls/4)
+	f.callers.Limit, f.ballast = int64(load.Callers), make([]byte, max(load.Ballast, 0)<<20)
 	f.http = &http.Client{Timeout: meterTimeout, Transport: &http.Transport{DisableCompression: true, TLSClientConfig: f.options.TLS}}
 	for range max(load.Connections, 1) {
 		c, err := client.Dial(ctx, f.options)

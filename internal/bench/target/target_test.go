@@ -66,7 +66,7 @@ func TestLoadFollowsLeadersOverTLS(t *testing.T) {
 func TestARunLeavesNoSessionsUnlessAskedTo(t *testing.T) {
 	f := rigtest.New(t, rig.Options{Groups: 2})
 	f.Boot()
-	store, err := target.Dial(t.Context(), f.Config, bench.Load{MaxCalls: 1 << 16})
+	store, err := target.Dial(t.Context(), f.Config, bench.Load{Callers: 4096})
 	if err != nil {
 		t.Fatal(err)
 	}
