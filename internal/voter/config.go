@@ -106,8 +106,8 @@ type Timing struct {
 func DefaultTiming() Timing {
 	const ms = time.Millisecond
 	return Timing{
-		Heartbeat: 20 * ms, Election: 70 * ms, Stagger: 15 * ms, Idle: time.Second, Settle: 10 * time.Second,
-		Pace: 4 * ms, Lag: 24 * ms, Hedge: 2 * ms,
+		Heartbeat: 50 * ms, Election: 450 * ms, Stagger: 30 * ms, Idle: time.Second, Settle: 10 * time.Second,
+		Pace: 4 * ms, Lag: 48 * ms, Hedge: 2 * ms,
 		Hold: time.Second, Round: 3 * time.Second, LogTime: 2 * time.Second, Retention: 3 * time.Second,
 		Retry: 100 * ms, Refused: 2 * time.Second,
 		Silent: 500 * ms, SilentForRebuild: 3 * time.Second, Learner: 10 * time.Second,
