@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"example.com/muster/internal/roster"
+	"example.com/muster/internal/voter/flow"
 )
 
 // An election holds a follower's timers. They decide when it campaigns, and Raft decides who wins.
@@ -20,6 +21,9 @@ type election struct {
 	startedAt   time.Duration
 
 	leaderIdle bool // the leader has said that its heartbeats will be slow
+	// turn is this node's turn to campaign if the leader has said that it is busy, and otherwise 0.
+	turn       int
+	detector   flow.FailureDetector
 	campaignAt time.Duration
 	campaigns  int // since the last leader
 	nextHello  time.Duration
@@ -34,7 +38,16 @@ func newElection(n *node, c *coordinator) *election {
 	return e
 }
 
-// silenceLimit is how long the leader may be silent before it is presumed lost.
+// timeout is how long the leader may be silent before this node supports an election.
+func (e *election) timeout() time.Duration {
+	if e.turn > 0 {
+		return e.detector.Timeout(&e.flow, e.coordinator.leaderAt)
+	}
+	return e.silenceLimit()
+}
+
+// silenceLimit is how long the leader may be silent before this node takes part in a roll
+// call. A busy leader does not shorten it, since a needless roll call costs far more than an election.
 func (e *election) silenceLimit() time.Duration {
 	if e.leaderIdle {
 		return idleSilences * e.timing.Election
@@ -50,24 +63,33 @@ func (e *election) heardLeader() bool {
 
 // lead records that there is a leader, which may be this node.
 func (e *election) lead() {
-	e.campaigns = 0
+	if e.turn > 0 {
+		e.detector.Observe(&e.flow, e.now, e.now-e.coordinator.leaderAt)
+	}
+	e.campaigns, e.turn = 0, 0
 	e.coordinator.sawLeader(e.silenceLimit())
 }
 
-func (e *election) hearLeader(idle bool) {
+func (e *election) hearLeader(idle bool, turn int) {
 	e.leaderIdle = idle
 	e.lead()
-	e.campaignAfter(e.silenceLimit())
+	e.turn = min(turn, roster.Slots-1)
+	e.campaignAfter(e.timeout())
 }
 
 func (e *election) lostLeader(wait time.Duration) {
-	e.leaderIdle = false
+	e.leaderIdle, e.turn = false, 0
 	e.campaignAfter(wait)
 }
 
 // campaignAfter schedules a campaign. Voters that lose a leader together go in
-// the order of preference, so that they seldom split the vote.
+// turn, so that they seldom split the vote. A busy leader gives the first turns to
+// the followers with the longest logs. Otherwise they go in the order of preference.
 func (e *election) campaignAfter(wait time.Duration) {
+	if e.turn > 0 {
+		e.campaignAt = e.now + wait + e.timing.Stagger/8 + time.Duration(e.turn-1)*e.timing.Stagger/2
+		return
+	}
 	rank := slices.Index(e.cfg.Preference[:], e.me.Slot)
 	if e.leaderID != raft.None && slices.Index(e.cfg.Preference[:], e.incarnation(e.leaderID).Slot) < rank {
 		rank-- // the lost leader takes no turn
@@ -84,22 +106,36 @@ func (e *election) yieldToCandidate() {
 // follow does whatever is due on a node that does not lead.
 func (e *election) follow(mayCampaign bool) {
 	leaderAt := e.coordinator.leaderAt
-	if e.leaderID != raft.None && e.due(leaderAt+e.silenceLimit()) {
+	if e.leaderID != raft.None && e.due(leaderAt+e.timeout()) {
 		must(e.raft.ForgetLeader()) // or it would ignore every candidate
 	}
 	if mayCampaign && e.due(e.campaignAt) {
-		retry := roster.Slots*e.timing.Stagger<<min(e.campaigns/2, 3) + 2*e.disk.Sync // a vote waits for a sync
-		e.campaignAt, e.campaigns = e.now+retry+e.jitter(retry), e.campaigns+1
-		// However far it has backed off, it tries once more before a roll call would stop it.
-		last := leaderAt + e.timing.Deadlock - e.timing.Election + time.Duration(e.me.Slot)*e.timing.Stagger
-		if e.now+roster.Slots*e.timing.Stagger+2*e.disk.Sync < last {
-			e.campaignAt = min(e.campaignAt, last)
-		}
-		e.wakeAt(e.campaignAt)
-		must(e.raft.Campaign())
+		e.campaign()
 	}
 	// A node without a leader may have been retired, and greets everyone in order to be told.
 	if e.due(leaderAt+e.silenceLimit()) && e.every(&e.nextHello, e.timing.Election) {
 		e.greet(e.everyone()...)
 	}
+}
+
+func (e *election) campaign() {
+	leaderAt := e.coordinator.leaderAt
+	retry := roster.Slots*e.timing.Stagger<<min(e.campaigns/2, 3) + 2*e.disk.Sync // a vote waits for a sync
+	if e.turn > 0 && e.now < leaderAt+e.silenceLimit() {
+		// The others may have longer timeouts than this node, and ignore it until those
+		// end. So it soon asks again, unless it has won the pre-vote and is awaiting votes.
+		if e.campaignAt = e.now + e.timing.Stagger; e.raft.BasicStatus().RaftState != raft.StateCandidate {
+			must(e.raft.Campaign())
+		}
+		e.wakeAt(e.campaignAt)
+		return
+	}
+	e.campaignAt, e.campaigns = e.now+retry+e.jitter(retry), e.campaigns+1
+	// However far it has backed off, it tries once more before a roll call would stop it.
+	last := leaderAt + e.timing.Deadlock - e.timing.Election + time.Duration(e.me.Slot)*e.timing.Stagger
+	if e.now+roster.Slots*e.timing.Stagger+2*e.disk.Sync < last {
+		e.campaignAt = min(e.campaignAt, last)
+	}
+	e.wakeAt(e.campaignAt)
+	must(e.raft.Campaign())
 }

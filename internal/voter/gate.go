@@ -16,7 +16,9 @@ func (m *member) receiveFromIncarnation(msg Message) {
 	case *Challenge:
 		m.answerChallenge(msg.Sender, body)
 	case *Hello:
-		if m.leader != nil {
+		if body.Ping != nil {
+			m.latency.receive(msg.Sender, body.Ping)
+		} else if m.leader != nil {
 			m.leader.recordReach(msg.Sender.Slot, body.Reach)
 		}
 	case *Alive:

@@ -28,6 +28,7 @@ type leader struct {
 	// beatAt is the last heartbeat, and busyAt the last time that there was work.
 	beatAt, busyAt time.Duration
 	idle           bool // the last heartbeat told the followers that the next may be slow
+	recentRounds   int  // begun since the last heartbeat
 	nextHello      time.Duration
 
 	// Handoffs: contest.go and handoff.go.
@@ -50,9 +51,13 @@ type leader struct {
 	succession succession
 }
 
-func newLeader(n *node, q *queue, r *rounds, w *logWriter) *leader {
+// busyRounds is how many rounds between two heartbeats make a leader busy, so that its followers replace it sooner.
+const busyRounds = 3
+
+func newLeader(n *node, q *queue, r *rounds, w *logWriter, latency *latencySurvey) *leader {
 	l := &leader{node: n, queue: q, rounds: r, writer: w, term: n.term, since: n.now, beatAt: n.now, busyAt: n.now}
-	l.dispatcher = flow.NewDispatcher(&n.flow, n.cfg.Preference, n.me.Slot, l.sendNow)
+	l.succession = succession{latency: latency, windowAt: n.now, lateness: r.lateness}
+	l.dispatcher = flow.NewDispatcher(&n.flow, n.cfg.Preference, n.me.Slot, l.sendWithTurn)
 	l.catchUp = flow.NewCatchUp(&n.flow, l.sendNow)
 	return l
 }
@@ -72,10 +77,16 @@ func (l *leader) work() {
 	if l.resigning() || l.writer.fallsBehind() {
 		l.stepAside()
 	}
+	if l.dispatcher.NeedsHeartbeat() {
+		l.readIndex(l.nextNumber()) // a read of nothing makes Raft send heartbeats, and unlike a tick advances no timeout
+	}
+	l.endComparison()
 	if l.due(l.beatAt + period) {
 		healthy := l.healthyVoters(l.retention.RecentIndex())
 		l.beatAt, l.idle = l.now, l.now-l.busyAt >= l.timing.Idle && len(healthy) >= roster.Quorum
+		l.dispatcher.Busy, l.recentRounds = l.recentRounds >= busyRounds, 0
 		l.yieldToPreferred(l.yieldIfUnreachable(healthy))
+		l.compareIfSlow()
 		l.greetOutsiders()
 		l.raft.Tick()
 		l.again() // to schedule the next heartbeat

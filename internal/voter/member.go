@@ -28,6 +28,7 @@ type member struct {
 	rounds      *rounds
 	readiness   *readiness
 	transfers   *transfers
+	latency     *latencySurvey
 	// leader is set exactly when Raft says that this node leads, and is of Raft's term.
 	leader        *leader
 	steppedDownAt time.Duration
@@ -41,7 +42,7 @@ func newMember(e *env, s shared, from start) *member {
 	tail := take(&from.replica.Tail)
 	n := newNode(e, from, tail)
 	m := &member{
-		node: n, shared: s, election: newElection(n, s.coordinator),
+		node: n, shared: s, election: newElection(n, s.coordinator), latency: &latencySurvey{node: n},
 		rounds: &rounds{node: n}, readiness: &readiness{node: n}, transfers: &transfers{node: n},
 	}
 	m.writer = newLogWriter(n, s.dir.own, from.found, tail, m.route)
@@ -103,6 +104,7 @@ func (m *member) work() {
 		m.election.follow(m.standing() == roster.Seated && !m.writer.installing() && !m.resigning())
 		m.transfers.work(nil, &m.coordinator.diskTimes) // a founder's
 	}
+	m.latency.work()
 	m.rounds.expire()
 	m.readiness.work()
 	if m.pump(); m.stopped {
@@ -139,7 +141,7 @@ func (m *member) step(sender roster.Incarnation, body *Raft) {
 		return
 	}
 	if (kind == pb.MsgApp || kind == pb.MsgHeartbeat) && msg.GetTerm() >= m.term {
-		m.election.hearLeader(body.Idle)
+		m.election.hearLeader(body.Idle, body.Turn)
 	}
 	if kind == pb.MsgApp {
 		m.retention.StoredByAll = body.storedByAll()
@@ -196,7 +198,7 @@ func (m *member) trackLeadership() {
 	}
 	if m.leader == nil && leads {
 		m.log.Info("elected leader", "term", m.term)
-		m.leader = newLeader(m.node, m.queue, m.rounds, m.writer)
+		m.leader = newLeader(m.node, m.queue, m.rounds, m.writer, m.latency)
 		m.counters.Elections++
 		m.observe(Event{Kind: Elected, Who: m.me, Term: m.term})
 	}
@@ -214,7 +216,7 @@ func (m *member) route(msg *pb.Message) {
 	if m.leader != nil {
 		m.leader.route(msg)
 	} else {
-		m.sendRaft(msg, false)
+		m.sendRaft(&Raft{Message: msg})
 	}
 }
 

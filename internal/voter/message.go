@@ -9,6 +9,7 @@ import (
 	"example.com/muster/internal/storage"
 	"example.com/muster/internal/voter/directory"
 	"example.com/muster/internal/voter/evidence"
+	"example.com/muster/internal/voter/flow"
 )
 
 // An Envelope is a message on its way out. It goes over a link on which
@@ -40,6 +41,9 @@ type (
 		Message *pb.Message
 		// Idle warns a follower that heartbeats will be few.
 		Idle bool
+		// Turn is set by a busy leader, which will send again within Timing.BusySilence.
+		// If it does not, its followers campaign in this order, from 1 to 4.
+		Turn int
 	}
 
 	// Hello is sent so that the receiver's gate judges the sender: by a node
@@ -47,6 +51,16 @@ type (
 	// when its leader's name leads elsewhere, and when that has ended.
 	Hello struct {
 		Reach directory.Reach `json:",omitzero"`
+		// Ping, if set, is all that it says. A version that knows of none sees a plain Hello.
+		Ping *Ping `json:",omitempty"`
+	}
+
+	// Ping is a request with Sent and Latencies, a reply with Echo, or a leader's
+	// notice that it is handing over because it is Slow. See latencySurvey.
+	Ping struct {
+		Sent, Echo time.Duration  `json:",omitzero"`
+		Latencies  flow.Latencies `json:",omitzero"`
+		Slow       bool           `json:",omitzero"`
 	}
 
 	// Challenge asks an incumbent whose slot is claimed whether it is alive.

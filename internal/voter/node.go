@@ -114,10 +114,9 @@ func (n *node) sendTo(to roster.Incarnation, body Body) {
 	}
 }
 
-func (n *node) sendRaft(m *pb.Message, idle bool) {
-	body := &Raft{Message: m, Idle: idle}
+func (n *node) sendRaft(body *Raft) {
 	body.setStoredByAll(n.retention.StoredByAll)
-	n.sendTo(n.incarnation(m.GetTo()), body)
+	n.sendTo(n.incarnation(body.Message.GetTo()), body)
 }
 
 // greet has other processes' gates judge this incarnation.
@@ -145,9 +144,10 @@ func (n *node) leaderHint() (roster.Process, bool) {
 type contact struct {
 	process      roster.Process
 	heardAt      time.Duration
-	disconnected bool // since it was last heard
-	displaced    bool // since it was last heard, a claimant has bound its address
-	resigned     bool // it has signed a shutdown notice
+	disconnected bool          // since it was last heard
+	displaced    bool          // since it was last heard, a claimant has bound its address
+	avoidUntil   time.Duration // see latencySurvey.avoid
+	resigned     bool          // it has signed a shutdown notice
 }
 
 func (n *node) contact(i roster.Incarnation) *contact {

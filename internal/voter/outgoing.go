@@ -24,7 +24,11 @@ func (l *leader) route(m *pb.Message) {
 	}
 }
 
-func (l *leader) sendNow(m *pb.Message) { l.sendRaft(m, l.idle) }
+func (l *leader) sendNow(m *pb.Message) { l.sendWithTurn(m, 0) }
+
+func (l *leader) sendWithTurn(m *pb.Message, turn int) {
+	l.sendRaft(&Raft{Message: m, Idle: l.idle && turn == 0, Turn: turn})
+}
 
 // dispatch sends whatever should be queued no longer.
 func (l *leader) dispatch() {

@@ -61,6 +61,7 @@ func (l *leader) beginRound() {
 	l.rounds.inFlight = append(l.rounds.inFlight, r)
 	l.observe(Event{Kind: RoundBegan, Who: l.me, Term: l.term, Operations: operations})
 	l.catchUp.RoundBegan(l.now, len(entry))
+	l.recentRounds++
 	l.pacer.Began(l.now, l.timing.Pace)
 	if !r.isEntry {
 		l.readIndex(r.number)

@@ -30,6 +30,8 @@ type round struct {
 type rounds struct {
 	*node
 	inFlight []*round // in order of number; at most Limits.Rounds
+	// lateness is the total time by which answered rounds have exceeded Timing.Slow.
+	lateness time.Duration
 }
 
 // apply applies an entry and answers its requests, if it is that of a round in flight.
@@ -79,6 +81,7 @@ func (rs *rounds) pop() *round {
 }
 
 func (rs *rounds) answerOldest() {
+	rs.lateness += max(rs.now-rs.inFlight[0].began-rs.timing.Slow, 0)
 	for _, request := range rs.pop().requests {
 		rs.Sessions.Run(&request.Batch, request.Client.Answer)
 		request.Client.Done(request, nil)

@@ -12,7 +12,7 @@ import (
 
 // succession is a leader's state for transferring leadership. It gives way to a
 // voter that is preferred to it, and to any other when it is shutting down, is
-// about to be retired, cannot be reached by clients, or has a disk that cannot keep up.
+// about to be retired, cannot be reached by clients, or is much slower than another would be.
 type succession struct {
 	// transferBy is when the last transfer is taken to have failed.
 	transferBy time.Duration
@@ -21,23 +21,78 @@ type succession struct {
 	preferredAt time.Duration
 	// reach is what the followers say of this leader's name.
 	reach directory.ReachReports
+
+	latency *latencySurvey
+	// compareBy is when the latency survey under way ends, or 0. returning means
+	// that it is to show whether preferred may lead.
+	compareBy, nextComparison time.Duration
+	returning                 bool
+	// lateness is that of the member's rounds at windowAt.
+	lateness, windowAt time.Duration
 }
 
 // yieldToPreferred hands leadership to a more preferred voter that has been healthy
 // for a while. That spreads leaders over the hosts, and keeps routing hints right.
 func (l *leader) yieldToPreferred(healthy []roster.Incarnation) {
-	s, settle := &l.succession, l.timing.Settle
-	if l.term == l.me.Era+1 {
-		settle = 0 // whoever won an era's first election had merely installed first
-	}
+	s := &l.succession
+	healthy = slices.DeleteFunc(healthy, func(i roster.Incarnation) bool { return i != l.me && s.latency.avoids(i) })
 	switch {
 	case !slices.Contains(healthy, l.me) || healthy[0] == l.me || l.Roster.Seats[healthy[0].Slot].Learner.Exists():
 		s.preferred = roster.Incarnation{}
 	case healthy[0] != s.preferred:
 		s.preferred, s.preferredAt = healthy[0], l.now
-	case l.now-s.preferredAt >= settle:
+	case l.now < s.preferredAt:
+	case l.term == l.me.Era+1: // whoever won an era's first election had merely installed first
 		s.preferredAt = l.now + l.timing.Settle // in case this transfer fails
 		l.transferTo(s.preferred)
+	case l.now-s.preferredAt >= l.timing.Settle-l.comparisonTime():
+		s.preferredAt, s.returning = l.now+l.timing.Settle, true
+		l.beginComparison()
+	}
+}
+
+// comparisonTime is how long rounds must be late before the voters are compared, and how long that takes.
+func (l *leader) comparisonTime() time.Duration { return 20 * l.timing.Heartbeat }
+
+// compareIfSlow begins a comparison if rounds have lately been late for a twentieth of the time.
+func (l *leader) compareIfSlow() {
+	if s := &l.succession; l.now-s.windowAt >= l.comparisonTime() {
+		if 20*(l.rounds.lateness-s.lateness) >= l.now-s.windowAt && l.now >= s.nextComparison {
+			l.beginComparison()
+		}
+		s.lateness, s.windowAt = l.rounds.lateness, l.now
+	}
+}
+
+func (l *leader) beginComparison() {
+	s := &l.succession
+	s.compareBy, s.nextComparison = l.now+l.comparisonTime(), l.now+l.timing.Settle/2
+	s.latency.runUntil(s.compareBy)
+}
+
+// endComparison hands leadership to a voter that would be much faster, or to the
+// preferred one unless that would be slower. The first test has the wider margin,
+// so leadership does not pass back and forth when many machines are slow.
+func (l *leader) endComparison() {
+	s := &l.succession
+	if s.compareBy == 0 || !l.due(s.compareBy) {
+		return
+	}
+	table, returning := &s.latency.table, s.returning && s.preferred != roster.Incarnation{}
+	s.compareBy, s.returning = 0, false
+	for _, i := range l.healthyVoters(l.retention.RecentIndex()) {
+		reachable := l.reachOf(l.Roster.Seats[i.Slot].Voter.Process) != directory.Unreachable
+		if reachable && !s.latency.avoids(i) && table.Slower(l.me.Slot, i.Slot, 3, l.timing.Slow) {
+			l.log.Warn("another voter would lead much faster", "own_cost", table.Cost(l.me.Slot), "its_cost", table.Cost(i.Slot))
+			s.latency.pingAll(&Ping{Slow: true})
+			l.transferTo(i)
+			return
+		}
+	}
+	if returning && !table.Slower(s.preferred.Slot, l.me.Slot, 2, l.timing.Slow/2) {
+		l.transferTo(s.preferred)
+	} else if returning {
+		s.latency.avoid(s.preferred)
 	}
 }
 

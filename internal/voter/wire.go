@@ -22,7 +22,7 @@ import (
 //	|  1   |          8 + 8        |          8 + 8          |
 //	+------+-----------------------+-------------------------+------
 //
-//	Raft:    idle (1), then the message in Raft's own protobuf
+//	Raft:    1 if idle, 1 + Turn if busy, or else 0 (one byte); then the message in Raft's own protobuf
 //	Chunk:   JSON, a newline, then the data
 //	others:  JSON, since they are rare and gain fields easily
 const wireHeader = 1 + 4*8
@@ -55,11 +55,11 @@ func AppendMessage(buf []byte, m Message) []byte {
 	}
 	switch body := m.Body.(type) {
 	case *Raft:
-		idle := byte(0)
-		if body.Idle {
-			idle = 1
+		pace := byte(0)
+		if body.Idle || body.Turn > 0 {
+			pace = byte(1 + body.Turn)
 		}
-		buf, err := proto.MarshalOptions{}.MarshalAppend(append(buf, idle), body.Message)
+		buf, err := proto.MarshalOptions{}.MarshalAppend(append(buf, pace), body.Message)
 		must(err)
 		return buf
 	case *Chunk:
@@ -84,7 +84,7 @@ func ParseMessage(b []byte) (Message, error) {
 	b = b[wireHeader:]
 	switch body := m.Body.(type) {
 	case *Raft:
-		body.Idle, body.Message = b[0] != 0, &pb.Message{}
+		body.Idle, body.Turn, body.Message = b[0] == 1, max(int(b[0])-1, 0), &pb.Message{}
 		return m, proto.Unmarshal(b[1:], body.Message)
 	case *Chunk:
 		head, data, _ := bytes.Cut(b, []byte{'\n'})

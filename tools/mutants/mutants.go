@@ -1,6 +1,9 @@
 package main
 
-import "fmt"
+import (
+	"fmt"
+	"slices"
+)
 
 // A mutant is one deliberate breakage, and the test that must catch it. That is in
 // internal/sim, unless its name begins with another package under internal/ and a dot.
@@ -21,7 +24,7 @@ const (
 	askAllFive = "func (rc *rollCall) askAllFive(question Body) {"
 )
 
-var mutants = append(coreMutants, addressMutants...)
+var mutants = slices.Concat(coreMutants, addressMutants, failoverMutants)
 
 var coreMutants = []mutant{
 	{"a reused Raft id", "TestCurrentSealAndSilentIncumbentIsSeated", []edit{

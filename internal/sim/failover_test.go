@@ -1,0 +1,132 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/muster/internal/session"
+	"example.com/muster/internal/voter"
+)
+
+// writeSteadily sends a write every 3 ms to whichever of the processes leads.
+func writeSteadily(w *World, d time.Duration, five ...*Process) {
+	op := session.Op{Kind: session.Set, Key: []byte("busy"), Value: []byte("v")}
+	for at := time.Duration(0); at < d; at += 3 * ms {
+		w.After(at, func() {
+			if p := leaderAmong(five...); p != nil {
+				w.Send(p, &op, timeout, func(Reply) {})
+			}
+		})
+	}
+}
+
+func leaderAmong(ps ...*Process) *Process {
+	if i := slices.IndexFunc(ps, func(p *Process) bool { return !p.paused && p.leads() }); i >= 0 {
+		return ps[i]
+	}
+	return nil
+}
+
+func elections(w *World) int { return w.Count("raft: leader elected") }
+
+// failoverTime freezes the leader, and returns how long it is until another leads.
+func failoverTime(w *World, five ...*Process) time.Duration {
+	old, began := leaderAmong(five...), w.now
+	old.Pause()
+	w.Await("another leads", func() bool { return leaderAmong(five...) != nil })
+	took := w.now - began
+	w.Run(20 * ms)
+	old.Resume()
+	w.Await("the old leader follows", func() bool { return old.Status().Role == voter.Follower })
+	return took
+}
+
+func TestABusyLeaderIsReplacedSoonAndLessSoonEachTime(t *testing.T) {
+	scenario(t, func(w *World) {
+		a, b, c, d, e := serving(w)
+		w.Idle(time.Hour)
+		writeSteadily(w, 4*second, a, b, c, d, e)
+		w.Run(second)
+		w.Require("the first failover is quick", failoverTime(w, a, b, c, d, e) < 100*ms)
+		w.Run(second)
+		took := failoverTime(w, a, b, c, d, e)
+		w.Require("the second waits twice as long", took > 130*ms && took < 250*ms)
+		w.Run(25 * second)
+		writeSteadily(w, 2*second, a, b, c, d, e)
+		w.Run(second)
+		w.Require("the wait shrinks again", failoverTime(w, a, b, c, d, e) < 100*ms)
+	})
+}
+
+func TestALeaderWhoseLoadComesAndGoesIsNotReplaced(t *testing.T) {
+	scenario(t, func(w *World) {
+		a, b, c, d, e := serving(w)
+		w.Idle(time.Hour)
+		w.Run(second)
+		before := elections(w)
+		campaigns := w.Catch(func(p Packet) bool { return is[voter.Raft](p) && p.From != a && p.To != a })
+		for range 20 {
+			writeSteadily(w, w.dice.upTo(300*ms), a, b, c, d, e)
+			w.Run(300*ms + w.dice.upTo(2*second))
+		}
+		w.Require("nobody even campaigns", elections(w) == before && len(campaigns.Caught) == 0)
+		campaigns.Lift()
+	})
+}
+
+func TestALateBusyLeaderLetsNoRollCallBegin(t *testing.T) {
+	scenario(t, func(w *World) {
+		a, b, c, d, e := serving(w)
+		w.Idle(time.Hour)
+		writeSteadily(w, second, a, b, c, d, e)
+		w.Run(900 * ms)
+		w.Isolate(e)
+		w.Run(w.Timing.Election / 2)
+		serving := false
+		e.input(func(now time.Duration) { e.voter.Survey(now, func(p voter.Plan, _ error) { serving = p.Serving }) })
+		w.Require("it still tells a survey that it has a leader", w.Within(20*ms, func() bool { return serving }))
+	})
+}
+
+func TestALeaderOnASlowMachineHandsOverAndIsLeftAlone(t *testing.T) {
+	scenario(t, func(w *World) {
+		a, b, c, d, e := serving(w)
+		w.Idle(time.Hour)
+		writeSteadily(w, 6*second, a, b, c, d, e)
+		w.Run(second)
+		quick := a.lag
+		a.lag, b.lag = 10*ms, 10*ms
+		w.Require("a quick voter leads", w.Within(4*second, func() bool { return leaderAmong(c, d, e) != nil }))
+		before := elections(w)
+		a.lag = quick
+		w.Throughout(w.Timing.Avoid-5*second, "leadership stays where it is", func() bool { return elections(w) == before })
+		w.Await("it returns to the voter that has recovered", a.leads)
+	})
+}
+
+func TestLeadershipDoesNotReturnToAMachineThatIsStillSlow(t *testing.T) {
+	scenario(t, func(w *World) {
+		a, b, c, d, e := serving(w)
+		w.Idle(time.Hour)
+		a.lag = 10 * ms
+		restart(&a)
+		a.lag = 10 * ms
+		seated(w, a)
+		w.Await("another leads", func() bool { return leaderAmong(b, c, d, e) != nil })
+		w.Throughout(w.Timing.Avoid+time.Minute, "it does not lead", func() bool { return !a.leads() })
+	})
+}
+
+func TestLeadershipStaysWhenNobodyWouldBeFaster(t *testing.T) {
+	scenario(t, func(w *World) {
+		a, b, c, d, e := serving(w)
+		w.Idle(time.Hour)
+		w.Run(second)
+		for _, p := range []*Process{a, b, c, d} {
+			p.lag = 10 * ms
+		}
+		writeSteadily(w, 15*second, a, b, c, d, e)
+		w.Throughout(15*second, "the leader stays", a.leads)
+	})
+}

@@ -1,0 +1,1 @@
+# Replacing a frozen or slow leader

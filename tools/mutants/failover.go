@@ -1,0 +1,23 @@
+package main
+
+// failoverMutants break the rules on replacing a busy or a slow leader.
+var failoverMutants = []mutant{
+	{"a busy leader that falls silent with its load", "TestALeaderWhoseLoadComesAndGoesIsNotReplaced", []edit{
+		{"voter/leader.go", "l.dispatcher.NeedsHeartbeat()", "false"},
+	}},
+	{"a wait for the leader that never grows", "TestABusyLeaderIsReplacedSoonAndLessSoonEachTime", []edit{
+		{"voter/flow/failure.go", "2*d.recent(cfg, now)", "0"},
+	}},
+	{"the short wait gates a roll call", "TestALateBusyLeaderLetsNoRollCallBegin", []edit{
+		{"voter/election.go", "e.now-at < e.silenceLimit()", "e.now-at < e.timeout()"},
+	}},
+	{"a slow leader is forgiven at once", "TestALeaderOnASlowMachineHandsOverAndIsLeftAlone", []edit{
+		{"voter/succession.go", "s.latency.pingAll(&Ping{Slow: true})", ""},
+	}},
+	{"leadership returns unmeasured", "TestLeadershipDoesNotReturnToAMachineThatIsStillSlow", []edit{
+		{"voter/succession.go", "!table.Slower(s.preferred.Slot, l.me.Slot, 2, l.timing.Slow/2)", "true"},
+	}},
+	{"any lead is reason to hand over", "TestLeadershipStaysWhenNobodyWouldBeFaster", []edit{
+		{"voter/succession.go", "i.Slot, 3, l.timing.Slow)", "i.Slot, 1, 0)"},
+	}},
+}
