@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"strconv"
 	"strings"
 
@@ -12,9 +13,11 @@ import (
 	"github.com/redis/go-redis/v9/maintnotifications"
 	"github.com/redis/rueidis"
 
+	"example.com/muster/client"
 	"example.com/muster/internal/bench"
 	"example.com/muster/internal/bench/driver"
 	"example.com/muster/internal/bench/ledger"
+	"example.com/muster/internal/bench/target"
 	"example.com/muster/internal/fleet"
 )
 
@@ -37,6 +40,15 @@ func (l *lab) through(name string, shipped bench.Store, load bench.Load) bench.S
 	switch name {
 	case "shipped":
 		return shipped
+	case "netpoll": // the shipped client, with connections that its poller does not recognize
+		store, err := target.Dial(l.Ctx, l.Config, load, func(o *client.Options) {
+			o.Dialer = func(ctx context.Context, network, addr string) (net.Conn, error) {
+				conn, err := new(net.Dialer).DialContext(ctx, network, addr)
+				return struct{ net.Conn }{conn}, err
+			}
+		})
+		l.Must(err)
+		return store
 	case "driver":
 		return base{shipped, driver.New(l.Config).Open}
 	case "rueidis", "rueidis-delay":

@@ -29,7 +29,7 @@ type commands struct {
 	Fleet  int      `default:"1" help:"Groups in the fleet."`
 	Env    []string `placeholder:"NAME=VALUE" help:"Added to each voter's environment."`
 	Secure bool     `help:"Make clients use TLS and the password, as they must off loopback."`
-	Client string   `default:"shipped" enum:"shipped,driver,rueidis,rueidis-delay,go-redis,go-redis-auto" help:"What the load goes through."`
+	Client string   `default:"shipped" enum:"shipped,netpoll,driver,rueidis,rueidis-delay,go-redis,go-redis-auto" help:"What the load goes through."`
 	Stub   bool     `help:"Put one process that replicates nothing in place of the voters, to measure a client of hundreds of groups."`
 	Cores  int      `help:"Keep this process, which is the client's, to so many cores, and the voters to the others."`
 	Pprof  string   `placeholder:"FILE" help:"Write a CPU profile of this process."`
