@@ -31,6 +31,8 @@ var smallBounds = []check{
 	{"rollcall", "TERMS=2"},
 	{"rollcall", "TERMS=3 UNSOUND=1"},
 	{"rollcall", "TERMS=4 UNSOUND=0"},
+	{"move", "GROUPS=2 MOVES=3 RECOVERS=1"},
+	{"move", "GROUPS=3 MOVES=2 RECOVERS=2"},
 }
 
 var largeBounds = []check{
@@ -38,6 +40,7 @@ var largeBounds = []check{
 	{"handoff", "TERMS=2 ENTRIES=5 HANDOFFS=2 ADMITTED_EARLIER"},
 	{"rollcall", "TERMS=3"},
 	{"rollcall", "TERMS=4 UNSOUND=1"},
+	{"move", "GROUPS=3 MOVES=3 RECOVERS=2"},
 }
 
 // Each mutant breaks one rule, within bounds at which the design passes above.
@@ -59,6 +62,15 @@ var mutants = []struct {
 	{"no report round", check{"rollcall", "NO_REPORT_ROUND TERMS=3 UNSOUND=1 LOSS_ONLY"}, "no_saved_write_is_lost"},
 	{"the promised term is not inherited", check{"rollcall", "TERM_NOT_INHERITED TERMS=4 UNSOUND=0 LOSS_ONLY"}, "no_saved_write_is_lost"},
 	{"any log may win", check{"rollcall", "ANY_LOG_WINS LOSS_ONLY"}, "no_saved_write_is_lost"},
+
+	{"a frozen hash slot thaws on a timer", check{"move", "THAW_ON_A_TIMER RECOVERS=0"}, "one_group_serves"},
+	{"a late install after a move back", check{"move", "EPOCH_FORGOTTEN RECOVERS=0"}, "one_group_serves"},
+	{"a late freeze after a move back", check{"move", "FREEZE_AT_ANY_EPOCH RECOVERS=0"}, "a_finished_move_has_a_server"},
+	{"a drop without a receipt", check{"move", "DROP_WITHOUT_RECEIPT RECOVERS=0"}, "no_saved_write_is_lost"},
+	{"recover ignores finished moves", check{"move", "RECOVER_IGNORES_FINISHED"}, "one_group_serves"},
+	{"recover ignores an unfinished move", check{"move", "RECOVER_IGNORES_UNFINISHED"}, "one_group_serves"},
+	{"no empty parcel", check{"move", "NO_EMPTY_PARCEL"}, "repeating_the_order_finishes_it"},
+	{"recover does not lock the folder", check{"move", "FOLDER_NOT_LOCKED"}, "a_finished_move_has_a_server"},
 
 	// Not a broken rule: this shows that the stated limit is a real one.
 	{"three unsound slots", check{"rollcall", "UNSOUND=3 LOSS_ONLY"}, "no_saved_write_is_lost"},
