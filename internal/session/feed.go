@@ -117,7 +117,7 @@ func (f *feed) trim() {
 func (f *feed) subscribe(op *Op) Status {
 	i := f.find(op.Key)
 	if i < 0 {
-		if len(f.consumers) == MaxConsumers {
+		if len(f.consumers) >= MaxConsumers {
 			return TooMany
 		}
 		i, f.consumers = len(f.consumers), append(f.consumers, consumer{name: string(op.Key), cursor: f.end()})
@@ -127,6 +127,16 @@ func (f *feed) subscribe(op *Op) Status {
 		f.consumers[i].subscription = f.subscriptions
 	}
 	return OK
+}
+
+// adopt subscribes a consumer of the group that a parcel comes from, even beyond MaxConsumers.
+func (f *feed) adopt(name []byte, activeUntil time.Duration) {
+	i := f.find(name)
+	if i < 0 {
+		f.subscriptions++
+		i, f.consumers = len(f.consumers), append(f.consumers, consumer{name: string(name), cursor: f.end(), subscription: f.subscriptions})
+	}
+	f.consumers[i].activeUntil = max(f.consumers[i].activeUntil, activeUntil)
 }
 
 func (f *feed) unsubscribe(op *Op, res *Result) Status {

@@ -14,6 +14,8 @@ type Loader struct {
 	items uint64
 	last  uint64 // the type of the last item
 	err   error
+
+	parcels []*parcel // in the order of the item that lists them
 }
 
 // NewLoader returns a loader that awaits the first chunk.
@@ -59,6 +61,13 @@ func (l *Loader) item(d *decoder) error {
 		l.last = itemEvent
 		l.items++
 		return l.absences(d)
+	case item == itemMoves && l.items > 0 && l.last <= itemEvent && s.moves.ownership == nil:
+		l.last = itemEvent
+		l.items++
+		return l.moves(d.bytes())
+	case item == itemPiece && l.last == itemEvent:
+		l.items++
+		return l.piece(d.uint(), d.bytes())
 	case item < l.last || l.last == itemEnd || (item == itemHeader) != (l.items == 0):
 		return fmt.Errorf("type %d cannot follow type %d", item, l.last)
 	}
@@ -122,7 +131,7 @@ func (l *Loader) event(encoded []byte) error {
 
 func (l *Loader) record(t *table, p uint64, encoded []byte) error {
 	var r record
-	if !r.parse(encoded) || p >= MaxSessions || max(r.version, r.fence) > l.store.counter {
+	if !r.parse(encoded) || p >= maxRows || max(r.version, r.fence) > l.store.counter {
 		return errors.New("the record is malformed")
 	}
 	if _, taken := t.find(r.key); taken {

@@ -1,6 +1,10 @@
 package session
 
-import "time"
+import (
+	"time"
+
+	"example.com/muster/internal/keyspace"
+)
 
 // Limits on an Op. Whoever builds one from a client's input enforces them.
 const (
@@ -51,6 +55,10 @@ const (
 	Watch  // Key -> Key Version, which an absent key has too
 	Guard  // AddWatched, Limit: after Conflict, that many of the next writes are Skipped
 	Atomic // Key ID AddPart -> Page (the Version and Fence of each), or N (which one failed)
+
+	Freeze // from MoveOp -> Stage
+	Stage  // from StageOp -> Stage, N (how many pieces of that shipment are staged)
+	Drop   // from MoveOp -> Stage
 )
 
 // Reads.
@@ -64,8 +72,10 @@ const (
 
 	Expired      // Key (the consumer's name) Limit -> Cursor Page, N missed, Key, TTL (what is left of Acknowledge's)
 	Subscription // Key (the consumer's name) -> Version
-
 )
+
+// Arrival reads how far a move has come in its target: from MoveOp -> Stage.
+const Arrival Kind = 71
 
 const firstRead = 64
 
@@ -108,7 +118,7 @@ type Op struct {
 	ID     []byte
 	Labels Labels
 
-	Fence     uint64
+	Fence     uint64        // or, if the kind is Anchored, the anchor's digest
 	IfVersion uint64        // zero: any version
 	TTL       time.Duration // zero: keep the expiry, which a new session lacks
 	Delta     int64
@@ -146,6 +156,13 @@ const NotPerformed Status = 255
 // the write's ID can be used again.
 const Skipped Status = 254
 
+// NotServed is the status of an op on a hash slot that is frozen or belongs to another group,
+// and Stale that of an Anchored op whose digest is not the group's. Neither is ever stored.
+const (
+	NotServed Status = 253
+	Stale     Status = 252
+)
+
 // Session is a session as a read sees it.
 type Session struct {
 	Key     []byte
@@ -165,4 +182,5 @@ type Result struct {
 	N      int64
 	Cursor uint64
 	Page   []Session
+	Stage  keyspace.Stage
 }

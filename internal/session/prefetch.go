@@ -21,6 +21,9 @@ func (d *decoder) appendDecoded(ops []decodedOp) []decodedOp {
 	if len(next.op.ID) > 0 {
 		var buf [MaxID + 128]byte // enough for most keys
 		next.id = xxh3.Hash128(append(appendBytes(buf[:0], next.op.Key), next.op.ID...))
+		if next.op.Kind.Anchored() {
+			next.id.Lo ^= next.op.Fence // under another anchor it is another write
+		}
 	}
 	return ops
 }

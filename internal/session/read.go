@@ -32,6 +32,9 @@ func (s *Store) read(op *Op, res *Result) Status {
 		return s.feed.read(op, s.now, res)
 	case Subscription:
 		return s.feed.consumerVersion(op, res)
+	case Arrival:
+		res.Stage = s.arrival(op.move())
+		return OK
 	}
 	panic(fmt.Sprintf("session: no read is of kind %d", op.Kind))
 }
@@ -53,7 +56,7 @@ func (s *Store) scan(t *table, op *Op, res *Result) Status {
 	size, effort := 0, 0
 	// A record is compared with each label, and each byte of the pattern.
 	labels, pattern := op.Labels.Count(Tag)+op.Labels.Count(Alias), len(op.Value)
-	p, more := t.used.next(row(min(op.Cursor, MaxSessions)))
+	p, more := t.used.next(row(min(op.Cursor, maxRows)))
 	for seen := 0; more; p, more = t.used.next(p + 1) {
 		spent := seen == MaxPage || size > maxPageBytes || effort > maxPageEffort
 		if spent || len(res.Page) >= max(op.Limit, 1) {
@@ -62,7 +65,7 @@ func (s *Store) scan(t *table, op *Op, res *Result) Status {
 		}
 		seen++
 		r.parse(t.at(p))
-		if !r.expired(s.now) && r.matches(op) {
+		if !r.expired(s.now) && r.matches(op) && s.moves.servesHashSlot(int(t.hashSlots[p])) {
 			res.Page = append(res.Page, r.session(s.now))
 			size += len(r.key) + len(r.owner) + len(r.labels)
 		}

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/zeebo/xxh3"
+
+	"example.com/muster/internal/keyspace"
 )
 
 // ReplyWindow is how long, in log time, the reply to a write with an ID is
@@ -21,6 +23,12 @@ type reply struct {
 	arguments      uint64
 	version, fence uint64
 	until          uint32 // the second of log time at which it is forgotten
+	// hashSlotPlusOne says with which sessions it moves. It is zero if an earlier build recorded it.
+	hashSlotPlusOne uint16
+}
+
+func (r *reply) hashSlot() (hashSlot int, known bool) {
+	return int(r.hashSlotPlusOne) - 1, r.hashSlotPlusOne != 0
 }
 
 const statusMask = 0xff
@@ -87,7 +95,7 @@ func (s *Store) writeOnce(next *decodedOp, res *Result) {
 		s.replies.forget(s.now, 2)
 		s.replies.add(reply{
 			id: id, arguments: arguments | uint64(res.Status), version: res.Version, fence: res.Fence,
-			until: uint32((s.now+ReplyWindow)/time.Second + 1),
+			until: s.replyDeadline(), hashSlotPlusOne: uint16(keyspace.HashSlot(op.Key) + 1),
 		})
 	case first.arguments&^statusMask != arguments:
 		res.Status = ReusedID
@@ -96,19 +104,26 @@ func (s *Store) writeOnce(next *decodedOp, res *Result) {
 	}
 }
 
+// replyDeadline returns the until of a reply that is remembered from now on.
+func (s *Store) replyDeadline() uint32 { return uint32((s.now+ReplyWindow)/time.Second + 1) }
+
 // replyBytes is the size of a reply in a snapshot.
 const replyBytes = 6 * 8
 
+// appendReply puts the hash slot in the upper half of the last word, which earlier builds ignore.
 func appendReply(buf []byte, r *reply) []byte {
-	for _, v := range [...]uint64{r.id.Hi, r.id.Lo, r.arguments, r.version, r.fence, uint64(r.until)} {
+	for _, v := range [...]uint64{r.id.Hi, r.id.Lo, r.arguments, r.version, r.fence, uint64(r.hashSlotPlusOne)<<32 | uint64(r.until)} {
 		buf = binary.LittleEndian.AppendUint64(buf, v)
 	}
 	return buf
 }
 
 func (d *decoder) reply() reply {
-	return reply{
+	r := reply{
 		id:        xxh3.Uint128{Hi: d.fixed64(), Lo: d.fixed64()},
-		arguments: d.fixed64(), version: d.fixed64(), fence: d.fixed64(), until: uint32(d.fixed64()),
+		arguments: d.fixed64(), version: d.fixed64(), fence: d.fixed64(),
 	}
+	last := d.fixed64()
+	r.until, r.hashSlotPlusOne = uint32(last), uint16(last>>32)
+	return r
 }

@@ -82,20 +82,22 @@ func (rs *replies) firstSlot(id xxh3.Uint128) *slot {
 	return nil
 }
 
-func (rs *replies) find(id xxh3.Uint128, now time.Duration) *reply {
+// find returns the newest reply with an id. There can be two after a hash slot has left and come back.
+func (rs *replies) find(id xxh3.Uint128, now time.Duration) (found *reply) {
 	if rs.len == 0 {
 		return nil
 	}
 	s, hash := rs.locate(id)
+	newest := -1
 	for i := s.home(hash); s.live > 0 && s.slots[i].hash != 0; i = s.after(i) {
 		if s.slots[i].hash != hash {
 			continue
 		}
-		if at, ok := rs.position(s.slots[i]); ok && rs.at(at).id == id && !rs.at(at).forgotten(now) {
-			return rs.at(at)
+		if at, ok := rs.position(s.slots[i]); ok && at > newest && rs.at(at).id == id && !rs.at(at).forgotten(now) {
+			newest, found = at, rs.at(at)
 		}
 	}
-	return nil
+	return found
 }
 
 func (rs *replies) add(r reply) {

@@ -5,6 +5,9 @@ import "math/bits"
 // MaxSessions bounds the sessions of one group, and its reservations.
 const MaxSessions = 1 << 24
 
+// maxRows leaves room for parcels, which a full group cannot refuse.
+const maxRows = 4 * MaxSessions
+
 // A row is a record's number in its table. It stays the same until the record is removed.
 // Scans go in order of row, so a cursor stays valid whatever happens to other records.
 type row uint32

@@ -4,8 +4,8 @@ package session
 const (
 	// pageBytes is a page of cells, as Go's allocator rounds it.
 	pageBytes = 5376
-	// indexEntryBytes is an entry of the keyIndex, at a Go map's usual load.
-	indexEntryBytes = 16
+	// indexEntryBytes is an entry of the keyIndex, at a Go map's usual load, and the row's hash slot.
+	indexEntryBytes = 16 + 2
 	// deadlineBytes is an entry in the heap of deadlines, its position, and room to grow.
 	deadlineBytes = 24
 	// replyMemoryBytes is a remembered reply and its three slots in the index.
@@ -23,7 +23,7 @@ const (
 func (s *Store) Memory() int64 {
 	deadlines := int64(len(s.deadlines.entries)) * deadlineBytes
 	absences := int64(len(s.absences.ring)) * absenceBytes
-	return s.sessions.memory() + s.reservations.memory() + deadlines + absences + s.feed.bytes + s.ReplyMemory()
+	return s.sessions.memory() + s.reservations.memory() + deadlines + absences + s.feed.bytes + s.moves.parcelBytes() + s.ReplyMemory()
 }
 
 // ReplyMemory returns the part of Memory that is remembered replies.
@@ -31,7 +31,7 @@ func (s *Store) ReplyMemory() int64 { return int64(s.replies.len) * replyMemoryB
 
 // Bytes returns roughly the size of a snapshot.
 func (s *Store) Bytes() int64 {
-	return s.sessions.bytes + s.reservations.bytes + s.feed.bytes + s.ReplyBytes()
+	return s.sessions.bytes + s.reservations.bytes + s.feed.bytes + s.moves.parcelBytes() + s.ReplyBytes()
 }
 
 // ReplyBytes returns the part of Bytes that is remembered replies.

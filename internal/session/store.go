@@ -34,6 +34,7 @@ type Store struct {
 	revoked      map[uint16]uint64 // by hash slot of alias, the greatest token revoked here
 	feed         feed
 	absences     absences
+	moves        moves
 
 	// skipping is how many more writes a failed Guard cancels. It is zero between batches.
 	skipping int
@@ -61,8 +62,9 @@ func (s *Store) Now() time.Duration { return s.now }
 func (s *Store) Advance(to time.Duration) {
 	s.now = max(s.now, to)
 	before := s.sessions.bytes
+	s.stepMoves()
 	for range expiriesPerAdvance {
-		if !s.deadlines.anyDue(s.now) {
+		if !s.deadlines.anyDue(s.now) || s.awaitsPacking(s.deadlines.entries[0].row) {
 			break
 		}
 		s.expire(s.deadlines.entries[0].row)
@@ -71,7 +73,7 @@ func (s *Store) Advance(to time.Duration) {
 	s.replies.forget(s.now-forgetGrace, forgetsPerAdvance)
 	s.sessions.reclaim(reclaimsPerAdvance)
 	s.reservations.reclaim(reclaimsPerAdvance)
-	s.compact(compactionPerAdvance + int(before-s.sessions.bytes))
+	s.compact(compactionPerAdvance + int(max(before-s.sessions.bytes, 0)))
 }
 
 // NextExpiry returns the log time at which Advance next has a session to expire.
@@ -80,7 +82,7 @@ func (s *Store) Advance(to time.Duration) {
 func (s *Store) NextExpiry() (time.Duration, bool) {
 	switch {
 	case s.deadlines.anyDue(s.now):
-	case s.replies.overdue(s.now-forgetGrace, forgetsPerAdvance), s.sessions.unreclaimed() > reclaimsPerAdvance:
+	case s.replies.overdue(s.now-forgetGrace, forgetsPerAdvance), s.sessions.unreclaimed() > reclaimsPerAdvance, s.moves.working():
 		return s.now, true
 	case len(s.deadlines.entries) == 0:
 		return 0, false
@@ -131,12 +133,14 @@ func (s *Store) perform(next *decodedOp) *Result {
 	if op.Kind.Writes() {
 		s.compact(len(next.encoded) + (1+len(op.Keys))*writeOverhead)
 	}
-	switch {
-	case !op.Kind.Writes():
-		res.Status = s.read(op, res)
-	case s.skipping > 0 && !next.recall:
+	switch refusal := s.moves.judge(op); {
+	case s.skipping > 0 && op.Kind.Writes() && !next.recall:
 		s.skipping--
 		res.Status = Skipped
+	case refusal != OK:
+		res.Status = refusal
+	case !op.Kind.Writes():
+		res.Status = s.read(op, res)
 	case len(op.ID) > 0:
 		s.writeOnce(next, res)
 	case next.recall:
@@ -192,7 +196,7 @@ func (s *Store) lookUpForWrite(key []byte) entry {
 // put stores e in t under a new version. A record without a fence takes that
 // version as its fence.
 func (s *Store) put(t *table, e *entry) Status {
-	if !e.found && t.len() == MaxSessions {
+	if !e.found && t.len() >= MaxSessions {
 		return Full
 	}
 	e.version = s.nextVersion()

@@ -1,6 +1,10 @@
 package session
 
-import "bytes"
+import (
+	"bytes"
+
+	"example.com/muster/internal/keyspace"
+)
 
 const pageSize = 256
 
@@ -11,6 +15,8 @@ type table struct {
 	// pages hold a cell for each row. A page that has no record is nil.
 	pages     []*page
 	sparePage *page // an empty one, so that a record that comes and goes allocates nothing
+	// hashSlots has that of each row in use, so that a move need not read every record.
+	hashSlots []uint16
 	used      rowSet
 	arena     arena
 
@@ -73,6 +79,8 @@ func (t *table) insert(p row, encoded []byte) {
 	*t.writableCell(p) = cell{t.store(encoded), t.index.chain(bucket)}
 	t.index.setChain(bucket, p)
 	t.used.add(p)
+	t.hashSlots = growTo(t.hashSlots, int(p))
+	t.hashSlots[p] = uint16(keyspace.HashSlot(keyOf(encoded)))
 	t.pages[p/pageSize].count++
 	t.count++
 	t.account(uint32(len(encoded)), +1)

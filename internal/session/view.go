@@ -16,6 +16,8 @@ import (
 //	subscriptions  their count, then each consumer's subscription and activeUntil;
 //	               left out if all of these are zero
 //	absences       see watch.go; left out if no absent key has ever been watched
+//	moves          see movesnapshot.go; left out if the group has never heard of a move
+//	piece          which parcel, bytes
 //	event          record
 //	session        row, record
 //	reservation    row, record
@@ -38,6 +40,8 @@ const (
 
 	itemSubscriptions
 	itemAbsences
+	itemMoves
+	itemPiece
 )
 
 const (
@@ -54,6 +58,7 @@ type View struct {
 	items         uint64
 
 	head                   []byte // the items before the events, already encoded
+	pieces                 []savedPiece
 	events                 [][]byte
 	sessions, reservations *tableSnapshot
 	replies                replyQueue
@@ -79,8 +84,14 @@ func (s *Store) View() *View {
 	if len(s.absences.ring) > 0 {
 		head, items = s.absences.appendTo(appendUints(head, itemAbsences)), items+1
 	}
+	var pieces []savedPiece
+	if s.moves.ownership != nil {
+		var text []byte
+		text, pieces = s.moves.save()
+		head, items = appendBytes(appendUints(head, itemMoves), text), items+1
+	}
 	return &View{
-		head: head, items: items,
+		head: head, items: items, pieces: pieces,
 		events:   slices.Clone(s.feed.events),
 		sessions: s.sessions.snapshot(), reservations: s.reservations.snapshot(),
 		replies: s.replies.clone(),
@@ -108,6 +119,11 @@ func (v *View) Next(buf []byte) []byte {
 }
 
 func (v *View) appendItem(buf []byte) []byte {
+	if len(v.pieces) > 0 {
+		buf = appendBytes(appendUints(buf, itemPiece, uint64(v.pieces[0].parcel)), v.pieces[0].bytes)
+		v.pieces = v.pieces[1:]
+		return buf
+	}
 	if len(v.events) > 0 {
 		buf = appendBytes(append(buf, itemEvent), v.events[0])
 		v.events = v.events[1:]
@@ -136,6 +152,6 @@ func (v *View) Close() {
 		v.closed = true
 		v.sessions.release()
 		v.reservations.release()
-		v.events, v.replies = nil, replyQueue{}
+		v.pieces, v.events, v.replies = nil, nil, replyQueue{}
 	}
 }

@@ -122,7 +122,7 @@ func (op *Op) AddWatched(key []byte, version uint64) {
 func (s *Store) guard(op *Op) Status {
 	versions := decoder{rest: op.Value}
 	for _, key := range op.Keys {
-		if watched := versions.uint(); watched == 0 || s.versionOf(key) != watched {
+		if watched := versions.uint(); watched == 0 || !s.moves.serves(key) || s.versionOf(key) != watched {
 			s.skipping = op.Limit
 			return Conflict
 		}

@@ -32,6 +32,15 @@ func (s *Store) write(op *Op, res *Result) Status {
 		return s.feed.acknowledge(op, s.now)
 	case Unsubscribe:
 		return s.feed.unsubscribe(op, res)
+	case Freeze:
+		res.Stage = s.freeze(op.move(), false)
+		return OK
+	case Stage:
+		res.Stage = s.stage(op, res)
+		return OK
+	case Drop:
+		res.Stage = s.dropParcel(op.move())
+		return OK
 	}
 	// Skipping it would make this voter's state differ from the others'.
 	panic(fmt.Sprintf("session: the log holds a write of kind %d, which this version does not know: upgrade this voter",

@@ -1,0 +1,245 @@
+package session
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"example.com/muster/internal/keyspace"
+)
+
+// A parcel is a series of items, divided into pieces between items. They have the
+// types of a snapshot's items, and come in this order:
+//
+//	header       the source's counter
+//	revoked      hash slot, token: all of the source's, whatever is moving
+//	consumer     for how much longer it is active, name
+//	session      record, whose deadline is the time that was left at the freeze
+//	reservation  record
+//	reply        48 bytes
+//
+// The source's replicated state holds only the records. Whoever sends the parcel adds
+// the rest from its own applied state. That may be later than the freeze, and can only
+// be as good: the counter and the floors rise, and a reply goes only when its time is over.
+// Events stay behind.
+
+const (
+	pieceBytes = 256 << 10
+	// The weights of looking at a row, and of moving a record or a reply apart from its bytes.
+	rowWeight, recordWeight, replyWeight = 4, 512, 128
+	// rowsPerLook bounds one search for a record to pack.
+	rowsPerLook = 4 << 10
+)
+
+// add appends the parts of one item to the last piece, or to a new one if that is full.
+func (p *parcel) add(parts ...[]byte) {
+	if n := len(p.pieces); n == 0 || len(p.pieces[n-1]) >= pieceBytes {
+		p.pieces = append(p.pieces, nil)
+	}
+	last := &p.pieces[len(p.pieces)-1]
+	for _, part := range parts {
+		*last, p.bytes = append(*last, part...), p.bytes+int64(len(part))
+	}
+}
+
+// packNext looks for the next record of a frozen hash slot, takes it out of its table,
+// and returns the weight of that work.
+func (s *Store) packNext(p *parcel) (work int) {
+	t, item := &s.sessions, uint64(itemSession)
+	if p.phase == packingReservations {
+		t, item = &s.reservations, itemReservation
+	}
+	for range rowsPerLook {
+		at, more := t.used.next(p.row)
+		if !more {
+			p.phase, p.row = p.phase+1, 0
+			break
+		}
+		p.row, work = at+1, work+rowWeight
+		if hashSlot := int(t.hashSlots[at]); s.moves.ownership.Serves(hashSlot) || !p.move.Has(hashSlot) {
+			continue
+		}
+		var r record
+		r.parse(t.at(at))
+		work += recordWeight + len(t.at(at))
+		if r.expired(p.since) {
+			s.expire(at) // a read may have found it absent, so it must not come back
+			break
+		}
+		if r.deadline != 0 {
+			r.deadline -= p.since // at least a nanosecond, so never "no expiry"
+		}
+		s.scratch = appendRecord(s.scratch[:0], &r)
+		p.add(appendUints(nil, item, uint64(len(s.scratch))), s.scratch)
+		s.removeRow(t, at)
+		break
+	}
+	return work
+}
+
+// awaitsPacking reports whether a session is in a frozen hash slot. Its time stands still.
+func (s *Store) awaitsPacking(at row) bool {
+	return len(s.moves.outgoing) > 0 && slices.ContainsFunc(s.moves.outgoing, func(p *parcel) bool {
+		return p.packing() && p.move.Has(int(s.sessions.hashSlots[at]))
+	})
+}
+
+func (s *Store) removeRow(t *table, at row) {
+	if t == &s.sessions {
+		s.drop(at)
+	} else {
+		t.remove(at)
+	}
+}
+
+// A Shipment is a parcel as one sender puts it together. It may be used on any goroutine.
+type Shipment struct {
+	move    keyspace.Move
+	head    []byte
+	records [][]byte
+	replies replyQueue
+	now     time.Duration
+}
+
+// Shipment returns the parcel of a move, or nil if there is none or it is still being packed.
+// It copies no record or reply.
+func (s *Store) Shipment(m *keyspace.Move) *Shipment {
+	i := find(s.moves.outgoing, m)
+	if i < 0 || s.moves.outgoing[i].packing() {
+		return nil
+	}
+	head := appendUints(nil, itemHeader, s.counter)
+	for _, hashSlot := range slices.Sorted(maps.Keys(s.revoked)) {
+		head = appendUints(head, itemRevoked, uint64(hashSlot), s.revoked[hashSlot])
+	}
+	for _, c := range s.feed.consumers {
+		head = appendBytes(appendUints(head, itemConsumer, uint64(max(c.activeUntil-s.now, 0))), []byte(c.name))
+	}
+	p := s.moves.outgoing[i]
+	shipment := &Shipment{move: p.move, head: head, records: p.pieces, now: s.now}
+	if p.phase != resent {
+		shipment.replies = s.replies.clone()
+	}
+	return shipment
+}
+
+// Pieces returns the shipment's pieces, and a hash that names them. It reads every
+// reply that the group remembers, so it should not run on the store's goroutine.
+func (sh *Shipment) Pieces() (pieces [][]byte, name []byte) {
+	var replies parcel
+	var item []byte
+	for i := range sh.replies.len {
+		// A reply from an earlier build has no hash slot, and does no harm in the wrong group.
+		r := sh.replies.at(i)
+		if hashSlot, known := r.hashSlot(); !r.forgotten(sh.now) && (!known || sh.move.Has(hashSlot)) {
+			item = appendReply(append(item[:0], itemReply), r)
+			replies.add(item)
+		}
+	}
+	pieces = slices.Concat([][]byte{sh.head}, sh.records, replies.pieces)
+	hash := sha256.New()
+	for _, piece := range pieces {
+		hash.Write(appendUints(nil, uint64(len(piece))))
+		hash.Write(piece)
+	}
+	return pieces, hash.Sum(nil)
+}
+
+// StageOp returns the op that gives a target some of a shipment's pieces, starting with
+// number first, out of so many in all. Each piece must pass CheckPiece.
+func StageOp(m *keyspace.Move, name []byte, first, of int, pieces [][]byte) *Op {
+	return &Op{Kind: Stage, Value: m.Encode(), Key: name, Cursor: uint64(first), Limit: of, Keys: pieces}
+}
+
+// A parcelItem is one item of a piece. Its type says which fields it uses.
+type parcelItem struct {
+	kind     uint64
+	hashSlot uint64
+	number   uint64 // a counter, a token or a time
+	bytes    []byte // a name or a record
+	reply    reply
+}
+
+func (d *decoder) parcelItem() (it parcelItem) {
+	switch it.kind = d.uint(); it.kind {
+	case itemHeader:
+		it.number = d.uint()
+	case itemRevoked:
+		it.hashSlot, it.number = d.uint(), d.uint()
+	case itemConsumer:
+		it.number, it.bytes = d.uint(), d.bytes()
+	case itemSession, itemReservation:
+		it.bytes = d.bytes()
+	case itemReply:
+		it.reply = d.reply()
+	default:
+		d.fail()
+	}
+	return it
+}
+
+// CheckPiece verifies a piece that has come from another group, before it enters the log.
+func CheckPiece(m *keyspace.Move, piece []byte) error {
+	const greatestNumber = 1 << 62
+	for d := (decoder{rest: piece}); d.more(); {
+		var r record
+		switch it := d.parcelItem(); {
+		case d.bad || it.hashSlot >= keyspace.HashSlots || it.number > greatestNumber || it.reply.status() >= endOfStatuses:
+			return errors.New("a piece of the parcel is malformed, or from a later version")
+		case it.kind != itemSession && it.kind != itemReservation:
+		case !r.parse(it.bytes) || r.deadline > MaxTTL || max(r.version, r.fence) > greatestNumber:
+			return errors.New("a record in the parcel is malformed")
+		case !m.Has(keyspace.HashSlot(r.key)):
+			return fmt.Errorf("key %q is not in the hash slots that are moving", r.key)
+		}
+	}
+	return nil
+}
+
+// unpackNext adds a parcel's first piece to the store, and returns the weight of that work.
+// Times count from this entry, which is later than the freeze, so nothing ends early.
+func (s *Store) unpackNext(p *parcel) (work int) {
+	piece := p.pieces[0]
+	p.pieces[0], p.pieces, p.bytes = nil, p.pieces[1:], p.bytes-int64(len(piece))
+	for d := (decoder{rest: piece}); d.more(); {
+		switch it := d.parcelItem(); it.kind {
+		case itemHeader:
+			s.RaiseCounter(it.number)
+		case itemRevoked:
+			s.raiseRevoked(uint16(it.hashSlot), it.number)
+		case itemConsumer:
+			s.feed.adopt(it.bytes, s.now+time.Duration(it.number))
+		case itemSession:
+			s.unpackRecord(&s.sessions, it.bytes)
+			work += recordWeight
+		case itemReservation:
+			s.unpackRecord(&s.reservations, it.bytes)
+			work += recordWeight
+		case itemReply:
+			it.reply.until = s.replyDeadline()
+			s.replies.add(it.reply)
+			work += replyWeight
+		}
+	}
+	return work + len(piece)
+}
+
+func (s *Store) unpackRecord(t *table, encoded []byte) {
+	var r record
+	r.parse(encoded)
+	if r.deadline != 0 {
+		r.deadline += s.now
+	}
+	if old, found := t.find(r.key); found {
+		s.removeRow(t, old) // only after a rollback that nobody noticed
+	}
+	s.scratch = appendRecord(s.scratch[:0], &r)
+	at := t.used.lowestFree()
+	t.insert(at, s.scratch)
+	if t == &s.sessions {
+		s.deadlines.set(at, r.deadline)
+	}
+}
