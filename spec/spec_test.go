@@ -64,7 +64,7 @@ var mutants = []struct {
 	{"any log may win", check{"rollcall", "ANY_LOG_WINS LOSS_ONLY"}, "no_saved_write_is_lost"},
 
 	{"a frozen hash slot thaws on a timer", check{"move", "THAW_ON_A_TIMER RECOVERS=0"}, "one_group_serves"},
-	{"a late install after a move back", check{"move", "EPOCH_FORGOTTEN RECOVERS=0"}, "one_group_serves"},
+	{"a late install after a move back", check{"move", "EPOCH_FORGOTTEN RECOVERS=0"}, "no_saved_write_is_lost"},
 	{"a late freeze after a move back", check{"move", "FREEZE_AT_ANY_EPOCH RECOVERS=0"}, "a_finished_move_has_a_server"},
 	{"a drop without a receipt", check{"move", "DROP_WITHOUT_RECEIPT RECOVERS=0"}, "no_saved_write_is_lost"},
 	{"recover ignores finished moves", check{"move", "RECOVER_IGNORES_FINISHED"}, "one_group_serves"},

@@ -45,6 +45,7 @@ var fixedCases = []string{
 	"SET k v; WATCH k; DEL k; SET k v; WATCH k; MULTI; GET k; EXEC; WATCH k; SETNX k w; PERSIST k; MULTI; GET k; EXEC",
 	"WATCH k; SET k v; UNWATCH; MULTI; GET k; EXEC; WATCH k; SET k v; MULTI; DISCARD; MULTI; GET k; EXEC",
 	"WATCH k; SET k v; MULTI; UNWATCH; EXEC; WATCH k; SET k v; EXEC; MULTI; EXEC; WATCH k; SET k v; MULTI; GET; EXEC; MULTI; EXEC",
+	"EXISTS a b; MGET a b; MSET a 1 b 2; DEL a b; WATCH a b",
 	"WATCH a; MULTI; SET b 1; EXEC; WATCH {t}a; SET {t}b 1; DEL {t}b; MULTI; SET {t}a 1; EXEC",
 	"MULTI; SET k v; QUIT",
 }
@@ -63,12 +64,11 @@ var deliberateDifferences = map[string]string{
 	"GETEX missing EX 0":                      "-ERR",
 	"DEL" + strings.Repeat(" k", 1024):        "-ERR",
 	"SET " + strings.Repeat("k", 1025) + " v": "-ERR",
-	"EXISTS a b":                              ":0",
-	"AUTH any":                                "+OK",
-	"MULTI; INFO; EXEC":                       "-EXECABORT",
-	"SCAN -1":                                 "-ERR",
-	"COMMAND DOCS get":                        "-ERR",
-	"CLIENT TRACKING ON":                      "-ERR",
+	"AUTH any":           "+OK",
+	"MULTI; INFO; EXEC":  "-EXECABORT",
+	"SCAN -1":            "-ERR",
+	"COMMAND DOCS get":   "-ERR",
+	"CLIENT TRACKING ON": "-ERR",
 }
 
 // commandShapes are random commands, in which a word in lower case stands for a random argument.

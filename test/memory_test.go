@@ -160,12 +160,8 @@ func (g *group) fill(prefix string, size int) (keys []string) {
 }
 
 func (g *group) remove(keys []string) {
-	for chunk := range slices.Chunk(keys, 1000) {
-		args := []any{"DEL"}
-		for _, key := range chunk {
-			args = append(args, key)
-		}
-		g.do(args...)
+	if len(keys) > 0 {
+		g.pipeline(len(keys), func(i int) []any { return []any{"DEL", keys[i]} })
 	}
 }
 

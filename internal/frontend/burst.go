@@ -29,7 +29,9 @@ type burst struct {
 	readySent int // bytes of ready
 	progress  resp.Progress
 	// out has the replies made while an earlier burst was unfinished.
-	out      []byte
+	out []byte
+	// gaps are the replies missing from out. While there are any, none of it is sent. See moving.go.
+	gaps     []gap
 	finished bool
 }
 
@@ -98,6 +100,9 @@ func (b *burst) add(a *pending, call *resp.Call, perform bool) {
 // await gives a command its place among the replies. The caller fills in the rest
 // there: returning a pending by value cost a twentieth of a command's time.
 func (b *burst) await(cmd *command, hashSlot int) *pending {
+	if hashSlot == resp.NoHashSlot {
+		hashSlot = b.conn.service.ownHashSlot()
+	}
 	b.pending = append(b.pending, pending{})
 	a := &b.pending[len(b.pending)-1]
 	a.command, a.after, a.hashSlot, a.resp3 = cmd, int32(len(b.ready)), int16(hashSlot), b.conn.resp3
@@ -109,7 +114,7 @@ func (b *burst) await(cmd *command, hashSlot int) *pending {
 // as a rule a value is copied only once on its way out. At the start of a reply,
 // expected is about how long that will be. In the middle of one it is zero.
 func (b *burst) output(expected int) *[]byte {
-	if b.conn.bursts[0] == b && !b.conn.closed {
+	if b.conn.bursts[0] == b && !b.conn.closed && len(b.gaps) == 0 {
 		if expected > 0 {
 			b.conn.wire.Reserve(expected)
 		}
@@ -148,7 +153,7 @@ func (b *burst) Answer(res *session.Result) {
 		c.service.evict(c)
 		return
 	}
-	if a.command.Kind == session.Watch {
+	if a.command.Kind == session.Watch && res.Status == session.OK {
 		c.watches.note(res)
 	}
 	expected := 0
@@ -157,17 +162,29 @@ func (b *burst) Answer(res *session.Result) {
 	}
 	e := b.replyTo(a, expected)
 	before := len(b.out)
-	if a.answer(c.service, e, res, &b.progress) {
+	p := &b.progress
+	a.begin(e, p)
+	if res.Status == session.NotServed && !p.GivenUp {
+		// A command's keys share a hash slot, so none of its writes has been applied.
+		*e.Buf, p.GivenUp = (*e.Buf)[:p.Start], true
+		b.notServed(a, e)
+	}
+	if a.answer(c.service, e, res, p) {
 		b.replied++
 	}
 	c.held += len(b.out) - before
 }
 
-// answer adds the result of the command's next op to its reply, and reports whether that was the last.
-func (a *pending) answer(s *Service, e resp.Encoder, res *session.Result, p *resp.Progress) (last bool) {
+// begin starts the command's reply, unless it has been started.
+func (a *pending) begin(e resp.Encoder, p *resp.Progress) {
 	if p.Answered == 0 {
 		*p = resp.Progress{Of: int(a.ops), Start: len(*e.Buf)}
 	}
+}
+
+// answer adds the result of the command's next op to the reply that begin has started,
+// and reports whether that was the last.
+func (a *pending) answer(s *Service, e resp.Encoder, res *session.Result, p *resp.Progress) (last bool) {
 	if res.Status == session.OK {
 		p.Found++
 	}
@@ -179,6 +196,8 @@ func (a *pending) answer(s *Service, e resp.Encoder, res *session.Result, p *res
 	case p.GivenUp:
 	case a.transaction != nil:
 		a.transaction.answer(s, e, res, p)
+	case res.Status == session.Stale:
+		giveUp(staleAnchor)
 	case res.Status == session.NotPerformed && a.heavy:
 		giveUp("ERR " + tooHeavy)
 	case res.Status == session.NotPerformed:
@@ -244,6 +263,10 @@ func (b *burst) Done(_ *voter.Request, refusal *voter.Refusal) {
 // finish ends the burst, which may then be reused at once.
 func (b *burst) finish() {
 	b.sendReady(len(b.ready))
+	if len(b.gaps) > 0 {
+		b.conn.service.awaitMove(b)
+		return
+	}
 	b.finished = true
 	b.conn.release()
 }

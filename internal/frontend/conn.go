@@ -187,6 +187,9 @@ func (c *Conn) submit() {
 func (c *Conn) release() {
 	n := 0
 	for _, b := range c.bursts {
+		if len(b.gaps) > 0 {
+			break
+		}
 		if len(b.out) > 0 && !c.closed {
 			c.wire.Reserve(len(b.out))
 			c.encoder(c.wire.Output()).Raw(b.out)

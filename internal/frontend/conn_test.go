@@ -38,8 +38,8 @@ func TestRepliesKeepTheirOrder(t *testing.T) {
 			c := rapid.SampledFrom([][2]string{
 				{fmt.Sprint("ECHO ", i), fmt.Sprintf(`"%d"`, i)},
 				{fmt.Sprint("INCRBY k", i, " ", i), fmt.Sprint(i)},
-				{"MGET a b", "[null null]"},
-				{"EXISTS a b c", "0"},
+				{"MGET a {a}b", "[null null]"},
+				{"EXISTS a {a}b {a}c", "0"},
 				{"GET", "-ERR wrong number of arguments; usage: GET key"},
 			}).Draw(t, "command")
 			input, want = append(input, frame(strings.Fields(c[0])...)...), append(want, c[1])

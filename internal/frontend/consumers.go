@@ -10,7 +10,7 @@ import (
 // If it is lost, the next read repeats it.
 func (s *Service) keepActive(consumer []byte) {
 	request := &voter.Request{Client: noClient{}}
-	request.Add(&session.Op{Kind: session.Acknowledge, Key: consumer, TTL: resp.ActiveFor})
+	request.Add(&session.Op{Kind: session.Acknowledge, Key: consumer, Fence: session.AnyAnchor, TTL: resp.ActiveFor})
 	s.cfg.Backend.Submit(request)
 }
 

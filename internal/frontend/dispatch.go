@@ -46,7 +46,7 @@ func (c *Conn) dispatch(words [][]byte) (result outcome) {
 	case c.shed(cmd):
 		result = wasShed
 	default:
-		result = c.forward(cmd, call, words[1:])
+		result = c.forward(cmd, call)
 	}
 
 	if call.Failure != "" {
@@ -57,10 +57,9 @@ func (c *Conn) dispatch(words [][]byte) (result outcome) {
 
 // forward passes a command on to the voter, if it is well formed, belongs to this group,
 // and fits in the connection's share.
-func (c *Conn) forward(cmd *command, call *resp.Call, args [][]byte) outcome {
+func (c *Conn) forward(cmd *command, call *resp.Call) outcome {
 	s := c.service
-	call.Parse(cmd.Command)
-	hashSlot := s.hashSlot(cmd, call, args)
+	hashSlot := call.ParseForOneHashSlot(cmd.Command)
 	if call.Failure != "" {
 		return answered
 	}

@@ -18,6 +18,7 @@
 //	shed.go      refuses it instead, if the client prefers that under overload
 //	room.go      decides whether the store has room for it
 //	burst.go     gives it to the voter, and turns the results into a reply
+//	moving.go    holds its reply back if its hash slot is between groups
 //	order.go     keeps later commands from overtaking it if the voter refuses it
 //
 // limits.go bounds the memory that clients can make a voter hold. The other files

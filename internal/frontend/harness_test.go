@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.com/muster/internal/frontend/resp"
+	"example.com/muster/internal/keyspace"
 	"example.com/muster/internal/routes"
 	"example.com/muster/internal/session"
 	"example.com/muster/internal/voter"
@@ -23,12 +24,13 @@ type backend struct {
 	routes  *routes.Map
 }
 
-func (b *backend) Submit(r *voter.Request)    { b.waiting = append(b.waiting, r) }
-func (b *backend) Leads() bool                { return !b.follows }
-func (b *backend) RecordBytes(key []byte) int { return b.store.RecordBytes(key) }
-func (b *backend) StoreBytes() int64          { return b.store.Bytes() }
-func (b *backend) ReplyBytes() int64          { return b.store.ReplyBytes() }
-func (b *backend) Now() time.Duration         { return b.store.Now() }
+func (b *backend) Submit(r *voter.Request)        { b.waiting = append(b.waiting, r) }
+func (b *backend) Leads() bool                    { return !b.follows }
+func (b *backend) RecordBytes(key []byte) int     { return b.store.RecordBytes(key) }
+func (b *backend) Ownership() *keyspace.Ownership { return b.store.Ownership() }
+func (b *backend) StoreBytes() int64              { return b.store.Bytes() }
+func (b *backend) ReplyBytes() int64              { return b.store.ReplyBytes() }
+func (b *backend) Now() time.Duration             { return b.store.Now() }
 
 // ops returns how many ops are waiting.
 func (b *backend) ops() (n int) {

@@ -2,35 +2,36 @@ package frontend
 
 import (
 	"example.com/muster/internal/frontend/resp"
-	"example.com/muster/internal/keyspace"
 	"example.com/muster/internal/routes"
 )
 
-const crossGroup = resp.Failure("CROSSSLOT these keys are in different groups: " +
-	"give them one {hash tag}, or send a command for each")
-
-// elsewhere returns the route to a hash slot's group, or nil if that is this one.
+// elsewhere returns the route to a hash slot's group, or nil if commands for it should go to
+// this group's voter. That is no promise that it is served: the group judges that at apply.
+//
+// What the voter has applied beats the routing map, unless the map has a later epoch.
+// A frozen hash slot stays here until its target is known to serve it.
 func (s *Service) elsewhere(hashSlot int) *routes.Route {
-	if m := s.cfg.Routes(); hashSlot != resp.NoHashSlot && m.Keyspace.Owner(hashSlot) != s.cfg.Group {
-		return m.Routes[m.Keyspace.Owner(hashSlot)]
+	if hashSlot == resp.NoHashSlot {
+		return nil
 	}
-	return nil
+	m, applied := s.cfg.Routes(), s.cfg.Backend.Ownership()
+	owner := m.Keyspace.Owner(hashSlot)
+	if applied != nil && applied.Map.Owner(hashSlot) != owner && applied.Map.Epoch(hashSlot) >= m.Keyspace.Epoch(hashSlot) {
+		if applied.IsFrozen(hashSlot) {
+			return nil
+		}
+		owner = applied.Map.Owner(hashSlot)
+	}
+	if owner == s.cfg.Group || owner >= len(m.Routes) {
+		return nil
+	}
+	return m.Routes[owner]
 }
 
-// ownHashSlot stands for the hash slot of a command that has no key.
-func (s *Service) ownHashSlot() int { return s.cfg.Routes().Keyspace.RangesOf(s.cfg.Group)[0].First }
-
-// hashSlot returns where a command belongs. Unlike Redis, it takes keys of
-// different hash slots together if one group has them all.
-func (s *Service) hashSlot(cmd *command, call *resp.Call, args [][]byte) int {
-	if cmd.Traits&resp.Keyless != 0 {
-		return s.ownHashSlot()
+// ownHashSlot stands for the hash slot of a command that has no key, in a redirect to this group's leader.
+func (s *Service) ownHashSlot() int {
+	if ranges := s.cfg.Routes().Keyspace.RangesOf(s.cfg.Group); len(ranges) > 0 {
+		return ranges[0].First
 	}
-	hashSlot := keyspace.HashSlot(args[0])
-	for i := 0; i < len(call.Op.Keys); i += cmd.KeyStep() {
-		if m := s.cfg.Routes().Keyspace; m.OwnerOfKey(call.Op.Keys[i]) != m.Owner(hashSlot) {
-			call.Fail(crossGroup)
-		}
-	}
-	return hashSlot
+	return 0
 }

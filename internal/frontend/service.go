@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.com/muster/internal/frontend/resp"
+	"example.com/muster/internal/keyspace"
 	"example.com/muster/internal/routes"
 	"example.com/muster/internal/voter"
 )
@@ -20,6 +21,8 @@ type Backend interface {
 	Leads() bool
 	// RecordBytes is [session.Store.RecordBytes].
 	RecordBytes(key []byte) int
+	// Ownership is [voter.Voter.Ownership].
+	Ownership() *keyspace.Ownership
 	StoreBytes() int64
 	// ReplyBytes is the part of StoreBytes that is remembered replies.
 	ReplyBytes() int64
@@ -91,10 +94,10 @@ type Stats struct {
 // Service holds what the connections of one voter share.
 type Service struct {
 	cfg         Config
-	groups      int
 	commands    map[string]*command
 	topology    topology
 	leaderWaits leaderWaits
+	moveWaits   moveWaits
 	codec       *resp.Codec
 	stats       Stats
 	shed        uint64 // TRYAGAINs not yet in stats
@@ -128,7 +131,7 @@ func NewService(cfg Config) *Service {
 	codec := resp.NewCodec(cfg.TicketKey)
 	return &Service{
 		codec: codec, call: codec.NewCall(),
-		cfg: cfg, groups: len(cfg.Routes().Routes), commands: commandsByName(),
+		cfg: cfg, commands: commandsByName(),
 		conns:  map[*Conn]struct{}{},
 		growth: growth{}, refused: map[*Conn]struct{}{},
 	}

@@ -116,7 +116,7 @@ func TestRoomIsReservedForLargeRepliesAndNotMuchMore(t *testing.T) {
 	loader := dial(s)
 	loader.send(frame("SET", "big", megabyte))
 	loader.serve(b)
-	for _, command := range []string{"GET big", "MGET big big big", "MGET big" + strings.Repeat(" absent", 500)} {
+	for _, command := range []string{"GET big", "MGET big big big", "MGET big" + strings.Repeat(" {big}absent", 500)} {
 		w := dial(s)
 		w.send(frame(strings.Fields(command)...))
 		if w.serve(b); w.reserved < w.Unsent() || w.reserved > 3*w.Unsent() {

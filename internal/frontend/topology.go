@@ -27,7 +27,9 @@ const maxNodes = 100
 type topology struct {
 	version  uint64
 	rendered map[form][]byte
+	// anchors are those of keyspace.
 	anchors  []string
+	keyspace keyspace.Map
 }
 
 type form struct {
@@ -51,10 +53,11 @@ func (c *Conn) cluster(call *resp.Call) {
 	case call.Option("NODES"):
 		c.replyTopology("nodes", (*Service).nodes)
 	case call.Option("INFO"):
+		groups := len(s.shardsOf(s.cfg.Routes()))
 		c.reply().Verbatim(lines("cluster_state:ok",
 			fmt.Sprint("cluster_slots_assigned:", keyspace.HashSlots), fmt.Sprint("cluster_slots_ok:", keyspace.HashSlots),
 			"cluster_slots_pfail:0", "cluster_slots_fail:0",
-			fmt.Sprint("cluster_known_nodes:", s.groups*fleet.Slots), fmt.Sprint("cluster_size:", s.groups)))
+			fmt.Sprint("cluster_known_nodes:", groups*fleet.Slots), fmt.Sprint("cluster_size:", groups)))
 	case call.Option("MYID"):
 		c.reply().Text(s.myself(s.cfg.Routes()).id)
 	default:
@@ -87,10 +90,21 @@ func newNode(group, slot int, addr string) (node, bool) {
 	return node{fmt.Sprintf("%036x%04x", group, slot), addr, host, port}, err == nil
 }
 
+// shardsOf lists the groups that clients should know: those that own a hash slot. Some clients
+// connect to every master that they are told of, and the others may not be running.
+func (s *Service) shardsOf(m *routes.Map) (groups []int) {
+	for _, r := range m.Keyspace.Ranges() {
+		groups = append(groups, r.Group)
+	}
+	slices.Sort(groups)
+	return slices.Compact(groups)
+}
+
 // nodesOf lists a group's voters, the leader first.
-func (s *Service) nodesOf(group int, route *routes.Route) (nodes []node) {
+func (s *Service) nodesOf(m *routes.Map, group int) (nodes []node) {
+	route := m.Routes[group]
 	for i := range route.Members {
-		if i > 0 && s.groups*fleet.Slots > maxNodes {
+		if i > 0 && len(m.Routes)*fleet.Slots > maxNodes {
 			break
 		}
 		slot := (route.Leader + i) % len(route.Members)
@@ -117,7 +131,7 @@ func (s *Service) slots(e resp.Encoder, m *routes.Map) {
 	ranges := m.Keyspace.Ranges()
 	e.Array(len(ranges))
 	for _, r := range ranges {
-		nodes := s.nodesOf(r.Group, m.Routes[r.Group])
+		nodes := s.nodesOf(m, r.Group)
 		e.Array(2 + len(nodes))
 		appendRange(e, r)
 		for _, n := range nodes {
@@ -130,8 +144,9 @@ func (s *Service) slots(e resp.Encoder, m *routes.Map) {
 }
 
 func (s *Service) shards(e resp.Encoder, m *routes.Map) {
-	e.Array(len(m.Routes))
-	for group, route := range m.Routes {
+	groups := s.shardsOf(m)
+	e.Array(len(groups))
+	for _, group := range groups {
 		e.Pairs(2)
 		e.Text("slots")
 		ranges := m.Keyspace.RangesOf(group)
@@ -140,7 +155,7 @@ func (s *Service) shards(e resp.Encoder, m *routes.Map) {
 			appendRange(e, r)
 		}
 		e.Text("nodes")
-		nodes, role := s.nodesOf(group, route), "master"
+		nodes, role := s.nodesOf(m, group), "master"
 		e.Array(len(nodes))
 		for _, n := range nodes {
 			e.Pairs(7)
@@ -156,9 +171,12 @@ func (s *Service) shards(e resp.Encoder, m *routes.Map) {
 // nodes always lists this process, since Redis's tools look for the line that says "myself".
 func (s *Service) nodes(e resp.Encoder, m *routes.Map) {
 	var text strings.Builder
-	myself := s.myself(m)
-	for group, route := range m.Routes {
-		nodes := s.nodesOf(group, route)
+	myself, groups := s.myself(m), s.shardsOf(m)
+	if !slices.Contains(groups, s.cfg.Group) {
+		groups = append(groups, s.cfg.Group)
+	}
+	for _, group := range groups {
+		nodes := s.nodesOf(m, group)
 		if group == s.cfg.Group && !slices.Contains(nodes, myself) {
 			nodes = append(nodes, myself)
 		}
@@ -180,13 +198,13 @@ func (s *Service) nodes(e resp.Encoder, m *routes.Map) {
 	e.Verbatim(text.String())
 }
 
-// groups replies with an anchor for each group: a key that hashes to it.
+// groups replies with an anchor for each group that owns anything: a key that hashes to it.
 // Commands about a whole group take one, so that a stock client routes them
 // and follows a failover as it does for any key.
 func (c *Conn) groups(*resp.Call) {
 	t := &c.service.topology
-	if t.anchors == nil {
-		t.anchors = c.service.cfg.Routes().Keyspace.Anchors()
+	if m := c.service.cfg.Routes().Keyspace; !m.Same(t.keyspace) {
+		t.keyspace, t.anchors = m, slices.DeleteFunc(m.Anchors(), func(anchor string) bool { return anchor == "" })
 	}
 	e := c.reply()
 	e.Array(len(t.anchors))

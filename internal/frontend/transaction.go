@@ -195,9 +195,6 @@ func (c *Conn) submitTransaction(exec *command, call *resp.Call) outcome {
 			q.call = nil
 		}
 	}
-	if t.hashSlot == resp.NoHashSlot {
-		t.hashSlot = s.ownHashSlot()
-	}
 	a := b.await(exec, t.hashSlot)
 	a.transaction, a.ops, a.writes = t, int32(b.request.Len()-before), writes > 0
 	return forwarded
@@ -233,7 +230,8 @@ func (t *transaction) answer(s *Service, e resp.Encoder, res *session.Result, p 
 			return
 		}
 	}
-	if t.queue[t.replied].pending.answer(s, e, res, &t.progress) {
+	next := &t.queue[t.replied].pending
+	if next.begin(e, &t.progress); next.answer(s, e, res, &t.progress) {
 		t.replied++
 		t.sendReady(e)
 	}

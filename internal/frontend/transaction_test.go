@@ -75,10 +75,10 @@ func TestAnAtomicCommandThatHasGrownTooHeavyStillGetsItsFirstReply(t *testing.T)
 func TestAWatchThatWasRefusedFailsItsTransaction(t *testing.T) {
 	tooMany := []string{"WATCH"}
 	for i := range resp.MaxWords - 1 {
-		tooMany = append(tooMany, fmt.Sprint(i))
+		tooMany = append(tooMany, fmt.Sprint("{a}", i))
 	}
 	for name, watches := range map[string][][]string{
-		"too many keys":  {{"WATCH", "a", "b"}, tooMany},
+		"too many keys":  {{"WATCH", "a", "{a}b"}, tooMany},
 		"too long a key": {{"WATCH", megabyte}},
 	} {
 		s, b := newService(1, Config{})

@@ -39,10 +39,10 @@ func (c *Conn) watch(cmd *command, call *resp.Call) outcome {
 	if total > maxWatches {
 		call.Fail(resp.Failure(fmt.Sprintf("ERR a connection may watch %d keys: send UNWATCH", maxWatches)))
 	}
-	result := c.forward(cmd, call, keys)
+	result := c.forward(cmd, call)
 	if result == forwarded {
 		w.awaited, w.missing = c.filling, w.missing+len(keys)
-	} else if call.Failure != "" && call.Failure != crossGroup {
+	} else if call.Failure != "" && call.Failure != resp.CrossHashSlot {
 		w.missing++ // Redis would have taken it
 	}
 	return result

@@ -40,3 +40,8 @@ func (o *Ownership) Claims() (claims []Range) {
 	}
 	return claims
 }
+
+// HasDropped reports whether a move from this group has been frozen, and then dropped.
+func (o *Ownership) HasDropped(m *Move) bool {
+	return o.Map.With(m.HashSlots...).Same(o.Map) && !slices.ContainsFunc(o.Frozen, func(f Move) bool { return f.Equal(m) })
+}

@@ -28,6 +28,7 @@ var mayImport = map[string][]string{
 	"voter/flow":      {"roster", "replica"},
 	"voter/directory": {"roster"},
 	"voter":           {"keyspace", "roster", "session", "storage", "replica", "voter/evidence", "voter/flow", "voter/directory"},
+	"courier":         {"keyspace", "session", "voter"},
 	"peer":            {"roster", "voter", "loop", "fleet"},
 	"adminapi":        {"keyspace", "voter", "fleet"},
 	"admin":           {"adminapi", "keyspace", "voter", "voter/evidence", "roster", "fleet"},
@@ -37,7 +38,7 @@ var mayImport = map[string][]string{
 }
 
 // pure are the packages that the simulator runs as they are.
-var pure = []string{"roster", "session", "replica", "voter", "voter/evidence", "voter/flow", "voter/directory"}
+var pure = []string{"courier", "roster", "session", "replica", "voter", "voter/evidence", "voter/flow", "voter/directory"}
 
 func load(t *testing.T, name string) *build.Package {
 	t.Helper()

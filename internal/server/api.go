@@ -19,7 +19,8 @@ const (
 	// maxQuestions bounds the HTTP requests that the loop has yet to answer,
 	// including those whose clients have given up.
 	maxQuestions = 1024
-	maxOrderSize = 64 << 10
+	// maxOrderSize allows for a ledger in which every hash slot is a range of its own.
+	maxOrderSize = 2 << 20
 
 	readyTimeout   = 2 * time.Second
 	commandTimeout = time.Minute
@@ -34,6 +35,8 @@ func (s *server) routes() http.Handler {
 	private.HandleFunc("GET "+adminapi.MembersPath+"{group}", s.members)
 	private.HandleFunc("POST "+adminapi.SurveyPath, s.survey)
 	private.HandleFunc("POST "+adminapi.OrderPath, s.order)
+	private.HandleFunc("POST "+adminapi.MovePath, s.move)
+	private.HandleFunc("POST "+adminapi.ParcelPath, s.parcel)
 	if s.cfg.Profile {
 		private.HandleFunc("GET /debug/pprof/", pprof.Index)
 		private.HandleFunc("GET /debug/pprof/profile", pprof.Profile)

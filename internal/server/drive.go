@@ -3,6 +3,7 @@ package server
 import (
 	"time"
 
+	"example.com/muster/internal/keyspace"
 	"example.com/muster/internal/loop"
 	"example.com/muster/internal/roster"
 	"example.com/muster/internal/voter"
@@ -39,6 +40,7 @@ func (s *server) work() loop.Sleep {
 	}
 	s.announce()
 	wake := s.clients.AnswerLeaderWaits(now, effects.Wake)
+	wake = s.clients.AnswerMoveWaits(now, s.courier.Work(now, wake))
 	s.headroom.adjust(now)
 	s.governor.Check(now)
 	if s.voter.Stopped() {
@@ -101,6 +103,7 @@ func (in inputs) Disconnected(boot roster.BootKey) { in.voter.Disconnected(in.No
 func (in inputs) Submit(r *voter.Request)          { in.voter.Submit(in.Now(), r) }
 func (in inputs) Leads() bool                      { return in.voter.Leads() }
 func (in inputs) RecordBytes(key []byte) int       { return in.voter.RecordBytes(key) }
+func (in inputs) Ownership() *keyspace.Ownership   { return in.voter.Ownership() }
 func (in inputs) StoreBytes() int64                { return in.voter.StoreBytes() }
 func (in inputs) ReplyBytes() int64                { return in.voter.ReplyBytes() }
 func (in inputs) Now() time.Duration               { return in.loop.Now() }

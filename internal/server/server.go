@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"example.com/muster/internal/build"
+	"example.com/muster/internal/courier"
 	"example.com/muster/internal/fleet"
 	"example.com/muster/internal/frontend"
 	"example.com/muster/internal/loop"
@@ -64,6 +65,7 @@ type server struct {
 	voter    *voter.Voter
 	peers    *peer.Transport
 	clients  *frontend.Service
+	courier  *courier.Courier
 	timings  timings
 	headroom headroom
 	governor *memory.Governor
@@ -157,7 +159,7 @@ func (s *server) assemble(ports *listeners) (err error) {
 		Group: cfg.Group, TLS: s.credentials.PeerTLS(), Identify: cfg.Fleet.Identify, Log: s.log,
 	}, inputs{s})
 	s.peers.Become(s.voter.Self(), s.voter.Key())
-	s.clients = s.newClients()
+	s.clients, s.courier = s.newClients(), s.newCourier()
 	s.lastView.Store(s.look())
 	return nil
 }

@@ -36,6 +36,9 @@ func (s *server) look() *view {
 		Counters:     adminapi.Counters{Reads: v.clients.Reads, Writes: v.clients.Writes},
 		WriteLatency: v.timings.writes, ReadLatency: v.timings.reads, SyncLatency: v.timings.syncs,
 	}
+	for i := range v.status.Moves {
+		v.status.Moves[i].Reason = s.whyUndelivered(&v.status.Moves[i].Move)
+	}
 	for _, word := range []string{"TRYAGAIN", "CLUSTERDOWN", "UNKNOWN", "OOM"} {
 		v.status.Counters.TurnedAway += v.clients.Errors[word]
 	}

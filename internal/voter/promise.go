@@ -84,6 +84,9 @@ func (v *Voter) promise(coordinator roster.Process, p *Prepare) {
 		env: v.env, shared: v.shared, term: p.Term, byOperator: p.Order != nil,
 		damaged: c != nil && c.damage != "" || earlier != nil && earlier.damaged,
 	}
+	if p.Order != nil {
+		next.ledger = p.Order.Ledger
+	}
 	v.setRole(next)
 	v.coordinator.yieldTo(p)
 	if err := v.dir.begin(manifest{Term: p.Term, Seals: []roster.Seal{v.dir.newSeal()}, Ballot: &p.Ballot}); err != nil {

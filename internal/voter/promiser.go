@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"example.com/muster/internal/keyspace"
 	"example.com/muster/internal/replica"
 	"example.com/muster/internal/roster"
 	"example.com/muster/internal/storage"
@@ -17,7 +18,8 @@ type promiser struct {
 	shared
 	term       uint64 // durable: its manifest has the same term
 	byOperator bool
-	damaged    bool // see start
+	ledger     *keyspace.Ledger // from the operator's order, if it has one
+	damaged    bool             // see start
 	heardAt    time.Duration
 	founding   inbound
 }
@@ -81,6 +83,9 @@ func (p *promiser) found(b *BeginEra) error {
 	var id roster.FoundingID
 	p.fillRandom(id[:])
 	state.Found(id, b.Term, p.byOperator, b.Voters, p.cfg.Wall())
+	if p.ledger != nil {
+		state.Sessions.Reconcile(p.cfg.Group, p.ledger)
+	}
 	p.observe(Event{Kind: Founded, Term: b.Term, Roster: &state.Roster})
 	m := p.install(state, &found)
 	for slot, seat := range m.Roster.Seats {

@@ -6,6 +6,7 @@ import (
 
 	"example.com/muster/internal/keyspace"
 	"example.com/muster/internal/roster"
+	"example.com/muster/internal/session"
 )
 
 // Submit hands the voter a request. The caller bounds how many are unfinished.
@@ -108,5 +109,16 @@ func (v *Voter) Reservations() int {
 // Ownership returns what has been applied here about hash slots. It is nil if
 // this process is no member, or if its group has never heard of a move.
 func (v *Voter) Ownership() *keyspace.Ownership {
+	if m := v.member(); m != nil {
+		return m.Sessions.Ownership()
+	}
+	return nil
+}
+
+// LeaderSessions returns the applied state, for reading, or nil unless the voter leads.
+func (v *Voter) LeaderSessions() *session.Store {
+	if l := v.leader(); l != nil {
+		return l.Sessions
+	}
 	return nil
 }

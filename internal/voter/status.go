@@ -125,6 +125,12 @@ func (m *member) describe(s *Status) {
 	if m.Applied.Index > 0 {
 		s.Roster = new(m.Roster)
 	}
+	if o := m.Sessions.Ownership(); o != nil {
+		s.HashSlots = append([]keyspace.Range{}, o.Claims()...)
+	}
+	for _, t := range m.Sessions.Transits() {
+		s.Moves = append(s.Moves, MoveStatus{Move: *t.Move, Stage: t.Stage, Bytes: t.Bytes, Seconds: t.Age.Seconds()})
+	}
 	switch {
 	case m.leader != nil:
 		s.Role = Leader

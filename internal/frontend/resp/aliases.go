@@ -53,7 +53,7 @@ func parseCarries(c *Call, op *session.Op) {
 }
 
 func parseAliasScan(c *Call, op *session.Op) {
-	c.Key() // the anchor only routes
+	c.anchor()
 	op.Cursor, op.Limit = c.cursor(), defaultPage
 	if c.Option("COUNT") {
 		op.Limit = c.count()

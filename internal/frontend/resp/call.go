@@ -111,6 +111,9 @@ func (c *Call) Bytes(what string, shortest, longest int) []byte {
 // Key consumes a key, which may be empty.
 func (c *Call) Key() []byte { return c.Bytes("a key", 0, session.MaxKey) }
 
+// anchor consumes the anchor of a command about a whole group. The group judges its digest.
+func (c *Call) anchor() { c.Op.Fence = keyspace.DigestOf(c.Key()) }
+
 // Name consumes an argument as long as a key may be, but not empty.
 func (c *Call) Name(what string) []byte { return c.Bytes(what, 1, session.MaxKey) }
 
@@ -194,7 +197,7 @@ func (c *Call) Weight(recordBytes func(key []byte) int) int {
 func (c *Call) ParseForOneHashSlot(cmd *Command) int {
 	args := c.Args
 	c.Parse(cmd)
-	if cmd.Traits&Keyless != 0 {
+	if cmd.Traits&Keyless != 0 || len(args) == 0 { // a call that has failed has none
 		return NoHashSlot
 	}
 	hashSlot := keyspace.HashSlot(args[0])
@@ -210,4 +213,4 @@ func (c *Call) ParseForOneHashSlot(cmd *Command) int {
 const NoHashSlot = -1
 
 // CrossHashSlot is the error for keys that must share a hash slot and do not.
-const CrossHashSlot = Failure("CROSSSLOT a transaction's keys must share one hash slot: give them one {hash tag}")
+const CrossHashSlot = Failure("CROSSSLOT the keys of a command or a transaction must share one hash slot: give them one {hash tag}")

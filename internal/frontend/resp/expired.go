@@ -16,7 +16,7 @@ var feedFailures = map[session.Status]Failure{
 }
 
 func parseConsumer(c *Call, op *session.Op) {
-	c.Key() // the anchor only routes
+	c.anchor()
 	op.Key = c.Name("a consumer's name")
 }
 

@@ -152,7 +152,7 @@ func parseExpire(unit time.Duration) func(*Call, *session.Op) {
 func parsePersist(c *Call, op *session.Op) { op.Key, op.TTL = c.Key(), session.Forever }
 
 func parseScan(c *Call, op *session.Op) {
-	op.Cursor, op.Limit = c.cursor(), defaultPage
+	op.Cursor, op.Limit, op.Fence = c.cursor(), defaultPage, session.AnyAnchor
 	otherType := false
 	for {
 		switch {

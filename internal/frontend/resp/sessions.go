@@ -92,7 +92,7 @@ func parseDescribe(c *Call, op *session.Op) {
 const defaultPage = 100
 
 func parseList(c *Call, op *session.Op) {
-	c.Key() // the anchor only routes
+	c.anchor()
 	op.Cursor, op.Limit = c.cursor(), defaultPage
 	for {
 		switch {

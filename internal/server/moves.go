@@ -1,0 +1,150 @@
+package server
+
+import (
+	"context"
+	"crypto/ed25519"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+
+	"example.com/muster/internal/adminapi"
+	"example.com/muster/internal/courier"
+	"example.com/muster/internal/keyspace"
+	"example.com/muster/internal/session"
+	"example.com/muster/internal/voter"
+)
+
+// The source waits for the drop before it answers an order, so that the operator's command need not poll.
+const dropWait, dropPoll = time.Second, 2 * time.Millisecond
+
+// move takes an operator's order to move hash slots. See adminapi.MovePath.
+func (s *server) move(w http.ResponseWriter, r *http.Request) {
+	m := new(keyspace.Move)
+	if json.NewDecoder(http.MaxBytesReader(w, r.Body, maxOrderSize)).Decode(m) != nil || m.Check() != nil {
+		http.Error(w, "that is not a move: use `muster resize`", http.StatusBadRequest)
+		return
+	}
+	group, kind := m.Target, session.Arrival
+	if m.Source == s.cfg.Group {
+		group, kind = m.Source, session.Freeze
+	}
+	if !s.acceptMove(w, m, group) {
+		return
+	}
+	receipt, ok := s.performMoveOp(w, r, session.MoveOp(kind, m))
+	if !ok {
+		return
+	}
+	progress := adminapi.MoveProgress{Stage: receipt.Stage}
+	switch receipt.Stage {
+	case keyspace.Frozen:
+		progress = s.awaitDrop(r.Context(), m)
+	case keyspace.Draining:
+		progress.Reason = "these are the group's last hash slots, and it has expiry events that are not acknowledged: " +
+			"let its consumers catch up, or send EXPIRED.UNSUBSCRIBE for any that are gone"
+	case keyspace.Conflicting:
+		progress.Reason = "the group's owners and epochs contradict the order: this fleet's folder is not the latest"
+	}
+	writeJSON(w, progress)
+}
+
+// acceptMove checks that an operator ordered a move, and that this is the given group of it.
+func (s *server) acceptMove(w http.ResponseWriter, m *keyspace.Move, group int) bool {
+	switch {
+	case !m.SignedBy(s.credentials.Operators):
+		http.Error(w, voter.ErrUnauthorized.Error(), http.StatusForbidden)
+	case m.Fleet != s.cfg.Fleet.Name || group != s.cfg.Group:
+		http.Error(w, fmt.Sprintf("the move is of %v in fleet %s, and this is group %d of fleet %s", m, m.Fleet, s.cfg.Group, s.cfg.Fleet.Name),
+			http.StatusBadRequest)
+	default:
+		return true
+	}
+	return false
+}
+
+// performMoveOp has the group perform an op. If it does not, the reply says why.
+func (s *server) performMoveOp(w http.ResponseWriter, r *http.Request, op *session.Op) (_ courier.Receipt, ok bool) {
+	type outcome struct {
+		receipt courier.Receipt
+		refusal *voter.Refusal
+	}
+	var answer func(outcome, error)
+	request := courier.Request(op, func(receipt courier.Receipt, refusal *voter.Refusal) { answer(outcome{receipt, refusal}, nil) })
+	got, err := ask(r.Context(), s, commandTimeout, func(a func(outcome, error)) {
+		answer = a
+		s.voter.Submit(s.loop.Now(), request)
+	})
+	switch {
+	case err != nil:
+		http.Error(w, err.Error(), http.StatusServiceUnavailable)
+	case got.refusal == nil:
+		return got.receipt, true
+	case got.refusal.Kind == voter.Moved:
+		w.Header().Set(adminapi.LeaderHeader, got.refusal.Leader)
+		http.Error(w, "this voter does not lead: ask "+got.refusal.Leader, http.StatusMisdirectedRequest)
+	default:
+		http.Error(w, got.refusal.Reason, http.StatusServiceUnavailable)
+	}
+	return courier.Receipt{}, false
+}
+
+// awaitDrop follows a move that this group has frozen.
+func (s *server) awaitDrop(ctx context.Context, m *keyspace.Move) adminapi.MoveProgress {
+	for deadline := time.Now().Add(dropWait); ; time.Sleep(dropPoll) {
+		progress, err := ask(ctx, s, dropWait, func(answer func(adminapi.MoveProgress, error)) {
+			progress := adminapi.MoveProgress{Stage: keyspace.Frozen, Reason: s.whyUndelivered(m)}
+			if o := s.voter.Ownership(); o != nil && o.HasDropped(m) {
+				progress = adminapi.MoveProgress{Stage: keyspace.Dropped}
+			}
+			answer(progress, nil)
+		})
+		if err != nil {
+			return adminapi.MoveProgress{Stage: keyspace.Frozen, Reason: err.Error()}
+		}
+		if progress.Stage == keyspace.Dropped || time.Now().After(deadline) {
+			return progress
+		}
+	}
+}
+
+// whyUndelivered runs on the loop.
+func (s *server) whyUndelivered(m *keyspace.Move) string {
+	if err := s.courier.Failure(m); err != nil {
+		return err.Error()
+	}
+	return ""
+}
+
+// parcel takes a batch of pieces from the leader of a move's source.
+func (s *server) parcel(w http.ResponseWriter, r *http.Request) {
+	var batch *courier.Batch
+	var op *session.Op
+	wire, err := io.ReadAll(http.MaxBytesReader(w, r.Body, courier.MaxBatchBytes))
+	if err == nil {
+		batch, err = courier.ParseBatch(wire, s.groupKey)
+	}
+	if err == nil {
+		op, err = batch.Op()
+	}
+	switch {
+	case errors.Is(err, courier.ErrUnsigned):
+		http.Error(w, "the parcel is refused: "+err.Error(), http.StatusForbidden)
+	case err != nil:
+		http.Error(w, "the parcel is refused: "+err.Error(), http.StatusBadRequest)
+	case s.acceptMove(w, &batch.Move, batch.Move.Target):
+		if receipt, ok := s.performMoveOp(w, r, op); ok {
+			w.Write(receipt.Encode(&batch.Move, s.credentials.GroupKey))
+		}
+	}
+}
+
+// groupKey is a courier.Keys.
+func (s *server) groupKey(group int) ed25519.PublicKey {
+	if keys := s.credentials.GroupKeys; group < len(keys) {
+		return keys[group]
+	}
+	return nil
+}

@@ -1,0 +1,151 @@
+package test
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/redis/go-redis/v9"
+
+	"example.com/muster/internal/adminapi"
+	"example.com/muster/internal/courier"
+	"example.com/muster/internal/fleet"
+	"example.com/muster/internal/keyspace"
+	"example.com/muster/internal/rig"
+	"example.com/muster/internal/rig/rigtest"
+)
+
+// twoGroups is a fleet whose hash slots a test moves by hand, as `muster resize` would.
+type twoGroups struct {
+	*rig.Fleet
+	t        *testing.T
+	voters   [][]*rig.Process
+	finished keyspace.Map
+	client   *redis.ClusterClient
+}
+
+func newTwoGroups(t *testing.T) *twoGroups {
+	t.Parallel()
+	f := rigtest.New(t, rig.Options{Groups: 2})
+	g := &twoGroups{Fleet: f, t: t, voters: f.Boot(), finished: keyspace.Even(2)}
+	g.client = redis.NewClusterClient(&redis.ClusterOptions{Addrs: []string{g.voters[0][0].Addr(), g.voters[1][0].Addr()}})
+	t.Cleanup(func() { g.client.Close() })
+	return g
+}
+
+// order returns the signed order that moves a key's hash slot to the other group.
+func (g *twoGroups) order(key string) *keyspace.Move {
+	hashSlot := keyspace.HashSlot([]byte(key))
+	m, err := keyspace.NewMove(g.Config.Name, g.finished, 1-g.finished.Owner(hashSlot), keyspace.Range{First: hashSlot, Last: hashSlot})
+	must(g.t, err)
+	operator, err := g.Config.OperatorKey()
+	must(g.t, err)
+	m.Sign(operator)
+	return &m
+}
+
+func (g *twoGroups) post(p *rig.Process, path string, body []byte) (code int, reply string) {
+	response, err := http.Post("http://"+fleet.HTTPAddr(p.Addr())+path, "application/json", bytes.NewReader(body))
+	if err != nil {
+		return 0, err.Error()
+	}
+	defer response.Body.Close()
+	text, _ := io.ReadAll(response.Body)
+	return response.StatusCode, string(text)
+}
+
+// awaitStage gives the order to a group's leader until that reports a stage.
+func (g *twoGroups) awaitStage(m *keyspace.Move, group int, stage keyspace.Stage) {
+	g.Await(fmt.Sprintf("group %d says %s", group, stage), func() error {
+		var progress adminapi.MoveProgress
+		_, reply := g.post(g.Leader(g.voters[group]...), adminapi.MovePath, m.Encode())
+		if json.Unmarshal([]byte(reply), &progress); progress.Stage != stage {
+			return fmt.Errorf("it says %s", reply)
+		}
+		return nil
+	})
+}
+
+func (g *twoGroups) finish(m *keyspace.Move) {
+	g.awaitStage(m, m.Source, keyspace.Dropped)
+	g.awaitStage(m, m.Target, keyspace.Installed)
+	g.finished = g.finished.With(m.HashSlots...)
+}
+
+// do sends a command that is safe to repeat, until it is answered.
+func (g *twoGroups) do(args ...any) (reply string) {
+	g.Await(fmt.Sprint(args[0], " is answered"), func() error {
+		value, err := g.client.Do(g.t.Context(), args...).Result()
+		reply = fmt.Sprint(value)
+		return err
+	})
+	return reply
+}
+
+func TestAHashSlotMovesThereAndBackWithAllThatItHolds(t *testing.T) {
+	g := newTwoGroups(t)
+	create := []any{"SESSION.CREATE", "{ue}1", "smf", "v", "TTL", 3_600_000, "ID", "first"}
+	created, large := g.do(create...), strings.Repeat("x", 1<<20)
+	for i := range 3 {
+		g.do("SET", fmt.Sprint("{ue}large", i), large)
+	}
+	for range 2 {
+		m := g.order("ue")
+		g.finish(m)
+		expectText(t, direct(t, g.Leader(g.voters[m.Source]...)).Get(t.Context(), "{ue}1").Err().Error(), "MOVED")
+		if again := g.do(create...); again != created || g.do("GET", "{ue}large2") != large || g.do("TTL", "{ue}1") == "-1" {
+			t.Fatalf("after %v, the create that got %s gets %s, or a value or an expiry is lost", m, created, again)
+		}
+	}
+}
+
+func TestAFrozenMoveFinishesWithoutTheOperatorOrEitherLeader(t *testing.T) {
+	g := newTwoGroups(t)
+	g.do("SET", "ue", "kept")
+	m := g.order("ue")
+	source, target := g.voters[m.Source], g.voters[m.Target]
+	for _, p := range target {
+		p.Pause()
+	}
+	g.awaitStage(m, m.Source, keyspace.Frozen)
+	leader := g.Leader(source...)
+	expectText(t, direct(t, leader).Set(t.Context(), "ue", "lost", 0).Err().Error(), "TRYAGAIN")
+
+	leader.Kill()
+	target[g.Config.Preference(m.Target)[0]].Kill()
+	for _, p := range target {
+		if p.Running() {
+			p.Resume()
+		}
+	}
+	g.Await("a client is served", func() error {
+		c := redis.NewClusterClient(&redis.ClusterOptions{Addrs: []string{source[(leader.Slot+1)%fleet.Slots].Addr()}})
+		defer c.Close()
+		value, err := c.Get(t.Context(), "ue").Result()
+		if err == nil && value != "kept" || err == redis.Nil {
+			t.Fatalf("the key has %q", value)
+		}
+		return err
+	})
+}
+
+func TestOnlyAnOperatorOrdersAMoveAndOnlyItsSourceSendsTheParcel(t *testing.T) {
+	g := newTwoGroups(t)
+	m := g.order("ue")
+	forged := *m
+	forged.HashSlots = []keyspace.Range{{First: 0, Last: 9, Group: m.Target, Epoch: 1}}
+	if code, reply := g.post(g.Leader(g.voters[m.Source]...), adminapi.MovePath, forged.Encode()); code != http.StatusForbidden {
+		t.Errorf("a forged order got %d %s", code, reply)
+	}
+	third, err := g.Config.Credentials(m.Target, 0) // the wrong group's key
+	must(t, err)
+	empty := courier.Batch{Move: *m, Of: 1, Pieces: [][]byte{nil}}
+	if code, reply := g.post(g.Leader(g.voters[m.Target]...), adminapi.ParcelPath, empty.Encode(third.GroupKey)); code != http.StatusForbidden {
+		t.Errorf("a forged parcel got %d %s", code, reply)
+	}
+	g.awaitStage(m, m.Target, keyspace.Awaited)
+}
