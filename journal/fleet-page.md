@@ -59,6 +59,17 @@ Processor time of 2,000 idle voters with TLS, from `/proc`, on that shared machi
 That is about 0.6 ms for each status, and more than had been guessed. By default the page therefore asks at most 400 voters a second, which is a look every 5 s at this size, and a
 quarter of a core over the whole fleet. The page's own process then took 0.14 cores and 245 MiB. Any number of browsers share its looks.
 
+Under load, on a quiet 32-core AMD EPYC at 5b3230a: `muster up --groups 12` and `muster bench --sessions 5000 --duration 20s`, four times each way in turn. The page looked
+every 2 s, from the same machine.
+
+| | voters' cores | write p99, ms | write p99.9, ms |
+|---|---|---|---|
+| no page | 4.80, 4.46, 4.51, 4.37 | 8.6, 7.7, 7.8, 7.5 | 19.6, 11.8, 13.6, 12.5 |
+| with the page | 4.54, 4.82, 4.58, 4.61 | 7.9, 8.6, 7.8, 8.0 | 21.6, 20.7, 17.7, 18.9 |
+
+The medians of cores and of p99 rose by 2.5%, which is within the spread of the runs. The p99.9 looks really worse, 20 ms against 13, and the cause has not been found.
+A look asks every voter at the same instant, so spreading it over the pause is the first thing to try.
+
 Nothing was added to the path of a request. Memory, processor time and free space are read outside the voter's loop, and a status waits at most 50 ms for a disk that hangs.
 
 ## Libraries
