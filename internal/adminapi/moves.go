@@ -16,6 +16,9 @@ const (
 	MovePath     = "/v1/move"
 	LeaderHeader = "Muster-Leader"
 
+	// MapPath answers a GET with the voter's hint of who owns each hash slot, as a keyspace.Map.
+	MapPath = "/v1/map"
+
 	// ParcelPath is where the source's leader posts the parcel to the target's.
 	ParcelPath = "/v1/parcel"
 )

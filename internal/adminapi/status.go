@@ -24,6 +24,11 @@ type Status struct {
 	Stalled bool `json:"stalled,omitzero"`
 	// Credentials tell whether a step of a rotation has arrived.
 	Credentials fleet.Holding `json:"credentials"`
+	// Layout is the digest of the fleet.Layout in use. It tells whether the files of a resize have arrived.
+	Layout string `json:"layout,omitzero"`
+	// StoreBytes is the size of the group's store. At StoreLimit, writes that would grow it get OOM.
+	StoreBytes int64 `json:"store_bytes,omitzero"`
+	StoreLimit int64 `json:"store_limit,omitzero"`
 
 	Counters     Counters  `json:"counters"`
 	WriteLatency Histogram `json:"write_latency"`

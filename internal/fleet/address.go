@@ -33,9 +33,12 @@ type Voter struct {
 func (v Voter) String() string { return fmt.Sprintf("g%d-s%d", v.Group, v.Slot) }
 
 // All yields every voter of the fleet, group by group.
-func (c *Config) All() iter.Seq[Voter] {
+func (c *Config) All() iter.Seq[Voter] { return VotersOf(0, c.Groups) }
+
+// VotersOf yields the voters of the groups from first up to, but not including, end.
+func VotersOf(first, end int) iter.Seq[Voter] {
 	return func(yield func(Voter) bool) {
-		for i := range c.Groups * Slots {
+		for i := first * Slots; i < end*Slots; i++ {
 			if !yield(Voter{Group: i / Slots, Slot: i % Slots}) {
 				return
 			}
@@ -45,6 +48,9 @@ func (c *Config) All() iter.Seq[Voter] {
 
 // Has returns an error unless the fleet has this group and slot.
 func (c *Config) Has(group, slot int) error {
+	if group >= c.Groups && group < len(c.Voters) {
+		return fmt.Errorf("group %d has been retired: this fleet's groups are 0 to %d", group, c.Groups-1)
+	}
 	if group < 0 || group >= c.Groups {
 		return fmt.Errorf("there is no group %d: this fleet's groups are 0 to %d", group, c.Groups-1)
 	}
@@ -141,10 +147,12 @@ func (c *Config) checkAddresses() error {
 		port int
 	}
 	taken := make(map[listener]Voter, c.Groups*Slots)
-	for v := range c.All() {
-		if n := len(c.Voters[v.Group]); n != Slots {
-			return fmt.Errorf("voters lists %d addresses for group %d: it must list %d", n, v.Group, Slots)
+	for group, addrs := range c.Voters {
+		if len(addrs) != Slots {
+			return fmt.Errorf("voters lists %d addresses for group %d: it must list %d", len(addrs), group, Slots)
 		}
+	}
+	for v := range c.All() {
 		host, port, err := SplitAddr(c.Addr(v.Group, v.Slot))
 		if err != nil {
 			return fmt.Errorf("voter %v: %w", v, err)

@@ -9,6 +9,7 @@ import (
 	"crypto/x509/pkix"
 	"encoding/pem"
 	"fmt"
+	"iter"
 	"net"
 	"net/url"
 	"time"
@@ -41,9 +42,11 @@ func (c *Config) newAuthority() ([]byte, error) {
 }
 
 // issueAll writes a new certificate and key for every voter.
-func (c *Config) issueAll(authority *tls.Certificate) error {
+func (c *Config) issueAll(authority *tls.Certificate) error { return c.issue(authority, c.All()) }
+
+func (c *Config) issue(authority *tls.Certificate, voters iter.Seq[Voter]) error {
 	var files []file
-	for v := range c.All() {
+	for v := range voters {
 		text, err := certify(c.voterTemplate(v), voterLifetime, authority)
 		if err != nil {
 			return fmt.Errorf("issuing a certificate for %v: %w", v, err)
@@ -80,7 +83,11 @@ func (c *Config) Identify(cert *x509.Certificate) (Voter, error) {
 		if uri.Host != c.Name {
 			return Voter{}, fmt.Errorf("the certificate is for %s, and this is %s", uri.Host, c.Name)
 		}
-		return v, c.Has(v.Group, v.Slot)
+		// The group may be newer than this copy of fleet.toml.
+		if v.Group < 0 || v.Slot < 0 || v.Slot >= Slots {
+			break
+		}
+		return v, nil
 	}
 	return Voter{}, fmt.Errorf("the certificate of %q names no voter", cert.Subject.CommonName)
 }

@@ -10,6 +10,8 @@
 //	credentials/gG.key          the key that signs one group's route
 //	credentials/gG-sS.pem       one voter's certificate and key
 //	operator/                   the authority's and the operator's private keys
+//	moves.json                  where hash slots have moved, and the moves that are unfinished
+//	lock                        held by a command that changes the fleet
 //	formed                      the groups that have been formed
 //	logs/gG-sS.log              one voter's output, under muster up
 //	data/gG-sS/                 one voter's storage, by default
@@ -21,6 +23,7 @@ package fleet
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -56,14 +59,21 @@ type Config struct {
 	Format int `toml:"format"`
 	// Name tells this fleet from all others. It is in every certificate and
 	// every data directory, so it can never change.
-	Name   string `toml:"name"`
-	Groups int    `toml:"groups"`
+	Name string `toml:"name"`
+	// Groups is how many are in service. They are numbered from 0.
+	Groups int `toml:"groups"`
+	// FirstGroups is how many the fleet began with, which decides the owners of
+	// hash slots that have never moved. The file has it only once it has been resized.
+	FirstGroups int `toml:"first_groups"`
 	Settings
 	// Voters holds each group's five home addresses, as clients dial them. A
-	// voter may run elsewhere: its group's roster says where.
+	// voter may run elsewhere: its group's roster says where. Rows are
+	// never removed: those from Groups on are of retired groups.
 	Voters [][]string `toml:"voters"`
 	// Zones lists each zone's machines. Nothing that a voter decides depends on it.
 	Zones map[string][]string `toml:"zones"`
+
+	resized bool // the file has first_groups
 }
 
 // Load reads and checks dir/fleet.toml.
@@ -81,6 +91,7 @@ func Load(dir string) (*Config, error) {
 		return nil, explainTOML(path, err)
 	}
 	c.Settings.fillDefaults()
+	c.resized, c.FirstGroups = c.FirstGroups != 0, cmp.Or(c.FirstGroups, len(c.Voters))
 	if err := c.check(); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
@@ -109,8 +120,10 @@ func (c *Config) check() error {
 		return fmt.Errorf("name is %q: it must be the lower-case letters, digits and hyphens that `muster init` wrote", c.Name)
 	case CheckGroups(c.Groups) != nil:
 		return CheckGroups(c.Groups)
-	case len(c.Voters) != c.Groups:
-		return fmt.Errorf("groups is %d but voters lists %d: a fleet keeps the number of groups that it was made with", c.Groups, len(c.Voters))
+	case len(c.Voters) < c.Groups || len(c.Voters) > c.Groups && !c.resized:
+		return fmt.Errorf("groups is %d but voters lists %d: put the number back, and change it with `muster resize`", c.Groups, len(c.Voters))
+	case c.FirstGroups < 1 || c.FirstGroups > len(c.Voters):
+		return fmt.Errorf("first_groups is %d: put back what `muster resize` wrote", c.FirstGroups)
 	}
 	if err := c.Settings.check(); err != nil {
 		return err
@@ -135,6 +148,3 @@ func isLabel(s string) bool {
 	return s != "" && len(s) <= maxLabel && strings.Trim(s, "-") == s &&
 		strings.Trim(s, "abcdefghijklmnopqrstuvwxyz0123456789-") == ""
 }
-
-// Keyspace returns the map from hash slots to groups.
-func (c *Config) Keyspace() keyspace.Map { return keyspace.Even(c.Groups) }

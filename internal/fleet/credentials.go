@@ -17,11 +17,11 @@ type Credentials struct {
 	Operators []ed25519.PublicKey
 	// HintKey authenticates routing hints and alias tokens. Every voter has the same one.
 	HintKey []byte
-	// GroupKey signs this group's route, and GroupKeys check every group's.
-	GroupKey  ed25519.PrivateKey
-	GroupKeys []ed25519.PublicKey
+	// GroupKey signs this group's route. The keys that check every group's are in the [Layout].
+	GroupKey ed25519.PrivateKey
 
 	fleet       *Config
+	layout      followedLayout
 	certificate *watched[*tls.Certificate]
 	trust       *watched[*x509.CertPool]
 	passwords   *watched[[]string]
@@ -51,9 +51,11 @@ func (c *Config) Credentials(group, slot int) (*Credentials, error) {
 	if cr.HintKey, err = readParsed(c.path(credentialsDir, hintKeyFile), parseKey); err != nil {
 		return nil, err
 	}
-	if cr.GroupKey, cr.GroupKeys, err = c.routeKeys(group); err != nil {
+	var keys []ed25519.PublicKey
+	if cr.GroupKey, keys, err = c.routeKeys(group); err != nil {
 		return nil, err
 	}
+	cr.layout.current.Store(newLayout(c, keys))
 	return cr, nil
 }
 

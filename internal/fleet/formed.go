@@ -25,7 +25,7 @@ func (c *Config) Formed() (map[int]bool, error) {
 	formed := map[int]bool{}
 	for field := range strings.FieldsSeq(string(text)) {
 		group, err := strconv.Atoi(field)
-		if err != nil || c.Has(group, 0) != nil {
+		if err != nil || group < 0 {
 			return nil, fmt.Errorf("%s has %q: it must list the numbers of the groups that were formed", c.path(formedFile), field)
 		}
 		formed[group] = true

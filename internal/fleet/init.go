@@ -56,7 +56,7 @@ func (o Options) Draft(dir string) (*Config, error) {
 	const nameEntropy = 10 // base-32 digits
 	c := &Config{
 		Dir: dir, Format: format, Name: "fleet-" + strings.ToLower(rand.Text()[:nameEntropy]),
-		Groups: o.Groups, Settings: o.Settings, Voters: o.Voters, Zones: byZone(o.Hosts),
+		Groups: o.Groups, FirstGroups: o.Groups, Settings: o.Settings, Voters: o.Voters, Zones: byZone(o.Hosts),
 	}
 	c.Settings.fillDefaults()
 	if c.Voters == nil && CheckGroups(c.Groups) == nil {
@@ -68,10 +68,10 @@ func (o Options) Draft(dir string) (*Config, error) {
 	return c, c.check()
 }
 
-const configText = `# A Muster fleet. Voters read this file when they start.
+const configText = `# A Muster fleet. Voters read settings when they start, and follow changes of groups.
 format = %d
 
-# These two can never change.
+# The name can never change, and only "muster resize" may change the groups.
 name = %q
 groups = %d
 
@@ -102,9 +102,16 @@ func (c *Config) render() []byte {
 	fmt.Fprintf(&b, configText, c.Format, c.Name, c.Groups,
 		c.RollCall, c.SupersededStorage, c.ClientTLS, c.ClientPassword, c.MaxStoreMiB)
 	for group, addrs := range c.Voters {
-		fmt.Fprintf(&b, "  [\"%s\"], # group %d\n", strings.Join(addrs, `", "`), group)
+		fmt.Fprintf(&b, "  [\"%s\"], # group %d", strings.Join(addrs, `", "`), group)
+		if group >= c.Groups {
+			b.WriteString(", retired")
+		}
+		b.WriteString("\n")
 	}
 	b.WriteString("]\n")
+	if c.resized {
+		fmt.Fprintf(&b, "\n# It decides the owners of hash slots that have never moved, so it can never change.\nfirst_groups = %d\n", c.FirstGroups)
+	}
 	b.WriteString(c.renderZones())
 	return b.Bytes()
 }

@@ -66,21 +66,37 @@ func CheckSpread(hosts []Host) error {
 // Place gives every voter an address. It spreads each group over as many hosts
 // and zones as there are, and voters and preferred leaders evenly over the hosts.
 func Place(groups int, hosts []Host, basePort int) [][]string {
-	sites := make([]*site, len(hosts))
+	return placeAfter(nil, groups, hosts, basePort)
+}
+
+// placeAfter adds rows to those of some groups that have been placed, until there
+// are so many groups. With the same hosts, it gives what Place would have given.
+func placeAfter(placed [][]string, groups int, hosts []Host, basePort int) [][]string {
+	sites, byName := make([]*site, len(hosts)), map[string]*site{}
 	for i, h := range hosts {
-		sites[i] = &site{Host: h, shares: map[*site]int{}, heirs: map[*site]int{}}
+		sites[i] = &site{Host: h, nextPort: basePort, shares: map[*site]int{}, heirs: map[*site]int{}}
+		byName[h.Name] = sites[i]
 	}
-	share := zoneShare(hosts)
-	voters := make([][]string, groups)
-	for group := range voters {
+	for group, addrs := range placed {
+		var chosen []*site
+		for rank := range Slots {
+			host, port, _ := SplitAddr(addrs[slotOfRank(group, rank)])
+			s := cmp.Or(byName[host], &site{shares: map[*site]int{}, heirs: map[*site]int{}})
+			s.nextPort, chosen = max(s.nextPort, port+PortsPerVoter), s.join(chosen)
+		}
+	}
+	share, voters := zoneShare(hosts), slices.Clone(placed)
+	for group := len(placed); group < groups; group++ {
 		var bySlot [Slots]*site
 		for rank, s := range placeGroup(sites, share) {
 			bySlot[slotOfRank(group, rank)] = s
 		}
+		var addrs []string
 		for _, s := range bySlot {
-			voters[group] = append(voters[group], JoinAddr(s.Name, basePort+s.ports))
-			s.ports += PortsPerVoter
+			addrs = append(addrs, JoinAddr(s.Name, s.nextPort))
+			s.nextPort += PortsPerVoter
 		}
+		voters = append(voters, addrs)
 	}
 	return voters
 }
@@ -88,9 +104,9 @@ func Place(groups int, hosts []Host, basePort int) [][]string {
 // site is a host and what has been placed on it so far.
 type site struct {
 	Host
-	voters, leaders, ports int
-	shares                 map[*site]int // groups in common with each other host
-	heirs                  map[*site]int // its leaders that each other host would inherit
+	voters, leaders, nextPort int
+	shares                    map[*site]int // groups in common with each other host
+	heirs                     map[*site]int // its leaders that each other host would inherit
 }
 
 // placeGroup returns the hosts of one more group, the best leader first.
@@ -98,23 +114,31 @@ func placeGroup(sites []*site, zoneShare int) []*site {
 	leader := slices.MinFunc(sites, func(a, b *site) int {
 		return cmp.Or(a.leaders-b.leaders, a.voters-b.voters)
 	})
-	leader.leaders++
-	leader.voters++
-	chosen := []*site{leader}
+	chosen := leader.join(nil)
 	for len(chosen) < Slots {
 		next := slices.MinFunc(sites, func(a, b *site) int {
 			costA, costB := a.cost(chosen, zoneShare), b.cost(chosen, zoneShare)
 			return slices.Compare(costA[:], costB[:])
 		})
-		next.voters++
-		for _, s := range chosen {
-			s.shares[next]++
-			next.shares[s]++
-		}
-		chosen = append(chosen, next)
+		chosen = next.join(chosen)
 	}
-	leader.heirs[chosen[1]]++
 	return chosen
+}
+
+// join appends s to the hosts that have been chosen for a group, and keeps the counts.
+func (s *site) join(chosen []*site) []*site {
+	s.voters++
+	switch len(chosen) {
+	case 0:
+		s.leaders++
+	case 1:
+		chosen[0].heirs[s]++
+	}
+	for _, other := range chosen {
+		other.shares[s]++
+		s.shares[other]++
+	}
+	return append(chosen, s)
 }
 
 // cost ranks s as the next host of a group, the gravest objection first.

@@ -20,18 +20,26 @@ const routeKeysFile = "routes.pub"
 func routeKeyFile(group int) string { return fmt.Sprintf("g%d.key", group) }
 
 // RenewRouteKeys gives every group a new key.
-func (c *Config) RenewRouteKeys() error {
+func (c *Config) RenewRouteKeys() error { return c.extendRouteKeys(nil) }
+
+// extendRouteKeys makes a key for each group after those whose public keys are given.
+func (c *Config) extendRouteKeys(all []ed25519.PublicKey) error {
 	var keys []file
-	var list []byte
-	for group := range c.Groups {
+	for group := len(all); group < len(c.Voters); group++ {
 		publicKey, key, err := ed25519.GenerateKey(nil)
 		if err != nil {
 			return err
 		}
-		keys = append(keys, file{routeKeyFile(group), fmt.Appendf(nil, "%x\n", key.Seed()), secret})
-		list = fmt.Appendf(list, "%x\n", []byte(publicKey))
+		keys, all = append(keys, file{routeKeyFile(group), fmt.Appendf(nil, "%x\n", key.Seed()), secret}), append(all, publicKey)
 	}
-	return errors.Join(writeFiles(c.path(credentialsDir), keys...), writeFiles(c.Dir, file{routeKeysFile, list, public}))
+	if err := writeFiles(c.path(credentialsDir), keys...); err != nil {
+		return err
+	}
+	var list []byte
+	for _, key := range all {
+		list = fmt.Appendf(list, "%x\n", []byte(key))
+	}
+	return writeFiles(c.Dir, file{routeKeysFile, list, public})
 }
 
 // routeKeys returns one group's key, and every group's public one.
@@ -45,7 +53,17 @@ func (c *Config) routeKeys(group int) (ed25519.PrivateKey, []ed25519.PublicKey, 
 		return nil, nil, err
 	}
 	own := ed25519.NewKeyFromSeed(seed)
-	all, err := readParsed(c.path(routeKeysFile), func(text []byte) (all []ed25519.PublicKey, err error) {
+	all, err := c.publicRouteKeys()
+	if err == nil && !all[group].Equal(own.Public()) {
+		err = fmt.Errorf("%s does not list the key in %s: copy both again from the operator's folder", c.path(routeKeysFile), routeKeyFile(group))
+	}
+	return own, all, err
+}
+
+// publicRouteKeys returns a key for each row of fleet.toml. The file has more if
+// it has arrived first, or if a resize was interrupted between the two.
+func (c *Config) publicRouteKeys() ([]ed25519.PublicKey, error) {
+	return readParsed(c.path(routeKeysFile), func(text []byte) (all []ed25519.PublicKey, err error) {
 		for line := range strings.FieldsSeq(string(text)) {
 			key, err := parseKey([]byte(line))
 			if err != nil {
@@ -53,12 +71,11 @@ func (c *Config) routeKeys(group int) (ed25519.PrivateKey, []ed25519.PublicKey, 
 			}
 			all = append(all, key)
 		}
-		if len(all) != c.Groups || !all[group].Equal(own.Public()) {
-			return nil, fmt.Errorf("it must list %d keys, with that of %s", c.Groups, routeKeyFile(group))
+		if len(all) < len(c.Voters) {
+			return nil, fmt.Errorf("it must list %d keys", len(c.Voters))
 		}
-		return all, nil
+		return all[:len(c.Voters)], nil
 	})
-	return own, all, err
 }
 
 // keySize is the length of the key for hints, and of each half of a key for routes.

@@ -16,7 +16,7 @@ import (
 // role returns "master" or, in the word that the reply at hand uses, the
 // opposite. Like all of the routing map, it is a hint.
 func (s *Service) role(otherwise string) string {
-	if s.cfg.Routes().Routes[s.cfg.Group].Leader == s.cfg.Slot {
+	if s.cfg.Routes().Route(s.cfg.Group).Leader == s.cfg.Slot {
 		return "master"
 	}
 	return otherwise

@@ -48,7 +48,7 @@ func (c *Conn) leader(call *resp.Call) {
 	if call.More() {
 		call.Misuse("unexpected " + resp.Quote(call.Word()))
 	}
-	switch route := m.Routes[q.group]; {
+	switch route := m.Route(q.group); {
 	case call.Failure != "":
 	case q.until == 0 || route.LeaderAddr() != q.unless || c.awaitsLeader:
 		appendRoute(c.reply(), route)
@@ -75,7 +75,7 @@ func (s *Service) AnswerLeaderWaits(now, wake time.Duration) time.Duration {
 	if m := s.cfg.Routes(); m.Version != qs.version || now >= qs.due {
 		qs.version, qs.due = m.Version, now+maxLeaderWait
 		qs.waiting = slices.DeleteFunc(qs.waiting, func(q leaderWait) bool {
-			route := m.Routes[q.group]
+			route := m.Route(q.group)
 			if route.LeaderAddr() == q.unless && now < q.until && !q.burst.conn.closed {
 				qs.due = min(qs.due, max(q.until, now+leaderWaitStep))
 				return false

@@ -22,10 +22,10 @@ func (s *Service) elsewhere(hashSlot int) *routes.Route {
 		}
 		owner = applied.Map.Owner(hashSlot)
 	}
-	if owner == s.cfg.Group || owner >= len(m.Routes) {
+	if owner == s.cfg.Group || owner >= m.Groups() {
 		return nil
 	}
-	return m.Routes[owner]
+	return m.Route(owner)
 }
 
 // ownHashSlot stands for the hash slot of a command that has no key, in a redirect to this group's leader.

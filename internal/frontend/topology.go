@@ -102,9 +102,9 @@ func (s *Service) shardsOf(m *routes.Map) (groups []int) {
 
 // nodesOf lists a group's voters, the leader first.
 func (s *Service) nodesOf(m *routes.Map, group int) (nodes []node) {
-	route := m.Routes[group]
+	route := m.Route(group)
 	for i := range route.Members {
-		if i > 0 && len(m.Routes)*fleet.Slots > maxNodes {
+		if i > 0 && m.Groups()*fleet.Slots > maxNodes {
 			break
 		}
 		slot := (route.Leader + i) % len(route.Members)
@@ -118,7 +118,7 @@ func (s *Service) nodesOf(m *routes.Map, group int) (nodes []node) {
 // myself returns this process's slot as a node, at the address that the map
 // gives it, which need not be the one that this process advertises.
 func (s *Service) myself(m *routes.Map) node {
-	n, _ := newNode(s.cfg.Group, s.cfg.Slot, cmp.Or(m.Routes[s.cfg.Group].Members[s.cfg.Slot], s.cfg.Addr))
+	n, _ := newNode(s.cfg.Group, s.cfg.Slot, cmp.Or(m.Route(s.cfg.Group).Members[s.cfg.Slot], s.cfg.Addr))
 	return n
 }
 

@@ -69,7 +69,7 @@ func TestTranscripts(t *testing.T) {
 			case "voter":
 				b.follows = text("leads") == "false"
 			case "lead":
-				b.routes.Routes[number("group")].Leader = number("slot")
+				b.routes.Route(number("group")).Leader = number("slot")
 				b.routes.Version++
 			default:
 				t.Fatalf("unknown directive %q", d.Cmd)

@@ -112,7 +112,7 @@ func idleVoter(group, slot int) {
 	if err != nil {
 		panic(err)
 	}
-	g, err := New(withKeys(Config{Defaults: defaults, Group: group, Slot: slot, Addr: addr}), conn)
+	g, err := New(withKeys(Config{Layout: Layout{Defaults: defaults}, Group: group, Slot: slot, Addr: addr}), conn)
 	if err != nil {
 		panic(err)
 	}

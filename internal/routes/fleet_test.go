@@ -68,7 +68,7 @@ func newFakeFleet(groups int) *fakeFleet {
 }
 
 func (f *fakeFleet) start(group, slot int, addr string) *fakeVoter {
-	cfg := Config{Defaults: f.defaults, Group: group, Slot: slot, Addr: addr}
+	cfg := Config{Layout: Layout{Defaults: f.defaults}, Group: group, Slot: slot, Addr: addr}
 	v := &fakeVoter{node: newNode(cfg, f.random, f.now)}
 	f.voters[addr] = v
 	f.work(v)
@@ -154,7 +154,7 @@ func (f *fakeFleet) knowing(want ...groupRoute) float64 {
 }
 
 func agrees(m *Map, want []groupRoute) bool {
-	return !slices.ContainsFunc(want, func(r groupRoute) bool { return !m.Routes[r.group].samePlaces(r.Route) })
+	return !slices.ContainsFunc(want, func(r groupRoute) bool { return !m.listed[r.group].samePlaces(r.Route) })
 }
 
 type event struct {

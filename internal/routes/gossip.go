@@ -8,20 +8,26 @@ import (
 	"math/rand/v2"
 	"net"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"example.com/muster/internal/keyspace"
 )
 
 // Config describes the fleet, and this process's place in it.
 type Config struct {
-	Defaults    []Route // by group: the addresses in fleet.toml and the preferred leader
-	Key         []byte  // the fleet-wide secret that signs datagrams
+	Layout
+	// Reread returns the layout if it has changed, and otherwise nil. Run calls it
+	// every few seconds, when it is awake anyway. It may be nil.
+	Reread func() *Layout
+
+	Key         []byte // the fleet-wide secret that signs datagrams
 	Group, Slot int
 	Addr        string // this process's client address, as it advertises it
 
-	GroupKey  ed25519.PrivateKey  // signs this group's route
-	GroupKeys []ed25519.PublicKey // by group
+	GroupKey ed25519.PrivateKey // signs this group's route
 
 	// Found is given client addresses at which processes of this group have
 	// been seen, while Seek is on. They may be stale or repeated. It is called
@@ -38,8 +44,9 @@ type Gossip struct {
 	started time.Time
 	current atomic.Pointer[Map]
 
-	mu   sync.Mutex // guards node, and conn's read deadline, which is its timer
-	node *node
+	mu         sync.Mutex // guards what follows, and conn's read deadline, which is its timer
+	node       *node
+	nextReread time.Duration
 }
 
 // New returns a Gossip that speaks through conn, a socket on the peer port:
@@ -80,6 +87,21 @@ func (g *Gossip) Publish(r Route) {
 	}
 }
 
+// Remember adds to the map where this process's group has sent hash slots, without
+// waiting for their new owners' routes. So a client that it redirects finds them there.
+func (g *Gossip) Remember(o *keyspace.Ownership) {
+	if len(o.Frozen) > 0 {
+		return // o.Map is ahead of what the targets serve
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	known := slices.DeleteFunc(o.Map.Moved(), func(r keyspace.Range) bool { return r.Group >= len(g.node.Defaults) })
+	if m := g.node.current.Keyspace.With(known...); !m.Same(g.node.current.Keyspace) {
+		g.node.editable().Keyspace = m
+		g.current.Store(g.node.snapshot())
+	}
+}
+
 // Seek says whether this process is without a leader. While it is, it makes its
 // address known to the others of its group, and looks for theirs. Repeating a
 // value costs a lock and a comparison.
@@ -99,8 +121,9 @@ func (g *Gossip) wakeAt(t time.Duration) { _ = g.conn.SetReadDeadline(g.started.
 func (g *Gossip) Run(ctx context.Context) error {
 	defer g.conn.Close()
 	defer context.AfterFunc(ctx, func() { g.conn.Close() })()
-	buf := make([]byte, maxDatagram)
+	buf := make([]byte, maxFragmented)
 	for {
+		g.reread()
 		g.work(ctx)
 		size, from, err := g.conn.ReadFromUDPAddrPort(buf)
 		switch {
@@ -111,6 +134,33 @@ func (g *Gossip) Run(ctx context.Context) error {
 		case !errors.Is(err, os.ErrDeadlineExceeded):
 			return fmt.Errorf("routes: %w", err)
 		}
+	}
+}
+
+// Reread has Run call Config.Reread at once.
+func (g *Gossip) Reread() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.nextReread = 0
+	g.wakeAt(0)
+}
+
+func (g *Gossip) reread() {
+	g.mu.Lock()
+	now := time.Since(g.started)
+	due := g.node.Reread != nil && now >= g.nextReread
+	if due {
+		g.nextReread = now + rereadGap
+	}
+	g.mu.Unlock()
+	if !due {
+		return
+	}
+	if l := g.node.Reread(); l != nil { // it reads files, so not under the lock
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		g.node.adopt(*l)
+		g.codec.defaults = l.Defaults
 	}
 }
 

@@ -63,7 +63,7 @@ func runFleet(t testing.TB, groups int, host string) (defaults []Route, fleet []
 	}
 	for i, conn := range conns {
 		group, slot := i/slots, i%slots
-		cfg := Config{Defaults: defaults, Group: group, Slot: slot, Addr: defaults[group].Members[slot]}
+		cfg := Config{Layout: Layout{Defaults: defaults}, Group: group, Slot: slot, Addr: defaults[group].Members[slot]}
 		fleet = append(fleet, run(t, cfg, conn))
 	}
 	return defaults, fleet
@@ -96,7 +96,7 @@ func TestOverRealSockets(t *testing.T) {
 			moved := elected(defaults[1], 2)
 			for slot := range slots {
 				conn, addr := listen(t, host)
-				g := run(t, Config{Defaults: defaults, Group: 1, Slot: slot, Addr: addr, Found: func(addrs []string) {
+				g := run(t, Config{Layout: Layout{Defaults: defaults}, Group: 1, Slot: slot, Addr: addr, Found: func(addrs []string) {
 					mu.Lock()
 					defer mu.Unlock()
 					for _, other := range addrs {
@@ -122,14 +122,14 @@ func TestOverRealSockets(t *testing.T) {
 func TestOnlyAGroupItselfCanSayWhereItIs(t *testing.T) {
 	defaults := testDefaults(3, 7000)
 	conn, _ := listen(t, "127.0.0.1")
-	g, err := New(withKeys(Config{Defaults: defaults}), conn)
+	g, err := New(withKeys(Config{Layout: Layout{Defaults: defaults}}), conn)
 	if err != nil {
 		t.Fatal(err)
 	}
 	// believed has one group sign a route, which may be altered on its way.
 	believed := func(signer int, alter func(*groupRoute)) bool {
 		r := elected(defaults[1], 2)
-		cfg := withKeys(Config{Defaults: defaults, Group: signer})
+		cfg := withKeys(Config{Layout: Layout{Defaults: defaults}, Group: signer})
 		m := cfg.sign(message{routes: []groupRoute{{1, &r}}})
 		alter(&m.routes[0])
 		before := g.Map().Version

@@ -1,5 +1,5 @@
 // Package routes keeps the routing map: every voter's idea of who leads each
-// group, and of where its members are.
+// group, of where its members are, and of which hash slots it owns.
 //
 // The map is a hint and never authority. A wrong entry costs a client a
 // redirect; nothing here can seat a voter or answer a request.
@@ -32,6 +32,7 @@ type Stamp struct {
 	Era    uint64
 	Term   uint64 // the Raft term in which the leader leads
 	Roster uint64 // any number that grows with each change of roster in an era
+	Moves  uint64 // any number that grows with each change of the group's hash slots in an era
 }
 
 // A Route says where to find one group.
@@ -39,6 +40,7 @@ type Route struct {
 	Stamp   Stamp         // zero for a route from fleet.toml
 	Leader  int           // a slot
 	Members [slots]string // client addresses, host:port; empty for a vacant slot
+	Claims  Claims
 
 	signature signature // zero if this voter made the route
 }
@@ -47,7 +49,7 @@ type Route struct {
 func (r *Route) LeaderAddr() string { return r.Members[r.Leader] }
 
 func (r *Route) samePlaces(o *Route) bool {
-	return r.Leader == o.Leader && r.Members == o.Members
+	return r.Leader == o.Leader && r.Members == o.Members && r.Claims == o.Claims
 }
 
 // supersedes is a total order, so that voters who have heard the same routes
@@ -57,8 +59,10 @@ func (r *Route) supersedes(o *Route) bool {
 		cmp.Compare(r.Stamp.Era, o.Stamp.Era),
 		cmp.Compare(r.Stamp.Term, o.Stamp.Term),
 		cmp.Compare(r.Stamp.Roster, o.Stamp.Roster),
+		cmp.Compare(r.Stamp.Moves, o.Stamp.Moves),
 		cmp.Compare(r.Leader, o.Leader),
 		slices.Compare(r.Members[:], o.Members[:]),
+		cmp.Compare(r.Claims, o.Claims),
 	) > 0
 }
 
@@ -75,16 +79,25 @@ type Map struct {
 	// Version differs between any two maps from one Gossip that differ, and is
 	// never zero. Replies built from a map can be cached under it.
 	Version uint64
-	Routes  []*Route // by group
-	// Keyspace says which group owns each hash slot.
+	// Keyspace says which group owns each hash slot. The highest epoch that a group has
+	// claimed wins, and a hash slot that nobody claims any more keeps its last owner. So
+	// there is never a gap or an overlap, at which stock clients would give up.
 	Keyspace keyspace.Map
+
+	listed []*Route // by group
 }
+
+// Groups returns the number of groups that have a route, retired ones included.
+func (m *Map) Groups() int { return len(m.listed) }
+
+// Route returns a group's route.
+func (m *Map) Route(group int) *Route { return m.listed[group] }
 
 // NewMap returns a map of the given routes, which it keeps.
 func NewMap(routes []Route) *Map {
-	m := &Map{Version: 1, Routes: make([]*Route, len(routes)), Keyspace: keyspace.Even(len(routes))}
+	m := &Map{Version: 1, listed: make([]*Route, len(routes)), Keyspace: keyspace.Even(len(routes))}
 	for group := range routes {
-		m.Routes[group] = &routes[group]
+		m.listed[group] = &routes[group]
 	}
 	return m
 }

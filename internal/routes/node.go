@@ -52,13 +52,8 @@ type letter struct {
 }
 
 func newNode(cfg Config, random *rand.Rand, now time.Duration) *node {
-	n := &node{
-		Config:     cfg,
-		random:     random,
-		current:    NewMap(cfg.Defaults),
-		neighbours: neighboursOf(slots*cfg.Group+cfg.Slot, slots*len(cfg.Defaults)),
-		news:       make(map[int]bool),
-	}
+	n := &node{Config: cfg, random: random, news: make(map[int]bool)}
+	n.adopt(cfg.Layout)
 	n.hurry(now)
 	return n
 }
@@ -83,12 +78,21 @@ func (n *node) snapshot() *Map {
 	return n.current
 }
 
+// editable returns the current map, after copying it if it has been handed out.
+func (n *node) editable() *Map {
+	if n.shared {
+		n.current = &Map{Version: n.current.Version + 1, listed: slices.Clone(n.current.listed), Keyspace: n.current.Keyspace}
+		n.shared = false
+	}
+	return n.current
+}
+
 // addrsOf returns the addresses of the given voters, other than this one's.
 func (n *node) addrsOf(voters ...int) []string {
 	var addrs []string
 	for _, voter := range voters {
 		group, slot := voter/slots, voter%slots
-		addr := cmp.Or(n.current.Routes[group].Members[slot], n.Defaults[group].Members[slot])
+		addr := cmp.Or(n.current.listed[group].Members[slot], n.Defaults[group].Members[slot])
 		if addr != n.Addr {
 			addrs = append(addrs, addr)
 		}
@@ -107,7 +111,7 @@ func (n *node) publish(now time.Duration, r Route) {
 // correct puts this voter's own knowledge in the map, but only if the map is
 // wrong without it. A fleet that is as fleet.toml describes it has no news.
 func (n *node) correct(now time.Duration) {
-	listed := n.current.Routes[n.Group]
+	listed := n.current.listed[n.Group]
 	if n.own.usable() && n.own.supersedes(listed) && !n.own.samePlaces(listed) {
 		n.learn(groupRoute{n.Group, new(n.own)})
 		n.hurry(now) // all of the neighbours may be down, and nobody else knows
@@ -118,7 +122,7 @@ func (n *node) correct(now time.Duration) {
 // stamped by some other run of the group: a copy of the fleet with the same keys,
 // or the group itself before it was restored. It would otherwise stand for good.
 func (n *node) insist(now time.Duration) {
-	listed := n.current.Routes[n.Group]
+	listed := n.current.listed[n.Group]
 	switch leads := !n.seeking && n.own.usable() && n.own.Leader == n.Slot; {
 	case !leads || n.own.samePlaces(listed):
 		n.insistAt = 0
@@ -135,15 +139,15 @@ func (n *node) insist(now time.Duration) {
 
 // learn adopts a route if it is news, and owes it to the neighbours.
 func (n *node) learn(r groupRoute) {
-	old := n.current.Routes[r.group]
+	old := n.current.listed[r.group]
 	if r.Stamp == (Stamp{}) || !r.supersedes(old) {
 		return
 	}
-	if n.shared {
-		n.current = &Map{Version: n.current.Version + 1, Routes: slices.Clone(n.current.Routes), Keyspace: n.current.Keyspace}
-		n.shared = false
+	n.editable().listed[r.group] = r.Route
+	if r.Claims != old.Claims {
+		claimed, _ := r.Claims.ranges(r.group)
+		n.current.Keyspace = n.current.Keyspace.With(claimed...)
 	}
-	n.current.Routes[r.group] = r.Route
 	n.sums[r.group%buckets] ^= checksum(r.group, old) ^ checksum(r.group, r.Route)
 	n.news[r.group] = true
 	if r.group == n.Group {
@@ -200,7 +204,7 @@ func (n *node) work(now time.Duration) (letters []letter, wake time.Duration) {
 func (n *node) rumour() letter {
 	l := letter{to: n.addrsOf(n.neighbours...), message: message{total: n.total()}}
 	for _, group := range slices.Sorted(maps.Keys(n.news)) {
-		l.routes = append(l.routes, groupRoute{group, n.current.Routes[group]})
+		l.routes = append(l.routes, groupRoute{group, n.current.listed[group]})
 	}
 	clear(n.news)
 	return l

@@ -113,7 +113,7 @@ func TestLeadersOverruleRoutesFromAnotherFleetWithTheSameKey(t *testing.T) {
 	}
 	f.run(time.Minute)
 	for addr, v := range f.voters {
-		for g, listed := range v.current.Routes {
+		for g, listed := range v.current.listed {
 			if !listed.samePlaces(&f.defaults[g]) {
 				t.Fatalf("%s still sends group %d's clients to %s", addr, g, listed.LeaderAddr())
 			}
@@ -187,7 +187,7 @@ func TestAProcessThatStayedFindsOneThatMoved(t *testing.T) {
 }
 
 func TestVisitorsAreBoundedAndForgotten(t *testing.T) {
-	n := newNode(Config{Defaults: testDefaults(3, 7000)}, rand.New(rand.NewPCG(1, 1)), 0)
+	n := newNode(Config{Layout: Layout{Defaults: testDefaults(3, 7000)}}, rand.New(rand.NewPCG(1, 1)), 0)
 	for i := range 10 * maxVisitors {
 		n.introduce(0, groupAddr{1, fmt.Sprint("host:", i)})
 	}
@@ -213,7 +213,7 @@ func TestTheGreatestStampWinsInAnyOrder(t *testing.T) {
 	}
 	random := rand.New(rand.NewPCG(1, 1))
 	for range 100 {
-		n := newNode(Config{Defaults: defaults}, random, 0)
+		n := newNode(Config{Layout: Layout{Defaults: defaults}}, random, 0)
 		before, best := n.snapshot(), -1
 		for _, i := range random.Perm(len(ascending)) {
 			last := n.snapshot()
@@ -223,10 +223,10 @@ func TestTheGreatestStampWinsInAnyOrder(t *testing.T) {
 			}
 			best = max(best, i)
 		}
-		if got := n.current.Routes[1]; got != &ascending[best] || n.sums[1] != checksum(1, got) {
+		if got := n.current.listed[1]; got != &ascending[best] || n.sums[1] != checksum(1, got) {
 			t.Fatalf("ended with %+v, sum %x", got, n.sums[1])
 		}
-		if *before.Routes[1] != defaults[1] {
+		if *before.listed[1] != defaults[1] {
 			t.Fatal("a map changed after it was handed out")
 		}
 	}

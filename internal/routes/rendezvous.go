@@ -24,7 +24,7 @@ type visitor struct {
 // seek says whether this process is looking for its group.
 func (n *node) seek(now time.Duration, seeking bool) {
 	if seeking && !n.seeking {
-		n.found = append(n.found, n.others(n.current.Routes[n.Group].Members[:])...)
+		n.found = append(n.found, n.others(n.current.listed[n.Group].Members[:])...)
 		if n.moved() {
 			n.hurry(now)
 		}
@@ -41,7 +41,7 @@ func (n *node) shouldVisit() bool {
 }
 
 func (n *node) visit() letter {
-	voters := slots * len(n.Defaults)
+	voters := n.voters()
 	var to []int
 	for i := range min(hosts, voters) {
 		to = append(to, (slots*(n.Group+1)+i)%voters)
@@ -70,7 +70,7 @@ func (n *node) introduce(now time.Duration, caller groupAddr) []groupAddr {
 	for _, v := range n.visitors {
 		mention(v.groupAddr)
 	}
-	for _, addr := range n.current.Routes[caller.group].Members {
+	for _, addr := range n.current.listed[caller.group].Members {
 		mention(groupAddr{caller.group, addr})
 	}
 	return seen

@@ -43,6 +43,9 @@ func appendWhole(b []byte, group int, r *Route) []byte {
 	for _, addr := range r.Members {
 		b = appendAddr(b, addr)
 	}
+	if r.statesOwnership() {
+		b = appendOwnership(b, r)
+	}
 	return b
 }
 
@@ -70,7 +73,7 @@ func (n *node) scheduleRepair(now time.Duration) {
 func (n *node) repair(now time.Duration) letter {
 	n.repairGap = min(2*n.repairGap, maxRepairGap)
 	n.scheduleRepair(now)
-	other := n.random.IntN(slots * len(n.Defaults))
+	other := n.random.IntN(n.voters())
 	to := n.addrsOf(other)
 	if home := n.Defaults[other/slots].Members[other%slots]; home != n.Addr && !slices.Contains(to, home) {
 		to = append(to, home)
@@ -84,7 +87,7 @@ func (n *node) compare(theirs *digest) (answer message) {
 	if theirs.sums == n.sums {
 		return message{}
 	}
-	for group, r := range n.current.Routes {
+	for group, r := range n.current.listed {
 		if b := group % buckets; theirs.sums[b] != n.sums[b] && r.Stamp != (Stamp{}) {
 			answer.routes = append(answer.routes, groupRoute{group, r})
 		}

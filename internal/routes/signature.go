@@ -27,7 +27,7 @@ func (c *Config) sign(m message) message {
 
 // check drops the routes that are no news, and reports whether the rest are their groups' own.
 func (c *Config) check(m *message, current *Map) bool {
-	m.routes = slices.DeleteFunc(m.routes, func(r groupRoute) bool { return !r.supersedes(current.Routes[r.group]) })
+	m.routes = slices.DeleteFunc(m.routes, func(r groupRoute) bool { return !r.supersedes(current.listed[r.group]) })
 	return !slices.ContainsFunc(m.routes, func(r groupRoute) bool {
 		return !ed25519.Verify(c.GroupKeys[r.group], signedText(r), r.signature[:])
 	})

@@ -6,6 +6,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"hash"
+
+	"example.com/muster/internal/keyspace"
 )
 
 // A datagram is a run of records, signed with the fleet's key:
@@ -16,10 +18,12 @@ import (
 //	seeking   3  group:v  addr
 //	seen      4  group:v  addr
 //	total     5  hash:4
+//	owner     6  as a route, but before the signature:  moves:v  length:v  claims
 //	addr      length:1  bytes
 //
 // Sizes are in bytes, and v is a uvarint. A route carries an address for each
-// bit set in moved: the slots that are not where fleet.toml puts them.
+// bit set in moved: the slots that are not where fleet.toml puts them. A record about
+// a group that is not yet in this voter's fleet.toml is skipped.
 //
 // Datagrams are not encrypted, since addresses are no secret. A replayed one
 // says nothing that was not once true.
@@ -27,8 +31,10 @@ const (
 	format = 2
 
 	maxDatagram = 1350 // passes through common tunnels unfragmented
-	maxAddr     = 240
-	macSize     = 16
+	// maxFragmented bounds the datagram of one route with both long addresses and many claims.
+	maxFragmented = 4096
+	maxAddr       = 240
+	macSize       = 16
 )
 
 const (
@@ -37,6 +43,7 @@ const (
 	kindSeeking
 	kindSeen
 	kindTotal
+	kindOwner
 )
 
 var (
@@ -115,6 +122,9 @@ func (c *codec) encode(m message) [][]byte {
 
 func (c *codec) appendRoute(b []byte, r groupRoute) []byte {
 	b = append(b, kindRoute)
+	if r.statesOwnership() {
+		b[len(b)-1] = kindOwner
+	}
 	for _, v := range [...]uint64{uint64(r.group), r.Stamp.Era, r.Stamp.Term - r.Stamp.Era, r.Stamp.Roster} {
 		b = binary.AppendUvarint(b, v)
 	}
@@ -126,7 +136,18 @@ func (c *codec) appendRoute(b []byte, r groupRoute) []byte {
 			b = appendAddr(b, addr)
 		}
 	}
+	if r.statesOwnership() {
+		b = appendOwnership(b, r.Route)
+	}
 	return append(b, r.signature[:]...)
+}
+
+// statesOwnership is false until a move has touched the group, so builds from before moves can read its route.
+func (r *Route) statesOwnership() bool { return r.Stamp.Moves != 0 || r.Claims != "" }
+
+func appendOwnership(b []byte, r *Route) []byte {
+	b = binary.AppendUvarint(binary.AppendUvarint(b, r.Stamp.Moves), uint64(len(r.Claims)))
+	return append(b, r.Claims...)
 }
 
 func appendDigest(b []byte, d *digest) []byte {
@@ -159,17 +180,19 @@ func (c *codec) decode(datagram []byte) (message, error) {
 	r.require(r.byte() == format)
 	var m message
 	for len(r.rest) > 0 {
-		switch r.byte() {
-		case kindRoute:
-			m.routes = append(m.routes, r.route())
+		switch kind := r.byte(); kind {
+		case kindRoute, kindOwner:
+			if route := r.route(kind); r.knows(route.group) {
+				m.routes = append(m.routes, route)
+			}
 		case kindTotal:
 			m.total = r.uint32()
 		case kindDigest:
 			m.digest = r.digest()
 		case kindSeeking:
-			m.seeking = append(m.seeking, groupAddr{r.group(), r.addr()})
+			m.seeking = r.appendGroupAddr(m.seeking)
 		case kindSeen:
-			m.seen = append(m.seen, groupAddr{r.group(), r.addr()})
+			m.seen = r.appendGroupAddr(m.seen)
 		default:
 			r.require(false)
 		}
@@ -217,15 +240,26 @@ func (r *reader) uvarint() uint64 {
 
 func (r *reader) group() int {
 	group := r.uvarint()
-	if !r.require(group < uint64(len(r.defaults))) {
+	if !r.require(group < keyspace.HashSlots) {
 		return 0
 	}
 	return int(group)
 }
 
-func (r *reader) route() groupRoute {
-	group := r.group()
-	route := &Route{Members: r.defaults[group].Members}
+func (r *reader) knows(group int) bool { return group < len(r.defaults) }
+
+func (r *reader) appendGroupAddr(list []groupAddr) []groupAddr {
+	if a := (groupAddr{r.group(), r.addr()}); r.knows(a.group) {
+		list = append(list, a)
+	}
+	return list
+}
+
+func (r *reader) route(kind byte) groupRoute {
+	group, route := r.group(), new(Route)
+	if r.knows(group) {
+		route.Members = r.defaults[group].Members
+	}
 	route.Stamp.Era = r.uvarint()
 	route.Stamp.Term = route.Stamp.Era + r.uvarint()
 	route.Stamp.Roster = r.uvarint()
@@ -236,8 +270,14 @@ func (r *reader) route() groupRoute {
 			route.Members[slot] = r.addr()
 		}
 	}
+	if kind == kindOwner {
+		route.Stamp.Moves = r.uvarint()
+		route.Claims = Claims(r.take(int(min(r.uvarint(), maxFragmented))))
+		_, wellFormed := route.Claims.ranges(group)
+		r.require(wellFormed)
+	}
 	route.signature = signature(r.take(len(route.signature)))
-	r.require(route.usable())
+	r.require(route.usable() || !r.knows(group))
 	return groupRoute{group, route}
 }
 

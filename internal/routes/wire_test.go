@@ -25,7 +25,7 @@ func sampleMessage(defaults []Route) message {
 func TestTheLargestRouteFitsInADatagram(t *testing.T) {
 	defaults := testDefaults(16384, 7000)
 	c := newCodec(testKey, defaults)
-	r := Route{Stamp: Stamp{math.MaxUint64, math.MaxUint64 - 1, math.MaxUint64}, Leader: 4}
+	r := Route{Stamp: Stamp{Era: math.MaxUint64, Term: math.MaxUint64 - 1, Roster: math.MaxUint64}, Leader: 4}
 	for slot := range slots {
 		r.Members[slot] = strings.Repeat("x", maxAddr)
 	}
@@ -75,11 +75,11 @@ func FuzzDatagram(f *testing.F) {
 				t.Fatalf("%+v came back as %+v, %v", m, again, err)
 			}
 		}
-		n := newNode(Config{Defaults: defaults}, rand.New(rand.NewPCG(1, 1)), 0)
+		n := newNode(Config{Layout: Layout{Defaults: defaults}}, rand.New(rand.NewPCG(1, 1)), 0)
 		n.seek(0, true)
 		c.encode(n.receive(0, m))
 		n.work(maxRepairGap)
-		for group, r := range n.current.Routes {
+		for group, r := range n.current.listed {
 			if !r.usable() {
 				t.Fatalf("group %d has the route %+v", group, r)
 			}

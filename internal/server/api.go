@@ -33,6 +33,7 @@ func (s *server) routes() http.Handler {
 	private.HandleFunc("GET "+adminapi.MetricsPath, s.metrics)
 	private.HandleFunc("GET "+adminapi.StatusPath, s.status)
 	private.HandleFunc("GET "+adminapi.MembersPath+"{group}", s.members)
+	private.HandleFunc("GET "+adminapi.MapPath, s.keyspaceHint)
 	private.HandleFunc("POST "+adminapi.SurveyPath, s.survey)
 	private.HandleFunc("POST "+adminapi.OrderPath, s.order)
 	private.HandleFunc("POST "+adminapi.MovePath, s.move)
@@ -134,17 +135,22 @@ func (s *server) readyz(w http.ResponseWriter, r *http.Request) {
 func (s *server) status(w http.ResponseWriter, r *http.Request) {
 	status := s.view(r.Context()).status
 	status.Credentials = s.credentials.Holding() // it reads files, so not on the loop
+	status.Layout = s.layoutInUse()
 	writeJSON(w, status)
 }
 
 // members answers with the routing map's hint of where any group's voters are.
 func (s *server) members(w http.ResponseWriter, r *http.Request) {
 	group, err := strconv.Atoi(r.PathValue("group"))
-	if err != nil || s.cfg.Fleet.Has(group, 0) != nil {
+	if err != nil || group < 0 || group >= s.gossip.Map().Groups() {
 		http.Error(w, "there is no such group", http.StatusNotFound)
 		return
 	}
-	writeJSON(w, s.gossip.Map().Routes[group].Members)
+	writeJSON(w, s.gossip.Map().Route(group).Members)
+}
+
+func (s *server) keyspaceHint(w http.ResponseWriter, _ *http.Request) {
+	writeJSON(w, s.gossip.Map().Keyspace)
 }
 
 func (s *server) survey(w http.ResponseWriter, r *http.Request) {

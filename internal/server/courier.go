@@ -78,14 +78,14 @@ func (p *parcelSender) newTransports() transports {
 // send goes to the leader that the routing map names. The map is only a hint, so after
 // each failure it goes to the next member instead, and follows that one's redirect.
 func (p *parcelSender) send(b *courier.Batch) (courier.Receipt, error) {
-	target, routes := b.Move.Target, p.gossip.Map().Routes
-	if target >= len(routes) {
+	target, routes := b.Move.Target, p.gossip.Map()
+	if target >= routes.Groups() {
 		return courier.Receipt{}, fmt.Errorf("this voter does not know group %d: give it the latest fleet.toml and routes.pub", target)
 	}
 	p.mu.Lock()
 	failed := p.failures[target]
 	p.mu.Unlock()
-	route, wire := routes[target], b.Encode(p.credentials.GroupKey)
+	route, wire := routes.Route(target), b.Encode(p.credentials.GroupKey)
 	timeout := min(parcelTimeout<<min(failed.timeouts, 8), longestParcelTimeout)
 
 	reply, leader, err := p.post(route.Members[(route.Leader+failed.all)%len(route.Members)], wire, timeout)

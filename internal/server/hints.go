@@ -4,22 +4,51 @@ import (
 	"context"
 	"net"
 
+	"example.com/muster/internal/fleet"
+	"example.com/muster/internal/keyspace"
 	"example.com/muster/internal/roster"
 	"example.com/muster/internal/routes"
 )
 
 func (s *server) newGossip(conn *net.UDPConn) (*routes.Gossip, error) {
-	f := s.cfg.Fleet
-	defaults := make([]routes.Route, f.Groups)
-	for group := range defaults {
-		defaults[group] = routes.Route{Leader: f.Preference(group)[0], Members: f.Peers(group)}
+	inUse := s.credentials.Layout()
+	reread := func() *routes.Layout {
+		latest := s.credentials.RereadLayout()
+		if latest == inUse {
+			return nil
+		}
+		inUse = latest
+		s.log.Info("the fleet's files have changed", "groups", latest.Groups)
+		return new(routesLayout(latest))
 	}
 	return routes.New(routes.Config{
-		Defaults: defaults, Key: s.credentials.HintKey,
-		GroupKey: s.credentials.GroupKey, GroupKeys: s.credentials.GroupKeys,
+		Layout: routesLayout(inUse), Reread: reread, Key: s.credentials.HintKey, GroupKey: s.credentials.GroupKey,
 		Group: s.cfg.Group, Slot: s.cfg.Slot, Addr: s.cfg.addr(),
 		Found: func(addrs []string) { s.loop.Post(func() { s.voter.Discover(addrs...) }) },
 	}, conn)
+}
+
+func routesLayout(l *fleet.Layout) routes.Layout {
+	defaults := make([]routes.Route, len(l.Voters))
+	for group := range defaults {
+		defaults[group] = routes.Route{Leader: l.Preference(group)[0], Members: l.Peers(group)}
+	}
+	return routes.Layout{Defaults: defaults, GroupKeys: l.GroupKeys, Retired: len(l.Voters) - l.Groups, FirstGroups: l.FirstGroups}
+}
+
+// layoutInUse rereads the fleet's files, so it must not run on the loop. It returns
+// their digest once the routing map has every group that they list.
+func (s *server) layoutInUse() string {
+	before := s.credentials.Layout()
+	l := s.credentials.RereadLayout()
+	behind := s.gossip.Map().Groups() < len(l.Voters)
+	if l != before || behind {
+		s.gossip.Reread()
+	}
+	if behind {
+		return "changing"
+	}
+	return l.Digest
 }
 
 func (s *server) spreadHints(ctx context.Context) {
@@ -36,7 +65,15 @@ func (s *server) announce() {
 	if r == nil {
 		return
 	}
-	route := routes.Route{Stamp: routes.Stamp{Era: r.Era, Term: term}, Leader: leader}
+	if o := s.voter.Ownership(); o != s.holdings.ownership {
+		s.holdings = holdings{ownership: o}
+		if o != nil {
+			s.holdings.route.StateOwnership(o)
+			s.gossip.Remember(o)
+		}
+	}
+	route := s.holdings.route
+	route.Stamp.Era, route.Stamp.Term, route.Leader = r.Era, term, leader
 	var members [roster.Slots]roster.Process
 	for slot := range r.Seats {
 		seat := &r.Seats[slot]
@@ -51,6 +88,12 @@ func (s *server) announce() {
 		route.Stamp.Roster += s.revision.of(route.Members[leader])
 	}
 	s.gossip.Publish(route)
+}
+
+// holdings keeps the part of a route that changes only with the group's hash slots.
+type holdings struct {
+	ownership *keyspace.Ownership
+	route     routes.Route
 }
 
 // revisionBits is the room for revisions below the roster's part of a stamp.

@@ -143,7 +143,7 @@ func (s *server) parcel(w http.ResponseWriter, r *http.Request) {
 
 // groupKey is a courier.Keys.
 func (s *server) groupKey(group int) ed25519.PublicKey {
-	if keys := s.credentials.GroupKeys; group < len(keys) {
+	if keys := s.credentials.Layout().GroupKeys; group < len(keys) {
 		return keys[group]
 	}
 	return nil

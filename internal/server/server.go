@@ -70,6 +70,7 @@ type server struct {
 	headroom headroom
 	governor *memory.Governor
 	revision revision
+	holdings holdings
 	exitAt   time.Duration // zero until the voter has stopped
 
 	questions chan struct{} // a token for each that HTTP has put to the loop

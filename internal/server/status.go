@@ -33,6 +33,7 @@ func (s *server) look() *view {
 	v.status = adminapi.Status{
 		Status: s.voter.Status(), Fleet: s.cfg.Fleet.Name, PID: os.Getpid(),
 		Build: build.Version(), Started: s.started, Machine: s.cfg.Machine, Zone: s.cfg.Zone,
+		StoreBytes: v.storeBytes, StoreLimit: v.storeLimit,
 		Counters:     adminapi.Counters{Reads: v.clients.Reads, Writes: v.clients.Writes},
 		WriteLatency: v.timings.writes, ReadLatency: v.timings.reads, SyncLatency: v.timings.syncs,
 	}

@@ -11,7 +11,7 @@ func (s *server) sweep(ctx context.Context) {
 	sweeper.Run(ctx, sweeper.Config{
 		Group: s.cfg.Group, Routes: s.gossip.Map, Credentials: s.cfg.Fleet.ClientCredentials, Log: s.log,
 		Reservations: func() int {
-			if s.gossip.Map().Routes[s.cfg.Group].LeaderAddr() != s.cfg.addr() {
+			if s.gossip.Map().Route(s.cfg.Group).LeaderAddr() != s.cfg.addr() {
 				return 0
 			}
 			reservations := make(chan int, 1)

@@ -85,7 +85,7 @@ func (s *sweeper) askGroup(ctx context.Context, group int, part []*reservation, 
 // dial makes a client of a group's leader. Connections are not kept, or 400
 // groups would hold 160,000 of them.
 func (s *sweeper) dial(group int) (*redis.Client, error) {
-	addr := s.Routes().Routes[group].LeaderAddr()
+	addr := s.Routes().Route(group).LeaderAddr()
 	config, password, err := s.Credentials(fleet.HostOf(addr))
 	if err != nil {
 		return nil, err

@@ -1,0 +1,56 @@
+package fleet
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"syscall"
+	"time"
+)
+
+const (
+	lockFile = "lock"
+	// lockPatience is long enough for a command that is about to end.
+	lockPatience = 5 * time.Second
+)
+
+// Lock keeps other commands from changing the fleet through this folder, until unlock is
+// called or this process ends. The command's name is for their error message.
+//
+// It cannot exclude someone who has a copy of the folder. The groups do that: an
+// order names epochs, and does nothing unless they are the next ones.
+func (c *Config) Lock(ctx context.Context, command string) (unlock func(), err error) {
+	f, err := os.OpenFile(c.path(lockFile), os.O_RDWR|os.O_CREATE, public)
+	if err != nil {
+		return nil, fmt.Errorf("locking the fleet's folder: %w", err)
+	}
+	ctx, cancel := context.WithTimeout(ctx, lockPatience)
+	defer cancel()
+	for {
+		if err = syscall.Flock(int(f.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); !errors.Is(err, syscall.EWOULDBLOCK) {
+			break
+		}
+		select {
+		case <-time.After(lockPatience / 100):
+		case <-ctx.Done():
+			holder, _ := io.ReadAll(f)
+			f.Close()
+			return nil, fmt.Errorf("another command is changing this fleet, and has locked %s: %s. Wait for it, or stop it", c.Dir, bytes.TrimSpace(holder))
+		}
+	}
+	if err == nil {
+		err = f.Truncate(0)
+	}
+	if err == nil {
+		host, _ := os.Hostname()
+		_, err = fmt.Fprintf(f, "muster %s, process %d on %s, since %s\n", command, os.Getpid(), host, time.Now().Format(time.DateTime))
+	}
+	if err != nil {
+		f.Close()
+		return nil, fmt.Errorf("locking the fleet's folder: %w", err)
+	}
+	return func() { f.Close() }, nil
+}

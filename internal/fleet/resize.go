@@ -1,0 +1,87 @@
+package fleet
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+)
+
+// Hosts returns the hosts of the groups in service. They are in the order of their first
+// use by rank, which is the order in which Place takes hosts that are otherwise equal.
+func (c *Config) Hosts() (hosts []Host) {
+	seen := map[string]bool{}
+	for group := range c.Groups {
+		for _, slot := range c.Preference(group) {
+			if name := HostOf(c.Addr(group, slot)); !seen[name] {
+				seen[name], hosts = true, append(hosts, Host{name, c.ZoneOf(name)})
+			}
+		}
+	}
+	return hosts
+}
+
+// BasePort returns the lowest port of any voter.
+func (c *Config) BasePort() int {
+	lowest := maxClientPort
+	for v := range c.All() {
+		_, port, _ := SplitAddr(c.Addr(v.Group, v.Slot))
+		lowest = min(lowest, port)
+	}
+	return lowest
+}
+
+// Extend returns addresses for a fleet of more groups. Those in service keep theirs, and
+// the rest are placed on the given hosts by the rules of [Place], counting what is there already.
+func (c *Config) Extend(groups int, hosts []Host) [][]string {
+	return placeAfter(c.Voters[:c.Groups], groups, hosts, c.BasePort())
+}
+
+// Resized returns the configuration with a group in service for each row of voters. It
+// adds the zones of the given hosts. It writes nothing.
+func (c *Config) Resized(voters [][]string, hosts []Host) (*Config, error) {
+	next := *c
+	next.Groups, next.resized = len(voters), true
+	next.Voters = slices.Concat(voters, c.Voters[min(len(voters), len(c.Voters)):])
+	next.Zones = maps.Clone(c.Zones)
+	for _, h := range hosts {
+		if h.Zone != "" && h.Zone != c.ZoneOf(h.Name) {
+			if next.Zones == nil {
+				next.Zones = map[string][]string{}
+			}
+			next.Zones[h.Zone] = append(slices.Clip(next.Zones[h.Zone]), h.Name)
+		}
+	}
+	return &next, next.check()
+}
+
+// Become writes the files of a configuration that Resized returned, with credentials for
+// the groups that it adds. fleet.toml comes last, so an interrupted call can be repeated.
+func (c *Config) Become(next *Config) error {
+	if next.Groups > c.Groups {
+		if c.rotatingAuthority() {
+			return fmt.Errorf("the authority is being rotated: run `muster rotate authority finish --dir %s` first", c.Dir)
+		}
+		authority, err := c.authority(authorityFile)
+		if err != nil {
+			return fmt.Errorf("new groups need certificates, and so the authority's key: %w", err)
+		}
+		keys, err := c.publicRouteKeys()
+		if err != nil {
+			return err
+		}
+		if err := next.extendRouteKeys(keys); err != nil {
+			return err
+		}
+		if err := next.issue(authority, VotersOf(c.Groups, next.Groups)); err != nil {
+			return err
+		}
+	}
+	return writeFiles(c.Dir, file{configFile, next.render(), public})
+}
+
+// HasAuthority reports whether this copy of the folder can issue certificates. The
+// one in the operator's pod cannot, and its fleet.toml comes from the manifests.
+func (c *Config) HasAuthority() bool {
+	_, err := c.authority(authorityFile)
+	return err == nil
+}

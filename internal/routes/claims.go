@@ -1,0 +1,63 @@
+package routes
+
+import (
+	"encoding/binary"
+
+	"example.com/muster/internal/keyspace"
+)
+
+// maxClaims leaves room in one datagram for five addresses of 60 bytes.
+const maxClaims = 900
+
+// Claims are the hash slots that have moved to a group, with their epochs. Those of
+// epoch 0 are left out, since every voter's map begins with them. So a group that only
+// gives hash slots away has no news.
+//
+// They are kept as they travel, which makes routes comparable: for each range, uvarints
+// for the gap since the last one, its length less one, and its epoch.
+type Claims string
+
+// ClaimsOf encodes one group's ranges, which must be in rising order.
+func ClaimsOf(ranges []keyspace.Range) Claims {
+	var b []byte
+	next := 0
+	for _, r := range ranges {
+		if r.Epoch > 0 {
+			for _, v := range [...]uint64{uint64(r.First - next), uint64(r.Last - r.First), uint64(r.Epoch)} {
+				b = binary.AppendUvarint(b, v)
+			}
+			next = r.Last + 1
+		}
+	}
+	return Claims(b)
+}
+
+// Fit reports whether a route with these claims fits in a datagram.
+func (c Claims) Fit() bool { return len(c) <= maxClaims }
+
+// ranges decodes the claims of a group, and reports whether they are well formed.
+func (c Claims) ranges(group int) (ranges []keyspace.Range, ok bool) {
+	r := reader{rest: []byte(c)}
+	for next := uint64(0); len(r.rest) > 0; {
+		gap, more, epoch := r.uvarint(), r.uvarint(), r.uvarint()
+		if r.require(max(gap, more, next+gap+more) < keyspace.HashSlots && epoch == uint64(uint32(epoch))) {
+			ranges = append(ranges, keyspace.Range{First: int(next + gap), Last: int(next + gap + more), Group: group, Epoch: uint32(epoch)})
+			next += gap + more + 1
+		}
+	}
+	return ranges, !r.failed
+}
+
+// StateOwnership sets what a route says of its group's hash slots.
+func (r *Route) StateOwnership(o *keyspace.Ownership) {
+	r.Claims, r.Stamp.Moves = ClaimsOf(o.Claims()), 0
+	// A freeze, a drop and an install each add at least one for every hash slot that they touch.
+	for _, moved := range o.Map.Moved() {
+		r.Stamp.Moves += 2 * uint64(moved.Len()) * uint64(moved.Epoch)
+	}
+	for _, m := range o.Frozen {
+		for _, frozen := range m.HashSlots {
+			r.Stamp.Moves -= uint64(frozen.Len())
+		}
+	}
+}
