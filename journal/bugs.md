@@ -115,3 +115,4 @@ Each has a regression test.
 - No test failed if the real syncs did nothing, or if a joined append kept the old commit index. Found by an outside trial; `server.TestNoWriteIsAcknowledgedUnlessTheKernelHasSyncedIt`, `storage.TestNothingIsDurableUnlessTheKernelHasSyncedIt`, `sim.TestAConfigurationEntryBringsNewsThatTheLastIsCommitted`.
 - The README's limit counted only copies and backups, though two backups and one empty disk can lose a write too. Found by an outside trial; `sim.TestTwoBackupsAndOneEmptyDiskAreBeyondTheLimit`.
 - Refused processes in a slow incumbent's directory kept it so busy with new seals that it was seldom ready. Found by `sim.TestRandom`; `sim.TestCopiesInASlowDirectoryLeaveTheIncumbentTimeToWork`.
+- A transaction whose replies passed 16 MiB grew its buffer to 39 MiB, which stopped the leader for up to 200 ms. Found by `hostile.BenchmarkBystander`; `frontend.TestRoomIsReservedForLargeRepliesAndNotMuchMore`.

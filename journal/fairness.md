@@ -79,9 +79,16 @@ On the same machine, 408 attacks of 250 ms each (1767ee1; seeds 1 to 408) caused
 output. Timing the loop's turns showed up to 130 ms in one, while a buffer of tens of megabytes was grown and copied into fresh pages.
 Output is now a queue of reused chunks (`loop/output.go`).
 
-    go test ./test/hostile -run '^$' -bench . -benchtime 1x -seed 1 -attacks 408 -each 250ms
+We had guessed that this was the whole cause. In 150 more attacks on that machine (c7b63ab), which included those five, 149 stayed under 40 ms,
+but the worst came back with 199. It was a transaction of twenty reads of 1 MiB, which outgrew the 16 MiB reserved for it, and growing
+the buffer to 39 MiB took 150 ms. A first fix let each command of a transaction start a new chunk. That attack then gave 21 to 34 ms in
+five runs, and seeds 1 to 250 at most 42 ms. But a hash slot that is being moved can cancel a transaction's reply partway, so the reply must stay in
+one piece. It now moves, once, to a buffer as large as its weight (`burst.makeRoom`). Twelve attacks with transactions of 20 or 23 such reads then gave 15 to 63 ms.
+The runs after c7b63ab were on a shared machine with the data on tmpfs, and have not been repeated on a quiet disk.
 
-On a machine shared with other work, gaps over 100 ms remain. In each of the three that we traced, several voters' syncs took that long at once.
+    go test ./test/hostile -run '^$' -bench . -benchtime 1x -seed 1 -attacks 250 -each 200ms
+
+On a disk shared with other work, gaps over 100 ms remain. In each of the three that we traced, several voters' syncs took that long at once.
 
 ## Left open
 - A new leader weighs the requests that it holds before it has applied its whole log. They can be underweighed, once.

@@ -106,21 +106,26 @@ func (b *burst) await(cmd *command, hashSlot int) *pending {
 	b.pending = append(b.pending, pending{})
 	a := &b.pending[len(b.pending)-1]
 	a.command, a.after, a.hashSlot, a.resp3 = cmd, int32(len(b.ready)), int16(hashSlot), b.conn.resp3
-	a.weight = int32(min(b.weight, maxReply))
+	longestReply := maxReply
+	if b.conn.transaction != nil {
+		longestReply = maxTransactionWeight
+	}
+	a.weight = int32(min(b.weight, longestReply))
 	return a
 }
 
-// output returns the wire's own buffer if it is this burst's turn, so that
-// as a rule a value is copied only once on its way out. At the start of a reply,
-// expected is about how long that will be. In the middle of one it is zero.
-func (b *burst) output(expected int) *[]byte {
-	if b.conn.bursts[0] == b && !b.conn.closed && len(b.gaps) == 0 {
-		if expected > 0 {
-			b.conn.wire.Reserve(expected)
-		}
-		return b.conn.wire.Output()
+// output returns the wire's own buffer if it is this burst's turn, so that as a rule
+// a value is copied only once on its way out. If room is not zero, it makes that much,
+// after which what was written before can no longer be changed.
+func (b *burst) output(room int) *[]byte {
+	if b.conn.bursts[0] != b || b.conn.closed || len(b.gaps) > 0 {
+		b.out = slices.Grow(b.out, room)
+		return &b.out
 	}
-	return &b.out
+	if room > 0 {
+		b.conn.wire.Reserve(room)
+	}
+	return b.conn.wire.Output()
 }
 
 // sendReady passes on the ready replies up to an offset.
@@ -136,9 +141,9 @@ func (b *burst) sendReady(upTo int) {
 }
 
 // replyTo sends what comes before a command's reply, and returns where that goes.
-func (b *burst) replyTo(a *pending, expected int) resp.Encoder {
+func (b *burst) replyTo(a *pending) resp.Encoder {
 	b.sendReady(int(a.after))
-	return b.conn.service.codec.Encoder(b.output(expected), a.resp3)
+	return b.conn.service.codec.Encoder(b.output(0), a.resp3)
 }
 
 const replyTooBig = resp.Failure("ERR the reply would be too big: ask for fewer keys at once")
@@ -156,12 +161,9 @@ func (b *burst) Answer(res *session.Result) {
 	if a.command.Kind == session.Watch && res.Status == session.OK {
 		c.watches.note(res)
 	}
-	expected := 0
-	if b.progress.Answered == 0 {
-		expected = a.expectedBytes(res, int(a.ops))
-	}
-	e := b.replyTo(a, expected)
+	e := b.replyTo(a)
 	before := len(b.out)
+	b.makeRoom(a, res)
 	p := &b.progress
 	a.begin(e, p)
 	if res.Status == session.NotServed && !p.GivenUp {
@@ -205,10 +207,8 @@ func (a *pending) answer(s *Service, e resp.Encoder, res *session.Result, p *res
 	case p.Answered > 0 && !a.writes && len(*e.Buf)-p.Start+len(res.Value) > maxReply:
 		giveUp(replyTooBig)
 	case a.readsFirst:
-		a.reserve(e.Buf, res, p)
 		resp.ReplyOldValue(e, res, p)
 	default:
-		a.reserve(e.Buf, res, p)
 		a.command.Reply(e, res, p)
 		if a.command.Kind == session.Expired && resp.NeedsRenewal(res) {
 			s.keepActive(res.Key)
@@ -223,20 +223,25 @@ func (a *pending) answer(s *Service, e resp.Encoder, res *session.Result, p *res
 // replyRoom is enough for most replies, apart from their values.
 const replyRoom = 4 << 10
 
-// expectedBytes estimates the length of a reply to so many ops, from the result of the first.
-func (a *pending) expectedBytes(res *session.Result, ops int) int {
-	bytes := len(res.Value) + len(res.Labels)
+// makeRoom ensures that adding a result to a reply will not grow a large buffer,
+// which is slow enough to hold up every other client.
+func (b *burst) makeRoom(a *pending, res *session.Result) {
+	need := replyRoom + len(res.Value) + len(res.Labels)
 	for i := range res.Page {
-		bytes += len(res.Page[i].Key) + len(res.Page[i].Value) + len(res.Page[i].Labels)
+		need += len(res.Page[i].Key) + len(res.Page[i].Value) + len(res.Page[i].Labels)
 	}
-	return min(bytes*ops, int(a.weight)) + replyRoom
-}
-
-// reserve makes room in the middle of a reply that has outgrown its estimate.
-// Append alone would copy a large buffer five times as it grows.
-func (a *pending) reserve(buf *[]byte, res *session.Result, p *resp.Progress) {
-	if cap(*buf)-len(*buf) < len(res.Value) {
-		*buf = slices.Grow(*buf, max(len(*buf), a.expectedBytes(res, p.Of-p.Answered)))
+	p := &b.progress
+	if p.Answered == 0 {
+		b.output(min(need, int(a.weight)+replyRoom))
+	} else if buf := b.output(0); cap(*buf)-len(*buf) < need && !p.GivenUp {
+		// An error may yet replace the part that is written, so that part moves to the new room.
+		written := (*buf)[p.Start:]
+		*buf = (*buf)[:p.Start]
+		buf = b.output(int(a.weight) + replyRoom)
+		if t := a.transaction; t != nil {
+			t.progress.Start += len(*buf) - p.Start
+		}
+		p.Start, *buf = len(*buf), append(*buf, written...)
 	}
 }
 
@@ -292,7 +297,7 @@ func (b *burst) observe() {
 func (b *burst) refuse(r *voter.Refusal) {
 	for i := range b.pending {
 		a := &b.pending[i]
-		e := b.replyTo(a, replyRoom)
+		e := b.replyTo(a)
 		before := len(b.out)
 		notApplied := r.Kind == voter.Moved || r.Kind == voter.TryAgain || r.Kind == voter.Down || !a.writes
 		switch {

@@ -80,7 +80,6 @@ func dial(s *Service) *wire {
 
 func (w *wire) Output() *[]byte      { return &w.out }
 func (w *wire) Unsent() int          { return len(w.out) }
-func (w *wire) Reserve(n int)        { w.reserved += n }
 func (w *wire) Trust()               {}
 func (w *wire) Pause()               { w.paused = true }
 func (w *wire) Resume()              { w.paused = false }
@@ -89,6 +88,13 @@ func (w *wire) ReadOn()              {}
 func (w *wire) Close()               { w.closed = true }
 func (w *wire) Abort()               { w.closed, w.aborted, w.out = true, true, nil }
 func (w *wire) RemoteAddr() net.Addr { return &net.TCPAddr{} }
+
+func (w *wire) Reserve(n int) {
+	if cap(w.out)-len(w.out) < n {
+		w.out = append(make([]byte, 0, len(w.out)+max(n, len(w.out))), w.out...)
+		w.reserved = cap(w.out)
+	}
+}
 
 // send begins a turn of the loop, in which the connection is offered data after what it left.
 func (w *wire) send(data []byte) {

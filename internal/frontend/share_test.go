@@ -116,11 +116,14 @@ func TestRoomIsReservedForLargeRepliesAndNotMuchMore(t *testing.T) {
 	loader := dial(s)
 	loader.send(frame("SET", "big", megabyte))
 	loader.serve(b)
-	for _, command := range []string{"GET big", "MGET big big big", "MGET big" + strings.Repeat(" {big}absent", 500)} {
+	for _, commands := range []string{
+		"GET big", "MGET big big big", "MGET {big}absent big big", "MGET big" + strings.Repeat(" {big}absent", 500),
+		"MULTI\nGET {big}absent\n" + strings.Repeat("GET big\n", 20) + "EXEC",
+	} {
 		w := dial(s)
-		w.send(frame(strings.Fields(command)...))
-		if w.serve(b); w.reserved < w.Unsent() || w.reserved > 3*w.Unsent() {
-			t.Errorf("%.20s: %d bytes were reserved for %d", command, w.reserved, w.Unsent())
+		w.send([]byte(commands + "\n"))
+		if w.serve(b); w.Unsent() < len(megabyte) || w.reserved != cap(w.out) || w.reserved > 3*w.Unsent() {
+			t.Errorf("%.20q: %d bytes were reserved for %d, in a buffer of %d", commands, w.reserved, w.Unsent(), cap(w.out))
 		}
 	}
 }
