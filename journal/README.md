@@ -10,6 +10,7 @@ One file for each key decision: the problem, the options with their numbers, the
 | [hearsay](hearsay.md) | why one slot's word is never enough |
 | [identity](identity.md) | copies that share names, restarts that change addresses, and what proves a death |
 | [slow-disks](slow-disks.md) | why no timeout has a ceiling, and how a voter on a full disk rejoins |
+| [voter-structure](voter-structure.md) | one owner for each piece of state, and how that was shown to change nothing |
 | [model](model.md) | what Spin can show about handoffs and roll calls, and what it took |
 
 | the parts | |
@@ -32,6 +33,7 @@ One file for each key decision: the problem, the options with their numbers, the
 | [event-loop](event-loop.md) | what a wake-up costs, and a voter that wakes one thread |
 | [rounds](rounds.md) | when a round begins, and why only two followers get it at once |
 | [failover](failover.md) | why `replace` stalled, how a voter catches up unnoticed, and memory during a bulk load |
+| [fast-failover](fast-failover.md) | replacing a frozen leader in 70 ms, and a slow one by measurement |
 | [log-writes](log-writes.md) | how the log reaches the disk |
 | [replies](replies.md) | two minutes of remembered replies, on disk and in memory |
 | [peak](peak.md) | the last milliseconds at the peak, and why not 850,000 on one disk |
