@@ -40,7 +40,7 @@ func newEnv(cfg Config, now time.Duration) *env {
 	e.self = roster.Process{Slot: cfg.Slot, Addr: cfg.Addr, Bound: cfg.Bound}
 	e.flow = flow.Config{
 		Pace: e.timing.Pace, Lag: e.timing.Lag, Hedge: e.timing.Hedge, Retry: e.timing.Retry, Due: e.due,
-		BusyElection: e.timing.BusyElection, Election: e.timing.Election, Settle: e.timing.Settle,
+		BusySilence: e.timing.BusySilence, BusyElection: e.timing.BusyElection, Election: e.timing.Election, Settle: e.timing.Settle,
 		RoundBytes: e.limits.RoundBytes, CatchUp: e.limits.CatchUp, Retained: e.limits.Retained, Spare: e.limits.Spare,
 		RetainedForCatchUp: e.limits.RetainedForCatchUp,
 	}

@@ -77,6 +77,9 @@ func (l *leader) work() {
 	if l.resigning() || l.writer.fallsBehind() {
 		l.stepAside()
 	}
+	if l.dispatcher.NeedsHeartbeat() {
+		l.readIndex(l.nextNumber()) // a read of nothing makes Raft send heartbeats, and unlike a tick advances no timeout
+	}
 	l.endComparison()
 	if l.due(l.beatAt + period) {
 		healthy := l.healthyVoters(l.retention.RecentIndex())

@@ -41,8 +41,8 @@ type (
 		Message *pb.Message
 		// Idle warns a follower that heartbeats will be few.
 		Idle bool
-		// Turn is set by a busy leader, whose followers will not wait long for it.
-		// They campaign in this order, from 1 to 4.
+		// Turn is set by a busy leader, which will send again within Timing.BusySilence.
+		// If it does not, its followers campaign in this order, from 1 to 4.
 		Turn int
 	}
 

@@ -20,7 +20,7 @@ import (
 type Dispatcher struct {
 	cfg  *Config
 	send func(m *pb.Message, turn int)
-	// Busy tells each follower, with every message, its turn to campaign if the messages stop.
+	// Busy promises each follower, with every message, another within Config.BusySilence.
 	Busy bool
 	// followers are the other four slots. The first two are prompt.
 	followers []*follower
@@ -38,6 +38,9 @@ type follower struct {
 	slot int
 	outbox
 	roundTrip roundTripEstimator
+	// promisedBy is when it must be sent another message, or 0. overdue is set once that has come.
+	promisedBy time.Duration
+	overdue    bool
 }
 
 // An outbox holds the messages that a follower has not been sent yet.
@@ -92,6 +95,17 @@ func (d *Dispatcher) Hold(now time.Duration, slot int, m *pb.Message) bool {
 	return true
 }
 
+// NeedsHeartbeat reports whether a promised message is due, and there is none to send.
+func (d *Dispatcher) NeedsHeartbeat() (needs bool) {
+	for _, f := range d.followers {
+		if f.promisedBy != 0 && d.cfg.Due(f.promisedBy) {
+			f.promisedBy, f.overdue = 0, true
+			needs = needs || f.append == nil && f.heartbeat == nil
+		}
+	}
+	return needs
+}
+
 // Conditions are what Dispatch needs to know of the leader.
 type Conditions struct {
 	// Urgent sends everything to everyone.
@@ -110,7 +124,7 @@ func (d *Dispatcher) Dispatch(now time.Duration, c Conditions) {
 	}
 	for place, f := range d.followers {
 		switch {
-		case c.Urgent || now < d.hurryUntil || place < prompt && f.pending || f.bytes >= d.cfg.RoundBytes/delayedShare:
+		case c.Urgent || f.overdue || now < d.hurryUntil || place < prompt && f.pending || f.bytes >= d.cfg.RoundBytes/delayedShare:
 			d.flush(now, f)
 		case !f.pending:
 		case c.RoundBegan && now >= f.since+d.cfg.Lag/2, d.cfg.Due(f.since + d.cfg.Lag):
@@ -126,17 +140,17 @@ func (d *Dispatcher) Dispatch(now time.Duration, c Conditions) {
 func (d *Dispatcher) Flush(now time.Duration, slot int) { d.flush(now, d.follower(slot)) }
 
 func (d *Dispatcher) flush(now time.Duration, f *follower) {
-	turn := 0
-	if d.Busy {
-		turn = 1 + slices.Index(d.followers, f)
-	}
 	for _, m := range [...]*pb.Message{f.append, f.heartbeat} {
 		if m != nil {
+			turn := 0
+			if f.promisedBy = 0; d.Busy {
+				turn, f.promisedBy = 1+slices.Index(d.followers, f), now+d.cfg.BusySilence
+			}
 			d.send(m, turn)
 			f.roundTrip.sent(now, m)
 		}
 	}
-	f.outbox = outbox{}
+	f.outbox, f.overdue = outbox{}, false
 }
 
 // Hurry turns batching off for a moment.
