@@ -193,6 +193,27 @@ func TestASlowReaderInALiveVotersDirectoryIsRefused(t *testing.T) {
 	})
 }
 
+// Each survey of its own used to make it read the log again, which took all of its time.
+func TestASlowReaderInALiveVotersDirectoryHasTimeToBeRefused(t *testing.T) {
+	scenario(t, func(w *World) {
+		w.Limits.Checkpoint = 1
+		_, b, _, _, _ := w.Form()
+		w.StartLoad(100 * ms)
+		twin := b.Twin(b.Dir)
+		twin.drive.before = func(op memfs.Op, path string) {
+			for (Slowness{Log: 1}).of(op, path) > 0 && slices.Contains(b.Dir.Files(), path) && !twin.dead {
+				w.sleep(100 * ms)
+			}
+		}
+		rulings := w.Catch(is[voter.Ruling])
+		w.Await("it surveys", func() bool { return twin.voter.Counters().Surveys > 0 })
+		w.Run(ms)
+		rulings.Lift()
+		w.Require("it is refused without reading the log again", w.Within(2*second, twin.Is(voter.Refused)))
+		twin.Kill()
+	})
+}
+
 // Each of their claims has the incumbent write a seal, during which it answers nobody.
 func TestCopiesInASlowDirectoryLeaveTheIncumbentTimeToWork(t *testing.T) {
 	scenario(t, func(w *World) {

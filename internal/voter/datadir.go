@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"time"
 
 	"example.com/muster/internal/replica"
 	"example.com/muster/internal/roster"
@@ -22,6 +23,8 @@ type dataDir struct {
 	manifest    manifest        // the one in own; it has at least one seal
 	// wasFull is set from when a write finds no room until this process is seated.
 	wasFull bool
+	// busyUntil is set when a scan has failed because a live process keeps writing in the directory.
+	busyUntil time.Duration
 	// ofMember is set while a Raft node runs, whose roster is newer than any on disk.
 	ofMember bool
 }
@@ -131,6 +134,9 @@ func (d *dataDir) readManifests() (contents, error) { return d.summarize(d.cfg.D
 // scanLogs summarizes the manifests and the logs.
 func (d *dataDir) scanLogs() (c contents, err error) {
 	d.disk.Scan = d.block(func() { c, err = d.summarize(d.cfg.Disk.ScanLogs()) })
+	if errors.Is(err, storage.ErrChanging) {
+		d.busyUntil = d.now + d.disk.Scan
+	}
 	if err == nil && c.Seated && c.log == nil && c.Damage == "" {
 		c.Damage = "a voter has sat on this storage, but it has no log"
 	}

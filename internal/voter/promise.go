@@ -36,6 +36,8 @@ func (v *Voter) answerSurveys() {
 		a.HasLeader = true
 	case v.promiser() != nil || m != nil && m.writer.installing():
 		a.Busy = true
+	case m == nil && v.now < v.dir.busyUntil:
+		return // a slow reader beside a live writer must keep half of its time for claiming
 	default:
 		found, err := v.dir.checkAndScan()
 		if m == nil && errors.Is(err, storage.ErrChanging) {

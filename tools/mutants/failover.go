@@ -2,8 +2,11 @@ package main
 
 // failoverMutants break the rules on replacing a busy or a slow leader.
 var failoverMutants = []mutant{
-	{"a busy leader that falls silent with its load", "TestALeaderWhoseLoadComesAndGoesIsNotReplaced", []edit{
+	{"a busy leader that falls silent with its load", "TestABusyLeaderIsReplacedSoonAndLessSoonEachTime", []edit{
 		{"voter/leader.go", "l.dispatcher.NeedsHeartbeat()", "false"},
+	}},
+	{"a wait for the leader that is shorter than a heartbeat", "TestALeaderWhoseLoadComesAndGoesIsNotReplaced", []edit{
+		{"voter/flow/failure.go", "max(2*d.recent(cfg, now), cfg.BusyElection)", "cfg.BusyElection / 4"},
 	}},
 	{"a wait for the leader that never grows", "TestABusyLeaderIsReplacedSoonAndLessSoonEachTime", []edit{
 		{"voter/flow/failure.go", "2*d.recent(cfg, now)", "0"},

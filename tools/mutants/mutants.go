@@ -195,6 +195,9 @@ var coreMutants = []mutant{
 	{"a survey restarts a slow reader", "TestASlowReaderInALiveVotersDirectoryIsRefused", []edit{
 		{"voter/promise.go", "m == nil && errors.Is(", "false && errors.Is("},
 	}},
+	{"a slow reader scans for every survey", "TestASlowReaderInALiveVotersDirectoryHasTimeToBeRefused", []edit{
+		{"voter/promise.go", "v.now < v.dir.busyUntil", "false"},
+	}},
 	{"a hung learner keeps its slot", "TestALearnerWithAHungDiskGivesWayToARestart", []edit{
 		{"voter/handoff.go", " || p.rivalAt > p.progressAt+timeout", ""},
 	}},
