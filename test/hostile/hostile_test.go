@@ -136,10 +136,10 @@ func TestLongRepliesArriveWhole(t *testing.T) {
 	g := newGroup(t)
 	c := g.dial()
 	defer c.Close()
-	c.must("SET", "small", "s")
+	c.must("SET", "{big}small", "s")
 	c.must("SET", "big", megabyte)
 	mget := func(pairs int) []byte {
-		return frame(nil, append([]string{"MGET"}, slices.Repeat([]string{"small", "big"}, pairs)...)...)
+		return frame(nil, append([]string{"MGET"}, slices.Repeat([]string{"{big}small", "big"}, pairs)...)...)
 	}
 	go c.Write(slices.Concat(mget(1), mget(15), mget(17), mget(3)))
 	for _, pairs := range []int{1, 15, 17, 3} {
