@@ -83,7 +83,7 @@ type Client struct {
 	cancel  context.CancelFunc
 	workers sync.WaitGroup
 
-	retries, leaderChanges atomic.Uint64
+	retries, leaderChanges, losses atomic.Uint64
 
 	redisMu sync.Mutex
 	redis   *redis.ClusterClient // nil until it is asked for
@@ -165,9 +165,11 @@ type Stats struct {
 	Overloads uint64
 	// LeaderChanges counts the times that the client turned to another voter.
 	LeaderChanges uint64
+	// Losses counts the times that a group was found to have lost acknowledged writes. See ErrLost.
+	Losses uint64
 }
 
 // Stats returns the counts since Dial.
 func (c *Client) Stats() Stats {
-	return Stats{Retries: c.retries.Load(), Overloads: c.admission.refusals.Load(), LeaderChanges: c.leaderChanges.Load()}
+	return Stats{Retries: c.retries.Load(), Overloads: c.admission.refusals.Load(), LeaderChanges: c.leaderChanges.Load(), Losses: c.losses.Load()}
 }

@@ -30,6 +30,7 @@ type conn struct {
 
 	// The group's mutex guards these.
 	socket   *socket // nil until it is connected
+	number   uint64  // see positions
 	inFlight callList
 	silence  time.Duration // for which calls have been in flight with no input, as the watchdog counts
 }
@@ -74,6 +75,11 @@ func (c *conn) nextBatch(batch []byte) (_ []byte, inUse, more bool) {
 			call.finish(nil, errNoAnswer)
 			continue
 		}
+		if loss := g.positions.unreported; loss != nil {
+			g.positions.unreported = nil
+			call.finish(nil, loss)
+			continue
+		}
 		call.sent = true
 		c.inFlight.push(call)
 		batch = call.appendTo(batch)
@@ -93,10 +99,14 @@ func (c *conn) read() {
 	var arrivals []arrival
 	var err error
 	for err == nil {
+		var position []byte
 		for err = c.socket.fill(); err == nil; {
 			var reply []byte
 			if reply, err = c.socket.next(); reply == nil {
 				break
+			}
+			if newer, rest := cutPosition(reply); newer != nil {
+				position, reply = newer, rest
 			}
 			a := arrival{err: errorIn(reply)}
 			if a.err == nil {
@@ -104,7 +114,7 @@ func (c *conn) read() {
 			}
 			arrivals = append(arrivals, a)
 		}
-		c.match(arrivals)
+		c.match(arrivals, position)
 		for _, a := range arrivals {
 			if a.call != nil {
 				a.call.finish(a.reply, a.err)
@@ -117,7 +127,7 @@ func (c *conn) read() {
 }
 
 // match finds the calls that replies belong to, and acts on what they say of the voter.
-func (c *conn) match(arrivals []arrival) {
+func (c *conn) match(arrivals []arrival, position []byte) {
 	g := c.group
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -129,6 +139,7 @@ func (c *conn) match(arrivals []arrival) {
 		signal(g.wake)
 	}
 	c.silence = 0
+	g.positions.note(c.number, position)
 	for i := range arrivals {
 		a := &arrivals[i]
 		a.call = c.inFlight.remove(c.inFlight.first)

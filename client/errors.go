@@ -38,6 +38,17 @@ var (
 // later, make another that changes the version or fence which it depends on.
 var ErrUnknown = errors.New("muster: the write may or may not have been applied")
 
+// Writes that this client was told were saved are gone, because an operator has recovered
+// or restored their group. Each loss is reported once, by the next call to that group,
+// which is not sent. Later calls see the older state. Stamps and anything else that was
+// learned from the group may no longer hold, so read its sessions again.
+var (
+	ErrLost = errors.New("muster: acknowledged writes have been lost")
+	// ErrMaybeLost means that the group cannot tell, as after a restore from a backup.
+	// It matches ErrLost too.
+	ErrMaybeLost = fmt.Errorf("%w, or may have been: the group has no record of their time", ErrLost)
+)
+
 // errRevoked never reaches the caller: the write reserves its aliases again.
 var errRevoked = errors.New("muster: a reservation was revoked")
 

@@ -39,8 +39,9 @@ type group struct {
 	// redial spaces connections that serve nothing.
 	redial backoff
 
-	lateness lateness    // watchdog.go
-	searcher searchState // search.go
+	lateness  lateness    // watchdog.go
+	searcher  searchState // search.go
+	positions positions   // position.go
 }
 
 func newGroup(c *Client, anchor string, voters []string) *group {
@@ -152,15 +153,22 @@ func (g *group) connect(c *conn) error {
 	}
 	// The calls are independent, so the voter may refuse some and serve later ones.
 	s.post("CLIENT", "UNORDERED")
+	s.post("CLIENT", "POSITIONS")
 	r, err := s.askRoute(ctx, g.anchor)
+	if err == nil {
+		err = g.checkPosition(ctx, c, s)
+	}
 
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	if len(r.members) > 0 && c.ctx.Err() == nil {
+		g.route.members = r.members
+	}
 	if err = cmp.Or(err, c.ctx.Err()); err != nil {
 		s.Close()
 		return err
 	}
-	c.socket, g.route.members = s, r.members
+	c.socket = s
 	if r.leader == c.addr {
 		g.route = r
 	}

@@ -58,6 +58,12 @@ func (c *Client) perform(ctx context.Context, effect effect, call *call) ([]byte
 			return answer(reply, err)
 		}
 		maybeApplied = maybeApplied || verdict == uncertain
+		if errors.Is(err, ErrLost) {
+			if maybeApplied && effect == lasting {
+				err = errors.Join(err, ErrUnknown)
+			}
+			return nil, err
+		}
 		if verdict != refused && c.mayRepeat(ctx, g, call, err, &wait) {
 			continue
 		}

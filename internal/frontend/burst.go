@@ -165,6 +165,9 @@ func (b *burst) Answer(res *session.Result) {
 	before := len(b.out)
 	b.makeRoom(a, res)
 	p := &b.progress
+	if c.wantsPositions && a.writes && p.Answered == 0 && res.Status != session.NotServed {
+		c.tellPosition(e)
+	}
 	a.begin(e, p)
 	if res.Status == session.NotServed && !p.GivenUp {
 		// A command's keys share a hash slot, so none of its writes has been applied.

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"example.com/muster/internal/frontend/resp"
+	"example.com/muster/internal/marks"
 )
 
 // Conn is the state of one client's connection.
@@ -21,6 +22,10 @@ type Conn struct {
 	commandsBeforeAuth int  // received before authentication, even empty ones
 	unordered          bool // see order.go
 	awaitsLeader       bool // it has a SESSION.LEADER that waits
+
+	// See position.go.
+	wantsPositions, awaitsVerdict bool
+	toldPosition                  marks.Position
 
 	transaction *transaction // between MULTI and its end
 	watches     watches

@@ -140,6 +140,9 @@ func (c *Conn) client(call *resp.Call) {
 			c.allowReordering()
 		}
 		c.replyOK(call)
+	case call.Option("POSITIONS"):
+		c.wantsPositions = call.Ended() && c.service.cfg.Positions != nil
+		c.replyOK(call)
 	case call.Option("SETINFO"):
 		call.Word()
 		call.Word()

@@ -10,6 +10,7 @@ import (
 
 	"example.com/muster/internal/frontend/resp"
 	"example.com/muster/internal/keyspace"
+	"example.com/muster/internal/marks"
 	"example.com/muster/internal/routes"
 	"example.com/muster/internal/voter"
 )
@@ -57,6 +58,8 @@ type Wire interface {
 // Config describes one voter's service to its clients.
 type Config struct {
 	Backend Backend
+	// Positions may be nil, and then no connection is told of positions.
+	Positions Positions
 	// Routes returns the current routing map, which has a route for every group.
 	Routes      func() *routes.Map
 	Group, Slot int
@@ -98,6 +101,7 @@ type Service struct {
 	topology    topology
 	leaderWaits leaderWaits
 	moveWaits   moveWaits
+	era         marks.Position // any of the era that the voter was last in
 	codec       *resp.Codec
 	stats       Stats
 	shed        uint64 // TRYAGAINs not yet in stats
@@ -157,6 +161,7 @@ func (s *Service) Accept(wire Wire) *Conn {
 func (s *Service) EndTurn() {
 	s.turn++
 	s.spent = 0
+	s.endOldEra()
 	s.endRefused()
 	s.resumePaused()
 }

@@ -39,7 +39,7 @@ func commandsByName() map[string]*command {
 	local("PING", -1, "[message]", (*Conn).ping).rules = stateless
 	local("ECHO", 2, "message", (*Conn).ping).rules = stateless
 	local("SELECT", 2, "0", (*Conn).selectDatabase).rules = stateless
-	local("CLIENT", -2, "ID | GETNAME | SETNAME name | SETINFO name value | UNORDERED", (*Conn).client)
+	local("CLIENT", -2, "ID | GETNAME | SETNAME name | SETINFO name value | UNORDERED | POSITIONS", (*Conn).client)
 	local("READONLY", 1, "", (*Conn).replyOK)
 	local("READWRITE", 1, "", (*Conn).replyOK)
 
@@ -58,6 +58,9 @@ func commandsByName() map[string]*command {
 	local("CLUSTER", -2, "SLOTS | SHARDS | NODES | INFO | MYID | KEYSLOT key", (*Conn).cluster)
 	local("SESSION.GROUPS", 1, "", (*Conn).groups)
 	local("SESSION.LEADER", -2, "anchor [UNLESS address WAIT ms]", (*Conn).leader)
+
+	// position.go
+	local("SESSION.POSITION", 3, "anchor position", (*Conn).judgePosition)
 
 	return byName
 }

@@ -24,21 +24,22 @@ var mayImport = map[string][]string{
 	"loop":            {},
 	"routes":          {"keyspace", "roster"},
 	"replica":         {"keyspace", "roster", "session", "storage"},
-	"voter/evidence":  {"roster", "storage"},
+	"marks":           {"roster", "storage"},
+	"voter/evidence":  {"marks", "roster", "storage"},
 	"voter/flow":      {"roster", "replica"},
 	"voter/directory": {"roster"},
-	"voter":           {"keyspace", "roster", "session", "storage", "replica", "voter/evidence", "voter/flow", "voter/directory"},
 	"courier":         {"keyspace", "session", "voter"},
+	"voter":           {"marks", "keyspace", "roster", "session", "storage", "replica", "voter/evidence", "voter/flow", "voter/directory"},
 	"peer":            {"roster", "voter", "loop", "fleet"},
 	"adminapi":        {"keyspace", "voter", "fleet"},
 	"admin":           {"adminapi", "keyspace", "voter", "voter/evidence", "roster", "fleet"},
-	"frontend":        {"frontend/resp", "keyspace", "session", "voter", "routes", "fleet"},
+	"frontend":        {"frontend/resp", "keyspace", "marks", "session", "voter", "routes", "fleet"},
 
 	"frontend/resp": {"keyspace", "session"},
 }
 
 // pure are the packages that the simulator runs as they are.
-var pure = []string{"courier", "roster", "session", "replica", "voter", "voter/evidence", "voter/flow", "voter/directory"}
+var pure = []string{"courier", "marks", "roster", "session", "replica", "voter", "voter/evidence", "voter/flow", "voter/directory"}
 
 func load(t *testing.T, name string) *build.Package {
 	t.Helper()

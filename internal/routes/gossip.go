@@ -33,6 +33,9 @@ type Config struct {
 	// been seen, while Seek is on. They may be stale or repeated. It is called
 	// on the goroutine of Run. It may be nil.
 	Found func(addrs []string)
+	// Carried is given what others have sent with Carry, and returns any answers. It is
+	// called on the goroutine of Run, and must not keep the payload. It may be nil.
+	Carried func(payload []byte) (answers [][]byte)
 }
 
 // A Gossip keeps one process's map up to date. Any goroutine may call its
@@ -129,6 +132,7 @@ func (g *Gossip) Run(ctx context.Context) error {
 		switch {
 		case ctx.Err() != nil:
 			return nil
+		case err == nil && g.deliver(from, buf[:size]):
 		case err == nil:
 			g.post.sendTo(from, g.receive(buf[:size]))
 		case !errors.Is(err, os.ErrDeadlineExceeded):

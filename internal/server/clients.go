@@ -32,7 +32,7 @@ const (
 
 func (s *server) newClients() *frontend.Service {
 	cfg := frontend.Config{
-		Backend: inputs{s}, Routes: s.gossip.Map,
+		Backend: inputs{s}, Positions: inputs{s}, Routes: s.gossip.Map,
 		Group: s.cfg.Group, Slot: s.cfg.Slot, Addr: s.cfg.addr(), TicketKey: s.credentials.HintKey,
 		MaxBytes: s.budget.Store, MaxBuffered: int(s.budget.Clients()), MemoryShort: s.governor.Short,
 		Observe: s.timings.observeRequest, Log: s.log,

@@ -38,6 +38,9 @@ func (s *server) work() loop.Sleep {
 	for _, p := range effects.Locate {
 		s.peers.Locate(p)
 	}
+	for _, query := range effects.Ask {
+		s.askHolder(query)
+	}
 	s.announce()
 	wake := s.clients.AnswerLeaderWaits(now, effects.Wake)
 	wake = s.clients.AnswerMoveWaits(now, s.courier.Work(now, wake))

@@ -24,7 +24,8 @@ func (s *server) newGossip(conn *net.UDPConn) (*routes.Gossip, error) {
 	return routes.New(routes.Config{
 		Layout: routesLayout(inUse), Reread: reread, Key: s.credentials.HintKey, GroupKey: s.credentials.GroupKey,
 		Group: s.cfg.Group, Slot: s.cfg.Slot, Addr: s.cfg.addr(),
-		Found: func(addrs []string) { s.loop.Post(func() { s.voter.Discover(addrs...) }) },
+		Found:   func(addrs []string) { s.loop.Post(func() { s.voter.Discover(addrs...) }) },
+		Carried: s.receiveMarks,
 	}, conn)
 }
 

@@ -60,6 +60,7 @@ type server struct {
 
 	loop   *loop.Loop
 	gossip *routes.Gossip
+	holder *holder
 
 	// These belong to the loop.
 	voter    *voter.Voter
@@ -113,6 +114,7 @@ func Run(ctx context.Context, cfg Config) error {
 	running, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
 	go s.spreadHints(running)
+	go s.saveMarks(running)
 	go s.sweep(running)
 	go s.peers.Serve(ports.peers)
 	go s.serveClients(ports.clients)
@@ -177,13 +179,14 @@ func (s *server) newVoter() *voter.Voter {
 	id := storage.Identity{Fleet: f.Name, Group: cfg.Group, Slot: cfg.Slot}
 	disk := storage.Open(storage.OS, cfg.Data, id, rand.Reader)
 	disk.Pace = (&pacer{now: s.loop.Now, sleep: time.Sleep}).pace
+	s.holder = s.newHolder(disk)
 	return voter.New(voter.Config{
 		Fleet: f.Name, Group: cfg.Group, Slot: cfg.Slot,
 		Addr: cfg.addr(), Bound: bound.String(),
 		Peers: f.Peers(cfg.Group), Preference: f.Preference(cfg.Group),
 		ManualRollCall: f.ManualRollCall(), RebuildSuperseded: f.RebuildSuperseded(),
-		Operators: s.credentials.Operators,
-		Disk:      disk, Random: rand.Reader, Clock: s.loop.Now, Wall: time.Now, Log: s.log, Observe: s.timings.observeEvent,
+		Operators: s.credentials.Operators, GroupKey: s.credentials.GroupKey, Holders: s.holders(),
+		Disk: disk, Random: rand.Reader, Clock: s.loop.Now, Wall: time.Now, Log: s.log, Observe: s.timings.observeEvent,
 		Limits: limitsWithin(s.budget),
 	}, s.loop.Now())
 }

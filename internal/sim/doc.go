@@ -17,5 +17,6 @@
 //	feed.go, aliases.go        the load on expiry events and secondary keys
 //	referee.go, commits.go     the checks at every step, with readiness.go and debts.go
 //	soundness.go, settle.go    the limit of the promises, and liveness
+//	holders.go, rollbacks.go   other groups that keep marks, and what is promised beyond that limit
 //	mischief.go, faults.go     the adversary of a random run
 package sim

@@ -50,6 +50,7 @@ type mischief struct {
 func Random(w *World) {
 	m := newMischief(w)
 	w.referee.promises = map[uint64]int{}
+	w.AddHolders(pick(w.dice, 0, 1, 2, 5, 5))
 	w.Form()
 	w.StartLoad(pick(w.dice, 100*ms, 300*ms, second))
 	if w.dice.odds(0.01) {
@@ -59,6 +60,9 @@ func Random(w *World) {
 	w.mischief = m
 	m.every(m.gap, func() { m.strike(nil) })
 	m.every(pick(w.dice, second, 3*second), m.tidy)
+	if len(w.holders) > 0 {
+		m.troubleHolders()
+	}
 	w.Run(5*second + w.dice.upTo(15*second))
 	if w.dice.odds(0.3) {
 		w.Idle(time.Hour) // an idle group must recover too

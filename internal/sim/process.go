@@ -103,6 +103,7 @@ func (p *Process) boot() {
 		ManualRollCall: p.ManualRollCall, RebuildSuperseded: p.RebuildSuperseded,
 		Operators: []ed25519.PublicKey{operatorKey.Public().(ed25519.PublicKey)},
 		Disk:      dir, Random: random, Log: p.logger(), Timing: p.Timing, Limits: p.Limits,
+		GroupKey: p.GroupKey, Holders: w.holderPlaces(),
 		Clock:   p.now,
 		Wall:    func() time.Time { return epoch.Add(w.now + p.clock.wall) },
 		Observe: func(e voter.Event) { w.referee.observe(p, e) },
@@ -199,6 +200,9 @@ func (p *Process) carryOut(effects voter.Effects) {
 	}
 	for _, target := range effects.Locate {
 		w.locate(p, target)
+	}
+	for _, query := range effects.Ask {
+		w.askHolder(p, query)
 	}
 	for _, job := range effects.Jobs {
 		w.spawn(p, func() {

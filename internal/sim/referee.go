@@ -18,6 +18,7 @@ type referee struct {
 	excused bool
 	// promises counts them by term. It is nil in a script, which must excuse itself.
 	promises map[uint64]int
+	rollbacks
 
 	// history is every entry that anyone has applied, by index, over all eras.
 	// An entry that only a founding applied has no term.
@@ -64,7 +65,8 @@ func (k *bootKey) alive() bool { return !k.process.dead && k.process.self.Boot =
 
 func newReferee(w *World) referee {
 	return referee{
-		world: w, history: []committed{{}}, debts: map[home]debt{}, inheritances: map[uint64]map[uint64]*pb.Entry{},
+		rollbacks: newRollbacks(),
+		world:     w, history: []committed{{}}, debts: map[home]debt{}, inheritances: map[uint64]map[uint64]*pb.Entry{},
 		keys: map[roster.BootKey]*bootKey{}, started: map[roster.Incarnation]roster.BootKey{}, foundings: map[uint64]roster.Roster{},
 		leaders: map[uint64]roster.Incarnation{}, votes: map[ballot][]roster.Incarnation{}, replaced: map[roster.Incarnation]uint64{},
 	}
@@ -130,6 +132,10 @@ func (r *referee) sent(p *Process, m voter.Message) {
 	case *voter.Prepare:
 		// Judged here, since the roll call itself would excuse a run with three unsound slots.
 		r.require(!p.ManualRollCall || body.Order != nil, "unordered", "%v calls the roll, which only an operator may", p)
+		r.calledRoll(p, body)
+	case *voter.Rollback:
+		r.require(false, "false-alarm", "%v says that era %d has been rolled back", p, body.Era)
+		w.tally["marks: rollback reported by a member"]++
 	case *voter.Fork:
 		r.require(false, "false-alarm", "%v says that %v", p, body)
 	case *voter.Alive:
@@ -158,6 +164,7 @@ func (r *referee) found(p *Process, founded *roster.Roster) {
 	_, again := r.foundings[founded.Era]
 	r.require(!again, "two-leaders", "era %d was founded twice", founded.Era)
 	r.foundings[founded.Era] = *founded
+	r.checkFounding(p, founded)
 	r.inherit(p, founded.Era)
 	// Even if it never takes effect, it is the best log that the next survey will find.
 	for _, seat := range founded.Seats {

@@ -17,6 +17,9 @@ func (w *World) Settle() {
 	w.tracef("referee", "ends the faults")
 	w.mischief, w.nets = nil, nil
 	w.Heal()
+	for _, h := range w.holders {
+		h.mend()
+	}
 	w.settleWithDuplicates()
 	for slot := range roster.Slots {
 		w.keepOne(slot)
@@ -26,7 +29,7 @@ func (w *World) Settle() {
 		w.PointName(p)
 	}
 	outcome, began := "end: five voters, unaided", w.now
-	for w.Run(200 * ms); !w.allReady(); w.Run(500 * ms) {
+	for w.Run(200 * ms); !w.allReady() || w.servesOldData(); w.Run(500 * ms) {
 		if w.now > began+patience+w.allowanceForDisks() {
 			w.Fail("liveness", "the group has not recovered%s", w.describe())
 		}
@@ -65,6 +68,9 @@ func (w *World) help() (given string) {
 			given = "replace"
 		case s.State == voter.RecoveryRequired || s.State == voter.Unformed:
 			if why := w.mayLatch(); why != "" {
+				if s.MissingEntries > 0 {
+					why += ", on a mark"
+				}
 				w.Order(voter.Recover, p)
 				w.Run(second)
 				return "recover (" + why + ")"

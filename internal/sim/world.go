@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"crypto/ed25519"
 	"fmt"
 	"hash"
 	"io"
@@ -36,6 +37,7 @@ type Settings struct {
 	ManualRollCall, RebuildSuperseded bool
 	// Wildcards has a new group's processes listen on every address, each in a network of its own.
 	Wildcards bool
+	GroupKey  ed25519.PrivateKey
 
 	Timing                   voter.Timing
 	Limits                   voter.Limits
@@ -58,6 +60,7 @@ type World struct {
 	running   *thread
 	processes []*Process // those that run or are about to
 	names     int
+	holders   []*Holder
 
 	referee referee
 	clients clients
@@ -94,7 +97,7 @@ func Play(o Options, script func(*World)) (tally Tally, err error) {
 
 func newWorld(o Options) *World {
 	w := &World{dice: dice{rand.New(rand.NewPCG(o.Seed, 0))}, trace: o.Trace, fingerprint: fingerprint{Hash: o.Digest}, tally: Tally{}, disk: memfs.New()}
-	w.Settings = Settings{Timing: voter.DefaultTiming(), Limits: voter.DefaultLimits(), SegmentBytes: 4 << 10}
+	w.Settings = Settings{GroupKey: groupKey, Timing: voter.DefaultTiming(), Limits: voter.DefaultLimits(), SegmentBytes: 4 << 10}
 	w.Limits.Checkpoint, w.Limits.SegmentReplies = 8<<10, 16
 	w.Network = Network{world: w, named: map[string]*socket{}, bound: map[string]*socket{}, links: map[link]*Process{}}
 	w.referee = newReferee(w)

@@ -111,7 +111,10 @@ type Dir struct {
 	// the bytes that it wrote (none in removing), and may sleep. Urgent is true within Reset,
 	// when the voter can do nothing until the call returns.
 	Pace func(bytes int64, urgent bool)
+	// Began, if set, is called when there is a new subdirectory for WriteMarks to write in.
+	Began func()
 
+	marks  marksPlace
 	fs     FS
 	path   string
 	id     Identity

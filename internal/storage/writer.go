@@ -50,6 +50,9 @@ func (d *Dir) Begin(manifest []byte) (*Writer, error) {
 		o.release()
 		return nil, fmt.Errorf("making a subdirectory of %s: %w", d.path, err)
 	}
+	if d.marks.subdir.Store(&o.name); d.Began != nil {
+		d.Began()
+	}
 	return o, nil
 }
 

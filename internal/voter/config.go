@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"time"
 
+	"example.com/muster/internal/marks"
 	"example.com/muster/internal/roster"
 	"example.com/muster/internal/storage"
 )
@@ -28,13 +29,17 @@ type Config struct {
 	RebuildSuperseded bool
 	// Operators are the keys that may sign an Order.
 	Operators []ed25519.PublicKey
+	// GroupKey signs this group's marks, and Holders returns who keeps them. Holders
+	// may be nil, and otherwise needs GroupKey. Its answer may change as the fleet does.
+	GroupKey ed25519.PrivateKey
+	Holders  func() []marks.Place
 
 	Disk   Disk
 	Random io.Reader
 	// Clock is the clock that every call's now comes from. The voter reads it
 	// only around calls that block on the disk.
 	Clock func() time.Duration
-	// Wall is asked only when founding an era, to keep versions growing.
+	// Wall is asked only to keep versions growing when an era is founded, and to date marks.
 	Wall func() time.Time
 	Log  *slog.Logger
 	// Observe, if set, is told of each Event as it happens.
@@ -107,6 +112,11 @@ type Timing struct {
 	// Deadlock is how long three live incarnations may go without a leader
 	// before a roll call may stop them.
 	Deadlock time.Duration
+
+	// Mark is the time between a leader's marks.
+	Mark time.Duration
+	// Holders is how long, in each outage, a roll call that is otherwise ready waits for silent holders.
+	Holders time.Duration
 }
 
 // DefaultTiming suits voters within a few milliseconds of each other.
@@ -120,6 +130,7 @@ func DefaultTiming() Timing {
 		Retry: 100 * ms, Refused: 2 * time.Second,
 		Silent: 500 * ms, SilentForRebuild: 3 * time.Second, Learner: 10 * time.Second,
 		Survey: 500 * ms, Promise: 2 * time.Second, Deadlock: 10 * time.Second,
+		Mark: time.Second, Holders: 1500 * ms,
 	}
 }
 

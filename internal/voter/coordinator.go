@@ -1,11 +1,13 @@
 package voter
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
 	"time"
 
+	"example.com/muster/internal/marks"
 	"example.com/muster/internal/roster"
 	"example.com/muster/internal/storage"
 	"example.com/muster/internal/voter/evidence"
@@ -33,6 +35,12 @@ type coordinator struct {
 	// survey changes it: no timeout does, and a restart finds it again.
 	finding finding
 
+	// heard are the genuine marks that this process has been told of. Only a member with a
+	// leader drops those that it covers, so a holder that falls silent clears no latch.
+	heard marks.Set
+	// holdersBy is when this outage's wait for silent holders ends, or 0 if it has not begun.
+	holdersBy time.Duration
+
 	// These count since the last leader. They lengthen the timeouts, since a large
 	// log or a crowded machine may be why the attempts have failed.
 	surveys, lateSurveys, failedRollCalls int
@@ -45,6 +53,9 @@ type coordinator struct {
 type finding struct {
 	state    State
 	evidence []string // not empty if state is RecoveryRequired
+	// uncovered are the marks among the evidence, and missing is how many entries they show to be lost.
+	uncovered marks.Set
+	missing   uint64
 }
 
 var errBusy = errors.New("this process is in the middle of a roll call or a restart; try again in a moment")
@@ -60,7 +71,7 @@ func (c *coordinator) sawLeader(silence time.Duration) {
 	if c.latched() {
 		c.log.Info("the group has a leader again; no recovery is needed")
 	}
-	c.leaderAt, c.finding = c.now, finding{}
+	c.leaderAt, c.finding, c.holdersBy = c.now, finding{}, 0
 	c.surveys, c.lateSurveys, c.failedRollCalls, c.diskTimes = 0, 0, 0, flow.DiskTimes{}
 	c.surveyAt(c.now + c.timing.Survey + silence)
 }
@@ -122,7 +133,7 @@ func (c *coordinator) abandon() {
 
 func (c *coordinator) beginSurvey() {
 	c.surveys++
-	c.survey = newSurvey(c.env, flow.Doubled(c.timing.Survey, c.lateSurveys)+c.disk.Slack())
+	c.survey = newSurvey(c.env, flow.Doubled(c.timing.Survey, c.lateSurveys)+c.disk.Slack(), c.heard)
 }
 
 const (
@@ -146,7 +157,14 @@ func (c *coordinator) surveyForOperator(done func(Plan, error)) {
 }
 
 func (c *coordinator) driveSurvey(s *survey) {
+	s.poll.askEvery(c.timing.Retry)
 	switch {
+	case s.holdersBy != 0 && c.leaderAt > s.beganAt && len(s.operators) == 0:
+		c.abandon() // a leader has appeared while it waited
+	case s.holdersBy != 0:
+		if c.due(s.holdersBy) {
+			c.conclude(s.weigh(c.groupSlack()))
+		}
 	case s.probeAll && s.timedOut(c.groupSlack()):
 		c.expired = true
 		c.deaths.recall(s.Probed)
@@ -170,8 +188,38 @@ func (c *coordinator) receiveSurveyAnswer(s *survey, from roster.Process, a *Ans
 	case a.Busy:
 		c.abandon()
 	default:
+		c.hear(a.Storage.Marks...)
 		s.add(from, a)
 		c.advance(s)
+	}
+}
+
+// hear takes marks from a holder, or from another process that has recorded them.
+func (c *coordinator) hear(some ...marks.Mark) {
+	c.heard = c.withGenuine(c.heard, some...)
+	for _, m := range some {
+		if s := c.survey; s != nil && !s.Marks.Covers(m) {
+			s.later = c.withGenuine(s.later, m)
+		}
+	}
+}
+
+func (c *coordinator) holderReplied(reply marks.Message) {
+	if reply.Mark != nil {
+		c.hear(*reply.Mark)
+	}
+	if s := c.survey; s != nil {
+		if s.poll.Receive(reply); s.holdersBy != 0 {
+			c.conclude(s.weigh(c.groupSlack()))
+		}
+	}
+}
+
+// disconnected drops a survey that is waiting for holders, if one of its respondents may have died meanwhile.
+func (c *coordinator) disconnected(boot roster.BootKey) {
+	c.deaths.disconnected(boot)
+	if s := c.survey; s != nil && s.holdersBy != 0 && s.Answered(boot) {
+		c.abandon()
 	}
 }
 
@@ -195,6 +243,15 @@ func (c *coordinator) advance(s *survey) {
 // conclude begins a roll call, latches, or leaves the group to elect a leader.
 func (c *coordinator) conclude(verdict evidence.Verdict) {
 	forOperator := len(c.survey.operators) > 0
+	if verdict.Complete() && len(verdict.Uncovered) == 0 {
+		if suspects := c.survey.later.NotCoveredBy(verdict.Best); len(suspects) > 0 {
+			c.surveyAgain(suspects)
+			return
+		}
+		if (forOperator || len(verdict.Doubts) == 0) && !verdict.Quorate() && c.awaitsHolders(c.survey) {
+			return
+		}
+	}
 	c.endSurvey(newPlan(&c.cfg, &verdict))
 	switch {
 	case verdict.Blank:
@@ -218,6 +275,42 @@ func (c *coordinator) conclude(verdict evidence.Verdict) {
 	default:
 		c.finding = finding{state: NoQuorum, evidence: verdict.Doubts}
 	}
+	if c.finding.uncovered = verdict.Uncovered; c.latched() {
+		c.finding.missing = evidence.MissingEntries(verdict.Best, verdict.Uncovered)
+	}
+}
+
+// surveyAgain begins the survey afresh, so that marks which arrived during it are older
+// than every answer. Only then are they evidence: the group may have been at work meanwhile.
+func (c *coordinator) surveyAgain(suspects marks.Set) {
+	for _, m := range c.heard { // the suspects come first, in case not all fit
+		suspects = suspects.With(m)
+	}
+	old := c.survey
+	c.heard, c.survey = suspects, newSurvey(c.env, old.deadline-old.beganAt, suspects)
+	c.survey.operators = old.operators
+}
+
+// awaitsHolders reports whether a survey that is otherwise over should wait for holders.
+// All of an outage's surveys share one wait. After it each allows only for a round
+// trip, so that a holder which is up is still heard while another is down.
+func (c *coordinator) awaitsHolders(s *survey) bool {
+	if len(s.poll.silent()) == 0 {
+		return false
+	}
+	if s.holdersBy == 0 {
+		c.holdersBy = cmp.Or(c.holdersBy, c.now+c.timing.Holders)
+		s.holdersBy = max(c.holdersBy, c.now+c.timing.Retry)
+	}
+	return !c.due(s.holdersBy)
+}
+
+// rolledBack latches on a mark that a member of this process's era has found uncovered.
+func (c *coordinator) rolledBack(proof marks.Mark, ours marks.History) {
+	uncovered := marks.Set{proof}
+	c.heard = c.withGenuine(uncovered, c.heard...)
+	c.latch([]string{evidence.Shortfall(ours, proof)})
+	c.finding.uncovered, c.finding.missing = uncovered, evidence.MissingEntries(ours, uncovered)
 }
 
 func (c *coordinator) endSurvey(plan Plan) {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"time"
 
+	"example.com/muster/internal/marks"
 	"example.com/muster/internal/replica"
 	"example.com/muster/internal/roster"
 	"example.com/muster/internal/storage"
@@ -43,6 +44,7 @@ type manifest struct {
 	Ballot   *evidence.Ballot `json:"pledge,omitempty"`
 	Shutdown *ShutdownNotice  `json:"farewell,omitempty"`
 	Fork     *Fork            `json:"fork,omitempty"`
+	Marks    marks.Set        `json:"marks,omitempty"`
 }
 
 // seal returns the hash of the seal that was written last.
@@ -171,6 +173,7 @@ func (d *dataDir) summarize(found storage.Contents, err error) (contents, error)
 			found.Damage = append(found.Damage, fmt.Sprintf("unreadable note: %v", err))
 		}
 		c.add(&m)
+		c.Marks = d.withGenuine(c.Marks, m.Marks...)
 	}
 	if !c.Holds(d.seal()) {
 		return contents{}, errSealGone

@@ -75,6 +75,8 @@ func (m *member) receive(from roster.Process, body Body) {
 		}
 	case *Fork:
 		m.receiveFork(body)
+	case *Rollback:
+		m.rollback.receive(body)
 	case *Receipt:
 		m.transfers.acknowledge(body)
 	}

@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
 
+	"example.com/muster/internal/marks"
 	"example.com/muster/internal/roster"
 )
 
@@ -23,11 +24,14 @@ func (v *Voter) Check() error {
 	return cmp.Or(
 		holds(v.self.Boot == roster.BootKey(v.key[ed25519.SeedSize:]), "the boot key is the one that peers know"),
 		holds(!v.stopped || v.claimant() != nil, "a stopped process is a claimant"),
-		holds(v.fork == nil || v.member() == nil, "a member has seen no fork"),
+		holds(v.fork == nil && v.rollback == nil || v.member() == nil, "a member has seen no fork or rollback"),
 		holds(v.dir.own == nil || len(v.dir.manifest.Seals) > 0, "a manifest has a seal"),
 		holds(v.queue.operations == operations, "the queue counts its operations"),
 		holds(c.survey == nil || c.rollCall == nil, "a survey and a roll call never overlap"),
 		holds(!c.latched() || len(c.finding.evidence) > 0, "a latch has evidence"),
+		holds(len(c.heard) <= marks.MaxSet, "marks are bounded"),
+		holds(len(c.finding.uncovered) == 0 || v.dir.own == nil || v.resigning() || c.finding.uncovered.Equal(v.dir.manifest.Marks),
+			"uncovered marks are in the manifest"),
 		v.role.check(),
 	)
 }

@@ -49,6 +49,7 @@ type leader struct {
 	entry      []byte        // scratch
 
 	succession succession
+	marker     marker
 }
 
 // busyRounds is how many rounds between two heartbeats make a leader busy, so that its followers replace it sooner.
@@ -58,6 +59,7 @@ func newLeader(n *node, q *queue, r *rounds, w *logWriter, latency *latencySurve
 	l := &leader{node: n, queue: q, rounds: r, writer: w, term: n.term, since: n.now, beatAt: n.now, busyAt: n.now}
 	l.succession = succession{latency: latency, windowAt: n.now, lateness: r.lateness}
 	l.dispatcher = flow.NewDispatcher(&n.flow, n.cfg.Preference, n.me.Slot, l.sendWithTurn)
+	l.marker = marker{node: n}
 	l.catchUp = flow.NewCatchUp(&n.flow, l.sendNow)
 	return l
 }
@@ -69,6 +71,7 @@ func (l *leader) work() {
 	if l.ready {
 		l.driveHandoffs()
 		l.beginRounds()
+		l.marker.work()
 	}
 	period, quiet := l.timing.Heartbeat, l.now-l.busyAt >= l.timing.Idle
 	if l.idle && quiet {

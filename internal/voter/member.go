@@ -29,6 +29,7 @@ type member struct {
 	readiness   *readiness
 	transfers   *transfers
 	latency     *latencySurvey
+	rollback    *rollbackCheck
 	// leader is set exactly when Raft says that this node leads, and is of Raft's term.
 	leader        *leader
 	steppedDownAt time.Duration
@@ -45,6 +46,7 @@ func newMember(e *env, s shared, from start) *member {
 		node: n, shared: s, election: newElection(n, s.coordinator), latency: &latencySurvey{node: n},
 		rounds: &rounds{node: n}, readiness: &readiness{node: n}, transfers: &transfers{node: n},
 	}
+	m.rollback = &rollbackCheck{node: n, shared: s, readiness: m.readiness}
 	m.writer = newLogWriter(n, s.dir.own, from.found, tail, m.route)
 	m.maintenance = &maintenance{node: n, shared: s, writer: m.writer, setAside: from.setAside, damaged: from.damaged}
 	return m
@@ -94,6 +96,9 @@ func (m *member) serving() bool {
 
 func (m *member) work() {
 	if m.pump(); m.stopped {
+		return
+	}
+	if m.rollback.work(m.hasLeader()); m.stopped {
 		return
 	}
 	if m.leader != nil {

@@ -5,6 +5,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"example.com/muster/internal/marks"
 	"example.com/muster/internal/roster"
 	"example.com/muster/internal/storage"
 	"example.com/muster/internal/voter/directory"
@@ -138,6 +139,12 @@ type (
 
 	// Fork reports a fork to both of its eras.
 	Fork = evidence.Fork
+
+	// Rollback reports that a linearizable read in an era has shown it to lack a marked entry.
+	Rollback struct {
+		Era  uint64
+		Mark marks.Mark
+	}
 
 	// ShutdownNotice tells the others that they need not wait for the sender.
 	ShutdownNotice = evidence.ShutdownNotice

@@ -35,6 +35,8 @@ type Plan struct {
 	Alive []roster.Process `json:"alive,omitempty"`
 	// Doubts are why no roll call goes ahead by itself.
 	Doubts []string `json:"doubts,omitempty"`
+	// MarkedEra is the latest era of which a mark is uncovered, if any is. Only a later term writes that off.
+	MarkedEra uint64 `json:"marked_era,omitzero"`
 	// Risk says what could be lost.
 	Risk string `json:"risk"`
 }
@@ -66,7 +68,15 @@ func newPlan(cfg *Config, verdict *evidence.Verdict) Plan {
 			current++
 		}
 	}
-	digest := sha256.Sum256(append(encode(p.Slots), encode(p.Alive)...))
+	confirmed := append(encode(p.Slots), encode(p.Alive)...)
+	for _, m := range verdict.Uncovered {
+		p.MarkedEra = max(p.MarkedEra, m.Position().Era)
+	}
+	if p.MarkedEra != 0 {
+		// Not the marks themselves, which change every second while their era runs out of sight.
+		confirmed = append(confirmed, encode(p.MarkedEra)...)
+	}
+	digest := sha256.Sum256(confirmed)
 	p.ID = hex.EncodeToString(digest[:6])
 	p.Risk = risk(p.Slots[p.Winner].Last, current, verdict)
 	return p
@@ -77,6 +87,9 @@ func risk(best storage.Position, current int, verdict *evidence.Verdict) string 
 	switch {
 	case best.Index == 0:
 		return "every session: no slot has a log, so the group would start empty"
+	case len(verdict.Uncovered) > 0:
+		return fmt.Sprintf("for certain, the writes in at least %d committed entries that no slot has any more; and %s",
+			evidence.MissingEntries(verdict.Best, verdict.Uncovered), after)
 	case verdict.Forked:
 		return "every write since the fork that only the losing era holds"
 	case current < roster.Quorum:
@@ -106,5 +119,9 @@ func (p Plan) Order(kind OrderKind, wall time.Time) (Order, error) {
 		o.Ballot.Promisers[slot], o.Logs[slot] = s.Process, s.Last
 	}
 	o.Ballot.Term = evidence.TermAbove(max(p.Term, uint64(max(wall.UnixMilli(), 0))), p.Coordinator)
+	if p.MarkedEra >= o.Ballot.Term {
+		return Order{}, fmt.Errorf("group %d has a mark of era %d, which term %d would not write off: correct this machine's clock, "+
+			"or if the group's key may have been stolen, run `muster rotate routes` first", p.Group, p.MarkedEra, o.Ballot.Term)
+	}
 	return o, nil
 }

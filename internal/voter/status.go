@@ -48,6 +48,8 @@ type Status struct {
 	Advice   string           `json:"advice,omitzero"`
 	Grounds  evidence.Grounds `json:"grounds,omitzero"`
 	Evidence []string         `json:"evidence,omitempty"`
+	// MissingEntries is set if the evidence is of a rollback. At least so many committed entries are on no slot.
+	MissingEntries uint64 `json:"missing_entries,omitzero"`
 
 	Self   roster.Process  `json:"self"`
 	Leader *roster.Process `json:"leader,omitempty"`
@@ -56,6 +58,8 @@ type Status struct {
 	Roster   *roster.Roster `json:"roster,omitempty"`
 	// Known is every other process that this one has lately heard from or of.
 	Known []roster.Process `json:"known,omitempty"`
+	// Holders are, on a leader, the voters of other groups that keep this one's marks.
+	Holders []HolderStatus `json:"holders,omitempty"`
 	// RefusedCopies are the claimants that this process has lately refused as leader.
 	RefusedCopies []RefusedCopy `json:"refused_copies,omitempty"`
 
@@ -96,7 +100,7 @@ type RefusedCopy struct {
 func (v *Voter) Status() Status {
 	s := Status{
 		Group: v.cfg.Group, Slot: v.cfg.Slot, Role: NoRole, Self: v.self,
-		Known: v.known.All(), Evidence: v.coordinator.finding.evidence,
+		Known: v.known.All(), Evidence: v.coordinator.finding.evidence, MissingEntries: v.coordinator.finding.missing,
 	}
 	s.State, s.Reason = v.state()
 	switch s.State {
@@ -133,7 +137,7 @@ func (m *member) describe(s *Status) {
 	}
 	switch {
 	case m.leader != nil:
-		s.Role = Leader
+		s.Role, s.Holders = Leader, m.leader.marker.describe()
 		for _, seat := range m.Roster.Seats {
 			stored := m.match(m.Roster.Incarnation(seat.Voter))
 			s.Lag = append(s.Lag, m.Applied.Index-min(m.Applied.Index, stored))
@@ -160,6 +164,8 @@ func (v *Voter) state() (State, string) {
 	case c != nil && c.diskError != nil:
 		return Waiting, fmt.Sprintf("its data directory cannot be used (%v); "+
 			"free some space or mend the disk, and it will rejoin", c.diskError)
+	case found.state == RecoveryRequired && found.missing > 0:
+		return RecoveryRequired, "the group has been rolled back, and will not serve its old data: " + found.evidence[0]
 	case found.state == RecoveryRequired: // before any refusal, since replace needs a leader
 		return RecoveryRequired, "the group has lost its majority, and may not restart by itself: " + found.evidence[0]
 	case c != nil && c.refusal != "":

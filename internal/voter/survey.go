@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/muster/internal/marks"
 	"example.com/muster/internal/roster"
 	"example.com/muster/internal/voter/evidence"
 )
@@ -20,11 +21,20 @@ type survey struct {
 	beganAt, deadline, limit time.Duration
 	probeAll                 bool                // set halfway to the deadline
 	operators                []func(Plan, error) // waiting for a plan
+
+	poll *poll
+	// later are the marks first heard of during the survey. Any of them may be
+	// of an entry that was committed after a respondent had answered.
+	later marks.Set
+	// holdersBy is 0 until nothing but silent holders keeps the survey from its conclusion.
+	holdersBy time.Duration
 }
 
-func newSurvey(e *env, timeout time.Duration) *survey {
+func newSurvey(e *env, timeout time.Duration, heard marks.Set) *survey {
 	s := &survey{env: e, nonce: e.rng.Uint64(), beganAt: e.now, deadline: e.now + timeout, limit: e.now + timeout}
 	s.Probed = map[roster.Process]roster.Presence{}
+	s.Marks, s.poll = heard, newPoll(e, s.nonce, nil)
+	s.poll.askEvery(e.timing.Retry)
 	e.counters.Surveys++
 	e.tell(e.self, &Survey{Nonce: s.nonce})
 	s.askEveryone()

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"time"
 
+	"example.com/muster/internal/marks"
 	"example.com/muster/internal/roster"
 	"example.com/muster/internal/voter/evidence"
 )
@@ -17,8 +18,9 @@ type Voter struct {
 	key  ed25519.PrivateKey // the boot key; env.self.Boot is its public half
 	role role               // never nil
 
-	// fork has been seen by an incarnation of this process. It is nil in a member.
+	// fork and rollback have been seen by an incarnation of this process. They are nil in a member.
 	fork          *Fork
+	rollback      *Rollback
 	surveys       []pendingSurvey // not yet answered
 	nonces        []uint64        // of the latest surveys, each of which may arrive by several routes
 	nextNameCheck time.Duration
@@ -37,6 +39,8 @@ type Effects struct {
 	Probe []roster.Process
 	// Locate asks which of each process's addresses lead to it. See Located.
 	Locate []roster.Process
+	// Ask are queries for holders, and may be lost. See HolderReplied.
+	Ask []marks.Message
 	// Wake is when Work must be called again if nothing else happens.
 	Wake time.Duration
 	// Paced means that no round will begin before Wake, so the caller need not
@@ -107,6 +111,17 @@ func (v *Voter) step() {
 		v.shutDown()
 	} else if v.dir.own != nil {
 		v.coordinator.work(v.promiser() == nil)
+		v.recordMarks()
+	}
+}
+
+// recordMarks puts the marks that have been found uncovered in the manifest. Otherwise a
+// restart would clear the latch, if their holders had fallen silent meanwhile.
+func (v *Voter) recordMarks() {
+	if uncovered := v.coordinator.finding.uncovered; len(uncovered) > 0 && !uncovered.Equal(v.dir.manifest.Marks) {
+		if err := v.dir.amend(func(m *manifest) { m.Marks = uncovered }); err != nil {
+			v.diskFailed(err)
+		}
 	}
 }
 
@@ -133,6 +148,7 @@ func (v *Voter) Receive(now time.Duration, m Message) {
 		v.reports.recordPromise(m.From, body.Term)
 	case *Claim:
 		v.coordinator.diskTimes.Heard(m.From.Slot, body.DiskTime)
+		v.coordinator.hear(body.Storage.Marks...)
 		v.role.receive(m.From, body)
 	case *ShutdownNotice:
 		if member := v.member(); member != nil && body.Valid() {
@@ -165,11 +181,20 @@ func (v *Voter) Probed(now time.Duration, p roster.Process, found roster.Presenc
 	v.coordinator.probed(p, found)
 }
 
+// HolderReplied hands the voter a part of a reply to a query in Effects.Ask.
+func (v *Voter) HolderReplied(now time.Duration, reply marks.Message) {
+	v.now = now
+	if l := v.leader(); l != nil {
+		l.marker.receive(reply)
+	}
+	v.coordinator.holderReplied(reply)
+}
+
 // Disconnected reports that a peer has closed its last link.
 func (v *Voter) Disconnected(now time.Duration, boot roster.BootKey) {
 	v.now = now
 	v.known.Disconnected(boot)
-	v.coordinator.deaths.disconnected(boot)
+	v.coordinator.disconnected(boot)
 	if m := v.member(); m != nil {
 		m.disconnected(boot)
 	}

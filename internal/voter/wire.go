@@ -33,7 +33,7 @@ var kinds = []reflect.Type{
 	reflect.TypeFor[*Chunk](), reflect.TypeFor[*Claim](), reflect.TypeFor[*Ruling](), reflect.TypeFor[*Rejected](),
 	reflect.TypeFor[*Fork](), reflect.TypeFor[*ShutdownNotice](), reflect.TypeFor[*Survey](), reflect.TypeFor[*Prepare](),
 	reflect.TypeFor[*Report](), reflect.TypeFor[*Answer](), reflect.TypeFor[*BeginEra](), reflect.TypeFor[*Receipt](),
-	reflect.TypeFor[*RosterRequest](), reflect.TypeFor[*RosterReply](), reflect.TypeFor[*PromiseNotice](),
+	reflect.TypeFor[*RosterRequest](), reflect.TypeFor[*RosterReply](), reflect.TypeFor[*PromiseNotice](), reflect.TypeFor[*Rollback](),
 }
 
 // An append also tells the follower how much of the log every member has stored (see

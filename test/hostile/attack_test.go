@@ -174,6 +174,8 @@ func (a *arguments) style(command, placeholder string) func(position int) string
 		return oneOf(consumer, consumer, serial)
 	case "id":
 		return oneOf(serial)
+	case "position":
+		return oneOf("1-0000000000000000-1-1", "9000000000000000-0000000000000000-1-1")
 	case "cursor":
 		return oneOf("0")
 	case "pattern":

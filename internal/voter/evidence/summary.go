@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 
+	"example.com/muster/internal/marks"
 	"example.com/muster/internal/roster"
 	"example.com/muster/internal/storage"
 )
@@ -26,6 +27,8 @@ type Summary struct {
 	Ballots   []Ballot         `json:"Pledges,omitempty"`
 	Shutdowns []ShutdownNotice `json:"Farewells,omitempty"`
 	Forks     []Fork           `json:",omitempty"`
+	// Marks are those that a survey or a member has found uncovered. Each survey judges them afresh.
+	Marks marks.Set `json:",omitempty"`
 	// Last is where the best log ends, and Roster is the roster there,
 	// committed or not. They are zero without a log.
 	Last   storage.Position `json:",omitzero"`

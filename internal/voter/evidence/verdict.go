@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/muster/internal/marks"
 	"example.com/muster/internal/roster"
 	"example.com/muster/internal/storage"
 )
@@ -15,6 +16,9 @@ type Survey struct {
 	Respondents []Respondent
 	// Probed is what probes have shown of the processes that have not answered.
 	Probed map[roster.Process]roster.Presence
+	// Marks are genuine, and were known before the survey began. So the entries that
+	// they name had been committed before any respondent read its log.
+	Marks marks.Set
 }
 
 // A Respondent is a process that has answered a survey.
@@ -61,6 +65,9 @@ type Verdict struct {
 	Blank bool
 	// Forked means that some storage records a fork which no operator has settled.
 	Forked bool
+	// Best describes the best log, and Uncovered are the marks that show it to have been rolled back.
+	Best      marks.History
+	Uncovered marks.Set
 
 	// live counts the incumbents that answered, and lost those that are gone or have a claimant.
 	live, lost int
@@ -103,6 +110,8 @@ func (s *Survey) Weigh(policy Policy) Verdict {
 		v.deadlocked = v.deadlocked && r.Leaderless >= policy.Deadlock
 	}
 	v.choose(s, best.Roster, policy.RebuildSuperseded)
+	v.Best = best.History()
+	v.doubtMarks(s.Marks)
 	v.doubtSlots()
 	v.doubtAbsentees(s, best)
 	v.doubtForks(s, best.Roster)

@@ -1,0 +1,92 @@
+package frontend
+
+import (
+	"example.com/muster/internal/frontend/resp"
+	"example.com/muster/internal/keyspace"
+	"example.com/muster/internal/marks"
+	"example.com/muster/internal/voter"
+)
+
+// A client can find out whether its acknowledged writes have survived a recovery or a
+// restore. After CLIENT POSITIONS it is told where in the log its writes are, and with
+// SESSION.POSITION it has the latest of those judged on each new connection. That is
+// enough because a connection never outlives an era, and no era loses its own entries.
+
+// Positions is the voter, as far as that is concerned. See [voter.Voter.Judge].
+type Positions interface {
+	Position() marks.Position
+	Judge(marks.Position, func(marks.Verdict, *voter.Refusal))
+}
+
+// tellPosition begins the reply to a write with its position, unless the client has that
+// already. The two are one reply, so that it cannot get the acknowledgement alone.
+func (c *Conn) tellPosition(e resp.Encoder) {
+	if p := c.service.cfg.Positions.Position(); p != c.toldPosition {
+		c.toldPosition = p
+		var text [96]byte
+		e.Raw([]byte("*3\r\n+POSITION\r\n"))
+		e.Bulk(p.Append(text[:0]))
+	}
+}
+
+func (c *Conn) judgePosition(call *resp.Call) {
+	s := c.service
+	hashSlot := keyspace.HashSlot(call.Key())
+	position, ok := marks.ParsePosition(string(call.Word()))
+	switch route := s.elsewhere(hashSlot); {
+	case call.Failure != "":
+	case !ok:
+		call.Misuse("that is not a position that a voter has given")
+	case route != nil:
+		c.reply().Moved(hashSlot, route.LeaderAddr())
+	case c.awaitsVerdict || s.cfg.Positions == nil:
+		call.Fail("TRYAGAIN a connection can have one position judged at a time")
+	default:
+		c.submit()
+		b, resp3, inCall := newBurst(c), c.resp3, true
+		c.bursts, c.awaitsVerdict = append(c.bursts, b), true
+		s.cfg.Positions.Judge(position, func(verdict marks.Verdict, refusal *voter.Refusal) {
+			appendVerdict(s.codec.Encoder(&b.ready, resp3), hashSlot, verdict, refusal)
+			c.held += len(b.ready)
+			c.awaitsVerdict = false
+			if b.finish(); !inCall {
+				c.settle()
+			}
+		})
+		inCall = false
+	}
+}
+
+func appendVerdict(e resp.Encoder, hashSlot int, verdict marks.Verdict, refusal *voter.Refusal) {
+	switch {
+	case refusal == nil:
+		e.Text(string(verdict))
+	case refusal.Kind == voter.Moved && refusal.Leader != "":
+		e.Moved(hashSlot, refusal.Leader)
+	case refusal.Kind == voter.Down:
+		e.Fail("CLUSTERDOWN ", refusal.Reason)
+	default:
+		e.Fail("TRYAGAIN ", refusal.Reason)
+	}
+}
+
+// endOldEra ends every connection when the voter has entered another era. Their waiting
+// requests are withdrawn, and none has been served yet, since an election comes first.
+func (s *Service) endOldEra() {
+	if s.cfg.Positions == nil {
+		return
+	}
+	now := s.cfg.Positions.Position()
+	if now.Era == 0 || now.Era == s.era.Era && now.Founding == s.era.Founding {
+		return
+	}
+	if s.era.Era != 0 {
+		for c := range s.conns {
+			for _, b := range c.bursts {
+				b.request.Withdrawn = true
+			}
+			c.Ended()
+		}
+	}
+	s.era = now
+}

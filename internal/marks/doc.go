@@ -1,0 +1,15 @@
+// Package marks lets a fleet notice that one of its groups has been rolled back.
+//
+// Five restored disks look like five restarts, so the evidence must be kept
+// outside the group. Each leader signs a [Mark], which says how far its group has
+// committed, and sends it to a few voters of other groups. Each of those is a
+// [Holder]. Before a group restarts it asks its holders, and if its best log does
+// not cover a mark, it waits for an operator.
+//
+//	history.go  what it means for a log to cover a position
+//	mark.go     signed histories, and sets of them
+//	message.go  what a voter and a holder say to each other
+//	holder.go   the holder's side; the group's side is in package voter
+//
+// The package does no I/O and reads no clock.
+package marks

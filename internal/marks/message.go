@@ -1,0 +1,81 @@
+package marks
+
+import "example.com/muster/internal/roster"
+
+// A Place names a holder: one slot of another group.
+type Place struct {
+	Group int `json:"group"`
+	Slot  int `json:"slot"`
+}
+
+// A Message is a voter's query to a holder, or one part of the holder's reply.
+// Each is one datagram, and may be lost, repeated or late.
+//
+// A query asks for the marks of a group. A leader's query also offers its own mark,
+// and asks only for those that its own does not cover. The reply has a part for
+// each such mark, or one part with no mark.
+//
+//	message  group:v  holder's group:v  holder's slot:v  nonce:v  parts:v  part:v  [mark]
+type Message struct {
+	// Group, Holder and Nonce are the same in a reply as in its query.
+	Group  int
+	Holder Place
+	Nonce  uint64
+	// Parts is 0 in a query. Part counts from 0.
+	Parts, Part int
+	Mark        *Mark
+}
+
+// IsQuery reports whether the message is for a holder.
+func (m Message) IsQuery() bool { return m.Parts == 0 }
+
+// Append appends the wire form of the message to b.
+func (m Message) Append(b []byte) []byte {
+	b = appendNumbers(b, uint64(m.Group), uint64(m.Holder.Group), uint64(m.Holder.Slot), m.Nonce, uint64(m.Parts), uint64(m.Part))
+	if m.Mark != nil {
+		b = m.Mark.append(b)
+	}
+	return b
+}
+
+// ParseMessage reads the wire form of a message, and keeps no part of b. It verifies no signature.
+func ParseMessage(b []byte) (Message, error) {
+	r := reader{rest: b}
+	m := Message{Group: r.small(maxGroup), Holder: Place{Group: r.small(maxGroup), Slot: r.small(roster.Slots - 1)}, Nonce: r.number()}
+	m.Parts = r.small(MaxSet)
+	m.Part = r.small(max(m.Parts-1, 0))
+	if len(r.rest) > 0 {
+		m.Mark = new(r.mark())
+		r.require(m.Mark.Group == m.Group)
+	}
+	return m, r.end()
+}
+
+// A Poll follows one query to several holders.
+type Poll struct {
+	Nonce uint64
+	// missing has, for each holder that has replied, a bit for each part that has yet to arrive.
+	missing map[Place]uint
+}
+
+// NewPoll returns a poll that nobody has answered.
+func NewPoll(nonce uint64) *Poll { return &Poll{Nonce: nonce, missing: map[Place]uint{}} }
+
+// Receive notes a part of a reply, if it belongs to this poll.
+func (p *Poll) Receive(reply Message) {
+	if reply.Nonce != p.Nonce {
+		return
+	}
+	missing, replied := p.missing[reply.Holder]
+	if !replied {
+		missing = 1<<reply.Parts - 1
+	}
+	// The holder's set may have shrunk since an earlier copy of the query.
+	p.missing[reply.Holder] = missing & (1<<reply.Parts - 1) &^ (1 << reply.Part)
+}
+
+// Answered reports whether all of a holder's reply has arrived.
+func (p *Poll) Answered(holder Place) bool {
+	missing, replied := p.missing[holder]
+	return replied && missing == 0
+}

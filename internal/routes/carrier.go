@@ -1,0 +1,46 @@
+package routes
+
+import (
+	"context"
+	"crypto/hmac"
+	"crypto/sha256"
+	"net/netip"
+)
+
+// The gossip's socket is the only way from one group to another, so it also carries
+// messages about marks (see package marks). It authenticates them as it does its own:
+//
+//	datagram  77:1  payload  HMAC-SHA256:16
+//
+// A build that does not know them takes the first byte for an unknown format, and drops them.
+const carriedFormat = 77
+
+// Carry sends a payload to one slot of a group: to where the map has it, and to its home
+// address too, since after an outage either may be stale. It never waits for the network.
+func (g *Gossip) Carry(ctx context.Context, group, slot int, home string, payload []byte) {
+	datagram := [][]byte{g.seal(payload)}
+	g.post.send(ctx, home, datagram)
+	if routes := g.Map().Routes; group < len(routes) && routes[group].Members[slot] != home {
+		g.post.send(ctx, routes[group].Members[slot], datagram)
+	}
+}
+
+func (g *Gossip) seal(payload []byte) []byte {
+	body := append([]byte{carriedFormat}, payload...)
+	mac := hmac.New(sha256.New, g.node.Key)
+	mac.Write(body)
+	return mac.Sum(body)[:len(body)+macSize]
+}
+
+// deliver hands a carried payload to Config.Carried, and reports whether the datagram was of that kind.
+func (g *Gossip) deliver(from netip.AddrPort, datagram []byte) bool {
+	if len(datagram) <= macSize || datagram[0] != carriedFormat {
+		return false
+	}
+	if payload := datagram[1 : len(datagram)-macSize]; g.node.Carried != nil && hmac.Equal(datagram, g.seal(payload)) {
+		for _, answer := range g.node.Carried(payload) {
+			g.post.sendTo(from, [][]byte{g.seal(answer)})
+		}
+	}
+	return true
+}

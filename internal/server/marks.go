@@ -1,0 +1,127 @@
+package server
+
+import (
+	"context"
+	"crypto/ed25519"
+	"sync"
+	"time"
+
+	"example.com/muster/internal/marks"
+	"example.com/muster/internal/storage"
+	"example.com/muster/internal/voter"
+)
+
+// saveGap is the least time between two writes of the marks. It bounds what holding
+// costs the disk, however many groups have chosen this process.
+const saveGap = 250 * time.Millisecond
+
+// A holder keeps other groups' marks. It runs beside the loop and never on it, so that
+// it answers while its own voter is reading a long log, and costs that voter no time.
+type holder struct {
+	disk    *storage.Dir
+	unsaved chan struct{} // has room for one
+
+	mu    sync.Mutex
+	marks *marks.Holder
+}
+
+// newHolder reads the marks on the disk. It must run before the voter can delete older subdirectories.
+func (s *server) newHolder(disk *storage.Dir) *holder {
+	h := &holder{disk: disk, unsaved: make(chan struct{}, 1), marks: marks.NewHolder(s.cfg.Fleet.Name, s.groupKey)}
+	for _, saved := range disk.ReadMarks() {
+		h.marks.Load(saved)
+	}
+	disk.Began = h.saveSoon
+	return h
+}
+
+func (s *server) groupKey(group int) ed25519.PublicKey {
+	if keys := s.credentials.GroupKeys; group < len(keys) {
+		return keys[group]
+	}
+	return nil
+}
+
+func (h *holder) saveSoon() {
+	select {
+	case h.unsaved <- struct{}{}:
+	default:
+	}
+}
+
+func (h *holder) answer(query marks.Message) (datagrams [][]byte) {
+	h.mu.Lock()
+	reply, changed := h.marks.Answer(query)
+	h.mu.Unlock()
+	if changed {
+		h.saveSoon()
+	}
+	for _, part := range reply {
+		datagrams = append(datagrams, part.Append(nil))
+	}
+	return datagrams
+}
+
+// saveMarks writes the marks whenever they change, and into each new subdirectory.
+// A failure stops nothing: the marks are still in memory, and four others hold them.
+func (s *server) saveMarks(ctx context.Context) {
+	h, failing := s.holder, false
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-h.unsaved:
+		}
+		h.mu.Lock()
+		saved := h.marks.Save()
+		h.mu.Unlock()
+		if len(saved) == 0 {
+			continue
+		}
+		err := h.disk.WriteMarks(saved)
+		if err != nil && !failing {
+			s.log.Warn("cannot store other groups' marks; they are kept in memory meanwhile", "error", err)
+		}
+		if failing = err != nil; failing {
+			h.saveSoon()
+			time.Sleep(time.Second)
+		}
+		time.Sleep(saveGap)
+	}
+}
+
+// receiveMarks takes a datagram about marks, on the gossip's goroutine, and returns the answers.
+func (s *server) receiveMarks(payload []byte) [][]byte {
+	switch m, err := marks.ParseMessage(payload); {
+	case err != nil:
+	case m.IsQuery():
+		// A process that has taken over a holder's address must not answer for it.
+		if m.Holder == (marks.Place{Group: s.cfg.Group, Slot: s.cfg.Slot}) {
+			return s.holder.answer(m)
+		}
+	case m.Group == s.cfg.Group:
+		s.loop.Post(func() { s.voter.HolderReplied(s.loop.Now(), m) })
+	}
+	return nil
+}
+
+func (s *server) askHolder(query marks.Message) {
+	to := query.Holder
+	s.gossip.Carry(context.Background(), to.Group, to.Slot, s.cfg.Fleet.Addr(to.Group, to.Slot), query.Append(nil))
+}
+
+// holders returns the places of this group's holders.
+func (s *server) holders() func() []marks.Place {
+	return sync.OnceValue(func() (places []marks.Place) {
+		for _, v := range s.cfg.Fleet.Holders(s.cfg.Group) {
+			places = append(places, marks.Place(v))
+		}
+		return places
+	})
+}
+
+func (in inputs) Position() marks.Position { return in.voter.Position() }
+
+func (in inputs) Judge(p marks.Position, done func(marks.Verdict, *voter.Refusal)) {
+	in.voter.Judge(in.Now(), p, done)
+}

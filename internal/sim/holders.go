@@ -1,0 +1,125 @@
+package sim
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"time"
+
+	"example.com/muster/internal/marks"
+)
+
+// groupKey signs the marks of every world, unless Settings.GroupKey is changed.
+var groupKey = ed25519.NewKeyFromSeed(bytes.Repeat([]byte{1}, ed25519.SeedSize))
+
+// A Holder is a voter of another group, of which only its marks are simulated.
+// It is reachable from every side of a partition.
+type Holder struct {
+	world *World
+	marks *marks.Holder
+	// Down makes it drop queries. It keeps its marks.
+	Down bool
+	// Delay is added to each way, and Loss is the chance that either way loses a datagram.
+	Delay time.Duration
+	Loss  float64
+}
+
+// AddHolders gives the group holders. Without any it is a fleet of one group.
+func (w *World) AddHolders(count int) []*Holder {
+	for range count {
+		h := &Holder{world: w}
+		h.Restore(nil)
+		w.holders = append(w.holders, h)
+	}
+	return w.holders
+}
+
+// Backup returns what the holder has on its disk.
+func (h *Holder) Backup() []byte { return h.marks.Save() }
+
+// Restore restarts the holder on a backup, or with nil on an empty disk.
+func (h *Holder) Restore(backup []byte) {
+	key := h.world.GroupKey.Public().(ed25519.PublicKey)
+	h.marks = marks.NewHolder(fleet, func(int) ed25519.PublicKey { return key })
+	h.marks.Load(backup)
+}
+
+// Marks returns those that it holds.
+func (h *Holder) Marks() marks.Set { return h.marks.Marks(0) }
+
+func (h *Holder) prompt() bool { return !h.Down && h.Delay == 0 && h.Loss == 0 }
+
+// holderPlaces is a voter's Config.Holders. Holder i is slot i of group 1.
+func (w *World) holderPlaces() func() []marks.Place {
+	if len(w.holders) == 0 {
+		return nil
+	}
+	return func() (places []marks.Place) {
+		for slot := range w.holders {
+			places = append(places, marks.Place{Group: 1, Slot: slot})
+		}
+		return places
+	}
+}
+
+// askHolder carries a query to its holder, and the reply back.
+func (w *World) askHolder(p *Process, query marks.Message) {
+	p.record("ask", query.Append(nil))
+	h := w.holders[query.Holder.Slot]
+	w.referee.asked(p, h, query)
+	if h.Down {
+		return
+	}
+	h.carry(query, func(query marks.Message) {
+		reply, changed := h.marks.Answer(query)
+		if changed {
+			w.tally["marks: kept by a holder"]++
+		}
+		for _, part := range reply {
+			h.carry(part, func(part marks.Message) {
+				p.input(func(now time.Duration) {
+					w.referee.told(p, part)
+					p.voter.HolderReplied(now, part)
+				})
+			})
+		}
+	})
+}
+
+func (h *Holder) carry(m marks.Message, deliver func(marks.Message)) {
+	w := h.world
+	parsed, err := marks.ParseMessage(m.Append(nil))
+	if err != nil {
+		w.Fail("wire", "a message about marks does not survive the wire: %v", err)
+	}
+	if !w.dice.odds(h.Loss) {
+		w.After(w.latency()+h.Delay, func() { deliver(parsed) })
+	}
+}
+
+// troubleHolders does something to one holder or to all of them, now and then.
+func (m *mischief) troubleHolders() {
+	var backup []byte
+	m.every(pick(m.dice, second, 5*second, time.Hour), func() {
+		some := pick(m.dice, m.holders, []*Holder{pick(m.dice, m.holders...)})
+		fault := pick(m.dice, "go down", "go down", "come back", "come back", "are slow", "lose datagrams", "are restored")
+		m.note("holders", "holders "+fault)
+		for _, h := range some {
+			switch fault {
+			case "go down":
+				h.Down = true
+			case "come back":
+				h.mend()
+				backup = h.Backup()
+			case "are slow":
+				h.Delay = m.dice.span(50*ms, 500*ms, 4*second)
+			case "lose datagrams":
+				h.Loss = 0.5
+			case "are restored":
+				h.Restore(pick(m.dice, backup, nil))
+			}
+		}
+		m.referee.forgive()
+	})
+}
+
+func (h *Holder) mend() { h.Down, h.Delay, h.Loss = false, 0, 0 }

@@ -1,0 +1,86 @@
+package voter
+
+import (
+	"slices"
+	"time"
+
+	"example.com/muster/internal/marks"
+)
+
+// refreshEvery is how many periods an unchanged mark waits before it is offered
+// to all holders again, in case one has lost it or has been appointed since.
+const refreshEvery = 10
+
+// A marker sends a leader's marks to the holders. No request waits for it.
+type marker struct {
+	*node
+	poll *poll // of the latest mark; nil before the first
+	// polledAt is when that poll began, and askedAt when a period last began.
+	polledAt, askedAt time.Duration
+	// silent are the holders that had not answered by the end of the last period.
+	silent []marks.Place
+}
+
+// history describes what this node has applied.
+func (n *node) history() marks.History {
+	return marks.History{Foundings: n.Roster.Foundings, End: n.Applied}
+}
+
+// work must not be called until the leader has applied an entry of its own term. An
+// inherited entry does not compare with other logs by its term, since a log with
+// a later term may lack it. Work is called for every heartbeat, so it sets no timer.
+func (k *marker) work() {
+	period := k.timing.Mark
+	if k.resigning() {
+		period = 0 // the group may be about to stop, and the last second would go unmarked
+	}
+	switch {
+	case k.cfg.Holders == nil:
+	case k.poll == nil:
+		k.offer(k.sign())
+	case k.now < k.askedAt+period:
+	case k.poll.offer.End != k.Applied:
+		k.offer(k.sign())
+	case k.now >= k.polledAt+refreshEvery*k.timing.Mark:
+		k.offer(k.poll.offer)
+	case k.now >= k.askedAt+k.timing.Mark:
+		k.askedAt, k.silent = k.now, k.poll.silent()
+		k.poll.ask()
+	}
+}
+
+func (k *marker) sign() *marks.Mark {
+	m := marks.Mark{Group: k.cfg.Group, History: k.history(), Time: uint64(max(k.cfg.Wall().Unix(), 0)), Sessions: uint64(k.Sessions.Len())}
+	return new(m.Sign(k.cfg.Fleet, k.cfg.GroupKey))
+}
+
+func (k *marker) offer(m *marks.Mark) {
+	if k.poll != nil {
+		k.silent = k.poll.silent()
+	}
+	k.poll, k.polledAt, k.askedAt = newPoll(k.env, k.nextNumber(), m), k.now, k.now
+	k.poll.ask()
+}
+
+func (k *marker) receive(reply marks.Message) {
+	if k.poll != nil {
+		k.poll.Receive(reply)
+		k.silent = slices.DeleteFunc(k.silent, k.poll.Answered)
+	}
+}
+
+// A HolderStatus is a leader's view of one of its group's holders.
+type HolderStatus struct {
+	marks.Place
+	// Silent means that it has left a mark unanswered for a second or more.
+	Silent bool `json:"silent,omitzero"`
+}
+
+func (k *marker) describe() (holders []HolderStatus) {
+	if k.poll != nil {
+		for _, holder := range k.poll.holders {
+			holders = append(holders, HolderStatus{Place: holder, Silent: slices.Contains(k.silent, holder)})
+		}
+	}
+	return holders
+}
