@@ -32,6 +32,7 @@ func (c *initCmd) Run() error {
 		return err
 	}
 	fmt.Printf("Wrote %s to %s: %d voters in groups of five.\n", f.Name, c.Dir, f.Groups*fleet.Slots)
+	describeHolders(f)
 	if len(fleet.Zones(options.Hosts)) == 2 {
 		fmt.Println("With two zones, one holds a majority of each group: it takes three to survive the loss of any.")
 	}
@@ -53,6 +54,22 @@ func (c *initCmd) Run() error {
 		fmt.Printf("Next: muster up --dir %s\n", c.Dir)
 	}
 	return nil
+}
+
+// describeHolders says who will remember each group's progress, so that a rollback of its disks is noticed.
+func describeHolders(f *fleet.Config) {
+	const listed = 5
+	if f.Groups == 1 {
+		fmt.Println("With one group there is no other to hold its marks, so only the Go client would notice a restore of its disks.")
+		return
+	}
+	fmt.Println("Other groups' voters will hold each group's marks, so that a restore of its disks is noticed:")
+	for group := range min(f.Groups, listed) {
+		fmt.Printf("  group %d: %v\n", group, f.Holders(group))
+	}
+	if f.Groups > listed {
+		fmt.Println("  and so on: `muster status --group G` lists a group's holders.")
+	}
 }
 
 func (c *initCmd) options() (fleet.Options, error) {

@@ -58,6 +58,7 @@ func (c *Client) diagnose(g *Group, now time.Time) (problems []Problem) {
 		}
 	}
 	add(c.groupProblem(g))
+	add(holderProblem(g))
 	for _, p := range g.Slots {
 		add(c.slotProblem(g, p))
 		add(c.expiryProblem(p, now))
@@ -78,6 +79,8 @@ func (c *Client) diagnose(g *Group, now time.Time) (problems []Problem) {
 func (c *Client) groupProblem(g *Group) Problem {
 	p := Problem{Health: g.Health, Evidence: g.evidence(), Command: c.Command("recover", "--group %d", g.Number)}
 	switch {
+	case g.Health == Latched && g.missingEntries() > 0:
+		return c.rollbackProblem(g)
 	case g.Health == Latched:
 		return c.latchProblem(g)
 	case g.Health == Emptied:

@@ -77,6 +77,7 @@ type Group struct {
 	Slots [fleet.Slots]Process `json:"slots"`
 	// Others are all further processes that answer: claimants and refused copies.
 	Others   []Process      `json:"others,omitempty"`
+	Holders  []Holder       `json:"holders,omitempty"`
 	History  []roster.Event `json:"history,omitempty"`
 	Problems []Problem      `json:"problems,omitempty"`
 

@@ -60,6 +60,7 @@ func (c *Client) report(at time.Time, groups []*Group) (*Report, error) {
 		c.locate(g.Slots[:])
 		c.locate(g.Others)
 	}
+	c.findHolders(groups)
 	r := &Report{Fleet: c.fleet.Name, At: at, Totals: total(groups), Groups: groups}
 	var all []Problem
 	for _, g := range groups {

@@ -66,6 +66,7 @@ func (p Printer) Report(r *Report) {
 		p.groupMap(r.Groups)
 		p.legend(r.Groups)
 	}
+	p.holders(r.Groups)
 	p.Problems(r.Problems)
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/muster/internal/marks"
+	"example.com/muster/internal/roster"
 )
 
 // groupKey signs the marks of every world, unless Settings.GroupKey is changed.
@@ -123,3 +124,29 @@ func (m *mischief) troubleHolders() {
 }
 
 func (h *Holder) mend() { h.Down, h.Delay, h.Loss = false, 0, 0 }
+
+func (w *World) genuine(m marks.Mark) bool {
+	return m.Verify(fleet, w.GroupKey.Public().(ed25519.PublicKey))
+}
+
+// planRollback has a reckless operator put most or all of the disks back to one moment.
+func (m *mischief) planRollback() {
+	if !m.reckless {
+		return
+	}
+	m.later(m.dice.upTo(8*second), func() {
+		for _, p := range m.Processes() {
+			m.backUp(p)
+		}
+		backups := m.backups
+		m.later(m.dice.span(100*ms, 2*second, 4*second), func() {
+			m.note("operator", "fault: the group is rolled back")
+			spared := m.dice.IntN(2 * roster.Slots)
+			for _, p := range m.Processes() {
+				if old := backups[p.Slot]; p.Slot != spared && len(old) > 0 {
+					m.reboot(p, old[len(old)-1].Copy())
+				}
+			}
+		})
+	})
+}

@@ -62,6 +62,7 @@ func Random(w *World) {
 	m.every(pick(w.dice, second, 3*second), m.tidy)
 	if len(w.holders) > 0 {
 		m.troubleHolders()
+		m.planRollback()
 	}
 	w.Run(5*second + w.dice.upTo(15*second))
 	if w.dice.odds(0.3) {

@@ -110,7 +110,7 @@ func (r *referee) checkFounding(p *Process, founded *roster.Roster) {
 	}
 	r.descent[f.ID] = f
 	for _, m := range r.binding[f.Era] {
-		if !f.ByOperator && r.loses(f.ID, m) {
+		if !f.ByOperator && r.loses(f.ID, m) && r.world.genuine(m) {
 			r.world.Fail("rolled-back", "%v founds era %d without the marked entry %v, though a holder answered in time", p, f.Era, m.End)
 		}
 	}
@@ -123,6 +123,8 @@ func (w *World) servesOldData() bool {
 		return false
 	}
 	return slices.ContainsFunc(w.holders, func(h *Holder) bool {
-		return slices.ContainsFunc(h.Marks(), func(m marks.Mark) bool { return w.referee.loses(leader.Status().Roster.Founding().ID, m) })
+		return slices.ContainsFunc(h.Marks(), func(m marks.Mark) bool {
+			return w.referee.loses(leader.Status().Roster.Founding().ID, m) && w.genuine(m)
+		})
 	})
 }

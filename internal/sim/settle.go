@@ -66,6 +66,8 @@ func (w *World) help() (given string) {
 		case s.State == voter.Refused && w.Leader() != nil && (w.referee.excused || !w.Sound(p.Slot) && p.Dir.misleading):
 			w.Replace(p)
 			given = "replace"
+		case s.MissingEntries > 0 && !w.referee.excused && w.Unsound() <= maxUnsound:
+			// Within the limit no mark may keep a group latched, whatever else does.
 		case s.State == voter.RecoveryRequired || s.State == voter.Unformed:
 			if why := w.mayLatch(); why != "" {
 				if s.MissingEntries > 0 {

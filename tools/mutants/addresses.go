@@ -51,7 +51,7 @@ var addressMutants = []mutant{
 	}},
 
 	{"no probe after a reset", "TestAProbeAfterAResetSeesADeathThatASurveyWouldMiss", []edit{
-		{"voter/voter.go", "v.coordinator.deaths.disconnected(boot)", ""},
+		{"voter/coordinator.go", "c.deaths.disconnected(boot)", ""},
 	}},
 	{"verdicts never reviewed", "TestVerdictsThatWereWrongForAMomentDoNotAddUp", []edit{
 		{"voter/voter.go", "v.coordinator.deaths.review()", ""},

@@ -1,0 +1,207 @@
+package test
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"example.com/muster/client"
+	"example.com/muster/internal/fleet"
+	"example.com/muster/internal/rig"
+	"example.com/muster/internal/rig/rigtest"
+)
+
+// markTime is how long a test leaves for a write to be marked, and the mark to be stored.
+const markTime = 3 * time.Second
+
+// A pair is a fleet of two groups, each of which holds the other's marks, and a Go client.
+type pair struct {
+	*rig.Fleet
+	t      *testing.T
+	groups [][]*rig.Process
+	store  *client.Store[[]byte]
+}
+
+func newPair(t *testing.T) *pair {
+	t.Parallel()
+	f := rigtest.New(t, rig.Options{Groups: 2})
+	p := &pair{Fleet: f, t: t, groups: f.Boot()}
+	c, err := client.Dial(t.Context(), client.Options{Addrs: []string{f.Config.Addr(0, 0)}})
+	must(t, err)
+	t.Cleanup(func() { c.Close() })
+	p.store = client.Bytes(c)
+	return p
+}
+
+// key returns a key of group 0.
+func (p *pair) key(name string) string { return "{b}" + name }
+
+func (p *pair) create(name string) {
+	p.t.Helper()
+	_, err := p.store.Create(p.t.Context(), p.key(name), "smf", []byte("attached"))
+	must(p.t, err)
+}
+
+func (p *pair) expectGet(name string, want error) {
+	p.t.Helper()
+	if _, err := p.store.Get(p.t.Context(), p.key(name)); !errors.Is(err, want) {
+		p.t.Fatalf("reading %s: got %v, want %v", name, err, want)
+	}
+}
+
+func (p *pair) backUp(group int) (backups []string) {
+	for _, voter := range p.groups[group] {
+		backups = append(backups, voter.Backup())
+	}
+	return backups
+}
+
+// start starts a dead group, with its first slots on backups.
+func (p *pair) start(group int, backups ...string) {
+	for slot, voter := range p.groups[group] {
+		if slot < len(backups) {
+			p.Restore(voter.Data, backups[slot])
+		}
+		p.groups[group][slot] = p.Start(voter.Place)
+	}
+}
+
+func (p *pair) killAll() { rig.Kill(append(p.groups[0][:fleet.Slots:fleet.Slots], p.groups[1]...)...) }
+
+func (p *pair) expectRollbackLatch() {
+	p.t.Helper()
+	p.AwaitState(rig.RecoveryRequired, p.groups[0]...)
+	p.Await("status tells of the rollback", func() error {
+		status, _ := p.Run("status")
+		return says(status, "rolled back", "committed entries are missing", "muster recover")
+	})
+	p.Throughout(aWhile, "none is ready", rig.NoneReady(p.groups[0]...))
+}
+
+func (p *pair) recover() {
+	p.Await("a plan is confirmed", func() error { return p.Recover(0) })
+	p.AwaitReady(p.groups[0]...)
+}
+
+func TestARestoredGroupLatchesAndItsClientIsToldOfTheLoss(t *testing.T) {
+	p := newPair(t)
+	p.create("old")
+	backups := p.backUp(0)
+	p.create("new")
+	time.Sleep(markTime)
+
+	// The holders restart too, twice, so the marks must have been copied to their new subdirectories.
+	for range 2 {
+		p.killAll()
+		p.start(1)
+		p.AwaitReady(p.groups[1]...)
+		time.Sleep(markTime)
+	}
+	p.start(0, backups...)
+	p.expectRollbackLatch()
+
+	p.killAll()
+	p.start(0)
+	p.expectRollbackLatch() // with no holder left to ask
+	p.start(1)
+	plan, _ := p.Run("recover", "--group", "0")
+	expectText(t, plan, "committed entries are missing", "for certain")
+	p.recover()
+
+	p.expectGet("old", client.ErrLost)
+	p.expectGet("old", nil)
+	p.expectGet("new", client.ErrNotFound)
+	p.Throughout(aWhile, "the old marks latch nothing", rig.AreReady(p.groups[0]...))
+}
+
+func TestARollbackWhileTheHoldersAreDownLatchesWhenTheyReturn(t *testing.T) {
+	p := newPair(t)
+	backups := p.backUp(0)
+	p.create("new")
+	time.Sleep(markTime)
+	p.killAll()
+	p.start(0, backups...)
+	p.AwaitReady(p.groups[0]...)
+	p.Await("status says that the marks are not held", func() error {
+		status, _ := p.Run("status")
+		return says(status, "none of its holders")
+	})
+	p.start(1)
+	p.expectRollbackLatch()
+}
+
+func TestFiveEmptiedDisksLatchAndCannotBeFormed(t *testing.T) {
+	p := newPair(t)
+	p.create("new")
+	time.Sleep(markTime)
+	rig.Kill(p.groups[0]...)
+	for _, voter := range p.groups[0] {
+		p.Wipe(voter.Data)
+	}
+	p.start(0)
+	p.expectRollbackLatch()
+	p.Run("form")
+	p.expectRollbackLatch()
+	p.recover()
+	p.expectGet("new", client.ErrLost)
+	p.expectGet("new", client.ErrNotFound)
+}
+
+func TestTheClientNoticesARestoreOfTheWholeFleet(t *testing.T) {
+	p := newPair(t)
+	p.create("old")
+	backups := [][]string{p.backUp(0), p.backUp(1)}
+	p.create("new")
+	p.killAll()
+	p.start(0, backups[0]...)
+	p.start(1, backups[1]...)
+	p.AwaitReady(p.groups[0]...)
+
+	p.expectGet("new", client.ErrLost)
+	p.expectGet("new", client.ErrNotFound)
+	p.Throughout(aWhile, "a client's report latches nothing", rig.AreReady(p.groups[0]...))
+}
+
+func TestTheClientRaisesNoAlarmWhenNothingIsLost(t *testing.T) {
+	p := newPair(t)
+	for i, fault := range []func(){
+		func() {
+			leader := p.Leader(p.groups[0]...)
+			p.groups[0][leader.Slot] = leader.Restart()
+		},
+		func() {
+			p.killAll()
+			p.start(0)
+			p.start(1)
+		},
+		func() {
+			rig.Kill(p.groups[0]...)
+			p.Wipe(p.groups[0][0].Data)
+			p.Wipe(p.groups[0][1].Data)
+			p.start(0)
+			p.AwaitState(rig.RecoveryRequired, p.groups[0]...)
+			p.recover()
+		},
+	} {
+		p.create(fmt.Sprint(i))
+		fault()
+		p.AwaitReady(p.groups[0]...)
+		p.expectGet(fmt.Sprint(i), nil)
+	}
+}
+
+func TestAVoterClosesItsClientsConnectionsWhenItsEraChanges(t *testing.T) {
+	p := newPair(t)
+	survivor := p.groups[0][0]
+	conn := direct(t, survivor).Conn()
+	must(t, conn.Ping(t.Context()).Err())
+	rig.Kill(p.groups[0][1:]...)
+	for slot := 1; slot < fleet.Slots; slot++ {
+		p.groups[0][slot] = p.Start(p.groups[0][slot].Place)
+	}
+	p.AwaitReady(p.groups[0]...)
+	if conn.Ping(t.Context()).Err() == nil {
+		t.Fatal("the connection has outlived a roll call")
+	}
+}
