@@ -47,7 +47,8 @@ func (p *positions) note(conn uint64, position []byte) {
 }
 
 // checkPosition has the latest position judged on a new connection.
-// A voter of a build that has no positions answers ERR, and is used unchecked.
+// A voter that answers ERR is used unchecked: it is of a build that has no positions,
+// or of another group, and then it will redirect the calls.
 func (g *group) checkPosition(ctx context.Context, c *conn, s *socket) error {
 	g.mu.Lock()
 	p := &g.positions
@@ -58,7 +59,7 @@ func (g *group) checkPosition(ctx context.Context, c *conn, s *socket) error {
 	if latest == "" {
 		return nil
 	}
-	verdict, err := textOf(s.exchange(ctx, "SESSION.POSITION", g.anchor, latest))
+	verdict, err := textOf(s.exchange(ctx, "SESSION.POSITION", latest))
 
 	g.mu.Lock()
 	defer g.mu.Unlock()

@@ -1,8 +1,10 @@
 package frontend
 
 import (
+	"strconv"
+	"strings"
+
 	"example.com/muster/internal/frontend/resp"
-	"example.com/muster/internal/keyspace"
 	"example.com/muster/internal/marks"
 	"example.com/muster/internal/voter"
 )
@@ -25,20 +27,17 @@ func (c *Conn) tellPosition(e resp.Encoder) {
 		c.toldPosition = p
 		var text [96]byte
 		e.Raw([]byte("*3\r\n+POSITION\r\n"))
-		e.Bulk(p.Append(text[:0]))
+		e.Bulk(p.Append(append(strconv.AppendInt(text[:0], int64(c.service.cfg.Group), 10), ':')))
 	}
 }
 
 func (c *Conn) judgePosition(call *resp.Call) {
 	s := c.service
-	hashSlot := keyspace.HashSlot(call.Key())
-	position, ok := marks.ParsePosition(string(call.Word()))
-	switch route := s.elsewhere(hashSlot); {
-	case call.Failure != "":
-	case !ok:
-		call.Misuse("that is not a position that a voter has given")
-	case route != nil:
-		c.reply().Moved(hashSlot, route.LeaderAddr())
+	// A position names its group, since any key that it might be routed by can move to another.
+	group, text, _ := strings.Cut(string(call.Word()), ":")
+	switch position, ok := marks.ParsePosition(text); {
+	case !ok || group != strconv.Itoa(s.cfg.Group):
+		call.Misuse("that is not a position that this group has given")
 	case c.awaitsVerdict || s.cfg.Positions == nil:
 		call.Fail("TRYAGAIN a connection can have one position judged at a time")
 	default:
@@ -46,7 +45,7 @@ func (c *Conn) judgePosition(call *resp.Call) {
 		b, resp3, inCall := newBurst(c), c.resp3, true
 		c.bursts, c.awaitsVerdict = append(c.bursts, b), true
 		s.cfg.Positions.Judge(position, func(verdict marks.Verdict, refusal *voter.Refusal) {
-			appendVerdict(s.codec.Encoder(&b.ready, resp3), hashSlot, verdict, refusal)
+			appendVerdict(s.codec.Encoder(&b.ready, resp3), s.ownHashSlot(), verdict, refusal)
 			c.held += len(b.ready)
 			c.awaitsVerdict = false
 			if b.finish(); !inCall {

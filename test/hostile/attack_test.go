@@ -175,7 +175,7 @@ func (a *arguments) style(command, placeholder string) func(position int) string
 	case "id":
 		return oneOf(serial)
 	case "position":
-		return oneOf("1-0000000000000000-1-1", "9000000000000000-0000000000000000-1-1")
+		return oneOf("0:1-0000000000000000-1-1", "0:9000000000000000-0000000000000000-1-1")
 	case "cursor":
 		return oneOf("0")
 	case "pattern":
