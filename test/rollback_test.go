@@ -15,18 +15,18 @@ import (
 // markTime is how long a test leaves for a write to be marked, and the mark to be stored.
 const markTime = 3 * time.Second
 
-// twoGroups is a fleet of two groups, each of which holds the other's marks, and a Go client.
-type twoGroups struct {
+// A markedFleet is a fleet of two groups, each of which holds the other's marks, and a Go client.
+type markedFleet struct {
 	*rig.Fleet
 	t      *testing.T
 	groups [][]*rig.Process
 	store  *client.Store[[]byte]
 }
 
-func newTwoGroups(t *testing.T) *twoGroups {
+func newMarkedFleet(t *testing.T) *markedFleet {
 	t.Parallel()
 	f := rigtest.New(t, rig.Options{Groups: 2})
-	p := &twoGroups{Fleet: f, t: t, groups: f.Boot()}
+	p := &markedFleet{Fleet: f, t: t, groups: f.Boot()}
 	c, err := client.Dial(t.Context(), client.Options{Addrs: []string{f.Config.Addr(0, 0)}})
 	must(t, err)
 	t.Cleanup(func() { c.Close() })
@@ -35,22 +35,22 @@ func newTwoGroups(t *testing.T) *twoGroups {
 }
 
 // key returns a key of group 0.
-func (p *twoGroups) key(name string) string { return "{b}" + name }
+func (p *markedFleet) key(name string) string { return "{b}" + name }
 
-func (p *twoGroups) create(name string) {
+func (p *markedFleet) create(name string) {
 	p.t.Helper()
 	_, err := p.store.Create(p.t.Context(), p.key(name), "smf", []byte("attached"))
 	must(p.t, err)
 }
 
-func (p *twoGroups) expectGet(name string, want error) {
+func (p *markedFleet) expectGet(name string, want error) {
 	p.t.Helper()
 	if _, err := p.store.Get(p.t.Context(), p.key(name)); !errors.Is(err, want) {
 		p.t.Fatalf("reading %s: got %v, want %v", name, err, want)
 	}
 }
 
-func (p *twoGroups) backUp(group int) (backups []string) {
+func (p *markedFleet) backUp(group int) (backups []string) {
 	for _, voter := range p.groups[group] {
 		backups = append(backups, voter.Backup())
 	}
@@ -58,7 +58,7 @@ func (p *twoGroups) backUp(group int) (backups []string) {
 }
 
 // start starts a dead group, with its first slots on backups.
-func (p *twoGroups) start(group int, backups ...string) {
+func (p *markedFleet) start(group int, backups ...string) {
 	for slot, voter := range p.groups[group] {
 		if slot < len(backups) {
 			p.Restore(voter.Data, backups[slot])
@@ -67,9 +67,9 @@ func (p *twoGroups) start(group int, backups ...string) {
 	}
 }
 
-func (p *twoGroups) killAll() { rig.Kill(append(p.groups[0][:fleet.Slots:fleet.Slots], p.groups[1]...)...) }
+func (p *markedFleet) killAll() { rig.Kill(append(p.groups[0][:fleet.Slots:fleet.Slots], p.groups[1]...)...) }
 
-func (p *twoGroups) expectRollbackLatch() {
+func (p *markedFleet) expectRollbackLatch() {
 	p.t.Helper()
 	p.AwaitState(rig.RecoveryRequired, p.groups[0]...)
 	p.Await("status tells of the rollback", func() error {
@@ -79,13 +79,13 @@ func (p *twoGroups) expectRollbackLatch() {
 	p.Throughout(aWhile, "none is ready", rig.NoneReady(p.groups[0]...))
 }
 
-func (p *twoGroups) recover() {
+func (p *markedFleet) recover() {
 	p.Await("a plan is confirmed", func() error { return p.Recover(0) })
 	p.AwaitReady(p.groups[0]...)
 }
 
 func TestARestoredGroupLatchesAndItsClientIsToldOfTheLoss(t *testing.T) {
-	p := newTwoGroups(t)
+	p := newMarkedFleet(t)
 	p.create("old")
 	backups := p.backUp(0)
 	p.create("new")
@@ -116,7 +116,7 @@ func TestARestoredGroupLatchesAndItsClientIsToldOfTheLoss(t *testing.T) {
 }
 
 func TestARollbackWhileTheHoldersAreDownLatchesWhenTheyReturn(t *testing.T) {
-	p := newTwoGroups(t)
+	p := newMarkedFleet(t)
 	backups := p.backUp(0)
 	p.create("new")
 	time.Sleep(markTime)
@@ -132,7 +132,7 @@ func TestARollbackWhileTheHoldersAreDownLatchesWhenTheyReturn(t *testing.T) {
 }
 
 func TestFiveEmptiedDisksLatchAndCannotBeFormed(t *testing.T) {
-	p := newTwoGroups(t)
+	p := newMarkedFleet(t)
 	p.create("new")
 	time.Sleep(markTime)
 	rig.Kill(p.groups[0]...)
@@ -149,7 +149,7 @@ func TestFiveEmptiedDisksLatchAndCannotBeFormed(t *testing.T) {
 }
 
 func TestTheClientNoticesARestoreOfTheWholeFleet(t *testing.T) {
-	p := newTwoGroups(t)
+	p := newMarkedFleet(t)
 	p.create("old")
 	backups := [][]string{p.backUp(0), p.backUp(1)}
 	p.create("new")
@@ -164,7 +164,7 @@ func TestTheClientNoticesARestoreOfTheWholeFleet(t *testing.T) {
 }
 
 func TestTheClientRaisesNoAlarmWhenNothingIsLost(t *testing.T) {
-	p := newTwoGroups(t)
+	p := newMarkedFleet(t)
 	for i, fault := range []func(){
 		func() {
 			leader := p.Leader(p.groups[0]...)
@@ -192,7 +192,7 @@ func TestTheClientRaisesNoAlarmWhenNothingIsLost(t *testing.T) {
 }
 
 func TestAVoterClosesItsClientsConnectionsWhenItsEraChanges(t *testing.T) {
-	p := newTwoGroups(t)
+	p := newMarkedFleet(t)
 	survivor := p.groups[0][0]
 	conn := direct(t, survivor).Conn()
 	must(t, conn.Ping(t.Context()).Err())

@@ -20,8 +20,8 @@ const carriedFormat = 77
 func (g *Gossip) Carry(ctx context.Context, group, slot int, home string, payload []byte) {
 	datagram := [][]byte{g.seal(payload)}
 	g.post.send(ctx, home, datagram)
-	if routes := g.Map().Routes; group < len(routes) && routes[group].Members[slot] != home {
-		g.post.send(ctx, routes[group].Members[slot], datagram)
+	if m := g.Map(); group < m.Groups() && m.Route(group).Members[slot] != home {
+		g.post.send(ctx, m.Route(group).Members[slot], datagram)
 	}
 }
 

@@ -2,10 +2,10 @@ package server
 
 import (
 	"context"
-	"crypto/ed25519"
 	"sync"
 	"time"
 
+	"example.com/muster/internal/fleet"
 	"example.com/muster/internal/marks"
 	"example.com/muster/internal/storage"
 	"example.com/muster/internal/voter"
@@ -33,13 +33,6 @@ func (s *server) newHolder(disk *storage.Dir) *holder {
 	}
 	disk.Began = h.saveSoon
 	return h
-}
-
-func (s *server) groupKey(group int) ed25519.PublicKey {
-	if keys := s.credentials.GroupKeys; group < len(keys) {
-		return keys[group]
-	}
-	return nil
 }
 
 func (h *holder) saveSoon() {
@@ -107,17 +100,22 @@ func (s *server) receiveMarks(payload []byte) [][]byte {
 
 func (s *server) askHolder(query marks.Message) {
 	to := query.Holder
-	s.gossip.Carry(context.Background(), to.Group, to.Slot, s.cfg.Fleet.Addr(to.Group, to.Slot), query.Append(nil))
+	s.gossip.Carry(context.Background(), to.Group, to.Slot, s.credentials.Layout().Addr(to.Group, to.Slot), query.Append(nil))
 }
 
-// holders returns the places of this group's holders.
+// holders returns a function that gives this group's holders, and follows a resize.
 func (s *server) holders() func() []marks.Place {
-	return sync.OnceValue(func() (places []marks.Place) {
-		for _, v := range s.cfg.Fleet.Holders(s.cfg.Group) {
-			places = append(places, marks.Place(v))
+	var chosenIn *fleet.Layout
+	var places []marks.Place
+	return func() []marks.Place {
+		if layout := s.credentials.Layout(); layout != chosenIn {
+			chosenIn, places = layout, nil
+			for _, v := range layout.Holders(s.cfg.Group) {
+				places = append(places, marks.Place(v))
+			}
 		}
 		return places
-	})
+	}
 }
 
 func (in inputs) Position() marks.Position { return in.voter.Position() }

@@ -8,7 +8,7 @@ import (
 )
 
 // refreshEvery is how many periods an unchanged mark waits before it is offered
-// to all holders again, in case one has lost it or has been appointed since.
+// to all holders again, in case one has lost it.
 const refreshEvery = 10
 
 // A marker sends a leader's marks to the holders. No request waits for it.
@@ -41,7 +41,7 @@ func (k *marker) work() {
 	case k.now < k.askedAt+period:
 	case k.poll.offer.End != k.Applied:
 		k.offer(k.sign())
-	case k.now >= k.polledAt+refreshEvery*k.timing.Mark:
+	case k.now >= k.polledAt+refreshEvery*k.timing.Mark || !slices.Equal(k.poll.holders, k.cfg.Holders()):
 		k.offer(k.poll.offer)
 	case k.now >= k.askedAt+k.timing.Mark:
 		k.askedAt, k.silent = k.now, k.poll.silent()
