@@ -67,7 +67,9 @@ func (p *markedFleet) start(group int, backups ...string) {
 	}
 }
 
-func (p *markedFleet) killAll() { rig.Kill(append(p.groups[0][:fleet.Slots:fleet.Slots], p.groups[1]...)...) }
+func (p *markedFleet) killAll() {
+	rig.Kill(append(p.groups[0][:fleet.Slots:fleet.Slots], p.groups[1]...)...)
+}
 
 func (p *markedFleet) expectRollbackLatch() {
 	p.t.Helper()
