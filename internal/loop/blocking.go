@@ -4,6 +4,8 @@ import (
 	"os"
 	"sync/atomic"
 	"time"
+
+	"example.com/muster/internal/trial"
 )
 
 const (
@@ -13,7 +15,6 @@ const (
 	// The loop makes blocking calls inline only while they average at most quickCall,
 	// and its own work between two averages at most littleWork. With more work, it
 	// gains by doing that while another thread waits.
-	quickCall  = 3 * time.Millisecond
 	littleWork = 750 * time.Microsecond
 	// averageOver is roughly how many calls those averages cover.
 	averageOver = 8
@@ -59,7 +60,7 @@ func newStandby() (*standby, error) {
 func (l *Loop) RunBlocking(run func() error, done func(took time.Duration, err error)) {
 	call, calls := blockingCall{run, done}, &l.blocking
 	calls.typicalWork, calls.work = blend(calls.typicalWork, min(calls.work, 2*littleWork)), 0
-	if calls.next.run == nil && calls.typical <= quickCall && calls.typicalWork <= littleWork {
+	if calls.next.run == nil && calls.typical <= quickCall && !l.loaded() {
 		calls.next = call
 		return
 	}
@@ -117,4 +118,10 @@ func (l *Loop) standBy() {
 			go l.takeTurns()
 		}
 	}
+}
+
+var quickCall = time.Duration(trial.Quick) * time.Millisecond
+
+func (l *Loop) loaded() bool {
+	return l.blocking.typicalWork > littleWork && (l.poller.hot || !trial.Share)
 }

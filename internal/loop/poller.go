@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"example.com/muster/internal/trial"
 )
 
 const (
@@ -59,6 +61,8 @@ type poller struct {
 	activity  int
 	parked    bool // at some time in this period
 	yielded   time.Duration
+	used      time.Duration
+	hot       bool
 }
 
 func newPoller(now func() time.Duration) (*poller, error) {
@@ -111,15 +115,25 @@ func (p *poller) wake() {
 }
 
 // wait sleeps as asked, and returns what is ready and whether wake was called.
-func (p *poller) wait(sleep Sleep) (events []unix.EpollEvent, woken bool) {
+func (p *poller) wait(sleep Sleep, atOnce bool) (events []unix.EpollEvent, woken bool) {
 	now := p.now()
 	p.activity++
 	if now >= p.periodEnd {
 		p.beginPeriod(now)
 	}
-	if sleep.Until <= now {
+	deferring := trial.Defer && sleep.UrgentOnly && sleep.Until-now > 200*time.Microsecond && p.parking == nil
+	switch {
+	case deferring && atOnce:
+		p.poll(p.urgent, 0)
+	case atOnce || sleep.Until <= now:
 		p.poll(p.all, 0)
-	} else {
+	case deferring:
+		p.setAlarm(sleep.Until, now)
+		p.hold(p.urgent)
+		if sleep.Until-p.now() <= 200*time.Microsecond {
+			p.poll(p.all, 0)
+		}
+	default:
 		p.setAlarm(sleep.Until, now)
 		p.block(sleep.UrgentOnly)
 	}
@@ -160,6 +174,14 @@ func (p *poller) block(urgentOnly bool) {
 // hold waits on this thread until something in the set is ready. If that takes
 // a whole period, the loop is no longer busy.
 func (p *poller) hold(set int) {
+	if trial.Yield {
+		for {
+			goyield()
+			if p.poll(set, 9*time.Millisecond) || p.now() >= p.periodEnd {
+				return
+			}
+		}
+	}
 	for !p.poll(set, period) && p.now() < p.periodEnd {
 	}
 }
@@ -174,7 +196,9 @@ func (p *poller) poll(set int, timeout time.Duration) bool {
 func (p *poller) beginPeriod(now time.Duration) {
 	// A loop that never got to park is busy too, and must have the monitor
 	// awake: nothing else would poll the network for other goroutines.
-	busy := p.activity >= busyActivity || p.parking != nil && !p.parked && now < p.periodEnd+period
+	busy := p.activity >= trial.Busy || p.parking != nil && !p.parked && now < p.periodEnd+period
+	used := rawCPUTime()
+	p.hot, p.used = used-p.used > (now-p.periodEnd+period)/5, used
 	p.periodEnd, p.activity, p.parked = now+period, 0, false
 	// Holding the only processor would starve every other goroutine.
 	if busy && runtime.GOMAXPROCS(0) > 1 {
@@ -209,6 +233,10 @@ func (p *poller) beforeBlockingCall(now time.Duration) {
 	p.activity += blockingActivity
 	if p.parking == nil && now-p.yielded > yieldEvery {
 		p.yielded = now
-		runtime.Gosched()
+		if trial.Yield {
+			goyield()
+		} else {
+			runtime.Gosched()
+		}
 	}
 }

@@ -8,6 +8,8 @@ import (
 	"syscall"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"example.com/muster/internal/trial"
 )
 
 const (
@@ -125,7 +127,7 @@ type Dir struct {
 func Open(fs FS, path string, id Identity, random io.Reader) *Dir {
 	return &Dir{
 		SegmentBytes: defaultSegmentBytes,
-		AheadBytes:   defaultAheadBytes,
+		AheadBytes:   int64(trial.Ahead) << 10,
 		StepBytes:    defaultStepBytes,
 		fs:           fs,
 		path:         path,

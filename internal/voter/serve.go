@@ -15,6 +15,8 @@ func (v *Voter) Submit(now time.Duration, r *Request) {
 	v.queue.push(r)
 	if l := v.leader(); l != nil && len(l.rounds.inFlight) > 0 {
 		l.pacer.Overlap()
+	} else if l != nil {
+		l.pacer.Arrived(now)
 	}
 }
 

@@ -9,6 +9,8 @@ import (
 
 	"example.com/muster/internal/replica"
 	"example.com/muster/internal/roster"
+
+	"example.com/muster/internal/trial"
 )
 
 // A Dispatcher decides when a leader's appends and heartbeats leave.
@@ -123,11 +125,14 @@ func (d *Dispatcher) Dispatch(now time.Duration, c Conditions) {
 		prompt++
 	}
 	for place, f := range d.followers {
+		if trial.Beat && f.bytes > 0 && len(f.heartbeat.GetContext()) == 0 {
+			f.heartbeat = nil
+		}
 		switch {
 		case c.Urgent || f.overdue || now < d.hurryUntil || place < prompt && f.pending || f.bytes >= d.cfg.RoundBytes/delayedShare:
 			d.flush(now, f)
 		case !f.pending:
-		case c.RoundBegan && now >= f.since+d.cfg.Lag/2, d.cfg.Due(f.since + d.cfg.Lag):
+		case c.RoundBegan && now >= f.since+time.Duration(trial.Late)*time.Millisecond, d.cfg.Due(f.since + d.cfg.Lag):
 			if f.bytes > 0 {
 				f.heartbeat = nil
 			}
