@@ -90,17 +90,30 @@ client_password = %q
 # A group that holds this much answers OOM to writes that would grow it.
 max_store_mib = %d
 
+# The time between a busy group's rounds, from 1 to 10. A request waits half of it on
+# average, and a longer one needs less CPU. Leaders stretch it on a crowded machine.
+%s
+
 # One row a group: the client addresses of slots 0 to 4. Each voter also listens
 # on the next two ports, for peers and for HTTP.
 voters = [
 `
+
+// optional renders a setting that the first release would refuse: as a comment, unless it is set.
+func optional(name string, value, usual int64) string {
+	if value == 0 {
+		return fmt.Sprintf("# %s = %d", name, usual)
+	}
+	return fmt.Sprintf("%s = %d", name, value)
+}
 
 // render writes the file from a template, since an encoder would leave out the
 // comments and the row for each group.
 func (c *Config) render() []byte {
 	var b bytes.Buffer
 	fmt.Fprintf(&b, configText, c.Format, c.Name, c.Groups,
-		c.RollCall, c.SupersededStorage, c.ClientTLS, c.ClientPassword, c.MaxStoreMiB)
+		c.RollCall, c.SupersededStorage, c.ClientTLS, c.ClientPassword, c.MaxStoreMiB,
+		optional("round_interval_ms", c.RoundIntervalMS, defaultRoundIntervalMS))
 	for group, addrs := range c.Voters {
 		fmt.Fprintf(&b, "  [\"%s\"], # group %d", strings.Join(addrs, `", "`), group)
 		if group >= c.Groups {

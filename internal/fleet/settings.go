@@ -7,13 +7,17 @@ import (
 	"net/netip"
 	"slices"
 	"strings"
+	"time"
 
 	"example.com/muster/internal/memory"
 )
 
 const (
 	defaultMaxStoreMiB = 2048
-	largestStoreMiB    = 1 << 20
+
+	defaultRoundIntervalMS, longestRoundIntervalMS = 4, 10
+
+	largestStoreMiB = 1 << 20
 )
 
 // Settings are the choices in fleet.toml that an operator may change. A voter
@@ -24,6 +28,7 @@ type Settings struct {
 	ClientTLS         string `toml:"client_tls"`         // "auto", "required" or "off"
 	ClientPassword    string `toml:"client_password"`    // "auto", "required" or "off"
 	MaxStoreMiB       int64  `toml:"max_store_mib"`
+	RoundIntervalMS   int64  `toml:"round_interval_ms"`
 }
 
 // ManualRollCall reports whether every roll call needs an operator's order.
@@ -34,6 +39,11 @@ func (s Settings) RebuildSuperseded() bool { return s.SupersededStorage == "rebu
 
 // MaxStoreBytes is the size at which a group refuses writes that would grow it.
 func (s Settings) MaxStoreBytes() int64 { return s.MaxStoreMiB << 20 }
+
+// RoundInterval is the time between a busy leader's rounds.
+func (s Settings) RoundInterval() time.Duration {
+	return time.Duration(cmp.Or(s.RoundIntervalMS, defaultRoundIntervalMS)) * time.Millisecond
+}
 
 // VoterMemoryMiB is the memory that one voter may come to use, and so the limit to give its container.
 func (s Settings) VoterMemoryMiB() int64 { return memory.ForStore(s.MaxStoreBytes()).Total >> 20 }
@@ -72,6 +82,7 @@ func (s Settings) check() error {
 		return fmt.Errorf("max_store_mib is %d: it must be from 1 to %d", s.MaxStoreMiB, largestStoreMiB)
 	}
 	return errors.Join(
+		between("round_interval_ms", cmp.Or(s.RoundIntervalMS, defaultRoundIntervalMS), 1, longestRoundIntervalMS),
 		oneOf("roll_call", s.RollCall, "auto", "manual"),
 		oneOf("superseded_storage", s.SupersededStorage, "refuse", "rebuild"),
 		oneOf("client_tls", s.ClientTLS, "auto", "required", "off"),
@@ -84,4 +95,11 @@ func oneOf(setting, value string, allowed ...string) error {
 		return nil
 	}
 	return fmt.Errorf(`%s is %q: it must be "%s"`, setting, value, strings.Join(allowed, `" or "`))
+}
+
+func between(name string, value, least, most int64) error {
+	if value < least || value > most {
+		return fmt.Errorf("%s is %d: it must be from %d to %d", name, value, least, most)
+	}
+	return nil
 }

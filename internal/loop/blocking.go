@@ -4,8 +4,6 @@ import (
 	"os"
 	"sync/atomic"
 	"time"
-
-	"example.com/muster/internal/trial"
 )
 
 const (
@@ -15,7 +13,10 @@ const (
 	// The loop makes blocking calls inline only while they average at most quickCall,
 	// and its own work between two averages at most littleWork. With more work, it
 	// gains by doing that while another thread waits.
+	quickCall  = 3 * time.Millisecond
 	littleWork = 750 * time.Microsecond
+	// littleShare is the same amount of work as a share of one processor, at the usual pace of rounds.
+	littleShare = 0.2
 	// averageOver is roughly how many calls those averages cover.
 	averageOver = 8
 )
@@ -67,6 +68,13 @@ func (l *Loop) RunBlocking(run func() error, done func(took time.Duration, err e
 	go func() { l.Post(l.perform(call)) }()
 }
 
+// loaded reports whether the loop has much work of its own. Long turns alone do not show
+// that: on a crowded machine they are spent waiting for a processor, and waking more
+// threads would make that worse.
+func (l *Loop) loaded() bool {
+	return l.blocking.typicalWork > littleWork && l.poller.cpuShare > littleShare
+}
+
 // blend moves an average toward a sample. Callers cap their samples, so that
 // one outlier changes no decision.
 func blend(average, sample time.Duration) time.Duration {
@@ -93,7 +101,7 @@ func (l *Loop) runInline() bool {
 		return true
 	}
 	calls.next = blockingCall{}
-	l.poller.beforeBlockingCall(l.Now())
+	l.poller.beforeBlockingCall()
 	setTimer(calls.standby.fd, takeoverAfter, takeoverAfter)
 	blockedAs := calls.away.Add(1)
 	finish := l.perform(call)
@@ -118,10 +126,4 @@ func (l *Loop) standBy() {
 			go l.takeTurns()
 		}
 	}
-}
-
-var quickCall = time.Duration(trial.Quick) * time.Millisecond
-
-func (l *Loop) loaded() bool {
-	return l.blocking.typicalWork > littleWork && (l.poller.hot || !trial.Share)
 }

@@ -115,6 +115,9 @@ func (l *Loop) Done() <-chan struct{} { return l.done }
 // takeTurns is the loop. It returns early if another goroutine has taken over.
 func (l *Loop) takeTurns() {
 	for sleep := (Sleep{}); !l.stopped; {
+		if len(l.deferred) > 0 {
+			sleep = Sleep{}
+		}
 		woke := l.gather(sleep)
 		if l.Now()-woke > staleTurn {
 			l.gather(Sleep{})
@@ -135,7 +138,7 @@ func (l *Loop) gather(sleep Sleep) (woke time.Duration) {
 	// Deferring input that is known to be waiting would cap a connection at a
 	// few reads for each round. And a loop with much to do should read early.
 	sleep.UrgentOnly = sleep.UrgentOnly && !l.behind && !l.loaded()
-	events, woken := l.poller.wait(sleep, len(l.deferred) > 0)
+	events, woken := l.poller.wait(sleep)
 	l.behind = len(events) == maxEvents
 	woke = l.Now()
 	l.trimBuffers(woke)

@@ -11,8 +11,6 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
-
-	"example.com/muster/internal/trial"
 )
 
 const (
@@ -27,8 +25,9 @@ const (
 	busyActivity     = 100
 	blockingActivity = 16
 
-	// The runtime preempts a goroutine that has run for 10 ms.
-	yieldEvery = 5 * time.Millisecond
+	// longestHold is less than the 10 ms after which the runtime preempts a goroutine,
+	// which takes a signal and wakes a second thread.
+	longestHold = 9 * time.Millisecond
 )
 
 // A poller is how the loop sleeps. It has two ways, because of the Go runtime's
@@ -60,9 +59,9 @@ type poller struct {
 	periodEnd time.Duration
 	activity  int
 	parked    bool // at some time in this period
-	yielded   time.Duration
-	used      time.Duration
-	hot       bool
+
+	cpuTime  time.Duration // the process's, when this period began
+	cpuShare float64       // how many processors it used in the last
 }
 
 func newPoller(now func() time.Duration) (*poller, error) {
@@ -115,25 +114,15 @@ func (p *poller) wake() {
 }
 
 // wait sleeps as asked, and returns what is ready and whether wake was called.
-func (p *poller) wait(sleep Sleep, atOnce bool) (events []unix.EpollEvent, woken bool) {
+func (p *poller) wait(sleep Sleep) (events []unix.EpollEvent, woken bool) {
 	now := p.now()
 	p.activity++
 	if now >= p.periodEnd {
 		p.beginPeriod(now)
 	}
-	deferring := trial.Defer && sleep.UrgentOnly && sleep.Until-now > 200*time.Microsecond && p.parking == nil
-	switch {
-	case deferring && atOnce:
-		p.poll(p.urgent, 0)
-	case atOnce || sleep.Until <= now:
+	if sleep.Until <= now {
 		p.poll(p.all, 0)
-	case deferring:
-		p.setAlarm(sleep.Until, now)
-		p.hold(p.urgent)
-		if sleep.Until-p.now() <= 200*time.Microsecond {
-			p.poll(p.all, 0)
-		}
-	default:
+	} else {
 		p.setAlarm(sleep.Until, now)
 		p.block(sleep.UrgentOnly)
 	}
@@ -171,18 +160,10 @@ func (p *poller) block(urgentOnly bool) {
 	}
 }
 
-// hold waits on this thread until something in the set is ready. If that takes
-// a whole period, the loop is no longer busy.
+// hold waits on this thread until something in the set is ready, or the period
+// is over and the loop may no longer be busy.
 func (p *poller) hold(set int) {
-	if trial.Yield {
-		for {
-			goyield()
-			if p.poll(set, 9*time.Millisecond) || p.now() >= p.periodEnd {
-				return
-			}
-		}
-	}
-	for !p.poll(set, period) && p.now() < p.periodEnd {
+	for goyield(); !p.poll(set, longestHold) && p.now() < p.periodEnd; goyield() {
 	}
 }
 
@@ -196,9 +177,9 @@ func (p *poller) poll(set int, timeout time.Duration) bool {
 func (p *poller) beginPeriod(now time.Duration) {
 	// A loop that never got to park is busy too, and must have the monitor
 	// awake: nothing else would poll the network for other goroutines.
-	busy := p.activity >= trial.Busy || p.parking != nil && !p.parked && now < p.periodEnd+period
-	used := rawCPUTime()
-	p.hot, p.used = used-p.used > (now-p.periodEnd+period)/5, used
+	busy := p.activity >= busyActivity || p.parking != nil && !p.parked && now < p.periodEnd+period
+	cpuTime := rawCPUTime()
+	p.cpuShare, p.cpuTime = float64(cpuTime-p.cpuTime)/float64(now-p.periodEnd+period), cpuTime
 	p.periodEnd, p.activity, p.parked = now+period, 0, false
 	// Holding the only processor would starve every other goroutine.
 	if busy && runtime.GOMAXPROCS(0) > 1 {
@@ -229,14 +210,9 @@ func (p *poller) stopParking() {
 // beforeBlockingCall keeps the monitor from finding a goroutine that is both
 // overdue for preemption and in a system call. It would take the thread's
 // processor away, count that as work, and return to its fast pace.
-func (p *poller) beforeBlockingCall(now time.Duration) {
+func (p *poller) beforeBlockingCall() {
 	p.activity += blockingActivity
-	if p.parking == nil && now-p.yielded > yieldEvery {
-		p.yielded = now
-		if trial.Yield {
-			goyield()
-		} else {
-			runtime.Gosched()
-		}
+	if p.parking == nil {
+		goyield()
 	}
 }

@@ -180,6 +180,8 @@ func (s *server) newVoter() *voter.Voter {
 	disk := storage.Open(storage.OS, cfg.Data, id, rand.Reader)
 	disk.Pace = (&pacer{now: s.loop.Now, sleep: time.Sleep}).pace
 	s.holder = s.newHolder(disk)
+	timing := voter.DefaultTiming()
+	timing.Pace = f.RoundInterval()
 	return voter.New(voter.Config{
 		Fleet: f.Name, Group: cfg.Group, Slot: cfg.Slot,
 		Addr: cfg.addr(), Bound: bound.String(),
@@ -187,6 +189,6 @@ func (s *server) newVoter() *voter.Voter {
 		ManualRollCall: f.ManualRollCall(), RebuildSuperseded: f.RebuildSuperseded(),
 		Operators: s.credentials.Operators, GroupKey: s.credentials.GroupKey, Holders: s.holders(),
 		Disk: disk, Random: rand.Reader, Clock: s.loop.Now, Wall: time.Now, Log: s.log, Observe: s.timings.observeEvent,
-		Limits: limitsWithin(s.budget),
+		Timing: timing, Limits: limitsWithin(s.budget),
 	}, s.loop.Now())
 }

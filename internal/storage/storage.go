@@ -8,13 +8,11 @@ import (
 	"syscall"
 
 	"go.etcd.io/raft/v3/raftpb"
-
-	"example.com/muster/internal/trial"
 )
 
 const (
 	defaultSegmentBytes = 16 << 20
-	defaultAheadBytes   = 256 << 10
+	defaultAheadBytes   = 512 << 10
 	defaultStepBytes    = 256 << 10
 )
 
@@ -127,7 +125,7 @@ type Dir struct {
 func Open(fs FS, path string, id Identity, random io.Reader) *Dir {
 	return &Dir{
 		SegmentBytes: defaultSegmentBytes,
-		AheadBytes:   int64(trial.Ahead) << 10,
+		AheadBytes:   defaultAheadBytes,
 		StepBytes:    defaultStepBytes,
 		fs:           fs,
 		path:         path,

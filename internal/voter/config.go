@@ -9,7 +9,6 @@ import (
 	"example.com/muster/internal/marks"
 	"example.com/muster/internal/roster"
 	"example.com/muster/internal/storage"
-	"example.com/muster/internal/trial"
 )
 
 // Config is what a voter is told at start. None of it grants a vote.
@@ -126,7 +125,7 @@ func DefaultTiming() Timing {
 	return Timing{
 		Heartbeat: 50 * ms, Election: 450 * ms, Stagger: 30 * ms, Idle: time.Second, Settle: 10 * time.Second,
 		BusySilence: 36 * ms, BusyElection: 70 * ms, Slow: 5 * ms, Avoid: 3 * time.Minute,
-		Pace: time.Duration(trial.Pace) * time.Microsecond, Lag: 48 * ms, Hedge: time.Duration(trial.Hedge) * time.Microsecond,
+		Pace: 4 * ms, Lag: 48 * ms, Hedge: 2 * ms,
 		Hold: time.Second, Round: 3 * time.Second, LogTime: 2 * time.Second, Retention: 3 * time.Second,
 		Retry: 100 * ms, Refused: 2 * time.Second,
 		Silent: 500 * ms, SilentForRebuild: 3 * time.Second, Learner: 10 * time.Second,

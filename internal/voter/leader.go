@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"example.com/muster/internal/roster"
-	"example.com/muster/internal/trial"
 	"example.com/muster/internal/voter/directory"
 	"example.com/muster/internal/voter/flow"
 )
@@ -85,7 +84,8 @@ func (l *leader) work() {
 		l.readIndex(l.nextNumber()) // a read of nothing makes Raft send heartbeats, and unlike a tick advances no timeout
 	}
 	l.endComparison()
-	if trial.Beat && l.pacer.BeganAt() == l.now && l.now >= l.beatAt+period-2*l.timing.Pace || l.due(l.beatAt+period) {
+	// A heartbeat that is nearly due goes with a round, which saves everyone a wake-up.
+	if l.now == l.pacer.BeganAt() && l.now >= l.beatAt+period-min(l.timing.Pace*3/2, period/4) || l.due(l.beatAt+period) {
 		healthy := l.healthyVoters(l.retention.RecentIndex())
 		l.beatAt, l.idle = l.now, l.now-l.busyAt >= l.timing.Idle && len(healthy) >= roster.Quorum
 		l.dispatcher.Busy, l.recentRounds = l.recentRounds >= busyRounds, 0

@@ -1,7 +1,6 @@
 package voter
 
 import (
-	"slices"
 	"time"
 
 	"example.com/muster/internal/replica"
@@ -13,11 +12,8 @@ const stampGap, staleLogTime = 10 * time.Millisecond, 100 * time.Millisecond
 
 // beginRounds turns the waiting requests into rounds, when the pacer says so.
 func (l *leader) beginRounds() {
+	l.pacer.Running(l.now)
 	l.queue.refuseWithdrawn()
-	l.pacer.Awake(l.now)
-	if l.queue.operations < 64 && !slices.ContainsFunc(l.queue.requests, func(r *Request) bool { return len(r.Writes()) > 0 }) {
-		l.pacer.NoWrites(l.now, l.timing.Pace)
-	}
 	if len(l.queue.requests) > 0 {
 		l.busyAt = l.now
 	}
@@ -26,7 +22,7 @@ func (l *leader) beginRounds() {
 			l.beginRound()
 		}
 	}
-	l.out.Paced = !l.due(l.pacer.Next(l.queue.operations)) && !l.pacer.Listening()
+	l.out.Paced = !l.due(l.pacer.Next(l.queue.operations)) && !l.pacer.Doubtful()
 }
 
 // mayBeginRound holds rounds back while too much is in flight, or leadership is passing.

@@ -9,8 +9,6 @@ import (
 
 	"example.com/muster/internal/replica"
 	"example.com/muster/internal/roster"
-
-	"example.com/muster/internal/trial"
 )
 
 // A Dispatcher decides when a leader's appends and heartbeats leave.
@@ -125,20 +123,28 @@ func (d *Dispatcher) Dispatch(now time.Duration, c Conditions) {
 		prompt++
 	}
 	for place, f := range d.followers {
-		if trial.Beat && f.bytes > 0 && len(f.heartbeat.GetContext()) == 0 {
-			f.heartbeat = nil
+		if f.bytes > 0 && len(f.heartbeat.GetContext()) == 0 {
+			f.heartbeat = nil // it confirms no read, and the append is answered too
 		}
 		switch {
 		case c.Urgent || f.overdue || now < d.hurryUntil || place < prompt && f.pending || f.bytes >= d.cfg.RoundBytes/delayedShare:
 			d.flush(now, f)
 		case !f.pending:
-		case c.RoundBegan && now >= f.since+time.Duration(trial.Late)*time.Millisecond, d.cfg.Due(f.since + d.cfg.Lag):
+		case c.RoundBegan && now+d.cfg.Pace*3/2 >= d.latest(f), d.cfg.Due(f.since + d.cfg.Lag):
 			if f.bytes > 0 {
 				f.heartbeat = nil
 			}
 			d.flush(now, f)
 		}
 	}
+}
+
+// latest returns when a delayed batch must leave. It goes with the last round before that.
+func (d *Dispatcher) latest(f *follower) time.Duration {
+	if f.promisedBy != 0 {
+		return min(f.promisedBy, f.since+d.cfg.Lag)
+	}
+	return f.since + d.cfg.Lag
 }
 
 // Flush sends all that is held for a slot.
