@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"net/netip"
 	"os"
@@ -10,6 +11,7 @@ import (
 	"syscall"
 
 	"example.com/muster/internal/server"
+	"example.com/muster/internal/session"
 )
 
 type serveCmd struct {
@@ -25,6 +27,8 @@ type serveCmd struct {
 	Machine string `env:"MUSTER_MACHINE" placeholder:"NAME" help:"The machine that it runs on, such as a pod's node, for the fleet page and the metrics (default: the host)."`
 	Zone    string `env:"MUSTER_ZONE" placeholder:"NAME" help:"That machine's zone (default: as in fleet.toml)."`
 
+	FeatureLevel int `env:"MUSTER_FEATURE_LEVEL" placeholder:"N" help:"Use nothing that a build of this feature level lacks, so that an upgrade can be rolled back (default: the newest)."`
+
 	MaxClients int        `placeholder:"N" help:"The most client connections (default: 10000)."`
 	LogFormat  string     `enum:"text,json" default:"text" placeholder:"text|json" help:"The form of the log on standard error."`
 	LogLevel   slog.Level `default:"info" placeholder:"LEVEL" help:"debug, info (the default), warn or error."`
@@ -32,6 +36,9 @@ type serveCmd struct {
 }
 
 func (c *serveCmd) Run(ctx context.Context) error {
+	if c.FeatureLevel < 0 || c.FeatureLevel > session.NewestLevel {
+		return fmt.Errorf("--feature-level must be from %d to %d in this build", session.FirstLevel, session.NewestLevel)
+	}
 	f, err := c.load()
 	if err != nil {
 		return err
@@ -43,7 +50,7 @@ func (c *serveCmd) Run(ctx context.Context) error {
 	return server.Run(ctx, server.Config{
 		Fleet: f, Group: c.Group, Slot: c.Slot,
 		Data: c.Data, Host: c.Host, Port: c.Port, Bind: c.Bind, Machine: c.Machine, Zone: c.Zone,
-		MaxClients: c.MaxClients, Profile: c.Pprof, Log: c.logger(),
+		MaxClients: c.MaxClients, FeatureLevel: c.FeatureLevel, Profile: c.Pprof, Log: c.logger(),
 	})
 }
 

@@ -6,6 +6,7 @@ import (
 	"runtime"
 
 	"example.com/muster/internal/build"
+	"example.com/muster/internal/session"
 )
 
 type versionCmd struct{}
@@ -16,5 +17,6 @@ func (versionCmd) Run(context.Context) error {
 }
 
 func version() string {
-	return fmt.Sprintf("muster %s (%s, %s/%s)", build.Version(), runtime.Version(), runtime.GOOS, runtime.GOARCH)
+	return fmt.Sprintf("muster %s (%s, %s/%s, feature level %d)",
+		build.Version(), runtime.Version(), runtime.GOOS, runtime.GOARCH, session.NewestLevel)
 }

@@ -11,6 +11,7 @@ import (
 
 	"example.com/muster/internal/fleet"
 	"example.com/muster/internal/voter"
+	"example.com/muster/internal/voter/evidence"
 )
 
 const (
@@ -109,6 +110,8 @@ func (c *Client) slotProblem(g *Group, p Process) Problem {
 	switch {
 	case p.Condition == Down:
 		return c.downProblem(g, p)
+	case p.is(voter.Refused) && p.status.Grounds == evidence.OlderBuild:
+		return Problem{What: fmt.Sprintf("%s is refused: %s", who, p.Reason), Advice: "Start it with the build that the other voters run."}
 	case p.is(voter.Refused):
 		return Problem{
 			What:    fmt.Sprintf("%s is refused: %s", who, p.Reason),

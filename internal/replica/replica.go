@@ -38,8 +38,16 @@ func (r *Replica) Apply(e *pb.Entry) *pb.ConfChange {
 	if h, writes, ok := r.Open(e); ok {
 		r.Sessions.Advance(h.LogTime)
 		r.Sessions.Apply(writes)
+		r.RecordLevel()
 	}
 	return nil
+}
+
+// RecordLevel must follow the writes of every entry. It keeps their feature level in the roster.
+func (r *Replica) RecordLevel() {
+	if level := r.Sessions.Level(); level > max(r.Roster.Level, session.FirstLevel) {
+		r.Roster.Level = level
+	}
 }
 
 // applyTail applies the tail up to an index.

@@ -10,7 +10,7 @@ const (
 	Retire  Step = "retire"  // the voter stops counting
 	Promote Step = "seat"    // the learner becomes the voter
 	Abandon Step = "abandon" // the learner is dropped, before retire
-	Reseal  Step = "reseal"  // the voter has a new seal, which its copies lack
+	Reseal  Step = "reseal"  // the voter has a new seal, which its copies lack, or has stated its level
 	Replace Step = "replace" // an operator names the claimant that is to have the slot
 	Found   Step = "found"   // in History only: a roll call seated the process
 )
@@ -61,7 +61,7 @@ func (r *Roster) Apply(index uint64, c Change) bool {
 	case c.Step == Abandon && handoff && !seat.Retired:
 		seat.Learner, seat.Basis = Holder{}, ""
 	case c.Step == Reseal && !seat.Retired:
-		seat.Voter.Seal = c.Subject.Seal
+		seat.Voter.Seal, seat.Voter.Level = c.Subject.Seal, c.Subject.Level
 	case c.Step == Replace:
 		seat.Replacement = c.Subject.Boot
 	default:

@@ -13,6 +13,8 @@ type Holder struct {
 	Process
 	Generation uint64   `json:"generation"`
 	Seal       SealHash `json:"seal"`
+	// Level is the feature level of its build, or 0 if that is not known.
+	Level int `json:"level,omitzero"`
 }
 
 // Exists reports whether h is anybody. Generations start at 1.
@@ -61,6 +63,8 @@ type Roster struct {
 	// Former are the last members of earlier eras, oldest first. A roll call
 	// takes them for dead, and leaders go on greeting them in case they are not.
 	Former []Process `json:"former,omitempty"`
+	// Level is the highest feature level of any entry applied, or 0 while that is the first.
+	Level int `json:"level,omitzero"`
 	// History is the latest changes, oldest first. The protocol reads only the last; the rest are for people.
 	History []Event `json:"history,omitempty"`
 }

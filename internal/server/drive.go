@@ -1,6 +1,7 @@
 package server
 
 import (
+	"errors"
 	"time"
 
 	"example.com/muster/internal/keyspace"
@@ -89,6 +90,9 @@ type inputs struct{ *server }
 
 func (in inputs) Receive(from roster.Process, wire []byte) error {
 	m, err := voter.ParseMessage(wire)
+	if errors.Is(err, voter.ErrUnknownKind) {
+		return nil
+	}
 	if err == nil {
 		m.From = from
 		in.voter.Receive(in.Now(), m)

@@ -25,7 +25,7 @@ var (
 	}
 	steps     = []roster.Step{roster.Admit, roster.Retire, roster.Promote, roster.Abandon, roster.Reseal, roster.Replace}
 	standings = []roster.Standing{roster.Superseded, roster.OlderEra, roster.Impostor}
-	grounds   = []evidence.Grounds{evidence.IncumbentAnswers, evidence.SupersededStorage, evidence.ForeignStorage, evidence.ForkedStorage}
+	grounds   = []evidence.Grounds{evidence.IncumbentAnswers, evidence.SupersededStorage, evidence.ForeignStorage, evidence.ForkedStorage, evidence.OlderBuild}
 	words     = []string{"MOVED", "TRYAGAIN", "CLUSTERDOWN", "UNKNOWN", "OOM", "NOAUTH", "ERR"}
 )
 

@@ -45,6 +45,8 @@ type Config struct {
 	Machine, Zone string
 	// MaxClients defaults to DefaultMaxClients. The limit on open files may lower it.
 	MaxClients int
+	// FeatureLevel is the highest that the voter offers; the newest if zero.
+	FeatureLevel int
 	// Profile serves net/http/pprof on the HTTP port.
 	Profile bool
 	Log     *slog.Logger
@@ -189,6 +191,6 @@ func (s *server) newVoter() *voter.Voter {
 		ManualRollCall: f.ManualRollCall(), RebuildSuperseded: f.RebuildSuperseded(),
 		Operators: s.credentials.Operators, GroupKey: s.credentials.GroupKey, Holders: s.holders(),
 		Disk: disk, Random: rand.Reader, Clock: s.loop.Now, Wall: time.Now, Log: s.log, Observe: s.timings.observeEvent,
-		Timing: timing, Limits: limitsWithin(s.budget),
+		Timing: timing, Limits: limitsWithin(s.budget), Level: cfg.FeatureLevel,
 	}, s.loop.Now())
 }

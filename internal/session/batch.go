@@ -12,13 +12,14 @@ import (
 type Batch struct {
 	writes, reads []byte
 	order         []Kind
+	level         int
 }
 
 // Add appends a copy of op.
 func (b *Batch) Add(op *Op) {
 	b.order = append(b.order, op.Kind)
 	if op.Kind.Writes() {
-		b.writes = appendOp(b.writes, op)
+		b.writes, b.level = appendOp(b.writes, op), max(b.level, op.Level())
 	} else {
 		b.reads = appendOp(b.reads, op)
 	}

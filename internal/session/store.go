@@ -21,7 +21,8 @@ const forgetGrace = 2 * time.Second
 
 // Store is the state of one group.
 type Store struct {
-	now time.Duration
+	level int // see Level
+	now   time.Duration
 	// counter is the last version, fence or token given out. All keys share it,
 	// so no number is reused after a delete.
 	counter uint64
@@ -132,6 +133,9 @@ func (s *Store) perform(next *decodedOp) *Result {
 	*res = Result{Page: res.Page[:0]}
 	if op.Kind.Writes() {
 		s.compact(len(next.encoded) + (1+len(op.Keys))*writeOverhead)
+	}
+	if !next.recall {
+		s.level = max(s.level, op.Level())
 	}
 	switch refusal := s.moves.judge(op); {
 	case s.skipping > 0 && op.Kind.Writes() && !next.recall:

@@ -38,6 +38,8 @@ type Settings struct {
 	// Wildcards has a new group's processes listen on every address, each in a network of its own.
 	Wildcards bool
 	GroupKey  ed25519.PrivateKey
+	// Level is the feature level of the build; the newest if zero.
+	Level int
 
 	Timing                   voter.Timing
 	Limits                   voter.Limits

@@ -90,7 +90,7 @@ func (c *claimant) work() {
 	if found.Damage == "" {
 		found.Damage = c.damage
 	}
-	c.tellEveryone(&Claim{Seal: c.dir.seal(), Storage: found.Summary, Order: c.order, DiskTime: c.disk.DiskTime(), WriteTime: c.disk.WriteTime()})
+	c.tellEveryone(&Claim{Seal: c.dir.seal(), Level: c.cfg.Level, Storage: found.Summary, Order: c.order, DiskTime: c.disk.DiskTime(), WriteTime: c.disk.WriteTime()})
 	if c.fork != nil {
 		c.tellEveryone(c.fork)
 	}

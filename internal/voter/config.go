@@ -27,6 +27,8 @@ type Config struct {
 	ManualRollCall bool
 	// RebuildSuperseded treats this slot's superseded storage as empty.
 	RebuildSuperseded bool
+	// Level is the feature level that it offers; session.NewestLevel if zero.
+	Level int
 	// Operators are the keys that may sign an Order.
 	Operators []ed25519.PublicKey
 	// GroupKey signs this group's marks, and Holders returns who keeps them. Holders

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/muster/internal/roster"
+	"example.com/muster/internal/session"
 	"example.com/muster/internal/voter/directory"
 	"example.com/muster/internal/voter/evidence"
 )
@@ -17,13 +18,15 @@ func (l *leader) judge(from roster.Process, c *Claim) {
 	l.markDeparted(&c.Storage, func(h roster.Holder, heard *contact) bool {
 		return from.Displaces(h.Process) && l.fellSilent(heard)
 	})
-	claimant := roster.Holder{Process: from, Generation: seat.Issued + 1, Seal: c.Seal}
+	claimant := roster.Holder{Process: from, Generation: seat.Issued + 1, Seal: c.Seal, Level: c.Level}
 	ruling := &Ruling{Claimant: from.Boot}
 	switch {
 	case from.Boot == seat.Voter.Boot:
 		return // a late copy of a claim that was granted
 	case from.Boot == seat.Learner.Boot:
 		ruling.Admitted = l.Roster.Incarnation(seat.Learner)
+	case max(c.Level, session.FirstLevel) < l.usedLevel():
+		ruling.Refusal = evidence.OlderBuild
 	case from.Boot == seat.Replacement:
 		l.enterContest(claimant, roster.Replacement, false)
 	case c.Order.replaces(from) && c.Order.verify(&l.cfg) == nil:

@@ -181,6 +181,8 @@ func (d *dataDir) summarize(found storage.Contents, err error) (contents, error)
 	if found.Log != nil {
 		if r, err := replica.RosterAtEnd(found.Log); err != nil {
 			found.Damage = append(found.Damage, err.Error())
+		} else if err := d.checkLevel(r); err != nil {
+			return contents{}, err // it is not damage, which would be rebuilt
 		} else {
 			c.Last, c.Roster, c.log = found.Log.Last, r, found.Log
 			if !d.ofMember {

@@ -1,6 +1,7 @@
 package voter
 
 import (
+	"fmt"
 	"io"
 	"log/slog"
 	"math/rand/v2"
@@ -154,4 +155,12 @@ func must(err error) {
 	if err != nil {
 		panic(err)
 	}
+}
+
+// checkLevel fails if this build could not apply the log that a roster belongs to.
+func (e *env) checkLevel(r *roster.Roster) error {
+	if r.Level > e.cfg.Level {
+		return fmt.Errorf("the group has used feature level %d, and this build has only %d: run a newer build", r.Level, e.cfg.Level)
+	}
+	return nil
 }

@@ -18,6 +18,8 @@ func (m *member) receiveFromIncarnation(msg Message) {
 	case *Hello:
 		if body.Ping != nil {
 			m.latency.receive(msg.Sender, body.Ping)
+		} else if m.leader != nil && body.Level != 0 {
+			m.leader.recordLevel(msg.Sender, body.Level)
 		} else if m.leader != nil {
 			m.leader.recordReach(msg.Sender.Slot, body.Reach)
 		}

@@ -42,11 +42,12 @@ type leader struct {
 	nextChange time.Duration // when another configuration entry may be proposed
 
 	// Rounds: propose.go and outgoing.go.
-	pacer      flow.Pacer
-	dispatcher *flow.Dispatcher
-	catchUp    *flow.CatchUp
-	stampedAt  time.Duration // when it last proposed an ordinary entry
-	entry      []byte        // scratch
+	pacer         flow.Pacer
+	dispatcher    *flow.Dispatcher
+	catchUp       *flow.CatchUp
+	stampedAt     time.Duration // when it last proposed an ordinary entry
+	proposedLevel int           // the highest feature level that it has proposed
+	entry         []byte        // scratch
 
 	succession succession
 	marker     marker

@@ -31,8 +31,8 @@ type member struct {
 	latency     *latencySurvey
 	rollback    *rollbackCheck
 	// leader is set exactly when Raft says that this node leads, and is of Raft's term.
-	leader        *leader
-	steppedDownAt time.Duration
+	leader                          *leader
+	steppedDownAt, nextAnnouncement time.Duration
 
 	inbound  inbound
 	received *replica.Replica // a snapshot, while it is being offered to Raft
@@ -109,6 +109,7 @@ func (m *member) work() {
 		m.election.follow(m.standing() == roster.Seated && !m.writer.installing() && !m.resigning())
 		m.transfers.work(nil, &m.coordinator.diskTimes) // a founder's
 	}
+	m.announceLevel()
 	m.latency.work()
 	m.rounds.expire()
 	m.readiness.work()

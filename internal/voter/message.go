@@ -54,6 +54,8 @@ type (
 		Reach directory.Reach `json:",omitzero"`
 		// Ping, if set, is all that it says. A version that knows of none sees a plain Hello.
 		Ping *Ping `json:",omitempty"`
+		// Level, if set, is all that it says. See announceLevel.
+		Level int `json:",omitzero"`
 	}
 
 	// Ping is a request with Sent and Latencies, a reply with Echo, or a leader's
@@ -104,6 +106,8 @@ type (
 		// Seal is the one that the claimant has just written.
 		Seal    roster.SealHash
 		Storage evidence.Summary `json:"Holding"`
+		// Level is the feature level of its build.
+		Level int `json:",omitzero"`
 		// Order is an operator's replace that names the claimant.
 		Order *Order `json:",omitempty"`
 		// DiskTime is how long the sender last took to read its directory and to
@@ -184,8 +188,9 @@ type (
 		Leaderless time.Duration
 		Storage    evidence.Summary `json:"Holding"`
 		Known      []roster.Process
-		// Seal is the one that it wrote with its promise.
-		Seal roster.SealHash
+		// Seal is the one that it wrote with its promise, and Level is as in a Claim. Both answer a Report.
+		Seal  roster.SealHash
+		Level int `json:",omitzero"`
 		// DiskTime is as in a Claim, in the answer to a survey that made it scan its logs.
 		DiskTime time.Duration `json:",omitzero"`
 	}

@@ -55,7 +55,7 @@ func (p *promiser) report(coordinator roster.Process, r *Report) error {
 	found, err := p.dir.checkAndScan()
 	if err == nil && found.Term == r.Term {
 		p.heardAt = p.now
-		p.tell(coordinator, &Answer{Nonce: r.Nonce, Seal: p.dir.seal(), Storage: evidence.Summary{Last: found.Last}})
+		p.tell(coordinator, &Answer{Nonce: r.Nonce, Seal: p.dir.seal(), Level: p.cfg.Level, Storage: evidence.Summary{Last: found.Last}})
 	}
 	return err
 }

@@ -13,7 +13,7 @@ const stampGap, staleLogTime = 10 * time.Millisecond, 100 * time.Millisecond
 // beginRounds turns the waiting requests into rounds, when the pacer says so.
 func (l *leader) beginRounds() {
 	l.pacer.Running(l.now)
-	l.queue.refuseWithdrawn()
+	l.queue.refuse(l.refusal)
 	if len(l.queue.requests) > 0 {
 		l.busyAt = l.now
 	}
@@ -53,6 +53,7 @@ func (l *leader) beginRound() {
 			break
 		}
 		entry = append(entry, request.Writes()...)
+		l.proposedLevel = max(l.proposedLevel, request.Level())
 		count, operations = count+1, operations+request.Len()
 	}
 	r.requests, l.entry = l.queue.pop(count), entry

@@ -69,14 +69,14 @@ func (q *queue) pop(n int) []*Request {
 	return first
 }
 
-// refuseWithdrawn refuses the waiting requests that have been withdrawn.
-func (q *queue) refuseWithdrawn() {
+// refuse removes the requests for which there is a refusal, in order. A refusal may withdraw a later request.
+func (q *queue) refuse(refusalOf func(*Request) *Refusal) {
 	q.requests = slices.DeleteFunc(q.requests, func(r *Request) bool {
-		if !r.Withdrawn {
-			return false
+		refusal := refusalOf(r)
+		if refusal != nil {
+			q.operations -= r.Len()
+			r.Client.Done(r, refusal)
 		}
-		q.operations -= r.Len()
-		r.Client.Done(r, &Refusal{Kind: TryAgain, Reason: "an earlier command on this connection was refused"})
-		return true
+		return refusal != nil
 	})
 }

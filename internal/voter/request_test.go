@@ -3,6 +3,7 @@ package voter
 import (
 	"testing"
 
+	"example.com/muster/internal/replica"
 	"example.com/muster/internal/session"
 )
 
@@ -30,7 +31,7 @@ func TestWithdrawnRequestsLeaveTheQueue(t *testing.T) {
 		q.push(&requests[i])
 	}
 	requests[0].Withdrawn = true
-	q.refuseWithdrawn()
+	q.refuse((&leader{node: &node{Replica: replica.New(0)}}).refusal)
 	if clients[0].refusal == nil || clients[1].refusal != nil || clients[2].refusal == nil {
 		t.Errorf("the refusals are %+v", clients)
 	}

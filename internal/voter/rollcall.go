@@ -77,7 +77,7 @@ func (rc *rollCall) chooseFounder() {
 			rc.log.Warn("roll call abandoned: a log has changed since the evidence was weighed", "of_slot", slot)
 			return
 		}
-		begin.Voters[slot] = roster.Holder{Process: rc.ballot.Promisers[slot], Seal: a.Seal}
+		begin.Voters[slot] = roster.Holder{Process: rc.ballot.Promisers[slot], Seal: a.Seal, Level: a.Level}
 		if a.Storage.Last.Compare(begin.Last) > 0 {
 			begin.Last, winner = a.Storage.Last, slot
 		}

@@ -56,6 +56,7 @@ func (rs *rounds) apply(e *pb.Entry) bool {
 	rs.Applied = replica.PositionOf(e)
 	rs.Sessions.Advance(h.LogTime)
 	rs.answerOldest()
+	rs.RecordLevel()
 	return true
 }
 

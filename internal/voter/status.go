@@ -105,7 +105,9 @@ func (v *Voter) Status() Status {
 	s.State, s.Reason = v.state()
 	switch s.State {
 	case Refused:
-		s.Advice, s.Grounds = v.claimant().replaceCommand(), v.claimant().refusal
+		if s.Grounds = v.claimant().refusal; s.Grounds != evidence.OlderBuild {
+			s.Advice = v.claimant().replaceCommand()
+		}
 	case RecoveryRequired:
 		s.Advice = v.coordinator.recoverCommand()
 	case Unformed:

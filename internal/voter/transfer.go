@@ -113,7 +113,7 @@ type inbound struct {
 
 // receive acknowledges a chunk, and returns the replica if that was the last.
 func (in *inbound) receive(e *env, from roster.Process, c *Chunk) (whole *replica.Replica) {
-	if c.Transfer != in.id && c.Head != nil && c.Head.Roster.Check() == nil {
+	if c.Transfer != in.id && c.Head != nil && c.Head.Roster.Check() == nil && e.checkLevel(&c.Head.Roster) == nil {
 		*in = inbound{id: c.Transfer, next: 1, head: c.Head, loader: session.NewLoader()}
 	}
 	if c.Transfer != in.id {

@@ -1,12 +1,14 @@
 package voter
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"log/slog"
 	"time"
 
 	"example.com/muster/internal/marks"
 	"example.com/muster/internal/roster"
+	"example.com/muster/internal/session"
 	"example.com/muster/internal/voter/evidence"
 )
 
@@ -59,6 +61,7 @@ func New(cfg Config, now time.Duration) *Voter {
 	if cfg.Preference == [roster.Slots]int{} {
 		cfg.Preference = [roster.Slots]int{0, 1, 2, 3, 4}
 	}
+	cfg.Level = cmp.Or(cfg.Level, session.NewestLevel)
 	if cfg.Log == nil {
 		cfg.Log = slog.New(slog.DiscardHandler)
 	}

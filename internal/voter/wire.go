@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"reflect"
 	"slices"
 
@@ -68,13 +67,16 @@ func AppendMessage(buf []byte, m Message) []byte {
 	return append(buf, encode(m.Body)...)
 }
 
+// ErrUnknownKind means that a message is from a later build. It can be dropped like any other.
+var ErrUnknownKind = errors.New("message is of an unknown kind")
+
 // ParseMessage reads the wire form of a message, and keeps no part of b.
 func ParseMessage(b []byte) (Message, error) {
 	if len(b) <= wireHeader {
 		return Message{}, errors.New("message is too short")
 	}
 	if int(b[0]) >= len(kinds) {
-		return Message{}, fmt.Errorf("message is of unknown kind %d; is the peer a later version?", b[0])
+		return Message{}, ErrUnknownKind
 	}
 	incarnation := func(b []byte) roster.Incarnation {
 		return roster.FromRaftID(binary.LittleEndian.Uint64(b), binary.LittleEndian.Uint64(b[8:]))

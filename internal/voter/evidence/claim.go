@@ -14,6 +14,7 @@ const (
 	SupersededStorage Grounds = "superseded-storage"
 	ForeignStorage    Grounds = "foreign-storage"
 	ForkedStorage     Grounds = "forked-storage"
+	OlderBuild        Grounds = "older-build"
 )
 
 // Reason puts the grounds in words.
@@ -27,6 +28,8 @@ func (g Grounds) Reason() string {
 		return "this storage belongs to another slot, group or fleet"
 	case ForkedStorage:
 		return "this storage holds one side of a fork"
+	case OlderBuild:
+		return "this build is too old: the group has used features that it lacks, so run a newer one"
 	}
 	return string(g)
 }

@@ -1,0 +1,68 @@
+package voter
+
+import (
+	"go.etcd.io/raft/v3"
+
+	"example.com/muster/internal/roster"
+	"example.com/muster/internal/session"
+)
+
+// Builds of different feature levels (see [session.NewestLevel]) can share a group:
+//
+//   - The roster records each member's level. A leader logs a write only if every member has its level.
+//   - The roster also records the highest level that has been logged. A build below that is refused,
+//     and will not read storage that says so.
+//
+// So an upgrade can be rolled back until a client first uses something new.
+
+// announceLevel tells the leader this member's level if the roster has another,
+// as it does when a build that knew of no levels has admitted it.
+func (m *member) announceLevel() {
+	if m.now < m.nextAnnouncement || m.standing() != roster.Seated || m.Roster.Seats[m.me.Slot].Voter.Level == m.cfg.Level {
+		return
+	}
+	m.nextAnnouncement = m.now + m.timing.Retry
+	if m.leader != nil {
+		m.leader.recordLevel(m.me, m.cfg.Level)
+	} else if m.leaderID != raft.None {
+		m.sendTo(m.incarnation(m.leaderID), &Hello{Level: m.cfg.Level})
+	}
+}
+
+// recordLevel corrects a voter's level with a reseal that keeps its seal, which every build can apply.
+func (l *leader) recordLevel(i roster.Incarnation, level int) {
+	if voter := l.Roster.Seats[i.Slot].Voter; l.ready && l.Roster.Judge(i) == roster.Seated && voter.Level != level {
+		voter.Level = level
+		l.propose(roster.Reseal, voter, "")
+	}
+}
+
+// commonLevel returns the level that every member has, and every claimant that may be about to become one.
+func (l *leader) commonLevel() int {
+	level := l.cfg.Level
+	for slot := range l.Roster.Seats {
+		seat := &l.Roster.Seats[slot]
+		level = min(level, seat.Voter.Level)
+		if seat.Learner.Exists() {
+			level = min(level, seat.Learner.Level)
+		}
+		if c := l.contests[slot]; c != nil {
+			level = min(level, c.claimant.Level)
+		}
+	}
+	return max(level, l.usedLevel())
+}
+
+// usedLevel returns the highest level that is in the log, applied or not.
+func (l *leader) usedLevel() int { return max(l.Roster.Level, l.proposedLevel, session.FirstLevel) }
+
+// refusal returns why a waiting request must not be proposed, or nil.
+func (l *leader) refusal(r *Request) *Refusal {
+	switch {
+	case r.Withdrawn:
+		return &Refusal{Kind: TryAgain, Reason: "an earlier command on this connection was refused"}
+	case r.Level() > l.usedLevel() && r.Level() > l.commonLevel():
+		return &Refusal{Kind: TryAgain, Reason: "a command sent with this one needs all five voters to be upgraded first"}
+	}
+	return nil
+}

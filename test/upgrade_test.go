@@ -1,0 +1,51 @@
+package test
+
+import (
+	"fmt"
+	"testing"
+
+	"example.com/muster/internal/rig"
+	"example.com/muster/internal/rig/rigtest"
+	"example.com/muster/internal/session"
+)
+
+// A voter with --feature-level stands in for the previous build. TestMixedBuildsServeUnderLoad runs a real one.
+func TestARollingUpgradeAndARollbackUnderLoad(t *testing.T) {
+	t.Parallel()
+	const older, newer = session.NewestLevel - 1, session.NewestLevel
+	f := rigtest.New(t, rig.Options{})
+	useLevel := func(level int) { f.Env = []string{fmt.Sprint("MUSTER_FEATURE_LEVEL=", level)} }
+	useLevel(older)
+	g := &group{Fleet: f, t: t, voters: f.Boot()[0], ledger: newLedger(t, f)}
+	g.save(20)
+	roll := func(level int, slots ...int) {
+		useLevel(level)
+		for _, slot := range slots {
+			g.voters[slot].Term()
+			g.start(g.voters[slot].Place)
+			g.expectWhole()
+		}
+	}
+	useNewFeature := func() error { return direct(t, g.Leader(g.voters...)).MSet(t.Context(), "{u}a", 1, "{u}b", 2).Err() }
+
+	underLoad(t, f, func() {
+		roll(newer, 0, 1, 2, 3)
+		g.Await("a new feature is refused while one voter lacks it", func() error {
+			err := useNewFeature()
+			if err == nil {
+				t.Fatal("MSET was accepted")
+			}
+			return says(err.Error(), "upgraded")
+		})
+		roll(newer, 4)
+		roll(older, 4, 3, 2, 1, 0)
+		roll(newer, 0, 1, 2, 3, 4)
+		g.Await("it works once all have it", useNewFeature)
+
+		useLevel(older)
+		g.voters[4].Term()
+		old := g.start(g.voters[4].Place)
+		g.Await("it is too late to go back", func() error { return says(g.status(old).Reason, "newer") })
+		roll(newer, 4)
+	})
+}
