@@ -117,3 +117,4 @@ Each has a regression test.
 - Refused processes in a slow incumbent's directory kept it so busy with new seals that it was seldom ready. Found by `sim.TestRandom`; `sim.TestCopiesInASlowDirectoryLeaveTheIncumbentTimeToWork`.
 - A transaction whose replies passed 16 MiB grew its buffer to 39 MiB, which stopped the leader for up to 200 ms. Found by `hostile.BenchmarkBystander`; `frontend.TestRoomIsReservedForLargeRepliesAndNotMuchMore`.
 - A process that read slowly in a live voter's directory spent all its time on the scans of its own surveys, and never learnt that it was refused. Found by `sim.TestRandom`; `sim.TestASlowReaderInALiveVotersDirectoryHasTimeToBeRefused`.
+- With the short wait for a busy leader, one transaction with a 16 MiB reply could cause an election on a crowded machine. Found by `hostile.TestTheHeaviestTransactionsAreHarmless`; `sim.TestALeaderIsNotReplacedWhileItAnswersAHeavyRequest`.

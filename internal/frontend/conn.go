@@ -184,6 +184,7 @@ func (c *Conn) submit() {
 		return
 	}
 	_, b.request.Withdrawn = c.service.refused[c]
+	b.request.Heavy = b.weight >= heavyWeight
 	b.submitted = c.service.cfg.Backend.Now()
 	c.service.cfg.Backend.Submit(&b.request)
 }

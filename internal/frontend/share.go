@@ -25,6 +25,8 @@ const (
 	// turnBudget lets one connection have about 4 ms of a turn.
 	turnBudget  = 20 << 20
 	shareOfFree = 4
+	// heavyWeight is well above a burst of ordinary commands. See voter.Request.Heavy.
+	heavyWeight = 2 * burstWeight
 )
 
 // localWeight is for a command that was answered without the voter. It has run by

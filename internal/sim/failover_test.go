@@ -75,6 +75,29 @@ func TestALeaderWhoseLoadComesAndGoesIsNotReplaced(t *testing.T) {
 	})
 }
 
+type noClient struct{}
+
+func (noClient) Answer(*session.Result)              {}
+func (noClient) Done(*voter.Request, *voter.Refusal) {}
+
+func TestALeaderIsNotReplacedWhileItAnswersAHeavyRequest(t *testing.T) {
+	scenario(t, func(w *World) {
+		a, b, c, d, e := serving(w)
+		writeSteadily(w, 2*second, a, b, c, d, e)
+		w.Run(second)
+		heavy := &voter.Request{Client: noClient{}, Heavy: true}
+		heavy.Add(new(get("large")))
+		a.input(func(now time.Duration) { a.voter.Submit(now, heavy) })
+		w.Run(2 * w.Timing.Pace)
+		before := elections(w)
+		a.Pause()
+		w.Run(300 * ms)
+		a.Resume()
+		w.Run(second)
+		w.Require("there is no election", elections(w) == before)
+	})
+}
+
 func TestALateBusyLeaderLetsNoRollCallBegin(t *testing.T) {
 	scenario(t, func(w *World) {
 		a, b, c, d, e := serving(w)

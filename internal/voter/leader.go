@@ -27,8 +27,9 @@ type leader struct {
 
 	// beatAt is the last heartbeat, and busyAt the last time that there was work.
 	beatAt, busyAt time.Duration
-	idle           bool // the last heartbeat told the followers that the next may be slow
-	recentRounds   int  // begun since the last heartbeat
+	idle           bool          // the last heartbeat told the followers that the next may be slow
+	recentRounds   int           // begun since the last heartbeat
+	heavyUntil     time.Duration // it does not call itself busy until then, after a Heavy request
 	nextHello      time.Duration
 
 	// Handoffs: contest.go and handoff.go.
@@ -89,7 +90,7 @@ func (l *leader) work() {
 	if l.now == l.pacer.BeganAt() && l.now >= l.beatAt+period-min(l.timing.Pace*3/2, period/4) || l.due(l.beatAt+period) {
 		healthy := l.healthyVoters(l.retention.RecentIndex())
 		l.beatAt, l.idle = l.now, l.now-l.busyAt >= l.timing.Idle && len(healthy) >= roster.Quorum
-		l.dispatcher.Busy, l.recentRounds = l.recentRounds >= busyRounds, 0
+		l.dispatcher.Busy, l.recentRounds = l.recentRounds >= busyRounds && l.now >= l.heavyUntil, 0
 		l.yieldToPreferred(l.yieldIfUnreachable(healthy))
 		l.compareIfSlow()
 		l.greetOutsiders()

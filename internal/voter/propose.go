@@ -54,6 +54,9 @@ func (l *leader) beginRound() {
 		}
 		entry = append(entry, request.Writes()...)
 		l.proposedLevel = max(l.proposedLevel, request.Level())
+		if request.Heavy { // the round itself tells the followers to wait longer
+			l.dispatcher.Busy, l.heavyUntil = false, l.now+l.timing.Idle
+		}
 		count, operations = count+1, operations+request.Len()
 	}
 	r.requests, l.entry = l.queue.pop(count), entry

@@ -15,6 +15,8 @@ type Request struct {
 	// Withdrawn may be set at any time. Unless the request is already in a
 	// round, it is then refused, and none of it is applied.
 	Withdrawn bool
+	// Heavy warns that answering it may keep the leader from its followers for a while.
+	Heavy bool
 
 	arrived time.Duration
 }

@@ -11,6 +11,9 @@ var failoverMutants = []mutant{
 	{"a wait for the leader that never grows", "TestABusyLeaderIsReplacedSoonAndLessSoonEachTime", []edit{
 		{"voter/flow/failure.go", "2*d.recent(cfg, now)", "0"},
 	}},
+	{"no warning of a heavy request", "TestALeaderIsNotReplacedWhileItAnswersAHeavyRequest", []edit{
+		{"voter/propose.go", "if request.Heavy {", "if false {"},
+	}},
 	{"the short wait gates a roll call", "TestALateBusyLeaderLetsNoRollCallBegin", []edit{
 		{"voter/election.go", "e.now-at < e.silenceLimit()", "e.now-at < e.timeout()"},
 	}},
