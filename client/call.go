@@ -9,7 +9,8 @@ import (
 // time: it is in its group's queue, or in flight on one connection.
 type call struct {
 	command
-	key []byte // the word that routes it
+	key   []byte // the word that routes it
+	began time.Duration
 	// expires is when the call may no longer be sent, since its ID could be
 	// forgotten before the attempt arrives. It is a reading of clock.
 	expires time.Duration

@@ -27,12 +27,22 @@ type conn struct {
 	addr   string
 	ctx    context.Context // ends when the conn is reset, or the client closed
 	cancel context.CancelFunc
+	// patience is how long after it began a call may be sent, if it is ever sent here. It is set while connecting.
+	patience time.Duration
 
 	// The group's mutex guards these.
 	socket   *socket // nil until it is connected
 	number   uint64  // see positions
 	inFlight callList
 	silence  time.Duration // for which calls have been in flight with no input, as the watchdog counts
+}
+
+// learnIDWindow takes the voter's answer to CLIENT IDWINDOW. The last attempt at
+// a call must end with a sixth of the window to spare.
+func (c *conn) learnIDWindow(reply []byte, err error) error {
+	seconds, err := numberOf(reply, err)
+	c.patience = time.Duration(seconds)*time.Second*5/6 - lastAttemptTime
+	return err
 }
 
 // write sends the queued calls in batches, until the group stops using c.
@@ -71,7 +81,7 @@ func (c *conn) nextBatch(batch []byte) (_ []byte, inUse, more bool) {
 			return batch, true, true
 		}
 		call := g.queue.remove(g.queue.first)
-		if now >= call.expires {
+		if call.expires = min(call.expires, call.began+c.patience); now >= call.expires {
 			call.finish(nil, errNoAnswer)
 			continue
 		}

@@ -154,6 +154,7 @@ func (g *group) connect(c *conn) error {
 	// The calls are independent, so the voter may refuse some and serve later ones.
 	s.post("CLIENT", "UNORDERED")
 	s.post("CLIENT", "POSITIONS")
+	s.postFor(c.learnIDWindow, "CLIENT", "IDWINDOW")
 	r, err := s.askRoute(ctx, g.anchor)
 	if err == nil {
 		err = g.checkPosition(ctx, c, s)

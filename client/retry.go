@@ -11,7 +11,7 @@ import (
 const (
 	// No attempt at a command begins after patience, even if its context allows longer,
 	// and the last has lastAttemptTime more. Together they stay inside the two minutes
-	// for which an ID is remembered.
+	// for which an ID is remembered by default. A shorter window lowers it: see learnIDWindow.
 	patience, lastAttemptTime = 90 * time.Second, 10 * time.Second
 
 	firstBackoff   = 2 * time.Millisecond
@@ -49,7 +49,8 @@ func (c *Client) perform(ctx context.Context, effect effect, call *call) ([]byte
 	}
 	defer c.admission.release(&g.share)
 
-	call.expires = clock() + patience
+	call.began = clock()
+	call.expires = call.began + patience
 	maybeApplied := false
 	for wait := backoff(0); ; c.retries.Add(1) {
 		reply, sent, err := g.attempt(ctx, call)

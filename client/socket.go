@@ -21,8 +21,8 @@ type socket struct {
 	in       []byte
 	taken    int // bytes at the start of in
 
-	posted  []byte // commands for the next exchange
-	awaited int    // and how many they are
+	posted  []byte                                // commands for the next exchange
+	awaited []func(reply []byte, err error) error // one for each: what to do with its reply
 }
 
 func (o *Options) dialTimeout() time.Duration { return max(o.AttemptTimeout, 3*time.Second) }
@@ -82,10 +82,15 @@ func (s *socket) Close() error {
 
 // post adds a command to the next exchange, which saves a round trip.
 func (s *socket) post(words ...any) {
+	s.postFor(func(_ []byte, err error) error { return err }, words...)
+}
+
+// postFor is post with a function that takes the reply. Its error ends the exchange.
+func (s *socket) postFor(take func(reply []byte, err error) error, words ...any) {
 	var c command
 	c.add(words...)
 	s.posted = c.appendTo(s.posted)
-	s.awaited++
+	s.awaited = append(s.awaited, take)
 }
 
 // exchange sends the posted commands and one more, with nothing else in flight. It returns
@@ -95,10 +100,10 @@ func (s *socket) exchange(ctx context.Context, words ...any) (reply []byte, err 
 	stop := context.AfterFunc(ctx, func() { s.Close() })
 	s.post(words...)
 	_, err = s.Write(s.posted)
-	for s.posted = nil; err == nil && s.awaited > 0; {
+	for s.posted = nil; err == nil && len(s.awaited) > 0; {
 		if reply, err = s.next(); reply != nil {
-			s.awaited--
-			err = errorIn(reply)
+			err = s.awaited[0](reply, errorIn(reply))
+			s.awaited = s.awaited[1:]
 		} else if err == nil {
 			err = s.fill()
 		}

@@ -94,6 +94,11 @@ max_store_mib = %d
 # average, and a longer one needs less CPU. Leaders stretch it on a crowded machine.
 %s
 
+# How long a write's ID is remembered, from 30 to 3600. Each costs 72 bytes for that time.
+# Clients must stop repeating a write before it ends; the Go client asks, and does.
+# It takes effect once all five voters of a group are of a release that knows it.
+%s
+
 # One row a group: the client addresses of slots 0 to 4. Each voter also listens
 # on the next two ports, for peers and for HTTP.
 voters = [
@@ -113,7 +118,8 @@ func (c *Config) render() []byte {
 	var b bytes.Buffer
 	fmt.Fprintf(&b, configText, c.Format, c.Name, c.Groups,
 		c.RollCall, c.SupersededStorage, c.ClientTLS, c.ClientPassword, c.MaxStoreMiB,
-		optional("round_interval_ms", c.RoundIntervalMS, defaultRoundIntervalMS))
+		optional("round_interval_ms", c.RoundIntervalMS, defaultRoundIntervalMS),
+		optional("id_window_seconds", c.IDWindowSeconds, defaultIDWindowSeconds))
 	for group, addrs := range c.Voters {
 		fmt.Fprintf(&b, "  [\"%s\"], # group %d", strings.Join(addrs, `", "`), group)
 		if group >= c.Groups {

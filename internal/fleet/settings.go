@@ -17,6 +17,8 @@ const (
 
 	defaultRoundIntervalMS, longestRoundIntervalMS = 4, 10
 
+	shortestIDWindowSeconds, defaultIDWindowSeconds, longestIDWindowSeconds = 30, 120, 3600
+
 	largestStoreMiB = 1 << 20
 )
 
@@ -29,6 +31,7 @@ type Settings struct {
 	ClientPassword    string `toml:"client_password"`    // "auto", "required" or "off"
 	MaxStoreMiB       int64  `toml:"max_store_mib"`
 	RoundIntervalMS   int64  `toml:"round_interval_ms"`
+	IDWindowSeconds   int64  `toml:"id_window_seconds"`
 }
 
 // ManualRollCall reports whether every roll call needs an operator's order.
@@ -43,6 +46,11 @@ func (s Settings) MaxStoreBytes() int64 { return s.MaxStoreMiB << 20 }
 // RoundInterval is the time between a busy leader's rounds.
 func (s Settings) RoundInterval() time.Duration {
 	return time.Duration(cmp.Or(s.RoundIntervalMS, defaultRoundIntervalMS)) * time.Millisecond
+}
+
+// IDWindow is how long a write's ID is remembered at least.
+func (s Settings) IDWindow() time.Duration {
+	return time.Duration(cmp.Or(s.IDWindowSeconds, defaultIDWindowSeconds)) * time.Second
 }
 
 // VoterMemoryMiB is the memory that one voter may come to use, and so the limit to give its container.
@@ -82,6 +90,7 @@ func (s Settings) check() error {
 		return fmt.Errorf("max_store_mib is %d: it must be from 1 to %d", s.MaxStoreMiB, largestStoreMiB)
 	}
 	return errors.Join(
+		between("id_window_seconds", cmp.Or(s.IDWindowSeconds, defaultIDWindowSeconds), shortestIDWindowSeconds, longestIDWindowSeconds),
 		between("round_interval_ms", cmp.Or(s.RoundIntervalMS, defaultRoundIntervalMS), 1, longestRoundIntervalMS),
 		oneOf("roll_call", s.RollCall, "auto", "manual"),
 		oneOf("superseded_storage", s.SupersededStorage, "refuse", "rebuild"),

@@ -143,6 +143,10 @@ func (c *Conn) client(call *resp.Call) {
 	case call.Option("POSITIONS"):
 		c.wantsPositions = call.Ended() && c.service.cfg.Positions != nil
 		c.replyOK(call)
+	case call.Option("IDWINDOW"):
+		if call.Ended() {
+			c.reply().Integer(int64(c.service.cfg.IDWindow.Seconds()))
+		}
 	case call.Option("SETINFO"):
 		call.Word()
 		call.Word()

@@ -12,6 +12,7 @@ import (
 	"example.com/muster/internal/keyspace"
 	"example.com/muster/internal/marks"
 	"example.com/muster/internal/routes"
+	"example.com/muster/internal/session"
 	"example.com/muster/internal/voter"
 )
 
@@ -68,6 +69,8 @@ type Config struct {
 	// MaxBytes is the size of store at which writes that grow it get OOM.
 	// Zero means no limit.
 	MaxBytes int64
+	// IDWindow is the voter's, for telling clients.
+	IDWindow time.Duration
 	// MaxBuffered bounds the unread output and unfinished input of all connections
 	// together. Beyond it the one that holds most is dropped. Zero means 256 MiB.
 	MaxBuffered int
@@ -132,6 +135,7 @@ func NewService(cfg Config) *Service {
 		cfg.Log = slog.New(slog.DiscardHandler)
 	}
 	cfg.MaxBuffered = cmp.Or(cfg.MaxBuffered, maxBuffered)
+	cfg.IDWindow = cmp.Or(cfg.IDWindow, session.DefaultIDWindow)
 	codec := resp.NewCodec(cfg.TicketKey)
 	return &Service{
 		codec: codec, call: codec.NewCall(),

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"example.com/muster/internal/roster"
+	"example.com/muster/internal/session"
 	"example.com/muster/internal/storage"
 )
 
@@ -24,16 +25,19 @@ import (
 type Header struct {
 	Proposer, Round uint64
 	LogTime         time.Duration
+	// IDWindow is zero for the default. Any other is encoded as the first of the writes.
+	IDWindow time.Duration
 }
 
-// HeaderSize is the length of an encoded Header.
+// HeaderSize is the length of an encoded Header that has the default IDWindow.
 const HeaderSize = 3 * 8
 
 // Append appends the encoded header to buf.
 func (h Header) Append(buf []byte) []byte {
 	buf = binary.LittleEndian.AppendUint64(buf, h.Proposer)
 	buf = binary.LittleEndian.AppendUint64(buf, h.Round)
-	return binary.LittleEndian.AppendUint64(buf, uint64(h.LogTime))
+	buf = binary.LittleEndian.AppendUint64(buf, uint64(h.LogTime))
+	return session.AppendIDWindow(buf, h.IDWindow)
 }
 
 // Open decodes an ordinary entry, and reports whether it is to take effect. This
@@ -46,7 +50,14 @@ func (r *Replica) Open(e *pb.Entry) (h Header, writes []byte, ok bool) {
 	h.Proposer = binary.LittleEndian.Uint64(data)
 	h.Round = binary.LittleEndian.Uint64(data[8:])
 	h.LogTime = time.Duration(binary.LittleEndian.Uint64(data[16:]))
-	return h, data[HeaderSize:], !r.Roster.Judge(roster.FromRaftID(r.Roster.Era, h.Proposer)).Refused()
+	h.IDWindow, writes = session.CutIDWindow(data[HeaderSize:])
+	return h, writes, !r.Roster.Judge(roster.FromRaftID(r.Roster.Era, h.Proposer)).Refused()
+}
+
+// Enter readies the sessions for the writes that follow a header.
+func (r *Replica) Enter(h Header) {
+	r.Sessions.SetIDWindow(h.IDWindow)
+	r.Sessions.Advance(h.LogTime)
 }
 
 // applyChange applies a configuration entry, and returns nil if it had no effect.

@@ -36,7 +36,7 @@ func (r *Replica) Apply(e *pb.Entry) *pb.ConfChange {
 		return applyChange(&r.Roster, e)
 	}
 	if h, writes, ok := r.Open(e); ok {
-		r.Sessions.Advance(h.LogTime)
+		r.Enter(h)
 		r.Sessions.Apply(writes)
 		r.RecordLevel()
 	}

@@ -188,7 +188,7 @@ func (s *server) newVoter() *voter.Voter {
 		Fleet: f.Name, Group: cfg.Group, Slot: cfg.Slot,
 		Addr: cfg.addr(), Bound: bound.String(),
 		Peers: f.Peers(cfg.Group), Preference: f.Preference(cfg.Group),
-		ManualRollCall: f.ManualRollCall(), RebuildSuperseded: f.RebuildSuperseded(),
+		ManualRollCall: f.ManualRollCall(), RebuildSuperseded: f.RebuildSuperseded(), IDWindow: f.IDWindow(),
 		Operators: s.credentials.Operators, GroupKey: s.credentials.GroupKey, Holders: s.holders(),
 		Disk: disk, Random: rand.Reader, Clock: s.loop.Now, Wall: time.Now, Log: s.log, Observe: s.timings.observeEvent,
 		Timing: timing, Limits: limitsWithin(s.budget), Level: cfg.FeatureLevel,

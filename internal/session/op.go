@@ -61,6 +61,9 @@ const (
 	Drop   // from MoveOp -> Stage
 )
 
+// Remember states an entry's window for IDs, as its TTL. It is cut off and never performed: see idwindow.go.
+const Remember Kind = 27
+
 // Reads.
 const (
 	Get   Kind = iota + firstRead // Key, and filters as Scan -> Session

@@ -10,10 +10,6 @@ import (
 	"example.com/muster/internal/keyspace"
 )
 
-// ReplyWindow is how long, in log time, the reply to a write with an ID is
-// remembered at least. Clients are promised two minutes.
-const ReplyWindow = 125 * time.Second
-
 const replyChunk = 256 // replies; 12 KiB, which is a size class of the allocator
 
 // A reply is all that is kept of a write with an ID: 48 bytes, no pointers.
@@ -103,9 +99,6 @@ func (s *Store) writeOnce(next *decodedOp, res *Result) {
 		res.Status, res.Version, res.Fence = first.status(), first.version, first.fence
 	}
 }
-
-// replyDeadline returns the until of a reply that is remembered from now on.
-func (s *Store) replyDeadline() uint32 { return uint32((s.now+ReplyWindow)/time.Second + 1) }
 
 // replyBytes is the size of a reply in a snapshot.
 const replyBytes = 6 * 8

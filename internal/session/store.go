@@ -37,6 +37,8 @@ type Store struct {
 	absences     absences
 	moves        moves
 
+	idWindow time.Duration // that of the current entry; zero for the default
+
 	// skipping is how many more writes a failed Guard cancels. It is zero between batches.
 	skipping int
 

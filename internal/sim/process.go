@@ -100,7 +100,7 @@ func (p *Process) boot() {
 	dir.SegmentBytes, dir.AheadBytes = p.SegmentBytes, p.AheadBytes
 	cfg := voter.Config{
 		Fleet: fleet, Slot: p.Slot, Addr: p.addr, Bound: p.bound,
-		ManualRollCall: p.ManualRollCall, RebuildSuperseded: p.RebuildSuperseded, Level: p.Level,
+		ManualRollCall: p.ManualRollCall, RebuildSuperseded: p.RebuildSuperseded, Level: p.Level, IDWindow: p.IDWindow,
 		Operators: []ed25519.PublicKey{operatorKey.Public().(ed25519.PublicKey)},
 		Disk:      dir, Random: random, Log: p.logger(), Timing: p.Timing, Limits: p.Limits,
 		GroupKey: p.GroupKey, Holders: w.holderPlaces(),

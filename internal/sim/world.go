@@ -39,7 +39,8 @@ type Settings struct {
 	Wildcards bool
 	GroupKey  ed25519.PrivateKey
 	// Level is the feature level of the build; the newest if zero.
-	Level int
+	Level    int
+	IDWindow time.Duration
 
 	Timing                   voter.Timing
 	Limits                   voter.Limits

@@ -29,6 +29,8 @@ type Config struct {
 	RebuildSuperseded bool
 	// Level is the feature level that it offers; session.NewestLevel if zero.
 	Level int
+	// IDWindow is how long the writes that this voter proposes have their IDs remembered. Zero is the default.
+	IDWindow time.Duration
 	// Operators are the keys that may sign an Order.
 	Operators []ed25519.PublicKey
 	// GroupKey signs this group's marks, and Holders returns who keeps them. Holders

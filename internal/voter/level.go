@@ -1,6 +1,8 @@
 package voter
 
 import (
+	"time"
+
 	"go.etcd.io/raft/v3"
 
 	"example.com/muster/internal/roster"
@@ -55,6 +57,16 @@ func (l *leader) commonLevel() int {
 
 // usedLevel returns the highest level that is in the log, applied or not.
 func (l *leader) usedLevel() int { return max(l.Roster.Level, l.proposedLevel, session.FirstLevel) }
+
+// idWindow returns the window for IDs of the next entry. It is the default until every member can apply another.
+func (l *leader) idWindow() time.Duration {
+	level := session.IDWindowLevel(l.cfg.IDWindow)
+	if level > l.usedLevel() && level > l.commonLevel() {
+		return 0
+	}
+	l.proposedLevel = max(l.proposedLevel, level)
+	return l.cfg.IDWindow
+}
 
 // refusal returns why a waiting request must not be proposed, or nil.
 func (l *leader) refusal(r *Request) *Refusal {

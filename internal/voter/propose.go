@@ -46,10 +46,10 @@ func (l *leader) nextStamp() time.Duration {
 
 func (l *leader) beginRound() {
 	r := &round{number: l.nextNumber(), term: l.term, began: l.now}
-	entry := replica.Header{Proposer: l.me.RaftID(), Round: r.number, LogTime: l.now - l.epoch}.Append(l.entry[:0])
-	count, operations := 0, 0
+	entry := replica.Header{Proposer: l.me.RaftID(), Round: r.number, LogTime: l.now - l.epoch, IDWindow: l.idWindow()}.Append(l.entry[:0])
+	headerSize, count, operations := len(entry), 0, 0
 	for _, request := range l.queue.requests {
-		if len(entry) >= l.limits.RoundBytes+replica.HeaderSize {
+		if len(entry) >= l.limits.RoundBytes+headerSize {
 			break
 		}
 		entry = append(entry, request.Writes()...)
@@ -62,7 +62,7 @@ func (l *leader) beginRound() {
 	r.requests, l.entry = l.queue.pop(count), entry
 	_, expires := l.Sessions.NextExpiry()
 	mustStamp := l.now >= l.nextStamp() || expires && l.now-l.stampedAt > staleLogTime
-	r.isEntry = len(entry) > replica.HeaderSize || mustStamp
+	r.isEntry = len(entry) > headerSize || mustStamp
 	l.rounds.inFlight = append(l.rounds.inFlight, r)
 	l.observe(Event{Kind: RoundBegan, Who: l.me, Term: l.term, Operations: operations})
 	l.catchUp.RoundBegan(l.now, len(entry))

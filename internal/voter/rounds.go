@@ -54,7 +54,7 @@ func (rs *rounds) apply(e *pb.Entry) bool {
 		}
 	}
 	rs.Applied = replica.PositionOf(e)
-	rs.Sessions.Advance(h.LogTime)
+	rs.Enter(h)
 	rs.answerOldest()
 	rs.RecordLevel()
 	return true
