@@ -31,6 +31,9 @@ type commands struct {
 	Page      pageCmd      `cmd:"" help:"Serve the fleet page, for a browser."`
 	Replace   replaceCmd   `cmd:"" help:"Give a slot to another process."`
 	Recover   recoverCmd   `cmd:"" help:"Plan, and then confirm, the restart of a latched group."`
+	Backup    backupCmd    `cmd:"" help:"Write every session of a serving fleet to a folder."`
+	Verify    verifyCmd    `cmd:"" help:"Check a backup. It needs no fleet."`
+	Restore   restoreCmd   `cmd:"" help:"Plan, and then confirm, replacing every session with those of a backup."`
 	Rotate    rotateCmd    `cmd:"" help:"Change certificates, the authority, the password or the keys for routes, with no outage."`
 	Manifests manifestsCmd `cmd:"" help:"Print the Kubernetes manifests for a fleet."`
 	Bench     benchCmd     `cmd:"" help:"Measure a running fleet under load."`
@@ -46,6 +49,21 @@ type fleetFlag struct {
 }
 
 func (f fleetFlag) load() (*fleet.Config, error) { return fleet.Load(f.Dir) }
+
+// loadLocked is load for a command that must have the folder to itself. It reads the
+// folder again once it has the lock, since whoever held that may have changed it.
+func (f fleetFlag) loadLocked(ctx context.Context, command string) (config *fleet.Config, unlock func(), err error) {
+	if config, err = f.load(); err != nil {
+		return nil, nil, err
+	}
+	if unlock, err = config.Lock(ctx, command); err != nil {
+		return nil, nil, err
+	}
+	if config, err = f.load(); err != nil {
+		unlock()
+	}
+	return config, unlock, err
+}
 
 // timeoutFlag is embedded by every subcommand that waits for the voters.
 type timeoutFlag struct {

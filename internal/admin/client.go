@@ -73,7 +73,10 @@ func (c *Client) Get(ctx context.Context, addr, path string) (*http.Response, er
 	return c.do(ctx, http.MethodGet, addr, path, nil)
 }
 
-func (c *Client) do(ctx context.Context, method, addr, path string, body []byte) (*http.Response, error) {
+// A header is one line of a request's.
+type header struct{ name, value string }
+
+func (c *Client) do(ctx context.Context, method, addr, path string, body []byte, headers ...header) (*http.Response, error) {
 	host, _, err := fleet.SplitAddr(addr)
 	if err != nil {
 		return nil, err
@@ -88,6 +91,9 @@ func (c *Client) do(ctx context.Context, method, addr, path string, body []byte)
 	request, err := http.NewRequestWithContext(ctx, method, scheme+fleet.HTTPAddr(addr)+path, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
+	}
+	for _, h := range headers {
+		request.Header.Set(h.name, h.value)
 	}
 	if c.fleet.NeedsPassword(host) {
 		password, err := c.fleet.Password()
@@ -112,6 +118,11 @@ func (c *Client) call(ctx context.Context, method, addr, path string, in, out an
 	if err != nil {
 		return &unreachableError{addr, err}
 	}
+	return readReply(addr, response, out)
+}
+
+// readReply decodes a reply into out, if any, and closes it.
+func readReply(addr string, response *http.Response, out any) error {
 	defer response.Body.Close()
 	reply, err := io.ReadAll(io.LimitReader(response.Body, longestReply))
 	switch {

@@ -84,6 +84,10 @@ func (c *Client) groupProblem(g *Group) Problem {
 		return c.rollbackProblem(g)
 	case g.Health == Latched:
 		return c.latchProblem(g)
+	case g.Health == Restoring:
+		p.What, p.Advice = "it is closed for a restore", "If the restore has stopped, run it again:"
+		p.Command = c.Command("restore", "--from FOLDER")
+		p.many = remedy{"groups are closed for a restore", p.Advice, p.Command}
 	case g.Health == Emptied:
 		p.What = "it was formed, and now all five of its disks are empty"
 		p.Advice = "Check the mounts, or restore the disks. To start it again with no sessions:"

@@ -8,6 +8,7 @@ import (
 	"example.com/muster/internal/adminapi"
 	"example.com/muster/internal/fleet"
 	"example.com/muster/internal/roster"
+	"example.com/muster/internal/session"
 	"example.com/muster/internal/voter"
 )
 
@@ -17,6 +18,7 @@ type Health string
 const (
 	Latched     Health = "latched"     // it waits for `muster recover`
 	Unavailable Health = "unavailable" // it has no leader that clients can reach
+	Restoring   Health = "restoring"   // it is closed until `muster restore` has finished
 	Emptied     Health = "emptied"     // it was formed, and its five disks are empty
 	Unformed    Health = "unformed"    // it is new, as far as anyone knows
 	Degraded    Health = "degraded"    // it serves, with fewer than five voters
@@ -25,7 +27,7 @@ const (
 
 // severity is least for the gravest.
 func (h Health) severity() int {
-	return slices.Index([]Health{Latched, Emptied, Unavailable, Unformed, Degraded, Healthy}, h)
+	return slices.Index([]Health{Latched, Restoring, Emptied, Unavailable, Unformed, Degraded, Healthy}, h)
 }
 
 // Serving reports whether clients are being answered.
@@ -81,7 +83,8 @@ type Group struct {
 	History  []roster.Event `json:"history,omitempty"`
 	Problems []Problem      `json:"problems,omitempty"`
 
-	roster roster.Roster // the latest that anyone knows; zero if none does
+	roster  roster.Roster       // the latest that anyone knows; zero if none does
+	restore session.Restoration // likewise
 	// deadEnd says how redirects fail, in a group that would otherwise be serving.
 	deadEnd string
 }
@@ -102,6 +105,7 @@ func judge(number int, homes [fleet.Slots]string, answers []answer) *Group {
 	}
 	if freshest != nil {
 		g.roster, g.Era, g.Sessions, g.History = *freshest.Roster, freshest.Era, freshest.Sessions, freshest.Roster.History
+		g.restore = freshest.Restore
 	}
 	for slot, home := range homes {
 		g.Slots[slot] = g.takeHolder(slot, home, answers)
@@ -176,6 +180,8 @@ func (g *Group) health() Health {
 		return Degraded
 	case slices.ContainsFunc(g.running(), func(p Process) bool { return p.is(voter.RecoveryRequired) }):
 		return Latched
+	case g.restore.Closed:
+		return Restoring
 	case g.Era == 0 && g.count(func(p Process) bool { return p.is(voter.Unformed) }) > 0:
 		return Unformed
 	}

@@ -11,6 +11,7 @@
 //	credentials/gG-sS.pem       one voter's certificate and key
 //	operator/                   the authority's and the operator's private keys
 //	moves.json                  where hash slots have moved, and the moves that are unfinished
+//	restore.json                exists while a restore is unfinished
 //	lock                        held by a command that changes the fleet
 //	formed                      the groups that have been formed
 //	logs/gG-sS.log              one voter's output, under muster up

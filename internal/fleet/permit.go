@@ -27,5 +27,31 @@ func (c *Config) Permit(v Voter) (Permit, error) {
 // Honours reports whether an operator made this permit for this voter.
 func (cr *Credentials) Honours(p Permit, v Voter) bool {
 	text := cr.fleet.permitText(v)
-	return slices.ContainsFunc(cr.Operators, func(key ed25519.PublicKey) bool { return ed25519.Verify(key, text, p) })
+	return cr.signedByOperator(text, p)
+}
+
+func (cr *Credentials) signedByOperator(text, signature []byte) bool {
+	return slices.ContainsFunc(cr.Operators, func(key ed25519.PublicKey) bool { return ed25519.Verify(key, text, signature) })
+}
+
+// A Call is an HTTP request to one group that only the operator may make.
+type Call struct {
+	Group int
+	// URI is the path and the query, and Digest the SHA-256 of the body.
+	URI    string
+	Digest []byte
+}
+
+func (c *Config) callText(call Call) []byte {
+	return fmt.Appendf(nil, "muster call: %s %d %q %x", c.Name, call.Group, call.URI, call.Digest)
+}
+
+// SignCall signs a call with the operator's key.
+func (c *Config) SignCall(key ed25519.PrivateKey, call Call) []byte {
+	return ed25519.Sign(key, c.callText(call))
+}
+
+// HonoursCall reports whether an operator signed this call.
+func (cr *Credentials) HonoursCall(call Call, signature []byte) bool {
+	return cr.signedByOperator(cr.fleet.callText(call), signature)
 }

@@ -32,7 +32,8 @@ var mayImport = map[string][]string{
 	"voter":           {"marks", "keyspace", "roster", "session", "storage", "replica", "voter/evidence", "voter/flow", "voter/directory"},
 	"peer":            {"roster", "voter", "loop", "fleet"},
 	"adminapi":        {"keyspace", "voter", "fleet"},
-	"admin":           {"adminapi", "keyspace", "voter", "voter/evidence", "roster", "fleet"},
+	"backup":          {"keyspace", "session"},
+	"admin":           {"adminapi", "backup", "session", "keyspace", "voter", "voter/evidence", "roster", "fleet"},
 	"frontend":        {"frontend/resp", "keyspace", "marks", "session", "voter", "routes", "fleet"},
 
 	"frontend/resp": {"keyspace", "session"},

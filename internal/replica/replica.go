@@ -69,6 +69,15 @@ func (r *Replica) Found(id roster.FoundingID, term uint64, byOperator bool, vote
 	r.Sessions.RaiseCounter(uint64(max(wall.UnixMicro(), 0)))
 }
 
+// Empty prepares a restore's founding. It gives up the sessions, and the descent by
+// which a client would be told that its writes were kept. The rest of the roster stays,
+// so that the new era goes on fencing the members of the old one.
+func (r *Replica) Empty(restoreID string) {
+	r.applyTail(^uint64(0))
+	r.Sessions = r.Sessions.Emptied(restoreID)
+	r.Roster.Foundings, r.Roster.Earlier = nil, nil
+}
+
 // Snapshot captures the state at Applied, with remembered replies in segments
 // of the given length. Whoever reads the snapshot closes the view.
 func (r *Replica) Snapshot(segmentReplies uint64) (storage.Snapshot, *session.View) {

@@ -38,6 +38,10 @@ func (s *server) routes() http.Handler {
 	private.HandleFunc("POST "+adminapi.OrderPath, s.order)
 	private.HandleFunc("POST "+adminapi.MovePath, s.move)
 	private.HandleFunc("POST "+adminapi.ParcelPath, s.parcel)
+	private.HandleFunc("POST "+adminapi.BackupPath, s.signed(s.backup))
+	private.HandleFunc("POST "+adminapi.RestoreCheckPath, s.signed(s.restoreCheck))
+	private.HandleFunc("POST "+adminapi.RestoreLoadPath, s.signed(s.restoreLoad))
+	private.HandleFunc("POST "+adminapi.RestoreOpenPath, s.signed(s.restoreOpen))
 	if s.cfg.Profile {
 		private.HandleFunc("GET /debug/pprof/", pprof.Index)
 		private.HandleFunc("GET /debug/pprof/profile", pprof.Profile)

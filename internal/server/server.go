@@ -77,6 +77,7 @@ type server struct {
 	exitAt   time.Duration // zero until the voter has stopped
 
 	questions chan struct{} // a token for each that HTTP has put to the loop
+	backups   backups
 	started   time.Time
 	disk      diskGauge
 	lastView  atomic.Pointer[view]

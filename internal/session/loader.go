@@ -68,6 +68,10 @@ func (l *Loader) item(d *decoder) error {
 	case item == itemPiece && l.last == itemEvent:
 		l.items++
 		return l.piece(d.uint(), d.bytes())
+	case item == itemRestoration && l.items > 0 && l.last <= itemEvent && s.restoration.ID == "":
+		l.last, s.restoration = itemEvent, d.restoration()
+		l.items++
+		return nil
 	case item < l.last || l.last == itemEnd || (item == itemHeader) != (l.items == 0):
 		return fmt.Errorf("type %d cannot follow type %d", item, l.last)
 	}

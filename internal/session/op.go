@@ -61,6 +61,12 @@ const (
 	Drop   // from MoveOp -> Stage
 )
 
+// The writes of a restore. See restore.go.
+const (
+	Load Kind = iota + 25 // LoadOp -> Version (the counter) N (sessions) Cursor (reservations)
+	Open                  // OpenOp -> as Load
+)
+
 // Remember states an entry's window for IDs, as its TTL. It is cut off and never performed: see idwindow.go.
 const Remember Kind = 27
 

@@ -37,7 +37,8 @@ type Store struct {
 	absences     absences
 	moves        moves
 
-	idWindow time.Duration // that of the current entry; zero for the default
+	idWindow    time.Duration // that of the current entry; zero for the default
+	restoration Restoration
 
 	// skipping is how many more writes a failed Guard cancels. It is zero between batches.
 	skipping int
@@ -84,6 +85,8 @@ func (s *Store) Advance(to time.Duration) {
 // expire or of memory to free, so that the leader keeps calling it in an idle group.
 func (s *Store) NextExpiry() (time.Duration, bool) {
 	switch {
+	case s.restoration.Closed:
+		return 0, false // log time stands still
 	case s.deadlines.anyDue(s.now):
 	case s.replies.overdue(s.now-forgetGrace, forgetsPerAdvance), s.sessions.unreclaimed() > reclaimsPerAdvance, s.moves.working():
 		return s.now, true

@@ -17,6 +17,7 @@ import (
 //	               left out if all of these are zero
 //	absences       see watch.go; left out if no absent key has ever been watched
 //	moves          see movesnapshot.go; left out if the group has never heard of a move
+//	restoration    ID, closed, floor; left out if the group has never been restored
 //	piece          which parcel, bytes
 //	event          record
 //	session        row, record
@@ -42,6 +43,7 @@ const (
 	itemAbsences
 	itemMoves
 	itemPiece
+	itemRestoration
 )
 
 const (
@@ -89,6 +91,9 @@ func (s *Store) View() *View {
 		var text []byte
 		text, pieces = s.moves.save()
 		head, items = appendBytes(appendUints(head, itemMoves), text), items+1
+	}
+	if s.restoration.ID != "" {
+		head, items = s.restoration.appendTo(appendUints(head, itemRestoration)), items+1
 	}
 	return &View{
 		head: head, items: items, pieces: pieces,

@@ -20,6 +20,8 @@ func (s *Store) write(op *Op, res *Result) Status {
 		return s.guard(op)
 	case Atomic:
 		return s.atomic(op, res)
+	case Load, Open:
+		return s.restore(op, res)
 	case Reserve:
 		return s.reserve(op, res)
 	case Revoke:

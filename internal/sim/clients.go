@@ -84,12 +84,13 @@ func (w *World) repeat(call func(), pauses time.Duration) {
 }
 
 // Send submits one op to a process, and calls then once, within a time limit.
+// The ops of a restore are sent as the operator's.
 func (w *World) Send(p *Process, op *session.Op, limit time.Duration, then func(Reply)) {
 	c := &connection{process: p, then: then}
 	if op.Kind.Writes() {
 		c.id = op.ID
 	}
-	request := &voter.Request{Client: c}
+	request := &voter.Request{Client: c, ForRestore: op.Kind == session.Load || op.Kind == session.Open}
 	request.Add(op)
 	if p.up() {
 		p.input(func(now time.Duration) { p.voter.Submit(now, request) })

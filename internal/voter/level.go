@@ -73,6 +73,8 @@ func (l *leader) refusal(r *Request) *Refusal {
 	switch {
 	case r.Withdrawn:
 		return &Refusal{Kind: TryAgain, Reason: "an earlier command on this connection was refused"}
+	case l.Sessions.Restoration().Closed && !r.ForRestore: // an era is closed from its founding, so this is never behind
+		return &Refusal{Kind: Down, Reason: closedReason}
 	case r.Level() > l.usedLevel() && r.Level() > l.commonLevel():
 		return &Refusal{Kind: TryAgain, Reason: "a command sent with this one needs all five voters to be upgraded first"}
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"example.com/muster/internal/keyspace"
 	"example.com/muster/internal/roster"
@@ -12,13 +13,16 @@ import (
 	"example.com/muster/internal/voter/evidence"
 )
 
-// An OrderKind is one of the three things that only an operator may do.
+// An OrderKind is one of the things that only an operator may do.
 type OrderKind string
 
 const (
 	Form    OrderKind = "form"
 	Recover OrderKind = "recover"
 	Replace OrderKind = "replace"
+	// Restore is a roll call that even a serving group obeys. Whatever the logs hold,
+	// it founds an empty store that is closed to clients (session/restore.go).
+	Restore OrderKind = "restore"
 )
 
 // An Order is an operator's signed instruction. It names boot keys, and a term
@@ -34,13 +38,23 @@ type Order struct {
 	Claimant roster.BootKey `json:"claimant,omitzero"`
 	// Ledger tells a form or a recover which hash slots are the group's. It is nil
 	// only if the fleet still has its first groups, and has never ordered a move.
-	Ledger    *keyspace.Ledger `json:"ledger,omitempty"`
-	Signature []byte           `json:"signature,omitempty"`
+	Ledger *keyspace.Ledger `json:"ledger,omitempty"`
+	// Restore is the ID of the restore that the order is part of.
+	Restore   string `json:"restore,omitzero"`
+	Signature []byte `json:"signature,omitempty"`
 }
 
 // ReplaceOrder returns an unsigned order that gives a claimant its slot.
 func ReplaceOrder(fleet string, group int, claimant roster.BootKey) Order {
 	return Order{Kind: Replace, Fleet: fleet, Group: group, Claimant: claimant}
+}
+
+// RestoreOrder returns the unsigned order that empties a group for a restore. It needs no
+// survey, since no evidence could change its outcome. It must be given to the coordinator,
+// and its term is above both the wall clock in milliseconds and the term given.
+func RestoreOrder(fleet string, group int, id string, five [roster.Slots]roster.Process, coordinator int, term uint64, wall time.Time) Order {
+	ballot := evidence.Ballot{Promisers: five, Term: evidence.TermAbove(max(term, uint64(max(wall.UnixMilli(), 0))), coordinator)}
+	return Order{Kind: Restore, Fleet: fleet, Group: group, Ballot: ballot, Restore: id}
 }
 
 // Sign signs the order with the operator's credential.
@@ -51,6 +65,8 @@ func (o *Order) signedText() []byte {
 	unsigned.Signature = nil
 	return append([]byte("muster order: "), encode(unsigned)...)
 }
+
+func (o *Order) restores() bool { return o != nil && o.Kind == Restore }
 
 func (o *Order) replaces(claimant roster.Process) bool {
 	return o != nil && o.Kind == Replace && o.Claimant == claimant.Boot
@@ -69,6 +85,9 @@ func (o *Order) verify(cfg *Config) error {
 	if o.Fleet != cfg.Fleet || o.Group != cfg.Group {
 		return fmt.Errorf("the order is for group %d of fleet %s, and this is group %d of fleet %s",
 			o.Group, o.Fleet, cfg.Group, cfg.Fleet)
+	}
+	if o.restores() && o.Restore == "" {
+		return errors.New("the order does not name its restore")
 	}
 	if o.Ledger != nil {
 		return o.Ledger.Check()

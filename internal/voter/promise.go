@@ -63,7 +63,7 @@ func (v *Voter) answerSurveys() {
 // storage is bound by it too.
 func (v *Voter) promise(coordinator roster.Process, p *Prepare) {
 	m, earlier := v.member(), v.promiser()
-	if p.Promisers[v.cfg.Slot].Boot != v.self.Boot || m != nil && m.hasLeader() || v.resigning() || !v.authorized(p) {
+	if p.Promisers[v.cfg.Slot].Boot != v.self.Boot || m != nil && !m.mayStopFor(p.Order) || v.resigning() || !v.authorized(p) {
 		return
 	}
 	// These two need no scan, which would keep the winning coordinator waiting.
@@ -83,11 +83,8 @@ func (v *Voter) promise(coordinator roster.Process, p *Prepare) {
 	}
 	c := v.claimant()
 	next := &promiser{
-		env: v.env, shared: v.shared, term: p.Term, byOperator: p.Order != nil,
+		env: v.env, shared: v.shared, term: p.Term, order: p.Order,
 		damaged: c != nil && c.damage != "" || earlier != nil && earlier.damaged,
-	}
-	if p.Order != nil {
-		next.ledger = p.Order.Ledger
 	}
 	v.setRole(next)
 	v.coordinator.yieldTo(p)
@@ -102,6 +99,16 @@ func (v *Voter) promise(coordinator roster.Process, p *Prepare) {
 		v.tell(promiser, &PromiseNotice{Term: p.Term})
 	}
 	v.tell(coordinator, &Answer{Nonce: p.Nonce})
+}
+
+// mayStopFor reports whether a member may end for a roll call. Only a restore stops one that has
+// a leader. A late order of a restore that has finished must not empty the group again.
+func (m *member) mayStopFor(order *Order) bool {
+	if !order.restores() {
+		return !m.hasLeader()
+	}
+	last := m.Sessions.Restoration()
+	return last.ID != order.Restore || last.Closed
 }
 
 // authorized requires an operator's signature on exactly this ballot, if there

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"time"
 
-	"example.com/muster/internal/keyspace"
 	"example.com/muster/internal/replica"
 	"example.com/muster/internal/roster"
 	"example.com/muster/internal/storage"
@@ -16,12 +15,11 @@ import (
 type promiser struct {
 	*env
 	shared
-	term       uint64 // durable: its manifest has the same term
-	byOperator bool
-	ledger     *keyspace.Ledger // from the operator's order, if it has one
-	damaged    bool             // see start
-	heardAt    time.Duration
-	founding   inbound
+	term     uint64 // durable: its manifest has the same term
+	order    *Order // nil in an automatic roll call
+	damaged  bool   // see start
+	heardAt  time.Duration
+	founding inbound
 }
 
 // work makes a claimant of a promiser whose founding does not come.
@@ -63,7 +61,7 @@ func (p *promiser) report(coordinator roster.Process, r *Report) error {
 // mayFound reports whether term is the promised one, and the other promisers are
 // known to be real: from their own messages or an operator, not from the coordinator alone.
 func (p *promiser) mayFound(term uint64) bool {
-	return term == p.term && (p.byOperator || p.reports.Promised(term))
+	return term == p.term && (p.order != nil || p.reports.Promised(term))
 }
 
 // found runs on the promiser that reported the best log. It makes the
@@ -77,14 +75,19 @@ func (p *promiser) found(b *BeginEra) error {
 		return err
 	}
 	state, err := p.loadReported(&found, b.Last)
-	if err != nil {
+	if p.order.restores() {
+		if err != nil {
+			state = replica.New(0) // the log would only have lent its counter and its roster
+		}
+		state.Empty(p.order.Restore)
+	} else if err != nil {
 		return err
 	}
 	var id roster.FoundingID
 	p.fillRandom(id[:])
-	state.Found(id, b.Term, p.byOperator, b.Voters, p.cfg.Wall())
-	if p.ledger != nil {
-		state.Sessions.Reconcile(p.cfg.Group, p.ledger)
+	state.Found(id, b.Term, p.order != nil, b.Voters, p.cfg.Wall())
+	if p.order != nil && p.order.Ledger != nil {
+		state.Sessions.Reconcile(p.cfg.Group, p.order.Ledger)
 	}
 	p.observe(Event{Kind: Founded, Term: b.Term, Roster: &state.Roster})
 	m := p.install(state, &found)
@@ -143,7 +146,7 @@ func (p *promiser) install(state *replica.Replica, found *contents) *member {
 	p.counters.RosterChanges[roster.Found]++
 	m := p.voter.becomeMember(start{
 		me: state.Roster.Incarnation(state.Roster.Seats[p.cfg.Slot].Voter), replica: state, term: p.term, found: found.Last,
-		setAside: p.byOperator && !found.Blank(), // a recover keeps what it may have given up
+		setAside: p.order != nil && !found.Blank(), // a recover keeps what it may have given up
 		damaged:  p.damaged,
 	})
 	if p.cfg.Slot != p.cfg.Preference[0] {

@@ -14,6 +14,9 @@ const stampGap, staleLogTime = 10 * time.Millisecond, 100 * time.Millisecond
 func (l *leader) beginRounds() {
 	l.pacer.Running(l.now)
 	l.queue.refuse(l.refusal)
+	if l.Sessions.Restoration().Closed {
+		l.epoch = l.now - l.Sessions.Now() // no session may run out of time while nobody can touch it
+	}
 	if len(l.queue.requests) > 0 {
 		l.busyAt = l.now
 	}

@@ -17,6 +17,8 @@ type Request struct {
 	Withdrawn bool
 	// Heavy warns that answering it may keep the leader from its followers for a while.
 	Heavy bool
+	// ForRestore marks the operator's requests, which alone are served while a restore has the group closed.
+	ForRestore bool
 
 	arrived time.Duration
 }
@@ -49,6 +51,8 @@ type Refusal struct {
 	Leader string
 	Reason string
 }
+
+const closedReason = "the group is closed for a restore; if `muster restore` has stopped, run it again"
 
 // A queue holds requests until a round takes them.
 type queue struct {

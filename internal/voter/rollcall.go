@@ -70,10 +70,11 @@ func (rc *rollCall) receive(from roster.Process, a *Answer) (complete bool) {
 
 // chooseFounder tells the holder of the best log to begin the era. A log may
 // have grown since the survey, unless an operator confirmed it as it was.
+// A restore keeps no log, so any will do.
 func (rc *rollCall) chooseFounder() {
 	begin, winner := &BeginEra{Term: rc.ballot.Term}, 0
 	for slot, a := range rc.answers {
-		if grew := a.Storage.Last.Compare(rc.surveyed[slot]); grew < 0 || grew > 0 && rc.order != nil {
+		if grew := a.Storage.Last.Compare(rc.surveyed[slot]); !rc.order.restores() && (grew < 0 || grew > 0 && rc.order != nil) {
 			rc.log.Warn("roll call abandoned: a log has changed since the evidence was weighed", "of_slot", slot)
 			return
 		}

@@ -73,6 +73,21 @@ func (v *Voter) Ready(now time.Duration, done func(error)) {
 	done(errors.New(reason))
 }
 
+// Export calls done with the sessions as they were at an instant after this call, which a
+// quorum has confirmed. A follower can do this too. The caller closes the export.
+func (v *Voter) Export(now time.Duration, done func(*session.Export, error)) {
+	v.Ready(now, func(err error) {
+		switch {
+		case err != nil:
+			done(nil, err)
+		case v.member().Sessions.Restoration().Closed:
+			done(nil, errors.New(closedReason))
+		default:
+			done(v.member().Sessions.Export(), nil)
+		}
+	})
+}
+
 // Leads reports whether the voter believes that it leads, and so would try to serve a request.
 func (v *Voter) Leads() bool { return v.leader() != nil }
 

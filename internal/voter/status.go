@@ -8,6 +8,7 @@ import (
 
 	"example.com/muster/internal/keyspace"
 	"example.com/muster/internal/roster"
+	"example.com/muster/internal/session"
 	"example.com/muster/internal/voter/evidence"
 )
 
@@ -69,6 +70,9 @@ type Status struct {
 	// Lag is, on a leader, how many applied entries each slot's voter has yet to store.
 	Lag []uint64 `json:"lag,omitempty"`
 
+	// Restore is the last restore that this member has applied, if any.
+	Restore session.Restoration `json:"restore,omitzero"`
+
 	// HashSlots are the group's claims. It is nil, and not empty, if the group has
 	// never heard of a move, and so has what it was first given.
 	HashSlots []keyspace.Range `json:"hash_slots,omitzero"`
@@ -128,6 +132,7 @@ func (v *Voter) Status() Status {
 func (m *member) describe(s *Status) {
 	s.Era, s.Generation = m.me.Era, m.me.Generation
 	s.Term, s.Applied, s.Sessions = m.term, m.Applied.Index, m.Sessions.Len()
+	s.Restore = m.Sessions.Restoration()
 	if m.Applied.Index > 0 {
 		s.Roster = new(m.Roster)
 	}
@@ -180,6 +185,8 @@ func (v *Voter) state() (State, string) {
 		return Joining, "it has been admitted, and is catching up"
 	case m == nil || m.leaderID == raft.None:
 		return NoQuorum, "it cannot reach a leader, or three voters to elect one"
+	case m.Sessions.Restoration().Closed:
+		return Waiting, closedReason
 	}
 	return Serving, "it holds its slot, and the group has a leader"
 }

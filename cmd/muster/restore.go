@@ -1,0 +1,72 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"example.com/muster/internal/admin"
+)
+
+type restoreCmd struct {
+	fleetFlag
+	backupFlags
+	Confirm string        `placeholder:"PLAN" help:"Carry out the plan with this name. Without it nothing changes."`
+	Timeout time.Duration `default:"2m" help:"How long to wait for a group that does not answer (default: ${default})."`
+}
+
+func (c *restoreCmd) Run(ctx context.Context) error {
+	f, unlock, err := c.loadLocked(ctx, "restore")
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	client, meter := admin.NewClient(f), newMeter()
+	b, err := c.open()
+	if err != nil {
+		return fmt.Errorf("%w\nNothing has been changed", err)
+	}
+	plan, err := client.PlanRestore(ctx, b, c.Timeout, meter)
+	if err != nil {
+		return fmt.Errorf("%w\nNothing has been changed", err)
+	}
+	command := client.Command("restore", "%s --confirm %s", c.backupFlags, plan.ID)
+	if c.Confirm != plan.ID {
+		printer().RestorePlan(plan)
+		fmt.Printf("Nothing has been changed. To carry out plan %s:\n  %s\n", plan.ID, command)
+		if c.Confirm != "" {
+			return errors.New("that is not the plan for this backup and this fleet as they are now: look at the new plan, and confirm that")
+		}
+		return nil
+	}
+	losses, err := client.Restore(ctx, plan, meter)
+	if err != nil {
+		return fmt.Errorf("%w\nThe restore is unfinished, and the groups that it has closed stay closed. To finish it:\n  %s", err, command)
+	}
+	for _, loss := range losses {
+		fmt.Printf("The %v, which a session that was cut later carries too.\n", loss)
+	}
+	// Every session is saved and served. Followers may still be a moment behind.
+	settling, cancel := context.WithTimeout(ctx, 5*time.Second)
+	defer cancel()
+	_ = client.Await(settling, func(*admin.Report) error { return nil })
+	sessions, _, _ := b.Totals()
+	fmt.Printf("Restored %s into %s in %.1f s. The fleet is serving.\n", admin.Count(sessions, "session"), admin.Count(len(plan.Groups), "group"), meter.elapsed())
+	return nil
+}
+
+// String returns the flags as a shell would need them.
+func (f backupFlags) String() string {
+	quote := func(path string) string {
+		if strings.ContainsAny(path, " \t\n\"'\\`$&;()<>|*?#~!") {
+			return "'" + strings.ReplaceAll(path, "'", `'\''`) + "'"
+		}
+		return path
+	}
+	if f.Identity == "" {
+		return "--from " + quote(f.From)
+	}
+	return "--from " + quote(f.From) + " --identity " + quote(f.Identity)
+}

@@ -1,0 +1,166 @@
+package admin
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"example.com/muster/internal/adminapi"
+	"example.com/muster/internal/backup"
+	"example.com/muster/internal/fleet"
+	"example.com/muster/internal/keyspace"
+	"example.com/muster/internal/session"
+)
+
+// A RestorePlan is a verified backup, and the fleet that has been found able to take it.
+type RestorePlan struct {
+	// ID depends on the backup, the fleet, its map, and when each group was last formed, recovered
+	// or restored. So it outlasts writes and restarts, and a confirmation cannot be used twice.
+	ID     string
+	Fleet  string
+	Split  *backup.Split
+	Groups []*Group
+	// Resumes is the interrupted restore that the plan would finish, if any. The ID is then that restore's.
+	Resumes *fleet.Restoring
+
+	asker  *operator
+	ledger *keyspace.Ledger
+}
+
+// PlanRestore reads all of a backup, and checks that the fleet can take it. It changes nothing.
+func (c *Client) PlanRestore(ctx context.Context, b *backup.Backup, patience time.Duration, meter Meter) (*RestorePlan, error) {
+	op, err := c.asOperator(patience)
+	if err != nil {
+		return nil, err
+	}
+	moves, err := c.fleet.Moves()
+	if err != nil {
+		return nil, err
+	}
+	// A move cannot be cancelled, and its hash slots are about to be filled afresh, so it counts as made.
+	owners := moves.Ordered()
+	p := &RestorePlan{Fleet: c.fleet.Name, asker: op}
+	if p.ledger, err = c.fleet.Ledger(); err != nil {
+		return nil, err
+	} else if p.ledger != nil {
+		p.ledger = &keyspace.Ledger{Finished: owners}
+	}
+	if owners.Groups() > c.fleet.Groups {
+		return nil, fmt.Errorf("the record of moves gives hash slots to group %d, which fleet.toml lacks: use the latest copy of both", owners.Groups()-1)
+	}
+	sessions, _, _ := b.Totals()
+	meter.Begin("verifying", sessions, "session")
+	if p.Split, err = b.Split(ctx, owners, meter.Advance); err != nil {
+		return nil, err
+	}
+	p.Groups = c.Look(ctx, c.everyGroup()...)
+	unfinished, err := c.fleet.Restoring()
+	if err != nil {
+		return nil, err
+	}
+	p.Resumes = p.resumable(unfinished)
+	if err := forEach(p.Groups, func(g *Group) error { return p.check(ctx, g, owners) }); err != nil {
+		return nil, err
+	}
+	p.ID = p.name()
+	return p, nil
+}
+
+// resumable returns the record from which to go on with the folder's unfinished restore, or nil if this is a new one.
+func (p *RestorePlan) resumable(r *fleet.Restoring) *fleet.Restoring {
+	switch {
+	case r == nil || r.Backup != p.Split.ID:
+		return nil
+	case r.Opening && slices.ContainsFunc(p.Groups, func(g *Group) bool { return g.Era != 0 && g.restore.ID != r.ID }):
+		return nil // a recover or another restore has since given a group other contents
+	case !r.Opening && slices.ContainsFunc(p.Groups, func(g *Group) bool { return !g.ledFor(r) }):
+		// That group may have given out numbers above the floor. Nothing has been opened, so begin again.
+		return &fleet.Restoring{ID: rand.Text(), Plan: r.Plan, Backup: r.Backup}
+	}
+	return r
+}
+
+// ledFor reports whether the group seems to have been emptied for a restore, and to have a leader.
+func (g *Group) ledFor(r *fleet.Restoring) bool { return g.restore.ID == r.ID && g.leader() != nil }
+
+func (p *RestorePlan) name() string {
+	if p.Resumes != nil {
+		return p.Resumes.Plan
+	}
+	digest := sha256.New()
+	ledger, _ := json.Marshal(p.ledger)
+	fmt.Fprintf(digest, "%s %s %s\n", p.Fleet, p.Split.ID, ledger)
+	for _, g := range p.Groups {
+		if fmt.Fprintln(digest, g.Number); len(g.roster.Foundings) > 0 {
+			fmt.Fprintln(digest, g.roster.Foundings[0].Era)
+		}
+	}
+	return hex.EncodeToString(digest.Sum(nil)[:6])
+}
+
+// check finds whatever would stop the restore of a group halfway. Asking each process also
+// shows that it knows how to restore, and accepts the operator's credential.
+func (p *RestorePlan) check(ctx context.Context, g *Group, owners keyspace.Map) error {
+	if r := p.Resumes; r != nil && g.ledFor(r) {
+		return nil // it has been emptied already, and the rest takes only a quorum
+	} else if r != nil && r.Opening {
+		return fmt.Errorf("group %d has no leader, and may have saved writes since it was restored: bring it back first; see `%s`",
+			g.Number, p.asker.Command("status", "--group %d", g.Number))
+	}
+	for _, process := range g.Slots {
+		if process.Condition == Down {
+			return fmt.Errorf("group %d has no process in slot %d (%s): a restore needs one in every slot, on an empty directory if need be",
+				g.Number, process.Slot, process.Reason)
+		}
+		if !owners.With(process.status.HashSlots...).Same(owners) {
+			return fmt.Errorf("group %d has hash slots from a move that this folder does not record: use the folder from which `muster resize` was last run", g.Number)
+		}
+		var room adminapi.RestoreCheck
+		if err := p.asker.ask(ctx, askTimeout, g.Number, process.Addr, adminapi.RestoreCheckPath, nil, &room); err != nil {
+			return fmt.Errorf("group %d: %w", g.Number, err)
+		}
+		if err := fits(p.Split.Shares[g.Number], room.StoreBytes); err != nil {
+			return fmt.Errorf("group %d: %w", g.Number, err)
+		}
+	}
+	if g.Health != Latched {
+		return nil
+	}
+	// A mark that the new era's term did not write off would latch the group again. If the survey fails, none is known.
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	if plan, _, _ := p.asker.survey(ctx, g); plan.MarkedEra > uint64(max(time.Now().UnixMilli(), 0)) {
+		return fmt.Errorf("group %d has a mark of era %d, which is ahead of this machine's clock: correct the clock, "+
+			"or if the group's key may have been stolen, run `muster rotate routes` first", g.Number, plan.MarkedEra)
+	}
+	return nil
+}
+
+func fits(share backup.Share, storeBytes int64) error {
+	// A full group takes an overdraft of a sixteenth, and its own backup must fit it again.
+	if share.Memory > storeBytes+storeBytes/8 {
+		return fmt.Errorf("its share of the backup needs about %d MiB, and its voters have room for %d: "+
+			"raise max_store_mib and their memory limits, or restore into more groups", share.Memory>>20, storeBytes>>20)
+	}
+	if max(share.Sessions, share.Reservations) > session.MaxSessions {
+		return errors.New("its share of the backup is more sessions than a group can hold: restore into more groups")
+	}
+	return nil
+}
+
+// leader returns the process that says that it leads, in the latest term, or nil.
+func (g *Group) leader() (leader *Process) {
+	for i := range g.Slots {
+		p := &g.Slots[i]
+		if p.Condition != Down && Condition(p.status.Role) == Leader && (leader == nil || p.status.Term > leader.status.Term) {
+			leader = p
+		}
+	}
+	return leader
+}

@@ -1,0 +1,208 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/zeebo/xxh3"
+
+	"example.com/muster/internal/keyspace"
+	"example.com/muster/internal/session"
+)
+
+// A Split is a verified backup, divided among the groups of a map.
+//
+// Groups are cut one after another, so an alias that passed from one session to another in between
+// can be on both. It stays with the session that was cut last. A backup has no reservations:
+// each alias that stays gets a new one.
+type Split struct {
+	*Backup
+	// Shares are by group.
+	Shares  []Share
+	Aliases int
+	// Contested are the aliases that several sessions carry, in order.
+	Contested []string
+	// Consumers are the names of those that any group had.
+	Consumers []string
+
+	keyspace keyspace.Map
+	keepers  map[string]place // of the contested aliases
+}
+
+// A Share is what one group is to hold.
+type Share struct {
+	Sessions, Reservations int
+	// Memory estimates how much of max_store_mib that takes.
+	Memory int64
+}
+
+// A place orders a backup's sessions: by the cut, and then within the file.
+type place uint64
+
+func placeOf(part, index int) place { return place(part)<<32 | place(index) }
+
+// aliasIndex finds contested aliases. It knows the others by a hash alone, since there may be tens of millions.
+type aliasIndex [256]struct {
+	sync.Mutex
+	last      map[xxh3.Uint128]place
+	contested map[string]place
+}
+
+// add records that the session at a place carries an alias, and reports whether it is the first to.
+func (x *aliasIndex) add(alias []byte, at place) (first bool) {
+	hash := xxh3.Hash128(alias)
+	shard := &x[hash.Lo%uint64(len(x))]
+	shard.Lock()
+	defer shard.Unlock()
+	if shard.last == nil {
+		shard.last, shard.contested = map[xxh3.Uint128]place{}, map[string]place{}
+	}
+	other, seen := shard.last[hash]
+	if shard.last[hash] = max(at, other); seen {
+		shard.contested[string(alias)] = max(at, other)
+	}
+	return !seen
+}
+
+// Split reads and verifies the whole backup, and works out what each group of a map would hold.
+// It calls advance, from several goroutines, with the number of further sessions that it has read.
+func (b *Backup) Split(ctx context.Context, m keyspace.Map, advance func(sessions int)) (*Split, error) {
+	s := &Split{Backup: b, Shares: make([]Share, m.Groups()), keyspace: m, keepers: map[string]place{}}
+	var mu sync.Mutex // for s
+	aliases := new(aliasIndex)
+	err := b.eachPart(ctx, func(ctx context.Context, i int) error {
+		shares, index := make([]Share, m.Groups()), 0
+		var consumers []string
+		err := b.readPart(ctx, &b.Parts[i], func(it *session.Item) error {
+			if it.Kind == session.ConsumerItem {
+				consumers = append(consumers, string(it.Key))
+				return nil
+			}
+			index++
+			shares[m.OwnerOfKey(it.Key)].add(Share{Sessions: 1, Memory: it.Memory()})
+			for l := range it.Labels.All() {
+				if l.Kind == session.Alias && aliases.add(l.Name, placeOf(i, index)) {
+					reservation := session.Item{Key: l.Name, Value: it.Key}
+					shares[m.OwnerOfKey(l.Name)].add(Share{Reservations: 1, Memory: reservation.Memory()})
+				}
+			}
+			return nil
+		}, advance)
+		mu.Lock()
+		defer mu.Unlock()
+		for group, share := range shares {
+			s.Shares[group].add(share)
+			s.Aliases += share.Reservations
+		}
+		s.Consumers = append(s.Consumers, consumers...)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	for i := range aliases {
+		maps.Copy(s.keepers, aliases[i].contested)
+	}
+	s.Contested = slices.Sorted(maps.Keys(s.keepers))
+	slices.Sort(s.Consumers)
+	s.Consumers = slices.Compact(s.Consumers)
+	return s, nil
+}
+
+func (s *Share) add(other Share) {
+	s.Sessions, s.Reservations, s.Memory = s.Sessions+other.Sessions, s.Reservations+other.Reservations, s.Memory+other.Memory
+}
+
+// A Loss is an alias that a restore has taken from a session.
+type Loss struct{ Alias, Key string }
+
+func (l Loss) String() string { return fmt.Sprintf("session %q lost alias %q", l.Key, l.Alias) }
+
+// Deal reads the backup again, and passes each group's share to send, in pieces that send may keep.
+// Calls for one group do not overlap. The pieces are sound only if Deal returns no error.
+func (s *Split) Deal(ctx context.Context, send func(group int, piece []byte) error, advance func(sessions int)) ([]Loss, error) {
+	d := &dealer{Split: s, send: send, hands: make([]hand, len(s.Shares))}
+	err := s.eachPart(ctx, func(ctx context.Context, i int) error {
+		index := 0
+		return s.readPart(ctx, &s.Parts[i], func(it *session.Item) error {
+			if it.Kind != session.SessionItem {
+				return nil
+			}
+			index++
+			return d.dealSession(*it, placeOf(i, index))
+		}, advance)
+	})
+	for _, r := range s.keyspace.Ranges() {
+		if h := &d.hands[r.Group]; err == nil && !h.ended {
+			h.ended = true
+			// Any group may now hold a session that a consumer was waiting for.
+			for _, name := range s.Consumers[:min(len(s.Consumers), session.MaxConsumers)] {
+				h.piece = (&session.Item{Kind: session.ConsumerItem, Key: []byte(name)}).Append(h.piece)
+			}
+			err = send(r.Group, h.piece)
+		}
+	}
+	slices.SortFunc(d.losses, func(a, b Loss) int { return cmp.Or(cmp.Compare(a.Alias, b.Alias), cmp.Compare(a.Key, b.Key)) })
+	return d.losses, err
+}
+
+type dealer struct {
+	*Split
+	send  func(group int, piece []byte) error
+	hands []hand // by group
+
+	mu     sync.Mutex
+	losses []Loss
+}
+
+// A hand is a group's next piece.
+type hand struct {
+	sync.Mutex
+	piece []byte
+	ended bool
+}
+
+func (d *dealer) dealSession(it session.Item, at place) error {
+	it.Labels = d.withoutLostAliases(&it, at)
+	for l := range it.Labels.All() {
+		if l.Kind == session.Alias {
+			if err := d.deal(&session.Item{Kind: session.ReservationItem, Key: l.Name, Value: it.Key}); err != nil {
+				return err
+			}
+		}
+	}
+	return d.deal(&it)
+}
+
+func (d *dealer) withoutLostAliases(it *session.Item, at place) (kept session.Labels) {
+	if len(d.keepers) == 0 {
+		return it.Labels
+	}
+	for l := range it.Labels.All() {
+		if keeper, contested := d.keepers[string(l.Name)]; l.Kind != session.Alias || !contested || keeper == at {
+			kept = kept.Append(l)
+			continue
+		}
+		d.mu.Lock()
+		d.losses = append(d.losses, Loss{Alias: string(l.Name), Key: string(it.Key)})
+		d.mu.Unlock()
+	}
+	return kept
+}
+
+func (d *dealer) deal(it *session.Item) error {
+	group := d.keyspace.OwnerOfKey(it.Key)
+	h := &d.hands[group]
+	h.Lock()
+	defer h.Unlock()
+	if h.piece = it.Append(h.piece); len(h.piece) < session.PieceBytes {
+		return nil
+	}
+	full := h.piece
+	h.piece = make([]byte, 0, session.PieceBytes+session.PieceBytes/16)
+	return d.send(group, full)
+}

@@ -1,0 +1,129 @@
+package session
+
+import (
+	"errors"
+	"fmt"
+	"time"
+)
+
+// An Item is one thing that a backup holds, or that a restore loads. It has no version,
+// fence or token, since a restore issues new ones. A piece is a run of whole items:
+//
+//	kind ttl                   varints; a ttl of zero means no expiry
+//	key owner labels value     each a length and bytes
+type Item struct {
+	Kind              ItemKind
+	Key, Owner, Value []byte
+	Labels            Labels
+	// TTL is the time that remains. It is zero only if the session never expires.
+	TTL time.Duration
+}
+
+// ItemKind says what an Item is. The values are in backups and in the log: never renumber them.
+type ItemKind uint8
+
+const (
+	SessionItem     ItemKind = iota + 1
+	ConsumerItem             // Key is the name of a consumer of expired sessions
+	ReservationItem          // Key is an alias, and Value its session's key. No backup holds one
+)
+
+// A piece ends with the item that takes it to PieceBytes, so it is smaller than MaxPiece.
+const (
+	PieceBytes = 256 << 10
+	MaxPiece   = PieceBytes + 2*MaxRecord
+)
+
+// Append adds the item to a piece.
+func (it *Item) Append(piece []byte) []byte {
+	piece = appendUints(piece, uint64(it.Kind), uint64(it.TTL))
+	return appendBytes(appendBytes(appendBytes(appendBytes(piece, it.Key), it.Owner), it.Labels), it.Value)
+}
+
+// Memory estimates what the item adds to [Store.Memory].
+func (it *Item) Memory() int64 {
+	const fixedFields = 3*8 + 4*2
+	var t table
+	t.account(uint32(fixedFields+len(it.Key)+len(it.Owner)+len(it.Labels)+len(it.Value)), +1)
+	size := t.bytes + t.padding + pageBytes/pageSize + indexEntryBytes
+	if it.TTL > 0 {
+		size += deadlineBytes
+	}
+	return size
+}
+
+// ReadItems calls visit with each item of a piece, which may come from outside.
+// An item points into the piece, and is valid only during the call.
+func ReadItems(piece []byte, visit func(*Item) error) error {
+	var it Item
+	for d := (decoder{rest: piece}); d.more(); {
+		kind, ttl := d.uint(), d.uint()
+		it = Item{Kind: ItemKind(kind), TTL: time.Duration(ttl), Key: d.bytes(), Owner: d.bytes(), Labels: d.bytes(), Value: d.bytes()}
+		switch {
+		case d.bad:
+			return errors.New("an item is cut short")
+		case kind < uint64(SessionItem) || kind > uint64(ReservationItem):
+			return fmt.Errorf("an item is of kind %d, which this version does not know", kind)
+		case ttl > uint64(MaxTTL) || max(len(it.Key), len(it.Owner)) > MaxKey || len(it.Value) > MaxValue || !it.Labels.storable():
+			return errors.New("an item is beyond the limits of a session")
+		}
+		if err := visit(&it); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// storable reports whether a list from outside is one that a session could hold.
+func (ls Labels) storable() bool {
+	d := decoder{rest: ls}
+	for count := 1; d.more(); count++ {
+		kind, slot, token, name, value := d.uint(), d.uint(), d.uint(), d.bytes(), d.bytes()
+		if count > MaxLabels || kind > uint64(Alias) || slot|token != 0 || max(len(name), len(value)) > MaxKey {
+			return false
+		}
+	}
+	return !d.bad
+}
+
+// An Export is a store's sessions and consumers at one instant, for a backup. One goroutine
+// at a time may use it. Until it is closed, the store copies whatever it changes.
+type Export struct {
+	// Counter is at least every version, fence and token that the store had given out.
+	Counter  uint64
+	Sessions int
+
+	now       time.Duration
+	consumers []byte // as items
+	sessions  *tableSnapshot
+}
+
+// Export is as cheap as [Store.View].
+func (s *Store) Export() *Export {
+	e := &Export{Counter: s.counter, Sessions: s.Len(), now: s.now, sessions: s.sessions.snapshot()}
+	for _, c := range s.feed.consumers {
+		e.consumers = (&Item{Kind: ConsumerItem, Key: []byte(c.name)}).Append(e.consumers)
+	}
+	return e
+}
+
+// Next returns the next piece in buf's memory. After the last it returns an empty one.
+func (e *Export) Next(buf []byte) []byte {
+	buf, e.consumers = append(buf[:0], e.consumers...), nil
+	var r record
+	for len(buf) < PieceBytes {
+		_, encoded := e.sessions.next()
+		if encoded == nil {
+			break
+		}
+		if r.parse(encoded); r.expired(e.now) {
+			continue // with no time left, it would pass for one that never expires
+		}
+		it := Item{Kind: SessionItem, Key: r.key, Owner: r.owner, Labels: r.labels, Value: r.value, TTL: max(r.deadline-e.now, 0)}
+		buf = it.Append(buf)
+	}
+	return buf
+}
+
+// Close lets the store overwrite in place again.
+func (e *Export) Close() { e.sessions.release() }

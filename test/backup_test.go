@@ -1,0 +1,453 @@
+package test
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+
+	"example.com/muster/client"
+	"example.com/muster/internal/fleet"
+	"example.com/muster/internal/rig"
+	"example.com/muster/internal/rig/rigtest"
+)
+
+// A site is a fleet that is backed up or restored.
+type site struct {
+	*rig.Fleet
+	*ledger
+	t      *testing.T
+	voters [][]*rig.Process
+}
+
+func newSite(t *testing.T, o rig.Options) *site {
+	f := rigtest.New(t, o)
+	return &site{Fleet: f, t: t, voters: f.Boot(), ledger: newLedger(t, f)}
+}
+
+func (s *site) all() []*rig.Process { return slices.Concat(s.voters...) }
+
+// restart kills processes together, and starts others in their places.
+func (s *site) restart(processes ...*rig.Process) {
+	rig.Kill(processes...)
+	for _, p := range slices.Clone(processes) {
+		s.voters[p.Group][p.Slot] = s.Start(p.Place)
+	}
+}
+
+const bulkValueBytes = 64 << 10
+
+func bulkValue(i int) string { return strings.Repeat(fmt.Sprintf("%08d", i), bulkValueBytes/8) }
+
+// fill writes enough that a backup or a restore takes many pieces.
+func (s *site) fill(keys int) {
+	for i := range keys {
+		must(s.t, s.do("SET", fmt.Sprint("bulk:", i), bulkValue(i)).Err())
+	}
+}
+
+// expectRestored insists on the bulk keys, on the first sessions of a ledger with new versions, and on nothing else.
+func (s *site) expectRestored(bulk int, versions []int64) {
+	s.t.Helper()
+	for i := range bulk {
+		if value, err := s.do("GET", fmt.Sprint("bulk:", i)).Text(); value != bulkValue(i) {
+			s.t.Fatalf("bulk:%d is restored with %d bytes: %v", i, len(value), err)
+		}
+	}
+	for i, old := range versions {
+		key := fmt.Sprint("session:", i)
+		if got, err := s.do("SESSION.GET", key).Slice(); err != nil || got[0] != "value of "+key || got[2] != "smf-1" || got[1].(int64) <= old {
+			s.t.Fatalf("%s had version %d, and is restored as %v, %v", key, old, got, err)
+		}
+	}
+	s.AwaitReady(s.all()...)
+	s.Await("status counts the sessions", func() error {
+		return says(s.MustRun("status", "--json"), fmt.Sprintf(`"sessions": %d,`, bulk+len(versions)))
+	})
+}
+
+func (s *site) backUp(flags ...string) (folder string) {
+	folder = filepath.Join(s.EmptyDir(), "backup")
+	s.MustRun("backup", append([]string{"--to", folder}, flags...)...)
+	return folder
+}
+
+var confirmFlag = regexp.MustCompile(`--confirm \w+`)
+
+// planRestore returns the arguments that carry out a restore.
+func (s *site) planRestore(folder string, flags ...string) []string {
+	s.t.Helper()
+	args := append([]string{"--from", folder}, flags...)
+	return append(args, strings.Fields(confirmFlag.FindString(s.MustRun("restore", args...)))...)
+}
+
+func (s *site) restore(folder string, flags ...string) string {
+	s.t.Helper()
+	return s.MustRun("restore", s.planRestore(folder, flags...)...)
+}
+
+func (s *site) expectFailure(text, subcommand string, args ...string) {
+	s.t.Helper()
+	out, err := s.Run(subcommand, args...)
+	if err == nil {
+		s.t.Fatalf("muster %s %q succeeded:\n%s", subcommand, args, out)
+	}
+	expectText(s.t, out, text)
+}
+
+// A command is a subcommand that runs in the background.
+type command struct {
+	*exec.Cmd
+	t     *testing.T
+	lines *bufio.Scanner
+	out   bytes.Buffer
+}
+
+func (s *site) begin(subcommand string, args ...string) *command {
+	c := &command{t: s.t, Cmd: exec.CommandContext(s.t.Context(), s.Binary, append([]string{subcommand, "--dir", s.Config.Dir}, args...)...)}
+	pipe, err := c.StdoutPipe()
+	must(s.t, err)
+	c.Stderr, c.lines = c.Stdout, bufio.NewScanner(pipe)
+	must(s.t, rig.Spawn(c.Cmd))
+	return c
+}
+
+// await returns as soon as the command has printed a line that matches.
+func (c *command) await(pattern string) {
+	c.t.Helper()
+	for match := regexp.MustCompile(pattern); c.lines.Scan(); {
+		if fmt.Fprintln(&c.out, c.lines.Text()); match.Match(c.lines.Bytes()) {
+			return
+		}
+	}
+	c.t.Fatalf("the command never printed %q:\n%s", pattern, &c.out)
+}
+
+func (c *command) kill() {
+	_ = c.Process.Kill()
+	_ = c.Wait()
+}
+
+func expectRefusal(t *testing.T, cmd *redis.Cmd, word string) {
+	t.Helper()
+	if !redis.HasErrorPrefix(cmd.Err(), word) {
+		t.Fatalf("%v, and not %s", cmd, word)
+	}
+}
+
+func TestNothingFromBeforeARestoreWorksAfterIt(t *testing.T) {
+	t.Parallel()
+	s, ctx := newSite(t, rig.Options{Groups: 3}), t.Context()
+	s.save(30)
+	saved := slices.Clone(s.versions)
+	c, err := client.Dial(ctx, client.Options{Addrs: []string{s.voters[0][0].Addr()}})
+	must(t, err)
+	defer c.Close()
+	store := client.Bytes(c)
+	first, err := store.Create(ctx, "pdu:7", "smf-1", []byte("attached"), client.Alias("ip:7"), client.Tag("upf", "a"), client.TTL(time.Hour))
+	must(t, err)
+	folder := s.backUp()
+
+	second, err := store.Handover(ctx, "pdu:7", first.Fence, "smf-2")
+	must(t, err)
+	s.save(5)
+	lateToken := s.do("ALIAS.RESERVE", "ip:8", "pdu:8").Val()
+	confirmed := s.planRestore(folder)
+	s.verify() // a plan changes nothing
+	s.expectFailure("not the plan", "restore", "--from", folder, "--confirm", "0123456789ab")
+	s.MustRun("restore", confirmed...)
+
+	if _, err := store.Get(ctx, "pdu:7"); !errors.Is(err, client.ErrLost) {
+		t.Fatalf("a client whose handover has been undone is told: %v", err)
+	}
+	fresh, err := client.Dial(ctx, client.Options{Addrs: []string{s.voters[0][0].Addr()}})
+	must(t, err)
+	defer fresh.Close()
+	store = client.Bytes(fresh)
+	got, err := store.Lookup(ctx, "ip:7")
+	if err != nil || got.Key != "pdu:7" || got.Owner != "smf-1" || got.Tags["upf"] != "a" || got.TTL <= 0 || got.TTL > time.Hour {
+		t.Fatalf("the alias leads to %+v, %v", got, err)
+	}
+	for _, old := range []client.Stamp{first, second} {
+		expectRefusal(t, s.client.Do(ctx, "SESSION.UPDATE", "pdu:7", old.Fence, "late"), "FENCED")
+		expectRefusal(t, s.client.Do(ctx, "SESSION.UPDATE", "pdu:7", got.Fence, "late", "IFVERSION", old.Version), "CONFLICT")
+	}
+	if _, err := store.Create(ctx, "pdu:9", "smf-1", nil, client.Alias("ip:7")); !errors.Is(err, client.ErrAliasTaken) {
+		t.Fatalf("a second session asked for a restored alias: %v", err)
+	}
+	rival, err := store.Create(ctx, "pdu:9", "smf-1", nil, client.Alias("ip:8"))
+	must(t, err)
+	expectRefusal(t, s.client.Do(ctx, "SESSION.CREATE", "pdu:8", "smf-1", "v", "ALIAS", "ip:8", lateToken), "REVOKED")
+
+	s.expectFailure("not the plan", "restore", confirmed...) // a confirmation is good once
+	s.restart(s.all()...)
+	must(t, s.do("SESSION.DELETE", "pdu:7", got.Fence, "ID", "a").Err())
+	must(t, s.do("SESSION.DELETE", "pdu:9", rival.Fence, "ID", "a").Err())
+	s.expectRestored(0, saved)
+}
+
+func TestATestFleetRestoredFromProductionLeavesItAlone(t *testing.T) {
+	t.Parallel()
+	production := newSite(t, rig.Options{Groups: 2})
+	production.save(30)
+	token := production.do("ALIAS.RESERVE", "ip:8", "pdu:8").Val()
+	folder := production.backUp()
+
+	// Nothing in the backup names a voter or an address, or could pass for a voter's storage.
+	paths, _ := filepath.Glob(filepath.Join(folder, "*"))
+	for _, path := range paths {
+		text, err := os.ReadFile(path)
+		must(t, err)
+		if found := regexp.MustCompile(`(?i)127\.0\.0\.1|seal|roster|boot|PRIVATE KEY`).Find(text); found != nil {
+			t.Errorf("%s holds %q", path, found)
+		}
+	}
+	onBackup := production.Start(production.Beside(production.voters[0][1].Place).On(production.Copy(folder)))
+	production.AwaitState(rig.Refused, onBackup)
+	onBackup.Kill()
+
+	// The test fleet has another number of groups, and has never been formed.
+	f := rigtest.New(t, rig.Options{Groups: 3})
+	test := &site{Fleet: f, t: t, ledger: newLedger(t, f), voters: make([][]*rig.Process, 3)}
+	for v := range f.Config.All() {
+		test.voters[v.Group] = append(test.voters[v.Group], f.Start(f.Home(v.Group, v.Slot)))
+	}
+	test.AwaitState(rig.Unformed, test.all()...)
+	test.restore(folder)
+	test.expectRestored(0, production.versions)
+	expectRefusal(t, test.client.Do(t.Context(), "SESSION.CREATE", "pdu:8", "smf-1", "v", "ALIAS", "ip:8", token), "ERR")
+
+	// Even a test folder that lists production's addresses gets nowhere.
+	text, err := os.ReadFile(filepath.Join(f.Config.Dir, "fleet.toml"))
+	must(t, err)
+	for _, p := range production.all() {
+		text = bytes.ReplaceAll(text, []byte(`"`+test.voters[p.Group][p.Slot].Addr()+`"`), []byte(`"`+p.Addr()+`"`))
+	}
+	must(t, os.WriteFile(filepath.Join(f.Config.Dir, "fleet.toml"), text, 0o644))
+	rig.Kill(test.all()...)
+	test.expectFailure("is taken by", "restore", "--from", folder)
+	production.verify()
+}
+
+func TestDebiansAgeDecryptsABackup(t *testing.T) {
+	t.Parallel()
+	age, keygen := rigtest.Need(t, "age", "age"), rigtest.Need(t, "age-keygen", "age")
+	s := newSite(t, rig.Options{})
+	s.save(10)
+	newKey := func() (identity, recipient string) {
+		identity = filepath.Join(s.EmptyDir(), "key")
+		must(t, exec.Command(keygen, "-o", identity).Run())
+		out, err := exec.Command(keygen, "-y", identity).Output()
+		must(t, err)
+		return identity, strings.TrimSpace(string(out))
+	}
+	identity, recipient := newKey()
+	wrong, _ := newKey()
+	folder := s.backUp("--recipient", recipient)
+
+	path := filepath.Join(folder, "group-0000.sessions.age")
+	stored, err := os.ReadFile(path)
+	must(t, err)
+	plain, err := exec.Command(age, "--decrypt", "--identity", identity, path).Output()
+	if secret := []byte("value of session:3"); err != nil || !bytes.Contains(plain, secret) || bytes.Contains(stored, secret) {
+		t.Fatalf("age gives %q, %v", plain, err)
+	}
+	out, err := exec.Command(s.Binary, "verify", "--from", folder, "--identity", identity).CombinedOutput()
+	must(t, err)
+	expectText(t, string(out), "10 sessions", "every session is sound")
+
+	confirm := s.planRestore(folder, "--identity", identity)[4:]
+	s.expectFailure("wrong key", "restore", append([]string{"--from", folder, "--identity", wrong}, confirm...)...)
+	s.expectFailure("give --identity", "restore", append([]string{"--from", folder}, confirm...)...)
+	s.verify()
+	s.restore(folder, "--identity", identity)
+	s.expectRestored(0, s.versions)
+}
+
+func TestARestoreThatCannotFinishChangesNothing(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, rig.Options{Groups: 2})
+	s.save(10)
+	s.fill(200)
+	folder := s.backUp()
+	s.save(10)
+	confirmed := s.planRestore(folder)
+
+	path := filepath.Join(folder, "group-0001.sessions")
+	whole, err := os.ReadFile(path)
+	must(t, err)
+	flipped := slices.Clone(whole)
+	flipped[len(flipped)-100]++
+	for complaint, text := range map[string][]byte{"truncated": whole[:len(whole)/2], "checksum is wrong": flipped} {
+		must(t, os.WriteFile(path, text, 0o600))
+		s.expectFailure(complaint, "restore", confirmed...)
+	}
+	must(t, os.Remove(path))
+	s.expectFailure("is incomplete", "restore", confirmed...)
+	must(t, os.WriteFile(path, whole, 0o600))
+	s.voters[1][4].Kill()
+	s.expectFailure("no process in slot 4", "restore", confirmed...)
+	s.verify()
+
+	small := newSite(t, rig.Options{Settings: fleet.Settings{MaxStoreMiB: 8}})
+	small.save(5)
+	small.expectFailure("raise max_store_mib", "restore", "--from", folder)
+	small.verify()
+}
+
+func TestABackupOutlastsFaultsAndDisturbsNoClient(t *testing.T) {
+	t.Parallel()
+	const bulk = 500
+	s := newSite(t, rig.Options{Groups: 2})
+	s.save(20)
+	s.fill(bulk)
+	folder := filepath.Join(s.EmptyDir(), "backup")
+	interrupted := s.begin("backup", "--to", folder, "--max-rate", "2")
+	interrupted.await(`writing: [1-9]`)
+	interrupted.kill()
+	s.expectFailure("is incomplete", "restore", "--from", folder)
+
+	underLoad(t, s.Fleet, func() {
+		backup := s.begin("backup", "--to", folder, "--max-rate", "4")
+		backup.await(`writing: [1-9]`)
+		sender := func(group int) *rig.Process { return s.voters[group][s.Config.Preference(group)[fleet.Slots-1]] }
+		frozen := sender(1)
+		frozen.Pause()
+		s.restart(sender(0), s.Leader(s.voters[0]...))
+		backup.await("Backed up")
+		must(t, backup.Wait())
+		frozen.Resume()
+	})
+	s.restore(folder)
+	for i := range bulk {
+		if s.do("GET", fmt.Sprint("bulk:", i)).Val() != bulkValue(i) {
+			t.Fatalf("the backup lacks bulk:%d", i)
+		}
+	}
+}
+
+func TestARestoreOutlastsFaults(t *testing.T) {
+	t.Parallel()
+	const bulk = 600
+	s := newSite(t, rig.Options{Groups: 2})
+	s.save(20)
+	s.fill(bulk)
+	restore := s.begin("restore", s.planRestore(s.backUp())...)
+	restore.await("emptying")
+	s.restart(s.voters[0][1])
+	restore.await("loading")
+	frozen := s.voters[1][1] // the preferred leader
+	frozen.Pause()
+	s.restart(s.voters[0]...)
+	restore.await("Restored")
+	must(t, restore.Wait())
+	frozen.Resume()
+	s.expectRestored(bulk, s.versions)
+}
+
+func TestAnInterruptedRestoreServesNothingHalfRestored(t *testing.T) {
+	t.Parallel()
+	const bulk = 600
+	s := newSite(t, rig.Options{Groups: 2})
+	s.save(20)
+	s.fill(bulk)
+	folder := s.backUp()
+	confirmed := s.planRestore(folder)
+	expectClosed := func() {
+		t.Helper()
+		clients := []*redis.Client{}
+		for _, p := range s.all() {
+			clients = append(clients, direct(t, p))
+		}
+		s.Throughout(2*time.Second, "no voter answers", func() error {
+			for _, c := range clients {
+				for i := range 4 {
+					if err := c.Do(t.Context(), "SESSION.GET", fmt.Sprint("session:", i)).Err(); err == nil || err == redis.Nil {
+						return fmt.Errorf("%s answered a read", c.Options().Addr)
+					}
+				}
+			}
+			return nil
+		})
+		s.Await("status says what to do", func() error {
+			out, _ := s.Run("status")
+			return says(out, "0 of 2 groups serving", "closed for a restore", "muster restore")
+		})
+	}
+
+	// Group 0 can finish loading, and group 1 cannot.
+	restore := s.begin("restore", confirmed...)
+	restore.await("loading")
+	rig.Kill(s.voters[1]...)
+	time.Sleep(time.Second)
+	restore.kill()
+	s.restart(s.voters[1]...)
+	expectClosed()
+	s.restart(s.all()...)
+	expectClosed()
+	s.expectFailure("is restoring", "backup", "--to", s.EmptyDir())
+
+	expectText(t, s.MustRun("restore", "--from", folder), "interrupted before it opened any group")
+	s.MustRun("restore", confirmed...)
+	s.expectRestored(bulk, s.versions)
+}
+
+// The command may die between its last two groups, or after the last.
+func TestResumingARestoreKeepsWhatOpenGroupsHaveSaved(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, rig.Options{Groups: 2})
+	s.fill(300)
+	folder := s.backUp()
+	confirmed := s.planRestore(folder)
+	restore := s.begin("restore", confirmed...)
+	restore.await("loading")
+	record, err := s.Config.Restoring()
+	must(t, err)
+	restore.await("Restored")
+	must(t, restore.Wait())
+	record.Opening = true
+	must(t, s.Config.RecordRestoring(record))
+
+	s.save(20)
+	rig.Kill(s.voters[1][:3]...)
+	s.Await("group 1 has no leader", func() error {
+		out, _ := s.Run("restore", "--from", folder)
+		return says(out, "bring it back first")
+	})
+	s.restart(s.voters[1][:3]...)
+	s.AwaitReady(s.all()...)
+	expectText(t, s.MustRun("restore", "--from", folder), "Would be lost: nothing")
+	s.MustRun("restore", confirmed...)
+	s.verify()
+}
+
+func TestARestoreRevivesGroupsThatHaveLostOrRolledBackTheirDisks(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, rig.Options{Groups: 3, Settings: fleet.Settings{RollCall: "manual"}})
+	var disks []string
+	for _, p := range s.voters[1] {
+		disks = append(disks, p.Backup())
+	}
+	s.save(30)
+	folder := s.backUp()
+	rig.Kill(slices.Concat(s.voters[:2]...)...)
+	for slot := range fleet.Slots {
+		s.voters[0][slot] = s.Start(s.voters[0][slot].On(s.EmptyDir()))
+		s.voters[1][slot] = s.Start(s.voters[1][slot].On(disks[slot]))
+	}
+	s.AwaitState(rig.RecoveryRequired, s.voters[1]...)
+	s.Await("the voters on empty disks are up", func() error { _, err := s.Run("restore", "--from", folder); return err })
+	s.restore(folder)
+	s.Throughout(aWhile, "no old mark latches a group", rig.AreIn(rig.Serving, s.all()...))
+	s.expectRestored(0, s.versions)
+}
