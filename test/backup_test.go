@@ -225,7 +225,7 @@ func TestATestFleetRestoredFromProductionLeavesItAlone(t *testing.T) {
 	test.AwaitState(rig.Unformed, test.all()...)
 	test.restore(folder)
 	test.expectRestored(0, production.versions)
-	expectRefusal(t, test.client.Do(t.Context(), "SESSION.CREATE", "pdu:8", "smf-1", "v", "ALIAS", "ip:8", token), "ERR")
+	expectRefusal(t, test.client.Do(t.Context(), "SESSION.CREATE", "pdu:8", "smf-1", "v", "ALIAS", "ip:8", token), "that is not a token")
 
 	// Even a test folder that lists production's addresses gets nowhere.
 	text, err := os.ReadFile(filepath.Join(f.Config.Dir, "fleet.toml"))

@@ -75,6 +75,7 @@ func (r *Replica) Found(id roster.FoundingID, term uint64, byOperator bool, vote
 func (r *Replica) Empty(restoreID string) {
 	r.applyTail(^uint64(0))
 	r.Sessions = r.Sessions.Emptied(restoreID)
+	r.RecordLevel() // an older build could not read the founding
 	r.Roster.Foundings, r.Roster.Earlier = nil, nil
 }
 

@@ -44,6 +44,8 @@ type commands struct {
 	Follower followerCmd `cmd:"" help:"Measure with one follower frozen or slow."`
 	Ready    readyCmd    `cmd:"" help:"Time restarts, from the start of the process until it is ready."`
 	Memory   memoryCmd   `cmd:"" help:"Find a voter's greatest private memory: empty, while sessions are loaded, and under load."`
+	Backup   backupCmd   `cmd:"" help:"Measure a load alone, and while backups are taken."`
+	Restore  restoreCmd  `cmd:"" help:"Time a restore of made-up sessions, and a backup of them."`
 	Profile  profileCmd  `cmd:"" help:"Profile a leader and a follower with perf, and give the gate's share."`
 }
 
