@@ -49,10 +49,16 @@ row() {
 	hot) minute 300000 --hot 0.9 ;;
 	connections) minute 80000 --connections 1000 --pipeline 1 ;;
 	million) measure load --sessions 1000000 --rate $half --duration 145s ;; # long enough for a snapshot
+	client)
+		measure --secure --cores 4 ladder 100000 200000 250000
+		measure --secure --cores 4 --stub --fleet 40 ladder 100000 200000 --sessions 2000
+		measure --secure --cores 4 --stub --fleet 400 ladder 100000 200000 --sessions 200
+		measure --secure --cores 4 overload --peak 200000 --times 2
+		;;
 	secure) minute $half --secure ;;
 	*) echo "no such row; choose from: ${rows[*]}" >&2 && exit 2 ;;
 	esac
 }
 
-rows=(group machine share tails gate gaps follower ready memory overload 4k 16k writes hot connections million secure)
+rows=(group machine share tails gate gaps follower ready memory overload 4k 16k writes hot connections million secure client)
 for name in "${@:-${rows[@]}}"; do row "$name"; done

@@ -29,7 +29,6 @@ type commands struct {
 	Fleet  int      `default:"1" help:"Groups in the fleet."`
 	Env    []string `placeholder:"NAME=VALUE" help:"Added to each voter's environment."`
 	Secure bool     `help:"Make clients use TLS and the password, as they must off loopback."`
-	Client string   `default:"shipped" enum:"shipped,netpoll,driver,rueidis,rueidis-delay,go-redis,go-redis-auto" help:"What the load goes through."`
 	Stub   bool     `help:"Put one process that replicates nothing in place of the voters, to measure a client of hundreds of groups."`
 	Cores  int      `help:"Keep this process, which is the client's, to so many cores, and the voters to the others."`
 	Pprof  string   `placeholder:"FILE" help:"Write a CPU profile of this process."`
@@ -55,7 +54,6 @@ type lab struct {
 	rig.Program
 	voters   [][]*rig.Process // by group and slot
 	stub     *os.Process      // in place of the voters, if there is one
-	client   string
 	cores    int
 	target   *target.Fleet // nil until there is a load
 	progress io.Writer
@@ -77,7 +75,7 @@ func main() {
 		k.FatalIfErrorf(rig.Build(c.Muster))
 	}
 
-	l := &lab{Program: rig.Program{Ctx: ctx, Epilogue: "the fleet's data and logs are kept in " + root}, client: c.Client, cores: c.Cores, progress: os.Stderr}
+	l := &lab{Program: rig.Program{Ctx: ctx, Epilogue: "the fleet's data and logs are kept in " + root}, cores: c.Cores, progress: os.Stderr}
 	if c.Quiet {
 		l.progress = io.Discard
 	}
@@ -123,7 +121,7 @@ func (l *lab) store(load bench.Load) bench.Store {
 	var err error
 	l.target, err = target.Dial(l.Ctx, l.Config, load)
 	l.Must(err)
-	return l.through(l.client, l.target, load)
+	return l.target
 }
 
 // preload returns a generator whose sessions are in the fleet.

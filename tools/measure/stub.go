@@ -127,7 +127,7 @@ type line string
 
 func (g *stubGroup) answer(words [][]byte) any {
 	switch name := string(words[0]); name {
-	case "SESSION.DESCRIBE", "SESSION.GET", "SESSION.CREATE", "SESSION.UPDATE", "SESSION.HANDOVER", "SESSION.DELETE":
+	case "SESSION.DESCRIBE", "SESSION.CREATE", "SESSION.UPDATE", "SESSION.HANDOVER", "SESSION.DELETE":
 		return g.apply(name, words[1], words[2:])
 	case "SESSION.LEADER":
 		return []any{1, 1, g.addr, []any{g.addr}}
@@ -137,15 +137,13 @@ func (g *stubGroup) answer(words [][]byte) any {
 			anchors = append(anchors, anchor)
 		}
 		return anchors
-	case "CLUSTER", "cluster":
+	case "CLUSTER":
 		var ranges []any
 		for _, r := range g.config.Keyspace().Ranges() {
 			host, port, _ := fleet.SplitAddr(g.config.Addr(r.Group, 0))
 			ranges = append(ranges, []any{r.First, r.Last, []any{host, port, fmt.Sprintf("%040x", r.Group)}})
 		}
 		return ranges
-	case "HELLO", "hello", "COMMAND", "command":
-		return line("-ERR unknown command '" + name + "'")
 	default:
 		return line("+OK")
 	}
@@ -187,8 +185,6 @@ func (g *stubGroup) apply(name string, key []byte, rest [][]byte) (reply any) {
 		switch {
 		case op.Kind == session.Get && r.Status != session.OK:
 			reply = line("$-1")
-		case name == "SESSION.GET":
-			reply = []any{string(r.Value), int(r.Version), string(r.Owner), int(r.Fence), ttl}
 		case op.Kind == session.Get:
 			reply = []any{string(key), string(r.Value), int(r.Version), string(r.Owner), int(r.Fence), ttl, []any{}, []any{}}
 		case r.Status == session.OK:

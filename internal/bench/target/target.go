@@ -33,7 +33,7 @@ type Fleet struct {
 
 // Dial connects to a fleet with the clients that a load needs.
 // It reads credentials only if the voters need them.
-func Dial(ctx context.Context, config *fleet.Config, load bench.Load, edits ...func(*client.Options)) (_ *Fleet, err error) {
+func Dial(ctx context.Context, config *fleet.Config, load bench.Load) (_ *Fleet, err error) {
 	f := &Fleet{config: config, prefixes: KeyPrefixes(config.Groups)}
 	for group := range min(config.Groups, seedGroups) {
 		homes := config.Peers(group)
@@ -44,9 +44,6 @@ func Dial(ctx context.Context, config *fleet.Config, load bench.Load, edits ...f
 	}
 	f.options.MaxCalls = load.MaxCalls
 	f.callers.Limit, f.ballast = int64(load.Callers), make([]byte, max(load.Ballast, 0)<<20)
-	for _, edit := range edits {
-		edit(&f.options)
-	}
 	f.http = &http.Client{Timeout: meterTimeout, Transport: &http.Transport{DisableCompression: true, TLSClientConfig: f.options.TLS}}
 	for range max(load.Connections, 1) {
 		c, err := client.Dial(ctx, f.options)
