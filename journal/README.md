@@ -31,6 +31,7 @@ One file for each key decision: the problem, the options with their numbers, the
 | speed | |
 |---|---|
 | [load-generator](load-generator.md) | an open loop that checks every answer |
+| [go-client](go-client.md) | a client as fast as the store: its base, the garbage collector, how much to queue, and finding a new leader |
 | [event-loop](event-loop.md) | what a wake-up costs, and a voter that wakes one thread |
 | [rounds](rounds.md) | when a round begins, and why only two followers get it at once |
 | [failover](failover.md) | why `replace` stalled, how a voter catches up unnoticed, and memory during a bulk load |

@@ -30,7 +30,7 @@ This was settled by argument; only the last was built.
   names the option to set.
 - **rueidis waits longer before it rereads the map the more nodes the map has**: in v1.0.80's source, up to 1 s below
   100 nodes and 30 s from 1,000. Our first map listed all 2,000 voters. It now lists only leaders above 20 groups,
-  which makes that 11 s at 400. That wait cannot be set, and is why [`client/`](../client) is built on go-redis.
+  which makes that 11 s at 400. That wait cannot be set, and is why [`client/`](../client) was first built on go-redis.
 - **Commands for a whole group**, such as listing, would have to be sent to a node by address, and chased by hand after
   a failover. They take a key that only routes them, an *anchor*, and every client then does the chasing.
 
@@ -61,6 +61,8 @@ An oversized value is read past, not buffered, and gets `ERR` on a connection th
 like a lost reply, and the client would send the value again.
 
 ## The Go client
+
+This is its first version. It now has [its own connections](go-client.md), and the same rule.
 
 go-redis may follow redirects but is told never to resend, so that our loop sees every failure. It has to: if one
 attempt's reply was lost and the next gets `OOM`, the honest answer is "unknown", not "full".

@@ -6,6 +6,8 @@ Figures marked *busy* are from a 32-vCPU Xeon virtual machine that was running m
 counts mean anything. The rest are from the quiet machine of [docs/benchmarks.md](../docs/benchmarks.md).
 
 ## Our own connections, not a stock client
+This driver has since been removed, and the generator calls [the Go client](go-client.md), so that its figures are a user's.
+
 | the same generator, 100,000 reads and updates a second, two runs (*busy*) | generator's cores |
 |---|--:|
 | rueidis 1.0.80, one `DoMulti` for each tick, which is its cheapest way (`measure stock` at 724145f) | 1.36, 1.82 |
