@@ -28,6 +28,7 @@ var cli struct {
 	Stop   stopCommand   `cmd:"" help:"Stop every process that was started here."`
 	Drain  drainCommand  `cmd:"" help:"Reschedule voters all over the fleet at one moment."`
 	Freeze freezeCommand `cmd:"" help:"Freeze a leader with writes in flight, and hand its slot to a copy."`
+	Probe  probeCommand  `cmd:"" help:"Measure a bare round trip to another machine, and this one's load."`
 }
 
 func main() {

@@ -34,6 +34,8 @@ func (r *Result) Print(w io.Writer) {
 		r.Steps[i].printExceptions(w)
 	}
 	fmt.Fprintf(w, "groups     %v\n", r.Subset(All))
+	summary := r.Summary()
+	fmt.Fprintf(w, "worst      write p99 of all groups in any %v %.1f ms; longest call %.0f ms\n", Window, summary.WorstWindowP99, summary.LongestCall)
 	if r.Voters.Count > 0 {
 		fmt.Fprintf(w, "voters     %v\n", r.Voters)
 	}

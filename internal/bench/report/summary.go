@@ -6,8 +6,12 @@ import "time"
 type Summary struct {
 	Steps         []StepSummary `json:"steps"`
 	WorstGroupP99 float64       `json:"worst_group_write_p99_ms"`
-	LongestGap    float64       `json:"longest_gap_ms"`
-	SecondsP99    []float64     `json:"write_p99_ms_by_second"`
+	// WorstWindowP99 is that of all groups together, in the worst Window that begins on any second.
+	WorstWindowP99 float64 `json:"worst_window_write_p99_ms"`
+	// LongestCall is the longest that any read or write took.
+	LongestCall float64   `json:"longest_call_ms"`
+	LongestGap  float64   `json:"longest_gap_ms"`
+	SecondsP99  []float64 `json:"write_p99_ms_by_second"`
 }
 
 // StepSummary is a step's main figures.
@@ -34,6 +38,14 @@ func (r *Result) Summary() Summary {
 	s := Summary{WorstGroupP99: ms(all.WorstP99), LongestGap: ms(all.Gap.Length)}
 	for i := range r.Steps {
 		s.Steps = append(s.Steps, r.Steps[i].Summary())
+		s.LongestCall = max(s.LongestCall, ms(r.Steps[i].Writes.Percentile(100)), ms(r.Steps[i].Reads.Percentile(100)))
+	}
+	for from, length := 0, min(int(Window/time.Second), len(r.Timeline)); length > 0 && from+length <= len(r.Timeline); from++ {
+		window := Coarse()
+		for _, second := range r.Timeline[from : from+length] {
+			window.Add(second.Writes)
+		}
+		s.WorstWindowP99 = max(s.WorstWindowP99, ms(window.Percentile(99)))
 	}
 	for _, second := range r.Timeline {
 		s.SecondsP99 = append(s.SecondsP99, ms(second.Writes.Percentile(99)))
