@@ -30,6 +30,8 @@ type meter struct {
 // watch reads the meters from start until end.
 func watch(ctx context.Context, store Store, groups []int, start, end time.Duration) (_ report.Voters, ownCores float64) {
 	m := meter{store: store, groups: groups, last: map[string]Usage{}}
+	// A first reading makes the connections, so that their handshakes fall in the warm-up.
+	(&meter{store: store, groups: groups, last: map[string]Usage{}}).read(ctx)
 	sleepUntil(ctx, start)
 	ownCPU := ownCPUTime()
 	period := max(meterPeriod, meterPeriodPerGroup*time.Duration(len(groups)))

@@ -2,12 +2,11 @@ package main
 
 import (
 	"fmt"
-	"maps"
-	"math/rand/v2"
+	"net"
 	"slices"
-	"strconv"
-	"strings"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"example.com/muster/internal/fleet"
 	"example.com/muster/internal/rig"
@@ -21,87 +20,121 @@ type drainCommand struct {
 	Originals string        `default:"survive" enum:"survive,die" help:"What becomes of those after the race."`
 	Race      time.Duration `default:"3s" help:"How long the race lasts."`
 	Kill      bool          `help:"Stop the others with SIGKILL, not SIGTERM."`
+	Port      int           `default:"6998" help:"The port on which every host receives volumes."`
 	Seed      uint64        `default:"1"`
 	Plan      bool          `help:"Only list the groups touched, and those that lose a majority."`
 }
 
-type seat struct{ group, slot int }
+const (
+	// sendCopiesAhead is how long before the moment the racing copies set out. Every host must be listening by then.
+	sendCopiesAhead = 10 * time.Second
+	drainPatience   = 2 * time.Minute
+)
 
-// plan returns the voters to reschedule. The first c.Copies race a copy.
-func (c drainCommand) plan(groups int) (chosen []seat, perGroup map[int]int) {
-	perGroup = map[int]int{}
-	for _, i := range rand.New(rand.NewPCG(c.Seed, 0)).Perm(groups * fleet.Slots) {
-		if s := (seat{i / fleet.Slots, i % fleet.Slots}); len(chosen) < c.Voters && perGroup[s.group] < c.Most {
-			chosen = append(chosen, s)
-			perGroup[s.group]++
-		}
-	}
-	return chosen, perGroup
+// An arrival is a volume that has reached this host.
+type arrival struct {
+	seat
+	dir string
+	err error
 }
 
+// Run moves voters with their volumes to other hosts of the same zone.
 func (c drainCommand) Run(h *host) error {
-	chosen, perGroup := c.plan(h.Config.Groups)
+	moves := c.plan(h.Config, h.where)
 	if c.Plan {
-		fmt.Println(groupsWith(perGroup, 1))
-		fmt.Println(groupsWith(perGroup, 3))
+		fmt.Println(groupsWith(moves, 1))
+		fmt.Println(groupsWith(moves, 3))
 		return nil
 	}
-	c.await(copyAhead)
-	var stopped, raced []*rig.Process
-	var copies []rig.Place
-	for _, p := range h.voters {
-		switch at := slices.Index(chosen, seat{p.Group, p.Slot}); {
-		case at >= c.Copies:
-			stopped = append(stopped, p)
-		case at >= 0:
-			raced, copies = append(raced, p), append(copies, h.moved(p.Place).On(h.Copy(p.Data)))
-		}
+	listener, err := net.Listen("tcp", fleet.JoinAddr(cli.Host, c.Port))
+	h.Must(err)
+	defer listener.Close()
+	incoming := slices.DeleteFunc(slices.Clone(moves), func(m move) bool { return m.to != cli.Host })
+	arrivals := make(chan arrival, len(incoming))
+	for range incoming {
+		dir := h.EmptyDir()
+		go func() { arrivals <- receive(listener, dir) }()
 	}
 
-	began := c.await(0)
-	var holders, losers []*rig.Process
-	for i, p := range raced {
-		if c.Originals == "die" {
-			holders = append(holders, h.startHeir(p, copies[i]))
+	departures := c.depart(h, moves)
+	var holders []*rig.Process
+	for range incoming {
+		var a arrival
+		select {
+		case a = <-arrivals:
+		case <-time.After(drainPatience):
+			return fmt.Errorf("a volume did not arrive: give every host the same command, at least %v ahead", sendCopiesAhead)
+		}
+		h.Must(a.err)
+		place := h.moved(rig.Place{Group: a.Group, Slot: a.Slot, Host: cli.Host, Node: cli.Host, Data: a.dir})
+		if m := incoming[slices.IndexFunc(incoming, func(m move) bool { return m.seat == a.seat })]; c.succeeds(m) {
+			holders = append(holders, h.startVoter(place))
 		} else {
-			holders, losers = append(holders, p), append(losers, h.startStray(copies[i]))
+			loser := h.startStray(place)
+			departures.Go(func() error { return c.watchLoser(loser) })
 		}
 	}
-	race := make(chan error, 1)
-	go func() { race <- c.race(raced, losers) }()
-	if c.Kill {
+	h.awaitReady(holders, time.Unix(c.At, 0), drainPatience)
+	h.save()
+	return departures.Wait()
+}
+
+func receive(listener net.Listener, dir string) arrival {
+	conn, err := listener.Accept()
+	if err != nil {
+		return arrival{err: err}
+	}
+	of, err := receiveVolume(conn, dir)
+	return arrival{of, dir, err}
+}
+
+// depart returns just after the moment, when this host's part of the drain is stopped and on its way.
+func (c drainCommand) depart(h *host, moves []move) *errgroup.Group {
+	var departures errgroup.Group
+	var stopped []*rig.Process
+	send := func(p *rig.Process) error {
+		m := moves[slices.IndexFunc(moves, func(m move) bool { return m.seat == seat{p.Group, p.Slot} })]
+		return sendVolume(fleet.JoinAddr(m.to, c.Port), m.seat, p.Data)
+	}
+	c.await(sendCopiesAhead)
+	for _, m := range moves {
+		if m.from != cli.Host {
+			continue
+		}
+		p := h.voters[slices.IndexFunc(h.voters, func(p *rig.Process) bool { return m.seat == seat{p.Group, p.Slot} })]
+		if c.succeeds(m) {
+			h.release(p)
+		}
+		if !m.raced {
+			stopped = append(stopped, p)
+			continue
+		}
+		departures.Go(func() error {
+			err := send(p)
+			if c.await(0); c.Originals == "die" {
+				time.Sleep(c.Race)
+				p.Kill()
+			}
+			return err
+		})
+	}
+	if c.await(0); c.Kill {
 		rig.Kill(stopped...)
 	} else {
 		h.Term(stopped...)
 	}
 	for _, p := range stopped {
-		holders = append(holders, h.startHeir(p, h.moved(p.Place)))
+		departures.Go(func() error { return send(p) })
 	}
-	h.Must(<-race)
-	h.awaitReady(holders, began, time.Minute)
-	return nil
+	return &departures
 }
 
-// race returns once it is over. Meanwhile no copy that should lose may be ready.
-func (c drainCommand) race(originals, losers []*rig.Process) error {
-	for end := time.Now().Add(c.Race); len(originals) > 0 && time.Now().Before(end); time.Sleep(50 * time.Millisecond) {
-		if err := rig.NoneReady(losers...)(); err != nil {
+// watchLoser fails if a copy that should lose its race is ready at any time in it.
+func (c drainCommand) watchLoser(loser *rig.Process) error {
+	for end := time.Now().Add(c.Race); time.Now().Before(end); time.Sleep(50 * time.Millisecond) {
+		if err := rig.NoneReady(loser)(); err != nil {
 			return err
 		}
 	}
-	if c.Originals == "die" {
-		rig.Kill(originals...)
-	}
 	return nil
-}
-
-// groupsWith lists the groups that lose at least so many voters, as bench's --subset takes them.
-func groupsWith(perGroup map[int]int, least int) string {
-	var groups []string
-	for _, group := range slices.Sorted(maps.Keys(perGroup)) {
-		if perGroup[group] >= least {
-			groups = append(groups, strconv.Itoa(group))
-		}
-	}
-	return strings.Join(groups, ",")
 }

@@ -23,12 +23,15 @@ type host struct {
 	// voters are the processes that should hold a slot, and strays those that should not.
 	voters, strays []*rig.Process
 	nextPort       int
+	// where is the same on every host, since each plans every drain.
+	where placement
 }
 
 // A state is a host as it is kept between commands.
 type state struct {
 	Voters, Strays []savedProcess
 	NextPort       int
+	Where          placement
 }
 
 type savedProcess struct {
@@ -45,9 +48,7 @@ func openHost(config *fleet.Config) *host {
 	h.Fleet = rig.Open(h.Program, config, rig.Options{Binary: binary, Root: cli.Data, Logs: cli.Logs, Detach: true})
 
 	var s state
-	if saved, err := os.ReadFile(stateFile()); errors.Is(err, fs.ErrNotExist) {
-		s = h.firstState()
-	} else {
+	if saved, err := os.ReadFile(stateFile()); !errors.Is(err, fs.ErrNotExist) {
 		h.Must(errors.Join(err, json.Unmarshal(saved, &s)))
 	}
 	adopt := func(saved []savedProcess) (processes []*rig.Process) {
@@ -56,18 +57,25 @@ func openHost(config *fleet.Config) *host {
 		}
 		return processes
 	}
-	h.voters, h.strays, h.nextPort = adopt(s.Voters), adopt(s.Strays), s.NextPort
+	h.voters, h.strays, h.nextPort, h.where = adopt(s.Voters), adopt(s.Strays), s.NextPort, s.Where
+	h.addNewGroups()
 	return h
 }
 
-func (h *host) firstState() (s state) {
-	for v := range h.Config.All() {
-		if home := h.Home(v.Group, v.Slot); home.Host == cli.Host {
-			s.Voters = append(s.Voters, savedProcess{Place: home.On(filepath.Join(cli.Data, v.String()))})
-			s.NextPort = max(s.NextPort, home.Port+fleet.PortsPerVoter)
+// addNewGroups takes on this host's voters of the groups that it has not seen before.
+func (h *host) addNewGroups() {
+	for group := len(h.where); group < h.Config.Groups; group++ {
+		var hosts [fleet.Slots]string
+		for slot := range hosts {
+			home := h.Home(group, slot)
+			if hosts[slot] = home.Host; home.Host == cli.Host {
+				data := filepath.Join(cli.Data, fleet.Voter{Group: group, Slot: slot}.String())
+				h.voters = append(h.voters, h.Adopt(home.On(data), 0))
+				h.nextPort = max(h.nextPort, home.Port+fleet.PortsPerVoter)
+			}
 		}
+		h.where = append(h.where, hosts)
 	}
-	return s
 }
 
 func (h *host) save() {
@@ -77,7 +85,8 @@ func (h *host) save() {
 		}
 		return saved
 	}
-	text, err := json.Marshal(state{describe(h.voters), describe(h.strays), h.nextPort})
+	running := slices.DeleteFunc(slices.Clone(h.strays), func(p *rig.Process) bool { return !p.Running() })
+	text, err := json.Marshal(state{describe(h.voters), describe(running), h.nextPort, h.where})
 	h.Must(errors.Join(err, os.WriteFile(stateFile(), text, 0o644)))
 }
 
@@ -88,7 +97,7 @@ func (h *host) moved(place rig.Place) rig.Place {
 	return place
 }
 
-// startStray starts a process that should not get its slot. Like startHeir it
+// startStray starts a process that should not get its slot. Like startVoter it
 // saves the state at once, so that no failure can leave a process unrecorded.
 func (h *host) startStray(place rig.Place) *rig.Process {
 	p := h.Start(place)
@@ -97,14 +106,25 @@ func (h *host) startStray(place rig.Place) *rig.Process {
 	return p
 }
 
-// startHeir starts the process that is to hold old's slot from now on.
-func (h *host) startHeir(old *rig.Process, place rig.Place) *rig.Process {
-	heir := h.Start(place)
-	if h.voters[slices.Index(h.voters, old)] = heir; old.Running() {
+// startVoter starts a process that is to hold its slot.
+func (h *host) startVoter(place rig.Place) *rig.Process {
+	p := h.Start(place)
+	h.voters = append(h.voters, p)
+	h.save()
+	return p
+}
+
+// release notes that a process is no longer to hold its slot.
+func (h *host) release(old *rig.Process) {
+	if h.voters = slices.DeleteFunc(slices.Clone(h.voters), func(p *rig.Process) bool { return p == old }); old.Running() {
 		h.strays = append(h.strays, old)
 	}
-	h.save()
-	return heir
+}
+
+// startHeir starts the process that is to hold old's slot from now on.
+func (h *host) startHeir(old *rig.Process, place rig.Place) *rig.Process {
+	h.release(old)
+	return h.startVoter(place)
 }
 
 // awaitReady prints how long after a moment the last of the processes was ready.

@@ -26,7 +26,7 @@ var cli struct {
 
 	Start  startCommand  `cmd:"" help:"Start this host's voters where they last ran, and wait until they are ready."`
 	Stop   stopCommand   `cmd:"" help:"Stop every process that was started here."`
-	Drain  drainCommand  `cmd:"" help:"Reschedule voters all over the fleet at one moment."`
+	Drain  drainCommand  `cmd:"" help:"Move voters all over the fleet to other hosts, at one moment."`
 	Freeze freezeCommand `cmd:"" help:"Freeze a leader with writes in flight, and hand its slot to a copy."`
 	Probe  probeCommand  `cmd:"" help:"Measure a bare round trip to another machine, and this one's load."`
 }
@@ -76,7 +76,7 @@ type moment struct {
 	At int64 `required:"" help:"When to act, as date +%s counts."`
 }
 
-// copyAhead is how long before the moment disks are copied.
+// copyAhead is how long before the moment a frozen leader's disk is copied.
 const copyAhead = 4 * time.Second
 
 // await sleeps until so long before the moment.

@@ -43,7 +43,7 @@ func TestEveryCommandOnOneHost(t *testing.T) {
 	scale("", "start", "--wait=0", fmt.Sprint("--spare-port=", spare.First))
 	f.MustRun("form")
 	scale("Every promise that was tested held", "freeze", now, "--for=1s", "--watch=1s", "--sessions=100")
-	scale("2 ready", "drain", now, "--voters=2", "--copies=0")
+	scale("2 ready", "drain", now, "--voters=2", "--copies=0", fmt.Sprint("--port=", spare.First+14))
 	scale("stopped 6 processes", "stop")
 	scale("5 ready", "start")
 }

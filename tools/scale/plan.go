@@ -1,0 +1,80 @@
+package main
+
+import (
+	"cmp"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"strings"
+
+	"example.com/muster/internal/fleet"
+)
+
+type seat struct{ Group, Slot int }
+
+// A move is one voter's part in a drain.
+type move struct {
+	seat
+	from, to string
+	// raced means that a copy of the volume starts there while the voter still runs here.
+	raced bool
+}
+
+// A placement is the host of every voter, by group and slot.
+type placement [][fleet.Slots]string
+
+// plan returns the same moves on every host, and leaves the voters' future hosts in where.
+func (c drainCommand) plan(config *fleet.Config, where placement) (moves []move) {
+	var hosts []string
+	voters := map[string]int{}
+	for _, group := range where {
+		for _, host := range group {
+			if voters[host]++; voters[host] == 1 {
+				hosts = append(hosts, host)
+			}
+		}
+	}
+	perGroup, before := map[int]int{}, slices.Clone(where)
+	for _, i := range rand.New(rand.NewPCG(c.Seed, 0)).Perm(len(where) * fleet.Slots) {
+		m := move{seat: seat{i / fleet.Slots, i % fleet.Slots}, raced: len(moves) < c.Copies}
+		if len(moves) == c.Voters || perGroup[m.Group] == c.Most {
+			continue
+		}
+		// It goes to the emptiest host of its zone that the group does not use, or stays if there is none.
+		m.from = where[m.Group][m.Slot]
+		m.to = m.from
+		free := slices.DeleteFunc(slices.Clone(hosts), func(host string) bool {
+			return config.ZoneOf(host) != config.ZoneOf(m.from) || slices.Contains(before[m.Group][:], host) || slices.Contains(where[m.Group][:], host)
+		})
+		if len(free) > 0 {
+			m.to = slices.MinFunc(free, func(a, b string) int { return cmp.Compare(voters[a], voters[b]) })
+		}
+		if c.succeeds(m) {
+			where[m.Group][m.Slot] = m.to
+			voters[m.from]--
+		}
+		voters[m.to]++
+		perGroup[m.Group]++
+		moves = append(moves, m)
+	}
+	return moves
+}
+
+// succeeds reports whether the process at the far end of a move should come to hold the slot.
+func (c drainCommand) succeeds(m move) bool { return !m.raced || c.Originals == "die" }
+
+// groupsWith lists the groups that have at least so many moves, as bench's --subset takes them.
+func groupsWith(moves []move, least int) string {
+	perGroup := map[int]int{}
+	for _, m := range moves {
+		perGroup[m.Group]++
+	}
+	var groups []string
+	for _, group := range slices.Sorted(maps.Keys(perGroup)) {
+		if perGroup[group] >= least {
+			groups = append(groups, strconv.Itoa(group))
+		}
+	}
+	return strings.Join(groups, ",")
+}
