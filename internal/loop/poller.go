@@ -60,7 +60,6 @@ type poller struct {
 	activity  int
 	parked    bool // at some time in this period
 
-	slice    slice
 	cpuTime  time.Duration // the process's, when this period began
 	cpuShare float64       // how many processors it used in the last
 }
@@ -182,7 +181,6 @@ func (p *poller) beginPeriod(now time.Duration) {
 	cpuTime := rawCPUTime()
 	p.cpuShare, p.cpuTime = float64(cpuTime-p.cpuTime)/float64(now-p.periodEnd+period), cpuTime
 	p.periodEnd, p.activity, p.parked = now+period, 0, false
-	p.slice.follow(busy)
 	// Holding the only processor would starve every other goroutine.
 	if busy && runtime.GOMAXPROCS(0) > 1 {
 		p.stopParking()
