@@ -7,18 +7,81 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
+
+	"github.com/zeebo/xxh3"
 )
 
 // This is the client's side of the protocol in internal/session/alias.go.
 
 // Lookup reads the session that carries an alias, in at most two round trips.
 // The error is ErrNotFound if, at some instant during the call, none did.
+//
+// It takes one if this client has lately written or looked up the alias, and the
+// same session still carries it.
 func (s *Store[T]) Lookup(ctx context.Context, alias string) (Session[T], error) {
-	key, _, err := s.client.reservation(ctx, alias)
+	c := s.client
+	resolve := sync.OnceValues(func() (string, error) {
+		key, _, err := c.reservation(ctx, alias)
+		return key, err
+	})
+	// No two sessions carry one alias, so finding it on the guessed one settles the
+	// matter. The alias is resolved meanwhile, so that a wrong guess costs no time.
+	if key, ok := c.guesses.find(alias); ok {
+		go resolve()
+		if found, err := s.describe(ctx, "SESSION.DESCRIBE", key, "ALIAS", alias); err == nil {
+			return found, nil
+		}
+	}
+	key, err := resolve()
 	if err != nil {
 		return Session[T]{}, err
 	}
+	c.guesses.remember(alias, key)
 	return s.describe(ctx, "SESSION.DESCRIBE", key, "ALIAS", alias)
+}
+
+// guesses remembers which keys aliases have lately led to. Each alias has one place, and
+// displaces whatever is there, so the memory is bounded and no lock is needed.
+type guesses [1 << 16]atomic.Pointer[guess]
+
+type guess struct{ alias, key string }
+
+func (g *guesses) place(alias string) *atomic.Pointer[guess] {
+	return &g[xxh3.HashString(alias)%uint64(len(g))]
+}
+
+func (g *guesses) remember(alias, key string) { g.place(alias).Store(&guess{alias, key}) }
+
+func (g *guesses) find(alias string) (key string, ok bool) {
+	if last := g.place(alias).Load(); last != nil && last.alias == alias {
+		return last.key, true
+	}
+	return "", false
+}
+
+// Reserve takes the first step of giving aliases to the session with this key, so that the
+// write which has the returned option needs only one round trip. Call it as soon as the
+// aliases are known. If the write comes more than two seconds later, it may have to reserve again.
+func (c *Client) Reserve(ctx context.Context, key string, aliases ...string) (Option, error) {
+	aliases = slices.Compact(slices.Sorted(slices.Values(aliases)))
+	reserved, err := c.reserveAll(ctx, aliases, key)
+	if err != nil {
+		return nil, err
+	}
+	return func(w *write) {
+		for _, alias := range aliases {
+			Alias(alias)(w)
+		}
+		w.ahead = reservations{key, len(aliases), reserved}
+	}, nil
+}
+
+// reservations are the options by which a write to key takes so many aliases.
+type reservations struct {
+	key     string
+	aliases int
+	options []any
 }
 
 func (c *Client) reservation(ctx context.Context, alias string) (key, token string, err error) {
@@ -36,6 +99,9 @@ func (c *Client) reserveAll(ctx context.Context, aliases []string, key string) (
 	for i, alias := range aliases {
 		all.Go(func() {
 			token, err := c.reserve(ctx, alias, key)
+			if err == nil {
+				c.guesses.remember(alias, key)
+			}
 			options[i], errs[i] = []any{"ALIAS", alias, token}, err
 		})
 	}

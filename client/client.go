@@ -74,6 +74,7 @@ type Client struct {
 	owners  []uint16 // for each hash slot, an index into groups
 	poller  *coalesce.Poller
 
+	guesses   guesses
 	admission admission
 	// busy wakes the watchdog when a call begins and is the only one.
 	busy    chan struct{}

@@ -14,7 +14,8 @@ type Option func(*write)
 
 type write struct {
 	command *command
-	aliases []string // to be reserved first
+	aliases []string     // to be reserved first
+	ahead   reservations // from Reserve
 	id      string
 }
 
@@ -35,7 +36,7 @@ func Untag(name string) Option { return option("UNTAG", name) }
 
 // Alias gives the session a further key, such as "ip:10.45.0.7". The write
 // fails with ErrAliasTaken if another session carries it. Aliases cost a write
-// one more round trip, however many they are.
+// one more round trip, however many they are, unless [Client.Reserve] has made it already.
 func Alias(alias string) Option {
 	return func(w *write) {
 		if !slices.Contains(w.aliases, alias) {
@@ -81,7 +82,7 @@ func (c *Client) write(ctx context.Context, call *call, options []Option) (Stamp
 		return Stamp{}, fmt.Errorf("%w: a write cannot have both ID and Alias", ErrRejected)
 	}
 	for wait, unreserved := backoff(0), call.command; ; call.command = unreserved {
-		reserved, err := c.reserveAll(ctx, w.aliases, string(call.key))
+		reserved, err := w.reserve(ctx, c, string(call.key))
 		if err != nil {
 			return Stamp{}, err
 		}
@@ -95,6 +96,15 @@ func (c *Client) write(ctx context.Context, call *call, options []Option) (Stamp
 			return Stamp{}, outOfTime(err)
 		}
 	}
+}
+
+// reserve reserves the write's aliases. The first time, it uses what was reserved ahead if that covers them all.
+func (w *write) reserve(ctx context.Context, c *Client, key string) ([]any, error) {
+	ahead := w.ahead
+	if w.ahead = (reservations{}); ahead.key == key && ahead.aliases == len(w.aliases) {
+		return ahead.options, nil
+	}
+	return c.reserveAll(ctx, w.aliases, key)
 }
 
 // writeOnce performs a write under one ID, which is random if none is given.

@@ -10,6 +10,9 @@ const (
 	// long as the step took.
 	checkpointRest = 3
 	catchUpRest    = 1
+	// An urgent step that is quicker than quickStep earns no rest. The group is a voter
+	// short meanwhile, and no sync can have waited longer than that for the step.
+	quickStep = 1500 * time.Microsecond
 	// longestStep tells a step from the gap between two snapshots.
 	longestStep = 250 * time.Millisecond
 )
@@ -30,8 +33,9 @@ func (p *pacer) pace(_ int64, urgent bool) {
 	if urgent {
 		rest = catchUpRest
 	}
-	if last := time.Duration(p.resumed.Load()); last > 0 && p.now()-last < longestStep {
-		p.sleep(rest * (p.now() - last))
+	last := time.Duration(p.resumed.Load())
+	if step := p.now() - last; last > 0 && step < longestStep && (!urgent || step >= quickStep) {
+		p.sleep(rest * step)
 	}
 	p.resumed.Store(int64(p.now()))
 }

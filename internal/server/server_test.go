@@ -162,6 +162,7 @@ func TestSnapshotsRestInProportionToTheirSteps(t *testing.T) {
 		{time.Millisecond, false, 0},
 		{2 * time.Millisecond, false, 6 * time.Millisecond},
 		{10 * time.Millisecond, true, 10 * time.Millisecond},
+		{time.Millisecond, true, 0},
 		{time.Minute, false, 0},
 	} {
 		now, rested = now+c.step, 0

@@ -38,6 +38,7 @@ type commands struct {
 	Load     loadCmd     `cmd:"" help:"Run muster bench: throughput, tails, CPU and memory."`
 	Ladder   ladderCmd   `cmd:"" help:"Offer several rates, letting the fleet drain between them."`
 	Costs    costsCmd    `cmd:"" help:"Count the CPU, wake-ups, syncs and packets of a group at its usual load."`
+	Aliases  aliasesCmd  `cmd:"" help:"Time the calls that use aliases, beside the usual load."`
 	Overload overloadCmd `cmd:"" help:"Offer the peak, five times the peak, and the peak again."`
 	Gap      gapCmd      `cmd:"" help:"Time the gap in a group's writes when it loses its leader."`
 	Follower followerCmd `cmd:"" help:"Measure with one follower frozen or slow."`

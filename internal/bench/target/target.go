@@ -56,6 +56,9 @@ func Dial(ctx context.Context, config *fleet.Config, load bench.Load) (_ *Fleet,
 	return f, nil
 }
 
+// Options returns what its clients were dialled with.
+func (f *Fleet) Options() client.Options { return f.options }
+
 // Close closes the clients.
 func (f *Fleet) Close() {
 	for _, c := range f.clients {

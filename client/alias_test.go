@@ -1,0 +1,50 @@
+package client_test
+
+import (
+	"crypto/rand"
+	"errors"
+	"testing"
+
+	"example.com/muster/client"
+)
+
+func TestAWrongGuessOfAnAliasIsNeverTheAnswer(t *testing.T) {
+	ctx, alias := t.Context(), unique("guessed")
+	first, second := unique("first"), unique("second")
+	// No alias is ever resolved for this client, so it can only guess.
+	guesser := scripted(t, &script{command: "alias.get", mishaps: []mishap{says("ERR not now")}, endless: true})
+	created := must(guesser.Create(ctx, first, "owner", nil, client.Alias(alias)))
+	reader, writer := scripted(t, &script{}), scripted(t, &script{})
+	for _, s := range []*client.Store[[]byte]{guesser, reader} {
+		if found := must(s.Lookup(ctx, alias)); found.Key != first {
+			t.Fatalf("found %q", found.Key)
+		}
+	}
+	must(writer.Update(ctx, first, created.Fence, nil, client.Unalias(alias)))
+	if found, err := reader.Lookup(ctx, alias); !errors.Is(err, client.ErrNotFound) {
+		t.Errorf("an alias that nobody carries led to %q, %v", found.Key, err)
+	}
+	must(writer.Create(ctx, second, "owner", nil, client.Alias(alias)))
+	if found := must(reader.Lookup(ctx, alias)); found.Key != second {
+		t.Errorf("an alias that has moved led to %q", found.Key)
+	}
+}
+
+func TestAliasesReservedAheadAreReservedAgainOnlyIfRevoked(t *testing.T) {
+	ctx := t.Context()
+	c := (&stage{script: &script{}}).connect(t, client.Options{})
+	key, alias := unique("ahead"), unique("alias")
+	reserved := must(c.Reserve(ctx, key, alias, alias))
+	cannotReserve := scripted(t, &script{command: "alias.reserve", mishaps: []mishap{says("ERR not now")}, endless: true})
+	must(cannotReserve.Create(ctx, key, "owner", nil, reserved))
+
+	late, rival, alias := unique("late"), unique("rival"), unique("contested")
+	reserved = must(c.Reserve(ctx, late, alias))
+	must(client.Bytes(c).Create(ctx, rival, "owner", nil, client.Alias(alias)))
+	if _, err := client.Bytes(c).Create(ctx, late, "owner", nil, reserved); !errors.Is(err, client.ErrAliasTaken) {
+		t.Errorf("a write whose reservation was evicted gave %v", err)
+	}
+}
+
+// unique keeps repeated runs of a test apart in the fleet that they share.
+func unique(name string) string { return name + ":" + rand.Text() }
