@@ -51,7 +51,10 @@ func (q *replyQueue) at(i int) *reply {
 
 func (q *replyQueue) push(r reply) {
 	if q.skip+q.len == len(q.chunks)*replyChunk {
-		q.chunks = append(q.chunks, new([replyChunk]reply))
+		// The first touch of a fresh page is a write. A read, such as a check for nil, would make it fault twice.
+		chunk := new([replyChunk]reply)
+		chunk[0] = r
+		q.chunks = append(q.chunks, chunk)
 	}
 	*q.at(q.len) = r
 	q.len++
@@ -105,18 +108,28 @@ const replyBytes = 6 * 8
 
 // appendReply puts the hash slot in the upper half of the last word, which earlier builds ignore.
 func appendReply(buf []byte, r *reply) []byte {
-	for _, v := range [...]uint64{r.id.Hi, r.id.Lo, r.arguments, r.version, r.fence, uint64(r.hashSlotPlusOne)<<32 | uint64(r.until)} {
-		buf = binary.LittleEndian.AppendUint64(buf, v)
-	}
-	return buf
+	buf = slices.Grow(buf, replyBytes)
+	b := (*[replyBytes]byte)(buf[len(buf) : len(buf)+replyBytes])
+	le := binary.LittleEndian
+	le.PutUint64(b[0:], r.id.Hi)
+	le.PutUint64(b[8:], r.id.Lo)
+	le.PutUint64(b[16:], r.arguments)
+	le.PutUint64(b[24:], r.version)
+	le.PutUint64(b[32:], r.fence)
+	le.PutUint64(b[40:], uint64(r.hashSlotPlusOne)<<32|uint64(r.until))
+	return buf[:len(buf)+replyBytes]
 }
 
 func (d *decoder) reply() reply {
-	r := reply{
-		id:        xxh3.Uint128{Hi: d.fixed64(), Lo: d.fixed64()},
-		arguments: d.fixed64(), version: d.fixed64(), fence: d.fixed64(),
+	if len(d.rest) < replyBytes {
+		d.fail()
+		return reply{}
 	}
-	last := d.fixed64()
-	r.until, r.hashSlotPlusOne = uint32(last), uint16(last>>32)
-	return r
+	b, le := (*[replyBytes]byte)(d.rest), binary.LittleEndian
+	d.rest = d.rest[replyBytes:]
+	return reply{
+		id:        xxh3.Uint128{Hi: le.Uint64(b[0:]), Lo: le.Uint64(b[8:])},
+		arguments: le.Uint64(b[16:]), version: le.Uint64(b[24:]), fence: le.Uint64(b[32:]),
+		until: le.Uint32(b[40:]), hashSlotPlusOne: le.Uint16(b[44:]),
+	}
 }

@@ -138,6 +138,7 @@ func (rs *replies) index() {
 func (rs *replies) rebuild(s *shard, random uint32) {
 	old := s.slots
 	s.slots, s.used = make([]slot, max(leastSlots, 2*uint64(s.live)+uint64(s.live)*uint64(random)>>32)), 0
+	clear(s.slots) // a fresh page that is read before it is written faults twice
 	for _, sl := range old {
 		if _, ok := rs.position(sl); ok {
 			s.insert(sl)
