@@ -47,7 +47,8 @@ type Options struct {
 	// ServerName is empty, the first voter is verified by its host in Addrs, and
 	// the name is taken from its certificate.
 	TLS *tls.Config
-	// Password is a line of the fleet's credentials/passwords.
+	// Password is the one that `muster user add` printed for Username. With no
+	// Username it is the default user's: a line of the fleet's credentials/passwords.
 	Password string
 	// MaxCalls bounds the calls in progress. Beyond it a call fails at once with
 	// ErrOverloaded. No group may have more calls than are still free, so one group
@@ -64,6 +65,9 @@ type Options struct {
 	// Dialer, if set, opens connections in place of a [net.Dialer]. TLS is added
 	// to what it returns.
 	Dialer func(ctx context.Context, network, addr string) (net.Conn, error)
+	// Username names the user to log in as. A call that its role or prefixes forbid
+	// fails with ErrNotPermitted, and listings and expiries leave out other keys.
+	Username string
 }
 
 // Client is a connection to a fleet.
@@ -96,6 +100,8 @@ func Dial(ctx context.Context, o Options) (*Client, error) {
 	switch {
 	case len(o.Addrs) == 0:
 		return nil, errors.New("muster: Options.Addrs is empty: give it a voter's address, such as 127.0.0.1:7000")
+	case o.Username != "" && o.Password == "":
+		return nil, errors.New("muster: Options.Username needs Options.Password")
 	case o.MaxCalls < 0 || o.AttemptTimeout < 0:
 		return nil, errors.New("muster: Options.MaxCalls and Options.AttemptTimeout cannot be negative")
 	}
@@ -106,7 +112,7 @@ func Dial(ctx context.Context, o Options) (*Client, error) {
 	}
 	l, err := discover(ctx, o)
 	if err != nil {
-		return nil, fmt.Errorf("muster: cannot reach the fleet through %v (is it running, and are TLS and the password right?): %w", o.Addrs, err)
+		return nil, fmt.Errorf("muster: cannot reach the fleet through %v (is it running, and are TLS, the user and the password right?): %w", o.Addrs, err)
 	}
 	if o.TLS != nil {
 		o.TLS = o.TLS.Clone() // attempts at other addresses may still be reading the original

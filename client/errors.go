@@ -31,6 +31,8 @@ var (
 	ErrFull = errors.New("muster: full")
 	// ErrRejected means bad input or a bad password.
 	ErrRejected = errors.New("muster: rejected")
+	// ErrNotPermitted means that the call is beyond the user's role or prefixes. It matches ErrRejected too.
+	ErrNotPermitted = fmt.Errorf("%w: not permitted", ErrRejected)
 )
 
 // ErrUnknown means that a write was given up while it may have taken effect,
@@ -64,8 +66,11 @@ func firstWord(reply error) string {
 
 // refusal wraps an error reply that repeating the command would not cure.
 func refusal(reply error) error {
-	if firstWord(reply) == "OOM" {
+	switch firstWord(reply) {
+	case "OOM":
 		return fmt.Errorf("%w: %v", ErrFull, reply)
+	case "NOPERM":
+		return fmt.Errorf("%w: %v", ErrNotPermitted, reply)
 	}
 	return fmt.Errorf("%w: %v", ErrRejected, reply)
 }

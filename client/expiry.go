@@ -95,6 +95,9 @@ type feed[T any] struct {
 }
 
 func (f *feed[T]) follow(ctx context.Context) error {
+	// A named user's page may be empty because its events are other users'.
+	// The cursor has then moved, and the next page comes only after that is acknowledged.
+	named, acknowledged := f.store.client.options.Username != "", ""
 	for {
 		reply, err := f.command(ctx, "EXPIRED.READ")
 		if errors.Is(err, ErrNotFound) {
@@ -106,11 +109,12 @@ func (f *feed[T]) follow(ctx context.Context) error {
 		cursor, missed, events := page.text(), page.number(), page.array()
 		switch {
 		case err != nil:
-		case missed == 0 && !events.more():
+		case missed == 0 && !events.more() && (!named || cursor == acknowledged):
 			err = sleep(ctx, cmp.Or(f.Poll, 500*time.Millisecond))
 		default:
 			if err = f.deliver(ctx, missed, events); err == nil {
 				_, err = f.command(ctx, "EXPIRED.ACK", cursor)
+				acknowledged = cursor
 			}
 		}
 		if err != nil {

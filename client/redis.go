@@ -19,7 +19,7 @@ func (c *Client) Redis() *redis.ClusterClient {
 	if c.redis == nil {
 		o := c.options
 		c.redis = redis.NewClusterClient(&redis.ClusterOptions{
-			Addrs: o.Addrs, Password: o.Password,
+			Addrs: o.Addrs, Username: o.Username, Password: o.Password,
 			Dialer:      func(ctx context.Context, _, addr string) (net.Conn, error) { return o.dialTLS(ctx, addr, nil) },
 			DialTimeout: time.Second, DialerRetries: 1, ReadTimeout: max(o.AttemptTimeout, time.Second), ContextTimeoutEnabled: true,
 			Protocol: 2, DisableIdentity: true, DisableRoutingPolicies: true,

@@ -66,7 +66,9 @@ func (o *Options) open(ctx context.Context, addr string, poller *coalesce.Poller
 		return nil, err
 	}
 	s := &socket{Conn: conn, addr: addr, in: make([]byte, 0, minRead)}
-	if o.Password != "" {
+	if o.Username != "" {
+		s.post("AUTH", o.Username, o.Password)
+	} else if o.Password != "" {
 		s.post("AUTH", o.Password)
 	}
 	return s, nil

@@ -21,6 +21,7 @@ import (
 	"example.com/muster/internal/fleet"
 	"example.com/muster/internal/rig"
 	"example.com/muster/internal/rig/rigtest"
+	"example.com/muster/internal/users"
 )
 
 // dashboard is the part of Grafana's format that Prometheus gets to see.
@@ -126,8 +127,11 @@ func startPrometheus(t *testing.T, program string, f *fleet.Config) prometheus {
 	}
 	voters, err := json.Marshal([]map[string][]string{{"targets": targets}})
 	must(t, err)
-	password, err := f.Password()
-	must(t, err)
+	const password = "what muster user add printed"
+	must(t, f.ChangeUsers(t.Context(), func(l *users.List) error {
+		l.Add(users.User{Name: "prometheus", Role: "monitor", Hashes: []users.Hash{users.HashOf(password)}})
+		return nil
+	}))
 	dir := rigtest.Dir(t)
 	for name, content := range map[string][]byte{
 		"prometheus.yml": []byte(strings.ReplaceAll(config, "10s", "1s")), "alerts.yml": readFile(t, "alerts.yml"),

@@ -46,7 +46,7 @@ func (c *initCmd) Run() error {
   kubectl -n %[2]s exec operator-0 -- muster form
 `, c.Dir, c.Kubernetes)
 	case len(c.Hosts) > 0:
-		fmt.Printf(`Next: copy fleet.toml, routes.pub and credentials/ to each host, keeping operator/ to yourself. Then
+		fmt.Printf(`Next: copy fleet.toml, routes.pub and credentials/ to each host, keeping operator/ and credentials/passwords to yourself. Then
   on each host:  muster up --dir %[1]s --host NAME
   here, once:    muster form --dir %[1]s
 `, c.Dir)

@@ -34,6 +34,7 @@ type commands struct {
 	Backup    backupCmd    `cmd:"" help:"Write every session of a serving fleet to a folder."`
 	Verify    verifyCmd    `cmd:"" help:"Check a backup. It needs no fleet."`
 	Restore   restoreCmd   `cmd:"" help:"Plan, and then confirm, replacing every session with those of a backup."`
+	User      userCmd      `cmd:"" help:"Add, change, list and remove the users that clients log in as."`
 	Rotate    rotateCmd    `cmd:"" help:"Change certificates, the authority, the password or the keys for routes, with no outage."`
 	Manifests manifestsCmd `cmd:"" help:"Print the Kubernetes manifests for a fleet."`
 	Bench     benchCmd     `cmd:"" help:"Measure a running fleet under load."`

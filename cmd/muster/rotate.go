@@ -63,7 +63,7 @@ func (c *rotateCmd) Run(ctx context.Context) error {
 	if routes {
 		fmt.Println("Copy routes.pub and credentials/ to any voter that has a folder of its own. Voters read these keys when they start.")
 	} else {
-		fmt.Println("Copy credentials/ to any voter that has a folder of its own. None needs a restart.")
+		fmt.Println("Copy credentials/, without passwords, to any voter that has a folder of its own. None needs a restart.")
 	}
 	if step.then != "" {
 		fmt.Println("Then:", client.Command("rotate "+c.What+" "+step.then, ""))

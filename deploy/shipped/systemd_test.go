@@ -30,6 +30,7 @@ func TestTheUnitUnderSystemd(t *testing.T) {
 			echo /srv/disk /var/lib/muster/data none bind >>/etc/fstab && systemctl daemon-reload
 			mount /var/lib/muster/data && chown muster /var/lib/muster/data
 			cp -r /mnt/fleet/fleet.toml /mnt/fleet/routes.pub /mnt/fleet/credentials /var/lib/muster/ && chown -R muster /var/lib/muster
+			rm /var/lib/muster/credentials/passwords
 			cp /mnt/muster.service /etc/systemd/system/ && systemctl enable --now muster`)
 		hosts = append(hosts, h)
 	}

@@ -96,11 +96,11 @@ func (c *Client) do(ctx context.Context, method, addr, path string, body []byte,
 		request.Header.Set(h.name, h.value)
 	}
 	if c.fleet.NeedsPassword(host) {
-		password, err := c.fleet.Password()
+		login, err := c.fleet.Login()
 		if err != nil {
 			return nil, err
 		}
-		request.SetBasicAuth("default", password)
+		request.SetBasicAuth(login.User, login.Password)
 	}
 	return client.Do(request)
 }

@@ -5,7 +5,8 @@
 //	routes.pub                  the public keys that check each group's route
 //	credentials/ca.pem          the authorities that voters and clients trust
 //	credentials/operators.pem   the public keys that may sign orders
-//	credentials/passwords       the client passwords, one a line
+//	credentials/passwords       the default user's passwords, one a line; voters do not need them
+//	credentials/users.json      the users, and the hashes of their passwords
 //	credentials/hints.key       the key that authenticates routing hints
 //	credentials/gG.key          the key that signs one group's route
 //	credentials/gG-sS.pem       one voter's certificate and key

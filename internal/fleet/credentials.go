@@ -2,8 +2,6 @@ package fleet
 
 import (
 	"crypto/ed25519"
-	"crypto/sha256"
-	"crypto/subtle"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
@@ -11,7 +9,7 @@ import (
 )
 
 // Credentials are what one voter holds. Its certificate, the authorities and
-// the passwords follow their files. It is safe for concurrent use.
+// the users follow their files. It is safe for concurrent use.
 type Credentials struct {
 	// Operators may sign orders.
 	Operators []ed25519.PublicKey
@@ -24,7 +22,7 @@ type Credentials struct {
 	layout      followedLayout
 	certificate *watched[*tls.Certificate]
 	trust       *watched[*x509.CertPool]
-	passwords   *watched[[]string]
+	users       followedUsers
 }
 
 // Credentials reads one voter's credentials, and checks that peers will accept them.
@@ -42,9 +40,6 @@ func (c *Config) Credentials(group, slot int) (*Credentials, error) {
 	if cr.certificate, err = watch(c.path(credentialsDir, certificateFile(self)), parseOwn); err != nil {
 		return nil, err
 	}
-	if cr.passwords, err = watch(c.PasswordsPath(), parsePasswords); err != nil {
-		return nil, err
-	}
 	if cr.Operators, err = readParsed(c.path(credentialsDir, operatorsFile), parseOperators); err != nil {
 		return nil, err
 	}
@@ -53,6 +48,9 @@ func (c *Config) Credentials(group, slot int) (*Credentials, error) {
 	}
 	var keys []ed25519.PublicKey
 	if cr.GroupKey, keys, err = c.routeKeys(group); err != nil {
+		return nil, err
+	}
+	if err := cr.followUsers(); err != nil {
 		return nil, err
 	}
 	cr.layout.current.Store(newLayout(c, keys))
@@ -142,16 +140,4 @@ func (c *Config) ClientCredentials(host string) (config *tls.Config, password st
 		password, err = c.Password()
 	}
 	return config, password, err
-}
-
-// Accepts reports whether a client's password is one of the fleet's. Its timing
-// gives away neither the passwords nor their lengths.
-func (cr *Credentials) Accepts(password string) bool {
-	offered := sha256.Sum256([]byte(password))
-	matches := 0
-	for _, known := range cr.passwords.get() {
-		digest := sha256.Sum256([]byte(known))
-		matches |= subtle.ConstantTimeCompare(offered[:], digest[:])
-	}
-	return matches == 1
 }

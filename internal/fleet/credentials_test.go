@@ -100,7 +100,7 @@ func TestHalfCopiedFilesChangeNothing(t *testing.T) {
 	if _, err := handshake(peer.PeerTLS(), running.PeerTLS()); err != nil {
 		t.Error(err)
 	}
-	if !running.Accepts(password) || running.Accepts(password[:3]) {
+	if !accepts(running, password) || accepts(running, password[:3]) {
 		t.Error("the password changed")
 	}
 }
@@ -120,7 +120,7 @@ func TestEachRotationStepWorksWithTheOneBefore(t *testing.T) {
 		if _, err := handshake(lagging.PeerTLS(), running.PeerTLS()); err != nil {
 			t.Errorf("step %d: %v", i, err)
 		}
-		if !lagging.Accepts(must(c.Password())) {
+		if !accepts(lagging, must(c.Password())) {
 			t.Errorf("step %d: a lagging voter refuses the password", i)
 		}
 		if held := running.Holding(); held == lagging.Holding() || held != must(c.Credentials(0, 0)).Holding() {
@@ -131,7 +131,7 @@ func TestEachRotationStepWorksWithTheOneBefore(t *testing.T) {
 	stale.VerifyConnection = nil
 	_, err := handshake(stale, running.PeerTLS())
 	wantError(t, err, "unknown authority")
-	if running.Accepts(must(original.Password())) {
+	if accepts(running, must(original.Password())) {
 		t.Error("the old password still works")
 	}
 }
@@ -147,4 +147,8 @@ func TestRotationStepsCannotBeSkipped(t *testing.T) {
 		t.Fatal(err)
 	}
 	wantError(t, c.BeginAuthority(), "finish` first")
+}
+
+func accepts(cr *Credentials, password string) bool {
+	return cr.Authenticate(Login{Password: password}, false) != nil
 }

@@ -75,6 +75,8 @@ type watched[T any] struct {
 	mu    sync.Mutex
 	text  []byte // what value was parsed from
 	value T
+	// version counts the times that value has been parsed.
+	version int
 }
 
 func watch[T any](path string, parse func([]byte) (T, error)) (*watched[T], error) {
@@ -109,5 +111,6 @@ func (w *watched[T]) refresh() error {
 		return fmt.Errorf("%s: %w: copy it again from the folder that `muster init` wrote", w.path, err)
 	}
 	w.text, w.value = text, value
+	w.version++
 	return nil
 }

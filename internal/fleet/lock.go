@@ -23,7 +23,11 @@ const (
 // It cannot exclude someone who has a copy of the folder. The groups do that: an
 // order names epochs, and does nothing unless they are the next ones.
 func (c *Config) Lock(ctx context.Context, command string) (unlock func(), err error) {
-	f, err := os.OpenFile(c.path(lockFile), os.O_RDWR|os.O_CREATE, public)
+	return c.lock(ctx, lockFile, command)
+}
+
+func (c *Config) lock(ctx context.Context, name, command string) (unlock func(), err error) {
+	f, err := os.OpenFile(c.path(name), os.O_RDWR|os.O_CREATE, public)
 	if err != nil {
 		return nil, fmt.Errorf("locking the fleet's folder: %w", err)
 	}

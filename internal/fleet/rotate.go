@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"context"
 	"crypto/rand"
 	"crypto/sha256"
 	"crypto/tls"
@@ -11,6 +12,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"example.com/muster/internal/users"
 )
 
 // A rotation is a few steps, each of which changes the operator's copy of the
@@ -138,19 +141,24 @@ func (c *Config) FinishPassword() error {
 }
 
 func (c *Config) changePasswords(change func([]string) []string) error {
-	passwords, err := readParsed(c.PasswordsPath(), parsePasswords)
-	if err != nil {
-		return err
-	}
-	text := strings.Join(change(passwords), "\n") + "\n"
-	return writeFiles(c.path(credentialsDir), file{passwordsFile, []byte(text), secret})
+	return c.ChangeUsers(context.Background(), func(list *users.List) error {
+		passwords, err := readParsed(c.PasswordsPath(), parsePasswords)
+		if err != nil {
+			return err
+		}
+		passwords = change(passwords)
+		list.Default = hashesOf(passwords...)
+		return writeFiles(c.path(credentialsDir), file{passwordsFile, []byte(strings.Join(passwords, "\n") + "\n"), secret})
+	})
 }
 
 // Holding sums up a voter's credentials without giving them away.
 type Holding struct {
-	// Digest covers the authorities, the passwords, and the voter's
+	// Digest covers the authorities, the users, and the voter's
 	// certificate and key. The key keeps the passwords from being guessed.
 	Digest string `json:"digest"`
+	// Users is the digest of the named users alone.
+	Users string `json:"users,omitempty"`
 	// Expires is when peers will begin to refuse the certificate.
 	Expires time.Time `json:"expires"`
 }
@@ -159,8 +167,8 @@ type Holding struct {
 // whether a step of a rotation has arrived.
 func (cr *Credentials) Holding() Holding {
 	_, trust := cr.trust.getWithText()
-	_, passwords := cr.passwords.getWithText()
+	list := cr.Users().List()
 	certificate, pair := cr.certificate.getWithText()
-	digest := sha256.Sum256(slices.Concat(trust, passwords, pair))
-	return Holding{Digest: hex.EncodeToString(digest[:8]), Expires: certificate.Leaf.NotAfter}
+	digest := sha256.Sum256(slices.Concat(trust, list.Text(), pair))
+	return Holding{Digest: hex.EncodeToString(digest[:8]), Users: list.Digest(), Expires: certificate.Leaf.NotAfter}
 }

@@ -8,11 +8,14 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"strings"
+
+	"example.com/muster/internal/users"
 )
 
-// What voters hold.
+// What is in credentials/. Voters hold all of it but the passwords.
 const (
 	credentialsDir = "credentials"
 	trustFile      = "ca.pem"
@@ -37,11 +40,15 @@ func (c *Config) path(elem ...string) string {
 // TrustPath names the file of authorities that a client must trust.
 func (c *Config) TrustPath() string { return c.path(credentialsDir, trustFile) }
 
-// PasswordsPath names the file whose first line is the password for clients.
+// PasswordsPath names the file whose first line is the default user's password.
 func (c *Config) PasswordsPath() string { return c.path(credentialsDir, passwordsFile) }
 
-// Password returns the password that clients should send.
+// Password returns the default user's password, which voters do not need.
+// The environment may give it in place of the folder.
 func (c *Config) Password() (string, error) {
+	if password := os.Getenv(passwordVariable); password != "" && os.Getenv(userVariable) == "" {
+		return password, nil
+	}
 	passwords, err := readParsed(c.PasswordsPath(), parsePasswords)
 	if err != nil {
 		return "", err
@@ -73,6 +80,8 @@ func (c *Config) createCredentials() error {
 	}
 	hintKey := make([]byte, keySize)
 	rand.Read(hintKey)
+	password := rand.Text()
+	list := users.List{Default: hashesOf(password)}
 	return errors.Join(
 		writeFiles(c.path(operatorDir),
 			file{authorityFile, authorityText, secret},
@@ -80,7 +89,8 @@ func (c *Config) createCredentials() error {
 		writeFiles(c.path(credentialsDir),
 			file{trustFile, encodeCertificate(authority.Leaf.Raw), public},
 			file{operatorsFile, operatorPublic, public},
-			file{passwordsFile, []byte(rand.Text() + "\n"), secret},
+			file{passwordsFile, []byte(password + "\n"), secret},
+			file{usersFile, list.Text(), secret},
 			file{hintKeyFile, fmt.Appendf(nil, "%x\n", hintKey), secret}),
 		c.RenewRouteKeys(),
 		c.issueAll(authority))

@@ -9,6 +9,7 @@ import (
 
 	"example.com/muster/internal/frontend/resp"
 	"example.com/muster/internal/session"
+	"example.com/muster/internal/users"
 )
 
 // The commands by which clients and tools learn what they are talking to.
@@ -40,8 +41,10 @@ func (c *Conn) info(call *resp.Call) {
 	}
 	section("Server", "redis_version:"+redisVersion, "server_name:muster", "redis_mode:cluster",
 		fmt.Sprint("muster_group:", s.cfg.Group))
-	section("Clients", fmt.Sprint("connected_clients:", len(s.conns)))
-	section("Memory", fmt.Sprint("used_memory:", s.cfg.Backend.StoreBytes()), fmt.Sprint("maxmemory:", s.cfg.MaxBytes))
+	if c.user.May(users.Observe) || c.user.May(users.Read) && !c.user.Limited() { // these count what others do
+		section("Clients", fmt.Sprint("connected_clients:", len(s.conns)))
+		section("Memory", fmt.Sprint("used_memory:", s.cfg.Backend.StoreBytes()), fmt.Sprint("maxmemory:", s.cfg.MaxBytes))
+	}
 	section("Persistence", "loading:0")
 	section("Replication", "role:"+s.role("slave"))
 	section("Cluster", "cluster_enabled:1")

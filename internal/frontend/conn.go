@@ -14,11 +14,11 @@ type Conn struct {
 	wire    Wire
 	framer  resp.Framer
 	flood   flood
+	login
 
 	id                 int64
 	name               string
 	resp3              bool
-	authenticated      bool
 	commandsBeforeAuth int  // received before authentication, even empty ones
 	unordered          bool // see order.go
 	awaitsLeader       bool // it has a SESSION.LEADER that waits
@@ -106,19 +106,19 @@ var tooBig = resp.Failure(fmt.Sprintf("ERR the command is too big: a value may h
 // take handles the first command in data, and reports whether to go on.
 func (c *Conn) take(data []byte) (n int, more bool) {
 	s, limit := c.service, resp.MaxFrame
-	if !c.authenticated {
+	if !c.authenticated() {
 		limit = maxFrameBeforeAuth
 	}
 	output, outcome := c.output(), answered
 	words, n, err := c.framer.Next(s.words[:0], data, limit)
-	if !c.authenticated && err == nil {
+	if !c.authenticated() && err == nil {
 		c.commandsBeforeAuth++
 	}
 	switch {
 	case err == resp.ErrIncomplete:
-	case !c.authenticated && c.commandsBeforeAuth > maxCommandsBeforeAuth:
+	case !c.authenticated() && c.commandsBeforeAuth > maxCommandsBeforeAuth:
 		c.hangUp(needPassword)
-	case err == resp.ErrTooBig && c.authenticated:
+	case err == resp.ErrTooBig && c.authenticated():
 		c.reply().Fail(tooBig)
 		c.transaction.abort(earlierError)
 	case err == resp.ErrTooBig:

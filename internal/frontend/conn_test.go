@@ -182,7 +182,7 @@ func TestClientThatHoldsMostIsDropped(t *testing.T) {
 }
 
 func TestUnauthenticatedClientGetsLittle(t *testing.T) {
-	s, _ := newService(1, Config{Accepts: func(string) bool { return false }})
+	s, _ := newService(1, Config{NeedPassword: true})
 	for name, input := range map[string][]byte{
 		"big frame":    frame("SET", "k", megabyte)[:100],
 		"long line":    bytes.Repeat([]byte("x"), maxFrameBeforeAuth),
@@ -198,7 +198,7 @@ func TestUnauthenticatedClientGetsLittle(t *testing.T) {
 }
 
 func TestUnauthenticatedClientsAreFewAndTheOldestGoes(t *testing.T) {
-	s, _ := newService(1, Config{Accepts: func(string) bool { return true }})
+	s, _ := newService(1, withPassword("right"))
 	known, oldest := dial(s), dial(s)
 	known.send(frame("AUTH", "right"))
 	for range maxUnauthenticated {

@@ -5,8 +5,6 @@ import (
 	"example.com/muster/internal/session"
 )
 
-const needPassword = resp.Failure("NOAUTH send AUTH or HELLO with a password from the fleet's credentials/passwords")
-
 // An outcome is what became of a command when it was read.
 type outcome int
 
@@ -29,13 +27,16 @@ func (c *Conn) dispatch(words [][]byte) (result outcome) {
 	}
 
 	switch {
-	case !c.authenticated && (cmd == nil || cmd.rules&beforeAuth == 0):
+	case !c.authenticated() && (cmd == nil || cmd.rules&beforeAuth == 0):
 		call.Fail(needPassword)
 	case cmd == nil:
 		call.Fail("ERR unknown command " + resp.Quote(words[0]) + ": docs/commands.md lists those that Muster has")
 		c.transaction.abort(earlierError)
 	case len(words) != cmd.Arity && (cmd.Arity > 0 || len(words) < -cmd.Arity):
 		call.Misuse("wrong number of arguments")
+		c.transaction.abort(earlierError)
+	case c.authenticated() && !c.user.May(cmd.needs):
+		call.Fail(c.lacksRole(cmd))
 		c.transaction.abort(earlierError)
 	case c.transaction != nil && cmd.rules&neverQueued == 0:
 		c.enqueue(cmd, call)
@@ -55,12 +56,12 @@ func (c *Conn) dispatch(words [][]byte) (result outcome) {
 	return result
 }
 
-// forward passes a command on to the voter, if it is well formed, belongs to this group,
+// forward passes a command on to the voter, if it is well formed and allowed, belongs to this group,
 // and fits in the connection's share.
 func (c *Conn) forward(cmd *command, call *resp.Call) outcome {
 	s := c.service
 	hashSlot := call.ParseForOneHashSlot(cmd.Command)
-	if call.Failure != "" {
+	if c.confine(cmd, call); call.Failure != "" {
 		return answered
 	}
 	if route := s.elsewhere(hashSlot); route != nil {

@@ -33,15 +33,14 @@ func (c *Conn) hello(call *resp.Call) {
 	for call.More() {
 		switch {
 		case call.Option("AUTH"):
-			call.Word() // there is one user, whatever it is called
-			c.checkPassword(call)
+			c.logIn(call.Word(), call)
 		case call.Option("SETNAME"):
 			name = clientName(call)
 		default:
 			call.Misuse("unexpected " + resp.Quote(call.Word()))
 		}
 	}
-	if !c.authenticated {
+	if !c.authenticated() {
 		call.Fail(needPassword)
 	}
 	if call.Failure != "" {
@@ -61,28 +60,6 @@ func (c *Conn) hello(call *resp.Call) {
 	e.Integer(c.id)
 	e.Text("mode", "cluster", "role", c.service.role("replica"), "modules")
 	e.Array(0)
-}
-
-func (c *Conn) auth(call *resp.Call) {
-	if len(call.Args) > 2 {
-		call.Misuse("wrong number of arguments")
-	} else if len(call.Args) == 2 {
-		call.Word()
-	}
-	c.checkPassword(call)
-	c.replyOK(call)
-}
-
-func (c *Conn) checkPassword(call *resp.Call) {
-	password, accepts := call.Word(), c.service.cfg.Accepts
-	switch {
-	case call.Failure != "":
-	case accepts == nil || accepts(string(password)):
-		c.authenticated = true
-		c.wire.Trust()
-	default:
-		call.Fail("WRONGPASS that is not a password from the fleet's credentials/passwords")
-	}
 }
 
 // replyOK replies OK, unless the call has failed. That is all that READONLY

@@ -13,6 +13,7 @@ import (
 	"example.com/muster/internal/marks"
 	"example.com/muster/internal/routes"
 	"example.com/muster/internal/session"
+	"example.com/muster/internal/users"
 	"example.com/muster/internal/voter"
 )
 
@@ -78,8 +79,10 @@ type Config struct {
 	MemoryShort func() bool
 	// TicketKey is the secret that authenticates alias tokens. All of a fleet's voters need the same one.
 	TicketKey []byte
-	// Accepts judges a password. If it is nil, clients need none.
-	Accepts func(password string) bool
+	// Users returns the latest users. If it is nil, there is only the default user.
+	Users func() *users.Table
+	// NeedPassword says that a client must log in. Otherwise it begins as the default user.
+	NeedPassword bool
 	// Observe, if set, is told of each request that the voter answered.
 	Observe func(took time.Duration, reads, writes int)
 	Log     *slog.Logger
@@ -109,6 +112,10 @@ type Service struct {
 	stats       Stats
 	shed        uint64 // TRYAGAINs not yet in stats
 
+	// users is what Config.Users last returned. Unless usersChanged, every connection has its limits from there.
+	users        *users.Table
+	usersChanged bool
+
 	conns           map[*Conn]struct{}
 	unauthenticated []*Conn // that had given no password when last counted, oldest first
 	lastID          int64
@@ -136,10 +143,14 @@ func NewService(cfg Config) *Service {
 	}
 	cfg.MaxBuffered = cmp.Or(cfg.MaxBuffered, maxBuffered)
 	cfg.IDWindow = cmp.Or(cfg.IDWindow, session.DefaultIDWindow)
+	if cfg.Users == nil {
+		onlyDefault := users.NewTable(users.List{})
+		cfg.Users = func() *users.Table { return onlyDefault }
+	}
 	codec := resp.NewCodec(cfg.TicketKey)
 	return &Service{
 		codec: codec, call: codec.NewCall(),
-		cfg: cfg, commands: commandsByName(),
+		cfg: cfg, commands: commandsByName(), users: cfg.Users(),
 		conns:  map[*Conn]struct{}{},
 		growth: growth{}, refused: map[*Conn]struct{}{},
 	}
@@ -148,9 +159,10 @@ func NewService(cfg Config) *Service {
 // Accept starts serving a client.
 func (s *Service) Accept(wire Wire) *Conn {
 	s.lastID++
-	c := &Conn{service: s, wire: wire, id: s.lastID, authenticated: s.cfg.Accepts == nil}
+	c := &Conn{service: s, wire: wire, id: s.lastID}
 	s.conns[c] = struct{}{}
-	if c.authenticated {
+	if !s.cfg.NeedPassword {
+		c.become(s.users.Find(users.Default))
 		wire.Trust()
 	} else {
 		if s.countUnauthenticated() == maxUnauthenticated {
@@ -166,6 +178,9 @@ func (s *Service) EndTurn() {
 	s.turn++
 	s.spent = 0
 	s.endOldEra()
+	if s.usersChanged {
+		s.applyUsers()
+	}
 	s.endRefused()
 	s.resumePaused()
 }
@@ -198,6 +213,6 @@ func (s *Service) DropUnauthenticated() bool {
 }
 
 func (s *Service) countUnauthenticated() int {
-	s.unauthenticated = slices.DeleteFunc(s.unauthenticated, func(c *Conn) bool { return c.authenticated || c.closed })
+	s.unauthenticated = slices.DeleteFunc(s.unauthenticated, func(c *Conn) bool { return c.authenticated() || c.closed })
 	return len(s.unauthenticated)
 }

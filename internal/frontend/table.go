@@ -1,12 +1,17 @@
 package frontend
 
-import "example.com/muster/internal/frontend/resp"
+import (
+	"strings"
+
+	"example.com/muster/internal/frontend/resp"
+)
 
 // A command is an entry in the table of all that a client may send. Most become
 // ops, and are defined by package resp. A local one is answered without the voter.
 type command struct {
 	*resp.Command
 	rules rules
+	permission
 
 	local func(*Conn, *resp.Call)
 	// custom is for a command that needs both the connection's state and the voter.
@@ -32,9 +37,10 @@ func commandsByName() map[string]*command {
 		return byName[name]
 	}
 
-	// greeting.go
+	// greeting.go and login.go
 	local("HELLO", -1, "[2 | 3 [AUTH user password] [SETNAME name]]", (*Conn).hello).rules = beforeAuth
 	local("AUTH", -2, "[user] password", (*Conn).auth).rules = beforeAuth
+	local("ACL", -2, "WHOAMI", (*Conn).acl)
 	local("QUIT", -1, "", (*Conn).quit).rules = beforeAuth | neverQueued
 	local("PING", -1, "[message]", (*Conn).ping).rules = stateless
 	local("ECHO", 2, "message", (*Conn).ping).rules = stateless
@@ -62,6 +68,14 @@ func commandsByName() map[string]*command {
 	// position.go
 	local("SESSION.POSITION", 2, "position", (*Conn).judgePosition)
 
+	for _, cmd := range byName {
+		cmd.permission = undecided
+	}
+	for _, row := range permissions {
+		for name := range strings.FieldsSeq(row.commands) {
+			byName[name].permission = row.permission
+		}
+	}
 	return byName
 }
 

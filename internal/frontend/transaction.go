@@ -91,7 +91,9 @@ func (c *Conn) enqueue(cmd *command, shared *resp.Call) {
 	case t.bytes+size > maxQueuedBytes:
 		shared.Fail(resp.Failure(fmt.Sprintf("ERR a transaction's commands may have %d MiB in all", maxQueuedBytes>>20)))
 	case cmd.local == nil:
-		hashSlot = own.ParseForOneHashSlot(cmd.Command)
+		if hashSlot = own.ParseForOneHashSlot(cmd.Command); !c.confine(cmd, own) {
+			shared.Fail(own.Failure)
+		}
 	case cmd.rules&stateless != 0:
 		c.diverted = &q.reply
 		cmd.local(c, own)

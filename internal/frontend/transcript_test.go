@@ -39,10 +39,11 @@ func TestTranscripts(t *testing.T) {
 			text := func(name string) (s string) { d.MaybeScanArgs(t, name, &s); return s }
 			switch d.Cmd {
 			case "start":
-				cfg := Config{MaxBytes: int64(number("max-bytes"))}
+				var cfg Config
 				if want := text("password"); want != "" {
-					cfg.Accepts = func(password string) bool { return password == want }
+					cfg = withPassword(want)
 				}
+				cfg.MaxBytes = int64(number("max-bytes"))
 				s, b = newService(max(number("groups"), 1), cfg)
 				w = dial(s)
 			case "connect":

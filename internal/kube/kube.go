@@ -21,7 +21,7 @@ import (
 var templates embed.FS
 
 // Write writes the manifests. Their Secrets hold the voters' keys and the key
-// that signs orders, but never the certificate authority's.
+// that signs orders, but never the certificate authority's, nor any client's password.
 func Write(w io.Writer, f *fleet.Config, o Options) error {
 	namespace, groups, err := locate(f)
 	if err != nil {
@@ -39,6 +39,14 @@ func Write(w io.Writer, f *fleet.Config, o Options) error {
 	if err != nil {
 		return err
 	}
+	list, err := f.Users()
+	if err != nil {
+		return err
+	}
+	metrics, err := f.MetricsLogin()
+	if err != nil {
+		return err
+	}
 	encode := base64.StdEncoding.EncodeToString
 	t := template.Must(template.New("").Option("missingkey=error").Funcs(template.FuncMap{
 		"quote": strconv.Quote,
@@ -46,11 +54,11 @@ func Write(w io.Writer, f *fleet.Config, o Options) error {
 			text, err := os.ReadFile(filepath.Join(f.Dir, name))
 			return encode(text), err
 		},
-		"base64":   func(text string) string { return encode([]byte(text)) },
-		"password": f.Password,
+		"base64": func(text string) string { return encode([]byte(text)) },
 	}).ParseFS(templates, "templates/*"))
 	return t.ExecuteTemplate(w, "all.yaml", map[string]any{
 		"Options": o, "Tolerations": tolerations, "Namespace": namespace, "Groups": groups,
+		"Users": string(list.Text()), "Metrics": metrics,
 		"TLS": f.NeedsTLS(podHost(fleet.Voter{}, namespace)), "ServerName": f.ServerName(),
 	})
 }

@@ -18,6 +18,7 @@ import (
 	"sigs.k8s.io/yaml"
 
 	"example.com/muster/internal/fleet"
+	"example.com/muster/internal/users"
 )
 
 var options = Options{Image: "example.com/muster:1", Storage: "8Gi", CPU: "250m", StorageClass: "fast"}
@@ -163,5 +164,29 @@ func TestOtherAddressesAreRefused(t *testing.T) {
 	check(t, err)
 	if err := Write(&bytes.Buffer{}, f, options); err == nil || !strings.Contains(err.Error(), "--kubernetes") {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestNoSecretHoldsAClientsPassword(t *testing.T) {
+	f, c := apply(t)
+	password, err := f.Password()
+	check(t, err)
+	for _, object := range c {
+		if secret, ok := object.(*core.Secret); ok {
+			for name, data := range secret.Data {
+				if bytes.Contains(data, []byte(password)) {
+					t.Errorf("%s of %s holds the password", name, secret.Name)
+				}
+			}
+		}
+	}
+	voter, err := c.mount(t, get[*apps.StatefulSet](c, "g0-s0").Spec.Template.Spec).Credentials(0, 0)
+	check(t, err)
+	operator, err := c.mount(t, get[*apps.StatefulSet](c, "operator").Spec.Template.Spec).Login()
+	check(t, err)
+	for _, login := range []fleet.Login{{Password: password}, operator} {
+		if user := voter.Authenticate(login, false); user == nil || !user.May(users.Operate) {
+			t.Errorf("%q cannot give orders", login.User)
+		}
 	}
 }

@@ -17,6 +17,7 @@ import (
 	meta "k8s.io/apimachinery/pkg/apis/meta/v1"
 
 	"example.com/muster/internal/fleet"
+	"example.com/muster/internal/users"
 )
 
 // podMonitor has the fields of the Prometheus Operator's type that the manifests use.
@@ -144,9 +145,10 @@ func TestThePodMonitorHasWhatAScrapeNeeds(t *testing.T) {
 	c := decode(t, f, Options{PodMonitor: true})
 	endpoint := get[*podMonitor](c, "muster").Spec.PodMetricsEndpoints[0]
 	value := func(s core.SecretKeySelector) string { return string(get[*core.Secret](c, s.Name).Data[s.Key]) }
-	password, err := f.Password()
+	voter, err := c.mount(t, get[*apps.StatefulSet](c, "g1-s0").Spec.Template.Spec).Credentials(1, 0)
 	check(t, err)
-	if value(endpoint.BasicAuth.Password) != password || value(endpoint.BasicAuth.Username) == "" ||
+	user := voter.Authenticate(fleet.Login{User: value(endpoint.BasicAuth.Username), Password: value(endpoint.BasicAuth.Password)}, false)
+	if user == nil || !user.May(users.Observe) || user.May(^(users.Observe | users.Connect)) ||
 		!strings.Contains(value(endpoint.TLSConfig.CA.Secret), "CERTIFICATE") || endpoint.TLSConfig.ServerName != f.ServerName() {
 		t.Errorf("got %+v", endpoint)
 	}

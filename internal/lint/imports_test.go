@@ -18,6 +18,7 @@ const internal = "example.com/muster/internal/"
 var mayImport = map[string][]string{
 	"roster":          {},
 	"keyspace":        {},
+	"users":           {},
 	"offheap":         {},
 	"session":         {"keyspace", "offheap"},
 	"storage":         {},
@@ -34,7 +35,7 @@ var mayImport = map[string][]string{
 	"adminapi":        {"keyspace", "voter", "fleet"},
 	"backup":          {"keyspace", "session"},
 	"admin":           {"adminapi", "backup", "session", "keyspace", "voter", "voter/evidence", "roster", "fleet"},
-	"frontend":        {"frontend/resp", "keyspace", "marks", "session", "voter", "routes", "fleet"},
+	"frontend":        {"frontend/resp", "keyspace", "marks", "session", "voter", "routes", "fleet", "users"},
 
 	"frontend/resp": {"keyspace", "session"},
 }

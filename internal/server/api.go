@@ -54,30 +54,6 @@ func (s *server) routes() http.Handler {
 	return mux
 }
 
-// guard demands TLS and a password, wherever clients need them.
-func (s *server) guard(next http.Handler) http.Handler {
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		switch {
-		case s.lacksTLS(r):
-			http.Error(w, "this voter needs TLS: use https, and trust credentials/ca.pem from the fleet's folder",
-				http.StatusForbidden)
-		case s.lacksPassword(r):
-			w.Header().Set("WWW-Authenticate", `Basic realm="muster"`)
-			http.Error(w, "this voter needs a password from credentials/passwords, as HTTP Basic with any user name",
-				http.StatusUnauthorized)
-		default:
-			next.ServeHTTP(w, r)
-		}
-	})
-}
-
-func (s *server) lacksTLS(r *http.Request) bool { return s.needTLS && r.TLS == nil }
-
-func (s *server) lacksPassword(r *http.Request) bool {
-	_, password, _ := r.BasicAuth()
-	return s.needPassword && !s.credentials.Accepts(password)
-}
-
 var errBusy = errors.New("the voter is too busy to answer; try again")
 
 // ask puts a question to the loop, which must call answer exactly once, then
@@ -121,7 +97,7 @@ func (s *server) readyz(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("Cache-Control", "no-store")
 	if err != nil {
 		reason := err.Error()
-		if s.lacksTLS(r) || s.lacksPassword(r) {
+		if !s.mayObserve(r) {
 			reason = "not ready: `muster status` says why" // a reason may name files and addresses
 		}
 		http.Error(w, reason, http.StatusServiceUnavailable)
@@ -137,8 +113,10 @@ func (s *server) readyz(w http.ResponseWriter, r *http.Request) {
 }
 
 func (s *server) status(w http.ResponseWriter, r *http.Request) {
+	holding := s.credentials.Holding() // it reads files, so not on the loop
+	s.rereadUsers()                    // so that the users that it reports are in force
 	status := s.view(r.Context()).status
-	status.Credentials = s.credentials.Holding() // it reads files, so not on the loop
+	status.Credentials = holding
 	status.Layout = s.layoutInUse()
 	writeJSON(w, status)
 }

@@ -31,16 +31,13 @@ const (
 )
 
 func (s *server) newClients() *frontend.Service {
-	cfg := frontend.Config{
+	return frontend.NewService(frontend.Config{
 		Backend: inputs{s}, Positions: inputs{s}, Routes: s.gossip.Map,
 		Group: s.cfg.Group, Slot: s.cfg.Slot, Addr: s.cfg.addr(), TicketKey: s.credentials.HintKey,
 		MaxBytes: s.budget.Store, MaxBuffered: int(s.budget.Clients()), MemoryShort: s.governor.Short,
 		IDWindow: s.cfg.Fleet.IDWindow(), Observe: s.timings.observeRequest, Log: s.log,
-	}
-	if s.needPassword {
-		cfg.Accepts = s.credentials.Accepts
-	}
-	return frontend.NewService(cfg)
+		Users: s.credentials.Users, NeedPassword: s.needPassword,
+	})
 }
 
 func (s *server) serveClients(ln net.Listener) {

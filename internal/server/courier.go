@@ -132,11 +132,8 @@ func (p *parcelSender) post(addr string, body []byte, timeout time.Duration) (re
 		return nil, "", err
 	}
 	if f.NeedsPassword(host) {
-		password, err := f.Password()
-		if err != nil {
-			return nil, "", err
-		}
-		request.SetBasicAuth("default", password)
+		login := p.credentials.VoterLogin()
+		request.SetBasicAuth(login.User, login.Password)
 	}
 	response, err := transport.RoundTrip(request)
 	if err != nil {

@@ -55,10 +55,10 @@ func rememberConn(ctx context.Context, conn net.Conn) context.Context {
 	return context.WithValue(ctx, connKey{}, conn)
 }
 
-// greet allows a connection without the password one request.
+// greet allows a connection without a password one request.
 func (s *server) greet(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if s.lacksPassword(r) {
+		if r = s.authenticate(r); userOf(r) == nil {
 			w.Header().Set("Connection", "close")
 		} else {
 			r.Context().Value(connKey{}).(*peekedConn).Trust()

@@ -15,6 +15,7 @@ import (
 	"crypto/rand"
 	"log/slog"
 	"net/netip"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -27,6 +28,7 @@ import (
 	"example.com/muster/internal/peer"
 	"example.com/muster/internal/routes"
 	"example.com/muster/internal/storage"
+	"example.com/muster/internal/users"
 	"example.com/muster/internal/voter"
 )
 
@@ -81,6 +83,9 @@ type server struct {
 	started   time.Time
 	disk      diskGauge
 	lastView  atomic.Pointer[view]
+
+	usersMu     sync.Mutex
+	usersPosted *users.Table // the latest of which the loop has been told
 }
 
 // Run runs a voter until ctx ends, and then has it resign. It returns an error
@@ -119,6 +124,7 @@ func Run(ctx context.Context, cfg Config) error {
 	go s.spreadHints(running)
 	go s.saveMarks(running)
 	go s.sweep(running)
+	go s.followUsers(running)
 	go s.peers.Serve(ports.peers)
 	go s.serveClients(ports.clients)
 	go s.serveHTTP(ports.http)

@@ -2,14 +2,16 @@ package server
 
 import (
 	"context"
+	"crypto/tls"
 
+	"example.com/muster/internal/fleet"
 	"example.com/muster/internal/sweeper"
 )
 
 // sweep reclaims unused aliases whenever this voter leads, until ctx ends.
 func (s *server) sweep(ctx context.Context) {
 	sweeper.Run(ctx, sweeper.Config{
-		Group: s.cfg.Group, Routes: s.gossip.Map, Credentials: s.cfg.Fleet.ClientCredentials, Log: s.log,
+		Group: s.cfg.Group, Routes: s.gossip.Map, Credentials: s.sweeperCredentials, Log: s.log,
 		Reservations: func() int {
 			if s.gossip.Map().Route(s.cfg.Group).LeaderAddr() != s.cfg.addr() {
 				return 0
@@ -24,4 +26,20 @@ func (s *server) sweep(ctx context.Context) {
 			}
 		},
 	})
+}
+
+// sweeperCredentials gives the sweeper more rights in its own group than in others,
+// so that one voter's credentials cannot list the whole fleet's aliases.
+func (s *server) sweeperCredentials(group int, host string) (config *tls.Config, login fleet.Login, err error) {
+	if s.cfg.Fleet.NeedsTLS(host) {
+		config, err = s.cfg.Fleet.DialTLS()
+	}
+	switch {
+	case !s.cfg.Fleet.NeedsPassword(host):
+	case group == s.cfg.Group:
+		login = s.credentials.SweeperLogin()
+	default:
+		login = s.credentials.VoterLogin()
+	}
+	return config, login, err
 }

@@ -182,7 +182,8 @@ func (f *feed) consumerVersion(op *Op, res *Result) Status {
 }
 
 // read returns the events after a consumer's cursor, and the cursor that
-// acknowledges them.
+// acknowledges them. The cursor also passes over events that the op does not see,
+// so a page may be empty and still need to be acknowledged.
 func (f *feed) read(op *Op, now time.Duration, res *Result) Status {
 	i := f.find(op.Key)
 	if i < 0 {
@@ -193,11 +194,13 @@ func (f *feed) read(op *Op, now time.Duration, res *Result) Status {
 	res.Key, res.TTL = op.Key, max(f.consumers[i].activeUntil-now, 0)
 	var r record
 	limit := min(max(op.Limit, 1), MaxPage)
-	for size := 0; res.Cursor < f.end() && size <= maxPageBytes && len(res.Page) < limit; res.Cursor++ {
+	end := min(f.end(), res.Cursor+MaxPage)
+	for size := 0; res.Cursor < end && size <= maxPageBytes && len(res.Page) < limit; res.Cursor++ {
 		event := f.events[res.Cursor-f.first]
-		r.parse(event)
-		res.Page = append(res.Page, r.session(now))
-		size += len(event)
+		if r.parse(event); op.sees(r.key) {
+			res.Page = append(res.Page, r.session(now))
+			size += len(event)
+		}
 	}
 	return OK
 }

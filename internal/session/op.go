@@ -70,7 +70,8 @@ const (
 // Remember states an entry's window for IDs, as its TTL. It is cut off and never performed: see idwindow.go.
 const Remember Kind = 27
 
-// Reads.
+// Reads. Scan, Resolve, ScanReservations and Expired also take Keys. If there are any, they are
+// prefixes, and the op sees only the keys and aliases that begin with one of them.
 const (
 	Get   Kind = iota + firstRead // Key, and filters as Scan -> Session
 	Count                         // -> N
@@ -171,6 +172,10 @@ const (
 	NotServed Status = 253
 	Stale     Status = 252
 )
+
+// Hidden is the status of a Resolve whose alias is reserved for a key that
+// is outside the op's prefixes. It is never stored.
+const Hidden Status = 251
 
 // Session is a session as a read sees it.
 type Session struct {

@@ -3,6 +3,7 @@ package session
 import (
 	"bytes"
 	"fmt"
+	"slices"
 )
 
 // Bounds on one page, which keep a listing from delaying the writes behind it.
@@ -20,7 +21,11 @@ func (s *Store) read(op *Op, res *Result) Status {
 	case Get:
 		return s.get(&s.sessions, op, res)
 	case Resolve:
-		return s.get(&s.reservations, op, res)
+		status := s.get(&s.reservations, op, res)
+		if status == OK && !op.sees(res.Value) {
+			res.Session, status = Session{}, Hidden
+		}
+		return status
 	case Count:
 		res.N = int64(s.Len())
 		return OK
@@ -65,6 +70,9 @@ func (s *Store) scan(t *table, op *Op, res *Result) Status {
 		}
 		seen++
 		r.parse(t.at(p))
+		if !op.sees(r.key) || op.Kind == ScanReservations && !op.sees(r.value) {
+			continue // before the filters, or the cursor would tell whether it matches them
+		}
 		if !r.expired(s.now) && r.matches(op) && s.moves.servesHashSlot(int(t.hashSlots[p])) {
 			res.Page = append(res.Page, r.session(s.now))
 			size += len(r.key) + len(r.owner) + len(r.labels)
@@ -72,6 +80,11 @@ func (s *Store) scan(t *table, op *Op, res *Result) Status {
 		effort += labels*len(r.labels) + pattern*len(r.key)
 	}
 	return OK
+}
+
+// sees reports whether a key or alias is within a read's prefixes.
+func (op *Op) sees(key []byte) bool {
+	return len(op.Keys) == 0 || slices.ContainsFunc(op.Keys, func(prefix []byte) bool { return bytes.HasPrefix(key, prefix) })
 }
 
 func (r *record) matches(filter *Op) bool {

@@ -32,7 +32,7 @@ func (op *Op) Weight(recordBytes func(key []byte) int) int {
 		for _, part := range op.Parts() {
 			weight += KeyWeight + 2*labelsWeight(part.Labels) // it is checked, and then made
 		}
-	case len(op.Keys) == 0:
+	case len(op.Keys) == 0 || op.Kind == Resolve:
 		return weight + KeyWeight + recordBytes(op.Key)
 	}
 	for i, key := range op.Keys {

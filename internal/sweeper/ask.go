@@ -86,12 +86,12 @@ func (s *sweeper) askGroup(ctx context.Context, group int, part []*reservation, 
 // groups would hold 160,000 of them.
 func (s *sweeper) dial(group int) (*redis.Client, error) {
 	addr := s.Routes().Route(group).LeaderAddr()
-	config, password, err := s.Credentials(fleet.HostOf(addr))
+	config, login, err := s.Credentials(group, fleet.HostOf(addr))
 	if err != nil {
 		return nil, err
 	}
 	return redis.NewClient(&redis.Options{
-		Addr: addr, TLSConfig: config, Password: password, Protocol: 2, DisableIdentity: true,
+		Addr: addr, TLSConfig: config, Username: login.User, Password: login.Password, Protocol: 2, DisableIdentity: true,
 		PoolSize: 1, MaxRetries: -1, DialerRetries: 1, DialTimeout: timeout, ReadTimeout: timeout,
 	}), nil
 }

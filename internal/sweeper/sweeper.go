@@ -23,6 +23,7 @@ import (
 	"github.com/redis/go-redis/v9/logging"
 	"golang.org/x/sync/errgroup"
 
+	"example.com/muster/internal/fleet"
 	"example.com/muster/internal/routes"
 )
 
@@ -43,8 +44,8 @@ type Config struct {
 	Routes func() *routes.Map
 	// Reservations returns how many the group holds, or zero unless this voter leads it.
 	Reservations func() int
-	// Credentials returns what a client needs for a host; either may be empty.
-	Credentials func(host string) (_ *tls.Config, password string, _ error)
+	// Credentials returns what the sweeper needs at a group's leader on a host; either may be empty.
+	Credentials func(group int, host string) (*tls.Config, fleet.Login, error)
 	Log         *slog.Logger
 }
 

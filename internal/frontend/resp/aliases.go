@@ -81,7 +81,9 @@ func replyRevoked(e Encoder, res *session.Result, _ *Progress) {
 }
 
 func replyReservation(e Encoder, res *session.Result, _ *Progress) {
-	if !e.absent(res) {
+	if res.Status == session.Hidden {
+		e.Fail("NOPERM the alias is reserved for a key that is outside this user's prefixes")
+	} else if !e.absent(res) {
 		e.Array(2)
 		e.Bulk(res.Value)
 		e.token(&res.Session)

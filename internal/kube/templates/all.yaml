@@ -29,7 +29,7 @@
 {{- end -}}
 # Written by "muster manifests".
 {{- if not .Options.NoSecrets}}
-# This holds private keys and passwords: pipe it to kubectl, and do not commit it.
+# This holds private keys: pipe it to kubectl, and do not commit it.
 {{- template "secrets.yaml" .}}
 {{- if not .Options.OnlySecrets}}
 ---

@@ -4,17 +4,17 @@ kind: Secret
 metadata: {name: muster-operator, namespace: {{quote .Namespace}}}
 data:
   ca.pem: {{file "credentials/ca.pem"}}
-  passwords: {{file "credentials/passwords"}}
+  users.json: {{base64 .Users}}
   operator.key: {{file "operator/operator.key"}}
 ---
-# What Prometheus needs to read /metrics.
+# What Prometheus needs to read /metrics. This user can read no session.
 apiVersion: v1
 kind: Secret
 metadata: {name: muster-metrics, namespace: {{quote .Namespace}}}
 data:
   ca.pem: {{file "credentials/ca.pem"}}
-  username: {{base64 "default"}}
-  password: {{base64 password}}
+  username: {{base64 .Metrics.User}}
+  password: {{base64 .Metrics.Password}}
 {{- range .Groups}}
 {{- range .}}
 ---
@@ -24,7 +24,7 @@ metadata: {name: {{.}}, namespace: {{quote $.Namespace}}}
 data:
   ca.pem: {{file "credentials/ca.pem"}}
   operators.pem: {{file "credentials/operators.pem"}}
-  passwords: {{file "credentials/passwords"}}
+  users.json: {{base64 $.Users}}
   hints.key: {{file "credentials/hints.key"}}
   g{{.Group}}.key: {{file (printf "credentials/g%d.key" .Group)}}
   {{.}}.pem: {{file (printf "credentials/%v.pem" .)}}

@@ -1,0 +1,197 @@
+package main
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+	"text/tabwriter"
+
+	"example.com/muster/internal/admin"
+	"example.com/muster/internal/fleet"
+	"example.com/muster/internal/users"
+)
+
+type userCmd struct {
+	fleetFlag
+	Add    userAddCmd    `cmd:"" help:"Add a user, and print its password as the last line."`
+	Set    userSetCmd    `cmd:"" help:"Change a user's role or prefixes, on its open connections too."`
+	Rotate userRotateCmd `cmd:"" help:"Give a user a second password, and later drop the first."`
+	Remove userRemoveCmd `cmd:"" help:"Remove a user, and close its connections."`
+	List   userListCmd   `cmd:"" help:"List the users, and check that every voter has them."`
+}
+
+// userArg is embedded by every subcommand that changes one user.
+type userArg struct {
+	Name string `arg:"" help:"The user's name."`
+}
+
+// change makes a change, says so, and says which voters have it.
+func (c *userCmd) change(ctx context.Context, done string, change func(*users.List) error) error {
+	f, err := c.load()
+	if err != nil {
+		return err
+	}
+	var digest string
+	if err := f.ChangeUsers(ctx, func(list *users.List) error {
+		err := change(list)
+		digest = list.Digest()
+		return err
+	}); err != nil {
+		return err
+	}
+	fmt.Println(done)
+	tellSpread(ctx, f, digest)
+	return nil
+}
+
+func (c *userCmd) changeUser(ctx context.Context, name, done string, change func(*users.User) error) error {
+	return c.change(ctx, done, func(list *users.List) error {
+		u, err := list.Find(name)
+		if err != nil {
+			return err
+		}
+		return change(u)
+	})
+}
+
+type userAddCmd struct {
+	userArg
+	Role   users.Role `required:"" enum:"read,write,monitor" placeholder:"read|write|monitor" help:"Read keys; read and write them; or read only status and metrics."`
+	Prefix []string   `sep:"none" placeholder:"P" help:"Allow only the keys, aliases and consumers' names that begin with P. It may be repeated."`
+}
+
+func (c *userAddCmd) Run(ctx context.Context, parent *userCmd) error {
+	password := rand.Text()
+	err := parent.change(ctx, "Added the user "+c.Name+".", func(list *users.List) error {
+		list.Add(users.User{Name: c.Name, Role: c.Role, Prefixes: c.Prefix, Hashes: []users.Hash{users.HashOf(password)}})
+		return nil
+	})
+	if err == nil {
+		tellPassword(password)
+	}
+	return err
+}
+
+func tellPassword(password string) {
+	fmt.Printf("Only a hash of the password is kept, so it cannot be shown again:\n%s\n", password)
+}
+
+type userSetCmd struct {
+	userArg
+	Role    users.Role `placeholder:"read|write|monitor" help:"The new role."`
+	Prefix  []string   `sep:"none" xor:"keys" placeholder:"P" help:"The new prefixes, in place of all the old ones. It may be repeated."`
+	AllKeys bool       `xor:"keys" help:"Drop all the prefixes."`
+}
+
+func (c *userSetCmd) Run(ctx context.Context, parent *userCmd) error {
+	if c.Role == "" && len(c.Prefix) == 0 && !c.AllKeys {
+		return errors.New("say what to change, with --role, --prefix or --all-keys")
+	}
+	return parent.changeUser(ctx, c.Name, "Changed the user "+c.Name+".", func(u *users.User) error {
+		if c.Role != "" {
+			u.Role = c.Role
+		}
+		if len(c.Prefix) > 0 || c.AllKeys || c.Role == "monitor" {
+			u.Prefixes = c.Prefix
+		}
+		return nil
+	})
+}
+
+type userRotateCmd struct {
+	userArg
+	Step string `arg:"" enum:"begin,finish" help:"begin prints a second password. finish drops the first, and closes the connections that used it."`
+}
+
+func (c *userRotateCmd) Run(ctx context.Context, parent *userCmd) error {
+	if c.Step == "finish" {
+		return parent.changeUser(ctx, c.Name, "Only the newest password of "+c.Name+" is left.", func(u *users.User) error {
+			u.Hashes = u.Hashes[len(u.Hashes)-1:]
+			return nil
+		})
+	}
+	password := rand.Text()
+	done := fmt.Sprintf("%s has a second password. Move its clients to that, and then run `muster user rotate %[1]s finish`.", c.Name)
+	err := parent.changeUser(ctx, c.Name, done, func(u *users.User) error {
+		if len(u.Hashes) > 1 {
+			return fmt.Errorf("%s has two passwords already: run `muster user rotate %[1]s finish` first", c.Name)
+		}
+		u.Hashes = append(u.Hashes, users.HashOf(password))
+		return nil
+	})
+	if err == nil {
+		tellPassword(password)
+	}
+	return err
+}
+
+type userRemoveCmd struct{ userArg }
+
+func (c *userRemoveCmd) Run(ctx context.Context, parent *userCmd) error {
+	return parent.change(ctx, "Removed the user "+c.Name+".", func(list *users.List) error { return list.Remove(c.Name) })
+}
+
+type userListCmd struct{}
+
+func (c *userListCmd) Run(ctx context.Context, parent *userCmd) error {
+	f, err := parent.load()
+	if err != nil {
+		return err
+	}
+	list, err := f.Users()
+	if err != nil {
+		return err
+	}
+	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
+	fmt.Fprintf(table, "NAME\tROLE\tPASSWORDS\tPREFIXES\n%s\teverything\t%d\tall keys\n", users.Default, len(list.Default))
+	for _, u := range list.Users {
+		fmt.Fprintf(table, "%s\t%s\t%d\t%s\n", u.Name, u.Role, len(u.Hashes), describePrefixes(u))
+	}
+	table.Flush()
+	fmt.Println()
+	tellSpread(ctx, f, list.Digest())
+	return nil
+}
+
+func describePrefixes(u users.User) string {
+	if u.Role == "monitor" {
+		return "no keys"
+	} else if !u.Limited() {
+		return "all keys"
+	}
+	var quoted []string
+	for _, prefix := range u.Prefixes {
+		quoted = append(quoted, strconv.Quote(prefix))
+	}
+	return strings.Join(quoted, " ")
+}
+
+// tellSpread says which voters have the folder's users in force, and how to reach the rest.
+func tellSpread(ctx context.Context, f *fleet.Config, digest string) {
+	spread := admin.NewClient(f).CheckUsers(ctx, digest)
+	tell := func(what string, voters []string) {
+		const named = 5
+		if len(voters) > named {
+			voters = append(slices.Clone(voters[:named]), fmt.Sprint("and ", len(voters)-named, " more"))
+		}
+		if len(voters) > 0 {
+			fmt.Printf("%s: %s\n", what, strings.Join(voters, " "))
+		}
+	}
+	behind := len(spread.Stale) + len(spread.Silent)
+	fmt.Printf("In force at %d of %d voters.\n", spread.Current, spread.Current+behind)
+	tell("Still with other users", spread.Stale)
+	tell("Not answering", spread.Silent)
+	if behind > 0 {
+		fmt.Printf("Copy %s to any voter that has a folder of its own; on Kubernetes, apply `muster manifests --secrets only`.\n"+
+			"None needs a restart. `muster user list` checks again.\n", f.UsersPath())
+	}
+	if !f.NeedsPassword(fleet.HostOf(f.Addr(0, 0))) {
+		fmt.Println("This fleet needs no password, so a client that sends none may do everything: see client_password in fleet.toml.")
+	}
+}

@@ -1,0 +1,189 @@
+package main_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+
+	"example.com/muster/client"
+	"example.com/muster/internal/fleet"
+)
+
+// withoutPasswords leaves the hosts with hashes alone, and restarts their voters.
+func (h *hosts) withoutPasswords() *hosts {
+	for slot, dir := range h.dirs {
+		must(h.t, os.Remove(filepath.Join(dir, "credentials", "passwords")))
+		h.restart(slot)
+	}
+	return h
+}
+
+// user runs `muster user`, copies its result to the hosts, and returns its last line.
+func (h *hosts) user(args ...string) string {
+	h.t.Helper()
+	lines := strings.Split(strings.TrimSpace(h.MustRun("user", args...)), "\n")
+	if !strings.Contains(h.MustRun("user", "list"), "Still with other users") {
+		h.t.Error("voters that lack the change are not reported")
+	}
+	text, err := os.ReadFile(h.Config.UsersPath())
+	must(h.t, err)
+	for _, dir := range h.dirs {
+		must(h.t, os.WriteFile(filepath.Join(dir, "credentials", "users.json"), text, 0o600))
+	}
+	return lines[len(lines)-1]
+}
+
+func (h *hosts) as(name, password string) client.Options {
+	options := h.clientOptions()
+	options.Username, options.Password = name, password
+	return options
+}
+
+func (h *hosts) dial(options client.Options) *client.Client {
+	c, err := client.Dial(h.t.Context(), options)
+	must(h.t, err)
+	h.t.Cleanup(func() { c.Close() })
+	return c
+}
+
+func TestUsersChangeUnderLoadWhileVotersAreKilled(t *testing.T) {
+	t.Parallel()
+	h := startHosts(t).withoutPasswords()
+	first := h.as("smf", h.user("add", "smf", "--role", "write", "--prefix", "count", "--prefix", "spare"))
+	load := &counter{options: first, patience: h.Patience}
+	ctx, stop := context.WithCancel(t.Context())
+	var running sync.WaitGroup
+	running.Go(func() { load.run(ctx) })
+	defer running.Wait()
+	defer stop()
+
+	// A connection that is never reopened.
+	pinned := func(o client.Options) func() error {
+		pool := redis.NewClient(&redis.Options{Addr: o.Addrs[4], TLSConfig: o.TLS, Username: o.Username, Password: o.Password, MaxRetries: -1})
+		conn := pool.Conn()
+		t.Cleanup(func() { pool.Close() })
+		if name, err := conn.ACLWhoAmI(t.Context()).Result(); name != o.Username {
+			t.Fatalf("logged in as %q: %v", name, err)
+		}
+		return func() error { return conn.Ping(t.Context()).Err() }
+	}
+	awaitClosed := func(ping func() error) {
+		h.Await("the connection is closed", func() error {
+			if ping() == nil {
+				return errors.New("it is open")
+			}
+			return nil
+		})
+	}
+
+	store := client.Bytes(h.dial(first))
+	h.user("set", "smf", "--prefix", "count")
+	if list := h.MustRun("user", "list"); !strings.Contains(list, "In force at 5 of 5") {
+		t.Error(list)
+	}
+	h.restart(0)
+	if _, err := store.Get(t.Context(), "spare"); !errors.Is(err, client.ErrNotPermitted) {
+		t.Errorf("a prefix that was taken away gave %v", err)
+	}
+
+	old := pinned(first)
+	second := h.as("smf", h.user("rotate", "smf", "begin"))
+	h.restart(1)
+	load.use(t, second)
+	must(t, old())
+	h.user("rotate", "smf", "finish")
+	awaitClosed(old)
+	h.restart(2)
+
+	removed := pinned(second)
+	load.use(t, h.as("smf2", h.user("add", "smf2", "--role", "write")))
+	h.user("remove", "smf")
+	awaitClosed(removed)
+	h.restart(3)
+	if _, err := client.Dial(t.Context(), second); err == nil || !strings.Contains(err.Error(), "WRONGPASS") {
+		t.Errorf("a removed user got %v", err)
+	}
+	load.use(t, h.clientOptions())
+}
+
+func TestALimitedUserHasAllOfTheGoClientAndVotersNeedNoPassword(t *testing.T) {
+	t.Parallel()
+	h := startHosts(t).withoutPasswords()
+	ctx, cancel := context.WithTimeout(t.Context(), 2*h.Patience)
+	defer cancel()
+	root := h.dial(h.clientOptions())
+	smf := h.dial(h.as("smf", h.user("add", "smf", "--role", "write", "--prefix", "smf:", "--prefix", "ip:")))
+	store := client.Bytes(smf)
+
+	// More than a page of other users' events comes first.
+	must(t, smf.Subscribe(ctx, "smf:billing"))
+	_, err := root.Redis().Pipelined(ctx, func(p redis.Pipeliner) error {
+		for i := range 2500 {
+			p.Set(ctx, fmt.Sprint("amf:", i), "secret", time.Millisecond)
+		}
+		return nil
+	})
+	must(t, err)
+	_, err = client.Bytes(root).Create(ctx, "amf:kept", "failed", nil)
+	must(t, err)
+	_, err = store.Create(ctx, "smf:1", "failed", nil, client.Alias("ip:1"))
+	must(t, err)
+	found, err := store.Lookup(ctx, "ip:1")
+	must(t, err)
+	if keys, _, err := smf.Redis().Scan(ctx, 0, "", 1024).Result(); err != nil || len(keys) > 1 {
+		t.Errorf("scanned %q: %v", keys, err)
+	}
+	_, err = store.Touch(ctx, "smf:1", found.Fence, time.Millisecond)
+	must(t, err)
+	err = store.Consume(ctx, client.Consumer[[]byte]{Name: "smf:billing", Expired: func(_ context.Context, s client.Session[[]byte]) error {
+		return errors.New("got " + s.Key)
+	}})
+	if err.Error() != "got smf:1" {
+		t.Error(err)
+	}
+	h.Await("the sweeper releases the alias", func() error {
+		if err := root.Redis().Do(ctx, "ALIAS.GET", "ip:1").Err(); err != redis.Nil {
+			return fmt.Errorf("it is reserved (%v)", err)
+		}
+		return nil
+	})
+
+	watcher := h.user("add", "watcher", "--role", "monitor")
+	reader := h.user("add", "reader", "--role", "read")
+	web := http.Client{Transport: &http.Transport{TLSClientConfig: h.clientOptions().TLS}}
+	defer web.CloseIdleConnections()
+	for _, c := range []struct {
+		method, login, path string
+		want                int
+	}{
+		{"GET", "watcher:" + watcher, "/metrics", http.StatusOK},
+		{"GET", "watcher:" + watcher, "/v1/status", http.StatusOK},
+		{"GET", "prometheus:" + h.clientOptions().Password, "/metrics", http.StatusOK},
+		{"GET", "watcher:" + reader, "/metrics", http.StatusUnauthorized},
+		{"GET", "reader:" + reader, "/metrics", http.StatusForbidden},
+		{"POST", "watcher:" + watcher, "/v1/order", http.StatusForbidden},
+		{"POST", "watcher:" + watcher, "/v1/parcel", http.StatusForbidden},
+	} {
+		request, err := http.NewRequest(c.method, "https://"+c.login+"@"+fleet.HTTPAddr(h.Config.Addr(0, 0))+c.path, nil)
+		must(t, err)
+		response, err := web.Do(request)
+		must(t, err)
+		if response.Body.Close(); response.StatusCode != c.want {
+			t.Errorf("%s as %.8s: %s", c.path, c.login, response.Status)
+		}
+	}
+
+	// Commands work on a host, and in an operator's folder that has no passwords.
+	h.MustRun("status", "--dir", h.dirs[0], "--wait", h.Patience.String())
+	must(t, os.Remove(h.Config.PasswordsPath()))
+	h.MustRun("status", "--wait", h.Patience.String())
+}

@@ -1,0 +1,31 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+)
+
+// A Spread says which voters have a list of users in force.
+type Spread struct {
+	Current int
+	// Stale voters answered with another list, and Silent ones did not answer.
+	Stale, Silent []string
+}
+
+// CheckUsers compares every voter's users with a list's digest. A voter
+// rereads its users when it is asked, so there is no need to wait first.
+func (c *Client) CheckUsers(ctx context.Context, digest string) (s Spread) {
+	for _, g := range c.Look(ctx, c.everyGroup()...) {
+		for _, p := range g.Slots {
+			switch name := fmt.Sprintf("g%d-s%d", g.Number, p.Slot); {
+			case p.Condition == Down:
+				s.Silent = append(s.Silent, name)
+			case p.status.Credentials.Users != digest:
+				s.Stale = append(s.Stale, name)
+			default:
+				s.Current++
+			}
+		}
+	}
+	return s
+}

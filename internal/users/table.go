@@ -1,0 +1,43 @@
+package users
+
+// A Table is the users that a voter accepts. It never changes once made.
+type Table struct {
+	list   List
+	byName map[string]*User
+}
+
+// NewTable takes a list that has been checked, and that will not be changed.
+func NewTable(l List, builtIn ...*User) *Table {
+	t := &Table{list: l, byName: map[string]*User{Default: BuiltIn(Default, Everything, l.Default...)}}
+	for _, u := range l.Users {
+		u.rights = roles[u.Role]
+		t.byName[u.Name] = &u
+	}
+	for _, u := range builtIn {
+		t.byName[u.Name] = u
+	}
+	return t
+}
+
+// List returns what the table was made from. The caller must not change it.
+func (t *Table) List() *List { return &t.list }
+
+// Find returns the user of this name, or nil.
+func (t *Table) Find(name string) *User { return t.byName[name] }
+
+// Authenticate returns the user that a name and a password's hash prove, or nil.
+// open says that the voter needs no password, and so accepts any for the default user.
+//
+// A name that is no user's stands for the default user, as every name did before there
+// were users. But once a fleet has had a named user, such a name needs the default user's
+// password even at an open voter. Otherwise a client would gain every right by being removed.
+func (t *Table) Authenticate(name string, password Hash, open bool) *User {
+	u := t.byName[name]
+	if u == nil {
+		u, open = t.byName[Default], open && (name == "" || !t.list.EverNamed)
+	}
+	if u.Accepts(password) || open && u.Name == Default {
+		return u
+	}
+	return nil
+}
