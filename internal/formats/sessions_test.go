@@ -1,12 +1,15 @@
 package formats
 
 import (
+	"crypto/ed25519"
 	"fmt"
 	"strings"
 	"testing"
 	"time"
 
+	"example.com/muster/internal/courier"
 	"example.com/muster/internal/golden"
+	"example.com/muster/internal/keyspace"
 	"example.com/muster/internal/session"
 )
 
@@ -75,4 +78,28 @@ func TestSnapshot(t *testing.T) {
 	}
 	dump("as stored", stored.Next)
 	golden.Check(t, "snapshot", text.String())
+}
+
+func TestAMove(t *testing.T) {
+	m, err := keyspace.NewMove("fleet", keyspace.Even(1), 1, keyspace.Range{Last: keyspace.HashSlots - 2})
+	if err != nil {
+		t.Fatal(err)
+	}
+	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+	m.Sign(key)
+	s := session.New()
+	var b session.Batch
+	b.Add(&session.Op{Kind: session.Subscribe, Key: []byte("consumer")})
+	b.Add(&session.Op{Kind: session.Create, Key: []byte("key"), Owner: []byte("smf"), TTL: time.Hour, ID: []byte("1")})
+	b.Add(&session.Op{Kind: session.Reserve, Key: []byte("alias"), Value: []byte("key")})
+	b.Add(&session.Op{Kind: session.Revoke, Labels: session.Labels{}.Append(session.Label{Kind: session.Alias, Slot: 8, Token: 1})})
+	b.Add(session.MoveOp(session.Freeze, &m))
+	s.Apply(b.Writes())
+	view := s.View()
+	defer view.Close()
+	pieces, name := s.Shipment(&m).Pieces()
+	batch := courier.Batch{Move: m, Shipment: name, Of: len(pieces), Pieces: pieces}
+	golden.Check(t, "move", fmt.Sprintf("kinds %d\nanchors %q\nsnapshot %q\nbatch %q\nreceipt %q\n",
+		[]any{session.Freeze, session.Stage, session.Drop}, s.Ownership().Map.Anchors(), view.Next(nil), batch.Encode(key),
+		courier.Receipt{Stage: keyspace.Awaited, Staged: 1}.Encode(&m, key)))
 }

@@ -8,6 +8,8 @@ import (
 
 	"github.com/cockroachdb/datadriven"
 
+	"example.com/muster/internal/keyspace"
+	"example.com/muster/internal/session"
 	"example.com/muster/internal/voter"
 )
 
@@ -23,6 +25,8 @@ import (
 //	advance ms=N           log time passes
 //	voter leads=BOOL       the voter gains or loses leadership
 //	lead group=G slot=S    the routing map changes
+//	freeze key=K, drop key=K        the key's hash slot moves to group 1
+//	hear key=K group=G epoch=E      the routing map hears a claim to it
 func TestTranscripts(t *testing.T) {
 	refusals := map[string]*voter.Refusal{
 		"moved":     {Kind: voter.Moved, Leader: "10.0.0.1:7000"},
@@ -72,10 +76,25 @@ func TestTranscripts(t *testing.T) {
 			case "lead":
 				b.routes.Route(number("group")).Leader = number("slot")
 				b.routes.Version++
+			case "freeze", "drop":
+				hashSlot := keyspace.HashSlot([]byte(text("key")))
+				m, _ := keyspace.NewMove("", keyspace.Even(2), 1, keyspace.Range{First: hashSlot, Last: hashSlot})
+				var batch session.Batch
+				batch.Add(session.MoveOp(map[string]session.Kind{"freeze": session.Freeze, "drop": session.Drop}[d.Cmd], &m))
+				b.store.Apply(batch.Writes())
+			case "hear":
+				hashSlot := keyspace.HashSlot([]byte(text("key")))
+				claim := keyspace.Range{First: hashSlot, Last: hashSlot, Group: number("group"), Epoch: uint32(number("epoch"))}
+				b.routes.Keyspace = b.routes.Keyspace.With(claim)
+				b.routes.Version++
 			default:
 				t.Fatalf("unknown directive %q", d.Cmd)
 			}
 			s.AnswerLeaderWaits(b.Now(), 0)
+			s.AnswerMoveWaits(b.Now(), 0)
+			if len(w.conn.bursts) == 0 && w.conn.held != 0 {
+				t.Errorf("an idle connection holds %d bytes", w.conn.held)
+			}
 			replies := show(w.read())
 			if w.closed {
 				replies = append(replies, "(closed)")

@@ -233,6 +233,7 @@ func (s *Store) unpackRecord(t *table, encoded []byte) {
 	if r.deadline != 0 {
 		r.deadline += s.now
 	}
+	s.RaiseCounter(max(r.version, r.fence)) // the header has done that, unless the sender is faulty
 	if old, found := t.find(r.key); found {
 		s.removeRow(t, old) // only after a rollback that nobody noticed
 	}

@@ -40,10 +40,18 @@ func (w *World) contend(key []byte, fence uint64) {
 		edit(aliasWith(session.Alias, reserved.Version), func(added Reply) {
 			if added.Status == session.OK {
 				w.tally["client: aliases added"]++
+				w.referee.require(w.clients.carrier == nil, "alias", "%s was given the alias while %s carried it", key, w.clients.carrier)
+				w.clients.carrier = key
 			} else {
 				w.tally["client: aliases refused as revoked"]++
 			}
-			edit(aliasWith(session.Unalias, 0), again)
+			remove := &session.Op{Kind: session.Update, Key: key, Fence: fence, Labels: aliasWith(session.Unalias, 0), ID: w.newID()}
+			w.think(6, func() {
+				if bytes.Equal(w.clients.carrier, key) {
+					w.clients.carrier = nil
+				}
+				w.insist(remove, false, again)
+			})
 		})
 	})
 }

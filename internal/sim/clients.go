@@ -37,6 +37,8 @@ type clients struct {
 	open    int
 	counter counter
 	feed    feed
+	// carrier is the session that is known to carry the alias, if any.
+	carrier []byte
 }
 
 // A Reply is a result or a refusal. A lost connection is a refusal of kind Unknown.
@@ -48,7 +50,11 @@ type Reply struct {
 // StartLoad starts the clients, and a watcher of every process's readiness.
 func (w *World) StartLoad(think time.Duration) {
 	w.clients.think, w.clients.ttls, w.clients.leader = think, pick(w.dice, 0, 0.3), w.processes[0]
-	w.Do(session.Op{Kind: session.Subscribe, Key: consumer})
+	if w.fleet != nil {
+		w.fleet.startListeners()
+	} else {
+		w.Do(session.Op{Kind: session.Subscribe, Key: consumer})
+	}
 	for range owners {
 		w.own()
 	}
@@ -56,10 +62,22 @@ func (w *World) StartLoad(think time.Duration) {
 		w.rival(key)
 	}
 	w.sweep()
-	w.consume()
+	if w.fleet == nil {
+		w.consume()
+	}
 	w.repeat(w.read, 1)
 	w.repeat(w.count, 6)
-	w.watchReadiness()
+	for _, group := range w.groups() {
+		group.watchReadiness()
+	}
+}
+
+// groups returns the groups that this world's clients use.
+func (w *World) groups() []*World {
+	if w.fleet != nil {
+		return w.fleet.Groups
+	}
+	return []*World{w}
 }
 
 // Idle stops new calls for a while.
@@ -92,7 +110,12 @@ func (w *World) Send(p *Process, op *session.Op, limit time.Duration, then func(
 	}
 	request := &voter.Request{Client: c, ForRestore: op.Kind == session.Load || op.Kind == session.Open}
 	request.Add(op)
-	if p.up() {
+	if w.fleet != nil && isKeyed(op) {
+		c.checkOwner = w.fleet.watchOwner(p, op)
+	}
+	if p.up() && w.fleet != nil && w.fleet.misrouted(p, op) {
+		w.After(ms, func() { c.end(Reply{Refusal: notServed}) })
+	} else if p.up() {
 		p.input(func(now time.Duration) { p.voter.Submit(now, request) })
 		w.After(limit, func() { c.end(Reply{Refusal: &voter.Refusal{Kind: voter.Unknown, Reason: "timed out"}}) })
 	} else {
@@ -107,9 +130,16 @@ type connection struct {
 	reply   Reply
 	done    bool
 	then    func(Reply)
+	// checkOwner, if set, is called when the group answers for the op's key.
+	checkOwner func()
 }
 
+var notServed = &voter.Refusal{Kind: voter.Moved, Reason: "the hash slot is not served here"}
+
 func (c *connection) Answer(result *session.Result) {
+	if c.checkOwner != nil && result.Status != session.NotServed && !c.process.dead {
+		c.checkOwner()
+	}
 	c.reply.Result, c.reply.Session, c.reply.Page = *result, cloneSession(result.Session), nil
 	for _, s := range result.Page {
 		c.reply.Page = append(c.reply.Page, cloneSession(s))
@@ -123,6 +153,9 @@ func (c *connection) Done(_ *voter.Request, refusal *voter.Refusal) {
 	}
 	if c.done {
 		w.Fail("answered-twice", "%v ended one request twice", p)
+	}
+	if c.reply.Status == session.NotServed {
+		refusal = notServed
 	}
 	c.done, c.reply.Refusal = true, refusal
 	p.recordReply(&c.reply)
@@ -151,6 +184,9 @@ func cloneSession(s session.Session) session.Session {
 // then gets that refusal.
 func (w *World) insist(op *session.Op, mayGiveUp bool, then func(Reply)) {
 	asked := w.clients.leader
+	if w.fleet != nil {
+		asked = w.fleet.route(op)
+	}
 	w.Send(asked, op, timeout, func(reply Reply) {
 		if reply.Refusal == nil {
 			w.clients.leader = asked

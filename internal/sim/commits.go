@@ -103,7 +103,12 @@ func (r *referee) commit(p *Process, e voter.Event) {
 	r.require(slots >= roster.Quorum, "thin-commit", "%v applied entry %d, which the current incarnations of only %d slots have synced", p, index, slots)
 	if e.Entry.GetType() == pb.EntryNormal && len(data) > 0 {
 		r.checkProposer(p, e)
-		r.checkAlias(e.Sessions)
+		if r.world.fleet == nil { // or the alias and its sessions may be in different groups
+			r.checkAlias(e.Sessions)
+		}
+	}
+	if f := r.world.fleet; f != nil {
+		f.committed(p, e.Sessions)
 	}
 	c := committed{term: e.Term, data: data, change: e.Entry.GetType() != pb.EntryNormal}
 	if index%digestEvery == 0 {

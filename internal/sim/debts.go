@@ -46,5 +46,5 @@ func (p *Process) look() storage.Contents {
 }
 
 func (p *Process) unwatched() *storage.Dir {
-	return storage.Open(p.world.disk, p.Dir.path, storage.Identity{Fleet: fleet, Slot: p.Slot}, nil)
+	return storage.Open(p.world.disk, p.Dir.path, storage.Identity{Fleet: fleetName, Slot: p.Slot}, nil)
 }

@@ -19,4 +19,5 @@
 //	soundness.go, settle.go    the limit of the promises, and liveness
 //	holders.go, rollbacks.go   other groups that keep marks, and what is promised beyond that limit
 //	mischief.go, faults.go     the adversary of a random run
+//	fleet.go, fleet*.go        several groups, with hash slots moving between them
 package sim

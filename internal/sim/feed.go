@@ -61,11 +61,8 @@ func (w *World) takePage(acknowledged uint64, page *session.Result) {
 // was created is still there, or was deleted, or has exactly one event, after its deadline.
 func (w *World) balance(key int) {
 	before := w.readBack(key)
-	for more := true; more; {
-		page := w.Do(readFeed)
-		w.takePage(0, &page)
-		w.Do(session.Op{Kind: session.Acknowledge, Key: consumer, Cursor: page.Cursor})
-		more = len(page.Page) > 0
+	if w.drainEvents(); w.fleet != nil && w.fleet.strandsEvents {
+		return
 	}
 	if w.readBack(key) != before {
 		w.balance(key) // it expired meanwhile
@@ -84,6 +81,19 @@ func (w *World) balance(key int) {
 	}
 	w.referee.require(left == 0 && before == session.NotFound || left == 1 && before == session.OK, "feed",
 		"the creates of %s, less its deletes and expiry events, are %d, and reading it gives status %d", keyName(key), left, before)
+}
+
+func (w *World) drainEvents() {
+	if w.fleet != nil {
+		w.fleet.drainEvents()
+		return
+	}
+	for more := true; more; {
+		page := w.Do(readFeed)
+		w.takePage(0, &page)
+		w.Do(session.Op{Kind: session.Acknowledge, Key: consumer, Cursor: page.Cursor})
+		more = len(page.Page) > 0
+	}
 }
 
 // deadline returns the earliest true time at which a version may expire.

@@ -40,7 +40,7 @@ func (h *Holder) Backup() []byte { return h.marks.Save() }
 // Restore restarts the holder on a backup, or with nil on an empty disk.
 func (h *Holder) Restore(backup []byte) {
 	key := h.world.GroupKey.Public().(ed25519.PublicKey)
-	h.marks = marks.NewHolder(fleet, func(int) ed25519.PublicKey { return key })
+	h.marks = marks.NewHolder(fleetName, func(int) ed25519.PublicKey { return key })
 	h.marks.Load(backup)
 }
 
@@ -126,7 +126,7 @@ func (m *mischief) troubleHolders() {
 func (h *Holder) mend() { h.Down, h.Delay, h.Loss = false, 0, 0 }
 
 func (w *World) genuine(m marks.Mark) bool {
-	return m.Verify(fleet, w.GroupKey.Public().(ed25519.PublicKey))
+	return m.Verify(fleetName, w.GroupKey.Public().(ed25519.PublicKey))
 }
 
 // planRollback has a reckless operator put most or all of the disks back to one moment.

@@ -57,18 +57,23 @@ func Random(w *World) {
 		w.addBallast()
 	}
 	w.Run(w.dice.upTo(300 * ms))
-	w.mischief = m
-	m.every(m.gap, func() { m.strike(nil) })
-	m.every(pick(w.dice, second, 3*second), m.tidy)
-	if len(w.holders) > 0 {
-		m.troubleHolders()
-		m.planRollback()
-	}
+	m.begin()
 	w.Run(5*second + w.dice.upTo(15*second))
 	if w.dice.odds(0.3) {
 		w.Idle(time.Hour) // an idle group must recover too
 	}
 	w.Settle()
+}
+
+// begin starts the faults.
+func (m *mischief) begin() {
+	m.World.mischief = m
+	m.every(m.gap, func() { m.strike(nil) })
+	m.every(pick(m.dice, second, 3*second), m.tidy)
+	if len(m.holders) > 0 {
+		m.troubleHolders()
+		m.planRollback()
+	}
 }
 
 func newMischief(w *World) *mischief {
@@ -127,7 +132,8 @@ func (m *mischief) later(delay time.Duration, do func()) {
 
 // aim may strike at a step of the protocol, or a message or two after it.
 func (m *mischief) aim(p *Process, step string) {
-	if m.dice.odds(m.aimed) || strings.HasPrefix(step, "handoff") && m.dice.odds(2*m.aimed) {
+	if m.dice.odds(m.aimed) || strings.HasPrefix(step, "handoff") && m.dice.odds(2*m.aimed) ||
+		strings.HasPrefix(step, "move") && m.dice.odds(4*m.aimed) {
 		m.later(m.dice.span(0, 3*ms), func() {
 			if m.strike(pick(m.dice, p, p, nil)) {
 				m.tally["fault aimed at "+step]++

@@ -63,6 +63,9 @@ func (w *World) Order(kind voter.OrderKind, p *Process) {
 func (w *World) Confirm(kind voter.OrderKind, p *Process, plan voter.Plan) error {
 	order, err := plan.Order(kind, epoch.Add(w.now))
 	if err == nil {
+		if w.fleet != nil {
+			order.Ledger = w.fleet.ledgerFor(w)
+		}
 		w.give(p, order)
 	}
 	return err
@@ -70,7 +73,7 @@ func (w *World) Confirm(kind voter.OrderKind, p *Process, plan voter.Plan) error
 
 // Replace is muster replace: it names a claimant for its slot.
 func (w *World) Replace(p *Process) {
-	w.After(w.latency(), func() { w.give(p, voter.ReplaceOrder(fleet, 0, p.self.Boot)) })
+	w.After(w.latency(), func() { w.give(p, voter.ReplaceOrder(fleetName, w.group, p.self.Boot)) })
 }
 
 func (w *World) give(p *Process, order voter.Order) {

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"example.com/muster/internal/courier"
 	"example.com/muster/internal/roster"
 	"example.com/muster/internal/storage"
 	"example.com/muster/internal/voter"
@@ -20,10 +21,11 @@ type Process struct {
 	Place
 	Settings
 
-	world *World
-	name  int
-	voter *voter.Voter // nil until it boots
-	self  roster.Process
+	world   *World
+	name    int
+	voter   *voter.Voter     // nil until it boots
+	courier *courier.Courier // nil unless it is in a fleet
+	self    roster.Process
 	// live is the incarnation that it runs, if any.
 	live    roster.Incarnation
 	everLed bool
@@ -70,7 +72,12 @@ type clock struct {
 
 var epoch = time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC)
 
-func (p *Process) String() string { return fmt.Sprintf("p%d/s%d", p.name, p.Slot) }
+func (p *Process) String() string {
+	if p.world.fleet != nil {
+		return fmt.Sprintf("g%d/p%d/s%d", p.world.group, p.name, p.Slot)
+	}
+	return fmt.Sprintf("p%d/s%d", p.name, p.Slot)
+}
 
 func (p *Process) now() time.Duration { return p.clock.offset + p.world.now/p.clock.slow }
 
@@ -96,10 +103,10 @@ func (p *Process) boot() {
 	}
 	w.referee.checkDirectory(p)
 	random := dice{rand.New(rand.NewPCG(w.dice.Uint64(), 0))}
-	dir := storage.Open(p.mount(), p.Dir.path, storage.Identity{Fleet: fleet, Slot: p.Slot}, random)
+	dir := storage.Open(p.mount(), p.Dir.path, storage.Identity{Fleet: fleetName, Slot: p.Slot}, random)
 	dir.SegmentBytes, dir.AheadBytes = p.SegmentBytes, p.AheadBytes
 	cfg := voter.Config{
-		Fleet: fleet, Slot: p.Slot, Addr: p.addr, Bound: p.bound,
+		Fleet: fleetName, Group: w.group, Slot: p.Slot, Addr: p.addr, Bound: p.bound,
 		ManualRollCall: p.ManualRollCall, RebuildSuperseded: p.RebuildSuperseded, Level: p.Level, IDWindow: p.IDWindow,
 		Operators: []ed25519.PublicKey{operatorKey.Public().(ed25519.PublicKey)},
 		Disk:      dir, Random: random, Log: p.logger(), Timing: p.Timing, Limits: p.Limits,
@@ -113,6 +120,9 @@ func (p *Process) boot() {
 	}
 	p.voter = voter.New(cfg, p.now())
 	p.self = p.voter.Self()
+	if w.fleet != nil {
+		p.courier = w.fleet.newCourier(p)
+	}
 	w.listen(p)
 	w.tally["run: processes"]++
 	w.tracef(p, "starts at %s (%s) on %s", p.addr, p.bound, p.Dir.path)
@@ -159,6 +169,9 @@ func (p *Process) turn() {
 	p.inbox = p.inbox[:0]
 	now := p.now()
 	effects := p.voter.Work(now)
+	if p.courier != nil && !p.dead {
+		effects.Wake = p.courier.Work(now, effects.Wake)
+	}
 	p.inTurn, p.busy, p.status = false, false, nil
 	if p.dead {
 		return

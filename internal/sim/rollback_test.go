@@ -385,8 +385,8 @@ func forge(holders []*Holder, key ed25519.PrivateKey) {
 	m := marks.Mark{History: marks.History{Foundings: []roster.Founding{{Era: 1 << 60, Index: 1}}}}
 	m.End.Term, m.End.Index = 1<<60, 2
 	for _, h := range holders {
-		h.marks = marks.NewHolder(fleet, func(int) ed25519.PublicKey { return key.Public().(ed25519.PublicKey) })
-		h.marks.Answer(marks.Message{Mark: new(m.Sign(fleet, key))})
+		h.marks = marks.NewHolder(fleetName, func(int) ed25519.PublicKey { return key.Public().(ed25519.PublicKey) })
+		h.marks.Answer(marks.Message{Mark: new(m.Sign(fleetName, key))})
 	}
 }
 

@@ -14,6 +14,11 @@ import (
 // that the design calls for one. Slow and nearly full disks stay as they are
 // until both demands have been met.
 func (w *World) Settle() {
+	w.settleVoters()
+	w.drainClients()
+}
+
+func (w *World) settleVoters() {
 	w.tracef("referee", "ends the faults")
 	w.mischief, w.nets = nil, nil
 	w.Heal()
@@ -43,7 +48,6 @@ func (w *World) Settle() {
 		w.tally["end: took over "+limit.String()]++
 	}
 	w.mendDisks()
-	w.drainClients()
 }
 
 // mend takes away whatever is wrong with a process's surroundings.

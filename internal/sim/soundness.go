@@ -86,6 +86,14 @@ func (r *referee) promised(term uint64) {
 // Excuse suspends the promises, for a run that goes beyond their limits. What
 // clients have seen until now is still judged, and the group must still recover.
 func (w *World) Excuse() {
+	if f := w.fleet; f != nil {
+		f.rolledBack = true
+		f.excuse() // the group that has the clients
+	}
+	w.excuse()
+}
+
+func (w *World) excuse() {
 	if !w.referee.excused {
 		w.checkHistory()
 		w.note("referee", "run: seeds that went beyond the limit")

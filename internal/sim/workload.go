@@ -64,7 +64,11 @@ func (w *World) nextWrite(key int) session.Op {
 
 // resend repeats a write long after it was answered, and expects the same answer.
 func (w *World) resend(call *Call) {
-	w.Send(w.clients.leader, &call.Op, timeout, func(again Reply) {
+	p := w.clients.leader
+	if w.fleet != nil {
+		p = w.fleet.route(&call.Op)
+	}
+	w.Send(p, &call.Op, timeout, func(again Reply) {
 		if again.Refusal == nil {
 			w.tally["client: answered writes repeated"]++
 			same := again.Status == call.Status && again.Version == call.Version && again.Fence == call.Fence
@@ -77,10 +81,12 @@ func (w *World) resend(call *Call) {
 // and waits for as long as it takes.
 func (w *World) read() {
 	p := w.clients.leader
-	for _, q := range w.processes {
-		if q != p && q.leads() && len(q.inbox) < 50 && w.dice.odds(0.5) {
-			p = q
-			w.tally["client: reads sent to another who believes it leads"]++
+	for _, group := range w.groups() {
+		for _, q := range group.processes {
+			if q != p && q.leads() && len(q.inbox) < 50 && w.dice.odds(0.5) {
+				p = q
+				w.tally["client: reads sent to another who believes it leads"]++
+			}
 		}
 	}
 	key := w.dice.IntN(keys)
@@ -134,6 +140,9 @@ var counterKey = []byte("counter")
 // which must take effect in the order sent.
 func (w *World) count() {
 	c, p := &w.clients.counter, w.clients.leader
+	if w.fleet != nil {
+		p = w.fleet.route(&session.Op{Key: counterKey})
+	}
 	// before and after are the values that each op found and left; -1 until it is answered.
 	before, after := []int64{-1, -1, -1, -1}, []int64{-1, -1, -1, -1}
 	for i := range before {

@@ -18,7 +18,7 @@ const (
 	ms     = time.Millisecond
 	second = time.Second
 
-	fleet = "sim"
+	fleetName = "sim"
 	// patience is how long anything that must happen may take.
 	patience = 100 * second
 )
@@ -49,7 +49,7 @@ type Settings struct {
 
 // A World is one group with its disks, network, clients and operator.
 type World struct {
-	agenda
+	*agenda
 	Settings
 	Network
 
@@ -64,6 +64,10 @@ type World struct {
 	processes []*Process // those that run or are about to
 	names     int
 	holders   []*Holder
+
+	// fleet is nil unless this is one of several groups.
+	fleet *Fleet
+	group int
 
 	referee referee
 	clients clients
@@ -99,7 +103,7 @@ func Play(o Options, script func(*World)) (tally Tally, err error) {
 }
 
 func newWorld(o Options) *World {
-	w := &World{dice: dice{rand.New(rand.NewPCG(o.Seed, 0))}, trace: o.Trace, fingerprint: fingerprint{Hash: o.Digest}, tally: Tally{}, disk: memfs.New()}
+	w := &World{agenda: new(agenda), dice: dice{rand.New(rand.NewPCG(o.Seed, 0))}, trace: o.Trace, fingerprint: fingerprint{Hash: o.Digest}, tally: Tally{}, disk: memfs.New()}
 	w.Settings = Settings{GroupKey: groupKey, Timing: voter.DefaultTiming(), Limits: voter.DefaultLimits(), SegmentBytes: 4 << 10}
 	w.Limits.Checkpoint, w.Limits.SegmentReplies = 8<<10, 16
 	w.Network = Network{world: w, named: map[string]*socket{}, bound: map[string]*socket{}, links: map[link]*Process{}}
@@ -109,6 +113,11 @@ func newWorld(o Options) *World {
 
 // end releases the threads. One that is parked in a system call sees it fail, and unwinds.
 func (w *World) end() Tally {
+	if w.fleet != nil && w.group == 0 {
+		for _, other := range w.fleet.Groups[1:] {
+			other.end()
+		}
+	}
 	for _, p := range w.processes {
 		p.dead = true
 		p.countUp()

@@ -24,7 +24,7 @@ const (
 	askAllFive = "func (rc *rollCall) askAllFive(question Body) {"
 )
 
-var mutants = slices.Concat(coreMutants, addressMutants, failoverMutants, levelMutants, markMutants, restoreMutants)
+var mutants = slices.Concat(coreMutants, addressMutants, failoverMutants, levelMutants, markMutants, restoreMutants, moveMutants)
 
 var coreMutants = []mutant{
 	{"a reused Raft id", "TestCurrentSealAndSilentIncumbentIsSeated", []edit{

@@ -1,0 +1,86 @@
+package main
+
+// moveMutants break the rules on moving hash slots.
+var moveMutants = []mutant{
+	{"ownership not judged at apply", "TestAFrozenHashSlotNeverThaws", []edit{
+		{"session/serves.go", "case !op.Kind.Anchored() && !ms.serves(op.Key):", "case false:"},
+	}},
+	{"ownership not judged for reads", "TestAFrozenHashSlotNeverThaws", []edit{
+		{"session/store.go", "case refusal != OK:", "case refusal != OK && op.Kind.Writes():"},
+	}},
+	{"IDs judged before ownership", "TestAResentIDGetsItsFirstReplyAfterAMove", []edit{
+		{"session/store.go", "case refusal != OK:", "case refusal != OK && (len(op.ID) == 0 || s.replies.find(next.id, s.now) == nil):"},
+	}},
+	{"a parcel dropped without a receipt", "TestAFrozenHashSlotNeverThaws", []edit{
+		{"courier/courier.go", "case err != nil:", "case err != nil:\nd.installed = true"},
+	}},
+	{"a parcel dropped once it is partly staged", "TestAMoveSurvivesItsLeadersCrashAtEachStep", []edit{
+		{"courier/courier.go", "case r.Stage == keyspace.Installed:", "case r.Stage == keyspace.Installed, r.Stage == keyspace.Awaited:"},
+	}},
+	{"an install at a past epoch", "TestALateParcelOrOrderDoesNotReviveAHashSlotThatWentThereAndBack", []edit{
+		{"session/move.go", "case all(known, m, isPast):\n\t\treturn keyspace.Installed", "case all(known, m, isExactly):\nreturn keyspace.Installed\ncase true:\nreturn keyspace.Awaited"},
+	}},
+	{"a freeze at a past epoch", "TestALateParcelOrOrderDoesNotReviveAHashSlotThatWentThereAndBack", []edit{
+		{"session/move.go", " && r.Epoch+1 == ordered.Epoch", ""},
+	}},
+	{"pieces of two shipments mixed", "TestPiecesOfTwoShipmentsAreNeverMixed", []edit{
+		{"session/move.go", "if p.shipment != string(op.Key) {", "if false {"},
+	}},
+	{"replies left behind", "TestAResentIDGetsItsFirstReplyAfterAMove", []edit{
+		{"session/parcel.go", "shipment.replies = s.replies.clone()", ""},
+	}},
+	{"a moved reply keeps the source's deadline", "TestAResentIDGetsItsFirstReplyAfterAMove", []edit{
+		{"session/parcel.go", "it.reply.until = s.replyDeadline()", ""},
+	}},
+	{"the counter left behind", "TestVersionsAndFencesKeepGrowingAcrossAMove", []edit{
+		{"session/parcel.go", "s.RaiseCounter(it.number)", ""},
+	}},
+	{"revoked floors left behind", "TestARevokedTokenStaysRevokedWhenItsSessionMoves", []edit{
+		{"session/parcel.go", "s.raiseRevoked(uint16(it.hashSlot), it.number)", ""},
+	}},
+	{"reservations left behind", "TestARevokedTokenStaysRevokedWhenItsSessionMoves", []edit{
+		{"session/parcel.go", "s.unpackRecord(&s.reservations, it.bytes)", ""},
+	}},
+	{"consumers left behind", "TestAGroupKeepsItsLastHashSlotsUntilItsEventsAreAcknowledged", []edit{
+		{"session/parcel.go", "s.feed.adopt(it.bytes, s.now+time.Duration(it.number))", ""},
+	}},
+	{"a deadline in the source's log time", "TestNoSessionExpiresEarlyOrNeverByAMove", []edit{
+		{"session/parcel.go", "r.deadline += s.now", ""},
+	}},
+	{"no time left taken for no expiry", "TestNoSessionExpiresEarlyOrNeverByAMove", []edit{
+		{"session/parcel.go", "r.deadline -= p.since", "r.deadline = (r.deadline - p.since).Truncate(time.Millisecond)"},
+	}},
+	{"an overdue session packed", "session.TestAnOverdueSessionExpiresInTheSourceAndAFrozenOneDoesNot", []edit{
+		{"session/parcel.go", "if r.expired(p.since) {", "if r.deadline = max(r.deadline, p.since+1); false {"},
+	}},
+	{"a frozen session expires in the source", "session.TestAnOverdueSessionExpiresInTheSourceAndAFrozenOneDoesNot", []edit{
+		{"session/store.go", " || s.awaitsPacking(s.deadlines.entries[0].row)", ""},
+	}},
+	{"anchors not judged", "TestATakeOverCannotSkipAHashSlotThatMovesBehindIt", []edit{
+		{"session/serves.go", "return Stale", "return OK"},
+	}},
+	{"an acknowledgement under any anchor", "TestAnAcknowledgementThatReachesAnotherGroupDiscardsNothing", []edit{
+		{"session/serves.go", "case Guard:", "case Guard, Acknowledge:"},
+	}},
+	{"an anchor without epochs", "TestATakeOverCannotSkipAHashSlotThatMovesBehindIt", []edit{
+		{"keyspace/anchor.go", "r.Group, r.Epoch)", "r.Group, 0)"},
+	}},
+	{"last hash slots that leave their events", "TestAGroupKeepsItsLastHashSlotsUntilItsEventsAreAcknowledged", []edit{
+		{"session/move.go", "if !force && ", "if false && "},
+	}},
+	{"watches that outlive a move", "TestAWatchNoticesAKeyThatCameAndWentWhileItWasAway", []edit{
+		{"session/move.go", "s.absences = absences{} // a key", "// a key"},
+	}},
+	{"a recover that ignores unfinished moves", "TestRecoverFreezesAnUnfinishedMoveAgain", []edit{
+		{"session/move.go", "s.freeze(m, true)", ""},
+	}},
+	{"a recover that ignores finished moves", "TestRecoverAdvancesToTheLastFinishedMove", []edit{
+		{"session/move.go", "known.With(ledger.Finished.Moved()...)", "known"},
+	}},
+	{"a recover that keeps sessions from an earlier epoch", "TestRecoverAdvancesToTheLastFinishedMove", []edit{
+		{"session/move.go", "s.removeRow(t, p)", ""},
+	}},
+	{"no empty parcel", "TestARepeatedOrderGivesARecoveredTargetAnEmptyParcel", []edit{
+		{"session/move.go", "ms.outgoing = append(ms.outgoing, &parcel{move: *m, since: s.now, phase: resent})", ""},
+	}},
+}
