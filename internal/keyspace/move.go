@@ -106,8 +106,9 @@ type Stage string
 // The stages of the source, and then those of the target. A move is finished once the
 // source has been seen at Dropped and the target at Installed.
 const (
-	// Draining means that nothing is frozen yet. These are the source's last hash slots,
-	// and it has expiry events that consumers have yet to acknowledge. Order the move again.
+	// Draining means that nothing is frozen yet, so order the move again. Either these are the
+	// source's last hash slots, and it has expiry events that consumers have yet to
+	// acknowledge, or it still remembers replies from a build that recorded no hash slots.
 	Draining Stage = "draining"
 	// Frozen means that nobody serves the hash slots. The groups now finish the move by themselves.
 	Frozen  Stage = "frozen"

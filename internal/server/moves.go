@@ -34,6 +34,11 @@ func (s *server) move(w http.ResponseWriter, r *http.Request) {
 	if !s.acceptMove(w, m, group) {
 		return
 	}
+	if kind == session.Freeze && s.mustOutwaitReplies(r.Context(), m) {
+		writeJSON(w, adminapi.MoveProgress{Stage: keyspace.Draining, Reason: "the group was upgraded a moment ago, " +
+			"and still remembers replies that cannot be moved: this passes within the window for IDs"})
+		return
+	}
 	receipt, ok := s.performMoveOp(w, r, session.MoveOp(kind, m))
 	if !ok {
 		return
@@ -49,6 +54,15 @@ func (s *server) move(w http.ResponseWriter, r *http.Request) {
 		progress.Reason = "the group's owners and epochs contradict the order: this fleet's folder is not the latest"
 	}
 	writeJSON(w, progress)
+}
+
+// mustOutwaitReplies reports whether a move that is not frozen yet would have a needlessly large parcel.
+func (s *server) mustOutwaitReplies(ctx context.Context, m *keyspace.Move) bool {
+	wait, _ := ask(ctx, s, commandTimeout, func(answer func(bool, error)) {
+		store, o := s.voter.LeaderSessions(), s.voter.Ownership()
+		answer(store != nil && store.RepliesLackHashSlots() && (o == nil || o.Serves(m.HashSlots[0].First)), nil)
+	})
+	return wait
 }
 
 // acceptMove checks that an operator ordered a move, and that this is the given group of it.

@@ -274,7 +274,7 @@ func (s *Store) Reconcile(group int, ledger *keyspace.Ledger) {
 	finished := func(p *parcel) bool { return !all(ledger.Finished, &p.move, isBefore) }
 	ms.outgoing, ms.incoming = slices.DeleteFunc(ms.outgoing, finished), slices.DeleteFunc(ms.incoming, finished)
 	ms.publish(group, next)
-	s.absences = absences{}
+	s.absences, s.level = absences{}, max(s.level, (&Op{Kind: Freeze}).Level())
 	for i := range ledger.Unfinished {
 		if m := &ledger.Unfinished[i]; m.Source == group {
 			s.freeze(m, true)

@@ -108,11 +108,28 @@ func TestAReplyFromAnEarlierBuildGoesInEveryParcel(t *testing.T) {
 	write := Op{Kind: Create, Key: []byte("b"), Owner: []byte("smf"), ID: []byte("1")}
 	first := do(source, write)
 	source.replies.at(0).hashSlotPlusOne = 0
+	if !source.RepliesLackHashSlots() {
+		t.Error("a move is not told to wait")
+	}
 	do(source, Op{Kind: Create, Key: []byte("a"), Owner: []byte("smf"), ID: []byte("stays behind")})
 	do(source, *MoveOp(Freeze, m))
 	deliver(t, m, &source, &target, func(**Store) {})
 	if again := do(target, write); again.Status != OK || again.Version != first.Version || target.replies.len != 1 {
 		t.Errorf("the write got status %d and version %d, among %d replies", again.Status, again.Version, target.replies.len)
+	}
+}
+
+func TestMovingBackAndForthDoesNotMultiplyReplies(t *testing.T) {
+	source, target, owners := New(), New(), keyspace.Even(1)
+	do(source, Op{Kind: Create, Key: []byte("b"), Owner: []byte("smf"), ID: []byte("1")})
+	for range 6 {
+		m, _ := keyspace.NewMove("", owners, 1-owners.Owner(0), lowerHalf().HashSlots...)
+		do(source, *MoveOp(Freeze, &m))
+		deliver(t, &m, &source, &target, func(**Store) {})
+		source, target, owners = target, source, owners.With(m.HashSlots...)
+	}
+	if source.replies.len != 1 || target.replies.len != 1 {
+		t.Errorf("the groups remember %d and %d replies", source.replies.len, target.replies.len)
 	}
 }
 

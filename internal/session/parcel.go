@@ -219,12 +219,27 @@ func (s *Store) unpackNext(p *parcel) (work int) {
 			s.unpackRecord(&s.reservations, it.bytes)
 			work += recordWeight
 		case itemReply:
-			it.reply.until = s.replyDeadline()
-			s.replies.add(it.reply)
+			s.unpackReply(it.reply)
 			work += replyWeight
 		}
 	}
 	return work + len(piece)
+}
+
+// unpackReply skips a reply that is still here from before its hash slot left. Replies
+// stay in a source until their time is over, so each move back would otherwise double them.
+func (s *Store) unpackReply(r reply) {
+	if old := s.replies.find(r.id, s.now); old == nil || old.arguments != r.arguments || old.version != r.version {
+		r.until = s.replyDeadline()
+		s.replies.add(r)
+	}
+}
+
+// RepliesLackHashSlots reports whether the oldest remembered reply came from a build that
+// recorded no hash slots. Every parcel would carry all such replies, so a move should wait for
+// them to be forgotten. Voters of one group can differ on this, so no op may depend on it.
+func (s *Store) RepliesLackHashSlots() bool {
+	return s.replies.len > 0 && s.replies.at(0).hashSlotPlusOne == 0
 }
 
 func (s *Store) unpackRecord(t *table, encoded []byte) {

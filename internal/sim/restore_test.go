@@ -63,7 +63,7 @@ func (r *restorer) order(coordinator int) voter.Order {
 	for _, p := range r.w.processes {
 		five[p.Slot], term = p.self, max(term, p.Status().Term)
 	}
-	return voter.RestoreOrder(fleet, 0, r.id, five, coordinator, term, epoch.Add(r.w.now))
+	return voter.RestoreOrder(fleetName, 0, r.id, five, coordinator, term, epoch.Add(r.w.now))
 }
 
 func (r *restorer) give() {

@@ -88,6 +88,7 @@ func (p *promiser) found(b *BeginEra) error {
 	state.Found(id, b.Term, p.order != nil, b.Voters, p.cfg.Wall())
 	if p.order != nil && p.order.Ledger != nil {
 		state.Sessions.Reconcile(p.cfg.Group, p.order.Ledger)
+		state.RecordLevel()
 	}
 	p.observe(Event{Kind: Founded, Term: b.Term, Roster: &state.Roster})
 	m := p.install(state, &found)

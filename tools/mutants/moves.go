@@ -30,7 +30,7 @@ var moveMutants = []mutant{
 		{"session/parcel.go", "shipment.replies = s.replies.clone()", ""},
 	}},
 	{"a moved reply keeps the source's deadline", "TestAResentIDGetsItsFirstReplyAfterAMove", []edit{
-		{"session/parcel.go", "it.reply.until = s.replyDeadline()", ""},
+		{"session/parcel.go", "r.until = s.replyDeadline()", ""},
 	}},
 	{"the counter left behind", "TestVersionsAndFencesKeepGrowingAcrossAMove", []edit{
 		{"session/parcel.go", "s.RaiseCounter(it.number)", ""},
