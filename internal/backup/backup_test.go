@@ -73,6 +73,7 @@ func write(t *testing.T, order []int, recipients []string, items ...session.Item
 }
 
 func newIdentity(t *testing.T) (path, recipient string) {
+	//lint:ignore SA1019 Debian's age has only X25519 keys, and must be able to decrypt a backup.
 	identity, err := age.GenerateX25519Identity()
 	must(t, err)
 	path = filepath.Join(t.TempDir(), "key")

@@ -38,6 +38,7 @@ type Writer struct {
 func Create(dir, fleet string, recipients []string) (*Writer, error) {
 	w := &Writer{dir: dir, manifest: Manifest{Format: format, Fleet: fleet, Recipients: recipients}, order: map[int]int{}}
 	for _, text := range recipients {
+		//lint:ignore SA1019 Debian's age has only X25519 keys, and must be able to decrypt a backup.
 		parsed, err := age.ParseRecipients(strings.NewReader(text))
 		if err != nil {
 			// The text is left out, since it may be a secret key given by mistake.

@@ -53,6 +53,7 @@ func (c *backupCmd) Run(l *lab) error {
 }
 
 func (l *lab) newAgeKey() (identityFile, recipient string) {
+	//lint:ignore SA1019 Debian's age has only X25519 keys, and must be able to decrypt a backup.
 	identity, err := age.GenerateX25519Identity()
 	l.Must(err)
 	identityFile = filepath.Join(l.Root, "age-key")
