@@ -14,7 +14,7 @@ type backupCmd struct {
 	To        string        `required:"" placeholder:"FOLDER" help:"Where to write the backup: a new or empty folder."`
 	Recipient []string      `placeholder:"AGE-KEY" help:"Encrypt the sessions for this age public key. It may be repeated."`
 	MaxRate   float64       `default:"200" placeholder:"MIB" help:"The most MiB a second to take from the fleet (default: ${default})."`
-	Timeout   time.Duration `default:"1m" help:"How long to wait for a group that does not answer (default: ${default})."`
+	Timeout   time.Duration `default:"30s" help:"How long to wait for a group that does not answer (default: ${default})."`
 }
 
 func (c *backupCmd) Run(ctx context.Context) error {

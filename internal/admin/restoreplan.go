@@ -59,7 +59,7 @@ func (c *Client) PlanRestore(ctx context.Context, b *backup.Backup, patience tim
 	if p.Split, err = b.Split(ctx, owners, meter.Advance); err != nil {
 		return nil, err
 	}
-	p.Groups = c.Look(ctx, c.everyGroup()...)
+	p.Groups = c.lookTwice(ctx)
 	unfinished, err := c.fleet.Restoring()
 	if err != nil {
 		return nil, err
@@ -70,6 +70,22 @@ func (c *Client) PlanRestore(ctx context.Context, b *backup.Backup, patience tim
 	}
 	p.ID = p.name()
 	return p, nil
+}
+
+// lookTwice looks at every group, and again at those with a silent slot, since
+// a look at thousands of voters at once may miss a few that are merely slow.
+func (c *Client) lookTwice(ctx context.Context) []*Group {
+	groups := c.Look(ctx, c.everyGroup()...)
+	var again []int
+	for _, g := range groups {
+		if g.count(func(p Process) bool { return p.Condition == Down }) > 0 {
+			again = append(again, g.Number)
+		}
+	}
+	for _, g := range c.Look(ctx, again...) {
+		groups[g.Number] = g
+	}
+	return groups
 }
 
 // resumable returns the record from which to go on with the folder's unfinished restore, or nil if this is a new one.
@@ -125,7 +141,7 @@ func (p *RestorePlan) check(ctx context.Context, g *Group, owners keyspace.Map) 
 		if err := p.asker.ask(ctx, askTimeout, g.Number, process.Addr, adminapi.RestoreCheckPath, nil, &room); err != nil {
 			return fmt.Errorf("group %d: %w", g.Number, err)
 		}
-		if err := fits(p.Split.Shares[g.Number], room.StoreBytes); err != nil {
+		if err := fits(p.Split.Shares[g.Number], room.StoreBytes, process); err != nil {
 			return fmt.Errorf("group %d: %w", g.Number, err)
 		}
 	}
@@ -142,7 +158,11 @@ func (p *RestorePlan) check(ctx context.Context, g *Group, owners keyspace.Map) 
 	return nil
 }
 
-func fits(share backup.Share, storeBytes int64) error {
+func fits(share backup.Share, storeBytes int64, p Process) error {
+	if p.Usage.DiskSize > 0 && p.Usage.DiskFree < share.Memory {
+		return fmt.Errorf("its share of the backup needs about %d MiB, and the disk of slot %d, at %s, has %d free: "+
+			"free some space, since the old sessions are kept aside", share.Memory>>20+1, p.Slot, p.Addr, p.Usage.DiskFree>>20)
+	}
 	// A full group takes an overdraft of a sixteenth, and its own backup must fit it again.
 	if share.Memory > storeBytes+storeBytes/8 {
 		return fmt.Errorf("its share of the backup needs about %d MiB, and its voters have room for %d: "+

@@ -1,0 +1,47 @@
+package test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"example.com/muster/internal/fleet"
+	"example.com/muster/internal/keyspace"
+)
+
+func TestABackupAndARestoreFollowMoves(t *testing.T) {
+	g := newTwoGroups(t)
+	s := &site{Fleet: g.Fleet, t: t, voters: g.voters, ledger: newLedger(t, g.Fleet)}
+	s.save(30)
+	before := s.backUp()
+	record := func(unfinished ...keyspace.Move) {
+		must(t, s.Config.RecordMoves(&fleet.Moves{Ledger: keyspace.Ledger{Finished: g.finished, Unfinished: unfinished}, Goal: 2}))
+	}
+
+	g.finish(g.order("session:0"))
+	s.AwaitReady(s.all()...)
+	s.expectFailure("not those that this folder records", "backup", "--to", s.EmptyDir())
+	s.expectFailure("does not record", "restore", "--from", before)
+	record()
+	after := s.backUp()
+
+	// This move is on record, and has yet to be sent.
+	unsent := g.order("session:1")
+	record(*unsent)
+	s.expectFailure("first finish", "backup", "--to", s.EmptyDir())
+	for _, folder := range []string{before, after} {
+		s.restore(folder)
+		s.expectRestored(0, s.versions)
+		for i := range 2 {
+			key := fmt.Sprint("session:", i)
+			owner := 1 - keyspace.Even(2).OwnerOfKey([]byte(key))
+			must(t, direct(t, s.Leader(s.voters[owner]...)).Do(t.Context(), "SESSION.GET", key).Err())
+		}
+	}
+	g.finish(unsent) // ordering it again finds it made
+	s.expectRestored(0, s.versions)
+	if _, err := os.Stat(filepath.Join(s.Config.Dir, "restore.json")); err == nil {
+		t.Fatal("the restore is still on record as unfinished")
+	}
+}
