@@ -9,7 +9,7 @@ import (
 
 type initCmd struct {
 	fleetFlag
-	Groups        int      `required:"" placeholder:"N" help:"How many groups of five voters. It can never change."`
+	Groups        int      `required:"" placeholder:"N" help:"How many groups of five voters. \"muster resize\" changes it later."`
 	BasePort      int      `default:"7000" placeholder:"P" help:"The first port on each host (default: ${default}). A voter takes three."`
 	Hosts         []string `xor:"where" placeholder:"HOST[@ZONE]" help:"The machines to spread the voters over (default: 127.0.0.1 alone)."`
 	Kubernetes    string   `xor:"where" placeholder:"NAMESPACE" help:"Give the voters the names of pods in this namespace, for \"muster manifests\"."`

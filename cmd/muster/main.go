@@ -31,6 +31,8 @@ type commands struct {
 	Page      pageCmd      `cmd:"" help:"Serve the fleet page, for a browser."`
 	Replace   replaceCmd   `cmd:"" help:"Give a slot to another process."`
 	Recover   recoverCmd   `cmd:"" help:"Plan, and then confirm, the restart of a latched group."`
+	Resize    resizeCmd    `cmd:"" help:"Change the number of groups while the fleet serves."`
+	Move      moveCmd      `cmd:"" help:"Move chosen hash slots to another group."`
 	Backup    backupCmd    `cmd:"" help:"Write every session of a serving fleet to a folder."`
 	Verify    verifyCmd    `cmd:"" help:"Check a backup. It needs no fleet."`
 	Restore   restoreCmd   `cmd:"" help:"Plan, and then confirm, replacing every session with those of a backup."`

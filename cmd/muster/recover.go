@@ -18,6 +18,12 @@ type recoverCmd struct {
 
 func (c *recoverCmd) Run(ctx context.Context) error {
 	f, err := c.load()
+	if c.Confirm != "" && err == nil {
+		var unlock func()
+		if f, unlock, err = c.loadLocked(ctx, "recover"); err == nil {
+			defer unlock()
+		}
+	}
 	if err != nil {
 		return err
 	}

@@ -45,10 +45,11 @@ func (c *rotateCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	f, err := c.load()
+	f, unlock, err := c.loadLocked(ctx, "rotate")
 	if err != nil {
 		return err
 	}
+	defer unlock()
 	client := admin.NewClient(f)
 	routes := c.What == "routes" // they are only hints, so new keys cut nobody off
 	if !c.Unchecked && !routes {

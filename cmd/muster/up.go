@@ -25,6 +25,8 @@ const (
 	portPatience = 2 * time.Second
 	// deathsTold is how many deaths in a row are told of one voter.
 	deathsTold = 3
+	// followEvery is how often fleet.toml is looked at, for a resize.
+	followEvery = 250 * time.Millisecond
 )
 
 type upCmd struct {
@@ -53,6 +55,9 @@ func (c *upCmd) Run(ctx context.Context) error {
 	fmt.Printf("Starting %s of %s, each its own process. Their logs are in %s/logs.\n", admin.Count(len(voters), "voter"), f.Name, f.Dir)
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
+	changes := make(chan []supervisor.Child)
+	s.Changes = changes
+	go c.follow(ctx, f, s.Children[0].Args[0], changes)
 	failure := make(chan error, 1)
 	go func() {
 		err := c.greet(ctx, f)
@@ -80,8 +85,10 @@ func (c *upCmd) loadOrInit() (*fleet.Config, error) {
 		return c.initOnFreePorts()
 	case err != nil:
 		return nil, err
+	case c.Groups != f.Groups && c.Groups == f.FirstGroups:
+		fmt.Printf("This fleet has been resized, and has %s now.\n", admin.Count(f.Groups, "group"))
 	case c.Groups != 0 && c.Groups != f.Groups:
-		return nil, fmt.Errorf("%s holds a fleet of %s, and that cannot change: leave out --groups, or choose another --dir", c.Dir, admin.Count(f.Groups, "group"))
+		return nil, fmt.Errorf("%s holds a fleet of %s: leave out --groups, and then change that with `muster resize`; or choose another --dir", c.Dir, admin.Count(f.Groups, "group"))
 	}
 	if _, port, _ := fleet.SplitAddr(f.Addr(0, 0)); c.BasePort != 0 && c.BasePort != port {
 		fmt.Printf("--base-port is for a new fleet. This one keeps the ports in its fleet.toml, from %d.\n", port)
@@ -101,6 +108,39 @@ func (c *upCmd) initOnFreePorts() (*fleet.Config, error) {
 		return nil, fmt.Errorf("%s is in use, and %v would need it: stop the program that has the port, or choose another --base-port", addr, v)
 	}
 	return fleet.Init(c.Dir, options)
+}
+
+// follow sends the voters that are to run, whenever a resize has changed them.
+func (c *upCmd) follow(ctx context.Context, f *fleet.Config, program string, changes chan<- []supervisor.Child) {
+	running, _ := c.choose(f)
+	var seen fleet.Version
+	for ticks := time.Tick(followEvery); ; {
+		select {
+		case <-ticks:
+		case <-ctx.Done():
+			return
+		}
+		if !seen.Changed(f.Dir) {
+			continue
+		}
+		latest, err := c.load()
+		if err != nil || latest.Name != f.Name {
+			continue // it may be half copied
+		}
+		voters := slices.DeleteFunc(slices.Collect(latest.All()), func(v fleet.Voter) bool {
+			host := fleet.HostOf(latest.Addr(v.Group, v.Slot))
+			return host != c.Host && (c.Host != "" || !fleet.IsLoopback(host))
+		})
+		if !slices.Equal(voters, running) {
+			fmt.Printf("%s fleet.toml has %s now, with %s to run here\n",
+				time.Now().Format(time.TimeOnly), admin.Count(latest.Groups, "group"), admin.Count(len(voters), "voter"))
+			select {
+			case changes <- children(program, latest, voters):
+				running = voters
+			case <-ctx.Done():
+			}
+		}
+	}
 }
 
 // choose returns the voters that are to run on this machine.
@@ -163,13 +203,18 @@ func newSupervisor(f *fleet.Config, voters []fleet.Voter) (*supervisor.Superviso
 	if os.Getenv("GOMAXPROCS") == "" {
 		s.Env = slices.Insert(s.Env, 0, fmt.Sprint("GOMAXPROCS=", server.Threads()))
 	}
+	s.Children = children(self, f, voters)
+	return s, nil
+}
+
+func children(program string, f *fleet.Config, voters []fleet.Voter) (children []supervisor.Child) {
 	for _, v := range voters {
-		s.Children = append(s.Children, supervisor.Child{
+		children = append(children, supervisor.Child{
 			Name: v.String(), Log: f.LogPath(v),
-			Args: []string{self, "serve", "--dir", f.Dir, "--group", strconv.Itoa(v.Group), "--slot", strconv.Itoa(v.Slot)},
+			Args: []string{program, "serve", "--dir", f.Dir, "--group", strconv.Itoa(v.Group), "--slot", strconv.Itoa(v.Slot)},
 		})
 	}
-	return s, nil
+	return children
 }
 
 func tellDeath(e supervisor.Exit) {

@@ -46,6 +46,9 @@ func (c *Client) formNew(ctx context.Context, groups []*Group) error {
 	if err := c.fleet.RecordFormed(found...); err != nil || len(candidates) == 0 {
 		return err
 	}
+	if err := c.checkFolder(ctx, candidates); err != nil {
+		return err
+	}
 	key, err := c.fleet.OperatorKey()
 	if err != nil {
 		return err

@@ -159,7 +159,7 @@ func (c *Client) status(ctx context.Context, addr string, group int) (*adminapi.
 	if err := c.call(ctx, http.MethodGet, addr, adminapi.StatusPath, nil, s); err != nil {
 		return nil, err
 	}
-	if s.Fleet != c.fleet.Name || s.Group != group || c.fleet.Has(s.Group, s.Slot) != nil {
+	if s.Fleet != c.fleet.Name || s.Group != group || c.fleet.Has(0, s.Slot) != nil {
 		return nil, fmt.Errorf("%s is taken by %v of %s", addr, fleet.Voter{Group: s.Group, Slot: s.Slot}, s.Fleet)
 	}
 	return s, nil

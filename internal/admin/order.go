@@ -50,6 +50,12 @@ func (c *Client) survey(ctx context.Context, g *Group) (plan voter.Plan, caller 
 func (c *Client) deliver(ctx context.Context, addr string, order voter.Order, key ed25519.PrivateKey) error {
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
+	if order.Kind != voter.Replace {
+		var err error
+		if order.Ledger, err = c.fleet.Ledger(); err != nil {
+			return err
+		}
+	}
 	order.Sign(key)
 	return c.call(ctx, http.MethodPost, addr, adminapi.OrderPath, order, nil)
 }

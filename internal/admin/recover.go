@@ -54,6 +54,9 @@ func (c *Client) PlanRecovery(ctx context.Context, numbers ...int) *Recovery {
 	r := &Recovery{Groups: make([]GroupRecovery, len(numbers))}
 	_ = forEach(numbers, func(number int) error {
 		plan, caller, err := c.planOne(ctx, number)
+		if err == nil {
+			err = c.CheckFolder(ctx, number) // the founding takes its hash slots from the folder
+		}
 		r.Groups[slices.Index(numbers, number)] = GroupRecovery{number, plan, err, caller}
 		return nil
 	})

@@ -21,6 +21,9 @@ type Report struct {
 	// Problems are the gravest first. Like problems of many groups are told as one.
 	Problems []Problem `json:"problems"`
 	Groups   []*Group  `json:"groups"`
+	// Goal is the group count of a resize that has not ended, or zero.
+	Goal  int    `json:"resizing_to,omitzero"`
+	Moves []Move `json:"moves,omitempty"`
 }
 
 // Totals sum up some groups.
@@ -68,6 +71,7 @@ func (c *Client) report(at time.Time, groups []*Group) (*Report, error) {
 		all = append(all, g.Problems...)
 	}
 	r.Problems = merge(all)
+	c.addMoves(r)
 	slices.SortStableFunc(r.Problems, func(a, b Problem) int {
 		return cmp.Or(a.Health.severity()-b.Health.severity(), a.Group-b.Group)
 	})

@@ -67,6 +67,7 @@ func (p Printer) Report(r *Report) {
 		p.legend(r.Groups)
 	}
 	p.holders(r.Groups)
+	p.moves(r)
 	p.Problems(r.Problems)
 }
 

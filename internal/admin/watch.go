@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/muster/internal/adminapi"
+	"example.com/muster/internal/fleet"
 )
 
 // A Sample is the fleet's load between two reports.
@@ -52,6 +53,10 @@ func (a *Activity) Add(other Activity) {
 func (c *Client) Watch(ctx context.Context, every time.Duration, numbers []int, show func(*Report, *Sample) error) error {
 	var m meter
 	for {
+		if f, err := fleet.Load(c.fleet.Dir); err == nil && f.Groups != c.fleet.Groups {
+			c.Close()
+			c = NewClient(f) // the fleet has been resized
+		}
 		report, err := c.Report(ctx, numbers...)
 		if err != nil || ctx.Err() != nil {
 			return err

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -38,7 +39,7 @@ type followedLayout struct {
 	current atomic.Pointer[Layout]
 
 	mu   sync.Mutex // held while rereading
-	seen [2]fs.FileInfo
+	seen Version
 }
 
 // Layout returns the latest layout that has been read. It does no I/O. Settings in it
@@ -52,15 +53,8 @@ func (cr *Credentials) RereadLayout() *Layout {
 	f := &cr.layout
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	old, changed := f.current.Load(), false
-	for i, name := range [...]string{configFile, routeKeysFile} {
-		info, err := os.Stat(old.path(name))
-		if err != nil {
-			return old
-		}
-		changed, f.seen[i] = changed || !sameVersion(info, f.seen[i]), info
-	}
-	if !changed {
+	old := f.current.Load()
+	if !f.seen.Changed(old.Dir) {
 		return old
 	}
 	c, err := Load(old.Dir)
@@ -77,6 +71,16 @@ func (cr *Credentials) RereadLayout() *Layout {
 	return f.current.Load()
 }
 
-func sameVersion(a, b fs.FileInfo) bool {
-	return b != nil && os.SameFile(a, b) && a.Size() == b.Size() && a.ModTime().Equal(b.ModTime())
+// A Version is a cheap way to notice a change of fleet.toml or routes.pub. The zero value differs from any.
+type Version [2]fs.FileInfo
+
+// Changed reports whether either file differs from the last time that it was called.
+func (v *Version) Changed(dir string) (changed bool) {
+	for i, name := range [...]string{configFile, routeKeysFile} {
+		now, err := os.Stat(filepath.Join(dir, name))
+		if was := v[i]; err == nil && (was == nil || !os.SameFile(was, now) || was.Size() != now.Size() || !was.ModTime().Equal(now.ModTime())) {
+			v[i], changed = now, true
+		}
+	}
+	return changed
 }

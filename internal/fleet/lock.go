@@ -58,3 +58,13 @@ func (c *Config) lock(ctx context.Context, name, command string) (unlock func(),
 	}
 	return func() { f.Close() }, nil
 }
+
+// Locked reports whether a command holds the lock.
+func (c *Config) Locked() bool {
+	f, err := os.Open(c.path(lockFile))
+	if err != nil {
+		return false
+	}
+	defer f.Close()
+	return errors.Is(syscall.Flock(int(f.Fd()), syscall.LOCK_SH|syscall.LOCK_NB), syscall.EWOULDBLOCK)
+}

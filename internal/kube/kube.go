@@ -47,6 +47,10 @@ func Write(w io.Writer, f *fleet.Config, o Options) error {
 	if err != nil {
 		return err
 	}
+	layout, err := f.Layout()
+	if err != nil {
+		return err
+	}
 	encode := base64.StdEncoding.EncodeToString
 	t := template.Must(template.New("").Option("missingkey=error").Funcs(template.FuncMap{
 		"quote": strconv.Quote,
@@ -59,6 +63,6 @@ func Write(w io.Writer, f *fleet.Config, o Options) error {
 	return t.ExecuteTemplate(w, "all.yaml", map[string]any{
 		"Options": o, "Tolerations": tolerations, "Namespace": namespace, "Groups": groups,
 		"Users": string(list.Text()), "Metrics": metrics,
-		"TLS": f.NeedsTLS(podHost(fleet.Voter{}, namespace)), "ServerName": f.ServerName(),
+		"TLS": f.NeedsTLS(podHost(fleet.Voter{}, namespace)), "ServerName": f.ServerName(), "Layout": layout.Digest,
 	})
 }

@@ -81,6 +81,21 @@ func locate(f *fleet.Config) (namespace string, groups [][]pod, err error) {
 	return namespace, groups, nil
 }
 
+// Namespace returns the namespace of a fleet whose voters have the names of pods.
+func Namespace(f *fleet.Config) (namespace string, ok bool) {
+	namespace, _, err := locate(f)
+	return namespace, err == nil
+}
+
+// Selector selects the objects of the groups from first up to, but not including, end.
+func Selector(first, end int) string {
+	var numbers []string
+	for group := first; group < end; group++ {
+		numbers = append(numbers, fmt.Sprint(group))
+	}
+	return "app=muster,group in (" + strings.Join(numbers, ",") + ")"
+}
+
 // checkHostPorts returns an error unless any of the pods can share any node's network.
 func checkHostPorts(pods []pod) error {
 	const remedy = "change its port in fleet.toml, or pass --network pod"

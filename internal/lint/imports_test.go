@@ -34,7 +34,7 @@ var mayImport = map[string][]string{
 	"peer":            {"roster", "voter", "loop", "fleet"},
 	"adminapi":        {"keyspace", "voter", "fleet"},
 	"backup":          {"keyspace", "session"},
-	"admin":           {"adminapi", "backup", "session", "keyspace", "voter", "voter/evidence", "roster", "fleet"},
+	"admin":           {"adminapi", "routes", "backup", "session", "keyspace", "voter", "voter/evidence", "roster", "fleet"},
 	"frontend":        {"frontend/resp", "keyspace", "marks", "session", "voter", "routes", "fleet", "users"},
 
 	"frontend/resp": {"keyspace", "session"},

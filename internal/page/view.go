@@ -24,6 +24,8 @@ type view struct {
 	Began    int64           `json:"began"`
 	Totals   admin.Totals    `json:"totals"`
 	Problems []admin.Problem `json:"problems"`
+	Goal     int             `json:"resizing_to,omitzero"`
+	Moves    []admin.Move    `json:"moves,omitempty"`
 	Troubled []machineRow    `json:"troubled"`
 	Tiles    []tile          `json:"tiles"`
 	// Only the chosen group, and the chosen machine's voters, come in full.
@@ -110,7 +112,7 @@ func (p *Page) view(query url.Values) (*view, error) {
 	}
 	v := &view{
 		Fleet: r.Fleet, Now: r.At.UnixMilli(), Began: p.began.UnixMilli(), From: during.from.UnixMilli(), To: during.to.UnixMilli(),
-		Totals: r.Totals, Problems: r.Problems, Troubled: p.troubled,
+		Totals: r.Totals, Problems: r.Problems, Troubled: p.troubled, Goal: r.Goal, Moves: r.Moves,
 	}
 	machine := query.Get("machine")
 	for _, g := range r.Groups {

@@ -45,9 +45,12 @@ type Exit struct {
 	Streak int
 }
 
-// Supervisor runs a fixed set of children.
+// Supervisor runs a set of children.
 type Supervisor struct {
 	Children []Child
+	// Changes, if it is not nil, brings sets that replace Children. Those
+	// with a new name are started, and those that are left out are stopped.
+	Changes <-chan []Child
 	// Env is the children's environment.
 	Env []string
 	// Grace is how long a child has between SIGTERM and SIGKILL.
@@ -57,6 +60,8 @@ type Supervisor struct {
 
 	running   map[int]*process // by pid
 	waiting   []*process       // to be started
+	wanted    map[string]bool  // by name
+	dismissed []dismissal      // the oldest first
 	notBefore time.Time        // the next start
 }
 
@@ -78,11 +83,12 @@ func (s *Supervisor) Run(ctx context.Context) {
 	defer signal.Stop(deaths)
 
 	s.running = map[int]*process{}
-	for rank, c := range s.Children {
-		s.waiting = append(s.waiting, &process{Child: c, rank: rank})
-	}
+	s.want(s.Children)
 	for ctx.Err() == nil {
-		var due <-chan time.Time
+		var due, overdue <-chan time.Time
+		if len(s.dismissed) > 0 {
+			overdue = time.After(time.Until(s.dismissed[0].killAt))
+		}
 		next := s.next()
 		if next != nil {
 			due = time.After(max(time.Until(next.startAt), time.Until(s.notBefore)))
@@ -90,9 +96,16 @@ func (s *Supervisor) Run(ctx context.Context) {
 		select {
 		case <-due:
 			s.start(next)
+		case children := <-s.Changes:
+			s.want(children)
+		case <-overdue:
+			if d := s.dismissed[0]; s.running[d.pid] == d.process {
+				_ = syscall.Kill(d.pid, syscall.SIGKILL)
+			}
+			s.dismissed = s.dismissed[1:]
 		case <-deaths:
 			s.reap(func(p *process, status syscall.WaitStatus) {
-				if ctx.Err() == nil {
+				if ctx.Err() == nil && s.wanted[p.Name] {
 					s.restartLater(p, causeOf(p, status))
 				}
 			})
@@ -100,6 +113,42 @@ func (s *Supervisor) Run(ctx context.Context) {
 		}
 	}
 	s.stopAll(deaths)
+}
+
+// A dismissal is of a child that has been asked to end.
+type dismissal struct {
+	*process
+	pid    int
+	killAt time.Time
+}
+
+// want makes these the children to keep running.
+func (s *Supervisor) want(children []Child) {
+	s.wanted = map[string]bool{}
+	for _, c := range children {
+		s.wanted[c.Name] = true
+	}
+	s.waiting = slices.DeleteFunc(s.waiting, func(p *process) bool { return !s.wanted[p.Name] })
+	present := map[string]bool{}
+	for _, p := range s.waiting {
+		present[p.Name] = true
+	}
+	for pid, p := range s.running {
+		if present[p.Name] = true; !s.wanted[p.Name] {
+			askToEnd(pid)
+			s.dismissed = append(s.dismissed, dismissal{p, pid, time.Now().Add(s.Grace)})
+		}
+	}
+	for rank, c := range children {
+		if !present[c.Name] {
+			s.waiting = append(s.waiting, &process{Child: c, rank: rank})
+		}
+	}
+}
+
+func askToEnd(pid int) {
+	_ = syscall.Kill(pid, syscall.SIGTERM)
+	_ = syscall.Kill(pid, syscall.SIGCONT) // if frozen, it would sit out the grace period
 }
 
 // next returns the child to start next, if any is waiting. Those that are due go
@@ -193,8 +242,7 @@ func (s *Supervisor) stopAll(deaths <-chan os.Signal) {
 	overdue := time.After(s.Grace)
 	for len(s.running) > 0 {
 		for ; len(unasked) > 0 && len(s.running)-len(unasked) < stoppingAtOnce; unasked = unasked[1:] {
-			_ = syscall.Kill(unasked[0], syscall.SIGTERM)
-			_ = syscall.Kill(unasked[0], syscall.SIGCONT) // if frozen, it would sit out the grace period
+			askToEnd(unasked[0])
 		}
 		select {
 		case <-deaths:

@@ -2,7 +2,7 @@
 ---
 apiVersion: v1
 kind: Service
-metadata: {name: g{{$group}}, namespace: {{quote $.Namespace}}}
+metadata: {name: g{{$group}}, namespace: {{quote $.Namespace}}, labels: {app: muster, group: "{{$group}}"}}
 spec:
   # It only gives the pods their names. Each has ports of its own, in fleet.toml.
   clusterIP: None
@@ -13,7 +13,7 @@ spec:
 # A drain takes one voter at a time, which leaves room for one failure.
 apiVersion: policy/v1
 kind: PodDisruptionBudget
-metadata: {name: g{{$group}}, namespace: {{quote $.Namespace}}}
+metadata: {name: g{{$group}}, namespace: {{quote $.Namespace}}, labels: {app: muster, group: "{{$group}}"}}
 spec:
   minAvailable: 4
   selector:
@@ -23,7 +23,7 @@ spec:
 # One StatefulSet for each voter, because the pods of a set share their secrets.
 apiVersion: apps/v1
 kind: StatefulSet
-metadata: {name: {{.}}, namespace: {{quote $.Namespace}}, labels: {app: muster}}
+metadata: {name: {{.}}, namespace: {{quote $.Namespace}}, labels: {app: muster, group: "{{$group}}"}}
 spec:
   replicas: 1
   serviceName: g{{$group}}

@@ -13,6 +13,8 @@ spec:
   template:
     metadata:
       labels: {app: muster-operator}
+      # Files mounted by subPath are never updated, so a resize must restart this pod.
+      annotations: {muster.internal/layout: {{quote .Layout}}}
     spec:
       {{template "pod-basics" .}}
       containers:
@@ -36,7 +38,8 @@ spec:
           configMap: {name: muster}
         - name: secret
           secret: {secretName: muster-operator, defaultMode: 0440}
-  # The operator's folder. It remembers which groups were formed, and has no replicas.
+  # The operator's folder. It remembers which groups were formed and who owns
+  # each hash slot. It has no replicas, so back it up.
   volumeClaimTemplates:
     - metadata: {name: record}
       spec:

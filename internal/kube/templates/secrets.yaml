@@ -20,7 +20,7 @@ data:
 ---
 apiVersion: v1
 kind: Secret
-metadata: {name: {{.}}, namespace: {{quote $.Namespace}}}
+metadata: {name: {{.}}, namespace: {{quote $.Namespace}}, labels: {app: muster, group: "{{.Group}}"}}
 data:
   ca.pem: {{file "credentials/ca.pem"}}
   operators.pem: {{file "credentials/operators.pem"}}

@@ -10,7 +10,7 @@ const ranges = ["1m", "5m", "15m", "1h", "6h", "24h"];
 const defaultRange = "5m";
 const legend = ["leader", "follower", "joining", "no-quorum", "refused", "recovery-required", "down", "unformed"];
 
-function drawHeader({ fleet, totals, now }) {
+function drawHeader({ fleet, totals, now, resizing_to, moves = [] }) {
   const builds = Object.entries(totals.builds ?? {});
   const figure = (value, label) => h("li", {}, h("b", {}, value), " ", label);
   document.title = `${totals.health === "healthy" ? "" : `(${totals.health}) `}Muster ${fleet}`;
@@ -20,6 +20,8 @@ function drawHeader({ fleet, totals, now }) {
     figure(`${totals.groups_serving} / ${totals.groups}`, "groups"),
     figure(`${exact(totals.voters_serving)} / ${exact(totals.voters)}`, "voters"),
     figure(exact(totals.sessions), totals.groups_serving < totals.groups ? "sessions in serving groups" : "sessions"),
+    resizing_to > 0 && h("li", {}, "resizing to ", h("b", {}, count(resizing_to, "group"))),
+    moves.length > 0 && h("li", { title: moves.map((m) => `${m.what}: ${m.stage}`).join("\n") }, h("b", {}, count(moves.length, "move")), " under way"),
     builds.map(([build, voters]) => h("li", {}, "build ", h("b", {}, build), builds.length > 1 && ` on ${count(voters, "voter")}`)));
   show("as-of", `as of ${clock(now)}`);
 }
@@ -33,13 +35,15 @@ function drawRange({ from, to, began }) {
     h("a", { href: address({ last, from: null, to: null }), "aria-current": !zoomed && last === (chosen("last") ?? defaultRange) }, last)));
 }
 
-function drawGroups({ tiles, voters, group }) {
+function drawGroups({ tiles, voters, group, moves = [] }) {
   const onMachine = new Set(voters?.map((p) => p.group));
+  const movesOf = (n) => moves.filter((m) => m.source === n || m.target === n);
+  const arrow = (n) => movesOf(n).slice(0, 1).map((m) => (m.source === n ? "↑" : "↓"));
   const tile = ({ health, slots, refused }, n) =>
     h("a", {
       class: `tile ${health}${voters && !onMachine.has(n) ? " dimmed" : ""}`, href: group?.number === n ? toFleet() : toGroup(n),
-      title: `Group ${n} is ${health}: ${slots.join(", ")}`, "aria-current": group?.number === n,
-    }, h("span", { class: refused ? "copied" : "" }, n), slots.map(cell));
+      title: `Group ${n} is ${health}: ${slots.join(", ")}${movesOf(n).map((m) => `\nMoving ${m.what}: ${m.stage}`).join("")}`, "aria-current": group?.number === n,
+    }, h("span", { class: refused ? "copied" : "" }, n, arrow(n)), slots.map(cell));
   show("groups", tiles.map(tile)).className = tiles.length <= fewGroups ? "few" : "";
 }
 

@@ -1,0 +1,165 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"example.com/muster/internal/admin"
+	"example.com/muster/internal/fleet"
+	"example.com/muster/internal/keyspace"
+)
+
+type moveCmd struct {
+	fleetFlag
+	HashSlots []string `placeholder:"A[-B]" help:"The hash slots to move, as numbers and ranges."`
+	Key       []string `sep:"none" placeholder:"KEY" help:"Move this key's hash slot. It may be repeated."`
+	To        *int     `placeholder:"G" help:"The group that is to own them."`
+	Finish    bool     `help:"Instead, only finish the moves that have been ordered."`
+	moveFlags
+}
+
+func (c *moveCmd) Run(ctx context.Context) error {
+	hashSlots, err := c.chosen()
+	if err != nil {
+		return err
+	}
+	f, unlock, err := c.open(ctx, c.fleetFlag, "move")
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	target := 0
+	if c.To != nil {
+		target = *c.To
+	}
+	if err := f.Has(target, 0); err != nil {
+		return err
+	}
+	mover := c.mover(f)
+	plan, err := mover.PlanMoves(func(m keyspace.Map) []keyspace.Transfer { return m.Gather(target, hashSlots) })
+	if err != nil {
+		return err
+	}
+	fmt.Printf("The plan for %s:\n", f.Name)
+	printer().MovePlan(plan)
+	if err := c.check(ctx, f, plan, false); err != nil {
+		return err
+	}
+	if c.DryRun {
+		fmt.Println("Nothing has been changed.")
+		return nil
+	}
+	if err := c.mover(f).Transfer(ctx, plan); err != nil {
+		return resumable(err, "the same command")
+	}
+	fmt.Println("Done.")
+	return nil
+}
+
+// chosen returns the hash slots that the flags name, in rising order.
+func (c *moveCmd) chosen() (ranges []keyspace.Range, err error) {
+	if some := len(c.HashSlots)+len(c.Key) > 0; some == c.Finish || some != (c.To != nil) {
+		return nil, errors.New("say either --hash-slots or --key, with --to; or --finish alone")
+	}
+	var chosen [keyspace.HashSlots]bool
+	for _, key := range c.Key {
+		chosen[keyspace.HashSlot([]byte(key))] = true
+	}
+	for _, spec := range c.HashSlots {
+		from, to, isRange := strings.Cut(spec, "-")
+		if !isRange {
+			to = from
+		}
+		first, badFirst := strconv.Atoi(from)
+		last, badLast := strconv.Atoi(to)
+		if badFirst != nil || badLast != nil || first > last || last >= keyspace.HashSlots {
+			return nil, fmt.Errorf("%q is no hash slot or range: write numbers from 0 to %d, as in 42,100-199", spec, keyspace.HashSlots-1)
+		}
+		copy(chosen[first:], slices.Repeat([]bool{true}, last-first+1))
+	}
+	for hashSlot, is := range chosen {
+		if is {
+			ranges = append(ranges, keyspace.Range{First: hashSlot, Last: hashSlot})
+		}
+	}
+	return ranges, nil
+}
+
+// moveFlags is embedded by the subcommands that move hash slots.
+type moveFlags struct {
+	DryRun  bool          `help:"Show the plan and check it, and change nothing."`
+	Timeout time.Duration `default:"2m" help:"How long to wait for any one step (default: ${default})."`
+}
+
+// open reads the folder, under its lock unless nothing is to change.
+func (c *moveFlags) open(ctx context.Context, folder fleetFlag, command string) (f *fleet.Config, unlock func(), err error) {
+	if c.DryRun {
+		f, err = folder.load()
+		return f, func() {}, err
+	}
+	if f, unlock, err = folder.loadLocked(ctx, command); err != nil {
+		return nil, nil, err
+	}
+	restoring, err := f.Restoring()
+	if restoring != nil {
+		err = errors.New("a restore has not finished: run the same `muster restore` again first")
+	}
+	if err == nil {
+		_, err = f.OperatorKey()
+	}
+	if err != nil {
+		unlock()
+		return nil, nil, err
+	}
+	return f, unlock, nil
+}
+
+// check finishes the moves that were ordered earlier, which no doubt about a new one should hold up, and checks the rest of a plan.
+func (c *moveFlags) check(ctx context.Context, f *fleet.Config, plan *admin.MovePlan, toBeStarted bool) error {
+	mover := c.mover(f)
+	if !c.DryRun {
+		if err := mover.Finish(ctx); err != nil {
+			return resumable(err, "the same command")
+		}
+	}
+	bytes, err := mover.CheckMoves(ctx, plan, toBeStarted)
+	if err == nil {
+		fmt.Printf("That moves %s, with about %s.\n", admin.Count(plan.HashSlots(), "hash slot"), admin.Size(bytes))
+	}
+	return err
+}
+
+// mover returns one that prints at most a line a second, and repeats a line only now and then.
+func (c *moveFlags) mover(f *fleet.Config) *admin.Mover {
+	var mu sync.Mutex
+	var printed time.Time
+	told := map[string]time.Time{}
+	return &admin.Mover{Client: admin.NewClient(f), Patience: c.Timeout, Say: func(format string, args ...any) {
+		mu.Lock()
+		defer mu.Unlock()
+		if line := fmt.Sprintf(format, args...); time.Since(printed) >= progressEvery && time.Since(told[line]) >= repeatEvery {
+			printed, told[line] = time.Now(), time.Now()
+			fmt.Printf("%s  %s\n", printed.Format(time.TimeOnly), line)
+		}
+	}}
+}
+
+// repeatEvery is how often a wait is told of again.
+const repeatEvery = 30 * time.Second
+
+// resumable says how to go on after a failure, unless this folder must not.
+func resumable(err error, command string) error {
+	if errors.Is(err, admin.ErrStaleFolder) {
+		return err
+	}
+	if errors.Is(err, context.Canceled) {
+		err = errors.New("interrupted")
+	}
+	return fmt.Errorf("%w\nThe fleet goes on serving, and finishes any frozen move by itself. To resume, run %s", err, command)
+}

@@ -1,0 +1,223 @@
+package main
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"example.com/muster/internal/admin"
+	"example.com/muster/internal/fleet"
+	"example.com/muster/internal/keyspace"
+	"example.com/muster/internal/kube"
+)
+
+// stopPatience is how long a resize waits for `muster up` to stop the voters of retired groups.
+const stopPatience = 5 * time.Second
+
+type resizeCmd struct {
+	fleetFlag
+	Groups        int      `required:"" placeholder:"N" help:"How many groups there are to be. Shrinking retires the last ones."`
+	Hosts         []string `placeholder:"HOST[@ZONE]" help:"The machines to spread new groups over (default: those in use)."`
+	AllowCrowding bool     `help:"Accept hosts that put two voters of a group on one host, or too many in one zone."`
+	moveFlags
+	Linger time.Duration `default:"2s" help:"How long emptied groups go on redirecting clients before they are retired (default: ${default})."`
+
+	FilesOnly bool   `help:"For Kubernetes, outside the cluster: only write the files for \"muster manifests\"."`
+	Confirm   string `placeholder:"CODE" help:"With --files-only, to retire groups: the code that the operator's pod printed once they were empty."`
+}
+
+func (c *resizeCmd) Run(ctx context.Context) error {
+	if err := fleet.CheckGroups(c.Groups); err != nil {
+		return err
+	}
+	f, unlock, err := c.open(ctx, c.fleetFlag, fmt.Sprint("resize --groups ", c.Groups))
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	next, err := c.configuration(f)
+	if err != nil {
+		return err
+	}
+	if c.FilesOnly {
+		return c.writeFiles(f, next)
+	}
+	client := admin.NewClient(f)
+	plan, err := client.PlanMoves(func(m keyspace.Map) []keyspace.Transfer { return m.Balance(c.Groups) })
+	if err != nil {
+		return err
+	}
+	c.describe(f, next, plan)
+	if err := c.check(ctx, f, plan, true); err != nil {
+		return err
+	}
+	if c.DryRun {
+		fmt.Println("Nothing has been changed.")
+		return nil
+	}
+	began := time.Now()
+	if err := c.resize(ctx, f, next, plan); err != nil {
+		return resumable(err, client.Command("resize", "--groups %d", c.Groups))
+	}
+	fmt.Printf("Done after %.1f s: the hash slots are spread over %s.\n", time.Since(began).Seconds(), admin.Count(c.Groups, "group"))
+	return nil
+}
+
+// configuration returns what fleet.toml is to say at the end.
+func (c *resizeCmd) configuration(f *fleet.Config) (*fleet.Config, error) {
+	hosts, err := fleet.ParseHosts(c.Hosts)
+	namespace, onKubernetes := kube.Namespace(f)
+	switch {
+	case err != nil:
+		return nil, err
+	case len(hosts) > 0 && (c.Groups < f.Groups || onKubernetes):
+		return nil, errors.New("--hosts says where to put new groups, and is not for shrinking or for Kubernetes: leave it out")
+	case c.Groups <= f.Groups:
+		return f.Resized(f.Voters[:c.Groups], nil)
+	case onKubernetes && !c.FilesOnly:
+		return nil, fmt.Errorf("the new groups need pods first. In the folder outside the cluster, run `muster resize --groups %d --files-only`", c.Groups)
+	case onKubernetes:
+		return f.Resized(slices.Concat(f.Voters[:f.Groups], kube.Addresses(c.Groups, namespace, f.BasePort())[f.Groups:]), nil)
+	case len(hosts) == 0:
+		hosts = f.Hosts()
+	default:
+		for i, h := range hosts {
+			if hosts[i].Zone == "" && len(f.Zones) > 0 {
+				if hosts[i].Zone = f.ZoneOf(h.Name); hosts[i].Zone == "" {
+					return nil, fmt.Errorf("this fleet has zones, so %s needs one: write each host as HOST@ZONE", h.Name)
+				}
+			}
+		}
+		if err := fleet.CheckSpread(hosts); err != nil && !c.AllowCrowding {
+			return nil, fmt.Errorf("%w, or pass --allow-crowding", err)
+		}
+	}
+	next, err := f.Resized(f.Extend(c.Groups, hosts), hosts)
+	if err == nil && next.Local() && len(f.Voters) == f.Groups { // a retired voter may still have its own port
+		if addr, v := takenPort(next, slices.Collect(fleet.VotersOf(f.Groups, c.Groups))); addr != "" {
+			err = fmt.Errorf("%s is in use, and %v would need it: stop the program that has the port", addr, v)
+		}
+	}
+	return next, err
+}
+
+func (c *resizeCmd) describe(f, next *fleet.Config, plan *admin.MovePlan) {
+	const rowsShown = 10
+	fmt.Printf("The plan for %s, from %s to %d:\n", f.Name, admin.Count(f.Groups, "group"), c.Groups)
+	for group := f.Groups; group < min(c.Groups, f.Groups+rowsShown); group++ {
+		fmt.Printf("  add group %d at %s\n", group, strings.Join(next.Voters[group], " "))
+	}
+	if more := c.Groups - f.Groups - rowsShown; more > 0 {
+		fmt.Printf("  add %s more\n", admin.Count(more, "group"))
+	}
+	printer().MovePlan(plan)
+	if c.Groups < f.Groups {
+		fmt.Printf("  retire the groups from %d on\n", c.Groups)
+	}
+}
+
+// resize takes the steps that are still to be taken.
+func (c *resizeCmd) resize(ctx context.Context, f, next *fleet.Config, plan *admin.MovePlan) error {
+	mover := c.mover(f)
+	if err := mover.SetGoal(c.Groups); err != nil {
+		return err
+	}
+	if next.Groups > f.Groups {
+		if err := f.Become(next); err != nil {
+			return err
+		}
+		if next.Local() {
+			fmt.Println("A running `muster up` now starts the new voters. Without one, start each with `muster serve`.")
+		} else {
+			fmt.Println("Now copy credentials/, routes.pub and fleet.toml to every host. A running `muster up --host NAME` then starts its new voters.")
+		}
+		f, mover = next, c.mover(next)
+	}
+	if err := mover.Enlist(ctx, plan); err != nil {
+		return err
+	}
+	if _, err := mover.CheckMoves(ctx, plan, false); err != nil {
+		return err
+	}
+	if err := mover.Transfer(ctx, plan); err != nil {
+		return err
+	}
+	if next.Groups < f.Groups {
+		if err := c.retire(ctx, mover, f, next); err != nil {
+			return err
+		}
+	}
+	return mover.SetGoal(0)
+}
+
+// retire takes the emptied groups out of fleet.toml.
+func (c *resizeCmd) retire(ctx context.Context, mover *admin.Mover, f, next *fleet.Config) error {
+	if err := mover.AwaitUnused(ctx, next.Groups); err != nil {
+		return err
+	}
+	if _, onKubernetes := kube.Namespace(f); onKubernetes && !f.HasAuthority() {
+		fmt.Printf("The groups from %d on are empty. In the folder outside the cluster, run\n  muster resize --groups %[1]d --files-only --confirm %s\n",
+			next.Groups, emptiedCode(f, next))
+		return nil
+	}
+	select {
+	case <-time.After(c.Linger):
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	if err := f.Become(next); err != nil {
+		return err
+	}
+	var retired []int
+	for group := next.Groups; group < f.Groups; group++ {
+		retired = append(retired, group)
+	}
+	if !f.Local() {
+		fmt.Println("Now copy fleet.toml to every host. A running `muster up --host NAME` then stops the retired voters.")
+		return nil
+	}
+	for deadline := time.Now().Add(stopPatience); mover.Running(ctx, retired...) > 0; time.Sleep(followEvery) {
+		if time.Now().After(deadline) {
+			fmt.Println("Voters of the retired groups are still running. They hold no sessions: stop them.")
+			break
+		}
+	}
+	return nil
+}
+
+// writeFiles is the part of a resize that is done outside a Kubernetes cluster.
+func (c *resizeCmd) writeFiles(f, next *fleet.Config) error {
+	namespace, onKubernetes := kube.Namespace(f)
+	inPod := fmt.Sprintf("kubectl -n %s exec operator-0 -- muster resize --groups %d", namespace, c.Groups)
+	switch {
+	case !onKubernetes:
+		return errors.New("--files-only is for a fleet on Kubernetes: leave it out")
+	case next.Groups < f.Groups && c.Confirm != emptiedCode(f, next):
+		return fmt.Errorf("groups must be empty before they are retired. Run this first, and then the command that it prints:\n  %s", inPod)
+	case c.DryRun:
+		fmt.Printf("This would change %s from %s to %d. Nothing has been changed.\n", f.Dir, admin.Count(f.Groups, "group"), c.Groups)
+		return nil
+	}
+	if err := f.Become(next); err != nil {
+		return err
+	}
+	fmt.Printf("%s now has %s. Next, with the options that you gave it before:\n  muster manifests --dir %[1]s --image IMAGE | kubectl apply -f -\n",
+		f.Dir, admin.Count(c.Groups, "group"))
+	if next.Groups < f.Groups {
+		fmt.Printf("  kubectl -n %s delete statefulset,service,pdb,secret -l '%s'\n", namespace, kube.Selector(next.Groups, f.Groups))
+	} else {
+		fmt.Printf("  kubectl -n %s rollout status statefulset/operator\n  %s\n", namespace, inPod)
+	}
+	return nil
+}
+
+// emptiedCode guards against a slip, and is no secret: the folder outside a
+// cluster has no record of moves, so it cannot see whether groups are empty.
+func emptiedCode(f, next *fleet.Config) string {
+	sum := sha256.Sum256(fmt.Append(nil, f.Name, f.Groups, next.Groups))
+	return fmt.Sprintf("%x", sum[:4])
+}

@@ -1,0 +1,288 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"example.com/muster/internal/adminapi"
+	"example.com/muster/internal/fleet"
+	"example.com/muster/internal/keyspace"
+)
+
+const (
+	// orderBytes is about how much one order moves. Its hash slots
+	// are frozen until all of it has arrived, so it must be small.
+	orderBytes = 1 << 20
+	// latchPatience is how long a group of a move may be latched before the command
+	// gives way to `muster recover`, which needs the folder's lock.
+	latchPatience = 2 * time.Second
+	// quietWait is how long a wait lasts before its reason is told.
+	quietWait = 2 * time.Second
+)
+
+// A Mover carries out plans. The caller must hold the folder's lock.
+//
+// It keeps nothing that is not in the folder. So after it has been stopped at any
+// point, a new plan for the same goal takes up the work where it was left.
+type Mover struct {
+	*Client
+	// Patience bounds each wait: for one move, or for the voters to be ready.
+	Patience time.Duration
+	// Say is told of progress, and of what is being waited for. Calls may be concurrent.
+	Say func(format string, args ...any)
+
+	mu     sync.Mutex // guards record, and orders the writes of it
+	record *fleet.Moves
+	key    ed25519.PrivateKey
+}
+
+// A hopeless error ends a wait at once.
+type hopeless struct{ error }
+
+func (h hopeless) Unwrap() error { return h.error }
+
+// until repeats an attempt until it succeeds, is hopeless, or has taken too long.
+func (m *Mover) until(ctx context.Context, what string, attempt func(context.Context) error) error {
+	bounded, cancel := context.WithTimeout(ctx, m.Patience)
+	defer cancel()
+	var last error
+	for began := time.Now(); ; {
+		tried := time.Now()
+		err := attempt(bounded)
+		if _, final := errors.AsType[hopeless](err); err == nil || final {
+			return err
+		}
+		if bounded.Err() == nil || last == nil {
+			last = err
+		}
+		if time.Since(began) > quietWait {
+			m.Say("waiting for %s: %v", what, last)
+		}
+		if !pause(bounded, max(pollEvery, min(time.Since(tried), time.Second))) {
+			return cmp.Or(ctx.Err(), fmt.Errorf("gave up waiting for %s after %v: %w", what, m.Patience, last))
+		}
+	}
+}
+
+// change changes the record, and makes that durable.
+func (m *Mover) change(edit func(*fleet.Moves) error) (err error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.record == nil {
+		if m.key, err = m.fleet.OperatorKey(); err != nil {
+			return err
+		}
+		if m.record, err = m.fleet.Moves(); err != nil {
+			return err
+		}
+	}
+	if err := edit(m.record); err != nil {
+		return err
+	}
+	return m.fleet.RecordMoves(m.record)
+}
+
+// SetGoal records the group count of a resize that begins, or zero when it ends.
+func (m *Mover) SetGoal(groups int) error {
+	return m.change(func(record *fleet.Moves) error { record.Goal = groups; return nil })
+}
+
+// Finish finishes the moves that have been ordered already. It asks nothing of their
+// groups' health first, since their hash slots may be frozen.
+func (m *Mover) Finish(ctx context.Context) error {
+	var unfinished []keyspace.Move
+	if record, err := m.fleet.Moves(); err != nil || len(record.Unfinished) == 0 {
+		return err
+	}
+	if err := m.change(func(record *fleet.Moves) error { unfinished = record.Unfinished; return nil }); err != nil {
+		return err
+	}
+	if err := m.CheckFolder(ctx); err != nil {
+		return err
+	}
+	m.Say("finishing %s ordered earlier", Count(len(unfinished), "move"))
+	return forEach(unfinished, func(move keyspace.Move) error { return m.carryOut(ctx, &move, nil) })
+}
+
+// Transfer carries out a plan's transfers, after the unfinished moves have been finished.
+// Each group is in one move at a time. After a failure it begins no more, and waits for the rest.
+func (m *Mover) Transfer(ctx context.Context, p *MovePlan) (failure error) {
+	if len(p.Transfers) == 0 {
+		return nil
+	}
+	if err := m.awaitLayouts(ctx); err != nil {
+		return err
+	}
+	type outcome struct {
+		keyspace.Transfer // what is left of it
+		moved             int
+		err               error
+	}
+	pending, busy, outcomes := slices.Clone(p.Transfers), map[int]bool{}, make(chan outcome)
+	for moved, total := 0, p.HashSlots(); ; {
+		pending = slices.DeleteFunc(pending, func(t keyspace.Transfer) bool {
+			if failure != nil || busy[t.Source] || busy[t.Target] || len(busy) >= 2*parallelOrders {
+				return false
+			}
+			busy[t.Source], busy[t.Target] = true, true
+			go func() {
+				n, err := m.moveSome(ctx, t)
+				_, t.HashSlots = keyspace.Split(t.HashSlots, n)
+				outcomes <- outcome{t, n, err}
+			}()
+			return true
+		})
+		if len(busy) == 0 {
+			return failure
+		}
+		o := <-outcomes
+		delete(busy, o.Source)
+		delete(busy, o.Target)
+		if len(o.HashSlots) > 0 {
+			pending = slices.Insert(pending, 0, o.Transfer)
+		}
+		if failure = cmp.Or(failure, o.err); failure == nil {
+			moved += o.moved
+			m.Say("%d of %d hash slots have moved", moved, total)
+		}
+	}
+}
+
+// moveSome moves the first hash slots of a transfer with one order, and returns how many.
+func (m *Mover) moveSome(ctx context.Context, t keyspace.Transfer) (int, error) {
+	var groups []*Group
+	var part []keyspace.Range
+	var latch latchWatch
+	err := m.until(ctx, fmt.Sprintf("groups %d and %d", t.Source, t.Target), func(ctx context.Context) error {
+		groups = m.Look(ctx, t.Source, t.Target)
+		source, target := groups[0], groups[1]
+		if err := cmp.Or(latch.check(m.Client, groups), source.checkSource()); err != nil {
+			return err
+		}
+		record, err := m.fleet.Moves()
+		if err != nil {
+			return hopeless{err}
+		}
+		// The orders are of equal size, so that the last is not a crumb.
+		orders := int(source.bytesOf(t.HashSlots, record.Finished)/orderBytes) + 1
+		part, _ = keyspace.Split(t.HashSlots, (keyspace.Count(t.HashSlots)+orders-1)/orders)
+		if err = target.checkTarget(source.bytesOf(part, record.Finished)); errors.Is(err, errNoRoom) {
+			return hopeless{err}
+		}
+		return err
+	})
+	if err != nil {
+		return 0, err
+	}
+	var move keyspace.Move
+	err = m.change(func(record *fleet.Moves) (err error) {
+		if move, err = keyspace.NewMove(m.fleet.Name, record.Finished, t.Target, part...); err != nil {
+			return err
+		}
+		if slices.ContainsFunc(record.Unfinished, func(other keyspace.Move) bool { return other.Overlaps(&move) }) {
+			return fmt.Errorf("cannot move %v while an earlier move of them is unfinished", move)
+		}
+		record.Unfinished = append(record.Unfinished, move)
+		return nil
+	})
+	if err != nil {
+		return 0, err
+	}
+	began := time.Now()
+	if err := m.carryOut(ctx, &move, groups); err != nil {
+		return 0, err
+	}
+	// While a move is frozen its source refuses anchors, so listings and consumers need the gaps.
+	pause(ctx, min(time.Since(began), time.Second))
+	return keyspace.Count(part), nil
+}
+
+// carryOut repeats a recorded order until the source has dropped and the target has installed,
+// and then records it as finished. groups are a recent look at the two, or nil.
+func (m *Mover) carryOut(ctx context.Context, recorded *keyspace.Move, groups []*Group) error {
+	move := *recorded
+	move.Sign(m.key)
+	var latch latchWatch
+	err := m.until(ctx, "the move of "+move.String(), func(ctx context.Context) error {
+		if groups == nil {
+			groups = m.Look(ctx, move.Source, move.Target)
+		}
+		defer func() { groups = nil }()
+		if err := latch.check(m.Client, groups); err != nil {
+			return err
+		}
+		if err := m.expectStage(ctx, groups[0], &move, keyspace.Dropped); err != nil {
+			return err
+		}
+		return m.expectStage(ctx, groups[1], &move, keyspace.Installed)
+	})
+	if err != nil {
+		return err
+	}
+	return m.change(func(record *fleet.Moves) error { record.Finish(&move); return nil })
+}
+
+// expectStage gives an order to a group's leader, and returns an error unless the move has reached a stage there.
+func (m *Mover) expectStage(ctx context.Context, g *Group, move *keyspace.Move, want keyspace.Stage) error {
+	if g.leader() == nil {
+		return fmt.Errorf("group %d is %s, with no leader", g.Number, g.Health)
+	}
+	ctx, cancel := context.WithTimeout(ctx, moveAskTimeout)
+	defer cancel()
+	var progress adminapi.MoveProgress
+	switch err := m.call(ctx, http.MethodPost, g.leader().Addr, adminapi.MovePath, move, &progress); {
+	case forbidden(err):
+		return hopeless{err}
+	case err != nil:
+		return err
+	case progress.Stage == want:
+		return nil
+	case progress.Stage == keyspace.Conflicting:
+		return hopeless{fmt.Errorf("%w: group %d has owners or epochs that contradict the move of %v. "+
+			"Use the folder from which hash slots were last moved, and discard this one", ErrStaleFolder, g.Number, move)}
+	case progress.Reason != "":
+		return fmt.Errorf("in group %d it is %s: %s", g.Number, progress.Stage, progress.Reason)
+	}
+	return fmt.Errorf("in group %d it is %s", g.Number, progress.Stage)
+}
+
+// moveAskTimeout is how long a leader has to answer an order before the group is looked at
+// again. An order that is given up goes on in the group, so a slow disk loses nothing by it.
+const moveAskTimeout = 10 * time.Second
+
+// A latchWatch tells a group that needs `muster recover` from one that is latched only while its voters return.
+type latchWatch struct{ since time.Time }
+
+func (w *latchWatch) check(c *Client, groups []*Group) error {
+	// A group of a move has been formed, so one that says otherwise has lost its disks.
+	i := slices.IndexFunc(groups, func(g *Group) bool { return g.Health == Latched || g.Health == Unformed })
+	if i < 0 {
+		w.since = time.Time{}
+		return nil
+	}
+	err := fmt.Errorf("group %d needs `%s`", groups[i].Number, c.Command("recover", "--group %d", groups[i].Number))
+	if w.since.IsZero() {
+		w.since = time.Now()
+	} else if time.Since(w.since) > latchPatience {
+		return hopeless{err}
+	}
+	return err
+}
+
+// awaitLayouts waits until every voter that answers knows all the groups, so that none is sent a route that it must skip.
+func (m *Mover) awaitLayouts(ctx context.Context) error {
+	want, err := m.fleet.Layout()
+	if err != nil {
+		return err
+	}
+	return m.until(ctx, "the voters to have the latest files", func(ctx context.Context) error {
+		return cmp.Or(checkLayouts(m.Look(ctx, m.everyGroup()...), want), ctx.Err())
+	})
+}

@@ -1,0 +1,118 @@
+package keyspace
+
+import (
+	"cmp"
+	"slices"
+)
+
+// A Transfer is a plan to pass hash slots from one group to another, by one or more moves.
+type Transfer struct {
+	Source, Target int
+	// HashSlots are in rising order, as they are before the transfer.
+	HashSlots []Range
+}
+
+// Count returns the number of hash slots in some ranges.
+func Count(ranges []Range) (n int) {
+	for _, r := range ranges {
+		n += r.Len()
+	}
+	return n
+}
+
+// Split returns the first n hash slots of some ranges, and the rest.
+func Split(ranges []Range, n int) (head, tail []Range) {
+	for _, r := range ranges {
+		taken := min(n, r.Len())
+		if n -= taken; taken > 0 {
+			head = append(head, Range{r.First, r.First + taken - 1, r.Group, r.Epoch})
+		}
+		if r.First += taken; r.Len() > 0 {
+			tail = append(tail, r)
+		}
+	}
+	return head, tail
+}
+
+// Balance returns the transfers that give the first so many groups equal numbers of hash
+// slots, to within one, and the other groups none. No other plan moves fewer hash slots.
+func (m Map) Balance(groups int) (transfers []Transfer) {
+	owned := make([][]Range, max(groups, m.groups))
+	for _, r := range m.ranges {
+		owned[r.Group] = append(owned[r.Group], r)
+	}
+	// excess is negative for a group that needs more.
+	excess, byCount := make([]int, len(owned)), make([]int, groups)
+	for group := range owned {
+		if excess[group] = Count(owned[group]); group < groups {
+			byCount[group] = group
+		}
+	}
+	// The remainder goes to the groups that have most, since they need not be sent it.
+	slices.SortStableFunc(byCount, func(a, b int) int { return excess[b] - excess[a] })
+	for rank, group := range byCount {
+		if excess[group] -= HashSlots / groups; rank < HashSlots%groups {
+			excess[group]--
+		}
+	}
+	target := 0
+	for source, ranges := range owned {
+		// Giving away the shortest ranges first keeps the map, and so every route, short.
+		slices.SortStableFunc(ranges, func(a, b Range) int { return a.Len() - b.Len() })
+		surplus, _ := Split(ranges, max(excess[source], 0))
+		slices.SortFunc(surplus, func(a, b Range) int { return a.First - b.First })
+		for len(surplus) > 0 {
+			for excess[target] >= 0 {
+				target++
+			}
+			t := Transfer{Source: source, Target: target}
+			t.HashSlots, surplus = Split(surplus, -excess[target])
+			excess[target] += Count(t.HashSlots)
+			transfers = append(transfers, t)
+		}
+	}
+	return transfers
+}
+
+// Gather returns the transfers that give one group some hash slots, whoever owns them. Of
+// the ranges it uses only First and Last. They must pass [CheckRanges].
+func (m Map) Gather(target int, hashSlots []Range) (transfers []Transfer) {
+	for _, bounds := range hashSlots {
+		for _, r := range m.Within(bounds) {
+			if r.Group == target {
+				continue
+			}
+			i, found := slices.BinarySearchFunc(transfers, r.Group, func(t Transfer, source int) int { return cmp.Compare(t.Source, source) })
+			if !found {
+				transfers = slices.Insert(transfers, i, Transfer{Source: r.Group, Target: target})
+			}
+			transfers[i].HashSlots = appendRange(transfers[i].HashSlots, r)
+		}
+	}
+	return transfers
+}
+
+// After returns the map as it will be after some transfers that were planned from it.
+func (m Map) After(transfers []Transfer) Map {
+	var news []Range
+	for _, t := range transfers {
+		for _, r := range t.HashSlots {
+			news = append(news, Range{r.First, r.Last, t.Target, r.Epoch + 1})
+		}
+	}
+	slices.SortFunc(news, func(a, b Range) int { return a.First - b.First })
+	return m.With(news...)
+}
+
+// Lacks returns the first part of some ranges that m contradicts: it has them
+// at an earlier epoch, or at the same one with another owner.
+func (m Map) Lacks(ranges []Range) (Range, bool) {
+	for _, r := range ranges {
+		for _, own := range m.Within(r) {
+			if own.Epoch < r.Epoch || own.Epoch == r.Epoch && own.Group != r.Group {
+				return Range{own.First, own.Last, r.Group, r.Epoch}, true
+			}
+		}
+	}
+	return Range{}, false
+}
