@@ -3,17 +3,22 @@ package client
 import (
 	"sync"
 	"time"
+
+	"example.com/muster/internal/keyspace"
 )
 
 // A call is one command, through all its attempts. At most one attempt exists at a
 // time: it is in its group's queue, or in flight on one connection.
 type call struct {
 	command
-	key   []byte // the word that routes it
-	began time.Duration
+	began    time.Duration
+	key      []byte // the word that routes it
+	hashSlot int    // of the key
 	// expires is when the call may no longer be sent, since its ID could be
 	// forgotten before the attempt arrives. It is a reading of clock.
 	expires time.Duration
+	// redirects counts those to another group.
+	redirects int
 
 	// The group's mutex guards these.
 	list       *callList // the one that it is in, if any
@@ -42,6 +47,7 @@ func newCall(words []any) *call {
 	c.add(words[:2]...)
 	end := len(c.body) - len("\r\n")
 	c.key = c.body[end-len(words[1].(string)) : end]
+	c.hashSlot = keyspace.HashSlot(c.key)
 	c.add(words[2:]...)
 	return c
 }

@@ -17,7 +17,7 @@ package client
 
 // To follow a call, read retry.go (the caller's goroutine), admission.go, group.go (the queue,
 // and which voter it goes to) and conn.go (the connection). watchdog.go notices
-// that calls are late, and search.go then finds the new leader.
+// that calls are late, and search.go then finds the new leader. layout.go follows moves of hash slots.
 
 import (
 	"cmp"
@@ -73,9 +73,7 @@ type Options struct {
 // Client is a connection to a fleet.
 type Client struct {
 	options Options // with the defaults filled in
-	groups  []*group
-	anchors []string // for each group, a key that routes to it
-	owners  []uint16 // for each hash slot, an index into groups
+	fleet   fleetMap
 	poller  *coalesce.Poller
 
 	guesses   guesses
@@ -119,19 +117,17 @@ func Dial(ctx context.Context, o Options) (*Client, error) {
 		o.TLS.ServerName = cmp.Or(o.TLS.ServerName, l.serverName)
 	}
 
-	c := &Client{options: o, anchors: l.anchors, owners: l.owners, busy: make(chan struct{}, 1)}
+	c := &Client{options: o, busy: make(chan struct{}, 1)}
 	c.admission.maxCalls = int64(o.MaxCalls)
 	c.admission.bound.Store(c.admission.maxCalls)
 	if c.poller, err = coalesce.New(c.admission.calls.Load); err != nil {
 		return nil, fmt.Errorf("muster: %w", err)
 	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
-	for i, anchor := range l.anchors {
-		c.groups = append(c.groups, newGroup(c, anchor, l.voters[i]))
-	}
-	for _, g := range c.groups {
-		c.workers.Go(g.run)
-	}
+	c.fleet.byNumber, c.fleet.outdated = map[int]*group{}, make(chan string, 1)
+	c.fleet.groups.Store(new([]*group))
+	c.adopt(l)
+	c.workers.Go(c.followMap)
 	c.workers.Go(c.watch)
 	return c, nil
 }
@@ -139,9 +135,11 @@ func Dial(ctx context.Context, o Options) (*Client, error) {
 // Close closes the connections. Calls in progress fail.
 func (c *Client) Close() error {
 	c.cancel()
-	for _, g := range c.groups {
+	c.fleet.mu.Lock() // a group that is added from now on is born closed
+	for _, g := range *c.fleet.groups.Load() {
 		g.close()
 	}
+	c.fleet.mu.Unlock()
 	c.workers.Wait()
 	c.poller.Close()
 
@@ -154,7 +152,7 @@ func (c *Client) Close() error {
 }
 
 // groupOf returns the group that serves a key.
-func (c *Client) groupOf(key []byte) *group { return c.groups[c.owners[keyspace.HashSlot(key)]] }
+func (c *Client) groupOf(key []byte) *group { return c.fleet.owners[keyspace.HashSlot(key)].Load() }
 
 // Voters returns the client addresses of the voters that hold a key, as last heard.
 func (c *Client) Voters(key string) []string {

@@ -155,10 +155,12 @@ func (c *conn) match(arrivals []arrival, position []byte) {
 		a.call = c.inFlight.remove(c.inFlight.first)
 		switch verdict := judge(true, a.err); {
 		case g.conn != c:
-		case verdict == answered || verdict == refused:
+		case verdict == answered || verdict == refused || isMoving(a.err):
 			g.served()
 		case turnsAway(a.err.(errorReply)):
-			c.leave(a.err)
+			if _, number, ok := otherGroup(a.err); !ok || number == g.number {
+				c.leave(a.err)
+			}
 		}
 	}
 	if g.conn != c && c.inFlight.len == 0 {
@@ -174,7 +176,7 @@ func (c *conn) leave(reply error) {
 	g.conn = nil
 	signal(g.wake)
 	time.AfterFunc(drainTime, func() { c.fail(errSuperseded) })
-	if words := strings.Fields(reply.Error()); words[0] == "MOVED" && len(words) == 3 && words[2] != c.addr {
+	if words := strings.Fields(reply.Error()); words[0] == "MOVED" && len(words) >= 3 && words[2] != c.addr {
 		g.turnTo(words[2])
 	} else {
 		g.failed = fmt.Errorf("%s: %w", c.addr, reply)

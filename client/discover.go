@@ -19,10 +19,10 @@ const nextAddrAfter = 200 * time.Millisecond
 
 // A layout is what one voter says of its fleet.
 type layout struct {
-	anchors    []string   // by group
-	voters     [][]string // by group: the leader, and in a small fleet its followers
-	owners     []uint16   // a group for each hash slot
-	serverName string     // from its certificate, if it showed one
+	anchors    []anchor
+	voters     map[int][]string // by group, if it owns anything: the leader, and in a small fleet its followers
+	owners     []int            // a group for each hash slot
+	serverName string           // from its certificate, if it showed one
 }
 
 // discover returns the layout from whichever of Options.Addrs gives it first.
@@ -66,10 +66,10 @@ func askLayout(ctx context.Context, o *Options, addr string) (*layout, error) {
 	}
 	defer s.Close()
 
-	l := &layout{owners: make([]uint16, keyspace.HashSlots), serverName: fleetName(s.Conn)}
+	l := &layout{voters: map[int][]string{}, owners: slices.Repeat([]int{-1}, keyspace.HashSlots), serverName: fleetName(s.Conn)}
 	reply, err := s.exchange(ctx, "SESSION.GROUPS")
 	for anchors := fieldsOf(reply, &err); anchors.more(); {
-		l.anchors = append(l.anchors, anchors.text())
+		l.anchors = append(l.anchors, anchor{key: anchors.text()})
 	}
 	if err != nil {
 		return nil, err
@@ -80,44 +80,39 @@ func askLayout(ctx context.Context, o *Options, addr string) (*layout, error) {
 	return l, l.readRanges(reply)
 }
 
-// readRanges takes the reply to CLUSTER SLOTS. That names no groups, so each range of
-// hash slots goes to the group whose anchor is served by the same leader.
+// readRanges takes the reply to CLUSTER SLOTS.
 func (l *layout) readRanges(reply []byte) (err error) {
-	served := make([][]string, keyspace.HashSlots) // each hash slot's voters
 	for ranges := fieldsOf(reply, &err); ranges.more(); {
 		r := ranges.array()
 		first, last := r.number(), r.number()
 		var voters []string
+		group := -1
 		for r.more() {
 			node := r.array()
 			voters = append(voters, net.JoinHostPort(node.text(), strconv.FormatInt(node.number(), 10)))
+			group = groupOfNode(node.text())
 		}
+		l.voters[group] = voters
 		for hashSlot := max(first, 0); hashSlot <= min(last, keyspace.HashSlots-1); hashSlot++ {
-			served[hashSlot] = voters
+			l.owners[hashSlot] = group
 		}
 	}
-	if err != nil || len(l.anchors) == 0 || slices.ContainsFunc(served, func(voters []string) bool { return voters == nil }) {
+	if err != nil || len(l.anchors) == 0 || slices.Contains(l.owners, -1) {
 		return fmt.Errorf("CLUSTER SLOTS: %w", errBadReply)
 	}
-	// Two groups' routes can name one address, if a pod has taken another's. So a range
-	// with an anchor in it belongs to that anchor's group, and only others go by address.
-	byRange, byLeader := map[*string]int{}, map[string]int{}
-	for group, anchor := range l.anchors {
-		voters := served[keyspace.HashSlot([]byte(anchor))]
-		l.voters = append(l.voters, voters)
-		byRange[&voters[0]], byLeader[voters[0]] = group, group
-	}
-	for hashSlot, voters := range served {
-		group, found := byRange[&voters[0]]
-		if !found {
-			group, found = byLeader[voters[0]]
-		}
-		if !found {
-			return fmt.Errorf("CLUSTER SLOTS: %w", errBadReply)
-		}
-		l.owners[hashSlot] = uint16(group)
+	for i, a := range l.anchors {
+		l.anchors[i].group = l.owners[keyspace.HashSlot([]byte(a.key))]
 	}
 	return nil
+}
+
+// groupOfNode reads a node's ID, which is its group and then four digits for its slot, in hexadecimal. A bad one gives -1.
+func groupOfNode(id string) int {
+	group, err := strconv.ParseUint(id[:max(len(id)-4, 0)], 16, 16)
+	if err != nil {
+		return -1
+	}
+	return int(group)
 }
 
 // fleetName returns the name that all of a fleet's certificates share, if conn's has it.

@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -19,7 +20,7 @@ var ErrMissed = errors.New("muster: expired sessions were missed")
 // the consumer of this name has handled it. Call it before creating sessions.
 // A consumer that exists keeps its place.
 func (c *Client) Subscribe(ctx context.Context, name string) error {
-	return c.inEveryGroup(func(anchor string) error { return c.subscribe(ctx, anchor, name) })
+	return c.everywhere(ctx, groupsAtOnce, func(anchor string) error { return c.subscribe(ctx, anchor, name) })
 }
 
 // subscribe sends an ID, so that a delayed copy cannot undo a later Unsubscribe.
@@ -31,7 +32,7 @@ func (c *Client) subscribe(ctx context.Context, anchor, name string) error {
 // Unsubscribe forgets a consumer, and what was kept for it. It never undoes a
 // Subscribe that is called after it has returned, even if it returned an error.
 func (c *Client) Unsubscribe(ctx context.Context, name string) error {
-	return c.inEveryGroup(func(anchor string) error {
+	return c.everywhere(ctx, groupsAtOnce, func(anchor string) error {
 		version, err := numberOf(c.do(ctx, harmless, "EXPIRED.VERSION", anchor, name))
 		if err == nil {
 			_, err = c.do(ctx, lasting, "EXPIRED.UNSUBSCRIBE", anchor, name, "IFVERSION", version)
@@ -43,10 +44,7 @@ func (c *Client) Unsubscribe(ctx context.Context, name string) error {
 	})
 }
 
-func (c *Client) inEveryGroup(do func(anchor string) error) error {
-	const atOnce = 32
-	return each(c.anchors, atOnce, do)
-}
+const groupsAtOnce = 32
 
 // Consumer says what to do about sessions that expire.
 type Consumer[T any] struct {
@@ -76,13 +74,38 @@ func (s *Store[T]) Consume(ctx context.Context, consumer Consumer[T]) error {
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	var turn sync.Mutex
-	var all sync.WaitGroup
-	for group, anchor := range s.client.anchors {
-		f := feed[T]{Consumer: consumer, store: s, group: group, anchor: anchor, turn: &turn}
-		all.Go(func() { stop(f.follow(ctx)) })
+	// A feed ends by itself when its anchor is stale. Events stay with the group in which they
+	// arose, and so does its cursor, so the feed for that group's next anchor goes on from there.
+	type end struct {
+		anchor anchor
+		err    error
 	}
-	all.Wait()
-	return context.Cause(ctx)
+	running, ends := map[string]bool{}, make(chan end)
+	var wait backoff
+	for lastStale := clock(); ; {
+		for _, a := range *s.client.fleet.anchors.Load() {
+			if ctx.Err() == nil && !running[a.key] {
+				running[a.key] = true
+				f := feed[T]{Consumer: consumer, store: s, group: a.group, anchor: a.key, turn: &turn}
+				go func() { ends <- end{a, f.follow(ctx)} }()
+			}
+		}
+		if len(running) == 0 {
+			return context.Cause(ctx)
+		}
+		e := <-ends
+		delete(running, e.anchor.key)
+		switch {
+		case !errors.Is(e.err, errStale):
+			stop(e.err)
+		case slices.Contains(*s.client.fleet.anchors.Load(), e.anchor):
+			if clock()-lastStale > time.Second {
+				wait = 0
+			}
+			_ = s.client.reloadAfter(ctx, e.anchor, &wait) // it fails only if ctx has ended
+			lastStale = clock()
+		}
+	}
 }
 
 // A feed is a consumer at work in one group.

@@ -5,7 +5,7 @@ var ReplyLength = replyLength
 
 // ForgetFollowers leaves a client knowing only the leaders, as after Dial in a large fleet.
 func (c *Client) ForgetFollowers() {
-	for _, g := range c.groups {
+	for _, g := range *c.fleet.groups.Load() {
 		g.mu.Lock()
 		g.route.members = []string{g.route.leader}
 		g.mu.Unlock()

@@ -20,7 +20,9 @@ var (
 // until a connection is ready to send it, so one that fails there was not applied.
 type group struct {
 	client *Client
-	anchor string
+	number int
+	// anchor is as in the client's map, or empty if that gives the group nothing.
+	anchor atomic.Pointer[string]
 	share  share
 	wake   chan struct{} // tells run that there may be something to send
 	// lastLeader is route.leader, for other groups' searches, which do not hold mu.
@@ -44,12 +46,13 @@ type group struct {
 	positions positions   // position.go
 }
 
-func newGroup(c *Client, anchor string, voters []string) *group {
+func newGroup(c *Client, number int, voters []string) *group {
 	g := &group{
-		client: c, anchor: anchor, route: route{leader: voters[0], members: voters},
+		client: c, number: number, route: route{leader: voters[0], members: voters},
 		wake: make(chan struct{}, 1), changed: make(chan struct{}),
 	}
 	g.lastLeader.Store(&voters[0])
+	g.anchor.Store(new(string))
 	return g
 }
 
@@ -63,6 +66,10 @@ func (g *group) attempt(ctx context.Context, c *call) (reply []byte, sent bool, 
 	if g.closed {
 		g.mu.Unlock()
 		return nil, false, errClosed
+	}
+	if !g.owns(c) { // under the mutex, so that adopt cannot miss it
+		g.mu.Unlock()
+		return nil, false, errRerouted
 	}
 	c.sent = false
 	g.queue.push(c)
@@ -155,7 +162,7 @@ func (g *group) connect(c *conn) error {
 	s.post("CLIENT", "UNORDERED")
 	s.post("CLIENT", "POSITIONS")
 	s.postFor(c.learnIDWindow, "CLIENT", "IDWINDOW")
-	r, err := s.askRoute(ctx, g.anchor)
+	r, err := g.askRoute(ctx, s)
 	if err == nil {
 		err = g.checkPosition(ctx, c, s)
 	}

@@ -49,7 +49,7 @@ func FuzzReply(f *testing.F) {
 		if n, _ := replyLength(input); n > 0 {
 			err := errorIn(input[:n])
 			fieldsOf(input[:n], &err).description()
-			(&layout{anchors: []string{"a"}, owners: make([]uint16, 1<<14)}).readRanges(input[:n])
+			(&layout{anchors: []anchor{{key: "a"}}, voters: map[int][]string{}, owners: make([]int, 1<<14)}).readRanges(input[:n])
 		}
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"time"
 )
 
@@ -40,19 +41,24 @@ func (c *Client) do(ctx context.Context, effect effect, args ...any) (rawReply, 
 // last has ended. So it sees every attempt that a voter may have received, and any
 // error but ErrUnknown means that none of them was applied.
 func (c *Client) perform(ctx context.Context, effect effect, call *call) ([]byte, error) {
-	g := c.groupOf(call.key)
+	g := c.fleet.owners[call.hashSlot].Load()
 	switch c.admission.admit(&g.share) {
 	case 0:
 		return nil, ErrOverloaded
 	case 1:
 		signal(c.busy)
 	}
-	defer c.admission.release(&g.share)
+	defer func() { c.admission.release(&g.share) }()
 
 	call.began = clock()
 	call.expires = call.began + patience
 	maybeApplied := false
 	for wait := backoff(0); ; c.retries.Add(1) {
+		if owner := c.fleet.owners[call.hashSlot].Load(); owner != g {
+			c.admission.count(&owner.share)
+			c.admission.release(&g.share)
+			g = owner
+		}
 		reply, sent, err := g.attempt(ctx, call)
 		verdict := judge(sent, err)
 		if verdict == answered {
@@ -69,6 +75,8 @@ func (c *Client) perform(ctx context.Context, effect effect, call *call) ([]byte
 			continue
 		}
 		switch {
+		case firstWord(err) == "STALE": // commands with anchors are safe to repeat, whatever earlier attempts did
+			return nil, errStale
 		case maybeApplied && effect == lasting:
 			return nil, errors.Join(fmt.Errorf("%w: %v", ErrUnknown, err), ctx.Err())
 		case verdict == refused:
@@ -82,7 +90,16 @@ func (c *Client) perform(ctx context.Context, effect effect, call *call) ([]byte
 // mayRepeat waits as long as a failed attempt calls for, and reports whether there is time for another.
 func (c *Client) mayRepeat(ctx context.Context, g *group, call *call, failure error, wait *backoff) bool {
 	// After any other failure the group changes its connection, and paces that itself.
-	if reply, ok := failure.(errorReply); ok && !turnsAway(reply) {
+	switch reply, isReply := failure.(errorReply); {
+	case c.redirected(g, call, failure):
+		if call.redirects++; call.redirects > 1 { // two voters whose maps disagree may send it to and fro
+			wait.sleepUnless(ctx, nil)
+		}
+	case isMoving(failure):
+		// A move takes a few rounds, so waits grow slowly: by an eighth of the time so far.
+		waited := clock() - call.began
+		_ = sleep(ctx, min(max(waited/8, firstBackoff), longestBackoff))
+	case isReply && !turnsAway(reply):
 		wait.sleepUnless(ctx, g.nextChange())
 	}
 	return ctx.Err() == nil && c.ctx.Err() == nil && clock() < call.expires
@@ -111,7 +128,7 @@ func judge(sent bool, err error) verdict {
 	switch word := firstWord(reply); word {
 	case "MOVED", "TRYAGAIN", "CLUSTERDOWN":
 		return notApplied
-	case "ERR", "CROSSSLOT", "OOM", "NOAUTH", "NOPERM", "WRONGPASS":
+	case "ERR", "CROSSSLOT", "OOM", "NOAUTH", "NOPERM", "WRONGPASS", "STALE":
 		return refused
 	default:
 		if conditions[word] != nil {
@@ -125,6 +142,12 @@ func judge(sent bool, err error) verdict {
 func turnsAway(reply errorReply) bool {
 	word := firstWord(reply)
 	return word == "MOVED" || word == "CLUSTERDOWN"
+}
+
+// isMoving reports whether a call failed because its hash slot is frozen, which is no fault of the voter's.
+func isMoving(failure error) bool {
+	reply, _ := failure.(errorReply)
+	return strings.HasPrefix(string(reply), "TRYAGAIN moving")
 }
 
 func answer(reply []byte, err error) ([]byte, error) {

@@ -6,6 +6,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"time"
+
+	"example.com/muster/internal/keyspace"
 )
 
 // When a group's calls are late, the client asks one follower to answer as soon as the
@@ -36,12 +38,19 @@ func (r route) newerThan(o route) bool {
 	return cmp.Or(cmp.Compare(r.era, o.era), cmp.Compare(r.term, o.term)) > 0
 }
 
-func (s *socket) askRoute(ctx context.Context, anchor string, options ...any) (r route, err error) {
-	reply, err := s.exchange(ctx, append([]any{"SESSION.LEADER", anchor}, options...)...)
+func (g *group) askRoute(ctx context.Context, s *socket, options ...any) (r route, err error) {
+	anchor := *g.anchor.Load()
+	reply, err := s.exchange(ctx, append([]any{"SESSION.LEADER", keyspace.NumberedKey(anchor, g.number)}, options...)...)
 	f := fieldsOf(reply, &err)
 	r.era, r.term, r.leader = f.number(), f.number(), f.text()
 	for members := f.array(); members.more(); {
 		r.members = append(r.members, members.text())
+	}
+	if f.more() && f.text() != anchor {
+		select {
+		case g.client.fleet.outdated <- s.addr:
+		default:
+		}
 	}
 	return r, err
 }
@@ -135,7 +144,7 @@ func (g *group) whomToAsk(first bool, turn int) string {
 		return followers[turn]
 	}
 	c := g.client
-	if other := c.groups[rand.N(len(c.groups))]; other != g && rand.N(2) == 0 {
+	if other := c.fleet.owners[rand.N(keyspace.HashSlots)].Load(); other != g && rand.N(2) == 0 {
 		return *other.lastLeader.Load()
 	}
 	return c.options.Addrs[rand.N(len(c.options.Addrs))]
@@ -160,7 +169,7 @@ func (g *group) ask(addr string, listening func()) bool {
 		return false
 	}
 	began := clock()
-	r, err := s.askRoute(ctx, g.anchor)
+	r, err := g.askRoute(ctx, s)
 	// Only the leader's own followers hear of an election at once.
 	if err == nil && g.hear(r) == agrees {
 		if addr == r.leader || !slices.Contains(r.members, addr) {
@@ -170,7 +179,7 @@ func (g *group) ask(addr string, listening func()) bool {
 		listening()
 		ctx, cancel := context.WithTimeout(ctx, questionWait+askNextAfter+2*(clock()-began))
 		defer cancel()
-		r, err = s.askRoute(ctx, g.anchor, "UNLESS", r.leader, "WAIT", questionWait.Milliseconds())
+		r, err = g.askRoute(ctx, s, "UNLESS", r.leader, "WAIT", questionWait.Milliseconds())
 	}
 	if err != nil {
 		s.Close()

@@ -20,21 +20,28 @@ type Filter struct {
 
 // List yields the sessions that pass a filter, group by group, fetching small
 // pages as they are needed. One that passes from the start to the end is
-// yielded exactly once, even across failovers. It stops after an error.
+// yielded exactly once, even across failovers; or at least once, if hash
+// slots move meanwhile. It stops after an error.
 func (c *Client) List(ctx context.Context, filter Filter) iter.Seq2[Info, error] {
 	return func(yield func(Info, error) bool) {
-		for _, anchor := range c.anchors {
+		err := c.everywhere(ctx, 1, func(anchor string) error {
 			for page, err := range c.pages(ctx, anchor, filter) {
-				if err != nil {
+				if errors.Is(err, errStale) {
+					return err
+				} else if err != nil {
 					yield(Info{}, err)
-					return
+					return errStopped
 				}
 				for _, info := range page {
 					if !yield(info, nil) {
-						return
+						return errStopped
 					}
 				}
 			}
+			return nil
+		})
+		if err != nil && err != errStopped {
+			yield(Info{}, err)
 		}
 	}
 }
@@ -102,9 +109,11 @@ func (s *Store[T]) TakeOver(ctx context.Context, filter Filter, heir func(Info) 
 		taken = append(taken, info)
 		return nil
 	}
-	err := each(s.client.anchors, takeOverGroups, func(anchor string) (failure error) {
+	err := s.client.everywhere(ctx, takeOverGroups, func(anchor string) (failure error) {
 		for page, err := range s.client.pages(ctx, anchor, filter) {
-			if err != nil {
+			if errors.Is(err, errStale) {
+				return err // its hash slots will be listed again, so a handover that failed gets another try
+			} else if err != nil {
 				return cmp.Or(failure, err)
 			}
 			failure = cmp.Or(failure, each(page, takeOverHandovers, take))
@@ -115,7 +124,13 @@ func (s *Store[T]) TakeOver(ctx context.Context, filter Filter, heir func(Info) 
 }
 
 // each calls f on all items, so many at a time, and returns the first error.
-func each[E any](items []E, atOnce int, f func(E) error) error {
+func each[E any](items []E, atOnce int, f func(E) error) (err error) {
+	if atOnce == 1 { // on the caller's goroutine, as an iterator's yield must be
+		for _, item := range items {
+			err = cmp.Or(err, f(item))
+		}
+		return err
+	}
 	var all errgroup.Group
 	all.SetLimit(atOnce)
 	for _, item := range items {

@@ -48,7 +48,7 @@ func (c *Client) watch() {
 		runtime.Gosched()
 		c.watched.Add(int64(watchEvery))
 		var census census
-		for _, g := range c.groups {
+		for _, g := range *c.fleet.groups.Load() {
 			if g.share.calls.Load() > 0 {
 				g.inspect(c.watchTime()%expireEvery == 0)
 				census.add(&g.share)

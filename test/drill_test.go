@@ -31,6 +31,7 @@ func TestShortDrills(t *testing.T) {
 		{name: "majority"},
 		{name: "network"},
 		{name: "pods"},
+		{name: "resize", flags: []string{"--sessions=300"}},
 		{name: "random", flags: []string{"--for=15s", "--groups=1", "--pause=1s", "--sessions=300"}},
 	} {
 		title := c.name

@@ -33,6 +33,7 @@ type drillCmd struct {
 	Majority playCmd `cmd:"" help:"Restart and copy three voters or more, through to a latch and recover."`
 	Network  playCmd `cmd:"" help:"Drop packets between voters, one way and both."`
 	Pods     playCmd `cmd:"" help:"Kill, move and force-delete pods that were started from the Kubernetes manifests."`
+	Resize   playCmd `cmd:"" help:"Grow, shrink and move hash slots, while voters and the command are killed, frozen, copied and recovered."`
 	Random   playCmd `cmd:"" help:"Mix the first five with storms of overlapping faults."`
 
 	Record recordCmd `cmd:"" help:"Load and watch a running fleet while you mistreat it, and keep a record."`
@@ -43,6 +44,7 @@ type loadFlags struct {
 	Rate       int    `default:"2000" help:"Requests a second at most, over all groups (default: ${default})."`
 	Clients    int    `default:"4" help:"Clients for each group (default: ${default})."`
 	ValueBytes int    `default:"1024" help:"The size of a session (default: ${default})."`
+	Spread     bool   `help:"Spread the sessions over all hash slots, for a fleet that is being resized."`
 	Seed       uint64 `help:"Fixes the choice of faults and requests (default: a random one)."`
 }
 
@@ -54,14 +56,14 @@ func (f loadFlags) Validate() error {
 }
 
 func (f loadFlags) options() witness.Options {
-	return witness.Options{Rate: f.Rate, Clients: f.Clients, ValueBytes: f.ValueBytes, Seed: cmp.Or(f.Seed, 1+rand.Uint64N(1e6))}
+	return witness.Options{Rate: f.Rate, Clients: f.Clients, ValueBytes: f.ValueBytes, Spread: f.Spread, Seed: cmp.Or(f.Seed, 1+rand.Uint64N(1e6))}
 }
 
 // playCmd runs the drill that it is named after, on a fleet of its own.
 type playCmd struct {
 	loadFlags
 	Out      string        `placeholder:"DIR" help:"Where the record, report and logs go (default: a new directory in ./out)."`
-	Groups   uint          `help:"The size of the fleet (default: 20 to drain, 3 at random, 2 for pods, else 1)."`
+	Groups   uint          `help:"The size of the fleet (default: 20 to drain, 3 at random, 2 for pods and resize, else 1)."`
 	For      time.Duration `default:"5m" help:"How long the random drill goes on (default: ${default})."`
 	Pause    time.Duration `default:"40s" help:"How long a voter stays frozen in a handoff (default: ${default})."`
 	Sessions uint          `default:"5000" help:"How many sessions it has writes in flight for (default: ${default})."`

@@ -46,6 +46,7 @@ type Load struct {
 	Deadline    time.Duration `default:"5s" help:"An operation not answered by then has failed, and any failure counts as this slow."`
 	NoRetry     bool          `help:"Never offer a refused or doubtful operation again. The Go client's own retries stay."`
 
+	Spread bool    `help:"Spread the keys over all hash slots, as for a resize. Each group in the results is then a share of the load."`
 	Groups Numbers `placeholder:"0-9,12" help:"Load only the groups with these numbers, counting from 0."`
 	Shard  Shard   `default:"0/1" placeholder:"I/N" help:"Be client machine I of N, counting from 0: take a share of the keys and of the rate."`
 }

@@ -4,8 +4,8 @@
 // A drill is a list of scenes. Each scene is a short script that finds a healthy
 // fleet, mistreats it, says what the design expects, and leaves it healthy
 // again. Meanwhile a witness keeps up the load and watches every process. The
-// scenes are in pause.go, drain.go, disks.go, majority.go, network.go, pods.go
-// and random.go. They are written with the steps in act.go, place.go and expect.go.
+// scenes are in pause.go, drain.go, disks.go, majority.go, network.go, pods.go,
+// resize.go and random.go. They are written with the steps in act.go, place.go and expect.go.
 //
 //	drill -> rig      starts and mistreats processes
 //	drill -> witness  -> record  what clients sent and got back
@@ -58,6 +58,7 @@ type Drill struct {
 	Name   string
 	Groups int  // unless the options say otherwise
 	pods   bool // its fleet is started from the Kubernetes manifests
+	moves  bool // its scenes move hash slots, and need two groups
 	scenes func(*stage) iter.Seq[scene]
 }
 
@@ -78,6 +79,7 @@ func Named(name string) Drill {
 		{Name: "majority", Groups: 1, scenes: inOrder(majorityScenes())},
 		{Name: "network", Groups: 1, scenes: inOrder(networkScenes())},
 		{Name: "pods", Groups: 2, pods: true, scenes: inOrder(podScenes())},
+		{Name: "resize", Groups: 2, moves: true, scenes: inOrder(resizeScenes())},
 		{Name: "random", Groups: 3, scenes: randomScenes},
 	}
 	return drills[slices.IndexFunc(drills, func(d Drill) bool { return d.Name == name })]
@@ -92,6 +94,9 @@ func inOrder(scenes []scene) func(*stage) iter.Seq[scene] {
 func (d Drill) Run(ctx context.Context, o Options) error {
 	if o.Groups == 0 {
 		o.Groups = d.Groups
+	}
+	if o.Spread = o.Spread || d.moves; d.moves && o.Groups < 2 {
+		return errors.New("hash slots move between groups, so --groups must be at least 2")
 	}
 	if d.pods && !rig.Isolated() {
 		return errors.Join(errors.New("pods cannot run on loopback"), rig.CanIsolate())

@@ -64,8 +64,8 @@ func (c *Conn) forward(cmd *command, call *resp.Call) outcome {
 	if c.confine(cmd, call); call.Failure != "" {
 		return answered
 	}
-	if route := s.elsewhere(hashSlot); route != nil {
-		c.reply().Moved(hashSlot, route.LeaderAddr())
+	if s.isElsewhere(hashSlot) {
+		c.redirect(c.reply(), hashSlot)
 		return answered
 	}
 	weight := call.Weight(s.recordBytes)

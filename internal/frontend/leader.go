@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/muster/internal/frontend/resp"
+	"example.com/muster/internal/keyspace"
 	"example.com/muster/internal/routes"
 )
 
@@ -21,11 +22,13 @@ const (
 
 // A leaderWait is a SESSION.LEADER that waits. Its burst keeps its place among the replies.
 type leaderWait struct {
-	burst  *burst
-	resp3  bool
-	group  int
-	unless string
-	until  time.Duration
+	burst *burst
+	resp3 bool
+	group int
+	// numbered means that the group was named by its number, and that the reply has its anchor.
+	numbered bool
+	unless   string
+	until    time.Duration
 }
 
 // leaderWaits has at most one for each connection.
@@ -37,8 +40,13 @@ type leaderWaits struct {
 
 func (c *Conn) leader(call *resp.Call) {
 	s := c.service
-	m := s.cfg.Routes()
-	q := leaderWait{resp3: c.resp3, group: m.Keyspace.OwnerOfKey(call.Key())}
+	m, key := s.cfg.Routes(), call.Key()
+	q := leaderWait{resp3: c.resp3, group: m.Keyspace.OwnerOfKey(key)}
+	if group, numbered := keyspace.NumberOf(key); numbered && group < m.Groups() {
+		q.group, q.numbered = group, true
+	} else if numbered {
+		call.Fail("TRYAGAIN this voter has yet to hear of that group")
+	}
 	if call.Option("UNLESS") {
 		if q.unless = string(call.Name("an address")); !call.Option("WAIT") {
 			call.Misuse("UNLESS needs WAIT")
@@ -51,7 +59,7 @@ func (c *Conn) leader(call *resp.Call) {
 	switch route := m.Route(q.group); {
 	case call.Failure != "":
 	case q.until == 0 || route.LeaderAddr() != q.unless || c.awaitsLeader:
-		appendRoute(c.reply(), route)
+		q.appendRoute(s, c.reply(), route)
 	default:
 		c.submit()
 		q.burst, c.awaitsLeader = newBurst(c), true
@@ -89,20 +97,27 @@ func (s *Service) AnswerLeaderWaits(now, wake time.Duration) time.Duration {
 
 func (q leaderWait) answer(route *routes.Route) {
 	b, c := q.burst, q.burst.conn
-	appendRoute(c.service.codec.Encoder(&b.ready, q.resp3), route)
+	q.appendRoute(c.service, c.service.codec.Encoder(&b.ready, q.resp3), route)
 	c.held += len(b.ready)
 	c.awaitsLeader = false
 	b.finish()
 	c.settle()
 }
 
-// appendRoute appends [era, term, leader, [member, ...]].
-func appendRoute(e resp.Encoder, r *routes.Route) {
-	e.Array(4)
+// appendRoute appends [era, term, leader, [member, ...]], and perhaps the anchor.
+func (q leaderWait) appendRoute(s *Service, e resp.Encoder, r *routes.Route) {
+	if q.numbered {
+		e.Array(5)
+	} else {
+		e.Array(4)
+	}
 	e.Integer(int64(r.Stamp.Era))
 	e.Integer(int64(r.Stamp.Term))
 	e.Text(r.LeaderAddr())
 	members := slices.DeleteFunc(slices.Clone(r.Members[:]), func(addr string) bool { return addr == "" })
 	e.Array(len(members))
 	e.Text(members...)
+	if q.numbered {
+		e.Text(s.anchors()[q.group])
+	}
 }

@@ -47,8 +47,8 @@ func (b *burst) notServed(a *pending, e resp.Encoder) {
 	switch {
 	case a.transaction != nil && a.transaction.guarded:
 		e.NullArray() // a client would resend it without its WATCH
-	case b.conn.unordered || s.elsewhere(hashSlot) != nil:
-		s.redirect(e, hashSlot)
+	case b.conn.unordered || s.isElsewhere(hashSlot):
+		b.conn.redirect(e, hashSlot)
 	default:
 		b.gaps = append(b.gaps, gap{len(b.out), hashSlot})
 		b.conn.held += gapBytes
@@ -57,14 +57,6 @@ func (b *burst) notServed(a *pending, e resp.Encoder) {
 
 // gapBytes is what a gap counts for among a connection's unread replies, which bounds their number.
 const gapBytes = 256
-
-func (s *Service) redirect(e resp.Encoder, hashSlot int) {
-	if route := s.elsewhere(hashSlot); route != nil {
-		e.Moved(hashSlot, route.LeaderAddr())
-	} else {
-		e.Fail(isMoving)
-	}
-}
 
 func (s *Service) awaitMove(b *burst) {
 	s.moveWaits.bursts, s.moveWaits.due = append(s.moveWaits.bursts, b), 0
@@ -83,7 +75,7 @@ func (s *Service) AnswerMoveWaits(now, wake time.Duration) time.Duration {
 	}
 	ws.version, ws.ownership, ws.due = version, ownership, now+maxMoveWait
 	stillMoving := func(g gap) bool {
-		return s.elsewhere(g.hashSlot) == nil && (ownership == nil || !ownership.Serves(g.hashSlot))
+		return !s.isElsewhere(g.hashSlot) && (ownership == nil || !ownership.Serves(g.hashSlot))
 	}
 	ws.bursts = slices.DeleteFunc(ws.bursts, func(b *burst) bool {
 		if until := b.submitted + maxMoveWait; now < until && !b.conn.closed && slices.ContainsFunc(b.gaps, stillMoving) {
@@ -101,7 +93,7 @@ func (b *burst) fillGaps() {
 	var out []byte
 	for _, g := range b.gaps {
 		out, from = append(out, b.out[from:g.offset]...), g.offset
-		c.service.redirect(c.encoder(&out), g.hashSlot)
+		c.redirect(c.encoder(&out), g.hashSlot)
 	}
 	out = append(out, b.out[from:]...)
 	c.held += len(out) - len(b.out) - len(b.gaps)*gapBytes

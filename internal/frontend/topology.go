@@ -202,11 +202,17 @@ func (s *Service) nodes(e resp.Encoder, m *routes.Map) {
 // Commands about a whole group take one, so that a stock client routes them
 // and follows a failover as it does for any key.
 func (c *Conn) groups(*resp.Call) {
-	t := &c.service.topology
-	if m := c.service.cfg.Routes().Keyspace; !m.Same(t.keyspace) {
-		t.keyspace, t.anchors = m, slices.DeleteFunc(m.Anchors(), func(anchor string) bool { return anchor == "" })
-	}
+	anchors := slices.DeleteFunc(slices.Clone(c.service.anchors()), func(anchor string) bool { return anchor == "" })
 	e := c.reply()
-	e.Array(len(t.anchors))
-	e.Text(t.anchors...)
+	e.Array(len(anchors))
+	e.Text(anchors...)
+}
+
+// anchors returns each group's anchor, which is empty if it owns nothing.
+func (s *Service) anchors() []string {
+	t := &s.topology
+	if m := s.cfg.Routes().Keyspace; !m.Same(t.keyspace) {
+		t.keyspace, t.anchors = m, m.Anchors()
+	}
+	return t.anchors
 }

@@ -109,12 +109,12 @@ func (c *Conn) enqueue(cmd *command, shared *resp.Call) {
 	if own.Failure == resp.CrossHashSlot || own.Failure != "" && strings.Contains(cmd.Name, ".") {
 		shared.Failure, shared.Misused = own.Failure, own.Misused
 	}
-	switch elsewhere := c.service.elsewhere(hashSlot); {
+	switch {
 	case shared.Failure != "":
 		t.abort(earlierError)
 		return
-	case elsewhere != nil:
-		c.reply().Moved(hashSlot, elsewhere.LeaderAddr())
+	case c.service.isElsewhere(hashSlot):
+		c.redirect(c.reply(), hashSlot)
 		t.abort(earlierError)
 		return
 	case own.Failure != "":

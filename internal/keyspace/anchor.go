@@ -42,26 +42,35 @@ func (m Map) digest(group int, ranges []Range) uint64 {
 // Anchors returns each group's anchor, which is empty if the group owns nothing.
 // A group's anchor changes exactly when its hash slots or their epochs do.
 func (m Map) Anchors() []string {
-	owning := map[int][]Range{}
+	owning := make([][]Range, m.groups)
 	for _, r := range m.ranges {
 		owning[r.Group] = append(owning[r.Group], r)
 	}
-	anchors := make([]string, m.groups)
-	var key []byte
-	for n := int64(0); len(owning) > 0; n++ {
-		key = strconv.AppendInt(key[:0], n, 10)
-		group := m.OwnerOfKey(key)
-		ranges, wanted := owning[group]
-		if !wanted {
-			continue
-		}
-		delete(owning, group)
-		anchors[group] = string(key)
-		if digest := m.digest(group, ranges); digest != Unmoved {
-			anchors[group] = fmt.Sprintf("{%s%s%0*x", key, anchorInfix, digestDigits, digest)
+	anchors := m.Tags()
+	for group, tag := range anchors {
+		if digest := m.digest(group, owning[group]); tag != "" && digest != Unmoved {
+			anchors[group] = fmt.Sprintf("{%s%s%0*x", tag, anchorInfix, digestDigits, digest)
 		}
 	}
 	return anchors
+}
+
+// Tags returns for each group a hash tag that falls in it, which is empty if the group owns nothing.
+func (m Map) Tags() []string {
+	wanted := map[int]bool{}
+	for _, r := range m.ranges {
+		wanted[r.Group] = true
+	}
+	tags := make([]string, m.groups)
+	var key []byte
+	for n := int64(0); len(wanted) > 0; n++ {
+		key = strconv.AppendInt(key[:0], n, 10)
+		if group := m.OwnerOfKey(key); wanted[group] {
+			delete(wanted, group)
+			tags[group] = string(key)
+		}
+	}
+	return tags
 }
 
 // DigestOf returns the digest that an anchor carries.
@@ -72,4 +81,19 @@ func DigestOf(anchor []byte) uint64 {
 		}
 	}
 	return Unmoved
+}
+
+const numberInfix = "}:group:"
+
+// NumberedKey returns a key that names a group by its number, whatever that owns now. Voters
+// from before moves see only its hash tag, which is enough, since for them nothing has moved.
+func NumberedKey(anchor string, group int) string {
+	return "{" + anchor + numberInfix + strconv.Itoa(group)
+}
+
+// NumberOf returns the group that a key from NumberedKey names.
+func NumberOf(key []byte) (group int, ok bool) {
+	_, digits, _ := bytes.Cut(key, []byte(numberInfix))
+	number, err := strconv.ParseUint(string(digits), 10, 16)
+	return int(number), err == nil
 }

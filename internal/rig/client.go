@@ -12,7 +12,7 @@ import (
 // knows only one address, can write in a group by following redirects.
 func (f *Fleet) NewClientIsServed(addr string, group int) func() error {
 	const mostRedirects = 5
-	key := "{" + f.Config.Keyspace().Anchors()[group] + "}new-client"
+	key := "{" + f.Config.Keyspace().Tags()[group] + "}new-client"
 	return func() error {
 		asked := []string{addr}
 		for {

@@ -88,7 +88,7 @@ type Fleet struct {
 func New(t T, o Options) *Fleet {
 	t.Helper()
 	f := newFleet(t, o)
-	config, err := fleet.Init(filepath.Join(o.Root, "fleet"), fleet.Options{Groups: f.Groups, Settings: o.Settings, Voters: f.layOut()})
+	config, err := fleet.Init(filepath.Join(o.Root, "fleet"), fleet.Options{Groups: f.Groups, Settings: o.Settings, Voters: f.layOut(0, f.Groups)})
 	f.must(err)
 	f.open(config)
 	return f

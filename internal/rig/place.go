@@ -65,16 +65,16 @@ func (p Place) On(data string) Place {
 	return p
 }
 
-// layOut returns the addresses for fleet.toml, and notes each voter's home machine.
-func (f *Fleet) layOut() [][]string {
+// layOut returns the addresses of the groups from first up to end, and notes each voter's home machine.
+func (f *Fleet) layOut(first, end int) [][]string {
 	machines := []string{loopback}
 	if f.Network != nil {
 		machines = f.Network.Hosts[:fleet.Slots]
 	}
-	voters := f.spread(machines)
+	voters := f.spread(end-first, machines)
 	for group, addrs := range voters {
 		for slot, addr := range addrs {
-			v := fleet.Voter{Group: group, Slot: slot}
+			v := fleet.Voter{Group: first + group, Slot: slot}
 			host, port, _ := fleet.SplitAddr(addr)
 			if f.homes[v] = host; f.Network != nil {
 				addrs[slot] = fleet.JoinAddr(v.String()+".muster.test", port)
@@ -82,19 +82,19 @@ func (f *Fleet) layOut() [][]string {
 		}
 	}
 	if f.Pods {
-		return kube.Addresses(f.Groups, "core", fleet.DefaultBasePort)
+		return kube.Addresses(end, "core", fleet.DefaultBasePort)[first:]
 	}
 	return voters
 }
 
 // spread places the voters on machines. A large fleet gets several runs of
 // ports, since other rigs may have left no one run that is long enough.
-func (f *Fleet) spread(machines []string) (voters [][]string) {
+func (f *Fleet) spread(total int, machines []string) (voters [][]string) {
 	const groupsInARun = 8
 	hosts, err := fleet.ParseHosts(machines)
 	f.must(err)
-	for len(voters) < f.Groups {
-		groups := min(groupsInARun, f.Groups-len(voters))
+	for len(voters) < total {
+		groups := min(groupsInARun, total-len(voters))
 		voters = append(voters, fleet.Place(groups, hosts, f.reserve(groups*blockPorts))...)
 	}
 	return voters

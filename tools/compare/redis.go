@@ -119,7 +119,9 @@ func (s redisStore) findLeader(ctx context.Context) error {
 	return errors.New("group 0 has no master")
 }
 
-func (s redisStore) KeyPrefix(group int) string { return target.KeyPrefixes(s.groups)[group] }
+func (s redisStore) KeyPrefix(group int) string {
+	return target.KeyPrefixes(keyspace.Even(s.groups))[group]
+}
 
 func (s redisStore) Open(config bench.ClientConfig) bench.Client {
 	c := &redisClient{config: config, master: new(atomic.Int32), batches: make(chan []command), done: make(chan struct{})}

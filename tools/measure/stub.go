@@ -141,7 +141,7 @@ func (g *stubGroup) answer(words [][]byte) any {
 		var ranges []any
 		for _, r := range g.config.Keyspace().Ranges() {
 			host, port, _ := fleet.SplitAddr(g.config.Addr(r.Group, 0))
-			ranges = append(ranges, []any{r.First, r.Last, []any{host, port, fmt.Sprintf("%040x", r.Group)}})
+			ranges = append(ranges, []any{r.First, r.Last, []any{host, port, fmt.Sprintf("%036x0000", r.Group)}})
 		}
 		return ranges
 	default:

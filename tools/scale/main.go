@@ -16,6 +16,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"example.com/muster/internal/fleet"
+	"example.com/muster/internal/rig"
 )
 
 var cli struct {
@@ -27,6 +28,7 @@ var cli struct {
 	Start  startCommand  `cmd:"" help:"Start this host's voters where they last ran, and wait until they are ready."`
 	Stop   stopCommand   `cmd:"" help:"Stop every process that was started here."`
 	Drain  drainCommand  `cmd:"" help:"Move voters all over the fleet to other hosts, at one moment."`
+	Follow followCommand `cmd:"" help:"After a resize has changed fleet.toml, start this host's new voters and stop its retired ones."`
 	Freeze freezeCommand `cmd:"" help:"Freeze a leader with writes in flight, and hand its slot to a copy."`
 	Probe  probeCommand  `cmd:"" help:"Measure a bare round trip to another machine, and this one's load."`
 }
@@ -54,6 +56,33 @@ func (c startCommand) Run(h *host) error {
 	if c.Wait > 0 {
 		h.awaitReady(h.voters, began, c.Wait)
 	}
+	return nil
+}
+
+type followCommand struct{}
+
+// Run does not wait for the new voters, since it is `muster resize` that forms them.
+func (followCommand) Run(h *host) error {
+	var retired []*rig.Process
+	present := map[fleet.Voter]bool{}
+	h.voters = slices.DeleteFunc(h.voters, func(p *rig.Process) bool {
+		if present[fleet.Voter{Group: p.Group, Slot: p.Slot}] = true; p.Group >= h.Config.Groups {
+			retired = append(retired, p)
+		}
+		return p.Group >= h.Config.Groups
+	})
+	h.Term(retired...)
+	h.save()
+	started, homes := 0, h.firstState()
+	h.nextPort = max(h.nextPort, homes.NextPort)
+	for _, home := range homes.Voters {
+		if !present[fleet.Voter{Group: home.Group, Slot: home.Slot}] {
+			h.voters = append(h.voters, h.Start(home.Place))
+			h.save()
+			started++
+		}
+	}
+	fmt.Printf("started %d processes, and stopped %d\n", started, len(retired))
 	return nil
 }
 

@@ -34,7 +34,12 @@ type Fleet struct {
 // Dial connects to a fleet with the clients that a load needs.
 // It reads credentials only if the voters need them.
 func Dial(ctx context.Context, config *fleet.Config, load bench.Load) (_ *Fleet, err error) {
-	f := &Fleet{config: config, prefixes: KeyPrefixes(config.Groups)}
+	f := &Fleet{config: config, prefixes: KeyPrefixes(config.Keyspace())}
+	for group := range f.prefixes {
+		if load.Spread {
+			f.prefixes[group] = fmt.Sprintf("bench:%d:", group)
+		}
+	}
 	for group := range min(config.Groups, seedGroups) {
 		homes := config.Peers(group)
 		f.options.Addrs = append(f.options.Addrs, homes[:]...)
@@ -91,9 +96,9 @@ func (f *Fleet) Groups() int { return f.config.Groups }
 // KeyPrefix implements bench.Store.
 func (f *Fleet) KeyPrefix(group int) string { return f.prefixes[group] }
 
-// KeyPrefixes returns, for each of so many groups, a prefix whose hash tag falls in it.
-func KeyPrefixes(groups int) (prefixes []string) {
-	for _, tag := range keyspace.Even(groups).Anchors() {
+// KeyPrefixes returns, for each group, a prefix whose hash tag falls in it.
+func KeyPrefixes(m keyspace.Map) (prefixes []string) {
+	for _, tag := range m.Tags() {
 		prefixes = append(prefixes, "bench:{"+tag+"}:")
 	}
 	return prefixes

@@ -24,7 +24,7 @@ type Crowd struct {
 func (w *Witness) NewCrowd(ctx context.Context, group, n int) *Crowd {
 	c := &Crowd{w: w, pending: map[*call]bool{}}
 	for range n {
-		c.sessions = append(c.sessions, w.newSession(w.groups[group]))
+		c.sessions = append(c.sessions, w.newSession(w.group(group)))
 	}
 	w.settleAll(ctx, w.aimedCalls(c.sessions, record.Create))
 	return c

@@ -123,8 +123,11 @@ func (w *Witness) Load(ctx context.Context) {
 	clients.Wait()
 }
 
+// group gives a group that a resize has added the load of an older one.
+func (w *Witness) group(number int) *group { return w.groups[number%len(w.groups)] }
+
 // Saved returns how many of the load's writes a group has saved.
-func (w *Witness) Saved(group int) int64 { return w.groups[group].saved.Load() }
+func (w *Witness) Saved(group int) int64 { return w.group(group).saved.Load() }
 
 // ReadBack reads every session that the witness has used, trying until ctx
 // ends. Call it once the rest has stopped.

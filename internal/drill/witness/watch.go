@@ -36,7 +36,7 @@ func (w *Witness) Watch(ctx context.Context, addr string, group int, pace time.D
 	}
 	var both sync.WaitGroup
 	both.Go(func() { every(ctx, pace, func() { w.probe(ctx, addr) }) })
-	both.Go(func() { w.tempt(ctx, addr, w.groups[group], pace) })
+	both.Go(func() { w.tempt(ctx, addr, w.group(group), pace) })
 	both.Wait()
 }
 

@@ -39,6 +39,9 @@ type Options struct {
 	Clients    int // for each group
 	ValueBytes int
 	Seed       uint64
+	// Spread puts the sessions in all hash slots, as a resize needs. A group of the
+	// record is then only a share of the load, whichever groups of the fleet serve it.
+	Spread bool
 }
 
 // A Witness is one recorder's clients. Any goroutine may use it.
@@ -78,7 +81,10 @@ func New(config *fleet.Config, log *record.Writer, o Options) (*Witness, error) 
 	})
 	w.cluster.OnNewNode(w.tap)
 	w.web = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 1}, Timeout: replyTimeout}
-	for number, tag := range config.Keyspace().Anchors() {
+	for number, tag := range config.Keyspace().Tags()[:config.Groups] {
+		if o.Spread {
+			tag = "" // which is no tag
+		}
 		w.groups = append(w.groups, &group{number: number, tag: tag})
 	}
 	return w, nil

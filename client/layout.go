@@ -1,0 +1,219 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.com/muster/internal/keyspace"
+)
+
+// Hash slots move between groups, and groups come and go. The client's map is only a hint, since
+// a group refuses what is not its own. It is corrected in three ways, and never on a timer:
+//
+//   - A redirect names the group that has one hash slot now (see redirected).
+//   - A voter that says who leads a group also gives its anchor. If that is not the one
+//     that the client knows, the map is fetched again. So a retired group is noticed.
+//   - A command for a whole group is refused if its anchor is stale (see everywhere).
+
+// reloadGap is the least time between two fetches of the map in the background.
+const reloadGap = 50 * time.Millisecond
+
+var (
+	errRerouted = errors.New("the key belongs to another group now")
+	errStale    = errors.New("muster: hash slots are moving")
+)
+
+// fleetMap is the client's idea of the fleet.
+type fleetMap struct {
+	owners [keyspace.HashSlots]atomic.Pointer[group]
+	// groups only grows. One that has been retired is merely idle.
+	groups  atomic.Pointer[[]*group]
+	anchors atomic.Pointer[[]anchor]
+	// outdated takes the address of a voter whose map differs. It has room for one.
+	outdated chan string
+
+	mu       sync.Mutex // held while adding a group or adopting a layout
+	byNumber map[int]*group
+}
+
+// An anchor is a key that stands for a group and exactly the hash slots that one map gives it.
+type anchor struct {
+	key   string
+	group int
+}
+
+// groupNumbered returns a group, and starts it if it is new. c.fleet.mu must be held.
+func (c *Client) groupNumbered(number int, voters []string) *group {
+	f := &c.fleet
+	g := f.byNumber[number]
+	if g == nil {
+		g = newGroup(c, number, voters)
+		if g.closed = c.ctx.Err() != nil; !g.closed {
+			c.workers.Go(g.run)
+		}
+		f.byNumber[number] = g
+		f.groups.Store(new(append(slices.Clip(*f.groups.Load()), g)))
+	}
+	return g
+}
+
+// adopt replaces the map.
+func (c *Client) adopt(l *layout) {
+	f := &c.fleet
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for hashSlot, number := range l.owners {
+		if g := f.owners[hashSlot].Load(); g == nil || g.number != number {
+			f.owners[hashSlot].Store(c.groupNumbered(number, l.voters[number]))
+		}
+	}
+	anchorOf := map[int]string{}
+	for _, a := range l.anchors {
+		anchorOf[a.group] = a.key
+	}
+	for _, g := range *f.groups.Load() {
+		g.adopt(anchorOf[g.number], l.voters[g.number])
+	}
+	f.anchors.Store(&l.anchors)
+}
+
+// adopt takes what a new map says of the group. There are no voters if it owns nothing.
+func (g *group) adopt(anchor string, voters []string) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for c := g.queue.first; c != nil; {
+		next := c.next
+		if !g.owns(c) {
+			g.queue.remove(c).finish(nil, errRerouted)
+		}
+		c = next
+	}
+	switch {
+	case voters == nil:
+		// Its writes have moved with its hash slots, and it may one day be formed afresh.
+		g.positions.latest = nil
+	case g.conn == nil && *g.anchor.Load() == "":
+		g.turnTo(voters[0])
+		g.route = route{leader: voters[0], members: voters}
+	}
+	g.anchor.Store(&anchor)
+}
+
+func (g *group) owns(c *call) bool { return g.client.fleet.owners[c.hashSlot].Load() == g }
+
+// otherGroup parses "MOVED hash-slot leader group", which is how a voter
+// sends a connection that is unordered to a group that is not its own.
+func otherGroup(err error) (leader string, number int, ok bool) {
+	reply, _ := err.(errorReply)
+	if words := strings.Fields(string(reply)); len(words) == 4 && words[0] == "MOVED" {
+		number, bad := strconv.Atoi(words[3])
+		return words[2], number, bad == nil
+	}
+	return "", 0, false
+}
+
+// redirected corrects the map if a call's failure says that its hash slot has left g, and reports whether it did.
+func (c *Client) redirected(g *group, call *call, failure error) bool {
+	leader, number, ok := otherGroup(failure)
+	if !ok || number == g.number {
+		return false
+	}
+	c.fleet.mu.Lock()
+	defer c.fleet.mu.Unlock()
+	owner := c.groupNumbered(number, []string{leader})
+	owner.mu.Lock()
+	defer owner.mu.Unlock()
+	if owner.conn == nil {
+		owner.turnTo(leader)
+	}
+	c.fleet.owners[call.hashSlot].Store(owner)
+	return true
+}
+
+// reload fetches the map, from the given voter if it answers promptly.
+func (c *Client) reload(ctx context.Context, from string) error {
+	o, groups := c.options, *c.fleet.groups.Load()
+	o.Addrs = slices.Concat([]string{from, *groups[rand.N(len(groups))].lastLeader.Load()}, o.Addrs)
+	l, err := discover(ctx, o)
+	if err == nil {
+		c.adopt(l)
+	}
+	return err
+}
+
+// followMap reloads the map whenever a voter has shown that it is out of date.
+// A failure needs no remedy: if the map still matters, another voter will show the same.
+func (c *Client) followMap() {
+	for {
+		select {
+		case from := <-c.fleet.outdated:
+			_ = c.reload(c.ctx, from)
+			_ = sleep(c.ctx, reloadGap)
+		case <-c.ctx.Done():
+			return
+		}
+	}
+}
+
+// reloadAfter waits a little, since a frozen move keeps anchors stale, and then asks the group that refused one.
+func (c *Client) reloadAfter(ctx context.Context, stale anchor, wait *backoff) error {
+	if err := wait.sleep(ctx); err != nil {
+		return outOfTime(err)
+	}
+	_ = c.reload(ctx, *c.groupOf([]byte(stale.key)).lastLeader.Load()) // or the anchor is refused again
+	return nil
+}
+
+// everywhere calls do with anchors, so many at a time, until it has been called with all those of one
+// map and none was stale. They then cover every hash slot, whatever moved meanwhile; but do may
+// see a hash slot more than once. It returns the first other error, after trying the rest.
+func (c *Client) everywhere(ctx context.Context, atOnce int, do func(anchor string) error) (failure error) {
+	var mu sync.Mutex
+	done, lastDone := map[string]bool{}, clock()
+	for wait := backoff(0); ; {
+		var stale []anchor
+		todo := slices.DeleteFunc(slices.Clone(*c.fleet.anchors.Load()), func(a anchor) bool { return done[a.key] })
+		err := each(todo, atOnce, func(a anchor) error {
+			mu.Lock()
+			skip := failure == errStopped
+			mu.Unlock()
+			if skip {
+				return nil
+			}
+			err := do(a.key)
+			mu.Lock()
+			defer mu.Unlock()
+			if errors.Is(err, errStale) {
+				stale = append(stale, a)
+				return nil
+			}
+			if done[a.key], lastDone = true, clock(); err == errStopped {
+				failure = err
+			}
+			return err
+		})
+		if failure == nil {
+			failure = err
+		}
+		switch {
+		case len(stale) == 0 || failure == errStopped:
+			return failure
+		case clock()-lastDone > patience:
+			return fmt.Errorf("%w: a move of hash slots is stuck", ErrUnavailable)
+		}
+		if err := c.reloadAfter(ctx, stale[rand.N(len(stale))], &wait); err != nil {
+			return err
+		}
+	}
+}
+
+// errStopped makes everywhere return at once.
+var errStopped = errors.New("stopped")
