@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/muster/internal/adminapi"
@@ -20,9 +21,6 @@ const (
 	// orderBytes is about how much one order moves. Its hash slots
 	// are frozen until all of it has arrived, so it must be small.
 	orderBytes = 1 << 20
-	// latchPatience is how long a group of a move may be latched before the command
-	// gives way to `muster recover`, which needs the folder's lock.
-	latchPatience = 2 * time.Second
 	// quietWait is how long a wait lasts before its reason is told.
 	quietWait = 2 * time.Second
 )
@@ -37,6 +35,8 @@ type Mover struct {
 	Patience time.Duration
 	// Say is told of progress, and of what is being waited for. Calls may be concurrent.
 	Say func(format string, args ...any)
+
+	gaveWay atomic.Pointer[hopeless] // see checkLatches
 
 	mu     sync.Mutex // guards record, and orders the writes of it
 	record *fleet.Moves
@@ -58,6 +58,9 @@ func (m *Mover) until(ctx context.Context, what string, attempt func(context.Con
 		err := attempt(bounded)
 		if _, final := errors.AsType[hopeless](err); err == nil || final {
 			return err
+		}
+		if gaveWay := m.gaveWay.Load(); gaveWay != nil {
+			return *gaveWay
 		}
 		if bounded.Err() == nil || last == nil {
 			last = err
@@ -159,11 +162,10 @@ func (m *Mover) Transfer(ctx context.Context, p *MovePlan) (failure error) {
 func (m *Mover) moveSome(ctx context.Context, t keyspace.Transfer) (int, error) {
 	var groups []*Group
 	var part []keyspace.Range
-	var latch latchWatch
 	err := m.until(ctx, fmt.Sprintf("groups %d and %d", t.Source, t.Target), func(ctx context.Context) error {
 		groups = m.Look(ctx, t.Source, t.Target)
 		source, target := groups[0], groups[1]
-		if err := cmp.Or(latch.check(m.Client, groups), source.checkSource()); err != nil {
+		if err := cmp.Or(m.checkLatches(groups), source.checkSource()); err != nil {
 			return err
 		}
 		record, err := m.fleet.Moves()
@@ -209,13 +211,12 @@ func (m *Mover) moveSome(ctx context.Context, t keyspace.Transfer) (int, error) 
 func (m *Mover) carryOut(ctx context.Context, recorded *keyspace.Move, groups []*Group) error {
 	move := *recorded
 	move.Sign(m.key)
-	var latch latchWatch
 	err := m.until(ctx, "the move of "+move.String(), func(ctx context.Context) error {
 		if groups == nil {
 			groups = m.Look(ctx, move.Source, move.Target)
 		}
 		defer func() { groups = nil }()
-		if err := latch.check(m.Client, groups); err != nil {
+		if err := m.checkLatches(groups); err != nil {
 			return err
 		}
 		if err := m.expectStage(ctx, groups[0], &move, keyspace.Dropped); err != nil {
@@ -257,21 +258,18 @@ func (m *Mover) expectStage(ctx context.Context, g *Group, move *keyspace.Move, 
 // again. An order that is given up goes on in the group, so a slow disk loses nothing by it.
 const moveAskTimeout = 10 * time.Second
 
-// A latchWatch tells a group that needs `muster recover` from one that is latched only while its voters return.
-type latchWatch struct{ since time.Time }
-
-func (w *latchWatch) check(c *Client, groups []*Group) error {
+// checkLatches returns an error if one of a move's groups needs `muster recover`. That command needs
+// the folder's lock, so if anyone is waiting for it, all the Mover's waits end. Otherwise they go
+// on, since a latch also clears when the voters return.
+func (m *Mover) checkLatches(groups []*Group) error {
 	// A group of a move has been formed, so one that says otherwise has lost its disks.
 	i := slices.IndexFunc(groups, func(g *Group) bool { return g.Health == Latched || g.Health == Unformed })
 	if i < 0 {
-		w.since = time.Time{}
 		return nil
 	}
-	err := fmt.Errorf("group %d needs `%s`", groups[i].Number, c.Command("recover", "--group %d", groups[i].Number))
-	if w.since.IsZero() {
-		w.since = time.Now()
-	} else if time.Since(w.since) > latchPatience {
-		return hopeless{err}
+	err := fmt.Errorf("group %d needs its voters back, or `%s`", groups[i].Number, m.Command("recover", "--group %d", groups[i].Number))
+	if m.fleet.LockIsWanted() {
+		m.gaveWay.Store(&hopeless{fmt.Errorf("giving way to another command, since %w", err)})
 	}
 	return err
 }

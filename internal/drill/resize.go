@@ -84,6 +84,13 @@ func (s *stage) interruptedResize(group) {
 }
 
 func (s *stage) troubledResize(group) {
+	const rounds = 4 // one resize is soon over
+	for range rounds {
+		s.troubledRound()
+	}
+}
+
+func (s *stage) troubledRound() {
 	s.growAndShrink(func(groups int) {
 		ended := make(chan error, 1)
 		go func() {
@@ -91,7 +98,7 @@ func (s *stage) troubledResize(group) {
 			ended <- err
 		}()
 		for len(ended) == 0 {
-			s.sleep(time.Duration(s.random.ExpFloat64() * float64(100*time.Millisecond)))
+			s.sleep(time.Duration(s.random.ExpFloat64() * float64(30*time.Millisecond)))
 			g := s.groups[s.random.IntN(len(s.groups))]
 			if rig.AreReady(g...)() != nil {
 				continue // it has yet to be formed, or to get over the last fault
@@ -166,7 +173,7 @@ func (s *stage) stick(source, target group) {
 	s.must(s.Config.RecordMoves(moves))
 	s.mark(record.Fault, "order the move of %v", move)
 	s.expect(record.NeverGuesses, "status says that the move is stuck", func() error {
-		if _, err := s.Run("move", "--finish", "--timeout", "8s"); err == nil {
+		if _, err := s.Run("move", "--finish", "--timeout", "1s"); err == nil {
 			return errors.New("the move has finished, though its target is not serving")
 		}
 		if out, _ := s.Run("status"); !strings.Contains(out, "is stuck") {

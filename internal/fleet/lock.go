@@ -7,12 +7,15 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"sync"
 	"syscall"
 	"time"
 )
 
 const (
 	lockFile = "lock"
+	// queueFile is locked, shared, by the commands that wait for lockFile.
+	queueFile = "lock.queue"
 	// lockPatience is long enough for a command that is about to end.
 	lockPatience = 5 * time.Second
 )
@@ -33,6 +36,10 @@ func (c *Config) lock(ctx context.Context, name, command string) (unlock func(),
 	}
 	ctx, cancel := context.WithTimeout(ctx, lockPatience)
 	defer cancel()
+	if queue, err := os.OpenFile(c.path(queueFile), os.O_RDONLY|os.O_CREATE, public); err == nil {
+		defer queue.Close()
+		_ = syscall.Flock(int(queue.Fd()), syscall.LOCK_SH) // it is only a hint to the holder
+	}
 	for {
 		if err = syscall.Flock(int(f.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); !errors.Is(err, syscall.EWOULDBLOCK) {
 			break
@@ -60,11 +67,21 @@ func (c *Config) lock(ctx context.Context, name, command string) (unlock func(),
 }
 
 // Locked reports whether a command holds the lock.
-func (c *Config) Locked() bool {
-	f, err := os.Open(c.path(lockFile))
+func (c *Config) Locked() bool { return c.wouldBlock(lockFile, syscall.LOCK_SH) }
+
+// LockIsWanted reports whether a command is waiting for the lock.
+func (c *Config) LockIsWanted() bool { return c.wouldBlock(queueFile, syscall.LOCK_EX) }
+
+// probing keeps this process's own probes from seeing each other.
+var probing sync.Mutex
+
+func (c *Config) wouldBlock(name string, how int) bool {
+	probing.Lock()
+	defer probing.Unlock()
+	f, err := os.Open(c.path(name))
 	if err != nil {
 		return false
 	}
 	defer f.Close()
-	return errors.Is(syscall.Flock(int(f.Fd()), syscall.LOCK_SH|syscall.LOCK_NB), syscall.EWOULDBLOCK)
+	return errors.Is(syscall.Flock(int(f.Fd()), how|syscall.LOCK_NB), syscall.EWOULDBLOCK)
 }
