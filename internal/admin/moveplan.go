@@ -127,16 +127,6 @@ func (c *Client) nothingFrozen(err error, group int) error {
 	return fmt.Errorf("%w. Nothing has been frozen: see `%s`", err, c.Command("status", "--group %d", group))
 }
 
-// leader returns the process that leads the group, or nil.
-func (g *Group) leader() (leader *Process) {
-	for i, p := range g.Slots {
-		if p.Condition == Leader && (leader == nil || p.status.Term > leader.status.Term) {
-			leader = &g.Slots[i]
-		}
-	}
-	return leader
-}
-
 // checkSource asks less than checkTarget, so that hash slots can be moved off a sick group.
 func (g *Group) checkSource() error {
 	if !g.Health.Serving() || g.leader() == nil {

@@ -50,7 +50,7 @@ func (c *Client) survey(ctx context.Context, g *Group) (plan voter.Plan, caller 
 func (c *Client) deliver(ctx context.Context, addr string, order voter.Order, key ed25519.PrivateKey) error {
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
-	if order.Kind != voter.Replace {
+	if order.Kind != voter.Replace && order.Ledger == nil {
 		var err error
 		if order.Ledger, err = c.fleet.Ledger(); err != nil {
 			return err
