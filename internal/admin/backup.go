@@ -63,7 +63,7 @@ func (c *Client) Backup(ctx context.Context, o BackupOptions, meter Meter) (*bac
 		return nil, err
 	}
 	if len(moves.Unfinished) > 0 {
-		return nil, fmt.Errorf("hash slots are on their way between groups: first finish `%s`", c.Command("resize", "--groups %d", moves.Goal))
+		return nil, fmt.Errorf("hash slots are on their way between groups: first run `%s`", c.Command("move", "--finish"))
 	}
 	run := &backupRun{operator: op, keyspace: moves.Finished, meter: meter, limiter: rate.NewLimiter(rate.Limit(o.BytesPerSecond), session.MaxPiece)}
 	if run.writer, err = backup.Create(o.Dir, c.fleet.Name, o.Recipients); err != nil {

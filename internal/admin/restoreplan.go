@@ -51,8 +51,9 @@ func (c *Client) PlanRestore(ctx context.Context, b *backup.Backup, patience tim
 	} else if p.ledger != nil {
 		p.ledger = &keyspace.Ledger{Finished: owners}
 	}
-	if owners.Groups() > c.fleet.Groups {
-		return nil, fmt.Errorf("the record of moves gives hash slots to group %d, which fleet.toml lacks: use the latest copy of both", owners.Groups()-1)
+	last := slices.MaxFunc(owners.Ranges(), func(a, b keyspace.Range) int { return a.Group - b.Group }).Group
+	if last >= c.fleet.Groups {
+		return nil, fmt.Errorf("the record of moves gives hash slots to group %d, which fleet.toml lacks: use the latest copy of both", last)
 	}
 	sessions, _, _ := b.Totals()
 	meter.Begin("verifying", sessions, "session")
