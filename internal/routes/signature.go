@@ -3,6 +3,8 @@ package routes
 import (
 	"crypto/ed25519"
 	"slices"
+
+	"github.com/hdevalence/ed25519consensus"
 )
 
 // Every voter can make a datagram, so each route in one is signed by the group
@@ -28,7 +30,12 @@ func (c *Config) sign(m message) message {
 // check drops the routes that are no news, and reports whether the rest are their groups' own.
 func (c *Config) check(m *message, current *Map) bool {
 	m.routes = slices.DeleteFunc(m.routes, func(r groupRoute) bool { return !r.supersedes(current.listed[r.group]) })
-	return !slices.ContainsFunc(m.routes, func(r groupRoute) bool {
-		return !ed25519.Verify(c.GroupKeys[r.group], signedText(r), r.signature[:])
-	})
+	if len(m.routes) < 2 {
+		return len(m.routes) == 0 || ed25519.Verify(c.GroupKeys[m.routes[0].group], signedText(m.routes[0]), m.routes[0].signature[:])
+	}
+	batch := ed25519consensus.NewPreallocatedBatchVerifier(len(m.routes))
+	for _, r := range m.routes {
+		batch.Add(c.GroupKeys[r.group], signedText(r), r.signature[:])
+	}
+	return batch.Verify()
 }
