@@ -63,27 +63,15 @@ type followCommand struct{}
 
 // Run does not wait for the new voters, since it is `muster resize` that forms them.
 func (followCommand) Run(h *host) error {
-	var retired []*rig.Process
-	present := map[fleet.Voter]bool{}
-	h.voters = slices.DeleteFunc(h.voters, func(p *rig.Process) bool {
-		if present[fleet.Voter{Group: p.Group, Slot: p.Slot}] = true; p.Group >= h.Config.Groups {
-			retired = append(retired, p)
-		}
-		return p.Group >= h.Config.Groups
-	})
+	retired := slices.DeleteFunc(slices.Clone(h.voters), func(p *rig.Process) bool { return p.Group < h.Config.Groups })
 	h.Term(retired...)
-	h.save()
-	started, homes := 0, h.firstState()
-	h.nextPort = max(h.nextPort, homes.NextPort)
-	for _, home := range homes.Voters {
-		if !present[fleet.Voter{Group: home.Group, Slot: home.Slot}] {
-			h.voters = append(h.voters, h.Start(home.Place))
-			h.save()
-			started++
-		}
+	for _, p := range retired {
+		h.release(p)
 	}
-	fmt.Printf("started %d processes, and stopped %d\n", started, len(retired))
-	return nil
+	h.where = h.where[:h.Config.Groups]
+	h.save()
+	fmt.Printf("stopped %d processes of retired groups\n", len(retired))
+	return startCommand{}.Run(h)
 }
 
 type stopCommand struct{}
