@@ -22,7 +22,7 @@ func TestABackupAndARestoreFollowMoves(t *testing.T) {
 	g.finish(g.order("session:0"))
 	s.AwaitReady(s.all()...)
 	s.expectFailure("not those that this folder records", "backup", "--to", s.EmptyDir())
-	s.expectFailure("does not record", "restore", "--from", before)
+	s.expectFailure("has no record of that", "restore", "--from", before)
 	record()
 	after := s.backUp()
 

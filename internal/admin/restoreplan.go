@@ -61,12 +61,15 @@ func (c *Client) PlanRestore(ctx context.Context, b *backup.Backup, patience tim
 		return nil, err
 	}
 	p.Groups = c.lookTwice(ctx)
+	if err := c.checkFolder(ctx, p.Groups); err != nil {
+		return nil, err
+	}
 	unfinished, err := c.fleet.Restoring()
 	if err != nil {
 		return nil, err
 	}
 	p.Resumes = p.resumable(unfinished)
-	if err := forEach(p.Groups, func(g *Group) error { return p.check(ctx, g, owners) }); err != nil {
+	if err := forEach(p.Groups, func(g *Group) error { return p.check(ctx, g) }); err != nil {
 		return nil, err
 	}
 	p.ID = p.name()
@@ -123,7 +126,7 @@ func (p *RestorePlan) name() string {
 
 // check finds whatever would stop the restore of a group halfway. Asking each process also
 // shows that it knows how to restore, and accepts the operator's credential.
-func (p *RestorePlan) check(ctx context.Context, g *Group, owners keyspace.Map) error {
+func (p *RestorePlan) check(ctx context.Context, g *Group) error {
 	if r := p.Resumes; r != nil && g.ledFor(r) {
 		return nil // it has been emptied already, and the rest takes only a quorum
 	} else if r != nil && r.Opening {
@@ -134,9 +137,6 @@ func (p *RestorePlan) check(ctx context.Context, g *Group, owners keyspace.Map) 
 		if process.Condition == Down {
 			return fmt.Errorf("group %d has no process in slot %d (%s): a restore needs one in every slot, on an empty directory if need be",
 				g.Number, process.Slot, process.Reason)
-		}
-		if !owners.With(process.status.HashSlots...).Same(owners) {
-			return fmt.Errorf("group %d has hash slots from a move that this folder does not record: use the folder from which `muster resize` was last run", g.Number)
 		}
 		var room adminapi.RestoreCheck
 		if err := p.asker.ask(ctx, askTimeout, g.Number, process.Addr, adminapi.RestoreCheckPath, nil, &room); err != nil {
