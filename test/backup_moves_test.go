@@ -29,7 +29,7 @@ func TestABackupAndARestoreFollowMoves(t *testing.T) {
 	// This move is on record, and has yet to be sent.
 	unsent := g.order("session:1")
 	record(*unsent)
-	s.expectFailure("first finish", "backup", "--to", s.EmptyDir())
+	s.expectFailure("on their way between groups", "backup", "--to", s.EmptyDir())
 	for _, folder := range []string{before, after} {
 		s.restore(folder)
 		s.expectRestored(0, s.versions)
