@@ -179,6 +179,9 @@ func (s *Store) dropParcel(m *keyspace.Move) keyspace.Stage {
 		}
 		ms.outgoing = slices.Delete(ms.outgoing, i, i+1)
 		ms.publish(m.Source, ms.ownership.Map)
+		if len(ms.outgoing)+len(ms.incoming)+len(ms.ownership.Claims())+len(s.feed.events) == 0 {
+			s.feed.consumers = nil // they have followed the hash slots, and could never unsubscribe here
+		}
 	}
 	return keyspace.Dropped
 }

@@ -151,6 +151,16 @@ func TestAnOrderFromAStaleFolderChangesNothing(t *testing.T) {
 	}
 }
 
+func TestAnEmptiedGroupForgetsItsConsumers(t *testing.T) {
+	source, target, m := New(), New(), lowerHalf()
+	m.HashSlots[0].Last = keyspace.HashSlots - 1
+	do(source, Op{Kind: Subscribe, Key: []byte("charging")})
+	do(source, *MoveOp(Freeze, m))
+	if deliver(t, m, &source, &target, func(**Store) {}); len(source.feed.consumers) != 0 || len(target.feed.consumers) != 1 {
+		t.Errorf("the groups have the consumers %v and %v", source.feed.consumers, target.feed.consumers)
+	}
+}
+
 func TestAFullTargetStillInstalls(t *testing.T) {
 	source, target, m := New(), New(), lowerHalf()
 	for i := range MaxConsumers {
