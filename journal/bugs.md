@@ -118,3 +118,5 @@ Each has a regression test.
 - A transaction whose replies passed 16 MiB grew its buffer to 39 MiB, which stopped the leader for up to 200 ms. Found by `hostile.BenchmarkBystander`; `frontend.TestRoomIsReservedForLargeRepliesAndNotMuchMore`.
 - A process that read slowly in a live voter's directory spent all its time on the scans of its own surveys, and never learnt that it was refused. Found by `sim.TestRandom`; `sim.TestASlowReaderInALiveVotersDirectoryHasTimeToBeRefused`.
 - With the short wait for a busy leader, one transaction with a 16 MiB reply could cause an election on a crowded machine. Found by `hostile.TestTheHeaviestTransactionsAreHarmless`; `sim.TestALeaderIsNotReplacedWhileItAnswersAHeavyRequest`.
+- Each move of a hash slot back to a group that it had just left doubled its remembered replies, and after twenty moves one entry took nearly a second. Found by `session.BenchmarkMove`; `session.TestMovingBackAndForthDoesNotMultiplyReplies`.
+- A group that had given away all its hash slots kept its consumers, who could never unsubscribe there, and would have kept events for them when it was used again. Found by reading; `session.TestAnEmptiedGroupForgetsItsConsumers`.

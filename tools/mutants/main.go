@@ -83,7 +83,11 @@ func (m mutant) try(seeds int) (row string, err error) {
 	if seeds == 0 || pkg != "sim" {
 		return row + "\tnot tried", err
 	}
-	if seed, check := firstFailure(simulator, "TestRandom", fmt.Sprint("-seeds=1-", seeds)); check != "" {
+	random := "TestRandom"
+	if slices.ContainsFunc(moveMutants, func(other mutant) bool { return other.name == m.name }) {
+		random = "TestRandomMoves"
+	}
+	if seed, check := firstFailure(simulator, random, fmt.Sprint("-seeds=1-", seeds)); check != "" {
 		return fmt.Sprintf("%s\tseed %d: %s", row, seed, check), err
 	}
 	return fmt.Sprintf("%s\tnone of %d", row, seeds), err
