@@ -8,10 +8,11 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"strconv"
 	"syscall"
 	"testing"
 	"time"
+
+	"example.com/muster/internal/keyspace"
 )
 
 // These benchmarks use 2,000 real sockets. Run them with -benchtime 5x.
@@ -58,20 +59,28 @@ const (
 )
 
 func TestMain(m *testing.M) {
-	if voter, err := strconv.Atoi(os.Getenv(idleVoterEnv)); err == nil {
-		idleVoter(voter/slots, voter%slots)
+	var voter, groups int
+	if _, err := fmt.Sscan(os.Getenv(idleVoterEnv), &voter, &groups); err == nil {
+		idleVoter(voter/slots, voter%slots, groups)
 		return
 	}
 	m.Run()
 }
 
 // BenchmarkIdle gives each voter a process, since most of the cost of a
-// datagram is in waking a Go runtime that has nothing else to do.
+// datagram is in waking a Go runtime that has nothing else to do. The larger
+// fleet has grown from the smaller, so its voters also follow their files.
 func BenchmarkIdle(b *testing.B) {
+	for _, groups := range []int{fullFleet, grownFleet} {
+		b.Run(fmt.Sprint("groups=", groups), func(b *testing.B) { benchmarkIdle(b, groups) })
+	}
+}
+
+func benchmarkIdle(b *testing.B, groups int) {
 	var pids []int
-	for voter := range slots * fullFleet {
+	for voter := range slots * groups {
 		cmd := exec.CommandContext(b.Context(), os.Args[0])
-		cmd.Env = append(os.Environ(), fmt.Sprint(idleVoterEnv, "=", voter), "GOMAXPROCS=2")
+		cmd.Env = append(os.Environ(), fmt.Sprint(idleVoterEnv, "=", voter, groups), "GOMAXPROCS=2")
 		cmd.Stderr = os.Stderr
 		cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 		if err := cmd.Start(); err != nil {
@@ -104,17 +113,28 @@ func runTime(b *testing.B, pids []int) (total time.Duration) {
 	return total
 }
 
-func idleVoter(group, slot int) {
-	defaults := testDefaults(fullFleet, idlePort)
+func idleVoter(group, slot, groups int) {
+	defaults := testDefaults(groups, idlePort)
 	addr := defaults[group].Members[slot]
 	peer := netip.AddrPortFrom(netip.MustParseAddrPort(addr).Addr(), idlePort+1)
 	conn, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(peer))
 	if err != nil {
 		panic(err)
 	}
-	g, err := New(withKeys(Config{Layout: Layout{Defaults: defaults}, Group: group, Slot: slot, Addr: addr}), conn)
+	cfg := Config{Layout: Layout{Defaults: defaults, FirstGroups: fullFleet}, Group: group, Slot: slot, Addr: addr}
+	if groups > fullFleet {
+		cfg.Reread = func() *Layout {
+			_, _ = os.Stat(os.Args[0]) // as of fleet.toml
+			_, _ = os.Stat(os.Args[0]) // and of routes.pub
+			return nil
+		}
+	}
+	g, err := New(withKeys(cfg), conn)
 	if err != nil {
 		panic(err)
+	}
+	if first := keyspace.Even(fullFleet); group >= fullFleet {
+		g.Publish(owning(defaults[group], group, first.After(first.Balance(groups))))
 	}
 	panic(g.Run(context.Background()))
 }

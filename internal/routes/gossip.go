@@ -128,6 +128,7 @@ func (g *Gossip) Run(ctx context.Context) error {
 	for {
 		g.reread()
 		g.work(ctx)
+		g.checkIfNeeded()
 		size, from, err := g.conn.ReadFromUDPAddrPort(buf)
 		switch {
 		case ctx.Err() != nil:
@@ -165,20 +166,44 @@ func (g *Gossip) reread() {
 		defer g.mu.Unlock()
 		g.node.adopt(*l)
 		g.codec.defaults = l.Defaults
+		g.current.Store(g.node.snapshot())
 	}
 }
 
 // receive returns the answer to a datagram. A stranger's gets none.
 func (g *Gossip) receive(datagram []byte) [][]byte {
 	m, err := g.codec.decode(datagram)
-	if err != nil || !g.node.check(&m, g.Map()) {
+	if err != nil {
 		return nil
 	}
+	if m.forgery {
+		g.node.alarm.Store(true)
+	}
+	sawForgery := g.node.screen(&m, g.Map(), g.checkIfNeeded())
+	g.checkIfNeeded() // a forgery that screen has exposed must not outrank what it has let through
 	g.mu.Lock()
 	answer := g.node.receive(time.Since(g.started), m)
 	g.current.Store(g.node.snapshot())
 	g.mu.Unlock()
+	answer.forgery = sawForgery
 	return g.codec.encode(g.node.sign(answer))
+}
+
+// checkIfNeeded checks every route that was left unchecked, unless this voter may go on deferring that.
+func (g *Gossip) checkIfNeeded() (mayDefer bool) {
+	g.mu.Lock()
+	mayDefer, hasDoubts := g.node.mayDefer(time.Since(g.started)), g.node.hasDoubts
+	g.mu.Unlock()
+	if !mayDefer && hasDoubts {
+		for _, r := range g.Map().listed {
+			r.checked()
+		}
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		g.node.resolveDoubts()
+		g.current.Store(g.node.snapshot())
+	}
+	return mayDefer
 }
 
 func (g *Gossip) work(ctx context.Context) {

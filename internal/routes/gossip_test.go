@@ -26,7 +26,7 @@ func groupKey(group int) ed25519.PrivateKey {
 }
 
 var groupKeys = sync.OnceValue(func() (keys []ed25519.PublicKey) {
-	for group := range fullFleet {
+	for group := range grownFleet {
 		keys = append(keys, groupKey(group).Public().(ed25519.PublicKey))
 	}
 	return keys
@@ -122,19 +122,15 @@ func TestOverRealSockets(t *testing.T) {
 func TestOnlyAGroupItselfCanSayWhereItIs(t *testing.T) {
 	defaults := testDefaults(3, 7000)
 	conn, _ := listen(t, "127.0.0.1")
-	g, err := New(withKeys(Config{Layout: Layout{Defaults: defaults}}), conn)
-	if err != nil {
-		t.Fatal(err)
-	}
 	// believed has one group sign a route, which may be altered on its way.
 	believed := func(signer int, alter func(*groupRoute)) bool {
 		r := elected(defaults[1], 2)
 		cfg := withKeys(Config{Layout: Layout{Defaults: defaults}, Group: signer})
 		m := cfg.sign(message{routes: []groupRoute{{1, &r}}})
 		alter(&m.routes[0])
-		before := g.Map().Version
+		g, _ := New(withKeys(Config{Layout: Layout{Defaults: defaults}}), conn) // one that has seen no forgery
 		g.receive(g.codec.encode(m)[0])
-		return g.Map().Version != before
+		return g.Map().Route(m.routes[0].group).Stamp != Stamp{}
 	}
 	for what, alter := range map[string]func(*groupRoute){
 		"no signature":    func(r *groupRoute) { r.signature = signature{} },

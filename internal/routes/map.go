@@ -43,6 +43,7 @@ type Route struct {
 	Claims  Claims
 
 	signature signature // zero if this voter made the route
+	doubt     *doubt    // nil if the signature was checked on arrival
 }
 
 // LeaderAddr returns the client address of the group's leader.
@@ -84,14 +85,14 @@ type Map struct {
 	// there is never a gap or an overlap, at which stock clients would give up.
 	Keyspace keyspace.Map
 
-	listed []*Route // by group
+	listed []*Route // by group; only their Members and Claims may be used without a check
 }
 
 // Groups returns the number of groups that have a route, retired ones included.
 func (m *Map) Groups() int { return len(m.listed) }
 
-// Route returns a group's route.
-func (m *Map) Route(group int) *Route { return m.listed[group] }
+// Route returns a group's route. It may first have to check a signature, which takes about 50 µs.
+func (m *Map) Route(group int) *Route { return m.listed[group].checked() }
 
 // NewMap returns a map of the given routes, which it keeps.
 func NewMap(routes []Route) *Map {

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"time"
 )
 
@@ -31,6 +32,11 @@ type node struct {
 	own     Route // the latest that this voter has said of its own group
 	// insistAt is when this leader will overrule the map, or zero if they agree.
 	insistAt time.Duration
+
+	// See signature.go. Any goroutine may set alarm.
+	alarm     atomic.Bool
+	waryUntil time.Duration
+	hasDoubts bool // some listed route may have one
 
 	neighbours []int        // voters, each numbered slots*group + slot
 	news       map[int]bool // groups whose routes the neighbours are owed
@@ -118,13 +124,15 @@ func (n *node) correct(now time.Duration) {
 	}
 }
 
+func (n *node) leads() bool { return !n.seeking && n.own.usable() && n.own.Leader == n.Slot }
+
 // insist has a leader outbid a route that contradicts it for too long. That was
 // stamped by some other run of the group: a copy of the fleet with the same keys,
 // or the group itself before it was restored. It would otherwise stand for good.
 func (n *node) insist(now time.Duration) {
 	listed := n.current.listed[n.Group]
-	switch leads := !n.seeking && n.own.usable() && n.own.Leader == n.Slot; {
-	case !leads || n.own.samePlaces(listed):
+	switch {
+	case !n.leads() || n.own.samePlaces(listed):
 		n.insistAt = 0
 	case n.insistAt == 0:
 		n.insistAt = now + insistAfter
@@ -137,12 +145,17 @@ func (n *node) insist(now time.Duration) {
 	}
 }
 
-// learn adopts a route if it is news, and owes it to the neighbours.
+// learn adopts a route if it is news.
 func (n *node) learn(r groupRoute) {
-	old := n.current.listed[r.group]
-	if r.Stamp == (Stamp{}) || !r.supersedes(old) {
-		return
+	if r.Stamp != (Stamp{}) && r.supersedes(n.current.listed[r.group]) {
+		n.list(r)
 	}
+}
+
+// list puts a route in the map, and owes it to the neighbours.
+func (n *node) list(r groupRoute) {
+	old := n.current.listed[r.group]
+	n.hasDoubts = n.hasDoubts || r.doubt != nil
 	n.editable().listed[r.group] = r.Route
 	if r.Claims != old.Claims {
 		claimed, _ := r.Claims.ranges(r.group)

@@ -10,7 +10,7 @@ import (
 
 // The times in this file are on a fake clock, so they are exact and repeatable.
 
-const fullFleet = 400 // groups: 2,000 voters
+const fullFleet, grownFleet = 400, 410 // groups: 2,000 voters, and 50 more
 
 func newFullFleet(t *testing.T) *fakeFleet {
 	if testing.Short() {

@@ -3,13 +3,27 @@ package routes
 import (
 	"crypto/ed25519"
 	"slices"
-
-	"github.com/hdevalence/ed25519consensus"
+	"sync/atomic"
+	"time"
 )
 
-// Every voter can make a datagram, so each route in one is signed by the group
-// that it is about. Checking a signature costs more than all else that a route
-// does, so it is done only for news, and never under the lock.
+// Every voter can make a datagram, so each route in one is signed by the group that it is
+// about. Checking a signature costs more than all else that a route does, and most voters are
+// followers, which no client asks about other groups. So a follower passes an election on
+// unchecked, and checks it only if it is used or contradicted. These rules make that safe:
+//
+//   - No unchecked route is ever used: Map.Route checks it first.
+//   - An unchecked route displaces nothing. It rests on the one before it, which takes its place if it is forged.
+//   - It hides nothing. A different route that is no newer has it checked.
+//   - It differs from the one before only in its leader and stamp, so addresses and claims are always checked.
+//   - A voter that finds a forgery, or is told that it sent one, checks everything for waryTime. So forgeries die out.
+//
+// No signature is checked under the lock.
+const (
+	// maxUnchecked bounds the routes of one group that rest on each other.
+	maxUnchecked = 8
+	waryTime     = 10 * time.Minute
+)
 
 type signature [ed25519.SignatureSize]byte
 
@@ -27,15 +41,99 @@ func (c *Config) sign(m message) message {
 	return m
 }
 
-// check drops the routes that are no news, and reports whether the rest are their groups' own.
-func (c *Config) check(m *message, current *Map) bool {
-	m.routes = slices.DeleteFunc(m.routes, func(r groupRoute) bool { return !r.supersedes(current.listed[r.group]) })
-	if len(m.routes) < 2 {
-		return len(m.routes) == 0 || ed25519.Verify(c.GroupKeys[m.routes[0].group], signedText(m.routes[0]), m.routes[0].signature[:])
+// A doubt belongs to a route whose signature was not checked when it arrived. Any goroutine may resolve it.
+type doubt struct {
+	group    int
+	key      ed25519.PublicKey
+	previous *Route
+	depth    int // 1 if previous has no doubt
+	verdict  atomic.Int32
+	alarm    *atomic.Bool // is set if the route is forged
+}
+
+const (
+	unchecked = iota
+	genuine
+	forged
+)
+
+// checked returns the newest genuine route among r and those on which it rests.
+func (r *Route) checked() *Route {
+	for ; r.doubt != nil; r = r.doubt.previous {
+		d := r.doubt
+		if d.verdict.Load() == unchecked {
+			if ed25519.Verify(d.key, signedText(groupRoute{d.group, r}), r.signature[:]) {
+				d.verdict.Store(genuine)
+			} else {
+				d.alarm.Store(true)
+				d.verdict.Store(forged)
+			}
+		}
+		if d.verdict.Load() == genuine {
+			break
+		}
 	}
-	batch := ed25519consensus.NewPreallocatedBatchVerifier(len(m.routes))
-	for _, r := range m.routes {
-		batch.Add(c.GroupKeys[r.group], signedText(r), r.signature[:])
+	return r
+}
+
+// withoutDoubt returns a route that has been found genuine, and lets go of those on which it rested.
+func (r *Route) withoutDoubt() *Route {
+	if r.doubt != nil {
+		r = new(*r)
+		r.doubt = nil
 	}
-	return batch.Verify()
+	return r
+}
+
+// screen drops a message's routes that are no news or are forged, and reports whether there was a
+// forgery. If it may, it leaves an election unchecked. It does not need the lock.
+func (n *node) screen(m *message, current *Map, mayDefer bool) (sawForgery bool) {
+	m.routes = slices.DeleteFunc(m.routes, func(r groupRoute) bool {
+		listed := current.listed[r.group]
+		if !r.supersedes(listed) && (r.signature != listed.signature || listed.supersedes(r.Route)) {
+			listed = listed.checked()
+		}
+		if !r.supersedes(listed) {
+			return true
+		}
+		if listed.doubt != nil && listed.doubt.verdict.Load() == genuine {
+			listed = listed.withoutDoubt()
+		}
+		r.doubt = &doubt{group: r.group, key: n.GroupKeys[r.group], previous: listed, depth: 1, alarm: &n.alarm}
+		if listed.doubt != nil {
+			r.doubt.depth += listed.doubt.depth
+		}
+		isElection := r.Members == listed.Members && r.Claims == listed.Claims && r.signature != signature{}
+		if mayDefer && isElection && r.group != n.Group && r.doubt.depth <= maxUnchecked {
+			return false
+		}
+		r.doubt.previous = new(Route) // so that nothing else is checked
+		isForged := r.checked() != r.Route
+		r.doubt, sawForgery = nil, sawForgery || isForged
+		return isForged
+	})
+	return sawForgery
+}
+
+// mayDefer is false for a leader. Clients ask leaders for the whole map, and checking 400 routes then would hold up its writes.
+func (n *node) mayDefer(now time.Duration) bool {
+	if n.alarm.Swap(false) {
+		n.waryUntil = now + waryTime
+	}
+	return !n.leads() && now >= n.waryUntil
+}
+
+// resolveDoubts replaces every route that was left unchecked with the genuine one. They should all have been checked by now.
+func (n *node) resolveDoubts() {
+	for group, r := range n.current.listed {
+		if r.doubt == nil {
+			continue
+		}
+		if good := r.checked(); good == r {
+			n.editable().listed[group] = r.withoutDoubt()
+		} else if n.list(groupRoute{group, good.withoutDoubt()}); good.Stamp == (Stamp{}) {
+			delete(n.news, group)
+		}
+	}
+	n.hasDoubts = false
 }

@@ -19,6 +19,7 @@ import (
 //	seen      4  group:v  addr
 //	total     5  hash:4
 //	owner     6  as a route, but before the signature:  moves:v  length:v  claims
+//	forgery   7
 //	addr      length:1  bytes
 //
 // Sizes are in bytes, and v is a uvarint. A route carries an address for each
@@ -44,6 +45,7 @@ const (
 	kindSeen
 	kindTotal
 	kindOwner
+	kindForgery
 )
 
 var (
@@ -59,6 +61,7 @@ type message struct {
 	digest  *digest
 	seeking []groupAddr // "I am here, and cannot find my group"
 	seen    []groupAddr // "try here"
+	forgery bool        // "you have sent me a forged route"
 }
 
 type groupRoute struct {
@@ -113,6 +116,9 @@ func (c *codec) encode(m message) [][]byte {
 	}
 	for _, a := range m.seen {
 		add(appendGroupAddr(scratch[:0], kindSeen, a))
+	}
+	if m.forgery {
+		add([]byte{kindForgery})
 	}
 	for i, body := range datagrams {
 		datagrams[i] = append(body, c.signature(body)...)
@@ -185,6 +191,8 @@ func (c *codec) decode(datagram []byte) (message, error) {
 			if route := r.route(kind); r.knows(route.group) {
 				m.routes = append(m.routes, route)
 			}
+		case kindForgery:
+			m.forgery = true
 		case kindTotal:
 			m.total = r.uint32()
 		case kindDigest:

@@ -1,0 +1,92 @@
+package routes
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/muster/internal/keyspace"
+)
+
+// owning returns a group's route once it has been told of the given moves.
+func owning(r Route, group int, m keyspace.Map) Route {
+	r = elected(r, 1)
+	r.StateOwnership(&keyspace.Ownership{Group: group, Map: m})
+	return r
+}
+
+func TestTheHighestEpochWinsInAnyOrderAndLeavesNoGap(t *testing.T) {
+	defaults, first := testDefaults(3, 7000), keyspace.Even(3)
+	there := first.With(keyspace.Range{First: 10, Last: 99, Group: 1, Epoch: 1})
+	onward := there.With(keyspace.Range{First: 50, Last: 99, Group: 2, Epoch: 2})
+	routes := []groupRoute{
+		{1, new(owning(defaults[1], 1, there))}, {1, new(owning(defaults[1], 1, onward))}, {2, new(owning(defaults[2], 2, onward))},
+	}
+	random := rand.New(rand.NewPCG(1, 1))
+	for range 20 {
+		n, c := newNode(Config{Layout: Layout{Defaults: defaults}}, random, 0), newCodec(testKey, defaults)
+		for _, i := range random.Perm(len(routes)) {
+			m, err := c.decode(c.encode(message{routes: routes[i : i+1]})[0])
+			if n.receive(0, m); err != nil || keyspace.Count(n.snapshot().Keyspace.Ranges()) != keyspace.HashSlots {
+				t.Fatalf("%v, %v", n.snapshot().Keyspace.Ranges(), err)
+			}
+		}
+		if got := n.snapshot().Keyspace.Ranges(); !slices.Equal(got, onward.Ranges()) {
+			t.Fatalf("the map is %v", got)
+		}
+	}
+}
+
+func TestAGroupThatOnlyGivesHashSlotsAwayHasNoNews(t *testing.T) {
+	f := newFakeFleet(4)
+	f.publish(owning(f.defaults[0], 0, keyspace.Even(4).With(keyspace.Range{Last: 99, Group: 1, Epoch: 1})))
+	if v := f.voters[f.defaults[0].LeaderAddr()]; v.total() != 0 {
+		t.Errorf("it has published %+v", v.current.listed[0])
+	}
+}
+
+func TestAGroupThatIsNotInTheFilesYetIsSkippedAndLearntLater(t *testing.T) {
+	l, larger := newListener(t, 2), testDefaults(3, 7000)
+	moved := keyspace.Even(2).With(keyspace.Range{Last: 99, Group: 2, Epoch: 1})
+	sign := func(group int, r Route) groupRoute {
+		return (&Config{GroupKey: groupKey(group)}).sign(message{routes: []groupRoute{{group, &r}}}).routes[0]
+	}
+	datagram := newCodec(testKey, larger).encode(message{
+		routes: []groupRoute{sign(2, owning(larger[2], 2, moved)), sign(1, elected(larger[1], 2))}, seeking: []groupAddr{{2, "here:1"}},
+	})[0]
+	if l.receive(datagram); l.Map().Route(1).Leader != 2 || l.Map().Keyspace.Owner(0) != 0 {
+		t.Fatalf("with two groups in its files, its map is %+v", l.Map())
+	}
+	l.node.Reread = func() *Layout { return &Layout{Defaults: larger, GroupKeys: groupKeys()[:3], FirstGroups: 2} }
+	l.reread()
+	if l.receive(datagram); l.Map().Route(1).Leader != 2 || l.Map().Keyspace.Owner(0) != 2 || l.Map().Keyspace.Owner(100) != 0 {
+		t.Fatalf("with three, its map is %+v", l.Map())
+	}
+}
+
+func TestAResizedFleetIsAsQuietAsANewOne(t *testing.T) {
+	f := newFakeFleet(20)
+	before := keyspace.Even(20)
+	after := before.After(before.Balance(15))
+	for group := range 15 {
+		f.publish(owning(f.defaults[group], group, after))
+	}
+	for _, v := range f.voters {
+		if v.Group >= 15 {
+			f.stop(v.Addr)
+		}
+		v.adopt(Layout{Defaults: f.defaults, Retired: 5})
+	}
+	f.run(time.Minute)
+	restarted := f.start(3, 0, f.defaults[3].Members[0])
+	f.run(time.Second)
+	if got := restarted.snapshot().Keyspace.Ranges(); !slices.Equal(got, after.Ranges()) {
+		t.Errorf("a second after its start, a voter's map is %v", got)
+	}
+	f.run(time.Minute)
+	f.datagrams = 0
+	if f.run(6 * maxRepairGap); f.datagrams > len(f.voters)*7 {
+		t.Errorf("%d datagrams; want one digest a voter every %v", f.datagrams, maxRepairGap)
+	}
+}
