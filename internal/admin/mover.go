@@ -20,7 +20,7 @@ import (
 const (
 	// orderBytes is about how much one order moves. Its hash slots
 	// are frozen until all of it has arrived, so it must be small.
-	orderBytes = 1 << 20
+	orderBytes = 512 << 10
 	// quietWait is how long a wait lasts before its reason is told.
 	quietWait = 2 * time.Second
 )
@@ -202,7 +202,7 @@ func (m *Mover) moveSome(ctx context.Context, t keyspace.Transfer) (int, error) 
 		return 0, err
 	}
 	// While a move is frozen its source refuses anchors, so listings and consumers need the gaps.
-	pause(ctx, min(time.Since(began), time.Second))
+	pause(ctx, min(2*time.Since(began), time.Second))
 	return keyspace.Count(part), nil
 }
 
