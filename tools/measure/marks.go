@@ -1,0 +1,80 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"example.com/muster/internal/bench"
+	"example.com/muster/internal/rig"
+)
+
+// marksCmd measures whatever marks could make dearer. Compare it with a build that has none.
+type marksCmd struct {
+	Rate     float64       `default:"2125" help:"Operations a second for each group, or 0 to measure only the idle fleet."`
+	Duration time.Duration `default:"10s" help:"For each reading of the voters' CPU."`
+	Trials   int           `default:"2" help:"For each kind of restart."`
+	bench.Load
+}
+
+func (c *marksCmd) Run(l *lab) error {
+	l.sleep(warmup)
+	if c.Rate == 0 {
+		fmt.Printf("idle and empty: %.3f cores\n", l.voterCores(c.Duration))
+	}
+	b := l.preload(c.Load)
+	if c.Rate == 0 {
+		// Sessions that can expire keep log time moving, and so the marks too.
+		l.sleep(warmup)
+		fmt.Printf("idle with sessions: %.3f cores\n", l.voterCores(c.Duration))
+		return l.verify(b).Err()
+	}
+
+	var cores float64
+	r := l.during(b, func() { cores = l.voterCores(c.Duration) }, bench.Step{Rate: c.Rate * float64(l.Groups), Length: c.Duration})
+	fmt.Printf("under load: %.4f cores, write %v\n", cores, r.Steps[0].Summary().Write)
+
+	others := slices.Concat(l.voters[1:]...)
+	c.timeRestarts(l, "up")
+	for _, p := range others {
+		p.Pause()
+	}
+	c.timeRestarts(l, "frozen")
+	for _, p := range others {
+		p.Resume()
+	}
+	return l.verify(b).Err()
+}
+
+func (c *marksCmd) timeRestarts(l *lab, holders string) {
+	var times []int64
+	for range c.Trials {
+		times = append(times, l.restart(l.voters[0]).Milliseconds())
+	}
+	fmt.Printf("kill -9 of all five, with the other groups %s: ready after %v ms\n", holders, times)
+}
+
+// voterCores returns how many cores the voters use on average over the next while.
+func (l *lab) voterCores(d time.Duration) float64 {
+	voters := slices.Concat(l.voters...)
+	began, before := time.Now(), cpuTime(voters)
+	l.sleep(time.Until(began.Add(d)))
+	return float64(cpuTime(voters)-before) / float64(d)
+}
+
+// cpuTime sums the scheduler's own account of every thread, which is finer than the 10 ms of /proc/PID/stat.
+func cpuTime(processes []*rig.Process) (total time.Duration) {
+	for _, p := range processes {
+		threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/schedstat", p.Pid()))
+		for _, thread := range threads {
+			var ran int64
+			if text, err := os.ReadFile(thread); err == nil {
+				fmt.Sscan(string(text), &ran)
+			}
+			total += time.Duration(ran)
+		}
+	}
+	return total
+}
