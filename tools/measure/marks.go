@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/muster/client"
 	"example.com/muster/internal/bench"
 	"example.com/muster/internal/rig"
 )
@@ -22,16 +23,9 @@ type marksCmd struct {
 func (c *marksCmd) Run(l *lab) error {
 	l.sleep(warmup)
 	if c.Rate == 0 {
-		fmt.Printf("idle and empty: %.3f cores\n", l.voterCores(c.Duration))
+		return c.measureIdle(l)
 	}
 	b := l.preload(c.Load)
-	if c.Rate == 0 {
-		// Sessions that can expire keep log time moving, and so the marks too.
-		l.sleep(warmup)
-		fmt.Printf("idle with sessions: %.3f cores\n", l.voterCores(c.Duration))
-		return l.verify(b).Err()
-	}
-
 	var cores float64
 	r := l.during(b, func() { cores = l.voterCores(c.Duration) }, bench.Step{Rate: c.Rate * float64(l.Groups), Length: c.Duration})
 	fmt.Printf("under load: %.4f cores, write %v\n", cores, r.Steps[0].Summary().Write)
@@ -46,6 +40,23 @@ func (c *marksCmd) Run(l *lab) error {
 		p.Resume()
 	}
 	return l.verify(b).Err()
+}
+
+// measureIdle also gives each group a session that can expire. That keeps log time moving, and so the marks too.
+func (c *marksCmd) measureIdle(l *lab) error {
+	fmt.Printf("idle and empty: %.3f cores\n", l.voterCores(c.Duration))
+	fleet, err := client.Dial(l.Ctx, client.Options{Addrs: l.Config.Voters[0]})
+	if err != nil {
+		return err
+	}
+	for _, anchor := range l.Config.Keyspace().Anchors() {
+		_, err := client.Bytes(fleet).Create(l.Ctx, anchor, "smf", nil, client.TTL(time.Hour))
+		l.Must(err)
+	}
+	l.Must(fleet.Close())
+	l.sleep(warmup)
+	fmt.Printf("idle, with sessions that can expire: %.3f cores\n", l.voterCores(c.Duration))
+	return nil
 }
 
 func (c *marksCmd) timeRestarts(l *lab, holders string) {
