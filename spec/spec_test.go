@@ -31,6 +31,7 @@ var smallBounds = []check{
 	{"rollcall", "TERMS=2"},
 	{"rollcall", "TERMS=3 UNSOUND=1"},
 	{"rollcall", "TERMS=4 UNSOUND=0"},
+	{"marks", "ENTRIES=5"},
 	{"move", "GROUPS=2 MOVES=3 RECOVERS=1"},
 	{"move", "GROUPS=3 MOVES=2 RECOVERS=2"},
 }
@@ -40,6 +41,7 @@ var largeBounds = []check{
 	{"handoff", "TERMS=2 ENTRIES=5 HANDOFFS=2 ADMITTED_EARLIER"},
 	{"rollcall", "TERMS=3"},
 	{"rollcall", "TERMS=4 UNSOUND=1"},
+	{"marks", "ENTRIES=6"},
 	{"move", "GROUPS=3 MOVES=3 RECOVERS=2"},
 }
 
@@ -71,6 +73,15 @@ var mutants = []struct {
 	{"recover ignores an unfinished move", check{"move", "RECOVER_IGNORES_UNFINISHED"}, "one_group_serves"},
 	{"no empty parcel", check{"move", "NO_EMPTY_PARCEL"}, "repeating_the_order_finishes_it"},
 	{"recover does not lock the folder", check{"move", "FOLDER_NOT_LOCKED"}, "a_finished_move_has_a_server"},
+
+	{"marks compared by term and index", check{"marks", "TERM_AND_INDEX"}, "no_rollback_is_missed"},
+	{"foundings without IDs", check{"marks", "NO_IDS"}, "no_rollback_is_missed"},
+	{"one mark to a holder", check{"marks", "ONE_MARK"}, "no_rollback_is_missed"},
+	{"a mark with an inherited index", check{"marks", "INHERITED_INDEX"}, "no_false_alarm"},
+	{"a mark of an inherited entry", check{"marks", "INHERITED_ENTRY"}, "no_rollback_is_missed"},
+	{"a mark judged without a read", check{"marks", "NO_READ"}, "no_false_alarm"},
+	{"a mark judged by laggards alone", check{"marks", "LAGGARDS"}, "no_false_alarm"},
+	{"a recovery that writes off no mark", check{"marks", "NO_WRITE_OFF"}, "no_false_alarm"},
 
 	// Not a broken rule: this shows that the stated limit is a real one.
 	{"three unsound slots", check{"rollcall", "UNSOUND=3 LOSS_ONLY"}, "no_saved_write_is_lost"},

@@ -32,6 +32,7 @@ func TestShortDrills(t *testing.T) {
 		{name: "network"},
 		{name: "pods"},
 		{name: "resize", flags: []string{"--sessions=300"}},
+		{name: "rollback"},
 		{name: "random", flags: []string{"--for=15s", "--groups=1", "--pause=1s", "--sessions=300"}},
 	} {
 		title := c.name

@@ -34,6 +34,7 @@ type drillCmd struct {
 	Network  playCmd `cmd:"" help:"Drop packets between voters, one way and both."`
 	Pods     playCmd `cmd:"" help:"Kill, move and force-delete pods that were started from the Kubernetes manifests."`
 	Resize   playCmd `cmd:"" help:"Grow, shrink and move hash slots, while voters and the command are killed, frozen, copied and recovered."`
+	Rollback playCmd `cmd:"" help:"Start three to five voters on backups and empty disks, and see the group latch."`
 	Random   playCmd `cmd:"" help:"Mix the first five with storms of overlapping faults."`
 
 	Record recordCmd `cmd:"" help:"Load and watch a running fleet while you mistreat it, and keep a record."`
@@ -63,7 +64,7 @@ func (f loadFlags) options() witness.Options {
 type playCmd struct {
 	loadFlags
 	Out      string        `placeholder:"DIR" help:"Where the record, report and logs go (default: a new directory in ./out)."`
-	Groups   uint          `help:"The size of the fleet (default: 20 to drain, 3 at random, 2 for pods and resize, else 1)."`
+	Groups   uint          `help:"The size of the fleet (default: 20 to drain, 3 at random, 2 for pods, resize and rollback, else 1)."`
 	For      time.Duration `default:"5m" help:"How long the random drill goes on (default: ${default})."`
 	Pause    time.Duration `default:"40s" help:"How long a voter stays frozen in a handoff (default: ${default})."`
 	Sessions uint          `default:"5000" help:"How many sessions it has writes in flight for (default: ${default})."`

@@ -5,14 +5,14 @@
 // fleet, mistreats it, says what the design expects, and leaves it healthy
 // again. Meanwhile a witness keeps up the load and watches every process. The
 // scenes are in pause.go, drain.go, disks.go, majority.go, network.go, pods.go,
-// resize.go and random.go. They are written with the steps in act.go, place.go and expect.go.
+// resize.go, rollback.go and random.go. They are written with the steps in act.go, place.go and expect.go.
 //
 //	drill -> rig      starts and mistreats processes
 //	drill -> witness  -> record  what clients sent and got back
 //	record -> check -> report    the verdict, in words and as a page
 //
 // Every scene stays within the design's limit of two unsound slots in a group,
-// or keeps the originals alive beyond it, so any loss at all is a failure.
+// or keeps the originals or their disks beyond it, so any loss at all is a failure.
 package drill
 
 import (
@@ -77,6 +77,7 @@ func Named(name string) Drill {
 		{Name: "drain", Groups: 20, scenes: inOrder(drainScenes())},
 		{Name: "disks", Groups: 1, scenes: inOrder(diskScenes())},
 		{Name: "majority", Groups: 1, scenes: inOrder(majorityScenes())},
+		{Name: "rollback", Groups: 2, scenes: inOrder(rollbackScenes())},
 		{Name: "network", Groups: 1, scenes: inOrder(networkScenes())},
 		{Name: "pods", Groups: 2, pods: true, scenes: inOrder(podScenes())},
 		{Name: "resize", Groups: 2, moves: true, scenes: inOrder(resizeScenes())},

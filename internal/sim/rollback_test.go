@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"bytes"
 	"crypto/ed25519"
 	"fmt"
 	"slices"
@@ -352,31 +351,23 @@ func TestTwoLaggardsAloneAreNoEvidenceOfLoss(t *testing.T) {
 func TestAMarkThatIsNewerThanASurveysAnswersRaisesNoAlarm(t *testing.T) {
 	scenario(t, func(w *World) {
 		five, holders := marked(w)
-		for _, h := range holders {
-			h.Delay = 500 * ms
+		setDown(holders, true)
+		restartAll(five)
+		// This process is still waiting for the holders when the others have restarted the group.
+		usual := w.Timing
+		w.Timing.Holders = time.Minute
+		patient := five[4].Twin(w.NewDirectory())
+		w.Timing = usual
+		defer w.Catch(func(p Packet) bool { return p.From == patient && is[voter.Claim](p) }).Lift()
+		seated(w, five...)
+		holders[0].Down = false
+		w.Run(2 * w.Timing.Mark) // until it has a mark of the new era
+		for _, h := range holders[1:] {
+			h.Restore(holders[0].Backup())
+			h.Down = false
 		}
-		// All five answer a claimant's survey while they have no leader. Then they elect one,
-		// which the claimant does not hear of until after the holders have replied.
-		raft := w.Catch(is[voter.Raft])
-		w.Run(2 * second)
-		outsider := five[4].Twin(five[4].Dir.Copy())
-		rulings := w.Catch(func(p Packet) bool {
-			return p.To == outsider && is[voter.Ruling](p) || p.From == outsider && is[voter.Claim](p)
-		})
-		defer rulings.Lift()
-		answers := w.Catch(func(p Packet) bool { return p.To == outsider && is[voter.Answer](p) })
-		w.Await("five have answered", func() bool { return len(answers.Caught) >= 5 })
-		raft.Lift()
-		for _, h := range holders {
-			h.Delay = 0
-		}
-		setDown(holders, false)
-		w.Within(400*ms, func() bool { return holders[0].Marks()[0].End.Term == w.referee.term && w.Leader() != nil })
-		answers.Lift()
-		answers.Release(outsider)
-		w.Throughout(3*second, "it records no mark", func() bool {
-			return !slices.ContainsFunc(outsider.look().Manifests, func(m []byte) bool { return bytes.Contains(m, []byte("marks")) })
-		})
+		w.Throughout(3*second, "it sees no rollback", func() bool { return patient.Status().MissingEntries == 0 })
+		patient.Kill()
 	})
 }
 
