@@ -10,7 +10,7 @@ groups:
         for: 15s
         labels: {severity: page}
         annotations:
-          summary: Group {{ $labels.group }} has lost its majority and will not restart by itself.
+          summary: Group {{ $labels.group }} has lost its majority or has been rolled back, and will not restart by itself.
           action: Bring back the missing voters, or run `muster recover --group {{ $labels.group }}` and read its plan.
 
       - alert: MusterNoLeader

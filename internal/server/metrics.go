@@ -5,6 +5,7 @@ import (
 	"maps"
 	"net/http"
 	"runtime"
+	"slices"
 	"strconv"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -70,6 +71,10 @@ func (v *view) collectStanding(e exporter) {
 	e.gauge("term", "The Raft term.", float64(s.Term))
 	e.gauge("applied_index", "The last log entry applied.", float64(s.Applied))
 	e.gauge("refused_copies", "Claimants that this leader has lately refused.", float64(len(s.RefusedCopies)))
+	e.gauge("missing_entries", "Committed entries that marks show the latched group to have lost, at the least.", float64(s.MissingEntries))
+	if answering := slices.DeleteFunc(slices.Clone(s.Holders), func(h voter.HolderStatus) bool { return h.Silent }); len(s.Holders) > 0 {
+		e.gauge("holders_answering", "Voters of other groups that are keeping this leader's marks.", float64(len(answering)))
+	}
 	for slot, lag := range s.Lag {
 		e.with("of_slot", slot).gauge("lag_entries",
 			"Entries that this leader has applied and a slot's voter has yet to store.", float64(lag))

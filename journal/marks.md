@@ -1,0 +1,48 @@
+# Noticing a rollback
+
+**The problem.** Put back all five disks of a group, and it served the old data while `status` said that all was well. From inside, five restored disks
+are five restarts. `sim.TestRestoringAllFiveRollsBackButReusesNoFence` had shown that from the start, as a stated limit. Restoring volumes is also
+what an operator tries first on a bad night. [The rules](../docs/design.md#marks-noticing-a-rollback) are in the design; this page says why they are so.
+
+## What a mark says
+We compared the candidates in [a Spin model](../spec/marks.pml), where each loser is kept as a mutant. Each also has a named scenario in `internal/sim/rollback_test.go`.
+
+| a design | what goes wrong |
+|---|---|
+| a term and an index | a rolled-back group uses both again, and soon overtakes the mark |
+| those and the era's founding, with no random ID | one backup restored twice gives the same founding twice |
+| one mark to a holder | the rolled-back era's first mark replaces the evidence |
+| any committed entry | an entry that a later leader committed can be missing from a log with a higher term (figure 8 of the Raft paper) |
+| the leader's term with the index that it inherited | no log covers that, so an honest restart latches |
+| a leader judges a mark at once | one that slept through an honest roll call latches on the new era's mark |
+
+The model corrected us twice. Its first version let any committed entry be marked, and failed in 405 states: we had taken the rule about the leader's own term for a guard
+against false alarms only. Its second version expected `recover` to write off only what came before it. In fact it writes off every era with a lower number, even one
+that begins later from older disks. To lose writes that way takes two rollbacks, of which the first goes unnoticed. We left it, as a stated limit.
+
+## Choices that were argued and not measured
+- **Holders are computed, not listed.** A list in `fleet.toml` would leave existing fleets without any, would need an edit at each resize, and would make older builds
+  refuse the file. Taking the next five groups is simple, but a restore of a range of groups would take their holders with them. Rendezvous hashing has neither fault.
+  Its cost is that an operator cannot choose: on Kubernetes the addresses say nothing of nodes, so `status` can only report holders that share a machine with their group.
+- **The holder is not part of the voter.** Marks in the voter's manifest would cost a new file, a rename and two syncs every second on the voter's own thread, and any
+  failure there ends an incarnation. A voter also answers nothing while it reads a long log, which is just when a restarting fleet asks. So the holder runs on the
+  gossip's goroutine, and overwrites two small files in turn, with one sync. Signatures take the place of checksums.
+- **A mark counts only against answers that were given after it was known.** Otherwise a group that gets a leader during someone's survey shows that process a latch for a moment.
+  A mark that arrives during a survey starts it again, which costs a second reading of the logs only when the mark is uncovered.
+- **The wait for holders begins when the roll call is otherwise ready.** Counted from the start of the outage, it would be over by the time the last slot came up. It is 1.5 s, to
+  leave slack under the two seconds that an honest restart may lose. A survey waits for all five holders, since the first to answer may have been emptied.
+- **Any seated voter may find a rollback,** not only the leader, because a readiness check already is a linearizable read that a follower can make.
+- **A recovery keeps the foundings that it writes off,** for clients alone. Without them every client would be told "unknown" after every `recover`, though most lose nothing.
+- **A position travels inside the reply to a write.** Asking for it after each batch leaves a moment in which a client has an acknowledgement and no position. A separate
+  push message closes that gap, but breaks every proxy that counts one reply for each command.
+- **"Held" is answered without a quorum,** so that a failover pays one more round trip to the new leader and no round of its own. A client's position is exact but for one
+  case: a write that a deposed leader answers after its successor has committed it has the weakness of "any committed entry" above.
+- **A missing founding ID matches any.** A voter of the first release drops the field when it stores a roster, and may later be upgraded and lead.
+
+## What it costs
+COSTS
+
+## What the tests found
+- A first scenario for "a mark that is newer than the answers" passed with the rule removed. Its mutant showed that, and the scenario was rewritten.
+- In the first 200 random seeds with holders, only one ended in a latch on a mark, so reckless seeds now also put four or five slots back to one moment.
+- `muster drill rollback --seed 1` held all five promises: 42 faults, 44,578 saved writes, 120,179 operations checked.
