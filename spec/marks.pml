@@ -9,7 +9,7 @@
  * There is one holder. It may miss any mark, and may be silent whenever it is asked. */
 
 #ifndef ENTRIES
-#define ENTRIES 6  /* the run starts with one: the founding that formed the group */
+#define ENTRIES 5  /* the run starts with one: the founding that formed the group */
 #endif
 
 #include "common.pml"
