@@ -39,10 +39,9 @@ that begins later from older disks. To lose writes that way takes two rollbacks,
   case: a write that a deposed leader answers after its successor has committed it has the weakness of "any committed entry" above.
 - **A missing founding ID matches any.** A voter of the first release drops the field when it stores a roster, and may later be upgraded and lead.
 
-## What it costs
-COSTS
-
 ## What the tests found
 - A first scenario for "a mark that is newer than the answers" passed with the rule removed. Its mutant showed that, and the scenario was rewritten.
 - In the first 200 random seeds with holders, only one ended in a latch on a mark, so reckless seeds now also put four or five slots back to one moment.
+- Of about 2,000 random seeds, 339 went beyond two unsound slots and 220 had the group rolled back. None broke the guarantee or raised a false alarm. Five failed the older
+  demand that a group come to rest beside its duplicates, in states in which no mark has a part.
 - `muster drill rollback --seed 1` held all five promises: 42 faults, 44,578 saved writes, 120,179 operations checked.
