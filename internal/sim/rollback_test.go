@@ -472,3 +472,11 @@ func TestALeaderOfAnEndedEraDoesNotTellAClientThatItsWritesAreLost(t *testing.T)
 		w.Require("it gives no verdict", verdictOf(w, sleeper, five[1].voter.Position()) == "")
 	})
 }
+
+func TestFormingAGroupDoesNotWaitForHoldersThatHaveNotStarted(t *testing.T) {
+	scenario(t, func(w *World) {
+		setDown(w.AddHolders(5), true)
+		w.Form()
+		w.Require("it is formed sooner than a restart would be", w.Now() < w.Timing.Holders)
+	})
+}

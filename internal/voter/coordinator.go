@@ -1,7 +1,6 @@
 package voter
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -248,7 +247,7 @@ func (c *coordinator) conclude(verdict evidence.Verdict) {
 			c.surveyAgain(suspects)
 			return
 		}
-		if (forOperator || len(verdict.Doubts) == 0) && !verdict.Quorate() && c.awaitsHolders(c.survey) {
+		if (forOperator || len(verdict.Doubts) == 0) && !verdict.Quorate() && c.awaitsHolders(c.survey, verdict.Blank) {
 			return
 		}
 	}
@@ -293,13 +292,16 @@ func (c *coordinator) surveyAgain(suspects marks.Set) {
 
 // awaitsHolders reports whether a survey that is otherwise over should wait for holders.
 // All of an outage's surveys share one wait. After it each allows only for a round
-// trip, so that a holder which is up is still heard while another is down.
-func (c *coordinator) awaitsHolders(s *survey) bool {
+// trip, so that a holder which is up is still heard while another is down. So does a survey
+// of five blank disks, since the holders of a group that is being formed may not have started.
+func (c *coordinator) awaitsHolders(s *survey, blank bool) bool {
 	if len(s.poll.silent()) == 0 {
 		return false
 	}
 	if s.holdersBy == 0 {
-		c.holdersBy = cmp.Or(c.holdersBy, c.now+c.timing.Holders)
+		if c.holdersBy == 0 && !blank {
+			c.holdersBy = c.now + c.timing.Holders
+		}
 		s.holdersBy = max(c.holdersBy, c.now+c.timing.Retry)
 	}
 	return !c.due(s.holdersBy)

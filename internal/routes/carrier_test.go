@@ -1,0 +1,25 @@
+package routes
+
+import (
+	"net/netip"
+	"testing"
+)
+
+func TestOnlyAuthenticPayloadsAreDelivered(t *testing.T) {
+	var delivered []string
+	withKey := func(key string) *Gossip {
+		return &Gossip{node: &node{Config: Config{Key: []byte(key), Carried: func(payload []byte) [][]byte {
+			delivered = append(delivered, string(payload))
+			return nil
+		}}}}
+	}
+	g := withKey("ours")
+	altered := g.seal([]byte("altered"))
+	altered[1]++
+	for _, datagram := range [][]byte{withKey("theirs").seal([]byte("foreign")), altered, {carriedFormat}, {}, g.seal([]byte("genuine"))} {
+		g.deliver(netip.AddrPort{}, datagram)
+	}
+	if len(delivered) != 1 || delivered[0] != "genuine" {
+		t.Errorf("delivered %q", delivered)
+	}
+}
