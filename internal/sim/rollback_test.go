@@ -478,5 +478,6 @@ func TestFormingAGroupDoesNotWaitForHoldersThatHaveNotStarted(t *testing.T) {
 		setDown(w.AddHolders(5), true)
 		w.Form()
 		w.Require("it is formed sooner than a restart would be", w.Now() < w.Timing.Holders)
+		w.StartLoad(400 * ms)
 	})
 }
