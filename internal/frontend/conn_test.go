@@ -14,6 +14,7 @@ import (
 
 	"example.com/muster/internal/frontend/resp"
 	"example.com/muster/internal/session"
+	"example.com/muster/internal/users"
 	"example.com/muster/internal/voter"
 )
 
@@ -239,10 +240,14 @@ func TestVanishedClientLeavesNothingBehind(t *testing.T) {
 // steadyLoad returns a function that pushes n updates, each with a new ID, and
 // 2n reads through a connection. The session is in cache, so this is the work
 // of the protocol and the state machine, with no waiting for memory.
-func steadyLoad(n int) func() {
+func steadyLoad(n int) func() { return steadyLoadAs(users.Default, n) }
+
+func steadyLoadAs(name string, n int) func() {
 	const key, id = "imsi-001010000000001", "0123456789abcdef"
-	s, b := newService(1, Config{})
+	table := users.NewTable(users.List{Users: []users.User{user("smf", "write", "ip:", "teid:", "imsi-")}})
+	s, b := newService(1, Config{Users: func() *users.Table { return table }})
 	w, value := dial(s), strings.Repeat("v", 1024)
+	w.send(frame("AUTH", name, name))
 	w.send(frame("SESSION.CREATE", key, "smf-1", value))
 	three := slices.Concat(frame("session.update", key, "1", value, "TTL", "60000", "ID", id), frame("session.get", key), frame("session.get", key))
 	input, idAt, serial := bytes.Repeat(three, n), bytes.Index(three, []byte(id)), uint64(0)
@@ -258,9 +263,13 @@ func steadyLoad(n int) func() {
 	}
 }
 
-func BenchmarkSteadyLoad(b *testing.B) {
+func BenchmarkSteadyLoad(b *testing.B) { benchmarkSteadyLoad(b, users.Default) }
+
+func BenchmarkSteadyLoadWithPrefixes(b *testing.B) { benchmarkSteadyLoad(b, "smf") }
+
+func benchmarkSteadyLoad(b *testing.B, name string) {
 	const updates = 16
-	load := steadyLoad(updates)
+	load := steadyLoadAs(name, updates)
 	b.ReportAllocs()
 	for b.Loop() {
 		load()
@@ -272,6 +281,9 @@ func TestNothingIsAllocatedPerCommand(t *testing.T) {
 	// A burst is allowed a few: under the race detector, sync.Pool forgets.
 	if allocs := testing.AllocsPerRun(200, steadyLoad(100)); allocs > 20 {
 		t.Errorf("%v allocations for 300 commands", allocs)
+	}
+	if allocs := testing.AllocsPerRun(200, steadyLoadAs("smf", 100)); allocs > 20 {
+		t.Errorf("%v allocations for 300 commands of a user with prefixes", allocs)
 	}
 }
 
