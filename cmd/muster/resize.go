@@ -133,7 +133,7 @@ func (c *resizeCmd) resize(ctx context.Context, f, next *fleet.Config, plan *adm
 		if next.Local() {
 			fmt.Println("A running `muster up` now starts the new voters. Without one, start each with `muster serve`.")
 		} else {
-			fmt.Println("Now copy credentials/, routes.pub and fleet.toml to every host. A running `muster up --host NAME` then starts its new voters.")
+			fmt.Println("Now copy credentials/ (without passwords), routes.pub and fleet.toml to every host. A running `muster up --host NAME` then starts its new voters.")
 		}
 		f, mover = next, c.mover(next)
 	}

@@ -188,7 +188,7 @@ func tellSpread(ctx context.Context, f *fleet.Config, digest string) {
 	tell("Still with other users", spread.Stale)
 	tell("Not answering", spread.Silent)
 	if behind > 0 {
-		fmt.Printf("Copy %s to any voter that has a folder of its own; on Kubernetes, apply `muster manifests --secrets only`.\n"+
+		fmt.Printf("Copy %s to any voter that has a folder of its own; on Kubernetes, apply the manifests again.\n"+
 			"None needs a restart. `muster user list` checks again.\n", f.UsersPath())
 	}
 	if !f.NeedsPassword(fleet.HostOf(f.Addr(0, 0))) {

@@ -109,6 +109,6 @@ func (c *Conn) requireKeyAndAliases(call *resp.Call, op *session.Op) {
 
 func (c *Conn) require(call *resp.Call, name []byte) {
 	if !c.user.Reaches(name) && call.Failure == "" {
-		call.Fail(resp.Failure("NOPERM the user "+c.user.Name+" has no prefix that covers ") + resp.Quote(name))
+		call.Fail(resp.Failure("NOPERM the user "+c.user.Name+" has no prefix that covers the key, alias or consumer ") + resp.Quote(name))
 	}
 }
