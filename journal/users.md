@@ -50,3 +50,23 @@ reservations, or else any pod's Secret would list the fleet's aliases and keys. 
 
 Where no password is needed, `AUTH` accepted any name and password. A removed user's client would then have reconnected as the default user,
 and gained every right. So a fleet that has ever had a named user refuses unknown names, unless they come with the default user's password.
+
+## What it costs
+
+`go test ./internal/frontend -run xxx -bench SteadyLoad -benchtime 2000x -count 6 -cpu 1` times parsing, the store and the reply, with no
+socket or disk. It was run 20 times for each row in turn, on a 32-core Xeon that was overloaded with other work, so the lower figures say most.
+
+| ns for a command | least | lower quartile | median | most |
+|---|---|---|---|---|
+| the commit before users | 691 | 800 | 1,191 | 1,811 |
+| the default user | 694 | 823 | 1,127 | 2,038 |
+| a user whose keys match the last of its three prefixes | 784 | 831 | 1,079 | 1,646 |
+
+In a profile of the last row, checking prefixes is 1.3% of the time. An operation costs a group [12 µs in all](../docs/benchmarks.md), so even the
+largest difference in the first column, 93 ns, is under 1% of the main job. No paired run of a whole fleet was made.
+
+## Trying it from the documents
+
+`redis-cli`, redis-py and ioredis worked as a limited user at the first try; the tests use go-redis and rueidis. Two things were confusing.
+`EXPIRED.SUBSCRIBE x billing` got "no prefix covers "billing"", which did not say that a consumer's name needs one too. And in a folder
+with no credential, `muster status` said that the voters did not answer. It now asks them anyway, and passes on what they need.

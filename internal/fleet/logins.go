@@ -83,7 +83,7 @@ func (c *Config) Login() (Login, error) {
 	if login, err := c.MetricsLogin(); err == nil {
 		return login, nil
 	}
-	return Login{}, errors.New("this folder has no credential to log in with: set " + userVariable + " and " + passwordVariable)
+	return Login{}, nil // the voters will say what they need
 }
 
 func (c *Config) operatorLoginText() []byte {

@@ -64,7 +64,7 @@ func TestAFleetFromBeforeUsersGainsThemAndLosesItsPasswords(t *testing.T) {
 		t.Fatal(err)
 	}
 	running := must(c.Credentials(0, 0))
-	if !accepts(running, password) || running.Users() != running.Users() {
+	if first := running.Users(); !accepts(running, password) || running.Users() != first {
 		t.Error("the old folder does not work as it did")
 	}
 	if err := errors.Join(addUser(t, c, "smf", "write"), os.Remove(c.PasswordsPath())); err != nil {

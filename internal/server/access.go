@@ -34,7 +34,8 @@ func (s *server) guard(private *http.ServeMux) http.Handler {
 		case user == nil:
 			w.Header().Set("WWW-Authenticate", `Basic realm="muster"`)
 			http.Error(w, "this voter needs a user's name and password, as HTTP Basic: "+
-				"`muster user add NAME --role monitor` makes a user for status and metrics", http.StatusUnauthorized)
+				"`muster user add NAME --role monitor` makes a user for status and metrics, "+
+				"and muster's commands take one from MUSTER_USER and MUSTER_PASSWORD", http.StatusUnauthorized)
 		case !user.May(needed):
 			http.Error(w, "the user "+user.Name+" may not ask for this: status and metrics need the role monitor, "+
 				"and orders need the operator's folder", http.StatusForbidden)

@@ -55,7 +55,8 @@ var roles = map[Role]Rights{
 type User struct {
 	Name string `json:"name"`
 	Role Role   `json:"role,omitempty"`
-	// Prefixes limit the keys, aliases and consumers that the user may name or see. None means no limit.
+	// Prefixes limit the keys, aliases and consumers that the user may name or see. With no
+	// prefixes there is no limit. No prefix is empty.
 	Prefixes []string `json:"prefixes,omitempty"`
 	// Hashes has one for each password, oldest first. There are two during a rotation.
 	Hashes []Hash `json:"sha256"`
@@ -77,7 +78,7 @@ func (u *User) Limited() bool { return len(u.Prefixes) > 0 }
 // Reaches reports whether a key, an alias or a consumer's name is within the user's prefixes.
 func (u *User) Reaches(name []byte) bool {
 	for _, prefix := range u.Prefixes {
-		if len(name) >= len(prefix) && string(name[:len(prefix)]) == prefix {
+		if len(name) >= len(prefix) && name[0] == prefix[0] && string(name[:len(prefix)]) == prefix {
 			return true
 		}
 	}
