@@ -43,6 +43,7 @@ type commands struct {
 	Gap      gapCmd      `cmd:"" help:"Time the gap in a group's writes when it loses its leader."`
 	Follower followerCmd `cmd:"" help:"Measure with one follower frozen or slow."`
 	Ready    readyCmd    `cmd:"" help:"Time restarts, from the start of the process until it is ready."`
+	Together togetherCmd `cmd:"" help:"Restart the voters of whole machines at once, and time the writes meanwhile."`
 	Memory   memoryCmd   `cmd:"" help:"Find a voter's greatest private memory: empty, while sessions are loaded, and under load."`
 	Backup   backupCmd   `cmd:"" help:"Measure a load alone, and while backups are taken."`
 	Restore  restoreCmd  `cmd:"" help:"Time a restore of made-up sessions, and a backup of them."`
