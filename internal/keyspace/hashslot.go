@@ -16,21 +16,28 @@ func HashSlot(key []byte) int {
 		}
 	}
 	var crc uint16
+	t := &crcTables
+	for ; len(key) >= 4; key = key[4:] {
+		crc = t[3][byte(crc>>8)^key[0]] ^ t[2][byte(crc)^key[1]] ^ t[1][key[2]] ^ t[0][key[3]]
+	}
 	for _, b := range key {
-		crc = crc<<8 ^ crcTable[byte(crc>>8)^b]
+		crc = crc<<8 ^ t[0][byte(crc>>8)^b]
 	}
 	return int(crc % HashSlots)
 }
 
-// crcTable steps CRC-16/XMODEM a byte at a time.
-var crcTable = func() (table [256]uint16) {
+// crcTables[n][b] is the CRC-16/XMODEM of the byte b followed by n zeros. With them, the
+// look-ups for four bytes need not wait for each other. Every voter hashes each write's key.
+var crcTables = func() (tables [4][256]uint16) {
 	const polynomial = 0x1021
-	for i := range table {
-		crc := uint16(i) << 8
-		for range 8 {
-			crc = crc<<1 ^ (crc>>15)*polynomial
+	for b := range 256 {
+		crc := uint16(b) << 8
+		for n := range tables {
+			for range 8 {
+				crc = crc<<1 ^ (crc>>15)*polynomial
+			}
+			tables[n][b] = crc
 		}
-		table[i] = crc
 	}
-	return table
+	return tables
 }()
