@@ -21,8 +21,9 @@ import (
 // that the client and the sweeper are tried with those too.
 type stormy struct {
 	*rig.Fleet
-	t      *testing.T
-	voters [][]*rig.Process
+	t       *testing.T
+	voters  [][]*rig.Process
+	trouble func(*stormy) // what a storm brings
 }
 
 func newStormy(t *testing.T) *stormy {
@@ -31,7 +32,7 @@ func newStormy(t *testing.T) *stormy {
 	}
 	t.Parallel()
 	f := rigtest.New(t, rig.Options{Groups: 2, Settings: fleet.Settings{ClientTLS: "required", ClientPassword: "required"}})
-	return &stormy{f, t, f.Boot()}
+	return &stormy{f, t, f.Boot(), (*stormy).failovers}
 }
 
 func (f *stormy) dial() *client.Client {
@@ -41,8 +42,7 @@ func (f *stormy) dial() *client.Client {
 	return c
 }
 
-// storm kills each group's leader, freezes the next, and then kills every voter
-// at once. Meanwhile it calls each piece of work over and over.
+// storm brings the fleet's trouble, and meanwhile calls each piece of work over and over.
 func (f *stormy) storm(work ...func() error) {
 	var over atomic.Bool
 	var workers sync.WaitGroup
@@ -58,7 +58,11 @@ func (f *stormy) storm(work ...func() error) {
 			}
 		})
 	}
+	f.trouble(f)
+}
 
+// failovers kills each group's leader, freezes the next, and then kills every voter at once.
+func (f *stormy) failovers() {
 	const lull = 300 * time.Millisecond
 	for _, group := range f.voters {
 		time.Sleep(lull)
@@ -86,8 +90,10 @@ func (f *stormy) storm(work ...func() error) {
 
 func times(n int, work func() error) []func() error { return slices.Repeat([]func() error{work}, n) }
 
-func TestEveryWriteCountsOnceThroughFailovers(t *testing.T) {
-	f, ctx := newStormy(t), t.Context()
+func TestEveryWriteCountsOnceThroughFailovers(t *testing.T) { everyWriteCountsOnce(t, newStormy(t)) }
+
+func everyWriteCountsOnce(t *testing.T, f *stormy) {
+	ctx := t.Context()
 	counters := client.JSON[int64](f.dial())
 	var fences [4]int64
 	var added [4]atomic.Int64
@@ -109,8 +115,10 @@ func TestEveryWriteCountsOnceThroughFailovers(t *testing.T) {
 
 // Sessions fight over a few aliases, while a saboteur revokes and releases
 // every reservation that it can, with no grace at all.
-func TestAliasesStayUniqueThroughFailovers(t *testing.T) {
-	f, ctx := newStormy(t), t.Context()
+func TestAliasesStayUniqueThroughFailovers(t *testing.T) { aliasesStayUnique(t, newStormy(t)) }
+
+func aliasesStayUnique(t *testing.T, f *stormy) {
+	ctx := t.Context()
 	c := f.dial()
 	store := client.Bytes(c)
 	alias := func() string { return fmt.Sprint("ip:", rand.N(6)) }
@@ -218,8 +226,10 @@ func TestUnusedAliasesAreSweptWithNoClientRunning(t *testing.T) {
 }
 
 // Two survivors race to take all the sessions of an owner, round after round.
-func TestTakeOverMissesNothingThroughFailovers(t *testing.T) {
-	f, ctx := newStormy(t), t.Context()
+func TestTakeOverMissesNothingThroughFailovers(t *testing.T) { takeOverMissesNothing(t, newStormy(t)) }
+
+func takeOverMissesNothing(t *testing.T, f *stormy) {
+	ctx := t.Context()
 	store := client.Bytes(f.dial())
 	const n = 300 // a few pages in each group
 	fences := map[string]int64{}
@@ -256,7 +266,11 @@ func TestTakeOverMissesNothingThroughFailovers(t *testing.T) {
 
 // The consumer crashes now and then too, in the middle of a page.
 func TestEveryExpiryIsDeliveredThroughFailovers(t *testing.T) {
-	f, ctx := newStormy(t), t.Context()
+	everyExpiryIsDelivered(t, newStormy(t))
+}
+
+func everyExpiryIsDelivered(t *testing.T, f *stormy) {
+	ctx := t.Context()
 	c := f.dial()
 	store := client.JSON[int64](c)
 	if err := c.Subscribe(ctx, "billing"); err != nil {

@@ -120,3 +120,26 @@ func TestDueChildrenStartInTheirOwnOrder(t *testing.T) {
 		t.Errorf("child %d is next", next.rank)
 	}
 }
+
+func TestChildrenComeAndGoWithoutDisturbingTheRest(t *testing.T) {
+	dir, changes := t.TempDir(), make(chan []Child)
+	stays, comes, stubborn := shell(dir, "a", sleeper), shell(dir, "b", sleeper), shell(dir, "c", "trap '' TERM; "+sleeper)
+	s := &Supervisor{Children: []Child{stays, stubborn}, Changes: changes, Env: os.Environ(), Grace: 200 * time.Millisecond,
+		Exited: func(e Exit) { t.Errorf("reported %+v", e) }}
+	ctx, cancel := context.WithCancel(t.Context())
+	done := make(chan struct{})
+	go func() { s.Run(ctx); close(done) }()
+	defer func() { cancel(); <-done }()
+
+	kept, dismissed := nextPid(t, stays, 0), nextPid(t, stubborn, 0)
+	changes <- []Child{stays, comes}
+	nextPid(t, comes, 0)
+	for deadline := time.Now().Add(time.Minute); syscall.Kill(dismissed, 0) == nil; time.Sleep(5 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("a child that was left out is still running")
+		}
+	}
+	if syscall.Kill(kept, 0) != nil {
+		t.Error("a child that was kept has ended")
+	}
+}

@@ -1,0 +1,172 @@
+package main_test
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+
+	"example.com/muster/client"
+	"example.com/muster/internal/fleet"
+	"example.com/muster/internal/rig"
+	"example.com/muster/internal/rig/rigtest"
+)
+
+func pids(t *testing.T, f *rig.Fleet, group int) (pids []int) {
+	for _, p := range status(t, f).Groups[group].Slots {
+		pids = append(pids, p.PID)
+	}
+	return pids
+}
+
+func TestResizeUnderUp(t *testing.T) {
+	t.Parallel()
+	f, _ := newUp(t, 4) // which reserves the ports of four groups
+	start := func() *daemon {
+		up := startDaemon(t, f, "up", "--dir", f.Config.Dir, "--groups", "2", "--base-port", strconv.Itoa(f.Home(0, 0).Port))
+		up.await("Ctrl-C stops")
+		return up
+	}
+	resize := func(groups int) {
+		wantText(t, f.MustRun("resize", "--groups", strconv.Itoa(groups), "--linger", "0s"), "Done")
+		awaitStatus(f, fmt.Sprintf("%d of %[1]d group", groups), fmt.Sprintf("%d of %[1]d voters, %d sessions", 5*groups, witnesses))
+		readWitnesses(t, f)
+	}
+	up := start()
+	writeWitnesses(t, f)
+	first := pids(t, f, 0)
+	wantText(t, f.MustRun("resize", "--groups", "4", "--dry-run"), "add group 3 at "+f.Config.Addr(3, 0), "8192 hash slots", "Nothing has been changed")
+	awaitStatus(f, "2 of 2 groups")
+
+	resize(4)
+	retired := pids(t, f, 3)
+	backup := filepath.Join(f.Root, "backup")
+	f.MustRun("backup", "--to", backup)
+	resize(1)
+	f.Await("the retired voters end", func() error {
+		if slices.ContainsFunc(retired, func(pid int) bool { return syscall.Kill(pid, 0) == nil }) {
+			return fmt.Errorf("one of %v is running", retired)
+		}
+		return nil
+	})
+	mustFail(t, f, "has been retired", "serve", "--group", "3", "--slot", "0")
+	if now := pids(t, f, 0); !slices.Equal(now, first) {
+		t.Errorf("group 0 was processes %v, and is %v", first, now)
+	}
+	follow(t, f, f.MustRun("restore", "--from", backup))
+	readWitnesses(t, f)
+
+	// Group 1 returns on its old disks, group 2 on empty ones, and group 3 on a mixture.
+	for _, pattern := range []string{"g2-*", "g3-s[012]"} {
+		dirs, _ := filepath.Glob(filepath.Join(f.Config.Dir, "data", pattern))
+		for _, dir := range dirs {
+			must(t, os.RemoveAll(dir))
+		}
+	}
+	resize(4)
+	resize(3)
+	up.stop(syscall.SIGKILL)
+	start()
+	resize(3)
+}
+
+func TestResizeRefusesBeforeAnythingIsFrozen(t *testing.T) {
+	t.Parallel()
+	f := rigtest.New(t, rig.Options{Groups: 2, Settings: fleet.Settings{MaxStoreMiB: 8}})
+	mustFail(t, f, "no voter of this fleet answers", "resize", "--groups", "1")
+	voters := f.Boot()
+	c, err := client.Dial(t.Context(), client.Options{Addrs: []string{voters[0][0].Addr()}})
+	must(t, err)
+	defer c.Close()
+	for i := range 80 {
+		_, err := client.Bytes(c).Create(t.Context(), fmt.Sprint("ue:", i), "smf", make([]byte, 100<<10))
+		must(t, err)
+	}
+	mustFail(t, f, "too little room", "resize", "--groups", "1")
+	mustFail(t, f, "is no hash slot", "move", "--hash-slots", "16384", "--to", "1")
+	mustFail(t, f, "there is no group 2", "move", "--key", "ue:1", "--to", "2")
+	var scattered []string
+	for i := range 1000 {
+		scattered = append(scattered, strconv.Itoa(2*i))
+	}
+	mustFail(t, f, "to fit in a datagram", "move", "--hash-slots", strings.Join(scattered, ","), "--to", "1")
+
+	unlock, err := f.Config.Lock(t.Context(), "resize --groups 9")
+	must(t, err)
+	mustFail(t, f, "muster resize --groups 9, process", "move", "--hash-slots", "1", "--to", "1")
+	unlock()
+
+	voters[1][0].Kill()
+	mustFail(t, f, "must be healthy", "move", "--hash-slots", "1", "--to", "1")
+	if ledger, err := f.Config.Ledger(); ledger != nil || err != nil {
+		t.Errorf("the folder has %+v, %v", ledger, err)
+	}
+	wantText(t, f.MustRun("move", "--hash-slots", "16000-16001", "--to", "0"), "Done") // a source need only serve
+}
+
+func TestAStaleFolderCanNeitherMoveNorRecover(t *testing.T) {
+	t.Parallel()
+	f := rigtest.New(t, rig.Options{Groups: 2})
+	voters := f.Boot()
+	stale := filepath.Join(f.Root, "stale")
+	must(t, exec.Command("cp", "-a", f.Config.Dir, stale).Run())
+	f.MustRun("move", "--hash-slots", "0-4000", "--to", "1")
+	mustFail(t, f, "not the latest", "resize", "--groups", "1", "--dir", stale)
+
+	rig.Kill(voters[0]...)
+	for _, p := range voters[0] {
+		f.Wipe(p.Data)
+		f.Start(p.Place)
+	}
+	f.Await("the stale folder is refused", func() error {
+		if out, _ := f.Run("recover", "--group", "0", "--dir", stale); !strings.Contains(out, "not the latest") {
+			return fmt.Errorf("it says:\n%s", out)
+		}
+		return nil
+	})
+	must(t, f.Recover(0))
+	writeWitnesses(t, f)
+	wantText(t, f.MustRun("resize", "--groups", "2"), "4001 hash slots") // so group 0 did not take them back
+	readWitnesses(t, f)
+}
+
+// A consumer that has stopped keeps the last hash slots of a group from leaving.
+func TestAnInterruptedResizeSaysHowToGoOnAndGivesWayToRecover(t *testing.T) {
+	t.Parallel()
+	f := rigtest.New(t, rig.Options{Groups: 2})
+	voters := f.Boot()
+	writeWitnesses(t, f)
+	c, err := client.Dial(t.Context(), client.Options{Addrs: []string{voters[0][0].Addr()}})
+	must(t, err)
+	defer c.Close()
+	must(t, c.Subscribe(t.Context(), "billing"))
+	must(t, c.Redis().Do(t.Context(), "SET", "{"+f.Config.Keyspace().Tags()[1]+"}", "v", "PX", 1).Err())
+
+	resize := startDaemon(t, f, "resize", "--dir", f.Config.Dir, "--groups", "1", "--linger", "0s")
+	resize.await("let its consumers catch up")
+	if out := awaitStatus(f, "Resizing to 1 group", "from group 1 to group 0"); strings.Contains(out, "interrupted") {
+		t.Errorf("while it runs, status says:\n%s", out)
+	}
+	rig.Kill(voters[0][:3]...)
+	for _, p := range voters[0][:3] {
+		if p.Slot > 0 {
+			f.Wipe(p.Data)
+		}
+		f.Start(p.Place)
+	}
+	resize.await("group 0 needs")
+	f.Await("a plan is confirmed", func() error { return f.Recover(0) })
+	resize.await("giving way")
+	_ = resize.Wait()
+
+	must(t, c.Unsubscribe(t.Context(), "billing"))
+	mustFail(t, f, "move --dir", "backup", "--to", filepath.Join(f.Root, "backup"))
+	awaitStatus(f, "10 of 10 voters")
+	wantText(t, follow(t, f, awaitStatus(f, "A resize to 1 group was interrupted")), "Done")
+	readWitnesses(t, f)
+}

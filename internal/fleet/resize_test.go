@@ -1,0 +1,87 @@
+package fleet
+
+import (
+	"fmt"
+	"os"
+	"reflect"
+	"slices"
+	"testing"
+)
+
+func resized(t *testing.T, c *Config, groups int) *Config {
+	voters := c.Voters[:min(groups, c.Groups)]
+	if groups > c.Groups {
+		voters = c.Extend(groups, c.Hosts())
+	}
+	if err := c.Become(must(c.Resized(voters, nil))); err != nil {
+		t.Fatal(err)
+	}
+	return must(Load(c.Dir))
+}
+
+func TestNewGroupsArePlacedAsInitWouldHave(t *testing.T) {
+	var hosts []Host
+	for i := range 21 {
+		hosts = append(hosts, Host{fmt.Sprint("h", i), fmt.Sprint("z", i%3)})
+	}
+	c := must(Options{Groups: 40, Hosts: hosts[:15]}.Draft(""))
+	if got, want := c.Extend(50, hosts[:15]), Place(50, hosts[:15], DefaultBasePort); !reflect.DeepEqual(got, want) {
+		t.Errorf("on the same hosts it adds %v, and init gives %v", got[40:], want[40:])
+	}
+	grown := must(c.Resized(c.Extend(50, hosts), hosts))
+	onNewHosts := 0
+	for v := range VotersOf(40, 50) {
+		if slices.ContainsFunc(hosts[15:], func(h Host) bool { return h.Name == HostOf(grown.Addr(v.Group, v.Slot)) }) {
+			onNewHosts++
+		}
+	}
+	if onNewHosts < 40 || grown.ZoneOf("h20") != "z2" {
+		t.Errorf("%d of 50 new voters are on the six empty hosts, whose zones are %v", onNewHosts, grown.Zones)
+	}
+}
+
+// A resize writes fleet.toml afresh, so a setting that the template lacks would be lost.
+func TestAResizeKeepsEverySetting(t *testing.T) {
+	settings := Settings{
+		RollCall: "manual", SupersededStorage: "rebuild", ClientTLS: "off", ClientPassword: "off",
+		MaxStoreMiB: 20, RoundIntervalMS: 7, IDWindowSeconds: 45,
+	}
+	for _, field := range reflect.ValueOf(&settings).Elem().Fields() {
+		if field.IsZero() {
+			t.Fatal("give the new setting a value in this test")
+		}
+	}
+	c := must(Init(t.TempDir(), Options{Groups: 2, Settings: settings}))
+	if got := resized(t, c, 3).Settings; got != settings {
+		t.Errorf("the settings were %+v, and are %+v", settings, got)
+	}
+}
+
+func TestAVoterFollowsOnlyWholeAndNewerFiles(t *testing.T) {
+	c := newFleet(t, 2)
+	voter := must(c.Credentials(1, 0))
+	oldConfig, oldKeys := must(os.ReadFile(c.path(configFile))), must(os.ReadFile(c.path(routeKeysFile)))
+	c = resized(t, c, 3)
+	newKeys := must(os.ReadFile(c.path(routeKeysFile)))
+	expect := func(name string, text []byte, groups int) {
+		t.Helper()
+		if err := os.WriteFile(c.path(name), text, public); err != nil {
+			t.Fatal(err)
+		}
+		if l := voter.RereadLayout(); l.Groups != groups || len(l.GroupKeys) != len(l.Voters) {
+			t.Fatalf("it has %d groups and %d keys, and should have %d groups", l.Groups, len(l.GroupKeys), groups)
+		}
+	}
+	expect(routeKeysFile, oldKeys, 2)
+	expect(routeKeysFile, newKeys[:len(newKeys)-9], 2)
+	expect(routeKeysFile, newKeys, 3)
+	if voter.Layout().Digest != must(c.Layout()).Digest {
+		t.Error("its digest is not the folder's")
+	}
+	expect(configFile, oldConfig, 3)
+	c = resized(t, c, 1)
+	expect(routeKeysFile, newKeys, 1)
+	if c.FirstGroups != 2 || len(c.Voters) != 3 {
+		t.Errorf("the folder has %+v", c)
+	}
+}
