@@ -109,6 +109,9 @@ func (m manifests) mount(pod podSpec, volume, subPath, path, claimed string) err
 	if err != nil {
 		return err
 	}
+	if _, err := os.Lstat(path); err == nil {
+		return nil // the pod is running, and only its other volumes are being updated
+	}
 	return os.Symlink(target, path)
 }
 
