@@ -120,3 +120,4 @@ Each has a regression test.
 - With the short wait for a busy leader, one transaction with a 16 MiB reply could cause an election on a crowded machine. Found by `hostile.TestTheHeaviestTransactionsAreHarmless`; `sim.TestALeaderIsNotReplacedWhileItAnswersAHeavyRequest`.
 - Each move of a hash slot back to a group that it had just left doubled its remembered replies, and after twenty moves one entry took nearly a second. Found by `session.BenchmarkMove`; `session.TestMovingBackAndForthDoesNotMultiplyReplies`.
 - A group that had given away all its hash slots kept its consumers, who could never unsubscribe there, and would have kept events for them when it was used again. Found by reading; `session.TestAnEmptiedGroupForgetsItsConsumers`.
+- A restore of three or more of a group's disks rolled it back, while `status` said that all was well. A stated limit until there were [marks](marks.md); `test.TestARestoredGroupLatchesAndItsClientIsToldOfTheLoss`.

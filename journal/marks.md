@@ -45,3 +45,5 @@ that begins later from older disks. To lose writes that way takes two rollbacks,
 - Of about 2,000 random seeds, 339 went beyond two unsound slots and 220 had the group rolled back. None broke the guarantee or raised a false alarm. Five failed the older
   demand that a group come to rest beside its duplicates, in states in which no mark has a part.
 - `muster drill rollback --seed 1` held all five promises: 42 faults, 44,578 saved writes, 120,179 operations checked.
+- The hostile fuzzer pipelined `SESSION.POSITION`, and got `TRYAGAIN` on a connection that is promised none. The connection now waits instead. Reading that code showed that
+  256 connections could also have used up the voter's readiness checks, so verdicts now share one (`sim.TestAFloodOfPositionsLeavesRoomForReadinessProbes`).

@@ -143,7 +143,8 @@ func TestFiveEmptiedDisksLatchAndCannotBeFormed(t *testing.T) {
 	}
 	p.start(0)
 	p.expectRollbackLatch()
-	p.Run("form")
+	refusal, _ := p.Run("form")
+	expectText(t, refusal, "formed only once")
 	p.expectRollbackLatch()
 	p.recover()
 	p.expectGet("new", client.ErrLost)

@@ -27,7 +27,7 @@ func (c *formCmd) Run(ctx context.Context) error {
 	err = admin.NewClient(f).Form(ctx, func(r *admin.Report) error {
 		emptied := 0
 		for _, g := range r.Groups {
-			if g.Health == admin.Emptied {
+			if g.Health == admin.Emptied || g.RolledBack() {
 				emptied++
 			}
 		}

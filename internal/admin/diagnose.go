@@ -80,7 +80,7 @@ func (c *Client) diagnose(g *Group, now time.Time) (problems []Problem) {
 func (c *Client) groupProblem(g *Group) Problem {
 	p := Problem{Health: g.Health, Evidence: g.evidence(), Command: c.Command("recover", "--group %d", g.Number)}
 	switch {
-	case g.Health == Latched && g.missingEntries() > 0:
+	case g.RolledBack():
 		return c.rollbackProblem(g)
 	case g.Health == Latched:
 		return c.latchProblem(g)

@@ -126,3 +126,6 @@ func (c *Client) rollbackProblem(g *Group) Problem {
 		many: remedy{"groups have been rolled back, and will not serve their old data", advice, c.Command("recover", "--all")},
 	}
 }
+
+// RolledBack reports whether the group is latched because its disks are older than its marks.
+func (g *Group) RolledBack() bool { return g.Health == Latched && g.missingEntries() > 0 }

@@ -31,15 +31,14 @@ func (c *Conn) tellPosition(e resp.Encoder) {
 	}
 }
 
+// judgePosition answers SESSION.POSITION. The connection is not read until it has, which bounds the verdicts awaited.
 func (c *Conn) judgePosition(call *resp.Call) {
 	s := c.service
 	// A position names its group, since any key that it might be routed by can move to another.
 	group, text, _ := strings.Cut(string(call.Word()), ":")
 	switch position, ok := marks.ParsePosition(text); {
-	case !ok || group != strconv.Itoa(s.cfg.Group):
+	case !ok || group != strconv.Itoa(s.cfg.Group) || s.cfg.Positions == nil:
 		call.Misuse("that is not a position that this group has given")
-	case c.awaitsVerdict || s.cfg.Positions == nil:
-		call.Fail("TRYAGAIN a connection can have one position judged at a time")
 	default:
 		c.submit()
 		b, resp3, inCall := newBurst(c), c.resp3, true

@@ -97,7 +97,7 @@ func (c *Conn) spend(weight int) {
 func (c *Conn) full() bool {
 	s := c.service
 	spentEnough := c.spentIn == s.turn && c.spent > 0 && c.spent >= (turnBudget-s.spent)/shareOfFree
-	return spentEnough || c.unread() >= maxUnread || c.watches.awaited != nil
+	return spentEnough || c.unread() >= maxUnread || c.watches.awaited != nil || c.awaitsVerdict
 }
 
 // pause stops c's input until resumePaused finds that it has room.

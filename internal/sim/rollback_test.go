@@ -481,3 +481,22 @@ func TestFormingAGroupDoesNotWaitForHoldersThatHaveNotStarted(t *testing.T) {
 		w.StartLoad(400 * ms)
 	})
 }
+
+func TestAFloodOfPositionsLeavesRoomForReadinessProbes(t *testing.T) {
+	scenario(t, func(w *World) {
+		five, _ := marked(w)
+		const clients = 1000
+		lost, ready := 0, false
+		five[0].input(func(now time.Duration) {
+			for range clients {
+				five[0].voter.Judge(now, marks.Position{Era: 1 << 60}, func(v marks.Verdict, _ *voter.Refusal) {
+					if v == marks.Lost {
+						lost++
+					}
+				})
+			}
+			five[0].voter.Ready(now, func(err error) { ready = err == nil })
+		})
+		w.Await("all are answered", func() bool { return lost == clients && ready })
+	})
+}

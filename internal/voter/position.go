@@ -30,7 +30,7 @@ func (v *Voter) Judge(now time.Duration, p marks.Position, done func(marks.Verdi
 	case m.judge(p) == marks.Held:
 		done(marks.Held, nil)
 	default:
-		m.readiness.add(func(err error) {
+		m.readiness.join(func(err error) {
 			if err != nil {
 				done("", &Refusal{Kind: TryAgain, Reason: err.Error()})
 			} else {

@@ -16,8 +16,9 @@ type readiness struct {
 }
 
 type readyCheck struct {
-	done    func(error)
-	arrived time.Duration
+	waiting  []func(error)
+	joinable bool
+	arrived  time.Duration
 	// number names its ReadIndex, and index is the answer. Each is 0 until then.
 	number, index uint64
 	term          uint64 // in which it was asked
@@ -27,15 +28,36 @@ const maxChecks = 256
 
 var (
 	errNotSeated   = errors.New("this process holds no seat")
+	errTooMany     = errors.New("too many readiness checks at once")
 	errUnconfirmed = errors.New("no quorum confirmed this voter in time")
 )
 
 func (r *readiness) add(done func(error)) {
 	if len(r.checks) >= maxChecks {
-		done(errors.New("too many readiness checks at once"))
+		done(errTooMany)
 		return
 	}
-	r.checks = append(r.checks, &readyCheck{done: done, arrived: r.now})
+	r.checks = append(r.checks, &readyCheck{waiting: []func(error){done}, arrived: r.now})
+}
+
+// join is add for callers that bound their own number, and may be thousands. They share
+// a check that has not begun, so that they leave room for the readiness probes.
+func (r *readiness) join(done func(error)) {
+	i := slices.IndexFunc(r.checks, func(c *readyCheck) bool { return c.joinable && c.number == 0 })
+	if i < 0 {
+		if i = len(r.checks); i >= maxChecks {
+			done(errTooMany)
+			return
+		}
+		r.checks = append(r.checks, &readyCheck{arrived: r.now, joinable: true})
+	}
+	r.checks[i].waiting = append(r.checks[i].waiting, done)
+}
+
+func (c *readyCheck) done(err error) {
+	for _, done := range c.waiting {
+		done(err)
+	}
 }
 
 // work begins one ReadIndex for all the checks that have none. Raft silently
