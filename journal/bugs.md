@@ -121,3 +121,9 @@ Each has a regression test.
 - Each move of a hash slot back to a group that it had just left doubled its remembered replies, and after twenty moves one entry took nearly a second. Found by `session.BenchmarkMove`; `session.TestMovingBackAndForthDoesNotMultiplyReplies`.
 - A group that had given away all its hash slots kept its consumers, who could never unsubscribe there, and would have kept events for them when it was used again. Found by reading; `session.TestAnEmptiedGroupForgetsItsConsumers`.
 - A restore of three or more of a group's disks rolled it back, while `status` said that all was well. A stated limit until there were [marks](marks.md); `test.TestARestoredGroupLatchesAndItsClientIsToldOfTheLoss`.
+- A copy with the leader's name and IP address, which a third process had taken the name from, could not reach the leader and said `waiting` for ever. Found by `sim.TestRandom`; `sim.TestACopyThatCannotReachTheLeaderItCopiesSaysThatItIsRefused`.
+- A learner waited for ever if its incumbent came back and was one of only three live voters. Found by reading a failed seed of `sim.TestRandom`; `sim.TestALearnerIsAbandonedIfTheGroupCannotDoWithoutItsIncumbent`.
+- Two processes with one address and one slow disk each took the other for dead, and took the slot in turn. Found by `sim.TestRandom`; `sim.TestTwoSlowProcessesAtOneAddressDoNotTakeTheSlotInTurn`.
+- A group stayed latched although a second process of one slot had the evidence to restart it. Found by `sim.TestRandomWithTightLimits`; `sim.TestTheOnlyProcessThatSawTheDeathsCallsTheRollThoughItIsNotChosen`.
+- A refused process with a voter's name and a very slow disk forgot the leader between claims, and stranded that voter's clients. Found by `sim.TestRandom`, seed 2676; it has no test of its own.
+- A leader counted voters that had just closed their connections as healthy, retired an incumbent on the strength of them, and lost its quorum. Found by, and tested by, `sim.TestALearnerIsAbandonedIfTheGroupCannotDoWithoutItsIncumbent`.

@@ -61,8 +61,16 @@ func (w *World) atRest() bool {
 		if p.Is(voter.Refused)() {
 			return !w.hasAVotersName(p) || w.Follow(p) == leader
 		}
-		return p.Is(voter.Serving)() && w.Follow(p) == leader
-	}) && all(func(p *Process) bool { return p.Is(voter.Refused)() || p.Ready() })
+		return (p.Is(voter.Serving)() || w.awaitsThirdVoter(p)) && w.Follow(p) == leader
+	}) && all(func(p *Process) bool { return p.Is(voter.Refused)() || w.awaitsThirdVoter(p) || p.Ready() })
+}
+
+// awaitsThirdVoter reports whether p is a learner that an operator has named, and whose
+// incumbent may not be retired because fewer than three other slots have a live voter.
+func (w *World) awaitsThirdVoter(p *Process) bool {
+	others := slices.DeleteFunc(w.Processes(), func(q *Process) bool { return q.Slot == p.Slot || !q.Seated() })
+	named := w.Roster().Judge(p.live) == roster.Learning && w.Roster().Seats[p.Slot].Basis == roster.Replacement
+	return named && len(others) < roster.Quorum
 }
 
 // hasAVotersName reports whether the clients of a running voter come to p instead.

@@ -177,6 +177,13 @@ func (c *claimant) receive(from roster.Process, body Body) {
 	switch body := body.(type) {
 	case *Ruling:
 		c.receiveRuling(from, body)
+	case *Answer:
+		// A copy of the leader that has both its name and its IP address may have no way to reach it.
+		unanswered := c.now - max(c.since, c.coordinator.leaderAt)
+		if body.Leader != nil && body.Leader.Slot == c.cfg.Slot && c.refusal == "" && unanswered > c.timing.Settle {
+			c.refusal = evidence.IncumbentAnswers
+			c.log.Warn("refused: the other voters follow another process of this slot, which this one cannot reach")
+		}
 	case *RosterReply:
 		seat := &body.Roster.Seats[c.cfg.Slot]
 		me := body.Roster.Incarnation(seat.Learner)
@@ -246,5 +253,6 @@ func (c *claimant) replaceCommand() string {
 }
 
 func (c *claimant) leaderHint() (roster.Process, bool) {
-	return c.leader, c.leader.Addr != "" && c.now-c.coordinator.leaderAt < c.refusedInterval()+c.timing.Election
+	fresh := c.refusedInterval() + c.timing.Election + c.coordinator.groupSlack() // its own disk may keep it from claiming
+	return c.leader, c.leader.Addr != "" && c.now-c.coordinator.leaderAt < fresh
 }

@@ -16,7 +16,7 @@ func (l *leader) judge(from roster.Process, c *Claim) {
 	l.writeTimes.Heard(from.Slot, c.WriteTime)
 	seat := &l.Roster.Seats[from.Slot]
 	l.markDeparted(&c.Storage, func(h roster.Holder, heard *contact) bool {
-		return from.Displaces(h.Process) && l.fellSilent(heard)
+		return !l.contested[h.Slot] && from.Displaces(h.Process) && l.fellSilent(heard)
 	})
 	claimant := roster.Holder{Process: from, Generation: seat.Issued + 1, Seal: c.Seal, Level: c.Level}
 	ruling := &Ruling{Claimant: from.Boot}

@@ -239,6 +239,9 @@ func (c *coordinator) advance(s *survey) {
 	}
 }
 
+// outsiderTurn is how many surveys a process that its slot has not chosen makes for each roll call.
+const outsiderTurn = 8
+
 // conclude begins a roll call, latches, or leaves the group to elect a leader.
 func (c *coordinator) conclude(verdict evidence.Verdict) {
 	forOperator := len(c.survey.operators) > 0
@@ -264,8 +267,9 @@ func (c *coordinator) conclude(verdict evidence.Verdict) {
 	case len(verdict.Doubts) == 0:
 		c.finding = finding{}
 		// Two processes of one slot would pick the same term and split the promises. A slow
-		// disk answers both at the same moment, so they would do that every time.
-		if !forOperator && verdict.Chosen[c.cfg.Slot].Boot == c.self.Boot {
+		// disk answers both at the same moment, so they would do that every time. But
+		// the one that is not chosen tries now and then, since it alone may have seen a death.
+		if !forOperator && (verdict.Chosen[c.cfg.Slot].Boot == c.self.Boot || c.surveys%outsiderTurn == 0) {
 			ballot, logs := verdict.Ballot(c.cfg.Slot)
 			c.beginRollCall(ballot, logs, nil)
 		}

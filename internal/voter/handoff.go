@@ -65,6 +65,8 @@ func (l *leader) driveLearner(seat *roster.Seat, p *learnerProgress) {
 	if match := l.match(learner); match > p.match || match >= l.Applied.Index {
 		p.match, p.progressAt = match, l.now
 	}
+	incumbentIsBack := seat.Basis != roster.Replacement && l.heardAt(l.Roster.Incarnation(seat.Voter)) > p.since+l.timing.Election
+	l.contested[learner.Slot] = l.contested[learner.Slot] || incumbentIsBack
 	if l.departed(seat.Learner) || l.givesUpOn(seat, p) {
 		l.propose(roster.Abandon, seat.Learner, seat.Basis)
 		return
@@ -75,7 +77,14 @@ func (l *leader) driveLearner(seat *roster.Seat, p *learnerProgress) {
 	// Three other slots must be able to commit the seat entry that follows.
 	inThisSlot := func(i roster.Incarnation) bool { return i.Slot == learner.Slot }
 	others := slices.DeleteFunc(l.healthyVoters(p.target), inThisSlot)
-	if l.match(learner) < p.target || len(others) < roster.Quorum {
+	if len(others) < roster.Quorum {
+		// The group cannot do without the incumbent, so the learner would wait for ever.
+		if healthy := len(l.healthyVoters(p.target)) > len(others); healthy && seat.Basis != roster.Replacement && l.due(p.since+l.timing.Learner) {
+			l.propose(roster.Abandon, seat.Learner, seat.Basis)
+		}
+		return
+	}
+	if l.match(learner) < p.target {
 		return
 	}
 	if inThisSlot(l.me) && l.stepAsideFor(learner, p) {

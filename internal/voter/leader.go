@@ -35,7 +35,7 @@ type leader struct {
 	// Handoffs: contest.go and handoff.go.
 	contests   [roster.Slots]*contest
 	nominees   [roster.Slots]nominee
-	contested  [roster.Slots]bool // an incumbent has answered a challenge, so the slot has had two live processes
+	contested  [roster.Slots]bool // an incumbent has spoken since its slot was claimed, so the slot has had two live processes
 	learners   [roster.Slots]learnerProgress
 	diskTimes  flow.DiskTimes
 	writeTimes flow.DiskTimes

@@ -183,6 +183,8 @@ type (
 		// means that the process is in the middle of a roll call.
 		HasLeader bool `json:"Led"`
 		Busy      bool
+		// Leader is the one that it has, if it knows which.
+		Leader *roster.Process `json:",omitempty"`
 		// Live is the incarnation that it runs, if any.
 		Live       roster.Incarnation
 		Leaderless time.Duration

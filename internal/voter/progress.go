@@ -20,7 +20,7 @@ func (l *leader) healthyVoters(index uint64) (healthy []roster.Incarnation) {
 		if seat.Retired || l.match(i) < index || l.departed(seat.Voter) {
 			continue
 		}
-		if i == l.me || l.now-l.heardAt(i) < timeout {
+		if c := l.contact(i); i == l.me || !c.disconnected && l.now-c.heardAt < timeout {
 			healthy = append(healthy, i)
 		}
 	}

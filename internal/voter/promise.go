@@ -34,6 +34,9 @@ func (v *Voter) answerSurveys() {
 	switch m := v.member(); {
 	case m != nil && m.hasLeader():
 		a.HasLeader = true
+		if leader, ok := m.leaderHint(); ok {
+			a.Leader = &leader
+		}
 	case v.promiser() != nil || m != nil && m.writer.installing():
 		a.Busy = true
 	case m == nil && v.now < v.dir.busyUntil:

@@ -145,6 +145,7 @@ func (v *Voter) Receive(now time.Duration, m Message) {
 		v.receiveSurvey(m.From, body)
 	case *Answer:
 		v.coordinator.receiveAnswer(m.From, body)
+		v.role.receive(m.From, body)
 	case *Prepare:
 		v.promise(m.From, body)
 	case *PromiseNotice:

@@ -178,7 +178,7 @@ var coreMutants = []mutant{
 		{"voter/env.go", "e.now = e.cfg.Clock()\n\treturn e.now - began", "return 0 * began"},
 	}},
 	{"any process of a slot calls the roll", "TestTwoProcessesOfOneSlotDoNotSplitEveryRollCall", []edit{
-		{"voter/coordinator.go", " && verdict.Chosen[c.cfg.Slot].Boot == c.self.Boot", ""},
+		{"voter/coordinator.go", "c.surveys%outsiderTurn == 0", "true"},
 	}},
 	{"writing a seal passes for silence", "TestCopiesInASlowDirectoryDoNotTakeTheSlotInTurn", []edit{
 		{"voter/contest.go", "l.contested[incumbent.Slot] = true", ""},
@@ -197,6 +197,18 @@ var coreMutants = []mutant{
 	}},
 	{"a slow reader scans for every survey", "TestASlowReaderInALiveVotersDirectoryHasTimeToBeRefused", []edit{
 		{"voter/promise.go", "v.now < v.dir.busyUntil", "false"},
+	}},
+	{"an unreachable copy waits for ever", "TestACopyThatCannotReachTheLeaderItCopiesSaysThatItIsRefused", []edit{
+		{"voter/claimant.go", "unanswered > c.timing.Settle", "unanswered < 0"},
+	}},
+	{"a learner waits for ever for a third voter", "TestALearnerIsAbandonedIfTheGroupCannotDoWithoutItsIncumbent", []edit{
+		{"voter/handoff.go", "healthy && seat.Basis", "healthy && false && seat.Basis"},
+	}},
+	{"two at one address displace each other", "TestTwoSlowProcessesAtOneAddressDoNotTakeTheSlotInTurn", []edit{
+		{"voter/contest.go", "!l.contested[h.Slot] && ", ""},
+	}},
+	{"only a chosen process calls the roll", "TestTheOnlyProcessThatSawTheDeathsCallsTheRollThoughItIsNotChosen", []edit{
+		{"voter/coordinator.go", "c.surveys%outsiderTurn == 0", "false"},
 	}},
 	{"a hung learner keeps its slot", "TestALearnerWithAHungDiskGivesWayToARestart", []edit{
 		{"voter/handoff.go", " || p.rivalAt > p.progressAt+timeout", ""},
