@@ -56,3 +56,36 @@ Now, unless opening has begun or every group is still closed for it, a resumed r
 - **Not compressed.** Values are opaque, and may be encrypted already.
 - **Reservations are not backed up.** They are rebuilt from the aliases that sessions carry, since the two are cut at different instants and may disagree.
   Finding aliases that two sessions carry takes a hash table of all aliases in the command's memory.
+
+## Measured
+At 6c9b456, on one otherwise idle virtual machine with 32 AMD EPYC cores and one disk, which all the voters and the backup's folder shared. Backups were encrypted.
+
+**Writes during a backup.** Twenty groups, each with 22,500 sessions of 1 KiB and its 2,125 operations a second. Each step lasted 8 s, in which one backup followed
+another. No operation failed, no answer was wrong, and there was no election.
+
+    go run ./tools/measure --fleet 20 backup --duration 8s --max-rates 200,50,5000
+
+| write p50 / p99, ms | run 1 | run 2 | run 3 | one backup takes |
+|---|---|---|---|---|
+| no backup | 6.6 / 27.3 | 5.3 / 9.3 | 5.6 / 12.7 | |
+| `--max-rate 50` | 7.0 / 27.5 | 6.6 / 15.4 | 5.7 / 10.6 | 9.1 s |
+| **`--max-rate 200`**, the default | 7.6 / 21.9 | 6.0 / 13.5 | 6.0 / 13.4 | 2.3 to 2.4 s |
+| in effect unlimited | 12.4 / 26.1 | 11.8 / 21.9 | 7.9 / 15.9 | 0.9 to 1.5 s |
+
+At the default, p99 stayed under 15 ms in two runs of three. Run 1 missed with no backup at all; its virtual processors waited 13 s for the host's, against 1 to 3 s in the others.
+The default adds 0.4 to 1 ms to the median. With no limit the median grows by 2 to 7 ms and every run misses, so the limit stays. These runs are too noisy
+to show that 50 is any better than 200, and at 50 MiB/s, 9 million sessions of 1 KiB would take three minutes.
+
+**Nine million sessions.** Each had a value of 256 bytes, a tag, an alias and an expiry: 2,779 MiB in all. A backup of 400 groups was restored into 40, and those were backed up again.
+
+    go run ./tools/measure --fleet 40 restore --sessions 9000000 --value-size 256
+
+| | run 1 | run 2 | run 3 |
+|---|---|---|---|
+| the plan, which verifies all of it | 1.6 s | 1.5 s | 1.5 s |
+| the restore | 71.2 s | 45.7 s | 38.4 s |
+| the backup, with no load | 14.2 s | 14.0 s | 14.1 s |
+
+The backup's time is that of its rate limit. **Not measured:** values of 1 KiB, of which five copies did not fit that disk, and a fleet on many machines.
+By arithmetic, such a backup takes about 50 s. Such a restore would miss two minutes on this one machine, where all five copies go to one disk.
+On a real fleet it is spread over all the disks, and all of it passes through the operator's machine, which needs about 85 MB/s to meet two minutes.
