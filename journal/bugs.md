@@ -127,3 +127,6 @@ Each has a regression test.
 - A group stayed latched although a second process of one slot had the evidence to restart it. Found by `sim.TestRandomWithTightLimits`; `sim.TestTheOnlyProcessThatSawTheDeathsCallsTheRollThoughItIsNotChosen`.
 - A refused process with a voter's name and a very slow disk forgot the leader between claims, and stranded that voter's clients. Found by `sim.TestRandom`, seed 2676; it has no test of its own.
 - A leader counted voters that had just closed their connections as healthy, retired an incumbent on the strength of them, and lost its quorum. Found by, and tested by, `sim.TestALearnerIsAbandonedIfTheGroupCannotDoWithoutItsIncumbent`.
+- `recover` gave a source its unfinished moves unsigned, so if it had lost the freeze, the target refused the parcel for ever. Found by reading; `main.TestAMoveFinishesAfterItsSourceHasLostEverything`.
+- Any group's key could claim every hash slot in its route, and so draw all the fleet's clients to itself. Found while writing SECURITY.md; `routes.TestAGroupCannotClaimWhatNoOperatorGaveIt`.
+- `restore` took a fleet that had shrunk below its first size for one with a stale `fleet.toml`. Found by reading; `main.TestResizeUnderUp`.

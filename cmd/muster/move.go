@@ -21,6 +21,7 @@ type moveCmd struct {
 	Key       []string `sep:"none" placeholder:"KEY" help:"Move this key's hash slot. It may be repeated."`
 	To        *int     `placeholder:"G" help:"The group that is to own them."`
 	Finish    bool     `help:"Instead, only finish the moves that have been ordered."`
+	Renew     bool     `help:"Instead, pass one hash slot from each group to the next, so that a new operator's key has signed what they all own."`
 	moveFlags
 }
 
@@ -42,7 +43,12 @@ func (c *moveCmd) Run(ctx context.Context) error {
 		return err
 	}
 	mover := c.mover(f)
-	plan, err := mover.PlanMoves(func(m keyspace.Map) []keyspace.Transfer { return m.Gather(target, hashSlots) })
+	plan, err := mover.PlanMoves(func(m keyspace.Map) []keyspace.Transfer {
+		if c.Renew {
+			return m.Rotate()
+		}
+		return m.Gather(target, hashSlots)
+	})
 	if err != nil {
 		return err
 	}
@@ -64,8 +70,8 @@ func (c *moveCmd) Run(ctx context.Context) error {
 
 // chosen returns the hash slots that the flags name, in rising order.
 func (c *moveCmd) chosen() (ranges []keyspace.Range, err error) {
-	if some := len(c.HashSlots)+len(c.Key) > 0; some == c.Finish || some != (c.To != nil) {
-		return nil, errors.New("say either --hash-slots or --key, with --to; or --finish alone")
+	if some := len(c.HashSlots)+len(c.Key) > 0; some == (c.Finish || c.Renew) || some != (c.To != nil) {
+		return nil, errors.New("say either --hash-slots or --key, with --to; or --finish or --renew alone")
 	}
 	var chosen [keyspace.HashSlots]bool
 	for _, key := range c.Key {

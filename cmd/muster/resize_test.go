@@ -12,7 +12,9 @@ import (
 	"testing"
 
 	"example.com/muster/client"
+	"example.com/muster/internal/adminapi"
 	"example.com/muster/internal/fleet"
+	"example.com/muster/internal/keyspace"
 	"example.com/muster/internal/rig"
 	"example.com/muster/internal/rig/rigtest"
 )
@@ -133,6 +135,71 @@ func TestAStaleFolderCanNeitherMoveNorRecover(t *testing.T) {
 	writeWitnesses(t, f)
 	wantText(t, f.MustRun("resize", "--groups", "2"), "4001 hash slots") // so group 0 did not take them back
 	readWitnesses(t, f)
+}
+
+// The source loses its freeze with its disks, so it is the founding that sends the parcel.
+func TestAMoveFinishesAfterItsSourceHasLostEverything(t *testing.T) {
+	t.Parallel()
+	f := rigtest.New(t, rig.Options{Groups: 2})
+	voters := f.Boot()
+	moves, err := f.Config.Moves()
+	must(t, err)
+	move, err := keyspace.NewMove(f.Config.Name, moves.Finished, 1, keyspace.Range{Last: 4000})
+	must(t, err)
+	moves.Unfinished = append(moves.Unfinished, move)
+	must(t, f.Config.RecordMoves(moves))
+	rig.Kill(voters[0]...)
+	for _, p := range voters[0] {
+		f.Wipe(p.Data)
+		f.Start(p.Place)
+	}
+	f.Await("a plan is confirmed", func() error { return f.Recover(0) })
+	writeWitnesses(t, f)
+	wantText(t, follow(t, f, awaitStatus(f, "1 unfinished move")), "Done")
+}
+
+// Once every voter has restarted, only the groups' deeds can say where a retired group's hash slots went.
+func TestTheMapOutlivesARestartARecoveryAndANewOperatorKey(t *testing.T) {
+	t.Parallel()
+	f := rigtest.New(t, rig.Options{Groups: 3})
+	voters := f.Boot()
+	f.MustRun("resize", "--groups", "2", "--linger", "0s")
+	rig.Kill(voters[2]...)
+	all := slices.Concat(voters[:2]...)
+	restart := func(wipe ...*rig.Process) {
+		rig.Kill(all...)
+		for _, p := range wipe {
+			f.Wipe(p.Data)
+		}
+		for i, p := range all {
+			all[i] = p.Restart()
+		}
+	}
+	expectMap := func() {
+		f.AwaitReady(all...)
+		want, err := f.Config.Keyspace().MarshalJSON()
+		must(t, err)
+		for _, p := range all {
+			f.Await("the map", func() error {
+				if got, err := f.Get(p.Addr(), adminapi.MapPath); strings.TrimSpace(string(got)) != string(want) {
+					return fmt.Errorf("%v has %s, %v", p, got, err)
+				}
+				return nil
+			})
+		}
+	}
+	restart(all[:5]...)
+	f.Await("a plan is confirmed", func() error { return f.Recover(0) })
+	expectMap()
+
+	scratch := rigtest.New(t, rig.Options{}).Config.Dir
+	for _, name := range []string{"operator/operator.key", "credentials/operators.pem"} {
+		must(t, os.Rename(filepath.Join(scratch, name), filepath.Join(f.Config.Dir, name)))
+	}
+	restart()
+	f.AwaitReady(all...)
+	f.MustRun("move", "--renew")
+	expectMap()
 }
 
 // A consumer that has stopped keeps the last hash slots of a group from leaving.

@@ -209,8 +209,9 @@ func (m *Mover) moveSome(ctx context.Context, t keyspace.Transfer) (int, error) 
 // carryOut repeats a recorded order until the source has dropped and the target has installed,
 // and then records it as finished. groups are a recent look at the two, or nil.
 func (m *Mover) carryOut(ctx context.Context, recorded *keyspace.Move, groups []*Group) error {
-	move := *recorded
-	move.Sign(m.key)
+	m.mu.Lock()
+	move := *m.record.Order(*recorded, m.key)
+	m.mu.Unlock()
 	err := m.until(ctx, "the move of "+move.String(), func(ctx context.Context) error {
 		if groups == nil {
 			groups = m.Look(ctx, move.Source, move.Target)

@@ -56,6 +56,9 @@ func (c *Client) deliver(ctx context.Context, addr string, order voter.Order, ke
 			return err
 		}
 	}
+	if order.Ledger != nil {
+		order.Ledger = order.Ledger.SignedFor(order.Group, key)
+	}
 	order.Sign(key)
 	return c.call(ctx, http.MethodPost, addr, adminapi.OrderPath, order, nil)
 }

@@ -92,6 +92,22 @@ func (m Map) Gather(target int, hashSlots []Range) (transfers []Transfer) {
 	return transfers
 }
 
+// Rotate returns transfers by which each group that has hash slots passes one to the next, and so gets a new deed.
+func (m Map) Rotate() (transfers []Transfer) {
+	for group := range m.groups {
+		if one, _ := Split(m.RangesOf(group), 1); len(one) > 0 {
+			transfers = append(transfers, Transfer{Source: group, HashSlots: one})
+		}
+	}
+	if len(transfers) < 2 {
+		return nil
+	}
+	for i := range transfers {
+		transfers[i].Target = transfers[(i+1)%len(transfers)].Source
+	}
+	return transfers
+}
+
 // After returns the map as it will be after some transfers that were planned from it.
 func (m Map) After(transfers []Transfer) Map {
 	var news []Range

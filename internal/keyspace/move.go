@@ -20,7 +20,9 @@ type Move struct {
 	Target      int `json:"target"`
 	// HashSlots are as they will be afterwards: the target's, each at its next epoch.
 	HashSlots []Range `json:"hash_slots"`
-	Signature []byte  `json:"signature,omitempty"`
+	// Deed is the target's from the install on. The target is in no other move meanwhile.
+	Deed      *Deed  `json:"deed,omitempty"`
+	Signature []byte `json:"signature,omitempty"`
 }
 
 // NewMove returns the unsigned order that moves hash slots from their owner in m to
@@ -132,6 +134,8 @@ type Ledger struct {
 	Finished Map `json:"finished"`
 	// Unfinished are the other moves that have been ordered. No two have a hash slot in common.
 	Unfinished []Move `json:"unfinished,omitempty"`
+	// Deed is for the group that is being founded, and so is not in the folder.
+	Deed *Deed `json:"deed,omitempty"`
 }
 
 // Check verifies that the ledger is well formed.

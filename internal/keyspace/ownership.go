@@ -11,6 +11,8 @@ type Ownership struct {
 	Map Map
 	// Frozen are the moves from here that have yet to be dropped. Map already gives their hash slots to the target.
 	Frozen []Move
+	// Deed is the latest that the group has been given, or nil.
+	Deed *Deed
 }
 
 // Serves reports whether the group answers for a hash slot.

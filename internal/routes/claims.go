@@ -7,9 +7,9 @@ import (
 )
 
 // maxClaims leaves room in one datagram for five addresses of 60 bytes.
-const maxClaims = 900
+const maxClaims = 840
 
-// Claims are the hash slots that have moved to a group, with their epochs. Those of
+// Claims are the hash slots of a group's [keyspace.Deed], with their epochs. Those of
 // epoch 0 are left out, since every voter's map begins with them. So a group that only
 // gives hash slots away has no news.
 //
@@ -50,14 +50,19 @@ func (c Claims) ranges(group int) (ranges []keyspace.Range, ok bool) {
 
 // StateOwnership sets what a route says of its group's hash slots.
 func (r *Route) StateOwnership(o *keyspace.Ownership) {
-	r.Claims, r.Stamp.Moves = ClaimsOf(o.Claims()), 0
-	// A freeze, a drop and an install each add at least one for every hash slot that they touch.
+	if o.Deed == nil {
+		return
+	}
+	r.Claims, r.Stamp.Moves = ClaimsOf(o.Deed.HashSlots), 0
+	copy(r.deed[:], o.Deed.Signature)
 	for _, moved := range o.Map.Moved() {
-		r.Stamp.Moves += 2 * uint64(moved.Len()) * uint64(moved.Epoch)
+		r.Stamp.Moves += uint64(moved.Len()) * uint64(moved.Epoch)
 	}
-	for _, m := range o.Frozen {
-		for _, frozen := range m.HashSlots {
-			r.Stamp.Moves -= uint64(frozen.Len())
-		}
-	}
+}
+
+// lacksDeed reports whether a route's claims would change a map, and no operator has signed them.
+func (c *Config) lacksDeed(r groupRoute, m keyspace.Map) bool {
+	claimed, _ := r.Claims.ranges(r.group)
+	deed := keyspace.Deed{HashSlots: claimed, Signature: r.deed[:]}
+	return !m.With(claimed...).Same(m) && !deed.SignedBy(c.Operators)
 }

@@ -12,7 +12,7 @@ import (
 // owning returns a group's route once it has been told of the given moves.
 func owning(r Route, group int, m keyspace.Map) Route {
 	r = elected(r, 1)
-	r.StateOwnership(&keyspace.Ownership{Group: group, Map: m})
+	r.StateOwnership(&keyspace.Ownership{Group: group, Map: m, Deed: keyspace.NewDeed(m, group, operatorKey)})
 	return r
 }
 
@@ -62,6 +62,28 @@ func TestAGroupThatIsNotInTheFilesYetIsSkippedAndLearntLater(t *testing.T) {
 	l.reread()
 	if l.receive(datagram); l.Map().Route(1).Leader != 2 || l.Map().Keyspace.Owner(0) != 2 || l.Map().Keyspace.Owner(100) != 0 {
 		t.Fatalf("with three, its map is %+v", l.Map())
+	}
+}
+
+func TestAGroupCannotClaimWhatNoOperatorGaveIt(t *testing.T) {
+	given := keyspace.Even(3).With(keyspace.Range{Last: 99, Group: 1, Epoch: 1})
+	stolen := given.With(keyspace.Range{Last: keyspace.HashSlots - 1, Group: 1, Epoch: 9})
+	for what, deed := range map[string]*keyspace.Deed{
+		"its own signature": keyspace.NewDeed(stolen, 1, groupKey(1)),
+		"an earlier deed's": {HashSlots: stolen.Moved(), Signature: keyspace.NewDeed(given, 1, operatorKey).Signature},
+	} {
+		l := newListener(t, 3)
+		for term := uint64(2); term < 2*maxUnchecked; term++ {
+			r := elected(l.defaults[1], term)
+			r.StateOwnership(&keyspace.Ownership{Group: 1, Map: stolen, Deed: deed})
+			if l.hear(1, 1, r); l.Map().Route(1).Stamp.Term != r.Stamp.Term || len(l.Map().Keyspace.Moved()) > 0 {
+				t.Fatalf("with %s, the route is %+v and the map has %v", what, l.Map().Route(1).Stamp, l.Map().Keyspace.Moved())
+			}
+		}
+	}
+	l := newListener(t, 3)
+	if l.hear(2, 2, owning(l.defaults[2], 1, given)); len(l.Map().Keyspace.Moved()) > 0 {
+		t.Errorf("with another group's deed, the map has %v", l.Map().Keyspace.Moved())
 	}
 }
 

@@ -27,7 +27,8 @@ type Config struct {
 	Group, Slot int
 	Addr        string // this process's client address, as it advertises it
 
-	GroupKey ed25519.PrivateKey // signs this group's route
+	GroupKey  ed25519.PrivateKey  // signs this group's route
+	Operators []ed25519.PublicKey // check claims to hash slots
 
 	// Found is given client addresses at which processes of this group have
 	// been seen, while Seek is on. They may be stale or repeated. It is called

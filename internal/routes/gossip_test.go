@@ -25,6 +25,8 @@ func groupKey(group int) ed25519.PrivateKey {
 	return ed25519.NewKeyFromSeed(fmt.Appendf(nil, "%32d", group))
 }
 
+var operatorKey = groupKey(-1)
+
 var groupKeys = sync.OnceValue(func() (keys []ed25519.PublicKey) {
 	for group := range grownFleet {
 		keys = append(keys, groupKey(group).Public().(ed25519.PublicKey))
@@ -34,6 +36,7 @@ var groupKeys = sync.OnceValue(func() (keys []ed25519.PublicKey) {
 
 func withKeys(cfg Config) Config {
 	cfg.Key, cfg.GroupKey, cfg.GroupKeys = testKey, groupKey(cfg.Group), groupKeys()[:len(cfg.Defaults)]
+	cfg.Operators = []ed25519.PublicKey{operatorKey.Public().(ed25519.PublicKey)}
 	return cfg
 }
 

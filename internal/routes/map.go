@@ -42,6 +42,9 @@ type Route struct {
 	Members [slots]string // client addresses, host:port; empty for a vacant slot
 	Claims  Claims
 
+	deed signature // the operator's, of the claims
+	// unproven means that the deed is bad, so that the claims are passed on but not believed.
+	unproven  bool
 	signature signature // zero if this voter made the route
 	doubt     *doubt    // nil if the signature was checked on arrival
 }
@@ -50,7 +53,7 @@ type Route struct {
 func (r *Route) LeaderAddr() string { return r.Members[r.Leader] }
 
 func (r *Route) samePlaces(o *Route) bool {
-	return r.Leader == o.Leader && r.Members == o.Members && r.Claims == o.Claims
+	return r.Leader == o.Leader && r.Members == o.Members && r.Claims == o.Claims && r.deed == o.deed
 }
 
 // supersedes is a total order, so that voters who have heard the same routes
@@ -64,6 +67,7 @@ func (r *Route) supersedes(o *Route) bool {
 		cmp.Compare(r.Leader, o.Leader),
 		slices.Compare(r.Members[:], o.Members[:]),
 		cmp.Compare(r.Claims, o.Claims),
+		slices.Compare(r.deed[:], o.deed[:]),
 	) > 0
 }
 

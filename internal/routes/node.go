@@ -157,7 +157,7 @@ func (n *node) list(r groupRoute) {
 	old := n.current.listed[r.group]
 	n.hasDoubts = n.hasDoubts || r.doubt != nil
 	n.editable().listed[r.group] = r.Route
-	if r.Claims != old.Claims {
+	if (r.Claims != old.Claims || old.unproven) && !r.unproven {
 		claimed, _ := r.Claims.ranges(r.group)
 		n.current.Keyspace = n.current.Keyspace.With(claimed...)
 	}

@@ -103,13 +103,15 @@ func (n *node) screen(m *message, current *Map, mayDefer bool) (sawForgery bool)
 		if listed.doubt != nil {
 			r.doubt.depth += listed.doubt.depth
 		}
-		isElection := r.Members == listed.Members && r.Claims == listed.Claims && r.signature != signature{}
+		isElection := r.Members == listed.Members && r.Claims == listed.Claims && r.deed == listed.deed && r.signature != signature{}
 		if mayDefer && isElection && r.group != n.Group && r.doubt.depth <= maxUnchecked {
+			r.unproven = listed.unproven
 			return false
 		}
 		r.doubt.previous = new(Route) // so that nothing else is checked
 		isForged := r.checked() != r.Route
 		r.doubt, sawForgery = nil, sawForgery || isForged
+		r.unproven = !isForged && n.lacksDeed(r, current.Keyspace)
 		return isForged
 	})
 	return sawForgery

@@ -18,7 +18,7 @@ import (
 //	seeking   3  group:v  addr
 //	seen      4  group:v  addr
 //	total     5  hash:4
-//	owner     6  as a route, but before the signature:  moves:v  length:v  claims
+//	owner     6  as a route, but before the signature:  moves:v  length:v  claims  deed:64
 //	forgery   7
 //	addr      length:1  bytes
 //
@@ -153,7 +153,7 @@ func (r *Route) statesOwnership() bool { return r.Stamp.Moves != 0 || r.Claims !
 
 func appendOwnership(b []byte, r *Route) []byte {
 	b = binary.AppendUvarint(binary.AppendUvarint(b, r.Stamp.Moves), uint64(len(r.Claims)))
-	return append(b, r.Claims...)
+	return append(append(b, r.Claims...), r.deed[:]...)
 }
 
 func appendDigest(b []byte, d *digest) []byte {
@@ -281,6 +281,7 @@ func (r *reader) route(kind byte) groupRoute {
 	if kind == kindOwner {
 		route.Stamp.Moves = r.uvarint()
 		route.Claims = Claims(r.take(int(min(r.uvarint(), maxFragmented))))
+		route.deed = signature(r.take(len(route.deed)))
 		_, wellFormed := route.Claims.ranges(group)
 		r.require(wellFormed)
 	}

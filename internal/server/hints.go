@@ -22,7 +22,7 @@ func (s *server) newGossip(conn *net.UDPConn) (*routes.Gossip, error) {
 		return new(routesLayout(latest))
 	}
 	return routes.New(routes.Config{
-		Layout: routesLayout(inUse), Reread: reread, Key: s.credentials.HintKey, GroupKey: s.credentials.GroupKey,
+		Layout: routesLayout(inUse), Reread: reread, Key: s.credentials.HintKey, GroupKey: s.credentials.GroupKey, Operators: s.credentials.Operators,
 		Group: s.cfg.Group, Slot: s.cfg.Slot, Addr: s.cfg.addr(),
 		Found:   func(addrs []string) { s.loop.Post(func() { s.voter.Discover(addrs...) }) },
 		Carried: s.receiveMarks,

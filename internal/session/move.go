@@ -35,6 +35,7 @@ type moves struct {
 	// reaches it, which is what it was first given, since no map says otherwise.
 	ownership *keyspace.Ownership
 	digest    uint64 // of the hash slots that it serves
+	deed      *keyspace.Deed
 	// outgoing are frozen and not dropped, and incoming are begun and not served. Within
 	// each list, no two have a hash slot in common.
 	outgoing, incoming []*parcel
@@ -100,7 +101,7 @@ func (ms *moves) mapFor(m *keyspace.Move) keyspace.Map {
 
 // publish must follow every change of the map, or of the outgoing parcels.
 func (ms *moves) publish(group int, m keyspace.Map) {
-	ms.ownership, ms.digest = &keyspace.Ownership{Group: group, Map: m}, m.Digest(group)
+	ms.ownership, ms.digest = &keyspace.Ownership{Group: group, Map: m, Deed: ms.deed}, m.Digest(group)
 	for _, p := range ms.outgoing {
 		if p.phase != resent {
 			ms.ownership.Frozen = append(ms.ownership.Frozen, p.move)
@@ -249,6 +250,7 @@ func (s *Store) stepMoves() {
 		}
 		if p.phase == unpacking && len(p.pieces) == 0 {
 			ms.incoming, i = slices.Delete(ms.incoming, i, i+1), i-1
+			ms.deed = p.move.Deed
 			ms.publish(p.move.Target, ms.ownership.Map.With(p.move.HashSlots...))
 		}
 	}
@@ -276,6 +278,7 @@ func (s *Store) Reconcile(group int, ledger *keyspace.Ledger) {
 	}
 	finished := func(p *parcel) bool { return !all(ledger.Finished, &p.move, isBefore) }
 	ms.outgoing, ms.incoming = slices.DeleteFunc(ms.outgoing, finished), slices.DeleteFunc(ms.incoming, finished)
+	ms.deed = ledger.DeedAfter(ms.deed)
 	ms.publish(group, next)
 	s.absences, s.level = absences{}, max(s.level, (&Op{Kind: Freeze}).Level())
 	for i := range ledger.Unfinished {

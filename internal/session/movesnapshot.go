@@ -11,9 +11,10 @@ import (
 
 // In a snapshot, one item has the moves in JSON, and the parcels' pieces follow it as items of their own.
 type savedMoves struct {
-	Group   int           `json:"group"`
-	Map     keyspace.Map  `json:"map"`
-	Parcels []savedParcel `json:"parcels,omitempty"`
+	Group   int            `json:"group"`
+	Map     keyspace.Map   `json:"map"`
+	Parcels []savedParcel  `json:"parcels,omitempty"`
+	Deed    *keyspace.Deed `json:"deed,omitempty"`
 }
 
 type savedParcel struct {
@@ -31,7 +32,7 @@ type savedPiece struct {
 }
 
 func (ms *moves) save() (text []byte, pieces []savedPiece) {
-	saved := savedMoves{Group: ms.ownership.Group, Map: ms.ownership.Map}
+	saved := savedMoves{Group: ms.ownership.Group, Map: ms.ownership.Map, Deed: ms.deed}
 	for i, p := range slices.Concat(ms.outgoing, ms.incoming) {
 		saved.Parcels = append(saved.Parcels, savedParcel{p.move, p.since, p.phase, p.row, []byte(p.shipment)})
 		for _, piece := range p.pieces {
@@ -62,6 +63,7 @@ func (l *Loader) moves(text []byte) error {
 		}
 		l.parcels = append(l.parcels, p)
 	}
+	ms.deed = saved.Deed
 	ms.publish(saved.Group, saved.Map)
 	return nil
 }
