@@ -13,7 +13,8 @@ const idWindow = 2 * time.Minute
 // check judges the whole history.
 func (h *history) check(l *ledger) {
 	for key, ops := range h.ops {
-		checkSession(l, ops, h.events[key], h.drained[key/keysPerGroup])
+		ops = slices.DeleteFunc(ops, func(o op) bool { return h.endOfRecord > 0 && o.to > h.endOfRecord })
+		checkSession(l, ops, h.events[key], h.drained)
 		l.Counts["operations"] += len(ops)
 		l.Counts["expiry events"] += len(h.events[key])
 		for i := range ops {
@@ -27,6 +28,11 @@ func (h *history) check(l *ledger) {
 	h.checkReadiness(l)
 	h.checkBans(l)
 	h.checkAliases(l)
+	slices.Sort(h.seenTransfers)
+	for _, serial := range h.refusedTransfers {
+		_, seen := slices.BinarySearch(h.seenTransfers, serial)
+		l.judge(certain, !seen, "transaction %d failed, yet a reader saw its writes", serial)
+	}
 }
 
 func (h *history) checkRepeats(l *ledger) {
@@ -51,8 +57,8 @@ func (h *history) checkReadiness(l *ledger) {
 	ready := slices.DeleteFunc(slices.Clone(h.probes), func(p probe) bool { return !p.ready })
 	slices.SortFunc(ready, func(a, b probe) int { return cmp.Compare(a.to, b.to) })
 	asked := slices.SortedFunc(slices.Values(ready), func(a, b probe) int { return cmp.Compare(a.from, b.from) })
-	var era [groups]uint64
-	var newest [groups][slots]probe
+	var era [maxGroups]uint64
+	var newest [maxGroups][slots]probe
 	holders := map[[4]uint64]probe{}
 	for _, p := range asked {
 		for ; ready[0].to < p.from; ready = ready[1:] {

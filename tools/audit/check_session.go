@@ -70,7 +70,7 @@ type timeline struct {
 }
 
 func checkSession(l *ledger, ops []op, events []event, drained bool) {
-	var writes, reads, others []*op
+	var writes, reads, others, restored []*op
 	for i := range ops {
 		o := &ops[i]
 		if o.reworded {
@@ -80,6 +80,8 @@ func checkSession(l *ledger, ops []op, events []event, drained bool) {
 			return // nothing can be said of this session's states
 		}
 		switch {
+		case o.restored:
+			restored = append(restored, o)
 		case o.outcome != done:
 			others = append(others, o)
 		case o.verb == get:
@@ -96,6 +98,9 @@ func checkSession(l *ledger, ops []op, events []event, drained bool) {
 	t.closeWindows()
 	for _, o := range others {
 		t.fit(o)
+	}
+	for _, o := range restored {
+		t.fitBackup(o)
 	}
 	t.checkPipelines(slices.Concat(writes, reads))
 	t.checkEvents(events, drained)
@@ -183,10 +188,23 @@ func (t *timeline) fit(o *op) {
 	}
 }
 
+// fitBackup requires a restored session to be as it was at some instant of the backup,
+// but with a version and a fence that it has never had.
+func (t *timeline) fitBackup(o *op) {
+	fits, fresh := false, true
+	for i, s := range t.states[:len(t.states)-1] {
+		same := s.present == (o.outcome == done) && (!s.present || s.value == o.value && s.owner == o.owner)
+		fits = fits || same && o.overlaps(span{s.began.from, t.states[i+1].began.to})
+		fresh = fresh && (o.outcome != done || o.got.version > s.version && o.got.fence > s.fence)
+	}
+	t.judge(backedUp, fits, "%v is no state that the session had during the backup", o)
+	t.judge(growth, fresh, "%v was restored with an old version or fence", o)
+}
+
 // checkPipelines requires one connection's commands to meet the versions in order. It leaves out
 // writes that an earlier connection may have carried.
 func (t *timeline) checkPipelines(ops []*op) {
-	ops = slices.DeleteFunc(ops, func(o *op) bool { return o.doubted })
+	ops = slices.DeleteFunc(ops, func(o *op) bool { return o.doubted || o.place == place{} })
 	slices.SortFunc(ops, func(a, b *op) int {
 		return cmp.Or(cmp.Compare(a.place.conn, b.place.conn), cmp.Compare(a.place.command, b.place.command))
 	})

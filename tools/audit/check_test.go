@@ -2,7 +2,6 @@ package main
 
 import (
 	"go/build"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -14,7 +13,7 @@ func during(from, to time.Duration) span {
 
 // honest returns a small history that keeps every promise.
 func honest() *history {
-	h := &history{drained: [groups]bool{true}}
+	h := &history{drained: true}
 	h.ops[0] = []op{
 		0:  {span: during(0, 10), verb: create, value: 1, owner: 1, outcome: done, got: stamp{10, 10}},
 		1:  {span: during(20, 90), verb: update, quoted: stamp{10, 10}, value: 2, outcome: done, got: stamp{11, 10}},
@@ -27,6 +26,7 @@ func honest() *history {
 		8:  {span: during(250, 260), verb: get, outcome: absent},
 		9:  {span: during(300, 310), verb: create, value: 5, owner: 5, outcome: done, got: stamp{20, 20}},
 		10: {span: during(400, 410), verb: get, value: 5, owner: 5, ttl: -1, outcome: done, got: stamp{20, 20}, readBack: true},
+		11: {span: during(95, 105), verb: get, value: 2, owner: 1, outcome: done, got: stamp{30, 30}, restored: true},
 	}
 	for i := range h.ops[0] {
 		o := &h.ops[0][i]
@@ -44,6 +44,7 @@ func honest() *history {
 	h.bans = []ban{{span: during(95, 500), rule: noCopy, host: 1}}
 	h.tenures = []tenure{{"ip", "a", during(0, 40), during(10, 30)}, {"ip", "b", during(35, 80), during(50, 70)}}
 	h.lookups = []lookup{{during(15, 20), "ip", "a"}, {during(32, 45), "ip", ""}}
+	h.seenTransfers, h.refusedTransfers = []int32{9, 7}, []int32{8}
 	return h
 }
 
@@ -88,6 +89,10 @@ func TestTheCheckerCatchesDoctoredHistories(t *testing.T) {
 		{"two processes in one incarnation", oneHolder, func(h *history, _ []op) { h.probes[1].generation = 1 }},
 		{"a copy that is ready", noCopy, func(h *history, _ []op) { h.probes[2].ready = true }},
 		{"a copy that answers", noCopy, func(_ *history, ops []op) { ops[5].host = 1 }},
+		{"a backup that lacks a saved write", backedUp, func(_ *history, ops []op) { ops[11].value = 1 }},
+		{"a backup that lacks a session", backedUp, func(_ *history, ops []op) { ops[11].outcome = absent }},
+		{"a fence that survives a restore", growth, func(_ *history, ops []op) { ops[11].got.fence = 20 }},
+		{"a failed transaction that was seen", certain, func(h *history, _ []op) { h.refusedTransfers[0] = 7 }},
 		{"an alias on two sessions", oneAlias, func(h *history, _ []op) { h.tenures[1].certain = during(25, 70) }},
 		{"a hidden alias", findable, func(h *history, _ []op) { h.lookups[0].key = "" }},
 		{"an alias that leads astray", findable, func(h *history, _ []op) { h.lookups[1] = lookup{during(42, 45), "ip", "a"} }},
@@ -100,9 +105,17 @@ func TestTheCheckerCatchesDoctoredHistories(t *testing.T) {
 	}
 }
 
+// The Go client is a subject of the audit. Nothing else may depend on it or on the rest of Muster.
 func TestTheAuditSharesNoCodeWithMuster(t *testing.T) {
 	p, err := build.ImportDir(".", 0)
-	if err != nil || slices.ContainsFunc(p.Imports, func(path string) bool { return strings.HasPrefix(path, "example.com/muster") }) {
-		t.Error(p.Imports, err)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for path, uses := range p.ImportPos {
+		for _, use := range uses {
+			if strings.HasPrefix(path, "example.com/muster") && (path != "example.com/muster/client" || use.Filename != "goclient.go") {
+				t.Errorf("%s imports %s", use.Filename, path)
+			}
+		}
 	}
 }

@@ -9,57 +9,57 @@ import (
 	"time"
 )
 
-// closing faults come after the shuffled ones, in every group. By then each voter has
-// annexes, the files that hold its older replies, and has begun to drop them.
+// closing faults come after the shuffled ones, half in each group. By then each voter has
+// reply segments, the files that hold its older replies, and has begun to drop them.
 var closing = []fault{
-	{"kill two, spoil an annex of each", nothing, spoilAnnexes(2, 2)},
-	{"kill five, spoil an annex of one", rollCall, spoilAnnexes(slots, 1)},
-	{"kill five, spoil an annex of two", operator, spoilAnnexes(slots, 2)},
-	{"spoil an annex under two live voters, kill five", operator, spoilLiveAnnexes},
+	{"kill two, spoil a reply segment of each", nothing, spoilReplies(2, 2)},
+	{"kill five, spoil a reply segment of one", rollCall, spoilReplies(slots, 1)},
+	{"kill five, spoil a reply segment of two", operator, spoilReplies(slots, 2)},
+	{"spoil a reply segment under two live voters, kill five", operator, spoilLiveReplies},
 	{"replace a healthy leader", nothing, replaceLeader(false)},
 	{"replace a healthy leader, and kill it", nothing, replaceLeader(true)},
 	{"need a laggard for the quorum", nothing, needLaggard},
 	{"restart four in turn, behind the fifth's back", nothing, outgrow},
 }
 
-// awaitAnnexes gives each voter time to write two. At a low rate it may not; the counts show that.
-func (g *group) awaitAnnexes(ps []*process) {
+// awaitReplySegments gives each voter time to write two. At a low rate it may not; the counts show that.
+func (g *group) awaitReplySegments(ps []*process) {
 	g.await(func() bool {
-		return !slices.ContainsFunc(ps, func(p *process) bool { return len(annexes(p)) < 2 })
+		return !slices.ContainsFunc(ps, func(p *process) bool { return len(replySegments(p)) < 2 })
 	})
 	time.Sleep(time.Second) // for the snapshot that needs them
 }
 
-func annexes(p *process) []string {
+func replySegments(p *process) []string {
 	names, _ := filepath.Glob(filepath.Join(p.disk, strings.Repeat("?", 16), "*.annex")) // not those set aside
 	return names
 }
 
-// spoil damages the last annex but one: the oldest may be needless, and the newest not yet needed.
+// spoil damages the last reply segment but one: the oldest may be needless, and the newest not yet needed.
 func (g *group) spoil(p *process) {
-	names := annexes(p)
+	names := replySegments(p)
 	if len(names) < 2 {
 		return
 	}
 	name, other := names[len(names)-2], names[len(names)-1]
-	how := []string{"deleted", "cut short", "rotten", "overwritten by the next"}[g.dice.IntN(4)]
+	how := []string{"deleted", "cut short", "rotten", "overwritten by the next"}[g.rng.IntN(4)]
 	switch how { // a live voter may have dropped the file meanwhile
 	case "deleted":
 		_ = os.Remove(name)
 	case "cut short":
-		_ = os.Truncate(name, g.dice.Int64N(1000))
+		_ = os.Truncate(name, g.rng.Int64N(1000))
 	case "rotten":
-		rot(p.disk, filepath.Base(name), g.dice.Int64N(1000))
+		rot(p.disk, filepath.Base(name), g.rng.Int64N(1000))
 	default:
 		copyOver(other, name, 0)
 	}
 	g.note("%s: %s", name, how)
-	g.add(g.Counts, "annexes "+how, 1)
+	g.add(g.Counts, "reply segments "+how, 1)
 }
 
-func spoilAnnexes(killed, spoiled int) func(*group, []*process) {
+func spoilReplies(killed, spoiled int) func(*group, []*process) {
 	return func(g *group, v []*process) {
-		g.awaitAnnexes(v[:spoiled])
+		g.awaitReplySegments(v[:spoiled])
 		g.kill(v[:killed]...)
 		for _, p := range v[:spoiled] {
 			g.spoil(p)
@@ -68,8 +68,8 @@ func spoilAnnexes(killed, spoiled int) func(*group, []*process) {
 	}
 }
 
-func spoilLiveAnnexes(g *group, v []*process) {
-	g.awaitAnnexes(v[:2])
+func spoilLiveReplies(g *group, v []*process) {
+	g.awaitReplySegments(v[:2])
 	g.spoil(v[0])
 	g.spoil(v[1])
 	g.wait(0, 5*time.Second)
@@ -100,7 +100,7 @@ func replaceLeader(andKill bool) func(*group, []*process) {
 	}
 }
 
-// needLaggard leaves no quorum without a voter that is catching up on its ration.
+// needLaggard leaves no quorum without a voter that is catching up at a limited rate.
 func needLaggard(g *group, v []*process) {
 	thaw := frozen(g, v[4:])
 	g.wait(2*time.Second, 8*time.Second)

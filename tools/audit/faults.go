@@ -5,7 +5,6 @@ import (
 	"os"
 	"regexp"
 	"slices"
-	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -41,6 +40,7 @@ var withinLimits = []fault{
 	{"kill two, swap their disks", operator, swapStopped},
 	{"pause one or two", nothing, pause},
 	{"pause all in turns, during a handoff", nothing, stutter},
+	{"pause or cut off leaders for an instant", nothing, flicker},
 	{"overload, while the followers stall", nothing, overload},
 	{"fill one to five disks, and kill some", rollCall, fillDisks},
 	{"a storm of overlapping faults", operator, storm},
@@ -61,8 +61,8 @@ var withinLimits = []fault{
 	{"delete live disks", nothing, deleteLive},
 	{"overwrite live disks in place", nothing, overwriteLive},
 	{"swap live disks", nothing, func(g *group, v []*process) { g.swap(v[0], v[1]); time.Sleep(time.Second) }},
-	{"move one or two to new addresses", nothing, move(1, 2)},
-	{"move three to five to new addresses", rollCall, move(3, slots)},
+	{"move one or two to new addresses", nothing, relocate(1, 2)},
+	{"move three to five to new addresses", rollCall, relocate(3, slots)},
 	{"move five, while their old hosts are silent", rollCall, moveFromSilentHosts},
 	{"move a voter twice, beside a superseded one", nothing, moveBesideSuperseded},
 	{"clone a live voter: both on 0.0.0.0", nothing, cloneWildcard},
@@ -71,11 +71,13 @@ var withinLimits = []fault{
 // With manual roll calls the promises cover any number of copies.
 var withinManualLimits = []fault{
 	{"clone three behind a rejecting firewall", rollCall, cloneThree(rejected)},
-	{"start five backups, then the real disks", rollCall, tryFiveBackups},
+	{"start five backups, then the real disks", rollCall, tryBackups(slots)},
 }
 
 var beyondLimits = []fault{
-	{"five backups restored", operator, func(g *group, v []*process) { g.rollBack(v, quickly) }},
+	{"five backups restored and recovered", operator, recoverFromBackups},
+	{"five backups restored while the other group is paused", operator, slipPastHolders},
+	{"the whole fleet's disks restored", operator, rollBackFleet},
 	{"three clones behind a rejecting firewall", operator, fork},
 	{"five disks wiped and recovered", operator, wipe(slots, slots)},
 	{"five live disks taken away", operator, takeAllDisks},
@@ -90,9 +92,9 @@ func matching(faults []fault, pattern string) []fault {
 }
 
 func killMajority(g *group, v []*process) {
-	dead := v[:3+g.dice.IntN(3)]
+	dead := v[:3+g.rng.IntN(3)]
 	if g.kill(dead...); g.Manual {
-		g.expectLatch(func() { g.revive(dead...) })
+		g.expectLatch(latches, func() { g.revive(dead...) })
 	} else {
 		g.revive(dead...)
 	}
@@ -100,7 +102,7 @@ func killMajority(g *group, v []*process) {
 
 func killAtRandom(g *group, _ []*process) {
 	for range 15 {
-		p := g.running[g.dice.IntN(slots)]
+		p := g.running[g.rng.IntN(slots)]
 		g.kill(p)
 		g.revive(p)
 		g.wait(0, 700*time.Millisecond)
@@ -110,8 +112,8 @@ func killAtRandom(g *group, _ []*process) {
 // startFour also restarts one of the four, which must not clear the latch.
 func startFour(g *group, v []*process) {
 	g.kill(v...)
-	g.expectLatch(func() { g.revive(v[1:]...) })
-	g.expectLatch(func() { g.restart(g.running[:1]) })
+	g.expectLatch(latches, func() { g.revive(v[1:]...) })
+	g.expectLatch(latches, func() { g.restart(g.running[:1]) })
 	g.revive(v[0])
 }
 
@@ -126,7 +128,7 @@ func wipe(killed, wiped int) func(*group, []*process) {
 			must(os.RemoveAll(p.disk))
 		}
 		if killed == slots && wiped == 2 {
-			g.expectLatch(func() { g.revive(v...) })
+			g.expectLatch(latches, func() { g.revive(v...) })
 		} else {
 			g.revive(v[:killed]...)
 		}
@@ -135,8 +137,8 @@ func wipe(killed, wiped int) func(*group, []*process) {
 
 func corruptTwo(g *group, v []*process) {
 	g.kill(v[:2]...)
-	rot(v[0].disk, ".open", g.dice.Int64N(100_000))
-	rot(v[1].disk, []string{".snapshot", ".closed"}[g.dice.IntN(2)], g.dice.Int64N(100_000))
+	rot(v[0].disk, ".open", g.rng.Int64N(100_000))
+	rot(v[1].disk, []string{".snapshot", ".closed"}[g.rng.IntN(2)], g.rng.Int64N(100_000))
 	g.revive(v[:2]...)
 }
 
@@ -164,18 +166,36 @@ func stutter(g *group, v []*process) {
 	}
 }
 
-// overload adds deep pipelines, until the leader must stop reading in the middle of them.
-func overload(g *group, v []*process) {
-	var flood sync.WaitGroup
-	ctx, stop := context.WithTimeout(g.abandoned, 1500*time.Millisecond)
-	defer stop()
-	for lane := range uint64(lanes) {
-		flood.Go(func() { g.runLane(ctx, lanes+lane, 6000) })
+// flicker's faults are about as long as it takes to replace a busy leader, so that it
+// returns at every step of its successor's election.
+func flicker(g *group, v []*process) {
+	for range 12 {
+		leader := leaderFirst(v)[0]
+		undo := []silencer{frozen, dropped}[g.rng.IntN(2)](g, v[:1])
+		g.wait(40*time.Millisecond, 250*time.Millisecond)
+		undo()
+		if g.wait(100*time.Millisecond, 500*time.Millisecond); leaderFirst(v)[0] != leader {
+			g.add(g.Counts, "leaders replaced after a silence of 250 ms or less", 1)
+		}
 	}
-	thaw := frozen(g, v[1:4])
-	time.Sleep(400 * time.Millisecond)
-	thaw()
-	flood.Wait()
+}
+
+// overload adds deep pipelines. The leader must stop reading in the middle of the ordered
+// ones, and shed part of the others. The followers stall in bursts too short to depose it.
+func overload(g *group, v []*process) {
+	flood := g.newCrew()
+	defer flood.stop()
+	for lane := range uint64(lanes) {
+		l := g.newLink()
+		l.unordered = lane%2 == 0
+		flood.run(func(ctx context.Context) { l.runLane(ctx, lanes+lane, 6000) })
+	}
+	for range 4 {
+		thaw := frozen(g, leaderFirst(v)[1:4])
+		time.Sleep(400 * time.Millisecond)
+		thaw()
+		time.Sleep(50 * time.Millisecond)
+	}
 }
 
 // fillDisks makes writes fail part of the way through, by a limit on the size of files.
@@ -185,10 +205,10 @@ func fillDisks(g *group, v []*process) {
 			_ = unix.Prlimit(p.cmd.Process.Pid, unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: bytes, Max: unix.RLIM_INFINITY}, nil) // it may have crashed
 		}
 	}
-	full := v[:1+g.dice.IntN(slots)]
-	limit(1<<20+g.dice.Uint64N(1<<20), full)
+	full := v[:1+g.rng.IntN(slots)]
+	limit(1<<20+g.rng.Uint64N(1<<20), full)
 	g.wait(2*time.Second, 4*time.Second)
-	g.restart(full[:g.dice.IntN(len(full)+1)])
+	g.restart(full[:g.rng.IntN(len(full)+1)])
 	limit(unix.RLIM_INFINITY, g.running)
 }
 
@@ -198,16 +218,16 @@ func storm(g *group, v []*process) {
 	undo := []func(){func() {}, func() {}}
 	for range 20 {
 		ps := g.shuffled()
-		switch n := g.dice.IntN(6); n {
+		switch n := g.rng.IntN(6); n {
 		case 0, 1:
 			undo[n]()
-			undo[n] = []silencer{frozen, dropped}[n](g, ps[:g.dice.IntN(3)+1])
+			undo[n] = []silencer{frozen, dropped}[n](g, ps[:g.rng.IntN(3)+1])
 		case 2:
-			dead := ps[:1+g.dice.IntN(len(ps))]
+			dead := ps[:1+g.rng.IntN(len(ps))]
 			g.kill(dead...)
 			g.revive(dead...)
 		default:
-			slot := v[g.dice.IntN(2)].slot
+			slot := v[g.rng.IntN(2)].slot
 			ps = slices.DeleteFunc(ps, func(p *process) bool { return p.slot != slot })
 			g.kill(ps[1:]...)
 			disk := []copier{quickly, linked, shared}[n-3](ps[0].disk, g.newDisk())
@@ -231,8 +251,10 @@ func cutOff(g *group, v []*process) {
 func temptLeader(andPause bool) func(*group, []*process) {
 	return func(g *group, v []*process) {
 		leader := leaderFirst(v)[:1]
-		g.shunned.Store(leader[0].host)
-		defer g.shunned.Store(nil)
+		leader[0].host.shunned.Store(true)
+		defer leader[0].host.shunned.Store(false)
+		g.readOnly.Add(1)
+		defer g.readOnly.Add(-1)
 		time.Sleep(300 * time.Millisecond)
 		defer dropped(g, leader)()
 		defer g.forbid(majority, leader[0].host)()
@@ -247,7 +269,7 @@ func temptLeader(andPause bool) func(*group, []*process) {
 
 func cutOneWay(g *group, v []*process) {
 	from, to := hostsOf(v[:2]), hostsOf(v[2:])
-	if g.dice.IntN(2) == 0 {
+	if g.rng.IntN(2) == 0 {
 		from, to = to, from
 	}
 	defer block("dropped", from, to)()
@@ -337,23 +359,18 @@ func overwriteLive(g *group, v []*process) {
 	time.Sleep(time.Second)
 }
 
-func tryFiveBackups(g *group, v []*process) {
-	g.rollBack(v, quickly)
-	g.expectLatch(func() {})
-	g.kill(g.running...)
-	g.revive(v...)
-}
-
-// fork lets two eras serve at once. When they meet, both are to latch.
+// fork lets two eras serve at once, with the holders of marks paused, since they would
+// prevent it. When the eras meet, both are to latch.
 func fork(g *group, v []*process) {
+	defer frozen(g, g.other().running)()
 	disks := g.backUp(v[:3], quickly)
 	heal := rejected(g, v[:3])
 	clones := g.clone(v[:3], disks)
-	time.Sleep(6 * time.Second)
+	time.Sleep(8 * time.Second)
 	heal()
 	g.expect(latches, "recovery-required", v[:3]...)
 	g.expect(latches, "recovery-required", clones...)
-	g.expectLatch(func() {})
+	g.expectLatch(latches, func() {})
 }
 
 func takeAllDisks(g *group, v []*process) {

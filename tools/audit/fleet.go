@@ -11,24 +11,36 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/pelletier/go-toml/v2"
 )
 
-const groups, slots = 2, 5
+// A fleet begins with two groups, each with clients of its own. A resize adds a third.
+const groups, maxGroups, slots = 2, 3, 5
 
-// hashTags has a hash tag for each group: their hash slots are 3300 and 15495.
+// hashTags has a hash tag for each group, until their hash slots, 3300 and 15495, are moved.
 var hashTags = [groups]string{"{b}", "{a}"}
 
-// A fleet is two groups, their clients, and the record of what those saw.
+// A fleet is its groups, their clients, and the record of what those saw.
 type fleet struct {
 	plan
 	*ledger
 	*history
-	groups [groups]*group
-	byAddr map[string]*host // by IP address and port
-	names  *directory
+	groups   [maxGroups]*group
+	allHosts []*host
+	byAddr   map[string]*host // by IP address and port
+	names    *directory
+	// turns is held by each fault, and exclusively by one that needs the other groups healthy.
+	turns sync.RWMutex
+	// subscribed is set once expiries would be reported. Until then no session has a TTL.
+	subscribed atomic.Bool
+	// lossy is set before saved writes are lost on purpose.
+	lossy atomic.Bool
+	// readOnly counts the faults during which the Go client must not write.
+	readOnly atomic.Int32
+	backups  []backup
 	// abandoned ends when a group stays down, so that no client waits for it for ever.
 	abandoned context.Context
 	abandon   func()
@@ -45,83 +57,143 @@ func newFleet(p plan) *fleet {
 	f.abandoned, f.abandon = context.WithCancel(context.Background())
 	becomeRouter()
 	f.names = newDirectory(p.Dir)
-	var hosts []*host
-	var homes []string
-	for number := range 2 * groups * slots {
+	for number := range 2 * maxGroups * slots {
 		h := newHost(number)
-		hosts, homes, f.byAddr[h.addr()] = append(hosts, h), append(homes, h.name()), h
+		f.allHosts, f.byAddr[h.addr()] = append(f.allHosts, h), h
+	}
+	for number := range maxGroups {
+		f.groups[number] = &group{fleet: f, number: number, rng: rand.New(rand.NewPCG(p.Seed, uint64(number)))}
 	}
 	rollCall := map[bool]string{false: "auto", true: "manual"}[p.Manual]
 	run("", p.Muster, "init", "--dir", p.Dir, "--groups", fmt.Sprint(groups), "--roll-call", rollCall,
-		"--hosts", strings.Join(homes[:groups*slots], ","), "--client-tls", "off", "--client-password", "off")
-
-	var config struct{ Voters [groups][slots]string }
-	text, err := os.ReadFile(filepath.Join(p.Dir, "fleet.toml"))
-	must(err)
-	must(toml.Unmarshal(text, &config))
+		"--hosts", namesOf(f.allHosts[:groups*slots]), "--client-tls", "off", "--client-password", "off")
 	must(os.Mkdir(filepath.Join(p.Dir, "disks"), 0o700))
-	for number := range groups {
-		g := &group{fleet: f, number: number, dice: rand.New(rand.NewPCG(p.Seed, uint64(number)))}
-		for slot, addr := range config.Voters[number] {
-			g.home[slot] = hosts[slices.Index(homes, strings.TrimSuffix(addr, ":7000"))]
-			g.away[slot] = hosts[groups*slots+g.home[slot].number]
-			g.launch(&process{slot: slot, host: g.home[slot], disk: g.newDisk()}, 0)
+	for _, g := range f.groups[:groups] {
+		g.findHomes()
+		for slot, h := range g.home {
+			g.outdated[slot] = f.upgrades()
+			g.launch(&process{slot: slot, host: h, disk: g.newDisk()}, 0)
 		}
-		f.groups[number] = g
 	}
 	run("", p.Muster, "form", "--dir", p.Dir)
 	return f
 }
 
-// audit runs the faults under load, restarts everything, reads it all back, and checks the record.
+// upgrades reports whether the fleet begins at feature level 1.
+func (f *fleet) upgrades() bool { return !f.Beyond && !f.Resizing }
+
+// addresses returns those in fleet.toml of each group in service.
+func (f *fleet) addresses() [][]string {
+	var config struct {
+		Groups int
+		Voters [][]string
+	}
+	text, err := os.ReadFile(filepath.Join(f.Dir, "fleet.toml"))
+	must(err)
+	must(toml.Unmarshal(text, &config))
+	return config.Voters[:config.Groups]
+}
+
+func (g *group) findHomes() {
+	for slot, addr := range g.addresses()[g.number] {
+		at := slices.IndexFunc(g.allHosts, func(h *host) bool { return h.name()+":7000" == addr })
+		g.home[slot], g.away[slot] = g.allHosts[at], g.allHosts[maxGroups*slots+at]
+	}
+}
+
+// audit runs the faults under load, restarts everything and reads it all back.
+// Then it restores a backup from the midst of the faults, reads that, and checks the record.
 func (f *fleet) audit() *ledger {
-	var watchers, clients sync.WaitGroup
-	watching, stopWatching := context.WithCancel(f.abandoned)
-	loading, stopLoading := context.WithCancel(f.abandoned)
+	watchers, clients, operators := f.newCrew(), f.newCrew(), f.newCrew()
 	f.eachGroup((*group).prepare)
-	for _, g := range f.groups {
-		g.watch(watching, &watchers)
-		g.load(loading, &clients)
+	f.load(clients)
+	for _, g := range f.groups[:groups] {
+		g.watch(watchers)
+		watchers.run(g.expectToHearOfLoss)
+	}
+	if f.Resizing {
+		operators.run(func(ctx context.Context) { f.keepResizing(ctx, watchers) })
+	} else if !f.Beyond {
+		operators.repeat(15*time.Second, func() { f.takeBackup() })
 	}
 	from := now()
-	f.eachGroup((*group).torment)
-	stopLoading()
-	clients.Wait()
+	f.eachGroup((*group).runFaults)
+	operators.stop()
+	clients.stop()
 	seconds := (now() - from).Seconds()
-	f.eachGroup(func(g *group) {
-		if g.inflict(lastRestart) {
-			g.readBack()
-		}
-	})
-	stopWatching()
-	watchers.Wait()
-	f.eachGroup(func(g *group) { g.kill(g.running...) })
+	f.eachGroup(func(g *group) { g.inflict(lastRestart) })
+	f.readBack()
+	f.endOfRecord = now()
+	if !f.Beyond {
+		f.restoreBackup()
+	}
+	watchers.stop()
+	for _, g := range f.groups {
+		g.kill(g.running...)
+	}
 
 	f.history.check(f.ledger)
 	f.Counts["operations a second, faults included"] = int(float64(f.Counts["operations"]) / seconds)
 	return f.ledger
 }
 
+// A crew is some goroutines that are stopped together.
+type crew struct {
+	ctx    context.Context
+	cancel func()
+	all    sync.WaitGroup
+}
+
+func (f *fleet) newCrew() *crew {
+	ctx, cancel := context.WithCancel(f.abandoned)
+	return &crew{ctx: ctx, cancel: cancel}
+}
+
+func (c *crew) run(do func(context.Context)) { c.all.Go(func() { do(c.ctx) }) }
+
+// repeat calls do again and again, after a pause each time.
+func (c *crew) repeat(pause time.Duration, do func()) {
+	c.all.Go(func() {
+		for {
+			select {
+			case <-time.After(pause):
+				do()
+			case <-c.ctx.Done():
+				return
+			}
+		}
+	})
+}
+
+func (c *crew) stop() { c.cancel(); c.all.Wait() }
+
 func (f *fleet) eachGroup(do func(*group)) {
 	var all sync.WaitGroup
-	for _, g := range f.groups {
+	for _, g := range f.groups[:groups] {
 		all.Go(func() { do(g) })
 	}
 	all.Wait()
 }
 
-// torment deals faults from a shuffled deck. The groups take it from opposite ends, so that
+// runFaults deals faults from a shuffled deck. The groups take it from opposite ends, so that
 // a short run covers it.
-func (g *group) torment() {
+func (g *group) runFaults() {
 	if g.Beyond {
-		if time.Sleep(2 * time.Second); g.number == 0 && g.inflict(matching(beyondLimits, g.Only)[0]) {
+		if g.lossy.Store(true); g.number == 0 {
+			time.Sleep(2 * time.Second)
+			g.inflict(matching(beyondLimits, g.Only)[0])
 			time.Sleep(2 * time.Second)
 		}
+		return
+	}
+	if g.upgrades() && !g.inflict(rollingUpgrade) {
 		return
 	}
 	deck := withinLimits
 	if g.Manual {
 		deck = slices.Concat(deck, withinManualLimits)
+	} else if !g.Resizing {
+		deck = slices.Concat(deck, rollbacks)
 	}
 	deck = matching(deck, g.Only)
 	rand.New(rand.NewPCG(g.Seed, groups)).Shuffle(len(deck), func(i, j int) { deck[i], deck[j] = deck[j], deck[i] })
@@ -133,7 +205,10 @@ func (g *group) torment() {
 			return
 		}
 	}
-	for _, f := range matching(closing, g.Only) {
+	for i, f := range matching(closing, g.Only) {
+		if i%groups != g.number {
+			continue
+		}
 		if g.wait(time.Second, 4*time.Second); !g.inflict(f) {
 			return
 		}
@@ -142,8 +217,26 @@ func (g *group) torment() {
 
 // operator runs one of the operator's commands on a group. It may fail: settle will try again.
 func (g *group) operator(args ...string) (words []string) {
-	cmd := exec.Command(g.Muster, append(args, "--dir", g.Dir, "--group", fmt.Sprint(g.number), "--timeout", "15s")...)
+	words, _ = g.command(patience, append(args, "--group", fmt.Sprint(g.number), "--timeout", "15s")...)
+	return words
+}
+
+// command runs muster, and kills it if it takes longer than limit. Its output goes to the group's log.
+func (g *group) command(limit time.Duration, args ...string) (words []string, err error) {
+	ctx, cancel := context.WithTimeout(context.Background(), limit)
+	defer cancel()
+	cmd := exec.CommandContext(ctx, g.Muster, args...)
+	cmd.Env = append(os.Environ(), "MUSTER_DIR="+g.Dir)
+	began := now()
 	out, err := cmd.CombinedOutput()
-	g.note("%s: %v\n%s", strings.Join(args, " "), err, out)
-	return strings.Fields(string(out))
+	g.note("%s, after %v: %v\n%s", strings.Join(args, " "), now()-began, err, out)
+	return strings.Fields(string(out)), err
+}
+
+// planIn returns the name of the plan that a command's output ends with, or "".
+func planIn(words []string) string {
+	if n := len(words); n > 2 && words[n-2] == "--confirm" {
+		return words[n-1]
+	}
+	return ""
 }

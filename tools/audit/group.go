@@ -17,18 +17,20 @@ import (
 const patience = time.Minute
 
 // A group has two hosts for each slot. Between faults, one voter runs on each home host and
-// nothing else runs. Only the goroutine that inflicts faults may use dice, running and disks.
+// nothing else runs. Only the goroutine that inflicts faults may use rng, running and disks.
 type group struct {
 	*fleet
 	number     int
 	home, away [slots]*host
-	dice       *rand.Rand
+	rng        *rand.Rand
 	running    []*process
 	disks      int
 	fault      string
 	known      [keysPerGroup]belief
-	// shunned is a host that only the watchers may send to.
-	shunned atomic.Pointer[host]
+	// outdated says which slots are to be started at feature level 1.
+	outdated [slots]bool
+	// upgraded is set just before the last voter of level 1 is stopped.
+	upgraded atomic.Bool
 }
 
 type process struct {
@@ -62,7 +64,7 @@ func (g *group) newDisk() string {
 }
 
 func (g *group) wait(least, most time.Duration) {
-	time.Sleep(least + time.Duration(g.dice.Int64N(int64(most-least))))
+	time.Sleep(least + time.Duration(g.rng.Int64N(int64(most-least))))
 }
 
 // start starts a voter, of which its name may tell late.
@@ -79,6 +81,11 @@ func (g *group) launch(p *process, nameLag lag) *process {
 	p.exited = make(chan struct{})
 	p.cmd = exec.Command(g.Muster, "serve", "--dir", g.Dir, "--group", fmt.Sprint(g.number), "--slot", fmt.Sprint(p.slot),
 		"--data", p.disk, "--bind", bind)
+	if g.outdated[p.slot] && g.Old != "" && !g.Manual {
+		p.cmd.Path = g.Old
+	} else if g.outdated[p.slot] {
+		p.cmd.Args = append(p.cmd.Args, "--feature-level", "1")
+	}
 	out := g.openLog()
 	defer out.Close()
 	p.cmd.Stderr = out
@@ -125,7 +132,7 @@ func (g *group) kill(ps ...*process) { g.end(syscall.SIGKILL, ps...) }
 
 func (g *group) shuffled() []*process {
 	ps := slices.Clone(g.running)
-	g.dice.Shuffle(len(ps), func(i, j int) { ps[i], ps[j] = ps[j], ps[i] })
+	g.rng.Shuffle(len(ps), func(i, j int) { ps[i], ps[j] = ps[j], ps[i] })
 	return ps
 }
 
@@ -137,7 +144,7 @@ func leaderFirst(ps []*process) []*process {
 
 // victims returns the running voters in a random order, but mostly with the leader first.
 func (g *group) victims() []*process {
-	if g.dice.IntN(4) == 0 {
+	if g.rng.IntN(4) == 0 {
 		return g.shuffled()
 	}
 	return leaderFirst(g.shuffled())
@@ -148,9 +155,17 @@ func (g *group) inflict(f fault) bool {
 	if g.abandoned.Err() != nil {
 		return false
 	}
+	if slices.ContainsFunc(rollbacks, func(r fault) bool { return r.name == f.name }) {
+		g.turns.Lock()
+		defer g.turns.Unlock()
+	} else {
+		g.turns.RLock()
+		defer g.turns.RUnlock()
+	}
 	if g.fault = f.name; f.name != lastRestart.name {
 		log.Printf("group %d: %s", g.number, f.name)
 		g.add(g.Faults, f.name, 1)
+		g.add(g.Counts, "faults", 1)
 	}
 	g.note("FAULT %s", f.name)
 	f.run(g, g.victims())
@@ -223,9 +238,9 @@ func (g *group) aid(ready []*process) {
 	for _, p := range g.running {
 		switch state := p.host.status().State; {
 		case (state == "recovery-required" || state == "unformed") && len(ready) == 0:
-			if plan := g.operator("recover"); len(plan) > 2 && plan[len(plan)-2] == "--confirm" {
+			if plan := planIn(g.operator("recover")); plan != "" {
 				g.add(g.Counts, "operator: recover", 1)
-				g.operator("recover", "--confirm", plan[len(plan)-1])
+				g.operator("recover", "--confirm", plan)
 			}
 			return
 		case state == "refused" && len(ready) > 0 && !slices.ContainsFunc(ready, func(r *process) bool { return r.slot == p.slot }):

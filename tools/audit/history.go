@@ -65,6 +65,8 @@ type op struct {
 	// with its old ID and a new value: had the first been applied, the second would get ERR.
 	doubted, reworded bool
 	readBack          bool
+	// restored marks a read after a restore. Its span is that of the backup.
+	restored bool
 }
 
 type stamp struct{ version, fence int64 }
@@ -123,8 +125,12 @@ type history struct {
 	bans    []ban
 	tenures []tenure
 	lookups []lookup
-	// drained says of each group that its consumer read to the end, and missed nothing.
-	drained [groups]bool
+	// drained says that the consumer read to the end, and missed nothing.
+	drained bool
+	// endOfRecord is when the restore began, after which a read belongs to no session's history.
+	endOfRecord time.Duration
+	// transfers are those that a reader saw, and those that were said not to be applied.
+	seenTransfers, refusedTransfers []int32
 }
 
 func keep[T any](h *history, list *[]T, item T) {

@@ -5,6 +5,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"text/tabwriter"
 )
@@ -22,6 +23,13 @@ const (
 	rejoins   rule = "4 voters rejoin unaided"
 	latches   rule = "5 doubt latches the group"
 	mends     rule = "5 replace and recover mend it"
+	noticed   rule = "5 a rollback latches the group"
+	told      rule = "the Go client is told of a loss"
+	noAlarm   rule = "and of none that did not happen"
+	whole     rule = "a transaction is all or nothing"
+	gated     rule = "a new command waits for five upgrades"
+	finishes  rule = "resize, move and restore can be resumed"
+	backedUp  rule = "a restore brings back the backup's time"
 	certain   rule = "a refused write is not applied"
 	once      rule = "an ID takes effect once"
 	growth    rule = "versions and fences only grow"
@@ -37,8 +45,12 @@ const (
 	noCrash   rule = "no voter exits by itself"
 )
 
-var rules = []rule{saved, majority, linear, oneHolder, noCopy, reachable, rejoins, latches, mends, certain, once, growth,
+var rules = []rule{saved, majority, linear, oneHolder, noCopy, reachable, rejoins, latches, mends, noticed, told, noAlarm,
+	certain, once, growth, whole, gated, finishes, backedUp,
 	inOrder, notEarly, reported, oneAlias, findable, listed, counted, bounded, answered, noCrash}
+
+// evenBeyond are the rules that must hold even in a fleet that loses saved writes.
+var evenBeyond = []rule{latches, mends, noticed, told, whole, noCrash}
 
 // maxExamples is how many breaches of a rule are spelled out.
 const maxExamples = 3
@@ -84,47 +96,64 @@ func (l *ledger) raise(what string, n int) {
 	l.Counts[what] = max(l.Counts[what], n)
 }
 
-// summarize prints the tables, and reports whether every rule held within the limits.
+// summarize prints the tables, and reports whether every rule held where it must.
 func summarize(out io.Writer, within, beyond []*ledger) bool {
-	auto, manual, held := within[0], within[1], true
 	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 	defer w.Flush()
-	for _, t := range []struct {
-		title        string
-		auto, manual map[string]int
-	}{{"FAULT", auto.Faults, manual.Faults}, {"RECORDED", auto.Counts, manual.Counts}} {
-		fmt.Fprintf(w, "\n%s\tAUTO\tMANUAL\n", t.title)
-		both := maps.Clone(t.auto)
-		maps.Copy(both, t.manual)
-		for _, what := range slices.Sorted(maps.Keys(both)) {
-			fmt.Fprintf(w, "%s\t%d\t%d\n", what, t.auto[what], t.manual[what])
+	printTable(w, "FAULTS", within, func(l *ledger) map[string]int { return l.Faults })
+	printTable(w, "RECORDED", within, func(l *ledger) map[string]int { return l.Counts })
+
+	checked, broken, examples := map[rule]int{}, map[rule]int{}, ""
+	for _, l := range slices.Concat(within, beyond) {
+		binding := rules
+		if slices.Contains(beyond, l) {
+			binding = evenBeyond
 		}
-	}
-	fmt.Fprintf(w, "\nPROMISE\tCHECKS, AUTO\tCHECKS, MANUAL\tVERDICT\n")
-	for _, r := range rules {
-		verdict := "held"
-		if broken := auto.Broken[r] + manual.Broken[r]; broken > 0 {
-			verdict, held = fmt.Sprintf("BROKEN %d times", broken), false
-		} else if auto.Checked[r]+manual.Checked[r] == 0 {
-			verdict = "not reached"
-		}
-		fmt.Fprintf(w, "%s\t%d\t%d\t%s\n", r, auto.Checked[r], manual.Checked[r], verdict)
-	}
-	for _, l := range beyond {
-		for name := range l.Faults {
-			fmt.Fprintf(w, "\nBeyond the limits, %s: %d of %d rules broke, and recover was run %d times.\n",
-				name, len(l.Broken), len(rules), l.Counts["operator: recover"])
-		}
-		for _, r := range slices.Sorted(maps.Keys(l.Broken)) {
-			fmt.Fprintf(w, "  %s\t%d of %d\n", r, l.Broken[r], l.Checked[r])
-		}
-	}
-	for _, l := range within {
-		for _, r := range rules {
+		for _, r := range binding {
+			checked[r] += l.Checked[r]
+			broken[r] += l.Broken[r]
 			for _, example := range l.Examples[r] {
-				fmt.Fprintf(w, "\n%s, %q: %s\n", l.Name, r, example)
+				examples += fmt.Sprintf("\n%s, %q: %s\n", l.Name, r, example)
 			}
 		}
 	}
-	return held
+	fmt.Fprintf(w, "\nPROMISE\tCHECKS\tVERDICT\n")
+	for _, r := range rules {
+		verdict := "held"
+		if broken[r] > 0 {
+			verdict = fmt.Sprintf("BROKEN %d times", broken[r])
+		} else if checked[r] == 0 {
+			verdict = "not reached"
+		}
+		fmt.Fprintf(w, "%s\t%d\t%s\n", r, checked[r], verdict)
+	}
+	for _, l := range beyond {
+		for name := range l.Faults {
+			fmt.Fprintf(w, "\nBeyond the limits, %s (%s): recover was run %d times, and ErrLost returned %d times.\n",
+				name, l.Name, l.Counts["operator: recover"], l.Counts["Go client: ErrLost"])
+		}
+		for _, r := range slices.Sorted(maps.Keys(l.Broken)) {
+			fmt.Fprintf(w, "  %s\tbroken in %d of %d\n", r, l.Broken[r], l.Checked[r])
+		}
+	}
+	fmt.Fprint(w, examples)
+	return examples == ""
+}
+
+// printTable prints a column for each fleet.
+func printTable(w io.Writer, title string, fleets []*ledger, table func(*ledger) map[string]int) {
+	rows := map[string]int{}
+	fmt.Fprint(w, "\n", title)
+	for _, l := range fleets {
+		fmt.Fprint(w, "\t", strings.ToUpper(l.Name))
+		maps.Copy(rows, table(l))
+	}
+	fmt.Fprintln(w)
+	for _, what := range slices.Sorted(maps.Keys(rows)) {
+		fmt.Fprint(w, what)
+		for _, l := range fleets {
+			fmt.Fprint(w, "\t", table(l)[what])
+		}
+		fmt.Fprintln(w)
+	}
 }

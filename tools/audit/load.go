@@ -8,15 +8,15 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"time"
 )
 
 const (
 	keysPerGroup = 2000
-	hotKeys      = 16 // these get a fifth of the load
-	lanes        = 8  // connections to a group, all using the same keys
+	taggedKeys   = 1500 // only the Go client, which can route them, writes the others
+	hotKeys      = 16   // these get a fifth of the load
+	lanes        = 8    // connections to a group, all using the same keys
 	pipeline     = 144
 	longestTTL   = 1500 * time.Millisecond
 )
@@ -26,7 +26,13 @@ type belief struct{ version, fence atomic.Int64 }
 
 var serials atomic.Int32
 
-func keyName(key uint16) string { return hashTags[key/keysPerGroup] + strconv.Itoa(int(key)) }
+// keyName gives most keys their group's hash tag. The rest are all over the hash slots.
+func keyName(key uint16) string {
+	if key%keysPerGroup >= taggedKeys {
+		return strconv.Itoa(int(key))
+	}
+	return hashTags[key/keysPerGroup] + strconv.Itoa(int(key))
+}
 
 var filler = func() (text string) {
 	for len(text) < 8<<10 {
@@ -86,6 +92,9 @@ func (g *group) absorb(o *op, a attempt) bool {
 		o.from = a.from
 	}
 	if !a.final() {
+		if a.value == shed {
+			g.add(g.Counts, "commands shed in overload", 1)
+		}
 		o.doubted = o.doubted || o.verb != get && !a.turnedAway()
 		return false
 	}
@@ -119,12 +128,14 @@ func (g *group) record(o op) {
 	}
 }
 
+func canExpire(key int) bool { return key < taggedKeys && key%4 == 3 }
+
 // invent returns an op on a key. Every fourth session of group 0 expires, and none of group 1:
 // while any can, most reads go through the log, and so by another path.
-func (g *group) invent(dice *rand.Rand, key int) op {
+func (g *group) invent(rng *rand.Rand, key int) op {
 	o := op{key: uint16(g.number*keysPerGroup + key), id: serials.Add(1)}
-	fence, mortal := g.known[key].fence.Load(), g.number == 0 && key%4 == 3
-	switch n := dice.IntN(100); {
+	fence, mortal := g.known[key].fence.Load(), g.number == 0 && canExpire(key) && g.subscribed.Load()
+	switch n := rng.IntN(100); {
 	case n < 35:
 		return o
 	case n < 38 || fence == 0:
@@ -144,46 +155,50 @@ func (g *group) invent(dice *rand.Rand, key int) op {
 	if o.verb != create {
 		o.quoted.fence = fence
 	}
-	if o.verb != create && o.verb != touch && dice.IntN(4) == 0 {
+	if o.verb != create && o.verb != touch && rng.IntN(4) == 0 {
 		o.quoted.version = g.known[key].version.Load()
 	}
 	if mortal && (o.verb == create || o.verb == touch) {
-		o.ttl = 1 + dice.Int32N(int32(longestTTL.Milliseconds()))
+		o.ttl = 1 + rng.Int32N(int32(longestTTL.Milliseconds()))
 	}
 	return o
 }
 
 // load starts every client that changes anything.
-func (g *group) load(ctx context.Context, clients *sync.WaitGroup) {
-	for lane := range lanes {
-		clients.Go(func() { g.runLane(ctx, uint64(lane), pipeline) })
-	}
-	for range aliasClients {
-		clients.Go(func() { g.contendForAliases(ctx) })
-	}
-	clients.Go(func() { g.increment(ctx) })
-	clients.Go(func() { g.consume(ctx) })
-	clients.Go(func() {
-		for l := g.newLink(); ctx.Err() == nil; {
-			l.list(100 * time.Millisecond)
+func (f *fleet) load(clients *crew) {
+	for _, g := range f.groups[:groups] {
+		for lane := range uint64(lanes) {
+			clients.run(func(ctx context.Context) { g.newLink().runLane(ctx, lane, pipeline) })
 		}
-	})
+		for range aliasClients {
+			clients.run(g.contendForAliases)
+		}
+		clients.run(g.increment)
+		clients.run(g.transact)
+		clients.run(g.misbehave)
+	}
+	clients.run(f.loadThroughGoClient)
+	clients.run(f.consume)
+	lister := f.groups[0].newLink()
+	clients.repeat(0, func() { lister.list(40 * time.Millisecond) })
 }
 
 // runLane sends pipelines with runs of commands on one key, and resends each write until its
 // outcome is known. One finished write in a hundred goes again up to 90 seconds later.
 // Some handovers go again around the time that their IDs are forgotten, when they can only fail.
-func (g *group) runLane(ctx context.Context, lane uint64, depth int) {
-	dice := rand.New(rand.NewPCG(g.Seed, (lane+1)*100+uint64(g.number)))
-	l, pace := g.newLink(), time.NewTicker(time.Second*lanes*pipeline/time.Duration(g.Rate))
+func (l *link) runLane(ctx context.Context, lane uint64, depth int) {
+	defer l.close()
+	g := l.group
+	rng := rand.New(rand.NewPCG(g.Seed, (lane+1)*100+uint64(g.number)))
+	pace := time.NewTicker(time.Second * lanes * pipeline / time.Duration(g.Rate))
 	var batch []op
 	var later []repeat
 	for key := 0; g.abandoned.Err() == nil && (ctx.Err() == nil || len(batch) > 0); {
 		for ctx.Err() == nil && len(batch) < depth {
-			if dice.IntN(2) == 0 {
-				key = dice.IntN([]int{hotKeys, keysPerGroup}[min(1, dice.IntN(5))])
+			if rng.IntN(2) == 0 {
+				key = rng.IntN([]int{hotKeys, taggedKeys}[min(1, rng.IntN(5))])
 			}
-			batch = append(batch, g.invent(dice, key))
+			batch = append(batch, g.invent(rng, key))
 		}
 		var commands [][]string
 		for i := range batch {
@@ -192,8 +207,8 @@ func (g *group) runLane(ctx context.Context, lane uint64, depth int) {
 		unfinished := batch[:0]
 		for i, a := range l.exchange(commands...) {
 			if o := batch[i]; g.absorb(&o, a) {
-				if g.record(o); o.verb != get && dice.IntN(100) == 0 {
-					later = append(later, repeat{first: o, again: op{sent: now() + time.Duration(dice.Int64N(int64(90*time.Second)))}})
+				if g.record(o); o.verb != get && rng.IntN(100) == 0 {
+					later = append(later, repeat{first: o, again: op{sent: now() + time.Duration(rng.Int64N(int64(90*time.Second)))}})
 				}
 				if o.verb == handover && o.outcome == done && o.id%4 == 0 {
 					later = append(later, repeat{first: o, again: op{sent: o.from + 90*time.Second + rand.N(50*time.Second)}})
@@ -241,18 +256,40 @@ func (l *link) resend(later []repeat) []repeat {
 }
 
 // readBack reads every session and event, once all that can expire has.
-func (g *group) readBack() {
+func (f *fleet) readBack() {
 	time.Sleep(longestTTL + time.Second)
-	l := g.newLink()
-	for key := 0; key < keysPerGroup && g.abandoned.Err() == nil; {
-		o := op{key: uint16(g.number*keysPerGroup + key), readBack: true}
-		if g.absorb(&o, l.exchange(o.words())[0]) {
-			g.record(o)
-			key++
+	f.readAll(func(o op) { o.readBack = true; keep(f.history, &f.ops[o.key], o) })
+	for l := f.groups[0].newLink(); l.readEvents(); {
+	}
+	f.drained = f.abandoned.Err() == nil
+}
+
+// readAll reads every session of the main load, and checks the cold ones and the accounts.
+func (f *fleet) readAll(found func(op)) {
+	f.eachGroup(func(g *group) {
+		var unread []op
+		for key := range keysPerGroup {
+			unread = append(unread, op{key: uint16(g.number*keysPerGroup + key)})
 		}
+		l := g.newLink()
+		defer l.close()
+		for len(unread) > 0 && g.abandoned.Err() == nil {
+			var commands [][]string
+			for i := range unread {
+				commands = append(commands, unread[i].words())
+			}
+			var rest []op
+			for i, a := range l.exchange(commands...) {
+				if o := unread[i]; g.absorb(&o, a) {
+					found(o)
+				} else {
+					rest = append(rest, o)
+				}
+			}
+			unread = rest
+		}
+		l.readAccounts()
+	})
+	for l := f.groups[0].newLink(); !l.list(0) && f.abandoned.Err() == nil; {
 	}
-	l.list(0)
-	for l.readEvents() {
-	}
-	g.drained[g.number] = g.abandoned.Err() == nil
 }

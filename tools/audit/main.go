@@ -1,8 +1,9 @@
 // Audit attacks a muster binary from outside, and checks what its clients saw against each
-// promise in the documents. It imports nothing of Muster's: its Redis client, process control
-// and checker are its own, so that a mistake in the drills cannot hide the same one here.
+// promise in the documents. Its Redis client, process control and checker are its own, so that
+// a mistake in the drills cannot hide the same one here. It imports only the Go client, which is
+// under audit like the binary.
 //
-//	go run ./tools/audit [-seed N] [-duration 160s] [-muster BINARY]
+//	go run ./tools/audit [-seed N] [-duration 160s] [-muster BINARY] [-old BINARY]
 //
 // It needs ip (iproute2), nft (nftables) and user namespaces, but not root. The voters' data,
 // up to 10 GB, goes under $TMPDIR. docs/audit.md says what it does and what it has found.
@@ -29,12 +30,16 @@ const planVariable = "MUSTER_AUDIT_PLAN"
 
 // A plan describes one fleet's life.
 type plan struct {
-	Name, Dir, Muster string
-	Seed              uint64
-	Duration          time.Duration
-	Rate              int
-	Manual            bool
-	Only              string
+	Name, Dir string
+	// Muster is the binary under audit. Old, if set, is an earlier one from which to upgrade.
+	Muster, Old string
+	Seed        uint64
+	Duration    time.Duration
+	Rate        int
+	Manual      bool
+	Only        string
+	// Resizing marks a fleet that grows, shrinks and moves hash slots throughout.
+	Resizing bool
 	// Beyond marks a fleet that suffers one fault outside the stated limits.
 	Beyond bool
 }
@@ -50,8 +55,9 @@ func main() {
 	var p plan
 	flag.Uint64Var(&p.Seed, "seed", 1, "chooses the faults and the load, though not their timing")
 	flag.DurationVar(&p.Duration, "duration", 160*time.Second, "how long to go on beginning shuffled faults")
-	flag.IntVar(&p.Rate, "rate", 15000, "operations a second for each of the four groups")
+	flag.IntVar(&p.Rate, "rate", 10000, "operations a second for each group")
 	flag.StringVar(&p.Muster, "muster", "", "the binary to audit (default: build ./cmd/muster)")
+	flag.StringVar(&p.Old, "old", "", "a binary of feature level 1, on which one fleet begins (default: use --feature-level)")
 	flag.StringVar(&p.Only, "only", "", "use only the faults whose names match this regular expression")
 	keepLogs := flag.Bool("keep", false, "keep the logs even if every promise held")
 	flag.Parse()
@@ -78,16 +84,19 @@ func main() {
 	}
 }
 
-// auditAll runs a fleet with automatic roll calls and one with manual ones. Beside them it runs
-// a short-lived fleet for each fault beyond the limits.
+// auditAll runs a fleet with automatic roll calls, one with manual ones, and one that keeps
+// changing size. Beside them it runs a short-lived fleet for each fault beyond the limits.
 func auditAll(base plan) (within, beyond []*ledger, err error) {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	var all errgroup.Group
-	within = make([]*ledger, 2)
-	for i, name := range []string{"auto", "manual"} {
+	within = make([]*ledger, 3)
+	for i, name := range []string{"auto", "manual", "resizing"} {
 		p := base
-		p.Name, p.Manual, p.Seed = name, name == "manual", 2*base.Seed+uint64(i)
+		p.Name, p.Manual, p.Resizing, p.Seed = name, name == "manual", name == "resizing", 3*base.Seed+uint64(i)
+		if p.Resizing {
+			p.Rate /= 2
+		}
 		all.Go(func() (err error) {
 			within[i], err = p.isolate(ctx)
 			return err

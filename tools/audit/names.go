@@ -14,7 +14,15 @@ import (
 )
 
 // A slot's home and away hosts share one name, as its pods would.
-func (h *host) name() string { return fmt.Sprintf("voter%d.audit", h.number%(groups*slots)) }
+func (h *host) name() string { return fmt.Sprintf("voter%d.audit", h.number%(maxGroups*slots)) }
+
+func namesOf(hosts []*host) string {
+	var names []string
+	for _, h := range hosts {
+		names = append(names, h.name())
+	}
+	return strings.Join(names, ",")
+}
 
 // A directory says where names lead: to the newest running process that has been published
 // under each. The voters and the operator read it as /etc/hosts. They cache that for five
@@ -38,7 +46,7 @@ type lag = time.Duration
 
 const never lag = 24 * time.Hour
 
-// anyLag does not use a group's dice, so that a seed deals the same faults whatever it draws.
+// anyLag does not use a group's rng, so that a seed deals the same faults whatever it draws.
 func anyLag() lag { return max(0, rand.N(4*time.Second)-2*time.Second) }
 
 // publish makes a name lead to a process, from a while after its start until it ends.
@@ -91,16 +99,14 @@ func (f *fleet) resolve(addr string) *host {
 func (g *group) servesNewClients() bool {
 	return !slices.ContainsFunc(g.home[:], func(home *host) bool {
 		to := g.resolve(home.name())
-		return to != nil && !g.servesFrom(to, slots)
+		return to != nil && !g.servesFrom(to, 2*slots)
 	})
 }
 
 func (g *group) servesFrom(h *host, redirects int) bool {
 	l := &link{group: g, to: h, pinned: true}
-	a := l.exchange([]string{"GET", g.anchor() + "new client"})[0]
-	if l.conn != nil {
-		l.conn.Close()
-	}
+	a := l.exchange([]string{"GET", hashTags[g.number%groups] + "new client"})[0]
+	l.close()
 	if next := g.resolve(a.movedTo()); next != nil && redirects > 0 {
 		return g.servesFrom(next, redirects-1)
 	}
@@ -109,10 +115,10 @@ func (g *group) servesFrom(h *host, redirects int) bool {
 
 // These faults are about names and addresses.
 
-// move kills voters and starts them on the same disks at new IP addresses.
-func move(least, most int) func(*group, []*process) {
+// relocate kills voters and starts them on the same disks at new IP addresses.
+func relocate(least, most int) func(*group, []*process) {
 	return func(g *group, v []*process) {
-		dead := v[:least+g.dice.IntN(most-least+1)]
+		dead := v[:least+g.rng.IntN(most-least+1)]
 		g.kill(dead...)
 		g.reviveAway(dead...)
 	}
@@ -128,7 +134,7 @@ func (g *group) reviveAway(dead ...*process) {
 func moveFromSilentHosts(g *group, v []*process) {
 	defer dropped(g, v)()
 	g.kill(v...)
-	g.expectLatch(func() { g.reviveAway(v...) })
+	g.expectLatch(latches, func() { g.reviveAway(v...) })
 }
 
 // cloneWildcard gives two live processes the same bound address. Their name leads to neither

@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"runtime"
 	"strings"
+	"sync/atomic"
 	"syscall"
 )
 
@@ -19,6 +20,8 @@ func init() { runtime.LockOSThread() }
 type host struct {
 	number int
 	calls  chan func()
+	// shunned is set while only the watchers may send to it.
+	shunned atomic.Bool
 }
 
 // firewall drops or rejects packets between the pairs of addresses in its two sets.

@@ -1,54 +1,32 @@
 package main
 
 import (
-	"context"
 	"encoding/json"
 	"io"
 	"math/rand/v2"
 	"net/http"
-	"path/filepath"
 	"strconv"
-	"sync"
 	"time"
 )
 
 // watch asks every host, whatever runs there, for readiness and for a hot session. A request
 // is thus always waiting for a paused voter that wakes, and for a clone that starts.
-func (g *group) watch(ctx context.Context, watchers *sync.WaitGroup) {
-	every := func(pace time.Duration, do func()) {
-		watchers.Go(func() {
-			for ; ctx.Err() == nil; time.Sleep(pace) {
-				do()
-			}
-		})
-	}
+func (g *group) watch(watchers *crew) {
 	for i, h := range g.hosts() {
-		every(40*time.Millisecond, func() {
+		watchers.repeat(40*time.Millisecond, func() {
 			if p := h.probe(); p.to > 0 {
 				p.group, p.slot = g.number, i%slots
 				keep(g.history, &g.probes, p)
 			}
 		})
 		l := &link{group: g, to: h, pinned: true}
-		every(25*time.Millisecond, func() {
-			o := op{key: uint16(g.number*keysPerGroup + rand.N(hotKeys))}
+		watchers.repeat(25*time.Millisecond, func() {
+			o := op{key: uint16(g.number%groups*keysPerGroup + rand.N(hotKeys))}
 			if g.absorb(&o, l.exchange(o.words())[0]) {
 				g.record(o)
 			}
 		})
 	}
-	seen := map[string]bool{}
-	every(500*time.Millisecond, func() {
-		for _, ending := range []string{".snapshot", ".snapshot.spare", ".closed.spare", ".annex", ".annex.spare"} {
-			paths, _ := filepath.Glob(filepath.Join(g.Dir, "disks", strconv.Itoa(g.number)+"-*", "*", "*"+ending))
-			for _, path := range paths {
-				if name := filepath.Base(filepath.Dir(path)) + filepath.Base(path); !seen[name] {
-					seen[name] = true
-					g.add(g.Counts, "files seen: *"+ending, 1)
-				}
-			}
-		}
-	})
 }
 
 var web = &http.Client{Timeout: 1500 * time.Millisecond, Transport: &http.Transport{}}

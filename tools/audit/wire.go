@@ -22,6 +22,9 @@ const (
 	lost      refusal = "UNKNOWN the connection was lost"
 )
 
+// shed is what an overloaded leader tells an unordered connection.
+const shed refusal = "TRYAGAIN overloaded: back off"
+
 // A reply is nil, or holds an int64, a string, a refusal or a []reply. Asking for another
 // shape gives a zero, which no check accepts.
 type reply struct{ value any }
@@ -94,6 +97,7 @@ type attempt struct {
 	span
 	host int
 	// place is the connection's number, then the command's on that connection.
+	// It is zero where no order is promised.
 	place place
 }
 
@@ -102,9 +106,11 @@ type link struct {
 	*group
 	to     *host
 	pinned bool
-	conn   net.Conn
-	in     *bufio.Reader
-	next   place
+	// unordered makes it send CLIENT UNORDERED on connecting.
+	unordered bool
+	conn      net.Conn
+	in        *bufio.Reader
+	next      place
 }
 
 var connections atomic.Uint32
@@ -112,14 +118,28 @@ var connections atomic.Uint32
 func (g *group) newLink() *link { return &link{group: g, to: g.home[0]} }
 
 func (l *link) connect() bool {
-	if !l.pinned && l.to == l.shunned.Load() {
+	if !l.pinned && l.to.shunned.Load() {
 		return false
 	}
 	if l.conn == nil {
 		l.conn, _ = net.DialTimeout("tcp", l.to.addr(), time.Second)
 		l.in, l.next = bufio.NewReaderSize(l.conn, 16<<10), place{conn: connections.Add(1)}
+		if l.conn != nil && l.unordered {
+			_ = l.conn.SetDeadline(time.Now().Add(time.Second))
+			fmt.Fprint(l.conn, "CLIENT UNORDERED\r\n")
+			if _, err := readReply(l.in); err != nil {
+				l.close()
+			}
+		}
 	}
 	return l.conn != nil
+}
+
+func (l *link) close() {
+	if l.conn != nil {
+		l.conn.Close()
+		l.conn = nil
+	}
 }
 
 // exchange sends commands as one pipeline, in pieces so that it spans several of the leader's
@@ -138,7 +158,9 @@ func (l *link) exchange(commands ...[]string) []attempt {
 	var out []byte
 	for i, words := range commands {
 		attempts[i] = attempt{span: span{from: now()}, host: l.to.number, place: l.next}
-		l.next.command++
+		if l.next.command++; l.unordered {
+			attempts[i].place = place{}
+		}
 		out = fmt.Appendf(out, "*%d\r\n", len(words))
 		for _, word := range words {
 			out = append(append(append(strconv.AppendInt(append(out, '$'), int64(len(word)), 10), "\r\n"...), word...), "\r\n"...)
@@ -167,10 +189,7 @@ func (l *link) follow(last reply) {
 	if last.final() || l.pinned && last.value != lost {
 		return
 	}
-	if l.conn != nil {
-		l.conn.Close()
-		l.conn = nil
-	}
+	l.close()
 	if leader := l.resolve(last.movedTo()); leader != nil {
 		l.to = leader
 	} else if !l.pinned {

@@ -8,7 +8,7 @@ import (
 	"time"
 )
 
-// These are the moves that faults are made of.
+// These are the steps that faults are made of.
 
 // A copier returns a disk on which a clone can start.
 type copier func(from, to string) string
@@ -28,7 +28,7 @@ func frozen(g *group, ps []*process) func() {
 	return func() { g.signal(syscall.SIGCONT, ps...) }
 }
 
-func (g *group) few(v []*process) []*process { return v[:1+g.dice.IntN(2)] }
+func (g *group) few(v []*process) []*process { return v[:1+g.rng.IntN(2)] }
 
 func (g *group) restart(ps []*process) {
 	g.kill(ps...)
@@ -79,9 +79,9 @@ func (g *group) swap(a, b *process) {
 }
 
 // expectLatch requires that the whole group says recovery-required, and serves nothing.
-func (g *group) expectLatch(start func()) {
-	lift := g.forbid(latches, g.hosts()...)
+func (g *group) expectLatch(r rule, start func()) {
+	lift := g.forbid(r, g.hosts()...)
 	start()
-	g.expect(latches, "recovery-required", g.running...)
+	g.expect(r, "recovery-required", g.running...)
 	lift()
 }

@@ -1,9 +1,11 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -18,16 +20,18 @@ const (
 	aliases      = 8
 )
 
-func (g *group) anchor() string { return hashTags[g.number] }
+func (g *group) hashTag() string { return hashTags[g.number] }
 
-// prepare subscribes to expiry events, writes the cold sessions, and tries the size limits.
+// prepare writes the cold sessions and the accounts, and tries the size limits.
 func (g *group) prepare() {
 	l := g.newLink()
-	l.call("EXPIRED.SUBSCRIBE", g.anchor(), "audit")
+	for account := range accounts {
+		l.call("SESSION.CREATE", g.accountKey(account), "bank", balance{amount: openingAmount}.String(), "ID", "1")
+	}
 	for first := 0; first < coldSessions; {
 		var commands [][]string
 		for i := range 500 {
-			commands = append(commands, []string{"SESSION.CREATE", fmt.Sprint(g.anchor(), "cold", first+i), "cold", "value", "ID", "1"})
+			commands = append(commands, []string{"SESSION.CREATE", fmt.Sprint(g.hashTag(), "cold", first+i), "cold", "value", "ID", "1"})
 		}
 		settled := true
 		for _, a := range l.exchange(commands...) {
@@ -38,7 +42,7 @@ func (g *group) prepare() {
 		}
 	}
 	for extra, want := range []string{"", "ERR"} {
-		long := func(n int) string { return g.anchor() + strings.Repeat("x", n+extra-len(g.anchor())) }
+		long := func(n int) string { return g.hashTag() + strings.Repeat("x", n+extra-len(g.hashTag())) }
 		for what, words := range map[string][]string{
 			"value": {long(10), "owner", long(1 << 20), "ID", "1"},
 			"key":   {long(1 << 10), "owner", "value", "ID", "1"},
@@ -51,49 +55,86 @@ func (g *group) prepare() {
 	}
 }
 
-// list pages through the cold sessions, slowly enough for a cursor to meet failovers.
-func (l *link) list(rest time.Duration) {
-	seen := map[string]int{}
-	for cursor := "0"; l.abandoned.Err() == nil; time.Sleep(rest) {
-		page := l.call("SESSION.LIST", l.anchor(), cursor, "OWNER", "cold", "COUNT", "400")
-		for _, description := range page.at(1).items() {
-			seen[description.at(0).text()]++
-		}
-		if cursor = page.at(0).text(); cursor == "0" || cursor == "" && page.final() {
-			wrong := len(seen) - coldSessions
-			for i := range coldSessions {
-				if seen[fmt.Sprint(l.anchor(), "cold", i)] != 1 {
-					wrong = max(wrong, 0) + 1
-				}
-			}
-			l.judge(listed, wrong == 0, "group %d at %v: %d sessions were listed twice or not at all", l.number, now(), wrong)
-			return
-		}
+// anchors returns one for each group that owns a hash slot.
+func (l *link) anchors() (anchors []string) {
+	for _, anchor := range l.call("SESSION.GROUPS").items() {
+		anchors = append(anchors, anchor.text())
 	}
+	return anchors
 }
 
-func (g *group) consume(ctx context.Context) {
-	for l := g.newLink(); ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
+// list pages through the cold sessions, slowly enough for a cursor to meet failovers.
+// It gives up, and returns false, if a move makes one of its anchors stale.
+func (l *link) list(rest time.Duration) bool {
+	seen := map[string]int{}
+	for _, anchor := range l.anchors() {
+		for cursor := ""; cursor != "0"; time.Sleep(rest) {
+			page := l.call("SESSION.LIST", anchor, cmp.Or(cursor, "0"), "OWNER", "cold", "COUNT", "400")
+			if !page.final() || !l.judgeAnchored(page) {
+				return false
+			}
+			for _, description := range page.at(1).items() {
+				seen[description.at(0).text()]++
+			}
+			cursor = page.at(0).text()
+		}
+	}
+	wrong := max(0, len(seen)-groups*coldSessions)
+	for i := range groups * coldSessions {
+		if times := seen[fmt.Sprint(hashTags[i%groups], "cold", i/groups)]; times == 0 || times > 1 && !l.Resizing {
+			wrong++
+		}
+	}
+	l.judge(listed, wrong == 0 || l.abandoned.Err() != nil, "at %v: %d sessions were listed twice or not at all", now(), wrong)
+	return true
+}
+
+// judgeAnchored reports whether a command with an anchor succeeded. Only a move may make it fail.
+func (l *link) judgeAnchored(r reply) bool {
+	l.judge(answered, r.word() == "" || !r.final() || r.word() == "STALE" && l.Resizing, "at %v, a command with an anchor got %v", now(), r.value)
+	if r.word() != "" {
+		time.Sleep(50 * time.Millisecond)
+	}
+	return r.word() == ""
+}
+
+// consume subscribes in every group, which needs feature level 2, and then reads events.
+func (f *fleet) consume(ctx context.Context) {
+	l := f.groups[0].newLink()
+	for ; !f.subscribed.Load() && ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
+		f.subscribed.Store(!slices.ContainsFunc(f.groups[:groups], func(g *group) bool {
+			return f.upgrades() && !g.upgraded.Load() || l.call("EXPIRED.SUBSCRIBE", g.hashTag(), "audit").word() != ""
+		}))
+	}
+	for ; ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
 		l.readEvents()
 	}
 }
 
-// readEvents reads and acknowledges some events, and reports whether there were any.
-func (l *link) readEvents() bool {
-	page := l.call("EXPIRED.READ", l.anchor(), "audit", "COUNT", "500")
-	for _, e := range page.at(2).items() {
-		key, err := strconv.Atoi(strings.TrimPrefix(e.at(0).text(), l.anchor()))
-		if err != nil {
-			l.judge(notEarly, false, "%s has no TTL, but expired", e.at(0).text())
+// readEvents reads and acknowledges some events of each group, and reports whether there may be more.
+func (l *link) readEvents() (more bool) {
+	for _, anchor := range l.anchors() {
+		page := l.call("EXPIRED.READ", anchor, "audit", "COUNT", "500")
+		if page.word() == "NOTFOUND" && (l.Resizing || l.Beyond) { // a group learns of consumers with their sessions
 			continue
 		}
-		keep(l.history, &l.events[key], event{version: e.at(2).number(), value: serialOf(e.at(1).text()), at: now()})
+		if !l.judgeAnchored(page) {
+			more = more || page.word() == "STALE"
+		}
+		for _, e := range page.at(2).items() {
+			key, err := strconv.Atoi(strings.TrimPrefix(e.at(0).text(), hashTags[0]))
+			if err != nil {
+				l.judge(notEarly, false, "%s has no TTL, but expired", e.at(0).text())
+				continue
+			}
+			keep(l.history, &l.events[key], event{version: e.at(2).number(), value: serialOf(e.at(1).text()), at: now()})
+		}
+		if len(page.at(2).items()) > 0 {
+			l.call("EXPIRED.ACK", anchor, "audit", fmt.Sprint(page.at(0).value))
+			more = true
+		}
 	}
-	if len(page.at(2).items()) == 0 {
-		return false
-	}
-	l.call("EXPIRED.ACK", l.anchor(), "audit", fmt.Sprint(page.at(0).value))
-	return true
+	return more
 }
 
 // increment checks a plain counter, which has no IDs. It may be ahead of its successes by the
@@ -101,7 +142,7 @@ func (l *link) readEvents() bool {
 func (g *group) increment(ctx context.Context) {
 	var successes, unknown, last int64
 	for l := g.newLink(); ctx.Err() == nil; {
-		switch a := l.exchange([]string{"INCR", g.anchor() + "counter"})[0]; {
+		switch a := l.exchange([]string{"INCR", g.hashTag() + "counter"})[0]; {
 		case a.final():
 			successes++
 			if n := a.number(); !g.judge(counted, last < n && n <= successes+unknown,
@@ -119,7 +160,7 @@ func (g *group) increment(ctx context.Context) {
 // The session is in this group, and the reservation in either.
 func (g *group) contendForAliases(ctx context.Context) {
 	var links [groups]*link
-	for i, other := range g.groups {
+	for i, other := range g.groups[:groups] {
 		links[i] = other.newLink()
 	}
 	send := func(words ...string) reply {
@@ -130,7 +171,7 @@ func (g *group) contendForAliases(ctx context.Context) {
 	}
 	pick := func() string { return fmt.Sprint(hashTags[rand.N(groups)], "alias", rand.N(aliases/groups)) }
 	for ctx.Err() == nil {
-		t := tenure{alias: pick(), key: fmt.Sprint(g.anchor(), "carrier", serials.Add(1))}
+		t := tenure{alias: pick(), key: fmt.Sprint(g.hashTag(), "carrier", serials.Add(1))}
 		token := send("ALIAS.RESERVE", t.alias, t.key)
 		if token.word() != "" {
 			if held := send("ALIAS.GET", t.alias); len(held.items()) == 2 {

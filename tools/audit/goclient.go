@@ -1,0 +1,210 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"strconv"
+	"time"
+
+	"example.com/muster/client"
+)
+
+// The shipped Go client is audited too. What its calls return goes into the same record as the
+// replies on the audit's own connections, and is about the same sessions.
+
+const (
+	callers = 48 // for each group
+	// maxCalls is so low that outages cause ErrOverloaded.
+	maxCalls = 80
+	// noHost stands for the host of an answer that came through the Go client.
+	noHost = math.MaxUint8
+)
+
+// dial keeps trying, since the client cannot use a voter of the first release. It returns nil if ctx ends.
+func (f *fleet) dial(ctx context.Context) *client.Client {
+	o := client.Options{MaxCalls: maxCalls}
+	for _, h := range f.allHosts[:groups*slots] {
+		o.Addrs = append(o.Addrs, h.name()+":7000")
+	}
+	for ; ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
+		if c, err := client.Dial(ctx, o); err == nil {
+			return c
+		}
+	}
+	return nil
+}
+
+// loadThroughGoClient adds a quarter to the load, through one client.
+func (f *fleet) loadThroughGoClient(ctx context.Context) {
+	c := f.dial(ctx)
+	if c == nil {
+		return
+	}
+	defer c.Close()
+	store, all := client.Bytes(c), f.newCrew()
+	for _, g := range f.groups[:groups] {
+		for caller := range uint64(callers) {
+			rng := rand.New(rand.NewPCG(g.Seed, caller<<16+uint64(g.number)))
+			all.repeat(4*callers*time.Second/time.Duration(g.Rate), func() { g.callOnce(store, rng) })
+		}
+		l := g.newLink()
+		all.repeat(10*time.Millisecond, func() { l.transferThrough(store) })
+	}
+	<-ctx.Done()
+	all.stop()
+}
+
+// callOnce performs one op. Half get a short deadline and an ID of the audit's, and are repeated
+// as on its own connections: after "not applied", with another value, which exposes a false claim.
+// For the rest the client makes the ID, and has as long as it likes.
+func (g *group) callOnce(store *client.Store[[]byte], rng *rand.Rand) {
+	o := g.invent(rng, rng.IntN([]int{hotKeys, keysPerGroup}[min(1, rng.IntN(5))]))
+	if g.readOnly.Load() > 0 {
+		o = op{key: o.key}
+	}
+	hurried := o.verb != touch && rng.IntN(2) == 0
+	for {
+		limit := time.Hour
+		if hurried {
+			limit = time.Duration(rng.Int64N(int64(time.Second) >> rng.IntN(8)))
+		}
+		ctx, cancel := context.WithTimeout(g.abandoned, limit)
+		a := attempt{span: span{from: now()}, host: noHost}
+		result, err := perform(ctx, store, &o, hurried)
+		a.to, a.reply = now(), g.translate(result, err)
+		cancel()
+		if g.absorb(&o, a) || o.doubted && !hurried || g.abandoned.Err() != nil && o.verb != get {
+			g.record(o)
+			return
+		} else if o.verb == get {
+			return
+		} else if !o.doubted && o.value != 0 {
+			o.value, o.reworded = serials.Add(1), true
+		}
+		time.Sleep(20 * time.Millisecond)
+	}
+}
+
+// perform makes an op's call, and returns its result in the shape of the command's reply.
+func perform(ctx context.Context, store *client.Store[[]byte], o *op, withID bool) ([]reply, error) {
+	key, fence, owner, value := keyName(o.key), o.quoted.fence, fmt.Sprint(o.owner), []byte(valueOf(o.value))
+	ttl := time.Duration(o.ttl) * time.Millisecond
+	var options []client.Option
+	if withID {
+		options = append(options, client.ID(fmt.Sprint(o.id)))
+	}
+	if ttl > 0 {
+		options = append(options, client.TTL(ttl))
+	}
+	if o.quoted.version > 0 {
+		options = append(options, client.IfVersion(o.quoted.version))
+	}
+	var s client.Stamp
+	var err error
+	switch o.verb {
+	case get:
+		found, err := store.Get(ctx, key)
+		left := found.TTL.Milliseconds()
+		if found.TTL == client.Forever {
+			left = -1
+		}
+		return []reply{{string(found.Value)}, {found.Version}, {found.Owner}, {found.Fence}, {left}}, err
+	case create:
+		s, err = store.Create(ctx, key, owner, value, options...)
+	case update:
+		s, err = store.Update(ctx, key, fence, value, options...)
+	case handover:
+		s, err = store.HandoverWith(ctx, key, fence, owner, value, options...)
+	case touch:
+		s, err = store.Touch(ctx, key, fence, ttl)
+	case remove:
+		s, err = store.Delete(ctx, key, fence, options...)
+	}
+	return []reply{{s.Version}, {s.Fence}}, err
+}
+
+// meanings give each error the reply that promises the same. The first that matches counts.
+var meanings = []struct {
+	err  error
+	name string
+	word refusal
+}{
+	{client.ErrUnknown, "ErrUnknown", "UNKNOWN"},
+	{client.ErrLost, "ErrLost", "TRYAGAIN"},
+	{client.ErrOverloaded, "ErrOverloaded", "TRYAGAIN"},
+	{client.ErrUnavailable, "ErrUnavailable", "TRYAGAIN"},
+	{client.ErrRejected, "ErrRejected", "ERR"},
+	{client.ErrExists, "a failed condition", "EXISTS"},
+	{client.ErrNotFound, "a failed condition", "NOTFOUND"},
+	{client.ErrFenced, "a failed condition", "FENCED"},
+	{client.ErrConflict, "a failed condition", "CONFLICT"},
+	{nil, "success", ""},
+}
+
+// translate counts a call's result, and turns it into a reply.
+func (f *fleet) translate(result []reply, err error) reply {
+	f.judge(noAlarm, !errors.Is(err, client.ErrLost) || f.lossy.Load(), "at %v: %v", now(), err)
+	for _, m := range meanings {
+		if errors.Is(err, m.err) {
+			if f.add(f.Counts, "Go client: "+m.name, 1); err == nil {
+				return reply{result}
+			}
+			return reply{m.word}
+		}
+	}
+	return reply{refusal("UNDOCUMENTED " + err.Error())}
+}
+
+func (l *link) transferThrough(store *client.Store[[]byte]) {
+	all := l.readAccounts()
+	if all == nil || l.readOnly.Load() > 0 {
+		return
+	}
+	pair, t := transfer(all), store.Transaction()
+	for _, a := range pair {
+		t.Update(a.key, a.fence, []byte(a.balance.String()), client.IfVersion(a.version))
+	}
+	ctx, cancel := context.WithTimeout(l.abandoned, rand.N(time.Second)>>rand.N(8))
+	defer cancel()
+	if _, err := t.Commit(ctx); l.translate(nil, err).word() != "UNKNOWN" {
+		l.settleTransfer(pair, err == nil)
+	}
+}
+
+// expectToHearOfLoss counts upwards in one session, through a client that does nothing else.
+// It may read less than it has saved only after ErrLost.
+func (g *group) expectToHearOfLoss(ctx context.Context) {
+	c := g.dial(ctx)
+	if c == nil {
+		return
+	}
+	defer c.Close()
+	store, key := client.Bytes(c), g.hashTag()+"count"
+	for count, warned := 0, false; ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
+		found, err := store.Get(ctx, key)
+		if err == nil || errors.Is(err, client.ErrNotFound) {
+			n, _ := strconv.Atoi(string(found.Value))
+			if n < count {
+				g.judge(told, warned, "at %v, %s was %d after %d had been saved", now(), key, n, count)
+				g.judge(linear, g.lossy.Load(), "at %v, %s fell from %d to %d", now(), key, count, n)
+			}
+			count, warned = min(count, n), false
+			next := []byte(strconv.Itoa(n + 1))
+			if g.readOnly.Load() > 0 {
+				continue
+			} else if err == nil {
+				_, err = store.Update(ctx, key, found.Fence, next, client.IfVersion(found.Version))
+			} else {
+				_, err = store.Create(ctx, key, "counter", next)
+			}
+			if err == nil {
+				count = n + 1
+			}
+		}
+		g.translate(nil, err)
+		warned = warned || errors.Is(err, client.ErrLost)
+	}
+}

@@ -1,0 +1,86 @@
+package main
+
+import (
+	"os"
+	"time"
+)
+
+// These faults put three or more slots on old disks. The group itself cannot tell that from a
+// restart, so it depends on the marks that the other group holds. No other fault runs meanwhile.
+var rollbacks = []fault{
+	{"start three backups beside two laggards, then the real disks", nothing, tryBackups(3)},
+	{"start four backups beside a laggard, then the real disks", nothing, tryBackups(4)},
+	{"start five backups, then the real disks", nothing, tryBackups(slots)},
+	{"kill five while the other group is paused", nothing, restartWithoutHolders},
+}
+
+// markAge is how long a saved write is given to reach the holders in a mark. The documents say about a second.
+const markAge = 3 * time.Second
+
+// rewind leaves the group dead, and returns processes to start in its place. The first n have
+// backups. The others have their own disks, but were paused, so none has the latest writes.
+func (g *group) rewind(v []*process, n int) (old []*process) {
+	frozen(g, v[n:])
+	for i, disk := range g.backUp(v[:n], quickly) {
+		old = append(old, &process{slot: v[i].slot, host: v[i].host, disk: disk})
+	}
+	l := g.newLink()
+	l.call("SET", g.hashTag()+"after the backups", "saved")
+	l.close()
+	time.Sleep(markAge)
+	g.kill(v...)
+	return append(old, v[n:]...)
+}
+
+// tryBackups requires a latch, and that it clears with no loss when the real disks come back.
+func tryBackups(n int) func(*group, []*process) {
+	return func(g *group, v []*process) {
+		old := g.rewind(v, n)
+		g.expectLatch(noticed, func() { g.revive(old...) })
+		g.kill(g.running...)
+		g.revive(v...)
+	}
+}
+
+func (g *group) other() *group { return g.groups[1-g.number] }
+
+// restartWithoutHolders is an honest restart, which must not need the holders.
+func restartWithoutHolders(g *group, v []*process) {
+	defer frozen(g, g.other().running)()
+	g.restart(v)
+	g.settle(false)
+}
+
+// The rest lose saved writes, and so are beyond the limits.
+
+func recoverFromBackups(g *group, v []*process) {
+	old := g.rewind(v, slots)
+	g.expectLatch(noticed, func() { g.revive(old...) })
+}
+
+// slipPastHolders lets the group serve its old data, which it must stop once it hears from a holder.
+func slipPastHolders(g *group, v []*process) {
+	old := g.rewind(v, slots)
+	thaw := frozen(g, g.other().running)
+	g.revive(old...)
+	g.settle(false)
+	time.Sleep(2 * time.Second)
+	thaw()
+	g.expect(noticed, "recovery-required", g.running...)
+	g.expectLatch(noticed, func() {})
+}
+
+// rollBackFleet restores the holders too, so that only a client can notice.
+func rollBackFleet(g *group, v []*process) {
+	other := g.other()
+	theirs := other.running
+	disks := other.backUp(theirs, quickly)
+	old := g.rewind(v, slots)
+	other.kill(theirs...)
+	for i, p := range theirs {
+		must(os.RemoveAll(p.disk))
+		other.start(p.slot, p.host, disks[i])
+	}
+	g.revive(old...)
+	other.settle(true)
+}
