@@ -52,6 +52,9 @@ func (f *fleet) insist(args ...string) {
 			return
 		}
 		f.add(f.Counts, "operator: "+args[0]+", killed or failed", 1)
+		if plan := planIn(words[:max(0, slices.Index(words, "muster:"))]); plan != "" { // a restore that was killed as it ended needs a new plan
+			args[len(args)-1] = plan
+		}
 		time.Sleep(rand.N(time.Second))
 	}
 }
