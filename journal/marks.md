@@ -39,6 +39,12 @@ that begins later from older disks. To lose writes that way takes two rollbacks,
   case: a write that a deposed leader answers after its successor has committed it has the weakness of "any committed entry" above.
 - **A missing founding ID matches any.** A voter of the first release drops the field when it stores a roster, and may later be upgraded and lead.
 
+## What it costs
+`go run ./tools/measure --fleet 6 marks` measures CPU under load and an honest restart, and with `--fleet 400 marks --rate 0` the idle fleet.
+
+In CPU profiles of all 15 voters of three groups, each group at 2,125 operations a second for 30 s, code for marks and positions had 1.7% of the samples (31 of 1,845).
+Storing marks was 0.65%. That was on a busy 32-vCPU Xeon 2.3 GHz virtual machine, and a profile leaves out the wake-ups that marks cause. So the aim of 2% is met narrowly at best.
+
 ## What the tests found
 - A first scenario for "a mark that is newer than the answers" passed with the rule removed. Its mutant showed that, and the scenario was rewritten.
 - In the first 200 random seeds with holders, only one ended in a latch on a mark, so reckless seeds now also put four or five slots back to one moment.

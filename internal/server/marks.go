@@ -59,12 +59,14 @@ func (h *holder) answer(query marks.Message) (datagrams [][]byte) {
 // A failure stops nothing: the marks are still in memory, and four others hold them.
 func (s *server) saveMarks(ctx context.Context) {
 	h, failing := s.holder, false
+	var next time.Time
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-h.unsaved:
 		}
+		time.Sleep(time.Until(next)) // as a rule no time at all, which saves a wake-up
 		h.mu.Lock()
 		saved := h.marks.Save()
 		h.mu.Unlock()
@@ -75,11 +77,11 @@ func (s *server) saveMarks(ctx context.Context) {
 		if err != nil && !failing {
 			s.log.Warn("cannot store other groups' marks; they are kept in memory meanwhile", "error", err)
 		}
+		next = time.Now().Add(saveGap)
 		if failing = err != nil; failing {
+			next = next.Add(time.Second)
 			h.saveSoon()
-			time.Sleep(time.Second)
 		}
-		time.Sleep(saveGap)
 	}
 }
 
