@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,19 +20,27 @@ import (
 // same session still carries it.
 func (s *Store[T]) Lookup(ctx context.Context, alias string) (Session[T], error) {
 	c := s.client
-	resolve := sync.OnceValues(func() (string, error) {
-		key, _, err := c.reservation(ctx, alias)
-		return key, err
-	})
+	var speculated func() (string, error)
 	// No two sessions carry one alias, so finding it on the guessed one settles the
 	// matter. The alias is resolved meanwhile, so that a wrong guess costs no time.
 	if key, ok := c.guesses.find(alias); ok {
-		go resolve()
-		if found, err := s.describe(ctx, "SESSION.DESCRIBE", key, "ALIAS", alias); err == nil {
-			return found, nil
+		speculated = sync.OnceValues(func() (string, error) {
+			key, _, err := c.reservation(ctx, speculative, alias)
+			return key, err
+		})
+		go speculated()
+		if found, err := s.describe(ctx, "SESSION.DESCRIBE", key, "ALIAS", alias); err == nil || errors.Is(err, ErrLost) {
+			return found, err
 		}
 	}
-	key, err := resolve()
+	var key string
+	var err error
+	if speculated != nil {
+		key, err = speculated()
+	}
+	if speculated == nil || errors.Is(err, ErrLost) {
+		key, _, err = c.reservation(ctx, harmless, alias)
+	}
 	if err != nil {
 		return Session[T]{}, err
 	}
@@ -84,8 +91,8 @@ type reservations struct {
 	options []any
 }
 
-func (c *Client) reservation(ctx context.Context, alias string) (key, token string, err error) {
-	reply, err := c.do(ctx, harmless, "ALIAS.GET", alias)
+func (c *Client) reservation(ctx context.Context, effect effect, alias string) (key, token string, err error) {
+	reply, err := c.do(ctx, effect, "ALIAS.GET", alias)
 	f := fieldsOf(reply, &err)
 	key, token = f.text(), f.text()
 	return key, token, err
@@ -106,7 +113,7 @@ func (c *Client) reserveAll(ctx context.Context, aliases []string, key string) (
 		})
 	}
 	all.Wait()
-	return slices.Concat(options...), cmp.Or(errs...)
+	return slices.Concat(options...), firstError(errs...)
 }
 
 func (c *Client) reserve(ctx context.Context, alias, key string) (token string, err error) {
@@ -124,7 +131,7 @@ func (c *Client) reserve(ctx context.Context, alias, key string) (token string, 
 // alias. So an alias is free the moment its session lets go of it, with no
 // wait for the sweeper.
 func (c *Client) evict(ctx context.Context, alias, forKey string) error {
-	holder, token, err := c.reservation(ctx, alias)
+	holder, token, err := c.reservation(ctx, harmless, alias)
 	switch {
 	case errors.Is(err, ErrNotFound), err == nil && holder == forKey:
 		return nil

@@ -11,6 +11,7 @@ import (
 // time: it is in its group's queue, or in flight on one connection.
 type call struct {
 	command
+	effect   effect
 	began    time.Duration
 	key      []byte // the word that routes it
 	hashSlot int    // of the key

@@ -86,7 +86,9 @@ func (c *conn) nextBatch(batch []byte) (_ []byte, inUse, more bool) {
 			continue
 		}
 		if loss := g.positions.unreported; loss != nil {
-			g.positions.unreported = nil
+			if call.effect != speculative {
+				g.positions.unreported = nil
+			}
 			call.finish(nil, loss)
 			continue
 		}

@@ -11,3 +11,11 @@ func (c *Client) ForgetFollowers() {
 		g.mu.Unlock()
 	}
 }
+
+// FindLoss acts as if the group of this key had been found to have lost a write.
+func (c *Client) FindLoss(key string) {
+	g := c.groupOf([]byte(key))
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.positions.unreported = ErrLost
+}

@@ -200,9 +200,7 @@ func (c *Client) everywhere(ctx context.Context, atOnce int, do func(anchor stri
 			}
 			return err
 		})
-		if failure == nil {
-			failure = err
-		}
+		failure = firstError(failure, err)
 		switch {
 		case len(stale) == 0 || failure == errStopped:
 			return failure

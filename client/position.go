@@ -2,9 +2,11 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 )
 
@@ -20,6 +22,15 @@ type positions struct {
 	from, conns uint64
 	// unreported is a loss of which no call has been told yet.
 	unreported error
+}
+
+// firstError chooses among the errors of a call's steps. A loss is reported
+// only once, so it comes before any other.
+func firstError(errs ...error) error {
+	if i := slices.IndexFunc(errs, func(err error) bool { return errors.Is(err, ErrLost) }); i >= 0 {
+		return errs[i]
+	}
+	return cmp.Or(errs...)
 }
 
 // positionPrefix begins a reply that is a position followed by the real reply.

@@ -19,12 +19,13 @@ const (
 	longestBackoff = 200 * time.Millisecond
 )
 
-// effect says whether it matters that a command given up may have been applied.
-type effect bool
+// effect says what depends on a command.
+type effect int
 
 const (
-	harmless effect = false // a read, or a step that is of no consequence alone
-	lasting  effect = true
+	harmless    effect = iota // a read, or a step that is of no consequence alone
+	lasting                   // it matters that one given up may have been applied
+	speculative               // a read whose result, or error, may never be looked at
 )
 
 // do sends a command that is safe to repeat until it gets an answer. The first
@@ -50,7 +51,7 @@ func (c *Client) perform(ctx context.Context, effect effect, call *call) ([]byte
 	}
 	defer func() { c.admission.release(&g.share) }()
 
-	call.began = clock()
+	call.began, call.effect = clock(), effect
 	call.expires = call.began + patience
 	maybeApplied := false
 	for wait := backoff(0); ; c.retries.Add(1) {

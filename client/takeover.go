@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"iter"
@@ -111,12 +110,12 @@ func (s *Store[T]) TakeOver(ctx context.Context, filter Filter, heir func(Info) 
 	}
 	err := s.client.everywhere(ctx, takeOverGroups, func(anchor string) (failure error) {
 		for page, err := range s.client.pages(ctx, anchor, filter) {
-			if errors.Is(err, errStale) {
+			if errors.Is(err, errStale) && !errors.Is(failure, ErrLost) {
 				return err // its hash slots will be listed again, so a handover that failed gets another try
 			} else if err != nil {
-				return cmp.Or(failure, err)
+				return firstError(failure, err)
 			}
-			failure = cmp.Or(failure, each(page, takeOverHandovers, take))
+			failure = firstError(failure, each(page, takeOverHandovers, take))
 		}
 		return failure
 	})
@@ -127,14 +126,18 @@ func (s *Store[T]) TakeOver(ctx context.Context, filter Filter, heir func(Info) 
 func each[E any](items []E, atOnce int, f func(E) error) (err error) {
 	if atOnce == 1 { // on the caller's goroutine, as an iterator's yield must be
 		for _, item := range items {
-			err = cmp.Or(err, f(item))
+			err = firstError(err, f(item))
 		}
 		return err
 	}
 	var all errgroup.Group
 	all.SetLimit(atOnce)
-	for _, item := range items {
-		all.Go(func() error { return f(item) })
+	errs := make([]error, len(items))
+	for i, item := range items {
+		all.Go(func() error {
+			errs[i] = f(item)
+			return errs[i]
+		})
 	}
-	return all.Wait()
+	return firstError(append([]error{all.Wait()}, errs...)...)
 }
