@@ -160,7 +160,7 @@ func (g *group) connect(c *conn) error {
 	}
 	// The calls are independent, so the voter may refuse some and serve later ones.
 	s.post("CLIENT", "UNORDERED")
-	s.post("CLIENT", "POSITIONS")
+	s.postFor(func([]byte, error) error { return nil }, "CLIENT", "POSITIONS") // an older voter refuses it
 	s.postFor(c.learnIDWindow, "CLIENT", "IDWINDOW")
 	r, err := g.askRoute(ctx, s)
 	if err == nil {
