@@ -131,3 +131,4 @@ Each has a regression test.
 - Any group's key could claim every hash slot in its route, and so draw all the fleet's clients to itself. Found while writing SECURITY.md; `routes.TestAGroupCannotClaimWhatNoOperatorGaveIt`.
 - `restore` took a fleet that had shrunk below its first size for one with a stale `fleet.toml`. Found by reading; `main.TestResizeUnderUp`.
 - The Go client's `Lookup` dropped `ErrLost` when it guessed the key, in either group, and then returned the older state with no warning. A call with several steps could also hide it behind another error. Found by the audit, by reading; `client.TestALookupThatGuessesReportsALossInTheSessionsGroup`, `client.TestALookupThatGuessesLeavesALossInTheAliasesGroupToBeReportedOnce`, `client.TestAnotherErrorOfTheSameCallHidesNoLoss`.
+- On a slow disk, a second process in a live voter's directory spent a quarter of an hour on fifty attempts to read it. Found by `sim.TestRandom`; `sim.TestASlowReaderGivesUpOnADirectoryThatKeepsChanging`.

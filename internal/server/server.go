@@ -187,6 +187,7 @@ func (s *server) newVoter() *voter.Voter {
 	}
 	id := storage.Identity{Fleet: f.Name, Group: cfg.Group, Slot: cfg.Slot}
 	disk := storage.Open(storage.OS, cfg.Data, id, rand.Reader)
+	disk.Clock = s.loop.Now
 	disk.Pace = (&pacer{now: s.loop.Now, sleep: time.Sleep}).pace
 	s.holder = s.newHolder(disk)
 	timing := voter.DefaultTiming()

@@ -104,7 +104,7 @@ func (p *Process) boot() {
 	w.referee.checkDirectory(p)
 	random := dice{rand.New(rand.NewPCG(w.dice.Uint64(), 0))}
 	dir := storage.Open(p.mount(), p.Dir.path, storage.Identity{Fleet: fleetName, Slot: p.Slot}, random)
-	dir.SegmentBytes, dir.AheadBytes = p.SegmentBytes, p.AheadBytes
+	dir.SegmentBytes, dir.AheadBytes, dir.Clock = p.SegmentBytes, p.AheadBytes, p.now
 	cfg := voter.Config{
 		Fleet: fleetName, Group: w.group, Slot: p.Slot, Addr: p.addr, Bound: p.bound,
 		ManualRollCall: p.ManualRollCall, RebuildSuperseded: p.RebuildSuperseded, Level: p.Level, IDWindow: p.IDWindow,

@@ -1,9 +1,11 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"example.com/muster/internal/storage/memfs"
 	"example.com/muster/internal/voter"
 	"example.com/muster/internal/voter/evidence"
 )
@@ -49,6 +51,22 @@ func TestTwoSlowProcessesAtOneAddressDoNotTakeTheSlotInTurn(t *testing.T) {
 		before := w.Count("handoff: admit")
 		w.Run(5 * time.Minute)
 		w.Require("the slot has settled", w.Count("handoff: admit") == before)
+	})
+}
+
+func TestASlowReaderGivesUpOnADirectoryThatKeepsChanging(t *testing.T) {
+	scenario(t, func(w *World) {
+		w.Limits.Checkpoint = 1
+		_, b, _, _, _ := w.Form()
+		w.StartLoad(second)
+		twin := b.Twin(b.Dir)
+		twin.drive.before = func(op memfs.Op, path string) {
+			for (Slowness{Log: 1}).of(op, path) > 0 && slices.Contains(b.Dir.Files(), path) && !twin.dead {
+				w.sleep(5 * second)
+			}
+		}
+		w.Await("it is refused", twin.Is(voter.Refused))
+		twin.Kill()
 	})
 }
 

@@ -5,11 +5,15 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
+	"time"
 )
 
 // maxScanAttempts bounds the attempts to read a directory that keeps changing. A live writer
 // renames a file at most every few milliseconds, and that spoils an attempt only while it is opening files.
 const maxScanAttempts = 50
+
+// On a slow disk those attempts could take many minutes, so after the first few they are bounded by time too.
+const minScanAttempts, maxScanTime = 3, 10 * time.Second
 
 // ErrChanging means that a name went away between being listed and being opened. Callers
 // see it only if that has happened in every attempt.
@@ -27,7 +31,11 @@ func (d *Dir) ScanLogs() (Contents, error) { return d.scanUntilStable(true) }
 // can make a file seem to be missing, but names are never reused, so not the same file twice.
 func (d *Dir) scanUntilStable(logs bool) (Contents, error) {
 	var suspected []string
-	for range maxScanAttempts {
+	began := d.Clock()
+	for attempt := range maxScanAttempts {
+		if attempt >= minScanAttempts && d.Clock()-began > maxScanTime {
+			break
+		}
 		a := dirScan{logs: logs}
 		switch err := a.directory(d); {
 		case errors.Is(err, ErrChanging):

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"syscall"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 )
@@ -101,6 +102,8 @@ type span struct {
 type Dir struct {
 	// SegmentBytes is the size after which the log moves on to a new file.
 	SegmentBytes int64
+	// Clock is a monotonic clock, which bounds the attempts of a scan. By default it stands still.
+	Clock func() time.Duration
 	// AheadBytes is the most that the open segment is filled with zeros ahead of its records.
 	// A sync is cheaper when it need not record that the file has grown.
 	AheadBytes int64
@@ -126,6 +129,7 @@ func Open(fs FS, path string, id Identity, random io.Reader) *Dir {
 	return &Dir{
 		SegmentBytes: defaultSegmentBytes,
 		AheadBytes:   defaultAheadBytes,
+		Clock:        func() time.Duration { return 0 },
 		StepBytes:    defaultStepBytes,
 		fs:           fs,
 		path:         path,

@@ -210,6 +210,9 @@ var coreMutants = []mutant{
 	{"only a chosen process calls the roll", "TestTheOnlyProcessThatSawTheDeathsCallsTheRollThoughItIsNotChosen", []edit{
 		{"voter/coordinator.go", "c.surveys%outsiderTurn == 0", "false"},
 	}},
+	{"a scan's attempts are not bounded by time", "TestASlowReaderGivesUpOnADirectoryThatKeepsChanging", []edit{
+		{"storage/dirscan.go", "attempt >= minScanAttempts", "attempt < 0"},
+	}},
 	{"a hung learner keeps its slot", "TestALearnerWithAHungDiskGivesWayToARestart", []edit{
 		{"voter/handoff.go", " || p.rivalAt > p.progressAt+timeout", ""},
 	}},
