@@ -1,0 +1,53 @@
+# Resizing: everything around a move
+
+[moves.md](moves.md) is about one move, inside its two groups. This is about the rest: the map, the folder, the command and the clients.
+
+## The map
+
+**Only what has moved travels.** Every voter's map begins at epoch 0, so a route lists only the hash slots of later epochs. A group that gives hash slots away has no
+news at all: in growing from 400 groups to 410, ten routes change and not 410. An idle fleet still sends one digest a voter every five seconds.
+
+**Claims need the operator's signature.** The first version believed any group's signed route, as planned, and the highest epoch won. Writing that down in SECURITY.md showed
+what it meant: the key of one voter of one group could claim all 16,384 hash slots, and draw every client and its password to itself, even in a fleet that had never been resized.
+
+| to prove a claim | why not |
+|---|---|
+| the route carries the signed orders | a new group has had forty, and a datagram holds about ten signatures |
+| the last owner's route confirms it | retired groups publish nothing, so a fleet that restarts could not rebuild its map |
+| voters read the map from a file | every move would wait for a file to reach every host, and on Kubernetes the record is not where the ConfigMap is made |
+| **a deed**: with each order, the operator signs all that the target will have | chosen. It is 64 bytes, is replicated with the install, and is never withdrawn, since epochs outrank it |
+
+Its price is that a new operator's key voids the deeds, so `muster move --renew` exists to issue them again.
+
+**Voters follow their files** when they are awake anyway, for the digest or for a status request: two `stat` calls, and no timer. The command asks every voter for its status, so nothing waits for a poll.
+
+**Retired groups keep their rows** in `fleet.toml`. A voter that restarts begins at epoch 0, and needs a route for each of the first owners for the moment until repair corrects it.
+Numbers are reused, so that a fleet of N always has groups 0 to N-1.
+
+## The command
+
+It keeps no plan. The folder has only the finished map, the unfinished orders and the goal, and each run plans afresh from those. So resuming is not a special case, and nor is changing one's mind.
+
+- **Orders are small**, since their hash slots are frozen until everything has arrived. We began with 1 MiB and a pause as long as the move. Growing two groups to three under their standard load, on a crowded
+  machine, single seconds then had a write p99 of 17 to 28 ms, against about 12 before. We halved the orders and doubled the pause, and did not measure that change alone.
+- **It does not give up at a latch.** At first it did after two seconds, to free the lock for `recover`. But a latch also clears when pods return. Letting `recover` ignore the lock is not safe: a move could be recorded as
+  finished after `recover` had read the folder, and the target be founded without it. So a command that waits for the lock says so through a second one, and the resize gives way only then.
+- **A group that returns is recovered without a confirmation**, whatever mixture of disks it has. It owns nothing, and that has just been checked against every group's map.
+
+## The Go client
+
+A connection carries all of a group's calls, and `MOVED` used to mean that its leader had changed. Now it may mean that one hash slot has left. Fetching the whole map after each such reply
+would cost every client hundreds of fetches in a large resize, so an unordered connection is given the group's number as a fourth word, and corrects one entry.
+A client that was idle while its group was retired gets no redirect at all. It asks others who leads that group, as after a crash, and the answer carries the group's anchor, which shows that the map is old.
+
+## What went wrong
+
+- The drill passed with a bug that would have left hash slots frozen for ever: `recover` passed on unfinished orders without their signatures. Its scene recovered a source that still had its freeze. A test now wipes all five disks.
+- `muster bench` and the drills put all of a group's keys under one hash tag. A resize would have moved either all of a group's load or none, so both have `--spread`.
+- The test of redis-py first failed on a traceback. The library logs each `MOVED` that it follows, and the test had mixed that with the replies.
+
+## Not done
+
+- Balance counts hash slots, not bytes or requests. The check for room assumes that hash slots are of equal size.
+- A stock client that is idle for all of `--linger` finds a retired group's address closed.
+- In the Go client, calls for a stuck move can fill their group's share, and then its other calls are refused as overloaded.
