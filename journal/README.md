@@ -39,6 +39,8 @@ One file for each key decision: the problem, the options with their numbers, the
 | [go-client](go-client.md) | a client as fast as the store: its base, the garbage collector, how much to queue, and finding a new leader |
 | [event-loop](event-loop.md) | what a wake-up costs, and a voter that wakes one thread |
 | [rounds](rounds.md) | when a round begins, and why only two followers get it at once |
+| [round-costs](round-costs.md) | counting a round's wake-ups, packets and syncs, and what could be avoided |
+| [slow-paths](slow-paths.md) | restarts, calls of two steps, and the window for IDs |
 | [failover](failover.md) | why `replace` stalled, how a voter catches up unnoticed, and memory during a bulk load |
 | [fast-failover](fast-failover.md) | replacing a frozen leader in 70 ms, and a slow one by measurement |
 | [log-writes](log-writes.md) | how the log reaches the disk |
