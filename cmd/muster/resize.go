@@ -130,7 +130,7 @@ func (c *resizeCmd) resize(ctx context.Context, f, next *fleet.Config, plan *adm
 		if err := f.Become(next); err != nil {
 			return err
 		}
-		if next.Local() {
+		if isOneMachine(next) {
 			fmt.Println("A running `muster up` now starts the new voters. Without one, start each with `muster serve`.")
 		} else {
 			fmt.Println("Now copy credentials/ (without passwords), routes.pub and fleet.toml to every host. A running `muster up --host NAME` then starts its new voters.")
@@ -176,7 +176,7 @@ func (c *resizeCmd) retire(ctx context.Context, mover *admin.Mover, f, next *fle
 	for group := next.Groups; group < f.Groups; group++ {
 		retired = append(retired, group)
 	}
-	if !f.Local() {
+	if !isOneMachine(f) {
 		fmt.Println("Now copy fleet.toml to every host. A running `muster up --host NAME` then stops the retired voters.")
 		return nil
 	}
@@ -188,6 +188,9 @@ func (c *resizeCmd) retire(ctx context.Context, mover *admin.Mover, f, next *fle
 	}
 	return nil
 }
+
+// isOneMachine reports whether all the voters use this very folder. Hosts that are only loopback addresses may have copies.
+func isOneMachine(f *fleet.Config) bool { return f.Local() && len(f.Hosts()) == 1 }
 
 // writeFiles is the part of a resize that is done outside a Kubernetes cluster.
 func (c *resizeCmd) writeFiles(f, next *fleet.Config) error {

@@ -77,6 +77,58 @@ func TestResizeUnderUp(t *testing.T) {
 	resize(3)
 }
 
+// Each host has a folder of its own, without the operator's files.
+func TestResizeOnHosts(t *testing.T) {
+	t.Parallel()
+	f := rigtest.New(t, rig.Options{Groups: 2}) // which reserves the ports
+	must(t, os.RemoveAll(f.Config.Dir))
+	hosts := []string{"127.0.1.1", "127.0.1.2", "127.0.1.3", "127.0.1.4", "127.0.1.5", "127.0.1.6"}
+	f.MustRun("init", "--groups", "2", "--hosts", strings.Join(hosts[:5], ","), "--base-port", strconv.Itoa(f.Home(0, 0).Port))
+	distribute := func(hosts ...string) {
+		for _, host := range hosts {
+			must(t, os.MkdirAll(filepath.Join(f.Root, host), 0o700))
+			copying := exec.Command("cp", "-r", "fleet.toml", "routes.pub", "credentials", filepath.Join(f.Root, host))
+			copying.Dir = f.Config.Dir
+			must(t, copying.Run())
+		}
+	}
+	up := func(host string) *daemon {
+		return startDaemon(t, f, "up", "--dir", filepath.Join(f.Root, host), "--host", host)
+	}
+	distribute(hosts[:5]...)
+	for _, host := range hosts[:5] {
+		up(host)
+	}
+	f.MustRun("form")
+	writeWitnesses(t, f)
+	first := pids(t, f, 0)
+
+	mustFail(t, f, "--allow-crowding", "resize", "--groups", "3", "--hosts", hosts[5])
+	resize := startDaemon(t, f, "resize", "--dir", f.Config.Dir, "--groups", "3", "--hosts", strings.Join(hosts, ","))
+	resize.await("Now copy")
+	config, err := fleet.Load(f.Config.Dir)
+	must(t, err)
+	late := slices.IndexFunc(hosts, func(host string) bool { return !strings.Contains(fmt.Sprint(config.Voters[2]), host) })
+	distribute(slices.Delete(slices.Clone(hosts), late, late+1)...)
+	added := up(hosts[5])
+	resize.await("did not have this folder's fleet.toml")
+	if len(config.Keyspace().Moved()) > 0 {
+		t.Error("hash slots moved before every voter knew the new group")
+	}
+	distribute(hosts[late])
+	resize.await("Done")
+	must(t, resize.Wait())
+	readWitnesses(t, f)
+
+	wantText(t, f.MustRun("resize", "--groups", "2", "--linger", "0s"), "Now copy fleet.toml")
+	distribute(hosts...)
+	added.await("0 voters to run here")
+	readWitnesses(t, f)
+	if now := pids(t, f, 0); !slices.Equal(now, first) {
+		t.Errorf("group 0 was processes %v, and is %v", first, now)
+	}
+}
+
 func TestResizeRefusesBeforeAnythingIsFrozen(t *testing.T) {
 	t.Parallel()
 	f := rigtest.New(t, rig.Options{Groups: 2, Settings: fleet.Settings{MaxStoreMiB: 8}})
