@@ -28,6 +28,9 @@ func (s Standing) String() string {
 
 // Judge is the gate. Every vote, append, response, read confirmation,
 // snapshot, applied entry and readiness check passes through it.
+//
+// It refuses a process that has had a slot and lost it. A copy that is refused
+// the slot in the first place never gets an incarnation, and so never comes here.
 func (r *Roster) Judge(i Incarnation) Standing {
 	if i.Generation == 0 || i.Slot < 0 || i.Slot >= Slots {
 		return Impostor

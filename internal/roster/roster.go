@@ -8,7 +8,7 @@ package roster
 
 import "fmt"
 
-// A Holder is a process that has been given a generation.
+// A Holder is a process that has been given a generation. It has nothing to do with the holders of marks.
 type Holder struct {
 	Process
 	Generation uint64   `json:"generation"`

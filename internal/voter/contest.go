@@ -10,7 +10,9 @@ import (
 	"example.com/muster/internal/voter/evidence"
 )
 
-// judge is the leader's answer to a claim. It keeps no queue: a claimant asks until it is admitted.
+// judge is the leader's answer to a claim. A copy is refused here if its seal is an old one,
+// and in decideContest if its seal is current and the original answers.
+// The leader keeps no queue: a claimant asks until it is admitted.
 func (l *leader) judge(from roster.Process, c *Claim) {
 	l.diskTimes.Heard(from.Slot, c.DiskTime)
 	l.writeTimes.Heard(from.Slot, c.WriteTime)

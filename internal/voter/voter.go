@@ -13,7 +13,7 @@ import (
 )
 
 // A Voter is one process's part in its group. It passes each input to the part
-// that owns the matter, and makes every change of role (roles.go).
+// that owns the matter, and makes every change of role (transitions.go).
 type Voter struct {
 	*env
 	shared
