@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"net"
 	"net/netip"
 	"strings"
 	"testing"
@@ -54,4 +55,34 @@ func TestClientsAndStatusFindALeaderWhoseNameLeadsElsewhere(t *testing.T) {
 		seen := operator.Look(ctx, 0)[0]
 		return seen.Health == admin.Healthy && seen.Slots[0].Addr == direct && len(seen.Others) == 1
 	})
+}
+
+func TestALeaderWhoseNameLeadsElsewhereStillSweepsAliases(t *testing.T) {
+	g := newGroup(t, fleet.Settings{})
+	g.form()
+	g.stops[0]()
+	moved := g.config(0)
+	moved.Host, moved.Bind = "localhost", netip.MustParseAddr("127.0.0.2")
+	_, port, _ := fleet.SplitAddr(g.fleet.Addr(0, 0))
+	direct := fleet.JoinAddr("127.0.0.2", port)
+	ctx, cancel := context.WithCancel(context.Background())
+	stopped := make(chan error)
+	go func() { stopped <- Run(ctx, moved) }()
+	defer func() { cancel(); g.must(<-stopped) }()
+
+	replies := func(addr, command, prefix string) func() bool {
+		return func() bool {
+			conn, err := net.Dial("tcp", addr)
+			if err != nil {
+				return false
+			}
+			defer conn.Close()
+			fmt.Fprint(conn, command, "\r\nQUIT\r\n")
+			reply, _ := io.ReadAll(conn)
+			return strings.Contains(string(reply), prefix)
+		}
+	}
+	g.await("the routing map to give its bound address", replies(direct, "CLUSTER NODES", fmt.Sprintf("%s@%d myself,master", direct, port+fleet.PeerOffset)))
+	g.await("a reservation", replies(direct, "ALIAS.RESERVE ip never-created", "$32"))
+	g.await("it to be swept", replies(direct, "ALIAS.GET ip", "-1\r\n"))
 }

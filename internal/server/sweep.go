@@ -13,11 +13,17 @@ func (s *server) sweep(ctx context.Context) {
 	sweeper.Run(ctx, sweeper.Config{
 		Group: s.cfg.Group, Routes: s.gossip.Map, Credentials: s.sweeperCredentials, Log: s.log,
 		Reservations: func() int {
-			if s.gossip.Map().Route(s.cfg.Group).LeaderAddr() != s.cfg.addr() {
+			// The route's address would not tell: it may be this process's name, or its bound address.
+			if s.gossip.Map().Route(s.cfg.Group).Leader != s.cfg.Slot {
 				return 0
 			}
 			reservations := make(chan int, 1)
-			s.loop.Post(func() { reservations <- s.voter.Reservations() })
+			s.loop.Post(func() {
+				if s.voter.Leads() {
+					reservations <- s.voter.Reservations()
+				}
+				close(reservations)
+			})
 			select {
 			case n := <-reservations:
 				return n
