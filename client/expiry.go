@@ -148,13 +148,9 @@ func (f *feed[T]) follow(ctx context.Context) error {
 
 // command outlasts any outage, since all of a feed's may be repeated for ever.
 func (f *feed[T]) command(ctx context.Context, name string, more ...any) ([]byte, error) {
-	for {
-		began := time.Now()
-		reply, err := f.store.client.do(ctx, harmless, append([]any{name, f.anchor, f.Name}, more...)...)
-		if err == ErrOverloaded && sleep(ctx, longestBackoff) == nil {
-			continue
-		}
-		if !errors.Is(err, ErrUnavailable) || time.Since(began) < patience {
+	for c := f.store.client; ; {
+		reply, err := c.do(ctx, harmless, append([]any{name, f.anchor, f.Name}, more...)...)
+		if !errors.Is(err, ErrUnavailable) || c.ctx.Err() != nil || sleep(ctx, longestBackoff) != nil {
 			return reply, err
 		}
 	}

@@ -132,3 +132,5 @@ Each has a regression test.
 - `restore` took a fleet that had shrunk below its first size for one with a stale `fleet.toml`. Found by reading; `main.TestResizeUnderUp`.
 - The Go client's `Lookup` dropped `ErrLost` when it guessed the key, in either group, and then returned the older state with no warning. A call with several steps could also hide it behind another error. Found by the audit, by reading; `client.TestALookupThatGuessesReportsALossInTheSessionsGroup`, `client.TestALookupThatGuessesLeavesALossInTheAliasesGroupToBeReportedOnce`, `client.TestAnotherErrorOfTheSameCallHidesNoLoss`.
 - On a slow disk, a second process in a live voter's directory spent a quarter of an hour on fifty attempts to read it. Found by `sim.TestRandom`; `sim.TestASlowReaderGivesUpOnADirectoryThatKeepsChanging`.
+- With a short `id_window_seconds`, `Consume` ended in any outage of over 15 s, because it knew an outage by a command that had taken 90. Found by review; `test.TestAConsumerOutlastsAnOutageThatIsLongerThanTheWindowForIDsAllows`.
+- A leader whose name did not lead to it never swept aliases, so its group would have filled up: it looked for its name in the route, which had its bound address. Found by review; `server.TestALeaderWhoseNameLeadsElsewhereStillSweepsAliases`.
