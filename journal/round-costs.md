@@ -48,6 +48,7 @@ All are in 7413b87, chosen by `MUSTER_TRIAL`, and 306335c removed the losers. Th
   for a second. It was seen with `defer`: at a pace of 5 ms, 713 syncs a second fell to 618 once the pacer also counted requests late in the gap.
 - **`share`, kept.** A loop with long turns hands its syncs to another thread. On a crowded machine turns are long because they wait for a processor, so the loop now also looks at its CPU time. Its gain alone was within the noise.
 - **A short time slice for the loop's thread** (95c5ded, removed in bf05b33) lets it preempt its neighbours. It added wake-ups and did not help p99 in the runs below.
+- **Zeros are written 512 KiB ahead,** not 256, so that the larger delayed batches still count as [small records](log-writes.md). This was not measured alone.
 
 ## The result
 
@@ -83,4 +84,4 @@ The same machine, one build after the other, with `costs --rate 200000 --duratio
 | 6022d04 | 1.21, 1.27, 1.14 | 2.74, 2.88, 2.54 | 19.1, 110.6, 14.5 | 2.5, 3.3, 2.0 |
 
 Neither kept up with 260,000. The backlog at 330,000 puts the new build's throughput 4 to 8% lower, client included, where 3% was allowed. A profile shows no single cause:
-compaction, weighing, permissions and a hash slot for each remembered reply take up to 1% each. The hash slot is now computed four bytes at a time, which these runs include.
+compaction takes 0.8% of a group, and hash slots 0.4%. In memory alone, a command takes 7 to 20% longer to parse, weigh and apply. The hash slot is now computed four bytes at a time, which these runs include.

@@ -37,7 +37,7 @@ three of five would do. With the hedge it did not, within the noise of these run
 
 ## What sending to two costs
 
-- **Slack.** A saved write is always on three disks, as promised, but it reaches the other two 24 to 48 ms later. For that long, losing
+- **Slack.** A saved write is always on three disks, as promised, but it reaches the other two up to 48 ms later. For that long, losing
   two disks leaves one copy where it would usually have left three.
 - **Failover.** A voter that lags cannot win the election, and each that tries first costs 30 ms. The prompt followers start as the
   two next in line, so that is rare: the gap after `kill -9` is in [the benchmarks](../docs/benchmarks.md).

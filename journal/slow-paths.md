@@ -37,7 +37,7 @@ step has about 12. No tuning can put two such steps under 15 ms, so the options 
 
 | option | |
 |---|---|
-| begin a round at once for a first step | The leader does not even read its clients between rounds, and at the usual mix this would add half as many rounds again. Not built |
+| begin a round at once for a first step | The leader does not even read its clients between rounds, and at the usual mix this would add, by estimate, half as many rounds again. Not built |
 | resolve the alias from the leader's memory, with no round | Safe, since the second step checks. But it still waits to be read, and behind the connection's earlier replies. Not built |
 | reserve and write at the same time | The session would be visible before the create could fail, so it needs [intents](aliases.md#the-options). Not built |
 | **guess the key** from this client's earlier calls, and resolve meanwhile | No two sessions carry one alias, so finding it there settles the matter. A wrong guess costs one more read and no time |

@@ -33,6 +33,9 @@ const (
 	// of the live heap and mostHeadroom.
 	leastPercent = 25
 	mostHeadroom = 128 << 20
+	// A collection wakes every thread and delays a round, however small the heap. So it waits
+	// for up to cheapSeconds if that takes no more than cheapHeadroom.
+	cheapSeconds, cheapHeadroom = 8, 6 << 20
 	// Go scales this least heap size by GOGC too.
 	runtimeLeastHeap = 4 << 20
 )
@@ -75,6 +78,6 @@ func (h *headroom) adjust(now time.Duration) {
 // gcPercent returns the GOGC for a live heap that makes so much garbage per collectEvery.
 func gcPercent(live, garbage uint64) int {
 	live = max(live, runtimeLeastHeap)
-	room := min(garbage, max(live, mostHeadroom))
+	room := max(min(garbage, max(live, mostHeadroom)), min(cheapSeconds*garbage, cheapHeadroom))
 	return max(leastPercent, int(100*room/live))
 }

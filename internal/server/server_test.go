@@ -181,6 +181,7 @@ func TestHeadroomFollowsTheRateOfGarbage(t *testing.T) {
 	}{
 		{"empty", 2 * mib, 0, leastPercent},
 		{"usual load", 36 * mib, 2 * mib, leastPercent},
+		{"usual load, small heap", 8 * mib, 2 * mib, 75},
 		{"peak", 64 * mib, 300 * mib, 200},
 		{"a million sessions at peak", 1200 * mib, 360 * mib, 30},
 	} {
