@@ -1,7 +1,7 @@
 # What a round costs
 
 **The target was missed.** A group at 2,125 operations a second was to need at most 70% of `47451f2`'s CPU, with p99 no worse. At the same pace it has
-about 15% fewer wake-ups, but 95 to 102% of the CPU. Only fewer rounds save much more, and they cost latency, so that is a setting: `round_interval_ms`.
+about 15% fewer wake-ups, but 92 to 102% of the CPU. Only fewer rounds save much more, and they cost latency, so that is a setting: `round_interval_ms`.
 
     go run ./tools/measure --secure costs --duration 12s
 
@@ -73,6 +73,14 @@ The pace also stretches when the leader is woken late. This is four groups on tw
 | the short time slice too | 362, 367, 360 | 96, 94, 117 | 3, 3, 4 |
 
 **Saturated, this build has a worse tail than `47451f2`,** and it changes leaders where that did not. [Fast failover](fast-failover.md) is the likely cause, but that was not shown.
+
+## Afterwards: the collector
+
+A voter at this load has a heap of 7 to 9 MiB, and collected it once or twice a second. It now lets up to 6 MiB of garbage gather. Two groups of each build, side by side
+on the Xeon, three times: 303, 317 and 321 ms of CPU a second for `47451f2`; 308 each time before the change; 298, 294 and 294 after. Write p99 was 6.5, 8.4 and 7.5 ms for `47451f2`, and
+6.7, 9.4 and 7.8 after. The largest voter had 45 MiB in a short run, against 41 earlier.
+
+The trials saved a tenth, and the finished build saves less. Other features landed in between. In one noisy run, the commit just before the trials used 12% more than `47451f2`; the cause was not found.
 
 ## The peak
 
