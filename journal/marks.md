@@ -40,7 +40,22 @@ that begins later from older disks. To lose writes that way takes two rollbacks,
 - **A missing founding ID matches any.** A voter of the first release drops the field when it stores a roster, and may later be upgraded and lead.
 
 ## What it costs
-`go run ./tools/measure --fleet 6 marks` measures CPU under load and an honest restart, and with `--fleet 400 marks --rate 0` the idle fleet.
+On an otherwise idle 32-vCPU AMD EPYC virtual machine, the commit before marks (e03c390) and 40bf742 took turns at
+`go run ./tools/measure --fleet 6 marks --duration 10s --trials 1 --sessions 60000`:
+
+| | without marks | with marks |
+|---|---|---|
+| cores of 30 voters at 12,750 operations a second | 2.08, 2.20, 2.00 | 2.20, 2.30, 1.96 |
+| write p99, ms | 7.3, 7.2, 6.8 | 7.2, 7.4, 6.8 |
+| restart of all five, ms | 1,738, 1,620, 1,512 | 1,520, 1,571, 1,460 |
+| the same with every other group frozen, ms | 1,417, 1,496, 1,284 | 3,217, 2,869, 2,815 |
+
+An honest restart is no longer while the holders answer, and was 1.4 to 1.8 s longer without them. The median of the CPU is 6% higher and the mean 3%, but runs of one
+build differ by 10 to 17%, so these runs cannot show that marks cost under 2%.
+
+With `--fleet 400 marks --rate 0 --duration 6s`, in one run, 2,000 idle voters took 2.82 cores when empty. With a session that can expire in every group they took 4.28,
+**a miss** of the aim of 4. Such a group commits log time every two seconds, and each of those entries was marked. Log time alone is now marked every ten seconds.
+That has not been measured at this size, and neither has the same fleet without marks.
 
 In CPU profiles of all 15 voters of three groups, each group at 2,125 operations a second for 30 s, code for marks and positions had 1.7% of the samples (31 of 1,845).
 Storing marks was 0.65%. That was on a busy 32-vCPU Xeon 2.3 GHz virtual machine, and a profile leaves out the wake-ups that marks cause. So the aim of 2% is met narrowly at best.

@@ -500,3 +500,22 @@ func TestAFloodOfPositionsLeavesRoomForReadinessProbes(t *testing.T) {
 		w.Await("all are answered", func() bool { return lost == clients && ready })
 	})
 }
+
+func TestLogTimeAloneIsMarkedSeldomAndAWriteAtOnce(t *testing.T) {
+	scenario(t, func(w *World) {
+		_, holders := marked(w)
+		w.Idle(time.Hour)
+		lasting := create(w, "lasting")
+		lasting.TTL = time.Hour
+		w.Do(lasting)
+		w.Run(15 * second)
+		kept, committed := w.Count("marks: kept by a holder"), w.referee.last.Index
+		w.Run(30 * second)
+		w.Require("log time has moved", w.referee.last.Index > committed+10)
+		w.Require("it was marked every ten seconds", w.Count("marks: kept by a holder")-kept <= 4*len(holders))
+
+		save(w, "news")
+		written := w.referee.last.Index
+		w.Require("a write is marked", w.Within(w.Timing.Mark+100*ms, func() bool { return holders[0].Marks()[0].End.Index >= written }))
+	})
+}

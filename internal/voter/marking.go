@@ -5,10 +5,11 @@ import (
 	"time"
 
 	"example.com/muster/internal/marks"
+	"example.com/muster/internal/replica"
 )
 
-// refreshEvery is how many periods an unchanged mark waits before it is offered
-// to all holders again, in case one has lost it.
+// refreshEvery is how many periods pass before all holders get a mark
+// even if there is no news, in case one has lost the last.
 const refreshEvery = 10
 
 // A marker sends a leader's marks to the holders. No request waits for it.
@@ -19,6 +20,8 @@ type marker struct {
 	polledAt, askedAt time.Duration
 	// silent are the holders that had not answered by the end of the last period.
 	silent []marks.Place
+	// markedBytes is retention.Applied as of the latest mark.
+	markedBytes int64
 }
 
 // history describes what this node has applied.
@@ -39,14 +42,22 @@ func (k *marker) work() {
 	case k.poll == nil:
 		k.offer(k.sign())
 	case k.now < k.askedAt+period:
-	case k.poll.offer.End != k.Applied:
+	case k.hasNews():
 		k.offer(k.sign())
 	case k.now >= k.polledAt+refreshEvery*k.timing.Mark || !slices.Equal(k.poll.holders, k.cfg.Holders()):
-		k.offer(k.poll.offer)
+		k.offer(k.sign())
 	case k.now >= k.askedAt+k.timing.Mark:
 		k.askedAt, k.silent = k.now, k.poll.silent()
 		k.poll.ask()
 	}
+}
+
+// hasNews reports whether anything but log time has changed since the latest mark. An idle
+// group commits that every two seconds, and each mark of it would cost five holders a sync.
+func (k *marker) hasNews() bool {
+	marked := k.poll.offer
+	onlyHeaders := k.retention.Applied-k.markedBytes == int64(k.Applied.Index-marked.End.Index)*replica.HeaderSize
+	return !onlyHeaders || uint64(k.Sessions.Len()) != marked.Sessions
 }
 
 func (k *marker) sign() *marks.Mark {
@@ -59,6 +70,7 @@ func (k *marker) offer(m *marks.Mark) {
 		k.silent = k.poll.silent()
 	}
 	k.poll, k.polledAt, k.askedAt = newPoll(k.env, k.nextNumber(), m), k.now, k.now
+	k.markedBytes = k.retention.Applied
 	k.poll.ask()
 }
 
