@@ -206,7 +206,7 @@ func (g *group) runFaults() {
 		}
 	}
 	for i, f := range matching(closing, g.Only) {
-		if i%groups != g.number {
+		if i%groups != g.number || g.Resizing {
 			continue
 		}
 		if g.wait(time.Second, 4*time.Second); !g.inflict(f) {

@@ -94,7 +94,9 @@ func (f *fleet) keepResizing(ctx context.Context, watchers *crew) {
 			f.insist("move", "--key", hashTags[i%groups], "--to", fmt.Sprint(rand.N(maxGroups)))
 		}
 		f.takeBackup()
-		helpers.stop()
+		if helpers.stop(); ctx.Err() != nil {
+			return
+		}
 
 		f.insist("resize", "--groups", fmt.Sprint(groups))
 		for _, p := range third.running {
