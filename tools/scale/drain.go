@@ -21,15 +21,12 @@ type drainCommand struct {
 	Race      time.Duration `default:"3s" help:"How long the race lasts."`
 	Kill      bool          `help:"Stop the others with SIGKILL, not SIGTERM."`
 	Port      int           `default:"6998" help:"The port on which every host receives volumes."`
+	Ahead     time.Duration `default:"30s" help:"How long before the moment the volumes set out. Every host must be running this command by then."`
 	Seed      uint64        `default:"1"`
 	Plan      bool          `help:"Only list the groups touched, and those that lose a majority."`
 }
 
-const (
-	// sendCopiesAhead is how long before the moment the racing copies set out. Every host must be listening by then.
-	sendCopiesAhead = 10 * time.Second
-	drainPatience   = 2 * time.Minute
-)
+const drainPatience = 2 * time.Minute
 
 // An arrival is a volume that has reached this host.
 type arrival struct {
@@ -63,7 +60,7 @@ func (c drainCommand) Run(h *host) error {
 		select {
 		case a = <-arrivals:
 		case <-time.After(drainPatience):
-			return fmt.Errorf("a volume did not arrive: give every host the same command, at least %v ahead", sendCopiesAhead)
+			return fmt.Errorf("a volume did not arrive: give every host the same command, over %v ahead", c.Ahead)
 		}
 		h.Must(a.err)
 		place := h.moved(rig.Place{Group: a.Group, Slot: a.Slot, Host: cli.Host, Node: cli.Host, Data: a.dir})
@@ -91,40 +88,36 @@ func receive(listener net.Listener, dir string) arrival {
 // depart returns just after the moment, when this host's part of the drain is stopped and on its way.
 func (c drainCommand) depart(h *host, moves []move) *errgroup.Group {
 	var departures errgroup.Group
-	var stopped []*rig.Process
-	send := func(p *rig.Process) error {
-		m := moves[slices.IndexFunc(moves, func(m move) bool { return m.seat == seat{p.Group, p.Slot} })]
-		return sendVolume(fleet.JoinAddr(m.to, c.Port), m.seat, p.Data)
-	}
-	c.await(sendCopiesAhead)
+	var stopped, doomed []*rig.Process
+	final := make(chan struct{})
+	c.await(c.Ahead)
 	for _, m := range moves {
 		if m.from != cli.Host {
 			continue
 		}
 		p := h.voters[slices.IndexFunc(h.voters, func(p *rig.Process) bool { return m.seat == seat{p.Group, p.Slot} })]
-		if c.succeeds(m) {
+		departures.Go(func() error { return sendVolume(fleet.JoinAddr(m.to, c.Port), m.seat, p.Data, final) })
+		switch {
+		case !m.raced:
 			h.release(p)
-		}
-		if !m.raced {
 			stopped = append(stopped, p)
-			continue
+		case c.succeeds(m):
+			h.release(p)
+			doomed = append(doomed, p)
 		}
-		departures.Go(func() error {
-			err := send(p)
-			if c.await(0); c.Originals == "die" {
-				time.Sleep(c.Race)
-				p.Kill()
-			}
-			return err
-		})
 	}
 	if c.await(0); c.Kill {
 		rig.Kill(stopped...)
 	} else {
 		h.Term(stopped...)
 	}
-	for _, p := range stopped {
-		departures.Go(func() error { return send(p) })
+	close(final)
+	if len(doomed) > 0 {
+		departures.Go(func() error {
+			time.Sleep(c.Race)
+			rig.Kill(doomed...)
+			return nil
+		})
 	}
 	return &departures
 }

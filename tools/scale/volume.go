@@ -5,68 +5,106 @@ import (
 	"encoding/gob"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"io/fs"
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 )
 
 // A real volume is detached from one machine and attached to another. These machines
-// have only local disks, so a data directory is sent over the network instead. It goes
-// slowly, since that traffic is no part of what is being measured. Nothing authenticates it.
+// have only local disks, so a data directory is sent over the network instead. That traffic
+// is no part of what is being measured, so it goes slowly and ahead of time, and only the
+// blocks that have changed follow at the moment of the move. Nothing authenticates it.
 const (
 	blockSize  = 256 << 10
 	blockEvery = 10 * time.Millisecond
 )
 
-// A block is part of a file. Blocks of zeros have no Data, and the last of a volume has no Path.
+// A block is part of a file, or with no Data the file's Size. One with no Path ends the volume, and lists its files.
 type block struct {
-	Path        string
-	Offset, End int64
-	Data        []byte
+	Path         string
+	Offset, Size int64
+	Data         []byte
+	Files        []string
 }
 
-// sendVolume sends a data directory, which may be in use, to another host's receiveVolume.
-func sendVolume(addr string, of seat, dir string) error {
-	// All files are opened first, since a running voter renames and deletes them.
-	files := map[string]*os.File{}
-	err := fs.WalkDir(os.DirFS(dir), ".", func(path string, entry fs.DirEntry, err error) error {
-		if err == nil && !entry.IsDir() {
-			if f, err := os.Open(filepath.Join(dir, path)); err == nil {
-				files[path] = f
-			}
-		}
-		return nil
-	})
-	conn, dialErr := net.Dial("tcp", addr)
-	if err = errors.Join(err, dialErr); err != nil {
+// A volumeSender sends a data directory, which may be in use, to another host's receiveVolume.
+type volumeSender struct {
+	dir  string
+	out  *gob.Encoder
+	sent map[blockID]uint32 // checksums
+}
+
+type blockID struct {
+	path   string
+	offset int64
+}
+
+// sendVolume sends the directory at once, and its changes when final is closed.
+func sendVolume(addr string, of seat, dir string, final <-chan struct{}) error {
+	conn, err := net.Dial("tcp", addr)
+	if err != nil {
 		return err
 	}
 	defer conn.Close()
-	out := gob.NewEncoder(conn)
-	err = out.Encode(of)
-	for path, f := range files {
-		err = errors.Join(err, sendFile(out, path, f), f.Close())
+	s := volumeSender{dir, gob.NewEncoder(conn), map[blockID]uint32{}}
+	if err := s.out.Encode(of); err != nil {
+		return err
 	}
-	return errors.Join(err, out.Encode(block{}))
+	if _, err := s.sendChanges(); err != nil {
+		return err
+	}
+	<-final
+	files, err := s.sendChanges()
+	return errors.Join(err, s.out.Encode(block{Files: files}))
 }
 
-func sendFile(out *gob.Encoder, path string, f *os.File) error {
+func (s *volumeSender) sendChanges() (paths []string, err error) {
+	// All files are opened first, since a running voter renames and deletes them.
+	files := map[string]*os.File{}
+	for _, path := range filesIn(s.dir) {
+		if f, err := os.Open(filepath.Join(s.dir, path)); err == nil {
+			files[path] = f
+		}
+	}
+	for path, f := range files {
+		paths, err = append(paths, path), errors.Join(err, s.sendFile(path, f), f.Close())
+	}
+	return paths, err
+}
+
+func filesIn(dir string) (paths []string) {
+	_ = fs.WalkDir(os.DirFS(dir), ".", func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && !entry.IsDir() { // an error means that it has just been deleted
+			paths = append(paths, path)
+		}
+		return nil
+	})
+	return paths
+}
+
+func (s *volumeSender) sendFile(path string, f *os.File) error {
 	data, zeros := make([]byte, blockSize), make([]byte, blockSize)
-	for offset := int64(0); ; offset += blockSize {
-		n, err := f.ReadAt(data, offset)
+	for id := (blockID{path, 0}); ; id.offset += blockSize {
+		n, err := f.ReadAt(data, id.offset)
 		if err != nil && err != io.EOF {
 			return err
 		}
-		b := block{Path: path, Offset: offset, End: offset + int64(n)}
-		if !bytes.Equal(data[:n], zeros[:n]) {
-			b.Data = data[:n]
+		time.Sleep(blockEvery / 10)
+		sum := crc32.ChecksumIEEE(data[:n])
+		old, known := s.sent[id]
+		if s.sent[id] = sum; n > 0 && (known && old != sum || !known && !bytes.Equal(data[:n], zeros[:n])) {
 			time.Sleep(blockEvery)
+			if err := s.out.Encode(block{Path: path, Offset: id.offset, Data: data[:n]}); err != nil {
+				return err
+			}
 		}
-		if err := out.Encode(b); err != nil || n < blockSize {
-			return err
+		if n < blockSize {
+			return s.out.Encode(block{Path: path, Size: id.offset + int64(n)})
 		}
 	}
 }
@@ -77,10 +115,18 @@ func receiveVolume(conn net.Conn, dir string) (of seat, err error) {
 	in := gob.NewDecoder(conn)
 	for err = in.Decode(&of); err == nil; {
 		var b block
-		if err = in.Decode(&b); err != nil || b.Path == "" {
-			break
+		switch err = in.Decode(&b); {
+		case err != nil:
+		case b.Path != "":
+			err = b.store(dir)
+		default:
+			for _, path := range filesIn(dir) {
+				if !slices.Contains(b.Files, path) {
+					err = errors.Join(err, os.Remove(filepath.Join(dir, path)))
+				}
+			}
+			return of, err
 		}
-		err = b.store(dir)
 	}
 	return of, err
 }
@@ -98,6 +144,9 @@ func (b block) store(dir string) error {
 	if err != nil {
 		return err
 	}
+	if len(b.Data) == 0 {
+		return errors.Join(f.Truncate(b.Size), f.Close())
+	}
 	_, err = f.WriteAt(b.Data, b.Offset)
-	return errors.Join(err, f.Truncate(b.End), f.Close())
+	return errors.Join(err, f.Close())
 }
