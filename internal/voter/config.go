@@ -149,6 +149,7 @@ type Limits struct {
 	// Window is how many bytes may await a follower's acknowledgement.
 	Window int
 	// CatchUp is how many bytes a second a voter that is behind may gain on a busy leader.
+	// A large or heavily loaded group allows more; see flow.CatchUp.
 	CatchUp int64
 	// Retained is how many bytes of applied entries stay in memory, and Spare
 	// how many do once every member has stored them.
@@ -165,7 +166,7 @@ type Limits struct {
 func DefaultLimits() Limits {
 	return Limits{
 		RoundBytes: 1 << 20, Rounds: 4,
-		Unsynced: 16 << 20, Window: 8 << 20, CatchUp: 64 << 20,
+		Unsynced: 16 << 20, Window: 8 << 20, CatchUp: 2 << 20,
 		Retained: 64 << 20, Spare: 1 << 20, RetainedForCatchUp: 2 << 30,
 		Checkpoint: 128 << 20, SegmentReplies: 1 << 16,
 	}

@@ -68,7 +68,7 @@ func (l *leader) beginRound() {
 	r.isEntry = len(entry) > headerSize || mustStamp
 	l.rounds.inFlight = append(l.rounds.inFlight, r)
 	l.observe(Event{Kind: RoundBegan, Who: l.me, Term: l.term, Operations: operations})
-	l.catchUp.RoundBegan(l.now, len(entry))
+	l.catchUp.RoundBegan(l.now, len(entry), l.Sessions.Bytes())
 	l.recentRounds++
 	l.pacer.Began(l.now, l.timing.Pace)
 	if !r.isEntry {

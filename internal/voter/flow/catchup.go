@@ -13,7 +13,9 @@ import (
 //
 // A voter that has fallen behind needs megabytes, and sending them all at once
 // would hold up the leader's clients. So each round grants every such voter a
-// budget: the size of the round itself, to keep pace, plus Config.CatchUp a second.
+// budget: the size of the round itself, to keep pace, and a gain. When a machine or
+// a zone returns, dozens of voters catch up at once on the same cores, disk and network.
+// So the gain is only what it takes to finish in some seconds, given the group's size and load.
 // If the group cannot commit without that voter, rounds stop and the budget is far larger.
 type CatchUp struct {
 	cfg  *Config
@@ -44,11 +46,15 @@ type laggard struct {
 // turn short, since the cause may be a transfer of leadership that must not be delayed.
 const idleGrant = 512 << 10
 
+// The gain is gainPerWrite times what is written, and enough to send a snapshot
+// in snapshotTime but at least Config.CatchUp a second. The sum is at most mostGain a second.
+const gainPerWrite, snapshotTime, mostGain = 2, 16 * time.Second, 64 << 20
+
 // NewCatchUp returns a leader's catch-up budget.
 func NewCatchUp(cfg *Config, send func(*pb.Message)) *CatchUp { return &CatchUp{cfg: cfg, send: send} }
 
 // idleGap is the time without a new round after which idleGrant applies.
-func (c *CatchUp) idleGap() time.Duration { return 3 * c.cfg.Pace }
+func (c *CatchUp) idleGap() time.Duration { return c.cfg.Lag }
 
 // grant expires unused grants, except those of this turn, which nobody has had a chance to use.
 func (c *CatchUp) grant(now time.Duration, bytes int64) {
@@ -58,11 +64,13 @@ func (c *CatchUp) grant(now time.Duration, bytes int64) {
 	c.granted += bytes
 }
 
-// RoundBegan makes the grant for a round of so many bytes.
-func (c *CatchUp) RoundBegan(now time.Duration, bytes int) {
+// RoundBegan makes the grant for a round of so many bytes, in a group whose snapshot has snapshotBytes.
+func (c *CatchUp) RoundBegan(now time.Duration, bytes int, snapshotBytes int64) {
 	since := min(now-c.roundAt, c.idleGap())
+	atRate := func(perSecond int64) int64 { return perSecond * int64(since) / int64(time.Second) }
+	gain := gainPerWrite*int64(bytes) + atRate(max(snapshotBytes/int64(snapshotTime/time.Second), c.cfg.CatchUp))
 	c.roundAt = now
-	c.grant(now, int64(bytes)+c.cfg.CatchUp*int64(since)/int64(time.Second))
+	c.grant(now, int64(bytes)+min(gain, atRate(mostGain)))
 }
 
 // Allows reports whether one more message may be sent. That message may overdraw
