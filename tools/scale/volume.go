@@ -37,6 +37,8 @@ type volumeSender struct {
 	dir  string
 	out  *gob.Encoder
 	sent map[blockID]uint32 // checksums
+	// modified is the time of each file's last change when it was sent.
+	modified map[string]time.Time
 }
 
 type blockID struct {
@@ -51,7 +53,7 @@ func sendVolume(addr string, of seat, dir string, final <-chan struct{}) error {
 		return err
 	}
 	defer conn.Close()
-	s := volumeSender{dir, gob.NewEncoder(conn), map[blockID]uint32{}}
+	s := volumeSender{dir, gob.NewEncoder(conn), map[blockID]uint32{}, map[string]time.Time{}}
 	if err := s.out.Encode(of); err != nil {
 		return err
 	}
@@ -88,6 +90,11 @@ func filesIn(dir string) (paths []string) {
 }
 
 func (s *volumeSender) sendFile(path string, f *os.File) error {
+	info, err := f.Stat()
+	if err != nil || info.ModTime().Equal(s.modified[path]) {
+		return err
+	}
+	s.modified[path] = info.ModTime()
 	data, zeros := make([]byte, blockSize), make([]byte, blockSize)
 	for id := (blockID{path, 0}); ; id.offset += blockSize {
 		n, err := f.ReadAt(data, id.offset)
