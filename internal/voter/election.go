@@ -25,8 +25,10 @@ type election struct {
 	turn       int
 	detector   flow.FailureDetector
 	campaignAt time.Duration
-	campaigns  int // since the last leader
-	nextHello  time.Duration
+	// askedAt is when this node last asked for pre-votes after losing a busy leader.
+	askedAt   time.Duration
+	campaigns int // since the last leader
+	nextHello time.Duration
 }
 
 // An idle group's heartbeats are idleBeats times slower, and its followers wait idleSilences times longer.
@@ -99,8 +101,20 @@ func (e *election) campaignAfter(wait time.Duration) {
 
 // yieldToCandidate gives a candidate that this node supports the time to win.
 func (e *election) yieldToCandidate() {
-	wait := roster.Slots*e.timing.Stagger + 2*e.disk.Sync + e.jitter(e.timing.Stagger)
-	e.campaignAt = max(e.campaignAt, e.now+wait)
+	e.campaignAt = max(e.campaignAt, e.now+e.timeToWin()+e.jitter(e.timing.Stagger))
+}
+
+// timeToWin is how long a candidate may need to collect its votes, each of which waits for a sync.
+func (e *election) timeToWin() time.Duration {
+	if e.hurries() {
+		return 2*e.timing.Stagger + 2*e.disk.Sync
+	}
+	return roster.Slots*e.timing.Stagger + 2*e.disk.Sync
+}
+
+// hurries reports whether a busy leader has only just been lost.
+func (e *election) hurries() bool {
+	return e.turn > 0 && e.now < e.coordinator.leaderAt+e.silenceLimit()
 }
 
 // follow does whatever is due on a node that does not lead.
@@ -121,10 +135,13 @@ func (e *election) follow(mayCampaign bool) {
 func (e *election) campaign() {
 	leaderAt := e.coordinator.leaderAt
 	retry := roster.Slots*e.timing.Stagger<<min(e.campaigns/2, 3) + 2*e.disk.Sync // a vote waits for a sync
-	if e.turn > 0 && e.now < leaderAt+e.silenceLimit() {
+	if e.hurries() {
 		// The others may have longer timeouts than this node, and ignore it until those
 		// end. So it soon asks again, unless it has won the pre-vote and is awaiting votes.
-		if e.campaignAt = e.now + e.timing.Stagger; e.raft.BasicStatus().RaftState != raft.StateCandidate {
+		// If those do not come, the vote was split. With two voters lost, any two candidates split it.
+		awaitsVotes := e.raft.BasicStatus().RaftState == raft.StateCandidate && e.now < e.askedAt+e.timeToWin()
+		if e.campaignAt = e.now + e.timing.Stagger; !awaitsVotes {
+			e.askedAt = e.now
 			must(e.raft.Campaign())
 		}
 		e.wakeAt(e.campaignAt)

@@ -90,7 +90,9 @@ func (l *leader) work() {
 	if l.now == l.pacer.BeganAt() && l.now >= l.beatAt+period-min(l.timing.Pace*3/2, period/4) || l.due(l.beatAt+period) {
 		healthy := l.healthyVoters(l.retention.RecentIndex())
 		l.beatAt, l.idle = l.now, l.now-l.busyAt >= l.timing.Idle && len(healthy) >= roster.Quorum
-		l.dispatcher.Busy, l.recentRounds = l.recentRounds >= busyRounds && l.now >= l.heavyUntil, 0
+		// A leader that is losing its quorum begins no rounds, but its clients are still waiting.
+		stuck := l.dispatcher.Busy && !l.mayBeginRound()
+		l.dispatcher.Busy, l.recentRounds = (l.recentRounds >= busyRounds || stuck) && l.now >= l.heavyUntil, 0
 		l.yieldToPreferred(l.yieldIfUnreachable(healthy))
 		l.compareIfSlow()
 		l.greetOutsiders()
