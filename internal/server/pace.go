@@ -25,6 +25,8 @@ type pacer struct {
 	now     func() time.Duration
 	sleep   func(time.Duration)
 	resumed atomic.Int64 // when the last rest ended
+	// startAllowance is what is left of mostStartRest, if the machine was crowded at the start.
+	startAllowance atomic.Int64
 }
 
 // pace is a storage.Dir's Pace.
@@ -34,7 +36,10 @@ func (p *pacer) pace(_ int64, urgent bool) {
 		rest = catchUpRest
 	}
 	last := time.Duration(p.resumed.Load())
-	if step := p.now() - last; last > 0 && step < longestStep && (!urgent || step >= quickStep) {
+	switch step := p.now() - last; {
+	case last == 0 || step >= longestStep:
+	case urgent && p.restAtStart(step):
+	case !urgent || step >= quickStep:
 		p.sleep(rest * step)
 	}
 	p.resumed.Store(int64(p.now()))

@@ -187,8 +187,11 @@ func (s *server) newVoter() *voter.Voter {
 	}
 	id := storage.Identity{Fleet: f.Name, Group: cfg.Group, Slot: cfg.Slot}
 	disk := storage.Open(storage.OS, cfg.Data, id, rand.Reader)
+	pacer := &pacer{now: s.loop.Now, sleep: time.Sleep}
+	if disk.Pace = pacer.pace; crowded() {
+		pacer.startAllowance.Store(int64(mostStartRest))
+	}
 	disk.Clock = s.loop.Now
-	disk.Pace = (&pacer{now: s.loop.Now, sleep: time.Sleep}).pace
 	s.holder = s.newHolder(disk)
 	timing := voter.DefaultTiming()
 	timing.Pace = f.RoundInterval()
@@ -198,7 +201,7 @@ func (s *server) newVoter() *voter.Voter {
 		Peers: f.Peers(cfg.Group), Preference: f.Preference(cfg.Group),
 		ManualRollCall: f.ManualRollCall(), RebuildSuperseded: f.RebuildSuperseded(), IDWindow: f.IDWindow(),
 		Operators: s.credentials.Operators, GroupKey: s.credentials.GroupKey, Holders: s.holders(),
-		Disk: disk, Random: rand.Reader, Clock: s.loop.Now, Wall: time.Now, Log: s.log, Observe: s.timings.observeEvent,
+		Disk: pacedDisk{disk, pacer}, Random: rand.Reader, Clock: s.loop.Now, Wall: time.Now, Log: s.log, Observe: s.timings.observeEvent,
 		Timing: timing, Limits: limitsWithin(s.budget), Level: cfg.FeatureLevel,
 	}, s.loop.Now())
 }
