@@ -25,12 +25,13 @@ var cli struct {
 	Data string `required:"" help:"A directory for the voters' data."`
 	Logs string `default:"logs" help:"A directory for the voters' logs."`
 
-	Start  startCommand  `cmd:"" help:"Start this host's voters where they last ran, and wait until they are ready."`
-	Stop   stopCommand   `cmd:"" help:"Stop every process that was started here."`
-	Drain  drainCommand  `cmd:"" help:"Move voters all over the fleet to other hosts, at one moment."`
-	Follow followCommand `cmd:"" help:"After a resize has changed fleet.toml, start this host's new voters and stop its retired ones."`
-	Freeze freezeCommand `cmd:"" help:"Freeze a leader with writes in flight, and hand its slot to a copy."`
-	Probe  probeCommand  `cmd:"" help:"Measure a bare round trip to another machine, and this one's load."`
+	Start   startCommand   `cmd:"" help:"Start this host's voters where they last ran, and wait until they are ready."`
+	Stop    stopCommand    `cmd:"" help:"Stop every process that was started here."`
+	Drain   drainCommand   `cmd:"" help:"Move voters all over the fleet to other hosts, at one moment."`
+	Follow  followCommand  `cmd:"" help:"After a resize has changed fleet.toml, start this host's new voters and stop its retired ones."`
+	Freeze  freezeCommand  `cmd:"" help:"Freeze a leader with writes in flight, and hand its slot to a copy."`
+	Aliases aliasesCommand `cmd:"" help:"Time creates with aliases, and look-ups, from this machine."`
+	Probe   probeCommand   `cmd:"" help:"Measure a bare round trip to another machine, and this one's load."`
 }
 
 func main() {
