@@ -70,9 +70,6 @@ func (l *leader) beginRound() {
 	l.observe(Event{Kind: RoundBegan, Who: l.me, Term: l.term, Operations: operations})
 	l.catchUp.RoundBegan(l.now, len(entry), l.Sessions.Bytes())
 	l.recentRounds++
-	if gap := l.now - l.pacer.BeganAt(); gap > 100*time.Millisecond && gap < 900*time.Millisecond && operations > 50 {
-		l.log.Info("trial: no round", "for", gap, "operations", operations, "sync", l.disk.Sync, "waited", l.now-r.requests[0].arrived)
-	}
 	l.pacer.Began(l.now, l.timing.Pace)
 	if !r.isEntry {
 		l.readIndex(r.number)

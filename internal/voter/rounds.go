@@ -82,9 +82,6 @@ func (rs *rounds) pop() *round {
 }
 
 func (rs *rounds) answerOldest() {
-	if took := rs.now - rs.inFlight[0].began; took > 100*time.Millisecond {
-		rs.log.Info("trial: a slow round", "took", took, "sync", rs.disk.Sync)
-	}
 	rs.lateness += max(rs.now-rs.inFlight[0].began-rs.timing.Slow, 0)
 	for _, request := range rs.pop().requests {
 		rs.Sessions.Run(&request.Batch, request.Client.Answer)

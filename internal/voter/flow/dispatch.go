@@ -118,7 +118,7 @@ type Conditions struct {
 
 // Dispatch sends whatever should be held no longer.
 func (d *Dispatcher) Dispatch(now time.Duration, c Conditions) {
-	prompt := int(trial("prompt", promptFollowers, 1))
+	prompt := promptFollowers
 	if c.SlowDisk {
 		prompt++
 	}
@@ -174,7 +174,7 @@ func (d *Dispatcher) Heard(now time.Duration, slot int, m *pb.Message) {
 
 // HedgeDelay is when a round is overdue: twice what the slower prompt follower usually takes.
 func (d *Dispatcher) HedgeDelay() time.Duration {
-	return min(max(trial("hedge", 2, max(d.followers[0].roundTrip.usual, d.followers[1].roundTrip.usual)), d.cfg.Hedge), d.cfg.Lag)
+	return min(max(2*d.followers[0].roundTrip.usual, 2*d.followers[1].roundTrip.usual, d.cfg.Hedge), d.cfg.Lag)
 }
 
 // Rank puts the quickest followers first. One that is still catching up goes

@@ -61,7 +61,7 @@ func (p *Pacer) Running(now time.Duration) {
 
 // Began records that a round has begun.
 func (p *Pacer) Began(now, pace time.Duration) {
-	p.beganAt, p.gap, p.sampled = now, trial("pace", 4, pace/4)+min(trial("stretch", stretch, max(p.oversleep-calmOversleep, 0)), pace), false
+	p.beganAt, p.gap, p.sampled = now, pace+min(stretch*max(p.oversleep-calmOversleep, 0), pace), false
 	if now < p.offUntil {
 		p.sinceOverlap, p.gap = 0, 0
 		return
