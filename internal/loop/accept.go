@@ -61,6 +61,7 @@ func Accept(ln net.Listener, maxPending int, log *slog.Logger, handshake func(*S
 			}
 			continue
 		}
+		retransmitSoon(socket.TCPConn)
 		for !pending.enter(socket) {
 			time.Sleep(gracePerPending)
 		}

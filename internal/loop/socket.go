@@ -38,7 +38,21 @@ func Dial(addr string, timeout time.Duration) (*Socket, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Socket{TCPConn: nc.(*net.TCPConn)}, nil
+	return &Socket{TCPConn: retransmitSoon(nc.(*net.TCPConn))}, nil
+}
+
+// leastRetransmitTimeout is just over the 40 ms for which Linux may delay an acknowledgement.
+// With Linux's own 200 ms, one lost packet can cost more than a failover.
+const leastRetransmitTimeout = 50 * time.Millisecond
+
+// retransmitSoon applies leastRetransmitTimeout. Kernels before 6.15 refuse, which does no harm.
+func retransmitSoon(tcp *net.TCPConn) *net.TCPConn {
+	if raw, err := tcp.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) {
+			_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_RTO_MIN_US, int(leastRetransmitTimeout.Microseconds()))
+		})
+	}
+	return tcp
 }
 
 // maxHandshakeBytes is several times any honest handshake. crypto/tls by itself

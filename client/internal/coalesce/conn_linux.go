@@ -31,6 +31,9 @@ type conn struct {
 	ending atomic.Bool
 }
 
+// leastRetransmitTimeout is just over the 40 ms for which Linux may delay an acknowledgement.
+const leastRetransmitTimeout = 50 * time.Millisecond
+
 // Adopt closes tcp, and returns the same connection as served by p.
 func (p *Poller) Adopt(tcp *net.TCPConn) (net.Conn, error) {
 	defer tcp.Close()
@@ -45,6 +48,9 @@ func (p *Poller) Adopt(tcp *net.TCPConn) (net.Conn, error) {
 	if closed := raw.Control(func(fd uintptr) { c.fd, err = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0) }); closed != nil || err != nil {
 		return nil, errors.Join(closed, os.NewSyscallError("fcntl", err))
 	}
+
+	// Kernels before 6.15 refuse this, and wait their usual 200 ms for a lost packet.
+	_ = unix.SetsockoptInt(c.fd, unix.IPPROTO_TCP, unix.TCP_RTO_MIN_US, int(leastRetransmitTimeout.Microseconds()))
 
 	p.mu.Lock()
 	defer p.mu.Unlock()
