@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	pb "go.etcd.io/raft/v3/raftpb"
+
 	"example.com/muster/internal/session"
 	"example.com/muster/internal/voter"
 )
@@ -151,5 +153,41 @@ func TestLeadershipStaysWhenNobodyWouldBeFaster(t *testing.T) {
 		}
 		writeSteadily(w, 15*second, a, b, c, d, e)
 		w.Throughout(15*second, "the leader stays", a.leads)
+	})
+}
+
+// A partition seldom reaches every link at once. The leader used to withdraw its promise
+// as soon as its rounds stopped, so the follower that still heard it waited the long time.
+func TestALeaderThatIsCutOffByDegreesIsReplacedSoon(t *testing.T) {
+	scenario(t, func(w *World) {
+		a, b, c, d, e := serving(w)
+		w.Idle(time.Hour)
+		writeSteadily(w, 2*second, a, b, c, d, e)
+		w.Run(second)
+		b.Pause()
+		w.Catch(func(p Packet) bool { return p.From == a && p.To != e || p.To == a && p.From != e })
+		w.Run(150 * ms)
+		w.Isolate(a)
+		w.Require("another soon leads", w.Within(250*ms, func() bool { return leaderAmong(c, d, e) != nil }))
+		b.Resume()
+	})
+}
+
+func TestAnElectionThatFailsIsSoonRepeated(t *testing.T) {
+	scenario(t, func(w *World) {
+		a, b, c, d, e := serving(w)
+		w.Idle(time.Hour)
+		writeSteadily(w, 2*second, a, b, c, d, e)
+		w.Run(second)
+		// Losing the requests for votes leaves candidates waiting, as a split vote does.
+		votes := w.Catch(func(p Packet) bool {
+			r, ok := p.Message.Body.(*voter.Raft)
+			return ok && r.Message.GetType() == pb.MsgVote
+		})
+		a.Pause()
+		w.Await("a vote is asked for", func() bool { return len(votes.Caught) > 0 })
+		w.Run(5 * ms)
+		votes.Lift()
+		w.Require("another soon leads", w.Within(120*ms, func() bool { return leaderAmong(b, c, d, e) != nil }))
 	})
 }

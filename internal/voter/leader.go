@@ -30,6 +30,7 @@ type leader struct {
 	idle           bool          // the last heartbeat told the followers that the next may be slow
 	recentRounds   int           // begun since the last heartbeat
 	heavyUntil     time.Duration // it does not call itself busy until then, after a Heavy request
+	busyUntil      time.Duration // when it stops promising frequent messages, unless more rounds begin
 	nextHello      time.Duration
 
 	// Handoffs: contest.go and handoff.go.
@@ -90,9 +91,12 @@ func (l *leader) work() {
 	if l.now == l.pacer.BeganAt() && l.now >= l.beatAt+period-min(l.timing.Pace*3/2, period/4) || l.due(l.beatAt+period) {
 		healthy := l.healthyVoters(l.retention.RecentIndex())
 		l.beatAt, l.idle = l.now, l.now-l.busyAt >= l.timing.Idle && len(healthy) >= roster.Quorum
-		// A leader that is losing its quorum begins no rounds, but its clients are still waiting.
-		stuck := l.dispatcher.Busy && !l.mayBeginRound()
-		l.dispatcher.Busy, l.recentRounds = (l.recentRounds >= busyRounds || stuck) && l.now >= l.heavyUntil, 0
+		// It stays busy for a while. A leader that is being cut off may lose its clients or
+		// its quorum first, and must not then tell the last followers that hear it to wait longer.
+		if l.recentRounds >= busyRounds {
+			l.busyUntil = l.now + l.timing.Election
+		}
+		l.dispatcher.Busy, l.recentRounds = l.now < l.busyUntil && l.now >= l.heavyUntil, 0
 		l.yieldToPreferred(l.yieldIfUnreachable(healthy))
 		l.compareIfSlow()
 		l.greetOutsiders()
