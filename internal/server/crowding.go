@@ -3,12 +3,13 @@ package server
 import (
 	"fmt"
 	"os"
+	"sync"
 	"time"
 
 	"example.com/muster/internal/storage"
 )
 
-// A starting voter replays its log and copies its state, which takes a whole core for
+// A starting voter scans and replays its log and copies its state, which takes a whole core for
 // about a second. On a machine that is short of cores, that delays the rounds of every
 // other voter there. So on such a machine it works in short steps, and rests between them.
 const (
@@ -16,6 +17,12 @@ const (
 	crowdedPressure = 10
 	// After each startStep of work the voter rests for startRest times as long.
 	startStep, startRest = time.Millisecond, 5
+	// longestStartStep keeps a wait between two steps from earning a long rest.
+	longestStartStep = 10 * time.Millisecond
+	// longRead tells the reading of a log from that of a manifest.
+	longRead = 32 << 10
+	// startTime is how long after the process began it may still rest.
+	startTime = 10 * time.Second
 	// mostStartRest bounds all of these rests together, since the group is a voter short meanwhile.
 	mostStartRest = 4 * time.Second
 )
@@ -26,34 +33,83 @@ func crowded() bool {
 	var pressure float64
 	text, _ := os.ReadFile("/proc/pressure/cpu")
 	_, _ = fmt.Sscanf(string(text), "some avg10=%f", &pressure)
-	return pressure >= crowdedPressure && os.Getenv("MUSTER_TRIAL_UNPACED") == ""
+	return pressure >= crowdedPressure
 }
 
-// A pacedDisk is a data directory whose logs are replayed at a pacer's pace.
-type pacedDisk struct {
-	*storage.Dir
-	pacer *pacer
+// A startPacer spreads out the disk work of a voter that has started on a crowded machine.
+type startPacer struct {
+	now   func() time.Duration
+	sleep func(time.Duration)
+	until time.Duration // when the start is taken to be over
+
+	mu      sync.Mutex
+	resumed time.Duration // when the last rest ended
+	rested  time.Duration
 }
 
-func (d pacedDisk) Read(log *storage.LogInfo, chunk func([]byte) error, record func(storage.Record) error) error {
-	resumed := d.pacer.now()
-	rest := func() {
-		if step := d.pacer.now() - resumed; step >= startStep {
-			d.pacer.restAtStart(step)
-			resumed = d.pacer.now()
-		}
-	}
-	return d.Dir.Read(log,
-		func(data []byte) error { rest(); return chunk(data) },
-		func(r storage.Record) error { rest(); return record(r) })
-}
-
-// restAtStart rests after a step, and reports false if there is no allowance for that.
-func (p *pacer) restAtStart(step time.Duration) bool {
-	rest := startRest * min(step, 10*startStep)
-	if p.startAllowance.Add(-int64(rest)) < 0 {
+// rest follows a step of work. It reports false once the start is over or has rested enough.
+// A nil startPacer, as a machine with cores to spare has, never rests.
+func (p *startPacer) rest() bool {
+	if p == nil {
 		return false
 	}
-	p.sleep(rest)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	now := p.now()
+	if now >= p.until || p.rested >= mostStartRest {
+		return false
+	}
+	if step := now - p.resumed; step >= startStep {
+		rest := startRest * min(step, longestStartStep)
+		p.sleep(rest)
+		p.resumed, p.rested = p.now(), p.rested+rest
+	}
 	return true
+}
+
+// A pacedFS calls rest before each long read. Scanning and replaying a log consist of those.
+type pacedFS struct {
+	storage.FS
+	pacer *startPacer
+}
+
+func (fs pacedFS) Open(path string) (storage.Folder, error) { return fs.paced(fs.FS.Open(path)) }
+
+func (fs pacedFS) paced(f storage.Folder, err error) (storage.Folder, error) {
+	if err != nil {
+		return nil, err
+	}
+	return pacedFolder{f, fs}, nil
+}
+
+type pacedFolder struct {
+	folder
+	fs pacedFS
+}
+
+// folder names the embedded interface, which has a method called Folder.
+type folder = storage.Folder
+
+func (f pacedFolder) Folder(name string) (storage.Folder, error) {
+	return f.fs.paced(f.folder.Folder(name))
+}
+
+func (f pacedFolder) Open(name string) (storage.File, error) {
+	file, err := f.folder.Open(name)
+	if err != nil {
+		return nil, err
+	}
+	return pacedFile{file, f.fs.pacer}, nil
+}
+
+type pacedFile struct {
+	storage.File
+	pacer *startPacer
+}
+
+func (f pacedFile) ReadAt(data []byte, offset int64) (int, error) {
+	if len(data) >= longRead {
+		f.pacer.rest()
+	}
+	return f.File.ReadAt(data, offset)
 }

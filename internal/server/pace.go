@@ -25,8 +25,7 @@ type pacer struct {
 	now     func() time.Duration
 	sleep   func(time.Duration)
 	resumed atomic.Int64 // when the last rest ended
-	// startAllowance is what is left of mostStartRest, if the machine was crowded at the start.
-	startAllowance atomic.Int64
+	start   *startPacer
 }
 
 // pace is a storage.Dir's Pace.
@@ -38,7 +37,7 @@ func (p *pacer) pace(_ int64, urgent bool) {
 	last := time.Duration(p.resumed.Load())
 	switch step := p.now() - last; {
 	case last == 0 || step >= longestStep:
-	case urgent && p.restAtStart(step):
+	case urgent && p.start.rest():
 	case !urgent || step >= quickStep:
 		p.sleep(rest * step)
 	}

@@ -186,11 +186,13 @@ func (s *server) newVoter() *voter.Voter {
 			"and a majority restart will need `muster recover`: give --bind this machine's IP address")
 	}
 	id := storage.Identity{Fleet: f.Name, Group: cfg.Group, Slot: cfg.Slot}
-	disk := storage.Open(storage.OS, cfg.Data, id, rand.Reader)
-	pacer := &pacer{now: s.loop.Now, sleep: time.Sleep}
-	if disk.Pace = pacer.pace; crowded() {
-		pacer.startAllowance.Store(int64(mostStartRest))
+	fs, pacer := storage.FS(storage.OS), &pacer{now: s.loop.Now, sleep: time.Sleep}
+	if now := s.loop.Now(); crowded() {
+		pacer.start = &startPacer{now: s.loop.Now, sleep: time.Sleep, resumed: now, until: now + startTime}
+		fs = pacedFS{fs, pacer.start}
 	}
+	disk := storage.Open(fs, cfg.Data, id, rand.Reader)
+	disk.Pace = pacer.pace
 	disk.Clock = s.loop.Now
 	s.holder = s.newHolder(disk)
 	timing := voter.DefaultTiming()
@@ -201,7 +203,7 @@ func (s *server) newVoter() *voter.Voter {
 		Peers: f.Peers(cfg.Group), Preference: f.Preference(cfg.Group),
 		ManualRollCall: f.ManualRollCall(), RebuildSuperseded: f.RebuildSuperseded(), IDWindow: f.IDWindow(),
 		Operators: s.credentials.Operators, GroupKey: s.credentials.GroupKey, Holders: s.holders(),
-		Disk: pacedDisk{disk, pacer}, Random: rand.Reader, Clock: s.loop.Now, Wall: time.Now, Log: s.log, Observe: s.timings.observeEvent,
+		Disk: disk, Random: rand.Reader, Clock: s.loop.Now, Wall: time.Now, Log: s.log, Observe: s.timings.observeEvent,
 		Timing: timing, Limits: limitsWithin(s.budget), Level: cfg.FeatureLevel,
 	}, s.loop.Now())
 }
