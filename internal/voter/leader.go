@@ -99,6 +99,9 @@ func (l *leader) work() {
 		l.dispatcher.Busy, l.recentRounds = l.now < l.busyUntil && l.now >= l.heavyUntil, 0
 		l.yieldToPreferred(l.yieldIfUnreachable(healthy))
 		l.compareIfSlow()
+		if l.dispatcher.Misranked(l.now) {
+			l.rankFollowers()
+		}
 		l.greetOutsiders()
 		l.raft.Tick()
 		l.again() // to schedule the next heartbeat

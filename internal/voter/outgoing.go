@@ -50,6 +50,10 @@ func (l *leader) hedge() bool {
 	for _, r := range inFlight {
 		r.hedged = true
 	}
-	l.dispatcher.Rank(l.now, func(slot int) bool { return l.keepsUp(l.Roster.Incarnation(l.Roster.Seats[slot].Voter)) })
+	l.rankFollowers()
 	return true
+}
+
+func (l *leader) rankFollowers() {
+	l.dispatcher.Rank(l.now, func(slot int) bool { return l.keepsUp(l.Roster.Incarnation(l.Roster.Seats[slot].Voter)) })
 }

@@ -177,6 +177,15 @@ func (d *Dispatcher) HedgeDelay() time.Duration {
 	return min(max(2*d.followers[0].roundTrip.usual, 2*d.followers[1].roundTrip.usual, d.cfg.Hedge), d.cfg.Lag)
 }
 
+// Misranked reports whether a prompt follower is much slower than another would be. No
+// round would show that by being overdue, since HedgeDelay grows with the prompt followers' times.
+func (d *Dispatcher) Misranked(now time.Duration) bool {
+	slowest := max(d.followers[0].roundTrip.usual, d.followers[1].roundTrip.usual)
+	return slices.ContainsFunc(d.followers[promptFollowers:], func(f *follower) bool {
+		return slowest > 2*f.roundTrip.expected(now)+d.cfg.Hedge
+	})
+}
+
 // Rank puts the quickest followers first. One that is still catching up goes
 // last: it answers heartbeats quickly, but cannot store the next round.
 func (d *Dispatcher) Rank(now time.Duration, keepsUp func(slot int) bool) {
