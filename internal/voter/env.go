@@ -34,6 +34,7 @@ type env struct {
 	lastNumber uint64
 	out        Effects   // gathered since the last Work
 	toSelf     []Message // delivered by the next Work
+	postponed  bool      // toSelf has waited for a turn already
 }
 
 func newEnv(cfg Config, now time.Duration) *env {

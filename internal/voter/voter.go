@@ -83,8 +83,9 @@ func (v *Voter) Self() roster.Process { return v.self }
 // Work have asked for.
 func (v *Voter) Work(now time.Duration) Effects {
 	v.now, v.out.Wake = now, now+time.Hour
-	// Messages to itself may block on the disk, so those to others go first.
-	if len(v.out.Send) == 0 {
+	// Messages to itself may block on the disk, so those to others go first. They wait for one
+	// turn only: a process whose disk is slow has something to send in every turn.
+	if v.postponed = !v.postponed && len(v.toSelf) > 0 && len(v.out.Send) > 0; !v.postponed {
 		for _, m := range take(&v.toSelf) {
 			v.Receive(v.now, m)
 		}
