@@ -79,6 +79,12 @@ func (w *World) balance(key int) {
 			w.referee.require(e.seen >= deadline(writes, e.version), "feed", "version %d of %s was in the feed before its deadline", e.version, e.key)
 		}
 	}
+	for _, c := range w.clients.calls[key] {
+		want := map[session.Status]int{session.OK: 1}[before]
+		if change := map[session.Kind]int{session.Create: 1, session.Delete: -1}[c.Op.Kind]; !c.Answered && change*(want-left) > 0 {
+			left += change // it outlived its ID, and may have taken effect
+		}
+	}
 	w.referee.require(left == 0 && before == session.NotFound || left == 1 && before == session.OK, "feed",
 		"the creates of %s, less its deletes and expiry events, are %d, and reading it gives status %d", keyName(key), left, before)
 }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"strconv"
 	"time"
@@ -109,7 +110,10 @@ func (w *World) readBack(key int) session.Status {
 }
 
 func (w *World) answer(key int, call *Call, r *session.Result) {
-	call.Answered, call.ended = true, w.now
+	// A real client gives a write up before its ID can be forgotten. This one has gone on, so
+	// a failed condition may be that of a repeat, and says nothing of the first attempt.
+	outlived := call.Op.Kind.Writes() && w.now-call.began > cmp.Or(w.IDWindow, session.DefaultIDWindow)
+	call.Answered, call.ended = !outlived || r.Status == session.OK, w.now
 	call.Status, call.Value, call.Owner, call.Version, call.Fence, call.TTL = r.Status, string(r.Value), string(r.Owner), r.Version, r.Fence, r.TTL
 	if latest := &w.clients.latest[key]; r.Status == session.NotFound {
 		latest.Fence = 0
