@@ -40,6 +40,24 @@ func TestADescriptionIsRead(t *testing.T) {
 	}
 }
 
+func TestTheWireAllocatesNothing(t *testing.T) {
+	c, buf := command{body: make([]byte, 0, 2048)}, make([]byte, 0, 2048)
+	key, value, fence, reply := "imsi-001010000000001", make([]byte, 1024), int64(1<<50), []byte(described)
+	if n := testing.AllocsPerRun(100, func() {
+		c.words, c.body = 0, c.body[:0]
+		c.add("SESSION.UPDATE", key, fence, value)
+		c.appendTo(buf)
+
+		_, err := replyLength(reply)
+		f := fieldsOf(reply, &err)
+		if _, _, version := f.bytes(), f.bytes(), f.number(); version != math.MaxInt64 || err != nil {
+			t.Fatal("the reply was misread")
+		}
+	}); n > 0 {
+		t.Errorf("%v allocations", n)
+	}
+}
+
 // Whatever a server sends, the client neither panics nor loops.
 func FuzzReply(f *testing.F) {
 	for _, reply := range wholeReplies {

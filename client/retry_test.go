@@ -47,10 +47,18 @@ func TestWriteIsUnknownOnlyIfItMayHaveBeenApplied(t *testing.T) {
 
 func TestAWriteSlowerThanTheAttemptTimeoutGetsItsAnswer(t *testing.T) {
 	t.Parallel()
-	slowDisk := func(send func() error) error { time.Sleep(1500 * time.Millisecond); return send() }
-	store := scripted(t, &script{command: "session.create", mishaps: []mishap{slowDisk}, endless: true})
-	if _, err := store.Create(t.Context(), t.Name(), "smf", nil); err != nil {
-		t.Error(err)
+	const delay = 1500 * time.Millisecond
+	for name, slowDisk := range map[string]mishap{
+		"applied late":  func(send func() error) error { time.Sleep(delay); return send() },
+		"answered late": func(send func() error) error { defer time.Sleep(delay); return send() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			store := scripted(t, &script{command: "session.create", mishaps: []mishap{slowDisk}, endless: true})
+			if _, err := store.Create(t.Context(), t.Name(), "smf", nil); err != nil {
+				t.Error(err)
+			}
+		})
 	}
 }
 

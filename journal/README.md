@@ -59,5 +59,6 @@ One file for each key decision: the problem, the options with their numbers, the
 | [pods](pods.md) | why voters use the host's network on Kubernetes, and how that is tested without Kubernetes |
 | [harnesses](harnesses.md) | which launchers and fault injectors were merged, and which stay apart |
 | [shipped](shipped.md) | running the image and the systemd unit with no registry, and what that found |
+| [changed-tests](changed-tests.md) | a review of every test that was changed along with its code, and which had been eased |
 | [bugs](bugs.md) | a line for every bug found, with its regression test |
 | [first-use](first-use.md) | what confused a new user, and what changed |

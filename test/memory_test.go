@@ -95,7 +95,9 @@ func hoardReplies(g *group) {
 // catchUpWhenFull rewrites a nearly full store while two voters at a time need its snapshot.
 func catchUpWhenFull(g *group) {
 	keys := g.fill("full:", 1000)
-	spare := len(keys) / 6 // the last pipeline may have gone well past the limit
+	// The last pipeline may have gone well past the limit. Leave the store a twentieth short of it.
+	used, limit := g.info("used_memory"), g.info("maxmemory")
+	spare := len(keys) - len(keys)*min(used, limit)/used*19/20
 	g.remove(keys[:spare])
 	keys = keys[spare:]
 	value := strings.Repeat("w", 1000)
@@ -190,6 +192,15 @@ func (g *group) pipeline(n int, command func(i int) []any) (sent int) {
 		})
 	}
 	return sent
+}
+
+// info returns a figure from the leader's INFO.
+func (g *group) info(field string) int {
+	text, err := direct(g.t, g.Leader(g.voters...)).Info(g.t.Context(), "memory").Result()
+	g.must(err)
+	n, err := strconv.Atoi(regexp.MustCompile(`(?m)^` + field + `:(\d*)`).FindStringSubmatch(text)[1])
+	g.must(err)
+	return n
 }
 
 // running returns the voters that are not paused.

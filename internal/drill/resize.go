@@ -173,7 +173,7 @@ func (s *stage) stick(source, target group) {
 	s.must(s.Config.RecordMoves(moves))
 	s.mark(record.Fault, "order the move of %v", move)
 	s.expect(record.NeverGuesses, "status says that the move is stuck", func() error {
-		if _, err := s.Run("move", "--finish", "--timeout", "1s"); err == nil {
+		if _, err := s.Run("move", "--finish", "--timeout", "8s"); err == nil {
 			return errors.New("the move has finished, though its target is not serving")
 		}
 		if out, _ := s.Run("status"); !strings.Contains(out, "is stuck") {

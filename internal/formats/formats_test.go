@@ -70,8 +70,11 @@ func TestJSON(t *testing.T) {
 // These values travel inside the JSON above, or are hashed or signed.
 func TestConstants(t *testing.T) {
 	order := golden.Fill(new(voter.Order))
-	order.Ledger = nil // as in a fleet that has never moved a hash slot, whose voters may be older
-	order.Sign(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)))
+	first := *order // with only the fields of the first release, whose voters must accept its signature
+	first.Ledger, first.Restore = nil, ""
+	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+	first.Sign(key)
+	order.Sign(key)
 	var text strings.Builder
 	for _, line := range [][]any{
 		{"steps", roster.Admit, roster.Retire, roster.Promote, roster.Abandon, roster.Reseal, roster.Replace, roster.Found},
@@ -83,7 +86,8 @@ func TestConstants(t *testing.T) {
 		{"roles", voter.Leader, voter.Follower, voter.Learner, voter.NoRole},
 		{"reaches", directory.ByName, directory.ByAddress, directory.Unreachable},
 		{"a seal's hash", fmt.Sprintf("%x", roster.Seal{1}.Hash())},
-		{"an order's signature", fmt.Sprintf("%x", order.Signature)},
+		{"an order's signature", fmt.Sprintf("%x", first.Signature)},
+		{"the signature of an order with every field", fmt.Sprintf("%x", order.Signature)},
 	} {
 		fmt.Fprintf(&text, "%s: %v\n", line[0], line[1:])
 	}

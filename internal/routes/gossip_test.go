@@ -125,15 +125,28 @@ func TestOverRealSockets(t *testing.T) {
 func TestOnlyAGroupItselfCanSayWhereItIs(t *testing.T) {
 	defaults := testDefaults(3, 7000)
 	conn, _ := listen(t, "127.0.0.1")
-	// believed has one group sign a route, which may be altered on its way.
-	believed := func(signer int, alter func(*groupRoute)) bool {
+	newVoter := func() *Gossip {
+		g, err := New(withKeys(Config{Layout: Layout{Defaults: defaults}}), conn)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return g
+	}
+	// A voter checks signatures sooner once it has met a forgery, so each route goes to both kinds.
+	wary := newVoter()
+	// believers has one group sign a route, which may be altered on its way.
+	believers := func(signer int, alter func(*groupRoute)) (n int) {
 		r := elected(defaults[1], 2)
 		cfg := withKeys(Config{Layout: Layout{Defaults: defaults}, Group: signer})
 		m := cfg.sign(message{routes: []groupRoute{{1, &r}}})
 		alter(&m.routes[0])
-		g, _ := New(withKeys(Config{Layout: Layout{Defaults: defaults}}), conn) // one that has seen no forgery
-		g.receive(g.codec.encode(m)[0])
-		return g.Map().Route(m.routes[0].group).Stamp != Stamp{}
+		for _, g := range []*Gossip{newVoter(), wary} {
+			g.receive(g.codec.encode(m)[0])
+			if g.Map().Route(m.routes[0].group).Stamp != (Stamp{}) {
+				n++
+			}
+		}
+		return n
 	}
 	for what, alter := range map[string]func(*groupRoute){
 		"no signature":    func(r *groupRoute) { r.signature = signature{} },
@@ -142,14 +155,14 @@ func TestOnlyAGroupItselfCanSayWhereItIs(t *testing.T) {
 		"a later stamp":   func(r *groupRoute) { r.Stamp.Term++ },
 		"another group":   func(r *groupRoute) { r.group = 2 },
 	} {
-		if believed(1, alter) {
+		if believers(1, alter) > 0 {
 			t.Errorf("a route with %s was believed", what)
 		}
 	}
-	if believed(2, func(*groupRoute) {}) {
+	if believers(2, func(*groupRoute) {}) > 0 {
 		t.Error("one group spoke for another")
 	}
-	if !believed(1, func(*groupRoute) {}) {
+	if believers(1, func(*groupRoute) {}) != 2 {
 		t.Error("a group's own route was not believed")
 	}
 }

@@ -30,6 +30,11 @@ func (w *World) settleWithDuplicates() {
 	}
 }
 
+// hasDuplicates reports whether some slot has more than one process.
+func (w *World) hasDuplicates() bool {
+	return slices.ContainsFunc(w.processes, func(p *Process) bool { return len(w.inSlot(p.Slot)) > 1 })
+}
+
 // settleNames has every name lead to one of the processes that bear it, not
 // always the right one. One name may lead nowhere instead, if all processes
 // have addresses of their own.

@@ -12,7 +12,7 @@ import (
 // duplicates. Then it leaves one process in each slot, and demands five ready
 // voters that serve. The operator steps in only where the referee agrees
 // that the design calls for one. Slow and nearly full disks stay as they are
-// until both demands have been met.
+// until both demands have been met. Without duplicates, both have one time limit.
 func (w *World) Settle() {
 	w.settleVoters()
 	w.drainClients()
@@ -25,7 +25,11 @@ func (w *World) settleVoters() {
 	for _, h := range w.holders {
 		h.mend()
 	}
+	began, hadDuplicates := w.now, w.hasDuplicates()
 	w.settleWithDuplicates()
+	if hadDuplicates {
+		began = w.now // removing them is another fault, which may take a slot's voter
+	}
 	for slot := range roster.Slots {
 		w.keepOne(slot)
 	}
@@ -33,7 +37,7 @@ func (w *World) settleVoters() {
 		p.mend()
 		w.PointName(p)
 	}
-	outcome, began := "end: five voters, unaided", w.now
+	outcome := "end: five voters, unaided"
 	for w.Run(200 * ms); !w.allReady() || w.servesOldData(); w.Run(500 * ms) {
 		if w.now > began+patience+w.allowanceForDisks() {
 			w.Fail("liveness", "the group has not recovered%s", w.describe())

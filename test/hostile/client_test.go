@@ -115,9 +115,18 @@ func (c *client) must(words ...string) string {
 	return atoms[len(atoms)-1]
 }
 
+// lookUp returns a reply that is no error, but may be empty.
+func (c *client) lookUp(command, key string) []string {
+	atoms := c.ask(command, key)
+	if isError(atoms, "") {
+		panic(setback{fmt.Errorf("%s %.20q got %q", command, key, atoms)})
+	}
+	return atoms
+}
+
 // remove deletes a key, whoever owns it.
 func (c *client) remove(key string) {
-	if atoms := c.ask("SESSION.GET", key); len(atoms) > 1 {
+	if atoms := c.lookUp("SESSION.GET", key); len(atoms) > 0 {
 		c.ask("SESSION.DELETE", key, atoms[len(atoms)-2])
 	}
 }
@@ -130,11 +139,11 @@ func (c *client) replace(key, value string, options ...string) string {
 
 // releaseAlias frees the alias that attacks use, whoever has it.
 func (c *client) releaseAlias() {
-	held := c.ask("ALIAS.GET", alias)
+	held := c.lookUp("ALIAS.GET", alias)
 	if len(held) == 0 {
 		return
 	}
-	if atoms := c.ask("SESSION.GET", held[0]); len(atoms) > 0 {
+	if atoms := c.lookUp("SESSION.GET", held[0]); len(atoms) > 0 {
 		c.ask("SESSION.HANDOVER", held[0], atoms[len(atoms)-2], "owner", "UNALIAS", alias)
 	}
 	c.must("ALIAS.RELEASE", alias, c.must("SESSION.REVOKE", held[0], alias, held[1]))

@@ -89,6 +89,7 @@ func (g *group) peakMiB() (most int) {
 type outcome struct {
 	attack    *attack
 	gap       time.Duration // the longest between two of the bystander's writes
+	stall     time.Duration // of the machine, by watchMachine
 	elections int
 	peakMiB   int
 	err       error
@@ -103,17 +104,17 @@ func (g *group) suffer(prepare func(*client) *attack, least time.Duration, write
 		bystander = g.dial()
 	}
 	defer bystander.Close()
-	elections := g.elections()
+	elections, stall := g.elections(), g.watchMachine()
 	defer func() {
 		if r := recover(); r != nil {
 			failed, ok := r.(setback)
 			if !ok {
 				panic(r)
 			}
-			o.err = failed.error
+			o.err = errors.Join(o.err, failed.error)
 			time.Sleep(time.Second) // for the election, if that was the cause
 		}
-		o.elections, o.peakMiB = g.elections()-elections, g.peakMiB()
+		o.stall, o.elections, o.peakMiB = stall(), g.elections()-elections, g.peakMiB()
 	}()
 
 	// A touch is a write that even a full store takes.

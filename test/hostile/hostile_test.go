@@ -23,8 +23,8 @@ func seeded(seed uint64) func(*client) *attack {
 }
 
 // expectHarmless lets an attack go on until the bystander has made its writes,
-// however long that takes. A machine that stalls can cause an election by itself,
-// so the attack is blamed only if one follows it three times in a row.
+// however long that takes. A machine that stalls can cause an election by itself. So
+// an attack gets another try, up to three, but only if such a stall was measured.
 func (g *group) expectHarmless(prepare func(*client) *attack) {
 	g.t.Helper()
 	for attempt := 1; ; attempt++ {
@@ -33,14 +33,14 @@ func (g *group) expectHarmless(prepare func(*client) *attack) {
 			g.t.Fatalf("a voter has held %d MiB, over its limit of %d: %v", o.peakMiB, limit, o.attack)
 		}
 		switch {
-		case o.elections == 0 && o.err != nil:
+		case o.elections == 0 && o.err != nil, errors.Is(o.err, errMalformed):
 			g.t.Fatalf("%v: %v", o.err, o.attack)
 		case o.elections == 0:
 			return
-		case attempt == 3:
-			g.t.Fatalf("it causes elections: %v", o.attack)
+		case o.stall < harmlessStall || attempt == 3:
+			g.t.Fatalf("it causes elections, at try %d, and the machine stalled for %v: %v", attempt, o.stall, o.attack)
 		}
-		g.t.Logf("%d elections during %v", o.elections, o.attack)
+		g.t.Logf("%d elections, while the machine stalled for %v, during %v", o.elections, o.stall, o.attack)
 		g.boot()
 	}
 }

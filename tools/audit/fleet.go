@@ -205,10 +205,10 @@ func (g *group) runFaults() {
 			return
 		}
 	}
-	for i, f := range matching(closing, g.Only) {
-		if i%groups != g.number || g.Resizing {
-			continue
-		}
+	if g.Resizing {
+		return
+	}
+	for _, f := range matching(closing, g.Only) {
 		if g.wait(time.Second, 4*time.Second); !g.inflict(f) {
 			return
 		}

@@ -55,7 +55,7 @@ func main() {
 	var p plan
 	flag.Uint64Var(&p.Seed, "seed", 1, "chooses the faults and the load, though not their timing")
 	flag.DurationVar(&p.Duration, "duration", 160*time.Second, "how long to go on beginning shuffled faults")
-	flag.IntVar(&p.Rate, "rate", 10000, "operations a second for each group")
+	flag.IntVar(&p.Rate, "rate", 15000, "operations a second for each group")
 	flag.StringVar(&p.Muster, "muster", "", "the binary to audit (default: build ./cmd/muster)")
 	flag.StringVar(&p.Old, "old", "", "a binary of feature level 1, on which one fleet begins (default: use --feature-level)")
 	flag.StringVar(&p.Only, "only", "", "use only the faults whose names match this regular expression")

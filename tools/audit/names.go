@@ -97,9 +97,13 @@ func (f *fleet) resolve(addr string) *host {
 // servesNewClients reports whether a client that starts from any name that resolves, and goes
 // only where it is sent, gets an answer.
 func (g *group) servesNewClients() bool {
+	redirects := slots
+	if g.Resizing {
+		redirects *= 2 // the key may be in another group
+	}
 	return !slices.ContainsFunc(g.home[:], func(home *host) bool {
 		to := g.resolve(home.name())
-		return to != nil && !g.servesFrom(to, 2*slots)
+		return to != nil && !g.servesFrom(to, redirects)
 	})
 }
 

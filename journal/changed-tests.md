@@ -1,0 +1,40 @@
+# Were the changed tests eased?
+
+Between `47451f2` and this review, many tests and checkers were changed by whoever changed the code under them. A reviewer who wrote none
+of that code read every such change, and every change to a test that had been added meanwhile. The question for each was whether a limit,
+a timing, a workload, a seed or an assertion had become easier to pass.
+
+## Eased, and made strict again
+
+| what | how it had been eased | now |
+|---|---|---|
+| `sim.Settle` (`17491ce`) | Its new first phase had 100 s of its own, so a group with no duplicate had 200 s to recover instead of 100. | Without duplicates both phases share one limit. Removing duplicates is a fault, and still starts the clock again. |
+| `formats.TestConstants` (`1ed8711`) | The golden signature was regenerated with a new field, and so stopped pinning the order that a `47451f2` voter verifies. | The first signature is back, and matches. An order with every field has a line of its own. |
+| `routes.TestOnlyAGroupItselfCanSayWhereItIs` (`150ce04`) | Each forgery went to a fresh voter, so one that has met a forgery was no longer tried. | Each goes to both. |
+| `test/hostile`, `expectHarmless` | Any election bought an attack two more tries, and hid a malformed reply. | Another try needs a measured stall of the machine: 20 ms in a sync, or in a voter's wait for a core. A malformed reply always fails. |
+| the memory test's catch-up (`641ebcd`) | It freed a sixth of the store instead of a twentieth. Its other change was right: rewrites had stopped silently at `OOM`. | It leaves the store a twentieth short of the limit, by `INFO`. |
+| the resize drill's stuck move (`c10acb7`) | The move had to stay unfinished for 1 s instead of 8. | 8 s. |
+| the audit (`b212d1c`) | 10,000 operations a second instead of 15,000, half of the closing faults in each group, and ten redirects instead of five. | As before. Only the new fleet that resizes gets ten redirects, and it has no closing faults. |
+| `TestAWriteSlowerThanTheAttemptTimeoutGetsItsAnswer` (`d8537f3`) | It delayed the request, where it had delayed the reply to an applied write. | It does both. |
+| `TestTheWireAllocatesNothing` (`843fda7`) | It was deleted with the private driver. | It tests the Go client's encoder and parser. |
+
+The tests pass as restored, and the audit's runs are in docs/audit.md. One run found a bug in `test/hostile` itself, which took a refusal for a session and panicked.
+
+## Changed, and as strict
+
+| what | why it is no easier |
+|---|---|
+| `Settle` skips its first phase; dead wildcards count as silent (`17491ce`) | The skip is only of the new demand, and only in scripts beyond the limit. Nothing can probe a wildcard, as docs/design.md says, and no earlier run had one. |
+| `awaitsThirdVoter` (`5a289aa`) | It excuses, in the first phase only, a learner whose promotion would cost the quorum. The second phase still demands five ready voters. |
+| allowances for slow disks, and room for the ballast (`5b11651`, `2b350b8`, `1fb4e3e`) | They are zero unless a run has a slow or nearly full disk, which is a new fault. The allowance is generous (1,000 syncs), so it shows that a group recovers, not how fast. Ending a stall is what `Settle` always promised. |
+| the slow reader's load (`857b25d`) | The race that the reader used to lose by luck is now forced, and the heavier load only shortens each try. Its mutant is caught. |
+| mutants moved or rewritten (`ded4d08`, `318953f`, `b579184`, `d649c4b`) | All 34 mutants of `47451f2` remain, two of them renamed, and every mutant must be caught in CI. |
+| the referee in runs with several groups (`bad4332`) | An alias and its session may be in different groups, so clients check it there. Runs of one group have both checks. |
+| front end (`b974eed`, `6a21052`, `174ce22`, `9175194`) | The limits have the same values. A client that does not read now gets every reply. Shedding needs `CLIENT UNORDERED`, and `order_test.go` covers the other connections. The new patterns are those of a real Redis. |
+| hash tags in tests of several keys (`fdd5086`, `e03c390`) | Keys of different hash slots are now refused, as in Redis Cluster, and the differential test checks that. |
+| golden formats (`7919687` and others) | Fields were added. The disks of `47451f2` are still read by tests of their own. |
+| `MaxCalls` in the test of 10,000 concurrent calls (`0c7e3f9`) | The calls and the assertions are the same. With the default bound a slow machine would shed some, which other tests cover. |
+| the Go client's scripts and the load's driver (`d8537f3`, `5a91a56`, `843fda7`) | The same cases run through a relay on the wire, and through the shipped client. |
+| drills, rig, audit and scale (`0bad285`, `15498b1`, `175ced2`, `e1f86ca`) | Superseded processes now stay until the group has shown that it lives with them. The drills that ran on loopback still do. |
+| kube, page, containers, users, backup (`3f9b3df`, `22e95c1`, `5b3230a`, `f2fee07`, `3b40cf2`, `752c596`, `3485d6f`, `6c9b456`) | They follow new ports, messages and credentials. The page's bound on its history moved to `view_test.go`. |
+| `server`'s wait for a leader (`c7b63ab`), `9402405`, `c0528a5`, and the renamings | They demand the same or more. |
