@@ -134,3 +134,9 @@ Each has a regression test.
 - On a slow disk, a second process in a live voter's directory spent a quarter of an hour on fifty attempts to read it. Found by `sim.TestRandom`; `sim.TestASlowReaderGivesUpOnADirectoryThatKeepsChanging`.
 - With a short `id_window_seconds`, `Consume` ended in any outage of over 15 s, because it knew an outage by a command that had taken 90. Found by review; `test.TestAConsumerOutlastsAnOutageThatIsLongerThanTheWindowForIDsAllows`.
 - A leader whose name did not lead to it never swept aliases, so its group would have filled up: it looked for its name in the route, which had its bound address. Found by review; `server.TestALeaderWhoseNameLeadsElsewhereStillSweepsAliases`.
+- Any voter's `hints.key` could stall any group's leader for 30 s with 3 s of forged marks, which queued without bound and were verified on its loop. Found by the security audit; `server.TestAFloodOfHoldersRepliesDoesNotPileUpForTheLoop`.
+- Any voter's `hints.key` could grow any other voter to 4 GiB with parcels, which were read and decoded before any signature was checked. Found by the security audit; `server.TestOnlyAGroupsKeyHasAParcelReadAndOnlyAFewAtOnce`, `courier.TestAHeaderMayHoldTheLargestMoveAndNoMoreValues`.
+- The default user could depose a leader, and grow it to 1.4 GiB, with unsigned orders of 2 MiB, which the loop encoded again to check. Found by the security audit; `server.TestOnlyTheOperatorCanHaveALongOrderRead`, `server.TestAForgedOrderNeverReachesTheLoop`.
+- After one forged alias token had been revoked in a group, every target refused its parcels, so hash slots that it was ordered to move stayed frozen for ever. Found by the security audit; `session.TestAForgedRevocationDoesNotHoldUpAMove`.
+- Any user could depose a leader with `HELLO`s that repeat `AUTH`, each of which read two files on the loop. Found by the security audit; `frontend.TestOneCommandRereadsTheUsersOnce`.
+- `muster status` sent the default user's password to every voter, although voters are given only its hash so that one of them opens no other group. Found by the security audit; `fleet.TestCommandsKeepTheDefaultPasswordFromVotersOnceThereAreUsers`.

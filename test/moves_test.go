@@ -49,7 +49,12 @@ func (g *twoGroups) order(key string) *keyspace.Move {
 }
 
 func (g *twoGroups) post(p *rig.Process, path string, body []byte) (code int, reply string) {
-	response, err := http.Post("http://"+fleet.HTTPAddr(p.Addr())+path, "application/json", bytes.NewReader(body))
+	request, err := http.NewRequest(http.MethodPost, "http://"+fleet.HTTPAddr(p.Addr())+path, bytes.NewReader(body))
+	must(g.t, err)
+	sender, err := g.Config.Credentials(p.Group, 0) // any group's key gets a parcel read
+	must(g.t, err)
+	request.Header.Set(adminapi.SenderHeader, courier.Sender(p.Group, p.Group, sender.GroupKey))
+	response, err := http.DefaultClient.Do(request)
 	if err != nil {
 		return 0, err.Error()
 	}

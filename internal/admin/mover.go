@@ -6,7 +6,6 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
-	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -239,7 +238,7 @@ func (m *Mover) expectStage(ctx context.Context, g *Group, move *keyspace.Move, 
 	ctx, cancel := context.WithTimeout(ctx, moveAskTimeout)
 	defer cancel()
 	var progress adminapi.MoveProgress
-	switch err := m.call(ctx, http.MethodPost, g.leader().Addr, adminapi.MovePath, move, &progress); {
+	switch err := m.postOrder(ctx, m.key, g.Number, g.leader().Addr, adminapi.MovePath, move, &progress); {
 	case forbidden(err):
 		return hopeless{err}
 	case err != nil:

@@ -60,7 +60,7 @@ func (c *Client) deliver(ctx context.Context, addr string, order voter.Order, ke
 		order.Ledger = order.Ledger.SignedFor(order.Group, key)
 	}
 	order.Sign(key)
-	return c.call(ctx, http.MethodPost, addr, adminapi.OrderPath, order, nil)
+	return c.postOrder(ctx, key, order.Group, addr, adminapi.OrderPath, order, nil)
 }
 
 // forbidden reports whether a voter rejects the operator's credentials, which

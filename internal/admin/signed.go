@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/hex"
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"time"
@@ -26,12 +27,31 @@ func (c *Client) asOperator(patience time.Duration) (*operator, error) {
 	return &operator{c, key, patience}, err
 }
 
-// post makes a signed call to a process of a group.
-func (o *operator) post(ctx context.Context, group int, addr, uri string, body []byte) (*http.Response, error) {
+// postSigned makes a signed call to a process of a group.
+func (c *Client) postSigned(ctx context.Context, key ed25519.PrivateKey, group int, addr, uri string, body []byte) (*http.Response, error) {
 	digest := sha256.Sum256(body)
-	signature := o.fleet.SignCall(o.key, fleet.Call{Group: group, URI: uri, Digest: digest[:]})
-	response, err := o.do(ctx, http.MethodPost, addr, uri, body,
+	signature := c.fleet.SignCall(key, fleet.Call{Group: group, URI: uri, Digest: digest[:]})
+	return c.do(ctx, http.MethodPost, addr, uri, body,
 		header{adminapi.DigestHeader, hex.EncodeToString(digest[:])}, header{adminapi.SignatureHeader, hex.EncodeToString(signature)})
+}
+
+// postOrder sends an order or a move as a signed call, without which a voter reads no long one.
+// It decodes the reply into out, if any.
+func (c *Client) postOrder(ctx context.Context, key ed25519.PrivateKey, group int, addr, path string, order, out any) error {
+	body, err := json.Marshal(order)
+	if err != nil {
+		return err
+	}
+	response, err := c.postSigned(ctx, key, group, addr, path, body)
+	if err != nil {
+		return &unreachableError{addr, err}
+	}
+	return readReply(addr, response, out)
+}
+
+// post is postSigned for the calls of a backup and a restore.
+func (o *operator) post(ctx context.Context, group int, addr, uri string, body []byte) (*http.Response, error) {
+	response, err := o.postSigned(ctx, o.key, group, addr, uri, body)
 	switch {
 	case err != nil:
 		return nil, &unreachableError{addr, err}

@@ -29,3 +29,6 @@ type MoveProgress struct {
 	// Reason says why the move has got no further, if that is known.
 	Reason string `json:"reason,omitzero"`
 }
+
+// SenderHeader must come with a POST to ParcelPath. Its value is from courier.Sender.
+const SenderHeader = "Muster-Sender"

@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"slices"
 
 	"example.com/muster/internal/keyspace"
@@ -25,6 +26,10 @@ type batchHeader struct {
 // MaxBatchBytes bounds an encoded batch: BatchBytes, a last piece that ends with
 // the largest record, and a move of every other hash slot.
 const MaxBatchBytes = 4 << 20
+
+// maxHeaderCommas allows for a move and a deed in which every hash slot is a range of its own.
+// It bounds the memory of decoding a header, whose shortest values take the most for their length.
+const maxHeaderCommas = 9 * keyspace.HashSlots
 
 // ErrUnsigned means that a batch or a receipt is not from the group that it should be from.
 var ErrUnsigned = errors.New("it is not signed with its group's key: check that every voter has the same routes.pub")
@@ -49,6 +54,24 @@ func verify(key ed25519.PublicKey, text, signature []byte) error {
 	return nil
 }
 
+// Sender returns the proof that a batch comes from a group, which its target checks before it reads the batch.
+func Sender(source, target int, key ed25519.PrivateKey) string {
+	return fmt.Sprintf("%d %x", source, ed25519.Sign(key, senderText(source, target)))
+}
+
+// ParseSender returns the group that a proof from Sender is about.
+func ParseSender(proof string, target int, keys Keys) (source int, _ error) {
+	var signature []byte
+	if _, err := fmt.Sscanf(proof, "%d %x", &source, &signature); err != nil || source < 0 {
+		return 0, ErrUnsigned
+	}
+	return source, verify(keys(source), senderText(source, target), signature)
+}
+
+func senderText(source, target int) []byte {
+	return signedText("sender", fmt.Append(nil, source, target))
+}
+
 // Encode signs the batch with the source's key.
 func (b *Batch) Encode(key ed25519.PrivateKey) []byte {
 	header := batchHeader{Batch: b}
@@ -69,7 +92,7 @@ func ParseBatch(wire []byte, keys Keys) (*Batch, error) {
 	signature, body := wire[:ed25519.SignatureSize], wire[ed25519.SignatureSize:]
 	text, rest, _ := bytes.Cut(body, []byte{'\n'})
 	header := batchHeader{Batch: new(Batch)}
-	if json.Unmarshal(text, &header) != nil || header.Move.Check() != nil {
+	if bytes.Count(text, []byte{','}) > maxHeaderCommas || json.Unmarshal(text, &header) != nil || header.Move.Check() != nil {
 		return nil, errMalformed
 	}
 	if err := verify(keys(header.Move.Source), signedText("parcel", body), signature); err != nil {

@@ -52,3 +52,19 @@ func TestAReceiptCountsOnlyFromTheTargetAndForItsMove(t *testing.T) {
 		}
 	}
 }
+
+func TestAHeaderMayHoldTheLargestMoveAndNoMoreValues(t *testing.T) {
+	key, keys := keyOf(0), publicKeys
+	b := Batch{Move: keyspace.Move{FirstGroups: 1, Target: 1}, Of: 1}
+	for hashSlot := range keyspace.HashSlots {
+		b.Move.HashSlots = append(b.Move.HashSlots, keyspace.Range{First: hashSlot, Last: hashSlot, Group: 1, Epoch: uint32(1 + hashSlot%2)})
+	}
+	b.Move.Deed = &keyspace.Deed{HashSlots: b.Move.HashSlots}
+	if _, err := ParseBatch(b.Encode(key), keys); err != nil {
+		t.Error(err)
+	}
+	b.Pieces = make([][]byte, 1<<20)
+	if _, err := ParseBatch(b.Encode(key), keys); err == nil {
+		t.Error("a million values were decoded")
+	}
+}

@@ -67,15 +67,16 @@ const (
 )
 
 // Login returns the login for a command's HTTP requests: that of the environment, or
-// else the best that the folder allows. The default user comes first, because voters
-// of the first release know no other.
+// else the best that the folder allows. Every voter that is asked sees it. So the default user's
+// password is sent only until the fleet has named users, since voters of the first release know no other.
 func (c *Config) Login() (Login, error) {
 	if password := os.Getenv(passwordVariable); password != "" {
 		return Login{cmp.Or(os.Getenv(userVariable), users.Default), password}, nil
 	}
-	password, err := c.Password()
-	if !errors.Is(err, fs.ErrNotExist) {
-		return Login{users.Default, password}, err
+	if list, _ := c.Users(); !list.EverNamed {
+		if password, err := c.Password(); !errors.Is(err, fs.ErrNotExist) {
+			return Login{users.Default, password}, err
+		}
 	}
 	if key, err := c.OperatorKey(); err == nil {
 		return Login{operatorUser, hex.EncodeToString(ed25519.Sign(key, c.operatorLoginText()))}, nil
@@ -83,7 +84,8 @@ func (c *Config) Login() (Login, error) {
 	if login, err := c.MetricsLogin(); err == nil {
 		return login, nil
 	}
-	return Login{}, nil // the voters will say what they need
+	password, _ := c.Password() // without one, the voters will say what they need
+	return Login{users.Default, password}, nil
 }
 
 func (c *Config) operatorLoginText() []byte {

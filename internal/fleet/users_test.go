@@ -105,3 +105,17 @@ func TestNoBuiltInUserReachesASession(t *testing.T) {
 		}
 	}
 }
+
+func TestCommandsKeepTheDefaultPasswordFromVotersOnceThereAreUsers(t *testing.T) {
+	c := newFleet(t, 1)
+	if login := must(c.Login()); login.User != users.Default {
+		t.Errorf("a voter of the first release would be sent %s", login.User)
+	}
+	err := c.ChangeUsers(t.Context(), func(l *users.List) error {
+		l.Add(users.User{Name: "smf", Role: "write", Hashes: hashesOf("smf")})
+		return nil
+	})
+	if u := must(c.Credentials(0, 0)).Authenticate(must(c.Login()), false); err != nil || !u.May(users.Operate) || u.May(users.Read) {
+		t.Errorf("commands log in as %+v: %v", u, err)
+	}
+}

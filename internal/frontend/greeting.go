@@ -30,10 +30,11 @@ func (c *Conn) hello(call *resp.Call) {
 			call.Fail("NOPROTO the protocol's version must be 2 or 3")
 		}
 	}
-	for call.More() {
+	for loggedIn := false; call.More(); {
 		switch {
-		case call.Option("AUTH"):
+		case !loggedIn && call.Option("AUTH"): // only once, since each login rereads the users
 			c.logIn(call.Word(), call)
+			loggedIn = true
 		case call.Option("SETNAME"):
 			name = clientName(call)
 		default:

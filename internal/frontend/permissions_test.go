@@ -241,3 +241,11 @@ func TestChangesReachOpenConnections(t *testing.T) {
 		t.Error("a removed user's idle connection is open")
 	}
 }
+
+func TestOneCommandRereadsTheUsersOnce(t *testing.T) {
+	f, reads := newTenancy(t, true), 0
+	f.service.cfg.Users = func() *users.Table { reads++; return f.table }
+	if f.expect(dial(f.service), "HELLO 2"+strings.Repeat(" AUTH watcher watcher", 100), "^-ERR unexpected"); reads != 1 {
+		t.Errorf("the users were read %d times", reads)
+	}
+}

@@ -19,8 +19,6 @@ const (
 	// maxQuestions bounds the HTTP requests that the loop has yet to answer,
 	// including those whose clients have given up.
 	maxQuestions = 1024
-	// maxOrderSize allows for a ledger in which every hash slot is a range of its own.
-	maxOrderSize = 2 << 20
 
 	readyTimeout   = 2 * time.Second
 	commandTimeout = time.Minute
@@ -137,7 +135,7 @@ func (s *server) keyspaceHint(w http.ResponseWriter, _ *http.Request) {
 
 func (s *server) survey(w http.ResponseWriter, r *http.Request) {
 	var permit fleet.Permit
-	err := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxOrderSize)).Decode(&permit)
+	err := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxUnsignedBody)).Decode(&permit)
 	if err != nil || !s.credentials.Honours(permit, fleet.Voter{Group: s.cfg.Group, Slot: s.cfg.Slot}) {
 		http.Error(w, "the request is not signed with this fleet's operator credential: "+
 			"use `muster form` or `muster recover`", http.StatusForbidden)
@@ -154,12 +152,14 @@ func (s *server) survey(w http.ResponseWriter, r *http.Request) {
 	writeJSON(w, plan)
 }
 
-// order takes an operator's order. It is the voter that checks the signature.
+// order takes an operator's order. The voter checks the signature again, but a forgery must cost its loop nothing.
 func (s *server) order(w http.ResponseWriter, r *http.Request) {
 	var order voter.Order
-	if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxOrderSize)).Decode(&order); err != nil {
-		http.Error(w, "that is not an order: use `muster form`, `muster replace` or `muster recover`",
-			http.StatusBadRequest)
+	if !s.readOrder(w, r, &order) {
+		return
+	}
+	if !order.SignedBy(s.credentials.Operators) {
+		http.Error(w, voter.ErrUnauthorized.Error(), http.StatusForbidden)
 		return
 	}
 	refusal, err := ask(r.Context(), s, commandTimeout, func(answer func(error, error)) {
@@ -168,8 +168,6 @@ func (s *server) order(w http.ResponseWriter, r *http.Request) {
 	switch {
 	case err != nil:
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
-	case errors.Is(refusal, voter.ErrUnauthorized):
-		http.Error(w, refusal.Error(), http.StatusForbidden)
 	case refusal != nil:
 		http.Error(w, refusal.Error(), http.StatusConflict)
 	default:

@@ -88,9 +88,9 @@ func (p *parcelSender) send(b *courier.Batch) (courier.Receipt, error) {
 	route, wire := routes.Route(target), b.Encode(p.credentials.GroupKey)
 	timeout := min(parcelTimeout<<min(failed.timeouts, 8), longestParcelTimeout)
 
-	reply, leader, err := p.post(route.Members[(route.Leader+failed.all)%len(route.Members)], wire, timeout)
+	reply, leader, err := p.post(target, route.Members[(route.Leader+failed.all)%len(route.Members)], wire, timeout)
 	if leader != "" {
-		reply, _, err = p.post(leader, wire, timeout)
+		reply, _, err = p.post(target, leader, wire, timeout)
 	}
 	var receipt courier.Receipt
 	if err == nil {
@@ -117,7 +117,7 @@ func isTimeout(err error) bool {
 }
 
 // post returns the reply, or an error and perhaps the address of the leader.
-func (p *parcelSender) post(addr string, body []byte, timeout time.Duration) (reply []byte, leader string, _ error) {
+func (p *parcelSender) post(target int, addr string, body []byte, timeout time.Duration) (reply []byte, leader string, _ error) {
 	f, host, t := p.cfg.Fleet, fleet.HostOf(addr), p.transports()
 	transport, scheme := t.plain, "http://"
 	if f.NeedsTLS(host) {
@@ -131,6 +131,7 @@ func (p *parcelSender) post(addr string, body []byte, timeout time.Duration) (re
 	if err != nil {
 		return nil, "", err
 	}
+	request.Header.Set(adminapi.SenderHeader, courier.Sender(p.cfg.Group, target, p.credentials.GroupKey))
 	if f.NeedsPassword(host) {
 		login := p.credentials.VoterLogin()
 		request.SetBasicAuth(login.User, login.Password)

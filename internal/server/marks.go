@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"crypto/ed25519"
 	"sync"
 	"time"
 
@@ -95,9 +96,28 @@ func (s *server) receiveMarks(payload []byte) [][]byte {
 			return s.holder.answer(m)
 		}
 	case m.Group == s.cfg.Group:
-		s.loop.Post(func() { s.voter.HolderReplied(s.loop.Now(), m) })
+		s.postHolderReply(m)
 	}
 	return nil
+}
+
+// maxHolderReplies bounds the replies that await the loop. A poll has at most 20 parts, and is repeated if one is lost.
+const maxHolderReplies = 64
+
+// postHolderReply keeps a flood of replies from holding up the loop, since any voter of the fleet can
+// make them. The voter would ignore a forged mark, but only after checking its signature.
+func (s *server) postHolderReply(m marks.Message) {
+	if m.Mark != nil && !m.Mark.Verify(s.cfg.Fleet.Name, s.credentials.GroupKey.Public().(ed25519.PublicKey)) {
+		m.Mark = nil
+	}
+	select {
+	case s.replies <- struct{}{}:
+		s.loop.Post(func() {
+			<-s.replies
+			s.voter.HolderReplied(s.loop.Now(), m)
+		})
+	default:
+	}
 }
 
 func (s *server) askHolder(query marks.Message) {

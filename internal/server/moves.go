@@ -3,11 +3,10 @@ package server
 import (
 	"context"
 	"crypto/ed25519"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
+	"sync"
 	"time"
 
 	"example.com/muster/internal/adminapi"
@@ -23,7 +22,10 @@ const dropWait, dropPoll = time.Second, 2 * time.Millisecond
 // move takes an operator's order to move hash slots. See adminapi.MovePath.
 func (s *server) move(w http.ResponseWriter, r *http.Request) {
 	m := new(keyspace.Move)
-	if json.NewDecoder(http.MaxBytesReader(w, r.Body, maxOrderSize)).Decode(m) != nil || m.Check() != nil {
+	if !s.readOrder(w, r, m) {
+		return
+	}
+	if m.Check() != nil {
 		http.Error(w, "that is not a move: use `muster resize`", http.StatusBadRequest)
 		return
 	}
@@ -134,12 +136,22 @@ func (s *server) whyUndelivered(m *keyspace.Move) string {
 
 // parcel takes a batch of pieces from the leader of a move's source.
 func (s *server) parcel(w http.ResponseWriter, r *http.Request) {
-	var batch *courier.Batch
-	var op *session.Op
-	wire, err := io.ReadAll(http.MaxBytesReader(w, r.Body, courier.MaxBatchBytes))
-	if err == nil {
-		batch, err = courier.ParseBatch(wire, s.groupKey)
+	source, err := courier.ParseSender(r.Header.Get(adminapi.SenderHeader), s.cfg.Group, s.groupKey)
+	if err != nil {
+		http.Error(w, "the parcel is refused: "+err.Error(), http.StatusForbidden)
+		return
 	}
+	if !s.arrivals.begin(source) {
+		http.Error(w, "this voter is busy with other parcels from that group", http.StatusServiceUnavailable)
+		return
+	}
+	defer s.arrivals.end(source)
+	wire, ok := readBody(w, r, courier.MaxBatchBytes)
+	if !ok {
+		return
+	}
+	var op *session.Op
+	batch, err := courier.ParseBatch(wire, s.groupKey)
 	if err == nil {
 		op, err = batch.Op()
 	}
@@ -153,6 +165,35 @@ func (s *server) parcel(w http.ResponseWriter, r *http.Request) {
 			w.Write(receipt.Encode(&batch.Move, s.credentials.GroupKey))
 		}
 	}
+}
+
+// arrivals counts, by source, the batches that this process holds. So one group's key can
+// neither fill its memory nor keep another group's parcel out.
+type arrivals struct {
+	mu       sync.Mutex
+	bySource map[int]int
+}
+
+// maxArrivals leaves room beside the connections of a source's last leaders, which may linger.
+const maxArrivals = 3
+
+func (a *arrivals) begin(source int) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.bySource[source] == maxArrivals {
+		return false
+	}
+	if a.bySource == nil {
+		a.bySource = map[int]int{}
+	}
+	a.bySource[source]++
+	return true
+}
+
+func (a *arrivals) end(source int) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.bySource[source]--
 }
 
 // groupKey is a courier.Keys.

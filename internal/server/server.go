@@ -79,6 +79,9 @@ type server struct {
 	exitAt   time.Duration // zero until the voter has stopped
 
 	questions chan struct{} // a token for each that HTTP has put to the loop
+	replies   chan struct{} // a token for each holder's reply that awaits the loop
+	decoding  sync.Mutex    // see readOrder
+	arrivals  arrivals
 	backups   backups
 	started   time.Time
 	disk      diskGauge
@@ -113,6 +116,7 @@ func Run(ctx context.Context, cfg Config) error {
 		started:      time.Now(),
 		timings:      newTimings(),
 		questions:    make(chan struct{}, maxQuestions),
+		replies:      make(chan struct{}, maxHolderReplies),
 	}
 	if err := s.assemble(ports); err != nil {
 		return err

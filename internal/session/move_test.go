@@ -3,6 +3,7 @@ package session
 import (
 	"bytes"
 	"fmt"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -218,5 +219,15 @@ func BenchmarkMove(b *testing.B) {
 			b.ReportMetric(float64(slowest.Microseconds()), "µs/slowest-step")
 			b.ReportMetric(float64(packing)/float64(b.N), "entries-packing/op")
 		})
+	}
+}
+
+func TestAForgedRevocationDoesNotHoldUpAMove(t *testing.T) {
+	source, target, m := New(), New(), lowerHalf()
+	do(source, Op{Kind: Set, Key: []byte("b")})
+	do(source, Op{Kind: Revoke, Key: []byte("b"), Labels: Labels(nil).Append(Label{Kind: Alias, Name: []byte("a"), Token: math.MaxUint64})})
+	do(source, *MoveOp(Freeze, m))
+	if deliver(t, m, &source, &target, func(**Store) {}); target.Len() != 1 {
+		t.Errorf("the target has %d sessions", target.Len())
 	}
 }

@@ -187,7 +187,8 @@ func CheckPiece(m *keyspace.Move, piece []byte) error {
 	for d := (decoder{rest: piece}); d.more(); {
 		var r record
 		switch it := d.parcelItem(); {
-		case d.bad || it.hashSlot >= keyspace.HashSlots || it.number > greatestNumber || it.reply.status() >= endOfStatuses:
+		case d.bad || it.hashSlot >= keyspace.HashSlots || it.reply.status() >= endOfStatuses,
+			it.number > greatestNumber && it.kind != itemRevoked: // a store accepts any token, and only compares it
 			return errors.New("a piece of the parcel is malformed, or from a later version")
 		case it.kind != itemSession && it.kind != itemReservation:
 		case !r.parse(it.bytes) || r.deadline > MaxTTL || max(r.version, r.fence) > greatestNumber:

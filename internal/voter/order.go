@@ -60,6 +60,12 @@ func RestoreOrder(fleet string, group int, id string, five [roster.Slots]roster.
 // Sign signs the order with the operator's credential.
 func (o *Order) Sign(key ed25519.PrivateKey) { o.Signature = ed25519.Sign(key, o.signedText()) }
 
+// SignedBy reports whether one of the operators signed the order.
+func (o *Order) SignedBy(operators []ed25519.PublicKey) bool {
+	text := o.signedText()
+	return slices.ContainsFunc(operators, func(key ed25519.PublicKey) bool { return ed25519.Verify(key, text, o.Signature) })
+}
+
 func (o *Order) signedText() []byte {
 	unsigned := *o
 	unsigned.Signature = nil
@@ -77,9 +83,7 @@ var ErrUnauthorized = errors.New("the order is not signed with this fleet's oper
 
 // verify checks that the order is signed by an operator, and is for this group.
 func (o *Order) verify(cfg *Config) error {
-	text := o.signedText()
-	signedBy := func(key ed25519.PublicKey) bool { return ed25519.Verify(key, text, o.Signature) }
-	if !slices.ContainsFunc(cfg.Operators, signedBy) {
+	if !o.SignedBy(cfg.Operators) {
 		return ErrUnauthorized
 	}
 	if o.Fleet != cfg.Fleet || o.Group != cfg.Group {
