@@ -63,18 +63,18 @@ func (f *stormy) storm(work ...func() error) {
 
 // failovers kills each group's leader, freezes the next, and then kills every voter at once.
 func (f *stormy) failovers() {
-	const lull = 300 * time.Millisecond
+	const calm = 300 * time.Millisecond
 	for _, group := range f.voters {
-		time.Sleep(lull)
+		time.Sleep(calm)
 		leader := f.Leader(group...)
 		group[leader.Slot] = leader.Restart()
 		f.AwaitReady(group...)
 
-		time.Sleep(lull)
+		time.Sleep(calm)
 		leader = f.Leader(group...)
 		leader.Pause()
 		f.Leader(slices.Delete(slices.Clone(group), leader.Slot, leader.Slot+1)...)
-		time.Sleep(5 * lull) // longer than a client waits for a silent voter
+		time.Sleep(5 * calm) // longer than a client waits for a silent voter
 		leader.Resume()
 		f.AwaitReady(group...)
 	}
@@ -85,7 +85,7 @@ func (f *stormy) failovers() {
 		}
 	}
 	f.AwaitReady(slices.Concat(f.voters...)...)
-	time.Sleep(lull)
+	time.Sleep(calm)
 }
 
 func times(n int, work func() error) []func() error { return slices.Repeat([]func() error{work}, n) }

@@ -25,16 +25,16 @@ func (f *stormy) resize(groups int) {
 
 // resizes grows the fleet, retires one of its first groups, brings that back, and moves hash slots to and fro.
 func (f *stormy) resizes() {
-	const lull = 200 * time.Millisecond
+	const calm = 200 * time.Millisecond
 	for _, groups := range []int{4, 1, 3} {
-		time.Sleep(lull)
+		time.Sleep(calm)
 		f.resize(groups)
 	}
 	for i := range 12 {
-		time.Sleep(lull / 4)
+		time.Sleep(calm / 4)
 		f.MustRun("move", "--hash-slots", fmt.Sprintf("%d-%d", 1000*i, 1000*i+4000), "--to", strconv.Itoa(i%3))
 	}
-	time.Sleep(lull)
+	time.Sleep(calm)
 }
 
 func TestWhatSurvivesFailoversSurvivesResizes(t *testing.T) {

@@ -7,7 +7,7 @@ One file for each key decision: the problem, the options with their numbers, the
 | [incarnations](incarnations.md) | why a disk never carries a vote |
 | [handoff](handoff.md) | how a slot passes from one process to the next, and why not by joint consensus |
 | [roll-call](roll-call.md) | how a group restarts once its majority is gone |
-| [hearsay](hearsay.md) | why one slot's word is never enough |
+| [peer-reports](peer-reports.md) | why one slot's word is never enough |
 | [identity](identity.md) | copies that share names, restarts that change addresses, and what proves a death |
 | [marks](marks.md) | how a group notices that all its disks have been put back |
 | [slow-disks](slow-disks.md) | why no timeout has a ceiling, and how a voter on a full disk rejoins |
@@ -62,3 +62,26 @@ One file for each key decision: the problem, the options with their numbers, the
 | [changed-tests](changed-tests.md) | a review of every test that was changed along with its code, and which had been eased |
 | [bugs](bugs.md) | a line for every bug found, with its regression test |
 | [first-use](first-use.md) | what confused a new user, and what changed |
+
+## Older words
+An entry keeps the words of the day on which it was written. The code and the documents now use those on the right.
+A few old words remain in stored or sent formats, such as the suffix `.annex` and the JSON fields `pledge` and `farewell`.
+
+| then | now |
+|---|---|
+| annex | reply segment |
+| caller (of a roll call) | coordinator |
+| dice; mischief | the simulator's random number generator (`rng`); its adversary |
+| errand | a blocking call made on the event loop |
+| farewell | shutdown notice |
+| `Fence`, `Found`, `Promise` (messages); pledge | `Rejected`, `BeginEra`, `Prepare`; ballot |
+| gauge, stopwatch | the estimators of sync time and round-trip time |
+| hearsay; inquiry, opinion | peer reports; roster request, roster reply |
+| holding | storage summary |
+| lull | idle gap |
+| note; glance, look | manifest; reading the manifests, scanning the logs |
+| ration | catch-up budget, or byte limit |
+| stranger | unauthenticated peer |
+| tidy, chore | maintenance, task |
+| toll, purse, lobby | the handshake limiter and its token bucket |
+| witness | in a drill, the recorder; in the protocol, a process that answers a survey or reports a fork |

@@ -31,7 +31,7 @@ Each has a regression test.
 - Twenty `SCAN`s with a costly `MATCH` stalled a leader for 13 s, and a read's size counted for nothing in the backlog. Found by the security audit; `session.TestACostlyFilterEndsAPageEarly`, `frontend.TestScansCountAsTheWorkThatTheyAre`, `voter.TestLargeOrCostlyReadsFillTheBacklog`.
 - Tags, owners and remembered replies could grow a full store without end. Found by the security audit; `frontend.TestNoCommandSwellsAFullStoreWithoutEnd`.
 - A client's password was enough for `POST /v1/survey`, and asking in a loop held back the roll call after a power cut. Found by the security audit; `server.TestASurveyNeedsTheOperatorsPermitForThatVoter`.
-- Idle connections to the HTTP port could cut off an operator's survey. Found by the security audit; `server.TestStrangersCannotCrowdOutAnOperatorsSurvey`.
+- Idle connections to the HTTP port could cut off an operator's survey. Found by the security audit; `server.TestUnauthenticatedConnectionsCannotCrowdOutAnOperatorsSurvey`.
 - A claimant that bound an idle incumbent's address in another network was admitted without a challenge, even on an empty disk. Found by the security audit; `sim.TestBindingALiveVotersAddressInAnotherNetworkTakesNoSeat`.
 - A route with a higher era, from another fleet with the same `hints.key`, misdirected a group's clients for good. Found by the security audit; `routes.TestLeadersOverruleRoutesFromAnotherFleetWithTheSameKey`.
 - A client could choose `ID`s that put all remembered replies in one hash chain, on every voter. Found by the security audit; `session.TestAClientCannotChooseItsRepliesBucket`.
@@ -51,7 +51,7 @@ Each has a regression test.
 - One stolen certificate and a home-made authority could fence, lead or recruit a group's voters. The first was found by the security audit, the rest while mending it; `test.TestAThiefsOwnEraFencesNoVoter`, and `sim.TestOneCertificateFencesNobody` and its neighbours.
 - Any voter's `hints.key` could misdirect every group's clients. Found by the security audit; `routes.TestOnlyAGroupItselfCanSayWhereItIs`.
 - Replayed TLS hellos took all of a leader's cores, failed its probes and deposed it. Found by `tools/flood`; `server.TestAFloodOfHandshakesIsTurnedAwayAndAProbeIsNot`.
-- A client with no password could send any number of small TLS records, each with sixteen changes of key, for the loop to work through. Found by reading; `server.TestAStrangerGetsFewTLSRecordsAndAClientAnyNumber`.
+- A client with no password could send any number of small TLS records, each with sixteen changes of key, for the loop to work through. Found by reading; `server.TestTLSRecordsAreLimitedOnlyBeforeAuthentication`.
 - A leader encoded 16 MiB for a voter that was behind in one turn, and its clients waited up to 300 ms. Found by [logging slow turns](failover.md); `sim.TestABusyLeaderRationsWhatALaggardIsSent`.
 - A snapshot that awaited a small ration was given up and begun again for ever. Found by `sim.TestRandomWithTightLimits`; `sim.TestASnapshotIsNotGivenUpWhileItAwaitsItsRation`.
 - The referee took a right answer for an unsaved one, if an older era's leader found a write committed only after the next era had inherited it. It checked nothing else about such entries, and now holds them to the founder's disk and to three synced slots. Found by 600 seeds of one scenario; `sim.TestALeaderThatWakesInANewerEraMayAnswerWhatThatEraInherited`.

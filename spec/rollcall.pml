@@ -43,7 +43,7 @@ typedef Process {
 
 typedef Slot {
 	Process process[2];
-	byte promised;  /* the terms whose callers have this slot's promise in hand */
+	byte promised;  /* the terms whose coordinators have this slot's promise in hand */
 
 	/* What the slot's own disk holds, whichever process acknowledged it. */
 	byte term;

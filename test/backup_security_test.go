@@ -22,7 +22,7 @@ func TestOnlyTheOperatorCanBackUpOrRestore(t *testing.T) {
 	s.save(5)
 	operator, err := s.Config.OperatorKey()
 	must(t, err)
-	_, stranger, _ := ed25519.GenerateKey(nil)
+	_, otherKey, _ := ed25519.GenerateKey(nil)
 	nothing := sha256.Sum256(nil)
 	post := func(uri string, signature, body []byte, want int) http.Header {
 		t.Helper()
@@ -42,7 +42,7 @@ func TestOnlyTheOperatorCanBackUpOrRestore(t *testing.T) {
 		return s.Config.SignCall(key, fleet.Call{Group: group, URI: uri, Digest: nothing[:]})
 	}
 	for _, uri := range []string{adminapi.BackupPath, adminapi.RestoreCheckPath, adminapi.RestoreLoadPath, adminapi.RestoreOpenPath} {
-		for _, signature := range [][]byte{nil, sign(stranger, 0, uri), sign(operator, 1, uri), sign(operator, 0, uri+"?id=other")} {
+		for _, signature := range [][]byte{nil, sign(otherKey, 0, uri), sign(operator, 1, uri), sign(operator, 0, uri+"?id=other")} {
 			post(uri, signature, nil, http.StatusForbidden)
 		}
 		post(uri, sign(operator, 0, uri), []byte("another body"), http.StatusBadRequest)

@@ -157,18 +157,18 @@ func TestAVoterOfAnotherFleetAtTheRightAddressGetsNowhere(t *testing.T) {
 	absent.Kill()
 
 	// The same fleet.toml and the very disk, under another authority.
-	strangers := rigtest.New(t, rig.Options{})
-	text, err := os.ReadFile(filepath.Join(strangers.Config.Dir, "fleet.toml"))
+	otherFleet := rigtest.New(t, rig.Options{})
+	text, err := os.ReadFile(filepath.Join(otherFleet.Config.Dir, "fleet.toml"))
 	g.must(err)
 	for slot := range fleet.Slots {
-		text = bytes.ReplaceAll(text, []byte(strangers.Config.Addr(0, slot)), []byte(g.Config.Addr(0, slot)))
+		text = bytes.ReplaceAll(text, []byte(otherFleet.Config.Addr(0, slot)), []byte(g.Config.Addr(0, slot)))
 	}
-	g.must(os.WriteFile(filepath.Join(strangers.Config.Dir, "fleet.toml"), text, 0o644))
-	stranger := strangers.Start(absent.On(g.Copy(absent.Data)))
-	g.Await("the stranger says what is wrong", func() error { return says(stranger.Log(), "certificate") })
-	g.expectNoService(stranger)
+	g.must(os.WriteFile(filepath.Join(otherFleet.Config.Dir, "fleet.toml"), text, 0o644))
+	foreign := otherFleet.Start(absent.On(g.Copy(absent.Data)))
+	g.Await("the other fleet's process says what is wrong", func() error { return says(foreign.Log(), "certificate") })
+	g.expectNoService(foreign)
 
-	stranger.Kill()
+	foreign.Kill()
 	g.restart(absent)
 	g.expectWhole()
 }

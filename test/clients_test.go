@@ -156,7 +156,7 @@ func TestTLSAndPasswords(t *testing.T) {
 	must(t, err)
 	password, err := f.Config.Password()
 	must(t, err)
-	strangers, err := rigtest.New(t, rig.Options{}).Config.DialTLS()
+	otherFleet, err := rigtest.New(t, rig.Options{}).Config.DialTLS()
 	must(t, err)
 
 	for _, c := range []struct {
@@ -166,7 +166,7 @@ func TestTLSAndPasswords(t *testing.T) {
 		want     string
 	}{
 		{"no TLS", nil, password, "TLS"},
-		{"another fleet's authority", strangers, password, "certificate"},
+		{"another fleet's authority", otherFleet, password, "certificate"},
 		{"no password", trust, "", "NOAUTH"},
 		{"a wrong password", trust, "guess", "WRONGPASS"},
 	} {

@@ -212,8 +212,8 @@ func TestReplaceNeedsTheOperatorsKey(t *testing.T) {
 	claimant := g.Start(g.Beside(g.voters[0].Place).On(g.EmptyDir()))
 	g.AwaitState(rig.Refused, claimant)
 
-	stranger := rigtest.New(t, rig.Options{})
-	g.Overwrite(filepath.Join(g.Config.Dir, "operator"), filepath.Join(stranger.Config.Dir, "operator"))
+	foreign := rigtest.New(t, rig.Options{})
+	g.Overwrite(filepath.Join(g.Config.Dir, "operator"), filepath.Join(foreign.Config.Dir, "operator"))
 	if err := g.Replace(claimant); err == nil {
 		t.Fatal("another fleet's operator replaced a voter")
 	}

@@ -15,8 +15,8 @@ import (
 
 	"example.com/muster/internal/drill/check"
 	"example.com/muster/internal/drill/record"
+	"example.com/muster/internal/drill/recorder"
 	"example.com/muster/internal/drill/report"
-	"example.com/muster/internal/drill/witness"
 	"example.com/muster/internal/fleet"
 	"example.com/muster/internal/rig"
 	"example.com/muster/internal/rig/rigtest"
@@ -170,7 +170,7 @@ func underLoad(t *testing.T, f *rig.Fleet, faults func()) {
 	path := filepath.Join(f.Root, "record.jsonl.gz")
 	log, err := record.NewWriter(path, record.Header{Groups: f.Groups})
 	must(t, err)
-	w, err := witness.New(f.Config, log, witness.Options{Rate: 1000, Clients: 8, ValueBytes: 1024})
+	w, err := recorder.New(f.Config, log, recorder.Options{Rate: 1000, Clients: 8, ValueBytes: 1024})
 	must(t, err)
 	defer w.Close()
 

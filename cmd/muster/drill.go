@@ -17,8 +17,8 @@ import (
 	"example.com/muster/internal/drill"
 	"example.com/muster/internal/drill/check"
 	"example.com/muster/internal/drill/record"
+	"example.com/muster/internal/drill/recorder"
 	"example.com/muster/internal/drill/report"
-	"example.com/muster/internal/drill/witness"
 	"example.com/muster/internal/rig"
 	"example.com/muster/internal/server"
 )
@@ -56,8 +56,8 @@ func (f loadFlags) Validate() error {
 	return nil
 }
 
-func (f loadFlags) options() witness.Options {
-	return witness.Options{Rate: f.Rate, Clients: f.Clients, ValueBytes: f.ValueBytes, Spread: f.Spread, Seed: cmp.Or(f.Seed, 1+rand.Uint64N(1e6))}
+func (f loadFlags) options() recorder.Options {
+	return recorder.Options{Rate: f.Rate, Clients: f.Clients, ValueBytes: f.ValueBytes, Spread: f.Spread, Seed: cmp.Or(f.Seed, 1+rand.Uint64N(1e6))}
 }
 
 // playCmd runs the drill that it is named after, on a fleet of its own.

@@ -119,10 +119,10 @@ func (d *daemon) stop(signal syscall.Signal) {
 	}
 }
 
-// witnesses is enough sessions to have some in each of a test's groups.
-const witnesses = 32
+// canaries are sessions that a test writes first and reads back later. There are enough to have some in each of a test's groups.
+const canaries = 32
 
-func eachWitness(t *testing.T, f *rig.Fleet, do func(context.Context, *client.Store[[]byte], string) error) {
+func eachCanary(t *testing.T, f *rig.Fleet, do func(context.Context, *client.Store[[]byte], string) error) {
 	t.Helper()
 	ctx, cancel := context.WithTimeout(t.Context(), f.Patience)
 	defer cancel()
@@ -133,22 +133,22 @@ func eachWitness(t *testing.T, f *rig.Fleet, do func(context.Context, *client.St
 	c, err := client.Dial(ctx, client.Options{Addrs: addrs})
 	must(t, err)
 	defer c.Close()
-	for i := range witnesses {
+	for i := range canaries {
 		must(t, do(ctx, client.Bytes(c), fmt.Sprint("witness-", i)))
 	}
 }
 
-func writeWitnesses(t *testing.T, f *rig.Fleet) {
+func writeCanaries(t *testing.T, f *rig.Fleet) {
 	t.Helper()
-	eachWitness(t, f, func(ctx context.Context, s *client.Store[[]byte], key string) error {
+	eachCanary(t, f, func(ctx context.Context, s *client.Store[[]byte], key string) error {
 		_, err := s.Create(ctx, key, "test", []byte(key))
 		return err
 	})
 }
 
-func readWitnesses(t *testing.T, f *rig.Fleet) {
+func readCanaries(t *testing.T, f *rig.Fleet) {
 	t.Helper()
-	eachWitness(t, f, func(ctx context.Context, s *client.Store[[]byte], key string) error {
+	eachCanary(t, f, func(ctx context.Context, s *client.Store[[]byte], key string) error {
 		_, err := s.Get(ctx, key)
 		return err
 	})

@@ -14,7 +14,7 @@ func TestStatusFindsCopiesAndItsAdviceWorks(t *testing.T) {
 	t.Parallel()
 	f := rigtest.New(t, rig.Options{})
 	voters := f.Boot()[0]
-	writeWitnesses(t, f)
+	writeCanaries(t, f)
 	mustFail(t, f, "Start the replacement first", "replace", "--group", "0", "--slot", "2")
 
 	copied := f.Start(f.Beside(voters[2].Place).On(voters[2].Backup()))
@@ -26,7 +26,7 @@ func TestStatusFindsCopiesAndItsAdviceWorks(t *testing.T) {
 	// Now the original is the slot's only claimant.
 	awaitStatus(f, "at "+voters[2].Addr()+", is refused")
 	wantText(t, f.MustRun("replace", "--group", "0", "--slot", "2"), voters[2].Addr()+" is seated")
-	readWitnesses(t, f)
+	readCanaries(t, f)
 }
 
 func TestStatusTellsFrozenFromDead(t *testing.T) {
@@ -73,7 +73,7 @@ func TestOneCommandMendsAMassRestore(t *testing.T) {
 	t.Parallel()
 	f := rigtest.New(t, rig.Options{Groups: 3})
 	voters := f.Boot()
-	writeWitnesses(t, f)
+	writeCanaries(t, f)
 	restored := []*rig.Process{restoreOld(f, voters[0][0]), restoreOld(f, voters[0][3]), restoreOld(f, voters[1][2])}
 	bystander := f.Start(f.Beside(voters[2][1].Place).On(voters[2][1].Backup()))
 	f.AwaitState(rig.Refused, bystander)
@@ -84,14 +84,14 @@ func TestOneCommandMendsAMassRestore(t *testing.T) {
 	if bystander.Ready() == nil {
 		t.Error("a copy took the slot of a live voter")
 	}
-	readWitnesses(t, f)
+	readCanaries(t, f)
 }
 
 func TestOnePlanRecoversEveryLatchedGroup(t *testing.T) {
 	t.Parallel()
 	f := rigtest.New(t, rig.Options{Groups: 3})
 	voters := f.Boot()
-	writeWitnesses(t, f)
+	writeCanaries(t, f)
 	mustFail(t, f, "nothing to recover", "recover", "--all")
 	mustFail(t, f, "needs no recovery", "recover", "--group", "0")
 
@@ -120,7 +120,7 @@ func TestOnePlanRecoversEveryLatchedGroup(t *testing.T) {
 		}
 	}
 	wantText(t, follow(t, f, f.MustRun("recover", "--all")), "3 groups recovered and serving")
-	readWitnesses(t, f)
+	readCanaries(t, f)
 }
 
 func TestWatchShowsTheLoad(t *testing.T) {
@@ -129,7 +129,7 @@ func TestWatchShowsTheLoad(t *testing.T) {
 	f.Boot()
 	watch := startDaemon(t, f, "status", "--dir", f.Config.Dir, "--watch", "--every", "50ms")
 	watch.await("0 reads and 0 writes a second")
-	writeWitnesses(t, f)
+	writeCanaries(t, f)
 	watch.await("write p99")
 	watch.await("32 sessions")
 }

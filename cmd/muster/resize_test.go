@@ -36,11 +36,11 @@ func TestResizeUnderUp(t *testing.T) {
 	}
 	resize := func(groups int) {
 		wantText(t, f.MustRun("resize", "--groups", strconv.Itoa(groups), "--linger", "0s"), "Done")
-		awaitStatus(f, fmt.Sprintf("%d of %[1]d group", groups), fmt.Sprintf("%d of %[1]d voters, %d sessions", 5*groups, witnesses))
-		readWitnesses(t, f)
+		awaitStatus(f, fmt.Sprintf("%d of %[1]d group", groups), fmt.Sprintf("%d of %[1]d voters, %d sessions", 5*groups, canaries))
+		readCanaries(t, f)
 	}
 	up := start()
-	writeWitnesses(t, f)
+	writeCanaries(t, f)
 	first := pids(t, f, 0)
 	wantText(t, f.MustRun("resize", "--groups", "4", "--dry-run"), "add group 3 at "+f.Config.Addr(3, 0), "8192 hash slots", "Nothing has been changed")
 	awaitStatus(f, "2 of 2 groups")
@@ -61,7 +61,7 @@ func TestResizeUnderUp(t *testing.T) {
 		t.Errorf("group 0 was processes %v, and is %v", first, now)
 	}
 	follow(t, f, f.MustRun("restore", "--from", backup))
-	readWitnesses(t, f)
+	readCanaries(t, f)
 
 	// Group 1 returns on its old disks, group 2 on empty ones, and group 3 on a mixture.
 	for _, pattern := range []string{"g2-*", "g3-s[012]"} {
@@ -100,7 +100,7 @@ func TestResizeOnHosts(t *testing.T) {
 		up(host)
 	}
 	f.MustRun("form")
-	writeWitnesses(t, f)
+	writeCanaries(t, f)
 	first := pids(t, f, 0)
 
 	mustFail(t, f, "--allow-crowding", "resize", "--groups", "3", "--hosts", hosts[5])
@@ -118,12 +118,12 @@ func TestResizeOnHosts(t *testing.T) {
 	distribute(hosts[late])
 	resize.await("Done")
 	must(t, resize.Wait())
-	readWitnesses(t, f)
+	readCanaries(t, f)
 
 	wantText(t, f.MustRun("resize", "--groups", "2", "--linger", "0s"), "Now copy fleet.toml")
 	distribute(hosts...)
 	added.await("0 voters to run here")
-	readWitnesses(t, f)
+	readCanaries(t, f)
 	if now := pids(t, f, 0); !slices.Equal(now, first) {
 		t.Errorf("group 0 was processes %v, and is %v", first, now)
 	}
@@ -184,9 +184,9 @@ func TestAStaleFolderCanNeitherMoveNorRecover(t *testing.T) {
 		return nil
 	})
 	must(t, f.Recover(0))
-	writeWitnesses(t, f)
+	writeCanaries(t, f)
 	wantText(t, f.MustRun("resize", "--groups", "2"), "4001 hash slots") // so group 0 did not take them back
-	readWitnesses(t, f)
+	readCanaries(t, f)
 }
 
 // The source loses its freeze with its disks, so it is the founding that sends the parcel.
@@ -206,7 +206,7 @@ func TestAMoveFinishesAfterItsSourceHasLostEverything(t *testing.T) {
 		f.Start(p.Place)
 	}
 	f.Await("a plan is confirmed", func() error { return f.Recover(0) })
-	writeWitnesses(t, f)
+	writeCanaries(t, f)
 	wantText(t, follow(t, f, awaitStatus(f, "1 unfinished move")), "Done")
 }
 
@@ -259,7 +259,7 @@ func TestAnInterruptedResizeSaysHowToGoOnAndGivesWayToRecover(t *testing.T) {
 	t.Parallel()
 	f := rigtest.New(t, rig.Options{Groups: 2})
 	voters := f.Boot()
-	writeWitnesses(t, f)
+	writeCanaries(t, f)
 	c, err := client.Dial(t.Context(), client.Options{Addrs: []string{voters[0][0].Addr()}})
 	must(t, err)
 	defer c.Close()
@@ -287,5 +287,5 @@ func TestAnInterruptedResizeSaysHowToGoOnAndGivesWayToRecover(t *testing.T) {
 	mustFail(t, f, "move --dir", "backup", "--to", filepath.Join(f.Root, "backup"))
 	awaitStatus(f, "10 of 10 voters")
 	wantText(t, follow(t, f, awaitStatus(f, "A resize to 1 group was interrupted")), "Done")
-	readWitnesses(t, f)
+	readCanaries(t, f)
 }

@@ -32,7 +32,7 @@ func TestUpKeepsVotersRunningAndBringsBackTheData(t *testing.T) {
 	f, start := newUp(t, 2)
 	up := start()
 	wantText(t, up.await("Ctrl-C stops"), "Ready: 2 groups serving", "redis-cli -c")
-	writeWitnesses(t, f)
+	writeCanaries(t, f)
 	mustFail(t, f, "If this fleet is running already", "up")
 	mustFail(t, f, "a fleet of 2 groups", "up", "--groups", "3")
 
@@ -51,7 +51,7 @@ func TestUpKeepsVotersRunningAndBringsBackTheData(t *testing.T) {
 		awaitStatus(f, "10 voters on 127.0.0.1 are not running")
 		up = start()
 		up.await("Ready")
-		readWitnesses(t, f)
+		readCanaries(t, f)
 	}
 }
 
@@ -76,7 +76,7 @@ func TestFormIsSafeToRepeatEvenWithoutItsRecord(t *testing.T) {
 	t.Parallel()
 	f := rigtest.New(t, rig.Options{})
 	voters := f.Boot()[0]
-	writeWitnesses(t, f)
+	writeCanaries(t, f)
 	era := status(t, f).Groups[0].Era
 	must(t, os.Remove(filepath.Join(f.Config.Dir, "formed")))
 	f.MustRun("form")
@@ -96,7 +96,7 @@ func TestFormIsSafeToRepeatEvenWithoutItsRecord(t *testing.T) {
 	awaitStatus(f, "latched")
 	mustFail(t, f, "muster recover", "form", "--timeout", "3s")
 	follow(t, f, f.MustRun("recover", "--group", "0"))
-	readWitnesses(t, f)
+	readCanaries(t, f)
 }
 
 func TestUpNamesThePortInUse(t *testing.T) {

@@ -12,7 +12,7 @@ import (
 )
 
 // A userPlane stands in for a UPF. It keeps the table that one would, and
-// forwards no packets. It knows nothing of Muster, which makes it a witness.
+// forwards no packets. It knows nothing of Muster, which makes it an independent check.
 type userPlane struct {
 	*endpoint
 	started time.Time

@@ -60,11 +60,11 @@ func (c *Client) formNew(ctx context.Context, groups []*Group) error {
 func (c *Client) formOne(ctx context.Context, g *Group, key ed25519.PrivateKey) error {
 	ctx, cancel := context.WithTimeout(ctx, askTimeout) // the disks are empty
 	defer cancel()
-	plan, caller, err := c.survey(ctx, g)
+	plan, coordinator, err := c.survey(ctx, g)
 	if err == nil {
 		var order voter.Order
 		if order, err = plan.Order(voter.Form, time.Now()); err == nil {
-			err = c.deliver(ctx, caller, order, key)
+			err = c.deliver(ctx, coordinator, order, key)
 		}
 	}
 	if forbidden(err) {

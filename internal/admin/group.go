@@ -68,7 +68,7 @@ type Process struct {
 
 func (p Process) is(state voter.State) bool { return p.Condition == Condition(state) }
 
-// A Group is one group as its processes describe it. It is hearsay, gathered
+// A Group is one group as its processes describe it. It is unconfirmed, and gathered
 // over a moment: only /readyz is confirmed by a quorum.
 type Group struct {
 	Number   int    `json:"number"`

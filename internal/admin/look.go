@@ -90,7 +90,7 @@ func (c *Client) search(ctx context.Context, group int) []answer {
 				ask(mentioned(a.status))
 			}
 			if len(answers) == fleet.Slots && !found {
-				ask(c.hearsay(ctx, group))
+				ask(c.locateElsewhere(ctx, group))
 			}
 		}
 		if len(answers) == len(asked) || !waitForNames {
@@ -127,8 +127,8 @@ func missing(answers []answer) (addrs []string) {
 	return addrs
 }
 
-// hearsay asks the next group where one is that has left all its home addresses.
-func (c *Client) hearsay(ctx context.Context, group int) (addrs []string) {
+// locateElsewhere asks the next group where one is that has left all its home addresses.
+func (c *Client) locateElsewhere(ctx context.Context, group int) (addrs []string) {
 	for _, addr := range c.fleet.Peers((group + 1) % c.fleet.Groups) {
 		if c.call(ctx, http.MethodGet, addr, fmt.Sprint(adminapi.MembersPath, group), nil, &addrs) == nil {
 			break

@@ -35,19 +35,19 @@ type Mover struct {
 	// Say is told of progress, and of what is being waited for. Calls may be concurrent.
 	Say func(format string, args ...any)
 
-	gaveWay atomic.Pointer[hopeless] // see checkLatches
+	gaveWay atomic.Pointer[permanentError] // see checkLatches
 
 	mu     sync.Mutex // guards record, and orders the writes of it
 	record *fleet.Moves
 	key    ed25519.PrivateKey
 }
 
-// A hopeless error ends a wait at once.
-type hopeless struct{ error }
+// A permanentError ends a wait at once.
+type permanentError struct{ error }
 
-func (h hopeless) Unwrap() error { return h.error }
+func (e permanentError) Unwrap() error { return e.error }
 
-// until repeats an attempt until it succeeds, is hopeless, or has taken too long.
+// until repeats an attempt until it succeeds, fails for good, or has taken too long.
 func (m *Mover) until(ctx context.Context, what string, attempt func(context.Context) error) error {
 	bounded, cancel := context.WithTimeout(ctx, m.Patience)
 	defer cancel()
@@ -55,7 +55,7 @@ func (m *Mover) until(ctx context.Context, what string, attempt func(context.Con
 	for began := time.Now(); ; {
 		tried := time.Now()
 		err := attempt(bounded)
-		if _, final := errors.AsType[hopeless](err); err == nil || final {
+		if _, final := errors.AsType[permanentError](err); err == nil || final {
 			return err
 		}
 		if gaveWay := m.gaveWay.Load(); gaveWay != nil {
@@ -169,13 +169,13 @@ func (m *Mover) moveSome(ctx context.Context, t keyspace.Transfer) (int, error) 
 		}
 		record, err := m.fleet.Moves()
 		if err != nil {
-			return hopeless{err}
+			return permanentError{err}
 		}
 		// The orders are of equal size, so that the last is not a crumb.
 		orders := int(source.bytesOf(t.HashSlots, record.Finished)/orderBytes) + 1
 		part, _ = keyspace.Split(t.HashSlots, (keyspace.Count(t.HashSlots)+orders-1)/orders)
 		if err = target.checkTarget(source.bytesOf(part, record.Finished)); errors.Is(err, errNoRoom) {
-			return hopeless{err}
+			return permanentError{err}
 		}
 		return err
 	})
@@ -240,13 +240,13 @@ func (m *Mover) expectStage(ctx context.Context, g *Group, move *keyspace.Move, 
 	var progress adminapi.MoveProgress
 	switch err := m.postOrder(ctx, m.key, g.Number, g.leader().Addr, adminapi.MovePath, move, &progress); {
 	case forbidden(err):
-		return hopeless{err}
+		return permanentError{err}
 	case err != nil:
 		return err
 	case progress.Stage == want:
 		return nil
 	case progress.Stage == keyspace.Conflicting:
-		return hopeless{fmt.Errorf("%w: group %d has owners or epochs that contradict the move of %v. "+
+		return permanentError{fmt.Errorf("%w: group %d has owners or epochs that contradict the move of %v. "+
 			"Use the folder from which hash slots were last moved, and discard this one", ErrStaleFolder, g.Number, move)}
 	case progress.Reason != "":
 		return fmt.Errorf("in group %d it is %s: %s", g.Number, progress.Stage, progress.Reason)
@@ -269,7 +269,7 @@ func (m *Mover) checkLatches(groups []*Group) error {
 	}
 	err := fmt.Errorf("group %d needs its voters back, or `%s`", groups[i].Number, m.Command("recover", "--group %d", groups[i].Number))
 	if m.fleet.LockIsWanted() {
-		m.gaveWay.Store(&hopeless{fmt.Errorf("giving way to another command, since %w", err)})
+		m.gaveWay.Store(&permanentError{fmt.Errorf("giving way to another command, since %w", err)})
 	}
 	return err
 }

@@ -27,7 +27,7 @@ const (
 
 // survey has a process of the group gather the evidence for a roll call. The
 // plan's order must go to that process, whose address is returned.
-func (c *Client) survey(ctx context.Context, g *Group) (plan voter.Plan, caller string, err error) {
+func (c *Client) survey(ctx context.Context, g *Group) (plan voter.Plan, coordinator string, err error) {
 	err = fmt.Errorf("no process of group %d is running: start one in each slot, on an empty directory if need be", g.Number)
 	for _, slot := range c.fleet.Preference(g.Number) {
 		p := g.Slots[slot]

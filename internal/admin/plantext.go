@@ -44,7 +44,7 @@ func (p Printer) fullPlan(plan voter.Plan) {
 					log += "  <- this log wins"
 				}
 			}
-			p.printf("  %d\t%s\t%s\t%s\n", slot, whereabouts(s.Process), s.Condition, log)
+			p.printf("  %d\t%s\t%s\t%s\n", slot, describeAddress(s.Process), s.Condition, log)
 		}
 	})
 	for _, doubt := range plan.Doubts {
@@ -52,8 +52,8 @@ func (p Printer) fullPlan(plan voter.Plan) {
 	}
 }
 
-// whereabouts adds the bound address to a name, which other processes may have too.
-func whereabouts(p roster.Process) string {
+// describeAddress adds the bound address to a name, which other processes may have too.
+func describeAddress(p roster.Process) string {
 	if direct := p.DirectAddr(); direct != p.Addr {
 		return fmt.Sprintf("%s (%s)", p.Addr, direct)
 	}

@@ -31,7 +31,7 @@ type GroupRecovery struct {
 	// Obstacle, if set, is why the group is left out.
 	Obstacle error
 
-	caller string // where the process that made the plan was found
+	coordinator string // where the process that made the plan was found
 }
 
 // Feasible returns the groups that the plan would recover.
@@ -53,11 +53,11 @@ func (r *Report) Latched() (numbers []int) {
 func (c *Client) PlanRecovery(ctx context.Context, numbers ...int) *Recovery {
 	r := &Recovery{Groups: make([]GroupRecovery, len(numbers))}
 	_ = forEach(numbers, func(number int) error {
-		plan, caller, err := c.planOne(ctx, number)
+		plan, coordinator, err := c.planOne(ctx, number)
 		if err == nil {
 			err = c.CheckFolder(ctx, number) // the founding takes its hash slots from the folder
 		}
-		r.Groups[slices.Index(numbers, number)] = GroupRecovery{number, plan, err, caller}
+		r.Groups[slices.Index(numbers, number)] = GroupRecovery{number, plan, err, coordinator}
 		return nil
 	})
 	digest := sha256.New()
@@ -72,7 +72,7 @@ func (c *Client) PlanRecovery(ctx context.Context, numbers ...int) *Recovery {
 //
 // A survey reads five whole logs, so only the operator's timeout bounds it. It
 // gets half of what is left, so that one hung disk leaves time for the other groups.
-func (c *Client) planOne(ctx context.Context, number int) (plan voter.Plan, caller string, err error) {
+func (c *Client) planOne(ctx context.Context, number int) (plan voter.Plan, coordinator string, err error) {
 	if deadline, ok := ctx.Deadline(); ok {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, time.Until(deadline)/2)
@@ -80,7 +80,7 @@ func (c *Client) planOne(ctx context.Context, number int) (plan voter.Plan, call
 	}
 	for again := true; again; {
 		g := c.Look(ctx, number)[0]
-		plan, caller, err = c.survey(ctx, g)
+		plan, coordinator, err = c.survey(ctx, g)
 		if slot, ok := stalledAndMissing(g, plan); ok && err == nil {
 			err = fmt.Errorf("slot %d of group %d %w", slot, number, errStalled)
 		}
@@ -92,7 +92,7 @@ func (c *Client) planOne(ctx context.Context, number int) (plan voter.Plan, call
 	if err == nil {
 		_, err = plan.Order(voter.Recover, time.Now())
 	}
-	return plan, caller, err
+	return plan, coordinator, err
 }
 
 var errStalled = errors.New("is running, but is too busy with its disk to answer")
@@ -114,7 +114,7 @@ func (c *Client) Recover(ctx context.Context, r *Recovery) error {
 		return err
 	}
 	return forEach(r.Feasible(), func(g GroupRecovery) error {
-		if err := c.recoverOne(ctx, g.Plan, g.caller, key); err != nil {
+		if err := c.recoverOne(ctx, g.Plan, g.coordinator, key); err != nil {
 			return fmt.Errorf("group %d: %w", g.Group, err)
 		}
 		return nil
@@ -126,19 +126,19 @@ var ErrEvidenceChanged = errors.New("the evidence is not what was confirmed: loo
 
 // recoverOne orders the roll call, and again for as long as it fails and the
 // evidence stays exactly what was confirmed.
-func (c *Client) recoverOne(ctx context.Context, confirmed voter.Plan, caller string, key ed25519.PrivateKey) error {
+func (c *Client) recoverOne(ctx context.Context, confirmed voter.Plan, coordinator string, key ed25519.PrivateKey) error {
 	for plan := confirmed; ; {
 		order, err := plan.Order(voter.Recover, time.Now())
 		if err != nil {
 			return err
 		}
-		if err := c.deliver(ctx, caller, order, key); forbidden(err) {
+		if err := c.deliver(ctx, coordinator, order, key); forbidden(err) {
 			return err
 		}
 		if err := c.awaitRollCall(ctx, plan.Group); !errors.Is(err, errNoFounding) {
 			return err
 		}
-		if plan, caller, err = c.planOne(ctx, plan.Group); plan.Serving {
+		if plan, coordinator, err = c.planOne(ctx, plan.Group); plan.Serving {
 			return nil
 		} else if err != nil {
 			return err

@@ -169,7 +169,7 @@ func (r *restoreRun) load(ctx context.Context) (losses []backup.Loss, err error)
 		queues[i] <- nil // sets the floor, even in a group that owns nothing
 		senders.Go(func() error {
 			for piece := range queues[i] {
-				if err := r.insist(ctx, g, r.loadURI(r.record.Floor), piece); err != nil {
+				if err := r.sendUntilStored(ctx, g, r.loadURI(r.record.Floor), piece); err != nil {
 					return err
 				}
 			}
@@ -212,11 +212,11 @@ func (r *restoreRun) loadURI(floor uint64) string {
 func (r *restoreRun) open(ctx context.Context, g *restoringGroup) error {
 	share := r.Split.Shares[g.number]
 	uri := fmt.Sprintf("%s?id=%s&sessions=%d&reservations=%d", adminapi.RestoreOpenPath, r.record.ID, share.Sessions, share.Reservations)
-	return r.insist(ctx, g, uri, nil)
+	return r.sendUntilStored(ctx, g, uri, nil)
 }
 
-// insist repeats a call until the group has stored it, whoever leads. An open group needs no more calls.
-func (r *restoreRun) insist(ctx context.Context, g *restoringGroup, uri string, piece []byte) error {
+// sendUntilStored repeats a call until the group has stored it, whoever leads. An open group needs no more calls.
+func (r *restoreRun) sendUntilStored(ctx context.Context, g *restoringGroup, uri string, piece []byte) error {
 	if g.progress.WasOpen {
 		return nil
 	}

@@ -98,9 +98,9 @@ func (s *stage) victim(g group) *rig.Process {
 	return s.Leader(g...)
 }
 
-// tidy moves every voter back to its home address, one slot at a time, so that
+// moveAllHome moves every voter back to its home address, one slot at a time, so that
 // the next scene finds the fleet as the first did.
-func (s *stage) tidy() {
+func (s *stage) moveAllHome() {
 	for slot := range fleet.Slots {
 		var away, back group
 		for _, g := range s.groups {

@@ -3,13 +3,13 @@
 //
 // A drill is a list of scenes. Each scene is a short script that finds a healthy
 // fleet, mistreats it, says what the design expects, and leaves it healthy
-// again. Meanwhile a witness keeps up the load and watches every process. The
+// again. Meanwhile a recorder keeps up the load and watches every process. The
 // scenes are in pause.go, drain.go, disks.go, majority.go, network.go, pods.go,
 // resize.go, rollback.go and random.go. They are written with the steps in act.go, place.go and expect.go.
 //
-//	drill -> rig      starts and mistreats processes
-//	drill -> witness  -> record  what clients sent and got back
-//	record -> check -> report    the verdict, in words and as a page
+//	drill -> rig       starts and mistreats processes
+//	drill -> recorder  -> record  what clients sent and got back
+//	record -> check -> report     the verdict, in words and as a page
 //
 // Every scene stays within the design's limit of two unsound slots in a group,
 // or keeps the originals or their disks beyond it, so any loss at all is a failure.
@@ -31,7 +31,7 @@ import (
 	"time"
 
 	"example.com/muster/internal/drill/record"
-	"example.com/muster/internal/drill/witness"
+	"example.com/muster/internal/drill/recorder"
 	"example.com/muster/internal/fleet"
 	"example.com/muster/internal/rig"
 )
@@ -41,7 +41,7 @@ const RecordFile = "record.jsonl.gz"
 
 // Options size a drill.
 type Options struct {
-	witness.Options
+	recorder.Options
 	Out      string // a directory for the record, the logs and the fleet
 	Groups   int
 	Pause    time.Duration // how long the pause drill freezes a voter
@@ -150,16 +150,16 @@ func (s *stage) perform(d Drill) {
 		_ = errors.Join(s.Network.Heal(), s.Network.Plug(s.Network.Hosts...)) // if it fails, the read-back will show it
 	}
 	s.clients.Wait()
-	if s.witness != nil {
+	if s.recorder != nil {
 		s.say("reading back every session")
-		readBack(s.witness)
+		readBack(s.recorder)
 	}
 	if err := s.Crashes(); err != nil {
 		s.find(0, "no voter crashes", err)
 	}
 }
 
-// open builds the fleet and sets the witness to work.
+// open builds the fleet and starts the recorder.
 func (s *stage) open(d Drill) {
 	binary, err := os.Executable()
 	s.must(err)
@@ -173,11 +173,11 @@ func (s *stage) open(d Drill) {
 	for _, voters := range s.Boot() {
 		s.groups = append(s.groups, voters)
 	}
-	s.witness, err = witness.New(s.Config, s.log, s.opts.Options)
+	s.recorder, err = recorder.New(s.Config, s.log, s.opts.Options)
 	s.must(err)
-	s.clients.Go(func() { s.witness.Load(s.clientCtx) })
+	s.clients.Go(func() { s.recorder.Load(s.clientCtx) })
 	for _, p := range s.Processes() {
-		s.watch(p, s.witness.Pace())
+		s.watch(p, s.recorder.Pace())
 	}
 	s.Started = s.watchClosely
 }
@@ -193,12 +193,12 @@ func (s *stage) play(scene scene) {
 	s.awaitWrites(g)
 	s.sleep(s.opts.Linger / 3)
 	scene.play(s, g)
-	s.tidy()
+	s.moveAllHome()
 	s.awaitWrites(g)
 }
 
 // readBack gives a fleet that is still recovering time to answer.
-func readBack(w *witness.Witness) {
+func readBack(w *recorder.Recorder) {
 	ctx, cancel := context.WithTimeout(context.Background(), 2*time.Minute)
 	defer cancel()
 	w.ReadBack(ctx)

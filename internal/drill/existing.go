@@ -8,7 +8,7 @@ import (
 
 	"example.com/muster/internal/admin"
 	"example.com/muster/internal/drill/record"
-	"example.com/muster/internal/drill/witness"
+	"example.com/muster/internal/drill/recorder"
 	"example.com/muster/internal/fleet"
 )
 
@@ -18,12 +18,12 @@ const lookAroundEvery = 3 * time.Second
 // RecordExisting is a drill without the rig: it loads and watches a fleet that
 // someone else runs, and mistreats, until ctx ends. Then it reads back what it
 // wrote. Any number of these may run at once, on any machines.
-func RecordExisting(ctx context.Context, config *fleet.Config, path string, o witness.Options) error {
+func RecordExisting(ctx context.Context, config *fleet.Config, path string, o recorder.Options) error {
 	log, err := record.NewWriter(path, newHeader("recorded run", config.Groups, o.Seed))
 	if err != nil {
 		return err
 	}
-	w, err := witness.New(config, log, o)
+	w, err := recorder.New(config, log, o)
 	if err != nil {
 		log.Close()
 		return err
@@ -41,7 +41,7 @@ func RecordExisting(ctx context.Context, config *fleet.Config, path string, o wi
 
 // watchGroup watches a group's home addresses, and every other address at which
 // one of its voters has heard of a process: voters that moved, and copies.
-func watchGroup(ctx context.Context, w *witness.Witness, operator *admin.Client, config *fleet.Config, group int) {
+func watchGroup(ctx context.Context, w *recorder.Recorder, operator *admin.Client, config *fleet.Config, group int) {
 	var watchers sync.WaitGroup
 	defer watchers.Wait()
 	var addrs []string

@@ -12,7 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/muster/internal/drill/record"
-	"example.com/muster/internal/drill/witness"
+	"example.com/muster/internal/drill/recorder"
 	"example.com/muster/internal/rig"
 )
 
@@ -42,12 +42,12 @@ func (s *stage) pauseDuringHandoff(g group, role string, at step) {
 	if role == "follower" {
 		old = s.draw(1, g.without(old))[0]
 	}
-	crowd := s.witness.NewCrowd(s.ctx, old.Group, s.opts.Sessions)
-	toLeader, writes, reads := s.hose(crowd, s.Leader(g...)), s.hose(crowd, old), s.hose(crowd, old)
+	set := s.recorder.NewSessionSet(s.ctx, old.Group, s.opts.Sessions)
+	toLeader, writes, reads := s.connectDirectly(set, s.Leader(g...)), s.connectDirectly(set, old), s.connectDirectly(set, old)
 	var inFlight sync.WaitGroup
 	defer func() {
-		for _, hose := range []*witness.Hose{toLeader, writes, reads} {
-			hose.Close()
+		for _, conn := range []*recorder.DirectConn{toLeader, writes, reads} {
+			conn.Close()
 		}
 		inFlight.Wait()
 	}()
@@ -71,7 +71,7 @@ func (s *stage) pauseDuringHandoff(g group, role string, at step) {
 	g[old.Slot] = heir
 	s.forbidRetired(old)
 	s.must(operator.Wait())
-	s.mark(record.Note, "%d writes are in flight; clients resend half of them and move on", crowd.MoveOn(s.ctx))
+	s.mark(record.Note, "%d writes are in flight; clients resend half of them and move on", set.MoveOn(s.ctx))
 	inFlight.Go(func() { reads.Read(s.ctx) })
 
 	s.sleep(max(time.Until(wakeAt), s.opts.Linger))
@@ -83,10 +83,10 @@ func (s *stage) pauseDuringHandoff(g group, role string, at step) {
 	s.clearAway(old)
 }
 
-func (s *stage) hose(crowd *witness.Crowd, to *rig.Process) *witness.Hose {
-	hose, err := crowd.Hose(s.ctx, to.Addr(), s.opts.Pause+s.Patience)
+func (s *stage) connectDirectly(set *recorder.SessionSet, to *rig.Process) *recorder.DirectConn {
+	conn, err := set.DirectConn(s.ctx, to.Addr(), s.opts.Pause+s.Patience)
 	s.must(err)
-	return hose
+	return conn
 }
 
 // freezeAt starts a handoff from old to a new process, calls flood as it begins,

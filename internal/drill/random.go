@@ -15,7 +15,7 @@ import (
 const stormFaults = 16
 
 // randomScenes alternates storms with the other drills' scenes, shuffled. The
-// seed fixes the scenes and their dice, but not how processes are scheduled.
+// seed fixes the scenes and their random choices, but not how processes are scheduled.
 func randomScenes(s *stage) iter.Seq[scene] {
 	storms := []scene{
 		{title: "a storm of crashes, pauses and partitions", play: func(s *stage, g group) { s.storm(g, nil) }},
@@ -76,24 +76,24 @@ func (s *stage) storm(g, unsound group) {
 }
 
 func (st *storm) harmProcess(p *rig.Process) {
-	switch dice := st.random.IntN(10); {
+	switch roll := st.random.IntN(10); {
 	case !p.Running():
 		st.restart(p)
-	case dice < 2:
+	case roll < 2:
 		st.kill(p)
-	case dice < 4:
+	case roll < 4:
 		st.kill(p)
 		st.restart(p)
-	case dice < 5:
+	case roll < 5:
 		victims := st.draw(3+st.random.IntN(3), st.g)
 		st.kill(victims...)
 		st.restart(victims...)
-	case dice < 7:
+	case roll < 7:
 		st.mark(record.Fault, "SIGSTOP %v", p)
 		p.Pause()
-	case dice < 8 && st.Network != nil:
+	case roll < 8 && st.Network != nil:
 		st.isolate(st.draw(1+st.random.IntN(2), st.g))
-	case dice < 9 && st.Network != nil:
+	case roll < 9 && st.Network != nil:
 		st.drop(group{p}, st.draw(1+st.random.IntN(4), st.g.without(p)))
 	default:
 		st.thaw()

@@ -136,13 +136,13 @@ func (s *stage) move(to group, hashSlots []keyspace.Range, flags ...string) erro
 
 // frozenThroughMove wakes a leader that still believes that it serves the hash slots, and holds requests for them.
 func (s *stage) frozenThroughMove(g group) {
-	crowd, leader := s.witness.NewCrowd(s.ctx, g[0].Group, s.opts.Sessions), s.Leader(g...)
+	set, leader := s.recorder.NewSessionSet(s.ctx, g[0].Group, s.opts.Sessions), s.Leader(g...)
 	var hoses sync.WaitGroup
 	defer hoses.Wait()
 	defer leader.Resume()
-	writer, err := crowd.Hose(s.ctx, leader.Addr(), s.Patience)
+	writer, err := set.DirectConn(s.ctx, leader.Addr(), s.Patience)
 	s.must(err)
-	reader, err := crowd.Hose(s.ctx, leader.Addr(), s.Patience)
+	reader, err := set.DirectConn(s.ctx, leader.Addr(), s.Patience)
 	s.must(err)
 	s.mark(record.Fault, "SIGSTOP %v, with writes in flight", leader)
 	hoses.Go(func() { writer.Write(s.ctx); writer.Close() })
@@ -151,7 +151,7 @@ func (s *stage) frozenThroughMove(g group) {
 
 	owned := s.Config.Keyspace().RangesOf(leader.Group)
 	s.Await("the hash slots move", func() error { return s.move(s.neighbour(g), owned) })
-	s.mark(record.Note, "every hash slot has left group %d; %d writes were in flight", leader.Group, crowd.MoveOn(s.ctx))
+	s.mark(record.Note, "every hash slot has left group %d; %d writes were in flight", leader.Group, set.MoveOn(s.ctx))
 	hoses.Go(func() { reader.Read(s.ctx); reader.Close() })
 	s.linger()
 	s.mark(record.Repair, "SIGCONT %v", leader)

@@ -11,21 +11,21 @@ import (
 	"time"
 
 	"example.com/muster/internal/drill/record"
-	"example.com/muster/internal/drill/witness"
+	"example.com/muster/internal/drill/recorder"
 	"example.com/muster/internal/rig"
 )
 
 // A stage is what scenes are played on. It belongs to the script's goroutine.
 type stage struct {
 	*rig.Fleet
-	opts    Options
-	ctx     context.Context
-	log     *record.Writer
-	random  *rand.Rand // chooses faults and victims
-	placing *rand.Rand // chooses addresses, so that a seed means the same faults on loopback
-	witness *witness.Witness
-	groups  []group
-	bans    []ban
+	opts     Options
+	ctx      context.Context
+	log      *record.Writer
+	random   *rand.Rand // chooses faults and victims
+	placing  *rand.Rand // chooses addresses, so that a seed means the same faults on loopback
+	recorder *recorder.Recorder
+	groups   []group
+	bans     []ban
 
 	clients   sync.WaitGroup
 	clientCtx context.Context
@@ -66,9 +66,9 @@ func (s *stage) must(err error) {
 // has would have nothing to lose.
 func (s *stage) awaitWrites(g group) {
 	number := g[0].Group
-	enough := s.witness.Saved(number) + int64(s.opts.Clients) + 1 // the rest may have been sent already
+	enough := s.recorder.Saved(number) + int64(s.opts.Clients) + 1 // the rest may have been sent already
 	s.Await("the load's writes are saved", func() error {
-		if missing := enough - s.witness.Saved(number); missing > 0 {
+		if missing := enough - s.recorder.Saved(number); missing > 0 {
 			return fmt.Errorf("group %d is %d short", number, missing)
 		}
 		return nil
@@ -92,18 +92,18 @@ func (s *stage) sleep(d time.Duration) {
 	}
 }
 
-// watch has the witness question a process for as long as it lives.
+// watch has the recorder question a process for as long as it lives.
 func (s *stage) watch(p *rig.Process, pace time.Duration) {
 	ctx, cancel := context.WithCancel(s.clientCtx)
 	go func() {
 		<-p.Exited()
 		cancel()
 	}()
-	s.clients.Go(func() { s.witness.Watch(ctx, p.Addr(), p.Group, pace) })
+	s.clients.Go(func() { s.recorder.Watch(ctx, p.Addr(), p.Group, pace) })
 }
 
 // watchClosely is for a process that has a part in a scene.
-func (s *stage) watchClosely(p *rig.Process) { s.watch(p, s.witness.ClosePace()) }
+func (s *stage) watchClosely(p *rig.Process) { s.watch(p, s.recorder.ClosePace()) }
 
 func (s *stage) mark(kind record.MarkKind, format string, args ...any) {
 	text := fmt.Sprintf(format, args...)

@@ -46,7 +46,7 @@ func TestPeersLearnEachOthersSlot(t *testing.T) {
 	}
 }
 
-func TestStrangersAreRefused(t *testing.T) {
+func TestCertificatesOfOtherFleetsAndAuthoritiesAreRefused(t *testing.T) {
 	c, other := newFleet(t, 1), newFleet(t, 1)
 	ours := must(c.Credentials(0, 0)).PeerTLS()
 	forger := copyOf(t, c)

@@ -91,15 +91,15 @@ func TestNoBuiltInUserReachesASession(t *testing.T) {
 	if err := errors.Join(os.Remove(c.PasswordsPath()), os.Remove(other.PasswordsPath())); err != nil {
 		t.Fatal(err)
 	}
-	voter, stranger := must(c.Credentials(0, 0)), must(c.Credentials(1, 0))
-	for _, login := range []Login{stranger.VoterLogin(), voter.SweeperLogin(), must(c.MetricsLogin()), must(c.Login())} {
+	voter, otherGroup := must(c.Credentials(0, 0)), must(c.Credentials(1, 0))
+	for _, login := range []Login{otherGroup.VoterLogin(), voter.SweeperLogin(), must(c.MetricsLogin()), must(c.Login())} {
 		u := voter.Authenticate(login, false)
 		if u == nil || u.May(users.Read|users.Write) || u.May(users.Operate) != (login.User == operatorUser) {
 			t.Errorf("%s is %+v", login.User, u)
 		}
 	}
 	other.Name = c.Name
-	for _, login := range []Login{stranger.SweeperLogin(), must(other.Login()), must(other.MetricsLogin()), {User: operatorUser}} {
+	for _, login := range []Login{otherGroup.SweeperLogin(), must(other.Login()), must(other.MetricsLogin()), {User: operatorUser}} {
 		if voter.Authenticate(login, true) != nil {
 			t.Errorf("a false %s is accepted", login.User)
 		}

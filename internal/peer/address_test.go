@@ -40,7 +40,7 @@ func TestABroadcastReachesEachProcessOnce(t *testing.T) {
 	predecessor.Boot[0]++
 	entries := []roster.Process{predecessor, {Addr: clone.self.Addr}, original.self, clone.self}
 	for _, text := range []string{"while dialling", "over links", "again"} {
-		sender.do(func() { sender.Broadcast(entries, letter{message: []byte(text)}.encode) })
+		sender.do(func() { sender.Broadcast(entries, envelope{message: []byte(text)}.encode) })
 		original.expect(t, sender, text)
 		clone.expect(t, sender, text)
 	}
@@ -97,10 +97,10 @@ func TestLocateTellsWhichAddressesLeadToAProcess(t *testing.T) {
 // Leaders greet old addresses for good, and IP addresses are reused.
 func TestAnOldAddressThatAnotherGroupHasTakenIsNoCauseForComplaint(t *testing.T) {
 	f := newFleet(t)
-	a, stranger := startNode(t, f, 0, 0), startNode(t, f, 1, 0)
-	a.send(roster.Process{Bound: stranger.self.Bound}, "hello")
+	a, otherGroup := startNode(t, f, 0, 0), startNode(t, f, 1, 0)
+	a.send(roster.Process{Bound: otherGroup.self.Bound}, "hello")
 	eventually(t, "the dial to end", func() bool { return a.counts().Dropped == 2 })
-	if a.counts().Rejected+stranger.counts().Rejected > 0 {
+	if a.counts().Rejected+otherGroup.counts().Rejected > 0 {
 		t.Error("a peer was rejected")
 	}
 }

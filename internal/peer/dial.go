@@ -41,31 +41,31 @@ type address struct {
 	backlog   int      // bytes in waiting
 }
 
-// A letter is a message that may go by several ways, but reaches no process twice.
-type letter struct {
+// An envelope is a message that may go by several ways, but reaches no process twice.
+type envelope struct {
 	message []byte
 	sentTo  []roster.BootKey
 }
 
-func (m letter) encode(buf []byte) []byte { return append(buf, m.message...) }
+func (m envelope) encode(buf []byte) []byte { return append(buf, m.message...) }
 
-func (m *letter) sendOver(l *link) {
+func (m *envelope) sendOver(l *link) {
 	if !slices.Contains(m.sentTo, l.from.Boot) {
 		m.sentTo = append(m.sentTo, l.from.Boot)
 		l.send(m.encode)
 	}
 }
 
-// A waiter is a letter that waits for a link, and the process that it is meant for.
+// A waiter is an envelope that waits for a link, and the process that it is meant for.
 type waiter struct {
-	*letter
+	*envelope
 	to roster.BootKey
 }
 
 // sendByAddress sends to whoever is at to's bound address, and to whoever is at
 // its name. The first finds a process whose name has passed to a copy, and the
 // second one that is behind a mapped port, or its successor.
-func (t *Transport) sendByAddress(to roster.Process, m *letter) {
+func (t *Transport) sendByAddress(to roster.Process, m *envelope) {
 	self, name := t.id.Load().self, fleet.PeerAddr(to.Addr)
 	if to.BoundFor(self) && to.Bound != self.Bound && to.Bound != name {
 		t.sendTo(t.address(to.Bound, false), waiter{m, to.Boot})
@@ -165,7 +165,7 @@ func (t *Transport) dialed(a *address, id *identity, found proof, err error) {
 		a.trustedUntil = t.loop.Now() + nameLife
 	}
 	if id != t.id.Load() && len(a.waiting) > 0 {
-		t.dial(a) // these letters are the next incarnation's
+		t.dial(a) // these envelopes are the next incarnation's
 		return
 	}
 	if a.link == nil {

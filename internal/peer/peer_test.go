@@ -129,7 +129,7 @@ func (n *node) kill() {
 }
 
 func (n *node) send(to roster.Process, text string) {
-	n.do(func() { n.Send(to, letter{message: []byte(text)}.encode) })
+	n.do(func() { n.Send(to, envelope{message: []byte(text)}.encode) })
 }
 
 func (n *node) counts() (s Stats) {
@@ -250,10 +250,10 @@ func TestBadFramesCloseTheLink(t *testing.T) {
 	a, b := startNode(t, f, 0, 1), startNode(t, f, 0, 2)
 	for name, frame := range map[string][]byte{
 		"oversized": binary.BigEndian.AppendUint32(nil, MaxMessage+1),
-		"malformed": appendFrame(nil, letter{message: []byte("malformed")}.encode),
+		"malformed": appendFrame(nil, envelope{message: []byte("malformed")}.encode),
 	} {
 		conn := call(t, a, b)
-		conn.Write(appendFrame(frame, letter{message: []byte("after")}.encode))
+		conn.Write(appendFrame(frame, envelope{message: []byte("after")}.encode))
 		conn.SetReadDeadline(time.Now().Add(patience))
 		if _, err := io.ReadAll(conn); err != nil {
 			t.Errorf("%s: the link stayed open: %v", name, err)
@@ -284,7 +284,7 @@ func TestAPeerThatNeverReadsCostsBoundedMemoryAndThenItsLink(t *testing.T) {
 	call(t, a, b)
 	eventually(t, "the link", func() bool { return b.counts().Links == 1 })
 	b.do(func() {
-		l, m := b.links[0], letter{message: make([]byte, 1<<20)}
+		l, m := b.links[0], envelope{message: make([]byte, 1<<20)}
 		for range 64 {
 			l.send(m.encode)
 		}

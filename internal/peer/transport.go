@@ -156,7 +156,7 @@ func (t *Transport) Send(to roster.Process, encode func([]byte) []byte) {
 // Broadcast is Send for several entries. A process that more than one of them
 // leads to gets the message once.
 func (t *Transport) Broadcast(to []roster.Process, encode func([]byte) []byte) {
-	m := &letter{message: encode(nil)}
+	m := &envelope{message: encode(nil)}
 	for _, p := range to {
 		if l := t.linkTo(p.Boot); l != nil {
 			m.sendOver(l)

@@ -146,7 +146,7 @@ func (p *Process) frozen() bool {
 
 // signal can fail only because the process has gone, which Fleet.Crashes reports.
 func (p *Process) signal(s syscall.Signal) {
-	if p.Running() { // or else an adopted pid could be a stranger's
+	if p.Running() { // or else an adopted pid could belong to an unrelated process
 		_ = p.cmd.Process.Signal(s)
 	}
 }

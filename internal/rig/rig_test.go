@@ -35,17 +35,17 @@ func TestReservedPortsNeverOverlap(t *testing.T) {
 	all.Wait()
 }
 
-func TestABlockWithAStrangerInItIsPassedOver(t *testing.T) {
+func TestABlockWithAPortInUseIsPassedOver(t *testing.T) {
 	ports, err := ReservePorts(1)
 	if err != nil {
 		t.Fatal(err)
 	}
 	first := ports.First
-	stranger, err := net.Listen("tcp", net.JoinHostPort(loopback, strconv.Itoa(first+7)))
+	taken, err := net.Listen("tcp", net.JoinHostPort(loopback, strconv.Itoa(first+7)))
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer stranger.Close()
+	defer taken.Close()
 	ports.Release()
 	if ports.extend((first - firstPort) / blockPorts) {
 		t.Fatal("reserved a block in which another program listens")

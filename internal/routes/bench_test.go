@@ -39,7 +39,7 @@ func BenchmarkSpread(b *testing.B) {
 				for group := range elections {
 					r := elected(defaults[group], term)
 					want = append(want, groupRoute{group, &r})
-					for _, voter := range fleet[slots*group:][:slots] { // or the last leader would insist
+					for _, voter := range fleet[slots*group:][:slots] { // or the last leader would overrule the map
 						voter.Publish(r)
 					}
 				}

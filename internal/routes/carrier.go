@@ -19,9 +19,9 @@ const carriedFormat = 77
 // address too, since after an outage either may be stale. It never waits for the network.
 func (g *Gossip) Carry(ctx context.Context, group, slot int, home string, payload []byte) {
 	datagram := [][]byte{g.seal(payload)}
-	g.post.send(ctx, home, datagram)
+	g.sender.send(ctx, home, datagram)
 	if m := g.Map(); group < m.Groups() && m.Route(group).Members[slot] != home {
-		g.post.send(ctx, m.Route(group).Members[slot], datagram)
+		g.sender.send(ctx, m.Route(group).Members[slot], datagram)
 	}
 }
 
@@ -39,7 +39,7 @@ func (g *Gossip) deliver(from netip.AddrPort, datagram []byte) bool {
 	}
 	if payload := datagram[1 : len(datagram)-macSize]; g.node.Carried != nil && hmac.Equal(datagram, g.seal(payload)) {
 		for _, answer := range g.node.Carried(payload) {
-			g.post.sendTo(from, [][]byte{g.seal(answer)})
+			g.sender.sendTo(from, [][]byte{g.seal(answer)})
 		}
 	}
 	return true

@@ -97,8 +97,8 @@ func (f *fakeFleet) work(v *fakeVoter) {
 	if f.voters[v.Addr] != v {
 		return
 	}
-	letters, wake := v.work(f.now)
-	for _, l := range letters {
+	envelopes, wake := v.work(f.now)
+	for _, l := range envelopes {
 		f.send(v, l)
 	}
 	if wake != v.wake {
@@ -107,7 +107,7 @@ func (f *fakeFleet) work(v *fakeVoter) {
 	}
 }
 
-func (f *fakeFleet) send(from *fakeVoter, l letter) {
+func (f *fakeFleet) send(from *fakeVoter, l envelope) {
 	for _, datagram := range f.codec.encode(l.message) {
 		m, err := f.codec.decode(datagram)
 		if err != nil || len(datagram) > maxDatagram {
@@ -125,7 +125,7 @@ func (f *fakeFleet) send(from *fakeVoter, l letter) {
 
 func (f *fakeFleet) deliver(from, to *fakeVoter, m message) {
 	if to != nil && (f.cut == nil || !f.cut(from, to)) {
-		f.send(to, letter{to: []string{from.Addr}, message: to.receive(f.now, m)})
+		f.send(to, envelope{to: []string{from.Addr}, message: to.receive(f.now, m)})
 		f.work(to)
 	}
 }

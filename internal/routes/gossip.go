@@ -44,7 +44,7 @@ type Config struct {
 type Gossip struct {
 	conn    *net.UDPConn
 	codec   *codec // used only by Run
-	post    *post
+	sender  *sender
 	started time.Time
 	current atomic.Pointer[Map]
 
@@ -67,7 +67,7 @@ func New(cfg Config, conn *net.UDPConn) (*Gossip, error) {
 	g := &Gossip{
 		conn:    conn,
 		codec:   newCodec(cfg.Key, cfg.Defaults),
-		post:    newPost(conn),
+		sender:  newSender(conn),
 		started: time.Now(),
 		node:    newNode(cfg, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), 0),
 	}
@@ -136,7 +136,7 @@ func (g *Gossip) Run(ctx context.Context) error {
 			return nil
 		case err == nil && g.deliver(from, buf[:size]):
 		case err == nil:
-			g.post.sendTo(from, g.receive(buf[:size]))
+			g.sender.sendTo(from, g.receive(buf[:size]))
 		case !errors.Is(err, os.ErrDeadlineExceeded):
 			return fmt.Errorf("routes: %w", err)
 		}
@@ -171,7 +171,7 @@ func (g *Gossip) reread() {
 	}
 }
 
-// receive returns the answer to a datagram. A stranger's gets none.
+// receive returns the answer to a datagram. One that is not authenticated gets none.
 func (g *Gossip) receive(datagram []byte) [][]byte {
 	m, err := g.codec.decode(datagram)
 	if err != nil {
@@ -193,15 +193,15 @@ func (g *Gossip) receive(datagram []byte) [][]byte {
 // checkIfNeeded checks every route that was left unchecked, unless this voter may go on deferring that.
 func (g *Gossip) checkIfNeeded() (mayDefer bool) {
 	g.mu.Lock()
-	mayDefer, hasDoubts := g.node.mayDefer(time.Since(g.started)), g.node.hasDoubts
+	mayDefer, hasDeferredChecks := g.node.mayDefer(time.Since(g.started)), g.node.hasDeferredChecks
 	g.mu.Unlock()
-	if !mayDefer && hasDoubts {
+	if !mayDefer && hasDeferredChecks {
 		for _, r := range g.Map().listed {
 			r.checked()
 		}
 		g.mu.Lock()
 		defer g.mu.Unlock()
-		g.node.resolveDoubts()
+		g.node.finishDeferredChecks()
 		g.current.Store(g.node.snapshot())
 	}
 	return mayDefer
@@ -209,17 +209,17 @@ func (g *Gossip) checkIfNeeded() (mayDefer bool) {
 
 func (g *Gossip) work(ctx context.Context) {
 	g.mu.Lock()
-	letters, wake := g.node.work(time.Since(g.started))
+	envelopes, wake := g.node.work(time.Since(g.started))
 	g.current.Store(g.node.snapshot())
 	found := g.node.found
 	g.node.found = nil
 	g.wakeAt(wake)
 	g.mu.Unlock()
 
-	for _, l := range letters {
+	for _, l := range envelopes {
 		datagrams := g.codec.encode(g.node.sign(l.message))
 		for _, addr := range l.to {
-			g.post.send(ctx, addr, datagrams)
+			g.sender.send(ctx, addr, datagrams)
 		}
 	}
 	if len(found) > 0 && g.node.Found != nil {

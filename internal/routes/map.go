@@ -45,8 +45,8 @@ type Route struct {
 	deed signature // the operator's, of the claims
 	// unproven means that the deed is bad, so that the claims are passed on but not believed.
 	unproven  bool
-	signature signature // zero if this voter made the route
-	doubt     *doubt    // nil if the signature was checked on arrival
+	signature signature      // zero if this voter made the route
+	deferred  *deferredCheck // nil if the signature was checked on arrival
 }
 
 // LeaderAddr returns the client address of the group's leader.

@@ -17,8 +17,8 @@ const (
 	// change never waits for it; a wave of elections is gathered by it.
 	rumourGap = 150 * time.Millisecond
 
-	// insistAfter is longer than a deposed leader goes on believing that it leads.
-	insistAfter = 5 * time.Second
+	// overruleAfter is longer than a deposed leader goes on believing that it leads.
+	overruleAfter = 5 * time.Second
 )
 
 // A node is one voter's part in keeping the map. It has no socket, clock or
@@ -30,13 +30,13 @@ type node struct {
 	current *Map
 	shared  bool  // current has been handed out, so a change must copy it
 	own     Route // the latest that this voter has said of its own group
-	// insistAt is when this leader will overrule the map, or zero if they agree.
-	insistAt time.Duration
+	// overruleAt is when this leader will overrule the map, or zero if they agree.
+	overruleAt time.Duration
 
 	// See signature.go. Any goroutine may set alarm.
-	alarm     atomic.Bool
-	waryUntil time.Duration
-	hasDoubts bool // some listed route may have one
+	alarm             atomic.Bool
+	waryUntil         time.Duration
+	hasDeferredChecks bool // some listed route may have one
 
 	neighbours []int        // voters, each numbered slots*group + slot
 	news       map[int]bool // groups whose routes the neighbours are owed
@@ -51,8 +51,8 @@ type node struct {
 	found    []string  // not yet handed to Config.Found
 }
 
-// A letter is a message for the voters at some client addresses.
-type letter struct {
+// An envelope is a message for the voters at some client addresses.
+type envelope struct {
 	to []string
 	message
 }
@@ -126,22 +126,22 @@ func (n *node) correct(now time.Duration) {
 
 func (n *node) leads() bool { return !n.seeking && n.own.usable() && n.own.Leader == n.Slot }
 
-// insist has a leader outbid a route that contradicts it for too long. That was
+// overrule has a leader outbid a route that contradicts it for too long. That was
 // stamped by some other run of the group: a copy of the fleet with the same keys,
 // or the group itself before it was restored. It would otherwise stand for good.
-func (n *node) insist(now time.Duration) {
+func (n *node) overrule(now time.Duration) {
 	listed := n.current.listed[n.Group]
 	switch {
 	case !n.leads() || n.own.samePlaces(listed):
-		n.insistAt = 0
-	case n.insistAt == 0:
-		n.insistAt = now + insistAfter
-	case now >= n.insistAt:
+		n.overruleAt = 0
+	case n.overruleAt == 0:
+		n.overruleAt = now + overruleAfter
+	case now >= n.overruleAt:
 		truth := n.own
 		truth.Stamp = Stamp{Era: listed.Stamp.Era, Term: listed.Stamp.Term + 1}
 		n.learn(groupRoute{n.Group, &truth})
 		n.hurry(now)
-		n.insistAt = 0
+		n.overruleAt = 0
 	}
 }
 
@@ -155,7 +155,7 @@ func (n *node) learn(r groupRoute) {
 // list puts a route in the map, and owes it to the neighbours.
 func (n *node) list(r groupRoute) {
 	old := n.current.listed[r.group]
-	n.hasDoubts = n.hasDoubts || r.doubt != nil
+	n.hasDeferredChecks = n.hasDeferredChecks || r.deferred != nil
 	n.editable().listed[r.group] = r.Route
 	if (r.Claims != old.Claims || old.unproven) && !r.unproven {
 		claimed, _ := r.Claims.ranges(r.group)
@@ -175,7 +175,7 @@ func (n *node) receive(now time.Duration, m message) (answer message) {
 	}
 	n.correct(now)
 	if m.total != 0 && m.total != n.total() {
-		n.nextRepair = min(n.nextRepair, now+doubtGap)
+		n.nextRepair = min(n.nextRepair, now+mismatchGap)
 	}
 	if m.digest != nil {
 		answer = n.compare(m.digest)
@@ -192,30 +192,30 @@ func (n *node) receive(now time.Duration, m message) (answer message) {
 }
 
 // work returns what is due to be sent. Call it after every input, and at wake.
-func (n *node) work(now time.Duration) (letters []letter, wake time.Duration) {
-	n.insist(now)
+func (n *node) work(now time.Duration) (envelopes []envelope, wake time.Duration) {
+	n.overrule(now)
 	if len(n.news) > 0 && now >= n.nextRumour {
-		letters = append(letters, n.rumour())
+		envelopes = append(envelopes, n.rumour())
 		n.nextRumour = now + rumourGap
 	}
 	if now >= n.nextRepair {
-		letters = append(letters, n.repair(now))
+		envelopes = append(envelopes, n.repair(now))
 		if n.shouldVisit() {
-			letters = append(letters, n.visit())
+			envelopes = append(envelopes, n.visit())
 		}
 	}
 	wake = n.nextRepair
 	if len(n.news) > 0 {
 		wake = min(wake, n.nextRumour)
 	}
-	if n.insistAt != 0 {
-		wake = min(wake, n.insistAt)
+	if n.overruleAt != 0 {
+		wake = min(wake, n.overruleAt)
 	}
-	return letters, wake
+	return envelopes, wake
 }
 
-func (n *node) rumour() letter {
-	l := letter{to: n.addrsOf(n.neighbours...), message: message{total: n.total()}}
+func (n *node) rumour() envelope {
+	l := envelope{to: n.addrsOf(n.neighbours...), message: message{total: n.total()}}
 	for _, group := range slices.Sorted(maps.Keys(n.news)) {
 		l.routes = append(l.routes, groupRoute{group, n.current.listed[group]})
 	}

@@ -40,13 +40,13 @@ func (n *node) shouldVisit() bool {
 	return n.seeking && (n.moved() || n.repairGap == maxRepairGap)
 }
 
-func (n *node) visit() letter {
+func (n *node) visit() envelope {
 	voters := n.voters()
 	var to []int
 	for i := range min(hosts, voters) {
 		to = append(to, (slots*(n.Group+1)+i)%voters)
 	}
-	return letter{to: n.addrsOf(to...), message: message{seeking: []groupAddr{{n.Group, n.Addr}}}}
+	return envelope{to: n.addrsOf(to...), message: message{seeking: []groupAddr{{n.Group, n.Addr}}}}
 }
 
 // introduce notes a visitor, and returns the other places where its group has

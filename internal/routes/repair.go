@@ -13,9 +13,9 @@ const (
 	minRepairGap = 100 * time.Millisecond
 	maxRepairGap = 5 * time.Second
 
-	// doubtGap is how soon it does so once a rumour shows that a neighbour's map
+	// mismatchGap is how soon it does so once a rumour shows that a neighbour's map
 	// differs: long enough for the rest of the news to arrive by itself.
-	doubtGap = time.Second
+	mismatchGap = time.Second
 
 	buckets = 128
 )
@@ -70,7 +70,7 @@ func (n *node) scheduleRepair(now time.Duration) {
 
 // repair offers this voter's digest to any other. It tries that one's home too,
 // since a map that is wrong about everyone would otherwise reach nobody.
-func (n *node) repair(now time.Duration) letter {
+func (n *node) repair(now time.Duration) envelope {
 	n.repairGap = min(2*n.repairGap, maxRepairGap)
 	n.scheduleRepair(now)
 	other := n.random.IntN(n.voters())
@@ -78,7 +78,7 @@ func (n *node) repair(now time.Duration) letter {
 	if home := n.Defaults[other/slots].Members[other%slots]; home != n.Addr && !slices.Contains(to, home) {
 		to = append(to, home)
 	}
-	return letter{to: to, message: message{digest: &digest{sums: n.sums}}}
+	return envelope{to: to, message: message{digest: &digest{sums: n.sums}}}
 }
 
 // compare answers a digest with the routes in the buckets that differ, and with

@@ -41,12 +41,12 @@ func (c *Config) sign(m message) message {
 	return m
 }
 
-// A doubt belongs to a route whose signature was not checked when it arrived. Any goroutine may resolve it.
-type doubt struct {
+// A deferredCheck belongs to a route whose signature was not checked when it arrived. Any goroutine may resolve it.
+type deferredCheck struct {
 	group    int
 	key      ed25519.PublicKey
 	previous *Route
-	depth    int // 1 if previous has no doubt
+	depth    int // 1 if previous has no deferred check
 	verdict  atomic.Int32
 	alarm    *atomic.Bool // is set if the route is forged
 }
@@ -59,8 +59,8 @@ const (
 
 // checked returns the newest genuine route among r and those on which it rests.
 func (r *Route) checked() *Route {
-	for ; r.doubt != nil; r = r.doubt.previous {
-		d := r.doubt
+	for ; r.deferred != nil; r = r.deferred.previous {
+		d := r.deferred
 		if d.verdict.Load() == unchecked {
 			if ed25519.Verify(d.key, signedText(groupRoute{d.group, r}), r.signature[:]) {
 				d.verdict.Store(genuine)
@@ -76,11 +76,11 @@ func (r *Route) checked() *Route {
 	return r
 }
 
-// withoutDoubt returns a route that has been found genuine, and lets go of those on which it rested.
-func (r *Route) withoutDoubt() *Route {
-	if r.doubt != nil {
+// verified returns a route that has been found genuine, and lets go of those on which it rested.
+func (r *Route) verified() *Route {
+	if r.deferred != nil {
 		r = new(*r)
-		r.doubt = nil
+		r.deferred = nil
 	}
 	return r
 }
@@ -96,21 +96,21 @@ func (n *node) screen(m *message, current *Map, mayDefer bool) (sawForgery bool)
 		if !r.supersedes(listed) {
 			return true
 		}
-		if listed.doubt != nil && listed.doubt.verdict.Load() == genuine {
-			listed = listed.withoutDoubt()
+		if listed.deferred != nil && listed.deferred.verdict.Load() == genuine {
+			listed = listed.verified()
 		}
-		r.doubt = &doubt{group: r.group, key: n.GroupKeys[r.group], previous: listed, depth: 1, alarm: &n.alarm}
-		if listed.doubt != nil {
-			r.doubt.depth += listed.doubt.depth
+		r.deferred = &deferredCheck{group: r.group, key: n.GroupKeys[r.group], previous: listed, depth: 1, alarm: &n.alarm}
+		if listed.deferred != nil {
+			r.deferred.depth += listed.deferred.depth
 		}
 		isElection := r.Members == listed.Members && r.Claims == listed.Claims && r.deed == listed.deed && r.signature != signature{}
-		if mayDefer && isElection && r.group != n.Group && r.doubt.depth <= maxUnchecked {
+		if mayDefer && isElection && r.group != n.Group && r.deferred.depth <= maxUnchecked {
 			r.unproven = listed.unproven
 			return false
 		}
-		r.doubt.previous = new(Route) // so that nothing else is checked
+		r.deferred.previous = new(Route) // so that nothing else is checked
 		isForged := r.checked() != r.Route
-		r.doubt, sawForgery = nil, sawForgery || isForged
+		r.deferred, sawForgery = nil, sawForgery || isForged
 		r.unproven = !isForged && n.lacksDeed(r, current.Keyspace)
 		return isForged
 	})
@@ -125,17 +125,17 @@ func (n *node) mayDefer(now time.Duration) bool {
 	return !n.leads() && now >= n.waryUntil
 }
 
-// resolveDoubts replaces every route that was left unchecked with the genuine one. They should all have been checked by now.
-func (n *node) resolveDoubts() {
+// finishDeferredChecks replaces every route that was left unchecked with the genuine one. They should all have been checked by now.
+func (n *node) finishDeferredChecks() {
 	for group, r := range n.current.listed {
-		if r.doubt == nil {
+		if r.deferred == nil {
 			continue
 		}
 		if good := r.checked(); good == r {
-			n.editable().listed[group] = r.withoutDoubt()
-		} else if n.list(groupRoute{group, good.withoutDoubt()}); good.Stamp == (Stamp{}) {
+			n.editable().listed[group] = r.verified()
+		} else if n.list(groupRoute{group, good.verified()}); good.Stamp == (Stamp{}) {
 			delete(n.news, group)
 		}
 	}
-	n.hasDoubts = false
+	n.hasDeferredChecks = false
 }

@@ -32,7 +32,7 @@ func (l listener) hear(signer, group int, r Route) (answer message) {
 }
 
 func (l listener) isUnchecked(group int) bool {
-	d := l.Map().listed[group].doubt
+	d := l.Map().listed[group].deferred
 	return d != nil && d.verdict.Load() == unchecked
 }
 
@@ -67,7 +67,7 @@ func TestForgeriesNeitherDisplaceNorHideARoute(t *testing.T) {
 				newest = max(newest, term)
 			}
 			l.hear(signer, 1, elected(l.defaults[1], term))
-			if d := l.Map().listed[1].doubt; d != nil && d.depth > maxUnchecked {
+			if d := l.Map().listed[1].deferred; d != nil && d.depth > maxUnchecked {
 				t.Fatalf("%d routes rest on each other", d.depth)
 			}
 		}

@@ -141,7 +141,7 @@ func (s *server) survey(w http.ResponseWriter, r *http.Request) {
 			"use `muster form` or `muster recover`", http.StatusForbidden)
 		return
 	}
-	shelter(w, r)
+	protectFromEviction(w, r)
 	plan, err := ask(r.Context(), s, whileTheClientWaits, func(answer func(voter.Plan, error)) {
 		s.voter.Survey(s.loop.Now(), answer)
 	})

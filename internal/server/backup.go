@@ -64,7 +64,7 @@ func (s *server) backup(w http.ResponseWriter, r *http.Request, _ []byte) {
 		return
 	}
 	defer s.backups.end()
-	shelter(w, r)
+	protectFromEviction(w, r)
 	var cut adminapi.Cut
 	// The answer is always awaited, since an export must be closed.
 	export, err := ask(context.WithoutCancel(r.Context()), s, whileTheClientWaits, func(answer func(*session.Export, error)) {

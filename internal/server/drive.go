@@ -11,7 +11,7 @@ import (
 )
 
 // partingTime is how long a process lives on after its voter has stopped, so
-// that its farewells and its last replies get out.
+// that its shutdown notices and its last replies get out.
 const partingTime = 50 * time.Millisecond
 
 // work ends each turn of the loop: it lets the voter act on what has arrived,

@@ -28,7 +28,7 @@ const (
 //
 // loop.Accept counts every connection as a pending handshake for as long as it is open.
 // That bounds their number, and idle ones cannot keep a probe out. For the one
-// exception, see shelter.
+// exception, see protectFromEviction.
 func (s *server) serveHTTP(ln net.Listener) {
 	sorted := &sortedListener{Listener: ln, conns: make(chan net.Conn), closed: make(chan struct{})}
 	defer close(sorted.closed)
@@ -67,9 +67,9 @@ func (s *server) greet(next http.Handler) http.Handler {
 	})
 }
 
-// shelter keeps idle connections from crowding out an operator's request, which may
+// protectFromEviction keeps idle connections from crowding out an operator's request, which may
 // take seconds. The connection ends with the request.
-func shelter(w http.ResponseWriter, r *http.Request) {
+func protectFromEviction(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("Connection", "close")
 	r.Context().Value(connKey{}).(*peekedConn).release()
 }
@@ -91,7 +91,7 @@ func (l *sortedListener) Accept() (net.Conn, error) {
 }
 
 // sort hands nc to Accept, under TLS if that is what its first byte says, and
-// waits until it is closed or sheltered.
+// waits until it is closed or protected.
 func (l *sortedListener) sort(nc *loop.Socket, config *tls.Config) {
 	done := make(chan struct{})
 	peeked := &peekedConn{nc, bufio.NewReaderSize(nc, 1), sync.OnceFunc(func() { close(done) })}

@@ -35,7 +35,7 @@ func TestASurveyNeedsTheOperatorsPermitForThatVoter(t *testing.T) {
 	}
 }
 
-func TestStrangersCannotCrowdOutAnOperatorsSurvey(t *testing.T) {
+func TestUnauthenticatedConnectionsCannotCrowdOutAnOperatorsSurvey(t *testing.T) {
 	g := newGroup(t, fleet.Settings{})
 	g.start(g.config(0))
 	g.logs.Lock() // the loop stops at its next log line, so that a survey lasts
@@ -56,8 +56,8 @@ func TestStrangersCannotCrowdOutAnOperatorsSurvey(t *testing.T) {
 				fmt.Fprintf(conns[0], "POST /v1/survey HTTP/1.1\r\nHost: x\r\nContent-Length: %d\r\n\r\n%s", len(body), body)
 			}
 		}
-		operator, oldestStranger := conns[0], conns[1]
-		io.Copy(io.Discard, oldestStranger) // until it is cut off
+		operator, oldestAnonymous := conns[0], conns[1]
+		io.Copy(io.Discard, oldestAnonymous) // until it is cut off
 		operator.SetReadDeadline(time.Now().Add(100 * time.Millisecond))
 		_, err := operator.Read(make([]byte, 1))
 		return errors.Is(err, os.ErrDeadlineExceeded)
@@ -71,7 +71,7 @@ func TestOnlyThoseWhoMayReadTheStatusLearnWhyAVoterIsNotReady(t *testing.T) {
 	g.start(cfg)
 	g.await("the reason", func() bool { return strings.Contains(g.get(0, "/readyz").body, g.fleet.Dir) })
 	if got := g.fetch("GET", "https://", 0, "/readyz", nil); got.code != http.StatusServiceUnavailable || strings.Contains(got.body, g.fleet.Dir) {
-		t.Errorf("a stranger got %d %q", got.code, got.body)
+		t.Errorf("an unauthenticated client got %d %q", got.code, got.body)
 	}
 }
 
@@ -123,7 +123,7 @@ func TestAFloodOfHandshakesIsTurnedAwayAndAProbeIsNot(t *testing.T) {
 	}
 }
 
-func TestAStrangerGetsFewTLSRecordsAndAClientAnyNumber(t *testing.T) {
+func TestTLSRecordsAreLimitedOnlyBeforeAuthentication(t *testing.T) {
 	g := newGroup(t, secured)
 	g.start(g.config(0))
 	for _, greeting := range []string{"", "AUTH " + g.password + "\r\n"} {

@@ -87,17 +87,17 @@ func TestOnlyProbesGetByWithoutTLSAndAPassword(t *testing.T) {
 	}
 }
 
-func TestAtTheLimitStrangersMakeWayAndThenNewcomersAreToldWhy(t *testing.T) {
+func TestAtTheLimitUnauthenticatedConnectionsMakeWayAndThenNewcomersAreToldWhy(t *testing.T) {
 	g := newGroup(t, fleet.Settings{ClientPassword: "required"})
 	cfg := g.config(0)
 	cfg.MaxClients = 1
 	g.start(cfg)
-	stranger := g.dial(0, false)
-	g.expect(stranger, "GET k", "-NOAUTH")
+	anonymous := g.dial(0, false)
+	g.expect(anonymous, "GET k", "-NOAUTH")
 	known := g.dial(0, false)
 	g.expect(known, "AUTH "+g.password, "+OK")
-	if reply, err := stranger.replies.ReadString('\n'); err == nil {
-		t.Errorf("the stranger is still served: %q", reply)
+	if reply, err := anonymous.replies.ReadString('\n'); err == nil {
+		t.Errorf("the unauthenticated client is still served: %q", reply)
 	}
 	if reply, _ := g.dial(0, false).replies.ReadString('\n'); reply != tooManyClients {
 		t.Errorf("one client too many got %q", reply)

@@ -235,7 +235,7 @@ func (s *Supervisor) restartLater(p *process, cause string) {
 }
 
 // stopAll asks the children to end, in order and a few at a time, and kills any
-// that are left after the grace period. It cannot hit a stranger: a pid is not
+// that are left after the grace period. It cannot hit an unrelated process: a pid is not
 // reused until it has been reaped.
 func (s *Supervisor) stopAll(deaths <-chan os.Signal) {
 	unasked := slices.SortedFunc(maps.Keys(s.running), func(a, b int) int { return s.running[a].rank - s.running[b].rank })

@@ -1,4 +1,4 @@
-// Flood shows what strangers' TLS handshakes do to one voter of your own fleet.
+// Flood shows what unauthenticated TLS handshakes do to one voter of your own fleet.
 // It floods the three ports from some loopback addresses, while from another a
 // probe asks for /readyz and a client connects afresh, five times a second each.
 //

@@ -11,8 +11,8 @@ import (
 
 	"example.com/muster/internal/drill/check"
 	"example.com/muster/internal/drill/record"
+	"example.com/muster/internal/drill/recorder"
 	"example.com/muster/internal/drill/report"
-	"example.com/muster/internal/drill/witness"
 	"example.com/muster/internal/rig"
 )
 
@@ -33,7 +33,7 @@ func (c freezeCommand) Run(h *host) error {
 	path := filepath.Join(h.LogDir(), fmt.Sprintf("freeze-%d.jsonl.gz", c.At))
 	log, err := record.NewWriter(path, record.Header{Title: "a frozen leader", Groups: h.Groups})
 	h.Must(err)
-	w, err := witness.New(h.Config, log, witness.Options{ValueBytes: 1024})
+	w, err := recorder.New(h.Config, log, recorder.Options{ValueBytes: 1024})
 	h.Must(err)
 	defer w.Close()
 
@@ -52,14 +52,14 @@ func (c freezeCommand) Run(h *host) error {
 	return nil
 }
 
-func (c freezeCommand) freeze(h *host, old *rig.Process, w *witness.Witness, log *record.Writer) {
+func (c freezeCommand) freeze(h *host, old *rig.Process, w *recorder.Recorder, log *record.Writer) {
 	c.await(copyAhead)
 	h.Leader(old)
-	crowd := w.NewCrowd(h.Ctx, c.Group, c.Sessions)
-	dial := func() *witness.Hose {
-		hose, err := crowd.Hose(h.Ctx, old.Addr(), 2*c.For+time.Minute)
+	set := w.NewSessionSet(h.Ctx, c.Group, c.Sessions)
+	dial := func() *recorder.DirectConn {
+		conn, err := set.DirectConn(h.Ctx, old.Addr(), 2*c.For+time.Minute)
 		h.Must(err)
-		return hose
+		return conn
 	}
 	writes, reads := dial(), dial()
 	defer writes.Close()
@@ -73,7 +73,7 @@ func (c freezeCommand) freeze(h *host, old *rig.Process, w *witness.Witness, log
 	old.Pause()
 	h.awaitReady([]*rig.Process{h.startHeir(old, place)}, began, max(c.For, time.Minute))
 	ban := record.Ban{To: old.Addr(), Span: record.Span{From: log.Now()}, Promise: record.OnePerSlot, Why: "it had been superseded", Retired: true}
-	fmt.Printf("%d writes are in flight\n", crowd.MoveOn(h.Ctx))
+	fmt.Printf("%d writes are in flight\n", set.MoveOn(h.Ctx))
 	inFlight.Go(func() { reads.Read(h.Ctx) })
 
 	time.Sleep(time.Until(began.Add(c.For)))

@@ -1,4 +1,4 @@
-package witness
+package recorder
 
 import (
 	"context"
@@ -71,12 +71,12 @@ func (s *session) learn(command record.Command, reply record.Reply) {
 }
 
 // pick returns one of a group's hot sessions.
-func (w *Witness) pick(g *group, random *rand.Rand) *session {
+func (r *Recorder) pick(g *group, random *rand.Rand) *session {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	hot := &g.hot[random.IntN(hotSessions)]
 	if hot.uses%sessionUses == 0 {
-		hot.session = w.newSession(g)
+		hot.session = r.newSession(g)
 	}
 	hot.uses++
 	return hot.session
@@ -85,36 +85,36 @@ func (w *Witness) pick(g *group, random *rand.Rand) *session {
 // anyCall draws from the mix: half reads, and writes of every kind, of which a
 // few are meant to fail. No write is unconditional, since that could paper over
 // the loss of the one before it.
-func (w *Witness) anyCall(s *session, random *rand.Rand) *call {
+func (r *Recorder) anyCall(s *session, random *rand.Rand) *call {
 	known := s.known()
 	switch percent := random.IntN(100); {
 	case percent < 50:
-		return w.newCall(s, record.Get)
+		return r.newCall(s, record.Get)
 	case percent < 52 || !known.exists:
-		return w.newCall(s, record.Create)
+		return r.newCall(s, record.Create)
 	case percent < 55:
-		return w.newCall(s, record.Delete)
+		return r.newCall(s, record.Delete)
 	case percent < 62:
-		return w.newCall(s, record.Handover)
+		return r.newCall(s, record.Handover)
 	case percent < 65 && known.oldFence != 0:
-		late := w.newCall(s, record.Update)
+		late := r.newCall(s, record.Update)
 		late.Fence = known.oldFence
 		return late
 	}
-	return w.newCall(s, record.Update)
+	return r.newCall(s, record.Update)
 }
 
 // Load keeps every group busy until ctx ends.
-func (w *Witness) Load(ctx context.Context) {
-	interval := float64(time.Second) * float64(w.Clients*len(w.groups)) / float64(w.Rate)
+func (r *Recorder) Load(ctx context.Context) {
+	interval := float64(time.Second) * float64(r.Clients*len(r.groups)) / float64(r.Rate)
 	var clients sync.WaitGroup
-	for n := range w.Clients * len(w.groups) {
-		g, random := w.groups[n/w.Clients], rand.New(rand.NewPCG(w.Seed, uint64(n)))
+	for n := range r.Clients * len(r.groups) {
+		g, random := r.groups[n/r.Clients], rand.New(rand.NewPCG(r.Seed, uint64(n)))
 		clients.Go(func() {
 			for due := time.Now(); sleep(ctx, time.Until(due)); {
 				due = time.Now().Add(time.Duration(2 * interval * random.Float64()))
-				c := w.anyCall(w.pick(g, random), random)
-				if w.settle(ctx, c); c.Command.Writes() && c.reply.Outcome == record.OK {
+				c := r.anyCall(r.pick(g, random), random)
+				if r.settle(ctx, c); c.Command.Writes() && c.reply.Outcome == record.OK {
 					g.saved.Add(1)
 				}
 			}
@@ -124,35 +124,35 @@ func (w *Witness) Load(ctx context.Context) {
 }
 
 // group gives a group that a resize has added the load of an older one.
-func (w *Witness) group(number int) *group { return w.groups[number%len(w.groups)] }
+func (r *Recorder) group(number int) *group { return r.groups[number%len(r.groups)] }
 
 // Saved returns how many of the load's writes a group has saved.
-func (w *Witness) Saved(group int) int64 { return w.group(group).saved.Load() }
+func (r *Recorder) Saved(group int) int64 { return r.group(group).saved.Load() }
 
-// ReadBack reads every session that the witness has used, trying until ctx
+// ReadBack reads every session that the recorder has used, trying until ctx
 // ends. Call it once the rest has stopped.
-func (w *Witness) ReadBack(ctx context.Context) {
-	w.mu.Lock()
-	sessions := slices.Clone(w.sessions)
-	w.mu.Unlock()
-	w.settleAll(ctx, w.aimedCalls(sessions, record.ReadBack))
+func (r *Recorder) ReadBack(ctx context.Context) {
+	r.mu.Lock()
+	sessions := slices.Clone(r.sessions)
+	r.mu.Unlock()
+	r.settleAll(ctx, r.aimedCalls(sessions, record.ReadBack))
 }
 
-func (w *Witness) aimedCalls(sessions []*session, command record.Command) []*call {
+func (r *Recorder) aimedCalls(sessions []*session, command record.Command) []*call {
 	calls := make([]*call, len(sessions))
 	for i, s := range sessions {
-		calls[i] = w.newCall(s, command)
+		calls[i] = r.newCall(s, command)
 		calls[i].aimed = true
 	}
 	return calls
 }
 
-func (w *Witness) settleAll(ctx context.Context, calls []*call) {
+func (r *Recorder) settleAll(ctx context.Context, calls []*call) {
 	var clients errgroup.Group
 	clients.SetLimit(inParallel)
 	for _, c := range calls {
 		clients.Go(func() error {
-			w.settle(ctx, c)
+			r.settle(ctx, c)
 			return nil
 		})
 	}

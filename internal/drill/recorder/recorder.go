@@ -1,7 +1,7 @@
-// Package witness is the client side of a drill. It uses a fleet through an
+// Package recorder is the client side of a drill. It uses a fleet through an
 // unmodified go-redis and plain HTTP, and writes down every exchange. It judges
 // nothing, and injects no fault.
-package witness
+package recorder
 
 import (
 	"context"
@@ -44,8 +44,8 @@ type Options struct {
 	Spread bool
 }
 
-// A Witness is one recorder's clients. Any goroutine may use it.
-type Witness struct {
+// A Recorder is a set of clients that share one record. Any goroutine may use it.
+type Recorder struct {
 	Options
 	log      *record.Writer
 	trust    *tls.Config // nil for plain TCP
@@ -61,57 +61,57 @@ type Witness struct {
 	sessions []*session // every one that it has used
 }
 
-// New makes a witness of a fleet. It connects to nothing yet.
-func New(config *fleet.Config, log *record.Writer, o Options) (*Witness, error) {
+// New makes a recorder of a fleet. It connects to nothing yet.
+func New(config *fleet.Config, log *record.Writer, o Options) (*Recorder, error) {
 	logging.Disable() // go-redis would report every fault that a drill causes
 	trust, password, err := config.ClientCredentials(fleet.HostOf(config.Addr(0, 0)))
 	if err != nil {
 		return nil, err
 	}
-	w := &Witness{Options: o, log: log, trust: trust, password: password, prefix: "drill:" + rand.Text()[:8]}
+	r := &Recorder{Options: o, log: log, trust: trust, password: password, prefix: "drill:" + rand.Text()[:8]}
 	var addrs []string
 	for v := range config.All() {
 		if addrs = append(addrs, config.Addr(v.Group, v.Slot)); len(addrs) == seeds {
 			break
 		}
 	}
-	w.cluster = redis.NewClusterClient(&redis.ClusterOptions{
-		Addrs: addrs, TLSConfig: w.trust, Password: w.password,
+	r.cluster = redis.NewClusterClient(&redis.ClusterOptions{
+		Addrs: addrs, TLSConfig: r.trust, Password: r.password,
 		DialTimeout: replyTimeout, DialerRetries: 1, ReadTimeout: replyTimeout, MaxRedirects: 1,
 	})
-	w.cluster.OnNewNode(w.tap)
-	w.web = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 1}, Timeout: replyTimeout}
+	r.cluster.OnNewNode(r.tap)
+	r.web = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 1}, Timeout: replyTimeout}
 	for number, tag := range config.Keyspace().Tags()[:config.Groups] {
 		if o.Spread {
 			tag = "" // which is no tag
 		}
-		w.groups = append(w.groups, &group{number: number, tag: tag})
+		r.groups = append(r.groups, &group{number: number, tag: tag})
 	}
-	return w, nil
+	return r, nil
 }
 
 // Close drops the connections.
-func (w *Witness) Close() {
-	w.cluster.Close()
-	w.web.CloseIdleConnections()
+func (r *Recorder) Close() {
+	r.cluster.Close()
+	r.web.CloseIdleConnections()
 }
 
 // dial returns a client of one process, which follows no redirect and never resends.
-func (w *Witness) dial(addr string, timeout time.Duration) *redis.Client {
+func (r *Recorder) dial(addr string, timeout time.Duration) *redis.Client {
 	client := redis.NewClient(&redis.Options{
-		Addr: addr, TLSConfig: w.trust, Password: w.password,
+		Addr: addr, TLSConfig: r.trust, Password: r.password,
 		DialTimeout: timeout, DialerRetries: 1, ReadTimeout: timeout, MaxRetries: -1,
 	})
-	w.tap(client)
+	r.tap(client)
 	return client
 }
 
 // newSession names a session that nobody has used, and notes it for the read-back.
-func (w *Witness) newSession(g *group) *session {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	s := &session{group: g.number, key: fmt.Sprintf("%s:{%s}%d", w.prefix, g.tag, len(w.sessions))}
-	w.sessions = append(w.sessions, s)
+func (r *Recorder) newSession(g *group) *session {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	s := &session{group: g.number, key: fmt.Sprintf("%s:{%s}%d", r.prefix, g.tag, len(r.sessions))}
+	r.sessions = append(r.sessions, s)
 	return s
 }
 

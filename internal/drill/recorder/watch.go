@@ -1,4 +1,4 @@
-package witness
+package recorder
 
 import (
 	"context"
@@ -15,48 +15,48 @@ import (
 
 // Pace is how often to question each voter of the fleet. Every probe costs a
 // quorum round, so all together they are kept to a quarter of the load.
-func (w *Witness) Pace() time.Duration {
+func (r *Recorder) Pace() time.Duration {
 	const leastRate, fastest = 100, 50 * time.Millisecond
-	voters := time.Duration(len(w.groups) * fleet.Slots)
-	return max(fastest, voters*time.Second/time.Duration(max(w.Rate/4, leastRate)))
+	voters := time.Duration(len(r.groups) * fleet.Slots)
+	return max(fastest, voters*time.Second/time.Duration(max(r.Rate/4, leastRate)))
 }
 
 // ClosePace is for the few processes that are under suspicion.
-func (w *Witness) ClosePace() time.Duration {
-	return min(w.Pace(), max(100*time.Millisecond, w.Pace()/8))
+func (r *Recorder) ClosePace() time.Duration {
+	return min(r.Pace(), max(100*time.Millisecond, r.Pace()/8))
 }
 
 // Watch keeps two kinds of question in front of whatever process has an
 // address, until ctx ends: whether it is ready, and requests for the sessions
 // that the load is changing. The cluster client soon leaves a deposed leader
 // alone; this is the client that never heard the news.
-func (w *Witness) Watch(ctx context.Context, addr string, group int, pace time.Duration) {
+func (r *Recorder) Watch(ctx context.Context, addr string, group int, pace time.Duration) {
 	if !sleep(ctx, rand.N(pace)) {
 		return
 	}
 	var both sync.WaitGroup
-	both.Go(func() { every(ctx, pace, func() { w.probe(ctx, addr) }) })
-	both.Go(func() { w.tempt(ctx, addr, w.group(group), pace) })
+	both.Go(func() { every(ctx, pace, func() { r.probe(ctx, addr) }) })
+	both.Go(func() { r.sendDirectly(ctx, addr, r.group(group), pace) })
 	both.Wait()
 }
 
-func (w *Witness) tempt(ctx context.Context, addr string, g *group, pace time.Duration) {
-	client := w.dial(addr, replyTimeout)
+func (r *Recorder) sendDirectly(ctx context.Context, addr string, g *group, pace time.Duration) {
+	client := r.dial(addr, replyTimeout)
 	defer client.Close()
 	random := rand.New(rand.NewPCG(rand.Uint64(), 0))
 	every(ctx, pace, func() {
-		c := w.anyCall(w.pick(g, random), random)
+		c := r.anyCall(r.pick(g, random), random)
 		c.aimed = true
-		if w.send(ctx, client, c); c.Command.Writes() && c.reply.Outcome.InDoubt() {
-			w.settle(ctx, c)
+		if r.send(ctx, client, c); c.Command.Writes() && c.reply.Outcome.InDoubt() {
+			r.settle(ctx, c)
 		}
 	})
 }
 
 // probe asks /readyz once. A yes names the incarnation that gave it.
-func (w *Witness) probe(ctx context.Context, addr string) {
-	probe := record.Probe{To: addr, Span: record.Span{From: w.log.Now()}}
-	if header := w.askReady(ctx, addr); header != nil {
+func (r *Recorder) probe(ctx context.Context, addr string) {
+	probe := record.Probe{To: addr, Span: record.Span{From: r.log.Now()}}
+	if header := r.askReady(ctx, addr); header != nil {
 		number := func(name string) uint64 {
 			n, _ := strconv.ParseUint(header.Get("Muster-"+name), 10, 64) // zero fails the check
 			return n
@@ -66,17 +66,17 @@ func (w *Witness) probe(ctx context.Context, addr string) {
 			Group: int(number("Group")), Slot: int(number("Slot")), Era: number("Era"), Generation: number("Generation"),
 		}
 	}
-	probe.Until = w.log.Now()
-	w.log.Probe(probe)
+	probe.Until = r.log.Now()
+	r.log.Probe(probe)
 }
 
 // askReady returns the header of a 200, or else nil.
-func (w *Witness) askReady(ctx context.Context, addr string) http.Header {
+func (r *Recorder) askReady(ctx context.Context, addr string) http.Header {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+fleet.HTTPAddr(addr)+"/readyz", nil)
 	if err != nil {
 		return nil
 	}
-	response, err := w.web.Do(request)
+	response, err := r.web.Do(request)
 	if err != nil {
 		return nil
 	}

@@ -1,4 +1,4 @@
-package witness
+package recorder
 
 import (
 	"context"
@@ -25,8 +25,8 @@ type call struct {
 }
 
 // newCall makes a request that is conditional on what is known of the session.
-func (w *Witness) newCall(s *session, command record.Command) *call {
-	id := strconv.FormatInt(w.lastID.Add(1), 36)
+func (r *Recorder) newCall(s *session, command record.Command) *call {
+	id := strconv.FormatInt(r.lastID.Add(1), 36)
 	c := &call{session: s, Request: record.Request{ID: id, Command: command, Group: s.group, Key: s.key}}
 	if command == record.Create || command == record.Handover {
 		c.Owner = "owner-" + id
@@ -40,13 +40,13 @@ func (w *Witness) newCall(s *session, command record.Command) *call {
 
 // settle sends a call through the cluster client until it is answered. If ctx
 // ends first, a write may be left in doubt, which the checks allow for.
-func (w *Witness) settle(ctx context.Context, c *call) {
+func (r *Recorder) settle(ctx context.Context, c *call) {
 	for began := time.Now(); !c.Command.Writes() || time.Since(began) < persistence; {
-		w.send(ctx, w.cluster, c)
+		r.send(ctx, r.cluster, c)
 		if c.reply.Outcome.Answered() {
 			return
 		}
-		w.cluster.ReloadState(ctx)
+		r.cluster.ReloadState(ctx)
 		if !sleep(ctx, 20*time.Millisecond) {
 			return
 		}
@@ -54,27 +54,27 @@ func (w *Witness) settle(ctx context.Context, c *call) {
 }
 
 // send hands calls to a client once: in a pipeline, if there are several.
-func (w *Witness) send(ctx context.Context, client redis.UniversalClient, calls ...*call) {
+func (r *Recorder) send(ctx context.Context, client redis.UniversalClient, calls ...*call) {
 	ctx = context.WithValue(ctx, callsKey{}, calls)
 	if len(calls) == 1 {
-		client.Do(ctx, w.arguments(calls[0])...)
+		client.Do(ctx, r.arguments(calls[0])...)
 		return
 	}
 	pipeline := client.Pipeline()
 	for _, c := range calls {
-		pipeline.Do(ctx, w.arguments(c)...)
+		pipeline.Do(ctx, r.arguments(c)...)
 	}
 	_, _ = pipeline.Exec(ctx) // the tap has seen each command's error
 }
 
-func (w *Witness) arguments(c *call) []any {
+func (r *Recorder) arguments(c *call) []any {
 	switch c.Command {
 	case record.Create:
-		return []any{"SESSION.CREATE", c.Key, c.Owner, w.value(c.ID), "TTL", lifetime.Milliseconds(), "ID", c.ID}
+		return []any{"SESSION.CREATE", c.Key, c.Owner, r.value(c.ID), "TTL", lifetime.Milliseconds(), "ID", c.ID}
 	case record.Update:
-		return []any{"SESSION.UPDATE", c.Key, c.Fence, w.value(c.ID), "IFVERSION", c.IfVersion, "ID", c.ID}
+		return []any{"SESSION.UPDATE", c.Key, c.Fence, r.value(c.ID), "IFVERSION", c.IfVersion, "ID", c.ID}
 	case record.Handover:
-		return []any{"SESSION.HANDOVER", c.Key, c.Fence, c.Owner, "IFVERSION", c.IfVersion, "VALUE", w.value(c.ID), "ID", c.ID}
+		return []any{"SESSION.HANDOVER", c.Key, c.Fence, c.Owner, "IFVERSION", c.IfVersion, "VALUE", r.value(c.ID), "ID", c.ID}
 	case record.Delete:
 		return []any{"SESSION.DELETE", c.Key, c.Fence, "IFVERSION", c.IfVersion, "ID", c.ID}
 	}
@@ -83,12 +83,12 @@ func (w *Witness) arguments(c *call) []any {
 
 // value is a write's ID, then noise that follows from it: a reader can check
 // every byte, and record just the ID.
-func (w *Witness) value(id string) string {
+func (r *Recorder) value(id string) string {
 	hash := fnv.New64a()
 	hash.Write([]byte(id))
 	noise := rand.NewPCG(hash.Sum64(), 0)
-	value := append(make([]byte, 0, w.ValueBytes), id+" "...)
-	for len(value) < w.ValueBytes {
+	value := append(make([]byte, 0, r.ValueBytes), id+" "...)
+	for len(value) < r.ValueBytes {
 		value = append(value, byte(noise.Uint64()))
 	}
 	return string(value)
@@ -98,15 +98,15 @@ func (w *Witness) value(id string) string {
 // also those that the cluster client makes of its own accord after a redirect
 // or a lost connection.
 type tap struct {
-	*Witness
+	*Recorder
 	*endpoint
 }
 
 // callsKey finds in a context the calls that are being sent.
 type callsKey struct{}
 
-func (w *Witness) tap(client *redis.Client) {
-	client.AddHook(tap{w, &endpoint{name: client.Options().Addr}})
+func (r *Recorder) tap(client *redis.Client) {
+	client.AddHook(tap{r, &endpoint{name: client.Options().Addr}})
 }
 
 func (t tap) DialHook(next redis.DialHook) redis.DialHook { return t.follow(next) }
@@ -159,7 +159,7 @@ func outcome(err error) record.Outcome {
 	return record.Lost
 }
 
-func (w *Witness) parse(command record.Command, raw any) record.Reply {
+func (r *Recorder) parse(command record.Command, raw any) record.Reply {
 	fields, _ := raw.([]any)
 	reply := record.Reply{Outcome: record.OK}
 	switch {
@@ -168,7 +168,7 @@ func (w *Witness) parse(command record.Command, raw any) record.Reply {
 		reply.Fence, _ = fields[1].(int64)
 	case !command.Writes() && len(fields) == 5:
 		value, _ := fields[0].(string)
-		if reply.Value, _, _ = strings.Cut(value, " "); value != w.value(reply.Value) {
+		if reply.Value, _, _ = strings.Cut(value, " "); value != r.value(reply.Value) {
 			break
 		}
 		reply.Version, _ = fields[1].(int64)
