@@ -29,6 +29,9 @@ type election struct {
 	askedAt   time.Duration
 	campaigns int // since the last leader
 	nextHello time.Duration
+	// terms counts those that have begun since the last leader, of which lastTerm is the latest.
+	terms    int
+	lastTerm uint64
 }
 
 // An idle group's heartbeats are idleBeats times slower, and its followers wait idleSilences times longer.
@@ -68,7 +71,7 @@ func (e *election) lead() {
 	if e.turn > 0 {
 		e.detector.Observe(&e.flow, e.now, e.now-e.coordinator.leaderAt)
 	}
-	e.campaigns, e.turn = 0, 0
+	e.campaigns, e.terms, e.turn = 0, 0, 0
 	e.coordinator.sawLeader(e.silenceLimit())
 }
 
@@ -117,11 +120,28 @@ func (e *election) hurries() bool {
 	return e.turn > 0 && e.now < e.coordinator.leaderAt+e.silenceLimit()
 }
 
+// quickTerms is how many terms may end with no leader before that is put down to slow votes, and not to split ones.
+const quickTerms = 3
+
+// allowForSlowVotes gives each new term twice as long as the last to elect a leader. A vote
+// waits for the voter's sync, which may be far slower than this node's, and the next term
+// makes it void. So this wait has no ceiling. A term begins only when a quorum has
+// granted a pre-vote, so a node that is merely cut off never lengthens it.
+func (e *election) allowForSlowVotes() {
+	if e.lastTerm, e.terms = e.term, e.terms+1; e.terms > quickTerms {
+		wait := flow.Doubled(roster.Slots*e.timing.Stagger, e.terms-quickTerms)
+		e.campaignAt = max(e.campaignAt, e.now+wait+e.jitter(wait))
+	}
+}
+
 // follow does whatever is due on a node that does not lead.
 func (e *election) follow(mayCampaign bool) {
 	leaderAt := e.coordinator.leaderAt
 	if e.leaderID != raft.None && e.due(leaderAt+e.timeout()) {
 		must(e.raft.ForgetLeader()) // or it would ignore every candidate
+	}
+	if e.term != e.lastTerm {
+		e.allowForSlowVotes()
 	}
 	if mayCampaign && e.due(e.campaignAt) {
 		e.campaign()

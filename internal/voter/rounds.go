@@ -32,6 +32,8 @@ type rounds struct {
 	inFlight []*round // in order of number; at most Limits.Rounds
 	// lateness is the total time by which answered rounds have exceeded Timing.Slow.
 	lateness time.Duration
+	// entryTook is how long the last round that was an entry took, until it was answered or given up.
+	entryTook time.Duration
 }
 
 // apply applies an entry and answers its requests, if it is that of a round in flight.
@@ -77,6 +79,9 @@ func (rs *rounds) answerReads() {
 
 func (rs *rounds) pop() *round {
 	r := rs.inFlight[0]
+	if r.isEntry {
+		rs.entryTook = rs.now - r.began
+	}
 	rs.inFlight = slices.Delete(rs.inFlight, 0, 1)
 	return r
 }

@@ -37,7 +37,7 @@ func (l *leader) yieldToPreferred(healthy []roster.Incarnation) {
 	s := &l.succession
 	healthy = slices.DeleteFunc(healthy, func(i roster.Incarnation) bool { return i != l.me && s.latency.avoids(i) })
 	switch {
-	case !slices.Contains(healthy, l.me) || healthy[0] == l.me || l.Roster.Seats[healthy[0].Slot].Learner.Exists():
+	case l.quorumIsSlow() || !slices.Contains(healthy, l.me) || healthy[0] == l.me || l.Roster.Seats[healthy[0].Slot].Learner.Exists():
 		s.preferred = roster.Incarnation{}
 	case healthy[0] != s.preferred:
 		s.preferred, s.preferredAt = healthy[0], l.now
@@ -49,6 +49,12 @@ func (l *leader) yieldToPreferred(healthy []roster.Incarnation) {
 		s.preferredAt, s.returning = l.now+l.timing.Settle, true
 		l.beginComparison()
 	}
+}
+
+// quorumIsSlow reports whether commits wait for a far slower disk than this leader's.
+// An election would wait for it too, and several times over, so a preference is not worth one.
+func (l *leader) quorumIsSlow() bool {
+	return !l.ready || l.rounds.entryTook > l.timing.Election+3*l.disk.Sync
 }
 
 // comparisonTime is how long rounds must be late before the voters are compared, and how long that takes.
