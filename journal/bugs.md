@@ -141,3 +141,4 @@ Each has a regression test.
 - Any user could depose a leader with `HELLO`s that repeat `AUTH`, each of which read two files on the loop. Found by the security audit; `frontend.TestOneCommandRereadsTheUsersOnce`.
 - `muster status` sent the default user's password to every voter, although voters are given only its hash so that one of them opens no other group. Found by the security audit; `fleet.TestCommandsKeepTheDefaultPasswordFromVotersOnceThereAreUsers`.
 - With two voters down and a third whose syncs took 3 s, the other two began a new term before each of its votes arrived, for ever. The rising terms also spoiled every roll call, and a leader that did get elected handed over to the preferred voter, which began it all again. Found by `sim.TestRandomMoves`; `sim.TestThreeVotersElectALeaderHoweverSlowlyOneOfThemVotes`.
+- A round's timeout allowed only for the leader's own disk. If its quorum needed followers whose syncs took 4 s, every write was committed and answered `UNKNOWN`, however often it was repeated. Found by review; `sim.TestAQuickLeaderWaitsForTheSlowFollowersThatItsQuorumNeeds`.

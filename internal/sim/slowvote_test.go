@@ -30,3 +30,22 @@ func TestThreeVotersElectALeaderHoweverSlowlyOneOfThemVotes(t *testing.T) {
 		})
 	}
 }
+
+func TestAQuickLeaderWaitsForTheSlowFollowersThatItsQuorumNeeds(t *testing.T) {
+	for _, sync := range []time.Duration{2 * second, 4 * second, 10 * second} {
+		t.Run(sync.String(), func(t *testing.T) {
+			scenario(t, func(w *World) {
+				a, _, c, d, e := serving(w)
+				w.Idle(100 * time.Hour)
+				for _, p := range []*Process{c, d, e} {
+					p.Dir.Slow(Slowness{Sync: sync})
+				}
+				op := create(w, "patient")
+				for attempts := 1; ask(w, a, op).Refusal != nil; attempts++ {
+					w.Require("one of ten attempts at a write is answered", attempts < 10)
+				}
+				w.mendDisks()
+			})
+		})
+	}
+}

@@ -7,6 +7,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"example.com/muster/internal/replica"
+	"example.com/muster/internal/voter/flow"
 )
 
 // A round is one exchange with a quorum, for every request that was waiting
@@ -34,14 +35,23 @@ type rounds struct {
 	lateness time.Duration
 	// entryTook is how long the last round that was an entry took, until it was answered or given up.
 	entryTook time.Duration
+	// quorum has how long the last entry took to commit, as if that were one sync. A leader
+	// whose own disk is quick has no other way to know that its quorum's is slow.
+	quorum flow.DiskEstimator
+	// overdue is a round that was given up and whose entry is still awaited for that purpose, or nil.
+	overdue *round
 }
 
 // apply applies an entry and answers its requests, if it is that of a round in flight.
 func (rs *rounds) apply(e *pb.Entry) bool {
-	if len(rs.inFlight) == 0 || e.GetType() != pb.EntryNormal {
+	if len(rs.inFlight) == 0 && rs.overdue == nil || e.GetType() != pb.EntryNormal {
 		return false
 	}
 	h, _, ok := rs.Open(e)
+	if r := rs.overdue; r != nil && h.Proposer == rs.me.RaftID() && h.Round >= r.number {
+		rs.quorum.Synced(rs.now - r.began)
+		rs.overdue = nil
+	}
 	at := slices.IndexFunc(rs.inFlight, func(r *round) bool { return r.number == h.Round })
 	if !ok || h.Proposer != rs.me.RaftID() || at < 0 {
 		return false
@@ -55,6 +65,7 @@ func (rs *rounds) apply(e *pb.Entry) bool {
 			rs.answerOldest()
 		}
 	}
+	rs.quorum.Synced(rs.now - rs.inFlight[0].began)
 	rs.Applied = replica.PositionOf(e)
 	rs.Enter(h)
 	rs.answerOldest()
@@ -115,15 +126,19 @@ func (rs *rounds) failAll(reason string) {
 
 // failBefore gives up the rounds of earlier terms, when the first entry of a term is applied.
 func (rs *rounds) failBefore(term uint64) {
+	rs.overdue = nil
 	for len(rs.inFlight) > 0 && rs.inFlight[0].term < term {
 		rs.failOldest("the leader changed")
 	}
 }
 
 // expire gives up the rounds that have timed out. The timeout allows for the
-// sync under way, for a round's own, and for one more.
+// sync under way, for a round's own, and for one more, here or on the followers.
 func (rs *rounds) expire() {
-	for len(rs.inFlight) > 0 && rs.due(rs.inFlight[0].began+rs.timing.Round+3*rs.disk.Sync) {
+	for len(rs.inFlight) > 0 && rs.due(rs.inFlight[0].began+rs.timing.Round+3*max(rs.disk.Sync, rs.quorum.Sync)) {
+		if r := rs.inFlight[0]; r.isEntry && rs.overdue == nil {
+			rs.overdue = &round{number: r.number, began: r.began}
+		}
 		rs.failOldest("no quorum answered in time")
 		rs.again()
 	}
