@@ -142,3 +142,4 @@ Each has a regression test.
 - `muster status` sent the default user's password to every voter, although voters are given only its hash so that one of them opens no other group. Found by the security audit; `fleet.TestCommandsKeepTheDefaultPasswordFromVotersOnceThereAreUsers`.
 - With two voters down and a third whose syncs took 3 s, the other two began a new term before each of its votes arrived, for ever. The rising terms also spoiled every roll call, and a leader that did get elected handed over to the preferred voter, which began it all again. Found by `sim.TestRandomMoves`; `sim.TestThreeVotersElectALeaderHoweverSlowlyOneOfThemVotes`.
 - A round's timeout allowed only for the leader's own disk. If its quorum needed followers whose syncs took 4 s, every write was committed and answered `UNKNOWN`, however often it was repeated. Found by review; `sim.TestAQuickLeaderWaitsForTheSlowFollowersThatItsQuorumNeeds`.
+- ioredis raised an error for a transaction on a hash slot that had moved, because it follows that redirect only if `EXECABORT` is in Redis's own words. With those words it lost an update instead: the source redirected a queued command although the key was watched, and the client resent the transaction with no `WATCH`. Found by review; `test.TestIoredisFollowsAMoveInsideATransaction`, `test.TestATransactionWhoseWatchedKeyHasMovedGetsANullAndNoRedirect`.

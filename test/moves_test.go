@@ -154,3 +154,43 @@ func TestOnlyAnOperatorOrdersAMoveAndOnlyItsSourceSendsTheParcel(t *testing.T) {
 	}
 	g.awaitStage(m, m.Target, keyspace.Awaited)
 }
+
+// A cluster client that is redirected inside MULTI sends the transaction to the other group, without its WATCH.
+func TestATransactionWhoseWatchedKeyHasMovedGetsANullAndNoRedirect(t *testing.T) {
+	g := newTwoGroups(t)
+	g.do("SET", "balance", "100")
+	m := g.order("balance")
+	conn := direct(t, g.Leader(g.voters[m.Source]...)).Conn()
+	must(t, conn.Do(t.Context(), "WATCH", "balance").Err())
+	g.finish(m)
+	g.do("SET", "balance", "0")
+
+	for _, command := range [][]any{{"MULTI"}, {"SET", "balance", "110"}} {
+		must(t, conn.Do(t.Context(), command...).Err())
+	}
+	if reply, err := conn.Do(t.Context(), "EXEC").Result(); err != redis.Nil {
+		t.Fatalf("EXEC got %v, %v", reply, err)
+	}
+	expectText(t, fmt.Sprint(conn.Do(t.Context(), "WATCH", "balance").Err()), "MOVED")
+	if balance := g.do("GET", "balance"); balance != "0" {
+		t.Fatalf("the balance is %s", balance)
+	}
+}
+
+// nodeTransactionScript sends each line that it reads as a transaction of one command.
+const nodeTransactionScript = `
+const client = new (require("ioredis").Cluster)([{ host: "127.0.0.1", port: Number(process.argv[1]) }]);
+require("readline").createInterface({ input: process.stdin }).on("line", (line) =>
+  client.multi([line.split(" ")]).exec().then(([[, reply]]) => console.log(String(reply)), (error) => console.log("failed:", error.message)));
+`
+
+func TestIoredisFollowsAMoveInsideATransaction(t *testing.T) {
+	g := newTwoGroups(t)
+	command := func(port string) []string { return []string{"node", "-e", nodeTransactionScript, port} }
+	send := scriptClient([]string{"node", "-e", "require('ioredis')"}, command)(t, g.voters[0][0])
+	first := send("incr counter")
+	g.finish(g.order("counter"))
+	if second := send("incr counter"); first != "1" || second != "2" {
+		t.Fatalf("the transactions got %q and %q", first, second)
+	}
+}

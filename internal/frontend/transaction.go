@@ -47,7 +47,8 @@ const (
 )
 
 const (
-	earlierError = resp.Failure("EXECABORT the transaction was discarded, because of an earlier error")
+	// earlierError is in Redis's very words. ioredis follows a redirect of a queued command only if it finds them.
+	earlierError = resp.Failure("EXECABORT Transaction discarded because of previous errors.")
 	tooHeavy     = "the transaction would read or write too many bytes: divide it"
 )
 
@@ -113,6 +114,8 @@ func (c *Conn) enqueue(cmd *command, shared *resp.Call) {
 	case shared.Failure != "":
 		t.abort(earlierError)
 		return
+	case c.service.isElsewhere(hashSlot) && c.watches.anyHasLeft(c.service):
+		c.watches.missing++ // so EXEC gets a null. A redirect would have the client resend it without its WATCH
 	case c.service.isElsewhere(hashSlot):
 		c.redirect(c.reply(), hashSlot)
 		t.abort(earlierError)

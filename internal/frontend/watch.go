@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"example.com/muster/internal/frontend/resp"
+	"example.com/muster/internal/keyspace"
 	"example.com/muster/internal/session"
 )
 
@@ -62,6 +63,19 @@ func (w *watches) note(res *session.Result) {
 		w.versions[string(res.Key)] = res.Version
 		w.bytes += len(res.Key) + wordOverhead
 	}
+}
+
+// anyHasLeft reports whether a watched key has moved to another group, or a WATCH has been refused.
+func (w *watches) anyHasLeft(s *Service) bool {
+	if w.missing > 0 {
+		return true
+	}
+	for key := range w.versions {
+		if s.isElsewhere(keyspace.HashSlot([]byte(key))) {
+			return true
+		}
+	}
+	return false
 }
 
 func (w *watches) guard() session.Op {
