@@ -177,9 +177,6 @@ func (g *group) inflict(f fault) bool {
 			ok = g.settle(false)
 		}
 	}
-	if !ok {
-		g.abandon()
-	}
 	disks, _ := filepath.Glob(filepath.Join(g.Dir, "disks", fmt.Sprint(g.number, "-*")))
 	for _, disk := range disks {
 		if !slices.ContainsFunc(g.running, func(p *process) bool { return p.disk == disk }) {
@@ -191,7 +188,7 @@ func (g *group) inflict(f fault) bool {
 
 // settle waits until each slot has one process, and that one is ready. It stops whichever of
 // two has lost the slot, but only once the group has shown that it lives with them. If aided,
-// it soon also does what refused and latched voters ask for.
+// it soon also does what refused and latched voters ask for. If it fails, the fleet's run ends.
 func (g *group) settle(aided bool) bool {
 	from, tried := now(), false
 	settled := g.await(func() bool {
@@ -215,6 +212,9 @@ func (g *group) settle(aided bool) bool {
 		}
 		return len(ready) == slots
 	})
+	if !settled {
+		g.abandon()
+	}
 	g.note("settled after %v", now()-from)
 	g.raise("longest wait for five voters, ms", int((now() - from).Milliseconds()))
 	return g.judge(map[bool]rule{false: rejoins, true: mends}[aided], settled, "%s", g.describe(settled))
@@ -253,7 +253,7 @@ func (g *group) aid(ready []*process) {
 
 func (g *group) await(done func() bool) bool {
 	for end := now() + patience; !done(); time.Sleep(50 * time.Millisecond) {
-		if now() > end {
+		if now() > end || g.abandoned.Err() != nil {
 			return false
 		}
 	}
