@@ -143,3 +143,5 @@ Each has a regression test.
 - With two voters down and a third whose syncs took 3 s, the other two began a new term before each of its votes arrived, for ever. The rising terms also spoiled every roll call, and a leader that did get elected handed over to the preferred voter, which began it all again. Found by `sim.TestRandomMoves`; `sim.TestThreeVotersElectALeaderHoweverSlowlyOneOfThemVotes`.
 - A round's timeout allowed only for the leader's own disk. If its quorum needed followers whose syncs took 4 s, every write was committed and answered `UNKNOWN`, however often it was repeated. Found by review; `sim.TestAQuickLeaderWaitsForTheSlowFollowersThatItsQuorumNeeds`.
 - ioredis raised an error for a transaction on a hash slot that had moved, because it follows that redirect only if `EXECABORT` is in Redis's own words. With those words it lost an update instead: the source redirected a queued command although the key was watched, and the client resent the transaction with no `WATCH`. Found by review; `test.TestIoredisFollowsAMoveInsideATransaction`, `test.TestATransactionWhoseWatchedKeyHasMovedGetsANullAndNoRedirect`.
+- The status showed a move with the operator's signature, so a thief with the source's key and no seat could install an empty parcel, and the real one was then dropped. Found by the security audit; `test.TestTheStatusDoesNotGiveAwayAMovesOrder`.
+- A writer who gave a source new consumers before each move could make the target's first piece too long for a backup or a parcel. Found by the security audit; `session.TestAdoptedConsumersMakeNoPieceTooLong`.

@@ -194,3 +194,32 @@ func TestIoredisFollowsAMoveInsideATransaction(t *testing.T) {
 		t.Fatalf("the transactions got %q and %q", first, second)
 	}
 }
+
+// The thief has the source's key, and can read its status, but holds no seat.
+func TestTheStatusDoesNotGiveAwayAMovesOrder(t *testing.T) {
+	g := newTwoGroups(t)
+	m := g.order("ue")
+	source, target := g.voters[m.Source], g.voters[m.Target]
+	for _, p := range target {
+		p.Pause()
+	}
+	g.awaitStage(m, m.Source, keyspace.Frozen)
+	var status adminapi.Status
+	g.Await("the status shows the move", func() error {
+		text, _ := g.Get(source[0].Addr(), adminapi.StatusPath)
+		if json.Unmarshal(text, &status); len(status.Moves) == 0 {
+			return fmt.Errorf("it says %s", text)
+		}
+		return nil
+	})
+	rig.Kill(source...)
+	for _, p := range target {
+		p.Resume()
+	}
+	stolen, err := g.Config.Credentials(m.Source, 0)
+	must(t, err)
+	forged := courier.Batch{Move: status.Moves[0].Move, Of: 1, Pieces: [][]byte{nil}}
+	if code, reply := g.post(g.Leader(target...), adminapi.ParcelPath, forged.Encode(stolen.GroupKey)); code != http.StatusForbidden {
+		t.Errorf("a forged parcel got %d %s", code, reply)
+	}
+}

@@ -94,7 +94,7 @@ type Export struct {
 	Sessions int
 
 	now       time.Duration
-	consumers []byte // as items
+	consumers []string
 	sessions  *tableSnapshot
 }
 
@@ -102,14 +102,16 @@ type Export struct {
 func (s *Store) Export() *Export {
 	e := &Export{Counter: s.counter, Sessions: s.Len(), now: s.now, sessions: s.sessions.snapshot()}
 	for _, c := range s.feed.consumers {
-		e.consumers = (&Item{Kind: ConsumerItem, Key: []byte(c.name)}).Append(e.consumers)
+		e.consumers = append(e.consumers, c.name)
 	}
 	return e
 }
 
 // Next returns the next piece in buf's memory. After the last it returns an empty one.
 func (e *Export) Next(buf []byte) []byte {
-	buf, e.consumers = append(buf[:0], e.consumers...), nil
+	for buf = buf[:0]; len(e.consumers) > 0 && len(buf) < PieceBytes; e.consumers = e.consumers[1:] {
+		buf = (&Item{Kind: ConsumerItem, Key: []byte(e.consumers[0])}).Append(buf)
+	}
 	var r record
 	for len(buf) < PieceBytes {
 		_, encoded := e.sessions.next()

@@ -231,3 +231,26 @@ func TestAForgedRevocationDoesNotHoldUpAMove(t *testing.T) {
 		t.Errorf("the target has %d sessions", target.Len())
 	}
 }
+
+// A writer can give a source new consumers before each move, and the target adopts them all.
+func TestAdoptedConsumersMakeNoPieceTooLong(t *testing.T) {
+	source, target, m := New(), New(), lowerHalf()
+	const consumers = 80 * MaxConsumers
+	for i := range consumers {
+		source.feed.adopt(fmt.Appendf(nil, "%0*d", MaxKey, i), 0)
+	}
+	pieces := exported(source)
+	if restored(t, New(), pieces...); len(slices.Concat(pieces...)) < consumers*MaxKey {
+		t.Error("the export lacks consumers")
+	}
+	do(source, *MoveOp(Freeze, m))
+	shipped, _ := source.Shipment(m).Pieces()
+	for _, piece := range slices.Concat(pieces, shipped) {
+		if len(piece) > MaxPiece {
+			t.Errorf("a piece has %d bytes", len(piece))
+		}
+	}
+	if deliver(t, m, &source, &target, func(**Store) {}); len(target.feed.consumers) != consumers {
+		t.Errorf("the target has %d consumers", len(target.feed.consumers))
+	}
+}

@@ -98,7 +98,7 @@ func (s *Store) removeRow(t *table, at row) {
 // A Shipment is a parcel as one sender puts it together. It may be used on any goroutine.
 type Shipment struct {
 	move    keyspace.Move
-	head    []byte
+	head    [][]byte
 	records [][]byte
 	replies replyQueue
 	now     time.Duration
@@ -115,11 +115,12 @@ func (s *Store) Shipment(m *keyspace.Move) *Shipment {
 	for _, hashSlot := range slices.Sorted(maps.Keys(s.revoked)) {
 		head = appendUints(head, itemRevoked, uint64(hashSlot), s.revoked[hashSlot])
 	}
-	for _, c := range s.feed.consumers {
-		head = appendBytes(appendUints(head, itemConsumer, uint64(max(c.activeUntil-s.now, 0))), []byte(c.name))
+	front := parcel{pieces: [][]byte{head}}
+	for _, c := range s.feed.consumers { // moves can bring a group any number of them
+		front.add(appendBytes(appendUints(nil, itemConsumer, uint64(max(c.activeUntil-s.now, 0))), []byte(c.name)))
 	}
 	p := s.moves.outgoing[i]
-	shipment := &Shipment{move: p.move, head: head, records: p.pieces, now: s.now}
+	shipment := &Shipment{move: p.move, head: front.pieces, records: p.pieces, now: s.now}
 	if p.phase != resent {
 		shipment.replies = s.replies.clone()
 	}
@@ -139,7 +140,7 @@ func (sh *Shipment) Pieces() (pieces [][]byte, name []byte) {
 			replies.add(item)
 		}
 	}
-	pieces = slices.Concat([][]byte{sh.head}, sh.records, replies.pieces)
+	pieces = slices.Concat(sh.head, sh.records, replies.pieces)
 	hash := sha256.New()
 	for _, piece := range pieces {
 		hash.Write(appendUints(nil, uint64(len(piece))))

@@ -140,7 +140,9 @@ func (m *member) describe(s *Status) {
 		s.HashSlots = append([]keyspace.Range{}, o.Claims()...)
 	}
 	for _, t := range m.Sessions.Transits() {
-		s.Moves = append(s.Moves, MoveStatus{Move: *t.Move, Stage: t.Stage, Bytes: t.Bytes, Seconds: t.Age.Seconds()})
+		move := *t.Move
+		move.Signature, move.Deed = nil, nil // or whoever has one of the two groups' keys could act on the order
+		s.Moves = append(s.Moves, MoveStatus{Move: move, Stage: t.Stage, Bytes: t.Bytes, Seconds: t.Age.Seconds()})
 	}
 	switch {
 	case m.leader != nil:
