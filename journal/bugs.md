@@ -145,3 +145,4 @@ Each has a regression test.
 - ioredis raised an error for a transaction on a hash slot that had moved, because it follows that redirect only if `EXECABORT` is in Redis's own words. With those words it lost an update instead: the source redirected a queued command although the key was watched, and the client resent the transaction with no `WATCH`. Found by review; `test.TestIoredisFollowsAMoveInsideATransaction`, `test.TestATransactionWhoseWatchedKeyHasMovedGetsANullAndNoRedirect`.
 - The status showed a move with the operator's signature, so a thief with the source's key and no seat could install an empty parcel, and the real one was then dropped. Found by the security audit; `test.TestTheStatusDoesNotGiveAwayAMovesOrder`.
 - A writer who gave a source new consumers before each move could make the target's first piece too long for a backup or a parcel. Found by the security audit; `session.TestAdoptedConsumersMakeNoPieceTooLong`.
+- While voters were held at feature level 1, `muster resize` rewrote `fleet.toml`, which ended the way back to the first release, and left a new group that could not start. `muster restore` stopped a serving group, which then stayed down. Found by following the runbook as a new user; `test.TestResizeAndRestoreChangeNothingBeforeTheUpgradeIsDone`.

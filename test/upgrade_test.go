@@ -1,7 +1,10 @@
 package test
 
 import (
+	"bytes"
 	"fmt"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"example.com/muster/internal/rig"
@@ -48,4 +51,29 @@ func TestARollingUpgradeAndARollbackUnderLoad(t *testing.T) {
 		g.Await("it is too late to go back", func() error { return says(g.status(old).Reason, "newer") })
 		roll(newer, 4)
 	})
+}
+
+// A resize used to rewrite fleet.toml first, which the first release then refused, and a restore used to stop a serving group.
+func TestResizeAndRestoreChangeNothingBeforeTheUpgradeIsDone(t *testing.T) {
+	t.Parallel()
+	f := rigtest.New(t, rig.Options{})
+	f.Env = []string{fmt.Sprint("MUSTER_FEATURE_LEVEL=", session.FirstLevel)}
+	g := &group{Fleet: f, t: t, voters: f.Boot()[0], ledger: newLedger(t, f)}
+	g.save(20)
+	backup, settings := filepath.Join(f.Root, "backup"), filepath.Join(f.Config.Dir, "fleet.toml")
+	f.MustRun("backup", "--to", backup)
+	before, err := os.ReadFile(settings)
+	g.must(err)
+
+	for _, args := range [][]string{{"resize", "--groups", "2", "--hosts", "127.0.0.2", "--allow-crowding"}, {"restore", "--from", backup}} {
+		out, err := f.Run(args[0], args[1:]...)
+		if err == nil {
+			t.Fatalf("%s succeeded:\n%s", args[0], out)
+		}
+		g.must(says(fmt.Sprint(out, err), "upgrade every voter first"))
+	}
+	if after, _ := os.ReadFile(settings); !bytes.Equal(before, after) {
+		t.Errorf("fleet.toml became:\n%s", after)
+	}
+	g.expectWhole()
 }

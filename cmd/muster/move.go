@@ -126,7 +126,8 @@ func (c *moveFlags) open(ctx context.Context, folder fleetFlag, command string) 
 	return f, unlock, nil
 }
 
-// check finishes the moves that were ordered earlier, which no doubt about a new one should hold up, and checks the rest of a plan.
+// check finishes the moves that were ordered earlier, and then checks the rest of a plan.
+// It does so in that order so that a fault in the new plan cannot hold up the earlier moves.
 func (c *moveFlags) check(ctx context.Context, f *fleet.Config, plan *admin.MovePlan, toBeStarted bool) error {
 	mover := c.mover(f)
 	if !c.DryRun {

@@ -76,7 +76,8 @@ func (p *MovePlan) groups() (groups []int) {
 func (c *Client) CheckMoves(ctx context.Context, p *MovePlan, toBeStarted bool) (bytes int64, err error) {
 	for began := time.Now(); ; {
 		bytes, err = c.checkMoves(ctx, p, toBeStarted)
-		if err == nil || errors.Is(err, errNoRoom) || errors.Is(err, ErrStaleFolder) || time.Since(began) > checkPatience || !pause(ctx, checkPatience/20) {
+		if err == nil || errors.Is(err, errNoRoom) || errors.Is(err, ErrStaleFolder) || errors.Is(err, errNotUpgraded) ||
+			time.Since(began) > checkPatience || !pause(ctx, checkPatience/20) {
 			return bytes, cmp.Or(ctx.Err(), err)
 		}
 	}
@@ -89,7 +90,7 @@ func (c *Client) checkMoves(ctx context.Context, p *MovePlan, toBeStarted bool) 
 	if !slices.ContainsFunc(groups, func(g *Group) bool { return len(g.running()) > 0 }) {
 		return 0, fmt.Errorf("no voter of this fleet answers, and hash slots move only while it runs: %s", groups[0].Slots[0].Reason)
 	}
-	if err := c.checkFolder(ctx, groups); err != nil {
+	if err := cmp.Or(checkUpgraded(groups), c.checkFolder(ctx, groups)); err != nil {
 		return 0, err
 	}
 	incoming := map[int]int64{}

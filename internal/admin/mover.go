@@ -171,7 +171,7 @@ func (m *Mover) moveSome(ctx context.Context, t keyspace.Transfer) (int, error) 
 		if err != nil {
 			return permanentError{err}
 		}
-		// The orders are of equal size, so that the last is not a crumb.
+		// The orders are of equal size, so that the last is not tiny.
 		orders := int(source.bytesOf(t.HashSlots, record.Finished)/orderBytes) + 1
 		part, _ = keyspace.Split(t.HashSlots, (keyspace.Count(t.HashSlots)+orders-1)/orders)
 		if err = target.checkTarget(source.bytesOf(part, record.Finished)); errors.Is(err, errNoRoom) {

@@ -61,6 +61,9 @@ func (c *Client) PlanRestore(ctx context.Context, b *backup.Backup, patience tim
 		return nil, err
 	}
 	p.Groups = c.lookTwice(ctx)
+	if err := checkUpgraded(p.Groups); err != nil {
+		return nil, err
+	}
 	if err := c.checkFolder(ctx, p.Groups); err != nil {
 		return nil, err
 	}

@@ -43,7 +43,7 @@ func (p Printer) RestorePlan(plan *RestorePlan) {
 	largest := slices.MaxFunc(plan.Split.Shares, func(a, b backup.Share) int { return int(a.Memory - b.Memory) })
 	p.printf("It would be restored into the %s of %s. The fullest would hold %s, in about %d MiB.\n",
 		Count(len(plan.Groups), "group"), plan.Fleet, Count(largest.Sessions, "session"), largest.Memory>>20+1)
-	lost := fmt.Sprintf("everything that the fleet holds now (%s are in sight), and every write until it stops", Count(total(plan.Groups).Sessions, "session"))
+	lost := fmt.Sprintf("everything that the fleet holds now (its voters report %s), and every write until it stops", Count(total(plan.Groups).Sessions, "session"))
 	switch r := plan.Resumes; {
 	case r != nil && r.Opening:
 		p.printf("  This finishes a restore that was interrupted while it opened the groups.\n")

@@ -14,6 +14,8 @@ type Status struct {
 	PID   int    `json:"pid"`
 	// Build is what `muster version` prints for this process.
 	Build string `json:"build"`
+	// FeatureLevel is the highest that this process offers. The first release does not report it.
+	FeatureLevel int `json:"feature_level,omitzero"`
 	// Started tells two processes apart even if they have one address and one PID.
 	Started time.Time `json:"started"`
 	// Machine and Zone say which voters may slow down or fail together.

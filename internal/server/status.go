@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"os"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"example.com/muster/internal/build"
 	"example.com/muster/internal/frontend"
 	"example.com/muster/internal/peer"
+	"example.com/muster/internal/session"
 	"example.com/muster/internal/voter"
 )
 
@@ -32,7 +34,8 @@ func (s *server) look() *view {
 	v.storeBytes, v.storeLimit = s.voter.StoreBytes(), s.budget.Store
 	v.status = adminapi.Status{
 		Status: s.voter.Status(), Fleet: s.cfg.Fleet.Name, PID: os.Getpid(),
-		Build: build.Version(), Started: s.started, Machine: s.cfg.Machine, Zone: s.cfg.Zone,
+		Build: build.Version(), FeatureLevel: cmp.Or(s.cfg.FeatureLevel, session.NewestLevel),
+		Started: s.started, Machine: s.cfg.Machine, Zone: s.cfg.Zone,
 		StoreBytes: v.storeBytes, StoreLimit: v.storeLimit,
 		Counters:     adminapi.Counters{Reads: v.clients.Reads, Writes: v.clients.Writes},
 		WriteLatency: v.timings.writes, ReadLatency: v.timings.reads, SyncLatency: v.timings.syncs,

@@ -1,6 +1,7 @@
 package voter
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -158,10 +159,12 @@ func must(err error) {
 	}
 }
 
+var errBuildTooOld = errors.New("run a newer build")
+
 // checkLevel fails if this build could not apply the log that a roster belongs to.
 func (e *env) checkLevel(r *roster.Roster) error {
 	if r.Level > e.cfg.Level {
-		return fmt.Errorf("the group has used feature level %d, and this build has only %d: run a newer build", r.Level, e.cfg.Level)
+		return fmt.Errorf("the group has used feature level %d, and this build has only %d: %w", r.Level, e.cfg.Level, errBuildTooOld)
 	}
 	return nil
 }

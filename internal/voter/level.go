@@ -76,7 +76,7 @@ func (l *leader) refusal(r *Request) *Refusal {
 	case l.Sessions.Restoration().Closed && !r.ForRestore: // an era is closed from its founding, so this is never behind
 		return &Refusal{Kind: Down, Reason: closedReason}
 	case r.Level() > l.usedLevel() && r.Level() > l.commonLevel():
-		return &Refusal{Kind: TryAgain, Reason: "a command sent with this one needs all five voters to be upgraded first"}
+		return &Refusal{Kind: TryAgain, Reason: "this command, or one sent with it, needs all five voters to be upgraded first"}
 	}
 	return nil
 }

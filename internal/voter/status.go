@@ -1,6 +1,7 @@
 package voter
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -170,6 +171,8 @@ func (v *Voter) state() (State, string) {
 		return Waiting, "this process has resigned"
 	case v.promiser() != nil:
 		return Joining, fmt.Sprintf("it has promised term %d to a roll call, and awaits the founding", v.promiser().term)
+	case c != nil && errors.Is(c.diskError, errBuildTooOld):
+		return Waiting, c.diskError.Error()
 	case c != nil && c.diskError != nil:
 		return Waiting, fmt.Sprintf("its data directory cannot be used (%v); "+
 			"free some space or mend the disk, and it will rejoin", c.diskError)
