@@ -50,6 +50,8 @@ One file for each key decision: the problem, the options with their numbers, the
 | [fairness](fairness.md) | what a command weighs, who goes next, and why overload no longer refuses part of a pipeline |
 | [scale-one-machine](scale-one-machine.md) | 2,000 voters on one machine, and a collapse |
 | [scale](scale.md) | the whole fleet on a hundred machines, and why it missed 15 ms |
+| [scale-first-release](scale-first-release.md) | the first release's runs on several machines, and with 2,000 voters on one |
+| [scale-faults](scale-faults.md) | drains, lost zones and slow machines on a tenth of the fleet, and why they still break 15 ms |
 
 | finding what is wrong | |
 |---|---|

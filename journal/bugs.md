@@ -146,3 +146,6 @@ Each has a regression test.
 - The status showed a move with the operator's signature, so a thief with the source's key and no seat could install an empty parcel, and the real one was then dropped. Found by the security audit; `test.TestTheStatusDoesNotGiveAwayAMovesOrder`.
 - A writer who gave a source new consumers before each move could make the target's first piece too long for a backup or a parcel. Found by the security audit; `session.TestAdoptedConsumersMakeNoPieceTooLong`.
 - While voters were held at feature level 1, `muster resize` rewrote `fleet.toml`, which ended the way back to the first release, and left a new group that could not start. `muster restore` stopped a serving group, which then stayed down. Found by following the runbook as a new user; `test.TestResizeAndRestoreChangeNothingBeforeTheUpgradeIsDone`.
+- A split vote, or a leader that lost its clients or its quorum just before its last follower, made a fast failover take 600 ms. Found on several machines; `sim.TestAnElectionThatFailsIsSoonRepeated`, `sim.TestALeaderThatIsCutOffByDegreesIsReplacedSoon`.
+- A slow follower that had once been ranked among the two prompt ones stayed there, and every round waited for it. Found on several machines; `flow.TestASlowFollowerDoesNotStayPrompt`.
+- A voter with a very slow disk had something to send in every turn, so it never received its own answer to its survey, and `recover` through it could not finish. Found by seed 20 of `sim.TestRandom` at a8146f7; it has no test of its own.
