@@ -41,3 +41,15 @@ shared with other work. Nothing gave a wrong answer. What failed was mostly the 
 - After a power cut with a host still off, `status` offers `recover` above the line that names the host. Its first sentence is right, and `recover` alone changes nothing.
 - `drill check` says "0 faults" of a record made while faults were injected by hand, and does not judge promises 4 and 5: it cannot see them.
 - `status` does not show which build each voter runs.
+
+
+## A second reading, after backups, resizing and users were added
+
+A new reader followed the README, the guide, the pages on users and resizing, the C example, and the runbook's upgrade, backup, restore and rollback,
+on fleets of one to four groups on loopback. (`status` does show builds now.) Three things went wrong.
+
+- With voters held at `--feature-level 1`, `muster restore` stopped a serving group, which then stayed down. `muster resize` passed its dry run, rewrote `fleet.toml`
+  in a form that the first release refuses, and left a new group that could not start. The voters did refuse, but too late. They now report their level, and the commands check it first.
+- `muster up`, which the systemd unit runs, has no `--feature-level`. The runbook now gives the environment variable.
+- `redis-cli -c` follows a redirect inside `MULTI` on a new connection, so the commands ran one by one and `EXEC` failed. That is `redis-cli`'s doing, and
+  [the page of commands](../docs/commands.md#as-in-redis) now says how to avoid it.

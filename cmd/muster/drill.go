@@ -30,12 +30,12 @@ type drillCmd struct {
 	Pause    playCmd `cmd:"" help:"Freeze a leader and a follower at each step of their own handoff."`
 	Drain    playCmd `cmd:"" help:"Reschedule 15% of all voters at once, with copies racing their originals."`
 	Disks    playCmd `cmd:"" help:"Copy, link, share, swap, overwrite, delete, restore and corrupt directories."`
-	Majority playCmd `cmd:"" help:"Restart and copy three voters or more, through to a latch and recover."`
+	Majority playCmd `cmd:"" help:"Restart and copy three or more voters of a group, including cases that need \"muster recover\"."`
 	Network  playCmd `cmd:"" help:"Drop packets between voters, one way and both."`
 	Pods     playCmd `cmd:"" help:"Kill, move and force-delete pods that were started from the Kubernetes manifests."`
 	Resize   playCmd `cmd:"" help:"Grow, shrink and move hash slots, while voters and the command are killed, frozen, copied and recovered."`
 	Rollback playCmd `cmd:"" help:"Start three to five voters on backups and empty disks, and see the group latch."`
-	Random   playCmd `cmd:"" help:"Mix the first five with storms of overlapping faults."`
+	Random   playCmd `cmd:"" help:"Mix the pause, drain, disks, majority and network drills with storms of overlapping faults."`
 
 	Record recordCmd `cmd:"" help:"Load and watch a running fleet while you mistreat it, and keep a record."`
 	Check  checkCmd  `cmd:"" help:"Judge the records of one run, from one machine or many."`
@@ -67,7 +67,7 @@ type playCmd struct {
 	Groups   uint          `help:"The size of the fleet (default: 20 to drain, 3 at random, 2 for pods, resize and rollback, else 1)."`
 	For      time.Duration `default:"5m" help:"How long the random drill goes on (default: ${default})."`
 	Pause    time.Duration `default:"40s" help:"How long a voter stays frozen in a handoff (default: ${default})."`
-	Sessions uint          `default:"5000" help:"How many sessions it has writes in flight for (default: ${default})."`
+	Sessions uint          `default:"5000" help:"For how many sessions the frozen voter has writes in flight (default: ${default})."`
 	Linger   time.Duration `default:"3s" help:"How long other faults are left in place (default: ${default})."`
 	Only     string        `placeholder:"WORDS" help:"Play only the scenes with these words in their title."`
 	Loopback bool          `help:"Run on 127.0.0.1, not on a private network with DNS, and leave out the scenes that need one."`

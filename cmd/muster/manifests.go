@@ -11,14 +11,14 @@ type manifestsCmd struct {
 	fleetFlag
 	Image   string `required:"" help:"The container image, built from deploy/Dockerfile."`
 	Network string `enum:"host,pod" default:"host" placeholder:"host|pod" help:"Whose IP address a voter binds (default: host). With pod, a group that loses three pods at once needs \"muster recover\"."`
-	Secrets string `enum:"include,omit,only" default:"include" placeholder:"include|omit|only" help:"Without its Secrets the output is safe to commit, and to overlay."`
+	Secrets string `enum:"include,omit,only" default:"include" placeholder:"include|omit|only" help:"Which Secrets to print: ${enum}. Without them the output is safe to commit."`
 
 	Memory               string `placeholder:"SIZE" help:"Each voter's memory request and limit (default: what max_store_mib calls for)."`
 	CPU                  string `placeholder:"CORES" help:"The CPU requested for each voter (default: 250m)."`
 	Storage              string `placeholder:"SIZE" help:"Each voter's volume (default: 8Gi)."`
 	StorageClass         string `placeholder:"NAME" help:"The class of the voters' volumes (default: the cluster's)."`
 	OperatorStorage      string `placeholder:"SIZE" help:"The volume for the operator's folder (default: 1Gi)."`
-	OperatorStorageClass string `placeholder:"NAME" help:"Its class, which should outlive any node (default: the cluster's)."`
+	OperatorStorageClass string `placeholder:"NAME" help:"The storage class of that volume, which should outlive any node (default: the cluster's)."`
 
 	PriorityClass string            `placeholder:"NAME" help:"An existing priority class (default: make one)."`
 	PullSecret    []string          `placeholder:"NAME" help:"Secrets for pulling the image."`

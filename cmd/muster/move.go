@@ -19,7 +19,7 @@ type moveCmd struct {
 	fleetFlag
 	HashSlots []string `placeholder:"A[-B]" help:"The hash slots to move, as numbers and ranges."`
 	Key       []string `sep:"none" placeholder:"KEY" help:"Move this key's hash slot. It may be repeated."`
-	To        *int     `placeholder:"G" help:"The group that is to own them."`
+	To        *int     `placeholder:"G" help:"The group that is to own the hash slots."`
 	Finish    bool     `help:"Instead, only finish the moves that have been ordered."`
 	Renew     bool     `help:"Instead, pass one hash slot from each group to the next, so that a new operator's key has signed what they all own."`
 	moveFlags

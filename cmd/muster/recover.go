@@ -11,7 +11,7 @@ import (
 type recoverCmd struct {
 	fleetFlag
 	Group   int    `xor:"which" required:"" placeholder:"G" help:"The group to recover."`
-	All     bool   `xor:"which" required:"" help:"Instead, every latched group, in one plan."`
+	All     bool   `xor:"which" required:"" help:"Recover every latched group, in one plan."`
 	Confirm string `placeholder:"PLAN" help:"Carry out the plan with this name, if the evidence is still the same. Without it nothing changes."`
 	timeoutFlag
 }

@@ -20,7 +20,7 @@ const stopPatience = 5 * time.Second
 
 type resizeCmd struct {
 	fleetFlag
-	Groups        int      `required:"" placeholder:"N" help:"How many groups there are to be. Shrinking retires the last ones."`
+	Groups        int      `required:"" placeholder:"N" help:"The new number of groups. Shrinking retires the last ones."`
 	Hosts         []string `placeholder:"HOST[@ZONE]" help:"The machines to spread new groups over (default: those in use)."`
 	AllowCrowding bool     `help:"Accept hosts that put two voters of a group on one host, or too many in one zone."`
 	moveFlags

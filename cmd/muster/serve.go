@@ -27,7 +27,7 @@ type serveCmd struct {
 	Machine string `env:"MUSTER_MACHINE" placeholder:"NAME" help:"The machine that it runs on, such as a pod's node, for the fleet page and the metrics (default: the host)."`
 	Zone    string `env:"MUSTER_ZONE" placeholder:"NAME" help:"That machine's zone (default: as in fleet.toml)."`
 
-	FeatureLevel int `env:"MUSTER_FEATURE_LEVEL" placeholder:"N" help:"Use nothing that a build of this feature level lacks, so that an upgrade can be rolled back (default: the newest)."`
+	FeatureLevel int `env:"MUSTER_FEATURE_LEVEL" placeholder:"N" help:"Use only the features of this level, so that an upgrade can be rolled back (default: the newest)."`
 
 	MaxClients int        `placeholder:"N" help:"The most client connections (default: 10000)."`
 	LogFormat  string     `enum:"text,json" default:"text" placeholder:"text|json" help:"The form of the log on standard error."`

@@ -16,8 +16,8 @@ type statusCmd struct {
 	fleetFlag
 	Group []int         `placeholder:"G" help:"Only these groups. One alone is shown in full."`
 	JSON  bool          `help:"Print JSON; with --watch, an object a line."`
-	Watch bool          `xor:"repeat" help:"Keep looking, and show the load too."`
-	Every time.Duration `default:"2s" help:"The pause between looks with --watch (default: ${default})."`
+	Watch bool          `xor:"repeat" help:"Refresh the status continually, and show the load too."`
+	Every time.Duration `default:"2s" help:"The time between refreshes with --watch (default: ${default})."`
 	Wait  time.Duration `xor:"repeat" placeholder:"DURATION" help:"First wait this long at most for every voter to serve, and fail if one does not."`
 }
 

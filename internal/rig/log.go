@@ -66,7 +66,7 @@ func (p *Process) takeWatches(line string) (due []func()) {
 	return due
 }
 
-// crash says what went wrong, if the process ended unasked or the race detector spoke.
+// crash says what went wrong, if the process exited unexpectedly or the race detector spoke.
 func (p *Process) crash() error {
 	log := p.Log()
 	for _, sign := range []string{"\npanic: ", "\nfatal error: ", "\nWARNING: DATA RACE"} {
@@ -75,7 +75,7 @@ func (p *Process) crash() error {
 		}
 	}
 	if !p.Running() && !p.doomed.Load() {
-		return fmt.Errorf("%v ended unasked with %v:\n%s", p, p.cmd.ProcessState, p.LogTail())
+		return fmt.Errorf("%v exited unexpectedly with %v:\n%s", p, p.cmd.ProcessState, p.LogTail())
 	}
 	return nil
 }
