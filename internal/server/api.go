@@ -87,7 +87,7 @@ func ask[T any](ctx context.Context, s *server, timeout time.Duration, question 
 }
 
 // readyz answers 200 only if a quorum has confirmed it, after the request
-// arrived. The headers say which incarnation that word was about.
+// arrived. The headers say which incarnation was confirmed.
 func (s *server) readyz(w http.ResponseWriter, r *http.Request) {
 	who, err := ask(r.Context(), s, readyTimeout, func(answer func(voter.Status, error)) {
 		s.voter.Ready(s.loop.Now(), func(err error) { answer(s.voter.Status(), err) })

@@ -75,7 +75,7 @@ func TestOnlyThoseWhoMayReadTheStatusLearnWhyAVoterIsNotReady(t *testing.T) {
 	}
 }
 
-func TestAVoterThatIsKnownOffLoopbackDemandsTLSAndAPasswordUnasked(t *testing.T) {
+func TestAVoterThatIsKnownOffLoopbackDemandsTLSAndAPasswordByDefault(t *testing.T) {
 	g := newGroup(t, fleet.Settings{})
 	cfg := g.config(0)
 	cfg.Host, cfg.Bind = "192.0.2.1", netip.MustParseAddr(fleet.DefaultHost)
