@@ -25,8 +25,8 @@ import (
 	"text/tabwriter"
 )
 
-// coresPerMutant is about what one compilation or one test can use.
-const coresPerMutant = 4
+// coresPerMutant is about what one compilation or one test uses.
+const coresPerMutant = 2
 
 func main() {
 	seeds := flag.Int("seeds", 0, "also try up to this many random seeds on each mutant")
@@ -110,7 +110,10 @@ func (m mutant) build(dir, pkg string) (simulator string, err error) {
 	if err := errors.Join(err, os.WriteFile(overlayFile, encoded, 0o600)); err != nil {
 		return "", err
 	}
-	if out, err := exec.Command("go", "test", "-c", "-vet=off", "-overlay", overlayFile, "-o", simulator, "./internal/"+pkg).CombinedOutput(); err != nil {
+	// Debug information would take about a seventh of the time.
+	compile := exec.Command("go", "test", "-c", "-vet=off", "-ldflags=-s -w", "-gcflags=example.com/muster/...=-dwarf=false",
+		"-overlay", overlayFile, "-o", simulator, "./internal/"+pkg)
+	if out, err := compile.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("%w\n%s", err, out)
 	}
 	return simulator, nil
@@ -145,7 +148,7 @@ var (
 // firstFailure runs one test, and returns the lowest seed that fails and the check that it fails.
 func firstFailure(simulator, test string, args ...string) (seed int, check string) {
 	run := exec.Command(simulator, append(args, "-test.failfast", "-test.timeout=5m", "-test.run=^"+test+"$")...)
-	run.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", coresPerMutant))
+	run.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", 2*coresPerMutant))
 	out, _ := run.Output() // a failure that names no check catches nothing
 	for _, found := range violation.FindAllStringSubmatch(string(out), -1) {
 		if n, _ := strconv.Atoi(found[1]); check == "" || n < seed {
