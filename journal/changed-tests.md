@@ -38,3 +38,10 @@ The tests pass as restored, and the audit's runs are in docs/audit.md. One run f
 | drills, rig, audit and scale (`0bad285`, `15498b1`, `175ced2`, `e1f86ca`) | Superseded processes now stay until the group has shown that it lives with them. The drills that ran on loopback still do. |
 | kube, page, containers, users, backup (`3f9b3df`, `22e95c1`, `5b3230a`, `f2fee07`, `3b40cf2`, `752c596`, `3485d6f`, `6c9b456`) | They follow new ports, messages and credentials. The page's bound on its history moved to `view_test.go`. |
 | `server`'s wait for a leader (`c7b63ab`), `9402405`, `c0528a5`, and the renamings | They demand the same or more. |
+
+## Checks that had gone red
+
+- The mutant "a survey restarts a slow reader" survived, since a later fix makes a slow reader ignore a survey that comes just after a scan.
+  Its test now sends twelve surveys over the minute instead of one.
+- `TestNothingIsAllocatedPerCommand` allowed 20 allocations for 300 commands, only because the race detector makes `sync.Pool` forget. With
+  smaller bursts that came to 24. It now allows 2: on average in an ordinary build, and in the best of 200 runs under the race detector.

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"log/slog"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"testing"
@@ -278,12 +279,18 @@ func benchmarkSteadyLoad(b *testing.B, name string) {
 }
 
 func TestNothingIsAllocatedPerCommand(t *testing.T) {
-	// A burst is allowed a few: under the race detector, sync.Pool forgets.
-	if allocs := testing.AllocsPerRun(200, steadyLoad(100)); allocs > 20 {
-		t.Errorf("%v allocations for 300 commands", allocs)
-	}
-	if allocs := testing.AllocsPerRun(200, steadyLoadAs("smf", 100)); allocs > 20 {
-		t.Errorf("%v allocations for 300 commands of a user with prefixes", allocs)
+	info, _ := debug.ReadBuildInfo()
+	race := slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
+	for _, user := range []string{users.Default, "smf"} {
+		load := steadyLoadAs(user, 100)
+		allocs := testing.AllocsPerRun(200, load)
+		// The race detector makes sync.Pool drop a quarter of the bursts, at random. So take a run in which it kept them.
+		for i := 0; race && i < 200 && allocs > 0; i++ {
+			allocs = min(allocs, testing.AllocsPerRun(1, load))
+		}
+		if allocs > 2 { // the index of replies grows now and then
+			t.Errorf("%v allocations for 300 commands of the user %s", allocs, user)
+		}
 	}
 }
 

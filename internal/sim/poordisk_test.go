@@ -187,8 +187,10 @@ func TestASlowReaderInALiveVotersDirectoryIsRefused(t *testing.T) {
 		}
 		w.Await("it is refused", twin.Is(voter.Refused))
 		boot := twin.self.Boot
-		Packet{From: b, To: twin, Message: voter.Message{From: b.self, Body: &voter.Survey{}}}.deliver()
-		w.Throughout(time.Minute, "a survey that it cannot answer changes nothing", func() bool { return twin.self.Boot == boot })
+		for nonce := range uint64(12) { // since it ignores surveys that come soon after a scan
+			Packet{From: b, To: twin, Message: voter.Message{From: b.self, Body: &voter.Survey{Nonce: nonce}}}.deliver()
+			w.Throughout(5*second, "a survey that it cannot answer changes nothing", func() bool { return twin.self.Boot == boot })
+		}
 		twin.Kill()
 	})
 }
