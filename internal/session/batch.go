@@ -54,9 +54,11 @@ func (b *Batch) Writes() []byte { return b.writes }
 func appendOp(buf []byte, op *Op) []byte {
 	buf = appendUints(buf, uint64(op.Kind), uint64(op.Flags), op.Fence, op.IfVersion,
 		uint64(op.TTL), uint64(op.Delta), op.Cursor, uint64(op.Limit))
-	for _, field := range [...][]byte{op.Key, op.Owner, op.ID, op.Labels, op.Value} {
-		buf = appendBytes(buf, field)
-	}
+	buf = appendBytes(buf, op.Key)
+	buf = appendBytes(buf, op.Owner)
+	buf = appendBytes(buf, op.ID)
+	buf = appendBytes(buf, op.Labels)
+	buf = appendBytes(buf, op.Value)
 	buf = binary.AppendUvarint(buf, uint64(len(op.Keys)))
 	for _, key := range op.Keys {
 		buf = appendBytes(buf, key)
@@ -68,9 +70,15 @@ func appendOp(buf []byte, op *Op) []byte {
 // by checksums everywhere after that, so one that does not parse is a bug.
 func (d *decoder) op(op *Op) (encoded []byte) {
 	start := d.rest
-	op.Kind, op.Flags, op.Fence, op.IfVersion = Kind(d.uint()), Flags(d.uint()), d.uint(), d.uint()
-	op.TTL, op.Delta, op.Cursor, op.Limit = time.Duration(d.uint()), int64(d.uint()), d.uint(), int(d.uint())
-	op.Key, op.Owner, op.ID, op.Labels, op.Value = d.bytes(), d.bytes(), d.bytes(), d.bytes(), d.bytes()
+	var v [8]uint64
+	d.uints(v[:])
+	op.Kind, op.Flags, op.Fence, op.IfVersion = Kind(v[0]), Flags(v[1]), v[2], v[3]
+	op.TTL, op.Delta, op.Cursor, op.Limit = time.Duration(v[4]), int64(v[5]), v[6], int(v[7])
+	op.Key = d.bytes()
+	op.Owner = d.bytes()
+	op.ID = d.bytes()
+	op.Labels = d.bytes()
+	op.Value = d.bytes()
 	op.Keys = op.Keys[:0]
 	for n := d.uint(); n > 0 && !d.bad; n-- {
 		op.Keys = append(op.Keys, d.bytes())
