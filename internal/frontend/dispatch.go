@@ -19,7 +19,10 @@ const (
 func (c *Conn) dispatch(words [][]byte) (result outcome) {
 	call := c.service.call
 	call.Reset(words[1:])
-	cmd := c.service.commands[string(call.Upper(words[0]))]
+	cmd := c.service.spellings[string(words[0])]
+	if cmd == nil {
+		cmd = c.service.commands[string(call.Upper(words[0]))]
+	}
 
 	var known *resp.Command
 	if cmd != nil {

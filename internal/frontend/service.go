@@ -104,6 +104,7 @@ type Stats struct {
 type Service struct {
 	cfg         Config
 	commands    map[string]*command
+	spellings   map[string]*command // see usualSpellings
 	topology    topology
 	leaderWaits leaderWaits
 	moveWaits   moveWaits
@@ -148,9 +149,10 @@ func NewService(cfg Config) *Service {
 		cfg.Users = func() *users.Table { return onlyDefault }
 	}
 	codec := resp.NewCodec(cfg.TicketKey)
+	commands := commandsByName()
 	return &Service{
 		codec: codec, call: codec.NewCall(),
-		cfg: cfg, commands: commandsByName(), users: cfg.Users(),
+		cfg: cfg, commands: commands, spellings: usualSpellings(commands), users: cfg.Users(),
 		conns:  map[*Conn]struct{}{},
 		growth: growth{}, refused: map[*Conn]struct{}{},
 	}

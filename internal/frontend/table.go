@@ -79,6 +79,16 @@ func commandsByName() map[string]*command {
 	return byName
 }
 
+// usualSpellings has each command under its name in capitals and in small letters.
+// Clients send one or the other, so their words need not be converted.
+func usualSpellings(byName map[string]*command) map[string]*command {
+	spellings := map[string]*command{}
+	for name, cmd := range byName {
+		spellings[name], spellings[strings.ToLower(name)] = cmd, cmd
+	}
+	return spellings
+}
+
 // Usages returns, by name, the arguments that each command takes, as docs/commands.md writes them.
 func Usages() map[string]string {
 	usages := map[string]string{}

@@ -28,8 +28,10 @@ type Call struct {
 
 // Reset starts on a command's arguments, and reuses the memory of the last op.
 func (c *Call) Reset(args [][]byte) {
-	clear(c.Op.Keys)
-	*c = Call{tickets: c.tickets, Args: args, Op: session.Op{Keys: c.Op.Keys[:0], Labels: c.Op.Labels[:0]}}
+	tickets, keys, labels := c.tickets, c.Op.Keys, c.Op.Labels
+	clear(keys)
+	*c = Call{} // a literal with fields would be built elsewhere and then copied
+	c.tickets, c.Args, c.Op.Keys, c.Op.Labels = tickets, args, keys[:0], labels[:0]
 }
 
 // Clone returns a new call with a copy of the arguments that are left.
@@ -73,11 +75,16 @@ func Quote(word []byte) Failure { return Failure(fmt.Sprintf("%+.64q", word)) }
 func (c *Call) Upper(word []byte) []byte {
 	name := c.folded[:copy(c.folded[:], word)]
 	for i, b := range name {
-		if 'a' <= b && b <= 'z' {
-			name[i] = b - 'a' + 'A'
-		}
+		name[i] = upper(b)
 	}
 	return name
+}
+
+func upper(b byte) byte {
+	if 'a' <= b && b <= 'z' {
+		return b - 'a' + 'A'
+	}
+	return b
 }
 
 // Word consumes the next argument.
@@ -92,8 +99,13 @@ func (c *Call) Word() (word []byte) {
 
 // Option consumes the next argument if it is this name, in any case.
 func (c *Call) Option(name string) bool {
-	if !c.More() || len(c.Args[0]) != len(name) || string(c.Upper(c.Args[0])) != name {
+	if !c.More() || len(c.Args[0]) != len(name) {
 		return false
+	}
+	for i, b := range c.Args[0] {
+		if upper(b) != name[i] {
+			return false
+		}
 	}
 	c.Word()
 	return true

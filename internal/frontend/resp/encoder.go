@@ -13,6 +13,10 @@ type Encoder struct {
 }
 
 func (e Encoder) line(kind byte, n int64) {
+	if 0 <= n && n <= 9 { // as most counts and many lengths are
+		*e.Buf = append(*e.Buf, kind, '0'+byte(n), '\r', '\n')
+		return
+	}
 	*e.Buf = append(strconv.AppendInt(append(*e.Buf, kind), n, 10), '\r', '\n')
 }
 

@@ -109,14 +109,16 @@ func (f *Framer) array(words [][]byte, data []byte, limit int) ([][]byte, int, e
 // header parses a line such as "$12\r\n", and returns its number and length.
 func header(data []byte, kind byte) (number, n int, err error) {
 	const longest = len("$536870912")
-	for i, c := range data {
-		switch {
-		case i == 0 && c == kind:
-		case i == 0 || i > longest || number > maxSkipped:
+	if len(data) > 0 && data[0] != kind {
+		return 0, 0, errMalformed
+	}
+	for i := 1; i < len(data); i++ {
+		switch digit := data[i] - '0'; {
+		case i > longest || number > maxSkipped:
 			return 0, 0, errMalformed
-		case '0' <= c && c <= '9':
-			number = number*10 + int(c-'0')
-		case c != '\r' || i == 1 || i+1 < len(data) && data[i+1] != '\n':
+		case digit <= 9:
+			number = number*10 + int(digit)
+		case data[i] != '\r' || i == 1 || i+1 < len(data) && data[i+1] != '\n':
 			return 0, 0, errMalformed
 		case i+1 < len(data):
 			return number, i + 2, nil
