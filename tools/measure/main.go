@@ -41,6 +41,7 @@ type commands struct {
 	Aliases  aliasesCmd  `cmd:"" help:"Time the calls that use aliases, beside the usual load."`
 	Overload overloadCmd `cmd:"" help:"Offer the peak, five times the peak, and the peak again."`
 	Gap      gapCmd      `cmd:"" help:"Time the gap in a group's writes when it loses its leader."`
+	Stock    stockCmd    `cmd:"" help:"Time that gap as go-redis, redis-py, ioredis and node-redis see it."`
 	Follower followerCmd `cmd:"" help:"Measure with one follower frozen or slow."`
 	Ready    readyCmd    `cmd:"" help:"Time restarts, from the start of the process until it is ready."`
 	Together togetherCmd `cmd:"" help:"Restart the voters of whole machines at once, and time the writes meanwhile."`
