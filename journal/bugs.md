@@ -149,3 +149,4 @@ Each has a regression test.
 - A split vote, or a leader that lost its clients or its quorum just before its last follower, made a fast failover take 600 ms. Found on several machines; `sim.TestAnElectionThatFailsIsSoonRepeated`, `sim.TestALeaderThatIsCutOffByDegreesIsReplacedSoon`.
 - A slow follower that had once been ranked among the two prompt ones stayed there, and every round waited for it. Found on several machines; `flow.TestASlowFollowerDoesNotStayPrompt`.
 - A voter with a very slow disk had something to send in every turn, so it never received its own answer to its survey, and `recover` through it could not finish. Found by seed 20 of `sim.TestRandom` at a8146f7; it has no test of its own.
+- A leader that had resigned forgot its successor, and answered `CLUSTERDOWN` until it exited. Stock clients then took it for a crash, and node-redis waited over five seconds at an orderly shutdown. Found by timing those clients; `sim.TestAResignedLeaderRedirectsItsClientsUntilItExits`.

@@ -14,6 +14,10 @@ import (
 // that its shutdown notices and its last replies get out.
 const partingTime = 50 * time.Millisecond
 
+// redirectingTime takes its place in a leader that has clients. A stock client follows a redirect
+// at once, but may take seconds to look for a new leader after a closed connection.
+const redirectingTime = 250 * time.Millisecond
+
 // work ends each turn of the loop: it lets the voter act on what has arrived,
 // and does what the voter asks.
 func (s *server) work() loop.Sleep {
@@ -71,13 +75,19 @@ func (s *server) start(job *voter.Job) {
 
 func (s *server) resign() {
 	s.log.Info("resigning")
+	if s.voter.Leads() && s.clients.Len() > 0 {
+		s.redirects = true
+	}
 	s.voter.Resign(s.loop.Now())
 }
 
-// part stops the loop once partingTime is over, and returns when that is.
+// part stops the loop once the time for parting is over, and returns when that is.
 func (s *server) part(now time.Duration) time.Duration {
 	if s.exitAt == 0 {
 		s.exitAt = now + partingTime
+		if s.redirects {
+			s.exitAt = now + redirectingTime
+		}
 	}
 	if now >= s.exitAt {
 		s.loop.Stop()

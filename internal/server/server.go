@@ -67,16 +67,17 @@ type server struct {
 	holder *holder
 
 	// These belong to the loop.
-	voter    *voter.Voter
-	peers    *peer.Transport
-	clients  *frontend.Service
-	courier  *courier.Courier
-	timings  timings
-	headroom headroom
-	governor *memory.Governor
-	revision revision
-	holdings holdings
-	exitAt   time.Duration // zero until the voter has stopped
+	voter     *voter.Voter
+	peers     *peer.Transport
+	clients   *frontend.Service
+	courier   *courier.Courier
+	timings   timings
+	headroom  headroom
+	governor  *memory.Governor
+	revision  revision
+	holdings  holdings
+	exitAt    time.Duration // zero until the voter has stopped
+	redirects bool          // it led, and had clients, when it was told to resign
 
 	questions chan struct{} // a token for each that HTTP has put to the loop
 	replies   chan struct{} // a token for each holder's reply that awaits the loop

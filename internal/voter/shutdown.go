@@ -26,7 +26,11 @@ func (v *Voter) shutDown() {
 		return
 	}
 	if v.claimant() == nil {
-		v.setRole(&claimant{env: v.env, shared: v.shared})
+		idle := &claimant{env: v.env, shared: v.shared}
+		if leader, ok := v.role.leaderHint(); ok && !v.Leads() {
+			idle.leader = leader // so that clients are redirected until the process exits
+		}
+		v.setRole(idle)
 	}
 	v.coordinator.abandon()
 	v.stopped = true
