@@ -33,6 +33,7 @@ type member struct {
 	// leader is set exactly when Raft says that this node leads, and is of Raft's term.
 	leader                          *leader
 	steppedDownAt, nextAnnouncement time.Duration
+	restUntil                       time.Duration // see answerSurveys
 
 	inbound  inbound
 	received *replica.Replica // a snapshot, while it is being offered to Raft

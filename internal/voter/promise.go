@@ -25,7 +25,13 @@ func (v *Voter) receiveSurvey(from roster.Process, s *Survey) {
 
 // answerSurveys scans the directory once for all who have asked since the last
 // Work. With a scan each, a process with a long log would fall ever further behind.
+//
+// A member whose scan outlasts an election timeout then rests for as long again. Otherwise
+// the surveys could keep it from ever electing a leader, or from answering one.
 func (v *Voter) answerSurveys() {
+	if m := v.member(); len(v.surveys) > 0 && m != nil && !m.hasLeader() && !v.due(m.restUntil) {
+		return
+	}
 	surveys := take(&v.surveys)
 	if len(surveys) == 0 || v.stopped || v.dir.own == nil {
 		return
@@ -52,7 +58,9 @@ func (v *Voter) answerSurveys() {
 		}
 		a.Storage, a.DiskTime = found.Summary, v.disk.DiskTime()
 		if m != nil {
-			a.Live = m.me
+			if a.Live = m.me; v.disk.Scan > v.timing.Election {
+				m.restUntil = v.now + v.disk.Scan
+			}
 		}
 	}
 	for _, s := range surveys {
