@@ -76,3 +76,16 @@ Random runs now have disks that stay slow or nearly full while recovery is deman
 - An attempt to join that stores its copy and then fails leaves that copy until the voter is seated. Each failed roll call leaves two small subdirectories likewise.
 - A second process in a live voter's directory, on a slow disk, makes 50 attempts to read it before it claims, which can take many minutes.
 - Slow syncs are tested with real processes (`test.TestARollCallSucceedsOnSlowDisks`), but slow reads only in the simulator.
+
+## Later: when the slow disk is somebody else's
+A review ran fresh seeds, and three of about 8,000 failed for liveness. Following them up showed that several waits allowed only for the process's own disk.
+
+| what happened | the cure | what else was considered |
+|---|---|---|
+| Two quick voters needed a third with 3 s syncs, and began a new term before each of its votes. 19 of 20 seeds elected nobody in 300 s | after three terms with no leader, each term gets twice as long | the disk times that surveys report. They include claimants' disks, which would slow every election |
+| With that cure and 10 s syncs, 1 seed of 40 still failed: the winner handed over to the preferred voter, and it all began again | no return to the preferred voter while commits wait for a slow follower | remembering the long wait across leaders, which would slow later failovers |
+| With three followers on 4 s syncs, a quick leader answered every write `UNKNOWN` | a round's timeout also grows with the time that the last entry took to commit | growing it whenever a round is given up, which would hold clients up in a partition |
+| Surveys kept a needed voter reading its log, so each new leader lost its quorum | such a voter rests for as long as it read | |
+| A pause passed for a slow disk, and a promiser waited 100 s for a roll call that had ended | it gives up on another promiser's shutdown notice | giving up when another process has that one's address, which a copy can have for ever |
+
+Only the cures were built. The tests are in `internal/sim/slowvote_test.go`, and the last is in `rollcall_test.go`.

@@ -496,3 +496,24 @@ func TestAPromiserDoesNotReadItsLogForACallThatHasLost(t *testing.T) {
 		w.Require("it leaves its disk alone", !looked)
 	})
 }
+
+// A pause inflates a process's idea of its disk, and with it the time for which it would otherwise wait.
+func TestAPromiserGivesUpOnceAnotherHasLeftTheRollCall(t *testing.T) {
+	scenario(t, func(w *World) {
+		a, b, c, d, e := serving(w)
+		noReports := w.Catch(is[voter.Report])
+		restart(&a, &b, &c, &d, &e)
+		promised := func(p *Process) bool { return strings.Contains(p.Status().Reason, "has promised") }
+		w.Await("all five have promised", func() bool { return promised(a) && promised(b) && promised(c) && promised(d) && promised(e) })
+		w.Run(100 * ms) // for the highest of any rival roll calls
+		e.Resign()
+		w.Await("it has stopped", e.Dead)
+		e.Restart()
+		waiting := []*Process{a, b, c, d}
+		w.Require("all but the coordinator, which has reported to itself, give up before their timeouts", w.Within(second, func() bool {
+			waiting = slices.DeleteFunc(waiting, func(p *Process) bool { return !promised(p) })
+			return len(waiting) <= 1
+		}))
+		noReports.Lift()
+	})
+}

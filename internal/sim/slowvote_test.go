@@ -3,8 +3,6 @@ package sim
 import (
 	"testing"
 	"time"
-
-	"example.com/muster/internal/voter"
 )
 
 // With two slots down no roll call is possible, so the election itself must succeed.
@@ -58,13 +56,11 @@ func TestSurveysLeaveAVoterThatReadsSlowlyTimeForAnElection(t *testing.T) {
 		a, b, _, _, slow := serving(w)
 		w.Idle(100 * time.Hour)
 		slow.Dir.Slow(Slowness{Log: 5 * second, Sync: 300 * ms})
-		noElection := w.Catch(is[*voter.Raft])
 		restart(&a, &b)
 		for _, p := range []*Process{a, a, b, b} { // each runs surveys of its own
 			p.Twin(p.Dir.Copy())
 		}
 		w.Run(20 * second)
-		noElection.Lift()
 		serves := func() bool { leader := w.Leader(); return leader != nil && leader.Ready() }
 		for began := w.Now(); !serves(); w.Run(second) {
 			w.Require("a leader serves within twenty of its reads", w.Now()-began < 100*second)

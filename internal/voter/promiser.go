@@ -18,6 +18,7 @@ type promiser struct {
 	term     uint64 // durable: its manifest has the same term
 	order    *Order // nil in an automatic roll call
 	damaged  bool   // see start
+	reported bool
 	heardAt  time.Duration
 	founding inbound
 }
@@ -25,10 +26,20 @@ type promiser struct {
 // work makes a claimant of a promiser whose founding does not come.
 func (p *promiser) work() {
 	if p.due(p.heardAt + 2*p.coordinator.roundTimeout()) {
-		p.log.Warn("no founding followed the promise", "term", p.term)
-		p.coordinator.rollCallFailed(p.term)
-		p.voter.becomeClaimant()
+		p.giveUp()
 	}
+}
+
+func (p *promiser) giveUp() {
+	p.log.Warn("no founding followed the promise", "term", p.term)
+	p.coordinator.rollCallFailed(p.term)
+	p.voter.becomeClaimant()
+}
+
+// deserted reports whether a claim shows that one of the five has shut down while this
+// one has yet to report. Waiting is then useless, and keeps every other roll call from starting.
+func (p *promiser) deserted(slot int, c *Claim) bool {
+	return !p.reported && c.Storage.ShutDown(p.dir.manifest.Ballot.Promisers[slot].Boot)
 }
 
 func (p *promiser) receive(from roster.Process, body Body) {
@@ -36,6 +47,10 @@ func (p *promiser) receive(from roster.Process, body Body) {
 	switch body := body.(type) {
 	case *Report:
 		err = p.report(from, body)
+	case *Claim:
+		if p.deserted(from.Slot, body) {
+			p.giveUp()
+		}
 	case *BeginEra:
 		err = p.found(body)
 	}
@@ -52,7 +67,7 @@ func (p *promiser) report(coordinator roster.Process, r *Report) error {
 	}
 	found, err := p.dir.checkAndScan()
 	if err == nil && found.Term == r.Term {
-		p.heardAt = p.now
+		p.heardAt, p.reported = p.now, true
 		p.tell(coordinator, &Answer{Nonce: r.Nonce, Seal: p.dir.seal(), Level: p.cfg.Level, Storage: evidence.Summary{Last: found.Last}})
 	}
 	return err
