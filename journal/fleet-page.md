@@ -68,7 +68,9 @@ every 2 s, from the same machine.
 | with the page | 4.54, 4.82, 4.58, 4.61 | 7.9, 8.6, 7.8, 8.0 | 21.6, 20.7, 17.7, 18.9 |
 
 The medians of cores and of p99 rose by 2.5%, which is within the spread of the runs. The p99.9 looks really worse, 20 ms against 13, and the cause has not been found.
-A look asks every voter at the same instant, so spreading it over the pause is the first thing to try.
+A look then asked every voter at the same instant. It now asks the groups in turn, over half of the interval or 2 s, whichever is less. The whole interval would make a report's
+first group too old. **Whether that brings p99.9 down has not been measured:** no quiet machine was free. The rates are still true: four groups that were offered 6,000 reads
+a second showed 5,938 to 6,075 in five samples.
 
 Nothing was added to the path of a request. Memory, processor time and free space are read outside the voter's loop, and a status waits at most 50 ms for a disk that hangs.
 

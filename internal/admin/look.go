@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	// lookTimeout bounds a look at any number of groups. Every question is
-	// asked as soon as its address is known, so frozen voters cost it once.
+	// lookTimeout bounds a look at a group, and groups do not wait for each other. Every
+	// question is asked as soon as its address is known, so frozen voters cost it once.
 	lookTimeout = 2 * time.Second
 	// namePatience is how long names have to answer before bound addresses are asked.
 	namePatience = lookTimeout / 4
@@ -40,12 +40,20 @@ func (a answer) detour() int {
 
 // Look asks the processes of some groups about themselves, all at once.
 func (c *Client) Look(ctx context.Context, numbers ...int) []*Group {
-	ctx, cancel := context.WithTimeout(ctx, lookTimeout)
-	defer cancel()
+	return c.lookInTurn(ctx, 0, numbers)
+}
+
+// lookInTurn starts on each group a gap after the one before, without waiting for its answers.
+func (c *Client) lookInTurn(ctx context.Context, gap time.Duration, numbers []int) []*Group {
 	groups := make([]*Group, len(numbers))
 	var looks sync.WaitGroup
 	for i, number := range numbers {
-		looks.Go(func() { groups[i] = judge(number, c.fleet.Peers(number), c.search(ctx, number)) })
+		looks.Go(func() {
+			pause(ctx, time.Duration(i)*gap)
+			ctx, cancel := context.WithTimeout(ctx, lookTimeout)
+			defer cancel()
+			groups[i] = judge(number, c.fleet.Peers(number), c.search(ctx, number))
+		})
 	}
 	looks.Wait()
 	return groups

@@ -50,6 +50,10 @@ func (a *Activity) Add(other Activity) {
 
 // Watch reports on the given groups, or with none on all, again and again until
 // ctx ends or show fails. The first report comes without a load.
+//
+// Voters that share a machine would delay their clients if they all answered at once, so
+// the groups are asked in turn. Each is asked at the same offset from every report's time,
+// which keeps the rates true.
 func (c *Client) Watch(ctx context.Context, every time.Duration, numbers []int, show func(*Report, *Sample) error) error {
 	var m meter
 	for {
@@ -57,16 +61,24 @@ func (c *Client) Watch(ctx context.Context, every time.Duration, numbers []int, 
 			c.Close()
 			c = NewClient(f) // the fleet has been resized
 		}
-		report, err := c.Report(ctx, numbers...)
+		watched := numbers
+		if len(watched) == 0 {
+			watched = c.everyGroup()
+		}
+		began, gap := time.Now(), min(every/2, longestSpread)/time.Duration(len(watched))
+		report, err := c.report(began, c.lookInTurn(ctx, gap, watched))
 		if err != nil || ctx.Err() != nil {
 			return err
 		}
 		if err := show(report, m.sample(report)); err != nil {
 			return err
 		}
-		pause(ctx, every)
+		pause(ctx, every-time.Duration(len(watched)-1)*gap)
 	}
 }
+
+// longestSpread bounds how much older the news of a report's first group is than that of its last.
+const longestSpread = 2 * time.Second
 
 // forgetAfter is how long a meter remembers a process that does not answer.
 const forgetAfter = 5 * time.Minute
