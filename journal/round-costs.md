@@ -93,3 +93,30 @@ The same machine, one build after the other, with `costs --rate 200000 --duratio
 
 Neither kept up with 260,000. The backlog at 330,000 puts the new build's throughput 4 to 8% lower, client included, where 3% was allowed. A profile shows no single cause:
 compaction takes 0.8% of a group, and hash slots 0.4%. In memory alone, a command takes 7 to 20% longer to parse, weigh and apply. The hash slot is now computed four bytes at a time, which these runs include.
+
+### Counting instructions
+
+The machine was too busy to time anything, so this counts instructions. Run a benchmark twice, with different `-test.benchtime`, and divide the difference by the extra commands:
+
+    go test -c ./internal/frontend
+    GOGC=off GODEBUG=asyncpreemptoff=1 GOMAXPROCS=1 valgrind --tool=cachegrind --cache-sim=no ./frontend.test -test.run - -test.bench 'SteadyLoad$' -test.benchtime 3000x
+
+| instructions for each command | `47451f2` | aa86c6a | 36554d8 |
+|---|--:|--:|--:|
+| `SteadyLoad`: parse, weigh, apply and reply | 6,804 | 7,565 (+11%) | **6,718** (−1%) |
+| the same in capitals and with `SESSION.DESCRIBE`, as the Go client sends | 7,097 | 7,857 (+11%) | **6,939** (−2%) |
+| `Store/sessions=22500`: the store alone | 3,613 | 3,785 (+5%) | **3,395** (−6%) |
+
+The guess had been that the new features do some work twice. They do little of that. Weighing looks a record up only in a store that has held a large one, and applying
+checks a hash slot only after a move. A write's hash slot is computed a second time for its remembered reply, but followers need that too, and it is not in the log.
+The 760 extra instructions were spread over many functions, so they were won back in older code:
+
+- **The first step, to 7,008.** An op's eight numbers are decoded in one loop, and a short field without a second call. An empty field is not copied. A header's
+  first byte is checked outside its loop, a number of one digit is written directly, and an option is compared without being copied.
+- **The second, to 6,718.** A command is first looked up as it was sent, in capitals or in small letters. A call is cleared in place, where it had been built and copied
+  (105 instructions). An op's fields no longer pass through an array.
+- **Not done: keeping a key's bucket from the prefetch.** It would save a hash and a look-up in cached memory, but an earlier op of the batch can change the chain, and every write would need another argument.
+
+**This does not show that the peak is back, and it probably is not all back.** The peak was not measured again. In `perf` of a real group at 60,000 a second with TLS, after these changes,
+reading commands is 4% of the voters' CPU, replying 3%, and the store 20%, much of that in cache misses. A tenth of their instructions is at most 3% of a group.
+Copying bytes alone is 14%, for TLS, Raft's messages, the log and replies. The client took as much CPU as the five voters, and the 4 to 8% included it.
