@@ -112,3 +112,22 @@ func TestAResizedFleetIsAsQuietAsANewOne(t *testing.T) {
 		t.Errorf("%d datagrams; want one digest a voter every %v", f.datagrams, maxRepairGap)
 	}
 }
+
+// Ten groups are each given hash slots forty times, as when 400 groups become 410.
+func TestAStreamOfMovesIsGatheredIntoFewRumours(t *testing.T) {
+	f, m := newFullFleet(t), keyspace.Even(fullFleet)
+	for hashSlot := range 400 {
+		target := fullFleet - 1 - hashSlot%10
+		m = m.With(keyspace.Range{First: 40 * hashSlot, Last: 40 * hashSlot, Group: target, Epoch: 1})
+		f.publish(owning(f.defaults[target], target, m))
+		f.run(10 * time.Millisecond)
+	}
+	var want []groupRoute
+	for group := fullFleet - 10; group < fullFleet; group++ {
+		want = append(want, groupRoute{group, new(owning(f.defaults[group], group, m))})
+	}
+	await(t, f, 1, 4*maxRepairGap, want...)
+	if most := len(f.voters) * 60; f.datagrams > most {
+		t.Errorf("%d datagrams; want at most %d", f.datagrams, most)
+	}
+}

@@ -40,7 +40,8 @@ type node struct {
 
 	neighbours []int        // voters, each numbered slots*group + slot
 	news       map[int]bool // groups whose routes the neighbours are owed
-	nextRumour time.Duration
+	urgent     bool         // some of that is not about hash slots
+	lastRumour time.Duration
 
 	sums       [buckets]uint32 // of current
 	nextRepair time.Duration
@@ -58,7 +59,7 @@ type envelope struct {
 }
 
 func newNode(cfg Config, random *rand.Rand, now time.Duration) *node {
-	n := &node{Config: cfg, random: random, news: make(map[int]bool)}
+	n := &node{Config: cfg, random: random, news: make(map[int]bool), lastRumour: now - time.Hour}
 	n.adopt(cfg.Layout)
 	n.hurry(now)
 	return n
@@ -163,6 +164,7 @@ func (n *node) list(r groupRoute) {
 	}
 	n.sums[r.group%buckets] ^= checksum(r.group, old) ^ checksum(r.group, r.Route)
 	n.news[r.group] = true
+	n.urgent = n.urgent || r.Claims == old.Claims || r.Leader != old.Leader || r.Members != old.Members
 	if r.group == n.Group {
 		n.discover(r.Members[:]...)
 	}
@@ -194,9 +196,9 @@ func (n *node) receive(now time.Duration, m message) (answer message) {
 // work returns what is due to be sent. Call it after every input, and at wake.
 func (n *node) work(now time.Duration) (envelopes []envelope, wake time.Duration) {
 	n.overrule(now)
-	if len(n.news) > 0 && now >= n.nextRumour {
+	if len(n.news) > 0 && now >= n.nextRumour() {
 		envelopes = append(envelopes, n.rumour())
-		n.nextRumour = now + rumourGap
+		n.lastRumour, n.urgent = now, false
 	}
 	if now >= n.nextRepair {
 		envelopes = append(envelopes, n.repair(now))
@@ -206,12 +208,19 @@ func (n *node) work(now time.Duration) (envelopes []envelope, wake time.Duration
 	}
 	wake = n.nextRepair
 	if len(n.news) > 0 {
-		wake = min(wake, n.nextRumour)
+		wake = min(wake, n.nextRumour())
 	}
 	if n.overruleAt != 0 {
 		wake = min(wake, n.overruleAt)
 	}
 	return envelopes, wake
+}
+
+func (n *node) nextRumour() time.Duration {
+	if n.urgent {
+		return n.lastRumour + rumourGap
+	}
+	return n.lastRumour + max(rumourGap, time.Duration(n.voters())*movesGapPerVoter)
 }
 
 func (n *node) rumour() envelope {

@@ -14,7 +14,7 @@ import (
 //
 //   - No unchecked route is ever used: Map.Route checks it first.
 //   - An unchecked route displaces nothing. It rests on the one before it, which takes its place if it is forged.
-//   - It hides nothing. A different route that is no newer has it checked.
+//   - It hides nothing. An unknown route that it would outrank has it checked.
 //   - It differs from the one before only in its leader and stamp, so addresses and claims are always checked.
 //   - A voter that finds a forgery, or is told that it sent one, checks everything for waryTime. So forgeries die out.
 //
@@ -85,12 +85,23 @@ func (r *Route) verified() *Route {
 	return r
 }
 
+// restsOn reports whether old is r, is beneath it, or is outdated by the checked route at the bottom. Repair
+// brings many such routes during a wave of elections, and no forgery above them could be hiding them.
+func (r *Route) restsOn(old *Route) bool {
+	for ; r.doubt != nil; r = r.doubt.previous {
+		if r.signature == old.signature && r.Stamp == old.Stamp && r.samePlaces(old) {
+			return true
+		}
+	}
+	return !old.supersedes(r)
+}
+
 // screen drops a message's routes that are no news or are forged, and reports whether there was a
 // forgery. If it may, it leaves an election unchecked. It does not need the lock.
 func (n *node) screen(m *message, current *Map, mayDefer bool) (sawForgery bool) {
 	m.routes = slices.DeleteFunc(m.routes, func(r groupRoute) bool {
 		listed := current.listed[r.group]
-		if !r.supersedes(listed) && (r.signature != listed.signature || listed.supersedes(r.Route)) {
+		if !r.supersedes(listed) && !listed.restsOn(r.Route) {
 			listed = listed.checked()
 		}
 		if !r.supersedes(listed) {
