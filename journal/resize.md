@@ -40,6 +40,25 @@ A connection carries all of a group's calls, and `MOVED` used to mean that its l
 would cost every client hundreds of fetches in a large resize, so an unordered connection is given the group's number as a fourth word, and corrects one entry.
 A client that was idle while its group was retired gets no redirect at all. It asks others who leads that group, as after a crash, and the answer carries the group's anchor, which shows that the map is old.
 
+## Figures
+
+On one 32-core AMD EPYC virtual machine that ran nothing else, at db16aa5, three runs of each. Two of the three aims were missed or not shown.
+
+| | runs | aim |
+|---|---|---|
+| the idle map's upkeep, 400 groups and then 410 (`go test -bench Idle ./internal/routes`) | 0.37 and 0.39 cores; 0.32 and 0.34; 0.32 and 0.32 | at most half as much again: **met** |
+| 400 idle groups become 410 (`tools/measure/resize.sh ./muster DIR 400 410 5`) | stopped after two minutes, start included, with the resize unfinished each time | **missed** |
+| 40 groups become 50, and 40 again, under 85,000 calls a second (`resize.sh ./muster DIR 40 50 32 --keep`) | 22 to 24 s, and 11 to 12 s, for 210 MiB each way. No call failed, and no answer was wrong | under two minutes: met |
+| write p99 in the worst 10 s of that, and the longest call | 508, 885 and 688 ms; 680 to 1,081 ms | 15 ms and 100 ms: **missed** |
+
+The load ended before the shrinking did, so those latencies are mostly of growing. The median write took 30 to 42 ms, with 250 voters on one disk, and no group's longest gap was over 91 ms.
+So we suspect the machine and the generator's 4,096 callers more than the moves, but we made no run without a resize, and do not know. [scale.md](../docs/scale.md) is for runs on several machines.
+
+**Why 400 did not become 410.** Each move changed a route, and each change was a rumour that woke the whole fleet. With 100 groups growing to 110 on a crowded machine, the resize took 18 s, 119 core-seconds and
+213,000 datagrams: four for each voter and move. That cost grows with the square of the fleet. News that is only of hash slots is now passed on at most once in as many milliseconds as there are voters.
+On the fake clock, with 2,000 voters, 400 moves in four seconds then cost 102,000 datagrams and not 446,000, and the last voter knows 6.2 s afterwards and not 0.8 s
+(`TestAStreamOfMovesIsGatheredIntoFewRumours`). Sources redirect meanwhile, but listings may wait that long. **The run with 2,000 real voters has not been repeated since.**
+
 ## What went wrong
 
 - The drill passed with a bug that would have left hash slots frozen for ever: `recover` passed on unfinished orders without their signatures. Its scene recovered a source that still had its freeze. A test now wipes all five disks.

@@ -97,6 +97,24 @@ routes, and so checks nothing: 0.23 cores, against 0.27 unsigned. The tables fur
 We had hoped to delete two things, and could not. `hints.key` keeps strangers from having a voter check signatures, or answer a small digest with the whole map.
 And a leader must still overrule a route that its own group signed, before it was restored from backups.
 
+## Cheaper elections
+Checking 800,000 signatures made a wave of elections ten times dearer. We built two remedies, and ran them one after another on an idle 32-core AMD EPYC virtual machine
+(`go test -bench Spread -benchtime 2x ./internal/routes`, three runs). The figures are core-seconds; with 32 cores rumours are gathered less, so they are above those for seven.
+
+| | one election | 400 at one instant | until all know all |
+|---|---|---|---|
+| check each on arrival | 0.39 to 0.41 | 99 to 110 | 3.9 to 4.4 s |
+| check a datagram's routes in one batch, with ed25519consensus (737d8c6, since removed) | 0.38 to 0.41 | 67 to 75 | 2.6 to 3.2 s |
+| **followers check a route only when it is used or contradicted** (db16aa5) | 0.20 to 0.21 | 61 to 68 | 2.6 to 3.0 s |
+
+We chose the last. It also halves the common case of one election, where a batch has nothing to gather, and needs no library. `signature.go` has the rules that keep it safe. A forger can
+make the fleet check everything again, and gains nothing else. Leaders check at once, because `CLUSTER SLOTS` would otherwise stop one for 20 ms.
+
+We had hoped for a fifth of the cost, and got three fifths. In this benchmark every group's leader changes in each wave, so two voters of five check everything. We also believe that repair's answers, which
+bring old routes during a wave, were being taken for contradictions. A route that a voter already has no longer is, but that has not been measured.
+
+Rejected without building: checking a sample, since a forged route would then sometimes be used; and a hash chain for each slot, which needs signed anchors first and does not bind the term.
+
 ## Limits
 - If UDP is blocked, maps stay as in `fleet.toml` and clients pay redirects. Five moved processes then cannot meet.
 - A fleet of one group has nobody else to meet at: one process must be at an address that the others know.

@@ -17,6 +17,10 @@ const (
 	// change never waits for it; a wave of elections is gathered by it.
 	rumourGap = 150 * time.Millisecond
 
+	// movesGapPerVoter takes the place of rumourGap while all the news is of hash slots. A resize makes such
+	// news for as long as it lasts, and each rumour wakes the whole fleet. Meanwhile the sources redirect.
+	movesGapPerVoter = time.Millisecond
+
 	// overruleAfter is longer than a deposed leader goes on believing that it leads.
 	overruleAfter = 5 * time.Second
 )

@@ -88,7 +88,7 @@ func (r *Route) verified() *Route {
 // restsOn reports whether old is r, is beneath it, or is outdated by the checked route at the bottom. Repair
 // brings many such routes during a wave of elections, and no forgery above them could be hiding them.
 func (r *Route) restsOn(old *Route) bool {
-	for ; r.doubt != nil; r = r.doubt.previous {
+	for ; r.deferred != nil; r = r.deferred.previous {
 		if r.signature == old.signature && r.Stamp == old.Stamp && r.samePlaces(old) {
 			return true
 		}
