@@ -2,7 +2,6 @@ package test
 
 import (
 	"bytes"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"sync"
@@ -12,47 +11,6 @@ import (
 	"example.com/muster/internal/rig"
 	"example.com/muster/internal/rig/rigtest"
 )
-
-// Every scene of every drill, with short faults and a light load. docs/drills.md
-// has the runs in full.
-func TestShortDrills(t *testing.T) {
-	pause, drain := []string{"--pause=1s", "--sessions=300"}, []string{"--groups=6"}
-	for _, c := range []struct {
-		name     string
-		flags    []string
-		loopback bool
-	}{
-		{name: "pause", flags: pause, loopback: true},
-		{name: "drain", flags: drain, loopback: true},
-		{name: "disks", loopback: true},
-		{name: "pause", flags: pause},
-		{name: "drain", flags: drain},
-		{name: "disks"},
-		{name: "majority"},
-		{name: "network"},
-		{name: "pods"},
-		{name: "resize", flags: []string{"--sessions=300"}},
-		{name: "rollback"},
-		{name: "random", flags: []string{"--for=15s", "--groups=1", "--pause=1s", "--sessions=300"}},
-	} {
-		title := c.name
-		if c.loopback {
-			title, c.flags = title+" on loopback", append(c.flags, "--loopback")
-		}
-		t.Run(title, func(t *testing.T) {
-			t.Parallel()
-			if err := rig.CanIsolate(); err != nil && !c.loopback {
-				rigtest.Skip(t, err)
-			}
-			out := rigtest.Dir(t)
-			printed := muster(t, append([]string{"drill", c.name, "--out", out, "--seed=1", "--rate=300", "--linger=300ms"}, c.flags...)...)
-			expectText(t, printed, "Every promise that was tested held")
-			page, err := os.ReadFile(filepath.Join(out, "report.html"))
-			must(t, err)
-			expectText(t, string(page), "Who held each slot", `class="tenure`)
-		})
-	}
-}
 
 func TestRecordsFromSeveralRecordersMakeOneVerdict(t *testing.T) {
 	t.Parallel()

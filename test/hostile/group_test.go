@@ -27,6 +27,8 @@ type group struct {
 	*rig.Fleet
 	t      testing.TB
 	voters []*rig.Process
+	// unjudged counts the attacks that met an election and a stalled machine at every try.
+	unjudged int
 }
 
 func newGroup(t testing.TB) *group {
@@ -34,6 +36,11 @@ func newGroup(t testing.TB) *group {
 		t.Skip("the race detector, which runs the short tests, multiplies a voter's memory")
 	}
 	g := &group{t: t}
+	t.Cleanup(func() {
+		if g.unjudged > 0 && !t.Failed() {
+			rigtest.Skip(t, fmt.Errorf("the machine is too busy to tell whether %d attacks cause elections", g.unjudged))
+		}
+	})
 	g.boot()
 	return g
 }

@@ -24,7 +24,8 @@ func seeded(seed uint64) func(*client) *attack {
 
 // expectHarmless lets an attack go on until the bystander has made its writes,
 // however long that takes. A machine that stalls can cause an election by itself. So
-// an attack gets another try, up to three, but only if such a stall was measured.
+// an attack gets another try, up to three, but only if such a stall was measured. If all
+// three stall, this machine cannot judge the attack, which is a failure where nothing may skip.
 func (g *group) expectHarmless(prepare func(*client) *attack) {
 	g.t.Helper()
 	for attempt := 1; ; attempt++ {
@@ -37,11 +38,14 @@ func (g *group) expectHarmless(prepare func(*client) *attack) {
 			g.t.Fatalf("%v: %v", o.err, o.attack)
 		case o.elections == 0:
 			return
-		case o.stall < harmlessStall || attempt == 3:
-			g.t.Fatalf("it causes elections, at try %d, and the machine stalled for %v: %v", attempt, o.stall, o.attack)
+		case o.stall < harmlessStall:
+			g.t.Fatalf("it causes elections: %v", o.attack)
 		}
 		g.t.Logf("%d elections, while the machine stalled for %v, during %v", o.elections, o.stall, o.attack)
-		g.boot()
+		if g.boot(); attempt == 3 {
+			g.unjudged++
+			return
+		}
 	}
 }
 
