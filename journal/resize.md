@@ -57,7 +57,8 @@ So we suspect the machine and the generator's 4,096 callers more than the moves,
 **Why 400 did not become 410.** Each move changed a route, and each change was a rumour that woke the whole fleet. With 100 groups growing to 110 on a crowded machine, the resize took 18 s, 119 core-seconds and
 213,000 datagrams: four for each voter and move. That cost grows with the square of the fleet. News that is only of hash slots is now passed on at most once in as many milliseconds as there are voters.
 On the fake clock, with 2,000 voters, 400 moves in four seconds then cost 102,000 datagrams and not 446,000, and the last voter knows 6.2 s afterwards and not 0.8 s
-(`TestAStreamOfMovesIsGatheredIntoFewRumours`). Sources redirect meanwhile, but listings may wait that long. **The run with 2,000 real voters has not been repeated since.**
+(`TestAStreamOfMovesIsGatheredIntoFewRumours`). The same 100 groups became 110 in 5.9 s, with 49 core-seconds and 40,000 datagrams (one run, on a machine whose other load varied).
+Sources redirect meanwhile, but listings may wait that long. **The run with 2,000 real voters has not been repeated since.**
 
 ## What went wrong
 
