@@ -78,7 +78,7 @@ Random runs now have disks that stay slow or nearly full while recovery is deman
 - Slow syncs are tested with real processes (`test.TestARollCallSucceedsOnSlowDisks`), but slow reads only in the simulator.
 
 ## Later: when the slow disk is somebody else's
-A review ran fresh seeds, and three of about 8,000 failed for liveness. Following them up showed that several waits allowed only for the process's own disk.
+A review ran fresh seeds, and three of 9,000 failed for liveness. Following them up showed that several waits allowed only for the process's own disk.
 
 | what happened | the cure | what else was considered |
 |---|---|---|
