@@ -186,7 +186,7 @@ func overload(g *group, v []*process) {
 	flood := g.newCrew()
 	defer flood.stop()
 	for lane := range uint64(lanes) {
-		l := g.newLink()
+		l := g.groups[g.number%groups].newLink() // the third group has no sessions of its own
 		l.unordered = lane%2 == 0
 		flood.run(func(ctx context.Context) { l.runLane(ctx, lanes+lane, 6000) })
 	}
