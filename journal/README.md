@@ -58,6 +58,7 @@ One file for each key decision: the problem, the options with their numbers, the
 | [simulator](simulator.md) | the production code under 100,000 seeds, and what random search misses |
 | [pinning](pinning.md) | golden formats, trace digests, and tying an acknowledgement to the real sync |
 | [drills](drills.md) | faults under load, and judging the record |
+| [audit](audit.md) | attacking the promises from outside, and the earlier runs |
 | [pods](pods.md) | why voters use the host's network on Kubernetes, and how that is tested without Kubernetes |
 | [harnesses](harnesses.md) | which launchers and fault injectors were merged, and which stay apart |
 | [shipped](shipped.md) | running the image and the systemd unit with no registry, and what that found |
