@@ -25,10 +25,12 @@ type positions struct {
 }
 
 // firstError chooses among the errors of a call's steps. A loss is reported
-// only once, so it comes before any other.
+// only once, so it comes before any other. A write that may have been applied comes next.
 func firstError(errs ...error) error {
-	if i := slices.IndexFunc(errs, func(err error) bool { return errors.Is(err, ErrLost) }); i >= 0 {
-		return errs[i]
+	for _, important := range [...]error{ErrLost, ErrUnknown} {
+		if i := slices.IndexFunc(errs, func(err error) bool { return errors.Is(err, important) }); i >= 0 {
+			return errs[i]
+		}
 	}
 	return cmp.Or(errs...)
 }

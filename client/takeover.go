@@ -110,7 +110,7 @@ func (s *Store[T]) TakeOver(ctx context.Context, filter Filter, heir func(Info) 
 	}
 	err := s.client.everywhere(ctx, takeOverGroups, func(anchor string) (failure error) {
 		for page, err := range s.client.pages(ctx, anchor, filter) {
-			if errors.Is(err, errStale) && !errors.Is(failure, ErrLost) {
+			if errors.Is(err, errStale) && !errors.Is(failure, ErrLost) && !errors.Is(failure, ErrUnknown) {
 				return err // its hash slots will be listed again, so a handover that failed gets another try
 			} else if err != nil {
 				return firstError(failure, err)

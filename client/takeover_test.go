@@ -1,0 +1,48 @@
+package client_test
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.com/muster/client"
+)
+
+// A second listing does not show a session that has changed hands, so it cannot settle such a handover.
+func TestTakeOverReportsAnUnknownHandoverThoughItsListingGoesStale(t *testing.T) {
+	t.Parallel()
+	s := &stage{script: &script{}}
+	sessions := client.Bytes(s.connect(t, client.Options{}))
+	var creates errgroup.Group
+	creates.SetLimit(64)
+	for i := range 1200 { // more than one page
+		creates.Go(func() error {
+			_, err := sessions.Create(t.Context(), fmt.Sprint("{stale}", i), "smf-stale", nil)
+			return err
+		})
+	}
+	if err := creates.Wait(); err != nil {
+		t.Fatal(err)
+	}
+	play := func(command string, mishaps ...mishap) {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.script = &script{command: command, mishaps: mishaps}
+	}
+	play("session.handover", lostReply, func(func() error) error {
+		play("session.list", says("STALE the hash slots have changed"))
+		return errorReply("ERR this ends the call")
+	})
+	first := true
+	_, err := sessions.TakeOver(t.Context(), client.Filter{Owner: "smf-stale"}, func(client.Info) (heir string) {
+		if first {
+			first, heir = false, "smf-heir"
+		}
+		return heir
+	})
+	if !errors.Is(err, client.ErrUnknown) {
+		t.Errorf("TakeOver returned %v", err)
+	}
+}
