@@ -140,8 +140,19 @@ func TestRedisTools(t *testing.T) {
 	}
 
 	// redis-benchmark counts errors as operations, so see that the keys are there.
-	leaderPort := strconv.Itoa(f.Leader(f.Processes()[:fleet.Slots]...).Port)
-	out := run(t, benchmark, "--cluster", "-p", leaderPort, "-t", "set,get", "-n", "3000", "-r", "1000", "-c", "12", "-q")
+	var out string
+	f.Await("redis-benchmark runs with no change of leader", func() error {
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+		defer cancel()
+		leaderPort := strconv.Itoa(f.Leader(f.Processes()[:fleet.Slots]...).Port)
+		printed, err := exec.CommandContext(ctx, benchmark,
+			"--cluster", "-p", leaderPort, "-t", "set,get", "-n", "3000", "-r", "1000", "-c", "12", "-q").CombinedOutput()
+		// It knows only the leaders that it began with, and a busy machine can cause an election.
+		if out = string(printed); err != nil && !strings.Contains(out, "could not find node with ID") {
+			t.Fatalf("redis-benchmark: %v\n%s", err, out)
+		}
+		return err
+	})
 	expectText(t, out, "3 master nodes", "SET:", "GET:", "requests per second")
 	if keys, err := newLedger(t, f).client.DBSize(t.Context()).Result(); err != nil || keys < 500 {
 		t.Errorf("the benchmark left %d keys, %v", keys, err)

@@ -94,9 +94,17 @@ func hoardReplies(g *group) {
 
 // catchUpWhenFull rewrites a nearly full store while two voters at a time need its snapshot.
 func catchUpWhenFull(g *group) {
-	keys := g.fill("full:", 1000)
+	var keys []string
+	used, limit := 0, g.info("maxmemory")
+	g.Await("the store is full", func() error { // OOM may come sooner, while an earlier stage's buffers await collection
+		keys = append(keys, g.fill(fmt.Sprint("full", len(keys), ":"), 1000)...)
+		if used = g.info("used_memory"); used < limit*19/20 {
+			return fmt.Errorf("it has %d of %d bytes", used, limit)
+		}
+		return nil
+	})
+	g.t.Logf("%d keys were sent, and the store has %d of %d bytes", len(keys), used, limit)
 	// The last pipeline may have gone well past the limit. Leave the store a twentieth short of it.
-	used, limit := g.info("used_memory"), g.info("maxmemory")
 	spare := len(keys) - len(keys)*min(used, limit)/used*19/20
 	g.remove(keys[:spare])
 	keys = keys[spare:]
