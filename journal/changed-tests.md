@@ -45,10 +45,10 @@ The tests pass as restored, and the audit's runs are in docs/audit.md. One run f
   Its test now sends twelve surveys over the minute instead of one.
 - `TestNothingIsAllocatedPerCommand` allowed 20 allocations for 300 commands, only because the race detector makes `sync.Pool` forget. With
   smaller bursts that came to 24. It now allows 2: on average in an ordinary build, and in the best of 200 runs under the race detector.
-- Package `test` ran into the ten-minute limit under the race detector on a crowded machine, because its other tests waited for the slowest
+- Package `test` ran into the ten-minute limit on a crowded machine, both on two cores and under the race detector, because its other tests waited for the slowest
   drill. The drills are now `test/drills`.
 - On two crowded cores `test/hostile` met elections before its attack had begun. An attack that meets a measured stall at all three tries now
   makes the test skip, once the other attacks have been judged. In CI, where nothing may skip and the package runs alone, it still fails.
 - `redis-benchmark` gives up when a leader changes, which a busy machine can cause. `TestRedisTools` starts it again after that one message.
-- In one run of the memory test no follower needed a snapshot. The likely cause is an early `OOM`, while the previous stage's buffers awaited
-  collection. The test now fills until `INFO` shows a full store.
+- With its store full again, the memory test twice found that no follower had needed a snapshot. A first guess, that the store had not been
+  filled, was wrong. A rewrite counted a key as done even if it had got `OOM`. It now sends each such key again.

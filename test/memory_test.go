@@ -94,27 +94,25 @@ func hoardReplies(g *group) {
 
 // catchUpWhenFull rewrites a nearly full store while two voters at a time need its snapshot.
 func catchUpWhenFull(g *group) {
-	var keys []string
-	used, limit := 0, g.info("maxmemory")
-	g.Await("the store is full", func() error { // OOM may come sooner, while an earlier stage's buffers await collection
-		keys = append(keys, g.fill(fmt.Sprint("full", len(keys), ":"), 1000)...)
-		if used = g.info("used_memory"); used < limit*19/20 {
-			return fmt.Errorf("it has %d of %d bytes", used, limit)
-		}
-		return nil
-	})
-	g.t.Logf("%d keys were sent, and the store has %d of %d bytes", len(keys), used, limit)
-	// The last pipeline may have gone well past the limit. Leave the store a twentieth short of it.
-	spare := len(keys) - len(keys)*min(used, limit)/used*19/20
-	g.remove(keys[:spare])
-	keys = keys[spare:]
+	keys := g.fill("full:", 1000)
+	// The last pipeline was partly refused, and may have gone past the limit. Leave the store a twentieth short of that.
+	stored, err := direct(g.t, g.Leader(g.voters...)).DBSize(g.t.Context()).Result()
+	g.must(err)
+	used, limit := g.info("used_memory"), g.info("maxmemory")
+	kept := min(len(keys), int(stored)*min(used, limit)/used*19/20)
+	g.remove(keys[kept:])
+	keys = keys[:kept]
 	value := strings.Repeat("w", 1000)
 	rewrite := func() {
-		sent := 0
+		rest := keys
 		g.Await("every key has been rewritten", func() error { // OOM is in order while memory is short
-			rest := keys[sent:]
-			if sent += g.pipeline(len(rest), func(i int) []any { return []any{"SET", rest[i], value} }); sent < len(keys) {
-				return fmt.Errorf("OOM after %d", sent)
+			sent, refused := g.pipelineRefusals(len(rest), func(i int) []any { return []any{"SET", rest[i], value} })
+			var again []string
+			for _, i := range refused {
+				again = append(again, rest[i])
+			}
+			if rest = append(again, rest[sent:]...); len(rest) > 0 {
+				return fmt.Errorf("OOM with %d left", len(rest))
 			}
 			return nil
 		})
@@ -178,9 +176,15 @@ func (g *group) remove(keys []string) {
 // pipeline sends up to n commands that are safe to repeat, a few MiB at a time, and
 // returns how many it sent. It stops after the first pipeline in which one got OOM.
 func (g *group) pipeline(n int, command func(i int) []any) (sent int) {
+	sent, _ = g.pipelineRefusals(n, command)
+	return sent
+}
+
+// pipelineRefusals is like pipeline, and also returns which commands got OOM.
+func (g *group) pipelineRefusals(n int, command func(i int) []any) (sent int, refused []int) {
 	leader := direct(g.t, g.Leader(g.running()...))
 	atOnce := min(10_000, (4<<20)/len(fmt.Sprint(command(0)...)))
-	for full := false; sent < n && !full; sent = min(sent+atOnce, n) {
+	for ; sent < n && len(refused) == 0; sent = min(sent+atOnce, n) {
 		g.Await("a pipeline is answered", func() error {
 			cmds, _ := leader.Pipelined(g.t.Context(), func(p redis.Pipeliner) error {
 				for i := sent; i < min(sent+atOnce, n); i++ {
@@ -188,9 +192,10 @@ func (g *group) pipeline(n int, command func(i int) []any) (sent int) {
 				}
 				return nil
 			})
-			for _, cmd := range cmds {
+			refused = nil
+			for i, cmd := range cmds {
 				if err := cmd.Err(); redis.HasErrorPrefix(err, "OOM") {
-					full = true
+					refused = append(refused, sent+i)
 				} else if err != nil && !redis.HasErrorPrefix(err, "NOTFOUND") {
 					leader = direct(g.t, g.Leader(g.running()...))
 					return err
@@ -199,7 +204,7 @@ func (g *group) pipeline(n int, command func(i int) []any) (sent int) {
 			return nil
 		})
 	}
-	return sent
+	return sent, refused
 }
 
 // info returns a figure from the leader's INFO.
