@@ -21,6 +21,7 @@
 - The overload fault had stopped causing any shedding, since only unordered connections are shed. Half of its connections are now unordered, and the commands shed are counted: 5,000 to 33,000 in a fleet that meets it.
 - Only a few of the twelve short silences in a fault depose the leader on a crowded machine, where the timeout adapts to the noise. The count is printed.
 - Seed 4 dealt the overload to the third group, which has no sessions of its own, and the audit crashed without a verdict. It now floods with the first group's sessions.
+- The next run hung in that fault: a redirect to another group has a fourth word on an unordered connection, which the audit took for the address.
 - With a broken build, each step of the upgrade waited its full minute. A fleet's run now ends when a group first stays down.
 
 ## Broken builds

@@ -52,8 +52,7 @@ func (r reply) movedTo() string {
 	if r.word() != "MOVED" {
 		return ""
 	}
-	text := string(r.value.(refusal))
-	return text[strings.LastIndex(text, " ")+1:]
+	return strings.Fields(string(r.value.(refusal)))[2] // a group's number may follow
 }
 
 // turnedAway reports whether the reply says "not applied, for certain; ask again".
