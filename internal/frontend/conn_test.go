@@ -241,9 +241,7 @@ func TestVanishedClientLeavesNothingBehind(t *testing.T) {
 // steadyLoad returns a function that pushes n updates, each with a new ID, and
 // 2n reads through a connection. The session is in cache, so this is the work
 // of the protocol and the state machine, with no waiting for memory.
-func steadyLoad(n int) func() { return steadyLoadAs(users.Default, n) }
-
-func steadyLoadAs(name string, n int) func() {
+func steadyLoad(name string, n int) func() {
 	const key, id = "imsi-001010000000001", "0123456789abcdef"
 	table := users.NewTable(users.List{Users: []users.User{user("smf", "write", "ip:", "teid:", "imsi-")}})
 	s, b := newService(1, Config{Users: func() *users.Table { return table }})
@@ -270,7 +268,7 @@ func BenchmarkSteadyLoadWithPrefixes(b *testing.B) { benchmarkSteadyLoad(b, "smf
 
 func benchmarkSteadyLoad(b *testing.B, name string) {
 	const updates = 16
-	load := steadyLoadAs(name, updates)
+	load := steadyLoad(name, updates)
 	b.ReportAllocs()
 	for b.Loop() {
 		load()
@@ -282,7 +280,7 @@ func TestNothingIsAllocatedPerCommand(t *testing.T) {
 	info, _ := debug.ReadBuildInfo()
 	race := slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
 	for _, user := range []string{users.Default, "smf"} {
-		load := steadyLoadAs(user, 100)
+		load := steadyLoad(user, 100)
 		allocs := testing.AllocsPerRun(200, load)
 		// The race detector makes sync.Pool drop a quarter of the bursts, at random. So take a run in which it kept them.
 		for i := 0; race && i < 200 && allocs > 0; i++ {

@@ -81,7 +81,8 @@ func (w *World) balance(key int) {
 	}
 	for _, c := range w.clients.calls[key] {
 		want := map[session.Status]int{session.OK: 1}[before]
-		if change := map[session.Kind]int{session.Create: 1, session.Delete: -1}[c.Op.Kind]; !c.Answered && change*(want-left) > 0 {
+		outlived := !c.Answered && c.ended > 0
+		if change := map[session.Kind]int{session.Create: 1, session.Delete: -1}[c.Op.Kind]; outlived && change*(want-left) > 0 {
 			left += change // it outlived its ID, and may have taken effect
 		}
 	}
