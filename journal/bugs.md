@@ -52,16 +52,16 @@ Each has a regression test.
 - Any voter's `hints.key` could misdirect every group's clients. Found by the security audit; `routes.TestOnlyAGroupItselfCanSayWhereItIs`.
 - Replayed TLS hellos took all of a leader's cores, failed its probes and deposed it. Found by `tools/flood`; `server.TestAFloodOfHandshakesIsTurnedAwayAndAProbeIsNot`.
 - A client with no password could send any number of small TLS records, each with sixteen changes of key, for the loop to work through. Found by reading; `server.TestTLSRecordsAreLimitedOnlyBeforeAuthentication`.
-- A leader encoded 16 MiB for a voter that was behind in one turn, and its clients waited up to 300 ms. Found by [logging slow turns](failover.md); `sim.TestABusyLeaderRationsWhatALaggardIsSent`.
-- A snapshot that awaited a small ration was given up and begun again for ever. Found by `sim.TestRandomWithTightLimits`; `sim.TestASnapshotIsNotGivenUpWhileItAwaitsItsRation`.
+- A leader encoded 16 MiB for a voter that was behind in one turn, and its clients waited up to 300 ms. Found by [logging slow turns](failover.md); `sim.TestABusyLeaderLimitsWhatALaggardIsSent`.
+- A snapshot that awaited a small ration was given up and begun again for ever. Found by `sim.TestRandomWithTightLimits`; `sim.TestASnapshotIsNotGivenUpWhileItAwaitsItsBudget`.
 - The referee took a right answer for an unsaved one, if an older era's leader found a write committed only after the next era had inherited it. It checked nothing else about such entries, and now holds them to the founder's disk and to three synced slots. Found by 600 seeds of one scenario; `sim.TestALeaderThatWakesInANewerEraMayAnswerWhatThatEraInherited`.
-- With second opinions, a fork that had one surviving witness left the newer era serving. Found by review; `sim.TestOneWitnessThatMeetsOneVoterLatchesBothEras`.
+- With second opinions, a fork that had one surviving witness left the newer era serving. Found by review; `sim.TestOneSurvivorThatMeetsOneVoterLatchesBothEras`.
 - A voter that was cut off while the other four moved asked for second opinions only at their old addresses, and did not follow the new leader. Found by review; `sim.TestALaggardFollowsAGroupThatHasAllMovedAway`.
-- A replacement whose second opinion was lost or early waited two seconds to ask again. Found by review; `sim.TestAReplacementAsksAgainPromptlyForItsSecondOpinion`.
+- A replacement whose second opinion was lost or early waited two seconds to ask again. Found by review; `sim.TestAReplacementAsksAgainPromptlyForASecondSlotsRoster`.
 - A fleet's folder from before signed routes could not be started, and the error said to copy a file that did not exist. Found by review; `TestAFolderWithNoKeysForRoutesIsMendedAsItsErrorSays`.
 - After two overlapping handoffs, three live voters could elect nobody, since neither of two could vouch for the third. Found by review; `sim.TestAnyThreeLiveVotersCanVouchForTheirLeader`.
-- Of the rounds that a leader began in one turn, only the last brought a ration, so under a load of large values a laggard could lose ground for as long as the load lasted. Found by review; `sim.TestRoundsThatBeginTogetherAllBringARation`.
-- A founder that came to lead charged all that it had sent of the founding to the ration of any voter still receiving it, which then got ten chunks a second until that was paid. Found by review; `sim.TestWhatWasSentOfAFoundingIsNotOwedToTheRation`.
+- Of the rounds that a leader began in one turn, only the last brought a ration, so under a load of large values a laggard could lose ground for as long as the load lasted. Found by review; `sim.TestRoundsThatBeginTogetherAllAddToTheCatchUpBudget`.
+- A founder that came to lead charged all that it had sent of the founding to the ration of any voter still receiving it, which then got ten chunks a second until that was paid. Found by review; `sim.TestWhatWasSentOfAFoundingIsNotChargedToTheCatchUpBudget`.
 - Campaigns could back off past the ten seconds after which live voters call the roll, so four that could have elected a leader were stopped instead. Found by `sim.TestALeadersRestartCallsNoRoll` with `-seeds 1-200`; `sim.TestVotersCampaignOnceMoreBeforeTheyCountAsDeadlocked`.
 - A voter with a slow disk read its log again for each rival caller whose term it had already passed, and so answered the winner too late. Found by `sim.TestARollCallWaitsForAVoterWhoseLogIsSlowToRead` with `-seeds 1-200`; `sim.TestAPromiserDoesNotReadItsLogForACallThatHasLost`.
 - Once in a thousand seeds a scenario's clean-up killed three originals and confirmed `recover` on their copies, and the referee rightly saw writes lost. That is beyond the limit; the scenario now stops one copy first. Found by 600 seeds of `sim.TestWithManualRollCallsNoNumberOfCopiesForksTheGroup`.

@@ -54,7 +54,7 @@ func (n *Network) listen(p *Process) {
 		n.bound[p.bound] = p.socket
 	}
 	delay := n.NameDelay
-	if m := n.world.mischief; m != nil {
+	if m := n.world.adversary; m != nil {
 		delay = m.nameDelay()
 	}
 	if delay == 0 {
@@ -155,7 +155,7 @@ func (n *Network) probe(from *Process, target roster.Process) {
 	w := n.world
 	w.After(3*n.latency(), func() {
 		found := n.presence(from, n.boundTo(from, target), target.Boot)
-		if w.mischief != nil && w.mischief.lie("lie: a probe finds an address vacated") {
+		if w.adversary != nil && w.adversary.lie("lie: a probe finds an address vacated") {
 			found = roster.Gone
 		}
 		from.input(func(now time.Duration) { from.voter.Probed(now, target, found) })

@@ -10,10 +10,10 @@ import (
 type agenda struct {
 	now     time.Duration
 	planned uint64
-	queue   appointments
+	queue   tasks
 }
 
-type appointment struct {
+type task struct {
 	at     time.Duration
 	serial uint64
 	do     func()
@@ -25,7 +25,7 @@ func (a *agenda) Now() time.Duration { return a.now }
 // After plans something for later.
 func (a *agenda) After(delay time.Duration, do func()) {
 	a.planned++
-	a.queue = append(a.queue, appointment{a.now + delay, a.planned, do})
+	a.queue = append(a.queue, task{a.now + delay, a.planned, do})
 	heap.Fix(&a.queue, len(a.queue)-1) // heap.Push would allocate
 }
 
@@ -49,18 +49,18 @@ func (a *agenda) Within(limit time.Duration, done func() bool) bool {
 	return true
 }
 
-type appointments []appointment
+type tasks []task
 
-func (q appointments) Len() int      { return len(q) }
-func (q appointments) Swap(i, j int) { q[i], q[j] = q[j], q[i] }
-func (q *appointments) Push(x any)   { *q = append(*q, x.(appointment)) }
+func (q tasks) Len() int      { return len(q) }
+func (q tasks) Swap(i, j int) { q[i], q[j] = q[j], q[i] }
+func (q *tasks) Push(x any)   { *q = append(*q, x.(task)) }
 
-func (q appointments) Less(i, j int) bool {
+func (q tasks) Less(i, j int) bool {
 	return q[i].at < q[j].at || q[i].at == q[j].at && q[i].serial < q[j].serial
 }
 
 // Pop returns nothing, since its caller has already read the first item.
-func (q *appointments) Pop() any {
+func (q *tasks) Pop() any {
 	*q = (*q)[:len(*q)-1]
 	return nil
 }

@@ -15,7 +15,7 @@ var (
 
 // then sends an op after a pause, and goes on with the result.
 func (w *World) then(op session.Op, next func(Reply)) {
-	w.think(6, func() { w.insist(&op, false, next) })
+	w.think(6, func() { w.sendUntilAnswered(&op, false, next) })
 }
 
 func aliasWith(kind session.LabelKind, token uint64) session.Labels {
@@ -50,7 +50,7 @@ func (w *World) contend(key []byte, fence uint64) {
 				if bytes.Equal(w.clients.carrier, key) {
 					w.clients.carrier = nil
 				}
-				w.insist(remove, false, again)
+				w.sendUntilAnswered(remove, false, again)
 			})
 		})
 	})
@@ -63,7 +63,7 @@ func (w *World) sweep() {
 			again(held)
 			return
 		}
-		w.insist(&session.Op{Kind: session.Revoke, Key: held.Value, Labels: aliasWith(session.Alias, held.Version)}, false, func(revoked Reply) {
+		w.sendUntilAnswered(&session.Op{Kind: session.Revoke, Key: held.Value, Labels: aliasWith(session.Alias, held.Version)}, false, func(revoked Reply) {
 			if revoked.Status != session.OK {
 				again(revoked)
 				return

@@ -15,8 +15,8 @@ import (
 // The default limits are far beyond what a simulated group ever writes.
 func TestRandomWithTightLimits(t *testing.T) {
 	play(t, 20*scriptSeeds(), func(w *World) {
-		w.Limits.Window, w.Limits.CatchUp, w.Limits.Spare = pick(w.dice, 1, 1000), pick[int64](w.dice, 1, 10_000), pick[int64](w.dice, 0, 500)
-		w.Timing.Pace = 50 * ms // so that rationing goes on between rounds
+		w.Limits.Window, w.Limits.CatchUp, w.Limits.Spare = pick(w.rng, 1, 1000), pick[int64](w.rng, 1, 10_000), pick[int64](w.rng, 0, 500)
+		w.Timing.Pace = 50 * ms // so that the catch-up budget still applies between rounds
 		Random(w)
 	})
 }
@@ -36,7 +36,7 @@ func fill(w *World, count int) {
 }
 
 // All at once, 16 MiB kept a leader from its clients for up to 300 ms.
-func TestABusyLeaderRationsWhatALaggardIsSent(t *testing.T) {
+func TestABusyLeaderLimitsWhatALaggardIsSent(t *testing.T) {
 	for means, snapshots := range map[string]int{"log": 0, "snapshot": 1} {
 		t.Run(means, func(t *testing.T) {
 			scenario(t, func(w *World) {
@@ -57,7 +57,7 @@ func TestABusyLeaderRationsWhatALaggardIsSent(t *testing.T) {
 					}
 					return false
 				})
-				w.Throughout(100*ms, "it is sent no more than its rations, and a probe", func() bool { return sent < 3<<19 })
+				w.Throughout(100*ms, "it is sent no more than its catch-up budget, and a probe", func() bool { return sent < 3<<19 })
 				level := a.Status().Applied
 				w.Require("it catches up meanwhile", w.Within(750*ms, func() bool { return e.Status().Applied >= level }))
 				w.Require("by "+means, w.Count("raft: snapshot installed") == snapshots)
@@ -66,7 +66,7 @@ func TestABusyLeaderRationsWhatALaggardIsSent(t *testing.T) {
 	}
 }
 
-func TestASnapshotIsNotGivenUpWhileItAwaitsItsRation(t *testing.T) {
+func TestASnapshotIsNotGivenUpWhileItAwaitsItsBudget(t *testing.T) {
 	scenario(t, func(w *World) {
 		w.Limits.CatchUp, w.Timing.Learner = 512<<10, 200*ms
 		a, _, _, _, e := serving(w)
@@ -81,10 +81,10 @@ func TestASnapshotIsNotGivenUpWhileItAwaitsItsRation(t *testing.T) {
 }
 
 // Only the last of them used to count, so the laggard lost ground for as long as the load lasted.
-func TestRoundsThatBeginTogetherAllBringARation(t *testing.T) {
+func TestRoundsThatBeginTogetherAllAddToTheCatchUpBudget(t *testing.T) {
 	scenario(t, func(w *World) {
 		w.Limits.Checkpoint, w.Limits.RoundBytes, w.Limits.CatchUp = 1<<30, 1<<10, 128<<10
-		w.Timing.Pace = 20 * ms // so that there is no lull
+		w.Timing.Pace = 20 * ms // so that there is no idle gap
 		a, _, _, _, e := serving(w)
 		w.Isolate(e)
 		write := session.Op{Kind: session.Set, Key: []byte("large"), Value: make([]byte, 1<<10)}
@@ -100,7 +100,7 @@ func TestRoundsThatBeginTogetherAllBringARation(t *testing.T) {
 }
 
 // The founder may come to lead before the last voter has the whole founding.
-func TestWhatWasSentOfAFoundingIsNotOwedToTheRation(t *testing.T) {
+func TestWhatWasSentOfAFoundingIsNotChargedToTheCatchUpBudget(t *testing.T) {
 	scenario(t, func(w *World) {
 		w.Limits.Checkpoint, w.Limits.CatchUp = 1<<30, 4<<20
 		a, b, c, d, e := serving(w)
@@ -177,7 +177,7 @@ func TestALeaderThatIsReplacedFirstBringsItsHeirLevel(t *testing.T) {
 		for range 4 {
 			w.Require("it leads while the heir is behind", keepWriting())
 		}
-		w.nets = nil
+		w.traps = nil
 		seated(w, heir)
 		w.Require("another leader retired it", w.Count("handoff: retire, of the leader itself") == 0)
 	})

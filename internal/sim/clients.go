@@ -49,7 +49,7 @@ type Reply struct {
 
 // StartLoad starts the clients, and a watcher of every process's readiness.
 func (w *World) StartLoad(think time.Duration) {
-	w.clients.think, w.clients.ttls, w.clients.leader = think, pick(w.dice, 0, 0.3), w.processes[0]
+	w.clients.think, w.clients.ttls, w.clients.leader = think, pick(w.rng, 0, 0.3), w.processes[0]
 	if w.fleet != nil {
 		w.fleet.startListeners()
 	} else {
@@ -85,7 +85,7 @@ func (w *World) Idle(d time.Duration) { w.clients.idleUntil = w.now + d }
 
 // think calls next after a client's pause, of up to so many times the usual.
 func (w *World) think(pauses time.Duration, next func()) {
-	w.After(w.dice.upTo(pauses*w.clients.think), func() {
+	w.After(w.rng.upTo(pauses*w.clients.think), func() {
 		if w.now < w.clients.idleUntil {
 			w.think(pauses, next)
 		} else {
@@ -179,10 +179,10 @@ func cloneSession(s session.Session) session.Session {
 	return s
 }
 
-// insist sends an op to one process after another until it has a result. A
+// sendUntilAnswered sends an op to one process after another until it has a result. A
 // client that has been told "not applied" every time may also walk away, and
 // then gets that refusal.
-func (w *World) insist(op *session.Op, mayGiveUp bool, then func(Reply)) {
+func (w *World) sendUntilAnswered(op *session.Op, mayGiveUp bool, then func(Reply)) {
 	asked := w.clients.leader
 	if w.fleet != nil {
 		asked = w.fleet.route(op)
@@ -194,16 +194,16 @@ func (w *World) insist(op *session.Op, mayGiveUp bool, then func(Reply)) {
 			return
 		}
 		w.tally["client: "+refusalNames[reply.Refusal.Kind]]++
-		if mayGiveUp = mayGiveUp && reply.Refusal.Kind != voter.Unknown; mayGiveUp && w.dice.odds(0.2) {
+		if mayGiveUp = mayGiveUp && reply.Refusal.Kind != voter.Unknown; mayGiveUp && w.rng.chance(0.2) {
 			then(reply)
 			return
 		}
 		if w.clients.leader == asked && len(w.processes) > 0 {
 			if w.clients.leader = w.atClientAddr(reply.Refusal.Leader); w.clients.leader == nil {
-				w.clients.leader = pick(w.dice, w.processes...)
+				w.clients.leader = pick(w.rng, w.processes...)
 			}
 		}
-		w.After(w.dice.span(20*ms, 500*ms), func() { w.insist(op, mayGiveUp, then) })
+		w.After(w.rng.span(20*ms, 500*ms), func() { w.sendUntilAnswered(op, mayGiveUp, then) })
 	})
 }
 
@@ -212,7 +212,7 @@ var refusalNames = [...]string{voter.Moved: "MOVED", voter.TryAgain: "TRYAGAIN",
 // Do performs an op outside the recorded history, and runs until it has the result.
 func (w *World) Do(op session.Op) (result session.Result) {
 	answered := false
-	w.insist(&op, false, func(reply Reply) { result, answered = reply.Result, true })
+	w.sendUntilAnswered(&op, false, func(reply Reply) { result, answered = reply.Result, true })
 	w.Await(fmt.Sprintf("an op of kind %d on %q is answered", op.Kind, op.Key), func() bool { return answered })
 	return result
 }

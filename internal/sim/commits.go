@@ -171,7 +171,7 @@ func (r *referee) rosterChanged(p *Process, change roster.Event, old roster.Inca
 	subject := p
 	seat := &r.roster.Seats[change.Slot]
 	for _, h := range [...]roster.Holder{seat.Voter, seat.Learner} {
-		if key := r.keys[h.Boot]; key != nil && key.alive() && w.dice.odds(0.5) {
+		if key := r.keys[h.Boot]; key != nil && key.alive() && w.rng.chance(0.5) {
 			subject = key.process
 		}
 	}

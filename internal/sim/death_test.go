@@ -88,7 +88,7 @@ func TestAVerdictIsDroppedOnHearingFromItsBootKey(t *testing.T) {
 	scenario(t, func(w *World) {
 		a, b, c, d, _ := serving(w)
 		copies := copiesOfThreeCutOff(w, a, b, c)
-		defer onlyCaller(w, d.Slot).Lift()
+		defer onlyCoordinator(w, d.Slot).Lift()
 		w.Run(d.Timing.Election)
 		d.input(func(now time.Duration) { d.voter.Probed(now, b.self, roster.Gone) })
 		Packet{To: d, Message: voter.Message{From: b.self, Body: &voter.RosterRequest{}}}.deliver()

@@ -97,7 +97,7 @@ func (d *Directory) Read(file string) []byte {
 // Rot flips a bit in one of its files.
 func (d *Directory) Rot(file string, offset int) {
 	d.disturb("rotted")
-	d.check(d.world.disk.FlipBit(file, int64(8*offset+d.world.dice.IntN(8))))
+	d.check(d.world.disk.FlipBit(file, int64(8*offset+d.world.rng.IntN(8))))
 }
 
 // Truncate cuts one of its files short.
@@ -118,7 +118,7 @@ func (d *Directory) PowerCut() (dead []*Process) {
 			dead = append(dead, p)
 		}
 	}
-	d.world.disk.PowerCut(d.host.path, d.world.dice.Rand)
+	d.world.disk.PowerCut(d.host.path, d.world.rng.Rand)
 	return dead
 }
 

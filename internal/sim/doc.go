@@ -15,9 +15,9 @@
 //	drive.go, directory.go     and to disks
 //	clients.go, workload.go    the load; history.go judges what it saw
 //	feed.go, aliases.go        the load on expiry events and secondary keys
-//	referee.go, commits.go     the checks at every step, with readiness.go and debts.go
+//	referee.go, commits.go     the checks at every step, with readiness.go and acknowledged.go
 //	soundness.go, settle.go    the limit of the promises, and liveness
 //	holders.go, rollbacks.go   other groups that keep marks, and what is promised beyond that limit
-//	mischief.go, faults.go     the adversary of a random run
+//	adversary.go, faults.go    the adversary of a random run
 //	fleet.go, fleet*.go        several groups, with hash slots moving between them
 package sim

@@ -58,9 +58,9 @@ func (p *Process) systemCall(op memfs.Op, path string) error {
 		for p.drive.stalledUntil > w.now+longStall && !p.dead {
 			w.sleep(longStall)
 		}
-		w.sleep(w.dice.upTo(ms) + max(p.drive.stalledUntil-w.now, 0))
-	case w.mischief != nil:
-		w.mischief.interrupt(p, op)
+		w.sleep(w.rng.upTo(ms) + max(p.drive.stalledUntil-w.now, 0))
+	case w.adversary != nil:
+		w.adversary.interrupt(p, op)
 	}
 	if p.dead {
 		return syscall.EIO
@@ -75,10 +75,10 @@ func (p *Process) systemCall(op memfs.Op, path string) error {
 
 func (p *Process) jobDelay(job *voter.Job) time.Duration {
 	w := p.world
-	if job.Background && w.mischief != nil {
-		return w.dice.span(ms, ms, 50*ms, second)
+	if job.Background && w.adversary != nil {
+		return w.rng.span(ms, ms, 50*ms, second)
 	}
-	return w.dice.upTo(ms / 10)
+	return w.rng.upTo(ms / 10)
 }
 
 // mount gives the process the disk, through a tap that tells the referee which

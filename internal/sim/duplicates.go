@@ -26,7 +26,7 @@ func (w *World) settleWithDuplicates() {
 		if w.now > began+patience+w.allowanceForDisks() {
 			w.Fail("liveness", "the group has not come to rest beside its duplicates%s", w.describe())
 		}
-		w.bearWithDisks(began)
+		w.allowForPoorDisks(began)
 	}
 }
 
@@ -45,9 +45,9 @@ func (w *World) settleNames() {
 		}
 	}
 	private := slices.ContainsFunc(w.processes, func(p *Process) bool { return p.socket.private })
-	if w.referee.promises != nil && !private && w.dice.odds(0.2) {
+	if w.referee.promises != nil && !private && w.rng.chance(0.2) {
 		w.tally["end: with a name that leads nowhere"]++
-		w.DropName(pick(w.dice, w.processes...))
+		w.DropName(pick(w.rng, w.processes...))
 	}
 }
 

@@ -69,8 +69,8 @@ func TestALeaderWhoseLoadComesAndGoesIsNotReplaced(t *testing.T) {
 		before := elections(w)
 		campaigns := w.Catch(func(p Packet) bool { return is[voter.Raft](p) && p.From != a && p.To != a })
 		for range 20 {
-			writeSteadily(w, w.dice.upTo(300*ms), a, b, c, d, e)
-			w.Run(300*ms + w.dice.upTo(2*second))
+			writeSteadily(w, w.rng.upTo(300*ms), a, b, c, d, e)
+			w.Run(300*ms + w.rng.upTo(2*second))
 		}
 		w.Require("nobody even campaigns", elections(w) == before && len(campaigns.Caught) == 0)
 		campaigns.Lift()

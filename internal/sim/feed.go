@@ -28,12 +28,12 @@ func (w *World) consume() {
 	f := &w.clients.feed
 	again := func(Reply) { w.think(8, w.consume) }
 	floor := f.acknowledged
-	w.insist(&readFeed, false, func(page Reply) {
-		if w.takePage(floor, &page.Result); len(page.Page) == 0 || w.dice.odds(0.2) {
+	w.sendUntilAnswered(&readFeed, false, func(page Reply) {
+		if w.takePage(floor, &page.Result); len(page.Page) == 0 || w.rng.chance(0.2) {
 			again(page)
 			return
 		}
-		w.insist(&session.Op{Kind: session.Acknowledge, Key: consumer, Cursor: page.Cursor}, false, func(done Reply) {
+		w.sendUntilAnswered(&session.Op{Kind: session.Acknowledge, Key: consumer, Cursor: page.Cursor}, false, func(done Reply) {
 			f.acknowledged = max(f.acknowledged, page.Cursor)
 			again(done)
 		})

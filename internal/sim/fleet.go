@@ -16,7 +16,7 @@ type Fleet struct {
 	*World
 	Groups []*World
 	records
-	post
+	parcelNetwork
 
 	// hints is the routing map, which lags behind what the groups claim.
 	hints keyspace.Map
@@ -37,7 +37,7 @@ func NewFleet(w *World, first, groups int) *Fleet {
 	for group := range groups {
 		if group > 0 {
 			w = newWorld(Options{Trace: f.trace, Digest: f.fingerprint.Hash})
-			w.agenda, w.dice, w.tally = f.agenda, f.dice, f.tally
+			w.agenda, w.rng, w.tally = f.agenda, f.rng, f.tally
 		}
 		w.fleet, w.group = f, group
 		f.Groups = append(f.Groups, w)
@@ -64,9 +64,9 @@ func (f *Fleet) everyProcess() (all []*Process) {
 // spreadHints adds one process's claims to the map now and then, be it a leader, a laggard or a copy.
 func (f *Fleet) spreadHints() {
 	if all := f.everyProcess(); len(all) > 0 {
-		f.hear(pick(f.dice, all...))
+		f.hear(pick(f.rng, all...))
 	}
-	f.After(f.dice.upTo(100*ms), f.spreadHints)
+	f.After(f.rng.upTo(100*ms), f.spreadHints)
 }
 
 func (f *Fleet) hear(p *Process) {
@@ -78,17 +78,17 @@ func (f *Fleet) hear(p *Process) {
 // route returns the process that a client asks next for a key, or for a group if there is no key.
 func (f *Fleet) route(op *session.Op) *Process {
 	w := f.Groups[f.hints.OwnerOfKey(op.Key)]
-	if f.dice.odds(0.1) {
-		w = pick(f.dice, f.Groups...)
+	if f.rng.chance(0.1) {
+		w = pick(f.rng, f.Groups...)
 	}
 	return f.leaderOrAny(w)
 }
 
 func (f *Fleet) leaderOrAny(w *World) *Process {
-	if p := w.Leader(); p != nil && f.dice.odds(0.8) {
+	if p := w.Leader(); p != nil && f.rng.chance(0.8) {
 		return p
 	}
-	return pick(f.dice, w.processes...)
+	return pick(f.rng, w.processes...)
 }
 
 // misrouted is the front end of a group that has never heard of a move. Its store would serve any key.
@@ -166,7 +166,7 @@ func (f *Fleet) Disaster(w *World, backups [roster.Slots]*Directory) {
 	defer f.lock()()
 	f.excuse()
 	w.excuse()
-	w.mischief, w.nets, w.referee.promises, w.ManualRollCall = nil, nil, nil, true
+	w.adversary, w.traps, w.referee.promises, w.ManualRollCall = nil, nil, nil, true
 	w.Heal()
 	for _, p := range w.Processes() {
 		p.Kill()
@@ -190,7 +190,7 @@ func (f *Fleet) Disaster(w *World, backups [roster.Slots]*Directory) {
 func (f *Fleet) Settle() {
 	f.operating, f.catch = false, nil
 	for _, w := range f.Groups {
-		w.mischief = nil
+		w.adversary = nil
 	}
 	for _, w := range f.Groups {
 		w.settleVoters()

@@ -41,7 +41,7 @@ func (f *Fleet) sendTo(a anchor, op session.Op, then func(Reply)) {
 // after a failure takes a fresh map and visits those anchors of it that it has not done.
 func (f *Fleet) forEachAnchor(visit func(a anchor, then func(ok bool)), then func()) {
 	anchors := anchorsOf(f.hints)
-	f.dice.Shuffle(len(anchors), func(i, j int) { anchors[i], anchors[j] = anchors[j], anchors[i] })
+	f.rng.Shuffle(len(anchors), func(i, j int) { anchors[i], anchors[j] = anchors[j], anchors[i] })
 	done := map[anchor]bool{}
 	var next func()
 	next = func() {
@@ -54,7 +54,7 @@ func (f *Fleet) forEachAnchor(visit func(a anchor, then func(ok bool)), then fun
 			if done[anchors[i]] = ok; !ok {
 				anchors = anchorsOf(f.hints)
 			}
-			f.After(f.dice.upTo(200*ms), next)
+			f.After(f.rng.upTo(200*ms), next)
 		})
 	}
 	next()
@@ -77,7 +77,7 @@ func (f *Fleet) subscribe() {
 
 // consume goes round the groups for ever. It subscribed once, to those that there were then.
 func (f *Fleet) consume() {
-	f.forEachAnchor(f.readEvents, func() { f.After(f.dice.upTo(second), f.consume) })
+	f.forEachAnchor(f.readEvents, func() { f.After(f.rng.upTo(second), f.consume) })
 }
 
 // readEvents reads and acknowledges a group's events until there are none.

@@ -113,9 +113,9 @@ func (f *Fleet) Finish(m *keyspace.Move) {
 	f.Await(m.String()+" is finished", func() bool { return f.finished(m) || f.rolledBack })
 }
 
-// A post carries batches and receipts between groups. Partitions within a group do not
+// A parcelNetwork carries batches and receipts between groups. Partitions within a group do not
 // apply to it, so it can reach a leader that has been cut off.
-type post struct {
+type parcelNetwork struct {
 	// BatchBytes is what the next process starts with.
 	BatchBytes int
 	// catch, if set, is shown each batch, and says whether it is lost.
@@ -144,17 +144,17 @@ func (f *Fleet) newCourier(p *Process) *courier.Courier {
 			if f.catch == nil || !f.catch(b) {
 				f.After(f.delay(p.world), func() { f.Deliver(b, end) })
 			}
-			if m := p.world.mischief; m != nil && f.dice.odds(5*m.repeat) {
+			if m := p.world.adversary; m != nil && f.rng.chance(5*m.repeat) {
 				f.tally["move: a batch comes again, late"]++
-				f.After(f.dice.span(ms, second, 10*second), func() { f.Deliver(b, end) })
+				f.After(f.rng.span(ms, second, 10*second), func() { f.Deliver(b, end) })
 			}
 		},
 	})
 }
 
 func (f *Fleet) delay(w *World) time.Duration {
-	if m := w.mischief; m != nil && f.dice.odds(m.late+m.lateCall) {
-		return f.dice.span(20*ms, 500*ms, 4*second)
+	if m := w.adversary; m != nil && f.rng.chance(m.late+m.lateCall) {
+		return f.rng.span(20*ms, 500*ms, 4*second)
 	}
 	return w.latency()
 }
@@ -168,7 +168,7 @@ func (f *Fleet) Deliver(b *courier.Batch, done func(courier.Receipt, error)) {
 	w := f.Groups[b.Move.Target]
 	w.Send(f.leaderOrAny(w), op, timeout, func(reply Reply) {
 		var err error
-		if reply.Refusal != nil || w.mischief != nil && f.dice.odds(w.mischief.loss) {
+		if reply.Refusal != nil || w.adversary != nil && f.rng.chance(w.adversary.loss) {
 			err = errNoReceipt
 		}
 		f.After(f.delay(w), func() { done(courier.Receipt{Stage: reply.Stage, Staged: int(reply.N)}, err) })

@@ -17,7 +17,7 @@ func TestTheSearchAcceptsNothingThatPorcupineRejects(t *testing.T) {
 	play(t, 4*scriptSeeds(), func(w *World) {
 		Random(w)
 		for range 100 {
-			calls := spoil(w.dice, pick(w.dice, w.clients.calls[:]...))
+			calls := spoil(w.rng, pick(w.rng, w.clients.calls[:]...))
 			if ours := linearizable(calls); askPorcupine(calls) == porcupine.Illegal {
 				w.Require("the search rejects"+describe(calls), !ours)
 				rejected.Add(1)
@@ -31,7 +31,7 @@ func TestTheSearchAcceptsNothingThatPorcupineRejects(t *testing.T) {
 }
 
 // spoil moves one call in time, loses it, or gives it another's answer.
-func spoil(d dice, calls []*Call) []*Call {
+func spoil(d rng, calls []*Call) []*Call {
 	calls = slices.Clone(calls)
 	i, other := d.IntN(len(calls)), pick(d, calls...)
 	c := *calls[i]

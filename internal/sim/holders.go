@@ -92,17 +92,17 @@ func (h *Holder) carry(m marks.Message, deliver func(marks.Message)) {
 	if err != nil {
 		w.Fail("wire", "a message about marks does not survive the wire: %v", err)
 	}
-	if !w.dice.odds(h.Loss) {
+	if !w.rng.chance(h.Loss) {
 		w.After(w.latency()+h.Delay, func() { deliver(parsed) })
 	}
 }
 
 // troubleHolders does something to one holder or to all of them, now and then.
-func (m *mischief) troubleHolders() {
+func (m *adversary) troubleHolders() {
 	var backup []byte
-	m.every(pick(m.dice, second, 5*second, time.Hour), func() {
-		some := pick(m.dice, m.holders, []*Holder{pick(m.dice, m.holders...)})
-		fault := pick(m.dice, "go down", "go down", "come back", "come back", "are slow", "lose datagrams", "are restored")
+	m.every(pick(m.rng, second, 5*second, time.Hour), func() {
+		some := pick(m.rng, m.holders, []*Holder{pick(m.rng, m.holders...)})
+		fault := pick(m.rng, "go down", "go down", "come back", "come back", "are slow", "lose datagrams", "are restored")
 		m.note("holders", "holders "+fault)
 		for _, h := range some {
 			switch fault {
@@ -112,11 +112,11 @@ func (m *mischief) troubleHolders() {
 				h.mend()
 				backup = h.Backup()
 			case "are slow":
-				h.Delay = m.dice.span(50*ms, 500*ms, 4*second)
+				h.Delay = m.rng.span(50*ms, 500*ms, 4*second)
 			case "lose datagrams":
 				h.Loss = 0.5
 			case "are restored":
-				h.Restore(pick(m.dice, backup, nil))
+				h.Restore(pick(m.rng, backup, nil))
 			}
 		}
 		m.referee.forgive()
@@ -130,18 +130,18 @@ func (w *World) genuine(m marks.Mark) bool {
 }
 
 // planRollback has a reckless operator put most or all of the disks back to one moment.
-func (m *mischief) planRollback() {
+func (m *adversary) planRollback() {
 	if !m.reckless {
 		return
 	}
-	m.later(m.dice.upTo(8*second), func() {
+	m.later(m.rng.upTo(8*second), func() {
 		for _, p := range m.Processes() {
 			m.backUp(p)
 		}
 		backups := m.backups
-		m.later(m.dice.span(100*ms, 2*second, 4*second), func() {
+		m.later(m.rng.span(100*ms, 2*second, 4*second), func() {
 			m.note("operator", "fault: the group is rolled back")
-			spared := m.dice.IntN(2 * roster.Slots)
+			spared := m.rng.IntN(2 * roster.Slots)
 			for _, p := range m.Processes() {
 				if old := backups[p.Slot]; p.Slot != spared && len(old) > 0 {
 					m.reboot(p, old[len(old)-1].Copy())

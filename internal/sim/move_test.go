@@ -162,8 +162,8 @@ func TestRecoverOnEitherSideAtEachStepLeavesOneOwner(t *testing.T) {
 	atEachStep(t, func(f *Fleet, step int, side *World) {
 		var backups [roster.Slots]*Directory
 		advanceTo := stepper(f, f.Record(1, everything))
-		if f.dice.odds(0.8) {
-			advanceTo(f.dice.IntN(step/2+1) * 2)
+		if f.rng.chance(0.8) {
+			advanceTo(f.rng.IntN(step/2+1) * 2)
 			backups = side.BackUp()
 		}
 		advanceTo(step)

@@ -98,10 +98,10 @@ func TestACopyThatTakesTheLeadersNameIsRefusedAndStrandsNoClient(t *testing.T) {
 func TestACopyThatTakesAFollowersNameSendsItsClientsOn(t *testing.T) {
 	scenario(t, func(w *World) {
 		_, b, _, _, _ := serving(w)
-		clone, stranger := namesake(w, b), b.Twin(b.Dir.Copy())
-		w.Await("both are refused", func() bool { return clone.Is(voter.Refused)() && stranger.Is(voter.Refused)() })
+		clone, otherCopy := namesake(w, b), b.Twin(b.Dir.Copy())
+		w.Await("both are refused", func() bool { return clone.Is(voter.Refused)() && otherCopy.Is(voter.Refused)() })
 		w.Require("the namesake redirects", ask(w, clone, get("k0")).Refusal.Kind == voter.Moved)
-		w.Require("the other copy does not", ask(w, stranger, get("k0")).Refusal.Kind == voter.Down)
+		w.Require("the other copy does not", ask(w, otherCopy, get("k0")).Refusal.Kind == voter.Down)
 	})
 }
 

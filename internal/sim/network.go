@@ -14,7 +14,7 @@ import (
 const sides = 3
 
 // Network carries messages between processes. Left alone it keeps their order,
-// as the TLS connections that it stands for do; mischief does not.
+// as the TLS connections that it stands for do; the adversary does not.
 type Network struct {
 	world *World
 	// named and bound say where each name and each bound address leads.
@@ -24,8 +24,8 @@ type Network struct {
 	// NameDelay is how long a name takes to follow a process that starts.
 	NameDelay time.Duration
 	// cut says which sides of a partition cannot send to which.
-	cut  [sides][sides]bool
-	nets []*Net
+	cut   [sides][sides]bool
+	traps []*Trap
 	// Rejecting makes a partition a firewall that refuses connections, so
 	// that whoever is behind it looks dead.
 	Rejecting bool
@@ -42,28 +42,28 @@ func (p Packet) holds(kind pb.MessageType) bool {
 	return ok && body.Message.GetType() == kind
 }
 
-// A Net catches packets, for a script to deliver when it likes.
-type Net struct {
+// A Trap catches packets, for a script to deliver when it likes.
+type Trap struct {
 	world  *World
 	match  func(Packet) bool
 	Caught []Packet
 }
 
 // Catch holds back every matching packet from now on.
-func (n *Network) Catch(match func(Packet) bool) *Net {
-	net := &Net{world: n.world, match: match}
-	n.nets = append(n.nets, net)
-	return net
+func (n *Network) Catch(match func(Packet) bool) *Trap {
+	trap := &Trap{world: n.world, match: match}
+	n.traps = append(n.traps, trap)
+	return trap
 }
 
 // Lift stops catching. What was caught stays caught.
-func (net *Net) Lift() {
-	net.world.nets = slices.DeleteFunc(net.world.nets, func(other *Net) bool { return other == net })
+func (trap *Trap) Lift() {
+	trap.world.traps = slices.DeleteFunc(trap.world.traps, func(other *Trap) bool { return other == trap })
 }
 
 // Release delivers what was caught on its way to some processes.
-func (net *Net) Release(to ...*Process) {
-	net.Caught = slices.DeleteFunc(net.Caught, func(p Packet) bool {
+func (trap *Trap) Release(to ...*Process) {
+	trap.Caught = slices.DeleteFunc(trap.Caught, func(p Packet) bool {
 		if slices.Contains(to, p.To) {
 			p.deliver()
 		}
@@ -90,7 +90,7 @@ func (n *Network) Heal() {
 	}
 }
 
-func (n *Network) latency() time.Duration { return ms/10 + n.world.dice.upTo(ms) }
+func (n *Network) latency() time.Duration { return ms/10 + n.world.rng.upTo(ms) }
 
 func (n *Network) send(from *Process, e voter.Envelope) {
 	n.world.referee.sent(from, e.Message)
@@ -107,14 +107,14 @@ func (n *Network) post(from, to *Process, m voter.Message) {
 	w := n.world
 	packet := Packet{From: from, To: to, Message: n.overWire(m)}
 	packet.Message.From = from.self
-	for _, net := range n.nets {
-		if net.match(packet) {
-			net.Caught = append(net.Caught, packet)
+	for _, trap := range n.traps {
+		if trap.match(packet) {
+			trap.Caught = append(trap.Caught, packet)
 			return
 		}
 	}
-	if w.mischief != nil {
-		w.mischief.carry(packet)
+	if w.adversary != nil {
+		w.adversary.carry(packet)
 	} else {
 		w.After(from.lag+to.lag, packet.deliver)
 	}
@@ -124,7 +124,7 @@ func (n *Network) post(from, to *Process, m voter.Message) {
 // messages always need that. The rest are JSON, which would be a quarter of a
 // run's cost, and a sample will do.
 func (n *Network) overWire(m voter.Message) voter.Message {
-	if _, isRaft := m.Body.(*voter.Raft); !isRaft && !n.world.dice.odds(0.05) {
+	if _, isRaft := m.Body.(*voter.Raft); !isRaft && !n.world.rng.chance(0.05) {
 		return m
 	}
 	encoded := voter.AppendMessage(nil, m)

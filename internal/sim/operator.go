@@ -88,10 +88,10 @@ func (w *World) give(p *Process, order voter.Order) {
 // keepOne leaves one process in a slot: mostly, one on the seated incarnation's directory.
 func (w *World) keepOne(slot int) {
 	processes := w.inSlot(slot)
-	keep := pick(w.dice, processes...)
+	keep := pick(w.rng, processes...)
 	seated := w.referee.keys[w.Roster().Seats[slot].Voter.Boot]
 	for _, p := range processes {
-		if p.Dir == seated.process.Dir && w.dice.odds(0.8) {
+		if p.Dir == seated.process.Dir && w.rng.chance(0.8) {
 			keep = p
 		}
 	}

@@ -44,9 +44,9 @@ func (d *Directory) Usage() int64 { return d.world.disk.Usage(d.path) }
 // AsksForSpace reports whether the process says that its disk is full.
 func (p *Process) AsksForSpace() bool { return strings.Contains(p.Status().Reason, "no space left") }
 
-// bearWithDisks is called again and again while a group has to recover. After a
+// allowForPoorDisks is called again and again while a group has to recover. After a
 // while it stops the clients, since no timeout can help a disk that is slower than the load.
-func (w *World) bearWithDisks(since time.Duration) {
+func (w *World) allowForPoorDisks(since time.Duration) {
 	if w.allowanceForDisks() > 0 && w.now > since+20*second {
 		w.Idle(100 * time.Hour)
 	}

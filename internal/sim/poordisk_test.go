@@ -151,11 +151,11 @@ func TestTwoProcessesOfOneSlotDoNotSplitEveryRollCall(t *testing.T) {
 		for range 3 {
 			e.Twin(e.Dir.Copy())
 		}
-		callers := map[uint64]*Process{}
+		coordinators := map[uint64]*Process{}
 		w.Catch(func(p Packet) bool {
 			if promise, ok := p.Body.(*voter.Prepare); ok {
-				callers[promise.Term] = cmp.Or(callers[promise.Term], p.From)
-				w.Require("each term has one caller", callers[promise.Term] == p.From)
+				coordinators[promise.Term] = cmp.Or(coordinators[promise.Term], p.From)
+				w.Require("each term has one coordinator", coordinators[promise.Term] == p.From)
 			}
 			return false
 		})

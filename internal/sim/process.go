@@ -91,7 +91,7 @@ func (w *World) Start(at Place) *Process {
 // launch makes a process that has yet to boot.
 func (w *World) launch(at Place) *Process {
 	p := &Process{Place: at, Settings: w.Settings, world: w, name: w.newName(), lag: w.latency() / 2}
-	p.clock = clock{offset: w.dice.upTo(time.Hour), slow: 1}
+	p.clock = clock{offset: w.rng.upTo(time.Hour), slow: 1}
 	w.processes = append(w.processes, p)
 	return p
 }
@@ -102,7 +102,7 @@ func (p *Process) boot() {
 		return
 	}
 	w.referee.checkDirectory(p)
-	random := dice{rand.New(rand.NewPCG(w.dice.Uint64(), 0))}
+	random := rng{rand.New(rand.NewPCG(w.rng.Uint64(), 0))}
 	dir := storage.Open(p.mount(), p.Dir.path, storage.Identity{Fleet: fleetName, Slot: p.Slot}, random)
 	dir.SegmentBytes, dir.AheadBytes, dir.Clock = p.SegmentBytes, p.AheadBytes, p.now
 	cfg := voter.Config{
@@ -142,7 +142,7 @@ func (p *Process) up() bool { return !p.dead && p.voter != nil }
 func (p *Process) planTurn() {
 	if w := p.world; !p.busy {
 		p.busy = true
-		w.After(w.dice.upTo(ms/10), func() { p.whenAwake(func() { w.spawn(p, p.turn) }) })
+		w.After(w.rng.upTo(ms/10), func() { p.whenAwake(func() { w.spawn(p, p.turn) }) })
 	}
 }
 

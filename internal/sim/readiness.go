@@ -45,9 +45,9 @@ func (p *Process) askReady(then func(ready bool)) {
 // watchReadiness asks now and then, and most often those who ought to say no.
 func (w *World) watchReadiness() {
 	for _, p := range w.processes {
-		if superseded := p.live.Generation != 0 && w.Roster().Judge(p.live).Refused(); w.dice.odds(0.03) || superseded && len(p.inbox) < 50 {
+		if superseded := p.live.Generation != 0 && w.Roster().Judge(p.live).Refused(); w.rng.chance(0.03) || superseded && len(p.inbox) < 50 {
 			p.askReady(func(bool) {})
 		}
 	}
-	w.After(w.dice.upTo(200*ms), w.watchReadiness)
+	w.After(w.rng.upTo(200*ms), w.watchReadiness)
 }

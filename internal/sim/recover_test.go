@@ -44,7 +44,7 @@ func TestWithManualRollCallsNoNumberOfCopiesForksTheGroup(t *testing.T) {
 		originals, copies := threeCopies(w)
 		latched(w, copies[0], `roll_call = "manual"`)
 		w.Require("the originals still serve", originals[0].Ready())
-		pick(w.dice, copies...).Kill() // or Settle might keep all three, and recover from them: that is beyond the limit
+		pick(w.rng, copies...).Kill() // or Settle might keep all three, and recover from them: that is beyond the limit
 	})
 }
 
@@ -73,16 +73,16 @@ func TestWhenForkedErasMeetBothLatchUntilRecover(t *testing.T) {
 	})
 }
 
-func TestOneWitnessThatMeetsOneVoterLatchesBothEras(t *testing.T) {
+func TestOneSurvivorThatMeetsOneVoterLatchesBothEras(t *testing.T) {
 	scenario(t, func(w *World) {
 		w.Excuse()
 		originals, copies := threeCopies(w)
 		seated(w, copies...)
-		witness := originals[0]
+		survivor := originals[0]
 		originals[1].Kill()
 		originals[2].Kill()
 		w.Catch(func(p Packet) bool {
-			return p.From == witness && p.To != copies[1] || p.To == witness && p.From != copies[1]
+			return p.From == survivor && p.To != copies[1] || p.To == survivor && p.From != copies[1]
 		})
 		w.Heal()
 		for _, p := range w.Processes() {

@@ -28,7 +28,7 @@ type referee struct {
 	logTime time.Duration
 
 	keys      map[roster.BootKey]*bootKey
-	debts     map[home]debt
+	lastAcks  map[home]lastAck
 	started   map[roster.Incarnation]roster.BootKey
 	foundings map[uint64]roster.Roster
 	// inheritances are the founders' logs, by era and index.
@@ -66,7 +66,7 @@ func (k *bootKey) alive() bool { return !k.process.dead && k.process.self.Boot =
 func newReferee(w *World) referee {
 	return referee{
 		rollbacks: newRollbacks(),
-		world:     w, history: []committed{{}}, debts: map[home]debt{}, inheritances: map[uint64]map[uint64]*pb.Entry{},
+		world:     w, history: []committed{{}}, lastAcks: map[home]lastAck{}, inheritances: map[uint64]map[uint64]*pb.Entry{},
 		keys: map[roster.BootKey]*bootKey{}, started: map[roster.Incarnation]roster.BootKey{}, foundings: map[uint64]roster.Roster{},
 		leaders: map[uint64]roster.Incarnation{}, votes: map[ballot][]roster.Incarnation{}, replaced: map[roster.Incarnation]uint64{},
 	}

@@ -67,7 +67,7 @@ func (r *restorer) order(coordinator int) voter.Order {
 }
 
 func (r *restorer) give() {
-	p := pick(r.w.dice, r.w.processes...)
+	p := pick(r.w.rng, r.w.processes...)
 	r.w.give(p, r.order(p.Slot))
 }
 
@@ -298,9 +298,9 @@ func TestARestoreSurvivesRestartsAtAnyInstant(t *testing.T) {
 		five, r := backedUp(w)
 		save(w, "later")
 		strike := func() {
-			w.After(w.dice.upTo(40*ms), func() {
+			w.After(w.rng.upTo(40*ms), func() {
 				for i := range five {
-					if w.dice.odds(0.5) {
+					if w.rng.chance(0.5) {
 						restart(&five[i])
 					}
 				}

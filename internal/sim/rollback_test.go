@@ -258,7 +258,7 @@ func TestOneBackupRestoredTwiceIsNotTakenForOneEra(t *testing.T) {
 		five, holders := marked(w)
 		w.Idle(time.Hour)
 		w.Run(w.Timing.LogTime + 100*ms)
-		defer onlyCaller(w, 0).Lift() // so that both roll calls have the same term
+		defer onlyCoordinator(w, 0).Lift() // so that both roll calls have the same term
 		backups := backUpAll(five)
 		restartAllOn(five, backups) // nothing is lost this time
 		seated(w, five...)

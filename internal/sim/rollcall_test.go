@@ -68,7 +68,7 @@ func TestARollCallSurvivesAPowerCutAtEachOfItsSteps(t *testing.T) {
 				}
 				blackOut()
 				w.AwaitNext("roll call: " + step)
-				w.Run(w.dice.upTo(5 * ms))
+				w.Run(w.rng.upTo(5 * ms))
 				blackOut()
 				kept()
 			})
@@ -223,13 +223,13 @@ func TestThreeDeadlockedVotersLatchIfNoRollCallMayGoAhead(t *testing.T) {
 // save writes here, though never more than one slot is unsound.
 func TestPromisesFromTheDeadFoundNoEra(t *testing.T) {
 	scenario(t, func(w *World) {
-		w.Timing.Promise = time.Hour // as if the caller were very slow
+		w.Timing.Promise = time.Hour // as if the coordinator were very slow
 		serving(w)
-		at := callerOf(w, 5)
+		at := coordinatorOf(w, 5)
 		slot := func(i int) *Process { return w.inSlot((at + i) % roster.Slots)[0] }
-		caller, a, b, c, d := slot(0), slot(1), slot(2), slot(3), slot(4)
+		coordinator, a, b, c, d := slot(0), slot(1), slot(2), slot(3), slot(4)
 
-		onlyCaller(w, caller.Slot)
+		onlyCoordinator(w, coordinator.Slot)
 		promises, noRaft := w.Catch(is[voter.Prepare]), w.Catch(is[voter.Raft])
 		w.Await("the roll is called", func() bool { return len(promises.Caught) == 4 })
 		noRaft.Lift()
@@ -251,7 +251,7 @@ func TestPromisesFromTheDeadFoundNoEra(t *testing.T) {
 		w.Replace(heir)
 		seated(w, heir)
 
-		w.Isolate(c, d, caller)
+		w.Isolate(c, d, coordinator)
 		promise(c)
 		w.Require("only one slot is unsound", w.Unsound() == 1)
 		promise(d)
@@ -295,8 +295,8 @@ func TestAPromiseBindsWhoeverStartsOnThatStorageNext(t *testing.T) {
 				}
 			}
 		}
-		low, high := callerOf(w, 1), callerOf(w, 5)
-		others, founds := onlyCaller(w, high), w.Catch(is[voter.BeginEra])
+		low, high := coordinatorOf(w, 1), coordinatorOf(w, 5)
+		others, founds := onlyCoordinator(w, high), w.Catch(is[voter.BeginEra])
 		w.Idle(5 * second)
 		w.Run(second) // all logs are now equal, so the founder is slot 0
 		restartAll(nil)
@@ -304,7 +304,7 @@ func TestAPromiseBindsWhoeverStartsOnThatStorageNext(t *testing.T) {
 		late := founds.Caught[0].To
 		founds.Lift()
 		others.Lift()
-		onlyCaller(w, low)
+		onlyCoordinator(w, low)
 
 		twin := late.Twin(late.Dir.Copy())
 		late.Pause()
@@ -317,7 +317,7 @@ func TestAPromiseBindsWhoeverStartsOnThatStorageNext(t *testing.T) {
 		w.Run(50 * ms)
 
 		w.inSlot(twin.Slot)[1].Kill()
-		w.nets = nil
+		w.traps = nil
 		w.Heal()
 		restartAll(nil)
 		recoverGroup(w, w.inSlot(0)[0])
@@ -361,15 +361,15 @@ func TestALateFoundingDeletesNothingOfASuccessors(t *testing.T) {
 func TestAnHeirTakesAnAbandonedPromiseAsItsRaftTerm(t *testing.T) {
 	scenario(t, func(w *World) {
 		serving(w)
-		caller := w.inSlot(callerOf(w, 5))[0]
+		coordinator := w.inSlot(coordinatorOf(w, 5))[0]
 		term := w.referee.term + 5
-		onlyCaller(w, caller.Slot)
+		onlyCoordinator(w, coordinator.Slot)
 		w.Catch(is[voter.Prepare])
 		noRaft := w.Catch(is[voter.Raft])
 		w.AwaitNext("roll call: promise made")
 		noRaft.Lift()
-		restart(&caller)
-		seated(w, caller)
+		restart(&coordinator)
+		seated(w, coordinator)
 		w.Require("the group has moved past the promised term", w.Leader().Status().Term > term)
 	})
 }
@@ -378,7 +378,7 @@ func TestAPromiserWhoseFoundingNeverComesClaimsAgain(t *testing.T) {
 	scenario(t, func(w *World) {
 		a, b, c, _, _ := serving(w)
 		w.Catch(func(p Packet) bool { return is[voter.Chunk](p) && p.To == c && p.Receiver.Generation == 2 })
-		onlyCaller(w, a.Slot)
+		onlyCoordinator(w, a.Slot)
 		w.Isolate(c) // so that another has a better log
 		w.AwaitWrite()
 		restart(&a, &b, &c)
@@ -388,13 +388,13 @@ func TestAPromiserWhoseFoundingNeverComesClaimsAgain(t *testing.T) {
 	})
 }
 
-func TestCallersNeverChooseTheSameTerm(t *testing.T) {
+func TestCoordinatorsNeverChooseTheSameTerm(t *testing.T) {
 	scenario(t, func(w *World) {
 		a, b, c, d, e := serving(w)
 		promises := w.Catch(is[voter.Prepare])
 		restart(&a, &b, &c, &d, &e)
 		w.Run(20 * second)
-		w.Require("each term is its caller's slot, modulo five", len(promises.Caught) > 0 && !slices.ContainsFunc(promises.Caught, func(p Packet) bool {
+		w.Require("each term is its coordinator's slot, modulo five", len(promises.Caught) > 0 && !slices.ContainsFunc(promises.Caught, func(p Packet) bool {
 			return p.Body.(*voter.Prepare).Term%roster.Slots != uint64(p.From.Slot)
 		}))
 	})
@@ -457,10 +457,10 @@ func TestUnansweredClaimsSlowDown(t *testing.T) {
 }
 
 // Each survey used to cost its own reading of the log. A slow reader fell ever
-// further behind the five callers, who took it for absent.
+// further behind the five coordinators, who took it for absent.
 func TestARollCallWaitsForAVoterWhoseLogIsSlowToRead(t *testing.T) {
 	scenario(t, func(w *World) {
-		w.ManualRollCall = w.dice.odds(0.5)
+		w.ManualRollCall = w.rng.chance(0.5)
 		a, b, c, d, e := serving(w)
 		restart(&a, &b, &c, &d, &e)
 		e.drive.before = func(op memfs.Op, path string) {
@@ -477,11 +477,11 @@ func TestARollCallWaitsForAVoterWhoseLogIsSlowToRead(t *testing.T) {
 	})
 }
 
-// Rival callers used to cost a slow voter one reading of its log each, and the winner its call.
+// Rival coordinators used to cost a slow voter one reading of its log each, and the winner its call.
 func TestAPromiserDoesNotReadItsLogForACallThatHasLost(t *testing.T) {
 	scenario(t, func(w *World) {
 		a, b, c, d, e := serving(w)
-		onlyCaller(w, a.Slot)
+		onlyCoordinator(w, a.Slot)
 		w.Catch(is[voter.Report])
 		calls := w.Catch(func(p Packet) bool { return is[voter.Prepare](p) && p.To == e })
 		restart(&a, &b, &c, &d, &e)

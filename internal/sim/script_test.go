@@ -42,7 +42,7 @@ func serving(w *World) (a, b, c, d, e *Process) {
 	return a, b, c, d, e
 }
 
-// seated waits until each process holds its slot, knows it, and has tidied its directory.
+// seated waits until each process holds its slot, knows it, and has pruned its directory.
 func seated(w *World, ps ...*Process) {
 	for _, p := range ps {
 		w.Await(p.String()+" is seated", func() bool { return p.Seated() && p.Is(voter.Serving)() })
@@ -126,13 +126,13 @@ func is[B any](p Packet) bool {
 	return ok
 }
 
-// onlyCaller keeps every slot but one from surveying the others, and so from calling the roll.
-func onlyCaller(w *World, slot int) *Net {
+// onlyCoordinator keeps every slot but one from surveying the others, and so from calling the roll.
+func onlyCoordinator(w *World, slot int) *Trap {
 	return w.Catch(func(p Packet) bool { return is[voter.Survey](p) && p.From.Slot != slot })
 }
 
-// callerOf returns the slot that would call the roll with the term so far above the leader's.
-func callerOf(w *World, above uint64) int { return int((w.referee.term + above) % roster.Slots) }
+// coordinatorOf returns the slot that would call the roll with the term so far above the leader's.
+func coordinatorOf(w *World, above uint64) int { return int((w.referee.term + above) % roster.Slots) }
 
 // ask sends an op to one process, and waits for whatever it says.
 func ask(w *World, p *Process, op session.Op) (reply Reply) {

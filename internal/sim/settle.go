@@ -20,7 +20,7 @@ func (w *World) Settle() {
 
 func (w *World) settleVoters() {
 	w.tracef("referee", "ends the faults")
-	w.mischief, w.nets = nil, nil
+	w.adversary, w.traps = nil, nil
 	w.Heal()
 	for _, h := range w.holders {
 		h.mend()
@@ -42,7 +42,7 @@ func (w *World) settleVoters() {
 		if w.now > began+patience+w.allowanceForDisks() {
 			w.Fail("liveness", "the group has not recovered%s", w.describe())
 		}
-		w.bearWithDisks(began)
+		w.allowForPoorDisks(began)
 		if help := w.help(); help != "" {
 			outcome = "end: five voters, after " + help
 		}

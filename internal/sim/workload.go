@@ -12,7 +12,7 @@ import (
 
 func keyName(key int) []byte { return []byte{'k', byte('0' + key)} }
 
-// addBallast gives snapshots more chunks than a transfer sends at once. It makes a run many times dearer.
+// addBallast gives snapshots more chunks than a transfer sends at once. It makes a run many times slower.
 func (w *World) addBallast() {
 	for range 6 {
 		w.Do(session.Op{Kind: session.Set, Key: w.newID(), Value: make([]byte, 256<<10)})
@@ -26,18 +26,18 @@ func (w *World) addBallast() {
 // so if it takes effect all the same, nothing explains what is read.
 func (w *World) own() {
 	w.think(2, func() {
-		c, key := &w.clients, w.dice.IntN(keys)
+		c, key := &w.clients, w.rng.IntN(keys)
 		call := &Call{Op: w.nextWrite(key), began: w.now}
 		c.calls[key] = append(c.calls[key], call)
 		c.open++
-		w.insist(&call.Op, true, func(reply Reply) {
+		w.sendUntilAnswered(&call.Op, true, func(reply Reply) {
 			if c.open--; reply.Refusal != nil {
 				c.calls[key] = slices.DeleteFunc(c.calls[key], func(other *Call) bool { return other == call })
 			} else {
 				w.answer(key, call, &reply.Result)
 				w.tally["client: writes answered"]++
-				if w.dice.odds(0.05) {
-					w.After(w.dice.upTo(5*second), func() { w.resend(call) })
+				if w.rng.chance(0.05) {
+					w.After(w.rng.upTo(5*second), func() { w.resend(call) })
 				}
 			}
 			w.own()
@@ -48,16 +48,16 @@ func (w *World) own() {
 func (w *World) nextWrite(key int) session.Op {
 	id, latest := w.newID(), &w.clients.latest[key]
 	op := session.Op{Kind: session.Create, Key: keyName(key), ID: id, Value: id, Owner: id}
-	if w.dice.odds(w.clients.ttls) {
-		op.TTL = ms + w.dice.span(100*ms, second, 5*second)
+	if w.rng.chance(w.clients.ttls) {
+		op.TTL = ms + w.rng.span(100*ms, second, 5*second)
 	}
-	if latest.Fence == 0 || w.dice.odds(0.1) {
+	if latest.Fence == 0 || w.rng.chance(0.1) {
 		return op
 	}
-	op.Kind, op.Fence = pick(w.dice, session.Update, session.Update, session.Update, session.Handover, session.Touch, session.Delete), latest.Fence
+	op.Kind, op.Fence = pick(w.rng, session.Update, session.Update, session.Update, session.Handover, session.Touch, session.Delete), latest.Fence
 	if op.Kind == session.Touch && op.TTL == 0 {
 		op.Kind = session.Update
-	} else if op.Kind != session.Touch && w.dice.odds(0.3) {
+	} else if op.Kind != session.Touch && w.rng.chance(0.3) {
 		op.IfVersion = latest.Version
 	}
 	return op
@@ -84,13 +84,13 @@ func (w *World) read() {
 	p := w.clients.leader
 	for _, group := range w.groups() {
 		for _, q := range group.processes {
-			if q != p && q.leads() && len(q.inbox) < 50 && w.dice.odds(0.5) {
+			if q != p && q.leads() && len(q.inbox) < 50 && w.rng.chance(0.5) {
 				p = q
 				w.tally["client: reads sent to another who believes it leads"]++
 			}
 		}
 	}
-	key := w.dice.IntN(keys)
+	key := w.rng.IntN(keys)
 	call := &Call{Op: session.Op{Kind: session.Get, Key: keyName(key)}, began: w.now}
 	w.Send(p, &call.Op, time.Minute, func(reply Reply) {
 		if reply.Refusal == nil {
@@ -150,9 +150,9 @@ func (w *World) count() {
 	// before and after are the values that each op found and left; -1 until it is answered.
 	before, after := []int64{-1, -1, -1, -1}, []int64{-1, -1, -1, -1}
 	for i := range before {
-		w.After(time.Duration(i)*ms+w.dice.upTo(ms), func() {
+		w.After(time.Duration(i)*ms+w.rng.upTo(ms), func() {
 			op := session.Op{Kind: session.Get, Key: counterKey}
-			if w.dice.odds(0.5) {
+			if w.rng.chance(0.5) {
 				op.Kind, op.Delta = session.Increment, 1
 			}
 			floor := c.floor + op.Delta

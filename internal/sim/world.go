@@ -53,7 +53,7 @@ type World struct {
 	Settings
 	Network
 
-	dice        dice
+	rng         rng
 	trace       io.Writer
 	fingerprint fingerprint
 	tally       Tally
@@ -71,8 +71,8 @@ type World struct {
 
 	referee referee
 	clients clients
-	// mischief is nil except during the faults of a random run.
-	mischief *mischief
+	// adversary is nil except during the faults of a random run.
+	adversary *adversary
 }
 
 // A Violation is a broken promise, or a script that did not go as it says.
@@ -103,7 +103,7 @@ func Play(o Options, script func(*World)) (tally Tally, err error) {
 }
 
 func newWorld(o Options) *World {
-	w := &World{agenda: new(agenda), dice: dice{rand.New(rand.NewPCG(o.Seed, 0))}, trace: o.Trace, fingerprint: fingerprint{Hash: o.Digest}, tally: Tally{}, disk: memfs.New()}
+	w := &World{agenda: new(agenda), rng: rng{rand.New(rand.NewPCG(o.Seed, 0))}, trace: o.Trace, fingerprint: fingerprint{Hash: o.Digest}, tally: Tally{}, disk: memfs.New()}
 	w.Settings = Settings{GroupKey: groupKey, Timing: voter.DefaultTiming(), Limits: voter.DefaultLimits(), SegmentBytes: 4 << 10}
 	w.Limits.Checkpoint, w.Limits.SegmentReplies = 8<<10, 16
 	w.Network = Network{world: w, named: map[string]*socket{}, bound: map[string]*socket{}, links: map[link]*Process{}}
@@ -173,8 +173,8 @@ func (w *World) note(who any, what string) {
 // milestone notes a step of the protocol, at which faults take aim.
 func (w *World) milestone(p *Process, what string) {
 	w.note(p, what)
-	if w.mischief != nil {
-		w.mischief.aim(p, what)
+	if w.adversary != nil {
+		w.adversary.aim(p, what)
 	}
 }
 

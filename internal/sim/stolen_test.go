@@ -81,7 +81,7 @@ func TestOneCertificateFencesNobody(t *testing.T) {
 	})
 }
 
-// This is the stated limit: a lone witness of a fork is believed, and a thief can pose as one.
+// This is the stated limit: a single report of a fork is believed, and a thief can make one up.
 func TestOneCertificateCanLatchAGroupUntilRecover(t *testing.T) {
 	scenario(t, func(w *World) {
 		a, _, _, _, _ := serving(w)
@@ -179,7 +179,7 @@ func TestALaggardElectsALeaderThatItHasNotHeardOf(t *testing.T) {
 	})
 }
 
-// It knows no address at which anyone could vouch, until it asks the stranger itself.
+// It knows no address at which anyone could vouch, until it asks the unknown sender itself.
 func TestALaggardFollowsAGroupThatHasAllMovedAway(t *testing.T) {
 	scenario(t, func(w *World) {
 		a, b, c, d, e := serving(w)
@@ -193,17 +193,17 @@ func TestALaggardFollowsAGroupThatHasAllMovedAway(t *testing.T) {
 	})
 }
 
-// A refused claimant asks slowly, and the first opinions that it gets may come too soon.
-func TestAReplacementAsksAgainPromptlyForItsSecondOpinion(t *testing.T) {
+// A refused claimant asks slowly, and the first roster replies that it gets may come too soon.
+func TestAReplacementAsksAgainPromptlyForASecondSlotsRoster(t *testing.T) {
 	scenario(t, func(w *World) {
 		_, b, _, _, _ := serving(w)
 		clone := b.Twin(w.NewDirectory())
 		refused(w, clone, evidence.IncumbentAnswers)
-		opinions := w.Catch(is[voter.RosterReply])
+		replies := w.Catch(is[voter.RosterReply])
 		w.Replace(clone)
-		w.Await("it has asked", func() bool { return len(opinions.Caught) > 0 })
+		w.Await("it has asked", func() bool { return len(replies.Caught) > 0 })
 		w.Run(300 * ms)
-		opinions.Lift()
+		replies.Lift()
 		w.Require("it joins", w.Within(500*ms, func() bool { return clone.live != roster.Incarnation{} }))
 	})
 }

@@ -2,26 +2,26 @@ package sim
 
 import "example.com/muster/internal/storage"
 
-// A roll call tolerates two unsound slots, so a voter that spoiled its own
-// directory would seldom lose a write, and only in company. These checks catch
-// it alone: whenever a process starts, its directory must hold what it should.
+// A roll call tolerates two unsound slots, so a voter that damaged its own directory
+// would lose a write only if two other slots failed too. These checks catch such a voter
+// directly: whenever a process starts, its directory must hold what was acknowledged from it.
 
 // home is one slot's files in one lineage of a directory.
 type home struct{ slot, lineage int }
 
-// debt is the last entry that was acknowledged from a home.
-type debt struct {
+// lastAck is the last entry that was acknowledged from a home.
+type lastAck struct {
 	// owed is known to be committed. latest may not be, and its term is the leader's.
 	owed, latest storage.Position
 }
 
 func (r *referee) acknowledged(p *Process, at storage.Position) {
 	h := home{p.Slot, r.keyOf(p).lineage}
-	r.debts[h] = debt{owed: r.owed(h), latest: at}
+	r.lastAcks[h] = lastAck{owed: r.owed(h), latest: at}
 }
 
 func (r *referee) owed(h home) storage.Position {
-	d := r.debts[h]
+	d := r.lastAcks[h]
 	if d.latest.Index <= r.last.Index && r.history[d.latest.Index].term == d.latest.Term && d.latest.Compare(d.owed) > 0 {
 		return d.latest
 	}

@@ -11,10 +11,9 @@ import (
 	"example.com/muster/internal/voter/evidence"
 )
 
-// mischief is the adversary of a random run. Each seed gives it a different
-// temper, since a little of every fault in every run finds less than a lot of
-// a few in each.
-type mischief struct {
+// adversary injects the faults of a random run. Each seed gives it a different mix,
+// because many faults of a few kinds find more bugs than a few faults of every kind.
+type adversary struct {
 	*World
 	// menu is the faults that it may use, each as often as it likes to.
 	menu []*fault
@@ -27,7 +26,7 @@ type mischief struct {
 	loss, repeat, late, lateCall float64
 	// lies is the chance that a timer, a seal or a probe is simply wrong.
 	lies float64
-	// reckless spoils a third slot though a roll call may come, and harmless spoils none.
+	// reckless makes a third slot unsound though a roll call may come, and harmless makes none unsound.
 	reckless, harmless bool
 	// keepsZombies leaves copies and superseded processes running to the end.
 	keepsZombies bool
@@ -48,59 +47,59 @@ type mischief struct {
 // Random is the script of a random run: a new group under load, some seconds of
 // faults, and then the demand that it recover.
 func Random(w *World) {
-	m := newMischief(w)
+	m := newAdversary(w)
 	w.referee.promises = map[uint64]int{}
-	w.AddHolders(pick(w.dice, 0, 1, 2, 5, 5))
+	w.AddHolders(pick(w.rng, 0, 1, 2, 5, 5))
 	w.Form()
-	w.StartLoad(pick(w.dice, 100*ms, 300*ms, second))
-	if w.dice.odds(0.01) {
+	w.StartLoad(pick(w.rng, 100*ms, 300*ms, second))
+	if w.rng.chance(0.01) {
 		w.addBallast()
 	}
-	w.Run(w.dice.upTo(300 * ms))
+	w.Run(w.rng.upTo(300 * ms))
 	m.begin()
-	w.Run(5*second + w.dice.upTo(15*second))
-	if w.dice.odds(0.3) {
+	w.Run(5*second + w.rng.upTo(15*second))
+	if w.rng.chance(0.3) {
 		w.Idle(time.Hour) // an idle group must recover too
 	}
 	w.Settle()
 }
 
 // begin starts the faults.
-func (m *mischief) begin() {
-	m.World.mischief = m
+func (m *adversary) begin() {
+	m.World.adversary = m
 	m.every(m.gap, func() { m.strike(nil) })
-	m.every(pick(m.dice, second, 3*second), m.tidy)
+	m.every(pick(m.rng, second, 3*second), m.maintain)
 	if len(m.holders) > 0 {
 		m.troubleHolders()
 		m.planRollback()
 	}
 }
 
-func newMischief(w *World) *mischief {
-	d := w.dice
-	w.ManualRollCall, w.RebuildSuperseded = d.odds(0.25), d.odds(0.2)
-	w.SegmentBytes, w.AheadBytes = pick[int64](d, 200, 2<<10, 1<<20), pick[int64](d, 0, 4<<10)
-	w.Limits.Checkpoint = pick[int64](d, 1, 8<<10, 1<<20)
-	w.Limits.Retained = pick[int64](d, 200, 1<<20)
-	w.Limits.RoundBytes = pick(d, 1, 200, 1<<20)
-	w.Limits.Rounds = pick(d, 1, w.Limits.Rounds)
-	if t := &w.Timing; d.odds(0.5) {
-		t.Pace, t.Lag, t.Hedge = pick(d, 0, t.Pace, 20*ms), pick(d, 0, t.Lag, 100*ms), pick(d, 0, t.Hedge, 50*ms)
+func newAdversary(w *World) *adversary {
+	r := w.rng
+	w.ManualRollCall, w.RebuildSuperseded = r.chance(0.25), r.chance(0.2)
+	w.SegmentBytes, w.AheadBytes = pick[int64](r, 200, 2<<10, 1<<20), pick[int64](r, 0, 4<<10)
+	w.Limits.Checkpoint = pick[int64](r, 1, 8<<10, 1<<20)
+	w.Limits.Retained = pick[int64](r, 200, 1<<20)
+	w.Limits.RoundBytes = pick(r, 1, 200, 1<<20)
+	w.Limits.Rounds = pick(r, 1, w.Limits.Rounds)
+	if t := &w.Timing; r.chance(0.5) {
+		t.Pace, t.Lag, t.Hedge = pick(r, 0, t.Pace, 20*ms), pick(r, 0, t.Lag, 100*ms), pick(r, 0, t.Hedge, 50*ms)
 	}
-	if t := &w.Timing; d.odds(0.7) { // so that the slow timers run out within a run
+	if t := &w.Timing; r.chance(0.7) { // so that the slow timers run out within a run
 		t.Settle, t.Learner, t.Deadlock, t.SilentForRebuild, t.Retention = 2*second, 2*second, 2*second, second, 500*ms
 	}
-	m := &mischief{
-		World: w, gap: pick(d, 600*ms, 2*second, 4*second),
-		aimed: pick(d, 0, 0.01, 0.05), midCall: pick(d, 0, 0.0003, 0.002),
-		loss: pick(d, 0, 0, 0.01, 0.1), repeat: pick(d, 0, 0.02), late: pick(d, 0, 0.005, 0.05), lateCall: pick(d, 0, 0, 0.05, 0.3),
-		lies: pick(d, 0, 0, 0.3), reckless: d.odds(0.15), harmless: d.odds(0.15), keepsZombies: d.odds(0.3),
-		namesakes: pick(d, 0, 0.5, 1, 1), newIPs: pick(d, 0, 0.5, 1), lateNames: pick(d, 0, 0.3, 1), natted: d.IntN(2 * roster.Slots),
+	m := &adversary{
+		World: w, gap: pick(r, 600*ms, 2*second, 4*second),
+		aimed: pick(r, 0, 0.01, 0.05), midCall: pick(r, 0, 0.0003, 0.002),
+		loss: pick(r, 0, 0, 0.01, 0.1), repeat: pick(r, 0, 0.02), late: pick(r, 0, 0.005, 0.05), lateCall: pick(r, 0, 0, 0.05, 0.3),
+		lies: pick(r, 0, 0, 0.3), reckless: r.chance(0.15), harmless: r.chance(0.15), keepsZombies: r.chance(0.3),
+		namesakes: pick(r, 0, 0.5, 1, 1), newIPs: pick(r, 0, 0.5, 1), lateNames: pick(r, 0, 0.3, 1), natted: r.IntN(2 * roster.Slots),
 	}
 	for len(m.menu) == 0 {
 		for i := range faults {
 			if f := &faults[i]; !m.harmless || f.spoils == 0 {
-				m.menu = append(m.menu, slices.Repeat([]*fault{f}, f.weight*pick(d, 0, 0, 1, 3))...)
+				m.menu = append(m.menu, slices.Repeat([]*fault{f}, f.weight*pick(r, 0, 0, 1, 3))...)
 			}
 		}
 	}
@@ -114,28 +113,28 @@ func newMischief(w *World) *mischief {
 }
 
 // every does something at random intervals until the faults end.
-func (m *mischief) every(gap time.Duration, do func()) {
-	m.later(m.dice.upTo(gap), func() {
+func (m *adversary) every(gap time.Duration, do func()) {
+	m.later(m.rng.upTo(gap), func() {
 		do()
 		m.every(gap, do)
 	})
 }
 
 // later does something unless the faults have ended by then.
-func (m *mischief) later(delay time.Duration, do func()) {
+func (m *adversary) later(delay time.Duration, do func()) {
 	m.After(delay, func() {
-		if m.World.mischief != nil {
+		if m.World.adversary != nil {
 			do()
 		}
 	})
 }
 
 // aim may strike at a step of the protocol, or a message or two after it.
-func (m *mischief) aim(p *Process, step string) {
-	if m.dice.odds(m.aimed) || strings.HasPrefix(step, "handoff") && m.dice.odds(2*m.aimed) ||
-		strings.HasPrefix(step, "move") && m.dice.odds(4*m.aimed) {
-		m.later(m.dice.span(0, 3*ms), func() {
-			if m.strike(pick(m.dice, p, p, nil)) {
+func (m *adversary) aim(p *Process, step string) {
+	if m.rng.chance(m.aimed) || strings.HasPrefix(step, "handoff") && m.rng.chance(2*m.aimed) ||
+		strings.HasPrefix(step, "move") && m.rng.chance(4*m.aimed) {
+		m.later(m.rng.span(0, 3*ms), func() {
+			if m.strike(pick(m.rng, p, p, nil)) {
 				m.tally["fault aimed at "+step]++
 			}
 		})
@@ -143,32 +142,32 @@ func (m *mischief) aim(p *Process, step string) {
 }
 
 // interrupt may hold a thread up before a system call, and may strike meanwhile.
-func (m *mischief) interrupt(p *Process, op memfs.Op) {
+func (m *adversary) interrupt(p *Process, op memfs.Op) {
 	changes := op == memfs.Rename || op == memfs.Remove || op == memfs.Create || op == memfs.Mkdir
-	if m.dice.odds(m.midCall/4) || changes && m.dice.odds(4*m.midCall) {
+	if m.rng.chance(m.midCall/4) || changes && m.rng.chance(4*m.midCall) {
 		m.later(0, func() {
 			if m.strike(p) {
 				m.tally["fault aimed at a system call"]++
 			}
 		})
 		m.sleep(ms)
-	} else if m.dice.odds(0.01) {
-		m.sleep(m.dice.span(ms, 10*ms))
+	} else if m.rng.chance(0.01) {
+		m.sleep(m.rng.span(ms, 10*ms))
 	}
 }
 
 // strike injects one fault, at p if it is given, and reports whether it could.
-func (m *mischief) strike(p *Process) bool {
+func (m *adversary) strike(p *Process) bool {
 	if p == nil || p.dead {
-		if p = m.Leader(); p == nil || m.dice.odds(0.75) {
-			p = pick(m.dice, m.processes...)
+		if p = m.Leader(); p == nil || m.rng.chance(0.75) {
+			p = pick(m.rng, m.processes...)
 		}
 	}
-	f := pick(m.dice, m.menu...)
+	f := pick(m.rng, m.menu...)
 	if !p.up() || f.spoils > 0 && !m.maySpoil(p.Slot, p.Slot+f.spoils-1) {
 		return false
 	}
-	if m.ManualRollCall && f.deadly && m.seatedVoters() <= roster.Quorum+1 && m.dice.odds(0.8) {
+	if m.ManualRollCall && f.deadly && m.seatedVoters() <= roster.Quorum+1 && m.rng.chance(0.8) {
 		return false // with no roll calls, a lost majority ends the interesting part of a run
 	}
 	m.note(p, "fault: "+f.name)
@@ -177,7 +176,7 @@ func (m *mischief) strike(p *Process) bool {
 }
 
 // maySpoil reports whether two slots, or one named twice, may be made unsound.
-func (m *mischief) maySpoil(a, b int) bool {
+func (m *adversary) maySpoil(a, b int) bool {
 	const crowd = 4
 	unsound := m.Unsound(a, b%roster.Slots)
 	switch {
@@ -193,34 +192,34 @@ func (m *mischief) maySpoil(a, b int) bool {
 }
 
 // recover is an operator who, unless reckless, confirms only what is promised to lose nothing.
-func (m *mischief) recover(p *Process) {
+func (m *adversary) recover(p *Process) {
 	if m.reckless || m.Unsound() <= maxUnsound {
 		m.Order(voter.Recover, p)
 	}
 }
 
-func (m *mischief) seatedVoters() int {
+func (m *adversary) seatedVoters() int {
 	return len(slices.DeleteFunc(m.Processes(), func(p *Process) bool { return !p.Seated() }))
 }
 
-// tidy is an operator who comes by now and then, so that slots become sound and can be spoiled again.
-func (m *mischief) tidy() {
-	slot := m.dice.IntN(roster.Slots)
-	if m.dice.odds(0.7) && !m.keepsZombies {
+// maintain is an operator who repairs slots now and then, so that they can be made unsound again.
+func (m *adversary) maintain() {
+	slot := m.rng.IntN(roster.Slots)
+	if m.rng.chance(0.7) && !m.keepsZombies {
 		m.keepOne(slot)
 	}
 	m.freeSpace()
 	for _, p := range m.Processes() {
-		if state := p.Status().State; state == voter.Refused && m.dice.odds(0.5) {
+		if state := p.Status().State; state == voter.Refused && m.rng.chance(0.5) {
 			m.Replace(p)
-		} else if state == voter.RecoveryRequired && m.dice.odds(0.2) {
+		} else if state == voter.RecoveryRequired && m.rng.chance(0.2) {
 			m.recover(p)
 		}
 	}
 }
 
 // carry loses, repeats, delays or falsifies a packet.
-func (m *mischief) carry(p Packet) {
+func (m *adversary) carry(p Packet) {
 	late, isRaft := m.late, false
 	switch body := p.Body.(type) {
 	case *voter.Raft:
@@ -236,39 +235,39 @@ func (m *mischief) carry(p Packet) {
 		m.forgeSeals(p.From.Slot, &answer.Storage)
 		p.Body = &answer
 	}
-	if m.dice.odds(m.loss) || isRaft && m.now < m.blackoutUntil {
+	if m.rng.chance(m.loss) || isRaft && m.now < m.blackoutUntil {
 		m.tally["network: lost"]++
 		return
 	}
 	delay := m.latency()
-	if m.dice.odds(late) {
+	if m.rng.chance(late) {
 		m.tally["network: late"]++
-		delay += m.dice.span(20*ms, 500*ms, 4*second)
+		delay += m.rng.span(20*ms, 500*ms, 4*second)
 	}
 	m.After(delay, p.deliver)
-	if m.dice.odds(m.repeat) {
+	if m.rng.chance(m.repeat) {
 		m.tally["network: repeated"]++
 		again := p
 		again.Message = m.overWire(p.Message)
 		again.Message.From = p.Message.From
-		m.After(m.dice.span(ms, 100*ms, 4*second), again.deliver)
+		m.After(m.rng.span(ms, 100*ms, 4*second), again.deliver)
 	}
 }
 
 // forgeSeals makes storage look current, or empty, whatever it is.
-func (m *mischief) forgeSeals(slot int, h *evidence.Summary) {
+func (m *adversary) forgeSeals(slot int, h *evidence.Summary) {
 	if len(h.Seals) == 0 || !m.lie("lie: seals") {
 		return
 	}
-	if m.dice.odds(0.7) {
+	if m.rng.chance(0.7) {
 		h.Seals, h.Damage = append(slices.Clip(h.Seals), m.Roster().Seats[slot].Voter.Seal), ""
 	} else {
 		h.Seals, h.Seated, h.Foreign = nil, false, false
 	}
 }
 
-func (m *mischief) lie(what string) bool {
-	lie := m.dice.odds(m.lies)
+func (m *adversary) lie(what string) bool {
+	lie := m.rng.chance(m.lies)
 	if lie {
 		m.tally[what]++
 	}
@@ -276,7 +275,7 @@ func (m *mischief) lie(what string) bool {
 }
 
 // startSoon starts a process after a while, perhaps with timers that are wrong.
-func (m *mischief) startSoon(at Place) *Process {
+func (m *adversary) startSoon(at Place) *Process {
 	p := m.launch(at)
 	if m.lie("lie: timers") {
 		t := &p.Timing
@@ -284,50 +283,50 @@ func (m *mischief) startSoon(at Place) *Process {
 			&t.Election, &t.BusyElection, &t.Slow, &t.Avoid, &t.Stagger, &t.Idle, &t.Settle, &t.Hold, &t.Round, &t.Retention,
 			&t.Silent, &t.SilentForRebuild, &t.Learner, &t.Survey, &t.Promise, &t.Deadlock,
 		} {
-			*d = pick(m.dice, *d, *d, *d/20, *d*10)
+			*d = pick(m.rng, *d, *d, *d/20, *d*10)
 		}
-		t.Silent, t.Deadlock = pick(m.dice, 0, t.Silent), pick(m.dice, 0, t.Deadlock)
-		p.clock.slow = pick[time.Duration](m.dice, 1, 1, 3)
+		t.Silent, t.Deadlock = pick(m.rng, 0, t.Silent), pick(m.rng, 0, t.Deadlock)
+		p.clock.slow = pick[time.Duration](m.rng, 1, 1, 3)
 	}
-	m.After(m.dice.span(10*ms, 10*ms, 300*ms, 300*ms, 2*second, 6*second), p.boot)
+	m.After(m.rng.span(10*ms, 10*ms, 300*ms, 300*ms, 2*second, 6*second), p.boot)
 	return p
 }
 
 // newPod returns a place for a copy or a successor of p.
-func (m *mischief) newPod(p *Process, dir *Directory) Place {
+func (m *adversary) newPod(p *Process, dir *Directory) Place {
 	at := p.Beside(dir)
-	if m.dice.odds(m.namesakes) {
+	if m.rng.chance(m.namesakes) {
 		m.tally["address: a new pod has an old name"]++
 		at.addr = p.addr
 	}
 	if p.Slot == m.natted {
 		m.tally["address: a new pod binds a wildcard, or its original's address"]++
-		at = at.Binding(pick(m.dice, wildcard, p.bound))
+		at = at.Binding(pick(m.rng, wildcard, p.bound))
 	}
 	return at
 }
 
 // restartPlace is where p comes back after a crash: under its name, but perhaps with a new IP address.
-func (m *mischief) restartPlace(p *Process) Place {
-	if p.socket.private || !m.dice.odds(m.newIPs) {
+func (m *adversary) restartPlace(p *Process) Place {
+	if p.socket.private || !m.rng.chance(m.newIPs) {
 		return p.Place
 	}
 	m.tally["address: a restart has a new IP address"]++
 	return p.Namesake(p.Dir)
 }
 
-func (m *mischief) nameDelay() time.Duration {
-	if !m.dice.odds(m.lateNames) {
+func (m *adversary) nameDelay() time.Duration {
+	if !m.rng.chance(m.lateNames) {
 		return 0
 	}
 	m.tally["address: a name is late"]++
-	return pick(m.dice, m.dice.span(100*ms, 5*second), m.dice.span(100*ms, 5*second), time.Hour)
+	return pick(m.rng, m.rng.span(100*ms, 5*second), m.rng.span(100*ms, 5*second), time.Hour)
 }
 
 // oldCopy returns a copy of an earlier backup of p's slot, or else of its directory.
-func (m *mischief) oldCopy(p *Process) *Directory {
+func (m *adversary) oldCopy(p *Process) *Directory {
 	if backups := m.backups[p.Slot]; len(backups) > 0 {
-		return pick(m.dice, backups[len(backups)-1], pick(m.dice, backups...)).Copy()
+		return pick(m.rng, backups[len(backups)-1], pick(m.rng, backups...)).Copy()
 	}
 	return p.Dir.Copy()
 }

@@ -11,70 +11,70 @@ import (
 // own, with every fault of [Random], while operators move the hash slots that clients use.
 // In some runs one group is also lost, and recovered from backups or from nothing.
 func RandomMoves(w *World) {
-	groups := pick(w.dice, 2, 2, 3)
-	f := NewFleet(w, 1+w.dice.IntN(groups), groups)
-	f.BatchBytes = pick(f.dice, 1, 1<<20)
-	var adversaries []*mischief
+	groups := pick(w.rng, 2, 2, 3)
+	f := NewFleet(w, 1+w.rng.IntN(groups), groups)
+	f.BatchBytes = pick(f.rng, 1, 1<<20)
+	var adversaries []*adversary
 	for _, w := range f.Groups {
-		m := newMischief(w)
+		m := newAdversary(w)
 		m.gap, m.aimed = 2*m.gap, max(m.aimed, 0.02) // a move needs two groups that work
-		w.AddHolders(pick(w.dice, 0, 0, 2))
+		w.AddHolders(pick(w.rng, 0, 0, 2))
 		adversaries, w.referee.promises = append(adversaries, m), map[uint64]int{}
 	}
 	f.FormAll()
-	f.StartLoad(pick(f.dice, 100*ms, 300*ms))
+	f.StartLoad(pick(f.rng, 100*ms, 300*ms))
 	f.operating = true
-	for range 1 + f.dice.IntN(3) {
-		f.operate(pick(f.dice, 100*ms, second))
+	for range 1 + f.rng.IntN(3) {
+		f.operate(pick(f.rng, 100*ms, second))
 	}
 	for _, m := range adversaries {
 		m.begin()
 	}
 
-	f.Run(f.dice.upTo(5 * second))
-	victim := pick(f.dice, f.Groups...)
+	f.Run(f.rng.upTo(5 * second))
+	victim := pick(f.rng, f.Groups...)
 	var backups [roster.Slots]*Directory
-	if f.dice.odds(0.7) {
+	if f.rng.chance(0.7) {
 		backups = victim.BackUp()
 	}
-	f.Run(f.dice.span(100*ms, 5*second))
-	if f.dice.odds(0.25) {
+	f.Run(f.rng.span(100*ms, 5*second))
+	if f.rng.chance(0.25) {
 		f.Disaster(victim, backups)
 	}
-	f.Run(3*second + f.dice.upTo(7*second))
+	f.Run(3*second + f.rng.upTo(7*second))
 	f.Settle()
 }
 
 // operate is an operator whose command is killed and run again at random. It records
 // new moves, works on unfinished ones, and now and then repeats an order long after.
 func (f *Fleet) operate(pause time.Duration) {
-	again := func() { f.After(f.dice.upTo(pause), func() { f.operate(pause) }) }
+	again := func() { f.After(f.rng.upTo(pause), func() { f.operate(pause) }) }
 	if !f.operating {
 		return
 	}
-	if len(f.ledger.Unfinished) == 0 || f.dice.odds(0.2) {
-		if m := f.Record(f.dice.IntN(len(f.Groups)), f.someHashSlots()...); m != nil && f.dice.odds(0.3) {
-			f.After(f.dice.upTo(10*second), func() { f.Instruct(m, m.Source, func(keyspace.Stage) {}) })
+	if len(f.ledger.Unfinished) == 0 || f.rng.chance(0.2) {
+		if m := f.Record(f.rng.IntN(len(f.Groups)), f.someHashSlots()...); m != nil && f.rng.chance(0.3) {
+			f.After(f.rng.upTo(10*second), func() { f.Instruct(m, m.Source, func(keyspace.Stage) {}) })
 		}
 	}
 	if len(f.ledger.Unfinished) == 0 {
 		again()
 		return
 	}
-	f.attempt(new(pick(f.dice, f.ledger.Unfinished...)), again)
+	f.attempt(new(pick(f.rng, f.ledger.Unfinished...)), again)
 }
 
 // someHashSlots returns one hash slot that clients use, or the range around it, or all that its group has.
 func (f *Fleet) someHashSlots() []keyspace.Range {
-	key := pick(f.dice, keyName(f.dice.IntN(keys)), keyName(f.dice.IntN(keys)), counterKey, alias.Name,
-		rivalKeys[f.dice.IntN(len(rivalKeys))], residentKey(f.dice.IntN(residents)))
+	key := pick(f.rng, keyName(f.rng.IntN(keys)), keyName(f.rng.IntN(keys)), counterKey, alias.Name,
+		rivalKeys[f.rng.IntN(len(rivalKeys))], residentKey(f.rng.IntN(residents)))
 	one := hashSlotOf(key)
 	all := f.ledger.Finished.RangesOf(f.ledger.Finished.Owner(one.First))
-	if f.dice.odds(0.15) {
+	if f.rng.chance(0.15) {
 		return all
 	}
 	for _, r := range all {
-		if r.First <= one.First && one.First <= r.Last && f.dice.odds(0.3) {
+		if r.First <= one.First && one.First <= r.Last && f.rng.chance(0.3) {
 			return []keyspace.Range{r}
 		}
 	}
