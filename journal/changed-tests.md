@@ -55,3 +55,5 @@ The tests pass as restored, and the audit's runs are in docs/audit.md. One run f
 - `redis-benchmark` gives up when a leader changes, which a busy machine can cause. `TestRedisTools` starts it again after that one message.
 - With its store full again, the memory test twice found that no follower had needed a snapshot. A first guess, that the store had not been
   filled, was wrong. A rewrite counted a key as done even if it had got `OOM`. It now sends each such key again.
+- At a load average of 300 a move took over a second, and a stock client got the documented `TRYAGAIN`. Its test now accepts that, but only
+  for a call that has waited a second, and the counter must show that the call was not applied.

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/redis/go-redis/v9"
 
@@ -83,11 +84,14 @@ func TestStockClientsSeeOnlyRedirectsDuringMoves(t *testing.T) {
 			go func() {
 				defer close(ended)
 				for last, inDoubt := 0, 0; ctx.Err() == nil; calls.Add(1) {
+					began := time.Now()
 					reply, err := client(t.Context(), "INCR", "ue")
 					n, _ := strconv.Atoi(reply)
 					switch {
 					case strings.Contains(fmt.Sprint(reply, err), "UNKNOWN"): // an election, on a crowded machine
 						inDoubt++
+					case strings.Contains(fmt.Sprint(reply, err), "TRYAGAIN moving") && time.Since(began) >= time.Second:
+						// The documented answer once a move has taken a second. It must not have counted.
 					case err != nil || n <= last || n > last+1+inDoubt:
 						t.Errorf("after %d, the counter is %q: %v", last, reply, err)
 						stop()
