@@ -61,6 +61,19 @@ func TestALeaderWhoseNameLeadsElsewhereStillSweepsAliases(t *testing.T) {
 	g := newGroup(t, fleet.Settings{})
 	g.form()
 	g.stops[0]()
+	// On a crowded machine a leader may rightly hand over before it has swept. That shows
+	// nothing, so it is started again. It fails if it leads for the whole wait and does not sweep.
+	const tries = 3
+	for try := range tries {
+		if sweepsWhileItLeads(g, fmt.Sprint("ip", try)) {
+			return
+		}
+	}
+	t.Fatalf("it lost the leadership in each of %d tries", tries)
+}
+
+// sweepsWhileItLeads runs slot 0 under a name that leads elsewhere, and reports false if it stops leading too soon.
+func sweepsWhileItLeads(g *group, alias string) (swept bool) {
 	moved := g.config(0)
 	moved.Host, moved.Bind = "localhost", netip.MustParseAddr("127.0.0.2")
 	_, port, _ := fleet.SplitAddr(g.fleet.Addr(0, 0))
@@ -70,19 +83,27 @@ func TestALeaderWhoseNameLeadsElsewhereStillSweepsAliases(t *testing.T) {
 	go func() { stopped <- Run(ctx, moved) }()
 	defer func() { cancel(); g.must(<-stopped) }()
 
-	replies := func(addr, command, prefix string) func() bool {
-		return func() bool {
-			conn, err := net.Dial("tcp", addr)
-			if err != nil {
-				return false
-			}
-			defer conn.Close()
-			fmt.Fprint(conn, command, "\r\nQUIT\r\n")
-			reply, _ := io.ReadAll(conn)
-			return strings.Contains(string(reply), prefix)
+	ask := func(command string) string {
+		conn, err := net.Dial("tcp", direct)
+		if err != nil {
+			return ""
 		}
+		defer conn.Close()
+		fmt.Fprint(conn, command, "\r\nQUIT\r\n")
+		reply, _ := io.ReadAll(conn)
+		return string(reply)
 	}
-	g.await("the routing map to give its bound address", replies(direct, "CLUSTER NODES", fmt.Sprintf("%s@%d myself,master", direct, port+fleet.PeerOffset)))
-	g.await("a reservation", replies(direct, "ALIAS.RESERVE ip never-created", "$32"))
-	g.await("it to be swept", replies(direct, "ALIAS.GET ip", "-1\r\n"))
+	g.await("the routing map to give its bound address", func() bool {
+		return strings.Contains(ask("CLUSTER NODES"), fmt.Sprintf("%s@%d myself,master", direct, port+fleet.PeerOffset))
+	})
+	whileItLeads := func(what, command, wanted string) (got bool) {
+		g.await(what, func() bool {
+			reply := ask(command)
+			got = strings.Contains(reply, wanted)
+			return got || strings.HasPrefix(reply, "-MOVED")
+		})
+		return got
+	}
+	return whileItLeads("a reservation", "ALIAS.RESERVE "+alias+" never-created", "$32") &&
+		whileItLeads("it to be swept", "ALIAS.GET "+alias, "-1\r\n")
 }
