@@ -55,7 +55,7 @@ build differ by 10 to 17%, so these runs cannot show that marks cost under 2%.
 
 With `--fleet 400 marks --rate 0 --duration 6s`, in one run, 2,000 idle voters took 2.82 cores when empty. With a session that can expire in every group they took 4.28,
 **a miss** of the aim of 4. Such a group commits log time every two seconds, and each of those entries was marked. Log time alone is now marked every ten seconds.
-That has not been measured at this size, and neither has the same fleet without marks.
+That did not help: at 3d2710f, in one run of 10 s on another such machine, the figures were 2.92 and 4.93 cores. So marks are probably not the main cost. The same fleet without marks has not been measured.
 
 In CPU profiles of all 15 voters of three groups, each group at 2,125 operations a second for 30 s, code for marks and positions had 1.7% of the samples (31 of 1,845).
 Storing marks was 0.65%. That was on a busy 32-vCPU Xeon 2.3 GHz virtual machine, and a profile leaves out the wake-ups that marks cause. So the aim of 2% is met narrowly at best.

@@ -21,6 +21,8 @@ The target is ready in 2 s, and `47451f2` took 2.4 to 4.1. A build with extra lo
   the kernel's page of zeros, and then copied, with a flush of every processor's TLB. Go's check for a nil pointer is such a read.
 - Whatever is saved early is saved again in catching up, since less has been written meanwhile.
 
+**The target is still missed.** At 3d2710f, on an otherwise idle 32-vCPU EPYC, a follower was ready after 7.9, 2.6 and 3.7 s, and the leader after 2.6, 2.4 and 2.7.
+
 Not built: keeping the old reply segments by hard link, which would save most of the copy, because a process must never depend on bytes that another may
 reuse. Nor a larger catch-up budget, which the leader's clients would pay for.
 
