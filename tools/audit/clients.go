@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -63,20 +62,25 @@ func (l *link) anchors() (anchors []string) {
 	return anchors
 }
 
-// list pages through the cold sessions, slowly enough for a cursor to meet failovers.
+// list pages through the cold sessions of all groups side by side, so that every failover meets a cursor.
 // It gives up, and returns false, if a move makes one of its anchors stale.
 func (l *link) list(rest time.Duration) bool {
-	seen := map[string]int{}
+	seen, cursors := map[string]int{}, map[string]string{}
 	for _, anchor := range l.anchors() {
-		for cursor := ""; cursor != "0"; time.Sleep(rest) {
-			page := l.call("SESSION.LIST", anchor, cmp.Or(cursor, "0"), "OWNER", "cold", "COUNT", "400")
+		cursors[anchor] = "0"
+	}
+	for ; len(cursors) > 0; time.Sleep(rest) {
+		for anchor, cursor := range cursors {
+			page := l.call("SESSION.LIST", anchor, cursor, "OWNER", "cold", "COUNT", "400")
 			if !page.final() || !l.judgeAnchored(page) {
 				return false
 			}
 			for _, description := range page.at(1).items() {
 				seen[description.at(0).text()]++
 			}
-			cursor = page.at(0).text()
+			if cursors[anchor] = page.at(0).text(); cursors[anchor] == "0" {
+				delete(cursors, anchor)
+			}
 		}
 	}
 	wrong := max(0, len(seen)-groups*coldSessions)
@@ -106,14 +110,20 @@ func (f *fleet) consume(ctx context.Context) {
 			return f.upgrades() && !g.upgraded.Load() || l.call("EXPIRED.SUBSCRIBE", g.hashTag(), "audit").word() != ""
 		}))
 	}
-	for ; ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
-		l.readEvents()
-	}
+	f.eachGroup(func(g *group) { // so that one group's outage does not hide another's early event
+		for l := g.newLink(); ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
+			if !f.Resizing {
+				l.readEvents(g.hashTag())
+			} else if g.number == 0 {
+				l.readEvents(l.anchors()...)
+			}
+		}
+	})
 }
 
-// readEvents reads and acknowledges some events of each group, and reports whether there may be more.
-func (l *link) readEvents() (more bool) {
-	for _, anchor := range l.anchors() {
+// readEvents reads and acknowledges some events of each anchor's group, and reports whether there may be more.
+func (l *link) readEvents(anchors ...string) (more bool) {
+	for _, anchor := range anchors {
 		page := l.call("EXPIRED.READ", anchor, "audit", "COUNT", "500")
 		if page.word() == "NOTFOUND" && (l.Resizing || l.Beyond) { // a group learns of consumers with their sessions
 			continue

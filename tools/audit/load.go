@@ -180,7 +180,7 @@ func (f *fleet) load(clients *crew) {
 	clients.run(f.loadThroughGoClient)
 	clients.run(f.consume)
 	lister := f.groups[0].newLink()
-	clients.repeat(0, func() { lister.list(40 * time.Millisecond) })
+	clients.repeat(0, func() { lister.list(100 * time.Millisecond) })
 }
 
 // runLane sends pipelines with runs of commands on one key, and resends each write until its
@@ -259,7 +259,7 @@ func (l *link) resend(later []repeat) []repeat {
 func (f *fleet) readBack() {
 	time.Sleep(longestTTL + time.Second)
 	f.readAll(func(o op) { o.readBack = true; keep(f.history, &f.ops[o.key], o) })
-	for l := f.groups[0].newLink(); l.readEvents(); {
+	for l := f.groups[0].newLink(); l.readEvents(l.anchors()...); {
 	}
 	f.drained = f.abandoned.Err() == nil
 }
