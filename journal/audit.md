@@ -22,6 +22,9 @@
 - Only a few of the twelve short silences in a fault depose the leader on a crowded machine, where the timeout adapts to the noise. The count is printed.
 - Seed 4 dealt the overload to the third group, which has no sessions of its own, and the audit crashed without a verdict. It now floods with the first group's sessions.
 - The next run hung in that fault: a redirect to another group has a fourth word on an unordered connection, which the audit took for the address.
+- In seed 5, the two fleets beyond the limits that served an old state had three breaches of "every reply is a documented one", which does not bind them, so no examples were printed.
+  A run of those two faults alone, at `-rate 6000` and with the examples printed, gave one each: a write whose outcome stayed unknown. By the code, only a Go client's
+  call that ends in `ErrUnknown` is recorded so.
 - With a broken build, each step of the upgrade waited its full minute. A fleet's run now ends when a group first stays down.
 
 ## Broken builds
