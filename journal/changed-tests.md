@@ -78,3 +78,14 @@ The same auditor wrote the two repairs, and nobody else has read them yet.
   filled, was wrong. A rewrite counted a key as done even if it had got `OOM`. It now sends each such key again.
 - At a load average of 300 a move took over a second, and a stock client got the documented `TRYAGAIN`. Its test now accepts that, but only
   for a call that has waited a second, and the counter must show that the call was not applied.
+
+The audit's second auditor read these last changes, and wrote none of them. It did not run them.
+
+| change | verdict |
+|---|---|
+| twelve surveys, and two allocations (`37a8ede`); the balance of events (`396070c`) | Stricter. Under the race detector the best run now counts instead of the average, but the ordinary build checks the average against a tenth of the old limit. |
+| the drills' own package (`8a578b4`) | As strict: the same twelve cases, flags, seed and assertions. |
+| `test/hostile` skips after three measured stalls (`8a578b4`) | As strict in CI, where a skip fails. Elsewhere it is easier: what was a failure is now reported as no verdict. |
+| the memory test's rewrites (`7793880`, which replaced that part of `2bef375`) | Stricter, since every key must really be rewritten. |
+| `TRYAGAIN` in a slow move (`13e50c6`) | The test was wrong to forbid a documented reply. It is accepted only after its second, and must not have counted. A move that is slow no longer fails this test. |
+| `redis-benchmark` starts again (`2bef375`); the sweeper's test has three tries (`c52af4b`) | As strict about their subjects: one whole run must pass the same assertions, and a leader that stays and does not sweep still fails. Neither asks for a measured stall, so neither would now notice an occasional needless change of leader. |
