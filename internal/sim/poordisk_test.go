@@ -67,6 +67,7 @@ func TestADiskWithNoRoomToPromiseAsksForSpace(t *testing.T) {
 		w.AwaitNext("roll call: promise made")
 		w.Run(second)
 		w.Throughout(10*second, "it asks for space", e.AsksForSpace)
+		w.Require("it has spoiled only one roll call", e.voter.Counters().DiskFailures == 1)
 	})
 }
 
