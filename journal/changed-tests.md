@@ -89,3 +89,5 @@ The audit's second auditor read these last changes, and wrote none of them. It d
 | the memory test's rewrites (`7793880`, which replaced that part of `2bef375`) | Stricter, since every key must really be rewritten. |
 | `TRYAGAIN` in a slow move (`13e50c6`) | The test was wrong to forbid a documented reply. It is accepted only after its second, and must not have counted. A move that is slow no longer fails this test. |
 | `redis-benchmark` starts again (`2bef375`); the sweeper's test has three tries (`c52af4b`) | As strict about their subjects: one whole run must pass the same assertions, and a leader that stays and does not sweep still fails. Neither asks for a measured stall, so neither would now notice an occasional needless change of leader. |
+
+That auditor's own change (`f6bf209`) was read by someone else. It is stricter: every group now has an open cursor and its own reader of events.
