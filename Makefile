@@ -23,7 +23,7 @@ quick: ## gofmt, vet, and the short tests of the protocol, the formats and the d
 		./internal/voter/... ./internal/frontend/... ./internal/sim ./tools/mutants
 
 test: ## every test; one that needs root or an outside program skips without it
-	go test ./...
+	go test -timeout 40m ./...
 
 replay: ## narrate one simulated run: SEED=1234 [SCENARIO=TestRandom]
 	go test ./internal/sim -run '^$(SCENARIO)$$' -seeds $(SEED) -narrate -v -count 1

@@ -153,3 +153,4 @@ Each has a regression test.
 - If an election needed a voter whose log took seconds to read, the other processes' surveys kept it reading, so each leader lost its quorum at once. Found by `sim.TestRandom`; `sim.TestSurveysLeaveAVoterThatReadsSlowlyTimeForAnElection`.
 - A process that was paused for 6 s while it promised took that for a slow disk, and kept its group down for 100 s, waiting for a roll call that the others had left. Found by `sim.TestRandom`; `sim.TestAPromiserGivesUpOnceAnotherHasLeftTheRollCall`.
 - `TakeOver` could return no error, and leave out a session that it had handed over, if that handover ended in `ErrUnknown` while hash slots moved. Found by an independent review; `client.TestTakeOverReportsAnUnknownHandoverThoughItsListingGoesStale`.
+- On a starved machine, a leader handed over after one bad second. Found by the tests of real processes on two cores; `sim.TestALeaderThatIsSlowForAMomentStays`.

@@ -47,4 +47,7 @@ answer of each seed.
   has no claimant's state, so they get `CLUSTERDOWN`, which is true: there is a roll call, so there is no leader. Keeping the old state for this one
   case made both seeds identical, which confirms the cause. It was not kept.
 
+Speed did not change. With `go run ./tools/measure load --rate 90000 --duration 15s`, alternately on a 32-vCPU EPYC, the voters used 1.49, 1.12 and 1.24 cores before and
+1.22, 1.19 and 1.32 after. Write p99 was 11.1, 8.8 and 9.8 ms before, and 9.5, 9.3 and 10.5 after.
+
 Every mutant was rewritten for the new layout, and each is caught by the same test as before, except one that had been timing out and was given another.

@@ -130,6 +130,26 @@ func TestALeaderOnASlowMachineHandsOverAndIsLeftAlone(t *testing.T) {
 	})
 }
 
+func TestALeaderThatIsSlowForAMomentStays(t *testing.T) {
+	scenario(t, func(w *World) {
+		a, b, c, d, e := serving(w)
+		w.Idle(time.Hour)
+		writeSteadily(w, 8*second, a, b, c, d, e)
+		w.Run(second)
+		quick, pinged := a.lag, false
+		a.lag = 20 * ms
+		w.Catch(func(p Packet) bool {
+			hello, ok := p.Body.(*voter.Hello)
+			pinged = pinged || ok && hello.Ping != nil
+			return false
+		})
+		w.Await("it compares the voters", func() bool { return pinged })
+		w.Run(900 * ms)
+		a.lag = quick
+		w.Throughout(4*second, "it stays", a.leads)
+	})
+}
+
 func TestLeadershipDoesNotReturnToAMachineThatIsStillSlow(t *testing.T) {
 	scenario(t, func(w *World) {
 		a, b, c, d, e := serving(w)

@@ -27,6 +27,9 @@ type succession struct {
 	// that it is to show whether preferred may lead.
 	compareBy, nextComparison time.Duration
 	returning                 bool
+	// confirmAt is when to repeat a comparison that this leader has lost, or 0. confirming is set during the repeat.
+	confirmAt  time.Duration
+	confirming bool
 	// lateness is that of the member's rounds at windowAt.
 	lateness, windowAt time.Duration
 }
@@ -62,6 +65,10 @@ func (l *leader) comparisonTime() time.Duration { return 20 * l.timing.Heartbeat
 
 // compareIfSlow begins a comparison if rounds have lately been late for a twentieth of the time.
 func (l *leader) compareIfSlow() {
+	if s := &l.succession; s.confirmAt != 0 && l.now >= s.confirmAt {
+		s.confirmAt, s.confirming = 0, true
+		l.beginComparison()
+	}
 	if s := &l.succession; l.now-s.windowAt >= l.comparisonTime() {
 		if 20*(l.rounds.lateness-s.lateness) >= l.now-s.windowAt && l.now >= s.nextComparison {
 			l.beginComparison()
@@ -85,10 +92,15 @@ func (l *leader) endComparison() {
 		return
 	}
 	table, returning := &s.latency.table, s.returning && s.preferred != roster.Incarnation{}
-	s.compareBy, s.returning = 0, false
+	confirming := s.confirming
+	s.compareBy, s.returning, s.confirming = 0, false, false
 	for _, i := range l.healthyVoters(l.retention.RecentIndex()) {
 		reachable := l.reachOf(l.Roster.Seats[i.Slot].Voter.Process) != directory.Unreachable
 		if reachable && !s.latency.avoids(i) && table.Slower(l.me.Slot, i.Slot, 3, l.timing.Slow) {
+			if !confirming { // on a crowded machine any process can have one bad second
+				s.confirmAt = l.now + 6*l.timing.Heartbeat // by then the followers' samples begin afresh
+				return
+			}
 			l.log.Warn("another voter would lead much faster", "own_cost", table.Cost(l.me.Slot), "its_cost", table.Cost(i.Slot))
 			s.latency.pingAll(&Ping{Slow: true})
 			l.transferTo(i)

@@ -20,6 +20,9 @@ var failoverMutants = []mutant{
 	{"a slow leader is forgiven at once", "TestALeaderOnASlowMachineHandsOverAndIsLeftAlone", []edit{
 		{"voter/succession.go", "s.latency.pingAll(&Ping{Slow: true})", ""},
 	}},
+	{"one bad second moves a leader", "TestALeaderThatIsSlowForAMomentStays", []edit{
+		{"voter/succession.go", "if !confirming {", "if !confirming && false {"},
+	}},
 	{"leadership returns unmeasured", "TestLeadershipDoesNotReturnToAMachineThatIsStillSlow", []edit{
 		{"voter/succession.go", "!table.Slower(s.preferred.Slot, l.me.Slot, 2, l.timing.Slow/2)", "true"},
 	}},
