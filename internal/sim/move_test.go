@@ -18,12 +18,7 @@ func TestRandomMoves(t *testing.T) {
 	if testing.Short() {
 		count = 6
 	}
-	tally := play(t, count, RandomMoves)
-	for _, what := range slices.Sorted(maps.Keys(tally)) {
-		if testing.Verbose() {
-			fmt.Printf("%14d  %s\n", tally[what], what)
-		}
-	}
+	printIfVerbose(play(t, count, RandomMoves))
 }
 
 // fleetScenario runs a script on two groups, and then settles them. At the start the hash

@@ -37,7 +37,10 @@ func TestRandom(t *testing.T) {
 	if testing.Short() {
 		count = 20
 	}
-	tally := play(t, count, Random)
+	printIfVerbose(play(t, count, Random))
+}
+
+func printIfVerbose(tally Tally) {
 	for _, what := range slices.Sorted(maps.Keys(tally)) {
 		if testing.Verbose() {
 			fmt.Printf("%14d  %s\n", tally[what], what)

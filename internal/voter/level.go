@@ -58,10 +58,13 @@ func (l *leader) commonLevel() int {
 // usedLevel returns the highest level that is in the log, applied or not.
 func (l *leader) usedLevel() int { return max(l.Roster.Level, l.proposedLevel, session.FirstLevel) }
 
+// mayLog reports whether every member can apply an entry of a level. The first test is the cheap and usual one.
+func (l *leader) mayLog(level int) bool { return level <= l.usedLevel() || level <= l.commonLevel() }
+
 // idWindow returns the window for IDs of the next entry. It is the default until every member can apply another.
 func (l *leader) idWindow() time.Duration {
 	level := session.IDWindowLevel(l.cfg.IDWindow)
-	if level > l.usedLevel() && level > l.commonLevel() {
+	if !l.mayLog(level) {
 		return 0
 	}
 	l.proposedLevel = max(l.proposedLevel, level)
@@ -75,7 +78,7 @@ func (l *leader) refusal(r *Request) *Refusal {
 		return &Refusal{Kind: TryAgain, Reason: "an earlier command on this connection was refused"}
 	case l.Sessions.Restoration().Closed && !r.ForRestore: // an era is closed from its founding, so this is never behind
 		return &Refusal{Kind: Down, Reason: closedReason}
-	case r.Level() > l.usedLevel() && r.Level() > l.commonLevel():
+	case !l.mayLog(r.Level()):
 		return &Refusal{Kind: TryAgain, Reason: "this command, or one sent with it, needs all five voters to be upgraded first"}
 	}
 	return nil
