@@ -58,7 +58,7 @@ type Disk interface {
 	ReadManifests() (storage.Contents, error)
 	ScanLogs() (storage.Contents, error)
 	Read(log *storage.LogInfo, chunk func([]byte) error, record func(storage.Record) error) error
-	Begin(note []byte) (*storage.Writer, error)
+	Begin(manifest []byte) (*storage.Writer, error)
 }
 
 // Timing decides how soon things happen, never whether they are safe.

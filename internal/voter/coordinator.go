@@ -16,7 +16,7 @@ import (
 // A coordinator restarts a group that has lost its majority. Every process has
 // one. While it hears of no leader it repeats these steps, more slowly each time:
 //
-//  1. Survey: ask everyone what they hold, and probe those who are silent (survey.go).
+//  1. Survey: ask everyone what they hold, probe those who are silent (survey.go), and ask the holders (markcheck.go).
 //  2. Weigh the answers (package evidence).
 //  3. Leave the group to elect a leader, or latch, or run a roll call (rollcall.go).
 type coordinator struct {
@@ -26,6 +26,7 @@ type coordinator struct {
 	rollCall *rollCall
 
 	deaths    deaths
+	marks     markCheck
 	diskTimes flow.DiskTimes // since the last leader
 
 	leaderAt time.Duration // when this process last heard from a leader, or was one
@@ -33,12 +34,6 @@ type coordinator struct {
 	// finding is what the last conclusive survey found. Only a leader or another
 	// survey changes it: no timeout does, and a restart finds it again.
 	finding finding
-
-	// heard are the genuine marks that this process has been told of. Only a member with a
-	// leader drops those that it covers, so a holder that falls silent clears no latch.
-	heard marks.Set
-	// holdersBy is when this outage's wait for silent holders ends, or 0 if it has not begun.
-	holdersBy time.Duration
 
 	// These count since the last leader. They lengthen the timeouts, since a large
 	// log or a crowded machine may be why the attempts have failed.
@@ -70,7 +65,8 @@ func (c *coordinator) sawLeader(silence time.Duration) {
 	if c.latched() {
 		c.log.Info("the group has a leader again; no recovery is needed")
 	}
-	c.leaderAt, c.finding, c.holdersBy = c.now, finding{}, 0
+	c.leaderAt, c.finding = c.now, finding{}
+	c.marks.endOutage()
 	c.surveys, c.lateSurveys, c.failedRollCalls, c.diskTimes = 0, 0, 0, flow.DiskTimes{}
 	c.surveyAt(c.now + c.timing.Survey + silence)
 }
@@ -125,6 +121,7 @@ func (c *coordinator) abandon() {
 		}
 	}
 	c.survey, c.rollCall = nil, nil
+	c.marks.endSurvey()
 	rest := c.disk.Backoff(c.timing.Survey/2, c.surveys, 3) + c.jitter(c.disk.Backoff(c.timing.Survey, c.surveys, 2))
 	c.surveyAt(max(c.next, c.now+rest))
 	c.again()
@@ -132,7 +129,7 @@ func (c *coordinator) abandon() {
 
 func (c *coordinator) beginSurvey() {
 	c.surveys++
-	c.survey = newSurvey(c.env, flow.Doubled(c.timing.Survey, c.lateSurveys)+c.disk.Slack(), c.heard)
+	c.survey = newSurvey(c.env, flow.Doubled(c.timing.Survey, c.lateSurveys)+c.disk.Slack(), &c.marks)
 }
 
 const (
@@ -156,12 +153,12 @@ func (c *coordinator) surveyForOperator(done func(Plan, error)) {
 }
 
 func (c *coordinator) driveSurvey(s *survey) {
-	s.poll.askEvery(c.timing.Retry)
+	c.marks.askHolders()
 	switch {
-	case s.holdersBy != 0 && c.leaderAt > s.beganAt && len(s.operators) == 0:
+	case c.marks.waiting() && c.leaderAt > s.beganAt && len(s.operators) == 0:
 		c.abandon() // a leader has appeared while it waited
-	case s.holdersBy != 0:
-		if c.due(s.holdersBy) {
+	case c.marks.waiting():
+		if c.due(c.marks.waitUntil) {
 			c.conclude(s.weigh(c.groupSlack()))
 		}
 	case s.probeAll && s.timedOut(c.groupSlack()):
@@ -187,37 +184,22 @@ func (c *coordinator) receiveSurveyAnswer(s *survey, from roster.Process, a *Ans
 	case a.Busy:
 		c.abandon()
 	default:
-		c.hear(a.Storage.Marks...)
+		c.marks.hear(a.Storage.Marks...)
 		s.add(from, a)
 		c.advance(s)
 	}
 }
 
-// hear takes marks from a holder, or from another process that has recorded them.
-func (c *coordinator) hear(some ...marks.Mark) {
-	c.heard = c.withGenuine(c.heard, some...)
-	for _, m := range some {
-		if s := c.survey; s != nil && !s.Marks.Covers(m) {
-			s.later = c.withGenuine(s.later, m)
-		}
-	}
-}
-
 func (c *coordinator) holderReplied(reply marks.Message) {
-	if reply.Mark != nil {
-		c.hear(*reply.Mark)
-	}
-	if s := c.survey; s != nil {
-		if s.poll.Receive(reply); s.holdersBy != 0 {
-			c.conclude(s.weigh(c.groupSlack()))
-		}
+	if c.marks.receive(reply); c.marks.waiting() {
+		c.conclude(c.survey.weigh(c.groupSlack()))
 	}
 }
 
 // disconnected drops a survey that is waiting for holders, if one of its respondents may have died meanwhile.
 func (c *coordinator) disconnected(boot roster.BootKey) {
 	c.deaths.disconnected(boot)
-	if s := c.survey; s != nil && s.holdersBy != 0 && s.Answered(boot) {
+	if c.marks.waiting() && c.survey.Answered(boot) {
 		c.abandon()
 	}
 }
@@ -242,15 +224,22 @@ func (c *coordinator) advance(s *survey) {
 // outsiderTurn is how many surveys a process that its slot has not chosen makes for each roll call.
 const outsiderTurn = 8
 
+// mayCallRoll leaves the roll call to the process that the verdict has chosen for this slot. Two processes
+// of one slot would pick the same term and split the promises, and on a shared slow disk they would do so
+// every time. The other process still tries now and then, since it alone may have seen a death.
+func (c *coordinator) mayCallRoll(verdict *evidence.Verdict) bool {
+	return verdict.Chosen[c.cfg.Slot].Boot == c.self.Boot || c.surveys%outsiderTurn == 0
+}
+
 // conclude begins a roll call, latches, or leaves the group to elect a leader.
 func (c *coordinator) conclude(verdict evidence.Verdict) {
 	forOperator := len(c.survey.operators) > 0
 	if verdict.Complete() && len(verdict.Uncovered) == 0 {
-		if suspects := c.survey.later.NotCoveredBy(verdict.Best); len(suspects) > 0 {
-			c.surveyAgain(suspects)
+		if c.marks.needsNewSurvey(verdict.Best) {
+			c.surveyAgain()
 			return
 		}
-		if (forOperator || len(verdict.Doubts) == 0) && !verdict.Quorate() && c.awaitsHolders(c.survey, verdict.Blank) {
+		if (forOperator || len(verdict.Doubts) == 0) && !verdict.Quorate() && c.marks.awaitsHolders(verdict.Blank) {
 			return
 		}
 	}
@@ -266,10 +255,7 @@ func (c *coordinator) conclude(verdict evidence.Verdict) {
 		c.finding = finding{}
 	case len(verdict.Doubts) == 0:
 		c.finding = finding{}
-		// Two processes of one slot would pick the same term and split the promises. A slow
-		// disk answers both at the same moment, so they would do that every time. But
-		// the one that is not chosen tries now and then, since it alone may have seen a death.
-		if !forOperator && (verdict.Chosen[c.cfg.Slot].Boot == c.self.Boot || c.surveys%outsiderTurn == 0) {
+		if !forOperator && c.mayCallRoll(&verdict) {
 			ballot, logs := verdict.Ballot(c.cfg.Slot)
 			c.beginRollCall(ballot, logs, nil)
 		}
@@ -283,38 +269,17 @@ func (c *coordinator) conclude(verdict evidence.Verdict) {
 	}
 }
 
-// surveyAgain begins the survey afresh, so that marks which arrived during it are older
-// than every answer. Only then are they evidence: the group may have been at work meanwhile.
-func (c *coordinator) surveyAgain(suspects marks.Set) {
-	for _, m := range c.heard { // the suspects come first, in case not all fit
-		suspects = suspects.With(m)
-	}
+// surveyAgain begins the survey afresh, with the same timeout and for the same operators.
+func (c *coordinator) surveyAgain() {
 	old := c.survey
-	c.heard, c.survey = suspects, newSurvey(c.env, old.deadline-old.beganAt, suspects)
+	c.survey = newSurvey(c.env, old.deadline-old.beganAt, &c.marks)
 	c.survey.operators = old.operators
-}
-
-// awaitsHolders reports whether a survey that is otherwise over should wait for holders.
-// All of an outage's surveys share one wait. After it each allows only for a round
-// trip, so that a holder which is up is still heard while another is down. So does a survey
-// of five blank disks, since the holders of a group that is being formed may not have started.
-func (c *coordinator) awaitsHolders(s *survey, blank bool) bool {
-	if len(s.poll.silent()) == 0 {
-		return false
-	}
-	if s.holdersBy == 0 {
-		if c.holdersBy == 0 && !blank {
-			c.holdersBy = c.now + c.timing.Holders
-		}
-		s.holdersBy = max(c.holdersBy, c.now+c.timing.Retry)
-	}
-	return !c.due(s.holdersBy)
 }
 
 // rolledBack latches on a mark that a member of this process's era has found uncovered.
 func (c *coordinator) rolledBack(proof marks.Mark, ours marks.History) {
 	uncovered := marks.Set{proof}
-	c.heard = c.withGenuine(uncovered, c.heard...)
+	c.marks.prefer(uncovered)
 	c.latch([]string{evidence.Shortfall(ours, proof)})
 	c.finding.uncovered, c.finding.missing = uncovered, evidence.MissingEntries(ours, uncovered)
 }

@@ -170,7 +170,7 @@ func (d *dataDir) summarize(found storage.Contents, err error) (contents, error)
 	for _, raw := range found.Manifests {
 		var m manifest
 		if err := json.Unmarshal(raw, &m); err != nil {
-			found.Damage = append(found.Damage, fmt.Sprintf("unreadable note: %v", err))
+			found.Damage = append(found.Damage, fmt.Sprintf("unreadable manifest: %v", err))
 		}
 		c.add(&m)
 		c.Marks = d.withGenuine(c.Marks, m.Marks...)

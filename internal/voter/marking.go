@@ -29,9 +29,11 @@ func (n *node) history() marks.History {
 	return marks.History{Foundings: n.Roster.Foundings, End: n.Applied}
 }
 
-// work must not be called until the leader has applied an entry of its own term. An
-// inherited entry does not compare with other logs by its term, since a log with
-// a later term may lack it. Work is called for every heartbeat, so it sets no timer.
+// work sends a new mark, or repeats the latest to silent holders, once in each period. It sets no
+// timer, since every heartbeat calls it.
+//
+// It must not be called until the leader has applied an entry of its own term. A mark of an
+// inherited entry could not be judged by its term, since a log with a later term may lack that entry.
 func (k *marker) work() {
 	period := k.timing.Mark
 	if k.resigning() {
@@ -39,12 +41,8 @@ func (k *marker) work() {
 	}
 	switch {
 	case k.cfg.Holders == nil:
-	case k.poll == nil:
-		k.offer(k.sign())
-	case k.now < k.askedAt+period:
-	case k.hasNews():
-		k.offer(k.sign())
-	case k.now >= k.polledAt+refreshEvery*k.timing.Mark || !slices.Equal(k.poll.holders, k.cfg.Holders()):
+	case k.poll != nil && k.now < k.askedAt+period:
+	case k.poll == nil || k.hasNews() || k.needsRefresh():
 		k.offer(k.sign())
 	case k.now >= k.askedAt+k.timing.Mark:
 		k.askedAt, k.silent = k.now, k.poll.silent()
@@ -58,6 +56,11 @@ func (k *marker) hasNews() bool {
 	marked := k.poll.offer
 	onlyHeaders := k.retention.Applied-k.markedBytes == int64(k.Applied.Index-marked.End.Index)*replica.HeaderSize
 	return !onlyHeaders || uint64(k.Sessions.Len()) != marked.Sessions
+}
+
+// needsRefresh reports whether a holder may lack the latest mark, having lost it or been chosen since.
+func (k *marker) needsRefresh() bool {
+	return k.now >= k.polledAt+refreshEvery*k.timing.Mark || !slices.Equal(k.poll.holders, k.cfg.Holders())
 }
 
 func (k *marker) sign() *marks.Mark {

@@ -50,11 +50,16 @@ func ReplaceOrder(fleet string, group int, claimant roster.BootKey) Order {
 }
 
 // RestoreOrder returns the unsigned order that empties a group for a restore. It needs no
-// survey, since no evidence could change its outcome. It must be given to the coordinator,
-// and its term is above both the wall clock in milliseconds and the term given.
+// survey, since no evidence could change its outcome. It must be given to the coordinator.
 func RestoreOrder(fleet string, group int, id string, five [roster.Slots]roster.Process, coordinator int, term uint64, wall time.Time) Order {
-	ballot := evidence.Ballot{Promisers: five, Term: evidence.TermAbove(max(term, uint64(max(wall.UnixMilli(), 0))), coordinator)}
+	ballot := evidence.Ballot{Promisers: five, Term: orderTerm(term, wall, coordinator)}
 	return Order{Kind: Restore, Fleet: fleet, Group: group, Ballot: ballot, Restore: id}
+}
+
+// orderTerm returns a term of the coordinator's that is above the highest known. It is also above
+// the wall clock in milliseconds, so that it outranks eras which the operator could not see.
+func orderTerm(highest uint64, wall time.Time, coordinator int) uint64 {
+	return evidence.TermAbove(max(highest, uint64(max(wall.UnixMilli(), 0))), coordinator)
 }
 
 // Sign signs the order with the operator's credential.

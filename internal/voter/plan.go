@@ -101,8 +101,7 @@ func risk(best storage.Position, current int, verdict *evidence.Verdict) string 
 		"if they are copies or backups, " + after
 }
 
-// Order returns the unsigned order that carries out the plan. Its term is above
-// the wall clock in milliseconds, to outrank eras that the survey could not see.
+// Order returns the unsigned order that carries out the plan.
 func (p Plan) Order(kind OrderKind, wall time.Time) (Order, error) {
 	switch {
 	case kind == Form && p.Formed:
@@ -118,7 +117,7 @@ func (p Plan) Order(kind OrderKind, wall time.Time) (Order, error) {
 		}
 		o.Ballot.Promisers[slot], o.Logs[slot] = s.Process, s.Last
 	}
-	o.Ballot.Term = evidence.TermAbove(max(p.Term, uint64(max(wall.UnixMilli(), 0))), p.Coordinator)
+	o.Ballot.Term = orderTerm(p.Term, wall, p.Coordinator)
 	if p.MarkedEra >= o.Ballot.Term {
 		return Order{}, fmt.Errorf("group %d has a mark of era %d, which term %d would not write off: correct this machine's clock, "+
 			"or if the group's key may have been stolen, run `muster rotate routes` first", p.Group, p.MarkedEra, o.Ballot.Term)

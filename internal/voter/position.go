@@ -2,10 +2,13 @@ package voter
 
 import (
 	"cmp"
+	"math"
+	"slices"
 	"time"
 
 	"example.com/muster/internal/marks"
 	"example.com/muster/internal/roster"
+	"example.com/muster/internal/storage"
 )
 
 // Position returns the last entry that this process has applied, or zero if it is in
@@ -38,4 +41,19 @@ func (v *Voter) Judge(now time.Duration, p marks.Position, done func(marks.Verdi
 			}
 		})
 	}
+}
+
+// judge says whether this node's era includes an entry that a client was once told of.
+// An entry of the era itself is always held, even if this node has yet to apply
+// it, since the incarnations that committed it never forget.
+func (n *node) judge(p marks.Position) marks.Verdict {
+	// Unlike a mark, a client's position is not written off by a recovery.
+	all := marks.History{
+		Foundings: slices.Concat(n.Roster.Earlier, n.Roster.Foundings),
+		End:       storage.Position{Term: math.MaxUint64, Index: math.MaxUint64},
+	}
+	if verdict := all.Judge(p); verdict != marks.Unknown || all.Foundings[0].Index > 1 {
+		return verdict
+	}
+	return marks.Lost // the oldest founding began an empty log
 }

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"example.com/muster/internal/marks"
 	"example.com/muster/internal/roster"
 	"example.com/muster/internal/voter/evidence"
 )
@@ -21,20 +20,12 @@ type survey struct {
 	beganAt, deadline, limit time.Duration
 	probeAll                 bool                // set halfway to the deadline
 	operators                []func(Plan, error) // waiting for a plan
-
-	poll *poll
-	// later are the marks first heard of during the survey. Any of them may be
-	// of an entry that was committed after a respondent had answered.
-	later marks.Set
-	// holdersBy is 0 until nothing but silent holders keeps the survey from its conclusion.
-	holdersBy time.Duration
 }
 
-func newSurvey(e *env, timeout time.Duration, heard marks.Set) *survey {
+func newSurvey(e *env, timeout time.Duration, marks *markCheck) *survey {
 	s := &survey{env: e, nonce: e.rng.Uint64(), beganAt: e.now, deadline: e.now + timeout, limit: e.now + timeout}
 	s.Probed = map[roster.Process]roster.Presence{}
-	s.Marks, s.poll = heard, newPoll(e, s.nonce, nil)
-	s.poll.askEvery(e.timing.Retry)
+	s.Marks = marks.beginSurvey(s.nonce)
 	e.counters.Surveys++
 	e.tell(e.self, &Survey{Nonce: s.nonce})
 	s.askEveryone()

@@ -67,7 +67,7 @@ func New(cfg Config, now time.Duration) *Voter {
 	}
 	e := newEnv(cfg, now)
 	v := &Voter{env: e}
-	c := &coordinator{env: e, leaderAt: now, deaths: deaths{env: e}}
+	c := &coordinator{env: e, leaderAt: now, deaths: deaths{env: e}, marks: markCheck{env: e}}
 	v.shared = shared{voter: v, dir: &dataDir{env: e, coordinator: c}, reports: &peerReports{env: e}, coordinator: c, queue: &queue{}}
 	v.becomeClaimant()
 	return v
@@ -153,7 +153,7 @@ func (v *Voter) Receive(now time.Duration, m Message) {
 		v.reports.recordPromise(m.From, body.Term)
 	case *Claim:
 		v.coordinator.diskTimes.Heard(m.From.Slot, body.DiskTime)
-		v.coordinator.hear(body.Storage.Marks...)
+		v.coordinator.marks.hear(body.Storage.Marks...)
 		v.role.receive(m.From, body)
 	case *ShutdownNotice:
 		if member := v.member(); member != nil && body.Valid() {

@@ -4,26 +4,26 @@ package main
 var markMutants = []mutant{
 	{"marks: no survey weighs them", "TestARollbackOfThreeOrMoreSlotsLatchesAndSaysHowMuchIsMissing", []edit{
 		{"voter/evidence/verdict.go", "v.doubtMarks(s.Marks)", ""},
-		{"voter/coordinator.go", "len(suspects) > 0 {", "false {"},
+		{"voter/coordinator.go", "c.marks.needsNewSurvey(verdict.Best)", "false"},
 	}},
 	{"marks: no wait for holders", "TestARollCallWaitsForAHolderThatIsSlowToStart", []edit{
-		{"voter/coordinator.go", "return !c.due(s.holdersBy)", "return false"},
+		{"voter/markcheck.go", "return !k.due(k.waitUntil)", "return false"},
 	}},
 	{"marks: the first holder's answer ends the wait", "TestARollCallWaitsForAHolderThatIsSlowToStart", []edit{
-		{"voter/coordinator.go", "len(s.poll.silent()) == 0", "len(s.poll.silent()) < 5"},
+		{"voter/markcheck.go", "len(k.poll.silent()) == 0", "len(k.poll.silent()) < 5"},
 	}},
 	{"marks: a wait for holders without end", "TestAnHonestRestartNeedsNoOperatorWhateverHappenedToTheHolders", []edit{
-		{"voter/coordinator.go", "return !c.due(s.holdersBy)", "s.holdersBy = c.now + time.Second\nreturn true"},
+		{"voter/markcheck.go", "return !k.due(k.waitUntil)", "k.waitUntil = k.now + time.Second\nreturn true"},
 	}},
 	{"marks: a serving group ignores them", "TestARollbackThatSlipsThroughLatchesWhenAHolderReturns", []edit{
-		{"voter/rollback.go", "len(c.heard) == 0 || r.reading", "true || r.reading"},
+		{"voter/rollback.go", "len(k.heard) == 0 || r.reading", "true || r.reading"},
 	}},
 	{"marks: only the leader stops", "TestARollbackThatSlipsThroughLatchesWhenAHolderReturns", []edit{
 		{"voter/claimant.go", "c.tellEveryone(c.rollback)", ""},
-		{"voter/voter.go", "v.coordinator.hear(body.Storage.Marks...)", ""},
+		{"voter/voter.go", "v.coordinator.marks.hear(body.Storage.Marks...)", ""},
 	}},
 	{"marks: judged without a linearizable read", "TestALeaderThatWakesAfterAnHonestRollCallDoesNotLatchOnTheNewErasMark", []edit{
-		{"voter/rollback.go", "suspects := c.heard", "suspects := c.heard\nr.proof = &suspects[0]"},
+		{"voter/rollback.go", "suspects := k.heard", "suspects := k.heard\nr.proof = &suspects[0]"},
 	}},
 	{"marks: the leader's term with an inherited index", "TestANewLeaderMarksNothingUntilItHasCommittedInItsOwnTerm", []edit{
 		after("voter/leader.go", "func (l *leader) work() {", "l.marker.work()"),
@@ -48,7 +48,9 @@ var markMutants = []mutant{
 		{"voter/evidence/marks.go", "if !v.Complete() {", "if false {"},
 	}},
 	{"marks: judged against answers that are older", "TestAMarkThatIsNewerThanASurveysAnswersRaisesNoAlarm", []edit{
-		{"voter/coordinator.go", "s.later = c.withGenuine(s.later, m)", "s.Marks = c.withGenuine(s.Marks, m)"},
+		{"voter/markcheck.go", "k.later = k.withGenuine(k.later, m)", "*k.evidence = k.withGenuine(*k.evidence, m)"},
+		after("voter/markcheck.go", "type surveyMarks struct {", "evidence *marks.Set"),
+		after("voter/survey.go", "s.Marks = marks.beginSurvey(s.nonce)", "marks.evidence = &s.Marks"),
 	}},
 	{"marks: not verified", "TestAMarkThatDoesNotVerifyIsIgnored", []edit{
 		{"voter/holders.go", " && e.genuine(m)", ""},
