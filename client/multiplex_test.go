@@ -16,17 +16,6 @@ import (
 
 // In the calm fleet, keys tagged {b} are in group 0 and those tagged {a} in group 1.
 
-// hold is a mishap that keeps an attempt back until it is let go.
-type hold struct{ reached, letGo chan struct{} }
-
-func newHold() hold { return hold{make(chan struct{}), make(chan struct{})} }
-
-func (h hold) mishap(send func() error) error {
-	close(h.reached)
-	<-h.letGo
-	return send()
-}
-
 // More calls than a connection takes at once, some far larger than a socket's buffers.
 func TestConcurrentCallsEachGetTheirOwnReply(t *testing.T) {
 	ctx := t.Context()
@@ -79,8 +68,8 @@ func TestCallsShareOneConnectionToAGroup(t *testing.T) {
 
 func TestACallThatIsGivenUpInFlightIsUnknownAndMisleadsNoOther(t *testing.T) {
 	h := newHold()
-	s := &stage{script: &script{command: "session.create", mishaps: []mishap{h.mishap}}}
-	store := client.Bytes(s.connect(t, client.Options{AttemptTimeout: time.Hour}))
+	s := &stage{script: &script{command: "session.create", mishaps: []mishap{h.reply}, endless: true}}
+	store := client.Bytes(s.connect(t, patient))
 	ctx, cancel := context.WithCancel(t.Context())
 	go func() { <-h.reached; cancel() }()
 	if _, err := store.Create(ctx, "given up", "smf", []byte("v"), client.ID("first")); !errors.Is(err, client.ErrUnknown) || !errors.Is(err, context.Canceled) {
@@ -95,8 +84,8 @@ func TestACallThatIsGivenUpInFlightIsUnknownAndMisleadsNoOther(t *testing.T) {
 
 func TestACallThatIsGivenUpInTheQueueIsNeverSent(t *testing.T) {
 	h := newHold()
-	s := &stage{script: &script{command: "client", mishaps: []mishap{h.mishap}}} // the greeting
-	store := client.Bytes(s.connect(t, client.Options{AttemptTimeout: time.Hour}))
+	s := &stage{script: &script{command: "client", mishaps: []mishap{h.command}, endless: true}} // the greeting
+	store := client.Bytes(s.connect(t, patient))
 	ctx, cancel := context.WithCancel(t.Context())
 	go func() { <-h.reached; cancel() }()
 	if _, err := store.Create(ctx, "queued", "smf", nil); !errors.Is(err, client.ErrUnavailable) || errors.Is(err, client.ErrUnknown) {
@@ -111,7 +100,7 @@ func TestACallThatIsGivenUpInTheQueueIsNeverSent(t *testing.T) {
 func TestAGroupThatIsStuckFailsFastAndLeavesRoomForOthers(t *testing.T) {
 	const maxCalls, calls = 20, 50
 	h := newHold()
-	s := &stage{script: &script{command: "session.create", mishaps: []mishap{h.mishap}}}
+	s := &stage{script: &script{command: "session.create", with: "{b}", mishaps: []mishap{h.command}, endless: true}}
 	c := s.connect(t, client.Options{MaxCalls: maxCalls, AttemptTimeout: time.Hour})
 	store, ctx := client.Bytes(c), t.Context()
 	results, refused := make(chan error, calls), make([]atomic.Bool, calls)
@@ -158,7 +147,7 @@ func TestAFreshConnectionGetsRoundAStalledOne(t *testing.T) {
 func TestCloseFailsCallsInProgress(t *testing.T) {
 	h := newHold()
 	defer close(h.letGo)
-	c := (&stage{script: &script{command: "session.create", mishaps: []mishap{h.mishap}}}).connect(t, client.Options{})
+	c := (&stage{script: &script{command: "session.create", mishaps: []mishap{h.command}, endless: true}}).connect(t, client.Options{})
 	go func() { <-h.reached; c.Close() }()
 	if _, err := client.Bytes(c).Create(t.Context(), t.Name(), "smf", nil); !errors.Is(err, client.ErrUnknown) {
 		t.Errorf("the call in flight got %v", err)

@@ -2,7 +2,6 @@ package client_test
 
 import (
 	"context"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -11,9 +10,8 @@ import (
 )
 
 func TestAVoterWithoutPositionsIsUsedUnchecked(t *testing.T) {
-	asUsual := func(send func() error) error { return send() }
-	greeting := []mishap{asUsual, says(`ERR unknown subcommand "POSITIONS"`), asUsual}
-	s := &stage{script: &script{command: "client", mishaps: slices.Repeat(greeting, 1000)}}
+	older := says(`ERR unknown subcommand "POSITIONS"`)
+	s := &stage{script: &script{command: "client", with: "POSITIONS", mishaps: []mishap{older}, endless: true}}
 	store := client.Bytes(s.connect(t, client.Options{}))
 	key := strings.ToLower(t.Name())
 	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)

@@ -29,13 +29,12 @@ func TestWriteIsUnknownOnlyIfItMayHaveBeenApplied(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			c.command = "session.create"
-			store, ctx := scripted(t, &c.script), t.Context()
+			caller := (&stage{script: &c.script}).connect(t, patient)
+			ctx := t.Context()
 			if c.endless {
-				var cancel func()
-				ctx, cancel = context.WithTimeout(ctx, time.Second)
-				defer cancel()
+				ctx = endingBetweenAttempts(t, caller, 8)
 			}
-			_, err := store.Create(ctx, t.Name(), "smf", nil)
+			_, err := client.Bytes(caller).Create(ctx, t.Name(), "smf", nil)
 			for _, kind := range kinds {
 				if errors.Is(err, kind) != (kind == c.want) || c.want == nil && err != nil {
 					t.Fatalf("got %v, want %v", err, c.want)
@@ -43,6 +42,28 @@ func TestWriteIsUnknownOnlyIfItMayHaveBeenApplied(t *testing.T) {
 			}
 		})
 	}
+}
+
+// endingBetweenAttempts returns a context that ends once a client has made so many retries. A timeout
+// could end while an attempt is in flight, and the outcome would then rightly be unknown.
+func endingBetweenAttempts(t *testing.T, c *client.Client, retries uint64) context.Context {
+	ctx, cancel := context.WithCancel(t.Context())
+	return polled{ctx, func() {
+		if c.Stats().Retries >= retries {
+			cancel()
+		}
+	}}
+}
+
+// A polled context calls a function whenever it is asked whether it has ended, as it is before each attempt.
+type polled struct {
+	context.Context
+	poll func()
+}
+
+func (p polled) Err() error {
+	p.poll()
+	return p.Context.Err()
 }
 
 func TestAWriteSlowerThanTheAttemptTimeoutGetsItsAnswer(t *testing.T) {
@@ -65,12 +86,23 @@ func TestAWriteSlowerThanTheAttemptTimeoutGetsItsAnswer(t *testing.T) {
 // The slow writer: between its reservation and its write, another session
 // takes the alias. The write must fail, not make a second holder.
 func TestSlowWriterLosesItsAlias(t *testing.T) {
-	ctx, rival := t.Context(), scripted(t, &script{})
-	slow := scripted(t, &script{command: "session.create", mishaps: []mishap{func(send func() error) error {
-		must(rival.Create(ctx, "quick", "smf-2", nil, client.Alias("ip:contested")))
-		return send()
-	}}})
-	if _, err := slow.Create(ctx, "slow", "smf-1", nil, client.Alias("ip:contested")); !errors.Is(err, client.ErrAliasTaken) {
+	ctx, h, rival := t.Context(), newHold(), scripted(t, &script{})
+	slow := scripted(t, &script{command: "session.create", mishaps: []mishap{h.command}, endless: true})
+	written := make(chan error, 1)
+	go func() {
+		_, err := slow.Create(ctx, "slow", "smf-1", nil, client.Alias("ip:contested"))
+		written <- err
+	}()
+	select {
+	case <-h.reached:
+	case err := <-written:
+		t.Fatalf("the slow writer ended before its write: %v", err)
+	}
+	_, err := rival.Create(ctx, "quick", "smf-2", nil, client.Alias("ip:contested"))
+	if close(h.letGo); err != nil {
+		t.Fatalf("the rival got %v", err)
+	}
+	if err := <-written; !errors.Is(err, client.ErrAliasTaken) {
 		t.Errorf("the slow writer got %v", err)
 	}
 	if _, err := slow.Get(ctx, "slow"); !errors.Is(err, client.ErrNotFound) {

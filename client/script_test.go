@@ -9,11 +9,13 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"example.com/muster/client"
 )
 
-// A mishap takes the place of one attempt at a command. send makes the real one.
+// A mishap takes the place of one attempt at a command. send makes the real one,
+// and returns an errorReply if the voter gives one.
 // If the mishap returns nil, the client gets the real reply; if an errorReply, that;
 // and if any other error, it loses the connection.
 type mishap func(send func() error) error
@@ -26,10 +28,40 @@ func lostReply(send func() error) error { send(); return io.EOF }
 
 func says(reply string) mishap { return func(func() error) error { return errorReply(reply) } }
 
+// A hold stops attempts until it is let go. The client repeats a call whenever its connection
+// is silent or the leader changes, so a script that is to hold a call must be endless.
+type hold struct {
+	reached, letGo chan struct{}
+	once           sync.Once
+}
+
+func newHold() *hold { return &hold{reached: make(chan struct{}), letGo: make(chan struct{})} }
+
+func (h *hold) wait() {
+	h.once.Do(func() { close(h.reached) })
+	<-h.letGo
+}
+
+// command is a mishap that holds an attempt on its way to the voter.
+func (h *hold) command(send func() error) error {
+	h.wait()
+	return send()
+}
+
+// reply is a mishap that holds the reply to an attempt that has succeeded.
+func (h *hold) reply(send func() error) error {
+	err := send()
+	if err == nil {
+		h.wait()
+	}
+	return err
+}
+
 // script stands between a client and the calm fleet, and plays its mishaps on the
 // attempts at one command, in turn. If it is endless, the last one repeats.
 type script struct {
 	command string // in lower case
+	with    string // if set, only commands that contain this text count
 	mishaps []mishap
 	endless bool
 }
@@ -40,6 +72,9 @@ type stage struct {
 	*script
 	dials atomic.Int64
 }
+
+// patient keeps a client from making attempts that only a slow machine calls for, which would use up mishaps.
+var patient = client.Options{AttemptTimeout: time.Hour}
 
 func scripted(t *testing.T, s *script) *client.Store[[]byte] {
 	return client.Bytes((&stage{script: s}).connect(t, client.Options{}))
@@ -76,6 +111,9 @@ func (s *stage) relay(caller, voter *framed) {
 			if _, err = voter.Write(command); err == nil {
 				reply, err = voter.next()
 			}
+			if text, failed := bytes.CutPrefix(reply, []byte("-")); failed {
+				return errorReply(bytes.TrimSpace(text))
+			}
 			return err
 		})
 		if text, ok := err.(errorReply); ok {
@@ -91,7 +129,7 @@ func (s *stage) mishapFor(command []byte) mishap {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	name := bytes.SplitN(command, []byte("\r\n"), 4)[2]
-	if !strings.EqualFold(string(name), s.command) || len(s.mishaps) == 0 {
+	if !strings.EqualFold(string(name), s.command) || !bytes.Contains(command, []byte(s.with)) || len(s.mishaps) == 0 {
 		return func(send func() error) error { return send() }
 	}
 	next := s.mishaps[0]
