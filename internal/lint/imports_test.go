@@ -17,15 +17,16 @@ const internal = "example.com/muster/internal/"
 // mayImport lists, for the packages on a request's or an order's path, the others that they may use.
 var mayImport = map[string][]string{
 	"roster":          {},
+	"binfmt":          {},
 	"keyspace":        {},
 	"users":           {},
 	"offheap":         {},
 	"session":         {"keyspace", "offheap"},
-	"storage":         {},
+	"storage":         {"binfmt"},
 	"loop":            {},
-	"routes":          {"keyspace", "roster"},
+	"routes":          {"binfmt", "keyspace", "roster"},
 	"replica":         {"keyspace", "roster", "session", "storage"},
-	"marks":           {"roster", "storage"},
+	"marks":           {"binfmt", "roster", "storage"},
 	"voter/evidence":  {"marks", "roster", "storage"},
 	"voter/flow":      {"roster", "replica"},
 	"voter/directory": {"roster"},
@@ -41,7 +42,7 @@ var mayImport = map[string][]string{
 }
 
 // pure are the packages that the simulator runs as they are.
-var pure = []string{"courier", "marks", "roster", "session", "replica", "voter", "voter/evidence", "voter/flow", "voter/directory"}
+var pure = []string{"binfmt", "courier", "marks", "roster", "session", "replica", "voter", "voter/evidence", "voter/flow", "voter/directory"}
 
 func load(t *testing.T, name string) *build.Package {
 	t.Helper()

@@ -4,6 +4,8 @@ import (
 	"crypto/ed25519"
 	"maps"
 	"slices"
+
+	"example.com/muster/internal/binfmt"
 )
 
 // A Holder keeps other groups' marks. It keeps any that verify, so it need not know
@@ -69,8 +71,8 @@ func (h *Holder) Save() (saved []byte) {
 
 // Load adds whatever is intact of an earlier Save, which may be followed by any bytes.
 func (h *Holder) Load(saved []byte) {
-	for r := (reader{rest: saved}); len(r.rest) > 0; {
-		if m := r.mark(); !r.failed {
+	for r := binfmt.NewReader(saved); r.More(); {
+		if m := readMark(&r); !r.Failed() {
 			h.keep(m)
 		}
 	}

@@ -3,11 +3,10 @@ package marks
 import (
 	"crypto/ed25519"
 	"encoding/base64"
-	"encoding/binary"
-	"errors"
 	"slices"
 	"time"
 
+	"example.com/muster/internal/binfmt"
 	"example.com/muster/internal/roster"
 )
 
@@ -45,25 +44,25 @@ func (m Mark) signedText(fleet string) []byte {
 func (m Mark) When() time.Time { return time.Unix(int64(m.Time), 0).UTC() }
 
 func (m Mark) appendBody(b []byte) []byte {
-	b = appendNumbers(b, uint64(m.Group), m.Time, m.Sessions, m.End.Term, m.End.Index, uint64(len(m.Foundings)))
+	b = binfmt.AppendNumbers(b, uint64(m.Group), m.Time, m.Sessions, m.End.Term, m.End.Index, uint64(len(m.Foundings)))
 	for _, f := range m.Foundings {
-		b = append(appendNumbers(b, f.Era, f.Index, f.LastTerm), f.ID[:]...)
+		b = append(binfmt.AppendNumbers(b, f.Era, f.Index, f.LastTerm), f.ID[:]...)
 	}
 	return b
 }
 
 func (m Mark) append(b []byte) []byte { return append(m.appendBody(b), m.Signature[:]...) }
 
-func (r *reader) mark() Mark {
-	m := Mark{Group: r.small(maxGroup), Time: r.number(), Sessions: r.number()}
-	m.End.Term, m.End.Index = r.number(), r.number()
-	for range r.small(roster.MaxFoundings) {
-		f := roster.Founding{Era: r.number(), Index: r.number(), LastTerm: r.number()}
-		r.read(f.ID[:])
+func readMark(r *binfmt.Reader) Mark {
+	m := Mark{Group: r.Int(maxGroup), Time: r.Number(), Sessions: r.Number()}
+	m.End.Term, m.End.Index = r.Number(), r.Number()
+	for range r.Int(roster.MaxFoundings) {
+		f := roster.Founding{Era: r.Number(), Index: r.Number(), LastTerm: r.Number()}
+		copy(f.ID[:], r.Fixed(len(f.ID)))
 		m.Foundings = append(m.Foundings, f)
 	}
-	r.read(m.Signature[:])
-	r.require(len(m.Foundings) > 0)
+	copy(m.Signature[:], r.Fixed(len(m.Signature)))
+	r.Require(len(m.Foundings) > 0)
 	return m
 }
 
@@ -76,8 +75,8 @@ func (m Mark) MarshalText() ([]byte, error) {
 // verifies, for one that is malformed, so that it cannot spoil what it is part of.
 func (m *Mark) UnmarshalText(text []byte) error {
 	raw, _ := base64.StdEncoding.AppendDecode(nil, text)
-	r := reader{rest: raw}
-	if *m = r.mark(); r.end() != nil {
+	r := binfmt.NewReader(raw)
+	if *m = readMark(&r); !r.Complete() {
 		*m = Mark{}
 	}
 	return nil
@@ -116,53 +115,3 @@ func (s Set) Equal(other Set) bool {
 
 // maxGroup bounds a group's number on the wire.
 const maxGroup = 1 << 20
-
-var errMalformed = errors.New("malformed mark or message")
-
-func appendNumbers(b []byte, numbers ...uint64) []byte {
-	for _, n := range numbers {
-		b = binary.AppendUvarint(b, n)
-	}
-	return b
-}
-
-// A reader consumes encoded values. After its first failure it yields zeros.
-type reader struct {
-	rest   []byte
-	failed bool
-}
-
-func (r *reader) require(ok bool) bool {
-	if !ok {
-		r.rest, r.failed = nil, true
-	}
-	return ok
-}
-
-func (r *reader) number() uint64 {
-	v, n := binary.Uvarint(r.rest)
-	if r.require(n > 0) {
-		r.rest = r.rest[n:]
-	}
-	return v
-}
-
-func (r *reader) small(limit int) int {
-	if v := r.number(); r.require(v <= uint64(limit)) {
-		return int(v)
-	}
-	return 0
-}
-
-func (r *reader) read(into []byte) {
-	if r.require(len(r.rest) >= len(into)) {
-		r.rest = r.rest[copy(into, r.rest):]
-	}
-}
-
-func (r *reader) end() error {
-	if r.failed || len(r.rest) > 0 {
-		return errMalformed
-	}
-	return nil
-}

@@ -1,6 +1,11 @@
 package marks
 
-import "example.com/muster/internal/roster"
+import (
+	"errors"
+
+	"example.com/muster/internal/binfmt"
+	"example.com/muster/internal/roster"
+)
 
 // A Place names a holder: one slot of another group.
 type Place struct {
@@ -31,24 +36,29 @@ func (m Message) IsQuery() bool { return m.Parts == 0 }
 
 // Append appends the wire form of the message to b.
 func (m Message) Append(b []byte) []byte {
-	b = appendNumbers(b, uint64(m.Group), uint64(m.Holder.Group), uint64(m.Holder.Slot), m.Nonce, uint64(m.Parts), uint64(m.Part))
+	b = binfmt.AppendNumbers(b, uint64(m.Group), uint64(m.Holder.Group), uint64(m.Holder.Slot), m.Nonce, uint64(m.Parts), uint64(m.Part))
 	if m.Mark != nil {
 		b = m.Mark.append(b)
 	}
 	return b
 }
 
+var errMalformed = errors.New("malformed mark or message")
+
 // ParseMessage reads the wire form of a message, and keeps no part of b. It verifies no signature.
 func ParseMessage(b []byte) (Message, error) {
-	r := reader{rest: b}
-	m := Message{Group: r.small(maxGroup), Holder: Place{Group: r.small(maxGroup), Slot: r.small(roster.Slots - 1)}, Nonce: r.number()}
-	m.Parts = r.small(MaxSet)
-	m.Part = r.small(max(m.Parts-1, 0))
-	if len(r.rest) > 0 {
-		m.Mark = new(r.mark())
-		r.require(m.Mark.Group == m.Group)
+	r := binfmt.NewReader(b)
+	m := Message{Group: r.Int(maxGroup), Holder: Place{Group: r.Int(maxGroup), Slot: r.Int(roster.Slots - 1)}, Nonce: r.Number()}
+	m.Parts = r.Int(MaxSet)
+	m.Part = r.Int(max(m.Parts-1, 0))
+	if r.More() {
+		m.Mark = new(readMark(&r))
+		r.Require(m.Mark.Group == m.Group)
 	}
-	return m, r.end()
+	if !r.Complete() {
+		return m, errMalformed
+	}
+	return m, nil
 }
 
 // A Poll follows one query to several holders.
@@ -61,7 +71,7 @@ type Poll struct {
 // NewPoll returns a poll that nobody has answered.
 func NewPoll(nonce uint64) *Poll { return &Poll{Nonce: nonce, missing: map[Place]uint{}} }
 
-// Receive notes a part of a reply, if it belongs to this poll.
+// Receive records a part of a reply, if it belongs to this poll.
 func (p *Poll) Receive(reply Message) {
 	if reply.Nonce != p.Nonce {
 		return

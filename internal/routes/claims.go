@@ -1,8 +1,7 @@
 package routes
 
 import (
-	"encoding/binary"
-
+	"example.com/muster/internal/binfmt"
 	"example.com/muster/internal/keyspace"
 )
 
@@ -23,9 +22,7 @@ func ClaimsOf(ranges []keyspace.Range) Claims {
 	next := 0
 	for _, r := range ranges {
 		if r.Epoch > 0 {
-			for _, v := range [...]uint64{uint64(r.First - next), uint64(r.Last - r.First), uint64(r.Epoch)} {
-				b = binary.AppendUvarint(b, v)
-			}
+			b = binfmt.AppendNumbers(b, uint64(r.First-next), uint64(r.Last-r.First), uint64(r.Epoch))
 			next = r.Last + 1
 		}
 	}
@@ -37,15 +34,15 @@ func (c Claims) Fit() bool { return len(c) <= maxClaims }
 
 // ranges decodes the claims of a group, and reports whether they are well formed.
 func (c Claims) ranges(group int) (ranges []keyspace.Range, ok bool) {
-	r := reader{rest: []byte(c)}
-	for next := uint64(0); len(r.rest) > 0; {
-		gap, more, epoch := r.uvarint(), r.uvarint(), r.uvarint()
-		if r.require(max(gap, more, next+gap+more) < keyspace.HashSlots && epoch == uint64(uint32(epoch))) {
+	r := binfmt.NewReader([]byte(c))
+	for next := uint64(0); r.More(); {
+		gap, more, epoch := r.Number(), r.Number(), r.Number()
+		if r.Require(max(gap, more, next+gap+more) < keyspace.HashSlots && epoch == uint64(uint32(epoch))) {
 			ranges = append(ranges, keyspace.Range{First: int(next + gap), Last: int(next + gap + more), Group: group, Epoch: uint32(epoch)})
 			next += gap + more + 1
 		}
 	}
-	return ranges, !r.failed
+	return ranges, !r.Failed()
 }
 
 // StateOwnership sets what a route says of its group's hash slots.

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"hash"
 
+	"example.com/muster/internal/binfmt"
 	"example.com/muster/internal/keyspace"
 )
 
@@ -131,9 +132,7 @@ func (c *codec) appendRoute(b []byte, r groupRoute) []byte {
 	if r.statesOwnership() {
 		b[len(b)-1] = kindOwner
 	}
-	for _, v := range [...]uint64{uint64(r.group), r.Stamp.Era, r.Stamp.Term - r.Stamp.Era, r.Stamp.Roster} {
-		b = binary.AppendUvarint(b, v)
-	}
+	b = binfmt.AppendNumbers(b, uint64(r.group), r.Stamp.Era, r.Stamp.Term-r.Stamp.Era, r.Stamp.Roster)
 	flags := len(b)
 	b = append(b, byte(r.Leader<<slots))
 	for slot, addr := range r.Members {
@@ -152,7 +151,7 @@ func (c *codec) appendRoute(b []byte, r groupRoute) []byte {
 func (r *Route) statesOwnership() bool { return r.Stamp.Moves != 0 || r.Claims != "" }
 
 func appendOwnership(b []byte, r *Route) []byte {
-	b = binary.AppendUvarint(binary.AppendUvarint(b, r.Stamp.Moves), uint64(len(r.Claims)))
+	b = binfmt.AppendNumbers(b, r.Stamp.Moves, uint64(len(r.Claims)))
 	return append(append(b, r.Claims...), r.deed[:]...)
 }
 
@@ -182,11 +181,11 @@ func (c *codec) decode(datagram []byte) (message, error) {
 	if end < 0 || !hmac.Equal(datagram[end:], c.signature(datagram[:end])) {
 		return message{}, errForged
 	}
-	r := reader{rest: datagram[:end], defaults: c.defaults}
-	r.require(r.byte() == format)
+	r := reader{binfmt.NewReader(datagram[:end]), c.defaults}
+	r.Require(r.Byte() == format)
 	var m message
-	for len(r.rest) > 0 {
-		switch kind := r.byte(); kind {
+	for r.More() {
+		switch kind := r.Byte(); kind {
 		case kindRoute, kindOwner:
 			if route := r.route(kind); r.knows(route.group) {
 				m.routes = append(m.routes, route)
@@ -194,7 +193,7 @@ func (c *codec) decode(datagram []byte) (message, error) {
 		case kindForgery:
 			m.forgery = true
 		case kindTotal:
-			m.total = r.uint32()
+			m.total = r.Uint32()
 		case kindDigest:
 			m.digest = r.digest()
 		case kindSeeking:
@@ -202,57 +201,23 @@ func (c *codec) decode(datagram []byte) (message, error) {
 		case kindSeen:
 			m.seen = r.appendGroupAddr(m.seen)
 		default:
-			r.require(false)
+			r.Require(false)
 		}
 	}
-	if r.failed {
+	if r.Failed() {
 		return message{}, errMalformed
 	}
 	return m, nil
 }
 
-// A reader consumes a datagram. After its first failure it yields zeros.
+// A reader consumes a datagram.
 type reader struct {
-	rest     []byte
+	binfmt.Reader
 	defaults []Route
-	failed   bool
 }
 
-func (r *reader) require(ok bool) bool {
-	if !ok {
-		r.rest, r.failed = nil, true
-	}
-	return ok
-}
-
-func (r *reader) take(n int) []byte {
-	if !r.require(n <= len(r.rest)) {
-		return make([]byte, n)
-	}
-	b := r.rest[:n]
-	r.rest = r.rest[n:]
-	return b
-}
-
-func (r *reader) byte() byte     { return r.take(1)[0] }
-func (r *reader) uint32() uint32 { return binary.LittleEndian.Uint32(r.take(4)) }
-func (r *reader) addr() string   { return string(r.take(int(r.byte()))) }
-
-func (r *reader) uvarint() uint64 {
-	v, n := binary.Uvarint(r.rest)
-	if r.require(n > 0) {
-		r.take(n)
-	}
-	return v
-}
-
-func (r *reader) group() int {
-	group := r.uvarint()
-	if !r.require(group < keyspace.HashSlots) {
-		return 0
-	}
-	return int(group)
-}
+func (r *reader) addr() string { return string(r.Fixed(int(r.Byte()))) }
+func (r *reader) group() int   { return r.Int(keyspace.HashSlots - 1) }
 
 func (r *reader) knows(group int) bool { return group < len(r.defaults) }
 
@@ -268,10 +233,10 @@ func (r *reader) route(kind byte) groupRoute {
 	if r.knows(group) {
 		route.Members = r.defaults[group].Members
 	}
-	route.Stamp.Era = r.uvarint()
-	route.Stamp.Term = route.Stamp.Era + r.uvarint()
-	route.Stamp.Roster = r.uvarint()
-	flags := r.byte()
+	route.Stamp.Era = r.Number()
+	route.Stamp.Term = route.Stamp.Era + r.Number()
+	route.Stamp.Roster = r.Number()
+	flags := r.Byte()
 	route.Leader = int(flags >> slots)
 	for slot := range slots {
 		if flags&(1<<slot) != 0 {
@@ -279,21 +244,21 @@ func (r *reader) route(kind byte) groupRoute {
 		}
 	}
 	if kind == kindOwner {
-		route.Stamp.Moves = r.uvarint()
-		route.Claims = Claims(r.take(int(min(r.uvarint(), maxFragmented))))
-		route.deed = signature(r.take(len(route.deed)))
+		route.Stamp.Moves = r.Number()
+		route.Claims = Claims(r.Fixed(int(min(r.Number(), maxFragmented))))
+		route.deed = signature(r.Fixed(len(route.deed)))
 		_, wellFormed := route.Claims.ranges(group)
-		r.require(wellFormed)
+		r.Require(wellFormed)
 	}
-	route.signature = signature(r.take(len(route.signature)))
-	r.require(route.usable() || !r.knows(group))
+	route.signature = signature(r.Fixed(len(route.signature)))
+	r.Require(route.usable() || !r.knows(group))
 	return groupRoute{group, route}
 }
 
 func (r *reader) digest() *digest {
-	d := &digest{isAnswer: r.byte() != 0}
+	d := &digest{isAnswer: r.Byte() != 0}
 	for i := range d.sums {
-		d.sums[i] = r.uint32()
+		d.sums[i] = r.Uint32()
 	}
 	return d
 }

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+
+	"example.com/muster/internal/binfmt"
 )
 
 var errNoLog = errors.New("there is no log before the first Reset")
@@ -158,7 +160,7 @@ func (o *Writer) writeSegment(name fileName, endBefore int64, r Record) (*frameW
 		return nil, logFile{}, err
 	}
 	var info Info
-	err = errors.Join(w.add(appendNumbers(nil, uint64(endBefore))), w.addRecord(r))
+	err = errors.Join(w.add(binfmt.AppendNumbers(nil, uint64(endBefore))), w.addRecord(r))
 	if err == nil {
 		info, err = w.publish()
 	}

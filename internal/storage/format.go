@@ -1,11 +1,12 @@
 package storage
 
 import (
-	"encoding/binary"
 	"math"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"example.com/muster/internal/binfmt"
 )
 
 // The bodies of frames. Numbers are unsigned varints, and bytes follow their length.
@@ -24,50 +25,6 @@ import (
 // Zeros, or the stale bytes of a reused file, may follow the last frame of any but a manifest.
 // The salt of a manifest is its subdirectory's secret, from which the other files' salts derive.
 
-func appendNumbers(buf []byte, numbers ...uint64) []byte {
-	for _, n := range numbers {
-		buf = binary.AppendUvarint(buf, n)
-	}
-	return buf
-}
-
-func appendBytes(buf, data []byte) []byte {
-	return append(appendNumbers(buf, uint64(len(data))), data...)
-}
-
-// fields parses a frame's body. After a failure it returns zeros, so callers need check only at the end.
-type fields struct {
-	rest   []byte
-	failed bool
-}
-
-func (f *fields) fail()          { f.rest, f.failed = nil, true }
-func (f *fields) complete() bool { return !f.failed && len(f.rest) == 0 }
-
-func (f *fields) number() uint64 {
-	n, size := binary.Uvarint(f.rest)
-	if size <= 0 {
-		f.fail()
-		return 0
-	}
-	f.rest = f.rest[size:]
-	return n
-}
-
-// bytes returns a part of the body, not a copy.
-func (f *fields) bytes() []byte {
-	size := f.number()
-	if size > uint64(len(f.rest)) {
-		f.fail()
-	}
-	if f.failed || size == 0 {
-		return nil
-	}
-	data := f.rest[:size:size]
-	f.rest = f.rest[size:]
-	return data
-}
-
 const malformed = "a record has a good checksum and makes no sense"
 
 type manifestBody struct {
@@ -76,15 +33,15 @@ type manifestBody struct {
 }
 
 func (n manifestBody) encode() []byte {
-	buf := appendBytes(nil, []byte(n.id.Fleet))
-	return appendBytes(appendNumbers(buf, uint64(n.id.Group), uint64(n.id.Slot)), n.value)
+	buf := binfmt.AppendBytes(nil, []byte(n.id.Fleet))
+	return binfmt.AppendBytes(binfmt.AppendNumbers(buf, uint64(n.id.Group), uint64(n.id.Slot)), n.value)
 }
 
 func parseManifest(body []byte) (n manifestBody, ok bool) {
-	f := fields{rest: body}
-	n.id = Identity{Fleet: string(f.bytes()), Group: int(f.number()), Slot: int(f.number())}
-	n.value = slices.Clone(f.bytes())
-	return n, f.complete()
+	f := binfmt.NewReader(body)
+	n.id = Identity{Fleet: string(f.Bytes()), Group: int(f.Number()), Slot: int(f.Number())}
+	n.value = slices.Clone(f.Bytes())
+	return n, f.Complete()
 }
 
 // snapshotHead ties a snapshot to the log that continues it.
@@ -99,20 +56,20 @@ type snapshotHead struct {
 }
 
 func (h snapshotHead) encode() []byte {
-	buf := appendNumbers(nil, h.at.Term, h.at.Index, h.term, h.first, h.syncedTo.segment, uint64(h.syncedTo.offset))
-	return appendNumbers(appendBytes(buf, h.meta), h.firstReplySegment, h.replySegments)
+	buf := binfmt.AppendNumbers(nil, h.at.Term, h.at.Index, h.term, h.first, h.syncedTo.segment, uint64(h.syncedTo.offset))
+	return binfmt.AppendNumbers(binfmt.AppendBytes(buf, h.meta), h.firstReplySegment, h.replySegments)
 }
 
 func parseSnapshotHead(body []byte) (h snapshotHead, ok bool) {
-	f := fields{rest: body}
-	h.at = Position{Term: f.number(), Index: f.number()}
-	h.term, h.first = f.number(), f.number()
-	h.syncedTo = logOffset{segment: f.number(), offset: int64(f.number())}
-	h.meta = slices.Clone(f.bytes())
-	if len(f.rest) > 0 { // version 1 had no reply segments
-		h.firstReplySegment, h.replySegments = f.number(), f.number()
+	f := binfmt.NewReader(body)
+	h.at = Position{Term: f.Number(), Index: f.Number()}
+	h.term, h.first = f.Number(), f.Number()
+	h.syncedTo = logOffset{segment: f.Number(), offset: int64(f.Number())}
+	h.meta = slices.Clone(f.Bytes())
+	if f.More() { // version 1 had no reply segments
+		h.firstReplySegment, h.replySegments = f.Number(), f.Number()
 	}
-	return h, f.complete()
+	return h, f.Complete()
 }
 
 func appendRecord(buf []byte, r Record) []byte {
@@ -120,9 +77,9 @@ func appendRecord(buf []byte, r Record) []byte {
 	if len(r.Entries) > 0 {
 		first = r.Entries[0].GetIndex()
 	}
-	buf = appendNumbers(buf, r.Term, r.Commit, first)
+	buf = binfmt.AppendNumbers(buf, r.Term, r.Commit, first)
 	for _, e := range r.Entries {
-		buf = appendBytes(appendNumbers(buf, e.GetTerm(), uint64(e.GetType())), e.GetData())
+		buf = binfmt.AppendBytes(binfmt.AppendNumbers(buf, e.GetTerm(), uint64(e.GetType())), e.GetData())
 	}
 	return buf
 }
@@ -141,16 +98,16 @@ type entry struct {
 
 // parse reuses the memory of the record before.
 func (r *record) parse(body []byte) bool {
-	f := fields{rest: body}
-	r.term, r.commit, r.entries = f.number(), f.number(), r.entries[:0]
-	for index := f.number(); len(f.rest) > 0; index++ {
+	f := binfmt.NewReader(body)
+	r.term, r.commit, r.entries = f.Number(), f.Number(), r.entries[:0]
+	for index := f.Number(); f.More(); index++ {
 		if index == 0 || index == math.MaxUint64 {
 			return false
 		}
-		at := Position{Term: f.number(), Index: index}
-		r.entries = append(r.entries, entry{Position: at, kind: raftpb.EntryType(f.number()), data: f.bytes()})
+		at := Position{Term: f.Number(), Index: index}
+		r.entries = append(r.entries, entry{Position: at, kind: raftpb.EntryType(f.Number()), data: f.Bytes()})
 	}
-	return f.complete()
+	return f.Complete()
 }
 
 // keep returns a copy that outlives the reader's buffer.

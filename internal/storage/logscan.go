@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"example.com/muster/internal/binfmt"
 )
 
 // logScan works out which log one subdirectory holds.
@@ -182,8 +184,8 @@ func (s *logScan) readHeads() error {
 		} else if err != nil {
 			return err
 		}
-		f := fields{rest: body}
-		if end := int64(f.number()); !f.complete() {
+		f := binfmt.NewReader(body)
+		if end := int64(f.Number()); !f.Complete() {
 			seg.fault = seg.damaged(preambleBytes, malformed)
 		} else if i > 0 && s.segments[i-1].name.number+1 == seg.name.number {
 			s.segments[i-1].end = end

@@ -1,0 +1,86 @@
+// Package binfmt writes and reads the fields of Muster's binary formats. A number
+// is an unsigned varint, and bytes of no fixed size follow their length.
+package binfmt
+
+import "encoding/binary"
+
+// AppendNumbers appends each number to buf.
+func AppendNumbers(buf []byte, numbers ...uint64) []byte {
+	for _, n := range numbers {
+		buf = binary.AppendUvarint(buf, n)
+	}
+	return buf
+}
+
+// AppendBytes appends data to buf, after its length.
+func AppendBytes(buf, data []byte) []byte {
+	return append(binary.AppendUvarint(buf, uint64(len(data))), data...)
+}
+
+// A Reader consumes fields from untrusted input, without copying them. After its
+// first failure it returns zeros, so a caller need only check at the end.
+type Reader struct {
+	rest   []byte
+	failed bool
+}
+
+// NewReader returns a reader of input.
+func NewReader(input []byte) Reader { return Reader{rest: input} }
+
+// More reports whether any input is left. It is false after a failure.
+func (r *Reader) More() bool { return len(r.rest) > 0 }
+
+// Failed reports whether a field was cut short, or a requirement was not met.
+func (r *Reader) Failed() bool { return r.failed }
+
+// Complete reports whether all the input has been read without a failure.
+func (r *Reader) Complete() bool { return !r.failed && !r.More() }
+
+// Require fails the reader unless ok, which it returns.
+func (r *Reader) Require(ok bool) bool {
+	if !ok {
+		r.rest, r.failed = nil, true
+	}
+	return ok
+}
+
+// Number reads a number.
+func (r *Reader) Number() uint64 {
+	n, size := binary.Uvarint(r.rest)
+	if r.Require(size > 0) {
+		r.rest = r.rest[size:]
+	}
+	return n
+}
+
+// Int reads a number, and fails if it is above limit.
+func (r *Reader) Int(limit int) int {
+	if n := r.Number(); r.Require(n <= uint64(limit)) {
+		return int(n)
+	}
+	return 0
+}
+
+// Bytes reads what AppendBytes wrote. It returns nil for an empty field.
+func (r *Reader) Bytes() []byte {
+	if size := r.Number(); size > 0 && r.Require(size <= uint64(len(r.rest))) {
+		return r.Fixed(int(size))
+	}
+	return nil
+}
+
+// Fixed reads a field of a known size. It returns that many bytes even if it fails, so size must be small.
+func (r *Reader) Fixed(size int) []byte {
+	if !r.Require(size <= len(r.rest)) {
+		return make([]byte, size)
+	}
+	field := r.rest[:size:size]
+	r.rest = r.rest[size:]
+	return field
+}
+
+// Byte reads one byte.
+func (r *Reader) Byte() byte { return r.Fixed(1)[0] }
+
+// Uint32 reads four bytes, in little-endian order.
+func (r *Reader) Uint32() uint32 { return binary.LittleEndian.Uint32(r.Fixed(4)) }
