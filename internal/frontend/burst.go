@@ -35,20 +35,6 @@ type burst struct {
 	finished bool
 }
 
-// pending is a command that awaits the voter.
-type pending struct {
-	command     *command
-	transaction *transaction // if the command is EXEC
-	ops         int32
-	weight      int32 // of the burst so far, which bounds the length of its reply
-	after       int32 // the length of ready when it arrived
-	hashSlot    int16
-	resp3       bool
-	writes      bool
-	heavy       bool // it is too heavy to be performed
-	readsFirst  bool // its ops are a read of a key, and then a write to it
-}
-
 var idleBursts = sync.Pool{New: func() any { return new(burst) }}
 
 func newBurst(c *Conn) *burst {
@@ -74,8 +60,8 @@ func (b *burst) full() bool {
 	return b.weight >= burstWeight || b.request.Size()+len(b.ready) >= burstBytes
 }
 
-// add puts a command's ops in the request, and notes them in a. A write that is not to be performed is not
-// proposed, but it cannot be refused here: an earlier attempt with its ID may have
+// add puts a command's ops in the request, and counts them in a. A write that is not to be performed
+// is not proposed, but it cannot be refused here: an earlier attempt with its ID may have
 // been applied, and only a linearizable read of the remembered replies can tell.
 func (b *burst) add(a *pending, call *resp.Call, perform bool) {
 	s, op, before := b.conn.service, &call.Op, b.request.Len()
@@ -97,8 +83,8 @@ func (b *burst) add(a *pending, call *resp.Call, perform bool) {
 	a.writes = op.Kind.Writes() && op.Kind != session.Watch // which is as safe to repeat as a read
 }
 
-// await gives a command its place among the replies. The caller fills in the rest
-// there: returning a pending by value cost a twentieth of a command's time.
+// await gives a command its place among the replies, for the caller to fill in.
+// It returns a pointer because copying a pending cost a twentieth of a command's time.
 func (b *burst) await(cmd *command, hashSlot int) *pending {
 	if hashSlot == resp.NoHashSlot {
 		hashSlot = b.conn.service.ownHashSlot()
@@ -114,9 +100,9 @@ func (b *burst) await(cmd *command, hashSlot int) *pending {
 	return a
 }
 
-// output returns the wire's own buffer if it is this burst's turn, so that as a rule
-// a value is copied only once on its way out. If room is not zero, it makes that much,
-// after which what was written before can no longer be changed.
+// output returns the buffer for this burst's replies. If no earlier burst is unfinished, that is the
+// wire's own, so that a value is usually copied only once on its way out. If room is not zero,
+// output reserves that many bytes, and what was written before can then no longer be changed.
 func (b *burst) output(room int) *[]byte {
 	if b.conn.bursts[0] != b || b.conn.closed || len(b.gaps) > 0 {
 		b.out = slices.Grow(b.out, room)
@@ -146,8 +132,6 @@ func (b *burst) replyTo(a *pending) resp.Encoder {
 	return b.conn.service.codec.Encoder(b.output(0), a.resp3)
 }
 
-const replyTooBig = resp.Failure("ERR the reply would be too big: ask for fewer keys at once")
-
 // Answer implements voter.Client.
 func (b *burst) Answer(res *session.Result) {
 	c, a := b.conn, &b.pending[b.replied]
@@ -159,7 +143,7 @@ func (b *burst) Answer(res *session.Result) {
 		return
 	}
 	if a.command.Kind == session.Watch && res.Status == session.OK {
-		c.watches.note(res)
+		c.watches.record(res)
 	}
 	e := b.replyTo(a)
 	before := len(b.out)
@@ -171,56 +155,13 @@ func (b *burst) Answer(res *session.Result) {
 	a.begin(e, p)
 	if res.Status == session.NotServed && !p.GivenUp {
 		// A command's keys share a hash slot, so none of its writes has been applied.
-		*e.Buf, p.GivenUp = (*e.Buf)[:p.Start], true
+		withdrawReply(e, p)
 		b.notServed(a, e)
 	}
 	if a.answer(c.service, e, res, p) {
 		b.replied++
 	}
 	c.held += len(b.out) - before
-}
-
-// begin starts the command's reply, unless it has been started.
-func (a *pending) begin(e resp.Encoder, p *resp.Progress) {
-	if p.Answered == 0 {
-		*p = resp.Progress{Of: int(a.ops), Start: len(*e.Buf)}
-	}
-}
-
-// answer adds the result of the command's next op to the reply that begin has started,
-// and reports whether that was the last.
-func (a *pending) answer(s *Service, e resp.Encoder, res *session.Result, p *resp.Progress) (last bool) {
-	if res.Status == session.OK {
-		p.Found++
-	}
-	giveUp := func(why resp.Failure) {
-		*e.Buf, p.GivenUp = (*e.Buf)[:p.Start], true
-		e.Fail(why)
-	}
-	switch {
-	case p.GivenUp:
-	case a.transaction != nil:
-		a.transaction.answer(s, e, res, p)
-	case res.Status == session.Stale:
-		giveUp(staleAnchor)
-	case res.Status == session.NotPerformed && a.heavy:
-		giveUp("ERR " + tooHeavy)
-	case res.Status == session.NotPerformed:
-		giveUp(storeFull)
-	case p.Answered > 0 && !a.writes && len(*e.Buf)-p.Start+len(res.Value) > maxReply:
-		giveUp(replyTooBig)
-	case a.readsFirst:
-		resp.ReplyOldValue(e, res, p)
-	default:
-		a.command.Reply(e, res, p)
-		if a.command.Kind == session.Expired && resp.NeedsRenewal(res) {
-			s.keepActive(res.Key)
-		}
-	}
-	if p.Answered++; p.Answered == p.Of {
-		p.Answered = 0
-	}
-	return p.Answered == 0
 }
 
 // replyRoom is enough for most replies, apart from their values.
@@ -294,28 +235,33 @@ func (b *burst) observe() {
 	}
 }
 
-// refuse answers every command with the voter's refusal. Clients resend by
-// themselves on all but UNKNOWN, so that is the only word for a write that may
-// have been applied, and for a refusal that this code does not know.
+// refuse answers every command with the voter's refusal.
 func (b *burst) refuse(r *voter.Refusal) {
 	for i := range b.pending {
 		a := &b.pending[i]
 		e := b.replyTo(a)
 		before := len(b.out)
-		notApplied := r.Kind == voter.Moved || r.Kind == voter.TryAgain || r.Kind == voter.Down || !a.writes
-		switch {
-		case notApplied && a.transaction != nil && a.transaction.guarded:
-			// A client would resend it without its WATCH. This makes it start again from there.
-			e.NullArray()
-		case r.Kind == voter.Moved && r.Leader != "":
-			e.Moved(int(a.hashSlot), r.Leader)
-		case r.Kind == voter.Down:
-			e.Fail("CLUSTERDOWN ", r.Reason)
-		case notApplied:
-			e.Fail("TRYAGAIN ", r.Reason)
-		default:
-			e.Fail("UNKNOWN the write may or may not have been applied, so repeat it with the same ID: ", r.Reason)
-		}
+		a.refuse(e, r)
 		b.conn.held += len(b.out) - before
 	}
+}
+
+// A lateReply is the reply to a command that has no ops, and yet cannot be answered at
+// once. It is a burst of its own, which keeps its place among the connection's replies.
+type lateReply struct {
+	burst *burst
+	resp.Encoder
+}
+
+func (c *Conn) replyLater() lateReply {
+	c.submit()
+	b := newBurst(c)
+	c.bursts = append(c.bursts, b)
+	return lateReply{b, c.encoder(&b.ready)}
+}
+
+// finish sends what has been encoded, in its turn. Unless it is called within Received, call settle next.
+func (r lateReply) finish() {
+	r.burst.conn.held += len(r.burst.ready)
+	r.burst.finish()
 }

@@ -37,8 +37,8 @@ type Conn struct {
 	bursts  []*burst
 	filling *burst
 
-	// inFlight is the weight of its commands that the voter has, and spent that
-	// of those answered without the voter in turn spentIn. See share.go.
+	// inFlight is the weight of its commands that the voter has. spent is the weight of those that
+	// were answered without the voter, in the turn of the loop whose number is spentIn. See share.go.
 	inFlight, spent int
 	spentIn         uint64
 	// wanted is the weight of the command that it could not yet afford, if any.
@@ -99,6 +99,12 @@ func (c *Conn) Closed(error) {
 	c.service.recount(c)
 	delete(c.service.conns, c)
 	delete(c.service.refused, c)
+}
+
+// abort drops the connection at once, with its unsent replies.
+func (c *Conn) abort() {
+	c.wire.Abort()
+	c.Closed(nil)
 }
 
 var tooBig = resp.Failure(fmt.Sprintf("ERR the command is too big: a value may have 1 MiB, and a command %d words", resp.MaxWords))

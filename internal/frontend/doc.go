@@ -18,7 +18,8 @@
 //	share.go        makes it wait if its connection has used its share of the voter
 //	shed.go         refuses it instead, if the client prefers that under overload
 //	room.go         decides whether the store has room for it
-//	burst.go        gives it to the voter, and turns the results into a reply
+//	burst.go        gives it to the voter, with those that arrived beside it
+//	pending.go      turns the results into a reply
 //	moving.go       holds its reply back if its hash slot is between groups
 //	order.go        keeps later commands from overtaking it if the voter refuses it
 //

@@ -20,10 +20,10 @@ const (
 	leaderWaitStep = 10 * time.Millisecond
 )
 
-// A leaderWait is a SESSION.LEADER that waits. Its burst keeps its place among the replies.
+// A leaderWait is a SESSION.LEADER that waits.
 type leaderWait struct {
-	burst *burst
-	resp3 bool
+	conn  *Conn
+	reply lateReply
 	group int
 	// numbered means that the group was named by its number, and that the reply has its anchor.
 	numbered bool
@@ -41,7 +41,7 @@ type leaderWaits struct {
 func (c *Conn) leader(call *resp.Call) {
 	s := c.service
 	m, key := s.cfg.Routes(), call.Key()
-	q := leaderWait{resp3: c.resp3, group: m.Keyspace.OwnerOfKey(key)}
+	q := leaderWait{conn: c, group: m.Keyspace.OwnerOfKey(key)}
 	if group, numbered := keyspace.NumberOf(key); numbered && group < m.Groups() {
 		q.group, q.numbered = group, true
 	} else if numbered {
@@ -61,9 +61,7 @@ func (c *Conn) leader(call *resp.Call) {
 	case q.until == 0 || route.LeaderAddr() != q.unless || c.awaitsLeader:
 		q.appendRoute(s, c.reply(), route)
 	default:
-		c.submit()
-		q.burst, c.awaitsLeader = newBurst(c), true
-		c.bursts = append(c.bursts, q.burst)
+		q.reply, c.awaitsLeader = c.replyLater(), true
 		if len(s.leaderWaits.waiting) == 0 || q.until < s.leaderWaits.due {
 			s.leaderWaits.due = q.until
 		}
@@ -84,7 +82,7 @@ func (s *Service) AnswerLeaderWaits(now, wake time.Duration) time.Duration {
 		qs.version, qs.due = m.Version, now+maxLeaderWait
 		qs.waiting = slices.DeleteFunc(qs.waiting, func(q leaderWait) bool {
 			route := m.Route(q.group)
-			if route.LeaderAddr() == q.unless && now < q.until && !q.burst.conn.closed {
+			if route.LeaderAddr() == q.unless && now < q.until && !q.conn.closed {
 				qs.due = min(qs.due, max(q.until, now+leaderWaitStep))
 				return false
 			}
@@ -96,12 +94,10 @@ func (s *Service) AnswerLeaderWaits(now, wake time.Duration) time.Duration {
 }
 
 func (q leaderWait) answer(route *routes.Route) {
-	b, c := q.burst, q.burst.conn
-	q.appendRoute(c.service, c.service.codec.Encoder(&b.ready, q.resp3), route)
-	c.held += len(b.ready)
-	c.awaitsLeader = false
-	b.finish()
-	c.settle()
+	q.appendRoute(q.conn.service, q.reply.Encoder, route)
+	q.conn.awaitsLeader = false
+	q.reply.finish()
+	q.conn.settle()
 }
 
 // appendRoute appends [era, term, leader, [member, ...]], and perhaps the anchor.

@@ -69,6 +69,5 @@ func (s *Service) evict(c *Conn) {
 	s.cfg.Log.Warn("dropped the client that held the most memory: make it read its replies, or send shorter pipelines",
 		"client", c.wire.RemoteAddr(), "name", c.name, "bytes", c.buffered)
 	s.stats.Evictions++
-	c.wire.Abort()
-	c.Closed(nil)
+	c.abort()
 }

@@ -88,8 +88,7 @@ func (s *Service) applyUsers() {
 		u := s.users.Find(c.user.Name)
 		if u == nil || !u.Accepts(c.password) {
 			s.cfg.Log.Info("closed a connection whose user or password has been removed", "client", c.wire.RemoteAddr(), "user", c.user.Name)
-			c.wire.Abort()
-			c.Closed(nil)
+			c.abort()
 			continue
 		}
 		if !u.SameLimits(c.user) {

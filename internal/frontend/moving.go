@@ -45,8 +45,8 @@ type moveWaits struct {
 func (b *burst) notServed(a *pending, e resp.Encoder) {
 	s, hashSlot := b.conn.service, int(a.hashSlot)
 	switch {
-	case a.transaction != nil && a.transaction.guarded:
-		e.NullArray() // a client would resend it without its WATCH
+	case a.guarded():
+		e.NullArray()
 	case b.conn.unordered || s.isElsewhere(hashSlot):
 		b.conn.redirect(e, hashSlot)
 	default:

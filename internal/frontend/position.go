@@ -14,7 +14,7 @@ import (
 // SESSION.POSITION it has the latest of those judged on each new connection. That is
 // enough because a connection never outlives an era, and no era loses its own entries.
 
-// Positions is the voter, as far as that is concerned. See [voter.Voter.Judge].
+// Positions is the part of the voter that this needs. See [voter.Voter.Judge].
 type Positions interface {
 	Position() marks.Position
 	Judge(marks.Position, func(marks.Verdict, *voter.Refusal))
@@ -36,36 +36,25 @@ func (c *Conn) judgePosition(call *resp.Call) {
 	s := c.service
 	// A position names its group, since any key that it might be routed by can move to another.
 	group, text, _ := strings.Cut(string(call.Word()), ":")
-	switch position, ok := marks.ParsePosition(text); {
-	case !ok || group != strconv.Itoa(s.cfg.Group) || s.cfg.Positions == nil:
+	position, ok := marks.ParsePosition(text)
+	if !ok || group != strconv.Itoa(s.cfg.Group) || s.cfg.Positions == nil {
 		call.Misuse("that is not a position that this group has given")
-	default:
-		c.submit()
-		b, resp3, inCall := newBurst(c), c.resp3, true
-		c.bursts, c.awaitsVerdict = append(c.bursts, b), true
-		s.cfg.Positions.Judge(position, func(verdict marks.Verdict, refusal *voter.Refusal) {
-			appendVerdict(s.codec.Encoder(&b.ready, resp3), s.ownHashSlot(), verdict, refusal)
-			c.held += len(b.ready)
-			c.awaitsVerdict = false
-			if b.finish(); !inCall {
-				c.settle()
-			}
-		})
-		inCall = false
+		return
 	}
-}
-
-func appendVerdict(e resp.Encoder, hashSlot int, verdict marks.Verdict, refusal *voter.Refusal) {
-	switch {
-	case refusal == nil:
-		e.Text(string(verdict))
-	case refusal.Kind == voter.Moved && refusal.Leader != "":
-		e.Moved(hashSlot, refusal.Leader)
-	case refusal.Kind == voter.Down:
-		e.Fail("CLUSTERDOWN ", refusal.Reason)
-	default:
-		e.Fail("TRYAGAIN ", refusal.Reason)
-	}
+	reply, inCall := c.replyLater(), true
+	c.awaitsVerdict = true
+	s.cfg.Positions.Judge(position, func(verdict marks.Verdict, refusal *voter.Refusal) {
+		if refusal == nil {
+			reply.Text(string(verdict))
+		} else {
+			askToResend(reply.Encoder, s.ownHashSlot(), refusal)
+		}
+		c.awaitsVerdict = false
+		if reply.finish(); !inCall {
+			c.settle()
+		}
+	})
+	inCall = false
 }
 
 // endOldEra ends every connection when the voter has entered another era. Their waiting

@@ -209,8 +209,7 @@ func (s *Service) DropUnauthenticated() bool {
 	}
 	oldest := s.unauthenticated[0]
 	s.unauthenticated = slices.Delete(s.unauthenticated, 0, 1)
-	oldest.wire.Abort()
-	oldest.Closed(nil)
+	oldest.abort()
 	return true
 }
 

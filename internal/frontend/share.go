@@ -111,9 +111,9 @@ func (c *Conn) pause() {
 	}
 }
 
-// resumePaused resumes the connections that have room, in the order in which
-// they began to wait. Others may take that room before one of them is read, so
-// it keeps its place in the queue until the voter has had one of its commands.
+// resumePaused resumes the connections that have room, in the order in which they
+// began to wait. Others may take that room before a resumed connection is read. So it
+// goes to the back of the queue only once the voter has been given one of its commands.
 func (s *Service) resumePaused() {
 	s.exception.offered = nil
 	var served []*Conn

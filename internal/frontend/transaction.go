@@ -14,11 +14,11 @@ import (
 // If keys are watched (watch.go), a Guard goes first.
 //
 // As in Redis, a command that fails does not stop or undo the others. For that
-// there is SESSION.ATOMIC (atomic.go).
+// there is SESSION.ATOMIC (resp/atomic.go).
 type transaction struct {
 	queue []queued
 	bytes int // the memory of queue
-	// hashSlot is that of its keys, or noHashSlot until it has one.
+	// hashSlot is that of its keys, or NoHashSlot until it has one.
 	hashSlot int
 	// failure, if set, is the reply that EXEC will get. The queue is then dropped.
 	failure resp.Failure
@@ -52,6 +52,8 @@ const (
 	tooHeavy     = "the transaction would read or write too many bytes: divide it"
 )
 
+var tooMuchQueued = resp.Failure(fmt.Sprintf("ERR a transaction's commands may have %d MiB in all", maxQueuedBytes>>20))
+
 func (c *Conn) multi(call *resp.Call) {
 	if c.transaction != nil {
 		call.Fail("ERR MULTI calls can not be nested")
@@ -78,40 +80,21 @@ func (t *transaction) abort(why resp.Failure) {
 	}
 }
 
-// enqueue adds a command to the transaction.
-func (c *Conn) enqueue(cmd *command, shared *resp.Call) {
-	t := c.transaction
+// enqueue adds a command to the transaction, or fails the call and aborts the transaction.
+func (c *Conn) enqueue(cmd *command, call *resp.Call) {
+	t, own := c.transaction, call.Clone() // the service reuses call for the next command
 	q, size := queued{pending: pending{command: cmd}}, queuedOverhead
-	own := shared.Clone()
 	for _, word := range own.Args {
 		size += len(word) + wordOverhead
 	}
-
 	hashSlot := resp.NoHashSlot
-	switch {
-	case t.bytes+size > maxQueuedBytes:
-		shared.Fail(resp.Failure(fmt.Sprintf("ERR a transaction's commands may have %d MiB in all", maxQueuedBytes>>20)))
-	case cmd.local == nil:
-		if hashSlot = own.ParseForOneHashSlot(cmd.Command); !c.confine(cmd, own) {
-			shared.Fail(own.Failure)
-		}
-	case cmd.rules&stateless != 0:
-		c.diverted = &q.reply
-		cmd.local(c, own)
-		c.diverted = nil
-	case cmd.Name == "UNWATCH": // EXEC will do that
-		c.encoder(&q.reply).OK()
-	default:
-		shared.Fail("ERR " + resp.Failure(cmd.Name) + " is not allowed in a transaction")
-	}
-
-	// Redis finds a bad argument only when the command runs, and the others run
-	// all the same. With Muster's own commands we need not copy that.
-	if own.Failure == resp.CrossHashSlot || own.Failure != "" && strings.Contains(cmd.Name, ".") {
-		shared.Failure, shared.Misused = own.Failure, own.Misused
+	if t.bytes+size > maxQueuedBytes {
+		call.Fail(tooMuchQueued)
+	} else {
+		hashSlot = c.prepare(&q, call, own)
 	}
 	switch {
-	case shared.Failure != "":
+	case call.Failure != "":
 		t.abort(earlierError)
 		return
 	case c.service.isElsewhere(hashSlot) && c.watches.anyHasLeft(c.service):
@@ -125,18 +108,46 @@ func (c *Conn) enqueue(cmd *command, shared *resp.Call) {
 	case cmd.local == nil:
 		q.call = own
 	}
+	t.add(q, size, hashSlot)
+	c.reply().Simple("QUEUED")
+}
 
-	if hashSlot != resp.NoHashSlot && t.failure == "" {
-		if t.hashSlot == resp.NoHashSlot {
-			t.hashSlot = hashSlot
-		} else if t.hashSlot != hashSlot {
-			t.abort(resp.CrossHashSlot)
+// prepare parses a command that is being queued, or answers it if it needs no voter. A failure of
+// call aborts the transaction. A failure of own alone is only this command's part of EXEC's reply.
+func (c *Conn) prepare(q *queued, call, own *resp.Call) (hashSlot int) {
+	cmd, hashSlot := q.pending.command, resp.NoHashSlot
+	switch {
+	case cmd.local == nil:
+		if hashSlot = own.ParseForOneHashSlot(cmd.Command); !c.confine(cmd, own) {
+			call.Fail(own.Failure)
 		}
+	case cmd.rules&stateless != 0:
+		c.diverted = &q.reply
+		cmd.local(c, own)
+		c.diverted = nil
+	case cmd.Name == "UNWATCH": // EXEC will do that
+		c.encoder(&q.reply).OK()
+	default:
+		call.Fail("ERR " + resp.Failure(cmd.Name) + " is not allowed in a transaction")
+	}
+	// Redis finds a bad argument only when the command runs, and runs the others all the
+	// same. Muster's own commands, whose names have a dot, abort the transaction instead.
+	if own.Failure == resp.CrossHashSlot || own.Failure != "" && strings.Contains(cmd.Name, ".") {
+		call.Failure, call.Misused = own.Failure, own.Misused
+	}
+	return hashSlot
+}
+
+// add queues a command, unless the transaction has failed or the command's keys are in another hash slot.
+func (t *transaction) add(q queued, size, hashSlot int) {
+	if t.hashSlot == resp.NoHashSlot {
+		t.hashSlot = hashSlot
+	} else if hashSlot != resp.NoHashSlot && hashSlot != t.hashSlot {
+		t.abort(resp.CrossHashSlot)
 	}
 	if t.failure == "" {
 		t.queue, t.bytes = append(t.queue, q), t.bytes+size+len(q.reply)
 	}
-	c.reply().Simple("QUEUED")
 }
 
 func (c *Conn) exec(cmd *command, call *resp.Call) outcome {

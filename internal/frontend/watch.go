@@ -54,8 +54,8 @@ func (c *Conn) unwatch(call *resp.Call) {
 	c.replyOK(call)
 }
 
-// note records the result of a Watch. As in Redis, the first for a key counts.
-func (w *watches) note(res *session.Result) {
+// record keeps the result of a Watch. As in Redis, the first for a key counts.
+func (w *watches) record(res *session.Result) {
 	if w.versions == nil {
 		w.versions = map[string]uint64{}
 	}
