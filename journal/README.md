@@ -47,6 +47,7 @@ One file for each key decision: the problem, the options with their numbers, the
 | [first-benchmarks](first-benchmarks.md) | the first release's figures on one machine, through the private driver |
 | [log-writes](log-writes.md) | how the log reaches the disk |
 | [replies](replies.md) | two minutes of remembered replies, on disk and in memory |
+| [reply-ids](reply-ids.md) | why replies are found by SHA-256, and how a serving group changes its hash |
 | [peak](peak.md) | the last milliseconds at the peak, and why not 850,000 on one disk |
 | [overload](overload.md) | keeping goodput at five times the peak |
 | [fairness](fairness.md) | what a command weighs, who goes next, and why overload no longer refuses part of a pipeline |

@@ -154,3 +154,6 @@ Each has a regression test.
 - A process that was paused for 6 s while it promised took that for a slow disk, and kept its group down for 100 s, waiting for a roll call that the others had left. Found by `sim.TestRandom`; `sim.TestAPromiserGivesUpOnceAnotherHasLeftTheRollCall`.
 - `TakeOver` could return no error, and leave out a session that it had handed over, if that handover ended in `ErrUnknown` while hash slots moved. Found by an independent review; `client.TestTakeOverReportsAnUnknownHandoverThoughItsListingGoesStale`.
 - On a starved machine, a leader handed over after one bad second. Found by the tests of real processes on two cores; `sim.TestALeaderThatIsSlowForAMomentStays`.
+- A user with prefixes could compute an `ID` that collided with another user's, whose write then got `ERR`, or at worst was acknowledged and not applied. Found by the second security audit; `session.TestAWriteToOneKeyCannotTakeTheIDOfAnother`.
+- Two aliases whose XXH3 hashes collided, which a client could arrange, made a good backup impossible to restore. Found by looking for the same mistake elsewhere; `backup.TestAliasesWhoseFastHashesCollideAreBothRestored`.
+- A roll call could seat the first release in a group that had used feature level 2, where it would ignore new flags and so apply the log differently. Suspected by a reader, and reproduced with that release's binary; `sim.TestTheFirstReleaseCanReadNeitherTheLogNorASnapshotOfALaterLevel`, `test.TestMixedBuildsNeverServeFromTheFirstReleaseAtALaterLevel`.

@@ -26,7 +26,7 @@ with that of a follower which is now and then replaced by its own snapshot.
 Every reply that can be remembered is a status and two numbers. With 128 bits of hash for key and `ID`, and 56 for the
 arguments, an entry is 48 bytes with no pointers: 3.7 MB at the usual load, 480 MB for ten million. Two different IDs
 collide about once in 10^31 writes even then. The hash (XXH3) is not cryptographic: a client that could forge a collision
-has the password anyway.
+has the password anyway. (That stopped being true when users got prefixes: see [reply-ids](reply-ids.md).)
 
 ## Pointers against slabs
 

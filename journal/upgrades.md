@@ -24,6 +24,23 @@ None of the rejected options was built; each fails on an argument and not on a m
 - Storage of a higher level must not count as damaged, or an old build would be rebuilt over it.
 - A message of an unknown kind used to close the link. It is now dropped, so later builds can add kinds freely.
 
+## A roll call let the first release back in
+
+A leader refuses a claimant whose level is too low, but a roll call has no leader, and the first release checks nothing. We relied on its stopping at an unknown kind
+of op. Three ops of level 2 are old kinds with a new flag or field, and `MSET` leaves nothing new in a snapshot. So after `EXPIRED.SUBSCRIBE` and a power cut, the real
+47451f2 binary was seated and ready in a group at level 2, where it would have ignored those flags.
+
+| option | |
+|---|---|
+| new kinds for those three ops | It mends today's cases and not the next, and does nothing about snapshots. Not built |
+| the coordinator refuses a promiser whose level is too low | The coordinator may itself be the first release. Not built |
+| **the level is in the two things that the first release does check** | Chosen. The entry that raises the level begins with a new kind of op, and a snapshot's format is its level |
+
+The store no longer works out its level from the ops that it performs: only that entry, or a founding, raises it. An old build that is asked to make a
+founding now stops, and one that is sent a founding refuses it and leaves the other four to serve.
+
+    go test ./test -run MixedBuildsNever -against 47451f2
+
 ## Left
 
 The leader refuses a whole request, which is a run of commands from one connection. So on a shared connection, other commands that were sent together with

@@ -2,13 +2,17 @@ package test
 
 import (
 	"flag"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"testing"
+	"time"
 
 	"example.com/muster/internal/rig"
 	"example.com/muster/internal/rig/rigtest"
+	"example.com/muster/internal/session"
 )
 
 var against = flag.String("against", "", "the `commit`, or the path of a muster program, to mix with this tree's")
@@ -68,6 +72,42 @@ func TestMixedBuildsServeUnderLoad(t *testing.T) {
 			change(slot, theirs)
 		}
 	})
+}
+
+// The first release checks no level, and a roll call asks for none. Each slot takes a turn at being
+// the old build, so that it both receives a founding and is asked to make one.
+func TestMixedBuildsNeverServeFromTheFirstReleaseAtALaterLevel(t *testing.T) {
+	t.Parallel()
+	if *against == "" {
+		t.Skip("it needs -against 47451f2")
+	}
+	f := rigtest.New(t, rig.Options{})
+	ours, theirs := f.Binary, otherBuild(t, f)
+	if exec.Command(theirs, "version").Run() == nil {
+		t.Skip("the other build is not the first release")
+	}
+	g := &group{Fleet: f, t: t, voters: f.Boot()[0], ledger: newLedger(t, f)}
+	g.save(20)
+	g.must(direct(t, g.Leader(g.voters...)).Do(t.Context(), "EXPIRED.SUBSCRIBE", "key", "billing").Err())
+	for slot := range g.voters {
+		rig.Kill(g.voters...)
+		for _, p := range slices.Clone(g.voters) {
+			if f.Binary = ours; p.Slot == slot {
+				f.Binary = theirs
+			}
+			g.start(p.Place)
+		}
+		g.voters[slot].MayPanicWith = fmt.Sprintf("session: the log holds a write of kind %d,", session.Raise)
+		for end := time.Now().Add(5 * time.Second); time.Now().Before(end); time.Sleep(20 * time.Millisecond) {
+			if g.voters[slot].Ready() == nil {
+				t.Fatalf("the first release is ready in slot %d", slot)
+			}
+		}
+		g.voters[slot].Kill()
+		f.Binary = ours
+		g.start(g.voters[slot].Place)
+		g.expectWhole()
+	}
 }
 
 // otherBuild returns the program that -against names, building it if need be.

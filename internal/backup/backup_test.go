@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"filippo.io/age"
+	"github.com/zeebo/xxh3"
 
 	"example.com/muster/internal/keyspace"
 	"example.com/muster/internal/session"
@@ -158,6 +159,19 @@ func TestAnAliasOnTwoSessionsStaysWithTheOneCutLast(t *testing.T) {
 		if !slices.Equal(dealt, c.want) || !slices.Equal(losses, []Loss{{Alias: "shared", Key: c.loser}}) {
 			t.Errorf("cut in the order %v, it gives %q and reports %v", c.order, dealt, losses)
 		}
+	}
+}
+
+func TestAliasesWhoseFastHashesCollideAreBothRestored(t *testing.T) {
+	honest := "\x0fz:imsi-00000001" + strings.Repeat("0", 47) + "1"
+	hostile := "\x0fa:imsi-00000001\xcb\x79\xe6\x4e\xcc\xc0\xe5\x78\x8d\xf8\x7f\x01\x72\x5a\x42\xed\xb8\x08\x46\x74\xf7\x43\x24\x8e" +
+		"\x62\x17\xd9\xb2\x4c\x89\x41\x10\xde\xd4\x6d\xe9\x83\x90\x97\xdb\x00\x00\x00\x00\x00\x00\x00\x00"
+	if xxh3.HashString128(honest) != xxh3.HashString128(hostile) {
+		t.Fatal("the aliases do not collide")
+	}
+	dealt, losses := deal(t, write(t, []int{0}, nil, sessionWith("a", honest), sessionWith("b", hostile)), 1)
+	if len(losses) > 0 || !slices.Contains(dealt, "alias "+honest+" for a") || !slices.Contains(dealt, "alias "+hostile+" for b") {
+		t.Errorf("it gives %q and reports %v", dealt, losses)
 	}
 }
 

@@ -3,12 +3,11 @@ package backup
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"fmt"
 	"maps"
 	"slices"
 	"sync"
-
-	"github.com/zeebo/xxh3"
 
 	"example.com/muster/internal/keyspace"
 	"example.com/muster/internal/session"
@@ -45,21 +44,26 @@ type place uint64
 
 func placeOf(part, index int) place { return place(part)<<32 | place(index) }
 
+// An aliasHash is half of a SHA-256. With a weaker hash, a client could choose
+// an alias that collides with another user's, and a restore would drop one of them.
+type aliasHash [16]byte
+
 // aliasIndex finds contested aliases. It knows the others by a hash alone, since there may be tens of millions.
 type aliasIndex [256]struct {
 	sync.Mutex
-	last      map[xxh3.Uint128]place
+	last      map[aliasHash]place
 	contested map[string]place
 }
 
 // add records that the session at a place carries an alias, and reports whether it is the first to.
 func (x *aliasIndex) add(alias []byte, at place) (first bool) {
-	hash := xxh3.Hash128(alias)
-	shard := &x[hash.Lo%uint64(len(x))]
+	sum := sha256.Sum256(alias)
+	hash := aliasHash(sum[:])
+	shard := &x[hash[0]]
 	shard.Lock()
 	defer shard.Unlock()
 	if shard.last == nil {
-		shard.last, shard.contested = map[xxh3.Uint128]place{}, map[string]place{}
+		shard.last, shard.contested = map[aliasHash]place{}, map[string]place{}
 	}
 	other, seen := shard.last[hash]
 	if shard.last[hash] = max(at, other); seen {

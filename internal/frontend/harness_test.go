@@ -45,6 +45,7 @@ func (b *backend) finish(i int, refusal *voter.Refusal) {
 	r := b.waiting[i]
 	b.waiting = append(b.waiting[:i], b.waiting[i+1:]...)
 	if refusal == nil {
+		b.store.RaiseLevel(r.Level())
 		b.store.Run(&r.Batch, r.Client.Answer)
 	}
 	r.Client.Done(r, refusal)

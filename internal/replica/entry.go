@@ -25,11 +25,12 @@ import (
 type Header struct {
 	Proposer, Round uint64
 	LogTime         time.Duration
-	// IDWindow is zero for the default. Any other is encoded as the first of the writes.
-	IDWindow time.Duration
+	// These two are encoded as ops, ahead of the writes, unless they are zero.
+	Level    int           // the feature level to which the entry raises the sessions
+	IDWindow time.Duration // zero for the default
 }
 
-// HeaderSize is the length of an encoded Header that has the default IDWindow.
+// HeaderSize is the length of an encoded Header that has no Level and the default IDWindow.
 const HeaderSize = 3 * 8
 
 // Append appends the encoded header to buf.
@@ -37,7 +38,7 @@ func (h Header) Append(buf []byte) []byte {
 	buf = binary.LittleEndian.AppendUint64(buf, h.Proposer)
 	buf = binary.LittleEndian.AppendUint64(buf, h.Round)
 	buf = binary.LittleEndian.AppendUint64(buf, uint64(h.LogTime))
-	return session.AppendIDWindow(buf, h.IDWindow)
+	return session.AppendIDWindow(session.AppendLevel(buf, h.Level), h.IDWindow)
 }
 
 // Open decodes an ordinary entry, and reports whether it is to take effect. This
@@ -50,12 +51,15 @@ func (r *Replica) Open(e *pb.Entry) (h Header, writes []byte, ok bool) {
 	h.Proposer = binary.LittleEndian.Uint64(data)
 	h.Round = binary.LittleEndian.Uint64(data[8:])
 	h.LogTime = time.Duration(binary.LittleEndian.Uint64(data[16:]))
-	h.IDWindow, writes = session.CutIDWindow(data[HeaderSize:])
+	h.Level, data = session.CutLevel(data[HeaderSize:])
+	h.IDWindow, writes = session.CutIDWindow(data)
 	return h, writes, !r.Roster.Judge(roster.FromRaftID(r.Roster.Era, h.Proposer)).Refused()
 }
 
 // Enter readies the sessions for the writes that follow a header.
 func (r *Replica) Enter(h Header) {
+	r.Sessions.RaiseLevel(h.Level)
+	r.RecordLevel()
 	r.Sessions.SetIDWindow(h.IDWindow)
 	r.Sessions.Advance(h.LogTime)
 }

@@ -38,12 +38,11 @@ func (r *Replica) Apply(e *pb.Entry) *pb.ConfChange {
 	if h, writes, ok := r.Open(e); ok {
 		r.Enter(h)
 		r.Sessions.Apply(writes)
-		r.RecordLevel()
 	}
 	return nil
 }
 
-// RecordLevel must follow the writes of every entry. It keeps their feature level in the roster.
+// RecordLevel must follow every rise of the sessions' feature level. It copies that to the roster.
 func (r *Replica) RecordLevel() {
 	if level := r.Sessions.Level(); level > max(r.Roster.Level, session.FirstLevel) {
 		r.Roster.Level = level

@@ -69,6 +69,9 @@ func (p *Process) takeWatches(line string) (due []func()) {
 // crash says what went wrong, if the process exited unexpectedly or the race detector spoke.
 func (p *Process) crash() error {
 	log := p.Log()
+	if p.MayPanicWith != "" && strings.Contains(log, "\npanic: "+p.MayPanicWith) {
+		return nil
+	}
 	for _, sign := range []string{"\npanic: ", "\nfatal error: ", "\nWARNING: DATA RACE"} {
 		if _, rest, found := strings.Cut("\n"+log, sign); found {
 			return fmt.Errorf("%v crashed:%s%.4000s", p, sign, rest)

@@ -22,6 +22,8 @@ type Process struct {
 	cmd    *exec.Cmd
 	exited chan struct{}
 	doomed atomic.Bool // its exit is expected
+	// MayPanicWith, if set, is how a panic begins that is no crash, because the process is meant to stop with it.
+	MayPanicWith string
 
 	mu      sync.Mutex
 	watches []watch

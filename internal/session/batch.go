@@ -88,3 +88,12 @@ func (d *decoder) op(op *Op) (encoded []byte) {
 	}
 	return start[:len(start)-len(d.rest)]
 }
+
+// cutOp removes the first of some encoded ops if it is of a kind, and otherwise returns the zero Op.
+func cutOp(data []byte, kind Kind) (op Op, rest []byte) {
+	d := decoder{rest: data}
+	if d.more() && Kind(data[0]) == kind {
+		d.op(&op)
+	}
+	return op, d.rest
+}

@@ -147,7 +147,8 @@ func peakMiB() float64 {
 func BenchmarkPeak(b *testing.B) {
 	const batchSize, writeGap = 340, 25 * time.Microsecond
 	l := newWorkload(22_500)
-	for l.store.Now() < ReplyWindow {
+	l.store.RaiseLevel(NewestLevel)
+	for l.store.Now() < ReplyWindow+time.Second+forgetGrace {
 		l.batch.Reset()
 		l.write(Touch, 0, nil)
 		l.store.Advance(l.store.Now() + writeGap)

@@ -3,7 +3,7 @@
 // writes that carry an ID.
 //
 // It does no I/O and reads no clock. A Store's state depends only on the calls to
-// Advance, Apply, RaiseCounter and Reconcile, so every voter that applies the same log holds the
+// Advance, Apply, RaiseLevel and those of a founding, so every voter that applies the same log holds the
 // same state. Reads change nothing, even if they find a session that has expired. A
 // Store loaded from a snapshot behaves exactly as the original does, and accepts its
 // scan cursors.
@@ -13,6 +13,7 @@
 //	op.go, batch.go             the operations, and how they are encoded in the log
 //	store.go, write.go, read.go what they do; plain.go has Redis's own writes
 //	replies.go, replyindex.go   remembered replies, which make a write exactly-once
+//	replyid.go                  the hash by which one is found
 //	alias.go                    secondary keys that are unique across groups
 //	feed.go                     expired sessions, kept for their consumers
 //	watch.go, atomic.go         transactions

@@ -28,18 +28,12 @@ func AppendIDWindow(buf []byte, window time.Duration) []byte {
 
 // CutIDWindow undoes AppendIDWindow. The window is zero if none is stated.
 func CutIDWindow(data []byte) (window time.Duration, writes []byte) {
-	if len(data) == 0 || Kind(data[0]) != Remember {
-		return 0, data
-	}
-	d, op := decoder{rest: data}, Op{}
-	d.op(&op)
-	return op.TTL, d.rest
+	op, writes := cutOp(data, Remember)
+	return op.TTL, writes
 }
 
 // SetIDWindow gives the store the window of the next entry. Call it before Advance.
-func (s *Store) SetIDWindow(window time.Duration) {
-	s.idWindow, s.level = window, max(s.level, IDWindowLevel(window))
-}
+func (s *Store) SetIDWindow(window time.Duration) { s.idWindow = window }
 
 // IDWindowLevel returns the feature level that an entry with this window needs.
 func IDWindowLevel(window time.Duration) int {

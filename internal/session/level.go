@@ -1,5 +1,7 @@
 package session
 
+import "fmt"
+
 // A feature level numbers what a build can apply. A group logs an op only once all of its
 // voters have the op's level, so that neighbouring builds can share a group.
 //
@@ -7,7 +9,7 @@ package session
 // raises NewestLevel once for that release, and adds a case to Op.Level.
 const (
 	FirstLevel  = 1 // the first release, which does not state its level
-	NewestLevel = 2 // more string commands, transactions, versioned consumers, moves and restores
+	NewestLevel = 2 // more string commands, transactions, versioned consumers, moves, restores, and secure reply IDs
 )
 
 // Level returns the feature level that every voter needs before op may be logged.
@@ -24,9 +26,38 @@ func (op *Op) Level() int {
 	return FirstLevel
 }
 
-// Level returns the highest level of the batch's writes, or 0 if it has none.
+// Level returns the level that the batch needs, or 0 if it needs none.
 func (b *Batch) Level() int { return b.level }
 
-// Level returns the highest level of the ops that this Store has performed, or 0.
-// It is not in snapshots: the roster keeps it.
-func (s *Store) Level() int { return s.level }
+// NeedLevel makes the batch need a level, whatever its ops are.
+func (b *Batch) NeedLevel(level int) { b.level = max(b.level, level) }
+
+// A store's level is replicated state, and only rises. The first release cannot check a level,
+// and would ignore a flag that it does not know. So both places in which a level is kept are
+// ones that it cannot get past:
+//
+//   - The entry that first needs a level begins with a Raise op, and it stops at an unknown kind.
+//   - A snapshot's format is the store's level, and it refuses an unknown format.
+
+// Level returns the store's level.
+func (s *Store) Level() int { return max(s.level, FirstLevel) }
+
+// RaiseLevel gives the store the level that the next entry states, if any. Call it before Advance.
+func (s *Store) RaiseLevel(level int) { s.level = max(s.level, level) }
+
+// AppendLevel appends the Raise op with which an entry states a level, unless that is zero.
+func AppendLevel(buf []byte, level int) []byte {
+	if level == 0 {
+		return buf
+	}
+	return appendOp(buf, &Op{Kind: Raise, Limit: level})
+}
+
+// CutLevel undoes AppendLevel. It panics at a level that this build lacks, as Apply does at such a kind.
+func CutLevel(data []byte) (level int, rest []byte) {
+	op, rest := cutOp(data, Raise)
+	if op.Limit > NewestLevel {
+		panic(fmt.Sprintf("session: the log has feature level %d, and this build has only %d: upgrade this voter", op.Limit, NewestLevel))
+	}
+	return op.Limit, rest
+}

@@ -101,9 +101,11 @@ func (l *Loader) item(d *decoder) error {
 }
 
 func (l *Loader) header(d *decoder) error {
-	if format := d.uint(); format != snapshotFormat {
-		return fmt.Errorf("its format is %d and this version reads %d: upgrade this voter", format, snapshotFormat)
+	format := d.uint()
+	if format < FirstLevel || format > NewestLevel {
+		return fmt.Errorf("its format is %d and this version reads up to %d: upgrade this voter", format, NewestLevel)
 	}
+	l.store.level = int(format)
 	now, counter, firstEvent := d.uint(), d.uint(), d.uint()
 	if (now|counter|firstEvent)>>63 != 0 {
 		return errors.New("a number in the header is out of range")

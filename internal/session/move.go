@@ -280,7 +280,8 @@ func (s *Store) Reconcile(group int, ledger *keyspace.Ledger) {
 	ms.outgoing, ms.incoming = slices.DeleteFunc(ms.outgoing, finished), slices.DeleteFunc(ms.incoming, finished)
 	ms.deed = ledger.DeedAfter(ms.deed)
 	ms.publish(group, next)
-	s.absences, s.level = absences{}, max(s.level, (&Op{Kind: Freeze}).Level())
+	s.absences = absences{}
+	s.RaiseLevel((&Op{Kind: Freeze}).Level())
 	for i := range ledger.Unfinished {
 		if m := &ledger.Unfinished[i]; m.Source == group {
 			s.freeze(m, true)

@@ -67,8 +67,11 @@ const (
 	Open                  // OpenOp -> as Load
 )
 
-// Remember states an entry's window for IDs, as its TTL. It is cut off and never performed: see idwindow.go.
-const Remember Kind = 27
+// These may begin an entry. They are cut off, and never performed.
+const (
+	Remember Kind = 27 // TTL (the entry's window for IDs); see idwindow.go
+	Raise    Kind = 28 // Limit (the store's new level); see level.go
+)
 
 // Reads. Scan, Resolve, ScanReservations and Expired also take Keys. If there are any, they are
 // prefixes, and the op sees only the keys and aliases that begin with one of them.

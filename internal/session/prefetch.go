@@ -1,7 +1,5 @@
 package session
 
-import "github.com/zeebo/xxh3"
-
 // lookahead is how many ops are decoded before the first of them is performed.
 const lookahead = 16
 
@@ -9,7 +7,7 @@ const lookahead = 16
 type decodedOp struct {
 	op      Op
 	encoded []byte
-	id      xxh3.Uint128 // of the key and the ID, if it has one
+	id      replyID // if it has an ID
 	recall  bool
 }
 
@@ -18,13 +16,6 @@ func (d *decoder) appendDecoded(ops []decodedOp) []decodedOp {
 	ops = ops[:len(ops)+1]
 	next := &ops[len(ops)-1]
 	next.encoded, next.recall = d.op(&next.op), false
-	if len(next.op.ID) > 0 {
-		var buf [MaxID + 128]byte // enough for most keys
-		next.id = xxh3.Hash128(append(appendBytes(buf[:0], next.op.Key), next.op.ID...))
-		if next.op.Kind.Anchored() {
-			next.id.Lo ^= next.op.Fence // under another anchor it is another write
-		}
-	}
 	return ops
 }
 

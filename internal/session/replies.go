@@ -14,13 +14,14 @@ const replyChunk = 256 // replies; 12 KiB, which is a size class of the allocato
 
 // A reply is all that is kept of a write with an ID: 48 bytes, no pointers.
 type reply struct {
-	id xxh3.Uint128 // of the key and the ID
+	id replyID
 	// arguments is a hash of the whole op, with the status in its low byte.
 	arguments      uint64
 	version, fence uint64
 	until          uint32 // the second of log time at which it is forgotten
 	// hashSlotPlusOne says with which sessions it moves. It is zero if an earlier build recorded it.
 	hashSlotPlusOne uint16
+	secure          bool // how id was made
 }
 
 func (r *reply) hashSlot() (hashSlot int, known bool) {
@@ -83,9 +84,9 @@ func (q *replyQueue) take(n int) replyQueue {
 
 // writeOnce performs a write that has an ID, or returns the remembered reply if it has been performed.
 func (s *Store) writeOnce(next *decodedOp, res *Result) {
-	op, id, arguments := &next.op, next.id, xxh3.Hash(next.encoded)&^statusMask
+	op, arguments := &next.op, xxh3.Hash(next.encoded)&^statusMask
 
-	switch first := s.replies.find(id, s.now); {
+	switch first := s.remembered(next); {
 	case first == nil && next.recall:
 		res.Status = NotPerformed
 	case first == nil:
@@ -93,7 +94,7 @@ func (s *Store) writeOnce(next *decodedOp, res *Result) {
 		// Dropping two for each one added keeps up with any rate of writes.
 		s.replies.forget(s.now, 2)
 		s.replies.add(reply{
-			id: id, arguments: arguments | uint64(res.Status), version: res.Version, fence: res.Fence,
+			id: next.id, secure: s.hasSecureIDs(), arguments: arguments | uint64(res.Status), version: res.Version, fence: res.Fence,
 			until: s.replyDeadline(), hashSlotPlusOne: uint16(keyspace.HashSlot(op.Key) + 1),
 		})
 	case first.arguments&^statusMask != arguments:
@@ -106,7 +107,7 @@ func (s *Store) writeOnce(next *decodedOp, res *Result) {
 // replyBytes is the size of a reply in a snapshot.
 const replyBytes = 6 * 8
 
-// appendReply puts the hash slot in the upper half of the last word, which earlier builds ignore.
+// appendReply puts the hash slot and the kind of ID in the last four bytes, which the first release ignores.
 func appendReply(buf []byte, r *reply) []byte {
 	buf = slices.Grow(buf, replyBytes)
 	b := (*[replyBytes]byte)(buf[len(buf) : len(buf)+replyBytes])
@@ -117,6 +118,9 @@ func appendReply(buf []byte, r *reply) []byte {
 	le.PutUint64(b[24:], r.version)
 	le.PutUint64(b[32:], r.fence)
 	le.PutUint64(b[40:], uint64(r.hashSlotPlusOne)<<32|uint64(r.until))
+	if r.secure {
+		b[46] = 1
+	}
 	return buf[:len(buf)+replyBytes]
 }
 
@@ -128,8 +132,8 @@ func (d *decoder) reply() reply {
 	b, le := (*[replyBytes]byte)(d.rest), binary.LittleEndian
 	d.rest = d.rest[replyBytes:]
 	return reply{
-		id:        xxh3.Uint128{Hi: le.Uint64(b[0:]), Lo: le.Uint64(b[8:])},
+		id:        replyID{Hi: le.Uint64(b[0:]), Lo: le.Uint64(b[8:])},
 		arguments: le.Uint64(b[16:]), version: le.Uint64(b[24:]), fence: le.Uint64(b[32:]),
-		until: le.Uint32(b[40:]), hashSlotPlusOne: le.Uint16(b[44:]),
+		until: le.Uint32(b[40:]), hashSlotPlusOne: le.Uint16(b[44:]), secure: b[46] != 0,
 	}
 }

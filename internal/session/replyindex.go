@@ -16,6 +16,7 @@ import (
 type replies struct {
 	replyQueue
 	shards *[1 << shardBits]shard // nil until the first reply
+	legacy int                    // how many replies are not secure
 }
 
 const (
@@ -40,9 +41,9 @@ type slot struct {
 var hashKey = xxh3.Uint128{Hi: rand.Uint64() | 1, Lo: rand.Uint64() | 1}
 
 // replyHash is a multiply-shift hash, and a variable so that a test can make ids collide.
-var replyHash = func(id xxh3.Uint128) uint64 { return id.Hi*hashKey.Hi + id.Lo*hashKey.Lo }
+var replyHash = func(id replyID) uint64 { return id.Hi*hashKey.Hi + id.Lo*hashKey.Lo }
 
-func (rs *replies) locate(id xxh3.Uint128) (s *shard, hash uint32) {
+func (rs *replies) locate(id replyID) (s *shard, hash uint32) {
 	h := replyHash(id)
 	return &rs.shards[h>>(64-shardBits)], uint32(h>>(32-shardBits)) | 1
 }
@@ -73,7 +74,7 @@ func (rs *replies) position(sl slot) (int, bool) {
 }
 
 // firstSlot returns the slot that find would look at first, or nil.
-func (rs *replies) firstSlot(id xxh3.Uint128) *slot {
+func (rs *replies) firstSlot(id replyID) *slot {
 	if rs.len > 0 {
 		if s, hash := rs.locate(id); s.live > 0 {
 			return &s.slots[s.home(hash)]
@@ -83,7 +84,7 @@ func (rs *replies) firstSlot(id xxh3.Uint128) *slot {
 }
 
 // find returns the newest reply with an id. There can be two after a hash slot has left and come back.
-func (rs *replies) find(id xxh3.Uint128, now time.Duration) (found *reply) {
+func (rs *replies) find(id replyID, now time.Duration) (found *reply) {
 	if rs.len == 0 {
 		return nil
 	}
@@ -110,6 +111,14 @@ func (rs *replies) add(r reply) {
 	}
 	s.insert(slot{hash, uint32(rs.end())})
 	rs.push(r)
+	rs.count(&r, 1)
+}
+
+// count records that a reply has come or gone.
+func (rs *replies) count(r *reply, change int) {
+	if !r.secure {
+		rs.legacy += change
+	}
 }
 
 // index builds the index of a queue that was filled without one. It groups the slots by
@@ -120,6 +129,7 @@ func (rs *replies) index() {
 	}
 	rs.shards = new([1 << shardBits]shard)
 	for i := range rs.len {
+		rs.count(rs.at(i), 1)
 		s, hash := rs.locate(rs.at(i).id)
 		if s.live++; s.slots == nil {
 			s.slots = make([]slot, 0, rs.len>>shardBits*9/8)
@@ -155,6 +165,7 @@ func (rs *replies) overdue(now time.Duration, n int) bool {
 func (rs *replies) forget(now time.Duration, limit int) {
 	for ; limit > 0 && rs.len > 0 && rs.at(0).forgotten(now); limit-- {
 		s, hash := rs.locate(rs.at(0).id)
+		rs.count(rs.at(0), -1)
 		rs.pop()
 		if s.live--; s.live == 0 {
 			*s = shard{}

@@ -126,6 +126,11 @@ func (s *Store) Run(b *Batch, answer func(*Result)) {
 }
 
 func (s *Store) performAll(ops []decodedOp, answer func(*Result)) {
+	for i := range ops {
+		if op := &ops[i].op; len(op.ID) > 0 {
+			ops[i].id = s.replyIDOf(op)
+		}
+	}
 	s.prefetch(ops)
 	for i := range ops {
 		answer(s.perform(&ops[i]))
@@ -138,9 +143,6 @@ func (s *Store) perform(next *decodedOp) *Result {
 	*res = Result{Page: res.Page[:0]}
 	if op.Kind.Writes() {
 		s.compact(len(next.encoded) + (1+len(op.Keys))*writeOverhead)
-	}
-	if !next.recall {
-		s.level = max(s.level, op.Level())
 	}
 	switch refusal := s.moves.judge(op); {
 	case s.skipping > 0 && op.Kind.Writes() && !next.recall:

@@ -10,7 +10,7 @@ import (
 // with its type, and the types come in this order. Numbers are varints, and a
 // name or a record is a length and bytes.
 //
-//	header         format, log time, counter, number of the feed's first event
+//	header         format (the feature level), log time, counter, number of the feed's first event
 //	revoked        hash slot, token
 //	consumer       cursor, name
 //	subscriptions  their count, then each consumer's subscription and activeUntil;
@@ -46,10 +46,7 @@ const (
 	itemRestoration
 )
 
-const (
-	snapshotFormat = 1
-	chunkBytes     = 256 << 10
-)
+const chunkBytes = 256 << 10
 
 // View is a store's state at one instant, for writing a snapshot while the
 // store goes on changing. Stores in the same state give the same chunks.
@@ -69,7 +66,7 @@ type View struct {
 // View takes a snapshot of the store. That copies only one pointer for every hundred or so
 // sessions or replies. Until the view is closed, the store copies whatever it changes.
 func (s *Store) View() *View {
-	head := appendUints(nil, itemHeader, snapshotFormat, uint64(s.now), s.counter, s.feed.first)
+	head := appendUints(nil, itemHeader, uint64(s.Level()), uint64(s.now), s.counter, s.feed.first)
 	for _, slot := range slices.Sorted(maps.Keys(s.revoked)) {
 		head = appendUints(head, itemRevoked, uint64(slot), s.revoked[slot])
 	}

@@ -1,9 +1,12 @@
 package sim
 
 import (
+	"bytes"
+	"slices"
 	"strings"
 	"testing"
 
+	"example.com/muster/internal/replica"
 	"example.com/muster/internal/session"
 	"example.com/muster/internal/voter"
 	"example.com/muster/internal/voter/evidence"
@@ -76,5 +79,51 @@ func TestAVoterCorrectsItsLevelInTheRoster(t *testing.T) {
 		seated(w, e.Restart())
 		w.Run(second)
 		w.Require("the new feature works", ask(w, a, newFeature).Refusal == nil)
+	})
+}
+
+// The first release would ignore this op's flag, and so apply it differently.
+var newFlag = session.Op{Kind: session.Subscribe, Key: []byte("billing"), Flags: session.Versioned}
+
+// A roll call may seat the first release, or have it make the founding, since it checks no level.
+// All that it does refuse is an unknown kind of op, and a snapshot of another format than 1.
+func TestTheFirstReleaseCanReadNeitherTheLogNorASnapshotOfALaterLevel(t *testing.T) {
+	scenario(t, func(w *World) {
+		a, b, c, d, e := serving(w)
+		var kinds []session.Kind // of the first op in each entry
+		var formats []byte
+		w.Catch(func(p Packet) bool {
+			if m, ok := p.Body.(*voter.Raft); ok {
+				for _, entry := range m.Message.GetEntries() {
+					if data := entry.GetData(); bytes.Contains(data, newFlag.Key) {
+						kinds = append(kinds, session.Kind(data[replica.HeaderSize]))
+					}
+				}
+			}
+			if chunk, ok := p.Body.(*voter.Chunk); ok && bytes.Contains(chunk.Data, newFlag.Key) {
+				formats = append(formats, chunk.Data[1])
+			}
+			return false
+		})
+		w.Require("it works", ask(w, a, newFlag).Refusal == nil)
+		w.Require("its entry begins with a new kind", len(kinds) > 0 && slices.Min(kinds) > session.Unsubscribe)
+		restart(&a, &b, &c, &d, &e)
+		seated(w, a, b, c, d, e)
+		w.Require("the founding has a new format", len(formats) > 0 && slices.Min(formats) > 1)
+	})
+}
+
+func TestAWriteIsRepeatedAcrossTheFirstUseOfANewFeature(t *testing.T) {
+	scenario(t, func(w *World) {
+		a, b, c, d, e := serving(w)
+		before, after := create(w, "before"), create(w, "after")
+		first := w.Do(before).Version
+		w.Do(newFeature)
+		second := w.Do(after).Version
+		for range 2 {
+			w.Require("each gets its first reply", w.Do(before).Version == first && w.Do(after).Version == second)
+			restart(&a, &b, &c, &d, &e)
+			seated(w, a, b, c, d, e)
+		}
 	})
 }

@@ -14,6 +14,8 @@ import (
 //   - The roster records each member's level. A leader logs a write only if every member has its level.
 //   - The roster also records the highest level that has been logged. A build below that is refused,
 //     and will not read storage that says so.
+//   - The first release checks neither, and a roll call may seat it. But it can load no snapshot of a
+//     later level, and apply no entry from the one that raised the level on (see [session.Store.Level]).
 //
 // So an upgrade can be rolled back until a client first uses something new.
 
@@ -60,6 +62,15 @@ func (l *leader) usedLevel() int { return max(l.Roster.Level, l.proposedLevel, s
 
 // mayLog reports whether every member can apply an entry of a level. The first test is the cheap and usual one.
 func (l *leader) mayLog(level int) bool { return level <= l.usedLevel() || level <= l.commonLevel() }
+
+// levelToState returns the level that the next entry must state, or 0. Entries go on
+// stating a new level until one of them has been applied, since any of them may be lost.
+func (l *leader) levelToState() int {
+	if l.usedLevel() > l.Sessions.Level() {
+		return l.usedLevel()
+	}
+	return 0
+}
 
 // idWindow returns the window for IDs of the next entry. It is the default until every member can apply another.
 func (l *leader) idWindow() time.Duration {

@@ -49,23 +49,28 @@ func (l *leader) nextStamp() time.Duration {
 
 func (l *leader) beginRound() {
 	r := &round{number: l.nextNumber(), term: l.term, began: l.now}
-	entry := replica.Header{Proposer: l.me.RaftID(), Round: r.number, LogTime: l.now - l.epoch, IDWindow: l.idWindow()}.Append(l.entry[:0])
-	headerSize, count, operations := len(entry), 0, 0
+	size, count, operations := 0, 0, 0
 	for _, request := range l.queue.requests {
-		if len(entry) >= l.limits.RoundBytes+headerSize {
+		if size >= l.limits.RoundBytes {
 			break
 		}
-		entry = append(entry, request.Writes()...)
 		l.proposedLevel = max(l.proposedLevel, request.Level())
 		if request.Heavy { // the round itself tells the followers to wait longer
 			l.dispatcher.Busy, l.heavyUntil = false, l.now+l.timing.Idle
 		}
-		count, operations = count+1, operations+request.Len()
+		size, count, operations = size+len(request.Writes()), count+1, operations+request.Len()
 	}
-	r.requests, l.entry = l.queue.pop(count), entry
+	r.requests = l.queue.pop(count)
+	header := replica.Header{Proposer: l.me.RaftID(), Round: r.number, LogTime: l.now - l.epoch, IDWindow: l.idWindow()}
+	header.Level = l.levelToState() // which depends on the window
+	entry := header.Append(l.entry[:0])
+	for _, request := range r.requests {
+		entry = append(entry, request.Writes()...)
+	}
+	l.entry = entry
 	_, expires := l.Sessions.NextExpiry()
 	mustStamp := l.now >= l.nextStamp() || expires && l.now-l.stampedAt > staleLogTime
-	r.isEntry = len(entry) > headerSize || mustStamp
+	r.isEntry = size > 0 || header.Level != 0 || mustStamp
 	l.rounds.inFlight = append(l.rounds.inFlight, r)
 	l.observe(Event{Kind: RoundBegan, Who: l.me, Term: l.term, Operations: operations})
 	l.catchUp.RoundBegan(l.now, len(entry), l.Sessions.Bytes())

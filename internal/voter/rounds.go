@@ -69,7 +69,6 @@ func (rs *rounds) apply(e *pb.Entry) bool {
 	rs.Applied = replica.PositionOf(e)
 	rs.Enter(h)
 	rs.answerOldest()
-	rs.RecordLevel()
 	return true
 }
 

@@ -8,6 +8,24 @@ var levelMutants = []mutant{
 	{"an older build admitted after a new feature", "TestAnOlderBuildIsRefusedOnceANewFeatureHasBeenUsed", []edit{
 		{"voter/contest.go", "< l.usedLevel()", "< 0"},
 	}},
+	{"an entry that does not state its new level", "TestTheFirstReleaseCanReadNeitherTheLogNorASnapshotOfALaterLevel", []edit{
+		{"voter/level.go", "l.usedLevel() > l.Sessions.Level()", "l.usedLevel() < 0"},
+	}},
+	{"a snapshot that does not state its level", "TestTheFirstReleaseCanReadNeitherTheLogNorASnapshotOfALaterLevel", []edit{
+		{"session/view.go", "uint64(s.Level())", "FirstLevel"},
+	}},
+	{"replies forgotten at a rise of level", "TestAWriteIsRepeatedAcrossTheFirstUseOfANewFeature", []edit{
+		{"session/replyid.go", "s.replies.legacy == 0", "true"},
+	}},
+	{"reply IDs whose collisions can be computed", "session.TestAWriteToOneKeyCannotTakeTheIDOfAnother", []edit{
+		{"session/replyid.go", "return s.level >= SecureIDLevel", "return false"},
+	}},
+	{"a secure reply found by the fast hash", "session.TestXXH3FindsNoSecureReply", []edit{
+		{"session/replyid.go", " && !r.secure", ""},
+	}},
+	{"a user with prefixes on the fast hash", "frontend.TestAWriteWithAnIDNeedsSecureIDsOnlyIfItsUserHasPrefixes", []edit{
+		{"frontend/burst.go", "b.request.NeedLevel(session.SecureIDLevel)", ""},
+	}},
 	{"a level that is never corrected", "TestAVoterCorrectsItsLevelInTheRoster", []edit{
 		{"voter/member.go", "m.announceLevel()", ""},
 	}},
