@@ -103,3 +103,17 @@ func TestAMove(t *testing.T) {
 		[]any{session.Freeze, session.Stage, session.Drop}, s.Ownership().Map.Anchors(), view.Next(nil), batch.Encode(key),
 		courier.Receipt{Stage: keyspace.Awaited, Staged: 1}.Encode(&m, key)))
 }
+
+// The snapshot holds one reply whose ID is an XXH3, and one whose ID is a SHA-256.
+func TestARiseOfLevel(t *testing.T) {
+	s := session.New()
+	for _, key := range []string{"before", "after"} {
+		var b session.Batch
+		b.Add(&session.Op{Kind: session.Set, Key: []byte(key), ID: []byte("id")})
+		s.Apply(b.Writes())
+		s.RaiseLevel(2)
+	}
+	view := s.View()
+	defer view.Close()
+	golden.Check(t, "level", fmt.Sprintf("the op %x\nsnapshot %x\n", session.AppendLevel(nil, 2), view.Next(nil)))
+}
