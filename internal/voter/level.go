@@ -85,6 +85,8 @@ func (l *leader) idWindow() time.Duration {
 // refusal returns why a waiting request must not be proposed, or nil.
 func (l *leader) refusal(r *Request) *Refusal {
 	switch {
+	case r.lost:
+		return &Refusal{Kind: TryAgain, Reason: "the leader changed"}
 	case r.Withdrawn:
 		return &Refusal{Kind: TryAgain, Reason: "an earlier command on this connection was refused"}
 	case l.Sessions.Restoration().Closed && !r.ForRestore: // an era is closed from its founding, so this is never behind

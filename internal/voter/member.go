@@ -199,6 +199,7 @@ func (m *member) trackLeadership() {
 	leads := m.leaderID == m.me.RaftID()
 	if m.leader != nil && (!leads || m.leader.term != m.term) {
 		m.log.Info("no longer leading", "term", m.term)
+		m.rounds.awaitSuccessor(m.leader.term)
 		m.leader, m.steppedDownAt = nil, m.now
 		m.transfers.dropAll()
 		m.election.lostLeader(m.timing.Election)
@@ -280,7 +281,7 @@ func (m *member) applyAll(msg *pb.Message) {
 func (m *member) apply(e *pb.Entry) {
 	m.retention.Applied += int64(len(e.GetData()))
 	if e.GetTerm() > m.Applied.Term {
-		m.rounds.failBefore(e.GetTerm())
+		m.queue.pushLost(m.rounds.loseBefore(e.GetTerm()))
 		if m.leader != nil && m.leader.term == e.GetTerm() {
 			m.leader.enterTerm()
 		}

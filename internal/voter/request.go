@@ -21,6 +21,9 @@ type Request struct {
 	ForRestore bool
 
 	arrived time.Duration
+	// lost means that it was in a round which will never commit, and is back in the queue
+	// only to be refused. It is not proposed again, since its ID may be forgotten by now.
+	lost bool
 }
 
 // A Client is told what became of its Request, from within a call to the voter.
@@ -63,6 +66,15 @@ type queue struct {
 func (q *queue) push(r *Request) {
 	q.requests = append(q.requests, r)
 	q.operations += r.Len()
+}
+
+// pushLost puts the requests of lost rounds ahead of those that arrived after them.
+func (q *queue) pushLost(requests []*Request) {
+	for _, r := range requests {
+		r.lost = true
+		q.operations += r.Len()
+	}
+	q.requests = slices.Insert(q.requests, 0, requests...)
 }
 
 // pop removes the first n requests.

@@ -24,6 +24,8 @@ type round struct {
 	// index is what must be applied before a round of reads is answered. It is
 	// 0 until a quorum has confirmed it.
 	index uint64
+	// keepUntil is the earliest time at which it may be given up.
+	keepUntil time.Duration
 }
 
 // rounds holds the rounds that a member has begun and not yet answered. They
@@ -104,7 +106,7 @@ func (rs *rounds) answerOldest() {
 	}
 }
 
-// failOldest gives up a round. A write that has been proposed is never told
+// failOldest gives up a round whose outcome is not known. Its writes are not told
 // "not applied", since some other leader may yet commit it.
 func (rs *rounds) failOldest(reason string) {
 	unknown, tryAgain := &Refusal{Kind: Unknown, Reason: reason}, &Refusal{Kind: TryAgain, Reason: reason}
@@ -123,18 +125,33 @@ func (rs *rounds) failAll(reason string) {
 	}
 }
 
-// failBefore gives up the rounds of earlier terms, when the first entry of a term is applied.
-func (rs *rounds) failBefore(term uint64) {
+// loseBefore ends the rounds of earlier terms, when the first entry of a term is applied, and
+// returns their requests. None of those will ever be applied: terms never fall along
+// the log, and this member has applied every earlier entry since they were proposed.
+// (A snapshot skips entries, and so gives up all rounds first.)
+func (rs *rounds) loseBefore(term uint64) (lost []*Request) {
 	rs.overdue = nil
 	for len(rs.inFlight) > 0 && rs.inFlight[0].term < term {
-		rs.failOldest("the leader changed")
+		lost = append(lost, rs.pop().requests...)
+	}
+	return lost
+}
+
+// awaitSuccessor gives the rounds of a term in which this member no longer leads some time to
+// learn their outcome from the next leader. After a long pause they would have none left.
+func (rs *rounds) awaitSuccessor(term uint64) {
+	for _, r := range rs.inFlight {
+		if r.term == term {
+			r.keepUntil = rs.now + rs.timing.Hold
+		}
 	}
 }
 
 // expire gives up the rounds that have timed out. The timeout allows for the
 // sync under way, for a round's own, and for one more, here or on the followers.
 func (rs *rounds) expire() {
-	for len(rs.inFlight) > 0 && rs.due(rs.inFlight[0].began+rs.timing.Round+3*max(rs.disk.Sync, rs.quorum.Sync)) {
+	timeout := rs.timing.Round + 3*max(rs.disk.Sync, rs.quorum.Sync)
+	for len(rs.inFlight) > 0 && rs.due(max(rs.inFlight[0].began+timeout, rs.inFlight[0].keepUntil)) {
 		if r := rs.inFlight[0]; r.isEntry && rs.overdue == nil {
 			rs.overdue = &round{number: r.number, began: r.began}
 		}

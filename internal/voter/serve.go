@@ -11,7 +11,7 @@ import (
 
 // Submit hands the voter a request. The caller bounds how many are unfinished.
 func (v *Voter) Submit(now time.Duration, r *Request) {
-	v.now, r.arrived = now, now
+	v.now, r.arrived, r.lost = now, now, false
 	v.queue.push(r)
 	if l := v.leader(); l != nil && len(l.rounds.inFlight) > 0 {
 		l.pacer.Overlap()

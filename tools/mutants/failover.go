@@ -17,6 +17,15 @@ var failoverMutants = []mutant{
 	{"the short wait gates a roll call", "TestALateBusyLeaderLetsNoRollCallBegin", []edit{
 		{"voter/election.go", "e.now-at < e.silenceLimit()", "e.now-at < e.timeout()"},
 	}},
+	{"a deposed leader refuses its writes before a later term commits", "TestADeposedLeaderSaysNothingUntilALaterTermCommits", []edit{
+		{"voter/member.go", "m.rounds.awaitSuccessor(m.leader.term)", "m.queue.pushLost(m.rounds.loseBefore(m.leader.term + 1))"},
+	}},
+	{"a deposed leader takes a snapshot for the loss of its writes", "TestADeposedLeaderThatIsSentASnapshotAnswersUnknown", []edit{
+		{"voter/member.go", `m.rounds.failAll("this voter fell behind")`, "m.queue.pushLost(m.rounds.loseBefore(m.term + 1))"},
+	}},
+	{"a leader that wakes deposed gives up at once", "TestADeposedLeaderLearnsWhichOfItsWritesCommitted", []edit{
+		{"voter/member.go", "m.rounds.awaitSuccessor(m.leader.term)", ""},
+	}},
 	{"a slow leader is forgiven at once", "TestALeaderOnASlowMachineHandsOverAndIsLeftAlone", []edit{
 		{"voter/succession.go", "s.latency.pingAll(&Ping{Slow: true})", ""},
 	}},
