@@ -267,7 +267,7 @@ func TestAWriteWithAnIDNeedsSecureIDsOnlyIfItsUserHasPrefixes(t *testing.T) {
 			f.expect(w, line, `^[^-]`)
 		}
 		if got := f.backend.store.Level(); got != c.level {
-			t.Errorf("%q from %s needed level %d, want %d", c.lines, c.user, got, c.level)
+			t.Errorf("[level] %q from %s needed level %d, want %d", c.lines, c.user, got, c.level)
 		}
 	}
 }

@@ -26,7 +26,7 @@ func TestAWriteToOneKeyCannotTakeTheIDOfAnother(t *testing.T) {
 		s.RaiseLevel(SecureIDLevel)
 		for _, op := range order {
 			if s = reload(t, s); do(s, op).Status != OK || do(s, Op{Kind: Get, Key: op.Key}).Status != OK {
-				t.Errorf("%s was not created", op.Key)
+				t.Errorf("[collision] %s was not created", op.Key)
 			}
 		}
 	}
@@ -40,7 +40,7 @@ func TestXXH3FindsNoSecureReply(t *testing.T) {
 	s.RaiseLevel(SecureIDLevel)
 	s.replies.add(reply{id: legacyReplyID(&hostile), secure: true, until: s.replyDeadline()})
 	if status := do(reload(t, s), hostile).Status; status != OK {
-		t.Errorf("it found another key's reply, and got status %d", status)
+		t.Errorf("[collision] it found another key's reply, and got status %d", status)
 	}
 }
 
