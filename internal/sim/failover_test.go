@@ -23,6 +23,15 @@ func writeSteadily(w *World, d time.Duration, five ...*Process) {
 	}
 }
 
+// busy returns a group whose only load is writeSteadily, which began a second ago and lasts as long as load. a leads.
+func busy(w *World, load time.Duration) (a, b, c, d, e *Process) {
+	a, b, c, d, e = serving(w)
+	w.Idle(time.Hour)
+	writeSteadily(w, load, a, b, c, d, e)
+	w.Run(second)
+	return a, b, c, d, e
+}
+
 func leaderAmong(ps ...*Process) *Process {
 	if i := slices.IndexFunc(ps, func(p *Process) bool { return !p.paused && p.leads() }); i >= 0 {
 		return ps[i]
@@ -46,10 +55,7 @@ func failoverTime(w *World, five ...*Process) time.Duration {
 
 func TestABusyLeaderIsReplacedSoonAndLessSoonEachTime(t *testing.T) {
 	scenario(t, func(w *World) {
-		a, b, c, d, e := serving(w)
-		w.Idle(time.Hour)
-		writeSteadily(w, 4*second, a, b, c, d, e)
-		w.Run(second)
+		a, b, c, d, e := busy(w, 4*second)
 		w.Require("the first failover is quick", failoverTime(w, a, b, c, d, e) < 100*ms)
 		w.Run(second)
 		took := failoverTime(w, a, b, c, d, e)
@@ -116,10 +122,7 @@ func TestALateBusyLeaderLetsNoRollCallBegin(t *testing.T) {
 
 func TestALeaderOnASlowMachineHandsOverAndIsLeftAlone(t *testing.T) {
 	scenario(t, func(w *World) {
-		a, b, c, d, e := serving(w)
-		w.Idle(time.Hour)
-		writeSteadily(w, 6*second, a, b, c, d, e)
-		w.Run(second)
+		a, b, c, d, e := busy(w, 6*second)
 		quick := a.lag
 		a.lag, b.lag = 10*ms, 10*ms
 		w.Require("a quick voter leads", w.Within(4*second, func() bool { return leaderAmong(c, d, e) != nil }))
@@ -132,10 +135,7 @@ func TestALeaderOnASlowMachineHandsOverAndIsLeftAlone(t *testing.T) {
 
 func TestALeaderThatIsSlowForAMomentStays(t *testing.T) {
 	scenario(t, func(w *World) {
-		a, b, c, d, e := serving(w)
-		w.Idle(time.Hour)
-		writeSteadily(w, 8*second, a, b, c, d, e)
-		w.Run(second)
+		a, _, _, _, _ := busy(w, 8*second)
 		quick, pinged := a.lag, false
 		a.lag = 20 * ms
 		w.Catch(func(p Packet) bool {
@@ -180,10 +180,7 @@ func TestLeadershipStaysWhenNobodyWouldBeFaster(t *testing.T) {
 // as soon as its rounds stopped, so the follower that still heard it waited the long time.
 func TestALeaderThatIsCutOffByDegreesIsReplacedSoon(t *testing.T) {
 	scenario(t, func(w *World) {
-		a, b, c, d, e := serving(w)
-		w.Idle(time.Hour)
-		writeSteadily(w, 2*second, a, b, c, d, e)
-		w.Run(second)
+		a, b, c, d, e := busy(w, 2*second)
 		b.Pause()
 		w.Catch(func(p Packet) bool { return p.From == a && p.To != e || p.To == a && p.From != e })
 		w.Run(150 * ms)
@@ -195,10 +192,7 @@ func TestALeaderThatIsCutOffByDegreesIsReplacedSoon(t *testing.T) {
 
 func TestAnElectionThatFailsIsSoonRepeated(t *testing.T) {
 	scenario(t, func(w *World) {
-		a, b, c, d, e := serving(w)
-		w.Idle(time.Hour)
-		writeSteadily(w, 2*second, a, b, c, d, e)
-		w.Run(second)
+		a, b, c, d, e := busy(w, 2*second)
 		// Losing the requests for votes leaves candidates waiting, as a split vote does.
 		votes := w.Catch(func(p Packet) bool {
 			r, ok := p.Message.Body.(*voter.Raft)

@@ -38,6 +38,14 @@ func saveAndMark(w *World, key string) (kept func()) {
 	return kept
 }
 
+// markedPastBackups is marked, with backups of all five that lack a write of which the holders have heard.
+func markedPastBackups(w *World) (five []*Process, holders []*Holder, backups []*Directory) {
+	five, holders = marked(w)
+	backups = backUpAll(five)
+	saveAndMark(w, "lost")
+	return five, holders, backups
+}
+
 // restartAllOn restarts processes at one instant, each on a copy of a directory.
 func restartAllOn(ps []*Process, dirs []*Directory) {
 	for i, p := range ps {
@@ -177,9 +185,7 @@ func TestAnHonestRestartNeedsNoOperatorWhateverHappenedToTheHolders(t *testing.T
 
 func TestARollCallWaitsForAHolderThatIsSlowToStart(t *testing.T) {
 	scenario(t, func(w *World) {
-		five, holders := marked(w)
-		backups := backUpAll(five)
-		saveAndMark(w, "lost")
+		five, holders, backups := markedPastBackups(w)
 		for _, h := range holders[1:] {
 			h.Restore(nil) // these answer at once, and know nothing
 		}
@@ -197,9 +203,7 @@ func TestARollbackThatSlipsThroughLatchesWhenAHolderReturns(t *testing.T) {
 	for _, load := range []string{"busy", "idle"} {
 		t.Run(load, func(t *testing.T) {
 			scenario(t, func(w *World) {
-				five, holders := marked(w)
-				backups := backUpAll(five)
-				saveAndMark(w, "lost")
+				five, holders, backups := markedPastBackups(w)
 				slipThrough(w, five, holders, backups)
 				if load == "idle" {
 					w.Idle(time.Hour)
@@ -284,9 +288,7 @@ func overtake(w *World, m marks.Mark) {
 
 func TestARolledBackEraThatOvertakesTheMarkNeitherCoversNorReplacesIt(t *testing.T) {
 	scenario(t, func(w *World) {
-		five, holders := marked(w)
-		backups := backUpAll(five)
-		saveAndMark(w, "lost")
+		five, holders, backups := markedPastBackups(w)
 		slipThrough(w, five, holders, backups)
 		evidence := holders[0].Marks()[0]
 		overtake(w, evidence)
@@ -316,9 +318,7 @@ func TestARollbackPastARollCallIsNoticedThoughTheLostEraIsTheNewer(t *testing.T)
 
 func TestAHolderThatFallsSilentClearsNoLatch(t *testing.T) {
 	scenario(t, func(w *World) {
-		five, holders := marked(w)
-		backups := backUpAll(five)
-		saveAndMark(w, "lost")
+		five, holders, backups := markedPastBackups(w)
 		restartAllOn(five, backups)
 		allLatched(w, five)
 		setDown(holders, true)
