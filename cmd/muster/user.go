@@ -45,7 +45,7 @@ func (c *userCmd) change(ctx context.Context, done string, change func(*users.Li
 		return err
 	}
 	fmt.Println(done)
-	tellSpread(ctx, f, digest)
+	tellRollout(ctx, f, digest)
 	return nil
 }
 
@@ -154,7 +154,7 @@ func (c *userListCmd) Run(ctx context.Context, parent *userCmd) error {
 	}
 	table.Flush()
 	fmt.Println()
-	tellSpread(ctx, f, list.Digest())
+	tellRollout(ctx, f, list.Digest())
 	return nil
 }
 
@@ -171,9 +171,9 @@ func describePrefixes(u users.User) string {
 	return strings.Join(quoted, " ")
 }
 
-// tellSpread says which voters have the folder's users in force, and how to reach the rest.
-func tellSpread(ctx context.Context, f *fleet.Config, digest string) {
-	spread := admin.NewClient(f).CheckUsers(ctx, digest)
+// tellRollout says which voters have the folder's users in force, and how to reach the rest.
+func tellRollout(ctx context.Context, f *fleet.Config, digest string) {
+	rollout := admin.NewClient(f).CheckUsers(ctx, digest)
 	tell := func(what string, voters []string) {
 		const named = 5
 		if len(voters) > named {
@@ -183,10 +183,10 @@ func tellSpread(ctx context.Context, f *fleet.Config, digest string) {
 			fmt.Printf("%s: %s\n", what, strings.Join(voters, " "))
 		}
 	}
-	behind := len(spread.Stale) + len(spread.Silent)
-	fmt.Printf("In force at %d of %d voters.\n", spread.Current, spread.Current+behind)
-	tell("Still with other users", spread.Stale)
-	tell("Not answering", spread.Silent)
+	behind := len(rollout.Stale) + len(rollout.Silent)
+	fmt.Printf("In force at %d of %d voters.\n", rollout.Current, rollout.Current+behind)
+	tell("Still with other users", rollout.Stale)
+	tell("Not answering", rollout.Silent)
 	if behind > 0 {
 		fmt.Printf("Copy %s to any voter that has a folder of its own; on Kubernetes, apply the manifests again.\n"+
 			"None needs a restart. `muster user list` checks again.\n", f.UsersPath())

@@ -38,7 +38,7 @@ func fail(a *answer, err error) { a.status, a.err = nil, &unreachableError{a.add
 func text(t *testing.T, groups ...[]answer) string {
 	var judged []*Group
 	for number, answers := range groups {
-		judged = append(judged, judge(number, homes, answers))
+		judged = append(judged, groupFromAnswers(number, homes, answers))
 	}
 	r, err := NewClient(&fleet.Config{Dir: fleet.DefaultDir, Name: "fleet-test", Groups: len(groups)}).report(time.Now(), judged)
 	if err != nil {
@@ -86,7 +86,7 @@ func TestSupersededProcessIsNotBelieved(t *testing.T) {
 	answers[1].status.Role = voter.Leader
 	answers[1].status.Roster.Seats[0].Voter.Boot = roster.BootKey{2}
 	answers[0] = old
-	if g := judge(0, homes, answers); g.Slots[0].Condition.Serving() || g.Health != Degraded {
+	if g := groupFromAnswers(0, homes, answers); g.Slots[0].Condition.Serving() || g.Health != Degraded {
 		t.Errorf("slot 0 is %s in a %s group", g.Slots[0].Condition, g.Health)
 	}
 }
@@ -100,14 +100,14 @@ func TestCertificateAboutToExpire(t *testing.T) {
 }
 
 func TestLoadMergesHistogramsAndSurvivesRestarts(t *testing.T) {
-	var m meter
+	var m sampler
 	sample := func(second int64, counts ...[]uint64) *Sample {
 		answers := healthy()
 		for slot, c := range counts {
 			answers[slot].status.Counters.Writes = c[0] + c[1] + c[2]
 			answers[slot].status.WriteLatency = adminapi.Histogram{Bounds: []float64{0.01, 0.02}, Counts: c}
 		}
-		return m.sample(&Report{At: time.Unix(second, 0), Groups: []*Group{judge(0, homes, answers)}})
+		return m.sample(&Report{At: time.Unix(second, 0), Groups: []*Group{groupFromAnswers(0, homes, answers)}})
 	}
 	if s := sample(0, []uint64{0, 500, 0}, []uint64{0, 0, 0}, []uint64{9, 9, 9}); s != nil {
 		t.Errorf("the first report gave %+v", s)
@@ -120,12 +120,12 @@ func TestLoadMergesHistogramsAndSurvivesRestarts(t *testing.T) {
 }
 
 func TestLoadCountsWhatAVoterDidWhileItDidNotAnswer(t *testing.T) {
-	var m meter
+	var m sampler
 	sample := func(second int64, syncs uint64, answering int) *Sample {
 		answers := healthy()
 		answers[4].status.Machine = "slow"
 		answers[4].status.SyncLatency = adminapi.Histogram{Bounds: []float64{1}, Counts: []uint64{0, syncs}}
-		return m.sample(&Report{At: time.Unix(second, 0), Groups: []*Group{judge(0, homes, answers[:answering])}})
+		return m.sample(&Report{At: time.Unix(second, 0), Groups: []*Group{groupFromAnswers(0, homes, answers[:answering])}})
 	}
 	sample(0, 10, 5)
 	sample(2, 11, 4)

@@ -89,14 +89,14 @@ func (c *Client) Backup(ctx context.Context, o BackupOptions, meter Meter) (*bac
 
 // copyGroup tries one voter after another. Each attempt is a new cut.
 func (b *backupRun) copyGroup(ctx context.Context, g *Group) error {
-	return b.persist(ctx, g.Number, func(attempt int) error {
+	return b.retry(ctx, g.Number, func(attempt int) error {
 		if attempt > 0 {
 			g = b.Look(ctx, g.Number)[0]
 		}
 		sources := b.sources(g)
 		switch {
 		case g.Health == Restoring || g.Health == Unformed:
-			return lastingError{fmt.Errorf("it is %s: see `%s`", g.Health, b.Command("status", ""))}
+			return permanentError{fmt.Errorf("it is %s: see `%s`", g.Health, b.Command("status", ""))}
 		case len(sources) == 0:
 			return fmt.Errorf("it is %s: see `%s`", g.Health, b.Command("status", "--group %d", g.Number))
 		}
@@ -140,7 +140,7 @@ func (b *backupRun) copyFrom(ctx context.Context, group int, addr string) error 
 		cut.HashSlots = keyspace.Even(b.keyspace.FirstGroups()).RangesOf(group)
 	}
 	if cut.Moving || !slices.Equal(cut.HashSlots, part.HashSlots) {
-		return lastingError{errors.New("its hash slots are moving, or are not those that this folder records: " +
+		return permanentError{errors.New("its hash slots are moving, or are not those that this folder records: " +
 			"use the folder from which `muster resize` was last run, once that has finished")}
 	}
 	part.Sessions, part.Counter, watch.body = cut.Sessions, cut.Counter, response.Body
@@ -157,7 +157,7 @@ func (b *backupRun) copyFrom(ctx context.Context, group int, addr string) error 
 	if _, theirs := errors.AsType[backup.SourceError](err); theirs || ctx.Err() != nil {
 		return fmt.Errorf("reading from %s: %w", addr, err)
 	}
-	return lastingError{err}
+	return permanentError{err}
 }
 
 // cut has a voter take its export. The first call only fetches the challenge that the second signs.

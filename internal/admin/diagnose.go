@@ -32,8 +32,8 @@ type Problem struct {
 	Advice   string   `json:"advice,omitzero"`
 	Command  string   `json:"command,omitzero"`
 
-	// many is how to tell of this problem and its like, which have the same
-	// many. Its What follows their number.
+	// many words the problem for several groups at once. Problems with the same many are
+	// merged, and its what then follows their number.
 	many remedy
 }
 

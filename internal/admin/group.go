@@ -89,8 +89,8 @@ type Group struct {
 	deadEnd string
 }
 
-// judge puts a group's answers together.
-func judge(number int, homes [fleet.Slots]string, answers []answer) *Group {
+// groupFromAnswers puts a group's answers together.
+func groupFromAnswers(number int, homes [fleet.Slots]string, answers []answer) *Group {
 	g := &Group{Number: number}
 	slices.SortFunc(answers, func(a, b answer) int { return cmp.Or(a.detour()-b.detour(), cmp.Compare(a.addr, b.addr)) })
 	var freshest *adminapi.Status
@@ -108,7 +108,7 @@ func judge(number int, homes [fleet.Slots]string, answers []answer) *Group {
 		g.restore = freshest.Restore
 	}
 	for slot, home := range homes {
-		g.Slots[slot] = g.takeHolder(slot, home, answers)
+		g.Slots[slot] = g.takeOccupant(slot, home, answers)
 	}
 	if g.Health = g.health(); g.Health.Serving() {
 		if g.deadEnd = g.followRedirects(answers); g.deadEnd != "" {
@@ -144,8 +144,8 @@ func describe(a answer) Process {
 	return p
 }
 
-// takeHolder removes from Others the process that stands for a slot.
-func (g *Group) takeHolder(slot int, home string, answers []answer) Process {
+// takeOccupant removes from Others the process that stands for a slot.
+func (g *Group) takeOccupant(slot int, home string, answers []answer) Process {
 	seat := g.roster.Seats[slot]
 	for _, stands := range []func(Process) bool{
 		func(p Process) bool { return p.status.Self.Boot == seat.Voter.Boot && !seat.Retired },
@@ -196,6 +196,21 @@ func (g *Group) count(test func(Process) bool) (n int) {
 		}
 	}
 	return n
+}
+
+func (g *Group) hasSlotDown() bool {
+	return g.count(func(p Process) bool { return p.Condition == Down }) > 0
+}
+
+// leader returns the process that says that it leads, in the latest term, or nil.
+func (g *Group) leader() (leader *Process) {
+	for i := range g.Slots {
+		p := &g.Slots[i]
+		if p.Condition != Down && Condition(p.status.Role) == Leader && (leader == nil || p.status.Term > leader.status.Term) {
+			leader = p
+		}
+	}
+	return leader
 }
 
 // running returns every process that answered.

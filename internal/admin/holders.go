@@ -79,7 +79,7 @@ func (p Printer) holders(groups []*Group) {
 			withColocated++
 		}
 	}
-	for _, note := range []struct {
+	for _, line := range []struct {
 		groups int
 		what   string
 	}{
@@ -87,8 +87,8 @@ func (p Printer) holders(groups []*Group) {
 		{withColocated, "some holders share a machine with the group"},
 		{allColocated, "all holders share a machine with the group, so a restore of whole machines would not be noticed"},
 	} {
-		if note.groups > 0 {
-			p.printf("Marks: for %s, %s.\n", Count(note.groups, "group"), note.what)
+		if line.groups > 0 {
+			p.printf("Marks: for %s, %s.\n", Count(line.groups, "group"), line.what)
 		}
 	}
 }

@@ -2,7 +2,8 @@ package admin
 
 import (
 	"slices"
-	"strings"
+
+	"example.com/muster/internal/voter/evidence"
 )
 
 // latchProblem says whether a latch can clear by itself, and what to run if not.
@@ -16,9 +17,9 @@ func (c *Client) latchProblem(g *Group) Problem {
 	switch {
 	case c.fleet.ManualRollCall():
 		p.Advice = `Waiting will not help, since roll_call is "manual". With a process in every slot, see what a recovery would lose:`
-	case g.count(func(p Process) bool { return p.Condition == Down }) > 0:
+	case g.hasSlotDown():
 		p.Advice = "A restart needs a process in every slot: start the missing voters, on their own disks if those survive. If the latch stays, see what a recovery would lose:"
-	case slices.ContainsFunc(p.Evidence, tellsOfHiddenQuorum):
+	case slices.ContainsFunc(p.Evidence, evidence.SuspectsQuorum):
 		p.Advice = "Waiting helps only if the old voters' IP addresses come back, as a machine's does when it restarts. A deleted pod's own IP address never does. " +
 			"If they will not, make sure that the old voters have stopped, and see what a recovery would lose:"
 	default:
@@ -26,9 +27,4 @@ func (c *Client) latchProblem(g *Group) Problem {
 	}
 	p.many = remedy{what: "groups have lost their majority, and may not restart by themselves", command: c.Command("recover", "--all")}
 	return p
-}
-
-// tellsOfHiddenQuorum recognizes the evidence that three old voters are not known to be gone.
-func tellsOfHiddenQuorum(evidence string) bool {
-	return strings.Contains(evidence, "still be a quorum")
 }

@@ -29,7 +29,7 @@ func TestALatchSaysWhetherWaitingCanHelp(t *testing.T) {
 			fail(&answers[4], syscall.ECONNREFUSED)
 		}
 		client := NewClient(&fleet.Config{Dir: fleet.DefaultDir, Settings: fleet.Settings{RollCall: c.rollCall}})
-		got := client.groupProblem(judge(0, homes, answers))
+		got := client.groupProblem(groupFromAnswers(0, homes, answers))
 		if !strings.Contains(got.Advice, c.want) || got.Command != "muster recover --group 0" {
 			t.Errorf("%+v: got %+v", c, got)
 		}

@@ -52,7 +52,7 @@ func (c *Client) lookInTurn(ctx context.Context, gap time.Duration, numbers []in
 			pause(ctx, time.Duration(i)*gap)
 			ctx, cancel := context.WithTimeout(ctx, lookTimeout)
 			defer cancel()
-			groups[i] = judge(number, c.fleet.Peers(number), c.search(ctx, number))
+			groups[i] = groupFromAnswers(number, c.fleet.Peers(number), c.search(ctx, number))
 		})
 	}
 	looks.Wait()

@@ -34,7 +34,7 @@ func TestAGroupIsServingOnlyIfItsRedirectsLeadToItsLeader(t *testing.T) {
 		}
 		answers[0].addr = direct
 		answers = append(answers, c.atName)
-		if health := judge(0, homes, answers).Health; health.Serving() != (c.problem == "") {
+		if health := groupFromAnswers(0, homes, answers).Health; health.Serving() != (c.problem == "") {
 			t.Errorf("when %s, the group is %s", c.when, health)
 		}
 		if got := text(t, answers); !strings.Contains(got, c.problem) {

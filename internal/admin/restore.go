@@ -47,7 +47,7 @@ type restoringGroup struct {
 // Restore carries out a confirmed plan, and returns the aliases that sessions have lost.
 // The caller holds the folder's lock.
 func (c *Client) Restore(ctx context.Context, plan *RestorePlan, meter Meter) ([]backup.Loss, error) {
-	r := &restoreRun{RestorePlan: plan, operator: plan.asker, meter: meter}
+	r := &restoreRun{RestorePlan: plan, operator: plan.operator, meter: meter}
 	if r.record = (fleet.Restoring{ID: rand.Text(), Plan: plan.ID, Backup: plan.Split.ID}); plan.Resumes != nil {
 		r.record = *plan.Resumes
 	}
@@ -100,7 +100,7 @@ func (r *restoreRun) eachGroup(ctx context.Context, stage string, step func(cont
 func (r *restoreRun) empty(ctx context.Context, rg *restoringGroup) error {
 	var orders int
 	var orderedAt time.Time
-	return r.persist(ctx, rg.number, func(attempt int) error {
+	return r.retry(ctx, rg.number, func(attempt int) error {
 		g := r.Look(ctx, rg.number)[0]
 		if g.ledFor(&r.record) {
 			rg.leader = g.leader().Addr
@@ -177,7 +177,7 @@ func (r *restoreRun) load(ctx context.Context) (losses []backup.Loss, err error)
 		})
 	}
 	senders.Go(func() (err error) {
-		losses, err = r.Split.Deal(ctx, func(group int, piece []byte) error {
+		losses, err = r.Split.Distribute(ctx, func(group int, piece []byte) error {
 			select {
 			case queues[group] <- piece:
 				return nil
@@ -220,7 +220,7 @@ func (r *restoreRun) sendUntilStored(ctx context.Context, g *restoringGroup, uri
 	if g.progress.WasOpen {
 		return nil
 	}
-	return r.persist(ctx, g.number, func(attempt int) error {
+	return r.retry(ctx, g.number, func(attempt int) error {
 		if g.leader == "" {
 			leader := r.Look(ctx, g.number)[0].leader()
 			if leader == nil {
@@ -230,7 +230,7 @@ func (r *restoreRun) sendUntilStored(ctx context.Context, g *restoringGroup, uri
 		}
 		err := r.askLeader(ctx, g, firstLoadTimeout*time.Duration(1+attempt), uri, piece)
 		if refusal, ok := errors.AsType[*refusedError](err); ok && refusal.code == http.StatusConflict {
-			return lastingError{err}
+			return permanentError{err}
 		}
 		return err
 	})

@@ -29,8 +29,8 @@ type RestorePlan struct {
 	// Resumes is the interrupted restore that the plan would finish, if any. The ID is then that restore's.
 	Resumes *fleet.Restoring
 
-	asker  *operator
-	ledger *keyspace.Ledger
+	operator *operator
+	ledger   *keyspace.Ledger
 }
 
 // PlanRestore reads all of a backup, and checks that the fleet can take it. It changes nothing.
@@ -45,7 +45,7 @@ func (c *Client) PlanRestore(ctx context.Context, b *backup.Backup, patience tim
 	}
 	// A move cannot be cancelled, and its hash slots are about to be filled afresh, so it counts as made.
 	owners := moves.Ordered()
-	p := &RestorePlan{Fleet: c.fleet.Name, asker: op}
+	p := &RestorePlan{Fleet: c.fleet.Name, operator: op}
 	if p.ledger, err = c.fleet.Ledger(); err != nil {
 		return nil, err
 	} else if p.ledger != nil {
@@ -85,7 +85,7 @@ func (c *Client) lookTwice(ctx context.Context) []*Group {
 	groups := c.Look(ctx, c.everyGroup()...)
 	var again []int
 	for _, g := range groups {
-		if g.count(func(p Process) bool { return p.Condition == Down }) > 0 {
+		if g.hasSlotDown() {
 			again = append(again, g.Number)
 		}
 	}
@@ -134,7 +134,7 @@ func (p *RestorePlan) check(ctx context.Context, g *Group) error {
 		return nil // it has been emptied already, and the rest takes only a quorum
 	} else if r != nil && r.Opening {
 		return fmt.Errorf("group %d has no leader, and may have saved writes since it was restored: bring it back first; see `%s`",
-			g.Number, p.asker.Command("status", "--group %d", g.Number))
+			g.Number, p.operator.Command("status", "--group %d", g.Number))
 	}
 	for _, process := range g.Slots {
 		if process.Condition == Down {
@@ -142,7 +142,7 @@ func (p *RestorePlan) check(ctx context.Context, g *Group) error {
 				g.Number, process.Slot, process.Reason)
 		}
 		var room adminapi.RestoreCheck
-		if err := p.asker.ask(ctx, askTimeout, g.Number, process.Addr, adminapi.RestoreCheckPath, nil, &room); err != nil {
+		if err := p.operator.ask(ctx, askTimeout, g.Number, process.Addr, adminapi.RestoreCheckPath, nil, &room); err != nil {
 			return fmt.Errorf("group %d: %w", g.Number, err)
 		}
 		if err := fits(p.Split.Shares[g.Number], room.StoreBytes, process); err != nil {
@@ -155,7 +155,7 @@ func (p *RestorePlan) check(ctx context.Context, g *Group) error {
 	// A mark that the new era's term did not write off would latch the group again. If the survey fails, none is known.
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
-	if plan, _, _ := p.asker.survey(ctx, g); plan.MarkedEra > uint64(max(time.Now().UnixMilli(), 0)) {
+	if plan, _, _ := p.operator.survey(ctx, g); plan.MarkedEra > uint64(max(time.Now().UnixMilli(), 0)) {
 		return fmt.Errorf("group %d has a mark of era %d, which is ahead of this machine's clock: correct the clock, "+
 			"or if the group's key may have been stolen, run `muster rotate routes` first", g.Number, plan.MarkedEra)
 	}
@@ -176,15 +176,4 @@ func fits(share backup.Share, storeBytes int64, p Process) error {
 		return errors.New("its share of the backup is more sessions than a group can hold: restore into more groups")
 	}
 	return nil
-}
-
-// leader returns the process that says that it leads, in the latest term, or nil.
-func (g *Group) leader() (leader *Process) {
-	for i := range g.Slots {
-		p := &g.Slots[i]
-		if p.Condition != Down && Condition(p.status.Role) == Leader && (leader == nil || p.status.Term > leader.status.Term) {
-			leader = p
-		}
-	}
-	return leader
 }

@@ -16,7 +16,7 @@ func (c *Client) CheckCredentials(ctx context.Context) error {
 				return err
 			case p.Condition == Down:
 				return fmt.Errorf("g%d-s%d cannot be checked: %s", g.Number, p.Slot, p.Reason)
-			case p.status.Credentials.Digest != want.Holding().Digest:
+			case p.status.Credentials.Digest != want.Summary().Digest:
 				return fmt.Errorf("g%d-s%d, at %s, does not hold this folder's credentials", g.Number, p.Slot, p.Addr)
 			}
 		}

@@ -31,11 +31,15 @@ func (c *Client) asOperator(patience time.Duration) (*operator, error) {
 func (c *Client) postSigned(ctx context.Context, key ed25519.PrivateKey, group int, addr, uri string, body []byte) (*http.Response, error) {
 	digest := sha256.Sum256(body)
 	signature := c.fleet.SignCall(key, fleet.Call{Group: group, URI: uri, Digest: digest[:]})
-	return c.do(ctx, http.MethodPost, addr, uri, body,
+	response, err := c.do(ctx, http.MethodPost, addr, uri, body,
 		header{adminapi.DigestHeader, hex.EncodeToString(digest[:])}, header{adminapi.SignatureHeader, hex.EncodeToString(signature)})
+	if err != nil {
+		return nil, &unreachableError{addr, err}
+	}
+	return response, nil
 }
 
-// postOrder sends an order or a move as a signed call, without which a voter reads no long one.
+// postOrder sends an order or a move as a signed call, since a voter refuses a long body that is not signed.
 // It decodes the reply into out, if any.
 func (c *Client) postOrder(ctx context.Context, key ed25519.PrivateKey, group int, addr, path string, order, out any) error {
 	body, err := json.Marshal(order)
@@ -44,7 +48,7 @@ func (c *Client) postOrder(ctx context.Context, key ed25519.PrivateKey, group in
 	}
 	response, err := c.postSigned(ctx, key, group, addr, path, body)
 	if err != nil {
-		return &unreachableError{addr, err}
+		return err
 	}
 	return readReply(addr, response, out)
 }
@@ -52,14 +56,11 @@ func (c *Client) postOrder(ctx context.Context, key ed25519.PrivateKey, group in
 // post is postSigned for the calls of a backup and a restore.
 func (o *operator) post(ctx context.Context, group int, addr, uri string, body []byte) (*http.Response, error) {
 	response, err := o.postSigned(ctx, o.key, group, addr, uri, body)
-	switch {
-	case err != nil:
-		return nil, &unreachableError{addr, err}
-	case response.StatusCode == http.StatusNotFound:
+	if err == nil && response.StatusCode == http.StatusNotFound {
 		response.Body.Close()
 		return nil, &refusedError{addr, response.StatusCode, "its version has no backups or restores: upgrade it"}
 	}
-	return response, nil
+	return response, err
 }
 
 // ask is post for a call whose reply is JSON.
@@ -73,11 +74,8 @@ func (o *operator) ask(ctx context.Context, timeout time.Duration, group int, ad
 	return readReply(addr, response, out)
 }
 
-// A lastingError is one that another attempt would meet again.
-type lastingError struct{ error }
-
-// persist makes attempts at a step in a group, until one succeeds, or patience has passed since the first failed.
-func (o *operator) persist(ctx context.Context, group int, attempt func(number int) error) error {
+// retry repeats a step in a group until it succeeds, fails for good, or has been failing for o.patience.
+func (o *operator) retry(ctx context.Context, group int, attempt func(number int) error) error {
 	var firstFailed time.Time
 	for number := 0; ; number++ {
 		err := attempt(number)
@@ -87,7 +85,7 @@ func (o *operator) persist(ctx context.Context, group int, attempt func(number i
 		if number == 0 {
 			firstFailed = time.Now()
 		}
-		if _, lasts := err.(lastingError); lasts || forbidden(err) || time.Since(firstFailed) > o.patience {
+		if _, permanent := err.(permanentError); permanent || forbidden(err) || time.Since(firstFailed) > o.patience {
 			return fmt.Errorf("group %d: %w", group, err)
 		}
 		if !pause(ctx, pollEvery*time.Duration(min(1+number, 10))) {
@@ -96,7 +94,7 @@ func (o *operator) persist(ctx context.Context, group int, attempt func(number i
 	}
 }
 
-// A Meter is told how long work is going. Its methods are called from several goroutines.
+// A Meter is told the progress of a long task. Its methods are called from several goroutines.
 type Meter interface {
 	// Begin starts a stage of so many units.
 	Begin(stage string, total int, unit string)

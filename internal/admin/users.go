@@ -5,8 +5,8 @@ import (
 	"fmt"
 )
 
-// A Spread says which voters have a list of users in force.
-type Spread struct {
+// A UserRollout says which voters have a list of users in force.
+type UserRollout struct {
 	Current int
 	// Stale voters answered with another list, and Silent ones did not answer.
 	Stale, Silent []string
@@ -14,7 +14,7 @@ type Spread struct {
 
 // CheckUsers compares every voter's users with a list's digest. A voter
 // rereads its users when it is asked, so there is no need to wait first.
-func (c *Client) CheckUsers(ctx context.Context, digest string) (s Spread) {
+func (c *Client) CheckUsers(ctx context.Context, digest string) (s UserRollout) {
 	for _, g := range c.Look(ctx, c.everyGroup()...) {
 		for _, p := range g.Slots {
 			switch name := fmt.Sprintf("g%d-s%d", g.Number, p.Slot); {

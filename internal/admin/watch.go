@@ -55,7 +55,7 @@ func (a *Activity) Add(other Activity) {
 // the groups are asked in turn. Each is asked at the same offset from every report's time,
 // which keeps the rates true.
 func (c *Client) Watch(ctx context.Context, every time.Duration, numbers []int, show func(*Report, *Sample) error) error {
-	var m meter
+	var m sampler
 	for {
 		if f, err := fleet.Load(c.fleet.Dir); err == nil && f.Groups != c.fleet.Groups {
 			c.Close()
@@ -80,12 +80,12 @@ func (c *Client) Watch(ctx context.Context, every time.Duration, numbers []int, 
 // longestSpread bounds how much older the news of a report's first group is than that of its last.
 const longestSpread = 2 * time.Second
 
-// forgetAfter is how long a meter remembers a process that does not answer.
+// forgetAfter is how long a sampler remembers a process that does not answer.
 const forgetAfter = 5 * time.Minute
 
-// A meter turns the voters' counters into what happened between two reports.
+// A sampler turns the voters' counters into what happened between two reports.
 // The zero value is ready.
-type meter struct {
+type sampler struct {
 	at   time.Time
 	last map[processID]reading
 }
@@ -107,7 +107,7 @@ type reading struct {
 // A process counts from its second answer on. If it misses some reports, what it
 // did meanwhile goes into the next that it answers: the slowest voters are the
 // likeliest to miss one, and leaving them out would flatter the percentiles.
-func (m *meter) sample(r *Report) *Sample {
+func (m *sampler) sample(r *Report) *Sample {
 	first := m.last == nil
 	if first {
 		m.last = map[processID]reading{}

@@ -25,7 +25,7 @@ type Status struct {
 	// that the rest is what it last said.
 	Stalled bool `json:"stalled,omitzero"`
 	// Credentials tell whether a step of a rotation has arrived.
-	Credentials fleet.Holding `json:"credentials"`
+	Credentials fleet.CredentialSummary `json:"credentials"`
 	// Layout is the digest of the fleet.Layout in use. It tells whether the files of a resize have arrived.
 	Layout string `json:"layout,omitzero"`
 	// StoreBytes is the size of the group's store. At StoreLimit, writes that would grow it get OOM.

@@ -101,7 +101,7 @@ func deal(t *testing.T, b *Backup, groups int) (dealt []string, losses []Loss) {
 	must(t, err)
 	var mu sync.Mutex
 	counted := make([]Share, groups)
-	losses, err = s.Deal(t.Context(), func(group int, piece []byte) error {
+	losses, err = s.Distribute(t.Context(), func(group int, piece []byte) error {
 		mu.Lock()
 		defer mu.Unlock()
 		return session.ReadItems(piece, func(it *session.Item) error {
@@ -229,7 +229,7 @@ func TestABackupThatChangesAfterItsVerificationIsNotDealt(t *testing.T) {
 	path := filepath.Join(b.Dir, b.Parts[0].File)
 	text, _ := os.ReadFile(path)
 	must(t, os.WriteFile(path, bytes.ReplaceAll(text, []byte("value"), []byte("other")), 0o600))
-	_, err = s.Deal(t.Context(), func(int, []byte) error { return nil }, ignoreProgress)
+	_, err = s.Distribute(t.Context(), func(int, []byte) error { return nil }, ignoreProgress)
 	expectError(t, err, "checksum is wrong")
 }
 

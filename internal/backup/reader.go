@@ -165,14 +165,14 @@ func (b *Backup) readPart(ctx context.Context, p *Part, visit func(*session.Item
 				return b.damaged(p.File, err)
 			}
 		}
-		var callers error
+		var visitErr error
 		found := 0
-		err = p.read(r, func(it *session.Item) error { callers = visit(it); return callers }, func(_ []byte, sessions int) error {
+		err = p.read(r, func(it *session.Item) error { visitErr = visit(it); return visitErr }, func(_ []byte, sessions int) error {
 			advance(sessions - found)
-			found, callers = sessions, ctx.Err()
-			return callers
+			found, visitErr = sessions, ctx.Err()
+			return visitErr
 		})
-		if err != nil && callers == nil {
+		if err != nil && visitErr == nil {
 			return b.damaged(p.File, err)
 		}
 		return err

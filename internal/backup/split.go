@@ -1,10 +1,8 @@
 package backup
 
 import (
-	"cmp"
 	"context"
 	"crypto/sha256"
-	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -29,7 +27,7 @@ type Split struct {
 	Consumers []string
 
 	keyspace keyspace.Map
-	keepers  map[string]place // of the contested aliases
+	keepers  map[string]place // which session keeps each contested alias
 }
 
 // A Share is what one group is to hold.
@@ -119,94 +117,4 @@ func (b *Backup) Split(ctx context.Context, m keyspace.Map, advance func(session
 
 func (s *Share) add(other Share) {
 	s.Sessions, s.Reservations, s.Memory = s.Sessions+other.Sessions, s.Reservations+other.Reservations, s.Memory+other.Memory
-}
-
-// A Loss is an alias that a restore has taken from a session.
-type Loss struct{ Alias, Key string }
-
-func (l Loss) String() string { return fmt.Sprintf("session %q lost alias %q", l.Key, l.Alias) }
-
-// Deal reads the backup again, and passes each group's share to send, in pieces that send may keep.
-// Calls for one group do not overlap. The pieces are sound only if Deal returns no error.
-func (s *Split) Deal(ctx context.Context, send func(group int, piece []byte) error, advance func(sessions int)) ([]Loss, error) {
-	d := &dealer{Split: s, send: send, hands: make([]hand, len(s.Shares))}
-	err := s.eachPart(ctx, func(ctx context.Context, i int) error {
-		index := 0
-		return s.readPart(ctx, &s.Parts[i], func(it *session.Item) error {
-			if it.Kind != session.SessionItem {
-				return nil
-			}
-			index++
-			return d.dealSession(*it, placeOf(i, index))
-		}, advance)
-	})
-	for _, r := range s.keyspace.Ranges() {
-		if h := &d.hands[r.Group]; err == nil && !h.ended {
-			h.ended = true
-			// Any group may now hold a session that a consumer was waiting for.
-			for _, name := range s.Consumers[:min(len(s.Consumers), session.MaxConsumers)] {
-				h.piece = (&session.Item{Kind: session.ConsumerItem, Key: []byte(name)}).Append(h.piece)
-			}
-			err = send(r.Group, h.piece)
-		}
-	}
-	slices.SortFunc(d.losses, func(a, b Loss) int { return cmp.Or(cmp.Compare(a.Alias, b.Alias), cmp.Compare(a.Key, b.Key)) })
-	return d.losses, err
-}
-
-type dealer struct {
-	*Split
-	send  func(group int, piece []byte) error
-	hands []hand // by group
-
-	mu     sync.Mutex
-	losses []Loss
-}
-
-// A hand is a group's next piece.
-type hand struct {
-	sync.Mutex
-	piece []byte
-	ended bool
-}
-
-func (d *dealer) dealSession(it session.Item, at place) error {
-	it.Labels = d.withoutLostAliases(&it, at)
-	for l := range it.Labels.All() {
-		if l.Kind == session.Alias {
-			if err := d.deal(&session.Item{Kind: session.ReservationItem, Key: l.Name, Value: it.Key}); err != nil {
-				return err
-			}
-		}
-	}
-	return d.deal(&it)
-}
-
-func (d *dealer) withoutLostAliases(it *session.Item, at place) (kept session.Labels) {
-	if len(d.keepers) == 0 {
-		return it.Labels
-	}
-	for l := range it.Labels.All() {
-		if keeper, contested := d.keepers[string(l.Name)]; l.Kind != session.Alias || !contested || keeper == at {
-			kept = kept.Append(l)
-			continue
-		}
-		d.mu.Lock()
-		d.losses = append(d.losses, Loss{Alias: string(l.Name), Key: string(it.Key)})
-		d.mu.Unlock()
-	}
-	return kept
-}
-
-func (d *dealer) deal(it *session.Item) error {
-	group := d.keyspace.OwnerOfKey(it.Key)
-	h := &d.hands[group]
-	h.Lock()
-	defer h.Unlock()
-	if h.piece = it.Append(h.piece); len(h.piece) < session.PieceBytes {
-		return nil
-	}
-	full := h.piece
-	h.piece = make([]byte, 0, session.PieceBytes+session.PieceBytes/16)
-	return d.send(group, full)
 }

@@ -102,17 +102,17 @@ func (w *Writer) Add(part Part, cutNumber int, pieces io.Reader, stored func(ses
 		}
 		plain, finish = encrypted, encrypted.Close
 	}
-	var local error
+	var ourErr error
 	found := 0
 	err = part.read(pieces, func(*session.Item) error { return nil }, func(piece []byte, sessions int) error {
-		if local = WritePiece(plain, piece); local == nil {
-			local, found = stored(sessions-found, len(piece)), sessions
+		if ourErr = WritePiece(plain, piece); ourErr == nil {
+			ourErr, found = stored(sessions-found, len(piece)), sessions
 		}
-		return local
+		return ourErr
 	})
 	switch {
-	case local != nil:
-		return local
+	case ourErr != nil:
+		return ourErr
 	case err != nil:
 		return SourceError{err}
 	}

@@ -123,7 +123,7 @@ func TestEachRotationStepWorksWithTheOneBefore(t *testing.T) {
 		if !accepts(lagging, must(c.Password())) {
 			t.Errorf("step %d: a lagging voter refuses the password", i)
 		}
-		if held := running.Holding(); held == lagging.Holding() || held != must(c.Credentials(0, 0)).Holding() {
+		if held := running.Summary(); held == lagging.Summary() || held != must(c.Credentials(0, 0)).Summary() {
 			t.Errorf("step %d: the running voter did not follow", i)
 		}
 	}

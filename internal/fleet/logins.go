@@ -9,7 +9,6 @@ import (
 	"errors"
 	"io/fs"
 	"os"
-	"slices"
 
 	"example.com/muster/internal/users"
 )
@@ -99,8 +98,7 @@ func (cr *Credentials) Authenticate(l Login, open bool) *users.User {
 		return cr.Users().Authenticate(l.User, users.HashOf(l.Password), open)
 	}
 	signature, _ := hex.DecodeString(l.Password)
-	text := cr.fleet.operatorLoginText()
-	if !slices.ContainsFunc(cr.Operators, func(key ed25519.PublicKey) bool { return ed25519.Verify(key, text, signature) }) {
+	if !cr.signedByOperator(cr.fleet.operatorLoginText(), signature) {
 		return nil
 	}
 	return users.BuiltIn(operatorUser, users.Observe|users.Operate)

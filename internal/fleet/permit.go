@@ -6,7 +6,7 @@ import (
 	"slices"
 )
 
-// A Permit is the operator's leave to ask one voter for a survey. A survey
+// A Permit is the operator's permission to ask one voter for a survey. A survey
 // changes no data, but it has five voters read their logs, and it holds back
 // an automatic roll call. So the clients' password is not enough for one.
 type Permit []byte
@@ -26,8 +26,7 @@ func (c *Config) Permit(v Voter) (Permit, error) {
 
 // Honours reports whether an operator made this permit for this voter.
 func (cr *Credentials) Honours(p Permit, v Voter) bool {
-	text := cr.fleet.permitText(v)
-	return cr.signedByOperator(text, p)
+	return cr.signedByOperator(cr.fleet.permitText(v), p)
 }
 
 func (cr *Credentials) signedByOperator(text, signature []byte) bool {

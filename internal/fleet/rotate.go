@@ -152,8 +152,8 @@ func (c *Config) changePasswords(change func([]string) []string) error {
 	})
 }
 
-// Holding sums up a voter's credentials without giving them away.
-type Holding struct {
+// A CredentialSummary sums up a voter's credentials without giving them away.
+type CredentialSummary struct {
 	// Digest covers the authorities, the users, and the voter's
 	// certificate and key. The key keeps the passwords from being guessed.
 	Digest string `json:"digest"`
@@ -163,12 +163,12 @@ type Holding struct {
 	Expires time.Time `json:"expires"`
 }
 
-// Holding tells which credentials are in use now, so that an operator can see
+// Summary tells which credentials are in use now, so that an operator can see
 // whether a step of a rotation has arrived.
-func (cr *Credentials) Holding() Holding {
+func (cr *Credentials) Summary() CredentialSummary {
 	_, trust := cr.trust.getWithText()
 	list := cr.Users().List()
 	certificate, pair := cr.certificate.getWithText()
 	digest := sha256.Sum256(slices.Concat(trust, list.Text(), pair))
-	return Holding{Digest: hex.EncodeToString(digest[:8]), Users: list.Digest(), Expires: certificate.Leaf.NotAfter}
+	return CredentialSummary{Digest: hex.EncodeToString(digest[:8]), Users: list.Digest(), Expires: certificate.Leaf.NotAfter}
 }

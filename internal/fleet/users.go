@@ -21,9 +21,9 @@ const (
 // UsersPath names the file of users and the hashes of their passwords.
 func (c *Config) UsersPath() string { return c.path(credentialsDir, usersFile) }
 
-// Users reads the fleet's users. A folder needs only one of two files. A voter's has no
-// need of passwords, and one from before there were users has no users.json. Where there
-// are both, passwords decides for the default user, so that editing it works as it always did.
+// Users reads the fleet's users from two files, of which a folder needs only one. A voter's folder may
+// lack the passwords file, and a folder from before there were users has no users.json. If both
+// are there, the passwords file decides for the default user, so that editing it still works.
 func (c *Config) Users() (users.List, error) {
 	list, listErr := readParsed(c.UsersPath(), users.Parse)
 	if listErr != nil && !errors.Is(listErr, fs.ErrNotExist) {

@@ -111,10 +111,10 @@ func (s *server) readyz(w http.ResponseWriter, r *http.Request) {
 }
 
 func (s *server) status(w http.ResponseWriter, r *http.Request) {
-	holding := s.credentials.Holding() // it reads files, so not on the loop
-	s.rereadUsers()                    // so that the users that it reports are in force
+	credentials := s.credentials.Summary() // it reads files, so not on the loop
+	s.rereadUsers()                        // so that the users that it reports are in force
 	status := s.view(r.Context()).status
-	status.Credentials = holding
+	status.Credentials = credentials
 	status.Layout = s.layoutInUse()
 	writeJSON(w, status)
 }

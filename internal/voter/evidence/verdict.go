@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"example.com/muster/internal/marks"
@@ -191,9 +192,9 @@ func (v *Verdict) doubtAbsentees(s *Survey, best *Summary) {
 		switch {
 		case len(slots) < roster.Quorum:
 		case silent:
-			v.doubt("%s of slots %v are silent, and could still be a quorum if paused or cut off", who, slots)
+			v.doubt("%s of slots %v are silent, and %s if paused or cut off", who, slots, possibleQuorum)
 		default:
-			v.doubt("%s of slots %v could still be a quorum: they do not answer the survey, but not all are dead", who, slots)
+			v.doubt("%s of slots %v %s: they do not answer the survey, but not all are dead", who, slots, possibleQuorum)
 		}
 	}
 	check("the incumbents", best.Roster.Processes())
@@ -205,6 +206,11 @@ func (v *Verdict) doubtAbsentees(s *Survey, best *Summary) {
 		}
 	}
 }
+
+const possibleQuorum = "could still be a quorum"
+
+// SuspectsQuorum reports whether a doubt is that three earlier voters may still be running.
+func SuspectsQuorum(doubt string) bool { return strings.Contains(doubt, possibleQuorum) }
 
 // doubtForks requires that an operator has settled every fork on record.
 func (v *Verdict) doubtForks(s *Survey, best *roster.Roster) {
