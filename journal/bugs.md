@@ -150,6 +150,7 @@ Each has a regression test.
 - A slow follower that had once been ranked among the two prompt ones stayed there, and every round waited for it. Found on several machines; `flow.TestASlowFollowerDoesNotStayPrompt`.
 - A voter with a very slow disk had something to send in every turn, so it never received its own answer to its survey, and `recover` through it could not finish. Found by seed 20 of `sim.TestRandom` at a8146f7; it has no test of its own.
 - A leader that had resigned forgot its successor, and answered `CLUSTERDOWN` until it exited. Stock clients then took it for a crash, and node-redis waited over five seconds at an orderly shutdown. Found by timing those clients; `sim.TestAResignedLeaderRedirectsItsClientsUntilItExits`.
+- If the fleet's folder had an apostrophe or a backslash in its name, the commands that `muster status` suggested could not be pasted into a shell. Found while merging two functions that quoted paths; `admin.TestASuggestedCommandQuotesTheFolderForAShell`.
 - If an election needed a voter whose log took seconds to read, the other processes' surveys kept it reading, so each leader lost its quorum at once. Found by `sim.TestRandom`; `sim.TestSurveysLeaveAVoterThatReadsSlowlyTimeForAnElection`.
 - A process that was paused for 6 s while it promised took that for a slow disk, and kept its group down for 100 s, waiting for a roll call that the others had left. Found by `sim.TestRandom`; `sim.TestAPromiserGivesUpOnceAnotherHasLeftTheRollCall`.
 - `TakeOver` could return no error, and leave out a session that it had handed over, if that handover ended in `ErrUnknown` while hash slots moved. Found by an independent review; `client.TestTakeOverReportsAnUnknownHandoverThoughItsListingGoesStale`.

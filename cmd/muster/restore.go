@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strings"
 	"time"
 
 	"example.com/muster/internal/admin"
@@ -59,14 +58,8 @@ func (c *restoreCmd) Run(ctx context.Context) error {
 
 // String returns the flags as a shell would need them.
 func (f backupFlags) String() string {
-	quote := func(path string) string {
-		if strings.ContainsAny(path, " \t\n\"'\\`$&;()<>|*?#~!") {
-			return "'" + strings.ReplaceAll(path, "'", `'\''`) + "'"
-		}
-		return path
-	}
 	if f.Identity == "" {
-		return "--from " + quote(f.From)
+		return "--from " + admin.ShellWord(f.From)
 	}
-	return "--from " + quote(f.From) + " --identity " + quote(f.Identity)
+	return "--from " + admin.ShellWord(f.From) + " --identity " + admin.ShellWord(f.Identity)
 }

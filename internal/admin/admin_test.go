@@ -140,3 +140,16 @@ func TestManyErrorsAreCutShort(t *testing.T) {
 		t.Errorf("got %q", err)
 	}
 }
+
+func TestASuggestedCommandQuotesTheFolderForAShell(t *testing.T) {
+	for dir, want := range map[string]string{
+		fleet.DefaultDir: "muster status",
+		"/srv/fleet":     "muster status --dir /srv/fleet",
+		"/srv/my fleet":  "muster status --dir '/srv/my fleet'",
+		"/home/o'brien":  `muster status --dir '/home/o'\''brien'`,
+	} {
+		if got := NewClient(&fleet.Config{Dir: dir}).Command("status", ""); got != want {
+			t.Errorf("got %s, want %s", got, want)
+		}
+	}
+}

@@ -42,12 +42,18 @@ type remedy struct{ what, advice, command string }
 // Command returns a command line that works on this fleet.
 func (c *Client) Command(subcommand, format string, args ...any) string {
 	line := "muster " + subcommand
-	if dir := c.fleet.Dir; strings.ContainsAny(dir, " \t\"$&;()<>|*?#") {
-		line += " --dir '" + dir + "'"
-	} else if dir != fleet.DefaultDir {
-		line += " --dir " + dir
+	if dir := c.fleet.Dir; dir != fleet.DefaultDir {
+		line += " --dir " + ShellWord(dir)
 	}
 	return strings.TrimSpace(line + " " + fmt.Sprintf(format, args...))
+}
+
+// ShellWord quotes a path, if a shell would not take it as it is.
+func ShellWord(path string) string {
+	if strings.ContainsAny(path, " \t\n\"'\\`$&;()<>|*?#~!") {
+		return "'" + strings.ReplaceAll(path, "'", `'\''`) + "'"
+	}
+	return path
 }
 
 // diagnose lists a group's problems.
