@@ -118,7 +118,7 @@ func (c *Client) reserveAll(ctx context.Context, aliases []string, key string) (
 
 func (c *Client) reserve(ctx context.Context, alias, key string) (token string, err error) {
 	for {
-		if token, err = textOf(c.do(ctx, harmless, "ALIAS.RESERVE", alias, key)); !errors.Is(err, ErrExists) {
+		if token, err = textOf(c.do(ctx, minor, "ALIAS.RESERVE", alias, key)); !errors.Is(err, ErrExists) {
 			return token, err
 		}
 		if err := c.evict(ctx, alias, key); err != nil {
@@ -138,13 +138,13 @@ func (c *Client) evict(ctx context.Context, alias, forKey string) error {
 	case err != nil:
 		return err
 	}
-	receipt, err := textOf(c.do(ctx, harmless, "SESSION.REVOKE", holder, alias, token))
+	receipt, err := textOf(c.do(ctx, minor, "SESSION.REVOKE", holder, alias, token))
 	switch {
 	case errors.Is(err, ErrExists):
 		return fmt.Errorf("%w: %q carries %q", ErrAliasTaken, holder, alias)
 	case err != nil:
 		return err
 	}
-	_, err = c.do(ctx, harmless, "ALIAS.RELEASE", alias, receipt)
+	_, err = c.do(ctx, minor, "ALIAS.RELEASE", alias, receipt)
 	return err
 }

@@ -15,6 +15,7 @@ type call struct {
 	began    time.Duration
 	key      []byte // the word that routes it
 	hashSlot int    // of the key
+	anchored bool   // the key is an anchor, so the call is about a whole group
 	// expires is when the call may no longer be sent, since its ID could be
 	// forgotten before the attempt arrives. It is a reading of clock.
 	expires time.Duration
@@ -29,7 +30,8 @@ type call struct {
 	// and err, and then sends to done, which has room.
 	reply []byte
 	err   error
-	sent  bool // a voter may have received this attempt
+	sent  bool  // a voter may have received this attempt
+	via   *conn // that last took it from the queue
 	done  chan struct{}
 
 	// abandonedIn is set if its caller has left while it was in flight. It then cannot be

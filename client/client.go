@@ -76,6 +76,8 @@ type Client struct {
 	fleet   fleetMap
 	poller  *coalesce.Poller
 
+	writes    writes        // position.go
+	conns     atomic.Uint64 // numbers them
 	guesses   guesses
 	admission admission
 	// busy wakes the watchdog when a call begins and is the only one.

@@ -29,10 +29,12 @@ type conn struct {
 	cancel context.CancelFunc
 	// patience is how long after it began a call may be sent, if it is ever sent here. It is set while connecting.
 	patience time.Duration
+	// See position.go. The continuity is set while connecting.
+	number     uint64
+	continuity continuity
 
 	// The group's mutex guards these.
 	socket   *socket // nil until it is connected
-	number   uint64  // see positions
 	inFlight callList
 	silence  time.Duration // for which calls have been in flight with no input, as the watchdog counts
 }
@@ -85,11 +87,8 @@ func (c *conn) nextBatch(batch []byte) (_ []byte, inUse, more bool) {
 			call.finish(nil, errNoAnswer)
 			continue
 		}
-		if loss := g.positions.unreported; loss != nil {
-			if call.effect != speculative {
-				g.positions.unreported = nil
-			}
-			call.finish(nil, loss)
+		if err := c.withhold(call); err != nil {
+			call.finish(nil, err)
 			continue
 		}
 		call.sent = true
@@ -104,29 +103,31 @@ type arrival struct {
 	call  *call
 	reply []byte
 	err   error
+	// written has the connection's latest position, which is this call's if it is a write.
+	written *written
 }
 
 // read gives each reply to its call, until the connection ends.
 func (c *conn) read() {
 	var arrivals []arrival
+	var latest *written
 	var err error
 	for err == nil {
-		var position []byte
 		for err = c.socket.fill(); err == nil; {
 			var reply []byte
 			if reply, err = c.socket.next(); reply == nil {
 				break
 			}
-			if newer, rest := cutPosition(reply); newer != nil {
-				position, reply = newer, rest
+			if position, rest := cutPosition(reply); position != nil {
+				latest, reply = &written{position: string(position), heldIn: c.continuity, conn: c.number}, rest
 			}
-			a := arrival{err: errorIn(reply)}
+			a := arrival{err: errorIn(reply), written: latest}
 			if a.err == nil {
 				a.reply = bytes.Clone(reply)
 			}
 			arrivals = append(arrivals, a)
 		}
-		c.match(arrivals, position)
+		c.match(arrivals)
 		for _, a := range arrivals {
 			if a.call != nil {
 				a.call.finish(a.reply, a.err)
@@ -139,7 +140,7 @@ func (c *conn) read() {
 }
 
 // match finds the calls that replies belong to, and acts on what they say of the voter.
-func (c *conn) match(arrivals []arrival, position []byte) {
+func (c *conn) match(arrivals []arrival) {
 	g := c.group
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -151,11 +152,14 @@ func (c *conn) match(arrivals []arrival, position []byte) {
 		signal(g.wake)
 	}
 	c.silence = 0
-	g.positions.note(c.number, position)
 	for i := range arrivals {
 		a := &arrivals[i]
 		a.call = c.inFlight.remove(c.inFlight.first)
-		switch verdict := judge(true, a.err); {
+		verdict := judge(true, a.err)
+		if verdict == answered && a.call.effect.writes() && a.written != nil {
+			g.client.writes.note(a.call.hashSlot, a.written)
+		}
+		switch {
 		case g.conn != c:
 		case verdict == answered || verdict == refused || isMoving(a.err):
 			g.served()

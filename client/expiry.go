@@ -25,7 +25,7 @@ func (c *Client) Subscribe(ctx context.Context, name string) error {
 
 // subscribe sends an ID, so that a delayed copy cannot undo a later Unsubscribe.
 func (c *Client) subscribe(ctx context.Context, anchor, name string) error {
-	_, err := c.do(ctx, lasting, "EXPIRED.SUBSCRIBE", anchor, name, "ID", rand.Text())
+	_, err := c.doAnchored(ctx, lasting, "EXPIRED.SUBSCRIBE", anchor, name, "ID", rand.Text())
 	return err
 }
 
@@ -33,9 +33,9 @@ func (c *Client) subscribe(ctx context.Context, anchor, name string) error {
 // Subscribe that is called after it has returned, even if it returned an error.
 func (c *Client) Unsubscribe(ctx context.Context, name string) error {
 	return c.everywhere(ctx, groupsAtOnce, func(anchor string) error {
-		version, err := numberOf(c.do(ctx, harmless, "EXPIRED.VERSION", anchor, name))
+		version, err := numberOf(c.doAnchored(ctx, harmless, "EXPIRED.VERSION", anchor, name))
 		if err == nil {
-			_, err = c.do(ctx, lasting, "EXPIRED.UNSUBSCRIBE", anchor, name, "IFVERSION", version)
+			_, err = c.doAnchored(ctx, lasting, "EXPIRED.UNSUBSCRIBE", anchor, name, "IFVERSION", version)
 		}
 		if errors.Is(err, ErrNotFound) || errors.Is(err, ErrConflict) {
 			return nil // there was no such consumer, or a concurrent Subscribe came after this call
@@ -122,9 +122,9 @@ func (f *feed[T]) follow(ctx context.Context) error {
 	// The cursor has then moved, and the next page comes only after that is acknowledged.
 	named, acknowledged := f.store.client.options.Username != "", ""
 	for {
-		reply, err := f.command(ctx, "EXPIRED.READ")
+		reply, err := f.command(ctx, harmless, "EXPIRED.READ")
 		if errors.Is(err, ErrNotFound) {
-			if _, err = f.command(ctx, "EXPIRED.SUBSCRIBE", "ID", rand.Text()); err == nil {
+			if _, err = f.command(ctx, minor, "EXPIRED.SUBSCRIBE", "ID", rand.Text()); err == nil {
 				continue
 			}
 		}
@@ -136,7 +136,7 @@ func (f *feed[T]) follow(ctx context.Context) error {
 			err = sleep(ctx, cmp.Or(f.Poll, 500*time.Millisecond))
 		default:
 			if err = f.deliver(ctx, missed, events); err == nil {
-				_, err = f.command(ctx, "EXPIRED.ACK", cursor)
+				_, err = f.command(ctx, minor, "EXPIRED.ACK", cursor)
 				acknowledged = cursor
 			}
 		}
@@ -147,9 +147,9 @@ func (f *feed[T]) follow(ctx context.Context) error {
 }
 
 // command outlasts any outage, since all of a feed's may be repeated for ever.
-func (f *feed[T]) command(ctx context.Context, name string, more ...any) ([]byte, error) {
+func (f *feed[T]) command(ctx context.Context, effect effect, name string, more ...any) ([]byte, error) {
 	for c := f.store.client; ; {
-		reply, err := c.do(ctx, harmless, append([]any{name, f.anchor, f.Name}, more...)...)
+		reply, err := c.doAnchored(ctx, effect, append([]any{name, f.anchor, f.Name}, more...)...)
 		if !errors.Is(err, ErrUnavailable) || c.ctx.Err() != nil || sleep(ctx, longestBackoff) != nil {
 			return reply, err
 		}

@@ -17,5 +17,5 @@ func (c *Client) FindLoss(key string) {
 	g := c.groupOf([]byte(key))
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.positions.unreported = ErrLost
+	g.audit.unreported = ErrLost
 }

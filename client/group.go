@@ -41,24 +41,24 @@ type group struct {
 	// redial spaces connections that serve nothing.
 	redial backoff
 
-	lateness  lateness    // watchdog.go
-	searcher  searchState // search.go
-	positions positions   // position.go
+	lateness lateness    // watchdog.go
+	searcher searchState // search.go
+	audit    audit       // position.go
 }
 
 func newGroup(c *Client, number int, voters []string) *group {
 	g := &group{
 		client: c, number: number, route: route{leader: voters[0], members: voters},
-		wake: make(chan struct{}, 1), changed: make(chan struct{}),
+		wake: make(chan struct{}, 1), changed: make(chan struct{}), audit: audit{turn: make(chan struct{}, 1)},
 	}
 	g.lastLeader.Store(&voters[0])
 	g.anchor.Store(new(string))
 	return g
 }
 
-// attempt sends a call once, and waits until that attempt has ended or ctx has.
+// send queues a call, and waits until that attempt has ended or ctx has.
 // An error reply is returned as an errorReply.
-func (g *group) attempt(ctx context.Context, c *call) (reply []byte, sent bool, err error) {
+func (g *group) send(ctx context.Context, c *call) (reply []byte, sent bool, err error) {
 	if ctx.Err() != nil {
 		return nil, false, errNoAnswer
 	}
@@ -109,7 +109,7 @@ func (g *group) run() {
 	for g.awaitCalls() {
 		g.mu.Lock()
 		ctx, cancel := context.WithCancel(g.client.ctx)
-		c := &conn{group: g, addr: g.route.leader, ctx: ctx, cancel: cancel}
+		c := &conn{group: g, addr: g.route.leader, ctx: ctx, cancel: cancel, number: g.client.conns.Add(1)}
 		g.conn = c
 		g.mu.Unlock()
 
@@ -160,12 +160,9 @@ func (g *group) connect(c *conn) error {
 	}
 	// The calls are independent, so the voter may refuse some and serve later ones.
 	s.post("CLIENT", "UNORDERED")
-	s.postFor(func([]byte, error) error { return nil }, "CLIENT", "POSITIONS") // an older voter refuses it
+	s.postFor(c.learnContinuity, "CLIENT", "POSITIONS")
 	s.postFor(c.learnIDWindow, "CLIENT", "IDWINDOW")
 	r, err := g.askRoute(ctx, s)
-	if err == nil {
-		err = g.checkPosition(ctx, c, s)
-	}
 
 	g.mu.Lock()
 	defer g.mu.Unlock()

@@ -70,9 +70,15 @@ func (c *Client) adopt(l *layout) {
 	f := &c.fleet
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	hashSlots := map[int][]int{}
 	for hashSlot, number := range l.owners {
+		hashSlots[number] = append(hashSlots[number], hashSlot)
 		if g := f.owners[hashSlot].Load(); g == nil || g.number != number {
-			f.owners[hashSlot].Store(c.groupNumbered(number, l.voters[number]))
+			owner := c.groupNumbered(number, l.voters[number])
+			if g != nil {
+				g.passLoss(owner)
+			}
+			f.owners[hashSlot].Store(owner)
 		}
 	}
 	anchorOf := map[int]string{}
@@ -80,13 +86,13 @@ func (c *Client) adopt(l *layout) {
 		anchorOf[a.group] = a.key
 	}
 	for _, g := range *f.groups.Load() {
-		g.adopt(anchorOf[g.number], l.voters[g.number])
+		g.adopt(anchorOf[g.number], l.voters[g.number], hashSlots[g.number])
 	}
 	f.anchors.Store(&l.anchors)
 }
 
 // adopt takes what a new map says of the group. There are no voters if it owns nothing.
-func (g *group) adopt(anchor string, voters []string) {
+func (g *group) adopt(anchor string, voters []string, hashSlots []int) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	for c := g.queue.first; c != nil; {
@@ -96,11 +102,7 @@ func (g *group) adopt(anchor string, voters []string) {
 		}
 		c = next
 	}
-	switch {
-	case voters == nil:
-		// Its writes have moved with its hash slots, and it may one day be formed afresh.
-		g.positions.latest = nil
-	case g.conn == nil && *g.anchor.Load() == "":
+	if g.audit.hashSlots = hashSlots; voters != nil && g.conn == nil && *g.anchor.Load() == "" {
 		g.turnTo(voters[0])
 		g.route = route{leader: voters[0], members: voters}
 	}

@@ -7,21 +7,219 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
+	"sync/atomic"
+	"unique"
+
+	"example.com/muster/internal/keyspace"
 )
 
-// A recovery or a restore can lose writes that were acknowledged. So the client keeps the
-// position in each group's log of its latest write there, and has it judged before it uses
-// a new connection. Voters close their connections when the group's era changes, so every
-// loss is found before a call can see the older state.
+// A recovery or a restore can lose writes that were acknowledged. So the client keeps, for each
+// hash slot, the position of its latest write there. The group that serves the hash slot can judge
+// that position, whichever group gave it.
+//
+// A voter gives each connection a continuity, which names a stretch of its group's life in which
+// nothing is lost, and answers on that connection in no other. So the rule is: a call is sent only
+// if its hash slot's write is known to be held in the connection's continuity. As a rule that is where
+// the write was made. After a move or a new era the call is handed back, and its caller asks first.
 
-// positions is what a group remembers for that. The group's mutex guards it.
-type positions struct {
-	latest []byte // empty if no write has been acknowledged since the last loss
-	// from numbers the connection that gave latest or had it judged, and conns the newest connection.
-	from, conns uint64
+// A written is the latest write to a hash slot. It never changes, and the writes of one entry share it.
+type written struct {
+	position string
+	// heldIn is the continuity in which it is known to be held, if any.
+	heldIn continuity
+	// conn numbers the connection that acknowledged it, or that judged it.
+	conn uint64
+	// also is another write that may be the later, because their replies raced on two connections.
+	also *written
+}
+
+// A continuity is opaque. It is zero on a connection to a build without positions, which is used unchecked.
+type continuity = unique.Handle[string]
+
+// writes has a written for each hash slot, or nil if there has been none since its last loss.
+type writes [keyspace.HashSlots]atomic.Pointer[written]
+
+// note records an acknowledged write. One connection acknowledges writes in the order of the log.
+func (ws *writes) note(hashSlot int, w *written) {
+	for {
+		old, next := ws[hashSlot].Load(), w
+		if old != nil && (old.heldIn != w.heldIn || old.conn > w.conn) {
+			next = &written{position: w.position, also: old}
+		}
+		if old != nil && old.position == w.position || ws[hashSlot].CompareAndSwap(old, next) {
+			return
+		}
+	}
+}
+
+// unjudged returns the hash slot's write, unless that is known to be held in a continuity.
+func (ws *writes) unjudged(hashSlot int, in continuity) *written {
+	if w := ws[hashSlot].Load(); w != nil && w.heldIn != in {
+		return w
+	}
+	return nil
+}
+
+// audit is a group's part in this. The group's mutex guards it, apart from turn.
+type audit struct {
+	// hashSlots are the group's in the map that gave its anchor.
+	hashSlots []int
+	// All of them were asked about in the continuity begunIn, so that the first call to
+	// the group reports a loss in any. For completeFor, an anchor, all were also answered.
+	begunIn     continuity
+	completeFor string
+	turn        chan struct{} // held while asking about all of them
 	// unreported is a loss of which no call has been told yet.
 	unreported error
+}
+
+// errUnjudged ends an attempt that may not be sent yet. It never reaches the caller.
+var errUnjudged = errors.New("earlier writes have yet to be judged")
+
+// mustAskAboutAll reports whether a call must wait for the verdicts on all the group's hash slots. g.mu must be held.
+func (g *group) mustAskAboutAll(c *call) bool {
+	return g.audit.begunIn != c.via.continuity || c.anchored && g.audit.completeFor != string(c.key)
+}
+
+// withhold returns the reason why a call may not be sent on a connection, if there is one. g.mu must be held.
+func (c *conn) withhold(call *call) error {
+	g := c.group
+	call.via = c
+	switch loss := g.audit.unreported; {
+	case call.effect == judging:
+	case loss != nil:
+		if call.effect != speculative {
+			g.audit.unreported = nil
+		}
+		return loss
+	case c.continuity == continuity{}:
+	case g.mustAskAboutAll(call) || g.client.writes.unjudged(call.hashSlot, c.continuity) != nil:
+		return errUnjudged
+	}
+	return nil
+}
+
+// attempt sends a call once, after having earlier writes judged if need be. A failure of that is the attempt's.
+func (g *group) attempt(ctx context.Context, c *call) (reply []byte, sent bool, err error) {
+	for {
+		if reply, sent, err = g.send(ctx, c); err != errUnjudged {
+			return reply, sent, err
+		}
+		if err = g.askAboutAll(ctx, c); err == nil {
+			err = g.askAbout(ctx, c.hashSlot, c)
+		}
+		if err != nil {
+			return nil, false, err
+		}
+	}
+}
+
+// questionsAtOnce bounds the verdicts that a group is asked for at one time.
+const questionsAtOnce = 256
+
+// askAboutAll has the writes to all the group's hash slots judged, if the call needs that.
+// It passes over those that have left. They are judged where they are next used.
+func (g *group) askAboutAll(ctx context.Context, c *call) error {
+	select {
+	case g.audit.turn <- struct{}{}:
+		defer func() { <-g.audit.turn }()
+	case <-ctx.Done():
+		return errNoAnswer
+	}
+	g.mu.Lock()
+	needed, anchor, hashSlots := g.mustAskAboutAll(c), *g.anchor.Load(), g.audit.hashSlots
+	g.mu.Unlock()
+	if !needed {
+		return nil
+	}
+	var passedOver atomic.Bool
+	var failure atomic.Pointer[error]
+	judged := func(hashSlot int) bool { return g.client.writes.unjudged(hashSlot, c.via.continuity) == nil }
+	_ = each(slices.DeleteFunc(slices.Clone(hashSlots), judged), questionsAtOnce, func(hashSlot int) error {
+		if failure.Load() != nil {
+			return nil
+		}
+		err := g.askAbout(ctx, hashSlot, c)
+		if _, number, moved := otherGroup(err); moved && number != g.number || isMoving(err) || err == errRerouted {
+			passedOver.Store(true)
+		} else if err != nil {
+			failure.Store(&err)
+		}
+		return nil
+	})
+	if err := failure.Load(); err != nil {
+		return *err
+	}
+
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.audit.begunIn, g.audit.completeFor = c.via.continuity, ""; !passedOver.Load() {
+		g.audit.completeFor = anchor
+	}
+	if g.mustAskAboutAll(c) {
+		return errorReply("STALE the group does not serve the hash slots of this anchor")
+	}
+	return nil
+}
+
+// errReconnected fails an attempt whose connection was replaced while it asked for verdicts.
+var errReconnected = errors.New("the connection was replaced")
+
+// askAbout has the write to a hash slot judged for a call, unless that has been done.
+func (g *group) askAbout(ctx context.Context, hashSlot int, c *call) error {
+	first := g.client.writes.unjudged(hashSlot, c.via.continuity)
+	for w := first; w != nil; w = w.also {
+		question := newCall([]any{"SESSION.POSITION", w.position, hashSlot})
+		question.hashSlot, question.effect, question.began, question.expires = hashSlot, judging, c.began, c.expires
+		reply, _, err := g.send(ctx, question)
+		verdict, err := textOf(reply, err)
+		switch {
+		case err != nil: // it may still be in flight
+			return err
+		case question.via != c.via:
+			return errReconnected
+		case verdict != "held":
+			g.lose(hashSlot, first, c.via.continuity, verdict)
+			return nil
+		}
+		question.recycle()
+	}
+	if first != nil {
+		g.client.writes[hashSlot].CompareAndSwap(first, &written{position: first.position, heldIn: c.via.continuity, conn: c.via.number, also: first.also})
+	}
+	return nil
+}
+
+// lose leaves a loss for the next call to report. That report speaks for the whole group,
+// so the writes to its other hash slots need no verdict any more.
+func (g *group) lose(hashSlot int, w *written, in continuity, verdict string) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	ws := &g.client.writes
+	if !ws[hashSlot].CompareAndSwap(w, nil) {
+		return // another call has found a loss, or this hash slot will be asked about again
+	}
+	for other := range ws {
+		if w := ws.unjudged(other, in); w != nil && g.client.fleet.owners[other].Load() == g {
+			ws[other].CompareAndSwap(w, nil)
+		}
+	}
+	kind := ErrLost
+	if verdict != "lost" {
+		kind = ErrMaybeLost
+	}
+	g.audit.unreported = fmt.Errorf("%w (in the group that %s serves)", kind, g.route.leader)
+	g.client.losses.Add(1)
+}
+
+// passLoss gives another group the loss that this one has yet to report, since a hash slot has gone there.
+func (g *group) passLoss(to *group) {
+	g.mu.Lock()
+	loss := g.audit.unreported
+	g.mu.Unlock()
+	to.mu.Lock()
+	defer to.mu.Unlock()
+	to.audit.unreported = cmp.Or(to.audit.unreported, loss)
 }
 
 // firstError chooses among the errors of a call's steps. A loss is reported
@@ -33,6 +231,14 @@ func firstError(errs ...error) error {
 		}
 	}
 	return cmp.Or(errs...)
+}
+
+// learnContinuity takes the voter's answer to CLIENT POSITIONS. An older voter refuses that.
+func (c *conn) learnContinuity(reply []byte, err error) error {
+	if text, err := textOf(reply, err); err == nil {
+		c.continuity = unique.Make(text)
+	}
+	return nil
 }
 
 // positionPrefix begins a reply that is a position followed by the real reply.
@@ -50,47 +256,4 @@ func cutPosition(whole []byte) (position, reply []byte) {
 		return nil, whole
 	}
 	return position, f.rest
-}
-
-// note records a position from a connection, unless a newer one has taken over meanwhile.
-func (p *positions) note(conn uint64, position []byte) {
-	if position != nil && conn >= p.from {
-		p.latest, p.from = append(p.latest[:0], position...), conn
-	}
-}
-
-// checkPosition has the latest position judged on a new connection.
-// A voter that answers ERR is used unchecked: it is of a build that has no positions,
-// or of another group, and then it will redirect the calls.
-func (g *group) checkPosition(ctx context.Context, c *conn, s *socket) error {
-	g.mu.Lock()
-	p := &g.positions
-	p.conns++
-	c.number = p.conns
-	latest := string(p.latest)
-	g.mu.Unlock()
-	if latest == "" {
-		return nil
-	}
-	verdict, err := textOf(s.exchange(ctx, "SESSION.POSITION", latest))
-
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	reply, isReply := errors.AsType[errorReply](err)
-	switch words := strings.Fields(string(reply)); {
-	case isReply && firstWord(reply) == "ERR":
-		return nil
-	case len(words) == 3 && words[0] == "MOVED" && words[2] != c.addr && g.conn == c:
-		c.reset(err)
-		g.turnTo(words[2])
-	case err == nil && verdict != "held":
-		kind := ErrLost
-		if verdict != "lost" {
-			kind = ErrMaybeLost
-		}
-		p.unreported = fmt.Errorf("%w (in the group that %s serves)", kind, c.addr)
-		p.latest, p.from = nil, c.number
-		g.client.losses.Add(1)
-	}
-	return err
 }

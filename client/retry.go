@@ -23,16 +23,28 @@ const (
 type effect int
 
 const (
-	harmless    effect = iota // a read, or a step that is of no consequence alone
-	lasting                   // it matters that one given up may have been applied
+	harmless    effect = iota // a read
+	minor                     // a write that is of no consequence alone
+	lasting                   // a write: it matters that one given up may have been applied
 	speculative               // a read whose result, or error, may never be looked at
+	judging                   // the question whether an earlier write is held
 )
+
+func (e effect) writes() bool { return e == minor || e == lasting }
 
 // do sends a command that is safe to repeat until it gets an answer. The first
 // argument after its name routes it. A null reply is ErrNotFound.
 func (c *Client) do(ctx context.Context, effect effect, args ...any) (rawReply, error) {
 	call := newCall(args)
 	defer call.recycle()
+	return c.perform(ctx, effect, call)
+}
+
+// doAnchored is do, for a command whose first argument is an anchor.
+func (c *Client) doAnchored(ctx context.Context, effect effect, args ...any) (rawReply, error) {
+	call := newCall(args)
+	defer call.recycle()
+	call.anchored = true
 	return c.perform(ctx, effect, call)
 }
 

@@ -56,7 +56,7 @@ func (c *Client) pages(ctx context.Context, anchor string, filter Filter) iter.S
 	}
 	return func(yield func([]Info, error) bool) {
 		for {
-			reply, err := c.do(ctx, harmless, args...)
+			reply, err := c.doAnchored(ctx, harmless, args...)
 			f := fieldsOf(reply, &err)
 			args[2] = f.text()
 			var page []Info

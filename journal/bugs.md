@@ -158,3 +158,4 @@ Each has a regression test.
 - A user with prefixes could compute an `ID` that collided with another user's, whose write then got `ERR`, or at worst was acknowledged and not applied. Found by the second security audit; `session.TestAWriteToOneKeyCannotTakeTheIDOfAnother`.
 - Two aliases whose XXH3 hashes collided, which a client could arrange, made a good backup impossible to restore. Found by looking for the same mistake elsewhere; `backup.TestAliasesWhoseFastHashesCollideAreBothRestored`.
 - A roll call could seat the first release in a group that had used feature level 2, where it would ignore new flags and so apply the log differently. Suspected by a reader, and reproduced with that release's binary; `sim.TestTheFirstReleaseCanReadNeitherTheLogNorASnapshotOfALaterLevel`, `test.TestMixedBuildsNeverServeFromTheFirstReleaseAtALaterLevel`.
+- The Go client kept one position for each group, which did not follow a move. So it read old data with no `ErrLost` if a write was lost after its hash slot had moved, and reported a false loss if the write's first group lost its disks or was formed afresh. Found by the audit; `test.TestTheClientNoticesARestoreAfterAMove` and the other tests in `test/movedloss_test.go`.

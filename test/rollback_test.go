@@ -20,6 +20,7 @@ type markedFleet struct {
 	*rig.Fleet
 	t      *testing.T
 	groups [][]*rig.Process
+	client *client.Client
 	store  *client.Store[[]byte]
 }
 
@@ -27,11 +28,16 @@ func newMarkedFleet(t *testing.T) *markedFleet {
 	t.Parallel()
 	f := rigtest.New(t, rig.Options{Groups: 2})
 	p := &markedFleet{Fleet: f, t: t, groups: f.Boot()}
-	c, err := client.Dial(t.Context(), client.Options{Addrs: []string{f.Config.Addr(0, 0)}})
-	must(t, err)
-	t.Cleanup(func() { c.Close() })
-	p.store = client.Bytes(c)
+	p.client = p.dial()
+	p.store = client.Bytes(p.client)
 	return p
+}
+
+func (p *markedFleet) dial() *client.Client {
+	c, err := client.Dial(p.t.Context(), client.Options{Addrs: []string{p.Config.Addr(0, 0)}})
+	must(p.t, err)
+	p.t.Cleanup(func() { c.Close() })
+	return c
 }
 
 // key returns a key of group 0.

@@ -29,7 +29,9 @@ const DefaultBatchBytes = 1 << 20
 type Config struct {
 	// Sessions returns the voter's applied state, or nil unless it leads.
 	Sessions func() *session.Store
-	Submit   func(*voter.Request)
+	// Eras describes the log that has been applied to it.
+	Eras   func() keyspace.Lineage
+	Submit func(*voter.Request)
 	// Background runs work on another goroutine, and then calls done.
 	Background func(work, done func())
 	// Send takes a batch to the target's leader. It must call done, if only after a timeout.
@@ -108,7 +110,7 @@ func (c *Courier) follow(store *session.Store) {
 }
 
 func (c *Courier) assemble(d *delivery, store *session.Store) {
-	shipment := store.Shipment(d.move)
+	shipment := store.Shipment(d.move, c.cfg.Eras())
 	if shipment == nil {
 		return // the leader logs entries until it is packed
 	}

@@ -97,7 +97,7 @@ func TestAMove(t *testing.T) {
 	s.Apply(b.Writes())
 	view := s.View()
 	defer view.Close()
-	pieces, name := s.Shipment(&m).Pieces()
+	pieces, name := s.Shipment(&m, keyspace.Lineage{{Era: 2, Founding: [8]byte{1}, First: 1, Last: 9, LastTerm: 3}}).Pieces()
 	batch := courier.Batch{Move: m, Shipment: name, Of: len(pieces), Pieces: pieces}
 	golden.Check(t, "move", fmt.Sprintf("kinds %d\nanchors %q\nsnapshot %q\nbatch %q\nreceipt %q\n",
 		[]any{session.Freeze, session.Stage, session.Drop}, s.Ownership().Map.Anchors(), view.Next(nil), batch.Encode(key),

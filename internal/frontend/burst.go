@@ -141,6 +141,11 @@ func (b *burst) Answer(res *session.Result) {
 	if c.closed || b.request.Withdrawn {
 		return
 	}
+	if b.replied == 0 && c.outlivedContinuity() {
+		c.wire.Abort() // its writes may have been applied, so no refusal would be true
+		c.Closed(nil)
+		return
+	}
 	if c.unread() >= maxOverrun {
 		c.service.evict(c)
 		return

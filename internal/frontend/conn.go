@@ -6,6 +6,7 @@ import (
 
 	"example.com/muster/internal/frontend/resp"
 	"example.com/muster/internal/marks"
+	"example.com/muster/internal/voter"
 )
 
 // Conn is the state of one client's connection.
@@ -26,6 +27,7 @@ type Conn struct {
 	// See position.go.
 	wantsPositions, awaitsVerdict bool
 	toldPosition                  marks.Position
+	continuity                    voter.Continuity
 
 	transaction *transaction // between MULTI and its end
 	watches     watches

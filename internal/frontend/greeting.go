@@ -119,8 +119,7 @@ func (c *Conn) client(call *resp.Call) {
 		}
 		c.replyOK(call)
 	case call.Option("POSITIONS"):
-		c.wantsPositions = call.Ended() && c.service.cfg.Positions != nil
-		c.replyOK(call)
+		c.tellContinuity(call)
 	case call.Option("IDWINDOW"):
 		if call.Ended() {
 			c.reply().Integer(int64(c.service.cfg.IDWindow.Seconds()))

@@ -1,23 +1,43 @@
 package frontend
 
 import (
+	"fmt"
 	"strconv"
 	"strings"
 
 	"example.com/muster/internal/frontend/resp"
+	"example.com/muster/internal/keyspace"
 	"example.com/muster/internal/marks"
 	"example.com/muster/internal/voter"
 )
 
 // A client can find out whether its acknowledged writes have survived a recovery or a
 // restore. After CLIENT POSITIONS it is told where in the log its writes are, and with
-// SESSION.POSITION it has the latest of those judged on each new connection. That is
-// enough because a connection never outlives an era, and no era loses its own entries.
+// SESSION.POSITION it has one judged by whichever group serves that hash slot now. A verdict lasts
+// as long as the [voter.Continuity] does, and such a connection is answered in only one.
 
 // Positions is the part of the voter that this needs. See [voter.Voter.Judge].
 type Positions interface {
 	Position() marks.Position
-	Judge(marks.Position, func(marks.Verdict, *voter.Refusal))
+	Continuity() voter.Continuity
+	Judge(voter.Write, func(marks.Verdict, *voter.Refusal))
+}
+
+// tellContinuity answers CLIENT POSITIONS.
+func (c *Conn) tellContinuity(call *resp.Call) {
+	switch s := c.service; {
+	case !call.Ended():
+	case s.cfg.Positions == nil:
+		call.Misuse("this voter gives no positions")
+	default:
+		c.wantsPositions, c.continuity = true, s.cfg.Positions.Continuity()
+		c.reply().Text(fmt.Sprintf("%d:%d-%x-%d", s.cfg.Group, c.continuity.Era, c.continuity.Founding[:], c.continuity.Setbacks))
+	}
+}
+
+// outlivedContinuity reports whether the connection must be closed rather than answered.
+func (c *Conn) outlivedContinuity() bool {
+	return c.wantsPositions && c.continuity != c.service.cfg.Positions.Continuity()
 }
 
 // tellPosition begins the reply to a write with its position, unless the client has that
@@ -34,20 +54,26 @@ func (c *Conn) tellPosition(e resp.Encoder) {
 // judgePosition answers SESSION.POSITION. The connection is not read until it has, which bounds the verdicts awaited.
 func (c *Conn) judgePosition(call *resp.Call) {
 	s := c.service
-	// A position names its group, since any key that it might be routed by can move to another.
-	group, text, _ := strings.Cut(string(call.Word()), ":")
+	number, text, _ := strings.Cut(string(call.Word()), ":")
+	hashSlot := int(call.Integer("a hash slot", 0, keyspace.HashSlots-1))
+	group, err := strconv.ParseUint(number, 10, 16)
 	position, ok := marks.ParsePosition(text)
-	if !ok || group != strconv.Itoa(s.cfg.Group) || s.cfg.Positions == nil {
-		call.Misuse("that is not a position that this group has given")
+	if !ok || err != nil || s.cfg.Positions == nil {
+		call.Misuse("that is not a position that a group has given")
+	}
+	if call.Failure != "" {
 		return
 	}
 	reply, inCall := c.replyLater(), true
 	c.awaitsVerdict = true
-	s.cfg.Positions.Judge(position, func(verdict marks.Verdict, refusal *voter.Refusal) {
-		if refusal == nil {
+	s.cfg.Positions.Judge(voter.Write{HashSlot: hashSlot, Group: int(group), Position: position}, func(verdict marks.Verdict, refusal *voter.Refusal) {
+		switch {
+		case refusal != nil:
+			askToResend(reply.Encoder, hashSlot, refusal)
+		case verdict == voter.NotServed:
+			c.redirect(reply.Encoder, hashSlot)
+		default:
 			reply.Text(string(verdict))
-		} else {
-			askToResend(reply.Encoder, s.ownHashSlot(), refusal)
 		}
 		c.awaitsVerdict = false
 		if reply.finish(); !inCall {

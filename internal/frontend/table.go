@@ -66,7 +66,7 @@ func commandsByName() map[string]*command {
 	local("SESSION.LEADER", -2, "anchor [UNLESS address WAIT ms]", (*Conn).leader)
 
 	// position.go
-	local("SESSION.POSITION", 2, "position", (*Conn).judgePosition)
+	local("SESSION.POSITION", 3, "position hash-slot", (*Conn).judgePosition)
 
 	for _, cmd := range byName {
 		cmd.permission = undecided

@@ -86,6 +86,12 @@ func (m *Move) Equal(other *Move) bool {
 // Has reports whether a hash slot is part of the move.
 func (m *Move) Has(hashSlot int) bool { return m.overlaps(Range{First: hashSlot, Last: hashSlot}) }
 
+// Covers reports whether a range of hash slots lies within one of the move's.
+func (m *Move) Covers(r Range) bool {
+	i := search(m.HashSlots, r.First)
+	return i < len(m.HashSlots) && m.HashSlots[i].First <= r.First && r.Last <= m.HashSlots[i].Last
+}
+
 // Overlaps reports whether two moves have a hash slot in common.
 func (m *Move) Overlaps(other *Move) bool { return slices.ContainsFunc(other.HashSlots, m.overlaps) }
 

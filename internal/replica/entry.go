@@ -60,6 +60,7 @@ func (r *Replica) Open(e *pb.Entry) (h Header, writes []byte, ok bool) {
 func (r *Replica) Enter(h Header) {
 	r.Sessions.RaiseLevel(h.Level)
 	r.RecordLevel()
+	r.Sessions.SetEntry(r.Applied.Index)
 	r.Sessions.SetIDWindow(h.IDWindow)
 	r.Sessions.Advance(h.LogTime)
 }

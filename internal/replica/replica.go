@@ -64,6 +64,7 @@ func (r *Replica) Found(id roster.FoundingID, term uint64, byOperator bool, vote
 	f := roster.Founding{Era: term, Index: r.Applied.Index + 1, LastTerm: r.Applied.Term, ByOperator: byOperator, ID: id}
 	r.Roster.Found(f, voters)
 	r.Applied = storage.Position{Term: term, Index: f.Index}
+	r.Sessions.SetEntry(f.Index)
 	// After a recover, a lost log may have issued any version so far.
 	r.Sessions.RaiseCounter(uint64(max(wall.UnixMicro(), 0)))
 }

@@ -37,7 +37,7 @@ func (s *server) newCourier() *courier.Courier {
 		}()
 	}
 	return courier.New(courier.Config{
-		Sessions: s.voter.LeaderSessions, Submit: inputs{s}.Submit,
+		Sessions: s.voter.LeaderSessions, Eras: s.voter.Eras, Submit: inputs{s}.Submit,
 		Background: background, BatchBytes: courier.DefaultBatchBytes,
 		Send: func(b *courier.Batch, done func(courier.Receipt, error)) {
 			var receipt courier.Receipt

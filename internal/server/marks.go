@@ -142,6 +142,8 @@ func (s *server) holders() func() []marks.Place {
 
 func (in inputs) Position() marks.Position { return in.voter.Position() }
 
-func (in inputs) Judge(p marks.Position, done func(marks.Verdict, *voter.Refusal)) {
-	in.voter.Judge(in.Now(), p, done)
+func (in inputs) Continuity() voter.Continuity { return in.voter.Continuity() }
+
+func (in inputs) Judge(w voter.Write, done func(marks.Verdict, *voter.Refusal)) {
+	in.voter.Judge(in.Now(), w, done)
 }

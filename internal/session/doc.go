@@ -3,7 +3,7 @@
 // writes that carry an ID.
 //
 // It does no I/O and reads no clock. A Store's state depends only on the calls to
-// Advance, Apply, RaiseLevel and those of a founding, so every voter that applies the same log holds the
+// SetEntry, Advance, Apply, RaiseLevel and those of a founding, so every voter that applies the same log holds the
 // same state. Reads change nothing, even if they find a session that has expired. A
 // Store loaded from a snapshot behaves exactly as the original does, and accepts its
 // scan cursors.
@@ -18,6 +18,7 @@
 //	feed.go                     expired sessions, kept for their consumers
 //	watch.go, atomic.go         transactions
 //	move.go, parcel.go          moving hash slots between groups; serves.go refuses the rest
+//	tenure.go                   where each hash slot has been, by which a client's write is judged
 //	view.go, loader.go          writing and loading snapshots
 //	replysegment.go             the part of a snapshot that later ones share
 //	table.go, arena.go          where records are kept, outside Go's heap

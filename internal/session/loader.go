@@ -65,6 +65,9 @@ func (l *Loader) item(d *decoder) error {
 		l.last = itemEvent
 		l.items++
 		return l.moves(d.bytes())
+	case item == itemTenure && l.last == itemEvent:
+		l.items++
+		return l.tenure(d.tenureRun())
 	case item == itemPiece && l.last == itemEvent:
 		l.items++
 		return l.piece(d.uint(), d.bytes())

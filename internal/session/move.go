@@ -39,6 +39,7 @@ type moves struct {
 	// outgoing are frozen and not dropped, and incoming are begun and not served. Within
 	// each list, no two have a hash slot in common.
 	outgoing, incoming []*parcel
+	tenures            tenures
 }
 
 // A parcel is the contents of a move's hash slots, in the pieces that parcel.go describes.
@@ -153,6 +154,7 @@ func (s *Store) freeze(m *keyspace.Move, force bool) keyspace.Stage {
 		ms.outgoing = slices.DeleteFunc(ms.outgoing, func(p *parcel) bool { return p.move.Overlaps(m) && p.phase == resent })
 		ms.outgoing = append(ms.outgoing, &parcel{move: *m, since: s.now})
 		ms.publish(m.Source, next)
+		ms.tenures.leave(m)
 		s.absences = absences{} // a key may come and go while it is away
 		s.stepMoves()
 		return keyspace.Frozen
@@ -280,6 +282,7 @@ func (s *Store) Reconcile(group int, ledger *keyspace.Ledger) {
 	ms.outgoing, ms.incoming = slices.DeleteFunc(ms.outgoing, finished), slices.DeleteFunc(ms.incoming, finished)
 	ms.deed = ledger.DeedAfter(ms.deed)
 	ms.publish(group, next)
+	ms.tenures.empty(group, known, next)
 	s.absences = absences{}
 	s.RaiseLevel((&Op{Kind: Freeze}).Level())
 	for i := range ledger.Unfinished {

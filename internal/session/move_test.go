@@ -18,11 +18,11 @@ func lowerHalf() *keyspace.Move {
 
 // deliver finishes a frozen move. It calls between after each entry, with the store that applied it.
 func deliver(t testing.TB, m *keyspace.Move, source, target **Store, between func(**Store)) {
-	for (*source).Shipment(m) == nil {
+	for (*source).Shipment(m, nil) == nil {
 		(*source).Advance((*source).Now() + time.Millisecond)
 		between(source)
 	}
-	pieces, name := (*source).Shipment(m).Pieces()
+	pieces, name := (*source).Shipment(m, nil).Pieces()
 	for i, piece := range pieces {
 		if err := CheckPiece(m, piece); err != nil {
 			t.Fatal(err)
@@ -47,7 +47,7 @@ func TestALargeMoveTakesManyEntriesAndAnyOfThemMayBeASnapshot(t *testing.T) {
 			do(source, Op{Kind: Reserve, Key: key(-i), Value: key(i)})
 		}
 		do(source, *MoveOp(Freeze, m))
-		if source.Shipment(m) != nil {
+		if source.Shipment(m, nil) != nil {
 			t.Fatal("one entry packed it all")
 		}
 		deliver(t, m, &source, &target, between)
@@ -179,7 +179,7 @@ func TestAFullTargetStillInstalls(t *testing.T) {
 func FuzzPiece(f *testing.F) {
 	source, m := everything(20, 10), lowerHalf()
 	do(source, *MoveOp(Freeze, m))
-	pieces, _ := source.Shipment(m).Pieces()
+	pieces, _ := source.Shipment(m, nil).Pieces()
 	for _, piece := range append(pieces, slices.Concat(pieces...)) {
 		f.Add(piece)
 	}
@@ -244,7 +244,7 @@ func TestAdoptedConsumersMakeNoPieceTooLong(t *testing.T) {
 		t.Error("the export lacks consumers")
 	}
 	do(source, *MoveOp(Freeze, m))
-	shipped, _ := source.Shipment(m).Pieces()
+	shipped, _ := source.Shipment(m, nil).Pieces()
 	for _, piece := range slices.Concat(pieces, shipped) {
 		if len(piece) > MaxPiece {
 			t.Errorf("a piece has %d bytes", len(piece))

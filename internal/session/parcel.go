@@ -17,14 +17,15 @@ import (
 //	header       the source's counter
 //	revoked      hash slot, token: all of the source's, whatever is moving
 //	consumer     for how much longer it is active, name
+//	tenure       see tenure.go; its lineage includes the stay in the source, or is empty if the parcel is
 //	session      record, whose deadline is the time that was left at the freeze
 //	reservation  record
 //	reply        48 bytes
 //
 // The source's replicated state holds only the records. Whoever sends the parcel adds
 // the rest from its own applied state. That may be later than the freeze, and can only
-// be as good: the counter and the floors rise, and a reply goes only when its time is over.
-// Events stay behind.
+// be as good: the counter and the floors rise, a reply goes only when its time is over, and
+// no later entry writes to these hash slots. Events stay behind.
 
 const (
 	pieceBytes = 256 << 10
@@ -105,8 +106,8 @@ type Shipment struct {
 }
 
 // Shipment returns the parcel of a move, or nil if there is none or it is still being packed.
-// It copies no record or reply.
-func (s *Store) Shipment(m *keyspace.Move) *Shipment {
+// It copies no record or reply. eras describes the log that the store has applied.
+func (s *Store) Shipment(m *keyspace.Move, eras keyspace.Lineage) *Shipment {
 	i := find(s.moves.outgoing, m)
 	if i < 0 || s.moves.outgoing[i].packing() {
 		return nil
@@ -120,6 +121,16 @@ func (s *Store) Shipment(m *keyspace.Move) *Shipment {
 		front.add(appendBytes(appendUints(nil, itemConsumer, uint64(max(c.activeUntil-s.now, 0))), []byte(c.name)))
 	}
 	p := s.moves.outgoing[i]
+	for _, r := range m.HashSlots {
+		if p.phase == resent {
+			front.add((&tenureRun{first: r.First, last: r.Last}).appendTo(nil))
+			continue
+		}
+		for run := range s.moves.tenures.runs(r) {
+			run.Tenure = Tenure{Before: run.Before.Then(eras, run.Since)}
+			front.add(run.appendTo(nil))
+		}
+	}
 	shipment := &Shipment{move: p.move, head: front.pieces, records: p.pieces, now: s.now}
 	if p.phase != resent {
 		shipment.replies = s.replies.clone()
@@ -162,6 +173,7 @@ type parcelItem struct {
 	number   uint64 // a counter, a token or a time
 	bytes    []byte // a name or a record
 	reply    reply
+	tenure   tenureRun
 }
 
 func (d *decoder) parcelItem() (it parcelItem) {
@@ -176,6 +188,8 @@ func (d *decoder) parcelItem() (it parcelItem) {
 		it.bytes = d.bytes()
 	case itemReply:
 		it.reply = d.reply()
+	case itemTenure:
+		it.tenure = d.tenureRun()
 	default:
 		d.fail()
 	}
@@ -191,6 +205,8 @@ func CheckPiece(m *keyspace.Move, piece []byte) error {
 		case d.bad || it.hashSlot >= keyspace.HashSlots || it.reply.status() >= endOfStatuses,
 			it.number > greatestNumber && it.kind != itemRevoked: // a store accepts any token, and only compares it
 			return errors.New("a piece of the parcel is malformed, or from a later version")
+		case it.kind == itemTenure && !m.Covers(keyspace.Range{First: it.tenure.first, Last: it.tenure.last}):
+			return errors.New("the parcel describes hash slots that are not moving")
 		case it.kind != itemSession && it.kind != itemReservation:
 		case !r.parse(it.bytes) || r.deadline > MaxTTL || max(r.version, r.fence) > greatestNumber:
 			return errors.New("a record in the parcel is malformed")
@@ -214,6 +230,8 @@ func (s *Store) unpackNext(p *parcel) (work int) {
 			s.raiseRevoked(uint16(it.hashSlot), it.number)
 		case itemConsumer:
 			s.feed.adopt(it.bytes, s.now+time.Duration(it.number))
+		case itemTenure:
+			s.moves.tenures.arrive(p.move.Target, it.tenure)
 		case itemSession:
 			s.unpackRecord(&s.sessions, it.bytes)
 			work += recordWeight

@@ -4,6 +4,8 @@ import (
 	"maps"
 	"slices"
 	"sync"
+
+	"example.com/muster/internal/keyspace"
 )
 
 // A snapshot is a series of items, divided into chunks between items. Each starts
@@ -18,6 +20,7 @@ import (
 //	absences       see watch.go; left out if no absent key has ever been watched
 //	moves          see movesnapshot.go; left out if the group has never heard of a move
 //	restoration    ID, closed, floor; left out if the group has never been restored
+//	tenure         see tenure.go
 //	piece          which parcel, bytes
 //	event          record
 //	session        row, record
@@ -44,6 +47,7 @@ const (
 	itemMoves
 	itemPiece
 	itemRestoration
+	itemTenure
 )
 
 const chunkBytes = 256 << 10
@@ -57,6 +61,7 @@ type View struct {
 	items         uint64
 
 	head                   []byte // the items before the events, already encoded
+	tenures                []tenureRun
 	pieces                 []savedPiece
 	events                 [][]byte
 	sessions, reservations *tableSnapshot
@@ -94,6 +99,7 @@ func (s *Store) View() *View {
 	}
 	return &View{
 		head: head, items: items, pieces: pieces,
+		tenures:  slices.Collect(s.moves.tenures.runs(keyspace.Range{Last: keyspace.HashSlots - 1})),
 		events:   slices.Clone(s.feed.events),
 		sessions: s.sessions.snapshot(), reservations: s.reservations.snapshot(),
 		replies: s.replies.clone(),
@@ -121,6 +127,11 @@ func (v *View) Next(buf []byte) []byte {
 }
 
 func (v *View) appendItem(buf []byte) []byte {
+	if len(v.tenures) > 0 {
+		buf = v.tenures[0].appendTo(buf)
+		v.tenures = v.tenures[1:]
+		return buf
+	}
 	if len(v.pieces) > 0 {
 		buf = appendBytes(appendUints(buf, itemPiece, uint64(v.pieces[0].parcel)), v.pieces[0].bytes)
 		v.pieces = v.pieces[1:]

@@ -127,7 +127,7 @@ var errNoReceipt = errors.New("no receipt")
 // newCourier gives a process the production courier.
 func (f *Fleet) newCourier(p *Process) *courier.Courier {
 	return courier.New(courier.Config{
-		Sessions: p.voter.LeaderSessions, BatchBytes: f.BatchBytes,
+		Sessions: p.voter.LeaderSessions, Eras: p.voter.Eras, BatchBytes: f.BatchBytes,
 		Submit: func(r *voter.Request) { p.voter.Submit(p.now(), r) },
 		Background: func(work, done func()) {
 			f.After(f.delay(p.world), func() { work(); p.input(func(time.Duration) { done() }) })

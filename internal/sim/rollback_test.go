@@ -430,7 +430,7 @@ func TestAnIdleLeaderRepeatsItsMarkToAHolderThatHasLostIt(t *testing.T) {
 func verdictOf(w *World, p *Process, position marks.Position) (verdict marks.Verdict) {
 	done := false
 	p.input(func(now time.Duration) {
-		p.voter.Judge(now, position, func(v marks.Verdict, _ *voter.Refusal) { verdict, done = v, true })
+		p.voter.Judge(now, voter.Write{Position: position}, func(v marks.Verdict, _ *voter.Refusal) { verdict, done = v, true })
 	})
 	w.Await("there is a verdict or a refusal", func() bool { return done })
 	return verdict
@@ -489,7 +489,7 @@ func TestAFloodOfPositionsLeavesRoomForReadinessProbes(t *testing.T) {
 		lost, ready := 0, false
 		five[0].input(func(now time.Duration) {
 			for range clients {
-				five[0].voter.Judge(now, marks.Position{Era: 1 << 60}, func(v marks.Verdict, _ *voter.Refusal) {
+				five[0].voter.Judge(now, voter.Write{Position: marks.Position{Era: 1 << 60}}, func(v marks.Verdict, _ *voter.Refusal) {
 					if v == marks.Lost {
 						lost++
 					}

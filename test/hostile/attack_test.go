@@ -176,6 +176,8 @@ func (a *arguments) style(command, placeholder string) func(position int) string
 		return oneOf(serial)
 	case "position":
 		return oneOf("0:1-0000000000000000-1-1", "0:9000000000000000-0000000000000000-1-1")
+	case "hash-slot":
+		return oneOf("0", "16383")
 	case "cursor":
 		return oneOf("0")
 	case "pattern":

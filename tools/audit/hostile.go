@@ -29,7 +29,7 @@ func (g *group) misbehave(ctx context.Context) {
 		{7000, 20, "*3\r\n$3\r\nSET\r\n$1\r\nk\r\n$1048576\r\n" + filler},
 		{7000, 20, "*2147483647\r\n$9223372036854775807\r\n"},
 		{7000, 20, fmt.Sprintf("WATCH %[1]s\r\nMULTI\r\nSESSION.DELETE %[1]s 1\r\n", g.accountKey(0))},
-		{7000, 20, "CLIENT UNORDERED\r\nSESSION.POSITION nonsense\r\nSESSION.LEADER " + tag + " UNLESS x:1 WAIT 1000\r\n"},
+		{7000, 20, "CLIENT UNORDERED\r\nSESSION.POSITION nonsense 0\r\nSESSION.LEADER " + tag + " UNLESS x:1 WAIT 1000\r\n"},
 		{7000, 200, ""},
 		{7001, 20, filler},
 		{7002, 20, "POST /v1/status HTTP/1.1\r\nContent-Length: 999999999\r\n\r\n" + filler},

@@ -62,6 +62,6 @@ var markMutants = []mutant{
 		{"voter/plan.go", "p.MarkedEra >= o.Ballot.Term", "false"},
 	}},
 	{"marks: a client's position judged without a quorum", "TestALeaderOfAnEndedEraDoesNotTellAClientThatItsWritesAreLost", []edit{
-		{"voter/position.go", "case m.judge(p) == marks.Held:\n\t\tdone(marks.Held, nil)", "case true:\n\t\tdone(m.judge(p), nil)"},
+		{"voter/position.go", "case m.judge(w) == marks.Held:\n\t\tdone(marks.Held, nil)", "case true:\n\t\tdone(m.judge(w), nil)"},
 	}},
 }

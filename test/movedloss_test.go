@@ -1,0 +1,113 @@
+package test
+
+import (
+	"errors"
+	"strconv"
+	"testing"
+
+	"example.com/muster/client"
+	"example.com/muster/internal/rig"
+)
+
+// In these tests the Go client writes in group 0, and is then idle while that hash slot moves.
+
+func (p *markedFleet) move(to int) {
+	p.t.Helper()
+	p.MustRun("move", "--key", p.key(""), "--to", strconv.Itoa(to))
+}
+
+// loseDisks empties all five disks of a group, and recovers it.
+func (p *markedFleet) loseDisks(group int) {
+	p.t.Helper()
+	rig.Kill(p.groups[group]...)
+	for _, voter := range p.groups[group] {
+		p.Wipe(voter.Data)
+	}
+	p.start(group)
+	p.Await("a plan is confirmed", func() error { return p.Recover(group) })
+	p.AwaitReady(p.groups[group]...)
+}
+
+func (p *markedFleet) resize(groups int) {
+	p.t.Helper()
+	if groups > len(p.groups) {
+		p.groups = append(p.groups, p.Enlarge(groups)...)
+	}
+	p.MustRun("resize", "--groups", strconv.Itoa(groups), "--linger", "0s")
+	p.Reload()
+	for _, retired := range p.groups[groups:] {
+		rig.Kill(retired...)
+		for _, voter := range retired {
+			p.Wipe(voter.Data)
+		}
+	}
+	p.groups = p.groups[:groups]
+}
+
+func TestTheClientNoticesARestoreAfterAMove(t *testing.T) {
+	p := newMarkedFleet(t)
+	lister := p.dial()
+	operator := &site{Fleet: p.Fleet, t: t}
+	folder := operator.backUp()
+	p.create("new")
+	_, err := client.Bytes(lister).Create(t.Context(), p.key("listed"), "smf", nil)
+	must(t, err)
+	p.move(1)
+	operator.restore(folder)
+
+	p.expectGet("new", client.ErrLost)
+	p.expectGet("new", client.ErrNotFound)
+	for _, err = range lister.List(t.Context(), client.Filter{}) {
+	}
+	if !errors.Is(err, client.ErrLost) {
+		t.Errorf("a listing ended in %v", err)
+	}
+}
+
+func TestTheClientNoticesWhatTheTargetOfAMoveLoses(t *testing.T) {
+	p := newMarkedFleet(t)
+	p.create("new")
+	p.move(1)
+	p.expectGet("new", nil)
+	p.loseDisks(1)
+	p.expectGet("new", client.ErrLost)
+	p.expectGet("new", client.ErrNotFound)
+}
+
+// Group 0 stays in its era, and the client keeps its connection to it.
+func TestTheClientNoticesAHashSlotThatComesBackEmpty(t *testing.T) {
+	p := newMarkedFleet(t)
+	p.create("new")
+	p.move(1)
+	p.loseDisks(1)
+	p.move(0)
+	p.expectGet("new", client.ErrLost)
+	p.expectGet("new", client.ErrNotFound)
+}
+
+func TestTheClientNoticesWhatAGroupLostBeforeItWasRetired(t *testing.T) {
+	p := newMarkedFleet(t)
+	p.move(1)
+	p.create("new")
+	p.loseDisks(1)
+	p.resize(1)
+	p.expectGet("new", client.ErrLost)
+	p.expectGet("new", client.ErrNotFound)
+}
+
+func TestTheClientRaisesNoAlarmOverWritesThatHaveMovedToSafety(t *testing.T) {
+	p := newMarkedFleet(t)
+	p.create("before the source lost its disks")
+	p.move(1)
+	p.loseDisks(0)
+	p.expectGet("before the source lost its disks", nil)
+
+	p.create("before its group was formed afresh")
+	p.resize(1)
+	p.resize(2)
+	p.move(1)
+	p.expectGet("before its group was formed afresh", nil)
+	if losses := p.client.Stats().Losses; losses != 0 {
+		t.Errorf("the client has counted %d losses", losses)
+	}
+}
