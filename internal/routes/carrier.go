@@ -18,14 +18,14 @@ const carriedFormat = 77
 // Carry sends a payload to one slot of a group: to where the map has it, and to its home
 // address too, since after an outage either may be stale. It never waits for the network.
 func (g *Gossip) Carry(ctx context.Context, group, slot int, home string, payload []byte) {
-	datagram := [][]byte{g.seal(payload)}
+	datagram := [][]byte{g.withMAC(payload)}
 	g.sender.send(ctx, home, datagram)
 	if m := g.Map(); group < m.Groups() && m.Route(group).Members[slot] != home {
 		g.sender.send(ctx, m.Route(group).Members[slot], datagram)
 	}
 }
 
-func (g *Gossip) seal(payload []byte) []byte {
+func (g *Gossip) withMAC(payload []byte) []byte {
 	body := append([]byte{carriedFormat}, payload...)
 	mac := hmac.New(sha256.New, g.node.Key)
 	mac.Write(body)
@@ -37,9 +37,9 @@ func (g *Gossip) deliver(from netip.AddrPort, datagram []byte) bool {
 	if len(datagram) <= macSize || datagram[0] != carriedFormat {
 		return false
 	}
-	if payload := datagram[1 : len(datagram)-macSize]; g.node.Carried != nil && hmac.Equal(datagram, g.seal(payload)) {
+	if payload := datagram[1 : len(datagram)-macSize]; g.node.Carried != nil && hmac.Equal(datagram, g.withMAC(payload)) {
 		for _, answer := range g.node.Carried(payload) {
-			g.sender.sendTo(from, [][]byte{g.seal(answer)})
+			g.sender.sendTo(from, [][]byte{g.withMAC(answer)})
 		}
 	}
 	return true

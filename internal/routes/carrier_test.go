@@ -14,9 +14,9 @@ func TestOnlyAuthenticPayloadsAreDelivered(t *testing.T) {
 		}}}}
 	}
 	g := withKey("ours")
-	altered := g.seal([]byte("altered"))
+	altered := g.withMAC([]byte("altered"))
 	altered[1]++
-	for _, datagram := range [][]byte{withKey("theirs").seal([]byte("foreign")), altered, {carriedFormat}, {}, g.seal([]byte("genuine"))} {
+	for _, datagram := range [][]byte{withKey("theirs").withMAC([]byte("foreign")), altered, {carriedFormat}, {}, g.withMAC([]byte("genuine"))} {
 		g.deliver(netip.AddrPort{}, datagram)
 	}
 	if len(delivered) != 1 || delivered[0] != "genuine" {

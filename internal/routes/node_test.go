@@ -160,7 +160,7 @@ func TestRumoursFollowAVoterThatHasMoved(t *testing.T) {
 func TestFiveMovedProcessesFindEachOther(t *testing.T) {
 	for _, groups := range []int{2, 3, 40} {
 		f := newFakeFleet(groups)
-		f.stop(f.defaults[0].Members[0]) // one of the hosts
+		f.stop(f.defaults[0].Members[0]) // one of its rendezvous
 		var five []*fakeVoter
 		for slot := range slots {
 			five = append(five, f.move(groups-1, slot))

@@ -7,9 +7,9 @@ import (
 
 // A route is published by a group that has a leader. One whose processes have
 // all moved has none, and no process knows where another is. So each tells the
-// same few voters, its group's hosts, where it is, and asks who else has called.
+// same few voters, its group's rendezvous, where it is, and asks who else has done so.
 const (
-	hosts = 2 * slots // the voters of the next two groups
+	rendezvousSize = 2 * slots // the voters of the next two groups
 
 	maxVisitors = 32
 	visitorLife = 6 * maxRepairGap
@@ -35,7 +35,7 @@ func (n *node) seek(now time.Duration, seeking bool) {
 func (n *node) moved() bool { return n.Addr != n.Defaults[n.Group].Members[n.Slot] }
 
 // shouldVisit holds back a process that the others can find in fleet.toml, so
-// that a whole fleet that is starting does not call on all its hosts at once.
+// that a whole fleet that is starting does not contact every rendezvous at once.
 func (n *node) shouldVisit() bool {
 	return n.seeking && (n.moved() || n.repairGap == maxRepairGap)
 }
@@ -43,35 +43,35 @@ func (n *node) shouldVisit() bool {
 func (n *node) visit() envelope {
 	voters := n.voters()
 	var to []int
-	for i := range min(hosts, voters) {
+	for i := range min(rendezvousSize, voters) {
 		to = append(to, (slots*(n.Group+1)+i)%voters)
 	}
 	return envelope{to: n.addrsOf(to...), message: message{seeking: []groupAddr{{n.Group, n.Addr}}}}
 }
 
-// introduce notes a visitor, and returns the other places where its group has
+// introduce records a visitor, and returns the other places where its group has
 // been seen, leaving out those in fleet.toml.
-func (n *node) introduce(now time.Duration, caller groupAddr) []groupAddr {
+func (n *node) introduce(now time.Duration, sender groupAddr) []groupAddr {
 	n.visitors = slices.DeleteFunc(n.visitors, func(v visitor) bool {
-		return v.groupAddr == caller || now-v.heard > visitorLife
+		return v.groupAddr == sender || now-v.heard > visitorLife
 	})
 	if len(n.visitors) == maxVisitors {
 		n.visitors = slices.Delete(n.visitors, 0, 1)
 	}
-	n.visitors = append(n.visitors, visitor{caller, now})
+	n.visitors = append(n.visitors, visitor{sender, now})
 
 	var seen []groupAddr
 	mention := func(a groupAddr) {
-		known := a == caller || slices.Contains(seen, a) || slices.Contains(n.Defaults[a.group].Members[:], a.addr)
-		if a.group == caller.group && a.addr != "" && !known {
+		known := a == sender || slices.Contains(seen, a) || slices.Contains(n.Defaults[a.group].Members[:], a.addr)
+		if a.group == sender.group && a.addr != "" && !known {
 			seen = append(seen, a)
 		}
 	}
 	for _, v := range n.visitors {
 		mention(v.groupAddr)
 	}
-	for _, addr := range n.current.listed[caller.group].Members {
-		mention(groupAddr{caller.group, addr})
+	for _, addr := range n.current.listed[sender.group].Members {
+		mention(groupAddr{sender.group, addr})
 	}
 	return seen
 }

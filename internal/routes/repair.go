@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"slices"
 	"time"
+
+	"example.com/muster/internal/binfmt"
 )
 
 const (
@@ -20,7 +22,7 @@ const (
 	buckets = 128
 )
 
-// A digest sums up a map, with the groups dealt into buckets in turn.
+// A digest sums up a map, with the groups assigned to buckets in turn.
 type digest struct {
 	isAnswer bool // and so must not be answered with another
 	sums     [buckets]uint32
@@ -37,9 +39,7 @@ func checksum(group int, r *Route) uint32 {
 
 // appendWhole appends all that a route says.
 func appendWhole(b []byte, group int, r *Route) []byte {
-	for _, v := range [...]uint64{uint64(group), r.Stamp.Era, r.Stamp.Term, r.Stamp.Roster, uint64(r.Leader)} {
-		b = binary.AppendUvarint(b, v)
-	}
+	b = binfmt.AppendNumbers(b, uint64(group), r.Stamp.Era, r.Stamp.Term, r.Stamp.Roster, uint64(r.Leader))
 	for _, addr := range r.Members {
 		b = appendAddr(b, addr)
 	}

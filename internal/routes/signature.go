@@ -29,6 +29,10 @@ type signature [ed25519.SignatureSize]byte
 
 func signedText(r groupRoute) []byte { return appendWhole([]byte("muster route: "), r.group, r.Route) }
 
+func (r groupRoute) signedWith(key ed25519.PublicKey) bool {
+	return ed25519.Verify(key, signedText(r), r.signature[:])
+}
+
 // sign signs the routes that this voter has made itself. The others came signed.
 func (c *Config) sign(m message) message {
 	for i, r := range m.routes {
@@ -62,7 +66,7 @@ func (r *Route) checked() *Route {
 	for ; r.deferred != nil; r = r.deferred.previous {
 		d := r.deferred
 		if d.verdict.Load() == unchecked {
-			if ed25519.Verify(d.key, signedText(groupRoute{d.group, r}), r.signature[:]) {
+			if (groupRoute{d.group, r}).signedWith(d.key) {
 				d.verdict.Store(genuine)
 			} else {
 				d.alarm.Store(true)
@@ -85,8 +89,8 @@ func (r *Route) verified() *Route {
 	return r
 }
 
-// restsOn reports whether old is r, is beneath it, or is outdated by the checked route at the bottom. Repair
-// brings many such routes during a wave of elections, and no forgery above them could be hiding them.
+// restsOn reports whether old is r, is one of the routes on which r rests, or is outdated by the checked route
+// at the bottom. Then r need not be checked to dismiss old. Repair brings many such routes during a wave of elections.
 func (r *Route) restsOn(old *Route) bool {
 	for ; r.deferred != nil; r = r.deferred.previous {
 		if r.signature == old.signature && r.Stamp == old.Stamp && r.samePlaces(old) {
@@ -102,30 +106,40 @@ func (n *node) screen(m *message, current *Map, mayDefer bool) (sawForgery bool)
 	m.routes = slices.DeleteFunc(m.routes, func(r groupRoute) bool {
 		listed := current.listed[r.group]
 		if !r.supersedes(listed) && !listed.restsOn(r.Route) {
-			listed = listed.checked()
+			listed = listed.checked() // a forgery must not hide r
 		}
-		if !r.supersedes(listed) {
+		switch {
+		case !r.supersedes(listed):
+			return true
+		case mayDefer && n.deferCheck(r, listed):
+			return false
+		case !r.signedWith(n.GroupKeys[r.group]):
+			n.alarm.Store(true)
+			sawForgery = true
 			return true
 		}
-		if listed.deferred != nil && listed.deferred.verdict.Load() == genuine {
-			listed = listed.verified()
-		}
-		r.deferred = &deferredCheck{group: r.group, key: n.GroupKeys[r.group], previous: listed, depth: 1, alarm: &n.alarm}
-		if listed.deferred != nil {
-			r.deferred.depth += listed.deferred.depth
-		}
-		isElection := r.Members == listed.Members && r.Claims == listed.Claims && r.deed == listed.deed && r.signature != signature{}
-		if mayDefer && isElection && r.group != n.Group && r.deferred.depth <= maxUnchecked {
-			r.unproven = listed.unproven
-			return false
-		}
-		r.deferred.previous = new(Route) // so that nothing else is checked
-		isForged := r.checked() != r.Route
-		r.deferred, sawForgery = nil, sawForgery || isForged
-		r.unproven = !isForged && n.lacksDeed(r, current.Keyspace)
-		return isForged
+		r.unproven = n.lacksDeed(r, current.Keyspace)
+		return false
 	})
 	return sawForgery
+}
+
+// deferCheck lets a route rest unchecked on the listed one, if its only news is an election in another group.
+func (n *node) deferCheck(r groupRoute, listed *Route) bool {
+	if listed.deferred != nil && listed.deferred.verdict.Load() == genuine {
+		listed = listed.verified()
+	}
+	depth := 1
+	if listed.deferred != nil {
+		depth += listed.deferred.depth
+	}
+	isElection := r.Members == listed.Members && r.Claims == listed.Claims && r.deed == listed.deed && r.signature != signature{}
+	if !isElection || r.group == n.Group || depth > maxUnchecked {
+		return false
+	}
+	r.deferred = &deferredCheck{group: r.group, key: n.GroupKeys[r.group], previous: listed, depth: depth, alarm: &n.alarm}
+	r.unproven = listed.unproven
+	return true
 }
 
 // mayDefer is false for a leader. Clients ask leaders for the whole map, and checking 400 routes then would hold up its writes.
