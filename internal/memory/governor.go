@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -45,7 +46,7 @@ type Governor struct {
 
 // NewGovernor returns a governor for this process.
 func NewGovernor(b Budget, log *slog.Logger) *Governor {
-	g := &Governor{total: b.Total, log: log, resident: anonymousMemory()}
+	g := &Governor{total: b.Total, log: log, resident: Private}
 	g.limitHeap(g.share(collectPercent))
 	return g
 }
@@ -108,15 +109,18 @@ func goMemory() (held, live int64) {
 	return held, held - value(2) - value(3) + value(4)
 }
 
-// anonymousMemory returns a function that gives the process's resident memory, less the
-// pages of files, which the kernel can take back. It gives zero if /proc cannot be read.
-func anonymousMemory() func() int64 {
-	statm, _ := os.Open("/proc/self/statm") // reading a nil file fails too
-	buf := make([]byte, 128)
-	return func() int64 {
-		n, _ := statm.ReadAt(buf, 0)
-		var size, resident, files int64
-		fmt.Sscan(string(buf[:n]), &size, &resident, &files)
-		return (resident - files) * int64(os.Getpagesize())
-	}
+// statm stays open, since a governor reads it many times a second. It is nil if there is none.
+var statm = sync.OnceValue(func() *os.File {
+	file, _ := os.Open("/proc/self/statm")
+	return file
+})
+
+// Private returns the process's resident memory, less the pages of files, which the kernel
+// can take back and a machine's voters share. It returns zero if /proc cannot be read.
+func Private() int64 {
+	var buf [128]byte
+	n, _ := statm().ReadAt(buf[:], 0) // reading a nil file fails too
+	var size, resident, files int64
+	fmt.Sscan(string(buf[:n]), &size, &resident, &files)
+	return (resident - files) * int64(os.Getpagesize())
 }

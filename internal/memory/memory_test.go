@@ -30,7 +30,7 @@ func TestTheGovernorSeesMemoryOutsideTheHeap(t *testing.T) {
 	defer debug.SetMemoryLimit(debug.SetMemoryLimit(-1))
 	t.Setenv("GOMEMLIMIT", "")
 	const size = 256 << 20
-	g := NewGovernor(Budget{Total: anonymousMemory()() + size}, slog.New(slog.DiscardHandler))
+	g := NewGovernor(Budget{Total: Private() + size}, slog.New(slog.DiscardHandler))
 	region, err := offheap.Map(size)
 	if err != nil {
 		t.Fatal(err)

@@ -1,29 +1,20 @@
 package server
 
 import (
-	"fmt"
-	"os"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
 
 	"example.com/muster/internal/adminapi"
+	"example.com/muster/internal/memory"
 )
 
 // usage returns what the process takes of its machine. It never waits for the disk.
 func (s *server) usage() adminapi.Usage {
-	u := adminapi.Usage{Memory: privateMemory(), CPUSeconds: cpuTime().Seconds()}
+	u := adminapi.Usage{Memory: memory.Private(), CPUSeconds: cpuTime().Seconds()}
 	u.DiskFree, u.DiskSize = s.disk.read(s.cfg.Data)
 	return u
-}
-
-// privateMemory leaves out the binary, which all the voters on a machine share.
-func privateMemory() int64 {
-	statm, _ := os.ReadFile("/proc/self/statm")
-	var size, resident, shared int64
-	fmt.Sscan(string(statm), &size, &resident, &shared)
-	return (resident - shared) * int64(os.Getpagesize())
 }
 
 func cpuTime() time.Duration {
