@@ -53,11 +53,8 @@ func (c *Conn) leader(call *resp.Call) {
 		}
 		q.until = s.cfg.Backend.Now() + time.Duration(call.Integer("WAIT", 1, maxLeaderWait.Milliseconds()))*time.Millisecond
 	}
-	if call.More() {
-		call.Misuse("unexpected " + resp.Quote(call.Word()))
-	}
 	switch route := m.Route(q.group); {
-	case call.Failure != "":
+	case !call.Ended():
 	case q.until == 0 || route.LeaderAddr() != q.unless || c.awaitsLeader:
 		q.appendRoute(s, c.reply(), route)
 	default:

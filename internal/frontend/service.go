@@ -24,7 +24,7 @@ type Backend interface {
 	Leads() bool
 	// RecordBytes is [session.Store.RecordBytes].
 	RecordBytes(key []byte) int
-	// Ownership is [voter.Voter.Ownership].
+	// Ownership is [session.Store.Ownership].
 	Ownership() *keyspace.Ownership
 	StoreBytes() int64
 	// ReplyBytes is the part of StoreBytes that is remembered replies.

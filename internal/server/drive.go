@@ -119,8 +119,8 @@ func (in inputs) Located(p roster.Process, atName, atBound roster.Presence) {
 func (in inputs) Disconnected(boot roster.BootKey) { in.voter.Disconnected(in.Now(), boot) }
 func (in inputs) Submit(r *voter.Request)          { in.voter.Submit(in.Now(), r) }
 func (in inputs) Leads() bool                      { return in.voter.Leads() }
-func (in inputs) RecordBytes(key []byte) int       { return in.voter.RecordBytes(key) }
-func (in inputs) Ownership() *keyspace.Ownership   { return in.voter.Ownership() }
-func (in inputs) StoreBytes() int64                { return in.voter.StoreBytes() }
-func (in inputs) ReplyBytes() int64                { return in.voter.ReplyBytes() }
+func (in inputs) RecordBytes(key []byte) int       { return in.voter.Sessions().RecordBytes(key) }
+func (in inputs) Ownership() *keyspace.Ownership   { return in.voter.Sessions().Ownership() }
+func (in inputs) StoreBytes() int64                { return in.voter.Sessions().Memory() }
+func (in inputs) ReplyBytes() int64                { return in.voter.Sessions().ReplyMemory() }
 func (in inputs) Now() time.Duration               { return in.loop.Now() }

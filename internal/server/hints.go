@@ -66,7 +66,7 @@ func (s *server) announce() {
 	if r == nil {
 		return
 	}
-	if o := s.voter.Ownership(); o != s.holdings.ownership {
+	if o := s.voter.Sessions().Ownership(); o != s.holdings.ownership {
 		s.holdings = holdings{ownership: o}
 		if o != nil {
 			s.holdings.route.StateOwnership(o)

@@ -61,7 +61,7 @@ func (s *server) move(w http.ResponseWriter, r *http.Request) {
 // mustOutwaitReplies reports whether a move that is not frozen yet would have a needlessly large parcel.
 func (s *server) mustOutwaitReplies(ctx context.Context, m *keyspace.Move) bool {
 	wait, _ := ask(ctx, s, commandTimeout, func(answer func(bool, error)) {
-		store, o := s.voter.LeaderSessions(), s.voter.Ownership()
+		store, o := s.voter.LeaderSessions(), s.voter.Sessions().Ownership()
 		answer(store != nil && store.RepliesLackHashSlots() && (o == nil || o.Serves(m.HashSlots[0].First)), nil)
 	})
 	return wait
@@ -112,7 +112,7 @@ func (s *server) awaitDrop(ctx context.Context, m *keyspace.Move) adminapi.MoveP
 	for deadline := time.Now().Add(dropWait); ; time.Sleep(dropPoll) {
 		progress, err := ask(ctx, s, dropWait, func(answer func(adminapi.MoveProgress, error)) {
 			progress := adminapi.MoveProgress{Stage: keyspace.Frozen, Reason: s.whyUndelivered(m)}
-			if o := s.voter.Ownership(); o != nil && o.HasDropped(m) {
+			if o := s.voter.Sessions().Ownership(); o != nil && o.HasDropped(m) {
 				progress = adminapi.MoveProgress{Stage: keyspace.Dropped}
 			}
 			answer(progress, nil)

@@ -31,7 +31,7 @@ type view struct {
 // look takes a view. It runs on the loop.
 func (s *server) look() *view {
 	v := &view{voter: s.voter.Counters(), clients: s.clients.Stats(), peers: s.peers.Stats(), timings: s.timings.clone()}
-	v.storeBytes, v.storeLimit = s.voter.StoreBytes(), s.budget.Store
+	v.storeBytes, v.storeLimit = s.voter.Sessions().Memory(), s.budget.Store
 	v.status = adminapi.Status{
 		Status: s.voter.Status(), Fleet: s.cfg.Fleet.Name, PID: os.Getpid(),
 		Build: build.Version(), FeatureLevel: cmp.Or(s.cfg.FeatureLevel, session.NewestLevel),

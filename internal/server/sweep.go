@@ -20,7 +20,7 @@ func (s *server) sweep(ctx context.Context) {
 			reservations := make(chan int, 1)
 			s.loop.Post(func() {
 				if s.voter.Leads() {
-					reservations <- s.voter.Reservations()
+					reservations <- s.voter.Sessions().Reservations()
 				}
 				close(reservations)
 			})

@@ -8,7 +8,6 @@ import (
 	"example.com/muster/internal/roster"
 	"example.com/muster/internal/storage/memfs"
 	"example.com/muster/internal/voter"
-	"example.com/muster/internal/voter/evidence"
 )
 
 // adversary injects the faults of a random run. Each seed gives it a different mix,
@@ -216,80 +215,6 @@ func (m *adversary) maintain() {
 			m.recover(p)
 		}
 	}
-}
-
-// carry loses, repeats, delays or falsifies a packet.
-func (m *adversary) carry(p Packet) {
-	late, isRaft := m.late, false
-	switch body := p.Body.(type) {
-	case *voter.Raft:
-		isRaft = true
-	case *voter.Prepare, *voter.Report, *voter.BeginEra, *voter.Chunk, *voter.Ruling, *voter.Rejected, *voter.RosterReply, *voter.PromiseNotice:
-		late += m.lateCall
-	case *voter.Claim:
-		claim := *body
-		m.forgeSeals(p.From.Slot, &claim.Storage)
-		p.Body = &claim
-	case *voter.Answer:
-		answer := *body
-		m.forgeSeals(p.From.Slot, &answer.Storage)
-		p.Body = &answer
-	}
-	if m.rng.chance(m.loss) || isRaft && m.now < m.blackoutUntil {
-		m.tally["network: lost"]++
-		return
-	}
-	delay := m.latency()
-	if m.rng.chance(late) {
-		m.tally["network: late"]++
-		delay += m.rng.span(20*ms, 500*ms, 4*second)
-	}
-	m.After(delay, p.deliver)
-	if m.rng.chance(m.repeat) {
-		m.tally["network: repeated"]++
-		again := p
-		again.Message = m.overWire(p.Message)
-		again.Message.From = p.Message.From
-		m.After(m.rng.span(ms, 100*ms, 4*second), again.deliver)
-	}
-}
-
-// forgeSeals makes storage look current, or empty, whatever it is.
-func (m *adversary) forgeSeals(slot int, h *evidence.Summary) {
-	if len(h.Seals) == 0 || !m.lie("lie: seals") {
-		return
-	}
-	if m.rng.chance(0.7) {
-		h.Seals, h.Damage = append(slices.Clip(h.Seals), m.Roster().Seats[slot].Voter.Seal), ""
-	} else {
-		h.Seals, h.Seated, h.Foreign = nil, false, false
-	}
-}
-
-func (m *adversary) lie(what string) bool {
-	lie := m.rng.chance(m.lies)
-	if lie {
-		m.tally[what]++
-	}
-	return lie
-}
-
-// startSoon starts a process after a while, perhaps with timers that are wrong.
-func (m *adversary) startSoon(at Place) *Process {
-	p := m.launch(at)
-	if m.lie("lie: timers") {
-		t := &p.Timing
-		for _, d := range []*time.Duration{
-			&t.Election, &t.BusyElection, &t.Slow, &t.Avoid, &t.Stagger, &t.Idle, &t.Settle, &t.Hold, &t.Round, &t.Retention,
-			&t.Silent, &t.SilentForRebuild, &t.Learner, &t.Survey, &t.Promise, &t.Deadlock,
-		} {
-			*d = pick(m.rng, *d, *d, *d/20, *d*10)
-		}
-		t.Silent, t.Deadlock = pick(m.rng, 0, t.Silent), pick(m.rng, 0, t.Deadlock)
-		p.clock.slow = pick[time.Duration](m.rng, 1, 1, 3)
-	}
-	m.After(m.rng.span(10*ms, 10*ms, 300*ms, 300*ms, 2*second, 6*second), p.boot)
-	return p
 }
 
 // newPod returns a place for a copy or a successor of p.

@@ -70,8 +70,8 @@ func (f *Fleet) spreadHints() {
 }
 
 func (f *Fleet) hear(p *Process) {
-	if p.up() && p.voter.Ownership() != nil {
-		f.hints = f.hints.With(p.voter.Ownership().Claims()...)
+	if p.up() && p.voter.Sessions().Ownership() != nil {
+		f.hints = f.hints.With(p.voter.Sessions().Ownership().Claims()...)
 	}
 }
 
@@ -94,7 +94,7 @@ func (f *Fleet) leaderOrAny(w *World) *Process {
 // misrouted is the front end of a group that has never heard of a move. Its store would serve any key.
 func (f *Fleet) misrouted(p *Process, op *session.Op) bool {
 	first := keyspace.Even(f.hints.FirstGroups())
-	return isKeyed(op) && p.voter.Ownership() == nil && first.OwnerOfKey(op.Key) != p.world.group
+	return isKeyed(op) && p.voter.Sessions().Ownership() == nil && first.OwnerOfKey(op.Key) != p.world.group
 }
 
 func isKeyed(op *session.Op) bool {
@@ -109,7 +109,7 @@ func (f *Fleet) watchOwner(p *Process, op *session.Op) func() {
 	floor := f.served[hashSlot]
 	return func() {
 		now := keyspace.Range{Group: p.world.group}
-		if o := p.voter.Ownership(); o != nil {
+		if o := p.voter.Sessions().Ownership(); o != nil {
 			now.Epoch = o.Map.Epoch(hashSlot)
 		}
 		latest, known := f.served[hashSlot]
@@ -213,7 +213,7 @@ func (f *Fleet) Settle() {
 				return false
 			}
 			f.hear(leader)
-			o := leader.voter.Ownership()
+			o := leader.voter.Sessions().Ownership()
 			return o == nil && f.ledger.Finished.Digest(w.group) == keyspace.Unmoved ||
 				o != nil && slices.Equal(o.Claims(), f.ledger.Finished.RangesOf(w.group))
 		})

@@ -69,7 +69,7 @@ func (w *World) stateBytes() (most int64) {
 	most = w.clients.ballast // which may be only in logs, and in the memory of voters that have stopped
 	for _, p := range w.processes {
 		if p.up() && !p.inTurn {
-			most = max(most, p.voter.StoreBytes())
+			most = max(most, p.voter.Sessions().Memory())
 		}
 		for _, file := range p.Dir.Files() {
 			if strings.HasSuffix(file, ".snapshot") {

@@ -40,7 +40,7 @@ func bulky(w *World) (a, b, c, d, e *Process, size int64) {
 		restart(p)
 		seated(w, *p)
 	}
-	return a, b, c, d, e, a.voter.StoreBytes()
+	return a, b, c, d, e, a.voter.Sessions().Memory()
 }
 
 func TestANearlyFullDiskRejoinsOnceThereIsRoomForOneCopy(t *testing.T) {
@@ -174,18 +174,23 @@ func TestCopiesInASlowDirectoryDoNotTakeTheSlotInTurn(t *testing.T) {
 	})
 }
 
+// missEveryFile holds a reader up before each snapshot that it opens, in steps,
+// until the live voter has renamed or deleted that file.
+func missEveryFile(w *World, reader *Process, dir *Directory, step time.Duration) {
+	reader.drive.before = func(op memfs.Op, path string) {
+		for (Slowness{Log: 1}).of(op, path) > 0 && slices.Contains(dir.Files(), path) && !reader.dead {
+			w.sleep(step)
+		}
+	}
+}
+
 func TestASlowReaderInALiveVotersDirectoryIsRefused(t *testing.T) {
 	scenario(t, func(w *World) {
 		w.Limits.Checkpoint = 1
 		_, b, _, _, _ := w.Form()
 		w.StartLoad(100 * ms) // so that all of the reader's attempts fit in the time allowed
 		twin := b.Twin(b.Dir)
-		// The voter renames the snapshot each time that the reader is about to open it.
-		twin.drive.before = func(op memfs.Op, path string) {
-			for (Slowness{Log: 1}).of(op, path) > 0 && slices.Contains(b.Dir.Files(), path) && !twin.dead {
-				w.sleep(100 * ms)
-			}
-		}
+		missEveryFile(w, twin, b.Dir, 100*ms)
 		w.Await("it is refused", twin.Is(voter.Refused))
 		boot := twin.self.Boot
 		for nonce := range uint64(12) { // since it ignores surveys that come soon after a scan
@@ -203,11 +208,7 @@ func TestASlowReaderInALiveVotersDirectoryHasTimeToBeRefused(t *testing.T) {
 		_, b, _, _, _ := w.Form()
 		w.StartLoad(100 * ms)
 		twin := b.Twin(b.Dir)
-		twin.drive.before = func(op memfs.Op, path string) {
-			for (Slowness{Log: 1}).of(op, path) > 0 && slices.Contains(b.Dir.Files(), path) && !twin.dead {
-				w.sleep(100 * ms)
-			}
-		}
+		missEveryFile(w, twin, b.Dir, 100*ms)
 		rulings := w.Catch(is[voter.Ruling])
 		w.Await("it surveys", func() bool { return twin.voter.Counters().Surveys > 0 })
 		w.Run(ms)

@@ -1,11 +1,9 @@
 package sim
 
 import (
-	"slices"
 	"testing"
 	"time"
 
-	"example.com/muster/internal/storage/memfs"
 	"example.com/muster/internal/voter"
 	"example.com/muster/internal/voter/evidence"
 )
@@ -60,11 +58,7 @@ func TestASlowReaderGivesUpOnADirectoryThatKeepsChanging(t *testing.T) {
 		_, b, _, _, _ := w.Form()
 		w.StartLoad(second)
 		twin := b.Twin(b.Dir)
-		twin.drive.before = func(op memfs.Op, path string) {
-			for (Slowness{Log: 1}).of(op, path) > 0 && slices.Contains(b.Dir.Files(), path) && !twin.dead {
-				w.sleep(5 * second)
-			}
-		}
+		missEveryFile(w, twin, b.Dir, 5*second)
 		w.Await("it is refused", twin.Is(voter.Refused))
 		twin.Kill()
 	})

@@ -10,37 +10,29 @@ import (
 	"example.com/muster/internal/roster"
 	"example.com/muster/internal/storage"
 	"example.com/muster/internal/voter/evidence"
-	"example.com/muster/internal/voter/flow"
 )
 
 // A coordinator restarts a group that has lost its majority. Every process has
-// one. While it hears of no leader it repeats these steps, more slowly each time:
+// one. While it hears of no leader it repeats these steps, more slowly each time (backoff.go):
 //
 //  1. Survey: ask everyone what they hold, probe those who are silent (survey.go), and ask the holders (markcheck.go).
 //  2. Weigh the answers (package evidence).
 //  3. Leave the group to elect a leader, or latch, or run a roll call (rollcall.go).
 type coordinator struct {
 	*env
+	backoff
 	// At most one of these is set.
 	survey   *survey
 	rollCall *rollCall
 
-	deaths    deaths
-	marks     markCheck
-	diskTimes flow.DiskTimes // since the last leader
+	deaths deaths
+	marks  markCheck
 
 	leaderAt time.Duration // when this process last heard from a leader, or was one
 	next     time.Duration // when the next survey may begin
 	// finding is what the last conclusive survey found. Only a leader or another
 	// survey changes it: no timeout does, and a restart finds it again.
 	finding finding
-
-	// These count since the last leader. They lengthen the timeouts, since a large
-	// log or a crowded machine may be why the attempts have failed.
-	surveys, lateSurveys, failedRollCalls int
-	// expired is set from when a survey times out until a late answer is counted.
-	expired    bool
-	failedTerm uint64 // of the last roll call counted in failedRollCalls
 }
 
 // A finding is the state that a survey has shown the group to be in, if any.
@@ -56,8 +48,6 @@ var errBusy = errors.New("this process is in the middle of a roll call or a rest
 
 func (c *coordinator) latched() bool { return c.finding.state == RecoveryRequired }
 
-func (c *coordinator) groupSlack() time.Duration { return c.diskTimes.GroupSlack(&c.disk) }
-
 func (c *coordinator) surveyAt(t time.Duration) { c.next = t }
 
 // sawLeader records that the group is working. Its leader may now be silent for the time given.
@@ -67,7 +57,7 @@ func (c *coordinator) sawLeader(silence time.Duration) {
 	}
 	c.leaderAt, c.finding = c.now, finding{}
 	c.marks.endOutage()
-	c.surveys, c.lateSurveys, c.failedRollCalls, c.diskTimes = 0, 0, 0, flow.DiskTimes{}
+	c.backoff.reset()
 	c.surveyAt(c.now + c.timing.Survey + silence)
 }
 
@@ -107,9 +97,8 @@ func (c *coordinator) receiveAnswer(from roster.Process, a *Answer) {
 		}
 	case s != nil && s.nonce == a.Nonce:
 		c.receiveSurveyAnswer(s, from, a)
-	case c.expired: // it may be several surveys late
-		c.lateSurveys++
-		c.expired = false
+	default:
+		c.answeredLate()
 	}
 }
 
@@ -122,14 +111,13 @@ func (c *coordinator) abandon() {
 	}
 	c.survey, c.rollCall = nil, nil
 	c.marks.endSurvey()
-	rest := c.disk.Backoff(c.timing.Survey/2, c.surveys, 3) + c.jitter(c.disk.Backoff(c.timing.Survey, c.surveys, 2))
-	c.surveyAt(max(c.next, c.now+rest))
+	c.surveyAt(max(c.next, c.now+c.surveyGap()))
 	c.again()
 }
 
 func (c *coordinator) beginSurvey() {
 	c.surveys++
-	c.survey = newSurvey(c.env, flow.Doubled(c.timing.Survey, c.lateSurveys)+c.disk.Slack(), &c.marks)
+	c.survey = newSurvey(c.env, c.surveyTimeout(), &c.marks)
 }
 
 const (
@@ -159,12 +147,12 @@ func (c *coordinator) driveSurvey(s *survey) {
 		c.abandon() // a leader has appeared while it waited
 	case c.marks.waiting():
 		if c.due(c.marks.waitUntil) {
-			c.conclude(s.weigh(c.groupSlack()))
+			c.conclude(c.weigh())
 		}
 	case s.probeAll && s.timedOut(c.groupSlack()):
 		c.expired = true
 		c.deaths.recall(s.Probed)
-		c.conclude(s.weigh(c.groupSlack()))
+		c.conclude(c.weigh())
 	case !s.probeAll && c.due((s.beganAt+s.deadline)/2):
 		s.probeAll = true
 		c.advance(s)
@@ -192,7 +180,7 @@ func (c *coordinator) receiveSurveyAnswer(s *survey, from roster.Process, a *Ans
 
 func (c *coordinator) holderReplied(reply marks.Message) {
 	if c.marks.receive(reply); c.marks.waiting() {
-		c.conclude(c.survey.weigh(c.groupSlack()))
+		c.conclude(c.weigh())
 	}
 }
 
@@ -212,9 +200,11 @@ func (c *coordinator) probed(p roster.Process, found roster.Presence) {
 	}
 }
 
+func (c *coordinator) weigh() evidence.Verdict { return c.survey.weigh(c.groupSlack()) }
+
 // advance probes whoever is unaccounted for, and concludes early if nothing more could change the verdict.
 func (c *coordinator) advance(s *survey) {
-	verdict := s.weigh(c.groupSlack())
+	verdict := c.weigh()
 	s.probe(&verdict)
 	if verdict.Complete() && len(verdict.Unaccounted) == 0 && (len(verdict.Doubts) == 0 || verdict.Blank) {
 		c.conclude(verdict)
@@ -305,19 +295,6 @@ func (c *coordinator) recoverCommand() string {
 
 func (c *coordinator) beginRollCall(ballot evidence.Ballot, logs [roster.Slots]storage.Position, order *Order) {
 	c.rollCall = newRollCall(c.env, ballot, logs, order)
-}
-
-// rollCallFailed counts a roll call once, though this process may have both run it and promised to it.
-func (c *coordinator) rollCallFailed(term uint64) {
-	if term != c.failedTerm {
-		c.failedRollCalls, c.failedTerm = c.failedRollCalls+1, term
-	}
-}
-
-// roundTimeout is how long each round of a roll call may take. It allows for
-// late surveys too, since each round has the same logs read again.
-func (c *coordinator) roundTimeout() time.Duration {
-	return flow.Doubled(c.timing.Promise, max(c.failedRollCalls, c.lateSurveys)-1) + c.disk.Slack() + c.groupSlack()
 }
 
 // outranks reports whether this process is itself running a roll call with a higher term.

@@ -47,14 +47,14 @@ type (
 		Turn int
 	}
 
-	// Hello is sent so that the receiver's gate judges the sender: by a node
-	// without a leader, and by a leader to processes outside its roster. A follower also sends one
-	// when its leader's name leads elsewhere, and when that has ended.
+	// Hello is sent so that the receiver's gate judges the sender: by a node without a leader, and by
+	// a leader to processes outside its roster. It may also carry one of three hints, which older builds ignore.
 	Hello struct {
+		// Reach is from a follower, while its leader's name leads elsewhere and once that has ended.
 		Reach directory.Reach `json:",omitzero"`
-		// Ping, if set, is all that it says. A version that knows of none sees a plain Hello.
+		// Ping measures latency.
 		Ping *Ping `json:",omitempty"`
-		// Level, if set, is all that it says. See announceLevel.
+		// Level is the sender's feature level. See announceLevel.
 		Level int `json:",omitzero"`
 	}
 

@@ -32,26 +32,24 @@ var (
 	errUnconfirmed = errors.New("no quorum confirmed this voter in time")
 )
 
-func (r *readiness) add(done func(error)) {
+// add begins a check, and returns it unless there are too many.
+func (r *readiness) add(done func(error)) *readyCheck {
 	if len(r.checks) >= maxChecks {
 		done(errTooMany)
-		return
+		return nil
 	}
 	r.checks = append(r.checks, &readyCheck{waiting: []func(error){done}, arrived: r.now})
+	return r.checks[len(r.checks)-1]
 }
 
 // join is add for callers that bound their own number, and may be thousands. They share
 // a check that has not begun, so that they leave room for the readiness probes.
 func (r *readiness) join(done func(error)) {
-	i := slices.IndexFunc(r.checks, func(c *readyCheck) bool { return c.joinable && c.number == 0 })
-	if i < 0 {
-		if i = len(r.checks); i >= maxChecks {
-			done(errTooMany)
-			return
-		}
-		r.checks = append(r.checks, &readyCheck{arrived: r.now, joinable: true})
+	if i := slices.IndexFunc(r.checks, func(c *readyCheck) bool { return c.joinable && c.number == 0 }); i >= 0 {
+		r.checks[i].waiting = append(r.checks[i].waiting, done)
+	} else if c := r.add(done); c != nil {
+		c.joinable = true
 	}
-	r.checks[i].waiting = append(r.checks[i].waiting, done)
 }
 
 func (c *readyCheck) done(err error) {

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"time"
 
-	"example.com/muster/internal/keyspace"
 	"example.com/muster/internal/roster"
 	"example.com/muster/internal/session"
 )
@@ -91,45 +90,16 @@ func (v *Voter) Export(now time.Duration, done func(*session.Export, error)) {
 // Leads reports whether the voter believes that it leads, and so would try to serve a request.
 func (v *Voter) Leads() bool { return v.leader() != nil }
 
-// RecordBytes is [session.Store.RecordBytes], as of what has been applied here.
-func (v *Voter) RecordBytes(key []byte) int {
-	if m := v.member(); m != nil {
-		return m.Sessions.RecordBytes(key)
-	}
-	return 0
-}
+// noSessions is an empty store, and stays so.
+var noSessions = session.New()
 
-// StoreBytes returns the memory that the group's data needs, which max_store_mib limits.
-func (v *Voter) StoreBytes() int64 {
+// Sessions returns what has been applied here, for its sizes and its hash slots. It is
+// empty unless the process is a member. It may be out of date, and must not be changed.
+func (v *Voter) Sessions() *session.Store {
 	if m := v.member(); m != nil {
-		return m.Sessions.Memory()
+		return m.Sessions
 	}
-	return 0
-}
-
-// ReplyBytes returns the part of StoreBytes that is remembered replies.
-func (v *Voter) ReplyBytes() int64 {
-	if m := v.member(); m != nil {
-		return m.Sessions.ReplyMemory()
-	}
-	return 0
-}
-
-// Reservations returns the number of aliases reserved in the group.
-func (v *Voter) Reservations() int {
-	if m := v.member(); m != nil {
-		return m.Sessions.Reservations()
-	}
-	return 0
-}
-
-// Ownership returns what has been applied here about hash slots. It is nil if
-// this process is no member, or if its group has never heard of a move.
-func (v *Voter) Ownership() *keyspace.Ownership {
-	if m := v.member(); m != nil {
-		return m.Sessions.Ownership()
-	}
-	return nil
+	return noSessions
 }
 
 // LeaderSessions returns the applied state, for reading, or nil unless the voter leads.

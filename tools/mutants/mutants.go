@@ -136,7 +136,7 @@ var coreMutants = []mutant{
 	{"cached readiness", "TestAVoterFrozenAtAnyStepOfItsHandoffWakesPowerless", []edit{
 		after("voter/readiness.go", "type readiness struct {", "wasReady bool"),
 		{"voter/readiness.go", "c.done(nil)", "r.wasReady = true; c.done(nil)"},
-		after("voter/readiness.go", "func (r *readiness) add(done func(error)) {", "if r.wasReady { done(nil); return }"),
+		after("voter/readiness.go", "func (r *readiness) add(done func(error)) *readyCheck {", "if r.wasReady { done(nil); return nil }"),
 	}},
 	{"IDs forgotten by snapshots", "TestRepliesOutliveDeletesSnapshotsAndRollCalls", []edit{
 		{"session/view.go", "s.replies.clone()", "replyQueue{}"},

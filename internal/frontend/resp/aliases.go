@@ -91,9 +91,7 @@ func replyReservation(e Encoder, res *session.Result, _ *Progress) {
 }
 
 func replyReservations(e Encoder, res *session.Result, _ *Progress) {
-	e.Array(2)
-	e.cursor(res.Cursor)
-	e.Array(len(res.Page))
+	e.beginPage(res)
 	for i := range res.Page {
 		e.Array(3)
 		e.Bulk(res.Page[i].Key)

@@ -251,9 +251,7 @@ func replyInteger(e Encoder, res *session.Result, _ *Progress) {
 }
 
 func replyKeys(e Encoder, res *session.Result, _ *Progress) {
-	e.Array(2)
-	e.cursor(res.Cursor)
-	e.Array(len(res.Page))
+	e.beginPage(res)
 	for i := range res.Page {
 		e.Bulk(res.Page[i].Key)
 	}

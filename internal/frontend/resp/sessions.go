@@ -164,11 +164,16 @@ func replyDescription(e Encoder, res *session.Result, _ *Progress) {
 	}
 }
 
-// replyList leaves the values out, which keeps a page small.
-func replyList(e Encoder, res *session.Result, _ *Progress) {
+// beginPage begins [cursor, [item, ...]]. The caller appends the items.
+func (e Encoder) beginPage(res *session.Result) {
 	e.Array(2)
 	e.cursor(res.Cursor)
 	e.Array(len(res.Page))
+}
+
+// replyList leaves the values out, which keeps a page small.
+func replyList(e Encoder, res *session.Result, _ *Progress) {
+	e.beginPage(res)
 	for i := range res.Page {
 		e.description(&res.Page[i], false)
 	}
