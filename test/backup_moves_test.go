@@ -8,6 +8,7 @@ import (
 
 	"example.com/muster/internal/fleet"
 	"example.com/muster/internal/keyspace"
+	"example.com/muster/internal/rig"
 )
 
 func TestABackupAndARestoreFollowMoves(t *testing.T) {
@@ -36,7 +37,7 @@ func TestABackupAndARestoreFollowMoves(t *testing.T) {
 		for i := range 2 {
 			key := fmt.Sprint("session:", i)
 			owner := 1 - keyspace.Even(2).OwnerOfKey([]byte(key))
-			must(t, direct(t, s.Leader(s.voters[owner]...)).Do(t.Context(), "SESSION.GET", key).Err())
+			s.WithLeader(s.voters[owner], func(leader *rig.Process) error { return direct(t, leader).Do(t.Context(), "SESSION.GET", key).Err() })
 		}
 	}
 	g.finish(unsent) // ordering it again finds it made

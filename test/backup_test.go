@@ -3,6 +3,7 @@ package test
 import (
 	"bufio"
 	"bytes"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"os"
@@ -138,10 +139,11 @@ func (c *command) kill() {
 	_ = c.Wait()
 }
 
-func expectRefusal(t *testing.T, cmd *redis.Cmd, word string) {
-	t.Helper()
-	if !redis.HasErrorPrefix(cmd.Err(), word) {
-		t.Fatalf("%v, and not %s", cmd, word)
+// expectRefusal insists that a write fails. It gives the write an ID, so that a success cannot hide behind a repeat.
+func (s *site) expectRefusal(word string, write ...any) {
+	s.t.Helper()
+	if cmd := s.do(append(write, "ID", rand.Text())...); !redis.HasErrorPrefix(cmd.Err(), word) {
+		s.t.Fatalf("%v, and not %s", cmd, word)
 	}
 }
 
@@ -179,15 +181,15 @@ func TestNothingFromBeforeARestoreWorksAfterIt(t *testing.T) {
 		t.Fatalf("the alias leads to %+v, %v", got, err)
 	}
 	for _, old := range []client.Stamp{first, second} {
-		expectRefusal(t, s.client.Do(ctx, "SESSION.UPDATE", "pdu:7", old.Fence, "late"), "FENCED")
-		expectRefusal(t, s.client.Do(ctx, "SESSION.UPDATE", "pdu:7", got.Fence, "late", "IFVERSION", old.Version), "CONFLICT")
+		s.expectRefusal("FENCED", "SESSION.UPDATE", "pdu:7", old.Fence, "late")
+		s.expectRefusal("CONFLICT", "SESSION.UPDATE", "pdu:7", got.Fence, "late", "IFVERSION", old.Version)
 	}
 	if _, err := store.Create(ctx, "pdu:9", "smf-1", nil, client.Alias("ip:7")); !errors.Is(err, client.ErrAliasTaken) {
 		t.Fatalf("a second session asked for a restored alias: %v", err)
 	}
 	rival, err := store.Create(ctx, "pdu:9", "smf-1", nil, client.Alias("ip:8"))
 	must(t, err)
-	expectRefusal(t, s.client.Do(ctx, "SESSION.CREATE", "pdu:8", "smf-1", "v", "ALIAS", "ip:8", lateToken), "REVOKED")
+	s.expectRefusal("REVOKED", "SESSION.CREATE", "pdu:8", "smf-1", "v", "ALIAS", "ip:8", lateToken)
 
 	s.expectFailure("not the plan", "restore", confirmed...) // a confirmation is good once
 	s.restart(s.all()...)
@@ -225,7 +227,7 @@ func TestATestFleetRestoredFromProductionLeavesItAlone(t *testing.T) {
 	test.AwaitState(rig.Unformed, test.all()...)
 	test.restore(folder)
 	test.expectRestored(0, production.versions)
-	expectRefusal(t, test.client.Do(t.Context(), "SESSION.CREATE", "pdu:8", "smf-1", "v", "ALIAS", "ip:8", token), "that is not a token")
+	test.expectRefusal("that is not a token", "SESSION.CREATE", "pdu:8", "smf-1", "v", "ALIAS", "ip:8", token)
 
 	// Even a test folder that lists production's addresses gets nowhere.
 	text, err := os.ReadFile(filepath.Join(f.Config.Dir, "fleet.toml"))

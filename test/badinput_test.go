@@ -43,7 +43,6 @@ func frame(words ...string) string {
 
 func TestBadCommandsGetErrorsThatSayWhy(t *testing.T) {
 	g := newGroup(t, fleet.Settings{})
-	leader := g.Leader(g.voters...)
 	for _, c := range []struct{ name, input, want string }{
 		{"a length that is no number", "*x\r\n", "Protocol error"},
 		{"a negative length", "*1\r\n$-7\r\n", "Protocol error"},
@@ -57,12 +56,15 @@ func TestBadCommandsGetErrorsThatSayWhy(t *testing.T) {
 		{"too few arguments", frame("SESSION.UPDATE", "k"), "SESSION.UPDATE"},
 		{"a fence that is no number", frame("SESSION.UPDATE", "k", "one", "v"), "integer"},
 	} {
-		conn := dial(t, leader.Addr())
-		go io.WriteString(conn, c.input) // the voter may hang up before it has all
-		reply, err := bufio.NewReader(conn).ReadString('\n')
-		if !strings.HasPrefix(reply, "-ERR ") || !strings.Contains(strings.ToLower(reply), strings.ToLower(c.want)) {
-			t.Errorf("%s got %q, %v; want ERR with %q", c.name, reply, err, c.want)
-		}
+		g.WithLeader(g.voters, func(leader *rig.Process) error {
+			conn := dial(t, leader.Addr())
+			go io.WriteString(conn, c.input) // the voter may hang up before it has all
+			reply, err := bufio.NewReader(conn).ReadString('\n')
+			if !strings.HasPrefix(reply, "-ERR ") || !strings.Contains(strings.ToLower(reply), strings.ToLower(c.want)) {
+				return fmt.Errorf("%s got %q, %v; want ERR with %q", c.name, reply, err, c.want)
+			}
+			return nil
+		})
 	}
 	g.expectWhole()
 }

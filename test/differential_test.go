@@ -2,6 +2,7 @@ package test
 
 import (
 	"bufio"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -26,53 +27,59 @@ func TestCommandsWorkAsInRedis(t *testing.T) {
 	t.Parallel()
 	redisAddr := startRedis(t)
 	f := rigtest.New(t, rig.Options{})
-	musterAddr := f.Leader(f.Boot()[0]...).Addr()
+	voters := f.Boot()[0]
 
 	for _, protocol := range []string{"2", "3"} {
-		run := func(name string, test func(*testing.T, func() *pair)) {
-			t.Run("RESP"+protocol+"/"+name, func(t *testing.T) {
-				test(t, func() *pair {
-					p := &pair{t, dialRaw(t, musterAddr), dialRaw(t, redisAddr)}
+		// Each part sends the same commands whenever it is run, so a change of leader can hide no difference.
+		run := func(name string, part func(dial func() *pair)) {
+			f.WithLeader(voters, func(leader *rig.Process) error {
+				var differences []error
+				part(func() *pair {
+					p := &pair{dialRaw(t, leader.Addr()), dialRaw(t, redisAddr), &differences}
 					p.both([]string{"HELLO", protocol})
 					return p
 				})
+				if len(differences) > 0 {
+					return fmt.Errorf("RESP%s, %s: %w", protocol, name, errors.Join(differences...))
+				}
+				return nil
 			})
 		}
-		run("fixed", func(t *testing.T, dial func() *pair) {
+		run("fixed", func(dial func() *pair) {
 			for _, script := range fixedCases {
 				p := dial()
 				p.empty()
 				p.agree(commandsOf(script)...)
 			}
 		})
-		run("raw", func(t *testing.T, dial func() *pair) {
+		run("raw", func(dial func() *pair) {
 			for _, text := range rawCases {
 				if p := dial(); p.muster.exchange(text, 1)[0] != p.redis.exchange(text, 1)[0] {
-					t.Errorf("the replies to %q differ", text)
+					p.differ("the replies to %q differ", text)
 				}
 			}
 		})
-		run("deliberate", func(t *testing.T, dial func() *pair) {
+		run("deliberate", func(dial func() *pair) {
 			for script, want := range deliberateDifferences {
 				p := dial()
 				p.empty()
 				muster, redis := p.both(commandsOf(script)...)
 				if last := len(muster) - 1; muster[last] != want || redis[last] == want {
-					t.Errorf("%.80s: Muster says %.80s and Redis %.80s, but only Muster should say %s", script, muster[last], redis[last], want)
+					p.differ("%.80s: Muster says %.80s and Redis %.80s, but only Muster should say %s", script, muster[last], redis[last], want)
 				}
 			}
 		})
-		run("descriptions", func(_ *testing.T, dial func() *pair) { dial().agreeOnDescriptions() })
-		run("patterns", func(_ *testing.T, dial func() *pair) { dial().agreeOnPatterns(newGenerator(1)) })
+		run("descriptions", func(dial func() *pair) { dial().agreeOnDescriptions() })
+		run("patterns", func(dial func() *pair) { dial().agreeOnPatterns(newGenerator(1)) })
 		for seed := range uint64(4) {
-			run(fmt.Sprint("seed", seed), func(_ *testing.T, dial func() *pair) {
+			run(fmt.Sprint("seed", seed), func(dial func() *pair) {
 				p, g := dial(), newGenerator(seed)
 				p.empty()
 				for range 50 {
 					p.agree(g.commands(100)...)
 				}
 			})
-			run(fmt.Sprint("transactions", seed), func(_ *testing.T, dial func() *pair) {
+			run(fmt.Sprint("transactions", seed), func(dial func() *pair) {
 				p, other, g := dial(), dial(), newGenerator(seed)
 				p.empty()
 				for range 250 {
@@ -113,8 +120,12 @@ func startRedis(t *testing.T) string {
 
 // A pair is a connection to each of the two servers.
 type pair struct {
-	t             *testing.T
 	muster, redis *rawConn
+	differences   *[]error // shared by the pairs of one part of the test
+}
+
+func (p *pair) differ(format string, args ...any) {
+	*p.differences = append(*p.differences, fmt.Errorf(format, args...))
 }
 
 func (p *pair) both(commands ...[]string) (muster, redis []string) {
@@ -129,13 +140,17 @@ func (p *pair) empty() {
 	}
 }
 
-// agree sends commands in one pipeline, and insists on the same replies.
+// agree sends commands in one pipeline, and expects the same replies. After a
+// difference the servers' data may differ too, so nothing more is sent.
 func (p *pair) agree(commands ...[]string) {
-	p.t.Helper()
+	if len(*p.differences) > 0 {
+		return
+	}
 	muster, redis := p.both(commands...)
 	for i := range commands {
 		if muster[i] != redis[i] && !sameTimeLeft(commands[i][0], muster[i], redis[i]) {
-			p.t.Fatalf("after %q\n%q gets %s from Muster, and %s from Redis", commands[max(0, i-30):i], commands[i], muster[i], redis[i])
+			p.differ("after %q\n%q gets %s from Muster, and %s from Redis", commands[max(0, i-30):i], commands[i], muster[i], redis[i])
+			return
 		}
 	}
 }
@@ -166,7 +181,7 @@ func (p *pair) agreeOnDescriptions() {
 		muster, redis := p.both(commandsOf(script)...)
 		re := regexp.MustCompile(form)
 		if a, b := re.FindAllString(muster[0], -1), re.FindAllString(redis[0], -1); !slices.Equal(a, b) {
-			p.t.Errorf("%s: Muster says %q, and Redis %q", script, a, b)
+			p.differ("%s: Muster says %q, and Redis %q", script, a, b)
 		}
 	}
 	// Clients route by a command's arity and the positions of its keys.
@@ -174,7 +189,7 @@ func (p *pair) agreeOnDescriptions() {
 	for _, name := range strings.Fields(commandsAsInRedis) {
 		muster, redis := p.both([]string{"COMMAND", "INFO", name})
 		if a, b := positions.FindStringSubmatch(muster[0]), positions.FindStringSubmatch(redis[0]); a == nil || !slices.Equal(a[1:], b[1:]) {
-			p.t.Errorf("COMMAND INFO %s: Muster says %s, and Redis %.100s", name, muster[0], redis[0])
+			p.differ("COMMAND INFO %s: Muster says %s, and Redis %.100s", name, muster[0], redis[0])
 		}
 	}
 }
@@ -189,7 +204,8 @@ func (p *pair) agreeOnPatterns(g *generator) {
 	for range 1000 {
 		pattern := g.text(`ab-]^\[*?`, 6)
 		if muster, redis := p.muster.scan(pattern), p.redis.scan(pattern); !slices.Equal(muster, redis) {
-			p.t.Fatalf("%q matches %q in Muster, and %q in Redis", pattern, muster, redis)
+			p.differ("%q matches %q in Muster, and %q in Redis", pattern, muster, redis)
+			return
 		}
 	}
 }

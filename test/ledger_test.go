@@ -2,6 +2,7 @@ package test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -28,6 +29,9 @@ func newLedger(t *testing.T, f *rig.Fleet) *ledger {
 	return &ledger{fleet: f, t: t, client: client}
 }
 
+// finalErrors are the answers of writes that were judged, and failed.
+var finalErrors = []string{"EXISTS", "FENCED", "CONFLICT", "REVOKED", "that is not a token"}
+
 // do repeats a command until the store answers it. A write must carry an ID.
 func (l *ledger) do(args ...any) *redis.Cmd {
 	l.t.Helper()
@@ -35,7 +39,7 @@ func (l *ledger) do(args ...any) *redis.Cmd {
 	l.fleet.Await(fmt.Sprintf("%v %v is answered", args[0], args[1]), func() error {
 		cmd = l.client.Do(l.t.Context(), args...)
 		err := cmd.Err()
-		if err == nil || err == redis.Nil || redis.HasErrorPrefix(err, "EXISTS") || redis.HasErrorPrefix(err, "FENCED") {
+		if err == nil || err == redis.Nil || slices.ContainsFunc(finalErrors, func(word string) bool { return redis.HasErrorPrefix(err, word) }) {
 			return nil
 		}
 		l.client.ReloadState(l.t.Context())

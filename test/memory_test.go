@@ -96,8 +96,11 @@ func hoardReplies(g *group) {
 func catchUpWhenFull(g *group) {
 	keys := g.fill("full:", 1000)
 	// The last pipeline was partly refused, and may have gone past the limit. Leave the store a twentieth short of that.
-	stored, err := direct(g.t, g.Leader(g.voters...)).DBSize(g.t.Context()).Result()
-	g.must(err)
+	var stored int64
+	g.WithLeader(g.voters, func(leader *rig.Process) (err error) {
+		stored, err = direct(g.t, leader).DBSize(g.t.Context()).Result()
+		return err
+	})
 	used, limit := g.info("used_memory"), g.info("maxmemory")
 	kept := min(len(keys), int(stored)*min(used, limit)/used*19/20)
 	g.remove(keys[kept:])

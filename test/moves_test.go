@@ -101,7 +101,9 @@ func TestAHashSlotMovesThereAndBackWithAllThatItHolds(t *testing.T) {
 	for range 2 {
 		m := g.order("ue")
 		g.finish(m)
-		expectText(t, direct(t, g.Leader(g.voters[m.Source]...)).Get(t.Context(), "{ue}1").Err().Error(), "MOVED")
+		g.WithLeader(g.voters[m.Source], func(leader *rig.Process) error {
+			return says(fmt.Sprint(direct(t, leader).Get(t.Context(), "{ue}1").Err()), "MOVED")
+		})
 		if again := g.do(create...); again != created || g.do("GET", "{ue}large2") != large || g.do("TTL", "{ue}1") == "-1" {
 			t.Fatalf("after %v, the create that got %s gets %s, or a value or an expiry is lost", m, created, again)
 		}
@@ -117,9 +119,15 @@ func TestAFrozenMoveFinishesWithoutTheOperatorOrEitherLeader(t *testing.T) {
 		p.Pause()
 	}
 	g.awaitStage(m, m.Source, keyspace.Frozen)
-	leader := g.Leader(source...)
-	expectText(t, direct(t, leader).Set(t.Context(), "ue", "lost", 0).Err().Error(), "TRYAGAIN")
+	g.WithLeader(source, func(leader *rig.Process) error {
+		err := direct(t, leader).Set(t.Context(), "ue", "lost", 0).Err()
+		if err == nil {
+			t.Fatal("a frozen hash slot took a write")
+		}
+		return says(err.Error(), "TRYAGAIN")
+	})
 
+	leader := g.Leader(source...)
 	leader.Kill()
 	target[g.Config.Preference(m.Target)[0]].Kill()
 	for _, p := range target {
@@ -160,8 +168,11 @@ func TestATransactionWhoseWatchedKeyHasMovedGetsANullAndNoRedirect(t *testing.T)
 	g := newTwoGroups(t)
 	g.do("SET", "balance", "100")
 	m := g.order("balance")
-	conn := direct(t, g.Leader(g.voters[m.Source]...)).Conn()
-	must(t, conn.Do(t.Context(), "WATCH", "balance").Err())
+	var conn *redis.Conn
+	g.WithLeader(g.voters[m.Source], func(leader *rig.Process) error {
+		conn = direct(t, leader).Conn()
+		return conn.Do(t.Context(), "WATCH", "balance").Err()
+	})
 	g.finish(m)
 	g.do("SET", "balance", "0")
 

@@ -105,7 +105,7 @@ func number(value any) int {
 func TestTransactionsAreAtomicAndIsolatedThroughFaults(t *testing.T) {
 	g, ctx := newGroup(t, fleet.Settings{}), t.Context()
 	b := &bank{t: t, transfers: map[string]transfer{}}
-	g.must(direct(t, g.Leader(g.voters...)).Set(ctx, accounts[0], coins, 0).Err())
+	g.must(g.do("SET", accounts[0], coins).Err())
 
 	var clients []*redis.Client
 	for _, p := range g.voters {

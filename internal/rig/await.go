@@ -72,6 +72,26 @@ func (f *Fleet) Leader(among ...*Process) *Process {
 	return leader
 }
 
+// WithLeader runs a step that needs one process to lead throughout, and insists that it succeeds.
+// On a busy machine leadership can change at any moment, so a step that fails is run again with
+// the next leader, but only if the status shows that this one has been deposed meanwhile.
+func (f *Fleet) WithLeader(among []*Process, step func(leader *Process) error) {
+	f.t.Helper()
+	f.Await("one voter leads for a whole step", func() error {
+		leader := f.Leader(among...)
+		before, err := leader.Status()
+		if err != nil || before.Role != "leader" {
+			return errors.Join(err, fmt.Errorf("%v no longer leads", leader))
+		}
+		if err = step(leader); err != nil {
+			if after, _ := leader.Status(); after.Role == "leader" && after.Term == before.Term {
+				f.t.Fatalf("while %v led: %v", leader, err)
+			}
+		}
+		return err
+	})
+}
+
 // Followers returns the processes other than their Leader.
 func (f *Fleet) Followers(among ...*Process) []*Process {
 	f.t.Helper()

@@ -28,6 +28,7 @@ const (
 type Status struct {
 	Group, Slot     int
 	Era, Generation uint64
+	Term            uint64
 	Role, Reason    string
 	State           State
 }
