@@ -3,6 +3,7 @@ package test
 import (
 	"bufio"
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -20,14 +21,23 @@ import (
 // arrives, and its second is frozen. Nothing else writes meanwhile, so the versions
 // are consecutive exactly if each write was applied once.
 func TestTheCExampleWritesExactlyOnceAcrossFailovers(t *testing.T) {
-	const updates, lostReply, frozenAt = 600, 100, 200
 	program := compileCExample(t)
 	g := newGroup(t, fleet.Settings{})
-	first := g.Leader(g.voters...)
+	// An election or a timeout takes the example away from the proxy that is to lose the reply.
+	run := 0
+	g.Await("the example stays with its first leader until a reply is lost", func() error {
+		run++
+		return g.runCExample(program, fmt.Sprint("pdu:c", run))
+	})
+}
 
+// runCExample fails the test if the example goes wrong. It returns an error if it could not bring about the faults.
+func (g *group) runCExample(program, key string) error {
+	const updates, lostReply, frozenAt = 600, 100, 200
+	t, first := g.t, g.Leader(g.voters...)
 	var lost atomic.Bool
 	proxy := loseReply(t, first.Addr(), lostReply, func() { lost.Store(true); first.Kill() })
-	args := []string{"pdu:c", fmt.Sprint(updates), proxy}
+	args := []string{key, fmt.Sprint(updates), proxy}
 	for _, p := range g.voters {
 		args = append(args, p.Addr())
 	}
@@ -48,23 +58,23 @@ func TestTheCExampleWritesExactlyOnceAcrossFailovers(t *testing.T) {
 		if version != offset+n {
 			t.Fatalf("update %d has version %d, not %d", n, version, offset+n)
 		}
-		if n == frozenAt {
+		if n == frozenAt && lost.Load() {
 			g.Leader(g.others(first)...).Pause()
 		}
 	}
-	if err := example.Wait(); err != nil || n != updates || !lost.Load() {
-		t.Fatalf("it ended after %d updates with %v: %s (a reply was lost: %v)", n, err, &stderr, lost.Load())
+	if err := example.Wait(); err != nil || n != updates {
+		t.Fatalf("it ended after %d updates with %v: %s", n, err, &stderr)
+	}
+	if !lost.Load() {
+		return errors.New("no reply was lost")
 	}
 	for _, p := range g.others(first) {
 		p.Resume()
 	}
-	g.Await("the session is as last written", func() error {
-		got, err := direct(t, g.Leader(g.others(first)...)).Do(t.Context(), "SESSION.GET", "pdu:c").Slice()
-		if err == nil && (got[0] != fmt.Sprint(updates) || got[1] != version) {
-			t.Fatalf("the session is %v after version %d", got, version)
-		}
-		return err
-	})
+	if got, err := g.do("SESSION.GET", key).Slice(); err != nil || got[0] != fmt.Sprint(updates) || got[1] != version {
+		t.Fatalf("the session is %v after version %d: %v", got, version, err)
+	}
+	return nil
 }
 
 func compileCExample(t *testing.T) string {
@@ -98,8 +108,10 @@ func loseReply(t *testing.T, voter string, nth int, then func()) string {
 		go io.Copy(server, client)
 		for buf := make([]byte, 4096); ; {
 			n, err := server.Read(buf)
-			if nth -= bytes.Count(buf[:n], []byte("*")); nth <= 0 || err != nil {
+			if nth -= bytes.Count(buf[:n], []byte("*")); nth <= 0 {
 				then()
+			}
+			if nth <= 0 || err != nil {
 				return
 			}
 			client.Write(buf[:n])
