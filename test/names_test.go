@@ -40,6 +40,20 @@ func (g *group) reschedule(dead ...*rig.Process) {
 	}
 }
 
+// promotePreferred makes the preferred voter lead, by restarting any other that does. Waiting
+// would not do: on a busy machine a voter may be found slow, and be passed over for minutes.
+func (g *group) promotePreferred() {
+	g.Await("the preferred voter leads", func() error {
+		leader := g.Leader(g.voters...)
+		if leader.Slot == g.Config.Preference(0)[0] {
+			return nil
+		}
+		leader.Term()
+		g.AwaitReady(g.start(leader.Place))
+		return fmt.Errorf("%v led", leader)
+	})
+}
+
 // listenOnWildcards restarts each voter with --bind 0.0.0.0. Its name leads
 // nowhere as it starts, so all five know no better address of their own.
 func (g *group) listenOnWildcards() {
@@ -94,14 +108,14 @@ func TestASupersededProcessUnderTheLeadersNameKeepsNobodyOut(t *testing.T) {
 		g.AwaitReady(heir)
 		old.Resume()
 		g.AwaitState(rig.Refused, old)
-		g.Leader(heir)
+		g.promotePreferred()
 
 		// The first restart dies between its admission and its seating, if it is quick enough.
-		follower := g.follower()
+		follower, logged := g.others(heir)[0], len(heir.Log())
 		follower.Kill()
 		first := g.start(g.Elsewhere(follower.Place))
 		heir.OnLog(func(line string) bool { return says(line, "step=admit") == nil }, first.Pause)
-		g.Await("it is admitted", func() error { return says(heir.Log(), fmt.Sprint("step=admit of_slot=", first.Slot)) })
+		g.Await("it is admitted", func() error { return says(heir.Log()[logged:], fmt.Sprint("step=admit of_slot=", first.Slot)) })
 		first.Kill()
 		g.reschedule(first)
 		g.expectWhole()

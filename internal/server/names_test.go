@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"net/http"
 	"net/netip"
 	"strings"
 	"testing"
@@ -13,6 +14,22 @@ import (
 	"example.com/muster/internal/fleet"
 	"example.com/muster/internal/voter"
 )
+
+// promotePreferred restarts any voter that leads while slot 0, which is at addr, is ready to. Waiting for
+// slot 0's turn would not do: on a busy machine it may be found slow, and be passed over for minutes.
+func (g *group) promotePreferred(addr string) {
+	g.await("slot 0 to be ready", func() bool {
+		response, err := g.web.Get("http://" + fleet.HTTPAddr(addr) + "/readyz")
+		return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
+	})
+	for slot := 1; slot < fleet.Slots; slot++ {
+		if g.status(slot).Role == voter.Leader {
+			g.stops[slot]()
+			g.start(g.config(slot))
+			g.awaitReady(slot)
+		}
+	}
+}
 
 // The leader is called localhost but listens on 127.0.0.2, so its name leads to
 // whoever listens on 127.0.0.1: at first nobody, and then a second process of that name.
@@ -32,6 +49,7 @@ func TestClientsAndStatusFindALeaderWhoseNameLeadsElsewhere(t *testing.T) {
 	defer func() { cancel(); g.must(<-stopped) }()
 	redirects := func(slot int) func() bool {
 		return func() bool {
+			g.promotePreferred(direct)
 			c := g.dial(slot, false)
 			defer c.Close()
 			return c.check("GET k", "-MOVED 7629 "+direct) == nil
@@ -39,6 +57,7 @@ func TestClientsAndStatusFindALeaderWhoseNameLeadsElsewhere(t *testing.T) {
 	}
 	g.await("a follower to give the bound address", redirects(1))
 	g.await("the routing map to give it", func() bool {
+		g.promotePreferred(direct)
 		c := g.dial(1, false)
 		defer c.Close()
 		fmt.Fprint(c, "CLUSTER NODES\r\nQUIT\r\n")
@@ -94,6 +113,7 @@ func sweepsWhileItLeads(g *group, alias string) (swept bool) {
 		return string(reply)
 	}
 	g.await("the routing map to give its bound address", func() bool {
+		g.promotePreferred(direct)
 		return strings.Contains(ask("CLUSTER NODES"), fmt.Sprintf("%s@%d myself,master", direct, port+fleet.PeerOffset))
 	})
 	whileItLeads := func(what, command, wanted string) (got bool) {
