@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"testing"
+	"time"
 
 	"example.com/muster/client"
 )
@@ -33,13 +34,20 @@ func TestAWrongGuessOfAnAliasIsNeverTheAnswer(t *testing.T) {
 func TestAliasesReservedAheadAreReservedAgainOnlyIfRevoked(t *testing.T) {
 	ctx := t.Context()
 	c := (&stage{script: &script{}}).connect(t, client.Options{})
-	key, alias := unique("ahead"), unique("alias")
-	reserved := must(c.Reserve(ctx, key, alias, alias))
 	cannotReserve := scripted(t, &script{command: "alias.reserve", mishaps: []mishap{says("ERR not now")}, endless: true})
-	must(cannotReserve.Create(ctx, key, "owner", nil, reserved))
+	calmFleet().Await("a reservation is used before the sweeper may revoke it", func() error {
+		const grace = 2 * time.Second
+		key, alias, began := unique("ahead"), unique("alias"), time.Now()
+		reserved := must(c.Reserve(ctx, key, alias, alias))
+		_, err := cannotReserve.Create(ctx, key, "owner", nil, reserved)
+		if err != nil && time.Since(began) < grace {
+			t.Fatal(err)
+		}
+		return err
+	})
 
 	late, rival, alias := unique("late"), unique("rival"), unique("contested")
-	reserved = must(c.Reserve(ctx, late, alias))
+	reserved := must(c.Reserve(ctx, late, alias))
 	must(client.Bytes(c).Create(ctx, rival, "owner", nil, client.Alias(alias)))
 	if _, err := client.Bytes(c).Create(ctx, late, "owner", nil, reserved); !errors.Is(err, client.ErrAliasTaken) {
 		t.Errorf("a write whose reservation was evicted gave %v", err)

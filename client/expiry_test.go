@@ -14,20 +14,21 @@ import (
 	"example.com/muster/internal/rig/rigtest"
 )
 
-func dialNewFleet(t *testing.T, groups int) *client.Client {
+func dialNewFleet(t *testing.T, groups int) (*rig.Fleet, *client.Client) {
 	t.Parallel()
 	f := rigtest.New(t, rig.Options{Groups: groups})
 	f.Boot()
 	c := must(client.Dial(t.Context(), client.Options{Addrs: []string{f.Config.Addr(0, 0)}}))
 	t.Cleanup(func() { c.Close() })
-	return c
+	return f, c
 }
 
 // Half as much again expires as a group keeps for a consumer that has stopped.
 // The consumer is running, but handles nothing until all of it has expired.
 func TestARunningConsumerMissesNothingInAMassExpiry(t *testing.T) {
 	const n = 96
-	c, ctx := dialNewFleet(t, 1), t.Context()
+	ctx := t.Context()
+	_, c := dialNewFleet(t, 1)
 	store, value := client.Bytes(c), bytes.Repeat([]byte{1}, 1<<20)
 	if err := c.Subscribe(ctx, "billing"); err != nil {
 		t.Fatal(err)
@@ -59,20 +60,28 @@ func TestARunningConsumerMissesNothingInAMassExpiry(t *testing.T) {
 // The sweeper once freed 166 reservations a second, and would have needed four minutes for these.
 func TestUnusedReservationsAreSweptAsFastAsTheyAreMade(t *testing.T) {
 	const n = 40_000
-	c, ctx := dialNewFleet(t, 2), t.Context()
-	pipeline := c.Redis().Pipeline()
-	for i := range n {
-		if pipeline.Do(ctx, "ALIAS.RESERVE", fmt.Sprint("seid:", i), fmt.Sprint("pdu:", i)); pipeline.Len() == 1000 {
-			must(pipeline.Exec(ctx))
-		}
+	ctx := t.Context()
+	f, c := dialNewFleet(t, 2)
+	const batch = 1000
+	for first := 0; first < n; first += batch {
+		f.Await("a batch of reservations is answered", func() error { // they are safe to repeat
+			pipeline := c.Redis().Pipeline()
+			for i := first; i < first+batch; i++ {
+				pipeline.Do(ctx, "ALIAS.RESERVE", fmt.Sprint("seid:", i), fmt.Sprint("pdu:", i))
+			}
+			pipeline.Do(ctx, "ALIAS.GET", fmt.Sprint("seid:", first+batch-1))
+			_, err := pipeline.Exec(ctx)
+			return err
+		})
 	}
-	must(c.Redis().Do(ctx, "ALIAS.GET", fmt.Sprint("seid:", n-1)).Result())
-	patience := time.Now().Add(time.Minute)
-	for _, anchor := range must(c.Redis().Do(ctx, "SESSION.GROUPS").StringSlice()) {
-		for strings.Contains(fmt.Sprint(must(c.Redis().Do(ctx, "ALIAS.SCAN", anchor, 0).Result())), "seid:") {
-			if time.Sleep(100 * time.Millisecond); time.Now().After(patience) {
-				t.Fatal("reservations are left")
+	f.Patience = time.Minute
+	f.Await("every reservation is swept", func() error {
+		for _, anchor := range f.Config.Keyspace().Anchors() {
+			page, err := c.Redis().Do(ctx, "ALIAS.SCAN", anchor, 0).Result()
+			if err != nil || strings.Contains(fmt.Sprint(page), "seid:") {
+				return errors.Join(err, errors.New("some may be left"))
 			}
 		}
-	}
+		return nil
+	})
 }

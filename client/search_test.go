@@ -97,7 +97,10 @@ func TestVotersAreVerifiedByTheFleetsName(t *testing.T) {
 		t.Fatal(err)
 	}
 	c.Close()
-	if later := slices.Compact(names[1:]); !slices.Equal(later, []string{f.Config.ServerName()}) {
+	mu.Lock() // a search for the leader may still be shaking hands
+	later := slices.Compact(slices.Clone(names[1:]))
+	mu.Unlock()
+	if !slices.Equal(later, []string{f.Config.ServerName()}) {
 		t.Errorf("after the first voter, it verified %q", later)
 	}
 
