@@ -2,6 +2,7 @@ package voter
 
 import (
 	"encoding/binary"
+	"log/slog"
 	"maps"
 	"time"
 
@@ -48,6 +49,8 @@ func newNode(e *env, s start, tail []*pb.Entry) *node {
 		must(n.entries.Append(tail))
 	}
 	must(n.entries.SetHardState(&pb.HardState{Term: new(n.term), Commit: new(n.Applied.Index)}))
+	raftLog := slog.NewLogLogger(n.log.Handler(), slog.LevelDebug) // the voter logs what matters in its own words
+	raftLog.SetPrefix("raft: ")
 	var err error
 	n.raft, err = raft.NewRawNode(&raft.Config{
 		ID:                        n.me.RaftID(),
@@ -62,7 +65,7 @@ func newNode(e *env, s start, tail []*pb.Entry) *node {
 		MaxSizePerMsg:             uint64(n.limits.RoundBytes+3) / 4,
 		MaxInflightMsgs:           4096,
 		MaxInflightBytes:          uint64(max(n.limits.Window, n.limits.RoundBytes)),
-		Logger:                    raftLogger{n.log},
+		Logger:                    &raft.DefaultLogger{Logger: raftLog},
 	})
 	must(err)
 	return n
