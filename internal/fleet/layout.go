@@ -74,14 +74,14 @@ func Place(groups int, hosts []Host, basePort int) [][]string {
 func placeAfter(placed [][]string, groups int, hosts []Host, basePort int) [][]string {
 	sites, byName := make([]*site, len(hosts)), map[string]*site{}
 	for i, h := range hosts {
-		sites[i] = &site{Host: h, nextPort: basePort, shares: map[*site]int{}, heirs: map[*site]int{}}
+		sites[i] = &site{Host: h, nextPort: basePort, inCommon: map[*site]int{}, successions: map[*site]int{}}
 		byName[h.Name] = sites[i]
 	}
 	for group, addrs := range placed {
 		var chosen []*site
 		for rank := range Slots {
 			host, port, _ := SplitAddr(addrs[slotOfRank(group, rank)])
-			s := cmp.Or(byName[host], &site{shares: map[*site]int{}, heirs: map[*site]int{}})
+			s := cmp.Or(byName[host], &site{inCommon: map[*site]int{}, successions: map[*site]int{}})
 			s.nextPort, chosen = max(s.nextPort, port+PortsPerVoter), s.join(chosen)
 		}
 	}
@@ -105,8 +105,8 @@ func placeAfter(placed [][]string, groups int, hosts []Host, basePort int) [][]s
 type site struct {
 	Host
 	voters, leaders, nextPort int
-	shares                    map[*site]int // groups in common with each other host
-	heirs                     map[*site]int // its leaders that each other host would inherit
+	inCommon                  map[*site]int // groups in common with each other host
+	successions               map[*site]int // groups that it leads in which each other host is next in line
 }
 
 // placeGroup returns the hosts of one more group, the best leader first.
@@ -132,18 +132,18 @@ func (s *site) join(chosen []*site) []*site {
 	case 0:
 		s.leaders++
 	case 1:
-		chosen[0].heirs[s]++
+		chosen[0].successions[s]++
 	}
 	for _, other := range chosen {
-		other.shares[s]++
-		s.shares[other]++
+		other.inCommon[s]++
+		s.inCommon[other]++
 	}
 	return append(chosen, s)
 }
 
 // cost ranks s as the next host of a group, the gravest objection first.
 func (s *site) cost(chosen []*site, zoneShare int) [6]int {
-	var sameHost, sameZone, familiar, inherits int
+	var sameHost, sameZone, groupsInCommon, inherits int
 	for _, other := range chosen {
 		if other == s {
 			sameHost++
@@ -152,10 +152,10 @@ func (s *site) cost(chosen []*site, zoneShare int) [6]int {
 			sameZone++
 		}
 		// Varying who serves with whom spreads a failed host's catch-up traffic.
-		familiar += s.shares[other]
+		groupsInCommon += s.inCommon[other]
 	}
 	if len(chosen) == 1 { // s would lead once the first has failed
-		inherits = chosen[0].heirs[s]
+		inherits = chosen[0].successions[s]
 	}
-	return [...]int{sameHost, sameZone / zoneShare, inherits, sameZone, s.voters, familiar}
+	return [...]int{sameHost, sameZone / zoneShare, inherits, sameZone, s.voters, groupsInCommon}
 }

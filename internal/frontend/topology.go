@@ -53,7 +53,7 @@ func (c *Conn) cluster(call *resp.Call) {
 	case call.Option("NODES"):
 		c.replyTopology("nodes", (*Service).nodes)
 	case call.Option("INFO"):
-		groups := len(s.shardsOf(s.cfg.Routes()))
+		groups := len(shardsOf(s.cfg.Routes()))
 		c.reply().Verbatim(lines("cluster_state:ok",
 			fmt.Sprint("cluster_slots_assigned:", keyspace.HashSlots), fmt.Sprint("cluster_slots_ok:", keyspace.HashSlots),
 			"cluster_slots_pfail:0", "cluster_slots_fail:0",
@@ -92,7 +92,7 @@ func newNode(group, slot int, addr string) (node, bool) {
 
 // shardsOf lists the groups that clients should know: those that own a hash slot. Some clients
 // connect to every master that they are told of, and the others may not be running.
-func (s *Service) shardsOf(m *routes.Map) (groups []int) {
+func shardsOf(m *routes.Map) (groups []int) {
 	for _, r := range m.Keyspace.Ranges() {
 		groups = append(groups, r.Group)
 	}
@@ -101,7 +101,7 @@ func (s *Service) shardsOf(m *routes.Map) (groups []int) {
 }
 
 // nodesOf lists a group's voters, the leader first.
-func (s *Service) nodesOf(m *routes.Map, group int) (nodes []node) {
+func nodesOf(m *routes.Map, group int) (nodes []node) {
 	route := m.Route(group)
 	for i := range route.Members {
 		if i > 0 && m.Groups()*fleet.Slots > maxNodes {
@@ -131,7 +131,7 @@ func (s *Service) slots(e resp.Encoder, m *routes.Map) {
 	ranges := m.Keyspace.Ranges()
 	e.Array(len(ranges))
 	for _, r := range ranges {
-		nodes := s.nodesOf(m, r.Group)
+		nodes := nodesOf(m, r.Group)
 		e.Array(2 + len(nodes))
 		appendRange(e, r)
 		for _, n := range nodes {
@@ -144,7 +144,7 @@ func (s *Service) slots(e resp.Encoder, m *routes.Map) {
 }
 
 func (s *Service) shards(e resp.Encoder, m *routes.Map) {
-	groups := s.shardsOf(m)
+	groups := shardsOf(m)
 	e.Array(len(groups))
 	for _, group := range groups {
 		e.Pairs(2)
@@ -155,7 +155,7 @@ func (s *Service) shards(e resp.Encoder, m *routes.Map) {
 			appendRange(e, r)
 		}
 		e.Text("nodes")
-		nodes, role := s.nodesOf(m, group), "master"
+		nodes, role := nodesOf(m, group), "master"
 		e.Array(len(nodes))
 		for _, n := range nodes {
 			e.Pairs(7)
@@ -171,12 +171,12 @@ func (s *Service) shards(e resp.Encoder, m *routes.Map) {
 // nodes always lists this process, since Redis's tools look for the line that says "myself".
 func (s *Service) nodes(e resp.Encoder, m *routes.Map) {
 	var text strings.Builder
-	myself, groups := s.myself(m), s.shardsOf(m)
+	myself, groups := s.myself(m), shardsOf(m)
 	if !slices.Contains(groups, s.cfg.Group) {
 		groups = append(groups, s.cfg.Group)
 	}
 	for _, group := range groups {
-		nodes := s.nodesOf(m, group)
+		nodes := nodesOf(m, group)
 		if group == s.cfg.Group && !slices.Contains(nodes, myself) {
 			nodes = append(nodes, myself)
 		}

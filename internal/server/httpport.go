@@ -30,10 +30,10 @@ const (
 // That bounds their number, and idle ones cannot keep a probe out. For the one
 // exception, see protectFromEviction.
 func (s *server) serveHTTP(ln net.Listener) {
-	sorted := &sortedListener{Listener: ln, conns: make(chan net.Conn), closed: make(chan struct{})}
-	defer close(sorted.closed)
+	sniffed := &sniffedListener{Listener: ln, conns: make(chan net.Conn), closed: make(chan struct{})}
+	defer close(sniffed.closed)
 	web := &http.Server{
-		Handler:        s.greet(s.routes()),
+		Handler:        s.identify(s.routes()),
 		ConnContext:    rememberConn,
 		ReadTimeout:    httpReadTimeout,
 		IdleTimeout:    httpIdleTimeout,
@@ -41,9 +41,9 @@ func (s *server) serveHTTP(ln net.Listener) {
 		ErrorLog:       slog.NewLogLogger(s.log.Handler(), slog.LevelDebug), // unauthenticated clients must not fill the log
 	}
 	defer web.SetKeepAlivesEnabled(false)
-	go web.Serve(sorted)
+	go web.Serve(sniffed)
 	config := s.credentials.ServerTLS()
-	loop.Accept(ln, maxHTTPConns, s.log, func(nc *loop.Socket) { sorted.sort(nc, config) })
+	loop.Accept(ln, maxHTTPConns, s.log, func(nc *loop.Socket) { sniffed.sniff(nc, config) })
 }
 
 type connKey struct{}
@@ -55,8 +55,8 @@ func rememberConn(ctx context.Context, conn net.Conn) context.Context {
 	return context.WithValue(ctx, connKey{}, conn)
 }
 
-// greet allows a connection without a password one request.
-func (s *server) greet(next http.Handler) http.Handler {
+// identify attaches its user to each request. A connection without a valid login gets only one request.
+func (s *server) identify(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r = s.authenticate(r); userOf(r) == nil {
 			w.Header().Set("Connection", "close")
@@ -74,14 +74,14 @@ func protectFromEviction(w http.ResponseWriter, r *http.Request) {
 	r.Context().Value(connKey{}).(*peekedConn).release()
 }
 
-// A sortedListener yields connections whose protocol is known.
-type sortedListener struct {
+// A sniffedListener yields connections that have been found to be with or without TLS.
+type sniffedListener struct {
 	net.Listener
 	conns  chan net.Conn
 	closed chan struct{}
 }
 
-func (l *sortedListener) Accept() (net.Conn, error) {
+func (l *sniffedListener) Accept() (net.Conn, error) {
 	select {
 	case conn := <-l.conns:
 		return conn, nil
@@ -90,9 +90,9 @@ func (l *sortedListener) Accept() (net.Conn, error) {
 	}
 }
 
-// sort hands nc to Accept, under TLS if that is what its first byte says, and
+// sniff hands nc to Accept, under TLS if that is what its first byte says, and
 // waits until it is closed or protected.
-func (l *sortedListener) sort(nc *loop.Socket, config *tls.Config) {
+func (l *sniffedListener) sniff(nc *loop.Socket, config *tls.Config) {
 	done := make(chan struct{})
 	peeked := &peekedConn{nc, bufio.NewReaderSize(nc, 1), sync.OnceFunc(func() { close(done) })}
 	nc.SetDeadline(time.Now().Add(httpReadTimeout))
