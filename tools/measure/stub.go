@@ -89,6 +89,7 @@ func runStub(dir string) error {
 func (g *stubGroup) serve(conn net.Conn) {
 	defer conn.Close()
 	var out []byte
+	var positioned bool // a write in this round has been told its position
 	flush := func() {
 		g.mu.Lock()
 		defer g.mu.Unlock()
@@ -108,8 +109,13 @@ func (g *stubGroup) serve(conn net.Conn) {
 		g.mu.Lock()
 		if len(out) == 0 {
 			time.AfterFunc(stubRound, flush)
+			positioned = false
 		}
-		out = appendReply(out, g.answer(words))
+		reply := g.answer(words)
+		if isWrite := string(words[len(words)-min(2, len(words))]) == "ID"; isWrite && !positioned {
+			reply, positioned = []any{line("+POSITION"), fmt.Sprint("0:1-0123456789abcdef-1-", time.Since(g.began).Microseconds()), reply}, true
+		}
+		out = appendReply(out, reply)
 		g.mu.Unlock()
 	}
 }
@@ -129,6 +135,11 @@ func (g *stubGroup) answer(words [][]byte) any {
 	switch name := string(words[0]); name {
 	case "SESSION.DESCRIBE", "SESSION.CREATE", "SESSION.UPDATE", "SESSION.HANDOVER", "SESSION.DELETE":
 		return g.apply(name, words[1], words[2:])
+	case "CLIENT":
+		if string(words[1]) == "IDWINDOW" {
+			return 120
+		}
+		return g.addr // which does for a continuity
 	case "SESSION.LEADER":
 		return []any{1, 1, g.addr, []any{g.addr}}
 	case "SESSION.GROUPS":
