@@ -102,7 +102,13 @@ func (g *group) send(ctx context.Context, c *call) (reply []byte, sent bool, err
 
 // whyUnanswered is the error of a call that ran out of time. It is never an
 // errorReply, which would be taken for the reply to that call.
-func (g *group) whyUnanswered() error { return errors.New(cmp.Or(g.failed, errNoAnswer).Error()) }
+func (g *group) whyUnanswered() error {
+	why := cmp.Or(g.failed, errNoAnswer).Error()
+	if g.lateness.stillFollowed {
+		why += "; a follower says that " + g.route.leader + " still leads, so check that voter and the network from here to it"
+	}
+	return errors.New(why)
+}
 
 // run connects whenever calls wait for a connection, and writes them to it.
 func (g *group) run() {

@@ -185,14 +185,15 @@ func (g *group) ask(addr string, listening func()) bool {
 		s.Close()
 		return false
 	}
-	useful := g.hear(r) != outdated
+	news := g.hear(r)
 
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	g.lateness.stillFollowed = news == agrees && g.lateness.late()
 	if g.searcher.keep(s); g.closed {
 		g.searcher.keep(nil)
 	}
-	return useful
+	return news != outdated
 }
 
 func (g *group) socketTo(ctx context.Context, addr string) (*socket, error) {

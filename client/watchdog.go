@@ -28,14 +28,15 @@ var errStalled = errors.New("the connection stalled")
 
 // lateness is what the watchdog remembers of a group. The group's mutex guards it.
 type lateness struct {
-	waited    time.Duration // by calls, since one was last decided or the leader changed
-	stalls    int
-	lastStall time.Duration
+	waited        time.Duration // by calls, since one was last decided or the leader changed
+	stillFollowed bool          // a follower has heard of no other leader for a whole questionWait of that time
+	stalls        int
+	lastStall     time.Duration
 }
 
 func (l *lateness) late() bool { return l.waited >= lateAfter }
 
-func (l *lateness) forgive() { l.waited = 0 }
+func (l *lateness) forgive() { l.waited, l.stillFollowed = 0, false }
 
 // watchTime advances by watchEvery with each of the watchdog's rounds.
 func (c *Client) watchTime() time.Duration { return time.Duration(c.watched.Load()) }
