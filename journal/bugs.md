@@ -159,3 +159,6 @@ Each has a regression test.
 - Two aliases whose XXH3 hashes collided, which a client could arrange, made a good backup impossible to restore. Found by looking for the same mistake elsewhere; `backup.TestAliasesWhoseFastHashesCollideAreBothRestored`.
 - A roll call could seat the first release in a group that had used feature level 2, where it would ignore new flags and so apply the log differently. Suspected by a reader, and reproduced with that release's binary; `sim.TestTheFirstReleaseCanReadNeitherTheLogNorASnapshotOfALaterLevel`, `test.TestMixedBuildsNeverServeFromTheFirstReleaseAtALaterLevel`.
 - The Go client kept one position for each group, which did not follow a move. So it read old data with no `ErrLost` if a write was lost after its hash slot had moved, and reported a false loss if the write's first group lost its disks or was formed afresh. Found by the audit; `test.TestTheClientNoticesARestoreAfterAMove` and the other tests in `test/movedloss_test.go`.
+- A voter that was killed before it was seated, and came back at another IP address, waited 10 to 21 s for its dead predecessor. Found by the audit; `sim.TestALearnerThatRestartsElsewhereDoesNotWaitForItself`.
+- Only the leader kept entries for a missing voter, so after a change of leader that voter needed a whole snapshot. Found by reading the code; `sim.TestAVoterThatMissedAChangeOfLeaderNeedsNoSnapshot`.
+- A refused copy that had bound a learner's address in a network of its own had that learner abandoned whenever it read its log slowly, for ever. Found by `sim.TestRandom`; `sim.TestARefusedCopyAtALearnersAddressDoesNotKeepItOut`.

@@ -40,6 +40,9 @@ func (l *leader) judge(from roster.Process, c *Claim) {
 			l.enterContest(claimant, basis, c.Storage.Holds(seat.Voter.Seal))
 		}
 	}
+	if h := seat.Learner; h.Exists() && (from.Boot != h.Boot && c.Storage.Holds(h.Seal) || from.Displaces(h.Process)) {
+		l.learners[from.Slot].heirAt = l.now
+	}
 	l.rule(from, ruling)
 }
 

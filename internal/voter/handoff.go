@@ -27,13 +27,12 @@ type learnerProgress struct {
 	// match is how much it has stored, and progressAt is when that last grew.
 	match      uint64
 	progressAt time.Duration
-	// rivalAt is when another process last claimed the slot, and namedAt when
-	// one did that an operator has named. They are zero if none has.
-	rivalAt, namedAt time.Duration
-	// timeouts counts the learners before this one that timed out, since one
-	// was last seated. timedOut is set once this one has.
-	timeouts int
-	timedOut bool
+	// rivalAt is when another process last claimed the slot. namedAt is when one did that an operator
+	// has named, and heirAt when one did with the learner's storage or address. They are zero if none has.
+	rivalAt, namedAt, heirAt time.Duration
+	// leastTimeout is twice the last timeout that an earlier learner ran out of, since
+	// one was last seated. ranOut is the timeout that this one has run out of, if any.
+	leastTimeout, ranOut time.Duration
 	// A leader that is itself to be retired waits for the learner until caughtUpBy,
 	// and then tries to step aside until retireSelfAt.
 	caughtUpBy, retireSelfAt time.Duration
@@ -52,12 +51,12 @@ func (l *leader) driveLearner(seat *roster.Seat, p *learnerProgress) {
 	learner := l.Roster.Incarnation(seat.Learner)
 	if p.generation != learner.Generation {
 		if p.generation == seat.Voter.Generation {
-			p.timeouts = 0 // the last one was seated
-		} else if p.timedOut {
-			p.timeouts++
+			p.leastTimeout = 0 // the last one was seated
+		} else if p.ranOut > 0 {
+			p.leastTimeout = flow.Doubled(p.ranOut, 1)
 		}
 		*p = learnerProgress{
-			generation: learner.Generation, target: l.Applied.Index, since: l.now, progressAt: l.now, timeouts: p.timeouts,
+			generation: learner.Generation, target: l.Applied.Index, since: l.now, progressAt: l.now, leastTimeout: p.leastTimeout,
 		}
 		l.tell(seat.Learner.Process, &Ruling{Claimant: seat.Learner.Boot, Admitted: learner})
 	}
@@ -67,7 +66,8 @@ func (l *leader) driveLearner(seat *roster.Seat, p *learnerProgress) {
 	}
 	incumbentIsBack := seat.Basis != roster.Replacement && l.heardAt(l.Roster.Incarnation(seat.Voter)) > p.since+l.timing.Election
 	l.contested[learner.Slot] = l.contested[learner.Slot] || incumbentIsBack
-	if l.departed(seat.Learner) || l.givesUpOn(seat, p) {
+	// Silence and a taken address are not enough, as they are for an incumbent: a learner is silent while it reads its log.
+	if c := l.contact(learner); c.resigned || c.displaced && c.disconnected || l.givesUpOn(seat, p) {
 		l.propose(roster.Abandon, seat.Learner, seat.Basis)
 		return
 	}
@@ -119,14 +119,24 @@ func (l *leader) stepAsideFor(learner roster.Incarnation, p *learnerProgress) (t
 // stored nothing for too long while another process asks for the slot. A learner
 // whose disk hangs still answers heartbeats.
 //
+// A claimant with the learner's storage or address is most likely its restart, and the group is a
+// voter short meanwhile. So the learner then has only as long to answer as an incumbent would.
+//
 // Each learner that times out earns the next twice as long, since its disk may
 // merely be slow. A claimant that an operator has named need not wait for that.
 func (l *leader) givesUpOn(seat *roster.Seat, p *learnerProgress) bool {
 	abandoned := int(min(seat.Issued-seat.Voter.Generation-1, 2)) // perhaps by another leader
-	timeout := flow.Doubled(l.timing.Learner, max(abandoned, p.timeouts)) + l.disk.Slack()
+	long := max(flow.Doubled(l.timing.Learner, abandoned), p.leastTimeout)
+	short := max(flow.Doubled(l.timing.Silent, abandoned), p.leastTimeout)
 	heardAt := max(p.since, l.heardAt(l.Roster.Incarnation(seat.Learner)))
-	p.timedOut = p.timedOut || l.due(heardAt+timeout+l.diskTimes.Slack(seat.Learner.Slot)) || p.rivalAt > p.progressAt+timeout
-	return p.timedOut || p.namedAt > p.progressAt+l.timing.Learner
+	silentFrom := heardAt + l.disk.Slack() + l.diskTimes.Slack(seat.Learner.Slot)
+	switch {
+	case l.due(silentFrom+long) || p.rivalAt > p.progressAt+l.disk.Slack()+long:
+		p.ranOut = long
+	case p.heirAt > silentFrom+short:
+		p.ranOut = short
+	}
+	return p.ranOut > 0 || p.namedAt > p.progressAt+l.timing.Learner
 }
 
 // propose offers a change, conditional on the seat as it is now. Raft silently

@@ -108,9 +108,14 @@ func (w *logWriter) store(m *pb.Message) {
 		w.hardTerm, w.commit = m.GetTerm(), m.GetCommit()
 	}
 	for _, response := range m.GetResponses() {
-		if response.GetFrom() == raft.LocalAppendThread {
+		switch {
+		case response.GetFrom() == raft.LocalAppendThread:
 			must(w.raft.Step(response))
-		} else {
+		case response.GetType() == pb.MsgAppResp && response.GetReject():
+			// It acknowledges nothing. A learner that is still writing its copy must say where
+			// its log ends before the leader has dropped the entries that follow.
+			w.send(response)
+		default:
 			w.next.acks = append(w.next.acks, response)
 		}
 	}

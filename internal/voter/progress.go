@@ -30,8 +30,8 @@ func (l *leader) healthyVoters(index uint64) (healthy []roster.Incarnation) {
 // keepsUp reports whether an incarnation has stored what was applied a moment ago.
 func (l *leader) keepsUp(i roster.Incarnation) bool { return l.match(i) >= l.retention.RecentIndex() }
 
-// absentRetention is how many times longer a leader keeps entries while a
-// voter is missing, so that one which is restarting needs no snapshot.
+// absentRetention is how many times longer entries are kept while a voter is missing, so that
+// one which is restarting needs no snapshot. Followers keep them too, since any of them may lead by then.
 const absentRetention = 5
 
 // compact drops from memory the applied entries that no follower is likely to need. l is nil on a follower.
@@ -42,9 +42,9 @@ func compact(n *node, l *leader) {
 	needed, keep := n.Applied.Index, n.timing.Retention
 	if l != nil {
 		n.retention.StoredByAll, needed = l.leastStored()
-		if len(l.healthyVoters(0)) < roster.Slots {
-			keep *= absentRetention
-		}
+	}
+	if n.retention.StoredByAll < n.retention.RecentIndex() || l != nil && len(l.healthyVoters(0)) < roster.Slots {
+		keep *= absentRetention
 	}
 	cut := n.retention.Cut(&n.flow, n.now, keep, needed, n.Sessions.Bytes())
 	if first, _ := n.entries.FirstIndex(); cut >= first {
@@ -53,13 +53,18 @@ func compact(n *node, l *leader) {
 }
 
 // leastStored returns how much of the log every member has stored, and the
-// index after which some follower that still answers needs it.
+// index after which some follower needs it that still answers, or that is restarting.
 func (l *leader) leastStored() (byAll, needed uint64) {
 	byAll, needed = l.Applied.Index, l.Applied.Index
 	l.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
 		byAll = min(byAll, p.Match)
+		i := l.incarnation(id)
+		seat := &l.Roster.Seats[i.Slot]
 		switch {
-		case id == l.me.RaftID() || l.now-l.heardAt(l.incarnation(id)) >= l.timing.Retention:
+		case i == l.me:
+		case i.Generation == seat.Voter.Generation && seat.Basis == roster.Restart && p.Match > 0:
+			needed = min(needed, p.Match) // the learner, which is silent while it reads this voter's log, goes on from there
+		case l.now-l.heardAt(i) >= l.timing.Retention:
 		case p.State == tracker.StateReplicate:
 			needed = min(needed, p.Match)
 		default:

@@ -214,7 +214,10 @@ var coreMutants = []mutant{
 		{"storage/dirscan.go", "attempt >= minScanAttempts", "attempt < 0"},
 	}},
 	{"a hung learner keeps its slot", "TestALearnerWithAHungDiskGivesWayToARestart", []edit{
-		{"voter/handoff.go", " || p.rivalAt > p.progressAt+timeout", ""},
+		{"voter/handoff.go", " || p.rivalAt > p.progressAt+l.disk.Slack()+long", ""},
+	}},
+	{"a dead learner's restart waits like any claim", "TestALearnerThatRestartsElsewhereDoesNotWaitForItself", []edit{
+		{"voter/handoff.go", "p.heirAt > silentFrom+short", "p.heirAt > silentFrom+short+long"},
 	}},
 	{"replace waits like any claim", "TestReplaceOverridesALearnerThatMakesNoProgress", []edit{
 		{"voter/handoff.go", " || p.namedAt > p.progressAt+l.timing.Learner", ""},
