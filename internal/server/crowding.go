@@ -3,6 +3,7 @@ package server
 import (
 	"fmt"
 	"os"
+	"runtime"
 	"sync"
 	"time"
 
@@ -15,6 +16,9 @@ import (
 const (
 	// crowdedPressure is the percentage of time in which some thread waits for a processor on a crowded machine.
 	crowdedPressure = 10
+	// spareCores is how many idle cores show that a machine is not, whatever the pressure.
+	// On a large machine some thread is often waiting for a moment while most cores are idle.
+	spareCores = 2
 	// After each startStep of work the voter rests for startRest times as long.
 	startStep, startRest = time.Millisecond, 5
 	// longestStartStep keeps a wait between two steps from earning a long rest.
@@ -30,10 +34,15 @@ const (
 // crowded reports whether the machine has lately been short of processors. Without Linux's
 // pressure stall information it reports false.
 func crowded() bool {
-	var pressure float64
-	text, _ := os.ReadFile("/proc/pressure/cpu")
-	_, _ = fmt.Sscanf(string(text), "some avg10=%f", &pressure)
-	return pressure >= crowdedPressure
+	pressure, load := readNumber("/proc/pressure/cpu", "some avg10=%f"), readNumber("/proc/loadavg", "%f")
+	return pressure >= crowdedPressure && load+spareCores >= float64(runtime.NumCPU())
+}
+
+// readNumber returns 0 if the file is missing or has another format.
+func readNumber(path, format string) (n float64) {
+	text, _ := os.ReadFile(path)
+	_, _ = fmt.Sscanf(string(text), format, &n)
+	return n
 }
 
 // A startPacer spreads out the disk work of a voter that has started on a crowded machine.

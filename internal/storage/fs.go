@@ -50,8 +50,9 @@ type File interface {
 	io.Writer
 	// Zero writes actual zeros over a range, not a hole. It does not move the point where Write continues.
 	Zero(from, to int64) error
-	// Flush waits until what was written has been sent to the device. It makes nothing durable.
-	Flush() error
+	// Flush sends what was written to the device. It makes nothing durable. It waits
+	// for what the last Flush sent, and if wait is set, for what it has sent itself.
+	Flush(wait bool) error
 	// Sync makes the contents durable, but not the name.
 	Sync() error
 	Stat() (Info, error)

@@ -162,10 +162,12 @@ func (f osFile) Zero(from, to int64) error {
 	return nil
 }
 
-func (f osFile) Flush() error {
-	err := call("flush", f.Name(), func() error {
-		return unix.SyncFileRange(int(f.Fd()), 0, 0, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
-	})
+func (f osFile) Flush(wait bool) error {
+	flags := unix.SYNC_FILE_RANGE_WAIT_BEFORE | unix.SYNC_FILE_RANGE_WRITE
+	if wait {
+		flags |= unix.SYNC_FILE_RANGE_WAIT_AFTER
+	}
+	err := call("flush", f.Name(), func() error { return unix.SyncFileRange(int(f.Fd()), 0, 0, flags) })
 	if errors.Is(err, errors.ErrUnsupported) {
 		return f.Sync()
 	}

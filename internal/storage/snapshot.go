@@ -160,6 +160,7 @@ func (o *Writer) writeChunkedFile(name fileName, head []byte, next Chunks, urgen
 
 // writeChunks flushes to the device after every Dir.StepBytes. If a whole snapshot waited in the
 // page cache for one sync at the end, that sync would delay every log on the same disk.
+// If it is urgent, each step is prepared while the device takes the one before.
 func (o *Writer) writeChunks(w *frameWriter, next Chunks, urgent bool) error {
 	var flushed int64
 	for chunk := next(nil); chunk != nil; chunk = next(chunk) {
@@ -179,7 +180,7 @@ func (o *Writer) writeChunks(w *frameWriter, next Chunks, urgent bool) error {
 			return err
 		}
 		if step := w.written - flushed; step >= o.dir.StepBytes {
-			if err := w.file.Flush(); err != nil {
+			if err := w.file.Flush(!urgent); err != nil {
 				return err
 			}
 			flushed = w.written

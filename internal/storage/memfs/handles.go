@@ -277,7 +277,7 @@ func (f *file) writeAt(p []byte, offset int64) (n int, err error) {
 	return n, err
 }
 
-func (f *file) Flush() error { return f.do(Flush, f.path, func() error { return nil }) }
+func (f *file) Flush(bool) error { return f.do(Flush, f.path, func() error { return nil }) }
 
 func (f *file) Sync() error {
 	return f.do(Sync, f.path, func() error {
