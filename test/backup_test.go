@@ -453,3 +453,20 @@ func TestARestoreRevivesGroupsThatHaveLostOrRolledBackTheirDisks(t *testing.T) {
 	s.Throughout(aWhile, "no old mark latches a group", rig.AreIn(rig.Serving, s.all()...))
 	s.expectRestored(0, s.versions)
 }
+
+func TestRecoverDoesNotWaitForABackup(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, rig.Options{})
+	s.save(5)
+	s.fill(100)
+	backup := s.begin("backup", "--to", filepath.Join(s.EmptyDir(), "backup"), "--max-rate", "0.001")
+	defer backup.kill()
+	backup.await("writing: ")
+	voters := s.voters[0]
+	rig.Kill(voters[:3]...)
+	s.Wipe(voters[0].Data)
+	s.Wipe(voters[1].Data)
+	s.restart(voters[:3]...)
+	s.Await("a plan is confirmed", func() error { return s.Recover(0) })
+	s.verify()
+}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/muster/internal/admin"
+	"example.com/muster/internal/fleet"
 )
 
 type backupCmd struct {
@@ -21,7 +22,7 @@ func (c *backupCmd) Run(ctx context.Context) error {
 	if !(c.MaxRate > 0) {
 		return errors.New("--max-rate must be above zero")
 	}
-	f, unlock, err := c.loadLocked(ctx, "backup")
+	f, unlock, err := c.loadLocked(ctx, (*fleet.Config).LockForBackup, "backup")
 	if err != nil {
 		return err
 	}

@@ -53,13 +53,16 @@ type fleetFlag struct {
 
 func (f fleetFlag) load() (*fleet.Config, error) { return fleet.Load(f.Dir) }
 
-// loadLocked is load for a command that must have the folder to itself. It reads the
+// A locker is one of the methods that lock a fleet's folder.
+type locker func(config *fleet.Config, ctx context.Context, command string) (unlock func(), err error)
+
+// loadLocked is load for a command that must keep others out of the folder. It reads the
 // folder again once it has the lock, since whoever held that may have changed it.
-func (f fleetFlag) loadLocked(ctx context.Context, command string) (config *fleet.Config, unlock func(), err error) {
+func (f fleetFlag) loadLocked(ctx context.Context, lock locker, command string) (config *fleet.Config, unlock func(), err error) {
 	if config, err = f.load(); err != nil {
 		return nil, nil, err
 	}
-	if unlock, err = config.Lock(ctx, command); err != nil {
+	if unlock, err = lock(config, ctx, command); err != nil {
 		return nil, nil, err
 	}
 	if config, err = f.load(); err != nil {

@@ -109,7 +109,7 @@ func (c *moveFlags) open(ctx context.Context, folder fleetFlag, command string) 
 		f, err = folder.load()
 		return f, func() {}, err
 	}
-	if f, unlock, err = folder.loadLocked(ctx, command); err != nil {
+	if f, unlock, err = folder.loadLocked(ctx, (*fleet.Config).Lock, command); err != nil {
 		return nil, nil, err
 	}
 	restoring, err := f.Restoring()

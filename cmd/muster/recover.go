@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"example.com/muster/internal/admin"
+	"example.com/muster/internal/fleet"
 )
 
 type recoverCmd struct {
@@ -20,7 +21,7 @@ func (c *recoverCmd) Run(ctx context.Context) error {
 	f, err := c.load()
 	if c.Confirm != "" && err == nil {
 		var unlock func()
-		if f, unlock, err = c.loadLocked(ctx, "recover"); err == nil {
+		if f, unlock, err = c.loadLocked(ctx, (*fleet.Config).LockForRecover, "recover"); err == nil {
 			defer unlock()
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/muster/internal/admin"
+	"example.com/muster/internal/fleet"
 )
 
 type restoreCmd struct {
@@ -17,7 +18,11 @@ type restoreCmd struct {
 }
 
 func (c *restoreCmd) Run(ctx context.Context) error {
-	f, unlock, err := c.loadLocked(ctx, "restore")
+	lock := (*fleet.Config).Lock
+	if c.Confirm == "" {
+		lock = (*fleet.Config).LockForBackup // making a plan reads the whole backup, and changes nothing
+	}
+	f, unlock, err := c.loadLocked(ctx, lock, "restore")
 	if err != nil {
 		return err
 	}

@@ -45,7 +45,7 @@ func (c *rotateCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	f, unlock, err := c.loadLocked(ctx, "rotate")
+	f, unlock, err := c.loadLocked(ctx, (*fleet.Config).Lock, "rotate")
 	if err != nil {
 		return err
 	}

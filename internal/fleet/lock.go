@@ -13,19 +13,42 @@ import (
 )
 
 const (
-	lockFile = "lock"
-	// queueFile is locked, shared, by the commands that wait for lockFile.
+	lockFile       = "lock"
+	backupLockFile = "lock.backup"
+	// queueFile is locked, shared, by the commands that wait for a lock.
 	queueFile = "lock.queue"
 	// lockPatience is long enough for a command that is about to end.
 	lockPatience = 5 * time.Second
 )
 
-// Lock keeps other commands from changing the fleet through this folder, until unlock is
-// called or this process ends. The command's name is for their error message.
+// Lock keeps other commands from changing the fleet through this folder, or backing it up, until
+// unlock is called or this process ends. The command's name is for their error message.
 //
 // It cannot exclude someone who has a copy of the folder. The groups do that: an
 // order names epochs, and does nothing unless they are the next ones.
 func (c *Config) Lock(ctx context.Context, command string) (unlock func(), err error) {
+	// In this order, a command that is waiting for a backup does not hold up a recover.
+	unlockBackup, err := c.LockForBackup(ctx, command)
+	if err != nil {
+		return nil, err
+	}
+	unlockRecover, err := c.LockForRecover(ctx, command)
+	if err != nil {
+		unlockBackup()
+		return nil, err
+	}
+	return func() { unlockRecover(); unlockBackup() }, nil
+}
+
+// LockForBackup is the half of Lock that a command needs if it only reads the fleet, perhaps for
+// hours. It keeps hash slots where they are, and does not exclude LockForRecover.
+func (c *Config) LockForBackup(ctx context.Context, command string) (unlock func(), err error) {
+	return c.lock(ctx, backupLockFile, command)
+}
+
+// LockForRecover is the other half. A recover moves no hash slot that the folder has
+// not moved already, and a backup takes each group at one instant, before it or after.
+func (c *Config) LockForRecover(ctx context.Context, command string) (unlock func(), err error) {
 	return c.lock(ctx, lockFile, command)
 }
 
@@ -49,7 +72,7 @@ func (c *Config) lock(ctx context.Context, name, command string) (unlock func(),
 		case <-ctx.Done():
 			holder, _ := io.ReadAll(f)
 			f.Close()
-			return nil, fmt.Errorf("another command is changing this fleet, and has locked %s: %s. Wait for it, or stop it", c.Dir, bytes.TrimSpace(holder))
+			return nil, fmt.Errorf("another command is at work on this fleet, and has locked %s: %s. Wait for it, or stop it", c.Dir, bytes.TrimSpace(holder))
 		}
 	}
 	if err == nil {
@@ -66,7 +89,7 @@ func (c *Config) lock(ctx context.Context, name, command string) (unlock func(),
 	return func() { f.Close() }, nil
 }
 
-// Locked reports whether a command holds the lock.
+// Locked reports whether a command is changing the fleet.
 func (c *Config) Locked() bool { return c.wouldBlock(lockFile, syscall.LOCK_SH) }
 
 // LockIsWanted reports whether a command is waiting for the lock.
