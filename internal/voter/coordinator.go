@@ -33,6 +33,8 @@ type coordinator struct {
 	// finding is what the last conclusive survey found. Only a leader or another
 	// survey changes it: no timeout does, and a restart finds it again.
 	finding finding
+	// loggedLatch is set from when the log tells of a latch until it tells of a leader.
+	loggedLatch bool
 }
 
 // A finding is the state that a survey has shown the group to be in, if any.
@@ -52,10 +54,10 @@ func (c *coordinator) surveyAt(t time.Duration) { c.next = t }
 
 // sawLeader records that the group is working. Its leader may now be silent for the time given.
 func (c *coordinator) sawLeader(silence time.Duration) {
-	if c.latched() {
+	if c.loggedLatch {
 		c.log.Info("the group has a leader again; no recovery is needed")
 	}
-	c.leaderAt, c.finding = c.now, finding{}
+	c.leaderAt, c.finding, c.loggedLatch = c.now, finding{}, false
 	c.marks.endOutage()
 	c.backoff.reset()
 	c.surveyAt(c.now + c.timing.Survey + silence)
@@ -250,7 +252,11 @@ func (c *coordinator) conclude(verdict evidence.Verdict) {
 			c.beginRollCall(ballot, logs, nil)
 		}
 	case verdict.NeedsRollCall() || c.latched():
-		c.latch(verdict.Doubts)
+		if verdict.Complete() {
+			c.latch(verdict.Doubts)
+		} else {
+			c.latchUntilComplete(verdict.Doubts)
+		}
 	default:
 		c.finding = finding{state: NoQuorum, evidence: verdict.Doubts}
 	}
@@ -283,10 +289,25 @@ func (c *coordinator) endSurvey(plan Plan) {
 
 // latch records that the group needs a roll call, and why none may go ahead without an operator.
 func (c *coordinator) latch(doubts []string) {
-	if !c.latched() || !slices.Equal(c.finding.evidence, doubts) {
+	if c.recordLatch(doubts) {
 		c.log.Error("recovery required", "evidence", doubts, "next", c.recoverCommand())
 	}
-	c.finding = finding{state: RecoveryRequired, evidence: doubts}
+}
+
+// latchUntilComplete is latch for a group in which some slot has no process. That is no call for
+// `recover`, which needs all five: once they are there, the group usually restarts by itself.
+func (c *coordinator) latchUntilComplete(doubts []string) {
+	if c.recordLatch(doubts) {
+		c.log.Warn("the group has lost its majority, and is waiting for a process in every slot", "evidence", doubts,
+			"next", "start the missing voters; the group will then restart by itself, or log that it cannot")
+	}
+}
+
+// recordLatch reports whether the latch, or its evidence, is new.
+func (c *coordinator) recordLatch(doubts []string) (isNew bool) {
+	isNew = !c.latched() || !slices.Equal(c.finding.evidence, doubts)
+	c.finding, c.loggedLatch = finding{state: RecoveryRequired, evidence: doubts}, true
+	return isNew
 }
 
 func (c *coordinator) recoverCommand() string {
