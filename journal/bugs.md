@@ -162,3 +162,6 @@ Each has a regression test.
 - A voter that was killed before it was seated, and came back at another IP address, waited 10 to 21 s for its dead predecessor. Found by the audit; `sim.TestALearnerThatRestartsElsewhereDoesNotWaitForItself`.
 - Only the leader kept entries for a missing voter, so after a change of leader that voter needed a whole snapshot. Found by reading the code; `sim.TestAVoterThatMissedAChangeOfLeaderNeedsNoSnapshot`.
 - A refused copy that had bound a learner's address in a network of its own had that learner abandoned whenever it read its log slowly, for ever. Found by `sim.TestRandom`; `sim.TestARefusedCopyAtALearnersAddressDoesNotKeepItOut`.
+- After a `recover` that lost writes, new expiry events took the numbers of lost ones, so a late `EXPIRED.ACK` discarded them unread. A late `EXPIRED.UNSUBSCRIBE` could match a new subscription's version in the same way. A restore and a move already voided old cursors. Suspected by a reader, and reproduced; `sim.TestAnAcknowledgementOfEventsThatARecoverLostDiscardsNoOthers`.
+- While a majority was briefly down, the other voters logged `recovery required` as an error and named `muster recover`, which was not needed and could not have run. They seldom logged that it was over. Found by cutting the power of real machines; `sim.TestTheLogCallsForRecoverOnlyWhenWaitingCannotHelp`.
+- A running `muster backup`, or the planning of a restore, locked the fleet's folder against `muster recover`. Found by the audit; `test.TestRecoverDoesNotWaitForABackup`.

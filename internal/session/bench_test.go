@@ -148,7 +148,7 @@ func BenchmarkPeak(b *testing.B) {
 	const batchSize, writeGap = 340, 25 * time.Microsecond
 	l := newWorkload(22_500)
 	l.store.RaiseLevel(NewestLevel)
-	for l.store.Now() < ReplyWindow+time.Second+forgetGrace {
+	for l.store.Now() < ReplyWindow {
 		l.batch.Reset()
 		l.write(Touch, 0, nil)
 		l.store.Advance(l.store.Now() + writeGap)

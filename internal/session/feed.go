@@ -30,14 +30,14 @@ type feed struct {
 	first     uint64   // the number of events[0]
 	bytes     int64
 	consumers []consumer
-	// subscriptions counts the Subscribe ops that were Versioned.
+	// subscriptions is the number of the last Subscribe op that was Versioned.
 	subscriptions uint64
 }
 
 type consumer struct {
 	name   string
 	cursor uint64 // the first event that it has not acknowledged; at most end()
-	// subscription is the feed's count of subscriptions when this consumer last subscribed.
+	// subscription is the number of this consumer's last subscription.
 	subscription uint64
 	// activeUntil is the log time until which it counts as active. An Acknowledge
 	// with a TTL extends it. Early versions logged no TTL, so their logs replay as before.
@@ -123,18 +123,40 @@ func (f *feed) subscribe(op *Op) Status {
 		i, f.consumers = len(f.consumers), append(f.consumers, consumer{name: string(op.Key), cursor: f.end()})
 	}
 	if op.Flags&Versioned != 0 {
-		f.subscriptions++
-		f.consumers[i].subscription = f.subscriptions
+		f.consumers[i].subscription = f.nextSubscription()
 	}
 	return OK
+}
+
+// nextSubscription never returns less than first, so RenumberEvents voids old versions as well as old
+// cursors. It cannot raise the count itself, since the first release reads no snapshot that has one.
+func (f *feed) nextSubscription() uint64 {
+	f.subscriptions = max(f.subscriptions, f.first) + 1
+	return f.subscriptions
+}
+
+// RenumberEvents raises the numbers of all events, and all cursors with them, to at least the counter.
+// A founding that may have lost writes must call it after RaiseCounter. Otherwise new events would take
+// the numbers of lost ones, and a consumer's late acknowledgement of those would discard them unread.
+// Such an acknowledgement now does nothing, so its consumer may get that page again.
+func (s *Store) RenumberEvents() {
+	f := &s.feed
+	least := f.first
+	for _, c := range f.consumers {
+		least = min(least, c.cursor)
+	}
+	shift := max(s.counter, least) - least
+	f.first += shift
+	for i := range f.consumers {
+		f.consumers[i].cursor += shift
+	}
 }
 
 // adopt subscribes a consumer of the group that a parcel comes from, even beyond MaxConsumers.
 func (f *feed) adopt(name []byte, activeUntil time.Duration) {
 	i := f.find(name)
 	if i < 0 {
-		f.subscriptions++
-		i, f.consumers = len(f.consumers), append(f.consumers, consumer{name: string(name), cursor: f.end(), subscription: f.subscriptions})
+		i, f.consumers = len(f.consumers), append(f.consumers, consumer{name: string(name), cursor: f.end(), subscription: f.nextSubscription()})
 	}
 	f.consumers[i].activeUntil = max(f.consumers[i].activeUntil, activeUntil)
 }

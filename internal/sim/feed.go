@@ -13,6 +13,11 @@ var consumer = []byte("charging")
 type feed struct {
 	events       []expiry // by number
 	acknowledged uint64
+	// A recover renumbers the events, and then a cursor exceeds its event's number here by offset.
+	offset       uint64
+	renumberings int
+	// lastPage is where the page that was last acknowledged began.
+	lastPage uint64
 }
 
 type expiry struct {
@@ -29,22 +34,32 @@ func (w *World) consume() {
 	again := func(Reply) { w.think(8, w.consume) }
 	floor := f.acknowledged
 	w.sendUntilAnswered(&readFeed, false, func(page Reply) {
-		if w.takePage(floor, &page.Result); len(page.Page) == 0 || w.rng.chance(0.2) {
+		first := w.takePage(floor, &page.Result)
+		if len(page.Page) == 0 || w.rng.chance(0.2) {
 			again(page)
 			return
 		}
 		w.sendUntilAnswered(&session.Op{Kind: session.Acknowledge, Key: consumer, Cursor: page.Cursor}, false, func(done Reply) {
-			f.acknowledged = max(f.acknowledged, page.Cursor)
+			f.lastPage, f.acknowledged = first, max(f.acknowledged, first+uint64(len(page.Page)))
 			again(done)
 		})
 	})
 }
 
-// takePage requires that events are numbered without gaps, never change, and
-// never come again once they have been acknowledged.
-func (w *World) takePage(acknowledged uint64, page *session.Result) {
+// takePage requires that events are numbered without gaps, never change, and never come again once they
+// have been acknowledged. Each recover may renumber them once, and so void the last acknowledgement.
+// It returns the number of the page's first event.
+func (w *World) takePage(acknowledged uint64, page *session.Result) (first uint64) {
 	f, r := &w.clients.feed, &w.referee
-	first := page.Cursor - uint64(len(page.Page))
+	first = page.Cursor - uint64(len(page.Page)) - f.offset
+	if first > uint64(len(f.events)) && f.renumberings < r.recoveries {
+		number := slices.IndexFunc(f.events, func(e expiry) bool { return len(page.Page) > 0 && e.version == page.Page[0].Version })
+		if number < 0 {
+			number = len(f.events) // if an event was skipped here, balance will find it missing
+		}
+		f.offset, first = f.offset+first-uint64(number), uint64(number)
+		f.renumberings, f.acknowledged, acknowledged = f.renumberings+1, min(f.acknowledged, first), min(acknowledged, f.lastPage)
+	}
 	r.require(page.Status == session.OK && page.N == 0 && acknowledged <= first && first <= uint64(len(f.events)), "feed",
 		"a page begins at event %d, with %d missed, after %d were seen and %d acknowledged", first, page.N, len(f.events), acknowledged)
 	for i, s := range page.Page {
@@ -55,6 +70,7 @@ func (w *World) takePage(acknowledged uint64, page *session.Result) {
 			w.tally["client: expiry events consumed"]++
 		}
 	}
+	return first
 }
 
 // balance requires, once every write has been answered, that each session which

@@ -2,6 +2,8 @@ package sim
 
 import (
 	"errors"
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -285,4 +287,62 @@ func TestALeaderThatWakesInANewerEraMayAnswerWhatThatEraInherited(t *testing.T) 
 		w.Require("the write is saved", reply.Refusal == nil && w.Do(get("late")).Version == reply.Version)
 		refused(w, a, evidence.SupersededStorage)
 	})
+}
+
+// The consumer read events that the recover then lost, and its acknowledgement comes after others have arisen.
+func TestAnAcknowledgementOfEventsThatARecoverLostDiscardsNoOthers(t *testing.T) {
+	scenario(t, func(w *World) {
+		five, _ := marked(w)
+		name := []byte("billing")
+		read := session.Op{Kind: session.Expired, Key: name, Limit: session.MaxPage, Keys: [][]byte{[]byte("bill")}}
+		expire := func(count int) {
+			for i := range count {
+				w.Do(session.Op{Kind: session.Set, Key: fmt.Append(nil, "bill ", i), TTL: ms})
+			}
+			w.Run(w.Timing.Mark + second)
+		}
+		w.Do(session.Op{Kind: session.Subscribe, Key: name, Flags: session.Versioned})
+		w.Run(second)
+		backups := backUpAll(five)
+		expire(2)
+		lateAck := session.Op{Kind: session.Acknowledge, Key: name, Cursor: w.Do(read).Cursor}
+		w.Do(session.Op{Kind: session.Subscribe, Key: name, Flags: session.Versioned})
+		lateUnsubscribe := session.Op{Kind: session.Unsubscribe, Key: name, IfVersion: w.Do(session.Op{Kind: session.Subscription, Key: name}).Version}
+
+		restartAllOn(five, backups)
+		allLatched(w, five)
+		recoverExcused(w, five)
+		expire(40)
+		w.Do(lateAck)
+		page := w.Do(read)
+		w.Require("every new event is still to be read", len(page.Page) == 40 && page.N == 0)
+		w.Do(session.Op{Kind: session.Subscribe, Key: name, Flags: session.Versioned})
+		w.Require("a version from before unsubscribes nobody", w.Do(lateUnsubscribe).Status == session.Conflict)
+	})
+}
+
+// `recover` cannot even run until every slot has a process, and then the group may need none.
+func TestTheLogCallsForRecoverOnlyWhenWaitingCannotHelp(t *testing.T) {
+	t.Parallel()
+	var log strings.Builder
+	says := func(text string) bool { return strings.Contains(log.String(), text) }
+	_, err := Play(Options{Seed: 1, Trace: &log}, func(w *World) {
+		a, b, c, d, e := serving(w)
+		for _, p := range []*Process{a, b, c} {
+			p.Kill()
+		}
+		latched(w, d, "no process")
+		restart(&a, &b, &c)
+		seated(w, a, b, c, d, e)
+		w.Await("it says that the outage is over", func() bool { return says("no recovery is needed") })
+		w.Require("it asked only for the voters", says("start the missing voters") && !says("muster recover"))
+
+		a.RestartOn(w.NewDirectory())
+		b.RestartOn(w.NewDirectory())
+		c.Restart()
+		w.Await("two empty disks need an operator", func() bool { return says("muster recover") })
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
 }

@@ -27,10 +27,11 @@ type referee struct {
 	roster  roster.Roster
 	logTime time.Duration
 
-	keys      map[roster.BootKey]*bootKey
-	lastAcks  map[home]lastAck
-	started   map[roster.Incarnation]roster.BootKey
-	foundings map[uint64]roster.Roster
+	keys       map[roster.BootKey]*bootKey
+	lastAcks   map[home]lastAck
+	started    map[roster.Incarnation]roster.BootKey
+	foundings  map[uint64]roster.Roster
+	recoveries int // foundings by which an operator wrote off earlier eras
 	// inheritances are the founders' logs, by era and index.
 	inheritances map[uint64]map[uint64]*pb.Entry
 	// unretired are the incarnations that have been started or founded, and may yet count.
@@ -163,6 +164,9 @@ func (r *referee) start(p *Process, who roster.Incarnation) {
 func (r *referee) found(p *Process, founded *roster.Roster) {
 	_, again := r.foundings[founded.Era]
 	r.require(!again, "two-leaders", "era %d was founded twice", founded.Era)
+	if founded.Founding().ByOperator && len(founded.Earlier) > 0 {
+		r.recoveries++
+	}
 	r.foundings[founded.Era] = *founded
 	r.checkFounding(p, founded)
 	r.inherit(p, founded.Era)

@@ -101,6 +101,9 @@ func (p *promiser) found(b *BeginEra) error {
 	var id roster.FoundingID
 	p.fillRandom(id[:])
 	state.Found(id, b.Term, p.order != nil, b.Voters, p.cfg.Wall())
+	if p.order != nil && p.order.Kind == Recover {
+		state.Sessions.RenumberEvents()
+	}
 	if p.order != nil && p.order.Ledger != nil {
 		state.Sessions.Reconcile(p.cfg.Group, p.order.Ledger)
 		state.RecordLevel()

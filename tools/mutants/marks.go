@@ -2,6 +2,12 @@ package main
 
 // markMutants break the rules by which a rollback is noticed, or by which nothing else is taken for one.
 var markMutants = []mutant{
+	{"recover: new events take the numbers of lost ones", "TestAnAcknowledgementOfEventsThatARecoverLostDiscardsNoOthers", []edit{
+		{"voter/promiser.go", "state.Sessions.RenumberEvents()", ""},
+	}},
+	{"recover: a new subscription takes the version of a lost one", "TestAnAcknowledgementOfEventsThatARecoverLostDiscardsNoOthers", []edit{
+		{"session/feed.go", "max(f.subscriptions, f.first) + 1", "f.subscriptions + 1"},
+	}},
 	{"marks: no survey weighs them", "TestARollbackOfThreeOrMoreSlotsLatchesAndSaysHowMuchIsMissing", []edit{
 		{"voter/evidence/verdict.go", "v.doubtMarks(s.Marks)", ""},
 		{"voter/coordinator.go", "c.marks.needsNewSurvey(verdict.Best)", "false"},
