@@ -71,7 +71,7 @@ type workload struct {
 }
 
 func newWorkload(sessions int) *workload {
-	l := &workload{store: New(), rng: rand.New(rand.NewPCG(1, 1)), key: key(0), id: make([]byte, 16), owner: []byte("smf-1"), value: make([]byte, 1024)}
+	l := &workload{store: New(), rng: rand.New(rand.NewPCG(1, 1)), key: key(0), id: make([]byte, 26), owner: []byte("smf-1"), value: make([]byte, 1024)}
 	for i := range sessions {
 		l.fences = append(l.fences, do(l.store, Op{Kind: Create, Key: l.keyOf(i), Owner: l.owner, Value: l.value, TTL: MaxTTL}).Fence)
 	}
