@@ -14,6 +14,9 @@ func AppendNumbers(buf []byte, numbers ...uint64) []byte {
 
 // AppendBytes appends data to buf, after its length.
 func AppendBytes(buf, data []byte) []byte {
+	if len(data) == 0 { // as most of an op's fields are, and copying nothing still costs a call
+		return append(buf, 0)
+	}
 	return append(binary.AppendUvarint(buf, uint64(len(data))), data...)
 }
 
@@ -26,6 +29,9 @@ type Reader struct {
 
 // NewReader returns a reader of input.
 func NewReader(input []byte) Reader { return Reader{rest: input} }
+
+// Rest returns the input that has yet to be read.
+func (r *Reader) Rest() []byte { return r.rest }
 
 // More reports whether any input is left. It is false after a failure.
 func (r *Reader) More() bool { return len(r.rest) > 0 }
@@ -46,11 +52,34 @@ func (r *Reader) Require(ok bool) bool {
 
 // Number reads a number.
 func (r *Reader) Number() uint64 {
+	if len(r.rest) > 0 && r.rest[0] < 0x80 { // as nearly all are
+		n := r.rest[0]
+		r.rest = r.rest[1:]
+		return uint64(n)
+	}
 	n, size := binary.Uvarint(r.rest)
 	if r.Require(size > 0) {
 		r.rest = r.rest[size:]
 	}
 	return n
+}
+
+// Numbers fills a slice as a call of Number for each would, in half the instructions.
+func (r *Reader) Numbers(numbers []uint64) {
+	rest, at := r.rest, 0
+	for i := range numbers {
+		if at < len(rest) && rest[at] < 0x80 {
+			numbers[i], at = uint64(rest[at]), at+1
+			continue
+		}
+		n, size := binary.Uvarint(rest[at:])
+		if !r.Require(size > 0) {
+			clear(numbers[i:])
+			return
+		}
+		numbers[i], at = n, at+size
+	}
+	r.rest = rest[at:]
 }
 
 // Int reads a number, and fails if it is above limit.
@@ -61,12 +90,21 @@ func (r *Reader) Int(limit int) int {
 	return 0
 }
 
-// Bytes reads what AppendBytes wrote. It returns nil for an empty field.
+// Bytes reads what AppendBytes wrote.
 func (r *Reader) Bytes() []byte {
-	if size := r.Number(); size > 0 && r.Require(size <= uint64(len(r.rest))) {
-		return r.Fixed(int(size))
+	if rest := r.rest; len(rest) > 0 && rest[0] < 0x80 { // as in all but long values
+		if end := 1 + int(rest[0]); end < len(rest) {
+			r.rest = rest[end:]
+			return rest[1:end:end]
+		}
 	}
-	return nil
+	size := r.Number()
+	if !r.Require(size <= uint64(len(r.rest))) {
+		return nil
+	}
+	field := r.rest[:size:size]
+	r.rest = r.rest[size:]
+	return field
 }
 
 // Fixed reads a field of a known size. It returns that many bytes even if it fails, so size must be small.
@@ -84,3 +122,6 @@ func (r *Reader) Byte() byte { return r.Fixed(1)[0] }
 
 // Uint32 reads four bytes, in little-endian order.
 func (r *Reader) Uint32() uint32 { return binary.LittleEndian.Uint32(r.Fixed(4)) }
+
+// Uint64 reads eight bytes, in little-endian order.
+func (r *Reader) Uint64() uint64 { return binary.LittleEndian.Uint64(r.Fixed(8)) }

@@ -21,7 +21,7 @@ var mayImport = map[string][]string{
 	"keyspace":        {},
 	"users":           {},
 	"offheap":         {},
-	"session":         {"keyspace", "offheap"},
+	"session":         {"binfmt", "keyspace", "offheap"},
 	"storage":         {"binfmt"},
 	"loop":            {},
 	"routes":          {"binfmt", "keyspace", "roster"},

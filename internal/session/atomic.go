@@ -21,7 +21,7 @@ func (op *Op) Parts() iter.Seq2[int, *Op] {
 	encoded := op.Value
 	return func(yield func(int, *Op) bool) {
 		var part Op
-		for i, d := 0, (decoder{rest: encoded}); d.more(); i++ {
+		for i, d := 0, newDecoder(encoded); d.More(); i++ {
 			if d.op(&part); !yield(i, &part) {
 				return
 			}

@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"fmt"
 	"time"
+
+	"example.com/muster/internal/binfmt"
 )
 
 // Batch is a sequence of ops, encoded as they are added. Its writes are kept
@@ -52,48 +54,53 @@ func (b *Batch) Writes() []byte { return b.writes }
 //	key owner id labels value                            each a length and bytes
 //	count key...
 func appendOp(buf []byte, op *Op) []byte {
-	buf = appendUints(buf, uint64(op.Kind), uint64(op.Flags), op.Fence, op.IfVersion,
+	buf = binfmt.AppendNumbers(buf, uint64(op.Kind), uint64(op.Flags), op.Fence, op.IfVersion,
 		uint64(op.TTL), uint64(op.Delta), op.Cursor, uint64(op.Limit))
-	buf = appendBytes(buf, op.Key)
-	buf = appendBytes(buf, op.Owner)
-	buf = appendBytes(buf, op.ID)
-	buf = appendBytes(buf, op.Labels)
-	buf = appendBytes(buf, op.Value)
+	buf = binfmt.AppendBytes(buf, op.Key)
+	buf = binfmt.AppendBytes(buf, op.Owner)
+	buf = binfmt.AppendBytes(buf, op.ID)
+	buf = binfmt.AppendBytes(buf, op.Labels)
+	buf = binfmt.AppendBytes(buf, op.Value)
 	buf = binary.AppendUvarint(buf, uint64(len(op.Keys)))
 	for _, key := range op.Keys {
-		buf = appendBytes(buf, key)
+		buf = binfmt.AppendBytes(buf, key)
 	}
 	return buf
 }
 
+// A decoder reads the store's encodings: ops, records, and the items of snapshots and parcels.
+type decoder struct{ binfmt.Reader }
+
+func newDecoder(input []byte) decoder { return decoder{binfmt.NewReader(input)} }
+
 // op decodes the next op and returns its encoding. Ops are encoded by a Batch and protected
 // by checksums everywhere after that, so one that does not parse is a bug.
 func (d *decoder) op(op *Op) (encoded []byte) {
-	start := d.rest
+	start := d.Rest()
 	var v [8]uint64
-	d.uints(v[:])
+	d.Numbers(v[:])
 	op.Kind, op.Flags, op.Fence, op.IfVersion = Kind(v[0]), Flags(v[1]), v[2], v[3]
 	op.TTL, op.Delta, op.Cursor, op.Limit = time.Duration(v[4]), int64(v[5]), v[6], int(v[7])
-	op.Key = d.bytes()
-	op.Owner = d.bytes()
-	op.ID = d.bytes()
-	op.Labels = d.bytes()
-	op.Value = d.bytes()
+	op.Key = d.Bytes()
+	op.Owner = d.Bytes()
+	op.ID = d.Bytes()
+	op.Labels = d.Bytes()
+	op.Value = d.Bytes()
 	op.Keys = op.Keys[:0]
-	for n := d.uint(); n > 0 && !d.bad; n-- {
-		op.Keys = append(op.Keys, d.bytes())
+	for n := d.Number(); n > 0 && !d.Failed(); n-- {
+		op.Keys = append(op.Keys, d.Bytes())
 	}
-	if d.bad {
+	if d.Failed() {
 		panic(fmt.Sprintf("session: an op of kind %d is cut short at %d bytes", op.Kind, len(start)))
 	}
-	return start[:len(start)-len(d.rest)]
+	return start[:len(start)-len(d.Rest())]
 }
 
 // cutOp removes the first of some encoded ops if it is of a kind, and otherwise returns the zero Op.
 func cutOp(data []byte, kind Kind) (op Op, rest []byte) {
-	d := decoder{rest: data}
-	if d.more() && Kind(data[0]) == kind {
+	d := newDecoder(data)
+	if d.More() && Kind(data[0]) == kind {
 		d.op(&op)
 	}
-	return op, d.rest
+	return op, d.Rest()
 }

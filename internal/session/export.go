@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"time"
+
+	"example.com/muster/internal/binfmt"
 )
 
 // An Item is one thing that a backup holds, or that a restore loads. It has no version,
@@ -36,8 +38,8 @@ const (
 
 // Append adds the item to a piece.
 func (it *Item) Append(piece []byte) []byte {
-	piece = appendUints(piece, uint64(it.Kind), uint64(it.TTL))
-	return appendBytes(appendBytes(appendBytes(appendBytes(piece, it.Key), it.Owner), it.Labels), it.Value)
+	piece = binfmt.AppendNumbers(piece, uint64(it.Kind), uint64(it.TTL))
+	return binfmt.AppendBytes(binfmt.AppendBytes(binfmt.AppendBytes(binfmt.AppendBytes(piece, it.Key), it.Owner), it.Labels), it.Value)
 }
 
 // Memory estimates what the item adds to [Store.Memory].
@@ -56,11 +58,11 @@ func (it *Item) Memory() int64 {
 // An item points into the piece, and is valid only during the call.
 func ReadItems(piece []byte, visit func(*Item) error) error {
 	var it Item
-	for d := (decoder{rest: piece}); d.more(); {
-		kind, ttl := d.uint(), d.uint()
-		it = Item{Kind: ItemKind(kind), TTL: time.Duration(ttl), Key: d.bytes(), Owner: d.bytes(), Labels: d.bytes(), Value: d.bytes()}
+	for d := newDecoder(piece); d.More(); {
+		kind, ttl := d.Number(), d.Number()
+		it = Item{Kind: ItemKind(kind), TTL: time.Duration(ttl), Key: d.Bytes(), Owner: d.Bytes(), Labels: d.Bytes(), Value: d.Bytes()}
 		switch {
-		case d.bad:
+		case d.Failed():
 			return errors.New("an item is cut short")
 		case kind < uint64(SessionItem) || kind > uint64(ReservationItem):
 			return fmt.Errorf("an item is of kind %d, which this version does not know", kind)
@@ -76,14 +78,14 @@ func ReadItems(piece []byte, visit func(*Item) error) error {
 
 // storable reports whether a list from outside is one that a session could hold.
 func (ls Labels) storable() bool {
-	d := decoder{rest: ls}
-	for count := 1; d.more(); count++ {
-		kind, slot, token, name, value := d.uint(), d.uint(), d.uint(), d.bytes(), d.bytes()
+	d := newDecoder(ls)
+	for count := 1; d.More(); count++ {
+		kind, slot, token, name, value := d.Number(), d.Number(), d.Number(), d.Bytes(), d.Bytes()
 		if count > MaxLabels || kind > uint64(Alias) || slot|token != 0 || max(len(name), len(value)) > MaxKey {
 			return false
 		}
 	}
-	return !d.bad
+	return !d.Failed()
 }
 
 // An Export is a store's sessions and consumers at one instant, for a backup. One goroutine

@@ -3,6 +3,8 @@ package session
 import (
 	"bytes"
 	"iter"
+
+	"example.com/muster/internal/binfmt"
 )
 
 // LabelKind tells tags from aliases and, in a write, setting from removing.
@@ -39,16 +41,16 @@ type Labels []byte
 
 // Append returns the list with l at its end.
 func (ls Labels) Append(l Label) Labels {
-	ls = appendUints(ls, uint64(l.Kind), uint64(l.Slot), l.Token)
-	return appendBytes(appendBytes(ls, l.Name), l.Value)
+	ls = binfmt.AppendNumbers(ls, uint64(l.Kind), uint64(l.Slot), l.Token)
+	return binfmt.AppendBytes(binfmt.AppendBytes(ls, l.Name), l.Value)
 }
 
 // All yields the labels in order.
 func (ls Labels) All() iter.Seq[Label] {
 	return func(yield func(Label) bool) {
-		for d := (decoder{rest: ls}); d.more(); {
-			l := Label{Kind: LabelKind(d.uint()), Slot: uint16(d.uint()), Token: d.uint(), Name: d.bytes(), Value: d.bytes()}
-			if d.bad || !yield(l) {
+		for d := newDecoder(ls); d.More(); {
+			l := Label{Kind: LabelKind(d.Number()), Slot: uint16(d.Number()), Token: d.Number(), Name: d.Bytes(), Value: d.Bytes()}
+			if d.Failed() || !yield(l) {
 				return
 			}
 		}

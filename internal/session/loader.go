@@ -23,9 +23,9 @@ func NewLoader() *Loader { return &Loader{store: New()} }
 
 // Add takes the next chunk, and does not keep it. An error is final.
 func (l *Loader) Add(chunk []byte) error {
-	for d := (decoder{rest: chunk}); d.more() && l.err == nil; {
+	for d := newDecoder(chunk); d.More() && l.err == nil; {
 		err := l.item(&d)
-		if d.bad {
+		if d.Failed() {
 			err = errors.New("it is cut short")
 		}
 		if err != nil {
@@ -47,12 +47,12 @@ func (l *Loader) Done() (*Store, error) {
 }
 
 func (l *Loader) item(d *decoder) error {
-	s, item := l.store, d.uint()
+	s, item := l.store, d.Number()
 	switch {
 	case item == itemReplySegment && l.items == 0:
 		return l.replySegment(d)
 	case item == itemReplyRange && l.items == 0:
-		return l.replyRange(d.uint(), d.uint())
+		return l.replyRange(d.Number(), d.Number())
 	case item == itemSubscriptions && l.items > 0 && l.last <= itemConsumer:
 		l.last = itemEvent
 		l.items++
@@ -64,13 +64,13 @@ func (l *Loader) item(d *decoder) error {
 	case item == itemMoves && l.items > 0 && l.last <= itemEvent && s.moves.ownership == nil:
 		l.last = itemEvent
 		l.items++
-		return l.moves(d.bytes())
+		return l.moves(d.Bytes())
 	case item == itemTenure && l.last == itemEvent:
 		l.items++
 		return l.tenure(d.tenureRun())
 	case item == itemPiece && l.last == itemEvent:
 		l.items++
-		return l.piece(d.uint(), d.bytes())
+		return l.piece(d.Number(), d.Bytes())
 	case item == itemRestoration && l.items > 0 && l.last <= itemEvent && s.restoration.ID == "":
 		l.last, s.restoration = itemEvent, d.restoration()
 		l.items++
@@ -84,19 +84,19 @@ func (l *Loader) item(d *decoder) error {
 	case itemHeader:
 		return l.header(d)
 	case itemRevoked:
-		s.raiseRevoked(uint16(d.uint()), d.uint())
+		s.raiseRevoked(uint16(d.Number()), d.Number())
 	case itemConsumer:
-		s.feed.consumers = append(s.feed.consumers, consumer{cursor: d.uint(), name: string(d.bytes())})
+		s.feed.consumers = append(s.feed.consumers, consumer{cursor: d.Number(), name: string(d.Bytes())})
 	case itemEvent:
-		return l.event(d.bytes())
+		return l.event(d.Bytes())
 	case itemSession:
-		return l.record(&s.sessions, d.uint(), d.bytes())
+		return l.record(&s.sessions, d.Number(), d.Bytes())
 	case itemReservation:
-		return l.record(&s.reservations, d.uint(), d.bytes())
+		return l.record(&s.reservations, d.Number(), d.Bytes())
 	case itemReply:
 		return l.reply(d.reply())
 	case itemEnd:
-		return l.end(d.uint())
+		return l.end(d.Number())
 	default:
 		return fmt.Errorf("type %d is unknown", item)
 	}
@@ -104,12 +104,12 @@ func (l *Loader) item(d *decoder) error {
 }
 
 func (l *Loader) header(d *decoder) error {
-	format := d.uint()
+	format := d.Number()
 	if format < FirstLevel || format > NewestLevel {
 		return fmt.Errorf("its format is %d and this version reads up to %d: upgrade this voter", format, NewestLevel)
 	}
 	l.store.level = int(format)
-	now, counter, firstEvent := d.uint(), d.uint(), d.uint()
+	now, counter, firstEvent := d.Number(), d.Number(), d.Number()
 	if (now|counter|firstEvent)>>63 != 0 {
 		return errors.New("a number in the header is out of range")
 	}
@@ -119,10 +119,10 @@ func (l *Loader) header(d *decoder) error {
 
 func (l *Loader) subscriptions(d *decoder) error {
 	f := &l.store.feed
-	f.subscriptions = d.uint()
+	f.subscriptions = d.Number()
 	for i := range f.consumers {
 		c := &f.consumers[i]
-		c.subscription, c.activeUntil = d.uint(), time.Duration(d.uint())
+		c.subscription, c.activeUntil = d.Number(), time.Duration(d.Number())
 		if c.subscription > f.subscriptions || c.activeUntil < 0 {
 			return fmt.Errorf("the subscription of consumer %q is out of range", c.name)
 		}

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/muster/internal/binfmt"
 	"example.com/muster/internal/keyspace"
 )
 
@@ -74,7 +75,7 @@ func (s *Store) packNext(p *parcel) (work int) {
 			r.deadline -= p.since // at least a nanosecond, so never "no expiry"
 		}
 		s.scratch = appendRecord(s.scratch[:0], &r)
-		p.add(appendUints(nil, item, uint64(len(s.scratch))), s.scratch)
+		p.add(binfmt.AppendNumbers(nil, item, uint64(len(s.scratch))), s.scratch)
 		s.removeRow(t, at)
 		break
 	}
@@ -112,13 +113,13 @@ func (s *Store) Shipment(m *keyspace.Move, eras keyspace.Lineage) *Shipment {
 	if i < 0 || s.moves.outgoing[i].packing() {
 		return nil
 	}
-	head := appendUints(nil, itemHeader, s.counter)
+	head := binfmt.AppendNumbers(nil, itemHeader, s.counter)
 	for _, hashSlot := range slices.Sorted(maps.Keys(s.revoked)) {
-		head = appendUints(head, itemRevoked, uint64(hashSlot), s.revoked[hashSlot])
+		head = binfmt.AppendNumbers(head, itemRevoked, uint64(hashSlot), s.revoked[hashSlot])
 	}
 	front := parcel{pieces: [][]byte{head}}
 	for _, c := range s.feed.consumers { // moves can bring a group any number of them
-		front.add(appendBytes(appendUints(nil, itemConsumer, uint64(max(c.activeUntil-s.now, 0))), []byte(c.name)))
+		front.add(binfmt.AppendBytes(binfmt.AppendNumbers(nil, itemConsumer, uint64(max(c.activeUntil-s.now, 0))), []byte(c.name)))
 	}
 	p := s.moves.outgoing[i]
 	for _, r := range m.HashSlots {
@@ -154,7 +155,7 @@ func (sh *Shipment) Pieces() (pieces [][]byte, name []byte) {
 	pieces = slices.Concat(sh.head, sh.records, replies.pieces)
 	hash := sha256.New()
 	for _, piece := range pieces {
-		hash.Write(appendUints(nil, uint64(len(piece))))
+		hash.Write(binfmt.AppendNumbers(nil, uint64(len(piece))))
 		hash.Write(piece)
 	}
 	return pieces, hash.Sum(nil)
@@ -177,21 +178,21 @@ type parcelItem struct {
 }
 
 func (d *decoder) parcelItem() (it parcelItem) {
-	switch it.kind = d.uint(); it.kind {
+	switch it.kind = d.Number(); it.kind {
 	case itemHeader:
-		it.number = d.uint()
+		it.number = d.Number()
 	case itemRevoked:
-		it.hashSlot, it.number = d.uint(), d.uint()
+		it.hashSlot, it.number = d.Number(), d.Number()
 	case itemConsumer:
-		it.number, it.bytes = d.uint(), d.bytes()
+		it.number, it.bytes = d.Number(), d.Bytes()
 	case itemSession, itemReservation:
-		it.bytes = d.bytes()
+		it.bytes = d.Bytes()
 	case itemReply:
 		it.reply = d.reply()
 	case itemTenure:
 		it.tenure = d.tenureRun()
 	default:
-		d.fail()
+		d.Require(false)
 	}
 	return it
 }
@@ -199,10 +200,10 @@ func (d *decoder) parcelItem() (it parcelItem) {
 // CheckPiece verifies a piece that has come from another group, before it enters the log.
 func CheckPiece(m *keyspace.Move, piece []byte) error {
 	const greatestNumber = 1 << 62
-	for d := (decoder{rest: piece}); d.more(); {
+	for d := newDecoder(piece); d.More(); {
 		var r record
 		switch it := d.parcelItem(); {
-		case d.bad || it.hashSlot >= keyspace.HashSlots || it.reply.status() >= endOfStatuses,
+		case d.Failed() || it.hashSlot >= keyspace.HashSlots || it.reply.status() >= endOfStatuses,
 			it.number > greatestNumber && it.kind != itemRevoked: // a store accepts any token, and only compares it
 			return errors.New("a piece of the parcel is malformed, or from a later version")
 		case it.kind == itemTenure && !m.Covers(keyspace.Range{First: it.tenure.first, Last: it.tenure.last}):
@@ -222,7 +223,7 @@ func CheckPiece(m *keyspace.Move, piece []byte) error {
 func (s *Store) unpackNext(p *parcel) (work int) {
 	piece := p.pieces[0]
 	p.pieces[0], p.pieces, p.bytes = nil, p.pieces[1:], p.bytes-int64(len(piece))
-	for d := (decoder{rest: piece}); d.more(); {
+	for d := newDecoder(piece); d.More(); {
 		switch it := d.parcelItem(); it.kind {
 		case itemHeader:
 			s.RaiseCounter(it.number)

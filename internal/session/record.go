@@ -3,6 +3,8 @@ package session
 import (
 	"encoding/binary"
 	"time"
+
+	"example.com/muster/internal/binfmt"
 )
 
 // A record is what a table holds under one key. It is kept encoded, in the
@@ -19,25 +21,25 @@ type record struct {
 }
 
 func appendRecord(buf []byte, r *record) []byte {
-	buf = appendBytes(buf, r.key)
+	buf = binfmt.AppendBytes(buf, r.key)
 	for _, v := range [...]uint64{r.version, r.fence, uint64(r.deadline)} {
 		buf = binary.LittleEndian.AppendUint64(buf, v)
 	}
-	return appendBytes(appendBytes(appendBytes(buf, r.owner), r.labels), r.value)
+	return binfmt.AppendBytes(binfmt.AppendBytes(binfmt.AppendBytes(buf, r.owner), r.labels), r.value)
 }
 
 // parse points r's fields into encoded, and reports whether it was well formed.
 func (r *record) parse(encoded []byte) bool {
-	d := decoder{rest: encoded}
-	r.key = d.bytes()
-	r.version, r.fence, r.deadline = d.fixed64(), d.fixed64(), time.Duration(d.fixed64())
-	r.owner, r.labels, r.value = d.bytes(), d.bytes(), d.bytes()
-	return !d.bad && !d.more() && r.deadline >= 0
+	d := newDecoder(encoded)
+	r.key = d.Bytes()
+	r.version, r.fence, r.deadline = d.Uint64(), d.Uint64(), time.Duration(d.Uint64())
+	r.owner, r.labels, r.value = d.Bytes(), d.Bytes(), d.Bytes()
+	return !d.Failed() && !d.More() && r.deadline >= 0
 }
 
 func keyOf(encoded []byte) []byte {
-	d := decoder{rest: encoded}
-	return d.bytes()
+	d := newDecoder(encoded)
+	return d.Bytes()
 }
 
 func (r *record) expired(now time.Duration) bool { return r.deadline != 0 && r.deadline <= now }

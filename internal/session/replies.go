@@ -125,12 +125,10 @@ func appendReply(buf []byte, r *reply) []byte {
 }
 
 func (d *decoder) reply() reply {
-	if len(d.rest) < replyBytes {
-		d.fail()
+	if !d.Require(len(d.Rest()) >= replyBytes) {
 		return reply{}
 	}
-	b, le := (*[replyBytes]byte)(d.rest), binary.LittleEndian
-	d.rest = d.rest[replyBytes:]
+	b, le := (*[replyBytes]byte)(d.Fixed(replyBytes)), binary.LittleEndian
 	return reply{
 		id:        replyID{Hi: le.Uint64(b[0:]), Lo: le.Uint64(b[8:])},
 		arguments: le.Uint64(b[16:]), version: le.Uint64(b[24:]), fence: le.Uint64(b[32:]),

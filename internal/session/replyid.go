@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 
 	"github.com/zeebo/xxh3"
+
+	"example.com/muster/internal/binfmt"
 )
 
 // A replyID names a remembered reply. It is a 128-bit hash of the write's key and ID, since
@@ -38,9 +40,9 @@ const replyIDInput = MaxID + 128
 
 func secureReplyID(op *Op) replyID {
 	var buf [replyIDInput]byte
-	input := appendBytes(appendBytes(buf[:0], op.Key), op.ID)
+	input := binfmt.AppendBytes(binfmt.AppendBytes(buf[:0], op.Key), op.ID)
 	if op.Kind.Anchored() {
-		input = appendUints(input, op.Fence) // under another anchor it is another write
+		input = binfmt.AppendNumbers(input, op.Fence) // under another anchor it is another write
 	}
 	sum := sha256.Sum256(input)
 	return replyID{Hi: binary.BigEndian.Uint64(sum[:]), Lo: binary.BigEndian.Uint64(sum[8:])}
@@ -48,7 +50,7 @@ func secureReplyID(op *Op) replyID {
 
 func legacyReplyID(op *Op) replyID {
 	var buf [replyIDInput]byte
-	id := xxh3.Hash128(append(appendBytes(buf[:0], op.Key), op.ID...))
+	id := xxh3.Hash128(append(binfmt.AppendBytes(buf[:0], op.Key), op.ID...))
 	if op.Kind.Anchored() {
 		id.Lo ^= op.Fence
 	}

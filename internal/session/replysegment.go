@@ -1,6 +1,10 @@
 package session
 
-import "fmt"
+import (
+	"fmt"
+
+	"example.com/muster/internal/binfmt"
+)
 
 // A busy store's remembered replies take ten times the space of its sessions, and they never
 // change. To avoid writing them to disk again with every snapshot, most of them can be split off
@@ -23,7 +27,7 @@ func (v *View) SplitReplies(size uint64) (first uint64, replySegments []func(buf
 		replySegments = append(replySegments, replySegment.nextReplySegmentChunk)
 	}
 	if len(replySegments) > 0 {
-		v.head = append(appendUints(nil, itemReplyRange, oldest, v.replies.first), v.head...)
+		v.head = append(binfmt.AppendNumbers(nil, itemReplyRange, oldest, v.replies.first), v.head...)
 	}
 	return oldest / size, replySegments
 }
@@ -33,7 +37,7 @@ func (q *replyQueue) nextReplySegmentChunk(buf []byte) []byte {
 		return nil
 	}
 	run := q.take(min(q.len, chunkBytes/replyBytes))
-	buf = appendUints(buf[:0], itemReplySegment, run.first, uint64(run.len))
+	buf = binfmt.AppendNumbers(buf[:0], itemReplySegment, run.first, uint64(run.len))
 	for i := range run.len {
 		buf = appendReply(buf, run.at(i))
 	}
@@ -41,14 +45,14 @@ func (q *replyQueue) nextReplySegmentChunk(buf []byte) []byte {
 }
 
 func (l *Loader) replySegment(d *decoder) error {
-	rs, first, count := &l.store.replies, d.uint(), d.uint()
+	rs, first, count := &l.store.replies, d.Number(), d.Number()
 	if rs.len == 0 {
 		rs.first = first
 	}
 	if first != rs.end() || first>>63 != 0 {
 		return fmt.Errorf("reply %d comes where reply %d should", first, rs.end())
 	}
-	for ; count > 0 && !d.bad; count-- {
+	for ; count > 0 && !d.Failed(); count-- {
 		if err := l.reply(d.reply()); err != nil {
 			return err
 		}

@@ -3,6 +3,7 @@ package session
 import (
 	"errors"
 
+	"example.com/muster/internal/binfmt"
 	"example.com/muster/internal/keyspace"
 )
 
@@ -118,9 +119,9 @@ func (r *Restoration) appendTo(buf []byte) []byte {
 	if r.Closed {
 		closed = 1
 	}
-	return appendUints(appendBytes(buf, []byte(r.ID)), closed, r.Floor)
+	return binfmt.AppendNumbers(binfmt.AppendBytes(buf, []byte(r.ID)), closed, r.Floor)
 }
 
 func (d *decoder) restoration() Restoration {
-	return Restoration{ID: string(d.bytes()), Closed: d.uint() != 0, Floor: d.uint()}
+	return Restoration{ID: string(d.Bytes()), Closed: d.Number() != 0, Floor: d.Number()}
 }

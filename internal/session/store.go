@@ -98,9 +98,9 @@ func (s *Store) NextExpiry() (time.Duration, bool) {
 
 // Apply performs the Writes of one or more batches.
 func (s *Store) Apply(writes []byte) {
-	for d := (decoder{rest: writes}); d.more(); {
+	for d := newDecoder(writes); d.More(); {
 		ops := s.decoded[:0]
-		for len(ops) < lookahead && d.more() {
+		for len(ops) < lookahead && d.More() {
 			ops = d.appendDecoded(ops)
 		}
 		s.performAll(ops, func(*Result) {})
@@ -110,7 +110,7 @@ func (s *Store) Apply(writes []byte) {
 // Run performs a batch's reads and writes in order, and calls answer once for
 // each. It changes the store exactly as Apply(b.Writes()) does.
 func (s *Store) Run(b *Batch, answer func(*Result)) {
-	writes, reads := decoder{rest: b.writes}, decoder{rest: b.reads}
+	writes, reads := newDecoder(b.writes), newDecoder(b.reads)
 	for kinds := range slices.Chunk(b.order, lookahead) {
 		ops := s.decoded[:0]
 		for _, kind := range kinds {

@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 
+	"example.com/muster/internal/binfmt"
 	"example.com/muster/internal/keyspace"
 )
 
@@ -120,25 +121,25 @@ func (t *Tenure) equal(other *Tenure) bool {
 }
 
 func (run *tenureRun) appendTo(buf []byte) []byte {
-	buf = appendUints(buf, itemTenure, uint64(run.first), uint64(run.last), run.Since, uint64(len(run.Before)))
+	buf = binfmt.AppendNumbers(buf, itemTenure, uint64(run.first), uint64(run.last), run.Since, uint64(len(run.Before)))
 	for _, s := range run.Before {
-		buf = appendBytes(appendUints(buf, uint64(s.Group), s.Era), s.Founding[:])
-		buf = appendUints(buf, s.First, s.Last, s.LastTerm)
+		buf = binfmt.AppendBytes(binfmt.AppendNumbers(buf, uint64(s.Group), s.Era), s.Founding[:])
+		buf = binfmt.AppendNumbers(buf, s.First, s.Last, s.LastTerm)
 	}
 	return buf
 }
 
 func (d *decoder) tenureRun() (run tenureRun) {
-	first, last, since, spans := d.uint(), d.uint(), d.uint(), d.uint()
+	first, last, since, spans := d.Number(), d.Number(), d.Number(), d.Number()
 	if first > last || last >= keyspace.HashSlots || spans > keyspace.MaxSpans {
-		d.fail()
+		d.Require(false)
 		return run
 	}
 	run.first, run.last, run.Since = int(first), int(last), since
 	for range spans {
-		s := keyspace.Span{Group: int(d.uint() % keyspace.HashSlots), Era: d.uint()}
-		copy(s.Founding[:], d.bytes())
-		s.First, s.Last, s.LastTerm = d.uint(), d.uint(), d.uint()
+		s := keyspace.Span{Group: int(d.Number() % keyspace.HashSlots), Era: d.Number()}
+		copy(s.Founding[:], d.Bytes())
+		s.First, s.Last, s.LastTerm = d.Number(), d.Number(), d.Number()
 		run.Before = append(run.Before, s)
 	}
 	return run

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 
+	"example.com/muster/internal/binfmt"
 	"example.com/muster/internal/keyspace"
 )
 
@@ -71,31 +72,31 @@ type View struct {
 // View takes a snapshot of the store. That copies only one pointer for every hundred or so
 // sessions or replies. Until the view is closed, the store copies whatever it changes.
 func (s *Store) View() *View {
-	head := appendUints(nil, itemHeader, uint64(s.Level()), uint64(s.now), s.counter, s.feed.first)
+	head := binfmt.AppendNumbers(nil, itemHeader, uint64(s.Level()), uint64(s.now), s.counter, s.feed.first)
 	for _, slot := range slices.Sorted(maps.Keys(s.revoked)) {
-		head = appendUints(head, itemRevoked, uint64(slot), s.revoked[slot])
+		head = binfmt.AppendNumbers(head, itemRevoked, uint64(slot), s.revoked[slot])
 	}
 	for _, c := range s.feed.consumers {
-		head = appendBytes(appendUints(head, itemConsumer, c.cursor), []byte(c.name))
+		head = binfmt.AppendBytes(binfmt.AppendNumbers(head, itemConsumer, c.cursor), []byte(c.name))
 	}
 	items := uint64(1 + len(s.revoked) + len(s.feed.consumers))
 	if s.feed.subscriptions > 0 || slices.ContainsFunc(s.feed.consumers, func(c consumer) bool { return c.activeUntil > 0 }) {
-		head, items = appendUints(head, itemSubscriptions, s.feed.subscriptions), items+1
+		head, items = binfmt.AppendNumbers(head, itemSubscriptions, s.feed.subscriptions), items+1
 		for _, c := range s.feed.consumers {
-			head = appendUints(head, c.subscription, uint64(c.activeUntil))
+			head = binfmt.AppendNumbers(head, c.subscription, uint64(c.activeUntil))
 		}
 	}
 	if len(s.absences.ring) > 0 {
-		head, items = s.absences.appendTo(appendUints(head, itemAbsences)), items+1
+		head, items = s.absences.appendTo(binfmt.AppendNumbers(head, itemAbsences)), items+1
 	}
 	var pieces []savedPiece
 	if s.moves.ownership != nil {
 		var text []byte
 		text, pieces = s.moves.save()
-		head, items = appendBytes(appendUints(head, itemMoves), text), items+1
+		head, items = binfmt.AppendBytes(binfmt.AppendNumbers(head, itemMoves), text), items+1
 	}
 	if s.restoration.ID != "" {
-		head, items = s.restoration.appendTo(appendUints(head, itemRestoration)), items+1
+		head, items = s.restoration.appendTo(binfmt.AppendNumbers(head, itemRestoration)), items+1
 	}
 	return &View{
 		head: head, items: items, pieces: pieces,
@@ -133,20 +134,20 @@ func (v *View) appendItem(buf []byte) []byte {
 		return buf
 	}
 	if len(v.pieces) > 0 {
-		buf = appendBytes(appendUints(buf, itemPiece, uint64(v.pieces[0].parcel)), v.pieces[0].bytes)
+		buf = binfmt.AppendBytes(binfmt.AppendNumbers(buf, itemPiece, uint64(v.pieces[0].parcel)), v.pieces[0].bytes)
 		v.pieces = v.pieces[1:]
 		return buf
 	}
 	if len(v.events) > 0 {
-		buf = appendBytes(append(buf, itemEvent), v.events[0])
+		buf = binfmt.AppendBytes(append(buf, itemEvent), v.events[0])
 		v.events = v.events[1:]
 		return buf
 	}
 	if p, encoded := v.sessions.next(); encoded != nil {
-		return appendBytes(appendUints(buf, itemSession, uint64(p)), encoded)
+		return binfmt.AppendBytes(binfmt.AppendNumbers(buf, itemSession, uint64(p)), encoded)
 	}
 	if p, encoded := v.reservations.next(); encoded != nil {
-		return appendBytes(appendUints(buf, itemReservation, uint64(p)), encoded)
+		return binfmt.AppendBytes(binfmt.AppendNumbers(buf, itemReservation, uint64(p)), encoded)
 	}
 	if v.replies.len > 0 {
 		buf = appendReply(append(buf, itemReply), v.replies.at(0))
@@ -154,7 +155,7 @@ func (v *View) appendItem(buf []byte) []byte {
 		return buf
 	}
 	v.ended = true
-	return appendUints(buf, itemEnd, v.items)
+	return binfmt.AppendNumbers(buf, itemEnd, v.items)
 }
 
 // Close lets the store overwrite in place again. It may be called repeatedly.

@@ -5,6 +5,8 @@ import (
 	"errors"
 
 	"github.com/zeebo/xxh3"
+
+	"example.com/muster/internal/binfmt"
 )
 
 // The ops of one Batch run with nothing in between, so a transaction needs no
@@ -77,18 +79,18 @@ func (a *absences) end(key []byte) {
 
 // appendTo encodes them for a snapshot: how many, then each hash and version, the oldest first.
 func (a *absences) appendTo(buf []byte) []byte {
-	buf = appendUints(buf, uint64(len(a.ring)))
+	buf = binfmt.AppendNumbers(buf, uint64(len(a.ring)))
 	for n := a.added - uint64(len(a.ring)); n < a.added; n++ {
 		next := a.ring[n%MaxAbsences]
-		buf = appendUints(buf, next.hash, next.version)
+		buf = binfmt.AppendNumbers(buf, next.hash, next.version)
 	}
 	return buf
 }
 
 func (l *Loader) absences(d *decoder) error {
 	a := &l.store.absences
-	for count := d.uint(); count > 0 && !d.bad; count-- {
-		next := absence{hash: d.uint(), version: d.uint()}
+	for count := d.Number(); count > 0 && !d.Failed(); count-- {
+		next := absence{hash: d.Number(), version: d.Number()}
 		if _, twice := a.index[next.hash]; twice && next.version != 0 || next.version > l.store.counter || a.added == MaxAbsences {
 			return errors.New("the versions of absent keys are malformed")
 		}
@@ -120,9 +122,9 @@ func (op *Op) AddWatched(key []byte, version uint64) {
 }
 
 func (s *Store) guard(op *Op) Status {
-	versions := decoder{rest: op.Value}
+	versions := newDecoder(op.Value)
 	for _, key := range op.Keys {
-		if watched := versions.uint(); watched == 0 || !s.moves.serves(key) || s.versionOf(key) != watched {
+		if watched := versions.Number(); watched == 0 || !s.moves.serves(key) || s.versionOf(key) != watched {
 			s.skipping = op.Limit
 			return Conflict
 		}

@@ -25,6 +25,14 @@ import (
 // Zeros, or the stale bytes of a reused file, may follow the last frame of any but a manifest.
 // The salt of a manifest is its subdirectory's secret, from which the other files' salts derive.
 
+// bytesOrNil gives nil for an empty field, since Raft's messages tell the two apart.
+func bytesOrNil(f *binfmt.Reader) []byte {
+	if data := f.Bytes(); len(data) > 0 {
+		return data
+	}
+	return nil
+}
+
 const malformed = "a record has a good checksum and makes no sense"
 
 type manifestBody struct {
@@ -40,7 +48,7 @@ func (n manifestBody) encode() []byte {
 func parseManifest(body []byte) (n manifestBody, ok bool) {
 	f := binfmt.NewReader(body)
 	n.id = Identity{Fleet: string(f.Bytes()), Group: int(f.Number()), Slot: int(f.Number())}
-	n.value = slices.Clone(f.Bytes())
+	n.value = slices.Clone(bytesOrNil(&f))
 	return n, f.Complete()
 }
 
@@ -65,7 +73,7 @@ func parseSnapshotHead(body []byte) (h snapshotHead, ok bool) {
 	h.at = Position{Term: f.Number(), Index: f.Number()}
 	h.term, h.first = f.Number(), f.Number()
 	h.syncedTo = logOffset{segment: f.Number(), offset: int64(f.Number())}
-	h.meta = slices.Clone(f.Bytes())
+	h.meta = slices.Clone(bytesOrNil(&f))
 	if f.More() { // version 1 had no reply segments
 		h.firstReplySegment, h.replySegments = f.Number(), f.Number()
 	}
@@ -105,7 +113,7 @@ func (r *record) parse(body []byte) bool {
 			return false
 		}
 		at := Position{Term: f.Number(), Index: index}
-		r.entries = append(r.entries, entry{Position: at, kind: raftpb.EntryType(f.Number()), data: f.Bytes()})
+		r.entries = append(r.entries, entry{Position: at, kind: raftpb.EntryType(f.Number()), data: bytesOrNil(&f)})
 	}
 	return f.Complete()
 }

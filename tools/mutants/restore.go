@@ -12,7 +12,7 @@ var restoreMutants = []mutant{
 		{"voter/level.go", "Closed && !r.ForRestore", "Closed && false"},
 	}},
 	{"a restart that opens a closed group", "TestAHalfRestoredGroupServesNothingEvenAfterAPowerCut", []edit{
-		{"session/restore.go", "Closed: d.uint() != 0", "Closed: d.uint() > 1"},
+		{"session/restore.go", "Closed: d.Number() != 0", "Closed: d.Number() > 1"},
 	}},
 	{"log time that runs in a closed group", "TestNoSessionRunsOutOfTimeWhileItsGroupIsClosed", []edit{
 		{"voter/propose.go", "l.epoch = l.now - l.Sessions.Now()", ""},
