@@ -40,20 +40,6 @@ func (g *group) reschedule(dead ...*rig.Process) {
 	}
 }
 
-// promotePreferred makes the preferred voter lead, by restarting any other that does. Waiting
-// would not do: on a busy machine a voter may be found slow, and be passed over for minutes.
-func (g *group) promotePreferred() {
-	g.Await("the preferred voter leads", func() error {
-		leader := g.Leader(g.voters...)
-		if leader.Slot == g.Config.Preference(0)[0] {
-			return nil
-		}
-		leader.Term()
-		g.AwaitReady(g.start(leader.Place))
-		return fmt.Errorf("%v led", leader)
-	})
-}
-
 // listenOnWildcards restarts each voter with --bind 0.0.0.0. Its name leads
 // nowhere as it starts, so all five know no better address of their own.
 func (g *group) listenOnWildcards() {
@@ -108,7 +94,7 @@ func TestASupersededProcessUnderTheLeadersNameKeepsNobodyOut(t *testing.T) {
 		g.AwaitReady(heir)
 		old.Resume()
 		g.AwaitState(rig.Refused, old)
-		g.promotePreferred()
+		g.PromotePreferred(g.voters)
 
 		// The first restart dies between its admission and its seating, if it is quick enough.
 		follower, logged := g.others(heir)[0], len(heir.Log())

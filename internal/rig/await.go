@@ -92,6 +92,23 @@ func (f *Fleet) WithLeader(among []*Process, step func(leader *Process) error) {
 	})
 }
 
+// PromotePreferred makes a group's preferred voter lead. It restarts any other that does, and puts the
+// new process in its place in voters, which is by slot. Waiting would not do: on a busy
+// machine a voter may be found slow, and be passed over for minutes.
+func (f *Fleet) PromotePreferred(voters []*Process) {
+	f.t.Helper()
+	f.Await("the preferred voter leads", func() error {
+		leader := f.Leader(voters...)
+		if leader.Slot == f.Config.Preference(leader.Group)[0] {
+			return nil
+		}
+		leader.Term()
+		voters[leader.Slot] = f.Start(leader.Place)
+		f.AwaitReady(voters...)
+		return fmt.Errorf("%v led", leader)
+	})
+}
+
 // Followers returns the processes other than their Leader.
 func (f *Fleet) Followers(among ...*Process) []*Process {
 	f.t.Helper()

@@ -25,6 +25,15 @@ var errMalformed = errors.New("a malformed reply")
 // A setback is a failure of the fuzzer's own commands. After an election it is to be expected.
 type setback struct{ error }
 
+// asSetback takes the result of recover. It passes on any other panic.
+func asSetback(recovered any) error {
+	failed, ok := recovered.(setback)
+	if !ok && recovered != nil {
+		panic(recovered)
+	}
+	return failed.error
+}
+
 func tryDial(addr string, patience time.Duration) (*client, error) {
 	conn, err := net.Dial("tcp", addr)
 	if err != nil {

@@ -52,18 +52,23 @@ func (g *group) boot() {
 	}
 	g.Fleet = rigtest.New(g.t, rig.Options{Settings: fleet.Settings{MaxStoreMiB: storeMiB}})
 	g.voters = g.Boot()[0]
-	// Leadership passes to the preferred voter soon after the group has formed.
-	preferred := g.voters[g.Config.Preference(0)[0]]
-	g.Await("the preferred voter leads", func() error {
-		if g.Leader(g.voters...) != preferred {
-			return errors.New("it does not")
-		}
+	g.PromotePreferred(g.voters) // or leadership would pass to it during an attack
+	// Long keys make every listing with a pattern costly.
+	g.withClient(func(c *client) error {
+		c.setAll(100, func(i int) string { return numbered(i, session.MaxKey) }, "")
 		return nil
 	})
-	// Long keys make every listing with a pattern costly.
-	c := g.dial()
-	defer c.Close()
-	c.setAll(100, func(i int) string { return numbered(i, session.MaxKey) }, "")
+}
+
+// withClient is WithLeader for a step that is given a connection, and is no attack.
+func (g *group) withClient(step func(*client) error) {
+	g.t.Helper()
+	g.WithLeader(g.voters, func(leader *rig.Process) (err error) {
+		defer func() { err = errors.Join(err, asSetback(recover())) }()
+		c := dial(leader.Addr(), g.Patience)
+		defer c.Close()
+		return step(c)
+	})
 }
 
 func (g *group) dial() *client { return dial(g.Leader(g.voters...).Addr(), g.Patience) }
@@ -113,12 +118,8 @@ func (g *group) suffer(prepare func(*client) *attack, least time.Duration, write
 	defer bystander.Close()
 	elections, stall := g.elections(), g.watchMachine()
 	defer func() {
-		if r := recover(); r != nil {
-			failed, ok := r.(setback)
-			if !ok {
-				panic(r)
-			}
-			o.err = errors.Join(o.err, failed.error)
+		if err := asSetback(recover()); err != nil {
+			o.err = errors.Join(o.err, err)
 			time.Sleep(time.Second) // for the election, if that was the cause
 		}
 		o.stall, o.elections, o.peakMiB = stall(), g.elections()-elections, g.peakMiB()

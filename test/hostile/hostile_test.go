@@ -74,14 +74,17 @@ func TestAttacksThatOnceDeposedALeader(t *testing.T) {
 // These touches add 200 KB to the log, and a replay of them would copy 4 GB.
 func TestCostlyWritesCauseACheckpoint(t *testing.T) {
 	g := newGroup(t)
-	c := g.dial()
-	defer c.Close()
-	key, fence := targets[0].prepare(c)
-	const touches = 4000
-	go c.Write(slices.Repeat(frame(nil, "SESSION.TOUCH", key, fence, "3600000"), touches))
-	for range touches {
-		c.reply()
-	}
+	g.withClient(func(c *client) error {
+		key, fence := targets[0].prepare(c)
+		const touches = 4000
+		go c.Write(slices.Repeat(frame(nil, "SESSION.TOUCH", key, fence, "3600000"), touches))
+		for range touches {
+			if reply := c.reply(); isError(reply, "") {
+				return errors.New(reply[0])
+			}
+		}
+		return nil
+	})
 	for _, p := range g.voters {
 		g.Await(p.Name+" has written a checkpoint", func() error {
 			metrics, err := g.Get(p.Addr(), "/metrics")
@@ -97,22 +100,23 @@ func TestCostlyWritesCauseACheckpoint(t *testing.T) {
 // command, teach arguments.style its placeholders.
 func TestEveryCommandIsSentInAValidForm(t *testing.T) {
 	g := newGroup(t)
-	c := g.dial()
-	defer c.Close()
-	args := newArguments(rand.New(rand.NewPCG(1, 0)), c, target{prepare: func(c *client) (string, string) {
-		return "key", c.replace("key", "")
-	}})
-	for _, name := range commands {
-		var reply []string
-		for try := 0; try == 0 || try < 100 && isError(reply, "ERR"); try++ {
-			c := dial(c.RemoteAddr().String(), g.Patience)
-			reply = c.ask(args.command(name)...)
-			c.Close()
+	g.withClient(func(c *client) (err error) {
+		args := newArguments(rand.New(rand.NewPCG(1, 0)), c, target{prepare: func(c *client) (string, string) {
+			return "key", c.replace("key", "")
+		}})
+		for _, name := range commands {
+			var reply []string
+			for try := 0; try == 0 || try < 100 && isError(reply, "ERR"); try++ {
+				c := dial(c.RemoteAddr().String(), g.Patience)
+				reply = c.ask(args.command(name)...)
+				c.Close()
+			}
+			if isError(reply, "ERR") && !strings.Contains(reply[0], "MULTI") { // not a matter of its form
+				err = errors.Join(err, fmt.Errorf("%s %s: %s", name, usages[name], reply[0]))
+			}
 		}
-		if isError(reply, "ERR") && !strings.Contains(reply[0], "MULTI") { // not a matter of its form
-			t.Errorf("%s %s: %s", name, usages[name], reply[0])
-		}
-	}
+		return err
+	})
 }
 
 func BenchmarkBystander(b *testing.B) {
@@ -138,18 +142,19 @@ func BenchmarkBystander(b *testing.B) {
 // A reply that outgrows its buffer is moved to another while it is being written.
 func TestLongRepliesArriveWhole(t *testing.T) {
 	g := newGroup(t)
-	c := g.dial()
-	defer c.Close()
-	c.must("SET", "{big}small", "s")
-	c.must("SET", "big", megabyte)
 	mget := func(pairs int) []byte {
 		return frame(nil, append([]string{"MGET"}, slices.Repeat([]string{"{big}small", "big"}, pairs)...)...)
 	}
-	go c.Write(slices.Concat(mget(1), mget(15), mget(17), mget(3)))
-	for _, pairs := range []int{1, 15, 17, 3} {
-		got := c.reply() // which leaves out long values
-		if pairs == 17 && !isError(got, "ERR") || pairs != 17 && !slices.Equal(got, slices.Repeat([]string{"s"}, pairs)) {
-			t.Errorf("%d pairs: got %q", pairs, got)
+	g.withClient(func(c *client) error {
+		c.must("SET", "{big}small", "s")
+		c.must("SET", "big", megabyte)
+		go c.Write(slices.Concat(mget(1), mget(15), mget(17), mget(3)))
+		for _, pairs := range []int{1, 15, 17, 3} {
+			got := c.reply() // which leaves out long values
+			if pairs == 17 && !isError(got, "ERR") || pairs != 17 && !slices.Equal(got, slices.Repeat([]string{"s"}, pairs)) {
+				return fmt.Errorf("%d pairs: got %q", pairs, got)
+			}
 		}
-	}
+		return nil
+	})
 }
