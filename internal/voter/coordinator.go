@@ -2,7 +2,6 @@ package voter
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
@@ -17,10 +16,11 @@ import (
 //
 //  1. Survey: ask everyone what they hold, probe those who are silent (survey.go), and ask the holders (markcheck.go).
 //  2. Weigh the answers (package evidence).
-//  3. Leave the group to elect a leader, or latch, or run a roll call (rollcall.go).
+//  3. Leave the group to elect a leader, or latch (diagnosis.go), or run a roll call (rollcall.go).
 type coordinator struct {
 	*env
 	backoff
+	diagnosis
 	// At most one of these is set.
 	survey   *survey
 	rollCall *rollCall
@@ -30,34 +30,16 @@ type coordinator struct {
 
 	leaderAt time.Duration // when this process last heard from a leader, or was one
 	next     time.Duration // when the next survey may begin
-	// finding is what the last conclusive survey found. Only a leader or another
-	// survey changes it: no timeout does, and a restart finds it again.
-	finding finding
-	// loggedLatch is set from when the log tells of a latch until it tells of a leader.
-	loggedLatch bool
-}
-
-// A finding is the state that a survey has shown the group to be in, if any.
-type finding struct {
-	state    State
-	evidence []string // not empty if state is RecoveryRequired
-	// uncovered are the marks among the evidence, and missing is how many entries they show to be lost.
-	uncovered marks.Set
-	missing   uint64
 }
 
 var errBusy = errors.New("this process is in the middle of a roll call or a restart; try again in a moment")
-
-func (c *coordinator) latched() bool { return c.finding.state == RecoveryRequired }
 
 func (c *coordinator) surveyAt(t time.Duration) { c.next = t }
 
 // sawLeader records that the group is working. Its leader may now be silent for the time given.
 func (c *coordinator) sawLeader(silence time.Duration) {
-	if c.loggedLatch {
-		c.log.Info("the group has a leader again; no recovery is needed")
-	}
-	c.leaderAt, c.finding, c.loggedLatch = c.now, finding{}, false
+	c.leaderAt = c.now
+	c.diagnosis.clear()
 	c.marks.endOutage()
 	c.backoff.reset()
 	c.surveyAt(c.now + c.timing.Survey + silence)
@@ -236,32 +218,9 @@ func (c *coordinator) conclude(verdict evidence.Verdict) {
 		}
 	}
 	c.endSurvey(newPlan(&c.cfg, &verdict))
-	switch {
-	case verdict.Blank:
-		if verdict.Complete() {
-			c.finding = finding{state: Unformed}
-		}
-	case verdict.Forked:
-		c.latch(verdict.Doubts)
-	case verdict.Quorate():
-		c.finding = finding{}
-	case len(verdict.Doubts) == 0:
-		c.finding = finding{}
-		if !forOperator && c.mayCallRoll(&verdict) {
-			ballot, logs := verdict.Ballot(c.cfg.Slot)
-			c.beginRollCall(ballot, logs, nil)
-		}
-	case verdict.NeedsRollCall() || c.latched():
-		if verdict.Complete() {
-			c.latch(verdict.Doubts)
-		} else {
-			c.latchUntilComplete(verdict.Doubts)
-		}
-	default:
-		c.finding = finding{state: NoQuorum, evidence: verdict.Doubts}
-	}
-	if c.finding.uncovered = verdict.Uncovered; c.latched() {
-		c.finding.missing = evidence.MissingEntries(verdict.Best, verdict.Uncovered)
+	if c.record(&verdict) && !forOperator && c.mayCallRoll(&verdict) {
+		ballot, logs := verdict.Ballot(c.cfg.Slot)
+		c.beginRollCall(ballot, logs, nil)
 	}
 }
 
@@ -285,33 +244,6 @@ func (c *coordinator) endSurvey(plan Plan) {
 		done(plan, nil)
 	}
 	c.abandon()
-}
-
-// latch records that the group needs a roll call, and why none may go ahead without an operator.
-func (c *coordinator) latch(doubts []string) {
-	if c.recordLatch(doubts) {
-		c.log.Error("recovery required", "evidence", doubts, "next", c.recoverCommand())
-	}
-}
-
-// latchUntilComplete is latch for a group in which some slot has no process. That is no call for
-// `recover`, which needs all five: once they are there, the group usually restarts by itself.
-func (c *coordinator) latchUntilComplete(doubts []string) {
-	if c.recordLatch(doubts) {
-		c.log.Warn("the group has lost its majority, and is waiting for a process in every slot", "evidence", doubts,
-			"next", "start the missing voters; the group will then restart by itself, or log that it cannot")
-	}
-}
-
-// recordLatch reports whether the latch, or its evidence, is new.
-func (c *coordinator) recordLatch(doubts []string) (isNew bool) {
-	isNew = !c.latched() || !slices.Equal(c.finding.evidence, doubts)
-	c.finding, c.loggedLatch = finding{state: RecoveryRequired, evidence: doubts}, true
-	return isNew
-}
-
-func (c *coordinator) recoverCommand() string {
-	return fmt.Sprintf("muster recover --group %d", c.cfg.Group)
 }
 
 func (c *coordinator) beginRollCall(ballot evidence.Ballot, logs [roster.Slots]storage.Position, order *Order) {

@@ -67,7 +67,7 @@ func New(cfg Config, now time.Duration) *Voter {
 	}
 	e := newEnv(cfg, now)
 	v := &Voter{env: e}
-	c := &coordinator{env: e, backoff: backoff{env: e}, leaderAt: now, deaths: deaths{env: e}, marks: markCheck{env: e}}
+	c := &coordinator{env: e, leaderAt: now, backoff: backoff{env: e}, diagnosis: diagnosis{env: e}, deaths: deaths{env: e}, marks: markCheck{env: e}}
 	v.shared = shared{voter: v, dir: &dataDir{env: e, coordinator: c}, reports: &peerReports{env: e}, coordinator: c, queue: &queue{}}
 	v.becomeClaimant()
 	return v
