@@ -86,7 +86,7 @@ func (l *leader) work() {
 	if l.dispatcher.NeedsHeartbeat() {
 		l.readIndex(l.nextNumber()) // a read of nothing makes Raft send heartbeats, and unlike a tick advances no timeout
 	}
-	l.endComparison()
+	l.advanceComparison()
 	// A heartbeat that is nearly due goes with a round, which saves everyone a wake-up.
 	if l.now == l.pacer.BeganAt() && l.now >= l.beatAt+period-min(l.timing.Pace*3/2, period/4) || l.due(l.beatAt+period) {
 		healthy := l.healthyVoters(l.retention.RecentIndex())

@@ -22,17 +22,32 @@ type succession struct {
 	// reach is what the followers say of this leader's name.
 	reach directory.ReachReports
 
-	latency *latencySurvey
-	// compareBy is when the latency survey under way ends, or 0. returning means
-	// that it is to show whether preferred may lead.
-	compareBy, nextComparison time.Duration
-	returning                 bool
-	// confirmAt is when to repeat a comparison that this leader has lost, or 0. confirming is set during the repeat.
-	confirmAt  time.Duration
-	confirming bool
+	latency    *latencySurvey
+	comparison comparison
+	// nextComparison is the earliest time at which late rounds begin another.
+	nextComparison time.Duration
 	// lateness is that of the member's rounds at windowAt.
 	lateness, windowAt time.Duration
 }
+
+// A comparison is the leader's use of the latency survey. It is in a step until a time.
+type comparison struct {
+	step  comparisonStep
+	until time.Duration
+}
+
+type comparisonStep int
+
+const (
+	notComparing comparisonStep = iota
+	// measuringSlow follows late rounds, and measuringReturn is to show whether the preferred voter may lead.
+	measuringSlow
+	measuringReturn
+	// A leader that has lost either pauses, and then measures again, since on a
+	// crowded machine any process can have one bad second.
+	pausing
+	measuringAgain
+)
 
 // yieldToPreferred hands leadership to a more preferred voter that has been healthy
 // for a while. That spreads leaders over the hosts, and keeps routing hints right.
@@ -48,9 +63,9 @@ func (l *leader) yieldToPreferred(healthy []roster.Incarnation) {
 	case l.term == l.me.Era+1: // whoever won an era's first election had merely installed first
 		s.preferredAt = l.now + l.timing.Settle // in case this transfer fails
 		l.transferTo(s.preferred)
-	case l.now-s.preferredAt >= l.timing.Settle-l.comparisonTime():
-		s.preferredAt, s.returning = l.now+l.timing.Settle, true
-		l.beginComparison()
+	case l.now-s.preferredAt >= l.timing.Settle-l.comparisonTime() && s.comparison.step == notComparing:
+		s.preferredAt = l.now + l.timing.Settle
+		l.measure(measuringReturn)
 	}
 }
 
@@ -65,53 +80,59 @@ func (l *leader) comparisonTime() time.Duration { return 20 * l.timing.Heartbeat
 
 // compareIfSlow begins a comparison if rounds have lately been late for a twentieth of the time.
 func (l *leader) compareIfSlow() {
-	if s := &l.succession; s.confirmAt != 0 && l.now >= s.confirmAt {
-		s.confirmAt, s.confirming = 0, true
-		l.beginComparison()
-	}
 	if s := &l.succession; l.now-s.windowAt >= l.comparisonTime() {
-		if 20*(l.rounds.lateness-s.lateness) >= l.now-s.windowAt && l.now >= s.nextComparison {
-			l.beginComparison()
+		slow := 20*(l.rounds.lateness-s.lateness) >= l.now-s.windowAt
+		if slow && l.now >= s.nextComparison && s.comparison.step == notComparing {
+			l.measure(measuringSlow)
 		}
 		s.lateness, s.windowAt = l.rounds.lateness, l.now
 	}
 }
 
-func (l *leader) beginComparison() {
+func (l *leader) measure(step comparisonStep) {
 	s := &l.succession
-	s.compareBy, s.nextComparison = l.now+l.comparisonTime(), l.now+l.timing.Settle/2
-	s.latency.runUntil(s.compareBy)
+	s.comparison, s.nextComparison = comparison{step, l.now + l.comparisonTime()}, l.now+l.timing.Settle/2
+	s.latency.runUntil(s.comparison.until)
 }
 
-// endComparison hands leadership to a voter that would be much faster, or to the
-// preferred one unless that would be slower. The first test has the wider margin,
-// so leadership does not pass back and forth when many machines are slow.
-func (l *leader) endComparison() {
+// advanceComparison ends a step whose time is over. It hands leadership to a voter that
+// would be much faster, or to the preferred one unless that would be slower. The first test
+// has the wider margin, so leadership does not pass back and forth when many machines are slow.
+func (l *leader) advanceComparison() {
 	s := &l.succession
-	if s.compareBy == 0 || !l.due(s.compareBy) {
+	step, table := s.comparison.step, &s.latency.table
+	if step == notComparing || !l.due(s.comparison.until) {
 		return
 	}
-	table, returning := &s.latency.table, s.returning && s.preferred != roster.Incarnation{}
-	confirming := s.confirming
-	s.compareBy, s.returning, s.confirming = 0, false, false
+	s.comparison = comparison{}
+	switch faster, lost := l.muchFasterVoter(); {
+	case step == pausing:
+		l.measure(measuringAgain)
+	case lost && step != measuringAgain:
+		s.comparison = comparison{pausing, l.now + 6*l.timing.Heartbeat} // by then the followers' samples begin afresh
+		l.wakeAt(s.comparison.until)
+	case lost:
+		l.log.Warn("another voter would lead much faster", "own_cost", table.Cost(l.me.Slot), "its_cost", table.Cost(faster.Slot))
+		s.latency.pingAll(&Ping{Slow: true})
+		l.transferTo(faster)
+	case step != measuringReturn || s.preferred == roster.Incarnation{}:
+	case table.Slower(s.preferred.Slot, l.me.Slot, 2, l.timing.Slow/2):
+		s.latency.avoid(s.preferred)
+	default:
+		l.transferTo(s.preferred)
+	}
+}
+
+// muchFasterVoter returns the most preferred voter to which this leader has lost the last measurement.
+func (l *leader) muchFasterVoter() (roster.Incarnation, bool) {
+	latency := l.succession.latency
 	for _, i := range l.healthyVoters(l.retention.RecentIndex()) {
 		reachable := l.reachOf(l.Roster.Seats[i.Slot].Voter.Process) != directory.Unreachable
-		if reachable && !s.latency.avoids(i) && table.Slower(l.me.Slot, i.Slot, 3, l.timing.Slow) {
-			if !confirming { // on a crowded machine any process can have one bad second
-				s.confirmAt = l.now + 6*l.timing.Heartbeat // by then the followers' samples begin afresh
-				return
-			}
-			l.log.Warn("another voter would lead much faster", "own_cost", table.Cost(l.me.Slot), "its_cost", table.Cost(i.Slot))
-			s.latency.pingAll(&Ping{Slow: true})
-			l.transferTo(i)
-			return
+		if reachable && !latency.avoids(i) && latency.table.Slower(l.me.Slot, i.Slot, 3, l.timing.Slow) {
+			return i, true
 		}
 	}
-	if returning && !table.Slower(s.preferred.Slot, l.me.Slot, 2, l.timing.Slow/2) {
-		l.transferTo(s.preferred)
-	} else if returning {
-		s.latency.avoid(s.preferred)
-	}
+	return roster.Incarnation{}, false
 }
 
 func (l *leader) recordReach(slot int, reach directory.Reach) {

@@ -30,10 +30,10 @@ var failoverMutants = []mutant{
 		{"voter/succession.go", "s.latency.pingAll(&Ping{Slow: true})", ""},
 	}},
 	{"one bad second moves a leader", "TestALeaderThatIsSlowForAMomentStays", []edit{
-		{"voter/succession.go", "if !confirming {", "if !confirming && false {"},
+		{"voter/succession.go", "lost && step != measuringAgain:", "lost && false:"},
 	}},
 	{"leadership returns unmeasured", "TestLeadershipDoesNotReturnToAMachineThatIsStillSlow", []edit{
-		{"voter/succession.go", "!table.Slower(s.preferred.Slot, l.me.Slot, 2, l.timing.Slow/2)", "true"},
+		{"voter/succession.go", "table.Slower(s.preferred.Slot, l.me.Slot, 2, l.timing.Slow/2)", "false"},
 	}},
 	{"any lead is reason to hand over", "TestLeadershipStaysWhenNobodyWouldBeFaster", []edit{
 		{"voter/succession.go", "i.Slot, 3, l.timing.Slow)", "i.Slot, 1, 0)"},
