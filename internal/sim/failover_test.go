@@ -83,6 +83,56 @@ func TestALeaderWhoseLoadComesAndGoesIsNotReplaced(t *testing.T) {
 	})
 }
 
+// stall keeps processes from running for a while, as a crowded machine does.
+func stall(w *World, d time.Duration, ps ...*Process) {
+	for _, p := range ps {
+		p.Pause()
+	}
+	w.Run(d)
+	for _, p := range ps {
+		p.Resume()
+	}
+}
+
+// The short stalls are too short to lengthen the wait by the silences that they cause.
+func TestAStarvedLeaderIsGivenLongerUntilItRunsOnTime(t *testing.T) {
+	scenario(t, func(w *World) {
+		a, b, c, d, e := serving(w)
+		w.Idle(time.Hour)
+		writeSteadily(w, 11*second, a, b, c, d, e)
+		w.Run(second)
+		before := elections(w)
+		for range 5 {
+			stall(w, 25*ms, a)
+			w.Run(100 * ms)
+		}
+		stall(w, 115*ms, a)
+		w.Run(9 * second)
+		w.Require("a long stall that follows short ones causes no election", elections(w) == before)
+		w.Run(25 * second)
+		writeSteadily(w, 2*second, a, b, c, d, e)
+		w.Run(second)
+		w.Require("failover is quick again", failoverTime(w, a, b, c, d, e) < 100*ms)
+	})
+}
+
+func TestAStallOfTheWholeMachineCausesNoElection(t *testing.T) {
+	scenario(t, func(w *World) {
+		a, b, c, d, e := serving(w)
+		w.Idle(time.Hour)
+		writeSteadily(w, 2*second, a, b, c, d, e)
+		w.Run(second)
+		before := elections(w)
+		a.Pause()
+		w.Run(5 * ms) // so that the followers have nothing left to read
+		stall(w, 150*ms, b, c, d, e)
+		w.Run(25 * ms)
+		a.Resume()
+		w.Run(second)
+		w.Require("there is no election, though the leader ran last", elections(w) == before)
+	})
+}
+
 type noClient struct{}
 
 func (noClient) Answer(*session.Result)              {}

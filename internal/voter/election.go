@@ -22,8 +22,11 @@ type election struct {
 
 	leaderIdle bool // the leader has said that its heartbeats will be slow
 	// turn is this node's turn to campaign if the leader has said that it is busy, and otherwise 0.
-	turn       int
-	detector   flow.FailureDetector
+	turn     int
+	detector flow.FailureDetector
+	// A busy leader that is starved asks for an allowance. grace is added if this node wakes late in a silence.
+	allowance, grace time.Duration
+
 	campaignAt time.Duration
 	// askedAt is when this node last asked for pre-votes after losing a busy leader.
 	askedAt   time.Duration
@@ -46,7 +49,7 @@ func newElection(n *node, c *coordinator) *election {
 // timeout is how long the leader may be silent before this node supports an election.
 func (e *election) timeout() time.Duration {
 	if e.turn > 0 {
-		return e.detector.Timeout(&e.flow, e.coordinator.leaderAt)
+		return max(e.detector.Timeout(&e.flow, e.coordinator.leaderAt), e.timing.BusyElection+e.allowance) + e.grace
 	}
 	return e.silenceLimit()
 }
@@ -75,10 +78,10 @@ func (e *election) lead() {
 	e.coordinator.sawLeader(e.silenceLimit())
 }
 
-func (e *election) hearLeader(idle bool, turn int) {
-	e.leaderIdle = idle
+func (e *election) hearLeader(r *Raft) {
+	e.leaderIdle = r.Idle
 	e.lead()
-	e.turn = min(turn, roster.Slots-1)
+	e.turn, e.allowance, e.grace = min(r.Turn, roster.Slots-1), r.Allowance, 0
 	e.campaignAfter(e.timeout())
 }
 
@@ -134,9 +137,22 @@ func (e *election) allowForSlowVotes() {
 	}
 }
 
+// allowForOwnStall waits a little longer, once, if this node has woken well after its timeout.
+// Whatever kept it from running may have held up the leader too, or the network between them.
+func (e *election) allowForOwnStall() {
+	late := e.now - e.coordinator.leaderAt - e.timeout()
+	if more := min(flow.Allowance(late), e.timing.BusySilence); more > 0 && e.grace == 0 {
+		e.grace = late + more
+		e.campaignAt += e.grace
+	}
+}
+
 // follow does whatever is due on a node that does not lead.
 func (e *election) follow(mayCampaign bool) {
 	leaderAt := e.coordinator.leaderAt
+	if e.leaderID != raft.None && e.turn > 0 {
+		e.allowForOwnStall()
+	}
 	if e.leaderID != raft.None && e.due(leaderAt+e.timeout()) {
 		must(e.raft.ForgetLeader()) // or it would ignore every candidate
 	}

@@ -26,6 +26,8 @@ type env struct {
 	now  time.Duration // as of the latest input
 	rng  *rand.Rand    // for timers and nonces; keys and seals come from cfg.Random
 	disk flow.DiskEstimator
+	// starvation has how late each Work came, after the Wake that the last one asked for.
+	starvation flow.Starvation
 
 	// self and resignBy are written by the Voter alone.
 	self     roster.Process

@@ -148,7 +148,7 @@ func (m *member) step(sender roster.Incarnation, body *Raft) {
 		return
 	}
 	if (kind == pb.MsgApp || kind == pb.MsgHeartbeat) && msg.GetTerm() >= m.term {
-		m.election.hearLeader(body.Idle, body.Turn)
+		m.election.hearLeader(body)
 	}
 	if kind == pb.MsgApp {
 		m.retention.StoredByAll = body.storedByAll()

@@ -45,6 +45,8 @@ type (
 		// Turn is set by a busy leader, which will send again within Timing.BusySilence.
 		// If it does not, its followers campaign in this order, from 1 to 4.
 		Turn int
+		// Allowance is how much longer they should wait, because that leader has been short of a processor.
+		Allowance time.Duration
 	}
 
 	// Hello is sent so that the receiver's gate judges the sender: by a node without a leader, and by

@@ -27,7 +27,11 @@ func (l *leader) route(m *pb.Message) {
 func (l *leader) sendNow(m *pb.Message) { l.sendWithTurn(m, 0) }
 
 func (l *leader) sendWithTurn(m *pb.Message, turn int) {
-	l.sendRaft(&Raft{Message: m, Idle: l.idle && turn == 0, Turn: turn})
+	body := &Raft{Message: m, Idle: l.idle && turn == 0, Turn: turn}
+	if turn > 0 {
+		body.Allowance = l.starvation.Allowance(l.now)
+	}
+	l.sendRaft(body)
 }
 
 // dispatch sends whatever should be queued no longer.

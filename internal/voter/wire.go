@@ -7,6 +7,7 @@ import (
 	"errors"
 	"reflect"
 	"slices"
+	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
@@ -21,10 +22,13 @@ import (
 //	|  1   |          8 + 8        |          8 + 8          |
 //	+------+-----------------------+-------------------------+------
 //
-//	Raft:    1 if idle, 1 + Turn if busy, or else 0 (one byte); then the message in Raft's own protobuf
+//	Raft:    one byte, then the message in Raft's own protobuf. The byte's low three bits are
+//	         1 if idle, 1 + Turn if busy, or else 0. The other five count allowanceSteps.
 //	Chunk:   JSON, a newline, then the data
 //	others:  JSON, since they are rare and gain fields easily
 const wireHeader = 1 + 4*8
+
+const allowanceStep = 12 * time.Millisecond
 
 // kinds gives each body its number on the wire. Append only.
 var kinds = []reflect.Type{
@@ -56,7 +60,7 @@ func AppendMessage(buf []byte, m Message) []byte {
 	case *Raft:
 		pace := byte(0)
 		if body.Idle || body.Turn > 0 {
-			pace = byte(1 + body.Turn)
+			pace = byte(1+body.Turn) | byte(min((body.Allowance+allowanceStep/2)/allowanceStep, 31))<<3
 		}
 		buf, err := proto.MarshalOptions{}.MarshalAppend(append(buf, pace), body.Message)
 		must(err)
@@ -86,7 +90,8 @@ func ParseMessage(b []byte) (Message, error) {
 	b = b[wireHeader:]
 	switch body := m.Body.(type) {
 	case *Raft:
-		body.Idle, body.Turn, body.Message = b[0] == 1, max(int(b[0])-1, 0), &pb.Message{}
+		body.Idle, body.Turn, body.Message = b[0] == 1, max(int(b[0]&7)-1, 0), &pb.Message{}
+		body.Allowance = time.Duration(b[0]>>3) * allowanceStep
 		return m, proto.Unmarshal(b[1:], body.Message)
 	case *Chunk:
 		head, data, _ := bytes.Cut(b, []byte{'\n'})

@@ -11,6 +11,15 @@ var failoverMutants = []mutant{
 	{"a wait for the leader that never grows", "TestABusyLeaderIsReplacedSoonAndLessSoonEachTime", []edit{
 		{"voter/flow/failure.go", "2*d.recent(cfg, now)", "0"},
 	}},
+	{"a starved leader asks for no allowance", "TestAStarvedLeaderIsGivenLongerUntilItRunsOnTime", []edit{
+		{"voter/outgoing.go", "l.starvation.Allowance(l.now)", "0"},
+	}},
+	{"a starved leader's allowance never shrinks", "TestAStarvedLeaderIsGivenLongerUntilItRunsOnTime", []edit{
+		{"voter/flow/failure.go", "age := now - s.worstAt", "age := time.Duration(0)"},
+	}},
+	{"a starved follower counts the time in which it did not run", "TestAStallOfTheWholeMachineCausesNoElection", []edit{
+		{"voter/election.go", "		e.allowForOwnStall()\n", ""},
+	}},
 	{"no warning of a heavy request", "TestALeaderIsNotReplacedWhileItAnswersAHeavyRequest", []edit{
 		{"voter/propose.go", "if request.Heavy {", "if false {"},
 	}},
