@@ -116,6 +116,20 @@ func TestAStarvedLeaderIsGivenLongerUntilItRunsOnTime(t *testing.T) {
 	})
 }
 
+func TestALeaderIsGivenLongerWhenItsLoadBegins(t *testing.T) {
+	scenario(t, func(w *World) {
+		a, b, c, d, e := serving(w)
+		w.Idle(time.Hour)
+		w.Run(second)
+		before := elections(w)
+		writeSteadily(w, 2*second, a, b, c, d, e)
+		w.Run(500 * ms)
+		stall(w, 100*ms, a)
+		w.Run(second)
+		w.Require("there is no election", elections(w) == before)
+	})
+}
+
 func TestAStallOfTheWholeMachineCausesNoElection(t *testing.T) {
 	scenario(t, func(w *World) {
 		a, b, c, d, e := serving(w)

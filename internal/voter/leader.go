@@ -21,6 +21,8 @@ type leader struct {
 	// ready is set once it has applied an entry of its term, and so all earlier
 	// ones. Until then it proposes nothing and judges no claim.
 	ready bool
+	// first is set with ready, if no earlier leader of this era has committed anything.
+	first bool
 	// epoch is the time on this process's clock at which log time would have
 	// been zero, had log time never stood still.
 	epoch time.Duration
@@ -30,6 +32,7 @@ type leader struct {
 	idle           bool          // the last heartbeat told the followers that the next may be slow
 	recentRounds   int           // begun since the last heartbeat
 	heavyUntil     time.Duration // it does not call itself busy until then, after a Heavy request
+	busySince      time.Duration
 	busyUntil      time.Duration // when it stops promising frequent messages, unless more rounds begin
 	nextHello      time.Duration
 
@@ -68,7 +71,9 @@ func newLeader(n *node, q *queue, r *rounds, w *logWriter, latency *latencySurve
 }
 
 // enterTerm runs before the first entry of this leader's term is applied.
-func (l *leader) enterTerm() { l.ready, l.epoch = true, l.now-l.Sessions.Now() }
+func (l *leader) enterTerm() {
+	l.ready, l.first, l.epoch = true, l.Applied.Term == l.me.Era, l.now-l.Sessions.Now()
+}
 
 func (l *leader) work() {
 	if l.ready {
@@ -94,6 +99,9 @@ func (l *leader) work() {
 		// It stays busy for a while. A leader that is being cut off may lose its clients or
 		// its quorum first, and must not then tell the last followers that hear it to wait longer.
 		if l.recentRounds >= busyRounds {
+			if l.now >= l.busyUntil {
+				l.busySince = l.now
+			}
 			l.busyUntil = l.now + l.timing.Election
 		}
 		l.dispatcher.Busy, l.recentRounds = l.now < l.busyUntil && l.now >= l.heavyUntil, 0

@@ -2,6 +2,7 @@ package voter
 
 import (
 	"slices"
+	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
@@ -29,9 +30,22 @@ func (l *leader) sendNow(m *pb.Message) { l.sendWithTurn(m, 0) }
 func (l *leader) sendWithTurn(m *pb.Message, turn int) {
 	body := &Raft{Message: m, Idle: l.idle && turn == 0, Turn: turn}
 	if turn > 0 {
-		body.Allowance = l.starvation.Allowance(l.now)
+		body.Allowance = l.allowance()
 	}
 	l.sendRaft(body)
+}
+
+// untriedBeats is how many heartbeats a leader needs under load to learn whether it is starved.
+const untriedBeats = 17
+
+// allowance is how much longer than Timing.BusyElection the followers should wait for this
+// leader. Load often begins with a burst, so at first they wait at least twice as long.
+func (l *leader) allowance() time.Duration {
+	allowance := l.starvation.Allowance(l.now)
+	if l.now < l.busySince+untriedBeats*l.timing.Heartbeat {
+		return max(allowance, l.timing.BusyElection)
+	}
+	return allowance
 }
 
 // dispatch sends whatever should be queued no longer.

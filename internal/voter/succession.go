@@ -60,7 +60,9 @@ func (l *leader) yieldToPreferred(healthy []roster.Incarnation) {
 	case healthy[0] != s.preferred:
 		s.preferred, s.preferredAt = healthy[0], l.now
 	case l.now < s.preferredAt:
-	case l.term == l.me.Era+1: // whoever won an era's first election had merely installed first
+	case l.first && healthy[0].Slot != l.cfg.Preference[0] && l.now < l.since+l.timing.Election:
+		// The most preferred voter may only be a moment behind, and one handover is better than two.
+	case l.first: // whoever won an era's first election had merely installed first
 		s.preferredAt = l.now + l.timing.Settle // in case this transfer fails
 		l.transferTo(s.preferred)
 	case l.now-s.preferredAt >= l.timing.Settle-l.comparisonTime() && s.comparison.step == notComparing:
