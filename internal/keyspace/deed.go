@@ -42,7 +42,7 @@ func (d *Deed) signedText() []byte {
 }
 
 // isAhead reports whether d has a hash slot at an epoch that m has yet to reach. d may be nil.
-func (d *Deed) isAhead(m Map) bool { return d != nil && !m.With(d.HashSlots...).Same(m) }
+func (d *Deed) isAhead(m Map) bool { return d != nil && m.IsBehind(d.HashSlots...) }
 
 // DeedAfter returns the deed that a group has once it has been founded with this ledger. It
 // keeps its own only if that is for an unfinished move, which it has installed already.

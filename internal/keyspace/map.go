@@ -86,21 +86,15 @@ func appendRange(ranges []Range, r Range) []Range {
 // if its epoch there is higher. The ranges must pass [CheckRanges]. If none of them
 // is news, the result is the [Map.Same] as m.
 func (m Map) With(news ...Range) Map {
-	var newer []Range
-	for _, r := range news {
-		for _, old := range m.Within(r) {
-			if r.Epoch > old.Epoch {
-				newer = append(newer, Range{old.First, old.Last, r.Group, r.Epoch})
-			}
-		}
-	}
+	newer := m.newer(news)
 	if len(newer) == 0 {
 		return m
 	}
-	next, from := Map{firstGroups: m.firstGroups, groups: m.groups, owners: new([HashSlots]uint16)}, 0
+	next, from := m, 0
+	next.ranges, next.owners = make([]Range, 0, len(m.ranges)+2*len(newer)), new(*m.owners)
 	keepUpTo := func(end int) {
 		for _, old := range m.Within(Range{First: from, Last: end - 1}) {
-			next.add(old)
+			next.ranges = appendRange(next.ranges, old)
 		}
 	}
 	for _, r := range newer {
@@ -111,6 +105,21 @@ func (m Map) With(news ...Range) Map {
 	keepUpTo(HashSlots)
 	return next
 }
+
+// newer returns the parts of some ranges that are at a higher epoch than in m.
+func (m Map) newer(ranges []Range) (newer []Range) {
+	for _, r := range ranges {
+		for _, old := range m.Within(r) {
+			if r.Epoch > old.Epoch {
+				newer = append(newer, Range{old.First, old.Last, r.Group, r.Epoch})
+			}
+		}
+	}
+	return newer
+}
+
+// IsBehind reports whether [Map.With] would change the map, without the cost of making another.
+func (m Map) IsBehind(ranges ...Range) bool { return len(m.newer(ranges)) > 0 }
 
 // WithGroups returns the same map for a fleet of at least so many groups. Those that it adds own nothing.
 func (m Map) WithGroups(groups int) Map {

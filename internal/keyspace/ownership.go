@@ -45,5 +45,5 @@ func (o *Ownership) Claims() (claims []Range) {
 
 // HasDropped reports whether a move from this group has been frozen, and then dropped.
 func (o *Ownership) HasDropped(m *Move) bool {
-	return o.Map.With(m.HashSlots...).Same(o.Map) && !slices.ContainsFunc(o.Frozen, func(f Move) bool { return f.Equal(m) })
+	return !o.Map.IsBehind(m.HashSlots...) && !slices.ContainsFunc(o.Frozen, func(f Move) bool { return f.Equal(m) })
 }

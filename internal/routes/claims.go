@@ -61,5 +61,5 @@ func (r *Route) StateOwnership(o *keyspace.Ownership) {
 func (c *Config) lacksDeed(r groupRoute, m keyspace.Map) bool {
 	claimed, _ := r.Claims.ranges(r.group)
 	deed := keyspace.Deed{HashSlots: claimed, Signature: r.deed[:]}
-	return !m.With(claimed...).Same(m) && !deed.SignedBy(c.Operators)
+	return m.IsBehind(claimed...) && !deed.SignedBy(c.Operators)
 }

@@ -131,3 +131,33 @@ func TestAStreamOfMovesIsGatheredIntoFewRumours(t *testing.T) {
 		t.Errorf("%d datagrams; want at most %d", f.datagrams, most)
 	}
 }
+
+func TestASeriesOfMovesMakesOneRouteAndDelaysNoOtherNews(t *testing.T) {
+	f, m := newFakeFleet(4), keyspace.Even(4)
+	route, other := f.defaults[1], f.voters[f.defaults[3].LeaderAddr()]
+	f.publish(elected(route, 1))
+	moveFor := func(d time.Duration) {
+		for end := f.now + d; f.now < end; f.run(ClaimsSettle / 2) {
+			hashSlot := keyspace.Count(m.Moved())
+			m = m.With(keyspace.Range{First: hashSlot, Last: hashSlot, Group: 1, Epoch: 1})
+			f.publish(owning(route, 1, m))
+		}
+	}
+	if moveFor(longestSettling / 2); len(other.current.Keyspace.Moved()) > 0 {
+		t.Errorf("[settling] in the middle of the series, another group has been told of %v", other.current.Keyspace.Moved())
+	}
+	if f.run(2 * ClaimsSettle); f.knowing(groupRoute{1, new(owning(route, 1, m))}) < 1 {
+		t.Error("[settling] after the series, not every voter knows")
+	}
+
+	before := m
+	if moveFor(longestSettling + time.Second); !before.IsBehind(other.current.Keyspace.Moved()...) {
+		t.Error("[settling] a series that does not end is never told")
+	}
+	next := owning(route, 1, m)
+	next.Stamp.Term, next.Members[4] = next.Stamp.Term+1, "elsewhere:7000"
+	f.publish(next)
+	if f.run(ClaimsSettle * 9 / 10); other.current.listed[1].Members != next.Members {
+		t.Error("[settling] other news has waited for the claims")
+	}
+}

@@ -91,15 +91,12 @@ func (g *Gossip) Publish(r Route) {
 	}
 }
 
-// Remember adds to the map where this process's group has sent hash slots, without
-// waiting for their new owners' routes. So a client that it redirects finds them there.
-func (g *Gossip) Remember(o *keyspace.Ownership) {
-	if len(o.Frozen) > 0 {
-		return // o.Map is ahead of what the targets serve
-	}
+// Remember adds to the map hash slots that this process knows their groups to serve, without
+// waiting for those groups' routes. So a client that it redirects finds them there.
+func (g *Gossip) Remember(served []keyspace.Range) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	known := slices.DeleteFunc(o.Map.Moved(), func(r keyspace.Range) bool { return r.Group >= len(g.node.Defaults) })
+	known := slices.DeleteFunc(slices.Clone(served), func(r keyspace.Range) bool { return r.Group >= len(g.node.Defaults) })
 	if m := g.node.current.Keyspace.With(known...); !m.Same(g.node.current.Keyspace) {
 		g.node.editable().Keyspace = m
 		g.current.Store(g.node.snapshot())

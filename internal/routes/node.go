@@ -21,6 +21,11 @@ const (
 	// news for as long as it lasts, and each rumour wakes the whole fleet. Meanwhile the sources redirect.
 	movesGapPerVoter = time.Millisecond
 
+	// A group tells the fleet of its new hash slots once they have not changed for ClaimsSettle, or after
+	// longestSettling. Every voter checks two signatures for each such route, so a series of moves
+	// should make one route and not one each.
+	ClaimsSettle, longestSettling = 250 * time.Millisecond, 10 * time.Second
+
 	// overruleAfter is longer than a deposed leader goes on believing that it leads.
 	overruleAfter = 5 * time.Second
 )
@@ -36,6 +41,9 @@ type node struct {
 	own     Route // the latest that this voter has said of its own group
 	// overruleAt is when this leader will overrule the map, or zero if they agree.
 	overruleAt time.Duration
+	// settledAt is when a change of own's claims may be told, or zero if none is being held back.
+	// The first such change was at settlingSince.
+	settledAt, settlingSince time.Duration
 
 	// See signature.go. Any goroutine may set alarm.
 	alarm             atomic.Bool
@@ -113,17 +121,28 @@ func (n *node) addrsOf(voters ...int) []string {
 
 // publish records what this voter knows at first hand.
 func (n *node) publish(now time.Duration, r Route) {
-	if r.usable() {
-		n.own = r
-		n.correct(now)
+	if !r.usable() {
+		return
 	}
+	if n.own.usable() && (r.Claims != n.own.Claims || r.deed != n.own.deed) {
+		n.settlingSince = cmp.Or(n.settlingSince, now)
+		n.settledAt = min(now+ClaimsSettle, n.settlingSince+longestSettling)
+	}
+	n.own = r
+	n.correct(now)
+}
+
+// holdsBack reports whether all that the map lacks of this voter's own route is claims that have yet to settle.
+func (n *node) holdsBack() bool {
+	listed := n.current.listed[n.Group]
+	return n.settledAt != 0 && n.own.Leader == listed.Leader && n.own.Members == listed.Members
 }
 
 // correct puts this voter's own knowledge in the map, but only if the map is
 // wrong without it. A fleet that is as fleet.toml describes it has no news.
 func (n *node) correct(now time.Duration) {
 	listed := n.current.listed[n.Group]
-	if n.own.usable() && n.own.supersedes(listed) && !n.own.samePlaces(listed) {
+	if n.own.usable() && n.own.supersedes(listed) && !n.own.samePlaces(listed) && !n.holdsBack() {
 		n.learn(groupRoute{n.Group, new(n.own)})
 		n.hurry(now) // all of the neighbours may be down, and nobody else knows
 	}
@@ -137,7 +156,7 @@ func (n *node) leads() bool { return !n.seeking && n.own.usable() && n.own.Leade
 func (n *node) overrule(now time.Duration) {
 	listed := n.current.listed[n.Group]
 	switch {
-	case !n.leads() || n.own.samePlaces(listed):
+	case !n.leads() || n.own.samePlaces(listed) || n.holdsBack():
 		n.overruleAt = 0
 	case n.overruleAt == 0:
 		n.overruleAt = now + overruleAfter
@@ -199,6 +218,10 @@ func (n *node) receive(now time.Duration, m message) (answer message) {
 
 // work returns what is due to be sent. Call it after every input, and at wake.
 func (n *node) work(now time.Duration) (envelopes []envelope, wake time.Duration) {
+	if n.settledAt != 0 && now >= n.settledAt {
+		n.settledAt, n.settlingSince = 0, 0
+		n.correct(now)
+	}
 	n.overrule(now)
 	if len(n.news) > 0 && now >= n.nextRumour() {
 		envelopes = append(envelopes, n.rumour())
@@ -214,8 +237,10 @@ func (n *node) work(now time.Duration) (envelopes []envelope, wake time.Duration
 	if len(n.news) > 0 {
 		wake = min(wake, n.nextRumour())
 	}
-	if n.overruleAt != 0 {
-		wake = min(wake, n.overruleAt)
+	for _, at := range [...]time.Duration{n.overruleAt, n.settledAt} {
+		if at != 0 {
+			wake = min(wake, at)
+		}
 	}
 	return envelopes, wake
 }

@@ -16,6 +16,7 @@ import (
 	"example.com/muster/internal/adminapi"
 	"example.com/muster/internal/courier"
 	"example.com/muster/internal/fleet"
+	"example.com/muster/internal/keyspace"
 )
 
 const (
@@ -42,7 +43,12 @@ func (s *server) newCourier() *courier.Courier {
 		Send: func(b *courier.Batch, done func(courier.Receipt, error)) {
 			var receipt courier.Receipt
 			var err error
-			background(func() { receipt, err = sender.send(b) }, func() { done(receipt, err) })
+			background(func() {
+				// Waiting clients can be redirected now, a round before the drop is committed.
+				if receipt, err = sender.send(b); err == nil && receipt.Stage == keyspace.Installed {
+					s.gossip.Remember(b.Move.HashSlots)
+				}
+			}, func() { done(receipt, err) })
 		},
 	})
 }

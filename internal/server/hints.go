@@ -70,7 +70,9 @@ func (s *server) announce() {
 		s.holdings = holdings{ownership: o}
 		if o != nil {
 			s.holdings.route.StateOwnership(o)
-			s.gossip.Remember(o)
+		}
+		if o != nil && len(o.Frozen) == 0 { // otherwise o.Map is ahead of what the targets serve
+			s.gossip.Remember(o.Map.Moved())
 		}
 	}
 	route := s.holdings.route

@@ -43,6 +43,9 @@ func (p *parcel) add(parts ...[]byte) {
 	}
 	last := &p.pieces[len(p.pieces)-1]
 	for _, part := range parts {
+		if len(*last)+len(part) > cap(*last) { // append would grow it by only a quarter, and so copy it five times over
+			*last = slices.Grow(*last, max(len(part), min(len(*last), pieceBytes-len(*last))))
+		}
 		*last, p.bytes = append(*last, part...), p.bytes+int64(len(part))
 	}
 }
