@@ -100,11 +100,15 @@ func (c *moveCmd) chosen() (ranges []keyspace.Range, err error) {
 // moveFlags is embedded by the subcommands that move hash slots.
 type moveFlags struct {
 	DryRun  bool          `help:"Show the plan and check it, and change nothing."`
+	Rate    float64       `placeholder:"MIB" help:"MiB a second to move (default: 1 for every 13 groups, and at least 3). A higher rate delays other calls more."`
 	Timeout time.Duration `default:"2m" help:"How long to wait for any one step (default: ${default})."`
 }
 
 // open reads the folder, under its lock unless nothing is to change.
 func (c *moveFlags) open(ctx context.Context, folder fleetFlag, command string) (f *fleet.Config, unlock func(), err error) {
+	if c.Rate != 0 && !(c.Rate >= 0.01 && c.Rate <= 1e6) {
+		return nil, nil, errors.New("--rate must be from 0.01 to 1000000 MiB a second")
+	}
 	if c.DryRun {
 		f, err = folder.load()
 		return f, func() {}, err
@@ -137,7 +141,8 @@ func (c *moveFlags) check(ctx context.Context, f *fleet.Config, plan *admin.Move
 	}
 	bytes, err := mover.CheckMoves(ctx, plan, toBeStarted)
 	if err == nil {
-		fmt.Printf("That moves %s, with about %s.\n", admin.Count(plan.HashSlots(), "hash slot"), admin.Size(bytes))
+		fmt.Printf("That moves %s, with about %s, in %v or more.\n",
+			admin.Count(plan.HashSlots(), "hash slot"), admin.Size(bytes), mover.LeastTime(bytes).Truncate(time.Second))
 	}
 	return err
 }
@@ -147,7 +152,7 @@ func (c *moveFlags) mover(f *fleet.Config) *admin.Mover {
 	var mu sync.Mutex
 	var printed time.Time
 	told := map[string]time.Time{}
-	return &admin.Mover{Client: admin.NewClient(f), Patience: c.Timeout, Say: func(format string, args ...any) {
+	return &admin.Mover{Client: admin.NewClient(f), Patience: c.Timeout, Rate: int64(c.Rate * (1 << 20)), Say: func(format string, args ...any) {
 		mu.Lock()
 		defer mu.Unlock()
 		if line := fmt.Sprintf(format, args...); time.Since(printed) >= progressEvery && time.Since(told[line]) >= repeatEvery {

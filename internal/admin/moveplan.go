@@ -86,7 +86,7 @@ func (c *Client) CheckMoves(ctx context.Context, p *MovePlan, toBeStarted bool) 
 // checkMoves returns an error unless the transfers could begin now. It returns about how
 // many bytes they will move. With toBeStarted, a target that owns nothing need not be running.
 func (c *Client) checkMoves(ctx context.Context, p *MovePlan, toBeStarted bool) (bytes int64, err error) {
-	groups := c.Look(ctx, c.everyGroup()...)
+	groups := c.lookGently(ctx, c.everyGroup())
 	if !slices.ContainsFunc(groups, func(g *Group) bool { return len(g.running()) > 0 }) {
 		return 0, fmt.Errorf("no voter of this fleet answers, and hash slots move only while it runs: %s", groups[0].Slots[0].Reason)
 	}

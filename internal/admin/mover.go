@@ -16,13 +16,8 @@ import (
 	"example.com/muster/internal/keyspace"
 )
 
-const (
-	// orderBytes is about how much one order moves. Its hash slots
-	// are frozen until all of it has arrived, so it must be small.
-	orderBytes = 512 << 10
-	// quietWait is how long a wait lasts before its reason is told.
-	quietWait = 2 * time.Second
-)
+// quietWait is how long a wait lasts before its reason is told.
+const quietWait = 2 * time.Second
 
 // A Mover carries out plans. The caller must hold the folder's lock.
 //
@@ -32,6 +27,8 @@ type Mover struct {
 	*Client
 	// Patience bounds each wait: for one move, or for the voters to be ready.
 	Patience time.Duration
+	// Rate is how many bytes a second to move, or zero for a rate that suits the fleet's size.
+	Rate int64
 	// Say is told of progress, and of what is being waited for. Calls may be concurrent.
 	Say func(format string, args ...any)
 
@@ -113,98 +110,6 @@ func (m *Mover) Finish(ctx context.Context) error {
 	return forEach(unfinished, func(move keyspace.Move) error { return m.carryOut(ctx, &move, nil) })
 }
 
-// Transfer carries out a plan's transfers, after the unfinished moves have been finished.
-// Each group is in one move at a time. After a failure it begins no more, and waits for the rest.
-func (m *Mover) Transfer(ctx context.Context, p *MovePlan) (failure error) {
-	if len(p.Transfers) == 0 {
-		return nil
-	}
-	if err := m.awaitLayouts(ctx); err != nil {
-		return err
-	}
-	type outcome struct {
-		keyspace.Transfer // what is left of it
-		moved             int
-		err               error
-	}
-	pending, busy, outcomes := slices.Clone(p.Transfers), map[int]bool{}, make(chan outcome)
-	for moved, total := 0, p.HashSlots(); ; {
-		pending = slices.DeleteFunc(pending, func(t keyspace.Transfer) bool {
-			if failure != nil || busy[t.Source] || busy[t.Target] || len(busy) >= 2*parallelOrders {
-				return false
-			}
-			busy[t.Source], busy[t.Target] = true, true
-			go func() {
-				n, err := m.moveSome(ctx, t)
-				_, t.HashSlots = keyspace.Split(t.HashSlots, n)
-				outcomes <- outcome{t, n, err}
-			}()
-			return true
-		})
-		if len(busy) == 0 {
-			return failure
-		}
-		o := <-outcomes
-		delete(busy, o.Source)
-		delete(busy, o.Target)
-		if len(o.HashSlots) > 0 {
-			pending = slices.Insert(pending, 0, o.Transfer)
-		}
-		if failure = cmp.Or(failure, o.err); failure == nil {
-			moved += o.moved
-			m.Say("%d of %d hash slots have moved", moved, total)
-		}
-	}
-}
-
-// moveSome moves the first hash slots of a transfer with one order, and returns how many.
-func (m *Mover) moveSome(ctx context.Context, t keyspace.Transfer) (int, error) {
-	var groups []*Group
-	var part []keyspace.Range
-	err := m.until(ctx, fmt.Sprintf("groups %d and %d", t.Source, t.Target), func(ctx context.Context) error {
-		groups = m.Look(ctx, t.Source, t.Target)
-		source, target := groups[0], groups[1]
-		if err := cmp.Or(m.checkLatches(groups), source.checkSource()); err != nil {
-			return err
-		}
-		record, err := m.fleet.Moves()
-		if err != nil {
-			return permanentError{err}
-		}
-		// The orders are of equal size, so that the last is not tiny.
-		orders := int(source.bytesOf(t.HashSlots, record.Finished)/orderBytes) + 1
-		part, _ = keyspace.Split(t.HashSlots, (keyspace.Count(t.HashSlots)+orders-1)/orders)
-		if err = target.checkTarget(source.bytesOf(part, record.Finished)); errors.Is(err, errNoRoom) {
-			return permanentError{err}
-		}
-		return err
-	})
-	if err != nil {
-		return 0, err
-	}
-	var move keyspace.Move
-	err = m.change(func(record *fleet.Moves) (err error) {
-		if move, err = keyspace.NewMove(m.fleet.Name, record.Finished, t.Target, part...); err != nil {
-			return err
-		}
-		if slices.ContainsFunc(record.Unfinished, func(other keyspace.Move) bool { return other.Overlaps(&move) }) {
-			return fmt.Errorf("cannot move %v while an earlier move of them is unfinished", move)
-		}
-		record.Unfinished = append(record.Unfinished, move)
-		return nil
-	})
-	if err != nil {
-		return 0, err
-	}
-	began := time.Now()
-	if err := m.carryOut(ctx, &move, groups); err != nil {
-		return 0, err
-	}
-	// While a move is frozen its source refuses anchors, so listings and consumers need the gaps.
-	pause(ctx, min(2*time.Since(began), time.Second))
-	return keyspace.Count(part), nil
-}
-
 // carryOut repeats a recorded order until the source has dropped and the target has installed,
 // and then records it as finished. groups are a recent look at the two, or nil.
 func (m *Mover) carryOut(ctx context.Context, recorded *keyspace.Move, groups []*Group) error {
@@ -281,6 +186,6 @@ func (m *Mover) awaitLayouts(ctx context.Context) error {
 		return err
 	}
 	return m.until(ctx, "the voters to have the latest files", func(ctx context.Context) error {
-		return cmp.Or(checkLayouts(m.Look(ctx, m.everyGroup()...), want), ctx.Err())
+		return cmp.Or(checkLayouts(m.lookGently(ctx, m.everyGroup()), want), ctx.Err())
 	})
 }

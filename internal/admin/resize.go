@@ -7,6 +7,7 @@ import (
 
 	"example.com/muster/internal/fleet"
 	"example.com/muster/internal/keyspace"
+	"example.com/muster/internal/routes"
 	"example.com/muster/internal/voter"
 )
 
@@ -68,6 +69,9 @@ func (c *Client) recoverIdle(ctx context.Context, groups []*Group) error {
 	return c.Recover(ctx, c.PlanRecovery(ctx, numbers...))
 }
 
+// Settle gives the last moves' routes time to reach the other groups. No promise depends on it.
+func (m *Mover) Settle(ctx context.Context) { pause(ctx, 2*routes.ClaimsSettle) }
+
 // AwaitUnused waits until no group's map sends clients to a group from the given one on.
 func (m *Mover) AwaitUnused(ctx context.Context, first int) error {
 	unused := func(r keyspace.Range) bool { return r.Group >= first }
@@ -77,7 +81,7 @@ func (m *Mover) AwaitUnused(ctx context.Context, first int) error {
 		return fmt.Errorf("the groups from %d on cannot be retired, since they have not been emptied", first)
 	}
 	return m.until(ctx, "the routing map", func(ctx context.Context) error {
-		for group, hint := range m.maps(ctx, m.Look(ctx, m.everyGroup()[:first]...)) {
+		for group, hint := range m.maps(ctx, m.lookGently(ctx, m.everyGroup()[:first])) {
 			if slices.ContainsFunc(hint.Ranges(), unused) {
 				return fmt.Errorf("group %d still sends clients to an emptied group; check that UDP passes between the peer ports", group)
 			}
