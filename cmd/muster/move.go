@@ -140,11 +140,14 @@ func (c *moveFlags) check(ctx context.Context, f *fleet.Config, plan *admin.Move
 		}
 	}
 	bytes, err := mover.CheckMoves(ctx, plan, toBeStarted)
-	if err == nil {
-		fmt.Printf("That moves %s, with about %s, in %v or more.\n",
-			admin.Count(plan.HashSlots(), "hash slot"), admin.Size(bytes), mover.LeastTime(bytes).Truncate(time.Second))
+	if err != nil {
+		return err
 	}
-	return err
+	fmt.Printf("That moves %s, with about %s.\n", admin.Count(plan.HashSlots(), "hash slot"), admin.Size(bytes))
+	if least := mover.LeastTime(bytes).Truncate(time.Second); least > time.Second {
+		fmt.Printf("At this --rate it takes at least %v.\n", least)
+	}
+	return nil
 }
 
 // mover returns one that prints at most a line a second, and repeats a line only now and then.
