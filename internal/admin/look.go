@@ -19,8 +19,8 @@ const (
 	lookTimeout = 2 * time.Second
 	// namePatience is how long names have to answer before bound addresses are asked.
 	namePatience = lookTimeout / 4
-	// A gentle look starts on one group each gentleGap, or as many as will take it gentleTime.
-	gentleGap, gentleTime = 30 * time.Millisecond, 3 * time.Second
+	// A gentle look at more than gentleAtOnce groups starts on one each gentleGap, or on as many as will take it gentleTime.
+	gentleAtOnce, gentleGap, gentleTime = 5, 30 * time.Millisecond, 3 * time.Second
 	// maxAddresses bounds the search for one group's processes.
 	maxAddresses = 128
 )
@@ -48,7 +48,10 @@ func (c *Client) Look(ctx context.Context, numbers ...int) []*Group {
 // lookGently is like Look, for a command that is in no hurry. A handshake and a status for
 // every voter of a busy machine at the same moment would hold up the writes there.
 func (c *Client) lookGently(ctx context.Context, numbers []int) []*Group {
-	return c.lookInTurn(ctx, min(gentleGap, gentleTime/time.Duration(max(len(numbers), 1))), numbers)
+	if len(numbers) <= gentleAtOnce {
+		return c.Look(ctx, numbers...)
+	}
+	return c.lookInTurn(ctx, min(gentleGap, gentleTime/time.Duration(len(numbers))), numbers)
 }
 
 // lookInTurn starts on each group a gap after the one before, without waiting for its answers.

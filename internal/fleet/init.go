@@ -120,17 +120,30 @@ func (c *Config) render() []byte {
 		c.RollCall, c.SupersededStorage, c.ClientTLS, c.ClientPassword, c.MaxStoreMiB,
 		optional("round_interval_ms", c.RoundIntervalMS, defaultRoundIntervalMS),
 		optional("id_window_seconds", c.IDWindowSeconds, defaultIDWindowSeconds))
-	for group, addrs := range c.Voters {
-		fmt.Fprintf(&b, "  [\"%s\"], # group %d", strings.Join(addrs, `", "`), group)
-		if group >= c.Groups {
-			b.WriteString(", retired")
-		}
-		b.WriteString("\n")
+	for group := range c.Voters {
+		b.WriteString(c.renderRow(group) + "\n")
 	}
-	b.WriteString("]\n")
-	if c.resized {
-		fmt.Fprintf(&b, "\n# It decides the owners of hash slots that have never moved, so it can never change.\nfirst_groups = %d\n", c.FirstGroups)
-	}
-	b.WriteString(c.renderZones())
+	b.WriteString("]\n" + c.renderFirstGroups() + c.renderZones())
 	return b.Bytes()
 }
+
+func (c *Config) renderRow(group int) string {
+	return fmt.Sprintf("  [%s], %s", quoted(c.Voters[group]), c.rowLabel(group))
+}
+
+func (c *Config) rowLabel(group int) string {
+	if group >= c.Groups {
+		return fmt.Sprintf("# group %d, retired", group)
+	}
+	return fmt.Sprintf("# group %d", group)
+}
+
+func (c *Config) renderFirstGroups() string {
+	if !c.resized {
+		return ""
+	}
+	return fmt.Sprintf("\n# It decides the owners of hash slots that have never moved, so it can never change.\nfirst_groups = %d\n", c.FirstGroups)
+}
+
+// quoted lists the elements of an array of strings.
+func quoted(words []string) string { return `"` + strings.Join(words, `", "`) + `"` }

@@ -76,7 +76,7 @@ func (c *Config) Become(next *Config) error {
 			return err
 		}
 	}
-	return writeFiles(c.Dir, file{configFile, next.render(), public})
+	return c.rewrite(next)
 }
 
 // HasAuthority reports whether this copy of the folder can issue certificates. The

@@ -40,7 +40,7 @@ func TestNewGroupsArePlacedAsInitWouldHave(t *testing.T) {
 	}
 }
 
-// A resize writes fleet.toml afresh, so a setting that the template lacks would be lost.
+// A resize may write fleet.toml afresh, so a setting that the template lacks would be lost.
 func TestAResizeKeepsEverySetting(t *testing.T) {
 	settings := Settings{
 		RollCall: "manual", SupersededStorage: "rebuild", ClientTLS: "off", ClientPassword: "off",

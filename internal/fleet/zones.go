@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 )
 
 // ZoneOf returns the zone that fleet.toml gives a machine, or "".
@@ -50,7 +49,7 @@ func (c *Config) renderZones() string {
 	}
 	text := "\n# The machines of each zone, as the fleet page and the metrics name them.\n"
 	for _, zone := range slices.Sorted(maps.Keys(c.Zones)) {
-		text += fmt.Sprintf("zones.%q = [\"%s\"]\n", zone, strings.Join(c.Zones[zone], `", "`))
+		text += fmt.Sprintf("zones.%q = [%s]\n", zone, quoted(c.Zones[zone]))
 	}
 	return text
 }
