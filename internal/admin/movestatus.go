@@ -57,7 +57,9 @@ func (c *Client) addMoves(r *Report) {
 	for _, m := range record.Unfinished {
 		add(voter.MoveStatus{Move: m, Stage: ordered})
 	}
-	r.Goal = record.Goal
+	if r.Goal = record.Goal; r.Goal != 0 {
+		r.ToMove = (&MovePlan{Transfers: record.Finished.Balance(r.Goal)}).HashSlots()
+	}
 	switch p := (Problem{Group: WholeFleet, Health: Degraded}); {
 	case record.Goal == 0 && len(record.Unfinished) == 0, c.fleet.Locked():
 	case record.Goal != 0:
@@ -88,7 +90,7 @@ func (c *Client) stuckProblem(m Move) Problem {
 func (p Printer) moves(r *Report) {
 	const shown = 5
 	if r.Goal != 0 {
-		p.printf("\nResizing to %s.\n", Count(r.Goal, "group"))
+		p.printf("\nResizing to %s, with %s still to move.\n", Count(r.Goal, "group"), Count(r.ToMove, "hash slot"))
 	} else if len(r.Moves) > 0 {
 		p.printf("\n")
 	}

@@ -22,8 +22,10 @@ type Report struct {
 	Problems []Problem `json:"problems"`
 	Groups   []*Group  `json:"groups"`
 	// Goal is the group count of a resize that has not ended, or zero.
-	Goal  int    `json:"resizing_to,omitzero"`
-	Moves []Move `json:"moves,omitempty"`
+	Goal int `json:"resizing_to,omitzero"`
+	// ToMove counts the hash slots that it has yet to move.
+	ToMove int    `json:"hash_slots_to_move,omitzero"`
+	Moves  []Move `json:"moves,omitempty"`
 }
 
 // Totals sum up some groups.

@@ -25,6 +25,7 @@ type view struct {
 	Totals   admin.Totals    `json:"totals"`
 	Problems []admin.Problem `json:"problems"`
 	Goal     int             `json:"resizing_to,omitzero"`
+	ToMove   int             `json:"hash_slots_to_move,omitzero"`
 	Moves    []admin.Move    `json:"moves,omitempty"`
 	Troubled []machineRow    `json:"troubled"`
 	Tiles    []tile          `json:"tiles"`
@@ -112,7 +113,7 @@ func (p *Page) view(query url.Values) (*view, error) {
 	}
 	v := &view{
 		Fleet: r.Fleet, Now: r.At.UnixMilli(), Began: p.began.UnixMilli(), From: during.from.UnixMilli(), To: during.to.UnixMilli(),
-		Totals: r.Totals, Problems: r.Problems, Troubled: p.troubled, Goal: r.Goal, Moves: r.Moves,
+		Totals: r.Totals, Problems: r.Problems, Troubled: p.troubled, Goal: r.Goal, ToMove: r.ToMove, Moves: r.Moves,
 	}
 	machine := query.Get("machine")
 	for _, g := range r.Groups {

@@ -10,7 +10,7 @@ const ranges = ["1m", "5m", "15m", "1h", "6h", "24h"];
 const defaultRange = "5m";
 const legend = ["leader", "follower", "joining", "no-quorum", "refused", "recovery-required", "down", "unformed"];
 
-function drawHeader({ fleet, totals, now, resizing_to, moves = [] }) {
+function drawHeader({ fleet, totals, now, resizing_to, hash_slots_to_move = 0, moves = [] }) {
   const builds = Object.entries(totals.builds ?? {});
   const figure = (value, label) => h("li", {}, h("b", {}, value), " ", label);
   document.title = `${totals.health === "healthy" ? "" : `(${totals.health}) `}Muster ${fleet}`;
@@ -20,7 +20,7 @@ function drawHeader({ fleet, totals, now, resizing_to, moves = [] }) {
     figure(`${totals.groups_serving} / ${totals.groups}`, "groups"),
     figure(`${exact(totals.voters_serving)} / ${exact(totals.voters)}`, "voters"),
     figure(exact(totals.sessions), totals.groups_serving < totals.groups ? "sessions in serving groups" : "sessions"),
-    resizing_to > 0 && h("li", {}, "resizing to ", h("b", {}, count(resizing_to, "group"))),
+    resizing_to > 0 && h("li", {}, "resizing to ", h("b", {}, count(resizing_to, "group")), `, ${count(hash_slots_to_move, "hash slot")} to move`),
     moves.length > 0 && h("li", { title: moves.map((m) => `${m.what}: ${m.stage}`).join("\n") }, h("b", {}, count(moves.length, "move")), " under way"),
     builds.map(([build, voters]) => h("li", {}, "build ", h("b", {}, build), builds.length > 1 && ` on ${count(voters, "voter")}`)));
   show("as-of", `as of ${clock(now)}`);
