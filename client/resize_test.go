@@ -86,6 +86,6 @@ func TestAListingSkipsNothingThatMovesBehindIt(t *testing.T) {
 		}
 	}
 	if len(listed) != len(keys) {
-		t.Errorf("of %d sessions, it listed %v", len(keys), listed)
+		t.Errorf("[listing] of %d sessions, it listed %v", len(keys), listed)
 	}
 }

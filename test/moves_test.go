@@ -152,7 +152,7 @@ func TestOnlyAnOperatorOrdersAMoveAndOnlyItsSourceSendsTheParcel(t *testing.T) {
 	forged := *m
 	forged.HashSlots = []keyspace.Range{{First: 0, Last: 9, Group: m.Target, Epoch: 1}}
 	if code, reply := g.post(g.Leader(g.voters[m.Source]...), adminapi.MovePath, forged.Encode()); code != http.StatusForbidden {
-		t.Errorf("a forged order got %d %s", code, reply)
+		t.Errorf("[signed] a forged order got %d %s", code, reply)
 	}
 	third, err := g.Config.Credentials(m.Target, 0) // the wrong group's key
 	must(t, err)

@@ -28,7 +28,7 @@ func TestOnlyTheSourceCanSignABatchAndNoByteOfItMayChange(t *testing.T) {
 		t.Errorf("got %+v, %v", parsed, err)
 	}
 	if _, err := ParseBatch(batch.Encode(keyOf(2)), publicKeys); !errors.Is(err, ErrUnsigned) {
-		t.Errorf("a third group's batch got %v", err)
+		t.Errorf("[signed] a third group's batch got %v", err)
 	}
 	for i := range wire {
 		changed := bytes.Clone(wire)
@@ -48,7 +48,7 @@ func TestAReceiptCountsOnlyFromTheTargetAndForItsMove(t *testing.T) {
 	}
 	for _, wire := range [][]byte{installed.Encode(&m, keyOf(2)), installed.Encode(&other, keyOf(1)), nil} {
 		if got, err := ParseReceipt(wire, &m, publicKeys); err == nil || got == installed {
-			t.Errorf("%q passes", wire)
+			t.Errorf("[signed] %q passes", wire)
 		}
 	}
 }

@@ -77,7 +77,7 @@ func TestAGroupCannotClaimWhatNoOperatorGaveIt(t *testing.T) {
 			r := elected(l.defaults[1], term)
 			r.StateOwnership(&keyspace.Ownership{Group: 1, Map: stolen, Deed: deed})
 			if l.hear(1, 1, r); l.Map().Route(1).Stamp.Term != r.Stamp.Term || len(l.Map().Keyspace.Moved()) > 0 {
-				t.Fatalf("with %s, the route is %+v and the map has %v", what, l.Map().Route(1).Stamp, l.Map().Keyspace.Moved())
+				t.Fatalf("[deed] with %s, the route is %+v and the map has %v", what, l.Map().Route(1).Stamp, l.Map().Keyspace.Moved())
 			}
 		}
 	}

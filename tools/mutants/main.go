@@ -5,7 +5,7 @@
 //	go run ./tools/mutants -seeds 2000 report   those whose names have "report", against random seeds too
 //
 // A mutant is a few replacements in the source, given to the compiler as an
-// overlay. No file changes, and nothing of it can reach the muster binary.
+// overlay. No file changes, and nothing of it can reach a muster binary that is kept.
 package main
 
 import (
@@ -27,6 +27,9 @@ import (
 
 // coresPerMutant is about what one compilation or one test uses.
 const coresPerMutant = 2
+
+// overlayName is the file beside a mutant's test program that lists its changed sources.
+const overlayName = "overlay.json"
 
 func main() {
 	seeds := flag.Int("seeds", 0, "also try up to this many random seeds on each mutant")
@@ -106,13 +109,13 @@ func (m mutant) build(dir, pkg string) (simulator string, err error) {
 		err = errors.Join(err, os.WriteFile(overlay.Replace[file], []byte(text), 0o600))
 	}
 	encoded, _ := json.Marshal(overlay) // strings always encode
-	overlayFile, simulator := filepath.Join(dir, "overlay.json"), filepath.Join(dir, "sim.test")
+	overlayFile, simulator := filepath.Join(dir, overlayName), filepath.Join(dir, "sim.test")
 	if err := errors.Join(err, os.WriteFile(overlayFile, encoded, 0o600)); err != nil {
 		return "", err
 	}
 	// Debug information would take about a seventh of the time.
 	compile := exec.Command("go", "test", "-c", "-vet=off", "-ldflags=-s -w", "-gcflags=example.com/muster/...=-dwarf=false",
-		"-overlay", overlayFile, "-o", simulator, "./internal/"+pkg)
+		"-overlay", overlayFile, "-o", simulator, "./"+filepath.Join("internal", pkg))
 	if out, err := compile.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("%w\n%s", err, out)
 	}
@@ -123,7 +126,7 @@ func (m mutant) build(dir, pkg string) (simulator string, err error) {
 func (m mutant) apply(root string) (map[string]string, error) {
 	sources := map[string]string{}
 	for _, e := range m.edits {
-		file := "internal/" + e.file
+		file := filepath.Join("internal", e.file)
 		if sources[file] == "" {
 			text, err := os.ReadFile(filepath.Join(root, file))
 			if err != nil {
@@ -148,7 +151,9 @@ var (
 // firstFailure runs one test, and returns the lowest seed that fails and the check that it fails.
 func firstFailure(simulator, test string, args ...string) (seed int, check string) {
 	run := exec.Command(simulator, append(args, "-test.failfast", "-test.timeout=5m", "-test.run=^"+test+"$")...)
-	run.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", 2*coresPerMutant))
+	run.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", 2*coresPerMutant), "TMPDIR="+filepath.Dir(simulator),
+		// A test that starts real voters builds the program for them, and that must be the mutant too.
+		"GOFLAGS=-overlay="+filepath.Join(filepath.Dir(simulator), overlayName))
 	out, _ := run.Output() // a failure that names no check catches nothing
 	for _, found := range violation.FindAllStringSubmatch(string(out), -1) {
 		if n, _ := strconv.Atoi(found[1]); check == "" || n < seed {

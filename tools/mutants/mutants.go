@@ -6,13 +6,14 @@ import (
 )
 
 // A mutant is one deliberate breakage, and the test that must catch it. That is in
-// internal/sim, unless its name begins with another package under internal/ and a dot.
+// internal/sim, unless its name begins with another package and a dot. Packages and files are
+// relative to internal/.
 type mutant struct {
 	name, test string
 	edits      []edit
 }
 
-// An edit replaces text that occurs once in a file under internal/.
+// An edit replaces text that occurs once in a file.
 type edit struct{ file, old, new string }
 
 // after is an edit that adds a line.
@@ -24,7 +25,7 @@ const (
 	askAllFive = "func (rc *rollCall) askAllFive(question Body) {"
 )
 
-var mutants = slices.Concat(coreMutants, addressMutants, failoverMutants, levelMutants, markMutants, restoreMutants, moveMutants)
+var mutants = slices.Concat(coreMutants, addressMutants, failoverMutants, levelMutants, markMutants, restoreMutants, moveMutants, resizeMutants)
 
 var coreMutants = []mutant{
 	{"a reused Raft id", "TestCurrentSealAndSilentIncumbentIsSeated", []edit{
