@@ -50,6 +50,7 @@ type event struct {
 type eventLog struct {
 	events []event
 	groups map[int]*groupMemory
+	goal   int // of the resize in the last report, or zero
 }
 
 // groupMemory is the last that was heard of a group. Unlike the last report, it
@@ -76,7 +77,7 @@ func (l *eventLog) observeGroups(r *admin.Report) {
 	if l.groups == nil {
 		l.groups = map[int]*groupMemory{}
 	}
-	var found []event
+	found := l.updateGoal(r)
 	for _, g := range r.Groups {
 		memory, known := l.groups[g.Number]
 		if !known {
@@ -90,6 +91,18 @@ func (l *eventLog) observeGroups(r *admin.Report) {
 		}
 	}
 	l.append(found)
+}
+
+// updateGoal tells of a resize as a whole. Its moves are too many, and mostly fall between two reports.
+func (l *eventLog) updateGoal(r *admin.Report) []event {
+	was := l.goal
+	switch l.goal = r.Goal; r.Goal {
+	case was:
+		return nil
+	case 0:
+		return []event{{At: r.At, Tone: relief, What: "the resize to " + admin.Count(was, "group") + " ended"}}
+	}
+	return []event{{At: r.At, Tone: plain, What: "the fleet is being resized to " + admin.Count(r.Goal, "group")}}
 }
 
 // update returns the events that lead from the memory to g, causes before effects.

@@ -133,3 +133,15 @@ func TestEvents(t *testing.T) {
 	}, "[1] slot 3 on db3 started with build v2", "[1] slot 4 on db4 started", "[1] the process at copy:7000 was refused slot 2",
 		"[1] slot 4, at db4:7001, is being rebuilt from the other voters", "[] db2 has little disk space")
 }
+
+func TestAResizeIsTwoEvents(t *testing.T) {
+	var p Page
+	for i, goal := range []int{0, 5, 5, 0, 0} {
+		r := sound(second(2*i), 4)
+		r.Goal = goal
+		p.Update(r, nil)
+	}
+	if e := p.events.events; len(e) != 2 || e[0].What != "the fleet is being resized to 5 groups" || e[1].What != "the resize to 5 groups ended" {
+		t.Errorf("got %+v", e)
+	}
+}

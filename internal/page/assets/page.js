@@ -35,7 +35,7 @@ function drawRange({ from, to, began }) {
     h("a", { href: address({ last, from: null, to: null }), "aria-current": !zoomed && last === (chosen("last") ?? defaultRange) }, last)));
 }
 
-function drawGroups({ tiles, voters, group, moves = [] }) {
+function drawGroups({ tiles, voters, group, resizing_to, moves = [] }) {
   const onMachine = new Set(voters?.map((p) => p.group));
   const movesOf = (n) => moves.filter((m) => m.source === n || m.target === n);
   const arrow = (n) => movesOf(n).slice(0, 1).map((m) => (m.source === n ? "↑" : "↓"));
@@ -44,6 +44,8 @@ function drawGroups({ tiles, voters, group, moves = [] }) {
       class: `tile ${health}${voters && !onMachine.has(n) ? " dimmed" : ""}`, href: group?.number === n ? toFleet() : toGroup(n),
       title: `Group ${n} is ${health}: ${slots.join(", ")}${movesOf(n).map((m) => `\nMoving ${m.what}: ${m.stage}`).join("")}`, "aria-current": group?.number === n,
     }, h("span", { class: refused ? "copied" : "" }, n, arrow(n)), slots.map(cell));
+  show("legend", legend.map((condition) => h("li", {}, cell(condition), condition)), h("li", { class: "copied" }, "refused copy"),
+    (resizing_to > 0 || moves.length > 0) && [h("li", {}, "↑ gives hash slots"), h("li", {}, "↓ gets them")]);
   show("groups", tiles.map(tile)).className = tiles.length <= fewGroups ? "few" : "";
 }
 
@@ -64,7 +66,6 @@ async function refresh() {
   }
 }
 
-show("legend", legend.map((condition) => h("li", {}, cell(condition), condition)), h("li", { class: "copied" }, "refused copy"));
 addEventListener("hashchange", refresh);
 setInterval(refresh, refreshEvery);
 await refresh();
