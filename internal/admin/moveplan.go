@@ -164,9 +164,11 @@ func checkRoom(group int, bytes, limit int64) error {
 	return nil
 }
 
-// bytesOf estimates what some of a serving group's hash slots hold.
+// bytesOf estimates what some of a serving group's hash slots hold. A group keeps the replies of
+// hash slots that have left until their time is over, so those are shared among at least an even share.
 func (g *Group) bytesOf(hashSlots []keyspace.Range, m keyspace.Map) int64 {
-	return g.leader().status.StoreBytes * int64(keyspace.Count(hashSlots)) / int64(max(keyspace.Count(m.RangesOf(g.Number)), 1))
+	s, some, owned := g.leader().status, int64(keyspace.Count(hashSlots)), int64(max(keyspace.Count(m.RangesOf(g.Number)), 1))
+	return (s.StoreBytes-s.ReplyBytes)*some/owned + s.ReplyBytes*some/max(owned, int64(keyspace.HashSlots/m.Groups()))
 }
 
 // checkAgreement finds a serving group that is behind the folder, as after a rollback that nobody noticed.

@@ -200,3 +200,17 @@ func TestAGroupThatOwnsHashSlotsIsNotRetired(t *testing.T) {
 		}
 	})
 }
+
+func TestTheRepliesThatAGroupKeepsDoNotSlowItsEmptying(t *testing.T) {
+	withFakeFleet(t, 20, func(f *fakeFleet, m *Mover) {
+		const replies = 4 << 20
+		f.edit = func(s *adminapi.Status) bool { s.StoreBytes, s.ReplyBytes = s.StoreBytes+replies, replies; return true }
+		all := f.owners.RangesOf(0)
+		if err := m.gather(f.t.Context(), 1, all...); err != nil {
+			t.Fatal(err)
+		}
+		if want := (keyspace.Count(all)*fakeHashSlotBytes + replies) / int(orderBytes); len(f.orders) > want+2 {
+			t.Errorf("it took %d orders, and %d would do", len(f.orders), want)
+		}
+	})
+}

@@ -31,6 +31,8 @@ type Status struct {
 	// StoreBytes is the size of the group's store. At StoreLimit, writes that would grow it get OOM.
 	StoreBytes int64 `json:"store_bytes,omitzero"`
 	StoreLimit int64 `json:"store_limit,omitzero"`
+	// ReplyBytes is the part of StoreBytes that is remembered replies.
+	ReplyBytes int64 `json:"reply_bytes,omitzero"`
 
 	Counters     Counters  `json:"counters"`
 	WriteLatency Histogram `json:"write_latency"`

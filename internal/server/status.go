@@ -36,7 +36,7 @@ func (s *server) look() *view {
 		Status: s.voter.Status(), Fleet: s.cfg.Fleet.Name, PID: os.Getpid(),
 		Build: build.Version(), FeatureLevel: cmp.Or(s.cfg.FeatureLevel, session.NewestLevel),
 		Started: s.started, Machine: s.cfg.Machine, Zone: s.cfg.Zone,
-		StoreBytes: v.storeBytes, StoreLimit: v.storeLimit,
+		StoreBytes: v.storeBytes, StoreLimit: v.storeLimit, ReplyBytes: s.voter.Sessions().ReplyMemory(),
 		Counters:     adminapi.Counters{Reads: v.clients.Reads, Writes: v.clients.Writes},
 		WriteLatency: v.timings.writes, ReadLatency: v.timings.reads, SyncLatency: v.timings.syncs,
 	}
