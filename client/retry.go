@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"os"
 	"strings"
 	"time"
 )
@@ -66,7 +65,7 @@ func (c *Client) perform(ctx context.Context, effect effect, call *call) ([]byte
 
 	call.began, call.effect = clock(), effect
 	call.expires = call.began + patience
-	maybeApplied, trace := false, ""
+	maybeApplied := false
 	for wait := backoff(0); ; c.retries.Add(1) {
 		if owner := c.fleet.owners[call.hashSlot].Load(); owner != g {
 			c.admission.count(&owner.share)
@@ -74,12 +73,6 @@ func (c *Client) perform(ctx context.Context, effect effect, call *call) ([]byte
 			g = owner
 		}
 		reply, sent, err := g.attempt(ctx, call)
-		if judge(sent, err) != answered || trace != "" {
-			trace += fmt.Sprintf(" | g%d %dms %.14v", g.number, (clock() - call.began).Milliseconds(), err)
-			if judge(sent, err) == answered && clock()-call.began > 55*time.Millisecond {
-				fmt.Fprintln(os.Stderr, "slow", time.Now().UnixMilli(), trace)
-			}
-		}
 		verdict := judge(sent, err)
 		if verdict == answered {
 			return answer(reply, err)

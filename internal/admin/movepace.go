@@ -2,14 +2,15 @@ package admin
 
 import (
 	"cmp"
-	"os"
-	"strconv"
 	"time"
 )
 
 // Moves share the machines with the fleet's clients, so they are small and evenly spaced.
 // journal/resize.md has the measurements behind these values.
 const (
+	// orderBytes is about how much one order moves, unless a single hash slot holds more. Its hash slots
+	// are frozen until all of it has arrived, and the target's other writes queue behind it.
+	orderBytes = 128 << 10
 	// The default rate is ratePerGroup bytes a second for each group of the fleet, and at least leastRate.
 	// That is an eighth of what a group writes under its standard load.
 	ratePerGroup, leastRate = 80 << 10, 3 << 20
@@ -18,12 +19,6 @@ const (
 	// stale. In a rest the targets' routes reach the whole fleet, and listings and consumers can finish.
 	movingTime, restingTime = 4 * time.Second, 1200 * time.Millisecond
 )
-
-// orderBytes is set from the environment, for an experiment.
-var orderBytes = func() int64 {
-	kib, _ := strconv.ParseInt(os.Getenv("MUSTER_ORDER_KIB"), 10, 64)
-	return cmp.Or(kib, 128) << 10
-}()
 
 // rate returns the bytes a second to move, rests included.
 func (m *Mover) rate() int64 {

@@ -135,7 +135,7 @@ func TestOrdersAreSmallRecordedFirstAndOneAtATimeInEachGroup(t *testing.T) {
 			t.Fatal(err)
 		}
 		for _, move := range f.orders {
-			if int64(keyspace.Count(move.HashSlots))*fakeHashSlotBytes > orderBytes {
+			if keyspace.Count(move.HashSlots)*fakeHashSlotBytes > orderBytes {
 				t.Errorf("[small] one order moves %v", move)
 			}
 		}
@@ -209,7 +209,7 @@ func TestTheRepliesThatAGroupKeepsDoNotSlowItsEmptying(t *testing.T) {
 		if err := m.gather(f.t.Context(), 1, all...); err != nil {
 			t.Fatal(err)
 		}
-		if want := (keyspace.Count(all)*fakeHashSlotBytes + replies) / int(orderBytes); len(f.orders) > want+2 {
+		if want := (keyspace.Count(all)*fakeHashSlotBytes + replies) / orderBytes; len(f.orders) > want+2 {
 			t.Errorf("it took %d orders, and %d would do", len(f.orders), want)
 		}
 	})

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"time"
 
@@ -110,12 +109,8 @@ func (m *Mover) moveSome(ctx context.Context, t *transfer) (int, error) {
 	if err != nil {
 		return 0, err
 	}
-	began := time.Now()
 	if err := m.carryOut(ctx, &move, t.groups); err != nil {
 		return 0, err
-	}
-	if os.Getenv("MUSTER_ORDER_KIB") != "" {
-		fmt.Fprintln(os.Stderr, "order", began.UnixMilli(), time.Since(began).Milliseconds(), move.Source, move.Target)
 	}
 	t.HashSlots = rest
 	return keyspace.Count(part), nil
