@@ -154,7 +154,7 @@ func TestASeriesOfMovesMakesOneRouteAndDelaysNoOtherNews(t *testing.T) {
 	if moveFor(longestSettling + time.Second); !before.IsBehind(other.current.Keyspace.Moved()...) {
 		t.Error("[settling] a series that does not end is never told")
 	}
-	next := owning(route, 1, m)
+	next := owning(route, 1, m.With(keyspace.Range{First: 999, Last: 999, Group: 1, Epoch: 1}))
 	next.Stamp.Term, next.Members[4] = next.Stamp.Term+1, "elsewhere:7000"
 	f.publish(next)
 	if f.run(ClaimsSettle * 9 / 10); other.current.listed[1].Members != next.Members {

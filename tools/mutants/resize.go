@@ -27,7 +27,7 @@ var resizeMutants = []mutant{
 		{"admin/mover.go", "case progress.Stage == want:", "case progress.Stage == want, want == keyspace.Installed:"},
 	}},
 	{"a move to an unhealthy group", "admin.TestWhatWouldLeaveAMoveStuckIsRefusedBeforeAnyOrder", []edit{
-		{"admin/moveplan.go", "if g.Health != Healthy {", "if false {"},
+		after("admin/moveplan.go", "if g.Health != Healthy {", "return nil"),
 	}},
 	{"a move to a group without room", "admin.TestWhatWouldLeaveAMoveStuckIsRefusedBeforeAnyOrder", []edit{
 		{"admin/moveplan.go", "checkTarget(size)", "checkTarget(0)"},
