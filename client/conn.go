@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"strings"
 	"time"
+
+	"example.com/muster/internal/trial"
 )
 
 const (
@@ -51,12 +53,15 @@ func (c *conn) learnIDWindow(reply []byte, err error) error {
 func (c *conn) write() {
 	context.AfterFunc(c.ctx, func() { c.fail(errClosed) })
 	var batch []byte
+	var sentAt time.Duration
+	phase := time.Duration(c.group.number) * 618034 * time.Nanosecond * 7
 	for {
 		var inUse, more bool
 		if batch, inUse, more = c.nextBatch(batch[:0]); !inUse {
 			return
 		}
 		if len(batch) > 0 {
+			sentAt = trial.Uptime()
 			if _, err := c.socket.Write(batch); err != nil {
 				c.fail(err)
 			}
@@ -66,6 +71,13 @@ func (c *conn) write() {
 				batch = nil
 			}
 			<-c.group.wake
+			if hold := trial.Millis("hold", 0); hold > 0 {
+				offset := phase
+				if trial.On("together") {
+					offset = 0
+				}
+				time.Sleep(sentAt + hold - (sentAt+offset+hold/8)%hold - trial.Uptime())
+			}
 		}
 	}
 }

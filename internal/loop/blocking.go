@@ -4,6 +4,8 @@ import (
 	"os"
 	"sync/atomic"
 	"time"
+
+	"example.com/muster/internal/trial"
 )
 
 const (
@@ -61,7 +63,7 @@ func newStandby() (*standby, error) {
 func (l *Loop) RunBlocking(run func() error, done func(took time.Duration, err error)) {
 	call, calls := blockingCall{run, done}, &l.blocking
 	calls.typicalWork, calls.work = blend(calls.typicalWork, min(calls.work, 2*littleWork)), 0
-	if calls.next.run == nil && calls.typical <= quickCall && !l.loaded() {
+	if calls.next.run == nil && calls.typical <= quickCall && !l.loaded() || calls.next.run == nil && trial.On("inline") {
 		calls.next = call
 		return
 	}
@@ -102,14 +104,19 @@ func (l *Loop) runInline() bool {
 	}
 	calls.next = blockingCall{}
 	l.poller.beforeBlockingCall()
-	setTimer(calls.standby.fd, takeoverAfter, takeoverAfter)
+	standby := !trial.On("nostandby")
+	if standby {
+		setTimer(calls.standby.fd, takeoverAfter, takeoverAfter)
+	}
 	blockedAs := calls.away.Add(1)
 	finish := l.perform(call)
 	if !calls.away.CompareAndSwap(blockedAs, blockedAs+1) {
 		l.Post(finish)
 		return false
 	}
-	setTimer(calls.standby.fd, 0, 0)
+	if standby {
+		setTimer(calls.standby.fd, 0, 0)
+	}
 	l.later(finish)
 	return true
 }

@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"example.com/muster/internal/replica"
+
+	"example.com/muster/internal/trial"
 )
 
 // stampGap is the least time between entries that only move log time, and
@@ -20,12 +22,16 @@ func (l *leader) beginRounds() {
 	if len(l.queue.requests) > 0 {
 		l.busyAt = l.now
 	}
+	if trial.On("listen") && len(l.queue.requests) == 0 && !l.needsRound() {
+		return
+	}
+	defer func() { l.out.PacedUntil = l.pacer.Next(l.queue.operations) }()
 	if l.due(l.pacer.Next(l.queue.operations)) {
 		for l.mayBeginRound() && l.needsRound() {
 			l.beginRound()
 		}
 	}
-	l.out.Paced = !l.due(l.pacer.Next(l.queue.operations)) && !l.pacer.Doubtful()
+	l.out.Paced = !trial.On("listen") && !l.due(l.pacer.Next(l.queue.operations)) && !l.pacer.Doubtful()
 }
 
 // mayBeginRound holds rounds back while too much is in flight, or leadership is passing.

@@ -47,7 +47,8 @@ type Effects struct {
 	Wake time.Duration
 	// Paced means that no round will begin before Wake, so the caller need not
 	// wake for clients until then.
-	Paced bool
+	Paced      bool
+	PacedUntil time.Duration
 }
 
 // New returns a claimant with a fresh boot key.

@@ -1,6 +1,10 @@
 package flow
 
-import "time"
+import (
+	"time"
+
+	"example.com/muster/internal/trial"
+)
 
 // A Pacer spaces a leader's rounds. A round costs about the same for one request
 // as for fifty, so a few milliseconds of waiting save most of a group's wake-ups,
@@ -61,7 +65,14 @@ func (p *Pacer) Running(now time.Duration) {
 
 // Began records that a round has begun.
 func (p *Pacer) Began(now, pace time.Duration) {
-	p.beganAt, p.gap, p.sampled = now, pace+min(stretch*max(p.oversleep-calmOversleep, 0), pace), false
+	pace = trial.Millis("pace", pace)
+	p.beganAt, p.gap, p.sampled = now, pace+min(time.Duration(trial.Get("stretch", stretch))*max(p.oversleep-calmOversleep, 0), pace), false
+	if trial.On("grid") && pace > 0 {
+		p.gap = pace - trial.Uptime()%pace
+		if p.gap < pace/3 {
+			p.gap += pace
+		}
+	}
 	if now < p.offUntil {
 		p.sinceOverlap, p.gap = 0, 0
 		return
