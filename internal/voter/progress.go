@@ -1,10 +1,14 @@
 package voter
 
 import (
+	"time"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
 
 	"example.com/muster/internal/roster"
+
+	"example.com/muster/internal/trial"
 )
 
 // healthyVoters returns the voters that have stored an index and still
@@ -44,7 +48,7 @@ func compact(n *node, l *leader) {
 		n.retention.StoredByAll, needed = l.leastStored()
 	}
 	if n.retention.StoredByAll < n.retention.RecentIndex() || l != nil && len(l.healthyVoters(0)) < roster.Slots {
-		keep *= absentRetention
+		keep *= time.Duration(trial.Get("absent", absentRetention))
 	}
 	cut := n.retention.Cut(&n.flow, n.now, keep, needed, n.Sessions.Bytes())
 	if first, _ := n.entries.FirstIndex(); cut >= first {
