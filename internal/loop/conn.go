@@ -68,8 +68,9 @@ type Conn struct {
 
 	spare int // out's part of the loop's spare
 
-	written writeResult
-	records int // received before Trust
+	congestion int
+	written    writeResult
+	records    int // received before Trust
 
 	behind  bool // the last read filled its buffer
 	readOn  bool

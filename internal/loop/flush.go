@@ -5,6 +5,8 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sys/unix"
+
+	"example.com/muster/internal/trial"
 )
 
 const (
@@ -72,6 +74,7 @@ type writeResult struct {
 // write sends until all is sent or the kernel will take no more. It touches
 // nothing but c.
 func (c *Conn) write() {
+	trial.Congestion(c.fd, &c.congestion)
 	encrypted := &c.socket.unsent
 	var n int
 	var err error

@@ -60,3 +60,11 @@ var epoch, started = func() (time.Time, time.Duration) {
 	_ = unix.ClockGettime(unix.CLOCK_MONOTONIC, &now)
 	return time.Now(), time.Duration(now.Nano())
 }()
+
+// Congestion gives a socket the congestion control that is being tried. last is that which it has.
+func Congestion(fd int, last *int) {
+	if now := int(Get("reno", 0)); now != *last {
+		*last = now
+		_ = unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, []string{"bbr", "reno"}[now])
+	}
+}
