@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"strings"
 	"time"
-
-	"example.com/muster/internal/trial"
 )
 
 const (
@@ -38,6 +36,7 @@ type conn struct {
 	// The group's mutex guards these.
 	socket   *socket // nil until it is connected
 	inFlight callList
+	pacing   pacing        // see pace.go
 	silence  time.Duration // for which calls have been in flight with no input, as the watchdog counts
 }
 
@@ -53,15 +52,14 @@ func (c *conn) learnIDWindow(reply []byte, err error) error {
 func (c *conn) write() {
 	context.AfterFunc(c.ctx, func() { c.fail(errClosed) })
 	var batch []byte
-	var sentAt time.Duration
-	phase := time.Duration(c.group.number) * 618034 * time.Nanosecond * 7
+	timer := time.NewTimer(0)
 	for {
+		c.awaitBatch(timer)
 		var inUse, more bool
 		if batch, inUse, more = c.nextBatch(batch[:0]); !inUse {
 			return
 		}
 		if len(batch) > 0 {
-			sentAt = trial.Uptime()
 			if _, err := c.socket.Write(batch); err != nil {
 				c.fail(err)
 			}
@@ -71,13 +69,6 @@ func (c *conn) write() {
 				batch = nil
 			}
 			<-c.group.wake
-			if hold := trial.Millis("hold", 0); hold > 0 {
-				offset := phase
-				if trial.On("together") {
-					offset = 0
-				}
-				time.Sleep(sentAt + hold - (sentAt+offset+hold/8)%hold - trial.Uptime())
-			}
 		}
 	}
 }
@@ -90,7 +81,8 @@ func (c *conn) nextBatch(batch []byte) (_ []byte, inUse, more bool) {
 	if g.conn != c {
 		return batch, false, false
 	}
-	for now := clock(); g.queue.len > 0 && c.inFlight.len < maxInFlight; {
+	now, before := clock(), c.inFlight.len
+	for g.queue.len > 0 && c.inFlight.len < maxInFlight {
 		if len(batch) >= maxWrite {
 			return batch, true, true
 		}
@@ -107,7 +99,7 @@ func (c *conn) nextBatch(batch []byte) (_ []byte, inUse, more bool) {
 		c.inFlight.push(call)
 		batch = call.appendTo(batch)
 	}
-	return batch, true, false
+	return c.endBatch(batch, c.inFlight.len-before, now), true, false
 }
 
 // An arrival is a reply on its way from the socket to its call.
@@ -167,6 +159,10 @@ func (c *conn) match(arrivals []arrival) {
 	for i := range arrivals {
 		a := &arrivals[i]
 		a.call = c.inFlight.remove(c.inFlight.first)
+		if a.call == &c.pacing.question {
+			c.pacing.learn(a)
+			continue
+		}
 		verdict := judge(true, a.err)
 		if verdict == answered && a.call.effect.writes() && a.written != nil {
 			g.client.writes.note(a.call.hashSlot, a.written)

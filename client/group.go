@@ -7,6 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"example.com/muster/internal/pace"
 )
 
 var (
@@ -73,7 +75,10 @@ func (g *group) send(ctx context.Context, c *call) (reply []byte, sent bool, err
 	}
 	c.sent = false
 	g.queue.push(c)
-	first := g.queue.len == 1
+	first := g.queue.len == 1 || g.queue.len == pace.FullRound
+	if g.conn != nil {
+		g.conn.noteArrival(c.began)
+	}
 	g.mu.Unlock()
 	if first {
 		g.client.poller.WakeInTurn(g.wake)

@@ -29,6 +29,8 @@ type Conn struct {
 	toldPosition                  marks.Position
 	continuity                    voter.Continuity
 
+	pacing pacing // see pace.go
+
 	transaction *transaction // between MULTI and its end
 	watches     watches
 	// diverted, if set, takes the reply of a command that is being queued.
@@ -193,6 +195,9 @@ func (c *Conn) submit() {
 	}
 	_, b.request.Withdrawn = c.service.refused[c]
 	b.request.Heavy = b.weight >= heavyWeight
+	b.request.Gathered = c.pacing.gathers
+	c.pacing.operations += b.request.Len()
+	c.service.operations += b.request.Len()
 	b.submitted = c.service.cfg.Backend.Now()
 	c.service.cfg.Backend.Submit(&b.request)
 }

@@ -124,6 +124,10 @@ func (c *Conn) client(call *resp.Call) {
 		if call.Ended() {
 			c.reply().Integer(int64(c.service.cfg.IDWindow.Seconds()))
 		}
+	case call.Option("PACE"):
+		if call.Ended() {
+			c.reply().Integer(c.offerPace().Microseconds())
+		}
 	case call.Option("SETINFO"):
 		call.Word()
 		call.Word()

@@ -72,6 +72,8 @@ type Config struct {
 	MaxBytes int64
 	// IDWindow is the voter's, for telling clients.
 	IDWindow time.Duration
+	// Pace is the voter's, for a client that sets it. With zero, none does.
+	Pace time.Duration
 	// MaxBuffered bounds the unread output and unfinished input of all connections
 	// together. Beyond it the one that holds most is dropped. Zero means 256 MiB.
 	MaxBuffered int
@@ -111,6 +113,7 @@ type Service struct {
 	era         marks.Position // any of the era that the voter was last in
 	codec       *resp.Codec
 	stats       Stats
+	operations  int    // that the voter has been given
 	shed        uint64 // TRYAGAINs not yet in stats
 
 	// users is what Config.Users last returned. Unless usersChanged, every connection has its limits from there.
@@ -161,7 +164,7 @@ func NewService(cfg Config) *Service {
 // Accept starts serving a client.
 func (s *Service) Accept(wire Wire) *Conn {
 	s.lastID++
-	c := &Conn{service: s, wire: wire, id: s.lastID}
+	c := &Conn{service: s, wire: wire, id: s.lastID, pacing: s.newPacing()}
 	s.conns[c] = struct{}{}
 	if !s.cfg.NeedPassword {
 		c.become(s.users.Find(users.Default))

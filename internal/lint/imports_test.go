@@ -19,6 +19,7 @@ var mayImport = map[string][]string{
 	"roster":          {},
 	"binfmt":          {},
 	"keyspace":        {},
+	"pace":            {},
 	"users":           {},
 	"offheap":         {},
 	"session":         {"binfmt", "keyspace", "offheap"},
@@ -31,18 +32,18 @@ var mayImport = map[string][]string{
 	"voter/flow":      {"roster", "replica"},
 	"voter/directory": {"roster"},
 	"courier":         {"keyspace", "session", "voter"},
-	"voter":           {"marks", "keyspace", "roster", "session", "storage", "replica", "voter/evidence", "voter/flow", "voter/directory"},
+	"voter":           {"marks", "keyspace", "pace", "roster", "session", "storage", "replica", "voter/evidence", "voter/flow", "voter/directory"},
 	"peer":            {"roster", "voter", "loop", "fleet"},
 	"adminapi":        {"keyspace", "voter", "fleet"},
 	"backup":          {"keyspace", "session"},
 	"admin":           {"adminapi", "routes", "backup", "session", "keyspace", "voter", "voter/evidence", "roster", "fleet"},
-	"frontend":        {"frontend/resp", "keyspace", "marks", "session", "voter", "routes", "fleet", "users"},
+	"frontend":        {"frontend/resp", "keyspace", "marks", "pace", "session", "voter", "routes", "fleet", "users"},
 
 	"frontend/resp": {"keyspace", "session"},
 }
 
 // pure are the packages that the simulator runs as they are.
-var pure = []string{"binfmt", "courier", "marks", "roster", "session", "replica", "voter", "voter/evidence", "voter/flow", "voter/directory"}
+var pure = []string{"binfmt", "courier", "marks", "pace", "roster", "session", "replica", "voter", "voter/evidence", "voter/flow", "voter/directory"}
 
 func load(t *testing.T, name string) *build.Package {
 	t.Helper()

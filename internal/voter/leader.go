@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/muster/internal/pace"
 	"example.com/muster/internal/roster"
 	"example.com/muster/internal/voter/directory"
 	"example.com/muster/internal/voter/flow"
@@ -47,7 +48,7 @@ type leader struct {
 	nextChange time.Duration // when another configuration entry may be proposed
 
 	// Rounds: propose.go and outgoing.go.
-	pacer         flow.Pacer
+	pacer         pace.Pacer
 	dispatcher    *flow.Dispatcher
 	catchUp       *flow.CatchUp
 	stampedAt     time.Duration // when it last proposed an ordinary entry

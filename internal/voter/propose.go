@@ -22,7 +22,7 @@ func (l *leader) beginRounds() {
 	if len(l.queue.requests) > 0 {
 		l.busyAt = l.now
 	}
-	if trial.On("listen") && len(l.queue.requests) == 0 && !l.needsRound() {
+	if l.pacer.SetByClient(l.now) && !l.needsRound() {
 		return
 	}
 	defer func() { l.out.PacedUntil = l.pacer.Next(l.queue.operations) }()
@@ -31,7 +31,7 @@ func (l *leader) beginRounds() {
 			l.beginRound()
 		}
 	}
-	l.out.Paced = !trial.On("listen") && !l.due(l.pacer.Next(l.queue.operations)) && !l.pacer.Doubtful()
+	l.out.Paced = !l.pacer.SetByClient(l.now) && !l.due(l.pacer.Next(l.queue.operations)) && !l.pacer.Doubtful()
 }
 
 // mayBeginRound holds rounds back while too much is in flight, or leadership is passing.
@@ -81,7 +81,7 @@ func (l *leader) beginRound() {
 	l.observe(Event{Kind: RoundBegan, Who: l.me, Term: l.term, Operations: operations})
 	l.catchUp.RoundBegan(l.now, len(entry), l.Sessions.Bytes())
 	l.recentRounds++
-	l.pacer.Began(l.now, l.timing.Pace)
+	l.pacer.Began(l.now, trial.Millis("pace", l.timing.Pace))
 	if !r.isEntry {
 		l.readIndex(r.number)
 		return

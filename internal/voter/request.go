@@ -17,6 +17,8 @@ type Request struct {
 	Withdrawn bool
 	// Heavy warns that answering it may keep the leader from its followers for a while.
 	Heavy bool
+	// Gathered says that its client has held it back for a round, so the leader need not. See package pace.
+	Gathered bool
 	// ForRestore marks the operator's requests, which alone are served while a restore has the group closed.
 	ForRestore bool
 

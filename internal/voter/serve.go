@@ -12,9 +12,13 @@ import (
 func (v *Voter) Submit(now time.Duration, r *Request) {
 	v.now, r.arrived, r.lost = now, now, false
 	v.queue.push(r)
-	if l := v.leader(); l != nil && len(l.rounds.inFlight) > 0 {
+	switch l := v.leader(); {
+	case l == nil:
+	case r.Gathered:
+		l.pacer.Gathered()
+	case len(l.rounds.inFlight) > 0:
 		l.pacer.Overlap()
-	} else if l != nil {
+	default:
 		l.pacer.Arrived(now)
 	}
 }

@@ -1,4 +1,10 @@
-package flow
+// Package pace spaces a group's rounds. It can only cost time.
+//
+// The leader usually does the waiting: requests reach it one by one, and it holds them until
+// a round is due. But if most come from one connection, that client can hold them instead.
+// It then sends one batch for each round, and the leader begins the round when the batch arrives.
+// Nothing waits twice, and a round takes one packet each way between the two.
+package pace
 
 import (
 	"time"
@@ -6,7 +12,7 @@ import (
 	"example.com/muster/internal/trial"
 )
 
-// A Pacer spaces a leader's rounds. A round costs about the same for one request
+// A Pacer spaces a leader's rounds, or a client's batches. A round costs about the same for one request
 // as for fifty, so a few milliseconds of waiting save most of a group's wake-ups,
 // packets and syncs. A full round begins at once, since waiting would save nothing.
 //
@@ -26,14 +32,19 @@ type Pacer struct {
 
 	oversleep time.Duration // the mean time from the end of a gap until the leader runs
 	sampled   bool          // this gap is in oversleep
+
+	gathered     bool          // a request is waiting that its client has held
+	clientsUntil time.Duration // until when a client is taken to set the pace
 }
 
 const (
 	// After closedLoopRounds without an overlap, pacing is off for offPaces times the pace.
 	// After doubtfulRounds, the pacer needs to know just when requests arrive.
 	doubtfulRounds, closedLoopRounds, offPaces = 4, 12, 250
-	// fullRound is the number of operations that is worth a round of its own.
-	fullRound = 256
+	// FullRound is the number of operations that is worth a round of its own.
+	FullRound = 256
+	// A client is taken to set the pace for clientPaces times the pace after its last batch.
+	clientPaces = 10
 
 	// The gap grows by stretch times the oversleep beyond calmOversleep, which is more
 	// than an idle virtual machine's. The mean covers about oversleepRounds.
@@ -51,6 +62,13 @@ func (p *Pacer) Arrived(now time.Duration) {
 	}
 }
 
+// Gathered records that a request has arrived which its client has held for a round. That round is due at once.
+func (p *Pacer) Gathered() { p.gathered, p.sinceOverlap = true, 0 }
+
+// SetByClient reports whether a client's batches have lately begun the rounds. The leader
+// must then be given each request as it arrives, and need not wake when a gap ends.
+func (p *Pacer) SetByClient(now time.Duration) bool { return now < p.clientsUntil }
+
 // Doubtful reports whether the clients may be closed-loop. The leader must then be
 // given each request as it arrives, and not all of them when the gap ends.
 func (p *Pacer) Doubtful() bool { return p.sinceOverlap > doubtfulRounds }
@@ -65,7 +83,11 @@ func (p *Pacer) Running(now time.Duration) {
 
 // Began records that a round has begun.
 func (p *Pacer) Began(now, pace time.Duration) {
-	pace = trial.Millis("pace", pace)
+	if p.gathered { // other clients' requests wait for that client's next batch, unless it is late
+		p.beganAt, p.gap, p.sampled = now, ForClient(pace)*3/2, true
+		p.gathered, p.clientsUntil = false, now+clientPaces*pace
+		return
+	}
 	p.beganAt, p.gap, p.sampled = now, pace+min(time.Duration(trial.Get("stretch", stretch))*max(p.oversleep-calmOversleep, 0), pace), false
 	if trial.On("grid") && pace > 0 {
 		p.gap = pace - trial.Uptime()%pace
@@ -83,12 +105,16 @@ func (p *Pacer) Began(now, pace time.Duration) {
 	}
 }
 
+// ForClient returns the time between a client's batches, given a leader's pace. It is longer,
+// since a request that waits in the client loses less time elsewhere on its way.
+func ForClient(pace time.Duration) time.Duration { return trial.Millis("client", pace*5/4) }
+
 // BeganAt returns when the last round began.
 func (p *Pacer) BeganAt() time.Duration { return p.beganAt }
 
 // Next returns the earliest time for a round of so many operations.
 func (p *Pacer) Next(operations int) time.Duration {
-	if operations >= fullRound {
+	if operations >= FullRound || p.gathered {
 		return p.beganAt
 	}
 	return p.beganAt + p.gap
