@@ -1,5 +1,7 @@
 package client
 
+import "time"
+
 // ReplyLength also measures a command, which has the form of a reply.
 var ReplyLength = replyLength
 
@@ -18,4 +20,15 @@ func (c *Client) FindLoss(key string) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.audit.unreported = ErrLost
+}
+
+// BatchInterval returns the time that the leader of this key's group has told the client to leave between batches.
+func (c *Client) BatchInterval(key string) time.Duration {
+	g := c.groupOf([]byte(key))
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.conn == nil {
+		return 0
+	}
+	return g.conn.pacing.interval
 }

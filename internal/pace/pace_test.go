@@ -61,3 +61,23 @@ func TestPacingEndsOnlyForRequestsThatFollowTheirAnswers(t *testing.T) {
 		}
 	}
 }
+
+func TestAClientsBatchBeginsARoundAndOtherRequestsWaitForItsNext(t *testing.T) {
+	const pace = 4 * time.Millisecond
+	var p Pacer
+	now := time.Hour
+	for range 100 {
+		if p.Gathered(); p.Next(1) > now {
+			t.Fatalf("a batch waits for %v", p.Next(1)-now)
+		}
+		p.Began(now, pace)
+		if wait := p.Next(1) - now; wait <= ForClient(pace) || wait > 2*pace || !p.SetByClient(now+wait) {
+			t.Fatalf("another request waits for %v", wait)
+		}
+		now += ForClient(pace)
+	}
+	now += time.Second
+	if p.Began(now, pace); p.SetByClient(now) || p.Next(1) != now+pace {
+		t.Errorf("after the client has gone, the gap is %v", p.Next(1)-now)
+	}
+}
