@@ -4,8 +4,6 @@ import (
 	"os"
 	"sync/atomic"
 	"time"
-
-	"example.com/muster/internal/trial"
 )
 
 const (
@@ -63,7 +61,7 @@ func newStandby() (*standby, error) {
 func (l *Loop) RunBlocking(run func() error, done func(took time.Duration, err error)) {
 	call, calls := blockingCall{run, done}, &l.blocking
 	calls.typicalWork, calls.work = blend(calls.typicalWork, min(calls.work, 2*littleWork)), 0
-	if calls.next.run == nil && calls.typical <= quickCall && !l.loaded() || calls.next.run == nil && trial.On("inline") {
+	if calls.next.run == nil && calls.typical <= quickCall && !l.loaded() {
 		calls.next = call
 		return
 	}
@@ -104,19 +102,14 @@ func (l *Loop) runInline() bool {
 	}
 	calls.next = blockingCall{}
 	l.poller.beforeBlockingCall()
-	standby := !trial.On("nostandby")
-	if standby {
-		setTimer(calls.standby.fd, takeoverAfter, takeoverAfter)
-	}
+	setTimer(calls.standby.fd, takeoverAfter, takeoverAfter)
 	blockedAs := calls.away.Add(1)
 	finish := l.perform(call)
 	if !calls.away.CompareAndSwap(blockedAs, blockedAs+1) {
 		l.Post(finish)
 		return false
 	}
-	if standby {
-		setTimer(calls.standby.fd, 0, 0)
-	}
+	setTimer(calls.standby.fd, 0, 0)
 	l.later(finish)
 	return true
 }

@@ -68,9 +68,8 @@ type Conn struct {
 
 	spare int // out's part of the loop's spare
 
-	congestion int
-	written    writeResult
-	records    int // received before Trust
+	written writeResult
+	records int // received before Trust
 
 	behind  bool // the last read filled its buffer
 	readOn  bool

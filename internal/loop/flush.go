@@ -5,8 +5,6 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sys/unix"
-
-	"example.com/muster/internal/trial"
 )
 
 const (
@@ -74,7 +72,6 @@ type writeResult struct {
 // write sends until all is sent or the kernel will take no more. It touches
 // nothing but c.
 func (c *Conn) write() {
-	trial.Congestion(c.fd, &c.congestion)
 	encrypted := &c.socket.unsent
 	var n int
 	var err error

@@ -35,7 +35,6 @@ type Sleep struct {
 	// UrgentOnly says that only input on urgent connections should start a turn
 	// before then. Other input waits for the next turn.
 	UrgentOnly bool
-	PacedUntil time.Duration
 }
 
 // A Loop owns a set of connections and one timer.
@@ -117,7 +116,7 @@ func (l *Loop) Done() <-chan struct{} { return l.done }
 func (l *Loop) takeTurns() {
 	for sleep := (Sleep{}); !l.stopped; {
 		if len(l.deferred) > 0 {
-			sleep.Until = 0
+			sleep = Sleep{}
 		}
 		woke := l.gather(sleep)
 		if l.Now()-woke > staleTurn {

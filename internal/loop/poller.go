@@ -11,8 +11,6 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
-
-	"example.com/muster/internal/trial"
 )
 
 const (
@@ -122,17 +120,7 @@ func (p *poller) wait(sleep Sleep) (events []unix.EpollEvent, woken bool) {
 	if now >= p.periodEnd {
 		p.beginPeriod(now)
 	}
-	if sleep.UrgentOnly && p.parking == nil && trial.On("defer") {
-		if sleep.Until <= now {
-			p.poll(p.urgent, 0)
-		} else {
-			p.setAlarm(sleep.Until, now)
-			p.hold(p.urgent)
-		}
-		if p.now() >= sleep.PacedUntil {
-			p.poll(p.all, 0)
-		}
-	} else if sleep.Until <= now {
+	if sleep.Until <= now {
 		p.poll(p.all, 0)
 	} else {
 		p.setAlarm(sleep.Until, now)
@@ -190,11 +178,11 @@ func (p *poller) beginPeriod(now time.Duration) {
 	// A loop that never got to park is busy too, and must have the monitor
 	// awake: nothing else would poll the network for other goroutines.
 	busy := p.activity >= busyActivity || p.parking != nil && !p.parked && now < p.periodEnd+period
-	cpuTime, activity := rawCPUTime(), p.activity
+	cpuTime := rawCPUTime()
 	p.cpuShare, p.cpuTime = float64(cpuTime-p.cpuTime)/float64(now-p.periodEnd+period), cpuTime
 	p.periodEnd, p.activity, p.parked = now+period, 0, false
 	// Holding the only processor would starve every other goroutine.
-	if busy && runtime.GOMAXPROCS(0) > 1 && activity >= int(trial.Get("busy", 0)) {
+	if busy && runtime.GOMAXPROCS(0) > 1 {
 		p.stopParking()
 	} else if p.parking == nil {
 		p.startParking()

@@ -54,7 +54,7 @@ func (s *server) work() loop.Sleep {
 	if s.voter.Stopped() {
 		return loop.Sleep{Until: s.part(now)}
 	}
-	return loop.Sleep{Until: wake, UrgentOnly: effects.Paced, PacedUntil: effects.PacedUntil}
+	return loop.Sleep{Until: wake, UrgentOnly: effects.Paced}
 }
 
 // start runs a disk job, and later hands it back to the voter.

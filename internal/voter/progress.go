@@ -1,14 +1,10 @@
 package voter
 
 import (
-	"time"
-
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
 
 	"example.com/muster/internal/roster"
-
-	"example.com/muster/internal/trial"
 )
 
 // healthyVoters returns the voters that have stored an index and still
@@ -48,7 +44,7 @@ func compact(n *node, l *leader) {
 		n.retention.StoredByAll, needed = l.leastStored()
 	}
 	if n.retention.StoredByAll < n.retention.RecentIndex() || l != nil && len(l.healthyVoters(0)) < roster.Slots {
-		keep *= time.Duration(trial.Get("absent", absentRetention))
+		keep *= absentRetention
 	}
 	cut := n.retention.Cut(&n.flow, n.now, keep, needed, n.Sessions.Bytes())
 	if first, _ := n.entries.FirstIndex(); cut >= first {

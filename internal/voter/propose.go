@@ -4,8 +4,6 @@ import (
 	"time"
 
 	"example.com/muster/internal/replica"
-
-	"example.com/muster/internal/trial"
 )
 
 // stampGap is the least time between entries that only move log time, and
@@ -25,7 +23,6 @@ func (l *leader) beginRounds() {
 	if l.pacer.SetByClient(l.now) && !l.needsRound() {
 		return
 	}
-	defer func() { l.out.PacedUntil = l.pacer.Next(l.queue.operations) }()
 	if l.due(l.pacer.Next(l.queue.operations)) {
 		for l.mayBeginRound() && l.needsRound() {
 			l.beginRound()
@@ -81,7 +78,7 @@ func (l *leader) beginRound() {
 	l.observe(Event{Kind: RoundBegan, Who: l.me, Term: l.term, Operations: operations})
 	l.catchUp.RoundBegan(l.now, len(entry), l.Sessions.Bytes())
 	l.recentRounds++
-	l.pacer.Began(l.now, trial.Millis("pace", l.timing.Pace))
+	l.pacer.Began(l.now, l.timing.Pace)
 	if !r.isEntry {
 		l.readIndex(r.number)
 		return

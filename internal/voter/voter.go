@@ -47,8 +47,7 @@ type Effects struct {
 	Wake time.Duration
 	// Paced means that no round will begin before Wake, so the caller need not
 	// wake for clients until then.
-	Paced      bool
-	PacedUntil time.Duration
+	Paced bool
 }
 
 // New returns a claimant with a fresh boot key.

@@ -11,8 +11,6 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
-
-	"example.com/muster/internal/trial"
 )
 
 // A conn is a TCP connection that a Poller serves. One goroutine may read while another
@@ -30,8 +28,7 @@ type conn struct {
 	// drained is set while the last read emptied the socket, which saves a read that would find nothing.
 	drained bool
 	// ending is set once the other side has finished, after which no more events come.
-	ending     atomic.Bool
-	congestion int
+	ending atomic.Bool
 }
 
 // leastRetransmitTimeout is just over the 40 ms for which Linux may delay an acknowledgement.
@@ -98,7 +95,6 @@ func (c *conn) Read(p []byte) (int, error) {
 }
 
 func (c *conn) Write(p []byte) (written int, _ error) {
-	trial.Congestion(c.fd, &c.congestion)
 	for written < len(p) {
 		n, err := c.transfer(unix.SYS_SENDTO, p[written:])
 		if written += n; err == unix.EAGAIN {
