@@ -269,3 +269,36 @@ func TestAnElectionThatFailsIsSoonRepeated(t *testing.T) {
 		w.Require("another soon leads", w.Within(120*ms, func() bool { return leaderAmong(b, c, d, e) != nil }))
 	})
 }
+
+// The candidate's term deposes the leader, but the others have heard the leader again, and give it no vote.
+func TestALeaderThatRunsAgainInTheMiddleOfAnElectionSoonLeadsAgain(t *testing.T) {
+	scenario(t, func(w *World) {
+		a, b, c, d, e := serving(w)
+		w.Idle(time.Hour)
+		writeSteadily(w, 2*second, a, b, c, d, e)
+		w.Run(second)
+		votes := w.Catch(func(p Packet) bool { return p.holds(pb.MsgVote) && p.From != a })
+		a.Pause()
+		w.Await("a vote is asked for", func() bool { return len(votes.Caught) > 0 })
+		a.Resume()
+		w.Await("the leader steps down", func() bool { return !a.leads() })
+		w.Require("it soon leads again", w.Within(50*ms, a.leads))
+		votes.Lift()
+	})
+}
+
+func TestAHandoverToAVoterThatShutsDownTooIsNotAwaited(t *testing.T) {
+	scenario(t, func(w *World) {
+		a, b, c, d, e := serving(w)
+		w.Idle(time.Hour)
+		w.Run(second)
+		handover := w.Catch(func(p Packet) bool { return isTimeoutNow(p) && p.To == b })
+		a.Resign()
+		w.Await("it chooses the next voter", func() bool { return len(handover.Caught) > 0 })
+		b.Resign()
+		w.Require("a third soon leads", w.Within(50*ms, func() bool { return leaderAmong(c, d, e) != nil }))
+		handover.Lift()
+		w.Await("both have resigned", func() bool { return a.Dead() && b.Dead() })
+		restart(&a, &b)
+	})
+}

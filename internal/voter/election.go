@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
 
 	"example.com/muster/internal/roster"
 	"example.com/muster/internal/voter/flow"
@@ -103,6 +104,19 @@ func (e *election) campaignAfter(wait time.Duration) {
 		rank-- // the lost leader takes no turn
 	}
 	e.campaignAt = e.now + wait + e.timing.Stagger/4 + time.Duration(rank)*e.timing.Stagger
+}
+
+// standAgain has a leader campaign soon after it has learned of a later term, but of no
+// successor. There may be none: if the leader ran again just after a candidate's pre-vote, the
+// others have ignored that candidate, and still wait for the leader. If there is one, they ignore this node.
+func (e *election) standAgain() { e.campaignAt = e.now + e.timing.Stagger/2 + 2*e.disk.Sync }
+
+// hearCandidate stops waiting for a leader that asks for pre-votes itself, and so has stepped down.
+func (e *election) hearCandidate(preVote *pb.Message) {
+	if s := e.raft.BasicStatus(); preVote.GetFrom() == s.Lead && preVote.GetTerm() > s.GetTerm() {
+		e.lostLeader(e.timeToWin())
+		must(e.raft.ForgetLeader())
+	}
 }
 
 // yieldToCandidate gives a candidate that this node supports the time to win.

@@ -24,6 +24,8 @@ type leader struct {
 	ready bool
 	// first is set with ready, if no earlier leader of this era has committed anything.
 	first bool
+	// outranked means that a follower has answered from a later term, which ends this one.
+	outranked bool
 	// epoch is the time on this process's clock at which log time would have
 	// been zero, had log time never stood still.
 	epoch time.Duration
@@ -77,6 +79,7 @@ func (l *leader) enterTerm() {
 }
 
 func (l *leader) work() {
+	l.dropHopelessTransfer()
 	if l.ready {
 		l.driveHandoffs()
 		l.beginRounds()

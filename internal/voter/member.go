@@ -150,6 +150,12 @@ func (m *member) step(sender roster.Incarnation, body *Raft) {
 	if (kind == pb.MsgApp || kind == pb.MsgHeartbeat) && msg.GetTerm() >= m.term {
 		m.election.hearLeader(body)
 	}
+	if kind == pb.MsgPreVote {
+		m.election.hearCandidate(msg)
+	}
+	if kind == pb.MsgAppResp && m.leader != nil && msg.GetTerm() > m.term {
+		m.leader.outranked = true
+	}
 	if kind == pb.MsgApp {
 		m.retention.StoredByAll = body.storedByAll()
 	}
@@ -200,12 +206,15 @@ func (m *member) trackLeadership() {
 	if m.leader != nil && (!leads || m.leader.term != m.term) {
 		m.log.Info("no longer leading", "term", m.term)
 		m.rounds.awaitSuccessor(m.leader.term)
+		m.election.lostLeader(m.timing.Election)
+		if m.leader.outranked && m.leaderID == raft.None {
+			m.election.standAgain()
+		}
 		m.leader, m.steppedDownAt = nil, m.now
 		m.transfers.dropAll()
-		m.election.lostLeader(m.timing.Election)
 	}
 	if m.leader == nil && leads {
-		m.log.Info("elected leader", "term", m.term)
+		m.log.Info("elected leader", "term", m.term, "leaderless_for", (m.now - m.coordinator.leaderAt).Round(time.Millisecond))
 		m.leader = newLeader(m.node, m.queue, m.rounds, m.writer, m.latency)
 		m.counters.Elections++
 		m.observe(Event{Kind: Elected, Who: m.me, Term: m.term})

@@ -183,6 +183,18 @@ func (l *leader) transferTo(to roster.Incarnation) {
 	}
 }
 
+// dropHopelessTransfer gives up on a voter that has gone since it was chosen, as when two
+// are shut down together. Writes would otherwise wait for the whole of Raft's timeout.
+func (l *leader) dropHopelessTransfer() {
+	if !l.transferring() {
+		return
+	}
+	if c := l.contact(l.incarnation(l.raft.BasicStatus().LeadTransferee)); c.resigned || c.disconnected {
+		l.raft.TransferLeader(l.me.RaftID()) // which only cancels the other
+		l.succession.transferBy = l.now
+	}
+}
+
 // transferring reports whether Raft is dropping proposals for the sake of a transfer.
 func (l *leader) transferring() bool {
 	return l.succession.transferBy != 0 && l.raft.BasicStatus().LeadTransferee != raft.None

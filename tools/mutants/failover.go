@@ -23,6 +23,15 @@ var failoverMutants = []mutant{
 	{"a starved follower counts the time in which it did not run", "TestAStallOfTheWholeMachineCausesNoElection", []edit{
 		{"voter/election.go", "		e.allowForOwnStall()\n", ""},
 	}},
+	{"a leader that a failed candidate has deposed waits like any other", "TestALeaderThatRunsAgainInTheMiddleOfAnElectionSoonLeadsAgain", []edit{
+		{"voter/member.go", "m.election.standAgain()", ""},
+	}},
+	{"followers ignore a leader that a failed candidate has deposed", "TestALeaderThatRunsAgainInTheMiddleOfAnElectionSoonLeadsAgain", []edit{
+		{"voter/member.go", "m.election.hearCandidate(msg)", ""},
+	}},
+	{"a handover waits for a voter that has gone", "TestAHandoverToAVoterThatShutsDownTooIsNotAwaited", []edit{
+		{"voter/leader.go", "l.dropHopelessTransfer()", ""},
+	}},
 	{"no warning of a heavy request", "TestALeaderIsNotReplacedWhileItAnswersAHeavyRequest", []edit{
 		{"voter/propose.go", "if request.Heavy {", "if false {"},
 	}},

@@ -38,7 +38,7 @@ const (
 	// Timers are up to calmLateness late on any machine. Beyond that, the longest
 	// stall on a starved one is seldom stallFactor times the worst of the last seconds.
 	calmLateness, stallFactor = 3 * time.Millisecond, 4
-	starvationHalfLife        = 2 * time.Second
+	starvationHalfLife        = time.Second
 )
 
 // Allowance returns the stall to expect of a process whose timer was so late.
