@@ -4,7 +4,7 @@
 #   resize.sh MUSTER DIR FROM TO SECONDS [FLAGS OF muster bench...]
 #
 # With flags, that load runs for SECONDS and the resizes happen under it. Without,
-# the idle fleet's CPU and datagrams are measured for SECONDS before and after growing.
+# the idle fleet's CPU and datagrams are measured for SECONDS before growing, and twice after.
 set -euo pipefail
 muster=$1 dir=$2 from=$3 to=$4 seconds=$5
 shift 5
@@ -22,19 +22,21 @@ usage() {
 	awk '/^Udp:/ && n++ { print $5 }' /proc/net/snmp
 }
 since() { echo "$1 $(usage)" | awk -v s="$2" -v unit="$3" '{ printf "%.2f %s, %.0f datagrams\n", ($3 - $1) / 100 / s, unit, ($4 - $2) / s }'; }
+elections() { cat "$dir"/fleet/logs/* | grep -c 'elected leader' || true; }
 idle() {
 	sleep 10
-	local before=$(usage)
+	local elected=$(elections) before=$(usage)
 	sleep "$seconds"
-	echo "$1 groups, idle, each second: $(since "$before" "$seconds" cores)"
+	echo "$1, idle, each second: $(since "$before" "$seconds" cores); $(($(elections) - elected)) elections in all"
 }
 
 if [ $# -eq 0 ]; then
-	idle "$from"
-	before=$(usage)
+	idle "$from groups"
+	elected=$(elections) before=$(usage)
 	resize "$to"
-	echo "while resizing: $(since "$before" 1 core-seconds)"
-	idle "$to"
+	echo "while resizing: $(since "$before" 1 core-seconds); $(($(elections) - elected)) elections"
+	idle "$to groups"
+	idle "$to groups again"
 	exit
 fi
 run bench --spread --duration "${seconds}s" "$@" >"$dir/bench.log" 2>"$dir/progress.log" &
