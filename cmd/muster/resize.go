@@ -146,10 +146,12 @@ func (c *resizeCmd) resize(ctx context.Context, f, next *fleet.Config, plan *adm
 	if err := mover.Transfer(ctx, plan); err != nil {
 		return err
 	}
-	if next.Groups == f.Groups {
+	if next.Groups < f.Groups {
+		if err := c.retire(ctx, mover, f, next); err != nil {
+			return err
+		}
+	} else if len(plan.Transfers) > 0 {
 		mover.Settle(ctx)
-	} else if err := c.retire(ctx, mover, f, next); err != nil {
-		return err
 	}
 	return mover.SetGoal(0)
 }
