@@ -6,39 +6,34 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"sync/atomic"
-
-	"github.com/zeebo/xxh3"
 )
 
 // This is the client's side of the protocol in internal/session/alias.go.
 
-// Lookup reads the session that carries an alias, in at most two round trips.
+// Lookup reads the session that carries an alias.
 // The error is ErrNotFound if, at some instant during the call, none did.
 //
-// It takes one if this client has lately written or looked up the alias, and the
-// same session still carries it.
+// As a rule it waits for only one of the fleet's rounds, and two if there is no such session.
 func (s *Store[T]) Lookup(ctx context.Context, alias string) (Session[T], error) {
 	c := s.client
-	var speculated func() (string, error)
-	// No two sessions carry one alias, so finding it on the guessed one settles the
-	// matter. The alias is resolved meanwhile, so that a wrong guess costs no time.
-	if key, ok := c.guesses.find(alias); ok {
-		speculated = sync.OnceValues(func() (string, error) {
-			key, _, err := c.reservation(ctx, speculative, alias)
-			return key, err
-		})
-		go speculated()
-		if found, err := s.describe(ctx, "SESSION.DESCRIBE", key, "ALIAS", alias); err == nil || errors.Is(err, ErrLost) {
-			return found, err
-		}
-	}
 	var key string
 	var err error
-	if speculated != nil {
-		key, err = speculated()
+	guessed, resolved := c.guesses.await(alias), make(chan struct{})
+	go func() {
+		defer close(resolved)
+		key, _, err = c.reservation(ctx, speculative, alias)
+	}()
+	// No two sessions carry one alias, so finding it on a guessed one settles the
+	// matter. The alias is resolved meanwhile, so that a wrong guess costs no time.
+	select {
+	case guess := <-guessed:
+		if found, err := s.describe(ctx, "SESSION.DESCRIBE", guess, "ALIAS", alias); err == nil || errors.Is(err, ErrLost) {
+			return found, err
+		}
+		<-resolved
+	case <-resolved:
 	}
-	if speculated == nil || errors.Is(err, ErrLost) {
+	if errors.Is(err, ErrLost) {
 		key, _, err = c.reservation(ctx, harmless, alias)
 	}
 	if err != nil {
@@ -46,25 +41,6 @@ func (s *Store[T]) Lookup(ctx context.Context, alias string) (Session[T], error)
 	}
 	c.guesses.remember(alias, key)
 	return s.describe(ctx, "SESSION.DESCRIBE", key, "ALIAS", alias)
-}
-
-// guesses remembers which keys aliases have lately led to. Each alias has one place, and
-// displaces whatever is there, so the memory is bounded and no lock is needed.
-type guesses [1 << 16]atomic.Pointer[guess]
-
-type guess struct{ alias, key string }
-
-func (g *guesses) place(alias string) *atomic.Pointer[guess] {
-	return &g[xxh3.HashString(alias)%uint64(len(g))]
-}
-
-func (g *guesses) remember(alias, key string) { g.place(alias).Store(&guess{alias, key}) }
-
-func (g *guesses) find(alias string) (key string, ok bool) {
-	if last := g.place(alias).Load(); last != nil && last.alias == alias {
-		return last.key, true
-	}
-	return "", false
 }
 
 // Reserve takes the first step of giving aliases to the session with this key, so that the

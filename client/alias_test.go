@@ -31,6 +31,17 @@ func TestAWrongGuessOfAnAliasIsNeverTheAnswer(t *testing.T) {
 	}
 }
 
+func TestAFirstLookUpGoesAheadOnTheLeadersGuess(t *testing.T) {
+	ctx, alias, key := t.Context(), unique("early"), unique("found")
+	must(scripted(t, &script{}).Create(ctx, key, "owner", nil, client.Alias(alias)))
+	// The leader's guess arrives, and its answer never does.
+	unanswered := func(send func() error) error { send(); return errorReply("TRYAGAIN not now") }
+	reader := scripted(t, &script{command: "alias.get", mishaps: []mishap{unanswered}, endless: true})
+	if found := must(reader.Lookup(ctx, alias)); found.Key != key {
+		t.Errorf("found %q", found.Key)
+	}
+}
+
 func TestAliasesReservedAheadAreReservedAgainOnlyIfRevoked(t *testing.T) {
 	ctx := t.Context()
 	c := (&stage{script: &script{}}).connect(t, client.Options{})

@@ -68,6 +68,10 @@ type Options struct {
 	// Username names the user to log in as. A call that its role or prefixes forbid
 	// fails with ErrNotPermitted, and listings and expiries leave out other keys.
 	Username string
+	// Urgent makes leaders begin a round for this client's calls without waiting to gather
+	// others. That saves each step of a call a few milliseconds, and costs the fleet a round.
+	// So use it in a second client, for a small share of the calls, such as creates with aliases.
+	Urgent bool
 }
 
 // Client is a connection to a fleet.

@@ -122,6 +122,9 @@ func (c *conn) read() {
 			if reply, err = c.socket.next(); reply == nil {
 				break
 			}
+			if c.group.client.guesses.take(reply) {
+				continue
+			}
 			if position, rest := cutPosition(reply); position != nil {
 				latest, reply = &written{position: string(position), heldIn: c.continuity, conn: c.number}, rest
 			}

@@ -172,6 +172,11 @@ func (g *group) connect(c *conn) error {
 	// The calls are independent, so the voter may refuse some and serve later ones.
 	s.post("CLIENT", "UNORDERED")
 	s.postFor(c.learnContinuity, "CLIENT", "POSITIONS")
+	optional := func([]byte, error) error { return nil } // an older voter refuses these
+	s.postFor(optional, "CLIENT", "GUESSES")
+	if o.Urgent {
+		s.postFor(optional, "CLIENT", "URGENT")
+	}
 	s.postFor(c.learnIDWindow, "CLIENT", "IDWINDOW")
 	r, err := g.askRoute(ctx, s)
 

@@ -111,6 +111,10 @@ func (s *stage) relay(caller, voter *framed) {
 			if _, err = voter.Write(command); err == nil {
 				reply, err = voter.next()
 			}
+			if bytes.HasPrefix(reply, []byte("*3\r\n+GUESS\r\n")) { // it is no reply
+				caller.Write(reply)
+				reply, err = voter.next()
+			}
 			if text, failed := bytes.CutPrefix(reply, []byte("-")); failed {
 				return errorReply(bytes.TrimSpace(text))
 			}

@@ -24,6 +24,8 @@ type Conn struct {
 	unordered          bool // see order.go
 	awaitsLeader       bool // it has a SESSION.LEADER that waits
 
+	wantsGuesses, urgent bool // see early.go
+
 	// See position.go.
 	wantsPositions, awaitsVerdict bool
 	toldPosition                  marks.Position
@@ -195,7 +197,7 @@ func (c *Conn) submit() {
 	}
 	_, b.request.Withdrawn = c.service.refused[c]
 	b.request.Heavy = b.weight >= heavyWeight
-	b.request.Gathered = c.pacing.gathers
+	b.request.Gathered, b.request.Urgent = c.pacing.gathers, c.urgent
 	c.pacing.operations += b.request.Len()
 	c.service.operations += b.request.Len()
 	b.submitted = c.service.cfg.Backend.Now()

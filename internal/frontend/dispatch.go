@@ -88,5 +88,6 @@ func (c *Conn) forward(cmd *command, call *resp.Call) outcome {
 	a := b.await(cmd, hashSlot)
 	a.heavy = heavy
 	b.add(a, call, !heavy && s.mayPerform(&call.Op))
+	c.guess(&call.Op)
 	return forwarded
 }

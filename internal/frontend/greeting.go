@@ -120,6 +120,14 @@ func (c *Conn) client(call *resp.Call) {
 		c.replyOK(call)
 	case call.Option("POSITIONS"):
 		c.tellContinuity(call)
+	case call.Option("GUESSES"):
+		c.wantsGuesses = call.Ended()
+		c.replyOK(call)
+	case call.Option("URGENT"):
+		if call.Ended() {
+			c.makeUrgent()
+		}
+		c.replyOK(call)
 	case call.Option("IDWINDOW"):
 		if call.Ended() {
 			c.reply().Integer(int64(c.service.cfg.IDWindow.Seconds()))

@@ -24,13 +24,14 @@ type backend struct {
 	routes  *routes.Map
 }
 
-func (b *backend) Submit(r *voter.Request)        { b.waiting = append(b.waiting, r) }
-func (b *backend) Leads() bool                    { return !b.follows }
-func (b *backend) RecordBytes(key []byte) int     { return b.store.RecordBytes(key) }
-func (b *backend) Ownership() *keyspace.Ownership { return b.store.Ownership() }
-func (b *backend) StoreBytes() int64              { return b.store.Bytes() }
-func (b *backend) ReplyBytes() int64              { return b.store.ReplyBytes() }
-func (b *backend) Now() time.Duration             { return b.store.Now() }
+func (b *backend) Submit(r *voter.Request)         { b.waiting = append(b.waiting, r) }
+func (b *backend) Leads() bool                     { return !b.follows }
+func (b *backend) RecordBytes(key []byte) int      { return b.store.RecordBytes(key) }
+func (b *backend) ReservedFor(alias []byte) []byte { return b.store.ReservedFor(alias) }
+func (b *backend) Ownership() *keyspace.Ownership  { return b.store.Ownership() }
+func (b *backend) StoreBytes() int64               { return b.store.Bytes() }
+func (b *backend) ReplyBytes() int64               { return b.store.ReplyBytes() }
+func (b *backend) Now() time.Duration              { return b.store.Now() }
 
 // ops returns how many ops are waiting.
 func (b *backend) ops() (n int) {
@@ -82,6 +83,7 @@ func dial(s *Service) *wire {
 func (w *wire) Output() *[]byte      { return &w.out }
 func (w *wire) Unsent() int          { return len(w.out) }
 func (w *wire) Trust()               {}
+func (w *wire) MakeUrgent()          {}
 func (w *wire) Pause()               { w.paused = true }
 func (w *wire) Resume()              { w.paused = false }
 func (w *wire) Behind() bool         { return w.behind }

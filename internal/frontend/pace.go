@@ -30,7 +30,7 @@ func (c *Conn) offerPace() time.Duration {
 	interval := pace.ForClient(s.cfg.Pace)
 	sendsMost := 2*last.operations > s.operations-last.allOperations
 	fillsRounds := time.Duration(last.operations)*interval > pace.FullRound/2*(c.pacing.since-last.since)
-	if !sendsMost || fillsRounds {
+	if !sendsMost || fillsRounds || c.urgent {
 		interval = 0
 	}
 	c.pacing.gathers = interval > 0

@@ -24,6 +24,8 @@ type Backend interface {
 	Leads() bool
 	// RecordBytes is [session.Store.RecordBytes].
 	RecordBytes(key []byte) int
+	// ReservedFor is [session.Store.ReservedFor].
+	ReservedFor(alias []byte) []byte
 	// Ownership is [session.Store.Ownership].
 	Ownership() *keyspace.Ownership
 	StoreBytes() int64
@@ -54,6 +56,8 @@ type Wire interface {
 	Abort()
 	// Trust says that the client has given its password, or needs none.
 	Trust()
+	// MakeUrgent has input offered as soon as it arrives, even between rounds.
+	MakeUrgent()
 	RemoteAddr() net.Addr
 }
 

@@ -120,6 +120,7 @@ func (in inputs) Disconnected(boot roster.BootKey) { in.voter.Disconnected(in.No
 func (in inputs) Submit(r *voter.Request)          { in.voter.Submit(in.Now(), r) }
 func (in inputs) Leads() bool                      { return in.voter.Leads() }
 func (in inputs) RecordBytes(key []byte) int       { return in.voter.Sessions().RecordBytes(key) }
+func (in inputs) ReservedFor(alias []byte) []byte  { return in.voter.Sessions().ReservedFor(alias) }
 func (in inputs) Ownership() *keyspace.Ownership   { return in.voter.Sessions().Ownership() }
 func (in inputs) StoreBytes() int64                { return in.voter.Sessions().Memory() }
 func (in inputs) ReplyBytes() int64                { return in.voter.Sessions().ReplyMemory() }

@@ -75,5 +75,13 @@ func (s *Store) release(op *Op, res *Result) Status {
 	return OK
 }
 
+// ReservedFor returns the key for which an alias is reserved, or nil. It is valid until the store changes.
+func (s *Store) ReservedFor(alias []byte) []byte {
+	if e := lookUp(&s.reservations, alias); e.found {
+		return e.value
+	}
+	return nil
+}
+
 // Reservations returns the number of aliases reserved in this group.
 func (s *Store) Reservations() int { return s.reservations.len() }

@@ -23,12 +23,22 @@ func (l *leader) beginRounds() {
 	if l.pacer.SetByClient(l.now) && !l.needsRound() {
 		return
 	}
-	if l.due(l.pacer.Next(l.queue.operations)) {
+	if l.due(l.nextRound()) {
 		for l.mayBeginRound() && l.needsRound() {
 			l.beginRound()
 		}
 	}
-	l.out.Paced = !l.pacer.SetByClient(l.now) && !l.due(l.pacer.Next(l.queue.operations)) && !l.pacer.Doubtful()
+	l.out.Paced = !l.pacer.SetByClient(l.now) && !l.due(l.nextRound()) && !l.pacer.Doubtful()
+}
+
+// nextRound returns the earliest time for a round. Urgent requests can make rounds at most urgentRounds times as frequent.
+func (l *leader) nextRound() time.Duration {
+	const urgentRounds = 4
+	next := l.pacer.Next(l.queue.operations)
+	if next > l.now && l.queue.urgent() {
+		return min(next, l.pacer.BeganAt()+l.timing.Pace/urgentRounds)
+	}
+	return next
 }
 
 // mayBeginRound holds rounds back while too much is in flight, or leadership is passing.

@@ -13,12 +13,13 @@ type aliasesCmd struct {
 	Rate     float64       `default:"2125" help:"Other operations a second, for each group."`
 	Sessions float64       `name:"with-aliases" default:"100" help:"Sessions with aliases that begin each second."`
 	Duration time.Duration `default:"10s"`
+	Urgent   bool          `help:"Make the calls with aliases through urgent clients."`
 	bench.Load
 }
 
 func (c *aliasesCmd) Run(l *lab) error {
 	b := l.preload(c.Load)
-	writer, reader := l.dial(), l.dial()
+	writer, reader := l.dial(c.Urgent), l.dial(c.Urgent)
 	defer writer.Close()
 	defer reader.Close()
 	l.during(b, func() {
@@ -29,8 +30,10 @@ func (c *aliasesCmd) Run(l *lab) error {
 	return l.verify(b).Err()
 }
 
-func (l *lab) dial() *client.Client {
-	c, err := client.Dial(l.Ctx, l.target.Options())
+func (l *lab) dial(urgent bool) *client.Client {
+	options := l.target.Options()
+	options.Urgent = urgent
+	c, err := client.Dial(l.Ctx, options)
 	l.Must(err)
 	return c
 }

@@ -12,8 +12,9 @@ import (
 
 type aliasesCommand struct {
 	moment
-	For  time.Duration `default:"30s" help:"How long to measure."`
-	Rate float64       `default:"100" help:"Sessions with aliases that begin each second."`
+	For    time.Duration `default:"30s" help:"How long to measure."`
+	Rate   float64       `default:"100" help:"Sessions with aliases that begin each second."`
+	Urgent bool          `help:"Make those calls through urgent clients."`
 }
 
 func (c aliasesCommand) Run(h *host) error {
@@ -21,7 +22,9 @@ func (c aliasesCommand) Run(h *host) error {
 	h.Must(err)
 	defer store.Close()
 	dial := func() *client.Client {
-		dialed, err := client.Dial(h.Ctx, store.Options())
+		options := store.Options()
+		options.Urgent = c.Urgent
+		dialed, err := client.Dial(h.Ctx, options)
 		h.Must(err)
 		return dialed
 	}
