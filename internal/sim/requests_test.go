@@ -128,6 +128,24 @@ func TestASessionExpiresLateAndNeverEarly(t *testing.T) {
 	})
 }
 
+func TestAnIdleGroupKeepsTimeThroughChangesOfLeader(t *testing.T) {
+	scenario(t, func(w *World) {
+		serving(w)
+		w.Idle(time.Hour)
+		w.Run(10 * second) // the load's own sessions expire
+		write := create(w, "session")
+		write.TTL = time.Hour
+		began := w.now
+		w.Do(write)
+		for range 3 {
+			w.Run(w.Timing.LogTime * 3 / 4)
+			seated(w, w.Leader().Restart())
+		}
+		late := w.Do(get("session")).TTL - (write.TTL - (w.now - began))
+		w.Require("it is not early, and is late by little more than the elections took", late >= 0 && late < 3*second)
+	})
+}
+
 // Its appends used to be joined into one message that no link would carry.
 func TestAVoterThatIsFarBehindIsSentItsEntriesInPieces(t *testing.T) {
 	t.Parallel()

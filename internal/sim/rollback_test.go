@@ -503,6 +503,7 @@ func TestAFloodOfPositionsLeavesRoomForReadinessProbes(t *testing.T) {
 
 func TestLogTimeAloneIsMarkedSeldomAndAWriteAtOnce(t *testing.T) {
 	scenario(t, func(w *World) {
+		w.Timing.LogTime = 2 * second // more often than marks are refreshed
 		_, holders := marked(w)
 		w.Idle(time.Hour)
 		lasting := create(w, "lasting")

@@ -92,7 +92,7 @@ type Timing struct {
 	Hold time.Duration
 	// Round is how long a proposed request waits for its outcome.
 	Round time.Duration
-	// LogTime is the longest that log time goes uncommitted while sessions can expire.
+	// LogTime is the longest that log time goes uncommitted. A roll call loses up to that much.
 	LogTime time.Duration
 	// Retention is how long applied entries stay in memory for voters that lag.
 	Retention time.Duration
@@ -130,7 +130,7 @@ func DefaultTiming() Timing {
 		Heartbeat: 50 * ms, Election: 450 * ms, Stagger: 30 * ms, Idle: time.Second, Settle: 10 * time.Second,
 		BusySilence: 36 * ms, BusyElection: 70 * ms, Slow: 5 * ms, Avoid: 3 * time.Minute,
 		Pace: 4 * ms, Lag: 48 * ms, Hedge: 2 * ms,
-		Hold: time.Second, Round: 3 * time.Second, LogTime: 2 * time.Second, Retention: 3 * time.Second,
+		Hold: time.Second, Round: 3 * time.Second, LogTime: 10 * time.Second, Retention: 3 * time.Second,
 		Retry: 100 * ms, Refused: 2 * time.Second,
 		Silent: 500 * ms, SilentForRebuild: 3 * time.Second, Learner: 10 * time.Second,
 		Survey: 500 * ms, Promise: 2 * time.Second, Deadlock: 10 * time.Second,

@@ -75,12 +75,14 @@ func newLeader(n *node, q *queue, r *rounds, w *logWriter, latency *latencySurve
 
 // enterTerm runs before the first entry of this leader's term is applied.
 func (l *leader) enterTerm() {
-	l.ready, l.first, l.epoch = true, l.Applied.Term == l.me.Era, l.now-l.Sessions.Now()
+	l.ready, l.first = true, l.Applied.Term == l.me.Era
+	l.epoch = l.now - l.Sessions.Now() - l.unstamped.elapsed(l.timing.LogTime)
 }
 
 func (l *leader) work() {
 	l.dropHopelessTransfer()
 	if l.ready {
+		l.unstamped.ledAt = l.now
 		l.driveHandoffs()
 		l.beginRounds()
 		l.marker.work()

@@ -51,7 +51,7 @@ func (k *marker) work() {
 }
 
 // hasNews reports whether anything but log time has changed since the latest mark. An idle
-// group commits that every two seconds, and each mark of it would cost five holders a sync.
+// group commits that now and then, and each mark of it would cost five holders a sync.
 func (k *marker) hasNews() bool {
 	marked := k.poll.offer
 	onlyHeaders := k.retention.Applied-k.markedBytes == int64(k.Applied.Index-marked.End.Index)*replica.HeaderSize

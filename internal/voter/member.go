@@ -149,6 +149,9 @@ func (m *member) step(sender roster.Incarnation, body *Raft) {
 	}
 	if (kind == pb.MsgApp || kind == pb.MsgHeartbeat) && msg.GetTerm() >= m.term {
 		m.election.hearLeader(body)
+		if msg.GetTerm() == m.Applied.Term {
+			m.unstamped.ledAt = m.now
+		}
 	}
 	if kind == pb.MsgPreVote {
 		m.election.hearCandidate(msg)
@@ -242,7 +245,7 @@ func (m *member) store(msg *pb.Message) {
 	if snapshot := msg.GetSnapshot(); snapshot != nil {
 		must(m.entries.ApplySnapshot(snapshot))
 		m.rounds.failAll("this voter fell behind")
-		m.Replica, m.retention = m.received, flow.Retention{}
+		m.Replica, m.retention, m.unstamped.appliedAt = m.received, flow.Retention{}, m.now
 		m.counters.SnapshotsReceived++
 		m.log.Info("installed a snapshot", "index", m.Applied.Index, "sessions", m.Sessions.Len())
 		m.observe(Event{Kind: Installed, Who: m.me, Term: m.Applied.Term, Roster: &m.Roster})
@@ -294,6 +297,9 @@ func (m *member) apply(e *pb.Entry) {
 		if m.leader != nil && m.leader.term == e.GetTerm() {
 			m.leader.enterTerm()
 		}
+	}
+	if e.GetType() == pb.EntryNormal {
+		m.unstamped.appliedAt = m.now
 	}
 	var cc *pb.ConfChange
 	if !m.rounds.apply(e) {

@@ -32,6 +32,7 @@ type node struct {
 	raft      *raft.RawNode
 	entries   *raft.MemoryStorage
 	retention flow.Retention
+	unstamped unstampedTime
 	// term and leaderID are Raft's, as of the last Ready. No applied entry has a later term.
 	term, leaderID uint64
 
@@ -43,6 +44,7 @@ const quorumCheckTicks = 10
 
 func newNode(e *env, s start, tail []*pb.Entry) *node {
 	n := &node{env: e, Replica: s.replica, me: s.me, term: s.term, contacts: map[uint64]*contact{}}
+	n.unstamped.appliedAt = n.now
 	n.entries = raft.NewMemoryStorage()
 	if n.Applied.Index > 0 {
 		must(n.entries.ApplySnapshot(n.RaftSnapshot()))

@@ -54,7 +54,7 @@ func (l *leader) needsRound() bool {
 func (l *leader) nextStamp() time.Duration {
 	expiry, expires := l.Sessions.NextExpiry()
 	if !expires {
-		return l.stampedAt + 5*l.timing.LogTime
+		return l.stampedAt + l.timing.LogTime
 	}
 	expiresAt := l.epoch + min(expiry, l.Sessions.Now()+l.timing.LogTime)
 	return min(l.stampedAt+l.timing.LogTime, max(l.stampedAt+stampGap, expiresAt))

@@ -220,6 +220,9 @@ var coreMutants = []mutant{
 	{"a dead learner's restart waits like any claim", "TestALearnerThatRestartsElsewhereDoesNotWaitForItself", []edit{
 		{"voter/handoff.go", "p.heirAt > silentFrom+short", "p.heirAt > silentFrom+short+long"},
 	}},
+	{"a new leader counts time twice", "TestAnIdleGroupKeepsTimeThroughChangesOfLeader", []edit{
+		{"voter/logtime.go", "u.ledAt-u.appliedAt", "u.ledAt"},
+	}},
 	{"replace waits like any claim", "TestReplaceOverridesALearnerThatMakesNoProgress", []edit{
 		{"voter/handoff.go", " || p.namedAt > p.progressAt+l.timing.Learner", ""},
 	}},
