@@ -173,12 +173,13 @@ type readyCmd struct {
 	Rate   float64       `default:"2125" help:"Operations a second meanwhile."`
 	Trials int           `default:"3" help:"For each kind of restart."`
 	Age    time.Duration `help:"Untimed load before the first restart. After 125s the remembered replies are at their largest."`
+	Hurry  float64       `default:"1" help:"Offer that load this many times as fast, and for that much less time."`
 	bench.Load
 }
 
 func (c *readyCmd) Run(l *lab) error {
 	b := l.preload(c.Load)
-	l.age(b, c.Rate, c.Age)
+	l.age(b, c.Rate*c.Hurry, time.Duration(float64(c.Age)/c.Hurry))
 	group := l.voters[0]
 	for _, restart := range []struct {
 		of     string
