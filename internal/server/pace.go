@@ -13,6 +13,8 @@ const (
 	// An urgent step that is quicker than quickStep earns no rest. The group is a voter
 	// short meanwhile, and no sync can have waited longer than that for the step.
 	quickStep = 1500 * time.Microsecond
+	// lingerTime follows each step of a checkpoint that is in no hurry. It still allows 5 MB a second.
+	lingerTime = 50 * time.Millisecond
 	// longestStep tells a step from the gap between two snapshots.
 	longestStep = 250 * time.Millisecond
 )
@@ -41,5 +43,11 @@ func (p *pacer) pace(_ int64, urgent bool) {
 	case !urgent || step >= quickStep:
 		p.sleep(rest * step)
 	}
+	p.resumed.Store(int64(p.now()))
+}
+
+// linger is a storage.Dir's Linger.
+func (p *pacer) linger() {
+	p.sleep(lingerTime)
 	p.resumed.Store(int64(p.now()))
 }

@@ -197,7 +197,7 @@ func (s *server) newVoter() *voter.Voter {
 		fs = pacedFS{fs, pacer.start}
 	}
 	disk := storage.Open(fs, cfg.Data, id, rand.Reader)
-	disk.Pace = pacer.pace
+	disk.Pace, disk.Linger = pacer.pace, pacer.linger
 	disk.Clock = s.loop.Now
 	s.holder = s.newHolder(disk)
 	timing := voter.DefaultTiming()

@@ -77,6 +77,7 @@ func (o *Writer) Checkpoint(s Snapshot) error {
 			return fmt.Errorf("index %d is outside the log, which runs from %d to %d", s.At.Index, log.base, log.last)
 		}
 		o.logBytes.Store(0)
+		o.checkpoint = checkpointProgress{}
 
 		obsolete := []logFile{log.snapshot}
 		for len(log.closed) > 0 && log.closed[0].highest <= s.At.Index {
@@ -185,9 +186,32 @@ func (o *Writer) writeChunks(w *frameWriter, next Chunks, urgent bool) error {
 			}
 			flushed = w.written
 			o.dir.pace(step, urgent)
+			if !urgent && o.dir.Linger != nil && o.checkpoint.ahead(step, o.LogBytes()) {
+				o.dir.Linger()
+			}
 		}
 	}
 	return w.add(nil)
+}
+
+// A checkpoint need not be much quicker than the log grows. Written at full speed, it
+// would raise the latency of every voter on the machine for seconds.
+type checkpointProgress struct {
+	written  int64
+	loggedAt int64 // the log's growth when the checkpoint was last ahead
+}
+
+// checkpointLead is how many bytes of a checkpoint are due for each that is appended to the log.
+const checkpointLead = 2
+
+// ahead records a step, and reports whether the next can wait. It cannot if the log has
+// stopped growing, since a Reset may be waiting for the checkpoint to end.
+func (p *checkpointProgress) ahead(step, logged int64) bool {
+	if p.written += step; p.written <= checkpointLead*logged || logged == p.loggedAt {
+		return false
+	}
+	p.loggedAt = logged
+	return true
 }
 
 // drop removes files that the log no longer lists.

@@ -114,6 +114,8 @@ type Dir struct {
 	// the bytes that it wrote (none in removing), and may sleep. Urgent is true within Reset,
 	// when the voter can do nothing until the call returns.
 	Pace func(bytes int64, urgent bool)
+	// Linger, if set, is also called after each step of a checkpoint that is ahead of the log's growth, and may sleep.
+	Linger func()
 	// Began, if set, is called when there is a new subdirectory for WriteMarks to write in.
 	Began func()
 

@@ -193,6 +193,30 @@ func TestSnapshotsAreFlushedAndPacedInSteps(t *testing.T) {
 	expect(t, d, w.saved)
 }
 
+func TestACheckpointLingersOnlyWhileTheLogGrowsMoreSlowly(t *testing.T) {
+	const steps, stepBytes = 10, 10_000
+	for name, c := range map[string]struct{ appends, lingers int }{
+		"idle": {0, 0}, "slow": {1, steps}, "fast": {stepBytes / 16, 0}, // a record has at least 16 bytes
+	} {
+		d := open(memfs.New(), "data", 1)
+		w := populate(t, d)
+		lingers, left := 0, steps
+		d.StepBytes, d.Linger = stepBytes, func() { lingers++ }
+		check(t, w.own.Checkpoint(storage.Snapshot{At: w.saved.base, FirstReplySegment: 1 << 20, Next: func([]byte) []byte {
+			if left--; left < 0 {
+				return nil
+			}
+			for range c.appends {
+				check(t, w.own.Append(storage.Record{}))
+			}
+			return make([]byte, stepBytes)
+		}}))
+		if lingers != c.lingers {
+			t.Errorf("%s: it lingered %d times, not %d", name, lingers, c.lingers)
+		}
+	}
+}
+
 func TestAReplySegmentIsWrittenOnce(t *testing.T) {
 	w := populate(t, open(memfs.New(), "data", 1))
 	check(t, w.run(w.cycle))

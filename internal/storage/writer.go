@@ -27,9 +27,10 @@ type Writer struct {
 	secret  uint64
 	earlier []string // what root held before this subdirectory existed
 
-	manifest writtenFile  // used only by ReplaceManifest and Check
-	out      *frameWriter // the open segment; used only by Append and Reset
-	logBytes atomic.Int64
+	manifest   writtenFile  // used only by ReplaceManifest and Check
+	out        *frameWriter // the open segment; used only by Append and Reset
+	logBytes   atomic.Int64
+	checkpoint checkpointProgress // used only by Checkpoint
 
 	mu     sync.Mutex // never held across a call to the file system
 	log    writtenLog
