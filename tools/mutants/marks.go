@@ -70,4 +70,16 @@ var markMutants = []mutant{
 	{"marks: a client's position judged without a quorum", "TestALeaderOfAnEndedEraDoesNotTellAClientThatItsWritesAreLost", []edit{
 		{"voter/position.go", "case m.judge(w) == marks.Held:\n\t\tdone(marks.Held, nil)", "case true:\n\t\tdone(m.judge(w), nil)"},
 	}},
+	{"marks: a lineage left behind by a move", "TestAWriteIsHeldWhereverItsHashSlotGoes", []edit{
+		{"session/parcel.go", "run.Before.Then(eras, run.Since)", "run.Before"},
+	}},
+	{"marks: a lineage in an empty parcel", "TestAWriteThatAnEmptyParcelLacksIsNotHeld", []edit{
+		{"session/parcel.go", "if p.phase == resent {", "if false {"},
+	}},
+	{"marks: a continuity that outlasts a hash slot's empty return", "TestAWriteThatAnEmptyParcelLacksIsNotHeld", []edit{
+		{"session/tenure.go", "ts.setbacks++", ""},
+	}},
+	{"marks: a write held by a hash slot that a founding emptied", "TestAWriteThatAFoundingEmptiesIsNotHeld", []edit{
+		{"session/move.go", "ms.tenures.empty(group, known, next)", ""},
+	}},
 }
