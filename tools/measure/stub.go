@@ -136,10 +136,8 @@ func (g *stubGroup) answer(words [][]byte) any {
 	case "SESSION.DESCRIBE", "SESSION.CREATE", "SESSION.UPDATE", "SESSION.HANDOVER", "SESSION.DELETE":
 		return g.apply(name, words[1], words[2:])
 	case "CLIENT":
-		if string(words[1]) == "IDWINDOW" {
-			return 120
-		}
-		return g.addr // which does for a continuity
+		// The address does for a continuity. No client sets the pace, as in a fleet that has many.
+		return map[string]any{"UNORDERED": line("+OK"), "IDWINDOW": 120, "POSITIONS": g.addr, "PACE": 0}[string(words[1])]
 	case "SESSION.LEADER":
 		return []any{1, 1, g.addr, []any{g.addr}}
 	case "SESSION.GROUPS":
