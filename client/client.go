@@ -126,7 +126,7 @@ func Dial(ctx context.Context, o Options) (*Client, error) {
 	c := &Client{options: o, busy: make(chan struct{}, 1)}
 	c.admission.maxCalls = int64(o.MaxCalls)
 	c.admission.bound.Store(c.admission.maxCalls)
-	if c.poller, err = coalesce.New(c.admission.calls.Load); err != nil {
+	if c.poller, err = coalesce.New(); err != nil {
 		return nil, fmt.Errorf("muster: %w", err)
 	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())

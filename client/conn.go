@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"runtime"
 	"strings"
 	"time"
 )
@@ -69,6 +70,9 @@ func (c *conn) write() {
 				batch = nil
 			}
 			<-c.group.wake
+			// Go runs a goroutine right after the one that woke it, so each batch
+			// would hold one call. Callers that are ready to run go first.
+			runtime.Gosched()
 		}
 	}
 }

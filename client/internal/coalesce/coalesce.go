@@ -8,9 +8,9 @@
 // commands gather into fewer writes. Each turn wakes every reader that has input, and
 // every writer that waits for it.
 //
-// The pause between turns grows with the calls in progress, up to a millisecond. A
-// client with few calls has no pause, and one with many pauses for less time than it
-// will spend on them, so a fixed number of calling goroutines loses little throughput.
+// A pause delays every call by about its length, half on the way out and half on the way
+// back. So there is none until wake-ups are frequent enough to threaten the client's
+// processors, and from there it grows with their rate. See meter.go.
 //
 // Only Linux has this. Elsewhere a Poller does nothing.
 package coalesce

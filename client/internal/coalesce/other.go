@@ -8,7 +8,7 @@ import "net"
 type Poller struct{}
 
 // New returns a Poller.
-func New(calls func() int64) (*Poller, error) { return new(Poller), nil }
+func New() (*Poller, error) { return new(Poller), nil }
 
 // Adopt returns conn.
 func (*Poller) Adopt(conn *net.TCPConn) (net.Conn, error) { return conn, nil }

@@ -12,25 +12,15 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const (
-	// The pause between turns is pausePerCall for each call in progress, but none if
-	// that is less than shortestPause, and at most longestPause.
-	pausePerCall                = 2 * time.Microsecond
-	shortestPause, longestPause = 100 * time.Microsecond, time.Millisecond
-
-	// Few connections gather their calls sooner, so the pause is also at most
-	// basePause, and pausePerConn for each connection.
-	basePause, pausePerConn = 200 * time.Microsecond, 20 * time.Microsecond
-
-	maxEvents = 1024
-)
+const maxEvents = 1024
 
 // Poller serves connections in turns.
 //
 // Its goroutine sleeps in Go's network poller, on the epoll set alarm. That holds a timer,
 // and the set of sockets, which is armed only when there is to be no pause.
 type Poller struct {
-	calls func() int64
+	// pause is given the number of wake-ups in a turn, and returns the pause after it.
+	pause func(wakeUps int) time.Duration
 
 	sockets, timer int
 	alarm          *os.File
@@ -38,6 +28,7 @@ type Poller struct {
 
 	turnMu  sync.Mutex
 	pausing bool
+	writers int               // woken, or waiting to be, since the last turn
 	waiting []chan<- struct{} // for the end of the pause
 	woken   []chan<- struct{} // the last turn's, whose memory the next one reuses
 
@@ -47,9 +38,14 @@ type Poller struct {
 	close   sync.Once
 }
 
-// New starts a Poller. calls returns how many calls are in progress.
-func New(calls func() int64) (*Poller, error) {
-	p := &Poller{calls: calls, conns: map[int32]*conn{}, stopped: make(chan struct{})}
+// New starts a Poller.
+func New() (*Poller, error) {
+	m, began := new(meter), time.Now()
+	return newPoller(func(wakeUps int) time.Duration { return m.pause(time.Since(began), wakeUps) })
+}
+
+func newPoller(pause func(wakeUps int) time.Duration) (*Poller, error) {
+	p := &Poller{pause: pause, conns: map[int32]*conn{}, stopped: make(chan struct{})}
 	var errs [3]error
 	p.sockets, errs[0] = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	p.alarmFD, errs[1] = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
@@ -84,7 +80,7 @@ func (p *Poller) Close() {
 func (p *Poller) WakeInTurn(c chan<- struct{}) {
 	p.turnMu.Lock()
 	defer p.turnMu.Unlock()
-	if p.pausing {
+	if p.writers++; p.pausing {
 		p.waiting = append(p.waiting, c)
 	} else {
 		signal(c)
@@ -108,26 +104,31 @@ func (p *Poller) run(alarm syscall.RawConn) {
 }
 
 // wakeReady wakes the goroutines whose connections can be read or written.
-// It returns how many connections there are.
-func (p *Poller) wakeReady(events []unix.EpollEvent) int {
+// It returns how many connections those are.
+func (p *Poller) wakeReady(events []unix.EpollEvent) (ready int) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for n := len(events); n == len(events); {
 		n = poll(p.sockets, events)
+		ready += n
 		for _, e := range events[:n] {
 			if c := p.conns[e.Fd]; c != nil {
 				c.ready(e.Events)
 			}
 		}
 	}
-	return len(p.conns)
+	return ready
 }
 
 // arm lets the waiting writers go, and sets what begins the next turn: the timer or any socket.
-func (p *Poller) arm(conns int) {
-	pause := min(time.Duration(p.calls())*pausePerCall, basePause+time.Duration(conns)*pausePerConn, longestPause)
-	p.endPause(pause >= shortestPause)
-	if pause < shortestPause {
+func (p *Poller) arm(readers int) {
+	p.turnMu.Lock()
+	wakeUps := readers + p.writers
+	p.writers = 0
+	p.turnMu.Unlock()
+	pause := p.pause(wakeUps)
+	p.endPause(pause > 0)
+	if pause == 0 {
 		event := unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLONESHOT}
 		unix.RawSyscall6(unix.SYS_EPOLL_CTL, uintptr(p.alarmFD), unix.EPOLL_CTL_MOD, uintptr(p.sockets), uintptr(unsafe.Pointer(&event)), 0, 0)
 		return

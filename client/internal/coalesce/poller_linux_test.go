@@ -9,6 +9,7 @@ import (
 	"net"
 	"sync"
 	"testing"
+	"time"
 )
 
 // pair returns the two ends of a connection, the first served by p.
@@ -34,7 +35,9 @@ func pair(t *testing.T, p *Poller) (near, far net.Conn) {
 
 // start returns a poller that pauses in some turns and not in others.
 func start(t *testing.T) *Poller {
-	p, err := New(func() int64 { return mathrand.Int64N(100) })
+	p, err := newPoller(func(int) time.Duration {
+		return mathrand.N[time.Duration](2) * (100 + mathrand.N[time.Duration](100)) * time.Microsecond
+	})
 	if err != nil {
 		t.Fatal(err)
 	}
