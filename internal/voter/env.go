@@ -46,7 +46,7 @@ func newEnv(cfg Config, now time.Duration) *env {
 	e.flow = flow.Config{
 		Pace: e.timing.Pace, Lag: e.timing.Lag, Hedge: e.timing.Hedge, Retry: e.timing.Retry, Due: e.due,
 		BusySilence: e.timing.BusySilence, BusyElection: e.timing.BusyElection, Election: e.timing.Election, Settle: e.timing.Settle,
-		RoundBytes: e.limits.RoundBytes, CatchUp: e.limits.CatchUp, Retained: e.limits.Retained, Spare: e.limits.Spare,
+		Retention: e.timing.Retention, RoundBytes: e.limits.RoundBytes, CatchUp: e.limits.CatchUp, Retained: e.limits.Retained, Spare: e.limits.Spare,
 		RetainedForCatchUp: e.limits.RetainedForCatchUp,
 	}
 	var seed [32]byte

@@ -64,7 +64,8 @@ func newNode(e *env, s start, tail []*pb.Entry) *node {
 		DisableProposalForwarding: true,
 		HeartbeatTick:             1,
 		ElectionTick:              quorumCheckTicks,
-		MaxSizePerMsg:             uint64(n.limits.RoundBytes+3) / 4,
+		MaxSizePerMsg:             uint64(n.limits.RoundBytes+piecesPerRound-1) / piecesPerRound,
+		MaxCommittedSizePerReady:  uint64(n.limits.RoundBytes+3) / 4,
 		MaxInflightMsgs:           4096,
 		MaxInflightBytes:          uint64(max(n.limits.Window, n.limits.RoundBytes)),
 		Logger:                    &raft.DefaultLogger{Logger: raftLog},
@@ -72,6 +73,10 @@ func newNode(e *env, s start, tail []*pb.Entry) *node {
 	must(err)
 	return n
 }
+
+// Old entries are sent in pieces of this fraction of the largest round, 32 KiB by default. A round
+// that follows a piece waits for it, in the leader and on the network, so a voter's catching up is hardly felt.
+const piecesPerRound = 32
 
 // raftStorage makes snapshots on demand. An older one might not name the
 // learner that needs it, which would then ignore it for ever.

@@ -30,23 +30,18 @@ func (l *leader) healthyVoters(index uint64) (healthy []roster.Incarnation) {
 // keepsUp reports whether an incarnation has stored what was applied a moment ago.
 func (l *leader) keepsUp(i roster.Incarnation) bool { return l.match(i) >= l.retention.RecentIndex() }
 
-// absentRetention is how many times longer entries are kept while a voter is missing, so that
-// one which is restarting needs no snapshot. Followers keep them too, since any of them may lead by then.
-const absentRetention = 5
-
 // compact drops from memory the applied entries that no follower is likely to need. l is nil on a follower.
 func compact(n *node, l *leader) {
 	if !n.retention.Advance(&n.flow, n.now, n.Applied.Index) {
 		return
 	}
-	needed, keep := n.Applied.Index, n.timing.Retention
+	needed := n.Applied.Index
 	if l != nil {
 		n.retention.StoredByAll, needed = l.leastStored()
 	}
-	if n.retention.StoredByAll < n.retention.RecentIndex() || l != nil && len(l.healthyVoters(0)) < roster.Slots {
-		keep *= absentRetention
-	}
-	cut := n.retention.Cut(&n.flow, n.now, keep, needed, n.Sessions.Bytes())
+	// Followers keep entries for a missing voter too, since any of them may lead when it returns.
+	missing := n.retention.StoredByAll < n.retention.RecentIndex() || l != nil && len(l.healthyVoters(0)) < roster.Slots
+	cut := n.retention.Cut(&n.flow, n.now, missing, needed, n.Sessions.Bytes())
 	if first, _ := n.entries.FirstIndex(); cut >= first {
 		must(n.entries.Compact(cut))
 	}

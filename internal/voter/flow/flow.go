@@ -13,7 +13,7 @@ import (
 // Config holds the fields of the voter's Timing and Limits that have the same names.
 type Config struct {
 	BusySilence, BusyElection, Election, Settle time.Duration
-	Pace, Lag, Hedge, Retry                     time.Duration
+	Pace, Lag, Hedge, Retry, Retention          time.Duration
 	RoundBytes                                  int
 	CatchUp, Retained, Spare                    int64
 	RetainedForCatchUp                          int64

@@ -37,17 +37,27 @@ func (r *Retention) Advance(cfg *Config, now time.Duration, index uint64) bool {
 	return true
 }
 
+// While a voter is missing, entries stay forMissing times as long, so that one which is restarting
+// needs no snapshot. They stay forMissingIfSmaller times as long if they are less to send than a snapshot.
+const forMissing, forMissingIfSmaller = 5, 40
+
 // Cut returns the index up to which entries can be dropped, or 0. Entries stay
-// for the time keep, within the size limits. Those after the index needed stay
-// until they are twice the size of a snapshot, since a follower that is being
-// sent one needs all that is written meanwhile.
-func (r *Retention) Cut(cfg *Config, now, keep time.Duration, needed uint64, snapshotBytes int64) (cut uint64) {
+// for Config.Retention, or longer if a voter is missing, within the size limits. Those after
+// the index needed stay until they are twice the size of a snapshot, since a follower
+// that is being sent one needs all that is written meanwhile.
+func (r *Retention) Cut(cfg *Config, now time.Duration, missing bool, needed uint64, snapshotBytes int64) (cut uint64) {
 	for ; len(r.points) > 1; r.points = r.points[1:] {
 		p, limit := r.points[0], cfg.Retained
 		if p.index <= r.StoredByAll {
 			limit = min(limit, cfg.Spare)
 		}
-		if size := r.Applied - p.applied; p.index > needed {
+		size, keep := r.Applied-p.applied, cfg.Retention
+		if missing && size <= snapshotBytes {
+			keep *= forMissingIfSmaller
+		} else if missing {
+			keep *= forMissing
+		}
+		if p.index > needed {
 			if size <= max(limit, min(2*snapshotBytes, cfg.RetainedForCatchUp)) {
 				break
 			}
