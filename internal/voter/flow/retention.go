@@ -38,8 +38,9 @@ func (r *Retention) Advance(cfg *Config, now time.Duration, index uint64) bool {
 }
 
 // While a voter is missing, entries stay forMissing times as long, so that one which is restarting
-// needs no snapshot. They stay forMissingIfSmaller times as long if they are less to send than a snapshot.
-const forMissing, forMissingIfSmaller = 5, 40
+// needs no snapshot. They stay forMissingIfSmaller times as long if they are less to send than a snapshot,
+// by at least worthKeeping.
+const forMissing, forMissingIfSmaller, worthKeeping = 5, 40, 4 << 20
 
 // Cut returns the index up to which entries can be dropped, or 0. Entries stay
 // for Config.Retention, or longer if a voter is missing, within the size limits. Those after
@@ -52,7 +53,7 @@ func (r *Retention) Cut(cfg *Config, now time.Duration, missing bool, needed uin
 			limit = min(limit, cfg.Spare)
 		}
 		size, keep := r.Applied-p.applied, cfg.Retention
-		if missing && size <= snapshotBytes {
+		if missing && size+worthKeeping <= snapshotBytes {
 			keep *= forMissingIfSmaller
 		} else if missing {
 			keep *= forMissing
