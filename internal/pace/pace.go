@@ -6,11 +6,7 @@
 // Nothing waits twice, and a round takes one packet each way between the two.
 package pace
 
-import (
-	"time"
-
-	"example.com/muster/internal/trial"
-)
+import "time"
 
 // A Pacer spaces a leader's rounds, or a client's batches. A round costs about the same for one request
 // as for fifty, so a few milliseconds of waiting save most of a group's wake-ups,
@@ -101,7 +97,7 @@ func (p *Pacer) Began(now, pace time.Duration) {
 
 // ForClient returns the time between a client's batches, given a leader's pace. It is longer,
 // since a request that waits in the client loses less time elsewhere on its way.
-func ForClient(pace time.Duration) time.Duration { return trial.Millis("client", pace*5/4) }
+func ForClient(pace time.Duration) time.Duration { return pace * 5 / 4 }
 
 // BeganAt returns when the last round began.
 func (p *Pacer) BeganAt() time.Duration { return p.beganAt }

@@ -8,8 +8,6 @@ import (
 	"time"
 
 	"example.com/muster/internal/storage"
-
-	"example.com/muster/internal/trial"
 )
 
 // A starting voter scans and replays its log and copies its state, which takes a whole core for
@@ -67,11 +65,11 @@ func (p *startPacer) rest() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	now := p.now()
-	if now >= p.until || p.rested >= trial.Millis("mostrest", mostStartRest) {
+	if now >= p.until || p.rested >= mostStartRest {
 		return false
 	}
 	if step := now - p.resumed; step >= startStep {
-		rest := time.Duration(trial.Get("rest", startRest)) * min(step, longestStartStep)
+		rest := startRest * min(step, longestStartStep)
 		p.sleep(rest)
 		p.resumed, p.rested = p.now(), p.rested+rest
 	}

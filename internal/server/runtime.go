@@ -6,8 +6,6 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
-
-	"example.com/muster/internal/trial"
 )
 
 // A voter has one busy goroutine. The other threads are for an append, a
@@ -80,6 +78,6 @@ func (h *headroom) adjust(now time.Duration) {
 // gcPercent returns the GOGC for a live heap that makes so much garbage per collectEvery.
 func gcPercent(live, garbage uint64) int {
 	live = max(live, runtimeLeastHeap)
-	room := max(min(garbage, max(live, mostHeadroom)), min(cheapSeconds*garbage, cheapHeadroom), uint64(trial.Get("room", 0))<<20)
+	room := max(min(garbage, max(live, mostHeadroom)), min(cheapSeconds*garbage, cheapHeadroom))
 	return max(leastPercent, int(100*room/live))
 }

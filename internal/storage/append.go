@@ -6,8 +6,6 @@ import (
 	"slices"
 
 	"example.com/muster/internal/binfmt"
-
-	"example.com/muster/internal/trial"
 )
 
 var errNoLog = errors.New("there is no log before the first Reset")
@@ -100,7 +98,7 @@ func (o *Writer) extend(open logFile, r Record) error {
 	if err := o.out.addRecord(r); err != nil {
 		return err
 	}
-	if err := o.out.zeroAhead(int64(trial.Get("ahead", float64(o.dir.AheadBytes>>10))) << 10); err != nil {
+	if err := o.out.zeroAhead(o.dir.AheadBytes); err != nil {
 		return err
 	}
 	if err := o.out.sync(); err != nil {

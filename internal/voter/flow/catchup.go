@@ -7,8 +7,6 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"example.com/muster/internal/replica"
-
-	"example.com/muster/internal/trial"
 )
 
 // CatchUp limits the rate at which a leader sends old entries and snapshots.
@@ -71,7 +69,6 @@ func (c *CatchUp) RoundBegan(now time.Duration, bytes int, snapshotBytes int64) 
 	since := min(now-c.roundAt, c.idleGap())
 	atRate := func(perSecond int64) int64 { return perSecond * int64(since) / int64(time.Second) }
 	gain := gainPerWrite*int64(bytes) + atRate(max(snapshotBytes/int64(snapshotTime/time.Second), c.cfg.CatchUp))
-	gain = int64(float64(gain) * trial.Get("gain", 1))
 	c.roundAt = now
 	c.grant(now, int64(bytes)+min(gain, atRate(mostGain)))
 }
@@ -84,7 +81,7 @@ func (c *CatchUp) Allows(now time.Duration, a *Account) bool {
 		a.used = 0
 		return true
 	}
-	if c.cfg.Due(c.roundAt+trial.Millis("idlegap", c.idleGap())) && c.cfg.Due(c.nextIdleGrant) {
+	if c.cfg.Due(c.roundAt+c.idleGap()) && c.cfg.Due(c.nextIdleGrant) {
 		c.nextIdleGrant = now + time.Millisecond
 		c.cfg.Due(c.nextIdleGrant) // asks for the wake-up
 		c.grant(now, idleGrant)

@@ -9,8 +9,6 @@ import (
 
 	"example.com/muster/internal/replica"
 	"example.com/muster/internal/roster"
-
-	"example.com/muster/internal/trial"
 )
 
 // A Dispatcher decides when a leader's appends and heartbeats leave.
@@ -120,7 +118,7 @@ type Conditions struct {
 
 // Dispatch sends whatever should be held no longer.
 func (d *Dispatcher) Dispatch(now time.Duration, c Conditions) {
-	prompt := int(trial.Get("prompt", promptFollowers))
+	prompt := promptFollowers
 	if c.SlowDisk {
 		prompt++
 	}
@@ -176,8 +174,7 @@ func (d *Dispatcher) Heard(now time.Duration, slot int, m *pb.Message) {
 
 // HedgeDelay is when a round is overdue: twice what the slower prompt follower usually takes.
 func (d *Dispatcher) HedgeDelay() time.Duration {
-	usual := max(d.followers[0].roundTrip.usual, d.followers[1].roundTrip.usual)
-	return min(max(time.Duration(trial.Get("hedge", 2)*float64(usual)), d.cfg.Hedge), d.cfg.Lag)
+	return min(max(2*d.followers[0].roundTrip.usual, 2*d.followers[1].roundTrip.usual, d.cfg.Hedge), d.cfg.Lag)
 }
 
 // Misranked reports whether a prompt follower is much slower than another would be. No
