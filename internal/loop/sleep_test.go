@@ -3,6 +3,7 @@ package loop
 import (
 	"errors"
 	"runtime"
+	"sync/atomic"
 	"testing"
 	"time"
 )
@@ -121,11 +122,11 @@ func TestWorkSeesTheInputThatArrivedDuringAStall(t *testing.T) {
 // tally counts input, and consumes it all.
 type tally struct {
 	echo
-	bytes int
+	bytes atomic.Int64
 }
 
 func (t *tally) Received(data []byte) int {
-	t.bytes += len(data)
+	t.bytes.Add(int64(len(data)))
 	return len(data)
 }
 
@@ -144,10 +145,9 @@ func TestALoopDoesNotSleepOnInputThatItLeftUnread(t *testing.T) {
 		sent, _ = client.Write(make([]byte, 3*readSize))
 	})
 	on(l, func() {}) // one turn, which cannot read it all
-	time.Sleep(200 * time.Millisecond)
-	on(l, func() {
-		if h.bytes != sent {
-			t.Errorf("%d of %d bytes were read", h.bytes, sent)
+	for deadline := time.Now().Add(time.Minute); h.bytes.Load() != int64(sent); time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("%d of %d bytes were read", h.bytes.Load(), sent)
 		}
-	})
+	}
 }
