@@ -164,10 +164,12 @@ func TestARefusedProcessWithTheLeadersNameKeepsNoRestartOut(t *testing.T) {
 		refused(w, zombie, evidence.SupersededStorage)
 		w.Await("the successor leads", func() bool { return w.Leader() == a })
 		c.Kill()
+		earlier := c.Dir.Copy()
 		c = w.Start(c.Namesake(c.Dir))
 		w.AwaitNext("handoff: admit for a restart")
-		c.Kill() // so the next one must wait, and hears from the zombie meanwhile
-		seated(w, w.Start(c.Namesake(c.Dir)))
+		c.Kill()
+		// The next one lacks the learner's seal. So it must wait, and hears from the zombie meanwhile.
+		seated(w, w.Start(c.Namesake(earlier)))
 	})
 }
 

@@ -9,7 +9,7 @@ var moveMutants = []mutant{
 		{"session/store.go", "case refusal != OK:", "case refusal != OK && op.Kind.Writes():"},
 	}},
 	{"IDs judged before ownership", "TestAResentIDGetsItsFirstReplyAfterAMove", []edit{
-		{"session/store.go", "case refusal != OK:", "case refusal != OK && (len(op.ID) == 0 || s.replies.find(next.id, s.now) == nil):"},
+		{"session/store.go", "case refusal != OK:", "case refusal != OK && (len(op.ID) == 0 || s.remembered(next) == nil):"},
 	}},
 	{"a parcel dropped without a receipt", "TestAFrozenHashSlotNeverThaws", []edit{
 		{"courier/courier.go", "case err != nil:", "case err != nil:\nd.installed = true"},

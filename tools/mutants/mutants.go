@@ -232,6 +232,7 @@ var coreMutants = []mutant{
 var ceilings = []edit{
 	{"voter/flow/estimate.go", "for ; times > 0 && d < years; times-- {", "for times = min(times, 2); times > 0; times-- {"},
 	{"voter/flow/estimate.go", "3 * syncsPerSubdirectory, 4", "3 * syncsPerSubdirectory, 0"},
+	{"voter/handoff.go", "flow.Doubled(p.ranOut, 1)", "min(2*p.ranOut, 4*l.timing.Learner)"},
 }
 
 var anyWordIsSeconded = []edit{{"voter/evidence/reports.go", "count++", "count += roster.Slots"}}
