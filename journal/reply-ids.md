@@ -22,6 +22,20 @@ None of the rejected options was built.
 | SHA-256 only for users with prefixes | Any user may repeat another's write, so every write would need both hashes for ever |
 | **SHA-256 from level 2 on, and a write with an `ID` needs that level if its user has prefixes** | Chosen. A fleet that uses nothing new can still go back, and in it every writer may write every key |
 
+## What it costs
+
+The store alone, with 20-byte keys and 26-byte `ID`s in both builds, five runs of each in turn on a 32-core EPYC with SHA instructions, in ns a command:
+
+    go test -run - -bench Peak -benchtime 30000x ./internal/session
+
+| XXH3 (09afd13) | 510 | 465 | 447 | 438 | 496 |
+|---|--:|--:|--:|--:|--:|
+| **SHA-256** (90a3663) | 514 | 509 | 477 | 514 | 522 |
+
+The medians differ by 49 ns a command, which is about 170 ns for each write on each voter. The rest is arithmetic, since it is too little to measure from outside. A group's share of the
+main job is 625 writes a second on 0.35 cores, so it costs 0.15%. One group at its limit of 180,000 operations a second, on 2.2 cores, would pay about 2%.
+A processor without SHA instructions was not measured.
+
 ## Changing the hash while serving
 
 A client may repeat a write that was answered under XXH3. So while any such reply is remembered, a write that finds nothing under SHA-256 looks under XXH3 too.
