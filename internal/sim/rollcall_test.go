@@ -517,3 +517,21 @@ func TestAPromiserGivesUpOnceAnotherHasLeftTheRollCall(t *testing.T) {
 		noReports.Lift()
 	})
 }
+
+// Each process counts its own failures, so one's timeout can be minutes when the others' are seconds.
+func TestAPromiserThatHasReportedGivesUpOnceThreeOthersHave(t *testing.T) {
+	scenario(t, func(w *World) {
+		a, b, c, d, e := serving(w)
+		noFoundings := w.Catch(is[voter.BeginEra])
+		noChunks := w.Catch(is[voter.Chunk])
+		restart(&a, &b, &c, &d, &e)
+		promised := func(p *Process) bool { return strings.Contains(p.Status().Reason, "has promised") }
+		w.Run(40 * second) // for the timeouts to grow
+		restart(&a, &b, &c)
+		w.Await("all five have promised", func() bool { return promised(a) && promised(b) && promised(c) && promised(d) && promised(e) })
+		w.Await("one of the new three gives up", func() bool { return !promised(a) })
+		noFoundings.Lift()
+		noChunks.Lift()
+		w.Require("the group restarts without waiting for the other two's timeouts", w.Within(5*second, func() bool { return w.Leader() != nil }))
+	})
+}

@@ -19,6 +19,7 @@ type promiser struct {
 	order    *Order // nil in an automatic roll call
 	damaged  bool   // see start
 	reported bool
+	left     [roster.Slots]bool // the slots whose promisers are known to have left the roll call
 	heardAt  time.Duration
 	founding inbound
 }
@@ -36,10 +37,19 @@ func (p *promiser) giveUp() {
 	p.voter.becomeClaimant()
 }
 
-// deserted reports whether a claim shows that one of the five has shut down while this
-// one has yet to report. Waiting is then useless, and keeps every other roll call from starting.
+// deserted notes whether a claim has the shutdown notice of its slot's promiser, and reports whether waiting has become useless. It has
+// if one of the five leaves before this one has reported, or if so many have left that a founding would have no quorum.
+// A promiser that waits keeps every other roll call from starting, and its timeout may be far longer than the others'.
 func (p *promiser) deserted(slot int, c *Claim) bool {
-	return !p.reported && c.Storage.ShutDown(p.dir.manifest.Ballot.Promisers[slot].Boot)
+	shutDown := c.Storage.ShutDown(p.dir.manifest.Ballot.Promisers[slot].Boot)
+	p.left[slot] = p.left[slot] || shutDown
+	remaining := 0
+	for _, left := range p.left {
+		if !left {
+			remaining++
+		}
+	}
+	return shutDown && !p.reported || remaining < roster.Quorum
 }
 
 func (p *promiser) receive(from roster.Process, body Body) {

@@ -2,6 +2,9 @@ package main
 
 // failoverMutants break the rules on replacing a busy or a slow leader.
 var failoverMutants = []mutant{
+	{"a promiser waits though three have given up", "TestAPromiserThatHasReportedGivesUpOnceThreeOthersHave", []edit{
+		{"voter/promiser.go", " || remaining < roster.Quorum", ""},
+	}},
 	{"a busy leader that falls silent with its load", "TestABusyLeaderIsReplacedSoonAndLessSoonEachTime", []edit{
 		{"voter/leader.go", "l.dispatcher.NeedsHeartbeat()", "false"},
 	}},
