@@ -169,4 +169,5 @@ Each has a regression test.
 - On a starved machine, a busy leader was replaced for a stall of 70 ms. Found on two cores; `sim.TestAStarvedLeaderIsGivenLongerUntilItRunsOnTime`.
 - A leader that was shutting down handed over to a voter that was shutting down too, and its group took no write for 540 ms. Found in a drain of the whole fleet; `sim.TestAHandoverToAVoterThatShutsDownTooIsNotAwaited`.
 - A leader that stepped down with no successor waited 450 ms before it campaigned. Found in a run of the whole fleet; `sim.TestALeaderThatRunsAgainInTheMiddleOfAnElectionSoonLeadsAgain`.
-- After several failed roll calls, one promiser's timeout had grown to two minutes. It went on waiting for a dead coordinator when all the others had given up, and so kept the group down. Found by `sim.TestRandomMoves`, seed 495; `sim.TestAPromiserThatHasReportedGivesUpOnceThreeOthersHave`.
+- After several failed roll calls, one promiser's timeout had grown to two minutes. It went on waiting for a dead coordinator when all the others had given up, and so kept the group down. Found by `sim.TestRandomMoves`; `sim.TestAPromiserThatHasReportedGivesUpOnceThreeOthersHave`.
+- A survey judged marks by the best log of any process that answered. If that process was not the one chosen for its slot, an automatic roll call went ahead without its log, and lost marked entries. It needed more than two unsound slots. Found by `sim.TestRandomMoves`; `evidence.TestAMarkIsNotCoveredByALogThatTheRollCallWouldLeaveOut`.

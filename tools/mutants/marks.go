@@ -2,6 +2,9 @@ package main
 
 // markMutants break the rules by which a rollback is noticed, or by which nothing else is taken for one.
 var markMutants = []mutant{
+	{"marks: covered by a log that is not chosen", "voter/evidence.TestAMarkIsNotCoveredByALogThatTheRollCallWouldLeaveOut", []edit{
+		{"voter/evidence/verdict.go", "v.bestChosen().History()", "best.History()"},
+	}},
 	{"recover: new events take the numbers of lost ones", "TestAnAcknowledgementOfEventsThatARecoverLostDiscardsNoOthers", []edit{
 		{"voter/promiser.go", "state.Sessions.RenumberEvents()", ""},
 	}},

@@ -66,7 +66,7 @@ type Verdict struct {
 	Blank bool
 	// Forked means that some storage records a fork which no operator has settled.
 	Forked bool
-	// Best describes the best log, and Uncovered are the marks that show it to have been rolled back.
+	// Best describes the best log among the chosen, and Uncovered are the marks that show it to have been rolled back.
 	Best      marks.History
 	Uncovered marks.Set
 
@@ -111,7 +111,7 @@ func (s *Survey) Weigh(policy Policy) Verdict {
 		v.deadlocked = v.deadlocked && r.Leaderless >= policy.Deadlock
 	}
 	v.choose(s, best.Roster, policy.RebuildSuperseded)
-	v.Best = best.History()
+	v.Best = v.bestChosen().History()
 	v.doubtMarks(s.Marks)
 	v.doubtSlots()
 	v.doubtAbsentees(s, best)
@@ -150,6 +150,18 @@ func (v *Verdict) choose(s *Survey, best *roster.Roster, rebuildSuperseded bool)
 			v.lost++
 		}
 	}
+}
+
+// bestChosen returns the storage from which a roll call would make its founding. Another
+// respondent may have a better log, but nothing of that would be kept.
+func (v *Verdict) bestChosen() *Summary {
+	best := &Summary{}
+	for _, c := range v.Chosen {
+		if c != nil && c.Storage.Roster != nil && c.Storage.Last.Compare(best.Last) > 0 {
+			best = &c.Storage
+		}
+	}
+	return best
 }
 
 // doubtSlots requires a process in every slot, and all but one of them on current storage.
