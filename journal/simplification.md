@@ -1,0 +1,45 @@
+# Simplifying what many people wrote at once
+
+## The problem
+
+Between the first release (47451f2) and 09afd13 the product grew from 23,669 lines to 43,687, written by many people in parallel.
+That invites several helpers for one job, leftovers of abandoned designs, and features that settle in whichever type is nearest.
+The voter had been untangled only just before ([voter-structure](voter-structure.md)), and marks had already spread through its coordinator.
+
+"Product" here is the Go files of `cmd`, `client` and `internal`, without tests, the simulator, the rig, drills, benchmarks and test helpers.
+
+## What was looked for, and found
+
+| search | result |
+|---|---|
+| unreachable functions (`deadcode ./...`, with and without `-test`) | None with tests. Without them, only the public client's methods and helpers for tests |
+| exported names, flags and fields that nothing reads | None to remove |
+| runs of five or more repeated lines | 368 pairs. Most were lists of imports or constants, and the rest mostly the set-up of tests |
+| functions with the same name in different packages | This found more than repeated lines did, since each copy had been written afresh |
+| functions of more than 48 lines | Four, of which two are tables |
+
+The guess that there would be dead code and losing designs to delete was wrong. What there was:
+
+- **Four readers of varints,** in `session`, `storage`, `marks` and `routes`. They are now `binfmt.Reader`, which has the short cuts that `session` had tuned, and their fuzz test.
+- **Two functions that quoted a path for a shell.** One forgot apostrophes, which was a bug ([bugs](bugs.md)).
+- **Two readers of `/proc/self/statm`,** two types for an error that ends retries, two ways for a command with no ops to reply later, and two translations of a refusal into `MOVED`, `CLUSTERDOWN` or `TRYAGAIN`.
+- **A coordinator with four jobs.** It now only runs surveys and roll calls. `markCheck` has the marks and the wait for holders, `diagnosis` has the latch, and `backoff` has the timeouts, which a review of safety can skip.
+- **An adapter for Raft's log** that the library already provides, and five accessors of the voter that are now `Voter.Sessions`.
+
+## What it did to the size
+
+SIZES
+
+## Showing that nothing changed
+
+Each step that touched the voter, or a format that the simulator uses, was compared with the commit before it: `go run ./tools/traces -seeds 1-300 -against COMMIT`, or seeds 301-700 for the last.
+No seed differed. The mutants whose code had moved were rewritten, and each is caught by the same test as before.
+
+Sharing the reader could have slowed the store, whose every command is decoded. Under `valgrind --tool=cachegrind`, 10,000 more iterations of
+`BenchmarkStore/sessions=22500` took 1,253 million instructions before and 1,259 million after, in one run each. Time was not measured.
+
+## Left as it is
+
+- Four packages each have a six-line sleep that a context can end. A package for that would be longer than the copies.
+- `tools/audit` repeats some of the product on purpose, so that it shares no mistake with it.
+- `Hello` carries three unrelated hints. Messages of their own would be clearer, but would change the wire.
