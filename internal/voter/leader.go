@@ -87,8 +87,8 @@ func (l *leader) work() {
 		l.beginRounds()
 		l.marker.work()
 	}
-	period, quiet := l.timing.Heartbeat, l.now-l.busyAt >= l.timing.Idle
-	if l.idle && quiet {
+	period := l.timing.Heartbeat
+	if l.idle && l.quiet() {
 		period *= idleBeats
 	}
 	if l.resigning() || l.writer.fallsBehind() {
@@ -99,27 +99,34 @@ func (l *leader) work() {
 	}
 	l.advanceComparison()
 	// A heartbeat that is nearly due goes with a round, which saves everyone a wake-up.
-	if l.now == l.pacer.BeganAt() && l.now >= l.beatAt+period-min(l.timing.Pace*3/2, period/4) || l.due(l.beatAt+period) {
-		healthy := l.healthyVoters(l.retention.RecentIndex())
-		l.beatAt, l.idle = l.now, l.now-l.busyAt >= l.timing.Idle && len(healthy) >= roster.Quorum
-		// It stays busy for a while. A leader that is being cut off may lose its clients or
-		// its quorum first, and must not then tell the last followers that hear it to wait longer.
-		if l.recentRounds >= busyRounds {
-			if l.now >= l.busyUntil {
-				l.busySince = l.now
-			}
-			l.busyUntil = l.now + l.timing.Election
-		}
-		l.dispatcher.Busy, l.recentRounds = l.now < l.busyUntil && l.now >= l.heavyUntil, 0
-		l.yieldToPreferred(l.yieldIfUnreachable(healthy))
-		l.compareIfSlow()
-		if l.dispatcher.Misranked(l.now) {
-			l.rankFollowers()
-		}
-		l.greetOutsiders()
-		l.raft.Tick()
-		l.again() // to schedule the next heartbeat
+	if beatDue := l.beatAt + period; l.now == l.pacer.BeganAt() && l.now >= beatDue-min(l.timing.Pace*3/2, period/4) || l.due(beatDue) {
+		l.heartbeat()
 	}
+}
+
+func (l *leader) quiet() bool { return l.now-l.busyAt >= l.timing.Idle }
+
+// heartbeat ticks Raft, and reviews what may wait for that: how busy the group is, and who should lead it.
+func (l *leader) heartbeat() {
+	healthy := l.healthyVoters(l.retention.RecentIndex())
+	l.beatAt, l.idle = l.now, l.quiet() && len(healthy) >= roster.Quorum
+	// It stays busy for a while. A leader that is being cut off may lose its clients or
+	// its quorum first, and must not then tell the last followers that hear it to wait longer.
+	if l.recentRounds >= busyRounds {
+		if l.now >= l.busyUntil {
+			l.busySince = l.now
+		}
+		l.busyUntil = l.now + l.timing.Election
+	}
+	l.dispatcher.Busy, l.recentRounds = l.now < l.busyUntil && l.now >= l.heavyUntil, 0
+	l.yieldToPreferred(l.yieldIfUnreachable(healthy))
+	l.compareIfSlow()
+	if l.dispatcher.Misranked(l.now) {
+		l.rankFollowers()
+	}
+	l.greetOutsiders()
+	l.raft.Tick()
+	l.again() // to schedule the next heartbeat
 }
 
 // driveHandoffs takes the next step for every slot that is changing hands.

@@ -147,6 +147,13 @@ func (m *member) step(sender roster.Incarnation, body *Raft) {
 	if msg.GetFrom() != sender.RaftID() || kind == pb.MsgSnap || kind == pb.MsgProp {
 		return
 	}
+	m.hear(sender, body)
+	_ = m.raft.Step(msg) // it objects only to messages that it is right to drop
+}
+
+// hear updates the member's timers and estimates from a message that Raft is about to step.
+func (m *member) hear(sender roster.Incarnation, body *Raft) {
+	msg, kind := body.Message, body.Message.GetType()
 	if (kind == pb.MsgApp || kind == pb.MsgHeartbeat) && msg.GetTerm() >= m.term {
 		m.election.hearLeader(body)
 		if msg.GetTerm() == m.Applied.Term {
@@ -165,7 +172,6 @@ func (m *member) step(sender roster.Incarnation, body *Raft) {
 	if m.leader != nil && sender.Slot != m.me.Slot {
 		m.leader.dispatcher.Heard(m.now, sender.Slot, msg)
 	}
-	_ = m.raft.Step(msg) // it objects only to messages that it is right to drop
 }
 
 // pump takes all that Raft has ready. Committed entries are applied at once,
