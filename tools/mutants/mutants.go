@@ -152,7 +152,7 @@ var coreMutants = []mutant{
 		{"voter/rounds.go", "Kind: Unknown", "Kind: TryAgain"},
 	}},
 	{"log time that follows a process's clock", "TestASessionExpiresLateAndNeverEarly", []edit{
-		{"voter/leader.go", "l.now-l.Sessions.Now()", "0"},
+		{"voter/leader.go", "l.now - l.Sessions.Now() - l.unstamped.elapsed(l.timing.LogTime)", "0"},
 	}},
 
 	{"a needless salvage is kept", "TestANearlyFullDiskRejoinsOnceThereIsRoomForOneCopy", []edit{
