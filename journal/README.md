@@ -14,6 +14,7 @@ One file for each key decision: the problem, the options with their numbers, the
 | [unreachable-leader](unreachable-leader.md) | why no leader moves for a client that cannot reach it |
 | [slow-disks](slow-disks.md) | why no timeout has a ceiling, and how a voter on a full disk rejoins |
 | [voter-structure](voter-structure.md) | one owner for each piece of state, and how that was shown to change nothing |
+| [simplification](simplification.md) | which helpers had been written twice, and why the code is no shorter for merging them |
 | [upgrades](upgrades.md) | feature levels, by which neighbouring builds share a group |
 | [backup](backup.md) | a backup that cannot vote, and a restore that empties, loads and only then opens |
 | [moves](moves.md) | moving hash slots between groups with every promise intact |

@@ -28,11 +28,14 @@ The guess that there would be dead code and losing designs to delete was wrong. 
 
 ## What it did to the size
 
-SIZES
+**The code did not get shorter.** These commits together add 77 lines to the product, 69 of them in `internal/voter` and its packages. `coordinator.go` fell from 368 lines to 263,
+but each new type costs a file's heading, its comments and its construction, and that was more than the removed copies saved.
+So the 549 lines that the voter gained when it was untangled have not been taken back. Nothing was found in it that could go without a change of behaviour,
+and moving plans and orders to another package would only have moved the count.
 
 ## Showing that nothing changed
 
-Each step that touched the voter, or a format that the simulator uses, was compared with the commit before it: `go run ./tools/traces -seeds 1-300 -against COMMIT`, or seeds 301-700 for the last.
+Each step that touched the voter, or a format that the simulator uses, was compared with the commit before it: `go run ./tools/traces -seeds A-B -against COMMIT`, on 300 or 400 seeds each time.
 No seed differed. The mutants whose code had moved were rewritten, and each is caught by the same test as before.
 
 Sharing the reader could have slowed the store, whose every command is decoded. Under `valgrind --tool=cachegrind`, 10,000 more iterations of
