@@ -58,7 +58,7 @@ func (c *conn) endBatch(batch []byte, calls int, now time.Duration) []byte {
 	if calls == 0 {
 		return batch
 	}
-	p.pacer.Began(now, p.interval)
+	p.sent(now)
 	p.calls += calls
 	if p.calls < askAfterCalls || now-p.askedAt < askEvery || p.question.list != nil || c.inFlight.len == maxInFlight {
 		return batch
@@ -68,6 +68,15 @@ func (c *conn) endBatch(batch []byte, calls int, now time.Duration) []byte {
 	p.question.add("CLIENT", "PACE")
 	c.inFlight.push(&p.question)
 	return p.question.appendTo(batch)
+}
+
+// sent starts the wait for the next batch. Go's timers fire up to a millisecond late, which
+// would lengthen every interval. So a batch that is only a little late counts as on time.
+func (p *pacing) sent(now time.Duration) {
+	if due := p.pacer.Next(0); due < now && now < due+p.interval/3 {
+		now = due
+	}
+	p.pacer.Began(now, p.interval)
 }
 
 // learn takes the reply to the question. An older voter refuses it, which counts as 0.
