@@ -2,6 +2,7 @@ package main
 
 import (
 	"bufio"
+	"cmp"
 	"crypto/tls"
 	"fmt"
 	"io"
@@ -137,7 +138,8 @@ func (g *stubGroup) answer(words [][]byte) any {
 		return g.apply(name, words[1], words[2:])
 	case "CLIENT":
 		// The address does for a continuity. No client sets the pace, as in a fleet that has many.
-		return map[string]any{"UNORDERED": line("+OK"), "IDWINDOW": 120, "POSITIONS": g.addr, "PACE": 0}[string(words[1])]
+		replies := map[string]any{"IDWINDOW": 120, "POSITIONS": g.addr, "PACE": 0}
+		return cmp.Or[any](replies[string(words[1])], line("+OK"))
 	case "SESSION.LEADER":
 		return []any{1, 1, g.addr, []any{g.addr}}
 	case "SESSION.GROUPS":
