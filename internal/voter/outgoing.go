@@ -39,11 +39,11 @@ func (l *leader) sendWithTurn(m *pb.Message, turn int) {
 const untriedBeats = 17
 
 // allowance is how much longer than Timing.BusyElection the followers should wait for this
-// leader. Load often begins with a burst, so at first they wait at least twice as long.
+// leader. Load often begins with a burst, so at first it is taken to be mildly starved.
 func (l *leader) allowance() time.Duration {
 	allowance := l.starvation.Allowance(l.now)
 	if l.now < l.busySince+untriedBeats*l.timing.Heartbeat {
-		return max(allowance, l.timing.BusyElection)
+		return max(allowance, flow.MildAllowance)
 	}
 	return allowance
 }

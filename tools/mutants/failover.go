@@ -21,7 +21,7 @@ var failoverMutants = []mutant{
 		{"voter/leader.go", "l.busySince = l.now", "l.busySince = 0"},
 	}},
 	{"a starved leader's allowance never shrinks", "TestAStarvedLeaderIsGivenLongerUntilItRunsOnTime", []edit{
-		{"voter/flow/failure.go", "age := now - s.worstAt", "age := time.Duration(0)"},
+		{"voter/flow/starvation.go", "float64(s.at-now)", "0"},
 	}},
 	{"a starved follower counts the time in which it did not run", "TestAStallOfTheWholeMachineCausesNoElection", []edit{
 		{"voter/election.go", "		e.allowForOwnStall()\n", ""},
