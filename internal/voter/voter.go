@@ -84,7 +84,6 @@ func (v *Voter) Self() roster.Process { return v.self }
 func (v *Voter) Work(now time.Duration) Effects {
 	v.now, v.out.Wake = now, now+time.Hour
 	v.starvation.Observe(&v.flow, now, now-v.spare.Wake)
-	recordLateness(v, now)
 	// Messages to itself may block on the disk, so those to others go first. They wait for one
 	// turn only: a process whose disk is slow has something to send in every turn.
 	if v.postponed = !v.postponed && len(v.toSelf) > 0 && len(v.out.Send) > 0; !v.postponed {
