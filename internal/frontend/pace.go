@@ -27,7 +27,10 @@ func (s *Service) newPacing() pacing {
 func (c *Conn) offerPace() time.Duration {
 	s, last := c.service, c.pacing
 	c.pacing = s.newPacing()
-	interval := pace.ForClient(s.cfg.Pace)
+	var interval time.Duration
+	if s.cfg.BatchInterval != nil {
+		interval = s.cfg.BatchInterval()
+	}
 	sendsMost := 2*last.operations > s.operations-last.allOperations
 	fillsRounds := time.Duration(last.operations)*interval > pace.FullRound/2*(c.pacing.since-last.since)
 	if !sendsMost || fillsRounds || c.urgent {

@@ -15,7 +15,7 @@ type clocked struct {
 func (c *clocked) Now() time.Duration { return c.now }
 
 func TestOnlyAClientThatSendsMostCommandsSetsThePace(t *testing.T) {
-	s, b := newService(1, Config{Pace: 4 * time.Millisecond})
+	s, b := newService(1, Config{BatchInterval: func() time.Duration { return 5 * time.Millisecond }})
 	clock := &clocked{backend: b}
 	s.cfg.Backend = clock
 	main, other := dial(s), dial(s)

@@ -76,8 +76,8 @@ type Config struct {
 	MaxBytes int64
 	// IDWindow is the voter's, for telling clients.
 	IDWindow time.Duration
-	// Pace is the voter's, for a client that sets it. With zero, none does.
-	Pace time.Duration
+	// BatchInterval is [voter.Voter.BatchInterval]. If it is nil, no client sets the pace.
+	BatchInterval func() time.Duration
 	// MaxBuffered bounds the unread output and unfinished input of all connections
 	// together. Beyond it the one that holds most is dropped. Zero means 256 MiB.
 	MaxBuffered int

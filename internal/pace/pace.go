@@ -26,11 +26,12 @@ type Pacer struct {
 	sinceOverlap int
 	offUntil     time.Duration
 
-	oversleep time.Duration // the mean time from the end of a gap until the leader runs
-	sampled   bool          // this gap is in oversleep
+	oversleep time.Duration // the mean time from an alarm until the leader runs
+	alarm     time.Duration // the next that will count in oversleep, or 0
 
 	gathered     bool          // a request is waiting that its client has held
 	clientsUntil time.Duration // until when a client is taken to set the pace
+	batches      int
 }
 
 const (
@@ -40,7 +41,8 @@ const (
 	// FullRound is the number of operations that is worth a round of its own.
 	FullRound = 256
 	// A client is taken to set the pace for clientPaces times the pace after its last batch.
-	clientPaces = 10
+	// The leader then needs no alarm, and sets one after every alarmBatches only to measure its oversleep.
+	clientPaces, alarmBatches = 10, 4
 
 	// The gap grows by stretch times the oversleep beyond calmOversleep, which is more
 	// than an idle virtual machine's. The mean covers about oversleepRounds.
@@ -69,35 +71,51 @@ func (p *Pacer) SetByClient(now time.Duration) bool { return now < p.clientsUnti
 // given each request as it arrives, and not all of them when the gap ends.
 func (p *Pacer) Doubtful() bool { return p.sinceOverlap > doubtfulRounds }
 
-// Running records that the leader has a processor. It must ask to be woken when each gap ends.
+// Running records that the leader has a processor.
 func (p *Pacer) Running(now time.Duration) {
-	if late := now - p.beganAt - p.gap; !p.sampled && p.gap > 0 && late >= 0 {
-		p.sampled = true
-		p.oversleep += (min(late, 2*p.gap) - p.oversleep) / oversleepRounds
+	if late := now - p.alarm; p.alarm != 0 && late >= 0 {
+		rounds := time.Duration(oversleepRounds)
+		if p.SetByClient(now) {
+			rounds /= alarmBatches
+		}
+		p.oversleep += (min(late, 2*p.gap) - p.oversleep) / rounds
+		p.alarm = 0
 	}
+}
+
+// Alarm returns when the leader must ask to be woken, or 0.
+func (p *Pacer) Alarm() time.Duration { return p.alarm }
+
+// stretched returns the pace, lengthened if the machine is crowded.
+func (p *Pacer) stretched(pace time.Duration) time.Duration {
+	return pace + min(stretch*max(p.oversleep-calmOversleep, 0), pace)
 }
 
 // Began records that a round has begun.
 func (p *Pacer) Began(now, pace time.Duration) {
 	if p.gathered { // other clients' requests wait for that client's next batch, unless it is late
-		p.beganAt, p.gap, p.sampled = now, ForClient(pace)*3/2, true
+		p.beganAt, p.gap, p.alarm = now, p.ForClient(pace)*3/2, 0
 		p.gathered, p.clientsUntil = false, now+clientPaces*pace
+		if p.batches++; p.batches%alarmBatches == 0 {
+			p.alarm = now + pace
+		}
 		return
 	}
-	p.beganAt, p.gap, p.sampled = now, pace+min(stretch*max(p.oversleep-calmOversleep, 0), pace), false
+	p.beganAt, p.gap = now, p.stretched(pace)
+	p.alarm = now + p.gap
 	if now < p.offUntil {
-		p.sinceOverlap, p.gap = 0, 0
+		p.sinceOverlap, p.gap, p.alarm = 0, 0, 0
 		return
 	}
 	p.sinceOverlap++
 	if p.sinceOverlap > closedLoopRounds {
-		p.offUntil, p.gap = now+offPaces*pace, 0
+		p.offUntil, p.gap, p.alarm = now+offPaces*pace, 0, 0
 	}
 }
 
-// ForClient returns the time between a client's batches, given a leader's pace. It is longer,
+// ForClient returns the time between a client's batches, given a leader's pace. It is a little longer,
 // since a request that waits in the client loses less time elsewhere on its way.
-func ForClient(pace time.Duration) time.Duration { return pace * 5 / 4 }
+func (p *Pacer) ForClient(pace time.Duration) time.Duration { return max(pace*5/4, p.stretched(pace)) }
 
 // BeganAt returns when the last round began.
 func (p *Pacer) BeganAt() time.Duration { return p.beganAt }

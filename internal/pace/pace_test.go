@@ -71,13 +71,31 @@ func TestAClientsBatchBeginsARoundAndOtherRequestsWaitForItsNext(t *testing.T) {
 			t.Fatalf("a batch waits for %v", p.Next(1)-now)
 		}
 		p.Began(now, pace)
-		if wait := p.Next(1) - now; wait <= ForClient(pace) || wait > 2*pace || !p.SetByClient(now+wait) {
+		if wait := p.Next(1) - now; wait <= p.ForClient(pace) || wait > 2*pace || !p.SetByClient(now+wait) {
 			t.Fatalf("another request waits for %v", wait)
 		}
-		now += ForClient(pace)
+		now += p.ForClient(pace)
 	}
 	now += time.Second
 	if p.Began(now, pace); p.SetByClient(now) || p.Next(1) != now+pace {
 		t.Errorf("after the client has gone, the gap is %v", p.Next(1)-now)
+	}
+}
+
+func TestAClientIsToldToWaitLongerOnlyWhileTheMachineIsCrowded(t *testing.T) {
+	const pace = 4 * time.Millisecond
+	var p Pacer
+	now := time.Hour
+	for _, step := range []struct{ late, want time.Duration }{{pace / 40, pace * 5 / 4}, {pace, 2 * pace}, {0, pace * 5 / 4}} {
+		for range 2000 {
+			p.Gathered()
+			if p.Began(now, pace); p.Alarm() != 0 {
+				p.Running(p.Alarm() + step.late)
+			}
+			now += 3 * pace
+		}
+		if got := p.ForClient(pace); got != step.want {
+			t.Errorf("a leader that wakes %v late asks for %v", step.late, got)
+		}
 	}
 }

@@ -23,6 +23,14 @@ func (v *Voter) Submit(now time.Duration, r *Request) {
 	}
 }
 
+// BatchInterval returns the time to leave between batches, for a client that sets the pace of rounds.
+func (v *Voter) BatchInterval() time.Duration {
+	if l := v.leader(); l != nil {
+		return l.pacer.ForClient(v.timing.Pace)
+	}
+	return 0
+}
+
 // refuseWaiting refuses the waiting requests that will not be served here. During
 // an election it holds them for a moment instead, since clients use up their
 // retries faster than a leader can be elected.
