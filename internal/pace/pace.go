@@ -6,7 +6,11 @@
 // Nothing waits twice, and a round takes one packet each way between the two.
 package pace
 
-import "time"
+import (
+	"time"
+
+	"example.com/muster/internal/trial"
+)
 
 // A Pacer spaces a leader's rounds, or a client's batches. A round costs about the same for one request
 // as for fifty, so a few milliseconds of waiting save most of a group's wake-ups,
@@ -88,7 +92,7 @@ func (p *Pacer) Alarm() time.Duration { return p.alarm }
 
 // stretched returns the pace, lengthened if the machine is crowded.
 func (p *Pacer) stretched(pace time.Duration) time.Duration {
-	return pace + min(stretch*max(p.oversleep-calmOversleep, 0), pace)
+	return pace + min(time.Duration(trial.Get("stretch", stretch))*max(p.oversleep-trial.Millis("calm", calmOversleep), 0), pace)
 }
 
 // Began records that a round has begun.
@@ -115,7 +119,9 @@ func (p *Pacer) Began(now, pace time.Duration) {
 
 // ForClient returns the time between a client's batches, given a leader's pace. It is a little longer,
 // since a request that waits in the client loses less time elsewhere on its way.
-func (p *Pacer) ForClient(pace time.Duration) time.Duration { return max(pace*5/4, p.stretched(pace)) }
+func (p *Pacer) ForClient(pace time.Duration) time.Duration {
+	return max(trial.Millis("client", pace*5/4), p.stretched(pace))
+}
 
 // BeganAt returns when the last round began.
 func (p *Pacer) BeganAt() time.Duration { return p.beganAt }
