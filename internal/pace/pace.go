@@ -6,11 +6,7 @@
 // Nothing waits twice, and a round takes one packet each way between the two.
 package pace
 
-import (
-	"time"
-
-	"example.com/muster/internal/trial"
-)
+import "time"
 
 // A Pacer spaces a leader's rounds, or a client's batches. A round costs about the same for one request
 // as for fifty, so a few milliseconds of waiting save most of a group's wake-ups,
@@ -35,7 +31,7 @@ type Pacer struct {
 
 	gathered     bool          // a request is waiting that its client has held
 	clientsUntil time.Duration // until when a client is taken to set the pace
-	batches      int
+	batches      int           // the rounds that a client has begun
 }
 
 const (
@@ -90,22 +86,17 @@ func (p *Pacer) Running(now time.Duration) {
 // Alarm returns when the leader must ask to be woken, or 0.
 func (p *Pacer) Alarm() time.Duration { return p.alarm }
 
-// stretched returns the pace, lengthened if the machine is crowded.
-func (p *Pacer) stretched(pace time.Duration) time.Duration {
-	return pace + min(time.Duration(trial.Get("stretch", stretch))*max(p.oversleep-trial.Millis("calm", calmOversleep), 0), pace)
-}
-
 // Began records that a round has begun.
 func (p *Pacer) Began(now, pace time.Duration) {
 	if p.gathered { // other clients' requests wait for that client's next batch, unless it is late
-		p.beganAt, p.gap, p.alarm = now, p.ForClient(pace)*3/2, 0
+		p.beganAt, p.gap, p.alarm = now, p.ForClient(pace)*4/3, 0
 		p.gathered, p.clientsUntil = false, now+clientPaces*pace
 		if p.batches++; p.batches%alarmBatches == 0 {
 			p.alarm = now + pace
 		}
 		return
 	}
-	p.beganAt, p.gap = now, p.stretched(pace)
+	p.beganAt, p.gap = now, pace+min(stretch*max(p.oversleep-calmOversleep, 0), pace)
 	p.alarm = now + p.gap
 	if now < p.offUntil {
 		p.sinceOverlap, p.gap, p.alarm = 0, 0, 0
@@ -118,9 +109,10 @@ func (p *Pacer) Began(now, pace time.Duration) {
 }
 
 // ForClient returns the time between a client's batches, given a leader's pace. It is a little longer,
-// since a request that waits in the client loses less time elsewhere on its way.
+// since a request that waits in the client loses less time elsewhere on its way. On a crowded
+// machine it grows in proportion to the oversleep, to at most twice the pace.
 func (p *Pacer) ForClient(pace time.Duration) time.Duration {
-	return max(trial.Millis("client", pace*5/4), p.stretched(pace))
+	return min(pace*11/8*max(p.oversleep, calmOversleep)/calmOversleep, 2*pace)
 }
 
 // BeganAt returns when the last round began.

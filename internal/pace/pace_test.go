@@ -86,7 +86,7 @@ func TestAClientIsToldToWaitLongerOnlyWhileTheMachineIsCrowded(t *testing.T) {
 	const pace = 4 * time.Millisecond
 	var p Pacer
 	now := time.Hour
-	for _, step := range []struct{ late, want time.Duration }{{pace / 40, pace * 5 / 4}, {pace, 2 * pace}, {0, pace * 5 / 4}} {
+	for _, step := range []struct{ late, want time.Duration }{{pace / 40, pace * 11 / 8}, {pace, 2 * pace}, {0, pace * 11 / 8}} {
 		for range 2000 {
 			p.Gathered()
 			if p.Began(now, pace); p.Alarm() != 0 {
