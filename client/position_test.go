@@ -2,7 +2,9 @@ package client_test
 
 import (
 	"context"
+	"net"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -18,5 +20,36 @@ func TestAVoterWithoutPositionsIsUsedUnchecked(t *testing.T) {
 	defer cancel()
 	if _, err := store.Create(ctx, key, "smf", []byte("attached")); err != nil {
 		t.Fatal(err)
+	}
+}
+
+// Pods' addresses are reused, so one that was a leader's may come to lead to a voter of another group.
+func TestAVoterOfAnotherGroupReportsNoLoss(t *testing.T) {
+	var misdirected atomic.Bool
+	correctTheAddress := func(send func() error) error { misdirected.Store(false); return send() }
+	s := &stage{script: &script{command: "session.position", mishaps: []mishap{correctTheAddress}}}
+	connected, disconnect := context.WithCancel(t.Context())
+	dial := func(ctx context.Context, network, addr string) (net.Conn, error) {
+		early := connected.Err() == nil
+		if misdirected.Load() {
+			addr = calmFleet().Config.Addr(1, 0)
+		}
+		conn, err := s.dial(ctx, network, addr)
+		if err == nil && early {
+			context.AfterFunc(connected, func() { conn.Close() })
+		}
+		return conn, err
+	}
+	c := must(client.Dial(t.Context(), client.Options{Addrs: []string{voterAddr()}, Dialer: dial}))
+	defer c.Close()
+	store, key := client.Bytes(c), unique(inGroup0)
+	must(store.Create(t.Context(), key, "smf", nil))
+
+	misdirected.Store(true)
+	disconnect()
+	for misdirected.Load() {
+		if _, err := store.Get(t.Context(), key); err != nil {
+			t.Fatal(err)
+		}
 	}
 }

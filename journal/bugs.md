@@ -171,3 +171,4 @@ Each has a regression test.
 - A leader that stepped down with no successor waited 450 ms before it campaigned. Found in a run of the whole fleet; `sim.TestALeaderThatRunsAgainInTheMiddleOfAnElectionSoonLeadsAgain`.
 - After several failed roll calls, one promiser's timeout had grown to two minutes. It went on waiting for a dead coordinator when all the others had given up, and so kept the group down. Found by `sim.TestRandomMoves`; `sim.TestAPromiserThatHasReportedGivesUpOnceThreeOthersHave`.
 - A survey judged marks by the best log of any process that answered. If that process was not the one chosen for its slot, an automatic roll call went ahead without its log, and lost marked entries. It needed more than two unsound slots. Found by `sim.TestRandomMoves`; `evidence.TestAMarkIsNotCoveredByALogThatTheRollCallWouldLeaveOut`.
+- In a fleet whose hash slots had never moved, a voter judged positions for every hash slot, not only its group's. So if an address came to lead to another group's voter, the Go client reported `ErrMaybeLost` though nothing was lost, and forgot the positions that it had. Found by review; `client.TestAVoterOfAnotherGroupReportsNoLoss`.

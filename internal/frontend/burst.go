@@ -142,8 +142,7 @@ func (b *burst) Answer(res *session.Result) {
 		return
 	}
 	if b.replied == 0 && c.outlivedContinuity() {
-		c.wire.Abort() // its writes may have been applied, so no refusal would be true
-		c.Closed(nil)
+		c.abort() // its writes may have been applied, so no refusal would be true
 		return
 	}
 	if c.unread() >= maxOverrun {

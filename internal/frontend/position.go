@@ -64,6 +64,10 @@ func (c *Conn) judgePosition(call *resp.Call) {
 	if call.Failure != "" {
 		return
 	}
+	if s.isElsewhere(hashSlot) { // a store that has never heard of a move cannot tell that itself
+		c.redirect(c.reply(), hashSlot)
+		return
+	}
 	reply, inCall := c.replyLater(), true
 	c.awaitsVerdict = true
 	s.cfg.Positions.Judge(voter.Write{HashSlot: hashSlot, Group: int(group), Position: position}, func(verdict marks.Verdict, refusal *voter.Refusal) {
