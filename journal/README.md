@@ -11,6 +11,7 @@ One file for each key decision: the problem, the options with their numbers, the
 | [identity](identity.md) | copies that share names, restarts that change addresses, and what proves a death |
 | [marks](marks.md) | how a group notices that all its disks have been put back |
 | [positions](positions.md) | how a client learns of a lost write after its hash slot has moved |
+| [client-delay](client-delay.md) | where the Go client added a millisecond to every call |
 | [unreachable-leader](unreachable-leader.md) | why no leader moves for a client that cannot reach it |
 | [slow-disks](slow-disks.md) | why no timeout has a ceiling, and how a voter on a full disk rejoins |
 | [voter-structure](voter-structure.md) | one owner for each piece of state, and how that was shown to change nothing |

@@ -42,6 +42,7 @@ With 400 groups nearly every command and reply travels alone, and Go's poller wa
 takes the sockets away from it and visits them all once in a turn, so that a packet wakes nobody. The `netpoll` row is the same client with only
 its writes in turns; at 40 groups reading in turns saves 40% of the CPU. The price is up to a turn of delay each way, so the pause
 grows with the calls in progress and with the connections, and a lightly loaded client has none. At first one group also got a whole millisecond.
+That rule has since been [replaced](client-delay.md).
 
 At 400 groups what remains is largely a system call and a TLS record for each command and reply: system calls alone were 23% of a profile (*busy*),
 and even the driver takes 22 µs there. Only a longer pause would share them out, and the 15 ms cannot spare it.
