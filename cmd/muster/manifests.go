@@ -15,7 +15,7 @@ type manifestsCmd struct {
 
 	Memory               string `placeholder:"SIZE" help:"Each voter's memory request and limit (default: what max_store_mib calls for)."`
 	CPU                  string `placeholder:"CORES" help:"The CPU requested for each voter (default: 250m)."`
-	Storage              string `placeholder:"SIZE" help:"Each voter's volume (default: 8Gi)."`
+	Storage              string `placeholder:"SIZE" help:"Each voter's volume (default: eight times max_store_mib, and at least 8Gi)."`
 	StorageClass         string `placeholder:"NAME" help:"The class of the voters' volumes (default: the cluster's)."`
 	OperatorStorage      string `placeholder:"SIZE" help:"The volume for the operator's folder (default: 1Gi)."`
 	OperatorStorageClass string `placeholder:"NAME" help:"The storage class of that volume, which should outlive any node (default: the cluster's)."`

@@ -32,7 +32,7 @@ func Write(w io.Writer, f *fleet.Config, o Options) error {
 			return err
 		}
 	}
-	if err := o.complete(f.VoterMemoryMiB()); err != nil {
+	if err := o.complete(f.Settings); err != nil {
 		return err
 	}
 	tolerations, err := parseTolerations(o.Tolerations)

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"example.com/muster/internal/fleet"
 )
 
 // Options are what fleet.toml does not say. Only Image is needed.
@@ -19,8 +21,8 @@ type Options struct {
 	PodNetwork bool
 
 	// Storage, Memory and CPU are Kubernetes quantities, for each voter. Memory is
-	// both requested and the limit. It defaults to what max_store_mib calls for,
-	// and may not be less.
+	// both requested and the limit. It and Storage default to what max_store_mib
+	// calls for, and Memory may not be less.
 	Storage, Memory, CPU string
 	// OperatorStorage is the size of the volume for the operator's folder.
 	OperatorStorage string
@@ -42,9 +44,17 @@ type Options struct {
 	NoSecrets, OnlySecrets bool
 }
 
+const (
+	// volumeStores is how many times max_store_mib a voter's volume holds by default. Its snapshot
+	// takes one, its log a little over four before a checkpoint, and rejoining up to two more.
+	volumeStores   = 8
+	leastVolumeGiB = 8
+)
+
 // complete fills in the defaults, and checks the sizes against the memory that a voter may use.
-func (o *Options) complete(neededMiB int64) error {
-	o.Storage = cmp.Or(o.Storage, "8Gi")
+func (o *Options) complete(s fleet.Settings) error {
+	neededMiB := s.VoterMemoryMiB()
+	o.Storage = cmp.Or(o.Storage, fmt.Sprint(max((volumeStores*s.MaxStoreMiB+1023)/1024, leastVolumeGiB), "Gi"))
 	o.OperatorStorage = cmp.Or(o.OperatorStorage, "1Gi")
 	o.CPU = cmp.Or(o.CPU, "250m")
 	o.Memory = cmp.Or(o.Memory, fmt.Sprint(neededMiB, "Mi"))

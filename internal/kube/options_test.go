@@ -108,6 +108,17 @@ func TestMemoryFollowsTheSizeOfTheStore(t *testing.T) {
 	}
 }
 
+func TestAVolumeHoldsAFullStoreAndItsLog(t *testing.T) {
+	f := newFleet(t)
+	for mib, want := range map[int64]string{128: "8Gi", 2048: "16Gi", 10_000: "79Gi"} {
+		f.MaxStoreMiB = mib
+		got := get[*apps.StatefulSet](decode(t, f, Options{}), "g0-s0").Spec.VolumeClaimTemplates[0].Spec.Resources.Requests.Storage()
+		if !got.Equal(resource.MustParse(want)) {
+			t.Errorf("for %d MiB of sessions: got %v, want %s", mib, got, want)
+		}
+	}
+}
+
 func TestBadOptionsAreRefused(t *testing.T) {
 	f := newFleet(t)
 	for want, o := range map[string]Options{

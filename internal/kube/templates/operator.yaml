@@ -7,6 +7,7 @@ kind: StatefulSet
 metadata: {name: operator, namespace: {{quote .Namespace}}, labels: {app: muster-operator}}
 spec:
   replicas: 1
+  serviceName: operator # older clusters require a name; the Service need not exist
   persistentVolumeClaimRetentionPolicy: {whenDeleted: Retain, whenScaled: Retain}
   selector:
     matchLabels: {app: muster-operator}
