@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"net/http"
 	"strings"
 	"syscall"
 	"testing"
@@ -76,6 +77,16 @@ L leader   . follower   x down
 `
 	if got := text(t, groups...); got != want {
 		t.Errorf("got:\n%s\nwant:\n%s", got, want)
+	}
+}
+
+func TestAWrongPasswordIsNotCalledAnOutage(t *testing.T) {
+	answers := healthy()
+	for i, a := range answers {
+		answers[i].status, answers[i].err = nil, &refusedError{a.addr, http.StatusUnauthorized, "wrong password"}
+	}
+	if got := text(t, answers, answers); !strings.HasPrefix(got, "Cannot tell") || !strings.Contains(got, "MUSTER_PASSWORD") {
+		t.Errorf("got:\n%s", got)
 	}
 }
 

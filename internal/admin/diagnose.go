@@ -146,8 +146,9 @@ func (c *Client) downProblem(g *Group, p Process) Problem {
 	}
 	if refusal, ok := errors.AsType[*refusedError](p.err); ok {
 		problem.What = fmt.Sprintf("slot %d will not tell its status: %s", p.Slot, p.Reason)
-		problem.Advice = "Give it and this folder the same fleet.toml and credentials."
-		problem.many = remedy{what: "voters will not tell their status: " + refusal.sentence, advice: "Give them and this folder the same fleet.toml and credentials."}
+		problem.Advice = "Check MUSTER_USER and MUSTER_PASSWORD if you use them, and that it and this folder have the same fleet.toml and credentials."
+		problem.many = remedy{what: "voters will not tell their status: " + refusal.sentence,
+			advice: "Check MUSTER_USER and MUSTER_PASSWORD if you use them, and that the voters and this folder have the same fleet.toml and credentials."}
 		return problem
 	}
 	if !errors.Is(p.err, syscall.ECONNREFUSED) {

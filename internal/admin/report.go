@@ -91,7 +91,9 @@ func (c *Client) locate(processes []Process) {
 
 func total(groups []*Group) Totals {
 	t := Totals{Health: Healthy, Groups: len(groups), Voters: len(groups) * fleet.Slots, Builds: map[string]int{}}
+	turnedAway := 0
 	for _, g := range groups {
+		turnedAway += g.count(func(p Process) bool { return forbidden(p.err) })
 		if g.Health.severity() < t.Health.severity() {
 			t.Health = g.Health
 		}
@@ -107,11 +109,13 @@ func total(groups []*Group) Totals {
 			}
 		}
 	}
-	switch t.Health {
-	case Healthy:
+	switch {
+	case t.Health == Healthy:
 		t.Verdict = "Every group is serving, with five voters"
-	case Degraded:
+	case t.Health == Degraded:
 		t.Verdict = "Every group is serving, but not every voter"
+	case t.VotersRunning == 0 && turnedAway > 0:
+		t.Verdict = "Cannot tell whether the fleet serves: its voters do not accept these credentials"
 	default:
 		t.Verdict = fmt.Sprintf("Not serving: %d of %s", t.Groups-t.GroupsServing, Count(t.Groups, "group"))
 	}
