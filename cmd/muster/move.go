@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"reflect"
 	"slices"
 	"strconv"
 	"strings"
@@ -109,10 +110,10 @@ func (c *moveFlags) open(ctx context.Context, folder fleetFlag, command string) 
 	if c.Rate != 0 && !(c.Rate >= 0.01 && c.Rate <= 1e6) {
 		return nil, nil, errors.New("--rate must be from 0.01 to 1000000 MiB a second")
 	}
-	if c.DryRun {
-		f, err = folder.load()
+	if f, err = folder.load(); err != nil || c.DryRun {
 		return f, func() {}, err
 	}
+	before, _ := f.Moves() // an error is reported when it is read under the lock
 	if f, unlock, err = folder.loadLocked(ctx, (*fleet.Config).Lock, command); err != nil {
 		return nil, nil, err
 	}
@@ -123,11 +124,21 @@ func (c *moveFlags) open(ctx context.Context, folder fleetFlag, command string) 
 	if err == nil {
 		_, err = f.OperatorKey()
 	}
+	if err == nil && overtaken(f, before) {
+		err = errors.New("another command moved hash slots while this one waited for the folder's lock. Nothing has been frozen: look at the fleet as it is now, and run this again if it is still wanted")
+	}
 	if err != nil {
 		unlock()
 		return nil, nil, err
 	}
 	return f, unlock, nil
+}
+
+// overtaken reports whether another command has completed a resize or a move since the record was
+// as given. Of two operators who begin at once, the second would otherwise undo what the first has just been told is done.
+func overtaken(f *fleet.Config, before *fleet.Moves) bool {
+	now, err := f.Moves()
+	return err == nil && before != nil && now.Goal == 0 && len(now.Unfinished) == 0 && !reflect.DeepEqual(now, before)
 }
 
 // check finishes the moves that were ordered earlier, and then checks the rest of a plan.

@@ -69,7 +69,7 @@ func (c *resizeCmd) Run(ctx context.Context) error {
 
 // configuration returns what fleet.toml is to say at the end.
 func (c *resizeCmd) configuration(f *fleet.Config) (*fleet.Config, error) {
-	hosts, err := fleet.ParseHosts(c.Hosts)
+	hosts, err := f.NewHosts(c.Hosts)
 	namespace, onKubernetes := kube.Namespace(f)
 	switch {
 	case err != nil:
@@ -84,15 +84,8 @@ func (c *resizeCmd) configuration(f *fleet.Config) (*fleet.Config, error) {
 		return f.Resized(slices.Concat(f.Voters[:f.Groups], kube.Addresses(c.Groups, namespace, f.BasePort())[f.Groups:]), nil)
 	case len(hosts) == 0:
 		hosts = f.Hosts()
-	default:
-		for i, h := range hosts {
-			if hosts[i].Zone == "" && len(f.Zones) > 0 {
-				if hosts[i].Zone = f.ZoneOf(h.Name); hosts[i].Zone == "" {
-					return nil, fmt.Errorf("this fleet has zones, so %s needs one: write each host as HOST@ZONE", h.Name)
-				}
-			}
-		}
-		if err := fleet.CheckSpread(hosts); err != nil && !c.AllowCrowding {
+	case !c.AllowCrowding:
+		if err := fleet.CheckSpread(hosts); err != nil {
 			return nil, fmt.Errorf("%w, or pass --allow-crowding", err)
 		}
 	}

@@ -1,6 +1,7 @@
 package main_test
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -123,6 +124,7 @@ func TestResizeOnHosts(t *testing.T) {
 	wantText(t, f.MustRun("resize", "--groups", "2", "--linger", "0s"), "Now copy fleet.toml")
 	distribute(hosts...)
 	added.await("0 voters to run here")
+	mustFail(t, f, "puts no voter in service on "+hosts[5], "up", "--host", hosts[5])
 	readCanaries(t, f)
 	if now := pids(t, f, 0); !slices.Equal(now, first) {
 		t.Errorf("group 0 was processes %v, and is %v", first, now)
@@ -161,6 +163,32 @@ func TestResizeRefusesBeforeAnythingIsFrozen(t *testing.T) {
 		t.Errorf("the folder has %+v, %v", ledger, err)
 	}
 	wantText(t, f.MustRun("move", "--hash-slots", "16000-16001", "--to", "0"), "Done") // a source need only serve
+}
+
+func TestAResizeThatWaitedForAnotherDoesNotUndoIt(t *testing.T) {
+	t.Parallel()
+	f := rigtest.New(t, rig.Options{Groups: 2})
+	record, err := f.Config.Moves()
+	must(t, err)
+	record.Goal = 2
+	must(t, f.Config.RecordMoves(record))
+	unlock, err := f.Config.Lock(t.Context(), "resize --groups 2")
+	must(t, err)
+
+	second := startDaemon(t, f, "resize", "--dir", f.Config.Dir, "--groups", "1")
+	f.Await("the second waits for the lock, or has given up", func() error {
+		if !f.Config.LockIsWanted() && second.await("") == "" {
+			return errors.New("not yet")
+		}
+		return nil
+	})
+	record.Goal = 0
+	must(t, f.Config.RecordMoves(record))
+	unlock()
+	if second.Wait() == nil {
+		t.Error("the second resize succeeded")
+	}
+	wantText(t, second.await(""), "muster: another command")
 }
 
 func TestAStaleFolderCanNeitherMoveNorRecover(t *testing.T) {

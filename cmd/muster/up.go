@@ -150,8 +150,12 @@ func (c *upCmd) choose(f *fleet.Config) ([]fleet.Voter, error) {
 		return voters, nil
 	}
 	voters = slices.DeleteFunc(voters, func(v fleet.Voter) bool { return fleet.HostOf(f.Addr(v.Group, v.Slot)) != c.Host })
-	if len(voters) == 0 {
-		return nil, fmt.Errorf("say which of the hosts in %s/fleet.toml this is, as in --host %s", f.Dir, fleet.HostOf(f.Addr(0, 0)))
+	switch example := fleet.HostOf(f.Addr(0, 0)); {
+	case c.Host == "":
+		return nil, fmt.Errorf("say which of the hosts in %s/fleet.toml this is, as in --host %s", f.Dir, example)
+	case len(voters) == 0:
+		return nil, fmt.Errorf("%s/fleet.toml puts no voter in service on %s. Write the name as that file does, as in --host %s; or, if a resize is adding this host, copy the new files here",
+			f.Dir, c.Host, example)
 	}
 	return voters, nil
 }

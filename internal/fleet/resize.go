@@ -1,9 +1,11 @@
 package fleet
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 )
 
 // Hosts returns the hosts of the groups in service. They are in the order of their first
@@ -18,6 +20,25 @@ func (c *Config) Hosts() (hosts []Host) {
 		}
 	}
 	return hosts
+}
+
+// NewHosts is ParseHosts for the hosts of groups that are to be added. One that
+// the fleet knows already keeps its zone, unless it is written with another.
+func (c *Config) NewHosts(specs []string) ([]Host, error) {
+	specs = slices.Clone(specs)
+	for i, spec := range specs {
+		name, zone, _ := strings.Cut(spec, "@")
+		switch zone = cmp.Or(zone, c.ZoneOf(name)); {
+		case !isHost(name): // ParseHosts says why
+		case c.Local() && !IsLoopback(name):
+			return nil, fmt.Errorf("this fleet is on loopback, where voters on %s could not reach it: to move to other hosts, restore a backup into a new fleet there", name)
+		case zone != "":
+			specs[i] = name + "@" + zone
+		case len(c.Zones) > 0:
+			return nil, fmt.Errorf("this fleet has zones, so %s needs one: write it as %[1]s@ZONE", name)
+		}
+	}
+	return ParseHosts(specs)
 }
 
 // BasePort returns the lowest port of any voter.

@@ -19,6 +19,22 @@ func resized(t *testing.T, c *Config, groups int) *Config {
 	return must(Load(c.Dir))
 }
 
+func TestHostsForNewGroups(t *testing.T) {
+	c := must(Options{Groups: 1, Hosts: must(ParseHosts([]string{"a@east", "b@east", "c@west", "d@west", "e@north"}))}.Draft(""))
+	if got := must(c.NewHosts([]string{"a", "f@north", "c"})); !slices.Equal(got, []Host{{"a", "east"}, {"f", "north"}, {"c", "west"}}) {
+		t.Errorf("got %v", got)
+	}
+	_, err := c.NewHosts([]string{"a", "f"})
+	wantError(t, err, "write it as f@ZONE")
+	_, err = c.NewHosts([]string{"a:7000"})
+	wantError(t, err, "is not a host")
+
+	local := must(Options{Groups: 1}.Draft(""))
+	must(local.NewHosts([]string{"127.0.0.2", "localhost"}))
+	_, err = local.NewHosts([]string{"127.0.0.2", "db1"})
+	wantError(t, err, "on loopback")
+}
+
 func TestNewGroupsArePlacedAsInitWouldHave(t *testing.T) {
 	var hosts []Host
 	for i := range 21 {
