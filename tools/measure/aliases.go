@@ -14,6 +14,7 @@ type aliasesCmd struct {
 	Sessions float64       `name:"with-aliases" default:"100" help:"Sessions with aliases that begin each second."`
 	Duration time.Duration `default:"10s"`
 	Urgent   bool          `help:"Make the calls with aliases through urgent clients."`
+	Busy     bool          `help:"Make the look-ups through the client that carries the other load, and so sets the pace."`
 	bench.Load
 }
 
@@ -22,6 +23,9 @@ func (c *aliasesCmd) Run(l *lab) error {
 	writer, reader := l.dial(c.Urgent), l.dial(c.Urgent)
 	defer writer.Close()
 	defer reader.Close()
+	if c.Busy {
+		reader = l.target.Client()
+	}
 	l.during(b, func() {
 		times, err := aliases.Run(l.Ctx, writer, reader, c.Sessions, c.Duration)
 		l.Must(err)

@@ -64,6 +64,9 @@ func Dial(ctx context.Context, config *fleet.Config, load bench.Load) (_ *Fleet,
 // Options returns what its clients were dialled with.
 func (f *Fleet) Options() client.Options { return f.options }
 
+// Client returns the client that carries the load, or the first of them.
+func (f *Fleet) Client() *client.Client { return f.clients[0] }
+
 // Close closes the clients.
 func (f *Fleet) Close() {
 	for _, c := range f.clients {
