@@ -19,9 +19,14 @@ func (s *Store[T]) Lookup(ctx context.Context, alias string) (Session[T], error)
 	var key string
 	var err error
 	guessed, resolved := c.guesses.await(alias), make(chan struct{})
+	resolve := newCall([]any{"ALIAS.GET", alias})
+	resolve.early = len(guessed) == 0
 	go func() {
 		defer close(resolved)
-		key, _, err = c.reservation(ctx, speculative, alias)
+		defer resolve.recycle()
+		var reply []byte
+		reply, err = c.perform(ctx, speculative, resolve)
+		key = fieldsOf(reply, &err).text()
 	}()
 	// No two sessions carry one alias, so finding it on a guessed one settles the
 	// matter. The alias is resolved meanwhile, so that a wrong guess costs no time.

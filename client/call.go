@@ -19,6 +19,8 @@ type call struct {
 	// expires is when the call may no longer be sent, since its ID could be
 	// forgotten before the attempt arrives. It is a reading of clock.
 	expires time.Duration
+	// early lets it leave ahead of its batch: see pace.go.
+	early bool
 	// redirects counts those to another group.
 	redirects int
 

@@ -55,9 +55,9 @@ func (c *conn) write() {
 	var batch []byte
 	timer := time.NewTimer(0)
 	for {
-		c.awaitBatch(timer)
+		onlyEarly := c.awaitBatch(timer)
 		var inUse, more bool
-		if batch, inUse, more = c.nextBatch(batch[:0]); !inUse {
+		if batch, inUse, more = c.nextBatch(batch[:0], onlyEarly); !inUse {
 			return
 		}
 		if len(batch) > 0 {
@@ -78,7 +78,7 @@ func (c *conn) write() {
 }
 
 // nextBatch moves calls from the queue into flight, and appends their commands to batch.
-func (c *conn) nextBatch(batch []byte) (_ []byte, inUse, more bool) {
+func (c *conn) nextBatch(batch []byte, onlyEarly bool) (_ []byte, inUse, more bool) {
 	g := c.group
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -86,11 +86,15 @@ func (c *conn) nextBatch(batch []byte) (_ []byte, inUse, more bool) {
 		return batch, false, false
 	}
 	now, before := clock(), c.inFlight.len
-	for g.queue.len > 0 && c.inFlight.len < maxInFlight {
+	for next := g.queue.first; next != nil && c.inFlight.len < maxInFlight; {
 		if len(batch) >= maxWrite {
 			return batch, true, true
 		}
-		call := g.queue.remove(g.queue.first)
+		call := next
+		if next = call.next; onlyEarly && !call.early {
+			continue
+		}
+		g.queue.remove(call)
 		if call.expires = min(call.expires, call.began+c.patience); now >= call.expires {
 			call.finish(nil, errNoAnswer)
 			continue
@@ -102,6 +106,9 @@ func (c *conn) nextBatch(batch []byte) (_ []byte, inUse, more bool) {
 		call.sent = true
 		c.inFlight.push(call)
 		batch = call.appendTo(batch)
+	}
+	if onlyEarly {
+		return batch, true, g.queue.len > 0
 	}
 	return c.endBatch(batch, c.inFlight.len-before, now), true, false
 }

@@ -75,9 +75,10 @@ func (g *group) send(ctx context.Context, c *call) (reply []byte, sent bool, err
 	}
 	c.sent = false
 	g.queue.push(c)
-	first := g.queue.len == 1 || g.queue.len == pace.FullRound
+	first := g.queue.len == 1 || g.queue.len == pace.FullRound || c.early
 	if g.conn != nil {
 		g.conn.noteArrival(c.began)
+		g.conn.pacing.early = g.conn.pacing.early || c.early
 	}
 	g.mu.Unlock()
 	if first {

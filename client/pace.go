@@ -9,6 +9,9 @@ import (
 // A leader holds requests for a few milliseconds, so that one round serves many. If most of a
 // group's calls are this client's, the leader lets it do that waiting, and begins a round as soon
 // as each batch arrives. A call then takes no longer, and far fewer packets are sent.
+//
+// The first step of a look-up leaves early and alone, and begins no round. The leader's guess
+// is then back in time for the second step to go in the next batch.
 
 // A connection asks about that once it has carried askAfterCalls, and at most each askEvery.
 const askAfterCalls, askEvery = 32, 200 * time.Millisecond
@@ -17,6 +20,7 @@ const askAfterCalls, askEvery = 32, 200 * time.Millisecond
 type pacing struct {
 	interval time.Duration // the leader's last answer; 0 sends each call at once
 	pacer    pace.Pacer
+	early    bool // the queue may hold an early call
 
 	// question stands for CLIENT PACE among the calls in flight. Nobody waits for it.
 	question call
@@ -33,15 +37,16 @@ func (c *conn) noteArrival(now time.Duration) {
 	}
 }
 
-// awaitBatch returns when the next batch is due, or the group has stopped using c.
-func (c *conn) awaitBatch(timer *time.Timer) {
+// awaitBatch returns when the next batch is due, or the group has stopped using c, or there are early calls.
+func (c *conn) awaitBatch(timer *time.Timer) (onlyEarly bool) {
 	for g := c.group; ; {
 		g.mu.Lock()
 		wait := c.pacing.pacer.Next(g.queue.len) - clock()
-		due := wait <= 0 || g.conn != c
+		due, early := wait <= 0 || g.conn != c, c.pacing.early
+		c.pacing.early = false
 		g.mu.Unlock()
-		if due {
-			return
+		if due || early {
+			return !due
 		}
 		timer.Reset(wait)
 		select {

@@ -17,3 +17,20 @@ func TestLateTimersDoNotLengthenTheIntervalBetweenBatches(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEarlyCallLeavesAloneAndTheOthersKeepTheirPace(t *testing.T) {
+	g := newGroup(&Client{}, 0, []string{"voter"})
+	c := &conn{group: g, patience: time.Hour, pacing: pacing{interval: time.Hour, early: true}}
+	g.conn = c
+	c.pacing.sent(clock())
+	due := c.pacing.pacer.Next(1)
+	waiting, early := newCall([]any{"SESSION.GET", "key"}), newCall([]any{"ALIAS.GET", "alias"})
+	waiting.expires, early.expires, early.early = time.Hour, time.Hour, true
+	g.queue.push(waiting)
+	g.queue.push(early)
+
+	batch, _, more := c.nextBatch(nil, c.awaitBatch(time.NewTimer(0)))
+	if string(batch) != string(early.appendTo(nil)) || g.queue.first != waiting || !more || c.pacing.pacer.Next(1) != due {
+		t.Errorf("it sent %q and left %d calls; more is %v", batch, g.queue.len, more)
+	}
+}

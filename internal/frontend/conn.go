@@ -197,7 +197,7 @@ func (c *Conn) submit() {
 	}
 	_, b.request.Withdrawn = c.service.refused[c]
 	b.request.Heavy = b.weight >= heavyWeight
-	b.request.Gathered, b.request.Urgent = c.pacing.gathers, c.urgent
+	b.request.Gathered, b.request.Urgent = c.pacing.gathers && !b.seeksGuesses(), c.urgent
 	c.pacing.operations += b.request.Len()
 	c.service.operations += b.request.Len()
 	b.submitted = c.service.cfg.Backend.Now()

@@ -1,6 +1,10 @@
 package frontend
 
-import "example.com/muster/internal/session"
+import (
+	"slices"
+
+	"example.com/muster/internal/session"
+)
 
 // A call that uses aliases takes two steps, and each waits for a paced round. A connection can ask for two ways to shorten that.
 //
@@ -22,6 +26,11 @@ func (c *Conn) guess(op *session.Op) {
 		e.Bulk(op.Key)
 		e.Bulk(key)
 	}
+}
+
+// seeksGuesses reports whether a burst has only the commands that a client sends ahead of its batch.
+func (b *burst) seeksGuesses() bool {
+	return b.conn.wantsGuesses && !slices.ContainsFunc(b.pending, func(a pending) bool { return a.command.Kind != session.Resolve })
 }
 
 func (c *Conn) makeUrgent() {
