@@ -98,7 +98,7 @@ func (o *Writer) extend(open logFile, r Record) error {
 	if err := o.out.addRecord(r); err != nil {
 		return err
 	}
-	if err := o.out.zeroAhead(trialAhead(o.dir.AheadBytes)); err != nil {
+	if err := o.out.zeroAhead(o.dir.AheadBytes); err != nil {
 		return err
 	}
 	if err := o.out.sync(); err != nil {
