@@ -33,6 +33,11 @@ func TestARunningConsumerMissesNothingInAMassExpiry(t *testing.T) {
 	if err := c.Subscribe(ctx, "billing"); err != nil {
 		t.Fatal(err)
 	}
+	// They are written first, since that could outlast the minute for which a silent consumer counts as running.
+	fences := make([]int64, n)
+	for i := range fences {
+		fences[i] = must(store.Create(ctx, fmt.Sprint(i), "smf", value)).Fence
+	}
 	running, allExpired, done := make(chan struct{}), make(chan struct{}), errors.New("done")
 	ended, seen := make(chan error, 1), map[string]bool{}
 	go func() {
@@ -47,8 +52,8 @@ func TestARunningConsumerMissesNothingInAMassExpiry(t *testing.T) {
 			return nil
 		}})
 	}()
-	for i := range n {
-		must(store.Create(ctx, fmt.Sprint(i), "smf", value, client.TTL(time.Millisecond)))
+	for i, fence := range fences {
+		must(store.Touch(ctx, fmt.Sprint(i), fence, time.Millisecond))
 		<-running
 	}
 	close(allExpired)
