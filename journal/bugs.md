@@ -176,3 +176,4 @@ Each has a regression test.
 - Of two resizes begun at once, the second waited five seconds for the lock, and so undid the first with no error if that was quick. Found by following the documents; `muster.TestAResizeThatWaitedForAnotherDoesNotUndoIt`.
 - The manifests gave every voter 8 GiB of disk, whatever `max_store_mib` was, which is too little even for the default. Found by following the documents; `kube.TestAVolumeHoldsAFullStoreAndItsLog`.
 - With a wrong password, `muster status` said that no group was serving. Found by following the documents; `admin.TestAWrongPasswordIsNotCalledAnOutage`.
+- If each new leader was silent for over 450 ms while it worked through the calls that clients had sent again, elections went on until those calls gave up: about 150 in 90 s, in two groups. Found by `client.TestConcurrentCallsEachGetTheirOwnReply` under the race detector on crowded cores; `sim.TestLeadershipSettlesIfEveryLeaderStalls`.

@@ -83,6 +83,28 @@ func TestALeaderWhoseLoadComesAndGoesIsNotReplaced(t *testing.T) {
 	})
 }
 
+// In an overload the trouble goes with the leadership: each new leader is sent the whole backlog.
+func TestLeadershipSettlesIfEveryLeaderStalls(t *testing.T) {
+	scenario(t, func(w *World) {
+		a, b, c, d, e := serving(w)
+		w.Idle(time.Hour)
+		before := elections(w)
+		for range 30 {
+			w.Await("there is a leader", func() bool { return w.Leader() != nil })
+			writeSteadily(w, 100*ms, a, b, c, d, e)
+			w.Run(100 * ms)
+			stall(w, 700*ms, w.Leader())
+			w.Run(10 * ms)
+		}
+w.Require("most stalls cause no election", elections(w)-before < 15)
+
+		w.Run(30 * second)
+		writeSteadily(w, 2*second, a, b, c, d, e)
+		w.Run(second)
+		w.Require("the wait shrinks again", failoverTime(w, a, b, c, d, e) < w.Timing.Election)
+	})
+}
+
 // stall keeps processes from running for a while, as a crowded machine does.
 func stall(w *World, d time.Duration, ps ...*Process) {
 	for _, p := range ps {

@@ -25,6 +25,7 @@ type election struct {
 	// turn is this node's turn to campaign if the leader has said that it is busy, and otherwise 0.
 	turn     int
 	detector flow.FailureDetector
+	churn    flow.Churn
 	// A busy leader that is starved asks for an allowance. grace is added if this node wakes late in a silence.
 	allowance, grace time.Duration
 
@@ -49,10 +50,11 @@ func newElection(n *node, c *coordinator) *election {
 
 // timeout is how long the leader may be silent before this node supports an election.
 func (e *election) timeout() time.Duration {
+	least := e.churn.Timeout(&e.flow, e.coordinator.leaderAt)
 	if e.turn > 0 {
-		return max(e.detector.Timeout(&e.flow, e.coordinator.leaderAt), e.timing.BusyElection+e.allowance) + e.grace
+		return max(least, e.detector.Timeout(&e.flow, e.coordinator.leaderAt), e.timing.BusyElection+e.allowance) + e.grace
 	}
-	return e.silenceLimit()
+	return max(least, e.silenceLimit())
 }
 
 // silenceLimit is how long the leader may be silent before this node takes part in a roll
@@ -75,6 +77,7 @@ func (e *election) lead() {
 	if e.turn > 0 {
 		e.detector.Observe(&e.flow, e.now, e.now-e.coordinator.leaderAt)
 	}
+	e.churn.Heard(&e.flow, e.now, e.now-e.coordinator.leaderAt)
 	e.campaigns, e.terms, e.turn = 0, 0, 0
 	e.coordinator.sawLeader(e.silenceLimit())
 }
@@ -169,6 +172,7 @@ func (e *election) follow(mayCampaign bool) {
 	}
 	if e.leaderID != raft.None && e.due(leaderAt+e.timeout()) {
 		must(e.raft.ForgetLeader()) // or it would ignore every candidate
+		e.churn.Lost(&e.flow, e.now, e.timeout(), e.term)
 	}
 	if e.term != e.lastTerm {
 		e.allowForSlowVotes()

@@ -23,6 +23,9 @@ var failoverMutants = []mutant{
 	{"a starved leader's allowance never shrinks", "TestAStarvedLeaderIsGivenLongerUntilItRunsOnTime", []edit{
 		{"voter/flow/starvation.go", "float64(s.at-now)", "0"},
 	}},
+	{"a wait that never grows beyond the election timeout", "TestLeadershipSettlesIfEveryLeaderStalls", []edit{
+		{"voter/flow/churn.go", "c.losses <= quickLosses ||", "true ||"},
+	}},
 	{"a starved follower counts the time in which it did not run", "TestAStallOfTheWholeMachineCausesNoElection", []edit{
 		{"voter/election.go", "		e.allowForOwnStall()\n", ""},
 	}},
