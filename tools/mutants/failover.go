@@ -10,6 +10,7 @@ var failoverMutants = []mutant{
 	}},
 	{"a wait for the leader that is shorter than a heartbeat", "TestALeaderWhoseLoadComesAndGoesIsNotReplaced", []edit{
 		{"voter/flow/failure.go", "max(2*d.recent(cfg, now), cfg.BusyElection)", "cfg.BusyElection / 4"},
+		{"voter/election.go", "e.timing.BusyElection+e.allowance", "0"},
 	}},
 	{"a wait for the leader that never grows", "TestABusyLeaderIsReplacedSoonAndLessSoonEachTime", []edit{
 		{"voter/flow/failure.go", "2*d.recent(cfg, now)", "0"},
