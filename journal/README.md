@@ -70,6 +70,7 @@ One file for each key decision: the problem, the options with their numbers, the
 | [harnesses](harnesses.md) | which launchers and fault injectors were merged, and which stay apart |
 | [shipped](shipped.md) | running the image and the systemd unit with no registry, and what that found |
 | [changed-tests](changed-tests.md) | a review of every test that was changed along with its code, and which had been eased |
+| [crowded-tests](crowded-tests.md) | tests that failed on a crowded machine, how they were found, and elections that did not end |
 | [bugs](bugs.md) | a line for every bug found, with its regression test |
 | [first-use](first-use.md) | what confused a new user, and what changed |
 

@@ -96,7 +96,7 @@ func TestLeadershipSettlesIfEveryLeaderStalls(t *testing.T) {
 			stall(w, 700*ms, w.Leader())
 			w.Run(10 * ms)
 		}
-w.Require("most stalls cause no election", elections(w)-before < 15)
+		w.Require("most stalls cause no election", elections(w)-before < 15)
 
 		w.Run(30 * second)
 		writeSteadily(w, 2*second, a, b, c, d, e)

@@ -1,0 +1,52 @@
+# Tests that a crowded machine broke
+
+CI failed once in `client.TestSlowWriterLosesItsAlias`, under the race detector. The test held back one attempt at a write while a rival took
+its alias. But the client repeats a call after 500 ms of silence, and the second attempt went through. Six runs on one core beside twelve
+busy loops did not show it. Delaying the rival by 700 ms gave the same panic at once. The test now holds every attempt, and passes with a delay of 2.7 s.
+
+## Finding the others
+
+Running the tests again and again on few cores found little, and slowly. Injecting the trouble found more. These were temporary changes, and are not in the tree.
+
+| trouble | what failed |
+|---|---|
+| Each leader hands over or sleeps for 400 ms, on average every 3, 1.5 or 0.7 s | the comparison with Redis, which used one voter throughout; the sweeper's speed test, whose pipeline met `MOVED`; a test that waited for the preferred voter to lead; the three under "What is left" |
+| Every sync on the machine stalls for 2 s out of 8 | the comparison with Redis; rueidis in a resize |
+| The tests and the operator's commands, but not the voters, freeze for up to 1.5 s every few seconds | nothing |
+| The race detector, with four packages of fleets on eight cores (a load average of about 300) | two tests of the client, one of which had found a bug |
+
+## What changed
+
+- **A step that needs one leader** runs in `rig.Fleet.WithLeader`. It is run again only if it fails and the status shows that its leader was deposed meanwhile.
+- **No test waits for the preferred voter to lead**, since a voter that has been found slow is passed over for three minutes. `PromotePreferred` restarts the other leader instead.
+- **The client's scripts** hold every attempt, and end a context between attempts. A timeout could end it in flight, and the outcome is then rightly unknown.
+- **CI runs two packages of fleets at a time**, and none of them beside the simulator. Each already starts a dozen fleets or more at once.
+
+## The bug: elections that did not end
+
+`TestConcurrentCallsEachGetTheirOwnReply` makes 10,000 calls at once. On starved cores the leader was silent for longer than 450 ms while it worked through
+them, and was deposed. The client sent the calls to the next leader, which fared the same. After about 150 elections in 90 s, 144 calls gave up.
+A follower's wait grew with each election, but only up to 450 ms. It now goes on doubling, up to 3.6 s, once three leaders in a row have been lost like that (`flow.Churn`).
+
+The test was run alone, under the race detector, on two cores beside 24 busy loops. Both builds ran at the same time on different cores, which were swapped halfway.
+
+| | runs | seconds | elections, with the two at the start |
+|---|---|---|---|
+| before | 4 | 37, 42, 80, 80 | 19, 25, 67, 77 |
+| after | 7 | 28 to 37 | 8 to 14 |
+
+The cost is that a fourth leader which really freezes, within seconds of three others, is replaced after 900 ms or more. One whose connections close is still replaced at once.
+
+## Mutants that survived
+
+Four mutants had become harmless through changes to the code, and each would have failed CI. Three no longer made the fault that they name, and were brought up to date.
+In the fourth's scenario a restart no longer had to wait, so it now starts on an earlier copy of its directory. `go test` checks only that a mutant still applies, so run them after changing the voter.
+
+## What is left
+
+- `TestStockClientsSeeOnlyRedirectsInAResize` can fail with rueidis if leadership goes to another voter and comes back. The first voter then closes a connection that it had redirected,
+  as docs/commands.md says, and rueidis reports that at its next write. It was seen only with injected trouble.
+- The server's test of sweeping needs one leader for about three seconds, in one of three tries. It failed in every run with injected handovers, and in no other.
+- The Python snippet of docs/commands.md met `CLUSTERDOWN` once, with a handover every 0.7 s.
+- `TestAFloodOfHandshakesIsTurnedAwayAndAProbeIsNot` ends only once it has made more than 50 handshakes a second for a while. Under the race detector, beside ten busy loops on two cores, it took 142 s.
+- With two cores to itself, `test` took 281 s and `test/drills` 330 s, using 1.5 and 1.7 cores. Only a lighter load would make them much shorter, so they are as they were.
