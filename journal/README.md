@@ -58,7 +58,9 @@ One file for each key decision: the problem, the options with their numbers, the
 | [scale-one-machine](scale-one-machine.md) | 2,000 voters on one machine, and a collapse |
 | [scale](scale.md) | the whole fleet on a hundred machines, and why it missed 15 ms |
 | [scale-first-release](scale-first-release.md) | the first release's runs on several machines, and with 2,000 voters on one |
-| [scale-faults](scale-faults.md) | drains, lost zones and slow machines on a tenth of the fleet, and why they still break 15 ms |
+| [scale-faults](scale-faults.md) | drains, lost zones and slow machines on a tenth of the fleet, and why they broke 15 ms |
+| [client-batches](client-batches.md) | what a machine pays for a round, one packet each way for each, and a dozen things that gained nothing |
+| [scale-slack](scale-slack.md) | the same faults with that slack, and catching up from the log |
 
 | finding what is wrong | |
 |---|---|

@@ -2,6 +2,7 @@
 
 **The target was missed.** A group at 2,125 operations a second was to need at most 70% of `47451f2`'s CPU, with p99 no worse. At the same pace it has
 about 15% fewer wake-ups, but 92 to 102% of the CPU. Only fewer rounds save much more, and they cost latency, so that is a setting: `round_interval_ms`.
+[client-batches.md](client-batches.md) goes on from this page.
 
     go run ./tools/measure --secure costs --duration 12s
 
