@@ -173,7 +173,8 @@ Each has a regression test.
 - A survey judged marks by the best log of any process that answered. If that process was not the one chosen for its slot, an automatic roll call went ahead without its log, and lost marked entries. It needed more than two unsound slots. Found by `sim.TestRandomMoves`; `evidence.TestAMarkIsNotCoveredByALogThatTheRollCallWouldLeaveOut`.
 - In a fleet whose hash slots had never moved, a voter judged positions for every hash slot, not only its group's. So if an address came to lead to another group's voter, the Go client reported `ErrMaybeLost` though nothing was lost, and forgot the positions that it had. Found by review; `client.TestAVoterOfAnotherGroupReportsNoLoss`.
 - `muster resize --hosts` refused a list of the fleet's own hosts and one new `HOST@ZONE`, and accepted remote hosts for a fleet on loopback, which they can never reach. Found by following the documents; `fleet.TestHostsForNewGroups`.
-- Of two resizes begun at once, the second waited five seconds for the lock, and so undid the first with no error if that was quick. Found by following the documents; `muster.TestAResizeThatWaitedForAnotherDoesNotUndoIt`.
+- Of two resizes begun at once, the second waited five seconds for the lock, and so undid the first with no error if that was quick. Found by following the documents; `main.TestAResizeThatWaitedForAnotherDoesNotUndoIt`.
 - The manifests gave every voter 8 GiB of disk, whatever `max_store_mib` was, which is too little even for the default. Found by following the documents; `kube.TestAVolumeHoldsAFullStoreAndItsLog`.
 - With a wrong password, `muster status` said that no group was serving. Found by following the documents; `admin.TestAWrongPasswordIsNotCalledAnOutage`.
 - If each new leader was silent for over 450 ms while it worked through the calls that clients had sent again, elections went on until those calls gave up: about 150 in 90 s, in two groups. Found by `client.TestConcurrentCallsEachGetTheirOwnReply` under the race detector on crowded cores; `sim.TestLeadershipSettlesIfEveryLeaderStalls`.
+- One connection that pipelined `AUTH` or `COMMAND` took 4 ms of every turn. After about four seconds the leader judged itself slow and handed over, and the next did the same. The fuzzer's attacks are too short to show that. Found by attacks of ten seconds, four of four; `frontend.TestOneConnectionCannotMakeALeadersRoundsSlow`.

@@ -22,9 +22,11 @@ const (
 	// inFlightBudget bounds the weight of all that the voter has. A fifth of it is
 	// about 3,000 commands on sessions of 1 KiB, 2 MiB of writes, or 16 MiB of replies.
 	inFlightBudget = 80 << 20
-	// turnBudget lets one connection have about 4 ms of a turn.
-	turnBudget  = 20 << 20
-	shareOfFree = 4
+	// turnBudget lets one connection run for about 1 ms of a turn, at weightPerNanosecond. A round
+	// takes two turns. If that came to Timing.Slow, the leader would seem slow, and hand over.
+	turnBudget          = 20 << 20
+	weightPerNanosecond = 4
+	shareOfFree         = 4
 	// heavyWeight is well above a burst of ordinary commands. See voter.Request.Heavy.
 	heavyWeight = 2 * burstWeight
 )
@@ -33,7 +35,7 @@ const (
 // now, so its time can be measured. The estimate covers what is still to come, such
 // as sending the reply.
 func localWeight(took time.Duration, inputBytes, replyBytes int) int {
-	return max(int(took.Nanoseconds()), 128+2*inputBytes+4*replyBytes)
+	return max(weightPerNanosecond*int(took.Nanoseconds()), 128+2*inputBytes+4*replyBytes)
 }
 
 // shedWeight is for a command that got a constant reply without being parsed.

@@ -5,8 +5,10 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"example.com/muster/internal/session"
+	"example.com/muster/internal/voter"
 )
 
 // Each of these commands is a few bytes long, and copies a megabyte.
@@ -97,6 +99,25 @@ func TestCommandsThatNeedNoVoterAreSpreadOverTurns(t *testing.T) {
 		if w.serve(b); len(w.in) == left {
 			t.Errorf("%q: later turns took nothing", command)
 		}
+	}
+}
+
+// ticking is a backend on whose clock every command takes 10 µs.
+type ticking struct{ clocked }
+
+func (c *ticking) Now() time.Duration {
+	c.now += 10 * time.Microsecond
+	return c.now
+}
+
+// A round takes two turns, and a leader whose rounds are slow hands over.
+func TestOneConnectionCannotMakeALeadersRoundsSlow(t *testing.T) {
+	s, b := newService(1, Config{})
+	clock := &ticking{clocked{backend: b}}
+	s.cfg.Backend = clock
+	w := dial(s)
+	if w.send(bytes.Repeat(frame("AUTH", "password"), 10_000)); !w.paused || 4*clock.now > voter.DefaultTiming().Slow {
+		t.Errorf("paused is %v, after %v of one turn", w.paused, clock.now)
 	}
 }
 
