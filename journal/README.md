@@ -47,6 +47,7 @@ One file for each key decision: the problem, the options with their numbers, the
 | [slow-paths](slow-paths.md) | restarts, calls of two steps, and the window for IDs |
 | [failover](failover.md) | why `replace` stalled, how a voter catches up unnoticed, and memory during a bulk load |
 | [fast-failover](fast-failover.md) | replacing a frozen leader in 70 ms, and a slow one by measurement |
+| [starved-leaders](starved-leaders.md) | why starved machines held needless elections, the wait that grows with a leader's lateness, and what a deposed leader answers |
 | [stock-clients](stock-clients.md) | a failover as go-redis, redis-py, ioredis and node-redis see it |
 | [first-benchmarks](first-benchmarks.md) | the first release's figures on one machine, through the private driver |
 | [log-writes](log-writes.md) | how the log reaches the disk |

@@ -28,6 +28,8 @@ leader gives the first turns to the two followers that have the longest logs. Wi
 **The price** is that the wait doubles after such an election, and takes ten seconds to halve. Three freezes of one group a few seconds apart gave gaps of about
 85, 160 and 290 ms. That is deliberate: a group whose leaders keep stalling is on machines where another election will not help.
 
+On a starved machine that was not enough: see [starved-leaders.md](starved-leaders.md).
+
 ## What went wrong on the way
 
 - **The promise of a message every 36 ms looked needless**, since a mutant without it held no election. 9782f83 removed it. But then every pause in the load

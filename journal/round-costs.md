@@ -74,6 +74,7 @@ The pace also stretches when the leader is woken late. This is four groups on tw
 | the short time slice too | 362, 367, 360 | 96, 94, 117 | 3, 3, 4 |
 
 **Saturated, this build has a worse tail than `47451f2`,** and it changes leaders where that did not. [Fast failover](fast-failover.md) is the likely cause, but that was not shown.
+It turned out to cause the elections. With one driver for both builds, [the tail is not worse](starved-leaders.md#the-tail).
 
 ## Afterwards: the collector
 

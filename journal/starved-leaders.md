@@ -38,14 +38,16 @@ The other columns are for six groups on a two-core EPYC virtual machine that was
 | 130 ms for the first 850 ms of load, then 70 | 5 | 70 | none |
 | 140 ms at first, and 70 plus four times the worst lateness beyond 3 ms, halving in 2 s (e5c6cc9) | 0 | 90 | 6% |
 | the same, halving in 1 s (6810bce) | 0 | 82 | none; 1.5% with five groups |
-| **130 ms at first, and above 130 only while much time is being lost** (e90cb99) | 1 | 82 | none; 0.1% with five groups |
+| 130 ms at first, and above 130 only while much time is being lost (e90cb99) | 1 | 82 | none; 0.1% with five groups |
 
 The leader sends the allowance with each message, in five spare bits. The followers cannot work it out: they see only silences, and a stall of 25 ms hardly lengthens one.
 
 - **The first guess was wrong.** Earning the short wait for half a second did nothing, because the stalls came 580 to 850 ms after the load began.
   The 850 ms is fitted to those seven stalls.
-- **The kernel's pressure figure was not used.** It averages over ten seconds, and was already 17% with two groups on a machine that was mostly idle.
-- **The replay was too kind to 6810bce.** Real freezes on a busy machine took up to 226 ms (below), so e90cb99 added the last condition.
+- **The kernel's pressure figure was not used.** It averages over ten seconds, and was already 17% with only two groups on two cores.
+- **The replay was too kind to 6810bce.** Real freezes on a busy machine took up to 241 ms (below), so e90cb99 added the last condition.
+- **It was too kind to e90cb99 too,** which brought back elections in the first burst. **The final rule is that of 6810bce for a leader's first three seconds of load, and that of e90cb99 afterwards.**
+  In ten short runs each, in turn, with six groups on two cores of a busy Xeon, 6810bce held 6 needless elections, e90cb99 held 10, and the final rule 6.
 - **A follower that wakes late** waits up to 36 ms more, for the case that a whole machine stalled. Only the simulator has shown that to help.
 
 ## Two gaps of half a second
@@ -78,7 +80,23 @@ Turning off the Go client's search for a new leader did not help either. What re
 
 ## The result
 
-RESULT
+Through the Go client on an idle EPYC, in two paired benchmarks. Other changes landed between these commits. The final rule came after both, and was not timed there.
+
+    taskset -c 2-9   measure --secure gap stop --rate 2125 --trials 2 --duration 44s --sessions 5000
+    taskset -c 12,13 measure --secure --fleet 4 gap stop --rate 8500 --trials 2 --duration 44s --sessions 5000
+    taskset -c 16,17 measure --secure --fleet 4 costs --duration 15s --connections 20 --sessions 5000    # and --fleet 6
+
+| | 09afd13 | 6810bce | 6810bce again | e90cb99 |
+|---|---|---|---|---|
+| a frozen leader with cores to spare: gap, ms | 84 to 88 | 83 to 96 | 84 to 101 | 84 to 98 |
+| the same with four groups on two cores, 45 to 75% busy | 100 to 194 | 128 to 226 | 140 to 241 | 140 to 176 |
+| four groups and twenty clients: needless elections | 1, 0, 0, 0 | 0, 0, 0, 0 | 0, 0, 0 | 1, 2, 2 |
+| and write p99, ms | 85, 35, 50, 42 | 43, 38, 52, 40 | 170, 59, 54 | 49, 36, 41 |
+| six groups: needless elections | 0, 1, 0, 3 | 1, 0, 0, 0 | 1, 0, 0 | 0, 1, 1 |
+| and write p99, ms | 332, 100, 180, 84 | 130, 124, 114, 106 | 255, 231, 277 | 72, 99, 96 |
+
+The second benchmark's runs were a little shorter (36 and 13 s). So the price is about 40 ms on a failover when the machine is busy.
+On the Xeon, ten runs of six groups held 16 needless elections at 09afd13, and 2 at 068aeda. `TestStockClientsSeeOnlyRedirectsInAResize` passed 24 times of 24 on two cores at 6810bce.
 
 **Needless elections are rarer, not gone.** With six groups on two cores, a burst of load can leave a group with no word from its leader for 300 to 800 ms, and 47451f2 holds those elections too.
 A stock client then sees a redirect. If leadership later returns, the old leader closes the connections that it redirected, which rueidis notices only at its next command.

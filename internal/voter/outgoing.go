@@ -35,17 +35,20 @@ func (l *leader) sendWithTurn(m *pb.Message, turn int) {
 	l.sendRaft(body)
 }
 
-// untriedBeats is how many heartbeats a leader needs under load to learn whether it is starved.
-const untriedBeats = 17
+// A leader needs untriedBeats under load to learn whether it is starved, and burstBeats to know that the load is no mere burst.
+const untriedBeats, burstBeats = 17, 60
 
 // allowance is how much longer than Timing.BusyElection the followers should wait for this
-// leader. Load often begins with a burst, so at first it is taken to be mildly starved.
+// leader. Load often begins with a burst, so a newly busy leader earns the short wait in two steps.
 func (l *leader) allowance() time.Duration {
-	allowance := l.starvation.Allowance(l.now)
-	if l.now < l.busySince+untriedBeats*l.timing.Heartbeat {
-		return max(allowance, flow.MildAllowance)
+	worst, lasting := l.starvation.Allowance(l.now)
+	switch beats := (l.now - l.busySince) / l.timing.Heartbeat; {
+	case beats < untriedBeats:
+		return max(worst, l.timing.BusyElection)
+	case beats < burstBeats:
+		return worst
 	}
-	return allowance
+	return lasting
 }
 
 // dispatch sends whatever should be queued no longer.

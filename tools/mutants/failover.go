@@ -16,7 +16,7 @@ var failoverMutants = []mutant{
 		{"voter/flow/failure.go", "2*d.recent(cfg, now)", "0"},
 	}},
 	{"a starved leader asks for no allowance", "TestAStarvedLeaderIsGivenLongerUntilItRunsOnTime", []edit{
-		{"voter/outgoing.go", "l.starvation.Allowance(l.now)", "time.Duration(0)"},
+		{"voter/outgoing.go", "body.Allowance = l.allowance()", ""},
 	}},
 	{"a newly busy leader is taken not to be starved", "TestALeaderIsGivenLongerWhenItsLoadBegins", []edit{
 		{"voter/leader.go", "l.busySince = l.now", "l.busySince = 0"},

@@ -9,8 +9,8 @@ import (
 // late its timers have fired. That warns of a long silence before there has been one.
 //
 // The estimate follows the worst recent lateness. But a busy machine has a bad moment
-// now and then too, and must still fail over within 200 ms. So the estimate exceeds
-// MildAllowance only while the process is losing much of its time.
+// now and then too, and must still fail over within 200 ms. So the lasting estimate
+// exceeds mildAllowance only while the process is losing much of its time.
 type Starvation struct {
 	// worst is the greatest Allowance, and lost the sum of all lateness. Both fade, and are as of the time at.
 	worst, lost, at time.Duration
@@ -22,8 +22,8 @@ const (
 	calmLateness, stallFactor   = 3 * time.Millisecond, 4
 	worstHalfLife, lostHalfLife = time.Second, 250 * time.Millisecond
 
-	// MildAllowance is the most that still lets a frozen leader be replaced within 200 ms.
-	MildAllowance = 60 * time.Millisecond
+	// mildAllowance is the most that still lets a frozen leader be replaced within 200 ms.
+	mildAllowance = 60 * time.Millisecond
 )
 
 // Allowance returns the stall to expect of a process whose timer was so late.
@@ -39,10 +39,10 @@ func (s *Starvation) Observe(cfg *Config, now, late time.Duration) {
 	}
 }
 
-// Allowance returns the stall to expect now.
-func (s *Starvation) Allowance(now time.Duration) time.Duration {
+// Allowance returns the stall to expect now, and as much of it as lasting starvation justifies.
+func (s *Starvation) Allowance(now time.Duration) (worst, lasting time.Duration) {
 	worst, lost := s.faded(now)
-	return min(worst, max(MildAllowance, 2*lost))
+	return worst, min(worst, max(mildAllowance, 2*lost))
 }
 
 func (s *Starvation) faded(now time.Duration) (worst, lost time.Duration) {

@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-func TestOnlyLastingStarvationEarnsMoreThanAMildAllowance(t *testing.T) {
+func TestOnlyLastingStarvationEarnsMoreThanAmildAllowance(t *testing.T) {
 	const ms = time.Millisecond
 	cfg := &Config{Election: 450 * ms, BusyElection: 70 * ms}
 	for name, c := range map[string]struct {
@@ -14,10 +14,10 @@ func TestOnlyLastingStarvationEarnsMoreThanAMildAllowance(t *testing.T) {
 		least, most time.Duration
 	}{
 		"punctual":                 {100, 3 * ms, 0, 0, 0},
-		"one bad moment":           {1, 30 * ms, 0, MildAllowance, MildAllowance},
+		"one bad moment":           {1, 30 * ms, 0, mildAllowance, mildAllowance},
 		"one stall after another":  {10, 30 * ms, 0, 100 * ms, 120 * ms},
-		"a second after the burst": {10, 100 * ms, time.Second, MildAllowance, MildAllowance},
-		"a long pause":             {3, time.Hour, 0, MildAllowance, 380 * ms},
+		"a second after the burst": {10, 100 * ms, time.Second, mildAllowance, mildAllowance},
+		"a long pause":             {3, time.Hour, 0, mildAllowance, 380 * ms},
 		"ten seconds after it":     {1, time.Hour, 10 * time.Second, 0, ms},
 	} {
 		var s Starvation
@@ -26,7 +26,7 @@ func TestOnlyLastingStarvationEarnsMoreThanAMildAllowance(t *testing.T) {
 			now += c.late
 			s.Observe(cfg, now, c.late)
 		}
-		if got := s.Allowance(now + c.after); got < c.least || got > c.most {
+		if _, got := s.Allowance(now + c.after); got < c.least || got > c.most {
 			t.Errorf("%s: the allowance is %v, want %v to %v", name, got, c.least, c.most)
 		}
 	}
