@@ -44,7 +44,7 @@ One file for each key decision: the problem, the options with their numbers, the
 | [event-loop](event-loop.md) | what a wake-up costs, and a voter that wakes one thread |
 | [rounds](rounds.md) | when a round begins, and why only two followers get it at once |
 | [round-costs](round-costs.md) | counting a round's wake-ups, packets and syncs, and what could be avoided |
-| [slow-paths](slow-paths.md) | restarts, calls of two steps, and the window for IDs |
+| [slow-paths](slow-paths.md) | restarts, dead learners, calls of two steps, large values, idle groups, and the window for IDs |
 | [failover](failover.md) | why `replace` stalled, how a voter catches up unnoticed, and memory during a bulk load |
 | [fast-failover](fast-failover.md) | replacing a frozen leader in 70 ms, and a slow one by measurement |
 | [starved-leaders](starved-leaders.md) | why starved machines held needless elections, the wait that grows with a leader's lateness, and what a deposed leader answers |
