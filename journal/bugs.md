@@ -178,3 +178,7 @@ Each has a regression test.
 - With a wrong password, `muster status` said that no group was serving. Found by following the documents; `admin.TestAWrongPasswordIsNotCalledAnOutage`.
 - If each new leader was silent for over 450 ms while it worked through the calls that clients had sent again, elections went on until those calls gave up: about 150 in 90 s, in two groups. Found by `client.TestConcurrentCallsEachGetTheirOwnReply` under the race detector on crowded cores; `sim.TestLeadershipSettlesIfEveryLeaderStalls`.
 - One connection that pipelined `AUTH` or `COMMAND` took 4 ms of every turn. After about four seconds the leader judged itself slow and handed over, and the next did the same. The fuzzer's attacks are too short to show that. Found by attacks of ten seconds, four of four; `frontend.TestOneConnectionCannotMakeALeadersRoundsSlow`.
+- Leadership returned every few seconds to a preferred voter whose syncs took a second, because the comparison counts at most 100 ms for a sync and the other disks took 60. It stepped aside each time, and a slow learner never caught up. Found by `sim.TestRandomWithTightLimits`; `sim.TestLeadershipDoesNotReturnToADiskThatIsTooSlowToMeasure`.
+- A leader that was being replaced stepped aside for a voter that clients could not reach, which handed leadership straight back. With a slow learner the handoff never ended. Found by `sim.TestRandomMoves`; `sim.TestALeaderThatIsReplacedDoesNotTradePlacesWithAnUnreachableVoter`.
+- A leader kept its log for a slow follower however old the entries were, so the follower trailed for half an hour where a tiny snapshot would have done. Entries that are two minutes old now stay only while they are smaller than two snapshots. Found by `sim.TestRandomWithTightLimits`; `sim.TestAFollowerThatTrailsByMinutesIsSentASmallSnapshot`.
+- If a voter's last sync before the group lost its majority had stalled, it took its disk to be that slow until there was a leader again, and so did those that it told. Each survey then took over a minute. A sync that is suddenly slow is now followed by another. Found by `sim.TestRandom`; `sim.TestOneStalledSyncDoesNotDelayTheLatch`.

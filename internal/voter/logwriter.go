@@ -159,11 +159,23 @@ func (w *logWriter) flush(maintaining bool) {
 	job.then = func() {
 		w.writing = nil
 		if batch.snapshot == nil {
-			w.disk.Synced(w.now - batch.beganAt)
+			w.synced(w.now - batch.beganAt)
 		}
 		w.written(&batch)
 	}
 	w.out.Jobs = append(w.out.Jobs, job)
+}
+
+// farLonger is the factor by which a write must exceed another to show that something is wrong with its disk.
+const farLonger = 4
+
+// synced records how long an append took. One that was suddenly slow is followed by another, with no entries
+// if need be. A node without a leader may never write again, and one stall would then lengthen its timeouts for good.
+func (w *logWriter) synced(took time.Duration) {
+	if took > max(w.timing.Election, farLonger*w.disk.Sync) {
+		w.next.dirty = true
+	}
+	w.disk.Synced(took)
 }
 
 // written releases what was waiting for a write to be durable.
@@ -209,7 +221,6 @@ func (w *logWriter) stalled(limit time.Duration) bool {
 // other voters needed. If they are as slow, as when they share a disk, a new
 // leader would be no better, and electing it would cost everyone more syncs.
 func (w *logWriter) fallsBehind() bool {
-	const farLonger = 4
 	batch := w.writing
 	if batch == nil || w.Applied.Index <= w.durable.Index {
 		return false

@@ -118,7 +118,7 @@ func (l *leader) advanceComparison() {
 		s.latency.pingAll(&Ping{Slow: true})
 		l.transferTo(faster)
 	case step != measuringReturn || s.preferred == roster.Incarnation{}:
-	case table.Slower(s.preferred.Slot, l.me.Slot, 2, l.timing.Slow/2):
+	case table.Slower(s.preferred.Slot, l.me.Slot, 2, l.timing.Slow/2) || table.SyncsTooSlowly(s.preferred.Slot):
 		s.latency.avoid(s.preferred)
 	default:
 		l.transferTo(s.preferred)
@@ -129,8 +129,7 @@ func (l *leader) advanceComparison() {
 func (l *leader) muchFasterVoter() (roster.Incarnation, bool) {
 	latency := l.succession.latency
 	for _, i := range l.healthyVoters(l.retention.RecentIndex()) {
-		reachable := l.reachOf(l.Roster.Seats[i.Slot].Voter.Process) != directory.Unreachable
-		if reachable && !latency.avoids(i) && latency.table.Slower(l.me.Slot, i.Slot, 3, l.timing.Slow) {
+		if !l.unreachable(i) && !latency.avoids(i) && latency.table.Slower(l.me.Slot, i.Slot, 3, l.timing.Slow) {
 			return i, true
 		}
 	}
@@ -149,16 +148,18 @@ func (l *leader) reachOf(p roster.Process) directory.Reach {
 	return l.known.Names.Reach(p)
 }
 
+// unreachable reports whether clients are known to have no way to a voter.
+func (l *leader) unreachable(i roster.Incarnation) bool {
+	return l.reachOf(l.Roster.Seats[i.Slot].Voter.Process) == directory.Unreachable
+}
+
 // yieldIfUnreachable hands leadership over if clients cannot get to this
 // process. It returns those of the healthy voters that they can get to.
 func (l *leader) yieldIfUnreachable(healthy []roster.Incarnation) []roster.Incarnation {
-	reachable := slices.DeleteFunc(healthy, func(i roster.Incarnation) bool {
-		return l.reachOf(l.Roster.Seats[i.Slot].Voter.Process) == directory.Unreachable
-	})
+	reachable := slices.DeleteFunc(healthy, l.unreachable)
 	if l.reachOf(l.self) == directory.Unreachable {
-		if i := slices.IndexFunc(reachable, func(i roster.Incarnation) bool { return l.known.Names.Checked(i.Slot) }); i >= 0 {
-			l.transferTo(reachable[i])
-		}
+		unchecked := func(i roster.Incarnation) bool { return !l.known.Names.Checked(i.Slot) }
+		l.transferToOneOf(slices.DeleteFunc(slices.Clone(reachable), unchecked))
 	}
 	return reachable
 }
@@ -166,11 +167,16 @@ func (l *leader) yieldIfUnreachable(healthy []roster.Incarnation) []roster.Incar
 // stepAside hands leadership to the best other voter, if there is one. Writes stop until
 // that voter has the whole log, so those that helped to commit the last entry come first.
 func (l *leader) stepAside() {
-	for _, i := range append(l.healthyVoters(l.Applied.Index), l.healthyVoters(l.retention.RecentIndex())...) {
-		if i != l.me {
-			l.transferTo(i)
-			return
-		}
+	l.transferToOneOf(append(l.healthyVoters(l.Applied.Index), l.healthyVoters(l.retention.RecentIndex())...))
+}
+
+// transferToOneOf hands leadership to the first of the other voters that would keep it, or else to the first.
+// One that clients cannot reach, or that is about to be retired, would pass it on, and perhaps straight back.
+func (l *leader) transferToOneOf(voters []roster.Incarnation) {
+	voters = slices.DeleteFunc(voters, func(i roster.Incarnation) bool { return i == l.me })
+	wouldKeep := func(i roster.Incarnation) bool { return !l.unreachable(i) && !l.Roster.Seats[i.Slot].Learner.Exists() }
+	if len(voters) > 0 {
+		l.transferTo(voters[max(slices.IndexFunc(voters, wouldKeep), 0)])
 	}
 }
 

@@ -38,7 +38,7 @@ var addressMutants = []mutant{
 		{"voter/redirect.go", " && !c.namesake", ""},
 	}},
 	{"a leader that no client can reach stays", "TestALeaderOnAWildcardHandsOverWhenItLosesItsName", []edit{
-		{"voter/succession.go", "l.transferTo(reachable[i])", ""},
+		{"voter/succession.go", "l.transferToOneOf(slices.DeleteFunc(slices.Clone(reachable), unchecked))", "_ = unchecked"},
 	}},
 	{"a leader that never calls its own name", "TestACopyWithTheLeadersNameAndAddressIsRefused", []edit{
 		{"voter/leader.go", "l.reachOf(l.self) != directory.ByName", "directory.ByName < 0"},

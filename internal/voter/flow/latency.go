@@ -70,6 +70,9 @@ func (t *LatencyTable) Cost(leader int) time.Duration {
 	return max(t[leader][leader], followers[promptFollowers-1])
 }
 
+// SyncsTooSlowly reports whether a slot's syncs take longer than can be measured, so that its Cost may be far too low.
+func (t *LatencyTable) SyncsTooSlowly(slot int) bool { return t[slot][slot] >= longestSample }
+
 // Slower reports whether both slots have reported, and a would be slower than b
 // by a factor and by a margin.
 func (t *LatencyTable) Slower(a, b int, factor, margin time.Duration) bool {

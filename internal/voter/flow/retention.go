@@ -59,6 +59,9 @@ func (r *Retention) Cut(cfg *Config, now time.Duration, missing bool, needed uin
 			keep *= forMissing
 		}
 		if p.index > needed {
+			if now-p.at >= forMissingIfSmaller*cfg.Retention {
+				limit = 0 // the follower trails by minutes, so a small snapshot serves it better
+			}
 			if size <= max(limit, min(2*snapshotBytes, cfg.RetainedForCatchUp)) {
 				break
 			}
