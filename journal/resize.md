@@ -29,7 +29,9 @@ Numbers are reused, so that a fleet of N always has groups 0 to N-1.
 It keeps no plan. The folder has only the finished map, the unfinished orders and the goal, and each run plans afresh from those. So resuming is not a special case, and nor is changing one's mind.
 
 - **Orders are small**, since their hash slots are frozen until everything has arrived. We began with 1 MiB and a pause as long as the move. Growing two groups to three under their standard load, on a crowded
-  machine, single seconds then had a write p99 of 17 to 28 ms, against about 12 before. We halved the orders and doubled the pause, and did not measure that change alone.
+  machine, single seconds then had a write p99 of 17 to 28 ms, against about 12 before. Halving the orders was not enough: [resize-pace.md](resize-pace.md) has what was.
+- **It edits `fleet.toml` line by line.** At first it wrote the file afresh from the template, which lost the operator's comments. Our TOML library cannot write back what it has parsed.
+  So the edit is decoded and compared with what was meant, and if they differ the template is used after all, with the old text kept beside it.
 - **It does not give up at a latch.** At first it did after two seconds, to free the lock for `recover`. But a latch also clears when pods return. Letting `recover` ignore the lock is not safe: a move could be recorded as
   finished after `recover` had read the folder, and the target be founded without it. So a command that waits for the lock says so through a second one, and the resize gives way only then.
 - **A group that returns is recovered without a confirmation**, whatever mixture of disks it has. It owns nothing, and that has just been checked against every group's map.
@@ -40,8 +42,9 @@ A connection carries all of a group's calls, and `MOVED` used to mean that its l
 would cost every client hundreds of fetches in a large resize, so an unordered connection is given the group's number as a fourth word, and corrects one entry.
 A client that was idle while its group was retired gets no redirect at all. It asks others who leads that group, as after a crash, and the answer carries the group's anchor, which shows that the map is old.
 
-## Figures
+## The first figures
 
+[resize-pace.md](resize-pace.md) has the later ones, and the causes of these misses.
 On one 32-core AMD EPYC virtual machine that ran nothing else, at db16aa5, three runs of each. Two of the three aims were missed or not shown.
 
 | | runs | aim |
@@ -58,13 +61,15 @@ So we suspect the machine and the generator's 4,096 callers more than the moves,
 213,000 datagrams: four for each voter and move. That cost grows with the square of the fleet. News that is only of hash slots is now passed on at most once in as many milliseconds as there are voters.
 On the fake clock, with 2,000 voters, 400 moves in four seconds then cost 102,000 datagrams and not 446,000, and the last voter knows 6.2 s afterwards and not 0.8 s
 (`TestAStreamOfMovesIsGatheredIntoFewRumours`). The same 100 groups became 110 in 5.9 s, with 49 core-seconds and 40,000 datagrams (one run, on a machine whose other load varied).
-Sources redirect meanwhile, but listings may wait that long. **The run with 2,000 real voters has not been repeated since.**
+Sources redirect meanwhile, but listings may wait that long.
 
 ## What went wrong
 
 - The drill passed with a bug that would have left hash slots frozen for ever: `recover` passed on unfinished orders without their signatures. Its scene recovered a source that still had its freeze. A test now wipes all five disks.
 - `muster bench` and the drills put all of a group's keys under one hash tag. A resize would have moved either all of a group's load or none, so both have `--spread`.
 - The test of redis-py first failed on a traceback. The library logs each `MOVED` that it follows, and the test had mixed that with the replies.
+- The page was first seen in a browser long after it was written. Its arrows had no legend, and since a move lasts 40 ms, a resize that went well showed no progress at all. It now counts the hash slots that are left.
+- The first mutants all broke the two groups' part. Of 18 for the rest (`tools/mutants/resize.go`), two survived at first: one made the test panic, which counts for nothing, and the other showed that its test was too easy.
 
 ## Not done
 
