@@ -64,7 +64,7 @@ No call failed and no answer was wrong in any of them. The old code did far bett
 **The calls of over 100 ms that remain do not seem to come from moves.** The run without a resize had one. In the run with logging, calls took over 65 ms on seven occasions, and on only one was their group in a move, with 67 ms.
 On four, syncs were slow on the leader's machine at that moment, mostly for several voters at once. The other two are unexplained. The extra writing of a resize may make such stalls more frequent; these runs are too few to say.
 
-**Moving still costs one or two milliseconds of p99** when the machines are quiet, and they have only two or three to spare. In the noisier runs it cost four or more.
+**Moving still costs one or two milliseconds of p99** when the machines are quiet, and they have only two or three to spare. In the noisier runs it cost two to four, and once far more.
 
 ## 2,000 voters
 `tools/measure/resize.sh ./muster DIR 400 410 5`, on one 32-core AMD EPYC virtual machine that ran nothing else. The groups are empty and idle, and the figures are for the voters as a whole.
