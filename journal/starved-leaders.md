@@ -98,5 +98,8 @@ Through the Go client on an idle EPYC, in two paired benchmarks. Other changes l
 The second benchmark's runs were a little shorter (36 and 13 s). So the price is about 40 ms on a failover when the machine is busy.
 On the Xeon, ten runs of six groups held 16 needless elections at 09afd13, and 2 at 068aeda. `TestStockClientsSeeOnlyRedirectsInAResize` passed 24 times of 24 on two cores at 6810bce.
 
+The final rule (97dc8ed) was tried only on two cores of the busy Xeon, with data in memory. Gaps were 106 and 84 ms with one group, and 130 to 173 with four.
+With six groups they were 161 to 328 ms, against 283 to 384 at 09afd13, so **both miss 200 ms there.**
+
 **Needless elections are rarer, not gone.** With six groups on two cores, a burst of load can leave a group with no word from its leader for 300 to 800 ms, and 47451f2 holds those elections too.
 A stock client then sees a redirect. If leadership later returns, the old leader closes the connections that it redirected, which rueidis notices only at its next command.
