@@ -40,12 +40,16 @@ type share struct {
 }
 
 // admit counts a call as in progress, if there is room. It returns how many then are, or 0 if there is none.
+//
+// It counts the call before it judges it, or calls that arrive together could all take the last place.
 func (a *admission) admit(s *share) int64 {
-	if need := s.calls.Load() + a.calls.Load(); need >= a.bound.Load() && (need >= a.maxCalls || !s.stalled.Load()) {
+	all := a.count(s)
+	if need := s.calls.Load() - 1 + all - 1; all > 1 && need >= a.bound.Load() && (need >= a.maxCalls || !s.stalled.Load()) {
+		a.release(s)
 		a.refusals.Add(1)
 		return 0
 	}
-	return a.count(s)
+	return all
 }
 
 func (a *admission) count(s *share) int64 {

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"sync"
 	"testing"
 	"time"
 )
@@ -43,4 +44,20 @@ func TestOnlyAQueueThatStandsWhileItIsServedIsCutShort(t *testing.T) {
 	expect("another burst", offer(3000, standingAfter/2), 3000)
 	busy.stalled.Store(true)
 	expect("an outage", offer(9000, 10*standingAfter), 4000)
+}
+
+func TestCallsThatArriveTogetherDoNotExceedTheBound(t *testing.T) {
+	for range 200 {
+		a, s, start := &admission{maxCalls: 4}, new(share), make(chan struct{})
+		a.bound.Store(a.maxCalls)
+		var callers sync.WaitGroup
+		for range 8 {
+			callers.Go(func() { <-start; a.admit(s) })
+		}
+		close(start)
+		callers.Wait()
+		if calls := s.calls.Load(); calls < 1 || calls > a.maxCalls/2 || a.refusals.Load() != uint64(8-calls) {
+			t.Fatalf("one group has %d calls of %d, and %d were refused", calls, a.maxCalls, a.refusals.Load())
+		}
+	}
 }

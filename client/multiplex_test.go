@@ -103,10 +103,11 @@ func TestAGroupThatIsStuckFailsFastAndLeavesRoomForOthers(t *testing.T) {
 	s := &stage{script: &script{command: "session.create", with: "{b}", mishaps: []mishap{h.command}, endless: true}}
 	c := s.connect(t, client.Options{MaxCalls: maxCalls, AttemptTimeout: time.Hour})
 	store, ctx := client.Bytes(c), t.Context()
+	prefix := unique("{b}stuck")
 	results, refused := make(chan error, calls), make([]atomic.Bool, calls)
 	for i := range calls {
 		go func() {
-			_, err := store.Create(ctx, fmt.Sprint("{b}stuck", i), "smf", nil)
+			_, err := store.Create(ctx, fmt.Sprint(prefix, i), "smf", nil)
 			refused[i].Store(err != nil)
 			results <- err
 		}()
@@ -117,7 +118,7 @@ func TestAGroupThatIsStuckFailsFastAndLeavesRoomForOthers(t *testing.T) {
 		}
 	}
 	<-h.reached
-	if _, err := store.Create(ctx, "{a}not stuck", "smf", nil); err != nil {
+	if _, err := store.Create(ctx, unique("{a}not stuck"), "smf", nil); err != nil {
 		t.Errorf("the other group gave %v", err)
 	}
 	close(h.letGo)
@@ -127,7 +128,7 @@ func TestAGroupThatIsStuckFailsFastAndLeavesRoomForOthers(t *testing.T) {
 		}
 	}
 	for i := range calls {
-		if _, err := store.Get(ctx, fmt.Sprint("{b}stuck", i)); errors.Is(err, client.ErrNotFound) != refused[i].Load() {
+		if _, err := store.Get(ctx, fmt.Sprint(prefix, i)); errors.Is(err, client.ErrNotFound) != refused[i].Load() {
 			t.Errorf("create %d was refused: %t, and a read gives %v", i, refused[i].Load(), err)
 		}
 	}

@@ -182,3 +182,4 @@ Each has a regression test.
 - A leader that was being replaced stepped aside for a voter that clients could not reach, which handed leadership straight back. With a slow learner the handoff never ended. Found by `sim.TestRandomMoves`; `sim.TestALeaderThatIsReplacedDoesNotTradePlacesWithAnUnreachableVoter`.
 - A leader kept its log for a slow follower however old the entries were, so the follower trailed for half an hour where a tiny snapshot would have done. Entries that are two minutes old now stay only while they are smaller than two snapshots. Found by `sim.TestRandomWithTightLimits`; `sim.TestAFollowerThatTrailsByMinutesIsSentASmallSnapshot`.
 - If a voter's last sync before the group lost its majority had stalled, it took its disk to be that slow until there was a leader again, and so did those that it told. Each survey then took over a minute. A sync that is suddenly slow is now followed by another. Found by `sim.TestRandom`; `sim.TestOneStalledSyncDoesNotDelayTheLatch`.
+- Calls that arrived together could take the Go client past `MaxCalls`, or a group past its share. Found under the race detector; `client.TestCallsThatArriveTogetherDoNotExceedTheBound`.

@@ -37,6 +37,11 @@ The test was run alone, under the race detector, on two cores beside 24 busy loo
 
 The cost is that a fourth leader which really freezes, within seconds of three others, is replaced after 900 ms or more. One whose connections close is still replaced at once.
 
+## A second bug
+
+`TestAGroupThatIsStuckFailsFastAndLeavesRoomForOthers` once waited for a refusal that never came. The client looked for room and then counted the call,
+so calls that arrived together could all take the last place. It now counts first. Calls that race for the last place may therefore all be refused.
+
 ## Mutants that survived
 
 Four mutants had become harmless through changes to the code, and each would have failed CI. Three no longer made the fault that they name, and were brought up to date.
