@@ -15,7 +15,7 @@ import (
 // first answer.
 type Call struct {
 	Op session.Op
-	// Answered is false for a write that may or may not have taken effect.
+	// Answered is false for a write that may or may not have taken effect. Whatever reply it had is then ignored.
 	Answered bool
 	Status   session.Status
 	Value    string
@@ -123,7 +123,7 @@ func (m model) write(c *Call) (bool, model) {
 func linearizable(calls []*Call) bool {
 	for _, c := range calls {
 		if !c.Answered {
-			c.ended = math.MaxInt64 // last of all is as good as never
+			*c = Call{Op: c.Op, began: c.began, ended: math.MaxInt64} // last of all is as good as never
 		}
 	}
 	return model{}.explains(nil, slices.SortedStableFunc(slices.Values(calls), func(a, b *Call) int { return cmp.Compare(a.began, b.began) }))

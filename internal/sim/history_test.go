@@ -69,3 +69,17 @@ func TestTheSearchIsQuickOverManyReadsAnsweredTogether(t *testing.T) {
 		t.Error("want the history accepted, and with a stale read rejected")
 	}
 }
+
+// A create took effect once the last session had expired. Its repeat came after its ID was forgotten, and found its own work.
+func TestAReplyThatSaysNothingOfTheFirstAttemptIsIgnored(t *testing.T) {
+	history := func(ttl time.Duration) []*Call {
+		return []*Call{
+			{Op: session.Op{Kind: session.Create, Value: []byte("old"), TTL: ttl}, Answered: true, Version: 1, Fence: 1, began: 1, ended: 2},
+			{Op: session.Op{Kind: session.Create, Value: []byte("new")}, Status: session.Exists, began: 3, ended: 100},
+			{Op: get(""), Answered: true, Value: "new", Version: 2, Fence: 2, TTL: session.Forever, began: 101, ended: 102},
+		}
+	}
+	if !linearizable(history(10)) || linearizable(history(0)) {
+		t.Error("want the history accepted if the old session expires, and otherwise rejected")
+	}
+}
