@@ -183,3 +183,8 @@ Each has a regression test.
 - A leader kept its log for a slow follower however old the entries were, so the follower trailed for half an hour where a tiny snapshot would have done. Entries that are two minutes old now stay only while they are smaller than two snapshots. Found by `sim.TestRandomWithTightLimits`; `sim.TestAFollowerThatTrailsByMinutesIsSentASmallSnapshot`.
 - If a voter's last sync before the group lost its majority had stalled, it took its disk to be that slow until there was a leader again, and so did those that it told. Each survey then took over a minute. A sync that is suddenly slow is now followed by another. Found by `sim.TestRandom`; `sim.TestOneStalledSyncDoesNotDelayTheLatch`.
 - Calls that arrived together could take the Go client past `MaxCalls`, or a group past its share. Found under the race detector; `client.TestCallsThatArriveTogetherDoNotExceedTheBound`.
+- The same happened if the stalled sync was followed by the write of a snapshot, which is not timed. Found by `sim.TestRandomMoves`; `sim.TestAStalledSyncBeforeASnapshotIsMeasuredAgain`.
+- A promiser doubled its timeout for every roll call that failed, even one that was deserted at once. After a few seconds of those it waited for minutes, and kept the group down. Found by `sim.TestRandomWithTightLimits`; `sim.TestDesertedRollCallsDoNotLengthenAPromisersWait`.
+- A learner whose disk was both damaged and full saved the snapshot that it had failed to install, and so used up the room for its next attempt, each time that the operator made some. Found by `sim.TestRandomWithTightLimits`; `sim.TestADamagedAndFullDiskIsRebuiltOnceThereIsRoomForOneCopy`.
+- A second process in a voter's directory caused a configuration entry every two seconds for ever, and a follower that stored entries more slowly than that was never ready. Found by `sim.TestRandomWithTightLimits`; `sim.TestASecondProcessInOneDirectoryDoesNotKeepASlowFollowerBehind`.
+- The simulator's own check rejected a correct history. A create that was repeated after its ID was forgotten counts as unanswered, but the check still used the repeat's status, and so did not let the earlier session expire before it. Found by `sim.TestRandomWithTightLimits`; `sim.TestAReplyThatSaysNothingOfTheFirstAttemptIsIgnored`.

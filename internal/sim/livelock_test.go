@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -79,5 +80,85 @@ func TestOneStalledSyncDoesNotDelayTheLatch(t *testing.T) {
 		w.Heal()
 		w.Require("both latch soon", w.Within(20*second, func() bool { return d.Is(voter.RecoveryRequired)() && e.Is(voter.RecoveryRequired)() }))
 		restart(&a, &b, &c)
+	})
+}
+
+// The stalled append was followed by a snapshot, whose write is not timed.
+func TestAStalledSyncBeforeASnapshotIsMeasuredAgain(t *testing.T) {
+	scenario(t, func(w *World) {
+		a, b, c, _, _ := serving(w)
+		w.Idle(100 * time.Hour)
+		heir := b.Twin(w.NewDirectory())
+		w.Replace(heir)
+		w.AwaitNext("raft: node started")
+		heir.StallDisk(3 * second)
+		w.AwaitNext("raft: snapshot installed")
+		w.Isolate(heir)
+		w.Run(5 * second)
+		var told time.Duration
+		w.Catch(func(p Packet) bool {
+			if answer, ok := p.Body.(*voter.Answer); ok && p.From == heir {
+				told = answer.DiskTime
+			}
+			return false
+		})
+		w.Heal()
+		restart(&a, &b, &c)
+		w.Await("it answers a survey", func() bool { return told > 0 })
+		w.Require("it says that its disk is quick", told < second)
+	})
+}
+
+// Each roll call had doubled the promiser's timeout, though it had ended at once.
+func TestDesertedRollCallsDoNotLengthenAPromisersWait(t *testing.T) {
+	scenario(t, func(w *World) {
+		a, b, c, d, e := serving(w)
+		promised := func(p *Process) bool { return strings.Contains(p.Status().Reason, "has promised") }
+		noReports := w.Catch(is[voter.Report])
+		restart(&a, &b, &c, &d, &e)
+		for range 7 {
+			w.Await("two have promised", func() bool { return promised(a) && promised(e) })
+			a.Resign()
+			w.Run(20 * ms)
+			restart(&a) // its successor's claim has the shutdown notice
+			w.Await("the other gives up", func() bool { return !promised(e) })
+		}
+		w.Await("it has promised", func() bool { return promised(e) })
+		noReports.Lift()
+		restart(&a, &b, &c, &d)
+		w.Require("the group soon restarts", w.Within(15*second, func() bool { return w.Leader() != nil }))
+	})
+}
+
+// Old damage made every salvage seem needed, so each attempt used up the room that the operator had made for the next.
+func TestADamagedAndFullDiskIsRebuiltOnceThereIsRoomForOneCopy(t *testing.T) {
+	scenario(t, func(w *World) {
+		_, b, _, _, _, size := bulky(w)
+		w.Idle(100 * time.Hour)
+		b.Kill()
+		for _, file := range b.Dir.Files() {
+			if strings.HasSuffix(file, ".snapshot") {
+				b.Dir.Rot(file, len(b.Dir.Read(file))/2)
+			}
+		}
+		b.Dir.Tighten(size / 2)
+		b = b.Restart()
+		w.Await("it asks for space", b.AsksForSpace)
+		w.Await("it is between two attempts", func() bool { return !b.inTurn })
+		b.Dir.Tighten(size * 13 / 10)
+		seated(w, b)
+	})
+}
+
+// Each of the second process's claims had cost a configuration entry, and the follower took longer than that to store one.
+func TestASecondProcessInOneDirectoryDoesNotKeepASlowFollowerBehind(t *testing.T) {
+	scenario(t, func(w *World) {
+		w.Limits.Window, w.Limits.RoundBytes = 1, 1
+		a, b, _, _, e := serving(w)
+		w.Idle(100 * time.Hour)
+		w.Run(5 * second)
+		e.Dir.Slow(Slowness{Sync: 2500 * ms})
+		refused(w, b.Twin(b.Dir), evidence.IncumbentAnswers)
+		w.Throughout(2*time.Minute, "it keeps up", func() bool { return e.Status().Applied+4 >= a.Status().Applied })
 	})
 }

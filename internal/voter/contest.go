@@ -1,6 +1,7 @@
 package voter
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -37,13 +38,23 @@ func (l *leader) judge(from roster.Process, c *Claim) {
 		var basis roster.Basis
 		basis, ruling.Refusal = evidence.JudgeClaim(&l.Roster, from.Slot, &c.Storage, l.cfg.RebuildSuperseded)
 		if ruling.Refusal == "" {
-			l.enterContest(claimant, basis, c.Storage.Holds(seat.Voter.Seal))
+			l.enterContest(claimant, basis, c.Storage.Holds(seat.Voter.Seal) && !l.resealedLately(from))
 		}
 	}
 	if h := seat.Learner; h.Exists() && (from.Boot != h.Boot && c.Storage.Holds(h.Seal) || from.Displaces(h.Process)) {
 		l.learners[from.Slot].heirAt = l.now
 	}
 	l.rule(from, ruling)
+}
+
+// resealedLately reports whether a seal was written against this very process a moment ago. If it has
+// the new one too, it shares the incumbent's directory, and no seal can leave it behind. One for each
+// of its claims would only fill the log with entries, which a follower with a slow disk may never catch up with.
+func (l *leader) resealedLately(claimant roster.Process) bool {
+	const claimsPerSeal = 5
+	maps.DeleteFunc(l.resealedAt, func(_ roster.BootKey, at time.Duration) bool { return l.now-at >= claimsPerSeal*l.timing.Refused })
+	_, lately := l.resealedAt[claimant.Boot]
+	return lately
 }
 
 // A nominee is the claimant whose replace order a leader is carrying out.
@@ -160,6 +171,9 @@ func (l *leader) decideContest(c *contest, seat *roster.Seat) (over bool) {
 		// A copy is refused only once the new seal is committed, so that it
 		// stays refused whatever becomes of the incumbent.
 		l.rule(c.claimant.Process, &Ruling{Claimant: c.claimant.Boot, Refusal: evidence.IncumbentAnswers})
+		if c.copied {
+			l.resealedAt[c.claimant.Boot] = l.now
+		}
 		return true
 	case c.version != seat.Version:
 		return true

@@ -47,7 +47,8 @@ type leader struct {
 	diskTimes  flow.DiskTimes
 	writeTimes flow.DiskTimes
 	refused    []RefusedCopy
-	nextChange time.Duration // when another configuration entry may be proposed
+	resealedAt map[roster.BootKey]time.Duration // by claimant; see resealedLately
+	nextChange time.Duration                    // when another configuration entry may be proposed
 
 	// Rounds: propose.go and outgoing.go.
 	pacer         pace.Pacer
@@ -68,7 +69,7 @@ func newLeader(n *node, q *queue, r *rounds, w *logWriter, latency *latencySurve
 	l := &leader{node: n, queue: q, rounds: r, writer: w, term: n.term, since: n.now, beatAt: n.now, busyAt: n.now}
 	l.succession = succession{latency: latency, windowAt: n.now, lateness: r.lateness}
 	l.dispatcher = flow.NewDispatcher(&n.flow, n.cfg.Preference, n.me.Slot, l.sendWithTurn)
-	l.marker = marker{node: n}
+	l.marker, l.resealedAt = marker{node: n}, map[roster.BootKey]time.Duration{}
 	l.catchUp = flow.NewCatchUp(&n.flow, l.sendNow)
 	return l
 }

@@ -160,6 +160,8 @@ func (w *logWriter) flush(maintaining bool) {
 		w.writing = nil
 		if batch.snapshot == nil {
 			w.synced(w.now - batch.beganAt)
+		} else if w.disk.Sync > w.timing.Election {
+			w.next.dirty = true // see synced; the time of this write says nothing of one sync
 		}
 		w.written(&batch)
 	}

@@ -11,6 +11,7 @@ import (
 
 	"example.com/muster/internal/replica"
 	"example.com/muster/internal/roster"
+	"example.com/muster/internal/storage"
 	"example.com/muster/internal/voter/flow"
 )
 
@@ -34,6 +35,7 @@ type member struct {
 	leader                          *leader
 	steppedDownAt, nextAnnouncement time.Duration
 	restUntil                       time.Duration // see answerSurveys
+	beganEmpty                      bool          // as a learner that waits for a snapshot
 
 	inbound  inbound
 	received *replica.Replica // a snapshot, while it is being offered to Raft
@@ -47,6 +49,7 @@ func newMember(e *env, s shared, from start) *member {
 		node: n, shared: s, election: newElection(n, s.coordinator), latency: &latencySurvey{node: n},
 		rounds: &rounds{node: n}, readiness: &readiness{node: n}, transfers: &transfers{node: n},
 	}
+	m.beganEmpty = n.Applied.Index == 0
 	m.rollback = &rollbackCheck{node: n, shared: s, readiness: m.readiness}
 	m.writer = newLogWriter(n, s.dir.own, from.found, tail, m.route)
 	m.maintenance = &maintenance{node: n, shared: s, writer: m.writer, setAside: from.setAside, damaged: from.damaged}
@@ -78,7 +81,10 @@ func (m *member) salvage() *salvage {
 	}
 	s := &salvage{Replica: m.Replica, manifest: m.dir.manifest, stored: cmp.Or(m.writer.durable, m.writer.found)}
 	s.manifest.Term = max(s.manifest.Term, m.term)
-	if last, _ := m.entries.LastIndex(); last > m.Applied.Index {
+	if m.beganEmpty && m.writer.durable == (storage.Position{}) {
+		// It has acknowledged no entry. Its copy would only take the room that the next attempt needs.
+		s.Replica = replica.New(m.me.Era)
+	} else if last, _ := m.entries.LastIndex(); last > m.Applied.Index {
 		var err error
 		s.Tail, err = m.entries.Entries(m.Applied.Index+1, last+1, math.MaxUint64)
 		must(err)

@@ -31,9 +31,13 @@ func (p *promiser) work() {
 	}
 }
 
+// giveUp lengthens the next timeout only if this one has mostly run. A few roll calls that
+// are deserted at once would otherwise earn a wait of minutes, in which no other can start.
 func (p *promiser) giveUp() {
 	p.log.Warn("no founding followed the promise", "term", p.term)
-	p.coordinator.rollCallFailed(p.term)
+	if p.now >= p.heardAt+p.coordinator.roundTimeout() {
+		p.coordinator.rollCallFailed(p.term)
+	}
 	p.voter.becomeClaimant()
 }
 

@@ -63,6 +63,12 @@ var failoverMutants = []mutant{
 	{"leadership returns unmeasured", "TestLeadershipDoesNotReturnToAMachineThatIsStillSlow", []edit{
 		{"voter/succession.go", "table.Slower(s.preferred.Slot, l.me.Slot, 2, l.timing.Slow/2)", "false"},
 	}},
+	{"leadership returns to a disk that is too slow to measure", "TestLeadershipDoesNotReturnToADiskThatIsTooSlowToMeasure", []edit{
+		{"voter/succession.go", "table.SyncsTooSlowly(s.preferred.Slot)", "false"},
+	}},
+	{"leadership goes to a voter that will pass it back", "TestALeaderThatIsReplacedDoesNotTradePlacesWithAnUnreachableVoter", []edit{
+		{"voter/succession.go", "max(slices.IndexFunc(voters, wouldKeep), 0)", "min(max(slices.IndexFunc(voters, wouldKeep), 0), 0)"},
+	}},
 	{"any lead is reason to hand over", "TestLeadershipStaysWhenNobodyWouldBeFaster", []edit{
 		{"voter/succession.go", "i.Slot, 3, l.timing.Slow)", "i.Slot, 1, 0)"},
 	}},
