@@ -8,7 +8,7 @@ import (
 
 // A leader holds requests for a few milliseconds, so that one round serves many. If most of a
 // group's calls are this client's, the leader lets it do that waiting, and begins a round as soon
-// as each batch arrives. A call then takes no longer, and far fewer packets are sent.
+// as each batch arrives. A call then waits only once, and far fewer packets are sent.
 //
 // The first step of a look-up leaves early and alone, and begins no round. The leader's guess
 // is then back in time for the second step to go in the next batch.

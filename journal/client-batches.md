@@ -62,10 +62,21 @@ since the leader no longer set a timer. It now sets one in every fourth round, o
 The steepest was best where it mattered. The rule kept (e0c4bd1) is about as steep and needs no new constant: 5.5 ms, times *s* / 0.2 if that is over 1, and at most 8.
 Oversleep is a weak sign here, since these hosts hold a machine back seldom and for long: the mean interval grew by only a tenth. The last column's run was not fully checked, because the script stopped the fleet while keys were being read back.
 
+## Against the first release
+
+**The target of 70% of its CPU, with p99 no worse, was missed.** On 21 machines the voters used 77 to 83% at the same p99 ([the runs](../docs/scale.md)). On an otherwise idle 32-vCPU EPYC,
+where there is no network time to win back, the longer interval shows. These are three runs of each in turn, with `measure --secure ladder 2125`, and with `--fleet 10` at ten times that rate. 47451f2 has its own load driver.
+
+| | one group: cores | write p99, ms | ten groups: cores | write p99, ms |
+|---|---|---|---|---|
+| 47451f2 | 0.26, 0.30, 0.30 | 6.1, 6.1, 6.1 | 3.07, 3.17, 3.12 | 6.8, 6.8, 6.7 |
+| e0c4bd1 | 0.21, 0.23, 0.21 | 8.0, 8.2, 7.9 | 2.53, 2.36, 2.39 | 9.2, 9.1, 9.0 |
+
 ## Its limit
 
 **A group with many equal clients gains nothing.** None of them sends most of its calls, so the leader paces as before, and each call is a packet. `muster bench` gives each group to one client
-process, and every figure in [docs/scale.md](../docs/scale.md) has that benefit. A fleet in which every application process calls every group has not been measured on several machines.
+process, and the figures in [docs/scale.md](../docs/scale.md) have that benefit. With `--connections 10`, so that ten clients shared each group, p99 was 39, 45 and 41 ms.
+A server had 13,000 packets a second and was busy for 1.25 cores. The two client machines, each with ten clients, had twice their usual load. That case was not measured on earlier builds, and nothing here was aimed at it.
 
 ## What gained nothing
 

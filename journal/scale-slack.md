@@ -29,6 +29,7 @@ and the busiest had 0.4 idle cores and lost up to 0.2 to their hosts. Whatever c
 - **Old entries travel in pieces of 32 KiB,** not 256. With the log in place of snapshots, the disturbance lasted five seconds instead of nine, and its seconds had a p99 of 17 to 36. At two fifths of the rate (6069aae) it lasted ten,
   and they still had 15 to 55. So the rate was not the cause, and the size of each piece was the next suspect: a round that follows one waits for it in the leader and in the tunnel.
   With small pieces, three machines' return raised no second above 15. The two sizes were not run in turn, so that evidence is weak.
+  The pieces now count as small records, so a returning machine also writes zeros ahead of them: 88 MB a second, where it had been 41. It serves no round promptly meanwhile, and that was left.
 
 With both, halving the rate made no difference (windows of 14.3 and 13.8 for the loss of three machines), and the rate stays as it was.
 
