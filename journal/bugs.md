@@ -188,3 +188,4 @@ Each has a regression test.
 - A learner whose disk was both damaged and full saved the snapshot that it had failed to install, and so used up the room for its next attempt, each time that the operator made some. Found by `sim.TestRandomWithTightLimits`; `sim.TestADamagedAndFullDiskIsRebuiltOnceThereIsRoomForOneCopy`.
 - A second process in a voter's directory caused a configuration entry every two seconds for ever, and a follower that stored entries more slowly than that was never ready. Found by `sim.TestRandomWithTightLimits`; `sim.TestASecondProcessInOneDirectoryDoesNotKeepASlowFollowerBehind`.
 - The simulator's own check rejected a correct history. A create that was repeated after its ID was forgotten counts as unanswered, but the check still used the repeat's status, and so did not let the earlier session expire before it. Found by `sim.TestRandomWithTightLimits`; `sim.TestAReplyThatSaysNothingOfTheFirstAttemptIsIgnored`.
+- The rule that drops entries after two minutes also dropped those that followed a snapshot which a follower was still storing. If that took over two minutes in a small group, the follower was sent snapshots for ever, and was seldom ready. Found by review; `sim.TestOneSnapshotIsEnoughHoweverLongItTakesToStore`.

@@ -162,3 +162,18 @@ func TestASecondProcessInOneDirectoryDoesNotKeepASlowFollowerBehind(t *testing.T
 		w.Throughout(2*time.Minute, "it keeps up", func() bool { return e.Status().Applied+4 >= a.Status().Applied })
 	})
 }
+
+// The entries that followed the snapshot were dropped for their age before the follower had stored it, every time.
+func TestOneSnapshotIsEnoughHoweverLongItTakesToStore(t *testing.T) {
+	scenario(t, func(w *World) {
+		_, _, _, _, e := serving(w)
+		w.Idle(100 * time.Hour)
+		w.Isolate(e)
+		w.Run(time.Minute)
+		e.Dir.Slow(Slowness{Sync: 45 * second})
+		w.Heal()
+		w.Run(10 * time.Minute)
+		w.Require("it is sent one snapshot", e.voter.Counters().SnapshotsReceived == 1 && e.Ready())
+		e.Dir.Slow(Slowness{})
+	})
+}

@@ -37,7 +37,7 @@ func compact(n *node, l *leader) {
 	}
 	needed := n.Applied.Index
 	if l != nil {
-		n.retention.StoredByAll, needed = l.leastStored()
+		n.retention.StoredByAll, needed, n.retention.Installing = l.leastStored()
 	}
 	// Followers keep entries for a missing voter too, since any of them may lead when it returns.
 	missing := n.retention.StoredByAll < n.retention.RecentIndex() || l != nil && len(l.healthyVoters(0)) < roster.Slots
@@ -47,9 +47,9 @@ func compact(n *node, l *leader) {
 	}
 }
 
-// leastStored returns how much of the log every member has stored, and the
-// index after which some follower needs it that still answers, or that is restarting.
-func (l *leader) leastStored() (byAll, needed uint64) {
+// leastStored returns how much of the log every member has stored, and the index after which some
+// follower needs it that still answers, or that is restarting. For installing, see [flow.Retention].
+func (l *leader) leastStored() (byAll, needed uint64, installing bool) {
 	byAll, needed = l.Applied.Index, l.Applied.Index
 	l.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
 		byAll = min(byAll, p.Match)
@@ -63,8 +63,8 @@ func (l *leader) leastStored() (byAll, needed uint64) {
 		case p.State == tracker.StateReplicate:
 			needed = min(needed, p.Match)
 		default:
-			needed = min(needed, p.Next-1)
+			needed, installing = min(needed, p.Next-1), true
 		}
 	})
-	return byAll, needed
+	return byAll, needed, installing
 }

@@ -10,6 +10,9 @@ type Retention struct {
 	// StoredByAll is an index that every member has stored, as far as the leader
 	// knows. Only a voter that restarts on an older disk will need it again.
 	StoredByAll uint64
+	// Installing means that some follower has yet to store a snapshot, or the first entries that it has been
+	// sent. However long that takes, it must then find the entries that follow, or it would start over for ever.
+	Installing bool
 
 	points []cutPoint  // oldest first
 	recent [3]cutPoint // at least Config.Retry apart, oldest first
@@ -59,7 +62,7 @@ func (r *Retention) Cut(cfg *Config, now time.Duration, missing bool, needed uin
 			keep *= forMissing
 		}
 		if p.index > needed {
-			if now-p.at >= forMissingIfSmaller*cfg.Retention {
+			if now-p.at >= forMissingIfSmaller*cfg.Retention && !r.Installing {
 				limit = 0 // the follower trails by minutes, so a small snapshot serves it better
 			}
 			if size <= max(limit, min(2*snapshotBytes, cfg.RetainedForCatchUp)) {
