@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"errors"
 	"net"
 
 	"example.com/muster/internal/fleet"
@@ -53,7 +54,7 @@ func (s *server) layoutInUse() string {
 }
 
 func (s *server) spreadHints(ctx context.Context) {
-	if err := s.gossip.Run(ctx); err != nil && ctx.Err() == nil {
+	if err := s.gossip.Run(ctx); err != nil && !errors.Is(err, net.ErrClosed) {
 		s.log.Error("routing hints have stopped, so clients may need more redirects; restart this voter", "error", err)
 	}
 }

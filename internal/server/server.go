@@ -126,6 +126,8 @@ func Run(ctx context.Context, cfg Config) error {
 	limitThreads()
 	running, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
+	// Only the first Close waits until the port is free, and after stop the gossip's would be the first.
+	defer ports.hints.Close()
 	go s.spreadHints(running)
 	go s.saveMarks(running)
 	go s.sweep(running)
