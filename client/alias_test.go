@@ -47,11 +47,10 @@ func TestAliasesReservedAheadAreReservedAgainOnlyIfRevoked(t *testing.T) {
 	c := (&stage{script: &script{}}).connect(t, client.Options{})
 	cannotReserve := scripted(t, &script{command: "alias.reserve", mishaps: []mishap{says("ERR not now")}, endless: true})
 	calmFleet().Await("a reservation is used before the sweeper may revoke it", func() error {
-		const grace = 2 * time.Second
 		key, alias, began := unique("ahead"), unique("alias"), time.Now()
 		reserved := must(c.Reserve(ctx, key, alias, alias))
 		_, err := cannotReserve.Create(ctx, key, "owner", nil, reserved)
-		if err != nil && time.Since(began) < grace {
+		if err != nil && time.Since(began) < sweepersGrace {
 			t.Fatal(err)
 		}
 		return err

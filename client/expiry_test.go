@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/redis/go-redis/v9"
+
 	"example.com/muster/client"
 	"example.com/muster/internal/rig"
 	"example.com/muster/internal/rig/rigtest"
@@ -62,6 +64,9 @@ func TestARunningConsumerMissesNothingInAMassExpiry(t *testing.T) {
 	}
 }
 
+// sweepersGrace is the least time for which an unused reservation is left alone.
+const sweepersGrace = 2 * time.Second
+
 // The sweeper once freed 166 reservations a second, and would have needed four minutes for these.
 func TestUnusedReservationsAreSweptAsFastAsTheyAreMade(t *testing.T) {
 	const n = 40_000
@@ -70,12 +75,15 @@ func TestUnusedReservationsAreSweptAsFastAsTheyAreMade(t *testing.T) {
 	const batch = 1000
 	for first := 0; first < n; first += batch {
 		f.Await("a batch of reservations is answered", func() error { // they are safe to repeat
-			pipeline := c.Redis().Pipeline()
+			pipeline, began := c.Redis().Pipeline(), time.Now()
 			for i := first; i < first+batch; i++ {
 				pipeline.Do(ctx, "ALIAS.RESERVE", fmt.Sprint("seid:", i), fmt.Sprint("pdu:", i))
 			}
 			pipeline.Do(ctx, "ALIAS.GET", fmt.Sprint("seid:", first+batch-1))
 			_, err := pipeline.Exec(ctx)
+			if errors.Is(err, redis.Nil) && time.Since(began) < sweepersGrace {
+				t.Fatal("a reservation has gone before the sweeper may revoke it")
+			}
 			return err
 		})
 	}

@@ -17,8 +17,8 @@ Running the tests again and again on few cores found little, and slowly. Injecti
 
 ## What changed
 
-- **A step that needs one leader** runs in `rig.Fleet.WithLeader`. It is run again only if it fails and the status shows that its leader was deposed meanwhile.
-- **No test waits for the preferred voter to lead**, since a voter that has been found slow is passed over for three minutes. `PromotePreferred` restarts the other leader instead.
+- **A step that needs one leader** runs in `rig.Fleet.WithLeader`. It is run again only if it meets a refusal or a broken connection, and the status shows that its leader was deposed meanwhile.
+- **Only two drills still wait for the preferred voter to lead**, since a voter that has been found slow is passed over for three minutes. `PromotePreferred` restarts the other leader instead.
 - **The client's scripts** hold every attempt, and end a context between attempts. A timeout could end it in flight, and the outcome is then rightly unknown.
 - **CI runs two packages of fleets at a time**, and none of them beside the simulator. Each already starts a dozen fleets or more at once.
 

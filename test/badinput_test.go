@@ -61,7 +61,7 @@ func TestBadCommandsGetErrorsThatSayWhy(t *testing.T) {
 			go io.WriteString(conn, c.input) // the voter may hang up before it has all
 			reply, err := bufio.NewReader(conn).ReadString('\n')
 			if !strings.HasPrefix(reply, "-ERR ") || !strings.Contains(strings.ToLower(reply), strings.ToLower(c.want)) {
-				return fmt.Errorf("%s got %q, %v; want ERR with %q", c.name, reply, err, c.want)
+				return errors.Join(fmt.Errorf("%s got %q; want ERR with %q", c.name, reply, c.want), err)
 			}
 			return nil
 		})

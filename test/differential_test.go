@@ -30,17 +30,17 @@ func TestCommandsWorkAsInRedis(t *testing.T) {
 	voters := f.Boot()[0]
 
 	for _, protocol := range []string{"2", "3"} {
-		// Each part sends the same commands whenever it is run, so a change of leader can hide no difference.
+		// A part is run again only if a change of leader explains its first difference.
 		run := func(name string, part func(dial func() *pair)) {
 			f.WithLeader(voters, func(leader *rig.Process) error {
-				var differences []error
+				var difference error
 				part(func() *pair {
-					p := &pair{dialRaw(t, leader.Addr()), dialRaw(t, redisAddr), &differences}
+					p := &pair{dialRaw(t, leader.Addr()), dialRaw(t, redisAddr), &difference}
 					p.both([]string{"HELLO", protocol})
 					return p
 				})
-				if len(differences) > 0 {
-					return fmt.Errorf("RESP%s, %s: %w", protocol, name, errors.Join(differences...))
+				if difference != nil {
+					return fmt.Errorf("RESP%s, %s: %w", protocol, name, difference)
 				}
 				return nil
 			})
@@ -55,7 +55,7 @@ func TestCommandsWorkAsInRedis(t *testing.T) {
 		run("raw", func(dial func() *pair) {
 			for _, text := range rawCases {
 				if p := dial(); p.muster.exchange(text, 1)[0] != p.redis.exchange(text, 1)[0] {
-					p.differ("the replies to %q differ", text)
+					p.differ(p.muster.refused, "the replies to %q differ", text)
 				}
 			}
 		})
@@ -65,7 +65,7 @@ func TestCommandsWorkAsInRedis(t *testing.T) {
 				p.empty()
 				muster, redis := p.both(commandsOf(script)...)
 				if last := len(muster) - 1; muster[last] != want || redis[last] == want {
-					p.differ("%.80s: Muster says %.80s and Redis %.80s, but only Muster should say %s", script, muster[last], redis[last], want)
+					p.differ(p.muster.refused, "%.80s: Muster says %.80s and Redis %.80s, but only Muster should say %s", script, muster[last], redis[last], want)
 				}
 			}
 		})
@@ -121,11 +121,17 @@ func startRedis(t *testing.T) string {
 // A pair is a connection to each of the two servers.
 type pair struct {
 	muster, redis *rawConn
-	differences   *[]error // shared by the pairs of one part of the test
+	difference    *error // the first in one part of the test, whose pairs share it
 }
 
-func (p *pair) differ(format string, args ...any) {
-	*p.differences = append(*p.differences, fmt.Errorf(format, args...))
+// differ records a difference. It is excusable if a change of leader could rightly have caused it.
+func (p *pair) differ(excusable bool, format string, args ...any) {
+	if *p.difference != nil {
+		return
+	}
+	if *p.difference = fmt.Errorf(format, args...); excusable {
+		*p.difference = errors.Join(*p.difference, rig.ErrNotLeading)
+	}
 }
 
 func (p *pair) both(commands ...[]string) (muster, redis []string) {
@@ -138,18 +144,22 @@ func (p *pair) empty() {
 			c.do([]string{"DEL", key})
 		}
 	}
+	if p.muster.refused {
+		p.differ(true, "Muster refused to be emptied")
+	}
 }
 
 // agree sends commands in one pipeline, and expects the same replies. After a
 // difference the servers' data may differ too, so nothing more is sent.
 func (p *pair) agree(commands ...[]string) {
-	if len(*p.differences) > 0 {
+	if *p.difference != nil {
 		return
 	}
 	muster, redis := p.both(commands...)
 	for i := range commands {
 		if muster[i] != redis[i] && !sameTimeLeft(commands[i][0], muster[i], redis[i]) {
-			p.differ("after %q\n%q gets %s from Muster, and %s from Redis", commands[max(0, i-30):i], commands[i], muster[i], redis[i])
+			watchLost := commands[i][0] == "EXEC" && (muster[i] == "*-1" || muster[i] == "_")
+			p.differ(watchLost || rig.Refusal.MatchString(muster[i]), "after %q\n%q gets %s from Muster, and %s from Redis", commands[max(0, i-30):i], commands[i], muster[i], redis[i])
 			return
 		}
 	}
@@ -181,7 +191,7 @@ func (p *pair) agreeOnDescriptions() {
 		muster, redis := p.both(commandsOf(script)...)
 		re := regexp.MustCompile(form)
 		if a, b := re.FindAllString(muster[0], -1), re.FindAllString(redis[0], -1); !slices.Equal(a, b) {
-			p.differ("%s: Muster says %q, and Redis %q", script, a, b)
+			p.differ(true, "%s: Muster says %q, and Redis %q", script, a, b)
 		}
 	}
 	// Clients route by a command's arity and the positions of its keys.
@@ -189,7 +199,7 @@ func (p *pair) agreeOnDescriptions() {
 	for _, name := range strings.Fields(commandsAsInRedis) {
 		muster, redis := p.both([]string{"COMMAND", "INFO", name})
 		if a, b := positions.FindStringSubmatch(muster[0]), positions.FindStringSubmatch(redis[0]); a == nil || !slices.Equal(a[1:], b[1:]) {
-			p.differ("COMMAND INFO %s: Muster says %s, and Redis %.100s", name, muster[0], redis[0])
+			p.differ(false, "COMMAND INFO %s: Muster says %s, and Redis %.100s", name, muster[0], redis[0])
 		}
 	}
 }
@@ -204,7 +214,7 @@ func (p *pair) agreeOnPatterns(g *generator) {
 	for range 1000 {
 		pattern := g.text(`ab-]^\[*?`, 6)
 		if muster, redis := p.muster.scan(pattern), p.redis.scan(pattern); !slices.Equal(muster, redis) {
-			p.differ("%q matches %q in Muster, and %q in Redis", pattern, muster, redis)
+			p.differ(p.muster.refused, "%q matches %q in Muster, and %q in Redis", pattern, muster, redis)
 			return
 		}
 	}
@@ -216,13 +226,14 @@ type rawConn struct {
 	t *testing.T
 	net.Conn
 	replies *bufio.Reader
+	refused bool // it has had a rig.Refusal
 }
 
 func dialRaw(t *testing.T, addr string) *rawConn {
 	conn, err := net.Dial("tcp", addr)
 	must(t, err)
 	t.Cleanup(func() { conn.Close() })
-	return &rawConn{t, conn, bufio.NewReader(conn)}
+	return &rawConn{t: t, Conn: conn, replies: bufio.NewReader(conn)}
 }
 
 func (c *rawConn) do(commands ...[]string) []string {
@@ -254,6 +265,7 @@ func (c *rawConn) read() string {
 	n, _ := strconv.Atoi(line[1:])
 	switch {
 	case kind == "-":
+		c.refused = c.refused || rig.Refusal.MatchString(line)
 		return strings.Fields(line)[0]
 	case n >= 0 && strings.Contains("$=", kind):
 		text := make([]byte, n+len("\r\n"))

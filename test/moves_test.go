@@ -3,6 +3,7 @@ package test
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -91,6 +92,17 @@ func (g *twoGroups) do(args ...any) (reply string) {
 	return reply
 }
 
+// refusedWith returns nil if a command's error begins with a word, and otherwise what the command got.
+func refusedWith(word string, err error) error {
+	switch {
+	case err == nil:
+		return errors.New("the command was served")
+	case redis.HasErrorPrefix(err, word):
+		return nil
+	}
+	return err
+}
+
 func TestAHashSlotMovesThereAndBackWithAllThatItHolds(t *testing.T) {
 	g := newTwoGroups(t)
 	create := []any{"SESSION.CREATE", "{ue}1", "smf", "v", "TTL", 3_600_000, "ID", "first"}
@@ -102,7 +114,7 @@ func TestAHashSlotMovesThereAndBackWithAllThatItHolds(t *testing.T) {
 		m := g.order("ue")
 		g.finish(m)
 		g.WithLeader(g.voters[m.Source], func(leader *rig.Process) error {
-			return says(fmt.Sprint(direct(t, leader).Get(t.Context(), "{ue}1").Err()), "MOVED")
+			return refusedWith("MOVED", direct(t, leader).Get(t.Context(), "{ue}1").Err())
 		})
 		if again := g.do(create...); again != created || g.do("GET", "{ue}large2") != large || g.do("TTL", "{ue}1") == "-1" {
 			t.Fatalf("after %v, the create that got %s gets %s, or a value or an expiry is lost", m, created, again)
@@ -120,11 +132,7 @@ func TestAFrozenMoveFinishesWithoutTheOperatorOrEitherLeader(t *testing.T) {
 	}
 	g.awaitStage(m, m.Source, keyspace.Frozen)
 	g.WithLeader(source, func(leader *rig.Process) error {
-		err := direct(t, leader).Set(t.Context(), "ue", "lost", 0).Err()
-		if err == nil {
-			t.Fatal("a frozen hash slot took a write")
-		}
-		return says(err.Error(), "TRYAGAIN")
+		return refusedWith("TRYAGAIN", direct(t, leader).Set(t.Context(), "ue", "lost", 0).Err())
 	})
 
 	leader := g.Leader(source...)

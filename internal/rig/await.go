@@ -4,6 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"net"
+	"regexp"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -72,9 +75,21 @@ func (f *Fleet) Leader(among ...*Process) *Process {
 	return leader
 }
 
+// ErrNotLeading marks a step's failure that is no refusal, but that a change of leader would explain.
+var ErrNotLeading = errors.New("it may have stopped leading")
+
+// Refusal matches the errors with which a voter that is losing its leadership may answer any command.
+var Refusal = regexp.MustCompile(`\b(MOVED|TRYAGAIN|CLUSTERDOWN|UNKNOWN)\b`)
+
+func electionExplains(err error) bool {
+	var broken net.Error
+	return Refusal.MatchString(err.Error()) || errors.Is(err, ErrNotLeading) || errors.Is(err, io.EOF) || errors.As(err, &broken)
+}
+
 // WithLeader runs a step that needs one process to lead throughout, and insists that it succeeds.
-// On a busy machine leadership can change at any moment, so a step that fails is run again with
-// the next leader, but only if the status shows that this one has been deposed meanwhile.
+// On a busy machine leadership can change at any moment, so a step is run again with the next
+// leader if the status shows that this one has been deposed meanwhile. But an election excuses no
+// wrong answer: the step's error must quote a Refusal, or wrap a connection's error or ErrNotLeading.
 func (f *Fleet) WithLeader(among []*Process, step func(leader *Process) error) {
 	f.t.Helper()
 	f.Await("one voter leads for a whole step", func() error {
@@ -83,10 +98,14 @@ func (f *Fleet) WithLeader(among []*Process, step func(leader *Process) error) {
 		if err != nil || before.Role != "leader" {
 			return errors.Join(err, fmt.Errorf("%v no longer leads", leader))
 		}
-		if err = step(leader); err != nil {
-			if after, _ := leader.Status(); after.Role == "leader" && after.Term == before.Term {
-				f.t.Fatalf("while %v led: %v", leader, err)
-			}
+		if err = step(leader); err == nil {
+			return nil
+		}
+		if !electionExplains(err) {
+			f.t.Fatalf("at %v: %v", leader, err)
+		}
+		if after, _ := leader.Status(); after.Role == "leader" && after.Term == before.Term {
+			f.t.Fatalf("while %v led: %v", leader, err)
 		}
 		return err
 	})
