@@ -16,8 +16,8 @@ type feed struct {
 	// A recover renumbers the events, and then a cursor exceeds its event's number here by offset.
 	offset       uint64
 	renumberings int
-	// lastPage is where the page that was last acknowledged began.
-	lastPage uint64
+	// firm is acknowledged, less the last page if a recover came between its reading and its acknowledgement.
+	firm uint64
 }
 
 type expiry struct {
@@ -32,7 +32,7 @@ var readFeed = session.Op{Kind: session.Expired, Key: consumer, Limit: 2}
 func (w *World) consume() {
 	f := &w.clients.feed
 	again := func(Reply) { w.think(8, w.consume) }
-	floor := f.acknowledged
+	floor, recoveries := f.acknowledged, w.referee.recoveries
 	w.sendUntilAnswered(&readFeed, false, func(page Reply) {
 		first := w.takePage(floor, &page.Result)
 		if len(page.Page) == 0 || w.rng.chance(0.2) {
@@ -40,14 +40,17 @@ func (w *World) consume() {
 			return
 		}
 		w.sendUntilAnswered(&session.Op{Kind: session.Acknowledge, Key: consumer, Cursor: page.Cursor}, false, func(done Reply) {
-			f.lastPage, f.acknowledged = first, max(f.acknowledged, first+uint64(len(page.Page)))
+			f.acknowledged = max(f.acknowledged, first+uint64(len(page.Page)))
+			if f.firm = f.acknowledged; w.referee.recoveries > recoveries {
+				f.firm = first
+			}
 			again(done)
 		})
 	})
 }
 
 // takePage requires that events are numbered without gaps, never change, and never come again once they
-// have been acknowledged. Each recover may renumber them once, and so void the last acknowledgement.
+// have been acknowledged. Each recover may renumber them once, and so void an acknowledgement that it overtook.
 // It returns the number of the page's first event.
 func (w *World) takePage(acknowledged uint64, page *session.Result) (first uint64) {
 	f, r := &w.clients.feed, &w.referee
@@ -58,7 +61,7 @@ func (w *World) takePage(acknowledged uint64, page *session.Result) (first uint6
 			number = len(f.events) // if an event was skipped here, balance will find it missing
 		}
 		f.offset, first = f.offset+first-uint64(number), uint64(number)
-		f.renumberings, f.acknowledged, acknowledged = f.renumberings+1, min(f.acknowledged, first), min(acknowledged, f.lastPage)
+		f.renumberings, f.acknowledged, acknowledged = f.renumberings+1, min(f.acknowledged, first), min(acknowledged, f.firm)
 	}
 	r.require(page.Status == session.OK && page.N == 0 && acknowledged <= first && first <= uint64(len(f.events)), "feed",
 		"a page begins at event %d, with %d missed, after %d were seen and %d acknowledged", first, page.N, len(f.events), acknowledged)

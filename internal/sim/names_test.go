@@ -154,23 +154,28 @@ func TestOneCertificateDoesNotChangeTheLeadersAddress(t *testing.T) {
 	})
 }
 
+// A second restart on the first one's directory takes its place at once. One on an
+// earlier copy lacks the learner's seal. So it must wait, and hears from the zombie meanwhile.
 func TestARefusedProcessWithTheLeadersNameKeepsNoRestartOut(t *testing.T) {
-	scenario(t, func(w *World) {
-		zombie, _, c, _, _ := serving(w)
-		zombie.Pause()
-		a := namesake(w, zombie)
-		seated(w, a)
-		zombie.Resume()
-		refused(w, zombie, evidence.SupersededStorage)
-		w.Await("the successor leads", func() bool { return w.Leader() == a })
-		c.Kill()
-		earlier := c.Dir.Copy()
-		c = w.Start(c.Namesake(c.Dir))
-		w.AwaitNext("handoff: admit for a restart")
-		c.Kill()
-		// The next one lacks the learner's seal. So it must wait, and hears from the zombie meanwhile.
-		seated(w, w.Start(c.Namesake(earlier)))
-	})
+	for _, dir := range []string{"same", "earlier"} {
+		t.Run(dir, func(t *testing.T) {
+			scenario(t, func(w *World) {
+				zombie, _, c, _, _ := serving(w)
+				zombie.Pause()
+				a := namesake(w, zombie)
+				seated(w, a)
+				zombie.Resume()
+				refused(w, zombie, evidence.SupersededStorage)
+				w.Await("the successor leads", func() bool { return w.Leader() == a })
+				c.Kill()
+				dirs := map[string]*Directory{"same": c.Dir, "earlier": c.Dir.Copy()}
+				c = w.Start(c.Namesake(c.Dir))
+				w.AwaitNext("handoff: admit for a restart")
+				c.Kill()
+				seated(w, w.Start(c.Namesake(dirs[dir])))
+			})
+		})
+	}
 }
 
 // The claimant knows the leader from its own log alone, since no name leads there.

@@ -60,6 +60,12 @@ var failoverMutants = []mutant{
 	{"one bad second moves a leader", "TestALeaderThatIsSlowForAMomentStays", []edit{
 		{"voter/succession.go", "lost && step != measuringAgain:", "lost && false:"},
 	}},
+	{"leadership never returns to the preferred voter", "TestARefusedProcessWithTheLeadersNameKeepsNoRestartOut", []edit{
+		{"voter/succession.go", "default:\n\t\tl.transferTo(s.preferred)", "default:"},
+	}},
+	{"leadership never returns to a voter whose name leads elsewhere", "TestClientsGetTheBoundAddressUntilTheLeadersNameFollowsIt", []edit{
+		{"voter/succession.go", "i != l.me && s.latency.avoids(i) }", "i != l.me && (s.latency.avoids(i) || l.reachOf(l.Roster.Seats[i.Slot].Voter.Process) != directory.ByName) }"},
+	}},
 	{"leadership returns unmeasured", "TestLeadershipDoesNotReturnToAMachineThatIsStillSlow", []edit{
 		{"voter/succession.go", "table.Slower(s.preferred.Slot, l.me.Slot, 2, l.timing.Slow/2)", "false"},
 	}},

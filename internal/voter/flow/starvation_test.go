@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-func TestOnlyLastingStarvationEarnsMoreThanAmildAllowance(t *testing.T) {
+func TestOnlyLastingStarvationEarnsMoreThanAMildAllowance(t *testing.T) {
 	const ms = time.Millisecond
 	cfg := &Config{Election: 450 * ms, BusyElection: 70 * ms}
 	for name, c := range map[string]struct {
