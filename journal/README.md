@@ -7,15 +7,14 @@ One file for each key decision: the problem, the options with their numbers, the
 | [incarnations](incarnations.md) | why a disk never carries a vote |
 | [handoff](handoff.md) | how a slot passes from one process to the next, and why not by joint consensus |
 | [roll-call](roll-call.md) | how a group restarts once its majority is gone |
-| [peer-reports](peer-reports.md) | why one slot's word is never enough |
+| [peer-reports](peer-reports.md) | why a report from one slot is never enough |
 | [identity](identity.md) | copies that share names, restarts that change addresses, and what proves a death |
-| [marks](marks.md) | how a group notices that all its disks have been put back |
+| [marks](marks.md) | how a group notices that its disks have been replaced with older copies |
 | [positions](positions.md) | how a client learns of a lost write after its hash slot has moved |
-| [client-delay](client-delay.md) | where the Go client added a millisecond to every call |
 | [unreachable-leader](unreachable-leader.md) | why no leader moves for a client that cannot reach it |
 | [slow-disks](slow-disks.md) | why no timeout has a ceiling, and how a voter on a full disk rejoins |
 | [voter-structure](voter-structure.md) | one owner for each piece of state, and how that was shown to change nothing |
-| [simplification](simplification.md) | which helpers had been written twice, and why the code is no shorter for merging them |
+| [simplification](simplification.md) | which functions had been written twice, and why the code is no shorter for merging them |
 | [upgrades](upgrades.md) | feature levels, by which neighbouring builds share a group |
 | [backup](backup.md) | a backup that cannot vote, and a restore that empties, loads and only then opens |
 | [moves](moves.md) | moving hash slots between groups with every promise intact |
@@ -42,6 +41,7 @@ One file for each key decision: the problem, the options with their numbers, the
 |---|---|
 | [load-generator](load-generator.md) | an open loop that checks every answer |
 | [go-client](go-client.md) | a client as fast as the store: its base, the garbage collector, how much to queue, and finding a new leader |
+| [client-delay](client-delay.md) | where the Go client added a millisecond to every call |
 | [event-loop](event-loop.md) | what a wake-up costs, and a voter that wakes one thread |
 | [rounds](rounds.md) | when a round begins, and why only two followers get it at once |
 | [round-costs](round-costs.md) | counting a round's wake-ups, packets and syncs, and what could be avoided |
@@ -61,8 +61,8 @@ One file for each key decision: the problem, the options with their numbers, the
 | [scale](scale.md) | the whole fleet on a hundred machines, and why it missed 15 ms |
 | [scale-first-release](scale-first-release.md) | the first release's runs on several machines, and with 2,000 voters on one |
 | [scale-faults](scale-faults.md) | drains, lost zones and slow machines on a tenth of the fleet, and why they broke 15 ms |
-| [client-batches](client-batches.md) | what a machine pays for a round, one packet each way for each, and a dozen things that gained nothing |
-| [scale-slack](scale-slack.md) | the same faults with that slack, and catching up from the log |
+| [client-batches](client-batches.md) | what a round costs a machine, why a client sends one batch for each round, and a dozen things that gained nothing |
+| [scale-slack](scale-slack.md) | the faults of scale-faults again, once those batches had freed some CPU, and catching up from the log |
 
 | finding what is wrong | |
 |---|---|

@@ -28,7 +28,7 @@ Each has a regression test.
 - After `kill -9` of a whole fleet, `up` restarted a group's voters seconds apart, and the groups latched meanwhile. 500 voters on one machine; `supervisor.TestDueChildrenStartInTheirOwnOrder`.
 - A claimant that no leader answered asked ten times a second for ever, which for 2,000 of them is most of a machine. 2,000 voters on one machine; `sim.TestUnansweredClaimsSlowDown`.
 - Blank lines from a client without a password were not counted against it; 50 such connections stalled a leader for 5.8 s and deposed it. Found by the security audit; `frontend.TestUnauthenticatedClientGetsLittle`.
-- Twenty `SCAN`s with a costly `MATCH` stalled a leader for 13 s, and a read's size counted for nothing in the backlog. Found by the security audit; `session.TestACostlyFilterEndsAPageEarly`, `frontend.TestScansCountAsTheWorkThatTheyAre`, `voter.TestLargeOrCostlyReadsFillTheBacklog`.
+- Twenty `SCAN`s with a costly `MATCH` stalled a leader for 13 s, and a read's size counted for nothing in the backlog. Found by the security audit; `session.TestACostlyFilterEndsAPageEarly`, `frontend.TestScansCountAsTheWorkThatTheyAre`, `frontend.TestLargeOrCostlyReadsFillAShare`.
 - Tags, owners and remembered replies could grow a full store without end. Found by the security audit; `frontend.TestNoCommandSwellsAFullStoreWithoutEnd`.
 - A client's password was enough for `POST /v1/survey`, and asking in a loop held back the roll call after a power cut. Found by the security audit; `server.TestASurveyNeedsTheOperatorsPermitForThatVoter`.
 - Idle connections to the HTTP port could cut off an operator's survey. Found by the security audit; `server.TestUnauthenticatedConnectionsCannotCrowdOutAnOperatorsSurvey`.
@@ -74,16 +74,12 @@ Each has a regression test.
 - A write that had been applied, resent with its ID to a full group, got `OOM`, which means "not applied". Found by an outside trial; the transcript `admission`.
 - Under overload one command was refused and the connection's next was applied. ioredis resent the first, so the older value stayed, and `redis-cli --pipe` lost keys. The same could follow `MOVED` around an election. Found by an outside trial; `frontend.TestOverloadRefusesNothingOnAnOrderedConnection`, `frontend.TestNothingSucceedsAfterARefusal`.
 - Commands that need no voter, such as `COMMAND`, were not weighed at all, and one read could hold 32,000 of them. Found by reading the table; `frontend.TestCommandsThatNeedNoVoterAreSpreadOverTurns`.
-- With the manifests as they were, three pods killed together, or a site's power cut, latched a group for good, since a pod's old IP address neither answers nor refuses. Found by an outside trial; `kube.TestByDefaultAnyVoterCanBindAnyNodesAddress` and `muster drill pods`.
-- Under overload one command was refused and the connection's next was applied. ioredis resent the first, so the older value stayed, and `redis-cli --pipe` lost keys. The same could follow `MOVED` around an election. Found by an outside trial; `resp.TestOverloadRefusesNothingOnAnOrderedConnection`, `resp.TestNothingSucceedsAfterARefusal`.
-- Commands that need no voter, such as `COMMAND`, were not weighed at all, and one read could hold 32,000 of them. Found by reading the table; `resp.TestCommandsThatNeedNoVoterAreSpreadOverTurns`.
-- With the manifests as they were, three pods killed together, or a site's power cut, latched a group for good, since a pod's old IP address neither answers nor refuses. Found by an outside trial; `test.TestThreeKilledPodsNeedNoOperator` and `test.TestPodsNeedNoOperatorOnceTheirOldNodesReturn`.
+- With the manifests as they were, three pods killed together, or a site's power cut, latched a group for good, since a pod's old IP address neither answers nor refuses. Found by an outside trial; `kube.TestByDefaultAnyVoterCanBindAnyNodesAddress`, `test.TestThreeKilledPodsNeedNoOperator`, `test.TestPodsNeedNoOperatorOnceTheirOldNodesReturn` and `muster drill pods`.
 - `status`, the page and the runbook said to wait for every latch, including those that no waiting clears. Found by an outside trial; `admin.TestALatchSaysWhetherWaitingCanHelp`.
 - The manifests requested 256 MiB for a voter that could store 2,048 MiB. Found by an outside trial; `kube.TestMemoryFollowsTheSizeOfTheStore`.
 - The deployment page put the configuration and credentials on the data disk, so a host whose disk had been replaced failed at its next restart. Found by an outside trial; the data disk is now mounted at `data/`.
 - `muster bench` left 22,500 sessions a group in the fleet, with no expiry and no warning. It now deletes them, also after an interrupt, unless given `--keep`. Found by an outside trial; `target.TestARunLeavesNoSessionsUnlessAskedTo`.
 - A write with `ALIAS` inside `MULTI` or `SESSION.ATOMIC` crashed the voter, since its parser had no key to verify the token with. Found by `hostile.BenchmarkBystander`; `frontend.TestWritesInATransactionMayAddAliases`.
-- A write with `ALIAS` inside `MULTI` or `SESSION.ATOMIC` crashed the voter, since its parser had no key to verify the token with. Found by `hostile.BenchmarkBystander`; `resp.TestWritesInATransactionMayAddAliases`.
 - With `--bind 0.0.0.0`, any claim had the leader's bound address, so the leader took itself for departed: a copy of its disk was seated, and restarted followers never rejoined. Found by an outside trial; `sim.TestWithWildcardsACopyOfTheLeaderIsRefused`, `sim.TestWithWildcardsTwoRestartsRejoin`, `sim.TestBindingTheLeadersAddressInAnotherNetworkTakesNoSeat`.
 - A voter that had been silent for a moment while a claimant had its address counted as departed for good, so the next copy of it was seated unchallenged. Found in review; `sim.TestAVoterThatSpeaksAgainIsNoLongerTakenForDisplaced`.
 - A copy that took the live leader's name never reached it, got every redirected client, and refused them all, while `status` said that the group served. Found by an outside trial; `sim.TestACopyThatTakesTheLeadersNameIsRefusedAndStrandsNoClient`, `server.TestClientsAndStatusFindALeaderWhoseNameLeadsElsewhere`, `admin.TestAGroupIsServingOnlyIfItsRedirectsLeadToItsLeader`.

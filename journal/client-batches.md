@@ -37,7 +37,7 @@ The third was tried first by hand (10956ed), with the leader's pace turned off. 
 At the same interval the median is up to a millisecond lower, so the client's interval is longer than the leader's. The leader decides who may set the pace, because only it
 sees the other clients: a busy connection asks with `CLIENT PACE` five times a second, at the end of a batch. The client uses the leader's own `Pacer`, so callers that wait for each reply are still not held back.
 
-As built (fac25d9), on different numbers of machines, with the client's interval fixed. The client's timer added about 0.4 ms to each. Since d60faf7 it does not, so the 5 below is today's 5.5.
+As built (fac25d9), on different numbers of machines, with the client's interval fixed. The client's timer added about 0.4 ms to each. Since d60faf7 it does not, so an interval of 5 below equals 5.5 in later builds.
 
 | interval, ms | 21 machines: p99; busy | 15 machines | 12 machines | 11 machines | 15 machines, with a zone cut off: p99 |
 |---|---|---|---|---|---|

@@ -82,7 +82,7 @@ A voter at this load has a heap of 7 to 9 MiB, and collected it once or twice a 
 on the Xeon, three times: 303, 317 and 321 ms of CPU a second for `47451f2`; 308 each time before the change; 298, 294 and 294 after. Write p99 was 6.5, 8.4 and 7.5 ms for `47451f2`, and
 6.7, 9.4 and 7.8 after. The largest voter had 45 MiB in a short run, against 41 earlier.
 
-The trials saved a tenth, and the finished build saves less. Other features landed in between. In one noisy run, the commit just before the trials used 12% more than `47451f2`; the cause was not found.
+The trials saved a tenth, and the finished build saves less. Other features were added in between. In one noisy run, the commit just before the trials used 12% more than `47451f2`; the cause was not found.
 
 ## The peak
 

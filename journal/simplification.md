@@ -1,9 +1,9 @@
-# Simplifying what many people wrote at once
+# Simplifying after fast growth
 
 ## The problem
 
-Between the first release (47451f2) and 09afd13 the product grew from 23,669 lines to 43,687, written by many people in parallel.
-That invites several helpers for one job, leftovers of abandoned designs, and features that settle in whichever type is nearest.
+Between the first release (47451f2) and 09afd13 the product grew from 23,669 lines to 43,687, as many features were built side by side.
+That invites several functions for one job, leftovers of abandoned designs, and features that settle in whichever type is nearest.
 The voter had been untangled only just before ([voter-structure](voter-structure.md)), and marks had already spread through its coordinator.
 
 "Product" here is the Go files of `cmd`, `client` and `internal`, without tests, the simulator, the rig, drills, benchmarks and test helpers.

@@ -80,7 +80,7 @@ Turning off the Go client's search for a new leader did not help either. What re
 
 ## The result
 
-Through the Go client on an idle EPYC, in two paired benchmarks. Other changes landed between these commits. The final rule came after both, and was not timed there.
+Through the Go client on an idle EPYC, in two paired benchmarks. These commits differ in other changes too. The final rule came after both, and was not timed there.
 
     taskset -c 2-9   measure --secure gap stop --rate 2125 --trials 2 --duration 44s --sessions 5000
     taskset -c 12,13 measure --secure --fleet 4 gap stop --rate 8500 --trials 2 --duration 44s --sessions 5000

@@ -2,7 +2,7 @@
 
 ## The problem
 
-The last change of peer format needed an outage. This round added about ten kinds of log entry, and a voter stops at a kind that it does
+The last change of peer format needed an outage. The work since the first release had added about ten kinds of log entry, and a voter stops at a kind that it does
 not know. One `MSET` in the middle of a rolling upgrade would have stopped every voter that had not been upgraded yet.
 
 ## Options

@@ -40,7 +40,7 @@ the protocol reads its last line.
 Golden files pinned the formats first. Then `go run ./tools/traces -seeds 1-10000 -against 89a3596` compared a digest of every message, system call and
 answer of each seed.
 
-- **The first comparison failed on 5,306 seeds.** A one-line fix had landed while the restructuring was being written, and was lost in the merge.
+- **The first comparison failed on 5,306 seeds.** A one-line fix had been committed while the restructuring was being written, and was lost in the merge.
   No test had noticed. It came back in 2b350b8.
 - **With that line restored, 9,998 seeds were identical, and two (6177 and 6279) were not.** In both, a claimant promised to a roll call and was
   then shut down with requests waiting. The old code still had the claimant's idea of the leader, and redirected those clients to it. A promiser now
