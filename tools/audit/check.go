@@ -108,11 +108,14 @@ func (h *history) checkAliases(l *ledger) {
 	slices.SortFunc(h.tenures, func(a, b tenure) int { return cmp.Compare(a.certain.from, b.certain.from) })
 	byAlias, byKey := map[string][]tenure{}, map[string]tenure{}
 	for _, t := range h.tenures {
+		if byKey[t.key] = t; t.certain == (span{}) { // its create got UNKNOWN
+			continue
+		}
 		if earlier := byAlias[t.alias]; len(earlier) > 0 {
 			last := earlier[len(earlier)-1]
 			l.judge(oneAlias, !last.certain.overlaps(t.certain), "%s was on %s in %v and on %s in %v", t.alias, last.key, last.certain, t.key, t.certain)
 		}
-		byAlias[t.alias], byKey[t.key] = append(byAlias[t.alias], t), t
+		byAlias[t.alias] = append(byAlias[t.alias], t)
 	}
 	for _, found := range h.lookups {
 		t, tenures := byKey[found.key], byAlias[found.alias]

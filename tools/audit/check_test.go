@@ -35,7 +35,7 @@ func honest() *history {
 		}
 	}
 	h.events[0] = []event{{version: 13, value: 3, at: 270 * time.Millisecond}}
-	h.repeats = []repeat{{h.ops[0][1], h.ops[0][1]}}
+	h.repeats = []repeat{{first: h.ops[0][1], again: h.ops[0][1]}}
 	h.probes = []probe{
 		{span: during(0, 90), host: 1, ready: true, era: 5, generation: 1, boot: "old"},
 		{span: during(50, 60), host: 2, ready: true, era: 5, generation: 2, boot: "new"},

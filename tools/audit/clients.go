@@ -125,7 +125,7 @@ func (f *fleet) consume(ctx context.Context) {
 func (l *link) readEvents(anchors ...string) (more bool) {
 	for _, anchor := range anchors {
 		page := l.call("EXPIRED.READ", anchor, "audit", "COUNT", "500")
-		if page.word() == "NOTFOUND" && (l.Resizing || l.Beyond) { // a group learns of consumers with their sessions
+		if page.word() == "NOTFOUND" && (l.Resizing || l.Beyond || l.Sparse) { // a group learns of consumers with their sessions; a sparse fleet has none
 			continue
 		}
 		if !l.judgeAnchored(page) {
@@ -166,6 +166,15 @@ func (g *group) increment(ctx context.Context) {
 	}
 }
 
+// contendedAlias returns one of the few aliases that clients fight for, but none of an idle group.
+func (f *fleet) contendedAlias() string {
+	home := f.groups[rand.N(groups)]
+	if home.idle() {
+		home = f.groups[0]
+	}
+	return fmt.Sprint(home.hashTag(), "alias", rand.N(aliases/groups))
+}
+
 // contendForAliases fights the other clients for a few aliases, by the steps in docs/commands.md.
 // The session is in this group, and the reservation in either.
 func (g *group) contendForAliases(ctx context.Context) {
@@ -179,9 +188,8 @@ func (g *group) contendForAliases(ctx context.Context) {
 		}
 		return links[1].call(words...)
 	}
-	pick := func() string { return fmt.Sprint(hashTags[rand.N(groups)], "alias", rand.N(aliases/groups)) }
 	for ctx.Err() == nil {
-		t := tenure{alias: pick(), key: fmt.Sprint(g.hashTag(), "carrier", serials.Add(1))}
+		t := tenure{alias: g.contendedAlias(), key: fmt.Sprint(g.hashTag(), "carrier", serials.Add(1))}
 		token := send("ALIAS.RESERVE", t.alias, t.key)
 		if token.word() != "" {
 			if held := send("ALIAS.GET", t.alias); len(held.items()) == 2 {
@@ -197,7 +205,7 @@ func (g *group) contendForAliases(ctx context.Context) {
 			continue
 		}
 		t.certain.from = now()
-		for _, alias := range []string{t.alias, pick(), pick()} {
+		for _, alias := range []string{t.alias, g.contendedAlias(), g.contendedAlias()} {
 			found := lookup{alias: alias, span: span{from: now()}}
 			if held := send("ALIAS.GET", alias); len(held.items()) == 2 {
 				found.key = send("SESSION.DESCRIBE", held.at(0).text(), "ALIAS", alias).at(0).text()

@@ -9,7 +9,7 @@ import (
 	"time"
 )
 
-// closing faults come after the shuffled ones, in every group of a fleet that is not resizing. By then each voter has
+// closing faults come after the shuffled ones, in every group of a fleet that is neither resizing nor sparse. By then each voter has
 // reply segments, the files that hold its older replies, and has begun to drop them.
 var closing = []fault{
 	{"kill two, spoil a reply segment of each", nothing, spoilReplies(2, 2)},

@@ -80,7 +80,7 @@ func newFleet(p plan) *fleet {
 }
 
 // upgrades reports whether the fleet begins at feature level 1.
-func (f *fleet) upgrades() bool { return !f.Beyond && !f.Resizing }
+func (f *fleet) upgrades() bool { return !f.Beyond && !f.Resizing && !f.Sparse }
 
 // addresses returns those in fleet.toml of each group in service.
 func (f *fleet) addresses() [][]string {
@@ -108,12 +108,20 @@ func (f *fleet) audit() *ledger {
 	f.eachGroup((*group).prepare)
 	f.load(clients)
 	for _, g := range f.groups[:groups] {
-		g.watch(watchers)
-		watchers.run(g.expectToHearOfLoss)
+		if g.watch(watchers); !g.idle() {
+			watchers.run(g.expectToHearOfLoss)
+		}
+	}
+	if !f.Sparse {
+		operators.repeat(2*time.Second, func() {
+			if f.readOnly.Load() == 0 {
+				watchers.run(f.awaitLossInSilence)
+			}
+		})
 	}
 	if f.Resizing {
 		operators.run(func(ctx context.Context) { f.keepResizing(ctx, watchers) })
-	} else if !f.Beyond {
+	} else if !f.Beyond && !f.Sparse {
 		operators.repeat(15*time.Second, func() { f.takeBackup() })
 	}
 	from := now()
@@ -192,7 +200,7 @@ func (g *group) runFaults() {
 	deck := withinLimits
 	if g.Manual {
 		deck = slices.Concat(deck, withinManualLimits)
-	} else if !g.Resizing {
+	} else if !g.Resizing && !g.Sparse {
 		deck = slices.Concat(deck, rollbacks)
 	}
 	deck = matching(deck, g.Only)
@@ -205,7 +213,7 @@ func (g *group) runFaults() {
 			return
 		}
 	}
-	if g.Resizing {
+	if g.Resizing || g.Sparse {
 		return
 	}
 	for _, f := range matching(closing, g.Only) {

@@ -24,8 +24,8 @@ const (
 )
 
 // dial keeps trying, since the client cannot use a voter of the first release. It returns nil if ctx ends.
-func (f *fleet) dial(ctx context.Context) *client.Client {
-	o := client.Options{MaxCalls: maxCalls}
+func (f *fleet) dial(ctx context.Context, urgent bool) *client.Client {
+	o := client.Options{MaxCalls: maxCalls, Urgent: urgent}
 	for _, h := range f.allHosts[:groups*slots] {
 		o.Addrs = append(o.Addrs, h.name()+":7000")
 	}
@@ -37,15 +37,22 @@ func (f *fleet) dial(ctx context.Context) *client.Client {
 	return nil
 }
 
-// loadThroughGoClient adds a quarter to the load, through one client.
+// loadThroughGoClient adds a quarter to the load, through one client. A second, urgent one shares its calls with aliases.
 func (f *fleet) loadThroughGoClient(ctx context.Context) {
-	c := f.dial(ctx)
-	if c == nil {
+	c, urgent := f.dial(ctx, false), f.dial(ctx, true)
+	if c == nil || urgent == nil {
 		return
 	}
 	defer c.Close()
+	defer urgent.Close()
 	store, all := client.Bytes(c), f.newCrew()
 	for _, g := range f.groups[:groups] {
+		if g.idle() {
+			continue
+		}
+		for range 3 {
+			all.repeat(10*time.Millisecond, func() { g.carryAlias([]*client.Client{c, urgent}) })
+		}
 		for caller := range uint64(callers) {
 			rng := rand.New(rand.NewPCG(g.Seed, caller<<16+uint64(g.number)))
 			all.repeat(4*callers*time.Second/time.Duration(g.Rate), func() { g.callOnce(store, rng) })
@@ -61,7 +68,11 @@ func (f *fleet) loadThroughGoClient(ctx context.Context) {
 // as on its own connections: after "not applied", with another value, which exposes a false claim.
 // For the rest the client makes the ID, and has as long as it likes.
 func (g *group) callOnce(store *client.Store[[]byte], rng *rand.Rand) {
-	o := g.invent(rng, rng.IntN([]int{hotKeys, keysPerGroup}[min(1, rng.IntN(5))]))
+	keys := keysPerGroup
+	if g.Sparse {
+		keys = taggedKeys // the others would reach the idle group
+	}
+	o := g.invent(rng, rng.IntN([]int{hotKeys, keys}[min(1, rng.IntN(5))]))
 	if g.readOnly.Load() > 0 {
 		o = op{key: o.key}
 	}
@@ -141,6 +152,7 @@ var meanings = []struct {
 	{client.ErrNotFound, "a failed condition", "NOTFOUND"},
 	{client.ErrFenced, "a failed condition", "FENCED"},
 	{client.ErrConflict, "a failed condition", "CONFLICT"},
+	{client.ErrAliasTaken, "a failed condition", "TAKEN"},
 	{nil, "success", ""},
 }
 
@@ -177,7 +189,7 @@ func (l *link) transferThrough(store *client.Store[[]byte]) {
 // expectToHearOfLoss counts upwards in one session, through a client that does nothing else.
 // It may read less than it has saved only after ErrLost.
 func (g *group) expectToHearOfLoss(ctx context.Context) {
-	c := g.dial(ctx)
+	c := g.dial(ctx, false)
 	if c == nil {
 		return
 	}
@@ -206,5 +218,95 @@ func (g *group) expectToHearOfLoss(ctx context.Context) {
 		}
 		g.translate(nil, err)
 		warned = warned || errors.Is(err, client.ErrLost)
+	}
+}
+
+// awaitLossInSilence saves one session through a new Go client, which then makes no call while
+// hash slots move and groups restart. Half read it within a minute, and all do so at the end, after
+// any restore. The session may be missing only after ErrLost.
+func (f *fleet) awaitLossInSilence(ctx context.Context) {
+	c := f.dial(ctx, false)
+	if c == nil {
+		return
+	}
+	defer c.Close()
+	store, key := client.Bytes(c), fmt.Sprint([]string{hashTags[0], hashTags[1], ""}[rand.N(3)], "silent", serials.Add(1))
+	if _, err := store.Create(ctx, key, "owner", nil); err != nil {
+		return
+	}
+	warned := false
+	read := func() {
+		for end := now() + patience; now() < end && f.abandoned.Err() == nil; time.Sleep(20 * time.Millisecond) {
+			call, cancel := context.WithTimeout(f.abandoned, time.Second)
+			_, err := store.Get(call, key)
+			cancel()
+			warned = warned || errors.Is(err, client.ErrLost)
+			if errors.Is(err, client.ErrNotFound) {
+				f.judge(told, warned, "at %v, %s was gone, and its silent client had not been told", now(), key)
+				f.judge(saved, f.lossy.Load(), "at %v, %s was gone", now(), key)
+				f.add(f.Counts, "Go client: losses met after a silence", 1)
+			}
+			if f.translate(nil, err).final() {
+				return
+			}
+		}
+	}
+	select {
+	case <-time.After(rand.N(time.Minute)):
+		if rand.N(2) == 0 {
+			read()
+		}
+	case <-ctx.Done():
+	}
+	<-ctx.Done()
+	read()
+}
+
+// carryAlias gives an alias to a new session through one of the Go clients, looks up aliases
+// through any, and deletes the session. Half the aliases are those that the audit's own clients
+// fight for, so that guesses are often stale. The rest are new, so that only a leader can guess.
+func (g *group) carryAlias(clients []*client.Client) {
+	if g.readOnly.Load() > 0 {
+		return
+	}
+	anyStore := func() *client.Store[[]byte] { return client.Bytes(clients[rand.N(len(clients))]) }
+	t := tenure{alias: g.contendedAlias(), key: fmt.Sprint(g.hashTag(), "carrier", serials.Add(1))}
+	if rand.N(2) == 0 {
+		t.alias += fmt.Sprint("-", serials.Add(1))
+	}
+	t.maybe = span{now(), forever}
+	created, err := anyStore().Create(g.abandoned, t.key, "owner", []byte(t.key), client.Alias(t.alias))
+	if word := g.translate(nil, err).word(); word == "UNKNOWN" {
+		keep(g.history, &g.tenures, t)
+	}
+	if err != nil {
+		return
+	}
+	t.certain.from = now()
+	for _, alias := range []string{t.alias, g.contendedAlias(), t.alias} {
+		g.lookUpThrough(anyStore(), alias)
+	}
+	t.certain.to = now()
+	for ; g.abandoned.Err() == nil; time.Sleep(20 * time.Millisecond) {
+		_, err := anyStore().Delete(g.abandoned, t.key, created.Fence, client.ID("2"))
+		if g.translate(nil, err).final() {
+			g.judge(saved, err == nil, "at %v, deleting %s got %v", now(), t.key, err)
+			t.maybe.to = now()
+			break
+		}
+	}
+	keep(g.history, &g.tenures, t)
+	g.lookUpThrough(anyStore(), t.alias)
+}
+
+// lookUpThrough gives up early on some look-ups, so that their guesses arrive for nobody.
+func (g *group) lookUpThrough(store *client.Store[[]byte], alias string) {
+	ctx, cancel := context.WithTimeout(g.abandoned, rand.N(4*time.Second)>>rand.N(10))
+	defer cancel()
+	from := now()
+	found, err := store.Lookup(ctx, alias)
+	if g.translate(nil, err); err == nil || errors.Is(err, client.ErrNotFound) {
+		keep(g.history, &g.lookups, lookup{span{from, now()}, alias, found.Key})
+		g.add(g.Counts, "Go client: look-ups", 1)
 	}
 }

@@ -166,6 +166,11 @@ func (g *group) invent(rng *rand.Rand, key int) op {
 
 // load starts every client that changes anything.
 func (f *fleet) load(clients *crew) {
+	clients.run(f.loadThroughGoClient)
+	if f.Sparse {
+		clients.repeat(time.Second, f.groups[1].newLink().timeIdleGroup)
+		return
+	}
 	for _, g := range f.groups[:groups] {
 		for lane := range uint64(lanes) {
 			clients.run(func(ctx context.Context) { g.newLink().runLane(ctx, lane, pipeline) })
@@ -177,7 +182,6 @@ func (f *fleet) load(clients *crew) {
 		clients.run(g.transact)
 		clients.run(g.misbehave)
 	}
-	clients.run(f.loadThroughGoClient)
 	clients.run(f.consume)
 	lister := f.groups[0].newLink()
 	clients.repeat(0, func() { lister.list(100 * time.Millisecond) })
@@ -208,7 +212,8 @@ func (l *link) runLane(ctx context.Context, lane uint64, depth int) {
 		for i, a := range l.exchange(commands...) {
 			if o := batch[i]; g.absorb(&o, a) {
 				if g.record(o); o.verb != get && rng.IntN(100) == 0 {
-					later = append(later, repeat{first: o, again: op{sent: now() + time.Duration(rng.Int64N(int64(90*time.Second)))}})
+					later = append(later, repeat{first: o, again: op{sent: now() + time.Duration(rng.Int64N(int64(90*time.Second)))},
+						atLevel1: g.upgrades() && !g.upgraded.Load()})
 				}
 				if o.verb == handover && o.outcome == done && o.id%4 == 0 {
 					later = append(later, repeat{first: o, again: op{sent: o.from + 90*time.Second + rand.N(50*time.Second)}})
@@ -247,7 +252,9 @@ func (l *link) resend(later []repeat) []repeat {
 	unfinished := later[len(commands):]
 	for i, a := range l.exchange(commands...) {
 		if r := later[i]; l.absorb(&r.again, a) {
-			keep(l.history, &l.repeats, r)
+			if keep(l.history, &l.repeats, r); r.atLevel1 && l.subscribed.Load() {
+				l.add(l.Counts, "writes of level 1 repeated at level 2", 1)
+			}
 		} else {
 			unfinished = append(unfinished, r)
 		}

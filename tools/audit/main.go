@@ -19,6 +19,8 @@ import (
 	"os/exec"
 	"os/signal"
 	"path/filepath"
+	"regexp"
+	"slices"
 	"syscall"
 	"time"
 
@@ -40,6 +42,9 @@ type plan struct {
 	Only        string
 	// Resizing marks a fleet that grows, shrinks and moves hash slots throughout.
 	Resizing bool
+	// Sparse marks a fleet with few clients. The Go client makes most of the first group's calls,
+	// and so sets the pace of its rounds. The second group is idle.
+	Sparse bool
 	// Beyond marks a fleet that suffers one fault outside the stated limits.
 	Beyond bool
 }
@@ -59,6 +64,7 @@ func main() {
 	flag.StringVar(&p.Muster, "muster", "", "the binary to audit (default: build ./cmd/muster)")
 	flag.StringVar(&p.Old, "old", "", "a binary of feature level 1, on which one fleet begins (default: use --feature-level)")
 	flag.StringVar(&p.Only, "only", "", "use only the faults whose names match this regular expression")
+	fleets := flag.String("fleets", "", "run only the fleets whose names match this regular expression: auto, manual, resizing, sparse, beyond")
 	keepLogs := flag.Bool("keep", false, "keep the logs even if every promise held")
 	flag.Parse()
 
@@ -69,7 +75,7 @@ func main() {
 		p.Muster = filepath.Join(p.Dir, "muster")
 		run("", "go", "build", "-o", p.Muster, "example.com/muster/cmd/muster")
 	}
-	within, beyond, err := auditAll(p)
+	within, beyond, err := auditAll(p, regexp.MustCompile(*fleets))
 	if err != nil {
 		log.Fatalf("the audit could not finish: %v; its logs are in %s", err, p.Dir)
 	}
@@ -84,18 +90,24 @@ func main() {
 	}
 }
 
-// auditAll runs a fleet with automatic roll calls, one with manual ones, and one that keeps
-// changing size. Beside them it runs a short-lived fleet for each fault beyond the limits.
-func auditAll(base plan) (within, beyond []*ledger, err error) {
+// auditAll runs a fleet with automatic roll calls, one with manual ones, one that keeps changing
+// size, and a sparse one. Beside them it runs a short-lived fleet for each fault beyond the limits.
+func auditAll(base plan, wanted *regexp.Regexp) (within, beyond []*ledger, err error) {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	var all errgroup.Group
-	within = make([]*ledger, 3)
-	for i, name := range []string{"auto", "manual", "resizing"} {
+	within = make([]*ledger, 4)
+	for i, name := range []string{"auto", "manual", "resizing", "sparse"} {
+		if !wanted.MatchString(name) {
+			continue
+		}
 		p := base
 		p.Name, p.Manual, p.Resizing, p.Seed = name, name == "manual", name == "resizing", 3*base.Seed+uint64(i)
 		if p.Resizing {
 			p.Rate /= 2
+		}
+		if p.Sparse = name == "sparse"; p.Sparse {
+			p.Rate *= 2 // of which the Go client's share is a quarter
 		}
 		all.Go(func() (err error) {
 			within[i], err = p.isolate(ctx)
@@ -104,6 +116,9 @@ func auditAll(base plan) (within, beyond []*ledger, err error) {
 	}
 	all.Go(func() error {
 		for i, f := range matching(beyondLimits, base.Only) {
+			if !wanted.MatchString("beyond") {
+				break
+			}
 			p := base
 			p.Name, p.Beyond, p.Only, p.Rate = fmt.Sprint("beyond-", i), true, f.name, base.Rate/10
 			l, err := p.isolate(ctx)
@@ -115,7 +130,7 @@ func auditAll(base plan) (within, beyond []*ledger, err error) {
 		return nil
 	})
 	err = all.Wait()
-	return within, beyond, err
+	return slices.DeleteFunc(within, func(l *ledger) bool { return l == nil }), beyond, err
 }
 
 // isolate carries out the plan in namespaces of its own, where it may make networks, and

@@ -19,6 +19,9 @@ func (g *group) watch(watchers *crew) {
 				keep(g.history, &g.probes, p)
 			}
 		})
+		if g.idle() {
+			continue
+		}
 		l := &link{group: g, to: h, pinned: true}
 		watchers.repeat(25*time.Millisecond, func() {
 			o := op{key: uint16(g.number%groups*keysPerGroup + rand.N(hotKeys))}
