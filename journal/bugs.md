@@ -186,3 +186,4 @@ Each has a regression test.
 - The simulator's own check rejected a correct history. A create that was repeated after its ID was forgotten counts as unanswered, but the check still used the repeat's status, and so did not let the earlier session expire before it. Found by `sim.TestRandomWithTightLimits`; `sim.TestAReplyThatSaysNothingOfTheFirstAttemptIsIgnored`.
 - The rule that drops entries after two minutes also dropped those that followed a snapshot which a follower was still storing. If that took over two minutes in a small group, the follower was sent snapshots for ever, and was seldom ready. Found by review; `sim.TestOneSnapshotIsEnoughHoweverLongItTakesToStore`.
 - `server.Run` could return while another goroutine was still closing its UDP socket, so a test that restarts a voter inside one process could find the port in use. That was seen once, on a crowded machine. The cause was found by reading: 1,000 restarts did not show it again, so it has no test.
+- A founder that was elected and then handed over to the preferred voter stopped sending the founding. A promiser that had not yet received all of it waited out its timeout, and joined as a learner 11 s after a power cut. Found in [the power cuts](../docs/audit.md#power-cuts); `sim.TestAFounderThatStopsLeadingStillSendsTheFounding`.

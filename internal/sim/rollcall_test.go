@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	pb "go.etcd.io/raft/v3/raftpb"
+
 	"example.com/muster/internal/roster"
 	"example.com/muster/internal/storage/memfs"
 	"example.com/muster/internal/voter"
@@ -533,5 +535,30 @@ func TestAPromiserThatHasReportedGivesUpOnceThreeOthersHave(t *testing.T) {
 		noFoundings.Lift()
 		noChunks.Lift()
 		w.Require("the group restarts without waiting for the other two's timeouts", w.Within(5*second, func() bool { return w.Leader() != nil }))
+	})
+}
+
+// A promiser has no Raft node, so the next leader cannot send it a snapshot in place of the founding.
+func TestAFounderThatStopsLeadingStillSendsTheFounding(t *testing.T) {
+	scenario(t, func(w *World) {
+		a, b, c, d, late := serving(w)
+		a.Kill()
+		late.Kill()
+		w.AwaitNext("raft: leader elected")
+		w.AwaitWrite() // so that neither has the best log
+		restart(&a, &b, &c, &d, &late)
+		var founder *Process
+		slow := w.Catch(func(p Packet) bool {
+			if is[voter.Chunk](p) && founder == nil {
+				founder = p.From
+			}
+			return is[voter.Chunk](p) && p.To == late
+		})
+		noRivals := w.Catch(func(p Packet) bool { return p.From != founder && p.holds(pb.MsgPreVote) })
+		w.Await("the founder leads", func() bool { return founder != nil && founder != a && founder.leads() })
+		noRivals.Lift()
+		w.Await("it has handed over to the preferred voter", a.leads)
+		slow.Lift()
+		w.Require("the last promiser does not wait for its timeout", w.Within(1500*ms, late.Is(voter.Serving)))
 	})
 }

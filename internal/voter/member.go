@@ -226,7 +226,7 @@ func (m *member) trackLeadership() {
 			m.election.standAgain()
 		}
 		m.leader, m.steppedDownAt = nil, m.now
-		m.transfers.dropAll()
+		m.transfers.leaveToSuccessor()
 	}
 	if m.leader == nil && leads {
 		m.log.Info("elected leader", "term", m.term, "leaderless_for", (m.now - m.coordinator.leaderAt).Round(time.Millisecond))

@@ -126,7 +126,7 @@ func (p *promiser) found(b *BeginEra) error {
 	m := p.install(state, &found)
 	for slot, seat := range m.Roster.Seats {
 		if slot != p.cfg.Slot {
-			m.transfers.begin(m.Roster.Incarnation(seat.Voter))
+			m.transfers.begin(m.Roster.Incarnation(seat.Voter)).founding = true
 		}
 	}
 	return nil

@@ -24,6 +24,8 @@ type transfer struct {
 	id   uint64
 	to   roster.Incarnation
 	view *session.View
+	// founding marks one to a promiser. No later leader could take its place, since a promiser has no Raft node.
+	founding bool
 	// unacked are the chunks in flight, and next is the sequence after them.
 	unacked  []*Chunk
 	next     int
@@ -37,13 +39,14 @@ type transfer struct {
 const transferWindow = 4
 
 // begin sends the state as it is now.
-func (ts *transfers) begin(to roster.Incarnation) {
+func (ts *transfers) begin(to roster.Incarnation) *transfer {
 	ts.end(func(t *transfer) bool { return t.to == to })
 	t := &transfer{id: ts.rng.Uint64(), to: to, view: ts.Sessions.View(), heardAt: ts.now}
 	ts.active = append(ts.active, t)
 	ts.counters.SnapshotsSent++
 	ts.sendChunk(t, &Chunk{Head: &SnapshotHead{Term: ts.term, At: ts.Applied, Roster: ts.Roster}})
 	ts.again()
+	return t
 }
 
 func (ts *transfers) sendChunk(t *transfer, c *Chunk) {
@@ -91,7 +94,8 @@ func (ts *transfers) acknowledge(r *Receipt) {
 	}
 }
 
-func (ts *transfers) dropAll() { ts.end(func(*transfer) bool { return true }) }
+// leaveToSuccessor ends the transfers that a leader began as a leader.
+func (ts *transfers) leaveToSuccessor() { ts.end(func(t *transfer) bool { return !t.founding }) }
 
 func (ts *transfers) end(over func(*transfer) bool) {
 	ts.active = slices.DeleteFunc(ts.active, func(t *transfer) bool {

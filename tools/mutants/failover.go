@@ -2,6 +2,9 @@ package main
 
 // failoverMutants break the rules on replacing a busy or a slow leader.
 var failoverMutants = []mutant{
+	{"a founder drops the founding when it stops leading", "TestAFounderThatStopsLeadingStillSendsTheFounding", []edit{
+		{"voter/transfer.go", "return !t.founding", "return true"},
+	}},
 	{"a promiser waits though three have given up", "TestAPromiserThatHasReportedGivesUpOnceThreeOthersHave", []edit{
 		{"voter/promiser.go", " || remaining < roster.Quorum", ""},
 	}},
