@@ -82,14 +82,19 @@ func (r *Replica) Empty(restoreID string) {
 // Snapshot captures the state at Applied, with remembered replies in segments
 // of the given length. Whoever reads the snapshot closes the view.
 func (r *Replica) Snapshot(segmentReplies uint64) (storage.Snapshot, *session.View) {
+	s, view := r.WholeSnapshot()
+	s.FirstReplySegment, s.ReplySegments = view.SplitReplies(segmentReplies)
+	return s, view
+}
+
+// WholeSnapshot is Snapshot with no reply segments.
+func (r *Replica) WholeSnapshot() (storage.Snapshot, *session.View) {
 	meta, err := json.Marshal(r.Roster)
 	if err != nil {
 		panic(err)
 	}
 	view := r.Sessions.View()
-	s := storage.Snapshot{At: r.Applied, Meta: meta, Next: view.Next}
-	s.FirstReplySegment, s.ReplySegments = view.SplitReplies(segmentReplies)
-	return s, view
+	return storage.Snapshot{At: r.Applied, Meta: meta, Next: view.Next}, view
 }
 
 // RaftSnapshot describes the replica to Raft. The sessions travel separately.

@@ -177,3 +177,19 @@ func TestOneSnapshotIsEnoughHoweverLongItTakesToStore(t *testing.T) {
 		e.Dir.Slow(Slowness{})
 	})
 }
+
+// Each reply segment had cost syncs of its own. Under load the leader dropped its log before the learner had stored them all.
+func TestInstallingASnapshotTakesFewSyncsHoweverManyRepliesItHas(t *testing.T) {
+	scenario(t, func(w *World) {
+		_, b, _, _, _ := serving(w)
+		w.Idle(100 * time.Hour)
+		for range 40 * w.Limits.SegmentReplies {
+			w.AwaitWrite()
+		}
+		heir := b.Twin(w.NewDirectory())
+		w.Replace(heir)
+		w.AwaitNext("raft: node started")
+		heir.Dir.Slow(Slowness{Sync: 200 * ms})
+		w.Require("it is seated within twenty syncs", w.Within(4*second, heir.Seated))
+	})
+}

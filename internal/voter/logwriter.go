@@ -83,9 +83,11 @@ func (w *logWriter) replayBytes() int64 {
 	return w.own.LogBytes() + (w.Sessions.HiddenWork()-w.savedWork)/workPerByte
 }
 
-// reset makes the next write start the log afresh, from a snapshot of the replica.
+// reset makes the next write start the log afresh, from a snapshot of the replica. That is one file,
+// with no reply segments, until the next checkpoint. Each segment costs syncs, and nothing is acknowledged meanwhile.
 func (w *logWriter) reset() {
-	snapshot, view := w.snapshot()
+	w.savedWork = w.Sessions.HiddenWork()
+	snapshot, view := w.WholeSnapshot()
 	w.next.snapshot, w.next.release = &snapshot, view.Close
 	w.next.dirty, w.next.entries = true, nil
 }
