@@ -562,3 +562,24 @@ func TestAFounderThatStopsLeadingStillSendsTheFounding(t *testing.T) {
 		w.Require("the last promiser does not wait for its timeout", w.Within(1500*ms, late.Is(voter.Serving)))
 	})
 }
+
+// The promiser had missed its founding, and shared an address with a learner. It started from
+// that learner's snapshot, but in the roll call's term, which is older than the snapshot's last entry.
+func TestAPromiserThatGetsALaterSnapshotTakesItsTerm(t *testing.T) {
+	scenario(t, func(w *World) {
+		a, b, c, d, e := serving(w)
+		restart(&a, &b, &c, &d, &e)
+		noFounding := w.Catch(func(p Packet) bool { return p.To == e && is[voter.Chunk](p) })
+		w.Await("the others serve", func() bool { return w.Leader() != nil && d.Is(voter.Serving)() })
+		heir := e.Twin(w.NewDirectory())
+		w.Catch(func(p Packet) bool {
+			if p.To == heir && is[voter.Chunk](p) {
+				w.After(0, Packet{From: p.From, To: e, Message: p.Message}.deliver)
+			}
+			return false
+		})
+		w.Replace(heir)
+		w.Await("it installs the snapshot", func() bool { return e.Status().Era != 0 })
+		noFounding.Lift()
+	})
+}

@@ -178,7 +178,8 @@ func (p *promiser) install(state *replica.Replica, found *contents) *member {
 	p.log.Info("roster changed", "step", string(roster.Found), "era", state.Roster.Era, "index", state.Applied.Index)
 	p.counters.RosterChanges[roster.Found]++
 	m := p.voter.becomeMember(start{
-		me: state.Roster.Incarnation(state.Roster.Seats[p.cfg.Slot].Voter), replica: state, term: p.term, found: found.Last,
+		me: state.Roster.Incarnation(state.Roster.Seats[p.cfg.Slot].Voter), replica: state, found: found.Last,
+		term:     max(p.term, state.Applied.Term),  // a leader's later snapshot may have come in place of the founding
 		setAside: p.order != nil && !found.Blank(), // a recover keeps what it may have given up
 		damaged:  p.damaged,
 	})
