@@ -27,6 +27,21 @@
   call that ends in `ErrUnknown` is recorded so.
 - With a broken build, each step of the upgrade waited its full minute. A fleet's run now ends when a group first stays down.
 
+## What seed 8 did not reach
+
+Several features came after the audit was written, so its clients were read against each.
+
+| feature | reached before? | now |
+|---|---|---|
+| a deposed leader's `MOVED` for writes that it had proposed | yes, by `INCR` and transactions, as [a broken build](#broken-builds) showed | the same |
+| replies found by SHA-256, across the rise of the level | yes, but nothing showed it | counted: 4,490 writes of level 1 were repeated at level 2 in seed 9 |
+| `CLIENT PACE` | no: the Go client sent a fifth of the calls, and must send most | the sparse fleet. In a client that printed the leader's answers, 350 of 747 set a pace |
+| `CLIENT GUESSES` and `Options.Urgent` | no: only the audit's own connections used aliases | two Go clients fight for the same aliases, and use new ones. In that client 731 look-ups were waiting when a guess came |
+| a position that follows its hash slot | only for false alarms: the counting client soon wrote to the new group | clients that write once and fall silent |
+| an idle group's log time | no: no group was ever idle | the sparse fleet's second group. A run makes only about 20 such checks, since each takes seconds |
+
+The sparse fleet is a fourth fleet rather than a phase of the others, so that their load and their seeds are as they were.
+
 ## Broken builds
 
 Two builds had several rules broken each, in the binary and in the client, so a count below may owe something to another breakage in its build.
@@ -40,6 +55,17 @@ Two builds had several rules broken each, in the binary and in the client, so a 
 | a leader ignores its voters' feature levels | 12,957 transactions applied too soon, and voters that could not rejoin |
 | a move leaves the remembered replies behind | 112 repeats with the wrong reply |
 | a group serves while it is being restored | 332 breaches of the rule for restores |
+
+These were tried later, on the sparse fleet alone (`-fleets sparse`).
+
+| breakage | caught as |
+|---|---|
+| a new leader counts the idle time twice | 5 early expiries in 7 checks |
+| `Lookup` believes a guess without checking the alias | 314 wrong look-ups of 3,341 |
+| a deposed leader refuses its proposed writes at once, without waiting for the next term | **not caught** in two short runs there. With `-fleets resizing -only deafen`: 9 wrong counts of `INCR`, and 2 failed transactions that a reader saw |
+
+The sparse fleet probably misses that last one because the Go client sends a refused write again with the same `ID` and value, which hides the false refusal.
+Even in the other fleet no session write of the pipelines exposed it, so that check rests on the clients that always have a write in flight.
 
 ## The first release
 
