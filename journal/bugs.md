@@ -189,3 +189,4 @@ Each has a regression test.
 - A founder that was elected and then handed over to the preferred voter stopped sending the founding. A promiser that had not yet received all of it waited out its timeout, and joined as a learner 11 s after a power cut. Found in [the power cuts](../docs/audit.md#power-cuts); `sim.TestAFounderThatStopsLeadingStillSendsTheFounding`.
 - A voter that started or installed a snapshot synced every reply segment before it acknowledged anything. On a slow disk and under load, the leader had dropped its log by then, and sent one snapshot after another. That first snapshot is now one file. Found by `sim.TestRandomMoves`, whose segments hold 16 replies; `sim.TestInstallingASnapshotTakesFewSyncsHoweverManyRepliesItHas`.
 - A promiser that had missed its founding, and shared an address with a learner, started from the learner's snapshot. Its Raft term was then older than its last entry. An invariant caught that before anything followed from it. Found by `sim.TestRandom`; `sim.TestAPromiserThatGetsALaterSnapshotTakesItsTerm`.
+- Two stalled syncs in a row still left a voter without a leader believing its disk to be slow. Such a voter now syncs again every so often, and drops a survey whose timeouts rested on the stall. Found by `sim.TestRandomWithTightLimits`; `sim.TestTwoStalledSyncsDoNotDelayTheLatch`.

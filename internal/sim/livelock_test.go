@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/muster/internal/session"
+	"example.com/muster/internal/storage/memfs"
 	"example.com/muster/internal/voter"
 	"example.com/muster/internal/voter/evidence"
 )
@@ -191,5 +192,31 @@ func TestInstallingASnapshotTakesFewSyncsHoweverManyRepliesItHas(t *testing.T) {
 		w.AwaitNext("raft: node started")
 		heir.Dir.Slow(Slowness{Sync: 200 * ms})
 		w.Require("it is seated within twenty syncs", w.Within(4*second, heir.Seated))
+	})
+}
+
+// The append that was to show the disk to be quick again had stalled too.
+func TestTwoStalledSyncsDoNotDelayTheLatch(t *testing.T) {
+	scenario(t, func(w *World) {
+		w.ManualRollCall = true
+		a, b, c, _, e := serving(w)
+		w.Idle(100 * time.Hour)
+		w.Run(second)
+		e.drive.before = func(op memfs.Op, _ string) {
+			if op == memfs.Sync {
+				w.sleep(2 * second)
+			}
+		}
+		w.Do(session.Op{Kind: session.Set, Key: []byte("last")})
+		w.Run(200 * ms)
+		w.Isolate(e)
+		for _, p := range []*Process{a, b, c} {
+			p.Kill()
+		}
+		w.Run(5 * second)
+		e.drive.before = nil
+		w.Heal()
+		w.Require("it latches soon", w.Within(25*second, e.Is(voter.RecoveryRequired)))
+		restart(&a, &b, &c)
 	})
 }

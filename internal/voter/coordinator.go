@@ -56,6 +56,8 @@ func (c *coordinator) afterBlocking() { c.surveyAt(max(c.next, c.now+c.jitter(c.
 
 func (c *coordinator) work(maySurvey bool) {
 	switch {
+	case c.survey != nil && len(c.survey.operators) == 0 && c.survey.sync > max(c.timing.Election, farLonger*c.disk.Sync):
+		c.abandon() // it allowed for a slow disk, which had only stalled
 	case c.survey != nil:
 		c.driveSurvey(c.survey)
 	case c.rollCall != nil:

@@ -43,6 +43,8 @@ type logWriter struct {
 	savedWork int64
 	// checkedAt is when the data path was last seen to lead to own.
 	checkedAt time.Duration
+	// syncedAt is when the last append ended.
+	syncedAt time.Duration
 }
 
 // A write is one record, or a snapshot and one record, and what waits for it.
@@ -142,6 +144,9 @@ func (w *logWriter) flush(maintaining bool) {
 	if w.writing != nil || maintaining && w.next.snapshot != nil {
 		return
 	}
+	if w.leaderID == raft.None && w.disk.Sync > w.timing.Election && w.due(w.syncedAt+farLonger*w.disk.Sync) {
+		w.next.dirty = true // see synced; the second append may have stalled too
+	}
 	batch := w.next
 	w.next = write{}
 	if !batch.dirty {
@@ -180,6 +185,7 @@ func (w *logWriter) synced(took time.Duration) {
 		w.next.dirty = true
 	}
 	w.disk.Synced(took)
+	w.syncedAt = w.now
 }
 
 // written releases what was waiting for a write to be durable.

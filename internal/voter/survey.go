@@ -18,12 +18,13 @@ type survey struct {
 	// It ends at the deadline if every slot has answered, and otherwise at the limit
 	// plus the time for slow disks. An operator may bring the deadline forward.
 	beganAt, deadline, limit time.Duration
+	sync                     time.Duration       // the disk's estimate, on which those times were based
 	probeAll                 bool                // set halfway to the deadline
 	operators                []func(Plan, error) // waiting for a plan
 }
 
 func newSurvey(e *env, timeout time.Duration, marks *markCheck) *survey {
-	s := &survey{env: e, nonce: e.rng.Uint64(), beganAt: e.now, deadline: e.now + timeout, limit: e.now + timeout}
+	s := &survey{env: e, nonce: e.rng.Uint64(), beganAt: e.now, deadline: e.now + timeout, limit: e.now + timeout, sync: e.disk.Sync}
 	s.Probed = map[roster.Process]roster.Presence{}
 	s.Marks = marks.beginSurvey(s.nonce)
 	e.counters.Surveys++
