@@ -137,7 +137,7 @@ func (c *conn) read() {
 				continue
 			}
 			if position, rest := cutPosition(reply); position != nil {
-				latest, reply = &written{position: string(position), heldIn: c.continuity, conn: c.number}, rest
+				latest, reply = c.written(string(position), nil), rest
 			}
 			a := arrival{err: errorIn(reply), written: latest}
 			if a.err == nil {

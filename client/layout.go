@@ -131,6 +131,7 @@ func (c *Client) redirected(g *group, call *call, failure error) bool {
 	c.fleet.mu.Lock()
 	defer c.fleet.mu.Unlock()
 	owner := c.groupNumbered(number, []string{leader})
+	g.passLoss(owner)
 	owner.mu.Lock()
 	defer owner.mu.Unlock()
 	if owner.conn == nil {

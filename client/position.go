@@ -27,10 +27,21 @@ type written struct {
 	position string
 	// heldIn is the continuity in which it is known to be held, if any.
 	heldIn continuity
-	// conn numbers the connection that acknowledged it, or that judged it.
-	conn uint64
+	// conn numbers the connection that acknowledged it, or that judged it, and newestConn the client's newest at that time.
+	conn, newestConn uint64
 	// also is another write that may be the later, because their replies raced on two connections.
 	also *written
+}
+
+// written returns a write that this connection has just acknowledged or judged.
+func (c *conn) written(position string, also *written) *written {
+	return &written{position: position, heldIn: c.continuity, conn: c.number, newestConn: c.group.client.conns.Load(), also: also}
+}
+
+// precedes reports whether w is certainly earlier in the log than a write whose reply came after its own.
+// One connection acknowledges writes in the order of the log, and so does any that was opened after w was acknowledged.
+func (w *written) precedes(next *written) bool {
+	return w.heldIn == next.heldIn && (next.conn == w.conn || next.conn > max(w.conn, w.newestConn))
 }
 
 // A continuity is opaque. It is zero on a connection to a build without positions, which is used unchecked.
@@ -39,11 +50,11 @@ type continuity = unique.Handle[string]
 // writes has a written for each hash slot, or nil if there has been none since its last loss.
 type writes [keyspace.HashSlots]atomic.Pointer[written]
 
-// note records an acknowledged write. One connection acknowledges writes in the order of the log.
+// note records an acknowledged write.
 func (ws *writes) note(hashSlot int, w *written) {
 	for {
 		old, next := ws[hashSlot].Load(), w
-		if old != nil && (old.heldIn != w.heldIn || old.conn > w.conn) {
+		if old != nil && !old.precedes(w) {
 			next = &written{position: w.position, also: old}
 		}
 		if old != nil && old.position == w.position || ws[hashSlot].CompareAndSwap(old, next) {
@@ -185,7 +196,7 @@ func (g *group) askAbout(ctx context.Context, hashSlot int, c *call) error {
 		question.recycle()
 	}
 	if first != nil {
-		g.client.writes[hashSlot].CompareAndSwap(first, &written{position: first.position, heldIn: c.via.continuity, conn: c.via.number, also: first.also})
+		g.client.writes[hashSlot].CompareAndSwap(first, c.via.written(first.position, first.also))
 	}
 	return nil
 }
@@ -193,14 +204,17 @@ func (g *group) askAbout(ctx context.Context, hashSlot int, c *call) error {
 // lose leaves a loss for the next call to report. That report speaks for the whole group,
 // so the writes to its other hash slots need no verdict any more.
 func (g *group) lose(hashSlot int, w *written, in continuity, verdict string) {
+	fleet, ws := &g.client.fleet, &g.client.writes
+	fleet.mu.Lock() // so that the hash slot cannot leave without its loss
+	defer fleet.mu.Unlock()
+	defer g.passLoss(fleet.owners[hashSlot].Load()) // it may have left since the verdict
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	ws := &g.client.writes
 	if !ws[hashSlot].CompareAndSwap(w, nil) {
 		return // another call has found a loss, or this hash slot will be asked about again
 	}
 	for other := range ws {
-		if w := ws.unjudged(other, in); w != nil && g.client.fleet.owners[other].Load() == g {
+		if w := ws.unjudged(other, in); w != nil && fleet.owners[other].Load() == g {
 			ws[other].CompareAndSwap(w, nil)
 		}
 	}
@@ -214,6 +228,9 @@ func (g *group) lose(hashSlot int, w *written, in continuity, verdict string) {
 
 // passLoss gives another group the loss that this one has yet to report, since a hash slot has gone there.
 func (g *group) passLoss(to *group) {
+	if to == g {
+		return
+	}
 	g.mu.Lock()
 	loss := g.audit.unreported
 	g.mu.Unlock()

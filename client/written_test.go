@@ -1,6 +1,7 @@
 package client
 
 import (
+	"errors"
 	"testing"
 	"unique"
 )
@@ -17,5 +18,30 @@ func TestAReplyThatWasOvertakenDisplacesNoLaterWrite(t *testing.T) {
 		if w := ws.unjudged(7, target); w == nil || w.also == nil || w.also.position != "later" {
 			t.Errorf("%s: the hash slot has %+v to be judged", name, ws[7].Load())
 		}
+	}
+}
+
+// Leadership can pass away and back, so the newer of two connections need not have the later write.
+func TestOnlyAConnectionOpenedAfterAWriteDisplacesIt(t *testing.T) {
+	in := unique.Make("group")
+	for newestConn, displaced := range map[uint64]bool{1: true, 2: false} {
+		ws := new(writes)
+		ws.note(7, &written{position: "first reply", heldIn: in, conn: 1, newestConn: newestConn})
+		ws.note(7, &written{position: "second reply", heldIn: in, conn: 2, newestConn: 2})
+		if w := ws[7].Load(); (w.also == nil) != displaced {
+			t.Errorf("with %d connections at the first reply, the hash slot has %+v", newestConn, w)
+		}
+	}
+}
+
+func TestALossFoundJustAfterAMoveIsReportedByTheNewOwner(t *testing.T) {
+	c := new(Client)
+	source, target := newGroup(c, 0, []string{"source:1"}), newGroup(c, 1, []string{"target:1"})
+	w := &written{position: "lost"}
+	c.writes.note(7, w)
+	c.fleet.owners[7].Store(target)
+	source.lose(7, w, unique.Make("source"), "lost")
+	if !errors.Is(target.audit.unreported, ErrLost) {
+		t.Errorf("the new owner has %v to report", target.audit.unreported)
 	}
 }

@@ -190,3 +190,5 @@ Each has a regression test.
 - A voter that started or installed a snapshot synced every reply segment before it acknowledged anything. On a slow disk and under load, the leader had dropped its log by then, and sent one snapshot after another. That first snapshot is now one file. Found by `sim.TestRandomMoves`, whose segments hold 16 replies; `sim.TestInstallingASnapshotTakesFewSyncsHoweverManyRepliesItHas`.
 - A promiser that had missed its founding, and shared an address with a learner, started from the learner's snapshot. Its Raft term was then older than its last entry. An invariant caught that before anything followed from it. Found by `sim.TestRandom`; `sim.TestAPromiserThatGetsALaterSnapshotTakesItsTerm`.
 - Two stalled syncs in a row still left a voter without a leader believing its disk to be slow. Such a voter now syncs again every so often, and drops a survey whose timeouts rested on the stall. Found by `sim.TestRandomWithTightLimits`; `sim.TestTwoStalledSyncsDoNotDelayTheLatch`.
+- The Go client took a reply on a newer connection for the later write. If leadership passed away and back while both connections were open, it could keep the earlier position, and miss a loss of the later write. Found by review; `client.TestOnlyAConnectionOpenedAfterAWriteDisplacesIt`.
+- A loss that the Go client found just as a hash slot changed groups stayed with the old group, which might never be called again. Found by review; `client.TestALossFoundJustAfterAMoveIsReportedByTheNewOwner`.
