@@ -94,7 +94,7 @@ That auditor's own change (`f6bf209`) was read by someone else. It is stricter: 
 
 ## After the work on crowded machines
 
-A third reviewer, who wrote none of the code, read every change to an existing test, checker, harness, mutant or `.ci/run` from `09afd13` to `862f1e7`.
+A third reviewer, who wrote none of the code, read every change to an existing test, checker, harness, mutant or `.ci/run` from `09afd13` to `bcc115b`.
 Where reading left a doubt, it planted the bug that the test is there to catch.
 
 | what | how it had been eased | now |
@@ -114,12 +114,13 @@ With each leader made to hand over after 0.3 to 2.7 s, the six tests of package 
 | "judged against answers that are older" (`1cd06a4`) | It makes the same fault in the moved code, and the same test catches it. |
 | mutants that were mended (`005ef65`, `1614208`, `c7463d0`, `e51352b` and others) | Each still makes the fault that it names, and none was removed. Nine were run again, and were caught. |
 | the last assertion of `TestADiskWithNoRoomToPromiseAsksForSpace` (`12d15e5`) | It was only added, and its mutant is caught. |
-| the history check (`3d889d5`) | The check was wrong. A write that outlived its ID already counted as unanswered, and is now treated like any other such write. No answered call is affected. |
+| the history check (`3d889d5`) | The check was wrong. A write that outlived its ID already counted as unanswered, and is now treated like any other such write. No answered call is affected. Like any unanswered create, it may now follow an expiry at any time, so there only the feed's check would notice an early one. |
 | `coalesce` (`7dc664f`) | Half of the turns still pause, for the same 100 to 200 µs. But the client's own tests now seldom reach the rate at which it pauses. |
 | the loop's unread input (`4ece271`), and the mass expiry (`040c97d`) | Each fails with its bug planted. |
 | the C example (`df8b9fc`) | A wrong version fails any run, and only a run without the fault is repeated. A broken connection no longer counts as the lost reply. |
 | refusals after a restore (`bb504df`) | The write is repeated with one ID, so a success cannot hide. |
 | the client's scripts (`4f09c8c`), and the reservation used ahead (`79e0ef0`) | The tests were wrong to hold only one attempt, and to outlast the sweeper's grace. The assertions are the same. |
+| the audit (`ef32f94`) | Every exemption is for the new sparse fleet, or for the new creates that end in `UNKNOWN`. The other fleets keep their seeds, rates, faults and checks. |
 | `MayPanicWith` (`1bfbbd2`) | Only a new test sets it, and only for the first release. |
 | `.ci/run` (`9553fe2`, `da80ea4`) | The same tests run, fewer at a time, and a package may take 30 minutes instead of 10. `test/hostile` always skipped under the race detector. |
 | the referee (`20c11be`), the adversary (`dd0f0d3`), the decoder's fuzz test (`42ae067`), the golden move (`493f4cb`) | A new counter, two moves of unchanged code, and a new item. |
