@@ -125,4 +125,5 @@ With each leader made to hand over after 0.3 to 2.7 s, the six tests of package 
 | `.ci/run` (`9553fe2`, `da80ea4`) | The same tests run, fewer at a time, and a package may take 30 minutes instead of 10. `test/hostile` always skipped under the race detector. |
 | the referee (`20c11be`), the adversary (`dd0f0d3`), the decoder's fuzz test (`42ae067`), the golden move (`493f4cb`) | A new counter, two moves of unchanged code, and a new item. |
 
-The reviewer wrote the repairs in the first table, and nobody else has read them yet.
+The reviewer wrote the repairs in the first table (`e9c4bba`, `f4c38b0`), so someone else read them, with every caller of `WithLeader`. Each is at least as strict as before, and none changes a limit, a workload or a seed, other than to add a case.
+Every caller still passes on the refusal or the connection's error that an election causes, so none has come to need a quiet machine. That was checked only by reading.
