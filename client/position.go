@@ -207,7 +207,9 @@ func (g *group) lose(hashSlot int, w *written, in continuity, verdict string) {
 	fleet, ws := &g.client.fleet, &g.client.writes
 	fleet.mu.Lock() // so that the hash slot cannot leave without its loss
 	defer fleet.mu.Unlock()
-	defer g.passLoss(fleet.owners[hashSlot].Load()) // it may have left since the verdict
+	if fleet.owners[hashSlot].Load() != g {
+		return // it has left since the verdict, and is judged where it is next used
+	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if !ws[hashSlot].CompareAndSwap(w, nil) {
@@ -228,9 +230,6 @@ func (g *group) lose(hashSlot int, w *written, in continuity, verdict string) {
 
 // passLoss gives another group the loss that this one has yet to report, since a hash slot has gone there.
 func (g *group) passLoss(to *group) {
-	if to == g {
-		return
-	}
 	g.mu.Lock()
 	loss := g.audit.unreported
 	g.mu.Unlock()

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"errors"
 	"testing"
 	"unique"
 )
@@ -34,14 +33,17 @@ func TestOnlyAConnectionOpenedAfterAWriteDisplacesIt(t *testing.T) {
 	}
 }
 
-func TestALossFoundJustAfterAMoveIsReportedByTheNewOwner(t *testing.T) {
+func TestALossFoundJustAfterAMoveStillStopsTheNewOwnersCalls(t *testing.T) {
 	c := new(Client)
 	source, target := newGroup(c, 0, []string{"source:1"}), newGroup(c, 1, []string{"target:1"})
 	w := &written{position: "lost"}
 	c.writes.note(7, w)
 	c.fleet.owners[7].Store(target)
+	in := unique.Make("target")
+	target.audit.begunIn = in
+
 	source.lose(7, w, unique.Make("source"), "lost")
-	if !errors.Is(target.audit.unreported, ErrLost) {
-		t.Errorf("the new owner has %v to report", target.audit.unreported)
+	if err := (&conn{group: target, continuity: in}).withhold(&call{hashSlot: 7}); err != errUnjudged {
+		t.Errorf("a call to the new owner meets %v, and does not wait for a verdict", err)
 	}
 }

@@ -191,4 +191,4 @@ Each has a regression test.
 - A promiser that had missed its founding, and shared an address with a learner, started from the learner's snapshot. Its Raft term was then older than its last entry. An invariant caught that before anything followed from it. Found by `sim.TestRandom`; `sim.TestAPromiserThatGetsALaterSnapshotTakesItsTerm`.
 - Two stalled syncs in a row still left a voter without a leader believing its disk to be slow. Such a voter now syncs again every so often, and drops a survey whose timeouts rested on the stall. Found by `sim.TestRandomWithTightLimits`; `sim.TestTwoStalledSyncsDoNotDelayTheLatch`.
 - The Go client took a reply on a newer connection for the later write. If leadership passed away and back while both connections were open, it could keep the earlier position, and miss a loss of the later write. Found by review; `client.TestOnlyAConnectionOpenedAfterAWriteDisplacesIt`.
-- A loss that the Go client found just as a hash slot changed groups stayed with the old group, which might never be called again. Found by review; `client.TestALossFoundJustAfterAMoveIsReportedByTheNewOwner`.
+- A loss that the Go client found just as a hash slot changed groups stayed with the old group, which might never be called again. The first fix passed the loss on, but only after it had forgotten the write, so one call could slip between. The write is now left for the new owner to judge. Both were found by review; `client.TestALossFoundJustAfterAMoveStillStopsTheNewOwnersCalls`.
