@@ -220,3 +220,30 @@ func TestTwoStalledSyncsDoNotDelayTheLatch(t *testing.T) {
 		restart(&a, &b, &c)
 	})
 }
+
+// The named claimant had each learner abandoned, and was then too busy with its disk to claim
+// the slot before the same process was admitted again. That one never had the time to start.
+func TestASlowNamedClaimantDoesNotEndEveryHandoff(t *testing.T) {
+	scenario(t, func(w *World) {
+		_, b, _, _, _ := serving(w)
+		w.Idle(100 * time.Hour)
+		b = b.Restart()
+		w.AwaitNext("handoff: admit")
+		b.Pause()
+		named := b.Twin(w.NewDirectory())
+		w.Run(second)
+		w.Replace(named)
+		abandoned := func() bool { return !w.Roster().Seats[b.Slot].Learner.Exists() }
+		for w.Within(3*w.Timing.Learner, abandoned) {
+			w.Require("the timeout has grown long enough", w.Count("handoff: abandon") < 6)
+			named.Pause()
+			b.Resume()
+			w.AwaitNext("handoff: admit")
+			b.Pause()
+			named.Resume()
+		}
+		w.Require("the timeout was too short at first", w.Count("handoff: abandon") > 0)
+		b.Resume()
+		seated(w, named)
+	})
+}

@@ -33,6 +33,8 @@ type learnerProgress struct {
 	// leastTimeout is twice the last timeout that an earlier learner ran out of, since
 	// one was last seated. ranOut is the timeout that this one has run out of, if any.
 	leastTimeout, ranOut time.Duration
+	// overridden counts the learners that have given way to a named claimant since one was last seated.
+	overridden int
 	// A leader that is itself to be retired waits for the learner until caughtUpBy,
 	// and then tries to step aside until retireSelfAt.
 	caughtUpBy, retireSelfAt time.Duration
@@ -45,18 +47,28 @@ func (p *learnerProgress) recordRival(now time.Duration, named bool) {
 	}
 }
 
+// givesWay reports whether a claimant that an operator has named has waited long enough for this learner.
+// The wait doubles each time, because a named claimant with a slow disk may miss the vacancy that it makes.
+func (p *learnerProgress) givesWay(timeout time.Duration) bool {
+	return p.namedAt > p.progressAt+flow.Doubled(timeout, p.overridden)
+}
+
 // driveLearner retires the incumbent once that leaves the group no weaker, or
 // abandons a learner that has gone or is stuck.
 func (l *leader) driveLearner(seat *roster.Seat, p *learnerProgress) {
 	learner := l.Roster.Incarnation(seat.Learner)
 	if p.generation != learner.Generation {
+		if p.givesWay(l.timing.Learner) {
+			p.overridden++
+		}
 		if p.generation == seat.Voter.Generation {
-			p.leastTimeout = 0 // the last one was seated
+			p.leastTimeout, p.overridden = 0, 0 // the last one was seated
 		} else if p.ranOut > 0 {
 			p.leastTimeout = flow.Doubled(p.ranOut, 1)
 		}
 		*p = learnerProgress{
-			generation: learner.Generation, target: l.Applied.Index, since: l.now, progressAt: l.now, leastTimeout: p.leastTimeout,
+			generation: learner.Generation, target: l.Applied.Index, since: l.now, progressAt: l.now,
+			leastTimeout: p.leastTimeout, overridden: p.overridden,
 		}
 		l.tell(seat.Learner.Process, &Ruling{Claimant: seat.Learner.Boot, Admitted: learner})
 	}
@@ -123,7 +135,7 @@ func (l *leader) stepAsideFor(learner roster.Incarnation, p *learnerProgress) (t
 // voter short meanwhile. So the learner then has only as long to answer as an incumbent would.
 //
 // Each learner that times out earns the next twice as long, since its disk may
-// merely be slow. A claimant that an operator has named need not wait for that.
+// merely be slow. A claimant that an operator has named has a wait of its own: see givesWay.
 func (l *leader) givesUpOn(seat *roster.Seat, p *learnerProgress) bool {
 	abandoned := int(min(seat.Issued-seat.Voter.Generation-1, 2)) // perhaps by another leader
 	long := max(flow.Doubled(l.timing.Learner, abandoned), p.leastTimeout)
@@ -136,7 +148,7 @@ func (l *leader) givesUpOn(seat *roster.Seat, p *learnerProgress) bool {
 	case p.heirAt > silentFrom+short:
 		p.ranOut = short
 	}
-	return p.ranOut > 0 || p.namedAt > p.progressAt+l.timing.Learner
+	return p.ranOut > 0 || p.givesWay(l.timing.Learner)
 }
 
 // propose offers a change, conditional on the seat as it is now. Raft silently

@@ -224,7 +224,10 @@ var coreMutants = []mutant{
 		{"voter/logtime.go", "u.ledAt-u.appliedAt", "u.ledAt"},
 	}},
 	{"replace waits like any claim", "TestReplaceOverridesALearnerThatMakesNoProgress", []edit{
-		{"voter/handoff.go", " || p.namedAt > p.progressAt+l.timing.Learner", ""},
+		{"voter/handoff.go", " || p.givesWay(l.timing.Learner)", ""},
+	}},
+	{"replace never waits longer", "TestASlowNamedClaimantDoesNotEndEveryHandoff", []edit{
+		{"voter/handoff.go", "flow.Doubled(timeout, p.overridden)", "timeout"},
 	}},
 }
 
