@@ -74,7 +74,18 @@ func libraryClient(connect func(*testing.T, []string) stockClient) func(*testing
 	}
 }
 
-// No command is repeated by the test, and INCR has no ID. So an error, a lost write or a doubled one shows in the count.
+// returnsToLead counts the times that one of the processes was elected after it had led before.
+func returnsToLead(processes []*rig.Process) (n int) {
+	for _, p := range processes {
+		n += max(strings.Count(p.Log(), `msg="elected leader"`)-1, 0)
+	}
+	return n
+}
+
+// INCR has no ID, so an error, a lost write or a doubled one shows in the count.
+//
+// A resize ends no connection, but elections on a starved machine can: a voter that leads again
+// closes those that it redirected meanwhile. Only then is a command repeated, and its count must still be right.
 func TestStockClientsSeeOnlyRedirectsInAResize(t *testing.T) {
 	for name, connect := range map[string]func(*testing.T, *rig.Process) lineClient{
 		"go-redis": libraryClient(goRedis(3)), "rueidis": libraryClient(newRueidis),
@@ -93,12 +104,24 @@ func TestStockClientsSeeOnlyRedirectsInAResize(t *testing.T) {
 			var rounds atomic.Int64
 			var over atomic.Bool
 			var load sync.WaitGroup
-			defer load.Wait()
-			defer over.Store(true)
+			closed := 0
+			defer func() {
+				over.Store(true)
+				load.Wait()
+				if returns := returnsToLead(slices.Concat(voters...)); closed > returns {
+					t.Errorf("%d connections were closed, but a former leader was elected only %d times", closed, returns)
+				}
+			}()
 			load.Go(func() {
 				for ; !over.Load() && !t.Failed(); rounds.Add(1) {
 					for i := range 24 {
-						if got, want := client(fmt.Sprint("INCR ue:", i)), fmt.Sprint(rounds.Load()+1); got != want {
+						command, want := fmt.Sprint("INCR ue:", i), fmt.Sprint(rounds.Load()+1)
+						got := client(command)
+						if got == "failed: EOF" {
+							closed++
+							got = client(command)
+						}
+						if got != want {
 							t.Errorf("increment %s of counter %d got %q", want, i, got)
 						}
 					}
