@@ -192,5 +192,5 @@ Each has a regression test.
 - Two stalled syncs in a row still left a voter without a leader believing its disk to be slow. Such a voter now syncs again every so often, and drops a survey whose timeouts rested on the stall. Found by `sim.TestRandomWithTightLimits`; `sim.TestTwoStalledSyncsDoNotDelayTheLatch`.
 - The Go client took a reply on a newer connection for the later write. If leadership passed away and back while both connections were open, it could keep the earlier position, and miss a loss of the later write. Found by review; `client.TestOnlyAConnectionOpenedAfterAWriteDisplacesIt`.
 - A loss that the Go client found just as a hash slot changed groups stayed with the old group, which might never be called again. The first fix passed the loss on, but only after it had forgotten the write, so one call could slip between. The write is now left for the new owner to judge. Both were found by review; `client.TestALossFoundJustAfterAMoveStillStopsTheNewOwnersCalls`.
-- A loss that the Go client found just as a hash slot changed groups stayed with the old group, which might never be called again. Found by review; `client.TestALossFoundJustAfterAMoveIsReportedByTheNewOwner`.
 - A claimant that an operator had named ended any handoff that made no progress for a fixed time. On a slow disk it then missed the vacancy, the same slow process was admitted again, and the slot stayed empty for ever. That wait now doubles each time it runs out, until a learner is seated. Found by `sim.TestRandomWithTightLimits`; `sim.TestASlowNamedClaimantDoesNotEndEveryHandoff`.
+- In a group with three live voters, a learner named by `replace` waits, since its incumbent cannot be retired. A second process named for that slot then waited behind it, neither admitted nor refused, until a fourth voter came. The leader now abandons the first after ten seconds. Found by `sim.TestRandom` (seed 2196498); `sim.TestASecondReplacementDisplacesALearnerThatCannotBeSeated`.

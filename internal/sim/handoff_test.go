@@ -182,6 +182,33 @@ func TestReplacingTheLeaderHandsLeadershipOverFirst(t *testing.T) {
 	})
 }
 
+// With three voters no incumbent can be retired, so the first replacement stays a learner.
+func TestASecondReplacementDisplacesALearnerThatCannotBeSeated(t *testing.T) {
+	scenario(t, func(w *World) {
+		_, b, _, d, e := serving(w)
+		d.Pause()
+		e.Pause()
+		w.Run(5 * second)
+		learns := func(p *Process) func() bool {
+			return func() bool { return w.Roster().Judge(p.live) == roster.Learning && b.Seated() }
+		}
+		first := b.Twin(w.NewDirectory())
+		w.Run(second)
+		w.Replace(first)
+		w.Await("the first is the learner", learns(first))
+		w.Throughout(30*second, "it waits while nobody else is named", learns(first))
+
+		next := b.Twin(w.NewDirectory())
+		w.Run(second)
+		w.Replace(next)
+		w.Await("the second is the learner", learns(next))
+		w.Throughout(30*second, "it stays so, and the incumbent keeps its seat", learns(next))
+		d.Resume()
+		e.Resume()
+		seated(w, next)
+	})
+}
+
 var handoffSteps = []string{"handoff: replace", "handoff: admit", "handoff: retire", "handoff: seat"}
 
 // The incumbent wakes after 40 seconds with reads, writes and readiness checks

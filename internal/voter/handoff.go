@@ -91,7 +91,9 @@ func (l *leader) driveLearner(seat *roster.Seat, p *learnerProgress) {
 	others := slices.DeleteFunc(l.healthyVoters(p.target), inThisSlot)
 	if len(others) < roster.Quorum {
 		// The group cannot do without the incumbent, so the learner would wait for ever.
-		if healthy := len(l.healthyVoters(p.target)) > len(others); healthy && seat.Basis != roster.Replacement && l.due(p.since+l.timing.Learner) {
+		// One that an operator has named may wait, until the operator names another.
+		healthy, deadline := len(l.healthyVoters(p.target)) > len(others), p.since+l.timing.Learner
+		if healthy && (seat.Basis != roster.Replacement && l.due(deadline) || p.namedAt > deadline) {
 			l.propose(roster.Abandon, seat.Learner, seat.Basis)
 		}
 		return

@@ -203,7 +203,10 @@ var coreMutants = []mutant{
 		{"voter/claimant.go", "unanswered > c.timing.Settle", "unanswered < 0"},
 	}},
 	{"a learner waits for ever for a third voter", "TestALearnerIsAbandonedIfTheGroupCannotDoWithoutItsIncumbent", []edit{
-		{"voter/handoff.go", "healthy && seat.Basis", "healthy && false && seat.Basis"},
+		{"voter/handoff.go", "healthy && (seat.Basis", "healthy && (false && seat.Basis"},
+	}},
+	{"a second replace waits for a third voter", "TestASecondReplacementDisplacesALearnerThatCannotBeSeated", []edit{
+		{"voter/handoff.go", " || p.namedAt > deadline", ""},
 	}},
 	{"two at one address displace each other", "TestTwoSlowProcessesAtOneAddressDoNotTakeTheSlotInTurn", []edit{
 		{"voter/contest.go", "!l.contested[h.Slot] && ", ""},
