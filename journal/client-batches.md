@@ -76,7 +76,8 @@ where there is no network time to win back, the longer interval shows. These are
 
 **A group with many equal clients gains nothing.** None of them sends most of its calls, so the leader paces as before, and each call is a packet. `muster bench` gives each group to one client
 process, and the figures in [docs/scale.md](../docs/scale.md) have that benefit. With `--connections 10`, so that ten clients shared each group, p99 was 39, 45 and 41 ms.
-A server had 13,000 packets a second and was busy for 1.25 cores. The two client machines, each with ten clients, had twice their usual load. That case was not measured on earlier builds, and nothing here was aimed at it.
+A server had 13,000 packets a second and was busy for 1.25 cores. The two client machines, each with ten clients, had twice their usual load. Nothing here was aimed at that case.
+Later, with one client on each of ten machines, p99 was 22.0, 15.9 and 15.2 ms, and the first release had 20.0, 16.5 and 17.2 in turn with it. So most of that miss was the two client machines.
 
 ## What gained nothing
 
