@@ -51,6 +51,7 @@ One file for each key decision: the problem, the options with their numbers, the
 | [starved-leaders](starved-leaders.md) | why starved machines held needless elections, the wait that grows with a leader's lateness, and what a deposed leader answers |
 | [stock-clients](stock-clients.md) | a failover as go-redis, redis-py, ioredis and node-redis see it |
 | [first-benchmarks](first-benchmarks.md) | the first release's figures on one machine, through the private driver |
+| [earlier-benchmarks](earlier-benchmarks.md) | the figures on one machine that later runs have replaced |
 | [log-writes](log-writes.md) | how the log reaches the disk |
 | [replies](replies.md) | two minutes of remembered replies, on disk and in memory |
 | [reply-ids](reply-ids.md) | why replies are found by SHA-256, and how a serving group changes its hash |
