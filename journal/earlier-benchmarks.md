@@ -1,7 +1,7 @@
 # Benchmarks between the first release and now
 
-These figures were once in [docs/benchmarks.md](../docs/benchmarks.md), which now has later runs of the same things. They were taken in the way that it describes, on
-32-vCPU AMD EPYC virtual machines, and no answer was wrong. Those that missed their target are in bold. [The first release's](first-benchmarks.md) are older still.
+These figures were once in [docs/benchmarks.md](../docs/benchmarks.md), which now has later runs of most of the same things. They were taken in the way that it describes, on
+32-vCPU AMD EPYC virtual machines unless they say otherwise, and no answer was wrong. Those that missed their target are in bold. [The first release's](first-benchmarks.md) are older still.
 
 ## One group
 The runs at a fixed rate lasted 20 s each. Cores are those of the five voters; one figure is the median.
@@ -22,7 +22,7 @@ The runs at a fixed rate lasted 20 s each. Cores are those of the five voters; o
 | when it freezes | 101, 96, 111 ms | 200 ms | 3d2710f | Go client |
 | when it gets SIGTERM | 12, 23, 14 ms | 100 ms | 3d2710f | Go client |
 | when it is replaced by `muster replace` | 15, 13, 24 ms | 100 ms | 3d2710f | Go client |
-| one group at 2,125 a second, its share of a fleet | write p99 8.0, 8.2, 7.9 ms; **0.21, 0.23, 0.21** cores | 70% of 47451f2's 0.26, 0.30, 0.30, at no more than its 6.1 ms | e0c4bd1 | Go client |
+| one group at 2,125 a second, its share of a fleet | write p99 8.0, 8.2, 7.9 ms; **0.21, 0.23, 0.21** cores | 70% of 47451f2's 0.26, 0.30, 0.30, at no more than its 6.1 ms | e0c4bd1, as in [client-batches.md](client-batches.md) | Go client |
 
 At 180,000 a second the load generator and the Go client took another 2.4 cores, and the private driver 0.6.
 
