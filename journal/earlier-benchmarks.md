@@ -22,6 +22,9 @@ The runs at a fixed rate lasted 20 s each. Cores are those of the five voters; o
 | when it freezes | 101, 96, 111 ms | 200 ms | 3d2710f | Go client |
 | when it gets SIGTERM | 12, 23, 14 ms | 100 ms | 3d2710f | Go client |
 | when it is replaced by `muster replace` | 15, 13, 24 ms | 100 ms | 3d2710f | Go client |
+| ready again after `kill -9` at 90,000 a second: a follower | 1.9, **2.2, 2.1** s | 2 s | 3434f18 | Go client |
+| the leader | 1.9, **2.1**, 1.9 s | 2 s | 3434f18 | Go client |
+| all five | 4.0, 3.7, 4.0 s | 5 s | 3434f18 | Go client |
 | one group at 2,125 a second, its share of a fleet | write p99 8.0, 8.2, 7.9 ms; **0.21, 0.23, 0.21** cores | 70% of 47451f2's 0.26, 0.30, 0.30, at no more than its 6.1 ms | e0c4bd1, as in [client-batches.md](client-batches.md) | Go client |
 
 At 180,000 a second the load generator and the Go client took another 2.4 cores, and the private driver 0.6.
