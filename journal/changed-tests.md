@@ -142,5 +142,5 @@ The new form is as strict about lost and doubled writes, because a repeated `INC
 which was so in all four runs in which that was counted. With a planted bug that drops a connection at a voter's first redirect to another group, both forms fail. Three limits remain:
 
 - The allowance is one count for the whole fleet and the whole run. So on a starved machine an election that closed nothing could excuse a connection that the resize closed.
-- It can still fail wrongly. Only `EOF` is excused, but the throwaway test saw the same close as `connection reset by peer`. And by reading, a voter also closes such connections at its first election, which is not counted.
+- It can still fail wrongly. By reading, a voter also closes such connections at its first election, which is not counted. (The throwaway test saw one close as `connection reset by peer`, so at the auditor's advice that now counts as `EOF` does.)
 - With rueidis, neither form noticed a planted bug that closes the connection gracefully just after such a redirect. The client probably meets that close while it refreshes its map. That was not confirmed, and the other clients were not tried.

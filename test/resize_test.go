@@ -117,7 +117,7 @@ func TestStockClientsSeeOnlyRedirectsInAResize(t *testing.T) {
 					for i := range 24 {
 						command, want := fmt.Sprint("INCR ue:", i), fmt.Sprint(rounds.Load()+1)
 						got := client(command)
-						if got == "failed: EOF" {
+						if got == "failed: EOF" || strings.HasSuffix(got, "connection reset by peer") {
 							closed++
 							got = client(command)
 						}
