@@ -23,7 +23,13 @@ At 1dcbc4a, with twenty client machines, calm p99 was 26.6 ms, and the voters us
 So this build is no worse than the first release at full size, and on these machines neither holds 15 ms. Ten voters on two cores leave too little to spare for machines whose speed varies by half.
 More machines for the same load were not tried.
 
-## What else it showed
+## The third set
+
+At 0dca629, on machines as quick as the first set's, calm p99 was 16.3 ms on 81 cores, and the worst windows were 22.5 and 23.6 ms. No call failed. That is the closest so far, and still a miss.
+The calm run had 104 changes of leader. Of those, 41 followed a silence of over 50 ms, and the rest were hand-overs. On other sets each machine's network
+[stalled about once in two minutes](slow-paths.md), which would be enough to cause them, but that was not checked here. Nor is it known how much of the tail they made.
+
+## What else the second set showed
 
 - **A leader that one client could not reach.** After 30 machines had returned, leadership of one group went back to one of them. Its followers reached it, but its client got no answer for the last 5.5 s of the run,
   and 11,740 calls failed. That client then missed the start of the drain, which therefore had 95% of the load. [An earlier run](scale-faults.md#runs-that-failed-or-were-spoiled) had the same failure from a link
