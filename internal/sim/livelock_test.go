@@ -63,6 +63,17 @@ func TestAFollowerThatTrailsByMinutesIsSentASmallSnapshot(t *testing.T) {
 	})
 }
 
+// loseMajorityDuringSync gives a voter with a slow disk one last write, cuts it off, and kills the majority.
+func loseMajorityDuringSync(w *World, slow *Process, majority ...*Process) {
+	w.Do(session.Op{Kind: session.Set, Key: []byte("last")})
+	w.Run(200 * ms)
+	w.Isolate(slow)
+	for _, p := range majority {
+		p.Kill()
+	}
+	w.Run(5 * second)
+}
+
 // A voter's last sync had stalled, and with no leader it made no other. So each of its surveys took over a minute.
 func TestOneStalledSyncDoesNotDelayTheLatch(t *testing.T) {
 	scenario(t, func(w *World) {
@@ -71,13 +82,7 @@ func TestOneStalledSyncDoesNotDelayTheLatch(t *testing.T) {
 		w.Idle(100 * time.Hour)
 		w.Run(second)
 		e.StallDisk(3 * second)
-		w.Do(session.Op{Kind: session.Set, Key: []byte("last")})
-		w.Run(200 * ms)
-		w.Isolate(e)
-		for _, p := range []*Process{a, b, c} {
-			p.Kill()
-		}
-		w.Run(5 * second)
+		loseMajorityDuringSync(w, e, a, b, c)
 		w.Heal()
 		w.Require("both latch soon", w.Within(20*second, func() bool { return d.Is(voter.RecoveryRequired)() && e.Is(voter.RecoveryRequired)() }))
 		restart(&a, &b, &c)
@@ -207,13 +212,7 @@ func TestTwoStalledSyncsDoNotDelayTheLatch(t *testing.T) {
 				w.sleep(2 * second)
 			}
 		}
-		w.Do(session.Op{Kind: session.Set, Key: []byte("last")})
-		w.Run(200 * ms)
-		w.Isolate(e)
-		for _, p := range []*Process{a, b, c} {
-			p.Kill()
-		}
-		w.Run(5 * second)
+		loseMajorityDuringSync(w, e, a, b, c)
 		e.drive.before = nil
 		w.Heal()
 		w.Require("it latches soon", w.Within(25*second, e.Is(voter.RecoveryRequired)))
