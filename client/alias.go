@@ -25,7 +25,7 @@ func (s *Store[T]) Lookup(ctx context.Context, alias string) (Session[T], error)
 		defer close(resolved)
 		defer resolve.recycle()
 		var reply []byte
-		reply, err = c.perform(ctx, speculative, resolve)
+		reply, err = c.perform(asSteps(ctx), harmless, resolve)
 		key = fieldsOf(reply, &err).text()
 	}()
 	// No two sessions carry one alias, so finding it on a guessed one settles the
@@ -38,11 +38,8 @@ func (s *Store[T]) Lookup(ctx context.Context, alias string) (Session[T], error)
 		<-resolved
 	case <-resolved:
 	}
-	if errors.Is(err, ErrLost) {
-		key, _, err = c.reservation(ctx, harmless, alias)
-	}
 	if err != nil {
-		return Session[T]{}, err
+		return Session[T]{}, c.losses.report(err)
 	}
 	c.guesses.remember(alias, key)
 	return s.describe(ctx, "SESSION.DESCRIBE", key, "ALIAS", alias)
@@ -86,7 +83,7 @@ func (c *Client) reserveAll(ctx context.Context, aliases []string, key string) (
 	var all sync.WaitGroup
 	for i, alias := range aliases {
 		all.Go(func() {
-			token, err := c.reserve(ctx, alias, key)
+			token, err := c.reserve(asSteps(ctx), alias, key)
 			if err == nil {
 				c.guesses.remember(alias, key)
 			}
@@ -94,7 +91,7 @@ func (c *Client) reserveAll(ctx context.Context, aliases []string, key string) (
 		})
 	}
 	all.Wait()
-	return slices.Concat(options...), firstError(errs...)
+	return slices.Concat(options...), c.losses.report(firstError(errs...))
 }
 
 func (c *Client) reserve(ctx context.Context, alias, key string) (token string, err error) {

@@ -72,6 +72,10 @@ type Options struct {
 	// others. That saves each step of a call a few milliseconds, and costs the fleet a round.
 	// So use it in a second client, for a small share of the calls, such as creates with aliases.
 	Urgent bool
+	// OnLoss, if set, is told of each loss of acknowledged writes as soon as the client finds it, so that one
+	// place can drop what is cached of those hash slots. One call fails with the same error as well.
+	// It runs on a goroutine of its own, for one loss at a time, and may use the client.
+	OnLoss func(*LossError)
 }
 
 // Client is a connection to a fleet.
@@ -81,6 +85,7 @@ type Client struct {
 	poller  *coalesce.Poller
 
 	writes    writes        // position.go
+	losses    losses        // loss.go
 	conns     atomic.Uint64 // numbers them
 	guesses   guesses
 	admission admission
@@ -92,7 +97,7 @@ type Client struct {
 	cancel  context.CancelFunc
 	workers sync.WaitGroup
 
-	retries, leaderChanges, losses atomic.Uint64
+	retries, leaderChanges atomic.Uint64
 
 	redisMu sync.Mutex
 	redis   *redis.ClusterClient // nil until it is asked for
@@ -182,5 +187,8 @@ type Stats struct {
 
 // Stats returns the counts since Dial.
 func (c *Client) Stats() Stats {
-	return Stats{Retries: c.retries.Load(), Overloads: c.admission.refusals.Load(), LeaderChanges: c.leaderChanges.Load(), Losses: c.losses.Load()}
+	return Stats{
+		Retries: c.retries.Load(), Overloads: c.admission.refusals.Load(),
+		LeaderChanges: c.leaderChanges.Load(), Losses: c.losses.found.Load(),
+	}
 }

@@ -41,9 +41,9 @@ var (
 var ErrUnknown = errors.New("muster: the write may or may not have been applied")
 
 // Writes that this client was told were saved are gone, because an operator has recovered
-// or restored their group. Each loss is reported once, by the next call to that group,
-// which is not sent. Later calls see the older state. Stamps and anything else that was
-// learned from the group may no longer hold, so read its sessions again.
+// or restored their group. Each loss is reported by the next call to that group, which is
+// not sent, as a [LossError]. Later calls see the older state. Stamps and anything else that
+// was learned from the group may no longer hold, so read its sessions again.
 var (
 	ErrLost = errors.New("muster: acknowledged writes have been lost")
 	// ErrMaybeLost means that the group cannot tell, as after a restore from a backup.

@@ -20,22 +20,20 @@ var ErrMissed = errors.New("muster: expired sessions were missed")
 // the consumer of this name has handled it. Call it before creating sessions.
 // A consumer that exists keeps its place.
 func (c *Client) Subscribe(ctx context.Context, name string) error {
-	return c.everywhere(ctx, groupsAtOnce, func(anchor string) error { return c.subscribe(ctx, anchor, name) })
-}
-
-// subscribe sends an ID, so that a delayed copy cannot undo a later Unsubscribe.
-func (c *Client) subscribe(ctx context.Context, anchor, name string) error {
-	_, err := c.doAnchored(ctx, lasting, "EXPIRED.SUBSCRIBE", anchor, name, "ID", rand.Text())
-	return err
+	return c.inAllGroups(ctx, groupsAtOnce, func(ctx context.Context, a anchor) error {
+		// With an ID, a delayed copy cannot undo a later Unsubscribe.
+		_, err := c.doAnchored(ctx, lasting, "EXPIRED.SUBSCRIBE", a.key, name, "ID", rand.Text())
+		return err
+	})
 }
 
 // Unsubscribe forgets a consumer, and what was kept for it. It never undoes a
 // Subscribe that is called after it has returned, even if it returned an error.
 func (c *Client) Unsubscribe(ctx context.Context, name string) error {
-	return c.everywhere(ctx, groupsAtOnce, func(anchor string) error {
-		version, err := numberOf(c.doAnchored(ctx, harmless, "EXPIRED.VERSION", anchor, name))
+	return c.inAllGroups(ctx, groupsAtOnce, func(ctx context.Context, a anchor) error {
+		version, err := numberOf(c.doAnchored(ctx, harmless, "EXPIRED.VERSION", a.key, name))
 		if err == nil {
-			_, err = c.doAnchored(ctx, lasting, "EXPIRED.UNSUBSCRIBE", anchor, name, "IFVERSION", version)
+			_, err = c.doAnchored(ctx, lasting, "EXPIRED.UNSUBSCRIBE", a.key, name, "IFVERSION", version)
 		}
 		if errors.Is(err, ErrNotFound) || errors.Is(err, ErrConflict) {
 			return nil // there was no such consumer, or a concurrent Subscribe came after this call
@@ -91,7 +89,7 @@ func (s *Store[T]) Consume(ctx context.Context, consumer Consumer[T]) error {
 			}
 		}
 		if len(running) == 0 {
-			return context.Cause(ctx)
+			return s.client.losses.report(context.Cause(ctx))
 		}
 		e := <-ends
 		delete(running, e.anchor.key)
@@ -149,7 +147,7 @@ func (f *feed[T]) follow(ctx context.Context) error {
 // command outlasts any outage, since all of a feed's may be repeated for ever.
 func (f *feed[T]) command(ctx context.Context, effect effect, name string, more ...any) ([]byte, error) {
 	for c := f.store.client; ; {
-		reply, err := c.doAnchored(ctx, effect, append([]any{name, f.anchor, f.Name}, more...)...)
+		reply, err := c.doAnchored(asSteps(ctx), effect, append([]any{name, f.anchor, f.Name}, more...)...)
 		if !errors.Is(err, ErrUnavailable) || c.ctx.Err() != nil || sleep(ctx, longestBackoff) != nil {
 			return reply, err
 		}

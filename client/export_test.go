@@ -1,6 +1,11 @@
 package client
 
-import "time"
+import (
+	"time"
+	"unique"
+
+	"example.com/muster/internal/keyspace"
+)
 
 // ReplyLength also measures a command, which has the form of a reply.
 var ReplyLength = replyLength
@@ -16,10 +21,9 @@ func (c *Client) ForgetFollowers() {
 
 // FindLoss acts as if the group of this key had been found to have lost a write.
 func (c *Client) FindLoss(key string) {
-	g := c.groupOf([]byte(key))
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	g.audit.unreported = ErrLost
+	hashSlot, w := keyspace.HashSlot([]byte(key)), &written{position: "lost"}
+	c.writes[hashSlot].Store(w)
+	c.groupOf([]byte(key)).lose(hashSlot, w, unique.Make("another continuity"), "lost")
 }
 
 // BatchInterval returns the time that the leader of this key's group has told the client to leave between batches.

@@ -8,7 +8,7 @@ import (
 
 func TestACallIsNotSentOnceAVoterCouldHaveForgottenItsID(t *testing.T) {
 	for window, wantSent := range map[int]bool{30: false, 120: true} {
-		g := &group{}
+		g := &group{client: new(Client)}
 		g.conn = &conn{group: g}
 		if err := g.conn.learnIDWindow(fmt.Appendf(nil, ":%d\r\n", window), nil); err != nil {
 			t.Fatal(err)

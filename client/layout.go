@@ -74,11 +74,7 @@ func (c *Client) adopt(l *layout) {
 	for hashSlot, number := range l.owners {
 		hashSlots[number] = append(hashSlots[number], hashSlot)
 		if g := f.owners[hashSlot].Load(); g == nil || g.number != number {
-			owner := c.groupNumbered(number, l.voters[number])
-			if g != nil {
-				g.passLoss(owner)
-			}
-			f.owners[hashSlot].Store(owner)
+			f.owners[hashSlot].Store(c.groupNumbered(number, l.voters[number]))
 		}
 	}
 	anchorOf := map[int]string{}
@@ -131,7 +127,6 @@ func (c *Client) redirected(g *group, call *call, failure error) bool {
 	c.fleet.mu.Lock()
 	defer c.fleet.mu.Unlock()
 	owner := c.groupNumbered(number, []string{leader})
-	g.passLoss(owner)
 	owner.mu.Lock()
 	defer owner.mu.Unlock()
 	if owner.conn == nil {
@@ -178,43 +173,50 @@ func (c *Client) reloadAfter(ctx context.Context, stale anchor, wait *backoff) e
 // everywhere calls do with anchors, so many at a time, until it has been called with all those of one
 // map and none was stale. They then cover every hash slot, whatever moved meanwhile; but do may
 // see a hash slot more than once. It returns the first other error, after trying the rest.
-func (c *Client) everywhere(ctx context.Context, atOnce int, do func(anchor string) error) (failure error) {
+// If that is errStopped, it tries no more. The calls that do makes are steps: see asSteps.
+func (c *Client) everywhere(ctx context.Context, atOnce int, do func(ctx context.Context, a anchor) error) error {
 	var mu sync.Mutex
-	done, lastDone := map[string]bool{}, clock()
+	var failure error
+	var stopped atomic.Bool
+	ctx, done, lastDone := asSteps(ctx), map[anchor]bool{}, clock()
 	for wait := backoff(0); ; {
 		var stale []anchor
-		todo := slices.DeleteFunc(slices.Clone(*c.fleet.anchors.Load()), func(a anchor) bool { return done[a.key] })
-		err := each(todo, atOnce, func(a anchor) error {
-			mu.Lock()
-			skip := failure == errStopped
-			mu.Unlock()
-			if skip {
+		todo := slices.DeleteFunc(slices.Clone(*c.fleet.anchors.Load()), func(a anchor) bool { return done[a] })
+		failure = firstError(failure, each(todo, atOnce, func(a anchor) error {
+			if stopped.Load() {
 				return nil
 			}
-			err := do(a.key)
+			err := do(ctx, a)
 			mu.Lock()
 			defer mu.Unlock()
 			if errors.Is(err, errStale) {
 				stale = append(stale, a)
 				return nil
 			}
-			if done[a.key], lastDone = true, clock(); err == errStopped {
-				failure = err
-			}
+			done[a], lastDone = true, clock()
+			stopped.CompareAndSwap(false, err == errStopped)
 			return err
-		})
-		failure = firstError(failure, err)
+		}))
 		switch {
-		case len(stale) == 0 || failure == errStopped:
+		case len(stale) == 0 || stopped.Load():
 			return failure
 		case clock()-lastDone > patience:
-			return fmt.Errorf("%w: a move of hash slots is stuck", ErrUnavailable)
+			return firstError(fmt.Errorf("%w: a move of hash slots is stuck", ErrUnavailable), failure)
 		}
 		if err := c.reloadAfter(ctx, stale[rand.N(len(stale))], &wait); err != nil {
-			return err
+			return firstError(err, failure)
 		}
 	}
 }
 
 // errStopped makes everywhere return at once.
 var errStopped = errors.New("stopped")
+
+// inAllGroups is everywhere for a method that returns its error. A loss that is known already
+// ends it at once, so that repeating it after each of many losses costs the fleet nothing.
+func (c *Client) inAllGroups(ctx context.Context, atOnce int, do func(ctx context.Context, a anchor) error) error {
+	if known := c.losses.unreported(); len(known) > 0 && c.losses.claim(known[0]) {
+		return known[0]
+	}
+	return c.losses.report(c.everywhere(ctx, atOnce, do))
+}

@@ -1,7 +1,10 @@
 package client_test
 
 import (
+	"context"
 	"errors"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -47,5 +50,75 @@ func TestAnotherErrorOfTheSameCallHidesNoLoss(t *testing.T) {
 	c.FindLoss(free)
 	if _, err := c.Reserve(ctx, unique(inGroup1), taken, free); !errors.Is(err, client.ErrLost) {
 		t.Errorf("got %v", err)
+	}
+}
+
+// A method can return only one loss. The other must stop the next call to its group.
+func TestAMethodThatMeetsTwoLossesHidesNeither(t *testing.T) {
+	for name, method := range map[string]func(context.Context, *client.Client) error{
+		"TakeOver": func(ctx context.Context, c *client.Client) error {
+			_, err := client.Bytes(c).TakeOver(ctx, client.Filter{Owner: "nobody"}, nil)
+			return err
+		},
+		"Subscribe":   func(ctx context.Context, c *client.Client) error { return c.Subscribe(ctx, "two losses") },
+		"Unsubscribe": func(ctx context.Context, c *client.Client) error { return c.Unsubscribe(ctx, "two losses") },
+		"Consume": func(ctx context.Context, c *client.Client) error {
+			return client.Bytes(c).Consume(ctx, client.Consumer[[]byte]{Name: "two losses"})
+		},
+		"Reserve": func(ctx context.Context, c *client.Client) error {
+			_, err := c.Reserve(ctx, "key", unique(inGroup0), unique(inGroup1))
+			return err
+		},
+	} {
+		c := (&stage{script: &script{}}).connect(t, client.Options{})
+		c.FindLoss(inGroup0)
+		c.FindLoss(inGroup1)
+		if err := method(t.Context(), c); !errors.Is(err, client.ErrLost) {
+			t.Fatalf("%s gave %v", name, err)
+		}
+		_, first := client.Bytes(c).Get(t.Context(), inGroup0)
+		_, second := client.Bytes(c).Get(t.Context(), inGroup1)
+		if errors.Is(first, client.ErrLost) == errors.Is(second, client.ErrLost) {
+			t.Errorf("after %s, reads of the two groups gave %v and %v", name, first, second)
+		}
+	}
+}
+
+func TestAMethodThatRunsOutOfTimeHidesNoLoss(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	var c *client.Client
+	var listings atomic.Int64
+	// Group 1 is in a move that never ends. A loss is found in group 0 between its listing and its handover.
+	anchor := calmFleet().Config.Keyspace().Anchors()[1]
+	stuck := func(func() error) error {
+		if listings.Add(1) == 3 {
+			cancel()
+		}
+		return errorReply("STALE a move is under way")
+	}
+	s := &stage{script: &script{command: "session.list", with: anchor, mishaps: []mishap{stuck}, endless: true}}
+	c = s.connect(t, patient)
+	store, key := client.Bytes(c), unique(inGroup0)
+	must(store.Create(ctx, key, key, nil))
+	_, err := store.TakeOver(ctx, client.Filter{Owner: key}, func(client.Info) string { c.FindLoss(key); return "heir" })
+	if !errors.Is(err, client.ErrLost) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestOneOfManyCallsReportsALoss(t *testing.T) {
+	c := (&stage{script: &script{}}).connect(t, client.Options{})
+	c.FindLoss(inGroup0)
+	var calls sync.WaitGroup
+	var reports atomic.Int64
+	for range 100 {
+		calls.Go(func() {
+			if _, err := client.Bytes(c).Get(t.Context(), inGroup0); errors.Is(err, client.ErrLost) {
+				reports.Add(1)
+			}
+		})
+	}
+	if calls.Wait(); reports.Load() != 1 {
+		t.Errorf("%d calls reported it", reports.Load())
 	}
 }

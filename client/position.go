@@ -2,10 +2,8 @@ package client
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"sync/atomic"
 	"unique"
@@ -80,8 +78,6 @@ type audit struct {
 	begunIn     continuity
 	completeFor string
 	turn        chan struct{} // held while asking about all of them
-	// unreported is a loss of which no call has been told yet.
-	unreported error
 }
 
 // errUnjudged ends an attempt that may not be sent yet. It never reaches the caller.
@@ -96,15 +92,17 @@ func (g *group) mustAskAboutAll(c *call) bool {
 func (c *conn) withhold(call *call) error {
 	g := c.group
 	call.via = c
-	switch loss := g.audit.unreported; {
-	case call.effect == judging:
-	case loss != nil:
-		if call.effect != speculative {
-			g.audit.unreported = nil
+	if call.effect == judging {
+		return nil
+	}
+	// A loss is listed before its write is forgotten, so reading them in this order cannot miss both.
+	unjudged := g.client.writes.unjudged(call.hashSlot, c.continuity) != nil
+	for _, loss := range g.client.losses.unreported() {
+		if loss.has(call.hashSlot) || call.anchored && slices.ContainsFunc(g.audit.hashSlots, loss.has) {
+			return loss
 		}
-		return loss
-	case c.continuity == continuity{}:
-	case g.mustAskAboutAll(call) || g.client.writes.unjudged(call.hashSlot, c.continuity) != nil:
+	}
+	if c.continuity != (continuity{}) && (unjudged || g.mustAskAboutAll(call)) {
 		return errUnjudged
 	}
 	return nil
@@ -201,52 +199,26 @@ func (g *group) askAbout(ctx context.Context, hashSlot int, c *call) error {
 	return nil
 }
 
-// lose leaves a loss for the next call to report. That report speaks for the whole group,
-// so the writes to its other hash slots need no verdict any more.
+// lose records a loss. It speaks for the whole group, so the writes to its other hash slots need no verdict any more.
 func (g *group) lose(hashSlot int, w *written, in continuity, verdict string) {
-	fleet, ws := &g.client.fleet, &g.client.writes
-	fleet.mu.Lock() // so that the hash slot cannot leave without its loss
-	defer fleet.mu.Unlock()
-	if fleet.owners[hashSlot].Load() != g {
-		return // it has left since the verdict, and is judged where it is next used
-	}
+	c := g.client
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if !ws[hashSlot].CompareAndSwap(w, nil) {
-		return // another call has found a loss, or this hash slot will be asked about again
+	if c.writes[hashSlot].Load() != w {
+		return // another call has found the loss, or this hash slot will be asked about again
 	}
-	for other := range ws {
-		if w := ws.unjudged(other, in); w != nil && fleet.owners[other].Load() == g {
-			ws[other].CompareAndSwap(w, nil)
+	loss := &LossError{Group: g.number, Certain: verdict == "lost"}
+	covered := map[int]*written{}
+	for other := range c.writes {
+		if other == hashSlot || c.fleet.owners[other].Load() == g {
+			loss.HashSlots = append(loss.HashSlots, other)
+			covered[other] = c.writes.unjudged(other, in)
 		}
 	}
-	kind := ErrLost
-	if verdict != "lost" {
-		kind = ErrMaybeLost
+	c.addLoss(loss)
+	for other, w := range covered {
+		c.writes[other].CompareAndSwap(w, nil)
 	}
-	g.audit.unreported = fmt.Errorf("%w (in the group that %s serves)", kind, g.route.leader)
-	g.client.losses.Add(1)
-}
-
-// passLoss gives another group the loss that this one has yet to report, since a hash slot has gone there.
-func (g *group) passLoss(to *group) {
-	g.mu.Lock()
-	loss := g.audit.unreported
-	g.mu.Unlock()
-	to.mu.Lock()
-	defer to.mu.Unlock()
-	to.audit.unreported = cmp.Or(to.audit.unreported, loss)
-}
-
-// firstError chooses among the errors of a call's steps. A loss is reported
-// only once, so it comes before any other. A write that may have been applied comes next.
-func firstError(errs ...error) error {
-	for _, important := range [...]error{ErrLost, ErrUnknown} {
-		if i := slices.IndexFunc(errs, func(err error) bool { return errors.Is(err, important) }); i >= 0 {
-			return errs[i]
-		}
-	}
-	return cmp.Or(errs...)
 }
 
 // learnContinuity takes the voter's answer to CLIENT POSITIONS. An older voter refuses that.

@@ -23,11 +23,10 @@ const (
 type effect int
 
 const (
-	harmless    effect = iota // a read
-	minor                     // a write that is of no consequence alone
-	lasting                   // a write: it matters that one given up may have been applied
-	speculative               // a read whose result, or error, may never be looked at
-	judging                   // the question whether an earlier write is held
+	harmless effect = iota // a read
+	minor                  // a write that is of no consequence alone
+	lasting                // a write: it matters that one given up may have been applied
+	judging                // the question whether an earlier write is held
 )
 
 func (e effect) writes() bool { return e == minor || e == lasting }
@@ -78,7 +77,10 @@ func (c *Client) perform(ctx context.Context, effect effect, call *call) ([]byte
 			return answer(reply, err)
 		}
 		maybeApplied = maybeApplied || verdict == uncertain
-		if errors.Is(err, ErrLost) {
+		if loss, lost := err.(*LossError); lost {
+			if !isStep(ctx) && !c.losses.claim(loss) {
+				continue // another call has reported it
+			}
 			if maybeApplied && effect == lasting {
 				err = errors.Join(err, ErrUnknown)
 			}

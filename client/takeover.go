@@ -23,12 +23,13 @@ type Filter struct {
 // slots move meanwhile. It stops after an error.
 func (c *Client) List(ctx context.Context, filter Filter) iter.Seq2[Info, error] {
 	return func(yield func(Info, error) bool) {
-		err := c.everywhere(ctx, 1, func(anchor string) error {
-			for page, err := range c.pages(ctx, anchor, filter) {
+		var failure error
+		err := c.inAllGroups(ctx, 1, func(ctx context.Context, a anchor) error {
+			for page, err := range c.pages(ctx, a.key, filter) {
 				if errors.Is(err, errStale) {
 					return err
 				} else if err != nil {
-					yield(Info{}, err)
+					failure = c.losses.report(err)
 					return errStopped
 				}
 				for _, info := range page {
@@ -39,7 +40,10 @@ func (c *Client) List(ctx context.Context, filter Filter) iter.Seq2[Info, error]
 			}
 			return nil
 		})
-		if err != nil && err != errStopped {
+		if err == errStopped {
+			err = failure
+		}
+		if err != nil {
 			yield(Info{}, err)
 		}
 	}
@@ -90,7 +94,7 @@ const (
 func (s *Store[T]) TakeOver(ctx context.Context, filter Filter, heir func(Info) string) ([]Info, error) {
 	var mu sync.Mutex
 	var taken []Info
-	take := func(info Info) (err error) {
+	take := func(ctx context.Context, info Info) (err error) {
 		mu.Lock()
 		owner := heir(info)
 		mu.Unlock()
@@ -98,7 +102,8 @@ func (s *Store[T]) TakeOver(ctx context.Context, filter Filter, heir func(Info) 
 			return nil
 		}
 		info.Owner = owner
-		if info.Stamp, err = s.Handover(ctx, info.Key, info.Fence, owner); errors.Is(err, ErrFenced) || errors.Is(err, ErrNotFound) {
+		info.Stamp, err = s.Handover(ctx, info.Key, info.Fence, owner)
+		if errors.Is(err, ErrFenced) || errors.Is(err, ErrNotFound) {
 			return nil
 		} else if err != nil {
 			return err
@@ -108,14 +113,14 @@ func (s *Store[T]) TakeOver(ctx context.Context, filter Filter, heir func(Info) 
 		taken = append(taken, info)
 		return nil
 	}
-	err := s.client.everywhere(ctx, takeOverGroups, func(anchor string) (failure error) {
-		for page, err := range s.client.pages(ctx, anchor, filter) {
+	err := s.client.inAllGroups(ctx, takeOverGroups, func(ctx context.Context, a anchor) (failure error) {
+		for page, err := range s.client.pages(ctx, a.key, filter) {
 			if errors.Is(err, errStale) && !errors.Is(failure, ErrLost) && !errors.Is(failure, ErrUnknown) {
 				return err // its hash slots will be listed again, so a handover that failed gets another try
 			} else if err != nil {
 				return firstError(failure, err)
 			}
-			failure = firstError(failure, each(page, takeOverHandovers, take))
+			failure = firstError(failure, each(page, takeOverHandovers, func(info Info) error { return take(ctx, info) }))
 		}
 		return failure
 	})

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"errors"
 	"testing"
 	"unique"
 )
@@ -43,7 +44,7 @@ func TestALossFoundJustAfterAMoveStillStopsTheNewOwnersCalls(t *testing.T) {
 	target.audit.begunIn = in
 
 	source.lose(7, w, unique.Make("source"), "lost")
-	if err := (&conn{group: target, continuity: in}).withhold(&call{hashSlot: 7}); err != errUnjudged {
-		t.Errorf("a call to the new owner meets %v, and does not wait for a verdict", err)
+	if err := (&conn{group: target, continuity: in}).withhold(&call{hashSlot: 7}); !errors.Is(err, ErrLost) {
+		t.Errorf("a call to the new owner meets %v", err)
 	}
 }

@@ -144,3 +144,7 @@ which was so in all four runs in which that was counted. With a planted bug that
 - The allowance is one count for the whole fleet and the whole run. So on a starved machine an election that closed nothing could excuse a connection that the resize closed.
 - It can still fail wrongly. By reading, a voter also closes such connections at its first election, which is not counted. (The throwaway test saw one close as `connection reset by peer`, so at the auditor's advice that now counts as `EOF` does.)
 - With rueidis, neither form noticed a planted bug that closes the connection gracefully just after such a redirect. The client probably meets that close while it refreshes its map. That was not confirmed, and the other clients were not tried.
+
+## The Go client's losses
+
+`client.TestALossFoundJustAfterAMoveStillStopsTheNewOwnersCalls` required that the new owner's call waits for another verdict. Losses are now kept by hash slot, so it requires `ErrLost` itself.

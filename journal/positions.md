@@ -38,3 +38,17 @@ The hash slot that comes back empty is the one loss that needs no new era. The s
 would have been simpler, but then each order of a resize would reset every client's connection.
 
 Two replies for one hash slot can race, on the connections to its old and new owner. The client cannot order their positions, so it keeps both and has both judged.
+
+## Later: a loss is reported when it is returned
+
+An outside trial restored three groups and called `TakeOver`. It returned one loss, and reads of the other two groups gave old values with no error. The client counted a loss
+as reported when a *command* failed with it, and a method with many commands returns one error. This was the second such bug: the first was fixed by preferring `ErrLost` to other errors, which cannot help with two.
+
+| option | why not |
+|---|---|
+| Join all the losses into one error | An application that acts on the first match still misses the rest, and one forgotten `return` hides them all, as happened when a context ended |
+| Each method gives back the losses that it drops | Every path that drops an error must remember to |
+| **A method's steps fail with a loss but leave it pending. Only its return ends that** | chosen: dropping an error can now only repeat a report |
+
+Pending losses are kept by hash slot and not by group, so the code that passed them from group to group in a move is gone. A loss names all the hash slots of its group, and not
+only those that this client wrote, because what it has read from the others is as doubtful. The price is that after a restore of 400 groups `TakeOver` fails 400 times. All but the first return without sending anything.

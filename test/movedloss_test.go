@@ -111,3 +111,34 @@ func TestTheClientRaisesNoAlarmOverWritesThatHaveMovedToSafety(t *testing.T) {
 		t.Errorf("the client has counted %d losses", losses)
 	}
 }
+
+func TestEveryGroupsLossReachesTheApplicationWithItsHashSlots(t *testing.T) {
+	p := newMarkedFleet(t)
+	ctx, told := t.Context(), make(chan *client.LossError, 2)
+	c, err := client.Dial(ctx, client.Options{
+		Addrs: []string{p.Config.Addr(0, 0)}, OnLoss: func(loss *client.LossError) { told <- loss },
+	})
+	must(t, err)
+	defer c.Close()
+	operator := &site{Fleet: p.Fleet, t: t}
+	folder, keys := operator.backUp(), []string{"{b}in group 0", "{a}in group 1"}
+	for _, key := range keys {
+		_, err := client.Bytes(c).Create(ctx, key, "smf", nil)
+		must(t, err)
+	}
+	operator.restore(folder)
+
+	first, ok := errors.AsType[*client.LossError](c.Subscribe(ctx, "billing"))
+	if !ok {
+		t.Fatal("Subscribe reported no loss")
+	}
+	if _, err := client.Bytes(c).Get(ctx, keys[1-first.Group]); !errors.Is(err, client.ErrLost) {
+		t.Errorf("a read of the other group gave %v", err)
+	}
+	for range keys {
+		if loss := <-told; !loss.Covers(keys[loss.Group]) || loss.Covers(keys[1-loss.Group]) {
+			t.Errorf("%v has the wrong hash slots", loss)
+		}
+	}
+	must(t, c.Subscribe(ctx, "billing"))
+}
