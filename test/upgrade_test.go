@@ -15,7 +15,18 @@ import (
 // A voter with --feature-level stands in for the previous build. TestMixedBuildsServeUnderLoad runs a real one.
 func TestARollingUpgradeAndARollbackUnderLoad(t *testing.T) {
 	t.Parallel()
-	const older, newer = session.NewestLevel - 1, session.NewestLevel
+	for level, command := range map[int][]any{
+		2:                   {"MSET", "{u}a", 1, "{u}b", 2},
+		session.NewestLevel: {"ONCE", "id", "INCR", "{u}a"},
+	} {
+		t.Run(fmt.Sprint("to level ", level), func(t *testing.T) { upgradeAndRollBack(t, level, command) })
+	}
+}
+
+// upgradeAndRollBack takes a group from the level before newer, which command needs.
+func upgradeAndRollBack(t *testing.T, newer int, command []any) {
+	t.Parallel()
+	older := newer - 1
 	f := rigtest.New(t, rig.Options{})
 	useLevel := func(level int) { f.Env = []string{fmt.Sprint("MUSTER_FEATURE_LEVEL=", level)} }
 	useLevel(older)
@@ -29,14 +40,14 @@ func TestARollingUpgradeAndARollbackUnderLoad(t *testing.T) {
 			g.expectWhole()
 		}
 	}
-	useNewFeature := func() error { return direct(t, g.Leader(g.voters...)).MSet(t.Context(), "{u}a", 1, "{u}b", 2).Err() }
+	useNewFeature := func() error { return direct(t, g.Leader(g.voters...)).Do(t.Context(), command...).Err() }
 
 	underLoad(t, f, func() {
 		roll(newer, 0, 1, 2, 3)
 		g.Await("a new feature is refused while one voter lacks it", func() error {
 			err := useNewFeature()
 			if err == nil {
-				t.Fatal("MSET was accepted")
+				t.Fatal(command, "was accepted")
 			}
 			return says(err.Error(), "upgraded")
 		})

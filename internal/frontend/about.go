@@ -119,13 +119,15 @@ func appendCommand(e resp.Encoder, cmd *command) {
 		return
 	}
 	flag := "readonly"
-	if cmd.local != nil {
+	if cmd.local != nil && cmd.rules&wraps == 0 {
 		flag = "fast"
-	} else if cmd.Kind.Writes() {
+	} else if cmd.Kind.Writes() || cmd.rules&wraps != 0 {
 		flag = "write"
 	}
 	firstKey, lastKey, step := 1, 1, 1
-	if cmd.Traits&resp.Keyless != 0 {
+	if cmd.rules&wraps != 0 {
+		firstKey, lastKey = 3, 3 // any other keys are in the same hash slot
+	} else if cmd.Traits&resp.Keyless != 0 {
 		firstKey, lastKey, step = 0, 0, 0
 	} else if cmd.Traits&(resp.AllKeys|resp.KeysAndValues) != 0 {
 		lastKey, step = -1, cmd.KeyStep()

@@ -23,6 +23,9 @@ func (c *Conn) dispatch(words [][]byte) (result outcome) {
 	if cmd == nil {
 		cmd = c.service.commands[string(call.Upper(words[0]))]
 	}
+	if cmd != nil && cmd.rules&wraps != 0 {
+		cmd, words = c.service.unwrap(cmd, call, words)
+	}
 
 	var known *resp.Command
 	if cmd != nil {

@@ -41,6 +41,8 @@ func (a *pending) answer(s *Service, e resp.Encoder, res *session.Result, p *res
 	}
 	switch {
 	case p.GivenUp:
+	case a.transaction != nil && a.transaction.readsOnce && res.Repeated:
+		giveUp(resp.ReplyNotKept)
 	case a.transaction != nil:
 		a.transaction.answer(s, e, res, p)
 	case res.Status == session.Stale:

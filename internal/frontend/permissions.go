@@ -37,6 +37,7 @@ var permissions = []struct {
 }{
 	{permission{users.Connect, noKeys}, "HELLO AUTH ACL QUIT PING ECHO SELECT CLIENT READONLY READWRITE"},
 	{permission{users.Connect, noKeys}, "INFO CONFIG COMMAND CLUSTER SESSION.GROUPS SESSION.LEADER"},
+	{permission{users.Connect, noKeys}, "ONCE"}, // the command that follows it is what is judged
 	{permission{users.Read, noKeys}, "MULTI EXEC DISCARD UNWATCH SESSION.POSITION"},
 
 	{permission{users.Read, oneKey}, "SESSION.GET SESSION.DESCRIBE GET STRLEN TYPE TTL PTTL EXPIRED.VERSION"},

@@ -25,6 +25,7 @@ const (
 	beforeAuth  rules = 1 << iota // allowed without a password
 	neverQueued                   // runs at once, even in a transaction
 	stateless                     // local, and its reply depends only on its arguments
+	wraps                         // its arguments are an ID and another command
 )
 
 func commandsByName() map[string]*command {
@@ -48,6 +49,9 @@ func commandsByName() map[string]*command {
 	local("CLIENT", -2, "ID | GETNAME | SETNAME name | SETINFO name value | UNORDERED | POSITIONS | IDWINDOW | PACE | GUESSES | URGENT", (*Conn).client)
 	local("READONLY", 1, "", (*Conn).replyOK)
 	local("READWRITE", 1, "", (*Conn).replyOK)
+
+	// once.go
+	local("ONCE", -3, "id command [argument]...", (*Conn).misuseOnce).rules = wraps
 
 	// transaction.go and watch.go
 	local("MULTI", 1, "", (*Conn).multi).rules = neverQueued

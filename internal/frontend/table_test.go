@@ -55,6 +55,31 @@ func TestTicketsFitOnlyWhatTheyWereIssuedFor(t *testing.T) {
 	ask("null", "SESSION.DESCRIBE", "k", "ALIAS", "teid")
 }
 
+func TestARepeatOfAnAliasCommandGetsTheSameTicket(t *testing.T) {
+	f := newTenancy(t, true)
+	w := f.logIn("default")
+	twice := func(line, pattern string) string {
+		first := f.expect(w, line, pattern)
+		if again := f.expect(w, line, pattern); again != first {
+			t.Errorf("%s: got %s, and then %s", line, first, again)
+		}
+		return first
+	}
+	token := twice("ONCE 1 ALIAS.RESERVE ip k", `^"`)
+	receipt := twice("ONCE 2 SESSION.REVOKE k ip "+token, `^"`)
+	twice("ONCE 3 ALIAS.RELEASE ip "+receipt, "^1")
+}
+
+func TestOnceLendsNoRights(t *testing.T) {
+	f := newTenancy(t, true)
+	f.expect(f.logIn("default"), "ONCE 1 INCR z:1", "^1")
+	f.expect(f.logIn("reader"), "ONCE 1 INCR z:1", "^-NOPERM")
+	f.expect(f.logIn("watcher"), "ONCE 1 GET z:1", "^-NOPERM")
+	f.expect(f.logIn("smf"), "ONCE 1 INCR z:1", "^-NOPERM")
+	f.expect(f.logIn("smf"), "ONCE 1 DEL a:{t} z:{t}", "^-NOPERM")
+	f.expect(f.logIn("smf"), "ONCE 1 INCR a:1", "^1")
+}
+
 func TestGreatestCommandFits(t *testing.T) {
 	s, b := newService(1, Config{})
 	w, long := dial(s), strings.Repeat("x", session.MaxKey)

@@ -22,6 +22,8 @@ type transaction struct {
 	hashSlot int
 	// failure, if set, is the reply that EXEC will get. The queue is then dropped.
 	failure resp.Failure
+	// readsOnce means that it has a read with an ID, which must not be answered from a later state than its writes.
+	readsOnce bool
 
 	// From EXEC on: whether a Guard's result is still to come, how many commands
 	// have their replies, and how far the next has got.
@@ -107,6 +109,7 @@ func (c *Conn) enqueue(cmd *command, call *resp.Call) {
 		c.encoder(&q.reply).Mistake(cmd.Command, own)
 	case cmd.local == nil:
 		q.call = own
+		t.readsOnce = t.readsOnce || own.Once != nil && !own.Op.Kind.Writes()
 	}
 	t.add(q, size, hashSlot)
 	c.reply().Simple("QUEUED")
@@ -127,6 +130,8 @@ func (c *Conn) prepare(q *queued, call, own *resp.Call) (hashSlot int) {
 		c.diverted = nil
 	case cmd.Name == "UNWATCH": // EXEC will do that
 		c.encoder(&q.reply).OK()
+	case cmd.rules&wraps != 0:
+		cmd.local(c, call)
 	default:
 		call.Fail("ERR " + resp.Failure(cmd.Name) + " is not allowed in a transaction")
 	}

@@ -13,7 +13,7 @@
 //	op.go, batch.go             the operations, and how they are encoded in the log
 //	store.go, write.go, read.go what they do; plain.go has Redis's own writes
 //	replies.go, replyindex.go   remembered replies, which make a write exactly-once
-//	replyid.go                  the hash by which one is found
+//	replyid.go, once.go         the hash by which one is found, and what it keeps of a result
 //	alias.go                    secondary keys that are unique across groups
 //	feed.go                     expired sessions, kept for their consumers
 //	watch.go, atomic.go         transactions

@@ -8,8 +8,9 @@ import "fmt"
 // Whoever adds a kind of write, or changes what one does or leaves in a snapshot,
 // raises NewestLevel once for that release, and adds a case to Op.Level.
 const (
-	FirstLevel  = 1 // the first release, which does not state its level
-	NewestLevel = 2 // more string commands, transactions, versioned consumers, moves, restores, and secure reply IDs
+	FirstLevel = 1 // the first release, which does not state its level
+	// Level 2 added more string commands, transactions, versioned consumers, moves, restores, and secure reply IDs.
+	NewestLevel = 3 // an ID on any write
 )
 
 // Level returns the feature level that every voter needs before op may be logged.
@@ -17,6 +18,8 @@ func (op *Op) Level() int {
 	switch {
 	case !op.Kind.Writes():
 		return FirstLevel
+	case len(op.ID) > 0 && (op.Kind.counts() || op.dated()): // earlier builds would remember another reply
+		return 3
 	case op.Kind > Unsubscribe,
 		op.Kind == Subscribe && op.Flags&Versioned != 0,
 		op.Kind == Acknowledge && op.TTL != 0,

@@ -261,6 +261,9 @@ func (m *model) drawOf(t *rapid.T, kinds ...Kind) Op {
 	case Expire:
 		op.TTL = ttl()
 	}
+	if op.Kind > Delete && op.Kind.Writes() {
+		op.ID = pick("id", "", "", "x", "y", "z")
+	}
 	return op
 }
 

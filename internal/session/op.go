@@ -127,7 +127,7 @@ type Op struct {
 	Value []byte
 	Owner []byte
 	// ID, unless empty, makes a repetition of this write return the first
-	// outcome and change nothing.
+	// outcome and change nothing. It is remembered under Key, even if the op has Keys.
 	ID     []byte
 	Labels Labels
 
@@ -135,7 +135,7 @@ type Op struct {
 	IfVersion uint64        // zero: any version
 	TTL       time.Duration // zero: keep the expiry, which a new session lacks
 	Delta     int64
-	Cursor    uint64
+	Cursor    uint64 // or, in a write that has a TTL and an ID, the date from which the TTL was worked out
 	Limit     int
 }
 
@@ -195,6 +195,8 @@ type Session struct {
 // are valid only during the call that is given it.
 type Result struct {
 	Status Status
+	// Repeated means that the write's ID was remembered, so this is the result of an earlier attempt.
+	Repeated bool
 	Session
 	N      int64
 	Cursor uint64

@@ -5,8 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/zeebo/xxh3"
-
 	"example.com/muster/internal/keyspace"
 )
 
@@ -84,7 +82,7 @@ func (q *replyQueue) take(n int) replyQueue {
 
 // writeOnce performs a write that has an ID, or returns the remembered reply if it has been performed.
 func (s *Store) writeOnce(next *decodedOp, res *Result) {
-	op, arguments := &next.op, xxh3.Hash(next.encoded)&^statusMask
+	op, arguments := &next.op, s.argumentsOf(next)
 
 	switch first := s.remembered(next); {
 	case first == nil && next.recall:
@@ -93,14 +91,15 @@ func (s *Store) writeOnce(next *decodedOp, res *Result) {
 		res.Status = s.write(op, res)
 		// Dropping two for each one added keeps up with any rate of writes.
 		s.replies.forget(s.now, 2)
+		version, fence := res.numbers(op.Kind)
 		s.replies.add(reply{
-			id: next.id, secure: s.hasSecureIDs(), arguments: arguments | uint64(res.Status), version: res.Version, fence: res.Fence,
+			id: next.id, secure: s.hasSecureIDs(), arguments: arguments | uint64(res.Status), version: version, fence: fence,
 			until: s.replyDeadline(), hashSlotPlusOne: uint16(keyspace.HashSlot(op.Key) + 1),
 		})
 	case first.arguments&^statusMask != arguments:
 		res.Status = ReusedID
 	default:
-		res.Status, res.Version, res.Fence = first.status(), first.version, first.fence
+		res.repeat(op, first)
 	}
 }
 

@@ -16,7 +16,9 @@ import (
 type Call struct {
 	tickets *tickets
 	// Args are the arguments that have yet to be consumed.
-	Args    [][]byte
+	Args [][]byte
+	// Once is the ID that the command was given with ONCE, if any.
+	Once    []byte
 	Op      session.Op
 	labels  int
 	Failure Failure
@@ -36,7 +38,7 @@ func (c *Call) Reset(args [][]byte) {
 
 // Clone returns a new call with a copy of the arguments that are left.
 func (c *Call) Clone() *Call {
-	clone := &Call{tickets: c.tickets}
+	clone := &Call{tickets: c.tickets, Once: bytes.Clone(c.Once)}
 	for _, word := range c.Args {
 		clone.Args = append(clone.Args, bytes.Clone(word))
 	}
@@ -194,6 +196,12 @@ func (c *Call) Parse(cmd *Command) {
 	c.Op.Kind = cmd.Kind
 	cmd.parse(c, &c.Op)
 	c.Ended()
+	if op := &c.Op; c.Once != nil && op.Kind.Writes() && len(op.ID) == 0 {
+		op.ID = c.Once
+		if cmd.Traits&(AllKeys|KeysAndValues) != 0 && len(op.Keys) > 0 {
+			op.Key = op.Keys[0]
+		}
+	}
 }
 
 // Weight returns the weight of the parsed command: see [session.Op.Weight].

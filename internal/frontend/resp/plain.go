@@ -41,11 +41,15 @@ func (x *expiry) ttl(c *Call) time.Duration {
 	if x.option[0] == 'P' {
 		unit = time.Millisecond
 	}
-	var now time.Duration
-	if strings.HasSuffix(x.option, "AT") {
-		now = time.Duration(time.Now().UnixNano())
+	if !strings.HasSuffix(x.option, "AT") {
+		return time.Duration(c.integerOf(x.number, x.option, 1, int64(session.MaxTTL/unit))) * unit
 	}
-	return max(0, time.Duration(c.integerOf(x.number, x.option, 1, int64((now+session.MaxTTL)/unit)))*unit-now)
+	now := time.Duration(time.Now().UnixNano())
+	date := time.Duration(c.integerOf(x.number, x.option, 1, int64((now+session.MaxTTL)/unit))) * unit
+	if c.Once != nil {
+		c.Op.Cursor = uint64(date) // by which a later attempt is recognized
+	}
+	return max(0, date-now)
 }
 
 func parseSet(c *Call, op *session.Op) {
@@ -177,14 +181,22 @@ func replyValue(e Encoder, res *session.Result, _ *Progress) {
 	}
 }
 
+// ReplyNotKept is the error for a repeat of a write whose first reply held values.
+const ReplyNotKept = Failure("APPLIED an earlier attempt with this ID was performed, " +
+	"and its reply was not kept: do not send it again")
+
 // ReplyOldValue replies to a read of a key and a write to it, with the value
 // that was read, unless the write met an error.
 func ReplyOldValue(e Encoder, res *session.Result, p *Progress) {
-	if p.Answered == 0 {
+	switch {
+	case p.Answered == 0:
 		replyValue(e, res, p)
-	} else if res.Status != session.OK && !unmet(res) {
+	case res.Status != session.OK && !unmet(res):
 		*e.Buf = (*e.Buf)[:p.Start]
 		e.failed(res)
+	case res.Repeated: // what has just been read is not what the first attempt read
+		*e.Buf = (*e.Buf)[:p.Start]
+		e.Fail(ReplyNotKept)
 	}
 }
 

@@ -1,0 +1,58 @@
+package session
+
+import "github.com/zeebo/xxh3"
+
+// Any write that a client can send may have an ID. A remembered reply (replies.go) has room for
+// a status and two numbers, which is the whole result of most writes. This file fits results into
+// that room. Values do not fit, so a repeat never has any, and is marked as Repeated.
+
+// counts reports whether the result of this kind of write is N. It is remembered in place of the fence.
+func (k Kind) counts() bool {
+	switch k {
+	case Remove, Increment, Expire, ExpireIf, Release, Unsubscribe:
+		return true
+	}
+	return false
+}
+
+// dated reports whether the op's TTL was worked out from a date, and so shrinks from one attempt to the next.
+func (op *Op) dated() bool {
+	return op.Cursor != 0 && (op.Kind == Set || op.Kind == SetExpired || op.Kind == Expire)
+}
+
+// argumentsOf returns a hash that every attempt at one write shares.
+func (s *Store) argumentsOf(next *decodedOp) uint64 {
+	encoded := next.encoded
+	if next.op.dated() {
+		timeless := next.op
+		timeless.Kind, timeless.TTL = Set, 0 // it becomes SetExpired when the date has passed
+		s.scratch = appendOp(s.scratch[:0], &timeless)
+		encoded = s.scratch
+	}
+	return xxh3.Hash(encoded) &^ statusMask
+}
+
+// numbers returns what is remembered of a result, apart from its status.
+func (res *Result) numbers(kind Kind) (version, fence uint64) {
+	if kind.counts() {
+		return res.Version, uint64(res.N)
+	}
+	return res.Version, res.Fence
+}
+
+// repeat fills in the result of a write from its remembered reply, and from the op itself.
+func (res *Result) repeat(op *Op, first *reply) {
+	res.Repeated, res.Status, res.Version = true, first.status(), first.version
+	switch {
+	case op.Kind.counts():
+		res.N = int64(first.fence)
+	case op.Kind == Reserve:
+		res.Key, res.Value = op.Key, op.Value
+	case op.Kind == Revoke:
+		for alias := range op.Labels.All() {
+			res.Key = alias.Name
+		}
+	default:
+		res.Fence = first.fence
+	}
+}
