@@ -42,11 +42,13 @@ func (c *replaceCmd) Run(ctx context.Context) error {
 		return err
 	}
 	seating, err := client.Replace(ctx, fleet.Voter{Group: *c.Group, Slot: *c.Slot}, c.With)
-	if err == nil {
-		printSeating(seating)
-		fmt.Println("Any other process for that slot is refused from now on, and may be stopped.")
+	if err != nil {
+		return err
 	}
-	return err
+	printSeating(seating)
+	fmt.Println("Any other process for that slot is refused from now on, and may be stopped.")
+	printer().Problems(client.Crowding(ctx, *c.Group))
+	return nil
 }
 
 func replaceAll(ctx context.Context, client *admin.Client) error {

@@ -76,6 +76,9 @@ func (c *resizeCmd) configuration(f *fleet.Config) (*fleet.Config, error) {
 		return nil, err
 	case len(hosts) > 0 && (c.Groups < f.Groups || onKubernetes):
 		return nil, errors.New("--hosts says where to put new groups, and is not for shrinking or for Kubernetes: leave it out")
+	case len(hosts) > 0 && c.Groups == f.Groups && !isResuming(f):
+		return nil, fmt.Errorf("--hosts says where to put new groups, and this fleet has %s already. "+
+			"A resize moves no voter: leave it out, or ask for more groups", admin.Count(f.Groups, "group"))
 	case c.Groups <= f.Groups:
 		return f.Resized(f.Voters[:c.Groups], nil)
 	case onKubernetes && !c.FilesOnly:
@@ -96,6 +99,12 @@ func (c *resizeCmd) configuration(f *fleet.Config) (*fleet.Config, error) {
 		}
 	}
 	return next, err
+}
+
+// isResuming reports whether a resize has written fleet.toml, and has not ended.
+func isResuming(f *fleet.Config) bool {
+	record, err := f.Moves()
+	return err == nil && record.Goal == f.Groups
 }
 
 func (c *resizeCmd) describe(f, next *fleet.Config, plan *admin.MovePlan) {

@@ -4,9 +4,9 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"os"
+	"strings"
 	"time"
 
 	"example.com/muster/internal/admin"
@@ -18,7 +18,8 @@ type statusCmd struct {
 	JSON  bool          `help:"Print JSON; with --watch, an object a line."`
 	Watch bool          `xor:"repeat" help:"Refresh the status continually, and show the load too."`
 	Every time.Duration `default:"2s" help:"The time between refreshes with --watch (default: ${default})."`
-	Wait  time.Duration `xor:"repeat" placeholder:"DURATION" help:"First wait this long at most for every voter to serve, and fail if one does not."`
+	Wait  time.Duration `xor:"repeat" placeholder:"DURATION" help:"Wait this long at most for the fleet to be healthy, and fail if it is not."`
+	Only  []string      `enum:"voters,hash-slots,routes,placement,layout" placeholder:"CHECK" help:"With --wait, wait only for these checks: ${enum}."`
 }
 
 func (c *statusCmd) Run(ctx context.Context) error {
@@ -35,13 +36,7 @@ func (c *statusCmd) Run(ctx context.Context) error {
 	if c.Watch {
 		return c.watch(ctx, client)
 	}
-	var waited error
-	if c.Wait > 0 {
-		ctx, cancel := context.WithTimeout(ctx, c.Wait)
-		defer cancel()
-		waited = client.Await(ctx, func(*admin.Report) error { return nil }, c.Group...)
-	}
-	report, err := client.Report(ctx, c.Group...)
+	report, err := client.AwaitChecks(ctx, c.Wait, c.Only, c.Group...)
 	switch {
 	case err != nil:
 		return err
@@ -54,10 +49,10 @@ func (c *statusCmd) Run(ctx context.Context) error {
 	default:
 		printer().Report(report)
 	}
-	if errors.Is(waited, context.DeadlineExceeded) {
-		return fmt.Errorf("not every voter was serving within %v", c.Wait)
+	if failed := report.Failed(c.Only...); c.Wait > 0 && len(failed) > 0 {
+		return fmt.Errorf("after %v, %s", c.Wait, strings.Join(failed, ", and "))
 	}
-	return errors.Join(waited, err)
+	return err
 }
 
 func (c *statusCmd) watch(ctx context.Context, client *admin.Client) error {

@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"path/filepath"
 	"slices"
-	"strconv"
 	"syscall"
 	"time"
 
@@ -23,10 +23,10 @@ const (
 	// portPatience is how long the voters of an `up` that was just killed have
 	// to let go of their ports.
 	portPatience = 2 * time.Second
+	// lookupPatience is how long a check of a port waits for DNS. After that the port is taken to be free.
+	lookupPatience = 100 * time.Millisecond
 	// deathsTold is how many deaths in a row are told of one voter.
 	deathsTold = 3
-	// followEvery is how often fleet.toml is looked at, for a resize.
-	followEvery = 250 * time.Millisecond
 )
 
 type upCmd struct {
@@ -48,16 +48,18 @@ func (c *upCmd) Run(ctx context.Context) error {
 	if err := awaitFreePorts(f, voters); err != nil {
 		return err
 	}
-	s, err := newSupervisor(f, voters)
+	// A restart runs whatever is at this path then, which is how an upgrade rolls.
+	self, err := os.Executable()
 	if err != nil {
 		return err
 	}
+	here, changes := newHost(c.Host, self, f), make(chan []supervisor.Child)
+	s := newSupervisor(here.children(), changes)
 	fmt.Printf("Starting %s of %s, each its own process. Their logs are in %s/logs.\n", admin.Count(len(voters), "voter"), f.Name, f.Dir)
+	warnOfUnlistedData(f)
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	changes := make(chan []supervisor.Child)
-	s.Changes = changes
-	go c.follow(ctx, f, s.Children[0].Args[0], changes)
+	go here.follow(ctx, changes)
 	failure := make(chan error, 1)
 	go func() {
 		err := c.greet(ctx, f)
@@ -110,35 +112,15 @@ func (c *upCmd) initOnFreePorts() (*fleet.Config, error) {
 	return fleet.Init(c.Dir, options)
 }
 
-// follow sends the voters that are to run, whenever a resize has changed them.
-func (c *upCmd) follow(ctx context.Context, f *fleet.Config, program string, changes chan<- []supervisor.Child) {
-	running, _ := c.choose(f)
-	var seen fleet.Version
-	for ticks := time.Tick(followEvery); ; {
-		select {
-		case <-ticks:
-		case <-ctx.Done():
+// warnOfUnlistedData notices a fleet.toml from before a resize. Even a retired group keeps its row there.
+func warnOfUnlistedData(f *fleet.Config) {
+	dirs, _ := os.ReadDir(filepath.Dir(f.DataDir(0, 0)))
+	for _, dir := range dirs {
+		var v fleet.Voter
+		if n, _ := fmt.Sscanf(dir.Name(), "g%d-s%d", &v.Group, &v.Slot); n == 2 && v.Group >= len(f.Voters) {
+			fmt.Printf("%v has data here, and cannot be started: fleet.toml is from before its group was added. "+
+				"Put the latest one back.\n", v)
 			return
-		}
-		if !seen.Changed(f.Dir) {
-			continue
-		}
-		latest, err := c.load()
-		if err != nil || latest.Name != f.Name {
-			continue // it may be half copied
-		}
-		voters := slices.DeleteFunc(slices.Collect(latest.All()), func(v fleet.Voter) bool {
-			host := fleet.HostOf(latest.Addr(v.Group, v.Slot))
-			return host != c.Host && (c.Host != "" || !fleet.IsLoopback(host))
-		})
-		if !slices.Equal(voters, running) {
-			fmt.Printf("%s fleet.toml has %s now, with %s to run here\n",
-				time.Now().Format(time.TimeOnly), admin.Count(latest.Groups, "group"), admin.Count(len(voters), "voter"))
-			select {
-			case changes <- children(program, latest, voters):
-				running = voters
-			case <-ctx.Done():
-			}
 		}
 	}
 }
@@ -174,59 +156,55 @@ func awaitFreePorts(f *fleet.Config, voters []fleet.Voter) error {
 func takenPort(f *fleet.Config, voters []fleet.Voter) (string, fleet.Voter) {
 	deadline := time.Now().Add(portPatience)
 	for _, v := range voters {
-		client := f.Addr(v.Group, v.Slot)
-		for _, addr := range []string{client, fleet.PeerAddr(client), fleet.HTTPAddr(client)} {
-			for inUse(addr) {
-				if time.Now().After(deadline) {
-					return addr, v
-				}
-				time.Sleep(portPatience / 20)
+		for addr := portInUse(f, v); addr != ""; addr = portInUse(f, v) {
+			if time.Now().After(deadline) {
+				return addr, v
 			}
+			time.Sleep(portPatience / 20)
 		}
 	}
 	return "", fleet.Voter{}
 }
 
+// portInUse returns one of a voter's three addresses that is in use, or "".
+func portInUse(f *fleet.Config, v fleet.Voter) string {
+	client := f.Addr(v.Group, v.Slot)
+	for _, addr := range []string{client, fleet.PeerAddr(client), fleet.HTTPAddr(client)} {
+		if inUse(addr) {
+			return addr
+		}
+	}
+	return ""
+}
+
 func inUse(addr string) bool {
-	listener, err := net.Listen("tcp", addr)
+	ctx, cancel := context.WithTimeout(context.Background(), lookupPatience)
+	defer cancel()
+	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", addr)
 	if err == nil {
 		listener.Close()
 	}
 	return errors.Is(err, syscall.EADDRINUSE)
 }
 
-func newSupervisor(f *fleet.Config, voters []fleet.Voter) (*supervisor.Supervisor, error) {
-	// A restart runs whatever is at this path then, which is how an upgrade rolls.
-	self, err := os.Executable()
-	if err != nil {
-		return nil, err
+func newSupervisor(children []supervisor.Child, changes <-chan []supervisor.Child) *supervisor.Supervisor {
+	s := &supervisor.Supervisor{
+		Children: children, Changes: changes, Env: os.Environ(), Grace: stopGrace, Exited: tellDeath,
 	}
-	s := &supervisor.Supervisor{Env: os.Environ(), Grace: stopGrace, Exited: tellDeath}
 	// By the time a voter can set this itself, Go has started threads that it
 	// never ends, and 2,000 voters would use up a kernel's default 32,768 pids.
 	if os.Getenv("GOMAXPROCS") == "" {
 		s.Env = slices.Insert(s.Env, 0, fmt.Sprint("GOMAXPROCS=", server.Threads()))
 	}
-	s.Children = children(self, f, voters)
-	return s, nil
-}
-
-func children(program string, f *fleet.Config, voters []fleet.Voter) (children []supervisor.Child) {
-	for _, v := range voters {
-		children = append(children, supervisor.Child{
-			Name: v.String(), Log: f.LogPath(v),
-			Args: []string{program, "serve", "--dir", f.Dir, "--group", strconv.Itoa(v.Group), "--slot", strconv.Itoa(v.Slot)},
-		})
-	}
-	return children
+	return s
 }
 
 func tellDeath(e supervisor.Exit) {
-	switch now := time.Now().Format(time.TimeOnly); {
+	switch {
 	case e.Streak < deathsTold:
-		fmt.Printf("%s %s ended (%s); restarting it\n", now, e.Name, e.Cause)
+		say("%s ended (%s); restarting it", e.Name, e.Cause)
 	case e.Streak == deathsTold:
-		fmt.Printf("%s %s keeps ending; it will be restarted quietly from now on. See %s\n", now, e.Name, e.Log)
+		say("%s keeps ending; it will be restarted quietly from now on. See %s", e.Name, e.Log)
 	}
 }
 

@@ -106,10 +106,15 @@ func (c *userSetCmd) Run(ctx context.Context, parent *userCmd) error {
 type userRotateCmd struct {
 	userArg
 	Step string `arg:"" enum:"begin,finish" help:"begin prints a second password. finish drops the first, and closes the connections that used it."`
+
+	Unchecked bool `help:"Finish even if the second password has not reached every voter."`
 }
 
 func (c *userRotateCmd) Run(ctx context.Context, parent *userCmd) error {
 	if c.Step == "finish" {
+		if err := c.checkBegun(ctx, parent); err != nil {
+			return err
+		}
 		return parent.changeUser(ctx, c.Name, "Only the newest password of "+c.Name+" is left.", func(u *users.User) error {
 			u.Hashes = u.Hashes[len(u.Hashes)-1:]
 			return nil
@@ -126,6 +131,23 @@ func (c *userRotateCmd) Run(ctx context.Context, parent *userCmd) error {
 	})
 	if err == nil {
 		tellPassword(password)
+	}
+	return err
+}
+
+// checkBegun returns an error unless every voter has the second password. Until then clients cannot have moved to it.
+func (c *userRotateCmd) checkBegun(ctx context.Context, parent *userCmd) error {
+	f, err := parent.load()
+	if err != nil || c.Unchecked {
+		return err
+	}
+	list, err := f.Users()
+	if err == nil {
+		_, err = list.Find(c.Name)
+	}
+	if err == nil && !tellRollout(ctx, f, list.Digest()) {
+		err = errors.New("not every voter has the second password, so finishing could shut its clients out. " +
+			"Nothing has been changed: bring those voters up to date, or pass --unchecked")
 	}
 	return err
 }
@@ -154,7 +176,9 @@ func (c *userListCmd) Run(ctx context.Context, parent *userCmd) error {
 	}
 	table.Flush()
 	fmt.Println()
-	tellRollout(ctx, f, list.Digest())
+	if !tellRollout(ctx, f, list.Digest()) {
+		return errors.New("these users are not known to be in force at every voter")
+	}
 	return nil
 }
 
@@ -172,7 +196,7 @@ func describePrefixes(u users.User) string {
 }
 
 // tellRollout says which voters have the folder's users in force, and how to reach the rest.
-func tellRollout(ctx context.Context, f *fleet.Config, digest string) {
+func tellRollout(ctx context.Context, f *fleet.Config, digest string) (everywhere bool) {
 	rollout := admin.NewClient(f).CheckUsers(ctx, digest)
 	tell := func(what string, voters []string) {
 		const named = 5
@@ -194,4 +218,5 @@ func tellRollout(ctx context.Context, f *fleet.Config, digest string) {
 	if !f.NeedsPassword(fleet.HostOf(f.Addr(0, 0))) {
 		fmt.Println("This fleet needs no password, so a client that sends none may do everything: see client_password in fleet.toml.")
 	}
+	return behind == 0
 }

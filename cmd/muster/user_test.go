@@ -31,9 +31,7 @@ func (h *hosts) withoutPasswords() *hosts {
 func (h *hosts) user(args ...string) string {
 	h.t.Helper()
 	lines := strings.Split(strings.TrimSpace(h.MustRun("user", args...)), "\n")
-	if !strings.Contains(h.MustRun("user", "list"), "Still with other users") {
-		h.t.Error("voters that lack the change are not reported")
-	}
+	mustFail(h.t, h.Fleet, "Still with other users", "user", "list")
 	text, err := os.ReadFile(h.Config.UsersPath())
 	must(h.t, err)
 	for _, dir := range h.dirs {

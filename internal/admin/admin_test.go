@@ -2,9 +2,11 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"net/http"
+	"os"
 	"strings"
 	"syscall"
 	"testing"
@@ -35,18 +37,31 @@ func healthy() (answers []answer) {
 
 func fail(a *answer, err error) { a.status, a.err = nil, &unreachableError{a.addr, err} }
 
-// text returns what `muster status` prints for groups that answer so.
-func text(t *testing.T, groups ...[]answer) string {
+// testFleet is in the default folder, so that suggested commands need no --dir.
+func testFleet(t *testing.T, groups int) *fleet.Config {
+	t.Chdir(t.TempDir())
+	if err := errors.Join(os.Mkdir(fleet.DefaultDir, 0o700), os.WriteFile("fleet/routes.pub", nil, 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	return &fleet.Config{Dir: fleet.DefaultDir, Name: "fleet-test", Groups: groups}
+}
+
+func reportOn(t *testing.T, f *fleet.Config, groups ...[]answer) *Report {
 	var judged []*Group
 	for number, answers := range groups {
 		judged = append(judged, groupFromAnswers(number, homes, answers))
 	}
-	r, err := NewClient(&fleet.Config{Dir: fleet.DefaultDir, Name: "fleet-test", Groups: len(groups)}).report(time.Now(), judged)
+	r, err := NewClient(f).report(time.Now(), judged)
 	if err != nil {
 		t.Fatal(err)
 	}
+	return r
+}
+
+// text returns what `muster status` prints for groups that answer so.
+func text(t *testing.T, groups ...[]answer) string {
 	var b strings.Builder
-	Printer{Writer: &b}.Report(r)
+	Printer{Writer: &b}.Report(reportOn(t, testFleet(t, len(groups)), groups...))
 	return b.String()
 }
 
@@ -66,6 +81,7 @@ fleet-test: 22 of 22 groups serving, 87 of 110 voters, 0 sessions
    20  L..x.  L..x.
 
 L leader   . follower   x down
+Checks failed: voters; passed: hash-slots, routes, placement, layout.
 
 * 22 voters on db3 do not answer (groups 0, 1, 2, 3, 4, 5 and 16 more).
   Look at that host and its network. For one group's details:

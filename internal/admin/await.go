@@ -19,6 +19,25 @@ func (c *Client) Await(ctx context.Context, progress Progress, numbers ...int) e
 	})
 }
 
+// AwaitChecks reports on some groups until they pass the named checks, or with none all, or patience
+// has run out. It returns the last report, which is the only one that a verdict may rest on.
+func (c *Client) AwaitChecks(ctx context.Context, patience time.Duration, names []string, numbers ...int) (*Report, error) {
+	waiting, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	for {
+		if waiting.Err() == nil && (len(names) == 0 || slices.Contains(names, votersCheck)) {
+			// This asks only the groups that are not whole yet. The report meets any error again.
+			_ = c.Await(waiting, func(*Report) error { return nil }, numbers...)
+		}
+		began := time.Now()
+		r, err := c.Report(ctx, numbers...)
+		if err != nil || len(r.Failed(names...)) == 0 || waiting.Err() != nil {
+			return r, err
+		}
+		pause(waiting, max(pollEvery, min(time.Since(began), time.Second)))
+	}
+}
+
 // await looks at groups again and again, until step leaves none pending.
 func (c *Client) await(ctx context.Context, numbers []int, progress Progress, step func([]*Group) ([]*Group, error)) error {
 	if len(numbers) == 0 {

@@ -56,8 +56,8 @@ func ShellWord(path string) string {
 	return path
 }
 
-// diagnose lists a group's problems.
-func (c *Client) diagnose(g *Group, now time.Time) (problems []Problem) {
+// diagnose lists a group's problems. lost has the zones in which nothing answers.
+func (c *Client) diagnose(g *Group, now time.Time, lost map[string]bool) (problems []Problem) {
 	add := func(p Problem) {
 		if p.What != "" {
 			p.Group, p.Health = g.Number, cmp.Or(p.Health, Degraded)
@@ -67,7 +67,12 @@ func (c *Client) diagnose(g *Group, now time.Time) (problems []Problem) {
 	add(c.groupProblem(g))
 	add(holderProblem(g))
 	for _, p := range g.Slots {
-		add(c.slotProblem(g, p))
+		problem := c.slotProblem(g, p)
+		if lost[p.Zone] {
+			problem.many = remedy{what: "voters, all those in zone " + p.Zone + ", do not answer",
+				advice: "Look at that zone's hosts and its network, and stop any drain or upgrade elsewhere."}
+		}
+		add(problem)
 		add(c.expiryProblem(p, now))
 	}
 	for _, p := range g.Others {
@@ -109,6 +114,9 @@ func (c *Client) groupProblem(g *Group) Problem {
 		p.What = "it has no leader"
 		p.Advice, p.Command = "It goes on by itself when three live voters can reach each other, or all five slots have a process.", ""
 		p.many = remedy{"groups have no leader", "Each goes on by itself when three live voters can reach each other, or all five slots have a process.", ""}
+	case g.Health == Unavailable && g.count(func(p Process) bool { return forbidden(p.err) }) == 0:
+		p.What, p.Command = "none of its voters answers, so its sessions are unavailable", ""
+		p.many = remedy{what: "groups have no voter that answers, so their sessions are unavailable"}
 	default:
 		return Problem{}
 	}
@@ -141,9 +149,6 @@ func (c *Client) slotProblem(g *Group, p Process) Problem {
 func (c *Client) downProblem(g *Group, p Process) Problem {
 	host := fleet.HostOf(p.Addr)
 	problem := Problem{What: fmt.Sprintf("slot %d is down: %s", p.Slot, p.Reason)}
-	if !g.Health.Serving() {
-		problem.Health = Unavailable
-	}
 	if refusal, ok := errors.AsType[*refusedError](p.err); ok {
 		problem.What = fmt.Sprintf("slot %d will not tell its status: %s", p.Slot, p.Reason)
 		problem.Advice = "Check MUSTER_USER and MUSTER_PASSWORD if you use them, and that it and this folder have the same fleet.toml and credentials."
@@ -191,7 +196,7 @@ func merge(problems []Problem) []Problem {
 	merged := []Problem{}
 	for _, p := range problems {
 		switch like := alike[p.many]; {
-		case len(like) >= mergeFrom:
+		case len(like) >= mergeFrom && p.many.what != "":
 			gravest := slices.MinFunc(like, func(a, b Problem) int { return a.Health.severity() - b.Health.severity() })
 			merged = append(merged, Problem{
 				Group: WholeFleet, Health: gravest.Health, Advice: cmp.Or(p.many.advice, adviceFor(like)), Command: p.many.command,
@@ -225,16 +230,20 @@ func adviceFor(problems []Problem) string {
 
 // groupsOf names the first few groups that have these problems.
 func groupsOf(problems []Problem) string {
-	const few = 6
 	var numbers []string
 	for _, p := range problems {
 		numbers = append(numbers, fmt.Sprint(p.Group))
 	}
-	switch numbers = slices.Compact(numbers); {
-	case len(numbers) == 1:
+	if numbers = slices.Compact(numbers); len(numbers) == 1 {
 		return "group " + numbers[0]
-	case len(numbers) > few:
-		return fmt.Sprintf("groups %s and %d more", strings.Join(numbers[:few], ", "), len(numbers)-few)
 	}
-	return "groups " + strings.Join(numbers, ", ")
+	return "groups " + firstFew(numbers)
+}
+
+func firstFew(names []string) string {
+	const few = 6
+	if len(names) > few {
+		return fmt.Sprintf("%s and %d more", strings.Join(names[:few], ", "), len(names)-few)
+	}
+	return strings.Join(names, ", ")
 }

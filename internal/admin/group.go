@@ -21,7 +21,7 @@ const (
 	Restoring   Health = "restoring"   // it is closed until `muster restore` has finished
 	Emptied     Health = "emptied"     // it was formed, and its five disks are empty
 	Unformed    Health = "unformed"    // it is new, as far as anyone knows
-	Degraded    Health = "degraded"    // it serves, with fewer than five voters
+	Degraded    Health = "degraded"    // it serves, with fewer than five voters; or a fleet fails a Check
 	Healthy     Health = "healthy"
 )
 
@@ -85,6 +85,7 @@ type Group struct {
 
 	roster  roster.Roster       // the latest that anyone knows; zero if none does
 	restore session.Restoration // likewise
+	latest  *adminapi.Status    // the status that those came from
 	// deadEnd says how redirects fail, in a group that would otherwise be serving.
 	deadEnd string
 }
@@ -105,7 +106,7 @@ func groupFromAnswers(number int, homes [fleet.Slots]string, answers []answer) *
 	}
 	if freshest != nil {
 		g.roster, g.Era, g.Sessions, g.History = *freshest.Roster, freshest.Era, freshest.Sessions, freshest.Roster.History
-		g.restore = freshest.Restore
+		g.restore, g.latest = freshest.Restore, freshest
 	}
 	for slot, home := range homes {
 		g.Slots[slot] = g.takeOccupant(slot, home, answers)

@@ -3,6 +3,8 @@ package admin
 import (
 	"errors"
 	"fmt"
+
+	"example.com/muster/internal/session"
 )
 
 // moveAndRestoreLevel is the feature level that added moves and restores.
@@ -21,4 +23,36 @@ func checkUpgraded(groups []*Group) error {
 		}
 	}
 	return nil
+}
+
+// A Rollback says whether an upgrade can still be undone. It is zero if that is not known.
+type Rollback struct {
+	// Level is the highest feature level that a group has used. That group refuses any build below it.
+	Level int `json:"feature_level"`
+	// Closed means that this is the level of the newest build that runs.
+	Closed bool   `json:"closed"`
+	Says   string `json:"says"`
+}
+
+func rollbackOf(groups []*Group) Rollback {
+	used, offered, unheard := map[int]int{}, session.FirstLevel, false
+	r := Rollback{Level: session.FirstLevel}
+	for _, g := range groups {
+		used[g.roster.Level]++
+		r.Level, unheard = max(r.Level, g.roster.Level), unheard || !g.Health.Serving()
+		for _, p := range g.running() {
+			offered = max(offered, p.status.FeatureLevel)
+		}
+	}
+	switch {
+	case r.Level >= offered && r.Level > session.FirstLevel:
+		r.Closed = true
+		r.Says = fmt.Sprintf("rollback closed to builds below feature level %d, which %d of %s used",
+			r.Level, used[r.Level], Count(len(groups), "group"))
+	case unheard || offered == session.FirstLevel:
+		return Rollback{}
+	default:
+		r.Says = fmt.Sprintf("rollback open to builds of feature level %d or later", r.Level)
+	}
+	return r
 }

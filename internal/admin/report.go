@@ -18,6 +18,8 @@ type Report struct {
 	Fleet  string    `json:"fleet"`
 	At     time.Time `json:"at"`
 	Totals Totals    `json:"totals"`
+	// Checks are what "healthy" means. A problem that fails none of them is only advice.
+	Checks []Check `json:"checks"`
 	// Problems are the gravest first. Like problems of many groups are told as one.
 	Problems []Problem `json:"problems"`
 	Groups   []*Group  `json:"groups"`
@@ -30,7 +32,7 @@ type Report struct {
 
 // Totals sum up some groups.
 type Totals struct {
-	// Health is that of the worst group, and Verdict puts it in words.
+	// Health is that of the worst group or failed check, and Verdict puts it in words.
 	Health        Health `json:"health"`
 	Verdict       string `json:"verdict"`
 	Groups        int    `json:"groups"`
@@ -41,6 +43,8 @@ type Totals struct {
 	Sessions      int    `json:"sessions"`
 	// Builds counts the slots' running processes by their build.
 	Builds map[string]int `json:"builds"`
+	// Rollback says which older builds could still run these groups.
+	Rollback Rollback `json:"rollback,omitzero"`
 }
 
 // Report looks at the given groups, or with none at all of them.
@@ -67,13 +71,14 @@ func (c *Client) report(at time.Time, groups []*Group) (*Report, error) {
 	}
 	c.findHolders(groups)
 	r := &Report{Fleet: c.fleet.Name, At: at, Totals: total(groups), Groups: groups}
-	var all []Problem
+	lost := lostZones(groups)
 	for _, g := range groups {
-		g.Problems = c.diagnose(g, r.At)
-		all = append(all, g.Problems...)
+		g.Problems = c.diagnose(g, r.At, lost)
+		r.Problems = append(r.Problems, g.Problems...)
 	}
-	r.Problems = merge(all)
 	c.addMoves(r)
+	c.runChecks(r)
+	r.Problems = merge(r.Problems)
 	slices.SortStableFunc(r.Problems, func(a, b Problem) int {
 		return cmp.Or(a.Health.severity()-b.Health.severity(), a.Group-b.Group)
 	})
@@ -91,6 +96,7 @@ func (c *Client) locate(processes []Process) {
 
 func total(groups []*Group) Totals {
 	t := Totals{Health: Healthy, Groups: len(groups), Voters: len(groups) * fleet.Slots, Builds: map[string]int{}}
+	t.Rollback = rollbackOf(groups)
 	turnedAway := 0
 	for _, g := range groups {
 		turnedAway += g.count(func(p Process) bool { return forbidden(p.err) })

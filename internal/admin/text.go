@@ -55,7 +55,7 @@ func (p Printer) paint(colour, text string) string {
 
 // Report writes a report: in full for one group, and ever more briefly for more.
 func (p Printer) Report(r *Report) {
-	p.totals(r.Fleet, r.Totals)
+	p.totals(r.Fleet, r.Totals, r.Groups)
 	switch {
 	case len(r.Groups) == 1:
 		p.group(r.Groups[0])
@@ -66,13 +66,14 @@ func (p Printer) Report(r *Report) {
 		p.groupMap(r.Groups)
 		p.legend(r.Groups)
 	}
+	p.checks(r.Checks)
 	p.holders(r.Groups)
 	p.moves(r)
 	p.Problems(r.Problems)
 }
 
-func (p Printer) totals(fleet string, t Totals) {
-	if t.Groups > 1 {
+func (p Printer) totals(fleet string, t Totals, groups []*Group) {
+	if t.Groups > 1 || t.Health != groups[0].Health {
 		p.printf("%s\n", p.paintHealth(t.Health, t.Verdict+"."))
 	}
 	p.printf("%s: %d of %s serving, %d of %d voters", fleet, t.GroupsServing, Count(t.Groups, "group"), t.VotersServing, t.Voters)
@@ -81,6 +82,9 @@ func (p Printer) totals(fleet string, t Totals) {
 	}
 	p.printf("\n")
 	p.builds(t.Builds)
+	if t.Rollback.Says != "" {
+		p.printf("Upgrade: %s.\n", t.Rollback.Says)
+	}
 	p.printf("\n")
 }
 

@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"maps"
+	"reflect"
 	"time"
 
 	"example.com/muster/internal/adminapi"
@@ -57,9 +58,9 @@ func (a *Activity) Add(other Activity) {
 func (c *Client) Watch(ctx context.Context, every time.Duration, numbers []int, show func(*Report, *Sample) error) error {
 	var m sampler
 	for {
-		if f, err := fleet.Load(c.fleet.Dir); err == nil && f.Groups != c.fleet.Groups {
+		if f, err := fleet.Load(c.fleet.Dir); err == nil && !reflect.DeepEqual(f, c.fleet) {
 			c.Close()
-			c = NewClient(f) // the fleet has been resized
+			c = NewClient(f) // fleet.toml has changed
 		}
 		watched := numbers
 		if len(watched) == 0 {

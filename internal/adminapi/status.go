@@ -28,6 +28,8 @@ type Status struct {
 	Credentials fleet.CredentialSummary `json:"credentials"`
 	// Layout is the digest of the fleet.Layout in use. It tells whether the files of a resize have arrived.
 	Layout string `json:"layout,omitzero"`
+	// Owners is the keyspace.Map.OwnersDigest of the map by which it redirects clients.
+	Owners uint64 `json:"owners,omitzero"`
 	// StoreBytes is the size of the group's store. At StoreLimit, writes that would grow it get OOM.
 	StoreBytes int64 `json:"store_bytes,omitzero"`
 	StoreLimit int64 `json:"store_limit,omitzero"`

@@ -23,6 +23,7 @@ type view struct {
 	Now      int64           `json:"now"`
 	Began    int64           `json:"began"`
 	Totals   admin.Totals    `json:"totals"`
+	Checks   []admin.Check   `json:"checks"`
 	Problems []admin.Problem `json:"problems"`
 	Goal     int             `json:"resizing_to,omitzero"`
 	ToMove   int             `json:"hash_slots_to_move,omitzero"`
@@ -113,7 +114,8 @@ func (p *Page) view(query url.Values) (*view, error) {
 	}
 	v := &view{
 		Fleet: r.Fleet, Now: r.At.UnixMilli(), Began: p.began.UnixMilli(), From: during.from.UnixMilli(), To: during.to.UnixMilli(),
-		Totals: r.Totals, Problems: r.Problems, Troubled: p.troubled, Goal: r.Goal, ToMove: r.ToMove, Moves: r.Moves,
+		Totals: r.Totals, Checks: r.Checks, Problems: r.Problems, Troubled: p.troubled,
+		Goal: r.Goal, ToMove: r.ToMove, Moves: r.Moves,
 	}
 	machine := query.Get("machine")
 	for _, g := range r.Groups {

@@ -115,7 +115,7 @@ func (s *server) status(w http.ResponseWriter, r *http.Request) {
 	s.rereadUsers()                        // so that the users that it reports are in force
 	status := s.view(r.Context()).status
 	status.Credentials = credentials
-	status.Layout = s.layoutInUse()
+	status.Layout, status.Owners = s.layoutInUse(), s.gossip.Map().Keyspace.OwnersDigest()
 	writeJSON(w, status)
 }
 

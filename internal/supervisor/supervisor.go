@@ -25,6 +25,8 @@ const (
 	firstDelay   = 100 * time.Millisecond
 	longestDelay = 5 * time.Second
 	settled      = 10 * time.Second
+	// askAgain is the delay of a child that may not start yet.
+	askAgain = time.Second
 )
 
 // Child is a program to keep running.
@@ -34,6 +36,8 @@ type Child struct {
 	Args []string
 	// Log is the file that its output is appended to.
 	Log string
+	// MayStart, if it is not nil, is asked on Run's goroutine before each start, until it says yes.
+	MayStart func() bool
 }
 
 // Exit tells of a child that died unasked, or could not be started.
@@ -165,6 +169,10 @@ func (s *Supervisor) next() *process {
 }
 
 func (s *Supervisor) start(p *process) {
+	if p.MayStart != nil && !p.MayStart() {
+		p.startAt = time.Now().Add(askAgain)
+		return
+	}
 	s.waiting = slices.DeleteFunc(s.waiting, func(q *process) bool { return q == p })
 	p.startAt = time.Now()
 	s.notBefore = p.startAt.Add(gap())

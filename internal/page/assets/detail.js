@@ -4,6 +4,7 @@ import { chosen, toFleet, toGroup, toMachine } from "./address.js";
 import { bytes, cell, clock, count, h, show, table } from "./dom.js";
 
 const fewNamed = 4; // of the groups or machines of one event
+const ticks = { passed: "✓", failed: "✗", unknown: "?" };
 
 const section = (title, items, draw) => items?.length > 0 && [h("h3", {}, title), draw(items)];
 const state = (p) => [cell(p.condition), p.condition, !!p.stalled && ", stalled"];
@@ -47,7 +48,7 @@ export function drawDetail({ group, voters }) {
   show("detail", group ? groupDetail(group) : !!machine && machineDetail(machine, voters)).hidden = !group && !machine;
 }
 
-export function drawAttention({ problems, troubled, group }) {
+export function drawAttention({ checks, problems, troubled, group }) {
   const items = [
     ...(problems ?? []).filter((p) => p.group !== group?.number)
       .map((p) => problem(p, p.group >= 0 && [h("b", {}, groupLink(p.group, `Group ${p.group}`)), ": "])),
@@ -55,7 +56,8 @@ export function drawAttention({ problems, troubled, group }) {
       .map((t) => problem({ health: "degraded", what: ` has ${t.kind}: ${t.detail}` }, h("b", { class: "name" }, machineLink(m.name))))),
   ];
   show("attention", h("h2", {}, group ? "Needs attention elsewhere" : "Needs attention"),
-    items.length ? items : h("p", {}, "Nothing is wrong. Choose a group or a machine to see its voters."));
+    items.length ? items : h("p", {}, "Nothing is wrong. Choose a group or a machine to see its voters."),
+    (checks ?? []).map(({ claim, result }) => h("div", {}, h("small", { title: result }, `${ticks[result]} ${claim}`))));
 }
 
 export function drawEvents({ events, group }) {

@@ -22,6 +22,7 @@ function drawHeader({ fleet, totals, now, resizing_to, hash_slots_to_move = 0, m
     figure(exact(totals.sessions), totals.groups_serving < totals.groups ? "sessions in serving groups" : "sessions"),
     resizing_to > 0 && h("li", {}, "resizing to ", h("b", {}, count(resizing_to, "group")), `, ${count(hash_slots_to_move, "hash slot")} to move`),
     moves.length > 0 && h("li", { title: moves.map((m) => `${m.what}: ${m.stage}`).join("\n") }, h("b", {}, count(moves.length, "move")), " under way"),
+    !!totals.rollback && h("li", { title: totals.rollback.says }, "rollback ", h("b", {}, totals.rollback.closed ? "closed" : "open")),
     builds.map(([build, voters]) => h("li", {}, "build ", h("b", {}, build), builds.length > 1 && ` on ${count(voters, "voter")}`)));
   show("as-of", `as of ${clock(now)}`);
 }

@@ -1,0 +1,206 @@
+package main_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+
+	"example.com/muster/client"
+	"example.com/muster/internal/admin"
+	"example.com/muster/internal/fleet"
+	"example.com/muster/internal/rig"
+	"example.com/muster/internal/rig/rigtest"
+)
+
+// awaitFailed waits until exactly these checks fail.
+func awaitFailed(t *testing.T, f *rig.Fleet, want ...string) {
+	t.Helper()
+	f.Await("the checks", func() error {
+		var failed []string
+		r := status(t, f)
+		for _, check := range r.Checks {
+			if check.Result == admin.Failed {
+				failed = append(failed, check.Name)
+			}
+		}
+		if !slices.Equal(failed, want) || (r.Totals.Health == admin.Healthy) != (len(want) == 0) {
+			return fmt.Errorf("it is %s, and these fail: %v\n%+v", r.Totals.Health, failed, r.Problems)
+		}
+		return nil
+	})
+}
+
+func fleetFile(t *testing.T, f *rig.Fleet) (text string, write func(string)) {
+	path := filepath.Join(f.Config.Dir, "fleet.toml")
+	old, err := os.ReadFile(path)
+	must(t, err)
+	return string(old), func(text string) { must(t, os.WriteFile(path, []byte(text), 0o644)) }
+}
+
+func TestAnOldFleetFileStopsNoGroupAndIsNotCalledHealthy(t *testing.T) {
+	t.Parallel()
+	f, _ := newUp(t, 2) // which reserves the ports
+	up := startDaemon(t, f, "up", "--dir", f.Config.Dir, "--groups", "1", "--base-port", strconv.Itoa(f.Home(0, 0).Port))
+	up.await("Ready")
+	writeCanaries(t, f)
+	beforeGrowing, write := fleetFile(t, f)
+	f.MustRun("resize", "--groups", "2")
+	f.MustRun("resize", "--groups", "1", "--linger", "0s")
+	whileRetired, _ := fleetFile(t, f)
+	f.MustRun("resize", "--groups", "2")
+	latest, _ := fleetFile(t, f)
+	added := pids(t, f, 1)
+
+	for old, reason := range map[string]string{beforeGrowing: "from before its group", whileRetired: "still holds hash slots"} {
+		write(old)
+		up.await(reason)
+		mustFail(t, f, "No group of this fleet.toml serves 8192 hash slots", "status", "--wait", "100ms")
+		readCanaries(t, f)
+		write(latest)
+		f.MustRun("status", "--wait", f.Patience.String())
+	}
+	if now := pids(t, f, 1); !slices.Equal(now, added) {
+		t.Errorf("group 1 was processes %v, and is %v", added, now)
+	}
+
+	// Started on the old file, it cannot know group 1's addresses. It says so, and mends that when it can.
+	up.stop(syscall.SIGINT)
+	write(beforeGrowing)
+	startDaemon(t, f, "up", "--dir", f.Config.Dir).await("g1-s0 has data here")
+	awaitFailed(t, f, "hash-slots")
+	write(latest)
+	awaitFailed(t, f)
+	readCanaries(t, f)
+}
+
+// zoned is two groups on six hosts in three zones, each host with an `up`.
+func zoned(t *testing.T) (*rig.Fleet, map[string]*daemon) {
+	f := rigtest.New(t, rig.Options{Groups: 2}) // which reserves the ports
+	must(t, os.RemoveAll(f.Config.Dir))
+	f.MustRun("init", "--groups", "2", "--base-port", strconv.Itoa(f.Home(0, 0).Port),
+		"--hosts", "127.0.2.1@a,127.0.2.2@a,127.0.2.3@b,127.0.2.4@b,127.0.2.5@c,127.0.2.6@c")
+	var err error
+	f.Config, err = fleet.Load(f.Config.Dir)
+	must(t, err)
+	ups := map[string]*daemon{}
+	for _, host := range f.Config.Hosts() {
+		ups[host.Name] = startDaemon(t, f, "up", "--dir", f.Config.Dir, "--host", host.Name)
+	}
+	f.MustRun("form")
+	return f, ups
+}
+
+// The steps are the runbook's, but the move is a bad one: it gives a zone three voters.
+func TestMovingAVoterUnderUp(t *testing.T) {
+	t.Parallel()
+	f, ups := zoned(t)
+	awaitFailed(t, f)
+	inZone := map[string][]int{}
+	for slot, addr := range f.Config.Voters[0] {
+		zone := f.Config.ZoneOf(fleet.HostOf(addr))
+		inZone[zone] = append(inZone[zone], slot)
+	}
+	full, slot := "a", inZone["b"][0]
+	if len(inZone["a"]) < 2 {
+		full = "c"
+	}
+	host := f.Config.Zones[full][0]
+	from, to := f.Config.Addr(0, slot), fleet.JoinAddr(host, f.Config.BasePort()+4*fleet.PortsPerVoter)
+	original := pids(t, f, 0)[slot]
+
+	// These hosts share a folder, so the new process is started by hand, on a disk of its own.
+	byHand := startDaemon(t, f, "serve", "--dir", f.Config.Dir, "--group", "0", "--slot", strconv.Itoa(slot),
+		"--data", f.EmptyDir(), "--host", host, "--port", strings.TrimPrefix(to, host+":"))
+	awaitStatus(f, "a second process")
+	text, write := fleetFile(t, f)
+	write(strings.Replace(text, from, to, 1))
+	ups[host].await(to + " is in use")
+	ups[fleet.HostOf(from)].await("it keeps its slot until")
+	must(t, syscall.Kill(original, 0))
+
+	warning := "3 of its voters are in zone " + full
+	wantText(t, f.MustRun("replace", "--group", "0", "--slot", strconv.Itoa(slot), "--with", to), warning)
+	f.Await("the original is stopped", func() error {
+		if syscall.Kill(original, 0) == nil {
+			return fmt.Errorf("process %d is running", original)
+		}
+		return nil
+	})
+	must(t, os.RemoveAll(f.Config.DataDir(0, slot)))
+	byHand.stop(syscall.SIGTERM)
+	awaitFailed(t, f, "placement")
+	mustFail(t, f, warning, "status", "--wait", "100ms")
+	f.MustRun("status", "--wait", f.Patience.String(), "--only", "voters")
+	for host, up := range ups {
+		if out := up.await(""); strings.Contains(out, "restarting") {
+			t.Errorf("on %s:\n%s", host, out)
+		}
+	}
+}
+
+func TestUpWaitsForAMissingFile(t *testing.T) {
+	t.Parallel()
+	f := rigtest.New(t, rig.Options{})
+	path := filepath.Join(f.Config.Dir, "routes.pub")
+	must(t, os.Rename(path, path+".away"))
+	up := startDaemon(t, f, "up", "--dir", f.Config.Dir)
+	up.await("waits to start: " + path + " is missing")
+	must(t, os.Rename(path+".away", path))
+	if out := up.await("Ready"); strings.Contains(out, "restarting") {
+		t.Error(out)
+	}
+}
+
+func TestStatusNamesAHostThatMissedAResize(t *testing.T) {
+	t.Parallel()
+	f := rigtest.New(t, rig.Options{})
+	follower := f.Boot()[0][4]
+	stale := filepath.Join(f.Root, "stale")
+	must(t, os.Mkdir(stale, 0o700))
+	for _, name := range []string{"fleet.toml", "routes.pub"} {
+		must(t, os.Link(filepath.Join(f.Config.Dir, name), filepath.Join(stale, name))) // a resize renames over them
+	}
+	must(t, os.Symlink(filepath.Join(f.Config.Dir, "credentials"), filepath.Join(stale, "credentials")))
+	follower.Term()
+	f.Enlarge(2)
+	f.MustRun("resize", "--groups", "2")
+	startDaemon(t, f, append([]string{"serve", "--dir", stale}, follower.Flags()...)...)
+	awaitStatus(f, "10 of 10 voters", "1 voter, on 127.0.0.1, is using another fleet.toml")
+	mustFail(t, f, "not every voter has this folder's layout", "status", "--wait", "100ms")
+}
+
+func TestStatusSaysWhenARollbackIsClosed(t *testing.T) {
+	t.Parallel()
+	f := rigtest.New(t, rig.Options{Env: []string{"MUSTER_FEATURE_LEVEL=2"}})
+	voters := f.Boot()[0]
+	writeCanaries(t, f)
+	awaitStatus(f, "rollback open to builds of feature level 1 or later")
+	c, err := client.Dial(t.Context(), client.Options{Addrs: []string{voters[0].Addr()}})
+	must(t, err)
+	defer c.Close()
+	f.Await("MSET", func() error { return c.Redis().MSet(t.Context(), "{a}1", "v", "{a}2", "v").Err() })
+	awaitStatus(f, "rollback closed to builds below feature level 2")
+}
+
+func TestAResizeThatAddsNoGroupTakesNoHosts(t *testing.T) {
+	t.Parallel()
+	f := rigtest.New(t, rig.Options{})
+	mustFail(t, f, "A resize moves no voter", "resize", "--groups", "1", "--hosts", "127.0.0.2")
+}
+
+func TestAUsersRotationIsNotFinishedBeforeItHasArrived(t *testing.T) {
+	t.Parallel()
+	h := startHosts(t)
+	h.user("add", "smf", "--role", "write")
+	h.MustRun("user", "rotate", "smf", "begin")
+	h.deliver(h.dirs[1:]...)
+	mustFail(t, h.Fleet, "Nothing has been changed", "user", "rotate", "smf", "finish")
+	mustFail(t, h.Fleet, "In force at 4 of 5", "user", "list")
+	h.deliver(h.dirs[0])
+	h.MustRun("user", "rotate", "smf", "finish")
+}

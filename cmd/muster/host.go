@@ -1,0 +1,170 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.com/muster/internal/admin"
+	"example.com/muster/internal/fleet"
+	"example.com/muster/internal/supervisor"
+)
+
+const (
+	// followEvery is how often fleet.toml is looked at.
+	followEvery = 250 * time.Millisecond
+	// askEvery is how often voters that the file has left out are asked whether they may stop.
+	askEvery = time.Second
+	// repeatAfter is how long `up` goes without giving the same reason twice.
+	repeatAfter = 10 * time.Minute
+)
+
+// A host decides which voters `up` runs. It starts one as soon as fleet.toml puts it here and
+// nothing is in its way. It stops one only if the fleet agrees with the file that it is not needed.
+type host struct {
+	name    string // empty for all of a fleet on loopback
+	program string
+	latest  atomic.Pointer[fleet.Config]
+	// voters are those to keep running, each with the last fleet.toml that put it here. They belong to follow.
+	voters map[fleet.Voter]*fleet.Config
+
+	mu   sync.Mutex
+	told map[string]time.Time // by reason
+}
+
+func newHost(name, program string, f *fleet.Config) *host {
+	h := &host{name: name, program: program, voters: map[fleet.Voter]*fleet.Config{}, told: map[string]time.Time{}}
+	h.adopt(f)
+	return h
+}
+
+// places reports whether a file puts a voter in service on this host.
+func (h *host) places(f *fleet.Config, v fleet.Voter) bool {
+	if f.Has(v.Group, v.Slot) != nil {
+		return false
+	}
+	at := fleet.HostOf(f.Addr(v.Group, v.Slot))
+	return at == h.name || h.name == "" && fleet.IsLoopback(at)
+}
+
+func (h *host) adopt(f *fleet.Config) {
+	h.latest.Store(f)
+	for v := range f.All() {
+		if h.places(f, v) {
+			h.voters[v] = f
+		}
+	}
+}
+
+// follow sends the voters that are to run, whenever they change.
+func (h *host) follow(ctx context.Context, changes chan<- []supervisor.Child) {
+	var seen fleet.Version
+	var asked time.Time
+	for ticks := time.Tick(followEvery); ; {
+		select {
+		case <-ticks:
+		case <-ctx.Done():
+			return
+		}
+		before, old := h.sorted(), h.latest.Load()
+		if seen.Changed(old.Dir) {
+			if f, err := fleet.Load(old.Dir); err == nil && f.Name == old.Name { // it may be half copied
+				h.adopt(f)
+				asked = time.Time{}
+			}
+		}
+		if time.Since(asked) > askEvery {
+			h.release(ctx)
+			asked = time.Now()
+		}
+		if !slices.Equal(h.sorted(), before) {
+			say("fleet.toml has %s now, with %s to run here",
+				admin.Count(h.latest.Load().Groups, "group"), admin.Count(len(h.voters), "voter"))
+			select {
+			case changes <- h.children():
+			case <-ctx.Done():
+			}
+		}
+	}
+}
+
+// release drops the voters that fleet.toml has left out, unless they are still needed.
+func (h *host) release(ctx context.Context) {
+	latest := h.latest.Load()
+	type batch struct {
+		group int
+		from  *fleet.Config
+	}
+	leaving := map[batch][]fleet.Voter{}
+	for v, f := range h.voters {
+		if !h.places(latest, v) {
+			leaving[batch{v.Group, f}] = append(leaving[batch{v.Group, f}], v)
+		}
+	}
+	for b, voters := range leaving {
+		client := admin.NewClient(b.from)
+		needed := client.StillNeeded(ctx, latest, voters...)
+		client.Close()
+		for _, v := range voters {
+			if why := needed[v]; why != nil {
+				h.explain(v, "is kept running, though fleet.toml leaves it out", why)
+			} else {
+				delete(h.voters, v)
+			}
+		}
+	}
+}
+
+// mayStart reports whether a voter could start now. If not it says why, since a crash loop would bury that.
+func (h *host) mayStart(v fleet.Voter) bool {
+	f := h.latest.Load()
+	if !h.places(f, v) {
+		return false
+	}
+	_, err := f.Credentials(v.Group, v.Slot)
+	if addr := portInUse(f, v); err == nil && addr != "" {
+		err = fmt.Errorf("%s is in use: stop the process that has the port", addr)
+	}
+	if err != nil {
+		h.explain(v, "waits to start", err)
+	}
+	return err == nil
+}
+
+// explain gives a reason once, however many voters it holds for.
+func (h *host) explain(v fleet.Voter, what string, why error) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if time.Since(h.told[why.Error()]) > repeatAfter {
+		h.told[why.Error()] = time.Now()
+		say("%v %s: %v", v, what, why)
+	}
+}
+
+func (h *host) sorted() []fleet.Voter {
+	return slices.SortedFunc(maps.Keys(h.voters), func(a, b fleet.Voter) int {
+		return (a.Group-b.Group)*fleet.Slots + a.Slot - b.Slot
+	})
+}
+
+func (h *host) children() (children []supervisor.Child) {
+	f := h.latest.Load()
+	for _, v := range h.sorted() {
+		group, slot := strconv.Itoa(v.Group), strconv.Itoa(v.Slot)
+		children = append(children, supervisor.Child{
+			Name: v.String(), Log: f.LogPath(v), MayStart: func() bool { return h.mayStart(v) },
+			Args: []string{h.program, "serve", "--dir", f.Dir, "--group", group, "--slot", slot},
+		})
+	}
+	return children
+}
+
+// say prints a line of `up`'s own log.
+func say(format string, args ...any) {
+	fmt.Println(time.Now().Format(time.TimeOnly), fmt.Sprintf(format, args...))
+}
