@@ -195,3 +195,6 @@ Each has a regression test.
 - A claimant that an operator had named ended any handoff that made no progress for a fixed time. On a slow disk it then missed the vacancy, the same slow process was admitted again, and the slot stayed empty for ever. That wait now doubles each time it runs out, until a learner is seated. Found by `sim.TestRandomWithTightLimits`; `sim.TestASlowNamedClaimantDoesNotEndEveryHandoff`.
 - In a group with three live voters, a learner named by `replace` waits, since its incumbent cannot be retired. A second process named for that slot then waited behind it, neither admitted nor refused, until a fourth voter came. The leader now abandons the first after ten seconds. Found by `sim.TestRandom` (seed 2196498); `sim.TestASecondReplacementDisplacesALearnerThatCannotBeSeated`.
 - A method of the Go client that called several groups took the report of a loss from each, and returned only one, or none if its context ended. Reads then gave the older state with no error. A loss now stops calls until it has been returned to the application. Found by an outside trial; `client.TestAMethodThatMeetsTwoLossesHidesNeither`, `client.TestAMethodThatRunsOutOfTimeHidesNoLoss`.
+- Making a user a `monitor` dropped its prefixes, so making it a writer again gave it every key. Found by an outside trial; `TestARoleAloneNeverGivesAUserEveryKey` in `cmd/muster`.
+- `SESSION.DESCRIBE` and `SESSION.LIST` showed aliases outside the user's prefixes. Found by an outside trial; `frontend.TestASessionShowsOnlyTheAliasesWithinThePrefixes`.
+- After a `WATCH` that got `CROSSSLOT` or `MOVED`, `EXEC` ran unguarded. Now any key that a `WATCH` names and gets no version for fails the transaction. Found by an outside trial; `frontend.TestAWatchThatWasRefusedFailsItsTransaction`.

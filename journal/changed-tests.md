@@ -148,3 +148,7 @@ which was so in all four runs in which that was counted. With a planted bug that
 ## The Go client's losses
 
 `client.TestALossFoundJustAfterAMoveStillStopsTheNewOwnersCalls` required that the new owner's call waits for another verdict. Losses are now kept by hash slot, so it requires `ErrLost` itself.
+## `EXEC` after a refused `WATCH`
+
+Redis runs a transaction whose `WATCH` got `CROSSSLOT`, and Muster now deliberately does not. So the comparison with Redis sends `UNWATCH` after such a `WATCH`,
+whose error is still compared. Its seeds and other commands are the same. `frontend.TestAWatchThatWasRefusedFailsItsTransaction` checks the difference.

@@ -5,6 +5,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"example.com/muster/internal/keyspace"
 )
 
 // commandsAsInRedis are those of which docs/commands.md says so.
@@ -45,7 +47,7 @@ var fixedCases = []string{
 	"SET k v; WATCH k; DEL k; SET k v; WATCH k; MULTI; GET k; EXEC; WATCH k; SETNX k w; PERSIST k; MULTI; GET k; EXEC",
 	"WATCH k; SET k v; UNWATCH; MULTI; GET k; EXEC; WATCH k; SET k v; MULTI; DISCARD; MULTI; GET k; EXEC",
 	"WATCH k; SET k v; MULTI; UNWATCH; EXEC; WATCH k; SET k v; EXEC; MULTI; EXEC; WATCH k; SET k v; MULTI; GET; EXEC; MULTI; EXEC",
-	"EXISTS a b; MGET a b; MSET a 1 b 2; DEL a b; WATCH a b",
+	"EXISTS a b; MGET a b; MSET a 1 b 2; DEL a b; WATCH a b; UNWATCH",
 	"WATCH a; MULTI; SET b 1; EXEC; WATCH {t}a; SET {t}b 1; DEL {t}b; MULTI; SET {t}a 1; EXEC",
 	"MULTI; SET k v; QUIT",
 }
@@ -98,6 +100,9 @@ func (g *generator) commands(n int) (commands [][]string) {
 // after the first part, and the rest for the first connection.
 func (g *generator) transaction() (watch, meanwhile, rest [][]string) {
 	watch = append(commandsOf(g.pick("PING", "UNWATCH")), g.fill(strings.Fields(g.pick("WATCH key", "WATCH key key", "GET key"))))
+	if last := watch[1]; keyspace.HashSlot([]byte(last[1])) != keyspace.HashSlot([]byte(last[len(last)-1])) {
+		watch = append(watch, []string{"UNWATCH"}) // after CROSSSLOT, only Redis would run the transaction
+	}
 	rest = append(commandsOf("MULTI"), g.commands(g.IntN(6))...)
 	// What these would say inside EXEC's reply depends on time.
 	rest = slices.DeleteFunc(rest, func(words []string) bool { return strings.HasSuffix(words[0], "TTL") })

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -93,11 +94,13 @@ func (c *userSetCmd) Run(ctx context.Context, parent *userCmd) error {
 		return errors.New("say what to change, with --role, --prefix or --all-keys")
 	}
 	return parent.changeUser(ctx, c.Name, "Changed the user "+c.Name+".", func(u *users.User) error {
-		if c.Role != "" {
-			u.Role = c.Role
-		}
-		if len(c.Prefix) > 0 || c.AllKeys || c.Role == "monitor" {
+		saysWhichKeys, hadKeys := len(c.Prefix) > 0 || c.AllKeys, u.Role.HasKeys()
+		u.Role = cmp.Or(c.Role, u.Role)
+		switch {
+		case saysWhichKeys || !u.Role.HasKeys():
 			u.Prefixes = c.Prefix
+		case !hadKeys:
+			return fmt.Errorf("%s reaches no key now, so say which keys it may reach, with --prefix or --all-keys", c.Name)
 		}
 		return nil
 	})
@@ -183,7 +186,7 @@ func (c *userListCmd) Run(ctx context.Context, parent *userCmd) error {
 }
 
 func describePrefixes(u users.User) string {
-	if u.Role == "monitor" {
+	if !u.Role.HasKeys() {
 		return "no keys"
 	} else if !u.Limited() {
 		return "all keys"

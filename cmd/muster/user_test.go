@@ -16,6 +16,8 @@ import (
 
 	"example.com/muster/client"
 	"example.com/muster/internal/fleet"
+	"example.com/muster/internal/rig"
+	"example.com/muster/internal/rig/rigtest"
 )
 
 // withoutPasswords leaves the hosts with hashes alone, and restarts their voters.
@@ -184,4 +186,16 @@ func TestALimitedUserHasAllOfTheGoClientAndVotersNeedNoPassword(t *testing.T) {
 	h.MustRun("status", "--dir", h.dirs[0], "--wait", h.Patience.String())
 	must(t, os.Remove(h.Config.PasswordsPath()))
 	h.MustRun("status", "--wait", h.Patience.String())
+}
+
+func TestARoleAloneNeverGivesAUserEveryKey(t *testing.T) {
+	t.Parallel()
+	f := rigtest.New(t, rig.Options{})
+	f.MustRun("user", "add", "smf", "--role", "write", "--prefix", "smf:")
+	f.MustRun("user", "set", "smf", "--role", "read")
+	f.MustRun("user", "set", "smf", "--role", "monitor")
+	if out, err := f.Run("user", "set", "smf", "--role", "write"); err == nil || !strings.Contains(out, "--all-keys") {
+		t.Errorf("a monitor became a writer without being given keys: %v: %s", err, out)
+	}
+	f.MustRun("user", "set", "smf", "--role", "write", "--prefix", "smf:")
 }

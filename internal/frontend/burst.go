@@ -152,6 +152,9 @@ func (b *burst) Answer(res *session.Result) {
 	if a.command.Kind == session.Watch && res.Status == session.OK {
 		c.watches.record(res)
 	}
+	if c.user.Limited() {
+		res = c.withoutForeignAliases(res)
+	}
 	e := b.replyTo(a)
 	before := len(b.out)
 	b.makeRoom(a, res)

@@ -1,6 +1,8 @@
 package frontend
 
 import (
+	"slices"
+
 	"example.com/muster/internal/frontend/resp"
 	"example.com/muster/internal/session"
 	"example.com/muster/internal/users"
@@ -112,4 +114,27 @@ func (c *Conn) require(call *resp.Call, name []byte) {
 	if !c.user.Reaches(name) && call.Failure == "" {
 		call.Fail(resp.Failure("NOPERM the user "+c.user.Name+" has no prefix that covers the key, alias or consumer ") + resp.Quote(name))
 	}
+}
+
+// withoutForeignAliases returns a result in which no session shows an alias beyond the user's prefixes.
+// Another user may have added one. The result is the store's, so it is copied if it must change.
+func (c *Conn) withoutForeignAliases(res *session.Result) *session.Result {
+	foreign := func(l session.Label) bool { return l.Kind == session.Alias && !c.user.Reaches(l.Name) }
+	shows := func(s session.Session) bool {
+		for l := range s.Labels.All() {
+			if foreign(l) {
+				return true
+			}
+		}
+		return false
+	}
+	if !shows(res.Session) && !slices.ContainsFunc(res.Page, shows) {
+		return res
+	}
+	confined := *res
+	confined.Labels, confined.Page = res.Labels.Without(foreign), slices.Clone(res.Page)
+	for i, s := range res.Page {
+		confined.Page[i].Labels = s.Labels.Without(foreign)
+	}
+	return &confined
 }

@@ -271,3 +271,17 @@ func TestAWriteWithAnIDNeedsSecureIDsOnlyIfItsUserHasPrefixes(t *testing.T) {
 		}
 	}
 }
+
+func TestASessionShowsOnlyTheAliasesWithinThePrefixes(t *testing.T) {
+	f := newTenancy(t, true)
+	root, smf := f.logIn("default"), f.logIn("smf")
+	create := "SESSION.CREATE a:1 owner v TAG z:tag x"
+	for _, alias := range []string{"z:secret", "b:ip"} {
+		create += " ALIAS " + alias + " " + f.expect(root, "ALIAS.RESERVE "+alias+" a:1", `^"`)
+	}
+	f.expect(root, create, `^\[`)
+	for _, line := range []string{"SESSION.DESCRIBE a:1", "SESSION.LIST a:1 0"} {
+		f.expect(smf, line, `\["z:tag" "x"\] \["b:ip"\]\]`)
+		f.expect(root, line, `\["z:secret" "b:ip"\]`)
+	}
+}

@@ -75,15 +75,17 @@ func TestAnAtomicCommandThatHasGrownTooHeavyStillGetsItsFirstReply(t *testing.T)
 func TestAWatchThatWasRefusedFailsItsTransaction(t *testing.T) {
 	tooMany := []string{"WATCH"}
 	for i := range resp.MaxWords - 1 {
-		tooMany = append(tooMany, fmt.Sprint("{a}", i))
+		tooMany = append(tooMany, fmt.Sprint("{k}", i))
 	}
 	for name, watches := range map[string][][]string{
-		"too many keys":  {{"WATCH", "a", "{a}b"}, tooMany},
+		"too many keys":  {{"WATCH", "k", "{k}b"}, tooMany},
 		"too long a key": {{"WATCH", megabyte}},
+		"two hash slots": {{"WATCH", "k", "b"}},
+		"another group":  {{"WATCH", "a"}},
 	} {
-		s, b := newService(1, Config{})
+		s, b := newService(2, Config{})
 		w := dial(s)
-		if got := converse(w, b, watches...); !strings.HasPrefix(got, "-ERR") {
+		if got := converse(w, b, watches...); !strings.HasPrefix(got, "-") {
 			t.Errorf("%s: WATCH got %s", name, got)
 		}
 		if got := converse(w, b, inTransaction([]string{"SET", "k", "v"})...); got != "null-array" {

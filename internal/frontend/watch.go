@@ -41,10 +41,11 @@ func (c *Conn) watch(cmd *command, call *resp.Call) outcome {
 		call.Fail(resp.Failure(fmt.Sprintf("ERR a connection may watch %d keys: send UNWATCH", maxWatches)))
 	}
 	result := c.forward(cmd, call)
+	if result != postponed {
+		w.missing += len(keys)
+	}
 	if result == forwarded {
-		w.awaited, w.missing = c.filling, w.missing+len(keys)
-	} else if call.Failure != "" && call.Failure != resp.CrossHashSlot {
-		w.missing++ // Redis would have taken it
+		w.awaited = c.filling
 	}
 	return result
 }

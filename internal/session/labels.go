@@ -77,6 +77,16 @@ func (ls Labels) Count(kind LabelKind) (n int) {
 	return n
 }
 
+// Without returns a new list that lacks the labels for which drop is true.
+func (ls Labels) Without(drop func(Label) bool) (kept Labels) {
+	for l := range ls.All() {
+		if !drop(l) {
+			kept = kept.Append(l)
+		}
+	}
+	return kept
+}
+
 // edit appends to dst what ls becomes after the changes. Where several of
 // them name one label, the last wins.
 func (ls Labels) edit(dst, changes Labels) Labels {

@@ -51,6 +51,9 @@ var roles = map[Role]Rights{
 	"monitor": Connect | Observe,
 }
 
+// HasKeys reports whether the role reaches any key, and so whether prefixes apply to it.
+func (r Role) HasKeys() bool { return roles[r]&Read != 0 }
+
 // A User never changes once it is in a [Table], so connections may share it.
 type User struct {
 	Name string `json:"name"`
@@ -118,7 +121,7 @@ func (u *User) check() error {
 		return fmt.Errorf("names that begin with %q are Muster's own: choose another", ReservedPrefix)
 	case roles[u.Role] == 0:
 		return fmt.Errorf("the role of %s must be read, write or monitor, not %q", u.Name, u.Role)
-	case u.Limited() && roles[u.Role]&Read == 0:
+	case u.Limited() && !u.Role.HasKeys():
 		return fmt.Errorf("%s cannot have prefixes, because the role %s reaches no key", u.Name, u.Role)
 	case len(u.Prefixes) > maxPrefixes:
 		return fmt.Errorf("a user may have %d prefixes, and %s would have %d", maxPrefixes, u.Name, len(u.Prefixes))
