@@ -23,6 +23,8 @@ type call struct {
 	early bool
 	// redirects counts those to another group.
 	redirects int
+	// interimReplies come before its own, if it is several commands: see raw.go.
+	interimReplies int
 
 	// The group's mutex guards these.
 	list       *callList // the one that it is in, if any

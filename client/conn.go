@@ -37,6 +37,7 @@ type conn struct {
 	// The group's mutex guards these.
 	socket   *socket // nil until it is connected
 	inFlight callList
+	interim  interim       // see raw.go
 	pacing   pacing        // see pace.go
 	silence  time.Duration // for which calls have been in flight with no input, as the watchdog counts
 }
@@ -105,6 +106,7 @@ func (c *conn) nextBatch(batch []byte, onlyEarly bool) (_ []byte, inUse, more bo
 		}
 		call.sent = true
 		c.inFlight.push(call)
+		c.interim.due += call.interimReplies
 		batch = call.appendTo(batch)
 	}
 	if onlyEarly {
@@ -162,7 +164,7 @@ func (c *conn) match(arrivals []arrival) {
 	g := c.group
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if len(arrivals) > c.inFlight.len {
+	if len(arrivals) > c.inFlight.len+c.interim.due {
 		c.reset(errBadReply) // or it has been reset already
 		return
 	}
@@ -172,6 +174,9 @@ func (c *conn) match(arrivals []arrival) {
 	c.silence = 0
 	for i := range arrivals {
 		a := &arrivals[i]
+		if c.interim.absorb(c.inFlight.first, a) {
+			continue
+		}
 		a.call = c.inFlight.remove(c.inFlight.first)
 		if a.call == &c.pacing.question {
 			c.pacing.learn(a)
@@ -229,6 +234,7 @@ func (c *conn) reset(cause error) {
 	if c.socket != nil {
 		c.socket.Close()
 	}
+	c.interim = interim{}
 	if c.inFlight.len > 0 {
 		c.inFlight.fail(fmt.Errorf("%s: %w", c.addr, cause))
 	}

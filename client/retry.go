@@ -143,8 +143,10 @@ func judge(sent bool, err error) verdict {
 	switch word := firstWord(reply); word {
 	case "MOVED", "TRYAGAIN", "CLUSTERDOWN":
 		return notApplied
-	case "ERR", "CROSSSLOT", "OOM", "NOAUTH", "NOPERM", "WRONGPASS", "STALE":
+	case "ERR", "CROSSSLOT", "EXECABORT", "OOM", "NOAUTH", "NOPERM", "WRONGPASS", "STALE":
 		return refused
+	case "WRONGTYPE", "APPLIED": // only raw commands get these
+		return answered
 	default:
 		if conditions[word] != nil {
 			return answered

@@ -44,7 +44,7 @@ var permissions = []struct {
 
 	{permission{users.Read, oneKey}, "SESSION.GET SESSION.DESCRIBE GET STRLEN TYPE TTL PTTL EXPIRED.VERSION"},
 	{permission{users.Read, manyKeys}, "MGET EXISTS WATCH"},
-	{permission{users.Read, filtered}, "SCAN SESSION.LIST"},
+	{permission{users.Read, filtered}, "SCAN SESSION.SCAN SESSION.LIST"},
 	{permission{users.Read, oneKey | filtered}, "ALIAS.GET EXPIRED.READ"},
 	{permission{users.Read, wholeGroup}, "DBSIZE"},
 

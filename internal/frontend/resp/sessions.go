@@ -91,6 +91,14 @@ func parseDescribe(c *Call, op *session.Op) {
 // defaultPage is the COUNT of a command that gives none.
 const defaultPage = 100
 
+// parseGroupScan is for a SCAN that is routed, and that is refused if its group has gained or lost hash slots.
+func parseGroupScan(c *Call, op *session.Op) {
+	c.anchor()
+	digest := op.Fence
+	parseScan(c, op)
+	op.Fence = digest
+}
+
 func parseList(c *Call, op *session.Op) {
 	c.anchor()
 	op.Cursor, op.Limit = c.cursor(), defaultPage

@@ -107,6 +107,7 @@ func Commands() map[string]*Command {
 	op("PERSIST", 2, "key", session.Expire, parsePersist, replyInteger)
 	op("SCAN", -2, "cursor [MATCH pattern] [COUNT n] [TYPE type]", session.Scan, parseScan, replyKeys).Traits = Keyless
 	op("DBSIZE", 1, "", session.Count, func(*Call, *session.Op) {}, replyInteger).Traits = Keyless
+	op("SESSION.SCAN", -3, "anchor cursor [MATCH pattern] [COUNT n] [TYPE type]", session.Scan, parseGroupScan, replyKeys)
 
 	// atomic.go
 	op("SESSION.ATOMIC", -4, "anchor count word... [count word...]... [ID id]", session.Atomic, parseAtomic(byName), replyAtomic)

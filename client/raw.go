@@ -1,0 +1,140 @@
+package client
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+
+	"example.com/muster/internal/keyspace"
+)
+
+// Raw sends commands of the Redis protocol as they are, with the client's routing, failover and bounds.
+// It is for a program that passes on the commands of others, as `muster proxy` does.
+//
+// A command is its name and then its arguments, of which the first must be a key. The reply is in version 2
+// of the protocol, and may be an error reply, such as WRONGTYPE. An error is returned only if there is no
+// reply that tells the outcome, and it means what it does for any other call.
+type Raw struct{ client *Client }
+
+// Raw returns the client's way to send commands that it has no method for.
+func (c *Client) Raw() Raw { return Raw{c} }
+
+// ErrStaleAnchor means that an anchor no longer stands for what its group serves. Call [Raw.Anchors] again.
+var ErrStaleAnchor = errStale
+
+// Read sends a command that changes nothing.
+func (r Raw) Read(ctx context.Context, words [][]byte) ([]byte, error) {
+	call := callFor(words[1])
+	call.addWords(words)
+	return r.perform(ctx, harmless, call)
+}
+
+// Write performs a command exactly once. If its reply carries values, as that of GETDEL does, and is lost on
+// the way, the reply is the error APPLIED.
+func (r Raw) Write(ctx context.Context, words [][]byte) ([]byte, error) {
+	call := callFor(words[1])
+	call.add("ONCE", rand.Text())
+	call.addWords(words)
+	return r.perform(ctx, lasting, call)
+}
+
+// Transact performs one or more commands of one hash slot between MULTI and EXEC, exactly once, and
+// returns the reply to EXEC. That, or any element of it, may be APPLIED as for [Raw.Write].
+func (r Raw) Transact(ctx context.Context, commands [][][]byte) ([]byte, error) {
+	call := callFor(commands[0][1])
+	call.add("MULTI")
+	for _, words := range commands {
+		var queued command
+		queued.add("ONCE", rand.Text())
+		queued.addWords(words)
+		call.body = queued.appendTo(call.body)
+	}
+	call.body = append(call.body, "*1\r\n$4\r\nEXEC\r\n"...)
+	call.interimReplies = 1 + len(commands)
+	return r.perform(ctx, lasting, call)
+}
+
+// Anchors returns an anchor for each group that owns a hash slot, as last heard.
+// If ReadGroup accepts all the anchors of one result, it has covered every hash slot once.
+func (r Raw) Anchors() (keys []string) {
+	for _, a := range *r.client.fleet.anchors.Load() {
+		keys = append(keys, a.key)
+	}
+	return keys
+}
+
+// ReadGroup is Read for a command whose first argument is an anchor.
+// Before it returns [ErrStaleAnchor], it asks the fleet for newer ones.
+func (r Raw) ReadGroup(ctx context.Context, words [][]byte) ([]byte, error) {
+	call := callFor(words[1])
+	call.anchored = true
+	call.addWords(words)
+	reply, err := r.perform(ctx, harmless, call)
+	if errors.Is(err, errStale) {
+		wait := backoff(reloadGap)
+		if err := r.client.reloadAfter(ctx, anchor{key: string(words[1])}, &wait); err != nil {
+			return nil, err
+		}
+	}
+	return reply, err
+}
+
+// callFor returns a call with no words yet, which a key routes.
+func callFor(key []byte) *call {
+	c := idleCalls.Get().(*call)
+	c.key, c.hashSlot = key, keyspace.HashSlot(key)
+	return c
+}
+
+func (c *command) addWords(words [][]byte) {
+	for _, word := range words {
+		c.body = appendBulk(c.body, word)
+	}
+	c.words += len(words)
+}
+
+// perform returns the last attempt's reply as it came, if that is the call's outcome. It recycles the call.
+func (r Raw) perform(ctx context.Context, effect effect, call *call) ([]byte, error) {
+	defer call.recycle()
+	_, err := r.client.perform(ctx, effect, call)
+	if err != nil {
+		for _, unanswered := range [...]error{ErrUnknown, ErrUnavailable, ErrLost, errStale} {
+			if errors.Is(err, unanswered) {
+				return nil, err
+			}
+		}
+	}
+	switch reply, isReply := call.err.(errorReply); {
+	case call.err == nil && call.reply != nil:
+		return call.reply, nil
+	case !isReply || firstWord(reply) == "NOAUTH" || firstWord(reply) == "WRONGPASS": // these are about the client
+		return nil, err
+	default:
+		return fmt.Appendf(nil, "-%s\r\n", reply), nil
+	}
+}
+
+// interim takes the replies that come before a call's own: those to MULTI, and to the commands that it queues.
+type interim struct {
+	due     int   // to all the connection's calls in flight
+	taken   int   // for the first of them
+	refusal error // the first error among those
+}
+
+// absorb reports whether a reply to the first call in flight is an interim one. If one of
+// those was an error, such as a redirect, that takes the place of the EXECABORT which it caused.
+func (in *interim) absorb(first *call, a *arrival) bool {
+	if in.taken < first.interimReplies {
+		in.taken, in.due = in.taken+1, in.due-1
+		if in.refusal == nil {
+			in.refusal = a.err
+		}
+		return true
+	}
+	if in.refusal != nil && a.err != nil && firstWord(a.err) == "EXECABORT" {
+		a.err = in.refusal
+	}
+	in.taken, in.refusal = 0, nil
+	return false
+}
