@@ -198,3 +198,6 @@ Each has a regression test.
 - Making a user a `monitor` dropped its prefixes, so making it a writer again gave it every key. Found by an outside trial; `TestARoleAloneNeverGivesAUserEveryKey` in `cmd/muster`.
 - `SESSION.DESCRIBE` and `SESSION.LIST` showed aliases outside the user's prefixes. Found by an outside trial; `frontend.TestASessionShowsOnlyTheAliasesWithinThePrefixes`.
 - After a `WATCH` that got `CROSSSLOT` or `MOVED`, `EXEC` ran unguarded. Now any key that a `WATCH` names and gets no version for fails the transaction. Found by an outside trial; `frontend.TestAWatchThatWasRefusedFailsItsTransaction`.
+- A source dropped its parcel as soon as the target had installed it. A rollback of the target by 0.1 s then lost sessions of any age, with no latch. Found by an outside trial; `test.TestATargetThatIsRolledBackJustAfterAMoveLatches`.
+- A resize onto new hosts replaced all of a group's holders, and the old ones were never asked again, so a rollback went unnoticed. Found by an outside trial; `test.TestARollbackIsNoticedWhileTheHoldersThatAResizeBringsAreDown`.
+- A voter whose host had missed a resize took leadership back, and answered `TRYAGAIN` for moved keys for ever. Found by an outside trial; `test.TestAVoterWhoseHostMissedAResizeLeavesLeadingToAnother`.

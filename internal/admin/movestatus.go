@@ -17,14 +17,15 @@ type Move struct {
 	What   string `json:"what"`
 	Source int    `json:"source"`
 	Target int    `json:"target"`
-	// Stage is the source's while that has the hash slots frozen. Otherwise it is "ordered": the move
-	// is yet to begin, or has ended with nobody there to record that, or its source is not serving.
+	// Stage is "frozen" while nobody serves the hash slots, and "held" while the target does and the source
+	// still has the parcel. Otherwise it is "ordered": the move is yet to begin, or has ended with nobody
+	// there to record that, or its source is not serving.
 	Stage   keyspace.Stage `json:"stage"`
 	Seconds float64        `json:"seconds,omitzero"`
 	Reason  string         `json:"reason,omitzero"`
 }
 
-const ordered keyspace.Stage = "ordered"
+const ordered, held keyspace.Stage = "ordered", "held"
 
 // addMoves adds to a report the moves that its groups or the folder know of, and their problems.
 func (c *Client) addMoves(r *Report) {
@@ -38,13 +39,19 @@ func (c *Client) addMoves(r *Report) {
 		if leader := g.leader(); leader != nil {
 			for _, s := range leader.status.Moves {
 				if s.Stage == keyspace.Frozen {
+					if s.Held {
+						s.Stage = held
+					}
 					add(s)
 				}
 			}
 		}
 	}
 	for _, m := range r.Moves {
-		if m.Seconds > stuckAfter || m.Reason != "" {
+		switch {
+		case m.Stage == held && m.Seconds > stuckAfter:
+			r.Problems = append(r.Problems, c.heldProblem(m))
+		case m.Stage != held && (m.Seconds > stuckAfter || m.Reason != ""):
 			r.Problems = append(r.Problems, c.stuckProblem(m))
 		}
 	}
@@ -84,6 +91,15 @@ func (c *Client) stuckProblem(m Move) Problem {
 		p.Evidence = []string{m.Reason}
 	}
 	return p
+}
+
+func (c *Client) heldProblem(m Move) Problem {
+	return Problem{
+		Group: m.Source, Health: Degraded, Evidence: []string{m.Reason},
+		What: fmt.Sprintf("the move of %s cannot finish, though its target serves them", m.What),
+		Advice: "The source keeps its copy until a rollback would be noticed. Start the holders, " +
+			"mend their disks, and let UDP through between peer ports.",
+	}
 }
 
 // moves writes how far a resize has come.

@@ -23,6 +23,8 @@ type Receipt struct {
 	Stage keyspace.Stage `json:"stage"`
 	// Staged is how many of the shipment's pieces the target has.
 	Staged int `json:"staged,omitzero"`
+	// Unmarked means that the move is installed, but that no holder has a mark of that yet.
+	Unmarked bool `json:"unmarked,omitzero"`
 }
 
 // Op checks a batch, and returns the op with which the target stages it.
@@ -42,6 +44,7 @@ func (b *Batch) Op() (*session.Op, error) {
 }
 
 // Request returns a request for one op of a move. It calls done once, with a receipt or a refusal.
+// Whoever gives the receipt to the source must first set Unmarked.
 func Request(op *session.Op, done func(Receipt, *voter.Refusal)) *voter.Request {
 	r := &voter.Request{Client: &client{done: done}}
 	r.Add(op)
@@ -53,5 +56,7 @@ type client struct {
 	done    func(Receipt, *voter.Refusal)
 }
 
-func (c *client) Answer(res *session.Result)                    { c.receipt = Receipt{res.Stage, int(res.N)} }
+func (c *client) Answer(res *session.Result) {
+	c.receipt = Receipt{Stage: res.Stage, Staged: int(res.N)}
+}
 func (c *client) Done(_ *voter.Request, refusal *voter.Refusal) { c.done(c.receipt, refusal) }

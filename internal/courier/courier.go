@@ -3,7 +3,8 @@
 //
 // It keeps nothing that matters: a new leader starts again from the replicated parcel, and
 // two couriers at once can only waste time. One rule here bears on safety. A parcel is
-// dropped only after the target has said that it is installed.
+// dropped only after the target has said that it is installed, and holders have marks of both the
+// freeze and the install. Otherwise a rollback of a moment could lose sessions of any age, unnoticed.
 //
 // Like the voter it does no I/O, and belongs to one goroutine.
 package courier
@@ -32,6 +33,8 @@ type Config struct {
 	// Eras describes the log that has been applied to it.
 	Eras   func() keyspace.Lineage
 	Submit func(*voter.Request)
+	// HasMarked is [voter.Voter.HasMarked].
+	HasMarked func(*keyspace.Move) bool
 	// Background runs work on another goroutine, and then calls done.
 	Background func(work, done func())
 	// Send takes a batch to the target's leader. It must call done, if only after a timeout.
@@ -52,8 +55,9 @@ type delivery struct {
 	pieces [][]byte       // nil until the shipment has been put together
 	name   []byte
 	// staged is how many pieces the target last said that it had.
-	staged    int
-	installed bool
+	staged int
+	// installed is what the target last said, and marked is set once the parcel may be dropped.
+	installed, marked bool
 
 	busy    bool // it awaits a callback
 	failure error
@@ -81,7 +85,7 @@ func (c *Courier) Work(now, wake time.Duration) time.Duration {
 			wake = min(wake, d.retryAt)
 		case d.pieces == nil:
 			c.assemble(d, store)
-		case !d.installed:
+		case !d.marked:
 			c.send(d)
 		default:
 			c.drop(d)
@@ -131,12 +135,19 @@ func (c *Courier) send(d *delivery) {
 	d.busy = true
 	batch := &Batch{Move: *d.move, Shipment: d.name, First: d.staged, Of: len(d.pieces), Pieces: d.pieces[d.staged:end]}
 	c.cfg.Send(batch, func(r Receipt, err error) {
+		d.installed = err == nil && r.Stage == keyspace.Installed
+		if d.installed || r.Stage == keyspace.Installing {
+			d.staged = len(d.pieces)
+		}
 		switch {
 		case err != nil:
-		case r.Stage == keyspace.Installed:
-			d.installed = true
+		case d.installed && r.Unmarked:
+			err = unmarked(d.move.Target)
+		case d.installed && !c.cfg.HasMarked(d.move):
+			err = unmarked(d.move.Source)
+		case d.installed:
+			d.marked = true
 		case r.Stage == keyspace.Installing:
-			d.staged = len(d.pieces)
 		case r.Stage == keyspace.Awaited:
 			d.staged = min(max(r.Staged, 0), len(d.pieces))
 		default:
@@ -144,6 +155,10 @@ func (c *Courier) send(d *delivery) {
 		}
 		d.finishStep(err)
 	})
+}
+
+func unmarked(group int) error {
+	return fmt.Errorf("the parcel is installed, but none of group %d's holders has stored a mark of the move", group)
 }
 
 func (c *Courier) drop(d *delivery) {
@@ -163,12 +178,13 @@ func (d *delivery) finishStep(err error) {
 	}
 }
 
-// Failure returns why the last step of sending a move's parcel failed, or nil.
-func (c *Courier) Failure(m *keyspace.Move) error {
+// Progress reports whether the target serves a move's hash slots while their parcel is still
+// here, and why the last step of sending it failed, if it did.
+func (c *Courier) Progress(m *keyspace.Move) (held bool, reason string) {
 	for _, d := range c.deliveries {
-		if d.move.Equal(m) {
-			return d.failure
+		if d.move.Equal(m) && d.failure != nil {
+			return d.installed, d.failure.Error()
 		}
 	}
-	return nil
+	return false, ""
 }

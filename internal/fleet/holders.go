@@ -5,18 +5,23 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+
+	"example.com/muster/internal/roster"
 )
 
-// MaxHolders is how many voters of other groups keep a group's marks.
-const MaxHolders = 5
+// spreadHolders is how many of a group's holders are chosen from the whole fleet.
+const spreadHolders = 5
 
 // Holders returns the voters that keep a group's marks (see package marks). A fleet of
 // one group has none. They are off the group's own hosts where that is possible, and
 // then on as many hosts, and in as many groups, as possible.
 //
 // They follow from the voters' home addresses, so every fleet has them with no setting.
-// Ties go by rendezvous hashing, which spreads the work, and means that adding or
-// retiring some groups replaces only about the same share of each group's holders.
+// Ties go by rendezvous hashing, which spreads the work.
+//
+// A resize may replace all five of those. So a majority of the preceding group, which no resize retires
+// before this one, are holders too; for group 0 it is group 1. Any two majorities meet, so a process
+// asks a holder that has the latest mark whichever fleet.toml it has, and whichever the leader had.
 func (c *Config) Holders(group int) []Voter {
 	type candidate struct {
 		Voter
@@ -41,7 +46,7 @@ func (c *Config) Holders(group int) []Voter {
 		candidates = append(candidates, next)
 	}
 	var holders []Voter
-	for len(holders) < MaxHolders && len(candidates) > 0 {
+	choose := func() {
 		best := slices.MinFunc(candidates, func(a, b candidate) int {
 			return cmp.Or(slices.Compare(a.objections[:], b.objections[:]), cmp.Compare(a.draw, b.draw))
 		})
@@ -55,6 +60,20 @@ func (c *Config) Holders(group int) []Voter {
 				candidates[i].objections[2]++
 			}
 		}
+	}
+	if len(candidates) == 0 {
+		return nil
+	}
+	for range spreadHolders {
+		choose()
+	}
+	neighbour := group - 1
+	if group == 0 {
+		neighbour = 1
+	}
+	candidates = slices.DeleteFunc(candidates, func(c candidate) bool { return c.Group != neighbour })
+	for len(candidates) > Slots-roster.Quorum {
+		choose()
 	}
 	return holders
 }

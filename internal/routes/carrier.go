@@ -38,9 +38,7 @@ func (g *Gossip) deliver(from netip.AddrPort, datagram []byte) bool {
 		return false
 	}
 	if payload := datagram[1 : len(datagram)-macSize]; g.node.Carried != nil && hmac.Equal(datagram, g.withMAC(payload)) {
-		for _, answer := range g.node.Carried(payload) {
-			g.sender.sendTo(from, [][]byte{g.withMAC(answer)})
-		}
+		g.node.Carried(payload, func(answer []byte) { g.sender.sendTo(from, [][]byte{g.withMAC(answer)}) })
 	}
 	return true
 }

@@ -8,9 +8,8 @@ import (
 func TestOnlyAuthenticPayloadsAreDelivered(t *testing.T) {
 	var delivered []string
 	withKey := func(key string) *Gossip {
-		return &Gossip{node: &node{Config: Config{Key: []byte(key), Carried: func(payload []byte) [][]byte {
+		return &Gossip{node: &node{Config: Config{Key: []byte(key), Carried: func(payload []byte, _ func([]byte)) {
 			delivered = append(delivered, string(payload))
-			return nil
 		}}}}
 	}
 	g := withKey("ours")

@@ -34,9 +34,9 @@ type Config struct {
 	// been seen, while Seek is on. They may be stale or repeated. It is called
 	// on the goroutine of Run. It may be nil.
 	Found func(addrs []string)
-	// Carried is given what others have sent with Carry, and returns any answers. It is
-	// called on the goroutine of Run, and must not keep the payload. It may be nil.
-	Carried func(payload []byte) (answers [][]byte)
+	// Carried is given what others have sent with Carry. It is called on the goroutine of Run, and
+	// must not keep the payload. Any goroutine may call answer, then or later. Carried may be nil.
+	Carried func(payload []byte, answer func([]byte))
 }
 
 // A Gossip keeps one process's map up to date. Any goroutine may call its

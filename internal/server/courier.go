@@ -38,13 +38,13 @@ func (s *server) newCourier() *courier.Courier {
 		}()
 	}
 	return courier.New(courier.Config{
-		Sessions: s.voter.LeaderSessions, Eras: s.voter.Eras, Submit: inputs{s}.Submit,
+		Sessions: s.voter.LeaderSessions, Eras: s.voter.Eras, Submit: inputs{s}.Submit, HasMarked: s.voter.HasMarked,
 		Background: background, BatchBytes: courier.DefaultBatchBytes,
 		Send: func(b *courier.Batch, done func(courier.Receipt, error)) {
 			var receipt courier.Receipt
 			var err error
 			background(func() {
-				// Waiting clients can be redirected now, a round before the drop is committed.
+				// Waiting clients can be redirected now, without waiting for the marks or the drop.
 				if receipt, err = sender.send(b); err == nil && receipt.Stage == keyspace.Installed {
 					s.gossip.Remember(b.Move.HashSlots)
 				}

@@ -94,7 +94,7 @@ func TestAFloodOfHoldersRepliesDoesNotPileUpForTheLoop(t *testing.T) {
 	s := &server{cfg: g.config(0), credentials: credentials, loop: stalled, replies: make(chan struct{}, maxHolderReplies)}
 	forged := marks.Mark{History: marks.History{Foundings: []roster.Founding{{Era: 9}}}}
 	for range 2 * maxHolderReplies {
-		s.receiveMarks(marks.Message{Parts: 1, Mark: &forged}.Append(nil))
+		s.receiveMarks(marks.Message{Parts: 1, Mark: &forged}.Append(nil), nil)
 	}
 	if len(s.replies) != maxHolderReplies {
 		t.Errorf("%d replies await the loop", len(s.replies))

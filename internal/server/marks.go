@@ -13,8 +13,8 @@ import (
 )
 
 // saveGap is the least time between two writes of the marks. It bounds what holding
-// costs the disk, however many groups have chosen this process.
-const saveGap = 250 * time.Millisecond
+// costs the disk, however many groups have chosen this process. A move may have to wait for it.
+const saveGap = 20 * time.Millisecond
 
 // A holder keeps other groups' marks. It runs beside the loop and never on it, so that
 // it answers while its own voter is reading a long log, and costs that voter no time.
@@ -24,11 +24,17 @@ type holder struct {
 
 	mu    sync.Mutex
 	marks *marks.Holder
+	// changes counts those of marks, of which the first so many are stored.
+	changes, stored int
+	// receipts send each group the reply to its latest offer. They wait for the
+	// disk, since a parcel may be dropped on the strength of one.
+	receipts map[int]func()
 }
 
 // newHolder reads the marks on the disk. It must run before the voter can delete older subdirectories.
 func (s *server) newHolder(disk *storage.Dir) *holder {
 	h := &holder{disk: disk, unsaved: make(chan struct{}, 1), marks: marks.NewHolder(s.cfg.Fleet.Name, s.groupKey)}
+	h.receipts = map[int]func(){}
 	for _, saved := range disk.ReadMarks() {
 		h.marks.Load(saved)
 	}
@@ -43,21 +49,48 @@ func (h *holder) saveSoon() {
 	}
 }
 
-func (h *holder) answer(query marks.Message) (datagrams [][]byte) {
+func (h *holder) answer(query marks.Message, send func([]byte)) {
 	h.mu.Lock()
+	defer h.mu.Unlock()
 	reply, changed := h.marks.Answer(query)
-	h.mu.Unlock()
 	if changed {
+		h.changes++
 		h.saveSoon()
 	}
 	for _, part := range reply {
-		datagrams = append(datagrams, part.Append(nil))
+		datagram := part.Append(nil)
+		if isReceipt := query.Mark != nil && part.Mark == nil; isReceipt && h.stored < h.changes {
+			h.receipts[query.Group] = func() { send(datagram) }
+			h.saveSoon()
+		} else {
+			send(datagram)
+		}
 	}
-	return datagrams
+}
+
+// save writes the marks, and then sends the receipts that were waiting for that.
+func (h *holder) save() error {
+	h.mu.Lock()
+	saved, changes, receipts := h.marks.Save(), h.changes, h.receipts
+	h.receipts = map[int]func(){}
+	h.mu.Unlock()
+	if len(saved) == 0 {
+		return nil
+	}
+	if err := h.disk.WriteMarks(saved); err != nil {
+		return err
+	}
+	h.mu.Lock()
+	h.stored = changes
+	h.mu.Unlock()
+	for _, send := range receipts {
+		send()
+	}
+	return nil
 }
 
 // saveMarks writes the marks whenever they change, and into each new subdirectory.
-// A failure stops nothing: the marks are still in memory, and four others hold them.
+// A failure stops nothing: the marks are still in memory, and others hold them.
 func (s *server) saveMarks(ctx context.Context) {
 	h, failing := s.holder, false
 	var next time.Time
@@ -68,40 +101,33 @@ func (s *server) saveMarks(ctx context.Context) {
 		case <-h.unsaved:
 		}
 		time.Sleep(time.Until(next)) // as a rule no time at all, which saves a wake-up
-		h.mu.Lock()
-		saved := h.marks.Save()
-		h.mu.Unlock()
-		if len(saved) == 0 {
-			continue
-		}
-		err := h.disk.WriteMarks(saved)
+		err := h.save()
 		if err != nil && !failing {
 			s.log.Warn("cannot store other groups' marks; they are kept in memory meanwhile", "error", err)
 		}
-		next = time.Now().Add(saveGap)
-		if failing = err != nil; failing {
+		next, failing = time.Now().Add(saveGap), err != nil
+		if failing {
 			next = next.Add(time.Second)
 			h.saveSoon()
 		}
 	}
 }
 
-// receiveMarks takes a datagram about marks, on the gossip's goroutine, and returns the answers.
-func (s *server) receiveMarks(payload []byte) [][]byte {
+// receiveMarks takes a datagram about marks, on the gossip's goroutine.
+func (s *server) receiveMarks(payload []byte, answer func([]byte)) {
 	switch m, err := marks.ParseMessage(payload); {
 	case err != nil:
 	case m.IsQuery():
 		// A process that has taken over a holder's address must not answer for it.
 		if m.Holder == (marks.Place{Group: s.cfg.Group, Slot: s.cfg.Slot}) {
-			return s.holder.answer(m)
+			s.holder.answer(m, answer)
 		}
 	case m.Group == s.cfg.Group:
 		s.postHolderReply(m)
 	}
-	return nil
 }
 
-// maxHolderReplies bounds the replies that await the loop. A poll has at most 20 parts, and is repeated if one is lost.
+// maxHolderReplies bounds the replies that await the loop. A poll has at most 32 parts, and is repeated if one is lost.
 const maxHolderReplies = 64
 
 // postHolderReply keeps a flood of replies from holding up the loop, since any voter of the fleet can

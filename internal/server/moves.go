@@ -41,7 +41,7 @@ func (s *server) move(w http.ResponseWriter, r *http.Request) {
 			"and still remembers replies that cannot be moved: this passes within the window for IDs"})
 		return
 	}
-	receipt, ok := s.performMoveOp(w, r, session.MoveOp(kind, m))
+	receipt, ok := s.performMoveOp(w, r, m, session.MoveOp(kind, m))
 	if !ok {
 		return
 	}
@@ -82,13 +82,16 @@ func (s *server) acceptMove(w http.ResponseWriter, m *keyspace.Move, group int) 
 }
 
 // performMoveOp has the group perform an op. If it does not, the reply says why.
-func (s *server) performMoveOp(w http.ResponseWriter, r *http.Request, op *session.Op) (_ courier.Receipt, ok bool) {
+func (s *server) performMoveOp(w http.ResponseWriter, r *http.Request, m *keyspace.Move, op *session.Op) (_ courier.Receipt, ok bool) {
 	type outcome struct {
 		receipt courier.Receipt
 		refusal *voter.Refusal
 	}
 	var answer func(outcome, error)
-	request := courier.Request(op, func(receipt courier.Receipt, refusal *voter.Refusal) { answer(outcome{receipt, refusal}, nil) })
+	request := courier.Request(op, func(receipt courier.Receipt, refusal *voter.Refusal) {
+		receipt.Unmarked = receipt.Stage == keyspace.Installed && !s.voter.HasMarked(m)
+		answer(outcome{receipt, refusal}, nil)
+	})
 	got, err := ask(r.Context(), s, commandTimeout, func(a func(outcome, error)) {
 		answer = a
 		s.voter.Submit(s.loop.Now(), request)
@@ -111,7 +114,8 @@ func (s *server) performMoveOp(w http.ResponseWriter, r *http.Request, op *sessi
 func (s *server) awaitDrop(ctx context.Context, m *keyspace.Move) adminapi.MoveProgress {
 	for deadline := time.Now().Add(dropWait); ; time.Sleep(dropPoll) {
 		progress, err := ask(ctx, s, dropWait, func(answer func(adminapi.MoveProgress, error)) {
-			progress := adminapi.MoveProgress{Stage: keyspace.Frozen, Reason: s.whyUndelivered(m)}
+			progress := adminapi.MoveProgress{Stage: keyspace.Frozen}
+			_, progress.Reason = s.courier.Progress(m)
 			if o := s.voter.Sessions().Ownership(); o != nil && o.HasDropped(m) {
 				progress = adminapi.MoveProgress{Stage: keyspace.Dropped}
 			}
@@ -124,14 +128,6 @@ func (s *server) awaitDrop(ctx context.Context, m *keyspace.Move) adminapi.MoveP
 			return progress
 		}
 	}
-}
-
-// whyUndelivered runs on the loop.
-func (s *server) whyUndelivered(m *keyspace.Move) string {
-	if err := s.courier.Failure(m); err != nil {
-		return err.Error()
-	}
-	return ""
 }
 
 // parcel takes a batch of pieces from the leader of a move's source.
@@ -161,7 +157,7 @@ func (s *server) parcel(w http.ResponseWriter, r *http.Request) {
 	case err != nil:
 		http.Error(w, "the parcel is refused: "+err.Error(), http.StatusBadRequest)
 	case s.acceptMove(w, &batch.Move, batch.Move.Target):
-		if receipt, ok := s.performMoveOp(w, r, op); ok {
+		if receipt, ok := s.performMoveOp(w, r, &batch.Move, op); ok {
 			w.Write(receipt.Encode(&batch.Move, s.credentials.GroupKey))
 		}
 	}

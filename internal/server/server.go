@@ -210,7 +210,8 @@ func (s *server) newVoter() *voter.Voter {
 		Peers: f.Peers(cfg.Group), Preference: f.Preference(cfg.Group),
 		ManualRollCall: f.ManualRollCall(), RebuildSuperseded: f.RebuildSuperseded(), IDWindow: f.IDWindow(),
 		Operators: s.credentials.Operators, GroupKey: s.credentials.GroupKey, Holders: s.holders(),
-		Disk: disk, Random: rand.Reader, Clock: s.loop.Now, Wall: time.Now, Log: s.log, Observe: s.timings.observeEvent,
+		Groups: func() int { return s.gossip.Map().Groups() },
+		Disk:   disk, Random: rand.Reader, Clock: s.loop.Now, Wall: time.Now, Log: s.log, Observe: s.timings.observeEvent,
 		Timing: timing, Limits: limitsWithin(s.budget), Level: cfg.FeatureLevel,
 	}, s.loop.Now())
 }

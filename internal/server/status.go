@@ -41,7 +41,8 @@ func (s *server) look() *view {
 		WriteLatency: v.timings.writes, ReadLatency: v.timings.reads, SyncLatency: v.timings.syncs,
 	}
 	for i := range v.status.Moves {
-		v.status.Moves[i].Reason = s.whyUndelivered(&v.status.Moves[i].Move)
+		m := &v.status.Moves[i]
+		m.Held, m.Reason = s.courier.Progress(&m.Move)
 	}
 	for _, word := range []string{"TRYAGAIN", "CLUSTERDOWN", "UNKNOWN", "OOM"} {
 		v.status.Counters.TurnedAway += v.clients.Errors[word]

@@ -127,7 +127,7 @@ var errNoReceipt = errors.New("no receipt")
 // newCourier gives a process the production courier.
 func (f *Fleet) newCourier(p *Process) *courier.Courier {
 	return courier.New(courier.Config{
-		Sessions: p.voter.LeaderSessions, Eras: p.voter.Eras, BatchBytes: f.BatchBytes,
+		Sessions: p.voter.LeaderSessions, Eras: p.voter.Eras, HasMarked: p.voter.HasMarked, BatchBytes: f.BatchBytes,
 		Submit: func(r *voter.Request) { p.voter.Submit(p.now(), r) },
 		Background: func(work, done func()) {
 			f.After(f.delay(p.world), func() { work(); p.input(func(time.Duration) { done() }) })
@@ -166,11 +166,14 @@ func (f *Fleet) Deliver(b *courier.Batch, done func(courier.Receipt, error)) {
 		f.Fail("bad-parcel", "%v: %v", b.Move, err)
 	}
 	w := f.Groups[b.Move.Target]
-	w.Send(f.leaderOrAny(w), op, timeout, func(reply Reply) {
+	p := f.leaderOrAny(w)
+	w.Send(p, op, timeout, func(reply Reply) {
+		receipt := courier.Receipt{Stage: reply.Stage, Staged: int(reply.N)}
+		receipt.Unmarked = receipt.Stage == keyspace.Installed && !p.voter.HasMarked(&b.Move)
 		var err error
 		if reply.Refusal != nil || w.adversary != nil && f.rng.chance(w.adversary.loss) {
 			err = errNoReceipt
 		}
-		f.After(f.delay(w), func() { done(courier.Receipt{Stage: reply.Stage, Staged: int(reply.N)}, err) })
+		f.After(f.delay(w), func() { done(receipt, err) })
 	})
 }

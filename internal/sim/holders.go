@@ -45,18 +45,21 @@ func (h *Holder) Restore(backup []byte) {
 }
 
 // Marks returns those that it holds.
-func (h *Holder) Marks() marks.Set { return h.marks.Marks(0) }
+func (h *Holder) Marks() marks.Set { return h.marks.Marks(h.world.group) }
 
 func (h *Holder) prompt() bool { return !h.Down && h.Delay == 0 && h.Loss == 0 }
 
-// holderPlaces is a voter's Config.Holders. Holder i is slot i of group 1.
+// holderPlaces is a voter's Config.Holders. The holders are the voters of group 1 and on, in order.
 func (w *World) holderPlaces() func() []marks.Place {
 	if len(w.holders) == 0 {
 		return nil
 	}
 	return func() (places []marks.Place) {
-		for slot := range w.holders {
-			places = append(places, marks.Place{Group: 1, Slot: slot})
+		if w.chosen != nil {
+			return w.chosen
+		}
+		for i := range w.holders {
+			places = append(places, marks.Place{Group: 1 + i/roster.Slots, Slot: i % roster.Slots})
 		}
 		return places
 	}
@@ -65,7 +68,7 @@ func (w *World) holderPlaces() func() []marks.Place {
 // askHolder carries a query to its holder, and the reply back.
 func (w *World) askHolder(p *Process, query marks.Message) {
 	p.record("ask", query.Append(nil))
-	h := w.holders[query.Holder.Slot]
+	h := w.holders[(query.Holder.Group-1)*roster.Slots+query.Holder.Slot]
 	w.referee.asked(p, h, query)
 	if h.Down {
 		return

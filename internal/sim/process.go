@@ -118,6 +118,9 @@ func (p *Process) boot() {
 	for slot := range cfg.Peers {
 		cfg.Peers[slot] = homeAddr(slot)
 	}
+	if w.fleet != nil {
+		cfg.Groups = func() int { return len(w.fleet.Groups) - p.MissedGroups }
+	}
 	p.voter = voter.New(cfg, p.now())
 	p.self = p.voter.Self()
 	if w.fleet != nil {

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/muster/internal/marks"
 	"example.com/muster/internal/roster"
 	"example.com/muster/internal/storage/memfs"
 	"example.com/muster/internal/voter"
@@ -41,6 +42,8 @@ type Settings struct {
 	// Level is the feature level of the build; the newest if zero.
 	Level    int
 	IDWindow time.Duration
+	// MissedGroups is how many of a fleet's last groups its files lack.
+	MissedGroups int
 
 	Timing                   voter.Timing
 	Limits                   voter.Limits
@@ -64,6 +67,8 @@ type World struct {
 	processes []*Process // those that run or are about to
 	names     int
 	holders   []*Holder
+	// chosen, if set, are those of the holders that fleet.toml now gives the group.
+	chosen []marks.Place
 
 	// fleet is nil unless this is one of several groups.
 	fleet *Fleet

@@ -37,6 +37,8 @@ type Config struct {
 	// may be nil, and otherwise needs GroupKey. Its answer may change as the fleet does.
 	GroupKey ed25519.PrivateKey
 	Holders  func() []marks.Place
+	// Groups returns how many groups this process can send clients to. It may be nil.
+	Groups func() int
 
 	Disk   Disk
 	Random io.Reader

@@ -120,7 +120,11 @@ func (l *leader) heartbeat() {
 		l.busyUntil = l.now + l.timing.Election
 	}
 	l.dispatcher.Busy, l.recentRounds = l.now < l.busyUntil && l.now >= l.heavyUntil, 0
-	l.yieldToPreferred(l.yieldIfUnreachable(healthy))
+	reachable := l.yieldIfUnreachable(healthy)
+	if l.lacksAnOwner() {
+		l.transferToOneOf(slices.DeleteFunc(slices.Clone(reachable), l.succession.latency.avoids))
+	}
+	l.yieldToPreferred(reachable)
 	l.compareIfSlow()
 	if l.dispatcher.Misranked(l.now) {
 		l.rankFollowers()

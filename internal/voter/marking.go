@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/muster/internal/keyspace"
 	"example.com/muster/internal/marks"
 	"example.com/muster/internal/replica"
 )
@@ -22,6 +23,10 @@ type marker struct {
 	silent []marks.Place
 	// markedBytes is retention.Applied as of the latest mark.
 	markedBytes int64
+	// offered is the group's map of hash slots as of the latest mark, and of every mark from
+	// entry offeredSince on. held is its map as of a mark that a holder has stored.
+	offered, held keyspace.Map
+	offeredSince  uint64
 }
 
 // history describes what this node has applied.
@@ -29,18 +34,21 @@ func (n *node) history() marks.History {
 	return marks.History{Foundings: n.Roster.Foundings, End: n.Applied}
 }
 
-// work sends a new mark, or repeats the latest to silent holders, once in each period. It sets no
-// timer, since every heartbeat calls it.
+// work sends a new mark, or repeats the latest to silent holders, once in each period. A freeze or
+// an install is marked at once, since its move waits for that. It sets no timer: every heartbeat calls it.
 //
 // It must not be called until the leader has applied an entry of its own term. A mark of an
 // inherited entry could not be judged by its term, since a log with a later term may lack that entry.
 func (k *marker) work() {
-	period := k.timing.Mark
+	period, owners := k.timing.Mark, k.Sessions.Ownership()
 	if k.resigning() {
 		period = 0 // the group may be about to stop, and the last second would go unmarked
 	}
 	switch {
 	case k.cfg.Holders == nil:
+	case owners != nil && !owners.Map.Same(k.offered):
+		k.offered, k.offeredSince = owners.Map, k.Applied.Index
+		k.offer(k.sign())
 	case k.poll != nil && k.now < k.askedAt+period:
 	case k.poll == nil || k.hasNews() || k.needsRefresh():
 		k.offer(k.sign())
@@ -68,11 +76,12 @@ func (k *marker) sign() *marks.Mark {
 	return new(m.Sign(k.cfg.Fleet, k.cfg.GroupKey))
 }
 
+// offer uses the mark's index as the nonce, so that a reply says what is held even if later marks have overtaken it.
 func (k *marker) offer(m *marks.Mark) {
 	if k.poll != nil {
 		k.silent = k.poll.silent()
 	}
-	k.poll, k.polledAt, k.askedAt = newPoll(k.env, k.nextNumber(), m), k.now, k.now
+	k.poll, k.polledAt, k.askedAt = newPoll(k.env, m.End.Index, m), k.now, k.now
 	k.markedBytes = k.retention.Applied
 	k.poll.ask()
 }
@@ -82,6 +91,20 @@ func (k *marker) receive(reply marks.Message) {
 		k.poll.Receive(reply)
 		k.silent = slices.DeleteFunc(k.silent, k.poll.Answered)
 	}
+	// A holder that replies with another mark may have had no room for this one.
+	if reply.Mark == nil && k.offeredSince <= reply.Nonce && reply.Nonce <= k.Applied.Index {
+		k.held = k.offered
+	}
+}
+
+// HasMarked reports whether this voter leads, and knows that a rollback of its group to before its
+// part in a move would be noticed. A group without holders has nothing to wait for.
+func (v *Voter) HasMarked(m *keyspace.Move) bool {
+	if v.cfg.Holders == nil || len(v.cfg.Holders()) == 0 {
+		return true
+	}
+	l := v.leader()
+	return l != nil && l.marker.held.Groups() > 0 && !l.marker.held.IsBehind(m.HashSlots...)
 }
 
 // A HolderStatus is a leader's view of one of its group's holders.

@@ -34,6 +34,7 @@ type member struct {
 	// leader is set exactly when Raft says that this node leads, and is of Raft's term.
 	leader                          *leader
 	steppedDownAt, nextAnnouncement time.Duration
+	nextDecline                     time.Duration
 	restUntil                       time.Duration // see answerSurveys
 	beganEmpty                      bool          // as a learner that waits for a snapshot
 
@@ -117,6 +118,7 @@ func (m *member) work() {
 		m.transfers.work(nil, &m.coordinator.diskTimes) // a founder's
 	}
 	m.announceLevel()
+	m.declineToLead()
 	m.latency.work()
 	m.rounds.expire()
 	m.readiness.work()

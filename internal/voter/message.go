@@ -60,8 +60,8 @@ type (
 		Level int `json:",omitzero"`
 	}
 
-	// Ping is a request with Sent and Latencies, a reply with Echo, or a leader's
-	// notice that it is handing over because it is Slow. See latencySurvey.
+	// Ping is a request with Sent and Latencies, a reply with Echo, or a notice that
+	// the sender should not lead, because it is Slow or lacks an owner. See latencySurvey.
 	Ping struct {
 		Sent, Echo time.Duration  `json:",omitzero"`
 		Latencies  flow.Latencies `json:",omitzero"`

@@ -89,7 +89,9 @@ type MoveStatus struct {
 	Bytes int64 `json:"bytes"`
 	// Seconds is the log time since the freeze, or since the first piece arrived.
 	Seconds float64 `json:"seconds"`
-	// Reason is, on the source's leader, why its last attempt to send the parcel failed.
+	// Held means, on the source's leader, that the target serves the hash slots, and the parcel waits for a mark.
+	Held bool `json:"held,omitzero"`
+	// Reason is, on the source's leader, why it still has the parcel after its last attempt.
 	Reason string `json:"reason,omitzero"`
 }
 

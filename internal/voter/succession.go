@@ -12,7 +12,7 @@ import (
 
 // succession is a leader's state for transferring leadership. It gives way to a
 // voter that is preferred to it, and to any other when it is shutting down, is
-// about to be retired, cannot be reached by clients, or is much slower than another would be.
+// about to be retired, cannot be reached by clients, lacks an owner, or is much slower than another would be.
 type succession struct {
 	// transferBy is when the last transfer is taken to have failed.
 	transferBy time.Duration
@@ -162,6 +162,21 @@ func (l *leader) yieldIfUnreachable(healthy []roster.Incarnation) []roster.Incar
 		l.transferToOneOf(slices.DeleteFunc(slices.Clone(reachable), unchecked))
 	}
 	return reachable
+}
+
+// lacksAnOwner reports whether the group has given hash slots to one that this process does not know,
+// as when its host has missed a resize. As leader it could neither redirect their clients nor send their parcel.
+func (n *node) lacksAnOwner() bool {
+	o := n.Sessions.Ownership()
+	return o != nil && n.cfg.Groups != nil && o.Map.Groups() > n.cfg.Groups()
+}
+
+// declineToLead asks the others not to hand leadership to this member while it lacks an owner. It may still campaign.
+func (m *member) declineToLead() {
+	if m.now >= m.nextDecline && m.lacksAnOwner() {
+		m.nextDecline = m.now + m.timing.Election
+		m.latency.pingAll(&Ping{Slow: true})
+	}
 }
 
 // stepAside hands leadership to the best other voter, if there is one. Writes stop until

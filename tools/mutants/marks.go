@@ -15,6 +15,9 @@ var markMutants = []mutant{
 		{"voter/evidence/verdict.go", "v.doubtMarks(s.Marks)", ""},
 		{"voter/coordinator.go", "c.marks.needsNewSurvey(verdict.Best)", "false"},
 	}},
+	{"marks: holders that a resize can all replace", "TestARollbackIsNoticedThoughAResizeHasBroughtHoldersThatAreDown", []edit{
+		{"fleet/holders.go", "len(candidates) > Slots-roster.Quorum", "len(candidates) > Slots+roster.Quorum"},
+	}},
 	{"marks: no wait for holders", "TestARollCallWaitsForAHolderThatIsSlowToStart", []edit{
 		{"voter/markcheck.go", "return !k.due(k.waitUntil)", "return false"},
 	}},

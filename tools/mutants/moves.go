@@ -12,10 +12,34 @@ var moveMutants = []mutant{
 		{"session/store.go", "case refusal != OK:", "case refusal != OK && (len(op.ID) == 0 || s.remembered(next) == nil):"},
 	}},
 	{"a parcel dropped without a receipt", "TestAFrozenHashSlotNeverThaws", []edit{
-		{"courier/courier.go", "case err != nil:", "case err != nil:\nd.installed = true"},
+		{"courier/courier.go", "case err != nil:", "case err != nil:\nd.marked = true"},
 	}},
 	{"a parcel dropped once it is partly staged", "TestAMoveSurvivesItsLeadersCrashAtEachStep", []edit{
-		{"courier/courier.go", "case r.Stage == keyspace.Installed:", "case r.Stage == keyspace.Installed, r.Stage == keyspace.Awaited:"},
+		{"courier/courier.go", "case d.installed:", "case d.installed, r.Stage == keyspace.Awaited:"},
+	}},
+	{"a parcel dropped before the install is marked", "TestAParcelOutlastsARollbackOfItsTargetThatNoMarkShows", []edit{
+		{"courier/courier.go", "case d.installed && r.Unmarked:", "case false:"},
+	}},
+	{"a parcel dropped before the freeze is marked", "TestARollbackAcrossAFinishedMoveLatchesEitherSide", []edit{
+		{"courier/courier.go", "case d.installed && !c.cfg.HasMarked(d.move):", "case false:"},
+	}},
+	{"a parcel dropped on the reply to an earlier mark", "TestARollbackAcrossAFinishedMoveLatchesEitherSide", []edit{
+		{"voter/marking.go", "k.offeredSince <= reply.Nonce && ", ""},
+	}},
+	{"a parcel that waits for the reply to the latest mark", "TestAMoveFinishesThoughLaterMarksOvertakeEveryReply", []edit{
+		{"voter/marking.go", "k.offeredSince <= reply.Nonce", "k.poll != nil && k.poll.Nonce == reply.Nonce"},
+	}},
+	{"an install marked only in the next period", "TestAMoveDoesNotWaitForTheNextPeriodsMark", []edit{
+		{"voter/marking.go", "case owners != nil && ", "case k.now >= k.askedAt+period && owners != nil && "},
+	}},
+	{"a leader that lacks an owner stays", "TestAVoterThatMissedAResizeDoesNotLead", []edit{
+		{"voter/leader.go", "if l.lacksAnOwner() {", "if false {"},
+	}},
+	{"a voter that lacks an owner is handed leadership", "TestAVoterThatMissedAResizeDoesNotLead", []edit{
+		{"voter/member.go", "m.declineToLead()", ""},
+	}},
+	{"leadership passes between voters that lack an owner", "TestVotersThatAllMissedAResizeKeepTheirLeader", []edit{
+		{"voter/leader.go", "slices.DeleteFunc(slices.Clone(reachable), l.succession.latency.avoids)", "slices.Clone(reachable)"},
 	}},
 	{"an install at a past epoch", "TestALateParcelOrOrderDoesNotReviveAHashSlotThatWentThereAndBack", []edit{
 		{"session/move.go", "case all(known, m, isPast):\n\t\treturn keyspace.Installed", "case all(known, m, isExactly):\nreturn keyspace.Installed\ncase true:\nreturn keyspace.Awaited"},

@@ -1,0 +1,64 @@
+# Where moves meet marks
+
+[Marks](marks.md) notice that a group's disks have been put back to an earlier time, and [moves](moves.md) pass hash slots
+between groups. Each held alone. An outside trial of 2d2e0b2, on real processes, found three faults where a move or a resize
+meets something else. [The design](../docs/design.md#marks-noticing-a-rollback) has the rules; this page says why they are so.
+
+## A parcel waits for marks
+**The problem.** Marks may miss the last second of a group's log, which we had read as "the last second of writes". But one entry
+can install sessions of any age. The trial took a snapshot of a target, moved 200 old sessions to it, and restored the snapshot
+0.1 s later. The source had dropped its parcel, nothing latched, and the keys got `MOVED` in a circle.
+
+| a design | what is wrong with it |
+|---|---|
+| mark an install at once, and wait for nothing | it narrows the window, but the holders may be down or slow |
+| keep the parcel for a fixed time | the same, and it would be the first timer in a move |
+| the target serves only once it has been marked | a holder's outage would become an outage of the hash slots |
+| the receipt carries the mark, and the source keeps it | the target's surveys would have to ask every group that ever gave it hash slots |
+| **the target serves at once, and the source keeps the parcel until a holder has the mark** | chosen: the command waits for a holder, and no client does |
+
+While the parcel is held, the source keeps offering it. So a target that is rolled back in that window, with no mark to show it,
+simply installs the parcel again, and loses only its own last writes. After the drop, the rollback latches.
+
+- **The freeze is marked too.** A source that is rolled back to before its freeze serves beside the target. So the drop waits for a mark of
+  each side. The parcel is *sent* without waiting, for the same reason that the target serves without waiting. That leaves a window, which lasts for as long as
+  none of the source's holders answers. It is the stated limit of marks, and [the model](../spec/README.md#a-move) has it.
+- **The leader marks its map of hash slots, and not a list of installs.** Whenever the map changes it sends a mark, and it remembers the map as of the last one that was
+  acknowledged. A new leader, an install of many entries and a `recover` then need no cases of their own, and nothing is added to the log.
+- **A reply counts even if a later mark has overtaken it.** A busy leader sends a mark each second. Had only the reply to the latest counted, holders that take
+  longer than that would have stopped every move for ever. A mark's nonce is now its index, so a late reply says what is held.
+- **A holder acknowledges a mark only once it is on its disk.** It used to answer from memory, and write up to 250 ms later. A power cut is a likely reason for restoring
+  volumes, so that was too little. The least time between its writes is now 20 ms, since moves wait for them.
+- **Mixed builds** need no feature level. The receipt has a new field that means "not yet". An older source ignores it and an older target never sets it,
+  so a move in which either is led by an older build is as exposed as it was.
+
+If all of a group's holders are down, its moves do not finish, and `status` says why. In a fleet of two groups each side's holders are the other side's voters, so they are up whenever a move is possible.
+
+## Holders that a resize cannot replace
+**The problem.** Holders are computed from `fleet.toml`, and hosts other than the group's own come first. So adding one group on five new hosts
+replaced *all* the holders of every other group, before the new voters had started. The trial then rolled a group back, and lost 203 of 203 sessions unnoticed.
+
+| a design | what is wrong with it |
+|---|---|
+| remember the old holders until the new ones have a mark | the memory would be on the disk that is rolled back |
+| ask the holders of every earlier size of the fleet | the sizes are not recorded, so it means all sizes up to the present one; and a host that missed the resize still cannot name the new ones |
+| choose only among the fleet's first groups | a shrink and a regrowth changes those too, and an upgrade would change the holders of a fleet that has been resized |
+| **keep the five, and add enough voters of the preceding group to make three** | chosen |
+
+A shrink retires the last groups, so the preceding group outlives this one. Group 0 uses group 1, which exists whenever there is anyone to hold a mark. Any two sets of three
+among five meet. So two processes share a holder whichever `fleet.toml` each has, even after voters have moved to other hosts, and there is no state and no transition. The five are
+chosen as before, so older builds ask holders that have the marks.
+
+It costs up to eight datagrams and syncs for a mark, in place of five. We have not measured that; with five, marks and positions had [1.7% of a voter's CPU](marks.md#what-it-costs).
+While a resize's new holders are down, a rollback is noticed only once one of the three answers.
+
+## A voter that lacks an owner does not lead
+**The problem.** A host that was down during a resize came back with its old `fleet.toml`. Its voter was the preferred leader, so it was handed leadership.
+It knew from the log that hash slots had gone to group 2, had no address for that group, and answered `TRYAGAIN` for their keys for ever.
+
+Refusing to campaign would stop a whole group if all its up-to-date voters were behind in the log. Preferring whoever knows the most groups would move every leader
+to the first host that gets new files. So a voter compares its own group's replicated map with its own files. If the map names a group that it lacks, it sends the notice
+that a slow leader already sends, which asks the others not to hand it leadership, and which older builds obey. If it is elected all the same, it hands over to a voter that has sent no such
+notice. If all five lack the files, the leader stays. Leadership returns three minutes after the files arrive.
+
+This does not mend the voter's own answers to `CLUSTER SLOTS`, which cost a client one more redirect. Only the new files do.
