@@ -1,51 +1,171 @@
 # Prometheus alert rules for a Muster fleet. Scrape /metrics on every voter's
-# HTTP port; each series names its own fleet, group and slot. A "page" means
-# that sessions are unavailable or one failure from it; a "ticket" can wait for
-# the morning. docs/runbook.md has the procedures.
+# HTTP port, in a job whose name begins with "muster"; each series names its own
+# fleet, group and slot. A "page" means that sessions are unavailable or one
+# failure from it; a "ticket" can wait for the morning. docs/runbook.md has the
+# procedures.
+#
+# A failure is rarely one group's, so most alerts are one for the whole fleet.
+# `muster status` names the groups.
 groups:
   - name: muster-availability
     rules:
-      - alert: MusterRecoveryRequired
-        expr: max by (fleet, group) (muster_state{state="recovery-required"}) == 1
-        for: 15s
-        labels: {severity: page}
-        annotations:
-          summary: Group {{ $labels.group }} has lost its majority or has been rolled back, and will not restart by itself.
-          action: Bring back the missing voters, or run `muster recover --group {{ $labels.group }}` and read its plan.
+      # Groups that own no hash slot are left out, since they are being added or retired.
+      - record: muster:group_voters_serving
+        expr: >-
+          sum by (fleet, group) (max by (fleet, group, slot) (muster_state{state="serving"}))
+          unless quantile by (fleet, group) (0.5, muster_hash_slots_routed) == 0
 
-      - alert: MusterNoLeader
-        expr: max by (fleet, group) (muster_leader) == 0
+      # A group that cannot be scraped at all is still named by the serving group before it.
+      - record: muster:groups_unavailable
+        expr: >-
+          count by (fleet) (
+            muster:group_voters_serving < 3
+            or (
+              max by (fleet, group) (label_replace(
+                muster_next_owner and ignoring (of_group) muster_leader == 1, "group", "$1", "of_group", "(.*)"))
+              unless count by (fleet, group) (muster_state)))
+
+      - record: muster:hash_slots_owned
+        expr: >-
+          sum by (fleet) (max by (fleet, group) (muster_hash_slots and muster_leader == 1))
+          unless count by (fleet) (muster_leader == 1 unless muster_hash_slots)
+
+      - alert: MusterSessionsUnavailable
+        expr: muster:groups_unavailable
         for: 30s
         labels: {severity: page}
         annotations:
-          summary: Group {{ $labels.group }} has no leader, so its sessions are unavailable.
-          action: Run `muster status`. The group needs three voters that can reach each other.
+          summary: At least {{ $value }} of the groups of {{ $labels.fleet }} are not serving their sessions.
+          action: Run `muster status`. It says whether they have no quorum, are latched, or are closed for a restore.
 
-      - alert: MusterGroupUnreachable
-        expr: >-
-          max by (fleet, group) (last_over_time(muster_leader[1d]))
-          unless max by (fleet, group) (muster_leader)
+      - alert: MusterFleetUnreachable
+        expr: max by (job) (up{job=~"muster.*"}) == 0
         for: 1m
         labels: {severity: page}
         annotations:
-          summary: No voter of group {{ $labels.group }} can be scraped.
-          action: Run `muster status`, and start the group's voters.
+          summary: No voter of the job {{ $labels.job }} can be scraped.
+          action: Run `muster status`. If the fleet serves, check Prometheus's password, authority and network.
 
+      # The next four keep quiet while MusterSessionsUnavailable has the same news.
       - alert: MusterNoSlack
-        expr: sum by (fleet, group) (max by (fleet, group, slot) (muster_state{state="serving"})) == 3
+        expr: count by (fleet) (muster:group_voters_serving == 3) unless muster:groups_unavailable
         for: 2m
         labels: {severity: page}
         annotations:
-          summary: Group {{ $labels.group }} is down to three voters, and one more loss stops it.
-          action: Stop any drain or upgrade, and run `muster status`.
+          summary: In {{ $labels.fleet }}, {{ $value }} of the groups are down to three voters, and one more loss stops them.
+          action: Stop any drain or upgrade, and run `muster status`, which names the lost hosts or zone.
+
+      - alert: MusterMoveStuck
+        expr: >-
+          count by (fleet) (muster_move_frozen_seconds > 5 and muster_leader == 1) unless muster:groups_unavailable
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: A move in {{ $labels.fleet }} is stuck, and nobody serves its hash slots.
+          action: Run `muster status`. The move finishes by itself once its target serves and can be reached.
+
+      # Groups are not scraped at one instant, so the sum is off for as long as hash slots keep moving.
+      - alert: MusterHashSlotsUnowned
+        expr: >-
+          muster:hash_slots_owned != 16384 and changes(muster:hash_slots_owned[2m]) == 0
+          unless muster:groups_unavailable unless count by (fleet) (muster_move_frozen_seconds > 0)
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: The groups of {{ $labels.fleet }} own {{ $value }} hash slots between them, and not 16384.
+          action: Run `muster status`. A fleet.toml is old, or a group has been rolled back across a move.
+
+      - alert: MusterTurningClientsAway
+        expr: >-
+          count by (fleet) (
+            sum by (fleet, group) (rate(muster_client_errors_total{word=~"TRYAGAIN|CLUSTERDOWN|UNKNOWN|OOM"}[1m])) > 1)
+          unless muster:groups_unavailable unless count by (fleet) (muster_move_frozen_seconds > 5)
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: In {{ $labels.fleet }}, {{ $value }} of the groups keep refusing requests.
+          action: Run `muster status`. If they are healthy, they are overloaded or full.
+
+      - alert: MusterRecoveryRequired
+        expr: >-
+          count by (fleet) (
+            max by (fleet, group) (muster_state{state="recovery-required"}) == 1 and muster:group_voters_serving)
+        for: 15s
+        labels: {severity: ticket}
+        annotations:
+          summary: In {{ $labels.fleet }}, {{ $value }} of the groups have lost their majority or have been rolled back.
+          action: Bring back the missing voters, or run `muster recover --all` and read its plan.
+
+      - alert: MusterClosedForRestore
+        expr: count by (fleet) (max by (fleet, group) (muster_closed_for_restore) == 1)
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: In {{ $labels.fleet }}, {{ $value }} of the groups are closed for a restore.
+          action: If `muster restore` has stopped, run it again from the same folder.
 
       - alert: MusterVoterMissing
-        expr: sum by (fleet, group) (max by (fleet, group, slot) (muster_state{state="serving"})) == 4
+        expr: count by (fleet) (muster:group_voters_serving == 4)
         for: 10m
         labels: {severity: ticket}
         annotations:
-          summary: Group {{ $labels.group }} has four voters serving.
-          action: Run `muster status` to see which slot is missing, and why.
+          summary: In {{ $labels.fleet }}, {{ $value }} of the groups have four voters serving.
+          action: Run `muster status` to see which are missing, and why.
+
+      - alert: MusterNotScraped
+        expr: absent(up{job=~"muster.*"}) and absent(muster_state)
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: Prometheus knows of no voter, so no other alert can fire.
+          action: Check that a voter in its http_sd_configs answers.
+
+  - name: muster-upkeep
+    rules:
+      # A voter forgets a backup when it restarts, so Prometheus keeps the time.
+      - record: muster:backup_timestamp_seconds
+        expr: max by (fleet) (muster_backup_timestamp_seconds)
+
+      - alert: MusterBackupOld
+        expr: >-
+          time() - max_over_time(muster:backup_timestamp_seconds[36h]) > 36 * 3600
+          and muster:backup_timestamp_seconds and last_over_time(muster:backup_timestamp_seconds[7d] offset 36h)
+        labels: {severity: ticket}
+        annotations:
+          summary: No backup of {{ $labels.fleet }} has been completed for 36 hours.
+          action: Run `muster backup`, and see why the regular one fails. If you take none, delete this rule.
+
+      - alert: MusterCertificateExpiring
+        expr: min by (fleet) (muster_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
+        labels: {severity: ticket}
+        annotations:
+          summary: A certificate of {{ $labels.fleet }} expires in {{ $value | humanizeDuration }}.
+          action: Run `muster rotate certificates`.
+
+      - alert: MusterVotersDisagree
+        expr: >-
+          count by (fleet) (count by (fleet, digest) (muster_layout_info)) > 1
+          or (max by (fleet) (muster_routes_digest) != min by (fleet) (muster_routes_digest)
+            unless changes(muster:hash_slots_owned[5m]) > 0)
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: The voters of {{ $labels.fleet }} differ in their layout, or on who owns the hash slots.
+          action: Run `muster status`, and give the hosts that it names the latest files.
+
+      # As in `muster status`, nothing is asked of a fleet with fewer than three machines, or zones.
+      - alert: MusterGroupCrowded
+        expr: >-
+          count by (fleet) (
+            (sum by (fleet, group, machine) (muster_state{state="serving"}) > 2
+              and on (fleet) count by (fleet) (count by (fleet, machine) (muster_leader)) > 2)
+            or (sum by (fleet, group, zone) (muster_state{state="serving", zone!=""}) > 2
+              and on (fleet) count by (fleet) (count by (fleet, zone) (muster_leader{zone!=""})) > 2))
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: A group of {{ $labels.fleet }} has three voters on one machine or in one zone.
+          action: Run `muster status`, and move one of them.
 
   - name: muster-storage
     rules:
@@ -70,6 +190,14 @@ groups:
         annotations:
           summary: The storage of group {{ $labels.group }} slot {{ $labels.slot }} failed, filled up or was swapped.
           action: Read that voter's log, and free space or mend the disk. It then rejoins by itself.
+
+      - alert: MusterDiskNearlyFull
+        expr: min by (fleet, machine) (muster_disk_free_bytes / muster_disk_size_bytes) < 0.1
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: A voter's disk on {{ $labels.machine }} has only {{ $value | humanizePercentage }} free.
+          action: Free some space. A voter needs room for one more copy of its group's sessions.
 
       - alert: MusterSlowDisk
         expr: histogram_quantile(0.99, rate(muster_sync_duration_seconds_bucket[5m])) > 0.01
@@ -99,14 +227,6 @@ groups:
           summary: Writes to group {{ $labels.group }} take over 15 ms at p99.
           action: Check its voters' sync times, their hosts' CPU, and the network between them.
 
-      - alert: MusterTurningClientsAway
-        expr: sum by (fleet, group) (rate(muster_client_errors_total{word=~"TRYAGAIN|CLUSTERDOWN|UNKNOWN|OOM"}[1m])) > 1
-        for: 5m
-        labels: {severity: page}
-        annotations:
-          summary: Group {{ $labels.group }} keeps refusing requests.
-          action: Run `muster status`. If the group is healthy, it is overloaded or full.
-
       - alert: MusterLeaderFlapping
         expr: sum by (fleet, group) (increase(muster_elections_total[15m])) > 10
         labels: {severity: ticket}
@@ -115,12 +235,12 @@ groups:
           action: Look for packet loss, a stalling disk or a starved host.
 
       - alert: MusterVoterLagging
-        expr: max by (fleet, group, of_slot) (muster_lag_entries) > 5000
+        expr: count by (fleet) (muster_lag_entries > 5000)
         for: 5m
         labels: {severity: ticket}
         annotations:
-          summary: Slot {{ $labels.of_slot }} of group {{ $labels.group }} is far behind its leader.
-          action: Check that voter's disk and network.
+          summary: In {{ $labels.fleet }}, {{ $value }} of the voters are far behind their leaders.
+          action: Query muster_lag_entries to see which, and check their disks and network.
 
       - alert: MusterPeersRejected
         expr: rate(muster_peers_rejected_total[5m]) > 0

@@ -41,17 +41,20 @@ var (
 )
 
 // A real Prometheus, set up as docs/monitoring.md says, scrapes a real fleet
-// over TLS, and every query of the dashboard must find something to show.
+// over TLS as it grows, and every query of the dashboard must find something to show.
 func TestEveryQueryOfTheDashboardFindsData(t *testing.T) {
 	program := rigtest.Need(t, "prometheus", "prometheus")
 	var board dashboard
 	must(t, json.Unmarshal(readFile(t, "grafana.json"), &board))
 	f := rigtest.New(t, rig.Options{
-		Groups: 2, Env: []string{"MUSTER_MACHINE=db1", "MUSTER_ZONE=east"},
+		Env:      []string{"MUSTER_MACHINE=db1", "MUSTER_ZONE=east"},
 		Settings: fleet.Settings{ClientTLS: "required", ClientPassword: "required"},
 	})
 	f.Boot()
 	prometheus := startPrometheus(t, program, f.Config)
+	f.Await("the first group is scraped", func() error { _, _, err := prometheus.first("muster_leader"); return err })
+	f.Enlarge(2) // which Prometheus must discover
+	f.MustRun("resize", "--groups", "2")
 	const sessions = 20
 	use := userOf(t, f.Config, sessions)
 	expand := strings.NewReplacer("$fleet", f.Config.Name, "$zone", "east", "$machine", "db1", "$group", ".*",
@@ -121,12 +124,8 @@ type prometheus string
 func startPrometheus(t *testing.T, program string, f *fleet.Config) prometheus {
 	_, config, _ := strings.Cut(string(readFile(t, "../docs/monitoring.md")), "```yaml\n")
 	config, _, _ = strings.Cut(config, "```")
-	var targets []string
-	for v := range f.All() {
-		targets = append(targets, fleet.HTTPAddr(f.Addr(v.Group, v.Slot)))
-	}
-	voters, err := json.Marshal([]map[string][]string{{"targets": targets}})
-	must(t, err)
+	seeds := []string{"db1:7002", fleet.HTTPAddr(f.Addr(0, 0)), "db2:7002", fleet.HTTPAddr(f.Addr(0, 1))}
+	config = strings.NewReplacer(append(seeds, "10s", "1s", "30s", "1s")...).Replace(config)
 	const password = "what muster user add printed"
 	must(t, f.ChangeUsers(t.Context(), func(l *users.List) error {
 		l.Add(users.User{Name: "prometheus", Role: "monitor", Hashes: []users.Hash{users.HashOf(password)}})
@@ -134,8 +133,8 @@ func startPrometheus(t *testing.T, program string, f *fleet.Config) prometheus {
 	}))
 	dir := rigtest.Dir(t)
 	for name, content := range map[string][]byte{
-		"prometheus.yml": []byte(strings.ReplaceAll(config, "10s", "1s")), "alerts.yml": readFile(t, "alerts.yml"),
-		"voters.json": voters, "password": []byte(password), "ca.pem": readFile(t, f.TrustPath()),
+		"prometheus.yml": []byte(config), "alerts.yml": readFile(t, "alerts.yml"),
+		"password": []byte(password), "ca.pem": readFile(t, f.TrustPath()),
 	} {
 		must(t, os.WriteFile(filepath.Join(dir, name), content, 0o600))
 	}

@@ -84,7 +84,17 @@ func (c *Client) Backup(ctx context.Context, o BackupOptions, meter Meter) (*bac
 	if err := senders.Wait(); err != nil {
 		return nil, err
 	}
-	return run.writer.Finish()
+	b, err := run.writer.Finish()
+	if err == nil {
+		op.announceBackup(context.WithoutCancel(ctx), groups[0])
+	}
+	return b, err
+}
+
+// announceBackup lets one group's voters tell Prometheus that a backup is complete. One that hears is enough.
+func (o *operator) announceBackup(ctx context.Context, g *Group) {
+	uri := fmt.Sprint(adminapi.BackedUpPath, "?at=", time.Now().Unix())
+	_ = forEach(g.running(), func(p Process) error { return o.ask(ctx, lookTimeout, g.Number, p.Addr, uri, nil, nil) })
 }
 
 // copyGroup tries one voter after another. Each attempt is a new cut.

@@ -16,7 +16,14 @@ const (
 	// MembersPath, followed by a group's number, answers with the client
 	// addresses of that group's voters, as far as the routing hints know them.
 	MembersPath = "/v1/members/"
+	// TargetsPath answers with a list of [Targets], which is Prometheus's HTTP service discovery.
+	TargetsPath = "/v1/targets"
 )
+
+// Targets are the HTTP addresses of voters.
+type Targets struct {
+	Targets []string `json:"targets"`
+}
 
 // The paths that need the operator's signature. What is signed and what the
 // signature allows are part of the protocol, so package voter defines them.

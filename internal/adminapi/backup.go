@@ -19,6 +19,10 @@ const (
 	BackupPath      = "/v1/backup"
 	CutHeader       = "Muster-Cut"
 	ChallengeHeader = "Muster-Challenge"
+
+	// BackedUpPath tells a voter that a backup of the whole fleet was completed "at" a Unix
+	// time, which is in the query. The voter only exports that as a metric, until it restarts.
+	BackedUpPath = "/v1/backed-up"
 )
 
 // A Cut describes a group at the instant of its backup.

@@ -15,6 +15,7 @@ var needs = map[string]users.Rights{
 	"GET " + adminapi.MetricsPath:             users.Observe,
 	"GET " + adminapi.StatusPath:              users.Observe,
 	"GET " + adminapi.MembersPath + "{group}": users.Observe,
+	"GET " + adminapi.TargetsPath:             users.Observe,
 	"GET " + adminapi.MapPath:                 users.Observe,
 	"POST " + adminapi.ParcelPath:             users.Deliver,
 }

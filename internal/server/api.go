@@ -31,12 +31,14 @@ func (s *server) routes() http.Handler {
 	private.HandleFunc("GET "+adminapi.MetricsPath, s.metrics)
 	private.HandleFunc("GET "+adminapi.StatusPath, s.status)
 	private.HandleFunc("GET "+adminapi.MembersPath+"{group}", s.members)
+	private.HandleFunc("GET "+adminapi.TargetsPath, s.targets)
 	private.HandleFunc("GET "+adminapi.MapPath, s.keyspaceHint)
 	private.HandleFunc("POST "+adminapi.SurveyPath, s.survey)
 	private.HandleFunc("POST "+adminapi.OrderPath, s.order)
 	private.HandleFunc("POST "+adminapi.MovePath, s.move)
 	private.HandleFunc("POST "+adminapi.ParcelPath, s.parcel)
 	private.HandleFunc("POST "+adminapi.BackupPath, s.signed(s.backup))
+	private.HandleFunc("POST "+adminapi.BackedUpPath, s.signed(s.backedUp))
 	private.HandleFunc("POST "+adminapi.RestoreCheckPath, s.signed(s.restoreCheck))
 	private.HandleFunc("POST "+adminapi.RestoreLoadPath, s.signed(s.restoreLoad))
 	private.HandleFunc("POST "+adminapi.RestoreOpenPath, s.signed(s.restoreOpen))
@@ -86,12 +88,15 @@ func ask[T any](ctx context.Context, s *server, timeout time.Duration, question 
 	}
 }
 
-// readyz answers 200 only if a quorum has confirmed it, after the request
-// arrived. The headers say which incarnation was confirmed.
+// readyz answers 200 only if a quorum has confirmed it, after the request arrived,
+// and the group is open to clients. The headers say which incarnation was confirmed.
 func (s *server) readyz(w http.ResponseWriter, r *http.Request) {
 	who, err := ask(r.Context(), s, readyTimeout, func(answer func(voter.Status, error)) {
 		s.voter.Ready(s.loop.Now(), func(err error) { answer(s.voter.Status(), err) })
 	})
+	if err == nil && who.Restore.Closed {
+		err = errors.New(who.Reason)
+	}
 	w.Header().Set("Cache-Control", "no-store")
 	if err != nil {
 		reason := err.Error()
@@ -111,12 +116,7 @@ func (s *server) readyz(w http.ResponseWriter, r *http.Request) {
 }
 
 func (s *server) status(w http.ResponseWriter, r *http.Request) {
-	credentials := s.credentials.Summary() // it reads files, so not on the loop
-	s.rereadUsers()                        // so that the users that it reports are in force
-	status := s.view(r.Context()).status
-	status.Credentials = credentials
-	status.Layout, status.Owners = s.layoutInUse(), s.gossip.Map().Keyspace.OwnersDigest()
-	writeJSON(w, status)
+	writeJSON(w, s.view(r.Context()).status)
 }
 
 // members answers with the routing map's hint of where any group's voters are.

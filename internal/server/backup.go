@@ -6,7 +6,9 @@ import (
 	"encoding/json"
 	"errors"
 	"net/http"
+	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/muster/internal/adminapi"
@@ -23,6 +25,8 @@ type backups struct {
 	mu        sync.Mutex
 	challenge string
 	running   bool
+
+	completed atomic.Int64 // see adminapi.BackedUpPath
 }
 
 var errBackupRunning = errors.New("this voter is already sending a backup")
@@ -49,6 +53,16 @@ func (b *backups) end() {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.running = false
+}
+
+// backedUp takes no time from the future, which would silence the alert on old backups.
+func (s *server) backedUp(w http.ResponseWriter, r *http.Request, _ []byte) {
+	at, err := strconv.ParseInt(r.URL.Query().Get("at"), 10, 64)
+	if err != nil {
+		http.Error(w, "the call has no time", http.StatusBadRequest)
+		return
+	}
+	s.backups.completed.Store(min(at, time.Now().Unix()))
 }
 
 // backup streams the group's sessions. The loop only takes the export: this goroutine encodes

@@ -13,7 +13,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"example.com/muster/internal/adminapi"
+	"example.com/muster/internal/keyspace"
 	"example.com/muster/internal/roster"
+	"example.com/muster/internal/session"
 	"example.com/muster/internal/voter"
 	"example.com/muster/internal/voter/evidence"
 )
@@ -53,6 +55,8 @@ func (v *view) Collect(to chan<- prometheus.Metric) {
 		e = e.with("zone", v.status.Zone)
 	}
 	v.collectStanding(e)
+	v.collectHashSlots(e)
+	v.collectUpkeep(e)
 	v.collectProtocol(e)
 	v.collectClients(e)
 	v.collectMachine(e)
@@ -78,6 +82,48 @@ func (v *view) collectStanding(e exporter) {
 	for slot, lag := range s.Lag {
 		e.with("of_slot", slot).gauge("lag_entries",
 			"Entries that this leader has applied and a slot's voter has yet to store.", float64(lag))
+	}
+}
+
+func (v *view) collectHashSlots(e exporter) {
+	s := &v.status
+	e.gauge("hash_slots_routed", "Hash slots that this process's routing map gives to its own group.",
+		float64(keyspace.Count(v.owners.RangesOf(s.Group))))
+	e.gauge("routes_digest", "A number that is equal for voters whose routing maps agree.", float64(s.Owners))
+	e.with("of_group", nextOwner(v.owners, s.Group)).gauge("next_owner",
+		"1, labelled with the next group that owns hash slots, so that a group cannot vanish unnoticed.", 1)
+	if claims := s.HashSlots; s.Roster != nil {
+		if claims == nil {
+			claims = keyspace.Even(v.owners.FirstGroups()).RangesOf(s.Group)
+		}
+		e.gauge("hash_slots", "Hash slots that the group's log gives it.", float64(keyspace.Count(claims)))
+	}
+	frozen := 0.0
+	for _, m := range s.Moves {
+		if m.Stage == keyspace.Frozen {
+			frozen = max(frozen, m.Seconds)
+		}
+	}
+	e.gauge("move_frozen_seconds", "How long the oldest move from this group has had its hash slots frozen.", frozen)
+}
+
+// nextOwner returns the first group after the given one, counting round, that owns a hash slot.
+func nextOwner(owners keyspace.Map, after int) int {
+	distance := func(r keyspace.Range) int { return (r.Group - after - 1 + keyspace.HashSlots) % keyspace.HashSlots }
+	return slices.MinFunc(owners.Ranges(), func(a, b keyspace.Range) int { return distance(a) - distance(b) }).Group
+}
+
+func (v *view) collectUpkeep(e exporter) {
+	s := &v.status
+	e.gauge("closed_for_restore", "1 if the group serves nothing until a restore has finished.", oneIf(s.Restore.Closed))
+	e.gauge("certificate_expiry_timestamp_seconds", "When peers will begin to refuse this voter's certificate.",
+		float64(s.Credentials.Expires.Unix()))
+	e.gauge("backup_timestamp_seconds", "When this process last heard that a backup of the fleet was complete, or 0.",
+		float64(v.backedUp))
+	e.with("digest", s.Layout).gauge("layout_info", "1, labelled with the digest of fleet.toml and routes.pub.", 1)
+	if s.Roster != nil {
+		e.gauge("feature_level_used", "The group refuses builds below this feature level.",
+			float64(max(s.Roster.Level, session.FirstLevel)))
 	}
 }
 

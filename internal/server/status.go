@@ -9,6 +9,7 @@ import (
 	"example.com/muster/internal/adminapi"
 	"example.com/muster/internal/build"
 	"example.com/muster/internal/frontend"
+	"example.com/muster/internal/keyspace"
 	"example.com/muster/internal/peer"
 	"example.com/muster/internal/session"
 	"example.com/muster/internal/voter"
@@ -26,6 +27,10 @@ type view struct {
 	timings timings
 
 	storeBytes, storeLimit int64
+
+	// These are added off the loop.
+	owners   keyspace.Map // by which it redirects clients
+	backedUp int64
 }
 
 // look takes a view. It runs on the loop.
@@ -52,6 +57,8 @@ func (s *server) look() *view {
 
 // view returns a fresh view if the loop can give one promptly, or else the last.
 func (s *server) view(ctx context.Context) *view {
+	credentials := s.credentials.Summary() // it reads files, so not on the loop
+	s.rereadUsers()                        // so that the users that it reports are in force
 	v, err := ask(ctx, s, stallTimeout, func(answer func(*view, error)) {
 		v := s.look()
 		s.lastView.Store(v)
@@ -62,5 +69,8 @@ func (s *server) view(ctx context.Context) *view {
 	}
 	own := *v // other requests may be reading v
 	own.status.Stalled, own.status.Usage = err != nil, s.usage()
+	own.status.Credentials, own.status.Layout = credentials, s.layoutInUse()
+	own.owners, own.backedUp = s.gossip.Map().Keyspace, s.backups.completed.Load()
+	own.status.Owners = own.owners.OwnersDigest()
 	return &own
 }

@@ -15,17 +15,17 @@ tests:
           - {labels: '{alertname="MusterCopyRefused"}', value: 1}
           - {labels: '{alertname="MusterNoSlack"}', value: 1}
 
-  - name: a group that latches, and one that vanishes, both page; a healthy one does not
+  - name: voters of an older build, which say nothing of hash slots, page once if they latch, and not if they serve
     interval: 1m
     input_series:
       - {series: 'muster_state{fleet="f",group="1",slot="0",state="recovery-required"}', values: 1+0x20}
-      - {series: 'muster_leader{fleet="f",group="1",slot="0"}', values: 0+0x20}
-      - {series: 'muster_leader{fleet="f",group="2",slot="0"}', values: 1 1 stale}
-      - {series: 'muster_leader{fleet="f",group="3",slot="0"}', values: 1+0x20}
+      - {series: 'muster_state{fleet="f",group="1",slot="0",state="serving"}', values: 0+0x20}
+      - {series: 'muster_leader{fleet="upgrading",group="0",slot="0"}', values: 1+0x20}
+      - {series: 'muster_leader{fleet="upgrading",group="1",slot="0"}', values: 1+0x20}
+      - {series: 'muster_hash_slots{fleet="upgrading",group="1",slot="0"}', values: 8192+0x20}
     promql_expr_test:
-      - expr: count by (alertname, group) (ALERTS{alertstate="firing",severity="page"})
+      - expr: count by (alertname, fleet, severity) (ALERTS{alertstate="firing"})
         eval_time: 15m
         exp_samples:
-          - {labels: '{alertname="MusterRecoveryRequired",group="1"}', value: 1}
-          - {labels: '{alertname="MusterNoLeader",group="1"}', value: 1}
-          - {labels: '{alertname="MusterGroupUnreachable",group="2"}', value: 1}
+          - {labels: '{alertname="MusterSessionsUnavailable",fleet="f",severity="page"}', value: 1}
+          - {labels: '{alertname="MusterRecoveryRequired",fleet="f",severity="ticket"}', value: 1}
