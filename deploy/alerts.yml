@@ -128,7 +128,7 @@ groups:
 
       - alert: MusterBackupOld
         expr: >-
-          time() - max_over_time(muster:backup_timestamp_seconds[36h]) > 36 * 3600
+          time() - max_over_time(muster:backup_timestamp_seconds[7d]) > 36 * 3600
           and muster:backup_timestamp_seconds and last_over_time(muster:backup_timestamp_seconds[7d] offset 36h)
         labels: {severity: ticket}
         annotations:

@@ -266,7 +266,7 @@ func TestAGroupThatAnOldFileLeavesOutPages(t *testing.T) {
 		w.voters[0][slot] = w.startIn("aabbc"[slot:][:1], p.Place)
 	}
 	w.AwaitReady(w.voters[0]...)
-	w.expect(replay{}, "SessionsUnavailable")
+	w.expect(replay{}, "HashSlotsUnowned")
 }
 
 func TestUpkeepRaisesTickets(t *testing.T) {

@@ -201,3 +201,7 @@ Each has a regression test.
 - A source dropped its parcel as soon as the target had installed it. A rollback of the target by 0.1 s then lost sessions of any age, with no latch. Found by an outside trial; `test.TestATargetThatIsRolledBackJustAfterAMoveLatches`.
 - A resize onto new hosts replaced all of a group's holders, and the old ones were never asked again, so a rollback went unnoticed. Found by an outside trial; `test.TestARollbackIsNoticedWhileTheHoldersThatAResizeBringsAreDown`.
 - A voter whose host had missed a resize took leadership back, and answered `TRYAGAIN` for moved keys for ever. Found by an outside trial; `test.TestAVoterWhoseHostMissedAResizeLeavesLeadingToAnother`.
+- A `fleet.toml` from before a resize made `muster up` stop groups that held sessions, and `status --wait` then succeeded. Found by an outside trial; `TestAnOldFleetFileStopsNoGroupAndIsNotCalledHealthy` in `cmd/muster`, and [the journal](health.md).
+- A voter could be moved so that one zone held three of its group, with no warning. The runbook's move raced with `up`, and a host without `routes.pub` restarted its voters for ever. Found by an outside trial; `TestAMoveByHandThatGivesAZoneThreeVoters`, `TestMovingAVoterAsTheRunbookSays` and `TestUpWaitsForAMissingFile` in `cmd/muster`.
+- A planned shrink paged for a day, a lost zone paged once for each group, and a fleet closed by an interrupted restore raised no alert and said that it was ready. Found by an outside trial; `deploy.TestAPlannedShrinkRaisesNoAlert`, `deploy.TestALostZonePagesOnce`, `deploy.TestAnInterruptedRestorePagesAndIsNotReady`.
+- `user rotate finish` succeeded though `begin` had reached no voter, `user list` succeeded though voters had other users, and `resize --hosts` said "Done" when it had nothing to place. `status` listed a dead group after every dead host, or not at all. Found by an outside trial; `TestAUsersRotationIsNotFinishedBeforeItHasArrived` and `TestAResizeThatAddsNoGroupTakesNoHosts` in `cmd/muster`, and `admin.TestALostZoneIsOneProblemAndADeadGroupComesBeforeIt`.

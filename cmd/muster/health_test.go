@@ -3,6 +3,7 @@ package main_test
 import (
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -95,8 +96,42 @@ func zoned(t *testing.T) (*rig.Fleet, map[string]*daemon) {
 	return f, ups
 }
 
-// The steps are the runbook's, but the move is a bad one: it gives a zone three voters.
-func TestMovingAVoterUnderUp(t *testing.T) {
+func TestMovingAVoterAsTheRunbookSays(t *testing.T) {
+	t.Parallel()
+	h := startHosts(t)
+	const host = "127.0.0.7"
+	from, to := h.Config.Addr(0, 2), fleet.JoinAddr(host, h.Config.BasePort())
+	original := pids(t, h.Fleet, 0)[2]
+	text, write := fleetFile(t, h.Fleet)
+	write(strings.Replace(text, from, to, 1))
+	h.MustRun("rotate", "certificates", "--unchecked")
+	added := filepath.Join(h.Root, host)
+	must(t, os.Mkdir(added, 0o700))
+	for _, dir := range append(h.dirs, added) {
+		copying := exec.Command("cp", "-r", "fleet.toml", "routes.pub", "credentials", dir)
+		copying.Dir = h.Config.Dir
+		must(t, copying.Run())
+	}
+	startDaemon(t, h.Fleet, "up", "--dir", added, "--host", host)
+	awaitStatus(h.Fleet, "a second process for slot 2")
+	if now := pids(t, h.Fleet, 0)[2]; now != original {
+		t.Errorf("the slot has process %d, and no longer %d", now, original)
+	}
+	h.MustRun("replace", "--group", "0", "--slot", "2", "--with", to)
+	awaitEnd(h.Fleet, original)
+	h.MustRun("status", "--wait", h.Patience.String())
+}
+
+func awaitEnd(f *rig.Fleet, pid int) {
+	f.Await("the original is stopped", func() error {
+		if syscall.Kill(pid, 0) == nil {
+			return fmt.Errorf("process %d is running", pid)
+		}
+		return nil
+	})
+}
+
+func TestAMoveByHandThatGivesAZoneThreeVoters(t *testing.T) {
 	t.Parallel()
 	f, ups := zoned(t)
 	awaitFailed(t, f)
@@ -125,12 +160,7 @@ func TestMovingAVoterUnderUp(t *testing.T) {
 
 	warning := "3 of its voters are in zone " + full
 	wantText(t, f.MustRun("replace", "--group", "0", "--slot", strconv.Itoa(slot), "--with", to), warning)
-	f.Await("the original is stopped", func() error {
-		if syscall.Kill(original, 0) == nil {
-			return fmt.Errorf("process %d is running", original)
-		}
-		return nil
-	})
+	awaitEnd(f, original)
 	must(t, os.RemoveAll(f.Config.DataDir(0, slot)))
 	byHand.stop(syscall.SIGTERM)
 	awaitFailed(t, f, "placement")
