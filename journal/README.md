@@ -42,6 +42,7 @@ One file for each key decision: the problem, the options with their numbers, the
 | speed | |
 |---|---|
 | [load-generator](load-generator.md) | an open loop that checks every answer |
+| [standard-load](standard-load.md) | a load that calls as network functions do, the floor beneath it, and what limits its p99 |
 | [go-client](go-client.md) | a client as fast as the store: its base, the garbage collector, how much to queue, and finding a new leader |
 | [client-delay](client-delay.md) | where the Go client added a millisecond to every call |
 | [event-loop](event-loop.md) | what a wake-up costs, and a voter that wakes one thread |

@@ -205,3 +205,4 @@ Each has a regression test.
 - A voter could be moved so that one zone held three of its group, with no warning. The runbook's move raced with `up`, and a host without `routes.pub` restarted its voters for ever. Found by an outside trial; `TestAMoveByHandThatGivesAZoneThreeVoters`, `TestMovingAVoterAsTheRunbookSays` and `TestUpWaitsForAMissingFile` in `cmd/muster`.
 - A planned shrink paged for a day, a lost zone paged once for each group, and a fleet closed by an interrupted restore raised no alert and said that it was ready. Found by an outside trial; `deploy.TestAPlannedShrinkRaisesNoAlert`, `deploy.TestALostZonePagesOnce`, `deploy.TestAnInterruptedRestorePagesAndIsNotReady`.
 - `user rotate finish` succeeded though `begin` had reached no voter, `user list` succeeded though voters had other users, and `resize --hosts` said "Done" when it had nothing to place. `status` listed a dead group after every dead host, or not at all. Found by an outside trial; `TestAUsersRotationIsNotFinishedBeforeItHasArrived` and `TestAResizeThatAddsNoGroupTakesNoHosts` in `cmd/muster`, and `admin.TestALostZoneIsOneProblemAndADeadGroupComesBeforeIt`.
+- `muster bench` printed "0 failed" for every second of an outage, because it printed each second before its calls had reached their deadline. It now waits until they have ended. Found by an outside trial; `bench.TestProgressShowsTheFailuresOfAnOutage`.

@@ -21,7 +21,7 @@ A load *holds* if write p99 is under 15 ms. No answer was wrong in any run. Runs
   The column "now" is a8afd20 for `group`, and from a806546 on for the rest.
 - **Peers**, under the same generator and checker: etcd 3.7.4, built from source, and Debian's Redis 7.0.15 as a cluster with
   `appendfsync always` and one `WAIT 2` for each pipeline. Both have the easier job: plain overwrites, no IDs, no TLS.
-- **The skeleton** (`tools/skeleton`) only moves and syncs the same bytes, with no consensus, parsing, state or snapshots.
+- **The skeleton** (`tools/skeleton`, last at 2d2e0b2) only moves and syncs the same bytes, with no consensus, parsing, state or snapshots.
 
 ```
 tools/compare.sh                 # what one group of etcd, Redis and Muster each holds; add --duration 60s for longer trials

@@ -22,3 +22,14 @@ has to be added again. We went through them, and asked of each whether it differ
   figures for a drain may be slightly worse than those in [scale-first-release.md](scale-first-release.md), which were taken the old way.
 
 It has a test now, which runs each of its commands on one host.
+
+## The harnesses that measure
+
+A later review counted three programs that timed the calls with aliases, and two stand-ins for a fleet.
+
+| harness | decision |
+|---|---|
+| `internal/bench/aliases`, and the commands `measure aliases` and `scale aliases` | **removed**: [the standard load](standard-load.md) times those calls, open-loop and with every answer checked. Only the create with aliases reserved ahead is no longer timed |
+| the stub of `tools/measure` | **became** `internal/bench/floor`, which `scale` runs too. It now uses the voters' own parser instead of a second one |
+| `tools/skeleton`, which copied and synced the bytes that Muster would | **removed**: its experiment had ended. Its last commit is 2d2e0b2 |
+| `tools/measure` and `tools/scale` | stay apart: one removes its fleet when it ends, and the other must not. They share the rig, the generator and the floor, so one program would be no shorter |

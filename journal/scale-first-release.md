@@ -83,7 +83,7 @@ a password, an `ID` on every write, and every answer checked. Percentiles come f
 
 ## A tenth of the fleet
 
-40 groups at 85,000 a second on five machines 2 ms apart, at bc9597b. The [skeleton](../tools/skeleton/main.go) only moves and syncs the same bytes,
+40 groups at 85,000 a second on five machines 2 ms apart, at bc9597b. The skeleton (`tools/skeleton`, last at 2d2e0b2) only moves and syncs the same bytes,
 at a 4 ms pace. The two ran in turn, 60 s each.
 
 | | write p50, ms | p99 | p99.9 | voters' cores |

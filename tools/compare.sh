@@ -19,6 +19,6 @@ search() {
 search etcd "$bin/compare" etcd --search --rate 8000 "$@"
 search Redis "$bin/compare" redis --search --rate 8000 "$@"
 search 'Redis, no rewrites' "$bin/compare" redis --no-rewrite --search --rate 32000 "$@"
-search Muster "$bin/measure" --muster "$bin/muster" load --search --rate 64000 "$@"
+search Muster "$bin/measure" --muster "$bin/muster" load --plain --search --rate 64000 "$@"
 echo
 cat "$bin/summary"

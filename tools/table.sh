@@ -13,23 +13,16 @@ half=$((peak / 2))
 
 bin=$(mktemp -d)
 trap 'rm -rf "$bin"' EXIT
-go build -o "$bin" ./cmd/muster ./tools/measure ./tools/skeleton
-measure() { "$bin/measure" --quiet --muster "${MUSTER:-$bin/muster}" "$@"; }
+go build -o "$bin" ./cmd/muster ./tools/measure
+measure() { "$bin/measure" --quiet --muster "${MUSTER:-$bin/muster}" "$@" --plain; }
 minute() { measure load --duration 60s --rate "$@"; }
-skeleton() { "$bin/skeleton" local -seconds 60 "$@"; }
 
 row() {
 	printf '\n== %s\n' "$1"
 	case $1 in
 	group) measure load --rate "$peak" --duration 180s ;;
-	machine)
-		skeleton -groups "$groups" -rate $((machine * 4 / 3 / groups)) -pace 2ms # the target is 75% of this
-		measure --fleet "$groups" load --rate "$machine" --duration 180s
-		;;
-	share)
-		skeleton -groups 20 -pace 4ms
-		measure --fleet 20 load --duration 60s
-		;;
+	machine) measure --fleet "$groups" load --rate "$machine" --duration 180s ;;
+	share) measure --fleet 20 load --duration 60s ;;
 	tails) minute $half ;;
 	gate) measure profile --duration 60s ;;
 	gaps) measure gap kill stop term replace --rate $half --age 125s ;;
@@ -47,12 +40,12 @@ row() {
 	16k) minute 20000 --value-size 16384 ;;
 	writes) minute 120000 --writes 70 --reads 30 ;;
 	hot) minute 300000 --hot 0.9 ;;
-	connections) minute 80000 --connections 1000 --pipeline 1 ;;
+	connections) minute 80000 --clients 1000 --pipeline 1 ;;
 	million) measure load --sessions 1000000 --rate $half --duration 145s ;; # long enough for a snapshot
 	client)
 		measure --secure --cores 4 ladder 100000 200000 250000
-		measure --secure --cores 4 --stub --fleet 40 ladder 100000 200000 --sessions 2000
-		measure --secure --cores 4 --stub --fleet 400 ladder 100000 200000 --sessions 200
+		measure --secure --cores 4 --floor --fleet 40 ladder 100000 200000 --sessions 2000
+		measure --secure --cores 4 --floor --fleet 400 ladder 100000 200000 --sessions 200
 		measure --secure --cores 4 overload --peak 200000 --times 2
 		;;
 	secure) minute $half --secure ;;

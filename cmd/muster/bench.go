@@ -56,7 +56,7 @@ func (c *benchRunCmd) Run(ctx context.Context) error {
 		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), bench.Pacers))
 	}
 	if c.Keep || c.PreloadOnly {
-		defer fmt.Fprintln(os.Stderr, "the sessions, named bench:*, stay in the fleet with no expiry; a run without --keep deletes them")
+		defer fmt.Fprintln(os.Stderr, "the sessions named bench:* stay in the fleet; a run without --keep deletes them")
 	}
 	result, err := bench.Run(ctx, store, c.Load, c.Plan, progress)
 	if result == nil || ctx.Err() != nil {

@@ -43,7 +43,7 @@ func TestAFleetInContainers(t *testing.T) {
 	settled()
 
 	t.Log("each voter is killed in turn, under a load that checks every answer, and comes back at a new IP address")
-	d.run(`docker run -d --name load %s muster bench --rate 500 --sessions 500 --duration 40s --deadline 1m --quiet`, operatorFlags)
+	d.run(`docker run -d --name load %s muster bench --plain --rate 500 --sessions 500 --duration 40s --deadline 1m --quiet`, operatorFlags)
 	for slot := range 5 {
 		d.run(`docker rm -f v%d`, slot)
 		d.startVoter(slot)

@@ -6,6 +6,9 @@
 // Each group's keys are divided among a few lanes. A lane has its own schedule, ledger and
 // Client. A few pacer goroutines visit all the lanes once a tick, and send what is due; answers
 // are checked by the goroutine that gets them. Read lane.go first, then package ledger.
+//
+// Rates count commands, so a look-up counts as two operations and a create with three aliases
+// as four. What consumers send in order to get expiry events comes on top of the rate.
 package bench
 
 import (
@@ -49,6 +52,7 @@ type Bench struct {
 	load     Load
 	progress io.Writer
 	lanes    []*lane
+	events   *events // nil if the load is plain
 	share    float64 // this shard's, of the whole rate
 	stop     chan struct{}
 	pacers   sync.WaitGroup
@@ -65,20 +69,26 @@ func New(store Store, load Load, progress io.Writer) (*Bench, error) {
 		}
 	}
 	b := &Bench{store: store, load: load, progress: progress, stop: make(chan struct{})}
-	connections := load.Connections
-	if connections == 0 {
-		connections = (maxLanes + len(load.Groups) - 1) / len(load.Groups)
+	lanes, clients := (maxLanes+len(load.Groups)-1)/len(load.Groups), load.ClientCount()
+	sharing := load.Plain && load.Clients == 0
+	if !sharing {
+		lanes = min(lanes, clients)
 	}
 	// The division into shards must not depend on the number of lanes, which shards need not share.
-	lanes, shards := min(connections, maxLanes), load.Shard.Of
+	shards := load.Shard.Of
 	hands := deal(&load, shards*lanes)
 	for i, group := range load.Groups {
 		first := 0
 		for n := range lanes {
 			part := (load.Shard.Index+group)%shards + n*shards
-			b.addLane(i, part, hands, first, (connections+n)/lanes)
-			first += (load.Connections + n) / lanes
+			b.addLane(i, part, hands, first, max((clients+n)/lanes, 1))
+			if !sharing {
+				first += (clients + n) / lanes
+			}
 		}
+	}
+	if !load.Plain {
+		b.events = newEvents(b)
 	}
 	for first := range min(Pacers, len(b.lanes)) {
 		b.pacers.Go(func() { b.pace(first) })
@@ -89,11 +99,12 @@ func New(store Store, load Load, progress io.Writer) (*Bench, error) {
 func (b *Bench) addLane(index, part int, hands []popularity, firstConnection, connections int) {
 	group, keys := b.load.Groups[index], len(hands[part])
 	l := &lane{load: &b.load, samples: samples{group: index}, names: keyNames{
-		prefix: fmt.Sprintf("%s%d:", b.store.KeyPrefix(group), b.load.ValueSize),
+		prefix: b.keyPrefix(group),
 		group:  group, part: part, parts: len(hands),
 	}}
 	l.ledger = ledger.New(ledger.Config{
 		Keys: keys, Identity: l.names.identity, FirstStamp: uint64(time.Now().UnixNano()), TTL: b.load.TTL,
+		Aliases: !b.load.Plain,
 	})
 	l.mix = mix{load: &b.load, ledger: l.ledger, popular: hands[part], keys: make([]keyUse, keys)}
 	l.client = b.store.Open(ClientConfig{
@@ -102,6 +113,14 @@ func (b *Bench) addLane(index, part int, hands []popularity, firstConnection, co
 	})
 	b.lanes = append(b.lanes, l)
 	b.share += b.shareOf(l)
+}
+
+// keyPrefix keeps apart the sessions of loads that could not use each other's.
+func (b *Bench) keyPrefix(group int) string {
+	if b.load.Plain {
+		return fmt.Sprintf("%s%d:", b.store.KeyPrefix(group), b.load.ValueSize)
+	}
+	return fmt.Sprintf("%s%da:", b.store.KeyPrefix(group), b.load.ValueSize)
 }
 
 func (b *Bench) shareOf(l *lane) float64 { return l.mix.popular.share() / float64(len(b.load.Groups)) }
@@ -123,6 +142,7 @@ func (b *Bench) pace(first int) {
 
 // Close stops the load and drops the connections.
 func (b *Bench) Close() {
+	b.events.stop()
 	close(b.stop)
 	b.pacers.Wait()
 	for _, l := range b.lanes {
@@ -149,7 +169,7 @@ func (b *Bench) Preload(ctx context.Context) error {
 		}
 	}
 	fmt.Fprintf(b.progress, "created %d sessions in %.1fs\n", created, (clock() - began).Seconds())
-	return nil
+	return b.events.subscribe(ctx)
 }
 
 // Measure offers the steps from start on, after an untimed warm-up at the first step's rate, and
@@ -159,6 +179,7 @@ func (b *Bench) Measure(ctx context.Context, start time.Time, warmup time.Durati
 	if len(steps) == 0 || warmup < 0 || slices.ContainsFunc(steps, func(s Step) bool { return !valid(s) }) {
 		return nil, errors.New("rates and the warm-up cannot be negative, and durations must be positive")
 	}
+	b.events.start()
 	t := newTally(&b.load, steps, b.share, clock()+time.Until(start))
 	warmup = max(0, min(warmup, time.Until(start)))
 	offered := append([]Step{{steps[0].Rate, warmup}}, steps...)
@@ -168,7 +189,7 @@ func (b *Bench) Measure(ctx context.Context, start time.Time, warmup time.Durati
 
 	var narrator sync.WaitGroup
 	narrator.Go(func() { b.narrate(ctx, t) })
-	voters, ownCores := watch(ctx, b.store, b.metered(), t.start, t.end)
+	used := watch(ctx, b.store, b.metered(), t.start, t.end)
 	narrator.Wait()
 	if err := b.awaitIdle(ctx); err != nil {
 		return nil, err
@@ -178,17 +199,24 @@ func (b *Bench) Measure(ctx context.Context, start time.Time, warmup time.Durati
 		l.samples.tally = nil
 	})
 	r := t.finish()
-	r.Load, r.Began, r.Voters, r.GeneratorCores = b.load.describe(), start.UTC(), voters, ownCores
+	r.Load, r.Began, r.Clients = b.load.describe(), start.UTC(), b.load.ClientCount()
+	r.Voters, r.GeneratorCores, r.Packets = used.voters, used.ownCores, used.packets
 	groups, shard := b.load.Groups, b.load.Shard
 	r.Shards = []string{fmt.Sprintf("shard %d/%d of %d groups from %d", shard.Index, shard.Of, len(groups), groups[0])}
 	return r, nil
 }
 
-// narrate prints each second but the last, once its operations have had time to be answered.
+// narrate prints each second once all its operations have ended. In an outage that takes until their deadline.
 func (b *Bench) narrate(ctx context.Context, t *tally) {
-	for second := 0; ; second++ {
-		at := t.start + time.Duration(second+1)*time.Second + 3*sampleDelay
-		if at > t.end || sleepUntil(ctx, at) != nil {
+	for second := range t.result.Timeline {
+		end := min(t.start+time.Duration(second+1)*time.Second, t.end)
+		sleepUntil(ctx, end+sampleDelay)
+		for _, l := range b.lanes {
+			for !l.settle(end) && ctx.Err() == nil {
+				time.Sleep(sampleDelay)
+			}
+		}
+		if ctx.Err() != nil {
 			return
 		}
 		fmt.Fprintf(b.progress, "%4ds %s\n", second, t.describe(second))
@@ -208,12 +236,23 @@ func (b *Bench) Verify(ctx context.Context) (report.Check, error) {
 	for _, s := range sweeps {
 		check.Add(report.Check{ReadBack: s.answered, Live: s.found, Unread: int64(s.keys) - s.answered})
 	}
-	b.eachLane(func(l *lane) { check.Add(l.check) })
+	if err == nil {
+		err = b.events.await(ctx)
+	}
+	check.Add(b.verdict())
 	return check, err
+}
+
+// verdict is that on the answers and events so far.
+func (b *Bench) verdict() report.Check {
+	check := b.events.verdict()
+	b.eachLane(func(l *lane) { check.Add(l.check) })
+	return check
 }
 
 // Remove stops any load, and deletes the sessions.
 func (b *Bench) Remove(ctx context.Context) error {
+	b.events.stop()
 	b.eachLane(func(l *lane) {
 		l.schedule, l.samples.tally = schedule{}, nil
 		if l.sweep != nil {
@@ -234,7 +273,7 @@ func (b *Bench) Remove(ctx context.Context) error {
 			}
 		}
 	}
-	return nil
+	return b.events.unsubscribe(ctx)
 }
 
 func (b *Bench) eachLane(do func(*lane)) {

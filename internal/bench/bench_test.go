@@ -1,9 +1,9 @@
 package bench
 
 import (
-	"io"
 	"math"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -27,13 +27,13 @@ func parse(t testing.TB, flags string) (Load, Plan) {
 }
 
 // run runs a benchmark on a fake clock, so that no figure depends on this machine's speed.
-func run(t *testing.T, store fakeStore, flags string) (result *report.Result) {
+func run(t *testing.T, store *fakeStore, flags string) (result *report.Result) {
 	t.Helper()
 	load, plan := parse(t, "--value-size 32 "+flags)
 	synctest.Test(t, func(t *testing.T) {
 		epoch = time.Now()
 		var err error
-		if result, err = Run(t.Context(), &store, load, plan, io.Discard); err != nil {
+		if result, err = Run(t.Context(), store, load, plan, &store.progress); err != nil {
 			t.Fatal(err)
 		}
 	})
@@ -44,8 +44,8 @@ func run(t *testing.T, store fakeStore, flags string) (result *report.Result) {
 const churn = "--sessions 40 --rate 20000 --duration 3s --updates 20 --creates 30 --handovers 20 --deletes 15 --expiries 15 --ttl 30ms --repeats 0.1 "
 
 func TestARightStoreRaisesNoAlarm(t *testing.T) {
-	for _, flags := range []string{"", "--no-retry", "--deadline 15ms", "--hot 0.9"} {
-		r := run(t, fakeStore{groups: 1, delay: 4 * time.Millisecond, loss: 0.03}, churn+flags)
+	for _, flags := range []string{"", "--no-retry", "--deadline 15ms", "--hot 0.9", "--plain"} {
+		r := run(t, &fakeStore{groups: 1, delay: 4 * time.Millisecond, loss: 0.03}, churn+flags)
 		if r.Check.Err() != nil || r.Check.ReadBack != 40 || r.Check.Repeats == 0 {
 			t.Errorf("%q: %v", flags, r.Check)
 		}
@@ -56,18 +56,45 @@ func TestARightStoreRaisesNoAlarm(t *testing.T) {
 }
 
 func TestBuggyStoresAreCaught(t *testing.T) {
-	for name, store := range map[string]fakeStore{
+	for name, store := range map[string]*fakeStore{
 		"forgets IDs": {forgetsIDs: true}, "drops writes": {dropsWrites: true}, "has a fast clock": {fastClock: true},
+		"loses events": {losesEvents: true},
 	} {
 		store.groups, store.delay = 1, time.Millisecond
-		if r := run(t, store, "--sessions 400 --rate 20000 --duration 3s"); r.Check.Wrong == 0 {
+		if r := run(t, store, "--sessions 400 --rate 20000 --duration 3s"); r.Check.Err() == nil {
 			t.Errorf("a store that %s passed", name)
 		}
 	}
 }
 
-func TestStandardLoadIsAsDescribed(t *testing.T) {
-	r := run(t, fakeStore{groups: 1, delay: 2 * time.Millisecond}, "--rate 20000 --duration 5s")
+func TestStandardLoadCountsCommands(t *testing.T) {
+	r := run(t, &fakeStore{groups: 1, delay: 2 * time.Millisecond}, "--rate 20000 --duration 5s")
+	s := r.Steps[0]
+	lookups, creates := float64(s.Lookups.Count()), float64(s.Creates.Count())
+	reads, writes := float64(s.Reads.Count())+2*lookups, float64(s.Writes.Count())+4*creates
+	for what, ratio := range map[string]float64{
+		"commands": s.Goodput() / 20000, "reads": reads / (1e5 * 600 / 850), "writes": writes / (1e5 * 250 / 850),
+		"look-ups": lookups / float64(s.Answered["read"]) / 0.1, "creates": creates / float64(s.Answered["create"]),
+	} {
+		if math.Abs(ratio-1) > 0.06 {
+			t.Errorf("there were %.2f times as many %s as there should be", ratio, what)
+		}
+	}
+	if e := r.Check.Events; r.Check.Err() != nil || !e.Whole() || len(e.Owed) < int(s.Answered["expire"])*9/10 {
+		t.Errorf("%v, after %d sessions were left to expire", r.Check, s.Answered["expire"])
+	}
+}
+
+func TestProgressShowsTheFailuresOfAnOutage(t *testing.T) {
+	store := &fakeStore{groups: 1, freeze: 4 * time.Second, thaw: 20 * time.Second}
+	run(t, store, "--sessions 100")
+	if !regexp.MustCompile(`\n +5s +0 answered +[1-9]\d+ failed`).MatchString(store.progress.String()) {
+		t.Errorf("no call was answered in time from 2 s on, but the progress was:\n%s", &store.progress)
+	}
+}
+
+func TestPlainLoadIsAsDescribed(t *testing.T) {
+	r := run(t, &fakeStore{groups: 1, delay: 2 * time.Millisecond}, "--plain --rate 20000 --duration 5s")
 	s := r.Steps[0]
 	for kind, want := range map[string]float64{"read": 600, "handover": 250 * 0.08, "delete": 250 * 0.04, "create": 250 * 0.06} {
 		if got := float64(s.Answered[kind]) / (s.Rate * s.Seconds) * 850; math.Abs(got/want-1) > 0.2 {
@@ -84,7 +111,7 @@ func TestStandardLoadIsAsDescribed(t *testing.T) {
 
 // A closed loop would record one slow operation for the whole stall.
 func TestAStallIsChargedForAllThatFellDue(t *testing.T) {
-	r := run(t, fakeStore{groups: 1, freeze: 5 * time.Second, thaw: 6 * time.Second}, "--sessions 100")
+	r := run(t, &fakeStore{groups: 1, freeze: 5 * time.Second, thaw: 6 * time.Second}, "--sessions 100")
 	if p95 := r.Steps[0].Writes.Percentile(95); p95 < 400*time.Millisecond || p95 > 600*time.Millisecond {
 		t.Errorf("a stall for a tenth of the run gave a p95 of %v, want half the stall", p95)
 	}
@@ -94,14 +121,14 @@ func TestAStallIsChargedForAllThatFellDue(t *testing.T) {
 }
 
 func TestRefusalsCountAsSlow(t *testing.T) {
-	r := run(t, fakeStore{groups: 1, loss: 0.02}, "--sessions 100 --no-retry --duration 3s")
+	r := run(t, &fakeStore{groups: 1, loss: 0.02}, "--sessions 100 --no-retry --duration 3s")
 	if s := r.Steps[0]; s.Holds() || s.Writes.Percentile(99) < 5*time.Second || s.Failed["read TRYAGAIN"] == 0 {
 		t.Errorf("prompt refusals gave a p99 of %v and failures %v", s.Writes.Percentile(99), s.Failed)
 	}
 }
 
 func TestRetriesBackOff(t *testing.T) {
-	r := run(t, fakeStore{groups: 1, capacity: 1}, "--sessions 100 --connections 1 --rate 2000 --duration 3s")
+	r := run(t, &fakeStore{groups: 1, capacity: 1}, "--sessions 100 --connections 1 --rate 2000 --duration 3s")
 	if s := r.Steps[0]; s.Retries == 0 || s.Retries > 25*2000*3 {
 		t.Errorf("6,000 operations were retried %d times", s.Retries)
 	}
@@ -109,7 +136,8 @@ func TestRetriesBackOff(t *testing.T) {
 
 func TestSearchFindsTheLimit(t *testing.T) {
 	// With room for 20 in a tick, Poisson arrivals overflow 1% of the time at about 14.5 a tick.
-	r := run(t, fakeStore{groups: 1, capacity: 20}, "--sessions 100 --connections 1 --no-retry --search --warmup 0s --duration 2s")
+	const flags = "--plain --sessions 100 --clients 1 --no-retry --search --warmup 0s --duration 2s"
+	r := run(t, &fakeStore{groups: 1, capacity: 20}, flags)
 	if s := r.Steps[0]; !s.Holds() || s.Rate < 12000 || s.Rate > 16500 {
 		t.Errorf("found %.0f/s after %v", s.Rate, r.Trials)
 	}
@@ -120,7 +148,7 @@ func TestShardsMergeIntoTheWholeRun(t *testing.T) {
 	for _, shard := range []string{"0/3", "1/3", "2/3"} {
 		path := filepath.Join(t.TempDir(), "result.json.gz")
 		flags := "--sessions 100 --rate 4000 --duration 11s --start-at 946684810 --shard " + shard
-		if err := run(t, fakeStore{groups: 2}, flags).Save(path); err != nil {
+		if err := run(t, &fakeStore{groups: 2}, flags).Save(path); err != nil {
 			t.Fatal(err)
 		}
 		r, err := report.Load(path)
@@ -139,6 +167,9 @@ func TestShardsMergeIntoTheWholeRun(t *testing.T) {
 	s := merged.Steps[0]
 	if math.Abs(s.Rate-4000) > 0.01 || math.Abs(s.Goodput()-4000) > 200 || merged.Check.ReadBack != 200 {
 		t.Errorf("offered %.0f/s, answered %.0f/s; %v", s.Rate, s.Goodput(), merged.Check)
+	}
+	if !merged.Check.Events.Whole() || merged.Check.Err() != nil || merged.Clients != 30 {
+		t.Errorf("%d clients; %v", merged.Clients, merged.Check)
 	}
 	if n := merged.Subset(report.All).Writes.Count(); n != s.Writes.Count() {
 		t.Errorf("the groups' windows hold %d writes of %d", n, s.Writes.Count())

@@ -2,9 +2,12 @@ package bench
 
 import (
 	"context"
+	"encoding/binary"
 	"math/rand/v2"
 	"slices"
 	"strconv"
+	"strings"
+	"sync/atomic"
 	"time"
 
 	"example.com/muster/internal/bench/ledger"
@@ -21,17 +24,33 @@ type fakeStore struct {
 	capacity     int // requests a tick, beyond which they are refused; 0 for no limit
 
 	// The bugs that it can be given.
-	forgetsIDs, dropsWrites, fastClock bool
+	forgetsIDs, dropsWrites, fastClock, losesEvents bool
+
+	progress strings.Builder // what the generator has said
+	expired  atomic.Pointer[func(string, *ledger.Answer)]
+}
+
+func (f *fakeStore) Subscribe(context.Context, string) error   { return nil }
+func (f *fakeStore) Unsubscribe(context.Context, string) error { return nil }
+
+func (f *fakeStore) Consume(ctx context.Context, _ string, expired func(string, *ledger.Answer)) error {
+	f.expired.Store(&expired)
+	<-ctx.Done()
+	return ctx.Err()
 }
 
 func (f *fakeStore) Groups() int                                 { return f.groups }
-func (f *fakeStore) KeyPrefix(int) string                        { return "k" }
+func (f *fakeStore) KeyPrefix(group int) string                  { return strconv.Itoa(group) + ":" }
 func (f *fakeStore) Usage(context.Context, int) map[string]Usage { return nil }
 
 // Open gives each lane a store to itself, which is as good as a shared one since they share no keys.
 func (f *fakeStore) Open(config ClientConfig) Client {
-	return &fakeClient{fakeStore: f, deliver: config.Deliver, store: session.New()}
+	c := &fakeClient{fakeStore: f, deliver: config.Deliver, store: session.New()}
+	c.run(&session.Op{Kind: session.Subscribe, Key: consumer}, func(*session.Result) {})
+	return c
 }
+
+var consumer = []byte("consumer")
 
 type fakeClient struct {
 	*fakeStore
@@ -58,6 +77,7 @@ func (c *fakeClient) Flush() {
 	if c.sent = 0; c.freeze < now && now < c.thaw {
 		return
 	}
+	c.passOnExpiries()
 	events := c.events
 	c.events = nil
 	for _, e := range events {
@@ -67,6 +87,23 @@ func (c *fakeClient) Flush() {
 			c.events = append(c.events, e)
 		}
 	}
+}
+
+func (c *fakeClient) passOnExpiries() {
+	expired := c.expired.Load()
+	if expired == nil {
+		return
+	}
+	acknowledge := session.Op{Kind: session.Acknowledge, Key: consumer}
+	c.run(&session.Op{Kind: session.Expired, Key: consumer, Limit: 100}, func(r *session.Result) {
+		acknowledge.Cursor = r.Cursor
+		for _, s := range r.Page {
+			if a := describe(&s); !c.losesEvents || rand.IntN(10) > 0 {
+				(*expired)(string(s.Key), &a)
+			}
+		}
+	})
+	c.run(&acknowledge, func(*session.Result) {})
 }
 
 func (c *fakeClient) Send(r *Request) {
@@ -90,42 +127,59 @@ func (c *fakeClient) Send(r *Request) {
 }
 
 func (c *fakeClient) translate(r *Request) *session.Op {
+	// There are no aliases here. A session's life is kept with its owner, and a look-up filters by a tag.
+	life := binary.BigEndian.AppendUint64(nil, r.Life)
+	var labels session.Labels
+	if r.ByAlias || reserves(r.Op) {
+		labels = labels.Append(session.Label{Kind: session.Tag, Name: []byte("life"), Value: life})
+	}
 	if r.Kind == ledger.Read {
-		return &session.Op{Kind: session.Get, Key: slices.Clone(r.Name)}
+		return &session.Op{Kind: session.Get, Key: slices.Clone(r.Name), Labels: labels}
 	}
 	op := &session.Op{
 		Kind: [...]session.Kind{session.Get, session.Create, session.Update, session.Handover, session.Delete, session.Update}[r.Kind],
 		Key:  slices.Clone(r.Name), Value: slices.Clone(r.Value), Flags: session.WithValue,
-		Owner: []byte{byte(r.Owner)}, Fence: r.Fence,
+		Owner: append(life, byte(r.Owner)), Fence: r.Fence, Labels: labels,
 	}
 	if r.Kind == ledger.Expire {
 		op.TTL = r.TTL
 	}
-	if !c.forgetsIDs {
+	if !c.forgetsIDs && !reserves(r.Op) {
 		op.ID = strconv.AppendUint(nil, r.Stamp, 16)
 	}
 	return op
 }
 
-func (c *fakeClient) apply(op *session.Op) (a ledger.Answer) {
+func (c *fakeClient) run(op *session.Op, answer func(*session.Result)) {
 	now := clock()
 	if c.fastClock {
 		now *= 2
 	}
 	c.store.Advance(now)
+	var batch session.Batch
+	batch.Add(op)
+	c.store.Run(&batch, answer)
+}
+
+func (c *fakeClient) apply(op *session.Op) (a ledger.Answer) {
 	if c.dropsWrites && op.Kind == session.Update && rand.IntN(100) == 0 {
 		return ledger.Answer{Outcome: ledger.Saved, Version: 1 << 40, Fence: op.Fence}
 	}
-	var batch session.Batch
-	batch.Add(op)
-	c.store.Run(&batch, func(r *session.Result) {
-		a = ledger.Answer{Version: r.Version, Fence: r.Fence, Value: slices.Clone(r.Value)}
+	c.run(op, func(r *session.Result) {
+		a = ledger.Answer{Version: r.Version, Fence: r.Fence}
 		a.Outcome = [...]ledger.Outcome{ledger.Saved, ledger.Exists, ledger.NotFound, ledger.Fenced}[r.Status]
 		if op.Kind == session.Get && r.Status == session.OK {
-			a.Outcome, a.Owner = ledger.Found, ledger.Owner(r.Owner[0])
+			a = describe(&r.Session)
 		} else if op.Kind == session.Get {
 			a.Outcome = ledger.Absent
 		}
 	})
 	return a
+}
+
+func describe(s *session.Session) ledger.Answer {
+	return ledger.Answer{
+		Outcome: ledger.Found, Version: s.Version, Fence: s.Fence, Value: slices.Clone(s.Value),
+		Life: binary.BigEndian.Uint64(s.Owner), Owner: ledger.Owner(s.Owner[8]),
+	}
 }

@@ -69,17 +69,21 @@ func (l *lane) tick() {
 }
 
 func (l *lane) sendArrivals(now time.Duration) {
-	for s := &l.schedule; !s.over() && s.due <= now; s.advance() {
+	for s := &l.schedule; !s.over() && s.due <= now; {
 		switch {
 		case now-s.due > l.load.Deadline:
 			kind := ledger.Update
 			if l.mix.reads() {
 				kind = ledger.Read
 			}
-			l.samples.add(sample{due: s.due, took: now - s.due, kind: kind, outcome: ledger.Unsent})
+			l.samples.add(sample{due: s.due, took: now - s.due, kind: kind, commands: 1, outcome: ledger.Unsent})
+			s.advance(1)
 		case l.ledger.Span() < maxSpan && l.client.Room():
 			kind, key := l.mix.choose(now)
-			l.begin(kind, key, s.due, now)
+			op := l.begin(kind, key, s.due, now)
+			op.ByAlias = kind == ledger.Read && !l.load.Plain && rand.Float64() < l.load.Lookups
+			l.send(op)
+			s.advance(commandsOf(op))
 		default:
 			return
 		}
@@ -102,10 +106,25 @@ func (l *lane) sendRetries(now time.Duration) {
 	}
 }
 
-func (l *lane) begin(kind ledger.Kind, key int, due, now time.Duration) {
+func (l *lane) begin(kind ledger.Kind, key int, due, now time.Duration) *ledger.Op {
 	op := l.ledger.Begin(kind, key, now)
 	op.Due = due
-	l.send(op)
+	return op
+}
+
+// reserves reports whether an operation is a create with aliases. The Go client lets
+// its caller choose no ID for one, so it cannot be repeated once it may have been applied.
+func reserves(op *ledger.Op) bool { return op.Kind == ledger.Create && op.Life != 0 }
+
+// commandsOf returns how many commands an operation takes. If it is more than one, they take two steps.
+func commandsOf(op *ledger.Op) int {
+	switch {
+	case op.ByAlias:
+		return 2
+	case reserves(op):
+		return Aliases + 1
+	}
+	return 1
 }
 
 func (l *lane) send(op *ledger.Op) {
@@ -131,7 +150,7 @@ func (l *lane) deliver(answers []ledger.Answer) {
 		if op.Kind != ledger.Read && a.Outcome.Final() {
 			wrote = max(wrote, now)
 		}
-		if l.mayRetry(a.Outcome) {
+		if l.mayRetry(a.Outcome) && !(op.Doubtful && reserves(op)) {
 			l.tryAgain(op, a.Outcome, now)
 		} else {
 			l.finish(op, a, now)
@@ -161,8 +180,7 @@ func (l *lane) tryAgain(op *ledger.Op, last ledger.Outcome, now time.Duration) {
 
 func (l *lane) finish(op *ledger.Op, a *ledger.Answer, now time.Duration) {
 	if err := l.ledger.Finish(a, now); err != nil {
-		example := fmt.Sprintf("%s: %v", l.names.appendName(nil, op.Key), err)
-		l.check.Add(report.Check{Wrong: 1, Examples: []string{example}})
+		l.check.Add(wrong("%s: %v", l.names.appendName(nil, op.Key), err))
 	}
 	final := a.Outcome.Final()
 	if final {
@@ -174,15 +192,26 @@ func (l *lane) finish(op *ledger.Op, a *ledger.Answer, now time.Duration) {
 	if op.Kind != ledger.Read && op.Kind != ledger.Update {
 		l.mix.changed(op.Key, now)
 	}
+	if op.Kind == ledger.Expire && a.Outcome == ledger.Saved && op.Life != 0 && l.ledger.Doomed(op.Key) {
+		l.check.Events.Owed = append(l.check.Events.Owed, fingerprint(l.names.identity(op.Key), op.Life))
+	}
 	if l.sweep != nil {
-		l.sweep.note(a)
+		if op.Doubtful && reserves(op) && now-op.Due < sweepDeadline { // a new create takes its place
+			l.retries.add(retry{l.begin(ledger.Create, op.Key, op.Due, now).Ticket, now, ledger.Unsent})
+		} else {
+			l.sweep.note(a)
+		}
 		return
 	}
-	l.samples.add(sample{due: op.Due, took: now - op.Due, kind: op.Kind, outcome: a.Outcome})
-	if final && op.Kind != ledger.Read && rand.Float64() < l.load.Repeats {
+	l.samples.add(sample{due: op.Due, took: now - op.Due, kind: op.Kind, commands: commandsOf(op), outcome: a.Outcome})
+	if final && op.Kind != ledger.Read && !reserves(op) && rand.Float64() < l.load.Repeats {
 		l.check.Repeats++
 		l.retries.add(retry{l.ledger.Repeat(op).Ticket, now, ledger.Unsent})
 	}
+}
+
+func wrong(format string, args ...any) report.Check {
+	return report.Check{Wrong: 1, Examples: []string{fmt.Sprintf(format, args...)}}
 }
 
 func (l *lane) deadline() time.Duration {
@@ -190,6 +219,14 @@ func (l *lane) deadline() time.Duration {
 		return sweepDeadline
 	}
 	return l.load.Deadline
+}
+
+// settle brings the tally up to date, and reports whether all that was due before t has ended.
+func (l *lane) settle(t time.Duration) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.samples.handOver()
+	return (l.schedule.over() || l.schedule.due >= t) && (l.ledger.Span() == 0 || l.ledger.Oldest().Due >= t)
 }
 
 // idle reports whether the lane has nothing left to send or to wait for.

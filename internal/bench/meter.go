@@ -2,6 +2,10 @@ package bench
 
 import (
 	"context"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -10,8 +14,9 @@ import (
 )
 
 const (
-	// Reading the meters disturbs the store, so a larger one is read less often.
-	meterPeriod, meterPeriodPerGroup = 2 * time.Second, 500 * time.Millisecond
+	// Reading the meters disturbs the store, so it is done only outside the measurement: at most
+	// meterLead before it begins, and meterLag after it ends.
+	meterLead, meterLag = 2 * time.Second, 30 * time.Millisecond
 	// meterReaders bounds the groups being read at once.
 	meterReaders = 8
 )
@@ -27,27 +32,36 @@ type meter struct {
 	results report.Voters
 }
 
-// watch reads the meters from start until end.
-func watch(ctx context.Context, store Store, groups []int, start, end time.Duration) (_ report.Voters, ownCores float64) {
+// used is what a measurement has cost.
+type used struct {
+	voters   report.Voters
+	ownCores float64
+	packets  int64 // sent by this machine
+}
+
+// watch finds what is used from start until end. The voters' figures include the end of the warm-up.
+func watch(ctx context.Context, store Store, groups []int, start, end time.Duration) (u used) {
 	m := meter{store: store, groups: groups, last: map[string]Usage{}}
-	// A first reading makes the connections, so that their handshakes fall in the warm-up.
+	// A first reading makes the connections, so that the second is quick.
 	(&meter{store: store, groups: groups, last: map[string]Usage{}}).read(ctx)
-	sleepUntil(ctx, start)
-	ownCPU := ownCPUTime()
-	period := max(meterPeriod, meterPeriodPerGroup*time.Duration(len(groups)))
-	for clock() < end && ctx.Err() == nil {
-		next := clock() + period
-		m.read(ctx)
-		sleepUntil(ctx, min(next, end))
-	}
-	length := float64(clock() - start)
-	ownCores = float64(ownCPUTime()-ownCPU) / length
+	sleepUntil(ctx, start-min(meterLead, (start-clock())/2))
+	before := clock()
 	m.read(ctx)
-	m.results.Count, m.results.Cores = len(m.last), float64(m.cpu)/length
+	metered := end - (before+clock())/2
+
+	sleepUntil(ctx, start)
+	began, ownCPU, packets := clock(), CPUTime(), PacketsSent()
+	sleepUntil(ctx, end)
+	u.ownCores, u.packets = float64(CPUTime()-ownCPU)/float64(max(clock()-began, 1)), PacketsSent()-packets
+
+	sleepUntil(ctx, end+meterLag)
+	m.read(ctx)
+	m.results.Count, m.results.Cores = len(m.last), float64(m.cpu)/float64(max(metered, end-start))
 	for _, last := range m.last {
 		m.results.TotalBytes += last.PrivateBytes
 	}
-	return m.results, ownCores
+	u.voters = m.results
+	return u
 }
 
 func (m *meter) read(ctx context.Context) {
@@ -81,7 +95,19 @@ func (m *meter) note(name string, now Usage) {
 	m.results.MaxBytes = max(m.results.MaxBytes, now.PrivateBytes)
 }
 
-func ownCPUTime() time.Duration {
+// PacketsSent returns the TCP segments that this network namespace has ever sent, or 0 without /proc.
+func PacketsSent() int64 {
+	text, _ := os.ReadFile("/proc/net/snmp")
+	rows := strings.Split(string(text), "\nTcp:") // a row of names, then one of values
+	if len(rows) < 3 {
+		return 0
+	}
+	count, _ := strconv.ParseInt(strings.Fields(rows[2])[slices.Index(strings.Fields(rows[1]), "OutSegs")], 10, 64)
+	return count
+}
+
+// CPUTime returns what this process has used.
+func CPUTime() time.Duration {
 	var usage syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // fails only on a bad argument
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())

@@ -64,7 +64,7 @@ type vacancy struct {
 	from time.Duration
 }
 
-func (m *mix) reads() bool { return rand.Float64()*(m.load.Reads+m.load.Writes) < m.load.Reads }
+func (m *mix) reads() bool { return rand.Float64() < m.load.readShare() }
 
 func (m *mix) choose(now time.Duration) (ledger.Kind, int) {
 	if m.reads() {

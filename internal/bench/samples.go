@@ -15,6 +15,7 @@ const (
 // sample is a finished operation, or else the news of a retry.
 type sample struct {
 	due, took time.Duration
+	commands  int
 	kind      ledger.Kind
 	outcome   ledger.Outcome
 	retry     bool

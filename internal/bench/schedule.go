@@ -16,13 +16,20 @@ type schedule struct {
 
 func newSchedule(steps []Step, share float64, start time.Duration) schedule {
 	s := schedule{steps: steps, share: share, stepEnd: start + steps[0].Length, due: start}
-	s.advance()
+	s.advance(1)
 	return s
 }
 
 func (s *schedule) over() bool { return len(s.steps) == 0 }
 
-func (s *schedule) advance() {
+// advance passes over so many arrivals: one for each command of the operation that was due.
+func (s *schedule) advance(arrivals int) {
+	for ; arrivals > 0 && !s.over(); arrivals-- {
+		s.next()
+	}
+}
+
+func (s *schedule) next() {
 	for {
 		wait := rand.ExpFloat64() / (s.steps[0].Rate * s.share) * float64(time.Second)
 		if wait < float64(s.stepEnd-s.due) {

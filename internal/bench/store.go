@@ -17,12 +17,21 @@ type Store interface {
 	Usage(ctx context.Context, group int) map[string]Usage
 }
 
+// Notifier is a Store that has expiry events, which every load needs but a plain one.
+// All the clients of a run consume under one name, so an event may go to any of them.
+type Notifier interface {
+	Subscribe(ctx context.Context, name string) error
+	Unsubscribe(ctx context.Context, name string) error
+	// Consume describes each session that expires as a read would, until ctx ends or it fails.
+	Consume(ctx context.Context, name string, expired func(key string, a *ledger.Answer)) error
+}
+
 // ClientConfig describes a Client.
 type ClientConfig struct {
 	Group       int
 	Connections int
 	// FirstConnection numbers the first of those among the group's. It is 0 in every
-	// lane if the load does not say how many there are to be, so that they may share one.
+	// lane of a plain load that does not say how many there are to be, so that they may share one.
 	FirstConnection int
 	Pipeline        int           // most requests in flight on a connection
 	Deadline        time.Duration // after which a silent connection is given up

@@ -50,7 +50,7 @@ func (l *lane) sendSweep(now time.Duration) {
 		case s.kind == ledger.Delete && l.ledger.Absent(s.next):
 		case l.client.Room():
 			s.lastSent = now
-			l.begin(s.kind, s.next, now, now)
+			l.send(l.begin(s.kind, s.next, now, now))
 		case now-s.lastSent > sweepDeadline:
 			s.note(&ledger.Answer{Outcome: ledger.Unsent})
 		default:

@@ -44,7 +44,8 @@ func newTally(load *Load, steps []Step, share float64, start time.Duration) *tal
 		t.stepEnds = append(t.stepEnds, length)
 		t.result.Steps = append(t.result.Steps, report.Step{
 			Rate: s.Rate * share, Seconds: s.Length.Seconds(),
-			Writes: report.Fine(), Reads: report.Fine(), Refusals: report.Fine(),
+			Writes: report.Fine(), Reads: report.Fine(), Creates: report.Fine(), Lookups: report.Fine(),
+			Refusals: report.Fine(),
 			Answered: map[string]int64{}, Unmet: map[string]int64{}, Failed: map[string]int64{},
 		})
 	}
@@ -95,22 +96,28 @@ func (t *tally) record(group *report.Group, s sample) {
 	}
 	t.counts[i][s.kind][s.outcome]++
 	if s.outcome.Final() {
-		second.Answered++
+		second.Answered += int64(s.commands)
+		step.Commands += int64(s.commands)
 	} else {
 		second.Failed++
 		group.Failed++
 		s.took = max(s.took, t.deadline)
 	}
-	if s.kind == ledger.Read {
+	switch {
+	case s.kind == ledger.Read && s.commands > 1:
+		step.Lookups.Record(s.took)
+	case s.kind == ledger.Read:
 		step.Reads.Record(s.took)
-		return
+	case s.commands > 1:
+		step.Creates.Record(s.took)
+	default:
+		step.Writes.Record(s.took)
+		second.Writes.Record(s.took)
+		group.Windows[at/report.Window].Record(s.took)
 	}
-	step.Writes.Record(s.took)
-	second.Writes.Record(s.took)
-	group.Windows[at/report.Window].Record(s.took)
 }
 
-// describe tells how one second has gone so far.
+// describe tells how one second has gone.
 func (t *tally) describe(second int) string {
 	t.mu.Lock()
 	defer t.mu.Unlock()

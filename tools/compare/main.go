@@ -70,6 +70,7 @@ func (t trial) run(ctx context.Context, groups int, start func(*processes) (_ cl
 	}
 	// Without IDs, a write cannot safely be sent twice.
 	t.Handovers, t.Creates, t.Deletes, t.Expiries, t.Repeats, t.NoRetry = 0, 0, 0, 0, 0, true
+	t.Plain = true
 	var result *report.Result
 	if t.KillLeader > 0 {
 		result, err = t.loseLeader(ctx, store, p)

@@ -27,8 +27,8 @@ func (l *lab) confine() {
 	for _, p := range slices.Concat(l.voters...) {
 		l.pin(p.Pid(), &theirs)
 	}
-	if l.stub != nil {
-		l.pin(l.stub.Pid, &theirs)
+	if l.floor != nil {
+		l.pin(l.floor.Pid, &theirs)
 	}
 	l.pin(os.Getpid(), &ours)
 	runtime.GOMAXPROCS(l.cores)

@@ -7,8 +7,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
-	"strings"
 	"time"
 
 	"example.com/muster/internal/adminapi"
@@ -39,13 +37,12 @@ func (c *costsCmd) Run(l *lab) error {
 	b := l.preload(c.Load)
 	groups := float64(len(l.voters))
 	l.age(b, c.Rate*groups, c.Age)
-	used, packets := map[*rig.Process]cost{}, 0.0
+	used := map[*rig.Process]cost{}
 	share := 1 / c.Duration.Seconds() / groups
 	sample := func(sign float64) {
 		for _, p := range slices.Concat(l.voters...) {
 			used[p] = used[p].plus(l.costOf(p), sign*share)
 		}
-		packets += sign * share * l.packetsSent()
 	}
 	r := l.during(b, func() { sample(-1); l.sleep(c.Duration); sample(1) }, bench.Step{Rate: c.Rate * groups, Length: c.Duration})
 
@@ -60,7 +57,8 @@ func (c *costsCmd) Run(l *lab) error {
 	s, check := r.Steps[0].Summary(), l.verify(b)
 	fmt.Printf("leader %v; prompt follower %v; delayed follower %v\n", leader, prompt, delayed)
 	fmt.Printf("group %v, %.0f packets; write %v, read p99 %.1f ms, %d failed, %d elections\n",
-		leader.plus(prompt, 2).plus(delayed, 2), packets, s.Write, s.Read.P99, s.Failed, r.Voters.Elections)
+		leader.plus(prompt, 2).plus(delayed, 2), share*float64(r.Packets),
+		s.Write, s.Read.P99, s.Failed, r.Voters.Elections)
 	return check.Err()
 }
 
@@ -78,13 +76,4 @@ func (l *lab) costOf(p *rig.Process) cost {
 		total = total.plus(cost{cpuSeconds: ran / 1e9, wakeUps: slices}, 1)
 	}
 	return total
-}
-
-func (l *lab) packetsSent() float64 {
-	text, err := os.ReadFile("/proc/net/snmp")
-	l.Must(err)
-	rows := strings.Split(string(text), "\nTcp:") // a row of names, then one of values
-	count, err := strconv.ParseFloat(strings.Fields(rows[2])[slices.Index(strings.Fields(rows[1]), "OutSegs")], 64)
-	l.Must(err)
-	return count
 }

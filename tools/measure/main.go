@@ -8,6 +8,7 @@ import (
 	"io"
 	"log"
 	"os"
+	"os/exec"
 	"os/signal"
 	"path/filepath"
 	"runtime"
@@ -18,6 +19,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"example.com/muster/internal/bench"
+	"example.com/muster/internal/bench/floor"
 	"example.com/muster/internal/bench/report"
 	"example.com/muster/internal/bench/target"
 	"example.com/muster/internal/fleet"
@@ -29,7 +31,7 @@ type commands struct {
 	Fleet  int      `default:"1" help:"Groups in the fleet."`
 	Env    []string `placeholder:"NAME=VALUE" help:"Added to each voter's environment."`
 	Secure bool     `help:"Make clients use TLS and the password, as they must off loopback."`
-	Stub   bool     `help:"Put one process that replicates nothing in place of the voters, to measure a client of hundreds of groups."`
+	Floor  bool     `help:"Put one process that only answers in place of the voters."`
 	Cores  int      `help:"Keep this process, which is the client's, to so many cores, and the voters to the others."`
 	Pprof  string   `placeholder:"FILE" help:"Write a CPU profile of this process."`
 	Quiet  bool     `help:"Print no progress."`
@@ -38,7 +40,6 @@ type commands struct {
 	Load     loadCmd     `cmd:"" help:"Run muster bench: throughput, tails, CPU and memory."`
 	Ladder   ladderCmd   `cmd:"" help:"Offer several rates, letting the fleet drain between them."`
 	Costs    costsCmd    `cmd:"" help:"Count the CPU, wake-ups, syncs and packets of a group at its usual load."`
-	Aliases  aliasesCmd  `cmd:"" help:"Time the calls that use aliases, beside the usual load."`
 	Overload overloadCmd `cmd:"" help:"Offer the peak, five times the peak, and the peak again."`
 	Gap      gapCmd      `cmd:"" help:"Time the gap in a group's writes when it loses its leader."`
 	Stock    stockCmd    `cmd:"" help:"Time that gap as go-redis, redis-py, ioredis and node-redis see it."`
@@ -57,15 +58,15 @@ type lab struct {
 	*rig.Fleet
 	rig.Program
 	voters   [][]*rig.Process // by group and slot
-	stub     *os.Process      // in place of the voters, if there is one
+	floor    *os.Process      // in place of the voters, if there is one
 	cores    int
 	target   *target.Fleet // nil until there is a load
 	progress io.Writer
 }
 
 func main() {
-	if dir := os.Getenv(stubEnv); dir != "" {
-		log.Fatal(runStub(dir))
+	if dir := os.Getenv(floorEnv); dir != "" {
+		log.Fatal(runFloor(dir))
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
@@ -88,9 +89,9 @@ func main() {
 		options.Settings = fleet.Settings{ClientTLS: "required", ClientPassword: "required"}
 	}
 	l.Fleet = rig.New(l, options)
-	if c.Stub {
-		l.stub = l.startStub()
-		defer l.stub.Kill()
+	if c.Floor {
+		l.floor = l.startFloor()
+		defer l.floor.Kill()
 	} else {
 		l.voters = l.Boot()
 	}
@@ -107,6 +108,37 @@ func main() {
 		k.FatalIfErrorf(os.CopyFS(c.Logs, os.DirFS(l.LogDir())))
 	}
 	k.FatalIfErrorf(os.RemoveAll(root))
+}
+
+// floorEnv names the fleet's folder to the process that is to be the floor.
+const floorEnv = "MEASURE_FLOOR"
+
+func (l *lab) startFloor() *os.Process {
+	self, err := os.Executable()
+	l.Must(err)
+	cmd := exec.Command(self)
+	cmd.Env, cmd.Stderr = append(os.Environ(), floorEnv+"="+l.Config.Dir), os.Stderr
+	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	listening, err := cmd.StdoutPipe()
+	l.Must(err)
+	l.Must(cmd.Start())
+	_, err = listening.Read(make([]byte, 1))
+	l.Must(err)
+	return cmd.Process
+}
+
+// runFloor returns only if it fails.
+func runFloor(dir string) error {
+	config, err := fleet.Load(dir)
+	if err != nil {
+		return err
+	}
+	servers, err := floor.Listen(config, fleet.HostOf(config.Addr(0, 0)))
+	if err != nil {
+		return err
+	}
+	fmt.Println()
+	return servers.Wait()
 }
 
 func (l *lab) sleep(d time.Duration) {

@@ -15,6 +15,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
+	"example.com/muster/internal/bench/floor"
 	"example.com/muster/internal/fleet"
 	"example.com/muster/internal/rig"
 )
@@ -25,13 +26,13 @@ var cli struct {
 	Data string `required:"" help:"A directory for the voters' data."`
 	Logs string `default:"logs" help:"A directory for the voters' logs."`
 
-	Start   startCommand   `cmd:"" help:"Start this host's voters where they last ran, and wait until they are ready."`
-	Stop    stopCommand    `cmd:"" help:"Stop every process that was started here."`
-	Drain   drainCommand   `cmd:"" help:"Move voters all over the fleet to other hosts, at one moment."`
-	Follow  followCommand  `cmd:"" help:"After a resize has changed fleet.toml, start this host's new voters and stop its retired ones."`
-	Freeze  freezeCommand  `cmd:"" help:"Freeze a leader with writes in flight, and hand its slot to a copy."`
-	Aliases aliasesCommand `cmd:"" help:"Time creates with aliases, and look-ups, from this machine."`
-	Probe   probeCommand   `cmd:"" help:"Measure a bare round trip to another machine, and this one's load."`
+	Start  startCommand  `cmd:"" help:"Start this host's voters where they last ran, and wait until they are ready."`
+	Stop   stopCommand   `cmd:"" help:"Stop every process that was started here."`
+	Drain  drainCommand  `cmd:"" help:"Move voters all over the fleet to other hosts, at one moment."`
+	Follow followCommand `cmd:"" help:"After a resize has changed fleet.toml, start this host's new voters and stop its retired ones."`
+	Freeze freezeCommand `cmd:"" help:"Freeze a leader with writes in flight, and hand its slot to a copy."`
+	Floor  floorCommand  `cmd:"" help:"In place of this host's leaders, run servers that only answer."`
+	Probe  probeCommand  `cmd:"" help:"Measure a bare round trip to another machine, and this one's load."`
 }
 
 func main() {
@@ -73,6 +74,15 @@ func (followCommand) Run(h *host) error {
 	h.save()
 	fmt.Printf("stopped %d processes of retired groups\n", len(retired))
 	return startCommand{}.Run(h)
+}
+
+type floorCommand struct{}
+
+// Run serves until the process is stopped.
+func (floorCommand) Run(h *host) error {
+	servers, err := floor.Listen(h.Config, cli.Host)
+	h.Must(err)
+	return servers.Wait()
 }
 
 type stopCommand struct{}

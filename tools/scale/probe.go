@@ -9,6 +9,8 @@ import (
 	"slices"
 	"strconv"
 	"time"
+
+	"example.com/muster/internal/bench"
 )
 
 // probeCommand measures what a machine offers without Muster, to be reported beside a run.
@@ -29,8 +31,9 @@ type probeResult struct {
 	P99  float64 `json:"round_trip_p99_ms"`
 	Lost int     `json:"lost"`
 	// Stolen is the time for which a virtual machine was waiting for its host.
-	Busy   float64 `json:"busy_cores"`
-	Stolen float64 `json:"stolen_cores"`
+	Busy    float64 `json:"busy_cores"`
+	Stolen  float64 `json:"stolen_cores"`
+	Packets int64   `json:"packets_sent_per_second"`
 }
 
 // A probe's datagram is one of these bytes, and the time at which it was first sent.
@@ -47,6 +50,7 @@ func (c probeCommand) Run() error {
 	}
 	began := c.await(0)
 	busy, stolen := cpuSeconds()
+	packets := bench.PacketsSent()
 	result := make(chan []time.Duration)
 	go func() { result <- answerProbes(socket, began) }()
 	sent := 0
@@ -55,6 +59,7 @@ func (c probeCommand) Run() error {
 		time.Sleep(probeEvery)
 	}
 	busyAfter, stolenAfter := cpuSeconds()
+	packets = bench.PacketsSent() - packets
 	time.Sleep(time.Second / 2) // for the last echoes, in both directions
 	socket.Close()
 
@@ -65,7 +70,10 @@ func (c probeCommand) Run() error {
 	slices.Sort(trips)
 	ms := func(percent int) float64 { return float64(trips[len(trips)*percent/100].Microseconds()) / 1000 }
 	seconds := c.For.Seconds()
-	return json.NewEncoder(os.Stdout).Encode(probeResult{cli.Host, ms(50), ms(99), sent - len(trips), (busyAfter - busy) / seconds, (stolenAfter - stolen) / seconds})
+	return json.NewEncoder(os.Stdout).Encode(probeResult{
+		cli.Host, ms(50), ms(99), sent - len(trips),
+		(busyAfter - busy) / seconds, (stolenAfter - stolen) / seconds, int64(float64(packets) / seconds),
+	})
 }
 
 // answerProbes echoes pings and times echoes, until the socket is closed.

@@ -15,6 +15,7 @@ type state struct {
 	position     position
 	stamp, fence uint64
 	owner        Owner
+	life         uint64
 }
 
 // history is all that is remembered of a key.
@@ -39,6 +40,7 @@ type Config struct {
 	Identity   func(key int) uint64 // differs among all the keys in the store
 	FirstStamp uint64               // above the stamps of all earlier runs on these keys
 	TTL        time.Duration        // what an Expire asks for
+	Aliases    bool                 // whether a create gives its session some
 }
 
 // Ledger follows the operations on a set of keys. It is not safe for concurrent use: the order
@@ -72,23 +74,32 @@ func (l *Ledger) Op(t Ticket) *Op { return &l.ring[int(t)&(len(l.ring)-1)] }
 // Span is how many operations have begun since the oldest unfinished one, itself included.
 func (l *Ledger) Span() int { return int(l.next - l.oldest) }
 
+// Oldest returns the oldest unfinished operation. Span must not be 0.
+func (l *Ledger) Oldest() *Op { return l.Op(l.oldest) }
+
 // Absent reports whether the key had no session when last seen.
 func (l *Ledger) Absent(key int) bool { return l.keys[key].newest.position.absent() }
 
 // Mortal reports whether the key's session may expire, or has. Such a key takes no second Expire.
 func (l *Ledger) Mortal(key int) bool { return l.keys[key].mortal }
 
+// Doomed reports whether a session whose Expire has just been saved can end in no other way.
+func (l *Ledger) Doomed(key int) bool { return l.keys[key].openDeletes == 0 }
+
 // Begin starts an operation, with the newest fence known for its key.
 func (l *Ledger) Begin(kind Kind, key int, now time.Duration) *Op {
 	h := &l.keys[key]
 	op := l.push(Op{
 		Kind: kind, Key: key, Stamp: l.config.FirstStamp + uint64(l.next),
-		Fence: h.newest.fence, Owner: h.newest.owner, before: h.newest,
+		Fence: h.newest.fence, Owner: h.newest.owner, Life: h.newest.life, before: h.newest,
 	})
 	h.count(kind, +1)
 	switch kind {
 	case Create:
 		op.Owner = 0
+		if l.config.Aliases {
+			op.Life = op.Stamp
+		}
 	case Handover:
 		op.Owner = (op.Owner + 1) % Owners
 	case Expire:

@@ -235,7 +235,7 @@ func TestValuesDoNotCompress(t *testing.T) {
 
 func TestValuesOfEverySizeAreIntact(t *testing.T) {
 	for size := MinValueSize; size < 100; size++ {
-		if v := AppendValue([]byte("x"), 7, 8, size)[1:]; len(v) != size || !intact(v, 7) || StampOf(v) != 8 {
+		if v := AppendValue([]byte("x"), 7, 8, size)[1:]; len(v) != size || !Intact(v, 7) || StampOf(v) != 8 {
 			t.Errorf("size %d: %x", size, v)
 		}
 	}

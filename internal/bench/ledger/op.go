@@ -93,7 +93,8 @@ type Answer struct {
 	Outcome        Outcome
 	Version, Fence uint64        // Saved and Found
 	Owner          Owner         // Found
-	Expires        bool          // Found
+	Life           uint64        // Found: what its aliases are named after, or 0 if it has none
+	Expires        bool          // Found: soon, as after an Expire
 	Value          []byte        // Found: the value. Rejected: the error's text. Never kept.
 	At             time.Duration // when it came, if that was before it is delivered; for the caller's use
 }
@@ -105,10 +106,15 @@ type Op struct {
 	Key    int
 	Stamp  uint64 // a write's ID, and the name of its value
 	Fence  uint64
-	Owner  Owner         // who owns the session if this write is saved
-	Due    time.Duration // when it was meant to start; for the caller's use
-	Busy   uint8         // how often the store was too busy for it; likewise
-	Repeat bool          // a finished write sent once more, to see that the reply is the same
+	Owner  Owner // who owns the session if this write is saved
+	// Life is the stamp of the create that made the session, if sessions have aliases. Those are
+	// named after it, so a key that is created again gets new ones.
+	Life uint64
+	// ByAlias is set by the caller on a read that is to find the session by one of those aliases.
+	ByAlias bool
+	Due     time.Duration // when it was meant to start; for the caller's use
+	Busy    uint8         // how often the store was too busy for it; likewise
+	Repeat  bool          // a finished write sent once more, to see that the reply is the same
 
 	// Doubtful is set by the caller once any attempt may have taken effect.
 	Doubtful bool

@@ -14,7 +14,7 @@ const (
 	Damaged      Fault = "damaged or misplaced value"
 	NeverWritten Fault = "value never written"
 	Stale        Fault = "stale read"
-	Misdescribed Fault = "wrong fence or owner"
+	Misdescribed Fault = "wrong fence, owner or aliases"
 	Regressed    Fault = "version or fence out of order"
 	Twice        Fault = "one write with two outcomes"
 	Vanished     Fault = "session lost"
@@ -98,10 +98,12 @@ func (l *Ledger) givenUp(h *history, op *Op, outcome Outcome) Fault {
 
 // found judges a read that returned a session.
 func (l *Ledger) found(h *history, read *Op, a *Answer, now time.Duration) Fault {
-	seen := state{at(a.Version), StampOf(a.Value), a.Fence, a.Owner}
+	seen := state{at(a.Version), StampOf(a.Value), a.Fence, a.Owner, a.Life}
 	switch {
-	case !intact(a.Value, l.config.Identity(read.Key)):
+	case !Intact(a.Value, l.config.Identity(read.Key)):
 		return Damaged
+	case read.ByAlias && seen.life != read.Life:
+		return Misdescribed
 	case read.before.position == 0:
 		h.newest, h.mortal, h.mortalFence = seen, a.Expires, a.Fence
 		return ""
@@ -118,7 +120,7 @@ func (l *Ledger) found(h *history, read *Op, a *Answer, now time.Duration) Fault
 	switch {
 	case write == nil || write.Key != read.Key || write.Kind == Read || write.Kind == Delete:
 		return NeverWritten
-	case write.Owner != seen.owner:
+	case write.Owner != seen.owner || write.Life != seen.life:
 		return Misdescribed
 	}
 	return h.saved(write, a.Version, a.Fence, now)
@@ -132,7 +134,7 @@ func (h *history) saved(write *Op, version, fence uint64, now time.Duration) Fau
 	write.settled, write.outcome, write.version, write.fence = true, Saved, version, fence
 	h.count(write.Kind, -1)
 
-	made := state{at(version), write.Stamp, fence, write.Owner}
+	made := state{at(version), write.Stamp, fence, write.Owner, write.Life}
 	fault := h.follows(write, made, now)
 	switch write.Kind {
 	case Create:
@@ -192,6 +194,23 @@ func (h *history) absence(op *Op, now time.Duration) Fault {
 	default:
 		return Vanished
 	}
+}
+
+// Expired judges an event which says that a key's session has expired, and describes that
+// session as a read would. An event may come late or twice, so one from an earlier life passes.
+func (l *Ledger) Expired(key int, a *Answer, now time.Duration) error {
+	var fault Fault
+	switch h := &l.keys[key]; {
+	case h.newest.position == 0 || a.Life != h.newest.life:
+	case a.Version < h.newest.position.version():
+		fault = Stale
+	case !h.newest.position.absent():
+		fault = unless(h.mortal && now >= h.deadline, Early)
+	}
+	if fault == "" {
+		return nil
+	}
+	return &Violation{fault, fmt.Sprintf("an expiry event has version %d, and value %x", a.Version, StampOf(a.Value))}
 }
 
 func unless(ok bool, fault Fault) Fault {

@@ -36,8 +36,8 @@ func StampOf(value []byte) uint64 {
 	return binary.LittleEndian.Uint64(value)
 }
 
-// intact reports whether AppendValue could have made value for this key.
-func intact(value []byte, identity uint64) bool {
+// Intact reports whether AppendValue could have made value for this key.
+func Intact(value []byte, identity uint64) bool {
 	if len(value) < MinValueSize {
 		return false
 	}

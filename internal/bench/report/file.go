@@ -50,5 +50,8 @@ func Load(path string) (*Result, error) {
 	if len(r.Steps) == 0 {
 		return nil, fmt.Errorf("%s holds no result; make one with muster bench --json", path)
 	}
+	if r.Steps[0].Creates.h == nil {
+		return nil, fmt.Errorf("%s is from an older muster bench; read it with that one", path)
+	}
 	return &r, nil
 }

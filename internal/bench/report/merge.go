@@ -37,6 +37,8 @@ func (r *Result) Merge(other *Result) error {
 	r.Check.Add(other.Check)
 	r.Voters.add(other.Voters)
 	r.GeneratorCores += other.GeneratorCores
+	r.Packets += other.Packets
+	r.Clients += other.Clients
 	return nil
 }
 
@@ -44,6 +46,9 @@ func (s *Step) add(other *Step) {
 	s.Rate += other.Rate
 	s.Writes.Add(other.Writes)
 	s.Reads.Add(other.Reads)
+	s.Creates.Add(other.Creates)
+	s.Lookups.Add(other.Lookups)
+	s.Commands += other.Commands
 	s.Refusals.Add(other.Refusals)
 	s.Retries += other.Retries
 	s.Gap = s.Gap.OrLonger(other.Gap)

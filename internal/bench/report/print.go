@@ -14,7 +14,7 @@ func (p Percentiles) String() string { return fmt.Sprintf("%.1f / %.1f / %.1f", 
 
 // Print writes the result for people to read.
 func (r *Result) Print(w io.Writer) {
-	fmt.Fprintf(w, "%d groups; %s\n\n", len(r.Groups), r.Load)
+	fmt.Fprintf(w, "%d groups, %d clients; %s\n\n", len(r.Groups), r.Clients, r.Load)
 	table := tabwriter.NewWriter(w, 0, 0, 3, ' ', 0)
 	fmt.Fprintln(table, "offered/s\tfor\tgoodput/s\twrite ms p50 / p99 / p99.9\tread ms p50 / p99 / p99.9\tfailed\tholds")
 	rows := r.Trials
@@ -36,14 +36,32 @@ func (r *Result) Print(w io.Writer) {
 	fmt.Fprintf(w, "groups     %v\n", r.Subset(All))
 	summary := r.Summary()
 	fmt.Fprintf(w, "worst      write p99 of all groups in any %v %.1f ms; longest call %.0f ms\n", Window, summary.WorstWindowP99, summary.LongestCall)
+	fmt.Fprintf(w, "windows    write p99 in each %v: %.1f ms\n", Window, summary.WindowsP99)
 	if r.Voters.Count > 0 {
 		fmt.Fprintf(w, "voters     %v\n", r.Voters)
 	}
 	fmt.Fprintf(w, "generator  %.2f cores\n", r.GeneratorCores)
+	r.printCosts(w)
 	fmt.Fprintf(w, "check      %v\n", r.Check)
 }
 
+func (r *Result) printCosts(w io.Writer) {
+	var commands, seconds float64
+	for _, s := range r.Steps {
+		commands, seconds = commands+float64(s.Commands), seconds+s.Seconds
+	}
+	if commands > 0 {
+		micros := func(cores float64) float64 { return 1e6 * cores * seconds / commands }
+		fmt.Fprintf(w, "a command  took %.0f µs in voters and %.0f in the generator, whose machines sent %.2f packets\n",
+			micros(r.Voters.Cores), micros(r.GeneratorCores), float64(r.Packets)/commands)
+	}
+}
+
 func (s *Step) printExceptions(w io.Writer) {
+	if s.Creates.Count()+s.Lookups.Count() > 0 {
+		fmt.Fprintf(w, "two steps  at %.0f/s: creates with aliases %v ms, look-ups %v ms\n",
+			s.Rate, percentiles(s.Creates), percentiles(s.Lookups))
+	}
 	if len(s.Unmet) > 0 {
 		fmt.Fprintf(w, "unmet      conditions at %.0f/s, which are right answers: %s\n", s.Rate, list(s.Unmet))
 	}
@@ -83,6 +101,12 @@ func (v Voters) String() string {
 func (c Check) String() string {
 	verdict := fmt.Sprintf("%d wrong of %d answers; %d IDs repeated; %d keys read back, %d of them live",
 		c.Wrong, c.Answers, c.Repeats, c.ReadBack, c.Live)
+	switch e := c.Events; {
+	case e.Whole():
+		verdict += fmt.Sprintf("; %d events for %d expiries, %d missing", len(e.Heard), len(e.Owed), e.Missing())
+	case e.Share > 0:
+		verdict += fmt.Sprintf("; %d events (merge a whole run to see if any is missing)", len(e.Heard))
+	}
 	if c.Unread > 0 {
 		verdict += fmt.Sprintf("; %d COULD NOT BE READ BACK", c.Unread)
 	}
@@ -96,6 +120,9 @@ func (c Check) Err() error {
 		return fmt.Errorf("the store gave %d wrong answers; unless another client wrote to the same keys, that is a bug: keep its data and logs", c.Wrong)
 	case c.Unread > 0:
 		return fmt.Errorf("%d keys could not be read back, so the run is not fully checked; see muster status", c.Unread)
+	case c.Events.Whole() && c.Events.Missing() > 0:
+		return fmt.Errorf("%d sessions expired with no event; unless another run took their events, that is a bug",
+			c.Events.Missing())
 	}
 	return nil
 }

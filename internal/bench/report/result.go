@@ -2,7 +2,10 @@
 // results of other client machines, and printed. Percentiles are only ever derived, last of all.
 package report
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 const (
 	// Window is the stretch of time over which each group's latency is judged.
@@ -19,6 +22,7 @@ type Result struct {
 	Load     string    `json:"load"` // in words
 	Began    time.Time `json:"began"`
 	Shards   []string  `json:"shards"`
+	Clients  int       `json:"clients"`
 	Steps    []Step    `json:"steps"`
 	Timeline []Second  `json:"timeline"`
 	Groups   []Group   `json:"groups"` // by ascending number
@@ -26,6 +30,8 @@ type Result struct {
 	Voters   Voters    `json:"voters"`
 	// GeneratorCores is the CPU time that the generator itself used, for each second of the run.
 	GeneratorCores float64 `json:"generator_cores"`
+	// Packets is how many TCP segments its machine sent. With voters on that machine, it includes theirs.
+	Packets int64 `json:"packets"`
 	// Trials lists every rate that a search tried. The rest then describes the best of them.
 	Trials []StepSummary `json:"trials,omitempty"`
 }
@@ -34,8 +40,11 @@ type Result struct {
 type Step struct {
 	Rate     float64   `json:"rate"`
 	Seconds  float64   `json:"seconds"`
-	Writes   Histogram `json:"writes"`
-	Reads    Histogram `json:"reads"`
+	Commands int64     `json:"commands"` // of the calls that were answered in time
+	Writes   Histogram `json:"writes"`   // of one step, as in every other histogram of writes
+	Reads    Histogram `json:"reads"`    // by key
+	Creates  Histogram `json:"creates"`  // with aliases, which take two steps
+	Lookups  Histogram `json:"lookups"`  // by alias, likewise
 	Refusals Histogram `json:"refusals"` // how long the store took to say no
 
 	Answered map[string]int64 `json:"answered"` // by kind of operation
@@ -83,19 +92,44 @@ type Check struct {
 	Unread   int64    `json:"keys_not_read_back"`
 	Wrong    int64    `json:"wrong"`
 	Examples []string `json:"examples,omitempty"`
+	Events   Events   `json:"events"`
+}
+
+// Events is the record of expiry events. An event may go to any machine's
+// clients, so only the merged results of a whole run show whether one is missing.
+type Events struct {
+	// Owed has a fingerprint of each session that must have expired, and Heard one for each event.
+	Owed  []uint32 `json:"owed"`
+	Heard []uint32 `json:"heard"`
+	// Share is how much of the run this covers, from 0 to 1.
+	Share float64 `json:"share"`
+}
+
+// Whole reports whether the record covers the whole run.
+func (e Events) Whole() bool { return e.Share > 0.9999 }
+
+// Missing counts the sessions that are owed an event and have had none. It means nothing unless the record is whole.
+func (e Events) Missing() (missing int) {
+	heard := slices.Sorted(slices.Values(e.Heard))
+	for _, owed := range e.Owed {
+		if _, found := slices.BinarySearch(heard, owed); !found {
+			missing++
+		}
+	}
+	return missing
 }
 
 // Voters is what the store's processes used during the run.
 type Voters struct {
 	Count      int     `json:"count"`
 	Cores      float64 `json:"cores"`
-	MaxBytes   int64   `json:"max_private_bytes"` // of any one, at any time
+	MaxBytes   int64   `json:"max_private_bytes"` // of any one, before or after
 	TotalBytes int64   `json:"total_private_bytes"`
 	Elections  int64   `json:"elections"`
 }
 
-// Goodput is the operations answered in time, for each second.
-func (s *Step) Goodput() float64 { return float64(total(s.Answered)) / s.Seconds }
+// Goodput is the commands answered in time, for each second.
+func (s *Step) Goodput() float64 { return float64(s.Commands) / s.Seconds }
 
 // Holds reports whether the store kept up. Failed reads count too: a store may not starve them to pass.
 func (s *Step) Holds() bool {
@@ -110,6 +144,9 @@ func (c *Check) Add(other Check) {
 	c.Live += other.Live
 	c.Unread += other.Unread
 	c.Wrong += other.Wrong
+	c.Events.Owed = append(c.Events.Owed, other.Events.Owed...)
+	c.Events.Heard = append(c.Events.Heard, other.Events.Heard...)
+	c.Events.Share += other.Events.Share
 	c.Examples = append(c.Examples, other.Examples[:min(len(other.Examples), maxExamples-len(c.Examples))]...)
 }
 

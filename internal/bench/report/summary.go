@@ -1,6 +1,9 @@
 package report
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // Summary is a result's main figures, for programs that would rather not decode histograms.
 type Summary struct {
@@ -8,6 +11,8 @@ type Summary struct {
 	WorstGroupP99 float64       `json:"worst_group_write_p99_ms"`
 	// WorstWindowP99 is that of all groups together, in the worst Window that begins on any second.
 	WorstWindowP99 float64 `json:"worst_window_write_p99_ms"`
+	// WindowsP99 is the same for each Window in turn.
+	WindowsP99 []float64 `json:"write_p99_ms_by_window"`
 	// LongestCall is the longest that any read or write took.
 	LongestCall float64   `json:"longest_call_ms"`
 	LongestGap  float64   `json:"longest_gap_ms"`
@@ -23,6 +28,8 @@ type StepSummary struct {
 	Failed  int64       `json:"failed"`
 	Write   Percentiles `json:"write_ms"`
 	Read    Percentiles `json:"read_ms"`
+	Create  Percentiles `json:"create_with_aliases_ms"`
+	Lookup  Percentiles `json:"lookup_ms"`
 }
 
 // Percentiles are in milliseconds.
@@ -36,16 +43,18 @@ type Percentiles struct {
 func (r *Result) Summary() Summary {
 	all := r.Subset(All)
 	s := Summary{WorstGroupP99: ms(all.WorstP99), LongestGap: ms(all.Gap.Length)}
-	for i := range r.Steps {
-		s.Steps = append(s.Steps, r.Steps[i].Summary())
-		s.LongestCall = max(s.LongestCall, ms(r.Steps[i].Writes.Percentile(100)), ms(r.Steps[i].Reads.Percentile(100)))
-	}
-	for from, length := 0, min(int(Window/time.Second), len(r.Timeline)); length > 0 && from+length <= len(r.Timeline); from++ {
-		window := Coarse()
-		for _, second := range r.Timeline[from : from+length] {
-			window.Add(second.Writes)
+	for _, step := range r.Steps {
+		s.Steps = append(s.Steps, step.Summary())
+		for _, calls := range []Histogram{step.Writes, step.Reads, step.Creates, step.Lookups} {
+			s.LongestCall = max(s.LongestCall, ms(calls.Percentile(100)))
 		}
-		s.WorstWindowP99 = max(s.WorstWindowP99, ms(window.Percentile(99)))
+	}
+	length := int(Window / time.Second)
+	for from := range max(len(r.Timeline)-length, 0) + 1 {
+		s.WorstWindowP99 = max(s.WorstWindowP99, writeP99(r.Timeline[from:min(from+length, len(r.Timeline))]))
+	}
+	for window := range slices.Chunk(r.Timeline, length) {
+		s.WindowsP99 = append(s.WindowsP99, writeP99(window))
 	}
 	for _, second := range r.Timeline {
 		s.SecondsP99 = append(s.SecondsP99, ms(second.Writes.Percentile(99)))
@@ -55,7 +64,18 @@ func (r *Result) Summary() Summary {
 
 // Summary derives the main figures.
 func (s *Step) Summary() StepSummary {
-	return StepSummary{s.Rate, s.Seconds, s.Goodput(), s.Holds(), total(s.Failed), percentiles(s.Writes), percentiles(s.Reads)}
+	return StepSummary{
+		s.Rate, s.Seconds, s.Goodput(), s.Holds(), total(s.Failed),
+		percentiles(s.Writes), percentiles(s.Reads), percentiles(s.Creates), percentiles(s.Lookups),
+	}
+}
+
+func writeP99(seconds []Second) float64 {
+	writes := Coarse()
+	for _, second := range seconds {
+		writes.Add(second.Writes)
+	}
+	return ms(writes.Percentile(99))
 }
 
 func percentiles(h Histogram) Percentiles {

@@ -18,7 +18,13 @@ import (
 // Deadlines are shorter than a failover and the client's bound is small, so many calls
 // fail, in every way. The ledger holds the client to each error: a write that it said
 // was not applied must never be seen.
-func TestErrorsStayTrueWhileLeadersAreCutOff(t *testing.T) {
+func TestErrorsStayTrueWhileLeadersAreCutOff(t *testing.T) { cutOffLeaders(t, "--plain") }
+
+func TestErrorsStayTrueWithAliasesAndEvents(t *testing.T) {
+	cutOffLeaders(t, "--ballast=1", "--clients=1")
+}
+
+func cutOffLeaders(t *testing.T, flags ...string) {
 	settings := fleet.Settings{ClientTLS: "required", ClientPassword: "required"}
 	rigtest.OnNetwork(t, rig.Options{Settings: settings}, func(f *rig.Fleet) {
 		must := func(err error) {
@@ -29,7 +35,8 @@ func TestErrorsStayTrueWhileLeadersAreCutOff(t *testing.T) {
 		}
 		voters := f.Boot()[0]
 		var load bench.Load
-		_, err := kong.Must(&load).Parse([]string{"--sessions=100", "--deadline=60ms", "--max-calls=200", "--repeats=0.1", "--writes=600"})
+		common := []string{"--sessions=100", "--deadline=60ms", "--max-calls=200", "--repeats=0.1", "--writes=600"}
+		_, err := kong.Must(&load).Parse(append(common, flags...))
 		must(err)
 		store, err := target.Dial(t.Context(), f.Config, load)
 		must(err)

@@ -5,7 +5,13 @@ package target
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"net/http"
+	"slices"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sync/errgroup"
 
 	"example.com/muster/client"
 	"example.com/muster/internal/bench"
@@ -22,13 +28,13 @@ type Fleet struct {
 	config   *fleet.Config
 	options  client.Options
 	prefixes []string
-	ballast  []byte // see Load.Ballast
+	ballast  any // see Load.Ballast
 	callers  bench.Callers
 	http     *http.Client
 
-	// clients has one client, which all lanes share, unless the load asks for more
-	// connections. Then it has one for each, as so many applications would.
-	clients []*client.Client
+	// clients stand for so many applications: each has its own connection to every group.
+	// urgent has a twin for each, if the load asks for that.
+	clients, urgent []*client.Client
 }
 
 // Dial connects to a fleet with the clients that a load needs.
@@ -48,28 +54,56 @@ func Dial(ctx context.Context, config *fleet.Config, load bench.Load) (_ *Fleet,
 		return nil, err
 	}
 	f.options.MaxCalls = load.MaxCalls
-	f.callers.Limit, f.ballast = int64(load.Callers), make([]byte, max(load.Ballast, 0)<<20)
+	f.callers.Limit, f.ballast = int64(load.Callers), ballast(load)
 	f.http = &http.Client{Timeout: meterTimeout, Transport: &http.Transport{DisableCompression: true, TLSClientConfig: f.options.TLS}}
-	for range max(load.Connections, 1) {
-		c, err := client.Dial(ctx, f.options)
-		if err != nil {
-			f.Close()
-			return nil, fmt.Errorf("%w\nstart the fleet with muster up --dir %s", err, config.Dir)
-		}
-		f.clients = append(f.clients, c)
+	f.clients, err = dial(ctx, f.options, load.ClientCount())
+	if urgent := f.options; err == nil && load.Urgent {
+		urgent.Urgent = true
+		f.urgent, err = dial(ctx, urgent, load.ClientCount())
+	}
+	if err != nil {
+		f.Close()
+		return nil, fmt.Errorf("%w\nstart the fleet with muster up --dir %s", err, config.Dir)
 	}
 	return f, nil
 }
 
-// Options returns what its clients were dialled with.
-func (f *Fleet) Options() client.Options { return f.options }
+func dial(ctx context.Context, options client.Options, count int) (clients []*client.Client, _ error) {
+	for range count {
+		c, err := client.Dial(ctx, options)
+		if err != nil {
+			return clients, err
+		}
+		clients = append(clients, c)
+	}
+	return clients, nil
+}
 
-// Client returns the client that carries the load, or the first of them.
-func (f *Fleet) Client() *client.Client { return f.clients[0] }
+// An object stands for a piece of an application's state. The collector must follow its pointers.
+type object struct {
+	next, other *object
+	_           [112]byte
+}
+
+// ballast returns what the heap is to hold. That of a plain load only makes collections rarer.
+func ballast(load bench.Load) any {
+	size := max(load.Ballast, 0) << 20
+	if load.Plain {
+		return make([]byte, size)
+	}
+	// Each subscriber has a list of four objects, which also point to those of a recent subscriber.
+	subscribers := make([]*object, size/int(4*unsafe.Sizeof(object{})))
+	for i := range subscribers {
+		for range 4 {
+			subscribers[i] = &object{next: subscribers[i], other: subscribers[i-rand.N(min(i+1, 1000))]}
+		}
+	}
+	return subscribers
+}
 
 // Close closes the clients.
 func (f *Fleet) Close() {
-	for _, c := range f.clients {
+	for _, c := range slices.Concat(f.clients, f.urgent) {
 		c.Close()
 	}
 	f.http.CloseIdleConnections()
@@ -109,11 +143,42 @@ func KeyPrefixes(m keyspace.Map) (prefixes []string) {
 
 // Open implements bench.Store.
 func (f *Fleet) Open(config bench.ClientConfig) bench.Client {
-	var stores []*client.Store[[]byte]
-	for _, c := range f.clients {
-		stores = append(stores, client.Bytes(c))
-	}
 	return f.callers.Blocking(config, func(ctx context.Context, connection int, r *bench.Request) ledger.Answer {
-		return perform(ctx, stores[connection], r)
+		if r.Kind == ledger.Create && f.urgent != nil {
+			return perform(ctx, client.Bytes(f.urgent[connection]), r)
+		}
+		return perform(ctx, client.Bytes(f.clients[connection]), r)
 	})
+}
+
+// Subscribe implements bench.Notifier.
+func (f *Fleet) Subscribe(ctx context.Context, name string) error {
+	return f.clients[0].Subscribe(ctx, name)
+}
+
+// Unsubscribe implements bench.Notifier.
+func (f *Fleet) Unsubscribe(ctx context.Context, name string) error {
+	return f.clients[0].Unsubscribe(ctx, name)
+}
+
+// Consume implements bench.Notifier. Every client consumes.
+func (f *Fleet) Consume(ctx context.Context, name string, expired func(string, *ledger.Answer)) error {
+	consumer := client.Consumer[[]byte]{
+		Name: name, Prefix: "bench:",
+		Expired: func(_ context.Context, s client.Session[[]byte]) error {
+			a := found(s)
+			expired(s.Key, &a)
+			return nil
+		},
+		// The generator finds out for itself whether any of those were its own.
+		Missed: func(context.Context, int, int64) error { return nil },
+	}
+	all, ctx := errgroup.WithContext(ctx)
+	for _, c := range f.clients {
+		all.Go(func() error {
+			time.Sleep(rand.N(time.Second / 2)) // separate applications would not keep in step
+			return client.Bytes(c).Consume(ctx, consumer)
+		})
+	}
+	return all.Wait()
 }

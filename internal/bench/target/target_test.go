@@ -20,11 +20,16 @@ import (
 
 // One leader is killed and the other frozen for good, so the load can finish only if the client
 // finds their successors by itself.
-func TestLoadFollowsLeadersOverTLS(t *testing.T) {
+func TestLoadFollowsLeadersOverTLS(t *testing.T) { followLeaders(t, "--plain") }
+
+func TestAliasesAndEventsFollowLeaders(t *testing.T) { followLeaders(t, "--ballast=1") }
+
+func followLeaders(t *testing.T, flag string) {
 	f := rigtest.New(t, rig.Options{Groups: 2, Settings: fleet.Settings{ClientTLS: "required", ClientPassword: "required"}})
 	voters := f.Boot()
 	var load bench.Load
-	if _, err := kong.Must(&load).Parse([]string{"--sessions=200", "--connections=6", "--deadline=1m", "--repeats=0.1"}); err != nil {
+	flags := []string{"--sessions=200", "--clients=6", "--deadline=1m", "--repeats=0.1", flag}
+	if _, err := kong.Must(&load).Parse(flags); err != nil {
 		t.Fatal(err)
 	}
 	store, err := target.Dial(t.Context(), f.Config, load)
