@@ -29,6 +29,8 @@
 //
 //   - A file or subdirectory gets its name by a rename, once it is complete and synced. So one
 //     that has its name and is incomplete has been damaged.
+//   - Another process's subdirectory is renamed before any of its files is deleted, even if it is
+//     still being made. So its owner can never give a name to one that has lost files.
 //   - Records are appended to the open segment, possibly over zeros or stale bytes. No other byte
 //     of a log ever changes. A file is reused only once no log contains it (see spare.go).
 //   - A segment's name, not its contents, says whether it has a successor. So the loss of the

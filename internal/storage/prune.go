@@ -3,6 +3,7 @@ package storage
 import (
 	"errors"
 	"io/fs"
+	"strings"
 	"syscall"
 )
 
@@ -25,6 +26,9 @@ func (o *Writer) Prune(setAside bool) error {
 }
 
 func (o *Writer) prune(name string, setAside bool) error {
+	if isLeftover(name) && strings.HasSuffix(name, newSuffix) {
+		return o.hideSubdir(name, false) // its owner may be about to rename it into place
+	}
 	if isLeftover(name) {
 		return o.removeFolder(name)
 	}
@@ -66,10 +70,11 @@ func (o *Writer) Discard() {
 func (o *Writer) hideSubdir(name string, setAside bool) error {
 	// Restoring a backup can bring back a subdirectory that was hidden before. Adding our
 	// own name keeps the new name unique.
-	moved := name + "-" + o.name + goneSuffix
+	suffix := goneSuffix
 	if setAside {
-		moved = name + "-" + o.name + asideSuffix
+		suffix = asideSuffix
 	}
+	moved := strings.TrimSuffix(name, newSuffix) + "-" + o.name + suffix
 	if err := o.root.Rename(name, moved); err != nil {
 		return err
 	}

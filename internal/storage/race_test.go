@@ -186,3 +186,31 @@ func TestReaderOvertakenInTheZeros(t *testing.T) {
 		t.Fatalf("it took %d attempts", attempts)
 	}
 }
+
+// One process prunes while another is between any two steps of making its subdirectory.
+func TestPruningNeverDamagesASubdirectoryThatIsBeingMade(t *testing.T) {
+	for seed := range uint64(200) {
+		disk, random := memfs.New(), rand.New(rand.NewPCG(seed, 1))
+		resume, stop := coroutine(func(yield func()) {
+			_, _ = open(disk.Mount(func(memfs.Op, string) error { yield(); return nil }), "data", 1).Begin(nil)
+		})
+		for range random.IntN(20) {
+			resume()
+		}
+		pruning := false
+		w := populate(t, open(disk.Mount(func(memfs.Op, string) error {
+			for pruning && random.IntN(3) == 0 {
+				resume()
+			}
+			return nil
+		}), "data", 2))
+		pruning = true
+		check(t, w.own.Prune(false))
+		for resume() {
+		}
+		stop()
+		if expectNoOlder(t, open(disk, "data", 3), w.saved); t.Failed() {
+			t.Fatalf("seed %d", seed)
+		}
+	}
+}
