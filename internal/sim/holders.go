@@ -96,7 +96,11 @@ func (h *Holder) carry(m marks.Message, deliver func(marks.Message)) {
 		w.Fail("wire", "a message about marks does not survive the wire: %v", err)
 	}
 	if !w.rng.chance(h.Loss) {
-		w.After(w.latency()+h.Delay, func() { deliver(parsed) })
+		delay := w.latency() + h.Delay
+		if h.Delay > 0 {
+			w.lateMarksUntil = max(w.lateMarksUntil, w.now+delay)
+		}
+		w.After(delay, func() { deliver(parsed) })
 	}
 }
 

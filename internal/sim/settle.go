@@ -38,7 +38,7 @@ func (w *World) settleVoters() {
 		w.PointName(p)
 	}
 	outcome := "end: five voters, unaided"
-	for w.Run(200 * ms); !w.allReady() || w.servesOldData(); w.Run(500 * ms) {
+	for w.Run(200 * ms); w.now <= w.lateMarksUntil || !w.allReady() || w.servesOldData(); w.Run(500 * ms) {
 		if w.now > began+patience+w.allowanceForDisks() {
 			w.Fail("liveness", "the group has not recovered%s", w.describe())
 		}

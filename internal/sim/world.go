@@ -69,6 +69,8 @@ type World struct {
 	holders   []*Holder
 	// chosen, if set, are those of the holders that fleet.toml now gives the group.
 	chosen []marks.Place
+	// lateMarksUntil is when the last datagram that a slow holder has delayed will arrive.
+	lateMarksUntil time.Duration
 
 	// fleet is nil unless this is one of several groups.
 	fleet *Fleet
