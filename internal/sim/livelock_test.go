@@ -246,3 +246,17 @@ func TestASlowNamedClaimantDoesNotEndEveryHandoff(t *testing.T) {
 		seated(w, named)
 	})
 }
+
+// The copy's claims replaced the learner's figure for its disk, and made it look as if the learner had restarted.
+func TestARefusedCopyDoesNotShortenTheWaitForASlowLearner(t *testing.T) {
+	scenario(t, func(w *World) {
+		_, b, _, _, _ := serving(w)
+		w.Idle(100 * time.Hour)
+		old := supersede(w, &b)
+		refused(w, w.Start(b.Beside(old).Binding(b.bound)), evidence.SupersededStorage)
+		b.Dir.Slow(Slowness{Log: 21 * second})
+		b = b.Restart()
+		eventually(w, "it is seated", allSeated(b))
+		w.Require("it was admitted only once", w.Count("handoff: abandon") == 0)
+	})
+}

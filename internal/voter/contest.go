@@ -15,8 +15,7 @@ import (
 // and in decideContest if its seal is current and the original answers.
 // The leader keeps no queue: a claimant asks until it is admitted.
 func (l *leader) judge(from roster.Process, c *Claim) {
-	l.diskTimes.Heard(from.Slot, c.DiskTime)
-	l.writeTimes.Heard(from.Slot, c.WriteTime)
+	l.disks.Heard(from, c.DiskTime, c.WriteTime)
 	seat := &l.Roster.Seats[from.Slot]
 	l.markDeparted(&c.Storage, func(h roster.Holder, heard *contact) bool {
 		return !l.contested[h.Slot] && from.Displaces(h.Process) && l.fellSilent(heard)
@@ -41,7 +40,8 @@ func (l *leader) judge(from roster.Process, c *Claim) {
 			l.enterContest(claimant, basis, c.Storage.Holds(seat.Voter.Seal) && !l.resealedLately(from))
 		}
 	}
-	if h := seat.Learner; h.Exists() && (from.Boot != h.Boot && c.Storage.Holds(h.Seal) || from.Displaces(h.Process)) {
+	h := seat.Learner
+	if h.Exists() && ruling.Refusal == "" && (from.Boot != h.Boot && c.Storage.Holds(h.Seal) || from.Displaces(h.Process)) {
 		l.learners[from.Slot].heirAt = l.now
 	}
 	l.rule(from, ruling)
@@ -181,7 +181,7 @@ func (l *leader) decideContest(c *contest, seat *roster.Seat) (over bool) {
 		resealed := seat.Voter
 		resealed.Seal = c.newSeal
 		l.propose(roster.Reseal, resealed, "")
-	case l.due(c.claimedAt + l.timing.Refused + l.diskTimes.Slack(c.claimant.Slot)):
+	case l.due(c.claimedAt + l.timing.Refused + l.disks.Slack(c.claimant.Boot)):
 		return true // the claimant has gone away
 	case c.basis == roster.Replacement || l.departed(seat.Voter) || l.due(c.since+l.challengeTimeout(c)):
 		l.propose(roster.Admit, c.claimant, c.basis)
@@ -197,8 +197,8 @@ func (l *leader) decideContest(c *contest, seat *roster.Seat) (over bool) {
 
 func (l *leader) challengeTimeout(c *contest) time.Duration {
 	var busy time.Duration
-	if slot := c.claimant.Slot; l.contested[slot] {
-		busy = l.writeTimes.Slack(slot) // the incumbent may be writing a seal for another copy
+	if l.contested[c.claimant.Slot] {
+		busy = l.disks.WriteSlack(c.claimant.Boot) // the incumbent may be writing a seal for another copy
 	}
 	switch {
 	case c.stage == resealing:

@@ -73,7 +73,7 @@ func (c *coordinator) work(maySurvey bool) {
 
 func (c *coordinator) receiveAnswer(from roster.Process, a *Answer) {
 	if a.DiskTime != 0 {
-		c.diskTimes.Heard(from.Slot, a.DiskTime)
+		c.diskTimes.Heard(from, a.DiskTime, 0)
 	}
 	switch rc, s := c.rollCall, c.survey; {
 	case rc != nil && rc.nonce == a.Nonce:

@@ -143,7 +143,7 @@ func (l *leader) givesUpOn(seat *roster.Seat, p *learnerProgress) bool {
 	long := max(flow.Doubled(l.timing.Learner, abandoned), p.leastTimeout)
 	short := max(flow.Doubled(l.timing.Silent, abandoned), p.leastTimeout)
 	heardAt := max(p.since, l.heardAt(l.Roster.Incarnation(seat.Learner)))
-	silentFrom := heardAt + l.disk.Slack() + l.diskTimes.Slack(seat.Learner.Slot)
+	silentFrom := heardAt + l.disk.Slack() + l.disks.Slack(seat.Learner.Boot)
 	switch {
 	case l.due(silentFrom+long) || p.rivalAt > p.progressAt+l.disk.Slack()+long:
 		p.ranOut = long

@@ -44,8 +44,7 @@ type leader struct {
 	nominees   [roster.Slots]nominee
 	contested  [roster.Slots]bool // an incumbent has spoken since its slot was claimed, so the slot has had two live processes
 	learners   [roster.Slots]learnerProgress
-	diskTimes  flow.DiskTimes
-	writeTimes flow.DiskTimes
+	disks      flow.DiskTimes
 	refused    []RefusedCopy
 	resealedAt map[roster.BootKey]time.Duration // by claimant; see resealedLately
 	nextChange time.Duration                    // when another configuration entry may be proposed

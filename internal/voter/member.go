@@ -112,7 +112,7 @@ func (m *member) work() {
 	if m.leader != nil {
 		m.election.lead()
 		m.leader.work()
-		m.transfers.work(m.leader.catchUp, &m.leader.diskTimes)
+		m.transfers.work(m.leader.catchUp, &m.leader.disks)
 	} else {
 		m.election.follow(m.standing() == roster.Seated && !m.writer.installing() && !m.resigning())
 		m.transfers.work(nil, &m.coordinator.diskTimes) // a founder's

@@ -155,7 +155,7 @@ func (m *member) describe(s *Status) {
 			s.Lag = append(s.Lag, m.Applied.Index-min(m.Applied.Index, stored))
 		}
 		for _, c := range m.leader.refused {
-			if m.now-c.at < 3*m.timing.Refused+m.leader.writeTimes.Slack(c.Slot) && m.Roster.Seats[c.Slot].Voter.Boot != c.Boot {
+			if m.now-c.at < 3*m.timing.Refused+m.leader.disks.WriteSlack(c.Boot) && m.Roster.Seats[c.Slot].Voter.Boot != c.Boot {
 				s.RefusedCopies = append(s.RefusedCopies, c)
 			}
 		}

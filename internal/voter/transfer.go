@@ -61,11 +61,12 @@ func (ts *transfers) work(budget *flow.CatchUp, diskTimes *flow.DiskTimes) {
 
 // drive fills a transfer's window, or sends it again if receipts have stopped.
 func (ts *transfers) drive(t *transfer, budget *flow.CatchUp, diskTimes *flow.DiskTimes) (over bool) {
+	receiver, _ := ts.locate(t.to)
 	switch {
 	case t.ended && len(t.unacked) == 0:
 		ts.raft.ReportSnapshot(t.to.RaftID(), raft.SnapshotFinish)
 		return true
-	case ts.Roster.Judge(t.to).Refused() || ts.due(t.heardAt+ts.timing.Learner+ts.disk.Slack()+diskTimes.Slack(t.to.Slot)):
+	case ts.Roster.Judge(t.to).Refused() || ts.due(t.heardAt+ts.timing.Learner+ts.disk.Slack()+diskTimes.Slack(receiver.Boot)):
 		ts.raft.ReportSnapshot(t.to.RaftID(), raft.SnapshotFailure)
 		return true
 	}

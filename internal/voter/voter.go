@@ -153,7 +153,7 @@ func (v *Voter) Receive(now time.Duration, m Message) {
 	case *PromiseNotice:
 		v.reports.recordPromise(m.From, body.Term)
 	case *Claim:
-		v.coordinator.diskTimes.Heard(m.From.Slot, body.DiskTime)
+		v.coordinator.diskTimes.Heard(m.From, body.DiskTime, body.WriteTime)
 		v.coordinator.marks.hear(body.Storage.Marks...)
 		v.role.receive(m.From, body)
 	case *ShutdownNotice:

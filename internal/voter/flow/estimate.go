@@ -60,19 +60,55 @@ func (e *DiskEstimator) Backoff(d time.Duration, attempts, limit int) time.Durat
 	return Doubled(d, min(attempts-1, limit)) + e.Slack()
 }
 
-// DiskTimes is the DiskTime that each slot last reported. A pause can inflate a figure, so a
+// DiskTimes is what other processes last reported of their disks. A pause can inflate a figure, so a
 // leader keeps its own for one term, and a process without a leader keeps its own until it has one.
-type DiskTimes [roster.Slots]time.Duration
+//
+// A figure belongs to a boot key, so that a copy's quick disk cannot shorten the wait for a slow original.
+// A process that makes a new key keeps its addresses, and its new figure then displaces the old one.
+type DiskTimes [roster.Slots][]diskReport
 
-// Heard records a slot's report.
-func (t *DiskTimes) Heard(slot int, d time.Duration) { t[slot] = min(max(d, 0), years) }
+type diskReport struct {
+	roster.Process
+	whole, write time.Duration
+}
 
-// Slack is what to add to a timeout in which a slot's process reads its directory.
-func (t *DiskTimes) Slack(slot int) time.Duration { return scansPerStep * t[slot] }
+// reportsPerSlot bounds the figures that a slot's processes can have kept.
+const reportsPerSlot = 8
 
-// GroupSlack is Slack for the slowest slot, this process included.
+// Heard records a process's DiskTime and WriteTime.
+func (t *DiskTimes) Heard(p roster.Process, whole, write time.Duration) {
+	others := slices.DeleteFunc(t[p.Slot], func(r diskReport) bool { return r.Addr == p.Addr && r.Bound == p.Bound })
+	others = others[max(len(others)+1-reportsPerSlot, 0):]
+	t[p.Slot] = append(others, diskReport{p, min(max(whole, 0), years), min(max(write, 0), years)})
+}
+
+func (t *DiskTimes) of(boot roster.BootKey) diskReport {
+	for _, reports := range t {
+		if i := slices.IndexFunc(reports, func(r diskReport) bool { return r.Boot == boot }); i >= 0 {
+			return reports[i]
+		}
+	}
+	return diskReport{}
+}
+
+// Slack is what to add to a timeout in which a process reads its directory.
+func (t *DiskTimes) Slack(boot roster.BootKey) time.Duration { return scansPerStep * t.of(boot).whole }
+
+// WriteSlack is what to add to a timeout in which a process makes a subdirectory.
+func (t *DiskTimes) WriteSlack(boot roster.BootKey) time.Duration {
+	return scansPerStep * t.of(boot).write
+}
+
+// GroupSlack is Slack for the slowest slot, this process included. It goes by each slot's
+// latest figure, so that a slow process which has died delays no roll call.
 func (t *DiskTimes) GroupSlack(own *DiskEstimator) time.Duration {
-	return scansPerStep * max(slices.Max(t[:]), own.DiskTime())
+	slowest := own.DiskTime()
+	for _, reports := range t {
+		if len(reports) > 0 {
+			slowest = max(slowest, reports[len(reports)-1].whole)
+		}
+	}
+	return scansPerStep * slowest
 }
 
 // Doubled doubles d a number of times. It stops only to avoid overflow.
