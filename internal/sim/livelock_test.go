@@ -260,3 +260,21 @@ func TestARefusedCopyDoesNotShortenTheWaitForASlowLearner(t *testing.T) {
 		w.Require("it was admitted only once", w.Count("handoff: abandon") == 0)
 	})
 }
+
+// One slow scan answered four surveys, and so began four roll calls. The slow voter then read its log for each in turn.
+func TestASlowVoterPromisesOnlyTheHighestOfTheTermsThatWait(t *testing.T) {
+	scenario(t, func(w *World) {
+		a, b, c, d, e := serving(w)
+		w.Idle(100 * time.Hour)
+		trap := w.Catch(func(p Packet) bool { return is[voter.Prepare](p) && p.To.Slot == e.Slot })
+		restart(&a, &b, &c, &d, &e)
+		w.Await("three roll calls wait for it", func() bool { return len(trap.Caught) >= 3 })
+		e.Pause()
+		trap.Lift()
+		trap.Release(e)
+		notices := w.Catch(func(p Packet) bool { return is[voter.PromiseNotice](p) && p.From == e && p.To == a })
+		e.Resume()
+		w.Run(100 * ms)
+		w.Require("it has made at most one promise", len(notices.Caught) <= 1)
+	})
+}

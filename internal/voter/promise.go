@@ -69,14 +69,37 @@ func (v *Voter) answerSurveys() {
 	}
 }
 
+type pendingPrepare struct {
+	from roster.Process
+	*Prepare
+}
+
+// receivePrepare keeps only the highest term until the next Work. A promise to a lower
+// one would be superseded at once, and a slow disk that made each in turn would miss them all.
+func (v *Voter) receivePrepare(from roster.Process, p *Prepare) {
+	if v.mayPromise(p) && (v.prepare.Prepare == nil || p.Term > v.prepare.Term) {
+		v.prepare = pendingPrepare{from, p}
+	}
+}
+
+func (v *Voter) answerPrepare() {
+	p := v.prepare
+	v.prepare = pendingPrepare{}
+	if p.Prepare != nil && v.dir.own != nil && v.mayPromise(p.Prepare) {
+		v.promise(p.from, p.Prepare)
+	}
+}
+
+func (v *Voter) mayPromise(p *Prepare) bool {
+	m := v.member()
+	return p.Promisers[v.cfg.Slot].Boot == v.self.Boot && (m == nil || m.mayStopFor(p.Order)) && !v.resigning() && v.authorized(p)
+}
+
 // promise stops this process's Raft node for good, and makes the roll call's
 // term its own. It has to be the Raft term, so that whoever next starts on this
 // storage is bound by it too.
 func (v *Voter) promise(coordinator roster.Process, p *Prepare) {
 	m, earlier := v.member(), v.promiser()
-	if p.Promisers[v.cfg.Slot].Boot != v.self.Boot || m != nil && !m.mayStopFor(p.Order) || v.resigning() || !v.authorized(p) {
-		return
-	}
 	// These two need no scan, which would keep the winning coordinator waiting.
 	if v.coordinator.outranks(p.Term) || earlier != nil && p.Term <= earlier.term {
 		return

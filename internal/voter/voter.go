@@ -24,6 +24,7 @@ type Voter struct {
 	fork          *Fork
 	rollback      *Rollback
 	surveys       []pendingSurvey // not yet answered
+	prepare       pendingPrepare  // the one with the highest term since the last Work
 	nonces        []uint64        // of the latest surveys, each of which may arrive by several routes
 	nextNameCheck time.Duration
 	stopped       bool    // if set, role is a claimant that does nothing
@@ -103,6 +104,7 @@ func (v *Voter) Work(now time.Duration) Effects {
 }
 
 func (v *Voter) step() {
+	v.answerPrepare()
 	v.answerSurveys()
 	if !v.stopped {
 		v.role.work()
@@ -149,7 +151,7 @@ func (v *Voter) Receive(now time.Duration, m Message) {
 		v.coordinator.receiveAnswer(m.From, body)
 		v.role.receive(m.From, body)
 	case *Prepare:
-		v.promise(m.From, body)
+		v.receivePrepare(m.From, body)
 	case *PromiseNotice:
 		v.reports.recordPromise(m.From, body.Term)
 	case *Claim:

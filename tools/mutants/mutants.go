@@ -191,7 +191,7 @@ var coreMutants = []mutant{
 		{"voter/claimant.go", "return c.timing.Refused + c.disk.Slack()", "return c.timing.Refused"},
 	}},
 	{"a slow read lengthens a challenge", "TestALongReadDoesNotDelayTheChallengeOfADeadIncumbent", []edit{
-		{"voter/contest.go", "busy = l.writeTimes", "busy = l.diskTimes"},
+		{"voter/contest.go", "busy = l.disks.WriteSlack", "busy = l.disks.Slack"},
 	}},
 	{"a survey restarts a slow reader", "TestASlowReaderInALiveVotersDirectoryIsRefused", []edit{
 		{"voter/promise.go", "m == nil && errors.Is(", "false && errors.Is("},
