@@ -206,3 +206,8 @@ Each has a regression test.
 - A planned shrink paged for a day, a lost zone paged once for each group, and a fleet closed by an interrupted restore raised no alert and said that it was ready. Found by an outside trial; `deploy.TestAPlannedShrinkRaisesNoAlert`, `deploy.TestALostZonePagesOnce`, `deploy.TestAnInterruptedRestorePagesAndIsNotReady`.
 - `user rotate finish` succeeded though `begin` had reached no voter, `user list` succeeded though voters had other users, and `resize --hosts` said "Done" when it had nothing to place. `status` listed a dead group after every dead host, or not at all. Found by an outside trial; `TestAUsersRotationIsNotFinishedBeforeItHasArrived` and `TestAResizeThatAddsNoGroupTakesNoHosts` in `cmd/muster`, and `admin.TestALostZoneIsOneProblemAndADeadGroupComesBeforeIt`.
 - `muster bench` printed "0 failed" for every second of an outage, because it printed each second before its calls had reached their deadline. It now waits until they have ended. Found by an outside trial; `bench.TestProgressShowsTheFailuresOfAnOutage`.
+- A process that pruned a shared directory deleted files inside another's unfinished subdirectory, which its owner then renamed into place, damaged. Every subdirectory is now renamed before its files are deleted. Found by `sim.TestRandom` (seed 3093165); `storage.TestPruningNeverDamagesASubdirectoryThatIsBeingMade`.
+- A leader kept one figure for each slot's disk, so a refused copy's claims replaced that of a slow learner, which was then abandoned again and again. Figures now belong to boot keys, and a refused process shortens no wait. Found by `sim.TestRandom` (seed 3122291); `sim.TestARefusedCopyDoesNotShortenTheWaitForASlowLearner`.
+- One slow scan answered four surveys, and the slow voter then promised to each of four roll calls in turn, too late for all of them. It now promises only the highest term that waits, and a roll call's timeout doubles whole. Found by `sim.TestRandom` (seed 3142215); `sim.TestASlowVoterPromisesOnlyTheHighestOfTheTermsThatWait`.
+- With `superseded_storage = "rebuild"`, superseded storage was deleted, though it may hold the only copy of writes that a `recover` gave up. It is now set aside. That duty is in the manifest, so a crash cannot cancel it, after `replace` and `recover` either. Found by an outside trial; `sim.TestRebuildingSetsSupersededStorageAside`.
+- A late order of a finished restore emptied nothing, but a follower that had not yet heard of the opening gave up its seat for it. The coordinator now refuses such an order. Found when another change shifted the timing of `sim.TestALateOrderDoesNotEmptyARestoredGroup`.

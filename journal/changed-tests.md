@@ -154,3 +154,5 @@ Redis runs a transaction whose `WATCH` got `CROSSSLOT`, and Muster now deliberat
 whose error is still compared. Its seeds and other commands are the same. `frontend.TestAWatchThatWasRefusedFailsItsTransaction` checks the difference.
 **When the default load of `muster bench` gained aliases and expiry events,** the fault tests that use it were given `--plain`, so that their load stays as it was. They are `TestLoadFollowsLeadersOverTLS`,
 `TestErrorsStayTrueWhileLeadersAreCutOff`, and the test of the image in `deploy/shipped`. The first two have new twins with the standard load.
+## Delayed marks
+The simulator called a group settled while a slow holder's datagram was still on its way. In seed 3059037 of `sim.TestRandomWithTightLimits` that mark arrived just afterwards, the group rightly latched, and the referee, which no longer expected to run `recover`, failed. The referee now waits for delayed datagrams before it judges. Its time limit is the same.

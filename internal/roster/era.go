@@ -86,3 +86,9 @@ func (r *Roster) Lacks(older Founding, term, index uint64) bool {
 	}
 	return false
 }
+
+// Follows reports whether r's era was founded on a log of other's era.
+func (r *Roster) Follows(other *Roster) bool {
+	n := len(r.Foundings)
+	return n > 1 && r.Foundings[n-2] == other.Founding()
+}

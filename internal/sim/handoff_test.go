@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"path"
 	"slices"
 	"strings"
 	"testing"
@@ -120,6 +121,50 @@ func TestAFleetMayOptToRebuildSupersededStorage(t *testing.T) {
 	})
 }
 
+func hasFilesSetAside(d *Directory) bool {
+	return slices.ContainsFunc(d.Files(), func(f string) bool { return strings.Contains(f, ".aside/") })
+}
+
+// Superseded storage may hold the only copy of writes that a recover gave up.
+func TestRebuildingSetsSupersededStorageAside(t *testing.T) {
+	ways := map[string]func(w *World, old *Directory, five []*Process){
+		"by a handoff": func(_ *World, old *Directory, five []*Process) { five[1] = five[1].RestartOn(old) },
+		"with a crash before the old files are moved": func(w *World, old *Directory, five []*Process) {
+			b := five[1].RestartOn(old)
+			b.PauseBefore(func(op memfs.Op, _ string) bool { return op == memfs.Create && b.Seated() })
+			w.Await("it is seated", b.Paused)
+			five[1] = b.Restart()
+		},
+		"by a roll call": func(w *World, old *Directory, five []*Process) {
+			restart(&five[0], &five[1], &five[2], &five[3], &five[4])
+			seated(w, five...)
+			restart(&five[0], &five[2], &five[3], &five[4])
+			five[1] = five[1].RestartOn(old)
+		},
+	}
+	for name, rebuild := range ways {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, func(w *World) {
+				w.RebuildSuperseded = true
+				a, b, c, d, e := serving(w)
+				old := supersede(w, &b)
+				five := []*Process{a, b, c, d, e}
+				rebuild(w, old, five)
+				seated(w, five...)
+				w.Require("its old bytes are kept", hasFilesSetAside(old))
+				w.Require("no other voter's are", !hasFilesSetAside(c.Dir))
+				for _, file := range old.Files() {
+					if strings.Contains(file, ".aside/") {
+						w.disk.RemoveAll(path.Dir(file))
+					}
+				}
+				seated(w, five[1].Restart())
+				w.Require("the next restart keeps nothing", !hasFilesSetAside(old))
+			})
+		})
+	}
+}
+
 var bareDirectories = map[string]func(w *World, p *Process) *Directory{
 	"empty":   func(w *World, _ *Process) *Directory { return w.NewDirectory() },
 	"damaged": func(_ *World, p *Process) *Directory { return damage(p.Dir.Copy()) },
@@ -159,7 +204,7 @@ func TestReplaceSeatsARefusedProcessAndSetsItsBytesAside(t *testing.T) {
 		refused(w, heir, evidence.SupersededStorage)
 		w.Replace(heir)
 		seated(w, heir)
-		w.Require("its old bytes are kept", slices.ContainsFunc(heir.Dir.Files(), func(f string) bool { return strings.Contains(f, ".aside/") }))
+		w.Require("its old bytes are kept", hasFilesSetAside(heir.Dir))
 		refused(w, b, evidence.SupersededStorage)
 
 		foreign := b.Dir.Copy()

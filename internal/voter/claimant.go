@@ -188,7 +188,7 @@ func (c *claimant) receive(from roster.Process, body Body) {
 		seat := &body.Roster.Seats[c.cfg.Slot]
 		me := body.Roster.Incarnation(seat.Learner)
 		if c.reports.Confirm(&body.Roster, func(r *roster.Roster) bool { return r.Names(c.self, me) }) {
-			c.join(me, seat.Basis)
+			c.join(me, seat)
 		}
 	}
 }
@@ -223,24 +223,25 @@ func (c *claimant) receiveRuling(leader roster.Process, r *Ruling) {
 // one if its disk has been full, since a copy of a stale log followed by a
 // snapshot takes twice the room. Either way it keeps the term that it finds,
 // which may be a promise made to a roll call.
-func (c *claimant) join(me roster.Incarnation, basis roster.Basis) {
+func (c *claimant) join(me roster.Incarnation, seat *roster.Seat) {
 	found, err := c.dir.beginAndScan(manifest{Seals: c.dir.manifest.Seals})
+	if err == nil {
+		superseded := seat.Basis == roster.Rebuild && found.Condition(seat.Voter.Seal, false) == evidence.Superseded
+		err = c.dir.setAsideIf(found.setAside || superseded || seat.Basis == roster.Replacement || len(found.Forks) > 0)
+	}
 	if err != nil {
 		c.voter.diskFailed(err)
 		return
 	}
 	state := replica.New(me.Era)
-	if basis == roster.Restart && !c.dir.wasFull && found.Damage == "" && found.Roster != nil && found.Roster.Era == me.Era {
+	if seat.Basis == roster.Restart && !c.dir.wasFull && found.Damage == "" && found.Roster != nil && found.Roster.Era == me.Era {
 		if loaded, err := c.dir.load(&found); err != nil {
 			c.log.Warn("cannot start from the log found here; waiting for a snapshot instead", "error", err)
 		} else {
 			state = loaded
 		}
 	}
-	c.voter.becomeMember(start{
-		me: me, replica: state, term: found.Term, found: found.Last,
-		setAside: basis == roster.Replacement || len(found.Forks) > 0, damaged: c.damage != "",
-	})
+	c.voter.becomeMember(start{me: me, replica: state, term: found.Term, found: found.Last, damaged: c.damage != ""})
 }
 
 // replaceCommand is what an operator would run to give this claimant the slot.

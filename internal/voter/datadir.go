@@ -40,7 +40,10 @@ type manifest struct {
 	Seals []roster.Seal `json:"seals"`
 	// Seated is set once the writer has been seated. Without it, storage that
 	// lacks the current seal counts as empty and not as superseded.
-	Seated   bool             `json:"seated,omitzero"`
+	Seated bool `json:"seated,omitzero"`
+	// SetAside means that the older subdirectories may hold writes that the group lacks. Whoever
+	// is seated next keeps them for an operator, instead of deleting them.
+	SetAside bool             `json:"set_aside,omitzero"`
 	Ballot   *evidence.Ballot `json:"pledge,omitempty"`
 	Shutdown *ShutdownNotice  `json:"farewell,omitempty"`
 	Fork     *Fork            `json:"fork,omitempty"`
@@ -53,7 +56,8 @@ func (m *manifest) seal() roster.SealHash { return m.Seals[len(m.Seals)-1].Hash(
 // contents is what a read of the directory found.
 type contents struct {
 	evidence.Summary
-	log *storage.LogInfo // the best one, if the logs were scanned and there is one
+	log      *storage.LogInfo // the best one, if the logs were scanned and there is one
+	setAside bool             // in any manifest
 }
 
 func (d *dataDir) seal() roster.SealHash { return d.manifest.seal() }
@@ -90,6 +94,14 @@ func (d *dataDir) beginAndScan(m manifest) (contents, error) {
 func (d *dataDir) amend(edit func(*manifest)) error {
 	edit(&d.manifest)
 	return d.own.ReplaceManifest(encode(d.manifest))
+}
+
+// setAsideIf makes sure that the older subdirectories will be kept, if there is a reason.
+func (d *dataDir) setAsideIf(reason bool) error {
+	if !reason || d.manifest.SetAside {
+		return nil
+	}
+	return d.amend(func(m *manifest) { m.SetAside = true })
 }
 
 // reseal adds a new seal, and keeps the last one.
@@ -197,7 +209,7 @@ func (d *dataDir) summarize(found storage.Contents, err error) (contents, error)
 }
 
 func (c *contents) add(m *manifest) {
-	c.Term, c.Seated = max(c.Term, m.Term), c.Seated || m.Seated
+	c.Term, c.Seated, c.setAside = max(c.Term, m.Term), c.Seated || m.Seated, c.setAside || m.SetAside
 	for _, seal := range m.Seals {
 		c.Seals = append(c.Seals, seal.Hash())
 	}

@@ -12,8 +12,8 @@ type maintenance struct {
 	planned, running bool
 	// markedSeated is set once the manifest says that this member is seated.
 	markedSeated bool
-	// setAside and damaged are those of the member's start. damaged is cleared when those files are gone.
-	setAside, damaged bool
+	// damaged is that of the member's start, and is cleared when those files are gone.
+	damaged bool
 }
 
 // A task runs in the background.
@@ -25,6 +25,10 @@ func (m *maintenance) plan() {
 	case m.planned:
 	case !m.markedSeated && m.standing() == roster.Seated:
 		m.schedule(m.markSeated)
+	case m.markedSeated && m.dir.manifest.SetAside: // that has been done, and a successor must not do it again
+		if err := m.dir.amend(func(own *manifest) { own.SetAside = false }); err != nil {
+			m.voter.diskFailed(err)
+		}
 	case m.Applied.Index > 0 && !m.writer.installing() && m.writer.replayBytes() >= m.checkpointBytes():
 		m.planCheckpoint()
 	}
@@ -57,7 +61,7 @@ func (m *maintenance) markSeated() task {
 	}
 	m.markedSeated, m.dir.wasFull = true, false
 	m.log.Info("seated", "incarnation", m.me)
-	own, setAside := m.writer.own, m.setAside
+	own, setAside := m.writer.own, m.dir.manifest.SetAside
 	return func() error { return own.Prune(setAside) }
 }
 

@@ -53,7 +53,7 @@ func newMember(e *env, s shared, from start) *member {
 	m.beganEmpty = n.Applied.Index == 0
 	m.rollback = &rollbackCheck{node: n, shared: s, readiness: m.readiness}
 	m.writer = newLogWriter(n, s.dir.own, from.found, tail, m.route)
-	m.maintenance = &maintenance{node: n, shared: s, writer: m.writer, setAside: from.setAside, damaged: from.damaged}
+	m.maintenance = &maintenance{node: n, shared: s, writer: m.writer, damaged: from.damaged}
 	return m
 }
 
@@ -133,6 +133,9 @@ func (m *member) work() {
 		return
 	}
 	m.maintenance.plan()
+	if m.stopped {
+		return
+	}
 	m.writer.flush(m.maintenance.running)
 }
 

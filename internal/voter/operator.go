@@ -28,6 +28,9 @@ func (v *Voter) Obey(now time.Duration, o Order) error {
 		// A repeat. Beginning again would ask for a term that all have promised already.
 	case v.dir.own == nil || v.promiser() != nil:
 		return errBusy
+	case o.restores() && v.member() != nil && !v.member().mayStopFor(&o):
+		// A follower that has yet to hear of the opening would promise, and lose its seat for nothing.
+		return errors.New("this restore has opened the group already")
 	case o.Kind != Replace && o.Ballot.Term%roster.Slots == uint64(v.cfg.Slot):
 		v.coordinator.abandon()
 		v.coordinator.beginRollCall(o.Ballot, o.Logs, &o)

@@ -122,7 +122,9 @@ func (v *Voter) promise(coordinator roster.Process, p *Prepare) {
 	}
 	v.setRole(next)
 	v.coordinator.yieldTo(p)
-	if err := v.dir.begin(manifest{Term: p.Term, Seals: []roster.Seal{v.dir.newSeal()}, Ballot: &p.Ballot}); err != nil {
+	promised := manifest{Term: p.Term, Seals: []roster.Seal{v.dir.newSeal()}, Ballot: &p.Ballot}
+	promised.SetAside = found.setAside || p.Order != nil && !found.Blank() // a recover keeps what it may give up
+	if err := v.dir.begin(promised); err != nil {
 		v.diskFailed(err)
 		return
 	}

@@ -154,11 +154,15 @@ func (p *promiser) receiveFromIncarnation(m Message) {
 	if state == nil || state.Roster.Seats[p.cfg.Slot].Voter.Boot != p.self.Boot {
 		return
 	}
-	if found, err := p.scanAsPromised(); err != nil {
-		p.voter.diskFailed(err)
-	} else {
-		p.install(state, &found)
+	found, err := p.scanAsPromised()
+	if err == nil { // superseded storage may be from a history that the founding does not continue
+		err = p.dir.setAsideIf(p.cfg.RebuildSuperseded && found.Roster != nil && !state.Roster.Follows(found.Roster))
 	}
+	if err != nil {
+		p.voter.diskFailed(err)
+		return
+	}
+	p.install(state, &found)
 }
 
 // scanAsPromised fails unless the promised term is still this storage's term.
@@ -179,9 +183,8 @@ func (p *promiser) install(state *replica.Replica, found *contents) *member {
 	p.counters.RosterChanges[roster.Found]++
 	m := p.voter.becomeMember(start{
 		me: state.Roster.Incarnation(state.Roster.Seats[p.cfg.Slot].Voter), replica: state, found: found.Last,
-		term:     max(p.term, state.Applied.Term),  // a leader's later snapshot may have come in place of the founding
-		setAside: p.order != nil && !found.Blank(), // a recover keeps what it may have given up
-		damaged:  p.damaged,
+		term:    max(p.term, state.Applied.Term), // a leader's later snapshot may have come in place of the founding
+		damaged: p.damaged,
 	})
 	if p.cfg.Slot != p.cfg.Preference[0] {
 		// All five have just answered, so let the preferred one lead. Any other

@@ -49,8 +49,6 @@ type start struct {
 	term uint64
 	// found is where the best log in the data directory ends.
 	found storage.Position
-	// setAside keeps the older subdirectories for an operator, instead of deleting them.
-	setAside bool
 	// damaged means that one of the older subdirectories is damaged.
 	damaged bool
 }

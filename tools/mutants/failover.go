@@ -2,6 +2,19 @@ package main
 
 // failoverMutants break the rules on replacing a busy or a slow leader.
 var failoverMutants = []mutant{
+	{"a refused copy counts as a learner's restart", "TestARefusedCopyDoesNotShortenTheWaitForASlowLearner", []edit{
+		{"voter/contest.go", ` && ruling.Refusal == "" && (`, " && ("},
+		{"voter/flow/estimate.go", "r.Addr == p.Addr && r.Bound == p.Bound", "true"},
+	}},
+	{"a process promises each term in turn", "TestASlowVoterPromisesOnlyTheHighestOfTheTermsThatWait", []edit{
+		{"voter/promise.go", "v.prepare = pendingPrepare{from, p}", "v.promise(from, p)"},
+	}},
+	{"rebuilding deletes superseded storage", "TestRebuildingSetsSupersededStorageAside", []edit{
+		{"voter/claimant.go", "found.setAside || superseded ||", "found.setAside || superseded && false ||"},
+	}},
+	{"a successor forgets to set superseded storage aside", "TestRebuildingSetsSupersededStorageAside", []edit{
+		{"voter/claimant.go", "found.setAside || superseded", "superseded"},
+	}},
 	{"a founder drops the founding when it stops leading", "TestAFounderThatStopsLeadingStillSendsTheFounding", []edit{
 		{"voter/transfer.go", "return !t.founding", "return true"},
 	}},
