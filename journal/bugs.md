@@ -211,3 +211,4 @@ Each has a regression test.
 - One slow scan answered four surveys, and the slow voter then promised to each of four roll calls in turn, too late for all of them. It now promises only the highest term that waits, and a roll call's timeout doubles whole. Found by `sim.TestRandom` (seed 3142215); `sim.TestASlowVoterPromisesOnlyTheHighestOfTheTermsThatWait`.
 - With `superseded_storage = "rebuild"`, superseded storage was deleted, though it may hold the only copy of writes that a `recover` gave up. It is now set aside. That duty is in the manifest, so a crash cannot cancel it, after `replace` and `recover` either. Found by an outside trial; `sim.TestRebuildingSetsSupersededStorageAside`.
 - A late order of a finished restore emptied nothing, but a follower that had not yet heard of the opening gave up its seat for it. The coordinator now refuses such an order. Found when another change shifted the timing of `sim.TestALateOrderDoesNotEmptyARestoredGroup`.
+- A learner with no room for its first snapshot claimed again at once, and was sent the snapshot four times a second. It now writes a trial copy first, as any voter does after a full disk, and says that it needs space. Found by `sim.TestRandom` (seed 5001399); `sim.TestALearnerWithNoRoomForItsFirstSnapshotWaitsForSpace`.

@@ -58,6 +58,21 @@ func TestANearlyFullDiskRejoinsOnceThereIsRoomForOneCopy(t *testing.T) {
 	})
 }
 
+// It used to find room for a manifest, and was sent the snapshot again four times a second.
+func TestALearnerWithNoRoomForItsFirstSnapshotWaitsForSpace(t *testing.T) {
+	scenario(t, func(w *World) {
+		_, b, _, _, _, size := bulky(w)
+		b = b.RestartOn(w.NewDirectory())
+		b.Dir.Tighten(size / 2)
+		w.Await("it asks for space", b.AsksForSpace)
+		admitted := w.Count("handoff: admit")
+		w.Throughout(10*second, "it goes on asking", b.AsksForSpace)
+		w.Require("it is not admitted meanwhile", w.Count("handoff: admit") == admitted)
+		b.Dir.Tighten(size * 13 / 10)
+		seated(w, b)
+	})
+}
+
 func TestADiskWithNoRoomToPromiseAsksForSpace(t *testing.T) {
 	scenario(t, func(w *World) {
 		a, b, c, d, e := serving(w)

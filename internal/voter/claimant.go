@@ -45,6 +45,8 @@ type salvage struct {
 	manifest manifest
 	// stored is where the data directory's log should end, at the least.
 	stored storage.Position
+	// unacknowledged means that it was a learner which had yet to store its first snapshot.
+	unacknowledged bool
 }
 
 // intactIn reports whether a data directory still holds all that the member acknowledged.
@@ -146,7 +148,7 @@ func (c *claimant) makeSubdirectory() error {
 // writeSalvage writes the log first and the seals last, so that a salvage that
 // is interrupted is never taken for a complete one.
 //
-// If the directory has lost nothing, as when the disk was only full, the copy
+// If the directory has lost no acknowledged entry, as when the disk was only full, the copy
 // is deleted again. It has shown that there is room for the one that joining
 // will make, and keeping it would take that room.
 func (c *claimant) writeSalvage(s *salvage) error {
@@ -166,6 +168,10 @@ func (c *claimant) writeSalvage(s *salvage) error {
 	if needless {
 		c.dir.discard()
 		return nil
+	}
+	if s.unacknowledged {
+		c.dir.discard()
+		return c.dir.begin(s.manifest)
 	}
 	return c.dir.amend(func(m *manifest) { *m = s.manifest })
 }

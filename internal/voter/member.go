@@ -82,10 +82,8 @@ func (m *member) salvage() *salvage {
 	}
 	s := &salvage{Replica: m.Replica, manifest: m.dir.manifest, stored: cmp.Or(m.writer.durable, m.writer.found)}
 	s.manifest.Term = max(s.manifest.Term, m.term)
-	if m.beganEmpty && m.writer.durable == (storage.Position{}) {
-		// It has acknowledged no entry. Its copy would only take the room that the next attempt needs.
-		s.Replica = replica.New(m.me.Era)
-	} else if last, _ := m.entries.LastIndex(); last > m.Applied.Index {
+	s.unacknowledged = m.beganEmpty && m.writer.durable == storage.Position{}
+	if last, _ := m.entries.LastIndex(); last > m.Applied.Index {
 		var err error
 		s.Tail, err = m.entries.Entries(m.Applied.Index+1, last+1, math.MaxUint64)
 		must(err)
