@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -90,19 +91,20 @@ func TestAMethodThatRunsOutOfTimeHidesNoLoss(t *testing.T) {
 	var listings atomic.Int64
 	// Group 1 is in a move that never ends. A loss is found in group 0 between its listing and its handover.
 	anchor := calmFleet().Config.Keyspace().Anchors()[1]
+	listing := fmt.Sprintf("LIST\r\n$%d\r\n%s\r\n", len(anchor), anchor)
 	stuck := func(func() error) error {
-		if listings.Add(1) == 3 {
+		if c.Stats().Losses > 0 && listings.Add(1) == 3 {
 			cancel()
 		}
 		return errorReply("STALE a move is under way")
 	}
-	s := &stage{script: &script{command: "session.list", with: anchor, mishaps: []mishap{stuck}, endless: true}}
+	s := &stage{script: &script{command: "session.list", with: listing, mishaps: []mishap{stuck}, endless: true}}
 	c = s.connect(t, patient)
 	store, key := client.Bytes(c), unique(inGroup0)
 	must(store.Create(ctx, key, key, nil))
 	_, err := store.TakeOver(ctx, client.Filter{Owner: key}, func(client.Info) string { c.FindLoss(key); return "heir" })
-	if !errors.Is(err, client.ErrLost) {
-		t.Errorf("got %v", err)
+	if _, next := store.Get(t.Context(), key); errors.Is(err, client.ErrLost) == errors.Is(next, client.ErrLost) {
+		t.Errorf("got %v, and then %v", err, next)
 	}
 }
 
