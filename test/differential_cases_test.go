@@ -12,7 +12,8 @@ import (
 // commandsAsInRedis are those of which docs/commands.md says so.
 const commandsAsInRedis = `GET MGET EXISTS STRLEN TYPE TTL PTTL SCAN DBSIZE SET SETNX SETEX PSETEX MSET GETDEL GETEX
 	DEL UNLINK INCR DECR INCRBY DECRBY EXPIRE PEXPIRE PERSIST HELLO AUTH QUIT PING ECHO SELECT INFO READONLY READWRITE
-	MULTI DISCARD WATCH UNWATCH`
+	MULTI DISCARD WATCH UNWATCH HSET HMSET HSETNX HDEL HINCRBY HGET HMGET HEXISTS HSTRLEN HGETALL HKEYS HVALS HLEN HSCAN
+	LPUSH RPUSH LPUSHX RPUSHX LPOP RPOP LSET LTRIM LREM LINSERT LRANGE LINDEX LLEN`
 
 // Each script starts on a new connection to an empty store.
 var fixedCases = []string{
@@ -50,6 +51,16 @@ var fixedCases = []string{
 	"EXISTS a b; MGET a b; MSET a 1 b 2; DEL a b; WATCH a b; UNWATCH",
 	"WATCH a; MULTI; SET b 1; EXEC; WATCH {t}a; SET {t}b 1; DEL {t}b; MULTI; SET {t}a 1; EXEC",
 	"MULTI; SET k v; QUIT",
+
+	"HSET k a 1 b; HMSET k a; HSET k a 1 b 2 a 3; HGETALL k; HMGET k b x b; HDEL k a a x; HDEL k b; EXISTS k; HGETALL k",
+	"HSET k a 1 ab 2 b 3; HSCAN k 0; HSCAN k 0 MATCH a*; HSCAN k 0 MATCH ; HSCAN k x; HSCAN k 0 COUNT 0; HSCAN k 0 TYPE a",
+	"HINCRBY k n 9223372036854775807; HINCRBY k n 1; HINCRBY k m -9223372036854775808; HINCRBY k m -1; HINCRBY k n x",
+	"RPUSH k a b c; LPOP k 0; LPOP k -1; LPOP k 1 2; RPOP k 2; LPOP k 9223372036854775807; LPOP k 0; LPOP k; TYPE k",
+	"RPUSH k a b a c a; LREM k -2 a; LINSERT k AROUND a b; LINDEX k x; LSET k x a; LRANGE k 0 x; LTRIM k x 0; LRANGE k 0 -1",
+	"HSET k a 1; EXPIRE k 1000; HSET k b 2; TTL k; SET k v KEEPTTL; TTL k; TYPE k; HGET k a",
+	"LPUSH k a; EXPIRE k 1000; LPOP k; LPUSH k a; TTL k; GETDEL k; GETEX k; GETEX k PXAT 1; SET k v GET; SETNX k v; LLEN k",
+	"HSET k a 1; SCAN 0 TYPE hash; SCAN 0 TYPE list; SCAN 0 TYPE string; SCAN 0 TYPE zset; SCAN 0 TYPE HASH MATCH x",
+	"LPUSH k a; SCAN 0 MATCH k TYPE list; WATCH k; LTRIM k 0 -1; MULTI; EXEC; WATCH k; LREM k 0 b; LPOP k 0; MULTI; EXEC",
 }
 
 // rawCases are bytes that no client library would send. Each gets one reply.
@@ -61,11 +72,15 @@ var rawCases = []string{
 
 // deliberateDifferences has Muster's last reply to each script. docs/commands.md gives the reasons.
 var deliberateDifferences = map[string]string{
-	"SET k v EX 4000000000":                   "-ERR",
-	"SET k v; EXPIRE k 4000000000":            "-ERR",
-	"GETEX missing EX 0":                      "-ERR",
-	"DEL" + strings.Repeat(" k", 1024):        "-ERR",
-	"SET " + strings.Repeat("k", 1025) + " v": "-ERR",
+	"SET k v EX 4000000000":                      "-ERR",
+	"SET k v; EXPIRE k 4000000000":               "-ERR",
+	"LINDEX missing x":                           "-ERR",
+	"HSET k " + strings.Repeat("f", 1025) + " v": "-ERR",
+	"HSET k f " + strings.Repeat("v", 1<<20):     "-ERR",
+	"SADD k a":                                   "-ERR",
+	"GETEX missing EX 0":                         "-ERR",
+	"DEL" + strings.Repeat(" k", 1024):           "-ERR",
+	"SET " + strings.Repeat("k", 1025) + " v":    "-ERR",
 	"AUTH any":           "+OK",
 	"MULTI; INFO; EXEC":  "-EXECABORT",
 	"SCAN -1":            "-ERR",
@@ -81,9 +96,15 @@ var commandShapes = []string{
 	"SET key value", "SET key value option", "SET key value option option", "SET key value option option option",
 	"SETNX key value", "SETEX key seconds value", "PSETEX key ms value", "MSET key value key value", "MSET key value key",
 	"GETDEL key", "GETEX key", "DEL key key", "UNLINK key",
-	// Redis checks the time of a GETEX only if the key exists.
-	"SETNX {t}a value; GETEX {t}a option", "SETNX {t}a value; GETEX {t}a option option",
+	// Redis checks the time of a GETEX only if the key is a string.
+	"SET {t}a value KEEPTTL; GETEX {t}a option", "SET {t}a value KEEPTTL; GETEX {t}a option option",
 	"INCR key", "DECR key", "INCRBY key value", "DECRBY key value", "PERSIST key",
+	"HSET key field value", "HMSET key field value field value", "HSETNX key field value", "HDEL key field field",
+	"HINCRBY key field value", "HGET key field", "HMGET key field field", "HEXISTS key field", "HSTRLEN key field",
+	"HGETALL key", "HKEYS key", "HVALS key", "HLEN key", "HSCAN key 0",
+	"LPUSH key field field", "RPUSH key field field field", "LPUSHX key field", "RPUSHX key field field",
+	"LPOP key", "RPOP key", "LPOP key index", "RPOP key index", "LSET key index field", "LTRIM key index index",
+	"LREM key index field", "LINSERT key side field field", "LRANGE key index index", "LINDEX key index", "LLEN key",
 	"EXPIRE key seconds", "PEXPIRE key ms", "EXPIRE key seconds condition", "PEXPIRE key ms condition condition",
 }
 
@@ -121,6 +142,12 @@ func (g *generator) fill(shape []string) (words []string) {
 		case "value":
 			word = g.pick("0", "1", "-1", "7", "-0", "+1", " 1", "01", "1.0", "", "x",
 				"9223372036854775807", "-9223372036854775808", "9223372036854775808")
+		case "field":
+			word = g.pick("", "a", "b", "7")
+		case "index":
+			word = g.pick("0", "0", "1", "2", "5", "-1", "-1", "-2", "-5", "9223372036854775807", "-9223372036854775807")
+		case "side":
+			word = g.pick("BEFORE", "After")
 		case "condition":
 			word = g.pick("NX", "XX", "GT", "Lt")
 		case "seconds":

@@ -75,14 +75,14 @@ func TestCommandsWorkAsInRedis(t *testing.T) {
 			run(fmt.Sprint("seed", seed), func(dial func() *pair) {
 				p, g := dial(), newGenerator(seed)
 				p.empty()
-				for range 50 {
+				for range 100 {
 					p.agree(g.commands(100)...)
 				}
 			})
 			run(fmt.Sprint("transactions", seed), func(dial func() *pair) {
 				p, other, g := dial(), dial(), newGenerator(seed)
 				p.empty()
-				for range 250 {
+				for range 500 {
 					watch, meanwhile, rest := g.transaction()
 					p.agree(watch...)
 					other.agree(meanwhile...)

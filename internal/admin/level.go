@@ -12,13 +12,15 @@ const moveAndRestoreLevel = 2
 
 var errNotUpgraded = errors.New("upgrade every voter first, and restart any that runs with --feature-level or MUSTER_FEATURE_LEVEL without it")
 
-// checkUpgraded returns an error if a slot's process could not take part in a move or a restore.
+// checkUpgraded returns an error if a slot's process could not take part in a move or a restore of data of a level.
 // The voters would refuse too, but only after the command had rewritten fleet.toml or emptied a group.
-func checkUpgraded(groups []*Group) error {
+func checkUpgraded(groups []*Group, level int) error {
+	level = max(level, moveAndRestoreLevel)
 	for _, g := range groups {
 		for _, p := range g.Slots {
-			if p.status != nil && p.status.FeatureLevel < moveAndRestoreLevel {
-				return fmt.Errorf("this needs feature level %d, which slot %d of group %d lacks: %w", moveAndRestoreLevel, p.Slot, g.Number, errNotUpgraded)
+			if p.status != nil && p.status.FeatureLevel < level {
+				return fmt.Errorf("this needs feature level %d, which slot %d of group %d lacks: %w",
+					level, p.Slot, g.Number, errNotUpgraded)
 			}
 		}
 	}
@@ -55,4 +57,17 @@ func rollbackOf(groups []*Group) Rollback {
 		r.Says = fmt.Sprintf("rollback open to builds of feature level %d or later", r.Level)
 	}
 	return r
+}
+
+// highestLevel returns the highest level that any voter offers. A move needs it of all, since
+// its hash slots would stay frozen for as long as the target could not hold what the source has.
+func highestLevel(groups []*Group) (level int) {
+	for _, g := range groups {
+		for _, p := range g.Slots {
+			if p.status != nil {
+				level = max(level, p.status.FeatureLevel)
+			}
+		}
+	}
+	return level
 }

@@ -90,7 +90,7 @@ func (c *Client) checkMoves(ctx context.Context, p *MovePlan, toBeStarted bool) 
 	if !slices.ContainsFunc(groups, func(g *Group) bool { return len(g.running()) > 0 }) {
 		return 0, fmt.Errorf("no voter of this fleet answers, and hash slots move only while it runs: %s", groups[0].Slots[0].Reason)
 	}
-	if err := cmp.Or(checkUpgraded(groups), c.checkFolder(ctx, groups)); err != nil {
+	if err := cmp.Or(checkUpgraded(groups, highestLevel(groups)), c.checkFolder(ctx, groups)); err != nil {
 		return 0, err
 	}
 	incoming := map[int]int64{}

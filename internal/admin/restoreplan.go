@@ -61,7 +61,7 @@ func (c *Client) PlanRestore(ctx context.Context, b *backup.Backup, patience tim
 		return nil, err
 	}
 	p.Groups = c.lookTwice(ctx)
-	if err := checkUpgraded(p.Groups); err != nil {
+	if err := checkUpgraded(p.Groups, p.Split.Level); err != nil {
 		return nil, err
 	}
 	if err := c.checkFolder(ctx, p.Groups); err != nil {

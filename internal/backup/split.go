@@ -25,6 +25,8 @@ type Split struct {
 	Contested []string
 	// Consumers are the names of those that any group had.
 	Consumers []string
+	// Level is the feature level that a store needs in order to hold all of it.
+	Level int
 
 	keyspace keyspace.Map
 	keepers  map[string]place // which session keeps each contested alias
@@ -77,14 +79,14 @@ func (b *Backup) Split(ctx context.Context, m keyspace.Map, advance func(session
 	var mu sync.Mutex // for s
 	aliases := new(aliasIndex)
 	err := b.eachPart(ctx, func(ctx context.Context, i int) error {
-		shares, index := make([]Share, m.Groups()), 0
+		shares, index, level := make([]Share, m.Groups()), 0, 0
 		var consumers []string
 		err := b.readPart(ctx, &b.Parts[i], func(it *session.Item) error {
 			if it.Kind == session.ConsumerItem {
 				consumers = append(consumers, string(it.Key))
 				return nil
 			}
-			index++
+			index, level = index+1, max(level, it.Type.Level())
 			shares[m.OwnerOfKey(it.Key)].add(Share{Sessions: 1, Memory: it.Memory()})
 			for l := range it.Labels.All() {
 				if l.Kind == session.Alias && aliases.add(l.Name, placeOf(i, index)) {
@@ -100,7 +102,7 @@ func (b *Backup) Split(ctx context.Context, m keyspace.Map, advance func(session
 			s.Shares[group].add(share)
 			s.Aliases += share.Reservations
 		}
-		s.Consumers = append(s.Consumers, consumers...)
+		s.Consumers, s.Level = append(s.Consumers, consumers...), max(s.Level, level)
 		return err
 	})
 	if err != nil {

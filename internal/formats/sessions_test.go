@@ -117,3 +117,28 @@ func TestARiseOfLevel(t *testing.T) {
 	defer view.Close()
 	golden.Check(t, "level", fmt.Sprintf("the op %x\nsnapshot %x\n", session.AppendLevel(nil, 2), view.Next(nil)))
 }
+
+// A hash and a list in each form that leaves a voter, and the remembered reply of a write that counts.
+func TestHashesAndLists(t *testing.T) {
+	elements := session.AppendElements(nil, []byte("field"), []byte("value"))
+	var b session.Batch
+	b.Add(&session.Op{Kind: session.Edit, Fence: uint64(session.SetFields), Key: []byte("hash"), Value: elements})
+	b.Add(&session.Op{
+		Kind: session.Edit, Fence: uint64(session.PushLeft), Key: []byte("list"), Value: elements, ID: []byte("1"),
+	})
+	b.Add(&session.Op{
+		Kind: session.Set, Flags: session.OfType, Key: []byte("list"), TTL: 1, Cursor: 2, ID: []byte("dated"),
+	})
+	s := session.New()
+	s.RaiseLevel(b.Level())
+	s.Apply(b.Writes())
+	view, export := s.View(), s.Export()
+	defer view.Close()
+	defer export.Close()
+	golden.Check(t, "collections", fmt.Sprintf("verbs %d\nstatuses %d\nwrites %x\nsnapshot %x\nbackup %x\n",
+		[]any{
+			session.SetFields, session.DeleteFields, session.IncrementField, session.PushLeft, session.PushRight,
+			session.PopLeft, session.PopRight, session.SetElement, session.Trim, session.RemoveElements, session.Insert,
+		},
+		[]any{session.WrongType, session.TooBig}, b.Writes(), view.Next(nil), export.Next(nil)))
+}

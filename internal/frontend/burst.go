@@ -184,6 +184,9 @@ func (b *burst) makeRoom(a *pending, res *session.Result) {
 	for i := range res.Page {
 		need += len(res.Page[i].Key) + len(res.Page[i].Value) + len(res.Page[i].Labels)
 	}
+	for _, element := range res.Elements {
+		need += len(element) + len("$1048576\r\n\r\n")
+	}
 	p := &b.progress
 	if p.Answered == 0 {
 		b.output(min(need, int(a.weight)+replyRoom))

@@ -160,7 +160,7 @@ func TestClientThatNeverReads(t *testing.T) {
 	}
 	w.send(frame(append([]string{"MGET"}, slices.Repeat([]string{"k"}, 500)...)...))
 	w.serve(b)
-	if got := show(w.read()); !slices.Equal(got, []string{"-" + string(replyTooBig)}) {
+	if got := show(w.read()); !slices.Equal(got, []string{"-" + string(resp.ReplyTooBig)}) {
 		t.Errorf("after reading: %.200q", got)
 	}
 	checkIdle(t, w.conn)

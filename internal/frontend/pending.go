@@ -20,8 +20,6 @@ type pending struct {
 	readsFirst  bool // its ops are a read of a key, and then a write to it
 }
 
-const replyTooBig = resp.Failure("ERR the reply would be too big: ask for fewer keys at once")
-
 // begin starts the command's reply, unless it has been started.
 func (a *pending) begin(e resp.Encoder, p *resp.Progress) {
 	if p.Answered == 0 {
@@ -52,7 +50,7 @@ func (a *pending) answer(s *Service, e resp.Encoder, res *session.Result, p *res
 	case res.Status == session.NotPerformed:
 		giveUp(storeFull)
 	case p.Answered > 0 && !a.writes && len(*e.Buf)-p.Start+len(res.Value) > maxReply:
-		giveUp(replyTooBig)
+		giveUp(resp.ReplyTooBig)
 	case a.readsFirst:
 		resp.ReplyOldValue(e, res, p)
 	default:

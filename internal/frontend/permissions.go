@@ -43,6 +43,7 @@ var permissions = []struct {
 	{permission{users.Read, noKeys}, "MULTI EXEC DISCARD UNWATCH SESSION.POSITION"},
 
 	{permission{users.Read, oneKey}, "SESSION.GET SESSION.DESCRIBE GET STRLEN TYPE TTL PTTL EXPIRED.VERSION"},
+	{permission{users.Read, oneKey}, "HGET HMGET HEXISTS HSTRLEN HGETALL HKEYS HVALS HLEN HSCAN LRANGE LINDEX LLEN"},
 	{permission{users.Read, manyKeys}, "MGET EXISTS WATCH"},
 	{permission{users.Read, filtered}, "SCAN SESSION.SCAN SESSION.LIST"},
 	{permission{users.Read, oneKey | filtered}, "ALIAS.GET EXPIRED.READ"},
@@ -51,6 +52,8 @@ var permissions = []struct {
 	{permission{users.Write, oneKey}, "SESSION.CREATE SESSION.UPDATE SESSION.HANDOVER SESSION.TOUCH SESSION.DELETE"},
 	{permission{users.Write, oneKey}, "SET SETNX SETEX PSETEX GETDEL GETEX INCR DECR INCRBY DECRBY EXPIRE PEXPIRE PERSIST"},
 	{permission{users.Write, oneKey}, "EXPIRED.SUBSCRIBE EXPIRED.ACK EXPIRED.UNSUBSCRIBE"},
+	{permission{users.Write, oneKey}, "HSET HMSET HSETNX HDEL HINCRBY"},
+	{permission{users.Write, oneKey}, "LPUSH RPUSH LPUSHX RPUSHX LPOP RPOP LSET LTRIM LREM LINSERT"},
 	{permission{users.Write, manyKeys}, "MSET DEL UNLINK"},
 	{permission{users.Write, oneKey | keyAsValue}, "ALIAS.RESERVE"},
 	{permission{users.Write, oneKey | eachPart}, "SESSION.ATOMIC"}, // its anchor is the key of its ID

@@ -101,6 +101,8 @@ func TestNoCommandTakesANameOutsideThePrefixes(t *testing.T) {
 					if word = "a:" + name + placeholder; i == foreign {
 						word = "z" + word
 					}
+				case "side":
+					word = "BEFORE"
 				case "token":
 					word = f.expect(root, "ALIAS.RESERVE "+given["alias"]+" "+given["key"], `^"`)
 					receipt := f.expect(root, "SESSION.REVOKE "+given["key"]+" "+given["alias"]+" "+word, `^"`)

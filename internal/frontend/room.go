@@ -20,7 +20,7 @@ func (s *Service) hasRoom(write *session.Op) bool {
 		return false
 	case used < limit:
 		return true
-	case len(write.Value) > 0, kind == session.Create, kind == session.Reserve,
+	case len(write.Value) > 0 && !write.OnlyRemoves(), kind == session.Create, kind == session.Reserve,
 		kind == session.Set, kind == session.SetMany, kind == session.Increment:
 		return false
 	case len(write.ID) > 0 && s.repliesAreFull(used, limit):

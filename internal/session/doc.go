@@ -12,6 +12,7 @@
 //
 //	op.go, batch.go             the operations, and how they are encoded in the log
 //	store.go, write.go, read.go what they do; plain.go has Redis's own writes
+//	collection.go, verbs.go     hashes and lists, each of which is one value
 //	replies.go, replyindex.go   remembered replies, which make a write exactly-once
 //	replyid.go, once.go         the hash by which one is found, and what it keeps of a result
 //	alias.go                    secondary keys that are unique across groups

@@ -11,12 +11,13 @@ import (
 // An Item is one thing that a backup holds, or that a restore loads. It has no version,
 // fence or token, since a restore issues new ones. A piece is a run of whole items:
 //
-//	kind ttl                   varints; a ttl of zero means no expiry
+//	kind ttl                   varints; a ttl of zero means no expiry. The kind has the Type from bit 4 up
 //	key owner labels value     each a length and bytes
 type Item struct {
 	Kind              ItemKind
 	Key, Owner, Value []byte
 	Labels            Labels
+	Type              Type
 	// TTL is the time that remains. It is zero only if the session never expires.
 	TTL time.Duration
 }
@@ -30,6 +31,9 @@ const (
 	ReservationItem          // Key is an alias, and Value its session's key. No backup holds one
 )
 
+// typeShift places an item's Type in its kind, where a build that knows only strings refuses it.
+const typeShift = 4
+
 // A piece ends with the item that takes it to PieceBytes, so it is smaller than MaxPiece.
 const (
 	PieceBytes = 256 << 10
@@ -38,7 +42,7 @@ const (
 
 // Append adds the item to a piece.
 func (it *Item) Append(piece []byte) []byte {
-	piece = binfmt.AppendNumbers(piece, uint64(it.Kind), uint64(it.TTL))
+	piece = binfmt.AppendNumbers(piece, uint64(it.Kind)|uint64(it.Type)<<typeShift, uint64(it.TTL))
 	return binfmt.AppendBytes(binfmt.AppendBytes(binfmt.AppendBytes(binfmt.AppendBytes(piece, it.Key), it.Owner), it.Labels), it.Value)
 }
 
@@ -61,6 +65,9 @@ func ReadItems(piece []byte, visit func(*Item) error) error {
 	for d := newDecoder(piece); d.More(); {
 		kind, ttl := d.Number(), d.Number()
 		it = Item{Kind: ItemKind(kind), TTL: time.Duration(ttl), Key: d.Bytes(), Owner: d.Bytes(), Labels: d.Bytes(), Value: d.Bytes()}
+		if typ := kind >> typeShift; typ <= uint64(List) && kind%(1<<typeShift) == uint64(SessionItem) {
+			kind, it.Kind, it.Type = uint64(SessionItem), SessionItem, Type(typ)
+		}
 		switch {
 		case d.Failed():
 			return errors.New("an item is cut short")
@@ -68,6 +75,8 @@ func ReadItems(piece []byte, visit func(*Item) error) error {
 			return fmt.Errorf("an item is of kind %d, which this version does not know", kind)
 		case ttl > uint64(MaxTTL) || max(len(it.Key), len(it.Owner)) > MaxKey || len(it.Value) > MaxValue || !it.Labels.storable():
 			return errors.New("an item is beyond the limits of a session")
+		case !it.Type.wellFormed(it.Value):
+			return fmt.Errorf("an item is not a well-formed %s", it.Type)
 		}
 		if err := visit(&it); err != nil {
 			return err
@@ -123,7 +132,10 @@ func (e *Export) Next(buf []byte) []byte {
 		if r.parse(encoded); r.expired(e.now) {
 			continue // with no time left, it would pass for one that never expires
 		}
-		it := Item{Kind: SessionItem, Key: r.key, Owner: r.owner, Labels: r.labels, Value: r.value, TTL: max(r.deadline-e.now, 0)}
+		it := Item{
+			Kind: SessionItem, Key: r.key, Owner: r.owner, Labels: r.labels,
+			Type: r.typ, Value: r.value, TTL: max(r.deadline-e.now, 0),
+		}
 		buf = it.Append(buf)
 	}
 	return buf

@@ -10,7 +10,7 @@ import "fmt"
 const (
 	FirstLevel = 1 // the first release, which does not state its level
 	// Level 2 added more string commands, transactions, versioned consumers, moves, restores, and secure reply IDs.
-	NewestLevel = 3 // an ID on any write
+	NewestLevel = 3 // hashes, lists, and an ID on any write
 )
 
 // Level returns the feature level that every voter needs before op may be logged.
@@ -20,6 +20,10 @@ func (op *Op) Level() int {
 		return FirstLevel
 	case len(op.ID) > 0 && (op.Kind.counts() || op.dated()): // earlier builds would remember another reply
 		return 3
+	case op.Kind == Edit:
+		return 3
+	case op.Kind == Stage || op.Kind == Load:
+		return max(2, op.levelOfContents())
 	case op.Kind > Unsubscribe,
 		op.Kind == Subscribe && op.Flags&Versioned != 0,
 		op.Kind == Acknowledge && op.TTL != 0,
@@ -27,6 +31,27 @@ func (op *Op) Level() int {
 		return 2
 	}
 	return FirstLevel
+}
+
+// levelOfContents returns the level needed to hold what a Stage or a Load brings from another store.
+func (op *Op) levelOfContents() (level int) {
+	if op.Kind == Load {
+		_ = ReadItems(op.Value, func(it *Item) error { // a store loads nothing after an error either
+			level = max(level, it.Type.Level())
+			return nil
+		})
+	}
+	for _, piece := range op.Keys {
+		for d := newDecoder(piece); d.More(); {
+			var r record
+			if it := d.parcelItem(); it.kind == itemSession && r.parse(it.bytes) {
+				level = max(level, r.typ.Level())
+			} else if it.reply.status() >= WrongType {
+				return 3
+			}
+		}
+	}
+	return level
 }
 
 // Level returns the level that the batch needs, or 0 if it needs none.

@@ -131,7 +131,7 @@ func (l *Loader) subscriptions(d *decoder) error {
 }
 
 func (l *Loader) event(encoded []byte) error {
-	if !new(record).parse(encoded) {
+	if !new(record).parseForeign(encoded) {
 		return errors.New("the expired session is malformed")
 	}
 	l.store.feed.push(slices.Clone(encoded))
@@ -140,7 +140,7 @@ func (l *Loader) event(encoded []byte) error {
 
 func (l *Loader) record(t *table, p uint64, encoded []byte) error {
 	var r record
-	if !r.parse(encoded) || p >= maxRows || max(r.version, r.fence) > l.store.counter {
+	if !r.parseForeign(encoded) || p >= maxRows || max(r.version, r.fence) > l.store.counter {
 		return errors.New("the record is malformed")
 	}
 	if _, taken := t.find(r.key); taken {

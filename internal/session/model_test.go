@@ -28,6 +28,10 @@ type modelSession struct {
 	tags           map[string]string
 	version, fence uint64
 	deadline       time.Duration
+	// The value of a hash or a list is as showValue gives it.
+	typ  Type
+	hash map[string]string
+	list []string
 }
 
 type modelReply struct {
@@ -42,12 +46,12 @@ type outcome struct {
 	Version, Fence     uint64
 	N                  int64
 	Value, Owner, Tags string
-	Parts              string
+	Parts, Elements    string
 	TTL                time.Duration
 }
 
 func outcomeOf(kind Kind, res *Result) outcome {
-	o := outcome{Status: res.Status, N: res.N}
+	o := outcome{Status: res.Status, N: res.N, Elements: showElements(res.Elements)}
 	if kind <= Delete || kind == Get {
 		o.Version, o.Fence = res.Version, res.Fence
 	}
@@ -59,7 +63,7 @@ func outcomeOf(kind Kind, res *Result) outcome {
 		for l := range res.Labels.All() {
 			tags[string(l.Name)] += string(l.Value)
 		}
-		o.Value, o.Owner, o.Tags, o.TTL = string(res.Value), string(res.Owner), fmt.Sprint(tags), res.TTL
+		o.Value, o.Owner, o.Tags, o.TTL = showValue(res.Type, res.Value), string(res.Owner), fmt.Sprint(tags), res.TTL
 	}
 	return o
 }
@@ -80,7 +84,11 @@ func (m *model) do(op Op) outcome {
 	}
 	id := [2]string{string(op.Key), string(op.ID)}
 	if _, repeated := m.replies[id]; !repeated {
-		m.replies[id] = modelReply{fmt.Sprint(op), m.perform(op), m.now}
+		first := m.perform(op)
+		kept := first
+		kept.Elements = ""
+		m.replies[id] = modelReply{fmt.Sprint(op), kept, m.now}
+		return first
 	}
 	if m.replies[id].arguments != fmt.Sprint(op) {
 		return outcome{Status: ReusedID}
@@ -94,6 +102,10 @@ func (m *model) perform(op Op) outcome {
 	switch {
 	case op.Kind == Count:
 		return outcome{N: int64(len(m.sessions))}
+	case op.Kind == Edit || op.Kind == Inspect:
+		return m.applyVerb(op, s, found)
+	case s.typ != String && (fenced || op.Kind == Increment || op.Flags&OfType != 0):
+		return outcome{Status: WrongType}
 	case op.Kind == Remove:
 		return m.remove(op.Keys)
 	case op.Kind == Atomic:
@@ -156,7 +168,7 @@ func (m *model) store(op Op, s modelSession, found bool) (o outcome) {
 	case Expire:
 		o.N = 1
 	case Create, Update, Set:
-		s.value = string(op.Value)
+		s.typ, s.value, s.hash, s.list = String, string(op.Value), nil, nil
 	case Handover:
 		if op.Flags&WithValue != 0 {
 			s.value = string(op.Value)
@@ -217,6 +229,9 @@ func (m *model) draw(t *rapid.T) Op {
 	if rapid.IntRange(0, 7).Draw(t, "atomic") == 7 {
 		return m.drawAtomic(t)
 	}
+	if rapid.IntRange(0, 2).Draw(t, "collection") == 2 {
+		return m.drawOf(t, Edit, Edit, Inspect)
+	}
 	return m.drawOf(t, Create, Update, Handover, Touch, Delete, Set, Remove, Increment, Expire, SetMany, SetExpired, ExpireIf, Get, Count)
 }
 
@@ -253,9 +268,11 @@ func (m *model) drawOf(t *rapid.T, kinds ...Kind) Op {
 		op.TTL = max(0, ttl())
 		op.Flags = rapid.SampledFrom([]Flags{IfPersistent, IfVolatile, IfLater, IfSooner, IfVolatile | IfSooner}).Draw(t, "flags")
 	case Set, SetExpired:
-		op.Value, op.TTL, op.Flags = value(), ttl(), rapid.SampledFrom([]Flags{0, IfAbsent, IfPresent}).Draw(t, "flags")
+		op.Value, op.TTL, op.Flags = value(), ttl(), rapid.SampledFrom([]Flags{0, IfAbsent, IfPresent, OfType}).Draw(t, "flags")
 	case Remove:
 		op.Keys = [][]byte{op.Key, key()}
+	case Edit, Inspect:
+		m.drawVerb(t, &op)
 	case Increment:
 		op.Delta = rapid.Int64().Draw(t, "delta")
 	case Expire:

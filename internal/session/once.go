@@ -9,7 +9,7 @@ import "github.com/zeebo/xxh3"
 // counts reports whether the result of this kind of write is N. It is remembered in place of the fence.
 func (k Kind) counts() bool {
 	switch k {
-	case Remove, Increment, Expire, ExpireIf, Release, Unsubscribe:
+	case Remove, Increment, Expire, ExpireIf, Release, Unsubscribe, Edit:
 		return true
 	}
 	return false
@@ -44,6 +44,8 @@ func (res *Result) numbers(kind Kind) (version, fence uint64) {
 func (res *Result) repeat(op *Op, first *reply) {
 	res.Repeated, res.Status, res.Version = true, first.status(), first.version
 	switch {
+	case op.Kind == Edit && (op.Verb() == PopLeft || op.Verb() == PopRight):
+		res.N, res.Cursor = int64(first.fence), op.Cursor
 	case op.Kind.counts():
 		res.N = int64(first.fence)
 	case op.Kind == Reserve:

@@ -73,12 +73,18 @@ const (
 	Raise    Kind = 28 // Limit (the store's new level); see level.go
 )
 
+// Edit writes to a hash or a list, and Inspect reads one: Key, and what the Verb in Fence takes. See verbs.go.
+const (
+	Edit    Kind = 30
+	Inspect Kind = 72
+)
+
 // Reads. Scan, Resolve, ScanReservations and Expired also take Keys. If there are any, they are
 // prefixes, and the op sees only the keys and aliases that begin with one of them.
 const (
 	Get   Kind = iota + firstRead // Key, and filters as Scan -> Session
 	Count                         // -> N
-	Scan                          // Cursor Limit, and filters: Value (a glob, with WithValue) Owner Labels -> Cursor Page
+	Scan                          // Cursor Limit, and filters: Value (a glob, with WithValue) Owner Labels OfType -> Cursor Page
 
 	Resolve          // Key (the alias) -> Key Value (the session's key) Version (the token)
 	ScanReservations // Cursor Limit -> Cursor Page, each as from Resolve
@@ -99,7 +105,7 @@ const recall Kind = 255
 func (k Kind) Writes() bool { return k < firstRead }
 
 // Flags modify an Op.
-type Flags uint8
+type Flags uint16
 
 // The flags.
 const (
@@ -115,6 +121,10 @@ const (
 
 // Versioned makes Subscribe give the consumer a new version. Early logs lack it.
 const Versioned Flags = 1 << 7
+
+// OfType confines a Scan to records of the Type in Delta. It makes a Set, an Expire or a Remove fail with
+// WrongType unless its Key is a string or absent. A build that ignores it never holds any other type.
+const OfType Flags = 1 << 8
 
 // Op is one read or write. A Batch copies it, so its slices may point into
 // a buffer that is about to be reused.
@@ -157,6 +167,8 @@ const (
 	TooMany     // more than MaxLabels labels, or MaxConsumers consumers
 	Full        // the group holds MaxSessions sessions, or as many reservations
 	RepeatedKey // two parts of an Atomic op have one key
+	WrongType   // the key holds a value of another Type
+	TooBig      // a hash or a list would pass MaxValue, or a reply its limit
 
 	endOfStatuses
 )
@@ -189,6 +201,7 @@ type Session struct {
 	Version uint64
 	Fence   uint64
 	TTL     time.Duration // what is left, or Forever
+	Type    Type
 }
 
 // Result is the answer to one Op. It and its slices belong to the store, and
@@ -202,4 +215,6 @@ type Result struct {
 	Cursor uint64
 	Page   []Session
 	Stage  keyspace.Stage
+	// Elements are those of a hash or a list.
+	Elements [][]byte
 }

@@ -14,6 +14,8 @@ func (s *Store) plain(op *Op, res *Result) Status {
 	switch {
 	case len(e.owner) > 0:
 		return Fenced
+	case e.typ != String && (op.Kind == Increment || op.Flags&OfType != 0):
+		return WrongType
 	case op.Kind == Set, op.Kind == SetExpired:
 		return s.set(&e, op, res)
 	case op.Kind == Increment:
@@ -36,7 +38,7 @@ func (s *Store) set(e *entry, op *Op, res *Result) Status {
 		s.absences.end(e.key)
 		return OK
 	}
-	e.value = op.Value
+	e.typ, e.value = String, op.Value
 	return s.finish(e, op, res)
 }
 
@@ -55,34 +57,41 @@ func (s *Store) setMany(op *Op, res *Result) Status {
 	}
 	for pair := range slices.Chunk(op.Keys, 2) {
 		e := s.lookUpForWrite(pair[0])
-		e.value, e.deadline = pair[1], 0
+		e.typ, e.value, e.deadline = String, pair[1], 0
 		s.save(&e, res)
 	}
 	return OK
 }
 
 func (s *Store) increment(e *entry, delta int64, res *Result) Status {
-	var n int64
-	if e.found {
-		var ok bool
-		n, ok = ParseInteger(e.value)
-		if !ok {
-			return NotInteger
-		}
+	if !e.found {
+		e.value = zero
 	}
-	sum := n + delta
-	if overflowed := (sum < n) != (delta < 0); overflowed {
+	digits, sum, ok := addTo(s.digits[:0], e.value, delta)
+	if !ok {
 		return NotInteger
 	}
-	s.digits = strconv.AppendInt(s.digits[:0], sum, 10)
-	e.value, res.N = s.digits, sum
+	s.digits, e.value, res.N = digits, digits, sum
 	return s.save(e, res)
 }
+
+// zero is what a missing number counts as.
+var zero = []byte("0")
+
+// addTo adds delta to a written number, and appends the sum to buf. It fails if that is no number, or would overflow.
+func addTo(buf, number []byte, delta int64) (digits []byte, sum int64, ok bool) {
+	n, ok := ParseInteger(number)
+	sum = n + delta
+	overflowed := (sum < n) != (delta < 0)
+	return strconv.AppendInt(buf, sum, 10), sum, ok && !overflowed
+}
+
+const longestInteger = len("-9223372036854775808")
 
 // ParseInteger accepts what Redis does: a 64-bit integer, written as Redis
 // would write it.
 func ParseInteger(b []byte) (int64, bool) {
-	var canonical [len("-9223372036854775808")]byte
+	var canonical [longestInteger]byte
 	if len(b) > len(canonical) {
 		return 0, false
 	}
@@ -118,8 +127,10 @@ func (f Flags) allowExpiry(old, next time.Duration) bool {
 
 func (s *Store) remove(op *Op, res *Result) Status {
 	for _, key := range op.Keys {
-		if len(s.lookUpForWrite(key).owner) > 0 {
+		if e := s.lookUpForWrite(key); len(e.owner) > 0 {
 			return Fenced
+		} else if e.typ != String && op.Flags&OfType != 0 {
+			return WrongType
 		}
 	}
 	for _, key := range op.Keys {

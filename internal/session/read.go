@@ -26,6 +26,8 @@ func (s *Store) read(op *Op, res *Result) Status {
 			res.Session, status = Session{}, Hidden
 		}
 		return status
+	case Inspect:
+		return s.inspect(op, res)
 	case Count:
 		res.N = int64(s.Len())
 		return OK
@@ -89,6 +91,9 @@ func (op *Op) sees(key []byte) bool {
 
 func (r *record) matches(filter *Op) bool {
 	if len(filter.Owner) > 0 && !bytes.Equal(r.owner, filter.Owner) {
+		return false
+	}
+	if filter.Flags&OfType != 0 && r.typ != Type(filter.Delta) {
 		return false
 	}
 	for l := range filter.Labels.All() {

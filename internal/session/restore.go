@@ -98,7 +98,7 @@ func (s *Store) load(it *Item) error {
 	switch it.Kind {
 	case SessionItem:
 		e := lookUp(&s.sessions, it.Key)
-		e.record = record{key: it.Key, owner: it.Owner, labels: it.Labels, value: it.Value}
+		e.record = record{key: it.Key, owner: it.Owner, labels: it.Labels, typ: it.Type, value: it.Value}
 		e.setTTL(s.now, it.TTL)
 		status = s.save(&e, new(Result))
 	case ReservationItem:

@@ -52,6 +52,7 @@ type Store struct {
 	scratch    []byte
 	labels     Labels
 	digits     []byte
+	collection collection
 	prefetched uint32 // a sum of what prefetch reads, so that the compiler cannot drop those reads
 }
 

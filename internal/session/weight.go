@@ -11,6 +11,9 @@ const (
 	// byteWeight is for each byte of the op itself. Those of a write are sent
 	// to four voters and stored by five.
 	byteWeight = 8
+	// collectionWeight is for each byte of a hash or a list, which is split and joined
+	// as well as copied. It allows for one whose elements are all tiny.
+	collectionWeight = 4
 	// pageWeight is for a page of a listing, at the bounds in read.go.
 	pageWeight = 1 << 20
 
@@ -28,6 +31,8 @@ func (op *Op) Weight(recordBytes func(key []byte) int) int {
 	switch {
 	case op.Kind == Scan || op.Kind == ScanReservations || op.Kind == Expired:
 		return weight + pageWeight
+	case op.Kind == Edit || op.Kind == Inspect:
+		return weight + op.verbWeight(recordBytes(op.Key))
 	case op.Kind == Atomic:
 		for _, part := range op.Parts() {
 			weight += KeyWeight + 2*labelsWeight(part.Labels) // it is checked, and then made
@@ -39,6 +44,18 @@ func (op *Op) Weight(recordBytes func(key []byte) int) int {
 		if op.Kind != SetMany || i%2 == 0 {
 			weight += KeyWeight + recordBytes(key)
 		}
+	}
+	return weight
+}
+
+// verbWeight is for an op on a hash or a list whose record has so many bytes, or is small.
+func (op *Op) verbWeight(recordBytes int) int {
+	weight := 4*KeyWeight + collectionWeight*recordBytes
+	switch {
+	case op.Verb() == GetFields:
+		weight += min(op.Limit*max(recordBytes, smallRecord), maxFieldsReply)
+	case op.Verb() == ScanFields && len(op.Value) > 0:
+		weight += pageWeight
 	}
 	return weight
 }
@@ -70,6 +87,12 @@ func (op *Op) Growth(grow func(key []byte, bytes int)) {
 
 // growth is Growth for a write to one key.
 func (op *Op) growth() int {
+	switch { // however small, additions to a hash or a list add up
+	case op.Kind == Edit && op.Verb() == IncrementField:
+		return len(op.Value) + lengthBytes + longestInteger
+	case op.Kind == Edit && !op.OnlyRemoves():
+		return len(op.Value)
+	}
 	if size := op.size(); size > smallRecord || len(op.Labels) > 0 && op.Kind != Create {
 		return size
 	}

@@ -14,6 +14,8 @@ func (s *Store) write(op *Op, res *Result) Status {
 		return s.setMany(op, res)
 	case Remove:
 		return s.remove(op, res)
+	case Edit:
+		return s.edit(op, res)
 	case Watch:
 		return s.watch(op, res)
 	case Guard:
@@ -57,6 +59,8 @@ func (e *entry) admits(op *Op) Status {
 	case op.Kind == Create:
 	case !e.found:
 		return NotFound
+	case e.typ != String:
+		return WrongType
 	case op.Fence != e.fence:
 		return Fenced
 	case op.IfVersion != 0 && op.IfVersion != e.version:

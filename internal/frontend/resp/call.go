@@ -196,6 +196,9 @@ func (c *Call) Parse(cmd *Command) {
 	c.Op.Kind = cmd.Kind
 	cmd.parse(c, &c.Op)
 	c.Ended()
+	if c.ReadsFirst {
+		c.Op.Flags |= session.OfType
+	}
 	if op := &c.Op; c.Once != nil && op.Kind.Writes() && len(op.ID) == 0 {
 		op.ID = c.Once
 		if cmd.Traits&(AllKeys|KeysAndValues) != 0 && len(op.Keys) > 0 {

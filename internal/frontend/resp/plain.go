@@ -157,27 +157,40 @@ func parsePersist(c *Call, op *session.Op) { op.Key, op.TTL = c.Key(), session.F
 
 func parseScan(c *Call, op *session.Op) {
 	op.Cursor, op.Limit, op.Fence = c.cursor(), defaultPage, session.AnyAnchor
-	otherType := false
 	for {
 		switch {
 		case c.Option("MATCH"):
-			op.Value, op.Flags = c.Bytes("a pattern", 0, MaxPattern), session.WithValue
+			op.Value, op.Flags = c.Bytes("a pattern", 0, MaxPattern), op.Flags|session.WithValue
 		case c.Option("COUNT"):
 			op.Limit = c.count()
 		case c.Option("TYPE"):
-			otherType = string(c.Upper(c.Word())) != "STRING"
+			op.Delta, op.Flags = int64(typeNamed(c.Word())), op.Flags|session.OfType
 		default:
-			if otherType { // every key is a string, so start past the last
-				op.Cursor = session.MaxSessions
-			}
 			return
 		}
 	}
 }
 
+// typeNamed returns a type that no key has, if Muster has none of this name.
+func typeNamed(name []byte) (t session.Type) {
+	for t <= session.List && !strings.EqualFold(t.String(), string(name)) {
+		t++
+	}
+	return t
+}
+
 func replyValue(e Encoder, res *session.Result, _ *Progress) {
-	if !e.absent(res) {
+	if !e.noString(res) {
 		e.Bulk(res.Value)
+	}
+}
+
+// stringOrNull replies to one of several reads, for which another type is no error.
+func (e Encoder) stringOrNull(res *session.Result) {
+	if res.Status == session.OK && res.Type == session.String {
+		e.Bulk(res.Value)
+	} else {
+		e.Null()
 	}
 }
 
@@ -190,7 +203,7 @@ const ReplyNotKept = Failure("APPLIED an earlier attempt with this ID was perfor
 func ReplyOldValue(e Encoder, res *session.Result, p *Progress) {
 	switch {
 	case p.Answered == 0:
-		replyValue(e, res, p)
+		e.stringOrNull(res)
 	case res.Status != session.OK && !unmet(res):
 		*e.Buf = (*e.Buf)[:p.Start]
 		e.failed(res)
@@ -204,7 +217,7 @@ func replyValues(e Encoder, res *session.Result, p *Progress) {
 	if p.Answered == 0 {
 		e.Array(p.Of)
 	}
-	replyValue(e, res, p)
+	e.stringOrNull(res)
 }
 
 func replyFound(e Encoder, _ *session.Result, p *Progress) {
@@ -213,11 +226,15 @@ func replyFound(e Encoder, _ *session.Result, p *Progress) {
 	}
 }
 
-func replyLength(e Encoder, res *session.Result, _ *Progress) { e.Integer(int64(len(res.Value))) }
+func replyLength(e Encoder, res *session.Result, _ *Progress) {
+	if res.Status != session.OK || !e.noString(res) {
+		e.Integer(int64(len(res.Value)))
+	}
+}
 
 func replyType(e Encoder, res *session.Result, _ *Progress) {
 	if res.Status == session.OK {
-		e.Simple("string")
+		e.Simple(res.Type.String())
 	} else {
 		e.Simple("none")
 	}

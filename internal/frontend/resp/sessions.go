@@ -130,6 +130,8 @@ var failures = map[session.Status]Failure{
 	session.ReusedID:    "ERR this ID was used with other arguments: give each write an ID of its own",
 	session.NotInteger:  "ERR value is not an integer or out of range",
 	session.RepeatedKey: "ERR each write must be to a key of its own",
+	session.WrongType:   "WRONGTYPE Operation against a key holding the wrong kind of value",
+	session.TooBig:      collectionTooBig,
 	session.TooMany:     TooManyLabels,
 	session.Full:        "OOM this group holds as many keys as it can: delete some, or use a fleet with more groups",
 }
@@ -150,6 +152,15 @@ func (e Encoder) absent(res *session.Result) bool {
 	return res.Status != session.OK
 }
 
+// noString is absent for a read of a string, which also replies with an error if it found a hash or a list.
+func (e Encoder) noString(res *session.Result) bool {
+	if res.Type != session.String {
+		e.Fail(failures[session.WrongType])
+		return true
+	}
+	return e.absent(res)
+}
+
 func replyWritten(e Encoder, res *session.Result, _ *Progress) {
 	if !e.failed(res) {
 		e.Array(2)
@@ -159,7 +170,7 @@ func replyWritten(e Encoder, res *session.Result, _ *Progress) {
 }
 
 func replySession(e Encoder, res *session.Result, _ *Progress) {
-	if !e.absent(res) {
+	if !e.noString(res) {
 		e.Array(5)
 		e.Bulk(res.Value)
 		e.state(&res.Session)
@@ -167,7 +178,7 @@ func replySession(e Encoder, res *session.Result, _ *Progress) {
 }
 
 func replyDescription(e Encoder, res *session.Result, _ *Progress) {
-	if !e.absent(res) {
+	if !e.noString(res) {
 		e.description(&res.Session, true)
 	}
 }

@@ -20,6 +20,11 @@ type Command struct {
 	Reply func(Encoder, *session.Result, *Progress)
 }
 
+type (
+	parser  = func(*Call, *session.Op)
+	replier = func(Encoder, *session.Result, *Progress)
+)
+
 // Traits mark the commands whose key is not simply their first argument.
 type Traits uint8
 
@@ -44,10 +49,6 @@ func Commands() map[string]*Command {
 	const labelEdits = "[TAG name value]... [UNTAG name]... [ALIAS alias token]... [UNALIAS alias]..."
 	const expiries = "EX seconds | PX ms | EXAT unix-seconds | PXAT unix-ms"
 	byName := map[string]*Command{}
-	type (
-		parser  = func(*Call, *session.Op)
-		replier = func(Encoder, *session.Result, *Progress)
-	)
 	op := func(name string, arity int, usage string, kind session.Kind, parse parser, reply replier) *Command {
 		byName[name] = &Command{Name: name, Arity: arity, Usage: usage, Kind: kind, parse: parse, Reply: reply}
 		return byName[name]
@@ -108,6 +109,9 @@ func Commands() map[string]*Command {
 	op("SCAN", -2, "cursor [MATCH pattern] [COUNT n] [TYPE type]", session.Scan, parseScan, replyKeys).Traits = Keyless
 	op("DBSIZE", 1, "", session.Count, func(*Call, *session.Op) {}, replyInteger).Traits = Keyless
 	op("SESSION.SCAN", -3, "anchor cursor [MATCH pattern] [COUNT n] [TYPE type]", session.Scan, parseGroupScan, replyKeys)
+
+	// collections.go
+	addCollectionCommands(byName)
 
 	// atomic.go
 	op("SESSION.ATOMIC", -4, "anchor count word... [count word...]... [ID id]", session.Atomic, parseAtomic(byName), replyAtomic)
