@@ -71,6 +71,7 @@ type attack struct {
 func newAttack(seed uint64, c *client) *attack {
 	random := rand.New(rand.NewPCG(seed, 0))
 	pass, index := int(seed)/len(commands), int(seed)%len(commands)
+	targets := targetsOf(commands[index])
 	a := &attack{
 		seed: seed, target: targets[(pass+index)%len(targets)],
 		deaf: random.IntN(8) == 0, unordered: random.IntN(4) == 0,
@@ -125,6 +126,8 @@ func newArguments(random *rand.Rand, c *client, t target) *arguments {
 func (a *arguments) command(name string) []string {
 	if name == "SESSION.ATOMIC" {
 		return a.atomic()
+	} else if name == "ONCE" {
+		return a.once()
 	}
 	for {
 		words, size, styles := []string{name}, 0, map[string]func(int) string{}
@@ -154,11 +157,20 @@ func (a *arguments) style(command, placeholder string) func(position int) string
 		return oneOf(a.key)
 	case "fence":
 		return oneOf(a.fence)
-	case "value", "message":
+	case "value", "message", "element", "pivot":
 		return oneOf("", "1", megabyte[:session.MaxKey], megabyte[:40<<10], megabyte)
 	case "name", "owner", "new-owner":
 		length := pick(a.random, 1, 8, session.MaxKey)
 		return func(position int) string { return numbered(position, length) }
+	case "field":
+		if length := pick(a.random, 0, 1, session.MaxKey); length > 0 {
+			return func(position int) string { return numbered(position, length) }
+		}
+		return oneOf("1")
+	case "side":
+		return oneOf("BEFORE", "AFTER")
+	case "start", "index":
+		return oneOf("0", "-1")
 	case "alias":
 		if command == "ALIAS.RELEASE" {
 			return oneOf("spent")
@@ -183,7 +195,7 @@ func (a *arguments) style(command, placeholder string) func(position int) string
 	case "pattern":
 		return oneOf("*", "*"+megabyte[:126]+"x", "*["+megabyte[:123]+"]x")
 	case "type":
-		return oneOf("string")
+		return oneOf("string", "hash")
 	case "ms", "seconds", "ttl_ms":
 		return oneOf("1", "100", "3600000", "3600000")
 	}

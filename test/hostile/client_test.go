@@ -133,10 +133,20 @@ func (c *client) lookUp(command, key string) []string {
 	return atoms
 }
 
+// session returns the reply to SESSION.GET, or nothing for a hash or a list.
+func (c *client) session(key string) []string {
+	if c.must("TYPE", key) != "string" {
+		return nil
+	}
+	return c.lookUp("SESSION.GET", key)
+}
+
 // remove deletes a key, whoever owns it.
 func (c *client) remove(key string) {
-	if atoms := c.lookUp("SESSION.GET", key); len(atoms) > 0 {
+	if atoms := c.session(key); len(atoms) > 0 {
 		c.ask("SESSION.DELETE", key, atoms[len(atoms)-2])
+	} else {
+		c.ask("DEL", key)
 	}
 }
 
@@ -152,7 +162,7 @@ func (c *client) releaseAlias() {
 	if len(held) == 0 {
 		return
 	}
-	if atoms := c.lookUp("SESSION.GET", held[0]); len(atoms) > 0 {
+	if atoms := c.session(held[0]); len(atoms) > 0 {
 		c.ask("SESSION.HANDOVER", held[0], atoms[len(atoms)-2], "owner", "UNALIAS", alias)
 	}
 	c.must("ALIAS.RELEASE", alias, c.must("SESSION.REVOKE", held[0], alias, held[1]))
@@ -164,10 +174,15 @@ func (c *client) setAll(count int, key func(int) string, valueAndOptions ...stri
 	for i := range count {
 		pipeline = frame(pipeline, append([]string{"SET", key(i)}, valueAndOptions...)...)
 	}
+	c.mustAll(pipeline, count)
+}
+
+// mustAll sends a pipeline of so many commands, none of which may fail.
+func (c *client) mustAll(pipeline []byte, count int) {
 	go c.Write(pipeline)
 	for range count {
 		if atoms := c.reply(); isError(atoms, "") {
-			panic(setback{fmt.Errorf("SET got %q", atoms)})
+			panic(setback{fmt.Errorf("a pipelined command got %q", atoms)})
 		}
 	}
 }
