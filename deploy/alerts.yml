@@ -68,7 +68,8 @@ groups:
       - alert: MusterHashSlotsUnowned
         expr: >-
           muster:hash_slots_owned != 16384 and changes(muster:hash_slots_owned[2m]) == 0
-          unless muster:groups_unavailable unless count by (fleet) (muster_move_frozen_seconds > 0)
+          unless muster:groups_unavailable
+          unless count by (fleet) (muster_move_frozen_seconds + muster_move_held_seconds > 0)
         for: 2m
         labels: {severity: page}
         annotations:
@@ -79,7 +80,8 @@ groups:
         expr: >-
           count by (fleet) (
             sum by (fleet, group) (rate(muster_client_errors_total{word=~"TRYAGAIN|CLUSTERDOWN|UNKNOWN|OOM"}[1m])) > 1)
-          unless muster:groups_unavailable unless count by (fleet) (muster_move_frozen_seconds > 5)
+          unless muster:groups_unavailable
+          unless count by (fleet) (muster_move_frozen_seconds > 5 and muster_leader == 1)
         for: 5m
         labels: {severity: page}
         annotations:
@@ -141,6 +143,13 @@ groups:
         annotations:
           summary: A certificate of {{ $labels.fleet }} expires in {{ $value | humanizeDuration }}.
           action: Run `muster rotate certificates`.
+
+      - alert: MusterParcelHeld
+        expr: count by (fleet) (muster_move_held_seconds > 300)
+        labels: {severity: ticket}
+        annotations:
+          summary: A move in {{ $labels.fleet }} has arrived and is served, but cannot finish until holders store its marks.
+          action: Run `muster status`, and bring back the voters of other groups that hold those marks.
 
       - alert: MusterVotersDisagree
         expr: >-

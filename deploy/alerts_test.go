@@ -140,7 +140,8 @@ func (w *watched) run(r replay, now scrape, alerts []string) error {
 	all, input, want := maps.Clone(w.healthy), []object{}, []object{}
 	maps.Copy(all, now)
 	for series := range all {
-		input = append(input, object{"series": series, "values": values(w.healthy, series, healthySteps) + values(now, series, steps)})
+		history := values(w.healthy, series, healthySteps) + values(now, series, steps)
+		input = append(input, object{"series": series, "values": history})
 	}
 	for _, name := range alerts {
 		want = append(want, object{"labels": fmt.Sprintf("{alertname=%q}", "Muster"+name), "value": 1})

@@ -46,7 +46,8 @@ func fleetFile(t *testing.T, f *rig.Fleet) (text string, write func(string)) {
 func TestAnOldFleetFileStopsNoGroupAndIsNotCalledHealthy(t *testing.T) {
 	t.Parallel()
 	f, _ := newUp(t, 2) // which reserves the ports
-	up := startDaemon(t, f, "up", "--dir", f.Config.Dir, "--groups", "1", "--base-port", strconv.Itoa(f.Home(0, 0).Port))
+	port := strconv.Itoa(f.Home(0, 0).Port)
+	up := startDaemon(t, f, "up", "--dir", f.Config.Dir, "--groups", "1", "--base-port", port)
 	up.await("Ready")
 	writeCanaries(t, f)
 	beforeGrowing, write := fleetFile(t, f)
@@ -57,7 +58,8 @@ func TestAnOldFleetFileStopsNoGroupAndIsNotCalledHealthy(t *testing.T) {
 	latest, _ := fleetFile(t, f)
 	added := pids(t, f, 1)
 
-	for old, reason := range map[string]string{beforeGrowing: "from before its group", whileRetired: "still holds hash slots"} {
+	reasons := map[string]string{beforeGrowing: "from before its group", whileRetired: "still holds hash slots"}
+	for old, reason := range reasons {
 		write(old)
 		up.await(reason)
 		mustFail(t, f, "No group of this fleet.toml serves 8192 hash slots", "status", "--wait", "100ms")

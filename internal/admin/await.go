@@ -21,7 +21,9 @@ func (c *Client) Await(ctx context.Context, progress Progress, numbers ...int) e
 
 // AwaitChecks reports on some groups until they pass the named checks, or with none all, or patience
 // has run out. It returns the last report, which is the only one that a verdict may rest on.
-func (c *Client) AwaitChecks(ctx context.Context, patience time.Duration, names []string, numbers ...int) (*Report, error) {
+func (c *Client) AwaitChecks(
+	ctx context.Context, patience time.Duration, names []string, numbers ...int,
+) (*Report, error) {
 	waiting, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	for {

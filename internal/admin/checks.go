@@ -23,7 +23,8 @@ var checks = []struct {
 	{"routes", "every voter knows every owner", "not every voter knows every owner", (*inspection).routes},
 	{"placement", "every group survives the loss of any one host or zone",
 		"not every group would survive the loss of one host or zone", (*inspection).placement},
-	{"layout", "every voter has this folder's layout", "not every voter has this folder's layout", (*inspection).layout},
+	{"layout", "every voter has this folder's layout",
+		"not every voter has this folder's layout", (*inspection).layout},
 }
 
 // A Check is one condition of a fleet's health, and whether it holds.

@@ -57,7 +57,8 @@ func (g *Group) crowding(kind string, domainOf func(Process) string) []Problem {
 	for _, name := range slices.Backward(slices.Sorted(maps.Keys(voters))) {
 		switch {
 		case name != "" && voters[name] > spare:
-			p.What = fmt.Sprintf("%d of its voters are in %s %s, so it would not survive its loss", voters[name], kind, name)
+			p.What = fmt.Sprintf("%d of its voters are in %s %s, so it would not survive its loss",
+				voters[name], kind, name)
 			p.Advice = "Move one of them elsewhere, as the runbook says."
 			p.many = remedy{what: "groups would not survive the loss of " + kind + " " + name}
 			return []Problem{p}

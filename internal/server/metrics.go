@@ -98,13 +98,17 @@ func (v *view) collectHashSlots(e exporter) {
 		}
 		e.gauge("hash_slots", "Hash slots that the group's log gives it.", float64(keyspace.Count(claims)))
 	}
-	frozen := 0.0
+	var frozen, held float64
 	for _, m := range s.Moves {
-		if m.Stage == keyspace.Frozen {
+		if m.Held {
+			held = max(held, m.Seconds)
+		} else if m.Stage == keyspace.Frozen {
 			frozen = max(frozen, m.Seconds)
 		}
 	}
 	e.gauge("move_frozen_seconds", "How long the oldest move from this group has had its hash slots frozen.", frozen)
+	e.gauge("move_held_seconds", "The age of the oldest parcel that this leader has delivered and must still keep.",
+		held)
 }
 
 // nextOwner returns the first group after the given one, counting round, that owns a hash slot.
@@ -115,7 +119,8 @@ func nextOwner(owners keyspace.Map, after int) int {
 
 func (v *view) collectUpkeep(e exporter) {
 	s := &v.status
-	e.gauge("closed_for_restore", "1 if the group serves nothing until a restore has finished.", oneIf(s.Restore.Closed))
+	e.gauge("closed_for_restore", "1 if the group serves nothing until a restore has finished.",
+		oneIf(s.Restore.Closed))
 	e.gauge("certificate_expiry_timestamp_seconds", "When peers will begin to refuse this voter's certificate.",
 		float64(s.Credentials.Expires.Unix()))
 	e.gauge("backup_timestamp_seconds", "When this process last heard that a backup of the fleet was complete, or 0.",
