@@ -20,10 +20,10 @@ func TestABackupAndARestoreFollowMoves(t *testing.T) {
 		must(t, s.Config.RecordMoves(&fleet.Moves{Ledger: keyspace.Ledger{Finished: g.finished, Unfinished: unfinished}, Goal: 2}))
 	}
 
-	g.finish(g.order("session:0"))
+	g.finish(g.order("session:0")) // which has no deed
 	s.AwaitReady(s.all()...)
-	s.expectFailure("not those that this folder records", "backup", "--to", s.EmptyDir())
-	s.expectFailure("has no record of that", "restore", "--from", before)
+	s.expectFailure("shows no signature", "backup", "--to", s.EmptyDir())
+	s.expectFailure("shows no signature", "restore", "--from", before)
 	record()
 	after := s.backUp()
 

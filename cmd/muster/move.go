@@ -21,8 +21,7 @@ type moveCmd struct {
 	HashSlots []string `placeholder:"A[-B]" help:"The hash slots to move, as numbers and ranges."`
 	Key       []string `sep:"none" placeholder:"KEY" help:"Move this key's hash slot. It may be repeated."`
 	To        *int     `placeholder:"G" help:"The group that is to own the hash slots."`
-	Finish    bool     `help:"Instead, only finish the moves that have been ordered."`
-	Renew     bool     `help:"Instead, pass one hash slot from each group to the next, so that a new operator's key has signed what they all own."`
+	Finish    bool     `aliases:"renew" help:"Instead, finish the moves that were interrupted or rolled back, and sign afresh what each group owns."`
 	moveFlags
 }
 
@@ -44,12 +43,7 @@ func (c *moveCmd) Run(ctx context.Context) error {
 		return err
 	}
 	mover := c.mover(f)
-	plan, err := mover.PlanMoves(func(m keyspace.Map) []keyspace.Transfer {
-		if c.Renew {
-			return m.Rotate()
-		}
-		return m.Gather(target, hashSlots)
-	})
+	plan, err := mover.PlanMoves(ctx, func(m keyspace.Map) []keyspace.Transfer { return m.Gather(target, hashSlots) })
 	if err != nil {
 		return err
 	}
@@ -65,14 +59,24 @@ func (c *moveCmd) Run(ctx context.Context) error {
 	if err := c.mover(f).Transfer(ctx, plan); err != nil {
 		return resumable(err, "the same command")
 	}
+	if err := mover.RenewDeeds(ctx); c.Finish && err != nil {
+		return err
+	} else if err != nil {
+		warnOfDeeds(mover, err)
+	}
 	fmt.Println("Done.")
 	return nil
 }
 
+// warnOfDeeds tells of a failure that does not undo a command's moves.
+func warnOfDeeds(mover *admin.Mover, err error) {
+	fmt.Printf("The hash slots have moved, but %v. Afterwards run `%s`.\n", err, mover.Command("move", "--finish"))
+}
+
 // chosen returns the hash slots that the flags name, in rising order.
 func (c *moveCmd) chosen() (ranges []keyspace.Range, err error) {
-	if some := len(c.HashSlots)+len(c.Key) > 0; some == (c.Finish || c.Renew) || some != (c.To != nil) {
-		return nil, errors.New("say either --hash-slots or --key, with --to; or --finish or --renew alone")
+	if some := len(c.HashSlots)+len(c.Key) > 0; some == c.Finish || some != (c.To != nil) {
+		return nil, errors.New("say either --hash-slots or --key, with --to; or --finish alone")
 	}
 	var chosen [keyspace.HashSlots]bool
 	for _, key := range c.Key {
@@ -146,7 +150,7 @@ func overtaken(f *fleet.Config, before *fleet.Moves) bool {
 func (c *moveFlags) check(ctx context.Context, f *fleet.Config, plan *admin.MovePlan, toBeStarted bool) error {
 	mover := c.mover(f)
 	if !c.DryRun {
-		if err := mover.Finish(ctx); err != nil {
+		if err := mover.Finish(ctx, plan); err != nil {
 			return resumable(err, "the same command")
 		}
 	}
@@ -179,11 +183,8 @@ func (c *moveFlags) mover(f *fleet.Config) *admin.Mover {
 // repeatEvery is how often a wait is told of again.
 const repeatEvery = 30 * time.Second
 
-// resumable says how to go on after a failure, unless this folder must not.
+// resumable says how to go on after a failure.
 func resumable(err error, command string) error {
-	if errors.Is(err, admin.ErrStaleFolder) {
-		return err
-	}
 	if errors.Is(err, context.Canceled) {
 		err = errors.New("interrupted")
 	}

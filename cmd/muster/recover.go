@@ -4,10 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"example.com/muster/internal/admin"
 	"example.com/muster/internal/fleet"
 )
+
+// reopenedPatience is how long a recover waits for the moves that it has reopened.
+const reopenedPatience = 10 * time.Second
 
 type recoverCmd struct {
 	fleetFlag
@@ -48,6 +52,10 @@ func (c *recoverCmd) Run(ctx context.Context) error {
 		return err
 	}
 	fmt.Printf("%s recovered and serving.\n", admin.Count(len(plan.Feasible()), "group"))
+	mover := &admin.Mover{Client: client, Patience: reopenedPatience, Say: func(string, ...any) {}}
+	if err := mover.FinishReopened(ctx, plan); err != nil {
+		fmt.Printf("Not every move has finished: %v. Run `%s`.\n", err, client.Command("move", "--finish"))
+	}
 	if left := len(plan.Groups) - len(plan.Feasible()); left > 0 {
 		return fmt.Errorf("the plan left out %s: see `%s`", admin.Count(left, "group"), client.Command("recover", "--all"))
 	}
@@ -57,7 +65,10 @@ func (c *recoverCmd) Run(ctx context.Context) error {
 // plan returns a plan that would recover at least one group.
 func (c *recoverCmd) plan(ctx context.Context, client *admin.Client) (*admin.Recovery, error) {
 	if !c.All {
-		plan := client.PlanRecovery(ctx, c.Group)
+		plan, err := client.PlanRecovery(ctx, c.Group)
+		if err != nil {
+			return nil, err
+		}
 		return plan, plan.Groups[0].Obstacle
 	}
 	report, err := client.Report(ctx)
@@ -68,7 +79,10 @@ func (c *recoverCmd) plan(ctx context.Context, client *admin.Client) (*admin.Rec
 		printer().Problems(report.Problems)
 		return nil, errors.New("no group is latched, so there is nothing to recover")
 	}
-	plan := client.PlanRecovery(ctx, report.Latched()...)
+	plan, err := client.PlanRecovery(ctx, report.Latched()...)
+	if err != nil {
+		return nil, err
+	}
 	if len(plan.Feasible()) == 0 {
 		printer().Recovery(plan)
 		return nil, errors.New("no latched group can be recovered yet")

@@ -47,7 +47,7 @@ func (c *resizeCmd) Run(ctx context.Context) error {
 		return c.writeFiles(f, next)
 	}
 	client := admin.NewClient(f)
-	plan, err := client.PlanMoves(func(m keyspace.Map) []keyspace.Transfer { return m.Balance(c.Groups) })
+	plan, err := client.PlanMoves(ctx, func(m keyspace.Map) []keyspace.Transfer { return m.Balance(c.Groups) })
 	if err != nil {
 		return err
 	}
@@ -147,6 +147,9 @@ func (c *resizeCmd) resize(ctx context.Context, f, next *fleet.Config, plan *adm
 	}
 	if err := mover.Transfer(ctx, plan); err != nil {
 		return err
+	}
+	if err := mover.RenewDeeds(ctx); err != nil {
+		warnOfDeeds(mover, err)
 	}
 	if next.Groups < f.Groups {
 		if err := c.retire(ctx, mover, f, next); err != nil {

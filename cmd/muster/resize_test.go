@@ -159,8 +159,8 @@ func TestResizeRefusesBeforeAnythingIsFrozen(t *testing.T) {
 
 	voters[1][0].Kill()
 	mustFail(t, f, "must be healthy", "move", "--hash-slots", "1", "--to", "1")
-	if ledger, err := f.Config.Ledger(); ledger != nil || err != nil {
-		t.Errorf("the folder has %+v, %v", ledger, err)
+	if moves, err := f.Config.Moves(); err != nil || f.Config.ForOrders(&moves.Ledger) != nil {
+		t.Errorf("the folder has %+v, %v", moves, err)
 	}
 	wantText(t, f.MustRun("move", "--hash-slots", "16000-16001", "--to", "0"), "Done") // a source need only serve
 }
@@ -191,27 +191,21 @@ func TestAResizeThatWaitedForAnotherDoesNotUndoIt(t *testing.T) {
 	wantText(t, second.await(""), "muster: another command")
 }
 
-func TestAStaleFolderCanNeitherMoveNorRecover(t *testing.T) {
+func TestAStaleFolderMovesAndRecoversByWhatTheFleetKnows(t *testing.T) {
 	t.Parallel()
 	f := rigtest.New(t, rig.Options{Groups: 2})
 	voters := f.Boot()
 	stale := filepath.Join(f.Root, "stale")
 	must(t, exec.Command("cp", "-a", f.Config.Dir, stale).Run())
 	f.MustRun("move", "--hash-slots", "0-4000", "--to", "1")
-	mustFail(t, f, "not the latest", "resize", "--groups", "1", "--dir", stale)
+	wantText(t, f.MustRun("resize", "--groups", "2", "--dry-run", "--dir", stale), "4001 hash slots")
 
 	rig.Kill(voters[0]...)
 	for _, p := range voters[0] {
 		f.Wipe(p.Data)
 		f.Start(p.Place)
 	}
-	f.Await("the stale folder is refused", func() error {
-		if out, _ := f.Run("recover", "--group", "0", "--dir", stale); !strings.Contains(out, "not the latest") {
-			return fmt.Errorf("it says:\n%s", out)
-		}
-		return nil
-	})
-	must(t, f.Recover(0))
+	(&movingFleet{Fleet: f}).recover(0, "--dir", stale)
 	writeCanaries(t, f)
 	wantText(t, f.MustRun("resize", "--groups", "2"), "4001 hash slots") // so group 0 did not take them back
 	readCanaries(t, f)
@@ -235,7 +229,10 @@ func TestAMoveFinishesAfterItsSourceHasLostEverything(t *testing.T) {
 	}
 	f.Await("a plan is confirmed", func() error { return f.Recover(0) })
 	writeCanaries(t, f)
-	wantText(t, follow(t, f, awaitStatus(f, "1 unfinished move")), "Done")
+	wantText(t, f.MustRun("move", "--finish"), "Done")
+	if moves, err = f.Config.Moves(); err != nil || len(moves.Unfinished) > 0 || moves.Finished.Owner(0) != 1 {
+		t.Errorf("the folder has %+v, %v", moves, err)
+	}
 }
 
 // Once every voter has restarted, only the groups' deeds can say where a retired group's hash slots went.

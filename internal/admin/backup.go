@@ -58,9 +58,12 @@ func (c *Client) Backup(ctx context.Context, o BackupOptions, meter Meter) (*bac
 	if err != nil {
 		return nil, err
 	}
-	moves, err := c.fleet.Moves()
+	moves, err := c.rebuildWhole(ctx)
 	if err != nil {
 		return nil, err
+	}
+	if behind := moves.outOfLine(); len(behind) > 0 {
+		return nil, c.errOutOfLine(behind[0])
 	}
 	if len(moves.Unfinished) > 0 {
 		return nil, fmt.Errorf("hash slots are on their way between groups: first run `%s`", c.Command("move", "--finish"))
@@ -150,8 +153,7 @@ func (b *backupRun) copyFrom(ctx context.Context, group int, addr string) error 
 		cut.HashSlots = keyspace.Even(b.keyspace.FirstGroups()).RangesOf(group)
 	}
 	if cut.Moving || !slices.Equal(cut.HashSlots, part.HashSlots) {
-		return permanentError{errors.New("its hash slots are moving, or are not those that this folder records: " +
-			"use the folder from which `muster resize` was last run, once that has finished")}
+		return permanentError{errors.New("its hash slots are moving, or have moved since the backup began: run it again")}
 	}
 	part.Sessions, part.Counter, watch.body = cut.Sessions, cut.Counter, response.Body
 	counted := 0

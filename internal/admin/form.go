@@ -46,24 +46,33 @@ func (c *Client) formNew(ctx context.Context, groups []*Group) error {
 	if err := c.fleet.RecordFormed(found...); err != nil || len(candidates) == 0 {
 		return err
 	}
-	if err := c.checkFolder(ctx, candidates); err != nil {
+	r, err := c.rebuild(ctx, groups, (*operator).hearQuorum)
+	if err != nil {
 		return err
 	}
 	key, err := c.fleet.OperatorKey()
 	if err != nil {
 		return err
 	}
-	return forEach(candidates, func(g *Group) error { return c.formOne(ctx, g, key) })
+	for _, moved := range r.Finished.Moved() { // the folder may have lost its list too
+		found = append(found, moved.Group)
+	}
+	if err := c.fleet.RecordFormed(found...); err != nil {
+		return err
+	}
+	candidates = slices.DeleteFunc(candidates, func(g *Group) bool { return slices.Contains(found, g.Number) })
+	return forEach(candidates, func(g *Group) error { return c.formOne(ctx, g, r, key) })
 }
 
 // formOne returns only errors that another attempt would meet again.
-func (c *Client) formOne(ctx context.Context, g *Group, key ed25519.PrivateKey) error {
+func (c *Client) formOne(ctx context.Context, g *Group, r *record, key ed25519.PrivateKey) error {
 	ctx, cancel := context.WithTimeout(ctx, askTimeout) // the disks are empty
 	defer cancel()
 	plan, coordinator, err := c.survey(ctx, g)
 	if err == nil {
 		var order voter.Order
 		if order, err = plan.Order(voter.Form, time.Now()); err == nil {
+			order.Ledger = c.fleet.ForOrders(&r.Ledger)
 			err = c.deliver(ctx, coordinator, order, key)
 		}
 	}

@@ -7,8 +7,8 @@ import (
 	"example.com/muster/internal/session"
 )
 
-// moveAndRestoreLevel is the feature level that added moves and restores.
-const moveAndRestoreLevel = 2
+// These feature levels added moves and restores, and the rebuilding of the record of moves.
+const moveAndRestoreLevel, recordLevel = 2, 3
 
 var errNotUpgraded = errors.New("upgrade every voter first, and restart any that runs with --feature-level or MUSTER_FEATURE_LEVEL without it")
 

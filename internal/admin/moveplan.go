@@ -5,11 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 	"slices"
 	"time"
 
-	"example.com/muster/internal/adminapi"
 	"example.com/muster/internal/fleet"
 	"example.com/muster/internal/keyspace"
 	"example.com/muster/internal/routes"
@@ -35,15 +33,17 @@ type MovePlan struct {
 	Transfers  []keyspace.Transfer
 	// Before and After are the maps on either side of the transfers.
 	Before, After keyspace.Map
+
+	record *record
 }
 
-// PlanMoves has choose pick transfers from the folder's map. It asks no voter.
-func (c *Client) PlanMoves(choose func(keyspace.Map) []keyspace.Transfer) (*MovePlan, error) {
-	record, err := c.fleet.Moves()
+// PlanMoves rebuilds the record of moves, and has choose pick transfers from its map. It changes nothing.
+func (c *Client) PlanMoves(ctx context.Context, choose func(keyspace.Map) []keyspace.Transfer) (*MovePlan, error) {
+	r, err := c.rebuildWhole(ctx)
 	if err != nil {
 		return nil, err
 	}
-	p := &MovePlan{Unfinished: record.Unfinished, Before: record.Ordered()}
+	p := &MovePlan{Unfinished: r.Unfinished, Before: r.Ordered(), record: r}
 	p.Transfers = choose(p.Before)
 	p.After = p.Before.After(p.Transfers)
 	for _, group := range p.groups() {
@@ -74,9 +74,14 @@ func (p *MovePlan) groups() (groups []int) {
 
 // CheckMoves is checkMoves, except that an election or a restart does not fail it.
 func (c *Client) CheckMoves(ctx context.Context, p *MovePlan, toBeStarted bool) (bytes int64, err error) {
+	for _, g := range p.record.outOfLine() {
+		if slices.Contains(p.groups(), g.Number) {
+			return 0, c.errOutOfLine(g)
+		}
+	}
 	for began := time.Now(); ; {
 		bytes, err = c.checkMoves(ctx, p, toBeStarted)
-		if err == nil || errors.Is(err, errNoRoom) || errors.Is(err, ErrStaleFolder) || errors.Is(err, errNotUpgraded) ||
+		if err == nil || errors.Is(err, errNoRoom) || errors.Is(err, errNotUpgraded) ||
 			time.Since(began) > checkPatience || !pause(ctx, checkPatience/20) {
 			return bytes, cmp.Or(ctx.Err(), err)
 		}
@@ -90,14 +95,11 @@ func (c *Client) checkMoves(ctx context.Context, p *MovePlan, toBeStarted bool) 
 	if !slices.ContainsFunc(groups, func(g *Group) bool { return len(g.running()) > 0 }) {
 		return 0, fmt.Errorf("no voter of this fleet answers, and hash slots move only while it runs: %s", groups[0].Slots[0].Reason)
 	}
-	if err := cmp.Or(checkUpgraded(groups, highestLevel(groups)), c.checkFolder(ctx, groups)); err != nil {
+	if err := checkUpgraded(groups, highestLevel(groups)); err != nil {
 		return 0, err
 	}
 	incoming := map[int]int64{}
 	for _, t := range p.Transfers {
-		if t.Source >= len(groups) {
-			return 0, fmt.Errorf("group %d is retired, and still owns hash slots: put back the fleet.toml that has it, and start its voters", t.Source)
-		}
 		if err := groups[t.Source].checkSource(); err != nil {
 			return 0, c.nothingFrozen(err, t.Source)
 		}
@@ -110,9 +112,7 @@ func (c *Client) checkMoves(ctx context.Context, p *MovePlan, toBeStarted bool) 
 		case isNew && toBeStarted:
 			err = checkRoom(group, size, c.fleet.MaxStoreBytes())
 		case isTarget:
-			err = errors.Join(groups[group].checkTarget(size), c.checkAgreement(groups[group], p))
-		default:
-			err = c.checkAgreement(groups[group], p)
+			err = groups[group].checkTarget(size)
 		}
 		if err != nil {
 			return 0, c.nothingFrozen(err, group)
@@ -169,80 +169,6 @@ func checkRoom(group int, bytes, limit int64) error {
 func (g *Group) bytesOf(hashSlots []keyspace.Range, m keyspace.Map) int64 {
 	s, some, owned := g.leader().status, int64(keyspace.Count(hashSlots)), int64(max(keyspace.Count(m.RangesOf(g.Number)), 1))
 	return (s.StoreBytes-s.ReplyBytes)*some/owned + s.ReplyBytes*some/max(owned, int64(keyspace.HashSlots/m.Groups()))
-}
-
-// checkAgreement finds a serving group that is behind the folder, as after a rollback that nobody noticed.
-func (c *Client) checkAgreement(g *Group, p *MovePlan) error {
-	busy := slices.ContainsFunc(p.Unfinished, func(m keyspace.Move) bool { return m.Source == g.Number || m.Target == g.Number })
-	if g.leader() == nil || busy {
-		return nil
-	}
-	served := g.leader().status.HashSlots
-	if served == nil {
-		served = keyspace.Even(c.fleet.FirstGroups).RangesOf(g.Number)
-	}
-	if !slices.Equal(served, p.Before.RangesOf(g.Number)) {
-		return fmt.Errorf("group %d serves other hash slots than this folder gives it, so its disks must have been restored from before a move. "+
-			"Stop its voters, start them on empty disks, and recover it", g.Number)
-	}
-	return nil
-}
-
-// ErrStaleFolder means that the fleet has been changed through another copy of its folder.
-var ErrStaleFolder = errors.New("this folder is not the latest")
-
-// CheckFolder returns ErrStaleFolder if a process of the given groups, or with
-// none of any group, knows of a move that the folder has no record of.
-func (c *Client) CheckFolder(ctx context.Context, numbers ...int) error {
-	if len(numbers) == 0 {
-		numbers = c.everyGroup()
-	}
-	return c.checkFolder(ctx, c.Look(ctx, numbers...))
-}
-
-func (c *Client) checkFolder(ctx context.Context, groups []*Group) error {
-	// The folder is read last. It is written first, so a command that is at work cannot make it look stale.
-	maps := c.maps(ctx, groups)
-	record, err := c.fleet.Moves()
-	if err != nil {
-		return err
-	}
-	ordered := record.Ordered()
-	for i, g := range groups {
-		known := maps[i].Moved()
-		for _, p := range g.running() {
-			known = append(known, p.status.HashSlots...)
-			for _, m := range p.status.Moves {
-				known = append(known, m.Move.HashSlots...)
-			}
-		}
-		if r, lacks := ordered.Lacks(known); lacks {
-			return fmt.Errorf("%w: group %d knows that hash slots %d-%d have gone to group %d, and %s has no record of that. "+
-				"Use the folder from which they were moved, or restore its latest backup", ErrStaleFolder, g.Number, r.First, r.Last, r.Group, c.fleet.Dir)
-		}
-	}
-	return nil
-}
-
-// maps returns the routing map of one process of each group, the leader if there is
-// one. It is the zero map if that does not answer, or is of a build from before moves.
-func (c *Client) maps(ctx context.Context, groups []*Group) []keyspace.Map {
-	maps := make([]keyspace.Map, len(groups))
-	_ = forEach(groups, func(g *Group) error {
-		ctx, cancel := context.WithTimeout(ctx, lookTimeout)
-		defer cancel()
-		asked := g.running()
-		if leader := g.leader(); leader != nil {
-			asked = slices.Insert(asked, 0, *leader)
-		}
-		for _, p := range asked {
-			if c.call(ctx, http.MethodGet, p.Addr, adminapi.MapPath, nil, &maps[slices.Index(groups, g)]) == nil {
-				break
-			}
-		}
-		return nil
-	})
-	return maps
 }
 
 // checkLayouts returns an error unless every voter that answers has the folder's groups and keys.

@@ -21,7 +21,7 @@ const quietWait = 2 * time.Second
 
 // A Mover carries out plans. The caller must hold the folder's lock.
 //
-// It keeps nothing that is not in the folder. So after it has been stopped at any
+// It keeps nothing that is not in the folder or the fleet. So after it has been stopped at any
 // point, a new plan for the same goal takes up the work where it was left.
 type Mover struct {
 	*Client
@@ -93,21 +93,50 @@ func (m *Mover) SetGoal(groups int) error {
 	return m.change(func(record *fleet.Moves) error { record.Goal = groups; return nil })
 }
 
-// Finish finishes the moves that have been ordered already. It asks nothing of their
-// groups' health first, since their hash slots may be frozen.
-func (m *Mover) Finish(ctx context.Context) error {
-	var unfinished []keyspace.Move
-	if record, err := m.fleet.Moves(); err != nil || len(record.Unfinished) == 0 {
+// Finish saves the record from which a plan was made, and finishes the moves that had been ordered
+// already. It asks nothing of their groups' health first, since their hash slots may be frozen.
+func (m *Mover) Finish(ctx context.Context, p *MovePlan) error {
+	if err := m.save(p.record); err != nil || len(p.Unfinished) == 0 {
 		return err
 	}
-	if err := m.change(func(record *fleet.Moves) error { unfinished = record.Unfinished; return nil }); err != nil {
+	m.Say("finishing %s ordered earlier", Count(len(p.Unfinished), "move"))
+	return m.carryOutAll(ctx, p.Unfinished)
+}
+
+func (m *Mover) carryOutAll(ctx context.Context, moves []keyspace.Move) error {
+	if err := m.change(func(*fleet.Moves) error { return nil }); err != nil {
 		return err
 	}
-	if err := m.CheckFolder(ctx); err != nil {
+	return forEach(moves, func(move keyspace.Move) error { return m.carryOut(ctx, &move, nil) })
+}
+
+// RenewDeeds gives a new deed to each group whose own lacks something that it serves. It must follow
+// a command's last move, since another operator's moves are not in the deeds that went with them.
+func (m *Mover) RenewDeeds(ctx context.Context) error {
+	op, err := m.asOperator(m.Patience)
+	if err != nil {
 		return err
 	}
-	m.Say("finishing %s ordered earlier", Count(len(unfinished), "move"))
-	return forEach(unfinished, func(move keyspace.Move) error { return m.carryOut(ctx, &move, nil) })
+	return m.until(ctx, "the groups' deeds", func(ctx context.Context) error {
+		r, err := m.rebuildWhole(ctx)
+		if err != nil {
+			return permanentError{err}
+		}
+		behind := r.outOfLine()
+		err = forEach(r.groups, func(g *Group) error {
+			if !r.serves(g.Number) || slices.Contains(behind, g) || !r.NeedsDeed(&r.Ledger, r.Holdings[g.Number]) {
+				return nil
+			}
+			return op.align(ctx, r, g)
+		})
+		switch {
+		case errors.Is(err, errNotUpgraded):
+			return permanentError{err}
+		case err == nil && len(behind) > 0:
+			return m.errOutOfLine(behind[0])
+		}
+		return err
+	})
 }
 
 // carryOut repeats a recorded order until the source has dropped and the target has installed,
@@ -151,8 +180,8 @@ func (m *Mover) expectStage(ctx context.Context, g *Group, move *keyspace.Move, 
 	case progress.Stage == want:
 		return nil
 	case progress.Stage == keyspace.Conflicting:
-		return permanentError{fmt.Errorf("%w: group %d has owners or epochs that contradict the move of %v. "+
-			"Use the folder from which hash slots were last moved, and discard this one", ErrStaleFolder, g.Number, move)}
+		return permanentError{fmt.Errorf("group %d has owners or epochs that contradict the move of %v: "+
+			"another operator has moved them first, or the group has been rolled back", g.Number, move)}
 	case progress.Reason != "":
 		return fmt.Errorf("in group %d it is %s: %s", g.Number, progress.Stage, progress.Reason)
 	}

@@ -71,6 +71,8 @@ func (f *fakeFleet) RoundTrip(r *http.Request) (*http.Response, error) {
 			return nil, syscall.ECONNREFUSED
 		case r.URL.Path == adminapi.StatusPath:
 			reply = status
+		case r.URL.Path == adminapi.HoldingPath:
+			reply = f.holding(status)
 		case r.URL.Path == adminapi.MovePath:
 			var move keyspace.Move
 			if err := json.NewDecoder(r.Body).Decode(&move); err != nil {
@@ -96,6 +98,11 @@ func (f *fakeFleet) status(v fleet.Voter) *adminapi.Status {
 	return s
 }
 
+// holding has no deed, so the record is what the folder says.
+func (f *fakeFleet) holding(s *adminapi.Status) *keyspace.Holding {
+	return &keyspace.Holding{Group: s.Group, Serving: true, Moved: f.owners.With(s.HashSlots...).Moved()}
+}
+
 func (f *fakeFleet) obey(group int, move *keyspace.Move) keyspace.Stage {
 	if record, err := f.config.Moves(); err != nil || !slices.ContainsFunc(record.Unfinished, func(m keyspace.Move) bool { return m.Equal(move) }) {
 		f.t.Errorf("[recorded] the move of %v is sent, and is not unfinished in the folder (%v)", move, err)
@@ -117,7 +124,7 @@ func (f *fakeFleet) obey(group int, move *keyspace.Move) keyspace.Stage {
 
 // gather checks and carries out a move of some hash slots, as `muster move` does.
 func (m *Mover) gather(ctx context.Context, target int, hashSlots ...keyspace.Range) error {
-	plan, err := m.PlanMoves(func(owners keyspace.Map) []keyspace.Transfer { return owners.Gather(target, hashSlots) })
+	plan, err := m.PlanMoves(ctx, func(owners keyspace.Map) []keyspace.Transfer { return owners.Gather(target, hashSlots) })
 	if err == nil {
 		_, err = m.CheckMoves(ctx, plan, false)
 	}
@@ -152,7 +159,11 @@ func TestAMoveIsNotFinishedUntilItsTargetSaysSo(t *testing.T) {
 			t.Fatalf("[finished] the folder has %v as finished (%v)", f.config.Keyspace().Moved(), err)
 		}
 		f.arrival = keyspace.Installed
-		if err := m.Finish(f.t.Context()); err != nil || !slices.Equal(f.config.Keyspace().Moved(), f.owners.Moved()) {
+		plan, err := m.PlanMoves(f.t.Context(), func(keyspace.Map) []keyspace.Transfer { return nil })
+		if err == nil {
+			err = m.Finish(f.t.Context(), plan)
+		}
+		if err != nil || !slices.Equal(f.config.Keyspace().Moved(), f.owners.Moved()) {
 			t.Errorf("once it does, the folder has %v (%v)", f.config.Keyspace().Moved(), err)
 		}
 	})
@@ -165,9 +176,8 @@ func TestWhatWouldLeaveAMoveStuckIsRefusedBeforeAnyOrder(t *testing.T) {
 			s.StoreLimit = (s.StoreBytes + 50*fakeHashSlotBytes) * 100 / fullAt
 			return true
 		},
-		"Copy both":         func(s *adminapi.Status) bool { s.Layout = "older"; return true },
-		"is not the latest": func(s *adminapi.Status) bool { s.HashSlots[0].Epoch += uint32(s.Group / 2); return true },
-		"serves other":      func(s *adminapi.Status) bool { s.HashSlots[0].Last--; return true },
+		"Copy both":          func(s *adminapi.Status) bool { s.Layout = "older"; return true },
+		"shows no signature": func(s *adminapi.Status) bool { s.HashSlots[0].Epoch += uint32(s.Group / 2); return true },
 	} {
 		withFakeFleet(t, 3, func(f *fakeFleet, m *Mover) {
 			f.edit = edit
@@ -176,6 +186,18 @@ func TestWhatWouldLeaveAMoveStuckIsRefusedBeforeAnyOrder(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestNothingMovesFromAGroupThatIsOutOfLine(t *testing.T) {
+	withFakeFleet(t, 3, func(f *fakeFleet, m *Mover) {
+		ahead := f.owners.With(keyspace.Range{Group: 2, Epoch: 2})
+		if err := f.config.RecordMoves(&fleet.Moves{Ledger: keyspace.Ledger{Finished: ahead}}); err != nil {
+			t.Fatal(err)
+		}
+		if err := m.gather(f.t.Context(), 1, aFew); err == nil || !strings.Contains(err.Error(), "rolled back") || len(f.orders) > 0 {
+			t.Errorf("[refused] after %d orders it says %v", len(f.orders), err)
+		}
+	})
 }
 
 func TestATargetThatFillsUpIsGivenNoMore(t *testing.T) {

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"context"
 	"fmt"
 	"slices"
 
@@ -27,8 +28,30 @@ type Move struct {
 
 const ordered, held keyspace.Stage = "ordered", "held"
 
+// rebuildIfStale rebuilds the record if the folder's copy is not what the groups serve. It returns nil
+// if there is no need, if a command is at work on the copy, or if this folder lacks the operator's key.
+func (c *Client) rebuildIfStale(ctx context.Context, groups []*Group) *record {
+	cached, err := c.fleet.Moves()
+	if err != nil || len(groups) < c.fleet.Groups || c.fleet.Locked() {
+		return nil
+	}
+	differs := func(g *Group) bool {
+		if g.leader() == nil {
+			return false
+		}
+		claims := g.leader().status.HashSlots
+		return claims == nil && cached.Finished.Digest(g.Number) != keyspace.Unmoved ||
+			claims != nil && !slices.Equal(claims, cached.Finished.RangesOf(g.Number))
+	}
+	if len(cached.Unfinished) == 0 && !slices.ContainsFunc(groups, differs) {
+		return nil
+	}
+	r, _ := c.rebuild(ctx, groups, (*operator).hearQuorum)
+	return r
+}
+
 // addMoves adds to a report the moves that its groups or the folder know of, and their problems.
-func (c *Client) addMoves(r *Report) {
+func (c *Client) addMoves(r *Report, rebuilt *record) {
 	var seen []keyspace.Move
 	add := func(s voter.MoveStatus) {
 		if m := s.Move; !slices.ContainsFunc(seen, func(other keyspace.Move) bool { return other.Equal(&m) }) {
@@ -61,6 +84,15 @@ func (c *Client) addMoves(r *Report) {
 		r.Problems = append(r.Problems, Problem{Group: WholeFleet, Health: Degraded, What: err.Error()})
 		return
 	}
+	if rebuilt != nil {
+		record = &rebuilt.Moves
+		for _, g := range rebuilt.outOfLine() {
+			r.Problems = append(r.Problems, Problem{
+				Group: g.Number, Health: Unavailable, What: "it has been rolled back past a move that cannot be made again",
+				Advice: "Put its latest disks back, or see what it would lose:", Command: c.Command("recover", "--group %d", g.Number),
+			})
+		}
+	}
 	for _, m := range record.Unfinished {
 		add(voter.MoveStatus{Move: m, Stage: ordered})
 	}
@@ -74,7 +106,8 @@ func (c *Client) addMoves(r *Report) {
 		p.Command = c.Command("resize", "--groups %d", record.Goal)
 		r.Problems = append(r.Problems, p)
 	default:
-		p.What, p.Advice = "The folder has "+Count(len(record.Unfinished), "unfinished move"), "A move cannot be cancelled, and backups wait for it:"
+		p.What, p.Advice = "The fleet has "+Count(len(record.Unfinished), "unfinished move"),
+			"It was interrupted or rolled back. A move cannot be cancelled, and backups wait for it:"
 		p.Command = c.Command("move", "--finish")
 		r.Problems = append(r.Problems, p)
 	}

@@ -19,6 +19,8 @@ import (
 const (
 	// askTimeout bounds a request that reads no log. Whoever makes one tries again.
 	askTimeout = 30 * time.Second
+	// whileTheCommandWaits is for one that reads a whole log.
+	whileTheCommandWaits time.Duration = 1 << 62
 	// parallelOrders is how many groups are surveyed or ordered at once.
 	parallelOrders = 32
 	// errorsShown is how many of their failures are told.
@@ -50,12 +52,6 @@ func (c *Client) survey(ctx context.Context, g *Group) (plan voter.Plan, coordin
 func (c *Client) deliver(ctx context.Context, addr string, order voter.Order, key ed25519.PrivateKey) error {
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
-	if order.Kind != voter.Replace && order.Ledger == nil {
-		var err error
-		if order.Ledger, err = c.fleet.Ledger(); err != nil {
-			return err
-		}
-	}
 	if order.Ledger != nil {
 		order.Ledger = order.Ledger.SignedFor(order.Group, key)
 	}

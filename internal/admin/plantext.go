@@ -2,6 +2,7 @@ package admin
 
 import (
 	"fmt"
+	"slices"
 
 	"example.com/muster/internal/roster"
 	"example.com/muster/internal/voter"
@@ -18,6 +19,10 @@ func (p Printer) Recovery(r *Recovery) {
 		case g.Obstacle != nil:
 			p.printf("Group %d is left out: %v.\n", g.Group, g.Obstacle)
 			continue
+		case g.Plan.Serving:
+			p.printf("Group %d is serving, but has been rolled back past a move that cannot be made again.\n", g.Group)
+			p.hashSlots(g, r.record)
+			continue
 		case len(r.Groups) <= fullPlansUpTo:
 			p.fullPlan(g.Plan)
 		default:
@@ -27,9 +32,49 @@ func (p Printer) Recovery(r *Recovery) {
 			p.printf("  %s a voter of slot %d runs at %s, but does not answer the survey. Stop it first, if you can.\n",
 				p.paint("1;31", "Still alive:"), alive.Slot, alive.DirectAddr())
 		}
-		p.printf("  %s %s.\n", p.paint("1;31", "Could be lost:"), g.Plan.Risk)
+		risk := g.Plan.Risk
+		if p.hashSlots(g, r.record); !g.None() {
+			risk = "what those hash slots held. Apart from that, " + risk
+		}
+		p.printf("  %s %s.\n", p.paint("1;31", "Could be lost:"), risk)
+	}
+	silent := slices.DeleteFunc(slices.Clone(r.Silent), func(group int) bool {
+		return slices.ContainsFunc(r.Feasible(), func(g GroupRecovery) bool { return g.Group == group })
+	})
+	if len(silent) > 0 {
+		p.printf("%s %s %v could not be asked. If hash slots have moved there without this folder's "+
+			"knowledge, they would have two owners, and sessions that are there may be left behind. "+
+			"Bring those groups back first, if you can.\n",
+			p.paint("1;31", "Possible second owners:"), Count(len(silent), "group"), silent)
 	}
 	p.printf("\n")
+}
+
+// hashSlots writes what would become of a group's hash slots.
+func (p Printer) hashSlots(g GroupRecovery, r *record) {
+	own := r.Holdings[g.Group]
+	if own == nil && len(r.Ordered().Moved()) > 0 {
+		p.printf("  %s its build cannot list its hash slots. Any that are behind a move would be emptied.\n",
+			p.paint("1;31", "Not known:"))
+	}
+	for _, m := range g.Moves {
+		p.printf("  Goes on with the move of %v", m)
+		if source := r.Holdings[m.Source]; source != nil {
+			p.printf(", with %s", Count(source.SessionsIn(m.HashSlots...), "session"))
+		}
+		if r.Holdings[m.Target] == nil {
+			p.printf(". If group %d has them already, it keeps its own, and these are deleted", m.Target)
+		}
+		p.printf(".\n")
+	}
+	for _, gone := range g.Deleted {
+		p.printf("  %s hash slots %d-%d, with %s from before they last moved. Group %d owns them.\n",
+			p.paint("1;31", "Deleted:"), gone.First, gone.Last, Count(own.SessionsIn(gone), "session"), gone.Group)
+	}
+	for _, missing := range g.Missing {
+		p.printf("  %s hash slots %d-%d, which moved here. Whatever they held is lost.\n",
+			p.paint("1;31", "Start empty:"), missing.First, missing.Last)
+	}
 }
 
 func (p Printer) fullPlan(plan voter.Plan) {

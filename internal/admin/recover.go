@@ -2,7 +2,6 @@ package admin
 
 import (
 	"context"
-	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
@@ -10,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/muster/internal/keyspace"
 	"example.com/muster/internal/voter"
 )
 
@@ -22,6 +22,10 @@ type Recovery struct {
 	// ID changes whenever the evidence of any group does, or the set of groups.
 	ID     string
 	Groups []GroupRecovery
+	// Silent are the groups that could not be asked which hash slots they hold.
+	Silent []int
+
+	record *record
 }
 
 // A GroupRecovery is one group's part in a Recovery.
@@ -30,6 +34,11 @@ type GroupRecovery struct {
 	Plan  voter.Plan
 	// Obstacle, if set, is why the group is left out.
 	Obstacle error
+	// Losses are the hash slots that it would empty, and Sessions is how many it has in them.
+	keyspace.Losses
+	Sessions int
+	// Moves are its unfinished ones, with any that the plan would reopen.
+	Moves []keyspace.Move
 
 	coordinator string // where the process that made the plan was found
 }
@@ -49,23 +58,67 @@ func (r *Report) Latched() (numbers []int) {
 	return numbers
 }
 
-// PlanRecovery surveys the groups. It changes nothing.
-func (c *Client) PlanRecovery(ctx context.Context, numbers ...int) *Recovery {
+// PlanRecovery surveys the groups, and then rebuilds the record of moves. It changes nothing.
+//
+// A group that serves needs no roll call. It has a plan only if it is out of line with the record.
+func (c *Client) PlanRecovery(ctx context.Context, numbers ...int) (*Recovery, error) {
+	op, err := c.asOperator(0)
+	if err != nil {
+		return nil, err
+	}
 	r := &Recovery{Groups: make([]GroupRecovery, len(numbers))}
+	winners := make([]*keyspace.Holding, len(numbers))
 	_ = forEach(numbers, func(number int) error {
+		i := slices.Index(numbers, number)
 		plan, coordinator, err := c.planOne(ctx, number)
 		if err == nil {
-			err = c.CheckFolder(ctx, number) // the founding takes its hash slots from the folder
+			winners[i], err = op.hearWinner(ctx, plan)
 		}
-		r.Groups[slices.Index(numbers, number)] = GroupRecovery{number, plan, err, coordinator}
+		r.Groups[i] = GroupRecovery{Group: number, Plan: plan, Obstacle: err, coordinator: coordinator}
 		return nil
 	})
+	if !slices.ContainsFunc(r.Groups, func(g GroupRecovery) bool { return g.Obstacle == nil || g.Plan.Serving }) {
+		return r, nil
+	}
+	hear := func(op *operator, ctx context.Context, g *Group) (*keyspace.Holding, []*keyspace.Deed) {
+		if i := slices.Index(numbers, g.Number); i >= 0 && r.Groups[i].Obstacle == nil {
+			return winners[i], nil
+		}
+		return op.hearAnyhow(ctx, g)
+	}
+	if r.record, err = c.rebuild(ctx, c.lookTwice(ctx), hear); err != nil {
+		return nil, err
+	}
+	for i := range r.Groups {
+		r.Groups[i].foretell(r.record)
+	}
+	r.Silent = r.record.silent()
 	digest := sha256.New()
+	fmt.Fprintln(digest, r.Silent)
 	for _, g := range r.Feasible() {
-		fmt.Fprintln(digest, g.Group, g.Plan.ID)
+		fmt.Fprintln(digest, g.Group, g.Plan.ID, g.Losses, g.Moves)
 	}
 	r.ID = hex.EncodeToString(digest.Sum(nil)[:6])
-	return r
+	return r, nil
+}
+
+// foretell adds what would become of the group's hash slots.
+func (g *GroupRecovery) foretell(r *record) {
+	if h := r.Holdings[g.Group]; h != nil {
+		g.Losses = r.Losses(h)
+		g.Sessions = h.SessionsIn(g.Deleted...)
+	}
+	if g.Plan.Serving && r.serves(g.Group) && !g.None() {
+		g.Obstacle = nil
+	}
+	if g.Obstacle == nil {
+		g.Obstacle = r.checkProven(func(claimant, owner int) bool { return owner == g.Group && claimant != g.Group })
+	}
+	for _, m := range r.Unfinished {
+		if m.Source == g.Group || m.Target == g.Group {
+			g.Moves = append(g.Moves, m)
+		}
+	}
 }
 
 // planOne returns a group's plan, and an error if it cannot be carried out.
@@ -107,18 +160,47 @@ func stalledAndMissing(g *Group, plan voter.Plan) (slot int, found bool) {
 	return 0, false
 }
 
-// Recover carries out a confirmed plan, and waits until its groups serve.
+// Recover carries out a confirmed plan, and waits until its groups serve. The caller holds the folder's lock.
 func (c *Client) Recover(ctx context.Context, r *Recovery) error {
-	key, err := c.fleet.OperatorKey()
-	if err != nil {
+	op, err := c.asOperator(0)
+	if err != nil || len(r.Feasible()) == 0 {
 		return err
 	}
-	return forEach(r.Feasible(), func(g GroupRecovery) error {
-		if err := c.recoverOne(ctx, g.Plan, g.coordinator, key); err != nil {
+	if err := c.save(r.record); err != nil {
+		return err
+	}
+	return forEach(r.Feasible(), func(g GroupRecovery) (err error) {
+		if g.Plan.Serving {
+			err = op.align(ctx, r.record, c.Look(ctx, g.Group)[0])
+		} else {
+			err = op.recoverOne(ctx, g.Plan, g.coordinator, c.fleet.ForOrders(&r.record.Ledger))
+		}
+		if err != nil {
 			return fmt.Errorf("group %d: %w", g.Group, err)
 		}
 		return nil
 	})
+}
+
+// FinishReopened finishes the moves that a recovery has reopened, as far as their groups serve by now.
+func (m *Mover) FinishReopened(ctx context.Context, r *Recovery) error {
+	var reopened []keyspace.Move
+	for _, move := range r.record.Unfinished {
+		ours := slices.ContainsFunc(r.Feasible(), func(g GroupRecovery) bool {
+			return g.Group == move.Source || g.Group == move.Target
+		})
+		if ours && !r.record.cached.IsUnfinished(&move) && max(move.Source, move.Target) < m.fleet.Groups &&
+			total(m.Look(ctx, move.Source, move.Target)).GroupsServing == 2 {
+			reopened = append(reopened, move)
+		}
+	}
+	if len(reopened) == 0 {
+		return nil
+	}
+	if err := m.carryOutAll(ctx, reopened); err != nil {
+		return err
+	}
+	return m.RenewDeeds(ctx)
 }
 
 // ErrEvidenceChanged means that a plan was confirmed against evidence that no longer holds.
@@ -126,19 +208,20 @@ var ErrEvidenceChanged = errors.New("the evidence is not what was confirmed: loo
 
 // recoverOne orders the roll call, and again for as long as it fails and the
 // evidence stays exactly what was confirmed.
-func (c *Client) recoverOne(ctx context.Context, confirmed voter.Plan, coordinator string, key ed25519.PrivateKey) error {
+func (o *operator) recoverOne(ctx context.Context, confirmed voter.Plan, coordinator string, l *keyspace.Ledger) error {
 	for plan := confirmed; ; {
 		order, err := plan.Order(voter.Recover, time.Now())
 		if err != nil {
 			return err
 		}
-		if err := c.deliver(ctx, coordinator, order, key); forbidden(err) {
+		order.Ledger = l
+		if err := o.deliver(ctx, coordinator, order, o.key); forbidden(err) {
 			return err
 		}
-		if err := c.awaitRollCall(ctx, plan.Group); !errors.Is(err, errNoFounding) {
+		if err := o.awaitRollCall(ctx, plan.Group); !errors.Is(err, errNoFounding) {
 			return err
 		}
-		if plan, coordinator, err = c.planOne(ctx, plan.Group); plan.Serving {
+		if plan, coordinator, err = o.planOne(ctx, plan.Group); plan.Serving {
 			return nil
 		} else if err != nil {
 			return err

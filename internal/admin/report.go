@@ -54,10 +54,16 @@ func (c *Client) Report(ctx context.Context, numbers ...int) (*Report, error) {
 	}
 	// Those that answer do so at once, however long the others are waited for.
 	began := time.Now()
-	return c.report(began, c.Look(ctx, numbers...))
+	groups := c.Look(ctx, numbers...)
+	return c.reportWith(began, groups, c.rebuildIfStale(ctx, groups))
 }
 
+// report goes by the folder's copy of the record of moves.
 func (c *Client) report(at time.Time, groups []*Group) (*Report, error) {
+	return c.reportWith(at, groups, nil)
+}
+
+func (c *Client) reportWith(at time.Time, groups []*Group, rebuilt *record) (*Report, error) {
 	formed, err := c.fleet.Formed()
 	if err != nil {
 		return nil, err
@@ -76,7 +82,7 @@ func (c *Client) report(at time.Time, groups []*Group) (*Report, error) {
 		g.Problems = c.diagnose(g, r.At, lost)
 		r.Problems = append(r.Problems, g.Problems...)
 	}
-	c.addMoves(r)
+	c.addMoves(r, rebuilt)
 	c.runChecks(r)
 	r.Problems = merge(r.Problems)
 	slices.SortStableFunc(r.Problems, func(a, b Problem) int {

@@ -2,9 +2,12 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 
+	"example.com/muster/internal/adminapi"
 	"example.com/muster/internal/fleet"
 	"example.com/muster/internal/keyspace"
 	"example.com/muster/internal/routes"
@@ -14,7 +17,7 @@ import (
 // Enlist brings the targets that own nothing yet into service, and waits until they are healthy.
 //
 // A new group is formed. One that was retired may come back on its old disks, on empty ones
-// or on a mixture. It holds nothing that could be lost, so it is recovered with no confirmation.
+// or on a mixture. Unless they hold sessions, it is recovered with no confirmation.
 func (m *Mover) Enlist(ctx context.Context, p *MovePlan) error {
 	var numbers []int
 	for _, group := range p.groups() {
@@ -41,8 +44,8 @@ func (m *Mover) Enlist(ctx context.Context, p *MovePlan) error {
 }
 
 // recoverIdle recovers those of some groups that own nothing which need it, and have all five processes.
-func (c *Client) recoverIdle(ctx context.Context, groups []*Group) error {
-	formed, err := c.fleet.Formed()
+func (m *Mover) recoverIdle(ctx context.Context, groups []*Group) error {
+	formed, err := m.fleet.Formed()
 	if err != nil {
 		return err
 	}
@@ -54,9 +57,9 @@ func (c *Client) recoverIdle(ctx context.Context, groups []*Group) error {
 		}
 		// An old disk may meet a group that has gone on without it.
 		for _, p := range g.stranded() {
-			key, err := c.fleet.OperatorKey()
+			key, err := m.fleet.OperatorKey()
 			if err == nil {
-				err = c.deliver(ctx, p.Addr, voter.ReplaceOrder(c.fleet.Name, g.Number, p.status.Self.Boot), key)
+				err = m.deliver(ctx, p.Addr, voter.ReplaceOrder(m.fleet.Name, g.Number, p.status.Self.Boot), key)
 			}
 			if err != nil {
 				return err
@@ -66,7 +69,18 @@ func (c *Client) recoverIdle(ctx context.Context, groups []*Group) error {
 	if len(numbers) == 0 {
 		return nil
 	}
-	return c.Recover(ctx, c.PlanRecovery(ctx, numbers...))
+	plan, err := m.PlanRecovery(ctx, numbers...)
+	if err != nil {
+		return err
+	}
+	var obstacles []error
+	for _, g := range plan.Groups {
+		if obstacles = append(obstacles, g.Obstacle); g.Sessions > 0 {
+			return permanentError{fmt.Errorf("the disks of group %d date from before it was emptied: `%s` shows "+
+				"what they hold", g.Group, m.Command("recover", "--group %d", g.Group))}
+		}
+	}
+	return errors.Join(m.Recover(ctx, plan), errors.Join(obstacles...))
 }
 
 // Settle gives the last moves' routes time to reach the other groups. No promise depends on it.
@@ -75,7 +89,7 @@ func (m *Mover) Settle(ctx context.Context) { pause(ctx, 2*routes.ClaimsSettle) 
 // AwaitUnused waits until no group's map sends clients to a group from the given one on.
 func (m *Mover) AwaitUnused(ctx context.Context, first int) error {
 	unused := func(r keyspace.Range) bool { return r.Group >= first }
-	if record, err := m.fleet.Moves(); err != nil {
+	if record, err := m.rebuildWhole(ctx); err != nil {
 		return err
 	} else if len(record.Unfinished) > 0 || slices.ContainsFunc(record.Finished.Ranges(), unused) {
 		return fmt.Errorf("the groups from %d on cannot be retired, since they have not been emptied", first)
@@ -96,4 +110,25 @@ func (c *Client) Running(ctx context.Context, numbers ...int) (n int) {
 		n += len(g.running())
 	}
 	return n
+}
+
+// maps returns the routing map of one process of each group, the leader if there is
+// one. It is the zero map if that does not answer, or is of a build from before moves.
+func (c *Client) maps(ctx context.Context, groups []*Group) []keyspace.Map {
+	maps := make([]keyspace.Map, len(groups))
+	_ = forEach(groups, func(g *Group) error {
+		ctx, cancel := context.WithTimeout(ctx, lookTimeout)
+		defer cancel()
+		asked := g.running()
+		if leader := g.leader(); leader != nil {
+			asked = slices.Insert(asked, 0, *leader)
+		}
+		for _, p := range asked {
+			if c.call(ctx, http.MethodGet, p.Addr, adminapi.MapPath, nil, &maps[slices.Index(groups, g)]) == nil {
+				break
+			}
+		}
+		return nil
+	})
+	return maps
 }

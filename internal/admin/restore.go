@@ -57,6 +57,9 @@ func (c *Client) Restore(ctx context.Context, plan *RestorePlan, meter Meter) ([
 	if err := c.fleet.RecordRestoring(&r.record); err != nil {
 		return nil, err
 	}
+	if err := c.save(plan.record); err != nil {
+		return nil, err
+	}
 	// From here on, empty disks must never pass for a new group.
 	if err := c.fleet.RecordFormed(c.everyGroup()...); err != nil {
 		return nil, err

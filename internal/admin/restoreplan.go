@@ -30,6 +30,7 @@ type RestorePlan struct {
 	Resumes *fleet.Restoring
 
 	operator *operator
+	record   *record
 	ledger   *keyspace.Ledger
 }
 
@@ -39,22 +40,17 @@ func (c *Client) PlanRestore(ctx context.Context, b *backup.Backup, patience tim
 	if err != nil {
 		return nil, err
 	}
-	moves, err := c.fleet.Moves()
-	if err != nil {
+	p := &RestorePlan{Fleet: c.fleet.Name, operator: op}
+	if p.record, err = c.rebuild(ctx, c.lookTwice(ctx), (*operator).hearAnyhow); err != nil {
+		return nil, err
+	}
+	if err := c.checkWhole(p.record); err != nil {
 		return nil, err
 	}
 	// A move cannot be cancelled, and its hash slots are about to be filled afresh, so it counts as made.
-	owners := moves.Ordered()
-	p := &RestorePlan{Fleet: c.fleet.Name, operator: op}
-	if p.ledger, err = c.fleet.Ledger(); err != nil {
-		return nil, err
-	} else if p.ledger != nil {
-		p.ledger = &keyspace.Ledger{Finished: owners}
-	}
-	last := slices.MaxFunc(owners.Ranges(), func(a, b keyspace.Range) int { return a.Group - b.Group }).Group
-	if last >= c.fleet.Groups {
-		return nil, fmt.Errorf("the record of moves gives hash slots to group %d, which fleet.toml lacks: use the latest copy of both", last)
-	}
+	owners := p.record.Ordered()
+	p.record.Ledger = keyspace.Ledger{Finished: owners}
+	p.ledger = c.fleet.ForOrders(&p.record.Ledger)
 	sessions, _, _ := b.Totals()
 	meter.Begin("verifying", sessions, "session")
 	if p.Split, err = b.Split(ctx, owners, meter.Advance); err != nil {
@@ -64,8 +60,10 @@ func (c *Client) PlanRestore(ctx context.Context, b *backup.Backup, patience tim
 	if err := checkUpgraded(p.Groups, p.Split.Level); err != nil {
 		return nil, err
 	}
-	if err := c.checkFolder(ctx, p.Groups); err != nil {
-		return nil, err
+	for _, g := range p.Groups {
+		if h := p.record.Holdings[g.Number]; h != nil && !h.Serving { // only its logs know
+			g.Sessions = h.SessionsIn(keyspace.Range{Last: keyspace.HashSlots - 1})
+		}
 	}
 	unfinished, err := c.fleet.Restoring()
 	if err != nil {

@@ -19,6 +19,18 @@ const (
 	// MapPath answers a GET with the voter's hint of who owns each hash slot, as a keyspace.Map.
 	MapPath = "/v1/map"
 
+	// DeedsPath answers a GET with the deeds in the voter's routing map, as a list of keyspace.Deed.
+	DeedsPath = "/v1/deeds"
+
+	// HoldingPath answers a signed call with a keyspace.Holding that a quorum has confirmed. LoggedPath is
+	// for a group that has no leader, and answers with a voter.Logged. Either answers 503 if it cannot.
+	HoldingPath = "/v1/holding"
+	LoggedPath  = "/v1/holding/logged"
+
+	// AlignPath takes an [Alignment] as a signed call, at a group's leader. It answers
+	// 409 if the group's hash slots have changed, and otherwise as MovePath does.
+	AlignPath = "/v1/align"
+
 	// ParcelPath is where the source's leader posts the parcel to the target's.
 	ParcelPath = "/v1/parcel"
 )
@@ -28,6 +40,13 @@ type MoveProgress struct {
 	Stage keyspace.Stage `json:"stage"`
 	// Reason says why the move has got no further, if that is known.
 	Reason string `json:"reason,omitzero"`
+}
+
+// An Alignment has the arguments of session.AlignOp.
+type Alignment struct {
+	Digest   uint64         `json:"digest"`
+	Finished keyspace.Map   `json:"finished"`
+	Deed     *keyspace.Deed `json:"deed,omitempty"`
 }
 
 // SenderHeader must come with a POST to ParcelPath. Its value is from courier.Sender.

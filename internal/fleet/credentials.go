@@ -40,7 +40,7 @@ func (c *Config) Credentials(group, slot int) (*Credentials, error) {
 	if cr.certificate, err = watch(c.path(credentialsDir, certificateFile(self)), parseOwn); err != nil {
 		return nil, err
 	}
-	if cr.Operators, err = readParsed(c.path(credentialsDir, operatorsFile), parseOperators); err != nil {
+	if cr.Operators, err = c.Operators(); err != nil {
 		return nil, err
 	}
 	if cr.HintKey, err = readParsed(c.path(credentialsDir, hintKeyFile), parseKey); err != nil {

@@ -56,6 +56,11 @@ func (c *Config) Password() (string, error) {
 	return passwords[0], nil
 }
 
+// Operators returns the keys whose orders the voters obey.
+func (c *Config) Operators() ([]ed25519.PublicKey, error) {
+	return readParsed(c.path(credentialsDir, operatorsFile), parseOperators)
+}
+
 // OperatorKey returns the key that signs orders to form, replace and recover.
 func (c *Config) OperatorKey() (ed25519.PrivateKey, error) {
 	key, err := readParsed(c.path(operatorDir, operatorKeyFile), parseOperatorKey)

@@ -92,22 +92,6 @@ func (m Map) Gather(target int, hashSlots []Range) (transfers []Transfer) {
 	return transfers
 }
 
-// Rotate returns transfers by which each group that has hash slots passes one to the next, and so gets a new deed.
-func (m Map) Rotate() (transfers []Transfer) {
-	for group := range m.groups {
-		if one, _ := Split(m.RangesOf(group), 1); len(one) > 0 {
-			transfers = append(transfers, Transfer{Source: group, HashSlots: one})
-		}
-	}
-	if len(transfers) < 2 {
-		return nil
-	}
-	for i := range transfers {
-		transfers[i].Target = transfers[(i+1)%len(transfers)].Source
-	}
-	return transfers
-}
-
 // After returns the map as it will be after some transfers that were planned from it.
 func (m Map) After(transfers []Transfer) Map {
 	var news []Range
@@ -118,17 +102,4 @@ func (m Map) After(transfers []Transfer) Map {
 	}
 	slices.SortFunc(news, func(a, b Range) int { return a.First - b.First })
 	return m.With(news...)
-}
-
-// Lacks returns the first part of some ranges that m contradicts: it has them
-// at an earlier epoch, or at the same one with another owner.
-func (m Map) Lacks(ranges []Range) (Range, bool) {
-	for _, r := range ranges {
-		for _, own := range m.Within(r) {
-			if own.Epoch < r.Epoch || own.Epoch == r.Epoch && own.Group != r.Group {
-				return Range{own.First, own.Last, r.Group, r.Epoch}, true
-			}
-		}
-	}
-	return Range{}, false
 }

@@ -53,6 +53,21 @@ func (l *Ledger) DeedAfter(own *Deed) *Deed {
 	return l.Deed
 }
 
+// Proofs returns those of some deeds, given newest first, that vouch for a part of m for which no newer one does.
+func Proofs(m Map, deeds ...*Deed) (needed []*Deed) {
+	var proven selection
+	for _, d := range deeds {
+		if d == nil {
+			continue
+		}
+		if news := proven.except(m.agreed(d.HashSlots)); len(news) > 0 {
+			proven.add(news...)
+			needed = append(needed, d)
+		}
+	}
+	return needed
+}
+
 // SignedFor returns a copy of the ledger for an order to one group. A founding may freeze
 // an unfinished move again, and its target takes a parcel only under a signed order.
 func (l Ledger) SignedFor(group int, operator ed25519.PrivateKey) *Ledger {

@@ -85,8 +85,10 @@ func appendRange(ranges []Range, r Range) []Range {
 // With returns the map in which each hash slot of news has its owner from there,
 // if its epoch there is higher. The ranges must pass [CheckRanges]. If none of them
 // is news, the result is the [Map.Same] as m.
-func (m Map) With(news ...Range) Map {
-	newer := m.newer(news)
+func (m Map) With(news ...Range) Map { return m.replace(m.newer(news)) }
+
+// replace is With for ranges at any epoch.
+func (m Map) replace(newer []Range) Map {
 	if len(newer) == 0 {
 		return m
 	}
@@ -107,15 +109,30 @@ func (m Map) With(news ...Range) Map {
 }
 
 // newer returns the parts of some ranges that are at a higher epoch than in m.
-func (m Map) newer(ranges []Range) (newer []Range) {
+func (m Map) newer(ranges []Range) []Range {
+	return m.where(ranges, func(own, r Range) bool { return r.Epoch > own.Epoch })
+}
+
+// after returns the parts of some ranges that m has at a higher epoch.
+func (m Map) after(ranges []Range) []Range {
+	return m.where(ranges, func(own, r Range) bool { return own.Epoch > r.Epoch })
+}
+
+// agreed returns the parts of some ranges that have the same owner and epoch in m.
+func (m Map) agreed(ranges []Range) []Range {
+	return m.where(ranges, func(own, r Range) bool { return own.Group == r.Group && own.Epoch == r.Epoch })
+}
+
+// where returns the parts of some ranges that pass a test against what m says of them.
+func (m Map) where(ranges []Range, test func(own, r Range) bool) (parts []Range) {
 	for _, r := range ranges {
-		for _, old := range m.Within(r) {
-			if r.Epoch > old.Epoch {
-				newer = append(newer, Range{old.First, old.Last, r.Group, r.Epoch})
+		for _, own := range m.Within(r) {
+			if test(own, r) {
+				parts = appendRange(parts, Range{own.First, own.Last, r.Group, r.Epoch})
 			}
 		}
 	}
-	return newer
+	return parts
 }
 
 // IsBehind reports whether [Map.With] would change the map, without the cost of making another.

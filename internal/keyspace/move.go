@@ -129,12 +129,12 @@ const (
 	Installed  Stage = "installed"
 
 	// Conflicting means that the group's owners and epochs contradict the order,
-	// which must have been made from a stale folder. It has done nothing.
+	// as when another operator has moved its hash slots first. It has done nothing.
 	Conflicting Stage = "conflicting"
 )
 
-// A Ledger is the operator's record of moves. A form or a recover takes it to a group,
-// which may have lost its own.
+// A Ledger is the operator's record of moves, as [Evidence.Merge] makes it. A form
+// or a recover takes it to a group, which may have lost its own.
 type Ledger struct {
 	// Finished is the map after every finished move.
 	Finished Map `json:"finished"`
@@ -142,6 +142,26 @@ type Ledger struct {
 	Unfinished []Move `json:"unfinished,omitempty"`
 	// Deed is for the group that is being founded, and so is not in the folder.
 	Deed *Deed `json:"deed,omitempty"`
+}
+
+// Ordered returns the map as it will be once every unfinished move has finished.
+func (l *Ledger) Ordered() Map {
+	ordered := l.Finished
+	for _, move := range l.Unfinished {
+		ordered = ordered.With(move.HashSlots...)
+	}
+	return ordered
+}
+
+// IsUnfinished reports whether a move is among the unfinished ones.
+func (l *Ledger) IsUnfinished(m *Move) bool {
+	return slices.ContainsFunc(l.Unfinished, func(other Move) bool { return other.Equal(m) })
+}
+
+// Finish takes a move off the unfinished ones, and applies it to the map.
+func (l *Ledger) Finish(m *Move) {
+	l.Unfinished = slices.DeleteFunc(slices.Clone(l.Unfinished), func(other Move) bool { return other.Equal(m) })
+	l.Finished = l.Finished.With(m.HashSlots...)
 }
 
 // Check verifies that the ledger is well formed.

@@ -10,6 +10,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"example.com/muster/internal/keyspace"
 	"example.com/muster/internal/roster"
 	"example.com/muster/internal/session"
 	"example.com/muster/internal/storage"
@@ -67,6 +68,13 @@ func (r *Replica) Found(id roster.FoundingID, term uint64, byOperator bool, vote
 	r.Sessions.SetEntry(f.Index)
 	// After a recover, a lost log may have issued any version so far.
 	r.Sessions.RaiseCounter(uint64(max(wall.UnixMicro(), 0)))
+}
+
+// Holding returns what a founding from this log would begin with. The replica is of no further use.
+func (r *Replica) Holding(group int) *keyspace.Holding {
+	r.applyTail(^uint64(0))
+	r.Sessions.FinishPacking()
+	return r.Sessions.Holding(group)
 }
 
 // Empty prepares a restore's founding. It gives up the sessions, and the descent by

@@ -57,6 +57,16 @@ func (r *Route) StateOwnership(o *keyspace.Ownership) {
 	}
 }
 
+// Deeds returns those that the map's routes show. Their signatures have not all been checked.
+func (m *Map) Deeds() (deeds []*keyspace.Deed) {
+	for group, r := range m.listed {
+		if claimed, _ := r.Claims.ranges(group); len(claimed) > 0 {
+			deeds = append(deeds, &keyspace.Deed{HashSlots: claimed, Signature: r.deed[:]})
+		}
+	}
+	return deeds
+}
+
 // lacksDeed reports whether a route's claims would change a map, and no operator has signed them.
 func (c *Config) lacksDeed(r groupRoute, m keyspace.Map) bool {
 	claimed, _ := r.Claims.ranges(r.group)

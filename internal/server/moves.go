@@ -53,7 +53,7 @@ func (s *server) move(w http.ResponseWriter, r *http.Request) {
 		progress.Reason = "these are the group's last hash slots, and it has expiry events that are not acknowledged: " +
 			"let its consumers catch up, or send EXPIRED.UNSUBSCRIBE for any that are gone"
 	case keyspace.Conflicting:
-		progress.Reason = "the group's owners and epochs contradict the order: this fleet's folder is not the latest"
+		progress.Reason = "the group's owners and epochs contradict the order"
 	}
 	writeJSON(w, progress)
 }
@@ -89,7 +89,7 @@ func (s *server) performMoveOp(w http.ResponseWriter, r *http.Request, m *keyspa
 	}
 	var answer func(outcome, error)
 	request := courier.Request(op, func(receipt courier.Receipt, refusal *voter.Refusal) {
-		receipt.Unmarked = receipt.Stage == keyspace.Installed && !s.voter.HasMarked(m)
+		receipt.Unmarked = m != nil && receipt.Stage == keyspace.Installed && !s.voter.HasMarked(m)
 		answer(outcome{receipt, refusal}, nil)
 	})
 	got, err := ask(r.Context(), s, commandTimeout, func(a func(outcome, error)) {

@@ -20,7 +20,7 @@ func (op *Op) Level() int {
 		return FirstLevel
 	case len(op.ID) > 0 && (op.Kind.counts() || op.dated()): // earlier builds would remember another reply
 		return 3
-	case op.Kind == Edit:
+	case op.Kind == Edit, op.Kind == Align:
 		return 3
 	case op.Kind == Stage || op.Kind == Load:
 		return max(2, op.levelOfContents())

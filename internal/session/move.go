@@ -36,6 +36,9 @@ type moves struct {
 	ownership *keyspace.Ownership
 	digest    uint64 // of the hash slots that it serves
 	deed      *keyspace.Deed
+	// proofs are other deeds, newest first, that vouch for parts of the map. An operator
+	// rebuilds the record of moves from them. No op depends on them.
+	proofs []*keyspace.Deed
 	// outgoing are frozen and not dropped, and incoming are begun and not served. Within
 	// each list, no two have a hash slot in common.
 	outgoing, incoming []*parcel
@@ -110,6 +113,13 @@ func (ms *moves) publish(group int, m keyspace.Map) {
 	}
 }
 
+// adopt publishes a new map and the group's deed. It keeps the other deeds that still vouch for something.
+func (ms *moves) adopt(group int, m keyspace.Map, deed, other *keyspace.Deed) {
+	ms.proofs = keyspace.Proofs(m, append([]*keyspace.Deed{deed, other, ms.deed}, ms.proofs...)...)
+	ms.deed, ms.proofs = deed, slices.DeleteFunc(ms.proofs, func(d *keyspace.Deed) bool { return d == deed })
+	ms.publish(group, m)
+}
+
 // A comparison says how what a map knows of a hash slot relates to what a move says.
 type comparison func(known, ordered keyspace.Range) bool
 
@@ -153,7 +163,7 @@ func (s *Store) freeze(m *keyspace.Move, force bool) keyspace.Stage {
 		// These hash slots have come back, so any earlier move of theirs is over.
 		ms.outgoing = slices.DeleteFunc(ms.outgoing, func(p *parcel) bool { return p.move.Overlaps(m) && p.phase == resent })
 		ms.outgoing = append(ms.outgoing, &parcel{move: *m, since: s.now})
-		ms.publish(m.Source, next)
+		ms.adopt(m.Source, next, ms.deed, m.Deed)
 		ms.tenures.leave(m)
 		s.absences = absences{} // a key may come and go while it is away
 		s.stepMoves()
@@ -252,44 +262,10 @@ func (s *Store) stepMoves() {
 		}
 		if p.phase == unpacking && len(p.pieces) == 0 {
 			ms.incoming, i = slices.Delete(ms.incoming, i, i+1), i-1
-			ms.deed = p.move.Deed
-			ms.publish(p.move.Target, ms.ownership.Map.With(p.move.HashSlots...))
+			ms.adopt(p.move.Target, ms.ownership.Map.With(p.move.HashSlots...), p.move.Deed, nil)
 		}
 	}
 	s.hiddenWork += int64(work)
-}
-
-// Reconcile brings the store into line with the operator's record of moves, as part of a
-// founding. The log may have lost any of its moves, and other groups have acted on them.
-//
-// Hash slots that are behind the last finished move advance to it. Whatever they held is
-// from before they left, so they lose it. Then the group's own unfinished moves are frozen.
-func (s *Store) Reconcile(group int, ledger *keyspace.Ledger) {
-	ms := &s.moves
-	for ms.working() {
-		s.stepMoves()
-	}
-	known := ms.mapFor(&keyspace.Move{FirstGroups: ledger.Finished.FirstGroups()})
-	next := known.With(ledger.Finished.Moved()...)
-	for _, t := range []*table{&s.sessions, &s.reservations} {
-		for p, more := t.used.next(0); more; p, more = t.used.next(p + 1) {
-			if hashSlot := int(t.hashSlots[p]); next.Epoch(hashSlot) != known.Epoch(hashSlot) {
-				s.removeRow(t, p)
-			}
-		}
-	}
-	finished := func(p *parcel) bool { return !all(ledger.Finished, &p.move, isBefore) }
-	ms.outgoing, ms.incoming = slices.DeleteFunc(ms.outgoing, finished), slices.DeleteFunc(ms.incoming, finished)
-	ms.deed = ledger.DeedAfter(ms.deed)
-	ms.publish(group, next)
-	ms.tenures.empty(group, known, next)
-	s.absences = absences{}
-	s.RaiseLevel((&Op{Kind: Freeze}).Level())
-	for i := range ledger.Unfinished {
-		if m := &ledger.Unfinished[i]; m.Source == group {
-			s.freeze(m, true)
-		}
-	}
 }
 
 // Ownership returns which hash slots the group serves, or nil if it has never heard of a move.

@@ -11,11 +11,12 @@ import (
 
 // In a snapshot, one item has the moves in JSON, and the parcels' pieces follow it as items of their own.
 type savedMoves struct {
-	Group    int            `json:"group"`
-	Map      keyspace.Map   `json:"map"`
-	Parcels  []savedParcel  `json:"parcels,omitempty"`
-	Deed     *keyspace.Deed `json:"deed,omitempty"`
-	Setbacks uint64         `json:"setbacks,omitzero"`
+	Group    int              `json:"group"`
+	Map      keyspace.Map     `json:"map"`
+	Parcels  []savedParcel    `json:"parcels,omitempty"`
+	Deed     *keyspace.Deed   `json:"deed,omitempty"`
+	Proofs   []*keyspace.Deed `json:"proofs,omitempty"`
+	Setbacks uint64           `json:"setbacks,omitzero"`
 }
 
 type savedParcel struct {
@@ -33,7 +34,7 @@ type savedPiece struct {
 }
 
 func (ms *moves) save() (text []byte, pieces []savedPiece) {
-	saved := savedMoves{Group: ms.ownership.Group, Map: ms.ownership.Map, Deed: ms.deed, Setbacks: ms.tenures.setbacks}
+	saved := savedMoves{Group: ms.ownership.Group, Map: ms.ownership.Map, Deed: ms.deed, Proofs: ms.proofs, Setbacks: ms.tenures.setbacks}
 	for i, p := range slices.Concat(ms.outgoing, ms.incoming) {
 		saved.Parcels = append(saved.Parcels, savedParcel{p.move, p.since, p.phase, p.row, []byte(p.shipment)})
 		for _, piece := range p.pieces {
@@ -64,7 +65,7 @@ func (l *Loader) moves(text []byte) error {
 		}
 		l.parcels = append(l.parcels, p)
 	}
-	ms.deed, ms.tenures.setbacks = saved.Deed, saved.Setbacks
+	ms.deed, ms.proofs, ms.tenures.setbacks = saved.Deed, saved.Proofs, saved.Setbacks
 	ms.publish(saved.Group, saved.Map)
 	return nil
 }

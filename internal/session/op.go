@@ -93,6 +93,9 @@ const (
 	Subscription // Key (the consumer's name) -> Version
 )
 
+// Align brings a serving group into line with the record of moves: from AlignOp -> Stage.
+const Align Kind = 29
+
 // Arrival reads how far a move has come in its target: from MoveOp -> Stage.
 const Arrival Kind = 71
 

@@ -42,6 +42,9 @@ func (s *Store) write(op *Op, res *Result) Status {
 	case Stage:
 		res.Stage = s.stage(op, res)
 		return OK
+	case Align:
+		res.Stage = s.align(op)
+		return OK
 	case Drop:
 		res.Stage = s.dropParcel(op.move())
 		return OK

@@ -4,7 +4,10 @@ import (
 	"errors"
 	"time"
 
+	"example.com/muster/internal/keyspace"
+	"example.com/muster/internal/replica"
 	"example.com/muster/internal/roster"
+	"example.com/muster/internal/storage"
 )
 
 // Survey gathers evidence for an operator, and calls done from a later Work or input.
@@ -15,6 +18,43 @@ func (v *Voter) Survey(now time.Duration, done func(Plan, error)) {
 		return
 	}
 	v.coordinator.surveyForOperator(done)
+}
+
+// Holding calls done with the group's account of its hash slots, as a quorum confirms it after this call.
+func (v *Voter) Holding(now time.Duration, done func(*keyspace.Holding, error)) {
+	v.Ready(now, func(err error) {
+		if err != nil {
+			done(nil, err)
+			return
+		}
+		h := v.Sessions().Holding(v.cfg.Group)
+		h.Serving = true
+		done(h, nil)
+	})
+}
+
+// Logged is what one process's log holds, and where that ends.
+type Logged struct {
+	Holding keyspace.Holding `json:"holding"`
+	Last    storage.Position `json:"last"`
+}
+
+// LoggedHolding is Holding for a group that has no leader. It reads this process's whole log, as a founding would.
+func (v *Voter) LoggedHolding(now time.Duration) (Logged, error) {
+	v.now = now
+	m := v.member()
+	if v.dir.own == nil || v.resigning() || v.promiser() != nil || m != nil && (m.hasLeader() || m.writer.installing()) {
+		return Logged{}, errBusy
+	}
+	found, err := v.dir.checkAndScan()
+	state := replica.New(0)
+	if err == nil && found.log != nil {
+		state, err = v.dir.load(&found)
+	}
+	if err != nil {
+		return Logged{}, err
+	}
+	return Logged{*state.Holding(v.cfg.Group), found.Last}, nil
 }
 
 // Obey starts to carry out an order. Status shows what comes of it.

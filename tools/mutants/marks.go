@@ -86,6 +86,6 @@ var markMutants = []mutant{
 		{"session/tenure.go", "ts.setbacks++", ""},
 	}},
 	{"marks: a write held by a hash slot that a founding emptied", "TestAWriteThatAFoundingEmptiesIsNotHeld", []edit{
-		{"session/move.go", "ms.tenures.empty(group, known, next)", ""},
+		{"session/reconcile.go", "ms.tenures.empty(group, known, next)", ""},
 	}},
 }

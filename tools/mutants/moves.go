@@ -96,13 +96,13 @@ var moveMutants = []mutant{
 		{"session/move.go", "s.absences = absences{} // a key", "// a key"},
 	}},
 	{"a recover that ignores unfinished moves", "TestRecoverFreezesAnUnfinishedMoveAgain", []edit{
-		{"session/move.go", "s.freeze(m, true)", ""},
+		{"session/reconcile.go", "s.freeze(m, true)", ""},
 	}},
 	{"a recover that ignores finished moves", "TestRecoverAdvancesToTheLastFinishedMove", []edit{
-		{"session/move.go", "known.With(ledger.Finished.Moved()...)", "known"},
+		{"session/reconcile.go", "known.With(ledger.Finished.Moved()...)", "known"},
 	}},
 	{"a recover that keeps sessions from an earlier epoch", "TestRecoverAdvancesToTheLastFinishedMove", []edit{
-		{"session/move.go", "s.removeRow(t, p)", ""},
+		{"session/reconcile.go", "s.removeRow(t, p)", ""},
 	}},
 	{"no empty parcel", "TestARepeatedOrderGivesARecoveredTargetAnEmptyParcel", []edit{
 		{"session/move.go", "ms.outgoing = append(ms.outgoing, &parcel{move: *m, since: s.now, phase: resent})", ""},

@@ -32,8 +32,11 @@ var resizeMutants = []mutant{
 	{"a move to a group without room", "admin.TestWhatWouldLeaveAMoveStuckIsRefusedBeforeAnyOrder", []edit{
 		{"admin/moveplan.go", "checkTarget(size)", "checkTarget(0)"},
 	}},
-	{"a move from a stale folder", "admin.TestWhatWouldLeaveAMoveStuckIsRefusedBeforeAnyOrder", []edit{
-		{"admin/moveplan.go", "ordered.Lacks(known); lacks {", "ordered.Lacks(known); lacks && false {"},
+	{"a move despite a claim that nothing proves", "admin.TestWhatWouldLeaveAMoveStuckIsRefusedBeforeAnyOrder", []edit{
+		{"admin/record.go", "if known.Epoch < claim.Epoch && ", "if false && "},
+	}},
+	{"a move from a group that is out of line", "admin.TestNothingMovesFromAGroupThatIsOutOfLine", []edit{
+		{"admin/moveplan.go", "if slices.Contains(p.groups(), g.Number) {", "if false {"},
 	}},
 	{"a move before the voters have the files", "admin.TestWhatWouldLeaveAMoveStuckIsRefusedBeforeAnyOrder", []edit{
 		{"admin/moveplan.go", "if len(behind) > 0 {", "if false {"},

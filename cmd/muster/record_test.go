@@ -1,0 +1,237 @@
+package main_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"example.com/muster/client"
+	"example.com/muster/internal/adminapi"
+	"example.com/muster/internal/fleet"
+	"example.com/muster/internal/keyspace"
+	"example.com/muster/internal/rig"
+	"example.com/muster/internal/rig/rigtest"
+)
+
+// In these tests the folder's record of moves is lost, behind the fleet or ahead of it.
+
+// A movingFleet has canaries, and groups that a test stops and starts.
+type movingFleet struct {
+	*rig.Fleet
+	t      *testing.T
+	voters [][]*rig.Process
+}
+
+func newMovingFleet(t *testing.T, o rig.Options) *movingFleet {
+	t.Parallel()
+	f := &movingFleet{Fleet: rigtest.New(t, o), t: t}
+	f.voters = f.Boot()
+	writeCanaries(t, f.Fleet)
+	return f
+}
+
+// restart kills some groups, lets disks have their data directories, and starts them again.
+func (f *movingFleet) restart(disks func(*rig.Process), groups ...int) {
+	for _, group := range groups {
+		rig.Kill(f.voters[group]...)
+	}
+	for _, group := range groups {
+		for _, p := range f.voters[group] {
+			disks(p)
+		}
+	}
+	for _, group := range groups {
+		for slot, p := range f.voters[group] {
+			f.voters[group][slot] = f.Start(p.Place)
+		}
+	}
+}
+
+// snapshot copies the disks of some groups at one instant, and returns a way to put them back.
+func (f *movingFleet) snapshot(groups ...int) (rollBack func()) {
+	copies := map[string]string{}
+	f.restart(func(p *rig.Process) { copies[p.Data] = f.Copy(p.Data) }, groups...)
+	f.awaitAll()
+	return func() { f.restart(func(p *rig.Process) { f.Restore(p.Data, copies[p.Data]) }, groups...) }
+}
+
+func (f *movingFleet) awaitAll() { f.AwaitReady(slices.Concat(f.voters...)...) }
+
+// latch cuts a group's power, and empties so many of its disks.
+func (f *movingFleet) latch(group, emptied int) {
+	f.restart(func(p *rig.Process) {
+		if p.Slot < emptied {
+			f.Wipe(p.Data)
+		}
+	}, group)
+}
+
+// recover confirms a plan for a group, and returns its text.
+func (f *movingFleet) recover(group int, flags ...string) (plan string) {
+	flags = append(flags, "--group", fmt.Sprint(group))
+	f.Await("a plan is confirmed", func() (err error) {
+		if plan, err = f.Run("recover", flags...); err == nil {
+			words := strings.Fields(plan)
+			_, err = f.Run("recover", append(flags, "--confirm", words[len(words)-1])...)
+		}
+		return err
+	})
+	return plan
+}
+
+func (f *movingFleet) copyFolder() string {
+	other := filepath.Join(f.EmptyDir(), "fleet")
+	must(f.t, exec.Command("cp", "-a", f.Config.Dir, other).Run())
+	return other
+}
+
+func (f *movingFleet) awaitHealth() { f.MustRun("status", "--wait", f.Patience.String()) }
+
+// canariesIn counts the canaries in the hash slots from 0 to last.
+func canariesIn(last int) (n int) {
+	for i := range canaries {
+		if keyspace.HashSlot(fmt.Append(nil, "witness-", i)) <= last {
+			n++
+		}
+	}
+	return n
+}
+
+func TestRecoverKeepsWhatWasSavedAfterARollbackThatNobodyNoticed(t *testing.T) {
+	f := newMovingFleet(t, rig.Options{Groups: 2})
+	rollBack := f.snapshot(0, 1)
+	f.MustRun("move", "--hash-slots", "0-4095", "--to", "1")
+	rollBack()
+	f.awaitAll()
+	awaitStatus(f.Fleet, "1 unfinished move", "move --dir")
+
+	f.latch(0, 2)
+	wantText(t, f.recover(0), fmt.Sprintf("0-4095 from group 0 to group 1, with %d sessions", canariesIn(4095)))
+	f.awaitHealth()
+	readCanaries(t, f.Fleet)
+}
+
+func TestARolledBackMoveIsMadeAgainThoughItsTargetIsRecoveredFirst(t *testing.T) {
+	f := newMovingFleet(t, rig.Options{Groups: 3})
+	rollBack := f.snapshot(0, 1)
+	f.MustRun("move", "--hash-slots", "0-4095", "--to", "1")
+	rollBack()
+	for _, group := range []int{1, 0} {
+		f.AwaitState(rig.RecoveryRequired, f.voters[group]...)
+	}
+	f.recover(1)
+	must(t, os.Remove(filepath.Join(f.Config.Dir, "moves.json"))) // as if another operator took over
+	f.recover(0)
+	f.awaitHealth()
+	readCanaries(t, f.Fleet)
+}
+
+func TestRecoverListsTheSessionsOfAMoveThatCannotBeMadeAgain(t *testing.T) {
+	f := newMovingFleet(t, rig.Options{Groups: 2})
+	rollBack := f.snapshot(0, 1)
+	f.MustRun("move", "--hash-slots", "0-4095", "--to", "1")
+	f.MustRun("move", "--hash-slots", "0-4095", "--to", "0")
+	rollBack()
+	f.awaitAll()
+	awaitStatus(f.Fleet, "cannot be made again")
+	mustFail(t, f.Fleet, "--group 0` shows what it would lose", "move", "--hash-slots", "0", "--to", "1")
+	readCanaries(t, f.Fleet)
+
+	wantText(t, f.recover(0), "is serving", fmt.Sprintf("Deleted: hash slots 0-4095, with %d sessions", canariesIn(4095)))
+	awaitStatus(f.Fleet, fmt.Sprintf("10 of 10 voters, %d sessions", canaries-canariesIn(4095)))
+	f.MustRun("resize", "--groups", "1", "--linger", "0s")
+}
+
+func TestAnOldFolderGivesNothingBackToAGroupThatHasLostItsDisks(t *testing.T) {
+	f := newMovingFleet(t, rig.Options{Groups: 3})
+	old := f.copyFolder()
+	f.MustRun("move", "--hash-slots", "0-4095", "--to", "1")
+	f.awaitHealth()
+	rig.Kill(f.voters[1]...)
+	f.latch(0, fleet.Slots)
+	wantText(t, f.recover(0, "--dir", old), "Possible second owners: 1 group [1]", "0-4095 from group 0 to group 1")
+	f.restart(func(*rig.Process) {}, 1)
+	f.awaitHealth()
+	eachCanary(t, f.Fleet, func(ctx context.Context, s *client.Store[[]byte], key string) error {
+		_, err := s.Get(ctx, key)
+		if errors.Is(err, client.ErrNotFound) && keyspace.HashSlot([]byte(key)) > 4095 {
+			return nil
+		}
+		return err
+	})
+}
+
+// Each order's deed lacks the other operator's hash slots, and after a restart only the deed says where they are.
+func TestTwoFoldersMoveToOneGroupAtOnce(t *testing.T) {
+	f := newMovingFleet(t, rig.Options{Groups: 4})
+	folders := []string{f.Config.Dir, f.copyFolder()}
+	first := startDaemon(t, f.Fleet, "move", "--dir", folders[0], "--hash-slots", "0-99", "--to", "2")
+	second := startDaemon(t, f.Fleet, "move", "--dir", folders[1], "--hash-slots", "6000-6099", "--to", "2")
+	must(t, errors.Join(first.Wait(), second.Wait()))
+	f.restart(func(*rig.Process) {}, 0, 1, 2, 3)
+	f.awaitHealth()
+	if text, _ := f.Get(f.voters[3][0].Addr(), adminapi.MapPath); strings.Count(string(text), `"group":2`) != 2 {
+		t.Errorf("a third group has the map %s", text)
+	}
+	for _, folder := range folders {
+		backup := f.EmptyDir()
+		f.MustRun("backup", "--dir", folder, "--to", backup)
+		f.MustRun("restore", "--dir", folder, "--from", backup)
+		wantText(t, f.MustRun("resize", "--dir", folder, "--groups", "4", "--dry-run"), "200 hash slots")
+	}
+}
+
+func TestRestoreReadsTheLogsOfALatchedFleet(t *testing.T) {
+	f := newMovingFleet(t, rig.Options{Groups: 2, Settings: fleet.Settings{RollCall: "manual"}})
+	backup, twoGroups := f.EmptyDir(), f.copyFolder()
+	f.MustRun("backup", "--to", backup)
+	f.voters = append(f.voters, f.Enlarge(3)...)
+	unmoved := f.copyFolder()
+	f.MustRun("resize", "--groups", "3")
+	f.restart(func(*rig.Process) {}, 0, 1, 2)
+	f.AwaitState(rig.RecoveryRequired, slices.Concat(f.voters...)...)
+
+	mustFail(t, f.Fleet, "group 2 owns hash slots", "restore", "--dir", twoGroups, "--from", backup)
+	plan := f.MustRun("restore", "--dir", unmoved, "--from", backup)
+	wantText(t, plan, fmt.Sprintf("its voters report %d sessions", canaries))
+	follow(t, f.Fleet, plan)
+	f.awaitHealth()
+	readCanaries(t, f.Fleet)
+	wantText(t, f.MustRun("resize", "--groups", "3", "--dry-run"), "That moves 0 hash slots")
+}
+
+func TestEveryCommandDoesWithoutTheFoldersRecord(t *testing.T) {
+	f := newMovingFleet(t, rig.Options{Groups: 3})
+	f.MustRun("move", "--hash-slots", "0-4095", "--to", "2")
+	lose := func() { must(t, os.Remove(filepath.Join(f.Config.Dir, "moves.json"))) }
+	lose()
+	backup := f.EmptyDir()
+	f.MustRun("backup", "--to", backup)
+	wantText(t, f.MustRun("resize", "--groups", "3", "--dry-run"), "4096 hash slots")
+	f.latch(2, 2)
+	f.recover(2)
+	readCanaries(t, f.Fleet)
+
+	// Only the source has any proof of the move now.
+	lose()
+	must(t, os.Remove(filepath.Join(f.Config.Dir, "formed")))
+	f.restart(func(p *rig.Process) {
+		if p.Group == 2 {
+			f.Wipe(p.Data)
+		}
+	}, 0, 1, 2)
+	f.AwaitReady(slices.Concat(f.voters[:2]...)...)
+	mustFail(t, f.Fleet, "formed only once", "form")
+	wantText(t, f.recover(2), "Start empty: hash slots 0-4095")
+
+	lose()
+	follow(t, f.Fleet, f.MustRun("restore", "--from", backup))
+	f.awaitHealth()
+	readCanaries(t, f.Fleet)
+}

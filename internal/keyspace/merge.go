@@ -1,0 +1,183 @@
+package keyspace
+
+import (
+	"crypto/ed25519"
+	"maps"
+	"slices"
+)
+
+// Evidence is what an operator's command has gathered from the fleet.
+type Evidence struct {
+	Fleet     string
+	Operators []ed25519.PublicKey
+	// Holdings are by group, and must pass their Check. A group that has none is silent.
+	Holdings map[int]*Holding
+	// Routed are deeds from routing maps. They speak for the groups that are silent.
+	Routed []*Deed
+}
+
+// Merge returns the record of moves, given a copy that may be empty, behind the fleet or ahead of it.
+//
+// Each hash slot goes to the highest epoch that the copy has or an operator has signed. So no epoch
+// that has been in effect is lost from [Ledger.Ordered]. A move is unfinished, whatever the copy says, if
+//
+//  1. its parcel is on its way;
+//  2. the copy has ordered it, and nothing shows that it has happened or been overtaken; or
+//  3. its source still has the hash slots, and its target lacks them: the move has been rolled back.
+func (e *Evidence) Merge(cached Ledger) Ledger {
+	m := merger{Evidence: e, cached: cached, maps: map[int]Map{}}
+	for _, group := range slices.Sorted(maps.Keys(e.Holdings)) {
+		m.heard = append(m.heard, e.Holdings[group])
+		m.maps[group] = e.Holdings[group].Map(cached.Finished.firstGroups)
+	}
+	parcels := m.parcels()
+	m.latest = m.highestEpochs(parcels)
+	m.Finished = m.latest
+	for _, move := range parcels {
+		if m.isOnItsWay(&move) {
+			m.leaveUnfinished(move.Source, move.HashSlots)
+		}
+	}
+	for _, move := range cached.Unfinished {
+		m.leaveUnfinished(move.Source, m.stillOrdered(&move))
+	}
+	for _, source := range m.heard {
+		rolledBack := m.rolledBack(source)
+		for _, target := range slices.Sorted(maps.Keys(rolledBack)) {
+			m.leaveUnfinished(source.Group, rolledBack[target])
+		}
+	}
+	return m.Ledger
+}
+
+type merger struct {
+	*Evidence
+	Ledger // the result
+	cached Ledger
+	heard  []*Holding  // in the order of their groups
+	maps   map[int]Map // of the groups that were heard
+	latest Map
+	moving selection // the hash slots of Unfinished
+}
+
+// parcels returns the genuine moves that groups have under way, those that sources hold first.
+func (m *merger) parcels() []Move {
+	var outgoing, incoming []Move
+	for _, h := range m.heard {
+		for _, move := range h.Moves {
+			switch {
+			case !m.cached.IsUnfinished(&move) && !move.SignedBy(m.Operators):
+			case move.Source == h.Group:
+				outgoing = append(outgoing, move)
+			case move.Target == h.Group:
+				incoming = append(incoming, move)
+			}
+		}
+	}
+	return append(outgoing, incoming...)
+}
+
+// highestEpochs returns the map after every move that is known to have begun. Only a rollback lets two
+// groups be given one epoch. Then the first word stands, so that of a group about itself comes first.
+func (m *merger) highestEpochs(parcels []Move) Map {
+	latest, proofs := Even(m.cached.Finished.firstGroups).WithGroups(m.cached.Finished.groups), m.Routed
+	for _, h := range m.heard {
+		latest, proofs = m.withDeeds(latest, h.Deed), slices.Concat(h.Proofs, proofs)
+	}
+	for _, move := range parcels {
+		latest = latest.With(move.HashSlots...)
+	}
+	latest = m.withDeeds(latest, proofs...).With(m.cached.Finished.Moved()...)
+	for _, move := range m.cached.Unfinished { // the copy stands in for a signature
+		for _, group := range []int{move.Source, move.Target} {
+			if known, heard := m.maps[group]; heard {
+				latest = latest.With(known.agreed(move.HashSlots)...)
+			}
+		}
+	}
+	return latest
+}
+
+func (e *Evidence) withDeeds(known Map, deeds ...*Deed) Map {
+	for _, d := range deeds {
+		if d != nil && CheckRanges(d.HashSlots) == nil && known.IsBehind(d.HashSlots...) && d.SignedBy(e.Operators) {
+			known = known.With(d.HashSlots...)
+		}
+	}
+	return known
+}
+
+// isOnItsWay reports whether the parcel of a move can still arrive, whole. One that its source
+// has dropped cannot, though its target may have been rolled back to the first pieces.
+func (m *merger) isOnItsWay(move *Move) bool {
+	if Count(m.moving.except(m.latest.agreed(move.HashSlots))) < Count(move.HashSlots) {
+		return false
+	}
+	source := m.Holdings[move.Source]
+	return source == nil || slices.ContainsFunc(source.Moves, func(other Move) bool { return other.Equal(move) }) ||
+		Count(m.lacking(move.Source, move.HashSlots)) == Count(move.HashSlots)
+}
+
+// stillOrdered returns the hash slots of one of the copy's unfinished moves that
+// have yet to leave their source, or whose parcel a silent source may hold.
+func (m *merger) stillOrdered(move *Move) []Range {
+	var ordered selection
+	ordered.add(m.latest.where(move.HashSlots, func(now, next Range) bool {
+		return now.Group == move.Source && now.Epoch+1 == next.Epoch
+	})...)
+	if m.Holdings[move.Source] == nil {
+		ordered.add(m.lacking(move.Target, m.latest.agreed(move.HashSlots))...)
+	}
+	return ordered.of(move.HashSlots)
+}
+
+// rolledBack returns, by target, the hash slots that a group still owns at the epoch before their latest.
+//
+// A silent target may have them, and would then discard the parcel. That is no worse than a founding, which
+// would delete it. But a source that is serving may have taken writes since, and keeps them until the target is heard.
+func (m *merger) rolledBack(source *Holding) map[int][]Range {
+	byTarget, owned := map[int][]Range{}, m.maps[source.Group].RangesOf(source.Group)
+	if len(m.latest.after(owned)) == 0 {
+		return nil
+	}
+	proven := m.withDeeds(Even(m.latest.firstGroups), append([]*Deed{source.Deed}, source.Proofs...)...)
+	for _, r := range proven.agreed(owned) {
+		for _, now := range m.latest.Within(r) {
+			mayTravel := m.Holdings[now.Group] != nil || !source.Serving
+			if now.Epoch == r.Epoch+1 && now.Group != source.Group && mayTravel {
+				byTarget[now.Group] = append(byTarget[now.Group], m.lacking(now.Group, []Range{now})...)
+			}
+		}
+	}
+	return byTarget
+}
+
+// lacking returns the parts of some ranges whose epochs a group is not known to have reached.
+func (m *merger) lacking(group int, ranges []Range) []Range {
+	if known, heard := m.maps[group]; heard {
+		return known.newer(ranges)
+	}
+	return ranges
+}
+
+// leaveUnfinished adds a move of those of some hash slots that are not in one yet. They are as they will be after it.
+func (m *merger) leaveUnfinished(source int, hashSlots []Range) {
+	if hashSlots = m.moving.except(hashSlots); len(hashSlots) == 0 {
+		return
+	}
+	move := Move{Fleet: m.Fleet, FirstGroups: m.latest.firstGroups, Source: source, Target: hashSlots[0].Group, HashSlots: hashSlots}
+	m.moving.add(hashSlots...)
+	m.Unfinished = append(m.Unfinished, move)
+	var before []Range
+	for _, r := range hashSlots {
+		before = append(before, Range{r.First, r.Last, source, r.Epoch - 1})
+	}
+	m.Finished = m.Finished.replace(before)
+}
+
+// NeedsDeed reports whether a group serves hash slots that the record gives it, and that its deed does not.
+// That follows two operators' moves to one group, and a change of the operator's key.
+func (e *Evidence) NeedsDeed(l *Ledger, h *Holding) bool {
+	served := l.Finished.agreed(h.Map(l.Finished.firstGroups).RangesOf(h.Group))
+	return e.withDeeds(Even(l.Finished.firstGroups), h.Deed).IsBehind(served...)
+}
