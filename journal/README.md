@@ -31,6 +31,8 @@ One file for each key decision: the problem, the options with their numbers, the
 | [aliases](aliases.md) | secondary keys, take-over and expiry events, with no shared log |
 | [client-protocol](client-protocol.md) | why Redis Cluster, and what stock clients really do |
 | [transactions](transactions.md) | `WATCH` in a replicated log, and all or nothing with one remembered reply |
+| [once](once.md) | an ID on any write, with no growth in what a voter remembers |
+| [hashes-and-lists](hashes-and-lists.md) | each as one value, what a command on a large one costs, and what old builds make of them |
 | [peer-links](peer-links.md) | links that know which copy is speaking |
 | [routing](routing.md) | telling 2,000 voters who leads 400 groups |
 | [floods](floods.md) | limiting handshakes that never authenticate |

@@ -7,6 +7,7 @@ import (
 	"example.com/muster/internal/fleet"
 	"example.com/muster/internal/keyspace"
 	"example.com/muster/internal/rig"
+	"example.com/muster/internal/rig/rigtest"
 )
 
 func TestHashesAndListsOutlastAMoveARestartAndARestore(t *testing.T) {
@@ -52,4 +53,14 @@ func TestHashesAndListsOutlastAMoveARestartAndARestore(t *testing.T) {
 	expect("2", "ONCE", "4", "DEL", "{call}:hash", "{call}:list")
 	s.restore(backup)
 	read()
+
+	// A group that could not hold them is neither emptied for a restore, nor made the target of a move.
+	f := rigtest.New(t, rig.Options{})
+	f.Env = []string{"MUSTER_FEATURE_LEVEL=2"}
+	older := &site{Fleet: f, t: t, voters: f.Boot()}
+	older.expectFailure("needs feature level 3", "restore", "--from", backup)
+	f.Env = nil
+	older.restart(older.voters[0][4])
+	older.AwaitReady(older.all()...)
+	older.expectFailure("needs feature level 3", "resize", "--groups", "2", "--hosts", "127.0.0.2", "--allow-crowding")
 }

@@ -79,7 +79,7 @@ func TestWhatBringsAHashNeedsItsLevel(t *testing.T) {
 		levelOfShipment(onlyAReply), refused.Level(),
 	}
 	if want := []int{2, 2, 3, 3, 3, 3}; !slices.Equal(got, want) {
-		t.Errorf("the levels are %d, not %d", got, want)
+		t.Errorf("[level] the levels are %d, not %d", got, want)
 	}
 }
 

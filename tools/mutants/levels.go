@@ -26,6 +26,9 @@ var levelMutants = []mutant{
 	{"a user with prefixes on the fast hash", "frontend.TestAWriteWithAnIDNeedsSecureIDsOnlyIfItsUserHasPrefixes", []edit{
 		{"frontend/burst.go", "b.request.NeedLevel(session.SecureIDLevel)", ""},
 	}},
+	{"a hash moved or restored to voters that lack hashes", "session.TestWhatBringsAHashNeedsItsLevel", []edit{
+		{"session/level.go", "max(2, op.levelOfContents())", "2"},
+	}},
 	{"a level that is never corrected", "TestAVoterCorrectsItsLevelInTheRoster", []edit{
 		{"voter/member.go", "m.announceLevel()", ""},
 	}},
