@@ -142,7 +142,8 @@ func TestAScanOfAHashMissesNoFieldThatStays(t *testing.T) {
 // BenchmarkCollections times ops on hashes and lists, up to those with the most
 // elements that fit. An op's weight should be more than its time in nanoseconds.
 func BenchmarkCollections(b *testing.B) {
-	for _, shape := range []struct{ bytes, element int }{{600, 26}, {smallRecord - 64, 1}, {MaxValue, 100}, {MaxValue, 0}} {
+	shapes := []struct{ bytes, element int }{{600, 26}, {smallRecord - 64, 1}, {MaxValue, 100}, {MaxValue, 0}}
+	for _, shape := range shapes {
 		s := New()
 		var list, hash []byte
 		for i := 0; len(list) < shape.bytes-256; i++ {

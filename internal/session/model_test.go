@@ -268,7 +268,8 @@ func (m *model) drawOf(t *rapid.T, kinds ...Kind) Op {
 		op.TTL = max(0, ttl())
 		op.Flags = rapid.SampledFrom([]Flags{IfPersistent, IfVolatile, IfLater, IfSooner, IfVolatile | IfSooner}).Draw(t, "flags")
 	case Set, SetExpired:
-		op.Value, op.TTL, op.Flags = value(), ttl(), rapid.SampledFrom([]Flags{0, IfAbsent, IfPresent, OfType}).Draw(t, "flags")
+		op.Value, op.TTL = value(), ttl()
+		op.Flags = rapid.SampledFrom([]Flags{0, IfAbsent, IfPresent, OfType}).Draw(t, "flags")
 	case Remove:
 		op.Keys = [][]byte{op.Key, key()}
 	case Edit, Inspect:

@@ -84,7 +84,7 @@ const (
 const (
 	Get   Kind = iota + firstRead // Key, and filters as Scan -> Session
 	Count                         // -> N
-	Scan                          // Cursor Limit, and filters: Value (a glob, with WithValue) Owner Labels OfType -> Cursor Page
+	Scan                          // Cursor Limit; filters: Value (a glob, if WithValue) Owner Labels OfType -> Cursor Page
 
 	Resolve          // Key (the alias) -> Key Value (the session's key) Version (the token)
 	ScanReservations // Cursor Limit -> Cursor Page, each as from Resolve

@@ -93,8 +93,9 @@ func (s *Store) writeOnce(next *decodedOp, res *Result) {
 		s.replies.forget(s.now, 2)
 		version, fence := res.numbers(op.Kind)
 		s.replies.add(reply{
-			id: next.id, secure: s.hasSecureIDs(), arguments: arguments | uint64(res.Status), version: version, fence: fence,
-			until: s.replyDeadline(), hashSlotPlusOne: uint16(keyspace.HashSlot(op.Key) + 1),
+			id: next.id, secure: s.hasSecureIDs(), arguments: arguments | uint64(res.Status),
+			version: version, fence: fence, until: s.replyDeadline(),
+			hashSlotPlusOne: uint16(keyspace.HashSlot(op.Key) + 1),
 		})
 	case first.arguments&^statusMask != arguments:
 		res.Status = ReusedID

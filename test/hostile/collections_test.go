@@ -72,7 +72,7 @@ func TestTheCostliestCommandsOnHashesAndListsAreHarmless(t *testing.T) {
 		{target: listTargets[0], commands: slices.Concat([][]string{{"MULTI"}}, trims, [][]string{{"EXEC"}})},
 		{target: hashTargets[0], commands: [][]string{{"HINCRBY", "HSET", "count", "1"}}},
 		{target: hashTargets[1], commands: [][]string{{"HSCAN", "HSET", "0", "MATCH", "*" + megabyte[:126] + "x"}}},
-		{target: hashTargets[2], commands: [][]string{append([]string{"HMGET", "HSET"}, slices.Repeat([]string{"1"}, 16)...)}},
+		{target: hashTargets[2], commands: [][]string{strings.Fields("HMGET HSET" + strings.Repeat(" 1", 16))}},
 	} {
 		g.expectHarmless(func(c *client) *attack {
 			a.target.prepare(c)
