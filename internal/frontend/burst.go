@@ -16,9 +16,9 @@ type burst struct {
 	conn      *Conn
 	request   voter.Request
 	submitted time.Duration
-	// weight is that of its commands, and shared the part that counts in Service.inFlight.
-	weight, shared int
-	grows          []keyGrowth // what its writes have added to Service.growth
+	// weight is that of its commands, and charged the part that was not an exception. See share.go.
+	weight, charged int
+	grows           []keyGrowth // what its writes have added to Service.growth
 
 	// pending has the commands that are in the request, and ready the replies to
 	// those that are not, both in order. Replying merges the two.
@@ -146,7 +146,7 @@ func (b *burst) Answer(res *session.Result) {
 		return
 	}
 	if c.unread() >= maxOverrun {
-		c.service.evict(c)
+		c.service.evict(c, heldMostMemory)
 		return
 	}
 	if a.command.Kind == session.Watch && res.Status == session.OK {

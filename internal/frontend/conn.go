@@ -1,8 +1,10 @@
 package frontend
 
 import (
+	"container/list"
 	"fmt"
 	"slices"
+	"time"
 
 	"example.com/muster/internal/frontend/resp"
 	"example.com/muster/internal/marks"
@@ -18,6 +20,7 @@ type Conn struct {
 	login
 
 	id                 int64
+	opened             time.Duration
 	name               string
 	resp3              bool
 	commandsBeforeAuth int  // received before authentication, even empty ones
@@ -43,32 +46,32 @@ type Conn struct {
 	bursts  []*burst
 	filling *burst
 
-	// inFlight is the weight of its commands that the voter has. spent is the weight of those that
-	// were answered without the voter, in the turn of the loop whose number is spentIn. See share.go.
-	inFlight, spent int
-	spentIn         uint64
+	// See account.go.
+	account *account
+	member  *list.Element // of account.conns
+	used    usage
 	// wanted is the weight of the command that it could not yet afford, if any.
 	wanted int
 
 	held     int // bytes of replies in bursts, awaiting their turn
 	unparsed int // bytes that Received last left with the wire
-	buffered int // this connection's share of Service.buffered
 
-	paused  bool
-	queued  bool // it is in Service.paused
-	starved bool // none of its commands has reached the voter since it was queued
-	warned  bool // the log has said that this client does not read
-	ending  bool // no more input counts; close after the last reply
-	closed  bool
+	nextTurn uint64 // it is read at most once in each turn
+	paused   bool   // it is in its account's queue
+	warned   bool   // the log has said that this client does not read
+	ending   bool   // no more input counts; close after the last reply
+	closed   bool
 }
 
 // Received takes the whole commands at the start of data, as far as the
 // connection's bounds allow, and returns their length. It does not keep data.
 func (c *Conn) Received(data []byte) (consumed int) {
-	c.service.clock = c.service.cfg.Backend.Now()
+	if s := c.service; !s.reading { // the input came with a TLS handshake
+		s.clock = s.cfg.Backend.Now()
+	}
 	c.flood.now, c.wanted = c.service.clock, 0
 	for more := true; more && consumed < len(data) && !c.ending; {
-		if c.full() {
+		if !c.mayRead() {
 			c.pause()
 			break
 		}
@@ -84,6 +87,7 @@ func (c *Conn) Received(data []byte) (consumed int) {
 	c.submit()
 	c.settle()
 	if c.unordered && c.flood.on() {
+		c.spendSinceClock(0)
 		c.wire.ReadOn()
 	}
 	return consumed
@@ -102,7 +106,9 @@ func (c *Conn) Ended() {
 // runs its course.
 func (c *Conn) Closed(error) {
 	c.closed, c.ending = true, true
-	c.service.recount(c)
+	c.recount()
+	c.setUse(connections, 0)
+	c.account.conns.Remove(c.member)
 	delete(c.service.conns, c)
 	delete(c.service.refused, c)
 }
@@ -145,11 +151,8 @@ func (c *Conn) take(data []byte) (n int, more bool) {
 		n, err = 0, resp.ErrIncomplete
 		c.pause()
 	case answered:
-		began := s.clock
-		s.clock = s.cfg.Backend.Now()
-		c.spend(localWeight(s.clock-began, n, c.output()-output))
-	case wasShed:
-		c.spend(shedWeight(n))
+		// Only such a command can be costly and yet have no weight, so only now is the clock worth reading.
+		c.spendSinceClock(leastTime(n, c.output()-output))
 	}
 	clear(words) // or they would keep the wire's buffer alive
 	s.words = words
@@ -240,7 +243,7 @@ func (c *Conn) output() int {
 
 // settle acts on any change in what the connection holds.
 func (c *Conn) settle() {
-	c.service.account(c)
+	c.service.limitMemory(c)
 	switch {
 	case c.closed:
 	case c.ending && len(c.bursts) == 0:

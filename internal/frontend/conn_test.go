@@ -22,9 +22,9 @@ import (
 var megabyte = strings.Repeat("v", session.MaxValue)
 
 func checkIdle(t interface{ Errorf(string, ...any) }, c *Conn) {
-	if s := c.service; len(c.bursts) != 0 || c.held != 0 || c.inFlight != 0 || s.inFlight != 0 || len(s.growth) != 0 {
+	if s := c.service; len(c.bursts) != 0 || c.held != 0 || c.used[inFlight] != 0 || s.used[inFlight] != 0 || len(s.growth) != 0 {
 		t.Errorf("an idle connection holds %d bursts, %d bytes of replies, a weight of %d of the %d in all, and growth %v",
-			len(c.bursts), c.held, c.inFlight, s.inFlight, s.growth)
+			len(c.bursts), c.held, c.used[inFlight], s.used[inFlight], s.growth)
 	}
 }
 
@@ -174,8 +174,8 @@ func TestClientThatHoldsMostIsDropped(t *testing.T) {
 	for range maxBuffered/maxUnread + 1 {
 		w := dial(s)
 		w.send(bytes.Repeat(frame("GET", "k"), 40))
-		if w.serve(b); s.buffered > maxBuffered {
-			t.Fatalf("%d bytes are buffered", s.buffered)
+		if w.serve(b); s.used[memory] > maxBuffered {
+			t.Fatalf("%d bytes are buffered", s.used[memory])
 		}
 	}
 	if stats := s.Stats(); stats.Evictions == 0 || modest.aborted {
@@ -233,8 +233,8 @@ func TestVanishedClientLeavesNothingBehind(t *testing.T) {
 	w.conn.Closed(nil)
 	w.serve(b)
 	checkIdle(t, w.conn)
-	if len(w.out) != 0 || s.buffered != 0 || s.Stats().Connections != 0 {
-		t.Errorf("output %q, %d bytes buffered, %+v", w.out, s.buffered, s.Stats())
+	if len(w.out) != 0 || s.used[memory] != 0 || s.Stats().Connections != 0 {
+		t.Errorf("output %q, %d bytes buffered, %+v", w.out, s.used[memory], s.Stats())
 	}
 }
 

@@ -15,7 +15,7 @@
 //	dispatch.go     finds it in table.go, and checks the password and the arguments
 //	permissions.go  refuses it if it is beyond its user's role or prefixes (login.go)
 //	route.go        redirects it if its keys belong to another group
-//	share.go        makes it wait if its connection has used its share of the voter
+//	share.go        makes it wait (queue.go) if its connection or its user has used its share of the voter
 //	shed.go         refuses it instead, if the client prefers that under overload
 //	room.go         decides whether the store has room for it
 //	burst.go        gives it to the voter, with those that arrived beside it
@@ -23,6 +23,6 @@
 //	moving.go       holds its reply back if its hash slot is between groups
 //	order.go        keeps later commands from overtaking it if the voter refuses it
 //
-// limits.go bounds the memory that clients can make a voter hold. The other files
-// are commands that need a connection's state or the routing map.
+// account.go says what users are charged for, and reclaim.go and limits.go bound what they can
+// make a voter hold. The other files are commands that need a connection's state or the routing map.
 package frontend

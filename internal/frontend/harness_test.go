@@ -85,7 +85,7 @@ func (w *wire) Unsent() int          { return len(w.out) }
 func (w *wire) Trust()               {}
 func (w *wire) MakeUrgent()          {}
 func (w *wire) Pause()               { w.paused = true }
-func (w *wire) Resume()              { w.paused = false }
+func (w *wire) Resume()              { w.paused = false; w.offer(nil) }
 func (w *wire) Behind() bool         { return w.behind }
 func (w *wire) ReadOn()              {}
 func (w *wire) Close()               { w.closed = true }
@@ -101,8 +101,16 @@ func (w *wire) Reserve(n int) {
 
 // send begins a turn of the loop, in which the connection is offered data after what it left.
 func (w *wire) send(data []byte) {
-	w.conn.service.EndTurn()
-	w.offer(data)
+	w.conn.service.EndTurn(0, 0)
+	w.arrive(data)
+	w.conn.service.ResumeWaiting()
+}
+
+// arrive brings data in the current turn.
+func (w *wire) arrive(data []byte) {
+	if w.in = append(w.in, data...); len(w.in) > 0 && !w.paused && !w.closed {
+		w.conn.Readable()
+	}
 }
 
 func (w *wire) offer(data []byte) {
@@ -115,7 +123,7 @@ func (w *wire) read() []byte {
 	out := w.out
 	w.out = nil
 	w.conn.Drained()
-	w.conn.service.EndTurn()
+	w.conn.service.EndTurn(0, 0)
 	return out
 }
 

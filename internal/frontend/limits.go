@@ -33,41 +33,9 @@ const (
 // it the oldest is dropped.
 const maxUnauthenticated = 2 << 10
 
-// maxBuffered is the default of Config.MaxBuffered.
-const maxBuffered = 256 << 20
-
-// account brings the service's total up to date with c, and enforces Config.MaxBuffered.
-func (s *Service) account(c *Conn) {
-	s.recount(c)
-	for s.buffered > s.cfg.MaxBuffered {
-		largest := c
-		for other := range s.conns {
-			s.recount(other)
-			if other.buffered > largest.buffered {
-				largest = other
-			}
-		}
-		if s.buffered > s.cfg.MaxBuffered {
-			s.evict(largest)
-		}
-	}
-}
-
-func (s *Service) recount(c *Conn) {
-	s.buffered -= c.buffered
-	c.buffered = 0
-	if !c.closed {
-		c.buffered = c.unread() + c.unparsed + c.watches.bytes
-		if c.transaction != nil {
-			c.buffered += c.transaction.bytes
-		}
-	}
-	s.buffered += c.buffered
-}
-
-func (s *Service) evict(c *Conn) {
-	s.cfg.Log.Warn("dropped the client that held the most memory: make it read its replies, or send shorter pipelines",
-		"client", c.wire.RemoteAddr(), "name", c.name, "bytes", c.buffered)
-	s.stats.Evictions++
-	c.abort()
-}
+// The defaults of Config.MaxBuffered and Config.MaxClients.
+const (
+	maxBuffered = 256 << 20
+	// DefaultMaxClients is how many connections a voter serves unless told otherwise.
+	DefaultMaxClients = 10_000
+)

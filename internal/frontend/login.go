@@ -23,6 +23,13 @@ type login struct {
 
 func (l *login) authenticated() bool { return l.user != nil }
 
+func (l *login) userName() string {
+	if !l.authenticated() {
+		return nobody
+	}
+	return l.user.Name
+}
+
 func (l *login) become(u *users.User) {
 	l.user, l.prefixes = u, nil
 	for _, prefix := range u.Prefixes {
@@ -60,6 +67,9 @@ func (c *Conn) logIn(name []byte, call *resp.Call) {
 	c.become(u)
 	c.password = password
 	c.wire.Trust()
+	if !s.admit(c) {
+		call.Fail(TooManyClients)
+	}
 }
 
 func (c *Conn) acl(call *resp.Call) {

@@ -77,7 +77,7 @@ func TestNothingSucceedsAfterARefusal(t *testing.T) {
 		for len(b.waiting) > 0 {
 			b.finish(0, &voter.Refusal{Kind: voter.Unknown})
 		}
-		if s.EndTurn(); first >= 0 && !w.closed {
+		if s.EndTurn(0, 0); first >= 0 && !w.closed {
 			t.Fatal("the connection is still open")
 		}
 	})

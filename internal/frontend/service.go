@@ -5,8 +5,9 @@ import (
 	"log/slog"
 	"maps"
 	"net"
-	"slices"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"example.com/muster/internal/frontend/resp"
 	"example.com/muster/internal/keyspace"
@@ -35,7 +36,7 @@ type Backend interface {
 	Now() time.Duration
 }
 
-// Wire is a client's socket. No method blocks or calls back into the Conn.
+// Wire is a client's socket. No method blocks, and only Resume calls back into the Conn.
 type Wire interface {
 	// Output returns the buffer to append replies to, for immediate use.
 	Output() *[]byte
@@ -44,7 +45,7 @@ type Wire interface {
 	Reserve(n int)
 	// Unsent returns how much output has yet to leave.
 	Unsent() int
-	// Pause stops input. Resume restarts it with what was left unconsumed.
+	// Pause stops input. Resume restarts it, and at once offers what was left unconsumed and what has arrived.
 	Pause()
 	Resume()
 	// Behind reports whether more input was waiting after that being offered.
@@ -79,8 +80,8 @@ type Config struct {
 	// BatchInterval is [voter.Voter.BatchInterval]. If it is nil, no client sets the pace.
 	BatchInterval func() time.Duration
 	// MaxBuffered bounds the unread output and unfinished input of all connections
-	// together. Beyond it the one that holds most is dropped. Zero means 256 MiB.
-	MaxBuffered int
+	// together, and MaxClients their number. See reclaim.go. Zero means the default.
+	MaxBuffered, MaxClients int
 	// MemoryShort, if set, reports whether the process is near its memory limit.
 	MemoryShort func() bool
 	// TicketKey is the secret that authenticates alias tokens. All of a fleet's voters need the same one.
@@ -101,7 +102,7 @@ type Stats struct {
 	Reads, Writes uint64
 	// Errors counts error replies by their first word.
 	Errors map[string]uint64
-	// Evictions counts the connections dropped to keep within maxBuffered.
+	// Evictions counts the connections dropped to keep within Config.MaxBuffered and Config.MaxClients.
 	Evictions   uint64
 	Connections int // open now
 }
@@ -124,20 +125,23 @@ type Service struct {
 	users        *users.Table
 	usersChanged bool
 
-	conns           map[*Conn]struct{}
-	unauthenticated []*Conn // that had given no password when last counted, oldest first
-	lastID          int64
-	buffered        int // the sum of every connection's buffered
+	conns   map[*Conn]struct{}
+	lastID  int64
+	refused map[*Conn]struct{} // see order.go
 
-	// inFlight is the weight of all that the voter has, and spent that of the
-	// commands answered without it in this turn. See share.go.
-	inFlight, spent int
-	clock           time.Duration // when the latest of those commands ended, or Received began
-	turn            uint64
-	growth          growth
-	paused          []*Conn // in the order in which they began to wait
-	exception       exception
-	refused         map[*Conn]struct{} // see order.go
+	// See account.go.
+	accounts         map[string]*account
+	used             usage // the sum of theirs
+	evictionWarnings rate.Sometimes
+
+	// See share.go and queue.go.
+	turn      uint64
+	spenders  []*Conn       // that have been charged for time
+	clock     time.Duration // up to which the connection being read has been charged
+	reading   bool          // within Conn.read
+	backlog   []*account    // that have a queue
+	exception exception
+	growth    growth
 
 	// Only one command is parsed at a time, so its memory can be shared.
 	words [][]byte
@@ -150,6 +154,7 @@ func NewService(cfg Config) *Service {
 		cfg.Log = slog.New(slog.DiscardHandler)
 	}
 	cfg.MaxBuffered = cmp.Or(cfg.MaxBuffered, maxBuffered)
+	cfg.MaxClients = cmp.Or(cfg.MaxClients, DefaultMaxClients)
 	cfg.IDWindow = cmp.Or(cfg.IDWindow, session.DefaultIDWindow)
 	if cfg.Users == nil {
 		onlyDefault := users.NewTable(users.List{})
@@ -160,38 +165,41 @@ func NewService(cfg Config) *Service {
 	return &Service{
 		codec: codec, call: codec.NewCall(),
 		cfg: cfg, commands: commands, spellings: usualSpellings(commands), users: cfg.Users(),
-		conns:  map[*Conn]struct{}{},
-		growth: growth{}, refused: map[*Conn]struct{}{},
+		conns: map[*Conn]struct{}{}, accounts: map[string]*account{},
+		evictionWarnings: rate.Sometimes{Interval: time.Second},
+		growth:           growth{}, refused: map[*Conn]struct{}{},
 	}
 }
 
 // Accept starts serving a client.
 func (s *Service) Accept(wire Wire) *Conn {
 	s.lastID++
-	c := &Conn{service: s, wire: wire, id: s.lastID, pacing: s.newPacing()}
+	c := &Conn{service: s, wire: wire, id: s.lastID, opened: s.cfg.Backend.Now(), pacing: s.newPacing()}
 	s.conns[c] = struct{}{}
+	c.join(s.accountOf(nobody))
 	if !s.cfg.NeedPassword {
 		c.become(s.users.Find(users.Default))
 		wire.Trust()
-	} else {
-		if s.countUnauthenticated() == maxUnauthenticated {
-			s.DropUnauthenticated()
+		if !s.admit(c) {
+			c.hangUp(TooManyClients)
+			c.settle()
 		}
-		s.unauthenticated = append(s.unauthenticated, c)
 	}
+	s.limitUnauthenticated(c.opened, 0)
 	return c
 }
 
 // EndTurn must be called at the end of each turn of the loop, after the voter has worked.
-func (s *Service) EndTurn() {
+// It returns when the next turn is needed, which is no later than wake.
+func (s *Service) EndTurn(now, wake time.Duration) time.Duration {
 	s.turn++
-	s.spent = 0
+	s.refundTime()
 	s.endOldEra()
 	if s.usersChanged {
 		s.applyUsers()
 	}
 	s.endRefused()
-	s.resumePaused()
+	return s.wakeForWaiting(now, s.limitUnauthenticated(now, wake))
 }
 
 // Stats returns a copy of the counters.
@@ -207,20 +215,3 @@ func (s *Service) Stats() Stats {
 
 // Len returns the number of open connections.
 func (s *Service) Len() int { return len(s.conns) }
-
-// DropUnauthenticated makes room for a client by dropping the oldest that has given
-// no password, and reports whether there was one.
-func (s *Service) DropUnauthenticated() bool {
-	if s.countUnauthenticated() == 0 {
-		return false
-	}
-	oldest := s.unauthenticated[0]
-	s.unauthenticated = slices.Delete(s.unauthenticated, 0, 1)
-	oldest.abort()
-	return true
-}
-
-func (s *Service) countUnauthenticated() int {
-	s.unauthenticated = slices.DeleteFunc(s.unauthenticated, func(c *Conn) bool { return c.authenticated() || c.closed })
-	return len(s.unauthenticated)
-}

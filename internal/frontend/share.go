@@ -1,192 +1,113 @@
 package frontend
 
-import (
-	"hash/maphash"
-	"slices"
-	"time"
+import "time"
 
-	"example.com/muster/internal/session"
-)
-
-// The voter serves requests in the order in which they arrive, so fairness is
-// decided here, by when a connection's next command is read. Each command is
-// weighed first (session/weight.go), and a connection may have in flight one
-// quarter of the budget that is still free. Switches share their buffers by this
-// rule, where it is called a dynamic threshold. One connection can fill a fifth
-// of the budget, n equal ones 1/(n+4) each, and some is always left for a
-// newcomer. A connection that has used its share is not read until it has room.
+// The voter serves requests in the order in which they arrive, so fairness is decided here, by when
+// a connection's next command is read. Two resources are shared in this way: the loop's time, which
+// is measured, and the voter's work in flight, for which each command is weighed (session/weight.go).
 //
-// Commands that need no voter, such as PING or one with a mistake in it, draw on
-// a second budget by the same rule. That one is refilled in each turn of the loop.
+// A connection may take more of either while
+//
+//	2 × its own use  +  its user's  +  2 × everybody's  ≤  the budget
+//
+// So one connection can use a fifth of the budget, one user a third, and all users together less
+// than half. The more there are, the less each gets, and some is always left for a newcomer: much for
+// another user, and a little for another connection. Switches share their buffers by such a rule,
+// which they call a dynamic threshold. A connection that has no room waits, unread, in queue.go.
 const (
-	// inFlightBudget bounds the weight of all that the voter has. A fifth of it is
-	// about 3,000 commands on sessions of 1 KiB, 2 MiB of writes, or 16 MiB of replies.
+	// inFlightBudget is in units of weight. A fifth of it is about 3,000 commands
+	// on sessions of 1 KiB, 2 MiB of writes, or 16 MiB of replies.
 	inFlightBudget = 80 << 20
-	// turnBudget lets one connection run for about 1 ms of a turn, at weightPerNanosecond. A round
-	// takes two turns. If that came to Timing.Slow, the leader would seem slow, and hand over.
-	turnBudget          = 20 << 20
-	weightPerNanosecond = 4
-	shareOfFree         = 4
+	// timeBudget is for each half of a turn: reading what has just arrived, and reading those who wait.
+	// A round takes two turns. If that came to Timing.Slow, the leader would seem slow, and hand over.
+	timeBudget = int(5 * time.Millisecond)
 	// heavyWeight is well above a burst of ordinary commands. See voter.Request.Heavy.
 	heavyWeight = 2 * burstWeight
 )
 
-// localWeight is for a command that was answered without the voter. It has run by
-// now, so its time can be measured. The estimate covers what is still to come, such
-// as sending the reply.
-func localWeight(took time.Duration, inputBytes, replyBytes int) int {
-	return max(weightPerNanosecond*int(took.Nanoseconds()), 128+2*inputBytes+4*replyBytes)
+// slack returns by how much the rule above holds. One more unit of use takes five from it.
+func (c *Conn) slack(r resource, budget int) int {
+	return budget - 2*c.used[r] - c.account.used[r] - 2*c.service.used[r]
 }
 
-// shedWeight is for a command that got a constant reply without being parsed.
-func shedWeight(inputBytes int) int { return 128 + inputBytes/4 }
-
-// share returns how much weight a connection may have in flight, if more is added to the total.
-func (s *Service) share(more int) int {
-	budget := min(inFlightBudget, s.cfg.MaxBuffered/4*3) // so that a small voter has room for the replies
-	return (budget - s.inFlight - more) / shareOfFree
+// hasTime reports whether c may be read. One command can take longer than the whole budget, and
+// must not silence other users. So each user's first read needs no room.
+func (c *Conn) hasTime() bool {
+	return c.account.used[loopTime] == 0 || c.slack(loopTime, timeBudget) > 0
 }
 
-func (c *Conn) fits(weight int) bool { return c.inFlight+weight <= c.service.share(weight) }
+// spend charges c for the loop's time, until refundTime.
+func (c *Conn) spend(d time.Duration) {
+	if c.used[loopTime] == 0 {
+		c.service.spenders = append(c.service.spenders, c)
+	}
+	c.use(loopTime, int(max(d, 1)))
+}
 
-// An exception lets one connection send one command that does not fit in its share,
-// as a command that is heavier than any share never would. Connections take turns at
-// it. The weight counts against that connection alone, so it cannot shut others out.
+// spendSinceClock charges c for the time since the service's clock was last set, or for at least so much.
+func (c *Conn) spendSinceClock(least time.Duration) {
+	s := c.service
+	began := s.clock
+	s.clock = s.cfg.Backend.Now()
+	c.spend(max(s.clock-began, least))
+}
+
+// leastTime estimates what a command that needs no voter will have cost once its reply has been sent.
+func leastTime(inputBytes, replyBytes int) time.Duration {
+	return time.Duration(32+inputBytes/2+replyBytes) * time.Nanosecond
+}
+
+// refundTime begins a half of a turn.
+func (s *Service) refundTime() {
+	for _, c := range s.spenders {
+		c.setUse(loopTime, 0)
+	}
+	clear(s.spenders)
+	s.spenders = s.spenders[:0]
+}
+
+// weightSlack is slack for work in flight. A small voter has a smaller budget, so that it has room for the replies.
+func (c *Conn) weightSlack() int {
+	return c.slack(inFlight, min(inFlightBudget, c.service.cfg.MaxBuffered/4*3))
+}
+
+// fits reports whether c has room for more weight.
+func (c *Conn) fits(weight int) bool {
+	return !c.service.exception.isUsedBy(c) && 5*weight <= c.weightSlack()
+}
+
+// An exception lets one connection send one command that does not fit, as a command that is heavier
+// than any share never would. Users take turns at it, and so do each user's connections. Its weight is
+// charged to nobody, so it cannot shut others out. Instead its connection waits until it is over.
 type exception struct {
-	offered *Conn  // until the end of the next turn
+	offered *Conn  // while that is being read
 	used    *burst // until the voter has finished it
 }
 
+func (e *exception) isUsedBy(c *Conn) bool { return e.used != nil && e.used.conn == c }
+
 // affords reports whether c may pass on a command of this weight now.
 func (c *Conn) affords(weight int) bool {
-	return c.fits(weight) || c.service.exception.offered == c && c.inFlight == 0
+	return c.fits(weight) || c.service.exception.offered == c && c.used[inFlight] == 0
 }
 
 // charge accounts for a command that is being added to b. It must be affordable.
 func (c *Conn) charge(b *burst, weight int) {
-	s := c.service
-	if c.fits(weight) {
-		s.inFlight, b.shared = s.inFlight+weight, b.shared+weight
+	if s := c.service; c.fits(weight) {
+		c.use(inFlight, weight)
+		b.charged += weight
 	} else {
-		s.exception = exception{used: b}
+		s.exception, c.account.lastException = exception{used: b}, s.turn
 	}
-	c.inFlight, b.weight, c.starved = c.inFlight+weight, b.weight+weight, false
+	b.weight += weight
 }
 
 // uncharge undoes every charge to b.
 func (c *Conn) uncharge(b *burst) {
 	s := c.service
-	c.inFlight -= b.weight
-	s.inFlight -= b.shared
+	c.use(inFlight, -b.charged)
 	s.growth.remove(b.grows)
 	if s.exception.used == b {
 		s.exception.used = nil
-	}
-}
-
-// spend accounts for a command that was answered without the voter.
-func (c *Conn) spend(weight int) {
-	s := c.service
-	if c.spentIn != s.turn {
-		c.spent, c.spentIn = 0, s.turn
-	}
-	c.spent += weight
-	s.spent += weight
-}
-
-// full reports whether c must wait before its next command, whatever that is.
-// Its first command in a turn never waits for the turn's budget.
-func (c *Conn) full() bool {
-	s := c.service
-	spentEnough := c.spentIn == s.turn && c.spent > 0 && c.spent >= (turnBudget-s.spent)/shareOfFree
-	return spentEnough || c.unread() >= maxUnread || c.watches.awaited != nil || c.awaitsVerdict
-}
-
-// pause stops c's input until resumePaused finds that it has room.
-func (c *Conn) pause() {
-	s := c.service
-	c.paused = true
-	c.wire.Pause()
-	if !c.queued {
-		c.queued, c.starved = true, true
-		s.paused = append(s.paused, c)
-	}
-}
-
-// resumePaused resumes the connections that have room, in the order in which they
-// began to wait. Others may take that room before a resumed connection is read. So it
-// goes to the back of the queue only once the voter has been given one of its commands.
-func (s *Service) resumePaused() {
-	s.exception.offered = nil
-	var served []*Conn
-	s.paused = slices.DeleteFunc(s.paused, func(c *Conn) bool {
-		c.queued = c.paused && !c.ending
-		if c.queued && !c.starved {
-			c.starved, served = true, append(served, c)
-			return true
-		}
-		return !c.queued
-	})
-	s.paused = append(s.paused, served...)
-
-	for _, c := range s.paused {
-		if c.full() {
-			c.warnIfNotReading()
-			continue
-		}
-		if s.exception == (exception{}) && c.inFlight == 0 && c.wanted > 0 {
-			s.exception.offered = c
-		}
-		if c.wanted == 0 || c.affords(c.wanted) {
-			c.paused = false
-			c.wire.Resume()
-		}
-	}
-}
-
-func (c *Conn) warnIfNotReading() {
-	if c.wire.Unsent() >= maxUnread && !c.warned {
-		c.warned = true
-		c.service.cfg.Log.Warn("a client is not reading its replies, so its commands will wait: "+
-			"make it read while it writes, or send shorter pipelines",
-			"client", c.wire.RemoteAddr(), "name", c.name, "unread_bytes", c.wire.Unsent())
-	}
-}
-
-// recordBytes returns how large a key's record may be once the voter has applied
-// all that it has been given. That is when the command being read will run.
-func (s *Service) recordBytes(key []byte) int {
-	return min(s.cfg.Backend.RecordBytes(key)+s.growth.of(key), session.MaxRecord)
-}
-
-// growth has, by the hash of a key, how much the writes in flight may add to its record.
-type growth map[uint64]int
-
-type keyGrowth struct {
-	hash  uint64
-	bytes int
-}
-
-var growthSeed = maphash.MakeSeed()
-
-func (g growth) of(key []byte) int {
-	if len(g) == 0 {
-		return 0
-	}
-	return g[maphash.Bytes(growthSeed, key)]
-}
-
-// add appends to undo what remove will need.
-func (g growth) add(undo []keyGrowth, key []byte, bytes int) []keyGrowth {
-	hash := maphash.Bytes(growthSeed, key)
-	g[hash] += bytes
-	return append(undo, keyGrowth{hash, bytes})
-}
-
-func (g growth) remove(undo []keyGrowth) {
-	for _, k := range undo {
-		if g[k.hash] -= k.bytes; g[k.hash] == 0 {
-			delete(g, k.hash)
-		}
 	}
 }

@@ -69,10 +69,11 @@ func TestCommandsHeavierThanAnyShareTakeTurns(t *testing.T) {
 		w.in = bytes.Repeat(heavy, 10)
 	}
 	for answered := 0; answered < 3*len(wires); {
-		s.EndTurn()
+		s.EndTurn(0, 0)
 		for _, w := range wires {
-			w.offer(nil)
+			w.arrive(nil)
 		}
+		s.ResumeWaiting()
 		if len(b.waiting) > 1 {
 			t.Fatalf("%d are in flight at once", len(b.waiting))
 		} else if len(b.waiting) == 1 {
@@ -127,7 +128,7 @@ func TestLargeOrCostlyReadsFillAShare(t *testing.T) {
 		s, _ := newService(1, Config{})
 		w := dial(s)
 		if w.send(bytes.Repeat(frame(words...), 256)); !w.paused {
-			t.Errorf("256 of %s weigh only %d", words[0], s.inFlight)
+			t.Errorf("256 of %s weigh only %d", words[0], s.used[inFlight])
 		}
 	}
 }

@@ -49,13 +49,14 @@ func (f *flood) watch(behind bool) {
 // the share lets in a command of any usual weight, which would otherwise pause the connection.
 // Creates have half the share. With none, their own retries could keep a flood going for ever.
 func (c *Conn) shed(cmd *command) bool {
-	if !c.unordered || !c.flood.on() || c.inFlight == 0 {
+	if !c.unordered || !c.flood.on() || c.used[inFlight] == 0 {
 		return false
 	}
-	switch share := c.service.share(0); {
-	case c.inFlight >= share-share/32:
+	used := c.used[inFlight]
+	switch share := used + c.weightSlack()/4; {
+	case used >= share-share/32:
 		c.flood.until = c.flood.now + floodLasts
-	case c.inFlight >= share/2 && (cmd.Kind == session.Create || cmd.Kind == session.Reserve):
+	case used >= share/2 && (cmd.Kind == session.Create || cmd.Kind == session.Reserve):
 	default:
 		return false
 	}

@@ -45,8 +45,8 @@ func TestATransactionsWorkAndMemoryAreBounded(t *testing.T) {
 		converse(w, b, c.before...)
 		got := converse(w, b, inTransaction(slices.Concat(marker, c.queued)...)...)
 		applied := converse(w, b, []string{"EXISTS", "{t}marker"}) == "1"
-		if applied != c.fits || strings.HasPrefix(got, "-EXECABORT") == c.fits || s.buffered != 0 || s.inFlight != 0 {
-			t.Errorf("%s: EXEC got %.80s, applied: %v, with %d bytes and %d of weight left over", name, got, applied, s.buffered, s.inFlight)
+		if applied != c.fits || strings.HasPrefix(got, "-EXECABORT") == c.fits || s.used[memory] != 0 || s.used[inFlight] != 0 {
+			t.Errorf("%s: EXEC got %.80s, applied: %v, with %d bytes and %d of weight left over", name, got, applied, s.used[memory], s.used[inFlight])
 		}
 	}
 }
@@ -99,11 +99,11 @@ func TestAnUnfinishedTransactionCountsAsBufferedUntilItsConnectionCloses(t *test
 	s, b := newService(1, Config{})
 	w := dial(s)
 	converse(w, b, []string{"MULTI"}, []string{"SET", "k", megabyte})
-	if s.buffered < len(megabyte) {
-		t.Errorf("only %d bytes are counted", s.buffered)
+	if s.used[memory] < len(megabyte) {
+		t.Errorf("only %d bytes are counted", s.used[memory])
 	}
-	if w.conn.Closed(nil); s.buffered != 0 || b.store.Len() != 0 {
-		t.Errorf("%d bytes and %d keys are left", s.buffered, b.store.Len())
+	if w.conn.Closed(nil); s.used[memory] != 0 || b.store.Len() != 0 {
+		t.Errorf("%d bytes and %d keys are left", s.used[memory], b.store.Len())
 	}
 }
 

@@ -13,8 +13,9 @@ import (
 // watches are the keys that a connection's next EXEC requires to be unchanged.
 // session/watch.go explains how their versions show that.
 type watches struct {
-	versions map[string]uint64
-	bytes    int // the memory of versions
+	versions  map[string]uint64
+	hashSlots map[int]struct{} // of those keys
+	bytes     int              // the memory of both
 	// missing counts keys that a WATCH named but got no version for. A client
 	// that pipelines has not seen that error, so its EXEC must fail.
 	missing int
@@ -58,11 +59,13 @@ func (c *Conn) unwatch(call *resp.Call) {
 // record keeps the result of a Watch. As in Redis, the first for a key counts.
 func (w *watches) record(res *session.Result) {
 	if w.versions == nil {
-		w.versions = map[string]uint64{}
+		w.versions, w.hashSlots = map[string]uint64{}, map[int]struct{}{}
 	}
-	if w.missing--; w.versions[string(res.Key)] == 0 {
+	w.missing--
+	if w.versions[string(res.Key)] == 0 {
+		w.hashSlots[keyspace.HashSlot(res.Key)] = struct{}{}
 		w.versions[string(res.Key)] = res.Version
-		w.bytes += len(res.Key) + wordOverhead
+		w.bytes += len(res.Key) + 2*wordOverhead
 	}
 }
 
@@ -71,8 +74,8 @@ func (w *watches) anyHasLeft(s *Service) bool {
 	if w.missing > 0 {
 		return true
 	}
-	for key := range w.versions {
-		if s.isElsewhere(keyspace.HashSlot([]byte(key))) {
+	for hashSlot := range w.hashSlots {
+		if s.isElsewhere(hashSlot) {
 			return true
 		}
 	}

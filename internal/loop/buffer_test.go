@@ -22,7 +22,7 @@ func (s *sipper) Received(data []byte) int {
 		close(s.done)
 	}
 	s.conn.Pause()
-	s.conn.Resume()
+	s.conn.loop.later(s.conn.Resume)
 	return n
 }
 

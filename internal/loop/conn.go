@@ -34,7 +34,7 @@ const (
 )
 
 // A Handler speaks a protocol on one connection. Its methods are called on
-// the loop, and never from inside a method of Conn.
+// the loop, and never from inside a method of Conn, except for Resume.
 type Handler interface {
 	// Received offers input, valid only during the call, and learns how much
 	// of it was consumed. The rest is offered again when more has arrived, so
@@ -48,16 +48,24 @@ type Handler interface {
 	Closed(err error)
 }
 
+// A Scheduler is a Handler that decides for itself when its connection is read, since even reading takes time.
+type Scheduler interface {
+	// Readable reports that input has arrived. It must call Resume, which reads, or Pause.
+	Readable()
+}
+
 // A Conn is a connection that belongs to a loop. None of its methods blocks,
 // and all are harmless once it has closed.
 type Conn struct {
 	loop    *Loop
 	handler Handler
-	socket  *Socket
-	tls     *tls.Conn // over socket; nil for plain TCP
-	fd      int
-	urgency Urgency
-	watched uint32 // the events that the poller is asked for
+	// readable is called when input has arrived.
+	readable func()
+	socket   *Socket
+	tls      *tls.Conn // over socket; nil for plain TCP
+	fd       int
+	urgency  Urgency
+	watched  uint32 // the events that the poller is asked for
 
 	in  buffer // received and not yet consumed
 	out buffer // not yet written, or under TLS, not yet encrypted
@@ -74,7 +82,6 @@ type Conn struct {
 	behind  bool // the last read filled its buffer
 	readOn  bool
 	paused  bool
-	resumed bool // and its unconsumed input has yet to be offered again
 	ending  bool // the other side will send no more
 	ended   bool // and the handler knows
 	dirty   bool
@@ -91,7 +98,10 @@ func (l *Loop) Adopt(nc net.Conn, urgency Urgency, accept func(*Conn) Handler) {
 		nc = c.tls.NetConn()
 	}
 	c.socket = nc.(*Socket)
-	c.handler = accept(c)
+	c.handler, c.readable = accept(c), c.Resume
+	if s, ok := c.handler.(Scheduler); ok {
+		c.readable = s.Readable
+	}
 	var err error
 	c.fd, err = c.socket.detach()
 	if err == nil {
@@ -140,23 +150,20 @@ func (c *Conn) Pause() {
 	c.markDirty()
 }
 
-// Resume restarts input, beginning with what was left unconsumed.
+// Resume restarts input, and offers what was left unconsumed and what has arrived. It must not be called from Received.
 func (c *Conn) Resume() {
+	leftOver := c.paused
 	if c.paused {
-		c.paused, c.resumed = false, true
+		c.paused = false
 		c.markDirty()
-		c.loop.later(c.offerAgain)
 	}
-}
-
-// offerAgain ends a pause. It reads only if less than one read is left over,
-// or a handler that takes a little between pauses would collect input without end.
-func (c *Conn) offerAgain() {
-	c.resumed = false
-	if c.in.len() >= readSize {
-		c.behind = true
+	// Were it to read first, a handler that takes a little between pauses would collect input without end.
+	if leftOver && c.in.len() >= readSize {
+		c.behind, leftOver = true, false
 		c.offer(nil)
-	} else if !c.wantsInput() || !c.read() {
+	}
+	offered := c.wantsInput() && c.read()
+	if leftOver && !offered {
 		c.offer(nil)
 	}
 	c.loop.behind = c.loop.behind || c.behind
@@ -212,9 +219,8 @@ func (c *Conn) ready(events uint32) {
 		c.markDirty()
 	}
 	switch {
-	case c.resumed: // offerAgain comes later in this turn
 	case events&(unix.EPOLLIN|broken) != 0 && c.wantsInput():
-		c.read()
+		c.readable()
 	case events&broken != 0:
 		c.finish(unix.ECONNRESET)
 	}

@@ -145,7 +145,6 @@ func (l *Loop) gather(sleep Sleep) (woke time.Duration) {
 	for _, e := range events {
 		if c := l.conns[e.Fd]; c != nil {
 			c.ready(e.Events)
-			l.behind = l.behind || c.behind
 		}
 	}
 	if woken {

@@ -15,18 +15,14 @@ import (
 )
 
 const (
-	// DefaultMaxClients is how many connections a voter serves unless told otherwise.
-	DefaultMaxClients = 10_000
 	// reservedFiles are the descriptors that clients may not take: those for
-	// storage, peers, HTTP, and handshakes in progress on all three ports.
+	// storage, peers, HTTP, and handshakes and logins in progress on all three ports.
 	reservedFiles    = 2048
 	maxHandshakes    = 1024
 	handshakeTimeout = 10 * time.Second
 	// longestGreeting is how many commands a client library may send on connecting.
 	longestGreeting = 7
 
-	tooManyClients = "-ERR max number of clients reached: " +
-		"share connections, or raise the voter's --max-clients and its limit on open files\r\n"
 	tlsRequired = "-ERR this voter needs TLS: connect with it, and trust credentials/ca.pem from the fleet's folder\r\n"
 )
 
@@ -36,7 +32,7 @@ func (s *server) newClients() *frontend.Service {
 		Group: s.cfg.Group, Slot: s.cfg.Slot, Addr: s.cfg.addr(), TicketKey: s.credentials.HintKey,
 		MaxBytes: s.budget.Store, MaxBuffered: int(s.budget.Clients()), MemoryShort: s.governor.Short,
 		IDWindow: s.cfg.Fleet.IDWindow(), BatchInterval: s.voter.BatchInterval, Observe: s.timings.observeRequest, Log: s.log,
-		Users: s.credentials.Users, NeedPassword: s.needPassword,
+		Users: s.credentials.Users, NeedPassword: s.needPassword, MaxClients: s.cfg.MaxClients,
 	})
 }
 
@@ -81,18 +77,8 @@ func secure(nc *loop.Socket, config *tls.Config) net.Conn {
 	return nil
 }
 
-// admit serves a client if there is room, or if room can be made at the cost
-// of one that has given no password.
 func (s *server) admit(conn net.Conn) {
-	s.loop.Adopt(conn, loop.Deferrable, func(c *loop.Conn) loop.Handler {
-		full := s.clients.Len() >= s.cfg.MaxClients && !s.clients.DropUnauthenticated()
-		handler := s.clients.Accept(c)
-		if full {
-			*c.Output() = append(*c.Output(), tooManyClients...)
-			c.Close()
-		}
-		return handler
-	})
+	s.loop.Adopt(conn, loop.Deferrable, func(c *loop.Conn) loop.Handler { return s.clients.Accept(c) })
 }
 
 // roomForClients returns how many clients the limit on open files leaves room for.

@@ -21,9 +21,10 @@ const redirectingTime = 250 * time.Millisecond
 // work ends each turn of the loop: it lets the voter act on what has arrived,
 // and does what the voter asks.
 func (s *server) work() loop.Sleep {
+	s.clients.ResumeWaiting()
 	now := s.loop.Now()
 	effects := s.voter.Work(now)
-	s.clients.EndTurn()
+	wake := s.clients.EndTurn(now, effects.Wake)
 	s.peers.Become(s.voter.Self(), s.voter.Key())
 	for i := range effects.Send {
 		e := &effects.Send[i]
@@ -47,7 +48,7 @@ func (s *server) work() loop.Sleep {
 		s.askHolder(query)
 	}
 	s.announce()
-	wake := s.clients.AnswerLeaderWaits(now, effects.Wake)
+	wake = s.clients.AnswerLeaderWaits(now, wake)
 	wake = s.clients.AnswerMoveWaits(now, s.courier.Work(now, wake))
 	s.headroom.adjust(now)
 	s.governor.Check(now)

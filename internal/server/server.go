@@ -45,7 +45,7 @@ type Config struct {
 	Bind netip.Addr
 	// Machine defaults to Host, and Zone to what fleet.toml says of the machine.
 	Machine, Zone string
-	// MaxClients defaults to DefaultMaxClients. The limit on open files may lower it.
+	// MaxClients defaults to frontend.DefaultMaxClients. The limit on open files may lower it.
 	MaxClients int
 	// FeatureLevel is the highest that the voter offers; the newest if zero.
 	FeatureLevel int
@@ -146,7 +146,7 @@ func (c *Config) fillDefaults() error {
 	c.Machine = cmp.Or(c.Machine, c.Host)
 	c.Zone = cmp.Or(c.Zone, c.Fleet.ZoneOf(c.Machine))
 	c.Data = cmp.Or(c.Data, c.Fleet.DataDir(c.Group, c.Slot))
-	c.MaxClients = min(cmp.Or(c.MaxClients, DefaultMaxClients), roomForClients())
+	c.MaxClients = min(cmp.Or(c.MaxClients, frontend.DefaultMaxClients), roomForClients())
 	c.Log = cmp.Or(c.Log, slog.Default()).With("group", c.Group, "slot", c.Slot)
 	_, _, err := fleet.SplitAddr(c.addr())
 	if err == nil && !c.Bind.IsValid() {

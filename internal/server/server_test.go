@@ -14,6 +14,7 @@ import (
 
 	"example.com/muster/internal/adminapi"
 	"example.com/muster/internal/fleet"
+	"example.com/muster/internal/frontend"
 	"example.com/muster/internal/voter"
 )
 
@@ -99,7 +100,7 @@ func TestAtTheLimitUnauthenticatedConnectionsMakeWayAndThenNewcomersAreToldWhy(t
 	if reply, err := anonymous.replies.ReadString('\n'); err == nil {
 		t.Errorf("the unauthenticated client is still served: %q", reply)
 	}
-	if reply, _ := g.dial(0, false).replies.ReadString('\n'); reply != tooManyClients {
+	if reply, _ := g.dial(0, false).replies.ReadString('\n'); reply != "-"+string(frontend.TooManyClients)+"\r\n" {
 		t.Errorf("one client too many got %q", reply)
 	}
 	g.expect(known, "PING", "+PONG")

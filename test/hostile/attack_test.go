@@ -55,11 +55,13 @@ func numbered(i, length int) string {
 	return megabyte[:max(0, length-len(n))] + n
 }
 
-// An attack is a few commands, which one connection repeats as fast as it can.
+// An attack is a few commands, which one connection or a crowd repeats as fast as it can.
 type attack struct {
-	seed     uint64
-	target   target
-	commands [][]string
+	seed   uint64
+	target target
+	crowd  crowd
+	// greeting is what each connection sends once, before the commands.
+	greeting, commands [][]string
 	// deaf means that it reads no replies.
 	deaf bool
 	// unordered means that it has sent CLIENT UNORDERED.
@@ -93,7 +95,7 @@ func newAttack(seed uint64, c *client) *attack {
 
 func (a *attack) String() string {
 	var text strings.Builder
-	fmt.Fprintf(&text, "seed %d, on %s, deaf %v, unordered %v:", a.seed, a.target.name, a.deaf, a.unordered)
+	fmt.Fprintf(&text, "seed %d, %v, on %s, deaf %v, unordered %v:", a.seed, a.crowd, a.target.name, a.deaf, a.unordered)
 	for _, words := range slices.CompactFunc(slices.Clone(a.commands), slices.Equal) {
 		fmt.Fprintf(&text, " %.20q (%d words, %d bytes)", words[:min(len(words), 8)], len(words), len(frame(nil, words...)))
 	}

@@ -34,13 +34,20 @@ func asSetback(recovered any) error {
 	return failed.error
 }
 
+// The buffers of a connection that attacks alone, and of one in a crowd.
+const largeBuffer, smallBuffer = 256 << 10, 16 << 10
+
 func tryDial(addr string, patience time.Duration) (*client, error) {
+	return dialWithBuffer(addr, patience, largeBuffer)
+}
+
+func dialWithBuffer(addr string, patience time.Duration, bufferSize int) (*client, error) {
 	conn, err := net.Dial("tcp", addr)
 	if err != nil {
 		return nil, err
 	}
 	conn.SetDeadline(time.Now().Add(patience))
-	return &client{conn, bufio.NewReaderSize(conn, 256<<10)}, nil
+	return &client{conn, bufio.NewReaderSize(conn, bufferSize)}, nil
 }
 
 func dial(addr string, patience time.Duration) *client {
@@ -199,25 +206,36 @@ func (c *client) expireTogether(count int, value string) (key string) {
 
 var lastSerial atomic.Uint64
 
-// flood sends commands again and again, until the connection fails.
-func (c *client) flood(commands [][]string) {
+// A stream is commands in the form in which they are sent, cut wherever a serial number belongs.
+type stream [][]byte
+
+// newStream repeats commands until they have at least so many bytes.
+func newStream(commands [][]string, least int) stream {
 	var chunk []byte
-	for len(chunk) < 256<<10 {
+	for len(chunk) < least {
 		for _, words := range commands {
 			chunk = frame(chunk, words...)
 		}
 	}
-	var serials [][]byte
-	for rest := chunk; bytes.Contains(rest, []byte(serial)); {
-		at := bytes.Index(rest, []byte(serial))
-		serials, rest = append(serials, rest[at:at+len(serial)]), rest[at+len(serial):]
-	}
-	for {
-		for _, place := range serials {
-			strconv.AppendUint(place[:0], 1e11+lastSerial.Add(1), 10)
+	return bytes.Split(chunk, []byte(serial))
+}
+
+func (s stream) send(w *bufio.Writer) error {
+	for i, piece := range s {
+		if i > 0 {
+			w.Write(strconv.AppendUint(w.AvailableBuffer(), 1e11+lastSerial.Add(1), 10))
 		}
-		if _, err := c.Write(chunk); err != nil {
-			return
-		}
+		w.Write(piece)
 	}
+	return w.Flush()
+}
+
+// flood sends s again and again, until the connection fails.
+func (s stream) flood(w *bufio.Writer) {
+	for s.send(w) == nil {
+	}
+}
+
+func (c *client) flood(commands [][]string) {
+	newStream(commands, largeBuffer).flood(bufio.NewWriterSize(c, largeBuffer))
 }

@@ -1,15 +1,13 @@
 package hostile
 
 import (
+	"crypto/rand"
 	"errors"
 	"fmt"
-	"net"
 	"os"
 	"regexp"
 	"strconv"
 	"strings"
-	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -17,6 +15,7 @@ import (
 	"example.com/muster/internal/rig"
 	"example.com/muster/internal/rig/rigtest"
 	"example.com/muster/internal/session"
+	"example.com/muster/internal/users"
 )
 
 const storeMiB = 128
@@ -27,6 +26,10 @@ type group struct {
 	*rig.Fleet
 	t      testing.TB
 	voters []*rig.Process
+	// logins has the name and password of each user that a crowd may use.
+	logins [][]string
+	// attackTime is the least for which expectHarmless lets an attack go on.
+	attackTime time.Duration
 	// unjudged counts the attacks that met an election and a stalled machine at every try.
 	unjudged int
 }
@@ -51,6 +54,18 @@ func (g *group) boot() {
 		os.RemoveAll(g.Config.Dir)
 	}
 	g.Fleet = rigtest.New(g.t, rig.Options{Settings: fleet.Settings{MaxStoreMiB: storeMiB}})
+	g.logins = nil
+	for i := range maxUsers {
+		name, password := fmt.Sprint("attacker", i), rand.Text()
+		g.logins = append(g.logins, []string{name, password})
+		err := g.Config.ChangeUsers(g.t.Context(), func(list *users.List) error {
+			list.Add(users.User{Name: name, Role: "write", Hashes: []users.Hash{users.HashOf(password)}})
+			return nil
+		})
+		if err != nil {
+			g.t.Fatal(err)
+		}
+	}
 	g.voters = g.Boot()[0]
 	g.PromotePreferred(g.voters) // or leadership would pass to it during an attack
 	// Long keys make every listing with a pattern costly.
@@ -108,7 +123,7 @@ type outcome struct {
 }
 
 // suffer runs an attack until it has lasted for some time, and the bystander has made some writes.
-func (g *group) suffer(prepare func(*client) *attack, least time.Duration, writes int) (o outcome) {
+func (g *group) suffer(prepare func(*client) *attack, least time.Duration, count int) (o outcome) {
 	bystander := g.dial()
 	if number(bystander.must("INFO", "memory"), "used_memory:") > storeMiB<<20/2 {
 		bystander.Close()
@@ -128,67 +143,13 @@ func (g *group) suffer(prepare func(*client) *attack, least time.Duration, write
 	// A touch is a write that even a full store takes.
 	fence := bystander.replace("bystander", "")
 	o.attack = prepare(bystander)
-	stop := o.attack.launch(bystander.RemoteAddr().String(), g.Patience)
+	w := writes{Addr: bystander.RemoteAddr().String(), Fence: fence, Count: count, Least: least, Patience: g.Patience}
+	write := func() time.Duration { return w.make(bystander) }
+	if o.attack.crowd.conns > 0 {
+		write = w.inAnotherProcess(g.t)
+	}
+	stop := o.attack.launch(g, w.Addr)
 	defer func() { o.err = stop() }()
-	for began, last := time.Now(), time.Now(); writes > 0 || time.Since(began) < least; writes-- {
-		bystander.must("SESSION.TOUCH", "bystander", fence, "-1")
-		o.gap, last = max(o.gap, time.Since(last)), time.Now()
-		time.Sleep(time.Millisecond)
-	}
+	o.gap = write()
 	return o
-}
-
-// launch starts the attack. It connects again if its connection is closed, as by QUIT.
-// Stopping it returns an error if a reply was malformed, or was a refusal that it had not agreed to.
-func (a *attack) launch(addr string, patience time.Duration) (stop func() error) {
-	var (
-		running sync.WaitGroup
-		stopped atomic.Bool
-		wrong   error
-	)
-	connect := func() *client {
-		c := dial(addr, patience)
-		c.Conn.(*net.TCPConn).SetLinger(0)
-		if a.unordered {
-			c.must("CLIENT", "UNORDERED")
-		}
-		return c
-	}
-	var current atomic.Pointer[client]
-	current.Store(connect())
-	running.Go(func() {
-		defer func() { recover() }() // from a setback, which the bystander will meet too
-		for ; !stopped.Load(); current.Store(connect()) {
-			c := current.Load()
-			if a.deaf {
-				c.flood(a.commands)
-			} else {
-				running.Go(func() { c.flood(a.commands) })
-				wrong = errors.Join(wrong, a.listen(c))
-			}
-			c.Close()
-		}
-		current.Load().Close()
-	})
-	return func() error {
-		stopped.Store(true)
-		current.Load().Close()
-		running.Wait()
-		return wrong
-	}
-}
-
-// listen reads replies until the connection ends, or one is wrong.
-func (a *attack) listen(c *client) (err error) {
-	var atoms []string
-	for err == nil {
-		atoms, err = c.read(atoms[:0])
-		if !a.unordered && isError(atoms, "TRYAGAIN") {
-			return fmt.Errorf("an ordered connection got %s", atoms[0])
-		}
-	}
-	if errors.Is(err, errMalformed) {
-		return err
-	}
-	return nil
 }

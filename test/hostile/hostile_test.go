@@ -29,7 +29,7 @@ func seeded(seed uint64) func(*client) *attack {
 func (g *group) expectHarmless(prepare func(*client) *attack) {
 	g.t.Helper()
 	for attempt := 1; ; attempt++ {
-		o := g.suffer(prepare, 0, 10)
+		o := g.suffer(prepare, g.attackTime, 10)
 		if limit := int(g.Config.VoterMemoryMiB()); o.peakMiB > limit {
 			g.t.Fatalf("a voter has held %d MiB, over its limit of %d: %v", o.peakMiB, limit, o.attack)
 		}
@@ -119,15 +119,18 @@ func TestEveryCommandIsSentInAValidForm(t *testing.T) {
 	})
 }
 
-func BenchmarkBystander(b *testing.B) {
+func BenchmarkBystander(b *testing.B) { timeBystander(b, *attacks, seeded) }
+
+func timeBystander(b *testing.B, attacks int, seeded func(uint64) func(*client) *attack) {
 	const longestGap = 100 * time.Millisecond
 	g := newGroup(b)
 	var outcomes []outcome
 	elections, peakMiB := 0, 0
-	for i := range uint64(*attacks) {
+	for i := range uint64(attacks) {
 		o := g.suffer(seeded(*firstSeed+i), *each, 1)
 		if o.err != nil || o.elections > 0 || o.gap >= longestGap || o.peakMiB > int(g.Config.VoterMemoryMiB()) {
-			b.Errorf("gap %v, %d elections, %d MiB, error %v: %v", o.gap, o.elections, o.peakMiB, o.err, o.attack)
+			b.Errorf("gap %v, machine stalled %v, %d elections, %d MiB, error %v: %v",
+				o.gap, o.stall, o.elections, o.peakMiB, o.err, o.attack)
 		}
 		outcomes, elections, peakMiB = append(outcomes, o), elections+o.elections, max(peakMiB, o.peakMiB)
 	}

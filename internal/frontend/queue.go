@@ -1,0 +1,131 @@
+package frontend
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+// A turn of the loop reads clients in two halves, each with its own budget of time. First come the
+// connections on which input has just arrived. Any that has no room joins its user's queue, unread.
+// Then the users that have a queue take turns, one connection at a time. So a client that sends
+// little is served ahead of a crowd that sends much, and the crowd still makes progress.
+
+// A queue has a user's paused connections, in the order in which they began to wait.
+type queue struct {
+	waiting []*Conn
+	// backlogged says that the account is in Service.backlog.
+	backlogged bool
+	// During ResumeWaiting, waiting[next:end] have yet to be looked at, and those that were resumed are nil.
+	next, end int
+	// lastException is the turn in which the user last used the exception.
+	lastException uint64
+}
+
+// Readable tells c that input has arrived.
+func (c *Conn) Readable() {
+	if c.mayRead() {
+		c.read()
+	} else {
+		c.pause()
+	}
+}
+
+// read has the wire offer its input. The time that the kernel and TLS take is charged too.
+func (c *Conn) read() {
+	s := c.service
+	c.paused, c.nextTurn = false, s.turn+1
+	s.clock, s.reading = s.cfg.Backend.Now(), true
+	c.wire.Resume()
+	s.reading = false
+	c.spendSinceClock(0)
+}
+
+// mayRead reports whether c may go on to its next command, whatever that is.
+func (c *Conn) mayRead() bool {
+	return c.hasTime() && c.watches.awaited == nil && !c.awaitsVerdict && c.unread() < maxUnread
+}
+
+// pause stops c's input until ResumeWaiting finds that it has room.
+func (c *Conn) pause() {
+	c.wire.Pause()
+	if c.paused || c.closed {
+		return
+	}
+	s, a := c.service, c.account
+	c.paused, a.waiting = true, append(a.waiting, c)
+	if !a.backlogged {
+		a.backlogged, s.backlog = true, append(s.backlog, a)
+	}
+}
+
+// mayResume reports whether reading a paused connection would get anywhere.
+func (c *Conn) mayResume() bool {
+	hasRoom := c.wanted == 0 || c.fits(c.wanted) || c.mayHaveException()
+	return hasRoom && !c.ending && c.nextTurn <= c.service.turn && c.mayRead()
+}
+
+func (c *Conn) mayHaveException() bool {
+	return c.wanted > 0 && c.used[inFlight] == 0 && c.service.exception.used == nil
+}
+
+// ResumeWaiting reads the paused connections that have room. Call it in each turn
+// of the loop, after the input that has just arrived and before the voter works.
+func (s *Service) ResumeWaiting() {
+	s.refundTime()
+	slices.SortStableFunc(s.backlog, func(a, b *account) int { return cmp.Compare(a.lastException, b.lastException) })
+	for _, a := range s.backlog {
+		a.next, a.end = 0, len(a.waiting)
+	}
+	for more := true; more; {
+		more = false
+		for _, a := range s.backlog {
+			more = a.resumeNext() || more
+		}
+	}
+	s.backlog = slices.DeleteFunc(s.backlog, func(a *account) bool {
+		a.waiting = slices.DeleteFunc(a.waiting, func(c *Conn) bool { return c == nil || c.ending })
+		a.backlogged, a.next, a.end = len(a.waiting) > 0, 0, 0
+		return !a.backlogged
+	})
+}
+
+// resumeNext reads the next connection that has room, and reports whether there was one.
+// Those that have none keep their places, and one that pauses again goes to the back.
+func (q *queue) resumeNext() bool {
+	for ; q.next < q.end; q.next++ {
+		c := q.waiting[q.next]
+		if !c.mayResume() {
+			c.warnIfNotReading()
+			continue
+		}
+		q.waiting[q.next] = nil
+		q.next++
+		if c.mayHaveException() {
+			c.service.exception.offered = c
+		}
+		c.read()
+		c.service.exception.offered = nil
+		return true
+	}
+	return false
+}
+
+// wakeForWaiting returns now if a paused connection has room, and otherwise wake.
+func (s *Service) wakeForWaiting(now, wake time.Duration) time.Duration {
+	for _, a := range s.backlog {
+		if slices.ContainsFunc(a.waiting, (*Conn).mayResume) {
+			return now
+		}
+	}
+	return wake
+}
+
+func (c *Conn) warnIfNotReading() {
+	if !c.warned && c.wire.Unsent() >= maxUnread {
+		c.warned = true
+		c.service.cfg.Log.Warn("a client is not reading its replies, so its commands will wait: "+
+			"make it read while it writes, or send shorter pipelines",
+			"client", c.wire.RemoteAddr(), "name", c.name, "unread_bytes", c.wire.Unsent())
+	}
+}
