@@ -31,10 +31,18 @@ const (
 // oldest first gets a grace period, while new connections queue in the kernel, so
 // that many honest clients that connect together do not cut each other off.
 //
-// Each connection takes a token (see limiter.go), which [Socket.Trust] returns.
+// Each connection takes a token (see limiter.go), which [Socket.Trust] returns. One that waits for it counts as pending.
 func Accept(ln net.Listener, maxPending int, log *slog.Logger, handshake func(*Socket)) {
 	pending, limiter, turn := pendingHandshakes{limit: maxPending}, newHandshakeLimiter(maxPending), make(chan struct{}, 1)
 	refused, warnings := 0, rate.Sometimes{Interval: time.Minute}
+	turnAway := func(socket *Socket) {
+		warnings.Do(func() {
+			log.Warn("turning away a flood of connections that show no credential",
+				"listener", ln.Addr(), "from", socket.RemoteAddr())
+		})
+		socket.SetLinger(0)
+		socket.Close()
+	}
 	for failing := false; ; {
 		nc, err := ln.Accept()
 		if errors.Is(err, net.ErrClosed) {
@@ -49,14 +57,11 @@ func Accept(ln net.Listener, maxPending int, log *slog.Logger, handshake func(*S
 			continue
 		}
 		failing = false
-		socket := &Socket{TCPConn: nc.(*net.TCPConn), turn: turn}
-		if socket.refund = limiter.admit(uptime(), nc.RemoteAddr().(*net.TCPAddr).IP); socket.refund == nil {
-			warnings.Do(func() {
-				log.Warn("turning away a flood of connections that show no credential", "listener", ln.Addr(), "from", nc.RemoteAddr())
-			})
-			socket.SetLinger(0)
-			socket.Close()
-			if refused++; refused%refusalsPerPause == 0 {
+		socket := &Socket{TCPConn: nc.(*net.TCPConn), turn: turn, ticket: limiter.admit(nc.RemoteAddr().(*net.TCPAddr).IP)}
+		if socket.ticket == nil {
+			turnAway(socket)
+			refused++
+			if refused%refusalsPerPause == 0 {
 				time.Sleep(refusalPause)
 			}
 			continue
@@ -67,7 +72,12 @@ func Accept(ln net.Listener, maxPending int, log *slog.Logger, handshake func(*S
 		}
 		go func() {
 			defer pending.leave(socket)
+			if !socket.awaitToken() {
+				turnAway(socket)
+				return
+			}
 			handshake(socket)
+			socket.ticket.expire(socket.wastedHandshake)
 		}()
 	}
 }

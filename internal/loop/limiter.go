@@ -4,77 +4,188 @@ import (
 	"hash/maphash"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/time/rate"
 )
 
-// A TLS handshake costs a voter most of a millisecond, and costs an attacker who
-// replays its first message nothing. So each new connection takes a token from a
-// token bucket, and authenticating returns the token. Clients that authenticate are
-// therefore not limited. Those that never do soon empty the bucket, and are then
-// reset without being read.
+// A TLS handshake costs a voter most of a millisecond, and costs an attacker who replays its first
+// message nothing. So each new connection needs a token, and how the connection turns out decides
+// when that comes back:
 //
-// All addresses share one bucket. A flood empties it, so each address also has a
-// small bucket of its own, which lets a probe or a peer in. A third bucket bounds
-// what all the small ones give out together, against a flood from many addresses.
+//   - At once, if it authenticates. Such clients are therefore not limited.
+//   - Only after many seconds, if it made us compute a handshake that it did not finish.
+//   - Otherwise, as after a wrong password, at a steady pace that takes a fraction of a core.
+//
+// All addresses share one pool of tokens. A flood empties it, so there is also a spare pool, of which
+// one address may hold only a few. That lets a probe or a peer in. A connection that finds
+// no token waits for one, and addresses take turns. It is reset only if it waits too long.
 const (
+	// sharedEvery is the rate at which unfinished handshakes can use the shared pool.
 	sharedEvery = time.Second / 50
-	ownEvery    = time.Second / 5
-	ownBurst    = 10
-	allOwnEvery = time.Second / 100
-	allOwnBurst = 100
-	// ownBuckets is the number of small buckets. Addresses that hash alike share one.
-	ownBuckets = 1024
+
+	spareTokens, sparePerAddress, spareHeld = 400, 16, 4 * time.Second
+
+	// pacedPerSecond tokens come back from other failures, each no sooner than loginTime.
+	pacedPerSecond = 500
+	loginTime      = 100 * time.Millisecond
+
+	tokenPatience = 2 * time.Second
+	// sources is how many addresses are told apart. Those that hash alike count as one.
+	sources = 4096
 )
 
-// A tokenBucket gains a token at fixed intervals, up to a limit.
-type tokenBucket struct{ fullAt time.Duration }
+// A pool is a semaphore: it has an element for each token that is out.
+type pool chan struct{}
 
-// take removes a token, if there is one.
-func (b *tokenBucket) take(now, every time.Duration, limit int) bool {
-	fullAt := max(b.fullAt, now) + every
-	if fullAt-now > time.Duration(limit)*every {
-		return false
-	}
-	b.fullAt = fullAt
-	return true
-}
-
-// A handshakeLimiter holds the buckets of one port.
+// A handshakeLimiter holds the tokens of one port.
 type handshakeLimiter struct {
-	sharedBurst int
-	seed        maphash.Seed
+	shared, spare pool
+	pace          *rate.Limiter
+	maxWaiting    int32
+	waiting       atomic.Int32
 
-	mu             sync.Mutex
-	shared, allOwn tokenBucket
-	own            [ownBuckets]tokenBucket
+	// Only the accepting goroutine uses these.
+	seed    maphash.Seed
+	sources map[uint64]*source
 }
+
+// A source is the address from which connections come.
+type source struct {
+	spare   pool // a part of the limiter's
+	waiting atomic.Int32
+	// first is held by the one of its connections that is waiting at the pools. So addresses take turns there.
+	first pool
+	// passed takes a token from a connection that has authenticated to that one. So
+	// a crowd of honest clients keeps the tokens that it has, however many floods are waiting.
+	passed chan token
+}
+
+// A token is from the shared pool, or else from the spare one.
+type token struct{ spare bool }
 
 // newHandshakeLimiter allows a burst of twice maxPending connections before any has authenticated.
 func newHandshakeLimiter(maxPending int) *handshakeLimiter {
-	return &handshakeLimiter{sharedBurst: max(2*maxPending, 512), seed: maphash.MakeSeed()}
+	return &handshakeLimiter{
+		shared: make(pool, max(2*maxPending, 512)), spare: make(pool, spareTokens),
+		pace: rate.NewLimiter(pacedPerSecond, 1), maxWaiting: int32(maxPending),
+		seed: maphash.MakeSeed(), sources: map[uint64]*source{},
+	}
 }
 
-// admit takes a token and returns a function that gives it back, or nil if there is none.
-func (l *handshakeLimiter) admit(now time.Duration, from net.IP) (refund func()) {
-	if from = from.To16(); from.To4() == nil {
-		from = from[:8] // one IPv6 host may hold a whole /64
+// A ticket is one connection's claim to a token.
+type ticket struct {
+	limiter  *handshakeLimiter
+	source   *source
+	waits    bool // it has no token yet
+	token    token
+	returned sync.Once
+}
+
+// admit returns nil if there is no token, and no room to wait for one. An address
+// may have as many connections waiting as there are places still free.
+func (l *handshakeLimiter) admit(from net.IP) *ticket {
+	t := &ticket{limiter: l, source: l.sourceOf(from)}
+	select {
+	case l.shared <- struct{}{}:
+		return t
+	default:
 	}
-	own := &l.own[maphash.Bytes(l.seed, from)%ownBuckets]
-	l.mu.Lock()
-	defer l.mu.Unlock()
+	if t.source.waiting.Load() >= l.maxWaiting-l.waiting.Load() {
+		return nil
+	}
+	t.waits = true
+	t.countWaiting(1)
+	return t
+}
+
+func (l *handshakeLimiter) sourceOf(ip net.IP) *source {
+	ip = ip.To16()
+	if ip.To4() == nil {
+		ip = ip[:8] // one IPv6 host may hold a whole /64
+	}
+	i := maphash.Bytes(l.seed, ip) % sources
+	if l.sources[i] == nil {
+		l.sources[i] = &source{spare: make(pool, sparePerAddress), first: make(pool, 1), passed: make(chan token)}
+	}
+	return l.sources[i]
+}
+
+func (t *ticket) countWaiting(n int32) {
+	t.source.waiting.Add(n)
+	t.limiter.waiting.Add(n)
+}
+
+// await reports whether the ticket has a token, or gets one in time.
+func (t *ticket) await() bool {
+	if !t.waits {
+		return true
+	}
+	defer t.countWaiting(-1)
+	l, from, tooLate := t.limiter, t.source, time.After(tokenPatience)
+	select {
+	case from.first <- struct{}{}:
+		defer func() { <-from.first }()
+	case <-tooLate:
+		return false
+	}
+	// A spare token is taken in two steps: from the address's part, and then from the pool.
+	// Sending to a nil pool blocks, so only one of the two is tried at a time.
+	part, spare := from.spare, pool(nil)
+	defer func() {
+		if spare != nil {
+			<-from.spare
+		}
+	}()
+	for {
+		select {
+		case part <- struct{}{}:
+			part, spare = nil, l.spare
+		case spare <- struct{}{}:
+			t.token.spare, spare = true, nil
+			return true
+		case l.shared <- struct{}{}:
+			return true
+		case t.token = <-from.passed:
+			return true
+		case <-tooLate:
+			return false
+		}
+	}
+}
+
+// trust returns the token at once.
+func (t *ticket) trust() {
+	t.returned.Do(func() {
+		select {
+		case t.source.passed <- t.token:
+		default:
+			t.release()
+		}
+	})
+}
+
+// expire arranges for the token to come back even if the connection is never trusted.
+func (t *ticket) expire(wastedHandshake bool) {
+	release, l := func() { t.returned.Do(t.release) }, t.limiter
 	switch {
-	case l.shared.take(now, sharedEvery, l.sharedBurst):
-		return l.locked(func() { l.shared.fullAt -= sharedEvery })
-	case own.take(now, ownEvery, ownBurst) && l.allOwn.take(now, allOwnEvery, allOwnBurst):
-		return l.locked(func() { own.fullAt -= ownEvery; l.allOwn.fullAt -= allOwnEvery })
+	case wastedHandshake && t.token.spare:
+		time.AfterFunc(spareHeld, release)
+	case wastedHandshake:
+		time.AfterFunc(time.Duration(cap(l.shared))*sharedEvery, release)
+	default:
+		time.AfterFunc(loginTime, func() {
+			t.returned.Do(func() { time.AfterFunc(l.pace.Reserve().Delay(), t.release) })
+		})
 	}
-	return nil
 }
 
-func (l *handshakeLimiter) locked(do func()) func() {
-	return func() {
-		l.mu.Lock()
-		defer l.mu.Unlock()
-		do()
+func (t *ticket) release() {
+	if t.token.spare {
+		<-t.source.spare
+		<-t.limiter.spare
+	} else {
+		<-t.limiter.shared
 	}
 }

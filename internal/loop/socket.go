@@ -3,8 +3,8 @@ package loop
 import (
 	"crypto/tls"
 	"errors"
+	"io"
 	"net"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -24,12 +24,14 @@ type Socket struct {
 
 	// These bound what an unauthenticated connection can cost.
 	limited     atomic.Bool
-	bytesLeft   int // what Read may yet return before adoption, if limited
-	refund      func()
-	trusted     sync.Once
+	bytesLeft   int           // what Read may yet return before adoption, if limited
+	ticket      *ticket       // nil if we dialled
 	turn        chan struct{} // shared by all that one listener has accepted
 	inHandshake bool          // Handshake is running
 	safeUntil   atomic.Int64  // the uptime before which Accept will not cut it off
+
+	// wastedHandshake is set from our first message in a handshake until that succeeds.
+	wastedHandshake bool
 }
 
 // Dial connects to addr.
@@ -70,8 +72,8 @@ func (s *Socket) LimitUntilTrusted() {
 // Trust says that the other side has shown a credential, or needs none.
 func (s *Socket) Trust() {
 	s.limited.Store(false)
-	if s.refund != nil {
-		s.trusted.Do(s.refund)
+	if s.ticket != nil {
+		s.ticket.trust()
 	}
 }
 
@@ -83,22 +85,49 @@ func (s *Socket) Handshake(conn *tls.Conn) error {
 		s.inHandshake = true
 		defer func() { s.inHandshake = false; <-s.turn }()
 	}
-	return conn.Handshake()
+	err := conn.Handshake()
+	s.wastedHandshake = s.wastedHandshake && err != nil
+	return err
 }
 
-// awaitTurn extends the grace period by the wait, which is not the client's fault.
-func (s *Socket) awaitTurn() {
+func (s *Socket) awaitTurn() { s.excuse(func() { s.turn <- struct{}{} }) }
+
+func (s *Socket) awaitToken() (ok bool) {
+	s.excuse(func() { ok = s.ticket.await() })
+	return ok
+}
+
+// excuse extends the grace period by a wait that is not the client's fault.
+func (s *Socket) excuse(wait func()) {
 	began := uptime()
 	s.safeUntil.Add(int64(time.Hour))
-	s.turn <- struct{}{}
+	wait()
 	s.safeUntil.Add(int64(uptime() - began - time.Hour))
 }
 
-func (s *Socket) readKernel(p []byte) (int, error) {
-	if s.inHandshake {
-		<-s.turn
-		defer s.awaitTurn()
+// readInHandshake lets others compute while it waits. If the client has given up by the time of
+// our first turn, it computes nothing, or a crowd that timed out would keep its own retries waiting.
+func (s *Socket) readInHandshake(p []byte) (int, error) {
+	<-s.turn
+	n, err := s.readKernel(p)
+	s.awaitTurn()
+	if err == nil && !s.wastedHandshake && s.hungUp() {
+		return 0, io.EOF
 	}
+	return n, err
+}
+
+func (s *Socket) hungUp() (yes bool) {
+	if raw, err := s.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) {
+			n, _ := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLRDHUP}}, 0)
+			yes = n > 0
+		})
+	}
+	return yes
+}
+
+func (s *Socket) readKernel(p []byte) (int, error) {
 	if !s.limited.Load() {
 		return s.TCPConn.Read(p)
 	}
@@ -113,6 +142,9 @@ func (s *Socket) readKernel(p []byte) (int, error) {
 // Read implements net.Conn. Once adopted, it fails with EAGAIN for want of
 // bytes. That is a temporary error, after which crypto/tls can carry on.
 func (s *Socket) Read(p []byte) (int, error) {
+	if s.inHandshake {
+		return s.readInHandshake(p)
+	}
 	if !s.adopted {
 		return s.readKernel(p)
 	}
@@ -127,6 +159,9 @@ func (s *Socket) Read(p []byte) (int, error) {
 // Write implements net.Conn. Once adopted, it never fails, because crypto/tls
 // cannot carry on after a short write.
 func (s *Socket) Write(p []byte) (int, error) {
+	if s.inHandshake {
+		s.wastedHandshake = true
+	}
 	if !s.adopted {
 		return s.TCPConn.Write(p) // a handshake's messages are too small to block
 	}

@@ -10,6 +10,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"example.com/muster/internal/frontend"
 	"example.com/muster/internal/loop"
 )
@@ -79,6 +81,14 @@ func secure(nc *loop.Socket, config *tls.Config) net.Conn {
 
 func (s *server) admit(conn net.Conn) {
 	s.loop.Adopt(conn, loop.Deferrable, func(c *loop.Conn) loop.Handler { return s.clients.Accept(c) })
+}
+
+// growFileTable has the kernel make room for so many descriptors now. Otherwise it doubles its table
+// whenever clients fill it, and stops the thread that needed the room, which may be the loop, for up to 30 ms.
+func growFileTable(files int) {
+	if fd, err := unix.FcntlInt(uintptr(syscall.Stderr), unix.F_DUPFD_CLOEXEC, files-1); err == nil {
+		unix.Close(fd)
+	}
 }
 
 // roomForClients returns how many clients the limit on open files leaves room for.

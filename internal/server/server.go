@@ -128,6 +128,7 @@ func Run(ctx context.Context, cfg Config) error {
 	defer stop()
 	// Only the first Close waits until the port is free, and after stop the gossip's would be the first.
 	defer ports.hints.Close()
+	go growFileTable(s.cfg.MaxClients + reservedFiles)
 	go s.spreadHints(running)
 	go s.saveMarks(running)
 	go s.sweep(running)
