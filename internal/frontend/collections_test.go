@@ -28,7 +28,7 @@ func TestAReplyFromAHashOrAListIsNoLongerThanItsWeight(t *testing.T) {
 		for w.send(frame(words...)); len(b.waiting) == 0; {
 			w.send(nil) // it waits for its turn at the exception
 		}
-		weight := w.conn.inFlight
+		weight := w.conn.bursts[0].weight
 		w.serve(b)
 		reply := w.read()
 		if tooBig := len(words) > 1000 && words[1] == "large"; len(reply) > weight || (reply[0] == '-') != tooBig {

@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -134,6 +135,40 @@ func TestTLSRecordsAreLimitedOnlyBeforeAuthentication(t *testing.T) {
 		}
 		if replies, _ := io.ReadAll(c.replies); (len(replies) > 0) != (greeting != "") || strings.Contains(string(replies), "xxx") != (greeting != "") {
 			t.Errorf("after %d bytes of greeting, got %q", len(greeting), replies)
+		}
+	}
+}
+
+// The crowd comes from the address that has just used up the shared tokens.
+func TestACrowdThatStartsTogetherConnectsAfterManyFailedLogins(t *testing.T) {
+	g := newGroup(t, fleet.Settings{ClientPassword: "required"})
+	g.start(g.config(0))
+	logIn := func(password string, open func()) string {
+		conn, err := net.Dial("tcp", g.fleet.Addr(0, 0))
+		open()
+		if err != nil {
+			return err.Error()
+		}
+		defer conn.Close()
+		fmt.Fprintf(conn, "AUTH %s\r\nQUIT\r\n", password)
+		reply, err := io.ReadAll(conn)
+		return fmt.Sprint(string(reply), err)
+	}
+	for i := range 2*maxHandshakes + 200 {
+		if got := logIn("removed", func() {}); !strings.HasPrefix(got, "-WRONGPASS") {
+			t.Fatalf("wrong password %d got %q", i, got)
+		}
+	}
+	const crowd = 500
+	var open sync.WaitGroup
+	open.Add(crowd)
+	replies := make(chan string, crowd)
+	for range crowd {
+		go func() { replies <- logIn(g.password, func() { open.Done(); open.Wait() }) }()
+	}
+	for range crowd {
+		if got := <-replies; !strings.HasPrefix(got, "+OK") {
+			t.Fatalf("an honest client got %q", got)
 		}
 	}
 }
