@@ -29,6 +29,7 @@ type commands struct {
 	Form      formCmd      `cmd:"" help:"Create the groups, once, and wait until they serve."`
 	Status    statusCmd    `cmd:"" help:"Show the fleet, and what to do about anything wrong."`
 	Page      pageCmd      `cmd:"" help:"Serve the fleet page, for a browser."`
+	Proxy     proxyCmd     `cmd:"" help:"Look like one Redis server, for a program that does not speak Redis Cluster."`
 	Replace   replaceCmd   `cmd:"" help:"Give a slot to another process."`
 	Recover   recoverCmd   `cmd:"" help:"Plan, and then confirm, the restart of a latched group."`
 	Resize    resizeCmd    `cmd:"" help:"Change the number of groups while the fleet serves."`

@@ -50,13 +50,13 @@ func (c *serveCmd) Run(ctx context.Context) error {
 	return server.Run(ctx, server.Config{
 		Fleet: f, Group: c.Group, Slot: c.Slot,
 		Data: c.Data, Host: c.Host, Port: c.Port, Bind: c.Bind, Machine: c.Machine, Zone: c.Zone,
-		MaxClients: c.MaxClients, FeatureLevel: c.FeatureLevel, Profile: c.Pprof, Log: c.logger(),
+		MaxClients: c.MaxClients, FeatureLevel: c.FeatureLevel, Profile: c.Pprof, Log: newLogger(c.LogFormat, c.LogLevel),
 	})
 }
 
-func (c *serveCmd) logger() *slog.Logger {
-	options := &slog.HandlerOptions{Level: c.LogLevel}
-	if c.LogFormat == "json" {
+func newLogger(format string, level slog.Level) *slog.Logger {
+	options := &slog.HandlerOptions{Level: level}
+	if format == "json" {
 		return slog.New(slog.NewJSONHandler(os.Stderr, options))
 	}
 	return slog.New(slog.NewTextHandler(os.Stderr, options))

@@ -1,0 +1,206 @@
+package main
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"os/signal"
+	"runtime/debug"
+	"strings"
+	"syscall"
+	"time"
+
+	"example.com/muster/client"
+	"example.com/muster/internal/fleet"
+	"example.com/muster/internal/proxy"
+)
+
+type proxyCmd struct {
+	Listen       string   `default:"127.0.0.1:6379" placeholder:"HOST:PORT|unix:PATH" help:"Where programs connect (default: ${default})."`
+	DB           []string `name:"db" sep:"none" placeholder:"N=PREFIX" help:"Keep database N's keys under a prefix. Repeat it for each (default: database 0, with no prefix)."`
+	PasswordFile string   `xor:"password" placeholder:"FILE" help:"Make programs give the password in this file."`
+	NoPassword   bool     `xor:"password" help:"Lend the proxy's rights to anyone who can connect."`
+	HTTP         string   `placeholder:"HOST:PORT" help:"Serve /metrics and /livez there, with no password."`
+
+	fleetFlag
+	Addr             []string `placeholder:"HOST:PORT" help:"A few voters' client addresses, in place of a fleet's folder."`
+	Authority        string   `placeholder:"FILE" help:"With --addr: use TLS, and trust this copy of credentials/ca.pem."`
+	User             string   `placeholder:"NAME" help:"The user that the proxy logs in as (default: the default user)."`
+	UserPasswordFile string   `placeholder:"FILE" help:"That user's password (default: the default user's, from the folder)."`
+
+	Timeout       time.Duration `default:"30s" help:"How long the fleet has for a command (default: ${default})."`
+	MaxClients    int           `default:"10000" placeholder:"N" help:"The most connections (default: ${default})."`
+	MaxBuffersMiB int64         `name:"max-buffers-mib" default:"256" placeholder:"N" help:"The memory for unread replies and unfinished commands (default: ${default})."`
+	LogFormat     string        `enum:"text,json" default:"text" placeholder:"text|json" help:"The form of the log on standard error."`
+}
+
+const (
+	// leastBuffersMiB fits the greatest command, and the greatest reply to MGET while that is being joined.
+	leastBuffersMiB = 64
+	// proxyCalls is more than the proxy's own bounds let it make, so that the client never refuses one.
+	proxyCalls = 1 << 20
+	// scrapeTimeout bounds a request for the metrics.
+	scrapeTimeout = 10 * time.Second
+)
+
+func (c *proxyCmd) Run(ctx context.Context) error {
+	config, err := c.config()
+	if err != nil {
+		return err
+	}
+	options, err := c.clientOptions()
+	if err != nil {
+		return err
+	}
+	if err := c.checkAccess(options); err != nil {
+		return err
+	}
+	upstream, err := client.Dial(ctx, options)
+	if err != nil {
+		return errors.New(strings.TrimPrefix(err.Error(), "muster: "))
+	}
+	defer upstream.Close()
+	config.Fleet = upstream.Raw()
+	server := proxy.New(config)
+
+	listener, err := proxy.Listen(c.Listen)
+	if err != nil {
+		return fmt.Errorf("%w: choose another --listen", err)
+	}
+	defer listener.Close()
+	if c.HTTP != "" { // after that, so that /livez shows that programs can connect
+		listener, err := net.Listen("tcp", c.HTTP)
+		if err != nil {
+			return fmt.Errorf("%w: choose another --http", err)
+		}
+		web := &http.Server{Handler: server.Handler(upstream.Stats), ReadTimeout: scrapeTimeout, WriteTimeout: scrapeTimeout}
+		defer web.Close()
+		go web.Serve(listener)
+	}
+	signal.Ignore(syscall.SIGPIPE) // the proxy outlives whatever reads its log
+	tuneCollector(config)
+	config.Log.Info("the proxy is listening", "address", listener.Addr())
+	tellSystemd()
+	return server.Serve(ctx, listener)
+}
+
+// tellSystemd lets the units that wait for the proxy start, if systemd runs it: see sd_notify(3).
+func tellSystemd() {
+	if socket, err := net.Dial("unixgram", os.Getenv("NOTIFY_SOCKET")); err == nil {
+		_, _ = socket.Write([]byte("READY=1"))
+		socket.Close()
+	}
+}
+
+// tuneCollector has the small heap of a calm proxy collected seldom, and that of a full one promptly.
+func tuneCollector(config proxy.Config) {
+	if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetGCPercent(400)
+		debug.SetMemoryLimit(config.MaxBuffers + 2*proxy.MaxWork)
+	}
+}
+
+func (c *proxyCmd) config() (config proxy.Config, err error) {
+	switch {
+	case c.Timeout <= 0 || c.MaxClients <= 0:
+		return config, errors.New("--timeout and --max-clients must be more than zero")
+	case c.MaxBuffersMiB < leastBuffersMiB || c.MaxBuffersMiB > 1<<20:
+		return config, fmt.Errorf("--max-buffers-mib must be from %d to %d", leastBuffersMiB, 1<<20)
+	}
+	config = proxy.Config{Timeout: c.Timeout, MaxClients: c.MaxClients, MaxBuffers: c.MaxBuffersMiB << 20}
+	config.Log = newLogger(c.LogFormat, slog.LevelInfo)
+	if config.Databases, err = proxy.ParseDatabases(c.DB); err != nil {
+		return config, fmt.Errorf("--db: %w", err)
+	}
+	if c.PasswordFile != "" {
+		config.Password, err = readPassword(c.PasswordFile)
+	}
+	return config, err
+}
+
+// checkAccess refuses to lend the proxy's rights to more people than the fleet would give them to.
+func (c *proxyCmd) checkAccess(upstream client.Options) error {
+	if c.PasswordFile != "" || c.NoPassword || strings.HasPrefix(c.Listen, "unix:") {
+		return nil
+	}
+	host, _, err := net.SplitHostPort(c.Listen)
+	if err != nil {
+		return fmt.Errorf("--listen takes HOST:PORT or unix:PATH: %w", err)
+	}
+	if upstream.Password == "" && fleet.IsLoopback(host) {
+		return nil
+	}
+	return fmt.Errorf("anyone who can connect to %s would have the proxy's rights in the fleet: "+
+		"give --password-file, or --listen unix:PATH, or else --no-password", c.Listen)
+}
+
+func (c *proxyCmd) clientOptions() (o client.Options, err error) {
+	o = client.Options{Addrs: c.Addr, Username: c.User, MaxCalls: proxyCalls}
+	switch {
+	case c.User != "" && c.UserPasswordFile == "":
+		return o, errors.New("--user needs --user-password-file")
+	case c.Authority != "" && len(c.Addr) == 0:
+		return o, errors.New("--authority needs --addr: a fleet's folder has its own")
+	case c.Authority != "":
+		o.TLS, err = trusting(c.Authority)
+	case len(c.Addr) == 0:
+		err = c.fromFolder(&o)
+	}
+	if err == nil && c.UserPasswordFile != "" {
+		o.Password, err = readPassword(c.UserPasswordFile)
+	}
+	return o, err
+}
+
+// seedGroups is how many groups' addresses the proxy is given to begin with.
+const seedGroups = 2
+
+func (c *proxyCmd) fromFolder(o *client.Options) error {
+	f, err := c.load()
+	if err != nil {
+		return fmt.Errorf("%w\nwithout a fleet's folder, give the proxy --addr", err)
+	}
+	for group := range min(f.Groups, seedGroups) {
+		homes := f.Peers(group)
+		o.Addrs = append(o.Addrs, homes[:]...)
+	}
+	host := fleet.HostOf(o.Addrs[0])
+	if c.UserPasswordFile == "" {
+		o.TLS, o.Password, err = f.ClientCredentials(host)
+	} else if f.NeedsTLS(host) {
+		o.TLS, err = f.DialTLS()
+	}
+	return err
+}
+
+func trusting(authority string) (*tls.Config, error) {
+	text, err := os.ReadFile(authority)
+	if err != nil {
+		return nil, err
+	}
+	roots := x509.NewCertPool()
+	if !roots.AppendCertsFromPEM(text) {
+		return nil, fmt.Errorf("%s has no certificate: give a copy of the fleet's credentials/ca.pem", authority)
+	}
+	return &tls.Config{RootCAs: roots, MinVersion: tls.VersionTLS13}, nil
+}
+
+// readPassword returns a file's last line, which is where `muster user add` prints a password.
+func readPassword(path string) (string, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return "", err
+	}
+	lines := strings.Split(strings.TrimSpace(string(text)), "\n")
+	password := strings.TrimSpace(lines[len(lines)-1])
+	if password == "" {
+		return "", fmt.Errorf("%s is empty: put a password in it", path)
+	}
+	return password, nil
+}

@@ -1,0 +1,41 @@
+package proxy
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+)
+
+// Databases gives each number that SELECT takes the prefix of its keys in the fleet.
+type Databases map[int]string
+
+// maxPrefix leaves most of a pattern's 128 bytes to the program.
+const maxPrefix = 32
+
+// ParseDatabases takes entries of the form N=PREFIX.
+func ParseDatabases(entries []string) (Databases, error) {
+	databases := Databases{}
+	for _, entry := range entries {
+		digits, prefix, hasPrefix := strings.Cut(entry, "=")
+		number, err := strconv.Atoi(digits)
+		_, repeated := databases[number]
+		switch {
+		case !hasPrefix || err != nil || number < 0:
+			return nil, fmt.Errorf("%q is not a number and a prefix, such as 1=calls:", entry)
+		case repeated:
+			return nil, fmt.Errorf("database %d is given twice", number)
+		case strings.ContainsAny(prefix, "{}"):
+			return nil, fmt.Errorf("the prefix %q has a brace, which would change the keys' hash tags", prefix)
+		case len(prefix) > maxPrefix:
+			return nil, fmt.Errorf("the prefix %q has more than %d bytes", prefix, maxPrefix)
+		}
+		for other, taken := range databases {
+			if strings.HasPrefix(prefix, taken) || strings.HasPrefix(taken, prefix) {
+				return nil, fmt.Errorf("databases %d and %d would share keys, since one of %q and %q begins the other",
+					other, number, taken, prefix)
+			}
+		}
+		databases[number] = prefix
+	}
+	return databases, nil
+}

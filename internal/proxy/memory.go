@@ -1,0 +1,75 @@
+package proxy
+
+import "time"
+
+// The proxy's memory is of three kinds.
+//
+// A connection costs about 20 KiB, and there are at most Config.MaxClients.
+//
+// Commands in progress end without any help from their programs. So when they take MaxWork, readers wait.
+//
+// Unread replies and unfinished commands stay for as long as a program likes, so waiting would let one
+// program stop the others. When they take Config.MaxBuffers, the connection that holds the most is closed.
+// With the defaults that cannot happen to a lone connection that reads single keys: it starts nothing while
+// it holds a quarter of the bound, and the replies that are then on their way take at most half.
+const (
+	// MaxWork bounds the bytes of all commands in progress.
+	MaxWork = 64 << 20
+	// partCost is the memory of one call to the fleet, without its words: mostly a goroutine's stack.
+	partCost = 8 << 10
+	// wordCost is the memory of a word or a reply, without its bytes.
+	wordCost = 64
+	// pageCost is the greatest page of a listing.
+	pageCost = 256 << 10
+
+	// window bounds the keys of one connection's commands in progress, unless one command has more.
+	window = 128
+	// maxValues bounds the reply to one MGET, as the voters do.
+	maxValues = 16 << 20
+	// maxQueued bounds the commands of one transaction, as the voters do.
+	maxQueued = 4 << 20
+
+	// A connection's input starts at minInput. It doubles whenever a read fills it, up to
+	// maxInput, and beyond that only for as long as one command needs.
+	minInput, maxInput = 4 << 10, 64 << 10
+	// keptWords is the most words for which a connection keeps room between commands.
+	keptWords = 64
+
+	// Before its password, a connection may send only small commands, and may not stay long.
+	maxLoginFrame, loginTime = 2 << 10, 10 * time.Second
+)
+
+// connectionShare is the most that a connection may hold and still start a command, and the largest reply to KEYS.
+func (s *Server) connectionShare() int64 { return s.cfg.MaxBuffers / 4 }
+
+// sizeOf returns the memory of a command's words.
+func sizeOf(words [][]byte) (size int64) {
+	for _, word := range words {
+		size += int64(len(word)) + wordCost
+	}
+	return size
+}
+
+// evict closes the connections that hold the most, until the rest are within the bound.
+// Call it after adding to s.buffered, with no lock held.
+func (s *Server) evict() {
+	if s.buffered.Load() <= s.cfg.MaxBuffers {
+		return
+	}
+	s.evicting.Lock()
+	defer s.evicting.Unlock()
+	for s.buffered.Load() > s.cfg.MaxBuffers {
+		var largest *conn
+		var most int64
+		for _, c := range s.connections() {
+			if held := c.out.held.Load(); held > most {
+				largest, most = c, held
+			}
+		}
+		if largest == nil {
+			return
+		}
+		s.closing(largest.socket, outOfMemory, nil)
+		largest.abort()
+	}
+}

@@ -1,0 +1,191 @@
+package proxy
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"maps"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+)
+
+// A Fleet is where commands go. client.Raw is one, and has the contracts.
+type Fleet interface {
+	Read(ctx context.Context, words [][]byte) ([]byte, error)
+	Write(ctx context.Context, words [][]byte) ([]byte, error)
+	Transact(ctx context.Context, commands [][][]byte) ([]byte, error)
+	Anchors() []string
+	ReadGroup(ctx context.Context, words [][]byte) ([]byte, error)
+}
+
+// Config describes a proxy. Only Fleet is needed.
+type Config struct {
+	Fleet     Fleet
+	Databases Databases // default: database 0, with no prefix
+	Password  string    // that programs must give, unless it is empty
+	// Timeout is how long the fleet has for one command, and how long a shutdown may take.
+	Timeout    time.Duration
+	MaxClients int
+	// MaxBuffers bounds the bytes of all connections' unread replies and unfinished commands.
+	MaxBuffers int64
+	Log        *slog.Logger
+}
+
+// The defaults of Config.
+const (
+	DefaultTimeout    = 30 * time.Second
+	DefaultMaxClients = 10_000
+	DefaultMaxBuffers = 256 << 20
+)
+
+// A Server is one proxy.
+type Server struct {
+	cfg      Config
+	commands map[string]*command
+	metrics  *metrics
+
+	work     *semaphore.Weighted // the bytes of commands in progress
+	buffered atomic.Int64        // the sum of the outboxes' held
+	evicting sync.Mutex
+	orphans  orphans
+	pages    *rate.Limiter
+	// warnings limits the lines of the log that a program can cause at will.
+	warnings *rate.Limiter
+
+	mu      sync.Mutex
+	conns   map[*conn]struct{}
+	lastID  int64
+	serving sync.WaitGroup // counts conns
+}
+
+// New returns a proxy that is ready for Serve.
+func New(cfg Config) *Server {
+	cfg.Timeout = cmp.Or(cfg.Timeout, DefaultTimeout)
+	cfg.MaxClients = cmp.Or(cfg.MaxClients, DefaultMaxClients)
+	cfg.MaxBuffers = cmp.Or(cfg.MaxBuffers, DefaultMaxBuffers)
+	cfg.Log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
+	if len(cfg.Databases) == 0 {
+		cfg.Databases = Databases{0: ""}
+	}
+	s := &Server{
+		cfg: cfg, conns: map[*conn]struct{}{}, work: semaphore.NewWeighted(MaxWork),
+		pages: rate.NewLimiter(pagesPerSecond, groupsAtOnce), warnings: rate.NewLimiter(1, 20),
+	}
+	s.metrics = newMetrics(s)
+	s.commands = commandsByName(s.metrics)
+	return s
+}
+
+// acceptPause follows a failure to accept, which as a rule means that no file descriptor is free.
+const acceptPause = 50 * time.Millisecond
+
+// Serve accepts connections until ctx ends. It then stops reading, answers the commands that it has read,
+// and returns. It gives up, with an error, on those that are unanswered after Config.Timeout.
+func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
+	stop := context.AfterFunc(ctx, func() { listener.Close() })
+	defer stop()
+	for {
+		socket, err := listener.Accept()
+		switch {
+		case errors.Is(err, net.ErrClosed):
+			return s.shutDown()
+		case err != nil:
+			s.warn("cannot accept a connection", "error", err)
+			time.Sleep(acceptPause)
+		default:
+			s.admit(socket)
+		}
+	}
+}
+
+func (s *Server) admit(socket net.Conn) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.conns) >= s.cfg.MaxClients {
+		_, _ = socket.Write(failure("ERR max number of clients reached")) // Redis's words. A new socket has room
+		socket.Close()
+		s.closing(socket, tooManyClients, nil)
+		return
+	}
+	s.lastID++
+	c := newConn(s, socket, s.lastID)
+	s.conns[c] = struct{}{}
+	s.serving.Go(func() {
+		c.serve()
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		delete(s.conns, c)
+	})
+}
+
+func (s *Server) connections() []*conn {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Collect(maps.Keys(s.conns))
+}
+
+func (s *Server) shutDown() error {
+	for _, c := range s.connections() {
+		c.stopReading()
+	}
+	late := time.AfterFunc(s.cfg.Timeout, s.abortAll)
+	s.serving.Wait()
+	if !late.Stop() {
+		return errors.New("some commands were not answered before the proxy stopped, and may or may not have been applied")
+	}
+	return nil
+}
+
+func (s *Server) abortAll() {
+	for _, c := range s.connections() {
+		c.abort()
+	}
+}
+
+// reportLoss acts on the news that writes which were acknowledged are gone. Closing is the
+// only way to tell a program, which then does what it would after a restart of Redis.
+func (s *Server) reportLoss(loss error) {
+	s.cfg.Log.Error("closing every connection, because a recovery or a restore has lost writes", "error", loss)
+	s.metrics.losses.Inc()
+	s.abortAll()
+}
+
+// A reason says why the proxy ends a connection. The first part is a label of the metrics.
+type reason struct{ label, sentence string }
+
+var (
+	tooManyClients = reason{"too_many_clients", "refused a connection: raise --max-clients"}
+	unknownOutcome = reason{"unknown_outcome", "closed a connection, because no reply to one of its writes would be true"}
+	outOfMemory    = reason{"memory", "closed the connection that held the most memory: see --max-buffers-mib"}
+	notReading     = reason{"not_reading", "dropping the replies of a connection that does not read them"}
+	badProtocol    = reason{"protocol", "closed a connection that does not speak the Redis protocol"}
+)
+
+// closing records why a connection ends. The cause may be nil.
+func (s *Server) closing(socket net.Conn, why reason, cause error) {
+	s.metrics.closed.WithLabelValues(why.label).Inc()
+	details := []any{"client", socket.RemoteAddr()}
+	if cause != nil {
+		details = append(details, "error", cause)
+	}
+	s.warn(why.sentence, details...)
+}
+
+func (s *Server) warn(message string, details ...any) {
+	if s.warnings.Allow() {
+		s.cfg.Log.Warn(message, details...)
+	}
+}
+
+func (s *Server) connectionCount() int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return len(s.conns)
+}
