@@ -15,8 +15,9 @@ import (
 func TestTheUnitUnderSystemd(t *testing.T) {
 	s := newShell(t, "systemd")
 	s.env = append(s.env, "MUSTER_DIR="+filepath.Join(s.dir, "fleet"))
-	s.run(`cp ../muster $REPOSITORY/deploy/muster.service .
+	s.run(`cp ../muster $REPOSITORY/deploy/muster*.service .
 		./muster init --groups 2 --hosts db1,db2,db3,db4,db5
+		./muster user add sip --role write --prefix sip: >user-password
 		ip link add site type bridge && ip address add 198.19.0.254/24 dev site && ip link set site up
 		{ echo 127.0.0.1 localhost; for n in 1 2 3 4 5; do echo 198.19.0.$n db$n; done; } >hosts
 		mount --bind hosts /etc/hosts`)
@@ -48,6 +49,15 @@ func TestTheUnitUnderSystemd(t *testing.T) {
 	const aVoter = `$(pgrep -P $(systemctl show -P MainPID muster) | head -1)`
 	s.want(db1.inside(`cd /proc/`+aVoter+`; echo user $(stat -c %U status); cat status limits | tr -s '\t ' ' '`),
 		"user muster", "NoNewPrivs: 1", "CapBnd: 0000000000000000", "Max core file size 0 0")
+
+	t.Log("a proxy listens as soon as its unit has started, and stops cleanly")
+	s.run(`ip -n db1 link set lo up`)
+	s.want(db1.inside(`install -d -m 700 /etc/muster-proxy/sip && cd /etc/muster-proxy/sip
+		cp /mnt/fleet/credentials/ca.pem /mnt/user-password . && echo local >password
+		echo 'FLAGS=--addr db2:7000,db3:7000 --user sip --db 0=sip:' >flags
+		cp /mnt/muster-proxy@.service /etc/systemd/system/ && systemctl start muster-proxy@sip
+		export REDISCLI_AUTH=local; echo count $(redis-cli incr calls) $(redis-cli del calls)
+		systemctl stop muster-proxy@sip; systemctl show -p Result muster-proxy@sip`), "count 1 1", "Result=success")
 
 	t.Log("a voter is killed, and the unit goes on; the unit's own process is killed, and comes back")
 	db1.inside(`kill -KILL ` + aVoter)
@@ -104,7 +114,7 @@ func newHost(s *shell, number int) *host {
 		ip -n $name address add 198.19.0.%d/24 dev eth0 && ip -n $name link set eth0 up`, h.name, number)
 	s.Cleanup(func() {
 		if s.Failed() {
-			out, _ := h.tryInside(`journalctl -n 10 -u muster; tail -n 5 /var/lib/muster/logs/*`)
+			out, _ := h.tryInside(`journalctl -n 10 -u muster -u muster-proxy@sip; tail -n 5 /var/lib/muster/logs/*`)
 			s.Logf("%s:\n%s", h.name, out)
 		}
 	})
