@@ -22,22 +22,25 @@ import (
 )
 
 type proxyCmd struct {
-	Listen       string   `default:"127.0.0.1:6379" placeholder:"HOST:PORT|unix:PATH" help:"Where programs connect (default: ${default})."`
-	DB           []string `name:"db" sep:"none" placeholder:"N=PREFIX" help:"Keep database N's keys under a prefix. Repeat it for each (default: database 0, with no prefix)."`
-	PasswordFile string   `xor:"password" placeholder:"FILE" help:"Make programs give the password in this file."`
-	NoPassword   bool     `xor:"password" help:"Lend the proxy's rights to anyone who can connect."`
-	HTTP         string   `placeholder:"HOST:PORT" help:"Serve /metrics and /livez there, with no password."`
+	Listen string `default:"127.0.0.1:6379" placeholder:"HOST:PORT|unix:PATH" help:"Default: ${default}."`
+
+	DB []string `name:"db" sep:"none" placeholder:"N=PREFIX" help:"Keep database N under a prefix. It may be repeated."`
+
+	PasswordFile string `xor:"password" placeholder:"FILE" help:"Make programs give the password in this file."`
+	NoPassword   bool   `xor:"password" help:"Lend the proxy's rights to anyone who can connect."`
+	HTTP         string `placeholder:"HOST:PORT" help:"Serve /metrics and /livez there, with no password."`
 
 	fleetFlag
-	Addr             []string `placeholder:"HOST:PORT" help:"A few voters' client addresses, in place of a fleet's folder."`
-	Authority        string   `placeholder:"FILE" help:"With --addr: use TLS, and trust this copy of credentials/ca.pem."`
-	User             string   `placeholder:"NAME" help:"The user that the proxy logs in as (default: the default user)."`
-	UserPasswordFile string   `placeholder:"FILE" help:"That user's password (default: the default user's, from the folder)."`
+	Addr             []string `placeholder:"HOST:PORT" help:"A few voters' client addresses, in place of a folder."`
+	Authority        string   `placeholder:"FILE" help:"With --addr: use TLS, and trust this credentials/ca.pem."`
+	User             string   `placeholder:"NAME" help:"The user that the proxy logs in as (default: default)."`
+	UserPasswordFile string   `placeholder:"FILE" help:"That user's password, as the file's last line."`
 
-	Timeout       time.Duration `default:"30s" help:"How long the fleet has for a command (default: ${default})."`
-	MaxClients    int           `default:"10000" placeholder:"N" help:"The most connections (default: ${default})."`
-	MaxBuffersMiB int64         `name:"max-buffers-mib" default:"256" placeholder:"N" help:"The memory for unread replies and unfinished commands (default: ${default})."`
-	LogFormat     string        `enum:"text,json" default:"text" placeholder:"text|json" help:"The form of the log on standard error."`
+	Timeout    time.Duration `default:"30s" help:"How long the fleet has for a command (default: ${default})."`
+	MaxClients int           `default:"10000" placeholder:"N" help:"The most connections (default: ${default})."`
+	LogFormat  string        `enum:"text,json" default:"text" placeholder:"text|json" help:"The form of the log."`
+
+	MaxBuffersMiB int64 `name:"max-buffers-mib" default:"256" help:"Memory for unread replies and unfinished commands."`
 }
 
 const (
@@ -79,7 +82,8 @@ func (c *proxyCmd) Run(ctx context.Context) error {
 		if err != nil {
 			return fmt.Errorf("%w: choose another --http", err)
 		}
-		web := &http.Server{Handler: server.Handler(upstream.Stats), ReadTimeout: scrapeTimeout, WriteTimeout: scrapeTimeout}
+		web := &http.Server{Handler: server.Handler(upstream.Stats)}
+		web.ReadTimeout, web.WriteTimeout = scrapeTimeout, scrapeTimeout
 		defer web.Close()
 		go web.Serve(listener)
 	}

@@ -144,7 +144,8 @@ func TestItLooksLikeOneMaster(t *testing.T) {
 func TestNothingReachesTheFleetWithoutTheProxysPassword(t *testing.T) {
 	play(t, Config{Password: "secret"}, func(s *stage) {
 		p, greeter, silent := s.connect(), s.connect(), s.connect()
-		p.send("GET a", "PING", "HELLO 3", "AUTH wrong", "KEYS *", "AUTH "+strings.Repeat("x", maxLoginFrame), "AUTH secret")
+		p.send("GET a", "PING", "HELLO 3", "AUTH wrong", "KEYS *")
+		p.send("AUTH "+strings.Repeat("x", maxLoginFrame), "AUTH secret")
 		p.expect("-NOAUTH...", "-NOAUTH...", "-NOAUTH...", "-WRONGPASS...", "-NOAUTH...", "-ERR...", "+OK")
 		greeter.send("HELLO 2 AUTH default wrong", "HELLO 2 AUTH default secret")
 		greeter.expect("-WRONGPASS...", "*14...")

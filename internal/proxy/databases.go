@@ -21,7 +21,7 @@ func ParseDatabases(entries []string) (Databases, error) {
 		_, repeated := databases[number]
 		switch {
 		case !hasPrefix || err != nil || number < 0:
-			return nil, fmt.Errorf("%q is not a number and a prefix, such as 1=calls:", entry)
+			return nil, fmt.Errorf("%q is not a number and a prefix, as 1=calls: is", entry)
 		case repeated:
 			return nil, fmt.Errorf("database %d is given twice", number)
 		case strings.ContainsAny(prefix, "{}"):

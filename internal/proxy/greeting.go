@@ -136,7 +136,8 @@ func (c *conn) client(args [][]byte) []byte {
 		}
 		c.name = string(args[1])
 		return ok
-	case len(args) == 3 && is(args[0], "SETINFO"), len(args) == 2 && (is(args[0], "NO-EVICT") || is(args[0], "NO-TOUCH")):
+	case len(args) == 3 && is(args[0], "SETINFO"),
+		len(args) == 2 && (is(args[0], "NO-EVICT") || is(args[0], "NO-TOUCH")):
 		return ok
 	case is(args[0], "TRACKING"):
 		return failure("ERR a client-side cache would give stale reads: turn it off (in rueidis, set DisableCache)")

@@ -97,7 +97,7 @@ func TestTheConnectionThatHoldsTheMostIsClosed(t *testing.T) {
 	big := strings.Repeat("v", bound/8)
 	for name, hog := range map[string]func(*program){
 		"unread replies":         func(p *program) { p.send(slices.Repeat([]string{"GET a"}, 200)...) },
-		"an unfinished command":  func(p *program) { p.sendBytes([]byte("*3\r\n$3\r\nSET\r\n$1\r\na\r\n$999999\r\n" + big)) },
+		"an unfinished command":  func(p *program) { p.sendBytes([]byte("*2\r\n$4\r\nECHO\r\n$999999\r\n" + big)) },
 		"an endless transaction": func(p *program) { p.send("MULTI", "SET a "+big) },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -157,7 +157,8 @@ func TestBadInputGetsAnError(t *testing.T) {
 	play(t, Config{}, func(s *stage) {
 		p := s.connect()
 		p.send("MULTI", "INCR a", "SET a "+strings.Repeat("v", 3<<20), "EXEC", "DEL"+strings.Repeat(" a", 1024), "PING")
-		p.expect("+OK", "+QUEUED", "-ERR the command is too big...", "-EXECABORT...", "-ERR the command is too big...", "+PONG")
+		p.expect("+OK", "+QUEUED", "-ERR the command is too big...", "-EXECABORT...")
+		p.expect("-ERR the command is too big...", "+PONG")
 		p.sendBytes([]byte("POST / HTTP/1.1\r\nINCR a\r\n"))
 		p.expect("-ERR Protocol error...", "closed")
 		s.expectCalls()

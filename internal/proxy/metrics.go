@@ -22,7 +22,8 @@ type metrics struct {
 
 func newMetrics(s *Server) *metrics {
 	m := &metrics{registry: prometheus.NewRegistry()}
-	m.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	m.registry.MustRegister(collectors.NewGoCollector())
+	m.registry.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	add := promauto.With(m.registry)
 	counter := func(name, help string) prometheus.CounterOpts {
 		return prometheus.CounterOpts{Name: metricPrefix + name, Help: help}
@@ -52,7 +53,7 @@ func newMetrics(s *Server) *metrics {
 func (s *Server) Handler(stats func() client.Stats) http.Handler {
 	add := promauto.With(s.metrics.registry)
 	add.NewCounterFunc(
-		prometheus.CounterOpts{Name: metricPrefix + "retries_total", Help: "Attempts at commands other than their first."},
+		prometheus.CounterOpts{Name: metricPrefix + "retries_total", Help: "Attempts other than a command's first."},
 		func() float64 { return float64(stats().Retries) })
 	add.NewCounterFunc(
 		prometheus.CounterOpts{Name: metricPrefix + "leader_changes_total", Help: "Turns from one voter to another."},

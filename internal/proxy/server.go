@@ -138,7 +138,7 @@ func (s *Server) shutDown() error {
 	late := time.AfterFunc(s.cfg.Timeout, s.abortAll)
 	s.serving.Wait()
 	if !late.Stop() {
-		return errors.New("some commands were not answered before the proxy stopped, and may or may not have been applied")
+		return errors.New("the proxy stopped before it had answered some commands, which may have been applied")
 	}
 	return nil
 }
@@ -162,7 +162,7 @@ type reason struct{ label, sentence string }
 
 var (
 	tooManyClients = reason{"too_many_clients", "refused a connection: raise --max-clients"}
-	unknownOutcome = reason{"unknown_outcome", "closed a connection, because no reply to one of its writes would be true"}
+	unknownOutcome = reason{"unknown_outcome", "closed a connection, because no reply to a write would be true"}
 	outOfMemory    = reason{"memory", "closed the connection that held the most memory: see --max-buffers-mib"}
 	notReading     = reason{"not_reading", "dropping the replies of a connection that does not read them"}
 	badProtocol    = reason{"protocol", "closed a connection that does not speak the Redis protocol"}

@@ -58,19 +58,24 @@ func (c plainClient) serve(b batch) error {
 	want := batch{0, b.first + b.count}.imsis()
 	listed, err := c.store.Keys(ctx, "*").Result()
 	size, errOfSize := c.store.DBSize(ctx).Result()
-	var scanned []string
-	scan := c.store.Scan(ctx, 0, "001*", 200).Iterator()
-	for scan.Next(ctx) {
-		scanned = append(scanned, scan.Val())
-	}
+	scanned, errOfScan := c.scan()
 	slices.Sort(listed)
 	slices.Sort(scanned)
 	scanned = slices.Compact(scanned)
 	if !slices.Equal(listed, want) || !slices.Equal(scanned, want) || size != int64(len(want)) {
 		return fmt.Errorf("of %d keys, KEYS has %d, SCAN %d and DBSIZE %d: %v",
-			len(want), len(listed), len(scanned), size, errors.Join(err, errOfSize, scan.Err()))
+			len(want), len(listed), len(scanned), size, errors.Join(err, errOfSize, errOfScan))
 	}
 	return nil
+}
+
+func (c plainClient) scan() (keys []string, err error) {
+	for cursor, more := uint64(0), true; more && err == nil; more = cursor != 0 {
+		var page []string
+		page, cursor, err = c.store.Scan(c.Context(), cursor, "001*", 200).Result()
+		keys = append(keys, page...)
+	}
+	return keys, err
 }
 
 func (c plainClient) verify(b batch) error {
@@ -107,10 +112,12 @@ func TestAProxyThatIsStoppedHasAnsweredEveryWriteThatItApplied(t *testing.T) {
 	}
 }
 
+var secure = fleet.Settings{ClientTLS: "required", ClientPassword: "required"}
+
 func TestAProxyLendsItsUsersRightsOnlyBehindAPasswordOrAPrivateSocket(t *testing.T) {
 	t.Parallel()
 	s := newSite(t)
-	f := rigtest.New(t, rig.Options{Groups: 2, Settings: fleet.Settings{ClientTLS: "required", ClientPassword: "required"}})
+	f := rigtest.New(t, rig.Options{Groups: 2, Settings: secure})
 	f.Boot()
 	must(t, s.run(f.Binary, "status", "--dir", f.Config.Dir, "--wait", patience.String()))
 	must(t, s.run("sh", "-c", `"$0" user --dir "$1" add sip --role write --prefix sip: >user && echo local >own`,
@@ -130,7 +137,8 @@ func TestAProxyLendsItsUsersRightsOnlyBehindAPasswordOrAPrivateSocket(t *testing
 	if err := s.connect(redis.Options{}).Get(ctx, "key").Err(); !redis.HasErrorPrefix(err, "NOAUTH") {
 		t.Errorf("with no password, GET gets %v", err)
 	}
-	if err := s.connect(redis.Options{Password: "local", DB: 1}).Get(ctx, "key").Err(); !redis.HasErrorPrefix(err, "NOPERM") {
+	trespasser := s.connect(redis.Options{Password: "local", DB: 1})
+	if err := trespasser.Get(ctx, "key").Err(); !redis.HasErrorPrefix(err, "NOPERM") {
 		t.Errorf("beyond the user's prefixes, GET gets %v", err)
 	}
 	store := s.connect(redis.Options{Password: "local"})

@@ -47,7 +47,8 @@ func addressOf(subscriber int) string {
 func (r *freeRADIUS) account(b batch, status string, timeout time.Duration) error {
 	var requests strings.Builder
 	for n := b.first; n < b.first+b.count; n++ {
-		fmt.Fprintf(&requests, "User-Name = %q\nAcct-Status-Type = %s\nAcct-Session-Id = \"s%d\"\nFramed-IP-Address = %s\n\n",
+		fmt.Fprintf(&requests,
+			"User-Name = %q\nAcct-Status-Type = %s\nAcct-Session-Id = \"s%d\"\nFramed-IP-Address = %s\n\n",
 			imsi(n), status, n, addressOf(n))
 	}
 	if err := os.WriteFile(filepath.Join(r.Dir, "requests"), []byte(requests.String()), 0o600); err != nil {

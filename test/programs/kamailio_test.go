@@ -61,10 +61,10 @@ func (k kamailio) call(scenario string, b batch, lines []string) (logged string,
 		return "", err
 	}
 	os.Remove(log)
-	err = k.run("sipp", k.IP+":5060", "-sf", scenario, "-inf", fields, "-i", k.Caller, "-mi", k.Caller, "-p", "5060",
-		"-ci", k.Caller, "-nostdin", "-nr", "-m", strconv.Itoa(len(lines)), "-users", strconv.Itoa(atOnce),
-		"-timer_resol", "1", "-cid_str", fmt.Sprint("%u-", b.first), "-recv_timeout", fmt.Sprint(patience.Milliseconds()),
-		"-trace_logs", "-log_file", log, "-trace_err")
+	err = k.run("sipp", k.IP+":5060", "-sf", scenario, "-inf", fields, "-i", k.Caller, "-mi", k.Caller,
+		"-ci", k.Caller, "-p", "5060", "-nostdin", "-nr", "-m", strconv.Itoa(len(lines)), "-timer_resol", "1",
+		"-users", strconv.Itoa(atOnce), "-cid_str", fmt.Sprint("%u-", b.first),
+		"-recv_timeout", fmt.Sprint(patience.Milliseconds()), "-trace_logs", "-log_file", log, "-trace_err")
 	text, _ := os.ReadFile(log)
 	return string(text), err
 }

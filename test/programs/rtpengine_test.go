@@ -71,8 +71,8 @@ var offeredPort = regexp.MustCompile(`m=audio (\d+)`)
 
 // negotiate passes on one side's description, and returns the port that the other side is to send to.
 func (r *rtpEngine) negotiate(ip string, keysAndValues ...string) (uint16, error) {
-	sdp := fmt.Sprintf("v=0\r\no=- 1 1 IN IP4 %s\r\ns=-\r\nc=IN IP4 %[1]s\r\nt=0 0\r\nm=audio %d RTP/AVP 0\r\n", ip, mediaPort)
-	reply, err := r.order(append(keysAndValues, "sdp", sdp)...)
+	const sdp = "v=0\r\no=- 1 1 IN IP4 %s\r\ns=-\r\nc=IN IP4 %[1]s\r\nt=0 0\r\nm=audio %d RTP/AVP 0\r\n"
+	reply, err := r.order(append(keysAndValues, "sdp", fmt.Sprintf(sdp, ip, mediaPort))...)
 	found := offeredPort.FindStringSubmatch(reply)
 	if found == nil {
 		return 0, fmt.Errorf("no port in %q: %v", reply, err)
@@ -84,11 +84,11 @@ func (r *rtpEngine) negotiate(ip string, keysAndValues ...string) (uint16, error
 func (r *rtpEngine) serve(b batch) error {
 	return b.each(func(subscriber int) (err error) {
 		var ports relay
-		call := imsi(subscriber)
-		if ports.forCallee, err = r.negotiate(r.Caller, "command", "offer", "call-id", call, "from-tag", "a"); err != nil {
+		call := []string{"call-id", imsi(subscriber), "from-tag", "a"}
+		if ports.forCallee, err = r.negotiate(r.Caller, append(call, "command", "offer")...); err != nil {
 			return err
 		}
-		ports.forCaller, err = r.negotiate(r.Callee, "command", "answer", "call-id", call, "from-tag", "a", "to-tag", "b")
+		ports.forCaller, err = r.negotiate(r.Callee, append(call, "command", "answer", "to-tag", "b")...)
 		r.relays.Store(subscriber, ports)
 		return err
 	})

@@ -9,7 +9,6 @@ import (
 	core "k8s.io/api/core/v1"
 	"sigs.k8s.io/yaml"
 
-	"example.com/muster/internal/fleet"
 	"example.com/muster/internal/rig"
 	"example.com/muster/internal/rig/rigtest"
 )
@@ -22,9 +21,10 @@ func TestTheSidecarExampleRuns(t *testing.T) {
 	must(t, yaml.UnmarshalStrict(manifest, &pod))
 
 	s := newSite(t)
-	f := rigtest.New(t, rig.Options{Settings: fleet.Settings{ClientTLS: "required", ClientPassword: "required"}})
+	f := rigtest.New(t, rig.Options{Settings: secure})
 	f.Boot()
-	must(t, s.run("sh", "-c", `"$0" user --dir "$1" add rtpengine --role write --prefix rtp: >user-password && cp "$2" .`,
+	must(t, s.run("sh", "-c",
+		`"$0" user --dir "$1" add rtpengine --role write --prefix rtp: >user-password && cp "$2" .`,
 		f.Binary, f.Config.Dir, f.Config.TrustPath()))
 	here := strings.NewReplacer("/muster/", "", "db1:7000,db2:7000,db3:7000", f.Config.Addr(0, 0),
 		"127.0.0.1:6379", s.storeAddr(), ":9379", s.metricsAddr())
