@@ -62,3 +62,19 @@ that a slow leader already sends, which asks the others not to hand it leadershi
 notice. If all five lack the files, the leader stays. Leadership returns three minutes after the files arrive.
 
 This does not mend the voter's own answers to `CLUSTER SLOTS`, which cost a client one more redirect. Only the new files do.
+
+## What the model found
+[The model of a move](../spec/README.md#a-move) had one folder that was always right, and rollbacks that always ended in `recover`. That is why it had missed all of this.
+It now has marks, unnoticed rollbacks, silent groups, and two operators with folders that are lost, behind or ahead. We ran it on the first version of the rules by which a command
+rebuilds the record of moves, and it found four holes.
+
+| the hole | the rule now |
+|---|---|
+| `recover` told a group that a hash slot had moved on, and left it no signature of that. If the folder was then lost while the target lacked the move, nobody served the hash slot, and no group seemed to be behind | a recovered group keeps the operator's signature of the whole record |
+| After a rollback, two groups can be given one epoch. Only a higher epoch changed a group's map, so both served for ever | a group is also behind if it has the record's epoch with another owner |
+| A repeated order made the source send an empty parcel, in case the target had been recovered. That emptied a hash slot which no plan had listed | no empty parcel is sent; `recover` starts the hash slot empty, and says so |
+| An order in the folder that had not begun kept the move before it from being reopened, so sessions that could have travelled again were deleted | a move is reopened first, unless the later order's target is silent |
+
+Our first statement of "one owner" was too strong in three ways, which are now stated limits. `recover` cannot promise one owner while other groups that were rolled back with their marks still serve.
+A silent group matters even when the plan gives the recovered group nothing, since an old parcel may reach that group later. And a parcel that outlives its sender can be installed after `recover`
+has found no trace of its move. The model also needs no lock on the folder any more: that rule's mutant is gone, because a finished move is no longer final.

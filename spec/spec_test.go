@@ -32,8 +32,10 @@ var smallBounds = []check{
 	{"rollcall", "TERMS=3 UNSOUND=1"},
 	{"rollcall", "TERMS=4 UNSOUND=0"},
 	{"marks", "ENTRIES=5"},
-	{"move", "GROUPS=2 MOVES=3 RECOVERS=1"},
-	{"move", "GROUPS=3 MOVES=2 RECOVERS=2"},
+	{"move", "MOVES=3 DISASTERS=0"},
+	{"move", "OPERATORS=2"},
+	{"move", "DISASTERS=2"},
+	{"move", "GROUPS=3 MOVES=1 OPERATORS=2"},
 }
 
 var largeBounds = []check{
@@ -42,11 +44,15 @@ var largeBounds = []check{
 	{"rollcall", "TERMS=3"},
 	{"rollcall", "TERMS=4 UNSOUND=1"},
 	{"marks", "ENTRIES=6"},
-	{"move", "GROUPS=3 MOVES=3 RECOVERS=2"},
+	{"move", "GROUPS=3 OPERATORS=2 DISASTERS=0"},
+	{"move", "GROUPS=3 MOVES=1 DISASTERS=2"},
+	{"move", "GROUPS=3"},
+	{"move", "MOVES=3"},
+	{"move", "OPERATORS=2 DISASTERS=2"},
 }
 
 // Each mutant breaks one rule, within bounds at which the design passes above.
-// LOSS_ONLY turns off the other properties, which would otherwise fail first.
+// LOSS_ONLY turns off the other properties, which would otherwise fail first. In move.pml, ONLY does.
 var mutants = []struct {
 	name string
 	check
@@ -65,14 +71,28 @@ var mutants = []struct {
 	{"the promised term is not inherited", check{"rollcall", "TERM_NOT_INHERITED TERMS=4 UNSOUND=0 LOSS_ONLY"}, "no_saved_write_is_lost"},
 	{"any log may win", check{"rollcall", "ANY_LOG_WINS LOSS_ONLY"}, "no_saved_write_is_lost"},
 
-	{"a frozen hash slot thaws on a timer", check{"move", "THAW_ON_A_TIMER RECOVERS=0"}, "one_group_serves"},
-	{"a late install after a move back", check{"move", "EPOCH_FORGOTTEN RECOVERS=0"}, "no_saved_write_is_lost"},
-	{"a late freeze after a move back", check{"move", "FREEZE_AT_ANY_EPOCH RECOVERS=0"}, "a_finished_move_has_a_server"},
-	{"a drop without a receipt", check{"move", "DROP_WITHOUT_RECEIPT RECOVERS=0"}, "no_saved_write_is_lost"},
+	{"a frozen hash slot thaws on a timer", check{"move", "THAW_ON_A_TIMER DISASTERS=0"}, "one_group_serves"},
+	{"a late install after a move back", check{"move", "EPOCH_FORGOTTEN DISASTERS=0"}, "no_saved_write_is_lost"},
+	{"a freeze at any epoch", check{"move", "FREEZE_AT_ANY_EPOCH DISASTERS=0"}, "no_saved_write_is_lost"},
+	{"a drop without a receipt", check{"move", "DROP_WITHOUT_RECEIPT DISASTERS=0"}, "no_loss_goes_unnoticed"},
+	{"a drop before the install is marked", check{"move", "INSTALL_NOT_MARKED"}, "no_loss_goes_unnoticed"},
+	{"a drop before the freeze is marked", check{"move", "FREEZE_NOT_MARKED"}, "one_group_serves"},
+	{"a repeated order sends an empty parcel", check{"move", "EMPTY_PARCEL"}, "nothing_is_emptied_in_silence"},
+	{"the folder is not merged", check{"move", "FOLDER_IS_TRUSTED"}, "one_group_serves"},
+	{"the merge takes a thief's word", check{"move", "UNSIGNED_REPORTS"}, "only_ordered_moves_happen"},
+	{"the merge ignores parcels", check{"move", "PARCELS_ARE_IGNORED"}, "a_rollback_is_undone"},
+	{"no move is reopened", check{"move", "NO_REOPENING"}, "a_rollback_is_undone"},
+	{"a target that is recovered first starts empty",
+		check{"move", "REOPENED_ONLY_FOR_THE_SOURCE"}, "a_rollback_is_undone"},
+	{"a rolled-back source keeps its epoch", check{"move", "SOURCE_KEEPS_ITS_EPOCH"}, "epochs_never_fall"},
+	{"a finished move is final", check{"move", "FINISHED_IS_FINAL"}, "the_fleet_can_be_mended"},
+	{"a plan omits what starts empty", check{"move", "PLAN_OMITS_LOSSES"}, "nothing_is_emptied_in_silence"},
+	{"a plan omits the silent groups", check{"move", "SILENCE_IS_TRUSTED"}, "one_group_serves"},
 	{"recover ignores finished moves", check{"move", "RECOVER_IGNORES_FINISHED"}, "one_group_serves"},
 	{"recover ignores an unfinished move", check{"move", "RECOVER_IGNORES_UNFINISHED"}, "one_group_serves"},
-	{"no empty parcel", check{"move", "NO_EMPTY_PARCEL"}, "repeating_the_order_finishes_it"},
-	{"recover does not lock the folder", check{"move", "FOLDER_NOT_LOCKED"}, "a_finished_move_has_a_server"},
+	{"recover leaves no proof", check{"move", "RECOVER_LEAVES_NO_PROOF"}, "the_fleet_can_be_mended"},
+	{"recover ignores a rival at its own epoch",
+		check{"move", "RIVALS_STAY GROUPS=3 MOVES=1"}, "the_fleet_can_be_mended"},
 
 	{"marks compared by term and index", check{"marks", "TERM_AND_INDEX"}, "no_rollback_is_missed"},
 	{"foundings without IDs", check{"marks", "NO_IDS"}, "no_rollback_is_missed"},
@@ -83,7 +103,9 @@ var mutants = []struct {
 	{"a mark judged by laggards alone", check{"marks", "LAGGARDS"}, "no_false_alarm"},
 	{"a recovery that writes off no mark", check{"marks", "NO_WRITE_OFF"}, "no_false_alarm"},
 
-	// Not a broken rule: this shows that the stated limit is a real one.
+	// Not broken rules: these show that the stated limits are real ones.
+	{"a rollback of a freeze that no mark shows", check{"move", "FREEZE_UNDONE_UNMARKED"}, "one_group_serves"},
+	{"a parcel that arrives after recover", check{"move", "PARCEL_OUTLIVES_ITS_SENDER"}, "one_group_serves"},
 	{"three unsound slots", check{"rollcall", "UNSOUND=3 LOSS_ONLY"}, "no_saved_write_is_lost"},
 }
 
@@ -110,7 +132,7 @@ func TestDesign(t *testing.T) {
 func TestMutants(t *testing.T) {
 	for _, m := range mutants {
 		t.Run(m.name, func(t *testing.T) {
-			v := newVerifier(t, m.check)
+			v := newVerifier(t, check{m.model, m.macros + " ONLY=" + m.breaks})
 			report := v.search()
 			if broken := violation.FindStringSubmatch(report); broken == nil || broken[1] != m.breaks {
 				t.Fatalf("Spin should have found that it breaks %s:\n%s", m.breaks, report)
