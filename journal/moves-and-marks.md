@@ -61,7 +61,8 @@ to the first host that gets new files. So a voter compares its own group's repli
 that a slow leader already sends, which asks the others not to hand it leadership, and which older builds obey. If it is elected all the same, it hands over to a voter that has sent no such
 notice. If all five lack the files, the leader stays. Leadership returns three minutes after the files arrive.
 
-This does not mend the voter's own answers to `CLUSTER SLOTS`, which cost a client one more redirect. Only the new files do.
+Only the new files mend that voter's own map. Its answer to `CLUSTER SLOTS` costs a client one more redirect, and its anchors get `STALE`, so a stock client must ask
+another voter for them. The Go client does.
 
 ## What the model found
 [The model of a move](../spec/README.md#a-move) had one folder that was always right, and rollbacks that always ended in `recover`. That is why it had missed all of this.

@@ -1,6 +1,7 @@
 package test
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -8,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/muster/client"
 	"example.com/muster/internal/fleet"
 	"example.com/muster/internal/rig"
 )
@@ -100,6 +102,7 @@ func TestAVoterWhoseHostMissedAResizeLeavesLeadingToAnother(t *testing.T) {
 		must(t, err)
 		must(t, os.WriteFile(filepath.Join(stale.Dir, name), text, 0o600))
 	}
+	p.create("old")
 	p.resize(3)
 	p.move(2)
 
@@ -124,4 +127,19 @@ func TestAVoterWhoseHostMissedAResizeLeavesLeadingToAnother(t *testing.T) {
 		}
 		return nil
 	})
+
+	// A client that first asks that voter is given an old map.
+	c, err := client.Dial(t.Context(), client.Options{Addrs: []string{voters[current.Preference(0)[0]].Addr()}})
+	must(t, err)
+	defer c.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), p.Patience)
+	defer cancel()
+	listed := 0
+	for _, err := range c.List(ctx, client.Filter{}) {
+		must(t, err)
+		listed++
+	}
+	if listed != 1 {
+		t.Errorf("it listed %d sessions of 1", listed)
+	}
 }
