@@ -7,14 +7,6 @@ import (
 	"slices"
 
 	"example.com/muster/internal/fleet"
-	"example.com/muster/internal/roster"
-)
-
-const (
-	// spare is how many voters a group can lose.
-	spare = fleet.Slots - roster.Quorum
-	// fewestDomains is how many hosts, or zones, a group needs to survive the loss of any one.
-	fewestDomains = (fleet.Slots + spare - 1) / spare
 )
 
 // placement judges where the voters run now, whatever fleet.toml says. It
@@ -33,13 +25,13 @@ func (in *inspection) placement() (Result, []Problem) {
 		}
 	}
 	delete(zones, "")
-	if len(hosts) < fewestDomains {
+	if len(hosts) < fleet.FewestDomains {
 		return Unknown, nil
 	}
 	var problems []Problem
 	for _, g := range in.Groups {
 		found := g.crowding("host", func(p Process) string { return p.Machine })
-		if len(found) == 0 && len(zones) >= fewestDomains {
+		if len(found) == 0 && len(zones) >= fleet.FewestDomains {
 			found = g.crowding("zone", func(p Process) string { return p.Zone })
 		}
 		g.Problems, problems = append(g.Problems, found...), append(problems, found...)
@@ -56,13 +48,13 @@ func (g *Group) crowding(kind string, domainOf func(Process) string) []Problem {
 	p := Problem{Group: g.Number, Health: Degraded}
 	for _, name := range slices.Backward(slices.Sorted(maps.Keys(voters))) {
 		switch {
-		case name != "" && voters[name] > spare:
+		case name != "" && voters[name] > fleet.Spare:
 			p.What = fmt.Sprintf("%d of its voters are in %s %s, so it would not survive its loss",
 				voters[name], kind, name)
 			p.Advice = "Move one of them elsewhere, as the runbook says."
 			p.many = remedy{what: "groups would not survive the loss of " + kind + " " + name}
 			return []Problem{p}
-		case voters[name]+voters[""] > spare && p.What == "":
+		case voters[name]+voters[""] > fleet.Spare && p.What == "":
 			p.What = "not all of its voters have a zone, so it may not survive the loss of one"
 			p.Advice = "List every host under zones in fleet.toml."
 			p.many = remedy{what: "groups have voters with no zone, and may not survive the loss of one"}

@@ -153,16 +153,19 @@ func (c *Config) checkAddresses() error {
 		}
 	}
 	for v := range c.All() {
-		host, port, err := SplitAddr(c.Addr(v.Group, v.Slot))
-		if err != nil {
-			return fmt.Errorf("voter %v: %w", v, err)
-		}
-		for near := port - HTTPOffset; near <= port+HTTPOffset; near++ {
-			if other, ok := taken[listener{host, near}]; ok {
-				return fmt.Errorf("voters %v and %v overlap on %s: each needs its own port and the next two", other, v, JoinAddr(host, port))
+		for _, addr := range c.Homes(v) {
+			host, port, err := SplitAddr(addr)
+			if err != nil {
+				return fmt.Errorf("voter %v: %w", v, err)
 			}
+			for near := port - HTTPOffset; near <= port+HTTPOffset; near++ {
+				if other, ok := taken[listener{host, near}]; ok {
+					return fmt.Errorf("voters %v and %v overlap on %s: each needs its own port and the next two",
+						other, v, addr)
+				}
+			}
+			taken[listener{host, port}] = v
 		}
-		taken[listener{host, port}] = v
 	}
 	return nil
 }

@@ -72,6 +72,8 @@ type Config struct {
 	// voter may run elsewhere: its group's roster says where. Rows are
 	// never removed: those from Groups on are of retired groups.
 	Voters [][]string `toml:"voters"`
+	// SecondHomes has, by Voter.String, the addresses to which slots are moving. See homes.go.
+	SecondHomes map[string]string `toml:"second_homes"`
 	// Zones lists each zone's machines. Nothing that a voter decides depends on it.
 	Zones map[string][]string `toml:"zones"`
 
@@ -133,7 +135,10 @@ func (c *Config) check() error {
 	if err := c.checkZones(); err != nil {
 		return err
 	}
-	return c.checkAddresses()
+	if err := c.checkAddresses(); err != nil {
+		return err
+	}
+	return c.checkSecondHomes()
 }
 
 // CheckGroups returns an error unless a fleet can have so many groups.

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"os"
@@ -12,7 +13,7 @@ import (
 	"github.com/pelletier/go-toml/v2"
 )
 
-// fleet.toml belongs to the operator, so a resize changes only the lines that it must, and their
+// fleet.toml belongs to the operator, so a command changes only the lines that it must, and their
 // comments and order stay. No TOML library for Go can edit a file, so this works on lines, and then
 // decodes the result to check it.
 
@@ -36,22 +37,27 @@ func (c *Config) rewrite(next *Config) error {
 	return writeFiles(c.Dir, file{configFile, text, public})
 }
 
-// hasGroupsOf reports whether a text agrees with c in all that a resize changes.
+// hasGroupsOf reports whether a text agrees with c in all that commands change.
 func (c *Config) hasGroupsOf(text []byte) bool {
 	var read Config
-	return toml.Unmarshal(text, &read) == nil && read.Groups == c.Groups && read.FirstGroups == c.FirstGroups &&
-		slices.EqualFunc(read.Voters, c.Voters, slices.Equal) && maps.EqualFunc(read.Zones, c.Zones, slices.Equal)
+	return toml.Unmarshal(text, &read) == nil && read.Groups == c.Groups &&
+		cmp.Or(read.FirstGroups, len(read.Voters)) == c.FirstGroups &&
+		slices.EqualFunc(read.Voters, c.Voters, slices.Equal) && maps.EqualFunc(read.Zones, c.Zones, slices.Equal) &&
+		maps.Equal(read.SecondHomes, c.SecondHomes)
 }
 
 var (
 	groupsSetting  = regexp.MustCompile(`^(\s*groups\s*=\s*)\d+`)
+	tableHeader    = regexp.MustCompile(`^\s*\[\w+\]`)
 	rowLabel       = regexp.MustCompile(`# group \d+(, retired)?`)
 	rowWithNoComma = regexp.MustCompile(`"\s*\](\s*(#|$))`)
 )
 
 // edit returns the text of c with the groups of next, as well as it can.
 func (c *Config) edit(text string, next *Config) []byte {
-	old := strings.Split(text, "\n")
+	old := slices.DeleteFunc(strings.Split(strings.TrimSuffix(text, "\n")+"\n", "\n"), func(line string) bool {
+		return line == secondHomesHeading || strings.HasPrefix(line, "second_homes.")
+	})
 	lines := slices.Clone(old)
 	// change edits the first line whose text, without its comment, is as wanted.
 	change := func(has func(code string) bool, edit func(line string) string) {
@@ -65,7 +71,7 @@ func (c *Config) edit(text string, next *Config) []byte {
 
 	change(groupsSetting.MatchString, func(line string) string {
 		line = groupsSetting.ReplaceAllString(line, "${1}"+strconv.Itoa(next.Groups))
-		if !c.resized {
+		if next.resized && !c.resized {
 			line += "\n" + strings.TrimSuffix(next.renderFirstGroups(), "\n")
 		}
 		return line
@@ -80,14 +86,26 @@ func (c *Config) edit(text string, next *Config) []byte {
 			return line
 		})
 	}
+	for zone, had := range c.Zones {
+		change(quotes(cmp.Or(had...)), func(line string) string {
+			if has, kept := next.Zones[zone]; kept {
+				return strings.Replace(line, quoted(had), quoted(has), 1)
+			}
+			return ""
+		})
+	}
 	for _, zone := range slices.Sorted(maps.Keys(next.Zones)) {
-		had, has := c.Zones[zone], next.Zones[zone]
-		if len(had) > 0 {
-			last := had[len(had)-1:]
-			change(quotes(last[0]), func(line string) string { return strings.Replace(line, quoted(last), quoted(has[len(had)-1:]), 1) })
-		} else {
-			lines = slices.Insert(lines, len(lines)-1, fmt.Sprintf("%s%q = [%s]", zonePrefix(old), zone, quoted(has)))
+		if _, had := c.Zones[zone]; !had {
+			line := fmt.Sprintf("%s%q = [%s]", zonePrefix(old), zone, quoted(next.Zones[zone]))
+			lines = slices.Insert(lines, len(lines)-1, line)
 		}
+	}
+	if homes := next.renderSecondHomes(); homes != "" {
+		at := slices.IndexFunc(lines, tableHeader.MatchString)
+		if at < 0 {
+			at = len(lines) - 1
+		}
+		lines = slices.Insert(lines, at, strings.TrimSuffix(homes, "\n"))
 	}
 	return []byte(strings.Join(lines, "\n"))
 }

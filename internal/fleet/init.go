@@ -123,7 +123,7 @@ func (c *Config) render() []byte {
 	for group := range c.Voters {
 		b.WriteString(c.renderRow(group) + "\n")
 	}
-	b.WriteString("]\n" + c.renderFirstGroups() + c.renderZones())
+	b.WriteString("]\n" + c.renderFirstGroups() + c.renderZones() + c.renderSecondHomes())
 	return b.Bytes()
 }
 

@@ -1,0 +1,127 @@
+package fleet
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+)
+
+// A slot moves to another host in four steps:
+//
+//  1. fleet.toml gives it a second home.
+//  2. That host starts an empty process, which stands by.
+//  3. The operator's replace order hands the slot over, through the group's log.
+//  4. fleet.toml makes the second home the only one.
+//
+// The file says only where processes should run. Whichever step it shows, the roster says who votes.
+
+// SecondHome returns the address to which a slot is moving, or "".
+func (c *Config) SecondHome(v Voter) string { return c.SecondHomes[v.String()] }
+
+// Homes returns a slot's home, followed by its second home if it has one.
+func (c *Config) Homes(v Voter) []string {
+	homes := []string{c.Addr(v.Group, v.Slot)}
+	if len(c.SecondHomes) > 0 && c.SecondHome(v) != "" {
+		homes = append(homes, c.SecondHome(v))
+	}
+	return homes
+}
+
+// HomeOn returns the address at which a host should run a process for a slot, or "".
+func (c *Config) HomeOn(v Voter, host string) string {
+	for _, addr := range c.Homes(v) {
+		if HostOf(addr) == host {
+			return addr
+		}
+	}
+	return ""
+}
+
+// Relocations returns the moves that have begun.
+func (c *Config) Relocations() (moves []Relocation) {
+	for v := range c.All() {
+		if homes := c.Homes(v); len(homes) > 1 {
+			moves = append(moves, Relocation{v, HostOf(homes[0]), HostOf(homes[1])})
+		}
+	}
+	return moves
+}
+
+// WithSecondHomes returns the configuration in which some moves have begun. It writes nothing.
+func (c *Config) WithSecondHomes(moves ...Relocation) (*Config, error) {
+	next := c.clone()
+	for _, m := range moves {
+		if next.HomeOn(m.Voter, m.To) == "" {
+			next.SecondHomes[m.Voter.String()] = JoinAddr(m.To, next.freePort(m.To))
+		}
+	}
+	return next, next.check()
+}
+
+// Arrived returns the configuration in which these slots have only their second homes.
+func (c *Config) Arrived(voters ...Voter) *Config {
+	next := c.Stayed(voters...)
+	for _, v := range voters {
+		next.Voters[v.Group] = slices.Clone(next.Voters[v.Group])
+		next.Voters[v.Group][v.Slot] = c.SecondHome(v)
+	}
+	return next
+}
+
+// Stayed returns the configuration in which these slots have only their first homes.
+func (c *Config) Stayed(voters ...Voter) *Config {
+	next := c.clone()
+	for _, v := range voters {
+		delete(next.SecondHomes, v.String())
+	}
+	return next
+}
+
+func (c *Config) clone() *Config {
+	next := *c
+	next.Voters, next.SecondHomes = slices.Clone(c.Voters), map[string]string{}
+	maps.Copy(next.SecondHomes, c.SecondHomes)
+	return &next
+}
+
+// freePort returns the port after all those of a host's voters, retired ones included.
+func (c *Config) freePort(host string) int {
+	free := c.BasePort()
+	for _, addr := range slices.AppendSeq(slices.Concat(c.Voters...), maps.Values(c.SecondHomes)) {
+		if hostPart(addr) == hostPart(JoinAddr(host, 0)) {
+			_, port, _ := SplitAddr(addr)
+			free = max(free, port+PortsPerVoter)
+		}
+	}
+	return free
+}
+
+func (c *Config) checkSecondHomes() error {
+	const advice = "put back what `muster rebalance` or `muster host remove` wrote"
+	moves := c.Relocations()
+	if len(moves) < len(c.SecondHomes) {
+		return fmt.Errorf("second_homes lists a slot that is not in service: %s", advice)
+	}
+	for i, m := range moves {
+		if m.From == m.To {
+			return fmt.Errorf("both homes of %v are on %s: %s", m.Voter, m.To, advice)
+		}
+		if i > 0 && moves[i-1].Group == m.Group {
+			return fmt.Errorf("second_homes moves two slots of group %d at once: %s", m.Group, advice)
+		}
+	}
+	return nil
+}
+
+const secondHomesHeading = "# The slots that are moving to other hosts. `muster rebalance` finishes that."
+
+// renderSecondHomes returns the lines of fleet.toml that list the second homes, if there are any.
+func (c *Config) renderSecondHomes() (text string) {
+	if len(c.SecondHomes) > 0 {
+		text = secondHomesHeading + "\n"
+	}
+	for _, m := range c.Relocations() {
+		text += fmt.Sprintf("second_homes.%v = %q\n", m.Voter, c.SecondHome(m.Voter))
+	}
+	return text
+}
