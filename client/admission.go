@@ -73,9 +73,14 @@ func (c *census) add(s *share) {
 	}
 }
 
+func (a *admission) lowerBound() int64 { return max(a.maxCalls/standingShare, min(a.maxCalls, 64)) }
+
+// atOnce returns how many steps one method may take at a time, if it wants so many. It leaves room for other calls.
+func (c *Client) atOnce(wanted int) int { return min(wanted, max(int(c.admission.lowerBound()/4), 1)) }
+
 // review lowers or lifts the bound.
 func (a *admission) review(now time.Duration, c census) {
-	lower, refusals := max(a.maxCalls/standingShare, min(a.maxCalls, 64)), a.refusals.Load()
+	lower, refusals := a.lowerBound(), a.refusals.Load()
 	if now-a.crowdedAt > calmAfter {
 		a.crowdedFrom = now
 	}

@@ -3,9 +3,6 @@ package client
 import (
 	"context"
 	"errors"
-	"fmt"
-	"slices"
-	"sync"
 )
 
 // This is the client's side of the protocol in internal/session/alias.go.
@@ -18,21 +15,32 @@ func (s *Store[T]) Lookup(ctx context.Context, alias string) (Session[T], error)
 	c := s.client
 	var key string
 	var err error
-	guessed, resolved := c.guesses.await(alias), make(chan struct{})
+	guessed, tried, resolved := c.guesses.await(alias), make(chan string, 1), make(chan struct{})
+	guessing, stopGuessing := context.WithCancel(ctx)
+	defer stopGuessing()
 	resolve := newCall([]any{"ALIAS.GET", alias})
 	resolve.early = len(guessed) == 0
 	go func() {
-		defer close(resolved)
-		defer resolve.recycle()
 		var reply []byte
 		reply, err = c.perform(asSteps(ctx), harmless, resolve)
 		key = fieldsOf(reply, &err).text()
+		resolve.recycle()
+		close(resolved)
+		select {
+		case guess := <-tried:
+			if err == nil && key != guess || errors.Is(err, ErrNotFound) {
+				stopGuessing() // its group may be down
+			}
+		case <-guessing.Done():
+		}
 	}()
 	// No two sessions carry one alias, so finding it on a guessed one settles the
 	// matter. The alias is resolved meanwhile, so that a wrong guess costs no time.
 	select {
 	case guess := <-guessed:
-		if found, err := s.describe(ctx, "SESSION.DESCRIBE", guess, "ALIAS", alias); err == nil || errors.Is(err, ErrLost) {
+		tried <- guess
+		found, err := s.describe(guessing, "SESSION.DESCRIBE", guess, "ALIAS", alias)
+		if err == nil || errors.Is(err, ErrLost) {
 			return found, err
 		}
 		<-resolved
@@ -49,54 +57,53 @@ func (s *Store[T]) Lookup(ctx context.Context, alias string) (Session[T], error)
 // write which has the returned option needs only one round trip. Call it as soon as the
 // aliases are known. If the write comes more than two seconds later, it may have to reserve again.
 func (c *Client) Reserve(ctx context.Context, key string, aliases ...string) (Option, error) {
-	aliases = slices.Compact(slices.Sorted(slices.Values(aliases)))
-	reserved, err := c.reserveAll(ctx, aliases, key)
-	if err != nil {
+	ahead := newWrite(nil, key, nil)
+	for _, alias := range aliases {
+		Alias(alias)(ahead)
+	}
+	if err := c.reserveAll(ctx, ahead); err != nil {
 		return nil, err
 	}
 	return func(w *write) {
-		for _, alias := range aliases {
-			Alias(alias)(w)
+		for _, r := range ahead.aliases {
+			w.addAlias(*r)
 		}
-		w.ahead = reservations{key, len(aliases), reserved}
 	}, nil
 }
 
-// reservations are the options by which a write to key takes so many aliases.
-type reservations struct {
-	key     string
-	aliases int
-	options []any
+// A reservation is an alias that a write is to give to the session with a key.
+type reservation struct {
+	alias, key string
+	token      string // empty until it has been made
 }
 
-func (c *Client) reservation(ctx context.Context, effect effect, alias string) (key, token string, err error) {
-	reply, err := c.do(ctx, effect, "ALIAS.GET", alias)
-	f := fieldsOf(reply, &err)
-	key, token = f.text(), f.text()
-	return key, token, err
-}
+// reservationsAtOnce bounds those that one call makes at a time.
+const reservationsAtOnce = 256
 
-// reserveAll reserves aliases side by side, and returns the options by which a
-// write takes them. If that write never comes, the fleet sweeps them away.
-func (c *Client) reserveAll(ctx context.Context, aliases []string, key string) ([]any, error) {
-	options, errs := make([][]any, len(aliases)), make([]error, len(aliases))
-	var all sync.WaitGroup
-	for i, alias := range aliases {
-		all.Go(func() {
-			token, err := c.reserve(asSteps(ctx), alias, key)
-			if err == nil {
-				c.guesses.remember(alias, key)
+// reserveAll makes the reservations that the writes still lack, side by side.
+// If a write never comes, the fleet sweeps its reservations away.
+func (c *Client) reserveAll(ctx context.Context, writes ...*write) error {
+	var lacking []*reservation
+	for _, w := range writes {
+		for _, r := range w.aliases {
+			if r.token == "" {
+				lacking = append(lacking, r)
 			}
-			options[i], errs[i] = []any{"ALIAS", alias, token}, err
-		})
+		}
 	}
-	all.Wait()
-	return slices.Concat(options...), c.losses.report(firstError(errs...))
+	return c.losses.report(each(lacking, c.atOnce(reservationsAtOnce), func(r *reservation) (err error) {
+		r.token, err = c.reserve(asSteps(ctx), r.alias, r.key)
+		if err == nil {
+			c.guesses.remember(r.alias, r.key)
+		}
+		return err
+	}))
 }
 
 func (c *Client) reserve(ctx context.Context, alias, key string) (token string, err error) {
 	for {
-		if token, err = textOf(c.do(ctx, minor, "ALIAS.RESERVE", alias, key)); !errors.Is(err, ErrExists) {
+		token, err = textOf(c.do(ctx, minor, "ALIAS.RESERVE", alias, key))
+		if !errors.Is(err, ErrExists) {
 			return token, err
 		}
 		if err := c.evict(ctx, alias, key); err != nil {
@@ -109,17 +116,21 @@ func (c *Client) reserve(ctx context.Context, alias, key string) (token string, 
 // alias. So an alias is free the moment its session lets go of it, with no
 // wait for the sweeper.
 func (c *Client) evict(ctx context.Context, alias, forKey string) error {
-	holder, token, err := c.reservation(ctx, harmless, alias)
+	reply, err := c.do(ctx, harmless, "ALIAS.GET", alias)
+	f := fieldsOf(reply, &err)
+	holder, token := f.text(), f.text()
 	switch {
 	case errors.Is(err, ErrNotFound), err == nil && holder == forKey:
 		return nil
+	case errors.Is(err, ErrNotPermitted):
+		return &AliasError{Alias: alias}
 	case err != nil:
 		return err
 	}
 	receipt, err := textOf(c.do(ctx, minor, "SESSION.REVOKE", holder, alias, token))
 	switch {
 	case errors.Is(err, ErrExists):
-		return fmt.Errorf("%w: %q carries %q", ErrAliasTaken, holder, alias)
+		return &AliasError{alias, holder}
 	case err != nil:
 		return err
 	}

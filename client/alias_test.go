@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"context"
 	"crypto/rand"
 	"errors"
 	"testing"
@@ -66,3 +67,17 @@ func TestAliasesReservedAheadAreReservedAgainOnlyIfRevoked(t *testing.T) {
 
 // unique keeps repeated runs of a test apart in the fleet that they share.
 func unique(name string) string { return name + ":" + rand.Text() }
+
+func TestALookupDoesNotWaitForTheGroupOfAWrongGuess(t *testing.T) {
+	ctx, alias, old, next := t.Context(), unique(inGroup1), unique(inGroup0), unique(inGroup1)
+	down := &script{command: "session.describe", with: old, mishaps: []mishap{says("TRYAGAIN down")}, endless: true}
+	reader, writer := scripted(t, down), scripted(t, &script{})
+	created := must(reader.Create(ctx, old, "owner", nil, client.Alias(alias)))
+	must(writer.Delete(ctx, old, created.Fence))
+	ctx, cancel := context.WithTimeout(ctx, calmFleet().Patience)
+	defer cancel()
+	must(writer.Create(ctx, next, "owner", nil, client.Alias(alias)))
+	if found, err := reader.Lookup(ctx, alias); found.Key != next || ctx.Err() != nil {
+		t.Errorf("found %q: %v", found.Key, err)
+	}
+}

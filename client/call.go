@@ -21,8 +21,8 @@ type call struct {
 	expires time.Duration
 	// early lets it leave ahead of its batch: see pace.go.
 	early bool
-	// redirects counts those to another group.
-	redirects int
+	// attempts counts all, and redirects those that were sent on to another group.
+	attempts, redirects int
 	// interimReplies come before its own, if it is several commands: see raw.go.
 	interimReplies int
 
@@ -57,6 +57,24 @@ func newCall(words []any) *call {
 	c.hashSlot = keyspace.HashSlot(c.key)
 	c.add(words[2:]...)
 	return c
+}
+
+// name returns the command's first word, or that of the command inside ONCE.
+func (c *call) name() string {
+	words := fields{c.body, new(error)}
+	if name := words.text(); name != "ONCE" {
+		return name
+	}
+	words.bytes()
+	return words.text()
+}
+
+// addr returns the voter whose connection last took the call, if any. No attempt may be queued.
+func (c *call) addr() string {
+	if c.via == nil {
+		return ""
+	}
+	return c.via.addr
 }
 
 func (c *call) recycle() {

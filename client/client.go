@@ -12,12 +12,14 @@
 //
 // Everything else is safe for concurrent use, and one Client is enough for a process:
 // the calls of all its goroutines share one connection to each group. The client
-// bounds the calls that it holds ([Options.MaxCalls]), and logs nothing.
+// bounds the calls that it holds ([Options.MaxCalls]). For metrics, traces and
+// logs see [Options.Hook] and [Options.Logger].
 package client
 
 // To follow a call, read retry.go (the caller's goroutine), admission.go, group.go (the queue,
 // and which voter it goes to) and conn.go (the connection). watchdog.go notices
-// that calls are late, and search.go then finds the new leader. layout.go follows moves of hash slots.
+// that calls are late, search.go then finds the new leader, and outage.go slows that down if there is none.
+// layout.go follows moves of hash slots. position.go finds lost writes, and loss.go reports them.
 
 import (
 	"cmp"
@@ -25,13 +27,12 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"github.com/redis/go-redis/v9"
 
 	"example.com/muster/client/internal/coalesce"
 	"example.com/muster/internal/keyspace"
@@ -76,74 +77,103 @@ type Options struct {
 	// place can drop what is cached of those hash slots. One call fails with the same error as well.
 	// It runs on a goroutine of its own, for one loss at a time, and may use the client.
 	OnLoss func(*LossError)
+	// Credentials, if set in place of Username and Password, is asked for them before each new connection, so
+	// that a password can be rotated. A failover waits for it, so it should answer from memory or a local file.
+	Credentials func(context.Context) (username, password string, err error)
+	// Hook, if set, sees every command, for metrics and tracing.
+	Hook Hook
+	// Logger, if set, is told of new leaders, outages, refused logins and losses, but never of single calls.
+	Logger *slog.Logger
 }
 
 // Client is a connection to a fleet.
 type Client struct {
 	options Options // with the defaults filled in
-	fleet   fleetMap
-	poller  *coalesce.Poller
+	// serverName is the one in the first voter's certificate, once there has been one.
+	serverName atomic.Pointer[string]
+	refused    refusedLogins
+	fleet      fleetMap
+	poller     *coalesce.Poller
 
-	writes    writes        // position.go
-	losses    losses        // loss.go
+	writes    writes
+	losses    losses
 	conns     atomic.Uint64 // numbers them
 	guesses   guesses
 	admission admission
 	// busy wakes the watchdog when a call begins and is the only one.
 	busy    chan struct{}
 	watched atomic.Int64 // see watchTime
+	// groupsDown are in a long outage, and lastRecovery is the reading of clock when one last ended.
+	groupsDown, lastRecovery atomic.Int64
 
 	ctx     context.Context // ends at Close, and with it every goroutine and connection
 	cancel  context.CancelFunc
 	workers sync.WaitGroup
 
-	retries, leaderChanges atomic.Uint64
-
-	redisMu sync.Mutex
-	redis   *redis.ClusterClient // nil until it is asked for
+	retries, leaderChanges, dials atomic.Uint64
+	records                       chan slog.Record // nil without a logger
 }
 
-// Dial connects to a fleet. It fails at once if no voter answers. The connection
-// to a group is made at the first call that needs it.
+// Dial connects to a fleet. It fails with [ErrRejected] if the login is refused, and otherwise with
+// [ErrUnavailable]: at once if no voter listens, or after about ten seconds if they are too busy to
+// take the connection. The connection to a group is made at the first call that needs it.
 func Dial(ctx context.Context, o Options) (*Client, error) {
 	switch {
 	case len(o.Addrs) == 0:
 		return nil, errors.New("muster: Options.Addrs is empty: give it a voter's address, such as 127.0.0.1:7000")
 	case o.Username != "" && o.Password == "":
 		return nil, errors.New("muster: Options.Username needs Options.Password")
+	case o.Credentials != nil && o.Password != "":
+		return nil, errors.New("muster: set Options.Credentials or Options.Password, not both")
 	case o.MaxCalls < 0 || o.AttemptTimeout < 0:
 		return nil, errors.New("muster: Options.MaxCalls and Options.AttemptTimeout cannot be negative")
 	}
-	o.Addrs, o.TLS = slices.Clone(o.Addrs), o.TLS.Clone()
-	o.MaxCalls, o.AttemptTimeout = cmp.Or(o.MaxCalls, 1<<16), cmp.Or(o.AttemptTimeout, 500*time.Millisecond)
-	if o.Dialer == nil {
-		o.Dialer = new(net.Dialer).DialContext
-	}
-	l, err := discover(ctx, o)
-	if err != nil {
-		return nil, fmt.Errorf("muster: cannot reach the fleet through %v (is it running, and are TLS, the user and the password right?): %w", o.Addrs, err)
-	}
-	if o.TLS != nil {
-		o.TLS = o.TLS.Clone() // attempts at other addresses may still be reading the original
-		o.TLS.ServerName = cmp.Or(o.TLS.ServerName, l.serverName)
-	}
-
-	c := &Client{options: o, busy: make(chan struct{}, 1)}
-	c.admission.maxCalls = int64(o.MaxCalls)
-	c.admission.bound.Store(c.admission.maxCalls)
+	c := newClient(o)
+	var err error
 	if c.poller, err = coalesce.New(); err != nil {
 		return nil, fmt.Errorf("muster: %w", err)
 	}
-	c.ctx, c.cancel = context.WithCancel(context.Background())
-	c.fleet.byNumber, c.fleet.outdated = map[int]*group{}, make(chan string, 1)
-	c.fleet.groups.Store(new([]*group))
+	if o.Logger != nil {
+		c.records = make(chan slog.Record, logBacklog)
+		go c.writeLog()
+	}
+	l, err := c.firstLayout(ctx)
+	if err != nil {
+		c.Close()
+		return nil, err
+	}
+	c.serverName.Store(&l.serverName)
 	c.adopt(l)
 	c.workers.Go(c.followMap)
 	c.workers.Go(c.watch)
 	return c, nil
 }
 
-// Close closes the connections. Calls in progress fail.
+func newClient(o Options) *Client {
+	o.Addrs, o.TLS = slices.Clone(o.Addrs), o.TLS.Clone()
+	o.MaxCalls, o.AttemptTimeout = cmp.Or(o.MaxCalls, 1<<16), cmp.Or(o.AttemptTimeout, 500*time.Millisecond)
+	if o.Dialer == nil {
+		o.Dialer = new(net.Dialer).DialContext
+	}
+	c := &Client{options: o, busy: make(chan struct{}, 1)}
+	c.serverName.Store(new(string))
+	c.refused.last = map[login]refusedLogin{}
+	c.admission.maxCalls = int64(o.MaxCalls)
+	c.admission.bound.Store(c.admission.maxCalls)
+	c.ctx, c.cancel = context.WithCancel(context.Background())
+	c.fleet.byNumber, c.fleet.outdated = map[int]*group{}, make(chan string, 1)
+	c.fleet.groups.Store(new([]*group))
+	return c
+}
+
+// Options returns the client's options, with the defaults and the fleet's server name filled in.
+func (c *Client) Options() Options {
+	o := c.options
+	o.Addrs, o.TLS = slices.Clone(o.Addrs), c.tlsConfig(o.Addrs[0])
+	return o
+}
+
+// Close closes the connections. Calls in progress and later ones fail with [ErrClosed]. It may be called again.
 func (c *Client) Close() error {
 	c.cancel()
 	c.fleet.mu.Lock() // a group that is added from now on is born closed
@@ -153,13 +183,19 @@ func (c *Client) Close() error {
 	c.fleet.mu.Unlock()
 	c.workers.Wait()
 	c.poller.Close()
-
-	c.redisMu.Lock()
-	defer c.redisMu.Unlock()
-	if c.redis != nil {
-		return c.redis.Close()
-	}
 	return nil
+}
+
+// Ping returns nil if every group has a leader that has a quorum and serves this client. So it also opens
+// the connections that later calls need. It finds lost writes as any call does, but leaves them for the next to report.
+func (c *Client) Ping(ctx context.Context) error {
+	return c.everywhere(ctx, groupsAtOnce, func(ctx context.Context, a anchor) error {
+		_, err := c.doAnchored(ctx, harmless, "SESSION.LIST", a.key, "0", "COUNT", 1)
+		if errors.Is(err, ErrLost) {
+			return nil
+		}
+		return err
+	})
 }
 
 // groupOf returns the group that serves a key.
@@ -171,24 +207,4 @@ func (c *Client) Voters(key string) []string {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	return slices.Clone(g.route.members)
-}
-
-// Stats are a client's counters, for an application's metrics.
-type Stats struct {
-	// Retries counts the attempts at commands other than their first.
-	Retries uint64
-	// Overloads counts the calls that failed with ErrOverloaded.
-	Overloads uint64
-	// LeaderChanges counts the times that the client turned to another voter.
-	LeaderChanges uint64
-	// Losses counts the times that a group was found to have lost acknowledged writes. See ErrLost.
-	Losses uint64
-}
-
-// Stats returns the counts since Dial.
-func (c *Client) Stats() Stats {
-	return Stats{
-		Retries: c.retries.Load(), Overloads: c.admission.refusals.Load(),
-		LeaderChanges: c.leaderChanges.Load(), Losses: c.losses.found.Load(),
-	}
 }

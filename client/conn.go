@@ -52,7 +52,7 @@ func (c *conn) learnIDWindow(reply []byte, err error) error {
 
 // write sends the queued calls in batches, until the group stops using c.
 func (c *conn) write() {
-	context.AfterFunc(c.ctx, func() { c.fail(errClosed) })
+	context.AfterFunc(c.ctx, func() { c.fail(ErrClosed) })
 	var batch []byte
 	timer := time.NewTimer(0)
 	for {

@@ -5,17 +5,24 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
+	"math/rand/v2"
 	"net"
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 	"time"
 
 	"example.com/muster/internal/keyspace"
 )
 
-// nextAddrAfter is how long Dial waits for one of Options.Addrs before it tries the next as well.
-const nextAddrAfter = 200 * time.Millisecond
+const (
+	// nextAddrAfter is how long the first address has before the next is tried as well. Each further one has longer.
+	nextAddrAfter = 200 * time.Millisecond
+	// dialPatience is how long Dial goes on trying voters that are too busy to take it.
+	dialPatience = 8 * time.Second
+)
 
 // A layout is what one voter says of its fleet.
 type layout struct {
@@ -25,28 +32,52 @@ type layout struct {
 	serverName string           // from its certificate, if it showed one
 }
 
-// discover returns the layout from whichever of Options.Addrs gives it first.
-func discover(ctx context.Context, o Options) (*layout, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
+// firstLayout is discover for Dial. When many clients start together a
+// voter may reset some of them, or be slow to answer, so it tries again after that.
+func (c *Client) firstLayout(ctx context.Context) (*layout, error) {
+	for began, pause := clock(), nextAddrAfter; ; pause = min(2*pause, 2*time.Second) {
+		l, err := c.discover(ctx, c.options.Addrs)
+		if err == nil {
+			return l, nil
+		}
+		if _, bad := badLogin(err); bad {
+			return nil, fmt.Errorf("%w: check the user and the password: %w", ErrRejected, err)
+		}
+		if !isBusy(err) || clock()-began > dialPatience || sleep(ctx, rand.N(pause)) != nil {
+			return nil, errors.Join(fmt.Errorf("%w: cannot reach the fleet through %v (is it running, and is TLS right?): %w",
+				ErrUnavailable, c.options.Addrs, err), ctx.Err())
+		}
+	}
+}
+
+func isBusy(err error) bool {
+	signs := []error{syscall.ECONNRESET, syscall.EPIPE, io.EOF, context.DeadlineExceeded}
+	return slices.ContainsFunc(signs, func(sign error) bool { return errors.Is(err, sign) })
+}
+
+// discover returns the layout from whichever address gives it first. It lets the other attempts
+// finish, since a voter counts a connection that never logs in toward a flood.
+func (c *Client) discover(ctx context.Context, addrs []string) (*layout, error) {
 	type result struct {
 		layout *layout
 		err    error
 	}
-	results := make(chan result, len(o.Addrs))
+	results := make(chan result, len(addrs))
 	var errs []error
-	for untried := o.Addrs; len(errs) < len(o.Addrs); {
+	for tried := 0; len(errs) < len(addrs); {
 		var next <-chan time.Time
-		if len(untried) > 0 {
-			addr := untried[0]
-			untried, next = untried[1:], time.After(nextAddrAfter)
-			go func() {
-				l, err := askLayout(ctx, &o, addr)
+		if tried < len(addrs) {
+			go func(addr string) {
+				l, err := c.askLayout(ctx, addr)
 				results <- result{l, err}
-			}()
+			}(addrs[tried])
+			tried++
+			next = time.After(time.Duration(tried-len(errs)) * nextAddrAfter)
 		}
 		select {
 		case <-next:
+		case <-ctx.Done():
+			return nil, errors.Join(append(errs, ctx.Err())...)
 		case r := <-results:
 			if r.err == nil {
 				return r.layout, nil
@@ -57,16 +88,19 @@ func discover(ctx context.Context, o Options) (*layout, error) {
 	return nil, errors.Join(errs...)
 }
 
-func askLayout(ctx context.Context, o *Options, addr string) (*layout, error) {
-	ctx, cancel := context.WithTimeout(ctx, o.dialTimeout())
+// askLayout takes only the values of ctx, and runs until the client is closed or its own time is over.
+func (c *Client) askLayout(ctx context.Context, addr string) (*layout, error) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), c.dialTimeout())
 	defer cancel()
-	s, err := o.open(ctx, addr, nil)
+	defer context.AfterFunc(c.ctx, cancel)()
+	s, err := c.open(ctx, addr, nil)
 	if err != nil {
 		return nil, err
 	}
 	defer s.Close()
 
-	l := &layout{voters: map[int][]string{}, owners: slices.Repeat([]int{-1}, keyspace.HashSlots), serverName: fleetName(s.Conn)}
+	l := &layout{voters: map[int][]string{}, serverName: fleetName(s.Conn)}
+	l.owners = slices.Repeat([]int{-1}, keyspace.HashSlots)
 	reply, err := s.exchange(ctx, "SESSION.GROUPS")
 	for anchors := fieldsOf(reply, &err); anchors.more(); {
 		l.anchors = append(l.anchors, anchor{key: anchors.text()})

@@ -3,6 +3,7 @@ package client
 import (
 	"errors"
 	"fmt"
+	"net"
 	"strings"
 )
 
@@ -34,6 +35,49 @@ var (
 	// ErrNotPermitted means that the call is beyond the user's role or prefixes. It matches ErrRejected too.
 	ErrNotPermitted = fmt.Errorf("%w: not permitted", ErrRejected)
 )
+
+// ErrClosed means that [Client.Close] has been called. It matches [net.ErrClosed] too.
+// A write that was in flight at the time also matches ErrUnknown.
+var ErrClosed = fmt.Errorf("muster: the client is closed: %w", net.ErrClosed)
+
+// A GroupError says where a call ran out of time. It matches [ErrUnavailable] or [ErrUnknown].
+type GroupError struct {
+	Group int
+	// Addr is the voter that the client took for the group's leader.
+	Addr string
+	Err  error
+}
+
+func (e *GroupError) Error() string { return fmt.Sprintf("%v (in group %d)", e.Err, e.Group) }
+func (e *GroupError) Unwrap() error { return e.Err }
+
+// An AliasError says which alias is taken. It matches [ErrAliasTaken].
+type AliasError struct {
+	Alias string
+	// Key is the session that carries it. It is empty if that is beyond the user's prefixes. Such an
+	// alias is not free until the fleet has swept it, some seconds after the session has let go of it.
+	Key string
+}
+
+func (e *AliasError) Error() string {
+	if e.Key == "" {
+		return fmt.Sprintf("%v: %q is reserved for another user's", ErrAliasTaken, e.Alias)
+	}
+	return fmt.Sprintf("%v: %q carries %q", ErrAliasTaken, e.Key, e.Alias)
+}
+
+func (e *AliasError) Unwrap() error { return ErrAliasTaken }
+
+// A TransactionError says whose condition failed in a [Transaction]. It matches that condition's error.
+type TransactionError struct {
+	// Write counts from 0, as the stamps of Commit do.
+	Write int
+	Key   string
+	Err   error
+}
+
+func (e *TransactionError) Error() string { return fmt.Sprintf("%v, on %q", e.Err, e.Key) }
+func (e *TransactionError) Unwrap() error { return e.Err }
 
 // ErrUnknown means that a write was given up while it may have taken effect,
 // or may yet. Read the session to see. To be sure that the write never lands

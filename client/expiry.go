@@ -118,7 +118,8 @@ type feed[T any] struct {
 func (f *feed[T]) follow(ctx context.Context) error {
 	// A named user's page may be empty because its events are other users'.
 	// The cursor has then moved, and the next page comes only after that is acknowledged.
-	named, acknowledged := f.store.client.options.Username != "", ""
+	o := &f.store.client.options
+	named, acknowledged := o.Username != "" || o.Credentials != nil, ""
 	for {
 		reply, err := f.command(ctx, harmless, "EXPIRED.READ")
 		if errors.Is(err, ErrNotFound) {
@@ -148,7 +149,7 @@ func (f *feed[T]) follow(ctx context.Context) error {
 func (f *feed[T]) command(ctx context.Context, effect effect, name string, more ...any) ([]byte, error) {
 	for c := f.store.client; ; {
 		reply, err := c.doAnchored(asSteps(ctx), effect, append([]any{name, f.anchor, f.Name}, more...)...)
-		if !errors.Is(err, ErrUnavailable) || c.ctx.Err() != nil || sleep(ctx, longestBackoff) != nil {
+		if !errors.Is(err, ErrUnavailable) || sleep(ctx, longestBackoff) != nil {
 			return reply, err
 		}
 	}

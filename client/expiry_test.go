@@ -12,6 +12,7 @@ import (
 	"github.com/redis/go-redis/v9"
 
 	"example.com/muster/client"
+	"example.com/muster/client/goredis"
 	"example.com/muster/internal/rig"
 	"example.com/muster/internal/rig/rigtest"
 )
@@ -73,9 +74,11 @@ func TestUnusedReservationsAreSweptAsFastAsTheyAreMade(t *testing.T) {
 	ctx := t.Context()
 	f, c := dialNewFleet(t, 2)
 	const batch = 1000
+	stock := goredis.New(c)
+	defer stock.Close()
 	for first := 0; first < n; first += batch {
 		f.Await("a batch of reservations is answered", func() error { // they are safe to repeat
-			pipeline, began := c.Redis().Pipeline(), time.Now()
+			pipeline, began := stock.Pipeline(), time.Now()
 			for i := first; i < first+batch; i++ {
 				pipeline.Do(ctx, "ALIAS.RESERVE", fmt.Sprint("seid:", i), fmt.Sprint("pdu:", i))
 			}
@@ -90,7 +93,7 @@ func TestUnusedReservationsAreSweptAsFastAsTheyAreMade(t *testing.T) {
 	f.Patience = time.Minute
 	f.Await("every reservation is swept", func() error {
 		for _, anchor := range f.Config.Keyspace().Anchors() {
-			page, err := c.Redis().Do(ctx, "ALIAS.SCAN", anchor, 0).Result()
+			page, err := stock.Do(ctx, "ALIAS.SCAN", anchor, 0).Result()
 			if err != nil || strings.Contains(fmt.Sprint(page), "seid:") {
 				return errors.Join(err, errors.New("some may be left"))
 			}

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"example.com/muster/client"
+	"example.com/muster/client/goredis"
 	"example.com/muster/internal/fleet"
 	"example.com/muster/internal/rig"
 	"example.com/muster/internal/rig/rigtest"
@@ -160,11 +161,13 @@ func aliasesStayUnique(t *testing.T, f *stormy) {
 		}
 		return ignore(err, client.ErrNotFound)
 	}
+	stock := goredis.New(c)
+	defer stock.Close()
 	sabotage := func() error {
 		alias := alias()
-		if r, err := c.Redis().Do(ctx, "ALIAS.GET", alias).StringSlice(); err == nil {
-			if receipt, err := c.Redis().Do(ctx, "SESSION.REVOKE", r[0], alias, r[1]).Text(); err == nil {
-				released, _ := c.Redis().Do(ctx, "ALIAS.RELEASE", alias, receipt).Int64()
+		if r, err := stock.Do(ctx, "ALIAS.GET", alias).StringSlice(); err == nil {
+			if receipt, err := stock.Do(ctx, "SESSION.REVOKE", r[0], alias, r[1]).Text(); err == nil {
+				released, _ := stock.Do(ctx, "ALIAS.RELEASE", alias, receipt).Int64()
 				sabotaged.Add(released)
 			}
 		}
@@ -189,6 +192,7 @@ func TestUnusedAliasesAreSweptWithNoClientRunning(t *testing.T) {
 	c := f.dial()
 	store := client.Bytes(c)
 	const n = 20
+	stock := goredis.New(c)
 	for i := range n {
 		name := func(fate string) string { return fmt.Sprint(fate, i) }
 		create := func(fate string, options ...client.Option) client.Stamp {
@@ -198,16 +202,19 @@ func TestUnusedAliasesAreSweptWithNoClientRunning(t *testing.T) {
 		create("expired", client.TTL(time.Millisecond))
 		must(store.Delete(ctx, name("deleted"), create("deleted").Fence))
 		must(store.Update(ctx, name("dropped"), create("dropped").Fence, nil, client.Unalias("alias-"+name("dropped"))))
-		must(c.Redis().Do(ctx, "ALIAS.RESERVE", "alias-"+name("crashed"), name("crashed")).Result())
+		must(stock.Do(ctx, "ALIAS.RESERVE", "alias-"+name("crashed"), name("crashed")).Result())
 	}
 	c.Close()
+	stock.Close()
 	f.storm()
 
 	c = f.dial()
+	stock = goredis.New(c)
+	defer stock.Close()
 	f.Await("only the aliases in use to be left", func() error {
 		var left []any
 		for _, anchor := range f.Config.Keyspace().Anchors() {
-			page, err := c.Redis().Do(ctx, "ALIAS.SCAN", anchor, 0, "COUNT", 1000).Slice()
+			page, err := stock.Do(ctx, "ALIAS.SCAN", anchor, 0, "COUNT", 1000).Slice()
 			if err != nil {
 				return err
 			}

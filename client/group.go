@@ -4,15 +4,16 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"log/slog"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"example.com/muster/internal/pace"
 )
 
 var (
-	errClosed     = errors.New("the client is closed")
 	errNoAnswer   = errors.New("no answer came in time")
 	errSuperseded = errors.New("another voter leads the group now")
 )
@@ -44,6 +45,7 @@ type group struct {
 	redial backoff
 
 	lateness lateness    // watchdog.go
+	outage   outage      // outage.go
 	searcher searchState // search.go
 	audit    audit       // position.go
 }
@@ -67,7 +69,7 @@ func (g *group) send(ctx context.Context, c *call) (reply []byte, sent bool, err
 	g.mu.Lock()
 	if g.closed {
 		g.mu.Unlock()
-		return nil, false, errClosed
+		return nil, false, ErrClosed
 	}
 	if !g.owns(c) { // under the mutex, so that adopt cannot miss it
 		g.mu.Unlock()
@@ -110,8 +112,14 @@ func (g *group) send(ctx context.Context, c *call) (reply []byte, sent bool, err
 // errorReply, which would be taken for the reply to that call.
 func (g *group) whyUnanswered() error {
 	why := cmp.Or(g.failed, errNoAnswer).Error()
-	if g.lateness.stillFollowed {
-		why += "; a follower says that " + g.route.leader + " still leads, so check that voter and the network from here to it"
+	_, refuses := errors.AsType[errorReply](g.failed)
+	switch leader := g.route.leader; {
+	case !g.lateness.stillFollowed:
+	case refuses || errors.Is(g.failed, syscall.ECONNREFUSED):
+		why += "; no other leader has been elected, so see in `muster status` whether the group has a majority"
+	default:
+		why += "; a follower says that " + leader + " still leads, so either the group has lost its majority " +
+			"or the network from here to that voter is broken, and `muster status` shows which"
 	}
 	return errors.New(why)
 }
@@ -145,14 +153,20 @@ func (g *group) awaitCalls() bool {
 		wait.sleepUnless(ctx, changed)
 	}
 	for ctx.Err() == nil {
+		var tick <-chan time.Time
 		g.mu.Lock()
-		waiting := g.queue.len > 0
-		g.mu.Unlock()
-		if waiting {
-			return true
+		if g.queue.len > 0 {
+			if g.dialDue(g.outage.leader) {
+				g.outage.leader = newDial()
+				g.mu.Unlock()
+				return true
+			}
+			tick = time.After(g.outage.tick())
 		}
+		g.mu.Unlock()
 		select {
 		case <-g.wake:
+		case <-tick:
 		case <-ctx.Done():
 		}
 	}
@@ -163,10 +177,9 @@ func (g *group) awaitCalls() bool {
 // calls, whether to another voter or afresh to the same. No call is sent on it before
 // connect has returned nil, so this is where to check anything about that voter.
 func (g *group) connect(c *conn) error {
-	o := &g.client.options
-	ctx, cancel := context.WithTimeout(c.ctx, o.dialTimeout())
+	ctx, cancel := context.WithTimeout(c.ctx, g.client.dialTimeout())
 	defer cancel()
-	s, err := o.open(ctx, c.addr, g.client.poller)
+	s, err := g.client.open(ctx, c.addr, g.client.poller)
 	if err != nil {
 		return err
 	}
@@ -175,7 +188,7 @@ func (g *group) connect(c *conn) error {
 	s.postFor(c.learnContinuity, "CLIENT", "POSITIONS")
 	optional := func([]byte, error) error { return nil } // an older voter refuses these
 	s.postFor(optional, "CLIENT", "GUESSES")
-	if o.Urgent {
+	if g.client.options.Urgent {
 		s.postFor(optional, "CLIENT", "URGENT")
 	}
 	s.postFor(c.learnIDWindow, "CLIENT", "IDWINDOW")
@@ -205,9 +218,9 @@ func (g *group) cannotUse(c *conn, err error) {
 		return // it was given up for another voter
 	}
 	c.reset(err)
-	var reply errorReply
-	if errors.As(err, &reply) && (firstWord(reply) == "NOAUTH" || firstWord(reply) == "WRONGPASS") {
+	if reply, bad := badLogin(err); bad {
 		g.queue.fail(reply)
+		g.outage.lasted, g.outage.misses = 0, 0 // the voter is there, and login.go paces the dials
 	}
 	g.failed = err
 	g.suspect()
@@ -223,7 +236,7 @@ func (g *group) close() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.closed = true
-	g.queue.fail(errClosed)
+	g.queue.fail(ErrClosed)
 	g.searcher.keep(nil)
 }
 
@@ -235,13 +248,16 @@ func (g *group) turnTo(addr string) {
 		g.lateness.forgive()
 		close(g.changed)
 		g.changed = make(chan struct{})
+		g.redialAtOnce()
 		g.client.leaderChanges.Add(1)
+		g.client.log(slog.LevelInfo, "turning to another voter", "group", g.number, "voter", addr)
 	}
 }
 
 // served notes that the voter in use has decided a call.
 func (g *group) served() {
 	g.failed, g.redial = nil, 0
+	g.endOutage()
 	g.lateness.forgive()
 }
 

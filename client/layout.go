@@ -137,23 +137,21 @@ func (c *Client) redirected(g *group, call *call, failure error) bool {
 }
 
 // reload fetches the map, from the given voter if it answers promptly.
-func (c *Client) reload(ctx context.Context, from string) error {
-	o, groups := c.options, *c.fleet.groups.Load()
-	o.Addrs = slices.Concat([]string{from, *groups[rand.N(len(groups))].lastLeader.Load()}, o.Addrs)
-	l, err := discover(ctx, o)
-	if err == nil {
+// A failure needs no remedy: if the map still matters, another voter will show that it is out of date.
+func (c *Client) reload(ctx context.Context, from string) {
+	groups := *c.fleet.groups.Load()
+	other := *groups[rand.N(len(groups))].lastLeader.Load()
+	if l, err := c.discover(ctx, slices.Concat([]string{from, other}, c.options.Addrs)); err == nil {
 		c.adopt(l)
 	}
-	return err
 }
 
 // followMap reloads the map whenever a voter has shown that it is out of date.
-// A failure needs no remedy: if the map still matters, another voter will show the same.
 func (c *Client) followMap() {
 	for {
 		select {
 		case from := <-c.fleet.outdated:
-			_ = c.reload(c.ctx, from)
+			c.reload(c.ctx, from)
 			_ = sleep(c.ctx, reloadGap)
 		case <-c.ctx.Done():
 			return
@@ -166,7 +164,7 @@ func (c *Client) reloadAfter(ctx context.Context, stale anchor, wait *backoff) e
 	if err := wait.sleep(ctx); err != nil {
 		return outOfTime(err)
 	}
-	_ = c.reload(ctx, *c.groupOf([]byte(stale.key)).lastLeader.Load()) // or the anchor is refused again
+	c.reload(ctx, *c.groupOf([]byte(stale.key)).lastLeader.Load())
 	return nil
 }
 
@@ -182,7 +180,7 @@ func (c *Client) everywhere(ctx context.Context, atOnce int, do func(ctx context
 	for wait := backoff(0); ; {
 		var stale []anchor
 		todo := slices.DeleteFunc(slices.Clone(*c.fleet.anchors.Load()), func(a anchor) bool { return done[a] })
-		failure = firstError(failure, each(todo, atOnce, func(a anchor) error {
+		failure = firstError(failure, each(todo, c.atOnce(atOnce), func(a anchor) error {
 			if stopped.Load() {
 				return nil
 			}

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"context"
 	"io"
 	"net"
 	"testing"
@@ -11,11 +10,8 @@ import (
 
 // oneGroup returns a client that is closed, so that it connects to nobody, and whose map gives every hash slot to group 0.
 func oneGroup() (*Client, *group) {
-	c := new(Client)
-	c.ctx, c.cancel = context.WithCancel(context.Background())
+	c := newClient(Options{})
 	c.cancel()
-	c.fleet.byNumber, c.fleet.outdated = map[int]*group{}, make(chan string, 1)
-	c.fleet.groups.Store(new([]*group))
 	c.adopt(&layout{anchors: []anchor{{key: "{a}"}}, voters: map[int][]string{0: {"a:1"}}, owners: make([]int, keyspace.HashSlots)})
 	return c, c.fleet.byNumber[0]
 }

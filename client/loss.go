@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -67,6 +68,7 @@ func (c *Client) addLoss(loss *LossError) {
 	defer l.mu.Unlock()
 	l.list.Store(new(append(slices.Clip(l.unreported()), loss)))
 	l.found.Add(1)
+	c.log(slog.LevelError, "acknowledged writes have been lost", "group", loss.Group, "certain", loss.Certain)
 	if c.options.OnLoss != nil {
 		go func() {
 			l.telling.Lock()

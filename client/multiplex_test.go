@@ -150,10 +150,11 @@ func TestCloseFailsCallsInProgress(t *testing.T) {
 	defer close(h.letGo)
 	c := (&stage{script: &script{command: "session.create", mishaps: []mishap{h.command}, endless: true}}).connect(t, client.Options{})
 	go func() { <-h.reached; c.Close() }()
-	if _, err := client.Bytes(c).Create(t.Context(), t.Name(), "smf", nil); !errors.Is(err, client.ErrUnknown) {
+	_, err := client.Bytes(c).Create(t.Context(), t.Name(), "smf", nil)
+	if !errors.Is(err, client.ErrUnknown) || !errors.Is(err, client.ErrClosed) {
 		t.Errorf("the call in flight got %v", err)
 	}
-	if _, err := client.Bytes(c).Create(t.Context(), t.Name(), "smf", nil); !errors.Is(err, client.ErrUnavailable) {
+	if _, err := client.Bytes(c).Create(t.Context(), t.Name(), "smf", nil); err != client.ErrClosed {
 		t.Errorf("a later call got %v", err)
 	}
 }

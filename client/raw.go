@@ -99,7 +99,7 @@ func (r Raw) perform(ctx context.Context, effect effect, call *call) ([]byte, er
 	defer call.recycle()
 	_, err := r.client.perform(ctx, effect, call)
 	if err != nil {
-		for _, unanswered := range [...]error{ErrUnknown, ErrUnavailable, ErrLost, errStale} {
+		for _, unanswered := range [...]error{ErrUnknown, ErrUnavailable, ErrLost, ErrClosed, errStale} {
 			if errors.Is(err, unanswered) {
 				return nil, err
 			}

@@ -160,6 +160,9 @@ func (f *fields) elements() []byte {
 	return elements
 }
 
+// stamp reads the result of a write.
+func (f *fields) stamp() Stamp { return Stamp{Version: f.number(), Fence: f.number()} }
+
 // description reads a session as SESSION.DESCRIBE gives it.
 func (f *fields) description() (info Info, value []byte) {
 	info.Key, value = f.text(), f.bytes()

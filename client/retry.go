@@ -48,11 +48,17 @@ func (c *Client) doAnchored(ctx context.Context, effect effect, args ...any) (ra
 }
 
 // perform is do, for a command that has been built.
-//
-// It is the only place that repeats a command, and it begins an attempt only when the
-// last has ended. So it sees every attempt that a voter may have received, and any
-// error but ErrUnknown means that none of them was applied.
 func (c *Client) perform(ctx context.Context, effect effect, call *call) ([]byte, error) {
+	if c.options.Hook != nil {
+		return c.performHooked(ctx, effect, call)
+	}
+	return c.performUnhooked(ctx, effect, call)
+}
+
+// performUnhooked is the only place that repeats a command, and it begins an attempt only when
+// the last has ended. So it sees every attempt that a voter may have received, and any
+// error but ErrUnknown means that none of them was applied.
+func (c *Client) performUnhooked(ctx context.Context, effect effect, call *call) ([]byte, error) {
 	g := c.fleet.owners[call.hashSlot].Load()
 	switch c.admission.admit(&g.share) {
 	case 0:
@@ -71,6 +77,7 @@ func (c *Client) perform(ctx context.Context, effect effect, call *call) ([]byte
 			c.admission.release(&g.share)
 			g = owner
 		}
+		call.attempts++
 		reply, sent, err := g.attempt(ctx, call)
 		verdict := judge(sent, err)
 		if verdict == answered {
@@ -93,13 +100,24 @@ func (c *Client) perform(ctx context.Context, effect effect, call *call) ([]byte
 		case firstWord(err) == "STALE": // commands with anchors are safe to repeat, whatever earlier attempts did
 			return nil, errStale
 		case maybeApplied && effect == lasting:
-			return nil, errors.Join(fmt.Errorf("%w: %v", ErrUnknown, err), ctx.Err())
+			return nil, g.givenUp(ctx, ErrUnknown, err)
 		case verdict == refused:
 			return nil, refusal(err)
+		case c.ctx.Err() != nil:
+			return nil, ErrClosed
 		default:
-			return nil, errors.Join(fmt.Errorf("%w: %v", ErrUnavailable, err), ctx.Err())
+			return nil, g.givenUp(ctx, ErrUnavailable, err)
 		}
 	}
+}
+
+// givenUp is the error of a call that will get no answer. It also matches whatever ended the call.
+func (g *group) givenUp(ctx context.Context, kind, lastFailure error) error {
+	var err error = &GroupError{g.number, *g.lastLeader.Load(), fmt.Errorf("%w: %v", kind, lastFailure)}
+	if g.client.ctx.Err() != nil {
+		err = errors.Join(err, ErrClosed)
+	}
+	return errors.Join(err, ctx.Err())
 }
 
 // mayRepeat waits as long as a failed attempt calls for, and reports whether there is time for another.
@@ -107,7 +125,8 @@ func (c *Client) mayRepeat(ctx context.Context, g *group, call *call, failure er
 	// After any other failure the group changes its connection, and paces that itself.
 	switch reply, isReply := failure.(errorReply); {
 	case c.redirected(g, call, failure):
-		if call.redirects++; call.redirects > 1 { // two voters whose maps disagree may send it to and fro
+		call.redirects++
+		if call.redirects > 1 { // two voters whose maps disagree may send it to and fro
 			wait.sleepUnless(ctx, nil)
 		}
 	case isMoving(failure):

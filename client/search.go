@@ -95,37 +95,47 @@ type progress struct {
 }
 
 // search keeps one live voter holding the question, for as long as the group is late.
+// In a long outage that stays the same one, and others are tried beside it at the pace of outage.go.
 func (g *group) search() {
 	began, turn := clock(), rand.N(1<<16)
 	inquiries, news := map[string]inquiry{}, make(chan progress)
 	var lastBegun time.Duration
+	begin := func(addr string) {
+		inquiries[addr], lastBegun = calling, g.client.watchTime()
+		go g.inquire(addr, min(max((clock()-began)/4, shortestRest), longestRest), news)
+	}
 	for first := true; ; first = false {
 		wanted := true
 		for _, state := range inquiries {
 			wanted = wanted && state != listening && (state != calling || g.client.watchTime()-lastBegun >= askNextAfter)
 		}
 		g.mu.Lock()
-		late := g.lateness.late() && g.share.calls.Load() > 0 && !g.closed
-		if !late && len(inquiries) == 0 {
+		late, spare := g.lateness.late() && g.share.calls.Load() > 0 && !g.closed, g.searcher.spare
+		switch {
+		case !late && len(inquiries) == 0:
 			g.searcher.running = false
 			g.mu.Unlock()
 			return
-		}
-		if late && wanted && len(inquiries) < maxAsking {
+		case !late || len(inquiries) >= maxAsking:
+		case wanted && g.outage.long() && spare != nil && inquiries[spare.addr] == over:
+			begin(spare.addr) // which takes no dial
+		case (wanted || g.outage.long() && clock()-g.outage.search.at >= questionWait) && g.dialDue(g.outage.search):
 			turn++
 			if addr := g.whomToAsk(first, turn); inquiries[addr] == over {
-				inquiries[addr], lastBegun = calling, g.client.watchTime()
-				go g.inquire(addr, min(max((clock()-began)/4, shortestRest), longestRest), news)
+				g.outage.search = newDial()
+				begin(addr)
 			}
 		}
+		tick := g.outage.tick()
 		g.mu.Unlock()
 
 		select {
 		case p := <-news:
-			if inquiries[p.addr] = p.inquiry; p.inquiry == over {
+			inquiries[p.addr] = p.inquiry
+			if p.inquiry == over {
 				delete(inquiries, p.addr)
 			}
-		case <-time.After(watchEvery):
+		case <-time.After(tick):
 		}
 	}
 }
@@ -152,6 +162,9 @@ func (g *group) whomToAsk(first bool, turn int) string {
 
 func (g *group) inquire(addr string, rest time.Duration, news chan<- progress) {
 	if !g.ask(addr, func() { news <- progress{addr, listening} }) {
+		g.mu.Lock()
+		g.outage.misses++
+		g.mu.Unlock()
 		news <- progress{addr, resting}
 		sleep(g.client.ctx, rest)
 	}
@@ -161,8 +174,7 @@ func (g *group) inquire(addr string, rest time.Duration, news chan<- progress) {
 // ask asks a voter who leads, and if that is no news, to tell us when it changes.
 // It reports whether the voter was of use: it had news, or is a follower that is not behind us.
 func (g *group) ask(addr string, listening func()) bool {
-	o := &g.client.options
-	ctx, cancel := context.WithTimeout(g.client.ctx, o.dialTimeout())
+	ctx, cancel := context.WithTimeout(g.client.ctx, g.client.dialTimeout())
 	defer cancel()
 	s, err := g.socketTo(ctx, addr)
 	if err != nil {
@@ -189,8 +201,10 @@ func (g *group) ask(addr string, listening func()) bool {
 
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	g.outage.misses = 0
 	g.lateness.stillFollowed = news == agrees && g.lateness.late()
-	if g.searcher.keep(s); g.closed {
+	g.searcher.keep(s)
+	if g.closed {
 		g.searcher.keep(nil)
 	}
 	return news != outdated
@@ -204,7 +218,7 @@ func (g *group) socketTo(ctx context.Context, addr string) (*socket, error) {
 		return s, nil
 	}
 	g.mu.Unlock()
-	return g.client.options.open(ctx, addr, nil)
+	return g.client.open(ctx, addr, nil)
 }
 
 // A hint is how another voter's route compares with ours.
@@ -222,17 +236,17 @@ func (g *group) hear(r route) hint {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	newer := r.newerThan(g.route)
+	if newer {
+		g.redial = 0
+		g.redialAtOnce()
+	}
 	switch {
 	case r.leader == g.route.leader:
-		if newer {
-			g.redial = 0 // it has been elected again
-		}
 		if !g.route.newerThan(r) {
 			g.route = r
 		}
 		return agrees
 	case newer:
-		g.redial = 0
 	case g.failed == nil && g.route.newerThan(r):
 		return outdated
 	case g.failed == nil:

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"fmt"
@@ -19,17 +20,35 @@ type socket struct {
 	net.Conn // plain, or TLS
 	addr     string
 	in       []byte
-	taken    int // bytes at the start of in
+	taken    int         // bytes at the start of in
+	refused  func(error) // is told if the voter refuses the login
 
 	posted  []byte                                // commands for the next exchange
 	awaited []func(reply []byte, err error) error // one for each: what to do with its reply
 }
 
-func (o *Options) dialTimeout() time.Duration { return max(o.AttemptTimeout, 3*time.Second) }
+// dialTimeout leaves time for a busy voter to get round to the handshake.
+func (c *Client) dialTimeout() time.Duration { return max(c.options.AttemptTimeout, 5*time.Second) }
 
-// dialTLS connects, with TLS if the options ask for it, and through a poller if one is given.
-func (o *Options) dialTLS(ctx context.Context, addr string, poller *coalesce.Poller) (net.Conn, error) {
-	conn, err := o.Dialer(ctx, "tcp", addr)
+// tlsConfig returns a new configuration for a connection to a voter, or nil if there is no TLS.
+func (c *Client) tlsConfig(addr string) *tls.Config {
+	config := c.options.TLS.Clone()
+	if config != nil {
+		host, _, _ := net.SplitHostPort(addr)
+		config.ServerName = cmp.Or(config.ServerName, *c.serverName.Load(), host)
+		config.DynamicRecordSizingDisabled = true // or a batch takes a system call for each packet
+	}
+	return config
+}
+
+// open connects to a voter, through a poller if one is given. The password goes with the first exchange.
+func (c *Client) open(ctx context.Context, addr string, poller *coalesce.Poller) (*socket, error) {
+	login, err := c.loginFor(ctx, addr)
+	if err != nil {
+		return nil, err
+	}
+	c.dials.Add(1)
+	conn, err := c.options.Dialer(ctx, "tcp", addr)
 	if err != nil {
 		return nil, err
 	}
@@ -43,33 +62,20 @@ func (o *Options) dialTLS(ctx context.Context, addr string, poller *coalesce.Pol
 			}
 		}
 	}
-	if o.TLS == nil {
-		return conn, nil
-	}
-	config := o.TLS.Clone()
-	config.DynamicRecordSizingDisabled = true // or a batch takes a system call for each packet
-	if config.ServerName == "" {
-		config.ServerName, _, _ = net.SplitHostPort(addr)
-	}
-	secure := tls.Client(conn, config)
-	if err := secure.HandshakeContext(ctx); err != nil {
-		conn.Close()
-		return nil, fmt.Errorf("%s: %w", addr, err)
-	}
-	return secure, nil
-}
-
-// open connects to a voter. The password goes with the first exchange.
-func (o *Options) open(ctx context.Context, addr string, poller *coalesce.Poller) (*socket, error) {
-	conn, err := o.dialTLS(ctx, addr, poller)
-	if err != nil {
-		return nil, err
+	if config := c.tlsConfig(addr); config != nil {
+		secure := tls.Client(conn, config)
+		if err := secure.HandshakeContext(ctx); err != nil {
+			conn.Close()
+			return nil, fmt.Errorf("%s: %w", addr, err)
+		}
+		conn = secure
 	}
 	s := &socket{Conn: conn, addr: addr, in: make([]byte, 0, minRead)}
-	if o.Username != "" {
-		s.post("AUTH", o.Username, o.Password)
-	} else if o.Password != "" {
-		s.post("AUTH", o.Password)
+	s.refused = func(err error) { c.noteRefusal(login, err) }
+	if login.username != "" {
+		s.post("AUTH", login.username, login.password)
+	} else if login.password != "" {
+		s.post("AUTH", login.password)
 	}
 	return s, nil
 }
@@ -113,10 +119,14 @@ func (s *socket) exchange(ctx context.Context, words ...any) (reply []byte, err 
 	if !stop() {
 		err = ctx.Err()
 	}
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", s.addr, err)
+	if err == nil {
+		return reply, nil
 	}
-	return reply, nil
+	err = fmt.Errorf("%s: %w", s.addr, err)
+	if _, bad := badLogin(err); bad {
+		s.refused(err)
+	}
+	return nil, err
 }
 
 // next takes a whole reply from the input, or returns nil if there is none yet.

@@ -106,7 +106,7 @@ func (s *Store[T]) Update(ctx context.Context, key string, fence int64, value T,
 // Handover gives a session a new owner and a greater fence, so that writes
 // with the old fence fail from then on. It keeps the value.
 func (s *Store[T]) Handover(ctx context.Context, key string, fence int64, owner string, options ...Option) (Stamp, error) {
-	return s.client.write(ctx, newCall([]any{"SESSION.HANDOVER", key, fence, owner}), options)
+	return s.client.write(ctx, newCall([]any{"SESSION.HANDOVER", key, fence, owner}), key, options)
 }
 
 // HandoverWith is Handover, and replaces the value in the same write.
@@ -116,21 +116,21 @@ func (s *Store[T]) HandoverWith(ctx context.Context, key string, fence int64, ow
 
 // Touch makes a session expire after ttl from now, or never if that is Forever.
 func (s *Store[T]) Touch(ctx context.Context, key string, fence int64, ttl time.Duration) (Stamp, error) {
-	return s.client.write(ctx, newCall([]any{"SESSION.TOUCH", key, fence, milliseconds(ttl)}), nil)
+	return s.client.write(ctx, newCall([]any{"SESSION.TOUCH", key, fence, milliseconds(ttl)}), key, nil)
 }
 
 // Delete removes a session, and so frees its aliases. Of the options it takes
 // only IfVersion and ID.
 func (s *Store[T]) Delete(ctx context.Context, key string, fence int64, options ...Option) (Stamp, error) {
-	return s.client.write(ctx, newCall([]any{"SESSION.DELETE", key, fence}), options)
+	return s.client.write(ctx, newCall([]any{"SESSION.DELETE", key, fence}), key, options)
 }
 
 func (s *Store[T]) writeValue(ctx context.Context, args []any, value T, options []Option) (Stamp, error) {
-	call := newCall(args)
+	call, key := newCall(args), args[1].(string)
 	encoded, err := s.codec.Encode(value)
 	if err != nil {
-		return Stamp{}, fmt.Errorf("muster: encoding the value of %q: %w", string(call.key), err)
+		return Stamp{}, fmt.Errorf("muster: encoding the value of %q: %w", key, err)
 	}
 	call.add(encoded)
-	return s.client.write(ctx, call, options)
+	return s.client.write(ctx, call, key, options)
 }

@@ -113,14 +113,16 @@ func (s *Store[T]) TakeOver(ctx context.Context, filter Filter, heir func(Info) 
 		taken = append(taken, info)
 		return nil
 	}
-	err := s.client.inAllGroups(ctx, takeOverGroups, func(ctx context.Context, a anchor) (failure error) {
+	groups := s.client.atOnce(min(takeOverGroups, len(*s.client.fleet.anchors.Load())))
+	handovers := s.client.atOnce(groups*takeOverHandovers) / groups
+	err := s.client.inAllGroups(ctx, groups, func(ctx context.Context, a anchor) (failure error) {
 		for page, err := range s.client.pages(ctx, a.key, filter) {
 			if errors.Is(err, errStale) && !errors.Is(failure, ErrLost) && !errors.Is(failure, ErrUnknown) {
 				return err // its hash slots will be listed again, so a handover that failed gets another try
 			} else if err != nil {
 				return firstError(failure, err)
 			}
-			failure = firstError(failure, each(page, takeOverHandovers, func(info Info) error { return take(ctx, info) }))
+			failure = firstError(failure, each(page, handovers, func(info Info) error { return take(ctx, info) }))
 		}
 		return failure
 	})

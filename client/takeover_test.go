@@ -46,3 +46,19 @@ func TestTakeOverReportsAnUnknownHandoverThoughItsListingGoesStale(t *testing.T)
 		t.Errorf("TakeOver returned %v", err)
 	}
 }
+
+func TestTakeOverStaysWithinItsClientsBound(t *testing.T) {
+	const sessions = 200
+	owner := unique("failed")
+	create := scripted(t, &script{}).Transaction()
+	for i := range sessions {
+		create.Create(fmt.Sprint("{", owner, "}", i), owner, nil)
+	}
+	must(create.Commit(t.Context()))
+	c := must(client.Dial(t.Context(), client.Options{Addrs: []string{voterAddr()}, MaxCalls: 16}))
+	defer c.Close()
+	heir := func(client.Info) string { return "heir" }
+	if taken, err := client.Bytes(c).TakeOver(t.Context(), client.Filter{Owner: owner}, heir); len(taken) != sessions {
+		t.Errorf("it took %d: %v", len(taken), err)
+	}
+}

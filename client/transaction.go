@@ -3,10 +3,10 @@ package client
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
-	"errors"
 	"fmt"
+	"regexp"
 	"slices"
+	"strconv"
 	"time"
 
 	"example.com/muster/internal/keyspace"
@@ -21,19 +21,15 @@ import (
 // [Transaction.Commit]. It is not safe for concurrent use.
 type Transaction[T any] struct {
 	store  *Store[T]
-	writes []part
-	err    error // the first mistake
-}
-
-// A part is one write of a transaction.
-type part struct {
-	key     string
-	command command
-	aliases []string
+	writes []*write
+	claims map[string]string // the key that each alias is given to
+	err    error             // the first mistake
 }
 
 // Transaction returns an empty transaction.
-func (s *Store[T]) Transaction() *Transaction[T] { return &Transaction[T]{store: s} }
+func (s *Store[T]) Transaction() *Transaction[T] {
+	return &Transaction[T]{store: s, claims: map[string]string{}}
+}
 
 // Create adds a write like [Store.Create].
 func (t *Transaction[T]) Create(key, owner string, value T, options ...Option) {
@@ -74,14 +70,17 @@ func (t *Transaction[T]) encode(key string, value T) []byte {
 }
 
 func (t *Transaction[T]) add(name, key string, options []Option, args ...any) {
-	var c command
+	c := new(command)
 	c.add(name, key)
 	c.add(args...)
-	w := &write{command: &c}
-	for _, apply := range options {
-		apply(w)
+	w := newWrite(c, key, options)
+	t.writes = append(t.writes, w)
+	for _, r := range w.aliases {
+		if other, claimed := t.claims[r.alias]; claimed {
+			t.err = cmp.Or(t.err, fmt.Errorf("%w: %q and %q cannot both have the alias %q", ErrRejected, other, key, r.alias))
+		}
+		t.claims[r.alias] = key
 	}
-	t.writes = append(t.writes, part{key, c, w.aliases})
 	if w.id != "" {
 		t.err = cmp.Or(t.err, fmt.Errorf("%w: give the ID to Commit, and not to one write", ErrRejected))
 	}
@@ -92,56 +91,54 @@ func (t *Transaction[T]) add(name, key string, options []Option, args ...any) {
 
 // Commit makes the writes exactly once, and returns their stamps in the order in
 // which they were added. If a condition of any would fail, none is made, and the error
-// is that of the first, whose position it mentions. After [ErrUnknown], either all
+// is a [TransactionError] about the first. After [ErrUnknown], either all
 // were made or none. The only option that Commit takes is [ID].
-func (t *Transaction[T]) Commit(ctx context.Context, options ...Option) ([]Stamp, error) {
-	whole := &write{command: new(command)}
-	for _, apply := range options {
-		apply(whole)
-	}
+func (t *Transaction[T]) Commit(ctx context.Context, options ...Option) (stamps []Stamp, err error) {
+	whole := newWrite(new(command), "", options)
 	switch {
 	case t.err != nil || len(t.writes) == 0:
 		return nil, t.err
 	case whole.command.words > 0 || len(whole.aliases) > 0:
 		return nil, fmt.Errorf("%w: Commit takes no option but ID", ErrRejected)
-	case whole.id != "" && slices.ContainsFunc(t.writes, func(p part) bool { return len(p.aliases) > 0 }):
-		return nil, fmt.Errorf("%w: a transaction cannot have both ID and Alias", ErrRejected)
 	}
-	// As for one write, an attempt that got REVOKED can never succeed, so the next may have a new ID.
-	for wait := backoff(0); ; {
-		stamps, err := t.store.client.commit(ctx, t.writes, cmp.Or(whole.id, rand.Text()))
-		if !errors.Is(err, errRevoked) {
-			return stamps, err
-		}
-		if err := wait.sleep(ctx); err != nil {
-			return nil, outOfTime(err)
-		}
-	}
+	err = t.store.client.withAliases(ctx, whole.id, t.writes, func(id string) (err error) {
+		stamps, err = t.perform(ctx, id)
+		return err
+	})
+	return stamps, err
 }
 
-// commit reserves the writes' aliases, and then makes the writes under one ID.
-func (c *Client) commit(ctx context.Context, writes []part, id string) ([]Stamp, error) {
-	call := newCall([]any{"SESSION.ATOMIC", writes[0].key})
+// perform makes the writes under one ID.
+func (t *Transaction[T]) perform(ctx context.Context, id string) ([]Stamp, error) {
+	call := newCall([]any{"SESSION.ATOMIC", t.writes[0].key})
 	defer call.recycle()
-	for _, p := range writes {
-		reserved, err := c.reserveAll(ctx, p.aliases, p.key)
-		if err != nil {
-			return nil, err
-		}
-		call.add(p.command.words + len(reserved))
-		call.body, call.words = append(call.body, p.command.body...), call.words+p.command.words
-		call.add(reserved...)
+	for _, w := range t.writes {
+		whole := command{w.command.words, slices.Clip(w.command.body)}
+		w.addTokens(&whole)
+		call.add(whole.words)
+		call.body, call.words = append(call.body, whole.body...), call.words+whole.words
 	}
 	call.add("ID", id)
 
-	reply, err := c.perform(ctx, lasting, call)
-	stamps, each := make([]Stamp, len(writes)), fieldsOf(reply, &err)
+	reply, err := t.store.client.perform(ctx, lasting, call)
+	stamps, each := make([]Stamp, len(t.writes)), fieldsOf(reply, &err)
 	for i := range stamps {
-		f := each.array()
-		stamps[i] = Stamp{Version: f.number(), Fence: f.number()}
+		stamps[i] = each.array().stamp()
 	}
 	if err != nil {
-		return nil, err
+		return nil, t.blame(err)
 	}
 	return stamps, nil
+}
+
+var failedWrite = regexp.MustCompile(`\(in write (\d+)\)\)$`)
+
+// blame finds the write that a failed condition is about.
+func (t *Transaction[T]) blame(err error) error {
+	if found := failedWrite.FindStringSubmatch(err.Error()); found != nil {
+		if n, _ := strconv.Atoi(found[1]); 1 <= n && n <= len(t.writes) {
+			return &TransactionError{n - 1, t.writes[n-1].key, err}
+		}
+	}
+	return err
 }

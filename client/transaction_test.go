@@ -154,3 +154,50 @@ func TestSessionsChangeHandsTogetherAndOnceThroughFailovers(t *testing.T) {
 		}
 	}
 }
+
+func TestATransactionThatGivesOneAliasToTwoSessionsIsRejected(t *testing.T) {
+	ctx, cancel := context.WithTimeout(t.Context(), calmFleet().Patience)
+	defer cancel()
+	tx, tag := scripted(t, &script{}).Transaction(), "{"+rand.Text()+"}"
+	tx.Create(tag+"a", "smf", nil, client.Alias(tag))
+	tx.Create(tag+"b", "smf", nil, client.Alias(tag))
+	if _, err := tx.Commit(ctx); !errors.Is(err, client.ErrRejected) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestATransactionReservesItsAliasesSideBySide(t *testing.T) {
+	ctx, cancel := context.WithTimeout(t.Context(), calmFleet().Patience)
+	defer cancel()
+	// Neither group answers until the other has been asked too.
+	var arrived atomic.Int64
+	both := make(chan struct{})
+	meet := func(send func() error) error {
+		if arrived.Add(1) == 2 {
+			close(both)
+		}
+		select {
+		case <-both:
+		case <-ctx.Done():
+		}
+		return send()
+	}
+	s := &stage{script: &script{command: "alias.reserve", mishaps: []mishap{meet, meet}}}
+	tx, tag := client.Bytes(s.connect(t, patient)).Transaction(), "{"+rand.Text()+"}"
+	tx.Create(tag+"a", "smf", nil, client.Alias(unique(inGroup0)))
+	tx.Create(tag+"b", "smf", nil, client.Alias(unique(inGroup1)))
+	if _, err := tx.Commit(ctx); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestATransactionUsesWhatWasReservedAhead(t *testing.T) {
+	c := (&stage{script: &script{}}).connect(t, client.Options{})
+	cannotReserve := scripted(t, &script{command: "alias.reserve", mishaps: []mishap{says("ERR not now")}, endless: true})
+	calmFleet().Await("a reservation is used before the sweeper may revoke it", func() error {
+		tx, key := cannotReserve.Transaction(), unique("ahead")
+		tx.Create(key, "smf", nil, must(c.Reserve(t.Context(), key, unique("alias"))))
+		_, err := tx.Commit(t.Context())
+		return err
+	})
+}

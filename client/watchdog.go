@@ -49,12 +49,16 @@ func (c *Client) watch() {
 		runtime.Gosched()
 		c.watched.Add(int64(watchEvery))
 		var census census
+		var down int64
 		for _, g := range *c.fleet.groups.Load() {
 			if g.share.calls.Load() > 0 {
-				g.inspect(c.watchTime()%expireEvery == 0)
+				if g.inspect(c.watchTime()%expireEvery == 0) {
+					down++
+				}
 				census.add(&g.share)
 			}
 		}
+		c.groupsDown.Store(down)
 		c.admission.review(clock(), census)
 		// A lowered bound must be lifted before the watchdog rests.
 		if a := &c.admission; a.calls.Load() == 0 && a.bound.Load() == a.maxCalls {
@@ -66,28 +70,29 @@ func (c *Client) watch() {
 	}
 }
 
-// inspect is called each watchEvery while the group has calls in progress.
-func (g *group) inspect(expire bool) {
+// inspect is called each watchEvery while the group has calls in progress. It reports whether it is in a long outage.
+func (g *group) inspect(expire bool) (down bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	l, now := &g.lateness, clock()
-	if l.waited += watchEvery; l.late() {
+	l.waited += watchEvery
+	g.prolongOutage(now)
+	if l.late() {
 		g.suspect()
 	}
 	g.share.stalled.Store(l.late())
 	if expire {
 		g.expire(now)
 	}
-
-	c := g.conn
-	if c == nil || c.inFlight.len == 0 {
-		return
+	if c := g.conn; c != nil && c.inFlight.len > 0 {
+		if now-l.lastStall > stallMemory {
+			l.stalls = 0
+		}
+		c.silence += watchEvery
+		if c.silence > g.client.options.AttemptTimeout<<l.stalls {
+			l.stalls, l.lastStall = min(l.stalls+1, mostDoublings), now
+			c.reset(errStalled)
+		}
 	}
-	if now-l.lastStall > stallMemory {
-		l.stalls = 0
-	}
-	if c.silence += watchEvery; c.silence > g.client.options.AttemptTimeout<<l.stalls {
-		l.stalls, l.lastStall = min(l.stalls+1, mostDoublings), now
-		c.reset(errStalled)
-	}
+	return g.outage.long()
 }

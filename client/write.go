@@ -12,11 +12,39 @@ import (
 // An Option adds a condition or a change to a write.
 type Option func(*write)
 
+// A write is a command on one session, and what its options have asked for besides words.
 type write struct {
 	command *command
-	aliases []string     // to be reserved first
-	ahead   reservations // from Reserve
+	key     string
+	aliases []*reservation
 	id      string
+}
+
+func newWrite(c *command, key string, options []Option) *write {
+	w := &write{command: c, key: key}
+	for _, apply := range options {
+		apply(w)
+	}
+	return w
+}
+
+// addAlias keeps the reservation's token only if it is for the write's own key.
+func (w *write) addAlias(r reservation) {
+	if r.key != w.key {
+		r.key, r.token = w.key, ""
+	}
+	if i := slices.IndexFunc(w.aliases, func(old *reservation) bool { return old.alias == r.alias }); i < 0 {
+		w.aliases = append(w.aliases, &r)
+	} else if r.token != "" {
+		w.aliases[i] = &r
+	}
+}
+
+// addTokens ends a command with the options by which the write takes its aliases.
+func (w *write) addTokens(c *command) {
+	for _, r := range w.aliases {
+		c.add("ALIAS", r.alias, r.token)
+	}
 }
 
 func option(args ...any) Option { return func(w *write) { w.command.add(args...) } }
@@ -37,13 +65,7 @@ func Untag(name string) Option { return option("UNTAG", name) }
 // Alias gives the session a further key, such as "ip:10.45.0.7". The write
 // fails with ErrAliasTaken if another session carries it. Aliases cost a write
 // one more round trip, however many they are, unless [Client.Reserve] has made it already.
-func Alias(alias string) Option {
-	return func(w *write) {
-		if !slices.Contains(w.aliases, alias) {
-			w.aliases = append(w.aliases, alias)
-		}
-	}
-}
+func Alias(alias string) Option { return func(w *write) { w.addAlias(reservation{alias: alias}) } }
 
 // Unalias removes an alias, if the session has it.
 func Unalias(alias string) Option { return option("UNALIAS", alias) }
@@ -69,52 +91,57 @@ func milliseconds(ttl time.Duration) int64 {
 
 // write performs a command whose first argument is a session's key, exactly once.
 // It recycles the call.
-func (c *Client) write(ctx context.Context, call *call, options []Option) (Stamp, error) {
+func (c *Client) write(ctx context.Context, call *call, key string, options []Option) (stamp Stamp, err error) {
 	defer call.recycle()
-	w := &write{command: &call.command}
-	for _, apply := range options {
-		apply(w)
+	w := newWrite(&call.command, key, options)
+	once := func(id string) error {
+		call.add("ID", id)
+		reply, err := c.perform(ctx, lasting, call)
+		stamp = fieldsOf(reply, &err).stamp()
+		return err
 	}
 	if len(w.aliases) == 0 {
-		return c.writeOnce(ctx, call, w.id)
+		err = once(idOr(w.id))
+		return stamp, err
 	}
-	if w.id != "" {
-		return Stamp{}, fmt.Errorf("%w: a write cannot have both ID and Alias", ErrRejected)
+	unreserved := call.command
+	err = c.withAliases(ctx, w.id, []*write{w}, func(id string) error {
+		call.command = unreserved
+		w.addTokens(&call.command)
+		return once(id)
+	})
+	return stamp, err
+}
+
+// idOr returns the ID that the caller gave, or else a random one.
+func idOr(given string) string {
+	if given != "" {
+		return given
 	}
-	for wait, unreserved := backoff(0), call.command; ; call.command = unreserved {
-		reserved, err := w.reserve(ctx, c, string(call.key))
-		if err != nil {
-			return Stamp{}, err
+	return rand.Text()
+}
+
+// withAliases reserves the writes' aliases and calls perform, until no reservation has been revoked in between.
+// REVOKED is remembered under its ID like any outcome, so no copy of that
+// attempt can succeed later, and the next may safely have a new ID.
+func (c *Client) withAliases(ctx context.Context, id string, writes []*write, perform func(id string) error) error {
+	if id != "" && slices.ContainsFunc(writes, func(w *write) bool { return len(w.aliases) > 0 }) {
+		return fmt.Errorf("%w: ID cannot be combined with Alias", ErrRejected)
+	}
+	for wait := backoff(0); ; {
+		if err := c.reserveAll(ctx, writes...); err != nil {
+			return err
 		}
-		// REVOKED is remembered under its ID like any outcome, so no copy of
-		// that attempt can succeed later, and the next may safely have a new ID.
-		call.add(reserved...)
-		if stamp, err := c.writeOnce(ctx, call, ""); !errors.Is(err, errRevoked) {
-			return stamp, err
+		if err := perform(idOr(id)); !errors.Is(err, errRevoked) {
+			return err
+		}
+		for _, w := range writes {
+			for _, r := range w.aliases {
+				r.token = ""
+			}
 		}
 		if err := wait.sleep(ctx); err != nil {
-			return Stamp{}, outOfTime(err)
+			return outOfTime(err)
 		}
 	}
-}
-
-// reserve reserves the write's aliases. The first time, it uses what was reserved ahead if that covers them all.
-func (w *write) reserve(ctx context.Context, c *Client, key string) ([]any, error) {
-	ahead := w.ahead
-	if w.ahead = (reservations{}); ahead.key == key && ahead.aliases == len(w.aliases) {
-		return ahead.options, nil
-	}
-	return c.reserveAll(ctx, w.aliases, key)
-}
-
-// writeOnce performs a write under one ID, which is random if none is given.
-func (c *Client) writeOnce(ctx context.Context, call *call, id string) (Stamp, error) {
-	if id == "" {
-		id = rand.Text()
-	}
-	call.add("ID", id)
-	reply, err := c.perform(ctx, lasting, call)
-	f := fieldsOf(reply, &err)
-	stamp := Stamp{Version: f.number(), Fence: f.number()}
-	return stamp, err
 }

@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"example.com/muster/client"
+	"example.com/muster/client/goredis"
 	"example.com/muster/internal/adminapi"
 	"example.com/muster/internal/fleet"
 	"example.com/muster/internal/keyspace"
@@ -207,8 +208,10 @@ func TestAnInterruptedRestorePagesAndIsNotReady(t *testing.T) {
 	c, err := client.Dial(t.Context(), client.Options{Addrs: w.Config.Voters[0]})
 	must(t, err)
 	defer c.Close()
+	stock := goredis.New(c)
+	defer stock.Close()
 	for i := range 40 { // so that loading takes a moment
-		must(t, c.Redis().Set(t.Context(), fmt.Sprint(i), make([]byte, 1<<20), 0).Err())
+		must(t, stock.Set(t.Context(), fmt.Sprint(i), make([]byte, 1<<20), 0).Err())
 	}
 	folder := filepath.Join(w.Root, "backup")
 	w.MustRun("backup", "--to", folder)

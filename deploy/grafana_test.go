@@ -18,6 +18,7 @@ import (
 	"testing"
 
 	"example.com/muster/client"
+	"example.com/muster/client/goredis"
 	"example.com/muster/internal/fleet"
 	"example.com/muster/internal/rig"
 	"example.com/muster/internal/rig/rigtest"
@@ -109,10 +110,12 @@ func userOf(t *testing.T, f *fleet.Config, sessions int) func() error {
 	c, err := client.Dial(t.Context(), client.Options{Addrs: f.Voters[0], TLS: trust, Password: password})
 	must(t, err)
 	t.Cleanup(func() { c.Close() })
+	stock := goredis.New(c)
+	t.Cleanup(func() { stock.Close() })
 	return func() (err error) {
 		for i := range sessions {
 			key := fmt.Sprint("imsi-", i)
-			err = errors.Join(err, c.Redis().Set(t.Context(), key, "v", 0).Err(), c.Redis().Get(t.Context(), key).Err())
+			err = errors.Join(err, stock.Set(t.Context(), key, "v", 0).Err(), stock.Get(t.Context(), key).Err())
 		}
 		return err
 	}

@@ -46,6 +46,7 @@ One file for each key decision: the problem, the options with their numbers, the
 | [load-generator](load-generator.md) | an open loop that checks every answer |
 | [standard-load](standard-load.md) | a load that calls as network functions do, the floor beneath it, and what limits its p99 |
 | [go-client](go-client.md) | a client as fast as the store: its base, the garbage collector, how much to queue, and finding a new leader |
+| [client-finish](client-finish.md) | how the Go client backs off without slowing a failover; its hooks, credentials and test fleet; why fences are plain integers |
 | [client-delay](client-delay.md) | where the Go client added a millisecond to every call |
 | [event-loop](event-loop.md) | what a wake-up costs, and a voter that wakes one thread |
 | [rounds](rounds.md) | when a round begins, and why only two followers get it at once |

@@ -212,3 +212,8 @@ Each has a regression test.
 - With `superseded_storage = "rebuild"`, superseded storage was deleted, though it may hold the only copy of writes that a `recover` gave up. It is now set aside. That duty is in the manifest, so a crash cannot cancel it, after `replace` and `recover` either. Found by an outside trial; `sim.TestRebuildingSetsSupersededStorageAside`.
 - A late order of a finished restore emptied nothing, but a follower that had not yet heard of the opening gave up its seat for it. The coordinator now refuses such an order. Found when another change shifted the timing of `sim.TestALateOrderDoesNotEmptyARestoredGroup`.
 - A learner with no room for its first snapshot claimed again at once, and was sent the snapshot four times a second. It now writes a trial copy first, as any voter does after a full disk, and says that it needs space. Found by `sim.TestRandom` (seed 5001399); `sim.TestALearnerWithNoRoomForItsFirstSnapshotWaitsForSpace`.
+- The Go client never slowed its dialling: 6,300 dials a second with 399 groups down, and a refused password was tried for ever, which used up the voters' allowance for other users. Its error blamed the network for a group with no majority. Found by an outside trial; `client.TestAClientBacksOffFromGroupsThatAreDown`, `client.TestAClientWhoseUserIsRemovedBacksOff`, `client.TestAGroupWithoutAMajorityIsNotBlamedOnTheNetworkAndIsUsedWhenItReturns`.
+- `Dial` abandoned the handshakes that it had begun beside the one that won, which a voter counts toward a flood, and gave up at the first reset. Found when 250 clients started together; `client.TestDialLetsASlowVoterFinishItsHandshake`, `client.TestDialOutlastsAVoterThatIsTooBusy`.
+- `Lookup` waited for the group of a wrong guess, even if that was down. Found by an outside trial; `client.TestALookupDoesNotWaitForTheGroupOfAWrongGuess`.
+- `Commit` never returned if two writes had one alias, since each evicted the other's reservation. It also reserved one write at a time, and ignored `Reserve`. Found by an outside trial; `client.TestATransactionThatGivesOneAliasToTwoSessionsIsRejected` and the two after it.
+- `TakeOver` overloaded its own client if `MaxCalls` was small, a bad password at `Dial` did not match `ErrRejected`, and a closed client said to retry. Found by an outside trial; `client.TestTakeOverStaysWithinItsClientsBound`, `client.TestDialSaysWhetherTheLoginOrTheFleetIsAtFault`, `client.TestCloseFailsCallsInProgress`.

@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"example.com/muster/client"
+	"example.com/muster/client/goredis"
 	"example.com/muster/internal/admin"
 	"example.com/muster/internal/fleet"
 	"example.com/muster/internal/rig"
@@ -215,7 +216,9 @@ func TestStatusSaysWhenARollbackIsClosed(t *testing.T) {
 	c, err := client.Dial(t.Context(), client.Options{Addrs: []string{voters[0].Addr()}})
 	must(t, err)
 	defer c.Close()
-	f.Await("MSET", func() error { return c.Redis().MSet(t.Context(), "{a}1", "v", "{a}2", "v").Err() })
+	stock := goredis.New(c)
+	defer stock.Close()
+	f.Await("MSET", func() error { return stock.MSet(t.Context(), "{a}1", "v", "{a}2", "v").Err() })
 	awaitStatus(f, "rollback closed to builds below feature level 2")
 }
 

@@ -13,6 +13,7 @@ import (
 	"testing"
 
 	"example.com/muster/client"
+	"example.com/muster/client/goredis"
 	"example.com/muster/internal/adminapi"
 	"example.com/muster/internal/fleet"
 	"example.com/muster/internal/keyspace"
@@ -289,7 +290,9 @@ func TestAnInterruptedResizeSaysHowToGoOnAndGivesWayToRecover(t *testing.T) {
 	must(t, err)
 	defer c.Close()
 	must(t, c.Subscribe(t.Context(), "billing"))
-	must(t, c.Redis().Do(t.Context(), "SET", "{"+f.Config.Keyspace().Tags()[1]+"}", "v", "PX", 1).Err())
+	stock := goredis.New(c)
+	defer stock.Close()
+	must(t, stock.Do(t.Context(), "SET", "{"+f.Config.Keyspace().Tags()[1]+"}", "v", "PX", 1).Err())
 
 	resize := startDaemon(t, f, "resize", "--dir", f.Config.Dir, "--groups", "1", "--linger", "0s")
 	resize.await("let its consumers catch up")

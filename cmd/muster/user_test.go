@@ -15,6 +15,7 @@ import (
 	"github.com/redis/go-redis/v9"
 
 	"example.com/muster/client"
+	"example.com/muster/client/goredis"
 	"example.com/muster/internal/fleet"
 	"example.com/muster/internal/rig"
 	"example.com/muster/internal/rig/rigtest"
@@ -126,7 +127,9 @@ func TestALimitedUserHasAllOfTheGoClientAndVotersNeedNoPassword(t *testing.T) {
 
 	// More than a page of other users' events comes first.
 	must(t, smf.Subscribe(ctx, "smf:billing"))
-	_, err := root.Redis().Pipelined(ctx, func(p redis.Pipeliner) error {
+	rootStock := goredis.New(root)
+	defer rootStock.Close()
+	_, err := rootStock.Pipelined(ctx, func(p redis.Pipeliner) error {
 		for i := range 2500 {
 			p.Set(ctx, fmt.Sprint("amf:", i), "secret", time.Millisecond)
 		}
@@ -139,7 +142,9 @@ func TestALimitedUserHasAllOfTheGoClientAndVotersNeedNoPassword(t *testing.T) {
 	must(t, err)
 	found, err := store.Lookup(ctx, "ip:1")
 	must(t, err)
-	if keys, _, err := smf.Redis().Scan(ctx, 0, "", 1024).Result(); err != nil || len(keys) > 1 {
+	smfStock := goredis.New(smf)
+	defer smfStock.Close()
+	if keys, _, err := smfStock.Scan(ctx, 0, "", 1024).Result(); err != nil || len(keys) > 1 {
 		t.Errorf("scanned %q: %v", keys, err)
 	}
 	_, err = store.Touch(ctx, "smf:1", found.Fence, time.Millisecond)
@@ -151,7 +156,7 @@ func TestALimitedUserHasAllOfTheGoClientAndVotersNeedNoPassword(t *testing.T) {
 		t.Error(err)
 	}
 	h.Await("the sweeper releases the alias", func() error {
-		if err := root.Redis().Do(ctx, "ALIAS.GET", "ip:1").Err(); err != redis.Nil {
+		if err := rootStock.Do(ctx, "ALIAS.GET", "ip:1").Err(); err != redis.Nil {
 			return fmt.Errorf("it is reserved (%v)", err)
 		}
 		return nil
