@@ -112,17 +112,34 @@ func TestThousandsOfConnectionsGetOneUsersShareOfATurn(t *testing.T) {
 	}
 	smf.arrive(frame("SET", "a:1", "v"))
 	s.ResumeWaiting()
-	if clock.now > 2*time.Duration(timeBudget) || f.backend.ops() != 1 {
+	if clock.now > time.Duration(calmTimeBudget) || f.backend.ops() != 1 {
 		t.Errorf("the turn took %v, and read %d of another user's writes", clock.now, f.backend.ops())
 	}
 	for s.EndTurn(0, time.Hour) == 0 {
+		began := clock.now
 		s.ResumeWaiting()
+		if clock.now-began > time.Duration(timeBudget) {
+			t.Fatalf("a later turn took %v", clock.now-began)
+		}
 	}
 	if slices.ContainsFunc(crowd, func(w *wire) bool { return w.Unsent() == 0 }) {
 		t.Error("the loop went to sleep while a connection waited")
 	}
 	smf.serve(f.backend)
 	f.checkAccounts()
+}
+
+func TestHundredsOfLightClientsAreReadInOneTurn(t *testing.T) {
+	f := newTenancy(t, true)
+	crowd := f.crowd("smf", 200)
+	f.service.cfg.Backend = &ticking{clocked{backend: f.backend}}
+	f.service.EndTurn(0, 0)
+	for i, w := range crowd {
+		w.arrive(frame("GET", "a:1"))
+		if w.paused {
+			t.Fatalf("client %d has to wait", i)
+		}
+	}
 }
 
 func TestACommandLongerThanATurnDelaysOnlyItsOwnUser(t *testing.T) {

@@ -111,13 +111,14 @@ func (q *queue) resumeNext() bool {
 	return false
 }
 
-// wakeForWaiting returns now if a paused connection has room, and otherwise wake.
+// wakeForWaiting returns now if a paused connection has room, and otherwise wake. It chooses the next turn's budget.
 func (s *Service) wakeForWaiting(now, wake time.Duration) time.Duration {
 	for _, a := range s.backlog {
 		if slices.ContainsFunc(a.waiting, (*Conn).mayResume) {
 			return now
 		}
 	}
+	s.timeBudget = calmTimeBudget
 	return wake
 }
 

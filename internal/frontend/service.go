@@ -135,13 +135,14 @@ type Service struct {
 	evictionWarnings rate.Sometimes
 
 	// See share.go and queue.go.
-	turn      uint64
-	spenders  []*Conn       // that have been charged for time
-	clock     time.Duration // up to which the connection being read has been charged
-	reading   bool          // within Conn.read
-	backlog   []*account    // that have a queue
-	exception exception
-	growth    growth
+	turn       uint64
+	timeBudget int           // for this half of the turn
+	spenders   []*Conn       // that have been charged for time
+	clock      time.Duration // up to which the connection being read has been charged
+	reading    bool          // within Conn.read
+	backlog    []*account    // that have a queue
+	exception  exception
+	growth     growth
 
 	// Only one command is parsed at a time, so its memory can be shared.
 	words [][]byte
@@ -166,8 +167,8 @@ func NewService(cfg Config) *Service {
 		codec: codec, call: codec.NewCall(),
 		cfg: cfg, commands: commands, spellings: usualSpellings(commands), users: cfg.Users(),
 		conns: map[*Conn]struct{}{}, accounts: map[string]*account{},
-		evictionWarnings: rate.Sometimes{Interval: time.Second},
-		growth:           growth{}, refused: map[*Conn]struct{}{},
+		timeBudget: timeBudget, evictionWarnings: rate.Sometimes{Interval: time.Second},
+		growth: growth{}, refused: map[*Conn]struct{}{},
 	}
 }
 

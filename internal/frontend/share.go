@@ -21,6 +21,9 @@ const (
 	// timeBudget is for each half of a turn: reading what has just arrived, and reading those who wait.
 	// A round takes two turns. If that came to Timing.Slow, the leader would seem slow, and hand over.
 	timeBudget = int(5 * time.Millisecond)
+	// calmTimeBudget is for the first half, if the last turn left nobody waiting for time. Hundreds of
+	// clients are then read for one round, as if there were no budget, while a crowd that never lets up is not.
+	calmTimeBudget = 4 * timeBudget
 	// heavyWeight is well above a burst of ordinary commands. See voter.Request.Heavy.
 	heavyWeight = 2 * burstWeight
 )
@@ -33,7 +36,8 @@ func (c *Conn) slack(r resource, budget int) int {
 // hasTime reports whether c may be read. One command can take longer than the whole budget, and
 // must not silence other users. So each user's first read needs no room.
 func (c *Conn) hasTime() bool {
-	return c.account.used[loopTime] == 0 || c.slack(loopTime, timeBudget) > 0
+	hasRoom := 5*c.used[loopTime] < timeBudget && c.slack(loopTime, c.service.timeBudget) > 0
+	return hasRoom || c.account.used[loopTime] == 0
 }
 
 // spend charges c for the loop's time, until refundTime.
@@ -59,6 +63,7 @@ func leastTime(inputBytes, replyBytes int) time.Duration {
 
 // refundTime begins a half of a turn.
 func (s *Service) refundTime() {
+	s.timeBudget = timeBudget
 	for _, c := range s.spenders {
 		c.setUse(loopTime, 0)
 	}

@@ -19,8 +19,10 @@ import (
 const (
 	// reservedFiles are the descriptors that clients may not take: those for
 	// storage, peers, HTTP, and handshakes and logins in progress on all three ports.
-	reservedFiles    = 2048
-	maxHandshakes    = 1024
+	reservedFiles = 2048
+	maxHandshakes = 1024
+	// maxAdmissions bounds the connections that one turn of the loop takes on, which is no user's time.
+	maxAdmissions    = 32
 	handshakeTimeout = 10 * time.Second
 	// longestGreeting is how many commands a client library may send on connecting.
 	longestGreeting = 7
@@ -39,7 +41,7 @@ func (s *server) newClients() *frontend.Service {
 }
 
 func (s *server) serveClients(ln net.Listener) {
-	config := s.credentials.ServerTLS()
+	config, admitting := s.credentials.ServerTLS(), make(chan struct{}, maxAdmissions)
 	loop.Accept(ln, maxHandshakes, s.log, func(nc *loop.Socket) {
 		conn := net.Conn(nc)
 		if s.needTLS {
@@ -49,6 +51,8 @@ func (s *server) serveClients(ln net.Listener) {
 			}
 		}
 		// Waiting keeps a stalled loop from collecting descriptors without bound.
+		admitting <- struct{}{}
+		defer func() { <-admitting }()
 		admitted := make(chan struct{})
 		s.loop.Post(func() { s.admit(conn); close(admitted) })
 		select {
