@@ -35,6 +35,11 @@ go-redis wraps each command in middleware, pgx calls a tracer before and after, 
 It is one function around `perform`, through which every command goes. So `Lookup` shows as its two steps, and a hook for each method would have needed code in every one.
 The logger is called from a queue, because most events happen under a group's mutex, where a full pipe would stop a failover.
 
+## A fleet for tests
+
+A fake would be a second implementation of fences, aliases and expiry, to be kept true. Voters inside the test's process would set its `GOMAXPROCS` and its garbage collector's limits, and cannot be killed or frozen.
+Needing a `muster` program would make every user install one of the right version. So `clienttest` starts the test's own executable again as each voter, through the rig that our tests use. Its own test, with two groups, a failover and a freeze, takes under a second.
+
 ## Fences and versions stay plain integers
 
 Distinct types would stop `Update(ctx, key, stamp.Version, ...)` from compiling. But they would also stop `fences[key] = stamp.Fence` for a `map[string]int64`, and
