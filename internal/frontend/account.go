@@ -31,6 +31,13 @@ type account struct {
 	queue
 }
 
+// charges are a connection's part of an account.
+type charges struct {
+	account *account
+	member  *list.Element // of account.conns
+	used    usage
+}
+
 // nobody names the account of the connections that have not logged in.
 const nobody = ""
 

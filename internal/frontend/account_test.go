@@ -59,7 +59,8 @@ func TestMemoryIsTakenBackFromTheUserWhoHoldsMost(t *testing.T) {
 		w.send(frame("ECHO", megabyte)[:8<<10])
 	}
 	if smf.closed || countClosed(idle) == 0 || f.service.used[memory] > f.service.cfg.MaxBuffered {
-		t.Errorf("closed is %v, with %d idle ones closed and %d bytes held", smf.closed, countClosed(idle), f.service.used[memory])
+		t.Errorf("closed is %v, with %d idle ones closed and %d bytes held",
+			smf.closed, countClosed(idle), f.service.used[memory])
 	}
 	f.checkAccounts()
 }

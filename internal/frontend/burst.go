@@ -159,7 +159,7 @@ func (b *burst) Answer(res *session.Result) {
 	before := len(b.out)
 	b.makeRoom(a, res)
 	p := &b.progress
-	if c.wantsPositions && a.writes && p.Answered == 0 && res.Status != session.NotServed {
+	if c.positions.wanted && a.writes && p.Answered == 0 && res.Status != session.NotServed {
 		c.tellPosition(e)
 	}
 	a.begin(e, p)

@@ -1,66 +1,40 @@
 package frontend
 
 import (
-	"container/list"
 	"fmt"
 	"slices"
-	"time"
 
 	"example.com/muster/internal/frontend/resp"
-	"example.com/muster/internal/marks"
-	"example.com/muster/internal/voter"
 )
 
-// Conn is the state of one client's connection.
+// Conn is the state of one client's connection. This file moves its bytes.
+// What a feature must remember is a type of its own, in that feature's file.
 type Conn struct {
 	service *Service
 	wire    Wire
 	framer  resp.Framer
-	flood   flood
-	login
-
-	id                 int64
-	opened             time.Duration
-	name               string
-	resp3              bool
-	commandsBeforeAuth int  // received before authentication, even empty ones
-	unordered          bool // see order.go
-	awaitsLeader       bool // it has a SESSION.LEADER that waits
-
-	wantsGuesses, urgent bool // see early.go
-
-	// See position.go.
-	wantsPositions, awaitsVerdict bool
-	toldPosition                  marks.Position
-	continuity                    voter.Continuity
-
-	pacing pacing // see pace.go
-
-	transaction *transaction // between MULTI and its end
-	watches     watches
-	// diverted, if set, takes the reply of a command that is being queued.
-	diverted *[]byte
 
 	// bursts are those whose replies are not all on the wire, oldest first.
 	// The last may be filling: not yet submitted, and only during Received.
 	bursts  []*burst
 	filling *burst
 
-	// See account.go.
-	account *account
-	member  *list.Element // of account.conns
-	used    usage
-	// wanted is the weight of the command that it could not yet afford, if any.
-	wanted int
-
-	held     int // bytes of replies in bursts, awaiting their turn
-	unparsed int // bytes that Received last left with the wire
-
-	nextTurn uint64 // it is read at most once in each turn
-	paused   bool   // it is in its account's queue
-	warned   bool   // the log has said that this client does not read
-	ending   bool   // no more input counts; close after the last reply
+	held     int  // bytes of replies in bursts, awaiting their turn
+	unparsed int  // bytes that Received last left with the wire
+	ending   bool // no more input counts; close after the last reply
 	closed   bool
+
+	greeting                 // greeting.go
+	login                    // login.go
+	charges                  // account.go
+	wait        wait         // queue.go
+	order       order        // order.go
+	flood       flood        // shed.go
+	pacing      pacing       // pace.go
+	early       early        // early.go
+	positions   positions    // position.go
+	transaction *transaction // transaction.go; nil except between MULTI and its end
+	watches     watches      // watch.go
 }
 
 // Received takes the whole commands at the start of data, as far as the
@@ -69,7 +43,7 @@ func (c *Conn) Received(data []byte) (consumed int) {
 	if s := c.service; !s.reading { // the input came with a TLS handshake
 		s.clock = s.cfg.Backend.Now()
 	}
-	c.flood.now, c.wanted = c.service.clock, 0
+	c.flood.now, c.wait.wanted = c.service.clock, 0
 	for more := true; more && consumed < len(data) && !c.ending; {
 		if !c.mayRead() {
 			c.pause()
@@ -83,10 +57,10 @@ func (c *Conn) Received(data []byte) (consumed int) {
 		}
 	}
 	c.unparsed = len(data) - consumed
-	c.flood.watch(c.paused || c.wire.Behind())
+	c.flood.watch(c.wait.paused || c.wire.Behind())
 	c.submit()
 	c.settle()
-	if c.unordered && c.flood.on() {
+	if c.order.unordered && c.flood.on() {
 		c.spendSinceClock(0)
 		c.wire.ReadOn()
 	}
@@ -168,8 +142,8 @@ func (c *Conn) encoder(buf *[]byte) resp.Encoder { return c.service.codec.Encode
 
 // reply returns where to put the reply to a command that needs no voter.
 func (c *Conn) reply() resp.Encoder {
-	if c.diverted != nil {
-		return c.encoder(c.diverted)
+	if t := c.transaction; t != nil && t.diverted != nil {
+		return c.encoder(t.diverted)
 	}
 	if len(c.bursts) == 0 {
 		c.wire.Reserve(replyRoom)
@@ -200,7 +174,7 @@ func (c *Conn) submit() {
 	}
 	_, b.request.Withdrawn = c.service.refused[c]
 	b.request.Heavy = b.weight >= heavyWeight
-	b.request.Gathered, b.request.Urgent = c.pacing.gathers && !b.seeksGuesses(), c.urgent
+	b.request.Gathered, b.request.Urgent = c.pacing.gathers && !b.seeksGuesses(), c.early.urgent
 	c.pacing.operations += b.request.Len()
 	c.service.operations += b.request.Len()
 	b.submitted = c.service.cfg.Backend.Now()

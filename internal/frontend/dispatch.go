@@ -82,7 +82,7 @@ func (c *Conn) forward(cmd *command, call *resp.Call) outcome {
 		weight = call.Weight(func([]byte) int { return 0 })
 	}
 	if !c.affords(weight) {
-		c.wanted = weight
+		c.wait.wanted = weight
 		return postponed
 	}
 

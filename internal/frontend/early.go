@@ -13,10 +13,13 @@ import (
 //
 // After CLIENT URGENT, its input wakes the leader, and its requests do not wait for the pace.
 
+// early says which of the two a connection has asked for.
+type early struct{ guesses, urgent bool }
+
 // guess sends [+GUESS, alias, key] ahead of the replies that are still awaited. The wire holds only whole replies now.
 func (c *Conn) guess(op *session.Op) {
 	backend := c.service.cfg.Backend
-	if op.Kind != session.Resolve || !c.wantsGuesses || !backend.Leads() {
+	if op.Kind != session.Resolve || !c.early.guesses || !backend.Leads() {
 		return
 	}
 	if key := backend.ReservedFor(op.Key); key != nil && c.user.Reaches(key) {
@@ -30,10 +33,11 @@ func (c *Conn) guess(op *session.Op) {
 
 // seeksGuesses reports whether a burst has only the commands that a client sends ahead of its batch.
 func (b *burst) seeksGuesses() bool {
-	return b.conn.wantsGuesses && !slices.ContainsFunc(b.pending, func(a pending) bool { return a.command.Kind != session.Resolve })
+	isOther := func(a pending) bool { return a.command.Kind != session.Resolve }
+	return b.conn.early.guesses && !slices.ContainsFunc(b.pending, isOther)
 }
 
 func (c *Conn) makeUrgent() {
-	c.urgent = true
+	c.early.urgent = true
 	c.wire.MakeUrgent()
 }

@@ -9,6 +9,13 @@ import (
 
 // The commands by which clients set up a connection.
 
+// A greeting is what HELLO tells a client, and lets it choose.
+type greeting struct {
+	id    int64
+	name  string
+	resp3 bool
+}
+
 // redisVersion is what clients are told, since they choose features by it.
 const redisVersion = "7.2.0"
 
@@ -121,7 +128,7 @@ func (c *Conn) client(call *resp.Call) {
 	case call.Option("POSITIONS"):
 		c.tellContinuity(call)
 	case call.Option("GUESSES"):
-		c.wantsGuesses = call.Ended()
+		c.early.guesses = call.Ended()
 		c.replyOK(call)
 	case call.Option("URGENT"):
 		if call.Ended() {

@@ -34,8 +34,9 @@ type leaderWait struct {
 // leaderWaits has at most one for each connection.
 type leaderWaits struct {
 	waiting []leaderWait
-	version uint64        // of the routing map, when they were last looked at
-	due     time.Duration // when to look again even if the map is the same
+	conns   map[*Conn]bool // theirs
+	version uint64         // of the routing map, when they were last looked at
+	due     time.Duration  // when to look again even if the map is the same
 }
 
 func (c *Conn) leader(call *resp.Call) {
@@ -55,10 +56,10 @@ func (c *Conn) leader(call *resp.Call) {
 	}
 	switch route := m.Route(q.group); {
 	case !call.Ended():
-	case q.until == 0 || route.LeaderAddr() != q.unless || c.awaitsLeader:
+	case q.until == 0 || route.LeaderAddr() != q.unless || s.leaderWaits.conns[c]:
 		q.appendRoute(s, c.reply(), route)
 	default:
-		q.reply, c.awaitsLeader = c.replyLater(), true
+		q.reply, s.leaderWaits.conns[c] = c.replyLater(), true
 		if len(s.leaderWaits.waiting) == 0 || q.until < s.leaderWaits.due {
 			s.leaderWaits.due = q.until
 		}
@@ -92,7 +93,7 @@ func (s *Service) AnswerLeaderWaits(now, wake time.Duration) time.Duration {
 
 func (q leaderWait) answer(route *routes.Route) {
 	q.appendRoute(q.conn.service, q.reply.Encoder, route)
-	q.conn.awaitsLeader = false
+	delete(q.conn.service.leaderWaits.conns, q.conn)
 	q.reply.finish()
 	q.conn.settle()
 }

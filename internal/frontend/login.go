@@ -1,6 +1,8 @@
 package frontend
 
 import (
+	"time"
+
 	"example.com/muster/internal/frontend/resp"
 	"example.com/muster/internal/users"
 )
@@ -19,6 +21,10 @@ type login struct {
 	password users.Hash
 	// prefixes are the user's, in the form that ops take.
 	prefixes [][]byte
+
+	// These bound a connection that has not authenticated. Even an empty command counts.
+	opened             time.Duration
+	commandsBeforeAuth int
 }
 
 func (l *login) authenticated() bool { return l.user != nil }

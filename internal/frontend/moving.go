@@ -47,7 +47,7 @@ func (b *burst) notServed(a *pending, e resp.Encoder) {
 	switch {
 	case a.guarded():
 		e.NullArray()
-	case b.conn.unordered || s.isElsewhere(hashSlot):
+	case b.conn.order.unordered || s.isElsewhere(hashSlot):
 		b.conn.redirect(e, hashSlot)
 	default:
 		b.gaps = append(b.gaps, gap{len(b.out), hashSlot})

@@ -18,13 +18,16 @@ import (
 // calls of many threads, can say so with CLIENT UNORDERED. Its connection survives
 // refusals, and under overload some of its commands are refused (shed.go).
 
+// order is what a client has said about the order of its commands.
+type order struct{ unordered bool }
+
 // afterRefusal replaces the results of a request that was already in a round when an
 // earlier one was refused. A client must not be told that it succeeded.
 var afterRefusal = &voter.Refusal{Kind: voter.Unknown, Reason: "an earlier command on this connection was refused"}
 
 // refuseAfter withdraws all that follows a burst that the voter has refused.
 func (c *Conn) refuseAfter(b *burst) {
-	if c.unordered {
+	if c.order.unordered {
 		return
 	}
 	for _, later := range c.bursts[slices.Index(c.bursts, b)+1:] {
@@ -36,7 +39,7 @@ func (c *Conn) refuseAfter(b *burst) {
 }
 
 func (c *Conn) allowReordering() {
-	c.unordered = true
+	c.order.unordered = true
 	delete(c.service.refused, c)
 }
 

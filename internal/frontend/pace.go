@@ -33,7 +33,7 @@ func (c *Conn) offerPace() time.Duration {
 	}
 	sendsMost := 2*last.operations > s.operations-last.allOperations
 	fillsRounds := time.Duration(last.operations)*interval > pace.FullRound/2*(c.pacing.since-last.since)
-	if !sendsMost || fillsRounds || c.urgent {
+	if !sendsMost || fillsRounds || c.early.urgent {
 		interval = 0
 	}
 	c.pacing.gathers = interval > 0

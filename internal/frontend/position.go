@@ -23,6 +23,14 @@ type Positions interface {
 	Judge(voter.Write, func(marks.Verdict, *voter.Refusal))
 }
 
+// positions is what a connection has been told of them.
+type positions struct {
+	wanted        bool             // it has sent CLIENT POSITIONS
+	continuity    voter.Continuity // at that time
+	told          marks.Position
+	awaitsVerdict bool
+}
+
 // tellContinuity answers CLIENT POSITIONS.
 func (c *Conn) tellContinuity(call *resp.Call) {
 	switch s := c.service; {
@@ -30,21 +38,22 @@ func (c *Conn) tellContinuity(call *resp.Call) {
 	case s.cfg.Positions == nil:
 		call.Misuse("this voter gives no positions")
 	default:
-		c.wantsPositions, c.continuity = true, s.cfg.Positions.Continuity()
-		c.reply().Text(fmt.Sprintf("%d:%d-%x-%d", s.cfg.Group, c.continuity.Era, c.continuity.Founding[:], c.continuity.Setbacks))
+		now := s.cfg.Positions.Continuity()
+		c.positions.wanted, c.positions.continuity = true, now
+		c.reply().Text(fmt.Sprintf("%d:%d-%x-%d", s.cfg.Group, now.Era, now.Founding[:], now.Setbacks))
 	}
 }
 
 // outlivedContinuity reports whether the connection must be closed rather than answered.
 func (c *Conn) outlivedContinuity() bool {
-	return c.wantsPositions && c.continuity != c.service.cfg.Positions.Continuity()
+	return c.positions.wanted && c.positions.continuity != c.service.cfg.Positions.Continuity()
 }
 
 // tellPosition begins the reply to a write with its position, unless the client has that
 // already. The two are one reply, so that it cannot get the acknowledgement alone.
 func (c *Conn) tellPosition(e resp.Encoder) {
-	if p := c.service.cfg.Positions.Position(); p != c.toldPosition {
-		c.toldPosition = p
+	if p := c.service.cfg.Positions.Position(); p != c.positions.told {
+		c.positions.told = p
 		var text [96]byte
 		e.Raw([]byte("*3\r\n+POSITION\r\n"))
 		e.Bulk(p.Append(append(strconv.AppendInt(text[:0], int64(c.service.cfg.Group), 10), ':')))
@@ -69,7 +78,7 @@ func (c *Conn) judgePosition(call *resp.Call) {
 		return
 	}
 	reply, inCall := c.replyLater(), true
-	c.awaitsVerdict = true
+	c.positions.awaitsVerdict = true
 	s.cfg.Positions.Judge(voter.Write{HashSlot: hashSlot, Group: int(group), Position: position}, func(verdict marks.Verdict, refusal *voter.Refusal) {
 		switch {
 		case refusal != nil:
@@ -79,7 +88,7 @@ func (c *Conn) judgePosition(call *resp.Call) {
 		default:
 			reply.Text(string(verdict))
 		}
-		c.awaitsVerdict = false
+		c.positions.awaitsVerdict = false
 		if reply.finish(); !inCall {
 			c.settle()
 		}

@@ -22,6 +22,14 @@ type queue struct {
 	lastException uint64
 }
 
+// A wait is a connection's part in its user's queue.
+type wait struct {
+	paused   bool   // it is in the queue
+	wanted   int    // the weight of the command that it could not yet afford, if any
+	nextTurn uint64 // it is read at most once in each turn
+	warned   bool   // the log has said that this client does not read
+}
+
 // Readable tells c that input has arrived.
 func (c *Conn) Readable() {
 	if c.mayRead() {
@@ -34,7 +42,7 @@ func (c *Conn) Readable() {
 // read has the wire offer its input. The time that the kernel and TLS take is charged too.
 func (c *Conn) read() {
 	s := c.service
-	c.paused, c.nextTurn = false, s.turn+1
+	c.wait.paused, c.wait.nextTurn = false, s.turn+1
 	s.clock, s.reading = s.cfg.Backend.Now(), true
 	c.wire.Resume()
 	s.reading = false
@@ -43,17 +51,17 @@ func (c *Conn) read() {
 
 // mayRead reports whether c may go on to its next command, whatever that is.
 func (c *Conn) mayRead() bool {
-	return c.hasTime() && c.watches.awaited == nil && !c.awaitsVerdict && c.unread() < maxUnread
+	return c.hasTime() && c.watches.awaited == nil && !c.positions.awaitsVerdict && c.unread() < maxUnread
 }
 
 // pause stops c's input until ResumeWaiting finds that it has room.
 func (c *Conn) pause() {
 	c.wire.Pause()
-	if c.paused || c.closed {
+	if c.wait.paused || c.closed {
 		return
 	}
 	s, a := c.service, c.account
-	c.paused, a.waiting = true, append(a.waiting, c)
+	c.wait.paused, a.waiting = true, append(a.waiting, c)
 	if !a.backlogged {
 		a.backlogged, s.backlog = true, append(s.backlog, a)
 	}
@@ -61,12 +69,12 @@ func (c *Conn) pause() {
 
 // mayResume reports whether reading a paused connection would get anywhere.
 func (c *Conn) mayResume() bool {
-	hasRoom := c.wanted == 0 || c.fits(c.wanted) || c.mayHaveException()
-	return hasRoom && !c.ending && c.nextTurn <= c.service.turn && c.mayRead()
+	hasRoom := c.wait.wanted == 0 || c.fits(c.wait.wanted) || c.mayHaveException()
+	return hasRoom && !c.ending && c.wait.nextTurn <= c.service.turn && c.mayRead()
 }
 
 func (c *Conn) mayHaveException() bool {
-	return c.wanted > 0 && c.used[inFlight] == 0 && c.service.exception.used == nil
+	return c.wait.wanted > 0 && c.used[inFlight] == 0 && c.service.exception.used == nil
 }
 
 // ResumeWaiting reads the paused connections that have room. Call it in each turn
@@ -123,8 +131,8 @@ func (s *Service) wakeForWaiting(now, wake time.Duration) time.Duration {
 }
 
 func (c *Conn) warnIfNotReading() {
-	if !c.warned && c.wire.Unsent() >= maxUnread {
-		c.warned = true
+	if !c.wait.warned && c.wire.Unsent() >= maxUnread {
+		c.wait.warned = true
 		c.service.cfg.Log.Warn("a client is not reading its replies, so its commands will wait: "+
 			"make it read while it writes, or send shorter pipelines",
 			"client", c.wire.RemoteAddr(), "name", c.name, "unread_bytes", c.wire.Unsent())

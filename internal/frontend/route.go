@@ -41,7 +41,7 @@ func (c *Conn) redirect(e resp.Encoder, hashSlot int) {
 		return
 	}
 	where := c.service.cfg.Routes().Route(group).LeaderAddr()
-	if c.unordered {
+	if c.order.unordered {
 		where += " " + strconv.Itoa(group)
 	}
 	e.Moved(hashSlot, where)

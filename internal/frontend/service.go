@@ -168,14 +168,16 @@ func NewService(cfg Config) *Service {
 		cfg: cfg, commands: commands, spellings: usualSpellings(commands), users: cfg.Users(),
 		conns: map[*Conn]struct{}{}, accounts: map[string]*account{},
 		timeBudget: timeBudget, evictionWarnings: rate.Sometimes{Interval: time.Second},
-		growth: growth{}, refused: map[*Conn]struct{}{},
+		leaderWaits: leaderWaits{conns: map[*Conn]bool{}},
+		growth:      growth{}, refused: map[*Conn]struct{}{},
 	}
 }
 
 // Accept starts serving a client.
 func (s *Service) Accept(wire Wire) *Conn {
 	s.lastID++
-	c := &Conn{service: s, wire: wire, id: s.lastID, opened: s.cfg.Backend.Now(), pacing: s.newPacing()}
+	c := &Conn{service: s, wire: wire, pacing: s.newPacing()}
+	c.id, c.opened = s.lastID, s.cfg.Backend.Now()
 	s.conns[c] = struct{}{}
 	c.join(s.accountOf(nobody))
 	if !s.cfg.NeedPassword {

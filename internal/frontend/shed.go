@@ -49,7 +49,7 @@ func (f *flood) watch(behind bool) {
 // the share lets in a command of any usual weight, which would otherwise pause the connection.
 // Creates have half the share. With none, their own retries could keep a flood going for ever.
 func (c *Conn) shed(cmd *command) bool {
-	if !c.unordered || !c.flood.on() || c.used[inFlight] == 0 {
+	if !c.order.unordered || !c.flood.on() || c.used[inFlight] == 0 {
 		return false
 	}
 	used := c.used[inFlight]

@@ -22,6 +22,8 @@ type transaction struct {
 	hashSlot int
 	// failure, if set, is the reply that EXEC will get. The queue is then dropped.
 	failure resp.Failure
+	// diverted, if set, takes the reply of a command that is being queued.
+	diverted *[]byte
 	// readsOnce means that it has a read with an ID, which must not be answered from a later state than its writes.
 	readsOnce bool
 
@@ -125,9 +127,9 @@ func (c *Conn) prepare(q *queued, call, own *resp.Call) (hashSlot int) {
 			call.Fail(own.Failure)
 		}
 	case cmd.rules&stateless != 0:
-		c.diverted = &q.reply
+		c.transaction.diverted = &q.reply
 		cmd.local(c, own)
-		c.diverted = nil
+		c.transaction.diverted = nil
 	case cmd.Name == "UNWATCH": // EXEC will do that
 		c.encoder(&q.reply).OK()
 	case cmd.rules&wraps != 0:
@@ -190,7 +192,7 @@ func (c *Conn) submitTransaction(exec *command, call *resp.Call) outcome {
 		call.Fail("EXECABORT " + tooHeavy)
 		return answered
 	case !c.affords(weight):
-		c.wanted = weight
+		c.wait.wanted = weight
 		return postponed
 	}
 

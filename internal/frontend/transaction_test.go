@@ -45,8 +45,10 @@ func TestATransactionsWorkAndMemoryAreBounded(t *testing.T) {
 		converse(w, b, c.before...)
 		got := converse(w, b, inTransaction(slices.Concat(marker, c.queued)...)...)
 		applied := converse(w, b, []string{"EXISTS", "{t}marker"}) == "1"
-		if applied != c.fits || strings.HasPrefix(got, "-EXECABORT") == c.fits || s.used[memory] != 0 || s.used[inFlight] != 0 {
-			t.Errorf("%s: EXEC got %.80s, applied: %v, with %d bytes and %d of weight left over", name, got, applied, s.used[memory], s.used[inFlight])
+		aborted := strings.HasPrefix(got, "-EXECABORT")
+		if applied != c.fits || aborted == c.fits || s.used[memory] != 0 || s.used[inFlight] != 0 {
+			t.Errorf("%s: EXEC got %.80s, applied: %v, with %d bytes and %d of weight left over",
+				name, got, applied, s.used[memory], s.used[inFlight])
 		}
 	}
 }

@@ -31,7 +31,8 @@ const (
 // oldest first gets a grace period, while new connections queue in the kernel, so
 // that many honest clients that connect together do not cut each other off.
 //
-// Each connection takes a token (see limiter.go), which [Socket.Trust] returns. One that waits for it counts as pending.
+// Each connection takes a token (see limiter.go), which [Socket.Trust] returns.
+// One that waits for it counts as pending.
 func Accept(ln net.Listener, maxPending int, log *slog.Logger, handshake func(*Socket)) {
 	pending, limiter, turn := pendingHandshakes{limit: maxPending}, newHandshakeLimiter(maxPending), make(chan struct{}, 1)
 	refused, warnings := 0, rate.Sometimes{Interval: time.Minute}
@@ -57,7 +58,8 @@ func Accept(ln net.Listener, maxPending int, log *slog.Logger, handshake func(*S
 			continue
 		}
 		failing = false
-		socket := &Socket{TCPConn: nc.(*net.TCPConn), turn: turn, ticket: limiter.admit(nc.RemoteAddr().(*net.TCPAddr).IP)}
+		socket := &Socket{TCPConn: nc.(*net.TCPConn), turn: turn}
+		socket.ticket = limiter.admit(nc.RemoteAddr().(*net.TCPAddr).IP)
 		if socket.ticket == nil {
 			turnAway(socket)
 			refused++

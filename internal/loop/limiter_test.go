@@ -70,7 +70,8 @@ func TestAFloodIsTurnedAwayAndNobodyElse(t *testing.T) {
 		})
 		// A probe loses its place if it hashes like a flooder, as one in 400 does with ten of those.
 		if most := int32(512 + 100 + seconds*150); admitted.Load() > most || addresses <= 10 && probes.Load() < 16 {
-			t.Errorf("from %d addresses: %d of the flood got in, and %d of 20 probes", addresses, admitted.Load(), probes.Load())
+			t.Errorf("from %d addresses: %d of the flood got in, and %d of 20 probes",
+				addresses, admitted.Load(), probes.Load())
 		}
 	}
 }
