@@ -50,7 +50,7 @@ Each has a regression test.
 - The Go client gave every attempt the same second, so on disks that took longer every write ended in `ErrUnknown`. A call now doubles its wait after two timeouts. Found on reading; `client.TestAWriteSlowerThanTheAttemptTimeoutGetsItsAnswer`.
 - One stolen certificate and a home-made authority could fence, lead or recruit a group's voters. The first was found by the security audit, the rest while mending it; `test.TestAThiefsOwnEraFencesNoVoter`, and `sim.TestOneCertificateFencesNobody` and its neighbours.
 - Any voter's `hints.key` could misdirect every group's clients. Found by the security audit; `routes.TestOnlyAGroupItselfCanSayWhereItIs`.
-- Replayed TLS hellos took all of a leader's cores, failed its probes and deposed it. Found by `tools/flood`; `server.TestAFloodOfHandshakesIsTurnedAwayAndAProbeIsNot`.
+- Replayed TLS hellos took all of a leader's cores, failed its probes and deposed it. Found by [a flood of them](floods.md); `server.TestAFloodOfHandshakesIsTurnedAwayAndAProbeIsNot`.
 - A client with no password could send any number of small TLS records, each with sixteen changes of key, for the loop to work through. Found by reading; `server.TestTLSRecordsAreLimitedOnlyBeforeAuthentication`.
 - A leader encoded 16 MiB for a voter that was behind in one turn, and its clients waited up to 300 ms. Found by [logging slow turns](failover.md); `sim.TestABusyLeaderLimitsWhatALaggardIsSent`.
 - A snapshot that awaited a small ration was given up and begun again for ever. Found by `sim.TestRandomWithTightLimits`; `sim.TestASnapshotIsNotGivenUpWhileItAwaitsItsBudget`.

@@ -17,6 +17,7 @@ rate was not. A thousand goroutines that are ready to compute also stand between
 ## Numbers
 One group with TLS and a password, at 20,000 operations a second, with data on tmpfs. The leader has 2 cores of a 32-vCPU Xeon 2.3 GHz virtual machine that was
 shared with other work. Each row is one run of `muster bench --rate 20000 --duration 12s` around `go run ./tools/flood -duration 10s -conns N -sources M`.
+That tool has since been removed. Commit `2d2e0b2` still has it, and it was last changed in `c3cd6f6`.
 
 | | connections to each port | from addresses | leader's cores | write p99 | probes that failed | new clients that failed; median wait |
 |---|---|---|---|---|---|---|
