@@ -60,7 +60,7 @@ func (c *conn) awaitBatch(timer *time.Timer) (onlyEarly bool) {
 // The question comes last, so that its reply travels with the others.
 func (c *conn) endBatch(batch []byte, calls int, now time.Duration) []byte {
 	p := &c.pacing
-	if calls == 0 {
+	if calls == 0 || c.group.client.options.Unpaced {
 		return batch
 	}
 	p.sent(now)

@@ -145,7 +145,7 @@ func (c *proxyCmd) checkAccess(upstream client.Options) error {
 }
 
 func (c *proxyCmd) clientOptions() (o client.Options, err error) {
-	o = client.Options{Addrs: c.Addr, Username: c.User, MaxCalls: proxyCalls}
+	o = client.Options{Addrs: c.Addr, Username: c.User, MaxCalls: proxyCalls, Unpaced: true}
 	switch {
 	case c.User != "" && c.UserPasswordFile == "":
 		return o, errors.New("--user needs --user-password-file")
