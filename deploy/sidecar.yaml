@@ -33,7 +33,7 @@ spec:
         failureThreshold: 60
       resources:
         requests: {cpu: 250m, memory: 128Mi}
-        limits: {memory: 768Mi}
+        limits: {memory: 1Gi}
       securityContext:
         runAsNonRoot: true
         readOnlyRootFilesystem: true

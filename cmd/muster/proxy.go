@@ -88,7 +88,7 @@ func (c *proxyCmd) Run(ctx context.Context) error {
 		go web.Serve(listener)
 	}
 	signal.Ignore(syscall.SIGPIPE) // the proxy outlives whatever reads its log
-	tuneCollector(config)
+	tuneCollector(server.Memory())
 	config.Log.Info("the proxy is listening", "address", listener.Addr())
 	tellSystemd()
 	return server.Serve(ctx, listener)
@@ -103,10 +103,10 @@ func tellSystemd() {
 }
 
 // tuneCollector has the small heap of a calm proxy collected seldom, and that of a full one promptly.
-func tuneCollector(config proxy.Config) {
+func tuneCollector(limit int64) {
 	if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetGCPercent(400)
-		debug.SetMemoryLimit(config.MaxBuffers + 2*proxy.MaxWork)
+		debug.SetMemoryLimit(limit)
 	}
 }
 

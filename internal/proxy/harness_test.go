@@ -53,7 +53,7 @@ func play(t *testing.T, cfg Config, test func(*stage)) {
 		defer func() {
 			s.shutDown()
 			time.Sleep(time.Hour)
-			if held := s.server.buffered.Load(); held != 0 || !s.server.work.TryAcquire(MaxWork) {
+			if held := s.server.buffered.Load(); held != 0 || !s.server.work.TryAcquire(maxWork) {
 				t.Errorf("at the end %d bytes are buffered, or work is in progress", held)
 			}
 		}()

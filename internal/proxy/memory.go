@@ -4,17 +4,19 @@ import "time"
 
 // The proxy's memory is of three kinds.
 //
-// A connection costs about 20 KiB, and there are at most Config.MaxClients.
+// A connection takes connectionCost, and there are at most Config.MaxClients.
 //
-// Commands in progress end without any help from their programs. So when they take MaxWork, readers wait.
+// Commands in progress end without any help from their programs. So when they take maxWork, readers wait.
 //
 // Unread replies and unfinished commands stay for as long as a program likes, so waiting would let one
 // program stop the others. When they take Config.MaxBuffers, the connection that holds the most is closed.
 // With the defaults that cannot happen to a lone connection that reads single keys: it starts nothing while
 // it holds a quarter of the bound, and the replies that are then on their way take at most half.
 const (
-	// MaxWork bounds the bytes of all commands in progress.
-	MaxWork = 64 << 20
+	// maxWork bounds the bytes of all commands in progress.
+	maxWork = 64 << 20
+	// connectionCost is the memory of an idle connection: mostly two goroutines' stacks.
+	connectionCost = 20 << 10
 	// partCost is the memory of one call to the fleet, without its words: mostly a goroutine's stack.
 	partCost = 8 << 10
 	// wordCost is the memory of a word or a reply, without its bytes.
@@ -38,6 +40,11 @@ const (
 	// Before its password, a connection may send only small commands, and may not stay long.
 	maxLoginFrame, loginTime = 2 << 10, 10 * time.Second
 )
+
+// Memory returns the most that the proxy keeps, with some room for garbage.
+func (s *Server) Memory() int64 {
+	return int64(s.cfg.MaxClients)*connectionCost + s.cfg.MaxBuffers + 2*maxWork
+}
 
 // connectionShare is the most that a connection may hold and still start a command, and the largest reply to KEYS.
 func (s *Server) connectionShare() int64 { return s.cfg.MaxBuffers / 4 }

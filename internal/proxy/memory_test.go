@@ -42,7 +42,7 @@ func TestAllConnectionsWaitWhileTooMuchIsInProgress(t *testing.T) {
 			last = s.connect()
 			last.send(set)
 		}
-		if len(s.calls) != MaxWork/(2*session.MaxValue)-1 {
+		if len(s.calls) != maxWork/(2*session.MaxValue)-1 {
 			s.Fatalf("%d writes of 1 MiB are in progress", len(s.calls))
 		}
 		for range 40 {
@@ -123,10 +123,10 @@ func TestTheConnectionThatHoldsTheMostIsClosed(t *testing.T) {
 // It would keep its buffers, which are no longer counted.
 func TestAConnectionThatIsClosedWaitsForNothing(t *testing.T) {
 	play(t, Config{}, func(s *stage) {
-		if !s.server.work.TryAcquire(MaxWork) {
+		if !s.server.work.TryAcquire(maxWork) {
 			s.FailNow()
 		}
-		defer s.server.work.Release(MaxWork)
+		defer s.server.work.Release(maxWork)
 		s.connect().send("SET a 1")
 		s.connect().send("KEYS *")
 		s.server.abortAll()

@@ -38,8 +38,8 @@ type request struct {
 	perform func(context.Context) []byte
 }
 
-// cost is the request's part of MaxWork. Its words are copied once by the proxy, and once more by the client.
-func (r *request) cost() int64 { return min(2*r.bytes+int64(len(r.hashSlots))*partCost, MaxWork) }
+// cost is the request's part of maxWork. Its words are copied once by the proxy, and once more by the client.
+func (r *request) cost() int64 { return min(2*r.bytes+int64(len(r.hashSlots))*partCost, maxWork) }
 
 func (r *request) width() int64 { return int64(min(r.keys, window)) }
 
@@ -69,7 +69,7 @@ func (c *conn) start(r request) {
 	}()
 }
 
-// awaitRoomFor takes a request's part of the connection's window and of MaxWork, unless the connection breaks first.
+// awaitRoomFor takes a request's part of the connection's window and of maxWork, unless the connection breaks first.
 func (c *conn) awaitRoomFor(r *request) bool {
 	if r.bytes > minInput {
 		c.out.hold(r.bytes)

@@ -75,7 +75,7 @@ func New(cfg Config) *Server {
 		cfg.Databases = Databases{0: ""}
 	}
 	s := &Server{
-		cfg: cfg, conns: map[*conn]struct{}{}, work: semaphore.NewWeighted(MaxWork),
+		cfg: cfg, conns: map[*conn]struct{}{}, work: semaphore.NewWeighted(maxWork),
 		pages: rate.NewLimiter(pagesPerSecond, groupsAtOnce), warnings: rate.NewLimiter(1, 20),
 	}
 	s.metrics = newMetrics(s)
