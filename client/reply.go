@@ -54,14 +54,17 @@ func header(buf []byte) (kind byte, n int64, length int) {
 	default:
 		return 0, 0, -1
 	}
-	i, sign := 1, int64(1)
+	i, sign, greatest := 1, int64(1), uint64(math.MaxInt64)
 	if len(buf) > 1 && buf[1] == '-' {
-		i, sign = 2, -1
+		i, sign, greatest = 2, -1, -math.MinInt64
 	}
+	var size uint64
 	for ; i < len(buf) && '0' <= buf[i] && buf[i] <= '9'; i++ {
-		if n = 10*n + int64(buf[i]-'0'); n < 0 || n > math.MaxInt64/10 && i+1 < len(buf) && buf[i+1] != '\r' {
+		next := 10*size + uint64(buf[i]-'0')
+		if size > greatest/10 || next > greatest {
 			return 0, 0, -1
 		}
+		size = next
 	}
 	switch {
 	case i+2 > len(buf):
@@ -69,7 +72,7 @@ func header(buf []byte) (kind byte, n int64, length int) {
 	case buf[i] != '\r' || buf[i+1] != '\n':
 		return 0, 0, -1
 	}
-	return kind, sign * n, i + 2
+	return kind, sign * int64(size), i + 2
 }
 
 // An errorReply is an error that a voter sent.

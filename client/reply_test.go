@@ -11,7 +11,9 @@ import (
 const described = "*8\r\n$1\r\nk\r\n$4\r\na\r\nb\r\n:9223372036854775807\r\n$3\r\nsmf\r\n:6\r\n:20\r\n" +
 	"*2\r\n$1\r\nx\r\n$0\r\n\r\n*1\r\n$2\r\nip\r\n"
 
-var wholeReplies = []string{described, "*2\r\n:7\r\n:6\r\n", "$-1\r\n", "*0\r\n", "+OK\r\n", "-MOVED 1 h:2\r\n"}
+var wholeReplies = []string{
+	described, "*2\r\n:7\r\n:6\r\n", "$-1\r\n", "*0\r\n", "+OK\r\n", "-MOVED 1 h:2\r\n", ":-9223372036854775808\r\n",
+}
 
 func TestAReplyIsTakenOnlyWhenWhole(t *testing.T) {
 	for _, reply := range wholeReplies {

@@ -217,3 +217,4 @@ Each has a regression test.
 - `Lookup` waited for the group of a wrong guess, even if that was down. Found by an outside trial; `client.TestALookupDoesNotWaitForTheGroupOfAWrongGuess`.
 - `Commit` never returned if two writes had one alias, since each evicted the other's reservation. It also reserved one write at a time, and ignored `Reserve`. Found by an outside trial; `client.TestATransactionThatGivesOneAliasToTwoSessionsIsRejected` and the two after it.
 - `TakeOver` overloaded its own client if `MaxCalls` was small, a bad password at `Dial` did not match `ErrRejected`, and a closed client said to retry. Found by an outside trial; `client.TestTakeOverStaysWithinItsClientsBound`, `client.TestDialSaysWhetherTheLoginOrTheFleetIsAtFault`, `client.TestCloseFailsCallsInProgress`.
+- The Go client took the least 64-bit integer for a malformed reply, and reset the connection that all its callers share, at every repeat. Only a raw command can get that reply. Found by comparing the proxy with Redis; `client.TestAReplyIsTakenOnlyWhenWhole`.

@@ -27,6 +27,7 @@ func TestCommandsWorkAsInRedisThroughTheProxy(t *testing.T) {
 	addr := "127.0.0.1:" + strconv.Itoa(ports.First)
 	proxy := exec.CommandContext(t.Context(), f.Binary,
 		"proxy", "--dir", f.Config.Dir, "--listen", addr, "--db", "0=[p]*")
+	proxy.Stderr = t.Output()
 	must(t, rig.Spawn(proxy))
 	t.Cleanup(func() { _ = proxy.Wait() })
 	f.Await("the proxy listens", func() error {
