@@ -44,7 +44,8 @@ type share struct {
 // It counts the call before it judges it, or calls that arrive together could all take the last place.
 func (a *admission) admit(s *share) int64 {
 	all := a.count(s)
-	if need := s.calls.Load() - 1 + all - 1; all > 1 && need >= a.bound.Load() && (need >= a.maxCalls || !s.stalled.Load()) {
+	need := s.calls.Load() - 1 + all - 1
+	if all > 1 && need >= a.bound.Load() && (need >= a.maxCalls || !s.stalled.Load()) {
 		a.release(s)
 		a.refusals.Add(1)
 		return 0
@@ -88,7 +89,8 @@ func (a *admission) review(now time.Duration, c census) {
 	if c.served+c.mostServed >= lower || standing && refusals > a.lastRefusals {
 		a.crowdedAt = now
 	}
-	if a.lastRefusals = refusals; standing {
+	a.lastRefusals = refusals
+	if standing {
 		a.bound.Store(min(lower+c.stalled, a.maxCalls))
 	} else {
 		a.bound.Store(a.maxCalls)

@@ -69,14 +69,6 @@ func (c *call) name() string {
 	return words.text()
 }
 
-// addr returns the voter whose connection last took the call, if any. No attempt may be queued.
-func (c *call) addr() string {
-	if c.via == nil {
-		return ""
-	}
-	return c.via.addr
-}
-
 func (c *call) recycle() {
 	if c.abandonedIn == nil && cap(c.body) <= maxIdleCommand {
 		*c = call{command: command{body: c.body[:0]}, done: c.done}
@@ -127,9 +119,15 @@ func (l *callList) remove(c *call) *call {
 }
 
 // fail ends the attempts of all the calls.
-func (l *callList) fail(err error) {
-	for l.first != nil {
-		l.remove(l.first).finish(nil, err)
+func (l *callList) fail(err error) { l.failIf(func(*call) bool { return true }, err) }
+
+func (l *callList) failIf(chosen func(*call) bool, err error) {
+	for c := l.first; c != nil; {
+		next := c.next
+		if chosen(c) {
+			l.remove(c).finish(nil, err)
+		}
+		c = next
 	}
 }
 

@@ -92,11 +92,13 @@ func (c *conn) nextBatch(batch []byte, onlyEarly bool) (_ []byte, inUse, more bo
 			return batch, true, true
 		}
 		call := next
-		if next = call.next; onlyEarly && !call.early {
+		next = call.next
+		if onlyEarly && !call.early {
 			continue
 		}
 		g.queue.remove(call)
-		if call.expires = min(call.expires, call.began+c.patience); now >= call.expires {
+		call.expires = min(call.expires, call.began+c.patience)
+		if now >= call.expires {
 			call.finish(nil, errNoAnswer)
 			continue
 		}
@@ -191,7 +193,7 @@ func (c *conn) match(arrivals []arrival) {
 		case verdict == answered || verdict == refused || isMoving(a.err):
 			g.served()
 		case turnsAway(a.err.(errorReply)):
-			if _, number, ok := otherGroup(a.err); !ok || number == g.number {
+			if _, _, moved := g.movedAway(a.err); !moved {
 				c.leave(a.err)
 			}
 		}

@@ -44,8 +44,9 @@ func (c *Client) firstLayout(ctx context.Context) (*layout, error) {
 			return nil, fmt.Errorf("%w: check the user and the password: %w", ErrRejected, err)
 		}
 		if !isBusy(err) || clock()-began > dialPatience || sleep(ctx, rand.N(pause)) != nil {
-			return nil, errors.Join(fmt.Errorf("%w: cannot reach the fleet through %v (is it running, and is TLS right?): %w",
-				ErrUnavailable, c.options.Addrs, err), ctx.Err())
+			err = fmt.Errorf("cannot reach the fleet through %v (is it running, and is TLS right?): %w",
+				c.options.Addrs, err)
+			return nil, errors.Join(fmt.Errorf("%w: %w", ErrUnavailable, err), ctx.Err())
 		}
 	}
 }
@@ -140,7 +141,7 @@ func (l *layout) readRanges(reply []byte) (err error) {
 	return nil
 }
 
-// groupOfNode reads a node's ID, which is its group and then four digits for its slot, in hexadecimal. A bad one gives -1.
+// groupOfNode reads a node's ID: its group and then four digits for its slot, in hexadecimal. A bad one gives -1.
 func groupOfNode(id string) int {
 	group, err := strconv.ParseUint(id[:max(len(id)-4, 0)], 16, 16)
 	if err != nil {

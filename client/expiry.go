@@ -160,7 +160,8 @@ func (f *feed[T]) deliver(ctx context.Context, missed int64, events *fields) err
 	defer f.turn.Unlock()
 	if missed > 0 {
 		if f.Missed == nil {
-			return fmt.Errorf("%w: %d in group %d; set Consumer.Missed to repair that and go on", ErrMissed, missed, f.group)
+			return fmt.Errorf("%w: %d in group %d; set Consumer.Missed to repair that and go on",
+				ErrMissed, missed, f.group)
 		}
 		if err := f.Missed(ctx, f.group, missed); err != nil {
 			return err

@@ -272,11 +272,5 @@ func (g *group) expire(now time.Duration) {
 			}
 		}
 	}
-	for c := g.queue.first; c != nil; {
-		next := c.next
-		if now >= c.expires {
-			g.queue.remove(c).finish(nil, g.whyUnanswered())
-		}
-		c = next
-	}
+	g.queue.failIf(func(c *call) bool { return now >= c.expires }, g.whyUnanswered())
 }

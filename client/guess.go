@@ -22,7 +22,8 @@ func (g *guesses) place(alias string) *atomic.Pointer[guess] {
 }
 
 func (g *guesses) remember(alias, key string) {
-	if last := g.place(alias).Swap(&guess{alias: alias, key: key}); last != nil && last.alias == alias && last.wanted != nil {
+	last := g.place(alias).Swap(&guess{alias: alias, key: key})
+	if last != nil && last.alias == alias && last.wanted != nil {
 		last.wanted <- key
 	}
 }

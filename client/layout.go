@@ -56,7 +56,8 @@ func (c *Client) groupNumbered(number int, voters []string) *group {
 	g := f.byNumber[number]
 	if g == nil {
 		g = newGroup(c, number, voters)
-		if g.closed = c.ctx.Err() != nil; !g.closed {
+		g.closed = c.ctx.Err() != nil
+		if !g.closed {
 			c.workers.Go(g.run)
 		}
 		f.byNumber[number] = g
@@ -91,14 +92,9 @@ func (c *Client) adopt(l *layout) {
 func (g *group) adopt(anchor string, voters []string, hashSlots []int) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	for c := g.queue.first; c != nil; {
-		next := c.next
-		if !g.owns(c) {
-			g.queue.remove(c).finish(nil, errRerouted)
-		}
-		c = next
-	}
-	if g.audit.hashSlots = hashSlots; voters != nil && g.conn == nil && *g.anchor.Load() == "" {
+	g.queue.failIf(func(c *call) bool { return !g.owns(c) }, errRerouted)
+	g.audit.hashSlots = hashSlots
+	if voters != nil && g.conn == nil && *g.anchor.Load() == "" {
 		g.turnTo(voters[0])
 		g.route = route{leader: voters[0], members: voters}
 	}
@@ -107,21 +103,21 @@ func (g *group) adopt(anchor string, voters []string, hashSlots []int) {
 
 func (g *group) owns(c *call) bool { return g.client.fleet.owners[c.hashSlot].Load() == g }
 
-// otherGroup parses "MOVED hash-slot leader group", which is how a voter
-// sends a connection that is unordered to a group that is not its own.
-func otherGroup(err error) (leader string, number int, ok bool) {
-	reply, _ := err.(errorReply)
+// movedAway parses "MOVED hash-slot leader group", which is how a voter sends a connection
+// that is unordered to another group. It reports whether the failure is that, and the group is not g.
+func (g *group) movedAway(failure error) (leader string, number int, moved bool) {
+	reply, _ := failure.(errorReply)
 	if words := strings.Fields(string(reply)); len(words) == 4 && words[0] == "MOVED" {
 		number, bad := strconv.Atoi(words[3])
-		return words[2], number, bad == nil
+		return words[2], number, bad == nil && number != g.number
 	}
 	return "", 0, false
 }
 
 // redirected corrects the map if a call's failure says that its hash slot has left g, and reports whether it did.
 func (c *Client) redirected(g *group, call *call, failure error) bool {
-	leader, number, ok := otherGroup(failure)
-	if !ok || number == g.number {
+	leader, number, moved := g.movedAway(failure)
+	if !moved {
 		return false
 	}
 	c.fleet.mu.Lock()
@@ -171,19 +167,15 @@ func (c *Client) reloadAfter(ctx context.Context, stale anchor, wait *backoff) e
 // everywhere calls do with anchors, so many at a time, until it has been called with all those of one
 // map and none was stale. They then cover every hash slot, whatever moved meanwhile; but do may
 // see a hash slot more than once. It returns the first other error, after trying the rest.
-// If that is errStopped, it tries no more. The calls that do makes are steps: see asSteps.
+// The calls that do makes are steps: see asSteps.
 func (c *Client) everywhere(ctx context.Context, atOnce int, do func(ctx context.Context, a anchor) error) error {
 	var mu sync.Mutex
 	var failure error
-	var stopped atomic.Bool
 	ctx, done, lastDone := asSteps(ctx), map[anchor]bool{}, clock()
 	for wait := backoff(0); ; {
 		var stale []anchor
 		todo := slices.DeleteFunc(slices.Clone(*c.fleet.anchors.Load()), func(a anchor) bool { return done[a] })
 		failure = firstError(failure, each(todo, c.atOnce(atOnce), func(a anchor) error {
-			if stopped.Load() {
-				return nil
-			}
 			err := do(ctx, a)
 			mu.Lock()
 			defer mu.Unlock()
@@ -192,11 +184,10 @@ func (c *Client) everywhere(ctx context.Context, atOnce int, do func(ctx context
 				return nil
 			}
 			done[a], lastDone = true, clock()
-			stopped.CompareAndSwap(false, err == errStopped)
 			return err
 		}))
 		switch {
-		case len(stale) == 0 || stopped.Load():
+		case len(stale) == 0:
 			return failure
 		case clock()-lastDone > patience:
 			return firstError(fmt.Errorf("%w: a move of hash slots is stuck", ErrUnavailable), failure)
@@ -206,9 +197,6 @@ func (c *Client) everywhere(ctx context.Context, atOnce int, do func(ctx context
 		}
 	}
 }
-
-// errStopped makes everywhere return at once.
-var errStopped = errors.New("stopped")
 
 // inAllGroups is everywhere for a method that returns its error. A loss that is known already
 // ends it at once, so that repeating it after each of many losses costs the fleet nothing.

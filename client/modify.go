@@ -17,47 +17,39 @@ import (
 //
 // The fence is the caller's own, from its Create or Handover, and not simply
 // the one that the read finds: an owner that has been replaced gets ErrFenced.
-func (s *Store[T]) Modify(ctx context.Context, key string, fence int64, change func(*Session[T]) error) (Session[T], error) {
+func (s *Store[T]) Modify(
+	ctx context.Context, key string, fence int64, change func(*Session[T]) error,
+) (none Session[T], err error) {
 	for wait := backoff(0); ; {
-		session, err := s.modifyOnce(ctx, key, fence, change)
-		if err != errOvertaken {
-			return session, err
+		session, err := s.Get(ctx, key)
+		if err != nil {
+			return none, err
+		}
+		if session.Fence != fence {
+			return none, fmt.Errorf("%w: %q belongs to %q", ErrFenced, key, session.Owner)
+		}
+		before := session.Info
+		before.Tags, before.Aliases = maps.Clone(before.Tags), slices.Clone(before.Aliases)
+		if err := change(&session); err != nil {
+			return none, err
+		}
+
+		args := []any{"SESSION.UPDATE", key, fence}
+		if session.Owner != before.Owner {
+			args = []any{"SESSION.HANDOVER", key, fence, session.Owner, "VALUE"}
+		}
+		session.Key = key
+		session.Stamp, err = s.writeValue(ctx, args, session.Value, edits(before, session.Info))
+		if err == nil {
+			return session, nil
+		}
+		if !errors.Is(err, ErrConflict) {
+			return none, err
 		}
 		if err := wait.sleep(ctx); err != nil {
-			return Session[T]{}, outOfTime(err)
+			return none, outOfTime(err)
 		}
 	}
-}
-
-var errOvertaken = errors.New("muster: another write came between the read and this one")
-
-func (s *Store[T]) modifyOnce(ctx context.Context, key string, fence int64, change func(*Session[T]) error) (none Session[T], err error) {
-	session, err := s.Get(ctx, key)
-	if err != nil {
-		return none, err
-	}
-	if session.Fence != fence {
-		return none, fmt.Errorf("%w: %q belongs to %q", ErrFenced, key, session.Owner)
-	}
-	before := session.Info
-	before.Tags, before.Aliases = maps.Clone(before.Tags), slices.Clone(before.Aliases)
-	if err := change(&session); err != nil {
-		return none, err
-	}
-
-	args := []any{"SESSION.UPDATE", key, fence}
-	if session.Owner != before.Owner {
-		args = []any{"SESSION.HANDOVER", key, fence, session.Owner, "VALUE"}
-	}
-	session.Key = key
-	session.Stamp, err = s.writeValue(ctx, args, session.Value, edits(before, session.Info))
-	switch {
-	case errors.Is(err, ErrConflict):
-		return none, errOvertaken
-	case err != nil:
-		return none, err
-	}
-	return session, nil
 }
 
 // edits returns the options that make after of before, if nothing else has changed it.

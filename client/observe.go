@@ -32,15 +32,15 @@ type Result struct {
 	Duration time.Duration
 }
 
-// performHooked is performUnhooked between the two calls of the hook.
-func (c *Client) performHooked(ctx context.Context, effect effect, call *call) ([]byte, error) {
+func (c *Client) repeatWithHook(ctx context.Context, effect effect, call *call) ([]byte, error) {
 	done, began := c.options.Hook(ctx, Command{call.name(), string(call.key)}), clock()
-	reply, err := c.performUnhooked(ctx, effect, call)
+	reply, err := c.repeat(ctx, effect, call)
+	r := Result{Err: err, Group: c.groupOf(call.key).number, Attempts: call.attempts, Duration: clock() - began}
+	if call.via != nil {
+		r.Addr = call.via.addr
+	}
 	if done != nil {
-		done(Result{
-			Err: err, Group: c.fleet.owners[call.hashSlot].Load().number, Addr: call.addr(),
-			Attempts: call.attempts, Duration: clock() - began,
-		})
+		done(r)
 	}
 	return reply, err
 }

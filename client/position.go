@@ -25,7 +25,7 @@ type written struct {
 	position string
 	// heldIn is the continuity in which it is known to be held, if any.
 	heldIn continuity
-	// conn numbers the connection that acknowledged it, or that judged it, and newestConn the client's newest at that time.
+	// conn numbers the connection that acknowledged or judged it, and newestConn the client's newest at that time.
 	conn, newestConn uint64
 	// also is another write that may be the later, because their replies raced on two connections.
 	also *written
@@ -33,7 +33,8 @@ type written struct {
 
 // written returns a write that this connection has just acknowledged or judged.
 func (c *conn) written(position string, also *written) *written {
-	return &written{position: position, heldIn: c.continuity, conn: c.number, newestConn: c.group.client.conns.Load(), also: also}
+	newest := c.group.client.conns.Load()
+	return &written{position: position, heldIn: c.continuity, conn: c.number, newestConn: newest, also: also}
 }
 
 // precedes reports whether w is certainly earlier in the log than a write whose reply came after its own.
@@ -149,7 +150,7 @@ func (g *group) askAboutAll(ctx context.Context, c *call) error {
 			return nil
 		}
 		err := g.askAbout(ctx, hashSlot, c)
-		if _, number, moved := otherGroup(err); moved && number != g.number || isMoving(err) || err == errRerouted {
+		if _, _, moved := g.movedAway(err); moved || isMoving(err) || err == errRerouted {
 			passedOver.Store(true)
 		} else if err != nil {
 			failure.Store(&err)
@@ -162,7 +163,8 @@ func (g *group) askAboutAll(ctx context.Context, c *call) error {
 
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if g.audit.begunIn, g.audit.completeFor = c.via.continuity, ""; !passedOver.Load() {
+	g.audit.begunIn, g.audit.completeFor = c.via.continuity, ""
+	if !passedOver.Load() {
 		g.audit.completeFor = anchor
 	}
 	if g.mustAskAboutAll(c) {

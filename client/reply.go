@@ -31,7 +31,8 @@ func replyLength(buf []byte) (int, error) {
 		case kind == '$' && n >= 0:
 			length += int(n) + len("\r\n")
 		}
-		if end += length; end > len(buf) {
+		end += length
+		if end > len(buf) {
 			return 0, nil
 		}
 	}

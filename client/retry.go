@@ -50,15 +50,15 @@ func (c *Client) doAnchored(ctx context.Context, effect effect, args ...any) (ra
 // perform is do, for a command that has been built.
 func (c *Client) perform(ctx context.Context, effect effect, call *call) ([]byte, error) {
 	if c.options.Hook != nil {
-		return c.performHooked(ctx, effect, call)
+		return c.repeatWithHook(ctx, effect, call)
 	}
-	return c.performUnhooked(ctx, effect, call)
+	return c.repeat(ctx, effect, call)
 }
 
-// performUnhooked is the only place that repeats a command, and it begins an attempt only when
-// the last has ended. So it sees every attempt that a voter may have received, and any
+// repeat is the only place that repeats a command, and it begins an attempt only when the
+// last has ended. So it sees every attempt that a voter may have received, and any
 // error but ErrUnknown means that none of them was applied.
-func (c *Client) performUnhooked(ctx context.Context, effect effect, call *call) ([]byte, error) {
+func (c *Client) repeat(ctx context.Context, effect effect, call *call) ([]byte, error) {
 	g := c.fleet.owners[call.hashSlot].Load()
 	switch c.admission.admit(&g.share) {
 	case 0:
@@ -127,7 +127,7 @@ func (c *Client) mayRepeat(ctx context.Context, g *group, call *call, failure er
 	case c.redirected(g, call, failure):
 		call.redirects++
 		if call.redirects > 1 { // two voters whose maps disagree may send it to and fro
-			wait.sleepUnless(ctx, nil)
+			_ = wait.sleep(ctx)
 		}
 	case isMoving(failure):
 		// A move takes a few rounds, so waits grow slowly: by an eighth of the time so far.

@@ -40,7 +40,8 @@ func (r route) newerThan(o route) bool {
 
 func (g *group) askRoute(ctx context.Context, s *socket, options ...any) (r route, err error) {
 	anchor := *g.anchor.Load()
-	reply, err := s.exchange(ctx, append([]any{"SESSION.LEADER", keyspace.NumberedKey(anchor, g.number)}, options...)...)
+	question := []any{"SESSION.LEADER", keyspace.NumberedKey(anchor, g.number)}
+	reply, err := s.exchange(ctx, append(question, options...)...)
 	f := fieldsOf(reply, &err)
 	r.era, r.term, r.leader = f.number(), f.number(), f.text()
 	for members := f.array(); members.more(); {
@@ -105,9 +106,9 @@ func (g *group) search() {
 		go g.inquire(addr, min(max((clock()-began)/4, shortestRest), longestRest), news)
 	}
 	for first := true; ; first = false {
-		wanted := true
+		wanted, recent := true, g.client.watchTime()-lastBegun < askNextAfter
 		for _, state := range inquiries {
-			wanted = wanted && state != listening && (state != calling || g.client.watchTime()-lastBegun >= askNextAfter)
+			wanted = wanted && state != listening && (state != calling || !recent)
 		}
 		g.mu.Lock()
 		late, spare := g.lateness.late() && g.share.calls.Load() > 0 && !g.closed, g.searcher.spare
@@ -143,14 +144,15 @@ func (g *group) search() {
 // whomToAsk goes round the followers, and then picks a voter from elsewhere in the
 // fleet, which knows where the group is even if all its voters have moved. g.mu must be held.
 func (g *group) whomToAsk(first bool, turn int) string {
-	followers := slices.DeleteFunc(slices.Clone(g.route.members), func(addr string) bool { return addr == g.route.leader })
+	followers := slices.DeleteFunc(slices.Clone(g.route.members), func(a string) bool { return a == g.route.leader })
 	if spare := g.searcher.spare; first && spare != nil && slices.Contains(followers, spare.addr) {
 		return spare.addr
 	}
 	if first && len(followers) > 0 {
 		return followers[turn%len(followers)]
 	}
-	if turn %= len(followers) + 1; turn < len(followers) {
+	turn %= len(followers) + 1
+	if turn < len(followers) {
 		return followers[turn]
 	}
 	c := g.client

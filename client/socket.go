@@ -153,7 +153,8 @@ func (s *socket) fill() error {
 	}
 	s.taken = 0
 	n, err := s.Read(s.in[len(s.in):cap(s.in)])
-	if s.in = s.in[:len(s.in)+n]; n > 0 {
+	s.in = s.in[:len(s.in)+n]
+	if n > 0 {
 		return nil // an error will come again
 	}
 	return err

@@ -105,12 +105,16 @@ func (s *Store[T]) Update(ctx context.Context, key string, fence int64, value T,
 
 // Handover gives a session a new owner and a greater fence, so that writes
 // with the old fence fail from then on. It keeps the value.
-func (s *Store[T]) Handover(ctx context.Context, key string, fence int64, owner string, options ...Option) (Stamp, error) {
+func (s *Store[T]) Handover(
+	ctx context.Context, key string, fence int64, owner string, options ...Option,
+) (Stamp, error) {
 	return s.client.write(ctx, newCall([]any{"SESSION.HANDOVER", key, fence, owner}), key, options)
 }
 
 // HandoverWith is Handover, and replaces the value in the same write.
-func (s *Store[T]) HandoverWith(ctx context.Context, key string, fence int64, owner string, value T, options ...Option) (Stamp, error) {
+func (s *Store[T]) HandoverWith(
+	ctx context.Context, key string, fence int64, owner string, value T, options ...Option,
+) (Stamp, error) {
 	return s.writeValue(ctx, []any{"SESSION.HANDOVER", key, fence, owner, "VALUE"}, value, options)
 }
 

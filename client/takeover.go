@@ -23,55 +23,56 @@ type Filter struct {
 // slots move meanwhile. It stops after an error.
 func (c *Client) List(ctx context.Context, filter Filter) iter.Seq2[Info, error] {
 	return func(yield func(Info, error) bool) {
-		var failure error
-		err := c.inAllGroups(ctx, 1, func(ctx context.Context, a anchor) error {
-			for page, err := range c.pages(ctx, a.key, filter) {
-				if errors.Is(err, errStale) {
-					return err
-				} else if err != nil {
-					failure = c.losses.report(err)
-					return errStopped
-				}
-				for _, info := range page {
-					if !yield(info, nil) {
-						return errStopped
-					}
-				}
+		listing, stop := context.WithCancel(ctx)
+		defer stop()
+		more := true
+		err := c.inAllGroups(listing, 1, func(ctx context.Context, a anchor) error {
+			if !more {
+				return nil
 			}
-			return nil
+			err := c.eachPage(ctx, a, filter, func(page []Info) bool {
+				for i := 0; more && i < len(page); i++ {
+					more = yield(page[i], nil)
+				}
+				return more
+			})
+			if err != nil && !errors.Is(err, errStale) {
+				yield(Info{}, c.losses.report(err))
+				more = false
+			}
+			if !more {
+				stop()
+			}
+			return err
 		})
-		if err == errStopped {
-			err = failure
-		}
-		if err != nil {
+		if err != nil && more {
 			yield(Info{}, err)
 		}
 	}
 }
 
-func (c *Client) pages(ctx context.Context, anchor string, filter Filter) iter.Seq2[[]Info, error] {
+// eachPage lists one group, for as long as take returns true.
+func (c *Client) eachPage(ctx context.Context, a anchor, filter Filter, take func([]Info) bool) error {
 	const start, end = "0", "0"
-	args := []any{"SESSION.LIST", anchor, start}
+	args := []any{"SESSION.LIST", a.key, start}
 	if filter.Owner != "" {
 		args = append(args, "OWNER", filter.Owner)
 	}
 	for name, value := range filter.Tags {
 		args = append(args, "TAG", name, value)
 	}
-	return func(yield func([]Info, error) bool) {
-		for {
-			reply, err := c.doAnchored(ctx, harmless, args...)
-			f := fieldsOf(reply, &err)
-			args[2] = f.text()
-			var page []Info
-			for all := f.array(); all.more(); {
-				if info, _ := all.array().description(); strings.HasPrefix(info.Key, filter.Prefix) {
-					page = append(page, info)
-				}
+	for {
+		reply, err := c.doAnchored(ctx, harmless, args...)
+		f := fieldsOf(reply, &err)
+		args[2] = f.text()
+		var page []Info
+		for all := f.array(); all.more(); {
+			if info, _ := all.array().description(); strings.HasPrefix(info.Key, filter.Prefix) {
+				page = append(page, info)
 			}
-			if !yield(page, err) || err != nil || args[2] == end {
-				return
-			}
+		}
+		if err != nil || !take(page) || args[2] == end {
+			return err
 		}
 	}
 }
@@ -116,15 +117,15 @@ func (s *Store[T]) TakeOver(ctx context.Context, filter Filter, heir func(Info) 
 	groups := s.client.atOnce(min(takeOverGroups, len(*s.client.fleet.anchors.Load())))
 	handovers := s.client.atOnce(groups*takeOverHandovers) / groups
 	err := s.client.inAllGroups(ctx, groups, func(ctx context.Context, a anchor) (failure error) {
-		for page, err := range s.client.pages(ctx, a.key, filter) {
-			if errors.Is(err, errStale) && !errors.Is(failure, ErrLost) && !errors.Is(failure, ErrUnknown) {
-				return err // its hash slots will be listed again, so a handover that failed gets another try
-			} else if err != nil {
-				return firstError(failure, err)
-			}
+		err := s.client.eachPage(ctx, a, filter, func(page []Info) bool {
 			failure = firstError(failure, each(page, handovers, func(info Info) error { return take(ctx, info) }))
+			return true
+		})
+		if errors.Is(err, errStale) {
+			// Its hash slots will be listed again. That cures a failed handover, but not a loss or an unknown one.
+			return firstError(err, failure)
 		}
-		return failure
+		return firstError(failure, err)
 	})
 	return taken, err
 }

@@ -69,6 +69,10 @@ func (t *Transaction[T]) encode(key string, value T) []byte {
 	return encoded
 }
 
+func (t *Transaction[T]) reject(format string, args ...any) {
+	t.err = cmp.Or(t.err, fmt.Errorf("%w: %s", ErrRejected, fmt.Sprintf(format, args...)))
+}
+
 func (t *Transaction[T]) add(name, key string, options []Option, args ...any) {
 	c := new(command)
 	c.add(name, key)
@@ -77,15 +81,15 @@ func (t *Transaction[T]) add(name, key string, options []Option, args ...any) {
 	t.writes = append(t.writes, w)
 	for _, r := range w.aliases {
 		if other, claimed := t.claims[r.alias]; claimed {
-			t.err = cmp.Or(t.err, fmt.Errorf("%w: %q and %q cannot both have the alias %q", ErrRejected, other, key, r.alias))
+			t.reject("%q and %q cannot both have the alias %q", other, key, r.alias)
 		}
 		t.claims[r.alias] = key
 	}
 	if w.id != "" {
-		t.err = cmp.Or(t.err, fmt.Errorf("%w: give the ID to Commit, and not to one write", ErrRejected))
+		t.reject("give the ID to Commit, and not to one write")
 	}
 	if first := t.writes[0].key; keyspace.HashSlot([]byte(key)) != keyspace.HashSlot([]byte(first)) {
-		t.err = cmp.Or(t.err, fmt.Errorf("%w: %q and %q have different hash slots: give them one {hash tag}", ErrRejected, first, key))
+		t.reject("%q and %q have different hash slots: give them one {hash tag}", first, key)
 	}
 }
 

@@ -45,7 +45,8 @@ func (p *Poller) Adopt(tcp *net.TCPConn) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	if closed := raw.Control(func(fd uintptr) { c.fd, err = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0) }); closed != nil || err != nil {
+	closed := raw.Control(func(fd uintptr) { c.fd, err = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0) })
+	if closed != nil || err != nil {
 		return nil, errors.Join(closed, os.NewSyscallError("fcntl", err))
 	}
 
@@ -97,7 +98,8 @@ func (c *conn) Read(p []byte) (int, error) {
 func (c *conn) Write(p []byte) (written int, _ error) {
 	for written < len(p) {
 		n, err := c.transfer(unix.SYS_SENDTO, p[written:])
-		if written += n; err == unix.EAGAIN {
+		written += n
+		if err == unix.EAGAIN {
 			<-c.writable
 		} else if err != nil {
 			return written, err
@@ -110,7 +112,8 @@ func (c *conn) transfer(call uintptr, p []byte) (int, error) {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
 	for c.fd >= 0 {
-		n, _, errno := unix.RawSyscall6(call, uintptr(c.fd), uintptr(unsafe.Pointer(&p[0])), uintptr(len(p)), unix.MSG_NOSIGNAL, 0, 0)
+		n, _, errno := unix.RawSyscall6(call, uintptr(c.fd), uintptr(unsafe.Pointer(&p[0])),
+			uintptr(len(p)), unix.MSG_NOSIGNAL, 0, 0)
 		if errno == 0 {
 			return int(n), nil
 		} else if errno != unix.EINTR {

@@ -20,7 +20,8 @@ type meter struct {
 }
 
 func (m *meter) pause(now time.Duration, wakeUps int) time.Duration {
-	if m.wakeUps += wakeUps; now-m.since >= meterWindow {
+	m.wakeUps += wakeUps
+	if now-m.since >= meterWindow {
 		rate := time.Duration(m.wakeUps) * time.Second / (now - m.since)
 		*m = meter{since: now}
 		if pause := rate * pausePerRate; pause >= shortestPause {

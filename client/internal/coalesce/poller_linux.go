@@ -80,7 +80,8 @@ func (p *Poller) Close() {
 func (p *Poller) WakeInTurn(c chan<- struct{}) {
 	p.turnMu.Lock()
 	defer p.turnMu.Unlock()
-	if p.writers++; p.pausing {
+	p.writers++
+	if p.pausing {
 		p.waiting = append(p.waiting, c)
 	} else {
 		signal(c)
@@ -130,7 +131,8 @@ func (p *Poller) arm(readers int) {
 	p.endPause(pause > 0)
 	if pause == 0 {
 		event := unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLONESHOT}
-		unix.RawSyscall6(unix.SYS_EPOLL_CTL, uintptr(p.alarmFD), unix.EPOLL_CTL_MOD, uintptr(p.sockets), uintptr(unsafe.Pointer(&event)), 0, 0)
+		unix.RawSyscall6(unix.SYS_EPOLL_CTL, uintptr(p.alarmFD), unix.EPOLL_CTL_MOD, uintptr(p.sockets),
+			uintptr(unsafe.Pointer(&event)), 0, 0)
 		return
 	}
 	spec := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(pause))}
@@ -153,7 +155,8 @@ func (p *Poller) endPause(another bool) {
 // runtime. Otherwise its monitor would hand the processor to another thread during a slow one.
 func poll(set int, events []unix.EpollEvent) int {
 	for {
-		n, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(set), uintptr(unsafe.Pointer(&events[0])), uintptr(len(events)), 0, 0, 0)
+		n, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(set), uintptr(unsafe.Pointer(&events[0])),
+			uintptr(len(events)), 0, 0, 0)
 		if errno == 0 {
 			return int(n)
 		} else if errno != unix.EINTR {
