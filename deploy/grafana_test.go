@@ -130,7 +130,7 @@ func startPrometheus(t *testing.T, program string, f *fleet.Config) prometheus {
 	seeds := []string{"db1:7002", fleet.HTTPAddr(f.Addr(0, 0)), "db2:7002", fleet.HTTPAddr(f.Addr(0, 1))}
 	config = strings.NewReplacer(append(seeds, "10s", "1s", "30s", "1s")...).Replace(config)
 	const password = "what muster user add printed"
-	must(t, f.ChangeUsers(t.Context(), func(l *users.List) error {
+	must(t, f.ChangeUsers(t.Context(), "user add", func(l *users.List) error {
 		l.Add(users.User{Name: "prometheus", Role: "monitor", Hashes: []users.Hash{users.HashOf(password)}})
 		return nil
 	}))

@@ -90,7 +90,7 @@ func TestAThiefsOwnEraFencesNoVoter(t *testing.T) {
 	}
 	write("fleet.toml", strings.ReplaceAll(read(thief, "fleet.toml"), thief.Config.Name, g.Config.Name))
 	thief.Config.Name = g.Config.Name
-	g.must(thief.Config.RenewCertificates())
+	g.must(errors.Join(os.Remove(thief.Config.BundlePath()), thief.Config.RenewCertificates(t.Context())))
 	write("credentials/ca.pem", read(thief, "credentials/ca.pem")+read(g.Fleet, "credentials/ca.pem"))
 	write("credentials/g0-s0.pem", read(g.Fleet, "credentials/g0-s0.pem"))
 	invented := thief.Boot()[0]

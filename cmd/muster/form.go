@@ -42,6 +42,7 @@ func (c *formCmd) Run(ctx context.Context) error {
 		return errors.New("not every group is serving yet; it is safe to run this again")
 	}
 	if err == nil {
+		publishRecords(ctx, f, "form")
 		fmt.Printf("%s formed and serving.\n", admin.Count(f.Groups, "group"))
 	}
 	return err

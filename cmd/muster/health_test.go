@@ -3,7 +3,6 @@ package main_test
 import (
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -105,17 +104,11 @@ func TestMovingAVoterAsTheRunbookSays(t *testing.T) {
 	const host = "127.0.0.7"
 	from, to := h.Config.Addr(0, 2), fleet.JoinAddr(host, h.Config.BasePort())
 	original := pids(t, h.Fleet, 0)[2]
+	h.MustRun("host", "add", host)
+	h.join(host)
 	text, write := fleetFile(t, h.Fleet)
 	write(strings.Replace(text, from, to, 1))
-	h.MustRun("rotate", "certificates", "--unchecked")
-	added := filepath.Join(h.Root, host)
-	must(t, os.Mkdir(added, 0o700))
-	for _, dir := range append(h.dirs, added) {
-		copying := exec.Command("cp", "-r", "fleet.toml", "routes.pub", "credentials", dir)
-		copying.Dir = h.Config.Dir
-		must(t, copying.Run())
-	}
-	startDaemon(t, h.Fleet, "up", "--dir", added, "--host", host)
+	h.MustRun("apply")
 	awaitStatus(h.Fleet, "a second process for slot 2")
 	if now := pids(t, h.Fleet, 0)[2]; now != original {
 		t.Errorf("the slot has process %d, and no longer %d", now, original)
@@ -232,10 +225,13 @@ func TestAUsersRotationIsNotFinishedBeforeItHasArrived(t *testing.T) {
 	t.Parallel()
 	h := startHosts(t)
 	h.user("add", "smf", "--role", "write")
-	h.MustRun("user", "rotate", "smf", "begin")
-	h.deliver(h.dirs[1:]...)
+	release := withhold(t, h.dirs[0])
+	wantText(t, h.MustRun("user", "rotate", "smf", "begin"), "4 of 5 hosts", "not 127.0.0.2")
 	mustFail(t, h.Fleet, "Nothing has been changed", "user", "rotate", "smf", "finish")
 	mustFail(t, h.Fleet, "In force at 4 of 5", "user", "list")
-	h.deliver(h.dirs[0])
+	mustFail(t, h.Fleet, "1 voter, on 127.0.0.2, is behind version", "status", "--wait", "100ms")
+	wantText(t, h.MustRun("host", "list"), ", behind")
+	release()
+	h.MustRun("status", "--wait", h.Patience.String()) // the host fetches it
 	h.MustRun("user", "rotate", "smf", "finish")
 }

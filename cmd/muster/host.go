@@ -73,7 +73,7 @@ func (h *host) follow(ctx context.Context, changes chan<- []supervisor.Child) {
 		}
 		before, old := h.sorted(), h.latest.Load()
 		if seen.Changed(old.Dir) {
-			if f, err := fleet.Load(old.Dir); err == nil && f.Name == old.Name { // it may be half copied
+			if f, err := fleet.Load(old.Dir); err == nil && f.Name == old.Name { // it may be half written
 				h.adopt(f)
 				asked = time.Time{}
 			}

@@ -46,10 +46,10 @@ func (c *initCmd) Run() error {
   kubectl -n %[2]s exec operator-0 -- muster form
 `, c.Dir, c.Kubernetes)
 	case len(c.Hosts) > 0:
-		fmt.Printf(`Next: copy fleet.toml, routes.pub and credentials/ to each host, keeping operator/ and credentials/passwords to yourself. Then
-  on each host:  muster up --dir %[1]s --host NAME
-  here, once:    muster form --dir %[1]s
-`, c.Dir)
+		if err := writeJoins(f, namesOf(options.Hosts)...); err != nil {
+			return err
+		}
+		fmt.Printf("Nothing more is ever copied to a host. Then run here, once:\n  muster form --dir %s\n", c.Dir)
 	default:
 		fmt.Printf("Next: muster up --dir %s\n", c.Dir)
 	}
@@ -74,7 +74,7 @@ func describeHolders(f *fleet.Config) {
 
 func (c *initCmd) options() (fleet.Options, error) {
 	o := fleet.Options{
-		Groups: c.Groups, BasePort: c.BasePort,
+		Groups: c.Groups, BasePort: c.BasePort, Unbundled: c.Kubernetes != "",
 		Settings: fleet.Settings{
 			RollCall: c.RollCall, SupersededStorage: c.SupersededStorage,
 			ClientTLS: c.ClientTLS, ClientPassword: c.ClientPassword, MaxStoreMiB: c.MaxStoreMiB,

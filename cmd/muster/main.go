@@ -30,6 +30,9 @@ type commands struct {
 	Status    statusCmd    `cmd:"" help:"Show the fleet, and what to do about anything wrong."`
 	Page      pageCmd      `cmd:"" help:"Serve the fleet page, for a browser."`
 	Proxy     proxyCmd     `cmd:"" help:"Look like one Redis server, for a program that does not speak Redis Cluster."`
+	Apply     applyCmd     `cmd:"" help:"Show how fleet.toml differs from the fleet's, check it, and publish it."`
+	Pull      pullCmd      `cmd:"" help:"Bring an operator's folder up to date, or rebuild it from its keys."`
+	Host      hostCmd      `cmd:"" help:"Add and list the machines that may run voters, or revoke one's key."`
 	Replace   replaceCmd   `cmd:"" help:"Give a slot to another process."`
 	Recover   recoverCmd   `cmd:"" help:"Plan, and then confirm, the restart of a latched group."`
 	Resize    resizeCmd    `cmd:"" help:"Change the number of groups while the fleet serves."`
@@ -38,7 +41,7 @@ type commands struct {
 	Verify    verifyCmd    `cmd:"" help:"Check a backup. It needs no fleet."`
 	Restore   restoreCmd   `cmd:"" help:"Plan, and then confirm, replacing every session with those of a backup."`
 	User      userCmd      `cmd:"" help:"Add, change, list and remove the users that clients log in as."`
-	Rotate    rotateCmd    `cmd:"" help:"Change certificates, the authority, the password or the keys for routes, with no outage."`
+	Rotate    rotateCmd    `cmd:"" help:"Change certificates, the authority, the password or other keys, with no outage."`
 	Manifests manifestsCmd `cmd:"" help:"Print the Kubernetes manifests for a fleet."`
 	Bench     benchCmd     `cmd:"" help:"Measure a running fleet under load."`
 	Drill     drillCmd     `cmd:"" help:"Put a fleet through faults under load, and check every promise."`

@@ -39,6 +39,9 @@ func (c *resizeCmd) Run(ctx context.Context) error {
 		return err
 	}
 	defer unlock()
+	if f, err = catchUp(ctx, f); err != nil {
+		return err
+	}
 	next, err := c.configuration(f)
 	if err != nil {
 		return err
@@ -129,13 +132,8 @@ func (c *resizeCmd) resize(ctx context.Context, f, next *fleet.Config, plan *adm
 		return err
 	}
 	if next.Groups > f.Groups {
-		if err := f.Become(next); err != nil {
+		if err := grow(ctx, f, next); err != nil {
 			return err
-		}
-		if isOneMachine(next) {
-			fmt.Println("A running `muster up` now starts the new voters. Without one, start each with `muster serve`.")
-		} else {
-			fmt.Println("Now copy credentials/ (without passwords), routes.pub and fleet.toml to every host. A running `muster up --host NAME` then starts its new voters.")
 		}
 		f, mover = next, c.mover(next)
 	}
@@ -158,7 +156,25 @@ func (c *resizeCmd) resize(ctx context.Context, f, next *fleet.Config, plan *adm
 	} else if len(plan.Transfers) > 0 {
 		mover.Settle(ctx)
 	}
+	publishRecords(ctx, f, fmt.Sprint("the map after resize --groups ", c.Groups))
 	return mover.SetGoal(0)
+}
+
+// grow publishes the new groups, and writes a join file for each host that is new with them.
+func grow(ctx context.Context, f, next *fleet.Config) error {
+	known := namesOf(f.Members())
+	if err := f.Become(next); err != nil {
+		return err
+	}
+	if err := spread(ctx, next); err != nil {
+		return err
+	}
+	fmt.Println("A running `muster up` now starts the new voters. Without one, start each with `muster serve`.")
+	added := slices.DeleteFunc(namesOf(next.Members()), func(name string) bool { return slices.Contains(known, name) })
+	if len(added) == 0 {
+		return nil
+	}
+	return writeJoins(next, added...)
 }
 
 // retire takes the emptied groups out of fleet.toml.
@@ -179,13 +195,12 @@ func (c *resizeCmd) retire(ctx context.Context, mover *admin.Mover, f, next *fle
 	if err := f.Become(next); err != nil {
 		return err
 	}
+	if err := spread(ctx, next); err != nil {
+		return err
+	}
 	var retired []int
 	for group := next.Groups; group < f.Groups; group++ {
 		retired = append(retired, group)
-	}
-	if !isOneMachine(f) {
-		fmt.Println("Now copy fleet.toml to every host. A running `muster up --host NAME` then stops the retired voters.")
-		return nil
 	}
 	for deadline := time.Now().Add(stopPatience); mover.Running(ctx, retired...) > 0; time.Sleep(followEvery) {
 		if time.Now().After(deadline) {
@@ -195,9 +210,6 @@ func (c *resizeCmd) retire(ctx context.Context, mover *admin.Mover, f, next *fle
 	}
 	return nil
 }
-
-// isOneMachine reports whether all the voters use this very folder. Hosts that are only loopback addresses may have copies.
-func isOneMachine(f *fleet.Config) bool { return f.Local() && len(f.Hosts()) == 1 }
 
 // writeFiles is the part of a resize that is done outside a Kubernetes cluster.
 func (c *resizeCmd) writeFiles(f, next *fleet.Config) error {

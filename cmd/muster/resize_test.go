@@ -86,18 +86,9 @@ func TestResizeOnHosts(t *testing.T) {
 	must(t, os.RemoveAll(f.Config.Dir))
 	hosts := []string{"127.0.1.1", "127.0.1.2", "127.0.1.3", "127.0.1.4", "127.0.1.5", "127.0.1.6"}
 	f.MustRun("init", "--groups", "2", "--hosts", strings.Join(hosts[:5], ","), "--base-port", strconv.Itoa(f.Home(0, 0).Port))
-	distribute := func(hosts ...string) {
-		for _, host := range hosts {
-			must(t, os.MkdirAll(filepath.Join(f.Root, host), 0o700))
-			copying := exec.Command("cp", "-r", "fleet.toml", "routes.pub", "credentials", filepath.Join(f.Root, host))
-			copying.Dir = f.Config.Dir
-			must(t, copying.Run())
-		}
-	}
 	up := func(host string) *daemon {
-		return startDaemon(t, f, "up", "--dir", filepath.Join(f.Root, host), "--host", host)
+		return startDaemon(t, f, "up", "--dir", filepath.Join(f.Root, host), "--join", f.Config.JoinPath(host))
 	}
-	distribute(hosts[:5]...)
 	for _, host := range hosts[:5] {
 		up(host)
 	}
@@ -106,24 +97,26 @@ func TestResizeOnHosts(t *testing.T) {
 	first := pids(t, f, 0)
 
 	mustFail(t, f, "--allow-crowding", "resize", "--groups", "3", "--hosts", hosts[5])
-	resize := startDaemon(t, f, "resize", "--dir", f.Config.Dir, "--groups", "3", "--hosts", strings.Join(hosts, ","))
-	resize.await("Now copy")
 	config, err := fleet.Load(f.Config.Dir)
 	must(t, err)
-	late := slices.IndexFunc(hosts, func(host string) bool { return !strings.Contains(fmt.Sprint(config.Voters[2]), host) })
-	distribute(slices.Delete(slices.Clone(hosts), late, late+1)...)
+	all, err := config.NewHosts(hosts)
+	must(t, err)
+	row := config.Extend(3, all)[2]
+	late := hosts[slices.IndexFunc(hosts, func(host string) bool { return !strings.Contains(fmt.Sprint(row), host) })]
+	release := withhold(t, filepath.Join(f.Root, late))
+	resize := startDaemon(t, f, "resize", "--dir", f.Config.Dir, "--groups", "3", "--hosts", strings.Join(hosts, ","))
+	resize.await("--join " + hosts[5])
 	added := up(hosts[5])
 	resize.await("did not have this folder's fleet.toml")
 	if len(config.Keyspace().Moved()) > 0 {
 		t.Error("hash slots moved before every voter knew the new group")
 	}
-	distribute(hosts[late])
+	release()
 	resize.await("Done")
 	must(t, resize.Wait())
 	readCanaries(t, f)
 
-	wantText(t, f.MustRun("resize", "--groups", "2", "--linger", "0s"), "Now copy fleet.toml")
-	distribute(hosts...)
+	f.MustRun("resize", "--groups", "2", "--linger", "0s")
 	added.await("0 voters to run here")
 	mustFail(t, f, "puts no voter in service on "+hosts[5], "up", "--host", hosts[5])
 	readCanaries(t, f)

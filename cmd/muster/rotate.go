@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"example.com/muster/internal/admin"
 	"example.com/muster/internal/fleet"
@@ -11,17 +12,35 @@ import (
 
 type rotateCmd struct {
 	fleetFlag
-	What      string `arg:"" enum:"certificates,authority,password,routes" help:"One of: ${enum}."`
+	What      string `arg:"" enum:"certificates,authority,password,routes,hints,operator" help:"One of: ${enum}."`
 	Step      string `arg:"" optional:"" help:"For the authority: begin, switch or finish. For the password: begin or finish."`
 	Unchecked bool   `help:"Do not first check that the last step has reached every voter."`
 }
 
 // A rotationStep changes the fleet's folder, and leaves something to do.
 type rotationStep struct {
-	take func(*fleet.Config) error
+	take func(*fleet.Config, context.Context) error
 	done string
 	// then is the next step, if any.
 	then string
+}
+
+const afterRestart = "Voters use it once they have restarted."
+
+// renewOperator takes no bundle from the fleet, which a thief of the old key may have signed.
+func renewOperator(f *fleet.Config, ctx context.Context) error {
+	own := f.Bundle()
+	if own == nil {
+		return f.RenewOperator(ctx)
+	}
+	others := admin.NewExchange(f, "").Survey(ctx, false)
+	if err := f.RenewOperator(ctx, others...); err != nil {
+		return err
+	}
+	for _, other := range others {
+		tellChanges("These changes were not made from this folder, and are undone unless they removed a user", other.Beyond(own))
+	}
+	return nil
 }
 
 func (c *rotateCmd) step() (rotationStep, error) {
@@ -32,10 +51,12 @@ func (c *rotateCmd) step() (rotationStep, error) {
 		{"authority", "finish"}: {(*fleet.Config).FinishAuthority, "ca.pem trusts only the new authority.", ""},
 		{"password", "begin"}:   {(*fleet.Config).BeginPassword, "The last line of passwords is a second password. Move your clients to it.", "finish"},
 		{"password", "finish"}:  {(*fleet.Config).FinishPassword, "Only the new password is accepted.", ""},
-		{"routes", ""}:          {(*fleet.Config).RenewRouteKeys, "Every group has a new key for its route.", ""},
+		{"routes", ""}:          {(*fleet.Config).RenewRouteKeys, "Every group has a new key for its route. " + afterRestart, ""},
+		{"hints", ""}:           {(*fleet.Config).RenewHintKey, "There is a new key for hints. " + afterRestart, ""},
+		{"operator", ""}:        {renewOperator, "operator/operator.key is new, and the only key that the fleet obeys. " + afterRestart, ""},
 	}[[2]string{c.What, c.Step}]
 	if !ok {
-		return step, errors.New("say one of: certificates; authority begin, switch or finish; password begin or finish; routes")
+		return step, errors.New("say one of: certificates; authority begin, switch or finish; password begin or finish; routes; hints; operator")
 	}
 	return step, nil
 }
@@ -50,21 +71,24 @@ func (c *rotateCmd) Run(ctx context.Context) error {
 		return err
 	}
 	defer unlock()
-	client := admin.NewClient(f)
-	routes := c.What == "routes" // they are only hints, so new keys cut nobody off
-	if !c.Unchecked && !routes {
-		if err := client.CheckCredentials(ctx); err != nil {
-			return fmt.Errorf("%w\nA step could cut off a voter that lacks the last one. Copy credentials/ to it, or pass --unchecked", err)
+	if c.What != "operator" {
+		if f, err = catchUp(ctx, f); err != nil {
+			return err
 		}
 	}
-	if err := step.take(f); err != nil {
+	client := admin.NewClient(f)
+	if !c.Unchecked && slices.Contains([]string{"certificates", "authority", "password"}, c.What) {
+		if err := client.CheckCredentials(ctx); err != nil {
+			return fmt.Errorf("%w\nA step could cut off a voter that lacks the last one. Wait for it, or pass --unchecked: "+
+				"a host that is down catches up when it returns", err)
+		}
+	}
+	if err := step.take(f, ctx); err != nil {
 		return err
 	}
 	fmt.Println(step.done)
-	if routes {
-		fmt.Println("Copy routes.pub and credentials/ to any voter that has a folder of its own. Voters read these keys when they start.")
-	} else {
-		fmt.Println("Copy credentials/, without passwords, to any voter that has a folder of its own. None needs a restart.")
+	if err := spread(ctx, f); err != nil {
+		return err
 	}
 	if step.then != "" {
 		fmt.Println("Then:", client.Command("rotate "+c.What+" "+step.then, ""))

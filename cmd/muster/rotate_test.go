@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -22,11 +21,12 @@ import (
 	"example.com/muster/internal/rig/rigtest"
 )
 
-// hosts is a fleet on five hosts, each with its own copy of the folder.
+// hosts is a fleet on five hosts, each of which has joined with a folder of its own.
 type hosts struct {
 	*rig.Fleet
 	t    *testing.T
 	dirs []string
+	ups  []*daemon
 }
 
 func startHosts(t *testing.T) *hosts {
@@ -40,27 +40,49 @@ func startHosts(t *testing.T) *hosts {
 	h.Config, err = fleet.Load(h.Config.Dir)
 	must(t, err)
 	for _, name := range names {
-		dir := filepath.Join(h.Root, name)
-		must(t, os.CopyFS(dir, os.DirFS(h.Config.Dir)))
-		must(t, os.RemoveAll(filepath.Join(dir, "operator")))
-		h.dirs = append(h.dirs, dir)
-		startDaemon(t, h.Fleet, "up", "--dir", dir, "--host", name)
+		h.join(name)
 	}
 	h.MustRun("form")
 	return h
 }
 
-// deliver copies the credentials as an operator might: in place, and in no special order.
-func (h *hosts) deliver(dirs ...string) {
+// join starts a host, in a folder that is named after it.
+func (h *hosts) join(name string) *daemon {
+	dir := filepath.Join(h.Root, name)
+	up := startDaemon(h.t, h.Fleet, "up", "--dir", dir, "--join", h.Config.JoinPath(name))
+	h.dirs, h.ups = append(h.dirs, dir), append(h.ups, up)
+	return up
+}
+
+// withhold keeps some hosts from taking a bundle, until it is undone.
+func withhold(t *testing.T, dirs ...string) (undo func()) {
+	var locks []*os.File
 	for _, dir := range dirs {
-		must(h.t, exec.Command("cp", "-r", filepath.Join(h.Config.Dir, "credentials"), dir).Run())
+		lock, err := os.Open(filepath.Join(dir, "lock.bundle"))
+		must(t, err)
+		must(t, syscall.Flock(int(lock.Fd()), syscall.LOCK_EX))
+		locks = append(locks, lock)
+	}
+	return func() {
+		for _, lock := range locks {
+			must(t, syscall.Flock(int(lock.Fd()), syscall.LOCK_UN))
+			lock.Close()
+		}
+	}
+}
+
+// deliver gives the bundle of an operator's folder to some hosts alone.
+func (h *hosts) deliver(from *fleet.Config, dirs ...string) {
+	for _, dir := range dirs {
+		_, err := fleet.Folder(dir).Take(h.t.Context(), from.WholeBundle(), "")
+		must(h.t, err)
 	}
 }
 
 // restart kills a voter, so that it and its peers must shake hands afresh.
 func (h *hosts) restart(slot int) {
 	must(h.t, syscall.Kill(status(h.t, h.Fleet).Groups[0].Slots[slot].PID, syscall.SIGKILL))
-	h.MustRun("status", "--wait", h.Patience.String())
+	h.MustRun("status", "--wait", h.Patience.String(), "--only", "voters,hash-slots,routes,placement,layout")
 }
 
 // clientOptions reads what an operator would give to a client now.
@@ -137,13 +159,19 @@ func TestRotationUnderLoad(t *testing.T) {
 	defer running.Wait()
 	defer stop()
 
+	steps := []func(context.Context) error{
+		h.Config.RenewCertificates, h.Config.BeginAuthority, h.Config.SwitchAuthority, h.Config.FinishAuthority,
+		h.Config.BeginPassword, h.Config.FinishPassword,
+	}
 	for i, line := range []string{"certificates", "authority begin", "authority switch", "authority finish", "password begin", "password finish"} {
-		step := strings.Fields(line)
-		h.MustRun("rotate", step...)
-		h.deliver(h.dirs[:2]...)
+		step, release := strings.Fields(line), withhold(t, h.dirs[2:]...)
+		must(t, steps[i](ctx))
+		h.deliver(h.Config, h.dirs[:2]...)
 		mustFail(t, h.Fleet, "does not hold this folder's credentials", "rotate", step...)
 		h.restart(i % fleet.Slots)
-		h.deliver(h.dirs[2:]...)
+		release()
+		wantText(t, h.MustRun("apply"), "5 of 5 hosts")
+		wantText(t, h.MustRun("rotate", step...), "5 of 5 hosts") // a step can be repeated
 		load.use(t, h.clientOptions())
 	}
 	load.use(t, h.clientOptions())

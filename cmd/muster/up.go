@@ -33,10 +33,14 @@ type upCmd struct {
 	fleetFlag
 	Groups   int    `placeholder:"N" help:"How many groups of five voters, if the fleet is new."`
 	BasePort int    `placeholder:"P" help:"The first port, if the fleet is new (default: 7000). A voter takes three."`
-	Host     string `placeholder:"NAME" help:"Run only the voters that fleet.toml puts on this host, and form nothing."`
+	Join     string `placeholder:"FILE" help:"For a host's first start: its join file. It then runs that host's voters, and forms nothing."`
+	Host     string `placeholder:"NAME" help:"In a folder that has not joined, run only the voters that fleet.toml puts on this host."`
 }
 
 func (c *upCmd) Run(ctx context.Context) error {
+	if err := c.join(ctx); err != nil {
+		return err
+	}
 	f, err := c.loadOrInit()
 	if err != nil {
 		return err
@@ -60,6 +64,9 @@ func (c *upCmd) Run(ctx context.Context) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	go here.follow(ctx, changes)
+	if c.Host != "" {
+		go here.fetch(ctx)
+	}
 	failure := make(chan error, 1)
 	go func() {
 		err := c.greet(ctx, f)
@@ -82,8 +89,10 @@ func (c *upCmd) loadOrInit() (*fleet.Config, error) {
 	f, err := c.load()
 	switch {
 	case errors.Is(err, fleet.ErrNoFleet) && c.Host == "" && c.Groups == 0:
-		return nil, fmt.Errorf("%s holds no fleet yet: say how large to make one, as in --groups 4", c.Dir)
-	case errors.Is(err, fleet.ErrNoFleet) && c.Host == "":
+		return nil, fmt.Errorf("%s holds no fleet yet: say how large to make one, as in --groups 4, or on a host, use --join", c.Dir)
+	case errors.Is(err, fleet.ErrNoFleet) && c.Host != "":
+		return nil, fmt.Errorf("%s holds no fleet yet: put this host's join file there, or name it with --join", c.Dir)
+	case errors.Is(err, fleet.ErrNoFleet):
 		return c.initOnFreePorts()
 	case err != nil:
 		return nil, err
@@ -135,9 +144,9 @@ func (c *upCmd) choose(f *fleet.Config) ([]fleet.Voter, error) {
 	switch example := fleet.HostOf(f.Addr(0, 0)); {
 	case c.Host == "":
 		return nil, fmt.Errorf("say which of the hosts in %s/fleet.toml this is, as in --host %s", f.Dir, example)
-	case len(voters) == 0:
-		return nil, fmt.Errorf("%s/fleet.toml puts no voter in service on %s. Write the name as that file does, as in --host %s; or, if a resize is adding this host, copy the new files here",
-			f.Dir, c.Host, example)
+	case len(voters) == 0 && f.JoinedAs() == "":
+		return nil, fmt.Errorf("%s/fleet.toml puts no voter in service on %s. Write the name as that file does, as in --host %s; "+
+			"or, for a new host, use --join", f.Dir, c.Host, example)
 	}
 	return voters, nil
 }
@@ -219,6 +228,7 @@ func (c *upCmd) greet(ctx context.Context, f *fleet.Config) error {
 		return err
 	}
 	client.Close()
+	publishRecords(ctx, f, "form")
 	printer().Problems(progress.last.Problems)
 	fmt.Printf(`Ready: %s serving after %.1f s. In another terminal, try
 

@@ -78,6 +78,7 @@ func TestFormIsSafeToRepeatEvenWithoutItsRecord(t *testing.T) {
 	voters := f.Boot()[0]
 	writeCanaries(t, f)
 	era := status(t, f).Groups[0].Era
+	must(t, os.Remove(f.Config.BundlePath()))
 	must(t, os.Remove(filepath.Join(f.Config.Dir, "formed")))
 	f.MustRun("form")
 	if now := status(t, f).Groups[0].Era; now != era {

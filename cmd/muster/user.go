@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"slices"
 	"strconv"
 	"strings"
 	"text/tabwriter"
@@ -31,14 +30,18 @@ type userArg struct {
 	Name string `arg:"" help:"The user's name."`
 }
 
-// change makes a change, says so, and says which voters have it.
-func (c *userCmd) change(ctx context.Context, done string, change func(*users.List) error) error {
+// change makes a change and publishes it. It prints any new password last, even
+// if publishing has met a split, since the change is then kept all the same.
+func (c *userCmd) change(ctx context.Context, note, done, password string, change func(*users.List) error) error {
 	f, err := c.load()
+	if err == nil {
+		f, err = catchUp(ctx, f)
+	}
 	if err != nil {
 		return err
 	}
 	var digest string
-	if err := f.ChangeUsers(ctx, func(list *users.List) error {
+	if err := f.ChangeUsers(ctx, "user "+note, func(list *users.List) error {
 		err := change(list)
 		digest = list.Digest()
 		return err
@@ -46,18 +49,23 @@ func (c *userCmd) change(ctx context.Context, done string, change func(*users.Li
 		return err
 	}
 	fmt.Println(done)
+	err = spread(ctx, f)
 	tellRollout(ctx, f, digest)
-	return nil
+	if password != "" {
+		fmt.Printf("Only a hash of the password is kept, so it cannot be shown again:\n%s\n", password)
+	}
+	return err
 }
 
-func (c *userCmd) changeUser(ctx context.Context, name, done string, change func(*users.User) error) error {
-	return c.change(ctx, done, func(list *users.List) error {
+// ofUser turns a change of one user into one of the list.
+func ofUser(name string, change func(*users.User) error) func(*users.List) error {
+	return func(list *users.List) error {
 		u, err := list.Find(name)
 		if err != nil {
 			return err
 		}
 		return change(u)
-	})
+	}
 }
 
 type userAddCmd struct {
@@ -68,18 +76,10 @@ type userAddCmd struct {
 
 func (c *userAddCmd) Run(ctx context.Context, parent *userCmd) error {
 	password := rand.Text()
-	err := parent.change(ctx, "Added the user "+c.Name+".", func(list *users.List) error {
+	return parent.change(ctx, "add "+c.Name, "Added the user "+c.Name+".", password, func(list *users.List) error {
 		list.Add(users.User{Name: c.Name, Role: c.Role, Prefixes: c.Prefix, Hashes: []users.Hash{users.HashOf(password)}})
 		return nil
 	})
-	if err == nil {
-		tellPassword(password)
-	}
-	return err
-}
-
-func tellPassword(password string) {
-	fmt.Printf("Only a hash of the password is kept, so it cannot be shown again:\n%s\n", password)
 }
 
 type userSetCmd struct {
@@ -93,7 +93,7 @@ func (c *userSetCmd) Run(ctx context.Context, parent *userCmd) error {
 	if c.Role == "" && len(c.Prefix) == 0 && !c.AllKeys {
 		return errors.New("say what to change, with --role, --prefix or --all-keys")
 	}
-	return parent.changeUser(ctx, c.Name, "Changed the user "+c.Name+".", func(u *users.User) error {
+	return parent.change(ctx, "set "+c.Name, "Changed the user "+c.Name+".", "", ofUser(c.Name, func(u *users.User) error {
 		saysWhichKeys, hadKeys := len(c.Prefix) > 0 || c.AllKeys, u.Role.HasKeys()
 		u.Role = cmp.Or(c.Role, u.Role)
 		switch {
@@ -103,7 +103,7 @@ func (c *userSetCmd) Run(ctx context.Context, parent *userCmd) error {
 			return fmt.Errorf("%s reaches no key now, so say which keys it may reach, with --prefix or --all-keys", c.Name)
 		}
 		return nil
-	})
+	}))
 }
 
 type userRotateCmd struct {
@@ -118,30 +118,30 @@ func (c *userRotateCmd) Run(ctx context.Context, parent *userCmd) error {
 		if err := c.checkBegun(ctx, parent); err != nil {
 			return err
 		}
-		return parent.changeUser(ctx, c.Name, "Only the newest password of "+c.Name+" is left.", func(u *users.User) error {
+		done := "Only the newest password of " + c.Name + " is left."
+		return parent.change(ctx, "rotate "+c.Name+" finish", done, "", ofUser(c.Name, func(u *users.User) error {
 			u.Hashes = u.Hashes[len(u.Hashes)-1:]
 			return nil
-		})
+		}))
 	}
 	password := rand.Text()
 	done := fmt.Sprintf("%s has a second password. Move its clients to that, and then run `muster user rotate %[1]s finish`.", c.Name)
-	err := parent.changeUser(ctx, c.Name, done, func(u *users.User) error {
+	return parent.change(ctx, "rotate "+c.Name+" begin", done, password, ofUser(c.Name, func(u *users.User) error {
 		if len(u.Hashes) > 1 {
 			return fmt.Errorf("%s has two passwords already: run `muster user rotate %[1]s finish` first", c.Name)
 		}
 		u.Hashes = append(u.Hashes, users.HashOf(password))
 		return nil
-	})
-	if err == nil {
-		tellPassword(password)
-	}
-	return err
+	}))
 }
 
 // checkBegun returns an error unless every voter has the second password. Until then clients cannot have moved to it.
 func (c *userRotateCmd) checkBegun(ctx context.Context, parent *userCmd) error {
 	f, err := parent.load()
 	if err != nil || c.Unchecked {
+		return err
+	}
+	if f, err = catchUp(ctx, f); err != nil {
 		return err
 	}
 	list, err := f.Users()
@@ -158,7 +158,8 @@ func (c *userRotateCmd) checkBegun(ctx context.Context, parent *userCmd) error {
 type userRemoveCmd struct{ userArg }
 
 func (c *userRemoveCmd) Run(ctx context.Context, parent *userCmd) error {
-	return parent.change(ctx, "Removed the user "+c.Name+".", func(list *users.List) error { return list.Remove(c.Name) })
+	return parent.change(ctx, "remove "+c.Name, "Removed the user "+c.Name+".", "",
+		func(list *users.List) error { return list.Remove(c.Name) })
 }
 
 type userListCmd struct{}
@@ -198,26 +199,18 @@ func describePrefixes(u users.User) string {
 	return strings.Join(quoted, " ")
 }
 
-// tellRollout says which voters have the folder's users in force, and how to reach the rest.
+// tellRollout says which voters have the folder's users in force.
 func tellRollout(ctx context.Context, f *fleet.Config, digest string) (everywhere bool) {
 	rollout := admin.NewClient(f).CheckUsers(ctx, digest)
 	tell := func(what string, voters []string) {
-		const named = 5
-		if len(voters) > named {
-			voters = append(slices.Clone(voters[:named]), fmt.Sprint("and ", len(voters)-named, " more"))
-		}
 		if len(voters) > 0 {
-			fmt.Printf("%s: %s\n", what, strings.Join(voters, " "))
+			fmt.Printf("%s: %s\n", what, firstFew(voters))
 		}
 	}
 	behind := len(rollout.Stale) + len(rollout.Silent)
 	fmt.Printf("In force at %d of %d voters.\n", rollout.Current, rollout.Current+behind)
 	tell("Still with other users", rollout.Stale)
 	tell("Not answering", rollout.Silent)
-	if behind > 0 {
-		fmt.Printf("Copy %s to any voter that has a folder of its own; on Kubernetes, apply the manifests again.\n"+
-			"None needs a restart. `muster user list` checks again.\n", f.UsersPath())
-	}
 	if !f.NeedsPassword(fleet.HostOf(f.Addr(0, 0))) {
 		fmt.Println("This fleet needs no password, so a client that sends none may do everything: see client_password in fleet.toml.")
 	}

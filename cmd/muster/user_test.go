@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net/http"
 	"os"
-	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
@@ -21,25 +20,12 @@ import (
 	"example.com/muster/internal/rig/rigtest"
 )
 
-// withoutPasswords leaves the hosts with hashes alone, and restarts their voters.
-func (h *hosts) withoutPasswords() *hosts {
-	for slot, dir := range h.dirs {
-		must(h.t, os.Remove(filepath.Join(dir, "credentials", "passwords")))
-		h.restart(slot)
-	}
-	return h
-}
-
-// user runs `muster user`, copies its result to the hosts, and returns its last line.
+// user runs `muster user`, and returns its last line.
 func (h *hosts) user(args ...string) string {
 	h.t.Helper()
-	lines := strings.Split(strings.TrimSpace(h.MustRun("user", args...)), "\n")
-	mustFail(h.t, h.Fleet, "Still with other users", "user", "list")
-	text, err := os.ReadFile(h.Config.UsersPath())
-	must(h.t, err)
-	for _, dir := range h.dirs {
-		must(h.t, os.WriteFile(filepath.Join(dir, "credentials", "users.json"), text, 0o600))
-	}
+	out := h.MustRun("user", args...)
+	wantText(h.t, out, "5 of 5 hosts")
+	lines := strings.Split(strings.TrimSpace(out), "\n")
 	return lines[len(lines)-1]
 }
 
@@ -58,7 +44,7 @@ func (h *hosts) dial(options client.Options) *client.Client {
 
 func TestUsersChangeUnderLoadWhileVotersAreKilled(t *testing.T) {
 	t.Parallel()
-	h := startHosts(t).withoutPasswords()
+	h := startHosts(t)
 	first := h.as("smf", h.user("add", "smf", "--role", "write", "--prefix", "count", "--prefix", "spare"))
 	load := &counter{options: first, patience: h.Patience}
 	ctx, stop := context.WithCancel(t.Context())
@@ -118,7 +104,7 @@ func TestUsersChangeUnderLoadWhileVotersAreKilled(t *testing.T) {
 
 func TestALimitedUserHasAllOfTheGoClientAndVotersNeedNoPassword(t *testing.T) {
 	t.Parallel()
-	h := startHosts(t).withoutPasswords()
+	h := startHosts(t)
 	ctx, cancel := context.WithTimeout(t.Context(), 2*h.Patience)
 	defer cancel()
 	root := h.dial(h.clientOptions())

@@ -25,6 +25,8 @@ var checks = []struct {
 		"not every group would survive the loss of one host or zone", (*inspection).placement},
 	{"layout", "every voter has this folder's layout",
 		"not every voter has this folder's layout", (*inspection).layout},
+	{"bundle", "every voter has the fleet's latest files", "not every voter has the fleet's latest files",
+		(*inspection).bundles},
 }
 
 // A Check is one condition of a fleet's health, and whether it holds.
@@ -44,6 +46,8 @@ const (
 	Failed Result = "failed"
 	// Unknown means that the check does not apply, or needs groups that were not asked or that fail another check.
 	Unknown Result = "unknown"
+	// notMade leaves out a check that this kind of fleet has no use for.
+	notMade Result = ""
 )
 
 func failedBy(problems []Problem) (Result, []Problem) {
@@ -76,7 +80,9 @@ func (c *Client) runChecks(r *Report) {
 	in := &inspection{Client: c, Report: r}
 	for _, check := range checks {
 		result, problems := check.run(in)
-		r.Checks = append(r.Checks, Check{check.name, check.claim, result, check.failure})
+		if result != notMade {
+			r.Checks = append(r.Checks, Check{check.name, check.claim, result, check.failure})
+		}
 		for _, p := range problems {
 			r.Problems = append(r.Problems, p)
 			if p.Health.severity() < r.Totals.Health.severity() {
@@ -192,9 +198,11 @@ func (in *inspection) routes() (Result, []Problem) {
 	return failedBy(in.byHost(
 		func(p Process) bool { return p.status.Owners != 0 && p.status.Owners != want },
 		"sending clients to the wrong group for some hash slots",
-		"That passes within seconds of a move or a restart. If it lasts, give that host the latest fleet.toml and "+
-			"routes.pub, and let UDP through between the peer ports."))
+		"That passes within seconds of a move or a restart. If it lasts, let UDP through between the peer ports."))
 }
+
+const layoutAdvice = "`muster apply` publishes this folder's, and `muster pull` fetches the fleet's. On Kubernetes, " +
+	"apply the manifests. After `muster rotate routes`, restart the voters too."
 
 // layout compares the groups, addresses and keys that each voter uses with the folder's.
 func (in *inspection) layout() (Result, []Problem) {
@@ -205,7 +213,7 @@ func (in *inspection) layout() (Result, []Problem) {
 	return failedBy(in.byHost(
 		func(p Process) bool { return p.status.Layout != "" && p.status.Layout != want.Digest },
 		"using another fleet.toml or routes.pub than this folder's",
-		"Put the latest of both files here and on every host. After `muster rotate routes`, restart the voters too."))
+		layoutAdvice))
 }
 
 // byHost returns one problem for all the running voters that have some fault, which names their first few hosts.

@@ -36,8 +36,7 @@ func (c *Client) formNew(ctx context.Context, groups []*Group) error {
 	for _, g := range groups {
 		idle := g.count(func(p Process) bool { return p.is(voter.Unformed) || p.is(voter.Waiting) })
 		switch {
-		case formed[g.Number]:
-		case g.Era != 0:
+		case formed[g.Number] || g.Era != 0:
 			found = append(found, g.Number)
 		case idle == fleet.Slots:
 			candidates = append(candidates, g)

@@ -184,8 +184,8 @@ func checkLayouts(groups []*Group, want *fleet.Layout) error {
 		}
 	}
 	if len(behind) > 0 {
-		return fmt.Errorf("%s, such as the one at %s, did not have this folder's fleet.toml and routes.pub. Copy both to every host; "+
-			"after `muster rotate routes`, restart the voters too", Count(len(behind), "voter"), behind[0].Addr)
+		return fmt.Errorf("%s, such as the one at %s, did not have this folder's fleet.toml and routes.pub. %s",
+			Count(len(behind), "voter"), behind[0].Addr, layoutAdvice)
 	}
 	return nil
 }

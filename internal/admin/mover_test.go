@@ -176,7 +176,7 @@ func TestWhatWouldLeaveAMoveStuckIsRefusedBeforeAnyOrder(t *testing.T) {
 			s.StoreLimit = (s.StoreBytes + 50*fakeHashSlotBytes) * 100 / fullAt
 			return true
 		},
-		"Copy both":          func(s *adminapi.Status) bool { s.Layout = "older"; return true },
+		"muster apply":       func(s *adminapi.Status) bool { s.Layout = "older"; return true },
 		"shows no signature": func(s *adminapi.Status) bool { s.HashSlots[0].Epoch += uint32(s.Group / 2); return true },
 	} {
 		withFakeFleet(t, 3, func(f *fakeFleet, m *Mover) {

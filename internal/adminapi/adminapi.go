@@ -20,6 +20,23 @@ const (
 	TargetsPath = "/v1/targets"
 )
 
+// The paths by which a fleet's files spread. They need TLS, and a bundle.Login in LoginHeader in place of a password.
+const (
+	// BundlePath answers a GET with the voter's bundle, or with 304 if If-None-Match has its ID.
+	// It takes a POST of another, and answers with a [BundleReceipt].
+	BundlePath = "/v1/bundle"
+	// BundleHeadPath is BundlePath's GET without the packets.
+	BundleHeadPath = "/v1/bundle/head"
+	LoginHeader    = "Muster-Login"
+)
+
+// A BundleReceipt says which bundle a voter has, once it has been offered one.
+type BundleReceipt struct {
+	ID string `json:"id"`
+	// NeedsPackets asks for the offer again, with all its packets.
+	NeedsPackets bool `json:"needs_packets,omitzero"`
+}
+
 // Targets are the HTTP addresses of voters.
 type Targets struct {
 	Targets []string `json:"targets"`

@@ -28,6 +28,10 @@ type Status struct {
 	Credentials fleet.CredentialSummary `json:"credentials"`
 	// Layout is the digest of the fleet.Layout in use. It tells whether the files of a resize have arrived.
 	Layout string `json:"layout,omitzero"`
+	// Bundle is the ID of the bundle in its folder, if there is one.
+	Bundle string `json:"bundle,omitzero"`
+	// AwaitingRestart names the settings and keys that have changed in its folder since it started.
+	AwaitingRestart []string `json:"awaiting_restart,omitempty"`
 	// Owners is the keyspace.Map.OwnersDigest of the map by which it redirects clients.
 	Owners uint64 `json:"owners,omitzero"`
 	// StoreBytes is the size of the group's store. At StoreLimit, writes that would grow it get OOM.

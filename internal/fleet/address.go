@@ -3,6 +3,7 @@ package fleet
 import (
 	"fmt"
 	"iter"
+	"maps"
 	"math"
 	"net"
 	"net/netip"
@@ -62,6 +63,28 @@ func (c *Config) Has(group, slot int) error {
 
 // Addr returns a voter's home address, as clients dial it.
 func (c *Config) Addr(group, slot int) string { return c.Voters[group][slot] }
+
+// VotersOn returns the voters in service that a host runs, and so needs credentials for.
+func (c *Config) VotersOn(host string) []Voter { return c.votersByHost()[host] }
+
+func (c *Config) votersByHost() map[string][]Voter {
+	voters := map[string][]Voter{}
+	for v := range c.All() {
+		for _, addr := range c.Homes(v) {
+			voters[HostOf(addr)] = append(voters[HostOf(addr)], v)
+		}
+	}
+	return voters
+}
+
+// AddrsByHost returns the addresses at which each host may have a voter running, in retired groups too.
+func (c *Config) AddrsByHost() map[string][]string {
+	addrs := map[string][]string{}
+	for _, addr := range slices.AppendSeq(slices.Concat(c.Voters...), maps.Values(c.SecondHomes)) {
+		addrs[HostOf(addr)] = append(addrs[HostOf(addr)], addr)
+	}
+	return addrs
+}
 
 // Peers returns the home addresses of a group's voters, by slot.
 func (c *Config) Peers(group int) [Slots]string { return [Slots]string(c.Voters[group]) }

@@ -1,18 +1,23 @@
 package fleet
 
 import (
+	"crypto"
 	"crypto/ecdsa"
+	"crypto/ed25519"
 	"crypto/elliptic"
 	"crypto/rand"
+	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"encoding/pem"
 	"fmt"
-	"iter"
 	"net"
 	"net/url"
+	"strconv"
 	"time"
+
+	"example.com/muster/internal/bundle"
 )
 
 const (
@@ -41,30 +46,15 @@ func (c *Config) newAuthority() ([]byte, error) {
 	}, authorityLifetime, nil)
 }
 
-// issueAll writes a new certificate and key for every voter.
-func (c *Config) issueAll(authority *tls.Certificate) error { return c.issue(authority, c.All()) }
-
-func (c *Config) issue(authority *tls.Certificate, voters iter.Seq[Voter]) error {
-	var files []file
-	for v := range voters {
-		text, err := certify(c.voterTemplate(v), voterLifetime, authority)
-		if err != nil {
-			return fmt.Errorf("issuing a certificate for %v: %w", v, err)
-		}
-		files = append(files, file{certificateFile(v), text, secret})
-	}
-	return writeFiles(c.path(credentialsDir), files...)
-}
-
-func (c *Config) voterTemplate(v Voter) *x509.Certificate {
+// voterTemplate is for a voter on a host, whose key is of some generation. See [member].
+func (c *Config) voterTemplate(v Voter, host string, generation int) *x509.Certificate {
 	t := &x509.Certificate{
-		Subject:     pkix.Name{CommonName: v.String()},
+		Subject:     pkix.Name{CommonName: v.String(), SerialNumber: strconv.Itoa(generation)},
 		URIs:        []*url.URL{{Scheme: uriScheme, Host: c.Name, Path: "/" + v.String()}},
 		DNSNames:    []string{c.ServerName()},
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
 	}
-	host := HostOf(c.Addr(v.Group, v.Slot))
 	if ip := net.ParseIP(host); ip != nil {
 		t.IPAddresses = append(t.IPAddresses, ip)
 	} else {
@@ -119,6 +109,37 @@ func encodeCertificate(der []byte) []byte {
 func encodePrivateKey(key any) ([]byte, error) {
 	der, err := x509.MarshalPKCS8PrivateKey(key)
 	return pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: der}), err
+}
+
+// bundleKey derives a key for bundles from a certificate's, so that there is no other to guard.
+func bundleKey(pair *tls.Certificate) ed25519.PrivateKey {
+	der, _ := x509.MarshalPKCS8PrivateKey(pair.PrivateKey) // it has just been parsed
+	seed := sha256.Sum256(append([]byte("muster bundle key: "), der...))
+	return ed25519.NewKeyFromSeed(seed[:])
+}
+
+func endorsementDigest(key ed25519.PublicKey) []byte {
+	digest := sha256.Sum256(append([]byte("muster bundle authority: "), key...))
+	return digest[:]
+}
+
+// endorse ties an authority's key for bundles to its certificate.
+func endorse(authority *tls.Certificate) ([]byte, error) {
+	digest := endorsementDigest(bundle.Public(bundleKey(authority)))
+	return authority.PrivateKey.(crypto.Signer).Sign(rand.Reader, digest, crypto.SHA256)
+}
+
+// isEndorsed reports whether a bundle's authority is one of those in a ca.pem.
+func isEndorsed(b *bundle.Bundle, trust []byte) bool {
+	for block, rest := pem.Decode(trust); block != nil; block, rest = pem.Decode(rest) {
+		if cert, err := x509.ParseCertificate(block.Bytes); err == nil {
+			key, ok := cert.PublicKey.(*ecdsa.PublicKey)
+			if ok && ecdsa.VerifyASN1(key, endorsementDigest(b.Authority()), b.Trust.Endorsement) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // parseKeyPair reads a certificate and its key from one text.

@@ -11,6 +11,10 @@
 //	credentials/gG.key          the key that signs one group's route
 //	credentials/gG-sS.pem       one voter's certificate and key
 //	operator/                   the authority's and the operator's private keys
+//	credentials/hosts.json      the hosts' public keys, and which of their certificates are revoked
+//	bundle                      all of the above but operator/, as it was last published
+//	host.key                    on a host, its name and private key
+//	hosts/NAME.join             what a host needs for its first start
 //	moves.json                  where hash slots have moved, and the moves that are unfinished
 //	restore.json                exists while a restore is unfinished
 //	lock                        held by a command that changes the fleet
@@ -90,7 +94,11 @@ func Load(dir string) (*Config, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Config{Dir: dir}
+	return parseConfig(dir, text)
+}
+
+func parseConfig(dir string, text []byte) (*Config, error) {
+	c, path := &Config{Dir: dir}, filepath.Join(dir, configFile)
 	if err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(c); err != nil {
 		return nil, explainTOML(path, err)
 	}

@@ -11,7 +11,7 @@ import (
 // Credentials are what one voter holds. Its certificate, the authorities and
 // the users follow their files. It is safe for concurrent use.
 type Credentials struct {
-	// Operators may sign orders.
+	// Operators could sign orders when the voter started. See OperatorsNow.
 	Operators []ed25519.PublicKey
 	// HintKey authenticates routing hints and alias tokens. Every voter has the same one.
 	HintKey []byte
@@ -21,7 +21,9 @@ type Credentials struct {
 	fleet       *Config
 	layout      followedLayout
 	certificate *watched[*tls.Certificate]
-	trust       *watched[*x509.CertPool]
+	trust       *trust
+	operators   *watched[[]ed25519.PublicKey]
+	held        heldBundle
 	users       followedUsers
 }
 
@@ -32,7 +34,7 @@ func (c *Config) Credentials(group, slot int) (*Credentials, error) {
 	}
 	cr := &Credentials{fleet: c}
 	var err error
-	if cr.trust, err = watch(c.TrustPath(), parseTrust); err != nil {
+	if cr.trust, err = c.watchTrust(); err != nil {
 		return nil, err
 	}
 	self := Voter{group, slot}
@@ -40,9 +42,10 @@ func (c *Config) Credentials(group, slot int) (*Credentials, error) {
 	if cr.certificate, err = watch(c.path(credentialsDir, certificateFile(self)), parseOwn); err != nil {
 		return nil, err
 	}
-	if cr.Operators, err = c.Operators(); err != nil {
+	if cr.operators, err = watch(c.path(operatorsPath), parseOperators); err != nil {
 		return nil, err
 	}
+	cr.Operators = cr.OperatorsNow()
 	if cr.HintKey, err = readParsed(c.path(credentialsDir, hintKeyFile), parseKey); err != nil {
 		return nil, err
 	}
@@ -57,12 +60,26 @@ func (c *Config) Credentials(group, slot int) (*Credentials, error) {
 	return cr, nil
 }
 
+// OperatorsNow follows its file, so that a stolen key stops opening the HTTP port as soon as it is replaced.
+func (cr *Credentials) OperatorsNow() []ed25519.PublicKey { return cr.operators.get() }
+
+// trust is what certificates are checked against.
+type trust struct {
+	authorities *watched[*x509.CertPool]
+	members     *watched[members] // a fleet with no bundle has none
+}
+
+func (c *Config) watchTrust() (*trust, error) {
+	authorities, err := watch(c.TrustPath(), parseTrust)
+	return &trust{authorities, &watched[members]{path: c.path(membersPath), parse: parseMembers}}, err
+}
+
 func (cr *Credentials) parseCertificate(text []byte, self Voter) (*tls.Certificate, error) {
 	pair, err := parseKeyPair(text)
 	if err != nil {
 		return nil, err
 	}
-	holder, err := cr.fleet.verify(pair.Leaf, cr.trust.get())
+	holder, err := cr.fleet.verify(pair.Leaf, cr.trust)
 	if err == nil && holder != self {
 		err = fmt.Errorf("the certificate is for %v, and this is %v", holder, self)
 	}
@@ -70,25 +87,28 @@ func (cr *Credentials) parseCertificate(text []byte, self Voter) (*tls.Certifica
 }
 
 // verify returns the voter that a certificate names, if a trusted authority signed it.
-func (c *Config) verify(cert *x509.Certificate, trust *x509.CertPool) (Voter, error) {
+func (c *Config) verify(cert *x509.Certificate, trust *trust) (Voter, error) {
 	v, err := c.Identify(cert)
 	if err != nil {
 		return Voter{}, err
 	}
-	if _, err := cert.Verify(x509.VerifyOptions{Roots: trust}); err != nil {
+	if _, err := cert.Verify(x509.VerifyOptions{Roots: trust.authorities.get()}); err != nil {
 		return Voter{}, fmt.Errorf("the certificate of %v fails against %s: %w", v, c.TrustPath(), err)
+	}
+	if host := trust.members.get().revoked(cert); host != "" {
+		return Voter{}, fmt.Errorf("the certificate of %v was revoked with the key of %s", v, host)
 	}
 	return v, nil
 }
 
 // verifyVoter stands in for crypto/tls's own verification, which can neither
 // follow a changing trust file nor accept a voter at whatever host it moved to.
-func (c *Config) verifyVoter(trust *watched[*x509.CertPool]) func(tls.ConnectionState) error {
+func (c *Config) verifyVoter(trust *trust) func(tls.ConnectionState) error {
 	return func(state tls.ConnectionState) error {
 		if len(state.PeerCertificates) == 0 {
 			return errors.New("the other end showed no certificate")
 		}
-		_, err := c.verify(state.PeerCertificates[0], trust.get())
+		_, err := c.verify(state.PeerCertificates[0], trust)
 		return err
 	}
 }
@@ -118,7 +138,7 @@ func (cr *Credentials) ServerTLS() *tls.Config {
 
 // DialTLS configures a client of any voter's client or HTTP port.
 func (c *Config) DialTLS() (*tls.Config, error) {
-	trust, err := watch(c.TrustPath(), parseTrust)
+	trust, err := c.watchTrust()
 	if err != nil {
 		return nil, err
 	}

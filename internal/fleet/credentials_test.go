@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"context"
 	"crypto/tls"
 	"errors"
 	"net"
@@ -50,7 +51,7 @@ func TestCertificatesOfOtherFleetsAndAuthoritiesAreRefused(t *testing.T) {
 	c, other := newFleet(t, 1), newFleet(t, 1)
 	ours := must(c.Credentials(0, 0)).PeerTLS()
 	forger := copyOf(t, c)
-	if err := forger.createCredentials(); err != nil {
+	if err := forger.create(false); err != nil {
 		t.Fatal(err)
 	}
 	for want, config := range map[string]*tls.Config{
@@ -85,7 +86,7 @@ func TestWrongCertificateIsFoundAtStart(t *testing.T) {
 	_, err := c.Credentials(0, 0)
 	wantError(t, err, "the certificate is for g0-s1, and this is g0-s0")
 	_, err = c.Credentials(0, 1)
-	wantError(t, err, "copy it from")
+	wantError(t, err, "put it back")
 }
 
 func TestHalfCopiedFilesChangeNothing(t *testing.T) {
@@ -109,11 +110,11 @@ func TestEachRotationStepWorksWithTheOneBefore(t *testing.T) {
 	c := newFleet(t, 1)
 	running := must(c.Credentials(0, 0))
 	original := copyOf(t, c)
-	for i, step := range []func() error{
+	for i, step := range []func(context.Context) error{
 		c.RenewCertificates, c.BeginAuthority, c.SwitchAuthority, c.FinishAuthority, c.BeginPassword, c.FinishPassword,
 	} {
 		behind := copyOf(t, c)
-		if err := errors.Join(step(), step()); err != nil {
+		if err := errors.Join(step(t.Context()), step(t.Context())); err != nil {
 			t.Fatalf("step %d: %v", i, err)
 		}
 		lagging := must(behind.Credentials(0, 0))
@@ -138,15 +139,15 @@ func TestEachRotationStepWorksWithTheOneBefore(t *testing.T) {
 
 func TestRotationStepsCannotBeSkipped(t *testing.T) {
 	c := newFleet(t, 1)
-	wantError(t, c.SwitchAuthority(), "begin` first")
-	if err := c.BeginAuthority(); err != nil {
+	wantError(t, c.SwitchAuthority(t.Context()), "begin` first")
+	if err := c.BeginAuthority(t.Context()); err != nil {
 		t.Fatal(err)
 	}
-	wantError(t, c.FinishAuthority(), "switch` first")
-	if err := c.SwitchAuthority(); err != nil {
+	wantError(t, c.FinishAuthority(t.Context()), "switch` first")
+	if err := c.SwitchAuthority(t.Context()); err != nil {
 		t.Fatal(err)
 	}
-	wantError(t, c.BeginAuthority(), "finish` first")
+	wantError(t, c.BeginAuthority(t.Context()), "finish` first")
 }
 
 func accepts(cr *Credentials, password string) bool {

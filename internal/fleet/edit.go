@@ -18,23 +18,19 @@ import (
 // decodes the result to check it.
 
 // oldConfigFile keeps a fleet.toml that could not be edited.
-const oldConfigFile = configFile + ".old"
+const oldConfigFile = configFile + oldSuffix
 
-// rewrite changes fleet.toml from c to next. If it has been laid out in a way that editing does
-// not understand, it is written afresh, and the old text is kept beside it.
-func (c *Config) rewrite(next *Config) error {
+// rewrite returns fleet.toml, changed from c to next. If it has been laid out in a way that editing
+// does not understand, it is written afresh, and the old text is kept beside it.
+func (c *Config) rewrite(next *Config) ([]byte, error) {
 	old, err := os.ReadFile(c.path(configFile))
 	if err != nil {
-		return err
+		return nil, err
 	}
-	text := c.edit(string(old), next)
-	if !next.hasGroupsOf(text) {
-		if err := writeFiles(c.Dir, file{oldConfigFile, old, public}); err != nil {
-			return err
-		}
-		text = next.render()
+	if text := c.edit(string(old), next); next.hasGroupsOf(text) {
+		return text, nil
 	}
-	return writeFiles(c.Dir, file{configFile, text, public})
+	return next.render(), writeFiles(c.Dir, file{oldConfigFile, old, public})
 }
 
 // hasGroupsOf reports whether a text agrees with c in all that commands change.

@@ -26,19 +26,51 @@ type file struct {
 	mode fs.FileMode
 }
 
-// writeFiles durably replaces files in dir. A reader sees each whole, old or new.
+// writeFiles durably replaces files in dir or below it, in the order given. A reader sees each whole, old
+// or new. All are written before any is replaced, so a full disk leaves every one as it was.
 func writeFiles(dir string, files ...file) error {
-	if err := os.MkdirAll(dir, 0o755); err != nil {
-		return err
-	}
+	temps, dirs := make([]string, len(files)), map[string]bool{dir: true}
 	var writes errgroup.Group
 	writes.SetLimit(parallelWrites)
-	for _, f := range files {
-		writes.Go(func() error { return f.write(dir) })
+	for i, f := range files {
+		path := filepath.Join(dir, f.name)
+		dirs[filepath.Dir(path)] = true
+		writes.Go(func() (err error) {
+			temps[i], err = f.writeBeside(path)
+			return err
+		})
 	}
-	if err := writes.Wait(); err != nil {
-		return err
+	err := writes.Wait()
+	for i, temp := range temps {
+		if err == nil {
+			err = os.Rename(temp, filepath.Join(dir, files[i].name))
+		}
+		if err != nil && temp != "" {
+			_ = os.Remove(temp) // the first error is the one to report
+		}
 	}
+	for dir := range dirs {
+		if err == nil {
+			err = syncDir(dir)
+		}
+	}
+	return err
+}
+
+// writeBeside writes a temporary file, whose name it returns even if that fails half way.
+func (f file) writeBeside(path string) (string, error) {
+	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
+		return "", err
+	}
+	temp, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+".*")
+	if err != nil {
+		return "", err
+	}
+	_, err = temp.Write(f.data)
+	return temp.Name(), errors.Join(err, temp.Chmod(f.mode), temp.Sync(), temp.Close())
+}
+
+func syncDir(dir string) error {
 	d, err := os.Open(dir)
 	if err != nil {
 		return err
@@ -46,17 +78,8 @@ func writeFiles(dir string, files ...file) error {
 	return errors.Join(d.Sync(), d.Close())
 }
 
-func (f file) write(dir string) error {
-	temp, err := os.CreateTemp(dir, "."+f.name+".*")
-	if err != nil {
-		return err
-	}
-	_, err = temp.Write(f.data)
-	if err = errors.Join(err, temp.Chmod(f.mode), temp.Sync(), temp.Close()); err != nil {
-		return errors.Join(err, os.Remove(temp.Name()))
-	}
-	return os.Rename(temp.Name(), filepath.Join(dir, f.name))
-}
+// restoreAdvice is for a file that is missing or damaged.
+const restoreAdvice = "put it back, as `muster up` does when it starts on a host, and `muster pull` in the operator's folder"
 
 // readParsed reads one credential.
 func readParsed[T any](path string, parse func([]byte) (T, error)) (T, error) {
@@ -85,7 +108,7 @@ func watch[T any](path string, parse func([]byte) (T, error)) (*watched[T], erro
 }
 
 // get returns the file's meaning, or the last good one if the file is missing
-// or half copied: a botched rotation must not cut a running voter off.
+// or damaged: that must not cut a running voter off.
 func (w *watched[T]) get() T {
 	value, _ := w.getWithText()
 	return value
@@ -101,14 +124,14 @@ func (w *watched[T]) getWithText() (T, []byte) {
 func (w *watched[T]) refresh() error {
 	text, err := os.ReadFile(w.path)
 	if err != nil {
-		return fmt.Errorf("%w: copy it from the folder that `muster init` wrote", err)
+		return fmt.Errorf("%w: %s", err, restoreAdvice)
 	}
 	if w.text != nil && bytes.Equal(text, w.text) {
 		return nil
 	}
 	value, err := w.parse(text)
 	if err != nil {
-		return fmt.Errorf("%s: %w: copy it again from the folder that `muster init` wrote", w.path, err)
+		return fmt.Errorf("%s: %w: %s", w.path, err, restoreAdvice)
 	}
 	w.text, w.value = text, value
 	w.version++

@@ -1,6 +1,8 @@
 package fleet
 
 import (
+	"bytes"
+	"cmp"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/hex"
@@ -8,9 +10,12 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"sync"
 	"sync/atomic"
+
+	"example.com/muster/internal/bundle"
 )
 
 // A Layout is the groups of a fleet, as one reading of fleet.toml and routes.pub
@@ -40,6 +45,8 @@ type followedLayout struct {
 
 	mu   sync.Mutex // held while rereading
 	seen Version
+	// settings are those last read, which are in force only after a restart.
+	settings *Settings
 }
 
 // Layout returns the latest layout that has been read. It does no I/O. Settings in it
@@ -47,7 +54,7 @@ type followedLayout struct {
 func (cr *Credentials) Layout() *Layout { return cr.layout.current.Load() }
 
 // RereadLayout is like Layout, but first looks whether the files have changed. The pointer
-// changes only with the digest. Files that are missing, half copied or older are ignored.
+// changes only with the digest. Files that are missing, damaged or older are ignored.
 // So are new keys for the groups that it knows, since its own key is read only once.
 func (cr *Credentials) RereadLayout() *Layout {
 	f := &cr.layout
@@ -61,6 +68,7 @@ func (cr *Credentials) RereadLayout() *Layout {
 	if err != nil || c.Name != old.Name || c.FirstGroups != old.FirstGroups || len(c.Voters) < len(old.Voters) {
 		return old
 	}
+	f.settings = &c.Settings
 	keys, err := c.publicRouteKeys()
 	if err != nil {
 		return old
@@ -78,9 +86,68 @@ type Version [2]fs.FileInfo
 func (v *Version) Changed(dir string) (changed bool) {
 	for i, name := range [...]string{configFile, routeKeysFile} {
 		now, err := os.Stat(filepath.Join(dir, name))
-		if was := v[i]; err == nil && (was == nil || !os.SameFile(was, now) || was.Size() != now.Size() || !was.ModTime().Equal(now.ModTime())) {
+		if err == nil && differs(v[i], now) {
 			v[i], changed = now, true
 		}
 	}
 	return changed
+}
+
+func differs(was, now fs.FileInfo) bool {
+	return was == nil || !os.SameFile(was, now) || was.Size() != now.Size() || !was.ModTime().Equal(now.ModTime())
+}
+
+// heldBundle is the head of the folder's bundle, which is read again only when the file changes.
+type heldBundle struct {
+	mu   sync.Mutex
+	seen fs.FileInfo
+	head *bundle.Bundle
+}
+
+// Bundle returns the folder's bundle without its packets, or nil if it has no sound one.
+func (cr *Credentials) Bundle() *bundle.Bundle {
+	h := &cr.held
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if now, err := os.Stat(cr.fleet.BundlePath()); err != nil {
+		h.seen, h.head = nil, nil
+	} else if differs(h.seen, now) {
+		h.seen, h.head = now, cr.fleet.Bundle()
+	}
+	return h.head
+}
+
+// AdmitsToBundle reports whether a [bundle.Login] may ask for the folder's bundle, or offer another.
+func (cr *Credentials) AdmitsToBundle(login string) bool {
+	if b := cr.Bundle(); b != nil {
+		return bundle.Admits(b.Readers(), login)
+	}
+	return bundle.Admits(cr.OperatorsNow(), login)
+}
+
+// AwaitingRestart names what a voter reads only when it starts, and the folder now has another value of.
+func (cr *Credentials) AwaitingRestart(group int) (names []string) {
+	f := &cr.layout
+	f.mu.Lock()
+	was, now := reflect.ValueOf(cr.fleet.Settings), reflect.ValueOf(*cmp.Or(f.settings, &cr.fleet.Settings))
+	f.mu.Unlock()
+	for i := range was.NumField() {
+		if !was.Field(i).Equal(now.Field(i)) {
+			names = append(names, was.Type().Field(i).Tag.Get("toml"))
+		}
+	}
+	changed := func(path string, inUse []byte) bool {
+		key, err := readParsed(cr.fleet.path(path), parseKey)
+		return err == nil && !bytes.Equal(key, inUse)
+	}
+	if changed(routeKeyPath(group), cr.GroupKey.Seed()) {
+		names = append(names, "the keys for routes")
+	}
+	if changed(hintKeyPath, cr.HintKey) {
+		names = append(names, "the key for hints")
+	}
+	if !reflect.DeepEqual(cr.Operators, cr.OperatorsNow()) {
+		names = append(names, "the operators' keys")
+	}
+	return names
 }

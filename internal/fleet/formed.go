@@ -16,14 +16,16 @@ import (
 // operator's side can remember the difference.
 const formedFile = "formed"
 
-// Formed returns the groups that are on record as formed.
-func (c *Config) Formed() (map[int]bool, error) {
+// Formed returns the groups that are on record as formed, in the file or in the bundle.
+func (c *Config) Formed() (map[int]bool, error) { return c.formedWith(c.published(formedFile)) }
+
+func (c *Config) formedWith(published []byte) (map[int]bool, error) {
 	text, err := os.ReadFile(c.path(formedFile))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
 	formed := map[int]bool{}
-	for field := range strings.FieldsSeq(string(text)) {
+	for field := range strings.FieldsSeq(string(text) + " " + string(published)) {
 		group, err := strconv.Atoi(field)
 		if err != nil || group < 0 {
 			return nil, fmt.Errorf("%s has %q: it must list the numbers of the groups that were formed", c.path(formedFile), field)
@@ -35,7 +37,7 @@ func (c *Config) Formed() (map[int]bool, error) {
 
 // RecordFormed adds groups to the record.
 func (c *Config) RecordFormed(groups ...int) error {
-	formed, err := c.Formed()
+	formed, err := c.formedWith(nil)
 	if err != nil {
 		return err
 	}
@@ -46,9 +48,12 @@ func (c *Config) RecordFormed(groups ...int) error {
 	if len(formed) == before {
 		return nil
 	}
-	var text []byte
+	return writeFiles(c.Dir, file{formedFile, formedText(formed), public})
+}
+
+func formedText(formed map[int]bool) (text []byte) {
 	for _, group := range slices.Sorted(maps.Keys(formed)) {
 		text = fmt.Appendln(text, group)
 	}
-	return writeFiles(c.Dir, file{formedFile, text, public})
+	return text
 }

@@ -27,6 +27,8 @@ type Options struct {
 	// Voters, if set, gives the addresses outright, in place of Hosts and BasePort.
 	Voters [][]string
 	Settings
+	// Unbundled is for a fleet whose files reach its voters in some other way, as on Kubernetes.
+	Unbundled bool
 }
 
 // Init writes a new fleet's folder. It never touches an existing fleet.
@@ -44,11 +46,8 @@ func Init(dir string, o Options) (*Config, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := c.createCredentials(); err != nil {
-		return nil, err
-	}
 	// fleet.toml comes last, so that an interrupted Init can be repeated.
-	return c, writeFiles(dir, file{configFile, c.render(), public})
+	return c, c.create(!o.Unbundled, o.Hosts...)
 }
 
 // Draft lays out a new fleet and checks it, without writing anything.
@@ -68,7 +67,7 @@ func (o Options) Draft(dir string) (*Config, error) {
 	return c, c.check()
 }
 
-const configText = `# A Muster fleet. Voters read settings when they start, and follow changes of groups.
+const configText = `# A Muster fleet. "muster apply" publishes an edit, and voters read settings when they start.
 format = %d
 
 # The name can never change, and only "muster resize" may change the groups.

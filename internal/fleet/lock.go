@@ -15,6 +15,8 @@ import (
 const (
 	lockFile       = "lock"
 	backupLockFile = "lock.backup"
+	// bundleLockFile is held only while files are written, so that a long resize cannot hold up a user's removal.
+	bundleLockFile = "lock.bundle"
 	// queueFile is locked, shared, by the commands that wait for a lock.
 	queueFile = "lock.queue"
 	// lockPatience is long enough for a command that is about to end.

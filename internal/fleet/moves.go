@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"slices"
 
 	"example.com/muster/internal/keyspace"
 )
@@ -39,6 +40,15 @@ func (c *Config) Moves() (*Moves, error) {
 		if first := m.Finished.FirstGroups(); first != c.FirstGroups {
 			return nil, fmt.Errorf("%s is of a fleet that began with %d groups, and %s of one that began with %d: restore the latest of both",
 				c.path(movesFile), first, configFile, c.FirstGroups)
+		}
+	}
+	// After a total loss no group knows the map, so the bundle has the one of the last resize.
+	var published Moves
+	if json.Unmarshal(c.published(movesFile), &published) == nil && published.Check() == nil {
+		ordered := m.Ordered()
+		if moved := published.Finished.Moved(); ordered.IsBehind(moved...) {
+			m.Finished = m.Finished.With(moved...)
+			m.Unfinished = slices.DeleteFunc(m.Unfinished, func(move keyspace.Move) bool { return m.HasFinished(&move) })
 		}
 	}
 	m.Finished = m.Finished.WithGroups(c.Groups)

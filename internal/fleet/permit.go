@@ -30,7 +30,8 @@ func (cr *Credentials) Honours(p Permit, v Voter) bool {
 }
 
 func (cr *Credentials) signedByOperator(text, signature []byte) bool {
-	return slices.ContainsFunc(cr.Operators, func(key ed25519.PublicKey) bool { return ed25519.Verify(key, text, signature) })
+	signed := func(key ed25519.PublicKey) bool { return ed25519.Verify(key, text, signature) }
+	return slices.ContainsFunc(cr.OperatorsNow(), signed)
 }
 
 // A Call is an HTTP request to one group that only the operator may make.

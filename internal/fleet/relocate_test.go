@@ -139,7 +139,7 @@ func TestMovingASlotKeepsTheOperatorsComments(t *testing.T) {
 		}
 		become := func(next *Config) {
 			t.Helper()
-			err := c.rewrite(next)
+			err := c.Publish(t.Context(), "edit", next)
 			c, text = must(Load(c.Dir)), string(must(os.ReadFile(c.path(configFile))))
 			if err != nil || !strings.Contains(text, "# Mine.") || !maps.Equal(c.SecondHomes, next.SecondHomes) {
 				t.Fatalf("%v:\n%s", err, text)

@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"maps"
 	"slices"
@@ -63,6 +64,12 @@ func (c *Config) Resized(voters [][]string, hosts []Host) (*Config, error) {
 	next := *c
 	next.Groups, next.resized = len(voters), true
 	next.Voters = slices.Concat(voters, c.Voters[min(len(voters), len(c.Voters)):])
+	return next.withZones(hosts...)
+}
+
+// withZones returns the configuration with the zones of some more hosts.
+func (c *Config) withZones(hosts ...Host) (*Config, error) {
+	next := *c
 	next.Zones = maps.Clone(c.Zones)
 	for _, h := range hosts {
 		if h.Zone != "" && h.Zone != c.ZoneOf(h.Name) {
@@ -75,29 +82,12 @@ func (c *Config) Resized(voters [][]string, hosts []Host) (*Config, error) {
 	return &next, next.check()
 }
 
-// Become writes the files of a configuration that Resized returned, with credentials for
-// the groups that it adds. fleet.toml comes last, so an interrupted call can be repeated.
+// Become is Publish for a configuration that Resized returned.
 func (c *Config) Become(next *Config) error {
-	if next.Groups > c.Groups {
-		if c.rotatingAuthority() {
-			return fmt.Errorf("the authority is being rotated: run `muster rotate authority finish --dir %s` first", c.Dir)
-		}
-		authority, err := c.authority(authorityFile)
-		if err != nil {
-			return fmt.Errorf("new groups need certificates, and so the authority's key: %w", err)
-		}
-		keys, err := c.publicRouteKeys()
-		if err != nil {
-			return err
-		}
-		if err := next.extendRouteKeys(keys); err != nil {
-			return err
-		}
-		if err := next.issue(authority, VotersOf(c.Groups, next.Groups)); err != nil {
-			return err
-		}
+	if next.Groups > c.Groups && c.rotatingAuthority() {
+		return fmt.Errorf("the authority is being rotated: run `muster rotate authority finish --dir %s` first", c.Dir)
 	}
-	return c.rewrite(next)
+	return c.Publish(context.Background(), fmt.Sprint("resize --groups ", next.Groups), next)
 }
 
 // HasAuthority reports whether this copy of the folder can issue certificates. The

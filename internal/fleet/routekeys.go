@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"context"
 	"crypto/ed25519"
 	"encoding/hex"
 	"errors"
@@ -20,33 +21,38 @@ const routeKeysFile = "routes.pub"
 func routeKeyFile(group int) string { return fmt.Sprintf("g%d.key", group) }
 
 // RenewRouteKeys gives every group a new key.
-func (c *Config) RenewRouteKeys() error { return c.extendRouteKeys(nil) }
+func (c *Config) RenewRouteKeys(ctx context.Context) error {
+	return c.amend(ctx, "rotate routes", func(d *draft) error {
+		published, err := d.config()
+		if err != nil {
+			return err
+		}
+		return d.extendRouteKeys(nil, len(published.Voters))
+	})
+}
 
-// extendRouteKeys makes a key for each group after those whose public keys are given.
-func (c *Config) extendRouteKeys(all []ed25519.PublicKey) error {
-	var keys []file
-	for group := len(all); group < len(c.Voters); group++ {
+// extendRouteKeys makes a key for each of so many groups, after those whose public keys are given.
+func (d *draft) extendRouteKeys(all []ed25519.PublicKey, groups int) error {
+	for group := len(all); group < groups; group++ {
 		publicKey, key, err := ed25519.GenerateKey(nil)
 		if err != nil {
 			return err
 		}
-		keys, all = append(keys, file{routeKeyFile(group), fmt.Appendf(nil, "%x\n", key.Seed()), secret}), append(all, publicKey)
-	}
-	if err := writeFiles(c.path(credentialsDir), keys...); err != nil {
-		return err
+		d.files[routeKeyPath(group)], all = fmt.Appendf(nil, "%x\n", key.Seed()), append(all, publicKey)
 	}
 	var list []byte
 	for _, key := range all {
 		list = fmt.Appendf(list, "%x\n", []byte(key))
 	}
-	return writeFiles(c.Dir, file{routeKeysFile, list, public})
+	d.files[routeKeysFile] = list
+	return nil
 }
 
 // routeKeys returns one group's key, and every group's public one.
 func (c *Config) routeKeys(group int) (ed25519.PrivateKey, []ed25519.PublicKey, error) {
 	if _, err := os.Stat(c.path(routeKeysFile)); errors.Is(err, fs.ErrNotExist) {
-		return nil, nil, fmt.Errorf("%s is missing: copy it and %s/ from the operator's folder. If an earlier build made that, "+
-			"first run `muster rotate routes --dir %s` there, once", c.path(routeKeysFile), credentialsDir, c.Dir)
+		return nil, nil, fmt.Errorf("%s is missing: %s. If an earlier build made the fleet, "+
+			"run `muster rotate routes` in the operator's folder, once", c.path(routeKeysFile), restoreAdvice)
 	}
 	seed, err := readParsed(c.path(credentialsDir, routeKeyFile(group)), parseKey)
 	if err != nil {
@@ -55,7 +61,7 @@ func (c *Config) routeKeys(group int) (ed25519.PrivateKey, []ed25519.PublicKey, 
 	own := ed25519.NewKeyFromSeed(seed)
 	all, err := c.publicRouteKeys()
 	if err == nil && !all[group].Equal(own.Public()) {
-		err = fmt.Errorf("%s does not list the key in %s: copy both again from the operator's folder", c.path(routeKeysFile), routeKeyFile(group))
+		err = fmt.Errorf("%s does not list the key in %s: %s", c.path(routeKeysFile), routeKeyFile(group), restoreAdvice)
 	}
 	return own, all, err
 }
@@ -63,19 +69,21 @@ func (c *Config) routeKeys(group int) (ed25519.PrivateKey, []ed25519.PublicKey, 
 // publicRouteKeys returns a key for each row of fleet.toml. The file has more if
 // it has arrived first, or if a resize was interrupted between the two.
 func (c *Config) publicRouteKeys() ([]ed25519.PublicKey, error) {
-	return readParsed(c.path(routeKeysFile), func(text []byte) (all []ed25519.PublicKey, err error) {
-		for line := range strings.FieldsSeq(string(text)) {
-			key, err := parseKey([]byte(line))
-			if err != nil {
-				return nil, err
-			}
-			all = append(all, key)
+	return readParsed(c.path(routeKeysFile), c.parseRouteKeys)
+}
+
+func (c *Config) parseRouteKeys(text []byte) (all []ed25519.PublicKey, err error) {
+	for line := range strings.FieldsSeq(string(text)) {
+		key, err := parseKey([]byte(line))
+		if err != nil {
+			return nil, err
 		}
-		if len(all) < len(c.Voters) {
-			return nil, fmt.Errorf("it must list %d keys", len(c.Voters))
-		}
-		return all[:len(c.Voters)], nil
-	})
+		all = append(all, key)
+	}
+	if len(all) < len(c.Voters) {
+		return nil, fmt.Errorf("it must list %d keys", len(c.Voters))
+	}
+	return all[:len(c.Voters)], nil
 }
 
 // keySize is the length of the key for hints, and of each half of a key for routes.

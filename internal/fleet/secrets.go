@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"strings"
 
+	"example.com/muster/internal/bundle"
 	"example.com/muster/internal/users"
 )
 
@@ -70,12 +71,9 @@ func (c *Config) OperatorKey() (ed25519.PrivateKey, error) {
 	return key, nil
 }
 
-func (c *Config) createCredentials() error {
-	authorityText, err := c.newAuthority()
-	if err != nil {
-		return err
-	}
-	authority, err := parseKeyPair(authorityText)
+// create writes a new fleet's keys and files, and signs its first bundle if it is to have one.
+func (c *Config) create(bundled bool, hosts ...Host) error {
+	authority, err := c.newAuthority()
 	if err != nil {
 		return err
 	}
@@ -83,22 +81,31 @@ func (c *Config) createCredentials() error {
 	if err != nil {
 		return err
 	}
-	hintKey := make([]byte, keySize)
-	rand.Read(hintKey)
-	password := rand.Text()
-	list := users.List{Default: hashesOf(password)}
-	return errors.Join(
-		writeFiles(c.path(operatorDir),
-			file{authorityFile, authorityText, secret},
-			file{operatorKeyFile, operatorPrivate, secret}),
-		writeFiles(c.path(credentialsDir),
-			file{trustFile, encodeCertificate(authority.Leaf.Raw), public},
-			file{operatorsFile, operatorPublic, public},
-			file{passwordsFile, []byte(password + "\n"), secret},
-			file{usersFile, list.Text(), secret},
-			file{hintKeyFile, fmt.Appendf(nil, "%x\n", hintKey), secret}),
-		c.RenewRouteKeys(),
-		c.issueAll(authority))
+	keys := []file{{authorityFile, authority, secret}, {operatorKeyFile, operatorPrivate, secret}}
+	if err := writeFiles(c.path(operatorDir), keys...); err != nil {
+		return err
+	}
+	d := c.newDraft(nil, bundle.Files{})
+	d.bundled, d.inPlaceOfAll = bundled, true
+	d.files[configFile], d.files[operatorsPath], d.files[hintKeyPath] = c.render(), operatorPublic, newHintKey()
+	d.trustOnly(d.authority)
+	err = errors.Join(d.setPasswords(users.List{}, []string{rand.Text()}), d.extendRouteKeys(nil, len(c.Voters)))
+	if err != nil {
+		return err
+	}
+	spare := members{}
+	for _, h := range hosts {
+		if bundled && len(c.VotersOn(h.Name)) == 0 {
+			d.admit(spare, h.Name, newKey())
+		}
+	}
+	return d.commit("init")
+}
+
+func newHintKey() []byte {
+	key := make([]byte, keySize)
+	rand.Read(key)
+	return fmt.Appendf(nil, "%x\n", key)
 }
 
 func newOperator() (publicText, privateText []byte, err error) {
@@ -149,7 +156,7 @@ func parseTrust(text []byte) (*x509.CertPool, error) {
 }
 
 // parsePasswords insists on the final newline, so that a voter which reads the
-// file while it is being copied cannot take the start of a password for one.
+// file while it is being written cannot take the start of a password for one.
 func parsePasswords(text []byte) ([]string, error) {
 	passwords := strings.Fields(string(text))
 	if len(passwords) == 0 || !bytes.HasSuffix(text, []byte("\n")) {

@@ -5,18 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"slices"
+	"strings"
 	"sync"
 
 	"example.com/muster/internal/users"
 )
 
-const (
-	usersFile = "users.json"
-	// usersLockFile is not the folder's lock, so that a long resize cannot hold up a removal.
-	usersLockFile = "users.lock"
-)
+const usersFile = "users.json"
 
 // UsersPath names the file of users and the hashes of their passwords.
 func (c *Config) UsersPath() string { return c.path(credentialsDir, usersFile) }
@@ -44,27 +40,29 @@ func hashesOf(passwords ...string) (hashes []users.Hash) {
 	return hashes
 }
 
-// ChangeUsers rewrites users.json, unless the change fails or leaves a list that is not valid.
-func (c *Config) ChangeUsers(ctx context.Context, change func(*users.List) error) error {
-	if _, err := os.Stat(c.PasswordsPath()); err != nil {
-		return fmt.Errorf("users are changed in the folder that `muster init` wrote, and copied from there: %w", err)
-	}
-	unlock, err := c.lock(ctx, usersLockFile, "user")
-	if err != nil {
-		return err
-	}
-	defer unlock()
-	list, err := c.Users()
-	if err != nil {
-		return err
-	}
-	if err := change(&list); err != nil {
-		return err
-	}
-	if err := list.Check(); err != nil {
-		return err
-	}
-	return writeFiles(c.path(credentialsDir), file{usersFile, list.Text(), secret})
+// ChangeUsers changes the users, unless the change fails or leaves a list that is not valid.
+func (c *Config) ChangeUsers(ctx context.Context, note string, change func(*users.List) error) error {
+	return c.amend(ctx, note, func(d *draft) error {
+		if d.files[passwordsPath] == nil {
+			return fmt.Errorf("users are changed in the operator's folder, and %s is missing", c.PasswordsPath())
+		}
+		list, err := users.Parse(d.files[usersPath])
+		if err == nil {
+			err = change(&list)
+		}
+		if err != nil {
+			return err
+		}
+		d.files[usersPath] = list.Text()
+		return list.Check()
+	})
+}
+
+// setPasswords gives the default user some passwords, and the draft that list of users.
+func (d *draft) setPasswords(list users.List, passwords []string) error {
+	list.Default = hashesOf(passwords...)
+	d.files[usersPath], d.files[passwordsPath] = list.Text(), []byte(strings.Join(passwords, "\n")+"\n")
+	return list.Check()
 }
 
 // followedUsers is how a running voter learns of a change of users.
@@ -88,7 +86,7 @@ func (cr *Credentials) followUsers() error {
 }
 
 // Users is like [Config.Users], with the built-in users added. The pointer changes only
-// if a file has. A file that is half copied, or a users.json that is missing, changes nothing.
+// if a file has. A file that is damaged, or a users.json that is missing, changes nothing.
 func (cr *Credentials) Users() *users.Table {
 	f := &cr.users
 	f.mu.Lock()

@@ -13,7 +13,7 @@ import (
 )
 
 func addUser(t *testing.T, c *Config, name string, role users.Role, prefixes ...string) error {
-	return c.ChangeUsers(t.Context(), func(l *users.List) error {
+	return c.ChangeUsers(t.Context(), "user add", func(l *users.List) error {
 		l.Add(users.User{Name: name, Role: role, Prefixes: prefixes, Hashes: hashesOf(name)})
 		return nil
 	})
@@ -111,7 +111,7 @@ func TestCommandsKeepTheDefaultPasswordFromVotersOnceThereAreUsers(t *testing.T)
 	if login := must(c.Login()); login.User != users.Default {
 		t.Errorf("a voter of the first release would be sent %s", login.User)
 	}
-	err := c.ChangeUsers(t.Context(), func(l *users.List) error {
+	err := c.ChangeUsers(t.Context(), "user add", func(l *users.List) error {
 		l.Add(users.User{Name: "smf", Role: "write", Hashes: hashesOf("smf")})
 		return nil
 	})

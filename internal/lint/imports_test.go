@@ -36,7 +36,8 @@ var mayImport = map[string][]string{
 	"peer":            {"roster", "voter", "loop", "fleet"},
 	"adminapi":        {"keyspace", "voter", "fleet"},
 	"backup":          {"keyspace", "session"},
-	"admin":           {"adminapi", "routes", "backup", "session", "keyspace", "voter", "voter/evidence", "roster", "fleet"},
+	"bundle":          {},
+	"admin":           {"bundle", "adminapi", "routes", "backup", "session", "keyspace", "voter", "voter/evidence", "roster", "fleet"},
 	"frontend":        {"frontend/resp", "keyspace", "marks", "pace", "session", "voter", "routes", "fleet", "users"},
 
 	"frontend/resp": {"keyspace", "session"},

@@ -88,7 +88,8 @@ type Fleet struct {
 func New(t T, o Options) *Fleet {
 	t.Helper()
 	f := newFleet(t, o)
-	config, err := fleet.Init(filepath.Join(o.Root, "fleet"), fleet.Options{Groups: f.Groups, Settings: o.Settings, Voters: f.layOut(0, f.Groups)})
+	options := fleet.Options{Groups: f.Groups, Settings: o.Settings, Voters: f.layOut(0, f.Groups), Unbundled: o.Pods}
+	config, err := fleet.Init(filepath.Join(o.Root, "fleet"), options)
 	f.must(err)
 	f.open(config)
 	return f

@@ -54,6 +54,9 @@ func (s *server) routes() http.Handler {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET "+adminapi.LivePath, func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "alive") })
 	mux.HandleFunc("GET "+adminapi.ReadyPath, s.readyz)
+	mux.HandleFunc("GET "+adminapi.BundleHeadPath, s.withBundleLogin(s.giveBundle))
+	mux.HandleFunc("GET "+adminapi.BundlePath, s.withBundleLogin(s.giveBundle))
+	mux.HandleFunc("POST "+adminapi.BundlePath, s.withBundleLogin(s.takeBundle))
 	mux.Handle("/", s.guard(private))
 	return mux
 }
@@ -162,7 +165,7 @@ func (s *server) order(w http.ResponseWriter, r *http.Request) {
 	if !s.readOrder(w, r, &order) {
 		return
 	}
-	if !order.SignedBy(s.credentials.Operators) {
+	if !order.SignedBy(s.credentials.OperatorsNow()) {
 		http.Error(w, voter.ErrUnauthorized.Error(), http.StatusForbidden)
 		return
 	}

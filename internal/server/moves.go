@@ -70,7 +70,7 @@ func (s *server) mustOutwaitReplies(ctx context.Context, m *keyspace.Move) bool 
 // acceptMove checks that an operator ordered a move, and that this is the given group of it.
 func (s *server) acceptMove(w http.ResponseWriter, m *keyspace.Move, group int) bool {
 	switch {
-	case !m.SignedBy(s.credentials.Operators):
+	case !m.SignedBy(s.credentials.OperatorsNow()):
 		http.Error(w, voter.ErrUnauthorized.Error(), http.StatusForbidden)
 	case m.Fleet != s.cfg.Fleet.Name || group != s.cfg.Group:
 		http.Error(w, fmt.Sprintf("the move is of %v in fleet %s, and this is group %d of fleet %s", m, m.Fleet, s.cfg.Group, s.cfg.Fleet.Name),

@@ -88,6 +88,8 @@ type server struct {
 	disk      diskGauge
 	lastView  atomic.Pointer[view]
 
+	takingBundle sync.Mutex
+
 	usersMu     sync.Mutex
 	usersPosted *users.Table // the latest of which the loop has been told
 }

@@ -120,7 +120,7 @@ func TestAVoterThatCannotStartSaysWhatToDo(t *testing.T) {
 	for want, cfg := range map[string]Config{
 		"choose others with --port":    g.config(0),
 		"the certificate is for g0-s2": g.config(1),
-		"copy it from the folder":      g.config(2),
+		"put it back":                  g.config(2),
 		"not this machine's address":   elsewhere,
 		"there is no slot 5":           g.config(5),
 	} {

@@ -70,6 +70,10 @@ func (s *server) view(ctx context.Context) *view {
 	own := *v // other requests may be reading v
 	own.status.Stalled, own.status.Usage = err != nil, s.usage()
 	own.status.Credentials, own.status.Layout = credentials, s.layoutInUse()
+	own.status.AwaitingRestart = s.credentials.AwaitingRestart(s.cfg.Group)
+	if b := s.credentials.Bundle(); b != nil {
+		own.status.Bundle = b.ID()
+	}
 	own.owners, own.backedUp = s.gossip.Map().Keyspace, s.backups.completed.Load()
 	own.status.Owners = own.owners.OwnersDigest()
 	return &own

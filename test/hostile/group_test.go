@@ -58,7 +58,7 @@ func (g *group) boot() {
 	for i := range maxUsers {
 		name, password := fmt.Sprint("attacker", i), rand.Text()
 		g.logins = append(g.logins, []string{name, password})
-		err := g.Config.ChangeUsers(g.t.Context(), func(list *users.List) error {
+		err := g.Config.ChangeUsers(g.t.Context(), "user add", func(list *users.List) error {
 			list.Add(users.User{Name: name, Role: "write", Hashes: []users.Hash{users.HashOf(password)}})
 			return nil
 		})

@@ -14,7 +14,7 @@ var resizeMutants = []mutant{
 		{"courier/wire.go", `signedText("receipt", m.Encode(), wire`, `signedText("receipt", wire`},
 	}},
 	{"a move that no operator ordered", "../test.TestOnlyAnOperatorOrdersAMoveAndOnlyItsSourceSendsTheParcel", []edit{
-		{"server/moves.go", "case !m.SignedBy(s.credentials.Operators):", "case false:"},
+		{"server/moves.go", "case !m.SignedBy(s.credentials.OperatorsNow()):", "case false:"},
 	}},
 
 	{"an order that is not in the folder", "admin.TestOrdersAreSmallRecordedFirstAndOneAtATimeInEachGroup", []edit{

@@ -1,0 +1,76 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/pmezard/go-difflib/difflib"
+
+	"example.com/muster/internal/admin"
+	"example.com/muster/internal/fleet"
+)
+
+type applyCmd struct {
+	fleetFlag
+	DryRun bool       `help:"Only show the difference, and check it."`
+	Keep   fleet.Side `enum:",mine,theirs" default:"" placeholder:"mine|theirs" help:"In a split, whose version to keep of what both operators have changed."`
+	Force  bool       `help:"Accept an edit that moves several voters of a group at once, or crowds a host or a zone."`
+}
+
+func (c *applyCmd) Run(ctx context.Context) error {
+	f, err := c.load()
+	if err != nil {
+		return err
+	} else if onKubernetes(f) {
+		return errors.New("on Kubernetes the manifests carry the fleet's files: use `muster manifests`")
+	} else if _, err := f.OperatorKey(); err != nil {
+		return err
+	}
+	splits, kept, err := takeNewer(ctx, f, admin.NewExchange(f, "").Survey(ctx, false)...)
+	if err != nil {
+		return err
+	} else if len(kept) > 0 {
+		return errors.New("the fleet had a later version of what was edited here, so nothing has been published: " +
+			"make the edit again, and then run this again")
+	}
+	if f, err = c.load(); err != nil {
+		return err
+	}
+	before := f.Bundle()
+	if before == nil {
+		fmt.Println("This fleet has no bundle yet. Its first has the files as they are in this folder.")
+	}
+	for _, other := range splits {
+		tellChanges("Merging another operator's changes", other.Beyond(before))
+	}
+	options := fleet.ApplyOptions{Splits: splits, Keep: c.Keep, Force: c.Force, DryRun: c.DryRun, Show: showEdits}
+	if err := f.Apply(ctx, options); err != nil {
+		return err
+	}
+	if c.DryRun {
+		fmt.Println("Nothing has been changed.")
+		return nil
+	}
+	if err := spread(ctx, f); err != nil {
+		return err
+	}
+	if before != nil && before.ID() != f.Bundle().ID() {
+		fmt.Printf("`%s` shows what waits for a restart.\n", admin.NewClient(f).Command("status", ""))
+	}
+	return nil
+}
+
+func showEdits(before, after string, others []string) {
+	if before == after {
+		fmt.Println("fleet.toml is as the fleet has it.")
+	}
+	_ = difflib.WriteUnifiedDiff(os.Stdout, difflib.UnifiedDiff{
+		A: difflib.SplitLines(before), FromFile: "the fleet's fleet.toml",
+		B: difflib.SplitLines(after), ToFile: "this folder's",
+	})
+	for _, name := range others {
+		fmt.Printf("%s has been edited.\n", name)
+	}
+}

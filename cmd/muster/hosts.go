@@ -1,0 +1,132 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"text/tabwriter"
+
+	"example.com/muster/internal/admin"
+	"example.com/muster/internal/fleet"
+)
+
+type hostCmd struct {
+	fleetFlag
+	Add    hostAddCmd    `cmd:"" help:"Give a host a key and write its join file, or write that file again."`
+	List   hostListCmd   `cmd:"" help:"List the hosts, and which version of the fleet's files each has."`
+	Revoke hostRevokeCmd `cmd:"" help:"Take a stolen host's key and certificates away at once, without moving its voters."`
+}
+
+// open reads the folder, once it has caught up with the fleet.
+func (c *hostCmd) open(ctx context.Context) (*fleet.Config, error) {
+	f, err := c.load()
+	if err != nil {
+		return nil, err
+	} else if onKubernetes(f) {
+		return nil, errors.New("on Kubernetes the scheduler chooses the machines, so the fleet has no hosts of its own")
+	}
+	return catchUp(ctx, f)
+}
+
+type hostAddCmd struct {
+	Host string `arg:"" name:"name[@zone]" help:"The name or IP address by which others reach the host, and its zone."`
+}
+
+func (c *hostAddCmd) Run(ctx context.Context, parent *hostCmd) error {
+	f, err := parent.open(ctx)
+	if err != nil {
+		return err
+	}
+	hosts, err := f.NewHosts([]string{c.Host})
+	if err != nil {
+		return err
+	}
+	h := hosts[0]
+	if zone := f.ZoneOf(h.Name); zone != "" && zone != h.Zone {
+		return fmt.Errorf("%s is in zone %s: to change that, edit fleet.toml and run `muster apply`", h.Name, zone)
+	} else if h.Zone != "" && len(f.Zones) == 0 {
+		return fmt.Errorf("this fleet's hosts have no zones: write just %s", h.Name)
+	}
+	if err := f.AddHost(ctx, h); err != nil {
+		return err
+	}
+	if err := spread(ctx, f); err != nil {
+		return err
+	}
+	return writeJoins(f, h.Name)
+}
+
+// writeJoins writes some hosts' join files, and says what to do with them.
+func writeJoins(f *fleet.Config, hosts ...string) error {
+	if err := f.WriteJoin(hosts...); err != nil {
+		return err
+	}
+	name := "NAME"
+	if len(hosts) == 1 {
+		name = hosts[0]
+	}
+	fmt.Printf("Copy %s to %s. It holds that host's key, so keep it from others. Start the host with\n"+
+		"  muster up --dir D --join %s\n", f.JoinPath(name), firstFew(hosts), name+fleet.JoinSuffix)
+	return nil
+}
+
+func namesOf(hosts []fleet.Host) (names []string) {
+	for _, h := range hosts {
+		names = append(names, h.Name)
+	}
+	return names
+}
+
+type hostRevokeCmd struct {
+	Name string `arg:"" help:"The host's name."`
+}
+
+func (c *hostRevokeCmd) Run(ctx context.Context, parent *hostCmd) error {
+	f, err := parent.open(ctx)
+	if err != nil {
+		return err
+	}
+	if err := f.RevokeHost(ctx, c.Name); err != nil {
+		return err
+	}
+	fmt.Printf("%s can read no later change, and its certificates are refused. `muster host add %[1]s` gives it new ones.\n"+
+		"It also had keys that other hosts share: if it was stolen, go on with \"After a theft\" in SECURITY.md.\n", c.Name)
+	return spread(ctx, f)
+}
+
+type hostListCmd struct{}
+
+func (c *hostListCmd) Run(ctx context.Context, parent *hostCmd) error {
+	f, err := parent.load()
+	if err != nil {
+		return err
+	}
+	members := namesOf(f.Members())
+	names := slices.Concat(members, namesOf(f.Hosts()))
+	slices.Sort(names)
+	states := admin.NewExchange(f, "").Describe(ctx)
+	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "NAME\tZONE\tVOTERS\tFILES")
+	for _, name := range slices.Compact(names) {
+		state, voters := states[name], len(f.VotersOn(name))
+		if members != nil && !slices.Contains(members, name) {
+			state = "its key has been revoked"
+		} else if voters == 0 {
+			state = "unknown, as it runs no voter"
+		}
+		fmt.Fprintf(table, "%s\t%s\t%d\t%s\n", name, cmp.Or(f.ZoneOf(name), "-"), voters, state)
+	}
+	return table.Flush()
+}
+
+func firstFew(names []string) string {
+	const named = 5
+	if len(names) > named {
+		return fmt.Sprint(strings.Join(names[:named], " "), " and ", len(names)-named, " more")
+	}
+	return strings.Join(names, " ")
+}

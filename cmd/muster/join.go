@@ -1,0 +1,105 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"os"
+	"path/filepath"
+	"syscall"
+	"time"
+
+	"example.com/muster/internal/admin"
+	"example.com/muster/internal/fleet"
+)
+
+const (
+	// Commands push their changes, so a host asks another only in case it has missed one. It asks every
+	// fetchEvery or so, and every eagerFetchEvery if that failed or if it has no voter that could be pushed to.
+	fetchEvery      = 10 * time.Second
+	eagerFetchEvery = time.Second
+)
+
+// join takes any join file, and finds out which host this is. The unit for systemd
+// names no file, so one that has been put in the folder is used too.
+func (c *upCmd) join(ctx context.Context) error {
+	folder, named := fleet.Folder(c.Dir), c.Join != ""
+	if found, _ := filepath.Glob(filepath.Join(c.Dir, "*"+fleet.JoinSuffix)); len(found) > 1 && !named && folder.JoinedAs() == "" {
+		return fmt.Errorf("%s has %d join files: leave only this host's", c.Dir, len(found))
+	} else if len(found) == 1 && !named {
+		c.Join = found[0]
+	}
+	var err error
+	if c.Join != "" {
+		_, err = folder.Join(ctx, c.Join, checkIsThisMachine)
+	} else if folder.JoinedAs() != "" {
+		_, err = folder.Unpack(ctx)
+	}
+	if folder.JoinedAs() == "" {
+		return err
+	}
+	if errors.Is(err, fleet.ErrWrongJoin) && named {
+		return err
+	} else if err != nil {
+		fmt.Printf("Starting on the files that are here, since %v\n", err)
+	}
+	c.Host = folder.JoinedAs()
+	return nil
+}
+
+// checkIsThisMachine catches another host's join file, whose voters could not listen here.
+func checkIsThisMachine(host string) error {
+	ctx, cancel := context.WithTimeout(context.Background(), lookupPatience)
+	defer cancel()
+	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", fleet.JoinAddr(host, 0))
+	if err == nil {
+		listener.Close()
+	} else if errors.Is(err, syscall.EADDRNOTAVAIL) && os.Getenv("MUSTER_BIND") == "" {
+		return fmt.Errorf("it is for %s, which is not an address of this machine: use this host's own, or set MUSTER_BIND", host)
+	}
+	return nil
+}
+
+// fetch keeps a host's folder up to date. Its voters never wait for that.
+func (h *host) fetch(ctx context.Context) {
+	var seen fleet.Version
+	told, whole := "", false
+	for ctx.Err() == nil {
+		f, wait := h.latest.Load(), fetchEvery
+		if seen.Changed(f.Dir) || whole {
+			whole = h.mend(ctx, f)
+		}
+		b, err := admin.NewExchange(f, h.name).CatchUp(ctx, whole)
+		if b != nil {
+			say("fetched version %d of the fleet's files: %s", b.Version(), b.Note())
+		}
+		adopted := f.JoinedAs() != ""
+		if err != nil && adopted && !admin.IsUnreachable(err) && err.Error() != told && ctx.Err() == nil {
+			told = err.Error()
+			say("cannot fetch the fleet's files: %v", err)
+		}
+		if adopted && (b != nil || admin.IsUnreachable(err) || len(f.VotersOn(h.name)) == 0) {
+			wait = eagerFetchEvery
+		}
+		select {
+		case <-time.After(wait/2 + rand.N(wait/2)):
+		case <-ctx.Done():
+		}
+	}
+}
+
+// mend undoes any change that was made to a host's files by hand. It reports whether its bundle lacks packets.
+func (h *host) mend(ctx context.Context, f *fleet.Config) (lacksPackets bool) {
+	if f.JoinedAs() == "" {
+		return false
+	}
+	if len(f.Unpublished()) > 0 {
+		if _, err := f.Unpack(ctx); err == nil {
+			say("the files here have been put back as the fleet has them: edit the operator's, and run `muster apply`")
+		}
+	}
+	b := f.WholeBundle()
+	return b == nil || b.Missing() > 0
+}

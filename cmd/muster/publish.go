@@ -1,0 +1,136 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+
+	"example.com/muster/internal/admin"
+	"example.com/muster/internal/bundle"
+	"example.com/muster/internal/fleet"
+	"example.com/muster/internal/kube"
+)
+
+// A command that changes the fleet's files calls catchUp, makes its change, and calls spread.
+
+// onKubernetes reports whether the manifests are the one source of a fleet's files.
+func onKubernetes(f *fleet.Config) bool {
+	_, found := kube.Namespace(f)
+	return found
+}
+
+// catchUp brings an operator's folder up to the fleet's latest bundle, and reads it again.
+func catchUp(ctx context.Context, f *fleet.Config) (*fleet.Config, error) {
+	if onKubernetes(f) {
+		return f, nil
+	}
+	splits, _, err := takeNewer(ctx, f, admin.NewExchange(f, "").Survey(ctx, true)...)
+	if err != nil {
+		return nil, err
+	} else if len(splits) > 0 {
+		return nil, fmt.Errorf("nothing has been changed, since %w", errSplit(f))
+	}
+	return fleet.Load(f.Dir)
+}
+
+func errSplit(f *fleet.Config) error {
+	return fmt.Errorf("two operators have changed the fleet's files at once. No change is lost: `%s` merges them",
+		admin.NewClient(f).Command("apply", ""))
+}
+
+// takeNewer offers bundles to an operator's folder. It returns those that have split
+// from the folder's, and where the operator's edits are that had to make way.
+func takeNewer(ctx context.Context, f *fleet.Config, found ...*bundle.Bundle) (splits []*bundle.Bundle, kept []string, err error) {
+	for _, b := range found {
+		before := f.Bundle()
+		taken, err := f.Take(ctx, b, "")
+		switch {
+		case err != nil:
+			return nil, nil, fmt.Errorf("the fleet has newer files than %s: %w", f.Dir, err)
+		case taken.Relation == bundle.Split:
+			splits = append(splits, b)
+		case taken.Relation == bundle.Newer && before != nil:
+			tellChanges("This folder has caught up with", b.Beyond(before))
+			tellChanges("A change of keys has undone these, so repeat any that is still wanted", before.Beyond(b))
+		}
+		kept = append(kept, taken.Kept...)
+	}
+	tellKept(kept)
+	return splits, kept, nil
+}
+
+func tellChanges(what string, changes []bundle.Change) {
+	const shown = 20
+	if len(changes) > 0 {
+		fmt.Fprintf(os.Stderr, "%s:\n", what)
+	}
+	if len(changes) > shown {
+		fmt.Fprintf(os.Stderr, "  %d earlier changes\n", len(changes)-shown)
+	}
+	for _, change := range changes[max(0, len(changes)-shown):] {
+		fmt.Fprintf(os.Stderr, "  %q\n", change.Note)
+	}
+}
+
+func tellKept(kept []string) {
+	if len(kept) > 0 {
+		fmt.Fprintf(os.Stderr, "What had been edited here is kept in %s.\n", strings.Join(kept, " and "))
+	}
+}
+
+// spread offers the folder's bundle to every host, and names those that it missed. Only a split is an error.
+func spread(ctx context.Context, f *fleet.Config) error {
+	f, err := fleet.Load(f.Dir)
+	if err != nil {
+		return err
+	}
+	own := f.Bundle()
+	if own == nil {
+		if onKubernetes(f) {
+			fmt.Println("Apply the manifests again, so that the pods get this.")
+		} else {
+			fmt.Printf("This fleet has no bundle, so only voters that use this folder have the change. `%s` makes one.\n",
+				admin.NewClient(f).Command("apply", ""))
+		}
+		return nil
+	}
+	hosts, missed := admin.NewExchange(f, "").Spread(ctx)
+	fmt.Printf("Version %d of the fleet's files has reached %d of %s.\n",
+		own.Version(), hosts-len(missed), admin.Count(hosts, "host"))
+	const named = 10
+	for i, host := range slices.Sorted(maps.Keys(missed)) {
+		if i < named {
+			fmt.Printf("  not %s: %v\n", host, missed[host])
+		}
+		if errors.Is(missed[host], admin.ErrSplit) {
+			err = errSplit(f)
+		}
+	}
+	if len(missed) == hosts {
+		fmt.Printf("Once a host is running, `%s` offers it again.\n", admin.NewClient(f).Command("apply", ""))
+	} else if len(missed) > 0 && err == nil {
+		fmt.Println("Each host fetches it from the others as soon as its `muster up` can reach them.")
+	}
+	return err
+}
+
+// publishRecords puts the formed groups and the map of hash slots in the bundle. The command's work is done by
+// then, and the next change publishes the groups too, so this tells of a failure and does not return it.
+func publishRecords(ctx context.Context, f *fleet.Config, note string) {
+	if f.Bundle() == nil {
+		return
+	}
+	f, err := catchUp(ctx, f)
+	if err == nil {
+		err = f.PublishRecords(ctx, note)
+	}
+	if err != nil {
+		fmt.Println("This is not in the fleet's bundle yet:", err)
+		return
+	}
+	admin.NewExchange(f, "").Spread(ctx)
+}
