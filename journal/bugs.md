@@ -218,3 +218,8 @@ Each has a regression test.
 - `Commit` never returned if two writes had one alias, since each evicted the other's reservation. It also reserved one write at a time, and ignored `Reserve`. Found by an outside trial; `client.TestATransactionThatGivesOneAliasToTwoSessionsIsRejected` and the two after it.
 - `TakeOver` overloaded its own client if `MaxCalls` was small, a bad password at `Dial` did not match `ErrRejected`, and a closed client said to retry. Found by an outside trial; `client.TestTakeOverStaysWithinItsClientsBound`, `client.TestDialSaysWhetherTheLoginOrTheFleetIsAtFault`, `client.TestCloseFailsCallsInProgress`.
 - The Go client took the least 64-bit integer for a malformed reply, and reset the connection that all its callers share, at every repeat. Only a raw command can get that reply. Found by comparing the proxy with Redis; `client.TestAReplyIsTakenOnlyWhenWhole`.
+- After disks were restored from before a move, `recover` emptied the move's hash slots, with every session saved since, while its plan said that nothing could be lost. Found by an outside trial; `TestRecoverKeepsWhatWasSavedAfterARollbackThatNobodyNoticed` and `TestARolledBackMoveIsMadeAgainThoughItsTargetIsRecoveredFirst` in `cmd/muster`.
+- Two copies of the folder moved hash slots to one group at once. Its deed then lacked half of them, and neither copy could back up, restore or resize again. Found by an outside trial; `TestTwoFoldersMoveToOneGroupAtOnce` in `cmd/muster`.
+- When every group was latched, `restore` accepted a folder that was behind the fleet, and counted no sessions on full disks. Found by an outside trial; `TestRestoreReadsTheLogsOfALatchedFleet` in `cmd/muster`.
+- Without `moves.json`, `backup`, `restore`, `resize` and `recover` were refused for good. Found by an outside trial; `TestEveryCommandDoesWithoutTheFoldersRecord` in `cmd/muster`.
+- A repeated order sent an empty parcel, so a target that had lost a move served its hash slots empty, and no plan said so. Found by `spec/move.pml`; `sim.TestATargetThatHasLostADroppedParcelStartsEmptyOnlyByAPlan`.

@@ -17,7 +17,7 @@ what it meant: the key of one voter of one group could claim all 16,384 hash slo
 | voters read the map from a file | every move would wait for a file to reach every host, and on Kubernetes the record is not where the ConfigMap is made |
 | **a deed**: with each order, the operator signs all that the target will have | chosen. It is 64 bytes, is replicated with the install, and is never withdrawn, since epochs outrank it |
 
-Its price is that a new operator's key voids the deeds, so `muster move --renew` exists to issue them again.
+Its price is that a new operator's key voids the deeds, so `muster move --renew` existed to issue them again. [Any `move` now does that](record.md).
 
 **Voters follow their files** when they are awake anyway, for the digest or for a status request: two `stat` calls, and no timer. The command asks every voter for its status, so nothing waits for a poll.
 

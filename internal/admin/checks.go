@@ -141,7 +141,7 @@ func (in *inspection) hashSlots() (Result, []Problem) {
 			What: fmt.Sprintf("More than one group serves %s, from %d on (groups %v)",
 				Count(len(shared), "hash slot"), shared[0], owners[shared[0]]),
 			Advice: "One of those groups has been rolled back to before a move. Keep every data directory, " +
-				"and see the runbook on rollbacks.",
+				"and run `muster recover --group G` for each, which shows what it would lose.",
 		}))
 	}
 	if len(served) == keyspace.HashSlots {

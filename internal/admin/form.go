@@ -71,7 +71,7 @@ func (c *Client) formOne(ctx context.Context, g *Group, r *record, key ed25519.P
 	if err == nil {
 		var order voter.Order
 		if order, err = plan.Order(voter.Form, time.Now()); err == nil {
-			order.Ledger = c.fleet.ForOrders(&r.Ledger)
+			order.Ledger = c.ledgerFor(r, g, key)
 			err = c.deliver(ctx, coordinator, order, key)
 		}
 	}

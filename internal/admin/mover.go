@@ -182,6 +182,8 @@ func (m *Mover) expectStage(ctx context.Context, g *Group, move *keyspace.Move, 
 	case progress.Stage == keyspace.Conflicting:
 		return permanentError{fmt.Errorf("group %d has owners or epochs that contradict the move of %v: "+
 			"another operator has moved them first, or the group has been rolled back", g.Number, move)}
+	case progress.Stage == keyspace.Awaited: // and the source has dropped the parcel
+		return m.errOutOfLine(g)
 	case progress.Reason != "":
 		return fmt.Errorf("in group %d it is %s: %s", g.Number, progress.Stage, progress.Reason)
 	}

@@ -52,9 +52,6 @@ func (c *Client) survey(ctx context.Context, g *Group) (plan voter.Plan, coordin
 func (c *Client) deliver(ctx context.Context, addr string, order voter.Order, key ed25519.PrivateKey) error {
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
-	if order.Ledger != nil {
-		order.Ledger = order.Ledger.SignedFor(order.Group, key)
-	}
 	order.Sign(key)
 	return c.postOrder(ctx, key, order.Group, addr, adminapi.OrderPath, order, nil)
 }

@@ -33,7 +33,8 @@ func (p Printer) Recovery(r *Recovery) {
 				p.paint("1;31", "Still alive:"), alive.Slot, alive.DirectAddr())
 		}
 		risk := g.Plan.Risk
-		if p.hashSlots(g, r.record); !g.None() {
+		p.hashSlots(g, r.record)
+		if !g.None() {
 			risk = "what those hash slots held. Apart from that, " + risk
 		}
 		p.printf("  %s %s.\n", p.paint("1;31", "Could be lost:"), risk)

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"net/http"
@@ -52,7 +53,8 @@ func (c *Client) rebuild(ctx context.Context, groups []*Group, hear hearing) (*r
 		h, deeds := hear(op, ctx, g)
 		mu.Lock()
 		defer mu.Unlock()
-		if r.Routed = append(r.Routed, deeds...); h != nil && h.Group == g.Number && h.Check() == nil {
+		r.Routed = append(r.Routed, deeds...)
+		if h != nil && h.Group == g.Number && h.Check() == nil {
 			r.Holdings[g.Number] = h
 		}
 		return nil
@@ -82,7 +84,7 @@ func (o *operator) hearQuorum(ctx context.Context, g *Group) (*keyspace.Holding,
 	return h, nil
 }
 
-// hearAnyhow is hearQuorum, or else the best log of a majority of the slots. It outlasts an election.
+// hearAnyhow is hearQuorum, or else the best log of its five slots. It outlasts an election.
 func (o *operator) hearAnyhow(ctx context.Context, g *Group) (h *keyspace.Holding, deeds []*keyspace.Deed) {
 	for began := time.Now(); ; g = o.Look(ctx, g.Number)[0] {
 		if g.leader() != nil {
@@ -97,24 +99,29 @@ func (o *operator) hearAnyhow(ctx context.Context, g *Group) (h *keyspace.Holdin
 	}
 }
 
+// hearLogs needs every slot, as a roll call does: an entry that is on only one disk may yet win.
 func (o *operator) hearLogs(ctx context.Context, g *Group) (*keyspace.Holding, []*keyspace.Deed) {
-	var logs [fleet.Slots]*voter.Logged
-	_ = forEach(g.Slots[:], func(p Process) error {
-		log := new(voter.Logged)
-		if p.Condition != Down && o.ask(ctx, askTimeout, g.Number, p.Addr, adminapi.LoggedPath, nil, log) == nil {
-			logs[p.Slot] = log
+	var mu sync.Mutex
+	var best voter.Logged
+	var deeds []*keyspace.Deed
+	slots := map[int]bool{}
+	_ = forEach(g.running(), func(p Process) error {
+		var log voter.Logged
+		if err := o.ask(ctx, askTimeout, g.Number, p.Addr, adminapi.LoggedPath, nil, &log); err != nil {
+			return err
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		slots[p.Slot], deeds = true, append(append(deeds, log.Holding.Deed), log.Holding.Proofs...)
+		if log.Last.Compare(best.Last) >= 0 {
+			best = log
 		}
 		return nil
 	})
-	read := slices.DeleteFunc(logs[:], func(log *voter.Logged) bool { return log == nil })
-	var deeds []*keyspace.Deed
-	for _, log := range read {
-		deeds = append(append(deeds, log.Holding.Deed), log.Holding.Proofs...)
-	}
-	if len(read) < roster.Quorum {
+	if len(slots) < fleet.Slots {
 		return nil, deeds
 	}
-	return &slices.MaxFunc(read, func(a, b *voter.Logged) int { return a.Last.Compare(b.Last) }).Holding, deeds
+	return &best.Holding, deeds
 }
 
 // hearWinner returns the holding of the log from which a plan would go on, or nil if its build cannot tell.
@@ -227,6 +234,14 @@ func (c *Client) save(r *record) error {
 	return c.fleet.RecordMoves(&r.Moves)
 }
 
+// ledgerFor returns what an order to form, recover or restore a group must carry.
+func (c *Client) ledgerFor(r *record, g *Group, key ed25519.PrivateKey) *keyspace.Ledger {
+	if c.fleet.ForOrders(&r.Ledger) == nil {
+		return nil
+	}
+	return r.SignedFor(g.Number, key, !g.hasSlotDown() && checkUpgraded([]*Group{g}, recordLevel) == nil)
+}
+
 // align brings a serving group into line with the record, and renews its deed. It loses what the record's Losses say.
 func (o *operator) align(ctx context.Context, r *record, g *Group) error {
 	if g.leader() == nil {
@@ -236,8 +251,8 @@ func (o *operator) align(ctx context.Context, r *record, g *Group) error {
 		return err
 	}
 	a := adminapi.Alignment{
-		Digest:   r.Holdings[g.Number].Map(r.Finished.FirstGroups()).Digest(g.Number),
-		Finished: r.Finished, Deed: keyspace.NewDeed(r.Finished, g.Number, o.key),
+		Digest: r.Holdings[g.Number].Map(r.Finished.FirstGroups()).Digest(g.Number),
+		Ledger: *(keyspace.Ledger{Finished: r.Finished}).SignedFor(g.Number, o.key, true),
 	}
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()

@@ -173,7 +173,7 @@ func (c *Client) Recover(ctx context.Context, r *Recovery) error {
 		if g.Plan.Serving {
 			err = op.align(ctx, r.record, c.Look(ctx, g.Group)[0])
 		} else {
-			err = op.recoverOne(ctx, g.Plan, g.coordinator, c.fleet.ForOrders(&r.record.Ledger))
+			err = op.recoverOne(ctx, g.Plan, g.coordinator, c.ledgerFor(r.record, r.record.groups[g.Group], op.key))
 		}
 		if err != nil {
 			return fmt.Errorf("group %d: %w", g.Group, err)

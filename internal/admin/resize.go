@@ -75,7 +75,8 @@ func (m *Mover) recoverIdle(ctx context.Context, groups []*Group) error {
 	}
 	var obstacles []error
 	for _, g := range plan.Groups {
-		if obstacles = append(obstacles, g.Obstacle); g.Sessions > 0 {
+		obstacles = append(obstacles, g.Obstacle)
+		if g.Sessions > 0 {
 			return permanentError{fmt.Errorf("the disks of group %d date from before it was emptied: `%s` shows "+
 				"what they hold", g.Group, m.Command("recover", "--group %d", g.Group))}
 		}

@@ -57,7 +57,7 @@ func (c *Client) Restore(ctx context.Context, plan *RestorePlan, meter Meter) ([
 	if err := c.fleet.RecordRestoring(&r.record); err != nil {
 		return nil, err
 	}
-	if err := c.save(plan.record); err != nil {
+	if err := c.save(plan.rebuilt); err != nil {
 		return nil, err
 	}
 	// From here on, empty disks must never pass for a new group.
@@ -143,7 +143,7 @@ func (r *restoreRun) orderRollCall(ctx context.Context, g *Group, earlier int) e
 	}
 	coordinator := r.fleet.Preference(g.Number)[earlier%roster.Slots]
 	order := voter.RestoreOrder(r.fleet.Name, g.Number, r.record.ID, five, coordinator, term, time.Now())
-	order.Ledger = r.ledger
+	order.Ledger = r.ledgerFor(r.rebuilt, g, r.key)
 	return r.deliver(ctx, g.Slots[coordinator].Addr, order, r.key)
 }
 

@@ -30,8 +30,7 @@ type RestorePlan struct {
 	Resumes *fleet.Restoring
 
 	operator *operator
-	record   *record
-	ledger   *keyspace.Ledger
+	rebuilt  *record
 }
 
 // PlanRestore reads all of a backup, and checks that the fleet can take it. It changes nothing.
@@ -41,16 +40,15 @@ func (c *Client) PlanRestore(ctx context.Context, b *backup.Backup, patience tim
 		return nil, err
 	}
 	p := &RestorePlan{Fleet: c.fleet.Name, operator: op}
-	if p.record, err = c.rebuild(ctx, c.lookTwice(ctx), (*operator).hearAnyhow); err != nil {
+	if p.rebuilt, err = c.rebuild(ctx, c.lookTwice(ctx), (*operator).hearAnyhow); err != nil {
 		return nil, err
 	}
-	if err := c.checkWhole(p.record); err != nil {
+	if err := c.checkWhole(p.rebuilt); err != nil {
 		return nil, err
 	}
 	// A move cannot be cancelled, and its hash slots are about to be filled afresh, so it counts as made.
-	owners := p.record.Ordered()
-	p.record.Ledger = keyspace.Ledger{Finished: owners}
-	p.ledger = c.fleet.ForOrders(&p.record.Ledger)
+	owners := p.rebuilt.Ordered()
+	p.rebuilt.Ledger = keyspace.Ledger{Finished: owners}
 	sessions, _, _ := b.Totals()
 	meter.Begin("verifying", sessions, "session")
 	if p.Split, err = b.Split(ctx, owners, meter.Advance); err != nil {
@@ -61,7 +59,7 @@ func (c *Client) PlanRestore(ctx context.Context, b *backup.Backup, patience tim
 		return nil, err
 	}
 	for _, g := range p.Groups {
-		if h := p.record.Holdings[g.Number]; h != nil && !h.Serving { // only its logs know
+		if h := p.rebuilt.Holdings[g.Number]; h != nil && !h.Serving { // only its logs know
 			g.Sessions = h.SessionsIn(keyspace.Range{Last: keyspace.HashSlots - 1})
 		}
 	}
@@ -115,7 +113,7 @@ func (p *RestorePlan) name() string {
 		return p.Resumes.Plan
 	}
 	digest := sha256.New()
-	ledger, _ := json.Marshal(p.ledger)
+	ledger, _ := json.Marshal(p.rebuilt.Finished)
 	fmt.Fprintf(digest, "%s %s %s\n", p.Fleet, p.Split.ID, ledger)
 	for _, g := range p.Groups {
 		if fmt.Fprintln(digest, g.Number); len(g.roster.Foundings) > 0 {

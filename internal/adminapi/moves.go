@@ -7,8 +7,7 @@ const (
 	// target, and answers with a [MoveProgress] that a quorum has confirmed.
 	//
 	// The source carries the order out, and waits up to a second for the drop before it
-	// answers. The target only reports. Repeating the order is safe, and is the remedy if
-	// the source has dropped and the target has not installed.
+	// answers. The target only reports. Repeating the order is safe.
 	//
 	// It answers 403 if the signature is bad, 400 if the move is not this group's, 421 if the
 	// voter does not lead, and 503 if it cannot tell just now. A 421 has the leader's
@@ -44,9 +43,8 @@ type MoveProgress struct {
 
 // An Alignment has the arguments of session.AlignOp.
 type Alignment struct {
-	Digest   uint64         `json:"digest"`
-	Finished keyspace.Map   `json:"finished"`
-	Deed     *keyspace.Deed `json:"deed,omitempty"`
+	Digest uint64          `json:"digest"`
+	Ledger keyspace.Ledger `json:"ledger"`
 }
 
 // SenderHeader must come with a POST to ParcelPath. Its value is from courier.Sender.

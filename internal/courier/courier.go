@@ -83,13 +83,13 @@ func (c *Courier) Work(now, wake time.Duration) time.Duration {
 		case d.busy:
 		case now < d.retryAt:
 			wake = min(wake, d.retryAt)
-		case d.pieces == nil:
-			c.assemble(d, store)
-		case !d.marked:
-			c.send(d)
-		default:
+		case d.marked:
 			c.drop(d)
 			wake = now // for the voter
+		case d.pieces == nil:
+			c.assemble(d, store)
+		default:
+			c.send(d)
 		}
 	}
 	return wake
@@ -105,7 +105,7 @@ func (c *Courier) follow(store *session.Store) {
 		if t.Stage != keyspace.Frozen && t.Stage != keyspace.Dropped {
 			continue
 		}
-		d := &delivery{move: t.Move}
+		d := &delivery{move: t.Move, marked: t.Stage == keyspace.Dropped} // which has nothing to send
 		if i := slices.IndexFunc(before, func(d *delivery) bool { return d.move == t.Move }); i >= 0 {
 			d = before[i]
 		}
@@ -151,7 +151,7 @@ func (c *Courier) send(d *delivery) {
 		case r.Stage == keyspace.Awaited:
 			d.staged = min(max(r.Staged, 0), len(d.pieces))
 		default:
-			err = fmt.Errorf("group %d's owners and epochs contradict the order, which may come from a stale folder", d.move.Target)
+			err = fmt.Errorf("group %d's owners and epochs contradict the order", d.move.Target)
 		}
 		d.finishStep(err)
 	})

@@ -19,7 +19,11 @@ type Deed struct {
 
 // NewDeed signs a deed for what a map gives a group. It is nil if nothing has moved there.
 func NewDeed(m Map, group int, operator ed25519.PrivateKey) *Deed {
-	d := &Deed{HashSlots: slices.DeleteFunc(m.RangesOf(group), func(r Range) bool { return r.Epoch == 0 })}
+	return signDeed(slices.DeleteFunc(m.RangesOf(group), func(r Range) bool { return r.Epoch == 0 }), operator)
+}
+
+func signDeed(hashSlots []Range, operator ed25519.PrivateKey) *Deed {
+	d := &Deed{HashSlots: hashSlots}
 	if len(d.HashSlots) == 0 {
 		return nil
 	}
@@ -70,7 +74,11 @@ func Proofs(m Map, deeds ...*Deed) (needed []*Deed) {
 
 // SignedFor returns a copy of the ledger for an order to one group. A founding may freeze
 // an unfinished move again, and its target takes a parcel only under a signed order.
-func (l Ledger) SignedFor(group int, operator ed25519.PrivateKey) *Ledger {
+// Builds below feature level 3 would not verify an order that has a proof.
+func (l Ledger) SignedFor(group int, operator ed25519.PrivateKey, withProof bool) *Ledger {
+	if withProof {
+		l.Proof = signDeed(l.Finished.Moved(), operator)
+	}
 	l.Deed, l.Unfinished = NewDeed(l.Finished, group, operator), slices.Clone(l.Unfinished)
 	for i, m := range l.Unfinished {
 		l.Unfinished[i] = *l.Order(m, operator)

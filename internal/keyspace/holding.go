@@ -58,14 +58,18 @@ func (l Losses) None() bool { return len(l.Deleted)+len(l.Missing) == 0 }
 func (l *Ledger) Losses(h *Holding) (losses Losses) {
 	known := h.Map(l.Finished.firstGroups)
 	var deleted, missing selection
-	for _, r := range known.newer(l.Finished.ranges) {
+	for _, r := range known.overruled(l.Finished.ranges) {
 		if r.Group == h.Group {
 			missing.add(r)
 		}
+		for _, own := range known.Within(r) {
+			if own.Group == h.Group {
+				deleted.add(own)
+			}
+		}
 	}
-	deleted.add(l.Finished.after(known.RangesOf(h.Group))...)
 	for _, m := range h.Moves {
-		if m.Source == h.Group && l.HasFinished(&m) {
+		if m.Source == h.Group && l.HasFinished(&m) && !h.Serving { // one that serves goes on sending it
 			deleted.add(m.HashSlots...)
 		}
 	}

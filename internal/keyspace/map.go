@@ -113,9 +113,15 @@ func (m Map) newer(ranges []Range) []Range {
 	return m.where(ranges, func(own, r Range) bool { return r.Epoch > own.Epoch })
 }
 
-// after returns the parts of some ranges that m has at a higher epoch.
-func (m Map) after(ranges []Range) []Range {
-	return m.where(ranges, func(own, r Range) bool { return own.Epoch > r.Epoch })
+// AlignedWith returns a group's map after it has been brought into line with the record of moves. That is
+// [Map.With], except that the record also settles an epoch which a rollback has let two groups be given.
+func (m Map) AlignedWith(record Map) Map { return m.replace(m.overruled(record.ranges)) }
+
+// overruled returns the parts of the record's ranges to which m must yield.
+func (m Map) overruled(record []Range) []Range {
+	return m.where(record, func(own, r Range) bool {
+		return r.Epoch > own.Epoch || r.Epoch == own.Epoch && r.Group != own.Group
+	})
 }
 
 // agreed returns the parts of some ranges that have the same owner and epoch in m.
@@ -162,6 +168,11 @@ func (m Map) OwnerOfKey(key []byte) int { return m.Owner(HashSlot(key)) }
 
 // Epoch returns the number of times that a hash slot has moved.
 func (m Map) Epoch(hashSlot int) uint32 { return m.ranges[search(m.ranges, hashSlot)].Epoch }
+
+// Agrees reports whether two maps give a hash slot the same owner and epoch.
+func (m Map) Agrees(other Map, hashSlot int) bool {
+	return m.Owner(hashSlot) == other.Owner(hashSlot) && m.Epoch(hashSlot) == other.Epoch(hashSlot)
+}
 
 // search returns the index of the first range that does not end before a hash slot.
 func search(ranges []Range, hashSlot int) int {

@@ -21,9 +21,12 @@ type Evidence struct {
 // Each hash slot goes to the highest epoch that the copy has or an operator has signed. So no epoch
 // that has been in effect is lost from [Ledger.Ordered]. A move is unfinished, whatever the copy says, if
 //
-//  1. its parcel is on its way;
-//  2. the copy has ordered it, and nothing shows that it has happened or been overtaken; or
+//  1. the copy has ordered it, and nothing shows that it has begun or been overtaken;
+//  2. its parcel is on its way, or may be, since the copy has ordered it and its source is silent; or
 //  3. its source still has the hash slots, and its target lacks them: the move has been rolled back.
+//
+// A hash slot can be in only one, and the earlier rule wins. An order may have been carried out in
+// entries that are lost or out of sight, so it must not give way to the move that came before it.
 func (e *Evidence) Merge(cached Ledger) Ledger {
 	m := merger{Evidence: e, cached: cached, maps: map[int]Map{}}
 	for _, group := range slices.Sorted(maps.Keys(e.Holdings)) {
@@ -33,13 +36,20 @@ func (e *Evidence) Merge(cached Ledger) Ledger {
 	parcels := m.parcels()
 	m.latest = m.highestEpochs(parcels)
 	m.Finished = m.latest
+	for _, move := range cached.Unfinished {
+		m.leaveUnfinished(move.Source, m.latest.where(move.HashSlots, func(now, next Range) bool {
+			return now.Group == move.Source && now.Epoch+1 == next.Epoch
+		}))
+	}
 	for _, move := range parcels {
 		if m.isOnItsWay(&move) {
 			m.leaveUnfinished(move.Source, move.HashSlots)
 		}
 	}
 	for _, move := range cached.Unfinished {
-		m.leaveUnfinished(move.Source, m.stillOrdered(&move))
+		if e.Holdings[move.Source] == nil {
+			m.leaveUnfinished(move.Source, m.lacking(move.Target, m.latest.agreed(move.HashSlots)))
+		}
 	}
 	for _, source := range m.heard {
 		rolledBack := m.rolledBack(source)
@@ -78,9 +88,14 @@ func (m *merger) parcels() []Move {
 }
 
 // highestEpochs returns the map after every move that is known to have begun. Only a rollback lets two
-// groups be given one epoch. Then the first word stands, so that of a group about itself comes first.
+// groups be given one epoch. Then the first word stands, and that of a serving group about itself comes first.
 func (m *merger) highestEpochs(parcels []Move) Map {
 	latest, proofs := Even(m.cached.Finished.firstGroups).WithGroups(m.cached.Finished.groups), m.Routed
+	for _, h := range m.heard {
+		if h.Serving {
+			latest = m.withDeeds(latest, h.Deed)
+		}
+	}
 	for _, h := range m.heard {
 		latest, proofs = m.withDeeds(latest, h.Deed), slices.Concat(h.Proofs, proofs)
 	}
@@ -118,26 +133,13 @@ func (m *merger) isOnItsWay(move *Move) bool {
 		Count(m.lacking(move.Source, move.HashSlots)) == Count(move.HashSlots)
 }
 
-// stillOrdered returns the hash slots of one of the copy's unfinished moves that
-// have yet to leave their source, or whose parcel a silent source may hold.
-func (m *merger) stillOrdered(move *Move) []Range {
-	var ordered selection
-	ordered.add(m.latest.where(move.HashSlots, func(now, next Range) bool {
-		return now.Group == move.Source && now.Epoch+1 == next.Epoch
-	})...)
-	if m.Holdings[move.Source] == nil {
-		ordered.add(m.lacking(move.Target, m.latest.agreed(move.HashSlots))...)
-	}
-	return ordered.of(move.HashSlots)
-}
-
 // rolledBack returns, by target, the hash slots that a group still owns at the epoch before their latest.
 //
 // A silent target may have them, and would then discard the parcel. That is no worse than a founding, which
 // would delete it. But a source that is serving may have taken writes since, and keeps them until the target is heard.
 func (m *merger) rolledBack(source *Holding) map[int][]Range {
 	byTarget, owned := map[int][]Range{}, m.maps[source.Group].RangesOf(source.Group)
-	if len(m.latest.after(owned)) == 0 {
+	if Count(m.latest.agreed(owned)) == Count(owned) {
 		return nil
 	}
 	proven := m.withDeeds(Even(m.latest.firstGroups), append([]*Deed{source.Deed}, source.Proofs...)...)

@@ -142,6 +142,8 @@ type Ledger struct {
 	Unfinished []Move `json:"unfinished,omitempty"`
 	// Deed is for the group that is being founded, and so is not in the folder.
 	Deed *Deed `json:"deed,omitempty"`
+	// Proof is for that group too. It vouches for all of Finished, which the group takes into its own map.
+	Proof *Deed `json:"proof,omitempty"`
 }
 
 // Ordered returns the map as it will be once every unfinished move has finished.

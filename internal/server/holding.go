@@ -38,11 +38,11 @@ func (s *server) loggedHolding(w http.ResponseWriter, r *http.Request, _ []byte)
 
 func (s *server) align(w http.ResponseWriter, r *http.Request, body []byte) {
 	var a adminapi.Alignment
-	if json.Unmarshal(body, &a) != nil || a.Finished.FirstGroups() != s.cfg.Fleet.FirstGroups {
+	if json.Unmarshal(body, &a) != nil || a.Ledger.Finished.FirstGroups() != s.cfg.Fleet.FirstGroups {
 		http.Error(w, "that is not this fleet's record of moves: use `muster recover`", http.StatusBadRequest)
 		return
 	}
-	receipt, ok := s.performMoveOp(w, r, nil, session.AlignOp(s.cfg.Group, a.Digest, a.Finished, a.Deed))
+	receipt, ok := s.performMoveOp(w, r, nil, session.AlignOp(s.cfg.Group, a.Digest, &a.Ledger))
 	switch {
 	case !ok:
 	case receipt.Stage == keyspace.Conflicting:

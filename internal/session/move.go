@@ -67,7 +67,8 @@ const (
 	packingSessions phase = iota
 	packingReservations
 	packed
-	// resent is the phase of an empty parcel, made when an order is repeated after the drop.
+	// resent is the phase of an empty parcel, made when an order is repeated after the drop. It is only
+	// ever dropped again. Builds of feature level 2 send it, and their logs must go on applying alike.
 	resent
 
 	staging
@@ -170,7 +171,6 @@ func (s *Store) freeze(m *keyspace.Move, force bool) keyspace.Stage {
 		return keyspace.Frozen
 
 	case all(known, m, isExactly) && !anyOverlaps(ms.outgoing, m):
-		// The target had installed the parcel, and may since have lost it to a recover.
 		ms.outgoing = append(ms.outgoing, &parcel{move: *m, since: s.now, phase: resent})
 		return keyspace.Dropped
 	case all(known, m, isPast) && !all(known, m, isExactly):

@@ -18,7 +18,7 @@ import (
 //	header       the source's counter
 //	revoked      hash slot, token: all of the source's, whatever is moving
 //	consumer     for how much longer it is active, name
-//	tenure       see tenure.go; its lineage includes the stay in the source, or is empty if the parcel is
+//	tenure       see tenure.go; its lineage includes the stay in the source
 //	session      record, whose deadline is the time that was left at the freeze
 //	reservation  record
 //	reply        48 bytes
@@ -113,7 +113,7 @@ type Shipment struct {
 // It copies no record or reply. eras describes the log that the store has applied.
 func (s *Store) Shipment(m *keyspace.Move, eras keyspace.Lineage) *Shipment {
 	i := find(s.moves.outgoing, m)
-	if i < 0 || s.moves.outgoing[i].packing() {
+	if i < 0 || s.moves.outgoing[i].phase != packed {
 		return nil
 	}
 	head := binfmt.AppendNumbers(nil, itemHeader, s.counter)
@@ -126,20 +126,12 @@ func (s *Store) Shipment(m *keyspace.Move, eras keyspace.Lineage) *Shipment {
 	}
 	p := s.moves.outgoing[i]
 	for _, r := range m.HashSlots {
-		if p.phase == resent {
-			front.add((&tenureRun{first: r.First, last: r.Last}).appendTo(nil))
-			continue
-		}
 		for run := range s.moves.tenures.runs(r) {
 			run.Tenure = Tenure{Before: run.Before.Then(eras, run.Since)}
 			front.add(run.appendTo(nil))
 		}
 	}
-	shipment := &Shipment{move: p.move, head: front.pieces, records: p.pieces, now: s.now}
-	if p.phase != resent {
-		shipment.replies = s.replies.clone()
-	}
-	return shipment
+	return &Shipment{move: p.move, head: front.pieces, records: p.pieces, replies: s.replies.clone(), now: s.now}
 }
 
 // Pieces returns the shipment's pieces, and a hash that names them. It reads every

@@ -48,21 +48,8 @@ func (s *Store) FinishPacking() {
 // held, as [keyspace.Ledger.Losses] foretells. Then the group's own unfinished moves are frozen.
 func (s *Store) Reconcile(group int, ledger *keyspace.Ledger) {
 	s.FinishPacking()
-	ms := &s.moves
-	known := ms.mapFor(&keyspace.Move{FirstGroups: ledger.Finished.FirstGroups()})
-	next := known.With(ledger.Finished.Moved()...)
-	for _, t := range []*table{&s.sessions, &s.reservations} {
-		for p, more := t.used.next(0); more; p, more = t.used.next(p + 1) {
-			if hashSlot := int(t.hashSlots[p]); next.Epoch(hashSlot) != known.Epoch(hashSlot) {
-				s.removeRow(t, p)
-			}
-		}
-	}
-	ms.outgoing = slices.DeleteFunc(ms.outgoing, func(p *parcel) bool { return ledger.HasFinished(&p.move) })
-	ms.incoming = nil // a source that has the parcel sends it again
-	ms.adopt(group, next, ledger.DeedAfter(ms.deed), nil)
-	ms.tenures.empty(group, known, next)
-	s.absences = absences{}
+	s.moves.outgoing = slices.DeleteFunc(s.moves.outgoing, func(p *parcel) bool { return ledger.HasFinished(&p.move) })
+	s.advanceTo(group, ledger)
 	s.RaiseLevel((&Op{Kind: Freeze}).Level())
 	for i := range ledger.Unfinished {
 		if m := &ledger.Unfinished[i]; m.Source == group {
@@ -71,10 +58,27 @@ func (s *Store) Reconcile(group int, ledger *keyspace.Ledger) {
 	}
 }
 
-// AlignOp returns the op that does to a serving group what [Store.Reconcile] does in a founding, but freezes
-// nothing. Its stage is Conflicting, and it does nothing, if what the group serves no longer has that digest.
-func AlignOp(group int, digest uint64, finished keyspace.Map, deed *keyspace.Deed) *Op {
-	text, _ := json.Marshal(keyspace.Ledger{Finished: finished, Deed: deed}) // it has nothing that could fail
+func (s *Store) advanceTo(group int, ledger *keyspace.Ledger) {
+	ms := &s.moves
+	known := ms.mapFor(&keyspace.Move{FirstGroups: ledger.Finished.FirstGroups()})
+	next := known.AlignedWith(ledger.Finished)
+	for _, t := range []*table{&s.sessions, &s.reservations} {
+		for p, more := t.used.next(0); more; p, more = t.used.next(p + 1) {
+			if hashSlot := int(t.hashSlots[p]); !next.Agrees(known, hashSlot) {
+				s.removeRow(t, p)
+			}
+		}
+	}
+	ms.incoming = nil // a source that has the parcel sends it again
+	ms.adopt(group, next, ledger.DeedAfter(ms.deed), ledger.Proof)
+	ms.tenures.empty(group, known, next)
+	s.absences = absences{}
+}
+
+// AlignOp returns the op that does to a serving group what [Store.Reconcile] does in a founding, but leaves
+// outgoing moves alone. It does nothing, and its stage is Conflicting, unless what the group serves has that digest.
+func AlignOp(group int, digest uint64, ledger *keyspace.Ledger) *Op {
+	text, _ := json.Marshal(keyspace.Ledger{Finished: ledger.Finished, Deed: ledger.Deed, Proof: ledger.Proof}) // it has nothing that could fail
 	return &Op{Kind: Align, Limit: group, Fence: digest, Value: text}
 }
 
@@ -88,9 +92,9 @@ func (s *Store) align(op *Op) keyspace.Stage {
 	if known.Digest(group) != op.Fence || ms.working() {
 		return keyspace.Conflicting
 	}
-	if known.IsBehind(ledger.Finished.RangesOf(group)...) {
+	if known.AlignedWith(ledger.Finished).Digest(group) != op.Fence {
 		ms.tenures.setbacks++ // the era goes on, so nothing else would make clients ask about their writes
 	}
-	s.Reconcile(group, &ledger)
+	s.advanceTo(group, &ledger)
 	return keyspace.Installed
 }

@@ -84,7 +84,7 @@ func (ts *tenures) arrive(group int, run tenureRun) {
 func (ts *tenures) empty(group int, before, after keyspace.Map) {
 	t := &Tenure{Since: ts.entry}
 	for hashSlot := range keyspace.HashSlots {
-		if after.Owner(hashSlot) == group && after.Epoch(hashSlot) != before.Epoch(hashSlot) {
+		if after.Owner(hashSlot) == group && !after.Agrees(before, hashSlot) {
 			ts.set(hashSlot, t)
 		}
 	}

@@ -25,6 +25,8 @@ type Fleet struct {
 	// rolledBack is set once a group has lost entries with no operator to tell it of its
 	// moves. That is beyond the limits, and nothing more is promised of hash slots.
 	rolledBack bool
+	// residents is how many of them have been created.
+	residents int
 	// transits are the moves that each group had under way at its last commit.
 	transits map[*World][]session.Transit
 }
@@ -33,6 +35,7 @@ type Fleet struct {
 // evenly divided among the first few, and the others own nothing.
 func NewFleet(w *World, first, groups int) *Fleet {
 	f := &Fleet{World: w, hints: keyspace.Even(first).WithGroups(groups), served: map[int]keyspace.Range{}, transits: map[*World][]session.Transit{}}
+	f.records = records{Folder: &Folder{}, routed: make([]*keyspace.Deed, groups), listed: map[int]bool{}}
 	f.ledger.Finished, f.BatchBytes = f.hints, 1
 	for group := range groups {
 		if group > 0 {
@@ -72,6 +75,7 @@ func (f *Fleet) spreadHints() {
 func (f *Fleet) hear(p *Process) {
 	if p.up() && p.voter.Sessions().Ownership() != nil {
 		f.hints = f.hints.With(p.voter.Sessions().Ownership().Claims()...)
+		f.routed[p.world.group] = p.voter.Sessions().Ownership().Deed
 	}
 }
 
@@ -163,7 +167,13 @@ func (w *World) BackUp() (dirs [roster.Slots]*Directory) {
 // Disaster destroys a group, starts it on backups, or on empty disks where there are none,
 // and recovers it. Clients may lose data by that. Hash slots must still have one owner each.
 func (f *Fleet) Disaster(w *World, backups [roster.Slots]*Directory) {
-	defer f.lock()()
+	f.Destroy(w, backups)
+	f.Recover(w)
+}
+
+// Destroy is the first half of a Disaster. The group stays latched.
+func (f *Fleet) Destroy(w *World, backups [roster.Slots]*Directory) {
+	w.disasters++
 	f.excuse()
 	w.excuse()
 	w.adversary, w.traps, w.referee.promises, w.ManualRollCall = nil, nil, nil, true
@@ -171,14 +181,19 @@ func (f *Fleet) Disaster(w *World, backups [roster.Slots]*Directory) {
 	for _, p := range w.Processes() {
 		p.Kill()
 	}
-	era := w.Roster().Era
 	for slot, dir := range backups {
 		if dir == nil {
 			dir = w.NewDirectory()
 		}
 		w.Start(Place{Slot: slot, Dir: dir, addr: homeAddr(slot), bound: boundAddr(w.newName()), socket: &socket{}})
 	}
-	w.note("operator", "fault: a group is lost, and recovered")
+	w.note("operator", "fault: a group is lost")
+}
+
+// Recover recovers a group that is latched.
+func (f *Fleet) Recover(w *World) {
+	defer f.lock()()
+	era := w.Roster().Era
 	w.Await("recover begins an era", func() bool {
 		w.Order(voter.Recover, w.processes[0])
 		return w.Within(3*second, func() bool { return w.Roster().Era != era })
@@ -203,8 +218,10 @@ func (f *Fleet) Settle() {
 			return slices.ContainsFunc(f.transits[w], func(t session.Transit) bool { return t.Stage == keyspace.Frozen })
 		})
 	})
-	for _, m := range slices.Clone(f.ledger.Unfinished) {
-		f.Finish(&m)
+	f.unheard, f.tamper = nil, nil
+	for behind := f.Mend(); len(behind) > 0; behind = f.Mend() {
+		f.Require("only a group that has been lost is out of line", f.Groups[behind[0]].disasters > 0)
+		f.Align(f.Rebuild(), behind[0])
 	}
 	for _, w := range f.Groups {
 		w.Await("a group serves what the folder gives it", func() bool {
@@ -219,6 +236,7 @@ func (f *Fleet) Settle() {
 		})
 	}
 	if !f.rolledBack {
+		f.countResidents()
 		f.drainClients()
 	}
 }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"example.com/muster/internal/keyspace"
@@ -9,7 +10,8 @@ import (
 
 // RandomMoves is the script of a random run of a fleet. Each group has an adversary of its
 // own, with every fault of [Random], while operators move the hash slots that clients use.
-// In some runs one group is also lost, and recovered from backups or from nothing.
+// In some runs there are two folders, or the only one is lost. In some, one group is also lost, and
+// recovered from backups or from nothing, or several are rolled back together, and recovered in any order.
 func RandomMoves(w *World) {
 	groups := pick(w.rng, 2, 2, 3)
 	f := NewFleet(w, 1+w.rng.IntN(groups), groups)
@@ -25,21 +27,42 @@ func RandomMoves(w *World) {
 	f.StartLoad(pick(f.rng, 100*ms, 300*ms))
 	f.operating = true
 	for range 1 + f.rng.IntN(3) {
-		f.operate(pick(f.rng, 100*ms, second))
+		f.operate(f.Folder, pick(f.rng, 100*ms, second))
+	}
+	folders := []*Folder{f.Folder}
+	if f.rng.chance(0.25) {
+		folders = append(folders, f.CopyFolder(), f.CopyFolder()) // the last is never used, so it falls behind
+		f.operate(folders[1], pick(f.rng, 100*ms, second))
+	}
+	if f.rng.chance(0.2) {
+		f.astray = true
+		f.After(f.rng.upTo(12*second), f.LoseFolder)
 	}
 	for _, m := range adversaries {
 		m.begin()
 	}
 
 	f.Run(f.rng.upTo(5 * second))
-	victim := pick(f.rng, f.Groups...)
-	var backups [roster.Slots]*Directory
-	if f.rng.chance(0.7) {
-		backups = victim.BackUp()
+	victims := slices.Clone(f.Groups)
+	f.rng.Shuffle(len(victims), func(i, j int) { victims[i], victims[j] = victims[j], victims[i] })
+	if f.astray || f.rng.chance(0.5) {
+		victims = victims[:1] // or no trace of a move might be left anywhere
+	}
+	backups := make([][roster.Slots]*Directory, len(victims))
+	for i, w := range victims {
+		if f.rng.chance(0.7) {
+			backups[i] = w.BackUp()
+		}
 	}
 	f.Run(f.rng.span(100*ms, 5*second))
-	if f.rng.chance(0.25) {
-		f.Disaster(victim, backups)
+	if f.rng.chance(0.4) {
+		f.Folder = pick(f.rng, folders...)
+		for i, w := range victims {
+			f.Destroy(w, backups[i])
+		}
+		for _, w := range victims {
+			f.Recover(w)
+		}
 	}
 	f.Run(3*second + f.rng.upTo(7*second))
 	f.Settle()
@@ -47,29 +70,37 @@ func RandomMoves(w *World) {
 
 // operate is an operator whose command is killed and run again at random. It records
 // new moves, works on unfinished ones, and now and then repeats an order long after.
-func (f *Fleet) operate(pause time.Duration) {
-	again := func() { f.After(f.rng.upTo(pause), func() { f.operate(pause) }) }
+func (f *Fleet) operate(folder *Folder, pause time.Duration) {
+	again := func() { f.After(f.rng.upTo(pause), func() { f.operate(folder, pause) }) }
 	if !f.operating {
 		return
 	}
-	if len(f.ledger.Unfinished) == 0 || f.rng.chance(0.2) {
-		if m := f.Record(f.rng.IntN(len(f.Groups)), f.someHashSlots()...); m != nil && f.rng.chance(0.3) {
-			f.After(f.rng.upTo(10*second), func() { f.Instruct(m, m.Source, func(keyspace.Stage) {}) })
+	work := func(*keyspace.Evidence) {
+		l := &folder.ledger
+		if f.operating && (len(l.Unfinished) == 0 || f.rng.chance(0.2)) {
+			if m := f.record(folder, f.rng.IntN(len(f.Groups)), f.someHashSlots(l)...); m != nil && f.rng.chance(0.3) {
+				f.After(f.rng.upTo(10*second), func() { f.Instruct(m, m.Source, func(keyspace.Stage) {}) })
+			}
 		}
+		if len(l.Unfinished) == 0 {
+			again()
+			return
+		}
+		f.attempt(folder, new(pick(f.rng, l.Unfinished...)), again)
 	}
-	if len(f.ledger.Unfinished) == 0 {
-		again()
-		return
+	if f.rng.chance(0.3) {
+		f.rebuild(folder, work)
+	} else {
+		work(nil) // the same command goes on
 	}
-	f.attempt(new(pick(f.rng, f.ledger.Unfinished...)), again)
 }
 
 // someHashSlots returns one hash slot that clients use, or the range around it, or all that its group has.
-func (f *Fleet) someHashSlots() []keyspace.Range {
+func (f *Fleet) someHashSlots(l *keyspace.Ledger) []keyspace.Range {
 	key := pick(f.rng, keyName(f.rng.IntN(keys)), keyName(f.rng.IntN(keys)), counterKey, alias.Name,
 		rivalKeys[f.rng.IntN(len(rivalKeys))], residentKey(f.rng.IntN(residents)))
 	one := hashSlotOf(key)
-	all := f.ledger.Finished.RangesOf(f.ledger.Finished.Owner(one.First))
+	all := l.Finished.RangesOf(l.Finished.Owner(one.First))
 	if f.rng.chance(0.15) {
 		return all
 	}

@@ -108,10 +108,20 @@ const residents = 6
 
 func residentKey(i int) []byte { return fmt.Appendf(nil, "resident %d", i) }
 
+// countResidents requires that each is still there, unless a plan has owned up to its loss. No disaster excuses this.
+func (f *Fleet) countResidents() {
+	for i := range f.residents {
+		key := residentKey(i)
+		if !f.listed[keyspace.HashSlot(key)] && f.Do(session.Op{Kind: session.Get, Key: key}).Status != session.OK {
+			f.Fail("emptied-in-silence", "%s is gone, and no plan listed hash slot %d", key, keyspace.HashSlot(key))
+		}
+	}
+}
+
 // takeOver lists the fleet's sessions over and over, and must find every resident each time.
 func (f *Fleet) takeOver() {
 	found := map[string]bool{}
-	f.forEachAnchor(func(a anchor, then func(bool)) { f.list(a, 0, found, then) }, func() {
+	f.forEachAnchor(func(a anchor, then func(bool)) { f.listGroup(a, 0, found, then) }, func() {
 		for i := range residents {
 			f.referee.require(found[string(residentKey(i))], "skipped", "a take-over did not list %s", residentKey(i))
 		}
@@ -120,7 +130,7 @@ func (f *Fleet) takeOver() {
 	})
 }
 
-func (f *Fleet) list(a anchor, cursor uint64, found map[string]bool, then func(ok bool)) {
+func (f *Fleet) listGroup(a anchor, cursor uint64, found map[string]bool, then func(ok bool)) {
 	f.sendTo(a, session.Op{Kind: session.Scan, Cursor: cursor, Limit: 3}, func(page Reply) {
 		for _, s := range page.Page {
 			found[string(s.Key)] = true
@@ -128,7 +138,7 @@ func (f *Fleet) list(a anchor, cursor uint64, found map[string]bool, then func(o
 		if page.Status == session.Stale || page.Cursor == 0 {
 			then(page.Status == session.OK)
 		} else {
-			f.list(a, page.Cursor, found, then)
+			f.listGroup(a, page.Cursor, found, then)
 		}
 	})
 }
@@ -139,6 +149,7 @@ func (f *Fleet) startListeners() {
 	for i := range residents {
 		f.Do(session.Op{Kind: session.Set, Key: residentKey(i)})
 	}
+	f.residents = residents
 	f.consume()
 	f.takeOver()
 }

@@ -12,51 +12,20 @@ import (
 	"example.com/muster/internal/voter"
 )
 
-// records is the fleet's folder, where the operator keeps track of moves.
-type records struct {
-	ledger keyspace.Ledger
-	// While a recover holds the lock, no move is recorded. What a command saw before
-	// that does not count afterwards, so locks counts how often it has been taken.
-	locked bool
-	locks  int
-	// operating keeps a random run's operator at work.
-	operating bool
-	// strandsEvents is set if a recover may have frozen a group's last hash slots while it had events.
-	strandsEvents bool
-}
-
-func (f *records) lock() (unlock func()) {
-	f.locked = true
-	f.locks++
-	return func() { f.locked = false }
-}
-
-// ledgerFor returns what a form or a recover carries to a group.
-func (f *Fleet) ledgerFor(w *World) *keyspace.Ledger {
-	l := f.ledger
-	if len(l.Finished.Moved()) == 0 && len(l.Unfinished) == 0 && w.group < l.Finished.FirstGroups() {
-		return nil
-	}
-	after := l.Finished
-	for _, m := range l.Unfinished {
-		if m.Source == w.group {
-			after = after.With(m.HashSlots...)
-			f.strandsEvents = f.strandsEvents || len(after.RangesOf(w.group)) == 0
-		}
-	}
-	l.Unfinished = slices.Clone(l.Unfinished)
-	return &l
-}
-
-// Record writes a move in the folder, unless one of its hash slots has an unfinished one.
+// Record writes a move in the folder, unless one of its hash slots has an unfinished one. It returns the signed order.
 func (f *Fleet) Record(target int, hashSlots ...keyspace.Range) *keyspace.Move {
-	m, err := keyspace.NewMove(fleetName, f.ledger.Finished, target, hashSlots...)
-	if err != nil || f.locked || slices.ContainsFunc(f.ledger.Unfinished, func(other keyspace.Move) bool { return other.Overlaps(&m) }) {
+	return f.record(f.Folder, target, hashSlots...)
+}
+
+func (f *Fleet) record(folder *Folder, target int, hashSlots ...keyspace.Range) *keyspace.Move {
+	l := &folder.ledger
+	m, err := keyspace.NewMove(fleetName, l.Finished, target, hashSlots...)
+	if err != nil || folder.locked || slices.ContainsFunc(l.Unfinished, func(o keyspace.Move) bool { return o.Overlaps(&m) }) {
 		return nil
 	}
-	f.ledger.Unfinished = append(f.ledger.Unfinished, m)
+	l.Unfinished = append(l.Unfinished, m)
 	f.tracef("operator", "orders %v", m)
-	return &m
+	return l.Order(m, operatorKey)
 }
 
 // hashSlotOf returns the range that is just a key's hash slot.
@@ -71,7 +40,8 @@ func (f *Fleet) Instruct(m *keyspace.Move, group int, then func(keyspace.Stage))
 		kind = session.Freeze
 	}
 	p.world.Send(p, session.MoveOp(kind, m), timeout, func(reply Reply) {
-		if reply.Stage == keyspace.Conflicting && !f.rolledBack {
+		// A recover may have reopened the hash slots of a late order as part of another move.
+		if reply.Stage == keyspace.Conflicting && !f.rolledBack && !f.astray && p.world.disasters == 0 {
 			f.Fail("conflict", "%v says that %v contradicts what it knows", p, m)
 		}
 		then(reply.Stage)
@@ -79,17 +49,17 @@ func (f *Fleet) Instruct(m *keyspace.Move, group int, then func(keyspace.Stage))
 }
 
 // attempt is one run of the operator's command for a move. It calls then whether or not that finishes it.
-func (f *Fleet) attempt(m *keyspace.Move, then func()) {
-	locks := f.locks
+func (f *Fleet) attempt(folder *Folder, m *keyspace.Move, then func()) {
+	locks := folder.locks
+	m = folder.ledger.Order(*m, operatorKey)
 	f.Instruct(m, m.Source, func(source keyspace.Stage) {
 		if f.tally["move: the source says "+cmp.Or(string(source), "nothing")]++; source != keyspace.Dropped {
 			then()
 			return
 		}
 		f.Instruct(m, m.Target, func(target keyspace.Stage) {
-			if target == keyspace.Installed && !f.locked && f.locks == locks && !f.finished(m) {
-				f.ledger.Finished = f.ledger.Finished.With(m.HashSlots...)
-				f.ledger.Unfinished = slices.DeleteFunc(f.ledger.Unfinished, func(other keyspace.Move) bool { return other.Equal(m) })
+			if target == keyspace.Installed && !folder.locked && folder.locks == locks && folder.ledger.IsUnfinished(m) {
+				folder.ledger.Finish(m)
 				f.note("operator", "move: finished")
 			}
 			then()
@@ -97,16 +67,14 @@ func (f *Fleet) attempt(m *keyspace.Move, then func()) {
 	})
 }
 
-func (f *Fleet) finished(m *keyspace.Move) bool {
-	return !slices.ContainsFunc(f.ledger.Unfinished, func(other keyspace.Move) bool { return other.Equal(m) })
-}
+func (f *Fleet) finished(m *keyspace.Move) bool { return !f.ledger.IsUnfinished(m) }
 
 // Finish repeats an order until the move is on record as finished.
 func (f *Fleet) Finish(m *keyspace.Move) {
 	var again func()
 	again = func() {
 		if !f.finished(m) {
-			f.attempt(m, func() { f.After(50*ms, again) })
+			f.attempt(f.Folder, m, func() { f.After(50*ms, again) })
 		}
 	}
 	again()
@@ -140,13 +108,20 @@ func (f *Fleet) newCourier(p *Process) *courier.Courier {
 					p.input(func(time.Duration) { done(r, err) })
 				}
 			}
+			// Only the folder that gave the order can allow for a batch that arrives after its source's recovery.
+			disasters := p.world.disasters
+			deliver := func() {
+				if !f.astray || p.world.disasters == disasters {
+					f.Deliver(b, end)
+				}
+			}
 			f.After(timeout, func() { end(courier.Receipt{}, errNoReceipt) })
 			if f.catch == nil || !f.catch(b) {
-				f.After(f.delay(p.world), func() { f.Deliver(b, end) })
+				f.After(f.delay(p.world), deliver)
 			}
 			if m := p.world.adversary; m != nil && f.rng.chance(5*m.repeat) {
 				f.tally["move: a batch comes again, late"]++
-				f.After(f.rng.span(ms, second, 10*second), func() { f.Deliver(b, end) })
+				f.After(f.rng.span(ms, second, 10*second), deliver)
 			}
 		},
 	})

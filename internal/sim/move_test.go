@@ -192,18 +192,6 @@ func TestRecoverAdvancesToTheLastFinishedMove(t *testing.T) {
 	})
 }
 
-func TestARepeatedOrderGivesARecoveredTargetAnEmptyParcel(t *testing.T) {
-	fleetScenario(t, 1, func(f *Fleet) {
-		f.StartLoad(time.Hour)
-		save(f.World, "ue")
-		m := record(f, "ue")
-		stepper(f, m)(slices.Index(steps, stepDropped))
-		f.Disaster(f.Groups[1], [roster.Slots]*Directory{})
-		f.Require("nobody serves it", askGroup(f, 1, get("ue")).Refusal == notServed)
-		f.Finish(m)
-	})
-}
-
 func TestAFrozenHashSlotNeverThaws(t *testing.T) {
 	fleetScenario(t, 1, func(f *Fleet) {
 		f.StartLoad(time.Hour)

@@ -7,6 +7,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"example.com/muster/internal/keyspace"
 	"example.com/muster/internal/roster"
 	"example.com/muster/internal/voter"
 )
@@ -62,11 +63,19 @@ func (w *World) Order(kind voter.OrderKind, p *Process) {
 // Confirm signs a plan, and gives it to the process that made it.
 func (w *World) Confirm(kind voter.OrderKind, p *Process, plan voter.Plan) error {
 	order, err := plan.Order(kind, epoch.Add(w.now))
-	if err == nil {
-		if w.fleet != nil {
-			order.Ledger = w.fleet.ledgerFor(w)
-		}
+	switch f := w.fleet; {
+	case err != nil:
+	case f == nil, kind == voter.Form && w.group < f.hints.FirstGroups():
 		w.give(p, order)
+	case kind == voter.Form:
+		order.Ledger = f.ledger.SignedFor(w.group, operatorKey, true)
+		w.give(p, order)
+	default:
+		for _, winner := range w.inSlot(plan.Winner) {
+			if winner.self.Boot == plan.Slots[plan.Winner].Process.Boot {
+				f.planRecovery(plan.ID, winner, func(l *keyspace.Ledger) { order.Ledger = l; w.give(p, order) })
+			}
+		}
 	}
 	return err
 }

@@ -46,8 +46,11 @@ func TestAParcelOutlastsARollbackOfItsTargetThatNoMarkShows(t *testing.T) {
 		stepper(f, m)(slices.Index(steps, stepInstalled))
 		f.Run(5 * second)
 		f.Require("the target serves", askGroup(f, 1, get("ue")).Refusal == nil)
-		held, _ := f.Leader().courier.Progress(m)
-		f.Require("the source holds the parcel, and says so", held && instruct(f, m) == keyspace.Frozen)
+		f.Await("the source says that it holds the parcel", func() bool { // one batch in five goes to a follower
+			held, _ := f.Leader().courier.Progress(m)
+			return held
+		})
+		f.Require("it has not dropped it", instruct(f, m) == keyspace.Frozen)
 
 		slipThrough(target, five, target.holders, backups)
 		kept()

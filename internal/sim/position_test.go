@@ -53,7 +53,7 @@ func TestAWriteIsHeldWhereverItsHashSlotGoes(t *testing.T) {
 	})
 }
 
-func TestAWriteThatAnEmptyParcelLacksIsNotHeld(t *testing.T) {
+func TestAWriteThatTheTargetOfAMoveHasLostIsNotHeld(t *testing.T) {
 	fleetScenario(t, 1, func(f *Fleet) {
 		write, m := written(f, "ue"), record(f, "ue")
 		before := leaderOf(f, 0).voter.Continuity()

@@ -72,6 +72,10 @@ type World struct {
 	// lateMarksUntil is when the last datagram that a slow holder has delayed will arrive.
 	lateMarksUntil time.Duration
 
+	// disasters counts the times that a fleet has destroyed this group.
+	disasters int
+	recovery  *recovery // the latest
+
 	// fleet is nil unless this is one of several groups.
 	fleet *Fleet
 	group int

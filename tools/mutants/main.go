@@ -87,7 +87,7 @@ func (m mutant) try(seeds int) (row string, err error) {
 		return row + "\tnot tried", err
 	}
 	random := "TestRandom"
-	if slices.ContainsFunc(moveMutants, func(other mutant) bool { return other.name == m.name }) {
+	if slices.ContainsFunc(slices.Concat(moveMutants, recordMutants), func(other mutant) bool { return other.name == m.name }) {
 		random = "TestRandomMoves"
 	}
 	if seed, check := firstFailure(simulator, random, fmt.Sprint("-seeds=1-", seeds)); check != "" {

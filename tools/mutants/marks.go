@@ -79,10 +79,7 @@ var markMutants = []mutant{
 	{"marks: a lineage left behind by a move", "TestAWriteIsHeldWhereverItsHashSlotGoes", []edit{
 		{"session/parcel.go", "run.Before.Then(eras, run.Since)", "run.Before"},
 	}},
-	{"marks: a lineage in an empty parcel", "TestAWriteThatAnEmptyParcelLacksIsNotHeld", []edit{
-		{"session/parcel.go", "if p.phase == resent {", "if false {"},
-	}},
-	{"marks: a continuity that outlasts a hash slot's empty return", "TestAWriteThatAnEmptyParcelLacksIsNotHeld", []edit{
+	{"marks: a continuity that outlasts a hash slot's empty return", "TestAWriteThatTheTargetOfAMoveHasLostIsNotHeld", []edit{
 		{"session/tenure.go", "ts.setbacks++", ""},
 	}},
 	{"marks: a write held by a hash slot that a founding emptied", "TestAWriteThatAFoundingEmptiesIsNotHeld", []edit{

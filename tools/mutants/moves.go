@@ -51,7 +51,7 @@ var moveMutants = []mutant{
 		{"session/move.go", "if p.shipment != string(op.Key) {", "if false {"},
 	}},
 	{"replies left behind", "TestAResentIDGetsItsFirstReplyAfterAMove", []edit{
-		{"session/parcel.go", "shipment.replies = s.replies.clone()", ""},
+		{"session/parcel.go", "replies: s.replies.clone(), ", ""},
 	}},
 	{"a moved reply keeps the source's deadline", "TestAResentIDGetsItsFirstReplyAfterAMove", []edit{
 		{"session/parcel.go", "r.until = s.replyDeadline()", ""},
@@ -99,12 +99,9 @@ var moveMutants = []mutant{
 		{"session/reconcile.go", "s.freeze(m, true)", ""},
 	}},
 	{"a recover that ignores finished moves", "TestRecoverAdvancesToTheLastFinishedMove", []edit{
-		{"session/reconcile.go", "known.With(ledger.Finished.Moved()...)", "known"},
+		{"session/reconcile.go", "next := known.AlignedWith(ledger.Finished)", "next := known"},
 	}},
 	{"a recover that keeps sessions from an earlier epoch", "TestRecoverAdvancesToTheLastFinishedMove", []edit{
 		{"session/reconcile.go", "s.removeRow(t, p)", ""},
-	}},
-	{"no empty parcel", "TestARepeatedOrderGivesARecoveredTargetAnEmptyParcel", []edit{
-		{"session/move.go", "ms.outgoing = append(ms.outgoing, &parcel{move: *m, since: s.now, phase: resent})", ""},
 	}},
 }

@@ -25,7 +25,7 @@ const (
 	askAllFive = "func (rc *rollCall) askAllFive(question Body) {"
 )
 
-var mutants = slices.Concat(coreMutants, addressMutants, failoverMutants, levelMutants, markMutants, restoreMutants, moveMutants, resizeMutants)
+var mutants = slices.Concat(coreMutants, addressMutants, failoverMutants, levelMutants, markMutants, restoreMutants, moveMutants, recordMutants, resizeMutants)
 
 var coreMutants = []mutant{
 	{"a reused Raft id", "TestCurrentSealAndSilentIncumbentIsSeated", []edit{
