@@ -39,16 +39,30 @@ func (p Printer) Recovery(r *Recovery) {
 		}
 		p.printf("  %s %s.\n", p.paint("1;31", "Could be lost:"), risk)
 	}
-	silent := slices.DeleteFunc(slices.Clone(r.Silent), func(group int) bool {
+	if r.record != nil {
+		p.otherGroups(r)
+	}
+	p.printf("\n")
+}
+
+// otherGroups warns of groups outside a plan that may hold the same hash slots as those in it.
+func (p Printer) otherGroups(r *Recovery) {
+	inPlan := func(group int) bool {
 		return slices.ContainsFunc(r.Feasible(), func(g GroupRecovery) bool { return g.Group == group })
-	})
+	}
+	for _, g := range r.record.groups {
+		if h := r.record.Holdings[g.Number]; h != nil && !inPlan(g.Number) && len(r.record.Losses(h).Deleted) > 0 {
+			p.printf("%s group %d still has hash slots that have moved away, and must be recovered too.\n",
+				p.paint("1;31", "Second owner:"), g.Number)
+		}
+	}
+	silent := slices.DeleteFunc(slices.Clone(r.Silent), inPlan)
 	if len(silent) > 0 {
 		p.printf("%s %s %v could not be asked. If hash slots have moved there without this folder's "+
 			"knowledge, they would have two owners, and sessions that are there may be left behind. "+
 			"Bring those groups back first, if you can.\n",
 			p.paint("1;31", "Possible second owners:"), Count(len(silent), "group"), silent)
 	}
-	p.printf("\n")
 }
 
 // hashSlots writes what would become of a group's hash slots.

@@ -20,7 +20,8 @@ func (f *Fleet) Record(target int, hashSlots ...keyspace.Range) *keyspace.Move {
 func (f *Fleet) record(folder *Folder, target int, hashSlots ...keyspace.Range) *keyspace.Move {
 	l := &folder.ledger
 	m, err := keyspace.NewMove(fleetName, l.Finished, target, hashSlots...)
-	if err != nil || folder.locked || slices.ContainsFunc(l.Unfinished, func(o keyspace.Move) bool { return o.Overlaps(&m) }) {
+	overlaps := func(other keyspace.Move) bool { return other.Overlaps(&m) }
+	if err != nil || folder.locked || slices.ContainsFunc(l.Unfinished, overlaps) {
 		return nil
 	}
 	l.Unfinished = append(l.Unfinished, m)

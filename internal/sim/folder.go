@@ -91,7 +91,9 @@ func (f *Fleet) gather(logs bool, winner *Process, then func(*keyspace.Evidence)
 		default:
 			w.After(timeout, func() { heard(nil) })
 			leader.input(func(now time.Duration) {
-				leader.voter.Holding(now, func(h *keyspace.Holding, _ error) { w.After(w.latency(), func() { heard(h) }) })
+				leader.voter.Holding(now, func(h *keyspace.Holding, _ error) {
+					w.After(w.latency(), func() { heard(h) })
+				})
 			})
 		}
 	}
@@ -215,6 +217,7 @@ func (f *Fleet) bringBack(e *keyspace.Evidence) {
 			for _, p := range w.Processes() {
 				p.mend()
 			}
+			w.mendDisks()
 		}
 	}
 }
