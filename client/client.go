@@ -13,7 +13,7 @@
 // Everything else is safe for concurrent use, and one Client is enough for a process:
 // the calls of all its goroutines share one connection to each group. The client
 // bounds the calls that it holds ([Options.MaxCalls]). For metrics, traces and
-// logs see [Options.Hook] and [Options.Logger].
+// logs see [Options.Hook] and [Options.Logger]. For tests, package clienttest starts a fleet.
 package client
 
 // To follow a call, read retry.go (the caller's goroutine), admission.go, group.go (the queue,

@@ -38,7 +38,7 @@ The logger is called from a queue, because most events happen under a group's mu
 ## A fleet for tests
 
 A fake would be a second implementation of fences, aliases and expiry, to be kept true. Voters inside the test's process would set its `GOMAXPROCS` and its garbage collector's limits, and cannot be killed or frozen.
-Needing a `muster` program would make every user install one of the right version. So `clienttest` starts the test's own executable again as each voter, through the rig that our tests use. Its own test, with two groups, a failover and a freeze, takes under a second.
+Needing a `muster` program would make every user install one of the right version. So `clienttest` starts the test's own executable again as each voter, through the rig that our tests use.
 
 ## Fences and versions stay plain integers
 

@@ -51,4 +51,4 @@ as reported when a *command* failed with it, and a method with many commands ret
 | **A method's steps fail with a loss but leave it pending. Only its return ends that** | chosen: dropping an error can now only repeat a report |
 
 Pending losses are kept by hash slot and not by group, so the code that passed them from group to group in a move is gone. A loss names all the hash slots of its group, and not
-only those that this client wrote, because what it has read from the others is as doubtful. The price is that after a restore of 400 groups `TakeOver` fails 400 times. All but the first return without sending anything.
+only those that this client wrote, because what it has read from the others is as doubtful. The price is that after a restore of 400 groups `TakeOver` can fail 400 times. All but the first return without sending anything.
