@@ -53,17 +53,25 @@ func failoverTime(w *World, five ...*Process) time.Duration {
 	return took
 }
 
+// isQuick reports whether an election took under 30 ms, once the leader was suspected.
+func isQuick(w *World, failover time.Duration) bool { return failover < w.Timing.Suspect+30*ms }
+
 func TestABusyLeaderIsReplacedSoonAndLessSoonEachTime(t *testing.T) {
 	scenario(t, func(w *World) {
-		a, b, c, d, e := busy(w, 4*second)
-		w.Require("the first failover is quick", failoverTime(w, a, b, c, d, e) < 100*ms)
+		a, b, c, d, e := busy(w, 8*second)
+		w.Require("the first failover is quick", isQuick(w, failoverTime(w, a, b, c, d, e)))
 		w.Run(second)
-		took := failoverTime(w, a, b, c, d, e)
-		w.Require("the second waits twice as long", took > 130*ms && took < 250*ms)
-		w.Run(25 * second)
+		w.Require("so is the second", isQuick(w, failoverTime(w, a, b, c, d, e)))
+		var took time.Duration
+		for range 2 { // each leader has missed its own loss
+			w.Run(second)
+			took = failoverTime(w, a, b, c, d, e)
+		}
+		w.Require("a later one waits at least twice as long", took > 2*w.Timing.Suspect-10*ms && took < 4*w.Timing.Suspect+30*ms)
+		w.Run(35 * second)
 		writeSteadily(w, 2*second, a, b, c, d, e)
 		w.Run(second)
-		w.Require("the wait shrinks again", failoverTime(w, a, b, c, d, e) < 100*ms)
+		w.Require("the wait shrinks again", isQuick(w, failoverTime(w, a, b, c, d, e)))
 	})
 }
 
@@ -116,8 +124,7 @@ func stall(w *World, d time.Duration, ps ...*Process) {
 	}
 }
 
-// The short stalls are too short to lengthen the wait by the silences that they cause.
-func TestAStarvedLeaderIsGivenLongerUntilItRunsOnTime(t *testing.T) {
+func TestAStarvedLeaderIsNotReplaced(t *testing.T) {
 	scenario(t, func(w *World) {
 		a, b, c, d, e := serving(w)
 		w.Idle(time.Hour)
@@ -134,11 +141,11 @@ func TestAStarvedLeaderIsGivenLongerUntilItRunsOnTime(t *testing.T) {
 		w.Run(25 * second)
 		writeSteadily(w, 2*second, a, b, c, d, e)
 		w.Run(second)
-		w.Require("failover is quick again", failoverTime(w, a, b, c, d, e) < 100*ms)
+		w.Require("failover is still quick", isQuick(w, failoverTime(w, a, b, c, d, e)))
 	})
 }
 
-func TestALeaderIsGivenLongerWhenItsLoadBegins(t *testing.T) {
+func TestALeaderIsNotReplacedInTheBurstThatBeginsItsLoad(t *testing.T) {
 	scenario(t, func(w *World) {
 		a, b, c, d, e := serving(w)
 		w.Idle(time.Hour)
@@ -152,7 +159,7 @@ func TestALeaderIsGivenLongerWhenItsLoadBegins(t *testing.T) {
 	})
 }
 
-func TestAStallOfTheWholeMachineCausesNoElection(t *testing.T) {
+func TestAShortStallOfTheWholeMachineCausesNoElection(t *testing.T) {
 	scenario(t, func(w *World) {
 		a, b, c, d, e := serving(w)
 		w.Idle(time.Hour)
@@ -161,7 +168,7 @@ func TestAStallOfTheWholeMachineCausesNoElection(t *testing.T) {
 		before := elections(w)
 		a.Pause()
 		w.Run(5 * ms) // so that the followers have nothing left to read
-		stall(w, 150*ms, b, c, d, e)
+		stall(w, w.Timing.Suspect-40*ms, b, c, d, e)
 		w.Run(25 * ms)
 		a.Resume()
 		w.Run(second)

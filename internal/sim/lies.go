@@ -73,7 +73,7 @@ func (m *adversary) startSoon(at Place) *Process {
 	if m.lie("lie: timers") {
 		t := &p.Timing
 		for _, d := range []*time.Duration{
-			&t.Election, &t.BusyElection, &t.Slow, &t.Avoid, &t.Stagger, &t.Idle, &t.Settle, &t.Hold, &t.Round, &t.Retention,
+			&t.Election, &t.Suspect, &t.Slow, &t.Avoid, &t.Stagger, &t.Idle, &t.Settle, &t.Hold, &t.Round, &t.Retention,
 			&t.Silent, &t.SilentForRebuild, &t.Learner, &t.Survey, &t.Promise, &t.Deadlock,
 		} {
 			*d = pick(m.rng, *d, *d, *d/20, *d*10)

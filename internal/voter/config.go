@@ -69,9 +69,8 @@ type Timing struct {
 	Heartbeat time.Duration
 	// Election is how long a follower waits on a silent leader.
 	Election time.Duration
-	// BusySilence is the longest that a busy leader leaves a follower without a
-	// message, and BusyElection is the least that the follower then waits.
-	BusySilence, BusyElection time.Duration
+	// Suspect is how long it waits on one that has said that it is busy.
+	Suspect time.Duration
 	// Stagger separates the campaigns of voters that lose a leader together.
 	Stagger time.Duration
 	// Idle is how long a group goes without requests before it slows its heartbeat.
@@ -130,7 +129,7 @@ func DefaultTiming() Timing {
 	const ms = time.Millisecond
 	return Timing{
 		Heartbeat: 50 * ms, Election: 450 * ms, Stagger: 30 * ms, Idle: time.Second, Settle: 10 * time.Second,
-		BusySilence: 36 * ms, BusyElection: 70 * ms, Slow: 5 * ms, Avoid: 3 * time.Minute,
+		Suspect: 140 * ms, Slow: 5 * ms, Avoid: 3 * time.Minute,
 		Pace: 4 * ms, Lag: 48 * ms, Hedge: 2 * ms,
 		Hold: time.Second, Round: 3 * time.Second, LogTime: 10 * time.Second, Retention: 3 * time.Second,
 		Retry: 100 * ms, Refused: 2 * time.Second,

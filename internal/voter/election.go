@@ -23,11 +23,11 @@ type election struct {
 
 	leaderIdle bool // the leader has said that its heartbeats will be slow
 	// turn is this node's turn to campaign if the leader has said that it is busy, and otherwise 0.
-	turn     int
-	detector flow.FailureDetector
-	churn    flow.Churn
-	// A busy leader that is starved asks for an allowance. grace is added if this node wakes late in a silence.
-	allowance, grace time.Duration
+	turn int
+	// losses counts the leaders that it has lately waited for in vain, the last of them at lostAt in lostTerm.
+	losses   int
+	lostAt   time.Duration
+	lostTerm uint64
 
 	campaignAt time.Duration
 	// askedAt is when this node last asked for pre-votes after losing a busy leader.
@@ -48,13 +48,30 @@ func newElection(n *node, c *coordinator) *election {
 	return e
 }
 
-// timeout is how long the leader may be silent before this node supports an election.
+// timeout is how long the leader may be silent before this node supports an election. That is what the leader has
+// asked for, or longer while one leader after another is lost. The cause is then likely to be an overload, which every
+// election makes worse. So from the second loss on the wait doubles each time it runs out, and it halves with each quiet period.
 func (e *election) timeout() time.Duration {
-	least := e.churn.Timeout(&e.flow, e.coordinator.leaderAt)
+	asked := e.silenceLimit()
 	if e.turn > 0 {
-		return max(least, e.detector.Timeout(&e.flow, e.coordinator.leaderAt), e.timing.BusyElection+e.allowance) + e.grace
+		asked = e.timing.Suspect
 	}
-	return max(least, e.silenceLimit())
+	earned := flow.Doubled(e.timing.Suspect, e.recentLosses()-1)
+	return max(asked, min(earned, e.timing.Deadlock/3)) // a roll call must not come first
+}
+
+func (e *election) recentLosses() int {
+	return max(e.losses-int(max(e.coordinator.leaderAt-e.lostAt, 0)/e.timing.Settle), 0)
+}
+
+// mostLosses keeps an overload from being remembered for much more than a minute.
+const mostLosses = 6
+
+// ranOut counts a wait that has run out, once for each term.
+func (e *election) ranOut() {
+	if e.term != e.lostTerm {
+		e.losses, e.lostAt, e.lostTerm = min(e.recentLosses()+1, mostLosses), e.now, e.term
+	}
 }
 
 // silenceLimit is how long the leader may be silent before this node takes part in a roll
@@ -74,10 +91,6 @@ func (e *election) heardLeader() bool {
 
 // lead records that there is a leader, which may be this node.
 func (e *election) lead() {
-	if e.turn > 0 {
-		e.detector.Observe(&e.flow, e.now, e.now-e.coordinator.leaderAt)
-	}
-	e.churn.Heard(&e.flow, e.now, e.now-e.coordinator.leaderAt)
 	e.campaigns, e.terms, e.turn = 0, 0, 0
 	e.coordinator.sawLeader(e.silenceLimit())
 }
@@ -85,7 +98,7 @@ func (e *election) lead() {
 func (e *election) hearLeader(r *Raft) {
 	e.leaderIdle = r.Idle
 	e.lead()
-	e.turn, e.allowance, e.grace = min(r.Turn, roster.Slots-1), r.Allowance, 0
+	e.turn = min(r.Turn, roster.Slots-1)
 	e.campaignAfter(e.timeout())
 }
 
@@ -154,25 +167,12 @@ func (e *election) allowForSlowVotes() {
 	}
 }
 
-// allowForOwnStall waits a little longer, once, if this node has woken well after its timeout.
-// Whatever kept it from running may have held up the leader too, or the network between them.
-func (e *election) allowForOwnStall() {
-	late := e.now - e.coordinator.leaderAt - e.timeout()
-	if more := min(flow.Allowance(late), e.timing.BusySilence); more > 0 && e.grace == 0 {
-		e.grace = late + more
-		e.campaignAt += e.grace
-	}
-}
-
 // follow does whatever is due on a node that does not lead.
 func (e *election) follow(mayCampaign bool) {
 	leaderAt := e.coordinator.leaderAt
-	if e.leaderID != raft.None && e.turn > 0 {
-		e.allowForOwnStall()
-	}
 	if e.leaderID != raft.None && e.due(leaderAt+e.timeout()) {
 		must(e.raft.ForgetLeader()) // or it would ignore every candidate
-		e.churn.Lost(&e.flow, e.now, e.timeout(), e.term)
+		e.ranOut()
 	}
 	if e.term != e.lastTerm {
 		e.allowForSlowVotes()

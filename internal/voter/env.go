@@ -26,8 +26,6 @@ type env struct {
 	now  time.Duration // as of the latest input
 	rng  *rand.Rand    // for timers and nonces; keys and seals come from cfg.Random
 	disk flow.DiskEstimator
-	// starvation has how late each Work came, after the Wake that the last one asked for.
-	starvation flow.Starvation
 
 	// self and resignBy are written by the Voter alone.
 	self     roster.Process
@@ -45,7 +43,6 @@ func newEnv(cfg Config, now time.Duration) *env {
 	e.self = roster.Process{Slot: cfg.Slot, Addr: cfg.Addr, Bound: cfg.Bound}
 	e.flow = flow.Config{
 		Pace: e.timing.Pace, Lag: e.timing.Lag, Hedge: e.timing.Hedge, Retry: e.timing.Retry, Due: e.due,
-		BusySilence: e.timing.BusySilence, BusyElection: e.timing.BusyElection, Election: e.timing.Election, Settle: e.timing.Settle,
 		Retention: e.timing.Retention, RoundBytes: e.limits.RoundBytes, CatchUp: e.limits.CatchUp, Retained: e.limits.Retained, Spare: e.limits.Spare,
 		RetainedForCatchUp: e.limits.RetainedForCatchUp,
 	}

@@ -35,8 +35,7 @@ type leader struct {
 	idle           bool          // the last heartbeat told the followers that the next may be slow
 	recentRounds   int           // begun since the last heartbeat
 	heavyUntil     time.Duration // it does not call itself busy until then, after a Heavy request
-	busySince      time.Duration
-	busyUntil      time.Duration // when it stops promising frequent messages, unless more rounds begin
+	busyUntil      time.Duration // when it stops calling itself busy, unless more rounds begin
 	nextHello      time.Duration
 
 	// Handoffs: contest.go and handoff.go.
@@ -94,9 +93,6 @@ func (l *leader) work() {
 	if l.resigning() || l.writer.fallsBehind() {
 		l.stepAside()
 	}
-	if l.dispatcher.NeedsHeartbeat() {
-		l.readIndex(l.nextNumber()) // a read of nothing makes Raft send heartbeats, and unlike a tick advances no timeout
-	}
 	l.advanceComparison()
 	// A heartbeat that is nearly due goes with a round, which saves everyone a wake-up.
 	if beatDue := l.beatAt + period; l.now == l.pacer.BeganAt() && l.now >= beatDue-min(l.timing.Pace*3/2, period/4) || l.due(beatDue) {
@@ -113,9 +109,6 @@ func (l *leader) heartbeat() {
 	// It stays busy for a while. A leader that is being cut off may lose its clients or
 	// its quorum first, and must not then tell the last followers that hear it to wait longer.
 	if l.recentRounds >= busyRounds {
-		if l.now >= l.busyUntil {
-			l.busySince = l.now
-		}
 		l.busyUntil = l.now + l.timing.Election
 	}
 	l.dispatcher.Busy, l.recentRounds = l.now < l.busyUntil && l.now >= l.heavyUntil, 0

@@ -42,11 +42,8 @@ type (
 		Message *pb.Message
 		// Idle warns a follower that heartbeats will be few.
 		Idle bool
-		// Turn is set by a busy leader, which will send again within Timing.BusySilence.
-		// If it does not, its followers campaign in this order, from 1 to 4.
+		// Turn is set by a busy leader. If that falls silent for Timing.Suspect, its followers campaign in this order, from 1 to 4.
 		Turn int
-		// Allowance is how much longer they should wait, because that leader has been short of a processor.
-		Allowance time.Duration
 	}
 
 	// Hello is sent so that the receiver's gate judges the sender: by a node without a leader, and by

@@ -2,7 +2,6 @@ package voter
 
 import (
 	"slices"
-	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
@@ -28,27 +27,7 @@ func (l *leader) route(m *pb.Message) {
 func (l *leader) sendNow(m *pb.Message) { l.sendWithTurn(m, 0) }
 
 func (l *leader) sendWithTurn(m *pb.Message, turn int) {
-	body := &Raft{Message: m, Idle: l.idle && turn == 0, Turn: turn}
-	if turn > 0 {
-		body.Allowance = l.allowance()
-	}
-	l.sendRaft(body)
-}
-
-// A leader needs untriedBeats under load to learn whether it is starved, and burstBeats to know that the load is no mere burst.
-const untriedBeats, burstBeats = 17, 60
-
-// allowance is how much longer than Timing.BusyElection the followers should wait for this
-// leader. Load often begins with a burst, so a newly busy leader earns the short wait in two steps.
-func (l *leader) allowance() time.Duration {
-	worst, lasting := l.starvation.Allowance(l.now)
-	switch beats := (l.now - l.busySince) / l.timing.Heartbeat; {
-	case beats < untriedBeats:
-		return max(worst, l.timing.BusyElection)
-	case beats < burstBeats:
-		return worst
-	}
-	return lasting
+	l.sendRaft(&Raft{Message: m, Idle: l.idle && turn == 0, Turn: turn})
 }
 
 // dispatch sends whatever should be queued no longer.

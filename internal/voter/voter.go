@@ -67,7 +67,7 @@ func New(cfg Config, now time.Duration) *Voter {
 		cfg.Log = slog.New(slog.DiscardHandler)
 	}
 	e := newEnv(cfg, now)
-	v := &Voter{env: e, spare: Effects{Wake: now}}
+	v := &Voter{env: e}
 	c := &coordinator{env: e, leaderAt: now, backoff: backoff{env: e}, diagnosis: diagnosis{env: e}, deaths: deaths{env: e}, marks: markCheck{env: e}}
 	v.shared = shared{voter: v, dir: &dataDir{env: e, coordinator: c}, reports: &peerReports{env: e}, coordinator: c, queue: &queue{}}
 	v.becomeClaimant()
@@ -84,7 +84,6 @@ func (v *Voter) Self() roster.Process { return v.self }
 // Work have asked for.
 func (v *Voter) Work(now time.Duration) Effects {
 	v.now, v.out.Wake = now, now+time.Hour
-	v.starvation.Observe(&v.flow, now, now-v.spare.Wake)
 	// Messages to itself may block on the disk, so those to others go first. They wait for one
 	// turn only: a process whose disk is slow has something to send in every turn.
 	if v.postponed = !v.postponed && len(v.toSelf) > 0 && len(v.out.Send) > 0; !v.postponed {

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"reflect"
 	"slices"
-	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
@@ -23,12 +22,13 @@ import (
 //	+------+-----------------------+-------------------------+------
 //
 //	Raft:    one byte, then the message in Raft's own protobuf. The byte's low three bits are
-//	         1 if idle, 1 + Turn if busy, or else 0. The other five count allowanceSteps.
+//	         1 if idle, 1 + Turn if busy, or else 0. The other five are olderBuildsWait.
 //	Chunk:   JSON, a newline, then the data
 //	others:  JSON, since they are rare and gain fields easily
 const wireHeader = 1 + 4*8
 
-const allowanceStep = 12 * time.Millisecond
+// olderBuildsWait has earlier builds, which add 12 ms to their 70 for each unit, wait as long for a busy leader as this one does.
+const olderBuildsWait = 6 << 3
 
 // kinds gives each body its number on the wire. Append only.
 var kinds = []reflect.Type{
@@ -59,8 +59,10 @@ func AppendMessage(buf []byte, m Message) []byte {
 	switch body := m.Body.(type) {
 	case *Raft:
 		pace := byte(0)
-		if body.Idle || body.Turn > 0 {
-			pace = byte(1+body.Turn) | byte(min((body.Allowance+allowanceStep/2)/allowanceStep, 31))<<3
+		if body.Turn > 0 {
+			pace = byte(1+body.Turn) | olderBuildsWait
+		} else if body.Idle {
+			pace = 1
 		}
 		buf, err := proto.MarshalOptions{}.MarshalAppend(append(buf, pace), body.Message)
 		must(err)
@@ -91,7 +93,6 @@ func ParseMessage(b []byte) (Message, error) {
 	switch body := m.Body.(type) {
 	case *Raft:
 		body.Idle, body.Turn, body.Message = b[0] == 1, max(int(b[0]&7)-1, 0), &pb.Message{}
-		body.Allowance = time.Duration(b[0]>>3) * allowanceStep
 		return m, proto.Unmarshal(b[1:], body.Message)
 	case *Chunk:
 		head, data, _ := bytes.Cut(b, []byte{'\n'})

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"reflect"
 	"testing"
-	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
@@ -32,15 +31,6 @@ func TestEveryKindOfMessageSurvivesTheWire(t *testing.T) {
 		clear(wire)
 		if err != nil || got.Sender != m.Sender || got.Receiver != m.Receiver || !bytes.Equal(AppendMessage(nil, got), want) {
 			t.Errorf("%T came back as %+v, %v", m.Body, got, err)
-		}
-	}
-}
-
-func TestABusyLeadersTurnAndAllowanceShareAByte(t *testing.T) {
-	for sent, want := range map[time.Duration]time.Duration{0: 0, 5 * allowanceStep: 5 * allowanceStep, time.Hour: 31 * allowanceStep} {
-		m, err := ParseMessage(AppendMessage(nil, Message{Body: &Raft{Turn: 4, Allowance: sent, Message: &pb.Message{}}}))
-		if got, _ := m.Body.(*Raft); err != nil || got.Idle || got.Turn != 4 || got.Allowance != want {
-			t.Errorf("an allowance of %v came back as %+v, %v", sent, got, err)
 		}
 	}
 }

@@ -21,30 +21,17 @@ var failoverMutants = []mutant{
 	{"a promiser waits though three have given up", "TestAPromiserThatHasReportedGivesUpOnceThreeOthersHave", []edit{
 		{"voter/promiser.go", " || remaining < roster.Quorum", ""},
 	}},
-	{"a busy leader that falls silent with its load", "TestABusyLeaderIsReplacedSoonAndLessSoonEachTime", []edit{
-		{"voter/leader.go", "l.dispatcher.NeedsHeartbeat()", "false"},
-	}},
 	{"a wait for the leader that is shorter than a heartbeat", "TestALeaderWhoseLoadComesAndGoesIsNotReplaced", []edit{
-		{"voter/flow/failure.go", "max(2*d.recent(cfg, now), cfg.BusyElection)", "cfg.BusyElection / 4"},
-		{"voter/election.go", "e.timing.BusyElection+e.allowance", "0"},
+		{"voter/election.go", "asked = e.timing.Suspect", "return e.timing.Suspect / 8"},
 	}},
 	{"a wait for the leader that never grows", "TestABusyLeaderIsReplacedSoonAndLessSoonEachTime", []edit{
-		{"voter/flow/failure.go", "2*d.recent(cfg, now)", "0"},
+		{"voter/election.go", "e.recentLosses()-1", "0"},
 	}},
-	{"a starved leader asks for no allowance", "TestAStarvedLeaderIsGivenLongerUntilItRunsOnTime", []edit{
-		{"voter/outgoing.go", "body.Allowance = l.allowance()", ""},
-	}},
-	{"a newly busy leader is taken not to be starved", "TestALeaderIsGivenLongerWhenItsLoadBegins", []edit{
-		{"voter/leader.go", "l.busySince = l.now", "l.busySince = 0"},
-	}},
-	{"a starved leader's allowance never shrinks", "TestAStarvedLeaderIsGivenLongerUntilItRunsOnTime", []edit{
-		{"voter/flow/starvation.go", "float64(s.at-now)", "0"},
+	{"a wait for the leader that never shrinks", "TestABusyLeaderIsReplacedSoonAndLessSoonEachTime", []edit{
+		{"voter/election.go", "e.coordinator.leaderAt-e.lostAt, 0)", "0, time.Duration(0))"},
 	}},
 	{"a wait that never grows beyond the election timeout", "TestLeadershipSettlesIfEveryLeaderStalls", []edit{
-		{"voter/flow/churn.go", "c.losses <= quickLosses ||", "true ||"},
-	}},
-	{"a starved follower counts the time in which it did not run", "TestAStallOfTheWholeMachineCausesNoElection", []edit{
-		{"voter/election.go", "		e.allowForOwnStall()\n", ""},
+		{"voter/election.go", "e.timing.Deadlock/3", "e.timing.Election"},
 	}},
 	{"a leader that a failed candidate has deposed waits like any other", "TestALeaderThatRunsAgainInTheMiddleOfAnElectionSoonLeadsAgain", []edit{
 		{"voter/member.go", "m.election.standAgain()", ""},

@@ -20,7 +20,7 @@ import (
 type Dispatcher struct {
 	cfg  *Config
 	send func(m *pb.Message, turn int)
-	// Busy promises each follower, with every message, another within Config.BusySilence.
+	// Busy has every message give its follower a turn to campaign, should the leader fall silent.
 	Busy bool
 	// followers are the other four slots. The first two are prompt.
 	followers []*follower
@@ -38,9 +38,6 @@ type follower struct {
 	slot int
 	outbox
 	roundTrip roundTripEstimator
-	// promisedBy is when it must be sent another message, or 0. overdue is set once that has come.
-	promisedBy time.Duration
-	overdue    bool
 }
 
 // An outbox holds the messages that a follower has not been sent yet.
@@ -95,17 +92,6 @@ func (d *Dispatcher) Hold(now time.Duration, slot int, m *pb.Message) bool {
 	return true
 }
 
-// NeedsHeartbeat reports whether a promised message is due, and there is none to send.
-func (d *Dispatcher) NeedsHeartbeat() (needs bool) {
-	for _, f := range d.followers {
-		if f.promisedBy != 0 && d.cfg.Due(f.promisedBy) {
-			f.promisedBy, f.overdue = 0, true
-			needs = needs || f.append == nil && f.heartbeat == nil
-		}
-	}
-	return needs
-}
-
 // Conditions are what Dispatch needs to know of the leader.
 type Conditions struct {
 	// Urgent sends everything to everyone.
@@ -127,24 +113,16 @@ func (d *Dispatcher) Dispatch(now time.Duration, c Conditions) {
 			f.heartbeat = nil // it confirms no read, and the append is answered too
 		}
 		switch {
-		case c.Urgent || f.overdue || now < d.hurryUntil || place < prompt && f.pending || f.bytes >= d.cfg.RoundBytes/delayedShare:
+		case c.Urgent || now < d.hurryUntil || place < prompt && f.pending || f.bytes >= d.cfg.RoundBytes/delayedShare:
 			d.flush(now, f)
 		case !f.pending:
-		case c.RoundBegan && now+d.cfg.Pace*3/2 >= d.latest(f), d.cfg.Due(f.since + d.cfg.Lag):
+		case c.RoundBegan && now+d.cfg.Pace*3/2 >= f.since+d.cfg.Lag, d.cfg.Due(f.since + d.cfg.Lag):
 			if f.bytes > 0 {
 				f.heartbeat = nil
 			}
 			d.flush(now, f)
 		}
 	}
-}
-
-// latest returns when a delayed batch must leave. It goes with the last round before that.
-func (d *Dispatcher) latest(f *follower) time.Duration {
-	if f.promisedBy != 0 {
-		return min(f.promisedBy, f.since+d.cfg.Lag)
-	}
-	return f.since + d.cfg.Lag
 }
 
 // Flush sends all that is held for a slot.
@@ -154,14 +132,14 @@ func (d *Dispatcher) flush(now time.Duration, f *follower) {
 	for _, m := range [...]*pb.Message{f.append, f.heartbeat} {
 		if m != nil {
 			turn := 0
-			if f.promisedBy = 0; d.Busy {
-				turn, f.promisedBy = 1+slices.Index(d.followers, f), now+d.cfg.BusySilence
+			if d.Busy {
+				turn = 1 + slices.Index(d.followers, f)
 			}
 			d.send(m, turn)
 			f.roundTrip.sent(now, m)
 		}
 	}
-	f.outbox, f.overdue = outbox{}, false
+	f.outbox = outbox{}
 }
 
 // Hurry turns batching off for a moment.

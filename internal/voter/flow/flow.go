@@ -12,11 +12,10 @@ import (
 
 // Config holds the fields of the voter's Timing and Limits that have the same names.
 type Config struct {
-	BusySilence, BusyElection, Election, Settle time.Duration
-	Pace, Lag, Hedge, Retry, Retention          time.Duration
-	RoundBytes                                  int
-	CatchUp, Retained, Spare                    int64
-	RetainedForCatchUp                          int64
+	Pace, Lag, Hedge, Retry, Retention time.Duration
+	RoundBytes                         int
+	CatchUp, Retained, Spare           int64
+	RetainedForCatchUp                 int64
 
 	// Due reports whether a time has come, and otherwise arranges a wake-up for it.
 	Due func(time.Duration) bool
