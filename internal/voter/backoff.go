@@ -11,12 +11,12 @@ import (
 type backoff struct {
 	*env
 	// These cover the time since the group last had a leader.
-	surveys, lateSurveys, failedRollCalls int
-	diskTimes                             flow.DiskTimes
-	leastRound                            time.Duration // twice the last timeout of a roll call that ran out
+	surveys, lateSurveys int
+	diskTimes            flow.DiskTimes
+	wasted               time.Duration // the sum of the timeouts that roll calls have run out of
 	// expired is set from when a survey times out until a late answer is counted.
 	expired    bool
-	failedTerm uint64 // of the last roll call counted in failedRollCalls
+	failedTerm uint64 // of the last roll call counted in wasted
 }
 
 func (b *backoff) reset() { *b = backoff{env: b.env, expired: b.expired, failedTerm: b.failedTerm} }
@@ -36,7 +36,7 @@ func (b *backoff) surveyGap() time.Duration {
 // roundTimeout is how long each round of a roll call may take. It allows for
 // late surveys too, since each round has the same logs read again.
 func (b *backoff) roundTimeout() time.Duration {
-	return max(flow.Doubled(b.timing.Promise, b.lateSurveys-1)+b.disk.Slack()+b.groupSlack(), b.leastRound)
+	return flow.Doubled(b.timing.Promise, b.lateSurveys-1) + b.disk.Slack() + b.groupSlack() + b.wasted
 }
 
 // answeredLate counts one answer after each timeout. It may be for any earlier survey.
@@ -47,13 +47,8 @@ func (b *backoff) answeredLate() {
 }
 
 // rollCallFailed counts a roll call once, though this process may have both run it and promised to it.
-// From the second on, the whole timeout doubles, with all that was added for slow disks.
 func (b *backoff) rollCallFailed(term uint64) {
-	if term == b.failedTerm {
-		return
-	}
-	b.failedRollCalls, b.failedTerm = b.failedRollCalls+1, term
-	if b.failedRollCalls > 1 {
-		b.leastRound = flow.Doubled(b.roundTimeout(), 1)
+	if term != b.failedTerm {
+		b.wasted, b.failedTerm = b.wasted+b.roundTimeout(), term
 	}
 }

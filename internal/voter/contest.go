@@ -68,6 +68,9 @@ type nominee struct {
 func (l *leader) nominate(claimant roster.Process) {
 	current := &l.nominees[claimant.Slot]
 	if l.now >= current.until {
+		if current.boot != claimant.Boot {
+			l.learners[claimant.Slot].wasted = 0 // it need not wait for as long as earlier learners have earned
+		}
 		*current = nominee{claimant.Boot, l.now + l.timing.Refused}
 	}
 	if current.boot == claimant.Boot {
@@ -146,7 +149,7 @@ var priority = map[roster.Basis]int{roster.Rebuild: 1, roster.Restart: 2, roster
 func (l *leader) enterContest(claimant roster.Holder, basis roster.Basis, copied bool) {
 	seat := &l.Roster.Seats[claimant.Slot]
 	if seat.Learner.Exists() { // one handoff at a time
-		l.learners[claimant.Slot].recordRival(l.now, basis == roster.Replacement)
+		l.learners[claimant.Slot].rivalAt = l.now
 		return
 	}
 	c := l.contests[claimant.Slot]

@@ -7,7 +7,6 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"example.com/muster/internal/roster"
-	"example.com/muster/internal/voter/flow"
 )
 
 // A slot changes hands in three configuration entries, so that it never has two
@@ -27,30 +26,14 @@ type learnerProgress struct {
 	// match is how much it has stored, and progressAt is when that last grew.
 	match      uint64
 	progressAt time.Duration
-	// rivalAt is when another process last claimed the slot. namedAt is when one did that an operator
-	// has named, and heirAt when one did with the learner's storage or address. They are zero if none has.
-	rivalAt, namedAt, heirAt time.Duration
-	// leastTimeout is twice the last timeout that an earlier learner ran out of, since
-	// one was last seated. ranOut is the timeout that this one has run out of, if any.
-	leastTimeout, ranOut time.Duration
-	// overridden counts the learners that have given way to a named claimant since one was last seated.
-	overridden int
+	// rivalAt is when another process last wanted the slot, and heirAt when one did that has the learner's storage or address.
+	rivalAt, heirAt time.Duration
+	// wasted is the sum of the timeouts that have run out, since a learner was seated or an operator named a claimant.
+	// ranOut is the timeout that this learner has run out of, if any.
+	wasted, ranOut time.Duration
 	// A leader that is itself to be retired waits for the learner until caughtUpBy,
 	// and then tries to step aside until retireSelfAt.
 	caughtUpBy, retireSelfAt time.Duration
-}
-
-// recordRival records a claim that has to wait for the handoff under way.
-func (p *learnerProgress) recordRival(now time.Duration, named bool) {
-	if p.rivalAt = now; named {
-		p.namedAt = now
-	}
-}
-
-// givesWay reports whether a claimant that an operator has named has waited long enough for this learner.
-// The wait doubles each time, because a named claimant with a slow disk may miss the vacancy that it makes.
-func (p *learnerProgress) givesWay(timeout time.Duration) bool {
-	return p.namedAt > p.progressAt+flow.Doubled(timeout, p.overridden)
 }
 
 // driveLearner retires the incumbent once that leaves the group no weaker, or
@@ -58,47 +41,38 @@ func (p *learnerProgress) givesWay(timeout time.Duration) bool {
 func (l *leader) driveLearner(seat *roster.Seat, p *learnerProgress) {
 	learner := l.Roster.Incarnation(seat.Learner)
 	if p.generation != learner.Generation {
-		if p.givesWay(l.timing.Learner) {
-			p.overridden++
-		}
+		wasted := p.wasted + p.ranOut
 		if p.generation == seat.Voter.Generation {
-			p.leastTimeout, p.overridden = 0, 0 // the last one was seated
-		} else if p.ranOut > 0 {
-			p.leastTimeout = flow.Doubled(p.ranOut, 1)
+			wasted = 0 // the last one was seated
 		}
-		*p = learnerProgress{
-			generation: learner.Generation, target: l.Applied.Index, since: l.now, progressAt: l.now,
-			leastTimeout: p.leastTimeout, overridden: p.overridden,
-		}
+		*p = learnerProgress{generation: learner.Generation, target: l.Applied.Index, since: l.now, progressAt: l.now, wasted: wasted}
 		l.tell(seat.Learner.Process, &Ruling{Claimant: seat.Learner.Boot, Admitted: learner})
 	}
 	l.busyAt = l.now
-	if match := l.match(learner); match > p.match || match >= l.Applied.Index {
-		p.match, p.progressAt = match, l.now
-	}
 	incumbentIsBack := seat.Basis != roster.Replacement && l.heardAt(l.Roster.Incarnation(seat.Voter)) > p.since+l.timing.Election
 	l.contested[learner.Slot] = l.contested[learner.Slot] || incumbentIsBack
-	// Silence and a taken address are not enough, as they are for an incumbent: a learner is silent while it reads its log.
-	if c := l.contact(learner); c.resigned || c.displaced && c.disconnected || l.givesUpOn(seat, p) {
-		l.propose(roster.Abandon, seat.Learner, seat.Basis)
-		return
-	}
 	if last := l.Roster.LastChange(); last.Step == roster.Promote {
 		p.target = max(p.target, last.Index) // the learner may have to vouch for that voter
 	}
 	// Three other slots must be able to commit the seat entry that follows.
 	inThisSlot := func(i roster.Incarnation) bool { return i.Slot == learner.Slot }
-	others := slices.DeleteFunc(l.healthyVoters(p.target), inThisSlot)
-	if len(others) < roster.Quorum {
-		// The group cannot do without the incumbent, so the learner would wait for ever.
-		// One that an operator has named may wait, until the operator names another.
-		healthy, deadline := len(l.healthyVoters(p.target)) > len(others), p.since+l.timing.Learner
-		if healthy && (seat.Basis != roster.Replacement && l.due(deadline) || p.namedAt > deadline) {
-			l.propose(roster.Abandon, seat.Learner, seat.Basis)
-		}
+	healthy := l.healthyVoters(p.target)
+	incumbentHealthy := slices.ContainsFunc(healthy, inThisSlot)
+	dispensable := len(slices.DeleteFunc(healthy, inThisSlot)) >= roster.Quorum
+	if chosen := seat.Replacement == seat.Learner.Boot; !dispensable && incumbentHealthy && !chosen {
+		p.rivalAt = l.now // the group needs the incumbent, so the learner would wait for ever
+	} else if match := l.match(learner); match > p.match || match >= l.Applied.Index {
+		p.match, p.progressAt = match, l.now
+	}
+	if timeout, over := l.learnerTimeout(seat, p); over {
+		p.ranOut = timeout
+	}
+	// Silence and a taken address are not enough, as they are for an incumbent: a learner is silent while it reads its log.
+	if c := l.contact(learner); c.resigned || c.displaced && c.disconnected || p.ranOut > 0 {
+		l.propose(roster.Abandon, seat.Learner, seat.Basis)
 		return
 	}
-	if l.match(learner) < p.target {
+	if !dispensable || l.match(learner) < p.target {
 		return
 	}
 	if inThisSlot(l.me) && l.stepAsideFor(learner, p) {
@@ -129,28 +103,17 @@ func (l *leader) stepAsideFor(learner roster.Incarnation, p *learnerProgress) (t
 	return true
 }
 
-// givesUpOn reports whether a learner has been silent for too long, or has
-// stored nothing for too long while another process asks for the slot. A learner
-// whose disk hangs still answers heartbeats.
-//
-// A claimant with the learner's storage or address is most likely its restart, and the group is a
-// voter short meanwhile. So the learner then has only as long to answer as an incumbent would.
-//
-// Each learner that times out earns the next twice as long, since its disk may
-// merely be slow. A claimant that an operator has named has a wait of its own: see givesWay.
-func (l *leader) givesUpOn(seat *roster.Seat, p *learnerProgress) bool {
-	abandoned := int(min(seat.Issued-seat.Voter.Generation-1, 2)) // perhaps by another leader
-	long := max(flow.Doubled(l.timing.Learner, abandoned), p.leastTimeout)
-	short := max(flow.Doubled(l.timing.Silent, abandoned), p.leastTimeout)
-	heardAt := max(p.since, l.heardAt(l.Roster.Incarnation(seat.Learner)))
-	silentFrom := heardAt + l.disk.Slack() + l.disks.Slack(seat.Learner.Boot)
-	switch {
-	case l.due(silentFrom+long) || p.rivalAt > p.progressAt+l.disk.Slack()+long:
-		p.ranOut = long
-	case p.heirAt > silentFrom+short:
-		p.ranOut = short
+// learnerTimeout returns a learner's one timeout, and whether it is over. It runs while the learner is silent,
+// or makes no progress though another process wants the slot: one whose disk hangs still answers heartbeats.
+// A claimant with the learner's storage or address is most likely its restart, and then it begins as short as an incumbent's.
+func (l *leader) learnerTimeout(seat *roster.Seat, p *learnerProgress) (timeout time.Duration, over bool) {
+	timeout = l.timing.Learner
+	if p.heirAt > p.progressAt {
+		timeout = l.timing.Silent
 	}
-	return p.ranOut > 0 || p.givesWay(l.timing.Learner)
+	timeout += l.disk.Slack() + l.disks.Slack(seat.Learner.Boot) + p.wasted
+	heardAt := max(p.since, l.heardAt(l.Roster.Incarnation(seat.Learner)))
+	return timeout, l.due(heardAt+timeout) || max(p.rivalAt, p.heirAt) > p.progressAt+timeout
 }
 
 // propose offers a change, conditional on the seat as it is now. Raft silently

@@ -54,7 +54,7 @@ var coreMutants = []mutant{
 		{"voter/node.go", "n.standing() == roster.Seated", "n.standing() != roster.Impostor"},
 	}},
 	{"retire needs no third voter", "TestRetireNeverRemovesTheThirdLiveVoter", []edit{
-		{"voter/handoff.go", "len(others) < roster.Quorum", "len(others) == 0"},
+		{"voter/handoff.go", "inThisSlot)) >= roster.Quorum", "inThisSlot)) > 0"},
 	}},
 	{"no new seal for a copied voter", "TestACopyOfALiveVoterIsRefusedForGood", []edit{
 		{"voter/contest.go", "c.Copied == m.dir.seal()", "false"},
@@ -203,10 +203,10 @@ var coreMutants = []mutant{
 		{"voter/claimant.go", "unanswered > c.timing.Settle", "unanswered < 0"},
 	}},
 	{"a learner waits for ever for a third voter", "TestALearnerIsAbandonedIfTheGroupCannotDoWithoutItsIncumbent", []edit{
-		{"voter/handoff.go", "healthy && (seat.Basis", "healthy && (false && seat.Basis"},
+		{"voter/handoff.go", "incumbentHealthy && !chosen", "incumbentHealthy && !chosen && false"},
 	}},
 	{"a second replace waits for a third voter", "TestASecondReplacementDisplacesALearnerThatCannotBeSeated", []edit{
-		{"voter/handoff.go", " || p.namedAt > deadline", ""},
+		{"voter/handoff.go", "seat.Replacement == seat.Learner.Boot", "seat.Basis == roster.Replacement"},
 	}},
 	{"two at one address displace each other", "TestTwoSlowProcessesAtOneAddressDoNotTakeTheSlotInTurn", []edit{
 		{"voter/contest.go", "!l.contested[h.Slot] && ", ""},
@@ -218,19 +218,19 @@ var coreMutants = []mutant{
 		{"storage/dirscan.go", "attempt >= minScanAttempts", "attempt < 0"},
 	}},
 	{"a hung learner keeps its slot", "TestALearnerWithAHungDiskGivesWayToARestart", []edit{
-		{"voter/handoff.go", " || p.rivalAt > p.progressAt+l.disk.Slack()+long", ""},
+		{"voter/handoff.go", " || max(p.rivalAt, p.heirAt) > p.progressAt+timeout", ""},
 	}},
 	{"a dead learner's restart waits like any claim", "TestALearnerThatRestartsElsewhereDoesNotWaitForItself", []edit{
-		{"voter/handoff.go", "p.heirAt > silentFrom+short", "p.heirAt > silentFrom+short+long"},
+		{"voter/handoff.go", "timeout = l.timing.Silent", ""},
 	}},
 	{"a new leader counts time twice", "TestAnIdleGroupKeepsTimeThroughChangesOfLeader", []edit{
 		{"voter/logtime.go", "u.ledAt-u.appliedAt", "u.ledAt"},
 	}},
 	{"replace waits like any claim", "TestReplaceOverridesALearnerThatMakesNoProgress", []edit{
-		{"voter/handoff.go", " || p.givesWay(l.timing.Learner)", ""},
+		{"voter/contest.go", "l.learners[claimant.Slot].wasted = 0", ""},
 	}},
 	{"replace never waits longer", "TestASlowNamedClaimantDoesNotEndEveryHandoff", []edit{
-		{"voter/handoff.go", "flow.Doubled(timeout, p.overridden)", "timeout"},
+		{"voter/handoff.go", "p.wasted + p.ranOut", "0 * p.ranOut"},
 	}},
 }
 
@@ -238,7 +238,8 @@ var coreMutants = []mutant{
 var ceilings = []edit{
 	{"voter/flow/estimate.go", "for ; times > 0 && d < years; times-- {", "for times = min(times, 2); times > 0; times-- {"},
 	{"voter/flow/estimate.go", "3 * syncsPerSubdirectory, 4", "3 * syncsPerSubdirectory, 0"},
-	{"voter/handoff.go", "flow.Doubled(p.ranOut, 1)", "min(2*p.ranOut, 4*l.timing.Learner)"},
+	{"voter/handoff.go", "p.wasted + p.ranOut", "min(p.wasted+p.ranOut, 3*l.timing.Learner)"},
+	{"voter/backoff.go", " + b.wasted", " + min(b.wasted, 3*b.timing.Promise)"},
 }
 
 var anyWordIsSeconded = []edit{{"voter/evidence/reports.go", "count++", "count += roster.Slots"}}
