@@ -135,8 +135,10 @@ func (c *Courier) send(d *delivery) {
 	d.busy = true
 	batch := &Batch{Move: *d.move, Shipment: d.name, First: d.staged, Of: len(d.pieces), Pieces: d.pieces[d.staged:end]}
 	c.cfg.Send(batch, func(r Receipt, err error) {
-		d.installed = err == nil && r.Stage == keyspace.Installed
-		if d.installed || r.Stage == keyspace.Installing {
+		if err == nil {
+			d.installed = r.Stage == keyspace.Installed
+		}
+		if r.Stage == keyspace.Installed || r.Stage == keyspace.Installing {
 			d.staged = len(d.pieces)
 		}
 		switch {
