@@ -267,6 +267,7 @@ func TestASlowVoterPromisesOnlyTheHighestOfTheTermsThatWait(t *testing.T) {
 		a, b, c, d, e := serving(w)
 		w.Idle(100 * time.Hour)
 		trap := w.Catch(func(p Packet) bool { return is[voter.Prepare](p) && p.To.Slot == e.Slot })
+		defer w.Catch(func(p Packet) bool { return is[voter.Survey](p) && p.From.Slot == e.Slot }).Lift()
 		restart(&a, &b, &c, &d, &e)
 		w.Await("three roll calls wait for it", func() bool { return len(trap.Caught) >= 3 })
 		e.Pause()

@@ -68,16 +68,16 @@ func (c *claimant) afterRetirement(leader roster.Process) {
 func (c *claimant) obey(replace *Order) { c.order, c.nextClaim = replace, c.now }
 
 func (c *claimant) work() {
-	if !c.every(&c.nextClaim, c.claimInterval()) {
+	if !c.due(c.nextClaim) {
 		return
 	}
+	c.nextClaim = c.now + c.claimInterval()
 	if c.dir.own == nil {
 		if c.diskError = c.makeSubdirectory(); c.diskError != nil {
 			c.log.Error("cannot write the data directory; free some space or mend the disk", "error", c.diskError)
 			c.dir.discard()
 			c.dir.failed(c.diskError)
 			c.nextClaim = max(c.nextClaim, c.now+c.timing.Retry) // a slow attempt must leave time to answer for its status
-			c.wakeAt(c.nextClaim)
 			return
 		}
 		// However long that took, a leader gets time to answer before a survey reads the log again.

@@ -98,6 +98,8 @@ type Timing struct {
 	// Retention is how long applied entries stay in memory for voters that lag.
 	Retention time.Duration
 
+	// Poll is how often a process without a leader looks at its timeouts.
+	Poll time.Duration
 	// Retry is the pace at which a claim, a challenge or a proposal is repeated.
 	Retry time.Duration
 	// Refused is the pace at which a refused claimant asks again.
@@ -132,7 +134,7 @@ func DefaultTiming() Timing {
 		Suspect: 140 * ms, Slow: 5 * ms, Avoid: 3 * time.Minute,
 		Pace: 4 * ms, Lag: 48 * ms, Hedge: 2 * ms,
 		Hold: time.Second, Round: 3 * time.Second, LogTime: 10 * time.Second, Retention: 3 * time.Second,
-		Retry: 100 * ms, Refused: 2 * time.Second,
+		Poll: 20 * ms, Retry: 100 * ms, Refused: 2 * time.Second,
 		Silent: 500 * ms, SilentForRebuild: 3 * time.Second, Learner: 10 * time.Second,
 		Survey: 500 * ms, Promise: 2 * time.Second, Deadlock: 10 * time.Second,
 		Mark: time.Second, Holders: 1500 * ms,

@@ -188,7 +188,8 @@ func (l *leader) decideContest(c *contest, seat *roster.Seat) (over bool) {
 		return true // the claimant has gone away
 	case c.basis == roster.Replacement || l.departed(seat.Voter) || l.due(c.since+l.challengeTimeout(c)):
 		l.propose(roster.Admit, c.claimant, c.basis)
-	case l.every(&c.nextChallenge, l.timing.Retry):
+	case l.due(c.nextChallenge):
+		c.nextChallenge = l.now + l.timing.Retry
 		challenge := &Challenge{Nonce: c.nonce}
 		if c.stage == resealing {
 			challenge.Copied = seat.Voter.Seal

@@ -181,7 +181,8 @@ func (e *election) follow(mayCampaign bool) {
 		e.campaign()
 	}
 	// A node without a leader may have been retired, and greets everyone in order to be told.
-	if e.due(leaderAt+e.silenceLimit()) && e.every(&e.nextHello, e.timing.Election) {
+	if e.due(leaderAt+e.silenceLimit()) && e.due(e.nextHello) {
+		e.nextHello = e.now + e.timing.Election
 		e.greet(e.everyone()...)
 	}
 }
@@ -198,7 +199,6 @@ func (e *election) campaign() {
 			e.askedAt = e.now
 			must(e.raft.Campaign())
 		}
-		e.wakeAt(e.campaignAt)
 		return
 	}
 	e.campaignAt, e.campaigns = e.now+retry+e.jitter(retry), e.campaigns+1
@@ -207,6 +207,5 @@ func (e *election) campaign() {
 	if e.now+roster.Slots*e.timing.Stagger+2*e.disk.Sync < last {
 		e.campaignAt = min(e.campaignAt, last)
 	}
-	e.wakeAt(e.campaignAt)
 	must(e.raft.Campaign())
 }

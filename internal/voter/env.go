@@ -42,7 +42,7 @@ func newEnv(cfg Config, now time.Duration) *env {
 	e := &env{cfg: cfg, timing: cfg.Timing, limits: cfg.Limits, log: cfg.Log, counters: newCounters(), now: now}
 	e.self = roster.Process{Slot: cfg.Slot, Addr: cfg.Addr, Bound: cfg.Bound}
 	e.flow = flow.Config{
-		Pace: e.timing.Pace, Lag: e.timing.Lag, Hedge: e.timing.Hedge, Retry: e.timing.Retry, Due: e.due,
+		Pace: e.timing.Pace, Lag: e.timing.Lag, Hedge: e.timing.Hedge, Retry: e.timing.Retry,
 		Retention: e.timing.Retention, RoundBytes: e.limits.RoundBytes, CatchUp: e.limits.CatchUp, Retained: e.limits.Retained, Spare: e.limits.Spare,
 		RetainedForCatchUp: e.limits.RetainedForCatchUp,
 	}
@@ -52,30 +52,8 @@ func newEnv(cfg Config, now time.Duration) *env {
 	return e
 }
 
-// due reports whether t has come, and otherwise arranges to wake for it.
-//
-// There are no timers to set or cancel. Each Work asks again what is due, and the
-// earliest time that has not come becomes Effects.Wake. So a call of due that is
-// skipped, for example by && or ||, is a wake-up that is not requested.
-func (e *env) due(t time.Duration) bool {
-	if e.now >= t {
-		return true
-	}
-	e.wakeAt(t)
-	return false
-}
-
-func (e *env) wakeAt(t time.Duration) { e.out.Wake = min(e.out.Wake, t) }
-
-// every reports whether *next has come, and if so moves it a period ahead.
-func (e *env) every(next *time.Duration, period time.Duration) bool {
-	if !e.due(*next) {
-		return false
-	}
-	*next = e.now + period
-	e.wakeAt(*next)
-	return true
-}
+// due reports whether t has come. It schedules nothing: see wake.go.
+func (e *env) due(t time.Duration) bool { return e.now >= t }
 
 // again asks for another Work at once, after a change of state.
 func (e *env) again() { e.out.Wake = e.now }

@@ -120,9 +120,10 @@ func (l *leader) learnerTimeout(seat *roster.Seat, p *learnerProgress) (timeout 
 // drops configuration entries while another is pending, so callers go on
 // proposing until the change shows in the roster.
 func (l *leader) propose(step roster.Step, subject roster.Holder, basis roster.Basis) {
-	if !l.every(&l.nextChange, l.timing.Retry) {
+	if !l.due(l.nextChange) {
 		return
 	}
+	l.nextChange = l.now + l.timing.Retry
 	version := l.Roster.Seats[subject.Slot].Version
 	change := roster.Change{Step: step, Proposer: l.me.RaftID(), Version: version, Subject: subject, Basis: basis}
 	l.busyAt = l.now

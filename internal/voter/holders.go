@@ -62,7 +62,8 @@ func (p *poll) ask() {
 
 // askEvery repeats the query at a pace, for as long as any holder is silent.
 func (p *poll) askEvery(period time.Duration) {
-	if len(p.silent()) > 0 && p.every(&p.next, period) {
+	if len(p.silent()) > 0 && p.due(p.next) {
+		p.next = p.now + period
 		p.ask()
 	}
 }

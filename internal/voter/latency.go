@@ -27,9 +27,10 @@ func (s *latencySurvey) runUntil(t time.Duration) {
 }
 
 func (s *latencySurvey) work() {
-	if s.now >= s.until || !s.every(&s.nextPing, s.timing.Heartbeat) {
+	if s.now >= s.until || !s.due(s.nextPing) {
 		return
 	}
+	s.nextPing = s.now + s.timing.Heartbeat
 	s.meter.Add(s.me.Slot, s.disk.Sync)
 	s.table[s.me.Slot] = s.meter.Means(s.now)
 	s.pingAll(&Ping{Sent: s.now, Latencies: s.table[s.me.Slot]})

@@ -80,16 +80,14 @@ func (l *leader) enterTerm() {
 
 func (l *leader) work() {
 	l.dropHopelessTransfer()
+	l.catchUp.Refill(l.now)
 	if l.ready {
 		l.unstamped.ledAt = l.now
 		l.driveHandoffs()
 		l.beginRounds()
 		l.marker.work()
 	}
-	period := l.timing.Heartbeat
-	if l.idle && l.quiet() {
-		period *= idleBeats
-	}
+	period := l.beatPeriod()
 	if l.resigning() || l.writer.fallsBehind() {
 		l.stepAside()
 	}
@@ -98,6 +96,13 @@ func (l *leader) work() {
 	if beatDue := l.beatAt + period; l.now == l.pacer.BeganAt() && l.now >= beatDue-min(l.timing.Pace*3/2, period/4) || l.due(beatDue) {
 		l.heartbeat()
 	}
+}
+
+func (l *leader) beatPeriod() time.Duration {
+	if l.idle && l.quiet() {
+		return idleBeats * l.timing.Heartbeat
+	}
+	return l.timing.Heartbeat
 }
 
 func (l *leader) quiet() bool { return l.now-l.busyAt >= l.timing.Idle }
@@ -123,7 +128,6 @@ func (l *leader) heartbeat() {
 	}
 	l.greetOutsiders()
 	l.raft.Tick()
-	l.again() // to schedule the next heartbeat
 }
 
 // driveHandoffs takes the next step for every slot that is changing hands.

@@ -2,6 +2,7 @@ package voter
 
 import (
 	"slices"
+	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
@@ -32,7 +33,8 @@ func (l *leader) sendWithTurn(m *pb.Message, turn int) {
 
 // dispatch sends whatever should be queued no longer.
 func (l *leader) dispatch() {
-	urgent := l.hedge() || !l.ready || l.idle
+	overdue := l.hedge()
+	urgent := overdue || !l.ready || l.idle
 	delay := l.dispatcher.HedgeDelay()
 	l.dispatcher.Dispatch(l.now, flow.Conditions{
 		Urgent: urgent, SlowDisk: l.disk.Sync > delay || l.writer.stalled(delay), RoundBegan: l.now == l.pacer.BeganAt(),
@@ -40,11 +42,19 @@ func (l *leader) dispatch() {
 	l.catchUp.Dispatch(l.now)
 }
 
+// hedgeAt returns when a round will be overdue, or 0 if none awaits that.
+func (l *leader) hedgeAt() time.Duration {
+	at := slices.IndexFunc(l.rounds.inFlight, func(r *round) bool { return !r.hedged })
+	if at < 0 {
+		return 0
+	}
+	return l.rounds.inFlight[at].began + l.dispatcher.HedgeDelay()
+}
+
 // hedge reports whether a round has just become overdue, and if so chooses the prompt followers again.
 func (l *leader) hedge() bool {
 	inFlight := l.rounds.inFlight
-	at := slices.IndexFunc(inFlight, func(r *round) bool { return !r.hedged })
-	if at < 0 || !l.due(inFlight[at].began+l.dispatcher.HedgeDelay()) {
+	if at := l.hedgeAt(); at == 0 || !l.due(at) {
 		return false
 	}
 	for _, r := range inFlight {

@@ -20,13 +20,10 @@ func (l *leader) beginRounds() {
 	if len(l.queue.requests) > 0 {
 		l.busyAt = l.now
 	}
-	if (!l.pacer.SetByClient(l.now) || l.needsRound()) && l.due(l.nextRound()) {
+	if l.due(l.nextRound()) {
 		for l.mayBeginRound() && l.needsRound() {
 			l.beginRound()
 		}
-	}
-	if alarm := l.pacer.Alarm(); alarm != 0 {
-		l.wakeAt(alarm)
 	}
 	l.out.Paced = !l.pacer.SetByClient(l.now) && !l.due(l.nextRound()) && !l.pacer.Doubtful()
 }

@@ -14,8 +14,7 @@ type peerReports struct {
 	nextRequest time.Duration
 }
 
-// request asks everyone for their roster. It sets no timer, since whoever was
-// not believed will speak again.
+// request asks everyone for their roster. Whoever was not believed will speak again, so it is not repeated.
 func (p *peerReports) request() {
 	if p.now >= p.nextRequest {
 		p.nextRequest = p.now + p.timing.Heartbeat/2

@@ -112,7 +112,6 @@ func (l *leader) advanceComparison() {
 		l.measure(measuringAgain)
 	case lost && step != measuringAgain:
 		s.comparison = comparison{pausing, l.now + 6*l.timing.Heartbeat} // by then the followers' samples begin afresh
-		l.wakeAt(s.comparison.until)
 	case lost:
 		l.log.Warn("another voter would lead much faster", "own_cost", table.Cost(l.me.Slot), "its_cost", table.Cost(faster.Slot))
 		s.latency.pingAll(&Ping{Slow: true})

@@ -70,15 +70,14 @@ func (ts *transfers) drive(t *transfer, budget *flow.CatchUp, diskTimes *flow.Di
 		ts.raft.ReportSnapshot(t.to.RaftID(), raft.SnapshotFailure)
 		return true
 	}
-	for !t.ended && len(t.unacked) < transferWindow && budget.Allows(ts.now, &t.account) {
+	budget.Send(ts.now, &t.account, func() bool { return !t.ended && len(t.unacked) < transferWindow }, func() int {
 		data := t.view.Next(make([]byte, 0, t.sizeHint))
-		t.account.Spend(ts.now, len(data))
 		t.sizeHint = len(data) + len(data)/64
 		ts.sendChunk(t, &Chunk{Data: data, Last: data == nil})
-	}
+		return len(data)
+	})
 	if ts.due(max(t.heardAt, t.resentAt) + ts.timing.Election) {
 		t.resentAt = ts.now
-		ts.again()
 		for _, c := range t.unacked {
 			ts.sendTo(t.to, c)
 		}

@@ -86,7 +86,8 @@ func (v *Voter) Work(now time.Duration) Effects {
 	v.now, v.out.Wake = now, now+time.Hour
 	// Messages to itself may block on the disk, so those to others go first. They wait for one
 	// turn only: a process whose disk is slow has something to send in every turn.
-	if v.postponed = !v.postponed && len(v.toSelf) > 0 && len(v.out.Send) > 0; !v.postponed {
+	v.postponed = !v.postponed && len(v.toSelf) > 0 && len(v.out.Send) > 0
+	if !v.postponed {
 		for _, m := range take(&v.toSelf) {
 			v.Receive(v.now, m)
 		}
@@ -95,6 +96,7 @@ func (v *Voter) Work(now time.Duration) Effects {
 	if len(v.toSelf) > 0 {
 		v.again()
 	}
+	v.out.Wake = min(v.out.Wake, v.nextWake())
 	done := v.out
 	clear(v.spare.Send)
 	clear(v.spare.Jobs)

@@ -23,6 +23,7 @@ type CatchUp struct {
 	// granted is the sum of all grants. expired is the sum of those before grantedAt.
 	granted, expired                  int64
 	grantedAt, roundAt, nextIdleGrant time.Duration
+	exhausted                         bool
 	laggards                          []*laggard
 }
 
@@ -31,9 +32,6 @@ type Account struct {
 	used   int64
 	usedAt time.Duration
 }
-
-// Spend records that bytes have been sent.
-func (a *Account) Spend(now time.Duration, bytes int) { a.used, a.usedAt = a.used+int64(bytes), now }
 
 // A laggard is a Raft node that is behind, and for which appends are waiting.
 type laggard struct {
@@ -73,21 +71,39 @@ func (c *CatchUp) RoundBegan(now time.Duration, bytes int, snapshotBytes int64) 
 	c.grant(now, int64(bytes)+min(gain, atRate(mostGain)))
 }
 
-// Allows reports whether one more message may be sent. That message may overdraw
-// the account, but no debt keeps a receiver waiting for longer than Config.Retry.
-// A nil CatchUp, as a founder has before it leads, allows everything and keeps no debt.
-func (c *CatchUp) Allows(now time.Duration, a *Account) bool {
-	if c == nil {
-		a.used = 0
-		return true
-	}
-	if c.cfg.Due(c.roundAt+c.idleGap()) && c.cfg.Due(c.nextIdleGrant) {
+// Refill makes the grant of an idle leader, if that is due. Call it at the start of each turn.
+func (c *CatchUp) Refill(now time.Duration) {
+	c.exhausted = false
+	if now >= c.idleGrantAt() {
 		c.nextIdleGrant = now + time.Millisecond
-		c.cfg.Due(c.nextIdleGrant) // asks for the wake-up
 		c.grant(now, idleGrant)
 	}
-	a.used = max(a.used, c.expired)
-	return a.used < c.granted || c.cfg.Due(a.usedAt+c.cfg.Retry)
+}
+
+func (c *CatchUp) idleGrantAt() time.Duration { return max(c.roundAt+c.idleGap(), c.nextIdleGrant) }
+
+// Wake returns when more may be sent though no round begins, or 0 if nobody has used up the budget in this turn.
+func (c *CatchUp) Wake() time.Duration {
+	if !c.exhausted {
+		return 0
+	}
+	return c.idleGrantAt()
+}
+
+// Send calls send for as long as there is more and the budget allows. The last message may overdraw the
+// account, but no debt keeps a receiver waiting for longer than Config.Retry. A nil CatchUp allows everything.
+func (c *CatchUp) Send(now time.Duration, a *Account, more func() bool, send func() (bytes int)) {
+	for more() {
+		if c == nil {
+			send()
+			continue
+		}
+		if a.used >= c.granted && now < a.usedAt+c.cfg.Retry {
+			c.exhausted = true
+			return
+		}
+		a.used, a.usedAt = max(a.used, c.expired)+int64(send()), now
+	}
 }
 
 // Hold queues an append if its receiver is behind: Raft sends every other voter its
@@ -119,11 +135,12 @@ func (c *CatchUp) Hold(m *pb.Message, applied uint64) (held, first bool) {
 // Dispatch sends what waits for each laggard, as far as the budget allows.
 func (c *CatchUp) Dispatch(now time.Duration) {
 	c.laggards = slices.DeleteFunc(c.laggards, func(l *laggard) bool {
-		for len(l.appends) > 0 && c.Allows(now, &l.account) {
-			c.send(l.appends[0])
-			l.account.Spend(now, entryBytes(l.appends[0]))
+		c.Send(now, &l.account, func() bool { return len(l.appends) > 0 }, func() int {
+			m := l.appends[0]
 			l.appends = slices.Delete(l.appends, 0, 1)
-		}
+			c.send(m)
+			return entryBytes(m)
+		})
 		return len(l.appends) == 0
 	})
 }

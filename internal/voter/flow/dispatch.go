@@ -116,13 +116,23 @@ func (d *Dispatcher) Dispatch(now time.Duration, c Conditions) {
 		case c.Urgent || now < d.hurryUntil || place < prompt && f.pending || f.bytes >= d.cfg.RoundBytes/delayedShare:
 			d.flush(now, f)
 		case !f.pending:
-		case c.RoundBegan && now+d.cfg.Pace*3/2 >= f.since+d.cfg.Lag, d.cfg.Due(f.since + d.cfg.Lag):
+		case c.RoundBegan && now+d.cfg.Pace*3/2 >= f.since+d.cfg.Lag, now >= f.since+d.cfg.Lag:
 			if f.bytes > 0 {
 				f.heartbeat = nil
 			}
 			d.flush(now, f)
 		}
 	}
+}
+
+// Wake returns when the next delayed batch must leave, or 0.
+func (d *Dispatcher) Wake() (at time.Duration) {
+	for _, f := range d.followers {
+		if f.pending && (at == 0 || f.since+d.cfg.Lag < at) {
+			at = f.since + d.cfg.Lag
+		}
+	}
+	return at
 }
 
 // Flush sends all that is held for a slot.

@@ -16,9 +16,6 @@ type Config struct {
 	RoundBytes                         int
 	CatchUp, Retained, Spare           int64
 	RetainedForCatchUp                 int64
-
-	// Due reports whether a time has come, and otherwise arranges a wake-up for it.
-	Due func(time.Duration) bool
 }
 
 func entryBytes(m *pb.Message) (bytes int) {
