@@ -21,8 +21,6 @@ type claimant struct {
 	// that it has seen. Both go in its manifest.
 	shutdown *ShutdownNotice
 	fork     *Fork
-	// rollback is what ended its last incarnation, if that is what did. It repeats it to the others.
-	rollback *Rollback
 	// salvage and diskError are set only while it has no subdirectory.
 	salvage   *salvage
 	diskError error
@@ -95,9 +93,6 @@ func (c *claimant) work() {
 	c.tellEveryone(&Claim{Seal: c.dir.seal(), Level: c.cfg.Level, Storage: found.Summary, Order: c.order, DiskTime: c.disk.DiskTime(), WriteTime: c.disk.WriteTime()})
 	if c.fork != nil {
 		c.tellEveryone(c.fork)
-	}
-	if c.rollback != nil {
-		c.tellEveryone(c.rollback)
 	}
 }
 

@@ -132,9 +132,7 @@ func (c *coordinator) driveSurvey(s *survey) {
 	case c.marks.waiting() && c.leaderAt > s.beganAt && len(s.operators) == 0:
 		c.abandon() // a leader has appeared while it waited
 	case c.marks.waiting():
-		if c.due(c.marks.waitUntil) {
-			c.conclude(c.weigh())
-		}
+		c.conclude(c.weigh())
 	case s.probeAll && s.timedOut(c.groupSlack()):
 		c.expired = true
 		c.deaths.recall(s.Probed)
@@ -161,12 +159,6 @@ func (c *coordinator) receiveSurveyAnswer(s *survey, from roster.Process, a *Ans
 		c.marks.hear(a.Storage.Marks...)
 		s.add(from, a)
 		c.advance(s)
-	}
-}
-
-func (c *coordinator) holderReplied(reply marks.Message) {
-	if c.marks.receive(reply); c.marks.waiting() {
-		c.conclude(c.weigh())
 	}
 }
 

@@ -77,8 +77,6 @@ func (m *member) receive(from roster.Process, body Body) {
 		}
 	case *Fork:
 		m.receiveFork(body)
-	case *Rollback:
-		m.rollback.receive(body)
 	case *Receipt:
 		m.transfers.acknowledge(body)
 	}

@@ -24,7 +24,7 @@ func (v *Voter) Check() error {
 	return cmp.Or(
 		holds(v.self.Boot == roster.BootKey(v.key[ed25519.SeedSize:]), "the boot key is the one that peers know"),
 		holds(!v.stopped || v.claimant() != nil, "a stopped process is a claimant"),
-		holds(v.fork == nil && v.rollback == nil || v.member() == nil, "a member has seen no fork or rollback"),
+		holds(v.fork == nil || v.member() == nil, "a member has seen no fork"),
 		holds(v.dir.own == nil || len(v.dir.manifest.Seals) > 0, "a manifest has a seal"),
 		holds(v.queue.operations == operations, "the queue counts its operations"),
 		holds(c.survey == nil || c.rollCall == nil, "a survey and a roll call never overlap"),

@@ -57,7 +57,6 @@ type leader struct {
 	entry         []byte        // scratch
 
 	succession succession
-	marker     marker
 }
 
 // busyRounds is how many rounds between two heartbeats make a leader busy, so that its followers replace it sooner.
@@ -67,7 +66,7 @@ func newLeader(n *node, q *queue, r *rounds, w *logWriter, latency *latencySurve
 	l := &leader{node: n, queue: q, rounds: r, writer: w, term: n.term, since: n.now, beatAt: n.now, busyAt: n.now}
 	l.succession = succession{latency: latency, windowAt: n.now, lateness: r.lateness}
 	l.dispatcher = flow.NewDispatcher(&n.flow, n.cfg.Preference, n.me.Slot, l.sendWithTurn)
-	l.marker, l.resealedAt = marker{node: n}, map[roster.BootKey]time.Duration{}
+	l.resealedAt = map[roster.BootKey]time.Duration{}
 	l.catchUp = flow.NewCatchUp(&n.flow, l.sendNow)
 	return l
 }
@@ -85,7 +84,6 @@ func (l *leader) work() {
 		l.unstamped.ledAt = l.now
 		l.driveHandoffs()
 		l.beginRounds()
-		l.marker.work()
 	}
 	period := l.beatPeriod()
 	if l.resigning() || l.writer.fallsBehind() {

@@ -103,8 +103,8 @@ func (v *Voter) HasMarked(m *keyspace.Move) bool {
 	if v.cfg.Holders == nil || len(v.cfg.Holders()) == 0 {
 		return true
 	}
-	l := v.leader()
-	return l != nil && l.marker.held.Groups() > 0 && !l.marker.held.IsBehind(m.HashSlots...)
+	marker := v.leadersMarker()
+	return marker != nil && marker.held.Groups() > 0 && !marker.held.IsBehind(m.HashSlots...)
 }
 
 // A HolderStatus is a leader's view of one of its group's holders.
@@ -121,4 +121,11 @@ func (k *marker) describe() (holders []HolderStatus) {
 		}
 	}
 	return holders
+}
+
+func (v *Voter) leadersMarker() *marker {
+	if l := v.leader(); l != nil && l == v.marks.markerOf {
+		return &v.marks.marker
+	}
+	return nil
 }

@@ -30,7 +30,6 @@ type member struct {
 	readiness   *readiness
 	transfers   *transfers
 	latency     *latencySurvey
-	rollback    *rollbackCheck
 	// leader is set exactly when Raft says that this node leads, and is of Raft's term.
 	leader                          *leader
 	steppedDownAt, nextAnnouncement time.Duration
@@ -51,7 +50,6 @@ func newMember(e *env, s shared, from start) *member {
 		rounds: &rounds{node: n}, readiness: &readiness{node: n}, transfers: &transfers{node: n},
 	}
 	m.beganEmpty = n.Applied.Index == 0
-	m.rollback = &rollbackCheck{node: n, shared: s, readiness: m.readiness}
 	m.writer = newLogWriter(n, s.dir.own, from.found, tail, m.route)
 	m.maintenance = &maintenance{node: n, shared: s, writer: m.writer, damaged: from.damaged}
 	return m
@@ -102,9 +100,6 @@ func (m *member) serving() bool {
 
 func (m *member) work() {
 	if m.pump(); m.stopped {
-		return
-	}
-	if m.rollback.work(m.hasLeader()); m.stopped {
 		return
 	}
 	if m.leader != nil {

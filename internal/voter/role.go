@@ -1,7 +1,6 @@
 package voter
 
 import (
-	"example.com/muster/internal/marks"
 	"example.com/muster/internal/replica"
 	"example.com/muster/internal/roster"
 	"example.com/muster/internal/storage"
@@ -38,7 +37,6 @@ type transitions interface {
 	becomeMember(start) *member
 	diskFailed(error)
 	latchFork(*Fork)
-	latchRollback(marks.Mark, marks.History)
 }
 
 // A start is what a new incarnation begins from.

@@ -1,53 +1,77 @@
 package voter
 
 import (
+	"time"
+
 	"example.com/muster/internal/marks"
 	"example.com/muster/internal/roster"
 )
 
-// A rollbackCheck notices that the era which a member serves has been rolled back.
-// That happens when no holder answered in time to stop its roll call.
-//
-// A mark that the member does not cover proves nothing yet: the member may lag, or
-// be a leader that has slept through an honest roll call. So it first completes a
-// linearizable read that began after the mark arrived. That shows it all that its
-// era had committed by then, and in an era that has ended it never completes.
-type rollbackCheck struct {
-	*node
-	shared
-	readiness *readiness
-	reading   bool        // a read is under way
-	proof     *marks.Mark // still not covered after one
+// markState is what a process keeps for the sake of marks, outside a survey.
+type markState struct {
+	marker   marker
+	markerOf *leader
+	// reading is the member whose read is under way, and disproved the one that still lacked proof after it.
+	reading, disproved *member
+	proof              marks.Mark
+	// rollback is what ended the last incarnation, if that is what did. A claimant repeats it to the others.
+	rollback     *Rollback
+	nextRollback time.Duration
 }
 
-// work judges the marks that this process has heard of. It may end the member.
-func (r *rollbackCheck) work(hasLeader bool) {
-	if r.proof != nil {
-		r.voter.latchRollback(*r.proof, r.history())
+// watchMarks ends each turn of a role.
+func (v *Voter) watchMarks() {
+	w, m := &v.marks, v.member()
+	if m == nil {
+		if w.rollback != nil && v.claimant() != nil && v.dir.own != nil && v.due(w.nextRollback) {
+			w.nextRollback = v.now + v.timing.Election
+			v.tellEveryone(w.rollback)
+		}
 		return
 	}
-	k := &r.coordinator.marks
-	if len(k.heard) == 0 || r.reading || !hasLeader || r.standing() != roster.Seated {
-		return
+	w.rollback = nil
+	if l := m.leader; l != nil && l.ready {
+		if w.markerOf != l {
+			w.marker, w.markerOf = marker{node: l.node}, l
+		}
+		w.marker.work()
 	}
-	if k.heard = k.heard.NotCoveredBy(r.history()); len(k.heard) == 0 {
-		return
+	if w.disproved == m {
+		v.latchRollback(w.proof)
+	} else if w.reading != m && m.hasLeader() && m.standing() == roster.Seated {
+		v.checkEra(m)
 	}
+}
+
+
+func (v *Voter) checkEra(m *member) {
+	w, k := &v.marks, &v.coordinator.marks
+	k.heard = k.heard.NotCoveredBy(m.history())
 	suspects := k.heard
-	r.reading = true
-	r.readiness.add(func(err error) {
-		r.reading = false
-		if uncovered := suspects.NotCoveredBy(r.history()); err == nil && len(uncovered) > 0 {
-			r.proof = &uncovered[0]
-			r.again()
+	if len(suspects) == 0 {
+		return
+	}
+	w.reading = m
+	v.again()
+	m.readiness.add(func(err error) {
+		w.reading = nil
+		if uncovered := suspects.NotCoveredBy(m.history()); err == nil && len(uncovered) > 0 {
+			w.disproved, w.proof = m, uncovered[0]
+			v.again()
 		}
 	})
 }
 
-// receive stops this member on another's report. One slot's report is enough, as
-// for a fork: it only stops the group, and a survey then judges the mark afresh.
-func (r *rollbackCheck) receive(report *Rollback) {
-	if report.Era == r.me.Era && !r.history().Covers(report.Mark) && r.genuine(report.Mark) {
-		r.voter.latchRollback(report.Mark, r.history())
+func (v *Voter) receiveRollback(report *Rollback) {
+	if m := v.member(); m != nil && report.Era == m.me.Era && !m.history().Covers(report.Mark) && v.genuine(report.Mark) {
+		v.latchRollback(report.Mark)
 	}
+}
+
+func (v *Voter) latchRollback(proof marks.Mark) {
+	m := v.member()
+	v.log.Error("the group has been rolled back; latching", "marked_entry", proof.End.Index, "applied", m.Applied.Index)
+	v.marks = markState{rollback: &Rollback{Era: m.me.Era, Mark: proof}}
+	v.becomeClaimant()
+	v.coordinator.rolledBack(proof, m.history())
 }

@@ -126,6 +126,9 @@ func (v *Voter) Status() Status {
 	if addr, ok := v.redirect(); ok {
 		s.Redirect = addr
 	}
+	if marker := v.leadersMarker(); marker != nil {
+		s.Holders = marker.describe()
+	}
 	if m := v.member(); m != nil {
 		m.describe(&s)
 	}
@@ -149,7 +152,7 @@ func (m *member) describe(s *Status) {
 	}
 	switch {
 	case m.leader != nil:
-		s.Role, s.Holders = Leader, m.leader.marker.describe()
+		s.Role = Leader
 		for _, seat := range m.Roster.Seats {
 			stored := m.match(m.Roster.Incarnation(seat.Voter))
 			s.Lag = append(s.Lag, m.Applied.Index-min(m.Applied.Index, stored))

@@ -3,7 +3,6 @@ package voter
 import (
 	"crypto/ed25519"
 
-	"example.com/muster/internal/marks"
 	"example.com/muster/internal/roster"
 	"example.com/muster/internal/voter/evidence"
 )
@@ -21,7 +20,7 @@ func (v *Voter) setRole(next role) {
 // becomeClaimant gives up whatever this process held, and its boot key with it.
 // A repeated ruling can then never start the same Raft id twice.
 func (v *Voter) becomeClaimant() *claimant {
-	c := &claimant{env: v.env, shared: v.shared, since: v.now, fork: v.fork, rollback: v.rollback}
+	c := &claimant{env: v.env, shared: v.shared, since: v.now, fork: v.fork}
 	v.setRole(c)
 	if v.key != nil {
 		c.shutdown = evidence.SignShutdown(v.key)
@@ -43,7 +42,7 @@ func (v *Voter) becomeClaimant() *claimant {
 func (v *Voter) becomeMember(s start) *member {
 	m := newMember(v.env, v.shared, s)
 	v.setRole(m)
-	v.fork, v.rollback = nil, nil
+	v.fork = nil
 	v.coordinator.memberStarted()
 	v.known.Adopt(&m.Roster)
 	v.log.Info("started a Raft node", "incarnation", s.me, "from_index", m.Applied.Index)
@@ -75,13 +74,4 @@ func (v *Voter) latchFork(f *Fork) {
 	v.fork = f
 	v.becomeClaimant()
 	v.coordinator.latch([]string{f.String()})
-}
-
-// latchRollback stops a member whose era lacks a marked entry. The claimant records the
-// mark and tells the others, and once they have stopped too, every survey finds it uncovered.
-func (v *Voter) latchRollback(proof marks.Mark, ours marks.History) {
-	v.log.Error("the group has been rolled back; latching", "marked_entry", proof.End.Index, "applied", ours.End.Index)
-	v.rollback = &Rollback{Era: v.member().me.Era, Mark: proof}
-	v.becomeClaimant()
-	v.coordinator.rolledBack(proof, ours)
 }

@@ -20,9 +20,9 @@ type Voter struct {
 	key  ed25519.PrivateKey // the boot key; env.self.Boot is its public half
 	role role               // never nil
 
-	// fork and rollback have been seen by an incarnation of this process. They are nil in a member.
+	// fork has been seen by an incarnation of this process. It is nil in a member.
 	fork          *Fork
-	rollback      *Rollback
+	marks         markState
 	surveys       []pendingSurvey // not yet answered
 	prepare       pendingPrepare  // the one with the highest term since the last Work
 	nonces        []uint64        // of the latest surveys, each of which may arrive by several routes
@@ -109,6 +109,7 @@ func (v *Voter) step() {
 	v.answerSurveys()
 	if !v.stopped {
 		v.role.work()
+		v.watchMarks()
 	}
 	v.refuseWaiting()
 	v.checkNames()
@@ -164,6 +165,8 @@ func (v *Voter) Receive(now time.Duration, m Message) {
 			member.markDeparted(&evidence.Summary{Shutdowns: []ShutdownNotice{*body}}, func(roster.Holder, *contact) bool { return false })
 			v.Disconnected(v.now, body.Boot)
 		}
+	case *Rollback:
+		v.receiveRollback(body)
 	case *RosterReply:
 		v.reports.recordRoster(m.From, &body.Roster)
 		v.role.receive(m.From, body)
@@ -193,10 +196,10 @@ func (v *Voter) Probed(now time.Duration, p roster.Process, found roster.Presenc
 // HolderReplied hands the voter a part of a reply to a query in Effects.Ask.
 func (v *Voter) HolderReplied(now time.Duration, reply marks.Message) {
 	v.now = now
-	if l := v.leader(); l != nil {
-		l.marker.receive(reply)
+	if marker := v.leadersMarker(); marker != nil {
+		marker.receive(reply)
 	}
-	v.coordinator.holderReplied(reply)
+	v.coordinator.marks.receive(reply)
 }
 
 // Disconnected reports that a peer has closed its last link.

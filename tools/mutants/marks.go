@@ -28,11 +28,10 @@ var markMutants = []mutant{
 		{"voter/markcheck.go", "return !k.due(k.waitUntil)", "k.waitUntil = k.now + time.Second\nreturn true"},
 	}},
 	{"marks: a serving group ignores them", "TestARollbackThatSlipsThroughLatchesWhenAHolderReturns", []edit{
-		{"voter/rollback.go", "len(k.heard) == 0 || r.reading", "true || r.reading"},
+		{"voter/rollback.go", "w.reading != m &&", "false &&"},
 	}},
 	{"marks: only the leader stops", "TestARollbackThatSlipsThroughLatchesWhenAHolderReturns", []edit{
-		{"voter/claimant.go", "c.tellEveryone(c.rollback)", ""},
-		{"voter/voter.go", "v.coordinator.marks.hear(body.Storage.Marks...)", ""},
+		{"voter/rollback.go", "v.tellEveryone(w.rollback)", ""},
 	}},
 	{"marks: judged without a linearizable read", "TestALeaderThatWakesAfterAnHonestRollCallDoesNotLatchOnTheNewErasMark", []edit{
 		{"voter/rollback.go", "suspects := k.heard", "suspects := k.heard\nr.proof = &suspects[0]"},
