@@ -279,3 +279,17 @@ func TestASlowVoterPromisesOnlyTheHighestOfTheTermsThatWait(t *testing.T) {
 		w.Require("it has made at most one promise", len(notices.Caught) <= 1)
 	})
 }
+
+// The leader repeated its proposal every 100 ms, and Raft logged an empty entry for each, which the slow voter then had to store too.
+func TestAHandoffThatWaitsForASlowVoterDoesNotFillTheLog(t *testing.T) {
+	scenario(t, func(w *World) {
+		a, b, _, d, e := serving(w)
+		w.Idle(100 * time.Hour)
+		w.Run(5 * second)
+		before := a.Status().Applied
+		b.StallDisk(8 * second)
+		restart(&d, &e)
+		seated(w, d, e)
+		w.Require("two handoffs take few entries", a.Status().Applied < before+20)
+	})
+}

@@ -116,23 +116,22 @@ func (l *leader) learnerTimeout(seat *roster.Seat, p *learnerProgress) (timeout 
 	return timeout, l.due(heardAt+timeout) || max(p.rivalAt, p.heirAt) > p.progressAt+timeout
 }
 
-// propose offers a change, conditional on the seat as it is now. Raft silently
-// drops configuration entries while another is pending, so callers go on
-// proposing until the change shows in the roster.
+// propose offers a change, conditional on the seat as it is now. Raft takes one at a time, and would log
+// an empty entry for any other. So callers go on calling until their change shows in the roster.
 func (l *leader) propose(step roster.Step, subject roster.Holder, basis roster.Basis) {
-	if !l.due(l.nextChange) {
+	if l.changing {
 		return
 	}
-	l.nextChange = l.now + l.timing.Retry
 	version := l.Roster.Seats[subject.Slot].Version
 	change := roster.Change{Step: step, Proposer: l.me.RaftID(), Version: version, Subject: subject, Basis: basis}
 	l.busyAt = l.now
 	l.dispatcher.Hurry(l.now)
-	_ = l.raft.ProposeConfChange(&pb.ConfChange{
+	err := l.raft.ProposeConfChange(&pb.ConfChange{
 		Type:    raftChanges[step].Enum(),
 		NodeId:  new(l.Roster.Incarnation(subject).RaftID()),
 		Context: encode(change),
 	})
+	l.changing = err == nil // it is dropped while leadership is passing
 }
 
 // raftChanges is what each step means to Raft. No step uses joint consensus,

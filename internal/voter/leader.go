@@ -46,7 +46,7 @@ type leader struct {
 	disks      flow.DiskTimes
 	refused    []RefusedCopy
 	resealedAt map[roster.BootKey]time.Duration // by claimant; see resealedLately
-	nextChange time.Duration                    // when another configuration entry may be proposed
+	changing   bool                             // a configuration entry has been proposed, and not yet applied
 
 	// Rounds: propose.go and outgoing.go.
 	pacer         pace.Pacer

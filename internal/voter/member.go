@@ -317,7 +317,7 @@ func (m *member) apply(e *pb.Entry) {
 	}
 	m.observe(Event{Kind: Applied, Who: m.me, Term: e.GetTerm(), Entry: e, Roster: &m.Roster, Sessions: m.Sessions})
 	if e.GetType() != pb.EntryNormal && m.leader != nil {
-		m.leader.nextChange = 0 // Raft will accept another now
+		m.leader.changing = false
 	}
 	if cc == nil {
 		return // a change whose condition failed never reaches Raft

@@ -2,6 +2,9 @@ package main
 
 // failoverMutants break the rules on replacing a busy or a slow leader.
 var failoverMutants = []mutant{
+	{"a pending change is proposed again and again", "TestAHandoffThatWaitsForASlowVoterDoesNotFillTheLog", []edit{
+		{"voter/handoff.go", "l.changing = err == nil", "l.changing = err == nil && false"},
+	}},
 	{"a refused copy counts as a learner's restart", "TestARefusedCopyDoesNotShortenTheWaitForASlowLearner", []edit{
 		{"voter/contest.go", ` && ruling.Refusal == "" && (`, " && ("},
 		{"voter/flow/estimate.go", "r.Addr == p.Addr && r.Bound == p.Bound", "true"},
