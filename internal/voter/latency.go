@@ -23,7 +23,6 @@ func (s *latencySurvey) runUntil(t time.Duration) {
 		s.meter, s.table = flow.LatencyMeter{}, flow.LatencyTable{}
 	}
 	s.until = t
-	s.again()
 }
 
 func (s *latencySurvey) work() {

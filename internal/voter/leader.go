@@ -85,11 +85,11 @@ func (l *leader) work() {
 		l.driveHandoffs()
 		l.beginRounds()
 	}
-	period := l.beatPeriod()
 	if l.resigning() || l.writer.fallsBehind() {
 		l.stepAside()
 	}
 	l.advanceComparison()
+	period := l.beatPeriod()
 	// A heartbeat that is nearly due goes with a round, which saves everyone a wake-up.
 	if beatDue := l.beatAt + period; l.now == l.pacer.BeganAt() && l.now >= beatDue-min(l.timing.Pace*3/2, period/4) || l.due(beatDue) {
 		l.heartbeat()

@@ -14,7 +14,7 @@ func (v *Voter) checkNames() {
 		return
 	}
 	v.nextNameCheck = v.now + v.timing.Heartbeat/2
-	periods := directory.Periods{Good: v.timing.Settle, Bad: v.timing.Refused, Suspect: v.timing.Silent}
+	periods := directory.Periods{Good: v.timing.Settle, Bad: v.timing.Settle / 5, Suspect: v.timing.Settle / 20}
 	check := func(p roster.Process) {
 		if v.known.Names.Begin(v.now, p, periods) && p.Boot != v.self.Boot {
 			v.out.Locate = append(v.out.Locate, p)
