@@ -19,7 +19,7 @@ func (c *Client) latchProblem(g *Group) Problem {
 		p.Advice = `Waiting will not help, since roll_call is "manual". With a process in every slot, see what a recovery would lose:`
 	case g.hasSlotDown():
 		p.Advice = "A restart needs a process in every slot: start the missing voters, on their own disks if those survive. If the latch stays, see what a recovery would lose:"
-	case slices.ContainsFunc(p.Evidence, evidence.SuspectsQuorum):
+	case slices.ContainsFunc(g.running(), suspectsQuorum):
 		p.Advice = "Waiting helps only if the old voters' IP addresses come back, as a machine's does when it restarts. A deleted pod's own IP address never does. " +
 			"If they will not, make sure that the old voters have stopped, and see what a recovery would lose:"
 	default:
@@ -28,3 +28,5 @@ func (c *Client) latchProblem(g *Group) Problem {
 	p.many = remedy{what: "groups have lost their majority, and may not restart by themselves", command: c.Command("recover", "--all")}
 	return p
 }
+
+func suspectsQuorum(p Process) bool { return slices.Contains(p.status.Doubts, evidence.UnseenQuorum) }

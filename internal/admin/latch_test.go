@@ -7,6 +7,7 @@ import (
 
 	"example.com/muster/internal/fleet"
 	"example.com/muster/internal/voter"
+	"example.com/muster/internal/voter/evidence"
 )
 
 func TestALatchSaysWhetherWaitingCanHelp(t *testing.T) {
@@ -24,6 +25,9 @@ func TestALatchSaysWhetherWaitingCanHelp(t *testing.T) {
 		answers := healthy()
 		for _, a := range answers {
 			a.status.State, a.status.Role, a.status.Evidence = voter.RecoveryRequired, voter.NoRole, []string{c.evidence}
+			if c.evidence == silent {
+				a.status.Doubts = []evidence.DoubtKind{evidence.UnseenQuorum}
+			}
 		}
 		if c.missing {
 			fail(&answers[4], syscall.ECONNREFUSED)

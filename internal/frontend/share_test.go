@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"example.com/muster/internal/session"
-	"example.com/muster/internal/voter"
+	"example.com/muster/internal/voter/timers"
 )
 
 // Each of these commands is a few bytes long, and copies a megabyte.
@@ -117,7 +117,7 @@ func TestOneConnectionCannotMakeALeadersRoundsSlow(t *testing.T) {
 	clock := &ticking{clocked{backend: b}}
 	s.cfg.Backend = clock
 	w := dial(s)
-	if w.send(bytes.Repeat(frame("AUTH", "password"), 10_000)); !w.paused || 4*clock.now > voter.DefaultTiming().Slow {
+	if w.send(bytes.Repeat(frame("AUTH", "password"), 10_000)); !w.paused || 4*clock.now > timers.Default().Slow {
 		t.Errorf("paused is %v, after %v of one turn", w.paused, clock.now)
 	}
 }

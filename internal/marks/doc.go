@@ -9,7 +9,9 @@
 //	history.go  what it means for a log to cover a position
 //	mark.go     signed histories, and sets of them
 //	message.go  what a voter and a holder say to each other
-//	holder.go   the holder's side; the group's side is in package voter
+//	holder.go   the holder's side
+//	marker.go   the leader's side, which sends them
+//	check.go    a survey's side, which asks for them
 //
 // The package does no I/O and reads no clock.
 package marks

@@ -6,7 +6,7 @@ import (
 	"github.com/KimMachineGun/automemlimit/memlimit"
 
 	"example.com/muster/internal/memory"
-	"example.com/muster/internal/voter"
+	"example.com/muster/internal/voter/flow"
 )
 
 // newBudget returns the memory budget for max_store_mib, made smaller if the
@@ -31,8 +31,8 @@ func (s *server) newBudget() memory.Budget {
 }
 
 // limitsWithin returns the voter's limits, with those on memory lowered to fit a budget.
-func limitsWithin(b memory.Budget) voter.Limits {
-	l := voter.DefaultLimits()
+func limitsWithin(b memory.Budget) flow.Limits {
+	l := flow.DefaultLimits()
 	l.Retained, l.RetainedForCatchUp = b.Log(), b.Store
 	return l
 }

@@ -14,6 +14,7 @@ import (
 
 	"example.com/muster/internal/adminapi"
 	"example.com/muster/internal/keyspace"
+	"example.com/muster/internal/marks"
 	"example.com/muster/internal/roster"
 	"example.com/muster/internal/session"
 	"example.com/muster/internal/voter"
@@ -76,7 +77,7 @@ func (v *view) collectStanding(e exporter) {
 	e.gauge("applied_index", "The last log entry applied.", float64(s.Applied))
 	e.gauge("refused_copies", "Claimants that this leader has lately refused.", float64(len(s.RefusedCopies)))
 	e.gauge("missing_entries", "Committed entries that marks show the latched group to have lost, at the least.", float64(s.MissingEntries))
-	if answering := slices.DeleteFunc(slices.Clone(s.Holders), func(h voter.HolderStatus) bool { return h.Silent }); len(s.Holders) > 0 {
+	if answering := slices.DeleteFunc(slices.Clone(s.Holders), func(h marks.HolderStatus) bool { return h.Silent }); len(s.Holders) > 0 {
 		e.gauge("holders_answering", "Voters of other groups that are keeping this leader's marks.", float64(len(answering)))
 	}
 	for slot, lag := range s.Lag {

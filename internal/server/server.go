@@ -30,6 +30,7 @@ import (
 	"example.com/muster/internal/storage"
 	"example.com/muster/internal/users"
 	"example.com/muster/internal/voter"
+	"example.com/muster/internal/voter/timers"
 )
 
 // Config says which voter to run, and where. The first three fields are needed.
@@ -205,7 +206,7 @@ func (s *server) newVoter() *voter.Voter {
 	disk.Pace, disk.Linger = pacer.pace, pacer.linger
 	disk.Clock = s.loop.Now
 	s.holder = s.newHolder(disk)
-	timing := voter.DefaultTiming()
+	timing := timers.Default()
 	timing.Pace = f.RoundInterval()
 	return voter.New(voter.Config{
 		Fleet: f.Name, Group: cfg.Group, Slot: cfg.Slot,

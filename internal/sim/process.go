@@ -115,6 +115,8 @@ func (p *Process) boot() {
 		Wall:    func() time.Time { return epoch.Add(w.now + p.clock.wall) },
 		Observe: func(e voter.Event) { w.referee.observe(p, e) },
 	}
+	t := &cfg.Timing
+	t.Forgive, t.Greet, t.Unanswered, t.NameCheck, t.PathCheck = t.Settle, t.Settle, t.Settle, t.Settle, t.Idle
 	for slot := range cfg.Peers {
 		cfg.Peers[slot] = homeAddr(slot)
 	}

@@ -12,6 +12,7 @@ import (
 	"example.com/muster/internal/storage/memfs"
 	"example.com/muster/internal/voter"
 	"example.com/muster/internal/voter/evidence"
+	"example.com/muster/internal/voter/timers"
 )
 
 func TestFiveEmptyDisksWaitForForm(t *testing.T) {
@@ -261,7 +262,7 @@ func TestPromisesFromTheDeadFoundNoEra(t *testing.T) {
 		w.AwaitWrite()
 		w.Require("no era was founded", w.Count("roll call: era founded") == 1)
 		c.Kill()
-		w.Timing = voter.DefaultTiming()
+		w.Timing = timers.Default()
 	})
 }
 

@@ -12,7 +12,8 @@ import (
 	"example.com/muster/internal/marks"
 	"example.com/muster/internal/roster"
 	"example.com/muster/internal/storage/memfs"
-	"example.com/muster/internal/voter"
+	"example.com/muster/internal/voter/flow"
+	"example.com/muster/internal/voter/timers"
 )
 
 const (
@@ -45,8 +46,8 @@ type Settings struct {
 	// MissedGroups is how many of a fleet's last groups its files lack.
 	MissedGroups int
 
-	Timing                   voter.Timing
-	Limits                   voter.Limits
+	Timing                   timers.Timing
+	Limits                   flow.Limits
 	SegmentBytes, AheadBytes int64
 }
 
@@ -115,7 +116,7 @@ func Play(o Options, script func(*World)) (tally Tally, err error) {
 
 func newWorld(o Options) *World {
 	w := &World{agenda: new(agenda), rng: rng{rand.New(rand.NewPCG(o.Seed, 0))}, trace: o.Trace, fingerprint: fingerprint{Hash: o.Digest}, tally: Tally{}, disk: memfs.New()}
-	w.Settings = Settings{GroupKey: groupKey, Timing: voter.DefaultTiming(), Limits: voter.DefaultLimits(), SegmentBytes: 4 << 10}
+	w.Settings = Settings{GroupKey: groupKey, Timing: timers.Default(), Limits: flow.DefaultLimits(), SegmentBytes: 4 << 10}
 	w.Limits.Checkpoint, w.Limits.SegmentReplies = 8<<10, 16
 	w.Network = Network{world: w, named: map[string]*socket{}, bound: map[string]*socket{}, links: map[link]*Process{}}
 	w.referee = newReferee(w)

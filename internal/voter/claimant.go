@@ -1,21 +1,22 @@
 package voter
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
-	"time"
 
 	"example.com/muster/internal/replica"
 	"example.com/muster/internal/roster"
 	"example.com/muster/internal/storage"
 	"example.com/muster/internal/voter/evidence"
+	"example.com/muster/internal/voter/timers"
 )
 
 // A claimant is a process that holds no slot, and asks the leader for one until it is admitted.
 type claimant struct {
 	*env
 	shared
-	since, nextClaim time.Duration
+	claims timers.Claims
 
 	// shutdown is the notice of this process's previous boot key, and fork is a fork
 	// that it has seen. Both go in its manifest.
@@ -36,50 +37,37 @@ type claimant struct {
 	order    *Order           // an operator's replace, to send with its claims
 }
 
-// A salvage is what a member had in memory when its disk failed. If the directory
-// was deleted or swapped for an old one, this may be the only good copy.
-type salvage struct {
-	*replica.Replica
-	manifest manifest
-	// stored is where the data directory's log should end, at the least.
-	stored storage.Position
-	// unacknowledged means that it was a learner which had yet to store its first snapshot.
-	unacknowledged bool
-}
-
-// intactIn reports whether a data directory still holds all that the member acknowledged.
-func (s *salvage) intactIn(c *contents) bool {
-	manifestKept := c.Holds(s.manifest.seal()) && (c.Seated || !s.manifest.Seated)
-	return manifestKept && c.Damage == "" && c.Last.Compare(s.stored) >= 0
-}
-
 func (c *claimant) afterDiskFailure(err error, memory *salvage) {
-	c.diskError, c.salvage, c.nextClaim = err, memory, c.now+c.timing.Retry
+	c.diskError, c.salvage = err, memory
+	c.claims.Pause()
 }
 
 // afterRetirement delays its disk work, so that its former clients are redirected to leader first.
 func (c *claimant) afterRetirement(leader roster.Process) {
-	c.retired, c.leader, c.nextClaim = true, leader, c.now+c.timing.Retry
-	c.coordinator.surveyAt(c.coordinator.next + c.timing.Retry)
+	c.retired, c.leader = true, leader
+	c.claims.Retired()
 }
 
-func (c *claimant) obey(replace *Order) { c.order, c.nextClaim = replace, c.now }
+func (c *claimant) obey(replace *Order) {
+	c.order = replace
+	c.claims.Hurry()
+}
 
 func (c *claimant) work() {
-	if !c.due(c.nextClaim) {
+	if !c.claims.Due() {
 		return
 	}
-	c.nextClaim = c.now + c.claimInterval()
+	c.claims.Sent(c.refusal != "" || c.diskError != nil || c.coordinator.latched())
 	if c.dir.own == nil {
-		if c.diskError = c.makeSubdirectory(); c.diskError != nil {
+		c.diskError = c.makeSubdirectory()
+		if c.diskError != nil {
 			c.log.Error("cannot write the data directory; free some space or mend the disk", "error", c.diskError)
 			c.dir.discard()
 			c.dir.failed(c.diskError)
-			c.nextClaim = max(c.nextClaim, c.now+c.timing.Retry) // a slow attempt must leave time to answer for its status
+			c.claims.Pause()
 			return
 		}
-		// However long that took, a leader gets time to answer before a survey reads the log again.
-		c.coordinator.surveyAt(max(c.coordinator.next, c.now+c.timing.Retry))
+		c.claims.Began()
 		c.log.Info("claiming the slot", "boot", c.self.Boot.String())
 	}
 	found, err := c.dir.readManifests()
@@ -87,28 +75,15 @@ func (c *claimant) work() {
 		c.voter.diskFailed(err)
 		return
 	}
-	if found.Damage == "" {
-		found.Damage = c.damage
-	}
-	c.tellEveryone(&Claim{Seal: c.dir.seal(), Level: c.cfg.Level, Storage: found.Summary, Order: c.order, DiskTime: c.disk.DiskTime(), WriteTime: c.disk.WriteTime()})
+	found.Damage = cmp.Or(found.Damage, c.damage)
+	c.tellEveryone(&Claim{
+		Seal: c.dir.seal(), Level: c.cfg.Level, Storage: found.Summary, Order: c.order,
+		DiskTime: c.clock.Disk.DiskTime(), WriteTime: c.clock.Disk.WriteTime(),
+	})
 	if c.fork != nil {
 		c.tellEveryone(c.fork)
 	}
 }
-
-// claimInterval grows while no leader answers. After a power cut every process
-// is a claimant, and their claims must leave the machine to the roll calls.
-func (c *claimant) claimInterval() time.Duration {
-	if c.refusal != "" || c.diskError != nil || c.coordinator.latched() {
-		return c.timing.Refused
-	}
-	unanswered := c.now - max(c.since, c.coordinator.leaderAt)
-	return max(c.timing.Retry, min(unanswered/4, c.timing.Refused/2))
-}
-
-// refusedInterval allows for a slow disk. Each claim from the incumbent's own
-// directory has it write a new seal, and it must have time left for its work.
-func (c *claimant) refusedInterval() time.Duration { return c.timing.Refused + c.disk.Slack() }
 
 // makeSubdirectory writes out any salvage, and then a new seal.
 func (c *claimant) makeSubdirectory() error {
@@ -119,7 +94,7 @@ func (c *claimant) makeSubdirectory() error {
 	}
 	first := manifest{Seals: []roster.Seal{c.dir.newSeal()}, Shutdown: c.shutdown, Fork: c.fork}
 	if s := c.salvage; s != nil {
-		if err := c.writeSalvage(s); err != nil {
+		if err := c.dir.writeSalvage(s); err != nil {
 			return err
 		}
 		first.Term, c.salvage = s.manifest.Term, nil
@@ -140,37 +115,6 @@ func (c *claimant) makeSubdirectory() error {
 	return err
 }
 
-// writeSalvage writes the log first and the seals last, so that a salvage that
-// is interrupted is never taken for a complete one.
-//
-// If the directory has lost no acknowledged entry, as when the disk was only full, the copy
-// is deleted again. It has shown that there is room for the one that joining
-// will make, and keeping it would take that room.
-func (c *claimant) writeSalvage(s *salvage) error {
-	if err := c.dir.begin(manifest{Term: s.manifest.Term, Seals: []roster.Seal{c.dir.newSeal()}}); err != nil {
-		return err
-	}
-	found, err := c.dir.scanLogs()
-	needless := err == nil && s.intactIn(&found)
-	if s.Applied.Index > 0 {
-		snapshot, view := s.Snapshot(c.limits.SegmentReplies)
-		defer view.Close()
-		record := storage.Record{Term: s.manifest.Term, Commit: s.Applied.Index, Entries: s.Tail}
-		if err := c.dir.own.Reset(snapshot, record); err != nil {
-			return err
-		}
-	}
-	if needless {
-		c.dir.discard()
-		return nil
-	}
-	if s.unacknowledged {
-		c.dir.discard()
-		return c.dir.begin(s.manifest)
-	}
-	return c.dir.amend(func(m *manifest) { *m = s.manifest })
-}
-
 // receiveFromIncarnation only remembers the sender, which may be a leader that it has no other way to reach.
 func (c *claimant) receiveFromIncarnation(m Message) { c.known.Meet(m.From) }
 
@@ -180,15 +124,14 @@ func (c *claimant) receive(from roster.Process, body Body) {
 		c.receiveRuling(from, body)
 	case *Answer:
 		// A copy of the leader that has both its name and its IP address may have no way to reach it.
-		unanswered := c.now - max(c.since, c.coordinator.leaderAt)
-		if body.Leader != nil && body.Leader.Slot == c.cfg.Slot && c.refusal == "" && unanswered > c.timing.Settle {
+		if body.Leader != nil && body.Leader.Slot == c.cfg.Slot && c.refusal == "" && c.claims.GoUnanswered() {
 			c.refusal = evidence.IncumbentAnswers
 			c.log.Warn("refused: the other voters follow another process of this slot, which this one cannot reach")
 		}
 	case *RosterReply:
 		seat := &body.Roster.Seats[c.cfg.Slot]
 		me := body.Roster.Incarnation(seat.Learner)
-		if c.reports.Confirm(&body.Roster, func(r *roster.Roster) bool { return r.Names(c.self, me) }) {
+		if c.witnesses.Confirm(&body.Roster, func(r *roster.Roster) bool { return r.Names(c.self, me) }) {
 			c.join(me, seat)
 		}
 	}
@@ -202,20 +145,17 @@ func (c *claimant) receiveRuling(leader roster.Process, r *Ruling) {
 		return // that leader is about to hear of the fork, so it must not clear the latch
 	}
 	c.leader = leader
-	c.coordinator.sawLeader(c.timing.Election)
+	c.coordinator.clear()
+	c.claims.Ruled(r.Refusal != "")
 	switch {
 	case r.Admitted.Generation != 0:
-		c.reports.request() // it joins once two slots' rosters say the same
-		c.nextClaim = min(c.nextClaim, c.now+c.timing.Retry)
+		c.witnesses.request() // it joins once two slots' rosters say the same
 	case r.Refusal != "":
 		news := r.Refusal != c.refusal
-		c.refusal, c.namesake, c.nextClaim = r.Refusal, r.Namesake, c.now+c.refusedInterval()
+		c.refusal, c.namesake = r.Refusal, r.Namesake
 		if news {
 			c.log.Warn("refused: "+r.Refusal.Reason(), "grounds", string(r.Refusal), "next", c.replaceCommand())
 		}
-		c.coordinator.surveyAt(c.nextClaim + 2*c.timing.Refused)
-	default: // a contest or a handoff is under way
-		c.nextClaim = min(c.nextClaim, c.now+c.timing.Retry)
 	}
 }
 
@@ -255,6 +195,10 @@ func (c *claimant) replaceCommand() string {
 }
 
 func (c *claimant) leaderHint() (roster.Process, bool) {
-	fresh := c.refusedInterval() + c.timing.Election + c.coordinator.groupSlack() // its own disk may keep it from claiming
-	return c.leader, c.leader.Addr != "" && c.now-c.coordinator.leaderAt < fresh
+	return c.leader, c.leader.Addr != "" && c.claims.RulingIsFresh()
+}
+
+func (c *claimant) setAlarm(a *timers.Alarm) {
+	c.claims.SetAlarm(a)
+	a.PollIf(len(c.queue.requests) > 0)
 }

@@ -5,13 +5,13 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"time"
 
 	"example.com/muster/internal/marks"
 	"example.com/muster/internal/replica"
 	"example.com/muster/internal/roster"
 	"example.com/muster/internal/storage"
 	"example.com/muster/internal/voter/evidence"
+	"example.com/muster/internal/voter/timers"
 )
 
 // A dataDir is this process's access to its data directory. The process writes
@@ -19,13 +19,14 @@ import (
 // since another process may have written there and then died.
 type dataDir struct {
 	*env
-	coordinator *coordinator
-	own         *storage.Writer // nil while the disk is failing
-	manifest    manifest        // the one in own; it has at least one seal
+	own      *storage.Writer // nil while the disk is failing
+	manifest manifest        // the one in own; it has at least one seal
 	// wasFull is set from when a write finds no room until this process is seated.
 	wasFull bool
-	// busyUntil is set when a scan has failed because a live process keeps writing in the directory.
-	busyUntil time.Duration
+	// busy runs after a scan has failed because a live process keeps writing in the directory.
+	busy timers.Timer
+	// genuine adds to a set those of some marks that this group has signed.
+	genuine func(marks.Set, ...marks.Mark) marks.Set
 	// ofMember is set while a Raft node runs, whose roster is newer than any on disk.
 	ofMember bool
 }
@@ -72,8 +73,7 @@ func (d *dataDir) begin(m manifest) error {
 	d.close()
 	var own *storage.Writer
 	var err error
-	d.disk.MadeSubdirectory(d.block(func() { own, err = d.cfg.Disk.Begin(encode(m)) }))
-	d.coordinator.afterBlocking()
+	d.outage.MakeSubdirectory(func() { own, err = d.cfg.Disk.Begin(encode(m)) })
 	if err != nil {
 		return err
 	}
@@ -133,7 +133,7 @@ const roomForManifests = 64 << 10
 // checkRoom writes and deletes a padded manifest. A process with room to claim and
 // none to promise would spoil every roll call, and never say that it needs space.
 func (d *dataDir) checkRoom() (err error) {
-	d.block(func() {
+	d.clock.Block(func() {
 		var trial *storage.Writer
 		if trial, err = d.cfg.Disk.Begin(append(encode(manifest{}), bytes.Repeat([]byte{' '}, roomForManifests)...)); err == nil {
 			trial.Discard()
@@ -147,9 +147,9 @@ func (d *dataDir) readManifests() (contents, error) { return d.summarize(d.cfg.D
 
 // scanLogs summarizes the manifests and the logs.
 func (d *dataDir) scanLogs() (c contents, err error) {
-	d.disk.Scan = d.block(func() { c, err = d.summarize(d.cfg.Disk.ScanLogs()) })
+	d.clock.Disk.Scan = d.clock.Block(func() { c, err = d.summarize(d.cfg.Disk.ScanLogs()) })
 	if errors.Is(err, storage.ErrChanging) {
-		d.busyUntil = d.now + d.disk.Scan
+		d.busy = d.clock.RestAfterScan()
 	}
 	if err == nil && c.Seated && c.log == nil && c.Damage == "" {
 		c.Damage = "a voter has sat on this storage, but it has no log"
@@ -168,7 +168,7 @@ func (d *dataDir) checkAndScan() (contents, error) {
 
 // load reads the best log that a scan has found.
 func (d *dataDir) load(c *contents) (r *replica.Replica, err error) {
-	d.block(func() { r, err = replica.Load(d.cfg.Disk, c.log) })
+	d.clock.Block(func() { r, err = replica.Load(d.cfg.Disk, c.log) })
 	return r, err
 }
 
@@ -185,7 +185,7 @@ func (d *dataDir) summarize(found storage.Contents, err error) (contents, error)
 			found.Damage = append(found.Damage, fmt.Sprintf("unreadable manifest: %v", err))
 		}
 		c.add(&m)
-		c.Marks = d.withGenuine(c.Marks, m.Marks...)
+		c.Marks = d.genuine(c.Marks, m.Marks...)
 	}
 	if !c.Holds(d.seal()) {
 		return contents{}, errSealGone

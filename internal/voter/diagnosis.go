@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 
-	"example.com/muster/internal/marks"
 	"example.com/muster/internal/voter/evidence"
 )
 
@@ -21,10 +20,8 @@ type diagnosis struct {
 // A finding is the state that a survey has shown the group to be in, if any.
 type finding struct {
 	state    State
-	evidence []string // not empty if state is RecoveryRequired
-	// uncovered are the marks among the evidence, and missing is how many entries they show to be lost.
-	uncovered marks.Set
-	missing   uint64
+	doubts   evidence.Doubts // not empty if state is RecoveryRequired
+	rollback evidence.Rollback
 }
 
 func (d *diagnosis) latched() bool { return d.finding.state == RecoveryRequired }
@@ -51,38 +48,38 @@ func (d *diagnosis) record(verdict *evidence.Verdict) (callRoll bool) {
 	case len(verdict.Doubts) == 0:
 		d.finding, callRoll = finding{}, true
 	case !verdict.NeedsRollCall() && !d.latched():
-		d.finding = finding{state: NoQuorum, evidence: verdict.Doubts}
+		d.finding = finding{state: NoQuorum, doubts: verdict.Doubts}
 	case verdict.Complete():
 		d.latch(verdict.Doubts)
 	default:
 		d.latchUntilComplete(verdict.Doubts)
 	}
-	if d.finding.uncovered = verdict.Uncovered; d.latched() {
-		d.finding.missing = evidence.MissingEntries(verdict.Best, verdict.Uncovered)
-	}
+	d.finding.rollback = verdict.Rollback
 	return callRoll
 }
 
 // latch records that the group needs a roll call, and why none may go ahead without an operator.
-func (d *diagnosis) latch(doubts []string) {
-	if d.recordLatch(doubts) {
-		d.log.Error("recovery required", "evidence", doubts, "next", d.recoverCommand())
+func (d *diagnosis) latch(doubts evidence.Doubts) {
+	isNew := d.recordLatch(doubts)
+	if isNew {
+		d.log.Error("recovery required", "evidence", doubts.Texts(), "next", d.recoverCommand())
 	}
 }
 
 // latchUntilComplete is latch for a group in which some slot has no process. That is no call for
 // `recover`, which needs all five: once they are there, the group usually restarts by itself.
-func (d *diagnosis) latchUntilComplete(doubts []string) {
-	if d.recordLatch(doubts) {
-		d.log.Warn("the group has lost its majority, and is waiting for a process in every slot", "evidence", doubts,
+func (d *diagnosis) latchUntilComplete(doubts evidence.Doubts) {
+	isNew := d.recordLatch(doubts)
+	if isNew {
+		d.log.Warn("the group has lost its majority, and is waiting for a process in every slot", "evidence", doubts.Texts(),
 			"next", "start the missing voters; the group will then restart by itself, or log that it cannot")
 	}
 }
 
 // recordLatch reports whether the latch, or its evidence, is new.
-func (d *diagnosis) recordLatch(doubts []string) (isNew bool) {
-	isNew = !d.latched() || !slices.Equal(d.finding.evidence, doubts)
-	d.finding, d.loggedLatch = finding{state: RecoveryRequired, evidence: doubts}, true
+func (d *diagnosis) recordLatch(doubts evidence.Doubts) (isNew bool) {
+	isNew = !d.latched() || !slices.Equal(d.finding.doubts, doubts)
+	d.finding, d.loggedLatch = finding{state: RecoveryRequired, doubts: doubts}, true
 	return isNew
 }
 

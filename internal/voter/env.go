@@ -8,69 +8,50 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"example.com/muster/internal/replica"
 	"example.com/muster/internal/roster"
 	"example.com/muster/internal/voter/directory"
 	"example.com/muster/internal/voter/flow"
+	"example.com/muster/internal/voter/timers"
 )
 
-// An env is what every part of a voter shares: the configuration, the time,
+// An env is what every part of a voter shares: the configuration, the timers,
 // randomness, the log, and the way out to the network. It decides nothing.
 type env struct {
 	cfg      Config
-	timing   Timing
-	limits   Limits
 	flow     flow.Config
 	log      *slog.Logger
 	counters Counters
 
-	now  time.Duration // as of the latest input
-	rng  *rand.Rand    // for timers and nonces; keys and seals come from cfg.Random
-	disk flow.DiskEstimator
+	clock  *timers.Clock
+	outage *timers.Outage
+	rng    *rand.Rand // for nonces; keys and seals come from cfg.Random
 
-	// self and resignBy are written by the Voter alone.
-	self     roster.Process
-	resignBy time.Duration // 0 unless the process is shutting down
+	// self and resigning are written by the Voter alone.
+	self      roster.Process
+	resigning bool
 
 	known      directory.Directory
 	lastNumber uint64
+	turnAgain  bool
 	out        Effects   // gathered since the last Work
 	toSelf     []Message // delivered by the next Work
-	postponed  bool      // toSelf has waited for a turn already
 }
 
 func newEnv(cfg Config, now time.Duration) *env {
-	e := &env{cfg: cfg, timing: cfg.Timing, limits: cfg.Limits, log: cfg.Log, counters: newCounters(), now: now}
+	e := &env{cfg: cfg, log: cfg.Log, counters: newCounters()}
 	e.self = roster.Process{Slot: cfg.Slot, Addr: cfg.Addr, Bound: cfg.Bound}
-	e.flow = flow.Config{
-		Pace: e.timing.Pace, Lag: e.timing.Lag, Hedge: e.timing.Hedge, Retry: e.timing.Retry,
-		Retention: e.timing.Retention, RoundBytes: e.limits.RoundBytes, CatchUp: e.limits.CatchUp, Retained: e.limits.Retained, Spare: e.limits.Spare,
-		RetainedForCatchUp: e.limits.RetainedForCatchUp,
-	}
+	e.flow = flow.Config{Timing: cfg.Timing, Limits: cfg.Limits, Continues: replica.Continues, Extend: replica.Extend}
 	var seed [32]byte
 	e.fillRandom(seed[:])
 	e.rng = rand.New(rand.NewChaCha8(seed))
+	e.clock = &timers.Clock{Timing: cfg.Timing, Now: now, Read: cfg.Clock, Random: e.rng}
+	e.outage = e.clock.NewOutage()
 	return e
 }
 
-// due reports whether t has come. It schedules nothing: see wake.go.
-func (e *env) due(t time.Duration) bool { return e.now >= t }
-
 // again asks for another Work at once, after a change of state.
-func (e *env) again() { e.out.Wake = e.now }
-
-// block runs a call that waits for the disk, and returns how long it took. It
-// brings now up to date, or a timeout that began next would be over already.
-func (e *env) block(call func()) time.Duration {
-	began := e.cfg.Clock()
-	call()
-	e.now = e.cfg.Clock()
-	return e.now - began
-}
-
-// jitter returns a random duration below limit.
-func (e *env) jitter(limit time.Duration) time.Duration {
-	return time.Duration(e.rng.Int64N(int64(max(limit, 1))))
-}
+func (e *env) again() { e.turnAgain = true }
 
 func (e *env) fillRandom(b []byte) {
 	_, err := io.ReadFull(e.cfg.Random, b)
@@ -82,8 +63,6 @@ func (e *env) nextNumber() uint64 {
 	e.lastNumber++
 	return e.lastNumber
 }
-
-func (e *env) resigning() bool { return e.resignBy != 0 }
 
 func (e *env) observe(event Event) {
 	if e.cfg.Observe != nil {

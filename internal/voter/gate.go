@@ -17,11 +17,13 @@ func (m *member) receiveFromIncarnation(msg Message) {
 		m.answerChallenge(msg.Sender, body)
 	case *Hello:
 		if body.Ping != nil {
-			m.latency.receive(msg.Sender, body.Ping)
+			if m.Roster.Judge(msg.Sender) == roster.Seated {
+				m.pinger.Receive(msg.Sender, msg.Sender.RaftID() == m.leaderID, body.Ping)
+			}
 		} else if m.leader != nil && body.Level != 0 {
 			m.leader.recordLevel(msg.Sender, body.Level)
 		} else if m.leader != nil {
-			m.leader.recordReach(msg.Sender.Slot, body.Reach)
+			m.leader.succession.HeardReach(msg.Sender.Slot, body.Reach)
 		}
 	case *Alive:
 		if m.leader != nil {
@@ -44,9 +46,9 @@ func (m *member) gate(msg Message) bool {
 	case msg.Sender.Era > m.me.Era:
 		m.greet(msg.From) // to be rejected in return
 		return false
-	case standing == roster.Newer && !m.reports.Vouch(msg.From, msg.Sender):
+	case standing == roster.Newer && !m.witnesses.Vouch(msg.From, msg.Sender):
 		m.known.Meet(msg.From) // its roster says where the others have gone
-		m.reports.request()
+		m.witnesses.request()
 		return false
 	}
 	// Raft never looks at whom a message is for, and one that was meant for
@@ -62,10 +64,11 @@ func (m *member) receive(from roster.Process, body Body) {
 			m.leader.judge(from, body)
 		}
 	case *Rejected:
-		if body.Target == m.me { // it is one slot's report, so ask for a second
-			m.reports.recordRoster(from, &body.Roster)
-			if m.compareRoster(from, &body.Roster); !m.stopped {
-				m.reports.request()
+		if body.Target == m.me { // it is one slot's word, so ask for a second
+			m.witnesses.recordRoster(from, &body.Roster)
+			m.compareRoster(from, &body.Roster)
+			if !m.stopped {
+				m.witnesses.request()
 			}
 		}
 	case *RosterReply:
@@ -87,7 +90,7 @@ func (m *member) compareRoster(from roster.Process, r *roster.Roster) {
 	switch {
 	case r.Lacks(m.Roster.Founding(), m.Applied.Term, m.Applied.Index):
 		m.voter.latchFork(&Fork{Older: m.me.Era, Newer: r.Era})
-	case m.reports.Confirm(r, func(other *roster.Roster) bool { return other.Judge(m.me).Refused() }):
+	case m.witnesses.Confirm(r, func(other *roster.Roster) bool { return other.Judge(m.me).Refused() }):
 		standing := r.Judge(m.me)
 		m.log.Warn("fenced: this incarnation no longer counts", "incarnation", m.me, "standing", standing.String())
 		if standing == roster.Superseded {
@@ -102,7 +105,7 @@ func (m *member) compareRoster(from roster.Process, r *roster.Roster) {
 //
 // An automatic roll call with more than two unsound slots can leave saved writes
 // behind in an older era. That shows when the two eras meet, and then neither goes
-// on until an operator has chosen between them. One slot's report is enough here,
+// on until an operator has chosen between them. One slot's word is enough here,
 // since nobody may be left to confirm it, and a false alarm costs only a recover.
 func (m *member) receiveFork(f *Fork) {
 	if f.Older >= f.Newer {

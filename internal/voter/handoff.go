@@ -2,11 +2,11 @@ package voter
 
 import (
 	"slices"
-	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"example.com/muster/internal/roster"
+	"example.com/muster/internal/voter/timers"
 )
 
 // A slot changes hands in three configuration entries, so that it never has two
@@ -16,104 +16,86 @@ import (
 //	retire   the incumbent stops counting, and the gate closes on it
 //	seat     the learner becomes the voter
 
-// learnerProgress is what a leader remembers of a slot's learner. Losing it
-// costs only time: any leader can finish a handoff from the roster alone.
-type learnerProgress struct {
+// A handoff is what a leader remembers of a slot's learner. Losing it costs
+// only time: any leader can finish a handoff from the roster alone.
+type handoff struct {
 	generation uint64
-	since      time.Duration
 	// target is what the learner must store: the admit entry, and any later seat entry of another slot.
 	target uint64
-	// match is how much it has stored, and progressAt is when that last grew.
-	match      uint64
-	progressAt time.Duration
-	// rivalAt is when another process last wanted the slot, and heirAt when one did that has the learner's storage or address.
-	rivalAt, heirAt time.Duration
-	// wasted is the sum of the timeouts that have run out, since a learner was seated or an operator named a claimant.
-	// ranOut is the timeout that this learner has run out of, if any.
-	wasted, ranOut time.Duration
-	// A leader that is itself to be retired waits for the learner until caughtUpBy,
-	// and then tries to step aside until retireSelfAt.
-	caughtUpBy, retireSelfAt time.Duration
+	stored uint64
 }
 
-// driveLearner retires the incumbent once that leaves the group no weaker, or
-// abandons a learner that has gone or is stuck.
-func (l *leader) driveLearner(seat *roster.Seat, p *learnerProgress) {
-	learner := l.Roster.Incarnation(seat.Learner)
-	if p.generation != learner.Generation {
-		wasted := p.wasted + p.ranOut
-		if p.generation == seat.Voter.Generation {
-			wasted = 0 // the last one was seated
+// driveHandoffs takes the next step for every slot that is changing hands.
+func (l *leader) driveHandoffs() {
+	for slot := range l.Roster.Seats {
+		if seat := &l.Roster.Seats[slot]; seat.Retired {
+			// Even if the learner has died: four voters need three, as five do.
+			l.propose(roster.Promote, seat.Learner, seat.Basis)
 		}
-		*p = learnerProgress{generation: learner.Generation, target: l.Applied.Index, since: l.now, progressAt: l.now, wasted: wasted}
+	}
+	for slot := range l.Roster.Seats {
+		seat := &l.Roster.Seats[slot]
+		if c := l.contests[slot]; c != nil {
+			l.contests[slot] = l.decideContest(c, seat)
+		}
+		if seat.Learner.Exists() && !seat.Retired {
+			l.driveLearner(seat, &l.handoffs[slot])
+		}
+	}
+}
+
+// driveLearner retires the incumbent once that leaves the group no weaker, or abandons the learner.
+func (l *leader) driveLearner(seat *roster.Seat, h *handoff) {
+	learner := l.Roster.Incarnation(seat.Learner)
+	if h.generation != learner.Generation {
+		l.waits.Admitted(seat.Learner.Process, h.generation == seat.Voter.Generation)
+		*h = handoff{generation: learner.Generation, target: l.Applied.Index}
 		l.tell(seat.Learner.Process, &Ruling{Claimant: seat.Learner.Boot, Admitted: learner})
 	}
-	l.busyAt = l.now
-	incumbentIsBack := seat.Basis != roster.Replacement && l.heardAt(l.Roster.Incarnation(seat.Voter)) > p.since+l.timing.Election
-	l.contested[learner.Slot] = l.contested[learner.Slot] || incumbentIsBack
 	if last := l.Roster.LastChange(); last.Step == roster.Promote {
-		p.target = max(p.target, last.Index) // the learner may have to vouch for that voter
+		h.target = max(h.target, last.Index) // the learner may have to vouch for that voter
 	}
 	// Three other slots must be able to commit the seat entry that follows.
 	inThisSlot := func(i roster.Incarnation) bool { return i.Slot == learner.Slot }
-	healthy := l.healthyVoters(p.target)
+	healthy := l.healthyVoters(h.target)
 	incumbentHealthy := slices.ContainsFunc(healthy, inThisSlot)
 	dispensable := len(slices.DeleteFunc(healthy, inThisSlot)) >= roster.Quorum
-	if chosen := seat.Replacement == seat.Learner.Boot; !dispensable && incumbentHealthy && !chosen {
-		p.rivalAt = l.now // the group needs the incumbent, so the learner would wait for ever
-	} else if match := l.match(learner); match > p.match || match >= l.Applied.Index {
-		p.match, p.progressAt = match, l.now
-	}
-	if timeout, over := l.learnerTimeout(seat, p); over {
-		p.ranOut = timeout
+	timer := l.timeLearner(seat, h, incumbentHealthy && !dispensable)
+
+	retire := func() {
+		if !l.Roster.Vacant() {
+			l.propose(roster.Retire, seat.Voter, seat.Basis)
+		}
 	}
 	// Silence and a taken address are not enough, as they are for an incumbent: a learner is silent while it reads its log.
-	if c := l.contact(learner); c.resigned || c.displaced && c.disconnected || p.ranOut > 0 {
+	switch c := l.contact(learner); {
+	case c.resigned || c.displaced && c.disconnected || timer.RanOut():
 		l.propose(roster.Abandon, seat.Learner, seat.Basis)
-		return
-	}
-	if !dispensable || l.match(learner) < p.target {
-		return
-	}
-	if inThisSlot(l.me) && l.stepAsideFor(learner, p) {
-		return
-	}
-	if !l.Roster.Vacant() {
-		l.propose(roster.Retire, seat.Voter, seat.Basis)
+	case !dispensable || l.match(learner) < h.target:
+	case inThisSlot(l.me):
+		timer.Succeed(l.keepsUp(learner), func() { l.succession.StepAside("it is to be retired") }, retire)
+	default:
+		retire()
 	}
 }
 
-// stepAsideFor has another voter retire this leader, and reports false once it
-// has given that up. It first waits for the learner to catch up: the others
-// have not kept the log for it, and would have to send a second snapshot.
-func (l *leader) stepAsideFor(learner roster.Incarnation, p *learnerProgress) (trying bool) {
-	if p.caughtUpBy == 0 {
-		p.caughtUpBy = l.now + l.timing.Learner
+// timeLearner tells a learner's timer what has happened. If the group needs
+// the incumbent, the learner would wait for ever, and only an operator's choice may.
+func (l *leader) timeLearner(seat *roster.Seat, h *handoff, needsIncumbent bool) *timers.Learner {
+	learner := l.Roster.Incarnation(seat.Learner)
+	timer, stored := &l.waits.Learners[learner.Slot], l.match(learner)
+	l.beat.Worked()
+	if seat.Basis != roster.Replacement && timer.Outlives(l.heardAt(l.Roster.Incarnation(seat.Voter))) {
+		l.waits.Contested[learner.Slot] = true
 	}
-	if p.retireSelfAt == 0 {
-		if !l.keepsUp(learner) && !l.due(p.caughtUpBy) {
-			return true
-		}
-		p.retireSelfAt = l.now + 4*l.timing.Election
+	if needsIncumbent && seat.Replacement != seat.Learner.Boot {
+		l.waits.HeardRival(learner.Slot)
+	} else if stored > h.stored || stored >= l.Applied.Index {
+		h.stored = stored
+		timer.Progressed()
 	}
-	if l.due(p.retireSelfAt) {
-		return false
-	}
-	l.stepAside()
-	return true
-}
-
-// learnerTimeout returns a learner's one timeout, and whether it is over. It runs while the learner is silent,
-// or makes no progress though another process wants the slot: one whose disk hangs still answers heartbeats.
-// A claimant with the learner's storage or address is most likely its restart, and then it begins as short as an incumbent's.
-func (l *leader) learnerTimeout(seat *roster.Seat, p *learnerProgress) (timeout time.Duration, over bool) {
-	timeout = l.timing.Learner
-	if p.heirAt > p.progressAt {
-		timeout = l.timing.Silent
-	}
-	timeout += l.disk.Slack() + l.disks.Slack(seat.Learner.Boot) + p.wasted
-	heardAt := max(p.since, l.heardAt(l.Roster.Incarnation(seat.Learner)))
-	return timeout, l.due(heardAt+timeout) || max(p.rivalAt, p.heirAt) > p.progressAt+timeout
+	timer.Review(l.heardAt(learner))
+	return timer
 }
 
 // propose offers a change, conditional on the seat as it is now. Raft takes one at a time, and would log
@@ -124,8 +106,8 @@ func (l *leader) propose(step roster.Step, subject roster.Holder, basis roster.B
 	}
 	version := l.Roster.Seats[subject.Slot].Version
 	change := roster.Change{Step: step, Proposer: l.me.RaftID(), Version: version, Subject: subject, Basis: basis}
-	l.busyAt = l.now
-	l.dispatcher.Hurry(l.now)
+	l.beat.Worked()
+	l.dispatcher.Hurry(l.clock.Now)
 	err := l.raft.ProposeConfChange(&pb.ConfChange{
 		Type:    raftChanges[step].Enum(),
 		NodeId:  new(l.Roster.Incarnation(subject).RaftID()),

@@ -28,11 +28,8 @@ func (v *Voter) Check() error {
 		holds(v.dir.own == nil || len(v.dir.manifest.Seals) > 0, "a manifest has a seal"),
 		holds(v.queue.operations == operations, "the queue counts its operations"),
 		holds(c.survey == nil || c.rollCall == nil, "a survey and a roll call never overlap"),
-		holds(!c.latched() || len(c.finding.evidence) > 0, "a latch has evidence"),
-		holds(len(c.marks.heard) <= marks.MaxSet, "marks are bounded"),
-		holds((c.marks.poll != nil) == (c.survey != nil), "holders are polled exactly while there is a survey"),
-		holds(len(c.finding.uncovered) == 0 || v.dir.own == nil || v.resigning() || c.finding.uncovered.Equal(v.dir.manifest.Marks),
-			"uncovered marks are in the manifest"),
+		holds(!c.latched() || len(c.finding.doubts) > 0, "a latch has evidence"),
+		v.checkMarks(),
 		v.role.check(),
 	)
 }
@@ -52,7 +49,7 @@ func (m *member) check() error {
 		members, agrees = members+1, agrees && (standing == roster.Seated && !p.IsLearner || standing == roster.Learning && p.IsLearner)
 	})
 	voters, learners := m.Roster.Members()
-	byNumber := func(a, b *round) int { return cmp.Compare(a.number, b.number) }
+	byNumber := func(a, b *round) int { return cmp.Compare(a.Number, b.Number) }
 	return cmp.Or(
 		holds(!m.stopped && !m.standing().Refused(), "a member has not been retired"),
 		holds(m.standing() == roster.Newer || m.Roster.Names(m.self, m.me), "the roster names a member by its boot key"),
@@ -62,7 +59,7 @@ func (m *member) check() error {
 		holds(m.leader == nil || m.leader.term == m.term, "a leader's state is of the current term"),
 		holds(m.dir.own != nil && m.writer.own == m.dir.own, "a member writes its log in its own subdirectory"),
 		holds(m.maintenance.planned || !m.maintenance.running, "a running task was planned"),
-		holds(len(m.rounds.inFlight) <= m.limits.Rounds && slices.IsSortedFunc(m.rounds.inFlight, byNumber), "rounds are bounded and in order"),
+		holds(len(m.rounds.inFlight) <= m.cfg.Limits.Rounds && slices.IsSortedFunc(m.rounds.inFlight, byNumber), "rounds are bounded and in order"),
 		holds(len(m.readiness.checks) <= maxChecks, "readiness checks are bounded"),
 	)
 }
@@ -72,4 +69,14 @@ func holds(ok bool, invariant string) error {
 		return errors.New("broken invariant: " + invariant)
 	}
 	return nil
+}
+
+func (v *Voter) checkMarks() error {
+	uncovered := v.coordinator.finding.rollback.Uncovered
+	return cmp.Or(
+		holds(len(v.marks.Heard) <= marks.MaxSet, "marks are bounded"),
+		holds(v.marks.InSurvey() == (v.coordinator.survey != nil), "holders are asked exactly while there is a survey"),
+		holds(len(uncovered) == 0 || v.dir.own == nil || v.resigning || uncovered.Equal(v.dir.manifest.Marks),
+			"uncovered marks are in the manifest"),
+	)
 }

@@ -22,10 +22,10 @@ import (
 // announceLevel tells the leader this member's level if the roster has another,
 // as it does when a build that knew of no levels has admitted it.
 func (m *member) announceLevel() {
-	if m.now < m.nextAnnouncement || m.standing() != roster.Seated || m.Roster.Seats[m.me.Slot].Voter.Level == m.cfg.Level {
+	if !m.nextAnnouncement.Over() || m.standing() != roster.Seated || m.Roster.Seats[m.me.Slot].Voter.Level == m.cfg.Level {
 		return
 	}
-	m.nextAnnouncement = m.now + m.timing.Retry
+	m.nextAnnouncement = m.clock.NextRetry()
 	if m.leader != nil {
 		m.leader.recordLevel(m.me, m.cfg.Level)
 	} else if m.leaderID != raft.None {

@@ -2,6 +2,8 @@ package voter
 
 import "time"
 
+// Log time is the one use of a clock on which a promise rests, so this is the one file that calculates with it.
+
 // unstampedTime is a node's own account of the log time that has passed since the last entry.
 // An idle leader commits log time only every Timing.LogTime, since each entry costs five syncs,
 // and its successor would otherwise lose the rest.
@@ -14,7 +16,19 @@ type unstampedTime struct {
 	appliedAt, ledAt time.Duration
 }
 
-// elapsed returns the log time that has passed with a leader and has not been committed.
-func (u unstampedTime) elapsed(limit time.Duration) time.Duration {
-	return min(max(u.ledAt-u.appliedAt, 0), limit)
+// resumeLogTime sets a leader's epoch: the time on its clock at which log time would have been zero, had it never stood still.
+func (l *leader) resumeLogTime() {
+	uncommitted := min(max(l.unstamped.ledAt-l.unstamped.appliedAt, 0), l.clock.LongestUnstamped())
+	l.epoch = l.clock.Now - l.Sessions.Now() - uncommitted
+}
+
+// holdLogTime keeps log time where the last entry has left it.
+func (l *leader) holdLogTime() { l.epoch = l.clock.Now - l.Sessions.Now() }
+
+func (l *leader) logTime() time.Duration { return l.clock.Now - l.epoch }
+
+// nextExpiry returns when on this process's clock the next session expires, or an earlier time if that is far off.
+func (l *leader) nextExpiry() (at time.Duration, expires bool) {
+	expiry, expires := l.Sessions.NextExpiry()
+	return l.epoch + min(expiry, l.Sessions.Now()+l.clock.LongestUnstamped()), expires
 }

@@ -1,14 +1,13 @@
 package voter
 
 import (
-	"time"
-
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"example.com/muster/internal/replica"
 	"example.com/muster/internal/session"
 	"example.com/muster/internal/storage"
+	"example.com/muster/internal/voter/timers"
 )
 
 // A Job is disk work that the voter does not wait for.
@@ -41,10 +40,9 @@ type logWriter struct {
 	durable, found storage.Position
 	// savedWork is the sessions' HiddenWork when a snapshot was last taken for the disk.
 	savedWork int64
-	// checkedAt is when the data path was last seen to lead to own.
-	checkedAt time.Duration
-	// syncedAt is when the last append ended.
-	syncedAt time.Duration
+
+	timer         timers.Writes
+	nextPathCheck timers.Timer
 }
 
 // A write is one record, or a snapshot and one record, and what waits for it.
@@ -56,15 +54,12 @@ type write struct {
 	bytes    int
 	acks     []*pb.Message
 	then     []func()
-
-	// outrunAt is when the other voters committed something that waits for this write, or 0.
-	beganAt, outrunAt time.Duration
 }
 
 // newLogWriter makes a copy of the node's replica and tail its first write.
 func newLogWriter(n *node, own *storage.Writer, found storage.Position, tail []*pb.Entry, send func(*pb.Message)) *logWriter {
 	w := &logWriter{node: n, own: own, found: found, send: send, hardTerm: n.term, commit: n.Applied.Index}
-	w.next.dirty = true
+	w.timer.Clock, w.next.dirty = n.clock, true
 	if n.Applied.Index > 0 {
 		w.reset()
 		w.add(tail)
@@ -75,14 +70,13 @@ func newLogWriter(n *node, own *storage.Writer, found storage.Position, tail []*
 // snapshot captures the replica for the disk.
 func (w *logWriter) snapshot() (storage.Snapshot, *session.View) {
 	w.savedWork = w.Sessions.HiddenWork()
-	return w.Snapshot(w.limits.SegmentReplies)
+	return w.Snapshot(w.cfg.Limits.SegmentReplies)
 }
 
-// replayBytes measures what a restart would replay, in bytes of an ordinary log.
-// A write of forty bytes can rewrite a record of a megabyte, so length is not enough.
-func (w *logWriter) replayBytes() int64 {
-	const workPerByte = 16
-	return w.own.LogBytes() + (w.Sessions.HiddenWork()-w.savedWork)/workPerByte
+// checkpointDue reports whether a restart would have too much to replay. Reply segments are written only once.
+func (w *logWriter) checkpointDue() bool {
+	s := w.Sessions
+	return w.cfg.Limits.CheckpointDue(w.me.Slot, w.own.LogBytes(), s.HiddenWork()-w.savedWork, s.Bytes()-s.ReplyBytes())
 }
 
 // reset makes the next write start the log afresh, from a snapshot of the replica. That is one file,
@@ -131,10 +125,10 @@ func (w *logWriter) whenDurable(then func()) { w.next.then = append(w.next.then,
 // checkPath verifies now and then that the data path still leads to this node's
 // files. Every write checks that too, but an idle node makes none.
 func (w *logWriter) checkPath() error {
-	if w.now-w.checkedAt < w.timing.Idle {
+	if !w.nextPathCheck.Over() {
 		return nil
 	}
-	w.checkedAt = w.now
+	w.nextPathCheck = w.clock.NextPathCheck()
 	return w.own.Check()
 }
 
@@ -144,16 +138,14 @@ func (w *logWriter) flush(maintaining bool) {
 	if w.writing != nil || maintaining && w.next.snapshot != nil {
 		return
 	}
-	if w.leaderID == raft.None && w.disk.Sync > w.timing.Election && w.due(w.syncedAt+farLonger*w.disk.Sync) {
-		w.next.dirty = true // see synced; the second append may have stalled too
-	}
 	batch := w.next
 	w.next = write{}
-	if !batch.dirty {
+	if !batch.dirty && !w.timer.WantsSample(w.leaderID == raft.None) {
 		w.written(&batch)
 		return
 	}
-	w.writing, batch.beganAt = &batch, w.now
+	w.writing = &batch
+	w.timer.Began()
 	own, record := w.own, storage.Record{Term: w.hardTerm, Commit: w.commit, Entries: batch.entries}
 	job := &Job{node: w.node, Background: batch.snapshot != nil}
 	job.Run = func() error {
@@ -165,27 +157,10 @@ func (w *logWriter) flush(maintaining bool) {
 	}
 	job.then = func() {
 		w.writing = nil
-		if batch.snapshot == nil {
-			w.synced(w.now - batch.beganAt)
-		} else if w.disk.Sync > w.timing.Election {
-			w.next.dirty = true // see synced; the time of this write says nothing of one sync
-		}
+		w.timer.Ended(batch.snapshot != nil)
 		w.written(&batch)
 	}
 	w.out.Jobs = append(w.out.Jobs, job)
-}
-
-// farLonger is the factor by which a write must exceed another to show that something is wrong with its disk.
-const farLonger = 4
-
-// synced records how long an append took. One that was suddenly slow is followed by another, with no entries
-// if need be. A node without a leader may never write again, and one stall would then lengthen its timeouts for good.
-func (w *logWriter) synced(took time.Duration) {
-	if took > max(w.timing.Election, farLonger*w.disk.Sync) {
-		w.next.dirty = true
-	}
-	w.disk.Synced(took)
-	w.syncedAt = w.now
 }
 
 // written releases what was waiting for a write to be durable.
@@ -220,23 +195,4 @@ func (w *logWriter) unsyncedBytes() int {
 		return w.next.bytes
 	}
 	return w.next.bytes + w.writing.bytes
-}
-
-// stalled reports whether the write under way has taken longer than limit.
-func (w *logWriter) stalled(limit time.Duration) bool {
-	return w.writing != nil && w.now-w.writing.beganAt > limit
-}
-
-// fallsBehind reports whether one write has taken long, and far longer than the
-// other voters needed. If they are as slow, as when they share a disk, a new
-// leader would be no better, and electing it would cost everyone more syncs.
-func (w *logWriter) fallsBehind() bool {
-	batch := w.writing
-	if batch == nil || w.Applied.Index <= w.durable.Index {
-		return false
-	}
-	if batch.outrunAt == 0 {
-		batch.outrunAt = w.now
-	}
-	return w.stalled(max(w.timing.Election, farLonger*(batch.outrunAt-batch.beganAt)))
 }

@@ -29,7 +29,7 @@ func (m *maintenance) plan() {
 		if err := m.dir.amend(func(own *manifest) { own.SetAside = false }); err != nil {
 			m.voter.diskFailed(err)
 		}
-	case m.Applied.Index > 0 && !m.writer.installing() && m.writer.replayBytes() >= m.checkpointBytes():
+	case m.Applied.Index > 0 && !m.writer.installing() && m.writer.checkpointDue():
 		m.planCheckpoint()
 	}
 }
@@ -63,14 +63,6 @@ func (m *maintenance) markSeated() task {
 	m.log.Info("seated", "incarnation", m.me)
 	own, setAside := m.writer.own, m.dir.manifest.SetAside
 	return func() error { return own.Prune(setAside) }
-}
-
-// checkpointBytes is how far the log may grow past a snapshot. It grows with
-// the sessions, so that snapshots are a bounded share of what is written, and
-// differs by slot, so that a group's voters do not all write one at once.
-func (m *maintenance) checkpointBytes() int64 {
-	rewritten := m.Sessions.Bytes() - m.Sessions.ReplyBytes() // reply segments are written only once
-	return max(m.limits.Checkpoint, 3*rewritten) * int64(10+m.me.Slot) / 10
 }
 
 func (m *maintenance) planCheckpoint() {

@@ -1,9 +1,7 @@
 package voter
 
 import (
-	"cmp"
 	"encoding/binary"
-	"math"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -11,8 +9,9 @@ import (
 
 	"example.com/muster/internal/replica"
 	"example.com/muster/internal/roster"
-	"example.com/muster/internal/storage"
 	"example.com/muster/internal/voter/flow"
+	"example.com/muster/internal/voter/succession"
+	"example.com/muster/internal/voter/timers"
 )
 
 // A member is an incarnation: a learner or a seated voter. It drives its Raft
@@ -25,17 +24,18 @@ type member struct {
 	shared
 	writer      *logWriter
 	maintenance *maintenance
-	election    *election
 	rounds      *rounds
 	readiness   *readiness
 	transfers   *transfers
-	latency     *latencySurvey
 	// leader is set exactly when Raft says that this node leads, and is of Raft's term.
-	leader                          *leader
-	steppedDownAt, nextAnnouncement time.Duration
-	nextDecline                     time.Duration
-	restUntil                       time.Duration // see answerSurveys
-	beganEmpty                      bool          // as a learner that waits for a snapshot
+	leader     *leader
+	beganEmpty bool // as a learner that waits for a snapshot
+
+	// These only decide when.
+	election                          *timers.Election
+	pinger                            *succession.Pinger
+	steppedDownAt                     time.Duration
+	nextHello, nextAnnouncement, rest timers.Timer
 
 	inbound  inbound
 	received *replica.Replica // a snapshot, while it is being offered to Raft
@@ -46,10 +46,12 @@ func newMember(e *env, s shared, from start) *member {
 	tail := take(&from.replica.Tail)
 	n := newNode(e, from, tail)
 	m := &member{
-		node: n, shared: s, election: newElection(n, s.coordinator), latency: &latencySurvey{node: n},
-		rounds: &rounds{node: n}, readiness: &readiness{node: n}, transfers: &transfers{node: n},
+		node: n, shared: s, election: e.outage.NewElection(n.me.Slot, e.cfg.Preference), beganEmpty: n.Applied.Index == 0,
+		rounds: &rounds{node: n, timer: timers.Rounds{Clock: e.clock}}, readiness: &readiness{node: n}, transfers: &transfers{node: n},
 	}
-	m.beganEmpty = n.Applied.Index == 0
+	m.pinger = &succession.Pinger{Clock: e.clock, Slot: n.me.Slot, Send: func(slot int, p *succession.Ping) {
+		n.sendTo(n.Roster.Incarnation(n.Roster.Seats[slot].Voter), &Hello{Ping: p})
+	}}
 	m.writer = newLogWriter(n, s.dir.own, from.found, tail, m.route)
 	m.maintenance = &maintenance{node: n, shared: s, writer: m.writer, damaged: from.damaged}
 	return m
@@ -73,49 +75,35 @@ func (m *member) retire(informant roster.Process) {
 	}
 }
 
-// salvage returns all that this member has in memory, or nil if it turns out to be retired.
-func (m *member) salvage() *salvage {
-	if m.pump(); m.stopped {
-		return nil
-	}
-	s := &salvage{Replica: m.Replica, manifest: m.dir.manifest, stored: cmp.Or(m.writer.durable, m.writer.found)}
-	s.manifest.Term = max(s.manifest.Term, m.term)
-	s.unacknowledged = m.beganEmpty && m.writer.durable == storage.Position{}
-	if last, _ := m.entries.LastIndex(); last > m.Applied.Index {
-		var err error
-		s.Tail, err = m.entries.Entries(m.Applied.Index+1, last+1, math.MaxUint64)
-		must(err)
-	}
-	return s
-}
-
 // hasLeader reports whether this member leads, or has lately heard from a leader.
-func (m *member) hasLeader() bool { return m.leader != nil || m.election.heardLeader() }
+func (m *member) hasLeader() bool { return m.leader != nil || m.election.HeardLeader() }
 
 // serving reports whether stopping now would interrupt requests or a change of leader.
 func (m *member) serving() bool {
-	awaitsSuccessor := m.leaderID == raft.None && m.steppedDownAt > 0 && m.coordinator.leaderAt <= m.steppedDownAt
+	awaitsSuccessor := m.leaderID == raft.None && m.steppedDownAt != 0 && !m.outage.LeaderSince(m.steppedDownAt)
 	return m.leader != nil || awaitsSuccessor || len(m.rounds.inFlight) > 0
 }
 
 func (m *member) work() {
-	if m.pump(); m.stopped {
+	m.pump()
+	if m.stopped {
 		return
 	}
 	if m.leader != nil {
-		m.election.lead()
+		m.election.Leads()
+		m.coordinator.clear()
 		m.leader.work()
-		m.transfers.work(m.leader.catchUp, &m.leader.disks)
+		m.transfers.work(m.leader.catchUp, m.leader.waits.Slack)
 	} else {
-		m.election.follow(m.standing() == roster.Seated && !m.writer.installing() && !m.resigning())
-		m.transfers.work(nil, &m.coordinator.diskTimes) // a founder's
+		m.follow()
+		m.transfers.work(nil, m.outage.Slack) // a founder's
 	}
 	m.announceLevel()
-	m.declineToLead()
-	m.latency.work()
+	m.pinger.Work(m.lacksAnOwner())
 	m.rounds.expire()
 	m.readiness.work()
-	if m.pump(); m.stopped {
+	m.pump()
+	if m.stopped {
 		return
 	}
 	if m.leader != nil {
@@ -132,14 +120,40 @@ func (m *member) work() {
 	m.writer.flush(m.maintenance.running)
 }
 
-// disconnected campaigns at once if the peer was the leader, which has then most
-// likely died. If it has not, PreVote keeps the mistake from disturbing anyone.
+// follow does whatever is due on a member that does not lead.
+func (m *member) follow() {
+	if m.leaderID != raft.None && m.election.TimedOut() {
+		must(m.raft.ForgetLeader()) // or it would ignore every candidate
+		m.election.GaveUp(m.term)
+	}
+	m.election.SeeTerm(m.term)
+	if m.standing() == roster.Seated && !m.writer.installing() && !m.resigning {
+		awaitsVotes := func() bool { return m.raft.BasicStatus().RaftState == raft.StateCandidate }
+		m.election.Campaign(awaitsVotes, func() { must(m.raft.Campaign()) })
+	}
+	// A node without a leader may have been retired, and greets everyone in order to be told.
+	if m.election.Leaderless() && m.nextHello.Over() {
+		m.nextHello = m.clock.NextReminder()
+		m.greet(m.everyone()...)
+	}
+}
+
+func (m *member) setAlarm(a *timers.Alarm) {
+	m.pinger.SetAlarm(a)
+	if m.leader != nil {
+		m.leader.setAlarm(a)
+	} else {
+		m.election.SetAlarm(a)
+	}
+}
+
+// disconnected takes note that a peer has closed its last link.
 func (m *member) disconnected(boot roster.BootKey) {
 	m.markDisconnected(boot)
 	if m.leader != nil {
-		m.leader.busyAt = m.now
+		m.leader.beat.Worked()
 	} else if leader, ok := m.leaderHint(); ok && leader.Boot == boot {
-		m.election.lostLeader(0)
+		m.election.LeaderDied()
 		must(m.raft.ForgetLeader())
 	}
 }
@@ -159,13 +173,17 @@ func (m *member) step(sender roster.Incarnation, body *Raft) {
 func (m *member) hear(sender roster.Incarnation, body *Raft) {
 	msg, kind := body.Message, body.Message.GetType()
 	if (kind == pb.MsgApp || kind == pb.MsgHeartbeat) && msg.GetTerm() >= m.term {
-		m.election.hearLeader(body)
+		m.election.Heard(body.Idle, body.Turn)
+		m.coordinator.clear()
 		if msg.GetTerm() == m.Applied.Term {
-			m.unstamped.ledAt = m.now
+			m.unstamped.ledAt = m.clock.Now
 		}
 	}
 	if kind == pb.MsgPreVote {
-		m.election.hearCandidate(msg)
+		if s := m.raft.BasicStatus(); msg.GetFrom() == s.Lead && msg.GetTerm() > s.GetTerm() {
+			m.election.LeaderCampaigns()
+			must(m.raft.ForgetLeader())
+		}
 	}
 	if kind == pb.MsgAppResp && m.leader != nil && msg.GetTerm() > m.term {
 		m.leader.outranked = true
@@ -174,7 +192,7 @@ func (m *member) hear(sender roster.Incarnation, body *Raft) {
 		m.retention.StoredByAll = body.storedByAll()
 	}
 	if m.leader != nil && sender.Slot != m.me.Slot {
-		m.leader.dispatcher.Heard(m.now, sender.Slot, msg)
+		m.leader.dispatcher.Heard(m.clock.Now, sender.Slot, msg)
 	}
 }
 
@@ -187,7 +205,10 @@ func (m *member) pump() {
 			m.term = rd.GetTerm()
 		}
 		if rd.SoftState != nil {
-			m.leaderID = rd.Lead
+			m.leaderID, m.election.Leader = rd.Lead, m.incarnation(rd.Lead).Slot
+			if rd.Lead == raft.None {
+				m.election.Leader = timers.NoLeader
+			}
 		}
 		m.trackLeadership()
 		for _, msg := range rd.Messages {
@@ -219,16 +240,13 @@ func (m *member) trackLeadership() {
 	if m.leader != nil && (!leads || m.leader.term != m.term) {
 		m.log.Info("no longer leading", "term", m.term)
 		m.rounds.awaitSuccessor(m.leader.term)
-		m.election.lostLeader(m.timing.Election)
-		if m.leader.outranked && m.leaderID == raft.None {
-			m.election.standAgain()
-		}
-		m.leader, m.steppedDownAt = nil, m.now
+		m.election.SteppedDown(m.leader.outranked)
+		m.leader, m.steppedDownAt = nil, m.clock.Now
 		m.transfers.leaveToSuccessor()
 	}
 	if m.leader == nil && leads {
-		m.log.Info("elected leader", "term", m.term, "leaderless_for", (m.now - m.coordinator.leaderAt).Round(time.Millisecond))
-		m.leader = newLeader(m.node, m.queue, m.rounds, m.writer, m.latency)
+		m.log.Info("elected leader", "term", m.term, "leaderless_for", m.outage.Length().Round(time.Millisecond))
+		m.leader = newLeader(m.node, m.queue, m.rounds, m.writer, m.pinger)
 		m.counters.Elections++
 		m.observe(Event{Kind: Elected, Who: m.me, Term: m.term})
 	}
@@ -241,7 +259,7 @@ func (m *member) route(msg *pb.Message) {
 		m.transfers.begin(m.incarnation(msg.GetTo()))
 		return
 	case (kind == pb.MsgPreVoteResp || kind == pb.MsgVoteResp) && !msg.GetReject():
-		m.election.yieldToCandidate()
+		m.election.Voted()
 	}
 	if m.leader != nil {
 		m.leader.route(msg)
@@ -255,11 +273,12 @@ func (m *member) store(msg *pb.Message) {
 	if snapshot := msg.GetSnapshot(); snapshot != nil {
 		must(m.entries.ApplySnapshot(snapshot))
 		m.rounds.failAll("this voter fell behind")
-		m.Replica, m.retention, m.unstamped.appliedAt = m.received, flow.Retention{}, m.now
+		m.Replica, m.retention, m.unstamped.appliedAt = m.received, flow.Retention{}, m.clock.Now
 		m.counters.SnapshotsReceived++
 		m.log.Info("installed a snapshot", "index", m.Applied.Index, "sessions", m.Sessions.Len())
 		m.observe(Event{Kind: Installed, Who: m.me, Term: m.Applied.Term, Roster: &m.Roster})
-		if m.rosterChanged(); m.stopped {
+		m.rosterChanged()
+		if m.stopped {
 			return
 		}
 		m.writer.reset()
@@ -274,7 +293,8 @@ func (m *member) receiveSnapshot(msg Message, c *Chunk) {
 	if whole == nil || whole.Roster.Era != m.me.Era || m.inbound.head.Term == m.me.Era {
 		return
 	}
-	if m.pump(); m.stopped {
+	m.pump()
+	if m.stopped {
 		return
 	}
 	m.received = whole
@@ -289,7 +309,8 @@ func (m *member) receiveSnapshot(msg Message, c *Chunk) {
 // applyAll applies the entries that Raft has found committed.
 func (m *member) applyAll(msg *pb.Message) {
 	for _, e := range msg.GetEntries() {
-		if m.apply(e); m.stopped {
+		m.apply(e)
+		if m.stopped {
 			return
 		}
 	}
@@ -309,7 +330,7 @@ func (m *member) apply(e *pb.Entry) {
 		}
 	}
 	if e.GetType() == pb.EntryNormal {
-		m.unstamped.appliedAt = m.now
+		m.unstamped.appliedAt = m.clock.Now
 	}
 	var cc *pb.ConfChange
 	if !m.rounds.apply(e) {

@@ -10,7 +10,7 @@ import (
 	"example.com/muster/internal/storage"
 	"example.com/muster/internal/voter/directory"
 	"example.com/muster/internal/voter/evidence"
-	"example.com/muster/internal/voter/flow"
+	"example.com/muster/internal/voter/succession"
 )
 
 // An Envelope is a message on its way out. It goes over a link on which
@@ -52,17 +52,9 @@ type (
 		// Reach is from a follower, while its leader's name leads elsewhere and once that has ended.
 		Reach directory.Reach `json:",omitzero"`
 		// Ping measures latency.
-		Ping *Ping `json:",omitempty"`
+		Ping *succession.Ping `json:",omitempty"`
 		// Level is the sender's feature level. See announceLevel.
 		Level int `json:",omitzero"`
-	}
-
-	// Ping is a request with Sent and Latencies, a reply with Echo, or a notice that
-	// the sender should not lead, because it is Slow or lacks an owner. See latencySurvey.
-	Ping struct {
-		Sent, Echo time.Duration  `json:",omitzero"`
-		Latencies  flow.Latencies `json:",omitzero"`
-		Slow       bool           `json:",omitzero"`
 	}
 
 	// Challenge asks an incumbent whose slot is claimed whether it is alive.

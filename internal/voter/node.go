@@ -10,10 +10,12 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
+	"example.com/muster/internal/marks"
 	"example.com/muster/internal/replica"
 	"example.com/muster/internal/roster"
 	"example.com/muster/internal/voter/evidence"
 	"example.com/muster/internal/voter/flow"
+	"example.com/muster/internal/voter/succession"
 )
 
 // A node is one Raft id: etcd's Raft, the replica that it drives, and what is
@@ -39,12 +41,9 @@ type node struct {
 	contacts map[uint64]*contact // by Raft id
 }
 
-// Only a leader's Raft node is ticked, once for each heartbeat: see election.go.
-const quorumCheckTicks = 10
-
 func newNode(e *env, s start, tail []*pb.Entry) *node {
 	n := &node{env: e, Replica: s.replica, me: s.me, term: s.term, contacts: map[uint64]*contact{}}
-	n.unstamped.appliedAt = n.now
+	n.unstamped.appliedAt = n.clock.Now
 	n.entries = raft.NewMemoryStorage()
 	if n.Applied.Index > 0 {
 		must(n.entries.ApplySnapshot(n.RaftSnapshot()))
@@ -63,11 +62,11 @@ func newNode(e *env, s start, tail []*pb.Entry) *node {
 		StepDownOnRemoval:         true,
 		DisableProposalForwarding: true,
 		HeartbeatTick:             1,
-		ElectionTick:              quorumCheckTicks,
-		MaxSizePerMsg:             uint64(n.limits.RoundBytes+piecesPerRound-1) / piecesPerRound,
-		MaxCommittedSizePerReady:  uint64(n.limits.RoundBytes+3) / 4,
+		ElectionTick:              succession.TransferTicks, // only a leader is ticked: see timers.Election
+		MaxSizePerMsg:             uint64(n.cfg.Limits.RoundBytes+piecesPerRound-1) / piecesPerRound,
+		MaxCommittedSizePerReady:  uint64(n.cfg.Limits.RoundBytes+3) / 4,
 		MaxInflightMsgs:           4096,
-		MaxInflightBytes:          uint64(max(n.limits.Window, n.limits.RoundBytes)),
+		MaxInflightBytes:          uint64(max(n.cfg.Limits.Window, n.cfg.Limits.RoundBytes)),
 		Logger:                    &raft.DefaultLogger{Logger: raftLog},
 	})
 	must(err)
@@ -154,10 +153,9 @@ func (n *node) leaderHint() (roster.Process, bool) {
 type contact struct {
 	process      roster.Process
 	heardAt      time.Duration
-	disconnected bool          // since it was last heard
-	displaced    bool          // since it was last heard, a claimant has bound its address
-	avoidUntil   time.Duration // see latencySurvey.avoid
-	resigned     bool          // it has signed a shutdown notice
+	disconnected bool // since it was last heard
+	displaced    bool // since it was last heard, a claimant has bound its address
+	resigned     bool // it has signed a shutdown notice
 }
 
 func (n *node) contact(i roster.Incarnation) *contact {
@@ -174,7 +172,7 @@ func (n *node) heardFrom(i roster.Incarnation, from roster.Process) {
 	if c.process.Boot != from.Boot {
 		n.known.Meet(from)
 	}
-	c.process, c.heardAt, c.disconnected, c.displaced = from, n.now, false, false
+	c.process, c.heardAt, c.disconnected, c.displaced = from, n.clock.Now, false, false
 }
 
 func (n *node) heardAt(i roster.Incarnation) time.Duration { return n.contact(i).heardAt }
@@ -205,4 +203,16 @@ func (n *node) markDeparted(storage *evidence.Summary, displaced func(roster.Hol
 
 func (n *node) forgetRetired() {
 	maps.DeleteFunc(n.contacts, func(id uint64, _ *contact) bool { return n.Roster.Judge(n.incarnation(id)).Refused() })
+}
+
+// lacksAnOwner reports whether the group has given hash slots to one that this process does not know,
+// as when its host has missed a resize. As leader it could neither redirect their clients nor send their parcel.
+func (n *node) lacksAnOwner() bool {
+	o := n.Sessions.Ownership()
+	return o != nil && n.cfg.Groups != nil && o.Map.Groups() > n.cfg.Groups()
+}
+
+// history describes what this node has applied.
+func (n *node) history() marks.History {
+	return marks.History{Foundings: n.Roster.Foundings, End: n.Applied}
 }

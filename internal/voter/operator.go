@@ -12,8 +12,8 @@ import (
 
 // Survey gathers evidence for an operator, and calls done from a later Work or input.
 func (v *Voter) Survey(now time.Duration, done func(Plan, error)) {
-	v.now = now
-	if v.dir.own == nil || v.resigning() {
+	v.clock.Now = now
+	if v.dir.own == nil || v.resigning {
 		done(Plan{}, errBusy)
 		return
 	}
@@ -41,9 +41,9 @@ type Logged struct {
 
 // LoggedHolding is Holding for a group that has no leader. It reads this process's whole log, as a founding would.
 func (v *Voter) LoggedHolding(now time.Duration) (Logged, error) {
-	v.now = now
+	v.clock.Now = now
 	m := v.member()
-	if v.dir.own == nil || v.resigning() || v.promiser() != nil || m != nil && (m.hasLeader() || m.writer.installing()) {
+	if v.dir.own == nil || v.resigning || v.promiser() != nil || m != nil && (m.hasLeader() || m.writer.installing()) {
 		return Logged{}, errBusy
 	}
 	found, err := v.dir.checkAndScan()
@@ -59,7 +59,7 @@ func (v *Voter) LoggedHolding(now time.Duration) (Logged, error) {
 
 // Obey starts to carry out an order. Status shows what comes of it.
 func (v *Voter) Obey(now time.Duration, o Order) error {
-	v.now = now
+	v.clock.Now = now
 	if err := o.verify(&v.cfg); err != nil {
 		return err
 	}
@@ -73,7 +73,7 @@ func (v *Voter) Obey(now time.Duration, o Order) error {
 		return errors.New("this restore has opened the group already")
 	case o.Kind != Replace && o.Ballot.Term%roster.Slots == uint64(v.cfg.Slot):
 		v.coordinator.abandon()
-		v.coordinator.beginRollCall(o.Ballot, o.Logs, &o)
+		v.coordinator.rollCall = newRollCall(v.env, o.Ballot, o.Logs, &o)
 	case o.replaces(v.self) && c != nil:
 		c.obey(&o)
 	default:

@@ -52,7 +52,7 @@ type PlanSlot struct {
 func newPlan(cfg *Config, verdict *evidence.Verdict) Plan {
 	p := Plan{
 		Fleet: cfg.Fleet, Group: cfg.Group, Coordinator: cfg.Slot, Term: verdict.Term(),
-		Formed: !verdict.Blank, Serving: verdict.Quorate() && !verdict.Forked, Doubts: verdict.Doubts,
+		Formed: !verdict.Blank, Serving: verdict.Quorate() && !verdict.Forked, Doubts: verdict.Doubts.Texts(),
 		Alive: slices.SortedFunc(slices.Values(verdict.Alive), func(a, b roster.Process) int { return slices.Compare(a.Boot[:], b.Boot[:]) }),
 	}
 	current := 0
@@ -89,7 +89,7 @@ func risk(best storage.Position, current int, verdict *evidence.Verdict) string 
 		return "every session: no slot has a log, so the group would start empty"
 	case len(verdict.Uncovered) > 0:
 		return fmt.Sprintf("for certain, the writes in at least %d committed entries that no slot has any more; and %s",
-			evidence.MissingEntries(verdict.Best, verdict.Uncovered), after)
+			verdict.Missing, after)
 	case verdict.Forked:
 		return "every write since the fork that only the losing era holds"
 	case current < roster.Quorum:

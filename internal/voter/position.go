@@ -68,7 +68,7 @@ const NotServed marks.Verdict = "not served"
 // "Held" is true of this process's present [Continuity], and needs no quorum if the caller
 // serves that client in no other. Any other verdict is a linearizable read.
 func (v *Voter) Judge(now time.Duration, w Write, done func(marks.Verdict, *Refusal)) {
-	v.now = now
+	v.clock.Now = now
 	switch m := v.member(); {
 	case m == nil || m.standing() != roster.Seated:
 		done("", cmp.Or(v.certainRefusal(), &Refusal{Kind: TryAgain, Reason: errNotSeated.Error()}))

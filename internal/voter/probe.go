@@ -2,10 +2,10 @@ package voter
 
 import (
 	"slices"
-	"time"
 
 	"example.com/muster/internal/roster"
 	"example.com/muster/internal/voter/directory"
+	"example.com/muster/internal/voter/timers"
 )
 
 // deaths remembers the processes that a probe has found gone, until they are heard from.
@@ -25,7 +25,7 @@ import (
 type deaths struct {
 	*env
 	gone       []roster.Process
-	nextReview time.Duration
+	nextReview timers.Timer
 }
 
 func (d *deaths) record(p roster.Process, found roster.Presence) {
@@ -51,10 +51,10 @@ func (d *deaths) disconnected(boot roster.BootKey) {
 // review probes again those that are thought to be gone, since followers do not
 // speak to each other. It is called while there is a leader; otherwise surveys do the same.
 func (d *deaths) review() {
-	if len(d.gone) == 0 || d.now < d.nextReview {
+	if len(d.gone) == 0 || !d.nextReview.Over() {
 		return
 	}
-	d.nextReview = d.now + d.timing.Refused
+	d.nextReview = d.clock.NextReprobe()
 	d.gone = slices.DeleteFunc(d.gone, func(p roster.Process) bool {
 		member, _ := d.known.Member(p.Boot)
 		return member != p

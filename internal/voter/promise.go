@@ -29,14 +29,14 @@ func (v *Voter) receiveSurvey(from roster.Process, s *Survey) {
 // A member whose scan outlasts an election timeout then rests for as long again. Otherwise
 // the surveys could keep it from ever electing a leader, or from answering one.
 func (v *Voter) answerSurveys() {
-	if m := v.member(); len(v.surveys) > 0 && m != nil && !m.hasLeader() && !v.due(m.restUntil) {
+	if m := v.member(); len(v.surveys) > 0 && m != nil && !m.hasLeader() && !m.rest.Over() {
 		return
 	}
 	surveys := take(&v.surveys)
 	if len(surveys) == 0 || v.stopped || v.dir.own == nil {
 		return
 	}
-	a := Answer{Known: v.known.All(), Leaderless: v.now - v.coordinator.leaderAt}
+	a := Answer{Known: v.known.All(), Leaderless: v.outage.Length()}
 	switch m := v.member(); {
 	case m != nil && m.hasLeader():
 		a.HasLeader = true
@@ -45,7 +45,7 @@ func (v *Voter) answerSurveys() {
 		}
 	case v.promiser() != nil || m != nil && m.writer.installing():
 		a.Busy = true
-	case m == nil && v.now < v.dir.busyUntil:
+	case m == nil && !v.dir.busy.Over():
 		return // a slow reader beside a live writer must keep half of its time for claiming
 	default:
 		found, err := v.dir.checkAndScan()
@@ -56,10 +56,11 @@ func (v *Voter) answerSurveys() {
 			v.diskFailed(err)
 			return
 		}
-		a.Storage, a.DiskTime = found.Summary, v.disk.DiskTime()
+		a.Storage, a.DiskTime = found.Summary, v.clock.Disk.DiskTime()
 		if m != nil {
-			if a.Live = m.me; v.disk.Scan > v.timing.Election {
-				m.restUntil = v.now + v.disk.Scan
+			a.Live = m.me
+			if v.clock.ScanDelaysVoting() {
+				m.rest = v.clock.RestAfterScan()
 			}
 		}
 	}
@@ -92,7 +93,7 @@ func (v *Voter) answerPrepare() {
 
 func (v *Voter) mayPromise(p *Prepare) bool {
 	m := v.member()
-	return p.Promisers[v.cfg.Slot].Boot == v.self.Boot && (m == nil || m.mayStopFor(p.Order)) && !v.resigning() && v.authorized(p)
+	return p.Promisers[v.cfg.Slot].Boot == v.self.Boot && (m == nil || m.mayStopFor(p.Order)) && !v.resigning && v.authorized(p)
 }
 
 // promise stops this process's Raft node for good, and makes the roll call's
@@ -128,7 +129,7 @@ func (v *Voter) promise(coordinator roster.Process, p *Prepare) {
 		v.diskFailed(err)
 		return
 	}
-	next.heardAt = v.now
+	next.heardAt = v.clock.Now
 	v.log.Info("promised", "term", p.Term)
 	v.observe(Event{Kind: Promised, Term: p.Term})
 	for _, promiser := range p.Promisers {

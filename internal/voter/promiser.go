@@ -8,6 +8,7 @@ import (
 	"example.com/muster/internal/roster"
 	"example.com/muster/internal/storage"
 	"example.com/muster/internal/voter/evidence"
+	"example.com/muster/internal/voter/timers"
 )
 
 // A promiser has stopped for a roll call. It reports its log, and then founds
@@ -26,25 +27,22 @@ type promiser struct {
 
 // work makes a claimant of a promiser whose founding does not come.
 func (p *promiser) work() {
-	if p.due(p.heardAt + 2*p.coordinator.roundTimeout()) {
+	if p.outage.PromiseIsOver(p.heardAt) {
 		p.giveUp()
 	}
 }
 
-// giveUp lengthens the next timeout only if this one has mostly run. A few roll calls that
-// are deserted at once would otherwise earn a wait of minutes, in which no other can start.
+func (p *promiser) setAlarm(a *timers.Alarm) { a.PollIf(true) }
+
 func (p *promiser) giveUp() {
 	p.log.Warn("no founding followed the promise", "term", p.term)
-	if p.now >= p.heardAt+p.coordinator.roundTimeout() {
-		p.coordinator.rollCallFailed(p.term)
-	}
+	p.outage.RollCallFailed(p.term, p.heardAt)
 	p.voter.becomeClaimant()
 }
 
-// deserted notes whether a claim has the shutdown notice of its slot's promiser, and reports whether waiting has become useless. It has
-// if one of the five leaves before this one has reported, or if so many have left that a founding would have no quorum.
-// A promiser that waits keeps every other roll call from starting, and its timeout may be far longer than the others'.
-func (p *promiser) deserted(slot int, c *Claim) bool {
+// noteClaim gives up once waiting is useless: if one of the five has left before this one has reported, or
+// so many that a founding would have no quorum. A promiser that waits keeps every other roll call from starting.
+func (p *promiser) noteClaim(slot int, c *Claim) {
 	shutDown := c.Storage.ShutDown(p.dir.manifest.Ballot.Promisers[slot].Boot)
 	p.left[slot] = p.left[slot] || shutDown
 	remaining := 0
@@ -53,7 +51,9 @@ func (p *promiser) deserted(slot int, c *Claim) bool {
 			remaining++
 		}
 	}
-	return shutDown && !p.reported || remaining < roster.Quorum
+	if shutDown && !p.reported || remaining < roster.Quorum {
+		p.giveUp()
+	}
 }
 
 func (p *promiser) receive(from roster.Process, body Body) {
@@ -62,9 +62,7 @@ func (p *promiser) receive(from roster.Process, body Body) {
 	case *Report:
 		err = p.report(from, body)
 	case *Claim:
-		if p.deserted(from.Slot, body) {
-			p.giveUp()
-		}
+		p.noteClaim(from.Slot, body)
 	case *BeginEra:
 		err = p.found(body)
 	}
@@ -81,7 +79,7 @@ func (p *promiser) report(coordinator roster.Process, r *Report) error {
 	}
 	found, err := p.dir.checkAndScan()
 	if err == nil && found.Term == r.Term {
-		p.heardAt, p.reported = p.now, true
+		p.heardAt, p.reported = p.clock.Now, true
 		p.tell(coordinator, &Answer{Nonce: r.Nonce, Seal: p.dir.seal(), Level: p.cfg.Level, Storage: evidence.Summary{Last: found.Last}})
 	}
 	return err
@@ -90,7 +88,7 @@ func (p *promiser) report(coordinator roster.Process, r *Report) error {
 // mayFound reports whether term is the promised one, and the other promisers are
 // known to be real: from their own messages or an operator, not from the coordinator alone.
 func (p *promiser) mayFound(term uint64) bool {
-	return term == p.term && (p.order != nil || p.reports.Promised(term))
+	return term == p.term && (p.order != nil || p.witnesses.Promised(term))
 }
 
 // found runs on the promiser that reported the best log. It makes the
@@ -149,7 +147,7 @@ func (p *promiser) receiveFromIncarnation(m Message) {
 	if !ok || !p.mayFound(m.Sender.Era) {
 		return
 	}
-	p.heardAt = p.now
+	p.heardAt = p.clock.Now
 	state := p.founding.receive(p.env, m.From, chunk)
 	if state == nil || state.Roster.Seats[p.cfg.Slot].Voter.Boot != p.self.Boot {
 		return
@@ -186,11 +184,7 @@ func (p *promiser) install(state *replica.Replica, found *contents) *member {
 		term:    max(p.term, state.Applied.Term), // a leader's later snapshot may have come in place of the founding
 		damaged: p.damaged,
 	})
-	if p.cfg.Slot != p.cfg.Preference[0] {
-		// All five have just answered, so let the preferred one lead. Any other
-		// would hand over to it, and both changes would be announced to the whole fleet.
-		m.election.campaignAfter(p.disk.Slack())
-	}
+	m.election.Founded()
 	return m
 }
 

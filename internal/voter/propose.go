@@ -4,92 +4,68 @@ import (
 	"time"
 
 	"example.com/muster/internal/replica"
+	"example.com/muster/internal/voter/timers"
 )
 
-// stampGap is the least time between entries that only move log time, and
-// staleLogTime the most by which log time may lag when a read reports a TTL.
-const stampGap, staleLogTime = 10 * time.Millisecond, 100 * time.Millisecond
-
-// beginRounds turns the waiting requests into rounds, when the pacer says so.
+// beginRounds turns the waiting requests into rounds, when it is time.
 func (l *leader) beginRounds() {
-	l.pacer.Running(l.now)
+	l.pacing.Running(l.clock.Now)
 	l.queue.refuse(l.refusal)
 	if l.Sessions.Restoration().Closed {
-		l.epoch = l.now - l.Sessions.Now() // no session may run out of time while nobody can touch it
+		l.holdLogTime() // no session may run out of time while nobody can touch it
 	}
 	if len(l.queue.requests) > 0 {
-		l.busyAt = l.now
+		l.beat.Worked()
 	}
-	if l.due(l.nextRound()) {
+	if l.clock.Reached(l.nextRound()) {
 		for l.mayBeginRound() && l.needsRound() {
 			l.beginRound()
 		}
 	}
-	l.out.Paced = !l.pacer.SetByClient(l.now) && !l.due(l.nextRound()) && !l.pacer.Doubtful()
+	l.out.Paced = !l.pacing.SetByClient(l.clock.Now) && !l.clock.Reached(l.nextRound()) && !l.pacing.Doubtful()
 }
 
-// nextRound returns the earliest time for a round. Urgent requests can make rounds at most urgentRounds times as frequent.
 func (l *leader) nextRound() time.Duration {
-	const urgentRounds = 4
-	next := l.pacer.Next(l.queue.operations)
-	if next > l.now && l.queue.urgent() {
-		return min(next, l.pacer.BeganAt()+l.timing.Pace/urgentRounds)
-	}
-	return next
+	return l.pacing.NextRound(l.queue.operations, l.queue.urgent)
 }
 
 // mayBeginRound holds rounds back while too much is in flight, or leadership is passing.
 func (l *leader) mayBeginRound() bool {
-	return len(l.rounds.inFlight) < l.limits.Rounds && l.writer.unsyncedBytes() < l.limits.Unsynced && !l.transferring()
+	return len(l.rounds.inFlight) < l.cfg.Limits.Rounds && l.writer.unsyncedBytes() < l.cfg.Limits.Unsynced && !l.transferring()
 }
 
 func (l *leader) needsRound() bool {
-	return len(l.queue.requests) > 0 || len(l.rounds.inFlight) == 0 && l.due(l.nextStamp())
-}
-
-// nextStamp returns when log time must be committed even if nobody writes.
-func (l *leader) nextStamp() time.Duration {
-	expiry, expires := l.Sessions.NextExpiry()
-	if !expires {
-		return l.stampedAt + l.timing.LogTime
-	}
-	expiresAt := l.epoch + min(expiry, l.Sessions.Now()+l.timing.LogTime)
-	return min(l.stampedAt+l.timing.LogTime, max(l.stampedAt+stampGap, expiresAt))
+	return len(l.queue.requests) > 0 || len(l.rounds.inFlight) == 0 && l.clock.Reached(l.pacing.NextStamp(l.nextExpiry()))
 }
 
 func (l *leader) beginRound() {
-	r := &round{number: l.nextNumber(), term: l.term, began: l.now}
-	size, count, operations := 0, 0, 0
+	r := &round{Round: timers.Round{Number: l.nextNumber(), Began: l.clock.Now}, term: l.term}
+	size, count, operations, heavy := 0, 0, 0, false
 	for _, request := range l.queue.requests {
-		if size >= l.limits.RoundBytes {
+		if size >= l.cfg.Limits.RoundBytes {
 			break
 		}
 		l.proposedLevel = max(l.proposedLevel, request.Level())
-		if request.Heavy { // the round itself tells the followers to wait longer
-			l.dispatcher.Busy, l.heavyUntil = false, l.now+l.timing.Idle
-		}
+		heavy = heavy || request.Heavy
 		size, count, operations = size+len(request.Writes()), count+1, operations+request.Len()
 	}
 	r.requests = l.queue.pop(count)
-	header := replica.Header{Proposer: l.me.RaftID(), Round: r.number, LogTime: l.now - l.epoch, IDWindow: l.idWindow()}
+	header := replica.Header{Proposer: l.me.RaftID(), Round: r.Number, LogTime: l.logTime(), IDWindow: l.idWindow()}
 	header.Level = l.levelToState() // which depends on the window
 	entry := header.Append(l.entry[:0])
 	for _, request := range r.requests {
 		entry = append(entry, request.Writes()...)
 	}
 	l.entry = entry
-	_, expires := l.Sessions.NextExpiry()
-	mustStamp := l.now >= l.nextStamp() || expires && l.now-l.stampedAt > staleLogTime
-	r.isEntry = size > 0 || header.Level != 0 || mustStamp
+	r.IsEntry = size > 0 || header.Level != 0 || l.pacing.MustStamp(l.nextExpiry())
 	l.rounds.inFlight = append(l.rounds.inFlight, r)
 	l.observe(Event{Kind: RoundBegan, Who: l.me, Term: l.term, Operations: operations})
-	l.catchUp.RoundBegan(l.now, len(entry), l.Sessions.Bytes())
-	l.recentRounds++
-	l.pacer.Began(l.now, l.timing.Pace)
-	if !r.isEntry {
-		l.readIndex(r.number)
-		return
+	l.catchUp.RoundBegan(l.clock.Now, len(entry), l.Sessions.Bytes())
+	l.beat.RoundBegan(heavy)
+	l.pacing.RoundBegan(r.IsEntry)
+	if r.IsEntry {
+		_ = l.raft.Propose(entry) // if Raft drops it, the round ends as any lost one does
+	} else {
+		l.readIndex(r.Number)
 	}
-	l.stampedAt = l.now
-	_ = l.raft.Propose(entry) // if Raft drops it, the round ends as any lost one does
 }

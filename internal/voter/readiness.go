@@ -3,9 +3,10 @@ package voter
 import (
 	"errors"
 	"slices"
-	"time"
 
 	"go.etcd.io/raft/v3"
+
+	"example.com/muster/internal/voter/timers"
 )
 
 // readiness holds a member's pending readiness checks. Each is a linearizable
@@ -18,7 +19,7 @@ type readiness struct {
 type readyCheck struct {
 	waiting  []func(error)
 	joinable bool
-	arrived  time.Duration
+	deadline timers.Timer
 	// number names its ReadIndex, and index is the answer. Each is 0 until then.
 	number, index uint64
 	term          uint64 // in which it was asked
@@ -38,7 +39,7 @@ func (r *readiness) add(done func(error)) *readyCheck {
 		done(errTooMany)
 		return nil
 	}
-	r.checks = append(r.checks, &readyCheck{waiting: []func(error){done}, arrived: r.now})
+	r.checks = append(r.checks, &readyCheck{waiting: []func(error){done}, deadline: r.clock.WaitForLeader()})
 	return r.checks[len(r.checks)-1]
 }
 
@@ -63,7 +64,7 @@ func (c *readyCheck) done(err error) {
 func (r *readiness) work() {
 	var number uint64
 	r.checks = slices.DeleteFunc(r.checks, func(c *readyCheck) bool {
-		if r.due(c.arrived + r.timing.Hold) {
+		if c.deadline.Over() {
 			c.done(errUnconfirmed)
 			return true
 		}

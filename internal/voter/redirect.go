@@ -8,31 +8,30 @@ import (
 )
 
 // checkNames checks the leader's name, or on the leader those of the other voters
-// (see [directory.Names]). It sets no timer, since heartbeats and rulings wake the process.
+// (see [directory.Names]).
 func (v *Voter) checkNames() {
-	if v.now < v.nextNameCheck {
+	if !v.nextNameCheck.Over() {
 		return
 	}
-	v.nextNameCheck = v.now + v.timing.Heartbeat/2
-	periods := directory.Periods{Good: v.timing.Settle, Bad: v.timing.Settle / 5, Suspect: v.timing.Settle / 20}
-	check := func(p roster.Process) {
-		if v.known.Names.Begin(v.now, p, periods) && p.Boot != v.self.Boot {
+	v.nextNameCheck = v.clock.NextNameReview()
+	locate := func(p roster.Process) {
+		if p.Boot != v.self.Boot {
 			v.out.Locate = append(v.out.Locate, p)
 		}
 	}
 	if l := v.leader(); l != nil {
 		for slot := range l.Roster.Seats {
-			check(l.Roster.Seats[slot].Voter.Process)
+			v.known.Names.Check(v.clock, l.Roster.Seats[slot].Voter.Process, locate)
 		}
 	} else if leader, ok := v.role.leaderHint(); ok {
-		check(leader)
+		v.known.Names.Check(v.clock, leader, locate)
 	}
 }
 
 // Located reports on a process in Effects.Locate: what was found at its name
 // and, unless it was found there, at its bound address.
 func (v *Voter) Located(now time.Duration, p roster.Process, atName, atBound roster.Presence) {
-	v.now = now
+	v.clock.Now = now
 	before, after := v.known.Names.End(p, atName, atBound)
 	if after == directory.ByAddress && before != directory.ByAddress {
 		v.log.Warn("a voter's name does not lead to it; clients will be sent to its bound address",
@@ -48,8 +47,8 @@ func (v *Voter) Located(now time.Duration, p roster.Process, atName, atBound ros
 // ClientAddr returns the address to give to clients that want p.
 func (v *Voter) ClientAddr(p roster.Process) string {
 	reach := v.known.Names.Reach(p)
-	if l := v.leader(); l != nil {
-		reach = l.reachOf(p)
+	if l := v.leader(); l != nil && p.Boot == v.self.Boot {
+		reach = l.succession.OwnReach()
 	}
 	if reach == directory.ByAddress || p.SharesName(v.self) {
 		return p.DirectAddr()

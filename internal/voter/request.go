@@ -2,9 +2,9 @@ package voter
 
 import (
 	"slices"
-	"time"
 
 	"example.com/muster/internal/session"
+	"example.com/muster/internal/voter/timers"
 )
 
 // A Request is a run of operations from one connection. They take effect in
@@ -24,7 +24,7 @@ type Request struct {
 	// ForRestore marks the operator's requests, which alone are served while a restore has the group closed.
 	ForRestore bool
 
-	arrived time.Duration
+	deadline timers.Timer
 	// lost means that it was in a round which will never commit, and is back in the queue
 	// only to be refused. It is not proposed again, since its ID may be forgotten by now.
 	lost bool

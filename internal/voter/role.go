@@ -4,6 +4,7 @@ import (
 	"example.com/muster/internal/replica"
 	"example.com/muster/internal/roster"
 	"example.com/muster/internal/storage"
+	"example.com/muster/internal/voter/timers"
 )
 
 // A role is a *claimant, a *promiser or a *member. Each owns the state of that
@@ -17,6 +18,8 @@ type role interface {
 	receiveFromIncarnation(Message)
 	// leaderHint returns the process that is most likely to be leading.
 	leaderHint() (roster.Process, bool)
+	// setAlarm asks for the turns that it needs.
+	setAlarm(*timers.Alarm)
 	// check verifies the invariants that are stated beside the role's fields.
 	check() error
 }
@@ -25,7 +28,7 @@ type role interface {
 type shared struct {
 	voter       transitions
 	dir         *dataDir
-	reports     *peerReports
+	witnesses   *witnesses
 	coordinator *coordinator
 	queue       *queue
 }

@@ -43,7 +43,7 @@ func newRollCall(e *env, ballot evidence.Ballot, surveyed [roster.Slots]storage.
 }
 
 func (rc *rollCall) askAllFive(question Body) {
-	rc.answers, rc.askedAt = [roster.Slots]*Answer{}, rc.now
+	rc.answers, rc.askedAt = [roster.Slots]*Answer{}, rc.clock.Now
 	for _, p := range rc.ballot.Promisers {
 		rc.tell(p, question)
 	}

@@ -10,23 +10,24 @@ import (
 
 // Submit hands the voter a request. The caller bounds how many are unfinished.
 func (v *Voter) Submit(now time.Duration, r *Request) {
-	v.now, r.arrived, r.lost = now, now, false
+	v.clock.Now = now
+	r.deadline, r.lost = v.clock.WaitForLeader(), false
 	v.queue.push(r)
 	switch l := v.leader(); {
 	case l == nil:
 	case r.Gathered:
-		l.pacer.Gathered()
+		l.pacing.Gathered()
 	case len(l.rounds.inFlight) > 0:
-		l.pacer.Overlap()
+		l.pacing.Overlap()
 	default:
-		l.pacer.Arrived(now)
+		l.pacing.Arrived(now)
 	}
 }
 
 // BatchInterval returns the time to leave between batches, for a client that sets the pace of rounds.
 func (v *Voter) BatchInterval() time.Duration {
 	if l := v.leader(); l != nil {
-		return l.pacer.ForClient(v.timing.Pace)
+		return l.pacing.BatchInterval()
 	}
 	return 0
 }
@@ -42,7 +43,7 @@ func (v *Voter) refuseWaiting() {
 	refusal, count := v.certainRefusal(), len(q.requests)
 	if refusal == nil {
 		count = 0
-		for count < len(q.requests) && v.due(q.requests[count].arrived+v.timing.Hold) {
+		for count < len(q.requests) && q.requests[count].deadline.Over() {
 			count++
 		}
 		if count == 0 {
@@ -65,7 +66,7 @@ func (v *Voter) certainRefusal() *Refusal {
 	}
 	state, reason := v.state()
 	needsOperator := state == Refused || state == RecoveryRequired || state == Unformed
-	if v.stopped || needsOperator || v.now-v.coordinator.leaderAt > v.timing.Round {
+	if v.stopped || needsOperator || v.outage.Lasts() {
 		return &Refusal{Kind: Down, Reason: reason}
 	}
 	return nil
@@ -75,7 +76,7 @@ func (v *Voter) certainRefusal() *Refusal {
 // as confirmed by a quorum after this call. Nothing is cached, since a process
 // can be frozen between any two instructions.
 func (v *Voter) Ready(now time.Duration, done func(error)) {
-	v.now = now
+	v.clock.Now = now
 	if m := v.member(); m != nil && m.standing() == roster.Seated && v.coordinator.finding.state == "" {
 		m.readiness.add(done)
 		return

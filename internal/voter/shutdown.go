@@ -9,9 +9,9 @@ import (
 // Resign begins an orderly shutdown. The caller goes on driving the voter
 // until Stopped, and sends the last Effects before it exits.
 func (v *Voter) Resign(now time.Duration) {
-	v.now = now
-	if !v.resigning() {
-		v.resignBy = now + 2*v.timing.Election
+	v.clock.Now = now
+	if !v.resigning {
+		v.resigning, v.resignBy = true, v.clock.WaitToShutDown()
 	}
 }
 
@@ -22,11 +22,11 @@ func (v *Voter) Stopped() bool { return v.stopped }
 // sends and stores a shutdown notice, so that its successor need not wait for
 // it, and a roll call can account for it.
 func (v *Voter) shutDown() {
-	if m := v.member(); v.stopped || m != nil && m.serving() && !v.due(v.resignBy) {
+	if m := v.member(); v.stopped || m != nil && m.serving() && !v.resignBy.Over() {
 		return
 	}
 	if v.claimant() == nil {
-		idle := &claimant{env: v.env, shared: v.shared}
+		idle := &claimant{env: v.env, shared: v.shared, claims: v.outage.NewClaims()}
 		if leader, ok := v.role.leaderHint(); ok && !v.Leads() {
 			idle.leader = leader // so that clients are redirected until the process exits
 		}

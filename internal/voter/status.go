@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"example.com/muster/internal/keyspace"
+	"example.com/muster/internal/marks"
 	"example.com/muster/internal/roster"
 	"example.com/muster/internal/session"
 	"example.com/muster/internal/voter/evidence"
@@ -47,9 +48,11 @@ type Status struct {
 	State      State  `json:"state"`
 	Reason     string `json:"reason"`
 	// Advice is the command to run, if anything is wrong that one would mend.
-	Advice   string           `json:"advice,omitzero"`
-	Grounds  evidence.Grounds `json:"grounds,omitzero"`
-	Evidence []string         `json:"evidence,omitempty"`
+	Advice  string           `json:"advice,omitzero"`
+	Grounds evidence.Grounds `json:"grounds,omitzero"`
+	// Evidence is why no roll call goes ahead, in words, and Doubts are the kinds of that evidence.
+	Evidence []string             `json:"evidence,omitempty"`
+	Doubts   []evidence.DoubtKind `json:"doubts,omitempty"`
 	// MissingEntries is set if the evidence is of a rollback. At least so many committed entries are on no slot.
 	MissingEntries uint64 `json:"missing_entries,omitzero"`
 
@@ -61,7 +64,7 @@ type Status struct {
 	// Known is every other process that this one has lately heard from or of.
 	Known []roster.Process `json:"known,omitempty"`
 	// Holders are, on a leader, the voters of other groups that keep this one's marks.
-	Holders []HolderStatus `json:"holders,omitempty"`
+	Holders []marks.HolderStatus `json:"holders,omitempty"`
 	// RefusedCopies are the claimants that this process has lately refused as leader.
 	RefusedCopies []RefusedCopy `json:"refused_copies,omitempty"`
 
@@ -107,8 +110,10 @@ type RefusedCopy struct {
 func (v *Voter) Status() Status {
 	s := Status{
 		Group: v.cfg.Group, Slot: v.cfg.Slot, Role: NoRole, Self: v.self,
-		Known: v.known.All(), Evidence: v.coordinator.finding.evidence, MissingEntries: v.coordinator.finding.missing,
+		Known: v.known.All(), Holders: v.leadersMarker().Describe(),
 	}
+	found := v.coordinator.finding
+	s.Evidence, s.Doubts = found.doubts.Texts(), found.doubts.Kinds()
 	s.State, s.Reason = v.state()
 	switch s.State {
 	case Refused:
@@ -126,8 +131,8 @@ func (v *Voter) Status() Status {
 	if addr, ok := v.redirect(); ok {
 		s.Redirect = addr
 	}
-	if marker := v.leadersMarker(); marker != nil {
-		s.Holders = marker.describe()
+	if v.coordinator.latched() {
+		s.MissingEntries = found.rollback.Missing
 	}
 	if m := v.member(); m != nil {
 		m.describe(&s)
@@ -158,7 +163,7 @@ func (m *member) describe(s *Status) {
 			s.Lag = append(s.Lag, m.Applied.Index-min(m.Applied.Index, stored))
 		}
 		for _, c := range m.leader.refused {
-			if m.now-c.at < 3*m.timing.Refused+m.leader.disks.WriteSlack(c.Boot) && m.Roster.Seats[c.Slot].Voter.Boot != c.Boot {
+			if m.leader.waits.StillClaims(c.Boot, c.at) && m.Roster.Seats[c.Slot].Voter.Boot != c.Boot {
 				s.RefusedCopies = append(s.RefusedCopies, c)
 			}
 		}
@@ -181,10 +186,10 @@ func (v *Voter) state() (State, string) {
 	case c != nil && c.diskError != nil:
 		return Waiting, fmt.Sprintf("its data directory cannot be used (%v); "+
 			"free some space or mend the disk, and it will rejoin", c.diskError)
-	case found.state == RecoveryRequired && found.missing > 0:
-		return RecoveryRequired, "the group has been rolled back, and will not serve its old data: " + found.evidence[0]
+	case found.state == RecoveryRequired && found.rollback.Missing > 0:
+		return RecoveryRequired, "the group has been rolled back, and will not serve its old data: " + found.doubts[0].Text
 	case found.state == RecoveryRequired: // before any refusal, since replace needs a leader
-		return RecoveryRequired, "the group has lost its majority, and may not restart by itself: " + found.evidence[0]
+		return RecoveryRequired, "the group has lost its majority, and may not restart by itself: " + found.doubts[0].Text
 	case c != nil && c.refusal != "":
 		return Refused, c.refusal.Reason()
 	case found.state == Unformed:

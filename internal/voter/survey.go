@@ -2,11 +2,26 @@ package voter
 
 import (
 	"slices"
-	"time"
 
+	"example.com/muster/internal/marks"
 	"example.com/muster/internal/roster"
 	"example.com/muster/internal/voter/evidence"
+	"example.com/muster/internal/voter/timers"
 )
+
+// A markCheck notices that all of a group's disks have been rolled back, by the marks that other groups hold
+// for it. The rest of the protocol needs to know no more than this. It can only stop a roll call. See marks.go.
+type markCheck interface {
+	// BeginSurvey returns the marks that are evidence in a new survey.
+	BeginSurvey(nonce uint64) marks.Set
+	// Ask repeats the survey's question to the holders, if that is due.
+	Ask()
+	EndSurvey()
+	// hear takes the marks that another process has recorded.
+	hear(*evidence.Summary)
+	// review decides whether the marks let a survey conclude.
+	review(verdict *evidence.Verdict, forOperator bool) marks.Outcome
+}
 
 // A survey gathers evidence for a coordinator. It changes nothing.
 type survey struct {
@@ -15,18 +30,16 @@ type survey struct {
 	nonce          uint64
 	asked, probing []roster.Process
 
-	// It ends at the deadline if every slot has answered, and otherwise at the limit
-	// plus the time for slow disks. An operator may bring the deadline forward.
-	beganAt, deadline, limit time.Duration
-	sync                     time.Duration       // the disk's estimate, on which those times were based
-	probeAll                 bool                // set halfway to the deadline
-	operators                []func(Plan, error) // waiting for a plan
+	timer     timers.Survey
+	probeAll  bool                // set halfway through
+	gathered  bool                // only the marks keep it from its conclusion
+	operators []func(Plan, error) // waiting for a plan
 }
 
-func newSurvey(e *env, timeout time.Duration, marks *markCheck) *survey {
-	s := &survey{env: e, nonce: e.rng.Uint64(), beganAt: e.now, deadline: e.now + timeout, limit: e.now + timeout, sync: e.disk.Sync}
+func newSurvey(e *env, timer timers.Survey, check markCheck) *survey {
+	s := &survey{env: e, nonce: e.rng.Uint64(), timer: timer}
 	s.Probed = map[roster.Process]roster.Presence{}
-	s.Marks = marks.beginSurvey(s.nonce)
+	s.Marks = check.BeginSurvey(s.nonce)
 	e.counters.Surveys++
 	e.tell(e.self, &Survey{Nonce: s.nonce})
 	s.askEveryone()
@@ -41,12 +54,12 @@ func (s *survey) askEveryone() {
 	s.broadcast(fresh, Message{Body: &Survey{Nonce: s.nonce}})
 }
 
-func (s *survey) timedOut(slack time.Duration) bool {
+func (s *survey) timedOut() bool {
 	var answered [roster.Slots]bool
 	for _, r := range s.Respondents {
 		answered[r.Slot] = true
 	}
-	return s.due(s.deadline) && (!slices.Contains(answered[:], false) || s.due(s.limit+slack))
+	return s.timer.Over(!slices.Contains(answered[:], false))
 }
 
 // add records an answer, and asks any processes that it has revealed.
@@ -59,10 +72,10 @@ func (s *survey) add(from roster.Process, a *Answer) {
 	s.askEveryone()
 }
 
-func (s *survey) weigh(slack time.Duration) evidence.Verdict {
+func (s *survey) weigh() evidence.Verdict {
 	return s.Weigh(evidence.Policy{
 		ManualRollCall: s.cfg.ManualRollCall, RebuildSuperseded: s.cfg.RebuildSuperseded,
-		Deadlock: s.timing.Deadlock + 2*s.disk.Slack() + slack,
+		IsDeadlock: s.outage.IsDeadlock,
 	})
 }
 

@@ -10,6 +10,7 @@ import (
 	"example.com/muster/internal/roster"
 	"example.com/muster/internal/session"
 	"example.com/muster/internal/voter/flow"
+	"example.com/muster/internal/voter/timers"
 )
 
 // transfers holds the snapshots that a member is sending, at most one to each incarnation.
@@ -33,7 +34,8 @@ type transfer struct {
 	account  flow.Account
 	sizeHint int // for the next chunk's buffer
 
-	heardAt, resentAt time.Duration
+	heardAt    time.Duration
+	nextResend timers.Timer
 }
 
 const transferWindow = 4
@@ -41,7 +43,7 @@ const transferWindow = 4
 // begin sends the state as it is now.
 func (ts *transfers) begin(to roster.Incarnation) *transfer {
 	ts.end(func(t *transfer) bool { return t.to == to })
-	t := &transfer{id: ts.rng.Uint64(), to: to, view: ts.Sessions.View(), heardAt: ts.now}
+	t := &transfer{id: ts.rng.Uint64(), to: to, view: ts.Sessions.View(), heardAt: ts.clock.Now, nextResend: ts.clock.NextReminder()}
 	ts.active = append(ts.active, t)
 	ts.counters.SnapshotsSent++
 	ts.sendChunk(t, &Chunk{Head: &SnapshotHead{Term: ts.term, At: ts.Applied, Roster: ts.Roster}})
@@ -55,29 +57,29 @@ func (ts *transfers) sendChunk(t *transfer, c *Chunk) {
 	ts.sendTo(t.to, c)
 }
 
-func (ts *transfers) work(budget *flow.CatchUp, diskTimes *flow.DiskTimes) {
-	ts.end(func(t *transfer) bool { return ts.drive(t, budget, diskTimes) })
+func (ts *transfers) work(budget *flow.CatchUp, slack func(roster.BootKey) time.Duration) {
+	ts.end(func(t *transfer) bool { return ts.drive(t, budget, slack) })
 }
 
 // drive fills a transfer's window, or sends it again if receipts have stopped.
-func (ts *transfers) drive(t *transfer, budget *flow.CatchUp, diskTimes *flow.DiskTimes) (over bool) {
+func (ts *transfers) drive(t *transfer, budget *flow.CatchUp, slack func(roster.BootKey) time.Duration) (over bool) {
 	receiver, _ := ts.locate(t.to)
 	switch {
 	case t.ended && len(t.unacked) == 0:
 		ts.raft.ReportSnapshot(t.to.RaftID(), raft.SnapshotFinish)
 		return true
-	case ts.Roster.Judge(t.to).Refused() || ts.due(t.heardAt+ts.timing.Learner+ts.disk.Slack()+diskTimes.Slack(receiver.Boot)):
+	case ts.Roster.Judge(t.to).Refused() || ts.clock.ReceiverIsSilent(t.heardAt, slack(receiver.Boot)):
 		ts.raft.ReportSnapshot(t.to.RaftID(), raft.SnapshotFailure)
 		return true
 	}
-	budget.Send(ts.now, &t.account, func() bool { return !t.ended && len(t.unacked) < transferWindow }, func() int {
+	budget.Send(ts.clock.Now, &t.account, func() bool { return !t.ended && len(t.unacked) < transferWindow }, func() int {
 		data := t.view.Next(make([]byte, 0, t.sizeHint))
 		t.sizeHint = len(data) + len(data)/64
 		ts.sendChunk(t, &Chunk{Data: data, Last: data == nil})
 		return len(data)
 	})
-	if ts.due(max(t.heardAt, t.resentAt) + ts.timing.Election) {
-		t.resentAt = ts.now
+	if t.nextResend.Over() {
+		t.nextResend = ts.clock.NextReminder()
 		for _, c := range t.unacked {
 			ts.sendTo(t.to, c)
 		}
@@ -89,7 +91,7 @@ func (ts *transfers) acknowledge(r *Receipt) {
 	for _, t := range ts.active {
 		if t.id == r.Transfer && len(t.unacked) > 0 && r.Sequence >= t.unacked[0].Sequence {
 			t.unacked = slices.DeleteFunc(t.unacked, func(c *Chunk) bool { return c.Sequence <= r.Sequence })
-			t.heardAt = ts.now
+			t.heardAt, t.nextResend = ts.clock.Now, ts.clock.NextReminder()
 		}
 	}
 }

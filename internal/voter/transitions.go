@@ -1,9 +1,12 @@
 package voter
 
 import (
+	"cmp"
 	"crypto/ed25519"
+	"math"
 
 	"example.com/muster/internal/roster"
+	"example.com/muster/internal/storage"
 	"example.com/muster/internal/voter/evidence"
 )
 
@@ -20,7 +23,7 @@ func (v *Voter) setRole(next role) {
 // becomeClaimant gives up whatever this process held, and its boot key with it.
 // A repeated ruling can then never start the same Raft id twice.
 func (v *Voter) becomeClaimant() *claimant {
-	c := &claimant{env: v.env, shared: v.shared, since: v.now, fork: v.fork}
+	c := &claimant{env: v.env, shared: v.shared, claims: v.outage.NewClaims(), fork: v.fork}
 	v.setRole(c)
 	if v.key != nil {
 		c.shutdown = evidence.SignShutdown(v.key)
@@ -32,7 +35,7 @@ func (v *Voter) becomeClaimant() *claimant {
 	v.known.Self = v.self.Boot
 	v.out.Send, v.toSelf = v.out.Send[:0], nil // they were from the old key
 	v.coordinator.abandon()
-	v.coordinator.surveyAt(v.now + v.timing.Retry + v.jitter(2*v.timing.Retry))
+	v.outage.ClaimantStarted()
 	v.dir.close()
 	v.again()
 	return c
@@ -43,7 +46,8 @@ func (v *Voter) becomeMember(s start) *member {
 	m := newMember(v.env, v.shared, s)
 	v.setRole(m)
 	v.fork = nil
-	v.coordinator.memberStarted()
+	v.coordinator.finding = finding{}
+	v.outage.MemberStarted()
 	v.known.Adopt(&m.Roster)
 	v.log.Info("started a Raft node", "incarnation", s.me, "from_index", m.Applied.Index)
 	v.observe(Event{Kind: Started, Who: s.me, Term: s.term, Roster: &m.Roster})
@@ -73,5 +77,22 @@ func (v *Voter) latchFork(f *Fork) {
 	v.counters.Forks++
 	v.fork = f
 	v.becomeClaimant()
-	v.coordinator.latch([]string{f.String()})
+	v.coordinator.latch(evidence.Doubts{{Kind: evidence.Forked, Text: f.String()}})
+}
+
+// salvage returns all that this member has in memory, or nil if it turns out to be retired.
+func (m *member) salvage() *salvage {
+	m.pump()
+	if m.stopped {
+		return nil
+	}
+	s := &salvage{Replica: m.Replica, manifest: m.dir.manifest, stored: cmp.Or(m.writer.durable, m.writer.found)}
+	s.manifest.Term = max(s.manifest.Term, m.term)
+	s.unacknowledged = m.beganEmpty && m.writer.durable == storage.Position{}
+	if last, _ := m.entries.LastIndex(); last > m.Applied.Index {
+		var err error
+		s.Tail, err = m.entries.Entries(m.Applied.Index+1, last+1, math.MaxUint64)
+		must(err)
+	}
+	return s
 }

@@ -10,6 +10,8 @@ import (
 	"example.com/muster/internal/roster"
 	"example.com/muster/internal/session"
 	"example.com/muster/internal/voter/evidence"
+	"example.com/muster/internal/voter/flow"
+	"example.com/muster/internal/voter/timers"
 )
 
 // A Voter is one process's part in its group. It passes each input to the part
@@ -20,15 +22,17 @@ type Voter struct {
 	key  ed25519.PrivateKey // the boot key; env.self.Boot is its public half
 	role role               // never nil
 
-	// fork has been seen by an incarnation of this process. It is nil in a member.
-	fork          *Fork
-	marks         markState
-	surveys       []pendingSurvey // not yet answered
-	prepare       pendingPrepare  // the one with the highest term since the last Work
-	nonces        []uint64        // of the latest surveys, each of which may arrive by several routes
-	nextNameCheck time.Duration
-	stopped       bool    // if set, role is a claimant that does nothing
-	spare         Effects // last returned, and whose memory is used next
+	fork  *Fork // seen by an incarnation of this process; nil in a member
+	marks *markKeeper
+
+	surveys   []pendingSurvey // not yet answered
+	nonces    []uint64        // of the latest surveys, each of which may arrive by several routes
+	prepare   pendingPrepare  // the one with the highest term since the last Work
+	postponed bool            // toSelf has waited for a turn already
+
+	nextNameCheck, resignBy timers.Timer
+	stopped                 bool    // if set, role is a claimant that does nothing
+	spare                   Effects // last returned, and whose memory is used next
 }
 
 // Effects is the work that the caller owes the voter. It is valid until the
@@ -53,23 +57,18 @@ type Effects struct {
 
 // New returns a claimant with a fresh boot key.
 func New(cfg Config, now time.Duration) *Voter {
-	if cfg.Timing == (Timing{}) {
-		cfg.Timing = DefaultTiming()
-	}
-	if cfg.Limits == (Limits{}) {
-		cfg.Limits = DefaultLimits()
-	}
-	if cfg.Preference == [roster.Slots]int{} {
-		cfg.Preference = [roster.Slots]int{0, 1, 2, 3, 4}
-	}
+	cfg.Timing, cfg.Limits = cmp.Or(cfg.Timing, timers.Default()), cmp.Or(cfg.Limits, flow.DefaultLimits())
+	cfg.Preference = cmp.Or(cfg.Preference, [roster.Slots]int{0, 1, 2, 3, 4})
 	cfg.Level = cmp.Or(cfg.Level, session.NewestLevel)
 	if cfg.Log == nil {
 		cfg.Log = slog.New(slog.DiscardHandler)
 	}
 	e := newEnv(cfg, now)
-	v := &Voter{env: e}
-	c := &coordinator{env: e, leaderAt: now, backoff: backoff{env: e}, diagnosis: diagnosis{env: e}, deaths: deaths{env: e}, marks: markCheck{env: e}}
-	v.shared = shared{voter: v, dir: &dataDir{env: e, coordinator: c}, reports: &peerReports{env: e}, coordinator: c, queue: &queue{}}
+	v := &Voter{env: e, marks: newMarkKeeper(e)}
+	v.shared = shared{
+		voter: v, dir: &dataDir{env: e, genuine: v.marks.Genuine}, witnesses: &witnesses{env: e}, queue: &queue{},
+		coordinator: &coordinator{env: e, diagnosis: diagnosis{env: e}, deaths: deaths{env: e}, marks: v.marks},
+	}
 	v.becomeClaimant()
 	return v
 }
@@ -83,25 +82,36 @@ func (v *Voter) Self() roster.Process { return v.self }
 // Work does whatever is due, and returns all that the calls since the last
 // Work have asked for.
 func (v *Voter) Work(now time.Duration) Effects {
-	v.now, v.out.Wake = now, now+time.Hour
+	v.clock.Now, v.turnAgain = now, false
 	// Messages to itself may block on the disk, so those to others go first. They wait for one
 	// turn only: a process whose disk is slow has something to send in every turn.
 	v.postponed = !v.postponed && len(v.toSelf) > 0 && len(v.out.Send) > 0
 	if !v.postponed {
 		for _, m := range take(&v.toSelf) {
-			v.Receive(v.now, m)
+			v.Receive(v.clock.Now, m)
 		}
 	}
 	v.step()
 	if len(v.toSelf) > 0 {
 		v.again()
 	}
-	v.out.Wake = min(v.out.Wake, v.nextWake())
+	v.out.Wake = v.nextTurn()
 	done := v.out
 	clear(v.spare.Send)
 	clear(v.spare.Jobs)
 	v.out, v.spare = Effects{Send: v.spare.Send[:0], Jobs: v.spare.Jobs[:0]}, done
 	return done
+}
+
+// nextTurn returns when Work must be called again if nothing arrives. Nothing else schedules a turn.
+func (v *Voter) nextTurn() time.Duration {
+	if v.turnAgain {
+		return v.clock.Now
+	}
+	alarm := v.clock.NewAlarm()
+	alarm.PollIf(v.resigning || v.coordinator.survey != nil || v.coordinator.rollCall != nil)
+	v.role.setAlarm(&alarm)
+	return alarm.At
 }
 
 func (v *Voter) step() {
@@ -116,7 +126,7 @@ func (v *Voter) step() {
 	if m := v.member(); m != nil && m.hasLeader() {
 		v.coordinator.deaths.review()
 	}
-	if v.resigning() {
+	if v.resigning {
 		v.shutDown()
 	} else if v.dir.own != nil {
 		v.coordinator.work(v.promiser() == nil)
@@ -124,19 +134,9 @@ func (v *Voter) step() {
 	}
 }
 
-// recordMarks puts the marks that have been found uncovered in the manifest. Otherwise a
-// restart would clear the latch, if their holders had fallen silent meanwhile.
-func (v *Voter) recordMarks() {
-	if uncovered := v.coordinator.finding.uncovered; len(uncovered) > 0 && !uncovered.Equal(v.dir.manifest.Marks) {
-		if err := v.dir.amend(func(m *manifest) { m.Marks = uncovered }); err != nil {
-			v.diskFailed(err)
-		}
-	}
-}
-
 // Receive hands the voter a message from a peer of its own group.
 func (v *Voter) Receive(now time.Duration, m Message) {
-	v.now = now
+	v.clock.Now = now
 	v.coordinator.deaths.forget(m.From.Boot)
 	if v.stopped || v.dir.own == nil {
 		return // a process that cannot write its storage must not speak for it
@@ -155,20 +155,20 @@ func (v *Voter) Receive(now time.Duration, m Message) {
 	case *Prepare:
 		v.receivePrepare(m.From, body)
 	case *PromiseNotice:
-		v.reports.recordPromise(m.From, body.Term)
+		v.witnesses.Witnesses[m.From.Slot].Promised = body.Term
 	case *Claim:
-		v.coordinator.diskTimes.Heard(m.From, body.DiskTime, body.WriteTime)
-		v.coordinator.marks.hear(body.Storage.Marks...)
+		v.outage.HeardDisk(m.From, body.DiskTime, body.WriteTime)
+		v.marks.hear(&body.Storage)
 		v.role.receive(m.From, body)
 	case *ShutdownNotice:
 		if member := v.member(); member != nil && body.Valid() {
 			member.markDeparted(&evidence.Summary{Shutdowns: []ShutdownNotice{*body}}, func(roster.Holder, *contact) bool { return false })
-			v.Disconnected(v.now, body.Boot)
+			v.Disconnected(v.clock.Now, body.Boot)
 		}
 	case *Rollback:
 		v.receiveRollback(body)
 	case *RosterReply:
-		v.reports.recordRoster(m.From, &body.Roster)
+		v.witnesses.recordRoster(m.From, &body.Roster)
 		v.role.receive(m.From, body)
 	default:
 		v.role.receive(m.From, body)
@@ -177,7 +177,7 @@ func (v *Voter) Receive(now time.Duration, m Message) {
 
 // Finished hands back a Job that has been run.
 func (v *Voter) Finished(now time.Duration, job *Job, err error) {
-	v.now = now
+	v.clock.Now = now
 	switch {
 	case job.node.stopped: // whatever it stored will never be acknowledged
 	case err != nil:
@@ -189,22 +189,13 @@ func (v *Voter) Finished(now time.Duration, job *Job, err error) {
 
 // Probed reports on a process in Effects.Probe.
 func (v *Voter) Probed(now time.Duration, p roster.Process, found roster.Presence) {
-	v.now = now
+	v.clock.Now = now
 	v.coordinator.probed(p, found)
-}
-
-// HolderReplied hands the voter a part of a reply to a query in Effects.Ask.
-func (v *Voter) HolderReplied(now time.Duration, reply marks.Message) {
-	v.now = now
-	if marker := v.leadersMarker(); marker != nil {
-		marker.receive(reply)
-	}
-	v.coordinator.marks.receive(reply)
 }
 
 // Disconnected reports that a peer has closed its last link.
 func (v *Voter) Disconnected(now time.Duration, boot roster.BootKey) {
-	v.now = now
+	v.clock.Now = now
 	v.known.Disconnected(boot)
 	v.coordinator.disconnected(boot)
 	if m := v.member(); m != nil {

@@ -109,7 +109,8 @@ func appendToSlot(list []roster.Process, p roster.Process) (_ []roster.Process, 
 		if q.Slot != p.Slot {
 			continue
 		}
-		if count++; count == maxPerSlot {
+		count++
+		if count == maxPerSlot {
 			return append(slices.Delete(list, i, i+1), p), q
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/muster/internal/roster"
+	"example.com/muster/internal/voter/timers"
 )
 
 // A Reach says how clients can get to a process.
@@ -33,25 +34,21 @@ type nameCheck struct {
 	suspect  bool // the next check should come soon
 }
 
-// Periods are the times between checks of a name that leads to its process, of
-// one that does not, and of one that there is new reason to doubt.
-type Periods struct{ Good, Bad, Suspect time.Duration }
-
-// Begin reports whether a check of p's name is due, and if so records that it has begun.
-func (n *Names) Begin(now time.Duration, p roster.Process, periods Periods) bool {
-	c, period := &n[p.Slot], periods.Good
+// Check calls check if p's name is due for that. A name that is in doubt is checked sooner.
+func (n *Names) Check(clock *timers.Clock, p roster.Process, check func(roster.Process)) {
+	c, period := &n[p.Slot], clock.Timing.NameCheck
 	if c.suspect {
-		period = periods.Suspect
+		period /= 20
 	} else if c.reach != ByName {
-		period = periods.Bad
+		period /= 5
 	}
 	if c.of != p {
 		*c = nameCheck{of: p}
-	} else if now < c.askedAt+period {
-		return false
+	} else if clock.Now < c.askedAt+period {
+		return
 	}
-	c.askedAt, c.suspect = now, false
-	return true
+	c.askedAt, c.suspect = clock.Now, false
+	check(p)
 }
 
 // End records what a check found at p's name and at its bound address. It
@@ -94,15 +91,15 @@ func (n *Names) Reach(p roster.Process) Reach {
 	return ByName
 }
 
-// ReachReports holds what each follower last said of its leader. A leader cannot
+// Reaches holds what each follower last said of its leader. A leader cannot
 // check its own name, which its own machine may resolve differently from all others.
-type ReachReports [roster.Slots]struct {
+type Reaches [roster.Slots]struct {
 	Reach Reach
 	Until time.Duration
 }
 
 // Reach returns the second worst of the current reports, since one slot alone is not believed.
-func (rs *ReachReports) Reach(now time.Duration) Reach {
+func (rs *Reaches) Reach(now time.Duration) Reach {
 	var said [roster.Slots]Reach
 	for slot, report := range rs {
 		if now < report.Until {

@@ -21,19 +21,26 @@ func (v *Verdict) doubtMarks(heard marks.Set) {
 	if !v.Complete() {
 		return
 	}
-	v.Uncovered = heard.NotCoveredBy(v.Best)
+	v.Rollback = NewRollback(v.Best, heard.NotCoveredBy(v.Best))
 	for _, m := range v.Uncovered {
 		v.Blank = false // the group has existed, whatever its disks show
-		v.doubt("%s", Shortfall(v.Best, m))
+		v.doubt(RolledBack, "%s", Shortfall(v.Best, m))
 	}
 }
 
-// MissingEntries returns the most entries that a history is known to lack of any one mark.
-func MissingEntries(h marks.History, uncovered marks.Set) (missing uint64) {
+// A Rollback is the marks that a log does not cover, and the most entries that it is known to lack of any one.
+type Rollback struct {
+	Uncovered marks.Set
+	Missing   uint64
+}
+
+// NewRollback measures what a history lacks of marks that it does not cover.
+func NewRollback(h marks.History, uncovered marks.Set) Rollback {
+	r := Rollback{Uncovered: uncovered}
 	for _, m := range uncovered {
-		missing = max(missing, 1, m.End.Index-h.Shared(m.History))
+		r.Missing = max(r.Missing, 1, m.End.Index-h.Shared(m.History))
 	}
-	return missing
+	return r
 }
 
 // Shortfall puts in words how much a history lacks of a mark that it does not cover.
@@ -46,5 +53,5 @@ func Shortfall(h marks.History, m marks.Mark) string {
 	}
 	return fmt.Sprintf("at least %d committed entries are missing: another group holds a mark that this one had reached "+
 		"entry %d of term %d, with %d sessions, by %s, and %s",
-		MissingEntries(h, marks.Set{m}), m.End.Index, m.End.Term, m.Sessions, m.When().Format(time.DateTime+" MST"), ours)
+		NewRollback(h, marks.Set{m}).Missing, m.End.Index, m.End.Term, m.Sessions, m.When().Format(time.DateTime+" MST"), ours)
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"example.com/muster/internal/marks"
@@ -47,8 +46,8 @@ func (s *Survey) accountedFor(p roster.Process) bool {
 // A Policy is the settings that bear on a verdict.
 type Policy struct {
 	ManualRollCall, RebuildSuperseded bool
-	// Deadlock is how long live voters may go without a leader before a roll call may stop them.
-	Deadlock time.Duration
+	// IsDeadlock reports whether live voters have gone so long without a leader that a roll call may stop them.
+	IsDeadlock func(leaderless time.Duration) bool
 }
 
 // A Verdict is what follows from a survey.
@@ -57,7 +56,7 @@ type Verdict struct {
 	Chosen [roster.Slots]*Candidate
 	// Doubts are the ways in which the evidence is ambiguous. If there are any,
 	// only an operator may start a roll call.
-	Doubts []string
+	Doubts Doubts
 	// Unaccounted are the incumbents and promisers that may be alive unseen.
 	Unaccounted []roster.Process
 	// Alive are those of them that a probe has reached.
@@ -66,13 +65,13 @@ type Verdict struct {
 	Blank bool
 	// Forked means that some storage records a fork which no operator has settled.
 	Forked bool
-	// Best describes the best log among the chosen, and Uncovered are the marks that show it to have been rolled back.
-	Best      marks.History
-	Uncovered marks.Set
+	// Best describes the best log among the chosen.
+	Best marks.History
+	Rollback
 
 	// live counts the incumbents that answered, and lost those that are gone or have a claimant.
 	live, lost int
-	deadlocked bool // no respondent has had a leader for Policy.Deadlock
+	deadlocked bool // by Policy.IsDeadlock, for every respondent
 }
 
 // A Candidate is a respondent, judged by the roster of the best log.
@@ -108,7 +107,7 @@ func (s *Survey) Weigh(policy Policy) Verdict {
 			best = &r.Storage
 		}
 		v.Blank = v.Blank && r.Storage.Blank()
-		v.deadlocked = v.deadlocked && r.Leaderless >= policy.Deadlock
+		v.deadlocked = v.deadlocked && policy.IsDeadlock(r.Leaderless)
 	}
 	v.choose(s, best.Roster, policy.RebuildSuperseded)
 	v.Best = v.bestChosen().History()
@@ -117,15 +116,9 @@ func (s *Survey) Weigh(policy Policy) Verdict {
 	v.doubtAbsentees(s, best)
 	v.doubtForks(s, best.Roster)
 	if policy.ManualRollCall {
-		v.doubt(`fleet.toml has roll_call = "manual"`)
+		v.doubt(Manual, `fleet.toml has roll_call = "manual"`)
 	}
 	return v
-}
-
-func (v *Verdict) doubt(format string, args ...any) {
-	if doubt := fmt.Sprintf(format, args...); !slices.Contains(v.Doubts, doubt) {
-		v.Doubts = append(v.Doubts, doubt)
-	}
 }
 
 // choose picks the best process for each slot, and counts the live and the lost.
@@ -170,15 +163,15 @@ func (v *Verdict) doubtSlots() {
 	for slot, c := range v.Chosen {
 		switch {
 		case c == nil:
-			v.doubt("slot %d has no process that answers", slot)
+			v.doubt(SlotDown, "slot %d has no process that answers", slot)
 		case c.Condition == Superseded || c.Condition == Foreign:
-			v.doubt("slot %d has only %s storage, at %s", slot, c.Condition, c.Addr)
+			v.doubt(WrongStorage, "slot %d has only %s storage, at %s", slot, c.Condition, c.Addr)
 		case c.Condition != Current:
 			bare = append(bare, slot)
 		}
 	}
 	if len(bare) > 1 {
-		v.doubt("slots %v are empty or damaged", bare)
+		v.doubt(WrongStorage, "slots %v are empty or damaged", bare)
 	}
 }
 
@@ -204,9 +197,10 @@ func (v *Verdict) doubtAbsentees(s *Survey, best *Summary) {
 		switch {
 		case len(slots) < roster.Quorum:
 		case silent:
-			v.doubt("%s of slots %v are silent, and %s if paused or cut off", who, slots, possibleQuorum)
+			v.doubt(UnseenQuorum, "%s of slots %v are silent, and could still be a quorum if paused or cut off", who, slots)
 		default:
-			v.doubt("%s of slots %v %s: they do not answer the survey, but not all are dead", who, slots, possibleQuorum)
+			v.doubt(UnseenQuorum, "%s of slots %v could still be a quorum: "+
+				"they do not answer the survey, but not all are dead", who, slots)
 		}
 	}
 	check("the incumbents", best.Roster.Processes())
@@ -219,18 +213,13 @@ func (v *Verdict) doubtAbsentees(s *Survey, best *Summary) {
 	}
 }
 
-const possibleQuorum = "could still be a quorum"
-
-// SuspectsQuorum reports whether a doubt is that three earlier voters may still be running.
-func SuspectsQuorum(doubt string) bool { return strings.Contains(doubt, possibleQuorum) }
-
 // doubtForks requires that an operator has settled every fork on record.
 func (v *Verdict) doubtForks(s *Survey, best *roster.Roster) {
 	for _, r := range s.Respondents {
 		for _, fork := range r.Storage.Forks {
 			if !best.WritesOff(fork.Older) {
 				v.Forked = true
-				v.doubt("%s", fork)
+				v.doubt(Forked, "%s", fork)
 			}
 		}
 	}

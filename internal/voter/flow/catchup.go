@@ -5,8 +5,6 @@ import (
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
-
-	"example.com/muster/internal/replica"
 )
 
 // CatchUp limits the rate at which a leader sends old entries and snapshots.
@@ -122,10 +120,10 @@ func (c *CatchUp) Hold(m *pb.Message, applied uint64) (held, first bool) {
 	}
 	l := c.laggards[at]
 	switch last := l.appends[len(l.appends)-1]; {
-	case !replica.Continues(last, m):
+	case !c.cfg.Continues(last, m):
 		l.appends = []*pb.Message{m} // Raft has given up the earlier ones
 	case len(m.GetEntries()) == 0:
-		replica.Extend(last, m)
+		c.cfg.Extend(last, m)
 	default:
 		l.appends = append(l.appends, m)
 	}

@@ -7,7 +7,6 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"example.com/muster/internal/replica"
 	"example.com/muster/internal/roster"
 )
 
@@ -18,10 +17,9 @@ import (
 // which costs them one wake-up and one sync instead of many. An overdue round goes
 // to all four, and the two that have lately been quickest become the prompt ones.
 type Dispatcher struct {
-	cfg  *Config
+	cfg *Config
+	// send is told the follower's place, from 1 for the one with the longest log.
 	send func(m *pb.Message, turn int)
-	// Busy has every message give its follower a turn to campaign, should the leader fall silent.
-	Busy bool
 	// followers are the other four slots. The first two are prompt.
 	followers []*follower
 	// hurryUntil suspends all batching while the roster or the leader changes.
@@ -65,31 +63,33 @@ func (d *Dispatcher) follower(slot int) *follower {
 	return d.followers[slices.IndexFunc(d.followers, func(f *follower) bool { return f.slot == slot })]
 }
 
-// Hold keeps a message for a slot's voter, or reports false if it should be sent at once.
-func (d *Dispatcher) Hold(now time.Duration, slot int, m *pb.Message) bool {
+// Send keeps an append or a heartbeat for a slot's voter, and sends any other message at once.
+func (d *Dispatcher) Send(now time.Duration, slot int, m *pb.Message) {
 	f := d.follower(slot)
 	switch m.GetType() {
 	case pb.MsgHeartbeat:
 		f.heartbeat = m
 	case pb.MsgApp:
-		if f.append != nil && (f.bytes >= d.cfg.RoundBytes || !replica.Extend(f.append, m)) {
+		if f.append != nil && (f.bytes >= d.cfg.RoundBytes || !d.cfg.Continues(f.append, m)) {
 			d.flush(now, f)
 		}
 		if f.append == nil {
 			f.append = m
+		} else {
+			d.cfg.Extend(f.append, m)
 		}
 		if len(m.GetEntries()) == 0 {
-			return true
+			return
 		}
 		f.bytes += entryBytes(m)
 	default:
 		d.flush(now, f)
-		return false
+		d.send(m, 0)
+		return
 	}
 	if !f.pending {
 		f.pending, f.since = true, now
 	}
-	return true
 }
 
 // Conditions are what Dispatch needs to know of the leader.
@@ -141,11 +141,7 @@ func (d *Dispatcher) Flush(now time.Duration, slot int) { d.flush(now, d.followe
 func (d *Dispatcher) flush(now time.Duration, f *follower) {
 	for _, m := range [...]*pb.Message{f.append, f.heartbeat} {
 		if m != nil {
-			turn := 0
-			if d.Busy {
-				turn = 1 + slices.Index(d.followers, f)
-			}
-			d.send(m, turn)
+			d.send(m, 1+slices.Index(d.followers, f))
 			f.roundTrip.sent(now, m)
 		}
 	}
@@ -164,6 +160,9 @@ func (d *Dispatcher) Heard(now time.Duration, slot int, m *pb.Message) {
 func (d *Dispatcher) HedgeDelay() time.Duration {
 	return min(max(2*d.followers[0].roundTrip.usual, 2*d.followers[1].roundTrip.usual, d.cfg.Hedge), d.cfg.Lag)
 }
+
+// OverdueAt returns when a round that began at some time will be overdue.
+func (d *Dispatcher) OverdueAt(began time.Duration) time.Duration { return began + d.HedgeDelay() }
 
 // Misranked reports whether a prompt follower is much slower than another would be. No
 // round would show that by being overdue, since HedgeDelay grows with the prompt followers' times.

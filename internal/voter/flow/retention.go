@@ -28,16 +28,16 @@ type cutPoint struct {
 // RecentIndex returns an index that was applied a moment ago. A voter that has stored it is keeping up.
 func (r *Retention) RecentIndex() uint64 { return r.recent[0].index }
 
-// Advance records the applied index, and reports whether it is time to call Cut.
-func (r *Retention) Advance(cfg *Config, now time.Duration, index uint64) bool {
+// Advance records the applied index, and calls cut if it is time to call Cut.
+func (r *Retention) Advance(cfg *Config, now time.Duration, index uint64, cut func()) {
 	here := cutPoint{index: index, at: now, applied: r.Applied}
 	if now-r.recent[2].at >= cfg.Retry {
 		r.recent = [...]cutPoint{r.recent[1], r.recent[2], here}
 	} else if len(r.points) > 0 && r.Applied-r.points[len(r.points)-1].applied < cfg.Spare/2 {
-		return false
+		return
 	}
 	r.points = append(r.points, here)
-	return true
+	cut()
 }
 
 // While a voter is missing, entries stay forMissing times as long, so that one which is restarting
@@ -74,4 +74,12 @@ func (r *Retention) Cut(cfg *Config, now time.Duration, missing bool, needed uin
 		cut = p.index
 	}
 	return cut
+}
+
+// CheckpointDue reports whether the log has grown enough for a new snapshot. That grows with the state, so that snapshots are a bounded share
+// of what is written, and differs by slot, so that a group's voters do not all write one at once. A write of
+// forty bytes can rewrite a record of a megabyte, so the work of replaying the log counts besides its length.
+func (l *Limits) CheckpointDue(slot int, logBytes, hiddenWork, snapshotBytes int64) bool {
+	const workPerByte = 16
+	return logBytes+hiddenWork/workPerByte >= max(l.Checkpoint, 3*snapshotBytes)*int64(10+slot)/10
 }

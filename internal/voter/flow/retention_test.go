@@ -3,11 +3,13 @@ package flow
 import (
 	"testing"
 	"time"
+
+	"example.com/muster/internal/voter/timers"
 )
 
 func TestAMissingVotersEntriesStayWhileTheyAreSmallerThanASnapshot(t *testing.T) {
 	const mib = 1 << 20
-	cfg := &Config{Retention: 3 * time.Second, Retry: time.Second, Retained: 64 * mib, Spare: mib}
+	cfg := &Config{Timing: timers.Timing{Retention: 3 * time.Second, Retry: time.Second}, Limits: Limits{Retained: 64 * mib, Spare: mib}}
 	for _, c := range []struct {
 		missing       bool
 		snapshotBytes int64
@@ -25,9 +27,8 @@ func TestAMissingVotersEntriesStayWhileTheyAreSmallerThanASnapshot(t *testing.T)
 		cut := uint64(0)
 		for index := uint64(1); index <= last; index++ {
 			now := time.Duration(index) * time.Second
-			if r.Applied += c.perSecond; r.Advance(cfg, now, index) {
-				cut = max(cut, r.Cut(cfg, now, c.missing, index, c.snapshotBytes))
-			}
+			r.Applied += c.perSecond
+			r.Advance(cfg, now, index, func() { cut = max(cut, r.Cut(cfg, now, c.missing, index, c.snapshotBytes)) })
 		}
 		if last-cut != c.seconds {
 			t.Errorf("%+v: %d seconds of entries stay", c, last-cut)

@@ -1,4 +1,4 @@
-package flow
+package succession
 
 import (
 	"slices"
@@ -14,29 +14,29 @@ type Latencies [roster.Slots]time.Duration
 // longestSample keeps one stall from outweighing all the other samples.
 const longestSample = 100 * time.Millisecond
 
-// A LatencyMeter averages one voter's samples.
-type LatencyMeter [roster.Slots]struct {
+// A latencyMeter averages one voter's samples.
+type latencyMeter [roster.Slots]struct {
 	sum, count time.Duration
 	// waitingSince is when the oldest unanswered ping was sent, or 0.
 	waitingSince time.Duration
 }
 
 // Sent records a ping.
-func (m *LatencyMeter) Sent(now time.Duration, slot int) {
+func (m *latencyMeter) Sent(now time.Duration, slot int) {
 	if m[slot].waitingSince == 0 {
 		m[slot].waitingSince = now
 	}
 }
 
 // Add records a round trip to a slot, or a sync of the voter's own.
-func (m *LatencyMeter) Add(slot int, sample time.Duration) {
+func (m *latencyMeter) Add(slot int, sample time.Duration) {
 	m[slot].sum += min(max(sample, 1), longestSample)
 	m[slot].count++
 	m[slot].waitingSince = 0
 }
 
 // Means returns the averages. A slot that has stopped answering is as slow as it has been silent.
-func (m *LatencyMeter) Means(now time.Duration) (means Latencies) {
+func (m *latencyMeter) Means(now time.Duration) (means Latencies) {
 	for slot, s := range m {
 		means[slot] = s.sum / max(s.count, 1)
 		if s.waitingSince != 0 {
@@ -46,12 +46,12 @@ func (m *LatencyMeter) Means(now time.Duration) (means Latencies) {
 	return means
 }
 
-// A LatencyTable holds the Latencies of all five slots.
-type LatencyTable [roster.Slots]Latencies
+// A latencyTable holds the Latencies of all five slots.
+type latencyTable [roster.Slots]Latencies
 
 // Cost estimates how long a round would take if a slot led: the time for its own
 // disk and for the quicker two of its followers. It is 0 if the slot has not reported.
-func (t *LatencyTable) Cost(leader int) time.Duration {
+func (t *latencyTable) Cost(leader int) time.Duration {
 	if t[leader] == (Latencies{}) {
 		return 0
 	}
@@ -67,15 +67,15 @@ func (t *LatencyTable) Cost(leader int) time.Duration {
 		}
 	}
 	slices.Sort(followers)
-	return max(t[leader][leader], followers[promptFollowers-1])
+	return max(t[leader][leader], followers[roster.Quorum-2])
 }
 
 // SyncsTooSlowly reports whether a slot's syncs take longer than can be measured, so that its Cost may be far too low.
-func (t *LatencyTable) SyncsTooSlowly(slot int) bool { return t[slot][slot] >= longestSample }
+func (t *latencyTable) SyncsTooSlowly(slot int) bool { return t[slot][slot] >= longestSample }
 
 // Slower reports whether both slots have reported, and a would be slower than b
 // by a factor and by a margin.
-func (t *LatencyTable) Slower(a, b int, factor, margin time.Duration) bool {
+func (t *latencyTable) Slower(a, b int, factor, margin time.Duration) bool {
 	costA, costB := t.Cost(a), t.Cost(b)
 	return costB != 0 && costA > factor*costB && costA > costB+margin
 }

@@ -1,0 +1,49 @@
+package evidence
+
+import (
+	"fmt"
+	"slices"
+)
+
+// A DoubtKind is a way in which evidence can be ambiguous. Advice to an operator depends on it.
+type DoubtKind string
+
+const (
+	SlotDown     DoubtKind = "slot-down"     // a slot has no process
+	WrongStorage DoubtKind = "wrong-storage" // one is superseded or foreign, or two are empty or damaged
+	UnseenQuorum DoubtKind = "unseen-quorum" // three earlier voters may still be running
+	Forked       DoubtKind = "forked"
+	RolledBack   DoubtKind = "rolled-back"
+	Manual       DoubtKind = "manual" // the fleet allows no automatic roll call
+)
+
+// A Doubt is one reason why only an operator may start a roll call.
+type Doubt struct {
+	Kind DoubtKind
+	Text string
+}
+
+// Doubts is a list of them.
+type Doubts []Doubt
+
+// Texts returns each in words.
+func (ds Doubts) Texts() (texts []string) {
+	for _, d := range ds {
+		texts = append(texts, d.Text)
+	}
+	return texts
+}
+
+// Kinds returns the kind of each.
+func (ds Doubts) Kinds() (kinds []DoubtKind) {
+	for _, d := range ds {
+		kinds = append(kinds, d.Kind)
+	}
+	return kinds
+}
+
+func (v *Verdict) doubt(kind DoubtKind, format string, args ...any) {
+	if d := (Doubt{kind, fmt.Sprintf(format, args...)}); !slices.Contains(v.Doubts, d) {
+		v.Doubts = append(v.Doubts, d)
+	}
+}

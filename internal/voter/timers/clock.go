@@ -1,0 +1,89 @@
+package timers
+
+import (
+	"math/rand/v2"
+	"time"
+)
+
+// A Clock is what all of one process's timers share.
+type Clock struct {
+	Timing Timing
+	// Now is the time of the latest input.
+	Now  time.Duration
+	Disk Disk
+	// Read tells the time afresh, around a call that blocks.
+	Read   func() time.Duration
+	Random *rand.Rand
+}
+
+// Block runs a call that waits for the disk, and returns how long it took. It
+// brings Now up to date, or a timeout that began next would be over already.
+func (c *Clock) Block(call func()) time.Duration {
+	began := c.Read()
+	call()
+	c.Now = c.Read()
+	return c.Now - began
+}
+
+// jitter returns a random duration below limit.
+func (c *Clock) jitter(limit time.Duration) time.Duration {
+	return time.Duration(c.Random.Int64N(int64(max(limit, 1))))
+}
+
+// A Timer runs out at a fixed time. The zero Timer has run out.
+type Timer struct {
+	clock *Clock
+	at    time.Duration
+}
+
+// Over reports whether the timer has run out.
+func (t Timer) Over() bool { return t.clock == nil || t.clock.Now >= t.at }
+
+func (c *Clock) after(d time.Duration) Timer { return Timer{c, c.Now + d} }
+
+// These say how long to wait for something.
+
+func (c *Clock) WaitForLeader() Timer   { return c.after(c.Timing.Hold) }
+func (c *Clock) WaitToShutDown() Timer  { return c.after(2 * c.Timing.Election) }
+func (c *Clock) RestAfterScan() Timer   { return c.after(c.Disk.Scan) }
+func (c *Clock) ScanDelaysVoting() bool { return c.Disk.Scan > c.Timing.Election }
+
+// These say when to do something again.
+
+func (c *Clock) NextRetry() Timer         { return c.after(c.Timing.Retry) }
+func (c *Clock) NextReminder() Timer      { return c.after(c.Timing.Election) }
+func (c *Clock) NextRosterRequest() Timer { return c.after(c.Timing.Heartbeat / 2) }
+func (c *Clock) NextNameReview() Timer    { return c.after(c.Timing.Heartbeat / 2) }
+func (c *Clock) NextGreeting() Timer      { return c.after(c.Timing.Greet) }
+func (c *Clock) NextReprobe() Timer       { return c.after(c.Timing.Reprobe) }
+func (c *Clock) NextPathCheck() Timer     { return c.after(c.Timing.PathCheck) }
+func (c *Clock) NextMark() Timer          { return c.after(c.Timing.Mark) }
+
+// NextMarkRefresh is when every holder gets a mark even if there is no news, in case one has lost the last.
+func (c *Clock) NextMarkRefresh() Timer { return c.after(10 * c.Timing.Mark) }
+
+// An Alarm finds the time of a voter's next turn. Only what a client waits for is timed exactly.
+// Any other timeout is noticed at the next heartbeat, or by polling while there is no leader.
+type Alarm struct {
+	clock *Clock
+	At    time.Duration
+}
+
+// NewAlarm returns an alarm for a voter that has nothing to do.
+func (c *Clock) NewAlarm() Alarm { return Alarm{c, c.Now + time.Hour} }
+
+// By brings the alarm forward to the earliest of the times that are still to come.
+func (a *Alarm) By(times ...time.Duration) {
+	for _, t := range times {
+		if t > a.clock.Now {
+			a.At = min(a.At, t)
+		}
+	}
+}
+
+// PollIf asks for a turn soon.
+func (a *Alarm) PollIf(needed bool) {
+	if needed {
+		a.By(a.clock.Now + a.clock.Timing.Poll)
+	}
+}

@@ -1,0 +1,91 @@
+package timers
+
+import "time"
+
+// An idle group's heartbeats are idleBeats times slower, and its followers wait idleSilences times longer.
+const idleBeats, idleSilences = 6, 3
+
+// busyRounds is how many rounds between two heartbeats make a leader busy.
+const busyRounds = 3
+
+// A Heartbeat decides when a leader speaks, how long it asks its followers
+// to wait for it, and how long it waits for them. It lasts for one term.
+type Heartbeat struct {
+	*Clock
+	// Idle tells the followers that the next heartbeat may be slow, and Busy that any silence is suspect.
+	Idle, Busy bool
+
+	electedAt, beatAt, workedAt time.Duration
+	rounds                      int // begun since the last heartbeat
+	busyUntil, heavyUntil       time.Duration
+}
+
+// NewHeartbeat returns that of a leader which has just been elected.
+func (c *Clock) NewHeartbeat() *Heartbeat {
+	return &Heartbeat{Clock: c, electedAt: c.Now, beatAt: c.Now, workedAt: c.Now}
+}
+
+// Worked records that the group has something to do, and so is not idle.
+func (h *Heartbeat) Worked() { h.workedAt = h.Now }
+
+// RoundBegan counts a round. A heavy one may take long to answer, so the followers must not be quick to suspect.
+func (h *Heartbeat) RoundBegan(heavy bool) {
+	h.rounds++
+	if heavy {
+		h.Busy, h.heavyUntil = false, h.Now+h.Timing.Idle
+	}
+}
+
+func (h *Heartbeat) quiet() bool { return h.Now-h.workedAt >= h.Timing.Idle }
+
+func (h *Heartbeat) period() time.Duration {
+	if h.Idle && h.quiet() {
+		return idleBeats * h.Timing.Heartbeat
+	}
+	return h.Timing.Heartbeat
+}
+
+// Next returns when the next heartbeat is due.
+func (h *Heartbeat) Next() time.Duration { return h.beatAt + h.period() }
+
+// Due reports whether to send a heartbeat. One that is nearly due goes with a round, which saves everyone a wake-up.
+func (h *Heartbeat) Due(withRound bool) bool {
+	return h.Now >= h.Next() || withRound && h.Now >= h.Next()-min(h.Timing.Pace*3/2, h.period()/4)
+}
+
+// Sent records a heartbeat. A leader stays busy for a while after its rounds stop. One that is being
+// cut off may lose its clients first, and must not then tell the last followers that hear it to wait longer.
+func (h *Heartbeat) Sent(hasQuorum bool) {
+	h.beatAt, h.Idle = h.Now, h.quiet() && hasQuorum
+	if h.rounds >= busyRounds {
+		h.busyUntil = h.Now + h.Timing.Election
+	}
+	h.Busy, h.rounds = h.Now < h.busyUntil && h.Now >= h.heavyUntil, 0
+}
+
+// JustElected reports whether the other voters may still be starting.
+func (h *Heartbeat) JustElected() bool { return h.Now < h.electedAt+h.Timing.Election }
+
+// Answers reports whether a follower that was last heard at some time still answers heartbeats.
+func (h *Heartbeat) Answers(heardAt time.Duration) bool {
+	if h.Idle {
+		heardAt += idleBeats * h.Timing.Heartbeat
+	}
+	return h.Now-heardAt < h.Timing.Election
+}
+
+// MayBeAlive is Answers with the benefit of the doubt.
+func (h *Heartbeat) MayBeAlive(heardAt time.Duration) bool {
+	return h.Now-heardAt < idleSilences*h.Timing.Election
+}
+
+// MayNeedEntries reports whether the log should still be kept for a follower.
+func (h *Heartbeat) MayNeedEntries(heardAt time.Duration) bool {
+	return h.Now-heardAt < h.Timing.Retention
+}
+
+// FellSilent reports whether a follower has missed a heartbeat. A leader had no reason to hear from it before its term.
+func (h *Heartbeat) FellSilent(heardAt time.Duration, disconnected bool) bool {
+	silence := h.Now - max(heardAt, h.electedAt)
+	return silence > h.Timing.Election || silence > h.Timing.Heartbeat && disconnected
+}
