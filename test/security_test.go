@@ -19,7 +19,7 @@ import (
 	"example.com/muster/internal/fleet"
 	"example.com/muster/internal/rig"
 	"example.com/muster/internal/rig/rigtest"
-	"example.com/muster/internal/voter"
+	"example.com/muster/internal/voter/orders"
 )
 
 // These are the attackers of SECURITY.md that need real processes.
@@ -53,9 +53,9 @@ func TestAThiefWithAVotersFolderCanOrderNothing(t *testing.T) {
 	g.must(err)
 	key, err := thief.Config.OperatorKey()
 	g.must(err)
-	for _, kind := range []voter.OrderKind{voter.Recover, voter.Form} {
+	for _, kind := range []orders.Kind{orders.Recover, orders.Form} {
 		g.Await("the thief's process calls the roll", func() error {
-			var plan voter.Plan
+			var plan orders.Plan
 			if err := post(copied, "/v1/survey", permit, &plan); err != nil {
 				return err
 			}

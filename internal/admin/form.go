@@ -8,6 +8,7 @@ import (
 
 	"example.com/muster/internal/fleet"
 	"example.com/muster/internal/voter"
+	"example.com/muster/internal/voter/orders"
 )
 
 // Form forms every group that never was, and waits until all groups serve.
@@ -69,8 +70,8 @@ func (c *Client) formOne(ctx context.Context, g *Group, r *record, key ed25519.P
 	defer cancel()
 	plan, coordinator, err := c.survey(ctx, g)
 	if err == nil {
-		var order voter.Order
-		if order, err = plan.Order(voter.Form, time.Now()); err == nil {
+		var order orders.Order
+		if order, err = plan.Order(orders.Form, time.Now()); err == nil {
 			order.Ledger = c.ledgerFor(r, g, key)
 			err = c.deliver(ctx, coordinator, order, key)
 		}

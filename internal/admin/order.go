@@ -13,7 +13,7 @@ import (
 
 	"example.com/muster/internal/adminapi"
 	"example.com/muster/internal/fleet"
-	"example.com/muster/internal/voter"
+	"example.com/muster/internal/voter/orders"
 )
 
 const (
@@ -29,7 +29,7 @@ const (
 
 // survey has a process of the group gather the evidence for a roll call. The
 // plan's order must go to that process, whose address is returned.
-func (c *Client) survey(ctx context.Context, g *Group) (plan voter.Plan, coordinator string, err error) {
+func (c *Client) survey(ctx context.Context, g *Group) (plan orders.Plan, coordinator string, err error) {
 	err = fmt.Errorf("no process of group %d is running: start one in each slot, on an empty directory if need be", g.Number)
 	for _, slot := range c.fleet.Preference(g.Number) {
 		p := g.Slots[slot]
@@ -49,7 +49,7 @@ func (c *Client) survey(ctx context.Context, g *Group) (plan voter.Plan, coordin
 
 // deliver signs an order and hands it over. Success means only that the process
 // has begun on it.
-func (c *Client) deliver(ctx context.Context, addr string, order voter.Order, key ed25519.PrivateKey) error {
+func (c *Client) deliver(ctx context.Context, addr string, order orders.Order, key ed25519.PrivateKey) error {
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
 	order.Sign(key)

@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	"example.com/muster/internal/roster"
-	"example.com/muster/internal/voter"
 	"example.com/muster/internal/voter/evidence"
+	"example.com/muster/internal/voter/orders"
 )
 
 // fullPlansUpTo is the most groups whose recovery is shown slot by slot.
@@ -92,7 +92,7 @@ func (p Printer) hashSlots(g GroupRecovery, r *record) {
 	}
 }
 
-func (p Printer) fullPlan(plan voter.Plan) {
+func (p Printer) fullPlan(plan orders.Plan) {
 	p.printf("Group %d would seat these five, and write off every other process:\n", plan.Group)
 	p.table(func(p Printer) {
 		p.printf("  SLOT\tADDRESS\tSTORAGE\tLOG\n")
@@ -120,7 +120,7 @@ func describeAddress(p roster.Process) string {
 	return p.Addr
 }
 
-func (p Printer) briefPlan(plan voter.Plan) {
+func (p Printer) briefPlan(plan orders.Plan) {
 	var storage []evidence.Condition
 	for _, s := range plan.Slots {
 		storage = append(storage, s.Condition)

@@ -16,6 +16,7 @@ import (
 	"example.com/muster/internal/keyspace"
 	"example.com/muster/internal/roster"
 	"example.com/muster/internal/voter"
+	"example.com/muster/internal/voter/orders"
 )
 
 const (
@@ -125,7 +126,7 @@ func (o *operator) hearLogs(ctx context.Context, g *Group) (*keyspace.Holding, [
 }
 
 // hearWinner returns the holding of the log from which a plan would go on, or nil if its build cannot tell.
-func (o *operator) hearWinner(ctx context.Context, coordinated voter.Plan) (*keyspace.Holding, error) {
+func (o *operator) hearWinner(ctx context.Context, coordinated orders.Plan) (*keyspace.Holding, error) {
 	winner, log := coordinated.Slots[coordinated.Winner].Process, new(voter.Logged)
 	for {
 		g := o.Look(ctx, coordinated.Group)[0]

@@ -11,6 +11,7 @@ import (
 
 	"example.com/muster/internal/keyspace"
 	"example.com/muster/internal/voter"
+	"example.com/muster/internal/voter/orders"
 )
 
 // rollCallPatience is how long an ordered roll call has before the group is
@@ -31,7 +32,7 @@ type Recovery struct {
 // A GroupRecovery is one group's part in a Recovery.
 type GroupRecovery struct {
 	Group int
-	Plan  voter.Plan
+	Plan  orders.Plan
 	// Obstacle, if set, is why the group is left out.
 	Obstacle error
 	// Losses are the hash slots that it would empty, and Sessions is how many it has in them.
@@ -125,7 +126,7 @@ func (g *GroupRecovery) foretell(r *record) {
 //
 // A survey reads five whole logs, so only the operator's timeout bounds it. It
 // gets half of what is left, so that one hung disk leaves time for the other groups.
-func (c *Client) planOne(ctx context.Context, number int) (plan voter.Plan, coordinator string, err error) {
+func (c *Client) planOne(ctx context.Context, number int) (plan orders.Plan, coordinator string, err error) {
 	if deadline, ok := ctx.Deadline(); ok {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, time.Until(deadline)/2)
@@ -143,7 +144,7 @@ func (c *Client) planOne(ctx context.Context, number int) (plan voter.Plan, coor
 		err = fmt.Errorf("%w; if a disk is slow, run this again with a longer --timeout", err)
 	}
 	if err == nil {
-		_, err = plan.Order(voter.Recover, time.Now())
+		_, err = plan.Order(orders.Recover, time.Now())
 	}
 	return plan, coordinator, err
 }
@@ -151,7 +152,7 @@ func (c *Client) planOne(ctx context.Context, number int) (plan voter.Plan, coor
 var errStalled = errors.New("is running, but is too busy with its disk to answer")
 
 // stalledAndMissing finds a slot that a plan lacks only because its process is slow.
-func stalledAndMissing(g *Group, plan voter.Plan) (slot int, found bool) {
+func stalledAndMissing(g *Group, plan orders.Plan) (slot int, found bool) {
 	for slot, s := range plan.Slots {
 		if !plan.Serving && !s.Present && g.Slots[slot].Stalled {
 			return slot, true
@@ -208,9 +209,9 @@ var ErrEvidenceChanged = errors.New("the evidence is not what was confirmed: loo
 
 // recoverOne orders the roll call, and again for as long as it fails and the
 // evidence stays exactly what was confirmed.
-func (o *operator) recoverOne(ctx context.Context, confirmed voter.Plan, coordinator string, l *keyspace.Ledger) error {
+func (o *operator) recoverOne(ctx context.Context, confirmed orders.Plan, coordinator string, l *keyspace.Ledger) error {
 	for plan := confirmed; ; {
-		order, err := plan.Order(voter.Recover, time.Now())
+		order, err := plan.Order(orders.Recover, time.Now())
 		if err != nil {
 			return err
 		}

@@ -11,6 +11,7 @@ import (
 	"example.com/muster/internal/adminapi"
 	"example.com/muster/internal/fleet"
 	"example.com/muster/internal/voter"
+	"example.com/muster/internal/voter/orders"
 )
 
 const (
@@ -54,7 +55,7 @@ func (c *Client) Replace(ctx context.Context, v fleet.Voter, addr string) (Seati
 			return Seating{}, fmt.Errorf("group %d has no majority to seat anyone: see `%s`", v.Group, c.Command("recover", "--group %d", v.Group))
 		case s.Role == voter.NoRole && time.Since(ordered) > reorderEvery:
 			ordered = time.Now()
-			if err := c.deliver(ctx, addr, voter.ReplaceOrder(c.fleet.Name, v.Group, s.Self.Boot), key); forbidden(err) {
+			if err := c.deliver(ctx, addr, orders.ReplaceOrder(c.fleet.Name, v.Group, s.Self.Boot), key); forbidden(err) {
 				return Seating{}, err
 			}
 		}

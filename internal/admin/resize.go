@@ -11,7 +11,7 @@ import (
 	"example.com/muster/internal/fleet"
 	"example.com/muster/internal/keyspace"
 	"example.com/muster/internal/routes"
-	"example.com/muster/internal/voter"
+	"example.com/muster/internal/voter/orders"
 )
 
 // Enlist brings the targets that own nothing yet into service, and waits until they are healthy.
@@ -59,7 +59,7 @@ func (m *Mover) recoverIdle(ctx context.Context, groups []*Group) error {
 		for _, p := range g.stranded() {
 			key, err := m.fleet.OperatorKey()
 			if err == nil {
-				err = m.deliver(ctx, p.Addr, voter.ReplaceOrder(m.fleet.Name, g.Number, p.status.Self.Boot), key)
+				err = m.deliver(ctx, p.Addr, orders.ReplaceOrder(m.fleet.Name, g.Number, p.status.Self.Boot), key)
 			}
 			if err != nil {
 				return err

@@ -16,6 +16,7 @@ import (
 	"example.com/muster/internal/fleet"
 	"example.com/muster/internal/roster"
 	"example.com/muster/internal/voter"
+	"example.com/muster/internal/voter/orders"
 )
 
 // firstLoadTimeout is how long a leader has for one piece, at first. It grows with each attempt.
@@ -142,7 +143,7 @@ func (r *restoreRun) orderRollCall(ctx context.Context, g *Group, earlier int) e
 		term = max(term, plan.Term)
 	}
 	coordinator := r.fleet.Preference(g.Number)[earlier%roster.Slots]
-	order := voter.RestoreOrder(r.fleet.Name, g.Number, r.record.ID, five, coordinator, term, time.Now())
+	order := orders.RestoreOrder(r.fleet.Name, g.Number, r.record.ID, five, coordinator, term, time.Now())
 	order.Ledger = r.ledgerFor(r.rebuilt, g, r.key)
 	return r.deliver(ctx, g.Slots[coordinator].Addr, order, r.key)
 }

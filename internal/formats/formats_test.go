@@ -16,6 +16,8 @@ import (
 	"example.com/muster/internal/voter"
 	"example.com/muster/internal/voter/directory"
 	"example.com/muster/internal/voter/evidence"
+	"example.com/muster/internal/voter/message"
+	"example.com/muster/internal/voter/orders"
 )
 
 const messageHeader = 1 + 4*8
@@ -23,26 +25,26 @@ const messageHeader = 1 + 4*8
 // This test names no message type but Raft's. It asks the parser what each kind's number means.
 func TestPeerMessages(t *testing.T) {
 	var text strings.Builder
-	m := voter.Message{
+	m := message.Message{
 		Sender: roster.Incarnation{Era: 7, Generation: 2, Slot: 4}, Receiver: roster.Incarnation{Era: 8, Generation: 9, Slot: 1},
-		Body: &voter.Raft{Idle: true, Message: &pb.Message{Type: pb.MsgApp.Enum(), Entries: []*pb.Entry{{Data: []byte("writes")}}}},
+		Body: &message.Raft{Idle: true, Message: &pb.Message{Type: pb.MsgApp.Enum(), Entries: []*pb.Entry{{Data: []byte("writes")}}}},
 	}
-	fmt.Fprintf(&text, "%x\n", voter.AppendMessage(nil, m))
+	fmt.Fprintf(&text, "%x\n", message.Append(nil, m))
 	for kind := 1; kind < 256; kind++ {
 		blank := append(append([]byte{byte(kind)}, make([]byte, messageHeader-1)...), "{}"...)
-		m, err := voter.ParseMessage(blank)
+		m, err := message.Parse(blank)
 		if err != nil {
 			continue
 		}
-		fmt.Fprintf(&text, "\nkind %d, empty: %s\n", kind, bytes.TrimSpace(voter.AppendMessage(nil, m)[messageHeader:]))
+		fmt.Fprintf(&text, "\nkind %d, empty: %s\n", kind, bytes.TrimSpace(message.Append(nil, m)[messageHeader:]))
 		golden.Fill(m.Body)
-		wire := voter.AppendMessage(nil, m)
+		wire := message.Append(nil, m)
 		body, data, hasData := bytes.Cut(wire[messageHeader:], []byte("\n"))
 		fmt.Fprintf(&text, "kind %d, full: %s", wire[0], indent(t, body))
 		if hasData {
 			fmt.Fprintf(&text, "and after a newline: %x\n", data)
 		}
-		if parsed, err := voter.ParseMessage(wire); err != nil || !bytes.Equal(voter.AppendMessage(nil, parsed), wire) {
+		if parsed, err := message.Parse(wire); err != nil || !bytes.Equal(message.Append(nil, parsed), wire) {
 			t.Errorf("kind %d loses something on the wire: %v", kind, err)
 		}
 	}
@@ -54,8 +56,8 @@ func TestJSON(t *testing.T) {
 		"roster": new(roster.Roster), // in every snapshot
 		"change": new(roster.Change), // in a configuration entry
 		"status": new(adminapi.Status),
-		"plan":   new(voter.Plan),
-		"order":  new(voter.Order),
+		"plan":   new(orders.Plan),
+		"order":  new(orders.Order),
 	} {
 		t.Run(name, func(t *testing.T) {
 			encoded, err := json.Marshal(golden.Fill(value))
@@ -69,7 +71,7 @@ func TestJSON(t *testing.T) {
 
 // These values travel inside the JSON above, or are hashed or signed.
 func TestConstants(t *testing.T) {
-	order := golden.Fill(new(voter.Order))
+	order := golden.Fill(new(orders.Order))
 	first := *order // with only the fields of the first release, whose voters must accept its signature
 	first.Ledger, first.Restore = nil, ""
 	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
@@ -79,7 +81,7 @@ func TestConstants(t *testing.T) {
 	for _, line := range [][]any{
 		{"steps", roster.Admit, roster.Retire, roster.Promote, roster.Abandon, roster.Reseal, roster.Replace, roster.Found},
 		{"bases", roster.Restart, roster.Rebuild, roster.Replacement},
-		{"orders", voter.Form, voter.Recover, voter.Replace},
+		{"orders", orders.Form, orders.Recover, orders.Replace},
 		{"grounds", evidence.IncumbentAnswers, evidence.SupersededStorage, evidence.ForeignStorage, evidence.ForkedStorage},
 		{"conditions", evidence.Current, evidence.Empty, evidence.Damaged, evidence.Superseded, evidence.Foreign},
 		{"states", voter.Unformed, voter.Waiting, voter.Joining, voter.Serving, voter.NoQuorum, voter.Refused, voter.RecoveryRequired},

@@ -13,6 +13,7 @@ import (
 	"example.com/muster/internal/adminapi"
 	"example.com/muster/internal/fleet"
 	"example.com/muster/internal/voter"
+	"example.com/muster/internal/voter/orders"
 )
 
 const (
@@ -149,8 +150,8 @@ func (s *server) survey(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	protectFromEviction(w, r)
-	plan, err := ask(r.Context(), s, whileTheClientWaits, func(answer func(voter.Plan, error)) {
-		s.voter.Survey(s.loop.Now(), answer)
+	plan, err := ask(r.Context(), s, whileTheClientWaits, func(answer func(orders.Plan, error)) {
+		s.voter.Plan(s.loop.Now(), answer)
 	})
 	if err != nil {
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
@@ -161,12 +162,12 @@ func (s *server) survey(w http.ResponseWriter, r *http.Request) {
 
 // order takes an operator's order. The voter checks the signature again, but a forgery must cost its loop nothing.
 func (s *server) order(w http.ResponseWriter, r *http.Request) {
-	var order voter.Order
+	var order orders.Order
 	if !s.readOrder(w, r, &order) {
 		return
 	}
 	if !order.SignedBy(s.credentials.OperatorsNow()) {
-		http.Error(w, voter.ErrUnauthorized.Error(), http.StatusForbidden)
+		http.Error(w, orders.ErrUnauthorized.Error(), http.StatusForbidden)
 		return
 	}
 	refusal, err := ask(r.Context(), s, commandTimeout, func(answer func(error, error)) {

@@ -8,6 +8,7 @@ import (
 	"example.com/muster/internal/loop"
 	"example.com/muster/internal/roster"
 	"example.com/muster/internal/voter"
+	"example.com/muster/internal/voter/message"
 )
 
 // partingTime is how long a process lives on after its voter has stopped, so
@@ -28,7 +29,7 @@ func (s *server) work() loop.Sleep {
 	s.peers.Become(s.voter.Self(), s.voter.Key())
 	for i := range effects.Send {
 		e := &effects.Send[i]
-		encode := func(buf []byte) []byte { return voter.AppendMessage(buf, e.Message) }
+		encode := func(buf []byte) []byte { return message.Append(buf, e.Message) }
 		if e.ToAll != nil {
 			s.peers.Broadcast(e.ToAll, encode)
 		} else {
@@ -100,8 +101,8 @@ func (s *server) part(now time.Duration) time.Duration {
 type inputs struct{ *server }
 
 func (in inputs) Receive(from roster.Process, wire []byte) error {
-	m, err := voter.ParseMessage(wire)
-	if errors.Is(err, voter.ErrUnknownKind) {
+	m, err := message.Parse(wire)
+	if errors.Is(err, message.ErrUnknownKind) {
 		return nil
 	}
 	if err == nil {

@@ -17,7 +17,7 @@ import (
 	"example.com/muster/internal/loop"
 	"example.com/muster/internal/marks"
 	"example.com/muster/internal/roster"
-	"example.com/muster/internal/voter"
+	"example.com/muster/internal/voter/orders"
 )
 
 // begin sends slot 0 the headers of a POST, and returns the first status. It is 100 if the voter wants the body.
@@ -56,7 +56,7 @@ func TestAForgedOrderNeverReachesTheLoop(t *testing.T) {
 	defer g.logs.Unlock()
 	go g.stops[0]()
 	g.await("the stall to show", func() bool { return g.status(0).Stalled })
-	order, _ := json.Marshal(voter.Order{Kind: voter.Recover})
+	order, _ := json.Marshal(orders.Order{Kind: orders.Recover})
 	if got := g.fetch("POST", "http://", 0, adminapi.OrderPath, order); got.code != http.StatusForbidden {
 		t.Errorf("got %d %q", got.code, got.body)
 	}

@@ -21,6 +21,7 @@ import (
 	"example.com/muster/internal/fleet"
 	"example.com/muster/internal/rig"
 	"example.com/muster/internal/voter"
+	"example.com/muster/internal/voter/orders"
 )
 
 const patience = 30 * time.Second
@@ -119,9 +120,9 @@ func (g *group) form() {
 	key, err := g.fleet.OperatorKey()
 	g.must(err)
 	g.await("the group to form", func() bool {
-		var plan voter.Plan
+		var plan orders.Plan
 		json.Unmarshal([]byte(g.survey(0).body), &plan)
-		if order, err := plan.Order(voter.Form, time.Now()); err == nil {
+		if order, err := plan.Order(orders.Form, time.Now()); err == nil {
 			order.Sign(key)
 			g.post(0, "/v1/order", order)
 		}

@@ -14,6 +14,7 @@ import (
 	"example.com/muster/internal/keyspace"
 	"example.com/muster/internal/session"
 	"example.com/muster/internal/voter"
+	"example.com/muster/internal/voter/orders"
 )
 
 // The source waits for the drop before it answers an order, so that the operator's command need not poll.
@@ -71,7 +72,7 @@ func (s *server) mustOutwaitReplies(ctx context.Context, m *keyspace.Move) bool 
 func (s *server) acceptMove(w http.ResponseWriter, m *keyspace.Move, group int) bool {
 	switch {
 	case !m.SignedBy(s.credentials.OperatorsNow()):
-		http.Error(w, voter.ErrUnauthorized.Error(), http.StatusForbidden)
+		http.Error(w, orders.ErrUnauthorized.Error(), http.StatusForbidden)
 	case m.Fleet != s.cfg.Fleet.Name || group != s.cfg.Group:
 		http.Error(w, fmt.Sprintf("the move is of %v in fleet %s, and this is group %d of fleet %s", m, m.Fleet, s.cfg.Group, s.cfg.Fleet.Name),
 			http.StatusBadRequest)

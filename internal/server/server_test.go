@@ -15,7 +15,7 @@ import (
 	"example.com/muster/internal/adminapi"
 	"example.com/muster/internal/fleet"
 	"example.com/muster/internal/frontend"
-	"example.com/muster/internal/voter"
+	"example.com/muster/internal/voter/orders"
 )
 
 var secured = fleet.Settings{ClientTLS: "required", ClientPassword: "required"}
@@ -68,7 +68,7 @@ func TestOnlyProbesGetByWithoutTLSAndAPassword(t *testing.T) {
 			t.Errorf("%s %s%s: got %d %q, want %d", c.method, c.prefix, c.path, got.code, got.body, c.want)
 		}
 	}
-	if got := g.post(0, "/v1/order", voter.ReplaceOrder(g.fleet.Name, 0, g.status(0).Self.Boot)); got.code != http.StatusForbidden {
+	if got := g.post(0, "/v1/order", orders.ReplaceOrder(g.fleet.Name, 0, g.status(0).Self.Boot)); got.code != http.StatusForbidden {
 		t.Errorf("an unsigned order got %d %q", got.code, got.body)
 	}
 

@@ -8,6 +8,7 @@ import (
 	"example.com/muster/internal/roster"
 	"example.com/muster/internal/storage/memfs"
 	"example.com/muster/internal/voter"
+	"example.com/muster/internal/voter/orders"
 )
 
 // adversary injects the faults of a random run. Each seed gives it a different mix,
@@ -193,7 +194,7 @@ func (m *adversary) maySpoil(a, b int) bool {
 // recover is an operator who, unless reckless, confirms only what is promised to lose nothing.
 func (m *adversary) recover(p *Process) {
 	if m.reckless || m.Unsound() <= maxUnsound {
-		m.Order(voter.Recover, p)
+		m.Order(orders.Recover, p)
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"example.com/muster/internal/storage/memfs"
 	"example.com/muster/internal/voter"
 	"example.com/muster/internal/voter/evidence"
+	"example.com/muster/internal/voter/message"
 )
 
 // The default limits are far beyond what a simulated group ever writes.
@@ -53,7 +54,7 @@ func TestABusyLeaderLimitsWhatALaggardIsSent(t *testing.T) {
 				sent := 0
 				w.Catch(func(p Packet) bool {
 					if p.To == e {
-						sent += len(voter.AppendMessage(nil, p.Message))
+						sent += len(message.Append(nil, p.Message))
 					}
 					return false
 				})
@@ -109,7 +110,7 @@ func TestWhatWasSentOfAFoundingIsNotChargedToTheCatchUpBudget(t *testing.T) {
 		w.Run(second)
 		restart(&a, &b, &c, &d, &e)
 		late := w.Catch(func(p Packet) bool {
-			receipt, ok := p.Message.Body.(*voter.Receipt)
+			receipt, ok := p.Message.Body.(*message.Receipt)
 			return ok && p.From == e && receipt.Sequence > 3
 		})
 		w.Await("the founder leads", func() bool { return w.Leader() == a })
@@ -166,9 +167,9 @@ func TestALeaderThatIsReplacedFirstBringsItsHeirLevel(t *testing.T) {
 		heir := a.Twin(w.NewDirectory())
 		w.Replace(heir)
 		w.Await("the heir has its snapshot", func() bool { return w.Count("raft: snapshot installed") > 0 })
-		late := w.Catch(func(p Packet) bool { return p.From == heir && is[voter.Raft](p) })
+		late := w.Catch(func(p Packet) bool { return p.From == heir && is[message.Raft](p) })
 		w.Run(20 * ms)
-		w.Catch(func(p Packet) bool { return p.To == heir && is[voter.Raft](p) })
+		w.Catch(func(p Packet) bool { return p.To == heir && is[message.Raft](p) })
 		keepWriting := func() bool { w.Do(create(w, string(w.newID()))); w.Run(50 * ms); return w.Leader() == a }
 		for range 10 {
 			keepWriting()

@@ -8,8 +8,8 @@ import (
 
 	"example.com/muster/internal/roster"
 	"example.com/muster/internal/storage"
-	"example.com/muster/internal/voter"
 	"example.com/muster/internal/voter/evidence"
+	"example.com/muster/internal/voter/message"
 )
 
 // copiesOfThreeCutOff starts copies of three voters, which go on behind a silent partition.
@@ -91,7 +91,7 @@ func TestAVerdictIsDroppedOnHearingFromItsBootKey(t *testing.T) {
 		defer onlyCoordinator(w, d.Slot).Lift()
 		w.Run(d.Timing.Election)
 		d.input(func(now time.Duration) { d.voter.Probed(now, b.self, roster.Gone) })
-		Packet{To: d, Message: voter.Message{From: b.self, Body: &voter.RosterRequest{}}}.deliver()
+		Packet{To: d, Message: message.Message{From: b.self, Body: &message.RosterRequest{}}}.deliver()
 		latched(w, d, "the incumbents of slots [0 1 2] are silent")
 		kill(copies...)
 	})
@@ -108,18 +108,18 @@ func TestOneCertificateAttachesNoClosedPortToAnothersBootKey(t *testing.T) {
 			forged.Seats[p.Slot].Voter.Bound = closed.bound
 		}
 		copies := copiesOfThreeCutOff(w, a, b, c)
-		surveys := w.Catch(func(p Packet) bool { return is[voter.Survey](p) && (p.From != d || p.To == e) })
+		surveys := w.Catch(func(p Packet) bool { return is[message.Survey](p) && (p.From != d || p.To == e) })
 		var nonce uint64
 		w.Await("there is a survey", func() bool {
 			i := slices.IndexFunc(surveys.Caught, func(p Packet) bool { return p.From == d })
 			if i >= 0 {
-				nonce = surveys.Caught[i].Body.(*voter.Survey).Nonce
+				nonce = surveys.Caught[i].Body.(*message.Survey).Nonce
 			}
 			return i >= 0
 		})
-		lie := &voter.Answer{Nonce: nonce, Known: forged.Processes()}
+		lie := &message.Answer{Nonce: nonce, Known: forged.Processes()}
 		lie.Storage = evidence.Summary{Roster: &forged, Last: storage.Position{Term: w.referee.term + 1, Index: 1}}
-		Packet{To: d, Message: voter.Message{From: newThief(a.Slot, 1).Process, Body: lie}}.deliver()
+		Packet{To: d, Message: message.Message{From: newThief(a.Slot, 1).Process, Body: lie}}.deliver()
 		w.Run(second)
 		surveys.Lift()
 		latched(w, d, "the incumbents of slots [0 1 2] are silent")

@@ -6,6 +6,7 @@ import (
 
 	"example.com/muster/internal/storage/memfs"
 	"example.com/muster/internal/voter"
+	"example.com/muster/internal/voter/message"
 )
 
 // If the copies went ahead, the originals would wake as a quorum of their own.
@@ -94,7 +95,7 @@ func TestThePromisersOfALaterRollCallMustBeAccountedForToo(t *testing.T) {
 		w.Run(second) // all logs are now equal, so the founder is a
 		backups := map[*Process]*Directory{}
 		restart(&a, &b, &c, &d, &e)
-		w.Catch(func(p Packet) bool { return is[voter.Chunk](p) && (p.To == d || p.To == e) })
+		w.Catch(func(p Packet) bool { return is[message.Chunk](p) && (p.To == d || p.To == e) })
 		w.AwaitNext("roll call: report asked for")
 		for _, p := range []*Process{a, b, c} {
 			backups[p] = p.Dir.Copy()
@@ -250,7 +251,7 @@ func TestALearnerTakesNoCheckpointBeforeItHasALog(t *testing.T) {
 	scenario(t, func(w *World) {
 		w.Limits.Checkpoint = 1
 		_, b, _, _, _ := serving(w)
-		w.Catch(is[voter.Chunk])
+		w.Catch(is[message.Chunk])
 		b = b.RestartOn(w.NewDirectory())
 		w.AwaitNext("raft: node started")
 		w.Run(10 * ms)

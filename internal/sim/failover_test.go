@@ -9,6 +9,8 @@ import (
 
 	"example.com/muster/internal/session"
 	"example.com/muster/internal/voter"
+	"example.com/muster/internal/voter/message"
+	"example.com/muster/internal/voter/orders"
 )
 
 // writeSteadily sends a write every 3 ms to whichever of the processes leads.
@@ -81,7 +83,7 @@ func TestALeaderWhoseLoadComesAndGoesIsNotReplaced(t *testing.T) {
 		w.Idle(time.Hour)
 		w.Run(second)
 		before := elections(w)
-		campaigns := w.Catch(func(p Packet) bool { return is[voter.Raft](p) && p.From != a && p.To != a })
+		campaigns := w.Catch(func(p Packet) bool { return is[message.Raft](p) && p.From != a && p.To != a })
 		for range 20 {
 			writeSteadily(w, w.rng.upTo(300*ms), a, b, c, d, e)
 			w.Run(300*ms + w.rng.upTo(2*second))
@@ -208,7 +210,7 @@ func TestALateBusyLeaderLetsNoRollCallBegin(t *testing.T) {
 		w.Isolate(e)
 		w.Run(w.Timing.Election / 2)
 		serving := false
-		e.input(func(now time.Duration) { e.voter.Survey(now, func(p voter.Plan, _ error) { serving = p.Serving }) })
+		e.input(func(now time.Duration) { e.voter.Plan(now, func(p orders.Plan, _ error) { serving = p.Serving }) })
 		w.Require("it still tells a survey that it has a leader", w.Within(20*ms, func() bool { return serving }))
 	})
 }
@@ -232,7 +234,7 @@ func TestALeaderThatIsSlowForAMomentStays(t *testing.T) {
 		quick, pinged := a.lag, false
 		a.lag = 20 * ms
 		w.Catch(func(p Packet) bool {
-			hello, ok := p.Body.(*voter.Hello)
+			hello, ok := p.Body.(*message.Hello)
 			pinged = pinged || ok && hello.Ping != nil
 			return false
 		})
@@ -288,7 +290,7 @@ func TestAnElectionThatFailsIsSoonRepeated(t *testing.T) {
 		a, b, c, d, e := busy(w, 2*second)
 		// Losing the requests for votes leaves candidates waiting, as a split vote does.
 		votes := w.Catch(func(p Packet) bool {
-			r, ok := p.Message.Body.(*voter.Raft)
+			r, ok := p.Message.Body.(*message.Raft)
 			return ok && r.Message.GetType() == pb.MsgVote
 		})
 		a.Pause()

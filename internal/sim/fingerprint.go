@@ -6,7 +6,7 @@ import (
 	"hash"
 
 	"example.com/muster/internal/roster"
-	"example.com/muster/internal/voter"
+	"example.com/muster/internal/voter/message"
 )
 
 // A fingerprint hashes all that the voters can be seen to do: every message's
@@ -34,11 +34,11 @@ func (p *Process) record(act string, parts ...[]byte) {
 	f.scratch = b
 }
 
-func (p *Process) recordMessage(e voter.Envelope) {
+func (p *Process) recordMessage(e message.Envelope) {
 	if p.world.fingerprint.Hash == nil {
 		return
 	}
-	parts := [][]byte{voter.AppendMessage(nil, e.Message)}
+	parts := [][]byte{message.Append(nil, e.Message)}
 	for _, to := range append([]roster.Process{e.To}, e.ToAll...) {
 		parts = append(parts, to.Boot[:], []byte(to.Addr), []byte(to.Bound))
 	}

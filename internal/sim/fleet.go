@@ -6,7 +6,7 @@ import (
 	"example.com/muster/internal/keyspace"
 	"example.com/muster/internal/roster"
 	"example.com/muster/internal/session"
-	"example.com/muster/internal/voter"
+	"example.com/muster/internal/voter/orders"
 )
 
 // A Fleet is several groups on one clock, with hash slots moving between them. Each group
@@ -195,7 +195,7 @@ func (f *Fleet) Recover(w *World) {
 	defer f.lock()()
 	era := w.Roster().Era
 	w.Await("recover begins an era", func() bool {
-		w.Order(voter.Recover, w.processes[0])
+		w.Order(orders.Recover, w.processes[0])
 		return w.Within(3*second, func() bool { return w.Roster().Era != era })
 	})
 }

@@ -13,6 +13,7 @@ import (
 	"example.com/muster/internal/storage/memfs"
 	"example.com/muster/internal/voter"
 	"example.com/muster/internal/voter/evidence"
+	"example.com/muster/internal/voter/message"
 )
 
 // The first tests follow the handoff table of docs/design.md, row by row.
@@ -391,14 +392,14 @@ func TestARepeatedRulingNeverStartsARaftIDAgain(t *testing.T) {
 		_, b, _, _, _ := serving(w)
 		var admitted Packet
 		w.Catch(func(p Packet) bool {
-			if r, ok := p.Body.(*voter.Ruling); ok && r.Admitted.Generation == 2 {
+			if r, ok := p.Body.(*message.Ruling); ok && r.Admitted.Generation == 2 {
 				admitted = p
 			}
 			return false
 		})
 		restart(&b)
 		seated(w, b)
-		w.Catch(is[voter.Claim])
+		w.Catch(is[message.Claim])
 		b.FailNext(memfs.Sync)
 		w.Await("it is a claimant again", b.Is(voter.Waiting))
 		w.Run(second)
@@ -414,7 +415,7 @@ func TestAMessageForThePredecessorIsDropped(t *testing.T) {
 		old := b
 		late := w.Catch(func(p Packet) bool { return p.To == old })
 		w.Run(200 * ms)
-		w.Catch(is[voter.Chunk])
+		w.Catch(is[message.Chunk])
 		b.RestartOn(w.NewDirectory())
 		w.AwaitNext("raft: node started")
 		late.Release(old)
@@ -425,7 +426,7 @@ func TestAMessageForThePredecessorIsDropped(t *testing.T) {
 func TestALostSnapshotIsSentAgain(t *testing.T) {
 	scenario(t, func(w *World) {
 		_, b, _, _, _ := serving(w)
-		lost := w.Catch(is[voter.Chunk])
+		lost := w.Catch(is[message.Chunk])
 		b = b.RestartOn(w.NewDirectory())
 		w.Await("a snapshot is lost", func() bool { return len(lost.Caught) > 0 })
 		lost.Lift()
@@ -454,7 +455,7 @@ func TestAnEntryProposedAfterItsProposersRetirementDoesNothing(t *testing.T) {
 		w.Replace(a.Twin(w.NewDirectory()))
 		retiring := false
 		acks := w.Catch(func(p Packet) bool {
-			retiring = retiring || p.holds(pb.MsgApp) && strings.Contains(p.Body.(*voter.Raft).Message.String(), "retire")
+			retiring = retiring || p.holds(pb.MsgApp) && strings.Contains(p.Body.(*message.Raft).Message.String(), "retire")
 			return retiring && p.To == a
 		})
 		w.Await("it proposes its own retirement", func() bool { return retiring })

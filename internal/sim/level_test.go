@@ -8,8 +8,8 @@ import (
 
 	"example.com/muster/internal/replica"
 	"example.com/muster/internal/session"
-	"example.com/muster/internal/voter"
 	"example.com/muster/internal/voter/evidence"
+	"example.com/muster/internal/voter/message"
 )
 
 var newFeature = session.Op{Kind: session.SetMany, Keys: [][]byte{[]byte("new"), []byte("v")}}
@@ -71,7 +71,7 @@ func TestAVoterCorrectsItsLevelInTheRoster(t *testing.T) {
 	scenario(t, func(w *World) {
 		a, _, _, _, e := serving(w)
 		w.Catch(func(p Packet) bool {
-			if claim, ok := p.Body.(*voter.Claim); ok {
+			if claim, ok := p.Body.(*message.Claim); ok {
 				claim.Level = 0
 			}
 			return false
@@ -93,14 +93,14 @@ func TestTheFirstReleaseCanReadNeitherTheLogNorASnapshotOfALaterLevel(t *testing
 		var kinds []session.Kind // of the first op in each entry
 		var formats []byte
 		w.Catch(func(p Packet) bool {
-			if m, ok := p.Body.(*voter.Raft); ok {
+			if m, ok := p.Body.(*message.Raft); ok {
 				for _, entry := range m.Message.GetEntries() {
 					if data := entry.GetData(); bytes.Contains(data, newFlag.Key) {
 						kinds = append(kinds, session.Kind(data[replica.HeaderSize]))
 					}
 				}
 			}
-			if chunk, ok := p.Body.(*voter.Chunk); ok && bytes.Contains(chunk.Data, newFlag.Key) {
+			if chunk, ok := p.Body.(*message.Chunk); ok && bytes.Contains(chunk.Data, newFlag.Key) {
 				formats = append(formats, chunk.Data[1])
 			}
 			return false

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"example.com/muster/internal/voter"
 	"example.com/muster/internal/voter/evidence"
+	"example.com/muster/internal/voter/message"
 )
 
 // This is the part of the adversary that misleads the voters: with packets
@@ -15,15 +15,15 @@ import (
 func (m *adversary) carry(p Packet) {
 	late, isRaft := m.late, false
 	switch body := p.Body.(type) {
-	case *voter.Raft:
+	case *message.Raft:
 		isRaft = true
-	case *voter.Prepare, *voter.Report, *voter.BeginEra, *voter.Chunk, *voter.Ruling, *voter.Rejected, *voter.RosterReply, *voter.PromiseNotice:
+	case *message.Prepare, *message.Report, *message.BeginEra, *message.Chunk, *message.Ruling, *message.Rejected, *message.RosterReply, *message.PromiseNotice:
 		late += m.lateCall
-	case *voter.Claim:
+	case *message.Claim:
 		claim := *body
 		m.forgeSeals(p.From.Slot, &claim.Storage)
 		p.Body = &claim
-	case *voter.Answer:
+	case *message.Answer:
 		answer := *body
 		m.forgeSeals(p.From.Slot, &answer.Storage)
 		p.Body = &answer

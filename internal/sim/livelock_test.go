@@ -9,6 +9,7 @@ import (
 	"example.com/muster/internal/storage/memfs"
 	"example.com/muster/internal/voter"
 	"example.com/muster/internal/voter/evidence"
+	"example.com/muster/internal/voter/message"
 )
 
 // In each of these, rules that are sensible one by one kept a group from coming to rest, for minutes or for ever.
@@ -103,7 +104,7 @@ func TestAStalledSyncBeforeASnapshotIsMeasuredAgain(t *testing.T) {
 		w.Run(5 * second)
 		var told time.Duration
 		w.Catch(func(p Packet) bool {
-			if answer, ok := p.Body.(*voter.Answer); ok && p.From == heir {
+			if answer, ok := p.Body.(*message.Answer); ok && p.From == heir {
 				told = answer.DiskTime
 			}
 			return false
@@ -120,7 +121,7 @@ func TestDesertedRollCallsDoNotLengthenAPromisersWait(t *testing.T) {
 	scenario(t, func(w *World) {
 		a, b, c, d, e := serving(w)
 		promised := func(p *Process) bool { return strings.Contains(p.Status().Reason, "has promised") }
-		noReports := w.Catch(is[voter.Report])
+		noReports := w.Catch(is[message.Report])
 		restart(&a, &b, &c, &d, &e)
 		for range 7 {
 			w.Await("two have promised", func() bool { return promised(a) && promised(e) })
@@ -266,14 +267,14 @@ func TestASlowVoterPromisesOnlyTheHighestOfTheTermsThatWait(t *testing.T) {
 	scenario(t, func(w *World) {
 		a, b, c, d, e := serving(w)
 		w.Idle(100 * time.Hour)
-		trap := w.Catch(func(p Packet) bool { return is[voter.Prepare](p) && p.To.Slot == e.Slot })
-		defer w.Catch(func(p Packet) bool { return is[voter.Survey](p) && p.From.Slot == e.Slot }).Lift()
+		trap := w.Catch(func(p Packet) bool { return is[message.Prepare](p) && p.To.Slot == e.Slot })
+		defer w.Catch(func(p Packet) bool { return is[message.Survey](p) && p.From.Slot == e.Slot }).Lift()
 		restart(&a, &b, &c, &d, &e)
 		w.Await("three roll calls wait for it", func() bool { return len(trap.Caught) >= 3 })
 		e.Pause()
 		trap.Lift()
 		trap.Release(e)
-		notices := w.Catch(func(p Packet) bool { return is[voter.PromiseNotice](p) && p.From == e && p.To == a })
+		notices := w.Catch(func(p Packet) bool { return is[message.PromiseNotice](p) && p.From == e && p.To == a })
 		e.Resume()
 		w.Run(100 * ms)
 		w.Require("it has made at most one promise", len(notices.Caught) <= 1)

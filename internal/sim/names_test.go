@@ -9,6 +9,7 @@ import (
 	"example.com/muster/internal/voter"
 	"example.com/muster/internal/voter/directory"
 	"example.com/muster/internal/voter/evidence"
+	"example.com/muster/internal/voter/message"
 )
 
 // namesake starts a copy of p under p's name, which from then on leads to the copy.
@@ -149,7 +150,7 @@ func TestClientsGetTheBoundAddressUntilTheLeadersNameFollowsIt(t *testing.T) {
 func TestOneCertificateDoesNotChangeTheLeadersAddress(t *testing.T) {
 	scenario(t, func(w *World) {
 		a, b, _, _, _ := serving(w)
-		Packet{To: a, Message: voter.Message{From: b.self, Sender: b.live, Receiver: a.live, Body: &voter.Hello{Reach: directory.Unreachable}}}.deliver()
+		Packet{To: a, Message: message.Message{From: b.self, Sender: b.live, Receiver: a.live, Body: &message.Hello{Reach: directory.Unreachable}}}.deliver()
 		w.Throughout(3*second, "it leads under its name", func() bool { return w.Leader() == a && a.Status().Redirect == a.addr })
 	})
 }
@@ -189,7 +190,7 @@ func TestNoCrowdOfProcessesEvictsTheRosterFromADirectory(t *testing.T) {
 		w.Run(second)
 		for i := range 100 {
 			from := roster.Process{Slot: a.Slot, Boot: roster.BootKey{1, byte(i)}, Addr: a.addr, Bound: boundAddr(1000 + i)}
-			Packet{To: b, Message: voter.Message{From: from, Body: &voter.RosterRequest{}}}.deliver()
+			Packet{To: b, Message: message.Message{From: from, Body: &message.RosterRequest{}}}.deliver()
 		}
 		w.Run(10 * ms)
 		w.Require("it still knows the leader, and not all of the crowd", slices.Contains(b.Status().Known, a.self) && len(b.Status().Known) < 20)
@@ -222,7 +223,7 @@ func TestTwoReplaceOrdersForOneSlotAreCarriedOutInTurn(t *testing.T) {
 	scenario(t, func(w *World) {
 		_, b, _, _, _ := serving(w)
 		first, second := b.Twin(w.NewDirectory()), b.Twin(w.NewDirectory())
-		claims := w.Catch(is[voter.Claim])
+		claims := w.Catch(is[message.Claim])
 		w.Run(50 * ms)
 		w.Replace(first)
 		w.Replace(second)

@@ -8,7 +8,7 @@ import (
 
 	"example.com/muster/internal/peer"
 	"example.com/muster/internal/roster"
-	"example.com/muster/internal/voter"
+	"example.com/muster/internal/voter/message"
 )
 
 const sides = 3
@@ -34,11 +34,11 @@ type Network struct {
 // A Packet is a message in flight.
 type Packet struct {
 	From, To *Process
-	voter.Message
+	message.Message
 }
 
 func (p Packet) holds(kind pb.MessageType) bool {
-	body, ok := p.Body.(*voter.Raft)
+	body, ok := p.Body.(*message.Raft)
 	return ok && body.Message.GetType() == kind
 }
 
@@ -92,7 +92,7 @@ func (n *Network) Heal() {
 
 func (n *Network) latency() time.Duration { return ms/10 + n.world.rng.upTo(ms) }
 
-func (n *Network) send(from *Process, e voter.Envelope) {
+func (n *Network) send(from *Process, e message.Envelope) {
 	n.world.referee.sent(from, e.Message)
 	from.recordMessage(e)
 	if e.ToAll == nil {
@@ -103,7 +103,7 @@ func (n *Network) send(from *Process, e voter.Envelope) {
 	}
 }
 
-func (n *Network) post(from, to *Process, m voter.Message) {
+func (n *Network) post(from, to *Process, m message.Message) {
 	w := n.world
 	packet := Packet{From: from, To: to, Message: n.overWire(m)}
 	packet.Message.From = from.self
@@ -123,12 +123,12 @@ func (n *Network) post(from, to *Process, m voter.Message) {
 // overWire encodes and parses a message. Raft edits what it is given, so its
 // messages always need that. The rest are JSON, which would be a quarter of a
 // run's cost, and a sample will do.
-func (n *Network) overWire(m voter.Message) voter.Message {
-	if _, isRaft := m.Body.(*voter.Raft); !isRaft && !n.world.rng.chance(0.05) {
+func (n *Network) overWire(m message.Message) message.Message {
+	if _, isRaft := m.Body.(*message.Raft); !isRaft && !n.world.rng.chance(0.05) {
 		return m
 	}
-	encoded := voter.AppendMessage(nil, m)
-	parsed, err := voter.ParseMessage(encoded)
+	encoded := message.Append(nil, m)
+	parsed, err := message.Parse(encoded)
 	if err != nil || len(encoded) > peer.MaxMessage {
 		n.world.Fail("wire", "a %T of %d bytes does not survive the wire: %v", m.Body, len(encoded), err)
 	}

@@ -9,7 +9,7 @@ import (
 
 	"example.com/muster/internal/keyspace"
 	"example.com/muster/internal/roster"
-	"example.com/muster/internal/voter"
+	"example.com/muster/internal/voter/orders"
 )
 
 // operatorKey signs the orders of every world.
@@ -34,7 +34,7 @@ func (w *World) Form() (a, b, c, d, e *Process) {
 	defer w.Catch(func(p Packet) bool { return p.From.Slot != 0 && p.holds(pb.MsgPreVote) }).Lift()
 	w.Await("the group is formed", func() bool {
 		if w.referee.term == 0 {
-			w.Order(voter.Form, five[0])
+			w.Order(orders.Form, five[0])
 			w.Within(second, func() bool { return w.referee.term != 0 })
 		}
 		return w.Leader() != nil && !slices.ContainsFunc(five[:], func(p *Process) bool { return !p.Seated() })
@@ -43,9 +43,9 @@ func (w *World) Form() (a, b, c, d, e *Process) {
 }
 
 // Survey asks a process for a plan, as muster recover does at first.
-func (w *World) Survey(p *Process, then func(voter.Plan)) {
+func (w *World) Survey(p *Process, then func(orders.Plan)) {
 	p.input(func(now time.Duration) {
-		p.voter.Survey(now, func(plan voter.Plan, err error) {
+		p.voter.Plan(now, func(plan orders.Plan, err error) {
 			if err == nil && !p.dead {
 				w.After(w.latency(), func() { then(plan) })
 			}
@@ -54,20 +54,20 @@ func (w *World) Survey(p *Process, then func(voter.Plan)) {
 }
 
 // Order is muster form or muster recover, confirmed unread.
-func (w *World) Order(kind voter.OrderKind, p *Process) {
-	w.Survey(p, func(plan voter.Plan) {
+func (w *World) Order(kind orders.Kind, p *Process) {
+	w.Survey(p, func(plan orders.Plan) {
 		_ = w.Confirm(kind, p, plan) // the plan may turn out to need no order
 	})
 }
 
 // Confirm signs a plan, and gives it to the process that made it.
-func (w *World) Confirm(kind voter.OrderKind, p *Process, plan voter.Plan) error {
+func (w *World) Confirm(kind orders.Kind, p *Process, plan orders.Plan) error {
 	order, err := plan.Order(kind, epoch.Add(w.now))
 	switch f := w.fleet; {
 	case err != nil:
-	case f == nil, kind == voter.Form && w.group < f.hints.FirstGroups():
+	case f == nil, kind == orders.Form && w.group < f.hints.FirstGroups():
 		w.give(p, order)
-	case kind == voter.Form:
+	case kind == orders.Form:
 		order.Ledger = f.ledger.SignedFor(w.group, operatorKey, true)
 		w.give(p, order)
 	default:
@@ -82,10 +82,10 @@ func (w *World) Confirm(kind voter.OrderKind, p *Process, plan voter.Plan) error
 
 // Replace is muster replace: it names a claimant for its slot.
 func (w *World) Replace(p *Process) {
-	w.After(w.latency(), func() { w.give(p, voter.ReplaceOrder(fleetName, w.group, p.self.Boot)) })
+	w.After(w.latency(), func() { w.give(p, orders.ReplaceOrder(fleetName, w.group, p.self.Boot)) })
 }
 
-func (w *World) give(p *Process, order voter.Order) {
+func (w *World) give(p *Process, order orders.Order) {
 	order.Sign(operatorKey)
 	p.input(func(now time.Duration) {
 		if p.voter.Obey(now, order) == nil {

@@ -9,6 +9,8 @@ import (
 	"example.com/muster/internal/session"
 	"example.com/muster/internal/storage/memfs"
 	"example.com/muster/internal/voter"
+	"example.com/muster/internal/voter/message"
+	"example.com/muster/internal/voter/orders"
 )
 
 // No timeout or ceiling may turn a slow or full disk into a permanent failure.
@@ -169,7 +171,7 @@ func TestTwoProcessesOfOneSlotDoNotSplitEveryRollCall(t *testing.T) {
 		}
 		coordinators := map[uint64]*Process{}
 		w.Catch(func(p Packet) bool {
-			if promise, ok := p.Body.(*voter.Prepare); ok {
+			if promise, ok := p.Body.(*message.Prepare); ok {
 				coordinators[promise.Term] = cmp.Or(coordinators[promise.Term], p.From)
 				w.Require("each term has one coordinator", coordinators[promise.Term] == p.From)
 			}
@@ -209,7 +211,7 @@ func TestASlowReaderInALiveVotersDirectoryIsRefused(t *testing.T) {
 		w.Await("it is refused", twin.Is(voter.Refused))
 		boot := twin.self.Boot
 		for nonce := range uint64(12) { // since it ignores surveys that come soon after a scan
-			Packet{From: b, To: twin, Message: voter.Message{From: b.self, Body: &voter.Survey{Nonce: nonce}}}.deliver()
+			Packet{From: b, To: twin, Message: message.Message{From: b.self, Body: &message.Survey{Nonce: nonce}}}.deliver()
 			w.Throughout(5*second, "a survey that it cannot answer changes nothing", func() bool { return twin.self.Boot == boot })
 		}
 		twin.Kill()
@@ -224,7 +226,7 @@ func TestASlowReaderInALiveVotersDirectoryHasTimeToBeRefused(t *testing.T) {
 		w.StartLoad(100 * ms)
 		twin := b.Twin(b.Dir)
 		missEveryFile(w, twin, b.Dir, 100*ms)
-		rulings := w.Catch(is[voter.Ruling])
+		rulings := w.Catch(is[message.Ruling])
 		w.Await("it surveys", func() bool { return twin.voter.Counters().Surveys > 0 })
 		w.Run(ms)
 		rulings.Lift()
@@ -285,7 +287,7 @@ func TestRecoverWaitsForASlowLog(t *testing.T) {
 		restart(&a, &b, &c, &d, &e)
 		e.Dir.Slow(Slowness{Log: 17 * second})
 		eventually(w, "recover begins an era", func() bool {
-			w.Order(voter.Recover, a)
+			w.Order(orders.Recover, a)
 			return w.Within(3*time.Minute, func() bool { return w.Leader() != nil })
 		})
 	})

@@ -12,6 +12,8 @@ import (
 	"example.com/muster/internal/session"
 	"example.com/muster/internal/voter"
 	"example.com/muster/internal/voter/evidence"
+	"example.com/muster/internal/voter/message"
+	"example.com/muster/internal/voter/orders"
 )
 
 // threeCopies does what the promises do not cover: it starts copies of three
@@ -192,8 +194,8 @@ func TestTwoBackupsAndOneEmptyDiskAreBeyondTheLimit(t *testing.T) {
 }
 
 // plan is the first half of muster recover.
-func plan(w *World, p *Process) (plan voter.Plan) {
-	w.Survey(p, func(made voter.Plan) { plan = made })
+func plan(w *World, p *Process) (plan orders.Plan) {
+	w.Survey(p, func(made orders.Plan) { plan = made })
 	w.Await("there is a plan", func() bool { return plan.Formed })
 	return plan
 }
@@ -210,7 +212,7 @@ func TestRecoverNeedsAProcessInEverySlot(t *testing.T) {
 	scenario(t, func(w *World) {
 		a, b := manualOutage(w)
 		b.Kill()
-		w.Require("no order can be made", w.Confirm(voter.Recover, a, plan(w, a)) != nil)
+		w.Require("no order can be made", w.Confirm(orders.Recover, a, plan(w, a)) != nil)
 		b.RestartOn(w.NewDirectory())
 		recoverGroup(w, a)
 	})
@@ -222,7 +224,7 @@ func TestAPlanIsVoidOnceItsEvidenceHasChanged(t *testing.T) {
 		stale, era := plan(w, a), w.Roster().Era
 		restart(&b)
 		w.Require("the next plan differs", plan(w, a).ID != stale.ID)
-		w.Require("the stale one is sent", w.Confirm(voter.Recover, a, stale) == nil)
+		w.Require("the stale one is sent", w.Confirm(orders.Recover, a, stale) == nil)
 		w.Throughout(10*second, "it founds nothing", func() bool { return w.Roster().Era == era })
 	})
 }
@@ -232,7 +234,7 @@ func TestAnOrderGivenTwiceIsCarriedOutOnce(t *testing.T) {
 		a, _ := manualOutage(w)
 		p := plan(w, a)
 		for range 2 {
-			w.Require("it is sent", w.Confirm(voter.Recover, a, p) == nil)
+			w.Require("it is sent", w.Confirm(orders.Recover, a, p) == nil)
 		}
 		w.Require("the group recovers at once", w.Within(second, a.Seated))
 	})
@@ -243,7 +245,7 @@ func TestAPlanNamesNoProcessThatDiedBeforeItWasAskedFor(t *testing.T) {
 	scenario(t, func(w *World) {
 		a, b := manualOutage(w)
 		w.Run(time.Minute)
-		answers := w.Catch(func(p Packet) bool { return is[voter.Answer](p) && p.To == a })
+		answers := w.Catch(func(p Packet) bool { return is[message.Answer](p) && p.To == a })
 		w.Await("b answers a survey", func() bool { return len(answers.Caught) == 4 })
 		answers.Lift()
 		answers.Release(a)

@@ -8,6 +8,7 @@ import (
 	"example.com/muster/internal/roster"
 	"example.com/muster/internal/storage"
 	"example.com/muster/internal/voter"
+	"example.com/muster/internal/voter/message"
 )
 
 // The referee sees every process at once, and keeps the one history that they
@@ -112,12 +113,12 @@ func (r *referee) observe(p *Process, e voter.Event) {
 }
 
 // sent reads what a process sends, whether or not it arrives.
-func (r *referee) sent(p *Process, m voter.Message) {
+func (r *referee) sent(p *Process, m message.Message) {
 	if m.Sender != (roster.Incarnation{}) && r.started[m.Sender] != p.self.Boot {
 		r.require(false, "id-reused", "%v speaks as %v, which another boot key started", p, m.Sender)
 	}
 	switch w := r.world; body := m.Body.(type) {
-	case *voter.Raft:
+	case *message.Raft:
 		switch raft := body.Message; {
 		case raft.GetReject():
 		case raft.GetType() == pb.MsgVoteResp:
@@ -130,22 +131,22 @@ func (r *referee) sent(p *Process, m voter.Message) {
 		case raft.GetType() == pb.MsgTimeoutNow:
 			w.milestone(p, "raft: leadership handed over")
 		}
-	case *voter.Prepare:
+	case *message.Prepare:
 		// Judged here, since the roll call itself would excuse a run with three unsound slots.
 		r.require(!p.ManualRollCall || body.Order != nil, "unordered", "%v calls the roll, which only an operator may", p)
 		r.calledRoll(p, body)
-	case *voter.Rollback:
+	case *message.Rollback:
 		r.require(false, "false-alarm", "%v says that era %d has been rolled back", p, body.Era)
 		w.tally["marks: rollback reported by a member"]++
-	case *voter.Fork:
+	case *message.Fork:
 		r.require(false, "false-alarm", "%v says that %v", p, body)
-	case *voter.Alive:
+	case *message.Alive:
 		w.milestone(p, "handoff: challenge answered")
-	case *voter.Report:
+	case *message.Report:
 		w.milestone(p, "roll call: report asked for")
-	case *voter.BeginEra:
+	case *message.BeginEra:
 		w.milestone(p, "roll call: founder told")
-	case *voter.Answer:
+	case *message.Answer:
 		if body.Seal != (roster.SealHash{}) {
 			w.milestone(p, "roll call: log reported")
 		}

@@ -11,6 +11,7 @@ import (
 
 	"example.com/muster/internal/session"
 	"example.com/muster/internal/voter"
+	"example.com/muster/internal/voter/message"
 )
 
 // Log time stands still without a leader, so the ID is still remembered.
@@ -76,7 +77,7 @@ func TestRepliesComeBackFromReplySegmentsThatEarlierSnapshotsWrote(t *testing.T)
 func TestASupersededLeaderAnswersUnknownForWhatItProposed(t *testing.T) {
 	scenario(t, func(w *World) {
 		a, _, _, _, _ := serving(w)
-		w.Catch(func(p Packet) bool { return p.To == a && is[voter.Raft](p) })
+		w.Catch(func(p Packet) bool { return p.To == a && is[message.Raft](p) })
 		var reply Reply
 		w.Send(a, new(create(w, "session")), time.Minute, func(r Reply) { reply = r })
 		w.Run(20 * ms)

@@ -6,6 +6,7 @@ import (
 
 	"example.com/muster/internal/voter"
 	"example.com/muster/internal/voter/evidence"
+	"example.com/muster/internal/voter/message"
 )
 
 // These states used to last for ever. Random runs found each of them.
@@ -24,7 +25,7 @@ func TestALearnerIsAbandonedIfTheGroupCannotDoWithoutItsIncumbent(t *testing.T) 
 	scenario(t, func(w *World) {
 		_, b, _, d, e := serving(w)
 		b.Pause()
-		retiring := w.Catch(func(p Packet) bool { return p.To != b && p.To.Slot == b.Slot && is[voter.Raft](p) })
+		retiring := w.Catch(func(p Packet) bool { return p.To != b && p.To.Slot == b.Slot && is[message.Raft](p) })
 		twin := b.Twin(b.Dir.Copy())
 		w.Await("the copy is admitted", twin.Is(voter.Joining))
 		d.Kill()

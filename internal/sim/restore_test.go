@@ -10,6 +10,8 @@ import (
 	"example.com/muster/internal/roster"
 	"example.com/muster/internal/session"
 	"example.com/muster/internal/voter"
+	"example.com/muster/internal/voter/message"
+	"example.com/muster/internal/voter/orders"
 )
 
 // A restore loses writes on purpose, so these scripts run without the load whose history is
@@ -57,13 +59,13 @@ func backedUp(w *World) (five []*Process, r *restorer) {
 }
 
 // order returns an order for whichever processes run now.
-func (r *restorer) order(coordinator int) voter.Order {
+func (r *restorer) order(coordinator int) orders.Order {
 	var five [roster.Slots]roster.Process
 	var term uint64
 	for _, p := range r.w.processes {
 		five[p.Slot], term = p.self, max(term, p.Status().Term)
 	}
-	return voter.RestoreOrder(fleetName, 0, r.id, five, coordinator, term, epoch.Add(r.w.now))
+	return orders.RestoreOrder(fleetName, 0, r.id, five, coordinator, term, epoch.Add(r.w.now))
 }
 
 func (r *restorer) give() {
@@ -208,11 +210,11 @@ func TestARestoreNeedsTheOperatorsSignature(t *testing.T) {
 	restoreScenario(t, func(w *World) {
 		five, r := backedUp(w)
 		forged := r.order(0)
-		forged.Kind, forged.Restore = voter.Recover, ""
+		forged.Kind, forged.Restore = orders.Recover, ""
 		forged.Sign(operatorKey)
-		forged.Kind, forged.Restore = voter.Restore, r.id
+		forged.Kind, forged.Restore = orders.Restore, r.id
 		for _, p := range five[1:] { // as a coordinator with a stolen certificate would send it
-			prepare := voter.Message{From: five[0].self, Body: &voter.Prepare{Ballot: forged.Ballot, Order: &forged}}
+			prepare := message.Message{From: five[0].self, Body: &message.Prepare{Ballot: forged.Ballot, Order: &forged}}
 			p.input(func(now time.Duration) { p.voter.Receive(now, prepare) })
 		}
 		noRollCall(w, 5*second)

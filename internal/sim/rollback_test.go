@@ -13,6 +13,8 @@ import (
 	"example.com/muster/internal/marks"
 	"example.com/muster/internal/roster"
 	"example.com/muster/internal/voter"
+	"example.com/muster/internal/voter/message"
+	"example.com/muster/internal/voter/orders"
 )
 
 const missing = "committed entries are missing"
@@ -87,7 +89,7 @@ func allLatched(w *World, five []*Process) {
 func recoverExcused(w *World, five []*Process) {
 	w.Excuse()
 	w.Await("recover begins an era", func() bool {
-		w.Order(voter.Recover, five[0])
+		w.Order(orders.Recover, five[0])
 		return w.Within(3*second, five[0].Is(voter.Serving))
 	})
 	for _, p := range five {
@@ -299,7 +301,7 @@ func TestARolledBackEraThatOvertakesTheMarkNeitherCoversNorReplacesIt(t *testing
 	})
 }
 
-// The lost era is not older than the one that replaces it, so this is no fork in the sense of [voter.Fork].
+// The lost era is not older than the one that replaces it, so this is no fork in the sense of [message.Fork].
 func TestARollbackPastARollCallIsNoticedThoughTheLostEraIsTheNewer(t *testing.T) {
 	scenario(t, func(w *World) {
 		five, holders := marked(w)
@@ -358,7 +360,7 @@ func TestAMarkThatIsNewerThanASurveysAnswersRaisesNoAlarm(t *testing.T) {
 		w.Timing.Holders = time.Minute
 		patient := five[4].Twin(w.NewDirectory())
 		w.Timing = usual
-		defer w.Catch(func(p Packet) bool { return p.From == patient && is[voter.Claim](p) }).Lift()
+		defer w.Catch(func(p Packet) bool { return p.From == patient && is[message.Claim](p) }).Lift()
 		seated(w, five...)
 		holders[0].Down = false
 		w.Run(2 * w.Timing.Mark) // until it has a mark of the new era
@@ -399,7 +401,7 @@ func TestRecoverRefusesAMarkFromTheFutureAndNewKeysVoidIt(t *testing.T) {
 		forge(holders, w.GroupKey)
 		allLatched(w, five)
 		var refusal error
-		w.Survey(five[0], func(plan voter.Plan) { refusal = w.Confirm(voter.Recover, five[0], plan) })
+		w.Survey(five[0], func(plan orders.Plan) { refusal = w.Confirm(orders.Recover, five[0], plan) })
 		w.Await("recover refuses", func() bool { return refusal != nil && strings.Contains(refusal.Error(), "rotate routes") })
 
 		w.GroupKey = operatorKey

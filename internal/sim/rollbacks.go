@@ -5,7 +5,7 @@ import (
 
 	"example.com/muster/internal/marks"
 	"example.com/muster/internal/roster"
-	"example.com/muster/internal/voter"
+	"example.com/muster/internal/voter/message"
 )
 
 // The guarantee of marks holds however many slots are unsound, so these checks go on
@@ -97,7 +97,7 @@ func (r *referee) forgive() {
 }
 
 // calledRoll binds a roll call to what its survey knew, or would have known had it waited.
-func (r *referee) calledRoll(p *Process, prepare *voter.Prepare) {
+func (r *referee) calledRoll(p *Process, prepare *message.Prepare) {
 	if s := r.surveyed[p]; s != nil && prepare.Order == nil {
 		r.binding[prepare.Term] = slices.Concat(s.told, s.owed)
 	}

@@ -12,6 +12,8 @@ import (
 	"example.com/muster/internal/storage/memfs"
 	"example.com/muster/internal/voter"
 	"example.com/muster/internal/voter/evidence"
+	"example.com/muster/internal/voter/message"
+	"example.com/muster/internal/voter/orders"
 	"example.com/muster/internal/voter/timers"
 )
 
@@ -168,7 +170,7 @@ func TestAVoterThatIsMerelyCutOffDoesNotLatch(t *testing.T) {
 func TestALeadersRestartCallsNoRoll(t *testing.T) {
 	scenario(t, func(w *World) {
 		a, _, _, _, _ := serving(w)
-		slowElection := w.Catch(is[voter.Raft])
+		slowElection := w.Catch(is[message.Raft])
 		restart(&a)
 		noRollCall(w, w.Timing.Deadlock-second)
 		slowElection.Lift()
@@ -180,7 +182,7 @@ func TestALeadersRestartCallsNoRoll(t *testing.T) {
 func TestVotersCampaignOnceMoreBeforeTheyCountAsDeadlocked(t *testing.T) {
 	scenario(t, func(w *World) {
 		a, _, _, _, _ := serving(w)
-		silence := w.Catch(is[voter.Raft])
+		silence := w.Catch(is[message.Raft])
 		restart(&a)
 		w.Run(w.Timing.Deadlock - second)
 		silence.Caught = nil
@@ -233,11 +235,11 @@ func TestPromisesFromTheDeadFoundNoEra(t *testing.T) {
 		coordinator, a, b, c, d := slot(0), slot(1), slot(2), slot(3), slot(4)
 
 		onlyCoordinator(w, coordinator.Slot)
-		promises, noRaft := w.Catch(is[voter.Prepare]), w.Catch(is[voter.Raft])
+		promises, noRaft := w.Catch(is[message.Prepare]), w.Catch(is[message.Raft])
 		w.Await("the roll is called", func() bool { return len(promises.Caught) == 4 })
 		noRaft.Lift()
 		promise := func(p *Process) {
-			deaf := w.Catch(func(m Packet) bool { return is[voter.Raft](m) && (m.To == p || m.From == p) })
+			deaf := w.Catch(func(m Packet) bool { return is[message.Raft](m) && (m.To == p || m.From == p) })
 			w.Run(2 * second)
 			promises.Release(p)
 			w.AwaitNext("roll call: promise made")
@@ -250,7 +252,7 @@ func TestPromisesFromTheDeadFoundNoEra(t *testing.T) {
 			seated(w, p.RestartOn(w.NewDirectory()))
 		}
 		heir := c.Twin(w.NewDirectory())
-		w.Catch(func(m Packet) bool { return m.To == c && (m.Sender.Era == w.Roster().Era || is[voter.Rejected](m)) })
+		w.Catch(func(m Packet) bool { return m.To == c && (m.Sender.Era == w.Roster().Era || is[message.Rejected](m)) })
 		w.Replace(heir)
 		seated(w, heir)
 
@@ -270,7 +272,7 @@ func TestPromisesFromTheDeadFoundNoEra(t *testing.T) {
 func TestAReportReadsTheDirectoryAgain(t *testing.T) {
 	scenario(t, func(w *World) {
 		a, b, c, _, _ := serving(w)
-		w.Catch(is[voter.Claim])
+		w.Catch(is[message.Claim])
 		a.Twin(a.Dir)
 		b.Twin(b.Dir)
 		w.Run(second)
@@ -299,7 +301,7 @@ func TestAPromiseBindsWhoeverStartsOnThatStorageNext(t *testing.T) {
 			}
 		}
 		low, high := coordinatorOf(w, 1), coordinatorOf(w, 5)
-		others, founds := onlyCoordinator(w, high), w.Catch(is[voter.BeginEra])
+		others, founds := onlyCoordinator(w, high), w.Catch(is[message.BeginEra])
 		w.Idle(5 * second)
 		w.Run(second) // all logs are now equal, so the founder is slot 0
 		restartAll(nil)
@@ -337,7 +339,7 @@ func TestALateFoundingDeletesNothingOfASuccessors(t *testing.T) {
 		w.AwaitWrite()
 		restart(&a, &late, &c)
 		w.Heal()
-		founding := w.Catch(func(p Packet) bool { return is[voter.Chunk](p) && p.To == late })
+		founding := w.Catch(func(p Packet) bool { return is[message.Chunk](p) && p.To == late })
 		w.AwaitNext("roll call: era in effect")
 		late.Pause()
 
@@ -367,8 +369,8 @@ func TestAnHeirTakesAnAbandonedPromiseAsItsRaftTerm(t *testing.T) {
 		coordinator := w.inSlot(coordinatorOf(w, 5))[0]
 		term := w.referee.term + 5
 		onlyCoordinator(w, coordinator.Slot)
-		w.Catch(is[voter.Prepare])
-		noRaft := w.Catch(is[voter.Raft])
+		w.Catch(is[message.Prepare])
+		noRaft := w.Catch(is[message.Raft])
 		w.AwaitNext("roll call: promise made")
 		noRaft.Lift()
 		restart(&coordinator)
@@ -380,7 +382,7 @@ func TestAnHeirTakesAnAbandonedPromiseAsItsRaftTerm(t *testing.T) {
 func TestAPromiserWhoseFoundingNeverComesClaimsAgain(t *testing.T) {
 	scenario(t, func(w *World) {
 		a, b, c, _, _ := serving(w)
-		w.Catch(func(p Packet) bool { return is[voter.Chunk](p) && p.To == c && p.Receiver.Generation == 2 })
+		w.Catch(func(p Packet) bool { return is[message.Chunk](p) && p.To == c && p.Receiver.Generation == 2 })
 		onlyCoordinator(w, a.Slot)
 		w.Isolate(c) // so that another has a better log
 		w.AwaitWrite()
@@ -394,11 +396,11 @@ func TestAPromiserWhoseFoundingNeverComesClaimsAgain(t *testing.T) {
 func TestCoordinatorsNeverChooseTheSameTerm(t *testing.T) {
 	scenario(t, func(w *World) {
 		a, b, c, d, e := serving(w)
-		promises := w.Catch(is[voter.Prepare])
+		promises := w.Catch(is[message.Prepare])
 		restart(&a, &b, &c, &d, &e)
 		w.Run(20 * second)
 		w.Require("each term is its coordinator's slot, modulo five", len(promises.Caught) > 0 && !slices.ContainsFunc(promises.Caught, func(p Packet) bool {
-			return p.Body.(*voter.Prepare).Term%roster.Slots != uint64(p.From.Slot)
+			return p.Body.(*message.Prepare).Term%roster.Slots != uint64(p.From.Slot)
 		}))
 	})
 }
@@ -449,7 +451,7 @@ func TestUnansweredClaimsSlowDown(t *testing.T) {
 		w.Run(5 * second)
 		claims := 0
 		w.Catch(func(p Packet) bool {
-			if is[voter.Claim](p) {
+			if is[message.Claim](p) {
 				claims++
 			}
 			return false
@@ -474,7 +476,7 @@ func TestARollCallWaitsForAVoterWhoseLogIsSlowToRead(t *testing.T) {
 		for end := w.now + time.Minute; !w.Within(12*second, a.Seated); {
 			w.Require("the group restarts", w.now < end)
 			if w.ManualRollCall {
-				w.Order(voter.Recover, a)
+				w.Order(orders.Recover, a)
 			}
 		}
 	})
@@ -485,8 +487,8 @@ func TestAPromiserDoesNotReadItsLogForACallThatHasLost(t *testing.T) {
 	scenario(t, func(w *World) {
 		a, b, c, d, e := serving(w)
 		onlyCoordinator(w, a.Slot)
-		w.Catch(is[voter.Report])
-		calls := w.Catch(func(p Packet) bool { return is[voter.Prepare](p) && p.To == e })
+		w.Catch(is[message.Report])
+		calls := w.Catch(func(p Packet) bool { return is[message.Prepare](p) && p.To == e })
 		restart(&a, &b, &c, &d, &e)
 		w.Await("it is called", func() bool { return len(calls.Caught) > 0 })
 		call := calls.Caught[0]
@@ -504,7 +506,7 @@ func TestAPromiserDoesNotReadItsLogForACallThatHasLost(t *testing.T) {
 func TestAPromiserGivesUpOnceAnotherHasLeftTheRollCall(t *testing.T) {
 	scenario(t, func(w *World) {
 		a, b, c, d, e := serving(w)
-		noReports := w.Catch(is[voter.Report])
+		noReports := w.Catch(is[message.Report])
 		restart(&a, &b, &c, &d, &e)
 		promised := func(p *Process) bool { return strings.Contains(p.Status().Reason, "has promised") }
 		w.Await("all five have promised", func() bool { return promised(a) && promised(b) && promised(c) && promised(d) && promised(e) })
@@ -525,8 +527,8 @@ func TestAPromiserGivesUpOnceAnotherHasLeftTheRollCall(t *testing.T) {
 func TestAPromiserThatHasReportedGivesUpOnceThreeOthersHave(t *testing.T) {
 	scenario(t, func(w *World) {
 		a, b, c, d, e := serving(w)
-		noFoundings := w.Catch(is[voter.BeginEra])
-		noChunks := w.Catch(is[voter.Chunk])
+		noFoundings := w.Catch(is[message.BeginEra])
+		noChunks := w.Catch(is[message.Chunk])
 		restart(&a, &b, &c, &d, &e)
 		promised := func(p *Process) bool { return strings.Contains(p.Status().Reason, "has promised") }
 		w.Run(40 * second) // for the timeouts to grow
@@ -550,10 +552,10 @@ func TestAFounderThatStopsLeadingStillSendsTheFounding(t *testing.T) {
 		restart(&a, &b, &c, &d, &late)
 		var founder *Process
 		slow := w.Catch(func(p Packet) bool {
-			if is[voter.Chunk](p) && founder == nil {
+			if is[message.Chunk](p) && founder == nil {
 				founder = p.From
 			}
-			return is[voter.Chunk](p) && p.To == late
+			return is[message.Chunk](p) && p.To == late
 		})
 		noRivals := w.Catch(func(p Packet) bool { return p.From != founder && p.holds(pb.MsgPreVote) })
 		w.Await("the founder leads", func() bool { return founder != nil && founder != a && founder.leads() })
@@ -570,11 +572,11 @@ func TestAPromiserThatGetsALaterSnapshotTakesItsTerm(t *testing.T) {
 	scenario(t, func(w *World) {
 		a, b, c, d, e := serving(w)
 		restart(&a, &b, &c, &d, &e)
-		noFounding := w.Catch(func(p Packet) bool { return p.To == e && is[voter.Chunk](p) })
+		noFounding := w.Catch(func(p Packet) bool { return p.To == e && is[message.Chunk](p) })
 		w.Await("the others serve", func() bool { return w.Leader() != nil && d.Is(voter.Serving)() })
 		heir := e.Twin(w.NewDirectory())
 		w.Catch(func(p Packet) bool {
-			if p.To == heir && is[voter.Chunk](p) {
+			if p.To == heir && is[message.Chunk](p) {
 				w.After(0, Packet{From: p.From, To: e, Message: p.Message}.deliver)
 			}
 			return false

@@ -13,6 +13,8 @@ import (
 	"example.com/muster/internal/session"
 	"example.com/muster/internal/voter"
 	"example.com/muster/internal/voter/evidence"
+	"example.com/muster/internal/voter/message"
+	"example.com/muster/internal/voter/orders"
 )
 
 // scriptSeeds is how many seeds each script gets. They vary only its timing and its load.
@@ -75,7 +77,7 @@ func noRollCall(w *World, d time.Duration) {
 func recoverGroup(w *World, p *Process) {
 	era := w.Roster().Era
 	w.Await("recover begins an era", func() bool {
-		w.Order(voter.Recover, p)
+		w.Order(orders.Recover, p)
 		return w.Within(3*second, func() bool { return w.Roster().Era != era })
 	})
 }
@@ -128,7 +130,7 @@ func is[B any](p Packet) bool {
 
 // onlyCoordinator keeps every slot but one from surveying the others, and so from calling the roll.
 func onlyCoordinator(w *World, slot int) *Trap {
-	return w.Catch(func(p Packet) bool { return is[voter.Survey](p) && p.From.Slot != slot })
+	return w.Catch(func(p Packet) bool { return is[message.Survey](p) && p.From.Slot != slot })
 }
 
 // coordinatorOf returns the slot that would call the roll with the term so far above the leader's.

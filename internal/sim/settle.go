@@ -6,6 +6,7 @@ import (
 	"example.com/muster/internal/roster"
 	"example.com/muster/internal/storage/memfs"
 	"example.com/muster/internal/voter"
+	"example.com/muster/internal/voter/orders"
 )
 
 // Settle ends all faults, and demands that the group come to rest beside its
@@ -81,7 +82,7 @@ func (w *World) help() (given string) {
 				if s.MissingEntries > 0 {
 					why += ", on a mark"
 				}
-				w.Order(voter.Recover, p)
+				w.Order(orders.Recover, p)
 				w.Run(second)
 				return "recover (" + why + ")"
 			}

@@ -10,8 +10,8 @@ import (
 	"example.com/muster/internal/roster"
 	"example.com/muster/internal/session"
 	"example.com/muster/internal/storage"
-	"example.com/muster/internal/voter"
 	"example.com/muster/internal/voter/evidence"
+	"example.com/muster/internal/voter/message"
 )
 
 // A thief has one slot's certificate, and says what it likes from an era of its own making.
@@ -39,19 +39,19 @@ func (t *thief) incarnation(slot int) roster.Incarnation {
 }
 
 // tell has the thief speak as a process, twice over, under two boot keys.
-func (t *thief) tell(to *Process, bodies ...voter.Body) {
+func (t *thief) tell(to *Process, bodies ...message.Body) {
 	twin := t.Process
 	twin.Boot[0]++
 	for _, from := range []roster.Process{twin, t.Process} {
 		for _, body := range bodies {
-			Packet{To: to, Message: voter.Message{From: from, Body: body}}.deliver()
+			Packet{To: to, Message: message.Message{From: from, Body: body}}.deliver()
 		}
 	}
 }
 
 // send has the thief speak as its incarnation.
-func (t *thief) send(to *Process, body voter.Body) {
-	m := voter.Message{From: t.Process, Sender: t.incarnation(t.Slot), Receiver: t.incarnation(to.Slot), Body: body}
+func (t *thief) send(to *Process, body message.Body) {
+	m := message.Message{From: t.Process, Sender: t.incarnation(t.Slot), Receiver: t.incarnation(to.Slot), Body: body}
 	Packet{To: to, Message: m}.deliver()
 }
 
@@ -76,7 +76,7 @@ func TestOneCertificateFencesNobody(t *testing.T) {
 		serving(w)
 		thief := newThief(1, w.Roster().Era+1)
 		undisturbed(w, func(p *Process) {
-			thief.tell(p, &voter.Rejected{Target: p.live, Roster: thief.roster}, &voter.RosterReply{Roster: thief.roster})
+			thief.tell(p, &message.Rejected{Target: p.live, Roster: thief.roster}, &message.RosterReply{Roster: thief.roster})
 		})
 	})
 }
@@ -87,9 +87,9 @@ func TestOneCertificateCanLatchAGroupUntilRecover(t *testing.T) {
 		a, _, _, _, _ := serving(w)
 		kept, era := save(w, "session"), w.Roster().Era
 		thief := newThief(1, era+1)
-		undisturbed(w, func(p *Process) { thief.tell(p, &voter.Fork{Older: math.MaxUint64}) }) // no recover could write that off
+		undisturbed(w, func(p *Process) { thief.tell(p, &message.Fork{Older: math.MaxUint64}) }) // no recover could write that off
 		w.Excuse()
-		thief.tell(a, &voter.Fork{Older: era, Newer: era + 1})
+		thief.tell(a, &message.Fork{Older: era, Newer: era + 1})
 		for _, p := range w.Processes() {
 			latched(w, p, "the group has forked")
 		}
@@ -107,8 +107,8 @@ func TestOneCertificateLeadsNobody(t *testing.T) {
 		seat.Voter.Generation, seat.Issued = 2, 2
 		term := w.Leader().Status().Term + 1
 		undisturbed(w, func(p *Process) {
-			thief.tell(p, &voter.RosterReply{Roster: thief.roster})
-			thief.send(p, &voter.Raft{Message: &pb.Message{
+			thief.tell(p, &message.RosterReply{Roster: thief.roster})
+			thief.send(p, &message.Raft{Message: &pb.Message{
 				Type: pb.MsgHeartbeat.Enum(), From: new(thief.incarnation(thief.Slot).RaftID()), To: new(p.live.RaftID()), Term: &term,
 			}})
 		})
@@ -119,14 +119,14 @@ func TestOneCertificateLeadsNobody(t *testing.T) {
 func TestOneCertificateAdmitsNobody(t *testing.T) {
 	scenario(t, func(w *World) {
 		_, _, c, _, _ := serving(w)
-		w.Catch(is[voter.Claim])
+		w.Catch(is[message.Claim])
 		restart(&c)
 		w.Run(100 * ms)
 		thief := newThief(1, w.Roster().Era+1)
 		seat := &thief.roster.Seats[c.Slot]
 		seat.Learner, seat.Issued = roster.Holder{Process: c.self, Generation: 2}, 2
-		admitted := &voter.Ruling{Claimant: c.self.Boot, Admitted: thief.roster.Incarnation(seat.Learner)}
-		thief.tell(c, admitted, &voter.RosterReply{Roster: thief.roster})
+		admitted := &message.Ruling{Claimant: c.self.Boot, Admitted: thief.roster.Incarnation(seat.Learner)}
+		thief.tell(c, admitted, &message.RosterReply{Roster: thief.roster})
 		w.Throughout(second, "it starts no Raft node", func() bool { return c.live == roster.Incarnation{} })
 	})
 }
@@ -135,28 +135,28 @@ func TestOneCertificateAdmitsNobody(t *testing.T) {
 func TestOneCertificateFoundsNoEraWithARestartingVoter(t *testing.T) {
 	scenario(t, func(w *World) {
 		_, _, c, _, _ := serving(w)
-		w.Catch(is[voter.Claim])
+		w.Catch(is[message.Claim])
 		restart(&c)
 		w.Run(100 * ms)
 		era := w.Leader().Status().Term + 1
 		thief := newThief(1, era, c)
-		promise, found := &voter.Prepare{Ballot: evidence.Ballot{Term: era}}, &voter.BeginEra{Term: era}
+		promise, found := &message.Prepare{Ballot: evidence.Ballot{Term: era}}, &message.BeginEra{Term: era}
 		for slot, seat := range thief.roster.Seats {
 			promise.Promisers[slot], found.Voters[slot] = seat.Voter.Process, seat.Voter
 		}
-		thief.tell(c, promise, &voter.PromiseNotice{Term: era})
+		thief.tell(c, promise, &message.PromiseNotice{Term: era})
 		w.AwaitNext("roll call: promise made")
 		w.Run(100 * ms)
 
 		thief.tell(c, found)
-		head := &voter.SnapshotHead{Term: era, At: storage.Position{Term: era, Index: 1}, Roster: thief.roster}
-		thief.send(c, &voter.Chunk{Transfer: 1, Head: head})
+		head := &message.SnapshotHead{Term: era, At: storage.Position{Term: era, Index: 1}, Roster: thief.roster}
+		thief.send(c, &message.Chunk{Transfer: 1, Head: head})
 		view := session.New().View()
 		defer view.Close()
 		for sequence, last := 1, false; !last; sequence++ {
 			data := view.Next(nil)
 			last = data == nil
-			thief.send(c, &voter.Chunk{Transfer: 1, Sequence: sequence, Data: data, Last: last})
+			thief.send(c, &message.Chunk{Transfer: 1, Sequence: sequence, Data: data, Last: last})
 		}
 		w.Throughout(second, "it starts no Raft node", func() bool { return c.live == roster.Incarnation{} })
 	})
@@ -199,7 +199,7 @@ func TestAReplacementAsksAgainPromptlyForASecondSlotsRoster(t *testing.T) {
 		_, b, _, _, _ := serving(w)
 		clone := b.Twin(w.NewDirectory())
 		refused(w, clone, evidence.IncumbentAnswers)
-		replies := w.Catch(is[voter.RosterReply])
+		replies := w.Catch(is[message.RosterReply])
 		w.Replace(clone)
 		w.Await("it has asked", func() bool { return len(replies.Caught) > 0 })
 		w.Run(300 * ms)

@@ -8,7 +8,10 @@ import (
 	"example.com/muster/internal/replica"
 	"example.com/muster/internal/roster"
 	"example.com/muster/internal/storage"
+	"example.com/muster/internal/voter/datadir"
 	"example.com/muster/internal/voter/evidence"
+	"example.com/muster/internal/voter/message"
+	"example.com/muster/internal/voter/orders"
 	"example.com/muster/internal/voter/timers"
 )
 
@@ -20,10 +23,10 @@ type claimant struct {
 
 	// shutdown is the notice of this process's previous boot key, and fork is a fork
 	// that it has seen. Both go in its manifest.
-	shutdown *ShutdownNotice
-	fork     *Fork
+	shutdown *message.ShutdownNotice
+	fork     *message.Fork
 	// salvage and diskError are set only while it has no subdirectory.
-	salvage   *salvage
+	salvage   *datadir.Salvage
 	diskError error
 	// damage is what the last scan of the logs found.
 	damage string
@@ -34,10 +37,10 @@ type claimant struct {
 	leader   roster.Process   // whoever ruled last
 	refusal  evidence.Grounds // why it was last refused
 	namesake bool             // it had a voter's name when it was refused
-	order    *Order           // an operator's replace, to send with its claims
+	order    *orders.Order    // an operator's replace, to send with its claims
 }
 
-func (c *claimant) afterDiskFailure(err error, memory *salvage) {
+func (c *claimant) afterDiskFailure(err error, memory *datadir.Salvage) {
 	c.diskError, c.salvage = err, memory
 	c.claims.Pause()
 }
@@ -48,7 +51,7 @@ func (c *claimant) afterRetirement(leader roster.Process) {
 	c.claims.Retired()
 }
 
-func (c *claimant) obey(replace *Order) {
+func (c *claimant) obey(replace *orders.Order) {
 	c.order = replace
 	c.claims.Hurry()
 }
@@ -58,26 +61,26 @@ func (c *claimant) work() {
 		return
 	}
 	c.claims.Sent(c.refusal != "" || c.diskError != nil || c.coordinator.latched())
-	if c.dir.own == nil {
+	if c.dir.Own == nil {
 		c.diskError = c.makeSubdirectory()
 		if c.diskError != nil {
 			c.log.Error("cannot write the data directory; free some space or mend the disk", "error", c.diskError)
-			c.dir.discard()
-			c.dir.failed(c.diskError)
+			c.dir.Discard()
+			c.dir.Failed(c.diskError)
 			c.claims.Pause()
 			return
 		}
 		c.claims.Began()
 		c.log.Info("claiming the slot", "boot", c.self.Boot.String())
 	}
-	found, err := c.dir.readManifests()
+	found, err := c.dir.ReadManifests()
 	if err != nil {
 		c.voter.diskFailed(err)
 		return
 	}
 	found.Damage = cmp.Or(found.Damage, c.damage)
-	c.tellEveryone(&Claim{
-		Seal: c.dir.seal(), Level: c.cfg.Level, Storage: found.Summary, Order: c.order,
+	c.tellEveryone(&message.Claim{
+		Seal: c.dir.Seal(), Level: c.cfg.Level, Storage: found.Summary, Order: c.order,
 		DiskTime: c.clock.Disk.DiskTime(), WriteTime: c.clock.Disk.WriteTime(),
 	})
 	if c.fork != nil {
@@ -87,23 +90,23 @@ func (c *claimant) work() {
 
 // makeSubdirectory writes out any salvage, and then a new seal.
 func (c *claimant) makeSubdirectory() error {
-	if c.dir.wasFull {
-		if err := c.dir.checkRoom(); err != nil {
+	if c.dir.WasFull {
+		if err := c.dir.CheckRoom(); err != nil {
 			return err
 		}
 	}
-	first := manifest{Seals: []roster.Seal{c.dir.newSeal()}, Shutdown: c.shutdown, Fork: c.fork}
+	first := datadir.Manifest{Seals: []roster.Seal{c.dir.NewSeal()}, Shutdown: c.shutdown, Fork: c.fork}
 	if s := c.salvage; s != nil {
-		if err := c.dir.writeSalvage(s); err != nil {
+		if err := c.dir.WriteSalvage(s, c.cfg.Limits.SegmentReplies); err != nil {
 			return err
 		}
-		first.Term, c.salvage = s.manifest.Term, nil
+		first.Term, c.salvage = s.Manifest.Term, nil
 	}
 	if c.retired {
-		return c.dir.begin(first)
+		return c.dir.Begin(first)
 	}
-	found, err := c.dir.beginAndScan(first)
-	if c.dir.own != nil && errors.Is(err, storage.ErrChanging) {
+	found, err := c.dir.BeginAndScan(first)
+	if c.dir.Own != nil && errors.Is(err, storage.ErrChanging) {
 		// A slow reader may never keep up with a live voter in the same directory.
 		// It claims on the seals alone, and if it is admitted, join reads the log.
 		return nil
@@ -116,19 +119,19 @@ func (c *claimant) makeSubdirectory() error {
 }
 
 // receiveFromIncarnation only remembers the sender, which may be a leader that it has no other way to reach.
-func (c *claimant) receiveFromIncarnation(m Message) { c.known.Meet(m.From) }
+func (c *claimant) receiveFromIncarnation(m message.Message) { c.known.Meet(m.From) }
 
-func (c *claimant) receive(from roster.Process, body Body) {
+func (c *claimant) receive(from roster.Process, body message.Body) {
 	switch body := body.(type) {
-	case *Ruling:
+	case *message.Ruling:
 		c.receiveRuling(from, body)
-	case *Answer:
+	case *message.Answer:
 		// A copy of the leader that has both its name and its IP address may have no way to reach it.
 		if body.Leader != nil && body.Leader.Slot == c.cfg.Slot && c.refusal == "" && c.claims.GoUnanswered() {
 			c.refusal = evidence.IncumbentAnswers
 			c.log.Warn("refused: the other voters follow another process of this slot, which this one cannot reach")
 		}
-	case *RosterReply:
+	case *message.RosterReply:
 		seat := &body.Roster.Seats[c.cfg.Slot]
 		me := body.Roster.Incarnation(seat.Learner)
 		if c.witnesses.Confirm(&body.Roster, func(r *roster.Roster) bool { return r.Names(c.self, me) }) {
@@ -137,7 +140,7 @@ func (c *claimant) receive(from roster.Process, body Body) {
 	}
 }
 
-func (c *claimant) receiveRuling(leader roster.Process, r *Ruling) {
+func (c *claimant) receiveRuling(leader roster.Process, r *message.Ruling) {
 	if r.Claimant != c.self.Boot {
 		return
 	}
@@ -165,18 +168,18 @@ func (c *claimant) receiveRuling(leader roster.Process, r *Ruling) {
 // snapshot takes twice the room. Either way it keeps the term that it finds,
 // which may be a promise made to a roll call.
 func (c *claimant) join(me roster.Incarnation, seat *roster.Seat) {
-	found, err := c.dir.beginAndScan(manifest{Seals: c.dir.manifest.Seals})
+	found, err := c.dir.BeginAndScan(datadir.Manifest{Seals: c.dir.Manifest.Seals})
 	if err == nil {
 		superseded := seat.Basis == roster.Rebuild && found.Condition(seat.Voter.Seal, false) == evidence.Superseded
-		err = c.dir.setAsideIf(found.setAside || superseded || seat.Basis == roster.Replacement || len(found.Forks) > 0)
+		err = c.dir.SetAsideIf(found.SetAside || superseded || seat.Basis == roster.Replacement || len(found.Forks) > 0)
 	}
 	if err != nil {
 		c.voter.diskFailed(err)
 		return
 	}
 	state := replica.New(me.Era)
-	if seat.Basis == roster.Restart && !c.dir.wasFull && found.Damage == "" && found.Roster != nil && found.Roster.Era == me.Era {
-		if loaded, err := c.dir.load(&found); err != nil {
+	if seat.Basis == roster.Restart && !c.dir.WasFull && found.Damage == "" && found.Roster != nil && found.Roster.Era == me.Era {
+		if loaded, err := c.dir.Load(&found); err != nil {
 			c.log.Warn("cannot start from the log found here; waiting for a snapshot instead", "error", err)
 		} else {
 			state = loaded

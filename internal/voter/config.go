@@ -8,7 +8,7 @@ import (
 
 	"example.com/muster/internal/marks"
 	"example.com/muster/internal/roster"
-	"example.com/muster/internal/storage"
+	"example.com/muster/internal/voter/datadir"
 	"example.com/muster/internal/voter/flow"
 	"example.com/muster/internal/voter/timers"
 )
@@ -42,7 +42,7 @@ type Config struct {
 	// Groups returns how many groups this process can send clients to. It may be nil.
 	Groups func() int
 
-	Disk   Disk
+	Disk   datadir.Disk
 	Random io.Reader
 	// Clock is the clock that every call's now comes from. The voter reads it
 	// only around calls that block on the disk.
@@ -55,12 +55,4 @@ type Config struct {
 
 	Timing timers.Timing // the default if zero
 	Limits flow.Limits   // the default if zero
-}
-
-// Disk is a data directory. See [storage.Dir].
-type Disk interface {
-	ReadManifests() (storage.Contents, error)
-	ScanLogs() (storage.Contents, error)
-	Read(log *storage.LogInfo, chunk func([]byte) error, record func(storage.Record) error) error
-	Begin(manifest []byte) (*storage.Writer, error)
 }

@@ -7,13 +7,14 @@ import (
 	"example.com/muster/internal/session"
 	"example.com/muster/internal/voter/directory"
 	"example.com/muster/internal/voter/evidence"
+	"example.com/muster/internal/voter/message"
 	"example.com/muster/internal/voter/timers"
 )
 
 // judge is the leader's answer to a claim. A copy is refused here if its seal is an old one,
 // and in decideContest if its seal is current and the original answers.
 // The leader keeps no queue: a claimant asks until it is admitted.
-func (l *leader) judge(from roster.Process, c *Claim) {
+func (l *leader) judge(from roster.Process, c *message.Claim) {
 	l.waits.HeardDisk(from, c.DiskTime, c.WriteTime)
 	seat := &l.Roster.Seats[from.Slot]
 	l.markDeparted(&c.Storage, func(h roster.Holder, heard *contact) bool {
@@ -21,7 +22,7 @@ func (l *leader) judge(from roster.Process, c *Claim) {
 		return !l.waits.Contested[h.Slot] && from.Displaces(h.Process) && l.beat.FellSilent(heard.heardAt, heard.disconnected)
 	})
 	claimant := roster.Holder{Process: from, Generation: seat.Issued + 1, Seal: c.Seal, Level: c.Level}
-	ruling := &Ruling{Claimant: from.Boot}
+	ruling := &message.Ruling{Claimant: from.Boot}
 	switch {
 	case from.Boot == seat.Voter.Boot:
 		return // a late copy of a claim that was granted
@@ -31,7 +32,7 @@ func (l *leader) judge(from roster.Process, c *Claim) {
 		ruling.Refusal = evidence.OlderBuild
 	case from.Boot == seat.Replacement:
 		l.enterContest(claimant, roster.Replacement, false)
-	case c.Order.replaces(from) && c.Order.verify(&l.cfg) == nil:
+	case c.Order.Replaces(from) && l.verify(c.Order) == nil:
 		nominee := l.waits.Nominate(from)
 		if nominee == from.Boot {
 			l.propose(roster.Replace, roster.Holder{Process: from}, "")
@@ -51,7 +52,7 @@ func (l *leader) judge(from roster.Process, c *Claim) {
 }
 
 // rule sends a ruling, and records a refusal for the status.
-func (l *leader) rule(claimant roster.Process, r *Ruling) {
+func (l *leader) rule(claimant roster.Process, r *message.Ruling) {
 	if r.Refusal != "" {
 		l.counters.ClaimsRefused[r.Refusal]++
 		samePlace := func(c RefusedCopy) bool { return c.Addr == claimant.Addr && c.Bound == claimant.Bound }
@@ -138,7 +139,7 @@ func (l *leader) decideContest(c *contest, seat *roster.Seat) *contest {
 	case c.stage == answered && (!c.copied || seat.Voter.Seal == c.newSeal):
 		// A copy is refused only once the new seal is committed, so that it
 		// stays refused whatever becomes of the incumbent.
-		l.rule(c.claimant.Process, &Ruling{Claimant: c.claimant.Boot, Refusal: evidence.IncumbentAnswers})
+		l.rule(c.claimant.Process, &message.Ruling{Claimant: c.claimant.Boot, Refusal: evidence.IncumbentAnswers})
 		if c.copied {
 			l.waits.Resealed(c.claimant.Boot)
 		}
@@ -155,7 +156,7 @@ func (l *leader) decideContest(c *contest, seat *roster.Seat) *contest {
 		l.propose(roster.Admit, c.claimant, c.basis)
 	case c.nextChallenge.Over():
 		c.nextChallenge = l.clock.NextRetry()
-		challenge := &Challenge{Nonce: c.nonce}
+		challenge := &message.Challenge{Nonce: c.nonce}
 		if c.stage == resealing {
 			challenge.Copied = seat.Voter.Seal
 		}
@@ -166,17 +167,17 @@ func (l *leader) decideContest(c *contest, seat *roster.Seat) *contest {
 
 // answerChallenge is the incumbent's side. If its seal has been copied, it
 // first writes a new one, to a new file that no copy shares.
-func (m *member) answerChallenge(leader roster.Incarnation, c *Challenge) {
-	if c.Copied == m.dir.seal() {
-		if err := m.dir.reseal(); err != nil {
+func (m *member) answerChallenge(leader roster.Incarnation, c *message.Challenge) {
+	if c.Copied == m.dir.Seal() {
+		if err := m.dir.Reseal(); err != nil {
 			m.voter.diskFailed(err)
 			return
 		}
 	}
-	m.sendTo(leader, &Alive{Nonce: c.Nonce, Seal: m.dir.seal()})
+	m.sendTo(leader, &message.Alive{Nonce: c.Nonce, Seal: m.dir.Seal()})
 }
 
-func (l *leader) receiveAlive(incumbent roster.Incarnation, a *Alive) {
+func (l *leader) receiveAlive(incumbent roster.Incarnation, a *message.Alive) {
 	l.waits.Contested[incumbent.Slot] = true
 	c := l.contests[incumbent.Slot]
 	if c == nil || c.nonce != a.Nonce {

@@ -7,6 +7,8 @@ import (
 	"example.com/muster/internal/marks"
 	"example.com/muster/internal/roster"
 	"example.com/muster/internal/voter/evidence"
+	"example.com/muster/internal/voter/message"
+	"example.com/muster/internal/voter/orders"
 )
 
 // A coordinator restarts a group that has lost its majority. Every process has
@@ -43,7 +45,7 @@ func (c *coordinator) work(maySurvey bool) {
 	}
 }
 
-func (c *coordinator) receiveAnswer(from roster.Process, a *Answer) {
+func (c *coordinator) receiveAnswer(from roster.Process, a *message.Answer) {
 	if a.DiskTime != 0 {
 		c.outage.HeardDisk(from, a.DiskTime, 0)
 	}
@@ -65,7 +67,7 @@ func (c *coordinator) receiveAnswer(from roster.Process, a *Answer) {
 func (c *coordinator) abandon() {
 	if c.survey != nil {
 		for _, done := range c.survey.operators {
-			done(Plan{}, errBusy)
+			done(orders.Plan{}, errBusy)
 		}
 	}
 	c.survey, c.rollCall = nil, nil
@@ -78,9 +80,9 @@ func (c *coordinator) abandon() {
 const maxOperators = 16
 
 // surveyForOperator runs a survey whose only outcome is a plan.
-func (c *coordinator) surveyForOperator(done func(Plan, error)) {
+func (c *coordinator) surveyForOperator(done func(orders.Plan, error)) {
 	if c.rollCall != nil || c.survey != nil && len(c.survey.operators) >= maxOperators {
-		done(Plan{}, errBusy)
+		done(orders.Plan{}, errBusy)
 		return
 	}
 	if c.survey == nil || len(c.survey.operators) == 0 {
@@ -114,7 +116,7 @@ func (c *coordinator) driveSurvey(s *survey) {
 	}
 }
 
-func (c *coordinator) receiveSurveyAnswer(s *survey, from roster.Process, a *Answer) {
+func (c *coordinator) receiveSurveyAnswer(s *survey, from roster.Process, a *message.Answer) {
 	if s.Answered(from.Boot) {
 		return
 	}
@@ -123,7 +125,7 @@ func (c *coordinator) receiveSurveyAnswer(s *survey, from roster.Process, a *Ans
 	case a.HasLeader:
 		c.outage.HeardOfLeader()
 		c.finding = finding{}
-		c.endSurvey(Plan{Group: c.cfg.Group, Formed: true, Serving: true})
+		c.endSurvey(orders.Plan{Group: c.cfg.Group, Formed: true, Serving: true})
 	case a.Busy:
 		c.abandon()
 	default:
@@ -176,7 +178,7 @@ func (c *coordinator) conclude(verdict evidence.Verdict) {
 		c.survey = newSurvey(c.env, s.timer.Again(), c.marks)
 		c.survey.operators = s.operators
 	case marks.Conclude:
-		c.endSurvey(newPlan(&c.cfg, &verdict))
+		c.endSurvey(orders.NewPlan(c.cfg.Fleet, c.cfg.Group, c.cfg.Slot, &verdict))
 		callRoll := c.record(&verdict)
 		if callRoll && !forOperator && c.mayCallRoll(&verdict) {
 			ballot, logs := verdict.Ballot(c.cfg.Slot)
@@ -185,7 +187,7 @@ func (c *coordinator) conclude(verdict evidence.Verdict) {
 	}
 }
 
-func (c *coordinator) endSurvey(plan Plan) {
+func (c *coordinator) endSurvey(plan orders.Plan) {
 	for _, done := range take(&c.survey.operators) {
 		done(plan, nil)
 	}
@@ -198,7 +200,7 @@ func (c *coordinator) outranks(term uint64) bool {
 }
 
 // yieldTo abandons whatever is under way, unless p is from this process's own roll call.
-func (c *coordinator) yieldTo(p *Prepare) {
+func (c *coordinator) yieldTo(p *message.Prepare) {
 	if c.rollCall == nil || c.rollCall.nonce != p.Nonce {
 		c.abandon()
 	}

@@ -12,6 +12,8 @@ import (
 	"example.com/muster/internal/roster"
 	"example.com/muster/internal/voter/directory"
 	"example.com/muster/internal/voter/flow"
+	"example.com/muster/internal/voter/message"
+	"example.com/muster/internal/voter/orders"
 	"example.com/muster/internal/voter/timers"
 )
 
@@ -34,8 +36,8 @@ type env struct {
 	known      directory.Directory
 	lastNumber uint64
 	turnAgain  bool
-	out        Effects   // gathered since the last Work
-	toSelf     []Message // delivered by the next Work
+	out        Effects           // gathered since the last Work
+	toSelf     []message.Message // delivered by the next Work
 }
 
 func newEnv(cfg Config, now time.Duration) *env {
@@ -70,24 +72,24 @@ func (e *env) observe(event Event) {
 	}
 }
 
-func (e *env) send(to roster.Process, m Message) {
+func (e *env) send(to roster.Process, m message.Message) {
 	m.From = e.self
 	if to.Boot == e.self.Boot {
 		e.toSelf = append(e.toSelf, m)
 		return
 	}
-	e.out.Send = append(e.out.Send, Envelope{To: to, Message: m})
+	e.out.Send = append(e.out.Send, message.Envelope{To: to, Message: m})
 }
 
 // tell sends a message from this process, which need not hold a slot.
-func (e *env) tell(to roster.Process, body Body) { e.send(to, Message{Body: body}) }
+func (e *env) tell(to roster.Process, body message.Body) { e.send(to, message.Message{Body: body}) }
 
-func (e *env) tellEveryone(body Body) { e.broadcast(e.everyone(), Message{Body: body}) }
+func (e *env) tellEveryone(body message.Body) { e.broadcast(e.everyone(), message.Message{Body: body}) }
 
 // broadcast sends one copy of a message to each other process that the entries lead to.
-func (e *env) broadcast(to []roster.Process, m Message) {
+func (e *env) broadcast(to []roster.Process, m message.Message) {
 	if m.From = e.self; len(to) > 0 {
-		e.out.Send = append(e.out.Send, Envelope{ToAll: to, Message: m})
+		e.out.Send = append(e.out.Send, message.Envelope{ToAll: to, Message: m})
 	}
 }
 
@@ -123,4 +125,9 @@ func (e *env) checkLevel(r *roster.Roster) error {
 		return fmt.Errorf("the group has used feature level %d, and this build has only %d: %w", r.Level, e.cfg.Level, errBuildTooOld)
 	}
 	return nil
+}
+
+// verify checks that an order is signed by an operator, and is for this group.
+func (e *env) verify(o *orders.Order) error {
+	return o.Verify(e.cfg.Fleet, e.cfg.Group, e.cfg.Operators)
 }

@@ -10,6 +10,7 @@ import (
 
 	"example.com/muster/internal/roster"
 	"example.com/muster/internal/voter/flow"
+	"example.com/muster/internal/voter/message"
 )
 
 // This file is a leader's view of its followers. It joins the leader to package flow, which
@@ -91,7 +92,7 @@ func (l *leader) sendWithTurn(m *pb.Message, turn int) {
 	if !l.beat.Busy {
 		turn = 0
 	}
-	l.sendRaft(&Raft{Message: m, Idle: l.beat.Idle && turn == 0, Turn: turn})
+	l.sendRaft(&message.Raft{Message: m, Idle: l.beat.Idle && turn == 0, Turn: turn})
 }
 
 // dispatch sends whatever should be queued no longer. An overdue round goes to all, and the quickest become the prompt ones.

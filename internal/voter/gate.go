@@ -1,21 +1,24 @@
 package voter
 
-import "example.com/muster/internal/roster"
+import (
+	"example.com/muster/internal/roster"
+	"example.com/muster/internal/voter/message"
+)
 
 // receiveFromIncarnation is the only way in to a Raft node.
-func (m *member) receiveFromIncarnation(msg Message) {
+func (m *member) receiveFromIncarnation(msg message.Message) {
 	if !m.gate(msg) {
 		return
 	}
 	m.heardFrom(msg.Sender, msg.From)
 	switch body := msg.Body.(type) {
-	case *Raft:
+	case *message.Raft:
 		m.step(msg.Sender, body)
-	case *Chunk:
+	case *message.Chunk:
 		m.receiveSnapshot(msg, body)
-	case *Challenge:
+	case *message.Challenge:
 		m.answerChallenge(msg.Sender, body)
-	case *Hello:
+	case *message.Hello:
 		if body.Ping != nil {
 			if m.Roster.Judge(msg.Sender) == roster.Seated {
 				m.pinger.Receive(msg.Sender, msg.Sender.RaftID() == m.leaderID, body.Ping)
@@ -25,7 +28,7 @@ func (m *member) receiveFromIncarnation(msg Message) {
 		} else if m.leader != nil {
 			m.leader.succession.HeardReach(msg.Sender.Slot, body.Reach)
 		}
-	case *Alive:
+	case *message.Alive:
 		if m.leader != nil {
 			m.leader.receiveAlive(msg.Sender, body)
 		}
@@ -35,12 +38,12 @@ func (m *member) receiveFromIncarnation(msg Message) {
 // gate admits or refuses one message, at the moment when it would be stepped.
 // It judges the sender first, so that a superseded incarnation is told so even
 // when the one that it addressed is long gone.
-func (m *member) gate(msg Message) bool {
+func (m *member) gate(msg message.Message) bool {
 	switch standing := m.Roster.JudgeSender(msg.From, msg.Sender); {
 	case standing.Refused():
 		m.counters.GateRefusals[standing]++
 		if standing != roster.Impostor && m.hasRoster() {
-			m.tell(msg.From, &Rejected{Target: msg.Sender, Roster: m.Roster})
+			m.tell(msg.From, &message.Rejected{Target: msg.Sender, Roster: m.Roster})
 		}
 		return false
 	case msg.Sender.Era > m.me.Era:
@@ -57,13 +60,13 @@ func (m *member) gate(msg Message) bool {
 }
 
 // receive takes the messages that need no incarnation. None of them reaches Raft.
-func (m *member) receive(from roster.Process, body Body) {
+func (m *member) receive(from roster.Process, body message.Body) {
 	switch body := body.(type) {
-	case *Claim:
+	case *message.Claim:
 		if m.leader != nil && m.leader.ready {
 			m.leader.judge(from, body)
 		}
-	case *Rejected:
+	case *message.Rejected:
 		if body.Target == m.me { // it is one slot's word, so ask for a second
 			m.witnesses.recordRoster(from, &body.Roster)
 			m.compareRoster(from, &body.Roster)
@@ -71,16 +74,16 @@ func (m *member) receive(from roster.Process, body Body) {
 				m.witnesses.request()
 			}
 		}
-	case *RosterReply:
+	case *message.RosterReply:
 		m.compareRoster(from, &body.Roster)
-	case *RosterRequest:
+	case *message.RosterRequest:
 		if r := m.Roster; m.hasRoster() {
 			r.History, r.Former, r.Earlier = nil, nil, nil
-			m.tell(from, &RosterReply{Roster: r})
+			m.tell(from, &message.RosterReply{Roster: r})
 		}
-	case *Fork:
+	case *message.Fork:
 		m.receiveFork(body)
-	case *Receipt:
+	case *message.Receipt:
 		m.transfers.acknowledge(body)
 	}
 }
@@ -89,7 +92,7 @@ func (m *member) receive(from roster.Process, body Body) {
 func (m *member) compareRoster(from roster.Process, r *roster.Roster) {
 	switch {
 	case r.Lacks(m.Roster.Founding(), m.Applied.Term, m.Applied.Index):
-		m.voter.latchFork(&Fork{Older: m.me.Era, Newer: r.Era})
+		m.voter.latchFork(&message.Fork{Older: m.me.Era, Newer: r.Era})
 	case m.witnesses.Confirm(r, func(other *roster.Roster) bool { return other.Judge(m.me).Refused() }):
 		standing := r.Judge(m.me)
 		m.log.Warn("fenced: this incarnation no longer counts", "incarnation", m.me, "standing", standing.String())
@@ -107,7 +110,7 @@ func (m *member) compareRoster(from roster.Process, r *roster.Roster) {
 // behind in an older era. That shows when the two eras meet, and then neither goes
 // on until an operator has chosen between them. One slot's word is enough here,
 // since nobody may be left to confirm it, and a false alarm costs only a recover.
-func (m *member) receiveFork(f *Fork) {
+func (m *member) receiveFork(f *message.Fork) {
 	if f.Older >= f.Newer {
 		return // a recover might be unable to write that off
 	}

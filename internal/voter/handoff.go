@@ -1,11 +1,13 @@
 package voter
 
 import (
+	"encoding/json"
 	"slices"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"example.com/muster/internal/roster"
+	"example.com/muster/internal/voter/message"
 	"example.com/muster/internal/voter/timers"
 )
 
@@ -50,7 +52,7 @@ func (l *leader) driveLearner(seat *roster.Seat, h *handoff) {
 	if h.generation != learner.Generation {
 		l.waits.Admitted(seat.Learner.Process, h.generation == seat.Voter.Generation)
 		*h = handoff{generation: learner.Generation, target: l.Applied.Index}
-		l.tell(seat.Learner.Process, &Ruling{Claimant: seat.Learner.Boot, Admitted: learner})
+		l.tell(seat.Learner.Process, &message.Ruling{Claimant: seat.Learner.Boot, Admitted: learner})
 	}
 	if last := l.Roster.LastChange(); last.Step == roster.Promote {
 		h.target = max(h.target, last.Index) // the learner may have to vouch for that voter
@@ -105,13 +107,14 @@ func (l *leader) propose(step roster.Step, subject roster.Holder, basis roster.B
 		return
 	}
 	version := l.Roster.Seats[subject.Slot].Version
-	change := roster.Change{Step: step, Proposer: l.me.RaftID(), Version: version, Subject: subject, Basis: basis}
+	change, err := json.Marshal(roster.Change{Step: step, Proposer: l.me.RaftID(), Version: version, Subject: subject, Basis: basis})
+	must(err)
 	l.beat.Worked()
 	l.dispatcher.Hurry(l.clock.Now)
-	err := l.raft.ProposeConfChange(&pb.ConfChange{
+	err = l.raft.ProposeConfChange(&pb.ConfChange{
 		Type:    raftChanges[step].Enum(),
 		NodeId:  new(l.Roster.Incarnation(subject).RaftID()),
-		Context: encode(change),
+		Context: change,
 	})
 	l.changing = err == nil // it is dropped while leadership is passing
 }

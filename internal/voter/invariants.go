@@ -25,7 +25,7 @@ func (v *Voter) Check() error {
 		holds(v.self.Boot == roster.BootKey(v.key[ed25519.SeedSize:]), "the boot key is the one that peers know"),
 		holds(!v.stopped || v.claimant() != nil, "a stopped process is a claimant"),
 		holds(v.fork == nil || v.member() == nil, "a member has seen no fork"),
-		holds(v.dir.own == nil || len(v.dir.manifest.Seals) > 0, "a manifest has a seal"),
+		holds(v.dir.Own == nil || len(v.dir.Manifest.Seals) > 0, "a manifest has a seal"),
 		holds(v.queue.operations == operations, "the queue counts its operations"),
 		holds(c.survey == nil || c.rollCall == nil, "a survey and a roll call never overlap"),
 		holds(!c.latched() || len(c.finding.doubts) > 0, "a latch has evidence"),
@@ -35,11 +35,11 @@ func (v *Voter) Check() error {
 }
 
 func (c *claimant) check() error {
-	return holds(c.dir.own == nil || c.salvage == nil && c.diskError == nil, "a claimant with a subdirectory has no salvage or disk error")
+	return holds(c.dir.Own == nil || c.salvage == nil && c.diskError == nil, "a claimant with a subdirectory has no salvage or disk error")
 }
 
 func (p *promiser) check() error {
-	return holds(p.dir.own != nil && p.dir.manifest.Term == p.term, "a promise is in the manifest")
+	return holds(p.dir.Own != nil && p.dir.Manifest.Term == p.term, "a promise is in the manifest")
 }
 
 func (m *member) check() error {
@@ -57,7 +57,7 @@ func (m *member) check() error {
 		holds(m.Applied.Term <= m.term, "no applied entry has a later term than the node"),
 		holds((m.leader != nil) == (m.leaderID == m.me.RaftID()), "a member has a leader's state exactly when it leads"),
 		holds(m.leader == nil || m.leader.term == m.term, "a leader's state is of the current term"),
-		holds(m.dir.own != nil && m.writer.own == m.dir.own, "a member writes its log in its own subdirectory"),
+		holds(m.dir.Own != nil && m.writer.own == m.dir.Own, "a member writes its log in its own subdirectory"),
 		holds(m.maintenance.planned || !m.maintenance.running, "a running task was planned"),
 		holds(len(m.rounds.inFlight) <= m.cfg.Limits.Rounds && slices.IsSortedFunc(m.rounds.inFlight, byNumber), "rounds are bounded and in order"),
 		holds(len(m.readiness.checks) <= maxChecks, "readiness checks are bounded"),
@@ -76,7 +76,7 @@ func (v *Voter) checkMarks() error {
 	return cmp.Or(
 		holds(len(v.marks.Heard) <= marks.MaxSet, "marks are bounded"),
 		holds(v.marks.InSurvey() == (v.coordinator.survey != nil), "holders are asked exactly while there is a survey"),
-		holds(len(uncovered) == 0 || v.dir.own == nil || v.resigning || uncovered.Equal(v.dir.manifest.Marks),
+		holds(len(uncovered) == 0 || v.dir.Own == nil || v.resigning || uncovered.Equal(v.dir.Manifest.Marks),
 			"uncovered marks are in the manifest"),
 	)
 }

@@ -7,6 +7,7 @@ import (
 
 	"example.com/muster/internal/roster"
 	"example.com/muster/internal/session"
+	"example.com/muster/internal/voter/message"
 )
 
 // Builds of different feature levels (see [session.NewestLevel]) can share a group:
@@ -29,7 +30,7 @@ func (m *member) announceLevel() {
 	if m.leader != nil {
 		m.leader.recordLevel(m.me, m.cfg.Level)
 	} else if m.leaderID != raft.None {
-		m.sendTo(m.incarnation(m.leaderID), &Hello{Level: m.cfg.Level})
+		m.sendTo(m.incarnation(m.leaderID), &message.Hello{Level: m.cfg.Level})
 	}
 }
 

@@ -1,6 +1,9 @@
 package voter
 
-import "example.com/muster/internal/roster"
+import (
+	"example.com/muster/internal/roster"
+	"example.com/muster/internal/voter/datadir"
+)
 
 // maintenance runs a member's background disk work, one task at a time. Once the member
 // is seated it deletes the subdirectories that were there before. After that it writes checkpoints.
@@ -25,8 +28,8 @@ func (m *maintenance) plan() {
 	case m.planned:
 	case !m.markedSeated && m.standing() == roster.Seated:
 		m.schedule(m.markSeated)
-	case m.markedSeated && m.dir.manifest.SetAside: // that has been done, and a successor must not do it again
-		if err := m.dir.amend(func(own *manifest) { own.SetAside = false }); err != nil {
+	case m.markedSeated && m.dir.Manifest.SetAside: // that has been done, and a successor must not do it again
+		if err := m.dir.Amend(func(own *datadir.Manifest) { own.SetAside = false }); err != nil {
 			m.voter.diskFailed(err)
 		}
 	case m.Applied.Index > 0 && !m.writer.installing() && m.writer.checkpointDue():
@@ -55,13 +58,13 @@ func (m *maintenance) schedule(prepare func() task) {
 // markSeated marks the storage, and then deletes the older subdirectories: this
 // member is seated, and holds its own copy of all that it needs from them.
 func (m *maintenance) markSeated() task {
-	if err := m.dir.amend(func(own *manifest) { own.Seated = true }); err != nil {
+	if err := m.dir.Amend(func(own *datadir.Manifest) { own.Seated = true }); err != nil {
 		m.voter.diskFailed(err)
 		return nil
 	}
-	m.markedSeated, m.dir.wasFull = true, false
+	m.markedSeated, m.dir.WasFull = true, false
 	m.log.Info("seated", "incarnation", m.me)
-	own, setAside := m.writer.own, m.dir.manifest.SetAside
+	own, setAside := m.writer.own, m.dir.Manifest.SetAside
 	return func() error { return own.Prune(setAside) }
 }
 

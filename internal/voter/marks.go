@@ -7,7 +7,9 @@ import (
 	"example.com/muster/internal/marks"
 	"example.com/muster/internal/replica"
 	"example.com/muster/internal/roster"
+	"example.com/muster/internal/voter/datadir"
 	"example.com/muster/internal/voter/evidence"
+	"example.com/muster/internal/voter/message"
 	"example.com/muster/internal/voter/timers"
 )
 
@@ -22,7 +24,7 @@ type markKeeper struct {
 	reading, disproved *member
 	proof              marks.Mark
 	// rollback is what ended the last incarnation, if that is what did. A claimant repeats it to the others.
-	rollback     *Rollback
+	rollback     *message.Rollback
 	nextRollback timers.Timer
 }
 
@@ -46,7 +48,7 @@ func (k *markKeeper) review(v *evidence.Verdict, forOperator bool) marks.Outcome
 func (v *Voter) watchMarks() {
 	k, m := v.marks, v.member()
 	if m == nil {
-		if k.rollback != nil && v.claimant() != nil && v.dir.own != nil && k.nextRollback.Over() {
+		if k.rollback != nil && v.claimant() != nil && v.dir.Own != nil && k.nextRollback.Over() {
 			k.nextRollback = v.clock.NextReminder()
 			v.tellEveryone(k.rollback)
 		}
@@ -94,7 +96,7 @@ func (v *Voter) checkEra(m *member) {
 
 // receiveRollback stops a member on another's word. One slot's is enough, as
 // for a fork: it only stops the group, and a survey then judges the mark afresh.
-func (v *Voter) receiveRollback(r *Rollback) {
+func (v *Voter) receiveRollback(r *message.Rollback) {
 	if m := v.member(); m != nil && r.Era == m.me.Era && !m.history().Covers(r.Mark) && v.marks.IsGenuine(r.Mark) {
 		v.latchRollback(r.Mark)
 	}
@@ -105,7 +107,7 @@ func (v *Voter) receiveRollback(r *Rollback) {
 func (v *Voter) latchRollback(proof marks.Mark) {
 	m, k := v.member(), v.marks
 	v.log.Error("the group has been rolled back; latching", "marked_entry", proof.End.Index, "applied", m.Applied.Index)
-	k.rollback, k.nextRollback = &Rollback{Era: m.me.Era, Mark: proof}, timers.Timer{}
+	k.rollback, k.nextRollback = &message.Rollback{Era: m.me.Era, Mark: proof}, timers.Timer{}
 	v.becomeClaimant()
 	k.Prefer(marks.Set{proof})
 	v.coordinator.latch(evidence.Doubts{{Kind: evidence.RolledBack, Text: evidence.Shortfall(m.history(), proof)}})
@@ -115,8 +117,8 @@ func (v *Voter) latchRollback(proof marks.Mark) {
 // recordMarks puts the marks that have been found uncovered in the manifest. Otherwise a
 // restart would clear the latch, if their holders had fallen silent meanwhile.
 func (v *Voter) recordMarks() {
-	if uncovered := v.coordinator.finding.rollback.Uncovered; len(uncovered) > 0 && !uncovered.Equal(v.dir.manifest.Marks) {
-		if err := v.dir.amend(func(m *manifest) { m.Marks = uncovered }); err != nil {
+	if uncovered := v.coordinator.finding.rollback.Uncovered; len(uncovered) > 0 && !uncovered.Equal(v.dir.Manifest.Marks) {
+		if err := v.dir.Amend(func(m *datadir.Manifest) { m.Marks = uncovered }); err != nil {
 			v.diskFailed(err)
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"example.com/muster/internal/replica"
 	"example.com/muster/internal/roster"
 	"example.com/muster/internal/voter/flow"
+	"example.com/muster/internal/voter/message"
 	"example.com/muster/internal/voter/succession"
 	"example.com/muster/internal/voter/timers"
 )
@@ -50,9 +51,9 @@ func newMember(e *env, s shared, from start) *member {
 		rounds: &rounds{node: n, timer: timers.Rounds{Clock: e.clock}}, readiness: &readiness{node: n}, transfers: &transfers{node: n},
 	}
 	m.pinger = &succession.Pinger{Clock: e.clock, Slot: n.me.Slot, Send: func(slot int, p *succession.Ping) {
-		n.sendTo(n.Roster.Incarnation(n.Roster.Seats[slot].Voter), &Hello{Ping: p})
+		n.sendTo(n.Roster.Incarnation(n.Roster.Seats[slot].Voter), &message.Hello{Ping: p})
 	}}
-	m.writer = newLogWriter(n, s.dir.own, from.found, tail, m.route)
+	m.writer = newLogWriter(n, s.dir.Own, from.found, tail, m.route)
 	m.maintenance = &maintenance{node: n, shared: s, writer: m.writer, damaged: from.damaged}
 	return m
 }
@@ -159,7 +160,7 @@ func (m *member) disconnected(boot roster.BootKey) {
 }
 
 // step gives Raft a message that has passed the gate.
-func (m *member) step(sender roster.Incarnation, body *Raft) {
+func (m *member) step(sender roster.Incarnation, body *message.Raft) {
 	msg, kind := body.Message, body.Message.GetType()
 	// Raft trusts From, and would accept a snapshot that has no sessions behind it.
 	if msg.GetFrom() != sender.RaftID() || kind == pb.MsgSnap || kind == pb.MsgProp {
@@ -170,7 +171,7 @@ func (m *member) step(sender roster.Incarnation, body *Raft) {
 }
 
 // hear updates the member's timers and estimates from a message that Raft is about to step.
-func (m *member) hear(sender roster.Incarnation, body *Raft) {
+func (m *member) hear(sender roster.Incarnation, body *message.Raft) {
 	msg, kind := body.Message, body.Message.GetType()
 	if (kind == pb.MsgApp || kind == pb.MsgHeartbeat) && msg.GetTerm() >= m.term {
 		m.election.Heard(body.Idle, body.Turn)
@@ -189,7 +190,7 @@ func (m *member) hear(sender roster.Incarnation, body *Raft) {
 		m.leader.outranked = true
 	}
 	if kind == pb.MsgApp {
-		m.retention.StoredByAll = body.storedByAll()
+		m.retention.StoredByAll = body.StoredByAll()
 	}
 	if m.leader != nil && sender.Slot != m.me.Slot {
 		m.leader.dispatcher.Heard(m.clock.Now, sender.Slot, msg)
@@ -264,7 +265,7 @@ func (m *member) route(msg *pb.Message) {
 	if m.leader != nil {
 		m.leader.route(msg)
 	} else {
-		m.sendRaft(&Raft{Message: msg})
+		m.sendRaft(&message.Raft{Message: msg})
 	}
 }
 
@@ -287,7 +288,7 @@ func (m *member) store(msg *pb.Message) {
 }
 
 // receiveSnapshot offers Raft a snapshot once its last chunk has arrived.
-func (m *member) receiveSnapshot(msg Message, c *Chunk) {
+func (m *member) receiveSnapshot(msg message.Message, c *message.Chunk) {
 	whole := m.inbound.receive(m.env, msg.From, c)
 	// A snapshot whose term is the era's is a repeat of the founding, and not from a leader.
 	if whole == nil || whole.Roster.Era != m.me.Era || m.inbound.head.Term == m.me.Era {

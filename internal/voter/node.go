@@ -15,6 +15,7 @@ import (
 	"example.com/muster/internal/roster"
 	"example.com/muster/internal/voter/evidence"
 	"example.com/muster/internal/voter/flow"
+	"example.com/muster/internal/voter/message"
 	"example.com/muster/internal/voter/succession"
 )
 
@@ -117,19 +118,21 @@ func (n *node) match(i roster.Incarnation) (index uint64) {
 }
 
 // sendTo sends a message from this incarnation to another.
-func (n *node) sendTo(to roster.Incarnation, body Body) {
+func (n *node) sendTo(to roster.Incarnation, body message.Body) {
 	if p, ok := n.locate(to); ok {
-		n.send(p, Message{Sender: n.me, Receiver: to, Body: body})
+		n.send(p, message.Message{Sender: n.me, Receiver: to, Body: body})
 	}
 }
 
-func (n *node) sendRaft(body *Raft) {
-	body.setStoredByAll(n.retention.StoredByAll)
+func (n *node) sendRaft(body *message.Raft) {
+	body.SetStoredByAll(n.retention.StoredByAll)
 	n.sendTo(n.incarnation(body.Message.GetTo()), body)
 }
 
 // greet has other processes' gates judge this incarnation.
-func (n *node) greet(ps ...roster.Process) { n.broadcast(ps, Message{Sender: n.me, Body: &Hello{}}) }
+func (n *node) greet(ps ...roster.Process) {
+	n.broadcast(ps, message.Message{Sender: n.me, Body: &message.Hello{}})
+}
 
 // locate finds an incarnation's process, even if it is newer than this node's roster.
 func (n *node) locate(i roster.Incarnation) (roster.Process, bool) {

@@ -8,13 +8,14 @@ import (
 	"example.com/muster/internal/replica"
 	"example.com/muster/internal/roster"
 	"example.com/muster/internal/storage"
+	"example.com/muster/internal/voter/orders"
 )
 
-// Survey gathers evidence for an operator, and calls done from a later Work or input.
-func (v *Voter) Survey(now time.Duration, done func(Plan, error)) {
+// Plan gathers evidence for an operator, and calls done from a later Work or input.
+func (v *Voter) Plan(now time.Duration, done func(orders.Plan, error)) {
 	v.clock.Now = now
-	if v.dir.own == nil || v.resigning {
-		done(Plan{}, errBusy)
+	if v.dir.Own == nil || v.resigning {
+		done(orders.Plan{}, errBusy)
 		return
 	}
 	v.coordinator.surveyForOperator(done)
@@ -43,13 +44,13 @@ type Logged struct {
 func (v *Voter) LoggedHolding(now time.Duration) (Logged, error) {
 	v.clock.Now = now
 	m := v.member()
-	if v.dir.own == nil || v.resigning || v.promiser() != nil || m != nil && (m.hasLeader() || m.writer.installing()) {
+	if v.dir.Own == nil || v.resigning || v.promiser() != nil || m != nil && (m.hasLeader() || m.writer.installing()) {
 		return Logged{}, errBusy
 	}
-	found, err := v.dir.checkAndScan()
+	found, err := v.dir.CheckAndScan()
 	state := replica.New(0)
-	if err == nil && found.log != nil {
-		state, err = v.dir.load(&found)
+	if err == nil && found.Log != nil {
+		state, err = v.dir.Load(&found)
 	}
 	if err != nil {
 		return Logged{}, err
@@ -58,23 +59,23 @@ func (v *Voter) LoggedHolding(now time.Duration) (Logged, error) {
 }
 
 // Obey starts to carry out an order. Status shows what comes of it.
-func (v *Voter) Obey(now time.Duration, o Order) error {
+func (v *Voter) Obey(now time.Duration, o orders.Order) error {
 	v.clock.Now = now
-	if err := o.verify(&v.cfg); err != nil {
+	if err := v.verify(&o); err != nil {
 		return err
 	}
 	switch rc, c := v.coordinator.rollCall, v.claimant(); {
 	case rc != nil && rc.ballot == o.Ballot:
 		// A repeat. Beginning again would ask for a term that all have promised already.
-	case v.dir.own == nil || v.promiser() != nil:
+	case v.dir.Own == nil || v.promiser() != nil:
 		return errBusy
-	case o.restores() && v.member() != nil && !v.member().mayStopFor(&o):
+	case o.Restores() && v.member() != nil && !v.member().mayStopFor(&o):
 		// A follower that has yet to hear of the opening would promise, and lose its seat for nothing.
 		return errors.New("this restore has opened the group already")
-	case o.Kind != Replace && o.Ballot.Term%roster.Slots == uint64(v.cfg.Slot):
+	case o.Kind != orders.Replace && o.Ballot.Term%roster.Slots == uint64(v.cfg.Slot):
 		v.coordinator.abandon()
 		v.coordinator.rollCall = newRollCall(v.env, o.Ballot, o.Logs, &o)
-	case o.replaces(v.self) && c != nil:
+	case o.Replaces(v.self) && c != nil:
 		c.obey(&o)
 	default:
 		return errors.New("the order is not for this process as it is now; run the command again")

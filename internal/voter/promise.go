@@ -6,7 +6,10 @@ import (
 
 	"example.com/muster/internal/roster"
 	"example.com/muster/internal/storage"
+	"example.com/muster/internal/voter/datadir"
 	"example.com/muster/internal/voter/directory"
+	"example.com/muster/internal/voter/message"
+	"example.com/muster/internal/voter/orders"
 )
 
 // A process in any role answers a coordinator's Survey and Prepare. The second
@@ -17,7 +20,7 @@ type pendingSurvey struct {
 	nonce uint64
 }
 
-func (v *Voter) receiveSurvey(from roster.Process, s *Survey) {
+func (v *Voter) receiveSurvey(from roster.Process, s *message.Survey) {
 	if !slices.Contains(v.nonces, s.Nonce) {
 		v.nonces, v.surveys = directory.AppendBounded(v.nonces, s.Nonce), append(v.surveys, pendingSurvey{from, s.Nonce})
 	}
@@ -33,10 +36,10 @@ func (v *Voter) answerSurveys() {
 		return
 	}
 	surveys := take(&v.surveys)
-	if len(surveys) == 0 || v.stopped || v.dir.own == nil {
+	if len(surveys) == 0 || v.stopped || v.dir.Own == nil {
 		return
 	}
-	a := Answer{Known: v.known.All(), Leaderless: v.outage.Length()}
+	a := message.Answer{Known: v.known.All(), Leaderless: v.outage.Length()}
 	switch m := v.member(); {
 	case m != nil && m.hasLeader():
 		a.HasLeader = true
@@ -45,10 +48,10 @@ func (v *Voter) answerSurveys() {
 		}
 	case v.promiser() != nil || m != nil && m.writer.installing():
 		a.Busy = true
-	case m == nil && !v.dir.busy.Over():
+	case m == nil && !v.dir.Busy.Over():
 		return // a slow reader beside a live writer must keep half of its time for claiming
 	default:
-		found, err := v.dir.checkAndScan()
+		found, err := v.dir.CheckAndScan()
 		if m == nil && errors.Is(err, storage.ErrChanging) {
 			return // a live voter writes here. Starting afresh would only read it all again
 		}
@@ -72,12 +75,12 @@ func (v *Voter) answerSurveys() {
 
 type pendingPrepare struct {
 	from roster.Process
-	*Prepare
+	*message.Prepare
 }
 
 // receivePrepare keeps only the highest term until the next Work. A promise to a lower
 // one would be superseded at once, and a slow disk that made each in turn would miss them all.
-func (v *Voter) receivePrepare(from roster.Process, p *Prepare) {
+func (v *Voter) receivePrepare(from roster.Process, p *message.Prepare) {
 	if v.mayPromise(p) && (v.prepare.Prepare == nil || p.Term > v.prepare.Term) {
 		v.prepare = pendingPrepare{from, p}
 	}
@@ -86,12 +89,12 @@ func (v *Voter) receivePrepare(from roster.Process, p *Prepare) {
 func (v *Voter) answerPrepare() {
 	p := v.prepare
 	v.prepare = pendingPrepare{}
-	if p.Prepare != nil && v.dir.own != nil && v.mayPromise(p.Prepare) {
+	if p.Prepare != nil && v.dir.Own != nil && v.mayPromise(p.Prepare) {
 		v.promise(p.from, p.Prepare)
 	}
 }
 
-func (v *Voter) mayPromise(p *Prepare) bool {
+func (v *Voter) mayPromise(p *message.Prepare) bool {
 	m := v.member()
 	return p.Promisers[v.cfg.Slot].Boot == v.self.Boot && (m == nil || m.mayStopFor(p.Order)) && !v.resigning && v.authorized(p)
 }
@@ -99,13 +102,13 @@ func (v *Voter) mayPromise(p *Prepare) bool {
 // promise stops this process's Raft node for good, and makes the roll call's
 // term its own. It has to be the Raft term, so that whoever next starts on this
 // storage is bound by it too.
-func (v *Voter) promise(coordinator roster.Process, p *Prepare) {
+func (v *Voter) promise(coordinator roster.Process, p *message.Prepare) {
 	m, earlier := v.member(), v.promiser()
 	// These two need no scan, which would keep the winning coordinator waiting.
 	if v.coordinator.outranks(p.Term) || earlier != nil && p.Term <= earlier.term {
 		return
 	}
-	found, err := v.dir.checkAndScan()
+	found, err := v.dir.CheckAndScan()
 	if err != nil {
 		v.diskFailed(err)
 		return
@@ -113,7 +116,7 @@ func (v *Voter) promise(coordinator roster.Process, p *Prepare) {
 	if p.Term <= found.Term || m != nil && p.Term <= m.term {
 		return
 	}
-	if p.Order != nil && p.Order.Kind == Form && !found.Blank() {
+	if p.Order != nil && p.Order.Kind == orders.Form && !found.Blank() {
 		return // a form may overwrite nothing
 	}
 	c := v.claimant()
@@ -123,9 +126,9 @@ func (v *Voter) promise(coordinator roster.Process, p *Prepare) {
 	}
 	v.setRole(next)
 	v.coordinator.yieldTo(p)
-	promised := manifest{Term: p.Term, Seals: []roster.Seal{v.dir.newSeal()}, Ballot: &p.Ballot}
-	promised.SetAside = found.setAside || p.Order != nil && !found.Blank() // a recover keeps what it may give up
-	if err := v.dir.begin(promised); err != nil {
+	promised := datadir.Manifest{Term: p.Term, Seals: []roster.Seal{v.dir.NewSeal()}, Ballot: &p.Ballot}
+	promised.SetAside = found.SetAside || p.Order != nil && !found.Blank() // a recover keeps what it may give up
+	if err := v.dir.Begin(promised); err != nil {
 		v.diskFailed(err)
 		return
 	}
@@ -133,15 +136,15 @@ func (v *Voter) promise(coordinator roster.Process, p *Prepare) {
 	v.log.Info("promised", "term", p.Term)
 	v.observe(Event{Kind: Promised, Term: p.Term})
 	for _, promiser := range p.Promisers {
-		v.tell(promiser, &PromiseNotice{Term: p.Term})
+		v.tell(promiser, &message.PromiseNotice{Term: p.Term})
 	}
-	v.tell(coordinator, &Answer{Nonce: p.Nonce})
+	v.tell(coordinator, &message.Answer{Nonce: p.Nonce})
 }
 
 // mayStopFor reports whether a member may end for a roll call. Only a restore stops one that has
 // a leader. A late order of a restore that has finished must not empty the group again.
-func (m *member) mayStopFor(order *Order) bool {
-	if !order.restores() {
+func (m *member) mayStopFor(order *orders.Order) bool {
+	if !order.Restores() {
 		return !m.hasLeader()
 	}
 	last := m.Sessions.Restoration()
@@ -150,9 +153,9 @@ func (m *member) mayStopFor(order *Order) bool {
 
 // authorized requires an operator's signature on exactly this ballot, if there
 // is an order or roll calls are manual.
-func (v *Voter) authorized(p *Prepare) bool {
+func (v *Voter) authorized(p *message.Prepare) bool {
 	if p.Order == nil {
 		return !v.cfg.ManualRollCall
 	}
-	return p.Order.Ballot == p.Ballot && p.Order.verify(&v.cfg) == nil
+	return p.Order.Ballot == p.Ballot && v.verify(p.Order) == nil
 }

@@ -7,7 +7,10 @@ import (
 	"example.com/muster/internal/replica"
 	"example.com/muster/internal/roster"
 	"example.com/muster/internal/storage"
+	"example.com/muster/internal/voter/datadir"
 	"example.com/muster/internal/voter/evidence"
+	"example.com/muster/internal/voter/message"
+	"example.com/muster/internal/voter/orders"
 	"example.com/muster/internal/voter/timers"
 )
 
@@ -16,9 +19,9 @@ import (
 type promiser struct {
 	*env
 	shared
-	term     uint64 // durable: its manifest has the same term
-	order    *Order // nil in an automatic roll call
-	damaged  bool   // see start
+	term     uint64        // durable: its manifest has the same term
+	order    *orders.Order // nil in an automatic roll call
+	damaged  bool          // see start
 	reported bool
 	left     [roster.Slots]bool // the slots whose promisers are known to have left the roll call
 	heardAt  time.Duration
@@ -42,8 +45,8 @@ func (p *promiser) giveUp() {
 
 // noteClaim gives up once waiting is useless: if one of the five has left before this one has reported, or
 // so many that a founding would have no quorum. A promiser that waits keeps every other roll call from starting.
-func (p *promiser) noteClaim(slot int, c *Claim) {
-	shutDown := c.Storage.ShutDown(p.dir.manifest.Ballot.Promisers[slot].Boot)
+func (p *promiser) noteClaim(slot int, c *message.Claim) {
+	shutDown := c.Storage.ShutDown(p.dir.Manifest.Ballot.Promisers[slot].Boot)
 	p.left[slot] = p.left[slot] || shutDown
 	remaining := 0
 	for _, left := range p.left {
@@ -56,14 +59,14 @@ func (p *promiser) noteClaim(slot int, c *Claim) {
 	}
 }
 
-func (p *promiser) receive(from roster.Process, body Body) {
+func (p *promiser) receive(from roster.Process, body message.Body) {
 	var err error
 	switch body := body.(type) {
-	case *Report:
+	case *message.Report:
 		err = p.report(from, body)
-	case *Claim:
+	case *message.Claim:
 		p.noteClaim(from.Slot, body)
-	case *BeginEra:
+	case *message.BeginEra:
 		err = p.found(body)
 	}
 	if err != nil {
@@ -73,14 +76,14 @@ func (p *promiser) receive(from roster.Process, body Body) {
 
 // report says where the log ends, from a fresh scan: since the survey, a predecessor
 // may have written to this directory, or another process in it promised a later term.
-func (p *promiser) report(coordinator roster.Process, r *Report) error {
+func (p *promiser) report(coordinator roster.Process, r *message.Report) error {
 	if r.Term != p.term {
 		return nil
 	}
-	found, err := p.dir.checkAndScan()
+	found, err := p.dir.CheckAndScan()
 	if err == nil && found.Term == r.Term {
 		p.heardAt, p.reported = p.clock.Now, true
-		p.tell(coordinator, &Answer{Nonce: r.Nonce, Seal: p.dir.seal(), Level: p.cfg.Level, Storage: evidence.Summary{Last: found.Last}})
+		p.tell(coordinator, &message.Answer{Nonce: r.Nonce, Seal: p.dir.Seal(), Level: p.cfg.Level, Storage: evidence.Summary{Last: found.Last}})
 	}
 	return err
 }
@@ -93,7 +96,7 @@ func (p *promiser) mayFound(term uint64) bool {
 
 // found runs on the promiser that reported the best log. It makes the
 // founding, installs it, and sends it to the other four.
-func (p *promiser) found(b *BeginEra) error {
+func (p *promiser) found(b *message.BeginEra) error {
 	if !p.mayFound(b.Term) {
 		return nil
 	}
@@ -102,7 +105,7 @@ func (p *promiser) found(b *BeginEra) error {
 		return err
 	}
 	state, err := p.loadReported(&found, b.Last)
-	if p.order.restores() {
+	if p.order.Restores() {
 		if err != nil {
 			state = replica.New(0) // the log would only have lent its counter and its roster
 		}
@@ -113,7 +116,7 @@ func (p *promiser) found(b *BeginEra) error {
 	var id roster.FoundingID
 	p.fillRandom(id[:])
 	state.Found(id, b.Term, p.order != nil, b.Voters, p.cfg.Wall())
-	if p.order != nil && p.order.Kind == Recover {
+	if p.order != nil && p.order.Kind == orders.Recover {
 		state.Sessions.RenumberEvents()
 	}
 	if p.order != nil && p.order.Ledger != nil {
@@ -130,20 +133,20 @@ func (p *promiser) found(b *BeginEra) error {
 	return nil
 }
 
-func (p *promiser) loadReported(found *contents, reported storage.Position) (*replica.Replica, error) {
+func (p *promiser) loadReported(found *datadir.Contents, reported storage.Position) (*replica.Replica, error) {
 	switch {
 	case found.Last.Compare(reported) < 0:
 		return nil, errors.New("the log is shorter than when it was reported")
-	case found.log == nil:
+	case found.Log == nil:
 		return replica.New(0), nil
 	}
-	return p.dir.load(found)
+	return p.dir.Load(found)
 }
 
 // receiveFromIncarnation takes the founding on the other four.
-func (p *promiser) receiveFromIncarnation(m Message) {
+func (p *promiser) receiveFromIncarnation(m message.Message) {
 	p.known.Meet(m.From)
-	chunk, ok := m.Body.(*Chunk)
+	chunk, ok := m.Body.(*message.Chunk)
 	if !ok || !p.mayFound(m.Sender.Era) {
 		return
 	}
@@ -154,7 +157,7 @@ func (p *promiser) receiveFromIncarnation(m Message) {
 	}
 	found, err := p.scanAsPromised()
 	if err == nil { // superseded storage may be from a history that the founding does not continue
-		err = p.dir.setAsideIf(p.cfg.RebuildSuperseded && found.Roster != nil && !state.Roster.Follows(found.Roster))
+		err = p.dir.SetAsideIf(p.cfg.RebuildSuperseded && found.Roster != nil && !state.Roster.Follows(found.Roster))
 	}
 	if err != nil {
 		p.voter.diskFailed(err)
@@ -164,8 +167,8 @@ func (p *promiser) receiveFromIncarnation(m Message) {
 }
 
 // scanAsPromised fails unless the promised term is still this storage's term.
-func (p *promiser) scanAsPromised() (contents, error) {
-	found, err := p.dir.checkAndScan()
+func (p *promiser) scanAsPromised() (datadir.Contents, error) {
+	found, err := p.dir.CheckAndScan()
 	if err == nil && found.Term != p.term {
 		err = errors.New("another process has promised a later term on this storage")
 	}
@@ -175,7 +178,7 @@ func (p *promiser) scanAsPromised() (contents, error) {
 // install starts a Raft node in the new era. The node takes over the promise's
 // subdirectory. A new one might be younger than a successor's, which this node
 // would then delete.
-func (p *promiser) install(state *replica.Replica, found *contents) *member {
+func (p *promiser) install(state *replica.Replica, found *datadir.Contents) *member {
 	p.coordinator.abandon()
 	p.log.Info("roster changed", "step", string(roster.Found), "era", state.Roster.Era, "index", state.Applied.Index)
 	p.counters.RosterChanges[roster.Found]++

@@ -5,6 +5,7 @@ import (
 
 	"example.com/muster/internal/roster"
 	"example.com/muster/internal/voter/directory"
+	"example.com/muster/internal/voter/message"
 )
 
 // checkNames checks the leader's name, or on the leader those of the other voters
@@ -39,7 +40,7 @@ func (v *Voter) Located(now time.Duration, p roster.Process, atName, atBound ros
 	}
 	if m := v.member(); m != nil && m.leader == nil && (after != directory.ByName || before != directory.ByName) {
 		if leader, ok := m.leaderHint(); ok && leader == p {
-			m.sendTo(m.incarnation(m.leaderID), &Hello{Reach: after})
+			m.sendTo(m.incarnation(m.leaderID), &message.Hello{Reach: after})
 		}
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"example.com/muster/internal/replica"
 	"example.com/muster/internal/roster"
 	"example.com/muster/internal/storage"
+	"example.com/muster/internal/voter/datadir"
+	"example.com/muster/internal/voter/message"
 	"example.com/muster/internal/voter/timers"
 )
 
@@ -13,9 +15,9 @@ type role interface {
 	// work does whatever is due.
 	work()
 	// receive takes a message from a process, and ignores those that are for other roles.
-	receive(from roster.Process, body Body)
+	receive(from roster.Process, body message.Body)
 	// receiveFromIncarnation takes a message that has a Sender.
-	receiveFromIncarnation(Message)
+	receiveFromIncarnation(message.Message)
 	// leaderHint returns the process that is most likely to be leading.
 	leaderHint() (roster.Process, bool)
 	// setAlarm asks for the turns that it needs.
@@ -27,7 +29,7 @@ type role interface {
 // shared is the parts of a Voter that outlive roles, and that it lends to each.
 type shared struct {
 	voter       transitions
-	dir         *dataDir
+	dir         *datadir.Dir
 	witnesses   *witnesses
 	coordinator *coordinator
 	queue       *queue
@@ -39,7 +41,7 @@ type transitions interface {
 	becomeClaimant() *claimant
 	becomeMember(start) *member
 	diskFailed(error)
-	latchFork(*Fork)
+	latchFork(*message.Fork)
 }
 
 // A start is what a new incarnation begins from.

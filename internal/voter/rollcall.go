@@ -7,6 +7,8 @@ import (
 	"example.com/muster/internal/roster"
 	"example.com/muster/internal/storage"
 	"example.com/muster/internal/voter/evidence"
+	"example.com/muster/internal/voter/message"
+	"example.com/muster/internal/voter/orders"
 )
 
 // A rollCall restarts a group that has lost its majority of incarnations. It is
@@ -25,32 +27,32 @@ type rollCall struct {
 	ballot evidence.Ballot
 	// surveyed is where each promiser's log ended when the evidence was weighed.
 	surveyed [roster.Slots]storage.Position
-	order    *Order // nil unless this is an operator's form or recover
+	order    *orders.Order // nil unless this is an operator's form or recover
 
 	// The round in progress: first the promises, and then the reports.
 	reporting bool
 	nonce     uint64
 	askedAt   time.Duration
-	answers   [roster.Slots]*Answer
+	answers   [roster.Slots]*message.Answer
 }
 
-func newRollCall(e *env, ballot evidence.Ballot, surveyed [roster.Slots]storage.Position, order *Order) *rollCall {
+func newRollCall(e *env, ballot evidence.Ballot, surveyed [roster.Slots]storage.Position, order *orders.Order) *rollCall {
 	e.log.Info("calling the roll", "term", ballot.Term, "by_operator", order != nil)
 	e.counters.RollCalls++
 	rc := &rollCall{env: e, ballot: ballot, surveyed: surveyed, order: order, nonce: e.rng.Uint64()}
-	rc.askAllFive(&Prepare{Nonce: rc.nonce, Ballot: ballot, Order: order})
+	rc.askAllFive(&message.Prepare{Nonce: rc.nonce, Ballot: ballot, Order: order})
 	return rc
 }
 
-func (rc *rollCall) askAllFive(question Body) {
-	rc.answers, rc.askedAt = [roster.Slots]*Answer{}, rc.clock.Now
+func (rc *rollCall) askAllFive(question message.Body) {
+	rc.answers, rc.askedAt = [roster.Slots]*message.Answer{}, rc.clock.Now
 	for _, p := range rc.ballot.Promisers {
 		rc.tell(p, question)
 	}
 }
 
 // receive takes an answer, and reports whether all five have now promised and reported.
-func (rc *rollCall) receive(from roster.Process, a *Answer) (complete bool) {
+func (rc *rollCall) receive(from roster.Process, a *message.Answer) (complete bool) {
 	if from.Boot != rc.ballot.Promisers[from.Slot].Boot {
 		return false
 	}
@@ -62,7 +64,7 @@ func (rc *rollCall) receive(from roster.Process, a *Answer) (complete bool) {
 		// A process may promise and then die. Hearing from the same five boot keys
 		// again proves that there was an instant at which all were alive and stopped.
 		rc.reporting, rc.nonce = true, rc.rng.Uint64()
-		rc.askAllFive(&Report{Nonce: rc.nonce, Term: rc.ballot.Term})
+		rc.askAllFive(&message.Report{Nonce: rc.nonce, Term: rc.ballot.Term})
 		return false
 	}
 	return true
@@ -72,9 +74,9 @@ func (rc *rollCall) receive(from roster.Process, a *Answer) (complete bool) {
 // have grown since the survey, unless an operator confirmed it as it was.
 // A restore keeps no log, so any will do.
 func (rc *rollCall) chooseFounder() {
-	begin, winner := &BeginEra{Term: rc.ballot.Term}, 0
+	begin, winner := &message.BeginEra{Term: rc.ballot.Term}, 0
 	for slot, a := range rc.answers {
-		if grew := a.Storage.Last.Compare(rc.surveyed[slot]); !rc.order.restores() && (grew < 0 || grew > 0 && rc.order != nil) {
+		if grew := a.Storage.Last.Compare(rc.surveyed[slot]); !rc.order.Restores() && (grew < 0 || grew > 0 && rc.order != nil) {
 			rc.log.Warn("roll call abandoned: a log has changed since the evidence was weighed", "of_slot", slot)
 			return
 		}

@@ -3,6 +3,7 @@ package voter
 import (
 	"time"
 
+	"example.com/muster/internal/voter/datadir"
 	"example.com/muster/internal/voter/evidence"
 )
 
@@ -37,11 +38,11 @@ func (v *Voter) shutDown() {
 	v.refuseWaiting()
 	notice := evidence.SignShutdown(v.key)
 	v.tellEveryone(notice)
-	if v.dir.own != nil {
-		if err := v.dir.amend(func(m *manifest) { m.Shutdown = notice }); err != nil {
+	if v.dir.Own != nil {
+		if err := v.dir.Amend(func(m *datadir.Manifest) { m.Shutdown = notice }); err != nil {
 			v.log.Warn("could not store a shutdown notice", "error", err)
 		}
-		v.dir.close()
+		v.dir.Close()
 	}
 	v.log.Info("resigned")
 }

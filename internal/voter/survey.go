@@ -6,6 +6,8 @@ import (
 	"example.com/muster/internal/marks"
 	"example.com/muster/internal/roster"
 	"example.com/muster/internal/voter/evidence"
+	"example.com/muster/internal/voter/message"
+	"example.com/muster/internal/voter/orders"
 	"example.com/muster/internal/voter/timers"
 )
 
@@ -31,9 +33,9 @@ type survey struct {
 	asked, probing []roster.Process
 
 	timer     timers.Survey
-	probeAll  bool                // set halfway through
-	gathered  bool                // only the marks keep it from its conclusion
-	operators []func(Plan, error) // waiting for a plan
+	probeAll  bool                       // set halfway through
+	gathered  bool                       // only the marks keep it from its conclusion
+	operators []func(orders.Plan, error) // waiting for a plan
 }
 
 func newSurvey(e *env, timer timers.Survey, check markCheck) *survey {
@@ -41,7 +43,7 @@ func newSurvey(e *env, timer timers.Survey, check markCheck) *survey {
 	s.Probed = map[roster.Process]roster.Presence{}
 	s.Marks = check.BeginSurvey(s.nonce)
 	e.counters.Surveys++
-	e.tell(e.self, &Survey{Nonce: s.nonce})
+	e.tell(e.self, &message.Survey{Nonce: s.nonce})
 	s.askEveryone()
 	e.again()
 	return s
@@ -51,7 +53,7 @@ func newSurvey(e *env, timer timers.Survey, check markCheck) *survey {
 func (s *survey) askEveryone() {
 	fresh := slices.DeleteFunc(s.everyone(), func(p roster.Process) bool { return slices.Contains(s.asked, p) || s.Answered(p.Boot) })
 	s.asked = append(s.asked, fresh...)
-	s.broadcast(fresh, Message{Body: &Survey{Nonce: s.nonce}})
+	s.broadcast(fresh, message.Message{Body: &message.Survey{Nonce: s.nonce}})
 }
 
 func (s *survey) timedOut() bool {
@@ -63,7 +65,7 @@ func (s *survey) timedOut() bool {
 }
 
 // add records an answer, and asks any processes that it has revealed.
-func (s *survey) add(from roster.Process, a *Answer) {
+func (s *survey) add(from roster.Process, a *message.Answer) {
 	if a.Storage.Roster != nil {
 		s.known.Learn(a.Storage.Roster.Processes()...)
 	}

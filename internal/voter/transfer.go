@@ -10,6 +10,7 @@ import (
 	"example.com/muster/internal/roster"
 	"example.com/muster/internal/session"
 	"example.com/muster/internal/voter/flow"
+	"example.com/muster/internal/voter/message"
 	"example.com/muster/internal/voter/timers"
 )
 
@@ -28,7 +29,7 @@ type transfer struct {
 	// founding marks one to a promiser. No later leader could take its place, since a promiser has no Raft node.
 	founding bool
 	// unacked are the chunks in flight, and next is the sequence after them.
-	unacked  []*Chunk
+	unacked  []*message.Chunk
 	next     int
 	ended    bool // the last chunk has been made
 	account  flow.Account
@@ -46,12 +47,12 @@ func (ts *transfers) begin(to roster.Incarnation) *transfer {
 	t := &transfer{id: ts.rng.Uint64(), to: to, view: ts.Sessions.View(), heardAt: ts.clock.Now, nextResend: ts.clock.NextReminder()}
 	ts.active = append(ts.active, t)
 	ts.counters.SnapshotsSent++
-	ts.sendChunk(t, &Chunk{Head: &SnapshotHead{Term: ts.term, At: ts.Applied, Roster: ts.Roster}})
+	ts.sendChunk(t, &message.Chunk{Head: &message.SnapshotHead{Term: ts.term, At: ts.Applied, Roster: ts.Roster}})
 	ts.again()
 	return t
 }
 
-func (ts *transfers) sendChunk(t *transfer, c *Chunk) {
+func (ts *transfers) sendChunk(t *transfer, c *message.Chunk) {
 	c.Transfer, c.Sequence = t.id, t.next
 	t.unacked, t.next, t.ended = append(t.unacked, c), t.next+1, c.Last
 	ts.sendTo(t.to, c)
@@ -75,7 +76,7 @@ func (ts *transfers) drive(t *transfer, budget *flow.CatchUp, slack func(roster.
 	budget.Send(ts.clock.Now, &t.account, func() bool { return !t.ended && len(t.unacked) < transferWindow }, func() int {
 		data := t.view.Next(make([]byte, 0, t.sizeHint))
 		t.sizeHint = len(data) + len(data)/64
-		ts.sendChunk(t, &Chunk{Data: data, Last: data == nil})
+		ts.sendChunk(t, &message.Chunk{Data: data, Last: data == nil})
 		return len(data)
 	})
 	if t.nextResend.Over() {
@@ -87,10 +88,10 @@ func (ts *transfers) drive(t *transfer, budget *flow.CatchUp, slack func(roster.
 	return false
 }
 
-func (ts *transfers) acknowledge(r *Receipt) {
+func (ts *transfers) acknowledge(r *message.Receipt) {
 	for _, t := range ts.active {
 		if t.id == r.Transfer && len(t.unacked) > 0 && r.Sequence >= t.unacked[0].Sequence {
-			t.unacked = slices.DeleteFunc(t.unacked, func(c *Chunk) bool { return c.Sequence <= r.Sequence })
+			t.unacked = slices.DeleteFunc(t.unacked, func(c *message.Chunk) bool { return c.Sequence <= r.Sequence })
 			t.heardAt, t.nextResend = ts.clock.Now, ts.clock.NextReminder()
 		}
 	}
@@ -113,12 +114,12 @@ func (ts *transfers) end(over func(*transfer) bool) {
 type inbound struct {
 	id     uint64
 	next   int
-	head   *SnapshotHead
+	head   *message.SnapshotHead
 	loader *session.Loader // nil once it has ended
 }
 
 // receive acknowledges a chunk, and returns the replica if that was the last.
-func (in *inbound) receive(e *env, from roster.Process, c *Chunk) (whole *replica.Replica) {
+func (in *inbound) receive(e *env, from roster.Process, c *message.Chunk) (whole *replica.Replica) {
 	if c.Transfer != in.id && c.Head != nil && c.Head.Roster.Check() == nil && e.checkLevel(&c.Head.Roster) == nil {
 		*in = inbound{id: c.Transfer, next: 1, head: c.Head, loader: session.NewLoader()}
 	}
@@ -141,6 +142,6 @@ func (in *inbound) receive(e *env, from roster.Process, c *Chunk) (whole *replic
 		}
 		in.next++
 	}
-	e.tell(from, &Receipt{Transfer: in.id, Sequence: in.next - 1})
+	e.tell(from, &message.Receipt{Transfer: in.id, Sequence: in.next - 1})
 	return whole
 }

@@ -7,14 +7,15 @@ import (
 
 	"example.com/muster/internal/roster"
 	"example.com/muster/internal/storage"
+	"example.com/muster/internal/voter/datadir"
 	"example.com/muster/internal/voter/evidence"
+	"example.com/muster/internal/voter/message"
 )
 
 // setRole is the only way to change role. A member's Raft node stops for good.
 func (v *Voter) setRole(next role) {
 	old := v.member()
 	v.role = next
-	v.dir.ofMember = v.member() != nil
 	if old != nil {
 		old.stop()
 	}
@@ -36,7 +37,7 @@ func (v *Voter) becomeClaimant() *claimant {
 	v.out.Send, v.toSelf = v.out.Send[:0], nil // they were from the old key
 	v.coordinator.abandon()
 	v.outage.ClaimantStarted()
-	v.dir.close()
+	v.dir.Close()
 	v.again()
 	return c
 }
@@ -62,8 +63,8 @@ func (v *Voter) becomeMember(s start) *member {
 func (v *Voter) diskFailed(err error) {
 	v.log.Error("giving up this incarnation: its storage cannot be trusted", "error", err)
 	v.counters.DiskFailures++
-	v.dir.failed(err)
-	var memory *salvage
+	v.dir.Failed(err)
+	var memory *datadir.Salvage
 	if m := v.member(); m != nil {
 		memory = m.salvage()
 	}
@@ -72,7 +73,7 @@ func (v *Voter) diskFailed(err error) {
 
 // latchFork stops the Raft node. The claimant records the fork in its manifest,
 // where every later survey finds it until an operator recovers the group.
-func (v *Voter) latchFork(f *Fork) {
+func (v *Voter) latchFork(f *message.Fork) {
 	v.log.Error("the group has forked; latching", "older_era", f.Older, "newer_era", f.Newer)
 	v.counters.Forks++
 	v.fork = f
@@ -81,14 +82,14 @@ func (v *Voter) latchFork(f *Fork) {
 }
 
 // salvage returns all that this member has in memory, or nil if it turns out to be retired.
-func (m *member) salvage() *salvage {
+func (m *member) salvage() *datadir.Salvage {
 	m.pump()
 	if m.stopped {
 		return nil
 	}
-	s := &salvage{Replica: m.Replica, manifest: m.dir.manifest, stored: cmp.Or(m.writer.durable, m.writer.found)}
-	s.manifest.Term = max(s.manifest.Term, m.term)
-	s.unacknowledged = m.beganEmpty && m.writer.durable == storage.Position{}
+	s := &datadir.Salvage{Replica: m.Replica, Manifest: m.dir.Manifest, Stored: cmp.Or(m.writer.durable, m.writer.found)}
+	s.Manifest.Term = max(s.Manifest.Term, m.term)
+	s.Unacknowledged = m.beganEmpty && m.writer.durable == storage.Position{}
 	if last, _ := m.entries.LastIndex(); last > m.Applied.Index {
 		var err error
 		s.Tail, err = m.entries.Entries(m.Applied.Index+1, last+1, math.MaxUint64)

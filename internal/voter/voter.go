@@ -9,8 +9,10 @@ import (
 	"example.com/muster/internal/marks"
 	"example.com/muster/internal/roster"
 	"example.com/muster/internal/session"
+	"example.com/muster/internal/voter/datadir"
 	"example.com/muster/internal/voter/evidence"
 	"example.com/muster/internal/voter/flow"
+	"example.com/muster/internal/voter/message"
 	"example.com/muster/internal/voter/timers"
 )
 
@@ -22,7 +24,7 @@ type Voter struct {
 	key  ed25519.PrivateKey // the boot key; env.self.Boot is its public half
 	role role               // never nil
 
-	fork  *Fork // seen by an incarnation of this process; nil in a member
+	fork  *message.Fork // seen by an incarnation of this process; nil in a member
 	marks *markKeeper
 
 	surveys   []pendingSurvey // not yet answered
@@ -39,7 +41,7 @@ type Voter struct {
 // next call of Work.
 type Effects struct {
 	// Send may be lost, repeated or reordered.
-	Send []Envelope
+	Send []message.Envelope
 	// Jobs are each run once and then handed to Finished.
 	Jobs []*Job
 	// Probe asks whether each process is gone. See Probed.
@@ -66,11 +68,21 @@ func New(cfg Config, now time.Duration) *Voter {
 	e := newEnv(cfg, now)
 	v := &Voter{env: e, marks: newMarkKeeper(e)}
 	v.shared = shared{
-		voter: v, dir: &dataDir{env: e, genuine: v.marks.Genuine}, witnesses: &witnesses{env: e}, queue: &queue{},
+		voter: v, witnesses: &witnesses{env: e}, queue: &queue{},
 		coordinator: &coordinator{env: e, diagnosis: diagnosis{env: e}, deaths: deaths{env: e}, marks: v.marks},
 	}
+	v.dir = &datadir.Dir{Disk: cfg.Disk, Random: cfg.Random, Timer: e.outage, Genuine: v.marks.Genuine, SawRoster: v.sawStoredRoster}
 	v.becomeClaimant()
 	return v
+}
+
+// sawStoredRoster learns of the other processes from the disk, unless a Raft node runs, whose roster is newer.
+func (v *Voter) sawStoredRoster(r *roster.Roster) error {
+	err := v.checkLevel(r)
+	if err == nil && v.member() == nil {
+		v.known.Adopt(r)
+	}
+	return err
 }
 
 // Key returns the current boot key, which the transport proves on every link.
@@ -128,17 +140,17 @@ func (v *Voter) step() {
 	}
 	if v.resigning {
 		v.shutDown()
-	} else if v.dir.own != nil {
+	} else if v.dir.Own != nil {
 		v.coordinator.work(v.promiser() == nil)
 		v.recordMarks()
 	}
 }
 
 // Receive hands the voter a message from a peer of its own group.
-func (v *Voter) Receive(now time.Duration, m Message) {
+func (v *Voter) Receive(now time.Duration, m message.Message) {
 	v.clock.Now = now
 	v.coordinator.deaths.forget(m.From.Boot)
-	if v.stopped || v.dir.own == nil {
+	if v.stopped || v.dir.Own == nil {
 		return // a process that cannot write its storage must not speak for it
 	}
 	if m.Sender != (roster.Incarnation{}) {
@@ -147,27 +159,27 @@ func (v *Voter) Receive(now time.Duration, m Message) {
 	}
 	v.known.Meet(m.From)
 	switch body := m.Body.(type) {
-	case *Survey:
+	case *message.Survey:
 		v.receiveSurvey(m.From, body)
-	case *Answer:
+	case *message.Answer:
 		v.coordinator.receiveAnswer(m.From, body)
 		v.role.receive(m.From, body)
-	case *Prepare:
+	case *message.Prepare:
 		v.receivePrepare(m.From, body)
-	case *PromiseNotice:
+	case *message.PromiseNotice:
 		v.witnesses.Witnesses[m.From.Slot].Promised = body.Term
-	case *Claim:
+	case *message.Claim:
 		v.outage.HeardDisk(m.From, body.DiskTime, body.WriteTime)
 		v.marks.hear(&body.Storage)
 		v.role.receive(m.From, body)
-	case *ShutdownNotice:
+	case *message.ShutdownNotice:
 		if member := v.member(); member != nil && body.Valid() {
-			member.markDeparted(&evidence.Summary{Shutdowns: []ShutdownNotice{*body}}, func(roster.Holder, *contact) bool { return false })
+			member.markDeparted(&evidence.Summary{Shutdowns: []message.ShutdownNotice{*body}}, func(roster.Holder, *contact) bool { return false })
 			v.Disconnected(v.clock.Now, body.Boot)
 		}
-	case *Rollback:
+	case *message.Rollback:
 		v.receiveRollback(body)
-	case *RosterReply:
+	case *message.RosterReply:
 		v.witnesses.recordRoster(m.From, &body.Roster)
 		v.role.receive(m.From, body)
 	default:

@@ -3,6 +3,7 @@ package voter
 import (
 	"example.com/muster/internal/roster"
 	"example.com/muster/internal/voter/evidence"
+	"example.com/muster/internal/voter/message"
 	"example.com/muster/internal/voter/timers"
 )
 
@@ -17,7 +18,7 @@ type witnesses struct {
 func (w *witnesses) request() {
 	if w.nextRequest.Over() {
 		w.nextRequest = w.clock.NextRosterRequest()
-		w.tellEveryone(&RosterRequest{})
+		w.tellEveryone(&message.RosterRequest{})
 	}
 }
 

@@ -11,7 +11,7 @@ var addressMutants = []mutant{
 		{"roster/address.go", " && other.BoundFor(p)", ""},
 	}},
 	{"displaced for good", "TestAVoterThatSpeaksAgainIsNoLongerTakenForDisplaced", []edit{
-		{"voter/node.go", "n.now, false, false", "n.now, false, c.displaced"},
+		{"voter/node.go", "n.clock.Now, false, false", "n.clock.Now, false, c.displaced"},
 	}},
 	{"a process with our name taken for ourselves", "TestACopyThatTakesTheLeadersNameIsRefusedAndStrandsNoClient", []edit{
 		importSlices,
@@ -29,7 +29,7 @@ var addressMutants = []mutant{
 		{"voter/claimant.go", "c.known.Meet(m.From)", ""},
 	}},
 	{"the roster evicted from the directory", "TestNoCrowdOfProcessesEvictsTheRosterFromADirectory", []edit{
-		{"voter/datadir.go", "d.known.Adopt(r)", "d.known.Learn(r.Processes()...)"},
+		{"voter/voter.go", "v.known.Adopt(r)", "v.known.Learn(r.Processes()...)"},
 	}},
 	{"redirects always by name", "TestClientsGetTheBoundAddressUntilTheLeadersNameFollowsIt", []edit{
 		{"voter/redirect.go", "reach == directory.ByAddress || ", "_ = reach; "},
@@ -38,16 +38,16 @@ var addressMutants = []mutant{
 		{"voter/redirect.go", " && !c.namesake", ""},
 	}},
 	{"a leader that no client can reach stays", "TestALeaderOnAWildcardHandsOverWhenItLosesItsName", []edit{
-		{"voter/succession.go", "l.transferToOneOf(slices.DeleteFunc(slices.Clone(reachable), unchecked))", "_ = unchecked"},
+		{"voter/succession/succession.go", "if s.unreachable(s.Me) {", "if false {"},
 	}},
 	{"a leader that never calls its own name", "TestACopyWithTheLeadersNameAndAddressIsRefused", []edit{
-		{"voter/leader.go", "l.reachOf(l.self) != directory.ByName", "directory.ByName < 0"},
+		{"voter/leader.go", "l.succession.OwnReach() != directory.ByName", "directory.ByName < 0"},
 	}},
 	{"one slot's word moves the clients", "TestOneCertificateDoesNotChangeTheLeadersAddress", []edit{
 		{"voter/directory/names.go", "said[roster.Slots-2]", "said[roster.Slots-1]"},
 	}},
 	{"two replace orders at once", "TestTwoReplaceOrdersForOneSlotAreCarriedOutInTurn", []edit{
-		{"voter/contest.go", "l.now >= current.until", "true"},
+		{"voter/timers/handoff.go", "h.Now >= current.until", "true"},
 	}},
 
 	{"no probe after a reset", "TestAProbeAfterAResetSeesADeathThatASurveyWouldMiss", []edit{
@@ -68,7 +68,7 @@ var addressMutants = []mutant{
 		{"voter/coordinator.go", "recall(", "recall(s.probing, "},
 	}},
 	{"a plan that ignores who is alive", "TestAPlanShowsTheIncumbentsFoundAliveAndDependsOnThem", []edit{
-		{"voter/plan.go", "encode(p.Alive)...", "0"},
+		{"voter/orders/plan.go", "encode(p.Alive)...", "0"},
 	}},
 	{"the previous era never greeted", "TestLeadersGreetThePreviousEraEvenWhereItRefuses", []edit{
 		{"voter/leader.go", "append(l.everyone(), l.Roster.Former...)", "l.everyone()"},

@@ -7,16 +7,16 @@ var failoverMutants = []mutant{
 	}},
 	{"a refused copy counts as a learner's restart", "TestARefusedCopyDoesNotShortenTheWaitForASlowLearner", []edit{
 		{"voter/contest.go", ` && ruling.Refusal == "" && (`, " && ("},
-		{"voter/flow/estimate.go", "r.Addr == p.Addr && r.Bound == p.Bound", "true"},
+		{"voter/timers/disk.go", "r.Addr == p.Addr && r.Bound == p.Bound", "true"},
 	}},
 	{"a process promises each term in turn", "TestASlowVoterPromisesOnlyTheHighestOfTheTermsThatWait", []edit{
 		{"voter/promise.go", "v.prepare = pendingPrepare{from, p}", "v.promise(from, p)"},
 	}},
 	{"rebuilding deletes superseded storage", "TestRebuildingSetsSupersededStorageAside", []edit{
-		{"voter/claimant.go", "found.setAside || superseded ||", "found.setAside || superseded && false ||"},
+		{"voter/claimant.go", "found.SetAside || superseded ||", "found.SetAside || superseded && false ||"},
 	}},
 	{"a successor forgets to set superseded storage aside", "TestRebuildingSetsSupersededStorageAside", []edit{
-		{"voter/claimant.go", "found.setAside || superseded", "superseded"},
+		{"voter/claimant.go", "found.SetAside || superseded", "superseded"},
 	}},
 	{"a founder drops the founding when it stops leading", "TestAFounderThatStopsLeadingStillSendsTheFounding", []edit{
 		{"voter/transfer.go", "return !t.founding", "return true"},
@@ -25,31 +25,31 @@ var failoverMutants = []mutant{
 		{"voter/promiser.go", " || remaining < roster.Quorum", ""},
 	}},
 	{"a wait for the leader that is shorter than a heartbeat", "TestALeaderWhoseLoadComesAndGoesIsNotReplaced", []edit{
-		{"voter/election.go", "asked = e.timing.Suspect", "return e.timing.Suspect / 8"},
+		{"voter/timers/election.go", "asked = e.Timing.Suspect", "return e.Timing.Suspect / 8"},
 	}},
 	{"a wait for the leader that never grows", "TestABusyLeaderIsReplacedSoonAndLessSoonEachTime", []edit{
-		{"voter/election.go", "e.recentLosses()-1", "0"},
+		{"voter/timers/election.go", "e.recentLosses()-1", "0"},
 	}},
 	{"a wait for the leader that never shrinks", "TestABusyLeaderIsReplacedSoonAndLessSoonEachTime", []edit{
-		{"voter/election.go", "e.coordinator.leaderAt-e.lostAt, 0)", "0, time.Duration(0))"},
+		{"voter/timers/election.go", "e.leaderAt-e.lostAt, 0)", "0, time.Duration(0))"},
 	}},
 	{"a wait that never grows beyond the election timeout", "TestLeadershipSettlesIfEveryLeaderStalls", []edit{
-		{"voter/election.go", "e.timing.Deadlock/3", "e.timing.Election"},
+		{"voter/timers/election.go", "e.Timing.Deadlock/3", "e.Timing.Election"},
 	}},
 	{"a leader that a failed candidate has deposed waits like any other", "TestALeaderThatRunsAgainInTheMiddleOfAnElectionSoonLeadsAgain", []edit{
-		{"voter/member.go", "m.election.standAgain()", ""},
+		{"voter/member.go", "SteppedDown(m.leader.outranked)", "SteppedDown(false)"},
 	}},
 	{"followers ignore a leader that a failed candidate has deposed", "TestALeaderThatRunsAgainInTheMiddleOfAnElectionSoonLeadsAgain", []edit{
-		{"voter/member.go", "m.election.hearCandidate(msg)", ""},
+		{"voter/member.go", "if kind == pb.MsgPreVote {", "if false {"},
 	}},
 	{"a handover waits for a voter that has gone", "TestAHandoverToAVoterThatShutsDownTooIsNotAwaited", []edit{
 		{"voter/leader.go", "l.dropHopelessTransfer()", ""},
 	}},
 	{"no warning of a heavy request", "TestALeaderIsNotReplacedWhileItAnswersAHeavyRequest", []edit{
-		{"voter/propose.go", "if request.Heavy {", "if false {"},
+		{"voter/propose.go", "heavy || request.Heavy", "false"},
 	}},
 	{"the short wait gates a roll call", "TestALateBusyLeaderLetsNoRollCallBegin", []edit{
-		{"voter/election.go", "e.now-at < e.silenceLimit()", "e.now-at < e.timeout()"},
+		{"voter/timers/election.go", "e.startedAt && !e.Leaderless()", "e.startedAt && !e.TimedOut()"},
 	}},
 	{"a deposed leader refuses its writes before a later term commits", "TestADeposedLeaderSaysNothingUntilALaterTermCommits", []edit{
 		{"voter/member.go", "m.rounds.awaitSuccessor(m.leader.term)", "m.queue.pushLost(m.rounds.loseBefore(m.leader.term + 1))"},
@@ -61,27 +61,27 @@ var failoverMutants = []mutant{
 		{"voter/member.go", "m.rounds.awaitSuccessor(m.leader.term)", ""},
 	}},
 	{"a slow leader is forgiven at once", "TestALeaderOnASlowMachineHandsOverAndIsLeftAlone", []edit{
-		{"voter/succession.go", "s.latency.pingAll(&Ping{Slow: true})", ""},
+		{"voter/succession/succession.go", "s.Pinger.pingAll(&Ping{Slow: true})", ""},
 	}},
 	{"one bad second moves a leader", "TestALeaderThatIsSlowForAMomentStays", []edit{
-		{"voter/succession.go", "lost && step != measuringAgain:", "lost && false:"},
+		{"voter/succession/succession.go", "lost && step != measuringAgain:", "lost && false:"},
 	}},
 	{"leadership never returns to the preferred voter", "TestARefusedProcessWithTheLeadersNameKeepsNoRestartOut", []edit{
-		{"voter/succession.go", "default:\n\t\tl.transferTo(s.preferred)", "default:"},
+		{"voter/succession/succession.go", "default:\n\t\ts.handTo(s.preferred, \"that voter is preferred\")", "default:"},
 	}},
 	{"leadership never returns to a voter whose name leads elsewhere", "TestClientsGetTheBoundAddressUntilTheLeadersNameFollowsIt", []edit{
-		{"voter/succession.go", "i != l.me && s.latency.avoids(i) }", "i != l.me && (s.latency.avoids(i) || l.reachOf(l.Roster.Seats[i.Slot].Voter.Process) != directory.ByName) }"},
+		{"voter/succession/succession.go", "i != s.Me && s.Pinger.avoids(i) }", "i != s.Me && (s.Pinger.avoids(i) || s.Names.Reach(s.group.Seat(i.Slot).Voter.Process) != 0) }"},
 	}},
 	{"leadership returns unmeasured", "TestLeadershipDoesNotReturnToAMachineThatIsStillSlow", []edit{
-		{"voter/succession.go", "table.Slower(s.preferred.Slot, l.me.Slot, 2, l.timing.Slow/2)", "false"},
+		{"voter/succession/succession.go", "table.Slower(s.preferred.Slot, s.Me.Slot, 2, s.Timing.Slow/2)", "false"},
 	}},
 	{"leadership returns to a disk that is too slow to measure", "TestLeadershipDoesNotReturnToADiskThatIsTooSlowToMeasure", []edit{
-		{"voter/succession.go", "table.SyncsTooSlowly(s.preferred.Slot)", "false"},
+		{"voter/succession/succession.go", "table.SyncsTooSlowly(s.preferred.Slot)", "false"},
 	}},
 	{"leadership goes to a voter that will pass it back", "TestALeaderThatIsReplacedDoesNotTradePlacesWithAnUnreachableVoter", []edit{
-		{"voter/succession.go", "max(slices.IndexFunc(voters, wouldKeep), 0)", "min(max(slices.IndexFunc(voters, wouldKeep), 0), 0)"},
+		{"voter/succession/succession.go", "max(slices.IndexFunc(voters, wouldKeep), 0)", "min(max(slices.IndexFunc(voters, wouldKeep), 0), 0)"},
 	}},
 	{"any lead is reason to hand over", "TestLeadershipStaysWhenNobodyWouldBeFaster", []edit{
-		{"voter/succession.go", "i.Slot, 3, l.timing.Slow)", "i.Slot, 1, 0)"},
+		{"voter/succession/succession.go", "i.Slot, 3, s.Timing.Slow)", "i.Slot, 1, 0)"},
 	}},
 }

@@ -13,32 +13,32 @@ var markMutants = []mutant{
 	}},
 	{"marks: no survey weighs them", "TestARollbackOfThreeOrMoreSlotsLatchesAndSaysHowMuchIsMissing", []edit{
 		{"voter/evidence/verdict.go", "v.doubtMarks(s.Marks)", ""},
-		{"voter/coordinator.go", "c.marks.needsNewSurvey(verdict.Best)", "false"},
+		{"marks/check.go", "len(suspects) > 0", "false"},
 	}},
 	{"marks: holders that a resize can all replace", "TestARollbackIsNoticedThoughAResizeHasBroughtHoldersThatAreDown", []edit{
 		{"fleet/holders.go", "len(candidates) > Slots-roster.Quorum", "len(candidates) > Slots+roster.Quorum"},
 	}},
 	{"marks: no wait for holders", "TestARollCallWaitsForAHolderThatIsSlowToStart", []edit{
-		{"voter/markcheck.go", "return !k.due(k.waitUntil)", "return false"},
+		{"marks/check.go", "if c.wait.Over() {", "if true {"},
 	}},
 	{"marks: the first holder's answer ends the wait", "TestARollCallWaitsForAHolderThatIsSlowToStart", []edit{
-		{"voter/markcheck.go", "len(k.poll.silent()) == 0", "len(k.poll.silent()) < 5"},
+		{"marks/check.go", "len(c.query.silent()) == 0", "len(c.query.silent()) < 5"},
 	}},
 	{"marks: a wait for holders without end", "TestAnHonestRestartNeedsNoOperatorWhateverHappenedToTheHolders", []edit{
-		{"voter/markcheck.go", "return !k.due(k.waitUntil)", "k.waitUntil = k.now + time.Second\nreturn true"},
+		{"marks/check.go", "if c.wait.Over() {", "if false {"},
 	}},
 	{"marks: a serving group ignores them", "TestARollbackThatSlipsThroughLatchesWhenAHolderReturns", []edit{
-		{"voter/rollback.go", "w.reading != m &&", "false &&"},
+		{"voter/marks.go", "k.reading != m &&", "false &&"},
 	}},
 	{"marks: only the leader stops", "TestARollbackThatSlipsThroughLatchesWhenAHolderReturns", []edit{
-		{"voter/rollback.go", "v.tellEveryone(w.rollback)", ""},
+		{"voter/marks.go", "v.tellEveryone(k.rollback)", ""},
 	}},
 	{"marks: judged without a linearizable read", "TestALeaderThatWakesAfterAnHonestRollCallDoesNotLatchOnTheNewErasMark", []edit{
-		{"voter/rollback.go", "suspects := k.heard", "suspects := k.heard\nr.proof = &suspects[0]"},
+		{"voter/marks.go", "k.reading = m\n", "k.reading, k.disproved, k.proof = m, m, suspects[0]\n"},
 	}},
 	{"marks: the leader's term with an inherited index", "TestANewLeaderMarksNothingUntilItHasCommittedInItsOwnTerm", []edit{
-		after("voter/leader.go", "func (l *leader) work() {", "l.marker.work()"),
-		{"voter/marking.go", "return new(m.Sign(", "m.End.Term = k.term\nreturn new(m.Sign("},
+		{"voter/marks.go", "l != nil && l.ready {", "l != nil {\nhistory := l.history()\nhistory.End.Term = l.term"},
+		{"voter/marks.go", "History: l.history()", "History: history"},
 	}},
 	{"marks: foundings without IDs", "TestOneBackupRestoredTwiceIsNotTakenForOneEra", []edit{
 		{"marks/history.go", "(f.ID == id || ", "(true || "},
@@ -53,24 +53,24 @@ var markMutants = []mutant{
 		{"marks/history.go", "found && end.Compare(p.Entry) >= 0", "!found || end.Compare(p.Entry) >= 0"},
 	}},
 	{"marks: not recorded", "TestAHolderThatFallsSilentClearsNoLatch", []edit{
-		{"voter/datadir.go", "c.Marks = d.withGenuine(c.Marks, m.Marks...)", ""},
+		{"voter/datadir/datadir.go", "c.Marks = d.Genuine(c.Marks, m.Marks...)", ""},
 	}},
 	{"marks: judged before all five have answered", "TestTwoLaggardsAloneAreNoEvidenceOfLoss", []edit{
 		{"voter/evidence/marks.go", "if !v.Complete() {", "if false {"},
 	}},
 	{"marks: judged against answers that are older", "TestAMarkThatIsNewerThanASurveysAnswersRaisesNoAlarm", []edit{
-		{"voter/markcheck.go", "k.later = k.withGenuine(k.later, m)", "*k.evidence = k.withGenuine(*k.evidence, m)"},
-		after("voter/markcheck.go", "type surveyMarks struct {", "evidence *marks.Set"),
-		after("voter/survey.go", "s.Marks = marks.beginSurvey(s.nonce)", "marks.evidence = &s.Marks"),
+		{"marks/check.go", "c.later = c.Genuine(c.later, m)", "*c.Evidence = c.Genuine(*c.Evidence, m)"},
+		{"marks/check.go", "type Check struct {", "type Check struct {\nEvidence *Set"},
+		{"voter/survey.go", "check.BeginSurvey(s.nonce)", "check.BeginSurvey(s.nonce)\ncheck.(*markKeeper).Evidence = &s.Marks"},
 	}},
 	{"marks: not verified", "TestAMarkThatDoesNotVerifyIsIgnored", []edit{
-		{"voter/holders.go", " && e.genuine(m)", ""},
+		{"marks/check.go", " && l.IsGenuine(m)", ""},
 	}},
 	{"marks: not written off by a recovery", "TestARollbackThatSlipsThroughLatchesWhenAHolderReturns", []edit{
 		{"marks/history.go", "h.Judge(m.Position()) != Lost", "h.Judge(m.Position()) == Held"},
 	}},
 	{"marks: a recovery below a mark's era", "TestRecoverRefusesAMarkFromTheFutureAndNewKeysVoidIt", []edit{
-		{"voter/plan.go", "p.MarkedEra >= o.Ballot.Term", "false"},
+		{"voter/orders/plan.go", "p.MarkedEra >= o.Ballot.Term", "false"},
 	}},
 	{"marks: a client's position judged without a quorum", "TestALeaderOfAnEndedEraDoesNotTellAClientThatItsWritesAreLost", []edit{
 		{"voter/position.go", "case m.judge(w) == marks.Held:\n\t\tdone(marks.Held, nil)", "case true:\n\t\tdone(m.judge(w), nil)"},

@@ -24,22 +24,22 @@ var moveMutants = []mutant{
 		{"courier/courier.go", "case d.installed && !c.cfg.HasMarked(d.move):", "case false:"},
 	}},
 	{"a parcel dropped on the reply to an earlier mark", "TestARollbackAcrossAFinishedMoveLatchesEitherSide", []edit{
-		{"voter/marking.go", "k.offeredSince <= reply.Nonce && ", ""},
+		{"marks/marker.go", "k.offeredSince <= reply.Nonce && ", ""},
 	}},
 	{"a parcel that waits for the reply to the latest mark", "TestAMoveFinishesThoughLaterMarksOvertakeEveryReply", []edit{
-		{"voter/marking.go", "k.offeredSince <= reply.Nonce", "k.poll != nil && k.poll.Nonce == reply.Nonce"},
+		{"marks/marker.go", "k.offeredSince <= reply.Nonce", "k.poll != nil && k.poll.Nonce == reply.Nonce"},
 	}},
 	{"an install marked only in the next period", "TestAMoveDoesNotWaitForTheNextPeriodsMark", []edit{
-		{"voter/marking.go", "case owners != nil && ", "case k.now >= k.askedAt+period && owners != nil && "},
+		{"marks/marker.go", "case s.Owners != nil && ", "case k.next.Over() && s.Owners != nil && "},
 	}},
 	{"a leader that lacks an owner stays", "TestAVoterThatMissedAResizeDoesNotLead", []edit{
-		{"voter/leader.go", "if l.lacksAnOwner() {", "if false {"},
+		{"voter/succession/succession.go", "if leader.Unfit {", "if false {"},
 	}},
 	{"a voter that lacks an owner is handed leadership", "TestAVoterThatMissedAResizeDoesNotLead", []edit{
-		{"voter/member.go", "m.declineToLead()", ""},
+		{"voter/member.go", "m.pinger.Work(m.lacksAnOwner())", "m.pinger.Work(false)"},
 	}},
 	{"leadership passes between voters that lack an owner", "TestVotersThatAllMissedAResizeKeepTheirLeader", []edit{
-		{"voter/leader.go", "slices.DeleteFunc(slices.Clone(reachable), l.succession.latency.avoids)", "slices.Clone(reachable)"},
+		{"voter/succession/succession.go", "slices.DeleteFunc(slices.Clone(reachable), s.Pinger.avoids)", "slices.Clone(reachable)"},
 	}},
 	{"an install at a past epoch", "TestALateParcelOrOrderDoesNotReviveAHashSlotThatWentThereAndBack", []edit{
 		{"session/move.go", "case all(known, m, isPast):\n\t\treturn keyspace.Installed", "case all(known, m, isExactly):\nreturn keyspace.Installed\ncase true:\nreturn keyspace.Awaited"},

@@ -19,20 +19,17 @@ type edit struct{ file, old, new string }
 // after is an edit that adds a line.
 func after(file, old, line string) edit { return edit{file, old, old + "\n" + line + "\n"} }
 
-// The start of the two functions through which a voter reads its directory and asks the five.
-const (
-	scanLogs   = "func (d *dataDir) scanLogs() (c contents, err error) {"
-	askAllFive = "func (rc *rollCall) askAllFive(question Body) {"
-)
+// askAllFive is the start of the function through which a coordinator asks the five.
+const askAllFive = "func (rc *rollCall) askAllFive(question message.Body) {"
 
 var mutants = slices.Concat(coreMutants, addressMutants, failoverMutants, levelMutants, markMutants, restoreMutants, moveMutants, recordMutants, resizeMutants)
 
 var coreMutants = []mutant{
 	{"a reused Raft id", "TestCurrentSealAndSilentIncumbentIsSeated", []edit{
 		after("voter/claimant.go", "func (c *claimant) work() {", `
-			if c.dir.own != nil {
-				if h, _ := c.dir.scanLogs(); h.Roster != nil && h.Holds(h.Roster.Seats[c.cfg.Slot].Voter.Seal) {
-					c.join(h.Roster.Incarnation(h.Roster.Seats[c.cfg.Slot].Voter), roster.Restart)
+			if c.dir.Own != nil {
+				if h, _ := c.dir.ScanLogs(); h.Roster != nil && h.Holds(h.Roster.Seats[c.cfg.Slot].Voter.Seal) {
+					c.join(h.Roster.Incarnation(h.Roster.Seats[c.cfg.Slot].Voter), &roster.Seat{Basis: roster.Restart})
 					return
 				}
 			}`),
@@ -41,7 +38,7 @@ var coreMutants = []mutant{
 		{"voter/transitions.go", "v.key = ed25519.NewKeyFromSeed(seed[:])", "if v.key == nil { v.key = ed25519.NewKeyFromSeed(seed[:]) }"},
 	}},
 	{"no gate", "TestAVoterFrozenAtAnyStepOfItsHandoffWakesPowerless", []edit{
-		after("voter/gate.go", "func (m *member) gate(msg Message) bool {", "return true"),
+		after("voter/gate.go", "func (m *member) gate(msg message.Message) bool {", "return true"),
 	}},
 	{"no gate on the receiver", "TestAMessageForThePredecessorIsDropped", []edit{
 		{"voter/gate.go", "return msg.Receiver == m.me", "return true"},
@@ -57,39 +54,33 @@ var coreMutants = []mutant{
 		{"voter/handoff.go", "inThisSlot)) >= roster.Quorum", "inThisSlot)) > 0"},
 	}},
 	{"no new seal for a copied voter", "TestACopyOfALiveVoterIsRefusedForGood", []edit{
-		{"voter/contest.go", "c.Copied == m.dir.seal()", "false"},
+		{"voter/contest.go", "c.Copied == m.dir.Seal()", "false"},
 	}},
 
 	{"one slot's word fences", "TestOneCertificateFencesNobody", anyWordIsSeconded},
 	{"one slot's word admits", "TestOneCertificateAdmitsNobody", anyWordIsSeconded},
 	{"one slot's word founds an era", "TestOneCertificateFoundsNoEraWithARestartingVoter", anyWordIsSeconded},
 	{"a newer voter needs nobody to vouch", "TestOneCertificateLeadsNobody", []edit{
-		{"voter/gate.go", "!m.reports.Vouch(msg.From, msg.Sender)", "false"},
+		{"voter/gate.go", "!m.witnesses.Vouch(msg.From, msg.Sender)", "false"},
 	}},
 
 	{"a roll call of three slots", "TestAnOldCopyAndTwoLaggardsAreNoMajority", rollCallWithout(2)},
 	{"a roll call of four slots", "TestFourSlotsAreNotEnough", rollCallWithout(1)},
 	{"no report round", "TestPromisesFromTheDeadFoundNoEra", []edit{
 		{"voter/rollcall.go", "if !rc.reporting {", "if false {"},
-		{"voter/promise.go", "&Answer{Nonce: p.Nonce}", "&Answer{Nonce: p.Nonce, Seal: v.dir.seal(), Storage: found.Summary}"},
+		{"voter/promise.go", "&message.Answer{Nonce: p.Nonce}", "&message.Answer{Nonce: p.Nonce, Seal: v.dir.Seal(), Storage: found.Summary}"},
 	}},
 	{"a term not inherited", "TestAPromiseBindsWhoeverStartsOnThatStorageNext", []edit{
-		{"voter/datadir.go", "c.add(&m)", "m.Term = d.manifest.Term; c.add(&m)"},
+		{"voter/datadir/datadir.go", "c.add(&m)", "m.Term = d.Manifest.Term; c.add(&m)"},
 	}},
 	{"the directory read only once", "TestAReportReadsTheDirectoryAgain", []edit{
-		after("voter/datadir.go", "type dataDir struct {", "firstScan *contents"),
-		{"voter/datadir.go", scanLogs, scanLogs + `
-			c, err = d.scanAfresh()
-			if d.firstScan == nil || d.ofMember {
-				d.firstScan = new(c)
-			}
-			c.Last = d.firstScan.Last
-			return c, err
-		}
-		func (d *dataDir) scanAfresh() (c contents, err error) {`},
+		{"voter/datadir/datadir.go", "type Dir struct {", "type Dir struct {\nfirstScan *Contents\nOfMember bool"},
+		{"voter/transitions.go", "v.role = next", "v.role = next\nv.dir.OfMember = v.member() != nil"},
+		{"voter/datadir/datadir.go", "func (d *Dir) ScanLogs() (c Contents, err error) {", "func (d *Dir) ScanLogs() (c Contents, err error) {\nc, err = d.scanAfresh()\nif d.firstScan == nil || d.OfMember { d.firstScan = new(c) }"},
+		{"voter/datadir/datadir.go", "{ d.firstScan = new(c) }", "{ d.firstScan = new(c) }\nc.Last = d.firstScan.Last\nreturn c, err\n}\nfunc (d *Dir) scanAfresh() (c Contents, err error) {"},
 	}},
 	{"a founding in a new subdirectory", "TestALateFoundingDeletesNothingOfASuccessors", []edit{
-		{"voter/promiser.go", "(contents, error) {\n\tfound, err := p.dir.checkAndScan()", "(contents, error) {\nfound, err := p.dir.beginAndScan(p.dir.manifest)"},
+		{"voter/promiser.go", "(datadir.Contents, error) {\n\tfound, err := p.dir.CheckAndScan()", "(datadir.Contents, error) {\nfound, err := p.dir.BeginAndScan(p.dir.Manifest)"},
 	}},
 	{"silence taken for death", "TestSilenceIsNotEvidence", []edit{
 		after("voter/evidence/verdict.go", "func (s *Survey) accountedFor(p roster.Process) bool {", "return true"),
@@ -104,7 +95,7 @@ var coreMutants = []mutant{
 		{"storage/prune.go", "for _, name := range o.earlier {", "o.earlier, _ = o.root.List()\nfor _, name := range o.earlier {\nif name == o.name { continue }"},
 	}},
 	{"no latch when eras have forked", "TestWhenForkedErasMeetBothLatchUntilRecover", []edit{
-		after("voter/transitions.go", "func (v *Voter) latchFork(f *Fork) {", "v.becomeClaimant(); return"),
+		after("voter/transitions.go", "func (v *Voter) latchFork(f *message.Fork) {", "v.becomeClaimant(); return"),
 	}},
 	{"versions not raised by a founding", "TestRestoringAllFiveRollsBackButReusesNoFence", []edit{
 		{"replica/replica.go", "wall.UnixMicro()", "0*wall.UnixMicro()"},
@@ -132,7 +123,7 @@ var coreMutants = []mutant{
 		{"replica/entry.go", "next.Entries...), next.Commit", "next.Entries...), m.Commit"},
 	}},
 	{"a read without a round", "TestALeaderThatWakesDeposedServesNoStaleRead", []edit{
-		{"voter/propose.go", "l.readIndex(r.number)", "r.index = l.Applied.Index; l.rounds.answerReads()"},
+		{"voter/propose.go", "l.readIndex(r.Number)", "r.index = l.Applied.Index; l.rounds.answerReads()"},
 	}},
 	{"cached readiness", "TestAVoterFrozenAtAnyStepOfItsHandoffWakesPowerless", []edit{
 		after("voter/readiness.go", "type readiness struct {", "wasReady bool"),
@@ -152,103 +143,103 @@ var coreMutants = []mutant{
 		{"voter/rounds.go", "Kind: Unknown", "Kind: TryAgain"},
 	}},
 	{"log time that follows a process's clock", "TestASessionExpiresLateAndNeverEarly", []edit{
-		{"voter/leader.go", "l.now - l.Sessions.Now() - l.unstamped.elapsed(l.timing.LogTime)", "0"},
+		{"voter/logtime.go", "l.clock.Now - l.Sessions.Now() - uncommitted", "0 * uncommitted"},
 	}},
 
 	{"a needless salvage is kept", "TestANearlyFullDiskRejoinsOnceThereIsRoomForOneCopy", []edit{
-		{"voter/claimant.go", "if needless {", "if needless && false {"},
+		{"voter/datadir/salvage.go", "if needless {", "if needless && false {"},
 	}},
 	{"a full disk copies its stale log", "TestANearlyFullDiskRejoinsOnceThereIsRoomForOneCopy", []edit{
-		{"voter/claimant.go", " && !c.dir.wasFull", ""},
+		{"voter/claimant.go", " && !c.dir.WasFull", ""},
 	}},
 	{"a backup passes for an intact log", "TestAFullDiskThatLostItsLogStillSavesItsMemory", []edit{
-		{"voter/claimant.go", " && c.Last.Compare(s.stored) >= 0", ""},
+		{"voter/datadir/salvage.go", " && c.Last.Compare(s.Stored) >= 0", ""},
 	}},
 	{"no check for room to promise", "TestADiskWithNoRoomToPromiseAsksForSpace", []edit{
-		after("voter/datadir.go", "func (d *dataDir) checkRoom() (err error) {", "return nil"),
+		after("voter/datadir/datadir.go", "func (d *Dir) CheckRoom() (err error) {", "return nil"),
 	}},
 	{"a ceiling on waits for a slow log", "TestAVoterRejoinsHoweverLongItsLogTakesToRead/21s", ceilings},
 	{"a ceiling on a roll call's waits", "TestAGroupRestartsHoweverSlowItsDisks/every_log_takes_40_s", ceilings},
 	{"a ceiling on the time of a sync", "TestALeaderIsElectedAndWritesHoweverSlowTheSyncs", []edit{
-		{"voter/flow/estimate.go", "max(plausibleSync, 2*e.Sync)", "plausibleSync"},
+		{"voter/timers/disk.go", "max(plausibleSync, 2*d.Sync)", "plausibleSync"},
 	}},
 	{"a ceiling on an operator's survey", "TestRecoverWaitsForASlowLog", []edit{
-		{"voter/survey.go", "(!slices.Contains(answered[:], false) || s.due(s.limit+slack))", "true"},
+		{"voter/timers/outage.go", "(allAnswered || s.o.Now >= s.limit+s.o.groupSlack())", "true"},
 	}},
 	{"a clock that stands still while the disk blocks", "TestASlowFounderDeliversALargeFounding", []edit{
-		{"voter/env.go", "e.now = e.cfg.Clock()\n\treturn e.now - began", "return 0 * began"},
+		{"voter/timers/clock.go", "c.Now = c.Read()\n\treturn c.Now - began", "return 0 * began"},
 	}},
 	{"any process of a slot calls the roll", "TestTwoProcessesOfOneSlotDoNotSplitEveryRollCall", []edit{
-		{"voter/coordinator.go", "c.surveys%outsiderTurn == 0", "true"},
+		{"voter/coordinator.go", "c.outage.OutsidersTurn()", "true"},
 	}},
 	{"writing a seal passes for silence", "TestCopiesInASlowDirectoryDoNotTakeTheSlotInTurn", []edit{
-		{"voter/contest.go", "l.contested[incumbent.Slot] = true", ""},
+		{"voter/contest.go", "l.waits.Contested[incumbent.Slot] = true", ""},
 	}},
 	{"a claim needs a log that holds still", "TestASlowReaderInALiveVotersDirectoryIsRefused", []edit{
-		{"voter/claimant.go", "c.dir.own != nil && errors.Is(", "false && errors.Is("},
+		{"voter/claimant.go", "c.dir.Own != nil && errors.Is(", "false && errors.Is("},
 	}},
 	{"a slow copy claims as often as any", "TestCopiesInASlowDirectoryLeaveTheIncumbentTimeToWork", []edit{
-		{"voter/claimant.go", "return c.timing.Refused + c.disk.Slack()", "return c.timing.Refused"},
+		{"voter/timers/handoff.go", "return c.Timing.Refused + c.Disk.slack()", "return c.Timing.Refused"},
 	}},
 	{"a slow read lengthens a challenge", "TestALongReadDoesNotDelayTheChallengeOfADeadIncumbent", []edit{
-		{"voter/contest.go", "busy = l.disks.WriteSlack", "busy = l.disks.Slack"},
+		{"voter/timers/handoff.go", "timeout += c.disks.writeSlack", "timeout += c.disks.slack"},
 	}},
 	{"a survey restarts a slow reader", "TestASlowReaderInALiveVotersDirectoryIsRefused", []edit{
 		{"voter/promise.go", "m == nil && errors.Is(", "false && errors.Is("},
 	}},
 	{"a slow reader scans for every survey", "TestASlowReaderInALiveVotersDirectoryHasTimeToBeRefused", []edit{
-		{"voter/promise.go", "v.now < v.dir.busyUntil", "false"},
+		{"voter/promise.go", "!v.dir.Busy.Over()", "false"},
 	}},
 	{"an unreachable copy waits for ever", "TestACopyThatCannotReachTheLeaderItCopiesSaysThatItIsRefused", []edit{
-		{"voter/claimant.go", "unanswered > c.timing.Settle", "unanswered < 0"},
+		{"voter/claimant.go", "c.claims.GoUnanswered()", "false"},
 	}},
 	{"a learner waits for ever for a third voter", "TestALearnerIsAbandonedIfTheGroupCannotDoWithoutItsIncumbent", []edit{
-		{"voter/handoff.go", "incumbentHealthy && !chosen", "incumbentHealthy && !chosen && false"},
+		{"voter/handoff.go", "if needsIncumbent &&", "if false &&"},
 	}},
 	{"a second replace waits for a third voter", "TestASecondReplacementDisplacesALearnerThatCannotBeSeated", []edit{
-		{"voter/handoff.go", "seat.Replacement == seat.Learner.Boot", "seat.Basis == roster.Replacement"},
+		{"voter/handoff.go", "seat.Replacement != seat.Learner.Boot", "seat.Basis != roster.Replacement"},
 	}},
 	{"two at one address displace each other", "TestTwoSlowProcessesAtOneAddressDoNotTakeTheSlotInTurn", []edit{
-		{"voter/contest.go", "!l.contested[h.Slot] && ", ""},
+		{"voter/contest.go", "!l.waits.Contested[h.Slot] && ", ""},
 	}},
 	{"only a chosen process calls the roll", "TestTheOnlyProcessThatSawTheDeathsCallsTheRollThoughItIsNotChosen", []edit{
-		{"voter/coordinator.go", "c.surveys%outsiderTurn == 0", "false"},
+		{"voter/coordinator.go", "c.outage.OutsidersTurn()", "false"},
 	}},
 	{"a scan's attempts are not bounded by time", "TestASlowReaderGivesUpOnADirectoryThatKeepsChanging", []edit{
 		{"storage/dirscan.go", "attempt >= minScanAttempts", "attempt < 0"},
 	}},
 	{"a hung learner keeps its slot", "TestALearnerWithAHungDiskGivesWayToARestart", []edit{
-		{"voter/handoff.go", " || max(p.rivalAt, p.heirAt) > p.progressAt+timeout", ""},
+		{"voter/timers/handoff.go", " || max(l.rivalAt, l.heirAt) > l.progressAt+timeout", ""},
 	}},
 	{"a dead learner's restart waits like any claim", "TestALearnerThatRestartsElsewhereDoesNotWaitForItself", []edit{
-		{"voter/handoff.go", "timeout = l.timing.Silent", ""},
+		{"voter/timers/handoff.go", "timeout = l.h.Timing.Silent", ""},
 	}},
 	{"a new leader counts time twice", "TestAnIdleGroupKeepsTimeThroughChangesOfLeader", []edit{
-		{"voter/logtime.go", "u.ledAt-u.appliedAt", "u.ledAt"},
+		{"voter/logtime.go", "ledAt-l.unstamped.appliedAt", "ledAt"},
 	}},
 	{"replace waits like any claim", "TestReplaceOverridesALearnerThatMakesNoProgress", []edit{
-		{"voter/contest.go", "l.learners[claimant.Slot].wasted = 0", ""},
+		{"voter/timers/handoff.go", "h.Learners[claimant.Slot].wasted = 0", ""},
 	}},
 	{"replace never waits longer", "TestASlowNamedClaimantDoesNotEndEveryHandoff", []edit{
-		{"voter/handoff.go", "p.wasted + p.ranOut", "0 * p.ranOut"},
+		{"voter/timers/handoff.go", "l.wasted + l.ranOut", "0 * l.ranOut"},
 	}},
 }
 
 // ceilings keeps a wait from doubling more than twice, and from growing with a peer's disk.
 var ceilings = []edit{
-	{"voter/flow/estimate.go", "for ; times > 0 && d < years; times-- {", "for times = min(times, 2); times > 0; times-- {"},
-	{"voter/flow/estimate.go", "3 * syncsPerSubdirectory, 4", "3 * syncsPerSubdirectory, 0"},
-	{"voter/handoff.go", "p.wasted + p.ranOut", "min(p.wasted+p.ranOut, 3*l.timing.Learner)"},
-	{"voter/backoff.go", " + b.wasted", " + min(b.wasted, 3*b.timing.Promise)"},
+	{"voter/timers/disk.go", "for ; times > 0 && d < years; times-- {", "for times = min(times, 2); times > 0; times-- {"},
+	{"voter/timers/disk.go", "3 * syncsPerSubdirectory, 4", "3 * syncsPerSubdirectory, 0"},
+	{"voter/timers/handoff.go", "l.wasted + l.ranOut", "min(l.wasted+l.ranOut, 3*h.Timing.Learner)"},
+	{"voter/timers/outage.go", " + o.wasted", " + min(o.wasted, 3*o.Timing.Promise)"},
 }
 
-var anyWordIsSeconded = []edit{{"voter/evidence/reports.go", "count++", "count += roster.Slots"}}
+var anyWordIsSeconded = []edit{{"voter/evidence/witnesses.go", "count++", "count += roster.Slots"}}
 
 // rollCallWithout makes up a promise and an empty log for slots that do not answer.
 func rollCallWithout(slots int) []edit {
 	return []edit{
 		after("voter/evidence/verdict.go", "type Survey struct {", "TimedOut bool"),
-		after("voter/survey.go", "func (s *survey) weigh(slack time.Duration) evidence.Verdict {", "s.TimedOut = s.now >= s.deadline"),
+		after("voter/survey.go", "func (s *survey) weigh() evidence.Verdict {", "s.TimedOut = s.timer.Over(true)"),
 		after("voter/evidence/verdict.go", "v.choose(s, best.Roster, policy.RebuildSuperseded)", fmt.Sprintf(`
 			for slot, spare := 0, %d; slot < roster.Slots && s.TimedOut; slot++ {
 				if absent := best.Roster.Seats[slot].Voter; v.Chosen[slot] == nil && absent.Exists() && spare > 0 {
@@ -260,7 +251,7 @@ func rollCallWithout(slots int) []edit {
 			defer func() {
 				for slot, p := range rc.ballot.Promisers {
 					if p.Addr == "absent" {
-						rc.answers[slot] = &Answer{}
+						rc.answers[slot] = &message.Answer{}
 					}
 				}
 			}()`},

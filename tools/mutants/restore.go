@@ -15,13 +15,13 @@ var restoreMutants = []mutant{
 		{"session/restore.go", "Closed: d.Number() != 0", "Closed: d.Number() > 1"},
 	}},
 	{"log time that runs in a closed group", "TestNoSessionRunsOutOfTimeWhileItsGroupIsClosed", []edit{
-		{"voter/propose.go", "l.epoch = l.now - l.Sessions.Now()", ""},
+		{"voter/propose.go", "l.holdLogTime()", ""},
 	}},
 	{"a finished restore's order obeyed again", "TestALateOrderDoesNotEmptyARestoredGroup", []edit{
 		{"voter/promise.go", "last.ID != order.Restore || last.Closed", "last.ID != order.Restore || true"},
 	}},
 	{"a restore that needs no signature", "TestARestoreNeedsTheOperatorsSignature", []edit{
-		{"voter/promise.go", "p.Order.verify(&v.cfg) == nil", "(p.Order.restores() || p.Order.verify(&v.cfg) == nil)"},
+		{"voter/promise.go", "v.verify(p.Order) == nil", "(p.Order.Restores() || v.verify(p.Order) == nil)"},
 	}},
 	{"a restore that descends from the old era", "TestARestoreNeverTellsAClientThatItsWritesWereKept", []edit{
 		{"replica/replica.go", "r.Roster.Foundings, r.Roster.Earlier = nil, nil", ""},

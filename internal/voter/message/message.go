@@ -1,4 +1,5 @@
-package voter
+// Package message lists what the processes of a group say to each other, and gives its wire form.
+package message
 
 import (
 	"time"
@@ -10,6 +11,7 @@ import (
 	"example.com/muster/internal/storage"
 	"example.com/muster/internal/voter/directory"
 	"example.com/muster/internal/voter/evidence"
+	"example.com/muster/internal/voter/orders"
 	"example.com/muster/internal/voter/succession"
 )
 
@@ -100,7 +102,7 @@ type (
 		// Level is the feature level of its build.
 		Level int `json:",omitzero"`
 		// Order is an operator's replace that names the claimant.
-		Order *Order `json:",omitempty"`
+		Order *orders.Order `json:",omitempty"`
 		// DiskTime is how long the sender last took to read its directory and to
 		// make a subdirectory. It lengthens others' timeouts, and decides nothing.
 		DiskTime time.Duration `json:",omitzero"`
@@ -154,7 +156,7 @@ type (
 		Nonce uint64
 		evidence.Ballot
 		// Order is the operator's form or recover, if that is what this is.
-		Order *Order `json:",omitempty"`
+		Order *orders.Order `json:",omitempty"`
 	}
 
 	// PromiseNotice tells the other promisers that the sender has promised.

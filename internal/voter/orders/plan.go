@@ -1,4 +1,4 @@
-package voter
+package orders
 
 import (
 	"crypto/sha256"
@@ -49,9 +49,10 @@ type PlanSlot struct {
 	Last      storage.Position   `json:"last,omitzero"`
 }
 
-func newPlan(cfg *Config, verdict *evidence.Verdict) Plan {
+// NewPlan returns the plan of the process in a slot.
+func NewPlan(fleet string, group, slot int, verdict *evidence.Verdict) Plan {
 	p := Plan{
-		Fleet: cfg.Fleet, Group: cfg.Group, Coordinator: cfg.Slot, Term: verdict.Term(),
+		Fleet: fleet, Group: group, Coordinator: slot, Term: verdict.Term(),
 		Formed: !verdict.Blank, Serving: verdict.Quorate() && !verdict.Forked, Doubts: verdict.Doubts.Texts(),
 		Alive: slices.SortedFunc(slices.Values(verdict.Alive), func(a, b roster.Process) int { return slices.Compare(a.Boot[:], b.Boot[:]) }),
 	}
@@ -102,7 +103,7 @@ func risk(best storage.Position, current int, verdict *evidence.Verdict) string 
 }
 
 // Order returns the unsigned order that carries out the plan.
-func (p Plan) Order(kind OrderKind, wall time.Time) (Order, error) {
+func (p Plan) Order(kind Kind, wall time.Time) (Order, error) {
 	switch {
 	case kind == Form && p.Formed:
 		return Order{}, fmt.Errorf("group %d has been formed already", p.Group)

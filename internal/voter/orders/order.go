@@ -1,7 +1,10 @@
-package voter
+// Package orders holds what an operator may tell a group, as plain values: a [Plan] that says what
+// a form or a recover would do, and the signed [Order] that carries it out, or replaces a voter.
+package orders
 
 import (
 	"crypto/ed25519"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -13,24 +16,24 @@ import (
 	"example.com/muster/internal/voter/evidence"
 )
 
-// An OrderKind is one of the things that only an operator may do.
-type OrderKind string
+// A Kind is one of the things that only an operator may do.
+type Kind string
 
 const (
-	Form    OrderKind = "form"
-	Recover OrderKind = "recover"
-	Replace OrderKind = "replace"
+	Form    Kind = "form"
+	Recover Kind = "recover"
+	Replace Kind = "replace"
 	// Restore is a roll call that even a serving group obeys. Whatever the logs hold,
 	// it founds an empty store that is closed to clients (session/restore.go).
-	Restore OrderKind = "restore"
+	Restore Kind = "restore"
 )
 
 // An Order is an operator's signed instruction. It names boot keys, and a term
 // that can be promised only once, so replaying it achieves nothing.
 type Order struct {
-	Kind  OrderKind `json:"kind"`
-	Fleet string    `json:"fleet"`
-	Group int       `json:"group"`
+	Kind  Kind   `json:"kind"`
+	Fleet string `json:"fleet"`
+	Group int    `json:"group"`
 	// Ballot and Logs are the evidence that a form or recover was confirmed against.
 	Ballot evidence.Ballot                `json:"pledge,omitzero"`
 	Logs   [roster.Slots]storage.Position `json:"logs,omitzero"`
@@ -77,29 +80,39 @@ func (o *Order) signedText() []byte {
 	return append([]byte("muster order: "), encode(unsigned)...)
 }
 
-func (o *Order) restores() bool { return o != nil && o.Kind == Restore }
+// Restores reports whether there is an order, and it is a restore.
+func (o *Order) Restores() bool { return o != nil && o.Kind == Restore }
 
-func (o *Order) replaces(claimant roster.Process) bool {
+// Replaces reports whether there is an order, and it gives a claimant its slot.
+func (o *Order) Replaces(claimant roster.Process) bool {
 	return o != nil && o.Kind == Replace && o.Claimant == claimant.Boot
 }
 
 // ErrUnauthorized means that an order is not the operator's.
 var ErrUnauthorized = errors.New("the order is not signed with this fleet's operator credential")
 
-// verify checks that the order is signed by an operator, and is for this group.
-func (o *Order) verify(cfg *Config) error {
-	if !o.SignedBy(cfg.Operators) {
+// Verify checks that the order is signed by an operator, and is for this group.
+func (o *Order) Verify(fleet string, group int, operators []ed25519.PublicKey) error {
+	if !o.SignedBy(operators) {
 		return ErrUnauthorized
 	}
-	if o.Fleet != cfg.Fleet || o.Group != cfg.Group {
+	if o.Fleet != fleet || o.Group != group {
 		return fmt.Errorf("the order is for group %d of fleet %s, and this is group %d of fleet %s",
-			o.Group, o.Fleet, cfg.Group, cfg.Fleet)
+			o.Group, o.Fleet, group, fleet)
 	}
-	if o.restores() && o.Restore == "" {
+	if o.Restores() && o.Restore == "" {
 		return errors.New("the order does not name its restore")
 	}
 	if o.Ledger != nil {
 		return o.Ledger.Check()
 	}
 	return nil
+}
+
+func encode(value any) []byte {
+	b, err := json.Marshal(value)
+	if err != nil {
+		panic(err)
+	}
+	return b
 }

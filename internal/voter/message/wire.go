@@ -1,4 +1,4 @@
-package voter
+package message
 
 import (
 	"bytes"
@@ -39,18 +39,19 @@ var kinds = []reflect.Type{
 	reflect.TypeFor[*RosterRequest](), reflect.TypeFor[*RosterReply](), reflect.TypeFor[*PromiseNotice](), reflect.TypeFor[*Rollback](),
 }
 
-// An append also tells the follower how much of the log every member has stored (see
-// [flow.Retention]). That travels in RejectHint, for which Raft has no use in an append.
-func (r *Raft) storedByAll() uint64 { return r.Message.GetRejectHint() }
+// StoredByAll is how much of the log every member has stored, as an append tells the
+// follower. That travels in RejectHint, for which Raft has no use in an append.
+func (r *Raft) StoredByAll() uint64 { return r.Message.GetRejectHint() }
 
-func (r *Raft) setStoredByAll(index uint64) {
+// SetStoredByAll sets it, if the message is an append.
+func (r *Raft) SetStoredByAll(index uint64) {
 	if r.Message.GetType() == pb.MsgApp {
 		r.Message.RejectHint = &index
 	}
 }
 
-// AppendMessage appends the wire form of m to buf.
-func AppendMessage(buf []byte, m Message) []byte {
+// Append appends the wire form of m to buf.
+func Append(buf []byte, m Message) []byte {
 	buf = append(buf, byte(slices.Index(kinds, reflect.TypeOf(m.Body))))
 	for _, i := range [...]roster.Incarnation{m.Sender, m.Receiver} {
 		buf = binary.LittleEndian.AppendUint64(buf, i.Era)
@@ -64,9 +65,7 @@ func AppendMessage(buf []byte, m Message) []byte {
 		} else if body.Idle {
 			pace = 1
 		}
-		buf, err := proto.MarshalOptions{}.MarshalAppend(append(buf, pace), body.Message)
-		must(err)
-		return buf
+		return must(proto.MarshalOptions{}.MarshalAppend(append(buf, pace), body.Message))
 	case *Chunk:
 		return append(append(append(buf, encode(body)...), '\n'), body.Data...)
 	}
@@ -76,8 +75,8 @@ func AppendMessage(buf []byte, m Message) []byte {
 // ErrUnknownKind means that a message is from a later build. It can be dropped like any other.
 var ErrUnknownKind = errors.New("message is of an unknown kind")
 
-// ParseMessage reads the wire form of a message, and keeps no part of b.
-func ParseMessage(b []byte) (Message, error) {
+// Parse reads the wire form of a message, and keeps no part of b.
+func Parse(b []byte) (Message, error) {
 	if len(b) <= wireHeader {
 		return Message{}, errors.New("message is too short")
 	}
@@ -101,8 +100,12 @@ func ParseMessage(b []byte) (Message, error) {
 	return m, json.Unmarshal(b, m.Body)
 }
 
-func encode(value any) []byte {
-	b, err := json.Marshal(value)
-	must(err)
+func encode(value any) []byte { return must(json.Marshal(value)) }
+
+// must panics on an error that only a bug of ours can cause.
+func must(b []byte, err error) []byte {
+	if err != nil {
+		panic(err)
+	}
 	return b
 }

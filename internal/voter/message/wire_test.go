@@ -1,4 +1,4 @@
-package voter
+package message
 
 import (
 	"bytes"
@@ -25,11 +25,11 @@ func sampleMessages() (all []Message) {
 
 func TestEveryKindOfMessageSurvivesTheWire(t *testing.T) {
 	for _, m := range sampleMessages() {
-		wire := AppendMessage(nil, m)
+		wire := Append(nil, m)
 		want := bytes.Clone(wire)
-		got, err := ParseMessage(wire)
+		got, err := Parse(wire)
 		clear(wire)
-		if err != nil || got.Sender != m.Sender || got.Receiver != m.Receiver || !bytes.Equal(AppendMessage(nil, got), want) {
+		if err != nil || got.Sender != m.Sender || got.Receiver != m.Receiver || !bytes.Equal(Append(nil, got), want) {
 			t.Errorf("%T came back as %+v, %v", m.Body, got, err)
 		}
 	}
@@ -37,11 +37,11 @@ func TestEveryKindOfMessageSurvivesTheWire(t *testing.T) {
 
 func FuzzParseMessage(f *testing.F) {
 	for _, m := range sampleMessages() {
-		f.Add(AppendMessage(nil, m))
+		f.Add(Append(nil, m))
 	}
 	f.Fuzz(func(t *testing.T, wire []byte) {
-		if m, err := ParseMessage(wire); err == nil {
-			if _, err := ParseMessage(AppendMessage(nil, m)); err != nil {
+		if m, err := Parse(wire); err == nil {
+			if _, err := Parse(Append(nil, m)); err != nil {
 				t.Fatalf("what was parsed cannot be sent on: %v", err)
 			}
 		}
