@@ -93,6 +93,10 @@ max_store_mib = %d
 # average, and a longer one needs less CPU. Leaders stretch it on a crowded machine.
 %s
 
+# How long a busy leader may be silent before it is replaced, from 50 to 2000.
+# Heartbeats and the other waits follow from it.
+%s
+
 # How long a write's ID is remembered, from 30 to 3600. Each costs 72 bytes for that time.
 # Clients must stop repeating a write before it ends; the Go client asks, and does.
 # It takes effect once all five voters of a group are of a release that knows it.
@@ -118,6 +122,7 @@ func (c *Config) render() []byte {
 	fmt.Fprintf(&b, configText, c.Format, c.Name, c.Groups,
 		c.RollCall, c.SupersededStorage, c.ClientTLS, c.ClientPassword, c.MaxStoreMiB,
 		optional("round_interval_ms", c.RoundIntervalMS, defaultRoundIntervalMS),
+		optional("suspect_after_ms", c.SuspectAfterMS, defaultSuspectAfterMS),
 		optional("id_window_seconds", c.IDWindowSeconds, defaultIDWindowSeconds))
 	for group := range c.Voters {
 		b.WriteString(c.renderRow(group) + "\n")

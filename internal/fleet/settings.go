@@ -19,6 +19,8 @@ const (
 
 	shortestIDWindowSeconds, defaultIDWindowSeconds, longestIDWindowSeconds = 30, 120, 3600
 
+	shortestSuspectAfterMS, defaultSuspectAfterMS, longestSuspectAfterMS = 50, 140, 2000
+
 	largestStoreMiB = 1 << 20
 )
 
@@ -31,6 +33,7 @@ type Settings struct {
 	ClientPassword    string `toml:"client_password"`    // "auto", "required" or "off"
 	MaxStoreMiB       int64  `toml:"max_store_mib"`
 	RoundIntervalMS   int64  `toml:"round_interval_ms"`
+	SuspectAfterMS    int64  `toml:"suspect_after_ms"`
 	IDWindowSeconds   int64  `toml:"id_window_seconds"`
 }
 
@@ -46,6 +49,11 @@ func (s Settings) MaxStoreBytes() int64 { return s.MaxStoreMiB << 20 }
 // RoundInterval is the time between a busy leader's rounds.
 func (s Settings) RoundInterval() time.Duration {
 	return time.Duration(cmp.Or(s.RoundIntervalMS, defaultRoundIntervalMS)) * time.Millisecond
+}
+
+// SuspectAfter is how long a busy leader may be silent before it is replaced.
+func (s Settings) SuspectAfter() time.Duration {
+	return time.Duration(cmp.Or(s.SuspectAfterMS, defaultSuspectAfterMS)) * time.Millisecond
 }
 
 // IDWindow is how long a write's ID is remembered at least.
@@ -92,6 +100,7 @@ func (s Settings) check() error {
 	return errors.Join(
 		between("id_window_seconds", cmp.Or(s.IDWindowSeconds, defaultIDWindowSeconds), shortestIDWindowSeconds, longestIDWindowSeconds),
 		between("round_interval_ms", cmp.Or(s.RoundIntervalMS, defaultRoundIntervalMS), 1, longestRoundIntervalMS),
+		between("suspect_after_ms", s.SuspectAfter().Milliseconds(), shortestSuspectAfterMS, longestSuspectAfterMS),
 		oneOf("roll_call", s.RollCall, "auto", "manual"),
 		oneOf("superseded_storage", s.SupersededStorage, "refuse", "rebuild"),
 		oneOf("client_tls", s.ClientTLS, "auto", "required", "off"),

@@ -206,7 +206,7 @@ func (s *server) newVoter() *voter.Voter {
 	disk.Pace, disk.Linger = pacer.pace, pacer.linger
 	disk.Clock = s.loop.Now
 	s.holder = s.newHolder(disk)
-	timing := timers.Default()
+	timing := timers.Suspecting(f.SuspectAfter())
 	timing.Pace = f.RoundInterval()
 	return voter.New(voter.Config{
 		Fleet: f.Name, Group: cfg.Group, Slot: cfg.Slot,

@@ -88,6 +88,7 @@ func newAdversary(w *World) *adversary {
 	}
 	if t := &w.Timing; r.chance(0.7) { // so that the slow timers run out within a run
 		t.Settle, t.Learner, t.Deadlock, t.SilentForRebuild, t.Retention = 2*second, 2*second, 2*second, second, 500*ms
+		t.Forgive, t.Greet, t.Unanswered, t.NameCheck = 2*second, 2*second, 2*second, 2*second
 	}
 	m := &adversary{
 		World: w, gap: pick(r, 600*ms, 2*second, 4*second),

@@ -75,6 +75,7 @@ func (m *adversary) startSoon(at Place) *Process {
 		for _, d := range []*time.Duration{
 			&t.Election, &t.Suspect, &t.Slow, &t.Avoid, &t.Stagger, &t.Idle, &t.Settle, &t.Hold, &t.Round, &t.Retention,
 			&t.Silent, &t.SilentForRebuild, &t.Learner, &t.Survey, &t.Promise, &t.Deadlock,
+			&t.Forgive, &t.Greet, &t.Unanswered, &t.NameCheck, &t.PathCheck,
 		} {
 			*d = pick(m.rng, *d, *d, *d/20, *d*10)
 		}

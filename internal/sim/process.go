@@ -44,6 +44,7 @@ type Process struct {
 	busy      bool // a turn is planned or under way
 	inTurn    bool
 	idleTurns int
+	maySpin   bool // its timing is absurd, so it may ask for turns without end
 	// wakeAt is when the voter wants its next turn, and alarmAt when a timer is set for.
 	wakeAt, alarmAt time.Duration
 
@@ -91,6 +92,9 @@ func (w *World) Start(at Place) *Process {
 // launch makes a process that has yet to boot.
 func (w *World) launch(at Place) *Process {
 	p := &Process{Place: at, Settings: w.Settings, world: w, name: w.newName(), lag: w.latency() / 2}
+	if w.drawTiming != nil {
+		p.Timing, p.maySpin = w.drawTiming(), true
+	}
 	p.clock = clock{offset: w.rng.upTo(time.Hour), slow: 1}
 	w.processes = append(w.processes, p)
 	return p
@@ -115,8 +119,6 @@ func (p *Process) boot() {
 		Wall:    func() time.Time { return epoch.Add(w.now + p.clock.wall) },
 		Observe: func(e voter.Event) { w.referee.observe(p, e) },
 	}
-	t := &cfg.Timing
-	t.Forgive, t.Greet, t.Unanswered, t.NameCheck, t.PathCheck = t.Settle, t.Settle, t.Settle, t.Settle, t.Idle
 	for slot := range cfg.Peers {
 		cfg.Peers[slot] = homeAddr(slot)
 	}
@@ -193,7 +195,7 @@ func (p *Process) turn() {
 		if p.exit(); p.onExit != nil {
 			p.onExit()
 		}
-	case p.idleTurns > maxIdleTurns:
+	case p.idleTurns > maxIdleTurns && !p.maySpin:
 		p.world.Fail("busy-loop", "%v keeps asking for another turn at once", p)
 	case effects.Wake <= now || len(p.inbox) > 0:
 		p.planTurn()

@@ -76,6 +76,8 @@ type World struct {
 	// disasters counts the times that a fleet has destroyed this group.
 	disasters int
 	recovery  *recovery // the latest
+	// drawTiming, if set, gives each new process its timing in place of Settings.Timing.
+	drawTiming func() timers.Timing
 
 	// fleet is nil unless this is one of several groups.
 	fleet *Fleet

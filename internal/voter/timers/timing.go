@@ -99,3 +99,20 @@ func Default() Timing {
 		Greet: 10 * s, Reprobe: 2 * s, NameCheck: 10 * s, PathCheck: s,
 	}
 }
+
+// Suspecting returns the timing in which a busy leader is suspected after a given silence. The
+// heartbeat and the elections are in proportion. The waits that must outlast an election only grow.
+func Suspecting(silence time.Duration) Timing {
+	t, usual := Default(), Default().Suspect
+	scaled := func(d time.Duration) time.Duration {
+		return time.Duration(float64(d) * float64(silence) / float64(usual))
+	}
+	t.Suspect, t.Lag = silence, min(t.Lag, scaled(t.Lag))
+	for _, d := range []*time.Duration{&t.Election, &t.Heartbeat, &t.Stagger} {
+		*d = scaled(*d)
+	}
+	for _, d := range []*time.Duration{&t.Idle, &t.Forgive, &t.Hold, &t.Round, &t.Silent, &t.SilentForRebuild, &t.Learner, &t.Survey, &t.Promise, &t.Deadlock} {
+		*d = max(*d, scaled(*d))
+	}
+	return t
+}
