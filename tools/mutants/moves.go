@@ -27,7 +27,7 @@ var moveMutants = []mutant{
 		{"marks/marker.go", "k.offeredSince <= reply.Nonce && ", ""},
 	}},
 	{"a parcel that waits for the reply to the latest mark", "TestAMoveFinishesThoughLaterMarksOvertakeEveryReply", []edit{
-		{"marks/marker.go", "k.offeredSince <= reply.Nonce", "k.poll != nil && k.poll.Nonce == reply.Nonce"},
+		{"marks/marker.go", "k.offeredSince <= reply.Nonce", "k.query != nil && k.query.Nonce == reply.Nonce"},
 	}},
 	{"an install marked only in the next period", "TestAMoveDoesNotWaitForTheNextPeriodsMark", []edit{
 		{"marks/marker.go", "case s.Owners != nil && ", "case k.next.Over() && s.Owners != nil && "},

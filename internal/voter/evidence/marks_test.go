@@ -2,6 +2,7 @@ package evidence
 
 import (
 	"testing"
+	"time"
 
 	"example.com/muster/internal/marks"
 	"example.com/muster/internal/roster"
@@ -25,7 +26,7 @@ func TestAMarkIsNotCoveredByALogThatTheRollCallWouldLeaveOut(t *testing.T) {
 		s.Respondents = append(s.Respondents, Respondent{Process: seat.Voter.Process, Live: r.Incarnation(seat.Voter), Storage: logUpTo(10)})
 	}
 	s.Respondents = append(s.Respondents, Respondent{Process: roster.Process{Boot: roster.BootKey{9}}, Storage: longest})
-	if v := s.Weigh(Policy{}); len(v.Uncovered) != 1 {
+	if v := s.Weigh(Policy{IsDeadlock: func(time.Duration) bool { return false }}); len(v.Uncovered) != 1 {
 		t.Errorf("[rolled-back] the mark counts as covered, and the doubts are %q", v.Doubts)
 	}
 }
