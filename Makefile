@@ -19,17 +19,17 @@ build: ## build bin/muster
 quick: ## gofmt, vet, and the short tests of the protocol, the formats and the documents
 	@unformatted=$$(gofmt -l .); [ -z "$$unformatted" ] || { echo "run gofmt -w on:" $$unformatted; exit 1; }
 	go vet ./...
-	go test -short ./docs ./internal/lint ./internal/formats ./internal/roster ./internal/session ./internal/storage/... \
-		./internal/voter/... ./internal/frontend/... ./internal/sim ./tools/mutants
+	go test -short ./docs ./internal/lab/lint ./internal/lab/formats ./internal/protocol/roster ./internal/store/session ./internal/store/storage/... \
+		./internal/protocol/voter/... ./internal/serve/frontend/... ./internal/lab/sim ./tools/mutants
 
 test: ## every test; one that needs root or an outside program skips without it
 	go test -timeout 40m ./...
 
 replay: ## narrate one simulated run: SEED=1234 [SCENARIO=TestRandom]
-	go test ./internal/sim -run '^$(SCENARIO)$$' -seeds $(SEED) -narrate -v -count 1
+	go test ./internal/lab/sim -run '^$(SCENARIO)$$' -seeds $(SEED) -narrate -v -count 1
 
 seeds: ## search many simulated runs for a violation: SEEDS=1-1000 [SCENARIO=TestRandom]
-	go test ./internal/sim -run '^$(SCENARIO)$$' -seeds $(SEEDS) -timeout 0
+	go test ./internal/lab/sim -run '^$(SCENARIO)$$' -seeds $(SEEDS) -timeout 0
 
 traces: ## show that the voters behave exactly as at a commit: AGAINST=HEAD SEEDS=1-1000
 	go run ./tools/traces -seeds $(SEEDS) -against $(AGAINST)

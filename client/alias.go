@@ -5,7 +5,7 @@ import (
 	"errors"
 )
 
-// This is the client's side of the protocol in internal/session/alias.go.
+// This is the client's side of the protocol in internal/store/session/alias.go.
 
 // Lookup reads the session that carries an alias.
 // The error is ErrNotFound if, at some instant during the call, none did.

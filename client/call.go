@@ -4,7 +4,7 @@ import (
 	"sync"
 	"time"
 
-	"example.com/muster/internal/keyspace"
+	"example.com/muster/internal/store/keyspace"
 )
 
 // A call is one command, through all its attempts. At most one attempt exists at a

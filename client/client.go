@@ -35,7 +35,7 @@ import (
 	"time"
 
 	"example.com/muster/client/internal/coalesce"
-	"example.com/muster/internal/keyspace"
+	"example.com/muster/internal/store/keyspace"
 )
 
 // Options say how to reach a fleet. On loopback, Addrs is enough.

@@ -14,7 +14,7 @@ import (
 	"syscall"
 	"time"
 
-	"example.com/muster/internal/keyspace"
+	"example.com/muster/internal/store/keyspace"
 )
 
 const (

@@ -13,8 +13,8 @@ import (
 
 	"example.com/muster/client"
 	"example.com/muster/client/goredis"
-	"example.com/muster/internal/rig"
-	"example.com/muster/internal/rig/rigtest"
+	"example.com/muster/internal/lab/rig"
+	"example.com/muster/internal/lab/rig/rigtest"
 )
 
 func dialNewFleet(t *testing.T, groups int) (*rig.Fleet, *client.Client) {

@@ -4,7 +4,7 @@ import (
 	"time"
 	"unique"
 
-	"example.com/muster/internal/keyspace"
+	"example.com/muster/internal/store/keyspace"
 )
 
 // ReplyLength also measures a command, which has the form of a reply.

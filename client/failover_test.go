@@ -13,9 +13,9 @@ import (
 
 	"example.com/muster/client"
 	"example.com/muster/client/goredis"
-	"example.com/muster/internal/fleet"
-	"example.com/muster/internal/rig"
-	"example.com/muster/internal/rig/rigtest"
+	"example.com/muster/internal/lab/rig"
+	"example.com/muster/internal/lab/rig/rigtest"
+	"example.com/muster/internal/operate/fleet"
 )
 
 // A stormy fleet is one that a test may harm. It needs TLS and a password, so

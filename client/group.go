@@ -10,7 +10,7 @@ import (
 	"syscall"
 	"time"
 
-	"example.com/muster/internal/pace"
+	"example.com/muster/internal/tuning/pace"
 )
 
 var (

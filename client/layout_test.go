@@ -5,7 +5,7 @@ import (
 	"net"
 	"testing"
 
-	"example.com/muster/internal/keyspace"
+	"example.com/muster/internal/store/keyspace"
 )
 
 // oneGroup returns a client that is closed, so that it connects to nobody, and whose map gives every hash slot to group 0.

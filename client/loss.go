@@ -10,7 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"example.com/muster/internal/keyspace"
+	"example.com/muster/internal/store/keyspace"
 )
 
 // A loss stops every call to its hash slots until it has been reported, and it counts as reported

@@ -9,8 +9,8 @@ import (
 	"github.com/redis/go-redis/v9/logging"
 
 	"example.com/muster/client"
-	"example.com/muster/internal/rig"
-	"example.com/muster/internal/rig/rigtest"
+	"example.com/muster/internal/lab/rig"
+	"example.com/muster/internal/lab/rig/rigtest"
 )
 
 var stopCalmFleet = func() {}

@@ -14,7 +14,7 @@ import (
 	"time"
 
 	"example.com/muster/client"
-	"example.com/muster/internal/rig"
+	"example.com/muster/internal/lab/rig"
 )
 
 func TestTheClientLinksNeitherGoRedisNorAnyOtherLargeModule(t *testing.T) {

@@ -13,8 +13,8 @@ import (
 	"time"
 
 	"example.com/muster/client"
-	"example.com/muster/internal/rig"
-	"example.com/muster/internal/rig/rigtest"
+	"example.com/muster/internal/lab/rig"
+	"example.com/muster/internal/lab/rig/rigtest"
 )
 
 func counting(dials *atomic.Int64) func(context.Context, string, string) (net.Conn, error) {

@@ -3,7 +3,7 @@ package client
 import (
 	"time"
 
-	"example.com/muster/internal/pace"
+	"example.com/muster/internal/tuning/pace"
 )
 
 // A leader holds requests for a few milliseconds, so that one round serves many. If most of a

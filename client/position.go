@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 	"unique"
 
-	"example.com/muster/internal/keyspace"
+	"example.com/muster/internal/store/keyspace"
 )
 
 // A recovery or a restore can lose writes that were acknowledged. So the client keeps, for each

@@ -6,7 +6,7 @@ import (
 	"errors"
 	"fmt"
 
-	"example.com/muster/internal/keyspace"
+	"example.com/muster/internal/store/keyspace"
 )
 
 // Raw sends commands of the Redis protocol as they are, with the client's routing, failover and bounds.

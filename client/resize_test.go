@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"example.com/muster/client"
-	"example.com/muster/internal/rig"
+	"example.com/muster/internal/lab/rig"
 )
 
 // resize takes the fleet to so many groups, and starts or kills voters to match.

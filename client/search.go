@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"example.com/muster/internal/keyspace"
+	"example.com/muster/internal/store/keyspace"
 )
 
 // When a group's calls are late, the client asks one follower to answer as soon as the

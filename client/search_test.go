@@ -16,7 +16,7 @@ import (
 	"time"
 
 	"example.com/muster/client"
-	"example.com/muster/internal/rig"
+	"example.com/muster/internal/lab/rig"
 )
 
 // No timeout can end these calls, and the frozen voters never wake. The client was given

@@ -9,7 +9,7 @@ import (
 	"strconv"
 	"time"
 
-	"example.com/muster/internal/keyspace"
+	"example.com/muster/internal/store/keyspace"
 )
 
 // A Transaction is several writes that all take effect at one instant, or none

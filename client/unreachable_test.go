@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"example.com/muster/client"
-	"example.com/muster/internal/rig"
+	"example.com/muster/internal/lab/rig"
 )
 
 func TestAClientThatAloneCannotReachALeaderSaysSo(t *testing.T) {

@@ -19,10 +19,10 @@ import (
 
 	"example.com/muster/client"
 	"example.com/muster/client/goredis"
-	"example.com/muster/internal/fleet"
-	"example.com/muster/internal/rig"
-	"example.com/muster/internal/rig/rigtest"
-	"example.com/muster/internal/users"
+	"example.com/muster/internal/lab/rig"
+	"example.com/muster/internal/lab/rig/rigtest"
+	"example.com/muster/internal/operate/fleet"
+	"example.com/muster/internal/operate/users"
 )
 
 // dashboard is the part of Grafana's format that Prometheus gets to see.

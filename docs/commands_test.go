@@ -9,8 +9,8 @@ import (
 	"strings"
 	"testing"
 
-	"example.com/muster/internal/rig"
-	"example.com/muster/internal/rig/rigtest"
+	"example.com/muster/internal/lab/rig"
+	"example.com/muster/internal/lab/rig/rigtest"
 )
 
 // A line of a snippet that prints ends in a comment with what it prints.

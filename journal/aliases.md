@@ -66,7 +66,7 @@ cursor where a consumer's successor can find it. Events are numbered without gap
 ## What they cost when unused
 
 An empty field in each op and record, and a few branches. To measure that, a scratch copy had every trace of the three
-features taken out of the path of an update and a read. Both ran `BenchmarkSteadyLoad` of `internal/frontend` at the same
+features taken out of the path of an update and a read. Both ran `BenchmarkSteadyLoad` of `internal/serve/frontend` at the same
 time, pinned to the same core so as to share its noise (the machine of [sessions.md](sessions.md)):
 
 | CPU seconds for 2.88 million commands | | | | | |

@@ -108,7 +108,7 @@ an `ID` forgotten. Seeds 7 and 8 have mild faults for that reason: log time keep
 The last came from reading the simulator's referee and the changes made to existing fault tests, up to `a4742c3`. No other change made a
 check weaker. The search that replaced Porcupine in the simulator accepts a history only by building a legal order for it.
 
-Two later changes were read too. `a245d2f` let three tests of `internal/server` try again after an election, which also excused a wrong answer
+Two later changes were read too. `a245d2f` let three tests of `internal/serve/server` try again after an election, which also excused a wrong answer
 given just before one; that now fails the test at once. `5f072bd` lengthened the example SMF's lease, and left its test's checks and deadline as they
 were. But the SMF now reads its way past addresses in use, so that test meets a refused alias only in a race.
 

@@ -45,7 +45,7 @@ Each has a regression test.
 - `up` wrote a new fleet before it found one of its ports taken, and then ignored the `--base-port` of the next attempt. Found on [first use](first-use.md); `TestUpWritesNoFleetOnAPortInUse`.
 - A flooded connection refused every create, so their retries kept the flood going. Found by 180 s runs at 200,000 a second; `TestAFloodIsShedOnlyWhileItLasts`, `TestRetriesBackOff`.
 - The load generator backed off without jitter, so operations refused together came back together, and a store with little room served few of them. Found by CI; `bench.TestRetriesBackOff`.
-- `/readyz` said 503 for a healthy voter if leadership was handed over meanwhile: Raft dropped its `ReadIndex`, and nobody asked again. Found by a flake in `internal/server`; `sim.TestAVoterStaysReadyWhileLeadershipIsHandedOver`.
+- `/readyz` said 503 for a healthy voter if leadership was handed over meanwhile: Raft dropped its `ReadIndex`, and nobody asked again. Found by a flake in `internal/serve/server`; `sim.TestAVoterStaysReadyWhileLeadershipIsHandedOver`.
 - Each second's remembered replies were dropped in one lump, so write p99 more than doubled after 125 s at a high rate. Found by a 180 s run; `TestASecondsRepliesAreNotDroppedAtOnce`.
 - The Go client gave every attempt the same second, so on disks that took longer every write ended in `ErrUnknown`. A call now doubles its wait after two timeouts. Found on reading; `client.TestAWriteSlowerThanTheAttemptTimeoutGetsItsAnswer`.
 - One stolen certificate and a home-made authority could fence, lead or recruit a group's voters. The first was found by the security audit, the rest while mending it; `test.TestAThiefsOwnEraFencesNoVoter`, and `sim.TestOneCertificateFencesNobody` and its neighbours.

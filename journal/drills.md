@@ -27,7 +27,7 @@ is fenced at once, so a 200 now names its incarnation in headers. That trusts th
 from refusal. Rules on loopback cannot tell which process sent a packet. So each host is a network namespace inside a user namespace, and a cut
 is a `blackhole` rule on the router between them. Checked by running it as `nobody`.
 
-**A step that fails ends the script**, as in a test, so that a scene reads as a list of what happens. The same harness, `internal/rig`, runs `test/`. It is
+**A step that fails ends the script**, as in a test, so that a scene reads as a list of what happens. The same harness, `internal/lab/rig`, runs `test/`. It is
 written by hand because it is little more than `os/exec`, signals and `/proc`; the checker, the client and the pictures of illegal histories are libraries'.
 
 ## The first drills passed, and partly for no reason
@@ -50,7 +50,7 @@ Seven one-line breakages of a41d91f, built with `go build -overlay`, against dri
 | the worst log wins a roll call | `majority` | broken: 1 and 2 |
 
 I had expected `pause` to catch the stale read. My reading is that the woken leader's reads queue behind its stuck writes, and it is fenced first. In `network` it was a ban
-that caught it, not Porcupine: a history alone would have passed. The checker's own tests are in `internal/drill/check`.
+that caught it, not Porcupine: a history alone would have passed. The checker's own tests are in `internal/lab/drill/check`.
 
 ## What they found
 No lost write, wrong answer or second voter. Three faults of liveness or clarity, each in [bugs.md](bugs.md): a rebuilt voter that was ready a few syncs

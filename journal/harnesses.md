@@ -5,12 +5,12 @@ has to be added again. We went through them, and asked of each whether it differ
 
 | harness | what it had of its own | decision |
 |---|---|---|
-| `internal/rig` | launching, signals, disks, networks | the one launcher and injector for real processes |
-| `internal/drill`, `test` | scripts over the rig | unchanged |
+| `internal/lab/rig` | launching, signals, disks, networks | the one launcher and injector for real processes |
+| `internal/lab/drill`, `test` | scripts over the rig | unchanged |
 | `tools/scale` | process control, `cp -r`, a readiness probe, and a client and checker for a frozen leader; no test | **merged** |
 | `tools/measure` | scripts over the rig, with its own build step and failure handling | those two moved to the rig, and are shared with `rigtest` and `scale` |
 | `tools/audit` | everything | stays: it imports nothing of Muster's but the client that it audits, so that one mistake cannot blind both it and the drills |
-| `internal/sim` | faults on a simulated clock, network and disk | stays: it has no processes to share |
+| `internal/lab/sim` | faults on a simulated clock, network and disk | stays: it has no processes to share |
 | `examples/smf`, and the tests of `up` | they run `muster up` | stay: that is the product's own launcher, and an example should use only what a user has |
 
 `tools/scale` had not used the rig because its voters must outlive each command, while the rig makes sure that none outlives it. The rig now has `Options.Detach` and
@@ -29,7 +29,7 @@ A later review counted three programs that timed the calls with aliases, and two
 
 | harness | decision |
 |---|---|
-| `internal/bench/aliases`, and the commands `measure aliases` and `scale aliases` | **removed**: [the standard load](standard-load.md) times those calls, open-loop and with every answer checked. Only the create with aliases reserved ahead is no longer timed |
-| the stub of `tools/measure` | **became** `internal/bench/floor`, which `scale` runs too. It now uses the voters' own parser instead of a second one |
+| `internal/lab/bench/aliases`, and the commands `measure aliases` and `scale aliases` | **removed**: [the standard load](standard-load.md) times those calls, open-loop and with every answer checked. Only the create with aliases reserved ahead is no longer timed |
+| the stub of `tools/measure` | **became** `internal/lab/bench/floor`, which `scale` runs too. It now uses the voters' own parser instead of a second one |
 | `tools/skeleton`, which copied and synced the bytes that Muster would | **removed**: its experiment had ended. Its last commit is 2d2e0b2 |
 | `tools/measure` and `tools/scale` | stay apart: one removes its fleet when it ends, and the other must not. They share the rig, the generator and the floor, so one program would be no shorter |

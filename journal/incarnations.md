@@ -48,4 +48,4 @@ reusing the Raft id broke at seed 2.
 - **Control messages are JSON.** They are rare, and new fields need no new version. Only Raft's messages and
   snapshot data, which are nearly all the bytes, are binary.
 
-The gate costs 16 ns a message (`go test ./internal/roster -bench Gate`, Xeon at 2.3 GHz).
+The gate costs 16 ns a message (`go test ./internal/protocol/roster -bench Gate`, Xeon at 2.3 GHz).

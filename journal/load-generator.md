@@ -1,7 +1,7 @@
 # The load generator
 
 `muster bench` has to offer 850,000 operations a second beside the voters it measures, follow 400 groups through
-failovers, and check every answer, all without becoming the thing that is measured. Code: `internal/bench`.
+failovers, and check every answer, all without becoming the thing that is measured. Code: `internal/lab/bench`.
 Figures marked *busy* are from a 32-vCPU Xeon virtual machine that was running much else, so only their CPU times and
 counts mean anything. The rest are from the quiet machine of [the benchmarks](first-benchmarks.md).
 
@@ -34,7 +34,7 @@ key, the newest state that any finished operation has shown, and copies it into 
 
 `ledger_test.go` has 33 wrong answers that must each be caught. `bench_test.go` runs the real state machine behind a
 network that reorders, loses and delivers late, and demands no alarm. That test once failed with 29,552 "lost sessions"
-after a change to `internal/session`. The store was right: its reads had gained an owner filter, and the test's stand-in
+after a change to `internal/store/session`. The store was right: its reads had gained an owner filter, and the test's stand-in
 had been sending an owner with every read.
 
 ## Hot keys

@@ -41,7 +41,7 @@ The trial's workload now ends with 71 to 90 MiB in each voter, of which 24 were 
 It costs the usual load nothing that could be measured. Before (`3f9b3df`) and after (`1bd8884`), alternately, on an otherwise idle
 32-vCPU EPYC virtual machine whose own speed drifted from run to run; in ns a command:
 
-| `GOMAXPROCS=2 go test ./internal/session -run - -bench ...` | before | after |
+| `GOMAXPROCS=2 go test ./internal/store/session -run - -bench ...` | before | after |
 |---|---|---|
 | `'Store/sessions=22500$' -benchtime 200000x` | 894 / 1,034 / 853 | 1,065 / 855 / 735 |
 | `Peak -benchtime 40000x` | 776 / 524 / 449 | 715 / 450 / 422 |

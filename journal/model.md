@@ -36,7 +36,7 @@ are our evidence that they did not cut away the dangerous runs.
 - **The handoff is safe with no gate.** Fresh Raft ids and one change at a time are enough to keep a superseded voter out of every quorum that
   matters. The gate is a second defence, and is how the old process finds out.
 - **It does depend on storing the commit index with the entries.** Without that a candidate can count by a roster two changes old.
-- We read `internal/voter` against the models and found no hole. It differs in that a change is conditional on its seat's version
+- We read `internal/protocol/voter` against the models and found no hole. It differs in that a change is conditional on its seat's version
   rather than the whole roster, that a leader may apply what it has not yet synced, and that a promiser looks at its directory again. The
   handoff model allows the second, the first changes nothing while one change is pending at a time, and the third is not modelled.
 

@@ -30,7 +30,7 @@ The first sketch had one entry move all the records into the parcel. That is wor
   stops at a frozen session until it has been packed. The target unpacks in the same way, and serves only at the end.
 - Each row has its hash slot in an array, at two bytes a session, so finding the records does not read them.
 
-`go test ./internal/session -run NONE -bench Move$` moves 900 sessions of 1 KB. Packing took one entry in a group of 22,500 sessions, and two in a group of
+`go test ./internal/store/session -run NONE -bench Move$` moves 900 sessions of 1 KB. Packing took one entry in a group of 22,500 sessions, and two in a group of
 a million. On a busy 32-vCPU Xeon all the stores' work for such a move took 8 and 14 ms, which includes putting the shipment together. A voter does that on another thread.
 
 ## Replies are not in the replicated parcel
@@ -57,7 +57,7 @@ is also what a bare key carries. So old logs replay unchanged, and a `recover` c
 
 ## What it costs the main job
 Each write with an `ID`, and each new record, now has its key's CRC computed in the store. In a group that a move has touched, so does every op.
-`BenchmarkSteadyLoad` in `internal/frontend` runs commands from bytes to bytes through the front end and the store of an untouched group. Under
+`BenchmarkSteadyLoad` in `internal/serve/frontend` runs commands from bytes to bytes through the front end and the store of an untouched group. Under
 `valgrind --tool=cachegrind` a command took 7,387 instructions at 86798e2 and 7,544 at fdd5086, which is 2.1% more. That path takes under 1 µs of
 the 12 µs that an operation costs a group. We counted instructions because the machine was too busy to time so small a difference.
 

@@ -32,7 +32,7 @@ Three would let a thief take two restarting voters; five would let one lost mess
 ## What it costs
 - **Time.** One more round trip for a claimant, or for a voter that meets a leader it has not heard of. In the simulator the median restart took
   150 ms before and after, over 100 seeds, since it waits on heartbeats; the quickest went from 53 to 113 ms.
-- **Recovery.** Of `go test ./internal/sim -run Random -seeds 1-3000 -v`, 1,832 ended unaided before and 1,790 after, and 8 and 12 took over 20 s.
+- **Recovery.** Of `go test ./internal/lab/sim -run Random -seeds 1-3000 -v`, 1,832 ended unaided before and 1,790 after, and 8 and 12 took over 20 s.
   All passed. The same seed takes another path after any change, so we cannot tell those differences from chance.
 - **Two links, not one.** A claimant or a laggard that can reach only the leader waits until it can reach a second slot. A superseded voter that can reach
   only one is not told, though it is never ready.

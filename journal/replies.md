@@ -52,7 +52,7 @@ Replies leave in the order in which they came, so a slot can tell from its numbe
 open-addressed shards. A write touches one slot, whose address is computed and read sixteen operations ahead. A shard, at most a few hundred KB, is rebuilt when it fills,
 to a random size, so that they do not fill together. No library's table can know that its entries expire by themselves.
 
-`go test -run - -bench Peak -benchtime 60000x ./internal/session`, old and new side by side on the Xeon, in ns a command:
+`go test -run - -bench Peak -benchtime 60000x ./internal/store/session`, old and new side by side on the Xeon, in ns a command:
 
 | Go's map | 1,055 | 850 | 927 |
 |---|--:|--:|--:|

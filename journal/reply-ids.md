@@ -26,7 +26,7 @@ None of the rejected options was built.
 
 The store alone, with 20-byte keys and 26-byte `ID`s in both builds, five runs of each in turn on a 32-core EPYC with SHA instructions, in ns a command:
 
-    go test -run - -bench Peak -benchtime 30000x ./internal/session
+    go test -run - -bench Peak -benchtime 30000x ./internal/store/session
 
 | XXH3 (09afd13) | 510 | 465 | 447 | 438 | 496 |
 |---|--:|--:|--:|--:|--:|

@@ -49,7 +49,7 @@ On one 32-core AMD EPYC virtual machine that ran nothing else, at db16aa5, three
 
 | | runs | aim |
 |---|---|---|
-| the idle map's upkeep, 400 groups and then 410 (`go test -bench Idle ./internal/routes`) | 0.37 and 0.39 cores; 0.32 and 0.34; 0.32 and 0.32 | at most half as much again: **met** |
+| the idle map's upkeep, 400 groups and then 410 (`go test -bench Idle ./internal/serve/routes`) | 0.37 and 0.39 cores; 0.32 and 0.34; 0.32 and 0.32 | at most half as much again: **met** |
 | 400 idle groups become 410 (`tools/measure/resize.sh ./muster DIR 400 410 5`) | stopped after two minutes, start included, with the resize unfinished each time | **missed** |
 | 40 groups become 50, and 40 again, under 85,000 calls a second (`resize.sh ./muster DIR 40 50 32 --keep`) | 22 to 24 s, and 11 to 12 s, for 210 MiB each way. No call failed, and no answer was wrong | under two minutes: met |
 | write p99 in the worst 10 s of that, and the longest call | 508, 885 and 688 ms; 680 to 1,081 ms | 15 ms and 100 ms: **missed** |

@@ -100,7 +100,7 @@ compaction takes 0.8% of a group, and hash slots 0.4%. In memory alone, a comman
 
 The machine was too busy to time anything, so this counts instructions. Run a benchmark twice, with different `-test.benchtime`, and divide the difference by the extra commands:
 
-    go test -c ./internal/frontend
+    go test -c ./internal/serve/frontend
     GOGC=off GODEBUG=asyncpreemptoff=1 GOMAXPROCS=1 valgrind --tool=cachegrind --cache-sim=no ./frontend.test -test.run - -test.bench 'SteadyLoad$' -test.benchtime 3000x
 
 | instructions for each command | `47451f2` | aa86c6a | 36554d8 |

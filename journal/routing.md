@@ -14,7 +14,7 @@ All figures are from a 32-vCPU Xeon 2.3 GHz virtual machine that was shared with
 
 ## memberlist, measured and dropped
 HashiCorp's memberlist is the obvious library. We ran v0.7.0 with encryption on, one process a member, and summed
-`/proc/*/schedstat` over 30-second windows once all had joined (`internal/routes/memberlist` in commit cb36134, since removed).
+`/proc/*/schedstat` over 30-second windows once all had joined (`internal/serve/routes/memberlist` in commit cb36134, since removed).
 
 | 300 idle members | cores, five windows | scaled to 2,000 |
 |---|---|---|
@@ -45,7 +45,7 @@ has called. We first meant to gossip claimants' addresses like routes. But they 
 would need expiry by a clock. Kept by ten voters for 30 s, they need neither.
 
 ## Numbers, at 2,000 voters
-`go test -bench . -benchtime 5x ./internal/routes`. The second run came after the two fixes below, on a busier machine (load 12 against 5);
+`go test -bench . -benchtime 5x ./internal/serve/routes`. The second run came after the two fixes below, on a busier machine (load 12 against 5);
 we did not separate the two causes.
 
 | real sockets | first run | second run |
@@ -99,7 +99,7 @@ And a leader must still overrule a route that its own group signed, before it wa
 
 ## Cheaper elections
 Checking 800,000 signatures made a wave of elections ten times dearer. We built two remedies, and ran them one after another on an idle 32-core AMD EPYC virtual machine
-(`go test -bench Spread -benchtime 2x ./internal/routes`, three runs). The figures are core-seconds; with 32 cores rumours are gathered less, so they are above those for seven.
+(`go test -bench Spread -benchtime 2x ./internal/serve/routes`, three runs). The figures are core-seconds; with 32 cores rumours are gathered less, so they are above those for seven.
 
 | | one election | 400 at one instant | until all know all |
 |---|---|---|---|

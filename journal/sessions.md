@@ -39,7 +39,7 @@ has the password anyway. (That stopped being true when users got prefixes: see [
 
 `42b30b9` has the last three, chosen by `MUSTER_SLABS=heap`, `mapped` or `huge`. The store alone, with snapshots being
 read and `GOGC=100`; three runs each of
-`GOMAXPROCS=2 go test -run - -bench 'Store/sessions=22500$' -benchtime 200000x ./internal/session`:
+`GOMAXPROCS=2 go test -run - -bench 'Store/sessions=22500$' -benchtime 200000x ./internal/store/session`:
 
 | sessions | | CPU, ns a command | of it collecting | peak MiB | longest entry, ms |
 |--:|---|--:|--:|--:|--:|
@@ -99,4 +99,4 @@ showed what it did cost, and a different index replaced it: see [replies.md](rep
 
 A restart under load spent most of its time adding replies to the index one by one, at a cache miss each. The loader now fills the queue first,
 and sorts the slots by shard before it places them. 2.3 million replies, the window at 60,000 operations a second, load in 0.3 s instead of 1.0
-(`go test ./internal/session -bench LoadReplies`, on a busy 32-vCPU Xeon virtual machine).
+(`go test ./internal/store/session -bench LoadReplies`, on a busy 32-vCPU Xeon virtual machine).

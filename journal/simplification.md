@@ -28,7 +28,7 @@ The guess that there would be dead code and losing designs to delete was wrong. 
 
 ## What it did to the size
 
-**The code did not get shorter.** These commits together add 77 lines to the product, 69 of them in `internal/voter` and its packages. `coordinator.go` fell from 368 lines to 263,
+**The code did not get shorter.** These commits together add 77 lines to the product, 69 of them in `internal/protocol/voter` and its packages. `coordinator.go` fell from 368 lines to 263,
 but each new type costs a file's heading, its comments and its construction, and that was more than the removed copies saved.
 So the 549 lines that the voter gained when it was untangled have not been taken back. Nothing was found in it that could go without a change of behaviour,
 and moving plans and orders to another package would only have moved the count.

@@ -29,7 +29,7 @@ nothing makes that linear, in 20 lines; that whole seed now takes 0.09 s, and pa
 a seed costs 110 ms. A profile at the start put another 8% in verifying farewells; we left that, since it is production code.
 
 ## 100,000 seeds
-`go test ./internal/sim -run Random -seeds 1-100000 -v -timeout 0` at `a4742c3`: **no violation**, in 17 min 52 s on 14 cores. That is 429 simulated hours, 1.7 billion steps and 1,744,268 processes.
+`go test ./internal/lab/sim -run Random -seeds 1-100000 -v -timeout 0` at `a4742c3`: **no violation**, in 17 min 52 s on 14 cores. That is 429 simulated hours, 1.7 billion steps and 1,744,268 processes.
 The voter then gained a two-step challenge and shared survey answers, and was split into other files. Seeds 100,001 to 130,000 at `8932883` found no violation either.
 Nor did seeds 1 to 6,000 at `350a30b`, after the last fixes to the voter and the sessions (125 s on 6 cores).
 

@@ -88,4 +88,4 @@ A review ran fresh seeds, and three of 9,000 failed for liveness. Following them
 | Surveys kept a needed voter reading its log, so each new leader lost its quorum | such a voter rests for as long as it read | |
 | A pause passed for a slow disk, and a promiser waited 100 s for a roll call that had ended | it gives up on another promiser's shutdown notice | giving up when another process has that one's address, which a copy can have for ever |
 
-Only the cures were built. The tests are in `internal/sim/slowvote_test.go`, and the last is in `rollcall_test.go`.
+Only the cures were built. The tests are in `internal/lab/sim/slowvote_test.go`, and the last is in `rollcall_test.go`.

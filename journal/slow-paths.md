@@ -38,7 +38,7 @@ The leader had dropped the entries that it needed, and there were three ways for
 - Followers kept entries for only 3 s, so a change of leader lost them. They now keep them as long as the leader does while a voter is missing.
 
 Two more changes (10d1e26): the copy prepares each step while the disk takes the one before, and a voter rests only if the machine has no two cores to spare.
-`go test ./internal/replica -run x -bench Restart` times the steps alone. On the Xeon a scan took 0.07 s, loading 0.48 and the copy 0.42. Turning off the collector did not speed up loading.
+`go test ./internal/protocol/replica -run x -bench Restart` times the steps alone. On the Xeon a scan took 0.07 s, loading 0.48 and the copy 0.42. Turning off the collector did not speed up loading.
 
 On an otherwise idle 32-vCPU EPYC, in turn, with `go run ./tools/measure ready --rate 90000 --age 125s --hurry 2.5 --trials 1`:
 

@@ -20,5 +20,5 @@ Our load also had no aliases or expiry events, which every real session has, and
 
 ## The floor
 
-The floor is the same clients and load, on the same machines, against servers that listen where the leaders would and reply at once (`internal/bench/floor`). They keep sessions in the real state machine, so every answer is still checked.
+The floor is the same clients and load, on the same machines, against servers that listen where the leaders would and reply at once (`internal/lab/bench/floor`). They keep sessions in the real state machine, so every answer is still checked.
 It replaces a bare UDP round trip as the measure of what the machines allow: that carried none of the load's packets, and left out the client's own delays.

@@ -47,7 +47,7 @@ only when two attempts agree. A damaged directory is read twice, which is a smal
 top: when a subdirectory is pruned, the log has moved to one that may have been read before it had any.
 
 **Snapshots in steps.** Latency of a neighbour's 3,000-byte appends, while snapshots of 512 MiB are written and
-removed with no pauses (`go test ./internal/storage -run - -bench Beside -benchtime 3x -count 2`, at 7efd175):
+removed with no pauses (`go test ./internal/store/storage -run - -bench Beside -benchtime 3x -count 2`, at 7efd175):
 
 | flushed every | a snapshot takes | neighbour's p99 | worst |
 |---|---|---|---|

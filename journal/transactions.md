@@ -52,7 +52,7 @@ only one remembered reply of 48 bytes, because the writes take consecutive versi
 
 ## Bounds
 A transaction cannot be interleaved with other clients' commands, so it is weighed as a whole by the
-[weights](../internal/session/weight.go) of its ops, counting records at the size that its own earlier writes may give them, and refused
+[weights](../internal/store/session/weight.go) of its ops, counting records at the size that its own earlier writes may give them, and refused
 above 24 MiB. The weights rest on what the leader has applied, so just after an election a transaction can be weighed
 too lightly, as a pipeline can. A `SESSION.ATOMIC` that is too heavy still looks up its `ID`, since it may have been
 applied when its sessions were smaller.
@@ -70,7 +70,7 @@ applied when its sessions were smaller.
   `client.TestSessionsChangeHandsTogetherAndOnceThroughFailovers`.
 
 ## What it costs other commands
-`go test ./internal/frontend -run - -bench SteadyLoad` times the front end and the store alone, with no disk or network,
+`go test ./internal/serve/frontend -run - -bench SteadyLoad` times the front end and the store alone, with no disk or network,
 so it shows a cost more plainly than a fleet would. Old and new ran alternately on an otherwise idle 32-core AMD EPYC
 virtual machine. The figures are nanoseconds for each command: the median, and the range.
 

@@ -53,7 +53,7 @@ and gained every right. So a fleet that has ever had a named user refuses unknow
 
 ## What it costs
 
-`go test ./internal/frontend -run xxx -bench SteadyLoad -benchtime 2000x -count 6 -cpu 1` times parsing, the store and the reply, with no
+`go test ./internal/serve/frontend -run xxx -bench SteadyLoad -benchtime 2000x -count 6 -cpu 1` times parsing, the store and the reply, with no
 socket or disk. It was run 20 times for each row in turn, on a 32-core Xeon that was overloaded with other work, so the lower figures say most.
 
 | ns for a command | least | lower quartile | median | most |

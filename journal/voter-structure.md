@@ -2,7 +2,7 @@
 
 ## The problem
 
-`internal/voter` was one object spread over 49 files (51 after the fixes that came just before). `node` embedded `*Voter`, so any method could reach any field, and 37 of the
+`internal/protocol/voter` was one object spread over 49 files (51 after the fixes that came just before). `node` embedded `*Voter`, so any method could reach any field, and 37 of the
 files called each other in one cycle. A reviewer needed three hours for a protocol that was meant to be read in one. Rollback
 detection, moves and faster failover were all about to be added there.
 
@@ -16,7 +16,7 @@ detection, moves and faster failover were all about to be added there.
 
 A member was still too large as one type. It is now a `node` (Raft, the replica and contacts), and parts that build on the node and do not
 know the member. Whatever needs no voter at all became a pure package: `replica`, `evidence`, `flow` and `directory`.
-[docs/architecture.md](../docs/architecture.md) has the picture. A test in `internal/lint` fails if two of the package's files call each other.
+[docs/architecture.md](../docs/architecture.md) has the picture. A test in `internal/lab/lint` fails if two of the package's files call each other.
 
 | | before (89a3596) | after (7562472) |
 |---|---|---|

@@ -9,7 +9,7 @@ import (
 	"strings"
 	"testing"
 
-	"example.com/muster/internal/rig/rigtest"
+	"example.com/muster/internal/lab/rig/rigtest"
 )
 
 // Embedding the models lets the test cache notice when they change.

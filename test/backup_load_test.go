@@ -9,7 +9,7 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
-	"example.com/muster/internal/rig"
+	"example.com/muster/internal/lab/rig"
 )
 
 // Clients read and write throughout a restore in which voters die. From the instant at which any

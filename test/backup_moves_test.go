@@ -6,9 +6,9 @@ import (
 	"path/filepath"
 	"testing"
 
-	"example.com/muster/internal/fleet"
-	"example.com/muster/internal/keyspace"
-	"example.com/muster/internal/rig"
+	"example.com/muster/internal/lab/rig"
+	"example.com/muster/internal/operate/fleet"
+	"example.com/muster/internal/store/keyspace"
 )
 
 func TestABackupAndARestoreFollowMoves(t *testing.T) {

@@ -11,9 +11,9 @@ import (
 	"path/filepath"
 	"testing"
 
-	"example.com/muster/internal/adminapi"
-	"example.com/muster/internal/fleet"
-	"example.com/muster/internal/rig"
+	"example.com/muster/internal/lab/rig"
+	"example.com/muster/internal/operate/adminapi"
+	"example.com/muster/internal/operate/fleet"
 )
 
 func TestOnlyTheOperatorCanBackUpOrRestore(t *testing.T) {

@@ -17,9 +17,9 @@ import (
 	"testing"
 	"time"
 
-	"example.com/muster/internal/fleet"
-	"example.com/muster/internal/rig"
-	"example.com/muster/internal/rig/rigtest"
+	"example.com/muster/internal/lab/rig"
+	"example.com/muster/internal/lab/rig/rigtest"
+	"example.com/muster/internal/operate/fleet"
 )
 
 // Every test here also fails if a voter panics or exits: rigtest sees to that.

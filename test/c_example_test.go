@@ -13,8 +13,8 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"example.com/muster/internal/fleet"
-	"example.com/muster/internal/rig/rigtest"
+	"example.com/muster/internal/lab/rig/rigtest"
+	"example.com/muster/internal/operate/fleet"
 )
 
 // The example's first leader dies just after applying a write whose reply never

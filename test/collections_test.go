@@ -4,10 +4,10 @@ import (
 	"fmt"
 	"testing"
 
-	"example.com/muster/internal/fleet"
-	"example.com/muster/internal/keyspace"
-	"example.com/muster/internal/rig"
-	"example.com/muster/internal/rig/rigtest"
+	"example.com/muster/internal/lab/rig"
+	"example.com/muster/internal/lab/rig/rigtest"
+	"example.com/muster/internal/operate/fleet"
+	"example.com/muster/internal/store/keyspace"
 )
 
 func TestHashesAndListsOutlastAMoveARestartAndARestore(t *testing.T) {

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"time"
 
-	"example.com/muster/internal/keyspace"
+	"example.com/muster/internal/store/keyspace"
 )
 
 // commandsAsInRedis are those of which docs/commands.md says so.

@@ -8,8 +8,8 @@ import (
 	"strconv"
 	"testing"
 
-	"example.com/muster/internal/rig"
-	"example.com/muster/internal/rig/rigtest"
+	"example.com/muster/internal/lab/rig"
+	"example.com/muster/internal/lab/rig/rigtest"
 )
 
 // The proxy queues no command without a key. What TTL says inside the reply to EXEC depends on time.

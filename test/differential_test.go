@@ -16,8 +16,8 @@ import (
 	"testing"
 	"time"
 
-	"example.com/muster/internal/rig"
-	"example.com/muster/internal/rig/rigtest"
+	"example.com/muster/internal/lab/rig"
+	"example.com/muster/internal/lab/rig/rigtest"
 )
 
 // TestCommandsWorkAsInRedis sends the same commands to Muster and to a real

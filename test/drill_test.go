@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"example.com/muster/internal/rig"
-	"example.com/muster/internal/rig/rigtest"
+	"example.com/muster/internal/lab/rig"
+	"example.com/muster/internal/lab/rig/rigtest"
 )
 
 func TestRecordsFromSeveralRecordersMakeOneVerdict(t *testing.T) {

@@ -10,9 +10,9 @@ import (
 	"testing"
 	"time"
 
-	"example.com/muster/internal/fleet"
-	"example.com/muster/internal/rig"
-	"example.com/muster/internal/rig/rigtest"
+	"example.com/muster/internal/lab/rig"
+	"example.com/muster/internal/lab/rig/rigtest"
+	"example.com/muster/internal/operate/fleet"
 )
 
 // These follow the table of handoffs in docs/design.md, row by row.

@@ -13,13 +13,13 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
-	"example.com/muster/internal/drill/check"
-	"example.com/muster/internal/drill/record"
-	"example.com/muster/internal/drill/recorder"
-	"example.com/muster/internal/drill/report"
-	"example.com/muster/internal/fleet"
-	"example.com/muster/internal/rig"
-	"example.com/muster/internal/rig/rigtest"
+	"example.com/muster/internal/lab/drill/check"
+	"example.com/muster/internal/lab/drill/record"
+	"example.com/muster/internal/lab/drill/recorder"
+	"example.com/muster/internal/lab/drill/report"
+	"example.com/muster/internal/lab/rig"
+	"example.com/muster/internal/lab/rig/rigtest"
+	"example.com/muster/internal/operate/fleet"
 )
 
 // aWhile is how long a test watches for something that must not happen. It

@@ -10,9 +10,9 @@ import (
 	"testing"
 	"time"
 
-	"example.com/muster/internal/rig"
-	"example.com/muster/internal/rig/rigtest"
-	"example.com/muster/internal/session"
+	"example.com/muster/internal/lab/rig"
+	"example.com/muster/internal/lab/rig/rigtest"
+	"example.com/muster/internal/store/session"
 )
 
 var against = flag.String("against", "", "the `commit`, or the path of a muster program, to mix with this tree's")

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"example.com/muster/client"
-	"example.com/muster/internal/rig"
+	"example.com/muster/internal/lab/rig"
 )
 
 // In these tests the Go client writes in group 0, and is then idle while that hash slot moves.

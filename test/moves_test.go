@@ -12,12 +12,12 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
-	"example.com/muster/internal/adminapi"
-	"example.com/muster/internal/courier"
-	"example.com/muster/internal/fleet"
-	"example.com/muster/internal/keyspace"
-	"example.com/muster/internal/rig"
-	"example.com/muster/internal/rig/rigtest"
+	"example.com/muster/internal/lab/rig"
+	"example.com/muster/internal/lab/rig/rigtest"
+	"example.com/muster/internal/operate/adminapi"
+	"example.com/muster/internal/operate/fleet"
+	"example.com/muster/internal/serve/courier"
+	"example.com/muster/internal/store/keyspace"
 )
 
 // twoGroups is a fleet whose hash slots a test moves by hand, as `muster resize` would.

@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"example.com/muster/client"
-	"example.com/muster/internal/fleet"
-	"example.com/muster/internal/rig"
+	"example.com/muster/internal/lab/rig"
+	"example.com/muster/internal/operate/fleet"
 )
 
 // These tests are of where moves meet marks, and of what a resize changes for a group's voters.

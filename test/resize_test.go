@@ -11,8 +11,8 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"example.com/muster/internal/rig"
-	"example.com/muster/internal/rig/rigtest"
+	"example.com/muster/internal/lab/rig"
+	"example.com/muster/internal/lab/rig/rigtest"
 )
 
 // Each script sends the commands that it reads, a line at a time, with its library's

@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"example.com/muster/client"
-	"example.com/muster/internal/fleet"
-	"example.com/muster/internal/rig"
-	"example.com/muster/internal/rig/rigtest"
+	"example.com/muster/internal/lab/rig"
+	"example.com/muster/internal/lab/rig/rigtest"
+	"example.com/muster/internal/operate/fleet"
 )
 
 // markTime is how long a test leaves for a write to be marked, and the mark to be stored.

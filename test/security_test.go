@@ -16,10 +16,10 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
-	"example.com/muster/internal/fleet"
-	"example.com/muster/internal/rig"
-	"example.com/muster/internal/rig/rigtest"
-	"example.com/muster/internal/voter/orders"
+	"example.com/muster/internal/lab/rig"
+	"example.com/muster/internal/lab/rig/rigtest"
+	"example.com/muster/internal/operate/fleet"
+	"example.com/muster/internal/protocol/orders"
 )
 
 // These are the attackers of SECURITY.md that need real processes.

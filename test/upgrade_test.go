@@ -7,9 +7,9 @@ import (
 	"path/filepath"
 	"testing"
 
-	"example.com/muster/internal/rig"
-	"example.com/muster/internal/rig/rigtest"
-	"example.com/muster/internal/session"
+	"example.com/muster/internal/lab/rig"
+	"example.com/muster/internal/lab/rig/rigtest"
+	"example.com/muster/internal/store/session"
 )
 
 // A voter with --feature-level stands in for the previous build. TestMixedBuildsServeUnderLoad runs a real one.

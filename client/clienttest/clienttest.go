@@ -15,10 +15,10 @@ import (
 	"testing"
 
 	"example.com/muster/client"
-	"example.com/muster/internal/admin"
-	"example.com/muster/internal/fleet"
-	"example.com/muster/internal/rig"
-	"example.com/muster/internal/server"
+	"example.com/muster/internal/lab/rig"
+	"example.com/muster/internal/operate/admin"
+	"example.com/muster/internal/operate/fleet"
+	"example.com/muster/internal/serve/server"
 )
 
 // A Fleet lasts until its test ends. Call its methods from the test's own goroutine.

@@ -8,8 +8,8 @@ import (
 
 	"github.com/pmezard/go-difflib/difflib"
 
-	"example.com/muster/internal/admin"
-	"example.com/muster/internal/fleet"
+	"example.com/muster/internal/operate/admin"
+	"example.com/muster/internal/operate/fleet"
 )
 
 type applyCmd struct {

@@ -9,9 +9,9 @@ import (
 	"runtime"
 	"slices"
 
-	"example.com/muster/internal/bench"
-	"example.com/muster/internal/bench/report"
-	"example.com/muster/internal/bench/target"
+	"example.com/muster/internal/lab/bench"
+	"example.com/muster/internal/lab/bench/report"
+	"example.com/muster/internal/lab/bench/target"
 )
 
 type benchCmd struct {

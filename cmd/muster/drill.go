@@ -14,13 +14,13 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"example.com/muster/internal/drill"
-	"example.com/muster/internal/drill/check"
-	"example.com/muster/internal/drill/record"
-	"example.com/muster/internal/drill/recorder"
-	"example.com/muster/internal/drill/report"
-	"example.com/muster/internal/rig"
-	"example.com/muster/internal/server"
+	"example.com/muster/internal/lab/drill"
+	"example.com/muster/internal/lab/drill/check"
+	"example.com/muster/internal/lab/drill/record"
+	"example.com/muster/internal/lab/drill/recorder"
+	"example.com/muster/internal/lab/drill/report"
+	"example.com/muster/internal/lab/rig"
+	"example.com/muster/internal/serve/server"
 )
 
 // checkPatience is how long the search for one session's order may take at first.

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"fmt"
 
-	"example.com/muster/internal/admin"
+	"example.com/muster/internal/operate/admin"
 )
 
 type formCmd struct {

@@ -12,8 +12,8 @@ import (
 	"testing"
 
 	"example.com/muster/client"
-	"example.com/muster/internal/admin"
-	"example.com/muster/internal/rig"
+	"example.com/muster/internal/lab/rig"
+	"example.com/muster/internal/operate/admin"
 )
 
 func must(t *testing.T, err error) {

@@ -10,9 +10,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"example.com/muster/internal/admin"
-	"example.com/muster/internal/fleet"
-	"example.com/muster/internal/supervisor"
+	"example.com/muster/internal/operate/admin"
+	"example.com/muster/internal/operate/fleet"
+	"example.com/muster/internal/operate/supervisor"
 )
 
 const (

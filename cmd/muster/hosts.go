@@ -10,8 +10,8 @@ import (
 	"strings"
 	"text/tabwriter"
 
-	"example.com/muster/internal/admin"
-	"example.com/muster/internal/fleet"
+	"example.com/muster/internal/operate/admin"
+	"example.com/muster/internal/operate/fleet"
 )
 
 type hostCmd struct {

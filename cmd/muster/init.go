@@ -3,8 +3,8 @@ package main
 import (
 	"fmt"
 
-	"example.com/muster/internal/fleet"
-	"example.com/muster/internal/kube"
+	"example.com/muster/internal/operate/fleet"
+	"example.com/muster/internal/operate/kube"
 )
 
 type initCmd struct {

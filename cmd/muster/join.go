@@ -11,8 +11,8 @@ import (
 	"syscall"
 	"time"
 
-	"example.com/muster/internal/admin"
-	"example.com/muster/internal/fleet"
+	"example.com/muster/internal/operate/admin"
+	"example.com/muster/internal/operate/fleet"
 )
 
 const (

@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"os"
 
-	"example.com/muster/internal/kube"
+	"example.com/muster/internal/operate/kube"
 )
 
 type manifestsCmd struct {

@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"example.com/muster/internal/admin"
+	"example.com/muster/internal/operate/admin"
 )
 
 // meter is an admin.Meter that prints a line when a stage begins, and then every second or so.

@@ -11,9 +11,9 @@ import (
 	"sync"
 	"time"
 
-	"example.com/muster/internal/admin"
-	"example.com/muster/internal/fleet"
-	"example.com/muster/internal/keyspace"
+	"example.com/muster/internal/operate/admin"
+	"example.com/muster/internal/operate/fleet"
+	"example.com/muster/internal/store/keyspace"
 )
 
 type moveCmd struct {

@@ -5,7 +5,7 @@ import (
 	"strings"
 	"time"
 
-	"example.com/muster/internal/admin"
+	"example.com/muster/internal/operate/admin"
 )
 
 const (

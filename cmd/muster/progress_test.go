@@ -6,7 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"example.com/muster/internal/admin"
+	"example.com/muster/internal/operate/admin"
 )
 
 func TestProgressExplainsEachNewReasonOnce(t *testing.T) {

@@ -17,8 +17,8 @@ import (
 	"time"
 
 	"example.com/muster/client"
-	"example.com/muster/internal/fleet"
-	"example.com/muster/internal/proxy"
+	"example.com/muster/internal/operate/fleet"
+	"example.com/muster/internal/serve/proxy"
 )
 
 type proxyCmd struct {

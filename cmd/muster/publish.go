@@ -9,10 +9,10 @@ import (
 	"slices"
 	"strings"
 
-	"example.com/muster/internal/admin"
-	"example.com/muster/internal/bundle"
-	"example.com/muster/internal/fleet"
-	"example.com/muster/internal/kube"
+	"example.com/muster/internal/operate/admin"
+	"example.com/muster/internal/operate/bundle"
+	"example.com/muster/internal/operate/fleet"
+	"example.com/muster/internal/operate/kube"
 )
 
 // A command that changes the fleet's files calls catchUp, makes its change, and calls spread.

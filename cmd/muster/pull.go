@@ -5,9 +5,9 @@ import (
 	"errors"
 	"fmt"
 
-	"example.com/muster/internal/admin"
-	"example.com/muster/internal/bundle"
-	"example.com/muster/internal/fleet"
+	"example.com/muster/internal/operate/admin"
+	"example.com/muster/internal/operate/bundle"
+	"example.com/muster/internal/operate/fleet"
 )
 
 type pullCmd struct {

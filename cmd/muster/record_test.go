@@ -12,11 +12,11 @@ import (
 	"testing"
 
 	"example.com/muster/client"
-	"example.com/muster/internal/adminapi"
-	"example.com/muster/internal/fleet"
-	"example.com/muster/internal/keyspace"
-	"example.com/muster/internal/rig"
-	"example.com/muster/internal/rig/rigtest"
+	"example.com/muster/internal/lab/rig"
+	"example.com/muster/internal/lab/rig/rigtest"
+	"example.com/muster/internal/operate/adminapi"
+	"example.com/muster/internal/operate/fleet"
+	"example.com/muster/internal/store/keyspace"
 )
 
 // In these tests the folder's record of moves is lost, behind the fleet or ahead of it.

@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"time"
 
-	"example.com/muster/internal/admin"
-	"example.com/muster/internal/fleet"
+	"example.com/muster/internal/operate/admin"
+	"example.com/muster/internal/operate/fleet"
 )
 
 // reopenedPatience is how long a recover waits for the moves that it has reopened.

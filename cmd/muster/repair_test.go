@@ -5,9 +5,9 @@ import (
 	"strings"
 	"testing"
 
-	"example.com/muster/internal/admin"
-	"example.com/muster/internal/rig"
-	"example.com/muster/internal/rig/rigtest"
+	"example.com/muster/internal/lab/rig"
+	"example.com/muster/internal/lab/rig/rigtest"
+	"example.com/muster/internal/operate/admin"
 )
 
 func TestStatusFindsCopiesAndItsAdviceWorks(t *testing.T) {

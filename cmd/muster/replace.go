@@ -5,8 +5,8 @@ import (
 	"errors"
 	"fmt"
 
-	"example.com/muster/internal/admin"
-	"example.com/muster/internal/fleet"
+	"example.com/muster/internal/operate/admin"
+	"example.com/muster/internal/operate/fleet"
 )
 
 type replaceCmd struct {

@@ -9,10 +9,10 @@ import (
 	"strings"
 	"time"
 
-	"example.com/muster/internal/admin"
-	"example.com/muster/internal/fleet"
-	"example.com/muster/internal/keyspace"
-	"example.com/muster/internal/kube"
+	"example.com/muster/internal/operate/admin"
+	"example.com/muster/internal/operate/fleet"
+	"example.com/muster/internal/operate/kube"
+	"example.com/muster/internal/store/keyspace"
 )
 
 // stopPatience is how long a resize waits for `muster up` to stop the voters of retired groups.

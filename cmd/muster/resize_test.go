@@ -14,11 +14,11 @@ import (
 
 	"example.com/muster/client"
 	"example.com/muster/client/goredis"
-	"example.com/muster/internal/adminapi"
-	"example.com/muster/internal/fleet"
-	"example.com/muster/internal/keyspace"
-	"example.com/muster/internal/rig"
-	"example.com/muster/internal/rig/rigtest"
+	"example.com/muster/internal/lab/rig"
+	"example.com/muster/internal/lab/rig/rigtest"
+	"example.com/muster/internal/operate/adminapi"
+	"example.com/muster/internal/operate/fleet"
+	"example.com/muster/internal/store/keyspace"
 )
 
 func pids(t *testing.T, f *rig.Fleet, group int) (pids []int) {

@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"time"
 
-	"example.com/muster/internal/admin"
-	"example.com/muster/internal/fleet"
+	"example.com/muster/internal/operate/admin"
+	"example.com/muster/internal/operate/fleet"
 )
 
 type restoreCmd struct {

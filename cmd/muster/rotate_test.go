@@ -16,9 +16,9 @@ import (
 	"time"
 
 	"example.com/muster/client"
-	"example.com/muster/internal/fleet"
-	"example.com/muster/internal/rig"
-	"example.com/muster/internal/rig/rigtest"
+	"example.com/muster/internal/lab/rig"
+	"example.com/muster/internal/lab/rig/rigtest"
+	"example.com/muster/internal/operate/fleet"
 )
 
 // hosts is a fleet on five hosts, each of which has joined with a folder of its own.

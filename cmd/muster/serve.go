@@ -10,8 +10,8 @@ import (
 	"runtime"
 	"syscall"
 
-	"example.com/muster/internal/server"
-	"example.com/muster/internal/session"
+	"example.com/muster/internal/serve/server"
+	"example.com/muster/internal/store/session"
 )
 
 type serveCmd struct {

@@ -9,7 +9,7 @@ import (
 	"strings"
 	"time"
 
-	"example.com/muster/internal/admin"
+	"example.com/muster/internal/operate/admin"
 )
 
 type statusCmd struct {

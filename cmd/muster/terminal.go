@@ -5,7 +5,7 @@ import (
 
 	"golang.org/x/term"
 
-	"example.com/muster/internal/admin"
+	"example.com/muster/internal/operate/admin"
 )
 
 // onTerminal reports whether standard output may be redrawn.

@@ -11,10 +11,10 @@ import (
 	"syscall"
 	"time"
 
-	"example.com/muster/internal/admin"
-	"example.com/muster/internal/fleet"
-	"example.com/muster/internal/server"
-	"example.com/muster/internal/supervisor"
+	"example.com/muster/internal/operate/admin"
+	"example.com/muster/internal/operate/fleet"
+	"example.com/muster/internal/operate/supervisor"
+	"example.com/muster/internal/serve/server"
 )
 
 const (

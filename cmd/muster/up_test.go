@@ -13,9 +13,9 @@ import (
 	"syscall"
 	"testing"
 
-	"example.com/muster/internal/fleet"
-	"example.com/muster/internal/rig"
-	"example.com/muster/internal/rig/rigtest"
+	"example.com/muster/internal/lab/rig"
+	"example.com/muster/internal/lab/rig/rigtest"
+	"example.com/muster/internal/operate/fleet"
 )
 
 // newUp returns a rig whose folder does not exist yet, and the command that makes and runs it.

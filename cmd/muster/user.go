@@ -11,9 +11,9 @@ import (
 	"strings"
 	"text/tabwriter"
 
-	"example.com/muster/internal/admin"
-	"example.com/muster/internal/fleet"
-	"example.com/muster/internal/users"
+	"example.com/muster/internal/operate/admin"
+	"example.com/muster/internal/operate/fleet"
+	"example.com/muster/internal/operate/users"
 )
 
 type userCmd struct {

@@ -4,8 +4,8 @@ import (
 	"context"
 	"fmt"
 
-	"example.com/muster/internal/backup"
-	"example.com/muster/internal/keyspace"
+	"example.com/muster/internal/operate/backup"
+	"example.com/muster/internal/store/keyspace"
 )
 
 // backupFlags are embedded by the subcommands that read a backup.

@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"runtime"
 
-	"example.com/muster/internal/build"
-	"example.com/muster/internal/session"
+	"example.com/muster/internal/operate/build"
+	"example.com/muster/internal/store/session"
 )
 
 type versionCmd struct{}

@@ -7,8 +7,8 @@ import (
 	"strings"
 	"testing"
 
-	"example.com/muster/internal/rig"
-	"example.com/muster/internal/rig/rigtest"
+	"example.com/muster/internal/lab/rig"
+	"example.com/muster/internal/lab/rig/rigtest"
 )
 
 func TestStatusNamesTheBuildThatVersionDoes(t *testing.T) {

@@ -6,7 +6,7 @@ import (
 	"regexp"
 	"testing"
 
-	"example.com/muster/internal/rig"
+	"example.com/muster/internal/lab/rig"
 )
 
 // TestTheDemonstration runs the command that README.md gives.

@@ -9,8 +9,8 @@ import (
 	"strings"
 	"time"
 
-	"example.com/muster/internal/frontend"
-	"example.com/muster/internal/session"
+	"example.com/muster/internal/serve/frontend"
+	"example.com/muster/internal/store/session"
 )
 
 var (

@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"example.com/muster/internal/session"
+	"example.com/muster/internal/store/session"
 )
 
 // A command on a hash or a list would only get WRONGTYPE from the other targets, so it has its own.

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/muster/internal/session"
+	"example.com/muster/internal/store/session"
 )
 
 var crowds = flag.Int("crowds", 6, "how many attacks by crowds to run, with consecutive seeds")

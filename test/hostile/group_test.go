@@ -11,11 +11,11 @@ import (
 	"testing"
 	"time"
 
-	"example.com/muster/internal/fleet"
-	"example.com/muster/internal/rig"
-	"example.com/muster/internal/rig/rigtest"
-	"example.com/muster/internal/session"
-	"example.com/muster/internal/users"
+	"example.com/muster/internal/lab/rig"
+	"example.com/muster/internal/lab/rig/rigtest"
+	"example.com/muster/internal/operate/fleet"
+	"example.com/muster/internal/operate/users"
+	"example.com/muster/internal/store/session"
 )
 
 const storeMiB = 128

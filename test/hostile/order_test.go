@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/muster/internal/rig"
+	"example.com/muster/internal/lab/rig"
 )
 
 // Every voter has a connection that pipelines increments whatever the replies are, while

@@ -9,8 +9,8 @@ import (
 	"testing"
 	"time"
 
-	"example.com/muster/internal/rig"
-	"example.com/muster/internal/rig/rigtest"
+	"example.com/muster/internal/lab/rig"
+	"example.com/muster/internal/lab/rig/rigtest"
 )
 
 // A program keeps its subscribers' state in the store of its site.

@@ -12,7 +12,7 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
-	"example.com/muster/internal/rig/rigtest"
+	"example.com/muster/internal/lab/rig/rigtest"
 )
 
 func TestFreeRADIUSKeepsEveryAccountingRecordOnce(t *testing.T) { losesNothing(t, newFreeRADIUS) }

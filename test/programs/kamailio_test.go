@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/muster/internal/rig/rigtest"
+	"example.com/muster/internal/lab/rig/rigtest"
 )
 
 func TestKamailiosToposEndsEveryCallAfterACrash(t *testing.T) { losesNothing(t, newTopos) }

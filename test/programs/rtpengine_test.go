@@ -14,7 +14,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"example.com/muster/internal/rig/rigtest"
+	"example.com/muster/internal/lab/rig/rigtest"
 )
 
 func TestRTPEngineRelaysEveryCallAfterACrash(t *testing.T) { losesNothing(t, newRTPEngine) }

@@ -15,8 +15,8 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
 
-	"example.com/muster/internal/bench"
-	"example.com/muster/internal/bench/ledger"
+	"example.com/muster/internal/lab/bench"
+	"example.com/muster/internal/lab/bench/ledger"
 )
 
 // etcdInFlight bounds a client's calls, each of which is a goroutine at both ends.

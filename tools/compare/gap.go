@@ -6,8 +6,8 @@ import (
 	"os"
 	"time"
 
-	"example.com/muster/internal/bench"
-	"example.com/muster/internal/bench/report"
+	"example.com/muster/internal/lab/bench"
+	"example.com/muster/internal/lab/bench/report"
 )
 
 // loseLeader measures one rate, and kills group 0's leader meanwhile. The members are then polled

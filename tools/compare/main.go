@@ -18,8 +18,8 @@ import (
 	"github.com/redis/go-redis/v9/logging"
 	"go.etcd.io/etcd/server/v3/etcdmain"
 
-	"example.com/muster/internal/bench"
-	"example.com/muster/internal/bench/report"
+	"example.com/muster/internal/lab/bench"
+	"example.com/muster/internal/lab/bench/report"
 )
 
 // asMember is the first argument with which this program runs itself as a member of etcd.

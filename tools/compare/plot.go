@@ -16,7 +16,7 @@ import (
 	"gonum.org/v1/plot/plotutil"
 	"gonum.org/v1/plot/vg"
 
-	"example.com/muster/internal/bench/report"
+	"example.com/muster/internal/lab/bench/report"
 )
 
 // ceiling is where slower points are drawn, in milliseconds.

@@ -12,8 +12,8 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"example.com/muster/internal/bench"
-	"example.com/muster/internal/rig"
+	"example.com/muster/internal/lab/bench"
+	"example.com/muster/internal/lab/rig"
 )
 
 const (

@@ -12,10 +12,10 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
-	"example.com/muster/internal/bench"
-	"example.com/muster/internal/bench/ledger"
-	"example.com/muster/internal/bench/target"
-	"example.com/muster/internal/keyspace"
+	"example.com/muster/internal/lab/bench"
+	"example.com/muster/internal/lab/bench/ledger"
+	"example.com/muster/internal/lab/bench/target"
+	"example.com/muster/internal/store/keyspace"
 )
 
 // copies is how many replicas must have a write, so that three of five members do.

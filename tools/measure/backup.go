@@ -14,11 +14,11 @@ import (
 	"filippo.io/age"
 	"golang.org/x/sync/errgroup"
 
-	"example.com/muster/internal/backup"
-	"example.com/muster/internal/bench"
-	"example.com/muster/internal/bench/report"
-	"example.com/muster/internal/keyspace"
-	"example.com/muster/internal/session"
+	"example.com/muster/internal/lab/bench"
+	"example.com/muster/internal/lab/bench/report"
+	"example.com/muster/internal/operate/backup"
+	"example.com/muster/internal/store/keyspace"
+	"example.com/muster/internal/store/session"
 )
 
 type backupCmd struct {

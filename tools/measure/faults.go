@@ -10,9 +10,9 @@ import (
 	"strings"
 	"time"
 
-	"example.com/muster/internal/bench"
-	"example.com/muster/internal/bench/report"
-	"example.com/muster/internal/rig"
+	"example.com/muster/internal/lab/bench"
+	"example.com/muster/internal/lab/bench/report"
+	"example.com/muster/internal/lab/rig"
 )
 
 type gapCmd struct {

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"example.com/muster/client"
-	"example.com/muster/internal/bench"
-	"example.com/muster/internal/rig"
+	"example.com/muster/internal/lab/bench"
+	"example.com/muster/internal/lab/rig"
 )
 
 // marksCmd measures whatever marks could make dearer. Compare it with a build that has none.

@@ -9,8 +9,8 @@ import (
 	"strings"
 	"time"
 
-	"example.com/muster/internal/bench"
-	"example.com/muster/internal/rig"
+	"example.com/muster/internal/lab/bench"
+	"example.com/muster/internal/lab/rig"
 )
 
 type profileCmd struct {

@@ -5,8 +5,8 @@ import (
 	"os"
 	"time"
 
-	"example.com/muster/internal/bench"
-	"example.com/muster/internal/bench/report"
+	"example.com/muster/internal/lab/bench"
+	"example.com/muster/internal/lab/bench/report"
 )
 
 type loadCmd struct {

@@ -1,76 +1,76 @@
 package main
 
-var importSlices = after("voter/env.go", `"io"`, `"slices"`)
+var importSlices = after("protocol/voter/env.go", `"io"`, `"slices"`)
 
 // addressMutants break the rules on names, addresses and evidence of death.
 var addressMutants = []mutant{
 	{"a leader that counts itself as departed", "TestBindingTheLeadersAddressInAnotherNetworkTakesNoSeat", []edit{
-		{"voter/node.go", "h.Boot != n.self.Boot && ", ""},
+		{"protocol/voter/node.go", "h.Boot != n.self.Boot && ", ""},
 	}},
 	{"a wildcard taken for an address", "TestAWildcardDisplacesNobody", []edit{
-		{"roster/address.go", " && other.BoundFor(p)", ""},
+		{"protocol/roster/address.go", " && other.BoundFor(p)", ""},
 	}},
 	{"displaced for good", "TestAVoterThatSpeaksAgainIsNoLongerTakenForDisplaced", []edit{
-		{"voter/node.go", "n.clock.Now, false, false", "n.clock.Now, false, c.displaced"},
+		{"protocol/voter/node.go", "n.clock.Now, false, false", "n.clock.Now, false, c.displaced"},
 	}},
 	{"a process with our name taken for ourselves", "TestACopyThatTakesTheLeadersNameIsRefusedAndStrandsNoClient", []edit{
 		importSlices,
-		{"voter/env.go", "all := e.known.All()", "all := slices.DeleteFunc(e.known.All(), e.self.SharesName)"},
+		{"protocol/voter/env.go", "all := e.known.All()", "all := slices.DeleteFunc(e.known.All(), e.self.SharesName)"},
 	}},
 	{"one process for each name", "TestARefusedProcessWithTheLeadersNameKeepsNoRestartOut", []edit{
-		after("voter/directory/directory.go", "d.Names.suspect(p)", `
+		after("tuning/directory/directory.go", "d.Names.suspect(p)", `
 			for _, list := range []*[]roster.Process{&d.members, &d.met, &d.mentioned} {
 				*list = slices.DeleteFunc(*list, p.SharesName)
 			}`),
 		importSlices,
-		{"voter/env.go", "all = append(all, roster.Process{Slot: slot, Addr: addr})",
+		{"protocol/voter/env.go", "all = append(all, roster.Process{Slot: slot, Addr: addr})",
 			"if p := (roster.Process{Slot: slot, Addr: addr}); !slices.ContainsFunc(all, p.SharesName) { all = append(all, p) }"},
-		after("voter/directory/directory.go", "for _, p := range processes {", "if slices.ContainsFunc(d.All(), p.SharesName) { continue }"),
-		{"voter/claimant.go", "c.known.Meet(m.From)", ""},
+		after("tuning/directory/directory.go", "for _, p := range processes {", "if slices.ContainsFunc(d.All(), p.SharesName) { continue }"),
+		{"protocol/voter/claimant.go", "c.known.Meet(m.From)", ""},
 	}},
 	{"the roster evicted from the directory", "TestNoCrowdOfProcessesEvictsTheRosterFromADirectory", []edit{
-		{"voter/voter.go", "v.known.Adopt(r)", "v.known.Learn(r.Processes()...)"},
+		{"protocol/voter/voter.go", "v.known.Adopt(r)", "v.known.Learn(r.Processes()...)"},
 	}},
 	{"redirects always by name", "TestClientsGetTheBoundAddressUntilTheLeadersNameFollowsIt", []edit{
-		{"voter/redirect.go", "reach == directory.ByAddress || ", "_ = reach; "},
+		{"protocol/voter/redirect.go", "reach == directory.ByAddress || ", "_ = reach; "},
 	}},
 	{"a copy that keeps a voter's clients", "TestACopyThatTakesAFollowersNameSendsItsClientsOn", []edit{
-		{"voter/redirect.go", " && !c.namesake", ""},
+		{"protocol/voter/redirect.go", " && !c.namesake", ""},
 	}},
 	{"a leader that no client can reach stays", "TestALeaderOnAWildcardHandsOverWhenItLosesItsName", []edit{
-		{"voter/succession/succession.go", "if s.unreachable(s.Me) {", "if false {"},
+		{"tuning/succession/succession.go", "if s.unreachable(s.Me) {", "if false {"},
 	}},
 	{"a leader that never calls its own name", "TestACopyWithTheLeadersNameAndAddressIsRefused", []edit{
-		{"voter/leader.go", "l.succession.OwnReach() != directory.ByName", "directory.ByName < 0"},
+		{"protocol/voter/leader.go", "l.succession.OwnReach() != directory.ByName", "directory.ByName < 0"},
 	}},
 	{"one slot's word moves the clients", "TestOneCertificateDoesNotChangeTheLeadersAddress", []edit{
-		{"voter/directory/names.go", "said[roster.Slots-2]", "said[roster.Slots-1]"},
+		{"tuning/directory/names.go", "said[roster.Slots-2]", "said[roster.Slots-1]"},
 	}},
 	{"two replace orders at once", "TestTwoReplaceOrdersForOneSlotAreCarriedOutInTurn", []edit{
-		{"voter/timers/handoff.go", "h.Now >= current.until", "true"},
+		{"tuning/timers/handoff.go", "h.Now >= current.until", "true"},
 	}},
 
 	{"no probe after a reset", "TestAProbeAfterAResetSeesADeathThatASurveyWouldMiss", []edit{
-		{"voter/coordinator.go", "c.deaths.disconnected(boot)", ""},
+		{"protocol/voter/coordinator.go", "c.deaths.disconnected(boot)", ""},
 	}},
 	{"verdicts never reviewed", "TestVerdictsThatWereWrongForAMomentDoNotAddUp", []edit{
-		{"voter/voter.go", "v.coordinator.deaths.review()", ""},
+		{"protocol/voter/voter.go", "v.coordinator.deaths.review()", ""},
 	}},
 	{"a verdict that outlasts the process's own word", "TestAVerdictIsDroppedOnHearingFromItsBootKey", []edit{
-		{"voter/voter.go", "v.coordinator.deaths.forget(m.From.Boot)", ""},
+		{"protocol/voter/voter.go", "v.coordinator.deaths.forget(m.From.Boot)", ""},
 	}},
 	{"a verdict on a boot key, whatever the address", "TestOneCertificateAttachesNoClosedPortToAnothersBootKey", []edit{
-		after("voter/probe.go", "for _, p := range d.gone {", `
+		after("protocol/voter/probe.go", "for _, p := range d.gone {", `
 			if i := slices.IndexFunc(probing, func(q roster.Process) bool { return q.Boot == p.Boot }); i >= 0 {
 				p = probing[i]
 			}`),
-		{"voter/probe.go", "recall(probed ", "recall(probing []roster.Process, probed "},
-		{"voter/coordinator.go", "recall(", "recall(s.probing, "},
+		{"protocol/voter/probe.go", "recall(probed ", "recall(probing []roster.Process, probed "},
+		{"protocol/voter/coordinator.go", "recall(", "recall(s.probing, "},
 	}},
 	{"a plan that ignores who is alive", "TestAPlanShowsTheIncumbentsFoundAliveAndDependsOnThem", []edit{
-		{"voter/orders/plan.go", "encode(p.Alive)...", "0"},
+		{"protocol/orders/plan.go", "encode(p.Alive)...", "0"},
 	}},
 	{"the previous era never greeted", "TestLeadersGreetThePreviousEraEvenWhereItRefuses", []edit{
-		{"voter/leader.go", "append(l.everyone(), l.Roster.Former...)", "l.everyone()"},
+		{"protocol/voter/leader.go", "append(l.everyone(), l.Roster.Former...)", "l.everyone()"},
 	}},
 }

@@ -3,85 +3,85 @@ package main
 // failoverMutants break the rules on replacing a busy or a slow leader.
 var failoverMutants = []mutant{
 	{"a pending change is proposed again and again", "TestAHandoffThatWaitsForASlowVoterDoesNotFillTheLog", []edit{
-		{"voter/handoff.go", "l.changing = err == nil", "l.changing = err == nil && false"},
+		{"protocol/voter/handoff.go", "l.changing = err == nil", "l.changing = err == nil && false"},
 	}},
 	{"a refused copy counts as a learner's restart", "TestARefusedCopyDoesNotShortenTheWaitForASlowLearner", []edit{
-		{"voter/contest.go", ` && ruling.Refusal == "" && (`, " && ("},
-		{"voter/timers/disk.go", "r.Addr == p.Addr && r.Bound == p.Bound", "true"},
+		{"protocol/voter/contest.go", ` && ruling.Refusal == "" && (`, " && ("},
+		{"tuning/timers/disk.go", "r.Addr == p.Addr && r.Bound == p.Bound", "true"},
 	}},
 	{"a process promises each term in turn", "TestASlowVoterPromisesOnlyTheHighestOfTheTermsThatWait", []edit{
-		{"voter/promise.go", "v.prepare = pendingPrepare{from, p}", "v.promise(from, p)"},
+		{"protocol/voter/promise.go", "v.prepare = pendingPrepare{from, p}", "v.promise(from, p)"},
 	}},
 	{"rebuilding deletes superseded storage", "TestRebuildingSetsSupersededStorageAside", []edit{
-		{"voter/claimant.go", "found.SetAside || superseded ||", "found.SetAside || superseded && false ||"},
+		{"protocol/voter/claimant.go", "found.SetAside || superseded ||", "found.SetAside || superseded && false ||"},
 	}},
 	{"a successor forgets to set superseded storage aside", "TestRebuildingSetsSupersededStorageAside", []edit{
-		{"voter/claimant.go", "found.SetAside || superseded", "superseded"},
+		{"protocol/voter/claimant.go", "found.SetAside || superseded", "superseded"},
 	}},
 	{"a founder drops the founding when it stops leading", "TestAFounderThatStopsLeadingStillSendsTheFounding", []edit{
-		{"voter/transfer.go", "return !t.founding", "return true"},
+		{"protocol/voter/transfer.go", "return !t.founding", "return true"},
 	}},
 	{"a promiser waits though three have given up", "TestAPromiserThatHasReportedGivesUpOnceThreeOthersHave", []edit{
-		{"voter/promiser.go", " || remaining < roster.Quorum", ""},
+		{"protocol/voter/promiser.go", " || remaining < roster.Quorum", ""},
 	}},
 	{"a wait for the leader that is shorter than a heartbeat", "TestALeaderWhoseLoadComesAndGoesIsNotReplaced", []edit{
-		{"voter/timers/election.go", "asked = e.Timing.Suspect", "return e.Timing.Suspect / 8"},
+		{"tuning/timers/election.go", "asked = e.Timing.Suspect", "return e.Timing.Suspect / 8"},
 	}},
 	{"a wait for the leader that never grows", "TestABusyLeaderIsReplacedSoonAndLessSoonEachTime", []edit{
-		{"voter/timers/election.go", "e.recentLosses()-1", "0"},
+		{"tuning/timers/election.go", "e.recentLosses()-1", "0"},
 	}},
 	{"a wait for the leader that never shrinks", "TestABusyLeaderIsReplacedSoonAndLessSoonEachTime", []edit{
-		{"voter/timers/election.go", "e.leaderAt-e.lostAt, 0)", "0, time.Duration(0))"},
+		{"tuning/timers/election.go", "e.leaderAt-e.lostAt, 0)", "0, time.Duration(0))"},
 	}},
 	{"a wait that never grows beyond the election timeout", "TestLeadershipSettlesIfEveryLeaderStalls", []edit{
-		{"voter/timers/election.go", "e.Timing.Deadlock/3", "e.Timing.Election"},
+		{"tuning/timers/election.go", "e.Timing.Deadlock/3", "e.Timing.Election"},
 	}},
 	{"a leader that a failed candidate has deposed waits like any other", "TestALeaderThatRunsAgainInTheMiddleOfAnElectionSoonLeadsAgain", []edit{
-		{"voter/member.go", "SteppedDown(m.leader.outranked)", "SteppedDown(false)"},
+		{"protocol/voter/member.go", "SteppedDown(m.leader.outranked)", "SteppedDown(false)"},
 	}},
 	{"followers ignore a leader that a failed candidate has deposed", "TestALeaderThatRunsAgainInTheMiddleOfAnElectionSoonLeadsAgain", []edit{
-		{"voter/member.go", "if kind == pb.MsgPreVote {", "if false {"},
+		{"protocol/voter/member.go", "if kind == pb.MsgPreVote {", "if false {"},
 	}},
 	{"a handover waits for a voter that has gone", "TestAHandoverToAVoterThatShutsDownTooIsNotAwaited", []edit{
-		{"voter/leader.go", "l.dropHopelessTransfer()", ""},
+		{"protocol/voter/leader.go", "l.dropHopelessTransfer()", ""},
 	}},
 	{"no warning of a heavy request", "TestALeaderIsNotReplacedWhileItAnswersAHeavyRequest", []edit{
-		{"voter/propose.go", "heavy || request.Heavy", "false"},
+		{"protocol/voter/propose.go", "heavy || request.Heavy", "false"},
 	}},
 	{"the short wait gates a roll call", "TestALateBusyLeaderLetsNoRollCallBegin", []edit{
-		{"voter/timers/election.go", "e.startedAt && !e.Leaderless()", "e.startedAt && !e.TimedOut()"},
+		{"tuning/timers/election.go", "e.startedAt && !e.Leaderless()", "e.startedAt && !e.TimedOut()"},
 	}},
 	{"a deposed leader refuses its writes before a later term commits", "TestADeposedLeaderSaysNothingUntilALaterTermCommits", []edit{
-		{"voter/member.go", "m.rounds.awaitSuccessor(m.leader.term)", "m.queue.pushLost(m.rounds.loseBefore(m.leader.term + 1))"},
+		{"protocol/voter/member.go", "m.rounds.awaitSuccessor(m.leader.term)", "m.queue.pushLost(m.rounds.loseBefore(m.leader.term + 1))"},
 	}},
 	{"a deposed leader takes a snapshot for the loss of its writes", "TestADeposedLeaderThatIsSentASnapshotAnswersUnknown", []edit{
-		{"voter/member.go", `m.rounds.failAll("this voter fell behind")`, "m.queue.pushLost(m.rounds.loseBefore(m.term + 1))"},
+		{"protocol/voter/member.go", `m.rounds.failAll("this voter fell behind")`, "m.queue.pushLost(m.rounds.loseBefore(m.term + 1))"},
 	}},
 	{"a leader that wakes deposed gives up at once", "TestADeposedLeaderLearnsWhichOfItsWritesCommitted", []edit{
-		{"voter/member.go", "m.rounds.awaitSuccessor(m.leader.term)", ""},
+		{"protocol/voter/member.go", "m.rounds.awaitSuccessor(m.leader.term)", ""},
 	}},
 	{"a slow leader is forgiven at once", "TestALeaderOnASlowMachineHandsOverAndIsLeftAlone", []edit{
-		{"voter/succession/succession.go", "s.Pinger.pingAll(&Ping{Slow: true})", ""},
+		{"tuning/succession/succession.go", "s.Pinger.pingAll(&Ping{Slow: true})", ""},
 	}},
 	{"one bad second moves a leader", "TestALeaderThatIsSlowForAMomentStays", []edit{
-		{"voter/succession/succession.go", "lost && step != measuringAgain:", "lost && false:"},
+		{"tuning/succession/succession.go", "lost && step != measuringAgain:", "lost && false:"},
 	}},
 	{"leadership never returns to the preferred voter", "TestARefusedProcessWithTheLeadersNameKeepsNoRestartOut", []edit{
-		{"voter/succession/succession.go", "default:\n\t\ts.handTo(s.preferred, \"that voter is preferred\")", "default:"},
+		{"tuning/succession/succession.go", "default:\n\t\ts.handTo(s.preferred, \"that voter is preferred\")", "default:"},
 	}},
 	{"leadership never returns to a voter whose name leads elsewhere", "TestClientsGetTheBoundAddressUntilTheLeadersNameFollowsIt", []edit{
-		{"voter/succession/succession.go", "i != s.Me && s.Pinger.avoids(i) }", "i != s.Me && (s.Pinger.avoids(i) || s.Names.Reach(s.group.Seat(i.Slot).Voter.Process) != 0) }"},
+		{"tuning/succession/succession.go", "i != s.Me && s.Pinger.avoids(i) }", "i != s.Me && (s.Pinger.avoids(i) || s.Names.Reach(s.group.Seat(i.Slot).Voter.Process) != 0) }"},
 	}},
 	{"leadership returns unmeasured", "TestLeadershipDoesNotReturnToAMachineThatIsStillSlow", []edit{
-		{"voter/succession/succession.go", "table.Slower(s.preferred.Slot, s.Me.Slot, 2, s.Timing.Slow/2)", "false"},
+		{"tuning/succession/succession.go", "table.Slower(s.preferred.Slot, s.Me.Slot, 2, s.Timing.Slow/2)", "false"},
 	}},
 	{"leadership returns to a disk that is too slow to measure", "TestLeadershipDoesNotReturnToADiskThatIsTooSlowToMeasure", []edit{
-		{"voter/succession/succession.go", "table.SyncsTooSlowly(s.preferred.Slot)", "false"},
+		{"tuning/succession/succession.go", "table.SyncsTooSlowly(s.preferred.Slot)", "false"},
 	}},
 	{"leadership goes to a voter that will pass it back", "TestALeaderThatIsReplacedDoesNotTradePlacesWithAnUnreachableVoter", []edit{
-		{"voter/succession/succession.go", "max(slices.IndexFunc(voters, wouldKeep), 0)", "min(max(slices.IndexFunc(voters, wouldKeep), 0), 0)"},
+		{"tuning/succession/succession.go", "max(slices.IndexFunc(voters, wouldKeep), 0)", "min(max(slices.IndexFunc(voters, wouldKeep), 0), 0)"},
 	}},
 	{"any lead is reason to hand over", "TestLeadershipStaysWhenNobodyWouldBeFaster", []edit{
-		{"voter/succession/succession.go", "i.Slot, 3, s.Timing.Slow)", "i.Slot, 1, 0)"},
+		{"tuning/succession/succession.go", "i.Slot, 3, s.Timing.Slow)", "i.Slot, 1, 0)"},
 	}},
 }

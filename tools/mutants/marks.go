@@ -2,86 +2,86 @@ package main
 
 // markMutants break the rules by which a rollback is noticed, or by which nothing else is taken for one.
 var markMutants = []mutant{
-	{"marks: covered by a log that is not chosen", "voter/evidence.TestAMarkIsNotCoveredByALogThatTheRollCallWouldLeaveOut", []edit{
-		{"voter/evidence/verdict.go", "v.bestChosen().History()", "best.History()"},
+	{"marks: covered by a log that is not chosen", "protocol/evidence.TestAMarkIsNotCoveredByALogThatTheRollCallWouldLeaveOut", []edit{
+		{"protocol/evidence/verdict.go", "v.bestChosen().History()", "best.History()"},
 	}},
 	{"recover: new events take the numbers of lost ones", "TestAnAcknowledgementOfEventsThatARecoverLostDiscardsNoOthers", []edit{
-		{"voter/promiser.go", "state.Sessions.RenumberEvents()", ""},
+		{"protocol/voter/promiser.go", "state.Sessions.RenumberEvents()", ""},
 	}},
 	{"recover: a new subscription takes the version of a lost one", "TestAnAcknowledgementOfEventsThatARecoverLostDiscardsNoOthers", []edit{
-		{"session/feed.go", "max(f.subscriptions, f.first) + 1", "f.subscriptions + 1"},
+		{"store/session/feed.go", "max(f.subscriptions, f.first) + 1", "f.subscriptions + 1"},
 	}},
 	{"marks: no survey weighs them", "TestARollbackOfThreeOrMoreSlotsLatchesAndSaysHowMuchIsMissing", []edit{
-		{"voter/evidence/verdict.go", "v.doubtMarks(s.Marks)", ""},
-		{"marks/check.go", "len(suspects) > 0", "false"},
+		{"protocol/evidence/verdict.go", "v.doubtMarks(s.Marks)", ""},
+		{"protocol/marks/check.go", "len(suspects) > 0", "false"},
 	}},
 	{"marks: holders that a resize can all replace", "TestARollbackIsNoticedThoughAResizeHasBroughtHoldersThatAreDown", []edit{
-		{"fleet/holders.go", "len(candidates) > Slots-roster.Quorum", "len(candidates) > Slots+roster.Quorum"},
+		{"operate/fleet/holders.go", "len(candidates) > Slots-roster.Quorum", "len(candidates) > Slots+roster.Quorum"},
 	}},
 	{"marks: no wait for holders", "TestARollCallWaitsForAHolderThatIsSlowToStart", []edit{
-		{"marks/check.go", "if c.wait.Over() {", "if true {"},
+		{"protocol/marks/check.go", "if c.wait.Over() {", "if true {"},
 	}},
 	{"marks: the first holder's answer ends the wait", "TestARollCallWaitsForAHolderThatIsSlowToStart", []edit{
-		{"marks/check.go", "len(c.query.silent()) == 0", "len(c.query.silent()) < 5"},
+		{"protocol/marks/check.go", "len(c.query.silent()) == 0", "len(c.query.silent()) < 5"},
 	}},
 	{"marks: a wait for holders without end", "TestAnHonestRestartNeedsNoOperatorWhateverHappenedToTheHolders", []edit{
-		{"marks/check.go", "if c.wait.Over() {", "if false {"},
+		{"protocol/marks/check.go", "if c.wait.Over() {", "if false {"},
 	}},
 	{"marks: a serving group ignores them", "TestARollbackThatSlipsThroughLatchesWhenAHolderReturns", []edit{
-		{"voter/marks.go", "k.reading != m &&", "false &&"},
+		{"protocol/voter/marks.go", "k.reading != m &&", "false &&"},
 	}},
 	{"marks: only the leader stops", "TestARollbackThatSlipsThroughLatchesWhenAHolderReturns", []edit{
-		{"voter/marks.go", "v.tellEveryone(k.rollback)", ""},
+		{"protocol/voter/marks.go", "v.tellEveryone(k.rollback)", ""},
 	}},
 	{"marks: judged without a linearizable read", "TestALeaderThatWakesAfterAnHonestRollCallDoesNotLatchOnTheNewErasMark", []edit{
-		{"voter/marks.go", "k.reading = m\n", "k.reading, k.disproved, k.proof = m, m, suspects[0]\n"},
+		{"protocol/voter/marks.go", "k.reading = m\n", "k.reading, k.disproved, k.proof = m, m, suspects[0]\n"},
 	}},
 	{"marks: the leader's term with an inherited index", "TestANewLeaderMarksNothingUntilItHasCommittedInItsOwnTerm", []edit{
-		{"voter/marks.go", "l != nil && l.ready {", "l != nil {\nhistory := l.history()\nhistory.End.Term = l.term"},
-		{"voter/marks.go", "History: l.history()", "History: history"},
+		{"protocol/voter/marks.go", "l != nil && l.ready {", "l != nil {\nhistory := l.history()\nhistory.End.Term = l.term"},
+		{"protocol/voter/marks.go", "History: l.history()", "History: history"},
 	}},
 	{"marks: foundings without IDs", "TestOneBackupRestoredTwiceIsNotTakenForOneEra", []edit{
-		{"marks/history.go", "(f.ID == id || ", "(true || "},
+		{"protocol/marks/history.go", "(f.ID == id || ", "(true || "},
 	}},
 	{"marks: compared by term and index alone", "TestARolledBackEraThatOvertakesTheMarkNeitherCoversNorReplacesIt", []edit{
-		{"marks/history.go", "return h.Judge(m.Position()) != Lost", "return h.End.Compare(m.End) >= 0"},
+		{"protocol/marks/history.go", "return h.Judge(m.Position()) != Lost", "return h.End.Compare(m.End) >= 0"},
 	}},
 	{"marks: one to a holder", "TestARolledBackEraThatOvertakesTheMarkNeitherCoversNorReplacesIt", []edit{
-		{"marks/holder.go", "h.sets[m.Group].With(m)", "Set{m}"},
+		{"protocol/marks/holder.go", "h.sets[m.Group].With(m)", "Set{m}"},
 	}},
 	{"marks: an unknown era taken for covered", "TestARollbackPastARollCallIsNoticedThoughTheLostEraIsTheNewer", []edit{
-		{"marks/history.go", "found && end.Compare(p.Entry) >= 0", "!found || end.Compare(p.Entry) >= 0"},
+		{"protocol/marks/history.go", "found && end.Compare(p.Entry) >= 0", "!found || end.Compare(p.Entry) >= 0"},
 	}},
 	{"marks: not recorded", "TestAHolderThatFallsSilentClearsNoLatch", []edit{
-		{"voter/datadir/datadir.go", "c.Marks = d.Genuine(c.Marks, m.Marks...)", ""},
+		{"protocol/datadir/datadir.go", "c.Marks = d.Genuine(c.Marks, m.Marks...)", ""},
 	}},
 	{"marks: judged before all five have answered", "TestTwoLaggardsAloneAreNoEvidenceOfLoss", []edit{
-		{"voter/evidence/marks.go", "if !v.Complete() {", "if false {"},
+		{"protocol/evidence/marks.go", "if !v.Complete() {", "if false {"},
 	}},
 	{"marks: judged against answers that are older", "TestAMarkThatIsNewerThanASurveysAnswersRaisesNoAlarm", []edit{
-		{"marks/check.go", "c.later = c.Genuine(c.later, m)", "*c.Evidence = c.Genuine(*c.Evidence, m)"},
-		{"marks/check.go", "type Check struct {", "type Check struct {\nEvidence *Set"},
-		{"voter/survey.go", "check.BeginSurvey(s.nonce)", "check.BeginSurvey(s.nonce)\ncheck.(*markKeeper).Evidence = &s.Marks"},
+		{"protocol/marks/check.go", "c.later = c.Genuine(c.later, m)", "*c.Evidence = c.Genuine(*c.Evidence, m)"},
+		{"protocol/marks/check.go", "type Check struct {", "type Check struct {\nEvidence *Set"},
+		{"protocol/voter/survey.go", "check.BeginSurvey(s.nonce)", "check.BeginSurvey(s.nonce)\ncheck.(*markKeeper).Evidence = &s.Marks"},
 	}},
 	{"marks: not verified", "TestAMarkThatDoesNotVerifyIsIgnored", []edit{
-		{"marks/check.go", " && l.IsGenuine(m)", ""},
+		{"protocol/marks/check.go", " && l.IsGenuine(m)", ""},
 	}},
 	{"marks: not written off by a recovery", "TestARollbackThatSlipsThroughLatchesWhenAHolderReturns", []edit{
-		{"marks/history.go", "h.Judge(m.Position()) != Lost", "h.Judge(m.Position()) == Held"},
+		{"protocol/marks/history.go", "h.Judge(m.Position()) != Lost", "h.Judge(m.Position()) == Held"},
 	}},
 	{"marks: a recovery below a mark's era", "TestRecoverRefusesAMarkFromTheFutureAndNewKeysVoidIt", []edit{
-		{"voter/orders/plan.go", "p.MarkedEra >= o.Ballot.Term", "false"},
+		{"protocol/orders/plan.go", "p.MarkedEra >= o.Ballot.Term", "false"},
 	}},
 	{"marks: a client's position judged without a quorum", "TestALeaderOfAnEndedEraDoesNotTellAClientThatItsWritesAreLost", []edit{
-		{"voter/position.go", "case m.judge(w) == marks.Held:\n\t\tdone(marks.Held, nil)", "case true:\n\t\tdone(m.judge(w), nil)"},
+		{"protocol/voter/position.go", "case m.judge(w) == marks.Held:\n\t\tdone(marks.Held, nil)", "case true:\n\t\tdone(m.judge(w), nil)"},
 	}},
 	{"marks: a lineage left behind by a move", "TestAWriteIsHeldWhereverItsHashSlotGoes", []edit{
-		{"session/parcel.go", "run.Before.Then(eras, run.Since)", "run.Before"},
+		{"store/session/parcel.go", "run.Before.Then(eras, run.Since)", "run.Before"},
 	}},
 	{"marks: a continuity that outlasts a hash slot's empty return", "TestAWriteThatTheTargetOfAMoveHasLostIsNotHeld", []edit{
-		{"session/tenure.go", "ts.setbacks++", ""},
+		{"store/session/tenure.go", "ts.setbacks++", ""},
 	}},
 	{"marks: a write held by a hash slot that a founding emptied", "TestAWriteThatAFoundingEmptiesIsNotHeld", []edit{
-		{"session/reconcile.go", "ms.tenures.empty(group, known, next)", ""},
+		{"store/session/reconcile.go", "ms.tenures.empty(group, known, next)", ""},
 	}},
 }

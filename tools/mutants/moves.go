@@ -3,105 +3,105 @@ package main
 // moveMutants break the rules on moving hash slots.
 var moveMutants = []mutant{
 	{"ownership not judged at apply", "TestAFrozenHashSlotNeverThaws", []edit{
-		{"session/serves.go", "case !op.Kind.Anchored() && !ms.serves(op.Key):", "case false:"},
+		{"store/session/serves.go", "case !op.Kind.Anchored() && !ms.serves(op.Key):", "case false:"},
 	}},
 	{"ownership not judged for reads", "TestAFrozenHashSlotNeverThaws", []edit{
-		{"session/store.go", "case refusal != OK:", "case refusal != OK && op.Kind.Writes():"},
+		{"store/session/store.go", "case refusal != OK:", "case refusal != OK && op.Kind.Writes():"},
 	}},
 	{"IDs judged before ownership", "TestAResentIDGetsItsFirstReplyAfterAMove", []edit{
-		{"session/store.go", "case refusal != OK:", "case refusal != OK && (len(op.ID) == 0 || s.remembered(next) == nil):"},
+		{"store/session/store.go", "case refusal != OK:", "case refusal != OK && (len(op.ID) == 0 || s.remembered(next) == nil):"},
 	}},
 	{"a parcel dropped without a receipt", "TestAFrozenHashSlotNeverThaws", []edit{
-		{"courier/courier.go", "case err != nil:", "case err != nil:\nd.marked = true"},
+		{"serve/courier/courier.go", "case err != nil:", "case err != nil:\nd.marked = true"},
 	}},
 	{"a parcel dropped once it is partly staged", "TestAMoveSurvivesItsLeadersCrashAtEachStep", []edit{
-		{"courier/courier.go", "case d.installed:", "case d.installed, r.Stage == keyspace.Awaited:"},
+		{"serve/courier/courier.go", "case d.installed:", "case d.installed, r.Stage == keyspace.Awaited:"},
 	}},
 	{"a parcel dropped before the install is marked", "TestAParcelOutlastsARollbackOfItsTargetThatNoMarkShows", []edit{
-		{"courier/courier.go", "case d.installed && r.Unmarked:", "case false:"},
+		{"serve/courier/courier.go", "case d.installed && r.Unmarked:", "case false:"},
 	}},
 	{"a parcel dropped before the freeze is marked", "TestARollbackAcrossAFinishedMoveLatchesEitherSide", []edit{
-		{"courier/courier.go", "case d.installed && !c.cfg.HasMarked(d.move):", "case false:"},
+		{"serve/courier/courier.go", "case d.installed && !c.cfg.HasMarked(d.move):", "case false:"},
 	}},
 	{"a parcel dropped on the reply to an earlier mark", "TestARollbackAcrossAFinishedMoveLatchesEitherSide", []edit{
-		{"marks/marker.go", "k.offeredSince <= reply.Nonce && ", ""},
+		{"protocol/marks/marker.go", "k.offeredSince <= reply.Nonce && ", ""},
 	}},
 	{"a parcel that waits for the reply to the latest mark", "TestAMoveFinishesThoughLaterMarksOvertakeEveryReply", []edit{
-		{"marks/marker.go", "k.offeredSince <= reply.Nonce", "k.query != nil && k.query.Nonce == reply.Nonce"},
+		{"protocol/marks/marker.go", "k.offeredSince <= reply.Nonce", "k.query != nil && k.query.Nonce == reply.Nonce"},
 	}},
 	{"an install marked only in the next period", "TestAMoveDoesNotWaitForTheNextPeriodsMark", []edit{
-		{"marks/marker.go", "case s.Owners != nil && ", "case k.next.Over() && s.Owners != nil && "},
+		{"protocol/marks/marker.go", "case s.Owners != nil && ", "case k.next.Over() && s.Owners != nil && "},
 	}},
 	{"a leader that lacks an owner stays", "TestAVoterThatMissedAResizeDoesNotLead", []edit{
-		{"voter/succession/succession.go", "if leader.Unfit {", "if false {"},
+		{"tuning/succession/succession.go", "if leader.Unfit {", "if false {"},
 	}},
 	{"a voter that lacks an owner is handed leadership", "TestAVoterThatMissedAResizeDoesNotLead", []edit{
-		{"voter/member.go", "m.pinger.Work(m.lacksAnOwner())", "m.pinger.Work(false)"},
+		{"protocol/voter/member.go", "m.pinger.Work(m.lacksAnOwner())", "m.pinger.Work(false)"},
 	}},
 	{"leadership passes between voters that lack an owner", "TestVotersThatAllMissedAResizeKeepTheirLeader", []edit{
-		{"voter/succession/succession.go", "slices.DeleteFunc(slices.Clone(reachable), s.Pinger.avoids)", "slices.Clone(reachable)"},
+		{"tuning/succession/succession.go", "slices.DeleteFunc(slices.Clone(reachable), s.Pinger.avoids)", "slices.Clone(reachable)"},
 	}},
 	{"an install at a past epoch", "TestALateParcelOrOrderDoesNotReviveAHashSlotThatWentThereAndBack", []edit{
-		{"session/move.go", "case all(known, m, isPast):\n\t\treturn keyspace.Installed", "case all(known, m, isExactly):\nreturn keyspace.Installed\ncase true:\nreturn keyspace.Awaited"},
+		{"store/session/move.go", "case all(known, m, isPast):\n\t\treturn keyspace.Installed", "case all(known, m, isExactly):\nreturn keyspace.Installed\ncase true:\nreturn keyspace.Awaited"},
 	}},
 	{"a freeze at a past epoch", "TestALateParcelOrOrderDoesNotReviveAHashSlotThatWentThereAndBack", []edit{
-		{"session/move.go", " && r.Epoch+1 == ordered.Epoch", ""},
+		{"store/session/move.go", " && r.Epoch+1 == ordered.Epoch", ""},
 	}},
 	{"pieces of two shipments mixed", "TestPiecesOfTwoShipmentsAreNeverMixed", []edit{
-		{"session/move.go", "if p.shipment != string(op.Key) {", "if false {"},
+		{"store/session/move.go", "if p.shipment != string(op.Key) {", "if false {"},
 	}},
 	{"replies left behind", "TestAResentIDGetsItsFirstReplyAfterAMove", []edit{
-		{"session/parcel.go", "replies: s.replies.clone(), ", ""},
+		{"store/session/parcel.go", "replies: s.replies.clone(), ", ""},
 	}},
 	{"a moved reply keeps the source's deadline", "TestAResentIDGetsItsFirstReplyAfterAMove", []edit{
-		{"session/parcel.go", "r.until = s.replyDeadline()", ""},
+		{"store/session/parcel.go", "r.until = s.replyDeadline()", ""},
 	}},
 	{"the counter left behind", "TestVersionsAndFencesKeepGrowingAcrossAMove", []edit{
-		{"session/parcel.go", "s.RaiseCounter(it.number)", ""},
+		{"store/session/parcel.go", "s.RaiseCounter(it.number)", ""},
 	}},
 	{"revoked floors left behind", "TestARevokedTokenStaysRevokedWhenItsSessionMoves", []edit{
-		{"session/parcel.go", "s.raiseRevoked(uint16(it.hashSlot), it.number)", ""},
+		{"store/session/parcel.go", "s.raiseRevoked(uint16(it.hashSlot), it.number)", ""},
 	}},
 	{"reservations left behind", "TestARevokedTokenStaysRevokedWhenItsSessionMoves", []edit{
-		{"session/parcel.go", "s.unpackRecord(&s.reservations, it.bytes)", ""},
+		{"store/session/parcel.go", "s.unpackRecord(&s.reservations, it.bytes)", ""},
 	}},
 	{"consumers left behind", "TestAGroupKeepsItsLastHashSlotsUntilItsEventsAreAcknowledged", []edit{
-		{"session/parcel.go", "s.feed.adopt(it.bytes, s.now+time.Duration(it.number))", ""},
+		{"store/session/parcel.go", "s.feed.adopt(it.bytes, s.now+time.Duration(it.number))", ""},
 	}},
 	{"a deadline in the source's log time", "TestNoSessionExpiresEarlyOrNeverByAMove", []edit{
-		{"session/parcel.go", "r.deadline += s.now", ""},
+		{"store/session/parcel.go", "r.deadline += s.now", ""},
 	}},
 	{"no time left taken for no expiry", "TestNoSessionExpiresEarlyOrNeverByAMove", []edit{
-		{"session/parcel.go", "r.deadline -= p.since", "r.deadline = (r.deadline - p.since).Truncate(time.Millisecond)"},
+		{"store/session/parcel.go", "r.deadline -= p.since", "r.deadline = (r.deadline - p.since).Truncate(time.Millisecond)"},
 	}},
-	{"an overdue session packed", "session.TestAnOverdueSessionExpiresInTheSourceAndAFrozenOneDoesNot", []edit{
-		{"session/parcel.go", "if r.expired(p.since) {", "if r.deadline = max(r.deadline, p.since+1); false {"},
+	{"an overdue session packed", "store/session.TestAnOverdueSessionExpiresInTheSourceAndAFrozenOneDoesNot", []edit{
+		{"store/session/parcel.go", "if r.expired(p.since) {", "if r.deadline = max(r.deadline, p.since+1); false {"},
 	}},
-	{"a frozen session expires in the source", "session.TestAnOverdueSessionExpiresInTheSourceAndAFrozenOneDoesNot", []edit{
-		{"session/store.go", " || s.awaitsPacking(s.deadlines.entries[0].row)", ""},
+	{"a frozen session expires in the source", "store/session.TestAnOverdueSessionExpiresInTheSourceAndAFrozenOneDoesNot", []edit{
+		{"store/session/store.go", " || s.awaitsPacking(s.deadlines.entries[0].row)", ""},
 	}},
 	{"anchors not judged", "TestATakeOverCannotSkipAHashSlotThatMovesBehindIt", []edit{
-		{"session/serves.go", "return Stale", "return OK"},
+		{"store/session/serves.go", "return Stale", "return OK"},
 	}},
 	{"an acknowledgement under any anchor", "TestAnAcknowledgementThatReachesAnotherGroupDiscardsNothing", []edit{
-		{"session/serves.go", "case Guard:", "case Guard, Acknowledge:"},
+		{"store/session/serves.go", "case Guard:", "case Guard, Acknowledge:"},
 	}},
 	{"an anchor without epochs", "TestATakeOverCannotSkipAHashSlotThatMovesBehindIt", []edit{
-		{"keyspace/anchor.go", "r.Group, r.Epoch)", "r.Group, 0)"},
+		{"store/keyspace/anchor.go", "r.Group, r.Epoch)", "r.Group, 0)"},
 	}},
 	{"last hash slots that leave their events", "TestAGroupKeepsItsLastHashSlotsUntilItsEventsAreAcknowledged", []edit{
-		{"session/move.go", "if !force && ", "if false && "},
+		{"store/session/move.go", "if !force && ", "if false && "},
 	}},
 	{"watches that outlive a move", "TestAWatchNoticesAKeyThatCameAndWentWhileItWasAway", []edit{
-		{"session/move.go", "s.absences = absences{} // a key", "// a key"},
+		{"store/session/move.go", "s.absences = absences{} // a key", "// a key"},
 	}},
 	{"a recover that ignores unfinished moves", "TestRecoverFreezesAnUnfinishedMoveAgain", []edit{
-		{"session/reconcile.go", "s.freeze(m, true)", ""},
+		{"store/session/reconcile.go", "s.freeze(m, true)", ""},
 	}},
 	{"a recover that ignores finished moves", "TestRecoverAdvancesToTheLastFinishedMove", []edit{
-		{"session/reconcile.go", "next := known.AlignedWith(ledger.Finished)", "next := known"},
+		{"store/session/reconcile.go", "next := known.AlignedWith(ledger.Finished)", "next := known"},
 	}},
 	{"a recover that keeps sessions from an earlier epoch", "TestRecoverAdvancesToTheLastFinishedMove", []edit{
-		{"session/reconcile.go", "s.removeRow(t, p)", ""},
+		{"store/session/reconcile.go", "s.removeRow(t, p)", ""},
 	}},
 }

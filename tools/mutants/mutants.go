@@ -6,7 +6,7 @@ import (
 )
 
 // A mutant is one deliberate breakage, and the test that must catch it. That is in
-// internal/sim, unless its name begins with another package and a dot. Packages and files are
+// internal/lab/sim, unless its name begins with another package and a dot. Packages and files are
 // relative to internal/.
 type mutant struct {
 	name, test string
@@ -26,7 +26,7 @@ var mutants = slices.Concat(coreMutants, addressMutants, failoverMutants, levelM
 
 var coreMutants = []mutant{
 	{"a reused Raft id", "TestCurrentSealAndSilentIncumbentIsSeated", []edit{
-		after("voter/claimant.go", "func (c *claimant) work() {", `
+		after("protocol/voter/claimant.go", "func (c *claimant) work() {", `
 			if c.dir.Own != nil {
 				if h, _ := c.dir.ScanLogs(); h.Roster != nil && h.Holds(h.Roster.Seats[c.cfg.Slot].Voter.Seal) {
 					c.join(h.Roster.Incarnation(h.Roster.Seats[c.cfg.Slot].Voter), &roster.Seat{Basis: roster.Restart})
@@ -35,219 +35,219 @@ var coreMutants = []mutant{
 			}`),
 	}},
 	{"one boot key for two Raft nodes", "TestARepeatedRulingNeverStartsARaftIDAgain", []edit{
-		{"voter/transitions.go", "v.key = ed25519.NewKeyFromSeed(seed[:])", "if v.key == nil { v.key = ed25519.NewKeyFromSeed(seed[:]) }"},
+		{"protocol/voter/transitions.go", "v.key = ed25519.NewKeyFromSeed(seed[:])", "if v.key == nil { v.key = ed25519.NewKeyFromSeed(seed[:]) }"},
 	}},
 	{"no gate", "TestAVoterFrozenAtAnyStepOfItsHandoffWakesPowerless", []edit{
-		after("voter/gate.go", "func (m *member) gate(msg message.Message) bool {", "return true"),
+		after("protocol/voter/gate.go", "func (m *member) gate(msg message.Message) bool {", "return true"),
 	}},
 	{"no gate on the receiver", "TestAMessageForThePredecessorIsDropped", []edit{
-		{"voter/gate.go", "return msg.Receiver == m.me", "return true"},
+		{"protocol/voter/gate.go", "return msg.Receiver == m.me", "return true"},
 	}},
 	{"no gate on applied entries", "TestAnEntryProposedAfterItsProposersRetirementDoesNothing", []edit{
-		{"replica/entry.go", "!r.Roster.Judge(roster.FromRaftID(r.Roster.Era, h.Proposer)).Refused()", "true"},
+		{"protocol/replica/entry.go", "!r.Roster.Judge(roster.FromRaftID(r.Roster.Era, h.Proposer)).Refused()", "true"},
 	}},
 	{"a learner may be ready", "TestALearnerIsNeverReady", []edit{
-		{"voter/serve.go", "m.standing() == roster.Seated", "m.standing() != roster.Impostor"},
-		{"voter/node.go", "n.standing() == roster.Seated", "n.standing() != roster.Impostor"},
+		{"protocol/voter/serve.go", "m.standing() == roster.Seated", "m.standing() != roster.Impostor"},
+		{"protocol/voter/node.go", "n.standing() == roster.Seated", "n.standing() != roster.Impostor"},
 	}},
 	{"retire needs no third voter", "TestRetireNeverRemovesTheThirdLiveVoter", []edit{
-		{"voter/handoff.go", "inThisSlot)) >= roster.Quorum", "inThisSlot)) > 0"},
+		{"protocol/voter/handoff.go", "inThisSlot)) >= roster.Quorum", "inThisSlot)) > 0"},
 	}},
 	{"no new seal for a copied voter", "TestACopyOfALiveVoterIsRefusedForGood", []edit{
-		{"voter/contest.go", "c.Copied == m.dir.Seal()", "false"},
+		{"protocol/voter/contest.go", "c.Copied == m.dir.Seal()", "false"},
 	}},
 
 	{"one slot's word fences", "TestOneCertificateFencesNobody", anyWordIsSeconded},
 	{"one slot's word admits", "TestOneCertificateAdmitsNobody", anyWordIsSeconded},
 	{"one slot's word founds an era", "TestOneCertificateFoundsNoEraWithARestartingVoter", anyWordIsSeconded},
 	{"a newer voter needs nobody to vouch", "TestOneCertificateLeadsNobody", []edit{
-		{"voter/gate.go", "!m.witnesses.Vouch(msg.From, msg.Sender)", "false"},
+		{"protocol/voter/gate.go", "!m.witnesses.Vouch(msg.From, msg.Sender)", "false"},
 	}},
 
 	{"a roll call of three slots", "TestAnOldCopyAndTwoLaggardsAreNoMajority", rollCallWithout(2)},
 	{"a roll call of four slots", "TestFourSlotsAreNotEnough", rollCallWithout(1)},
 	{"no report round", "TestPromisesFromTheDeadFoundNoEra", []edit{
-		{"voter/rollcall.go", "if !rc.reporting {", "if false {"},
-		{"voter/promise.go", "&message.Answer{Nonce: p.Nonce}", "&message.Answer{Nonce: p.Nonce, Seal: v.dir.Seal(), Storage: found.Summary}"},
+		{"protocol/voter/rollcall.go", "if !rc.reporting {", "if false {"},
+		{"protocol/voter/promise.go", "&message.Answer{Nonce: p.Nonce}", "&message.Answer{Nonce: p.Nonce, Seal: v.dir.Seal(), Storage: found.Summary}"},
 	}},
 	{"a term not inherited", "TestAPromiseBindsWhoeverStartsOnThatStorageNext", []edit{
-		{"voter/datadir/datadir.go", "c.add(&m)", "m.Term = d.Manifest.Term; c.add(&m)"},
+		{"protocol/datadir/datadir.go", "c.add(&m)", "m.Term = d.Manifest.Term; c.add(&m)"},
 	}},
 	{"the directory read only once", "TestAReportReadsTheDirectoryAgain", []edit{
-		{"voter/datadir/datadir.go", "type Dir struct {", "type Dir struct {\nfirstScan *Contents\nOfMember bool"},
-		{"voter/transitions.go", "v.role = next", "v.role = next\nv.dir.OfMember = v.member() != nil"},
-		{"voter/datadir/datadir.go", "func (d *Dir) ScanLogs() (c Contents, err error) {", "func (d *Dir) ScanLogs() (c Contents, err error) {\nc, err = d.scanAfresh()\nif d.firstScan == nil || d.OfMember { d.firstScan = new(c) }"},
-		{"voter/datadir/datadir.go", "{ d.firstScan = new(c) }", "{ d.firstScan = new(c) }\nc.Last = d.firstScan.Last\nreturn c, err\n}\nfunc (d *Dir) scanAfresh() (c Contents, err error) {"},
+		{"protocol/datadir/datadir.go", "type Dir struct {", "type Dir struct {\nfirstScan *Contents\nOfMember bool"},
+		{"protocol/voter/transitions.go", "v.role = next", "v.role = next\nv.dir.OfMember = v.member() != nil"},
+		{"protocol/datadir/datadir.go", "func (d *Dir) ScanLogs() (c Contents, err error) {", "func (d *Dir) ScanLogs() (c Contents, err error) {\nc, err = d.scanAfresh()\nif d.firstScan == nil || d.OfMember { d.firstScan = new(c) }"},
+		{"protocol/datadir/datadir.go", "{ d.firstScan = new(c) }", "{ d.firstScan = new(c) }\nc.Last = d.firstScan.Last\nreturn c, err\n}\nfunc (d *Dir) scanAfresh() (c Contents, err error) {"},
 	}},
 	{"a founding in a new subdirectory", "TestALateFoundingDeletesNothingOfASuccessors", []edit{
-		{"voter/promiser.go", "(datadir.Contents, error) {\n\tfound, err := p.dir.CheckAndScan()", "(datadir.Contents, error) {\nfound, err := p.dir.BeginAndScan(p.dir.Manifest)"},
+		{"protocol/voter/promiser.go", "(datadir.Contents, error) {\n\tfound, err := p.dir.CheckAndScan()", "(datadir.Contents, error) {\nfound, err := p.dir.BeginAndScan(p.dir.Manifest)"},
 	}},
 	{"silence taken for death", "TestSilenceIsNotEvidence", []edit{
-		after("voter/evidence/verdict.go", "func (s *Survey) accountedFor(p roster.Process) bool {", "return true"),
+		after("protocol/evidence/verdict.go", "func (s *Survey) accountedFor(p roster.Process) bool {", "return true"),
 	}},
 	{"promisers need no accounting", "TestThePromisersOfALaterRollCallMustBeAccountedForToo", []edit{
-		{"voter/evidence/verdict.go", "ballot.Term > best.Last.Term", "false"},
+		{"protocol/evidence/verdict.go", "ballot.Term > best.Last.Term", "false"},
 	}},
 	{"no memory saved from a lost directory", "TestVotersSaveTheirMemoryWhenAllFiveDirectoriesAreLost", []edit{
-		{"voter/transitions.go", "memory = m.salvage()", "m.salvage()"},
+		{"protocol/voter/transitions.go", "memory = m.salvage()", "m.salvage()"},
 	}},
 	{"pruning what is there now", "TestTwoProcessesInOneDirectoryNeverDeleteEachOthersFiles", []edit{
-		{"storage/prune.go", "for _, name := range o.earlier {", "o.earlier, _ = o.root.List()\nfor _, name := range o.earlier {\nif name == o.name { continue }"},
+		{"store/storage/prune.go", "for _, name := range o.earlier {", "o.earlier, _ = o.root.List()\nfor _, name := range o.earlier {\nif name == o.name { continue }"},
 	}},
 	{"no latch when eras have forked", "TestWhenForkedErasMeetBothLatchUntilRecover", []edit{
-		after("voter/transitions.go", "func (v *Voter) latchFork(f *message.Fork) {", "v.becomeClaimant(); return"),
+		after("protocol/voter/transitions.go", "func (v *Voter) latchFork(f *message.Fork) {", "v.becomeClaimant(); return"),
 	}},
 	{"versions not raised by a founding", "TestRestoringAllFiveRollsBackButReusesNoFence", []edit{
-		{"replica/replica.go", "wall.UnixMicro()", "0*wall.UnixMicro()"},
+		{"protocol/replica/replica.go", "wall.UnixMicro()", "0*wall.UnixMicro()"},
 	}},
 
 	{"no check that a synced file is in place", "TestAVoterAcknowledgesNothingThatWentToADeletedFile", []edit{
-		after("storage/check.go", "func (o *Writer) locate(f writtenFile, size int64) (Info, error) {", "return f.info, nil"),
+		after("store/storage/check.go", "func (o *Writer) locate(f writtenFile, size int64) (Info, error) {", "return f.info, nil"),
 	}},
 	{"an acknowledgement before the sync", "TestRandom", []edit{
-		{"voter/logwriter.go", "w.next.acks = append(w.next.acks, response)", "w.written(&write{acks: []*pb.Message{response}})"},
+		{"protocol/voter/logwriter.go", "w.next.acks = append(w.next.acks, response)", "w.written(&write{acks: []*pb.Message{response}})"},
 	}},
 	{"an append without a sync", "TestRandom", []edit{
-		{"storage/append.go", "o.out.sync()", "o.out.write()"},
+		{"store/storage/append.go", "o.out.sync()", "o.out.write()"},
 	}},
-	{"a log's sync that does nothing", "server.TestNoWriteIsAcknowledgedUnlessTheKernelHasSyncedIt", []edit{
-		after("storage/os.go", "func (f osFile) Sync() error {", "return nil"),
+	{"a log's sync that does nothing", "serve/server.TestNoWriteIsAcknowledgedUnlessTheKernelHasSyncedIt", []edit{
+		after("store/storage/os.go", "func (f osFile) Sync() error {", "return nil"),
 	}},
-	{"a reply before the kernel's sync", "server.TestNoWriteIsAcknowledgedUnlessTheKernelHasSyncedIt", []edit{
-		{"storage/append.go", "if err := o.out.sync(); err != nil {", "go o.out.file.Sync()\nif err := o.out.write(); err != nil {"},
+	{"a reply before the kernel's sync", "serve/server.TestNoWriteIsAcknowledgedUnlessTheKernelHasSyncedIt", []edit{
+		{"store/storage/append.go", "if err := o.out.sync(); err != nil {", "go o.out.file.Sync()\nif err := o.out.write(); err != nil {"},
 	}},
-	{"a directory's sync that does nothing", "storage.TestNothingIsDurableUnlessTheKernelHasSyncedIt", []edit{
-		after("storage/os.go", "func (f osFolder) Sync() error {", "return nil"),
+	{"a directory's sync that does nothing", "store/storage.TestNothingIsDurableUnlessTheKernelHasSyncedIt", []edit{
+		after("store/storage/os.go", "func (f osFolder) Sync() error {", "return nil"),
 	}},
 	{"a joined append keeps the old commit index", "TestAConfigurationEntryBringsNewsThatTheLastIsCommitted", []edit{
-		{"replica/entry.go", "next.Entries...), next.Commit", "next.Entries...), m.Commit"},
+		{"protocol/replica/entry.go", "next.Entries...), next.Commit", "next.Entries...), m.Commit"},
 	}},
 	{"a read without a round", "TestALeaderThatWakesDeposedServesNoStaleRead", []edit{
-		{"voter/propose.go", "l.readIndex(r.Number)", "r.index = l.Applied.Index; l.rounds.answerReads()"},
+		{"protocol/voter/propose.go", "l.readIndex(r.Number)", "r.index = l.Applied.Index; l.rounds.answerReads()"},
 	}},
 	{"cached readiness", "TestAVoterFrozenAtAnyStepOfItsHandoffWakesPowerless", []edit{
-		after("voter/readiness.go", "type readiness struct {", "wasReady bool"),
-		{"voter/readiness.go", "c.done(nil)", "r.wasReady = true; c.done(nil)"},
-		after("voter/readiness.go", "func (r *readiness) add(done func(error)) *readyCheck {", "if r.wasReady { done(nil); return nil }"),
+		after("protocol/voter/readiness.go", "type readiness struct {", "wasReady bool"),
+		{"protocol/voter/readiness.go", "c.done(nil)", "r.wasReady = true; c.done(nil)"},
+		after("protocol/voter/readiness.go", "func (r *readiness) add(done func(error)) *readyCheck {", "if r.wasReady { done(nil); return nil }"),
 	}},
 	{"IDs forgotten by snapshots", "TestRepliesOutliveDeletesSnapshotsAndRollCalls", []edit{
-		{"session/view.go", "s.replies.clone()", "replyQueue{}"},
+		{"store/session/view.go", "s.replies.clone()", "replyQueue{}"},
 	}},
 	{"a reply segment of the wrong replies", "TestRepliesComeBackFromReplySegmentsThatEarlierSnapshotsWrote", []edit{
-		{"session/replysegment.go", "run.at(i)", "run.at(i / 2)"},
+		{"store/session/replysegment.go", "run.at(i)", "run.at(i / 2)"},
 	}},
 	{"a snapshot without its newest reply segment", "TestRepliesComeBackFromReplySegmentsThatEarlierSnapshotsWrote", []edit{
-		{"storage/snapshot.go", "i < len(s.ReplySegments); i++", "i < len(s.ReplySegments)-1; i++"},
+		{"store/storage/snapshot.go", "i < len(s.ReplySegments); i++", "i < len(s.ReplySegments)-1; i++"},
 	}},
 	{"a proposed write told no", "TestASupersededLeaderAnswersUnknownForWhatItProposed", []edit{
-		{"voter/rounds.go", "Kind: Unknown", "Kind: TryAgain"},
+		{"protocol/voter/rounds.go", "Kind: Unknown", "Kind: TryAgain"},
 	}},
 	{"log time that follows a process's clock", "TestASessionExpiresLateAndNeverEarly", []edit{
-		{"voter/logtime.go", "l.clock.Now - l.Sessions.Now() - uncommitted", "0 * uncommitted"},
+		{"protocol/voter/logtime.go", "l.clock.Now - l.Sessions.Now() - uncommitted", "0 * uncommitted"},
 	}},
 
 	{"a needless salvage is kept", "TestANearlyFullDiskRejoinsOnceThereIsRoomForOneCopy", []edit{
-		{"voter/datadir/salvage.go", "if needless {", "if needless && false {"},
+		{"protocol/datadir/salvage.go", "if needless {", "if needless && false {"},
 	}},
 	{"a full disk copies its stale log", "TestANearlyFullDiskRejoinsOnceThereIsRoomForOneCopy", []edit{
-		{"voter/claimant.go", " && !c.dir.WasFull", ""},
+		{"protocol/voter/claimant.go", " && !c.dir.WasFull", ""},
 	}},
 	{"a backup passes for an intact log", "TestAFullDiskThatLostItsLogStillSavesItsMemory", []edit{
-		{"voter/datadir/salvage.go", " && c.Last.Compare(s.Stored) >= 0", ""},
+		{"protocol/datadir/salvage.go", " && c.Last.Compare(s.Stored) >= 0", ""},
 	}},
 	{"no check for room to promise", "TestADiskWithNoRoomToPromiseAsksForSpace", []edit{
-		after("voter/datadir/datadir.go", "func (d *Dir) CheckRoom() (err error) {", "return nil"),
+		after("protocol/datadir/datadir.go", "func (d *Dir) CheckRoom() (err error) {", "return nil"),
 	}},
 	{"a ceiling on waits for a slow log", "TestAVoterRejoinsHoweverLongItsLogTakesToRead/21s", ceilings},
 	{"a ceiling on a roll call's waits", "TestAGroupRestartsHoweverSlowItsDisks/every_log_takes_40_s", ceilings},
 	{"a ceiling on the time of a sync", "TestALeaderIsElectedAndWritesHoweverSlowTheSyncs", []edit{
-		{"voter/timers/disk.go", "max(plausibleSync, 2*d.Sync)", "plausibleSync"},
+		{"tuning/timers/disk.go", "max(plausibleSync, 2*d.Sync)", "plausibleSync"},
 	}},
 	{"a ceiling on an operator's survey", "TestRecoverWaitsForASlowLog", []edit{
-		{"voter/timers/outage.go", "(allAnswered || s.o.Now >= s.limit+s.o.groupSlack())", "true"},
+		{"tuning/timers/outage.go", "(allAnswered || s.o.Now >= s.limit+s.o.groupSlack())", "true"},
 	}},
 	{"a clock that stands still while the disk blocks", "TestASlowFounderDeliversALargeFounding", []edit{
-		{"voter/timers/clock.go", "c.Now = c.Read()\n\treturn c.Now - began", "return 0 * began"},
+		{"tuning/timers/clock.go", "c.Now = c.Read()\n\treturn c.Now - began", "return 0 * began"},
 	}},
 	{"any process of a slot calls the roll", "TestTwoProcessesOfOneSlotDoNotSplitEveryRollCall", []edit{
-		{"voter/coordinator.go", "c.outage.OutsidersTurn()", "true"},
+		{"protocol/voter/coordinator.go", "c.outage.OutsidersTurn()", "true"},
 	}},
 	{"writing a seal passes for silence", "TestCopiesInASlowDirectoryDoNotTakeTheSlotInTurn", []edit{
-		{"voter/contest.go", "l.waits.Contested[incumbent.Slot] = true", ""},
+		{"protocol/voter/contest.go", "l.waits.Contested[incumbent.Slot] = true", ""},
 	}},
 	{"a claim needs a log that holds still", "TestASlowReaderInALiveVotersDirectoryIsRefused", []edit{
-		{"voter/claimant.go", "c.dir.Own != nil && errors.Is(", "false && errors.Is("},
+		{"protocol/voter/claimant.go", "c.dir.Own != nil && errors.Is(", "false && errors.Is("},
 	}},
 	{"a slow copy claims as often as any", "TestCopiesInASlowDirectoryLeaveTheIncumbentTimeToWork", []edit{
-		{"voter/timers/handoff.go", "return c.Timing.Refused + c.Disk.slack()", "return c.Timing.Refused"},
+		{"tuning/timers/handoff.go", "return c.Timing.Refused + c.Disk.slack()", "return c.Timing.Refused"},
 	}},
 	{"a slow read lengthens a challenge", "TestALongReadDoesNotDelayTheChallengeOfADeadIncumbent", []edit{
-		{"voter/timers/handoff.go", "timeout += c.disks.writeSlack", "timeout += c.disks.slack"},
+		{"tuning/timers/handoff.go", "timeout += c.disks.writeSlack", "timeout += c.disks.slack"},
 	}},
 	{"a survey restarts a slow reader", "TestASlowReaderInALiveVotersDirectoryIsRefused", []edit{
-		{"voter/promise.go", "m == nil && errors.Is(", "false && errors.Is("},
+		{"protocol/voter/promise.go", "m == nil && errors.Is(", "false && errors.Is("},
 	}},
 	{"a slow reader scans for every survey", "TestASlowReaderInALiveVotersDirectoryHasTimeToBeRefused", []edit{
-		{"voter/promise.go", "!v.dir.Busy.Over()", "false"},
+		{"protocol/voter/promise.go", "!v.dir.Busy.Over()", "false"},
 	}},
 	{"an unreachable copy waits for ever", "TestACopyThatCannotReachTheLeaderItCopiesSaysThatItIsRefused", []edit{
-		{"voter/claimant.go", "c.claims.GoUnanswered()", "false"},
+		{"protocol/voter/claimant.go", "c.claims.GoUnanswered()", "false"},
 	}},
 	{"a learner waits for ever for a third voter", "TestALearnerIsAbandonedIfTheGroupCannotDoWithoutItsIncumbent", []edit{
-		{"voter/handoff.go", "if needsIncumbent &&", "if false &&"},
+		{"protocol/voter/handoff.go", "if needsIncumbent &&", "if false &&"},
 	}},
 	{"a second replace waits for a third voter", "TestASecondReplacementDisplacesALearnerThatCannotBeSeated", []edit{
-		{"voter/handoff.go", "seat.Replacement != seat.Learner.Boot", "seat.Basis != roster.Replacement"},
+		{"protocol/voter/handoff.go", "seat.Replacement != seat.Learner.Boot", "seat.Basis != roster.Replacement"},
 	}},
 	{"two at one address displace each other", "TestTwoSlowProcessesAtOneAddressDoNotTakeTheSlotInTurn", []edit{
-		{"voter/contest.go", "!l.waits.Contested[h.Slot] && ", ""},
+		{"protocol/voter/contest.go", "!l.waits.Contested[h.Slot] && ", ""},
 	}},
 	{"only a chosen process calls the roll", "TestTheOnlyProcessThatSawTheDeathsCallsTheRollThoughItIsNotChosen", []edit{
-		{"voter/coordinator.go", "c.outage.OutsidersTurn()", "false"},
+		{"protocol/voter/coordinator.go", "c.outage.OutsidersTurn()", "false"},
 	}},
 	{"a scan's attempts are not bounded by time", "TestASlowReaderGivesUpOnADirectoryThatKeepsChanging", []edit{
-		{"storage/dirscan.go", "attempt >= minScanAttempts", "attempt < 0"},
+		{"store/storage/dirscan.go", "attempt >= minScanAttempts", "attempt < 0"},
 	}},
 	{"a hung learner keeps its slot", "TestALearnerWithAHungDiskGivesWayToARestart", []edit{
-		{"voter/timers/handoff.go", " || max(l.rivalAt, l.heirAt) > l.progressAt+timeout", ""},
+		{"tuning/timers/handoff.go", " || max(l.rivalAt, l.heirAt) > l.progressAt+timeout", ""},
 	}},
 	{"a dead learner's restart waits like any claim", "TestALearnerThatRestartsElsewhereDoesNotWaitForItself", []edit{
-		{"voter/timers/handoff.go", "timeout = l.h.Timing.Silent", ""},
+		{"tuning/timers/handoff.go", "timeout = l.h.Timing.Silent", ""},
 	}},
 	{"a new leader counts time twice", "TestAnIdleGroupKeepsTimeThroughChangesOfLeader", []edit{
-		{"voter/logtime.go", "ledAt-l.unstamped.appliedAt", "ledAt"},
+		{"protocol/voter/logtime.go", "ledAt-l.unstamped.appliedAt", "ledAt"},
 	}},
 	{"replace waits like any claim", "TestReplaceOverridesALearnerThatMakesNoProgress", []edit{
-		{"voter/timers/handoff.go", "h.Learners[claimant.Slot].wasted = 0", ""},
+		{"tuning/timers/handoff.go", "h.Learners[claimant.Slot].wasted = 0", ""},
 	}},
 	{"replace never waits longer", "TestASlowNamedClaimantDoesNotEndEveryHandoff", []edit{
-		{"voter/timers/handoff.go", "l.wasted + l.ranOut", "0 * l.ranOut"},
+		{"tuning/timers/handoff.go", "l.wasted + l.ranOut", "0 * l.ranOut"},
 	}},
 }
 
 // ceilings keeps a wait from doubling more than twice, and from growing with a peer's disk.
 var ceilings = []edit{
-	{"voter/timers/disk.go", "for ; times > 0 && d < years; times-- {", "for times = min(times, 2); times > 0; times-- {"},
-	{"voter/timers/disk.go", "3 * syncsPerSubdirectory, 4", "3 * syncsPerSubdirectory, 0"},
-	{"voter/timers/handoff.go", "l.wasted + l.ranOut", "min(l.wasted+l.ranOut, 3*h.Timing.Learner)"},
-	{"voter/timers/outage.go", " + o.wasted", " + min(o.wasted, 3*o.Timing.Promise)"},
+	{"tuning/timers/disk.go", "for ; times > 0 && d < years; times-- {", "for times = min(times, 2); times > 0; times-- {"},
+	{"tuning/timers/disk.go", "3 * syncsPerSubdirectory, 4", "3 * syncsPerSubdirectory, 0"},
+	{"tuning/timers/handoff.go", "l.wasted + l.ranOut", "min(l.wasted+l.ranOut, 3*h.Timing.Learner)"},
+	{"tuning/timers/outage.go", " + o.wasted", " + min(o.wasted, 3*o.Timing.Promise)"},
 }
 
-var anyWordIsSeconded = []edit{{"voter/evidence/witnesses.go", "count++", "count += roster.Slots"}}
+var anyWordIsSeconded = []edit{{"protocol/evidence/witnesses.go", "count++", "count += roster.Slots"}}
 
 // rollCallWithout makes up a promise and an empty log for slots that do not answer.
 func rollCallWithout(slots int) []edit {
 	return []edit{
-		after("voter/evidence/verdict.go", "type Survey struct {", "TimedOut bool"),
-		after("voter/survey.go", "func (s *survey) weigh() evidence.Verdict {", "s.TimedOut = s.timer.Over(true)"),
-		after("voter/evidence/verdict.go", "v.choose(s, best.Roster, policy.RebuildSuperseded)", fmt.Sprintf(`
+		after("protocol/evidence/verdict.go", "type Survey struct {", "TimedOut bool"),
+		after("protocol/voter/survey.go", "func (s *survey) weigh() evidence.Verdict {", "s.TimedOut = s.timer.Over(true)"),
+		after("protocol/evidence/verdict.go", "v.choose(s, best.Roster, policy.RebuildSuperseded)", fmt.Sprintf(`
 			for slot, spare := 0, %d; slot < roster.Slots && s.TimedOut; slot++ {
 				if absent := best.Roster.Seats[slot].Voter; v.Chosen[slot] == nil && absent.Exists() && spare > 0 {
 					absent.Addr, spare = "absent", spare-1
 					v.Chosen[slot] = &Candidate{Respondent: Respondent{Process: absent.Process}, Condition: Current}
 				}
 			}`, slots)),
-		{"voter/rollcall.go", askAllFive, askAllFive + `
+		{"protocol/voter/rollcall.go", askAllFive, askAllFive + `
 			defer func() {
 				for slot, p := range rc.ballot.Promisers {
 					if p.Addr == "absent" {

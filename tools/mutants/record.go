@@ -3,82 +3,82 @@ package main
 // recordMutants break the rules by which the record of moves is rebuilt, and a group is brought into line with it.
 var recordMutants = []mutant{
 	{"record: a rolled-back move stays finished", "TestARolledBackMoveTravelsAgainWhicheverGroupIsRecoveredFirst", []edit{
-		{"keyspace/merge.go", "m.leaveUnfinished(source.Group, rolledBack[target])", "_ = target"},
+		{"store/keyspace/merge.go", "m.leaveUnfinished(source.Group, rolledBack[target])", "_ = target"},
 	}},
 	{"record: epochs fall to what the groups have", "TestARolledBackMoveTravelsAgainWhicheverGroupIsRecoveredFirst", []edit{
-		{"keyspace/merge.go", "m.withDeeds(latest, proofs...).With(m.cached.Finished.Moved()...)", "m.withDeeds(latest, proofs[:0]...)"},
+		{"store/keyspace/merge.go", "m.withDeeds(latest, proofs...).With(m.cached.Finished.Moved()...)", "m.withDeeds(latest, proofs[:0]...)"},
 	}},
 	{"record: no move reopened for a silent target", "TestARecoveredSourceSendsItsParcelToATargetThatWasSilent", []edit{
-		{"keyspace/merge.go", " || !source.Serving", ""},
+		{"store/keyspace/merge.go", " || !source.Serving", ""},
 	}},
 	{"record: a serving source frozen for a silent target", "TestAServingSourceKeepsItsWritesUnlessItsTargetIsHeardToLackThem", []edit{
-		{"keyspace/merge.go", " || !source.Serving", " || true"},
+		{"store/keyspace/merge.go", " || !source.Serving", " || true"},
 	}},
 	{"record: a move reopened though its target has it", "TestAServingSourceKeepsItsWritesUnlessItsTargetIsHeardToLackThem", []edit{
-		{"keyspace/merge.go", "m.lacking(now.Group, []Range{now})...", "now"},
+		{"store/keyspace/merge.go", "m.lacking(now.Group, []Range{now})...", "now"},
 	}},
 	{"record: the routing map's deeds ignored", "TestAnOldMapGivesNothingBackWhileTheTargetServesOutOfReach", []edit{
-		{"keyspace/merge.go", "groups), m.Routed", "groups), m.Routed[:0]"},
+		{"store/keyspace/merge.go", "groups), m.Routed", "groups), m.Routed[:0]"},
 	}},
 	{"record: a source that keeps no proof", "TestASourceProvesAMoveThatItsTargetAndTheFolderHaveLost", []edit{
-		{"session/move.go", "ms.deed, m.Deed)", "ms.deed, nil)"},
+		{"store/session/move.go", "ms.deed, m.Deed)", "ms.deed, nil)"},
 	}},
 	{"record: a founding that keeps no proof", "TestASourceProvesAMoveThatItsTargetAndTheFolderHaveLost", []edit{
-		{"session/reconcile.go", "(ms.deed), ledger.Proof)", "(ms.deed), nil)"},
+		{"store/session/reconcile.go", "(ms.deed), ledger.Proof)", "(ms.deed), nil)"},
 	}},
 	{"record: a target that keeps only its last deed", "TestTwoOperatorsMoveToOneGroup", []edit{
-		{"session/move.go", "{deed, other, ms.deed}", "{deed, other}"},
+		{"store/session/move.go", "{deed, other, ms.deed}", "{deed, other}"},
 	}},
 	{"record: no deed is renewed", "TestTwoOperatorsMoveToOneGroup", []edit{
-		{"keyspace/merge.go", ".IsBehind(served...)", ".IsBehind(served[:0]...)"},
+		{"store/keyspace/merge.go", ".IsBehind(served...)", ".IsBehind(served[:0]...)"},
 	}},
 	{"record: a frozen parcel overlooked", "TestALostFolderFindsAFrozenMove", []edit{
-		{"keyspace/merge.go", "if m.isOnItsWay(&move) {", "if false {"},
+		{"store/keyspace/merge.go", "if m.isOnItsWay(&move) {", "if false {"},
 	}},
 	{"record: a held parcel overlooked", "TestAFinishedMoveIsOpenWhileItsSourceHoldsTheParcel", []edit{
-		{"keyspace/merge.go", "if m.isOnItsWay(&move) {", "if !cached.HasFinished(&move) && m.isOnItsWay(&move) {"},
+		{"store/keyspace/merge.go", "if m.isOnItsWay(&move) {", "if !cached.HasFinished(&move) && m.isOnItsWay(&move) {"},
 	}},
 	{"record: an unsigned deed believed", "TestAThiefsInventedMoveIsNeverSigned", []edit{
-		{"keyspace/merge.go", " && d.SignedBy(e.Operators)", ""},
+		{"store/keyspace/merge.go", " && d.SignedBy(e.Operators)", ""},
 	}},
 	{"record: an unsigned move believed", "TestAThiefsInventedMoveIsNeverSigned", []edit{
-		{"keyspace/merge.go", "&& !move.SignedBy(m.Operators):", "&& false:"},
+		{"store/keyspace/merge.go", "&& !move.SignedBy(m.Operators):", "&& false:"},
 	}},
 	{"record: an unproven source believed", "TestAThiefsInventedMoveIsNeverSigned", []edit{
-		{"keyspace/merge.go", "range proven.agreed(owned)", "range proven.With(owned...).replace(owned).agreed(owned)"},
+		{"store/keyspace/merge.go", "range proven.agreed(owned)", "range proven.With(owned...).replace(owned).agreed(owned)"},
 	}},
 	{"record: an empty parcel sent", "TestATargetThatHasLostADroppedParcelStartsEmptyOnlyByAPlan", []edit{
-		{"courier/courier.go", "marked: t.Stage == keyspace.Dropped", "marked: false"},
-		{"session/parcel.go", "s.moves.outgoing[i].phase != packed", "s.moves.outgoing[i].packing()"},
+		{"serve/courier/courier.go", "marked: t.Stage == keyspace.Dropped", "marked: false"},
+		{"store/session/parcel.go", "s.moves.outgoing[i].phase != packed", "s.moves.outgoing[i].packing()"},
 	}},
 	{"record: a silent source's parcel given up", "TestATargetThatHasLostADroppedParcelStartsEmptyOnlyByAPlan", []edit{
-		{"keyspace/merge.go", "if e.Holdings[move.Source] == nil {", "if false {"},
+		{"store/keyspace/merge.go", "if e.Holdings[move.Source] == nil {", "if false {"},
 	}},
 	{"record: a hash slot starts empty unlisted", "TestATargetThatHasLostADroppedParcelStartsEmptyOnlyByAPlan", []edit{
-		{"keyspace/holding.go", "missing.add(r)", ""},
+		{"store/keyspace/holding.go", "missing.add(r)", ""},
 	}},
 	{"record: clients not told of an emptied hash slot", "TestATargetThatHasLostADroppedParcelStartsEmptyOnlyByAPlan", []edit{
-		{"session/reconcile.go", "ms.tenures.setbacks++", ""},
+		{"store/session/reconcile.go", "ms.tenures.setbacks++", ""},
 	}},
 	{"record: sessions deleted unlisted", "TestAServingSourceKeepsItsWritesUnlessItsTargetIsHeardToLackThem", []edit{
-		{"keyspace/holding.go", "deleted.add(own)", ""},
+		{"store/keyspace/holding.go", "deleted.add(own)", ""},
 	}},
 	{"record: a plan applied to other hash slots", "TestAPlanForAServingGroupLapsesWhenItsHashSlotsChange", []edit{
-		{"session/reconcile.go", "if known.Digest(group) != op.Fence || ", "if "},
+		{"store/session/reconcile.go", "if known.Digest(group) != op.Fence || ", "if "},
 	}},
 	{"record: an overtaken order kept", "TestAnOrderThatAnotherOperatorHasOvertakenIsForgotten", []edit{
-		{"keyspace/merge.go", "return now.Group == move.Source && now.Epoch+1 == next.Epoch", "return true"},
+		{"store/keyspace/merge.go", "return now.Group == move.Source && now.Epoch+1 == next.Epoch", "return true"},
 	}},
 	{"record: two owners at one epoch stay", "TestAnEpochThatTwoGroupsWereGivenIsSettled", []edit{
-		{"keyspace/map.go", " || r.Epoch == own.Epoch && r.Group != own.Group", ""},
+		{"store/keyspace/map.go", " || r.Epoch == own.Epoch && r.Group != own.Group", ""},
 	}},
 	{"record: an order gives way to an earlier move", "TestARolledBackMoveDoesNotDisplaceALaterOrder", []edit{
-		{"keyspace/merge.go", "return now.Group == move.Source && ", "return false && "},
+		{"store/keyspace/merge.go", "return now.Group == move.Source && ", "return false && "},
 	}},
 	{"record: an order gives way to a lingering parcel", "TestAParcelThatLingersDoesNotDisplaceALaterOrder", []edit{
-		{"keyspace/merge.go", "return now.Group == move.Source && ", "return len(parcels) == 0 && now.Group == move.Source && "},
+		{"store/keyspace/merge.go", "return now.Group == move.Source && ", "return len(parcels) == 0 && now.Group == move.Source && "},
 	}},
 	{"record: a lingering parcel is a loss", "TestAParcelThatLingersDoesNotDisplaceALaterOrder", []edit{
-		{"keyspace/holding.go", " && !h.Serving", ""},
+		{"store/keyspace/holding.go", " && !h.Serving", ""},
 	}},
 }

@@ -3,56 +3,56 @@ package main
 // resizeMutants break the rules around a move: those of its messages, of the operator's command, of the
 // routing map and of the Go client. The simulator has none of that code, so ordinary tests catch them.
 var resizeMutants = []mutant{
-	{"a batch from any group", "courier.TestOnlyTheSourceCanSignABatchAndNoByteOfItMayChange", []edit{
-		{"courier/wire.go", `signedText("parcel", body), signature); err != nil {`, `signedText("parcel", body), signature); false {`},
+	{"a batch from any group", "serve/courier.TestOnlyTheSourceCanSignABatchAndNoByteOfItMayChange", []edit{
+		{"serve/courier/wire.go", `signedText("parcel", body), signature); err != nil {`, `signedText("parcel", body), signature); false {`},
 	}},
-	{"a receipt from any group", "courier.TestAReceiptCountsOnlyFromTheTargetAndForItsMove", []edit{
-		{"courier/wire.go", "wire[:ed25519.SignatureSize]); err != nil {", "wire[:ed25519.SignatureSize]); false {"},
+	{"a receipt from any group", "serve/courier.TestAReceiptCountsOnlyFromTheTargetAndForItsMove", []edit{
+		{"serve/courier/wire.go", "wire[:ed25519.SignatureSize]); err != nil {", "wire[:ed25519.SignatureSize]); false {"},
 	}},
-	{"a receipt for any move", "courier.TestAReceiptCountsOnlyFromTheTargetAndForItsMove", []edit{
-		{"courier/wire.go", `signedText("receipt", m.Encode(), text)`, `signedText("receipt", text)`},
-		{"courier/wire.go", `signedText("receipt", m.Encode(), wire`, `signedText("receipt", wire`},
+	{"a receipt for any move", "serve/courier.TestAReceiptCountsOnlyFromTheTargetAndForItsMove", []edit{
+		{"serve/courier/wire.go", `signedText("receipt", m.Encode(), text)`, `signedText("receipt", text)`},
+		{"serve/courier/wire.go", `signedText("receipt", m.Encode(), wire`, `signedText("receipt", wire`},
 	}},
 	{"a move that no operator ordered", "../test.TestOnlyAnOperatorOrdersAMoveAndOnlyItsSourceSendsTheParcel", []edit{
-		{"server/moves.go", "case !m.SignedBy(s.credentials.OperatorsNow()):", "case false:"},
+		{"serve/server/moves.go", "case !m.SignedBy(s.credentials.OperatorsNow()):", "case false:"},
 	}},
 
-	{"an order that is not in the folder", "admin.TestOrdersAreSmallRecordedFirstAndOneAtATimeInEachGroup", []edit{
-		{"admin/transfer.go", "record.Unfinished = append(record.Unfinished, move)", ""},
+	{"an order that is not in the folder", "operate/admin.TestOrdersAreSmallRecordedFirstAndOneAtATimeInEachGroup", []edit{
+		{"operate/admin/transfer.go", "record.Unfinished = append(record.Unfinished, move)", ""},
 	}},
-	{"two moves to one group at once", "admin.TestOrdersAreSmallRecordedFirstAndOneAtATimeInEachGroup", []edit{
-		{"admin/transfer.go", "!busy[t.Source] && !busy[t.Target]", "!busy[t.Source]"},
+	{"two moves to one group at once", "operate/admin.TestOrdersAreSmallRecordedFirstAndOneAtATimeInEachGroup", []edit{
+		{"operate/admin/transfer.go", "!busy[t.Source] && !busy[t.Target]", "!busy[t.Source]"},
 	}},
-	{"a move finished without its target", "admin.TestAMoveIsNotFinishedUntilItsTargetSaysSo", []edit{
-		{"admin/mover.go", "case progress.Stage == want:", "case progress.Stage == want, want == keyspace.Installed:"},
+	{"a move finished without its target", "operate/admin.TestAMoveIsNotFinishedUntilItsTargetSaysSo", []edit{
+		{"operate/admin/mover.go", "case progress.Stage == want:", "case progress.Stage == want, want == keyspace.Installed:"},
 	}},
-	{"a move to an unhealthy group", "admin.TestWhatWouldLeaveAMoveStuckIsRefusedBeforeAnyOrder", []edit{
-		after("admin/moveplan.go", "if g.Health != Healthy {", "return nil"),
+	{"a move to an unhealthy group", "operate/admin.TestWhatWouldLeaveAMoveStuckIsRefusedBeforeAnyOrder", []edit{
+		after("operate/admin/moveplan.go", "if g.Health != Healthy {", "return nil"),
 	}},
-	{"a move to a group without room", "admin.TestWhatWouldLeaveAMoveStuckIsRefusedBeforeAnyOrder", []edit{
-		{"admin/moveplan.go", "checkTarget(size)", "checkTarget(0)"},
+	{"a move to a group without room", "operate/admin.TestWhatWouldLeaveAMoveStuckIsRefusedBeforeAnyOrder", []edit{
+		{"operate/admin/moveplan.go", "checkTarget(size)", "checkTarget(0)"},
 	}},
-	{"a move despite a claim that nothing proves", "admin.TestWhatWouldLeaveAMoveStuckIsRefusedBeforeAnyOrder", []edit{
-		{"admin/record.go", "if known.Epoch < claim.Epoch && ", "if false && "},
+	{"a move despite a claim that nothing proves", "operate/admin.TestWhatWouldLeaveAMoveStuckIsRefusedBeforeAnyOrder", []edit{
+		{"operate/admin/record.go", "if known.Epoch < claim.Epoch && ", "if false && "},
 	}},
-	{"a move from a group that is out of line", "admin.TestNothingMovesFromAGroupThatIsOutOfLine", []edit{
-		{"admin/moveplan.go", "if slices.Contains(p.groups(), g.Number) {", "if false {"},
+	{"a move from a group that is out of line", "operate/admin.TestNothingMovesFromAGroupThatIsOutOfLine", []edit{
+		{"operate/admin/moveplan.go", "if slices.Contains(p.groups(), g.Number) {", "if false {"},
 	}},
-	{"a move before the voters have the files", "admin.TestWhatWouldLeaveAMoveStuckIsRefusedBeforeAnyOrder", []edit{
-		{"admin/moveplan.go", "if len(behind) > 0 {", "if false {"},
+	{"a move before the voters have the files", "operate/admin.TestWhatWouldLeaveAMoveStuckIsRefusedBeforeAnyOrder", []edit{
+		{"operate/admin/moveplan.go", "if len(behind) > 0 {", "if false {"},
 	}},
-	{"room for a move checked only once", "admin.TestATargetThatFillsUpIsGivenNoMore", []edit{
-		{"admin/transfer.go", " || time.Since(t.lookedAt) > lookLife", ""},
+	{"room for a move checked only once", "operate/admin.TestATargetThatFillsUpIsGivenNoMore", []edit{
+		{"operate/admin/transfer.go", " || time.Since(t.lookedAt) > lookLife", ""},
 	}},
-	{"a group retired before its moves", "admin.TestAGroupThatOwnsHashSlotsIsNotRetired", []edit{
-		{"admin/resize.go", " || slices.ContainsFunc(record.Finished.Ranges(), unused)", ""},
+	{"a group retired before its moves", "operate/admin.TestAGroupThatOwnsHashSlotsIsNotRetired", []edit{
+		{"operate/admin/resize.go", " || slices.ContainsFunc(record.Finished.Ranges(), unused)", ""},
 	}},
 
-	{"moved hash slots claimed without a deed", "routes.TestAGroupCannotClaimWhatNoOperatorGaveIt", []edit{
-		{"routes/claims.go", "&& !deed.SignedBy(c.Operators)", "&& !deed.SignedBy(c.Operators) && false"},
+	{"moved hash slots claimed without a deed", "serve/routes.TestAGroupCannotClaimWhatNoOperatorGaveIt", []edit{
+		{"serve/routes/claims.go", "&& !deed.SignedBy(c.Operators)", "&& !deed.SignedBy(c.Operators) && false"},
 	}},
-	{"an election held back by moves", "routes.TestASeriesOfMovesMakesOneRouteAndDelaysNoOtherNews", []edit{
-		{"routes/node.go", "n.settledAt != 0 && n.own.Leader == listed.Leader && n.own.Members == listed.Members", "n.settledAt != 0 && listed != nil"},
+	{"an election held back by moves", "serve/routes.TestASeriesOfMovesMakesOneRouteAndDelaysNoOtherNews", []edit{
+		{"serve/routes/node.go", "n.settledAt != 0 && n.own.Leader == listed.Leader && n.own.Members == listed.Members", "n.settledAt != 0 && listed != nil"},
 	}},
 
 	{"a listing that ends at an anchor which a move made stale", "../client.TestAListingSkipsNothingThatMovesBehindIt", []edit{

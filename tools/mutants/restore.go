@@ -3,30 +3,30 @@ package main
 // restoreMutants break the rules of a backup and a restore.
 var restoreMutants = []mutant{
 	{"a restore that keeps the best log", "TestARestoreEndsAServingEraWhateverItsLogsHold", []edit{
-		{"session/restore.go", "return &Store{counter: s.counter, restoration:", "return &Store{sessions: s.sessions, deadlines: s.deadlines, counter: s.counter, restoration:"},
+		{"store/session/restore.go", "return &Store{counter: s.counter, restoration:", "return &Store{sessions: s.sessions, deadlines: s.deadlines, counter: s.counter, restoration:"},
 	}},
 	{"a restore that forgets the counter", "TestARestoreOutnumbersACounterThatIsAheadOfTheClock", []edit{
-		{"session/restore.go", "counter: s.counter, ", ""},
+		{"store/session/restore.go", "counter: s.counter, ", ""},
 	}},
 	{"a closed group that serves", "TestAHalfRestoredGroupServesNothingEvenAfterAPowerCut", []edit{
-		{"voter/level.go", "Closed && !r.ForRestore", "Closed && false"},
+		{"protocol/voter/level.go", "Closed && !r.ForRestore", "Closed && false"},
 	}},
 	{"a restart that opens a closed group", "TestAHalfRestoredGroupServesNothingEvenAfterAPowerCut", []edit{
-		{"session/restore.go", "Closed: d.Number() != 0", "Closed: d.Number() > 1"},
+		{"store/session/restore.go", "Closed: d.Number() != 0", "Closed: d.Number() > 1"},
 	}},
 	{"log time that runs in a closed group", "TestNoSessionRunsOutOfTimeWhileItsGroupIsClosed", []edit{
-		{"voter/propose.go", "l.holdLogTime()", ""},
+		{"protocol/voter/propose.go", "l.holdLogTime()", ""},
 	}},
 	{"a finished restore's order obeyed again", "TestALateOrderDoesNotEmptyARestoredGroup", []edit{
-		{"voter/promise.go", "last.ID != order.Restore || last.Closed", "last.ID != order.Restore || true"},
+		{"protocol/voter/promise.go", "last.ID != order.Restore || last.Closed", "last.ID != order.Restore || true"},
 	}},
 	{"a restore that needs no signature", "TestARestoreNeedsTheOperatorsSignature", []edit{
-		{"voter/promise.go", "v.verify(p.Order) == nil", "(p.Order.Restores() || v.verify(p.Order) == nil)"},
+		{"protocol/voter/promise.go", "v.verify(p.Order) == nil", "(p.Order.Restores() || v.verify(p.Order) == nil)"},
 	}},
 	{"a restore that descends from the old era", "TestARestoreNeverTellsAClientThatItsWritesWereKept", []edit{
-		{"replica/replica.go", "r.Roster.Foundings, r.Roster.Earlier = nil, nil", ""},
+		{"protocol/replica/replica.go", "r.Roster.Foundings, r.Roster.Earlier = nil, nil", ""},
 	}},
 	{"a backup cut without a quorum", "TestABackupHoldsEveryWriteThatWasAcknowledgedBeforeIt", []edit{
-		{"voter/serve.go", "v.Ready(now, func(err error) {", "func(_ time.Duration, then func(error)) { then(nil) }(now, func(err error) {"},
+		{"protocol/voter/serve.go", "v.Ready(now, func(err error) {", "func(_ time.Duration, then func(error)) { then(nil) }(now, func(err error) {"},
 	}},
 }

@@ -9,11 +9,11 @@ import (
 	"sync"
 	"time"
 
-	"example.com/muster/internal/drill/check"
-	"example.com/muster/internal/drill/record"
-	"example.com/muster/internal/drill/recorder"
-	"example.com/muster/internal/drill/report"
-	"example.com/muster/internal/rig"
+	"example.com/muster/internal/lab/drill/check"
+	"example.com/muster/internal/lab/drill/record"
+	"example.com/muster/internal/lab/drill/recorder"
+	"example.com/muster/internal/lab/drill/report"
+	"example.com/muster/internal/lab/rig"
 )
 
 type freezeCommand struct {

@@ -10,7 +10,7 @@ import (
 	"strconv"
 	"time"
 
-	"example.com/muster/internal/bench"
+	"example.com/muster/internal/lab/bench"
 )
 
 // probeCommand measures what a machine offers without Muster, to be reported beside a run.

@@ -10,8 +10,8 @@ import (
 	"testing"
 	"time"
 
-	"example.com/muster/internal/rig"
-	"example.com/muster/internal/rig/rigtest"
+	"example.com/muster/internal/lab/rig"
+	"example.com/muster/internal/lab/rig/rigtest"
 )
 
 // Each command is a process of its own, which adopts the voters that the last one left.

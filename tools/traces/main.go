@@ -22,7 +22,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"example.com/muster/internal/sim"
+	"example.com/muster/internal/lab/sim"
 )
 
 func main() {

@@ -1,0 +1,237 @@
+package bench
+
+import (
+	"cmp"
+	"fmt"
+	"math/rand/v2"
+	"strconv"
+	"sync"
+	"time"
+
+	"example.com/muster/internal/lab/bench/ledger"
+	"example.com/muster/internal/lab/bench/report"
+)
+
+const (
+	// maxSpan bounds the operations that a lane may begin after its oldest unfinished one.
+	maxSpan = 1 << 19
+	// An operation that the store turned away is tried again after a pause of backoff, which
+	// doubles with each refusal until it has taken so many lengths. Each pause is drawn from
+	// around its length, or operations that were refused together would come back together.
+	backoff, backoffLengths = 5 * time.Millisecond, 7
+)
+
+// lane drives some of one group's keys through a Client of its own. Lanes share no keys, so
+// each checks its answers alone.
+type lane struct {
+	load   *Load
+	client Client
+	names  keyNames
+
+	mu       sync.Mutex // held for a tick's requests or a read's answers, never across a system call
+	ledger   *ledger.Ledger
+	mix      mix
+	schedule schedule
+	sweep    *sweep // nil unless one is under way
+	retries  retries
+	request  Request
+	samples  samples
+	check    report.Check
+}
+
+// keyNames maps a lane's keys to their ranks in popularity, and so to names that do not depend
+// on how the group was divided.
+type keyNames struct {
+	prefix             string
+	group, part, parts int
+}
+
+func (n keyNames) rank(key int) int { return n.part + key*n.parts }
+
+func (n keyNames) identity(key int) uint64 { return uint64(n.group)<<32 | uint64(n.rank(key)) }
+
+func (n keyNames) appendName(buf []byte, key int) []byte {
+	return strconv.AppendInt(append(buf, n.prefix...), int64(n.rank(key)), 10)
+}
+
+// tick sends all that is due.
+func (l *lane) tick() {
+	l.mu.Lock()
+	now := clock()
+	l.sendRetries(now)
+	if l.sweep != nil {
+		l.sendSweep(now)
+	}
+	l.sendArrivals(now)
+	l.samples.handOverIfDue(now)
+	l.mu.Unlock()
+	l.client.Flush()
+}
+
+func (l *lane) sendArrivals(now time.Duration) {
+	for s := &l.schedule; !s.over() && s.due <= now; {
+		switch {
+		case now-s.due > l.load.Deadline:
+			kind := ledger.Update
+			if l.mix.reads() {
+				kind = ledger.Read
+			}
+			l.samples.add(sample{due: s.due, took: now - s.due, kind: kind, commands: 1, outcome: ledger.Unsent})
+			s.advance(1)
+		case l.ledger.Span() < maxSpan && l.client.Room():
+			kind, key := l.mix.choose(now)
+			op := l.begin(kind, key, s.due, now)
+			op.ByAlias = kind == ledger.Read && !l.load.Plain && rand.Float64() < l.load.Lookups
+			l.send(op)
+			s.advance(commandsOf(op))
+		default:
+			return
+		}
+	}
+}
+
+func (l *lane) sendRetries(now time.Duration) {
+	for len(l.retries) > 0 && l.retries[0].at <= now {
+		r := l.retries[0]
+		switch op := l.ledger.Op(r.ticket); {
+		case now-op.Due > l.deadline():
+			l.retries.dropFirst()
+			l.finish(op, &ledger.Answer{Ticket: r.ticket, Outcome: r.last}, now)
+		case l.client.Room():
+			l.retries.dropFirst()
+			l.send(op)
+		default:
+			return
+		}
+	}
+}
+
+func (l *lane) begin(kind ledger.Kind, key int, due, now time.Duration) *ledger.Op {
+	op := l.ledger.Begin(kind, key, now)
+	op.Due = due
+	return op
+}
+
+// reserves reports whether an operation is a create with aliases. The Go client lets
+// its caller choose no ID for one, so it cannot be repeated once it may have been applied.
+func reserves(op *ledger.Op) bool { return op.Kind == ledger.Create && op.Life != 0 }
+
+// commandsOf returns how many commands an operation takes. If it is more than one, they take two steps.
+func commandsOf(op *ledger.Op) int {
+	switch {
+	case op.ByAlias:
+		return 2
+	case reserves(op):
+		return Aliases + 1
+	}
+	return 1
+}
+
+func (l *lane) send(op *ledger.Op) {
+	r := &l.request
+	r.Op, r.Name, r.Value, r.TTL = op, l.names.appendName(r.Name[:0], op.Key), r.Value[:0], l.load.TTL
+	r.Deadline = op.Due + l.deadline()
+	if op.Kind != ledger.Read && op.Kind != ledger.Delete {
+		r.Value = ledger.AppendValue(r.Value, l.names.identity(op.Key), op.Stamp, l.load.ValueSize)
+	}
+	l.client.Send(r)
+}
+
+// deliver takes answers from the client.
+func (l *lane) deliver(answers []ledger.Answer) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	delivered, wrote := clock(), time.Duration(0)
+	for i := range answers {
+		a := &answers[i]
+		now := cmp.Or(a.At, delivered)
+		op := l.ledger.Op(a.Ticket)
+		op.Doubtful = op.Doubtful || a.Outcome.Doubtful()
+		if op.Kind != ledger.Read && a.Outcome.Final() {
+			wrote = max(wrote, now)
+		}
+		if l.mayRetry(a.Outcome) && !(op.Doubtful && reserves(op)) {
+			l.tryAgain(op, a.Outcome, now)
+		} else {
+			l.finish(op, a, now)
+		}
+	}
+	if wrote > 0 {
+		l.samples.wrote(wrote)
+	}
+}
+
+// mayRetry does not repeat a timed operation that the Go client has shed: that is a failure.
+func (l *lane) mayRetry(o ledger.Outcome) bool {
+	patient := l.sweep != nil || !l.load.NoRetry && o != ledger.Overloaded
+	return o == ledger.Moved || patient && (o.Refused() || o.Doubtful())
+}
+
+func (l *lane) tryAgain(op *ledger.Op, last ledger.Outcome, now time.Duration) {
+	at := now
+	if last.Refused() && last != ledger.Moved {
+		op.Busy = min(op.Busy+1, backoffLengths)
+		length := backoff << (op.Busy - 1)
+		at += length/2 + rand.N(length)
+	}
+	l.retries.add(retry{op.Ticket, at, last})
+	l.samples.add(sample{due: op.Due, retry: true})
+}
+
+func (l *lane) finish(op *ledger.Op, a *ledger.Answer, now time.Duration) {
+	if err := l.ledger.Finish(a, now); err != nil {
+		l.check.Add(wrong("%s: %v", l.names.appendName(nil, op.Key), err))
+	}
+	final := a.Outcome.Final()
+	if final {
+		l.check.Answers++
+	}
+	if op.Repeat {
+		return
+	}
+	if op.Kind != ledger.Read && op.Kind != ledger.Update {
+		l.mix.changed(op.Key, now)
+	}
+	if op.Kind == ledger.Expire && a.Outcome == ledger.Saved && op.Life != 0 && l.ledger.Doomed(op.Key) {
+		l.check.Events.Owed = append(l.check.Events.Owed, fingerprint(l.names.identity(op.Key), op.Life))
+	}
+	if l.sweep != nil {
+		if op.Doubtful && reserves(op) && now-op.Due < sweepDeadline { // a new create takes its place
+			l.retries.add(retry{l.begin(ledger.Create, op.Key, op.Due, now).Ticket, now, ledger.Unsent})
+		} else {
+			l.sweep.note(a)
+		}
+		return
+	}
+	l.samples.add(sample{due: op.Due, took: now - op.Due, kind: op.Kind, commands: commandsOf(op), outcome: a.Outcome})
+	if final && op.Kind != ledger.Read && !reserves(op) && rand.Float64() < l.load.Repeats {
+		l.check.Repeats++
+		l.retries.add(retry{l.ledger.Repeat(op).Ticket, now, ledger.Unsent})
+	}
+}
+
+func wrong(format string, args ...any) report.Check {
+	return report.Check{Wrong: 1, Examples: []string{fmt.Sprintf(format, args...)}}
+}
+
+func (l *lane) deadline() time.Duration {
+	if l.sweep != nil {
+		return sweepDeadline
+	}
+	return l.load.Deadline
+}
+
+// settle brings the tally up to date, and reports whether all that was due before t has ended.
+func (l *lane) settle(t time.Duration) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.samples.handOver()
+	return (l.schedule.over() || l.schedule.due >= t) && (l.ledger.Span() == 0 || l.ledger.Oldest().Due >= t)
+}
+
+// idle reports whether the lane has nothing left to send or to wait for.
+func (l *lane) idle() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.schedule.over() && l.ledger.Span() == 0 && (l.sweep == nil || l.sweep.over())
+}

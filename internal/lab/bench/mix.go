@@ -1,0 +1,141 @@
+package bench
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"example.com/muster/internal/lab/bench/ledger"
+)
+
+// expiryGrace is how long after its deadline a session is expected to be gone.
+const expiryGrace = 100 * time.Millisecond
+
+// popularity holds, for each key of a lane, the share of the group's operations that go to it
+// and to the keys before it.
+type popularity []float64
+
+// deal hands a group's sessions out to so many parts like cards, the most popular first.
+func deal(load *Load, parts int) []popularity {
+	weight := func(rank int) float64 { return math.Pow(float64(rank+1), -load.Skew) }
+	var total float64
+	for rank := range load.Sessions {
+		total += weight(rank)
+	}
+	hands, sums := make([]popularity, parts), make([]float64, parts)
+	sums[0] = load.Hot
+	for rank := range load.Sessions {
+		part := rank % parts
+		sums[part] += weight(rank) / total * (1 - load.Hot)
+		hands[part] = append(hands[part], sums[part])
+	}
+	return hands
+}
+
+func (p popularity) share() float64 { return p[len(p)-1] }
+
+func (p popularity) draw() int {
+	key, _ := slices.BinarySearch(p, rand.Float64()*p.share())
+	return key
+}
+
+// mix chooses a lane's operations.
+//
+// Reads and updates follow popularity, and never wait for each other. Handovers, deletes and
+// expiries fall on all sessions alike. Were they to follow popularity too, the hottest keys would
+// often have a new fence in flight, and five times as many writes would be cheap failures.
+type mix struct {
+	load    *Load
+	ledger  *ledger.Ledger
+	popular popularity
+	keys    []keyUse
+	// The keys to create again: those deleted, and those that will have expired by some time.
+	deleted, expiring queue[vacancy]
+}
+
+type keyUse struct {
+	changing bool // a write other than an update is in flight
+	listed   bool // in deleted or expiring
+}
+
+type vacancy struct {
+	key  int
+	from time.Duration
+}
+
+func (m *mix) reads() bool { return rand.Float64() < m.load.readShare() }
+
+func (m *mix) choose(now time.Duration) (ledger.Kind, int) {
+	if m.reads() {
+		return ledger.Read, m.popular.draw()
+	}
+	switch kind := m.writeKind(); kind {
+	case ledger.Update:
+	case ledger.Create:
+		if key, ok := m.vacant(now); ok {
+			return m.change(kind, key)
+		}
+	default:
+		key := rand.IntN(len(m.keys))
+		crowded := kind != ledger.Handover && m.deleted.len()+m.expiring.len() > len(m.keys)/4
+		if !crowded && !m.keys[key].changing && !m.ended(key) {
+			return m.change(kind, key)
+		}
+	}
+	key := m.popular.draw()
+	if m.ledger.Absent(key) && !m.keys[key].changing {
+		return m.change(ledger.Create, key)
+	}
+	return ledger.Update, key
+}
+
+func (m *mix) writeKind() ledger.Kind {
+	l := m.load
+	x := rand.Float64() * l.writeWeights()
+	for kind, weight := range [...]float64{
+		ledger.Create: l.Creates, ledger.Handover: l.Handovers, ledger.Delete: l.Deletes, ledger.Expire: l.Expiries,
+	} {
+		if x -= weight; x < 0 {
+			return ledger.Kind(kind)
+		}
+	}
+	return ledger.Update
+}
+
+func (m *mix) change(kind ledger.Kind, key int) (ledger.Kind, int) {
+	m.keys[key].changing = true
+	return kind, key
+}
+
+// ended reports whether a key's session is gone or on its way.
+func (m *mix) ended(key int) bool { return m.ledger.Absent(key) || m.ledger.Mortal(key) }
+
+// vacant returns a key that is due to be created again.
+func (m *mix) vacant(now time.Duration) (int, bool) {
+	for _, q := range [...]*queue[vacancy]{&m.expiring, &m.deleted} {
+		for q.len() > 0 && q.first().from <= now {
+			key := q.pop().key
+			m.keys[key].listed = false
+			if m.ended(key) && !m.keys[key].changing {
+				return key, true
+			}
+		}
+	}
+	return 0, false
+}
+
+// changed notes the end of a write that change began, whatever its outcome.
+func (m *mix) changed(key int, now time.Duration) {
+	use := &m.keys[key]
+	use.changing = false
+	if use.listed || !m.ended(key) {
+		return
+	}
+	use.listed = true
+	if m.ledger.Absent(key) {
+		m.deleted.push(vacancy{key, now})
+	} else {
+		m.expiring.push(vacancy{key, now + m.load.TTL + expiryGrace})
+	}
+}

@@ -1,0 +1,73 @@
+package target
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"net/http"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"example.com/muster/internal/lab/bench"
+	"example.com/muster/internal/operate/fleet"
+)
+
+// meterTimeout bounds a reading of one voter's metrics.
+const meterTimeout = 2 * time.Second
+
+// Usage implements bench.Store. It asks the voters that the client knows of.
+func (f *Fleet) Usage(ctx context.Context, group int) map[string]bench.Usage {
+	usage := map[string]bench.Usage{}
+	var mu sync.Mutex
+	var wg sync.WaitGroup
+	for _, addr := range f.clients[0].Voters(f.prefixes[group]) {
+		wg.Go(func() {
+			metrics, err := f.metrics(ctx, addr)
+			if err != nil {
+				return
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			usage[addr] = bench.Usage{
+				CPU:          time.Duration(metrics["process_cpu_seconds_total"] * float64(time.Second)),
+				PrivateBytes: int64(metrics["muster_private_memory_bytes"]),
+				Elections:    int64(metrics["muster_elections_total"]),
+			}
+		})
+	}
+	wg.Wait()
+	return usage
+}
+
+// metrics returns a voter's metrics by name, without their labels.
+func (f *Fleet) metrics(ctx context.Context, addr string) (map[string]float64, error) {
+	scheme := "http://"
+	if f.options.TLS != nil {
+		scheme = "https://"
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, scheme+fleet.HTTPAddr(addr)+"/metrics", nil)
+	if err != nil {
+		return nil, err
+	}
+	if f.options.Password != "" {
+		request.SetBasicAuth("bench", f.options.Password)
+	}
+	response, err := f.http.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return nil, fmt.Errorf("%s: %s", request.URL, response.Status)
+	}
+	metrics, lines := map[string]float64{}, bufio.NewScanner(response.Body)
+	for lines.Scan() {
+		if line := lines.Text(); !strings.HasPrefix(line, "#") && strings.Contains(line, " ") {
+			value, _ := strconv.ParseFloat(line[strings.LastIndexByte(line, ' ')+1:], 64)
+			metrics[line[:strings.IndexAny(line, "{ ")]] = value
+		}
+	}
+	return metrics, lines.Err()
+}

@@ -1,0 +1,130 @@
+package drill
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"example.com/muster/internal/lab/drill/record"
+	"example.com/muster/internal/lab/rig"
+	"example.com/muster/internal/operate/fleet"
+)
+
+// These scenes go beyond two unsound slots, so they need other groups to hold marks.
+// Each keeps the newer disks aside, and ends by putting them back. So nothing may be
+// lost, and a single answer from the old data breaks linearizability.
+
+// markTime is how long a write takes to be marked, with some to spare.
+const markTime = 2 * time.Second
+
+func rollbackScenes() []scene {
+	var scenes []scene
+	for _, c := range []struct{ backups, empty int }{{5, 0}, {4, 0}, {3, 0}, {4, 1}, {2, 1}, {0, 5}} {
+		scenes = append(scenes, scene{
+			title: fmt.Sprintf("%d slots start on backups and %d on empty disks, and the rest had fallen behind", c.backups, c.empty),
+			play:  func(s *stage, g group) { s.rollBack(g, c.backups, c.empty, func() {}) },
+		})
+	}
+	return append(scenes,
+		scene{title: "all five start on backups, and the holders lose power with them", play: func(s *stage, g group) {
+			s.rollBack(g, fleet.Slots, 0, func() { s.restartOthers(g) })
+		}},
+		scene{title: "an honest restart while the holders are frozen", play: (*stage).restartWithoutHolders},
+		scene{title: "an honest restart of the whole fleet", play: func(s *stage, _ group) {
+			all := slices.Concat(s.groups...)
+			s.kill(all...)
+			s.expectRejoin(s.restart(all...)...)
+		}},
+	)
+}
+
+// rollBack does whatever meanwhile says while the group is down.
+func (s *stage) rollBack(g group, backups, empty int, meanwhile func()) {
+	if len(s.groups) < 2 {
+		s.Fatalf("a fleet of one group has nobody to hold its marks: give --groups 2 or more")
+	}
+	drawn := s.draw(fleet.Slots, g)
+	spoiled, laggards := drawn[:backups+empty], drawn[backups+empty:]
+	var old, newer []string
+	for _, p := range spoiled[:backups] {
+		old = append(old, p.Backup())
+	}
+	if len(laggards) > 0 {
+		s.kill(laggards...)
+	}
+	s.work(g)
+	s.sleep(markTime)
+	s.kill(spoiled...)
+	meanwhile()
+
+	s.mark(record.Fault, "roll back the directories of %v", spoiled)
+	for i, p := range spoiled {
+		if newer = append(newer, s.Copy(p.Data)); i < backups {
+			s.Restore(p.Data, old[i])
+		} else {
+			s.Wipe(p.Data)
+		}
+	}
+	s.restartInDoubt(drawn...)
+	s.expectRollbackLatch(g)
+
+	s.mark(record.Note, "neither a restart nor the holders' silence clears the latch")
+	thaw := s.freezeOthers(g)
+	all := slices.Clone(g)
+	s.kill(all...)
+	s.restartInDoubt(all...)
+	s.expectRollbackLatch(g)
+	thaw()
+
+	all = slices.Clone(g)
+	s.kill(all...)
+	s.mark(record.Repair, "put the newer disks back")
+	for i, p := range spoiled {
+		s.Restore(p.Data, newer[i])
+	}
+	s.expectRejoin(s.restart(all...)...)
+}
+
+func (s *stage) expectRollbackLatch(g group) {
+	s.expect(record.NeverGuesses, "every voter says how much is missing", func() error {
+		for _, p := range g {
+			if status, err := p.Status(); err != nil || !strings.Contains(status.Reason, "entries are missing") {
+				return fmt.Errorf("%v is %v (%v)", p, status, err)
+			}
+		}
+		return nil
+	})
+	s.expectLatch(g...)
+}
+
+// others returns the voters of all other groups, among which are g's holders.
+func (s *stage) others(g group) group { return slices.Concat(s.groups...).without(g...) }
+
+func (s *stage) restartOthers(g group) {
+	others := s.others(g)
+	s.kill(others...)
+	s.expectRejoin(s.restart(others...)...)
+}
+
+func (s *stage) freezeOthers(g group) (thaw func()) {
+	others := s.others(g)
+	signalAll := func(kind record.MarkKind, name string, signal func(*rig.Process)) {
+		s.mark(kind, "%s %v", name, others)
+		for _, p := range others {
+			signal(p)
+		}
+	}
+	signalAll(record.Fault, "SIGSTOP", (*rig.Process).Pause)
+	return func() { signalAll(record.Repair, "SIGCONT", (*rig.Process).Resume) }
+}
+
+func (s *stage) restartWithoutHolders(g group) {
+	thaw := s.freezeOthers(g)
+	all := slices.Clone(g)
+	s.kill(all...)
+	s.expectRejoin(s.restart(all...)...)
+	thaw()
+	s.sleep(markTime)
+	s.expectRejoin(slices.Concat(s.groups...)...)
+}

@@ -1,0 +1,53 @@
+package rig
+
+import (
+	"path/filepath"
+	"slices"
+	"strconv"
+
+	"example.com/muster/internal/operate/fleet"
+)
+
+// Enlarge writes the files for a fleet of more groups, and starts their voters, which it
+// returns by group. `muster resize` then has only to form them and move hash slots.
+// That command cannot choose the addresses, since it knows nothing of other rigs' ports.
+func (f *Fleet) Enlarge(groups int) (added [][]*Process) {
+	f.t.Helper()
+	old := f.Config
+	voters := slices.Concat(old.Voters, f.layOut(len(old.Voters), max(groups, len(old.Voters))))[:groups]
+	if f.Pods {
+		f.MustRun("resize", "--groups", strconv.Itoa(groups), "--files-only")
+	} else {
+		next, err := old.Resized(voters, nil)
+		f.must(err)
+		f.must(old.Become(next))
+	}
+	f.Reload()
+	for group := old.Groups; group < groups; group++ {
+		var processes []*Process
+		for slot := range fleet.Slots {
+			processes = append(processes, f.Start(f.Home(group, slot)))
+		}
+		added = append(added, processes)
+	}
+	return added
+}
+
+// Reload reads fleet.toml again. For pods it applies the manifests, and
+// updates the files of those that are running, as a kubelet would.
+func (f *Fleet) Reload() {
+	f.t.Helper()
+	config, err := fleet.Load(f.Config.Dir)
+	f.must(err)
+	f.Config, f.Groups = config, config.Groups
+	if !f.Pods {
+		return
+	}
+	f.Apply()
+	for _, p := range f.processes {
+		if p.Running() && p.Group < f.Groups {
+			_, _, err := f.manifests.prepare(p.Place, filepath.Join(f.Root, "pods", p.Name))
+			f.must(err)
+		}
+	}
+}

@@ -1,0 +1,46 @@
+package rigtest
+
+import (
+	"bytes"
+	"os"
+	"regexp"
+	"testing"
+
+	"example.com/muster/internal/lab/rig"
+)
+
+// binaryEnv tells a test that runs in namespaces where its parent built the program.
+const binaryEnv = "MUSTER_TEST_BINARY"
+
+// OnNetwork runs the body of a top-level test in a copy of this process that has
+// namespaces of its own, and there gives it a fleet on a rig.Network. The test
+// is parallel, and is skipped where namespaces cannot be made.
+func OnNetwork(t *testing.T, o rig.Options, body func(*rig.Fleet)) {
+	t.Helper()
+	if rig.Isolated() {
+		var err error
+		if o.Network, err = rig.NewNetwork(); err != nil {
+			t.Fatal(err)
+		}
+		body(New(t, o))
+		return
+	}
+	t.Parallel()
+	if err := rig.CanIsolate(); err != nil {
+		Skip(t, err)
+	}
+	self, err := os.Executable()
+	if err != nil {
+		t.Fatal(err)
+	}
+	var out bytes.Buffer
+	cmd := rig.IsolatedCommand(t.Context(), self, "-test.run=^"+regexp.QuoteMeta(t.Name())+"$")
+	cmd.Env = append(cmd.Env, binaryEnv+"="+Binary(t))
+	cmd.Stdout, cmd.Stderr = &out, &out
+	if err = rig.Spawn(cmd); err == nil {
+		err = cmd.Wait()
+	}
+	if err != nil {
+		t.Fatalf("%v\n%s", err, &out)
+	}
+}

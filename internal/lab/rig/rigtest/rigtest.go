@@ -1,0 +1,124 @@
+// Package rigtest ties a rig to a Go test: it builds the program, cleans up
+// afterwards, and keeps the voters' logs if the test fails.
+package rigtest
+
+import (
+	"fmt"
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"example.com/muster/internal/lab/rig"
+)
+
+// New returns a fleet with nothing started yet; Boot usually comes next. It
+// fills in the options' Binary and Root. The test fails if any voter crashes.
+func New(t testing.TB, o rig.Options) *rig.Fleet {
+	t.Helper()
+	o.Binary, o.Root = Binary(t), Dir(t)
+	f := rig.New(t, o)
+	t.Cleanup(func() {
+		if err := f.Crashes(); err != nil {
+			t.Error(err)
+		}
+		f.Close()
+		if t.Failed() {
+			for _, p := range f.Processes() {
+				t.Logf("%v at %s ends its log with:\n%s", p, p.Addr(), p.LogTail())
+			}
+		}
+	})
+	return f
+}
+
+// Dir is like t.TempDir, but is kept if the test fails.
+func Dir(t testing.TB) string {
+	t.Helper()
+	dir, err := os.MkdirTemp("", "muster-test-")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		if t.Failed() {
+			t.Logf("logs and data are kept in %s", dir)
+		} else if err := os.RemoveAll(dir); err != nil {
+			t.Error(err)
+		}
+	})
+	return dir
+}
+
+// Need returns the path of an outside program, or skips the test.
+func Need(t testing.TB, program, debianPackage string) string {
+	t.Helper()
+	path, err := exec.LookPath(program)
+	if err != nil {
+		Skip(t, fmt.Errorf("%s is missing: install %s", program, debianPackage))
+	}
+	return path
+}
+
+// Skip skips a test that this machine cannot run, or fails it if MUSTER_NO_SKIP=1.
+func Skip(t testing.TB, why error) {
+	t.Helper()
+	if os.Getenv("MUSTER_NO_SKIP") == "1" {
+		t.Fatal(why)
+	}
+	t.Skip(why)
+}
+
+// Binary returns the muster program, built once from this tree. It has the race
+// detector if the test has.
+func Binary(t testing.TB) string {
+	t.Helper()
+	path, err := build()
+	if err != nil {
+		t.Fatal(err)
+	}
+	return path
+}
+
+// build puts the program beside the test's own, where `go test` will delete it.
+var build = sync.OnceValues(func() (string, error) {
+	if path := os.Getenv(binaryEnv); path != "" {
+		return path, nil
+	}
+	self, err := os.Executable()
+	if err != nil {
+		return "", err
+	}
+	path := self + ".muster"
+	var flags []string
+	if info, ok := debug.ReadBuildInfo(); ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+		flags = []string{"-race"}
+	}
+	if err := rig.Build(path, flags...); err != nil {
+		return "", err
+	}
+	return path, dependOnSources()
+})
+
+// dependOnSources looks at every file that goes into the program. That is how
+// `go test` learns not to reuse a cached result once one of them has changed.
+func dependOnSources() error {
+	goMod, err := exec.Command("go", "env", "GOMOD").Output()
+	if err != nil {
+		return err
+	}
+	root := filepath.Dir(strings.TrimSpace(string(goMod)))
+	for _, tree := range []string{"go.mod", "cmd", "internal"} {
+		if err := filepath.WalkDir(filepath.Join(root, tree), func(path string, _ fs.DirEntry, _ error) error {
+			_, err := os.Stat(path)
+			return err
+		}); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,86 @@
+package sim
+
+import (
+	"slices"
+
+	"example.com/muster/internal/protocol/roster"
+	"example.com/muster/internal/protocol/voter"
+)
+
+// settleWithDuplicates demands that the group come to rest while its copies and
+// superseded processes still run, with whatever names they have taken, and
+// before any operator has come.
+func (w *World) settleWithDuplicates() {
+	if w.referee.promises == nil && w.Unsound() > maxUnsound && w.Leader() == nil {
+		return // a script has not asked for a roll call beyond the limit
+	}
+	for _, p := range w.Processes() {
+		p.mend()
+	}
+	w.settleNames()
+	if len(w.processes) > roster.Slots {
+		w.tally["end: with duplicates still running"]++
+	}
+	began := w.now
+	for w.Run(200 * ms); !w.atRest(); w.Run(500 * ms) {
+		if w.now > began+patience+w.allowanceForDisks() {
+			w.Fail("liveness", "the group has not come to rest beside its duplicates%s", w.describe())
+		}
+		w.allowForPoorDisks(began)
+	}
+}
+
+// hasDuplicates reports whether some slot has more than one process.
+func (w *World) hasDuplicates() bool {
+	return slices.ContainsFunc(w.processes, func(p *Process) bool { return len(w.inSlot(p.Slot)) > 1 })
+}
+
+// settleNames has every name lead to one of the processes that bear it, not
+// always the right one. One name may lead nowhere instead, if all processes
+// have addresses of their own.
+func (w *World) settleNames() {
+	for _, p := range w.processes {
+		if s := w.named[p.addr]; s == nil || s.listener.dead {
+			w.PointName(p)
+		}
+	}
+	private := slices.ContainsFunc(w.processes, func(p *Process) bool { return p.socket.private })
+	if w.referee.promises != nil && !private && w.rng.chance(0.2) {
+		w.tally["end: with a name that leads nowhere"]++
+		w.DropName(pick(w.rng, w.processes...))
+	}
+}
+
+// atRest reports whether every process has reached a state that it may stay
+// in. With a leader, each is seated or refused, and no client is stranded.
+// Without one, each says that an operator is needed, and has reason to.
+func (w *World) atRest() bool {
+	all := func(test func(*Process) bool) bool {
+		return !slices.ContainsFunc(w.Processes(), func(p *Process) bool { return !test(p) })
+	}
+	leader := w.Leader()
+	if leader == nil {
+		return w.mayLatch() != "" && all(func(p *Process) bool { return p.Is(voter.RecoveryRequired)() || p.Is(voter.Unformed)() })
+	}
+	return all(func(p *Process) bool {
+		if p.Is(voter.Refused)() {
+			return !w.hasAVotersName(p) || w.Follow(p) == leader
+		}
+		return (p.Is(voter.Serving)() || w.awaitsThirdVoter(p)) && w.Follow(p) == leader
+	}) && all(func(p *Process) bool { return p.Is(voter.Refused)() || w.awaitsThirdVoter(p) || p.Ready() })
+}
+
+// awaitsThirdVoter reports whether p is a learner that an operator has named, and whose
+// incumbent may not be retired because fewer than three other slots have a live voter.
+func (w *World) awaitsThirdVoter(p *Process) bool {
+	others := slices.DeleteFunc(w.Processes(), func(q *Process) bool { return q.Slot == p.Slot || !q.Seated() })
+	named := w.Roster().Judge(p.live) == roster.Learning && w.Roster().Seats[p.Slot].Basis == roster.Replacement
+	return named && len(others) < roster.Quorum
+}
+
+// hasAVotersName reports whether the clients of a running voter come to p instead.
+func (w *World) hasAVotersName(p *Process) bool {
+	return w.named[p.addr] == p.socket && slices.ContainsFunc(w.processes, func(q *Process) bool {
+		return q != p && q.addr == p.addr && q.Is(voter.Serving)()
+	})
+}

@@ -1,0 +1,134 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"example.com/muster/internal/store/session"
+)
+
+var consumer = []byte("charging")
+
+// feed is what the one consumer of expired sessions has seen.
+type feed struct {
+	events       []expiry // by number
+	acknowledged uint64
+	// A recover renumbers the events, and then a cursor exceeds its event's number here by offset.
+	offset       uint64
+	renumberings int
+	// firm is acknowledged, less the last page if a recover came between its reading and its acknowledgement.
+	firm uint64
+}
+
+type expiry struct {
+	key     string
+	version uint64
+	seen    time.Duration
+}
+
+var readFeed = session.Op{Kind: session.Expired, Key: consumer, Limit: 2}
+
+// consume reads a page of the feed, and mostly acknowledges it.
+func (w *World) consume() {
+	f := &w.clients.feed
+	again := func(Reply) { w.think(8, w.consume) }
+	floor, recoveries := f.acknowledged, w.referee.recoveries
+	w.sendUntilAnswered(&readFeed, false, func(page Reply) {
+		first := w.takePage(floor, &page.Result)
+		if len(page.Page) == 0 || w.rng.chance(0.2) {
+			again(page)
+			return
+		}
+		w.sendUntilAnswered(&session.Op{Kind: session.Acknowledge, Key: consumer, Cursor: page.Cursor}, false, func(done Reply) {
+			f.acknowledged = max(f.acknowledged, first+uint64(len(page.Page)))
+			if f.firm = f.acknowledged; w.referee.recoveries > recoveries {
+				f.firm = first
+			}
+			again(done)
+		})
+	})
+}
+
+// takePage requires that events are numbered without gaps, never change, and never come again once they
+// have been acknowledged. Each recover may renumber them once, and so void an acknowledgement that it overtook.
+// It returns the number of the page's first event.
+func (w *World) takePage(acknowledged uint64, page *session.Result) (first uint64) {
+	f, r := &w.clients.feed, &w.referee
+	first = page.Cursor - uint64(len(page.Page)) - f.offset
+	if first > uint64(len(f.events)) && f.renumberings < r.recoveries {
+		number := slices.IndexFunc(f.events, func(e expiry) bool { return len(page.Page) > 0 && e.version == page.Page[0].Version })
+		if number < 0 {
+			number = len(f.events) // if an event was skipped here, balance will find it missing
+		}
+		f.offset, first = f.offset+first-uint64(number), uint64(number)
+		f.renumberings, f.acknowledged, acknowledged = f.renumberings+1, min(f.acknowledged, first), min(acknowledged, f.firm)
+	}
+	r.require(page.Status == session.OK && page.N == 0 && acknowledged <= first && first <= uint64(len(f.events)), "feed",
+		"a page begins at event %d, with %d missed, after %d were seen and %d acknowledged", first, page.N, len(f.events), acknowledged)
+	for i, s := range page.Page {
+		if number := int(first) + i; number < len(f.events) {
+			r.require(f.events[number].version == s.Version, "feed", "event %d has changed", number)
+		} else {
+			f.events = append(f.events, expiry{string(s.Key), s.Version, w.now})
+			w.tally["client: expiry events consumed"]++
+		}
+	}
+	return first
+}
+
+// balance requires, once every write has been answered, that each session which
+// was created is still there, or was deleted, or has exactly one event, after its deadline.
+func (w *World) balance(key int) {
+	before := w.readBack(key)
+	if w.drainEvents(); w.fleet != nil && w.fleet.strandsEvents {
+		return
+	}
+	if w.readBack(key) != before {
+		w.balance(key) // it expired meanwhile
+		return
+	}
+	writes := slices.DeleteFunc(slices.Clone(w.clients.calls[key]), func(c *Call) bool { return c.Status != session.OK })
+	left := 0
+	for _, c := range writes {
+		left += map[session.Kind]int{session.Create: 1, session.Delete: -1}[c.Op.Kind]
+	}
+	for _, e := range w.clients.feed.events {
+		if e.key == string(keyName(key)) {
+			left--
+			w.referee.require(e.seen >= deadline(writes, e.version), "feed", "version %d of %s was in the feed before its deadline", e.version, e.key)
+		}
+	}
+	for _, c := range w.clients.calls[key] {
+		want := map[session.Status]int{session.OK: 1}[before]
+		outlived := !c.Answered && c.ended > 0
+		if change := map[session.Kind]int{session.Create: 1, session.Delete: -1}[c.Op.Kind]; outlived && change*(want-left) > 0 {
+			left += change // it outlived its ID, and may have taken effect
+		}
+	}
+	w.referee.require(left == 0 && before == session.NotFound || left == 1 && before == session.OK, "feed",
+		"the creates of %s, less its deletes and expiry events, are %d, and reading it gives status %d", keyName(key), left, before)
+}
+
+func (w *World) drainEvents() {
+	if w.fleet != nil {
+		w.fleet.drainEvents()
+		return
+	}
+	for more := true; more; {
+		page := w.Do(readFeed)
+		w.takePage(0, &page)
+		w.Do(session.Op{Kind: session.Acknowledge, Key: consumer, Cursor: page.Cursor})
+		more = len(page.Page) > 0
+	}
+}
+
+// deadline returns the earliest true time at which a version may expire.
+func deadline(writes []*Call, version uint64) (at time.Duration) {
+	var latest uint64
+	for _, c := range writes {
+		if c.Op.TTL > 0 && latest < c.Version && c.Version <= version {
+			latest, at = c.Version, c.began+c.Op.TTL
+		}
+	}
+	return at
+}

@@ -1,0 +1,155 @@
+package sim
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+
+	"example.com/muster/internal/protocol/voter"
+	"example.com/muster/internal/serve/courier"
+	"example.com/muster/internal/store/keyspace"
+	"example.com/muster/internal/store/session"
+)
+
+// Record writes a move in the folder, unless one of its hash slots has an unfinished one. It returns the signed order.
+func (f *Fleet) Record(target int, hashSlots ...keyspace.Range) *keyspace.Move {
+	return f.record(f.Folder, target, hashSlots...)
+}
+
+func (f *Fleet) record(folder *Folder, target int, hashSlots ...keyspace.Range) *keyspace.Move {
+	l := &folder.ledger
+	m, err := keyspace.NewMove(fleetName, l.Finished, target, hashSlots...)
+	overlaps := func(other keyspace.Move) bool { return other.Overlaps(&m) }
+	if err != nil || folder.locked || slices.ContainsFunc(l.Unfinished, overlaps) {
+		return nil
+	}
+	l.Unfinished = append(l.Unfinished, m)
+	f.tracef("operator", "orders %v", m)
+	return l.Order(m, operatorKey)
+}
+
+// hashSlotOf returns the range that is just a key's hash slot.
+func hashSlotOf(key []byte) keyspace.Range {
+	return keyspace.Range{First: keyspace.HashSlot(key), Last: keyspace.HashSlot(key)}
+}
+
+// Instruct gives an order to a process of its source or its target, and calls then with the stage, if it gets one.
+func (f *Fleet) Instruct(m *keyspace.Move, group int, then func(keyspace.Stage)) {
+	kind, p := session.Arrival, f.leaderOrAny(f.Groups[group])
+	if group == m.Source {
+		kind = session.Freeze
+	}
+	p.world.Send(p, session.MoveOp(kind, m), timeout, func(reply Reply) {
+		// A recover may have reopened the hash slots of a late order as part of another move.
+		if reply.Stage == keyspace.Conflicting && !f.rolledBack && !f.astray && p.world.disasters == 0 {
+			f.Fail("conflict", "%v says that %v contradicts what it knows", p, m)
+		}
+		then(reply.Stage)
+	})
+}
+
+// attempt is one run of the operator's command for a move. It calls then whether or not that finishes it.
+func (f *Fleet) attempt(folder *Folder, m *keyspace.Move, then func()) {
+	locks := folder.locks
+	m = folder.ledger.Order(*m, operatorKey)
+	f.Instruct(m, m.Source, func(source keyspace.Stage) {
+		if f.tally["move: the source says "+cmp.Or(string(source), "nothing")]++; source != keyspace.Dropped {
+			then()
+			return
+		}
+		f.Instruct(m, m.Target, func(target keyspace.Stage) {
+			if target == keyspace.Installed && !folder.locked && folder.locks == locks && folder.ledger.IsUnfinished(m) {
+				folder.ledger.Finish(m)
+				f.note("operator", "move: finished")
+			}
+			then()
+		})
+	})
+}
+
+func (f *Fleet) finished(m *keyspace.Move) bool { return !f.ledger.IsUnfinished(m) }
+
+// Finish repeats an order until the move is on record as finished.
+func (f *Fleet) Finish(m *keyspace.Move) {
+	var again func()
+	again = func() {
+		if !f.finished(m) {
+			f.attempt(f.Folder, m, func() { f.After(50*ms, again) })
+		}
+	}
+	again()
+	f.Await(m.String()+" is finished", func() bool { return f.finished(m) || f.rolledBack })
+}
+
+// A parcelNetwork carries batches and receipts between groups. Partitions within a group do not
+// apply to it, so it can reach a leader that has been cut off.
+type parcelNetwork struct {
+	// BatchBytes is what the next process starts with.
+	BatchBytes int
+	// catch, if set, is shown each batch, and says whether it is lost.
+	catch func(*courier.Batch) bool
+}
+
+var errNoReceipt = errors.New("no receipt")
+
+// newCourier gives a process the production courier.
+func (f *Fleet) newCourier(p *Process) *courier.Courier {
+	return courier.New(courier.Config{
+		Sessions: p.voter.LeaderSessions, Eras: p.voter.Eras, HasMarked: p.voter.HasMarked, BatchBytes: f.BatchBytes,
+		Submit: func(r *voter.Request) { p.voter.Submit(p.now(), r) },
+		Background: func(work, done func()) {
+			f.After(f.delay(p.world), func() { work(); p.input(func(time.Duration) { done() }) })
+		},
+		Send: func(b *courier.Batch, done func(courier.Receipt, error)) {
+			ended := false
+			end := func(r courier.Receipt, err error) {
+				if !ended {
+					ended = true
+					p.input(func(time.Duration) { done(r, err) })
+				}
+			}
+			// Only the folder that gave the order can allow for a batch that arrives after its source's recovery.
+			disasters := p.world.disasters
+			deliver := func() {
+				if !f.astray || p.world.disasters == disasters {
+					f.Deliver(b, end)
+				}
+			}
+			f.After(timeout, func() { end(courier.Receipt{}, errNoReceipt) })
+			if f.catch == nil || !f.catch(b) {
+				f.After(f.delay(p.world), deliver)
+			}
+			if m := p.world.adversary; m != nil && f.rng.chance(5*m.repeat) {
+				f.tally["move: a batch comes again, late"]++
+				f.After(f.rng.span(ms, second, 10*second), deliver)
+			}
+		},
+	})
+}
+
+func (f *Fleet) delay(w *World) time.Duration {
+	if m := w.adversary; m != nil && f.rng.chance(m.late+m.lateCall) {
+		return f.rng.span(20*ms, 500*ms, 4*second)
+	}
+	return w.latency()
+}
+
+// Deliver hands a batch to a process of its target.
+func (f *Fleet) Deliver(b *courier.Batch, done func(courier.Receipt, error)) {
+	op, err := b.Op()
+	if err != nil {
+		f.Fail("bad-parcel", "%v: %v", b.Move, err)
+	}
+	w := f.Groups[b.Move.Target]
+	p := f.leaderOrAny(w)
+	w.Send(p, op, timeout, func(reply Reply) {
+		receipt := courier.Receipt{Stage: reply.Stage, Staged: int(reply.N)}
+		receipt.Unmarked = receipt.Stage == keyspace.Installed && !p.voter.HasMarked(&b.Move)
+		var err error
+		if reply.Refusal != nil || w.adversary != nil && f.rng.chance(w.adversary.loss) {
+			err = errNoReceipt
+		}
+		f.After(f.delay(w), func() { done(receipt, err) })
+	})
+}

@@ -1,0 +1,284 @@
+package sim
+
+import (
+	"crypto/ed25519"
+	"slices"
+	"time"
+
+	"example.com/muster/internal/protocol/roster"
+	"example.com/muster/internal/protocol/voter"
+	"example.com/muster/internal/store/keyspace"
+	"example.com/muster/internal/store/session"
+)
+
+// A Folder is one operator's copy of the record of moves. The operators' commands
+// rebuild it as the real ones do, with [keyspace.Evidence.Merge].
+type Folder struct {
+	ledger keyspace.Ledger
+	// While a recover holds the lock, no move is recorded. What a command saw before
+	// that does not count afterwards, so locks counts how often it has been taken.
+	locked bool
+	locks  int
+}
+
+func (f *Folder) lock() (unlock func()) {
+	f.locked = true
+	f.locks++
+	return func() { f.locked = false }
+}
+
+// records is what the simulator knows of all the operators.
+type records struct {
+	// Folder is the one that scripts and recovers use.
+	*Folder
+	// astray is set once a folder has been lost or copied. Until then the one folder knows of every move.
+	astray bool
+	// unheard are groups that no operator can reach.
+	unheard []int
+	// routed has each group's deed as the routing map last heard it.
+	routed []*keyspace.Deed
+	// tamper, if set, may change what an operator has been told.
+	tamper func(*keyspace.Evidence)
+	// listed are the hash slots that a plan has said it would empty, and those that it found empty.
+	listed map[int]bool
+	// operating keeps a random run's operators at work.
+	operating bool
+	// strandsEvents is set if a recover may have frozen a group's last hash slots while it had events.
+	strandsEvents bool
+}
+
+// CopyFolder returns a second operator's folder.
+func (f *Fleet) CopyFolder() *Folder {
+	f.astray = true
+	return &Folder{ledger: keyspace.Ledger{Finished: f.ledger.Finished, Unfinished: slices.Clone(f.ledger.Unfinished)}}
+}
+
+// LoseFolder forgets every move.
+func (f *Fleet) LoseFolder() {
+	f.note("operator", "fault: the folder is lost")
+	f.astray, f.ledger = true, keyspace.Ledger{Finished: keyspace.Even(f.hints.FirstGroups()).WithGroups(len(f.Groups))}
+	f.locks++
+}
+
+// gather asks every group for its holding. With logs, it reads those of the groups that have no leader.
+// If winner is not nil, its log alone speaks for its group.
+func (f *Fleet) gather(logs bool, winner *Process, then func(*keyspace.Evidence)) {
+	e := &keyspace.Evidence{Fleet: fleetName, Operators: []ed25519.PublicKey{operatorKey.Public().(ed25519.PublicKey)}}
+	e.Holdings = map[int]*keyspace.Holding{}
+	waiting := len(f.Groups)
+	for _, w := range f.Groups {
+		heard := once(func(h *keyspace.Holding) {
+			waiting--
+			if h != nil {
+				e.Holdings[w.group] = h
+			}
+			if waiting > 0 {
+				return
+			}
+			e.Routed = slices.Clone(f.routed)
+			if f.tamper != nil {
+				f.tamper(e)
+			}
+			then(e)
+		})
+		switch leader := w.Leader(); {
+		case winner != nil && winner.world == w:
+			w.readLogs([]*Process{winner}, 1, heard)
+		case slices.Contains(f.unheard, w.group), leader == nil && !logs:
+			w.After(w.latency(), func() { heard(nil) })
+		case leader == nil:
+			w.readLogs(w.Processes(), roster.Slots, heard)
+		default:
+			w.After(timeout, func() { heard(nil) })
+			leader.input(func(now time.Duration) {
+				leader.voter.Holding(now, func(h *keyspace.Holding, _ error) {
+					w.After(w.latency(), func() { heard(h) })
+				})
+			})
+		}
+	}
+}
+
+// readLogs calls heard with the holding of the best of some processes' logs, or with nil if too few slots were read.
+func (w *World) readLogs(processes []*Process, enough int, heard func(*keyspace.Holding)) {
+	var best voter.Logged
+	slots, answered := map[int]bool{}, map[*Process]bool{}
+	for _, p := range processes {
+		answered[p] = !p.up()
+		p.input(func(now time.Duration) {
+			log, err := p.voter.LoggedHolding(now)
+			answered[p] = true
+			if err != nil {
+				return
+			}
+			slots[p.Slot] = true
+			if log.Last.Compare(best.Last) >= 0 {
+				best = log
+			}
+		})
+	}
+	var wait func()
+	wait = func() {
+		switch {
+		case slices.ContainsFunc(processes, func(p *Process) bool { return !answered[p] && !p.dead && !p.paused }):
+			w.After(20*ms, wait)
+		case len(slots) < enough:
+			heard(nil)
+		default:
+			heard(&best.Holding)
+		}
+	}
+	w.After(w.latency(), wait)
+}
+
+func once[T any](do func(T)) func(T) {
+	done := false
+	return func(value T) {
+		if !done {
+			done = true
+			do(value)
+		}
+	}
+}
+
+// rebuild is how a command that moves hash slots begins. It passes nil if the folder has been locked meanwhile.
+func (f *Fleet) rebuild(folder *Folder, then func(*keyspace.Evidence)) {
+	locks := folder.locks
+	f.gather(false, nil, func(e *keyspace.Evidence) {
+		if folder.locked || folder.locks != locks {
+			then(nil)
+			return
+		}
+		folder.ledger = e.Merge(folder.ledger)
+		then(e)
+	})
+}
+
+// Rebuild rebuilds the folder from all the groups that an operator can reach.
+func (f *Fleet) Rebuild() (e *keyspace.Evidence) {
+	f.Await("the operator hears every group", func() bool {
+		f.await("the folder is rebuilt", func(then func()) {
+			f.rebuild(f.Folder, func(gathered *keyspace.Evidence) { e = gathered; then() })
+		})
+		return e != nil && len(e.Holdings) == len(f.Groups)-len(f.unheard)
+	})
+	return e
+}
+
+// A recovery is one run of muster recover. It gathers once, however often it has to order the roll call.
+type recovery struct {
+	plan   string
+	ready  bool
+	ledger *keyspace.Ledger
+}
+
+// planRecovery calls confirm with the ledger for a founding from the winner's log. An operator whose
+// folder may be behind heeds the plan's warning, and confirms none that names a group which may yet answer.
+func (f *Fleet) planRecovery(plan string, winner *Process, confirm func(*keyspace.Ledger)) {
+	w := winner.world
+	if r := w.recovery; r != nil && r.plan == plan {
+		if r.ready {
+			confirm(r.ledger)
+		}
+		return
+	}
+	r := &recovery{plan: plan}
+	w.recovery = r
+	folder, group := f.Folder, winner.world.group
+	folder.locks++
+	f.gather(true, winner, func(e *keyspace.Evidence) {
+		h := e.Holdings[group]
+		if h == nil || f.astray && len(e.Holdings) < len(f.Groups)-len(f.unheard) {
+			r.plan = ""
+			f.bringBack(e)
+			return
+		}
+		folder.ledger = e.Merge(folder.ledger)
+		folder.locks++
+		f.list(&folder.ledger, h)
+		l := folder.ledger
+		f.strandsEvents = f.strandsEvents || len(l.Ordered().RangesOf(group)) == 0 &&
+			slices.ContainsFunc(l.Unfinished, func(m keyspace.Move) bool { return m.Source == group })
+		if len(l.Ordered().Moved()) > 0 || group >= l.Finished.FirstGroups() {
+			r.ledger = l.SignedFor(group, operatorKey, true)
+		}
+		r.ready = true
+		confirm(r.ledger)
+	})
+}
+
+// bringBack now and then ends the faults of a group that is silent.
+func (f *Fleet) bringBack(e *keyspace.Evidence) {
+	for _, w := range f.Groups {
+		if e.Holdings[w.group] == nil && f.rng.chance(0.3) {
+			f.note("operator", "recover: a silent group is brought back")
+			w.adversary, w.traps = nil, nil
+			w.Heal()
+			for _, p := range w.Processes() {
+				p.mend()
+			}
+			w.mendDisks()
+		}
+	}
+}
+
+// list notes what a plan says of a group's hash slots.
+func (f *Fleet) list(l *keyspace.Ledger, h *keyspace.Holding) {
+	losses := l.Losses(h)
+	f.tally["recover: hash slots listed as emptied"] += keyspace.Count(losses.Deleted) + keyspace.Count(losses.Missing)
+	for _, r := range slices.Concat(losses.Deleted, losses.Missing, l.Finished.RangesOf(h.Group)) {
+		isLoss := slices.Contains(losses.Deleted, r) || slices.Contains(losses.Missing, r)
+		for hashSlot := r.First; hashSlot <= r.Last; hashSlot++ {
+			f.listed[hashSlot] = f.listed[hashSlot] || isLoss || h.Sessions[hashSlot] == 0
+		}
+	}
+}
+
+// Align is muster recover on a group that serves, and also the renewal of its deed.
+func (f *Fleet) Align(e *keyspace.Evidence, group int) (stage keyspace.Stage) {
+	h, finished := e.Holdings[group], f.ledger.Finished
+	if !f.ledger.Losses(h).None() {
+		f.list(&f.ledger, h)
+	}
+	signed := (&keyspace.Ledger{Finished: finished}).SignedFor(group, operatorKey, true)
+	op := session.AlignOp(group, h.Map(finished.FirstGroups()).Digest(group), signed)
+	f.note("operator", "recover: a serving group is aligned")
+	f.Await("the group answers", func() bool {
+		p := f.leaderOrAny(f.Groups[group])
+		f.await("there is a reply", func(then func()) {
+			p.world.Send(p, op, timeout, func(reply Reply) { stage = reply.Stage; then() })
+		})
+		return stage != ""
+	})
+	return stage
+}
+
+// Mend is muster move --finish, until no move is unfinished and every group has a deed for all that it serves.
+// It returns the groups that are out of line.
+func (f *Fleet) Mend() (outOfLine []int) {
+	f.Await("the record is mended", func() bool {
+		e := f.Rebuild()
+		mended := true
+		outOfLine = nil
+		for _, w := range f.Groups {
+			switch h := e.Holdings[w.group]; {
+			case h == nil:
+			case !f.ledger.Losses(h).None():
+				outOfLine = append(outOfLine, w.group)
+			case len(f.ledger.Unfinished) > 0 || len(h.Moves) > 0:
+				mended = false
+			case e.NeedsDeed(&f.ledger, h):
+				f.Align(e, w.group)
+				mended = false
+			}
+		}
+		if len(f.ledger.Unfinished) > 0 {
+			f.await("an order is answered", func(then func()) {
+				f.attempt(f.Folder, new(pick(f.rng, f.ledger.Unfinished...)), then)
+			})
+		}
+		f.Run(50 * ms)
+		return mended || len(outOfLine) > 0
+	})
+	return outOfLine
+}

@@ -1,0 +1,160 @@
+package sim
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"example.com/muster/internal/store/session"
+)
+
+// A Call is one operation as its client saw it, from the first attempt to the
+// first answer.
+type Call struct {
+	Op session.Op
+	// Answered is false for a write that may or may not have taken effect. Whatever reply it had is then ignored.
+	Answered bool
+	Status   session.Status
+	Value    string
+	Owner    string
+	Version  uint64
+	Fence    uint64
+	TTL      time.Duration
+
+	began, ended time.Duration
+}
+
+func (c *Call) String() string {
+	asked := fmt.Sprintf("%v..%v kind %d %s value %q fence %d if %d ttl %v id %s", c.began, c.ended,
+		c.Op.Kind, c.Op.Key, c.Op.Value, c.Op.Fence, c.Op.IfVersion, c.Op.TTL, c.Op.ID)
+	if !c.Answered {
+		return asked + " -> no answer"
+	}
+	return fmt.Sprintf("%s -> status %d value %q version %d fence %d ttl %v", asked, c.Status, c.Value, c.Version, c.Fence, c.TTL)
+}
+
+// model is one session as the interface describes it. It shares no code with
+// package session, and knows nothing of log time: a session may vanish at any
+// true time after its deadline, and never before.
+type model struct {
+	exists       bool
+	value, owner string
+	// version and fence are zero after a write that nobody saw the answer to.
+	version, fence uint64
+	// highest is the greatest version that the key has had.
+	highest  uint64
+	deadline time.Duration // zero: none
+}
+
+// step reports whether c could have happened next, and what would follow.
+func (m model) step(c *Call) (bool, model) {
+	creates := c.Op.Kind == session.Create
+	gone := creates && c.Status == session.OK || c.Status == session.NotFound
+	if gone && m.deadline != 0 && c.ended >= m.deadline {
+		m = model{highest: m.highest}
+	}
+	switch status := m.condition(&c.Op); {
+	case c.Answered && c.Status != status:
+		return false, m
+	case status != session.OK:
+		return true, m
+	case c.Op.Kind == session.Get:
+		return m.read(c)
+	}
+	return m.write(c)
+}
+
+func (m model) condition(op *session.Op) session.Status {
+	switch {
+	case op.Kind == session.Create && m.exists:
+		return session.Exists
+	case op.Kind == session.Create:
+		return session.OK
+	case !m.exists:
+		return session.NotFound
+	case op.Kind == session.Get:
+		return session.OK
+	case op.Fence != m.fence:
+		return session.Fenced
+	case op.IfVersion != 0 && op.IfVersion != m.version:
+		return session.Conflict
+	}
+	return session.OK
+}
+
+func (m model) read(c *Call) (bool, model) {
+	if m.version == 0 && c.Version > m.highest {
+		m.version, m.highest = c.Version, c.Version
+	}
+	if m.fence == 0 {
+		m.fence = c.Fence
+	}
+	timely := m.deadline == 0 && c.TTL == session.Forever || m.deadline != 0 && c.TTL >= 0 && c.ended+c.TTL >= m.deadline
+	return timely && c.Value == m.value && c.Owner == m.owner && c.Version == m.version && c.Fence == m.fence, m
+}
+
+func (m model) write(c *Call) (bool, model) {
+	kind := c.Op.Kind
+	newOwner := kind == session.Create || kind == session.Handover
+	if c.Answered && (c.Version <= m.highest || newOwner && c.Fence <= m.fence || !newOwner && c.Fence != m.fence) {
+		return false, m
+	}
+	m.exists, m.version, m.highest = true, c.Version, max(m.highest, c.Version)
+	if newOwner {
+		m.owner, m.fence = string(c.Op.Owner), c.Fence
+	}
+	if kind == session.Create || kind == session.Update {
+		m.value = string(c.Op.Value)
+	}
+	if c.Op.TTL > 0 {
+		m.deadline = c.began + c.Op.TTL
+	}
+	if kind == session.Delete {
+		m = model{highest: m.highest}
+	}
+	return true, m
+}
+
+// linearizable reports whether some order of the calls on one key, each taking
+// effect once between its start and its end, explains all their answers.
+func linearizable(calls []*Call) bool {
+	for _, c := range calls {
+		if !c.Answered {
+			*c = Call{Op: c.Op, began: c.began, ended: math.MaxInt64} // last of all is as good as never
+		}
+	}
+	return model{}.explains(nil, slices.SortedStableFunc(slices.Values(calls), func(a, b *Call) int { return cmp.Compare(a.began, b.began) }))
+}
+
+// explains searches for an order of the calls that are open, and then of the
+// later ones. An answer that fits now and changes nothing need never be tried
+// elsewhere. That is the reason not to use Porcupine, which tries every subset of
+// the dozens of reads that a paused leader answers together.
+func (m model) explains(open, later []*Call) bool {
+	for len(later) > 0 && !slices.ContainsFunc(open, func(c *Call) bool { return c.ended < later[0].began }) {
+		open, later = append(slices.Clip(open), later[0]), later[1:]
+	}
+	without := func(i int) []*Call { return slices.Concat(open[:i], open[i+1:]) }
+	for i, c := range open {
+		if ok, next := m.step(c); ok && next == m && c.Answered {
+			return m.explains(without(i), later)
+		}
+	}
+	for i, c := range open {
+		if ok, next := m.step(c); ok && next.explains(without(i), later) {
+			return true
+		}
+	}
+	return len(open) == 0
+}
+
+func describe(calls []*Call) string {
+	var b strings.Builder
+	for _, c := range calls {
+		fmt.Fprintf(&b, "\n  %v", c)
+	}
+	return b.String()
+}

@@ -1,0 +1,85 @@
+package sim
+
+import (
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/anishathalye/porcupine"
+
+	"example.com/muster/internal/store/session"
+)
+
+// It takes real histories, spoils one call of each, and asks both.
+func TestTheSearchAcceptsNothingThatPorcupineRejects(t *testing.T) {
+	var rejected atomic.Int64
+	play(t, 4*scriptSeeds(), func(w *World) {
+		Random(w)
+		for range 100 {
+			calls := spoil(w.rng, pick(w.rng, w.clients.calls[:]...))
+			if ours := linearizable(calls); askPorcupine(calls) == porcupine.Illegal {
+				w.Require("the search rejects"+describe(calls), !ours)
+				rejected.Add(1)
+			}
+		}
+	})
+	if rejected.Load() == 0 {
+		t.Error("no spoiled history was rejected")
+	}
+	t.Log(rejected.Load(), "spoiled histories were rejected by both")
+}
+
+// spoil moves one call in time, loses it, or gives it another's answer.
+func spoil(d rng, calls []*Call) []*Call {
+	calls = slices.Clone(calls)
+	i, other := d.IntN(len(calls)), pick(d, calls...)
+	c := *calls[i]
+	switch calls[i] = &c; d.IntN(4) {
+	case 0:
+		c.began, c.ended = other.began, max(other.began, c.ended)
+	case 1:
+		c.began, c.ended = other.began, other.ended
+	case 2:
+		c.Status, c.Value, c.Owner, c.Version, c.Fence, c.TTL = other.Status, other.Value, other.Owner, other.Version, other.Fence, other.TTL
+	default:
+		return slices.Delete(calls, i, i+1)
+	}
+	return calls
+}
+
+func askPorcupine(calls []*Call) porcupine.CheckResult {
+	history := make([]porcupine.Operation, len(calls))
+	for i, c := range calls {
+		history[i] = porcupine.Operation{Input: c, Call: int64(c.began), Return: int64(c.ended)}
+	}
+	return porcupine.CheckOperationsTimeout(porcupine.Model{
+		Init: func() any { return model{} },
+		Step: func(state, call, _ any) (bool, any) { return state.(model).step(call.(*Call)) },
+	}, history, time.Second)
+}
+
+func TestTheSearchIsQuickOverManyReadsAnsweredTogether(t *testing.T) {
+	calls := []*Call{{Op: session.Op{Kind: session.Create}, Answered: true, Version: 1, Fence: 1, ended: 100}}
+	for i := range time.Duration(50) {
+		calls = append(calls, &Call{Op: get(""), Answered: true, Version: 1, Fence: 1, TTL: session.Forever, began: i, ended: 100 + i})
+	}
+	stale := &Call{Op: get(""), Answered: true, Status: session.NotFound, began: 101, ended: 200}
+	if !linearizable(calls) || linearizable(append(calls, stale)) {
+		t.Error("want the history accepted, and with a stale read rejected")
+	}
+}
+
+// A create took effect once the last session had expired. Its repeat came after its ID was forgotten, and found its own work.
+func TestAReplyThatSaysNothingOfTheFirstAttemptIsIgnored(t *testing.T) {
+	history := func(ttl time.Duration) []*Call {
+		return []*Call{
+			{Op: session.Op{Kind: session.Create, Value: []byte("old"), TTL: ttl}, Answered: true, Version: 1, Fence: 1, began: 1, ended: 2},
+			{Op: session.Op{Kind: session.Create, Value: []byte("new")}, Status: session.Exists, began: 3, ended: 100},
+			{Op: get(""), Answered: true, Value: "new", Version: 2, Fence: 2, TTL: session.Forever, began: 101, ended: 102},
+		}
+	}
+	if !linearizable(history(10)) || linearizable(history(0)) {
+		t.Error("want the history accepted if the old session expires, and otherwise rejected")
+	}
+}

@@ -1,0 +1,112 @@
+package sim
+
+import (
+	"crypto/ed25519"
+	"slices"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"example.com/muster/internal/protocol/orders"
+	"example.com/muster/internal/protocol/roster"
+	"example.com/muster/internal/store/keyspace"
+)
+
+// operatorKey signs the orders of every world.
+var operatorKey = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+
+// Boot starts a process in each slot, on an empty directory.
+func (w *World) Boot() (five [roster.Slots]*Process) {
+	for slot := range five {
+		at := Place{Slot: slot, Dir: w.NewDirectory(), addr: homeAddr(slot), bound: boundAddr(w.newName()), socket: &socket{}}
+		if w.Wildcards {
+			at = at.Binding(wildcard)
+		}
+		five[slot] = w.Start(at)
+	}
+	w.After(2*second, w.gossip)
+	return five
+}
+
+// Form creates the group, and returns its processes by slot. The first leads.
+func (w *World) Form() (a, b, c, d, e *Process) {
+	five := w.Boot()
+	defer w.Catch(func(p Packet) bool { return p.From.Slot != 0 && p.holds(pb.MsgPreVote) }).Lift()
+	w.Await("the group is formed", func() bool {
+		if w.referee.term == 0 {
+			w.Order(orders.Form, five[0])
+			w.Within(second, func() bool { return w.referee.term != 0 })
+		}
+		return w.Leader() != nil && !slices.ContainsFunc(five[:], func(p *Process) bool { return !p.Seated() })
+	})
+	return five[0], five[1], five[2], five[3], five[4]
+}
+
+// Survey asks a process for a plan, as muster recover does at first.
+func (w *World) Survey(p *Process, then func(orders.Plan)) {
+	p.input(func(now time.Duration) {
+		p.voter.Plan(now, func(plan orders.Plan, err error) {
+			if err == nil && !p.dead {
+				w.After(w.latency(), func() { then(plan) })
+			}
+		})
+	})
+}
+
+// Order is muster form or muster recover, confirmed unread.
+func (w *World) Order(kind orders.Kind, p *Process) {
+	w.Survey(p, func(plan orders.Plan) {
+		_ = w.Confirm(kind, p, plan) // the plan may turn out to need no order
+	})
+}
+
+// Confirm signs a plan, and gives it to the process that made it.
+func (w *World) Confirm(kind orders.Kind, p *Process, plan orders.Plan) error {
+	order, err := plan.Order(kind, epoch.Add(w.now))
+	switch f := w.fleet; {
+	case err != nil:
+	case f == nil, kind == orders.Form && w.group < f.hints.FirstGroups():
+		w.give(p, order)
+	case kind == orders.Form:
+		order.Ledger = f.ledger.SignedFor(w.group, operatorKey, true)
+		w.give(p, order)
+	default:
+		for _, winner := range w.inSlot(plan.Winner) {
+			if winner.self.Boot == plan.Slots[plan.Winner].Process.Boot {
+				f.planRecovery(plan.ID, winner, func(l *keyspace.Ledger) { order.Ledger = l; w.give(p, order) })
+			}
+		}
+	}
+	return err
+}
+
+// Replace is muster replace: it names a claimant for its slot.
+func (w *World) Replace(p *Process) {
+	w.After(w.latency(), func() { w.give(p, orders.ReplaceOrder(fleetName, w.group, p.self.Boot)) })
+}
+
+func (w *World) give(p *Process, order orders.Order) {
+	order.Sign(operatorKey)
+	p.input(func(now time.Duration) {
+		if p.voter.Obey(now, order) == nil {
+			w.note(p, "operator: "+string(order.Kind))
+		}
+	})
+}
+
+// keepOne leaves one process in a slot: mostly, one on the seated incarnation's directory.
+func (w *World) keepOne(slot int) {
+	processes := w.inSlot(slot)
+	keep := pick(w.rng, processes...)
+	seated := w.referee.keys[w.Roster().Seats[slot].Voter.Boot]
+	for _, p := range processes {
+		if p.Dir == seated.process.Dir && w.rng.chance(0.8) {
+			keep = p
+		}
+	}
+	for _, p := range processes {
+		if p != keep {
+			p.Kill()
+		}
+	}
+}

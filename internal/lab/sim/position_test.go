@@ -1,0 +1,80 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/muster/internal/protocol/marks"
+	"example.com/muster/internal/protocol/roster"
+	"example.com/muster/internal/protocol/voter"
+	"example.com/muster/internal/store/keyspace"
+)
+
+func leaderOf(f *Fleet, group int) *Process {
+	w := f.Groups[group]
+	w.Await("there is a leader", func() bool { return w.Leader() != nil })
+	return w.Leader()
+}
+
+// written saves a session in group 0, and returns what its client would remember.
+func written(f *Fleet, key string) voter.Write {
+	f.StartLoad(time.Hour)
+	save(f.World, key)
+	return voter.Write{HashSlot: keyspace.HashSlot([]byte(key)), Position: leaderOf(f, 0).voter.Position()}
+}
+
+// judged asks a group's leader about a write, until it gives a verdict.
+func judged(f *Fleet, group int, write voter.Write) (verdict marks.Verdict) {
+	for verdict == "" {
+		p := leaderOf(f, group)
+		f.await("there is a verdict or a refusal", func(then func()) {
+			p.input(func(now time.Duration) {
+				p.voter.Judge(now, write, func(v marks.Verdict, _ *voter.Refusal) { verdict = v; then() })
+			})
+		})
+	}
+	return verdict
+}
+
+func TestAWriteIsHeldWhereverItsHashSlotGoes(t *testing.T) {
+	fleetScenario(t, 1, func(f *Fleet) {
+		write := written(f, "ue")
+		move(f, "ue")
+		f.Require("the target holds it", judged(f, 1, write) == marks.Held)
+		f.Require("the source does not say", judged(f, 0, write) == voter.NotServed)
+		f.Disaster(f.Groups[0], [roster.Slots]*Directory{})
+		move(f, "ue")
+		f.Require("it is held on its return to a group that has lost its log", judged(f, 0, write) == marks.Held)
+		before := leaderOf(f, 0).voter.Continuity()
+		move(f, "ue")
+		move(f, "ue")
+		f.Require("honest moves end no continuity", judged(f, 0, write) == marks.Held && leaderOf(f, 0).voter.Continuity() == before)
+	})
+}
+
+func TestAWriteThatTheTargetOfAMoveHasLostIsNotHeld(t *testing.T) {
+	fleetScenario(t, 1, func(f *Fleet) {
+		write, m := written(f, "ue"), record(f, "ue")
+		before := leaderOf(f, 0).voter.Continuity()
+		stepper(f, m)(slices.Index(steps, stepDropped))
+		f.Disaster(f.Groups[1], [roster.Slots]*Directory{})
+		f.Finish(m)
+		f.Require("the target lacks it", judged(f, 1, write) == marks.Unknown)
+		move(f, "ue")
+		f.Require("the source lacks it, though its log has it", judged(f, 0, write) == marks.Unknown)
+		f.Require("the source's continuity has ended", leaderOf(f, 0).voter.Continuity() != before)
+	})
+}
+
+func TestAWriteThatAFoundingEmptiesIsNotHeld(t *testing.T) {
+	fleetScenario(t, 1, func(f *Fleet) {
+		write := written(f, "ue")
+		f.Run(second)
+		backups := f.BackUp()
+		move(f, "ue")
+		move(f, "ue")
+		f.Disaster(f.Groups[0], backups)
+		f.Require("the group lacks it, though the backup's log has it", judged(f, 0, write) == marks.Unknown)
+	})
+}

@@ -1,0 +1,137 @@
+package sim
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"flag"
+	"fmt"
+	"maps"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+var (
+	seeds = flag.String("seeds", "", "the `seeds` to run, as N or FROM-TO, instead of the fixed set")
+	trace = flag.Bool("narrate", false, "print all that happens; for one seed")
+)
+
+const (
+	maxFailures = 5
+	traceLines  = 60
+)
+
+func TestMain(m *testing.M) {
+	debug.SetGCPercent(1000) // worlds are small and short-lived
+	os.Exit(m.Run())
+}
+
+func TestRandom(t *testing.T) {
+	count := uint64(200)
+	if testing.Short() {
+		count = 20
+	}
+	printIfVerbose(play(t, count, Random))
+}
+
+func printIfVerbose(tally Tally) {
+	for _, what := range slices.Sorted(maps.Keys(tally)) {
+		if testing.Verbose() {
+			fmt.Printf("%14d  %s\n", tally[what], what)
+		}
+	}
+}
+
+// play runs a script on seeds from 1 to last, or those of the flag, on all cores.
+func play(t *testing.T, last uint64, script func(*World)) Tally {
+	t.Helper()
+	first := uint64(1)
+	if n, _ := fmt.Sscanf(*seeds, "%d-%d", &first, &last); n == 1 {
+		last = first
+	}
+	var (
+		next, failures atomic.Uint64
+		workers        sync.WaitGroup
+		mu             sync.Mutex
+		total          = Tally{}
+	)
+	next.Store(first - 1)
+	enough := uint64(maxFailures)
+	if flag.Lookup("test.failfast").Value.String() == "true" {
+		enough = 1
+	}
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() {
+			for seed := next.Add(1); seed <= last && failures.Load() < enough; seed = next.Add(1) {
+				options := Options{Seed: seed}
+				if *trace {
+					options.Trace = os.Stdout
+				}
+				tally, err := Play(options, script)
+				if err != nil {
+					failures.Add(1)
+					t.Errorf("seed %d: %v\n%s\nreplay: go test ./internal/lab/sim -run '^%s$' -seeds %d -narrate", seed, err, endOfTrace(seed, script), t.Name(), seed)
+				}
+				mu.Lock()
+				for what, n := range tally {
+					total[what] += n
+				}
+				mu.Unlock()
+			}
+		})
+	}
+	workers.Wait()
+	return total
+}
+
+func traceOf(seed uint64, script func(*World)) string {
+	var b bytes.Buffer
+	tally, err := Play(Options{Seed: seed, Trace: &b}, script)
+	return fmt.Sprint(b.String(), tally["run: steps"], " steps; failed: ", err != nil)
+}
+
+func endOfTrace(seed uint64, script func(*World)) string {
+	lines := strings.Split(traceOf(seed, script), "\n")
+	return "the trace ends:\n" + strings.Join(lines[max(0, len(lines)-traceLines):], "\n")
+}
+
+func TestADigestTellsRunsApartAndChangesNothing(t *testing.T) {
+	run := func(seed uint64, timing time.Duration) (digest string, steps int) {
+		sum := sha256.New()
+		tally, _ := Play(Options{Seed: seed, Digest: sum}, func(w *World) {
+			w.Timing.Heartbeat += timing
+			Random(w)
+		})
+		return string(sum.Sum(nil)), tally["run: steps"]
+	}
+	for seed := range uint64(3) {
+		digest, steps := run(seed, 0)
+		if again, _ := run(seed, 0); again != digest {
+			t.Errorf("seed %d gives two digests", seed)
+		}
+		if other, _ := run(seed, time.Nanosecond); other == digest {
+			t.Errorf("seed %d has the same digest with a different heartbeat", seed)
+		}
+		if tally, _ := Play(Options{Seed: seed}, Random); tally["run: steps"] != steps {
+			t.Errorf("seed %d runs differently when it is digested", seed)
+		}
+	}
+}
+
+func TestASeedReplaysExactly(t *testing.T) {
+	for seed := range uint64(8) {
+		traced := traceOf(seed, Random)
+		if traceOf(seed, Random) != traced {
+			t.Errorf("seed %d gives two traces", seed)
+		}
+		if tally, _ := Play(Options{Seed: seed}, Random); !strings.Contains(traced, fmt.Sprint("\n", tally["run: steps"], " steps")) {
+			t.Errorf("seed %d runs differently when it is traced", seed)
+		}
+	}
+}

@@ -1,0 +1,194 @@
+package sim
+
+import (
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"example.com/muster/internal/protocol/message"
+	"example.com/muster/internal/protocol/roster"
+	"example.com/muster/internal/protocol/voter"
+	"example.com/muster/internal/store/storage"
+)
+
+// The referee sees every process at once, and keeps the one history that they
+// must all agree with. No voter ever reads it.
+type referee struct {
+	world *World
+	// excused is set once the limits of the promises have been passed on purpose.
+	excused bool
+	// promises counts them by term. It is nil in a script, which must excuse itself.
+	promises map[uint64]int
+	rollbacks
+
+	// history is every entry that anyone has applied, by index, over all eras.
+	// An entry that only a founding applied has no term.
+	history []committed
+	last    storage.EntryID
+	roster  roster.Roster
+	logTime time.Duration
+
+	keys       map[roster.BootKey]*bootKey
+	lastAcks   map[home]lastAck
+	started    map[roster.Incarnation]roster.BootKey
+	foundings  map[uint64]roster.Roster
+	recoveries int // foundings by which an operator wrote off earlier eras
+	// inheritances are the founders' logs, by era and index.
+	inheritances map[uint64]map[uint64]*pb.Entry
+	// unretired are the incarnations that have been started or founded, and may yet count.
+	unretired []*bootKey
+	// silent marks slots in which an address has vanished since the last seating.
+	silent [roster.Slots]bool
+
+	leaders map[uint64]roster.Incarnation // by term
+	term    uint64                        // the highest that has had a leader
+	votes   map[ballot][]roster.Incarnation
+	// replaced gives a term by which an incarnation's successor had been seated.
+	replaced map[roster.Incarnation]uint64
+}
+
+type ballot struct {
+	candidate roster.Incarnation
+	term      uint64
+}
+
+// bootKey is what the referee knows of one boot key's life.
+type bootKey struct {
+	boot    roster.BootKey
+	process *Process
+	// lineage is that of the process's directory when the key was first used.
+	lineage     int
+	incarnation roster.Incarnation
+	// synced is every byte that has been written and synced under this key.
+	synced []byte
+}
+
+func (k *bootKey) alive() bool { return !k.process.dead && k.process.self.Boot == k.boot }
+
+func newReferee(w *World) referee {
+	return referee{
+		rollbacks: newRollbacks(),
+		world:     w, history: []committed{{}}, lastAcks: map[home]lastAck{}, inheritances: map[uint64]map[uint64]*pb.Entry{},
+		keys: map[roster.BootKey]*bootKey{}, started: map[roster.Incarnation]roster.BootKey{}, foundings: map[uint64]roster.Roster{},
+		leaders: map[uint64]roster.Incarnation{}, votes: map[ballot][]roster.Incarnation{}, replaced: map[roster.Incarnation]uint64{},
+	}
+}
+
+func (r *referee) keyOf(p *Process) *bootKey {
+	boot := p.voter.Self().Boot
+	if r.keys[boot] == nil {
+		r.keys[boot] = &bootKey{boot: boot, process: p, lineage: p.Dir.lineage}
+	}
+	return r.keys[boot]
+}
+
+// require checks a promise.
+func (r *referee) require(kept bool, check, format string, args ...any) {
+	if !kept && !r.excused {
+		r.world.Fail(check, format, args...)
+	}
+}
+
+func (r *referee) observe(p *Process, e voter.Event) {
+	if p.dead {
+		return
+	}
+	switch w := r.world; e.Kind {
+	case voter.Started:
+		r.start(p, e.Who)
+	case voter.Stopped:
+		p.live = roster.Incarnation{}
+	case voter.Elected:
+		r.elect(p, e)
+	case voter.Applied:
+		r.apply(p, e)
+	case voter.Installed:
+		w.milestone(p, "raft: snapshot installed")
+	case voter.Promised:
+		r.promised(e.Term)
+		w.milestone(p, "roll call: promise made")
+	case voter.Founded:
+		r.found(p, e.Roster)
+	}
+}
+
+// sent reads what a process sends, whether or not it arrives.
+func (r *referee) sent(p *Process, m message.Message) {
+	if m.Sender != (roster.Incarnation{}) && r.started[m.Sender] != p.self.Boot {
+		r.require(false, "id-reused", "%v speaks as %v, which another boot key started", p, m.Sender)
+	}
+	switch w := r.world; body := m.Body.(type) {
+	case *message.Raft:
+		switch raft := body.Message; {
+		case raft.GetReject():
+		case raft.GetType() == pb.MsgVoteResp:
+			b := ballot{m.Receiver, raft.GetTerm()}
+			r.votes[b] = append(r.votes[b], m.Sender)
+		case raft.GetType() == pb.MsgApp:
+			r.checkAppend(p, raft)
+		case raft.GetType() == pb.MsgAppResp:
+			r.acknowledged(p, storage.EntryID{Term: raft.GetTerm(), Index: raft.GetIndex()})
+		case raft.GetType() == pb.MsgTimeoutNow:
+			w.milestone(p, "raft: leadership handed over")
+		}
+	case *message.Prepare:
+		// Judged here, since the roll call itself would excuse a run with three unsound slots.
+		r.require(!p.ManualRollCall || body.Order != nil, "unordered", "%v calls the roll, which only an operator may", p)
+		r.calledRoll(p, body)
+	case *message.Rollback:
+		r.require(false, "false-alarm", "%v says that era %d has been rolled back", p, body.Era)
+		w.tally["marks: rollback reported by a member"]++
+	case *message.Fork:
+		r.require(false, "false-alarm", "%v says that %v", p, body)
+	case *message.Alive:
+		w.milestone(p, "handoff: challenge answered")
+	case *message.Report:
+		w.milestone(p, "roll call: report asked for")
+	case *message.BeginEra:
+		w.milestone(p, "roll call: founder told")
+	case *message.Answer:
+		if body.Seal != (roster.SealHash{}) {
+			w.milestone(p, "roll call: log reported")
+		}
+	}
+}
+
+func (r *referee) start(p *Process, who roster.Incarnation) {
+	_, again := r.started[who]
+	r.require(!again, "id-reused", "%v started %v, which has run before", p, who)
+	key := r.keyOf(p)
+	r.started[who], key.incarnation, p.live = key.boot, who, who
+	r.unretired, p.Dir.misleading = append(r.unretired, key), true
+	r.world.milestone(p, "raft: node started")
+}
+
+func (r *referee) found(p *Process, founded *roster.Roster) {
+	_, again := r.foundings[founded.Era]
+	r.require(!again, "two-leaders", "era %d was founded twice", founded.Era)
+	if founded.Founding().ByOperator && len(founded.Earlier) > 0 {
+		r.recoveries++
+	}
+	r.foundings[founded.Era] = *founded
+	r.checkFounding(p, founded)
+	r.inherit(p, founded.Era)
+	// Even if it never takes effect, it is the best log that the next survey will find.
+	for _, seat := range founded.Seats {
+		key := r.keys[seat.Voter.Boot]
+		key.incarnation, r.unretired = founded.Incarnation(seat.Voter), append(r.unretired, key)
+	}
+	r.world.milestone(p, "roll call: era founded")
+}
+
+func (r *referee) elect(p *Process, e voter.Event) {
+	other, taken := r.leaders[e.Term]
+	r.require(!taken, "two-leaders", "term %d has had two leaders: %v, and now %v", e.Term, other, e.Who)
+	slots := map[int]bool{}
+	for _, voter := range append(r.votes[ballot{e.Who, e.Term}], e.Who) {
+		if by, replaced := r.replaced[voter]; !replaced || by >= e.Term {
+			slots[voter.Slot] = true
+		}
+	}
+	r.require(len(slots) >= roster.Quorum, "thin-election", "%v won term %d with the current incarnations of %d slots", p, e.Term, len(slots))
+	r.leaders[e.Term], r.term, p.everLed = e.Who, max(r.term, e.Term), true
+	r.world.milestone(p, "raft: leader elected")
+}

@@ -1,0 +1,84 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"example.com/muster/internal/protocol/evidence"
+	"example.com/muster/internal/protocol/message"
+	"example.com/muster/internal/protocol/voter"
+)
+
+// These states used to last for ever. Random runs found each of them.
+
+func TestACopyThatCannotReachTheLeaderItCopiesSaysThatItIsRefused(t *testing.T) {
+	scenario(t, func(w *World) {
+		a, _, _, _, _ := serving(w)
+		clone := w.Start(a.Namesake(a.Dir.Copy()).Binding(a.bound))
+		apart := w.Catch(func(p Packet) bool { return p.From == a && p.To == clone || p.From == clone && p.To == a })
+		refused(w, clone, evidence.IncumbentAnswers)
+		apart.Lift()
+	})
+}
+
+func TestALearnerIsAbandonedIfTheGroupCannotDoWithoutItsIncumbent(t *testing.T) {
+	scenario(t, func(w *World) {
+		_, b, _, d, e := serving(w)
+		b.Pause()
+		retiring := w.Catch(func(p Packet) bool { return p.To != b && p.To.Slot == b.Slot && is[message.Raft](p) })
+		twin := b.Twin(b.Dir.Copy())
+		w.Await("the copy is admitted", twin.Is(voter.Joining))
+		d.Kill()
+		e.Kill()
+		b.Resume()
+		retiring.Lift()
+		w.Await("the copy is refused", twin.Is(voter.Refused))
+		restart(&d, &e)
+	})
+}
+
+func TestTwoSlowProcessesAtOneAddressDoNotTakeTheSlotInTurn(t *testing.T) {
+	scenario(t, func(w *World) {
+		_, b, _, _, _ := serving(w)
+		w.Idle(100 * time.Hour)
+		b.Dir.Slow(Slowness{Sync: 2 * second})
+		b.Pause()
+		w.Start(b.Namesake(b.Dir).Binding(b.bound))
+		w.AwaitNext("handoff: admit")
+		b.Resume()
+		w.Run(5 * time.Minute)
+		before := w.Count("handoff: admit")
+		w.Run(5 * time.Minute)
+		w.Require("the slot has settled", w.Count("handoff: admit") == before)
+	})
+}
+
+func TestASlowReaderGivesUpOnADirectoryThatKeepsChanging(t *testing.T) {
+	scenario(t, func(w *World) {
+		w.Limits.Checkpoint = 1
+		_, b, _, _, _ := w.Form()
+		w.StartLoad(second)
+		twin := b.Twin(b.Dir)
+		missEveryFile(w, twin, b.Dir, 5*second)
+		w.Await("it is refused", twin.Is(voter.Refused))
+		twin.Kill()
+	})
+}
+
+func TestTheOnlyProcessThatSawTheDeathsCallsTheRollThoughItIsNotChosen(t *testing.T) {
+	scenario(t, func(w *World) {
+		a, b, c, d, e := serving(w)
+		stale := e.Twin(e.Dir.Copy())
+		refused(w, stale, evidence.IncumbentAnswers)
+		for _, p := range []*Process{a, b, c, d, e} {
+			p.Kill()
+		}
+		w.Run(100 * ms)
+		var five []*Process
+		for _, p := range []*Process{a, b, c, d, e} {
+			p.vanished, w.referee.silent[p.Slot] = true, true
+			five = append(five, w.Start(p.Namesake(p.Dir)))
+		}
+		seated(w, five...)
+	})
+}

@@ -1,0 +1,324 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/muster/internal/protocol/message"
+	"example.com/muster/internal/protocol/orders"
+	"example.com/muster/internal/protocol/roster"
+	"example.com/muster/internal/protocol/voter"
+	"example.com/muster/internal/store/session"
+)
+
+// A restore loses writes on purpose, so these scripts run without the load whose history is
+// checked for linearizability. The referee still holds every replica to one log.
+
+// A restorer plays `muster backup` and `muster restore`.
+type restorer struct {
+	w        *World
+	pieces   [][]byte
+	sessions int
+	id       string
+	floor    uint64
+}
+
+// cut asks one process for a backup.
+func cut(w *World, p *Process) (r *restorer, err error) {
+	answered := false
+	r = &restorer{w: w, id: fmt.Sprint("restore-", w.newName())}
+	p.input(func(now time.Duration) {
+		p.voter.Export(now, func(e *session.Export, failure error) {
+			if answered, err = true, failure; err == nil {
+				defer e.Close()
+				for piece := e.Next(nil); len(piece) > 0; piece = e.Next(nil) {
+					r.pieces = append(r.pieces, piece)
+				}
+				r.sessions = e.Sessions
+			}
+		})
+	})
+	w.Await("the cut is answered", func() bool { return answered })
+	return r, err
+}
+
+// backedUp returns a group with five holders of marks, and a backup of it that holds the session "kept".
+func backedUp(w *World) (five []*Process, r *restorer) {
+	w.AddHolders(5)
+	a, b, c, d, e := w.Form()
+	w.clients.leader = a
+	op := create(w, "kept")
+	op.TTL = time.Hour
+	w.Do(op)
+	r, err := cut(w, a)
+	w.Require("the backup is made", err == nil)
+	return []*Process{a, b, c, d, e}, r
+}
+
+// order returns an order for whichever processes run now.
+func (r *restorer) order(coordinator int) orders.Order {
+	var five [roster.Slots]roster.Process
+	var term uint64
+	for _, p := range r.w.processes {
+		five[p.Slot], term = p.self, max(term, p.Status().Term)
+	}
+	return orders.RestoreOrder(fleetName, 0, r.id, five, coordinator, term, epoch.Add(r.w.now))
+}
+
+func (r *restorer) give() {
+	p := pick(r.w.rng, r.w.processes...)
+	r.w.give(p, r.order(p.Slot))
+}
+
+func (r *restorer) emptied() bool {
+	leader := r.w.Leader()
+	return leader != nil && leader.Status().Restore.ID == r.id
+}
+
+func (r *restorer) empty() {
+	r.w.Await("the group is emptied", func() bool {
+		if !r.emptied() {
+			r.give()
+		}
+		return r.w.Within(5*second, r.emptied)
+	})
+	r.floor = r.w.Do(*session.LoadOp(r.id, 0, nil)).Version + 1
+}
+
+func (r *restorer) load() {
+	for _, piece := range r.pieces {
+		r.w.Require("a piece is loaded", r.w.Do(*session.LoadOp(r.id, r.floor, piece)).Status == session.OK)
+	}
+}
+
+func (r *restorer) open() {
+	status := r.w.Do(*session.OpenOp(r.id, r.sessions, 0)).Status
+	r.w.Require("the group is opened", status == session.OK || status == session.Exists)
+}
+
+// finish runs the whole restore, and checks that the group holds the backup and nothing else.
+func (r *restorer) finish() {
+	r.empty()
+	r.load()
+	r.open()
+	r.check()
+}
+
+func (r *restorer) check() {
+	r.w.Require("the session is back, with a new fence", r.w.Do(get("kept")).Fence > r.floor)
+	r.w.Require("nothing else is there", r.w.Do(session.Op{Kind: session.Count}).N == int64(r.sessions))
+}
+
+// servesNothing requires that for a while no process answers a client.
+func servesNothing(w *World) {
+	for range 5 {
+		for _, p := range w.Processes() {
+			w.Require("a read is refused", ask(w, p, get("kept")).Refusal != nil)
+			w.Require("a write is refused", ask(w, p, create(w, "early")).Refusal != nil)
+		}
+		w.Run(second)
+	}
+}
+
+// restoreScenario is scenario for a script without load.
+func restoreScenario(t *testing.T, script func(w *World)) {
+	t.Helper()
+	t.Parallel()
+	play(t, scriptSeeds(), func(w *World) {
+		script(w)
+		w.Await("five voters are ready", w.allReady)
+	})
+}
+
+func TestARestoreEndsAServingEraWhateverItsLogsHold(t *testing.T) {
+	restoreScenario(t, func(w *World) {
+		_, r := backedUp(w)
+		old := w.Do(get("kept")).Fence
+		newer := w.Do(session.Op{Kind: session.Handover, Key: []byte("kept"), Fence: old, Owner: []byte("other")}).Fence
+		saveAndMark(w, "later")
+		r.finish()
+		for _, fence := range []uint64{old, newer} {
+			w.Require("an old fence is refused", w.Do(session.Op{Kind: session.Delete, Key: []byte("kept"), Fence: fence}).Status == session.Fenced)
+		}
+	})
+}
+
+func TestARestoreOutnumbersACounterThatIsAheadOfTheClock(t *testing.T) {
+	restoreScenario(t, func(w *World) {
+		_, first := backedUp(w)
+		second := *first
+		first.empty()
+		first.floor += uint64(time.Hour / time.Microsecond)
+		first.load()
+		first.open()
+		issued := w.Do(get("kept")).Fence
+		second.id += "-again"
+		second.finish()
+		w.Require("no fence is given out twice", w.Do(get("kept")).Fence > issued)
+	})
+}
+
+func TestAHalfRestoredGroupServesNothingEvenAfterAPowerCut(t *testing.T) {
+	restoreScenario(t, func(w *World) {
+		five, r := backedUp(w)
+		r.empty()
+		servesNothing(w)
+		r.load()
+		restartAll(five)
+		w.Await("the group has a leader again", r.emptied)
+		servesNothing(w)
+		_, err := cut(w, w.Leader())
+		w.Require("it gives no backup either", err != nil)
+		r.load()
+		r.open()
+		r.check()
+	})
+}
+
+func TestNoSessionRunsOutOfTimeWhileItsGroupIsClosed(t *testing.T) {
+	restoreScenario(t, func(w *World) {
+		w.clients.leader, _, _, _, _ = w.Form()
+		op := create(w, "kept")
+		op.TTL = 10 * second
+		w.Do(op)
+		r, _ := cut(w, w.Leader())
+		r.empty()
+		r.load()
+		w.Run(time.Minute)
+		r.open()
+		r.check()
+		w.Run(12 * second)
+		w.Require("it expires once the group is open", w.Do(get("kept")).Status == session.NotFound)
+	})
+}
+
+func TestALateOrderDoesNotEmptyARestoredGroup(t *testing.T) {
+	restoreScenario(t, func(w *World) {
+		five, r := backedUp(w)
+		r.finish()
+		kept := save(w, "later")
+		w.give(five[0], r.order(0))
+		noRollCall(w, 10*second)
+		kept()
+	})
+}
+
+func TestARestoreNeedsTheOperatorsSignature(t *testing.T) {
+	restoreScenario(t, func(w *World) {
+		five, r := backedUp(w)
+		forged := r.order(0)
+		forged.Kind, forged.Restore = orders.Recover, ""
+		forged.Sign(operatorKey)
+		forged.Kind, forged.Restore = orders.Restore, r.id
+		for _, p := range five[1:] { // as a coordinator with a stolen certificate would send it
+			prepare := message.Message{From: five[0].self, Body: &message.Prepare{Ballot: forged.Ballot, Order: &forged}}
+			p.input(func(now time.Duration) { p.voter.Receive(now, prepare) })
+		}
+		noRollCall(w, 5*second)
+	})
+}
+
+func TestARestoreGoesAheadWhileTheLogsGrow(t *testing.T) {
+	restoreScenario(t, func(w *World) {
+		five, r := backedUp(w)
+		before := w.Count("roll call: era founded")
+		w.give(five[0], r.order(0))
+		w.Send(five[0], new(create(w, "in flight")), second, func(Reply) {})
+		w.Await("one order is enough", func() bool { return w.Count("roll call: era founded") > before && r.emptied() })
+		r.finish()
+	})
+}
+
+func TestARestoreWritesOffTheMarksOfARolledBackGroup(t *testing.T) {
+	restoreScenario(t, func(w *World) {
+		five, r := backedUp(w)
+		disks := backUpAll(five)
+		saveAndMark(w, "lost")
+		w.Excuse()
+		restartAllOn(five, disks)
+		w.Await("the rollback is noticed", func() bool { return strings.Contains(strings.Join(five[0].Status().Evidence, ""), missing) })
+		r.finish()
+		restartAll(five)
+		w.Await("it restarts unaided", w.allReady)
+		w.Throughout(15*second, "no old mark latches it", five[0].Is(voter.Serving))
+		r.check()
+	})
+}
+
+func TestARestoreNeverTellsAClientThatItsWritesWereKept(t *testing.T) {
+	restoreScenario(t, func(w *World) {
+		five, r := backedUp(w)
+		save(w, "lost")
+		before := five[0].Status().Roster.Founding()
+		r.finish()
+		after := w.Leader().Status().Roster
+		w.Require("the old era is no ancestor", !slices.Contains(slices.Concat(after.Earlier, after.Foundings), before))
+	})
+}
+
+func TestACopyFromBeforeARestoreIsRefused(t *testing.T) {
+	restoreScenario(t, func(w *World) {
+		five, r := backedUp(w)
+		old := five[2].Dir.Copy()
+		r.finish()
+		twin := five[2].Twin(old)
+		w.Await("the copy is refused", twin.Is(voter.Refused))
+		twin.Kill()
+		r.check()
+	})
+}
+
+func TestARestoreTakesEmptyAndDamagedDisks(t *testing.T) {
+	restoreScenario(t, func(w *World) {
+		five, r := backedUp(w)
+		seated(w, five...)
+		w.Excuse()
+		restartAllOn(five, []*Directory{w.NewDirectory(), w.NewDirectory(), w.NewDirectory(), damage(five[3].Dir.Copy()), w.NewDirectory()})
+		w.Run(3 * second)
+		r.finish()
+	})
+}
+
+func TestABackupHoldsEveryWriteThatWasAcknowledgedBeforeIt(t *testing.T) {
+	restoreScenario(t, func(w *World) {
+		five, _ := backedUp(w)
+		deaf := w.Catch(func(p Packet) bool { return p.To.Slot == 4 })
+		save(w, "later")
+		r, err := cut(w, five[4])
+		w.Require("a follower that is behind makes no cut", err != nil || r.sessions == 2)
+		deaf.Lift()
+	})
+}
+
+// Each run restarts some voters at a random instant of each step.
+func TestARestoreSurvivesRestartsAtAnyInstant(t *testing.T) {
+	t.Parallel()
+	play(t, 20*scriptSeeds(), func(w *World) {
+		five, r := backedUp(w)
+		save(w, "later")
+		strike := func() {
+			w.After(w.rng.upTo(40*ms), func() {
+				for i := range five {
+					if w.rng.chance(0.5) {
+						restart(&five[i])
+					}
+				}
+			})
+		}
+		strike()
+		r.empty()
+		strike()
+		r.load()
+		for _, p := range five {
+			w.Require("nothing is served yet", ask(w, p, get("kept")).Refusal != nil)
+		}
+		strike()
+		r.open()
+		r.check()
+		w.Await("five voters are ready", w.allReady)
+		r.check()
+	})
+}

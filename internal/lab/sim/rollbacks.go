@@ -1,0 +1,130 @@
+package sim
+
+import (
+	"slices"
+
+	"example.com/muster/internal/protocol/marks"
+	"example.com/muster/internal/protocol/message"
+	"example.com/muster/internal/protocol/roster"
+)
+
+// The guarantee of marks holds however many slots are unsound, so these checks go on
+// after a run has been excused from the five promises:
+//
+//   - An automatic roll call never loses a marked entry, if a holder of the mark
+//     answered its coordinator's survey in time.
+//   - Once the holders are back, no era that has lost a marked entry goes on serving.
+//
+// The other half, that there is no false alarm, is in referee.sent and mayLatch.
+type rollbacks struct {
+	// descent has every founding, with the one that began the era before it.
+	descent map[roster.FoundingID]ancestry
+	// surveyed are the marks that each process's latest survey must take into account,
+	// and binding are those of the survey that led to each automatic roll call, by its term.
+	surveyed map[*Process]*surveyedMarks
+	binding  map[uint64][]marks.Mark
+}
+
+type ancestry struct {
+	roster.Founding
+	parent roster.FoundingID
+}
+
+type surveyedMarks struct {
+	nonce uint64
+	asked []*Holder
+	// told have reached the process, and owed are on their way from a prompt holder.
+	told, owed []marks.Mark
+}
+
+func newRollbacks() rollbacks {
+	return rollbacks{
+		descent:  map[roster.FoundingID]ancestry{},
+		surveyed: map[*Process]*surveyedMarks{}, binding: map[uint64][]marks.Mark{},
+	}
+}
+
+// loses reports whether automatic roll calls have lost a marked entry on the way to a
+// founding. It follows the foundings as they were made, and shares no code with marks.Covers.
+func (r *rollbacks) loses(id roster.FoundingID, m marks.Mark) bool {
+	marked := m.Foundings[len(m.Foundings)-1]
+	for id != marked.ID {
+		f := r.descent[id]
+		switch {
+		case f.ByOperator || f.Era == 0:
+			return f.Era <= marked.Era
+		case f.parent == marked.ID:
+			return f.Index <= m.End.Index || f.LastTerm < m.End.Term
+		}
+		id = f.parent
+	}
+	return false
+}
+
+func (r *referee) asked(p *Process, h *Holder, query marks.Message) {
+	if query.Mark != nil {
+		r.checkMark(p, *query.Mark)
+		return
+	}
+	s := r.surveyed[p]
+	if s == nil || s.nonce != query.Nonce {
+		s = &surveyedMarks{nonce: query.Nonce}
+		r.surveyed[p] = s
+	}
+	if h.prompt() && !slices.Contains(s.asked, h) {
+		s.owed = append(s.owed, h.Marks()...)
+	}
+	s.asked = append(s.asked, h)
+}
+
+// checkMark requires that a mark ends at a committed entry of its signer's term.
+func (r *referee) checkMark(p *Process, m marks.Mark) {
+	committed := m.End.Index < uint64(len(r.history)) && r.history[m.End.Index].term == m.End.Term
+	r.require(committed && r.leaders[m.End.Term].Slot == p.Slot, "false-mark", "%v marks %v, which it has not committed as leader", p, m.End)
+}
+
+func (r *referee) told(p *Process, reply marks.Message) {
+	if s := r.surveyed[p]; s != nil && s.nonce == reply.Nonce && reply.Mark != nil {
+		s.told = append(s.told, *reply.Mark)
+	}
+}
+
+// forgive forgets what holders owe, when a fault may have overtaken their replies.
+func (r *referee) forgive() {
+	for _, s := range r.surveyed {
+		s.owed = nil
+	}
+}
+
+// calledRoll binds a roll call to what its survey knew, or would have known had it waited.
+func (r *referee) calledRoll(p *Process, prepare *message.Prepare) {
+	if s := r.surveyed[p]; s != nil && prepare.Order == nil {
+		r.binding[prepare.Term] = slices.Concat(s.told, s.owed)
+	}
+}
+
+func (r *referee) checkFounding(p *Process, founded *roster.Roster) {
+	f := ancestry{Founding: founded.Founding()}
+	if n := len(founded.Foundings); n > 1 {
+		f.parent = founded.Foundings[n-2].ID
+	}
+	r.descent[f.ID] = f
+	for _, m := range r.binding[f.Era] {
+		if !f.ByOperator && r.loses(f.ID, m) && r.world.genuine(m) {
+			r.world.Fail("rolled-back", "%v founds era %d without the marked entry %v, though a holder answered in time", p, f.Era, m.End)
+		}
+	}
+}
+
+// servesOldData reports whether the leader's era has lost an entry of which a holder has a mark.
+func (w *World) servesOldData() bool {
+	leader := w.Leader()
+	if leader == nil || leader.Status().Roster == nil {
+		return false
+	}
+	return slices.ContainsFunc(w.holders, func(h *Holder) bool {
+		return slices.ContainsFunc(h.Marks(), func(m marks.Mark) bool {
+			return w.referee.loses(leader.Status().Roster.Founding().ID, m) && w.genuine(m)
+		})
+	})
+}

@@ -1,0 +1,102 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+
+	"example.com/muster/internal/protocol/roster"
+)
+
+// maxUnsound is the limit of the promises. It applies at one instant only: that
+// of a roll call's fifth promise.
+const maxUnsound = 2
+
+// Sound reports whether just one process runs for a slot, on storage that holds
+// all that the slot has acknowledged. It goes by what was done to the disks,
+// not by what the voters make of them. A copied, restored or rebuilt directory
+// becomes sound at the instant at which its incarnation's seat is committed.
+func (w *World) Sound(slot int) bool {
+	r, processes := &w.referee, w.inSlot(slot)
+	if len(processes) != 1 {
+		return false
+	}
+	// A voter that is retired still speaks for its slot until the next is seated.
+	speakers := []*bootKey{r.keys[r.roster.Seats[slot].Voter.Boot]}
+	r.unretired = slices.DeleteFunc(r.unretired, func(k *bootKey) bool { return r.roster.Judge(k.incarnation).Refused() })
+	return !slices.ContainsFunc(append(speakers, r.unretired...), func(k *bootKey) bool {
+		return k != nil && k.process.Slot == slot && k.lineage != processes[0].Dir.lineage
+	})
+}
+
+// Unsound counts the slots that are not sound, or that are among also.
+func (w *World) Unsound(also ...int) (n int) {
+	for slot := range roster.Slots {
+		if !w.Sound(slot) || slices.Contains(also, slot) {
+			n++
+		}
+	}
+	return n
+}
+
+// mayLatch returns why the design lets a group with one process in each slot
+// wait for an operator, or nothing if it must come back by itself.
+func (w *World) mayLatch() string {
+	r := &w.referee
+	switch silent := len(slices.DeleteFunc(slices.Clone(r.silent[:]), func(s bool) bool { return !s })); {
+	case r.excused:
+		return "beyond the limits"
+	case w.ManualRollCall:
+		return "roll calls are manual"
+	case silent >= roster.Quorum:
+		return "three addresses have vanished"
+	}
+	bare := 0
+	for _, p := range w.processes {
+		if sound := w.Sound(p.Slot); !sound && p.Dir.misleading {
+			return "a slot is on superseded or foreign storage"
+		} else if !sound || p.stillDamaged() {
+			bare++
+		}
+	}
+	if bare > 1 {
+		return "two slots are empty or damaged"
+	}
+	return ""
+}
+
+// stillDamaged reports whether harm that was done to a directory is yet to be
+// pruned. A voter can be seated, and so be sound, and die before it prunes.
+func (p *Process) stillDamaged() bool { return p.Dir.harmed && len(p.look().Damage) > 0 }
+
+// promised ends the judging of a random run if a roll call goes ahead beyond the limit.
+func (r *referee) promised(term uint64) {
+	if r.promises == nil {
+		return
+	}
+	if r.promises[term]++; r.promises[term] < roster.Slots {
+		return
+	}
+	unsound := r.world.Unsound()
+	r.world.tally[fmt.Sprintf("roll call: fifth promise with %d unsound slots", unsound)]++
+	if unsound > maxUnsound {
+		r.world.Excuse()
+	}
+}
+
+// Excuse suspends the promises, for a run that goes beyond their limits. What
+// clients have seen until now is still judged, and the group must still recover.
+func (w *World) Excuse() {
+	if f := w.fleet; f != nil {
+		f.rolledBack = true
+		f.excuse() // the group that has the clients
+	}
+	w.excuse()
+}
+
+func (w *World) excuse() {
+	if !w.referee.excused {
+		w.checkHistory()
+		w.note("referee", "run: seeds that went beyond the limit")
+		w.referee.excused = true
+	}
+}

@@ -1,0 +1,207 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
+
+	"example.com/muster/internal/operate/adminapi"
+	"example.com/muster/internal/operate/backup"
+	"example.com/muster/internal/store/keyspace"
+	"example.com/muster/internal/store/session"
+)
+
+const (
+	// parallelBackups is how many groups send at once. They are still cut one at a time.
+	parallelBackups = 4
+	// stallTimeout is how long a voter may send nothing before another is asked.
+	stallTimeout = 5 * time.Second
+)
+
+// BackupOptions say where and how a backup is made.
+type BackupOptions struct {
+	Dir        string
+	Recipients []string
+	// BytesPerSecond limits all groups together.
+	BytesPerSecond float64
+	// Patience bounds the wait for any one group.
+	Patience time.Duration
+}
+
+// A backupRun is one `muster backup`.
+type backupRun struct {
+	*operator
+	keyspace keyspace.Map
+	writer   *backup.Writer
+	limiter  *rate.Limiter
+	meter    Meter
+
+	cutting sync.Mutex // held from before a cut is asked for until it has been made
+	cuts    int
+}
+
+// Backup writes every session to a folder. Each group's part holds all the writes that were
+// acknowledged before the call. The caller holds the folder's lock, so that no move begins.
+func (c *Client) Backup(ctx context.Context, o BackupOptions, meter Meter) (*backup.Backup, error) {
+	op, err := c.asOperator(o.Patience)
+	if err != nil {
+		return nil, err
+	}
+	moves, err := c.rebuildWhole(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if behind := moves.outOfLine(); len(behind) > 0 {
+		return nil, c.errOutOfLine(behind[0])
+	}
+	if len(moves.Unfinished) > 0 {
+		return nil, fmt.Errorf("hash slots are on their way between groups: first run `%s`", c.Command("move", "--finish"))
+	}
+	run := &backupRun{operator: op, keyspace: moves.Finished, meter: meter, limiter: rate.NewLimiter(rate.Limit(o.BytesPerSecond), session.MaxPiece)}
+	if run.writer, err = backup.Create(o.Dir, c.fleet.Name, o.Recipients); err != nil {
+		return nil, err
+	}
+	defer run.writer.Discard()
+	owners := slices.DeleteFunc(c.everyGroup(), func(group int) bool { return len(run.keyspace.RangesOf(group)) == 0 })
+	groups := c.Look(ctx, owners...)
+	if !slices.ContainsFunc(groups, func(g *Group) bool { return len(g.running()) > 0 }) {
+		return nil, fmt.Errorf("no voter answers (%s): see `%s`", groups[0].Slots[0].Reason, c.Command("status", ""))
+	}
+	meter.Begin("writing", total(groups).Sessions, "session")
+	senders, ctx := errgroup.WithContext(ctx)
+	senders.SetLimit(parallelBackups)
+	for _, g := range groups {
+		senders.Go(func() error { return run.copyGroup(ctx, g) })
+	}
+	if err := senders.Wait(); err != nil {
+		return nil, err
+	}
+	b, err := run.writer.Finish()
+	if err == nil {
+		op.announceBackup(context.WithoutCancel(ctx), groups[0])
+	}
+	return b, err
+}
+
+// announceBackup lets one group's voters tell Prometheus that a backup is complete. One that hears is enough.
+func (o *operator) announceBackup(ctx context.Context, g *Group) {
+	uri := fmt.Sprint(adminapi.BackedUpPath, "?at=", time.Now().Unix())
+	_ = forEach(g.running(), func(p Process) error { return o.ask(ctx, lookTimeout, g.Number, p.Addr, uri, nil, nil) })
+}
+
+// copyGroup tries one voter after another. Each attempt is a new cut.
+func (b *backupRun) copyGroup(ctx context.Context, g *Group) error {
+	return b.retry(ctx, g.Number, func(attempt int) error {
+		if attempt > 0 {
+			g = b.Look(ctx, g.Number)[0]
+		}
+		sources := b.sources(g)
+		switch {
+		case g.Health == Restoring || g.Health == Unformed:
+			return permanentError{fmt.Errorf("it is %s: see `%s`", g.Health, b.Command("status", ""))}
+		case len(sources) == 0:
+			return fmt.Errorf("it is %s: see `%s`", g.Health, b.Command("status", "--group %d", g.Number))
+		}
+		return b.copyFrom(ctx, g.Number, sources[attempt%len(sources)].Addr)
+	})
+}
+
+// sources returns a group's serving voters, those on which its writes depend least first.
+func (b *backupRun) sources(g *Group) (sources []Process) {
+	preference := b.fleet.Preference(g.Number)
+	for _, condition := range []Condition{Follower, Leader} {
+		for _, slot := range slices.Backward(preference[:]) {
+			if g.Slots[slot].Condition == condition {
+				sources = append(sources, g.Slots[slot])
+			}
+		}
+	}
+	return sources
+}
+
+func (b *backupRun) copyFrom(ctx context.Context, group int, addr string) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	watch := stallWatch{cancel: cancel}
+	var response *http.Response
+	var err error
+	b.cutting.Lock()
+	watch.during(func() { response, err = b.cut(ctx, group, addr) })
+	b.cuts++
+	number, part := b.cuts, backup.Part{Group: group, CutAt: time.Now().UTC(), HashSlots: b.keyspace.RangesOf(group)}
+	b.cutting.Unlock()
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	var cut adminapi.Cut
+	if json.Unmarshal([]byte(response.Header.Get(adminapi.CutHeader)), &cut) != nil {
+		return fmt.Errorf("%s does not answer like a voter of this version", addr)
+	}
+	if cut.HashSlots == nil {
+		cut.HashSlots = keyspace.Even(b.keyspace.FirstGroups()).RangesOf(group)
+	}
+	if cut.Moving || !slices.Equal(cut.HashSlots, part.HashSlots) {
+		return permanentError{errors.New("its hash slots are moving, or have moved since the backup began: run it again")}
+	}
+	part.Sessions, part.Counter, watch.body = cut.Sessions, cut.Counter, response.Body
+	counted := 0
+	err = b.writer.Add(part, number, watch, func(sessions, bytes int) error {
+		counted += sessions
+		b.meter.Advance(sessions)
+		return b.limiter.WaitN(ctx, bytes)
+	})
+	if err == nil {
+		return nil
+	}
+	b.meter.Advance(-counted)
+	if _, theirs := errors.AsType[backup.SourceError](err); theirs || ctx.Err() != nil {
+		return fmt.Errorf("reading from %s: %w", addr, err)
+	}
+	return permanentError{err}
+}
+
+// cut has a voter take its export. The first call only fetches the challenge that the second signs.
+func (b *backupRun) cut(ctx context.Context, group int, addr string) (*http.Response, error) {
+	response, err := b.post(ctx, group, addr, adminapi.BackupPath, nil)
+	if err != nil {
+		return nil, err
+	}
+	if err = readReply(addr, response, nil); response.StatusCode != http.StatusConflict {
+		return nil, cmp.Or(err, errors.New("it gave no challenge"))
+	}
+	query := url.Values{"challenge": {response.Header.Get(adminapi.ChallengeHeader)}}
+	if response, err = b.post(ctx, group, addr, adminapi.BackupPath+"?"+query.Encode(), nil); err == nil && response.StatusCode != http.StatusOK {
+		return nil, cmp.Or(readReply(addr, response, nil), errors.New("it made no cut"))
+	}
+	return response, err
+}
+
+// A stallWatch cancels a transfer whose voter keeps it waiting. Time spent here does not count.
+type stallWatch struct {
+	cancel context.CancelCauseFunc
+	body   io.Reader
+}
+
+var errStalledTransfer = errors.New("it has stopped sending: it is frozen, overloaded or cut off")
+
+func (w stallWatch) during(wait func()) {
+	defer time.AfterFunc(stallTimeout, func() { w.cancel(errStalledTransfer) }).Stop()
+	wait()
+}
+
+func (w stallWatch) Read(p []byte) (n int, err error) {
+	w.during(func() { n, err = w.body.Read(p) })
+	return n, err
+}

@@ -1,0 +1,285 @@
+package admin
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"example.com/muster/internal/operate/adminapi"
+	"example.com/muster/internal/operate/bundle"
+	"example.com/muster/internal/operate/fleet"
+)
+
+const (
+	// bundleTimeout bounds the giving or taking of a whole bundle.
+	bundleTimeout = time.Minute
+	// hostsAsked is how many other hosts one that wants to catch up asks at most.
+	hostsAsked = 3
+	// votersAsked is how many of a host's voters are tried, of those that neither answer nor refuse.
+	votersAsked = 3
+)
+
+// unverified verifies no voter. A bundle proves itself, and a host that has been away
+// for a whole rotation, or whose clock is wrong, has nothing to verify a certificate with.
+var unverified = &http.Client{Transport: &http.Transport{
+	TLSClientConfig:   &tls.Config{MinVersion: tls.VersionTLS13, InsecureSkipVerify: true},
+	DisableKeepAlives: true,
+}}
+
+// An Exchange carries bundles between a folder and the voters.
+type Exchange struct {
+	folder *fleet.Config
+	host   string
+	login  string
+}
+
+// NewExchange is for an operator's folder or, with its name, a host's.
+func NewExchange(folder *fleet.Config, host string) *Exchange {
+	return &Exchange{folder, host, folder.BundleLogin(host)}
+}
+
+func (e *Exchange) request(ctx context.Context, method, addr, path, unless string, body []byte) (*http.Response, error) {
+	request, err := http.NewRequestWithContext(ctx, method, "https://"+fleet.HTTPAddr(addr)+path, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set(adminapi.LoginHeader, e.login)
+	if unless != "" {
+		request.Header.Set("If-None-Match", unless)
+	}
+	response, err := unverified.Do(request)
+	if err != nil {
+		return nil, &unreachableError{addr, err}
+	}
+	return response, nil
+}
+
+// get returns a voter's bundle. That is own, which may be nil, if the voter has the same.
+func (e *Exchange) get(ctx context.Context, addr, path string, own *bundle.Bundle) (*bundle.Bundle, error) {
+	unless := ""
+	if own != nil {
+		unless = own.ID()
+	}
+	response, err := e.request(ctx, http.MethodGet, addr, path, unless, nil)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	if response.StatusCode == http.StatusNotModified && own != nil {
+		return own, nil
+	} else if response.StatusCode != http.StatusOK {
+		return nil, cmp.Or(readReply(addr, response, nil), fmt.Errorf("%s gave no bundle", addr))
+	}
+	b, err := bundle.Parse(response.Body)
+	if err != nil {
+		return nil, fmt.Errorf("the bundle from %s is refused: %w", addr, err)
+	}
+	return b, nil
+}
+
+// Fetch returns the whole bundle of the voter with this client address.
+func (e *Exchange) Fetch(ctx context.Context, addr string) (*bundle.Bundle, error) {
+	ctx, cancel := context.WithTimeout(ctx, bundleTimeout)
+	defer cancel()
+	return e.get(ctx, addr, adminapi.BundlePath, nil)
+}
+
+// A sighting is what came of asking a host which bundle it has.
+type sighting struct {
+	host, addr string
+	head       *bundle.Bundle // nil if err is set
+	err        error
+}
+
+// ask returns the first answer from a host's voters. It moves on to the next as soon as one fails or is slow.
+func (e *Exchange) ask(ctx context.Context, host string, addrs []string, own *bundle.Bundle) (last sighting) {
+	ctx, cancel := context.WithTimeout(ctx, lookTimeout)
+	defer cancel()
+	answers, pending := make(chan sighting, len(addrs)), 0
+	for len(addrs) > 0 || pending > 0 {
+		if len(addrs) > 0 && pending < votersAsked {
+			go func(addr string) {
+				head, err := e.get(ctx, addr, adminapi.BundleHeadPath, own)
+				answers <- sighting{host, addr, head, err}
+			}(addrs[0])
+			addrs, pending = addrs[1:], pending+1
+		}
+		select {
+		case last = <-answers:
+			pending--
+			if !IsUnreachable(last.err) || ctx.Err() != nil {
+				return last
+			}
+		case <-time.After(namePatience):
+		}
+	}
+	return last
+}
+
+func (e *Exchange) askAll(ctx context.Context, hosts map[string][]string, own *bundle.Bundle) <-chan sighting {
+	sightings := make(chan sighting, len(hosts))
+	for host, addrs := range hosts {
+		go func() { sightings <- e.ask(ctx, host, addrs, own) }()
+	}
+	return sightings
+}
+
+// Survey returns the hosts' bundles that are newer than the folder's, or have split from it. With
+// quick it waits only for a majority of the hosts, so it may miss one that is still spreading.
+func (e *Exchange) Survey(ctx context.Context, quick bool) (found []*bundle.Bundle) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	hosts, own := e.folder.AddrsByHost(), e.folder.Bundle()
+	sightings := e.askAll(ctx, hosts, own)
+	answered := 0
+	for range hosts {
+		s := <-sightings
+		if s.err != nil {
+			continue
+		}
+		answered++
+		known := slices.ContainsFunc(found, func(b *bundle.Bundle) bool { return b.Includes(s.head.ID()) })
+		if !known && s.head != own && e.isNews(s.head) {
+			if b, err := e.Fetch(ctx, s.addr); err == nil && e.isNews(b) {
+				found = slices.DeleteFunc(found, func(old *bundle.Bundle) bool { return b.Compare(old) == bundle.Newer })
+				found = append(found, b)
+			}
+		}
+		if quick && answered > len(hosts)/2 {
+			break
+		}
+	}
+	return found
+}
+
+func (e *Exchange) isNews(b *bundle.Bundle) bool {
+	relation := e.folder.Compare(b)
+	return relation == bundle.Newer || relation == bundle.Split
+}
+
+// CatchUp has a host's folder ask a few other hosts, until one is not behind it, and take what that one has.
+// It returns the bundle, if it is new. With whole it fetches even its own, for the packets that it lacks.
+func (e *Exchange) CatchUp(ctx context.Context, whole bool) (b *bundle.Bundle, err error) {
+	hosts, own := e.folder.AddrsByHost(), e.folder.Bundle()
+	delete(hosts, e.host)
+	names := slices.Collect(maps.Keys(hosts))
+	rand.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
+	for _, name := range names[:min(len(names), hostsAsked)] {
+		s := e.ask(ctx, name, hosts[name], own)
+		if err = s.err; err != nil {
+			continue
+		} else if s.head == own && !whole {
+			return nil, nil
+		} else if s.head != own && e.folder.Compare(s.head) != bundle.Newer {
+			continue
+		}
+		if b, err = e.Fetch(ctx, s.addr); err != nil {
+			continue
+		}
+		taken, err := e.folder.Take(ctx, b, e.host)
+		if err != nil || taken.Relation != bundle.Newer {
+			return nil, err
+		}
+		return b, nil
+	}
+	return nil, err
+}
+
+// Describe says, of each host that has voters, which bundle it has.
+func (e *Exchange) Describe(ctx context.Context) map[string]string {
+	hosts, own := e.folder.AddrsByHost(), e.folder.Bundle()
+	states, sightings := map[string]string{}, e.askAll(ctx, hosts, own)
+	words := map[bundle.Relation]string{
+		bundle.Older: ", behind", bundle.Newer: ", ahead of this folder", bundle.Split: ", split from this folder's",
+		bundle.Foreign: " of another fleet",
+	}
+	for range hosts {
+		if s := <-sightings; s.err != nil {
+			states[s.host] = fmt.Sprint("unknown: ", s.err)
+		} else {
+			states[s.host] = fmt.Sprint("version ", s.head.Version(), words[e.folder.Compare(s.head)])
+		}
+	}
+	return states
+}
+
+// IsUnreachable reports whether an error is the lack of any answer from a voter.
+func IsUnreachable(err error) bool {
+	_, unreachable := errors.AsType[*unreachableError](err)
+	return unreachable
+}
+
+// ErrSplit is why a host that has another operator's change does not take the folder's.
+var ErrSplit = errors.New("it has a change that another operator made at the same time")
+
+// Spread offers the folder's bundle to every host. It returns how many run
+// voters, and for each of those that does not now have it or a later one, why.
+func (e *Exchange) Spread(ctx context.Context) (hosts int, missed map[string]error) {
+	own := e.folder.WholeBundle()
+	if own == nil {
+		return 0, nil
+	}
+	head, whole := own.EncodeFor(), sync.OnceValue(own.Encode)
+	var mu sync.Mutex
+	var offers sync.WaitGroup
+	missed = map[string]error{}
+	serving := e.folder.Hosts()
+	for host, addrs := range e.folder.AddrsByHost() {
+		inService := slices.ContainsFunc(serving, func(h fleet.Host) bool { return h.Name == host })
+		if inService {
+			hosts++
+		}
+		offers.Go(func() {
+			if err := e.offer(ctx, e.ask(ctx, host, addrs, own), own, head, whole); err != nil && inService {
+				mu.Lock()
+				defer mu.Unlock()
+				missed[host] = err
+			}
+		})
+	}
+	offers.Wait()
+	return hosts, missed
+}
+
+// offer gives a bundle to a host that has been asked for its own. It sends the packets only if the host needs them.
+func (e *Exchange) offer(ctx context.Context, s sighting, own *bundle.Bundle, head []byte, whole func() []byte) error {
+	if refusal, ok := errors.AsType[*refusedError](s.err); s.err != nil && (!ok || refusal.code != http.StatusNotFound) {
+		return s.err
+	} else if s.head == own {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, bundleTimeout)
+	defer cancel()
+	var receipt adminapi.BundleReceipt
+	post := func(body []byte) error {
+		response, err := e.request(ctx, http.MethodPost, s.addr, adminapi.BundlePath, "", body)
+		if err != nil {
+			return err
+		}
+		receipt = adminapi.BundleReceipt{}
+		return readReply(s.addr, response, &receipt)
+	}
+	err := post(head)
+	if err == nil && receipt.NeedsPackets {
+		err = post(whole())
+	}
+	if refusal, ok := errors.AsType[*refusedError](err); ok && refusal.code == http.StatusNotFound {
+		return fmt.Errorf("the voter at %s is of a build from before bundles: upgrade it", s.addr)
+	} else if err != nil || receipt.ID == own.ID() {
+		return err
+	}
+	theirs, err := e.get(ctx, s.addr, adminapi.BundleHeadPath, own)
+	if err == nil && !theirs.Includes(own.ID()) {
+		return ErrSplit
+	}
+	return err
+}

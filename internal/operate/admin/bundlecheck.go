@@ -1,0 +1,87 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"example.com/muster/internal/operate/bundle"
+)
+
+// bundles compares each voter's bundle with the folder's. What merely waits for the operator is only advice.
+func (in *inspection) bundles() (Result, []Problem) {
+	advice, own := in.awaitingRestart(), in.fleet.Bundle()
+	if own == nil {
+		return notMade, advice
+	}
+	relations := map[string]bundle.Relation{own.ID(): bundle.Same}
+	for _, g := range in.Groups {
+		for _, p := range g.running() {
+			if _, known := relations[p.status.Bundle]; !known && p.status.Bundle != "" {
+				relations[p.status.Bundle] = in.relationOf(p, own)
+			}
+		}
+	}
+	that := func(relation bundle.Relation) func(Process) bool {
+		return func(p Process) bool { return p.status.Bundle != "" && relations[p.status.Bundle] == relation }
+	}
+	failures := slices.Concat(
+		in.byHost(that(bundle.Older), fmt.Sprintf("behind version %d of the fleet's files", own.Version()),
+			"A running `muster up` catches up within seconds. If it does not, this offers the files again, and says why:"),
+		in.byHost(that(bundle.Split), "on the other side of a split: two operators changed the fleet's files at once",
+			"Nothing is lost. This merges the changes:"))
+	advice = append(advice, asAdvice(slices.Concat(
+		in.byHost(func(p Process) bool { return p.status.Bundle == "" }, "without a bundle, so changes do not reach that host",
+			"Upgrade its voters if they are of an earlier build. Then run:"),
+		in.unpublished()), in.Command("apply", ""))...)
+	advice = append(advice, asAdvice(slices.Concat(
+		in.byHost(that(bundle.Newer), "ahead of this folder", "Bring it up to date:"),
+		in.byHost(that(bundle.Foreign), "using a bundle that this folder cannot check", "Try:")), in.Command("pull", ""))...)
+	for i := range failures {
+		failures[i].Command = in.Command("apply", "")
+	}
+	result, _ := failedBy(failures)
+	return result, append(failures, advice...)
+}
+
+// relationOf says how a voter's bundle stands to the folder's, or Foreign if that is unknown.
+func (c *Client) relationOf(p Process, own *bundle.Bundle) bundle.Relation {
+	if own.Includes(p.status.Bundle) {
+		return bundle.Older
+	}
+	if s := NewExchange(c.fleet, "").ask(context.Background(), "", []string{p.Addr}, own); s.err == nil {
+		return s.head.Compare(own)
+	}
+	return bundle.Foreign
+}
+
+func (in *inspection) unpublished() []Problem {
+	if edited := in.fleet.Unpublished(); len(edited) > 0 && in.fleet.JoinedAs() == "" {
+		return []Problem{{Group: WholeFleet, Advice: "To publish that:",
+			What: "This folder's " + strings.Join(edited, " and ") + " has been edited since it was published"}}
+	}
+	return nil
+}
+
+func (in *inspection) awaitingRestart() []Problem {
+	var names []string
+	for _, g := range in.Groups {
+		for _, p := range g.running() {
+			names = append(names, p.status.AwaitingRestart...)
+		}
+	}
+	slices.Sort(names)
+	return asAdvice(in.byHost(
+		func(p Process) bool { return len(p.status.AwaitingRestart) > 0 },
+		"waiting for a restart to use a change of "+strings.Join(slices.Compact(names), ", "),
+		"Restart one host at a time, as in the runbook's rolling upgrade."), "")
+}
+
+// asAdvice makes problems fail no check, and gives them a command.
+func asAdvice(problems []Problem, command string) []Problem {
+	for i := range problems {
+		problems[i].Health, problems[i].Command = Healthy, command
+	}
+	return problems
+}

@@ -1,0 +1,256 @@
+package admin
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"example.com/muster/internal/store/keyspace"
+)
+
+const votersCheck = "voters"
+
+// checks are what "healthy" means, for the text, the JSON, the page and `status --wait` alike.
+// A check's problems explain its failure. It may fail with none, if the groups' own explain it.
+var checks = []struct {
+	name, claim, failure string
+	run                  func(*inspection) (Result, []Problem)
+}{
+	{votersCheck, "every group has five serving voters", "not every voter was serving", (*inspection).voters},
+	{"hash-slots", "every hash slot has exactly one serving owner",
+		"not every hash slot has exactly one serving owner", (*inspection).hashSlots},
+	{"routes", "every voter knows every owner", "not every voter knows every owner", (*inspection).routes},
+	{"placement", "every group survives the loss of any one host or zone",
+		"not every group would survive the loss of one host or zone", (*inspection).placement},
+	{"layout", "every voter has this folder's layout",
+		"not every voter has this folder's layout", (*inspection).layout},
+	{"bundle", "every voter has the fleet's latest files", "not every voter has the fleet's latest files",
+		(*inspection).bundles},
+}
+
+// A Check is one condition of a fleet's health, and whether it holds.
+type Check struct {
+	Name   string `json:"name"`
+	Claim  string `json:"claim"`
+	Result Result `json:"result"`
+
+	failure string
+}
+
+// A Result is the outcome of a Check.
+type Result string
+
+const (
+	Passed Result = "passed"
+	Failed Result = "failed"
+	// Unknown means that the check does not apply, or needs groups that were not asked or that fail another check.
+	Unknown Result = "unknown"
+	// notMade leaves out a check that this kind of fleet has no use for.
+	notMade Result = ""
+)
+
+func failedBy(problems []Problem) (Result, []Problem) {
+	if len(problems) > 0 {
+		return Failed, problems
+	}
+	return Passed, nil
+}
+
+// Failed says in words which of the named checks have failed, or with no names which of all.
+func (r *Report) Failed(names ...string) (failures []string) {
+	for _, check := range r.Checks {
+		if check.Result == Failed && (len(names) == 0 || slices.Contains(names, check.Name)) {
+			failures = append(failures, check.failure)
+		}
+	}
+	return failures
+}
+
+// An inspection is the checking of one report.
+type inspection struct {
+	*Client
+	*Report
+	// served has the hash slots that the groups serve, in rising order. It is nil unless each has one owner.
+	served []keyspace.Range
+}
+
+// runChecks adds the checks' results and problems to a report, and lowers its verdict to match.
+func (c *Client) runChecks(r *Report) {
+	in := &inspection{Client: c, Report: r}
+	for _, check := range checks {
+		result, problems := check.run(in)
+		if result != notMade {
+			r.Checks = append(r.Checks, Check{check.name, check.claim, result, check.failure})
+		}
+		for _, p := range problems {
+			r.Problems = append(r.Problems, p)
+			if p.Health.severity() < r.Totals.Health.severity() {
+				r.Totals.Health, r.Totals.Verdict = p.Health, "Not healthy: "+check.failure
+			}
+		}
+	}
+}
+
+func (in *inspection) voters() (Result, []Problem) {
+	if slices.ContainsFunc(in.Groups, func(g *Group) bool { return g.Health != Healthy }) {
+		return Failed, nil
+	}
+	return Passed, nil
+}
+
+// hashSlots takes each group's word for what it serves, and nothing from the folder, which may be old.
+func (in *inspection) hashSlots() (Result, []Problem) {
+	if in.Totals.GroupsServing < len(in.Groups) {
+		return Failed, nil
+	}
+	var owners [keyspace.HashSlots][]int
+	asked, first := map[int]bool{}, keyspace.Even(cmp.Or(in.fleet.FirstGroups, in.fleet.Groups))
+	for _, g := range in.Groups {
+		if !asked[g.Number] {
+			for _, hashSlot := range g.servedHashSlots(first) {
+				owners[hashSlot] = append(owners[hashSlot], g.Number)
+			}
+		}
+		asked[g.Number] = true
+	}
+	var served []keyspace.Range
+	var unowned, shared []int
+	for hashSlot, groups := range owners {
+		switch {
+		case len(groups) == 1:
+			served = append(served, keyspace.Range{First: hashSlot, Last: hashSlot, Group: groups[0]})
+		case len(groups) > 1:
+			shared = append(shared, hashSlot)
+		case len(asked) == in.fleet.Groups:
+			unowned = append(unowned, hashSlot)
+		}
+	}
+	var problems []Problem
+	if len(unowned) > 0 {
+		problems = append(problems, in.ownerProblem(Problem{
+			What: fmt.Sprintf("No group of this fleet.toml serves %s, from %d on",
+				Count(len(unowned), "hash slot"), unowned[0]),
+			Advice: "If the fleet has more groups, put its latest fleet.toml back, here and on every host. " +
+				"If not, a move is unfinished or was rolled back:",
+			Command: in.Command("move", "--finish"),
+		}))
+	}
+	if len(shared) > 0 {
+		problems = append(problems, in.ownerProblem(Problem{
+			What: fmt.Sprintf("More than one group serves %s, from %d on (groups %v)",
+				Count(len(shared), "hash slot"), shared[0], owners[shared[0]]),
+			Advice: "One of those groups has been rolled back to before a move. Keep every data directory, " +
+				"and run `muster recover --group G` for each, which shows what it would lose.",
+		}))
+	}
+	if len(served) == keyspace.HashSlots {
+		in.served = served
+	} else if len(problems) == 0 {
+		return Unknown, nil
+	}
+	return failedBy(problems)
+}
+
+// ownerProblem grades a fault in the owners. Groups do not all answer at one instant,
+// so while hash slots are moving, some always seem to have no owner, or two.
+func (in *inspection) ownerProblem(p Problem) Problem {
+	p.Group, p.Health = WholeFleet, Unavailable
+	stuck := slices.ContainsFunc(in.Moves, func(m Move) bool { return m.Seconds > stuckAfter })
+	if len(in.Moves) > 0 {
+		p.Advice, p.Command = "Hash slots have no serving owner for a moment as they move.", ""
+		if !stuck && in.fleet.Locked() {
+			p.Health = Degraded
+		}
+	}
+	return p
+}
+
+// servedHashSlots returns the hash slots that a group claims and has not frozen. first is the map of epoch 0.
+func (g *Group) servedHashSlots(first keyspace.Map) (hashSlots []int) {
+	if g.latest == nil {
+		return nil
+	}
+	claims := g.latest.HashSlots
+	if claims == nil {
+		claims = first.RangesOf(g.Number)
+	}
+	for _, r := range claims {
+		for hashSlot := r.First; hashSlot <= r.Last; hashSlot++ {
+			frozen := false
+			for _, m := range g.latest.Moves {
+				frozen = frozen || m.Stage == keyspace.Frozen && m.Move.Has(hashSlot)
+			}
+			if !frozen {
+				hashSlots = append(hashSlots, hashSlot)
+			}
+		}
+	}
+	return hashSlots
+}
+
+// routes compares each voter's map with what the groups serve. Older builds do not report theirs.
+func (in *inspection) routes() (Result, []Problem) {
+	if in.served == nil {
+		return Unknown, nil
+	}
+	want := keyspace.OwnersDigest(in.served)
+	return failedBy(in.byHost(
+		func(p Process) bool { return p.status.Owners != 0 && p.status.Owners != want },
+		"sending clients to the wrong group for some hash slots",
+		"That passes within seconds of a move or a restart. If it lasts, let UDP through between the peer ports."))
+}
+
+const layoutAdvice = "`muster apply` publishes this folder's, and `muster pull` fetches the fleet's. On Kubernetes, " +
+	"apply the manifests. After `muster rotate routes`, restart the voters too."
+
+// layout compares the groups, addresses and keys that each voter uses with the folder's.
+func (in *inspection) layout() (Result, []Problem) {
+	want, err := in.fleet.Layout()
+	if err != nil {
+		return failedBy([]Problem{{Group: WholeFleet, Health: Degraded, What: err.Error()}})
+	}
+	return failedBy(in.byHost(
+		func(p Process) bool { return p.status.Layout != "" && p.status.Layout != want.Digest },
+		"using another fleet.toml or routes.pub than this folder's",
+		layoutAdvice))
+}
+
+// byHost returns one problem for all the running voters that have some fault, which names their first few hosts.
+func (in *inspection) byHost(faulty func(Process) bool, what, advice string) []Problem {
+	voters, hosts := 0, []string{}
+	for _, g := range in.Groups {
+		for _, p := range g.Slots {
+			if p.Condition != Down && faulty(p) {
+				voters, hosts = voters+1, append(hosts, p.Machine)
+			}
+		}
+	}
+	if voters == 0 {
+		return nil
+	}
+	verb := "are"
+	if voters == 1 {
+		verb = "is"
+	}
+	slices.Sort(hosts)
+	what = fmt.Sprintf("%s, on %s, %s %s", Count(voters, "voter"), firstFew(slices.Compact(hosts)), verb, what)
+	return []Problem{{Group: WholeFleet, Health: Degraded, What: what, Advice: advice}}
+}
+
+// checks writes a line for each result.
+func (p Printer) checks(checks []Check) {
+	var parts []string
+	for _, result := range []Result{Failed, Passed, Unknown} {
+		var names []string
+		for _, check := range checks {
+			if check.Result == result {
+				names = append(names, check.Name)
+			}
+		}
+		if len(names) > 0 {
+			parts = append(parts, fmt.Sprintf("%s: %s", result, strings.Join(names, ", ")))
+		}
+	}
+	p.printf("Checks %s.\n", strings.Join(parts, "; "))
+}

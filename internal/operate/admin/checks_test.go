@@ -1,0 +1,97 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"testing"
+
+	"example.com/muster/internal/protocol/voter"
+	"example.com/muster/internal/store/keyspace"
+)
+
+func TestChecks(t *testing.T) {
+	claim := func(group []answer, ranges ...keyspace.Range) {
+		for _, a := range group {
+			a.status.HashSlots = ranges
+		}
+	}
+	place := func(group []answer, zones string) {
+		for slot, a := range group {
+			a.status.Zone = strings.TrimSpace(zones[slot : slot+1])
+		}
+	}
+	for name, c := range map[string]struct {
+		spoil func(first, second []answer)
+		want  []string
+	}{
+		"nothing is wrong": {
+			func(first, _ []answer) { first[0].status.Owners = keyspace.Even(2).OwnersDigest() },
+			[]string{"with five voters", "Checks passed: voters, hash-slots, routes, placement, layout."},
+		},
+		"a target has lost a move": {
+			func(first, _ []answer) { claim(first, keyspace.Range{First: 10, Last: 8191}) },
+			[]string{"Not healthy", "failed: hash-slots", "serves 10 hash slots, from 0 on"},
+		},
+		"a source has lost a move": {
+			func(_, second []answer) { claim(second, keyspace.Range{First: 8190, Last: 16383, Group: 1}) },
+			[]string{"Not healthy", "More than one group serves 2 hash slots, from 8190 on (groups [0 1])"},
+		},
+		"hash slots are frozen": {
+			func(first, _ []answer) {
+				move := keyspace.Move{Target: 1, HashSlots: []keyspace.Range{{Last: 4, Group: 1, Epoch: 1}}}
+				first[0].status.Moves = []voter.MoveStatus{{Move: move, Stage: keyspace.Frozen, Seconds: 9}}
+			},
+			[]string{"Not healthy", "is stuck"},
+		},
+		"a voter has an old map": {
+			func(first, _ []answer) { first[3].status.Owners = keyspace.Even(1).OwnersDigest() },
+			[]string{"Not healthy", "failed: routes", "1 voter, on db3, is sending clients to the wrong group"},
+		},
+		"three voters share a machine": {
+			func(first, _ []answer) { first[1].status.Machine, first[2].status.Machine = "db0", "db0" },
+			[]string{"Not healthy", "failed: placement", "Group 0: 3 of its voters are in host db0"},
+		},
+		"two zones can do no better": {
+			func(first, second []answer) { place(first, "aaabb"); place(second, "aabbb") },
+			[]string{"with five voters"},
+		},
+		"a host has no zone": {
+			func(first, second []answer) { place(first, "aabb "); place(second, "aabbc") },
+			[]string{"failed: placement", "Group 0: not all of its voters have a zone"},
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			first, second := healthy(), healthy()
+			c.spoil(first, second)
+			got := text(t, first, second)
+			for _, want := range c.want {
+				if !strings.Contains(got, want) {
+					t.Errorf("want %q in:\n%s", want, got)
+				}
+			}
+		})
+	}
+}
+
+func TestALostZoneIsOneProblemAndADeadGroupComesBeforeIt(t *testing.T) {
+	f := testFleet(t, 20)
+	f.Zones = map[string][]string{"east": {"db0", "db1"}, "west": {"db2", "db3"}, "north": {"db4"}}
+	groups := make([][]answer, f.Groups)
+	for number := range groups {
+		groups[number] = healthy()
+		groups[number][2].status.Role = voter.Leader
+		for slot := range groups[number] {
+			if slot < 2 || number == 7 {
+				fail(&groups[number][slot], context.DeadlineExceeded)
+			}
+		}
+	}
+	problems := reportOn(t, f, groups...).Problems
+	if p := problems[0]; p.Group != 7 || !strings.Contains(p.What, "sessions are unavailable") {
+		t.Errorf("the first problem is %+v", p)
+	}
+	if got := fmt.Sprint(problems); strings.Count(got, "40 voters, all those in zone east") != 1 || len(problems) != 5 {
+		t.Errorf("got %s", got)
+	}
+}

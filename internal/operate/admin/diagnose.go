@@ -1,0 +1,249 @@
+package admin
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"example.com/muster/internal/operate/fleet"
+	"example.com/muster/internal/protocol/evidence"
+	"example.com/muster/internal/protocol/voter"
+)
+
+const (
+	// WholeFleet is the Group of a Problem that several groups share.
+	WholeFleet = -1
+	// mergeFrom is how many like problems are told as one.
+	mergeFrom = 3
+	// expiryWarning is how long before a certificate expires that becomes a problem.
+	expiryWarning = 30 * 24 * time.Hour
+)
+
+// A Problem is something wrong, and what to do about it.
+type Problem struct {
+	Group    int      `json:"group"`
+	Health   Health   `json:"health"` // how grave it is
+	What     string   `json:"what"`
+	Evidence []string `json:"evidence,omitempty"`
+	Advice   string   `json:"advice,omitzero"`
+	Command  string   `json:"command,omitzero"`
+
+	// many words the problem for several groups at once. Problems with the same many are
+	// merged, and its what then follows their number.
+	many remedy
+}
+
+type remedy struct{ what, advice, command string }
+
+// Command returns a command line that works on this fleet.
+func (c *Client) Command(subcommand, format string, args ...any) string {
+	line := "muster " + subcommand
+	if dir := c.fleet.Dir; dir != fleet.DefaultDir {
+		line += " --dir " + ShellWord(dir)
+	}
+	return strings.TrimSpace(line + " " + fmt.Sprintf(format, args...))
+}
+
+// ShellWord quotes a path, if a shell would not take it as it is.
+func ShellWord(path string) string {
+	if strings.ContainsAny(path, " \t\n\"'\\`$&;()<>|*?#~!") {
+		return "'" + strings.ReplaceAll(path, "'", `'\''`) + "'"
+	}
+	return path
+}
+
+// diagnose lists a group's problems. lost has the zones in which nothing answers.
+func (c *Client) diagnose(g *Group, now time.Time, lost map[string]bool) (problems []Problem) {
+	add := func(p Problem) {
+		if p.What != "" {
+			p.Group, p.Health = g.Number, cmp.Or(p.Health, Degraded)
+			problems = append(problems, p)
+		}
+	}
+	add(c.groupProblem(g))
+	add(holderProblem(g))
+	for _, p := range g.Slots {
+		problem := c.slotProblem(g, p)
+		if lost[p.Zone] {
+			problem.many = remedy{what: "voters, all those in zone " + p.Zone + ", do not answer",
+				advice: "Look at that zone's hosts and its network, and stop any drain or upgrade elsewhere."}
+		}
+		add(problem)
+		add(c.expiryProblem(p, now))
+	}
+	for _, p := range g.Others {
+		if p.is(voter.Refused) {
+			add(Problem{
+				What:    fmt.Sprintf("a second process for slot %d, at %s, is refused: %s", p.Slot, p.Addr, p.Reason),
+				Advice:  "It can do no harm. Stop it, or give it the slot:",
+				Command: c.replaceCommand(g, p),
+				many:    remedy{"second processes are refused", "They can do no harm, and may be stopped. To see a group's:", c.Command("status", "--group G")},
+			})
+		}
+	}
+	return problems
+}
+
+func (c *Client) groupProblem(g *Group) Problem {
+	p := Problem{Health: g.Health, Evidence: g.evidence(), Command: c.Command("recover", "--group %d", g.Number)}
+	switch {
+	case g.RolledBack():
+		return c.rollbackProblem(g)
+	case g.Health == Latched:
+		return c.latchProblem(g)
+	case g.Health == Restoring:
+		p.What, p.Advice = "it is closed for a restore", "If the restore has stopped, run it again:"
+		p.Command = c.Command("restore", "--from FOLDER")
+		p.many = remedy{"groups are closed for a restore", p.Advice, p.Command}
+	case g.Health == Emptied:
+		p.What = "it was formed, and now all five of its disks are empty"
+		p.Advice = "Check the mounts, or restore the disks. To start it again with no sessions:"
+		p.many = remedy{"groups were formed, and now all their disks are empty", "Check the mounts, or restore the disks. To start them again with no sessions:", c.Command("recover", "--all")}
+	case g.Health == Unformed:
+		p.What, p.Advice, p.Command = "it has not been formed", "If the fleet is new:", c.Command("form", "")
+		p.many = remedy{"groups have not been formed", p.Advice, p.Command}
+	case g.deadEnd != "":
+		p.What = "its clients are not served: " + g.deadEnd
+		p.Advice, p.Command = "The voters mend that within seconds. If it lasts, check where that name leads from here and from their hosts.", ""
+		p.many = remedy{"groups send their clients where they are not served", "If it lasts, check where the voters' names lead. For one group's details:", c.Command("status", "--group G")}
+	case g.Health == Unavailable && len(g.running()) > 0:
+		p.What = "it has no leader"
+		p.Advice, p.Command = "It goes on by itself when three live voters can reach each other, or all five slots have a process.", ""
+		p.many = remedy{"groups have no leader", "Each goes on by itself when three live voters can reach each other, or all five slots have a process.", ""}
+	case g.Health == Unavailable && g.count(func(p Process) bool { return forbidden(p.err) }) == 0:
+		p.What, p.Command = "none of its voters answers, so its sessions are unavailable", ""
+		p.many = remedy{what: "groups have no voter that answers, so their sessions are unavailable"}
+	default:
+		return Problem{}
+	}
+	return p
+}
+
+func (c *Client) slotProblem(g *Group, p Process) Problem {
+	who := fmt.Sprintf("slot %d, at %s,", p.Slot, p.Addr)
+	switch {
+	case p.Condition == Down:
+		return c.downProblem(g, p)
+	case p.is(voter.Refused) && p.status.Grounds == evidence.OlderBuild:
+		return Problem{What: fmt.Sprintf("%s is refused: %s", who, p.Reason), Advice: "Start it with the build that the other voters run."}
+	case p.is(voter.Refused):
+		return Problem{
+			What:    fmt.Sprintf("%s is refused: %s", who, p.Reason),
+			Advice:  "Start the slot on its own disk, or have this process rebuilt from the other voters:",
+			Command: c.replaceCommand(g, p),
+			many:    remedy{"slots have only a refused process", "Start them on their own disks, or have them rebuilt from the other voters:", c.Command("replace", "--all")},
+		}
+	case p.status.Stalled:
+		return Problem{What: who + " is stalled", Advice: "Look at its disk, and at the load on its host.",
+			many: remedy{what: "voters on " + fleet.HostOf(p.Addr) + " are stalled", advice: "Look at that host's disk and load."}}
+	case g.Health.Serving() && !p.Condition.Serving(), g.Health == Unavailable && p.is(voter.Waiting):
+		return Problem{What: fmt.Sprintf("%s is not serving: %s", who, p.Reason), many: remedy{what: "voters say: " + p.Reason}}
+	}
+	return Problem{}
+}
+
+func (c *Client) downProblem(g *Group, p Process) Problem {
+	host := fleet.HostOf(p.Addr)
+	problem := Problem{What: fmt.Sprintf("slot %d is down: %s", p.Slot, p.Reason)}
+	if refusal, ok := errors.AsType[*refusedError](p.err); ok {
+		problem.What = fmt.Sprintf("slot %d will not tell its status: %s", p.Slot, p.Reason)
+		problem.Advice = "Check MUSTER_USER and MUSTER_PASSWORD if you use them, and that it and this folder have the same fleet.toml and credentials."
+		problem.many = remedy{what: "voters will not tell their status: " + refusal.sentence,
+			advice: "Check MUSTER_USER and MUSTER_PASSWORD if you use them, and that the voters and this folder have the same fleet.toml and credentials."}
+		return problem
+	}
+	if !errors.Is(p.err, syscall.ECONNREFUSED) {
+		problem.Advice = "Look at its process, its host and the network."
+		if g.Health.Serving() {
+			problem.Advice += " Another process may safely be started for the slot meanwhile."
+		}
+		problem.many = remedy{what: "voters on " + host + " do not answer", advice: "Look at that host and its network. For one group's details:", command: c.Command("status", "--group G")}
+		return problem
+	}
+	problem.Advice, problem.Command = "Start it, on its own disk or an empty one:", c.Command("serve", "--group %d --slot %d", g.Number, p.Slot)
+	problem.many = remedy{"voters on " + host + " are not running", "If none is running there, start them all:", c.Command("up", "--host %s", host)}
+	if host == fleet.DefaultHost {
+		problem.many.command = c.Command("up", "")
+	}
+	return problem
+}
+
+func (c *Client) expiryProblem(p Process, now time.Time) Problem {
+	if p.Condition == Down || p.status.Credentials.Expires.Sub(now) > expiryWarning {
+		return Problem{}
+	}
+	renew := c.Command("rotate certificates", "")
+	return Problem{
+		What:    fmt.Sprintf("the certificate of slot %d expires on %s", p.Slot, p.status.Credentials.Expires.Format(time.DateOnly)),
+		Command: renew, many: remedy{what: "certificates are about to expire", command: renew},
+	}
+}
+
+func (c *Client) replaceCommand(g *Group, p Process) string {
+	return c.Command("replace", "--group %d --slot %d --with %s", g.Number, p.Slot, p.Addr)
+}
+
+// merge tells like problems as one, so that a dead host is a line and not a page.
+func merge(problems []Problem) []Problem {
+	alike := map[remedy][]Problem{}
+	for _, p := range problems {
+		alike[p.many] = append(alike[p.many], p)
+	}
+	merged := []Problem{}
+	for _, p := range problems {
+		switch like := alike[p.many]; {
+		case len(like) >= mergeFrom && p.many.what != "":
+			gravest := slices.MinFunc(like, func(a, b Problem) int { return a.Health.severity() - b.Health.severity() })
+			merged = append(merged, Problem{
+				Group: WholeFleet, Health: gravest.Health, Advice: cmp.Or(p.many.advice, adviceFor(like)), Command: p.many.command,
+				What: fmt.Sprintf("%d %s (%s)", len(like), p.many.what, groupsOf(like)),
+			})
+			delete(alike, p.many)
+		case len(like) > 0:
+			merged = append(merged, p)
+		}
+	}
+	return merged
+}
+
+// adviceFor gives each distinct advice of some problems once, and says which groups it is for.
+func adviceFor(problems []Problem) string {
+	var parts []string
+	for rest := slices.Clone(problems); len(rest) > 0; {
+		advice := rest[0].Advice
+		same := slices.DeleteFunc(slices.Clone(rest), func(p Problem) bool { return p.Advice != advice })
+		if len(same) == len(problems) {
+			return advice
+		}
+		rest = slices.DeleteFunc(rest, func(p Problem) bool { return p.Advice == advice })
+		if len(rest) > 0 { // only the last leads on to the command
+			advice = strings.TrimSuffix(advice, ":") + "."
+		}
+		parts = append(parts, "("+groupsOf(same)+") "+advice)
+	}
+	return strings.Join(parts, " ")
+}
+
+// groupsOf names the first few groups that have these problems.
+func groupsOf(problems []Problem) string {
+	var numbers []string
+	for _, p := range problems {
+		numbers = append(numbers, fmt.Sprint(p.Group))
+	}
+	if numbers = slices.Compact(numbers); len(numbers) == 1 {
+		return "group " + numbers[0]
+	}
+	return "groups " + firstFew(numbers)
+}
+
+func firstFew(names []string) string {
+	const few = 6
+	if len(names) > few {
+		return fmt.Sprintf("%s and %d more", strings.Join(names[:few], ", "), len(names)-few)
+	}
+	return strings.Join(names, ", ")
+}

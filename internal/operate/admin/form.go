@@ -1,0 +1,83 @@
+package admin
+
+import (
+	"context"
+	"crypto/ed25519"
+	"slices"
+	"time"
+
+	"example.com/muster/internal/operate/fleet"
+	"example.com/muster/internal/protocol/orders"
+	"example.com/muster/internal/protocol/voter"
+)
+
+// Form forms every group that never was, and waits until all groups serve.
+//
+// It is safe to repeat. A group is left alone if any of its five disks shows a
+// trace of it, or if the fleet's folder has it on record as formed: then five
+// empty disks are a disaster, and only a confirmed recovery starts it afresh.
+func (c *Client) Form(ctx context.Context, progress Progress) error {
+	return c.await(ctx, nil, progress, func(pending []*Group) ([]*Group, error) {
+		if err := c.formNew(ctx, pending); err != nil {
+			return nil, err
+		}
+		return slices.DeleteFunc(pending, (*Group).settled), nil
+	})
+}
+
+// formNew records the groups that turn out to be formed, and makes one attempt
+// at each of the others that has a process in every slot.
+func (c *Client) formNew(ctx context.Context, groups []*Group) error {
+	formed, err := c.fleet.Formed()
+	if err != nil {
+		return err
+	}
+	var found []int
+	var candidates []*Group
+	for _, g := range groups {
+		idle := g.count(func(p Process) bool { return p.is(voter.Unformed) || p.is(voter.Waiting) })
+		switch {
+		case formed[g.Number] || g.Era != 0:
+			found = append(found, g.Number)
+		case idle == fleet.Slots:
+			candidates = append(candidates, g)
+		}
+	}
+	if err := c.fleet.RecordFormed(found...); err != nil || len(candidates) == 0 {
+		return err
+	}
+	r, err := c.rebuild(ctx, groups, (*operator).hearQuorum)
+	if err != nil {
+		return err
+	}
+	key, err := c.fleet.OperatorKey()
+	if err != nil {
+		return err
+	}
+	for _, moved := range r.Finished.Moved() { // the folder may have lost its list too
+		found = append(found, moved.Group)
+	}
+	if err := c.fleet.RecordFormed(found...); err != nil {
+		return err
+	}
+	candidates = slices.DeleteFunc(candidates, func(g *Group) bool { return slices.Contains(found, g.Number) })
+	return forEach(candidates, func(g *Group) error { return c.formOne(ctx, g, r, key) })
+}
+
+// formOne returns only errors that another attempt would meet again.
+func (c *Client) formOne(ctx context.Context, g *Group, r *record, key ed25519.PrivateKey) error {
+	ctx, cancel := context.WithTimeout(ctx, askTimeout) // the disks are empty
+	defer cancel()
+	plan, coordinator, err := c.survey(ctx, g)
+	if err == nil {
+		var order orders.Order
+		if order, err = plan.Order(orders.Form, time.Now()); err == nil {
+			order.Ledger = c.ledgerFor(r, g, key)
+			err = c.deliver(ctx, coordinator, order, key)
+		}
+	}
+	if forbidden(err) {
+		return err
+	}
+	return nil
+}

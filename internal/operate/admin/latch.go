@@ -1,0 +1,32 @@
+package admin
+
+import (
+	"slices"
+
+	"example.com/muster/internal/protocol/evidence"
+)
+
+// latchProblem says whether a latch can clear by itself, and what to run if not.
+// The advice differs, because an operator who waits for the wrong kind of latch
+// prolongs an outage, and one who recovers the wrong kind may lose writes.
+func (c *Client) latchProblem(g *Group) Problem {
+	p := Problem{
+		Health: Latched, What: "it has lost its majority, and may not restart by itself",
+		Evidence: g.evidence(), Command: c.Command("recover", "--group %d", g.Number),
+	}
+	switch {
+	case c.fleet.ManualRollCall():
+		p.Advice = `Waiting will not help, since roll_call is "manual". With a process in every slot, see what a recovery would lose:`
+	case g.hasSlotDown():
+		p.Advice = "A restart needs a process in every slot: start the missing voters, on their own disks if those survive. If the latch stays, see what a recovery would lose:"
+	case slices.ContainsFunc(g.running(), suspectsQuorum):
+		p.Advice = "Waiting helps only if the old voters' IP addresses come back, as a machine's does when it restarts. A deleted pod's own IP address never does. " +
+			"If they will not, make sure that the old voters have stopped, and see what a recovery would lose:"
+	default:
+		p.Advice = "Waiting will not help. If the evidence names a slot's storage, start that slot on its own latest disk. Otherwise see what a recovery would lose:"
+	}
+	p.many = remedy{what: "groups have lost their majority, and may not restart by themselves", command: c.Command("recover", "--all")}
+	return p
+}
+
+func suspectsQuorum(p Process) bool { return slices.Contains(p.status.Doubts, evidence.UnseenQuorum) }

@@ -1,0 +1,49 @@
+package admin
+
+import (
+	"strings"
+	"syscall"
+	"testing"
+
+	"example.com/muster/internal/operate/fleet"
+	"example.com/muster/internal/protocol/evidence"
+	"example.com/muster/internal/protocol/voter"
+)
+
+func TestALatchSaysWhetherWaitingCanHelp(t *testing.T) {
+	const silent = "the incumbents of slots [0 1 2] are silent, and could still be a quorum if paused or cut off"
+	var problems []Problem
+	for _, c := range []struct {
+		evidence, rollCall, want string
+		missing                  bool
+	}{
+		{evidence: silent, want: "A deleted pod's own IP address never does"},
+		{evidence: silent, rollCall: "manual", want: "Waiting will not help"},
+		{evidence: "slots [1 4] are empty or damaged", want: "Waiting will not help"},
+		{evidence: "slot 4 has no process that answers", missing: true, want: "start the missing voters"},
+	} {
+		answers := healthy()
+		for _, a := range answers {
+			a.status.State, a.status.Role, a.status.Evidence = voter.RecoveryRequired, voter.NoRole, []string{c.evidence}
+			if c.evidence == silent {
+				a.status.Doubts = []evidence.DoubtKind{evidence.UnseenQuorum}
+			}
+		}
+		if c.missing {
+			fail(&answers[4], syscall.ECONNREFUSED)
+		}
+		client := NewClient(&fleet.Config{Dir: fleet.DefaultDir, Settings: fleet.Settings{RollCall: c.rollCall}})
+		got := client.groupProblem(groupFromAnswers(0, homes, answers))
+		if !strings.Contains(got.Advice, c.want) || got.Command != "muster recover --group 0" {
+			t.Errorf("%+v: got %+v", c, got)
+		}
+		got.Group = len(problems)
+		problems = append(problems, got)
+	}
+	merged := merge(problems)
+	for _, p := range problems {
+		if len(merged) != 1 || !strings.Contains(merged[0].Advice, strings.TrimSuffix(p.Advice, ":")) {
+			t.Errorf("the advice for group %d is not in %+v", p.Group, merged)
+		}
+	}
+}

@@ -1,0 +1,66 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"syscall"
+
+	"example.com/muster/internal/operate/adminapi"
+	"example.com/muster/internal/operate/fleet"
+	"example.com/muster/internal/store/keyspace"
+)
+
+// StillNeeded takes some voters of one group, which run where this client's fleet.toml puts them and which a
+// later reading of that file leaves out. It returns why each must go on running, and omits those that may stop.
+//
+// A file can be old or wrong, so it is never reason enough. A voter may stop only if another process serves in
+// its slot, or if its group is retired and holds neither a hash slot nor a parcel.
+func (c *Client) StillNeeded(ctx context.Context, latest *fleet.Config, voters ...fleet.Voter) map[fleet.Voter]error {
+	g := c.Look(ctx, voters[0].Group)[0]
+	var why error
+	switch {
+	case g.Number < latest.Groups:
+		why = errors.New("it keeps its slot until `muster replace` gives that to the process at its new address")
+	case g.Number < len(latest.Voters):
+		why = c.checkEmpty(ctx, g)
+	default: // a shrink keeps the rows of the groups that it retires
+		why = errors.New("the file is from before its group was added: put the latest fleet.toml back")
+	}
+	needed := map[fleet.Voter]error{}
+	for _, v := range voters {
+		home, occupant := c.fleet.Addr(v.Group, v.Slot), g.Slots[v.Slot]
+		superseded := occupant.Condition.Serving() && fleet.HostOf(occupant.status.Self.Addr) != fleet.HostOf(home)
+		if why != nil && !superseded && !errors.Is(occupant.err, syscall.ECONNREFUSED) {
+			needed[v] = why
+		}
+	}
+	return needed
+}
+
+// checkEmpty returns an error unless a group is known to hold nothing. Its processes may be too few to know
+// their own log, so the routing map must agree. That is asked of group 0 too, which is never retired.
+func (c *Client) checkEmpty(ctx context.Context, g *Group) error {
+	const advice = "if it is not being retired, put the latest fleet.toml back"
+	for _, p := range g.running() {
+		if len(p.status.HashSlots) > 0 || len(p.status.Moves) > 0 {
+			return fmt.Errorf("its group still holds hash slots or a parcel: %s", advice)
+		}
+	}
+	owners := keyspace.Even(c.fleet.FirstGroups)
+	heard := false
+	for _, p := range slices.Concat(g.running(), c.Look(ctx, 0)[0].running()) {
+		var hint keyspace.Map
+		ctx, cancel := context.WithTimeout(ctx, lookTimeout)
+		if c.call(ctx, http.MethodGet, p.Addr, adminapi.MapPath, nil, &hint) == nil {
+			owners, heard = owners.With(hint.Moved()...), true
+		}
+		cancel()
+	}
+	if !heard || len(owners.RangesOf(g.Number)) > 0 {
+		return fmt.Errorf("its group is not known to have given all its hash slots away: %s", advice)
+	}
+	return nil
+}

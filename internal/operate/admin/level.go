@@ -1,0 +1,73 @@
+package admin
+
+import (
+	"errors"
+	"fmt"
+
+	"example.com/muster/internal/store/session"
+)
+
+// These feature levels added moves and restores, and the rebuilding of the record of moves.
+const moveAndRestoreLevel, recordLevel = 2, 3
+
+var errNotUpgraded = errors.New("upgrade every voter first, and restart any that runs with --feature-level or MUSTER_FEATURE_LEVEL without it")
+
+// checkUpgraded returns an error if a slot's process could not take part in a move or a restore of data of a level.
+// The voters would refuse too, but only after the command had rewritten fleet.toml or emptied a group.
+func checkUpgraded(groups []*Group, level int) error {
+	level = max(level, moveAndRestoreLevel)
+	for _, g := range groups {
+		for _, p := range g.Slots {
+			if p.status != nil && p.status.FeatureLevel < level {
+				return fmt.Errorf("this needs feature level %d, which slot %d of group %d lacks: %w",
+					level, p.Slot, g.Number, errNotUpgraded)
+			}
+		}
+	}
+	return nil
+}
+
+// A Rollback says whether an upgrade can still be undone. It is zero if that is not known.
+type Rollback struct {
+	// Level is the highest feature level that a group has used. That group refuses any build below it.
+	Level int `json:"feature_level"`
+	// Closed means that this is the level of the newest build that runs.
+	Closed bool   `json:"closed"`
+	Says   string `json:"says"`
+}
+
+func rollbackOf(groups []*Group) Rollback {
+	used, offered, unheard := map[int]int{}, session.FirstLevel, false
+	r := Rollback{Level: session.FirstLevel}
+	for _, g := range groups {
+		used[g.roster.Level]++
+		r.Level, unheard = max(r.Level, g.roster.Level), unheard || !g.Health.Serving()
+		for _, p := range g.running() {
+			offered = max(offered, p.status.FeatureLevel)
+		}
+	}
+	switch {
+	case r.Level >= offered && r.Level > session.FirstLevel:
+		r.Closed = true
+		r.Says = fmt.Sprintf("rollback closed to builds below feature level %d, which %d of %s used",
+			r.Level, used[r.Level], Count(len(groups), "group"))
+	case unheard || offered == session.FirstLevel:
+		return Rollback{}
+	default:
+		r.Says = fmt.Sprintf("rollback open to builds of feature level %d or later", r.Level)
+	}
+	return r
+}
+
+// highestLevel returns the highest level that any voter offers. A move needs it of all, since
+// its hash slots would stay frozen for as long as the target could not hold what the source has.
+func highestLevel(groups []*Group) (level int) {
+	for _, g := range groups {
+		for _, p := range g.Slots {
+			if p.status != nil {
+				level = max(level, p.status.FeatureLevel)
+			}
+		}
+	}
+	return level
+}

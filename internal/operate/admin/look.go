@@ -1,0 +1,185 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"example.com/muster/internal/operate/adminapi"
+	"example.com/muster/internal/operate/fleet"
+	"example.com/muster/internal/protocol/roster"
+)
+
+const (
+	// lookTimeout bounds a look at a group, and groups do not wait for each other. Every
+	// question is asked as soon as its address is known, so frozen voters cost it once.
+	lookTimeout = 2 * time.Second
+	// namePatience is how long names have to answer before bound addresses are asked.
+	namePatience = lookTimeout / 4
+	// A gentle look at more than gentleAtOnce groups starts on one each gentleGap, or on as many as will take it gentleTime.
+	gentleAtOnce, gentleGap, gentleTime = 5, 30 * time.Millisecond, 3 * time.Second
+	// maxAddresses bounds the search for one group's processes.
+	maxAddresses = 128
+)
+
+// An answer is what came from asking one address for its status.
+type answer struct {
+	addr   string
+	status *adminapi.Status // nil if err is set
+	err    error
+}
+
+// detour is 1 if the process was found at another address than it advertises, and otherwise 0.
+func (a answer) detour() int {
+	if a.err == nil && a.addr != a.status.Self.Addr {
+		return 1
+	}
+	return 0
+}
+
+// Look asks the processes of some groups about themselves, all at once.
+func (c *Client) Look(ctx context.Context, numbers ...int) []*Group {
+	return c.lookInTurn(ctx, 0, numbers)
+}
+
+// lookGently is like Look, for a command that is in no hurry. A handshake and a status for
+// every voter of a busy machine at the same moment would hold up the writes there.
+func (c *Client) lookGently(ctx context.Context, numbers []int) []*Group {
+	if len(numbers) <= gentleAtOnce {
+		return c.Look(ctx, numbers...)
+	}
+	return c.lookInTurn(ctx, min(gentleGap, gentleTime/time.Duration(len(numbers))), numbers)
+}
+
+// lookInTurn starts on each group a gap after the one before, without waiting for its answers.
+func (c *Client) lookInTurn(ctx context.Context, gap time.Duration, numbers []int) []*Group {
+	groups := make([]*Group, len(numbers))
+	var looks sync.WaitGroup
+	for i, number := range numbers {
+		looks.Go(func() {
+			pause(ctx, time.Duration(i)*gap)
+			ctx, cancel := context.WithTimeout(ctx, lookTimeout)
+			defer cancel()
+			groups[i] = groupFromAnswers(number, c.fleet.Peers(number), c.search(ctx, number))
+		})
+	}
+	looks.Wait()
+	return groups
+}
+
+// everyGroup returns the numbers of all the fleet's groups.
+func (c *Client) everyGroup() []int {
+	numbers := make([]int, c.fleet.Groups)
+	for i := range numbers {
+		numbers[i] = i
+	}
+	return numbers
+}
+
+// search asks a group's home addresses, and every other that an answer
+// mentions. That finds voters that have moved, and copies that were refused.
+// Where a name has not led to the process that bears it, the bound address is asked too.
+func (c *Client) search(ctx context.Context, group int) []answer {
+	var asked []string
+	arrivals := make(chan answer)
+	ask := func(addrs []string) {
+		for _, addr := range addrs {
+			if addr != "" && len(asked) < maxAddresses && !slices.Contains(asked, addr) {
+				asked = append(asked, addr)
+				go func() {
+					status, err := c.status(ctx, addr, group)
+					arrivals <- answer{addr, status, err}
+				}()
+			}
+		}
+	}
+	ask(c.fleet.Voters[group])
+	var answers []answer
+	namesAreLate, waitForNames := time.After(namePatience), true
+	for found := false; len(answers) < len(asked); {
+		select {
+		case <-namesAreLate:
+			waitForNames = false
+		case a := <-arrivals:
+			if answers = append(answers, a); a.err == nil {
+				found = true
+				ask(mentioned(a.status))
+			}
+			if len(answers) == fleet.Slots && !found {
+				ask(c.locateElsewhere(ctx, group))
+			}
+		}
+		if len(answers) == len(asked) || !waitForNames {
+			ask(missing(answers))
+		}
+	}
+	return answers
+}
+
+// missing returns the bound addresses of the processes that matter and have not
+// answered: members, refused copies, and anyone in a slot that has shown nobody.
+// The rest of what voters know is mostly of pods that are long gone.
+func missing(answers []answer) (addrs []string) {
+	answers = slices.DeleteFunc(slices.Clone(answers), func(a answer) bool { return a.err != nil })
+	for _, a := range answers {
+		var wanted []roster.Process
+		if a.status.Roster != nil {
+			wanted = a.status.Roster.Processes()
+		}
+		for _, refused := range a.status.RefusedCopies {
+			wanted = append(wanted, refused.Process)
+		}
+		for _, known := range a.status.Known {
+			if !slices.ContainsFunc(answers, func(b answer) bool { return b.status.Slot == known.Slot }) {
+				wanted = append(wanted, known)
+			}
+		}
+		for _, p := range wanted {
+			if !slices.ContainsFunc(answers, func(b answer) bool { return b.status.Self.Boot == p.Boot }) {
+				addrs = append(addrs, p.DirectAddr())
+			}
+		}
+	}
+	return addrs
+}
+
+// locateElsewhere asks the next group where one is that has left all its home addresses.
+func (c *Client) locateElsewhere(ctx context.Context, group int) (addrs []string) {
+	for _, addr := range c.fleet.Peers((group + 1) % c.fleet.Groups) {
+		if c.call(ctx, http.MethodGet, addr, fmt.Sprint(adminapi.MembersPath, group), nil, &addrs) == nil {
+			break
+		}
+	}
+	return addrs
+}
+
+func mentioned(s *adminapi.Status) (addrs []string) {
+	addrs = append(addrs, s.Redirect)
+	if s.Roster != nil {
+		for _, seat := range s.Roster.Seats {
+			addrs = append(addrs, seat.Voter.Addr, seat.Learner.Addr)
+		}
+	}
+	for _, refused := range s.RefusedCopies {
+		addrs = append(addrs, refused.Addr)
+	}
+	for _, known := range s.Known {
+		addrs = append(addrs, known.Addr)
+	}
+	return addrs
+}
+
+// status asks the process at an address, which must belong to the group.
+func (c *Client) status(ctx context.Context, addr string, group int) (*adminapi.Status, error) {
+	s := new(adminapi.Status)
+	if err := c.call(ctx, http.MethodGet, addr, adminapi.StatusPath, nil, s); err != nil {
+		return nil, err
+	}
+	if s.Fleet != c.fleet.Name || s.Group != group || c.fleet.Has(0, s.Slot) != nil {
+		return nil, fmt.Errorf("%s is taken by %v of %s", addr, fleet.Voter{Group: s.Group, Slot: s.Slot}, s.Fleet)
+	}
+	return s, nil
+}

@@ -1,0 +1,199 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"example.com/muster/internal/operate/fleet"
+	"example.com/muster/internal/serve/routes"
+	"example.com/muster/internal/store/keyspace"
+)
+
+// A move cannot be refused or cancelled once it is ordered. So whatever
+// could be wrong with one has to be found here, before anything is frozen.
+
+const (
+	// fullAt is the share of a store's limit, in percent, beyond which no move may fill it.
+	// Sizes are estimated as if hash slots were even, and the rest is for that error.
+	fullAt = 90
+	// copiesOnDisk is how often a parcel may be on a disk at once: in the log, and in two snapshots.
+	copiesOnDisk = 3
+	// checkPatience is how long a group may be unhealthy before that is an error.
+	checkPatience = 5 * time.Second
+)
+
+// A MovePlan is what a resize, or a move of chosen hash slots, is to do.
+type MovePlan struct {
+	// Unfinished were ordered earlier. They come first, and the transfers allow for them.
+	Unfinished []keyspace.Move
+	Transfers  []keyspace.Transfer
+	// Before and After are the maps on either side of the transfers.
+	Before, After keyspace.Map
+
+	record *record
+}
+
+// PlanMoves rebuilds the record of moves, and has choose pick transfers from its map. It changes nothing.
+func (c *Client) PlanMoves(ctx context.Context, choose func(keyspace.Map) []keyspace.Transfer) (*MovePlan, error) {
+	r, err := c.rebuildWhole(ctx)
+	if err != nil {
+		return nil, err
+	}
+	p := &MovePlan{Unfinished: r.Unfinished, Before: r.Ordered(), record: r}
+	p.Transfers = choose(p.Before)
+	p.After = p.Before.After(p.Transfers)
+	for _, group := range p.groups() {
+		if ranges := p.After.RangesOf(group); !routes.ClaimsOf(ranges).Fit() {
+			return nil, fmt.Errorf("group %d would have %d separate ranges of hash slots, which is too many for its route to fit in a datagram: "+
+				"move longer ranges, or resize in smaller steps", group, len(ranges))
+		}
+	}
+	return p, nil
+}
+
+// HashSlots counts those that the transfers move.
+func (p *MovePlan) HashSlots() (n int) {
+	for _, t := range p.Transfers {
+		n += keyspace.Count(t.HashSlots)
+	}
+	return n
+}
+
+// groups returns the sources and targets of the transfers, in order.
+func (p *MovePlan) groups() (groups []int) {
+	for _, t := range p.Transfers {
+		groups = append(groups, t.Source, t.Target)
+	}
+	slices.Sort(groups)
+	return slices.Compact(groups)
+}
+
+// CheckMoves is checkMoves, except that an election or a restart does not fail it.
+func (c *Client) CheckMoves(ctx context.Context, p *MovePlan, toBeStarted bool) (bytes int64, err error) {
+	for _, g := range p.record.outOfLine() {
+		if slices.Contains(p.groups(), g.Number) {
+			return 0, c.errOutOfLine(g)
+		}
+	}
+	for began := time.Now(); ; {
+		bytes, err = c.checkMoves(ctx, p, toBeStarted)
+		if err == nil || errors.Is(err, errNoRoom) || errors.Is(err, errNotUpgraded) ||
+			time.Since(began) > checkPatience || !pause(ctx, checkPatience/20) {
+			return bytes, cmp.Or(ctx.Err(), err)
+		}
+	}
+}
+
+// checkMoves returns an error unless the transfers could begin now. It returns about how
+// many bytes they will move. With toBeStarted, a target that owns nothing need not be running.
+func (c *Client) checkMoves(ctx context.Context, p *MovePlan, toBeStarted bool) (bytes int64, err error) {
+	groups := c.lookGently(ctx, c.everyGroup())
+	if !slices.ContainsFunc(groups, func(g *Group) bool { return len(g.running()) > 0 }) {
+		return 0, fmt.Errorf("no voter of this fleet answers, and hash slots move only while it runs: %s", groups[0].Slots[0].Reason)
+	}
+	if err := checkUpgraded(groups, highestLevel(groups)); err != nil {
+		return 0, err
+	}
+	incoming := map[int]int64{}
+	for _, t := range p.Transfers {
+		if err := groups[t.Source].checkSource(); err != nil {
+			return 0, c.nothingFrozen(err, t.Source)
+		}
+		size := groups[t.Source].bytesOf(t.HashSlots, p.Before)
+		incoming[t.Target], bytes = incoming[t.Target]+size, bytes+size
+	}
+	for _, group := range p.groups() {
+		size, isTarget := incoming[group]
+		switch isNew := len(p.Before.RangesOf(group)) == 0; {
+		case isNew && toBeStarted:
+			err = checkRoom(group, size, c.fleet.MaxStoreBytes())
+		case isTarget:
+			err = groups[group].checkTarget(size)
+		}
+		if err != nil {
+			return 0, c.nothingFrozen(err, group)
+		}
+	}
+	return bytes, nil
+}
+
+func (c *Client) nothingFrozen(err error, group int) error {
+	if errors.Is(err, errNoRoom) {
+		return fmt.Errorf("%w. Nothing has been frozen", err)
+	}
+	return fmt.Errorf("%w. Nothing has been frozen: see `%s`", err, c.Command("status", "--group %d", group))
+}
+
+// checkSource asks less than checkTarget, so that hash slots can be moved off a sick group.
+func (g *Group) checkSource() error {
+	if !g.Health.Serving() || g.leader() == nil {
+		return fmt.Errorf("group %d is %s, and must be serving to give hash slots away", g.Number, g.Health)
+	}
+	return nil
+}
+
+var errNoRoom = errors.New("there is too little room")
+
+// checkTarget returns an error unless the group is healthy and has room for so many more bytes.
+func (g *Group) checkTarget(incoming int64) error {
+	if g.Health != Healthy {
+		return fmt.Errorf("group %d is %s, and must be healthy to be given hash slots", g.Number, g.Health)
+	}
+	for _, p := range g.Slots {
+		if err := checkRoom(g.Number, p.status.StoreBytes+incoming, p.status.StoreLimit); err != nil {
+			return err
+		}
+		if u := p.Usage; u.DiskSize > 0 && u.DiskFree < copiesOnDisk*incoming {
+			return fmt.Errorf("%w: slot %d of group %d has %s of disk free, and needs %s",
+				errNoRoom, p.Slot, g.Number, Size(u.DiskFree), Size(copiesOnDisk*incoming))
+		}
+	}
+	return nil
+}
+
+// checkRoom passes a limit of zero, which is a build that cannot move hash slots. checkLayouts tells of that.
+func checkRoom(group int, bytes, limit int64) error {
+	if limit > 0 && bytes > limit*fullAt/100 {
+		return fmt.Errorf("%w: group %d would hold about %s, over %d%% of its limit of %s. Keep more groups, or raise max_store_mib",
+			errNoRoom, group, Size(bytes), fullAt, Size(limit))
+	}
+	return nil
+}
+
+// bytesOf estimates what some of a serving group's hash slots hold. A group keeps the replies of
+// hash slots that have left until their time is over, so those are shared among at least an even share.
+func (g *Group) bytesOf(hashSlots []keyspace.Range, m keyspace.Map) int64 {
+	s, some, owned := g.leader().status, int64(keyspace.Count(hashSlots)), int64(max(keyspace.Count(m.RangesOf(g.Number)), 1))
+	return (s.StoreBytes-s.ReplyBytes)*some/owned + s.ReplyBytes*some/max(owned, int64(keyspace.HashSlots/m.Groups()))
+}
+
+// checkLayouts returns an error unless every voter that answers has the folder's groups and keys.
+func checkLayouts(groups []*Group, want *fleet.Layout) error {
+	var behind []Process
+	for _, g := range groups {
+		for _, p := range g.Slots {
+			if p.Condition != Down && p.status.Layout == "" {
+				return fmt.Errorf("the voter at %s is of a build that cannot move hash slots: upgrade every voter first", p.Addr)
+			} else if p.Condition != Down && p.status.Layout != want.Digest {
+				behind = append(behind, p)
+			}
+		}
+	}
+	if len(behind) > 0 {
+		return fmt.Errorf("%s, such as the one at %s, did not have this folder's fleet.toml and routes.pub. %s",
+			Count(len(behind), "voter"), behind[0].Addr, layoutAdvice)
+	}
+	return nil
+}
+
+// Size writes a number of bytes for people.
+func Size(bytes int64) string {
+	if bytes < 1<<20 {
+		return fmt.Sprintf("%d KiB", (bytes+1<<10-1)>>10)
+	}
+	return fmt.Sprintf("%.1f MiB", float64(bytes)/(1<<20))
+}

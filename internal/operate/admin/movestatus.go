@@ -1,0 +1,179 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"example.com/muster/internal/protocol/voter"
+	"example.com/muster/internal/store/keyspace"
+)
+
+// stuckAfter is how many seconds a move may be frozen before that is a problem.
+const stuckAfter = 3
+
+// A Move is one that is not known to have finished.
+type Move struct {
+	// What names its hash slots and groups.
+	What   string `json:"what"`
+	Source int    `json:"source"`
+	Target int    `json:"target"`
+	// Stage is "frozen" while nobody serves the hash slots, and "held" while the target does and the source
+	// still has the parcel. Otherwise it is "ordered": the move is yet to begin, or has ended with nobody
+	// there to record that, or its source is not serving.
+	Stage   keyspace.Stage `json:"stage"`
+	Seconds float64        `json:"seconds,omitzero"`
+	Reason  string         `json:"reason,omitzero"`
+}
+
+const ordered, held keyspace.Stage = "ordered", "held"
+
+// rebuildIfStale rebuilds the record if the folder's copy is not what the groups serve. It returns nil
+// if there is no need, if a command is at work on the copy, or if this folder lacks the operator's key.
+func (c *Client) rebuildIfStale(ctx context.Context, groups []*Group) *record {
+	cached, err := c.fleet.Moves()
+	if err != nil || len(groups) < c.fleet.Groups || c.fleet.Locked() {
+		return nil
+	}
+	differs := func(g *Group) bool {
+		if g.leader() == nil {
+			return false
+		}
+		claims := g.leader().status.HashSlots
+		return claims == nil && cached.Finished.Digest(g.Number) != keyspace.Unmoved ||
+			claims != nil && !slices.Equal(claims, cached.Finished.RangesOf(g.Number))
+	}
+	if len(cached.Unfinished) == 0 && !slices.ContainsFunc(groups, differs) {
+		return nil
+	}
+	r, _ := c.rebuild(ctx, groups, (*operator).hearQuorum)
+	return r
+}
+
+// addMoves adds to a report the moves that its groups or the folder know of, and their problems.
+func (c *Client) addMoves(r *Report, rebuilt *record) {
+	var seen []keyspace.Move
+	add := func(s voter.MoveStatus) {
+		if m := s.Move; !slices.ContainsFunc(seen, func(other keyspace.Move) bool { return other.Equal(&m) }) {
+			seen, r.Moves = append(seen, m), append(r.Moves, Move{m.String(), m.Source, m.Target, s.Stage, s.Seconds, s.Reason})
+		}
+	}
+	for _, g := range r.Groups {
+		if leader := g.leader(); leader != nil {
+			for _, s := range leader.status.Moves {
+				if s.Stage == keyspace.Frozen {
+					if s.Held {
+						s.Stage = held
+					}
+					add(s)
+				}
+			}
+		}
+	}
+	for _, m := range r.Moves {
+		switch {
+		case m.Stage == held && m.Seconds > stuckAfter:
+			r.Problems = append(r.Problems, c.heldProblem(m))
+		case m.Stage != held && (m.Seconds > stuckAfter || m.Reason != ""):
+			r.Problems = append(r.Problems, c.stuckProblem(m))
+		}
+	}
+
+	record, err := c.fleet.Moves()
+	if err != nil {
+		r.Problems = append(r.Problems, Problem{Group: WholeFleet, Health: Degraded, What: err.Error()})
+		return
+	}
+	if rebuilt != nil {
+		record = &rebuilt.Moves
+		for _, g := range rebuilt.outOfLine() {
+			r.Problems = append(r.Problems, Problem{
+				Group: g.Number, Health: Unavailable, What: "it has been rolled back past a move that cannot be made again",
+				Advice: "Put its latest disks back, or see what it would lose:", Command: c.Command("recover", "--group %d", g.Number),
+			})
+		}
+	}
+	for _, m := range record.Unfinished {
+		add(voter.MoveStatus{Move: m, Stage: ordered})
+	}
+	if r.Goal = record.Goal; r.Goal != 0 {
+		r.ToMove = (&MovePlan{Transfers: record.Finished.Balance(r.Goal)}).HashSlots()
+	}
+	switch p := (Problem{Group: WholeFleet, Health: Degraded}); {
+	case record.Goal == 0 && len(record.Unfinished) == 0, c.fleet.Locked():
+	case record.Goal != 0:
+		p.What, p.Advice = fmt.Sprintf("A resize to %s was interrupted", Count(record.Goal, "group")), "The fleet serves meanwhile. To go on:"
+		p.Command = c.Command("resize", "--groups %d", record.Goal)
+		r.Problems = append(r.Problems, p)
+	default:
+		p.What, p.Advice = "The fleet has "+Count(len(record.Unfinished), "unfinished move"),
+			"It was interrupted or rolled back. A move cannot be cancelled, and backups wait for it:"
+		p.Command = c.Command("move", "--finish")
+		r.Problems = append(r.Problems, p)
+	}
+}
+
+func (c *Client) stuckProblem(m Move) Problem {
+	p := Problem{
+		Group: m.Source, Health: Unavailable,
+		What:    fmt.Sprintf("the move of %s is stuck, and nobody serves them", m.What),
+		Advice:  fmt.Sprintf("A move cannot be cancelled. It finishes by itself once group %d serves and can be reached on its HTTP ports:", m.Target),
+		Command: c.Command("status", "--group %d", m.Target),
+	}
+	if m.Reason != "" {
+		p.Evidence = []string{m.Reason}
+	}
+	return p
+}
+
+func (c *Client) heldProblem(m Move) Problem {
+	return Problem{
+		Group: m.Source, Health: Degraded, Evidence: []string{m.Reason},
+		What: fmt.Sprintf("the move of %s cannot finish, though its target serves them", m.What),
+		Advice: "The source keeps its copy until a rollback would be noticed. Start the holders, " +
+			"mend their disks, and let UDP through between peer ports.",
+	}
+}
+
+// moves writes how far a resize has come.
+func (p Printer) moves(r *Report) {
+	const shown = 5
+	if r.Goal != 0 {
+		p.printf("\nResizing to %s, with %s still to move.\n", Count(r.Goal, "group"), Count(r.ToMove, "hash slot"))
+	} else if len(r.Moves) > 0 {
+		p.printf("\n")
+	}
+	for _, m := range r.Moves[:min(len(r.Moves), shown)] {
+		p.printf("Moving %s: %s.\n", m.What, m.Stage)
+	}
+	if more := len(r.Moves) - shown; more > 0 {
+		p.printf("And %s more.\n", Count(more, "move"))
+	}
+}
+
+// MovePlan writes which groups give and get how much. Neighbours that do the same share a line.
+func (p Printer) MovePlan(plan *MovePlan) {
+	for _, m := range plan.Unfinished {
+		p.printf("  finish the move of %v\n", m)
+	}
+	count := func(m keyspace.Map, group int) int { return keyspace.Count(m.RangesOf(group)) }
+	span := func(values []int) string {
+		if low, high := slices.Min(values), slices.Max(values); low != high {
+			return fmt.Sprintf("%d to %d", low, high)
+		}
+		return fmt.Sprint(values[0])
+	}
+	for groups := plan.groups(); len(groups) > 0; {
+		gains := func(group int) bool { return count(plan.After, group) > count(plan.Before, group) }
+		var run, before, after []int
+		for len(groups) > 0 && (len(run) == 0 || groups[0] == run[len(run)-1]+1 && gains(groups[0]) == gains(run[0])) {
+			run, before, after = append(run, groups[0]), append(before, count(plan.Before, groups[0])), append(after, count(plan.After, groups[0]))
+			groups = groups[1:]
+		}
+		who := "group " + span(run) + " has"
+		if len(run) > 1 {
+			who = "groups " + span(run) + " each have"
+		}
+		p.printf("  %s %s hash slots, and will have %s\n", who, span(before), span(after))
+	}
+}

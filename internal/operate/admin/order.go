@@ -1,0 +1,86 @@
+package admin
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.com/muster/internal/operate/adminapi"
+	"example.com/muster/internal/operate/fleet"
+	"example.com/muster/internal/protocol/orders"
+)
+
+const (
+	// askTimeout bounds a request that reads no log. Whoever makes one tries again.
+	askTimeout = 30 * time.Second
+	// whileTheCommandWaits is for one that reads a whole log.
+	whileTheCommandWaits time.Duration = 1 << 62
+	// parallelOrders is how many groups are surveyed or ordered at once.
+	parallelOrders = 32
+	// errorsShown is how many of their failures are told.
+	errorsShown = 5
+)
+
+// survey has a process of the group gather the evidence for a roll call. The
+// plan's order must go to that process, whose address is returned.
+func (c *Client) survey(ctx context.Context, g *Group) (plan orders.Plan, coordinator string, err error) {
+	err = fmt.Errorf("no process of group %d is running: start one in each slot, on an empty directory if need be", g.Number)
+	for _, slot := range c.fleet.Preference(g.Number) {
+		p := g.Slots[slot]
+		if p.Condition == Down {
+			continue
+		}
+		var permit fleet.Permit
+		if permit, err = c.fleet.Permit(fleet.Voter{Group: g.Number, Slot: slot}); err != nil {
+			break
+		}
+		if err = c.call(ctx, http.MethodPost, p.Addr, adminapi.SurveyPath, permit, &plan); err == nil {
+			return plan, p.Addr, nil
+		}
+	}
+	return plan, "", err
+}
+
+// deliver signs an order and hands it over. Success means only that the process
+// has begun on it.
+func (c *Client) deliver(ctx context.Context, addr string, order orders.Order, key ed25519.PrivateKey) error {
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	order.Sign(key)
+	return c.postOrder(ctx, key, order.Group, addr, adminapi.OrderPath, order, nil)
+}
+
+// forbidden reports whether a voter rejects the operator's credentials, which
+// no retry will change.
+func forbidden(err error) bool {
+	refusal, ok := errors.AsType[*refusedError](err)
+	return ok && (refusal.code == http.StatusForbidden || refusal.code == http.StatusUnauthorized)
+}
+
+// busy reports whether a voter asks to be tried again.
+func busy(err error) bool {
+	refusal, ok := errors.AsType[*refusedError](err)
+	return ok && (refusal.code == http.StatusServiceUnavailable || refusal.code == http.StatusConflict)
+}
+
+// forEach works on every item, a few at a time, and returns the first few errors.
+func forEach[T any](items []T, work func(T) error) error {
+	errs := make([]error, len(items))
+	var workers errgroup.Group
+	workers.SetLimit(parallelOrders)
+	for i, item := range items {
+		workers.Go(func() error { errs[i] = work(item); return nil })
+	}
+	_ = workers.Wait()
+	errs = slices.DeleteFunc(errs, func(err error) bool { return err == nil })
+	if len(errs) > errorsShown {
+		errs = append(errs[:errorsShown], fmt.Errorf("and %d more", len(errs)-errorsShown))
+	}
+	return errors.Join(errs...)
+}

@@ -1,0 +1,129 @@
+package admin
+
+import (
+	"fmt"
+	"slices"
+
+	"example.com/muster/internal/protocol/evidence"
+	"example.com/muster/internal/protocol/orders"
+	"example.com/muster/internal/protocol/roster"
+)
+
+// fullPlansUpTo is the most groups whose recovery is shown slot by slot.
+const fullPlansUpTo = 3
+
+// Recovery writes what a recovery would do, and what it could lose.
+func (p Printer) Recovery(r *Recovery) {
+	for _, g := range r.Groups {
+		switch {
+		case g.Obstacle != nil:
+			p.printf("Group %d is left out: %v.\n", g.Group, g.Obstacle)
+			continue
+		case g.Plan.Serving:
+			p.printf("Group %d is serving, but has been rolled back past a move that cannot be made again.\n", g.Group)
+			p.hashSlots(g, r.record)
+			continue
+		case len(r.Groups) <= fullPlansUpTo:
+			p.fullPlan(g.Plan)
+		default:
+			p.briefPlan(g.Plan)
+		}
+		for _, alive := range g.Plan.Alive {
+			p.printf("  %s a voter of slot %d runs at %s, but does not answer the survey. Stop it first, if you can.\n",
+				p.paint("1;31", "Still alive:"), alive.Slot, alive.DirectAddr())
+		}
+		risk := g.Plan.Risk
+		p.hashSlots(g, r.record)
+		if !g.None() {
+			risk = "what those hash slots held. Apart from that, " + risk
+		}
+		p.printf("  %s %s.\n", p.paint("1;31", "Could be lost:"), risk)
+	}
+	if r.record != nil {
+		p.otherGroups(r)
+	}
+	p.printf("\n")
+}
+
+// otherGroups warns of groups outside a plan that may hold the same hash slots as those in it.
+func (p Printer) otherGroups(r *Recovery) {
+	inPlan := func(group int) bool {
+		return slices.ContainsFunc(r.Feasible(), func(g GroupRecovery) bool { return g.Group == group })
+	}
+	for _, g := range r.record.groups {
+		if h := r.record.Holdings[g.Number]; h != nil && !inPlan(g.Number) && len(r.record.Losses(h).Deleted) > 0 {
+			p.printf("%s group %d still has hash slots that have moved away, and must be recovered too.\n",
+				p.paint("1;31", "Second owner:"), g.Number)
+		}
+	}
+	silent := slices.DeleteFunc(slices.Clone(r.Silent), inPlan)
+	if len(silent) > 0 {
+		p.printf("%s %s %v could not be asked. If hash slots have moved there without this folder's "+
+			"knowledge, they would have two owners, and sessions that are there may be left behind. "+
+			"Bring those groups back first, if you can.\n",
+			p.paint("1;31", "Possible second owners:"), Count(len(silent), "group"), silent)
+	}
+}
+
+// hashSlots writes what would become of a group's hash slots.
+func (p Printer) hashSlots(g GroupRecovery, r *record) {
+	own := r.Holdings[g.Group]
+	if own == nil && len(r.Ordered().Moved()) > 0 {
+		p.printf("  %s its build cannot list its hash slots. Any that are behind a move would be emptied.\n",
+			p.paint("1;31", "Not known:"))
+	}
+	for _, m := range g.Moves {
+		p.printf("  Goes on with the move of %v", m)
+		if source := r.Holdings[m.Source]; source != nil {
+			p.printf(", with %s", Count(source.SessionsIn(m.HashSlots...), "session"))
+		}
+		if r.Holdings[m.Target] == nil {
+			p.printf(". If group %d has them already, it keeps its own, and these are deleted", m.Target)
+		}
+		p.printf(".\n")
+	}
+	for _, gone := range g.Deleted {
+		p.printf("  %s hash slots %d-%d, with %s from before they last moved. Group %d owns them.\n",
+			p.paint("1;31", "Deleted:"), gone.First, gone.Last, Count(own.SessionsIn(gone), "session"), gone.Group)
+	}
+	for _, missing := range g.Missing {
+		p.printf("  %s hash slots %d-%d, which moved here. Whatever they held is lost.\n",
+			p.paint("1;31", "Start empty:"), missing.First, missing.Last)
+	}
+}
+
+func (p Printer) fullPlan(plan orders.Plan) {
+	p.printf("Group %d would seat these five, and write off every other process:\n", plan.Group)
+	p.table(func(p Printer) {
+		p.printf("  SLOT\tADDRESS\tSTORAGE\tLOG\n")
+		for slot, s := range plan.Slots {
+			log := "none"
+			if s.Last.Index > 0 {
+				log = fmt.Sprintf("to entry %d of term %d", s.Last.Index, s.Last.Term)
+				if slot == plan.Winner {
+					log += "  <- this log wins"
+				}
+			}
+			p.printf("  %d\t%s\t%s\t%s\n", slot, describeAddress(s.Process), s.Condition, log)
+		}
+	})
+	for _, doubt := range plan.Doubts {
+		p.printf("  Evidence: %s.\n", doubt)
+	}
+}
+
+// describeAddress adds the bound address to a name, which other processes may have too.
+func describeAddress(p roster.Process) string {
+	if direct := p.DirectAddr(); direct != p.Addr {
+		return fmt.Sprintf("%s (%s)", p.Addr, direct)
+	}
+	return p.Addr
+}
+
+func (p Printer) briefPlan(plan orders.Plan) {
+	var storage []evidence.Condition
+	for _, s := range plan.Slots {
+		storage = append(storage, s.Condition)
+	}
+	p.printf("Group %d has storage %v, and would go on from slot %d's.\n", plan.Group, storage, plan.Winner)
+}

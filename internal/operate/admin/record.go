@@ -1,0 +1,261 @@
+package admin
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"net/http"
+	"reflect"
+	"slices"
+	"sync"
+	"time"
+
+	"example.com/muster/internal/operate/adminapi"
+	"example.com/muster/internal/operate/fleet"
+	"example.com/muster/internal/protocol/orders"
+	"example.com/muster/internal/protocol/roster"
+	"example.com/muster/internal/protocol/voter"
+	"example.com/muster/internal/store/keyspace"
+)
+
+const (
+	// hearingPatience is how long a group that has a majority of its processes is asked before it counts as silent.
+	hearingPatience = 3 * time.Second
+	// routingMapsAsked is how many voters are asked for the deeds of the groups that do not serve.
+	routingMapsAsked = 8
+)
+
+// A record is the record of moves as a command has rebuilt it, from the folder's copy and from the groups.
+type record struct {
+	fleet.Moves
+	keyspace.Evidence
+	cached *fleet.Moves
+	groups []*Group
+}
+
+// A hearing asks one group for its holding. It returns nil if the group is silent. It may
+// also return deeds, which are worth having even from a group that has not been heard in full.
+type hearing func(*operator, context.Context, *Group) (*keyspace.Holding, []*keyspace.Deed)
+
+// rebuild merges the folder's copy with what some groups hold. It writes nothing.
+func (c *Client) rebuild(ctx context.Context, groups []*Group, hear hearing) (*record, error) {
+	op, err := c.asOperator(0)
+	if err != nil {
+		return nil, err
+	}
+	r := &record{groups: groups}
+	r.Evidence = keyspace.Evidence{Fleet: c.fleet.Name, Holdings: map[int]*keyspace.Holding{}}
+	if r.Operators, err = c.fleet.Operators(); err != nil {
+		return nil, err
+	}
+	var mu sync.Mutex
+	ask := func(g *Group) error {
+		h, deeds := hear(op, ctx, g)
+		mu.Lock()
+		defer mu.Unlock()
+		r.Routed = append(r.Routed, deeds...)
+		if h != nil && h.Group == g.Number && h.Check() == nil {
+			r.Holdings[g.Number] = h
+		}
+		return nil
+	}
+	_ = forEach(groups, ask)
+	if slices.ContainsFunc(groups, func(g *Group) bool { return !r.serves(g.Number) }) {
+		r.Routed = append(r.Routed, c.routedDeeds(ctx, groups)...)
+	}
+	if r.cached, err = c.fleet.Moves(); err != nil {
+		return nil, err
+	}
+	r.Goal, r.Ledger = r.cached.Goal, r.Merge(r.cached.Ledger)
+	// Groups do not answer at one instant, so one may only have seemed to be behind another operator's move.
+	if behind := r.outOfLine(); len(behind) > 0 {
+		_ = forEach(behind, ask)
+		r.Ledger = r.Merge(r.cached.Ledger)
+	}
+	return r, ctx.Err()
+}
+
+// hearQuorum is the hearing of a group that has a leader.
+func (o *operator) hearQuorum(ctx context.Context, g *Group) (*keyspace.Holding, []*keyspace.Deed) {
+	h := new(keyspace.Holding)
+	if g.leader() == nil || o.ask(ctx, lookTimeout, g.Number, g.leader().Addr, adminapi.HoldingPath, nil, h) != nil {
+		return nil, nil
+	}
+	return h, nil
+}
+
+// hearAnyhow is hearQuorum, or else the best log of its five slots. It outlasts an election.
+func (o *operator) hearAnyhow(ctx context.Context, g *Group) (h *keyspace.Holding, deeds []*keyspace.Deed) {
+	for began := time.Now(); ; g = o.Look(ctx, g.Number)[0] {
+		if g.leader() != nil {
+			h, _ = o.hearQuorum(ctx, g)
+		} else {
+			h, deeds = o.hearLogs(ctx, g)
+		}
+		able := g.count(func(p Process) bool { return p.Condition != Down && p.status.FeatureLevel >= recordLevel })
+		if h != nil || able < roster.Quorum || time.Since(began) > hearingPatience || !pause(ctx, 4*pollEvery) {
+			return h, deeds
+		}
+	}
+}
+
+// hearLogs needs every slot, as a roll call does: an entry that is on only one disk may yet win.
+func (o *operator) hearLogs(ctx context.Context, g *Group) (*keyspace.Holding, []*keyspace.Deed) {
+	var mu sync.Mutex
+	var best voter.Logged
+	var deeds []*keyspace.Deed
+	slots := map[int]bool{}
+	_ = forEach(g.running(), func(p Process) error {
+		var log voter.Logged
+		if err := o.ask(ctx, askTimeout, g.Number, p.Addr, adminapi.LoggedPath, nil, &log); err != nil {
+			return err
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		slots[p.Slot], deeds = true, append(append(deeds, log.Holding.Deed), log.Holding.Proofs...)
+		if log.Last.Compare(best.Last) >= 0 {
+			best = log
+		}
+		return nil
+	})
+	if len(slots) < fleet.Slots {
+		return nil, deeds
+	}
+	return &best.Holding, deeds
+}
+
+// hearWinner returns the holding of the log from which a plan would go on, or nil if its build cannot tell.
+func (o *operator) hearWinner(ctx context.Context, coordinated orders.Plan) (*keyspace.Holding, error) {
+	winner, log := coordinated.Slots[coordinated.Winner].Process, new(voter.Logged)
+	for {
+		g := o.Look(ctx, coordinated.Group)[0]
+		i := slices.IndexFunc(g.running(), func(p Process) bool { return p.status.Self.Boot == winner.Boot })
+		if i < 0 {
+			return nil, fmt.Errorf("the process at %s, whose log wins, does not answer on its HTTP port", winner.Addr)
+		}
+		err := o.ask(ctx, whileTheCommandWaits, g.Number, g.running()[i].Addr, adminapi.LoggedPath, nil, log)
+		if refusal, ok := errors.AsType[*refusedError](err); ok && refusal.code == http.StatusNotFound {
+			return nil, nil
+		}
+		if !busy(err) || g.leader() != nil || !pause(ctx, pollEvery) {
+			return &log.Holding, err
+		}
+	}
+}
+
+// routedDeeds returns the deeds in the routing maps of a few groups, those that serve first.
+func (c *Client) routedDeeds(ctx context.Context, groups []*Group) []*keyspace.Deed {
+	groups = slices.DeleteFunc(slices.Clone(groups), func(g *Group) bool { return len(g.running()) == 0 })
+	slices.SortStableFunc(groups, func(a, b *Group) int { return b.Health.severity() - a.Health.severity() })
+	groups = groups[:min(len(groups), routingMapsAsked)]
+	deeds := make([][]*keyspace.Deed, len(groups))
+	_ = forEach(groups, func(g *Group) error {
+		ctx, cancel := context.WithTimeout(ctx, lookTimeout)
+		defer cancel()
+		return c.call(ctx, http.MethodGet, g.running()[0].Addr, adminapi.DeedsPath, nil, &deeds[slices.Index(groups, g)])
+	})
+	return slices.Concat(deeds...)
+}
+
+func (r *record) serves(group int) bool { return r.Holdings[group] != nil && r.Holdings[group].Serving }
+
+// silent returns the groups that were asked, and not heard.
+func (r *record) silent() (numbers []int) {
+	for _, g := range r.groups {
+		if r.Holdings[g.Number] == nil {
+			numbers = append(numbers, g.Number)
+		}
+	}
+	return numbers
+}
+
+// outOfLine returns the serving groups that have been rolled back past moves which cannot be made again.
+func (r *record) outOfLine() []*Group {
+	return slices.DeleteFunc(slices.Clone(r.groups), func(g *Group) bool {
+		return !r.serves(g.Number) || r.Losses(r.Holdings[g.Number]).None()
+	})
+}
+
+// errOutOfLine is the error for one of those.
+func (c *Client) errOutOfLine(g *Group) error {
+	return permanentError{fmt.Errorf("group %d has been rolled back past a move that cannot be made again: "+
+		"`%s` shows what it would lose", g.Number, c.Command("recover", "--group %d", g.Number))}
+}
+
+// checkProven returns an error if a group says that it has been given hash slots, and nothing proves
+// that. If it is right, the record is behind. It could be a thief, though, so its word is never signed.
+func (r *record) checkProven(matters func(claimant, owner int) bool) error {
+	ordered := r.Ordered()
+	for _, g := range r.groups {
+		var claims []keyspace.Range
+		if h := r.Holdings[g.Number]; h != nil {
+			claims = h.Map(ordered.FirstGroups()).RangesOf(g.Number)
+		} else if g.latest != nil && keyspace.CheckRanges(g.latest.HashSlots) == nil {
+			claims = g.latest.HashSlots
+		}
+		for _, claim := range claims {
+			for _, known := range ordered.Within(claim) {
+				if known.Epoch < claim.Epoch && matters(g.Number, known.Group) {
+					return permanentError{fmt.Errorf("group %d says that hash slots %d-%d have moved to it, and shows "+
+						"no signature of a key in credentials/operators.pem. Finish any upgrade, list the key that "+
+						"ordered the move, or put back the latest moves.json", g.Number, known.First, known.Last)}
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// checkWhole returns an error unless a command that works on the whole fleet can go by the record.
+func (c *Client) checkWhole(r *record) error {
+	for _, owned := range slices.Concat(r.Finished.Ranges(), r.Ordered().Ranges()) {
+		if owned.Group >= c.fleet.Groups {
+			return fmt.Errorf("group %d owns hash slots, and is not in service in this fleet.toml: "+
+				"put back the latest one, and start any voters that are missing", owned.Group)
+		}
+	}
+	return r.checkProven(func(int, int) bool { return true })
+}
+
+// rebuildWhole is rebuild, from every group that serves, and then checkWhole.
+func (c *Client) rebuildWhole(ctx context.Context) (*record, error) {
+	r, err := c.rebuild(ctx, c.lookGently(ctx, c.everyGroup()), (*operator).hearQuorum)
+	if err != nil {
+		return nil, err
+	}
+	return r, c.checkWhole(r)
+}
+
+// save brings the folder's copy up to date. The caller holds the folder's lock.
+func (c *Client) save(r *record) error {
+	if reflect.DeepEqual(r.Moves, *r.cached) {
+		return nil
+	}
+	return c.fleet.RecordMoves(&r.Moves)
+}
+
+// ledgerFor returns what an order to form, recover or restore a group must carry.
+func (c *Client) ledgerFor(r *record, g *Group, key ed25519.PrivateKey) *keyspace.Ledger {
+	if c.fleet.ForOrders(&r.Ledger) == nil {
+		return nil
+	}
+	return r.SignedFor(g.Number, key, !g.hasSlotDown() && checkUpgraded([]*Group{g}, recordLevel) == nil)
+}
+
+// align brings a serving group into line with the record, and renews its deed. It loses what the record's Losses say.
+func (o *operator) align(ctx context.Context, r *record, g *Group) error {
+	if g.leader() == nil {
+		return fmt.Errorf("group %d is %s, with no leader", g.Number, g.Health)
+	}
+	if err := checkUpgraded([]*Group{g}, recordLevel); err != nil {
+		return err
+	}
+	a := adminapi.Alignment{
+		Digest: r.Holdings[g.Number].Map(r.Finished.FirstGroups()).Digest(g.Number),
+		Ledger: *(keyspace.Ledger{Finished: r.Finished}).SignedFor(g.Number, o.key, true),
+	}
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	return o.postOrder(ctx, o.key, g.Number, g.leader().Addr, adminapi.AlignPath, a, nil)
+}

@@ -1,0 +1,250 @@
+package admin
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"example.com/muster/internal/protocol/orders"
+	"example.com/muster/internal/protocol/voter"
+	"example.com/muster/internal/store/keyspace"
+)
+
+// rollCallPatience is how long an ordered roll call has before the group is
+// surveyed again.
+const rollCallPatience = 2 * time.Second
+
+// A Recovery is the plan for one or more groups.
+type Recovery struct {
+	// ID changes whenever the evidence of any group does, or the set of groups.
+	ID     string
+	Groups []GroupRecovery
+	// Silent are the groups that could not be asked which hash slots they hold.
+	Silent []int
+
+	record *record
+}
+
+// A GroupRecovery is one group's part in a Recovery.
+type GroupRecovery struct {
+	Group int
+	Plan  orders.Plan
+	// Obstacle, if set, is why the group is left out.
+	Obstacle error
+	// Losses are the hash slots that it would empty, and Sessions is how many it has in them.
+	keyspace.Losses
+	Sessions int
+	// Moves are its unfinished ones, with any that the plan would reopen.
+	Moves []keyspace.Move
+
+	coordinator string // where the process that made the plan was found
+}
+
+// Feasible returns the groups that the plan would recover.
+func (r *Recovery) Feasible() []GroupRecovery {
+	return slices.DeleteFunc(slices.Clone(r.Groups), func(g GroupRecovery) bool { return g.Obstacle != nil })
+}
+
+// Latched returns the groups that only a recovery, or the return of their disks, will start.
+func (r *Report) Latched() (numbers []int) {
+	for _, g := range r.Groups {
+		if g.Health == Latched || g.Health == Emptied {
+			numbers = append(numbers, g.Number)
+		}
+	}
+	return numbers
+}
+
+// PlanRecovery surveys the groups, and then rebuilds the record of moves. It changes nothing.
+//
+// A group that serves needs no roll call. It has a plan only if it is out of line with the record.
+func (c *Client) PlanRecovery(ctx context.Context, numbers ...int) (*Recovery, error) {
+	op, err := c.asOperator(0)
+	if err != nil {
+		return nil, err
+	}
+	r := &Recovery{Groups: make([]GroupRecovery, len(numbers))}
+	winners := make([]*keyspace.Holding, len(numbers))
+	_ = forEach(numbers, func(number int) error {
+		i := slices.Index(numbers, number)
+		plan, coordinator, err := c.planOne(ctx, number)
+		if err == nil {
+			winners[i], err = op.hearWinner(ctx, plan)
+		}
+		r.Groups[i] = GroupRecovery{Group: number, Plan: plan, Obstacle: err, coordinator: coordinator}
+		return nil
+	})
+	if !slices.ContainsFunc(r.Groups, func(g GroupRecovery) bool { return g.Obstacle == nil || g.Plan.Serving }) {
+		return r, nil
+	}
+	hear := func(op *operator, ctx context.Context, g *Group) (*keyspace.Holding, []*keyspace.Deed) {
+		if i := slices.Index(numbers, g.Number); i >= 0 && r.Groups[i].Obstacle == nil {
+			return winners[i], nil
+		}
+		return op.hearAnyhow(ctx, g)
+	}
+	if r.record, err = c.rebuild(ctx, c.lookTwice(ctx), hear); err != nil {
+		return nil, err
+	}
+	for i := range r.Groups {
+		r.Groups[i].foretell(r.record)
+	}
+	r.Silent = r.record.silent()
+	digest := sha256.New()
+	fmt.Fprintln(digest, r.Silent)
+	for _, g := range r.Feasible() {
+		fmt.Fprintln(digest, g.Group, g.Plan.ID, g.Losses, g.Moves)
+	}
+	r.ID = hex.EncodeToString(digest.Sum(nil)[:6])
+	return r, nil
+}
+
+// foretell adds what would become of the group's hash slots.
+func (g *GroupRecovery) foretell(r *record) {
+	if h := r.Holdings[g.Group]; h != nil {
+		g.Losses = r.Losses(h)
+		g.Sessions = h.SessionsIn(g.Deleted...)
+	}
+	if g.Plan.Serving && r.serves(g.Group) && !g.None() {
+		g.Obstacle = nil
+	}
+	if g.Obstacle == nil {
+		g.Obstacle = r.checkProven(func(claimant, owner int) bool { return owner == g.Group && claimant != g.Group })
+	}
+	for _, m := range r.Unfinished {
+		if m.Source == g.Group || m.Target == g.Group {
+			g.Moves = append(g.Moves, m)
+		}
+	}
+}
+
+// planOne returns a group's plan, and an error if it cannot be carried out.
+//
+// A survey reads five whole logs, so only the operator's timeout bounds it. It
+// gets half of what is left, so that one hung disk leaves time for the other groups.
+func (c *Client) planOne(ctx context.Context, number int) (plan orders.Plan, coordinator string, err error) {
+	if deadline, ok := ctx.Deadline(); ok {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, time.Until(deadline)/2)
+		defer cancel()
+	}
+	for again := true; again; {
+		g := c.Look(ctx, number)[0]
+		plan, coordinator, err = c.survey(ctx, g)
+		if slot, ok := stalledAndMissing(g, plan); ok && err == nil {
+			err = fmt.Errorf("slot %d of group %d %w", slot, number, errStalled)
+		}
+		again = (busy(err) || errors.Is(err, errStalled)) && pause(ctx, pollEvery)
+	}
+	if err != nil && ctx.Err() != nil {
+		err = fmt.Errorf("%w; if a disk is slow, run this again with a longer --timeout", err)
+	}
+	if err == nil {
+		_, err = plan.Order(orders.Recover, time.Now())
+	}
+	return plan, coordinator, err
+}
+
+var errStalled = errors.New("is running, but is too busy with its disk to answer")
+
+// stalledAndMissing finds a slot that a plan lacks only because its process is slow.
+func stalledAndMissing(g *Group, plan orders.Plan) (slot int, found bool) {
+	for slot, s := range plan.Slots {
+		if !plan.Serving && !s.Present && g.Slots[slot].Stalled {
+			return slot, true
+		}
+	}
+	return 0, false
+}
+
+// Recover carries out a confirmed plan, and waits until its groups serve. The caller holds the folder's lock.
+func (c *Client) Recover(ctx context.Context, r *Recovery) error {
+	op, err := c.asOperator(0)
+	if err != nil || len(r.Feasible()) == 0 {
+		return err
+	}
+	if err := c.save(r.record); err != nil {
+		return err
+	}
+	return forEach(r.Feasible(), func(g GroupRecovery) (err error) {
+		if g.Plan.Serving {
+			err = op.align(ctx, r.record, c.Look(ctx, g.Group)[0])
+		} else {
+			err = op.recoverOne(ctx, g.Plan, g.coordinator, c.ledgerFor(r.record, r.record.groups[g.Group], op.key))
+		}
+		if err != nil {
+			return fmt.Errorf("group %d: %w", g.Group, err)
+		}
+		return nil
+	})
+}
+
+// FinishReopened finishes the moves that a recovery has reopened, as far as their groups serve by now.
+func (m *Mover) FinishReopened(ctx context.Context, r *Recovery) error {
+	var reopened []keyspace.Move
+	for _, move := range r.record.Unfinished {
+		ours := slices.ContainsFunc(r.Feasible(), func(g GroupRecovery) bool {
+			return g.Group == move.Source || g.Group == move.Target
+		})
+		if ours && !r.record.cached.IsUnfinished(&move) && max(move.Source, move.Target) < m.fleet.Groups &&
+			total(m.Look(ctx, move.Source, move.Target)).GroupsServing == 2 {
+			reopened = append(reopened, move)
+		}
+	}
+	if len(reopened) == 0 {
+		return nil
+	}
+	if err := m.carryOutAll(ctx, reopened); err != nil {
+		return err
+	}
+	return m.RenewDeeds(ctx)
+}
+
+// ErrEvidenceChanged means that a plan was confirmed against evidence that no longer holds.
+var ErrEvidenceChanged = errors.New("the evidence is not what was confirmed: look at the new plan, and confirm that")
+
+// recoverOne orders the roll call, and again for as long as it fails and the
+// evidence stays exactly what was confirmed.
+func (o *operator) recoverOne(ctx context.Context, confirmed orders.Plan, coordinator string, l *keyspace.Ledger) error {
+	for plan := confirmed; ; {
+		order, err := plan.Order(orders.Recover, time.Now())
+		if err != nil {
+			return err
+		}
+		order.Ledger = l
+		if err := o.deliver(ctx, coordinator, order, o.key); forbidden(err) {
+			return err
+		}
+		if err := o.awaitRollCall(ctx, plan.Group); !errors.Is(err, errNoFounding) {
+			return err
+		}
+		if plan, coordinator, err = o.planOne(ctx, plan.Group); plan.Serving {
+			return nil
+		} else if err != nil {
+			return err
+		} else if plan.ID != confirmed.ID {
+			return ErrEvidenceChanged
+		}
+	}
+}
+
+var errNoFounding = errors.New("the roll call did not end in a founding")
+
+// awaitRollCall waits for as long as a roll call is under way.
+func (c *Client) awaitRollCall(ctx context.Context, number int) error {
+	for began := time.Now(); pause(ctx, pollEvery); {
+		g := c.Look(ctx, number)[0]
+		underWay := g.Health.Serving() || g.count(func(p Process) bool { return p.is(voter.Joining) }) > 0
+		switch {
+		case g.settled():
+			return nil
+		case !underWay && time.Since(began) > rollCallPatience:
+			return errNoFounding
+		}
+	}
+	return fmt.Errorf("it is not serving yet: see `%s`", c.Command("status", "--group %d", number))
+}

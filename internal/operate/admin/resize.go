@@ -1,0 +1,135 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+
+	"example.com/muster/internal/operate/adminapi"
+	"example.com/muster/internal/operate/fleet"
+	"example.com/muster/internal/protocol/orders"
+	"example.com/muster/internal/serve/routes"
+	"example.com/muster/internal/store/keyspace"
+)
+
+// Enlist brings the targets that own nothing yet into service, and waits until they are healthy.
+//
+// A new group is formed. One that was retired may come back on its old disks, on empty ones
+// or on a mixture. Unless they hold sessions, it is recovered with no confirmation.
+func (m *Mover) Enlist(ctx context.Context, p *MovePlan) error {
+	var numbers []int
+	for _, group := range p.groups() {
+		if len(p.Before.RangesOf(group)) == 0 {
+			numbers = append(numbers, group)
+		}
+	}
+	if len(numbers) == 0 {
+		return nil
+	}
+	return m.until(ctx, "the new groups", func(ctx context.Context) error {
+		groups := m.Look(ctx, numbers...)
+		if err := m.formNew(ctx, groups); err != nil {
+			return permanentError{err}
+		}
+		if err := m.recoverIdle(ctx, groups); err != nil {
+			return err
+		}
+		if t := total(groups); t.Health != Healthy {
+			return fmt.Errorf("%d of their %d voters are running, and %d serving", t.VotersRunning, t.Voters, t.VotersServing)
+		}
+		return ctx.Err()
+	})
+}
+
+// recoverIdle recovers those of some groups that own nothing which need it, and have all five processes.
+func (m *Mover) recoverIdle(ctx context.Context, groups []*Group) error {
+	formed, err := m.fleet.Formed()
+	if err != nil {
+		return err
+	}
+	var numbers []int
+	for _, g := range groups {
+		running := g.count(func(p Process) bool { return p.Condition != Down })
+		if running == fleet.Slots && (g.Health == Latched || g.Health == Unformed && formed[g.Number]) {
+			numbers = append(numbers, g.Number)
+		}
+		// An old disk may meet a group that has gone on without it.
+		for _, p := range g.stranded() {
+			key, err := m.fleet.OperatorKey()
+			if err == nil {
+				err = m.deliver(ctx, p.Addr, orders.ReplaceOrder(m.fleet.Name, g.Number, p.status.Self.Boot), key)
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+	if len(numbers) == 0 {
+		return nil
+	}
+	plan, err := m.PlanRecovery(ctx, numbers...)
+	if err != nil {
+		return err
+	}
+	var obstacles []error
+	for _, g := range plan.Groups {
+		obstacles = append(obstacles, g.Obstacle)
+		if g.Sessions > 0 {
+			return permanentError{fmt.Errorf("the disks of group %d date from before it was emptied: `%s` shows "+
+				"what they hold", g.Group, m.Command("recover", "--group %d", g.Group))}
+		}
+	}
+	return errors.Join(m.Recover(ctx, plan), errors.Join(obstacles...))
+}
+
+// Settle gives the last moves' routes time to reach the other groups. No promise depends on it.
+func (m *Mover) Settle(ctx context.Context) { pause(ctx, 2*routes.ClaimsSettle) }
+
+// AwaitUnused waits until no group's map sends clients to a group from the given one on.
+func (m *Mover) AwaitUnused(ctx context.Context, first int) error {
+	unused := func(r keyspace.Range) bool { return r.Group >= first }
+	if record, err := m.rebuildWhole(ctx); err != nil {
+		return err
+	} else if len(record.Unfinished) > 0 || slices.ContainsFunc(record.Finished.Ranges(), unused) {
+		return fmt.Errorf("the groups from %d on cannot be retired, since they have not been emptied", first)
+	}
+	return m.until(ctx, "the routing map", func(ctx context.Context) error {
+		for group, hint := range m.maps(ctx, m.lookGently(ctx, m.everyGroup()[:first])) {
+			if slices.ContainsFunc(hint.Ranges(), unused) {
+				return fmt.Errorf("group %d still sends clients to an emptied group; check that UDP passes between the peer ports", group)
+			}
+		}
+		return ctx.Err()
+	})
+}
+
+// Running counts the processes of some groups that answer.
+func (c *Client) Running(ctx context.Context, numbers ...int) (n int) {
+	for _, g := range c.Look(ctx, numbers...) {
+		n += len(g.running())
+	}
+	return n
+}
+
+// maps returns the routing map of one process of each group, the leader if there is
+// one. It is the zero map if that does not answer, or is of a build from before moves.
+func (c *Client) maps(ctx context.Context, groups []*Group) []keyspace.Map {
+	maps := make([]keyspace.Map, len(groups))
+	_ = forEach(groups, func(g *Group) error {
+		ctx, cancel := context.WithTimeout(ctx, lookTimeout)
+		defer cancel()
+		asked := g.running()
+		if leader := g.leader(); leader != nil {
+			asked = slices.Insert(asked, 0, *leader)
+		}
+		for _, p := range asked {
+			if c.call(ctx, http.MethodGet, p.Addr, adminapi.MapPath, nil, &maps[slices.Index(groups, g)]) == nil {
+				break
+			}
+		}
+		return nil
+	})
+	return maps
+}

@@ -1,0 +1,251 @@
+package admin
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.com/muster/internal/operate/adminapi"
+	"example.com/muster/internal/operate/backup"
+	"example.com/muster/internal/operate/fleet"
+	"example.com/muster/internal/protocol/orders"
+	"example.com/muster/internal/protocol/roster"
+	"example.com/muster/internal/protocol/voter"
+)
+
+// firstLoadTimeout is how long a leader has for one piece, at first. It grows with each attempt.
+const firstLoadTimeout = 3 * time.Second
+
+// A restoreRun is one `muster restore --confirm`. Every group finishes a step before any begins the next:
+//
+//  1. Empty: a roll call ends the old era, and founds an empty store that is closed to clients.
+//  2. Load: the group's share of the backup goes through its log.
+//  3. Open: clients are served again.
+//
+// So no restored session is served while an old one is, or before all have been saved. Each
+// step can be repeated, and the folder's record (fleet.Restoring) says where to resume.
+type restoreRun struct {
+	*RestorePlan
+	*operator
+	record fleet.Restoring
+	groups []*restoringGroup // by number
+	meter  Meter
+}
+
+// A restoringGroup is used by one goroutine at a time.
+type restoringGroup struct {
+	number   int
+	leader   string // where the last call succeeded, or ""
+	progress adminapi.RestoreProgress
+}
+
+// Restore carries out a confirmed plan, and returns the aliases that sessions have lost.
+// The caller holds the folder's lock.
+func (c *Client) Restore(ctx context.Context, plan *RestorePlan, meter Meter) ([]backup.Loss, error) {
+	r := &restoreRun{RestorePlan: plan, operator: plan.operator, meter: meter}
+	if r.record = (fleet.Restoring{ID: rand.Text(), Plan: plan.ID, Backup: plan.Split.ID}); plan.Resumes != nil {
+		r.record = *plan.Resumes
+	}
+	for _, number := range c.everyGroup() {
+		r.groups = append(r.groups, &restoringGroup{number: number})
+	}
+	if err := c.fleet.RecordRestoring(&r.record); err != nil {
+		return nil, err
+	}
+	if err := c.save(plan.rebuilt); err != nil {
+		return nil, err
+	}
+	// From here on, empty disks must never pass for a new group.
+	if err := c.fleet.RecordFormed(c.everyGroup()...); err != nil {
+		return nil, err
+	}
+	if err := r.eachGroup(ctx, "emptying", r.empty); err != nil {
+		return nil, err
+	}
+	if err := r.chooseFloor(); err != nil {
+		return nil, err
+	}
+	losses, err := r.load(ctx)
+	if err != nil {
+		return nil, err
+	}
+	r.record.Opening = true
+	if err := c.fleet.RecordRestoring(&r.record); err != nil {
+		return nil, err
+	}
+	if err := r.eachGroup(ctx, "opening", r.open); err != nil {
+		return nil, err
+	}
+	return losses, c.fleet.RecordRestored()
+}
+
+func (r *restoreRun) eachGroup(ctx context.Context, stage string, step func(context.Context, *restoringGroup) error) error {
+	r.meter.Begin(stage, len(r.groups), "group")
+	err := forEach(r.groups, func(g *restoringGroup) error {
+		err := step(ctx, g)
+		if err == nil {
+			r.meter.Advance(1)
+		}
+		return err
+	})
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	return err
+}
+
+// empty orders roll calls until a quorum of the group confirms that it belongs to this restore.
+func (r *restoreRun) empty(ctx context.Context, rg *restoringGroup) error {
+	var orders int
+	var orderedAt time.Time
+	return r.retry(ctx, rg.number, func(attempt int) error {
+		g := r.Look(ctx, rg.number)[0]
+		if g.ledFor(&r.record) {
+			rg.leader = g.leader().Addr
+			return r.askLeader(ctx, rg, firstLoadTimeout*time.Duration(1+attempt), r.loadURI(0), nil)
+		}
+		if r.record.Floor != 0 {
+			return errors.New("it has no leader that knows of this restore")
+		}
+		// Another order would undo a roll call that is only slow, so each gets longer than the last.
+		underWay := g.count(func(p Process) bool { return p.is(voter.Joining) || p.Stalled }) > 0
+		if orders > 0 && (underWay || time.Since(orderedAt) < rollCallPatience<<min(orders-1, 5)) {
+			return errNoFounding
+		}
+		if err := r.orderRollCall(ctx, g, orders); err != nil {
+			return err
+		}
+		orders, orderedAt = orders+1, time.Now()
+		return errNoFounding
+	})
+}
+
+func (r *restoreRun) orderRollCall(ctx context.Context, g *Group, earlier int) error {
+	var five [roster.Slots]roster.Process
+	var term uint64
+	for slot, p := range g.Slots {
+		if p.Condition == Down {
+			return fmt.Errorf("slot %d has no process (%s): start one, on an empty directory if need be", slot, p.Reason)
+		}
+		five[slot], term = p.status.Self, max(term, p.status.Term)
+	}
+	if earlier > 0 && g.leader() == nil {
+		// Only a survey shows a claimant's term, which a clock that was ahead may have set above this one.
+		surveying, cancel := context.WithTimeout(ctx, askTimeout)
+		defer cancel()
+		plan, _, _ := r.survey(surveying, g)
+		term = max(term, plan.Term)
+	}
+	coordinator := r.fleet.Preference(g.Number)[earlier%roster.Slots]
+	order := orders.RestoreOrder(r.fleet.Name, g.Number, r.record.ID, five, coordinator, term, time.Now())
+	order.Ledger = r.ledgerFor(r.rebuilt, g, r.key)
+	return r.deliver(ctx, g.Slots[coordinator].Addr, order, r.key)
+}
+
+// chooseFloor runs once no group can give out another number. Each has kept the counter
+// of its best log, and raised it to its founder's wall clock.
+func (r *restoreRun) chooseFloor() error {
+	if r.record.Floor != 0 {
+		return nil
+	}
+	_, _, highest := r.Split.Totals()
+	for _, g := range r.groups {
+		highest = max(highest, g.progress.Counter)
+	}
+	r.record.Floor = max(highest, uint64(max(time.Now().UnixMicro(), 0))) + 1
+	return r.fleet.RecordRestoring(&r.record)
+}
+
+// load sends every group that is still closed its whole share, one piece at a time.
+func (r *restoreRun) load(ctx context.Context) (losses []backup.Loss, err error) {
+	sessions, _, _ := r.Split.Totals()
+	r.meter.Begin("loading", sessions, "session")
+	senders, ctx := errgroup.WithContext(ctx)
+	queues := make([]chan []byte, len(r.groups))
+	for i, g := range r.groups {
+		queues[i] = make(chan []byte, 1)
+		queues[i] <- nil // sets the floor, even in a group that owns nothing
+		senders.Go(func() error {
+			for piece := range queues[i] {
+				if err := r.sendUntilStored(ctx, g, r.loadURI(r.record.Floor), piece); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	senders.Go(func() (err error) {
+		losses, err = r.Split.Distribute(ctx, func(group int, piece []byte) error {
+			select {
+			case queues[group] <- piece:
+				return nil
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		}, r.meter.Advance)
+		for _, queue := range queues {
+			close(queue)
+		}
+		return err
+	})
+	if err := senders.Wait(); err != nil {
+		return nil, err
+	}
+	if i := slices.IndexFunc(r.groups, r.lacksSomething); i >= 0 {
+		return nil, fmt.Errorf("group %d holds %s, and should hold %d: it was emptied again or recovered meanwhile",
+			i, Count(r.groups[i].progress.Sessions, "session"), r.Split.Shares[i].Sessions)
+	}
+	return losses, nil
+}
+
+func (r *restoreRun) lacksSomething(g *restoringGroup) bool {
+	share := r.Split.Shares[g.number]
+	return !g.progress.WasOpen && (g.progress.Sessions != share.Sessions || g.progress.Reservations != share.Reservations)
+}
+
+func (r *restoreRun) loadURI(floor uint64) string {
+	return fmt.Sprintf("%s?id=%s&floor=%d", adminapi.RestoreLoadPath, r.record.ID, floor)
+}
+
+func (r *restoreRun) open(ctx context.Context, g *restoringGroup) error {
+	share := r.Split.Shares[g.number]
+	uri := fmt.Sprintf("%s?id=%s&sessions=%d&reservations=%d", adminapi.RestoreOpenPath, r.record.ID, share.Sessions, share.Reservations)
+	return r.sendUntilStored(ctx, g, uri, nil)
+}
+
+// sendUntilStored repeats a call until the group has stored it, whoever leads. An open group needs no more calls.
+func (r *restoreRun) sendUntilStored(ctx context.Context, g *restoringGroup, uri string, piece []byte) error {
+	if g.progress.WasOpen {
+		return nil
+	}
+	return r.retry(ctx, g.number, func(attempt int) error {
+		if g.leader == "" {
+			leader := r.Look(ctx, g.number)[0].leader()
+			if leader == nil {
+				return fmt.Errorf("it has no leader: see `%s`", r.Command("status", "--group %d", g.number))
+			}
+			g.leader = leader.Addr
+		}
+		err := r.askLeader(ctx, g, firstLoadTimeout*time.Duration(1+attempt), uri, piece)
+		if refusal, ok := errors.AsType[*refusedError](err); ok && refusal.code == http.StatusConflict {
+			return permanentError{err}
+		}
+		return err
+	})
+}
+
+func (r *restoreRun) askLeader(ctx context.Context, g *restoringGroup, timeout time.Duration, uri string, piece []byte) error {
+	var progress adminapi.RestoreProgress
+	if err := r.ask(ctx, timeout, g.number, g.leader, uri, piece, &progress); err != nil {
+		g.leader = ""
+		return err
+	}
+	g.progress = progress
+	return nil
+}

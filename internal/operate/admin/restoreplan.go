@@ -1,0 +1,175 @@
+package admin
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"example.com/muster/internal/operate/adminapi"
+	"example.com/muster/internal/operate/backup"
+	"example.com/muster/internal/operate/fleet"
+	"example.com/muster/internal/store/keyspace"
+	"example.com/muster/internal/store/session"
+)
+
+// A RestorePlan is a verified backup, and the fleet that has been found able to take it.
+type RestorePlan struct {
+	// ID depends on the backup, the fleet, its map, and when each group was last formed, recovered
+	// or restored. So it outlasts writes and restarts, and a confirmation cannot be used twice.
+	ID     string
+	Fleet  string
+	Split  *backup.Split
+	Groups []*Group
+	// Resumes is the interrupted restore that the plan would finish, if any. The ID is then that restore's.
+	Resumes *fleet.Restoring
+
+	operator *operator
+	rebuilt  *record
+}
+
+// PlanRestore reads all of a backup, and checks that the fleet can take it. It changes nothing.
+func (c *Client) PlanRestore(ctx context.Context, b *backup.Backup, patience time.Duration, meter Meter) (*RestorePlan, error) {
+	op, err := c.asOperator(patience)
+	if err != nil {
+		return nil, err
+	}
+	p := &RestorePlan{Fleet: c.fleet.Name, operator: op}
+	if p.rebuilt, err = c.rebuild(ctx, c.lookTwice(ctx), (*operator).hearAnyhow); err != nil {
+		return nil, err
+	}
+	if err := c.checkWhole(p.rebuilt); err != nil {
+		return nil, err
+	}
+	// A move cannot be cancelled, and its hash slots are about to be filled afresh, so it counts as made.
+	owners := p.rebuilt.Ordered()
+	p.rebuilt.Ledger = keyspace.Ledger{Finished: owners}
+	sessions, _, _ := b.Totals()
+	meter.Begin("verifying", sessions, "session")
+	if p.Split, err = b.Split(ctx, owners, meter.Advance); err != nil {
+		return nil, err
+	}
+	p.Groups = c.lookTwice(ctx)
+	if err := checkUpgraded(p.Groups, p.Split.Level); err != nil {
+		return nil, err
+	}
+	for _, g := range p.Groups {
+		if h := p.rebuilt.Holdings[g.Number]; h != nil && !h.Serving { // only its logs know
+			g.Sessions = h.SessionsIn(keyspace.Range{Last: keyspace.HashSlots - 1})
+		}
+	}
+	unfinished, err := c.fleet.Restoring()
+	if err != nil {
+		return nil, err
+	}
+	p.Resumes = p.resumable(unfinished)
+	if err := forEach(p.Groups, func(g *Group) error { return p.check(ctx, g) }); err != nil {
+		return nil, err
+	}
+	p.ID = p.name()
+	return p, nil
+}
+
+// lookTwice looks at every group, and again at those with a silent slot, since
+// a look at thousands of voters at once may miss a few that are merely slow.
+func (c *Client) lookTwice(ctx context.Context) []*Group {
+	groups := c.Look(ctx, c.everyGroup()...)
+	var again []int
+	for _, g := range groups {
+		if g.hasSlotDown() {
+			again = append(again, g.Number)
+		}
+	}
+	for _, g := range c.Look(ctx, again...) {
+		groups[g.Number] = g
+	}
+	return groups
+}
+
+// resumable returns the record from which to go on with the folder's unfinished restore, or nil if this is a new one.
+func (p *RestorePlan) resumable(r *fleet.Restoring) *fleet.Restoring {
+	switch {
+	case r == nil || r.Backup != p.Split.ID:
+		return nil
+	case r.Opening && slices.ContainsFunc(p.Groups, func(g *Group) bool { return g.Era != 0 && g.restore.ID != r.ID }):
+		return nil // a recover or another restore has since given a group other contents
+	case !r.Opening && slices.ContainsFunc(p.Groups, func(g *Group) bool { return !g.ledFor(r) }):
+		// That group may have given out numbers above the floor. Nothing has been opened, so begin again.
+		return &fleet.Restoring{ID: rand.Text(), Plan: r.Plan, Backup: r.Backup}
+	}
+	return r
+}
+
+// ledFor reports whether the group seems to have been emptied for a restore, and to have a leader.
+func (g *Group) ledFor(r *fleet.Restoring) bool { return g.restore.ID == r.ID && g.leader() != nil }
+
+func (p *RestorePlan) name() string {
+	if p.Resumes != nil {
+		return p.Resumes.Plan
+	}
+	digest := sha256.New()
+	ledger, _ := json.Marshal(p.rebuilt.Finished)
+	fmt.Fprintf(digest, "%s %s %s\n", p.Fleet, p.Split.ID, ledger)
+	for _, g := range p.Groups {
+		if fmt.Fprintln(digest, g.Number); len(g.roster.Foundings) > 0 {
+			fmt.Fprintln(digest, g.roster.Foundings[0].Era)
+		}
+	}
+	return hex.EncodeToString(digest.Sum(nil)[:6])
+}
+
+// check finds whatever would stop the restore of a group halfway. Asking each process also
+// shows that it knows how to restore, and accepts the operator's credential.
+func (p *RestorePlan) check(ctx context.Context, g *Group) error {
+	if r := p.Resumes; r != nil && g.ledFor(r) {
+		return nil // it has been emptied already, and the rest takes only a quorum
+	} else if r != nil && r.Opening {
+		return fmt.Errorf("group %d has no leader, and may have saved writes since it was restored: bring it back first; see `%s`",
+			g.Number, p.operator.Command("status", "--group %d", g.Number))
+	}
+	for _, process := range g.Slots {
+		if process.Condition == Down {
+			return fmt.Errorf("group %d has no process in slot %d (%s): a restore needs one in every slot, on an empty directory if need be",
+				g.Number, process.Slot, process.Reason)
+		}
+		var room adminapi.RestoreCheck
+		if err := p.operator.ask(ctx, askTimeout, g.Number, process.Addr, adminapi.RestoreCheckPath, nil, &room); err != nil {
+			return fmt.Errorf("group %d: %w", g.Number, err)
+		}
+		if err := fits(p.Split.Shares[g.Number], room.StoreBytes, process); err != nil {
+			return fmt.Errorf("group %d: %w", g.Number, err)
+		}
+	}
+	if g.Health != Latched {
+		return nil
+	}
+	// A mark that the new era's term did not write off would latch the group again. If the survey fails, none is known.
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	if plan, _, _ := p.operator.survey(ctx, g); plan.MarkedEra > uint64(max(time.Now().UnixMilli(), 0)) {
+		return fmt.Errorf("group %d has a mark of era %d, which is ahead of this machine's clock: correct the clock, "+
+			"or if the group's key may have been stolen, run `muster rotate routes` first", g.Number, plan.MarkedEra)
+	}
+	return nil
+}
+
+func fits(share backup.Share, storeBytes int64, p Process) error {
+	if p.Usage.DiskSize > 0 && p.Usage.DiskFree < share.Memory {
+		return fmt.Errorf("its share of the backup needs about %d MiB, and the disk of slot %d, at %s, has %d free: "+
+			"free some space, since the old sessions are kept aside", share.Memory>>20+1, p.Slot, p.Addr, p.Usage.DiskFree>>20)
+	}
+	// A full group takes an overdraft of a sixteenth, and its own backup must fit it again.
+	if share.Memory > storeBytes+storeBytes/8 {
+		return fmt.Errorf("its share of the backup needs about %d MiB, and its voters have room for %d: "+
+			"raise max_store_mib and their memory limits, or restore into more groups", share.Memory>>20, storeBytes>>20)
+	}
+	if max(share.Sessions, share.Reservations) > session.MaxSessions {
+		return errors.New("its share of the backup is more sessions than a group can hold: restore into more groups")
+	}
+	return nil
+}

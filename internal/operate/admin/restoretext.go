@@ -1,0 +1,69 @@
+package admin
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"example.com/muster/internal/operate/backup"
+	"example.com/muster/internal/store/session"
+)
+
+// Backup writes what a backup's manifest says.
+func (p Printer) Backup(b *backup.Backup) {
+	sessions, bytes, _ := b.Totals()
+	encryption := "It is not encrypted."
+	if b.Encrypted() {
+		encryption = "It is encrypted for " + strings.Join(b.Recipients, " and ") + "."
+	}
+	first, last := b.Parts[0].CutAt, b.Parts[len(b.Parts)-1].CutAt
+	p.printf("The backup in %s has %s of %s, in %.1f MiB.\n", b.Dir, Count(sessions, "session"), b.Fleet, float64(bytes)/(1<<20))
+	p.printf("  It was cut from %s at %s UTC, within %.1f s. %s\n",
+		Count(len(b.Parts), "group"), first.UTC().Format(time.DateTime), last.Sub(first).Seconds(), encryption)
+}
+
+// Split writes what reading a whole backup has found.
+func (p Printer) Split(s *backup.Split) {
+	const few = 5
+	p.Backup(s.Backup)
+	p.printf("  Every checksum and every session is sound. Aliases: %d. Consumers of expired sessions: %d.\n", s.Aliases, len(s.Consumers))
+	if len(s.Contested) > 0 {
+		p.printf("  Aliases that several sessions carry: %d, such as %q. Each stays with the session that was cut last.\n",
+			len(s.Contested), s.Contested[:min(few, len(s.Contested))])
+	}
+	if len(s.Consumers) > session.MaxConsumers {
+		p.printf("  A group can have %d consumers, so these must subscribe again: %q.\n", session.MaxConsumers, s.Consumers[session.MaxConsumers:])
+	}
+}
+
+// RestorePlan writes what a restore would do, and what it would lose.
+func (p Printer) RestorePlan(plan *RestorePlan) {
+	p.Split(plan.Split)
+	largest := slices.MaxFunc(plan.Split.Shares, func(a, b backup.Share) int { return int(a.Memory - b.Memory) })
+	p.printf("It would be restored into the %s of %s. The fullest would hold %s, in about %d MiB.\n",
+		Count(len(plan.Groups), "group"), plan.Fleet, Count(largest.Sessions, "session"), largest.Memory>>20+1)
+	lost := fmt.Sprintf("everything that the fleet holds now (its voters report %s), and every write until it stops", Count(total(plan.Groups).Sessions, "session"))
+	switch r := plan.Resumes; {
+	case r != nil && r.Opening:
+		p.printf("  This finishes a restore that was interrupted while it opened the groups.\n")
+		lost = "nothing; the groups that are open keep their new writes"
+	case r != nil:
+		p.printf("  This finishes a restore that was interrupted before it opened any group.\n")
+	default:
+		p.printf("  No group serves until all are loaded. No version, fence or alias token from before will work.\n")
+	}
+	if plan.Split.Fleet != plan.Fleet {
+		p.printf("  The backup is of another fleet, which is not touched.\n")
+	}
+	var unseen []Problem
+	for _, g := range plan.Groups {
+		if g.Health == Latched || g.Health == Unavailable {
+			unseen = append(unseen, Problem{Group: g.Number})
+		}
+	}
+	if len(unseen) > 0 {
+		p.printf("  %s (%s): make sure that no old voters run where this command cannot reach them.\n", p.paint("1;31", "Not serving"), groupsOf(unseen))
+	}
+	p.printf("  %s %s.\n\n", p.paint("1;31", "Would be lost:"), lost)
+}

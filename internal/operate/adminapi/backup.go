@@ -1,0 +1,62 @@
+package adminapi
+
+import "example.com/muster/internal/store/keyspace"
+
+// The calls of a backup and a restore are POSTs that the operator signs (fleet.Call). The
+// digest and the signature are in hexadecimal. Without them the answer is 403.
+const (
+	DigestHeader    = "Muster-Digest"
+	SignatureHeader = "Muster-Signature"
+)
+
+const (
+	// BackupPath asks any seated voter for its group's sessions. It answers with a [Cut] in
+	// CutHeader, and a body of pieces as package backup frames them.
+	//
+	// The query's "challenge" must be the voter's current one, which changes with each
+	// backup, so that a signed call cannot be replayed. If it is not, the answer is 409
+	// with the current one in ChallengeHeader. The answer is 503 if the voter cannot now.
+	BackupPath      = "/v1/backup"
+	CutHeader       = "Muster-Cut"
+	ChallengeHeader = "Muster-Challenge"
+
+	// BackedUpPath tells a voter that a backup of the whole fleet was completed "at" a Unix
+	// time, which is in the query. The voter only exports that as a metric, until it restarts.
+	BackedUpPath = "/v1/backed-up"
+)
+
+// A Cut describes a group at the instant of its backup.
+type Cut struct {
+	Sessions int    `json:"sessions"`
+	Counter  uint64 `json:"counter"`
+	// HashSlots and Moving are as HashSlots and Moves in the status.
+	HashSlots []keyspace.Range `json:"hash_slots,omitzero"`
+	Moving    bool             `json:"moving,omitzero"`
+}
+
+const (
+	// RestoreCheckPath changes nothing, and any process answers it with a [RestoreCheck].
+	RestoreCheckPath = "/v1/restore/check"
+
+	// RestoreLoadPath takes a piece as its body, and "id" and "floor" in its query. RestoreOpenPath
+	// takes "id", "sessions" and "reservations". Both answer with a [RestoreProgress] that a
+	// quorum has stored. They answer 409 if the group's state is against the call, and 503
+	// if the voter does not lead or cannot tell. They may be repeated.
+	RestoreLoadPath = "/v1/restore/load"
+	RestoreOpenPath = "/v1/restore/open"
+)
+
+// A RestoreCheck says what a process can take.
+type RestoreCheck struct {
+	// StoreBytes is max_store_mib, or less if the process's memory limit is too low for that.
+	StoreBytes int64 `json:"store_bytes"`
+}
+
+// RestoreProgress is how far a restore has come in one group.
+type RestoreProgress struct {
+	// WasOpen means that the group had been opened before. The other fields are then zero.
+	WasOpen      bool   `json:"was_open,omitzero"`
+	Counter      uint64 `json:"counter"`
+	Sessions     int    `json:"sessions"`
+	Reservations int    `json:"reservations"`
+}

@@ -1,0 +1,67 @@
+package adminapi
+
+import (
+	"time"
+
+	"example.com/muster/internal/operate/fleet"
+	"example.com/muster/internal/protocol/voter"
+)
+
+// Status is the reply to GET /v1/status.
+type Status struct {
+	voter.Status
+	Fleet string `json:"fleet"`
+	PID   int    `json:"pid"`
+	// Build is what `muster version` prints for this process.
+	Build string `json:"build"`
+	// FeatureLevel is the highest that this process offers. The first release does not report it.
+	FeatureLevel int `json:"feature_level,omitzero"`
+	// Started tells two processes apart even if they have one address and one PID.
+	Started time.Time `json:"started"`
+	// Machine and Zone say which voters may slow down or fail together.
+	Machine string `json:"machine"`
+	Zone    string `json:"zone,omitzero"`
+	// Stalled means that the voter is busy, most likely with its disk, and
+	// that the rest is what it last said.
+	Stalled bool `json:"stalled,omitzero"`
+	// Credentials tell whether a step of a rotation has arrived.
+	Credentials fleet.CredentialSummary `json:"credentials"`
+	// Layout is the digest of the fleet.Layout in use. It tells whether the files of a resize have arrived.
+	Layout string `json:"layout,omitzero"`
+	// Bundle is the ID of the bundle in its folder, if there is one.
+	Bundle string `json:"bundle,omitzero"`
+	// AwaitingRestart names the settings and keys that have changed in its folder since it started.
+	AwaitingRestart []string `json:"awaiting_restart,omitempty"`
+	// Owners is the keyspace.Map.OwnersDigest of the map by which it redirects clients.
+	Owners uint64 `json:"owners,omitzero"`
+	// StoreBytes is the size of the group's store. At StoreLimit, writes that would grow it get OOM.
+	StoreBytes int64 `json:"store_bytes,omitzero"`
+	StoreLimit int64 `json:"store_limit,omitzero"`
+	// ReplyBytes is the part of StoreBytes that is remembered replies.
+	ReplyBytes int64 `json:"reply_bytes,omitzero"`
+
+	Counters     Counters  `json:"counters"`
+	WriteLatency Histogram `json:"write_latency"`
+	ReadLatency  Histogram `json:"read_latency"`
+	SyncLatency  Histogram `json:"sync_latency"`
+	Usage        Usage     `json:"usage"`
+}
+
+// Usage is what a process takes of its machine. Sizes are in bytes.
+type Usage struct {
+	// Memory is resident, and shared with no other process.
+	Memory int64 `json:"memory"`
+	// CPUSeconds counts from the process's start.
+	CPUSeconds float64 `json:"cpu_seconds"`
+	// These describe the file system of its data directory, or are zero if that is unknown.
+	DiskFree int64 `json:"disk_free"`
+	DiskSize int64 `json:"disk_size"`
+}
+
+// Counters are the commands that this process has answered as leader.
+type Counters struct {
+	Reads  uint64 `json:"reads"`
+	Writes uint64 `json:"writes"`
+	// TurnedAway are the replies TRYAGAIN, CLUSTERDOWN, UNKNOWN and OOM, in any role.
+	TurnedAway uint64 `json:"turned_away"`
+}

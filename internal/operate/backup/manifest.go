@@ -1,0 +1,99 @@
+package backup
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"example.com/muster/internal/store/keyspace"
+)
+
+const (
+	format       = 1
+	manifestFile = "manifest.json"
+	sumsFile     = "SHA256SUMS"
+)
+
+// A Manifest describes a backup. It is never encrypted, and says nothing of any one session.
+type Manifest struct {
+	Format int `json:"format"`
+	// Fleet is the name of the fleet that the backup came from. It is only for people.
+	Fleet string `json:"fleet"`
+	// Recipients are the age keys for which the files are encrypted, if they are.
+	Recipients []string `json:"recipients,omitempty"`
+	// Parts are in the order in which the groups were cut.
+	Parts []Part `json:"parts"`
+}
+
+// A Part is the file of one group.
+type Part struct {
+	Group int       `json:"group"`
+	CutAt time.Time `json:"cut_at"`
+	// HashSlots are the group's. Each hash slot is in exactly one part.
+	HashSlots []keyspace.Range `json:"hash_slots"`
+	Sessions  int              `json:"sessions"`
+	// Counter is at least every version, fence and token that the group had given out.
+	Counter uint64 `json:"counter"`
+
+	File   string `json:"file"`
+	Bytes  int64  `json:"bytes"`
+	SHA256 string `json:"sha256"`
+}
+
+// Encrypted reports whether reading the sessions takes an identity.
+func (m *Manifest) Encrypted() bool { return len(m.Recipients) > 0 }
+
+// Totals returns the number of sessions, the size of the files, and the greatest counter.
+func (m *Manifest) Totals() (sessions int, bytes int64, counter uint64) {
+	for _, p := range m.Parts {
+		sessions, bytes, counter = sessions+p.Sessions, bytes+p.Bytes, max(counter, p.Counter)
+	}
+	return sessions, bytes, counter
+}
+
+func (m *Manifest) fileOf(group int) string {
+	name := fmt.Sprintf("group-%04d.sessions", group)
+	if m.Encrypted() {
+		name += ".age"
+	}
+	return name
+}
+
+// sums returns the contents of sumsFile, given those of manifestFile.
+func (m *Manifest) sums(manifest []byte) (text []byte) {
+	for _, p := range m.Parts {
+		text = fmt.Appendf(text, "%s  %s\n", p.SHA256, p.File)
+	}
+	return fmt.Appendf(text, "%x  %s\n", sha256.Sum256(manifest), manifestFile)
+}
+
+// maxCounter is far above the wall clock in microseconds, and far enough below what a version can hold.
+const maxCounter = 1 << 61
+
+// check verifies that the parts name their own files, and together are a whole fleet.
+func (m *Manifest) check() error {
+	var all []keyspace.Range
+	covered := 0
+	for _, p := range m.Parts {
+		if p.File != m.fileOf(p.Group) || p.Counter > maxCounter || keyspace.CheckRanges(p.HashSlots) != nil {
+			return fmt.Errorf("its entry for group %d is malformed", p.Group)
+		}
+		for _, r := range p.HashSlots {
+			all, covered = append(all, r), covered+r.Len()
+		}
+	}
+	slices.SortFunc(all, func(a, b keyspace.Range) int { return a.First - b.First })
+	if keyspace.CheckRanges(all) != nil || covered != keyspace.HashSlots {
+		return errors.New("its groups do not cover every hash slot exactly once")
+	}
+	return nil
+}
+
+// holds reports whether a key belongs in this part.
+func (p *Part) holds(key []byte) bool {
+	hashSlot := keyspace.HashSlot(key)
+	i, _ := slices.BinarySearchFunc(p.HashSlots, hashSlot, func(r keyspace.Range, hashSlot int) int { return r.Last - hashSlot })
+	return i < len(p.HashSlots) && p.HashSlots[i].First <= hashSlot
+}

@@ -1,0 +1,207 @@
+package backup
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"runtime"
+
+	"filippo.io/age"
+	"golang.org/x/sync/errgroup"
+
+	"example.com/muster/internal/store/session"
+)
+
+// A Backup is a folder whose manifest has been checked. Its files are checked whenever they are read.
+type Backup struct {
+	Manifest
+	Dir string
+	// ID is a digest of the manifest, and so of every byte of the backup.
+	ID string
+
+	identities []age.Identity
+}
+
+// Open checks a backup's manifest, and that every file is there at its full length.
+func Open(dir string) (*Backup, error) {
+	if _, err := os.Stat(dir); err != nil {
+		return nil, fmt.Errorf("there is no backup: %w", err)
+	}
+	b := &Backup{Dir: dir}
+	text, err := b.readSmall(manifestFile)
+	if err != nil {
+		return nil, err
+	}
+	sums, err := b.readSmall(sumsFile)
+	if err != nil {
+		return nil, err
+	}
+	digest := sha256.Sum256(text)
+	b.ID = hex.EncodeToString(digest[:16])
+	switch err := json.Unmarshal(text, &b.Manifest); {
+	case b.Format > format && bytes.Contains(sums, hex.AppendEncode(nil, digest[:])):
+		return nil, fmt.Errorf("the backup in %s has format %d, and this version reads %d: use a newer muster", dir, b.Format, format)
+	case err != nil:
+		return nil, b.damaged(manifestFile, err)
+	case !bytes.Equal(sums, b.sums(text)):
+		return nil, b.damaged(manifestFile, errors.New("it does not agree with the checksums in "+sumsFile))
+	}
+	if err := b.check(); err != nil {
+		return nil, b.damaged(manifestFile, err)
+	}
+	for _, p := range b.Parts {
+		switch info, err := os.Stat(filepath.Join(dir, p.File)); {
+		case errors.Is(err, fs.ErrNotExist):
+			return nil, b.incomplete(p.File)
+		case err != nil:
+			return nil, err
+		case info.Size() < p.Bytes:
+			return nil, b.damaged(p.File, fmt.Errorf("it is truncated, to %d of its %d bytes", info.Size(), p.Bytes))
+		case info.Size() > p.Bytes:
+			return nil, b.damaged(p.File, fmt.Errorf("it has %d bytes, and should have %d", info.Size(), p.Bytes))
+		}
+	}
+	return b, nil
+}
+
+func (b *Backup) readSmall(name string) ([]byte, error) {
+	text, err := os.ReadFile(filepath.Join(b.Dir, name))
+	if errors.Is(err, fs.ErrNotExist) {
+		err = b.incomplete(name)
+	}
+	return text, err
+}
+
+func (b *Backup) incomplete(name string) error {
+	return fmt.Errorf("the backup in %s is incomplete: %s is missing; copy the whole folder again, or use another backup", b.Dir, name)
+}
+
+func (b *Backup) damaged(name string, why error) error {
+	return fmt.Errorf("the backup in %s is damaged: %s: %w; copy the folder again, or use another backup", b.Dir, name, why)
+}
+
+// UseIdentity reads the file of secret keys with which an encrypted backup is to be read.
+func (b *Backup) UseIdentity(path string) error {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return fmt.Errorf("cannot read the identity: %w", err)
+	}
+	if b.identities, err = age.ParseIdentities(bytes.NewReader(text)); err != nil {
+		return fmt.Errorf("%s is not an identity file as age-keygen writes it, with a line that begins with AGE-SECRET-KEY-", path)
+	}
+	return nil
+}
+
+// Readable reports whether the backup is unencrypted or has been given an identity.
+func (b *Backup) Readable() bool { return !b.Encrypted() || len(b.identities) > 0 }
+
+// CheckSums verifies every file's checksum, which takes no identity.
+func (b *Backup) CheckSums(ctx context.Context) error {
+	return b.eachPart(ctx, func(_ context.Context, i int) error {
+		return b.readStored(&b.Parts[i], func(io.Reader) error { return nil })
+	})
+}
+
+// eachPart works on several parts at once, until one fails.
+func (b *Backup) eachPart(ctx context.Context, work func(ctx context.Context, i int) error) error {
+	const mostReaders = 16
+	readers, ctx := errgroup.WithContext(ctx)
+	readers.SetLimit(min(2*runtime.GOMAXPROCS(0), mostReaders))
+	for i := range b.Parts {
+		readers.Go(func() error {
+			if ctx.Err() != nil {
+				return ctx.Err()
+			}
+			return work(ctx, i)
+		})
+	}
+	return readers.Wait()
+}
+
+// readStored passes a file's bytes to use, and then checks them all. A bad checksum
+// outranks any other error, since damage can look like a wrong key.
+func (b *Backup) readStored(p *Part, use func(io.Reader) error) error {
+	file, err := os.Open(filepath.Join(b.Dir, p.File))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	sum := sha256.New()
+	stored := bufio.NewReaderSize(io.TeeReader(file, sum), session.PieceBytes)
+	useErr := use(stored)
+	if errors.Is(useErr, context.Canceled) {
+		return useErr
+	}
+	if _, err := io.Copy(io.Discard, stored); err != nil {
+		return err
+	}
+	if hex.EncodeToString(sum.Sum(nil)) != p.SHA256 {
+		return b.damaged(p.File, errors.New("its checksum is wrong"))
+	}
+	return useErr
+}
+
+// readPart calls visit with each item of a file. What it has visited is
+// known to be sound only once it has returned nil.
+func (b *Backup) readPart(ctx context.Context, p *Part, visit func(*session.Item) error, advance func(sessions int)) error {
+	if !b.Readable() {
+		return fmt.Errorf("the backup in %s is encrypted: give --identity the file with the secret key of %s", b.Dir, b.Recipients[0])
+	}
+	return b.readStored(p, func(r io.Reader) (err error) {
+		if b.Encrypted() {
+			r, err = age.Decrypt(r, b.identities...)
+			if _, wrong := errors.AsType[*age.NoIdentityMatchError](err); wrong {
+				return fmt.Errorf("wrong key: that identity cannot decrypt the backup in %s, which is for %s", b.Dir, b.Recipients[0])
+			} else if err != nil {
+				return b.damaged(p.File, err)
+			}
+		}
+		var visitErr error
+		found := 0
+		err = p.read(r, func(it *session.Item) error { visitErr = visit(it); return visitErr }, func(_ []byte, sessions int) error {
+			advance(sessions - found)
+			found, visitErr = sessions, ctx.Err()
+			return visitErr
+		})
+		if err != nil && visitErr == nil {
+			return b.damaged(p.File, err)
+		}
+		return err
+	})
+}
+
+// read checks a group's pieces against what the part says of them. It calls item with each
+// item, and piece with each piece and the number of sessions so far.
+func (p *Part) read(r io.Reader, item func(*session.Item) error, piece func([]byte, int) error) error {
+	sessions := 0
+	checkItem := func(it *session.Item) error {
+		switch {
+		case it.Kind == session.ReservationItem:
+			return errors.New("it holds a reservation")
+		case it.Kind == session.SessionItem && !p.holds(it.Key):
+			return fmt.Errorf("it holds a session that does not belong to group %d", p.Group)
+		case it.Kind == session.SessionItem:
+			sessions++
+		}
+		return item(it)
+	}
+	err := readPieces(r, func(items []byte) error {
+		if err := session.ReadItems(items, checkItem); err != nil {
+			return err
+		}
+		return piece(items, sessions)
+	})
+	if err == nil && sessions != p.Sessions {
+		return fmt.Errorf("it holds %d sessions, and should hold %d", sessions, p.Sessions)
+	}
+	return err
+}

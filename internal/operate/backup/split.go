@@ -1,0 +1,122 @@
+package backup
+
+import (
+	"context"
+	"crypto/sha256"
+	"maps"
+	"slices"
+	"sync"
+
+	"example.com/muster/internal/store/keyspace"
+	"example.com/muster/internal/store/session"
+)
+
+// A Split is a verified backup, divided among the groups of a map.
+//
+// Groups are cut one after another, so an alias that passed from one session to another in between
+// can be on both. It stays with the session that was cut last. A backup has no reservations:
+// each alias that stays gets a new one.
+type Split struct {
+	*Backup
+	// Shares are by group.
+	Shares  []Share
+	Aliases int
+	// Contested are the aliases that several sessions carry, in order.
+	Contested []string
+	// Consumers are the names of those that any group had.
+	Consumers []string
+	// Level is the feature level that a store needs in order to hold all of it.
+	Level int
+
+	keyspace keyspace.Map
+	keepers  map[string]place // which session keeps each contested alias
+}
+
+// A Share is what one group is to hold.
+type Share struct {
+	Sessions, Reservations int
+	// Memory estimates how much of max_store_mib that takes.
+	Memory int64
+}
+
+// A place orders a backup's sessions: by the cut, and then within the file.
+type place uint64
+
+func placeOf(part, index int) place { return place(part)<<32 | place(index) }
+
+// An aliasHash is half of a SHA-256. With a weaker hash, a client could choose
+// an alias that collides with another user's, and a restore would drop one of them.
+type aliasHash [16]byte
+
+// aliasIndex finds contested aliases. It knows the others by a hash alone, since there may be tens of millions.
+type aliasIndex [256]struct {
+	sync.Mutex
+	last      map[aliasHash]place
+	contested map[string]place
+}
+
+// add records that the session at a place carries an alias, and reports whether it is the first to.
+func (x *aliasIndex) add(alias []byte, at place) (first bool) {
+	sum := sha256.Sum256(alias)
+	hash := aliasHash(sum[:])
+	shard := &x[hash[0]]
+	shard.Lock()
+	defer shard.Unlock()
+	if shard.last == nil {
+		shard.last, shard.contested = map[aliasHash]place{}, map[string]place{}
+	}
+	other, seen := shard.last[hash]
+	if shard.last[hash] = max(at, other); seen {
+		shard.contested[string(alias)] = max(at, other)
+	}
+	return !seen
+}
+
+// Split reads and verifies the whole backup, and works out what each group of a map would hold.
+// It calls advance, from several goroutines, with the number of further sessions that it has read.
+func (b *Backup) Split(ctx context.Context, m keyspace.Map, advance func(sessions int)) (*Split, error) {
+	s := &Split{Backup: b, Shares: make([]Share, m.Groups()), keyspace: m, keepers: map[string]place{}}
+	var mu sync.Mutex // for s
+	aliases := new(aliasIndex)
+	err := b.eachPart(ctx, func(ctx context.Context, i int) error {
+		shares, index, level := make([]Share, m.Groups()), 0, 0
+		var consumers []string
+		err := b.readPart(ctx, &b.Parts[i], func(it *session.Item) error {
+			if it.Kind == session.ConsumerItem {
+				consumers = append(consumers, string(it.Key))
+				return nil
+			}
+			index, level = index+1, max(level, it.Type.Level())
+			shares[m.OwnerOfKey(it.Key)].add(Share{Sessions: 1, Memory: it.Memory()})
+			for l := range it.Labels.All() {
+				if l.Kind == session.Alias && aliases.add(l.Name, placeOf(i, index)) {
+					reservation := session.Item{Key: l.Name, Value: it.Key}
+					shares[m.OwnerOfKey(l.Name)].add(Share{Reservations: 1, Memory: reservation.Memory()})
+				}
+			}
+			return nil
+		}, advance)
+		mu.Lock()
+		defer mu.Unlock()
+		for group, share := range shares {
+			s.Shares[group].add(share)
+			s.Aliases += share.Reservations
+		}
+		s.Consumers, s.Level = append(s.Consumers, consumers...), max(s.Level, level)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	for i := range aliases {
+		maps.Copy(s.keepers, aliases[i].contested)
+	}
+	s.Contested = slices.Sorted(maps.Keys(s.keepers))
+	slices.Sort(s.Consumers)
+	s.Consumers = slices.Compact(s.Consumers)
+	return s, nil
+}
+
+func (s *Share) add(other Share) {
+	s.Sessions, s.Reservations, s.Memory = s.Sessions+other.Sessions, s.Reservations+other.Reservations, s.Memory+other.Memory
+}

@@ -1,0 +1,153 @@
+package fleet
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"reflect"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"example.com/muster/internal/operate/bundle"
+)
+
+// A Layout is the groups of a fleet, as one reading of fleet.toml and routes.pub
+// gives them. It never changes once made.
+type Layout struct {
+	*Config
+	// GroupKeys check the groups' signatures. There is one for each row of Voters.
+	GroupKeys []ed25519.PublicKey
+	// Digest is equal for two layouts with the same groups, addresses and keys.
+	Digest string
+}
+
+func newLayout(c *Config, keys []ed25519.PublicKey) *Layout {
+	sum := sha256.Sum256(fmt.Append(nil, c.Groups, c.FirstGroups, c.Voters, keys))
+	return &Layout{c, keys, hex.EncodeToString(sum[:8])}
+}
+
+// Layout reads routes.pub.
+func (c *Config) Layout() (*Layout, error) {
+	keys, err := c.publicRouteKeys()
+	return newLayout(c, keys), err
+}
+
+// followedLayout is how a running voter learns of a resize.
+type followedLayout struct {
+	current atomic.Pointer[Layout]
+
+	mu   sync.Mutex // held while rereading
+	seen Version
+	// settings are those last read, which are in force only after a restart.
+	settings *Settings
+}
+
+// Layout returns the latest layout that has been read. It does no I/O. Settings in it
+// may differ from those with which the voter started, which are the ones in force.
+func (cr *Credentials) Layout() *Layout { return cr.layout.current.Load() }
+
+// RereadLayout is like Layout, but first looks whether the files have changed. The pointer
+// changes only with the digest. Files that are missing, damaged or older are ignored.
+// So are new keys for the groups that it knows, since its own key is read only once.
+func (cr *Credentials) RereadLayout() *Layout {
+	f := &cr.layout
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	old := f.current.Load()
+	if !f.seen.Changed(old.Dir) {
+		return old
+	}
+	c, err := Load(old.Dir)
+	if err != nil || c.Name != old.Name || c.FirstGroups != old.FirstGroups || len(c.Voters) < len(old.Voters) {
+		return old
+	}
+	f.settings = &c.Settings
+	keys, err := c.publicRouteKeys()
+	if err != nil {
+		return old
+	}
+	if l := newLayout(c, slices.Concat(old.GroupKeys, keys[len(old.GroupKeys):])); l.Digest != old.Digest {
+		f.current.Store(l)
+	}
+	return f.current.Load()
+}
+
+// A Version is a cheap way to notice a change of fleet.toml or routes.pub. The zero value differs from any.
+type Version [2]fs.FileInfo
+
+// Changed reports whether either file differs from the last time that it was called.
+func (v *Version) Changed(dir string) (changed bool) {
+	for i, name := range [...]string{configFile, routeKeysFile} {
+		now, err := os.Stat(filepath.Join(dir, name))
+		if err == nil && differs(v[i], now) {
+			v[i], changed = now, true
+		}
+	}
+	return changed
+}
+
+func differs(was, now fs.FileInfo) bool {
+	return was == nil || !os.SameFile(was, now) || was.Size() != now.Size() || !was.ModTime().Equal(now.ModTime())
+}
+
+// heldBundle is the head of the folder's bundle, which is read again only when the file changes.
+type heldBundle struct {
+	mu   sync.Mutex
+	seen fs.FileInfo
+	head *bundle.Bundle
+}
+
+// Bundle returns the folder's bundle without its packets, or nil if it has no sound one.
+func (cr *Credentials) Bundle() *bundle.Bundle {
+	h := &cr.held
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if now, err := os.Stat(cr.fleet.BundlePath()); err != nil {
+		h.seen, h.head = nil, nil
+	} else if differs(h.seen, now) {
+		h.seen, h.head = now, cr.fleet.Bundle()
+	}
+	return h.head
+}
+
+// AdmitsToBundle reports whether a [bundle.Login] may ask for the folder's bundle, or offer another.
+func (cr *Credentials) AdmitsToBundle(login string) bool {
+	if b := cr.Bundle(); b != nil {
+		return bundle.Admits(b.Readers(), login)
+	}
+	return bundle.Admits(cr.OperatorsNow(), login)
+}
+
+// AwaitingRestart names what a voter reads only when it starts, and the folder now has another value of.
+func (cr *Credentials) AwaitingRestart(group int) (names []string) {
+	f := &cr.layout
+	f.mu.Lock()
+	was, now := reflect.ValueOf(cr.fleet.Settings), reflect.ValueOf(*cmp.Or(f.settings, &cr.fleet.Settings))
+	f.mu.Unlock()
+	for i := range was.NumField() {
+		if !was.Field(i).Equal(now.Field(i)) {
+			names = append(names, was.Type().Field(i).Tag.Get("toml"))
+		}
+	}
+	changed := func(path string, inUse []byte) bool {
+		key, err := readParsed(cr.fleet.path(path), parseKey)
+		return err == nil && !bytes.Equal(key, inUse)
+	}
+	if changed(routeKeyPath(group), cr.GroupKey.Seed()) {
+		names = append(names, "the keys for routes")
+	}
+	if changed(hintKeyPath, cr.HintKey) {
+		names = append(names, "the key for hints")
+	}
+	if !reflect.DeepEqual(cr.Operators, cr.OperatorsNow()) {
+		names = append(names, "the operators' keys")
+	}
+	return names
+}

@@ -1,0 +1,88 @@
+package fleet
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+	"strings"
+
+	"example.com/muster/internal/protocol/roster"
+)
+
+// spreadHolders is how many of a group's holders are chosen from the whole fleet.
+const spreadHolders = 5
+
+// Holders returns the voters that keep a group's marks (see package marks). A fleet of
+// one group has none. They are off the group's own hosts where that is possible, and
+// then on as many hosts, and in as many groups, as possible.
+//
+// They follow from the voters' home addresses, so every fleet has them with no setting.
+// Ties go by rendezvous hashing, which spreads the work.
+//
+// A resize may replace all five of those. So a majority of the preceding group, which no resize retires
+// before this one, are holders too; for group 0 it is group 1. Any two majorities meet, so a process
+// asks a holder that has the latest mark whichever fleet.toml it has, and whichever the leader had.
+func (c *Config) Holders(group int) []Voter {
+	type candidate struct {
+		Voter
+		host string
+		// objections are: on one of the group's hosts, on a holder's host, in a holder's group.
+		objections [3]int
+		draw       uint64
+	}
+	var own []string
+	for _, addr := range c.Voters[group] {
+		own = append(own, hostPart(addr))
+	}
+	candidates := make([]candidate, 0, len(c.Voters)*Slots)
+	for v := range c.All() {
+		if v.Group == group {
+			continue
+		}
+		next := candidate{Voter: v, host: hostPart(c.Addr(v.Group, v.Slot)), draw: draw(group, v)}
+		if slices.Contains(own, next.host) {
+			next.objections[0] = 1
+		}
+		candidates = append(candidates, next)
+	}
+	var holders []Voter
+	choose := func() {
+		best := slices.MinFunc(candidates, func(a, b candidate) int {
+			return cmp.Or(slices.Compare(a.objections[:], b.objections[:]), cmp.Compare(a.draw, b.draw))
+		})
+		holders = append(holders, best.Voter)
+		candidates = slices.DeleteFunc(candidates, func(other candidate) bool { return other.Voter == best.Voter })
+		for i := range candidates {
+			if candidates[i].host == best.host {
+				candidates[i].objections[1]++
+			}
+			if candidates[i].Group == best.Group {
+				candidates[i].objections[2]++
+			}
+		}
+	}
+	if len(candidates) == 0 {
+		return nil
+	}
+	for range spreadHolders {
+		choose()
+	}
+	neighbour := group - 1
+	if group == 0 {
+		neighbour = 1
+	}
+	candidates = slices.DeleteFunc(candidates, func(c candidate) bool { return c.Group != neighbour })
+	for len(candidates) > Slots-roster.Quorum {
+		choose()
+	}
+	return holders
+}
+
+// draw is a hash that every build must compute alike. PCG's output for a seed is fixed.
+func draw(group int, holder Voter) uint64 {
+	const spread = 0x9e3779b97f4a7c15
+	return rand.NewPCG(uint64(group+1)*spread, uint64(holder.Group*Slots+holder.Slot+1)*spread).Uint64()
+}
+
+// hostPart is HostOf for an address that has been checked, at a fraction of the cost.
+func hostPart(addr string) string { return addr[:strings.LastIndexByte(addr, ':')] }

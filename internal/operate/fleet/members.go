@@ -1,0 +1,194 @@
+package fleet
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/x509"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+
+	"example.com/muster/internal/operate/bundle"
+	"example.com/muster/internal/protocol/roster"
+)
+
+const (
+	hostKeyFile = "host.key"
+	// JoinSuffix ends the name of a join file.
+	JoinSuffix = ".join"
+)
+
+// members is hosts.json: every host that the fleet has had, by name.
+type members map[string]member
+
+type member struct {
+	// Key is nil once it has been revoked.
+	Key ed25519.PublicKey `json:"key,omitempty"`
+	// Generation counts revocations. A certificate carries its host's, and is refused once that has risen.
+	Generation int `json:"generation,omitzero"`
+}
+
+func parseMembers(text []byte) (m members, err error) {
+	if err := json.Unmarshal(text, &m); err != nil || m == nil {
+		return nil, errors.New("it is not a list of hosts")
+	}
+	return m, nil
+}
+
+// revoked returns the host with whose key a certificate was revoked, or "".
+func (m members) revoked(cert *x509.Certificate) string {
+	generation, _ := strconv.Atoi(cert.Subject.SerialNumber) // those from before bundles have none
+	for host, member := range m {
+		if generation < member.Generation && cert.VerifyHostname(host) == nil {
+			return host
+		}
+	}
+	return ""
+}
+
+func (d *draft) members() (members, error) {
+	if d.files[membersPath] == nil {
+		return members{}, nil
+	}
+	return parseMembers(d.files[membersPath])
+}
+
+func (d *draft) setMembers(m members) {
+	text, _ := json.MarshalIndent(m, "", "  ") // it has nothing that could fail
+	d.files[membersPath] = append(text, '\n')
+}
+
+// A hostKey is a host's host.key. The bundle has it too, so a join file can be written again.
+type hostKey struct {
+	Host string             `json:"host"`
+	Key  ed25519.PrivateKey `json:"key"`
+}
+
+func parseHostKey(text []byte) (k hostKey, err error) {
+	if json.Unmarshal(text, &k) != nil || len(k.Key) != ed25519.PrivateKeySize {
+		return hostKey{}, errors.New("it holds no host's key")
+	}
+	return k, nil
+}
+
+// firstHostKey derives a host's first key from the private key of its first voter.
+// So a host that was set up before there were bundles has its key already.
+func firstHostKey(certificate []byte) (ed25519.PrivateKey, error) {
+	pair, err := parseKeyPair(certificate)
+	if err != nil {
+		return nil, err
+	}
+	return bundleKey(pair), nil
+}
+
+func newKey() ed25519.PrivateKey {
+	_, key, _ := ed25519.GenerateKey(nil) // the system's randomness cannot fail
+	return key
+}
+
+func (d *draft) admit(m members, host string, key ed25519.PrivateKey) {
+	text, _ := json.Marshal(hostKey{host, key}) // it has nothing that could fail
+	d.files[onHost(host, hostKeyFile)] = append(text, '\n')
+	m[host] = member{bundle.Public(key), m[host].Generation}
+	d.setMembers(m)
+}
+
+// dropFiles takes a host's key and certificates out of the draft.
+func (d *draft) dropFiles(host string) {
+	maps.DeleteFunc(d.files, func(name string, _ []byte) bool { return strings.HasPrefix(name, onHost(host, "")) })
+}
+
+// ErrNoBundle is returned for what only a fleet with a bundle can do.
+var ErrNoBundle = errors.New("this folder has no bundle: `muster apply` makes a fleet's first, with no outage")
+
+// amendMembers is amend for a change of hosts.
+func (c *Config) amendMembers(ctx context.Context, note string, change func(*draft, members) error) error {
+	return c.amend(ctx, note, func(d *draft) error {
+		if !d.bundled {
+			return ErrNoBundle
+		}
+		m, err := d.members()
+		if err := errors.Join(err, d.needAuthority()); err != nil {
+			return err
+		}
+		return change(d, m)
+	})
+}
+
+// AddHost gives a host a key, unless it has one, and puts it in its zone.
+func (c *Config) AddHost(ctx context.Context, h Host) error {
+	return c.amendMembers(ctx, "host add "+h.Name, func(d *draft, m members) error {
+		if h.Zone != c.ZoneOf(h.Name) {
+			next, err := c.withZones(h)
+			if err == nil {
+				err = d.setConfig(next)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		if m[h.Name].Key == nil {
+			d.admit(m, h.Name, newKey())
+		}
+		return nil
+	})
+}
+
+// RevokeHost takes a host's key away. It can read no later bundle, and voters refuse every certificate that it had.
+func (c *Config) RevokeHost(ctx context.Context, host string) error {
+	return c.amendMembers(ctx, "host revoke "+host, func(d *draft, m members) error {
+		if old, known := m[host]; !known {
+			return fmt.Errorf("the fleet has no host %s: `muster host list` shows those that it has", host)
+		} else if old.Key != nil {
+			m[host] = member{Generation: old.Generation + 1}
+		}
+		for _, v := range c.VotersOn(host) {
+			left := slices.DeleteFunc(slices.Clone(c.Voters[v.Group]), func(addr string) bool {
+				return m[HostOf(addr)].Key == nil
+			})
+			if len(left) < roster.Quorum {
+				return fmt.Errorf("that would leave group %d with %d voters: first move its others to hosts that have keys",
+					v.Group, len(left))
+			}
+		}
+		d.setMembers(m)
+		d.dropFiles(host)
+		return nil
+	})
+}
+
+// Members returns the hosts that have a key, in the order of their names. Some may run no voter.
+func (c *Config) Members() (hosts []Host) {
+	if b := c.Bundle(); b != nil {
+		for _, name := range slices.Sorted(maps.Keys(b.Trust.Hosts)) {
+			hosts = append(hosts, Host{name, c.ZoneOf(name)})
+		}
+	}
+	return hosts
+}
+
+// JoinPath names a host's join file.
+func (c *Config) JoinPath(host string) string { return c.path(hostsDir, host+JoinSuffix) }
+
+// WriteJoin writes the join files of some hosts. Each is the host's key, and then the current bundle.
+func (c *Config) WriteJoin(hosts ...string) error {
+	d, err := c.openDraft()
+	if err != nil {
+		return err
+	} else if !d.bundled {
+		return ErrNoBundle
+	}
+	var files []file
+	for _, host := range hosts {
+		key := d.files[onHost(host, hostKeyFile)]
+		if key == nil {
+			return errors.Join(fmt.Errorf("this folder has no key for %s", host), d.needAuthority())
+		}
+		files = append(files, file{host + JoinSuffix, slices.Concat(key, d.parents[0].EncodeFor(host)), secret})
+	}
+	return writeFiles(c.path(hostsDir), files...)
+}

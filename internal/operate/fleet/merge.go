@@ -1,0 +1,148 @@
+package fleet
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"reflect"
+	"slices"
+	"strings"
+
+	"example.com/muster/internal/operate/bundle"
+	"example.com/muster/internal/operate/users"
+)
+
+// A Side is whose version to keep of what both sides of a split have changed. The zero value is neither.
+type Side string
+
+const (
+	Mine   Side = "mine"
+	Theirs Side = "theirs"
+)
+
+// merge adds the changes of a bundle that has split from the draft, and makes it a parent. An item that both have
+// changed is an error unless a side is chosen, with one exception: what either took away stays away.
+func (d *draft) merge(other *bundle.Bundle, keep Side) error {
+	if err := d.needAuthority(); err != nil && !reflect.DeepEqual(other.Trust, d.parents[0].Trust) {
+		return err
+	}
+	theirs, err := unpack(other, d.folder.operatorKeys())
+	if err != nil {
+		return err
+	}
+	m := merger{keep: keep, mine: map[string]bool{}, theirs: itemsOf(other.Beyond(d.parents[0])), both: map[string]bool{}}
+	for _, parent := range d.parents {
+		maps.Copy(m.mine, itemsOf(parent.Beyond(other)))
+	}
+	for _, item := range changedItems(d.before, d.files) {
+		m.mine[item] = true
+	}
+	for name, text := range theirs {
+		switch item := itemOf(name); {
+		case item == usersPath || item == membersPath || bytes.Equal(text, d.files[name]):
+		case item == formedFile || item == movesFile:
+			d.files[name] = mergeRecords(name, d.files[name], text)
+		case item == certificatesItem && d.files[name] == nil, m.takes(item):
+			d.files[name] = text
+		}
+	}
+	if err := cmp.Or(d.mergeUsers(&m, theirs), d.mergeMembers(theirs)); err != nil {
+		return err
+	}
+	if len(m.both) > 0 && keep == "" {
+		return fmt.Errorf("both operators have changed %s: say whose to keep, with --keep mine or --keep theirs",
+			strings.Join(slices.Sorted(maps.Keys(m.both)), ", "))
+	}
+	merged, err := d.config()
+	if their, _ := parseConfig(d.folder.Dir, theirs[configFile]); err == nil && their != nil &&
+		len(merged.Voters) < max(len(their.Voters), len(d.folder.Voters)) {
+		return fmt.Errorf("that would drop groups which the other side's resize has added: keep its %s", configFile)
+	}
+	d.parents = append(d.parents, other)
+	return err
+}
+
+// A merger knows the items that each side has changed, and collects those that both have.
+type merger struct {
+	keep               Side
+	mine, theirs, both map[string]bool
+}
+
+// takes reports whether to take the other side's version of an item that differs.
+func (m *merger) takes(item string) bool {
+	if m.mine[item] && m.theirs[item] {
+		m.both[item] = true
+		return m.keep == Theirs
+	}
+	return m.theirs[item]
+}
+
+// mergeRecords never conflicts, since groups are only ever formed, and epochs only rise.
+func mergeRecords(name string, mine, theirs []byte) []byte {
+	if name == formedFile {
+		return slices.Concat(mine, theirs)
+	}
+	var a, b Moves
+	if json.Unmarshal(mine, &a) != nil || json.Unmarshal(theirs, &b) != nil {
+		return theirs
+	}
+	a.Finished = a.Finished.With(b.Finished.Moved()...)
+	text, _ := json.Marshal(a) // it has just been decoded
+	return text
+}
+
+func (d *draft) mergeUsers(m *merger, theirFiles bundle.Files) error {
+	mine, err := users.Parse(d.files[usersPath])
+	theirs, theirErr := users.Parse(theirFiles[usersPath])
+	passwords, passwordErr := parsePasswords(d.files[passwordsPath])
+	if err := cmp.Or(err, theirErr, passwordErr); err != nil {
+		return err
+	}
+	for _, u := range theirs.Users {
+		switch own, _ := mine.Find(u.Name); {
+		case own == nil && m.theirs[userItem+u.Name] && !m.mine[removedItem+u.Name]:
+			mine.Add(u)
+		case own != nil && !reflect.DeepEqual(*own, u) && m.takes(userItem+u.Name):
+			*own = u
+		}
+	}
+	mine.Users = slices.DeleteFunc(mine.Users, func(u users.User) bool {
+		their, _ := theirs.Find(u.Name)
+		return their == nil && m.theirs[removedItem+u.Name]
+	})
+	mine.EverNamed = mine.EverNamed || theirs.EverNamed
+	return d.setPasswords(mine, passwords)
+}
+
+// mergeMembers takes, of each host, the later generation, and within that a key. Certificates go with it.
+func (d *draft) mergeMembers(theirFiles bundle.Files) error {
+	mine, err := d.members()
+	theirs, theirErr := parseMembers(theirFiles[membersPath])
+	if err := cmp.Or(err, theirErr); err != nil {
+		return err
+	}
+	for host, their := range theirs {
+		own, known := mine[host]
+		switch {
+		case !known || their.Generation > own.Generation || their.Generation == own.Generation && own.Key == nil:
+			mine[host] = their
+			d.copyFiles(host, theirFiles)
+		case their.Generation < own.Generation:
+			d.copyFiles(host, d.before)
+		}
+	}
+	d.setMembers(mine)
+	return nil
+}
+
+// copyFiles gives a host the key and the certificates that it has in some other files.
+func (d *draft) copyFiles(host string, from bundle.Files) {
+	d.dropFiles(host)
+	for name, text := range from {
+		if strings.HasPrefix(name, onHost(host, "")) {
+			d.files[name] = text
+		}
+	}
+}

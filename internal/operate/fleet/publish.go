@@ -1,0 +1,188 @@
+package fleet
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"example.com/muster/internal/operate/bundle"
+	"example.com/muster/internal/operate/users"
+	"example.com/muster/internal/protocol/roster"
+)
+
+// Publish changes fleet.toml from c to next, and signs that with any keys and certificates that it calls for.
+func (c *Config) Publish(ctx context.Context, note string, next *Config) error {
+	return c.amend(ctx, note, func(d *draft) error {
+		keys, err := c.parseRouteKeys(d.files[routeKeysFile])
+		if err := cmp.Or(d.setConfig(next), err); err != nil {
+			return err
+		}
+		return cmp.Or(d.extendRouteKeys(keys, len(next.Voters)), d.addMap())
+	})
+}
+
+// PublishRecords signs the folder's list of formed groups and its map of hash slots, if the bundle lacks them.
+func (c *Config) PublishRecords(ctx context.Context, note string) error {
+	if c.Bundle() == nil {
+		return nil
+	}
+	return c.amend(ctx, note, (*draft).addMap)
+}
+
+func (d *draft) addMap() error {
+	record, err := d.folder.Moves()
+	if err == nil && len(record.Finished.Moved()) > 0 {
+		record.Unfinished, record.Goal = nil, 0
+		d.files[movesFile], err = json.Marshal(record)
+	}
+	return err
+}
+
+// setConfig edits the folder's fleet.toml, so any edits of the operator's are published with it.
+func (d *draft) setConfig(next *Config) error {
+	published, err := d.config()
+	if err == nil {
+		err = published.checkEdit(d.folder)
+	}
+	if err != nil {
+		return err
+	}
+	d.published = pick(d.edited(), []string{configFile})
+	d.files[configFile], err = d.folder.rewrite(next)
+	return err
+}
+
+// checkEdit returns an error if an edit of c changes what only a resize may, as putting an old file back does.
+func (c *Config) checkEdit(edited *Config) error {
+	if edited.Name != c.Name {
+		return fmt.Errorf("%s is of %s, and this fleet is %s: `muster pull` puts it right", configFile, edited.Name, c.Name)
+	}
+	if edited.Groups != c.Groups || edited.FirstGroups != c.FirstGroups || len(edited.Voters) != len(c.Voters) {
+		return fmt.Errorf("%s does not list the fleet's groups, of which %d are in service. If it is an old file, "+
+			"`muster pull` puts the latest back. To change the groups, use `muster resize`", configFile, c.Groups)
+	}
+	return nil
+}
+
+// Unpublished names the files that have been edited since the folder's bundle was signed.
+func (c *Config) Unpublished() (names []string) {
+	if b := c.Bundle(); b != nil {
+		d := &draft{folder: c, before: bundle.Files{configFile: b.File(configFile), operatorsPath: b.Trust.Files[operatorsPath]}}
+		names = slices.Sorted(maps.Keys(pick(d.edited(), slices.Collect(maps.Keys(d.before)))))
+	}
+	return names
+}
+
+// ApplyOptions say how to publish an operator's edits.
+type ApplyOptions struct {
+	// Splits are the fleet's bundles that have split from the folder's. See [draft.merge] for Keep.
+	Splits []*bundle.Bundle
+	Keep   Side
+	// Force accepts a placement that puts a group at risk.
+	Force  bool
+	DryRun bool
+	// Show is told the fleet.toml that the fleet has and the one that it is to have, and which other files differ.
+	Show func(before, after string, others []string)
+}
+
+// Apply signs the edits in the folder, and ends any splits. In a folder with no bundle it signs the first.
+func (c *Config) Apply(ctx context.Context, o ApplyOptions) error {
+	errDryRun := errors.New("a dry run")
+	err := c.amend(ctx, "apply", func(d *draft) error {
+		if !d.bundled && c.rotatingAuthority() {
+			return errors.New("the authority is being rotated: run `muster rotate authority finish` first")
+		} else if !d.bundled {
+			d.bundled = true
+			if err := cmp.Or(d.needAuthority(), d.addMap()); err != nil {
+				return err
+			}
+		}
+		if err := d.applyEdits(o); err != nil || !o.DryRun {
+			return err
+		}
+		_, err := d.sign("apply")
+		return cmp.Or(err, errDryRun)
+	})
+	if err == errDryRun {
+		return nil
+	}
+	return err
+}
+
+func (d *draft) applyEdits(o ApplyOptions) error {
+	published, err := d.config()
+	if err != nil {
+		return err
+	}
+	edits := d.edited()
+	maps.Copy(d.files, edits)
+	before := d.before[configFile]
+	if edits[passwordsPath] != nil {
+		list, listErr := users.Parse(d.files[usersPath])
+		passwords, err := readParsed(d.folder.PasswordsPath(), parsePasswords)
+		if err := cmp.Or(err, listErr, d.setPasswords(list, passwords)); err != nil {
+			return err
+		}
+	}
+	edited, err := d.config()
+	if err != nil {
+		return err
+	}
+	for _, other := range o.Splits {
+		err = cmp.Or(err, d.merge(other, o.Keep))
+		if !bytes.Equal(other.File(configFile), d.files[configFile]) {
+			before = other.File(configFile)
+		}
+	}
+	delete(edits, configFile)
+	o.Show(string(before), string(d.files[configFile]), slices.Sorted(maps.Keys(edits)))
+	return cmp.Or(err, published.checkEdit(edited), d.checkHosts(published, edited, o.Force))
+}
+
+// checkHosts returns an error if an edit moves a voter to a host with no key, or unless forced, puts a group at risk.
+func (d *draft) checkHosts(published, edited *Config, force bool) error {
+	members, err := d.members()
+	for group := range min(published.Groups, edited.Groups) {
+		moved := 0
+		for slot, addr := range edited.Voters[group] {
+			if host := HostOf(addr); host != HostOf(published.Addr(group, slot)) {
+				moved++
+				if members[host].Key == nil {
+					return fmt.Errorf("%v would be on %s, which is not one of the fleet's hosts: "+
+						"correct the name, or first run `muster host add %[2]s`", Voter{group, slot}, host)
+				}
+			}
+		}
+		hostBefore, zoneBefore := published.crowding(group)
+		switch host, zone := edited.crowding(group); {
+		case force:
+		case moved > 1:
+			return fmt.Errorf("%d voters of group %d would change hosts at once, and each starts empty: "+
+				"move one at a time, or pass --force", moved, group)
+		case host > hostBefore || zone > max(zoneBefore, Slots-roster.Quorum):
+			return fmt.Errorf("group %d would have %d voters on one host, and %d in one zone: "+
+				"choose another host, or pass --force", group, host, zone)
+		}
+	}
+	return err
+}
+
+// crowding returns the most voters of a group that one host has, and that one zone has.
+func (c *Config) crowding(group int) (onHost, inZone int) {
+	hosts, zones := map[string]int{}, map[string]int{}
+	for _, addr := range c.Voters[group] {
+		host := HostOf(addr)
+		hosts[host]++
+		onHost = max(onHost, hosts[host])
+		if zone := c.ZoneOf(host); zone != "" {
+			zones[zone]++
+			inZone = max(inZone, zones[zone])
+		}
+	}
+	return onHost, inZone
+}

@@ -1,0 +1,212 @@
+package fleet
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"crypto/tls"
+	"encoding/hex"
+	"errors"
+	"io/fs"
+	"maps"
+	"os"
+	"slices"
+	"time"
+
+	"example.com/muster/internal/operate/bundle"
+	"example.com/muster/internal/operate/users"
+)
+
+// A rotation is a few steps, each of which is published. Voters on one step work with voters
+// on the next, so there is no outage provided that each step reaches every voter that is
+// running before the next is taken. Every step can be repeated, also after a crash.
+
+// nextAuthorityFile exists from BeginAuthority until FinishAuthority.
+const nextAuthorityFile = "next-authority.pem"
+
+// RenewCertificates gives every voter a new key and certificate from the current authority.
+func (c *Config) RenewCertificates(ctx context.Context) error {
+	return c.amend(ctx, "rotate certificates", func(d *draft) error {
+		maps.DeleteFunc(d.files, func(name string, _ []byte) bool { return isCertificate(name) })
+		return d.needAuthority()
+	})
+}
+
+// BeginAuthority makes a new authority and trusts it beside the current one. It signs bundles from now on.
+func (c *Config) BeginAuthority(ctx context.Context) error {
+	return c.amend(ctx, "rotate authority begin", func(d *draft) error {
+		if err := d.needAuthority(); err != nil {
+			return err
+		}
+		if !c.rotatingAuthority() {
+			text, err := c.newAuthority()
+			if err != nil {
+				return err
+			}
+			if err := writeFiles(c.path(operatorDir), file{nextAuthorityFile, text, secret}); err != nil {
+				return err
+			}
+		}
+		next, err := c.authority(nextAuthorityFile)
+		if err != nil {
+			return err
+		} else if next.Leaf.Equal(d.authority.Leaf) {
+			return errors.New("the last new authority is already in use: run `muster rotate authority finish` first")
+		}
+		if !next.Leaf.Equal(d.signer.Leaf) {
+			d.successor = next
+		}
+		d.trustOnly(d.authority, next)
+		return nil
+	})
+}
+
+// SwitchAuthority makes the new authority the current one, and renews every
+// certificate. The old authority is still trusted.
+func (c *Config) SwitchAuthority(ctx context.Context) error {
+	return c.amend(ctx, "rotate authority switch", func(d *draft) (err error) {
+		text, _ := os.ReadFile(c.path(operatorDir, nextAuthorityFile))
+		if d.authority, err = parseKeyPair(text); err != nil || !d.trusts(d.authority) {
+			return errors.New("no new authority is trusted yet: run `muster rotate authority begin` first")
+		}
+		maps.DeleteFunc(d.files, func(name string, _ []byte) bool { return isCertificate(name) })
+		return writeFiles(c.path(operatorDir), file{authorityFile, text, secret})
+	})
+}
+
+// FinishAuthority stops trusting the old authority.
+func (c *Config) FinishAuthority(ctx context.Context) error {
+	if !c.rotatingAuthority() {
+		return nil
+	}
+	err := c.amend(ctx, "rotate authority finish", func(d *draft) error {
+		next, err := c.authority(nextAuthorityFile)
+		if err != nil {
+			return err
+		}
+		if err := d.issueMissing(); err != nil { // which drops those of voters that have left
+			return err
+		}
+		for name, text := range d.files {
+			if !isCertificate(name) {
+				continue
+			}
+			if pair, err := parseKeyPair(text); err != nil || pair.Leaf.CheckSignatureFrom(next.Leaf) != nil {
+				return errors.New("voters still have certificates from the old authority: " +
+					"run `muster rotate authority switch` first")
+			}
+		}
+		d.trustOnly(next)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return os.Remove(c.path(operatorDir, nextAuthorityFile))
+}
+
+func (c *Config) rotatingAuthority() bool {
+	_, err := os.Stat(c.path(operatorDir, nextAuthorityFile))
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
+func (c *Config) authority(name string) (*tls.Certificate, error) {
+	return readParsed(c.path(operatorDir, name), parseKeyPair)
+}
+
+func (d *draft) trusts(authority *tls.Certificate) bool {
+	return bytes.Contains(d.files[trustPath], encodeCertificate(authority.Leaf.Raw))
+}
+
+func (d *draft) trustOnly(authorities ...*tls.Certificate) {
+	var text []byte
+	for _, a := range authorities {
+		text = append(text, encodeCertificate(a.Leaf.Raw)...)
+	}
+	d.files[trustPath] = text
+}
+
+// BeginPassword adds a new password after the current one, which stays the
+// first, since only it is known to be accepted everywhere.
+func (c *Config) BeginPassword(ctx context.Context) error {
+	return c.changePasswords(ctx, "rotate password begin", func(passwords []string) []string {
+		if len(passwords) > 1 {
+			return passwords
+		}
+		return append(passwords, rand.Text())
+	})
+}
+
+// FinishPassword drops all passwords but the newest.
+func (c *Config) FinishPassword(ctx context.Context) error {
+	return c.changePasswords(ctx, "rotate password finish", func(passwords []string) []string {
+		return passwords[len(passwords)-1:]
+	})
+}
+
+func (c *Config) changePasswords(ctx context.Context, note string, change func([]string) []string) error {
+	return c.amend(ctx, note, func(d *draft) error {
+		list, listErr := users.Parse(d.files[usersPath])
+		passwords, err := readParsed(c.PasswordsPath(), parsePasswords)
+		if err := errors.Join(err, listErr); err != nil {
+			return err
+		}
+		return d.setPasswords(list, change(passwords))
+	})
+}
+
+// RenewHintKey replaces the key for routing hints and alias tokens.
+func (c *Config) RenewHintKey(ctx context.Context) error {
+	return c.amend(ctx, "rotate hints", func(d *draft) error {
+		d.files[hintKeyPath] = newHintKey()
+		return nil
+	})
+}
+
+// RenewOperator replaces every operator's key with one new key. Its bundle replaces all that the
+// old keys have signed or will sign, so it undoes the changes in others that this folder lacks,
+// which may be a thief's. The exception is the removal of a user, who must never come back.
+func (c *Config) RenewOperator(ctx context.Context, others ...*bundle.Bundle) error {
+	return c.amend(ctx, "rotate operator", func(d *draft) error {
+		list, err := users.Parse(d.files[usersPath])
+		if err := errors.Join(d.needAuthority(), err); err != nil {
+			return err
+		}
+		for _, other := range others {
+			if other.Trust.Serial > d.parents[0].Trust.Serial {
+				return errors.New("the authority has signed changes that this folder lacks: " +
+					"run `muster pull`, check its users and fleet.toml, and run this again")
+			}
+			changed := itemsOf(other.Beyond(d.parents[0]))
+			list.Users = slices.DeleteFunc(list.Users, func(u users.User) bool { return changed[removedItem+u.Name] })
+		}
+		publicText, privateText, err := newOperator()
+		if err != nil {
+			return err
+		}
+		d.files[usersPath], d.files[operatorsPath] = list.Text(), publicText
+		return writeFiles(c.path(operatorDir), file{operatorKeyFile, privateText, secret})
+	})
+}
+
+// A CredentialSummary sums up a voter's credentials without giving them away.
+type CredentialSummary struct {
+	// Digest covers the authorities, the users, and the voter's
+	// certificate and key. The key keeps the passwords from being guessed.
+	Digest string `json:"digest"`
+	// Users is the digest of the named users alone.
+	Users string `json:"users,omitempty"`
+	// Expires is when peers will begin to refuse the certificate.
+	Expires time.Time `json:"expires"`
+}
+
+// Summary tells which credentials are in use now, so that an operator can see
+// whether a step of a rotation has arrived.
+func (cr *Credentials) Summary() CredentialSummary {
+	_, trust := cr.trust.authorities.getWithText()
+	list := cr.Users().List()
+	certificate, pair := cr.certificate.getWithText()
+	digest := sha256.Sum256(slices.Concat(trust, list.Text(), pair))
+	return CredentialSummary{Digest: hex.EncodeToString(digest[:8]), Users: list.Digest(), Expires: certificate.Leaf.NotAfter}
+}

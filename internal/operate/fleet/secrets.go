@@ -1,0 +1,166 @@
+package fleet
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"example.com/muster/internal/operate/bundle"
+	"example.com/muster/internal/operate/users"
+)
+
+// What is in credentials/. Voters hold all of it but the passwords.
+const (
+	credentialsDir = "credentials"
+	trustFile      = "ca.pem"
+	operatorsFile  = "operators.pem"
+	passwordsFile  = "passwords"
+	hintKeyFile    = "hints.key"
+)
+
+func certificateFile(v Voter) string { return v.String() + ".pem" }
+
+// What only the operator holds.
+const (
+	operatorDir     = "operator"
+	authorityFile   = "authority.pem"
+	operatorKeyFile = "operator.key"
+)
+
+func (c *Config) path(elem ...string) string {
+	return filepath.Join(c.Dir, filepath.Join(elem...))
+}
+
+// TrustPath names the file of authorities that a client must trust.
+func (c *Config) TrustPath() string { return c.path(credentialsDir, trustFile) }
+
+// PasswordsPath names the file whose first line is the default user's password.
+func (c *Config) PasswordsPath() string { return c.path(credentialsDir, passwordsFile) }
+
+// Password returns the default user's password, which voters do not need.
+// The environment may give it in place of the folder.
+func (c *Config) Password() (string, error) {
+	if password := os.Getenv(passwordVariable); password != "" && os.Getenv(userVariable) == "" {
+		return password, nil
+	}
+	passwords, err := readParsed(c.PasswordsPath(), parsePasswords)
+	if err != nil {
+		return "", err
+	}
+	return passwords[0], nil
+}
+
+// Operators returns the keys whose orders the voters obey.
+func (c *Config) Operators() ([]ed25519.PublicKey, error) {
+	return readParsed(c.path(credentialsDir, operatorsFile), parseOperators)
+}
+
+// OperatorKey returns the key that signs orders to form, replace and recover.
+func (c *Config) OperatorKey() (ed25519.PrivateKey, error) {
+	key, err := readParsed(c.path(operatorDir, operatorKeyFile), parseOperatorKey)
+	if err != nil {
+		return nil, fmt.Errorf("this needs the operator's credential: %w", err)
+	}
+	return key, nil
+}
+
+// create writes a new fleet's keys and files, and signs its first bundle if it is to have one.
+func (c *Config) create(bundled bool, hosts ...Host) error {
+	authority, err := c.newAuthority()
+	if err != nil {
+		return err
+	}
+	operatorPublic, operatorPrivate, err := newOperator()
+	if err != nil {
+		return err
+	}
+	keys := []file{{authorityFile, authority, secret}, {operatorKeyFile, operatorPrivate, secret}}
+	if err := writeFiles(c.path(operatorDir), keys...); err != nil {
+		return err
+	}
+	d := c.newDraft(nil, bundle.Files{})
+	d.bundled, d.inPlaceOfAll = bundled, true
+	d.files[configFile], d.files[operatorsPath], d.files[hintKeyPath] = c.render(), operatorPublic, newHintKey()
+	d.trustOnly(d.authority)
+	err = errors.Join(d.setPasswords(users.List{}, []string{rand.Text()}), d.extendRouteKeys(nil, len(c.Voters)))
+	if err != nil {
+		return err
+	}
+	spare := members{}
+	for _, h := range hosts {
+		if bundled && len(c.VotersOn(h.Name)) == 0 {
+			d.admit(spare, h.Name, newKey())
+		}
+	}
+	return d.commit("init")
+}
+
+func newHintKey() []byte {
+	key := make([]byte, keySize)
+	rand.Read(key)
+	return fmt.Appendf(nil, "%x\n", key)
+}
+
+func newOperator() (publicText, privateText []byte, err error) {
+	publicKey, privateKey, err := ed25519.GenerateKey(nil)
+	if err != nil {
+		return nil, nil, err
+	}
+	der, err := x509.MarshalPKIXPublicKey(publicKey)
+	if err != nil {
+		return nil, nil, err
+	}
+	privateText, err = encodePrivateKey(privateKey)
+	return pem.EncodeToMemory(&pem.Block{Type: "PUBLIC KEY", Bytes: der}), privateText, err
+}
+
+func parseOperatorKey(text []byte) (ed25519.PrivateKey, error) {
+	if block, _ := pem.Decode(text); block != nil {
+		parsed, _ := x509.ParsePKCS8PrivateKey(block.Bytes)
+		if key, ok := parsed.(ed25519.PrivateKey); ok {
+			return key, nil
+		}
+	}
+	return nil, errors.New("it holds no Ed25519 private key")
+}
+
+func parseOperators(text []byte) ([]ed25519.PublicKey, error) {
+	var keys []ed25519.PublicKey
+	for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
+		parsed, _ := x509.ParsePKIXPublicKey(block.Bytes)
+		key, ok := parsed.(ed25519.PublicKey)
+		if !ok {
+			return nil, fmt.Errorf("entry %d is not an Ed25519 public key", len(keys)+1)
+		}
+		keys = append(keys, key)
+	}
+	if len(keys) == 0 {
+		return nil, errors.New("it holds no public key")
+	}
+	return keys, nil
+}
+
+func parseTrust(text []byte) (*x509.CertPool, error) {
+	pool := x509.NewCertPool()
+	if !pool.AppendCertsFromPEM(text) {
+		return nil, errors.New("it holds no certificate")
+	}
+	return pool, nil
+}
+
+// parsePasswords insists on the final newline, so that a voter which reads the
+// file while it is being written cannot take the start of a password for one.
+func parsePasswords(text []byte) ([]string, error) {
+	passwords := strings.Fields(string(text))
+	if len(passwords) == 0 || !bytes.HasSuffix(text, []byte("\n")) {
+		return nil, errors.New("it must hold passwords, each followed by a newline")
+	}
+	return passwords, nil
+}

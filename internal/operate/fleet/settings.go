@@ -1,0 +1,123 @@
+package fleet
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net/netip"
+	"slices"
+	"strings"
+	"time"
+
+	"example.com/muster/internal/serve/memory"
+)
+
+const (
+	defaultMaxStoreMiB = 2048
+
+	defaultRoundIntervalMS, longestRoundIntervalMS = 4, 10
+
+	shortestIDWindowSeconds, defaultIDWindowSeconds, longestIDWindowSeconds = 30, 120, 3600
+
+	shortestSuspectAfterMS, defaultSuspectAfterMS, longestSuspectAfterMS = 50, 140, 2000
+
+	largestStoreMiB = 1 << 20
+)
+
+// Settings are the choices in fleet.toml that an operator may change. A voter
+// reads them when it starts. Empty fields mean the defaults.
+type Settings struct {
+	RollCall          string `toml:"roll_call"`          // "auto" or "manual"
+	SupersededStorage string `toml:"superseded_storage"` // "refuse" or "rebuild"
+	ClientTLS         string `toml:"client_tls"`         // "auto", "required" or "off"
+	ClientPassword    string `toml:"client_password"`    // "auto", "required" or "off"
+	MaxStoreMiB       int64  `toml:"max_store_mib"`
+	RoundIntervalMS   int64  `toml:"round_interval_ms"`
+	SuspectAfterMS    int64  `toml:"suspect_after_ms"`
+	IDWindowSeconds   int64  `toml:"id_window_seconds"`
+}
+
+// ManualRollCall reports whether every roll call needs an operator's order.
+func (s Settings) ManualRollCall() bool { return s.RollCall == "manual" }
+
+// RebuildSuperseded reports whether a slot's superseded storage counts as empty.
+func (s Settings) RebuildSuperseded() bool { return s.SupersededStorage == "rebuild" }
+
+// MaxStoreBytes is the size at which a group refuses writes that would grow it.
+func (s Settings) MaxStoreBytes() int64 { return s.MaxStoreMiB << 20 }
+
+// RoundInterval is the time between a busy leader's rounds.
+func (s Settings) RoundInterval() time.Duration {
+	return time.Duration(cmp.Or(s.RoundIntervalMS, defaultRoundIntervalMS)) * time.Millisecond
+}
+
+// SuspectAfter is how long a busy leader may be silent before it is replaced.
+func (s Settings) SuspectAfter() time.Duration {
+	return time.Duration(cmp.Or(s.SuspectAfterMS, defaultSuspectAfterMS)) * time.Millisecond
+}
+
+// IDWindow is how long a write's ID is remembered at least.
+func (s Settings) IDWindow() time.Duration {
+	return time.Duration(cmp.Or(s.IDWindowSeconds, defaultIDWindowSeconds)) * time.Second
+}
+
+// VoterMemoryMiB is the memory that one voter may come to use, and so the limit to give its container.
+func (s Settings) VoterMemoryMiB() int64 { return memory.ForStore(s.MaxStoreBytes()).Total >> 20 }
+
+// NeedsTLS reports whether clients and HTTP reads must use TLS to reach a
+// voter that is known by, or listens on, these hosts.
+func (s Settings) NeedsTLS(hosts ...string) bool { return needed(s.ClientTLS, hosts) }
+
+// NeedsPassword is like NeedsTLS, for the password.
+func (s Settings) NeedsPassword(hosts ...string) bool { return needed(s.ClientPassword, hosts) }
+
+func needed(setting string, hosts []string) bool {
+	if setting != "auto" {
+		return setting != "off"
+	}
+	return slices.ContainsFunc(hosts, func(host string) bool { return !IsLoopback(host) })
+}
+
+// IsLoopback reports whether host is certain to mean this machine. It resolves
+// no names, so that voters and clients cannot disagree.
+func IsLoopback(host string) bool {
+	ip, err := netip.ParseAddr(host)
+	return host == "localhost" || err == nil && ip.IsLoopback()
+}
+
+func (s *Settings) fillDefaults() {
+	s.RollCall = cmp.Or(s.RollCall, "auto")
+	s.SupersededStorage = cmp.Or(s.SupersededStorage, "refuse")
+	s.ClientTLS = cmp.Or(s.ClientTLS, "auto")
+	s.ClientPassword = cmp.Or(s.ClientPassword, "auto")
+	s.MaxStoreMiB = cmp.Or(s.MaxStoreMiB, defaultMaxStoreMiB)
+}
+
+func (s Settings) check() error {
+	if s.MaxStoreMiB < 1 || s.MaxStoreMiB > largestStoreMiB {
+		return fmt.Errorf("max_store_mib is %d: it must be from 1 to %d", s.MaxStoreMiB, largestStoreMiB)
+	}
+	return errors.Join(
+		between("id_window_seconds", cmp.Or(s.IDWindowSeconds, defaultIDWindowSeconds), shortestIDWindowSeconds, longestIDWindowSeconds),
+		between("round_interval_ms", cmp.Or(s.RoundIntervalMS, defaultRoundIntervalMS), 1, longestRoundIntervalMS),
+		between("suspect_after_ms", s.SuspectAfter().Milliseconds(), shortestSuspectAfterMS, longestSuspectAfterMS),
+		oneOf("roll_call", s.RollCall, "auto", "manual"),
+		oneOf("superseded_storage", s.SupersededStorage, "refuse", "rebuild"),
+		oneOf("client_tls", s.ClientTLS, "auto", "required", "off"),
+		oneOf("client_password", s.ClientPassword, "auto", "required", "off"),
+	)
+}
+
+func oneOf(setting, value string, allowed ...string) error {
+	if slices.Contains(allowed, value) {
+		return nil
+	}
+	return fmt.Errorf(`%s is %q: it must be "%s"`, setting, value, strings.Join(allowed, `" or "`))
+}
+
+func between(name string, value, least, most int64) error {
+	if value < least || value > most {
+		return fmt.Errorf("%s is %d: it must be from %d to %d", name, value, least, most)
+	}
+	return nil
+}

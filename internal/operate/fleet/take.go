@@ -1,0 +1,307 @@
+package fleet
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"slices"
+
+	"example.com/muster/internal/operate/bundle"
+)
+
+// This file is how a folder comes to have a bundle that was signed elsewhere. The files beside the bundle
+// are only unpacked from it. Voters read those, so they start and serve whatever happens here.
+
+const (
+	bundleFile = "bundle"
+	// oldSuffix marks an operator's edit that was kept when its file was replaced.
+	oldSuffix = ".old"
+)
+
+// BundlePath names the folder's bundle.
+func (c *Config) BundlePath() string { return c.path(bundleFile) }
+
+// Bundle returns the folder's bundle without its packets, or nil if it has no sound one.
+func (c *Config) Bundle() *bundle.Bundle {
+	f, err := os.Open(c.BundlePath())
+	if err != nil {
+		return nil
+	}
+	defer f.Close()
+	b, _ := bundle.ParseHead(f)
+	return b
+}
+
+// WholeBundle is like Bundle, with the packets.
+func (c *Config) WholeBundle() *bundle.Bundle {
+	b, _ := c.readBundle()
+	return b
+}
+
+// readBundle returns nil and no error if there is no such file.
+func (c *Config) readBundle() (*bundle.Bundle, error) {
+	f, err := os.Open(c.BundlePath())
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	b, err := bundle.Parse(f)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", c.BundlePath(), err)
+	}
+	return b, nil
+}
+
+// published returns a file as the folder's bundle has it, or nil.
+func (c *Config) published(name string) []byte {
+	if b := c.Bundle(); b != nil {
+		return b.File(name)
+	}
+	return nil
+}
+
+// Folder returns a Config that knows only its folder, for one that may have no fleet.toml.
+// It is good for the methods that deal with bundles and keys.
+func Folder(dir string) *Config { return &Config{Dir: dir} }
+
+func (c *Config) operatorKeys() (keys []ed25519.PrivateKey) {
+	if key, err := c.OperatorKey(); err == nil {
+		keys = append(keys, key)
+	}
+	for _, a := range c.authorities() {
+		keys = append(keys, bundleKey(a))
+	}
+	return keys
+}
+
+// JoinedAs returns the name of the host whose folder this is, or "".
+func (c *Config) JoinedAs() string {
+	k, _ := readParsed(c.path(hostKeyFile), parseHostKey)
+	return k.Host
+}
+
+// keys returns those with which the folder reads bundles, and its host's name unless they are
+// an operator's. The name that it is given is for a host that has never had a bundle.
+func (c *Config) keys(name string) (keys []ed25519.PrivateKey, host string) {
+	if keys = c.operatorKeys(); len(keys) > 0 {
+		return keys, ""
+	}
+	if k, err := readParsed(c.path(hostKeyFile), parseHostKey); err == nil {
+		return []ed25519.PrivateKey{k.Key}, k.Host
+	}
+	if latest, err := Load(c.Dir); err == nil && len(latest.VotersOn(name)) > 0 {
+		if key, err := readParsed(c.path(certificatePath(latest.VotersOn(name)[0])), firstHostKey); err == nil {
+			keys = append(keys, key)
+		}
+	}
+	return keys, name
+}
+
+// BundleLogin returns the folder's [bundle.Login], or "" if it has no key. A host gives its name.
+func (c *Config) BundleLogin(host string) string {
+	keys, _ := c.keys(host)
+	return bundle.Login(keys...)
+}
+
+// Compare says how a bundle stands to the folder's. A folder that has none believes its
+// fleet.toml and ca.pem, or if it has lost those too, its operator's keys.
+func (c *Config) Compare(b *bundle.Bundle) bundle.Relation {
+	if own := c.Bundle(); own != nil {
+		return b.Compare(own)
+	}
+	trust, _ := os.ReadFile(c.TrustPath())
+	authorities := c.authorities()
+	believed := isEndorsed(b, trust) || slices.ContainsFunc(b.Trust.Authorities, func(a bundle.Authority) bool {
+		return slices.ContainsFunc(authorities, func(ours *tls.Certificate) bool { return a.Key.Equal(bundleKey(ours).Public()) })
+	})
+	if key, err := c.OperatorKey(); err == nil && trust == nil && authorities == nil {
+		believed = b.Operator().Equal(key.Public())
+	}
+	if believed && (c.Name == "" || c.Name == b.Trust.Fleet) {
+		return bundle.Newer
+	}
+	return bundle.Foreign
+}
+
+// Taken is what came of offering a folder a bundle.
+type Taken struct {
+	// Relation is how it stood to the folder's. It was taken if it was newer.
+	Relation bundle.Relation
+	// Missing counts the packets that the folder's bundle now lacks.
+	Missing int
+	// Kept are where an operator's edits are now, that it replaced.
+	Kept []string
+}
+
+// Take offers the folder a bundle. A host gives its name.
+func (c *Config) Take(ctx context.Context, b *bundle.Bundle, host string) (t Taken, err error) {
+	// Most offers need no lock, which a folder that is read-only could not give.
+	if own := c.WholeBundle(); own != nil && own.ID() == b.ID() && own.Missing() == 0 {
+		return Taken{Relation: bundle.Same}, nil
+	}
+	unlock, err := c.lock(ctx, bundleLockFile, "taking a bundle")
+	if err != nil {
+		return t, err
+	}
+	defer unlock()
+	if t.Relation = c.Compare(b); t.Relation != bundle.Newer && t.Relation != bundle.Same {
+		return t, nil
+	}
+	keys, host := c.keys(host)
+	var had bundle.Files
+	if own := c.WholeBundle(); own != nil {
+		b.Borrow(own)
+		if host == "" {
+			had, _ = unpack(own, keys)
+		}
+	}
+	t.Missing = b.Missing()
+	t.Kept, err = c.unpackAndInstall(b, keys, had, host)
+	return t, err
+}
+
+// Unpack puts back every file as the folder's bundle has it. It returns where it has kept an operator's edits.
+func (c *Config) Unpack(ctx context.Context) (kept []string, err error) {
+	unlock, err := c.lock(ctx, bundleLockFile, "unpacking the bundle")
+	if err != nil {
+		return nil, err
+	}
+	defer unlock()
+	own, err := c.readBundle()
+	if own == nil {
+		return nil, cmp.Or(err, ErrNoBundle)
+	}
+	keys, host := c.keys("")
+	return c.unpackAndInstall(own, keys, nil, host)
+}
+
+// ErrWrongJoin is wrapped by Join's error if the fault is in the file.
+var ErrWrongJoin = errors.New("not a join file for this folder")
+
+// Join makes the folder a host's, from a join file, and returns the host's name. It never takes a folder
+// backward. The first time, it has the name checked.
+func (c *Config) Join(ctx context.Context, path string, check func(host string) error) (string, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return "", err
+	}
+	first, rest, _ := bytes.Cut(text, []byte("\n"))
+	key, keyErr := parseHostKey(first)
+	b, err := bundle.Parse(bytes.NewReader(rest))
+	if err := cmp.Or(keyErr, err); err != nil {
+		return "", fmt.Errorf("%s is %w: %w. `muster host add NAME` writes it again", path, ErrWrongJoin, err)
+	}
+	if err := c.checkJoin(b, key.Host, check); err != nil {
+		return "", fmt.Errorf("%s is %w: %w", path, ErrWrongJoin, err)
+	}
+	if err := os.MkdirAll(c.Dir, 0o700); err != nil {
+		return "", err
+	}
+	unlock, err := c.lock(ctx, bundleLockFile, "up --join")
+	if err != nil {
+		return "", err
+	}
+	defer unlock()
+	if own := c.WholeBundle(); own != nil {
+		b.Borrow(own)
+		if b.Compare(own) != bundle.Newer {
+			b = own
+		}
+	}
+	keys, _ := c.keys("")
+	_, err = c.unpackAndInstall(b, append(keys, key.Key), nil, key.Host)
+	return key.Host, err
+}
+
+func (c *Config) checkJoin(b *bundle.Bundle, host string, check func(string) error) error {
+	present, err := Load(c.Dir)
+	switch own, was := c.Bundle(), c.JoinedAs(); {
+	case len(c.operatorKeys()) > 0:
+		return fmt.Errorf("%s is an operator's folder: give the host one of its own, with --dir", c.Dir)
+	case own != nil && b.Compare(own) == bundle.Foreign, err == nil && present.Name != b.Trust.Fleet:
+		return fmt.Errorf("it is not from the fleet in %s: use that fleet's join file, or an empty folder", c.Dir)
+	case was != "" && was != host:
+		return fmt.Errorf("it is for %s, and %s is the folder of %s", host, c.Dir, was)
+	case was == "":
+		return check(host)
+	}
+	return nil
+}
+
+func (c *Config) unpackAndInstall(
+	b *bundle.Bundle, keys []ed25519.PrivateKey, had bundle.Files, host string,
+) (kept []string, err error) {
+	files, err := unpack(b, keys)
+	if err != nil {
+		return nil, err
+	}
+	if next, err := checkFiles(c.Dir, files); err != nil {
+		return nil, fmt.Errorf("this build cannot use the bundle's files: %w", err)
+	} else if next.Name != b.Trust.Fleet {
+		return nil, fmt.Errorf("the bundle is of %s, and its fleet.toml of %s", b.Trust.Fleet, next.Name)
+	}
+	return c.install(b, files, had, host)
+}
+
+// install writes a bundle, if any, and then its files for a host or, with no name, for an operator. It leaves
+// those that are as in had. It keeps an operator's edits beside the files that replace them, and returns where.
+func (c *Config) install(b *bundle.Bundle, files, had bundle.Files, host string) (kept []string, err error) {
+	want, had := c.inFolder(files, host), c.inFolder(had, host)
+	names := slices.Sorted(maps.Keys(want))
+	if b != nil {
+		want[bundleFile], names = b.Encode(), slices.Insert(names, 0, bundleFile)
+	}
+	// A running `up` starts voters when it sees fleet.toml change.
+	names = append(slices.DeleteFunc(names, func(name string) bool { return name == configFile }), configFile)
+	var writes []file
+	for _, name := range names {
+		if bytes.Equal(want[name], had[name]) {
+			continue
+		}
+		present, err := os.ReadFile(c.path(name))
+		if bytes.Equal(present, want[name]) {
+			continue
+		}
+		if err == nil && host == "" && slices.Contains(editable, name) && !bytes.Equal(present, had[name]) {
+			writes, kept = append(writes, file{name + oldSuffix, present, modeOf(name)}), append(kept, c.path(name+oldSuffix))
+		}
+		writes = append(writes, file{name, want[name], modeOf(name)})
+	}
+	if err := writeFiles(c.Dir, writes...); err != nil {
+		return nil, fmt.Errorf("writing to %s: %w", c.Dir, err)
+	}
+	if host != "" {
+		_ = os.Remove(c.PasswordsPath()) // one that was copied here by hand would overrule users.json
+	}
+	return kept, nil
+}
+
+// inFolder returns a bundle's files as a folder has them. An operator's has each voter's certificate for its home.
+func (c *Config) inFolder(files bundle.Files, host string) bundle.Files {
+	placed := bundle.Files{}
+	for name, text := range files {
+		if owner, rest, _ := splitHost(name); owner == "" || owner == host {
+			placed[rest] = text
+		}
+	}
+	if config, err := parseConfig(c.Dir, files[configFile]); err == nil && host == "" {
+		for v := range config.All() {
+			if text := files[onHost(HostOf(config.Addr(v.Group, v.Slot)), certificatePath(v))]; text != nil {
+				placed[certificatePath(v)] = text
+			}
+		}
+	}
+	// These are the folder's own records, which are read together with the bundle's.
+	delete(placed, formedFile)
+	delete(placed, movesFile)
+	return placed
+}

@@ -1,0 +1,106 @@
+package fleet
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"strings"
+	"sync"
+
+	"example.com/muster/internal/operate/users"
+)
+
+const usersFile = "users.json"
+
+// UsersPath names the file of users and the hashes of their passwords.
+func (c *Config) UsersPath() string { return c.path(credentialsDir, usersFile) }
+
+// Users reads the fleet's users from two files, of which a folder needs only one. A voter's folder may
+// lack the passwords file, and a folder from before there were users has no users.json. If both
+// are there, the passwords file decides for the default user, so that editing it still works.
+func (c *Config) Users() (users.List, error) {
+	list, listErr := readParsed(c.UsersPath(), users.Parse)
+	if listErr != nil && !errors.Is(listErr, fs.ErrNotExist) {
+		return list, listErr
+	}
+	passwords, err := readParsed(c.PasswordsPath(), parsePasswords)
+	if errors.Is(err, fs.ErrNotExist) {
+		return list, listErr
+	}
+	list.Default = hashesOf(passwords...)
+	return list, err
+}
+
+func hashesOf(passwords ...string) (hashes []users.Hash) {
+	for _, password := range passwords {
+		hashes = append(hashes, users.HashOf(password))
+	}
+	return hashes
+}
+
+// ChangeUsers changes the users, unless the change fails or leaves a list that is not valid.
+func (c *Config) ChangeUsers(ctx context.Context, note string, change func(*users.List) error) error {
+	return c.amend(ctx, note, func(d *draft) error {
+		if d.files[passwordsPath] == nil {
+			return fmt.Errorf("users are changed in the operator's folder, and %s is missing", c.PasswordsPath())
+		}
+		list, err := users.Parse(d.files[usersPath])
+		if err == nil {
+			err = change(&list)
+		}
+		if err != nil {
+			return err
+		}
+		d.files[usersPath] = list.Text()
+		return list.Check()
+	})
+}
+
+// setPasswords gives the default user some passwords, and the draft that list of users.
+func (d *draft) setPasswords(list users.List, passwords []string) error {
+	list.Default = hashesOf(passwords...)
+	d.files[usersPath], d.files[passwordsPath] = list.Text(), []byte(strings.Join(passwords, "\n")+"\n")
+	return list.Check()
+}
+
+// followedUsers is how a running voter learns of a change of users.
+type followedUsers struct {
+	builtIn []*users.User
+
+	mu        sync.Mutex
+	list      *watched[users.List]
+	passwords *watched[[]string]
+	table     *users.Table
+}
+
+func (cr *Credentials) followUsers() error {
+	list, err := cr.fleet.Users()
+	f := &cr.users
+	f.builtIn = cr.builtInUsers()
+	f.list = &watched[users.List]{path: cr.fleet.UsersPath(), parse: users.Parse, value: list}
+	f.passwords = &watched[[]string]{path: cr.fleet.PasswordsPath(), parse: parsePasswords}
+	f.table = users.NewTable(list, f.builtIn...)
+	return err
+}
+
+// Users is like [Config.Users], with the built-in users added. The pointer changes only
+// if a file has. A file that is damaged, or a users.json that is missing, changes nothing.
+func (cr *Credentials) Users() *users.Table {
+	f := &cr.users
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	before := f.list.version
+	list, inUse := f.list.get(), f.table.List()
+	switch err := f.passwords.refresh(); {
+	case err == nil:
+		list.Default = hashesOf(f.passwords.value...)
+	case !errors.Is(err, fs.ErrNotExist) || f.list.version == 0:
+		list.Default = inUse.Default
+	}
+	if f.list.version != before || !slices.Equal(list.Default, inUse.Default) {
+		f.table = users.NewTable(list, f.builtIn...)
+	}
+	return f.table
+}

@@ -1,0 +1,68 @@
+// Package kube writes Kubernetes manifests for a fleet.
+//
+// They come from templates, so that Kubernetes' libraries stay out of the
+// binary; a test decodes them strictly into Kubernetes' own types.
+package kube
+
+import (
+	"embed"
+	"encoding/base64"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"text/template"
+
+	"example.com/muster/internal/operate/fleet"
+)
+
+//go:embed templates
+var templates embed.FS
+
+// Write writes the manifests. Their Secrets hold the voters' keys and the key
+// that signs orders, but never the certificate authority's, nor any client's password.
+func Write(w io.Writer, f *fleet.Config, o Options) error {
+	namespace, groups, err := locate(f)
+	if err != nil {
+		return err
+	}
+	if !o.PodNetwork {
+		if err := checkHostPorts(slices.Concat(groups...)); err != nil {
+			return err
+		}
+	}
+	if err := o.complete(f.Settings); err != nil {
+		return err
+	}
+	tolerations, err := parseTolerations(o.Tolerations)
+	if err != nil {
+		return err
+	}
+	list, err := f.Users()
+	if err != nil {
+		return err
+	}
+	metrics, err := f.MetricsLogin()
+	if err != nil {
+		return err
+	}
+	layout, err := f.Layout()
+	if err != nil {
+		return err
+	}
+	encode := base64.StdEncoding.EncodeToString
+	t := template.Must(template.New("").Option("missingkey=error").Funcs(template.FuncMap{
+		"quote": strconv.Quote,
+		"file": func(name string) (string, error) {
+			text, err := os.ReadFile(filepath.Join(f.Dir, name))
+			return encode(text), err
+		},
+		"base64": func(text string) string { return encode([]byte(text)) },
+	}).ParseFS(templates, "templates/*"))
+	return t.ExecuteTemplate(w, "all.yaml", map[string]any{
+		"Options": o, "Tolerations": tolerations, "Namespace": namespace, "Groups": groups,
+		"Users": string(list.Text()), "Metrics": metrics,
+		"TLS": f.NeedsTLS(podHost(fleet.Voter{}, namespace)), "ServerName": f.ServerName(), "Layout": layout.Digest,
+	})
+}

@@ -1,0 +1,192 @@
+package kube
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	apps "k8s.io/api/apps/v1"
+	core "k8s.io/api/core/v1"
+	networking "k8s.io/api/networking/v1"
+	policy "k8s.io/api/policy/v1"
+	scheduling "k8s.io/api/scheduling/v1"
+	meta "k8s.io/apimachinery/pkg/apis/meta/v1"
+	"k8s.io/apimachinery/pkg/labels"
+	"sigs.k8s.io/yaml"
+
+	"example.com/muster/internal/operate/fleet"
+	"example.com/muster/internal/operate/users"
+)
+
+var options = Options{Image: "example.com/muster:1", Storage: "8Gi", CPU: "250m", StorageClass: "fast"}
+
+// cluster holds decoded manifests by kind and name.
+type cluster map[string]meta.Object
+
+func get[T meta.Object](c cluster, name string) T {
+	var kind T
+	return c[fmt.Sprintf("%T %s", kind, name)].(T)
+}
+
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// apply generates a fleet's manifests and decodes them, allowing no unknown field.
+func apply(t *testing.T) (*fleet.Config, cluster) {
+	f := newFleet(t)
+	return f, decode(t, f, options)
+}
+
+func newFleet(t *testing.T) *fleet.Config {
+	f, err := fleet.Init(t.TempDir(), fleet.Options{Groups: 2, Voters: Addresses(2, "core", 7000)})
+	check(t, err)
+	return f
+}
+
+func decode(t *testing.T, f *fleet.Config, options Options) cluster {
+	var text bytes.Buffer
+	check(t, Write(&text, f, options))
+	c := cluster{}
+	for document := range bytes.SplitSeq(text.Bytes(), []byte("\n---\n")) {
+		var kind meta.TypeMeta
+		check(t, yaml.Unmarshal(document, &kind))
+		object := map[string]meta.Object{
+			"v1 ConfigMap": &core.ConfigMap{}, "v1 Secret": &core.Secret{}, "v1 Service": &core.Service{},
+			"apps/v1 StatefulSet": &apps.StatefulSet{}, "policy/v1 PodDisruptionBudget": &policy.PodDisruptionBudget{},
+			"networking.k8s.io/v1 NetworkPolicy": &networking.NetworkPolicy{}, "scheduling.k8s.io/v1 PriorityClass": &scheduling.PriorityClass{},
+			"monitoring.coreos.com/v1 PodMonitor": &podMonitor{},
+		}[kind.APIVersion+" "+kind.Kind]
+		check(t, yaml.UnmarshalStrict(document, object))
+		if inNamespace := kind.Kind != "PriorityClass"; inNamespace != (object.GetNamespace() == "core") {
+			t.Errorf("%s is in namespace %q", object.GetName(), object.GetNamespace())
+		}
+		c[fmt.Sprintf("%T %s", object, object.GetName())] = object
+	}
+	return c
+}
+
+// mount lays out the files that a pod would see, and loads its fleet.
+func (c cluster) mount(t *testing.T, pod core.PodSpec) *fleet.Config {
+	volumes := map[string]map[string][]byte{}
+	for _, v := range pod.Volumes {
+		if v.Secret != nil {
+			volumes[v.Name] = get[*core.Secret](c, v.Secret.SecretName).Data
+		} else {
+			volumes[v.Name] = get[*core.ConfigMap](c, v.ConfigMap.Name).BinaryData
+		}
+	}
+	root := t.TempDir()
+	for _, m := range pod.Containers[0].VolumeMounts {
+		for name, data := range volumes[m.Name] {
+			if m.SubPath != "" && name != m.SubPath {
+				continue
+			}
+			path := filepath.Join(root, m.MountPath, strings.TrimPrefix(name, m.SubPath))
+			check(t, os.MkdirAll(filepath.Dir(path), 0o755))
+			check(t, os.WriteFile(path, data, 0o600))
+		}
+	}
+	f, err := fleet.Load(filepath.Join(root, "fleet"))
+	check(t, err)
+	return f
+}
+
+func TestEachPodHasItsNameAndOnlyItsOwnKey(t *testing.T) {
+	f, c := apply(t)
+	for v := range f.All() {
+		set := get[*apps.StatefulSet](c, v.String())
+		if name := fmt.Sprintf("%s-0.%s.%s.svc:%d", set.Name, set.Spec.ServiceName, set.Namespace, 7000+3*(5*v.Group+v.Slot)); name != f.Addr(v.Group, v.Slot) {
+			t.Errorf("%v is named %s", v, name)
+		}
+		inPod := c.mount(t, set.Spec.Template.Spec)
+		for other := range f.All() {
+			if _, err := inPod.Credentials(other.Group, other.Slot); (err == nil) != (other == v) {
+				t.Errorf("in the pod of %v, loading the credentials of %v gave %v", v, other, err)
+			}
+		}
+		if _, err := inPod.OperatorKey(); err == nil {
+			t.Errorf("%v can sign orders", v)
+		}
+	}
+}
+
+func TestOperatorCanOrderButNobodyCanCertify(t *testing.T) {
+	f, c := apply(t)
+	_, err := c.mount(t, get[*apps.StatefulSet](c, "operator").Spec.Template.Spec).OperatorKey()
+	check(t, err)
+	authority, err := os.ReadFile(filepath.Join(f.Dir, "operator", "authority.pem"))
+	check(t, err)
+	_, key, _ := bytes.Cut(authority, []byte("-----BEGIN PRIVATE KEY-----"))
+	for _, object := range c {
+		if secret, ok := object.(*core.Secret); ok {
+			for name, data := range secret.Data {
+				if bytes.Contains(data, key) {
+					t.Errorf("%s of %s holds the authority's key", name, secret.Name)
+				}
+			}
+		}
+	}
+}
+
+func TestSelectorsPickExactlyTheGroup(t *testing.T) {
+	f, c := apply(t)
+	for v := range f.All() {
+		set := get[*apps.StatefulSet](c, v.String()).Spec
+		service := get[*core.Service](c, set.ServiceName).Spec
+		if !service.PublishNotReadyAddresses {
+			t.Errorf("%v cannot be reached before it is ready", v)
+		}
+		for what, selector := range map[string]labels.Set{
+			"service":       service.Selector,
+			"budget":        get[*policy.PodDisruptionBudget](c, set.ServiceName).Spec.Selector.MatchLabels,
+			"anti-affinity": set.Template.Spec.Affinity.PodAntiAffinity.RequiredDuringSchedulingIgnoredDuringExecution[0].LabelSelector.MatchLabels,
+			"zone spread":   set.Template.Spec.TopologySpreadConstraints[0].LabelSelector.MatchLabels,
+		} {
+			for other := range f.All() {
+				pod := labels.Set(get[*apps.StatefulSet](c, other.String()).Spec.Template.Labels)
+				if selector.AsSelector().Matches(pod) != (other.Group == v.Group) {
+					t.Errorf("the %s of %v is wrong about %v", what, v, other)
+				}
+			}
+		}
+	}
+}
+
+func TestOtherAddressesAreRefused(t *testing.T) {
+	f, err := fleet.Init(t.TempDir(), fleet.Options{Groups: 1})
+	check(t, err)
+	if err := Write(&bytes.Buffer{}, f, options); err == nil || !strings.Contains(err.Error(), "--kubernetes") {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestNoSecretHoldsAClientsPassword(t *testing.T) {
+	f, c := apply(t)
+	password, err := f.Password()
+	check(t, err)
+	for _, object := range c {
+		if secret, ok := object.(*core.Secret); ok {
+			for name, data := range secret.Data {
+				if bytes.Contains(data, []byte(password)) {
+					t.Errorf("%s of %s holds the password", name, secret.Name)
+				}
+			}
+		}
+	}
+	voter, err := c.mount(t, get[*apps.StatefulSet](c, "g0-s0").Spec.Template.Spec).Credentials(0, 0)
+	check(t, err)
+	operator, err := c.mount(t, get[*apps.StatefulSet](c, "operator").Spec.Template.Spec).Login()
+	check(t, err)
+	for _, login := range []fleet.Login{{Password: password}, operator} {
+		if user := voter.Authenticate(login, false); user == nil || !user.May(users.Operate) {
+			t.Errorf("%q cannot give orders", login.User)
+		}
+	}
+}

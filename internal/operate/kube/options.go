@@ -1,0 +1,108 @@
+package kube
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"example.com/muster/internal/operate/fleet"
+)
+
+// Options are what fleet.toml does not say. Only Image is needed.
+type Options struct {
+	Image string
+	// PodNetwork gives each pod an IP address of its own instead of its node's.
+	// Such an address falls silent when its pod goes, which proves nothing, so a
+	// group that loses three pods at once then needs an operator.
+	PodNetwork bool
+
+	// Storage, Memory and CPU are Kubernetes quantities, for each voter. Memory is
+	// both requested and the limit. It and Storage default to what max_store_mib
+	// calls for, and Memory may not be less.
+	Storage, Memory, CPU string
+	// OperatorStorage is the size of the volume for the operator's folder.
+	OperatorStorage string
+	// An empty StorageClass is the cluster's default. So is an empty
+	// OperatorStorageClass: the voters' class may be a node's own disk, and the
+	// operator's folder has no replicas.
+	StorageClass, OperatorStorageClass string
+
+	// PriorityClass names an existing class. If it is empty, the manifests make one.
+	PriorityClass string
+	PullSecrets   []string
+	NodeSelector  map[string]string
+	// Tolerations are taints, written KEY[=VALUE][:EFFECT] as for kubectl taint.
+	Tolerations []string
+	// PodMonitor adds an object for the Prometheus Operator, which must be installed.
+	PodMonitor bool
+
+	// NoSecrets and OnlySecrets each select a part of the manifests.
+	NoSecrets, OnlySecrets bool
+}
+
+const (
+	// volumeStores is how many times max_store_mib a voter's volume holds by default. Its snapshot
+	// takes one, its log a little over four before a checkpoint, and rejoining up to two more.
+	volumeStores   = 8
+	leastVolumeGiB = 8
+)
+
+// complete fills in the defaults, and checks the sizes against the memory that a voter may use.
+func (o *Options) complete(s fleet.Settings) error {
+	neededMiB := s.VoterMemoryMiB()
+	o.Storage = cmp.Or(o.Storage, fmt.Sprint(max((volumeStores*s.MaxStoreMiB+1023)/1024, leastVolumeGiB), "Gi"))
+	o.OperatorStorage = cmp.Or(o.OperatorStorage, "1Gi")
+	o.CPU = cmp.Or(o.CPU, "250m")
+	o.Memory = cmp.Or(o.Memory, fmt.Sprint(neededMiB, "Mi"))
+
+	memory, err := parseQuantity(o.Memory)
+	for _, size := range []string{o.Storage, o.OperatorStorage, o.CPU} {
+		_, bad := parseQuantity(size)
+		err = errors.Join(err, bad)
+	}
+	if err == nil && memory < float64(neededMiB<<20) {
+		return fmt.Errorf("a voter limited to %s could be killed before it answers OOM: give it %dMi, or lower max_store_mib in fleet.toml", o.Memory, neededMiB)
+	}
+	return err
+}
+
+var (
+	quantity = regexp.MustCompile(`^(\d+(?:\.\d+)?)([a-zA-Z]*)$`)
+	units    = map[string]float64{
+		"m": 1e-3, "": 1, "k": 1e3, "M": 1e6, "G": 1e9, "T": 1e12,
+		"Ki": 1 << 10, "Mi": 1 << 20, "Gi": 1 << 30, "Ti": 1 << 40,
+	}
+)
+
+// parseQuantity reads the usual forms of a Kubernetes quantity.
+func parseQuantity(text string) (float64, error) {
+	if match := quantity.FindStringSubmatch(text); match != nil {
+		if number, _ := strconv.ParseFloat(match[1], 64); number*units[match[2]] > 0 {
+			return number * units[match[2]], nil
+		}
+	}
+	return 0, fmt.Errorf("%q is not a quantity: write it as Kubernetes does, like 8Gi or 250m", text)
+}
+
+// A toleration has the fields of Kubernetes' type of that name.
+type toleration struct{ Key, Operator, Value, Effect string }
+
+func parseTolerations(taints []string) (tolerations []toleration, err error) {
+	for _, taint := range taints {
+		pair, effect, _ := strings.Cut(taint, ":")
+		key, value, hasValue := strings.Cut(pair, "=")
+		if key == "" || !slices.Contains([]string{"", "NoSchedule", "PreferNoSchedule", "NoExecute"}, effect) {
+			return nil, fmt.Errorf("%q is not a taint: write KEY[=VALUE][:EFFECT], like dedicated=muster:NoSchedule", taint)
+		}
+		t := toleration{key, "Exists", value, effect}
+		if hasValue {
+			t.Operator = "Equal"
+		}
+		tolerations = append(tolerations, t)
+	}
+	return tolerations, nil
+}

@@ -1,0 +1,183 @@
+package kube
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+
+	apps "k8s.io/api/apps/v1"
+	core "k8s.io/api/core/v1"
+	networking "k8s.io/api/networking/v1"
+	scheduling "k8s.io/api/scheduling/v1"
+	"k8s.io/apimachinery/pkg/api/resource"
+	meta "k8s.io/apimachinery/pkg/apis/meta/v1"
+
+	"example.com/muster/internal/operate/fleet"
+	"example.com/muster/internal/operate/users"
+)
+
+// podMonitor has the fields of the Prometheus Operator's type that the manifests use.
+type podMonitor struct {
+	meta.TypeMeta   `json:",inline"`
+	meta.ObjectMeta `json:"metadata"`
+	Spec            struct {
+		Selector            meta.LabelSelector
+		PodMetricsEndpoints []struct {
+			Port, Interval, Scheme string
+			Relabelings            []struct{ TargetLabel, Replacement string }
+			BasicAuth              struct{ Username, Password core.SecretKeySelector }
+			TLSConfig              struct {
+				ServerName string
+				CA         struct{ Secret core.SecretKeySelector }
+			}
+		}
+	}
+}
+
+func (c cluster) pod(name string) core.PodSpec {
+	return get[*apps.StatefulSet](c, name).Spec.Template.Spec
+}
+
+func TestByDefaultAnyVoterCanBindAnyNodesAddress(t *testing.T) {
+	f, c := apply(t)
+	for v := range f.All() {
+		pod := c.pod(v.String())
+		if !pod.HostNetwork || pod.DNSPolicy != core.DNSClusterFirstWithHostNet {
+			t.Errorf("%v is not on the host's network, or cannot resolve pods' names", v)
+		}
+		_, port, _ := fleet.SplitAddr(f.Addr(v.Group, v.Slot))
+		for _, p := range pod.Containers[0].Ports {
+			offset := map[string]int{"peer": fleet.PeerOffset, "gossip": fleet.PeerOffset, "http": fleet.HTTPOffset}[p.Name]
+			if int(p.ContainerPort) != port+offset {
+				t.Errorf("%v listens from %d, and declares %+v", v, port, p)
+			}
+		}
+	}
+}
+
+func TestALargeFleetKeepsClearOfTheNodesPorts(t *testing.T) {
+	f, err := fleet.Options{Groups: 400, Voters: Addresses(400, "core", fleet.DefaultBasePort)}.Draft("")
+	check(t, err)
+	_, groups, err := locate(f)
+	check(t, err)
+	pods := slices.Concat(groups...)
+	check(t, checkHostPorts(pods))
+	const kubelet = 10250
+	if slices.ContainsFunc(pods, func(p pod) bool { return p.ClientPort <= kubelet && kubelet <= p.HTTPPort }) {
+		t.Error("a voter has the kubelet's port")
+	}
+}
+
+func TestPortsThatANodeCannotGiveNeedThePodNetwork(t *testing.T) {
+	for port, want := range map[int]string{7001: "shares port 7001 with g0-s0", 10249: "kubelet", 29999: "keeps those from 30000"} {
+		f := newFleet(t)
+		f.Voters[1][0] = fleet.JoinAddr(fleet.HostOf(f.Addr(1, 0)), port)
+		if err := Write(io.Discard, f, Options{}); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("port %d: got %v, want %q", port, err, want)
+		}
+		if decode(t, f, Options{PodNetwork: true}).pod("g1-s0").HostNetwork {
+			t.Error("the pod is on the host's network")
+		}
+	}
+}
+
+// A plugin that enforces a policy by rejecting would make a live voter look dead.
+func TestNoPolicyClosesThePeerPort(t *testing.T) {
+	rules := get[*networking.NetworkPolicy](decode(t, newFleet(t), Options{PodNetwork: true}), "muster").Spec.Ingress
+	for _, rule := range rules {
+		for _, port := range rule.Ports {
+			if open := len(rule.From) == 0; open != (port.Port.StrVal == "peer") {
+				t.Errorf("port %v is open to all: %v", port.Port, open)
+			}
+		}
+	}
+}
+
+func TestMemoryFollowsTheSizeOfTheStore(t *testing.T) {
+	f := newFleet(t)
+	for _, f.MaxStoreMiB = range []int64{64, 2048} {
+		want := resource.MustParse(fmt.Sprint(f.VoterMemoryMiB(), "Mi"))
+		got := decode(t, f, Options{}).pod("g0-s0").Containers[0].Resources
+		if !got.Requests.Memory().Equal(want) || !got.Limits.Memory().Equal(want) {
+			t.Errorf("for %d MiB of sessions: got %v, want %v", f.MaxStoreMiB, got, &want)
+		}
+	}
+}
+
+func TestAVolumeHoldsAFullStoreAndItsLog(t *testing.T) {
+	f := newFleet(t)
+	for mib, want := range map[int64]string{128: "8Gi", 2048: "16Gi", 10_000: "79Gi"} {
+		f.MaxStoreMiB = mib
+		got := get[*apps.StatefulSet](decode(t, f, Options{}), "g0-s0").Spec.VolumeClaimTemplates[0].Spec.Resources.Requests.Storage()
+		if !got.Equal(resource.MustParse(want)) {
+			t.Errorf("for %d MiB of sessions: got %v, want %s", mib, got, want)
+		}
+	}
+}
+
+func TestBadOptionsAreRefused(t *testing.T) {
+	f := newFleet(t)
+	for want, o := range map[string]Options{
+		"lower max_store_mib":      {Memory: "256Mi"},
+		`"8GB" is not a quantity`:  {Storage: "8GB"},
+		`"a=b:Never" is not a tai`: {Tolerations: []string{"a=b:Never"}},
+	} {
+		if err := Write(io.Discard, f, o); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, want %q", err, want)
+		}
+	}
+}
+
+func TestSchedulingOptionsReachEveryPod(t *testing.T) {
+	f := newFleet(t)
+	c := decode(t, f, Options{
+		PullSecrets: []string{"registry"}, NodeSelector: map[string]string{"pool": "1"},
+		Tolerations: []string{"dedicated=muster:NoSchedule"}, StorageClass: "local", OperatorStorageClass: "replicated",
+	})
+	for name, class := range map[string]string{"operator": "replicated", "g1-s4": "local"} {
+		pod := c.pod(name)
+		get[*scheduling.PriorityClass](c, pod.PriorityClassName)
+		dedicated := core.Toleration{Key: "dedicated", Operator: "Equal", Value: "muster", Effect: "NoSchedule"}
+		if pod.ImagePullSecrets[0].Name != "registry" || pod.NodeSelector["pool"] != "1" || !slices.Contains(pod.Tolerations, dedicated) {
+			t.Errorf("%s has %+v", name, pod)
+		}
+		if got := *get[*apps.StatefulSet](c, name).Spec.VolumeClaimTemplates[0].Spec.StorageClassName; got != class {
+			t.Errorf("%s has the storage class %s", name, got)
+		}
+	}
+}
+
+func TestThePodMonitorHasWhatAScrapeNeeds(t *testing.T) {
+	f := newFleet(t)
+	c := decode(t, f, Options{PodMonitor: true})
+	endpoint := get[*podMonitor](c, "muster").Spec.PodMetricsEndpoints[0]
+	value := func(s core.SecretKeySelector) string { return string(get[*core.Secret](c, s.Name).Data[s.Key]) }
+	voter, err := c.mount(t, get[*apps.StatefulSet](c, "g1-s0").Spec.Template.Spec).Credentials(1, 0)
+	check(t, err)
+	user := voter.Authenticate(fleet.Login{User: value(endpoint.BasicAuth.Username), Password: value(endpoint.BasicAuth.Password)}, false)
+	if user == nil || !user.May(users.Observe) || user.May(^(users.Observe | users.Connect)) ||
+		!strings.Contains(value(endpoint.TLSConfig.CA.Secret), "CERTIFICATE") || endpoint.TLSConfig.ServerName != f.ServerName() {
+		t.Errorf("got %+v", endpoint)
+	}
+}
+
+func TestThePartWithoutSecretsAndTheSecretsMakeTheWhole(t *testing.T) {
+	f := newFleet(t)
+	public, secret := decode(t, f, Options{NoSecrets: true}), decode(t, f, Options{OnlySecrets: true})
+	for name := range public {
+		if strings.Contains(name, "Secret") {
+			t.Errorf("%s would be committed", name)
+		}
+	}
+	whole := decode(t, f, Options{})
+	if len(public)+len(secret) != len(whole) {
+		t.Error("the parts overlap")
+	}
+	if maps.Copy(public, secret); !reflect.DeepEqual(public, whole) {
+		t.Error("the parts differ from the whole")
+	}
+}

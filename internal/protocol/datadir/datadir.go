@@ -1,0 +1,248 @@
+// Package datadir is a process's view of its data directory: the seals and promises that it writes
+// there, and the summary of what it finds. Package storage knows the files, and nothing of their meaning.
+package datadir
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+
+	"example.com/muster/internal/protocol/evidence"
+	"example.com/muster/internal/protocol/marks"
+	"example.com/muster/internal/protocol/replica"
+	"example.com/muster/internal/protocol/roster"
+	"example.com/muster/internal/store/storage"
+	"example.com/muster/internal/tuning/timers"
+)
+
+// Disk is a data directory. See [storage.Dir].
+type Disk interface {
+	ReadManifests() (storage.Contents, error)
+	ScanLogs() (storage.Contents, error)
+	Read(log *storage.LogInfo, chunk func([]byte) error, record func(storage.Record) error) error
+	Begin(manifest []byte) (*storage.Writer, error)
+}
+
+// A Dir is a process's access to its data directory. The process writes only in a subdirectory of its own. It
+// reads all of them, and afresh each time, since another process may have written there and then died.
+type Dir struct {
+	Disk   Disk
+	Random io.Reader
+	Timer  *timers.Outage
+	// Genuine adds to a set those of some marks that this group has signed.
+	Genuine func(marks.Set, ...marks.Mark) marks.Set
+	// SawRoster is shown the roster at the end of the best log. Its error ends the scan.
+	SawRoster func(*roster.Roster) error
+
+	Own      *storage.Writer // nil while the disk is failing
+	Manifest Manifest        // the one in Own; it has at least one seal
+	// WasFull is set from when a write finds no room until this process is seated.
+	WasFull bool
+	// Busy runs after a scan has failed because a live process keeps writing in the directory.
+	Busy timers.Timer
+}
+
+// A Manifest is what a process writes in each subdirectory that it makes, for
+// whoever reads the directory next.
+type Manifest struct {
+	// Term has been promised to a roll call, or salvaged. Other terms are in the log.
+	Term uint64 `json:"term,omitzero"`
+	// Seals are oldest first. After a reseal there are two, since the group may
+	// or may not commit the new one.
+	Seals []roster.Seal `json:"seals"`
+	// Seated is set once the writer has been seated. Without it, storage that
+	// lacks the current seal counts as empty and not as superseded.
+	Seated bool `json:"seated,omitzero"`
+	// SetAside means that the older subdirectories may hold writes that the group lacks. Whoever
+	// is seated next keeps them for an operator, instead of deleting them.
+	SetAside bool                     `json:"set_aside,omitzero"`
+	Ballot   *evidence.Ballot         `json:"pledge,omitempty"`
+	Shutdown *evidence.ShutdownNotice `json:"farewell,omitempty"`
+	Fork     *evidence.Fork           `json:"fork,omitempty"`
+	Marks    marks.Set                `json:"marks,omitempty"`
+}
+
+// Seal returns the hash of the seal that was written last.
+func (m *Manifest) Seal() roster.SealHash { return m.Seals[len(m.Seals)-1].Hash() }
+
+// Contents is what a read of the directory found.
+type Contents struct {
+	evidence.Summary
+	Log      *storage.LogInfo // the best one, if the logs were scanned and there is one
+	SetAside bool             // in any manifest
+}
+
+// Seal returns the hash of this process's newest seal.
+func (d *Dir) Seal() roster.SealHash { return d.Manifest.Seal() }
+
+// NewSeal returns a seal that no storage has.
+func (d *Dir) NewSeal() (seal roster.Seal) {
+	if _, err := io.ReadFull(d.Random, seal[:]); err != nil {
+		panic(err)
+	}
+	return seal
+}
+
+// Begin moves this process into a new subdirectory with this manifest.
+func (d *Dir) Begin(m Manifest) error {
+	d.Close()
+	var own *storage.Writer
+	var err error
+	d.Timer.MakeSubdirectory(func() { own, err = d.Disk.Begin(encode(m)) })
+	if err != nil {
+		return err
+	}
+	d.Own, d.Manifest = own, m
+	return nil
+}
+
+// BeginAndScan scans second. The subdirectories that begin lists will be
+// deleted one day, so no term in them may go unseen.
+func (d *Dir) BeginAndScan(m Manifest) (Contents, error) {
+	if err := d.Begin(m); err != nil {
+		return Contents{}, err
+	}
+	return d.ScanLogs()
+}
+
+// Amend durably replaces the manifest with an edited one.
+func (d *Dir) Amend(edit func(*Manifest)) error {
+	edit(&d.Manifest)
+	return d.Own.ReplaceManifest(encode(d.Manifest))
+}
+
+// SetAsideIf makes sure that the older subdirectories will be kept, if there is a reason.
+func (d *Dir) SetAsideIf(reason bool) error {
+	if !reason || d.Manifest.SetAside {
+		return nil
+	}
+	return d.Amend(func(m *Manifest) { m.SetAside = true })
+}
+
+// Reseal adds a new seal, and keeps the last one.
+func (d *Dir) Reseal() error {
+	return d.Amend(func(m *Manifest) { m.Seals = []roster.Seal{m.Seals[len(m.Seals)-1], d.NewSeal()} })
+}
+
+// Close leaves the subdirectory as it is.
+func (d *Dir) Close() {
+	if d.Own != nil {
+		d.Own.Close()
+		d.Own = nil
+	}
+}
+
+// Discard deletes a subdirectory whose seal nobody has been told of.
+func (d *Dir) Discard() {
+	if d.Own != nil {
+		d.Own.Discard()
+		d.Own = nil
+	}
+}
+
+// Failed records an error that has cost this process its subdirectory.
+func (d *Dir) Failed(err error) { d.WasFull = d.WasFull || storage.IsFull(err) }
+
+// roomForManifests is enough for the subdirectories of a claim, a promise and a join.
+const roomForManifests = 64 << 10
+
+// CheckRoom writes and deletes a padded manifest. A process with room to claim and
+// none to promise would spoil every roll call, and never say that it needs space.
+func (d *Dir) CheckRoom() (err error) {
+	d.Timer.Block(func() {
+		var trial *storage.Writer
+		if trial, err = d.Disk.Begin(append(encode(Manifest{}), bytes.Repeat([]byte{' '}, roomForManifests)...)); err == nil {
+			trial.Discard()
+		}
+	})
+	return err
+}
+
+// ReadManifests summarizes the directory without its logs.
+func (d *Dir) ReadManifests() (Contents, error) { return d.summarize(d.Disk.ReadManifests()) }
+
+// ScanLogs summarizes the manifests and the logs.
+func (d *Dir) ScanLogs() (c Contents, err error) {
+	d.Timer.Disk.Scan = d.Timer.Block(func() { c, err = d.summarize(d.Disk.ScanLogs()) })
+	if errors.Is(err, storage.ErrChanging) {
+		d.Busy = d.Timer.RestAfterScan()
+	}
+	if err == nil && c.Seated && c.Log == nil && c.Damage == "" {
+		c.Damage = "a voter has sat on this storage, but it has no log"
+	}
+	return c, err
+}
+
+// CheckAndScan is ScanLogs for a process that is about to offer its storage as
+// evidence. It fails if the storage has been swapped, so that the process salvages its memory.
+func (d *Dir) CheckAndScan() (Contents, error) {
+	if err := d.Own.Check(); err != nil {
+		return Contents{}, err
+	}
+	return d.ScanLogs()
+}
+
+// Load reads the best log that a scan has found.
+func (d *Dir) Load(c *Contents) (r *replica.Replica, err error) {
+	d.Timer.Block(func() { r, err = replica.Load(d.Disk, c.Log) })
+	return r, err
+}
+
+var errSealGone = errors.New("the seal that this process wrote is no longer in its data directory")
+
+func (d *Dir) summarize(found storage.Contents, err error) (Contents, error) {
+	if err != nil {
+		return Contents{}, err
+	}
+	c := Contents{Summary: evidence.Summary{Term: found.Term, Foreign: len(found.Foreign) > 0}}
+	for _, raw := range found.Manifests {
+		var m Manifest
+		if err := json.Unmarshal(raw, &m); err != nil {
+			found.Damage = append(found.Damage, fmt.Sprintf("unreadable manifest: %v", err))
+		}
+		c.add(&m)
+		c.Marks = d.Genuine(c.Marks, m.Marks...)
+	}
+	if !c.Holds(d.Seal()) {
+		return Contents{}, errSealGone
+	}
+	if found.Log != nil {
+		if r, err := replica.RosterAtEnd(found.Log); err != nil {
+			found.Damage = append(found.Damage, err.Error())
+		} else if err := d.SawRoster(r); err != nil {
+			return Contents{}, err // it is not damage, which would be rebuilt
+		} else {
+			c.Last, c.Roster, c.Log = found.Log.Last, r, found.Log
+		}
+	}
+	if len(found.Damage) > 0 {
+		c.Damage = found.Damage[0]
+	}
+	return c, nil
+}
+
+func (c *Contents) add(m *Manifest) {
+	c.Term, c.Seated, c.SetAside = max(c.Term, m.Term), c.Seated || m.Seated, c.SetAside || m.SetAside
+	for _, seal := range m.Seals {
+		c.Seals = append(c.Seals, seal.Hash())
+	}
+	if m.Ballot != nil {
+		c.Ballots = append(c.Ballots, *m.Ballot)
+	}
+	if m.Shutdown != nil {
+		c.Shutdowns = append(c.Shutdowns, *m.Shutdown)
+	}
+	if m.Fork != nil {
+		c.Forks = append(c.Forks, *m.Fork)
+	}
+}
+
+func encode(value any) []byte {
+	b, err := json.Marshal(value)
+	if err != nil {
+		panic(err)
+	}
+	return b
+}

@@ -1,0 +1,55 @@
+package datadir
+
+import (
+	"example.com/muster/internal/protocol/replica"
+	"example.com/muster/internal/protocol/roster"
+	"example.com/muster/internal/store/storage"
+)
+
+// A Salvage is what a member had in memory when its disk failed. If the directory
+// was deleted or swapped for an old one, this may be the only good copy.
+type Salvage struct {
+	*replica.Replica
+	Manifest Manifest
+	// Stored is where the data directory's log should end, at the least.
+	Stored storage.EntryID
+	// Unacknowledged means that it was a learner which had yet to store its first snapshot.
+	Unacknowledged bool
+}
+
+// intactIn reports whether a data directory still holds all that the member acknowledged.
+func (s *Salvage) intactIn(c *Contents) bool {
+	manifestKept := c.Holds(s.Manifest.Seal()) && (c.Seated || !s.Manifest.Seated)
+	return manifestKept && c.Damage == "" && c.Last.Compare(s.Stored) >= 0
+}
+
+// WriteSalvage writes the log first and the seals last, so that a salvage that
+// is interrupted is never taken for a complete one.
+//
+// If the directory has lost no acknowledged entry, as when the disk was only full, the copy
+// is deleted again. It has shown that there is room for the one that joining
+// will make, and keeping it would take that room.
+func (d *Dir) WriteSalvage(s *Salvage, segmentReplies uint64) error {
+	if err := d.Begin(Manifest{Term: s.Manifest.Term, Seals: []roster.Seal{d.NewSeal()}}); err != nil {
+		return err
+	}
+	found, err := d.ScanLogs()
+	needless := err == nil && s.intactIn(&found)
+	if s.Applied.Index > 0 {
+		snapshot, view := s.Snapshot(segmentReplies)
+		defer view.Close()
+		record := storage.Record{Term: s.Manifest.Term, Commit: s.Applied.Index, Entries: s.Tail}
+		if err := d.Own.Reset(snapshot, record); err != nil {
+			return err
+		}
+	}
+	if needless {
+		d.Discard()
+		return nil
+	}
+	if s.Unacknowledged {
+		d.Discard()
+		return d.Begin(s.Manifest)
+	}
+	return d.Amend(func(m *Manifest) { *m = s.Manifest })
+}

@@ -1,0 +1,56 @@
+package evidence
+
+import (
+	"slices"
+
+	"example.com/muster/internal/protocol/roster"
+)
+
+// Grounds say why a claimant is refused.
+type Grounds string
+
+const (
+	IncumbentAnswers  Grounds = "incumbent-answers"
+	SupersededStorage Grounds = "superseded-storage"
+	ForeignStorage    Grounds = "foreign-storage"
+	ForkedStorage     Grounds = "forked-storage"
+	OlderBuild        Grounds = "older-build"
+)
+
+// Reason puts the grounds in words.
+func (g Grounds) Reason() string {
+	switch g {
+	case IncumbentAnswers:
+		return "another process holds this slot and is alive"
+	case SupersededStorage:
+		return "this storage is a superseded copy: the slot has moved on without it"
+	case ForeignStorage:
+		return "this storage belongs to another slot, group or fleet"
+	case ForkedStorage:
+		return "this storage holds one side of a fork"
+	case OlderBuild:
+		return "this build is too old: the group has used features that it lacks, so run a newer one"
+	}
+	return string(g)
+}
+
+// JudgeClaim is the handoff table in docs/design.md, as far as the claimant's
+// storage decides it. It returns the basis on which the claimant may challenge
+// the incumbent, or the grounds for refusing it. It returns neither only while
+// the slot has a learner, for which the claimant must wait.
+func JudgeClaim(r *roster.Roster, slot int, s *Summary, rebuildSuperseded bool) (roster.Basis, Grounds) {
+	seat := &r.Seats[slot]
+	switch condition := s.Condition(seat.Voter.Seal, rebuildSuperseded); {
+	case slices.ContainsFunc(s.Forks, func(f Fork) bool { return !r.WritesOff(f.Older) }):
+		return "", ForkedStorage
+	case seat.Learner.Exists() && s.Holds(seat.Learner.Seal):
+		return "", "" // the handoff under way decides which seal is current
+	case condition == Superseded:
+		return "", SupersededStorage
+	case condition == Foreign:
+		return "", ForeignStorage
+	case condition == Current:
+		return roster.Restart, ""
+	}
+	return roster.Rebuild, "" // empty or damaged
+}

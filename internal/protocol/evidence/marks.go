@@ -1,0 +1,57 @@
+package evidence
+
+import (
+	"fmt"
+	"time"
+
+	"example.com/muster/internal/protocol/marks"
+)
+
+// History describes the storage's best log, for comparison with marks.
+func (s *Summary) History() marks.History {
+	if s.Roster == nil {
+		return marks.History{}
+	}
+	return marks.History{Foundings: s.Roster.Foundings, End: s.Last}
+}
+
+// doubtMarks requires that the best log covers every mark. It judges only once all
+// five slots have answered, since any two may honestly lag behind a mark.
+func (v *Verdict) doubtMarks(heard marks.Set) {
+	if !v.Complete() {
+		return
+	}
+	v.Rollback = NewRollback(v.Best, heard.NotCoveredBy(v.Best))
+	for _, m := range v.Uncovered {
+		v.Blank = false // the group has existed, whatever its disks show
+		v.doubt(RolledBack, "%s", Shortfall(v.Best, m))
+	}
+}
+
+// A Rollback is the marks that a log does not cover, and the most entries that it is known to lack of any one.
+type Rollback struct {
+	Uncovered marks.Set
+	Missing   uint64
+}
+
+// NewRollback measures what a history lacks of marks that it does not cover.
+func NewRollback(h marks.History, uncovered marks.Set) Rollback {
+	r := Rollback{Uncovered: uncovered}
+	for _, m := range uncovered {
+		r.Missing = max(r.Missing, 1, m.End.Index-h.Shared(m.History))
+	}
+	return r
+}
+
+// Shortfall puts in words how much a history lacks of a mark that it does not cover.
+func Shortfall(h marks.History, m marks.Mark) string {
+	ours := "no slot has a log"
+	if shared := h.Shared(m.History); shared > 0 {
+		ours = fmt.Sprintf("the best log has only the first %d of those entries", shared)
+	} else if h.End.Index > 0 {
+		ours = "the best log is from before the group was last formed or recovered"
+	}
+	return fmt.Sprintf("at least %d committed entries are missing: another group holds a mark that this one had reached "+
+		"entry %d of term %d, with %d sessions, by %s, and %s",
+		NewRollback(h, marks.Set{m}).Missing, m.End.Index, m.End.Term, m.Sessions, m.When().Format(time.DateTime+" MST"), ours)
+}

@@ -1,0 +1,109 @@
+// Package evidence holds the protocol's judgements as pure functions: what a
+// data directory amounts to, what a leader does with a claim, when peers are
+// believed, and whether a roll call may go ahead. It knows nothing of the voter.
+package evidence
+
+import (
+	"crypto/ed25519"
+	"fmt"
+	"slices"
+
+	"example.com/muster/internal/protocol/marks"
+	"example.com/muster/internal/protocol/roster"
+	"example.com/muster/internal/store/storage"
+)
+
+// A Summary describes a data directory: all its subdirectories, whoever wrote them.
+type Summary struct {
+	// Term is the highest in any manifest or log.
+	Term uint64
+	// Seals and the lists below are those of all the manifests together.
+	Seals []roster.SealHash
+	// Seated means that a voter has been seated on this storage.
+	Seated bool `json:",omitzero"`
+	// Foreign means that a subdirectory belongs to another slot, group or fleet.
+	Foreign   bool             `json:",omitzero"`
+	Damage    string           `json:",omitzero"`
+	Ballots   []Ballot         `json:"Pledges,omitempty"`
+	Shutdowns []ShutdownNotice `json:"Farewells,omitempty"`
+	Forks     []Fork           `json:",omitempty"`
+	// Marks are those that a survey or a member has found uncovered. Each survey judges them afresh.
+	Marks marks.Set `json:",omitempty"`
+	// Last is where the best log ends, and Roster is the roster there,
+	// committed or not. They are zero without a log.
+	Last   storage.EntryID `json:",omitzero"`
+	Roster *roster.Roster  `json:",omitempty"`
+}
+
+// A Condition is the first column of the handoff table in docs/design.md.
+type Condition string
+
+const (
+	Current    Condition = "current"
+	Empty      Condition = "empty"
+	Damaged    Condition = "damaged"
+	Superseded Condition = "superseded"
+	Foreign    Condition = "foreign"
+)
+
+// Condition judges storage against the seal that the roster calls current.
+func (s *Summary) Condition(current roster.SealHash, rebuildSuperseded bool) Condition {
+	sealed := s.Holds(current)
+	switch {
+	case sealed && s.Damage == "":
+		return Current
+	case sealed:
+		return Damaged
+	case s.Seated && !rebuildSuperseded:
+		return Superseded
+	case s.Foreign:
+		return Foreign
+	case s.Damage != "":
+		return Damaged
+	}
+	return Empty
+}
+
+// Holds reports whether the storage has a seal.
+func (s *Summary) Holds(seal roster.SealHash) bool { return slices.Contains(s.Seals, seal) }
+
+// Blank reports whether the storage shows no trace of this group or of any other.
+func (s *Summary) Blank() bool { return s.Roster == nil && !s.Seated && !s.Foreign && s.Damage == "" }
+
+// ShutDown reports whether the storage holds a valid shutdown notice of a boot key.
+func (s *Summary) ShutDown(boot roster.BootKey) bool {
+	return slices.ContainsFunc(s.Shutdowns, func(n ShutdownNotice) bool { return n.Boot == boot && n.Valid() })
+}
+
+// A Ballot is a roll call's term and the five processes that are asked to promise it.
+type Ballot struct {
+	Term      uint64                       `json:"term"`
+	Promisers [roster.Slots]roster.Process `json:"promisers"`
+}
+
+// A Fork says that era Older committed entries which era Newer lacks.
+type Fork struct {
+	Older, Newer uint64
+}
+
+func (f Fork) String() string {
+	return fmt.Sprintf("the group has forked: era %d committed entries that era %d lacks", f.Older, f.Newer)
+}
+
+// A ShutdownNotice says, under a boot key's own signature, that it will never vote again.
+type ShutdownNotice struct {
+	Boot      roster.BootKey
+	Signature []byte
+}
+
+// shutdownText need not name the group, since a boot key serves only one.
+var shutdownText = []byte("muster: this boot key will never vote again")
+
+// SignShutdown returns the shutdown notice of a boot key.
+func SignShutdown(key ed25519.PrivateKey) *ShutdownNotice {
+	boot := roster.BootKey(key.Public().(ed25519.PublicKey))
+	return &ShutdownNotice{Boot: boot, Signature: ed25519.Sign(key, shutdownText)}
+}
+
+// Valid reports whether the notice was signed by the boot key that it names.
+func (n *ShutdownNotice) Valid() bool { return ed25519.Verify(n.Boot[:], shutdownText, n.Signature) }

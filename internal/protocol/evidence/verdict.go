@@ -1,0 +1,268 @@
+package evidence
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"example.com/muster/internal/protocol/marks"
+	"example.com/muster/internal/protocol/roster"
+	"example.com/muster/internal/store/storage"
+)
+
+// A Survey is what a coordinator has gathered.
+type Survey struct {
+	Respondents []Respondent
+	// Probed is what probes have shown of the processes that have not answered.
+	Probed map[roster.Process]roster.Presence
+	// Marks are genuine, and were known before the survey began. So the entries that
+	// they name had been committed before any respondent read its log.
+	Marks marks.Set
+}
+
+// A Respondent is a process that has answered a survey.
+type Respondent struct {
+	roster.Process
+	Storage Summary
+	// Live is the incarnation that it runs, if any.
+	Live roster.Incarnation
+	// Leaderless is how long it has been without a leader.
+	Leaderless time.Duration
+}
+
+// Answered reports whether a boot key has answered.
+func (s *Survey) Answered(boot roster.BootKey) bool {
+	return slices.ContainsFunc(s.Respondents, func(r Respondent) bool { return r.Boot == boot })
+}
+
+// accountedFor reports whether p is known not to be voting out of sight.
+// Silence is not evidence: the process may be paused or cut off.
+func (s *Survey) accountedFor(p roster.Process) bool {
+	shutDown := func(r Respondent) bool { return r.Storage.ShutDown(p.Boot) }
+	return s.Answered(p.Boot) || s.Probed[p] == roster.Gone || slices.ContainsFunc(s.Respondents, shutDown)
+}
+
+// A Policy is the settings that bear on a verdict.
+type Policy struct {
+	ManualRollCall, RebuildSuperseded bool
+	// IsDeadlock reports whether live voters have gone so long without a leader that a roll call may stop them.
+	IsDeadlock func(leaderless time.Duration) bool
+}
+
+// A Verdict is what follows from a survey.
+type Verdict struct {
+	// Chosen is the process that would stand for each slot, or nil if none answered.
+	Chosen [roster.Slots]*Candidate
+	// Doubts are the ways in which the evidence is ambiguous. If there are any,
+	// only an operator may start a roll call.
+	Doubts Doubts
+	// Unaccounted are the incumbents and promisers that may be alive unseen.
+	Unaccounted []roster.Process
+	// Alive are those of them that a probe has reached.
+	Alive []roster.Process
+	// Blank means that no storage shows a trace of the group.
+	Blank bool
+	// Forked means that some storage records a fork which no operator has settled.
+	Forked bool
+	// Best describes the best log among the chosen.
+	Best marks.History
+	Rollback
+
+	// live counts the incumbents that answered, and lost those that are gone or have a claimant.
+	live, lost int
+	deadlocked bool // by Policy.IsDeadlock, for every respondent
+}
+
+// A Candidate is a respondent, judged by the roster of the best log.
+type Candidate struct {
+	Respondent
+	Condition Condition
+	seated    bool
+}
+
+// better orders a slot's processes: the live incarnation, then the best
+// storage, then the best log.
+func (c *Candidate) better(than *Candidate) bool {
+	rank := func(c *Candidate) int {
+		if c.seated {
+			return -1
+		}
+		return slices.Index([]Condition{Current, Damaged, Empty, Superseded, Foreign}, c.Condition)
+	}
+	return than == nil || cmp.Or(
+		cmp.Compare(rank(than), rank(c)),
+		c.Storage.Last.Compare(than.Storage.Last),
+		slices.Compare(c.Boot[:], than.Boot[:]),
+	) > 0
+}
+
+// Weigh applies the rule: three live incarnations, or all five slots. Seals
+// and incumbents are judged by the roster at the end of the best log surveyed.
+func (s *Survey) Weigh(policy Policy) Verdict {
+	v := Verdict{Blank: true, deadlocked: true}
+	best := &Summary{Roster: &roster.Roster{}}
+	for _, r := range s.Respondents {
+		if r.Storage.Roster != nil && r.Storage.Last.Compare(best.Last) > 0 {
+			best = &r.Storage
+		}
+		v.Blank = v.Blank && r.Storage.Blank()
+		v.deadlocked = v.deadlocked && policy.IsDeadlock(r.Leaderless)
+	}
+	v.choose(s, best.Roster, policy.RebuildSuperseded)
+	v.Best = v.bestChosen().History()
+	v.doubtMarks(s.Marks)
+	v.doubtSlots()
+	v.doubtAbsentees(s, best)
+	v.doubtForks(s, best.Roster)
+	if policy.ManualRollCall {
+		v.doubt(Manual, `fleet.toml has roll_call = "manual"`)
+	}
+	return v
+}
+
+// choose picks the best process for each slot, and counts the live and the lost.
+func (v *Verdict) choose(s *Survey, best *roster.Roster, rebuildSuperseded bool) {
+	for _, r := range s.Respondents {
+		seat := best.Seats[r.Slot]
+		seal := seat.Voter.Seal
+		if seat.Retired && r.Storage.Holds(seat.Learner.Seal) {
+			seal = seat.Learner.Seal // it had caught up, and may have been seated
+		}
+		seated := best.Judge(r.Live) == roster.Seated
+		c := &Candidate{Respondent: r, Condition: r.Storage.Condition(seal, rebuildSuperseded), seated: seated}
+		if c.better(v.Chosen[r.Slot]) {
+			v.Chosen[r.Slot] = c
+		}
+	}
+	for slot, c := range v.Chosen {
+		switch {
+		case c != nil && c.seated:
+			v.live++
+		case c != nil || s.accountedFor(best.Seats[slot].Voter.Process):
+			v.lost++
+		}
+	}
+}
+
+// bestChosen returns the storage from which a roll call would make its founding. Another
+// respondent may have a better log, but nothing of that would be kept.
+func (v *Verdict) bestChosen() *Summary {
+	best := &Summary{}
+	for _, c := range v.Chosen {
+		if c != nil && c.Storage.Roster != nil && c.Storage.Last.Compare(best.Last) > 0 {
+			best = &c.Storage
+		}
+	}
+	return best
+}
+
+// doubtSlots requires a process in every slot, and all but one of them on current storage.
+func (v *Verdict) doubtSlots() {
+	var bare []int
+	for slot, c := range v.Chosen {
+		switch {
+		case c == nil:
+			v.doubt(SlotDown, "slot %d has no process that answers", slot)
+		case c.Condition == Superseded || c.Condition == Foreign:
+			v.doubt(WrongStorage, "slot %d has only %s storage, at %s", slot, c.Condition, c.Addr)
+		case c.Condition != Current:
+			bare = append(bare, slot)
+		}
+	}
+	if len(bare) > 1 {
+		v.doubt(WrongStorage, "slots %v are empty or damaged", bare)
+	}
+}
+
+// doubtAbsentees requires that no quorum can be running unseen: neither of the last
+// incumbents, nor of five that have promised since and may have founded an era.
+func (v *Verdict) doubtAbsentees(s *Survey, best *Summary) {
+	check := func(who string, processes []roster.Process) {
+		var slots []int
+		silent := true
+		for _, p := range processes {
+			if p != (roster.Process{}) && !s.accountedFor(p) {
+				v.Unaccounted = append(v.Unaccounted, p)
+				slots = append(slots, p.Slot)
+				if s.Probed[p] == roster.Alive {
+					silent = false
+					if !slices.Contains(v.Alive, p) {
+						v.Alive = append(v.Alive, p)
+					}
+				}
+			}
+		}
+		slots = slices.Compact(slots) // a voter and its learner are one slot
+		switch {
+		case len(slots) < roster.Quorum:
+		case silent:
+			v.doubt(UnseenQuorum, "%s of slots %v are silent, and could still be a quorum if paused or cut off", who, slots)
+		default:
+			v.doubt(UnseenQuorum, "%s of slots %v could still be a quorum: "+
+				"they do not answer the survey, but not all are dead", who, slots)
+		}
+	}
+	check("the incumbents", best.Roster.Processes())
+	for _, r := range s.Respondents {
+		for _, ballot := range r.Storage.Ballots {
+			if ballot.Term > best.Last.Term {
+				check(fmt.Sprintf("term %d's promisers", ballot.Term), ballot.Promisers[:])
+			}
+		}
+	}
+}
+
+// doubtForks requires that an operator has settled every fork on record.
+func (v *Verdict) doubtForks(s *Survey, best *roster.Roster) {
+	for _, r := range s.Respondents {
+		for _, fork := range r.Storage.Forks {
+			if !best.WritesOff(fork.Older) {
+				v.Forked = true
+				v.doubt(Forked, "%s", fork)
+			}
+		}
+	}
+}
+
+// Complete reports whether every slot has a process.
+func (v *Verdict) Complete() bool { return !slices.Contains(v.Chosen[:], nil) }
+
+// Quorate reports whether the live incarnations can be left to elect a leader.
+func (v *Verdict) Quorate() bool { return v.live >= roster.Quorum && !v.deadlocked }
+
+// NeedsRollCall reports whether waiting cannot help: three incumbents are lost,
+// or three are alive and deadlocked.
+func (v *Verdict) NeedsRollCall() bool {
+	return v.lost >= roster.Quorum || v.live >= roster.Quorum && v.deadlocked
+}
+
+// Term returns the highest term among the chosen.
+func (v *Verdict) Term() (highest uint64) {
+	for _, c := range v.Chosen {
+		if c != nil {
+			highest = max(highest, c.Storage.Term)
+		}
+	}
+	return highest
+}
+
+// Ballot names the five chosen and a term above all of theirs, and returns
+// where their logs end. The verdict must be Complete.
+func (v *Verdict) Ballot(coordinator int) (b Ballot, logs [roster.Slots]storage.EntryID) {
+	b.Term = TermAbove(v.Term(), coordinator)
+	for slot, c := range v.Chosen {
+		b.Promisers[slot], logs[slot] = c.Process, c.Storage.Last
+	}
+	return b, logs
+}
+
+// TermAbove returns the next term that belongs to a slot. Coordinators that
+// picked the same term would split the promises, and all would fail.
+func TermAbove(floor uint64, slot int) uint64 {
+	term := floor + 1
+	for term%roster.Slots != uint64(slot) {
+		term++
+	}
+	return term
+}

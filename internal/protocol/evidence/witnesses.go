@@ -1,0 +1,50 @@
+package evidence
+
+import "example.com/muster/internal/protocol/roster"
+
+// Witnesses holds the latest that each slot has told this process.
+//
+// A process must often rely on its peers for something that its own roster
+// cannot show. But a certificate is stored on a disk, and whoever has copied one
+// can invent a whole era and say anything from it. So one slot is never believed:
+//
+//	"you are admitted"              two slots' rosters must name it as the learner
+//	"I am newer than your roster"   another slot's roster must name the speaker
+//	"you no longer count"           two slots' rosters must refuse it
+//	"this is the era you promised"  four slots must have said that they promised
+//
+// What is true has been committed by three slots, so a second witness is easy to
+// get. The exception is word of a fork, which it is safer to believe.
+type Witnesses [roster.Slots]Statement
+
+// A Statement is the last roster that a slot sent, and the last term that it said it had promised.
+type Statement struct {
+	Roster   *roster.Roster
+	Promised uint64
+}
+
+// Confirm reports whether r, which has been recorded, and another slot's roster both pass a test.
+func (ws *Witnesses) Confirm(r *roster.Roster, test func(*roster.Roster) bool) bool {
+	return test(r) && ws.count(func(said Statement) bool { return said.Roster != nil && test(said.Roster) }) > 1
+}
+
+// Vouch reports whether a slot other than p's own knows p as the incarnation i.
+func (ws *Witnesses) Vouch(p roster.Process, i roster.Incarnation) bool {
+	others := *ws
+	others[p.Slot] = Statement{}
+	return others.count(func(said Statement) bool { return said.Roster != nil && said.Roster.Names(p, i) }) > 0
+}
+
+// Promised reports whether enough slots have promised a term. It allows for one lost message.
+func (ws *Witnesses) Promised(term uint64) bool {
+	return ws.count(func(said Statement) bool { return said.Promised == term }) >= roster.Slots-1
+}
+
+func (ws *Witnesses) count(test func(Statement) bool) (count int) {
+	for _, said := range ws {
+		if test(said) {
+			count++
+		}
+	}
+	return count
+}

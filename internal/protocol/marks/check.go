@@ -1,0 +1,154 @@
+package marks
+
+import (
+	"crypto/ed25519"
+	"slices"
+	"time"
+
+	"example.com/muster/internal/tuning/timers"
+)
+
+// A Link is a process's access to its own group's holders.
+type Link struct {
+	Fleet string
+	Group int
+	// Key signs the group's marks. It is nil only if Holders is.
+	Key ed25519.PrivateKey
+	// Holders may be nil, and its answer may change as the fleet does.
+	Holders func() []Place
+	// Send sends a query, which may be lost.
+	Send  func(Message)
+	Wall  func() time.Time
+	Timer *timers.Outage
+}
+
+// IsGenuine reports whether a mark was signed with this group's present key.
+func (l *Link) IsGenuine(m Mark) bool {
+	return l.Key != nil && m.Group == l.Group && m.Verify(l.Fleet, l.Key.Public().(ed25519.PublicKey))
+}
+
+// Genuine adds to a set those of some marks that are genuine.
+func (l *Link) Genuine(set Set, heard ...Mark) Set {
+	for _, m := range heard {
+		if !set.Covers(m) && l.IsGenuine(m) {
+			set = set.With(m)
+		}
+	}
+	return set
+}
+
+// A query is repeated until every holder has answered it.
+type query struct {
+	*Poll
+	link    *Link
+	holders []Place
+	offer   *Mark // nil in a survey's
+}
+
+func (l *Link) newQuery(nonce uint64, offer *Mark) *query {
+	q := &query{Poll: NewPoll(nonce), link: l, offer: offer}
+	if l.Holders != nil {
+		q.holders = l.Holders()
+	}
+	return q
+}
+
+// silent returns the holders that have not answered.
+func (q *query) silent() []Place { return slices.DeleteFunc(slices.Clone(q.holders), q.Answered) }
+
+func (q *query) ask() {
+	for _, holder := range q.silent() {
+		q.link.Send(Message{Group: q.link.Group, Holder: holder, Nonce: q.Nonce, Mark: q.offer})
+	}
+}
+
+// A Check gathers the marks against which a process judges its group's logs.
+type Check struct {
+	*Link
+	// Heard are the genuine marks that this process has been told of. Only a member with a
+	// leader drops those that it covers, so a holder that falls silent clears no latch.
+	Heard Set
+	survey
+}
+
+// survey is what a Check keeps for one survey. It is zero between surveys.
+type survey struct {
+	query   *query
+	nextAsk timers.Timer
+	// earlier were heard of before the survey began. Only they are evidence: one of
+	// the later ones may be of an entry that was committed after a respondent had answered.
+	earlier, later Set
+	wait           *timers.Timer // for silent holders; nil until nothing else keeps the survey from its conclusion
+}
+
+// BeginSurvey asks the holders, and returns the marks that are evidence in this survey.
+func (c *Check) BeginSurvey(nonce uint64) Set {
+	c.survey = survey{query: c.newQuery(nonce, nil), earlier: c.Heard}
+	c.Ask()
+	return c.earlier
+}
+
+// Ask repeats the survey's query to the silent holders, if that is due.
+func (c *Check) Ask() {
+	if c.nextAsk.Over() {
+		c.nextAsk = c.Timer.NextRetry()
+		c.query.ask()
+	}
+}
+
+// EndSurvey forgets the survey.
+func (c *Check) EndSurvey() { c.survey = survey{} }
+
+// InSurvey reports whether there is one.
+func (c *Check) InSurvey() bool { return c.query != nil }
+
+// Hear takes marks from a holder, or from another process that has recorded them.
+func (c *Check) Hear(some ...Mark) {
+	c.Heard = c.Genuine(c.Heard, some...)
+	for _, m := range some {
+		if c.InSurvey() && !c.earlier.Covers(m) {
+			c.later = c.Genuine(c.later, m)
+		}
+	}
+}
+
+// Receive takes a part of a holder's reply.
+func (c *Check) Receive(reply Message) {
+	if reply.Mark != nil {
+		c.Hear(*reply.Mark)
+	}
+	if c.InSurvey() {
+		c.query.Receive(reply)
+	}
+}
+
+// Prefer makes sure that some marks are among those heard, even if others no longer fit.
+func (c *Check) Prefer(some Set) { c.Heard = c.Genuine(some, c.Heard...) }
+
+// An Outcome is what the marks make of a survey that has gathered its answers.
+type Outcome int
+
+const (
+	Conclude    Outcome = iota
+	Wait                // for silent holders
+	SurveyAgain         // with a mark that arrived too late to be evidence in this one
+)
+
+// Review is given the best log of a survey, which covers all of its evidence.
+// It waits for holders only if a roll call may follow, and less long if all five disks are blank.
+func (c *Check) Review(best History, mayCallRoll, blank bool) Outcome {
+	if suspects := c.later.NotCoveredBy(best); len(suspects) > 0 {
+		c.Prefer(suspects)
+		return SurveyAgain
+	}
+	if !mayCallRoll || len(c.query.silent()) == 0 {
+		return Conclude
+	}
+	if c.wait == nil {
+		c.wait = new(c.Timer.WaitForHolders(blank))
+	}
+	if c.wait.Over() {
+		return Conclude
+	}
+	return Wait
+}

@@ -1,0 +1,91 @@
+package marks
+
+import (
+	"errors"
+
+	"example.com/muster/internal/protocol/roster"
+	"example.com/muster/internal/store/binfmt"
+)
+
+// A Place names a holder: one slot of another group.
+type Place struct {
+	Group int `json:"group"`
+	Slot  int `json:"slot"`
+}
+
+// A Message is a voter's query to a holder, or one part of the holder's reply.
+// Each is one datagram, and may be lost, repeated or late.
+//
+// A query asks for the marks of a group. A leader's query also offers its own mark,
+// and asks only for those that its own does not cover. The reply has a part for
+// each such mark, or one part with no mark.
+//
+//	message  group:v  holder's group:v  holder's slot:v  nonce:v  parts:v  part:v  [mark]
+type Message struct {
+	// Group, Holder and Nonce are the same in a reply as in its query.
+	Group  int
+	Holder Place
+	Nonce  uint64
+	// Parts is 0 in a query. Part counts from 0.
+	Parts, Part int
+	Mark        *Mark
+}
+
+// IsQuery reports whether the message is for a holder.
+func (m Message) IsQuery() bool { return m.Parts == 0 }
+
+// Append appends the wire form of the message to b.
+func (m Message) Append(b []byte) []byte {
+	b = binfmt.AppendNumbers(b, uint64(m.Group), uint64(m.Holder.Group), uint64(m.Holder.Slot), m.Nonce, uint64(m.Parts), uint64(m.Part))
+	if m.Mark != nil {
+		b = m.Mark.append(b)
+	}
+	return b
+}
+
+var errMalformed = errors.New("malformed mark or message")
+
+// ParseMessage reads the wire form of a message, and keeps no part of b. It verifies no signature.
+func ParseMessage(b []byte) (Message, error) {
+	r := binfmt.NewReader(b)
+	m := Message{Group: r.Int(maxGroup), Holder: Place{Group: r.Int(maxGroup), Slot: r.Int(roster.Slots - 1)}, Nonce: r.Number()}
+	m.Parts = r.Int(MaxSet)
+	m.Part = r.Int(max(m.Parts-1, 0))
+	if r.More() {
+		m.Mark = new(readMark(&r))
+		r.Require(m.Mark.Group == m.Group)
+	}
+	if !r.Complete() {
+		return m, errMalformed
+	}
+	return m, nil
+}
+
+// A Poll follows one query to several holders.
+type Poll struct {
+	Nonce uint64
+	// missing has, for each holder that has replied, a bit for each part that has yet to arrive.
+	missing map[Place]uint
+}
+
+// NewPoll returns a poll that nobody has answered.
+func NewPoll(nonce uint64) *Poll { return &Poll{Nonce: nonce, missing: map[Place]uint{}} }
+
+// Receive records a part of a reply, if it belongs to this poll.
+func (p *Poll) Receive(reply Message) {
+	if reply.Nonce != p.Nonce {
+		return
+	}
+	missing, replied := p.missing[reply.Holder]
+	if !replied {
+		missing = 1<<reply.Parts - 1
+	}
+	// The holder's set may have shrunk since an earlier copy of the query.
+	p.missing[reply.Holder] = missing & (1<<reply.Parts - 1) &^ (1 << reply.Part)
+}
+
+// Answered reports whether all of a holder's reply has arrived.
+func (p *Poll) Answered(holder Place) bool {
+	missing, replied := p.missing[holder]
+	return replied && missing == 0
+}

@@ -1,0 +1,206 @@
+// Package message lists what the processes of a group say to each other, and gives its wire form.
+package message
+
+import (
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"example.com/muster/internal/protocol/evidence"
+	"example.com/muster/internal/protocol/marks"
+	"example.com/muster/internal/protocol/orders"
+	"example.com/muster/internal/protocol/roster"
+	"example.com/muster/internal/store/storage"
+	"example.com/muster/internal/tuning/directory"
+	"example.com/muster/internal/tuning/succession"
+)
+
+// An Envelope is a message on its way out. It goes over a link on which
+// To.Boot was proved if there is one, and otherwise to whoever is at To's bound
+// address and whoever is at its name. It never comes back to its sender.
+type Envelope struct {
+	To roster.Process
+	// ToAll, if set, is used instead of To. A process that several entries lead to gets one copy.
+	ToAll []roster.Process
+	Message
+}
+
+// A Message passes between two processes of one group.
+type Message struct {
+	// From is vouched for by the transport; it does not travel.
+	From roster.Process
+	// Sender and Receiver are set on messages between incarnations, which pass the gate.
+	Sender, Receiver roster.Incarnation
+	Body             Body
+}
+
+// A Body is a pointer to one of the types below. Nobody changes it once it is sent.
+type Body any
+
+// Between incarnations.
+type (
+	// Raft carries a message of etcd's Raft.
+	Raft struct {
+		Message *pb.Message
+		// Idle warns a follower that heartbeats will be few.
+		Idle bool
+		// Turn is set by a busy leader. If that falls silent for Timing.Suspect, its followers campaign in this order, from 1 to 4.
+		Turn int
+	}
+
+	// Hello is sent so that the receiver's gate judges the sender: by a node without a leader, and by
+	// a leader to processes outside its roster. It may also carry one of three hints, which older builds ignore.
+	Hello struct {
+		// Reach is from a follower, while its leader's name leads elsewhere and once that has ended.
+		Reach directory.Reach `json:",omitzero"`
+		// Ping measures latency.
+		Ping *succession.Ping `json:",omitempty"`
+		// Level is the sender's feature level. See announceLevel.
+		Level int `json:",omitzero"`
+	}
+
+	// Challenge asks an incumbent whose slot is claimed whether it is alive.
+	Challenge struct {
+		Nonce uint64
+		// Copied, if set, is a seal that the incumbent must replace before it answers.
+		Copied roster.SealHash
+	}
+
+	// Alive answers a Challenge.
+	Alive struct {
+		Nonce uint64
+		// Seal is the incumbent's newest, and is durable.
+		Seal roster.SealHash
+	}
+
+	// Chunk is a piece of a snapshot, for a voter that lags or as a founding.
+	Chunk struct {
+		Transfer uint64
+		Sequence int
+		// Head is set on the first chunk, which has no Data.
+		Head *SnapshotHead `json:",omitempty"`
+		Last bool
+		Data []byte `json:"-"`
+	}
+
+	// SnapshotHead is all of a snapshot but its sessions.
+	SnapshotHead struct {
+		// Term is the sender's.
+		Term   uint64
+		At     storage.EntryID
+		Roster roster.Roster
+	}
+)
+
+// Between processes.
+type (
+	// Claim asks the leader for the sender's slot.
+	Claim struct {
+		// Seal is the one that the claimant has just written.
+		Seal    roster.SealHash
+		Storage evidence.Summary `json:"Holding"`
+		// Level is the feature level of its build.
+		Level int `json:",omitzero"`
+		// Order is an operator's replace that names the claimant.
+		Order *orders.Order `json:",omitempty"`
+		// DiskTime is how long the sender last took to read its directory and to
+		// make a subdirectory. It lengthens others' timeouts, and decides nothing.
+		DiskTime time.Duration `json:",omitzero"`
+		// WriteTime is the second part of that alone.
+		WriteTime time.Duration `json:",omitzero"`
+	}
+
+	// Ruling answers a Claim. With neither Admitted nor Refusal it means "wait".
+	Ruling struct {
+		Claimant roster.BootKey
+		Admitted roster.Incarnation
+		Refusal  evidence.Grounds
+		// Namesake means that the claimant has a voter's name, and so may get that voter's clients.
+		Namesake bool `json:",omitzero"`
+	}
+
+	// Rejected tells an incarnation that the gate has refused it.
+	Rejected struct {
+		Target roster.Incarnation
+		// Roster is that of the voter that refused it, so that an older era can check for a fork.
+		Roster roster.Roster
+	}
+
+	// RosterRequest asks a member for the roster that it has applied.
+	RosterRequest struct{}
+
+	// RosterReply answers a RosterRequest.
+	RosterReply struct {
+		Roster roster.Roster
+	}
+
+	// Fork reports a fork to both of its eras.
+	Fork = evidence.Fork
+
+	// Rollback reports that a linearizable read in an era has shown it to lack a marked entry.
+	Rollback struct {
+		Era  uint64
+		Mark marks.Mark
+	}
+
+	// ShutdownNotice tells the others that they need not wait for the sender.
+	ShutdownNotice = evidence.ShutdownNotice
+
+	// Survey asks a process what it holds. It changes nothing.
+	Survey struct {
+		Nonce uint64
+	}
+
+	// Prepare asks a process to promise: to stop its Raft node for good and make Term its own.
+	Prepare struct {
+		Nonce uint64
+		evidence.Ballot
+		// Order is the operator's form or recover, if that is what this is.
+		Order *orders.Order `json:",omitempty"`
+	}
+
+	// PromiseNotice tells the other promisers that the sender has promised.
+	PromiseNotice struct {
+		Term uint64
+	}
+
+	// Report asks a promiser for its log once all five have promised.
+	Report struct {
+		Nonce, Term uint64
+	}
+
+	// Answer answers a Survey, a Prepare or a Report.
+	Answer struct {
+		Nonce uint64
+		// HasLeader and Busy answer a survey without a scan of the disk. Busy
+		// means that the process is in the middle of a roll call.
+		HasLeader bool `json:"Led"`
+		Busy      bool
+		// Leader is the one that it has, if it knows which.
+		Leader *roster.Process `json:",omitempty"`
+		// Live is the incarnation that it runs, if any.
+		Live       roster.Incarnation
+		Leaderless time.Duration
+		Storage    evidence.Summary `json:"Holding"`
+		Known      []roster.Process
+		// Seal is the one that it wrote with its promise, and Level is as in a Claim. Both answer a Report.
+		Seal  roster.SealHash
+		Level int `json:",omitzero"`
+		// DiskTime is as in a Claim, in the answer to a survey that made it scan its logs.
+		DiskTime time.Duration `json:",omitzero"`
+	}
+
+	// BeginEra tells the holder of the best log to begin the era.
+	BeginEra struct {
+		Term   uint64
+		Voters [roster.Slots]roster.Occupant
+		// Last is where the receiver reported that its log ends.
+		Last storage.EntryID
+	}
+
+	// Receipt acknowledges the chunks of a transfer up to Sequence.
+	Receipt struct {
+		Transfer uint64
+		Sequence int
+	}
+)

@@ -1,0 +1,111 @@
+package message
+
+import (
+	"bytes"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"reflect"
+	"slices"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"example.com/muster/internal/protocol/roster"
+)
+
+// A message on the wire, with integers in little-endian order:
+//
+//	+------+-----------------------+-------------------------+------
+//	| kind | sender: era, Raft id  | receiver: era, Raft id  | body
+//	|  1   |          8 + 8        |          8 + 8          |
+//	+------+-----------------------+-------------------------+------
+//
+//	Raft:    one byte, then the message in Raft's own protobuf. The byte's low three bits are
+//	         1 if idle, 1 + Turn if busy, or else 0. The other five are olderBuildsWait.
+//	Chunk:   JSON, a newline, then the data
+//	others:  JSON, since they are rare and gain fields easily
+const wireHeader = 1 + 4*8
+
+// olderBuildsWait has earlier builds, which add 12 ms to their 70 for each unit, wait as long for a busy leader as this one does.
+const olderBuildsWait = 6 << 3
+
+// kinds gives each body its number on the wire. Append only.
+var kinds = []reflect.Type{
+	reflect.TypeFor[*Raft](), reflect.TypeFor[*Hello](), reflect.TypeFor[*Challenge](), reflect.TypeFor[*Alive](),
+	reflect.TypeFor[*Chunk](), reflect.TypeFor[*Claim](), reflect.TypeFor[*Ruling](), reflect.TypeFor[*Rejected](),
+	reflect.TypeFor[*Fork](), reflect.TypeFor[*ShutdownNotice](), reflect.TypeFor[*Survey](), reflect.TypeFor[*Prepare](),
+	reflect.TypeFor[*Report](), reflect.TypeFor[*Answer](), reflect.TypeFor[*BeginEra](), reflect.TypeFor[*Receipt](),
+	reflect.TypeFor[*RosterRequest](), reflect.TypeFor[*RosterReply](), reflect.TypeFor[*PromiseNotice](), reflect.TypeFor[*Rollback](),
+}
+
+// StoredByAll is how much of the log every member has stored, as an append tells the
+// follower. That travels in RejectHint, for which Raft has no use in an append.
+func (r *Raft) StoredByAll() uint64 { return r.Message.GetRejectHint() }
+
+// SetStoredByAll sets it, if the message is an append.
+func (r *Raft) SetStoredByAll(index uint64) {
+	if r.Message.GetType() == pb.MsgApp {
+		r.Message.RejectHint = &index
+	}
+}
+
+// Append appends the wire form of m to buf.
+func Append(buf []byte, m Message) []byte {
+	buf = append(buf, byte(slices.Index(kinds, reflect.TypeOf(m.Body))))
+	for _, i := range [...]roster.Incarnation{m.Sender, m.Receiver} {
+		buf = binary.LittleEndian.AppendUint64(buf, i.Era)
+		buf = binary.LittleEndian.AppendUint64(buf, i.RaftID())
+	}
+	switch body := m.Body.(type) {
+	case *Raft:
+		pace := byte(0)
+		if body.Turn > 0 {
+			pace = byte(1+body.Turn) | olderBuildsWait
+		} else if body.Idle {
+			pace = 1
+		}
+		return must(proto.MarshalOptions{}.MarshalAppend(append(buf, pace), body.Message))
+	case *Chunk:
+		return append(append(append(buf, encode(body)...), '\n'), body.Data...)
+	}
+	return append(buf, encode(m.Body)...)
+}
+
+// ErrUnknownKind means that a message is from a later build. It can be dropped like any other.
+var ErrUnknownKind = errors.New("message is of an unknown kind")
+
+// Parse reads the wire form of a message, and keeps no part of b.
+func Parse(b []byte) (Message, error) {
+	if len(b) <= wireHeader {
+		return Message{}, errors.New("message is too short")
+	}
+	if int(b[0]) >= len(kinds) {
+		return Message{}, ErrUnknownKind
+	}
+	incarnation := func(b []byte) roster.Incarnation {
+		return roster.FromRaftID(binary.LittleEndian.Uint64(b), binary.LittleEndian.Uint64(b[8:]))
+	}
+	m := Message{Sender: incarnation(b[1:]), Receiver: incarnation(b[17:])}
+	m.Body = reflect.New(kinds[b[0]].Elem()).Interface()
+	b = b[wireHeader:]
+	switch body := m.Body.(type) {
+	case *Raft:
+		body.Idle, body.Turn, body.Message = b[0] == 1, max(int(b[0]&7)-1, 0), &pb.Message{}
+		return m, proto.Unmarshal(b[1:], body.Message)
+	case *Chunk:
+		head, data, _ := bytes.Cut(b, []byte{'\n'})
+		body.Data, b = bytes.Clone(data), head
+	}
+	return m, json.Unmarshal(b, m.Body)
+}
+
+func encode(value any) []byte { return must(json.Marshal(value)) }
+
+// must panics on an error that only a bug of ours can cause.
+func must(b []byte, err error) []byte {
+	if err != nil {
+		panic(err)
+	}
+	return b
+}

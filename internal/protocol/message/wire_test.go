@@ -1,0 +1,49 @@
+package message
+
+import (
+	"bytes"
+	"reflect"
+	"testing"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"example.com/muster/internal/protocol/roster"
+)
+
+func sampleMessages() (all []Message) {
+	sender, receiver := roster.Incarnation{Era: 7, Generation: 2, Slot: 4}, roster.Incarnation{Era: 7, Generation: 9, Slot: 1}
+	for _, kind := range kinds[1:] {
+		all = append(all, Message{Body: reflect.New(kind.Elem()).Interface()})
+	}
+	return append(all,
+		Message{Sender: sender, Receiver: receiver, Body: &Chunk{Transfer: 1, Sequence: 2, Data: []byte("two\nlines")}},
+		Message{Sender: sender, Receiver: receiver, Body: &Raft{Idle: true, Message: &pb.Message{
+			Type: pb.MsgApp.Enum(), Entries: []*pb.Entry{{Index: new(uint64(3)), Data: []byte("writes")}},
+		}}},
+	)
+}
+
+func TestEveryKindOfMessageSurvivesTheWire(t *testing.T) {
+	for _, m := range sampleMessages() {
+		wire := Append(nil, m)
+		want := bytes.Clone(wire)
+		got, err := Parse(wire)
+		clear(wire)
+		if err != nil || got.Sender != m.Sender || got.Receiver != m.Receiver || !bytes.Equal(Append(nil, got), want) {
+			t.Errorf("%T came back as %+v, %v", m.Body, got, err)
+		}
+	}
+}
+
+func FuzzParseMessage(f *testing.F) {
+	for _, m := range sampleMessages() {
+		f.Add(Append(nil, m))
+	}
+	f.Fuzz(func(t *testing.T, wire []byte) {
+		if m, err := Parse(wire); err == nil {
+			if _, err := Parse(Append(nil, m)); err != nil {
+				t.Fatalf("what was parsed cannot be sent on: %v", err)
+			}
+		}
+	})
+}

@@ -1,0 +1,118 @@
+// Package orders holds what an operator may tell a group, as plain values: a [Plan] that says what
+// a form or a recover would do, and the signed [Order] that carries it out, or replaces a voter.
+package orders
+
+import (
+	"crypto/ed25519"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"example.com/muster/internal/protocol/evidence"
+	"example.com/muster/internal/protocol/roster"
+	"example.com/muster/internal/store/keyspace"
+	"example.com/muster/internal/store/storage"
+)
+
+// A Kind is one of the things that only an operator may do.
+type Kind string
+
+const (
+	Form    Kind = "form"
+	Recover Kind = "recover"
+	Replace Kind = "replace"
+	// Restore is a roll call that even a serving group obeys. Whatever the logs hold,
+	// it founds an empty store that is closed to clients (session/restore.go).
+	Restore Kind = "restore"
+)
+
+// An Order is an operator's signed instruction. It names boot keys, and a term
+// that can be promised only once, so replaying it achieves nothing.
+type Order struct {
+	Kind  Kind   `json:"kind"`
+	Fleet string `json:"fleet"`
+	Group int    `json:"group"`
+	// Ballot and Logs are the evidence that a form or recover was confirmed against.
+	Ballot evidence.Ballot               `json:"pledge,omitzero"`
+	Logs   [roster.Slots]storage.EntryID `json:"logs,omitzero"`
+	// Claimant is who is to have the slot after a replace.
+	Claimant roster.BootKey `json:"claimant,omitzero"`
+	// Ledger tells a form or a recover which hash slots are the group's. It is nil
+	// only if the fleet still has its first groups, and has never ordered a move.
+	Ledger *keyspace.Ledger `json:"ledger,omitempty"`
+	// Restore is the ID of the restore that the order is part of.
+	Restore   string `json:"restore,omitzero"`
+	Signature []byte `json:"signature,omitempty"`
+}
+
+// ReplaceOrder returns an unsigned order that gives a claimant its slot.
+func ReplaceOrder(fleet string, group int, claimant roster.BootKey) Order {
+	return Order{Kind: Replace, Fleet: fleet, Group: group, Claimant: claimant}
+}
+
+// RestoreOrder returns the unsigned order that empties a group for a restore. It needs no
+// survey, since no evidence could change its outcome. It must be given to the coordinator.
+func RestoreOrder(fleet string, group int, id string, five [roster.Slots]roster.Process, coordinator int, term uint64, wall time.Time) Order {
+	ballot := evidence.Ballot{Promisers: five, Term: orderTerm(term, wall, coordinator)}
+	return Order{Kind: Restore, Fleet: fleet, Group: group, Ballot: ballot, Restore: id}
+}
+
+// orderTerm returns a term of the coordinator's that is above the highest known. It is also above
+// the wall clock in milliseconds, so that it outranks eras which the operator could not see.
+func orderTerm(highest uint64, wall time.Time, coordinator int) uint64 {
+	return evidence.TermAbove(max(highest, uint64(max(wall.UnixMilli(), 0))), coordinator)
+}
+
+// Sign signs the order with the operator's credential.
+func (o *Order) Sign(key ed25519.PrivateKey) { o.Signature = ed25519.Sign(key, o.signedText()) }
+
+// SignedBy reports whether one of the operators signed the order.
+func (o *Order) SignedBy(operators []ed25519.PublicKey) bool {
+	text := o.signedText()
+	return slices.ContainsFunc(operators, func(key ed25519.PublicKey) bool { return ed25519.Verify(key, text, o.Signature) })
+}
+
+func (o *Order) signedText() []byte {
+	unsigned := *o
+	unsigned.Signature = nil
+	return append([]byte("muster order: "), encode(unsigned)...)
+}
+
+// Restores reports whether there is an order, and it is a restore.
+func (o *Order) Restores() bool { return o != nil && o.Kind == Restore }
+
+// Replaces reports whether there is an order, and it gives a claimant its slot.
+func (o *Order) Replaces(claimant roster.Process) bool {
+	return o != nil && o.Kind == Replace && o.Claimant == claimant.Boot
+}
+
+// ErrUnauthorized means that an order is not the operator's.
+var ErrUnauthorized = errors.New("the order is not signed with this fleet's operator credential")
+
+// Verify checks that the order is signed by an operator, and is for this group.
+func (o *Order) Verify(fleet string, group int, operators []ed25519.PublicKey) error {
+	if !o.SignedBy(operators) {
+		return ErrUnauthorized
+	}
+	if o.Fleet != fleet || o.Group != group {
+		return fmt.Errorf("the order is for group %d of fleet %s, and this is group %d of fleet %s",
+			o.Group, o.Fleet, group, fleet)
+	}
+	if o.Restores() && o.Restore == "" {
+		return errors.New("the order does not name its restore")
+	}
+	if o.Ledger != nil {
+		return o.Ledger.Check()
+	}
+	return nil
+}
+
+func encode(value any) []byte {
+	b, err := json.Marshal(value)
+	if err != nil {
+		panic(err)
+	}
+	return b
+}

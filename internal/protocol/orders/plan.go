@@ -1,0 +1,127 @@
+package orders
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+	"slices"
+	"time"
+
+	"example.com/muster/internal/protocol/evidence"
+	"example.com/muster/internal/protocol/roster"
+	"example.com/muster/internal/store/storage"
+)
+
+// A Plan is what a form or a recover would do, given the evidence of one survey.
+type Plan struct {
+	// ID changes whenever the evidence does.
+	ID    string `json:"id"`
+	Fleet string `json:"fleet"`
+	Group int    `json:"group"`
+	// Formed is false if no storage that was surveyed shows a trace of the group.
+	Formed bool `json:"formed"`
+	// Serving means that the group has a leader, or the voters to elect one.
+	// If it has a leader, the rest of the plan is empty.
+	Serving bool `json:"serving"`
+
+	// Coordinator is the slot of the process that made the plan, and must be given the order.
+	Coordinator int                    `json:"caller"`
+	Term        uint64                 `json:"term"`
+	Slots       [roster.Slots]PlanSlot `json:"slots"`
+	// Winner is the slot whose log the group would go on from.
+	Winner int `json:"winner"`
+	// Alive are the incumbents and promisers that a probe has reached, but that
+	// did not answer the survey. The plan would write them off while they run.
+	Alive []roster.Process `json:"alive,omitempty"`
+	// Doubts are why no roll call goes ahead by itself.
+	Doubts []string `json:"doubts,omitempty"`
+	// MarkedEra is the latest era of which a mark is uncovered, if any is. Only a later term writes that off.
+	MarkedEra uint64 `json:"marked_era,omitzero"`
+	// Risk says what could be lost.
+	Risk string `json:"risk"`
+}
+
+// A PlanSlot is the process that would be seated in a slot.
+type PlanSlot struct {
+	Present   bool               `json:"present"`
+	Process   roster.Process     `json:"process,omitzero"`
+	Condition evidence.Condition `json:"condition,omitzero"`
+	Last      storage.EntryID    `json:"last,omitzero"`
+}
+
+// NewPlan returns the plan of the process in a slot.
+func NewPlan(fleet string, group, slot int, verdict *evidence.Verdict) Plan {
+	p := Plan{
+		Fleet: fleet, Group: group, Coordinator: slot, Term: verdict.Term(),
+		Formed: !verdict.Blank, Serving: verdict.Quorate() && !verdict.Forked, Doubts: verdict.Doubts.Texts(),
+		Alive: slices.SortedFunc(slices.Values(verdict.Alive), func(a, b roster.Process) int { return slices.Compare(a.Boot[:], b.Boot[:]) }),
+	}
+	current := 0
+	for slot, c := range verdict.Chosen {
+		if c == nil {
+			continue
+		}
+		p.Slots[slot] = PlanSlot{Present: true, Process: c.Process, Condition: c.Condition, Last: c.Storage.Last}
+		if c.Storage.Last.Compare(p.Slots[p.Winner].Last) > 0 {
+			p.Winner = slot
+		}
+		if c.Condition == evidence.Current {
+			current++
+		}
+	}
+	confirmed := append(encode(p.Slots), encode(p.Alive)...)
+	for _, m := range verdict.Uncovered {
+		p.MarkedEra = max(p.MarkedEra, m.Position().Era)
+	}
+	if p.MarkedEra != 0 {
+		// Not the marks themselves, which change every second while their era runs out of sight.
+		confirmed = append(confirmed, encode(p.MarkedEra)...)
+	}
+	digest := sha256.Sum256(confirmed)
+	p.ID = hex.EncodeToString(digest[:6])
+	p.Risk = risk(p.Slots[p.Winner].Last, current, verdict)
+	return p
+}
+
+func risk(best storage.EntryID, current int, verdict *evidence.Verdict) string {
+	after := fmt.Sprintf("any write after entry %d of term %d", best.Index, best.Term)
+	switch {
+	case best.Index == 0:
+		return "every session: no slot has a log, so the group would start empty"
+	case len(verdict.Uncovered) > 0:
+		return fmt.Sprintf("for certain, the writes in at least %d committed entries that no slot has any more; and %s",
+			verdict.Missing, after)
+	case verdict.Forked:
+		return "every write since the fork that only the losing era holds"
+	case current < roster.Quorum:
+		return fmt.Sprintf("%s, since only %d of the five slots have current storage", after, current)
+	case len(verdict.Unaccounted) >= roster.Quorum:
+		return after + " that the voters which do not answer have saved, or go on to save before they hear of this recovery"
+	}
+	return "nothing if three of the slots marked current are on their own latest storage; " +
+		"if they are copies or backups, " + after
+}
+
+// Order returns the unsigned order that carries out the plan.
+func (p Plan) Order(kind Kind, wall time.Time) (Order, error) {
+	switch {
+	case kind == Form && p.Formed:
+		return Order{}, fmt.Errorf("group %d has been formed already", p.Group)
+	case p.Serving:
+		return Order{}, fmt.Errorf("group %d has a quorum and needs no recovery", p.Group)
+	}
+	o := Order{Kind: kind, Fleet: p.Fleet, Group: p.Group}
+	for slot, s := range p.Slots {
+		if !s.Present {
+			return Order{}, fmt.Errorf("group %d has no process in slot %d; "+
+				"start one, on an empty directory if need be", p.Group, slot)
+		}
+		o.Ballot.Promisers[slot], o.Logs[slot] = s.Process, s.Last
+	}
+	o.Ballot.Term = orderTerm(p.Term, wall, p.Coordinator)
+	if p.MarkedEra >= o.Ballot.Term {
+		return Order{}, fmt.Errorf("group %d has a mark of era %d, which term %d would not write off: correct this machine's clock, "+
+			"or if the group's key may have been stolen, run `muster rotate routes` first", p.Group, p.MarkedEra, o.Ballot.Term)
+	}
+	return o, nil
+}

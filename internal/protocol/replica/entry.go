@@ -1,0 +1,106 @@
+package replica
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"slices"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"example.com/muster/internal/protocol/roster"
+	"example.com/muster/internal/store/session"
+	"example.com/muster/internal/store/storage"
+)
+
+// A Header begins an ordinary entry, which holds one round's writes. Integers are little-endian:
+//
+//	+--------------------+--------------+--------------+--------
+//	| proposer's Raft id | round number | log time, ns | writes
+//	|         8          |      8       |      8       |
+//	+--------------------+--------------+--------------+--------
+//
+// A configuration entry holds a [roster.Change] in JSON. Raft's own entries are empty.
+type Header struct {
+	Proposer, Round uint64
+	LogTime         time.Duration
+	// These two are encoded as ops, ahead of the writes, unless they are zero.
+	Level    int           // the feature level to which the entry raises the sessions
+	IDWindow time.Duration // zero for the default
+}
+
+// HeaderSize is the length of an encoded Header that has no Level and the default IDWindow.
+const HeaderSize = 3 * 8
+
+// Append appends the encoded header to buf.
+func (h Header) Append(buf []byte) []byte {
+	buf = binary.LittleEndian.AppendUint64(buf, h.Proposer)
+	buf = binary.LittleEndian.AppendUint64(buf, h.Round)
+	buf = binary.LittleEndian.AppendUint64(buf, uint64(h.LogTime))
+	return session.AppendIDWindow(session.AppendLevel(buf, h.Level), h.IDWindow)
+}
+
+// Open decodes an ordinary entry, and reports whether it is to take effect. This
+// is the gate at apply: an entry whose proposer was retired earlier in the log does nothing.
+func (r *Replica) Open(e *pb.Entry) (h Header, writes []byte, ok bool) {
+	data := e.GetData()
+	if len(data) < HeaderSize {
+		return h, nil, false
+	}
+	h.Proposer = binary.LittleEndian.Uint64(data)
+	h.Round = binary.LittleEndian.Uint64(data[8:])
+	h.LogTime = time.Duration(binary.LittleEndian.Uint64(data[16:]))
+	h.Level, data = session.CutLevel(data[HeaderSize:])
+	h.IDWindow, writes = session.CutIDWindow(data)
+	return h, writes, !r.Roster.Judge(roster.FromRaftID(r.Roster.Era, h.Proposer)).Refused()
+}
+
+// Enter readies the sessions for the writes that follow a header.
+func (r *Replica) Enter(h Header) {
+	r.Sessions.RaiseLevel(h.Level)
+	r.RecordLevel()
+	r.Sessions.SetEntry(r.Applied.Index)
+	r.Sessions.SetIDWindow(h.IDWindow)
+	r.Sessions.Advance(h.LogTime)
+}
+
+// applyChange applies a configuration entry, and returns nil if it had no effect.
+func applyChange(r *roster.Roster, e *pb.Entry) *pb.ConfChange {
+	cc, change := &pb.ConfChange{}, roster.Change{}
+	readable := proto.Unmarshal(e.GetData(), cc) == nil && json.Unmarshal(cc.GetContext(), &change) == nil
+	if !readable || !r.Apply(e.GetIndex(), change) {
+		return nil
+	}
+	return cc
+}
+
+// IDOf returns an entry's term and index.
+func IDOf(e *pb.Entry) storage.EntryID {
+	return storage.EntryID{Term: e.GetTerm(), Index: e.GetIndex()}
+}
+
+// Overwrite appends entries to a log, in place of any at the same or a later index.
+func Overwrite(log, entries []*pb.Entry) []*pb.Entry {
+	if len(entries) == 0 {
+		return log
+	}
+	first := entries[0].GetIndex()
+	return append(slices.DeleteFunc(log, func(e *pb.Entry) bool { return e.GetIndex() >= first }), entries...)
+}
+
+// Continues reports whether the append next begins where the append m ends.
+func Continues(m, next *pb.Message) bool {
+	return next.GetTo() == m.GetTo() && next.GetIndex() == m.GetIndex()+uint64(len(m.GetEntries()))
+}
+
+// Extend merges the append next into m, if it continues m. Safety depends on
+// its taking the later commit index, as Raft would have: a voter that stores a
+// configuration entry must learn with it that the previous one is committed.
+func Extend(m, next *pb.Message) bool {
+	if !Continues(m, next) {
+		return false
+	}
+	m.Entries, m.Commit = append(slices.Clip(m.Entries), next.Entries...), next.Commit // the old slice is Raft's
+	return true
+}

@@ -1,0 +1,173 @@
+// Package replica is a group's replicated state: the roster and the sessions
+// at one position of the log. It defines the log's entries and how they apply.
+// Replicas that apply the same entries are equal.
+package replica
+
+import (
+	"encoding/json"
+	"fmt"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"example.com/muster/internal/protocol/roster"
+	"example.com/muster/internal/store/keyspace"
+	"example.com/muster/internal/store/session"
+	"example.com/muster/internal/store/storage"
+)
+
+// A Replica is the replicated state after the entry at Applied.
+type Replica struct {
+	Applied  storage.EntryID
+	Roster   roster.Roster
+	Sessions *session.Store
+	// Tail is the log after Applied. It is empty once a Raft node has taken it over.
+	Tail []*pb.Entry
+}
+
+// New returns a replica that has applied nothing.
+func New(era uint64) *Replica {
+	return &Replica{Roster: roster.Roster{Era: era}, Sessions: session.New()}
+}
+
+// Apply applies the next entry, and returns the change to Raft's configuration, if any.
+func (r *Replica) Apply(e *pb.Entry) *pb.ConfChange {
+	r.Applied = IDOf(e)
+	if e.GetType() != pb.EntryNormal {
+		return applyChange(&r.Roster, e)
+	}
+	if h, writes, ok := r.Open(e); ok {
+		r.Enter(h)
+		r.Sessions.Apply(writes)
+	}
+	return nil
+}
+
+// RecordLevel must follow every rise of the sessions' feature level. It copies that to the roster.
+func (r *Replica) RecordLevel() {
+	if level := r.Sessions.Level(); level > max(r.Roster.Level, session.FirstLevel) {
+		r.Roster.Level = level
+	}
+}
+
+// applyTail applies the tail up to an index.
+func (r *Replica) applyTail(index uint64) {
+	for len(r.Tail) > 0 && r.Tail[0].GetIndex() <= index {
+		r.Apply(r.Tail[0])
+		r.Tail[0], r.Tail = nil, r.Tail[1:]
+	}
+}
+
+// Found begins an era. It applies the whole log, committed or not, and then
+// the founding entry, which seats the five voters.
+func (r *Replica) Found(id roster.FoundingID, term uint64, byOperator bool, voters [roster.Slots]roster.Occupant, wall time.Time) {
+	r.applyTail(^uint64(0))
+	f := roster.Founding{Era: term, Index: r.Applied.Index + 1, LastTerm: r.Applied.Term, ByOperator: byOperator, ID: id}
+	r.Roster.Found(f, voters)
+	r.Applied = storage.EntryID{Term: term, Index: f.Index}
+	r.Sessions.SetEntry(f.Index)
+	// After a recover, a lost log may have issued any version so far.
+	r.Sessions.RaiseCounter(uint64(max(wall.UnixMicro(), 0)))
+}
+
+// Holding returns what a founding from this log would begin with. The replica is of no further use.
+func (r *Replica) Holding(group int) *keyspace.Holding {
+	r.applyTail(^uint64(0))
+	r.Sessions.FinishPacking()
+	return r.Sessions.Holding(group)
+}
+
+// Empty prepares a restore's founding. It gives up the sessions, and the descent by
+// which a client would be told that its writes were kept. The rest of the roster stays,
+// so that the new era goes on fencing the members of the old one.
+func (r *Replica) Empty(restoreID string) {
+	r.applyTail(^uint64(0))
+	r.Sessions = r.Sessions.Emptied(restoreID)
+	r.RecordLevel() // an older build could not read the founding
+	r.Roster.Foundings, r.Roster.Earlier = nil, nil
+}
+
+// Snapshot captures the state at Applied, with remembered replies in segments
+// of the given length. Whoever reads the snapshot closes the view.
+func (r *Replica) Snapshot(segmentReplies uint64) (storage.Snapshot, *session.View) {
+	s, view := r.WholeSnapshot()
+	s.FirstReplySegment, s.ReplySegments = view.SplitReplies(segmentReplies)
+	return s, view
+}
+
+// WholeSnapshot is Snapshot with no reply segments.
+func (r *Replica) WholeSnapshot() (storage.Snapshot, *session.View) {
+	meta, err := json.Marshal(r.Roster)
+	if err != nil {
+		panic(err)
+	}
+	view := r.Sessions.View()
+	return storage.Snapshot{At: r.Applied, Meta: meta, Next: view.Next}, view
+}
+
+// RaftSnapshot describes the replica to Raft. The sessions travel separately.
+func (r *Replica) RaftSnapshot() *pb.Snapshot {
+	voters, learners := r.Roster.Members()
+	return &pb.Snapshot{Metadata: &pb.SnapshotMetadata{
+		Term: new(r.Applied.Term), Index: new(r.Applied.Index),
+		ConfState: &pb.ConfState{Voters: voters, Learners: learners},
+	}}
+}
+
+// A Reader reads a log that was found on disk. See [storage.Dir].
+type Reader interface {
+	Read(log *storage.LogInfo, chunk func([]byte) error, record func(storage.Record) error) error
+}
+
+// Load reads a log, and applies it as far as that log itself knows it to be committed.
+func Load(disk Reader, log *storage.LogInfo) (*Replica, error) {
+	r, loader := &Replica{Applied: log.Base}, session.NewLoader()
+	err := decodeRoster(log.Meta, &r.Roster)
+	endSnapshot := func() (err error) {
+		if r.Sessions == nil {
+			r.Sessions, err = loader.Done()
+		}
+		return err
+	}
+	if err == nil {
+		err = disk.Read(log, loader.Add, func(record storage.Record) error {
+			if err := endSnapshot(); err != nil {
+				return err
+			}
+			r.Tail = Overwrite(r.Tail, record.Entries)
+			r.applyTail(min(record.Commit, log.Commit))
+			return nil
+		})
+	}
+	if err == nil {
+		err = endSnapshot()
+	}
+	if err != nil {
+		return nil, fmt.Errorf("reading the log: %w", err)
+	}
+	r.applyTail(log.Commit)
+	return r, nil
+}
+
+// RosterAtEnd returns the roster after the whole of a log, without loading its sessions.
+func RosterAtEnd(log *storage.LogInfo) (*roster.Roster, error) {
+	r := &roster.Roster{}
+	if err := decodeRoster(log.Meta, r); err != nil {
+		return nil, err
+	}
+	for _, e := range log.Changes {
+		applyChange(r, e)
+	}
+	return r, nil
+}
+
+func decodeRoster(meta []byte, r *roster.Roster) error {
+	err := json.Unmarshal(meta, r)
+	if err == nil {
+		err = r.Check()
+	}
+	if err != nil {
+		return fmt.Errorf("the snapshot's roster is unusable: %w", err)
+	}
+	return nil
+}

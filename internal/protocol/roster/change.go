@@ -1,0 +1,90 @@
+package roster
+
+import "slices"
+
+// A Step is one kind of change to a seat.
+type Step string
+
+const (
+	Admit   Step = "admit"   // a claimant gets a generation and becomes the learner
+	Retire  Step = "retire"  // the voter stops counting
+	Promote Step = "seat"    // the learner becomes the voter
+	Abandon Step = "abandon" // the learner is dropped, before retire
+	Reseal  Step = "reseal"  // the voter has a new seal, which its copies lack, or has stated its level
+	Replace Step = "replace" // an operator names the claimant that is to have the slot
+	Found   Step = "found"   // in History only: a roll call seated the process
+)
+
+// A Change is the content of a configuration entry.
+type Change struct {
+	Step Step `json:"step"`
+	// Proposer is the Raft id of the leader that proposed it.
+	Proposer uint64 `json:"proposer"`
+	// Version is that of the seat that the proposer was looking at.
+	Version uint64 `json:"version"`
+	// Subject is whom the step is about; its slot names the seat.
+	Subject Occupant `json:"subject"`
+	Basis   Basis    `json:"basis,omitzero"`
+}
+
+// An Event is a line of a group's history.
+type Event struct {
+	Step       Step   `json:"step"`
+	Index      uint64 `json:"index"`
+	Era        uint64 `json:"era"`
+	Slot       int    `json:"slot"`
+	Generation uint64 `json:"generation"`
+	Addr       string `json:"addr"`
+	Basis      Basis  `json:"basis,omitzero"`
+}
+
+const maxHistory = 32
+
+// Apply makes the change found at a log index, and reports whether it took
+// effect. Leaders repeat a proposal until it shows, so many do not.
+func (r *Roster) Apply(index uint64, c Change) bool {
+	if c.Subject.Slot < 0 || c.Subject.Slot >= Slots || r.Judge(FromRaftID(r.Era, c.Proposer)).Refused() {
+		return false
+	}
+	seat := &r.Seats[c.Subject.Slot]
+	if c.Version != seat.Version {
+		return false
+	}
+	handoff := seat.Learner.Exists()
+	switch {
+	case c.Step == Admit && !handoff && c.Subject.Generation == seat.Issued+1:
+		seat.Learner, seat.Basis, seat.Issued = c.Subject, c.Basis, c.Subject.Generation
+	case c.Step == Retire && handoff && !r.Vacant():
+		seat.Retired = true
+	case c.Step == Promote && seat.Retired:
+		*seat = Seat{Voter: seat.Learner, Issued: seat.Issued, Version: seat.Version}
+	case c.Step == Abandon && handoff && !seat.Retired:
+		seat.Learner, seat.Basis = Occupant{}, ""
+	case c.Step == Reseal && !seat.Retired:
+		seat.Voter.Seal, seat.Voter.Level = c.Subject.Seal, c.Subject.Level
+	case c.Step == Replace:
+		seat.Replacement = c.Subject.Boot
+	default:
+		return false
+	}
+	seat.Version++
+	r.record(c.Step, index, c.Subject, c.Basis)
+	if err := r.Check(); err != nil {
+		panic("roster: " + string(c.Step) + ": " + err.Error())
+	}
+	return true
+}
+
+func (r *Roster) record(step Step, index uint64, who Occupant, basis Basis) {
+	event := Event{
+		Step: step, Index: index, Era: r.Era, Basis: basis,
+		Slot: who.Slot, Generation: who.Generation, Addr: who.Addr,
+	}
+	r.History = appendBounded(r.History, event, maxHistory)
+}
+
+// appendBounded keeps the last limit items, in a new slice, since copies of
+// a roster share the old one.
+func appendBounded[T any](items []T, item T, limit int) []T {
+	return slices.Concat(items[max(0, len(items)+1-limit):], []T{item})
+}

@@ -1,0 +1,94 @@
+package roster
+
+import (
+	"encoding/hex"
+	"slices"
+)
+
+// A FoundingID is random. It tells apart two foundings that are otherwise equal,
+// as they are when one backup has been restored twice. It is zero in a founding
+// that a build without IDs has made or stored.
+type FoundingID [8]byte
+
+func (id FoundingID) MarshalText() ([]byte, error)     { return hex.AppendEncode(nil, id[:]), nil }
+func (id *FoundingID) UnmarshalText(text []byte) error { return unhex(id[:], text) }
+
+// A Founding is the entry with which a roll call begins an era.
+type Founding struct {
+	// Era is the roll call's term, and the term of the entry.
+	Era   uint64 `json:"era"`
+	Index uint64 `json:"index"`
+	// LastTerm is the term of the entry before it.
+	LastTerm uint64 `json:"last_term"`
+	// ByOperator marks a form or a recover, which writes off all earlier eras.
+	ByOperator bool `json:"by_operator,omitzero"`
+
+	ID FoundingID `json:"id,omitzero"`
+}
+
+const (
+	// MaxFoundings bounds Roster.Foundings, and Roster.Earlier.
+	MaxFoundings = 32
+	// maxFormer allows for a few roll calls in quick succession.
+	maxFormer = 3 * Slots
+)
+
+// Found begins an era with five new incarnations. It gives them their generations.
+func (r *Roster) Found(f Founding, voters [Slots]Occupant) {
+	r.Era = f.Era
+	dropped := max(0, len(r.Foundings)+1-MaxFoundings)
+	if f.ByOperator {
+		dropped = len(r.Foundings)
+	}
+	for _, old := range r.Foundings[:dropped] {
+		r.Earlier = appendBounded(r.Earlier, old, MaxFoundings)
+	}
+	r.Foundings = slices.Concat(r.Foundings[dropped:], []Founding{f})
+	for _, p := range r.Processes() {
+		samePlace := func(q Process) bool { return q.Addr == p.Addr && q.Bound == p.Bound }
+		if !samePlace(voters[p.Slot].Process) {
+			r.Former = appendBounded(slices.DeleteFunc(slices.Clone(r.Former), samePlace), p, maxFormer)
+		}
+	}
+	for slot, voter := range voters {
+		old := r.Seats[slot]
+		voter.Generation = old.Issued + 1
+		r.Seats[slot] = Seat{Voter: voter, Issued: voter.Generation, Version: old.Version + 1}
+		r.record(Found, f.Index, voter, "")
+	}
+}
+
+// Founding returns the entry that began this era, or the zero Founding for
+// the roster of a learner that is still waiting for its snapshot.
+func (r *Roster) Founding() Founding {
+	if len(r.Foundings) == 0 {
+		return Founding{}
+	}
+	return r.Foundings[len(r.Foundings)-1]
+}
+
+// WritesOff reports whether an operator has given up the era for this one.
+func (r *Roster) WritesOff(era uint64) bool {
+	return len(r.Foundings) > 0 && r.Foundings[0].ByOperator && era < r.Foundings[0].Era
+}
+
+// Lacks reports whether the entry (term, index), committed in the era that
+// older began, was left behind by an automatic roll call on the way to this
+// era. If so the group has forked: more than two slots were unsound.
+func (r *Roster) Lacks(older Founding, term, index uint64) bool {
+	if r.WritesOff(older.Era) || index <= older.Index {
+		return false // a founding alone commits nothing, since it may never have taken effect
+	}
+	for _, f := range r.Foundings {
+		if f.Era > older.Era {
+			return index >= f.Index || term > f.LastTerm
+		}
+	}
+	return false
+}
+
+// Follows reports whether r's era was founded on a log of other's era.
+func (r *Roster) Follows(other *Roster) bool {
+	n := len(r.Foundings)
+	return n > 1 && r.Foundings[n-2] == other.Founding()
+}

@@ -1,0 +1,145 @@
+// Package roster records who holds each of a group's five slots, and judges
+// whether an incarnation still counts.
+//
+// A Roster is replicated state. It changes in two ways only: by a committed
+// [Change], which moves one slot a step through a handoff, and by a
+// [Founding], which begins an era. It is a plain value: copies are independent.
+package roster
+
+import "fmt"
+
+// An Occupant is a process that has been given a generation. It has nothing to do with the occupants of marks.
+type Occupant struct {
+	Process
+	Generation uint64   `json:"generation"`
+	Seal       SealHash `json:"seal"`
+	// Level is the feature level of its build, or 0 if that is not known.
+	Level int `json:"level,omitzero"`
+}
+
+// Exists reports whether h is anybody. Generations start at 1.
+func (h Occupant) Exists() bool { return h.Generation != 0 }
+
+// A Seat is the state of one slot.
+//
+//	           admit                 retire                   seat
+//	{Voter} ─────────▶ {Voter,    ─────────▶ {Voter retired, ─────────▶ {Voter = the learner}
+//	        ◀─────────  Learner}              Learner}
+//	          abandon
+type Seat struct {
+	Voter Occupant `json:"voter"`
+	// Retired means that Voter no longer counts. It implies a Learner.
+	Retired bool     `json:"retired,omitzero"`
+	Learner Occupant `json:"learner,omitzero"`
+	// Basis is why Learner was admitted.
+	Basis Basis `json:"basis,omitzero"`
+	// Replacement is the claimant that an operator has named for this slot.
+	Replacement BootKey `json:"replacement,omitzero"`
+	// Issued is the last generation given out, to a voter or a learner.
+	Issued uint64 `json:"issued"`
+	// Version counts changes. Each one is conditional on it.
+	Version uint64 `json:"version"`
+}
+
+// A Basis is the ground on which a claimant is admitted.
+type Basis string
+
+const (
+	Restart     Basis = "restart"     // it holds the current seal
+	Rebuild     Basis = "rebuild"     // its storage is empty or damaged
+	Replacement Basis = "replacement" // an operator named it
+)
+
+// A Roster is the five seats of one era.
+type Roster struct {
+	Era   uint64      `json:"era"`
+	Seats [Slots]Seat `json:"seats"`
+	// Foundings is this era's descent, oldest first, since an operator last
+	// formed or recovered the group.
+	Foundings []Founding `json:"foundings,omitempty"`
+	// Earlier are the foundings that came before those, oldest first. They serve
+	// only to tell a client whether a recovery has kept its writes.
+	Earlier []Founding `json:"earlier,omitempty"`
+	// Former are the last members of earlier eras, oldest first. A roll call
+	// takes them for dead, and leaders go on greeting them in case they are not.
+	Former []Process `json:"former,omitempty"`
+	// Level is the highest feature level of any entry applied, or 0 while that is the first.
+	Level int `json:"level,omitzero"`
+	// History is the latest changes, oldest first. The protocol reads only the last; the rest are for people.
+	History []Event `json:"history,omitempty"`
+}
+
+// Incarnation returns the incarnation that h is in this era.
+func (r *Roster) Incarnation(h Occupant) Incarnation {
+	return Incarnation{Era: r.Era, Generation: h.Generation, Slot: h.Slot}
+}
+
+// Occupant returns the voter or learner that i names, if it still counts.
+func (r *Roster) Occupant(i Incarnation) (Occupant, bool) {
+	switch r.Judge(i) {
+	case Seated:
+		return r.Seats[i.Slot].Voter, true
+	case Learning:
+		return r.Seats[i.Slot].Learner, true
+	}
+	return Occupant{}, false
+}
+
+// Members returns the Raft ids of the voters and the learners.
+func (r *Roster) Members() (voters, learners []uint64) {
+	for _, seat := range r.Seats {
+		if seat.Voter.Exists() && !seat.Retired {
+			voters = append(voters, r.Incarnation(seat.Voter).RaftID())
+		}
+		if seat.Learner.Exists() {
+			learners = append(learners, r.Incarnation(seat.Learner).RaftID())
+		}
+	}
+	return voters, learners
+}
+
+// Processes returns the voters, retired or not, and the learners.
+func (r *Roster) Processes() (all []Process) {
+	for i := range r.Seats {
+		for _, h := range [...]Occupant{r.Seats[i].Voter, r.Seats[i].Learner} {
+			if h.Exists() {
+				all = append(all, h.Process)
+			}
+		}
+	}
+	return all
+}
+
+// LastChange returns the latest line of the history. Every founded roster has one.
+func (r *Roster) LastChange() Event { return r.History[len(r.History)-1] }
+
+// Vacant reports whether some slot is between retire and seat.
+func (r *Roster) Vacant() bool {
+	for i := range r.Seats {
+		if r.Seats[i].Retired {
+			return true
+		}
+	}
+	return false
+}
+
+// Check verifies what makes a quorum three distinct slots: every slot has one
+// voter, and at most one of them is retired.
+func (r *Roster) Check() error {
+	for slot, seat := range r.Seats {
+		voter, learner := seat.Voter, seat.Learner
+		latest := learner.Generation == seat.Issued && learner.Generation > voter.Generation
+		switch {
+		case !voter.Exists() || voter.Slot != slot || voter.Generation > seat.Issued:
+			return fmt.Errorf("slot %d has no proper voter", slot)
+		case learner.Exists() && (learner.Slot != slot || !latest):
+			return fmt.Errorf("slot %d has a learner that is not its latest generation", slot)
+		case seat.Retired && !learner.Exists():
+			return fmt.Errorf("slot %d is vacant with nobody to seat", slot)
+		}
+	}
+	if voters, _ := r.Members(); len(voters) < Slots-1 {
+		return fmt.Errorf("only %d slots have a voter", len(voters))
+	}
+	return nil
+}

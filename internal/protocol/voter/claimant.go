@@ -1,0 +1,207 @@
+package voter
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+
+	"example.com/muster/internal/protocol/datadir"
+	"example.com/muster/internal/protocol/evidence"
+	"example.com/muster/internal/protocol/message"
+	"example.com/muster/internal/protocol/orders"
+	"example.com/muster/internal/protocol/replica"
+	"example.com/muster/internal/protocol/roster"
+	"example.com/muster/internal/store/storage"
+	"example.com/muster/internal/tuning/timers"
+)
+
+// A claimant is a process that holds no slot, and asks the leader for one until it is admitted.
+type claimant struct {
+	*env
+	shared
+	claims timers.Claims
+
+	// shutdown is the notice of this process's previous boot key, and fork is a fork
+	// that it has seen. Both go in its manifest.
+	shutdown *message.ShutdownNotice
+	fork     *message.Fork
+	// salvage and diskError are set only while it has no subdirectory.
+	salvage   *datadir.Salvage
+	diskError error
+	// damage is what the last scan of the logs found.
+	damage string
+	// retired means that it has just lost the slot on this storage. It expects to be
+	// refused, so it does not scan the logs unless it is admitted.
+	retired bool
+
+	leader   roster.Process   // whoever ruled last
+	refusal  evidence.Grounds // why it was last refused
+	namesake bool             // it had a voter's name when it was refused
+	order    *orders.Order    // an operator's replace, to send with its claims
+}
+
+func (c *claimant) afterDiskFailure(err error, memory *datadir.Salvage) {
+	c.diskError, c.salvage = err, memory
+	c.claims.Pause()
+}
+
+// afterRetirement delays its disk work, so that its former clients are redirected to leader first.
+func (c *claimant) afterRetirement(leader roster.Process) {
+	c.retired, c.leader = true, leader
+	c.claims.Retired()
+}
+
+func (c *claimant) obey(replace *orders.Order) {
+	c.order = replace
+	c.claims.Hurry()
+}
+
+func (c *claimant) work() {
+	if !c.claims.Due() {
+		return
+	}
+	c.claims.Sent(c.refusal != "" || c.diskError != nil || c.coordinator.latched())
+	if c.dir.Own == nil {
+		c.diskError = c.makeSubdirectory()
+		if c.diskError != nil {
+			c.log.Error("cannot write the data directory; free some space or mend the disk", "error", c.diskError)
+			c.dir.Discard()
+			c.dir.Failed(c.diskError)
+			c.claims.Pause()
+			return
+		}
+		c.claims.Began()
+		c.log.Info("claiming the slot", "boot", c.self.Boot.String())
+	}
+	found, err := c.dir.ReadManifests()
+	if err != nil {
+		c.voter.diskFailed(err)
+		return
+	}
+	found.Damage = cmp.Or(found.Damage, c.damage)
+	c.tellEveryone(&message.Claim{
+		Seal: c.dir.Seal(), Level: c.cfg.Level, Storage: found.Summary, Order: c.order,
+		DiskTime: c.clock.Disk.DiskTime(), WriteTime: c.clock.Disk.WriteTime(),
+	})
+	if c.fork != nil {
+		c.tellEveryone(c.fork)
+	}
+}
+
+// makeSubdirectory writes out any salvage, and then a new seal.
+func (c *claimant) makeSubdirectory() error {
+	if c.dir.WasFull {
+		if err := c.dir.CheckRoom(); err != nil {
+			return err
+		}
+	}
+	first := datadir.Manifest{Seals: []roster.Seal{c.dir.NewSeal()}, Shutdown: c.shutdown, Fork: c.fork}
+	if s := c.salvage; s != nil {
+		if err := c.dir.WriteSalvage(s, c.cfg.Limits.SegmentReplies); err != nil {
+			return err
+		}
+		first.Term, c.salvage = s.Manifest.Term, nil
+	}
+	if c.retired {
+		return c.dir.Begin(first)
+	}
+	found, err := c.dir.BeginAndScan(first)
+	if c.dir.Own != nil && errors.Is(err, storage.ErrChanging) {
+		// A slow reader may never keep up with a live voter in the same directory.
+		// It claims on the seals alone, and if it is admitted, join reads the log.
+		return nil
+	}
+	c.damage = found.Damage
+	if c.damage != "" {
+		c.log.Error("storage is damaged; it will be rebuilt from the other voters", "damage", c.damage)
+	}
+	return err
+}
+
+// receiveFromIncarnation only remembers the sender, which may be a leader that it has no other way to reach.
+func (c *claimant) receiveFromIncarnation(m message.Message) { c.known.Meet(m.From) }
+
+func (c *claimant) receive(from roster.Process, body message.Body) {
+	switch body := body.(type) {
+	case *message.Ruling:
+		c.receiveRuling(from, body)
+	case *message.Answer:
+		// A copy of the leader that has both its name and its IP address may have no way to reach it.
+		if body.Leader != nil && body.Leader.Slot == c.cfg.Slot && c.refusal == "" && c.claims.GoUnanswered() {
+			c.refusal = evidence.IncumbentAnswers
+			c.log.Warn("refused: the other voters follow another process of this slot, which this one cannot reach")
+		}
+	case *message.RosterReply:
+		seat := &body.Roster.Seats[c.cfg.Slot]
+		me := body.Roster.Incarnation(seat.Learner)
+		if c.witnesses.Confirm(&body.Roster, func(r *roster.Roster) bool { return r.Names(c.self, me) }) {
+			c.join(me, seat)
+		}
+	}
+}
+
+func (c *claimant) receiveRuling(leader roster.Process, r *message.Ruling) {
+	if r.Claimant != c.self.Boot {
+		return
+	}
+	if r.Refusal == evidence.ForkedStorage && c.fork != nil {
+		return // that leader is about to hear of the fork, so it must not clear the latch
+	}
+	c.leader = leader
+	c.coordinator.clear()
+	c.claims.Ruled(r.Refusal != "")
+	switch {
+	case r.Admitted.Generation != 0:
+		c.witnesses.request() // it joins once two slots' rosters say the same
+	case r.Refusal != "":
+		news := r.Refusal != c.refusal
+		c.refusal, c.namesake = r.Refusal, r.Namesake
+		if news {
+			c.log.Warn("refused: "+r.Refusal.Reason(), "grounds", string(r.Refusal), "next", c.replaceCommand())
+		}
+	}
+}
+
+// join starts a Raft node as a learner. It starts from the log that it finds
+// if that is of this era, and otherwise waits for a snapshot. It also waits for
+// one if its disk has been full, since a copy of a stale log followed by a
+// snapshot takes twice the room. Either way it keeps the term that it finds,
+// which may be a promise made to a roll call.
+func (c *claimant) join(me roster.Incarnation, seat *roster.Seat) {
+	found, err := c.dir.BeginAndScan(datadir.Manifest{Seals: c.dir.Manifest.Seals})
+	if err == nil {
+		superseded := seat.Basis == roster.Rebuild && found.Condition(seat.Voter.Seal, false) == evidence.Superseded
+		err = c.dir.SetAsideIf(found.SetAside || superseded || seat.Basis == roster.Replacement || len(found.Forks) > 0)
+	}
+	if err != nil {
+		c.voter.diskFailed(err)
+		return
+	}
+	state := replica.New(me.Era)
+	if seat.Basis == roster.Restart && !c.dir.WasFull && found.Damage == "" && found.Roster != nil && found.Roster.Era == me.Era {
+		if loaded, err := c.dir.Load(&found); err != nil {
+			c.log.Warn("cannot start from the log found here; waiting for a snapshot instead", "error", err)
+		} else {
+			state = loaded
+		}
+	}
+	c.voter.becomeMember(start{me: me, replica: state, term: found.Term, found: found.Last, damaged: c.damage != ""})
+}
+
+// replaceCommand is what an operator would run to give this claimant the slot.
+func (c *claimant) replaceCommand() string {
+	addr := c.self.Addr
+	if c.namesake {
+		addr = c.self.DirectAddr()
+	}
+	return fmt.Sprintf("muster replace --group %d --slot %d --with %s", c.cfg.Group, c.cfg.Slot, addr)
+}
+
+func (c *claimant) leaderHint() (roster.Process, bool) {
+	return c.leader, c.leader.Addr != "" && c.claims.RulingIsFresh()
+}
+
+func (c *claimant) setAlarm(a *timers.Alarm) {
+	c.claims.SetAlarm(a)
+	a.PollIf(len(c.queue.requests) > 0)
+}

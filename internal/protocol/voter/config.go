@@ -1,0 +1,58 @@
+package voter
+
+import (
+	"crypto/ed25519"
+	"io"
+	"log/slog"
+	"time"
+
+	"example.com/muster/internal/protocol/datadir"
+	"example.com/muster/internal/protocol/marks"
+	"example.com/muster/internal/protocol/roster"
+	"example.com/muster/internal/tuning/flow"
+	"example.com/muster/internal/tuning/timers"
+)
+
+// Config is what a voter is told at start. None of it grants a vote.
+type Config struct {
+	Fleet string
+	Group int
+	Slot  int
+	// Addr and Bound are this process's addresses, as in [roster.Process].
+	Addr, Bound string
+	// Peers is where fleet.toml puts each slot.
+	Peers [roster.Slots]string
+	// Preference lists the slots in the order in which they should lead.
+	Preference [roster.Slots]int
+
+	// ManualRollCall makes a promise need an operator's signature.
+	ManualRollCall bool
+	// RebuildSuperseded treats this slot's superseded storage as empty.
+	RebuildSuperseded bool
+	// Level is the feature level that it offers; session.NewestLevel if zero.
+	Level int
+	// IDWindow is how long the writes that this voter proposes have their IDs remembered. Zero is the default.
+	IDWindow time.Duration
+	// Operators are the keys that may sign an Order.
+	Operators []ed25519.PublicKey
+	// GroupKey signs this group's marks, and Holders returns who keeps them. Holders
+	// may be nil, and otherwise needs GroupKey. Its answer may change as the fleet does.
+	GroupKey ed25519.PrivateKey
+	Holders  func() []marks.Place
+	// Groups returns how many groups this process can send clients to. It may be nil.
+	Groups func() int
+
+	Disk   datadir.Disk
+	Random io.Reader
+	// Clock is the clock that every call's now comes from. The voter reads it
+	// only around calls that block on the disk.
+	Clock func() time.Duration
+	// Wall is asked only to keep versions growing when an era is founded, and to date marks.
+	Wall func() time.Time
+	Log  *slog.Logger
+	// Observe, if set, is told of each Event as it happens.
+	Observe func(Event)
+
+	Timing timers.Timing // the default if zero
+	Limits flow.Limits   // the default if zero
+}

@@ -1,0 +1,191 @@
+package voter
+
+import (
+	"slices"
+
+	"example.com/muster/internal/protocol/evidence"
+	"example.com/muster/internal/protocol/message"
+	"example.com/muster/internal/protocol/roster"
+	"example.com/muster/internal/store/session"
+	"example.com/muster/internal/tuning/directory"
+	"example.com/muster/internal/tuning/timers"
+)
+
+// judge is the leader's answer to a claim. A copy is refused here if its seal is an old one,
+// and in decideContest if its seal is current and the original answers.
+// The leader keeps no queue: a claimant asks until it is admitted.
+func (l *leader) judge(from roster.Process, c *message.Claim) {
+	l.waits.HeardDisk(from, c.DiskTime, c.WriteTime)
+	seat := &l.Roster.Seats[from.Slot]
+	l.markDeparted(&c.Storage, func(h roster.Occupant, heard *contact) bool {
+		// The claimant may have that address only in a network of its own, so the incumbent must be silent too.
+		return !l.waits.Contested[h.Slot] && from.Displaces(h.Process) && l.beat.FellSilent(heard.heardAt, heard.disconnected)
+	})
+	claimant := roster.Occupant{Process: from, Generation: seat.Issued + 1, Seal: c.Seal, Level: c.Level}
+	ruling := &message.Ruling{Claimant: from.Boot}
+	switch {
+	case from.Boot == seat.Voter.Boot:
+		return // a late copy of a claim that was granted
+	case from.Boot == seat.Learner.Boot:
+		ruling.Admitted = l.Roster.Incarnation(seat.Learner)
+	case max(c.Level, session.FirstLevel) < l.usedLevel():
+		ruling.Refusal = evidence.OlderBuild
+	case from.Boot == seat.Replacement:
+		l.enterContest(claimant, roster.Replacement, false)
+	case c.Order.Replaces(from) && l.verify(c.Order) == nil:
+		nominee := l.waits.Nominate(from)
+		if nominee == from.Boot {
+			l.propose(roster.Replace, roster.Occupant{Process: from}, "")
+		}
+	default:
+		var basis roster.Basis
+		basis, ruling.Refusal = evidence.JudgeClaim(&l.Roster, from.Slot, &c.Storage, l.cfg.RebuildSuperseded)
+		if ruling.Refusal == "" {
+			l.enterContest(claimant, basis, c.Storage.Holds(seat.Voter.Seal) && !l.waits.ResealedLately(from.Boot))
+		}
+	}
+	h := seat.Learner
+	if h.Exists() && ruling.Refusal == "" && (from.Boot != h.Boot && c.Storage.Holds(h.Seal) || from.Displaces(h.Process)) {
+		l.waits.HeardHeir(from.Slot)
+	}
+	l.rule(from, ruling)
+}
+
+// rule sends a ruling, and records a refusal for the status.
+func (l *leader) rule(claimant roster.Process, r *message.Ruling) {
+	if r.Refusal != "" {
+		l.counters.ClaimsRefused[r.Refusal]++
+		samePlace := func(c RefusedCopy) bool { return c.Addr == claimant.Addr && c.Bound == claimant.Bound }
+		l.refused = directory.AppendBounded(slices.DeleteFunc(l.refused, samePlace), RefusedCopy{claimant, r.Refusal, l.clock.Now})
+		r.Namesake = l.isNamesake(claimant)
+	}
+	l.tell(claimant, r)
+}
+
+// isNamesake reports whether a claimant may be getting a voter's clients. One
+// that has simply been started in a dead voter's place is not.
+func (l *leader) isNamesake(claimant roster.Process) bool {
+	for _, seat := range l.Roster.Seats {
+		if h := seat.Voter; claimant.SharesName(h.Process) {
+			c := l.contact(l.Roster.Incarnation(h))
+			alive := h.Boot == l.self.Boot || !c.disconnected && l.beat.MayBeAlive(c.heardAt)
+			return alive || !claimant.Displaces(h.Process)
+		}
+	}
+	return false
+}
+
+// A contest is a claim that depends on the incumbent. If the incumbent is silent,
+// the claimant is admitted. If it answers, the claimant is refused. But a claimant
+// that holds the current seal must first be left with an old one:
+//
+//	leader ── Challenge ─────────────▶ incumbent   Alive, at once
+//	leader ── Challenge, seal copied ▶ incumbent   writes a new seal; Alive
+//	leader commits the reseal, and refuses the claimant
+//
+// There are two challenges because the second waits for the incumbent's disk,
+// and a slow disk must not be mistaken for silence.
+type contest struct {
+	claimant roster.Occupant
+	basis    roster.Basis
+	copied   bool   // the claimant holds the current seal
+	version  uint64 // the seat's; the contest is void once that changes
+
+	stage   stage
+	nonce   uint64          // of this stage's challenge
+	newSeal roster.SealHash // from the incumbent's last answer
+
+	timer         timers.Contest
+	nextChallenge timers.Timer
+}
+
+// A stage is how far a contest has come.
+type stage int
+
+const (
+	challenging stage = iota
+	resealing         // the incumbent is alive, and has been asked for a new seal
+	answered
+)
+
+// priority says which of two claims to one slot displaces the other.
+var priority = map[roster.Basis]int{roster.Rebuild: 1, roster.Restart: 2, roster.Replacement: 3}
+
+// enterContest opens a contest for the slot, unless one of at least its priority is open.
+func (l *leader) enterContest(claimant roster.Occupant, basis roster.Basis, copied bool) {
+	seat := &l.Roster.Seats[claimant.Slot]
+	if seat.Learner.Exists() { // one handoff at a time
+		l.waits.HeardRival(claimant.Slot)
+		return
+	}
+	c := l.contests[claimant.Slot]
+	if c == nil || priority[basis] > priority[c.basis] {
+		c = &contest{
+			claimant: claimant, basis: basis, copied: copied,
+			version: seat.Version, nonce: l.rng.Uint64(), timer: l.waits.NewContest(claimant.Process),
+		}
+		l.contests[claimant.Slot] = c
+	}
+	if c.claimant.Boot == claimant.Boot {
+		c.timer.Claimed()
+	}
+	l.beat.Worked()
+}
+
+// decideContest admits the claimant if the incumbent is silent, and refuses
+// it if the incumbent answers. It returns the contest, or nil once that is over.
+func (l *leader) decideContest(c *contest, seat *roster.Seat) *contest {
+	switch {
+	case c.stage == answered && (!c.copied || seat.Voter.Seal == c.newSeal):
+		// A copy is refused only once the new seal is committed, so that it
+		// stays refused whatever becomes of the incumbent.
+		l.rule(c.claimant.Process, &message.Ruling{Claimant: c.claimant.Boot, Refusal: evidence.IncumbentAnswers})
+		if c.copied {
+			l.waits.Resealed(c.claimant.Boot)
+		}
+		return nil
+	case c.version != seat.Version:
+		return nil
+	case c.stage == answered:
+		resealed := seat.Voter
+		resealed.Seal = c.newSeal
+		l.propose(roster.Reseal, resealed, "")
+	case c.timer.ClaimantLeft():
+		return nil
+	case c.basis == roster.Replacement || l.departed(seat.Voter) || c.timer.IncumbentIsSilent(c.basis, c.stage == resealing):
+		l.propose(roster.Admit, c.claimant, c.basis)
+	case c.nextChallenge.Over():
+		c.nextChallenge = l.clock.NextRetry()
+		challenge := &message.Challenge{Nonce: c.nonce}
+		if c.stage == resealing {
+			challenge.Copied = seat.Voter.Seal
+		}
+		l.sendTo(l.Roster.Incarnation(seat.Voter), challenge)
+	}
+	return c
+}
+
+// answerChallenge is the incumbent's side. If its seal has been copied, it
+// first writes a new one, to a new file that no copy shares.
+func (m *member) answerChallenge(leader roster.Incarnation, c *message.Challenge) {
+	if c.Copied == m.dir.Seal() {
+		if err := m.dir.Reseal(); err != nil {
+			m.voter.diskFailed(err)
+			return
+		}
+	}
+	m.sendTo(leader, &message.Alive{Nonce: c.Nonce, Seal: m.dir.Seal()})
+}
+
+func (l *leader) receiveAlive(incumbent roster.Incarnation, a *message.Alive) {
+	l.waits.Contested[incumbent.Slot] = true
+	c := l.contests[incumbent.Slot]
+	if c == nil || c.nonce != a.Nonce {
+		return
+	}
+	if c.copied && c.stage == challenging {
+		c.stage, c.nonce, c.nextChallenge = resealing, l.rng.Uint64(), timers.Timer{}
+	} else {
+		c.stage, c.newSeal = answered, a.Seal
+	}
+}

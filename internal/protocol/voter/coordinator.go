@@ -1,0 +1,207 @@
+package voter
+
+import (
+	"errors"
+	"slices"
+
+	"example.com/muster/internal/protocol/evidence"
+	"example.com/muster/internal/protocol/marks"
+	"example.com/muster/internal/protocol/message"
+	"example.com/muster/internal/protocol/orders"
+	"example.com/muster/internal/protocol/roster"
+)
+
+// A coordinator restarts a group that has lost its majority. Every process has
+// one. While it hears of no leader it repeats these steps, more slowly each time:
+//
+//  1. Survey: ask everyone what they hold, and probe those who are silent (survey.go).
+//  2. Weigh the answers (package evidence).
+//  3. Leave the group to elect a leader, or latch (diagnosis.go), or run a roll call (rollcall.go).
+type coordinator struct {
+	*env
+	diagnosis
+	// At most one of these is set.
+	survey   *survey
+	rollCall *rollCall
+
+	deaths deaths
+	marks  markCheck
+}
+
+var errBusy = errors.New("this process is in the middle of a roll call or a restart; try again in a moment")
+
+func (c *coordinator) work(maySurvey bool) {
+	switch rc := c.rollCall; {
+	case c.survey != nil:
+		c.driveSurvey(c.survey)
+	case rc == nil:
+		if maySurvey && c.outage.SurveyDue() {
+			c.survey = newSurvey(c.env, c.outage.NewSurvey(), c.marks)
+		}
+	case c.outage.RoundIsOver(rc.askedAt):
+		c.log.Warn("roll call abandoned: not all five answered", "term", rc.ballot.Term)
+		c.outage.RollCallFailed(rc.ballot.Term, rc.askedAt)
+		c.abandon()
+	}
+}
+
+func (c *coordinator) receiveAnswer(from roster.Process, a *message.Answer) {
+	if a.DiskTime != 0 {
+		c.outage.HeardDisk(from, a.DiskTime, 0)
+	}
+	switch rc, s := c.rollCall, c.survey; {
+	case rc != nil && rc.nonce == a.Nonce:
+		complete := rc.receive(from, a)
+		if complete {
+			c.abandon()
+			rc.chooseFounder()
+		}
+	case s != nil && s.nonce == a.Nonce:
+		c.receiveSurveyAnswer(s, from, a)
+	default:
+		c.outage.AnsweredLate()
+	}
+}
+
+// abandon drops any survey or roll call that is under way, and schedules the next survey.
+func (c *coordinator) abandon() {
+	if c.survey != nil {
+		for _, done := range c.survey.operators {
+			done(orders.Plan{}, errBusy)
+		}
+	}
+	c.survey, c.rollCall = nil, nil
+	c.marks.EndSurvey()
+	c.outage.AttemptEnded()
+	c.again()
+}
+
+// maxOperators bounds the operators that may wait for one survey.
+const maxOperators = 16
+
+// surveyForOperator runs a survey whose only outcome is a plan.
+func (c *coordinator) surveyForOperator(done func(orders.Plan, error)) {
+	if c.rollCall != nil || c.survey != nil && len(c.survey.operators) >= maxOperators {
+		done(orders.Plan{}, errBusy)
+		return
+	}
+	if c.survey == nil || len(c.survey.operators) == 0 {
+		// The answers to one that was under way may be from processes now gone.
+		c.survey = newSurvey(c.env, c.outage.NewSurvey(), c.marks)
+	}
+	c.survey.operators = append(c.survey.operators, done)
+	c.survey.timer.ForOperator()
+}
+
+func (c *coordinator) driveSurvey(s *survey) {
+	automatic := len(s.operators) == 0
+	if automatic && s.timer.RestsOnStall() {
+		c.abandon()
+		return
+	}
+	c.marks.Ask()
+	switch {
+	case s.gathered && automatic && s.timer.LeaderAppeared():
+		c.abandon()
+	case s.gathered:
+		c.conclude(s.weigh())
+	case s.probeAll && s.timedOut():
+		s.timer.Expired()
+		c.deaths.recall(s.Probed)
+		c.conclude(s.weigh())
+	case !s.probeAll && s.timer.HalfOver():
+		s.probeAll = true
+		c.advance(s)
+		c.again()
+	}
+}
+
+func (c *coordinator) receiveSurveyAnswer(s *survey, from roster.Process, a *message.Answer) {
+	if s.Answered(from.Boot) {
+		return
+	}
+	c.known.Learn(a.Known...)
+	switch {
+	case a.HasLeader:
+		c.outage.HeardOfLeader()
+		c.finding = finding{}
+		c.endSurvey(orders.Plan{Group: c.cfg.Group, Formed: true, Serving: true})
+	case a.Busy:
+		c.abandon()
+	default:
+		c.marks.hear(&a.Storage)
+		s.add(from, a)
+		c.advance(s)
+	}
+}
+
+// disconnected drops a survey that has gathered its answers, if one of its respondents may have died meanwhile.
+func (c *coordinator) disconnected(boot roster.BootKey) {
+	c.deaths.disconnected(boot)
+	if c.survey != nil && c.survey.gathered && c.survey.Answered(boot) {
+		c.abandon()
+	}
+}
+
+func (c *coordinator) probed(p roster.Process, found roster.Presence) {
+	c.deaths.record(p, found)
+	if s := c.survey; s != nil && found != roster.Unknown && slices.Contains(s.probing, p) {
+		s.Probed[p] = found
+		c.advance(s)
+	}
+}
+
+// advance probes whoever is unaccounted for, and concludes early if nothing more could change the verdict.
+func (c *coordinator) advance(s *survey) {
+	verdict := s.weigh()
+	s.probe(&verdict)
+	if verdict.Complete() && len(verdict.Unaccounted) == 0 && (len(verdict.Doubts) == 0 || verdict.Blank) {
+		c.conclude(verdict)
+	}
+}
+
+// mayCallRoll leaves the roll call to the process that the verdict has chosen for this slot. Two processes
+// of one slot would pick the same term and split the promises, and on a shared slow disk they would do so
+// every time. The other process still tries now and then, since it alone may have seen a death.
+func (c *coordinator) mayCallRoll(verdict *evidence.Verdict) bool {
+	return verdict.Chosen[c.cfg.Slot].Boot == c.self.Boot || c.outage.OutsidersTurn()
+}
+
+// conclude begins a roll call, latches, or leaves the group to elect a leader.
+func (c *coordinator) conclude(verdict evidence.Verdict) {
+	s, forOperator := c.survey, len(c.survey.operators) > 0
+	outcome := c.marks.review(&verdict, forOperator)
+	switch outcome {
+	case marks.Wait:
+		s.gathered = true
+	case marks.SurveyAgain:
+		c.survey = newSurvey(c.env, s.timer.Again(), c.marks)
+		c.survey.operators = s.operators
+	case marks.Conclude:
+		c.endSurvey(orders.NewPlan(c.cfg.Fleet, c.cfg.Group, c.cfg.Slot, &verdict))
+		callRoll := c.record(&verdict)
+		if callRoll && !forOperator && c.mayCallRoll(&verdict) {
+			ballot, logs := verdict.Ballot(c.cfg.Slot)
+			c.rollCall = newRollCall(c.env, ballot, logs, nil)
+		}
+	}
+}
+
+func (c *coordinator) endSurvey(plan orders.Plan) {
+	for _, done := range take(&c.survey.operators) {
+		done(plan, nil)
+	}
+	c.abandon()
+}
+
+// outranks reports whether this process is itself running a roll call with a higher term.
+func (c *coordinator) outranks(term uint64) bool {
+	return c.rollCall != nil && c.rollCall.ballot.Term > term
+}
+
+// yieldTo abandons whatever is under way, unless p is from this process's own roll call.
+func (c *coordinator) yieldTo(p *message.Prepare) {
+	if c.rollCall == nil || c.rollCall.nonce != p.Nonce {
+		c.abandon()
+	}
+}

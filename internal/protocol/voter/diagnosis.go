@@ -1,0 +1,88 @@
+package voter
+
+import (
+	"fmt"
+	"slices"
+
+	"example.com/muster/internal/protocol/evidence"
+)
+
+// A diagnosis is what a coordinator believes about a group that has no leader. It holds the latch.
+type diagnosis struct {
+	*env
+	// finding is what the last conclusive survey found. Only a leader or another
+	// survey changes it: no timeout does, and a restart finds it again.
+	finding finding
+	// loggedLatch is set from when the log tells of a latch until it tells of a leader.
+	loggedLatch bool
+}
+
+// A finding is the state that a survey has shown the group to be in, if any.
+type finding struct {
+	state    State
+	doubts   evidence.Doubts // not empty if state is RecoveryRequired
+	rollback evidence.Rollback
+}
+
+func (d *diagnosis) latched() bool { return d.finding.state == RecoveryRequired }
+
+// clear records that the group has a leader.
+func (d *diagnosis) clear() {
+	if d.loggedLatch {
+		d.log.Info("the group has a leader again; no recovery is needed")
+	}
+	d.finding, d.loggedLatch = finding{}, false
+}
+
+// record takes the verdict of a survey, and reports whether a roll call may go ahead without an operator.
+func (d *diagnosis) record(verdict *evidence.Verdict) (callRoll bool) {
+	switch {
+	case verdict.Blank:
+		if verdict.Complete() {
+			d.finding = finding{state: Unformed}
+		}
+	case verdict.Forked:
+		d.latch(verdict.Doubts)
+	case verdict.Quorate():
+		d.finding = finding{}
+	case len(verdict.Doubts) == 0:
+		d.finding, callRoll = finding{}, true
+	case !verdict.NeedsRollCall() && !d.latched():
+		d.finding = finding{state: NoQuorum, doubts: verdict.Doubts}
+	case verdict.Complete():
+		d.latch(verdict.Doubts)
+	default:
+		d.latchUntilComplete(verdict.Doubts)
+	}
+	d.finding.rollback = verdict.Rollback
+	return callRoll
+}
+
+// latch records that the group needs a roll call, and why none may go ahead without an operator.
+func (d *diagnosis) latch(doubts evidence.Doubts) {
+	isNew := d.recordLatch(doubts)
+	if isNew {
+		d.log.Error("recovery required", "evidence", doubts.Texts(), "next", d.recoverCommand())
+	}
+}
+
+// latchUntilComplete is latch for a group in which some slot has no process. That is no call for
+// `recover`, which needs all five: once they are there, the group usually restarts by itself.
+func (d *diagnosis) latchUntilComplete(doubts evidence.Doubts) {
+	isNew := d.recordLatch(doubts)
+	if isNew {
+		d.log.Warn("the group has lost its majority, and is waiting for a process in every slot", "evidence", doubts.Texts(),
+			"next", "start the missing voters; the group will then restart by itself, or log that it cannot")
+	}
+}
+
+// recordLatch reports whether the latch, or its evidence, is new.
+func (d *diagnosis) recordLatch(doubts evidence.Doubts) (isNew bool) {
+	isNew = !d.latched() || !slices.Equal(d.finding.doubts, doubts)
+	d.finding, d.loggedLatch = finding{state: RecoveryRequired, doubts: doubts}, true
+	return isNew
+}
+
+func (d *diagnosis) recoverCommand() string {
+	return fmt.Sprintf("muster recover --group %d", d.cfg.Group)
+}

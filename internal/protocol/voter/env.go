@@ -1,0 +1,133 @@
+package voter
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"example.com/muster/internal/protocol/message"
+	"example.com/muster/internal/protocol/orders"
+	"example.com/muster/internal/protocol/replica"
+	"example.com/muster/internal/protocol/roster"
+	"example.com/muster/internal/tuning/directory"
+	"example.com/muster/internal/tuning/flow"
+	"example.com/muster/internal/tuning/timers"
+)
+
+// An env is what every part of a voter shares: the configuration, the timers,
+// randomness, the log, and the way out to the network. It decides nothing.
+type env struct {
+	cfg      Config
+	flow     flow.Config
+	log      *slog.Logger
+	counters Counters
+
+	clock  *timers.Clock
+	outage *timers.Outage
+	rng    *rand.Rand // for nonces; keys and seals come from cfg.Random
+
+	// self and resigning are written by the Voter alone.
+	self      roster.Process
+	resigning bool
+
+	known      directory.Directory
+	lastNumber uint64
+	turnAgain  bool
+	out        Effects           // gathered since the last Work
+	toSelf     []message.Message // delivered by the next Work
+}
+
+func newEnv(cfg Config, now time.Duration) *env {
+	e := &env{cfg: cfg, log: cfg.Log, counters: newCounters()}
+	e.self = roster.Process{Slot: cfg.Slot, Addr: cfg.Addr, Bound: cfg.Bound}
+	e.flow = flow.Config{Timing: cfg.Timing, Limits: cfg.Limits, Continues: replica.Continues, Extend: replica.Extend}
+	var seed [32]byte
+	e.fillRandom(seed[:])
+	e.rng = rand.New(rand.NewChaCha8(seed))
+	e.clock = &timers.Clock{Timing: cfg.Timing, Now: now, Read: cfg.Clock, Random: e.rng}
+	e.outage = e.clock.NewOutage()
+	return e
+}
+
+// again asks for another Work at once, after a change of state.
+func (e *env) again() { e.turnAgain = true }
+
+func (e *env) fillRandom(b []byte) {
+	_, err := io.ReadFull(e.cfg.Random, b)
+	must(err)
+}
+
+// nextNumber returns a number that this process has never given to a round or a readiness check.
+func (e *env) nextNumber() uint64 {
+	e.lastNumber++
+	return e.lastNumber
+}
+
+func (e *env) observe(event Event) {
+	if e.cfg.Observe != nil {
+		e.cfg.Observe(event)
+	}
+}
+
+func (e *env) send(to roster.Process, m message.Message) {
+	m.From = e.self
+	if to.Boot == e.self.Boot {
+		e.toSelf = append(e.toSelf, m)
+		return
+	}
+	e.out.Send = append(e.out.Send, message.Envelope{To: to, Message: m})
+}
+
+// tell sends a message from this process, which need not hold a slot.
+func (e *env) tell(to roster.Process, body message.Body) { e.send(to, message.Message{Body: body}) }
+
+func (e *env) tellEveryone(body message.Body) { e.broadcast(e.everyone(), message.Message{Body: body}) }
+
+// broadcast sends one copy of a message to each other process that the entries lead to.
+func (e *env) broadcast(to []roster.Process, m message.Message) {
+	if m.From = e.self; len(to) > 0 {
+		e.out.Send = append(e.out.Send, message.Envelope{ToAll: to, Message: m})
+	}
+}
+
+// everyone returns every place where another process might be running. That
+// includes this process's own name, which may lead to its original.
+func (e *env) everyone() []roster.Process {
+	all := e.known.All()
+	for slot, addr := range e.cfg.Peers {
+		all = append(all, roster.Process{Slot: slot, Addr: addr})
+	}
+	return all
+}
+
+// take empties a slice and returns what it held.
+func take[T any](s *[]T) []T {
+	held := *s
+	*s = nil
+	return held
+}
+
+// must panics on an error that only a bug of ours can cause.
+func must(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
+
+var errBuildTooOld = errors.New("run a newer build")
+
+// checkLevel fails if this build could not apply the log that a roster belongs to.
+func (e *env) checkLevel(r *roster.Roster) error {
+	if r.Level > e.cfg.Level {
+		return fmt.Errorf("the group has used feature level %d, and this build has only %d: %w", r.Level, e.cfg.Level, errBuildTooOld)
+	}
+	return nil
+}
+
+// verify checks that an order is signed by an operator, and is for this group.
+func (e *env) verify(o *orders.Order) error {
+	return o.Verify(e.cfg.Fleet, e.cfg.Group, e.cfg.Operators)
+}

@@ -1,0 +1,122 @@
+package voter
+
+import (
+	"example.com/muster/internal/protocol/message"
+	"example.com/muster/internal/protocol/roster"
+)
+
+// receiveFromIncarnation is the only way in to a Raft node.
+func (m *member) receiveFromIncarnation(msg message.Message) {
+	if !m.gate(msg) {
+		return
+	}
+	m.heardFrom(msg.Sender, msg.From)
+	switch body := msg.Body.(type) {
+	case *message.Raft:
+		m.step(msg.Sender, body)
+	case *message.Chunk:
+		m.receiveSnapshot(msg, body)
+	case *message.Challenge:
+		m.answerChallenge(msg.Sender, body)
+	case *message.Hello:
+		if body.Ping != nil {
+			if m.Roster.Judge(msg.Sender) == roster.Seated {
+				m.pinger.Receive(msg.Sender, msg.Sender.RaftID() == m.leaderID, body.Ping)
+			}
+		} else if m.leader != nil && body.Level != 0 {
+			m.leader.recordLevel(msg.Sender, body.Level)
+		} else if m.leader != nil {
+			m.leader.succession.HeardReach(msg.Sender.Slot, body.Reach)
+		}
+	case *message.Alive:
+		if m.leader != nil {
+			m.leader.receiveAlive(msg.Sender, body)
+		}
+	}
+}
+
+// gate admits or refuses one message, at the moment when it would be stepped.
+// It judges the sender first, so that a superseded incarnation is told so even
+// when the one that it addressed is long gone.
+func (m *member) gate(msg message.Message) bool {
+	switch standing := m.Roster.JudgeSender(msg.From, msg.Sender); {
+	case standing.Refused():
+		m.counters.GateRefusals[standing]++
+		if standing != roster.Impostor && m.hasRoster() {
+			m.tell(msg.From, &message.Rejected{Target: msg.Sender, Roster: m.Roster})
+		}
+		return false
+	case msg.Sender.Era > m.me.Era:
+		m.greet(msg.From) // to be rejected in return
+		return false
+	case standing == roster.Newer && !m.witnesses.Vouch(msg.From, msg.Sender):
+		m.known.Meet(msg.From) // its roster says where the others have gone
+		m.witnesses.request()
+		return false
+	}
+	// Raft never looks at whom a message is for, and one that was meant for
+	// this slot's previous incarnation would refer to a log that this one lacks.
+	return msg.Receiver == m.me
+}
+
+// receive takes the messages that need no incarnation. None of them reaches Raft.
+func (m *member) receive(from roster.Process, body message.Body) {
+	switch body := body.(type) {
+	case *message.Claim:
+		if m.leader != nil && m.leader.ready {
+			m.leader.judge(from, body)
+		}
+	case *message.Rejected:
+		if body.Target == m.me { // it is one slot's word, so ask for a second
+			m.witnesses.recordRoster(from, &body.Roster)
+			m.compareRoster(from, &body.Roster)
+			if !m.stopped {
+				m.witnesses.request()
+			}
+		}
+	case *message.RosterReply:
+		m.compareRoster(from, &body.Roster)
+	case *message.RosterRequest:
+		if r := m.Roster; m.hasRoster() {
+			r.History, r.Former, r.Earlier = nil, nil, nil
+			m.tell(from, &message.RosterReply{Roster: r})
+		}
+	case *message.Fork:
+		m.receiveFork(body)
+	case *message.Receipt:
+		m.transfers.acknowledge(body)
+	}
+}
+
+// compareRoster ends this incarnation if a peer's roster shows a fork, or if it and another slot's both refuse it.
+func (m *member) compareRoster(from roster.Process, r *roster.Roster) {
+	switch {
+	case r.Lacks(m.Roster.Founding(), m.Applied.Term, m.Applied.Index):
+		m.voter.latchFork(&message.Fork{Older: m.me.Era, Newer: r.Era})
+	case m.witnesses.Confirm(r, func(other *roster.Roster) bool { return other.Judge(m.me).Refused() }):
+		standing := r.Judge(m.me)
+		m.log.Warn("fenced: this incarnation no longer counts", "incarnation", m.me, "standing", standing.String())
+		if standing == roster.Superseded {
+			m.retire(from)
+		} else {
+			m.voter.becomeClaimant()
+		}
+	}
+}
+
+// receiveFork latches a member of either era.
+//
+// An automatic roll call with more than two unsound slots can leave saved writes
+// behind in an older era. That shows when the two eras meet, and then neither goes
+// on until an operator has chosen between them. One slot's word is enough here,
+// since nobody may be left to confirm it, and a false alarm costs only a recover.
+func (m *member) receiveFork(f *message.Fork) {
+	if f.Older >= f.Newer {
+		return // a recover might be unable to write that off
+	}
+	inOlder := m.me.Era == f.Older
+	inNewer := m.me.Era >= f.Newer && m.hasRoster() && !m.Roster.WritesOff(f.Older)
+	if inOlder || inNewer {
+		m.voter.latchFork(f)
+	}
+}

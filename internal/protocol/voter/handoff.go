@@ -1,0 +1,131 @@
+package voter
+
+import (
+	"encoding/json"
+	"slices"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"example.com/muster/internal/protocol/message"
+	"example.com/muster/internal/protocol/roster"
+	"example.com/muster/internal/tuning/timers"
+)
+
+// A slot changes hands in three configuration entries, so that it never has two
+// voters and a quorum is always three slots:
+//
+//	admit    the claimant has won its contest, and catches up as the learner
+//	retire   the incumbent stops counting, and the gate closes on it
+//	seat     the learner becomes the voter
+
+// A handoff is what a leader remembers of a slot's learner. Losing it costs
+// only time: any leader can finish a handoff from the roster alone.
+type handoff struct {
+	generation uint64
+	// target is what the learner must store: the admit entry, and any later seat entry of another slot.
+	target uint64
+	stored uint64
+}
+
+// driveHandoffs takes the next step for every slot that is changing hands.
+func (l *leader) driveHandoffs() {
+	for slot := range l.Roster.Seats {
+		if seat := &l.Roster.Seats[slot]; seat.Retired {
+			// Even if the learner has died: four voters need three, as five do.
+			l.propose(roster.Promote, seat.Learner, seat.Basis)
+		}
+	}
+	for slot := range l.Roster.Seats {
+		seat := &l.Roster.Seats[slot]
+		if c := l.contests[slot]; c != nil {
+			l.contests[slot] = l.decideContest(c, seat)
+		}
+		if seat.Learner.Exists() && !seat.Retired {
+			l.driveLearner(seat, &l.handoffs[slot])
+		}
+	}
+}
+
+// driveLearner retires the incumbent once that leaves the group no weaker, or abandons the learner.
+func (l *leader) driveLearner(seat *roster.Seat, h *handoff) {
+	learner := l.Roster.Incarnation(seat.Learner)
+	if h.generation != learner.Generation {
+		l.waits.Admitted(seat.Learner.Process, h.generation == seat.Voter.Generation)
+		*h = handoff{generation: learner.Generation, target: l.Applied.Index}
+		l.tell(seat.Learner.Process, &message.Ruling{Claimant: seat.Learner.Boot, Admitted: learner})
+	}
+	if last := l.Roster.LastChange(); last.Step == roster.Promote {
+		h.target = max(h.target, last.Index) // the learner may have to vouch for that voter
+	}
+	// Three other slots must be able to commit the seat entry that follows.
+	inThisSlot := func(i roster.Incarnation) bool { return i.Slot == learner.Slot }
+	healthy := l.healthyVoters(h.target)
+	incumbentHealthy := slices.ContainsFunc(healthy, inThisSlot)
+	dispensable := len(slices.DeleteFunc(healthy, inThisSlot)) >= roster.Quorum
+	timer := l.timeLearner(seat, h, incumbentHealthy && !dispensable)
+
+	retire := func() {
+		if !l.Roster.Vacant() {
+			l.propose(roster.Retire, seat.Voter, seat.Basis)
+		}
+	}
+	// Silence and a taken address are not enough, as they are for an incumbent: a learner is silent while it reads its log.
+	switch c := l.contact(learner); {
+	case c.resigned || c.displaced && c.disconnected || timer.RanOut():
+		l.propose(roster.Abandon, seat.Learner, seat.Basis)
+	case !dispensable || l.match(learner) < h.target:
+	case inThisSlot(l.me):
+		timer.Succeed(l.keepsUp(learner), func() { l.succession.StepAside("it is to be retired") }, retire)
+	default:
+		retire()
+	}
+}
+
+// timeLearner tells a learner's timer what has happened. If the group needs
+// the incumbent, the learner would wait for ever, and only an operator's choice may.
+func (l *leader) timeLearner(seat *roster.Seat, h *handoff, needsIncumbent bool) *timers.Learner {
+	learner := l.Roster.Incarnation(seat.Learner)
+	timer, stored := &l.waits.Learners[learner.Slot], l.match(learner)
+	l.beat.Worked()
+	if seat.Basis != roster.Replacement && timer.Outlives(l.heardAt(l.Roster.Incarnation(seat.Voter))) {
+		l.waits.Contested[learner.Slot] = true
+	}
+	if needsIncumbent && seat.Replacement != seat.Learner.Boot {
+		l.waits.HeardRival(learner.Slot)
+	} else if stored > h.stored || stored >= l.Applied.Index {
+		h.stored = stored
+		timer.Progressed()
+	}
+	timer.Review(l.heardAt(learner))
+	return timer
+}
+
+// propose offers a change, conditional on the seat as it is now. Raft takes one at a time, and would log
+// an empty entry for any other. So callers go on calling until their change shows in the roster.
+func (l *leader) propose(step roster.Step, subject roster.Occupant, basis roster.Basis) {
+	if l.changing {
+		return
+	}
+	version := l.Roster.Seats[subject.Slot].Version
+	change, err := json.Marshal(roster.Change{Step: step, Proposer: l.me.RaftID(), Version: version, Subject: subject, Basis: basis})
+	must(err)
+	l.beat.Worked()
+	l.dispatcher.Hurry(l.clock.Now)
+	err = l.raft.ProposeConfChange(&pb.ConfChange{
+		Type:    raftChanges[step].Enum(),
+		NodeId:  new(l.Roster.Incarnation(subject).RaftID()),
+		Context: change,
+	})
+	l.changing = err == nil // it is dropped while leadership is passing
+}
+
+// raftChanges is what each step means to Raft. No step uses joint consensus,
+// and none lets one slot have two voters.
+var raftChanges = map[roster.Step]pb.ConfChangeType{
+	roster.Admit:   pb.ConfChangeAddLearnerNode,
+	roster.Retire:  pb.ConfChangeRemoveNode,
+	roster.Promote: pb.ConfChangeAddNode,
+	roster.Abandon: pb.ConfChangeRemoveNode,
+	roster.Reseal:  pb.ConfChangeUpdateNode,
+	roster.Replace: pb.ConfChangeUpdateNode,
+}

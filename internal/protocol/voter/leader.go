@@ -1,0 +1,131 @@
+package voter
+
+import (
+	"slices"
+	"time"
+
+	"example.com/muster/internal/protocol/roster"
+	"example.com/muster/internal/tuning/directory"
+	"example.com/muster/internal/tuning/flow"
+	"example.com/muster/internal/tuning/succession"
+	"example.com/muster/internal/tuning/timers"
+)
+
+// A leader is the state of a member for one term in which it leads. All of it
+// may be lost without harm: the next leader works from the log alone.
+type leader struct {
+	*node
+	queue  *queue
+	rounds *rounds
+	writer *logWriter
+	term   uint64
+	// ready is set once it has applied an entry of its term, and so all earlier
+	// ones. Until then it proposes nothing and judges no claim.
+	ready bool
+	// first is set with ready, if no earlier leader of this era has committed anything.
+	first bool
+	// outranked means that a follower has answered from a later term, which ends this one.
+	outranked bool
+
+	contests [roster.Slots]*contest
+	handoffs [roster.Slots]handoff
+	refused  []RefusedCopy
+	changing bool // a configuration entry has been proposed, and not yet applied
+
+	epoch         time.Duration // see logtime.go
+	proposedLevel int           // the highest feature level that it has proposed
+	entry         []byte        // scratch
+
+	// These only decide when.
+	beat         *timers.Heartbeat
+	waits        *timers.Handoffs
+	pacing       timers.Pacing
+	nextGreeting timers.Timer
+	dispatcher   *flow.Dispatcher
+	catchUp      *flow.CatchUp
+	succession   *succession.Succession
+}
+
+func newLeader(n *node, q *queue, r *rounds, w *logWriter, pinger *succession.Pinger) *leader {
+	l := &leader{node: n, queue: q, rounds: r, writer: w, term: n.term}
+	l.beat, l.waits, l.pacing.Clock = n.clock.NewHeartbeat(), n.clock.NewHandoffs(), n.clock
+	l.dispatcher = flow.NewDispatcher(&n.flow, n.cfg.Preference, n.me.Slot, l.sendWithTurn)
+	l.catchUp = flow.NewCatchUp(&n.flow, l.sendNow)
+	cfg := succession.Config{Me: n.me, Preferred: n.cfg.Preference[0], Names: &n.known.Names, Pinger: pinger, Rounds: &r.timer}
+	l.succession = succession.New(cfg, l.beat, l)
+	return l
+}
+
+// enterTerm runs before the first entry of this leader's term is applied.
+func (l *leader) enterTerm() {
+	l.ready, l.first = true, l.Applied.Term == l.me.Era
+	l.resumeLogTime()
+}
+
+func (l *leader) work() {
+	l.dropHopelessTransfer()
+	l.catchUp.Refill(l.clock.Now)
+	if l.ready {
+		l.unstamped.ledAt = l.clock.Now
+		l.driveHandoffs()
+		l.beginRounds()
+	}
+	if l.Applied.Index > l.writer.durable.Index {
+		l.writer.timer.Outrun()
+	}
+	if l.resigning {
+		l.succession.StepAside("it is shutting down")
+	} else if l.writer.timer.FallsBehind() {
+		l.succession.StepAside("its disk has stalled")
+	}
+	l.succession.Work()
+	if l.beat.Due(l.pacing.JustBegan()) {
+		l.heartbeat()
+	}
+}
+
+// heartbeat ticks Raft, and reviews what may wait for that.
+func (l *leader) heartbeat() {
+	healthy := l.Healthy(false)
+	l.beat.Sent(len(healthy) >= roster.Quorum)
+	l.succession.Review(healthy, succession.Standing{Ready: l.ready, First: l.first, Unfit: l.lacksAnOwner()})
+	if l.dispatcher.Misranked(l.clock.Now) {
+		l.rankFollowers()
+	}
+	if l.nextGreeting.Over() {
+		l.nextGreeting = l.clock.NextGreeting()
+		l.greetOutsiders()
+	}
+	l.raft.Tick()
+}
+
+// greetOutsiders says hello to every process that the roster lacks, and to the members
+// of earlier eras. An older era that has a leader too would otherwise never meet this
+// one, and would go on serving. A refused connection ends no greeting, since a firewall
+// that refuses is just how a live era comes to be left behind.
+func (l *leader) greetOutsiders() {
+	members := l.Roster.Processes()
+	outsiders := slices.DeleteFunc(append(l.everyone(), l.Roster.Former...), func(p roster.Process) bool {
+		return slices.ContainsFunc(members, func(member roster.Process) bool {
+			return p.Boot == member.Boot || p.Boot == roster.BootKey{} && p.Addr == member.Addr
+		})
+	})
+	if l.succession.OwnReach() != directory.ByName {
+		outsiders = append(outsiders, roster.Process{Addr: l.self.Addr}) // whoever has taken its name
+	}
+	l.greet(outsiders...)
+}
+
+func (l *leader) setAlarm(a *timers.Alarm) {
+	a.By(l.beat.Next(), l.pacing.Alarm(), l.dispatcher.Wake(), l.hedgeAt(), l.catchUp.Wake())
+	l.succession.SetAlarm(a)
+	if !l.pacing.SetByClient(l.clock.Now) || l.needsRound() {
+		a.By(l.nextRound())
+	}
+	if len(l.rounds.inFlight) == 0 {
+		a.By(l.pacing.NextStamp(l.nextExpiry()))
+	}
+	for slot := range l.Roster.Seats {
+		a.PollIf(l.contests[slot] != nil || l.Roster.Seats[slot].Learner.Exists())
+	}
+}

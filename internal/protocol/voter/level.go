@@ -1,0 +1,99 @@
+package voter
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"example.com/muster/internal/protocol/message"
+	"example.com/muster/internal/protocol/roster"
+	"example.com/muster/internal/store/session"
+)
+
+// Builds of different feature levels (see [session.NewestLevel]) can share a group:
+//
+//   - The roster records each member's level. A leader logs a write only if every member has its level.
+//   - The roster also records the highest level that has been logged. A build below that is refused,
+//     and will not read storage that says so.
+//   - The first release checks neither, and a roll call may seat it. But it can load no snapshot of a
+//     later level, and apply no entry from the one that raised the level on (see [session.Store.Level]).
+//
+// So an upgrade can be rolled back until a client first uses something new.
+
+// announceLevel tells the leader this member's level if the roster has another,
+// as it does when a build that knew of no levels has admitted it.
+func (m *member) announceLevel() {
+	if !m.nextAnnouncement.Over() || m.standing() != roster.Seated || m.Roster.Seats[m.me.Slot].Voter.Level == m.cfg.Level {
+		return
+	}
+	m.nextAnnouncement = m.clock.NextRetry()
+	if m.leader != nil {
+		m.leader.recordLevel(m.me, m.cfg.Level)
+	} else if m.leaderID != raft.None {
+		m.sendTo(m.incarnation(m.leaderID), &message.Hello{Level: m.cfg.Level})
+	}
+}
+
+// recordLevel corrects a voter's level with a reseal that keeps its seal, which every build can apply.
+func (l *leader) recordLevel(i roster.Incarnation, level int) {
+	if voter := l.Roster.Seats[i.Slot].Voter; l.ready && l.Roster.Judge(i) == roster.Seated && voter.Level != level {
+		voter.Level = level
+		l.propose(roster.Reseal, voter, "")
+	}
+}
+
+// commonLevel returns the level that every member has, and every claimant that may be about to become one.
+func (l *leader) commonLevel() int {
+	level := l.cfg.Level
+	for slot := range l.Roster.Seats {
+		seat := &l.Roster.Seats[slot]
+		level = min(level, seat.Voter.Level)
+		if seat.Learner.Exists() {
+			level = min(level, seat.Learner.Level)
+		}
+		if c := l.contests[slot]; c != nil {
+			level = min(level, c.claimant.Level)
+		}
+	}
+	return max(level, l.usedLevel())
+}
+
+// usedLevel returns the highest level that is in the log, applied or not.
+func (l *leader) usedLevel() int { return max(l.Roster.Level, l.proposedLevel, session.FirstLevel) }
+
+// mayLog reports whether every member can apply an entry of a level. The first test is the cheap and usual one.
+func (l *leader) mayLog(level int) bool { return level <= l.usedLevel() || level <= l.commonLevel() }
+
+// levelToState returns the level that the next entry must state, or 0. Entries go on
+// stating a new level until one of them has been applied, since any of them may be lost.
+func (l *leader) levelToState() int {
+	if l.usedLevel() > l.Sessions.Level() {
+		return l.usedLevel()
+	}
+	return 0
+}
+
+// idWindow returns the window for IDs of the next entry. It is the default until every member can apply another.
+func (l *leader) idWindow() time.Duration {
+	level := session.IDWindowLevel(l.cfg.IDWindow)
+	if !l.mayLog(level) {
+		return 0
+	}
+	l.proposedLevel = max(l.proposedLevel, level)
+	return l.cfg.IDWindow
+}
+
+// refusal returns why a waiting request must not be proposed, or nil.
+func (l *leader) refusal(r *Request) *Refusal {
+	switch {
+	case r.lost:
+		return &Refusal{Kind: TryAgain, Reason: "the leader changed"}
+	case r.Withdrawn:
+		return &Refusal{Kind: TryAgain, Reason: "an earlier command on this connection was refused"}
+	case l.Sessions.Restoration().Closed && !r.ForRestore: // an era is closed from its founding, so this is never behind
+		return &Refusal{Kind: Down, Reason: closedReason}
+	case !l.mayLog(r.Level()):
+		return &Refusal{Kind: TryAgain, Reason: "this command, or one sent with it, needs all five voters to be upgraded first"}
+	}
+	return nil
+}

@@ -1,0 +1,198 @@
+package voter
+
+import (
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"example.com/muster/internal/protocol/replica"
+	"example.com/muster/internal/store/session"
+	"example.com/muster/internal/store/storage"
+	"example.com/muster/internal/tuning/timers"
+)
+
+// A Job is disk work that the voter does not wait for.
+type Job struct {
+	// Run does the work, on any goroutine.
+	Run func() error
+	// Background marks long work, such as writing a snapshot, as opposed to one append.
+	Background bool
+
+	node *node
+	then func()
+}
+
+// A logWriter makes a node's log durable, one write at a time. Whatever arrives
+// during a write goes into the next.
+//
+// Raft is told at once that entries are stored, in memory, so a leader can apply
+// what three others have synced. But every acknowledgement, the node's own
+// included, waits until the write that holds its entries has been synced.
+type logWriter struct {
+	*node
+	own  *storage.Writer
+	send func(*pb.Message) // for acknowledgements to peers
+	// hardTerm and commit go in every record, so that a log never disagrees with them.
+	hardTerm, commit uint64
+
+	next    write
+	writing *write // nil unless a Job is under way
+	// durable is the position of the last entry written, and found is that of the member's start.
+	durable, found storage.EntryID
+	// savedWork is the sessions' HiddenWork when a snapshot was last taken for the disk.
+	savedWork int64
+
+	timer         timers.Writes
+	nextPathCheck timers.Timer
+}
+
+// A write is one record, or a snapshot and one record, and what waits for it.
+type write struct {
+	dirty    bool // there is something to write
+	snapshot *storage.Snapshot
+	release  func() // of the snapshot
+	entries  []*pb.Entry
+	bytes    int
+	acks     []*pb.Message
+	then     []func()
+}
+
+// newLogWriter makes a copy of the node's replica and tail its first write.
+func newLogWriter(n *node, own *storage.Writer, found storage.EntryID, tail []*pb.Entry, send func(*pb.Message)) *logWriter {
+	w := &logWriter{node: n, own: own, found: found, send: send, hardTerm: n.term, commit: n.Applied.Index}
+	w.timer.Clock, w.next.dirty = n.clock, true
+	if n.Applied.Index > 0 {
+		w.reset()
+		w.add(tail)
+	}
+	return w
+}
+
+// snapshot captures the replica for the disk.
+func (w *logWriter) snapshot() (storage.Snapshot, *session.View) {
+	w.savedWork = w.Sessions.HiddenWork()
+	return w.Snapshot(w.cfg.Limits.SegmentReplies)
+}
+
+// checkpointDue reports whether a restart would have too much to replay. Reply segments are written only once.
+func (w *logWriter) checkpointDue() bool {
+	s := w.Sessions
+	return w.cfg.Limits.CheckpointDue(w.me.Slot, w.own.LogBytes(), s.HiddenWork()-w.savedWork, s.Bytes()-s.ReplyBytes())
+}
+
+// reset makes the next write start the log afresh, from a snapshot of the replica. That is one file,
+// with no reply segments, until the next checkpoint. Each segment costs syncs, and nothing is acknowledged meanwhile.
+func (w *logWriter) reset() {
+	w.savedWork = w.Sessions.HiddenWork()
+	snapshot, view := w.WholeSnapshot()
+	w.next.snapshot, w.next.release = &snapshot, view.Close
+	w.next.dirty, w.next.entries = true, nil
+}
+
+func (w *logWriter) add(entries []*pb.Entry) {
+	w.next.entries = replica.Overwrite(w.next.entries, entries)
+	for _, e := range entries {
+		w.next.dirty = true
+		w.next.bytes += len(e.GetData())
+	}
+}
+
+// store takes the entries and hard state that Raft wants stored.
+func (w *logWriter) store(m *pb.Message) {
+	must(w.entries.Append(m.GetEntries()))
+	w.add(m.GetEntries())
+	if m.Term != nil {
+		// A vote needs no record: no process ever resumes this Raft id.
+		w.next.dirty = w.next.dirty || m.GetTerm() != w.hardTerm
+		w.hardTerm, w.commit = m.GetTerm(), m.GetCommit()
+	}
+	for _, response := range m.GetResponses() {
+		switch {
+		case response.GetFrom() == raft.LocalAppendThread:
+			must(w.raft.Step(response))
+		case response.GetType() == pb.MsgAppResp && response.GetReject():
+			// It acknowledges nothing. A learner that is still writing its copy must say where
+			// its log ends before the leader has dropped the entries that follow.
+			w.send(response)
+		default:
+			w.next.acks = append(w.next.acks, response)
+		}
+	}
+}
+
+// whenDurable calls then once all that has been stored so far is durable.
+func (w *logWriter) whenDurable(then func()) { w.next.then = append(w.next.then, then) }
+
+// checkPath verifies now and then that the data path still leads to this node's
+// files. Every write checks that too, but an idle node makes none.
+func (w *logWriter) checkPath() error {
+	if !w.nextPathCheck.Over() {
+		return nil
+	}
+	w.nextPathCheck = w.clock.NextPathCheck()
+	return w.own.Check()
+}
+
+// flush hands all that has gathered to a Job, unless one is under way. A reset
+// also waits for background maintenance, which it must not overlap.
+func (w *logWriter) flush(maintaining bool) {
+	if w.writing != nil || maintaining && w.next.snapshot != nil {
+		return
+	}
+	batch := w.next
+	w.next = write{}
+	if !batch.dirty && !w.timer.WantsSample(w.leaderID == raft.None) {
+		w.written(&batch)
+		return
+	}
+	w.writing = &batch
+	w.timer.Began()
+	own, record := w.own, storage.Record{Term: w.hardTerm, Commit: w.commit, Entries: batch.entries}
+	job := &Job{node: w.node, Background: batch.snapshot != nil}
+	job.Run = func() error {
+		if batch.snapshot == nil {
+			return own.Append(record)
+		}
+		defer batch.release()
+		return own.Reset(*batch.snapshot, record)
+	}
+	job.then = func() {
+		w.writing = nil
+		w.timer.Ended(batch.snapshot != nil)
+		w.written(&batch)
+	}
+	w.out.Jobs = append(w.out.Jobs, job)
+}
+
+// written releases what was waiting for a write to be durable.
+func (w *logWriter) written(batch *write) {
+	if len(batch.entries) > 0 {
+		w.durable = replica.IDOf(batch.entries[len(batch.entries)-1])
+	} else if batch.snapshot != nil {
+		w.durable = batch.snapshot.At
+	}
+	for _, ack := range batch.acks {
+		if ack.GetTo() == w.me.RaftID() {
+			_ = w.raft.Step(ack) // it is dropped if this node has since been removed
+			w.again()
+		} else {
+			w.send(ack)
+		}
+	}
+	for _, then := range batch.then {
+		if !w.stopped {
+			then()
+		}
+	}
+}
+
+// installing reports whether the log on disk has yet to be replaced by a snapshot.
+func (w *logWriter) installing() bool {
+	return w.next.snapshot != nil || w.writing != nil && w.writing.snapshot != nil
+}
+
+func (w *logWriter) unsyncedBytes() int {
+	if w.writing == nil {
+		return w.next.bytes
+	}
+	return w.next.bytes + w.writing.bytes
+}

@@ -1,0 +1,84 @@
+package voter
+
+import (
+	"example.com/muster/internal/protocol/datadir"
+	"example.com/muster/internal/protocol/roster"
+)
+
+// maintenance runs a member's background disk work, one task at a time. Once the member
+// is seated it deletes the subdirectories that were there before. After that it writes checkpoints.
+type maintenance struct {
+	*node
+	shared
+	writer *logWriter
+	// planned is set from when a task is chosen until it ends, and running while its Job is under way.
+	planned, running bool
+	// markedSeated is set once the manifest says that this member is seated.
+	markedSeated bool
+	// damaged is that of the member's start, and is cleared when those files are gone.
+	damaged bool
+}
+
+// A task runs in the background.
+type task func() error
+
+// plan chooses the next task, if one is due.
+func (m *maintenance) plan() {
+	switch {
+	case m.planned:
+	case !m.markedSeated && m.standing() == roster.Seated:
+		m.schedule(m.markSeated)
+	case m.markedSeated && m.dir.Manifest.SetAside: // that has been done, and a successor must not do it again
+		if err := m.dir.Amend(func(own *datadir.Manifest) { own.SetAside = false }); err != nil {
+			m.voter.diskFailed(err)
+		}
+	case m.Applied.Index > 0 && !m.writer.installing() && m.writer.checkpointDue():
+		m.planCheckpoint()
+	}
+}
+
+// schedule calls prepare once all that has been applied is durable here, and
+// runs the task that it returns, if any.
+func (m *maintenance) schedule(prepare func() task) {
+	m.planned = true
+	m.writer.whenDurable(func() {
+		run := prepare()
+		if run == nil {
+			m.planned = false
+			return
+		}
+		m.running = true
+		m.out.Jobs = append(m.out.Jobs, &Job{node: m.node, Background: true, Run: run, then: func() {
+			m.planned, m.running = false, false
+			m.damaged = m.damaged && !m.markedSeated
+		}})
+	})
+}
+
+// markSeated marks the storage, and then deletes the older subdirectories: this
+// member is seated, and holds its own copy of all that it needs from them.
+func (m *maintenance) markSeated() task {
+	if err := m.dir.Amend(func(own *datadir.Manifest) { own.Seated = true }); err != nil {
+		m.voter.diskFailed(err)
+		return nil
+	}
+	m.markedSeated, m.dir.WasFull = true, false
+	m.log.Info("seated", "incarnation", m.me)
+	own, setAside := m.writer.own, m.dir.Manifest.SetAside
+	return func() error { return own.Prune(setAside) }
+}
+
+func (m *maintenance) planCheckpoint() {
+	of, own := m.Replica, m.writer.own
+	snapshot, view := m.writer.snapshot()
+	m.schedule(func() task {
+		if m.Replica != of {
+			return nil // a later snapshot has arrived
+		}
+		m.counters.Checkpoints++
+		return func() error {
+			defer view.Close()
+			return own.Checkpoint(snapshot)
+		}
+	})
+}

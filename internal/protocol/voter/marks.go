@@ -1,0 +1,148 @@
+package voter
+
+import (
+	"time"
+
+	"example.com/muster/internal/protocol/datadir"
+	"example.com/muster/internal/protocol/evidence"
+	"example.com/muster/internal/protocol/marks"
+	"example.com/muster/internal/protocol/message"
+	"example.com/muster/internal/protocol/replica"
+	"example.com/muster/internal/protocol/roster"
+	"example.com/muster/internal/store/keyspace"
+	"example.com/muster/internal/tuning/timers"
+)
+
+// This file is all that joins a voter to package marks. The rest sees only the markCheck interface.
+
+// A markKeeper is a process's part in noticing a rollback of its group.
+type markKeeper struct {
+	marks.Check
+	marker   *marks.Marker
+	markerOf *leader
+	// reading is the member whose read is under way, and disproved the one that did not cover proof after it.
+	reading, disproved *member
+	proof              marks.Mark
+	// rollback is what ended the last incarnation, if that is what did. A claimant repeats it to the others.
+	rollback     *message.Rollback
+	nextRollback timers.Timer
+}
+
+func newMarkKeeper(e *env) *markKeeper {
+	return &markKeeper{Check: marks.Check{Link: &marks.Link{
+		Fleet: e.cfg.Fleet, Group: e.cfg.Group, Key: e.cfg.GroupKey, Holders: e.cfg.Holders, Wall: e.cfg.Wall,
+		Timer: e.outage, Send: func(query marks.Message) { e.out.Ask = append(e.out.Ask, query) },
+	}}}
+}
+
+func (k *markKeeper) hear(s *evidence.Summary) { k.Hear(s.Marks...) }
+
+func (k *markKeeper) review(v *evidence.Verdict, forOperator bool) marks.Outcome {
+	if !v.Complete() || len(v.Uncovered) > 0 {
+		return marks.Conclude
+	}
+	return k.Review(v.Best, (forOperator || len(v.Doubts) == 0) && !v.Quorate(), v.Blank)
+}
+
+// watchMarks ends each turn of a role.
+func (v *Voter) watchMarks() {
+	k, m := v.marks, v.member()
+	if m == nil {
+		if k.rollback != nil && v.claimant() != nil && v.dir.Own != nil && k.nextRollback.Over() {
+			k.nextRollback = v.clock.NextReminder()
+			v.tellEveryone(k.rollback)
+		}
+		return
+	}
+	k.rollback = nil
+	if l := m.leader; l != nil && l.ready {
+		if k.markerOf != l {
+			k.marker, k.markerOf = &marks.Marker{Link: k.Link}, l
+		}
+		written := l.retention.Applied - int64(l.Applied.Index)*replica.HeaderSize
+		k.marker.Work(marks.State{History: l.history(), Sessions: l.Sessions.Len(), Written: written, Owners: l.Sessions.Ownership()}, v.resigning)
+	}
+	if k.disproved == m {
+		v.latchRollback(k.proof)
+	} else if k.reading != m && m.hasLeader() && m.standing() == roster.Seated {
+		v.checkEra(m)
+	}
+}
+
+// checkEra notices that the era which a member serves has been rolled back.
+// That happens when no holder answered in time to stop its roll call.
+//
+// A mark that the member does not cover proves nothing yet: the member may lag, or
+// be a leader that has slept through an honest roll call. So it first completes a
+// linearizable read that began after the mark arrived. That shows it all that its
+// era had committed by then, and in an era that has ended it never completes.
+func (v *Voter) checkEra(m *member) {
+	k := v.marks
+	k.Heard = k.Heard.NotCoveredBy(m.history())
+	suspects := k.Heard
+	if len(suspects) == 0 {
+		return
+	}
+	k.reading = m
+	v.again()
+	m.readiness.add(func(err error) {
+		k.reading = nil
+		if uncovered := suspects.NotCoveredBy(m.history()); err == nil && len(uncovered) > 0 {
+			k.disproved, k.proof = m, uncovered[0]
+			v.again()
+		}
+	})
+}
+
+// receiveRollback stops a member on another's word. One slot's is enough, as
+// for a fork: it only stops the group, and a survey then judges the mark afresh.
+func (v *Voter) receiveRollback(r *message.Rollback) {
+	if m := v.member(); m != nil && r.Era == m.me.Era && !m.history().Covers(r.Mark) && v.marks.IsGenuine(r.Mark) {
+		v.latchRollback(r.Mark)
+	}
+}
+
+// latchRollback stops a member whose era lacks a marked entry. The claimant records the
+// mark and tells the others, and once they have stopped too, every survey finds it uncovered.
+func (v *Voter) latchRollback(proof marks.Mark) {
+	m, k := v.member(), v.marks
+	v.log.Error("the group has been rolled back; latching", "marked_entry", proof.End.Index, "applied", m.Applied.Index)
+	k.rollback, k.nextRollback = &message.Rollback{Era: m.me.Era, Mark: proof}, timers.Timer{}
+	v.becomeClaimant()
+	k.Prefer(marks.Set{proof})
+	v.coordinator.latch(evidence.Doubts{{Kind: evidence.RolledBack, Text: evidence.Shortfall(m.history(), proof)}})
+	v.coordinator.finding.rollback = evidence.NewRollback(m.history(), marks.Set{proof})
+}
+
+// recordMarks puts the marks that have been found uncovered in the manifest. Otherwise a
+// restart would clear the latch, if their holders had fallen silent meanwhile.
+func (v *Voter) recordMarks() {
+	if uncovered := v.coordinator.finding.rollback.Uncovered; len(uncovered) > 0 && !uncovered.Equal(v.dir.Manifest.Marks) {
+		if err := v.dir.Amend(func(m *datadir.Manifest) { m.Marks = uncovered }); err != nil {
+			v.diskFailed(err)
+		}
+	}
+}
+
+// HolderReplied hands the voter a part of a reply to a query in Effects.Ask.
+func (v *Voter) HolderReplied(now time.Duration, reply marks.Message) {
+	v.clock.Now = now
+	if marker := v.leadersMarker(); marker != nil {
+		marker.Receive(reply)
+	}
+	v.marks.Receive(reply)
+}
+
+// HasMarked reports whether this voter leads, and knows that a rollback of its group to before its
+// part in a move would be noticed. A group without holders has nothing to wait for.
+func (v *Voter) HasMarked(m *keyspace.Move) bool {
+	return v.cfg.Holders == nil || len(v.cfg.Holders()) == 0 || v.leadersMarker().HasMarked(m)
+}
+
+// leadersMarker returns nil unless this voter leads.
+func (v *Voter) leadersMarker() *marks.Marker {
+	if l := v.leader(); l == nil || l != v.marks.markerOf {
+		return nil
+	}
+	return v.marks.marker
+}

@@ -1,0 +1,84 @@
+package voter
+
+import (
+	"errors"
+	"time"
+
+	"example.com/muster/internal/protocol/orders"
+	"example.com/muster/internal/protocol/replica"
+	"example.com/muster/internal/protocol/roster"
+	"example.com/muster/internal/store/keyspace"
+	"example.com/muster/internal/store/storage"
+)
+
+// Plan gathers evidence for an operator, and calls done from a later Work or input.
+func (v *Voter) Plan(now time.Duration, done func(orders.Plan, error)) {
+	v.clock.Now = now
+	if v.dir.Own == nil || v.resigning {
+		done(orders.Plan{}, errBusy)
+		return
+	}
+	v.coordinator.surveyForOperator(done)
+}
+
+// Holding calls done with the group's account of its hash slots, as a quorum confirms it after this call.
+func (v *Voter) Holding(now time.Duration, done func(*keyspace.Holding, error)) {
+	v.Ready(now, func(err error) {
+		if err != nil {
+			done(nil, err)
+			return
+		}
+		h := v.Sessions().Holding(v.cfg.Group)
+		h.Serving = true
+		done(h, nil)
+	})
+}
+
+// Logged is what one process's log holds, and where that ends.
+type Logged struct {
+	Holding keyspace.Holding `json:"holding"`
+	Last    storage.EntryID  `json:"last"`
+}
+
+// LoggedHolding is Holding for a group that has no leader. It reads this process's whole log, as a founding would.
+func (v *Voter) LoggedHolding(now time.Duration) (Logged, error) {
+	v.clock.Now = now
+	m := v.member()
+	if v.dir.Own == nil || v.resigning || v.promiser() != nil || m != nil && (m.hasLeader() || m.writer.installing()) {
+		return Logged{}, errBusy
+	}
+	found, err := v.dir.CheckAndScan()
+	state := replica.New(0)
+	if err == nil && found.Log != nil {
+		state, err = v.dir.Load(&found)
+	}
+	if err != nil {
+		return Logged{}, err
+	}
+	return Logged{*state.Holding(v.cfg.Group), found.Last}, nil
+}
+
+// Obey starts to carry out an order. Status shows what comes of it.
+func (v *Voter) Obey(now time.Duration, o orders.Order) error {
+	v.clock.Now = now
+	if err := v.verify(&o); err != nil {
+		return err
+	}
+	switch rc, c := v.coordinator.rollCall, v.claimant(); {
+	case rc != nil && rc.ballot == o.Ballot:
+		// A repeat. Beginning again would ask for a term that all have promised already.
+	case v.dir.Own == nil || v.promiser() != nil:
+		return errBusy
+	case o.Restores() && v.member() != nil && !v.member().mayStopFor(&o):
+		// A follower that has yet to hear of the opening would promise, and lose its seat for nothing.
+		return errors.New("this restore has opened the group already")
+	case o.Kind != orders.Replace && o.Ballot.Term%roster.Slots == uint64(v.cfg.Slot):
+		v.coordinator.abandon()
+		v.coordinator.rollCall = newRollCall(v.env, o.Ballot, o.Logs, &o)
+	case o.Replaces(v.self) && c != nil:
+		c.obey(&o)
+	default:
+		return errors.New("the order is not for this process as it is now; run the command again")
+	}
+	return nil
+}

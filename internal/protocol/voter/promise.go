@@ -1,0 +1,161 @@
+package voter
+
+import (
+	"errors"
+	"slices"
+
+	"example.com/muster/internal/protocol/datadir"
+	"example.com/muster/internal/protocol/message"
+	"example.com/muster/internal/protocol/orders"
+	"example.com/muster/internal/protocol/roster"
+	"example.com/muster/internal/store/storage"
+	"example.com/muster/internal/tuning/directory"
+)
+
+// A process in any role answers a coordinator's Survey and Prepare. The second
+// makes it a promiser, which takes the roll call from there (promiser.go).
+
+type pendingSurvey struct {
+	from  roster.Process
+	nonce uint64
+}
+
+func (v *Voter) receiveSurvey(from roster.Process, s *message.Survey) {
+	if !slices.Contains(v.nonces, s.Nonce) {
+		v.nonces, v.surveys = directory.AppendBounded(v.nonces, s.Nonce), append(v.surveys, pendingSurvey{from, s.Nonce})
+	}
+}
+
+// answerSurveys scans the directory once for all who have asked since the last
+// Work. With a scan each, a process with a long log would fall ever further behind.
+//
+// A member whose scan outlasts an election timeout then rests for as long again. Otherwise
+// the surveys could keep it from ever electing a leader, or from answering one.
+func (v *Voter) answerSurveys() {
+	if m := v.member(); len(v.surveys) > 0 && m != nil && !m.hasLeader() && !m.rest.Over() {
+		return
+	}
+	surveys := take(&v.surveys)
+	if len(surveys) == 0 || v.stopped || v.dir.Own == nil {
+		return
+	}
+	a := message.Answer{Known: v.known.All(), Leaderless: v.outage.Length()}
+	switch m := v.member(); {
+	case m != nil && m.hasLeader():
+		a.HasLeader = true
+		if leader, ok := m.leaderHint(); ok {
+			a.Leader = &leader
+		}
+	case v.promiser() != nil || m != nil && m.writer.installing():
+		a.Busy = true
+	case m == nil && !v.dir.Busy.Over():
+		return // a slow reader beside a live writer must keep half of its time for claiming
+	default:
+		found, err := v.dir.CheckAndScan()
+		if m == nil && errors.Is(err, storage.ErrChanging) {
+			return // a live voter writes here. Starting afresh would only read it all again
+		}
+		if err != nil {
+			v.diskFailed(err)
+			return
+		}
+		a.Storage, a.DiskTime = found.Summary, v.clock.Disk.DiskTime()
+		if m != nil {
+			a.Live = m.me
+			if v.clock.ScanDelaysVoting() {
+				m.rest = v.clock.RestAfterScan()
+			}
+		}
+	}
+	for _, s := range surveys {
+		a.Nonce = s.nonce
+		v.tell(s.from, new(a))
+	}
+}
+
+type pendingPrepare struct {
+	from roster.Process
+	*message.Prepare
+}
+
+// receivePrepare keeps only the highest term until the next Work. A promise to a lower
+// one would be superseded at once, and a slow disk that made each in turn would miss them all.
+func (v *Voter) receivePrepare(from roster.Process, p *message.Prepare) {
+	if v.mayPromise(p) && (v.prepare.Prepare == nil || p.Term > v.prepare.Term) {
+		v.prepare = pendingPrepare{from, p}
+	}
+}
+
+func (v *Voter) answerPrepare() {
+	p := v.prepare
+	v.prepare = pendingPrepare{}
+	if p.Prepare != nil && v.dir.Own != nil && v.mayPromise(p.Prepare) {
+		v.promise(p.from, p.Prepare)
+	}
+}
+
+func (v *Voter) mayPromise(p *message.Prepare) bool {
+	m := v.member()
+	return p.Promisers[v.cfg.Slot].Boot == v.self.Boot && (m == nil || m.mayStopFor(p.Order)) && !v.resigning && v.authorized(p)
+}
+
+// promise stops this process's Raft node for good, and makes the roll call's
+// term its own. It has to be the Raft term, so that whoever next starts on this
+// storage is bound by it too.
+func (v *Voter) promise(coordinator roster.Process, p *message.Prepare) {
+	m, earlier := v.member(), v.promiser()
+	// These two need no scan, which would keep the winning coordinator waiting.
+	if v.coordinator.outranks(p.Term) || earlier != nil && p.Term <= earlier.term {
+		return
+	}
+	found, err := v.dir.CheckAndScan()
+	if err != nil {
+		v.diskFailed(err)
+		return
+	}
+	if p.Term <= found.Term || m != nil && p.Term <= m.term {
+		return
+	}
+	if p.Order != nil && p.Order.Kind == orders.Form && !found.Blank() {
+		return // a form may overwrite nothing
+	}
+	c := v.claimant()
+	next := &promiser{
+		env: v.env, shared: v.shared, term: p.Term, order: p.Order,
+		damaged: c != nil && c.damage != "" || earlier != nil && earlier.damaged,
+	}
+	v.setRole(next)
+	v.coordinator.yieldTo(p)
+	promised := datadir.Manifest{Term: p.Term, Seals: []roster.Seal{v.dir.NewSeal()}, Ballot: &p.Ballot}
+	promised.SetAside = found.SetAside || p.Order != nil && !found.Blank() // a recover keeps what it may give up
+	if err := v.dir.Begin(promised); err != nil {
+		v.diskFailed(err)
+		return
+	}
+	next.heardAt = v.clock.Now
+	v.log.Info("promised", "term", p.Term)
+	v.observe(Event{Kind: Promised, Term: p.Term})
+	for _, promiser := range p.Promisers {
+		v.tell(promiser, &message.PromiseNotice{Term: p.Term})
+	}
+	v.tell(coordinator, &message.Answer{Nonce: p.Nonce})
+}
+
+// mayStopFor reports whether a member may end for a roll call. Only a restore stops one that has
+// a leader. A late order of a restore that has finished must not empty the group again.
+func (m *member) mayStopFor(order *orders.Order) bool {
+	if !order.Restores() {
+		return !m.hasLeader()
+	}
+	last := m.Sessions.Restoration()
+	return last.ID != order.Restore || last.Closed
+}
+
+// authorized requires an operator's signature on exactly this ballot, if there
+// is an order or roll calls are manual.
+func (v *Voter) authorized(p *message.Prepare) bool {
+	if p.Order == nil {
+		return !v.cfg.ManualRollCall
+	}
+	return p.Order.Ballot == p.Ballot && v.verify(p.Order) == nil
+}

@@ -1,0 +1,194 @@
+package voter
+
+import (
+	"errors"
+	"time"
+
+	"example.com/muster/internal/protocol/datadir"
+	"example.com/muster/internal/protocol/evidence"
+	"example.com/muster/internal/protocol/message"
+	"example.com/muster/internal/protocol/orders"
+	"example.com/muster/internal/protocol/replica"
+	"example.com/muster/internal/protocol/roster"
+	"example.com/muster/internal/store/storage"
+	"example.com/muster/internal/tuning/timers"
+)
+
+// A promiser has stopped for a roll call. It reports its log, and then founds
+// the new era, or installs another's founding, or gives up.
+type promiser struct {
+	*env
+	shared
+	term     uint64        // durable: its manifest has the same term
+	order    *orders.Order // nil in an automatic roll call
+	damaged  bool          // see start
+	reported bool
+	left     [roster.Slots]bool // the slots whose promisers are known to have left the roll call
+	heardAt  time.Duration
+	founding inbound
+}
+
+// work makes a claimant of a promiser whose founding does not come.
+func (p *promiser) work() {
+	if p.outage.PromiseIsOver(p.heardAt) {
+		p.giveUp()
+	}
+}
+
+func (p *promiser) setAlarm(a *timers.Alarm) { a.PollIf(true) }
+
+func (p *promiser) giveUp() {
+	p.log.Warn("no founding followed the promise", "term", p.term)
+	p.outage.RollCallFailed(p.term, p.heardAt)
+	p.voter.becomeClaimant()
+}
+
+// noteClaim gives up once waiting is useless: if one of the five has left before this one has reported, or
+// so many that a founding would have no quorum. A promiser that waits keeps every other roll call from starting.
+func (p *promiser) noteClaim(slot int, c *message.Claim) {
+	shutDown := c.Storage.ShutDown(p.dir.Manifest.Ballot.Promisers[slot].Boot)
+	p.left[slot] = p.left[slot] || shutDown
+	remaining := 0
+	for _, left := range p.left {
+		if !left {
+			remaining++
+		}
+	}
+	if shutDown && !p.reported || remaining < roster.Quorum {
+		p.giveUp()
+	}
+}
+
+func (p *promiser) receive(from roster.Process, body message.Body) {
+	var err error
+	switch body := body.(type) {
+	case *message.Report:
+		err = p.report(from, body)
+	case *message.Claim:
+		p.noteClaim(from.Slot, body)
+	case *message.BeginEra:
+		err = p.found(body)
+	}
+	if err != nil {
+		p.voter.diskFailed(err)
+	}
+}
+
+// report says where the log ends, from a fresh scan: since the survey, a predecessor
+// may have written to this directory, or another process in it promised a later term.
+func (p *promiser) report(coordinator roster.Process, r *message.Report) error {
+	if r.Term != p.term {
+		return nil
+	}
+	found, err := p.dir.CheckAndScan()
+	if err == nil && found.Term == r.Term {
+		p.heardAt, p.reported = p.clock.Now, true
+		p.tell(coordinator, &message.Answer{Nonce: r.Nonce, Seal: p.dir.Seal(), Level: p.cfg.Level, Storage: evidence.Summary{Last: found.Last}})
+	}
+	return err
+}
+
+// mayFound reports whether term is the promised one, and the other promisers are
+// known to be real: from their own messages or an operator, not from the coordinator alone.
+func (p *promiser) mayFound(term uint64) bool {
+	return term == p.term && (p.order != nil || p.witnesses.Promised(term))
+}
+
+// found runs on the promiser that reported the best log. It makes the
+// founding, installs it, and sends it to the other four.
+func (p *promiser) found(b *message.BeginEra) error {
+	if !p.mayFound(b.Term) {
+		return nil
+	}
+	found, err := p.scanAsPromised()
+	if err != nil {
+		return err
+	}
+	state, err := p.loadReported(&found, b.Last)
+	if p.order.Restores() {
+		if err != nil {
+			state = replica.New(0) // the log would only have lent its counter and its roster
+		}
+		state.Empty(p.order.Restore)
+	} else if err != nil {
+		return err
+	}
+	var id roster.FoundingID
+	p.fillRandom(id[:])
+	state.Found(id, b.Term, p.order != nil, b.Voters, p.cfg.Wall())
+	if p.order != nil && p.order.Kind == orders.Recover {
+		state.Sessions.RenumberEvents()
+	}
+	if p.order != nil && p.order.Ledger != nil {
+		state.Sessions.Reconcile(p.cfg.Group, p.order.Ledger)
+		state.RecordLevel()
+	}
+	p.observe(Event{Kind: Founded, Term: b.Term, Roster: &state.Roster})
+	m := p.install(state, &found)
+	for slot, seat := range m.Roster.Seats {
+		if slot != p.cfg.Slot {
+			m.transfers.begin(m.Roster.Incarnation(seat.Voter)).founding = true
+		}
+	}
+	return nil
+}
+
+func (p *promiser) loadReported(found *datadir.Contents, reported storage.EntryID) (*replica.Replica, error) {
+	switch {
+	case found.Last.Compare(reported) < 0:
+		return nil, errors.New("the log is shorter than when it was reported")
+	case found.Log == nil:
+		return replica.New(0), nil
+	}
+	return p.dir.Load(found)
+}
+
+// receiveFromIncarnation takes the founding on the other four.
+func (p *promiser) receiveFromIncarnation(m message.Message) {
+	p.known.Meet(m.From)
+	chunk, ok := m.Body.(*message.Chunk)
+	if !ok || !p.mayFound(m.Sender.Era) {
+		return
+	}
+	p.heardAt = p.clock.Now
+	state := p.founding.receive(p.env, m.From, chunk)
+	if state == nil || state.Roster.Seats[p.cfg.Slot].Voter.Boot != p.self.Boot {
+		return
+	}
+	found, err := p.scanAsPromised()
+	if err == nil { // superseded storage may be from a history that the founding does not continue
+		err = p.dir.SetAsideIf(p.cfg.RebuildSuperseded && found.Roster != nil && !state.Roster.Follows(found.Roster))
+	}
+	if err != nil {
+		p.voter.diskFailed(err)
+		return
+	}
+	p.install(state, &found)
+}
+
+// scanAsPromised fails unless the promised term is still this storage's term.
+func (p *promiser) scanAsPromised() (datadir.Contents, error) {
+	found, err := p.dir.CheckAndScan()
+	if err == nil && found.Term != p.term {
+		err = errors.New("another process has promised a later term on this storage")
+	}
+	return found, err
+}
+
+// install starts a Raft node in the new era. The node takes over the promise's
+// subdirectory. A new one might be younger than a successor's, which this node
+// would then delete.
+func (p *promiser) install(state *replica.Replica, found *datadir.Contents) *member {
+	p.coordinator.abandon()
+	p.log.Info("roster changed", "step", string(roster.Found), "era", state.Roster.Era, "index", state.Applied.Index)
+	p.counters.RosterChanges[roster.Found]++
+	m := p.voter.becomeMember(start{
+		me: state.Roster.Incarnation(state.Roster.Seats[p.cfg.Slot].Voter), replica: state, found: found.Last,
+		term:    max(p.term, state.Applied.Term), // a leader's later snapshot may have come in place of the founding
+		damaged: p.damaged,
+	})
+	m.election.Founded()
+	return m
+}
+
+func (p *promiser) leaderHint() (roster.Process, bool) { return roster.Process{}, false }

@@ -1,0 +1,71 @@
+package voter
+
+import (
+	"time"
+
+	"example.com/muster/internal/protocol/replica"
+	"example.com/muster/internal/tuning/timers"
+)
+
+// beginRounds turns the waiting requests into rounds, when it is time.
+func (l *leader) beginRounds() {
+	l.pacing.Running(l.clock.Now)
+	l.queue.refuse(l.refusal)
+	if l.Sessions.Restoration().Closed {
+		l.holdLogTime() // no session may run out of time while nobody can touch it
+	}
+	if len(l.queue.requests) > 0 {
+		l.beat.Worked()
+	}
+	if l.clock.Reached(l.nextRound()) {
+		for l.mayBeginRound() && l.needsRound() {
+			l.beginRound()
+		}
+	}
+	l.out.Paced = !l.pacing.SetByClient(l.clock.Now) && !l.clock.Reached(l.nextRound()) && !l.pacing.Doubtful()
+}
+
+func (l *leader) nextRound() time.Duration {
+	return l.pacing.NextRound(l.queue.operations, l.queue.urgent)
+}
+
+// mayBeginRound holds rounds back while too much is in flight, or leadership is passing.
+func (l *leader) mayBeginRound() bool {
+	return len(l.rounds.inFlight) < l.cfg.Limits.Rounds && l.writer.unsyncedBytes() < l.cfg.Limits.Unsynced && !l.transferring()
+}
+
+func (l *leader) needsRound() bool {
+	return len(l.queue.requests) > 0 || len(l.rounds.inFlight) == 0 && l.clock.Reached(l.pacing.NextStamp(l.nextExpiry()))
+}
+
+func (l *leader) beginRound() {
+	r := &round{Round: timers.Round{Number: l.nextNumber(), Began: l.clock.Now}, term: l.term}
+	size, count, operations, heavy := 0, 0, 0, false
+	for _, request := range l.queue.requests {
+		if size >= l.cfg.Limits.RoundBytes {
+			break
+		}
+		l.proposedLevel = max(l.proposedLevel, request.Level())
+		heavy = heavy || request.Heavy
+		size, count, operations = size+len(request.Writes()), count+1, operations+request.Len()
+	}
+	r.requests = l.queue.pop(count)
+	header := replica.Header{Proposer: l.me.RaftID(), Round: r.Number, LogTime: l.logTime(), IDWindow: l.idWindow()}
+	header.Level = l.levelToState() // which depends on the window
+	entry := header.Append(l.entry[:0])
+	for _, request := range r.requests {
+		entry = append(entry, request.Writes()...)
+	}
+	l.entry = entry
+	r.IsEntry = size > 0 || header.Level != 0 || l.pacing.MustStamp(l.nextExpiry())
+	l.rounds.inFlight = append(l.rounds.inFlight, r)
+	l.observe(Event{Kind: RoundBegan, Who: l.me, Term: l.term, Operations: operations})
+	l.catchUp.RoundBegan(l.clock.Now, len(entry), l.Sessions.Bytes())
+	l.beat.RoundBegan(heavy)
+	l.pacing.RoundBegan(r.IsEntry)
+	if r.IsEntry {
+		_ = l.raft.Propose(entry) // if Raft drops it, the round ends as any lost one does
+	} else {
+		l.readIndex(r.Number)
+	}
+}

@@ -1,0 +1,69 @@
+package voter
+
+import (
+	"time"
+
+	"example.com/muster/internal/protocol/message"
+	"example.com/muster/internal/protocol/roster"
+	"example.com/muster/internal/tuning/directory"
+)
+
+// checkNames checks the leader's name, or on the leader those of the other voters
+// (see [directory.Names]).
+func (v *Voter) checkNames() {
+	if !v.nextNameCheck.Over() {
+		return
+	}
+	v.nextNameCheck = v.clock.NextNameReview()
+	locate := func(p roster.Process) {
+		if p.Boot != v.self.Boot {
+			v.out.Locate = append(v.out.Locate, p)
+		}
+	}
+	if l := v.leader(); l != nil {
+		for slot := range l.Roster.Seats {
+			v.known.Names.Check(v.clock, l.Roster.Seats[slot].Voter.Process, locate)
+		}
+	} else if leader, ok := v.role.leaderHint(); ok {
+		v.known.Names.Check(v.clock, leader, locate)
+	}
+}
+
+// Located reports on a process in Effects.Locate: what was found at its name
+// and, unless it was found there, at its bound address.
+func (v *Voter) Located(now time.Duration, p roster.Process, atName, atBound roster.Presence) {
+	v.clock.Now = now
+	before, after := v.known.Names.End(p, atName, atBound)
+	if after == directory.ByAddress && before != directory.ByAddress {
+		v.log.Warn("a voter's name does not lead to it; clients will be sent to its bound address",
+			"name", p.Addr, "address", p.DirectAddr())
+	}
+	if m := v.member(); m != nil && m.leader == nil && (after != directory.ByName || before != directory.ByName) {
+		if leader, ok := m.leaderHint(); ok && leader == p {
+			m.sendTo(m.incarnation(m.leaderID), &message.Hello{Reach: after})
+		}
+	}
+}
+
+// ClientAddr returns the address to give to clients that want p.
+func (v *Voter) ClientAddr(p roster.Process) string {
+	reach := v.known.Names.Reach(p)
+	if l := v.leader(); l != nil && p.Boot == v.self.Boot {
+		reach = l.succession.OwnReach()
+	}
+	if reach == directory.ByAddress || p.SharesName(v.self) {
+		return p.DirectAddr()
+	}
+	return p.Addr
+}
+
+// redirect returns the address to which this process sends its clients, if any.
+// A refused process sends them nowhere, unless it has taken a voter's name.
+func (v *Voter) redirect() (string, bool) {
+	leader, ok := v.role.leaderHint()
+	if c := v.claimant(); !ok || c != nil && c.refusal != "" && !c.namesake {
+		return "", false
+	}
+	addr := v.ClientAddr(leader)
+	return addr, addr != v.self.Addr || leader.Boot == v.self.Boot
+}

@@ -1,0 +1,108 @@
+package voter
+
+import (
+	"slices"
+
+	"example.com/muster/internal/store/session"
+	"example.com/muster/internal/tuning/timers"
+)
+
+// A Request is a run of operations from one connection. They take effect in
+// order, and after those of any request submitted before it.
+type Request struct {
+	session.Batch
+	Client Client
+	// Withdrawn may be set at any time. Unless the request is already in a
+	// round, it is then refused, and none of it is applied.
+	Withdrawn bool
+	// Heavy warns that answering it may keep the leader from its followers for a while.
+	Heavy bool
+	// Gathered says that its client has held it back for a round, so the leader need not. See package pace.
+	Gathered bool
+	// Urgent asks for a round sooner than the pace would allow.
+	Urgent bool
+	// ForRestore marks the operator's requests, which alone are served while a restore has the group closed.
+	ForRestore bool
+
+	deadline timers.Timer
+	// lost means that it was in a round which will never commit, and is back in the queue
+	// only to be refused. It is not proposed again, since its ID may be forgotten by now.
+	lost bool
+}
+
+// A Client is told what became of its Request, from within a call to the voter.
+type Client interface {
+	// Answer gives the result of the next operation.
+	Answer(*session.Result)
+	// Done comes once: after every Answer, or with a refusal instead of any.
+	Done(*Request, *Refusal)
+}
+
+// A RefusalKind says whether a request may have taken effect, and what to do next.
+type RefusalKind int
+
+const (
+	// Moved means that it was not applied, and that Leader should be asked.
+	Moved RefusalKind = iota
+	// TryAgain means that it was not applied: the group is between leaders.
+	TryAgain
+	// Down means that it was not applied: no quorum, refused or latched.
+	Down
+	// Unknown means that its writes were proposed, and may or may not be applied.
+	Unknown
+)
+
+// A Refusal ends a whole request without results.
+type Refusal struct {
+	Kind   RefusalKind
+	Leader string
+	Reason string
+}
+
+const closedReason = "the group is closed for a restore; if `muster restore` has stopped, run it again"
+
+// A queue holds requests until a round takes them.
+type queue struct {
+	requests   []*Request
+	operations int // the sum of their lengths
+}
+
+func (q *queue) push(r *Request) {
+	q.requests = append(q.requests, r)
+	q.operations += r.Len()
+}
+
+// pushLost puts the requests of lost rounds ahead of those that arrived after them.
+func (q *queue) pushLost(requests []*Request) {
+	for _, r := range requests {
+		r.lost = true
+		q.operations += r.Len()
+	}
+	q.requests = slices.Insert(q.requests, 0, requests...)
+}
+
+func (q *queue) urgent() bool {
+	return slices.ContainsFunc(q.requests, func(r *Request) bool { return r.Urgent })
+}
+
+// pop removes the first n requests.
+func (q *queue) pop(n int) []*Request {
+	first := slices.Clone(q.requests[:n])
+	q.requests = slices.Delete(q.requests, 0, n)
+	for _, r := range first {
+		q.operations -= r.Len()
+	}
+	return first
+}
+
+// refuse removes the requests for which there is a refusal, in order. A refusal may withdraw a later request.
+func (q *queue) refuse(refusalOf func(*Request) *Refusal) {
+	q.requests = slices.DeleteFunc(q.requests, func(r *Request) bool {
+		refusal := refusalOf(r)
+		if refusal != nil {
+			q.operations -= r.Len()
+			r.Client.Done(r, refusal)
+		}
+		return refusal != nil
+	})
+}

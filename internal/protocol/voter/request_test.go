@@ -1,0 +1,41 @@
+package voter
+
+import (
+	"testing"
+
+	"example.com/muster/internal/protocol/replica"
+	"example.com/muster/internal/store/session"
+)
+
+// withdrawer withdraws another request when its own is refused.
+type withdrawer struct {
+	next    *Request
+	refusal *Refusal
+}
+
+func (w *withdrawer) Answer(*session.Result) {}
+
+func (w *withdrawer) Done(_ *Request, refusal *Refusal) {
+	if w.refusal = refusal; w.next != nil {
+		w.next.Withdrawn = true
+	}
+}
+
+func TestWithdrawnRequestsLeaveTheQueue(t *testing.T) {
+	var q queue
+	var requests [3]Request
+	clients := [3]withdrawer{{next: &requests[2]}}
+	for i := range requests {
+		requests[i].Client = &clients[i]
+		requests[i].Add(&session.Op{Kind: session.Set})
+		q.push(&requests[i])
+	}
+	requests[0].Withdrawn = true
+	q.refuse((&leader{node: &node{Replica: replica.New(0)}}).refusal)
+	if clients[0].refusal == nil || clients[1].refusal != nil || clients[2].refusal == nil {
+		t.Errorf("the refusals are %+v", clients)
+	}
+	if len(q.requests) != 1 || q.requests[0] != &requests[1] || q.operations != 1 {
+		t.Errorf("the queue is %+v", q)
+	}
+}

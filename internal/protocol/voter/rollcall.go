@@ -1,0 +1,89 @@
+package voter
+
+import (
+	"slices"
+	"time"
+
+	"example.com/muster/internal/protocol/evidence"
+	"example.com/muster/internal/protocol/message"
+	"example.com/muster/internal/protocol/orders"
+	"example.com/muster/internal/protocol/roster"
+	"example.com/muster/internal/store/storage"
+)
+
+// A rollCall restarts a group that has lost its majority of incarnations. It is
+// a Raft election whose quorum is all five slots. Three would not do, since any
+// restarted disk may be an old copy. A saved write is on three slots, so all five
+// together still hold it even if two are old copies.
+//
+//	coordinator ── Prepare ───▶ all five   stop for good; write the term and a new seal
+//	coordinator ── Report ────▶ all five   scan the directory again; say where the log ends
+//	coordinator ── BeginEra ──▶ best log   apply all of it; add the entry that seats the five
+//	best log ───── Chunk ─────▶ the rest   install it, and start a new Raft node
+//
+// This is the coordinator's side. The other side is in promise.go and promiser.go.
+type rollCall struct {
+	*env
+	ballot evidence.Ballot
+	// surveyed is where each promiser's log ended when the evidence was weighed.
+	surveyed [roster.Slots]storage.EntryID
+	order    *orders.Order // nil unless this is an operator's form or recover
+
+	// The round in progress: first the promises, and then the reports.
+	reporting bool
+	nonce     uint64
+	askedAt   time.Duration
+	answers   [roster.Slots]*message.Answer
+}
+
+func newRollCall(e *env, ballot evidence.Ballot, surveyed [roster.Slots]storage.EntryID, order *orders.Order) *rollCall {
+	e.log.Info("calling the roll", "term", ballot.Term, "by_operator", order != nil)
+	e.counters.RollCalls++
+	rc := &rollCall{env: e, ballot: ballot, surveyed: surveyed, order: order, nonce: e.rng.Uint64()}
+	rc.askAllFive(&message.Prepare{Nonce: rc.nonce, Ballot: ballot, Order: order})
+	return rc
+}
+
+func (rc *rollCall) askAllFive(question message.Body) {
+	rc.answers, rc.askedAt = [roster.Slots]*message.Answer{}, rc.clock.Now
+	for _, p := range rc.ballot.Promisers {
+		rc.tell(p, question)
+	}
+}
+
+// receive takes an answer, and reports whether all five have now promised and reported.
+func (rc *rollCall) receive(from roster.Process, a *message.Answer) (complete bool) {
+	if from.Boot != rc.ballot.Promisers[from.Slot].Boot {
+		return false
+	}
+	rc.answers[from.Slot] = a
+	if slices.Contains(rc.answers[:], nil) {
+		return false
+	}
+	if !rc.reporting {
+		// A process may promise and then die. Hearing from the same five boot keys
+		// again proves that there was an instant at which all were alive and stopped.
+		rc.reporting, rc.nonce = true, rc.rng.Uint64()
+		rc.askAllFive(&message.Report{Nonce: rc.nonce, Term: rc.ballot.Term})
+		return false
+	}
+	return true
+}
+
+// chooseFounder tells the holder of the best log to begin the era. A log may
+// have grown since the survey, unless an operator confirmed it as it was.
+// A restore keeps no log, so any will do.
+func (rc *rollCall) chooseFounder() {
+	begin, winner := &message.BeginEra{Term: rc.ballot.Term}, 0
+	for slot, a := range rc.answers {
+		if grew := a.Storage.Last.Compare(rc.surveyed[slot]); !rc.order.Restores() && (grew < 0 || grew > 0 && rc.order != nil) {
+			rc.log.Warn("roll call abandoned: a log has changed since the evidence was weighed", "of_slot", slot)
+			return
+		}
+		begin.Voters[slot] = roster.Occupant{Process: rc.ballot.Promisers[slot], Seal: a.Seal, Level: a.Level}
+		if a.Storage.Last.Compare(begin.Last) > 0 {
+			begin.Last, winner = a.Storage.Last, slot
+		}
+	}
+	rc.tell(rc.ballot.Promisers[winner], begin)
+}

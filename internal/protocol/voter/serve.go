@@ -1,0 +1,124 @@
+package voter
+
+import (
+	"errors"
+	"time"
+
+	"example.com/muster/internal/protocol/roster"
+	"example.com/muster/internal/store/session"
+)
+
+// Submit hands the voter a request. The caller bounds how many are unfinished.
+func (v *Voter) Submit(now time.Duration, r *Request) {
+	v.clock.Now = now
+	r.deadline, r.lost = v.clock.WaitForLeader(), false
+	v.queue.push(r)
+	switch l := v.leader(); {
+	case l == nil:
+	case r.Gathered:
+		l.pacing.Gathered()
+	case len(l.rounds.inFlight) > 0:
+		l.pacing.Overlap()
+	default:
+		l.pacing.Arrived(now)
+	}
+}
+
+// BatchInterval returns the time to leave between batches, for a client that sets the pace of rounds.
+func (v *Voter) BatchInterval() time.Duration {
+	if l := v.leader(); l != nil {
+		return l.pacing.BatchInterval()
+	}
+	return 0
+}
+
+// refuseWaiting refuses the waiting requests that will not be served here. During
+// an election it holds them for a moment instead, since clients use up their
+// retries faster than a leader can be elected.
+func (v *Voter) refuseWaiting() {
+	q := v.queue
+	if len(q.requests) == 0 {
+		return
+	}
+	refusal, count := v.certainRefusal(), len(q.requests)
+	if refusal == nil {
+		count = 0
+		for count < len(q.requests) && q.requests[count].deadline.Over() {
+			count++
+		}
+		if count == 0 {
+			return
+		}
+		refusal = &Refusal{Kind: TryAgain, Reason: "the group is busy or between leaders"}
+	}
+	for _, r := range q.pop(count) {
+		r.Client.Done(r, refusal)
+	}
+}
+
+// certainRefusal returns nil if waiting might help.
+func (v *Voter) certainRefusal() *Refusal {
+	if v.Leads() {
+		return nil
+	}
+	if addr, ok := v.redirect(); ok {
+		return &Refusal{Kind: Moved, Leader: addr}
+	}
+	state, reason := v.state()
+	needsOperator := state == Refused || state == RecoveryRequired || state == Unformed
+	if v.stopped || needsOperator || v.outage.Lasts() {
+		return &Refusal{Kind: Down, Reason: reason}
+	}
+	return nil
+}
+
+// Ready calls done with nil if this process is its slot's current incarnation,
+// as confirmed by a quorum after this call. Nothing is cached, since a process
+// can be frozen between any two instructions.
+func (v *Voter) Ready(now time.Duration, done func(error)) {
+	v.clock.Now = now
+	if m := v.member(); m != nil && m.standing() == roster.Seated && v.coordinator.finding.state == "" {
+		m.readiness.add(done)
+		return
+	}
+	_, reason := v.state()
+	done(errors.New(reason))
+}
+
+// Export calls done with the sessions as they were at an instant after this call, which a
+// quorum has confirmed. A follower can do this too. The caller closes the export.
+func (v *Voter) Export(now time.Duration, done func(*session.Export, error)) {
+	v.Ready(now, func(err error) {
+		switch {
+		case err != nil:
+			done(nil, err)
+		case v.member().Sessions.Restoration().Closed:
+			done(nil, errors.New(closedReason))
+		default:
+			done(v.member().Sessions.Export(), nil)
+		}
+	})
+}
+
+// Leads reports whether the voter believes that it leads, and so would try to serve a request.
+func (v *Voter) Leads() bool { return v.leader() != nil }
+
+// noSessions is an empty store, and stays so.
+var noSessions = session.New()
+
+// Sessions returns what has been applied here, for its sizes and its hash slots. It is
+// empty unless the process is a member. It may be out of date, and must not be changed.
+func (v *Voter) Sessions() *session.Store {
+	if m := v.member(); m != nil {
+		return m.Sessions
+	}
+	return noSessions
+}
+
+// LeaderSessions returns the applied state, for reading, or nil unless the voter leads.
+func (v *Voter) LeaderSessions() *session.Store {
+	if l := v.leader(); l != nil {
+		return l.Sessions
+	}
+	return nil
+}

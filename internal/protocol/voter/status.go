@@ -1,0 +1,218 @@
+package voter
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"example.com/muster/internal/protocol/evidence"
+	"example.com/muster/internal/protocol/marks"
+	"example.com/muster/internal/protocol/roster"
+	"example.com/muster/internal/store/keyspace"
+	"example.com/muster/internal/store/session"
+)
+
+// A State is a process's situation in one word.
+type State string
+
+const (
+	Unformed         State = "unformed"
+	Waiting          State = "waiting"
+	Joining          State = "joining"
+	Serving          State = "serving"
+	NoQuorum         State = "no-quorum"
+	Refused          State = "refused"
+	RecoveryRequired State = "recovery-required"
+)
+
+// A Role is a process's part in Raft.
+type Role string
+
+const (
+	Leader   Role = "leader"
+	Follower Role = "follower"
+	Learner  Role = "learner"
+	NoRole   Role = "none"
+)
+
+// Status is what a process believes. It is for people and routing hints: only
+// [Voter.Ready] is confirmed by a quorum.
+type Status struct {
+	Group      int    `json:"group"`
+	Slot       int    `json:"slot"`
+	Era        uint64 `json:"era"`
+	Generation uint64 `json:"generation"`
+	Role       Role   `json:"role"`
+	State      State  `json:"state"`
+	Reason     string `json:"reason"`
+	// Advice is the command to run, if anything is wrong that one would mend.
+	Advice  string           `json:"advice,omitzero"`
+	Grounds evidence.Grounds `json:"grounds,omitzero"`
+	// Evidence is why no roll call goes ahead, in words, and Doubts are the kinds of that evidence.
+	Evidence []string             `json:"evidence,omitempty"`
+	Doubts   []evidence.DoubtKind `json:"doubts,omitempty"`
+	// MissingEntries is set if the evidence is of a rollback. At least so many committed entries are on no slot.
+	MissingEntries uint64 `json:"missing_entries,omitzero"`
+
+	Self   roster.Process  `json:"self"`
+	Leader *roster.Process `json:"leader,omitempty"`
+	// Redirect is the address to which it sends clients. A leader gives its own.
+	Redirect string         `json:"redirect,omitzero"`
+	Roster   *roster.Roster `json:"roster,omitempty"`
+	// Known is every other process that this one has lately heard from or of.
+	Known []roster.Process `json:"known,omitempty"`
+	// Holders are, on a leader, the voters of other groups that keep this one's marks.
+	Holders []marks.HolderStatus `json:"holders,omitempty"`
+	// RefusedCopies are the claimants that this process has lately refused as leader.
+	RefusedCopies []RefusedCopy `json:"refused_copies,omitempty"`
+
+	Term     uint64 `json:"term"`
+	Applied  uint64 `json:"applied"`
+	Sessions int    `json:"sessions"`
+	// Lag is, on a leader, how many applied entries each slot's voter has yet to store.
+	Lag []uint64 `json:"lag,omitempty"`
+
+	// Restore is the last restore that this member has applied, if any.
+	Restore session.Restoration `json:"restore,omitzero"`
+
+	// HashSlots are the group's claims. It is nil, and not empty, if the group has
+	// never heard of a move, and so has what it was first given.
+	HashSlots []keyspace.Range `json:"hash_slots,omitzero"`
+	// Moves are those under way, from this group or to it.
+	Moves []MoveStatus `json:"moves,omitempty"`
+}
+
+// A MoveStatus describes a move that is under way.
+type MoveStatus struct {
+	Move  keyspace.Move  `json:"move"`
+	Stage keyspace.Stage `json:"stage"`
+	// Bytes is how much of the parcel the group holds.
+	Bytes int64 `json:"bytes"`
+	// Seconds is the log time since the freeze, or since the first piece arrived.
+	Seconds float64 `json:"seconds"`
+	// Held means, on the source's leader, that the target serves the hash slots, and the parcel waits for a mark.
+	Held bool `json:"held,omitzero"`
+	// Reason is, on the source's leader, why it still has the parcel after its last attempt.
+	Reason string `json:"reason,omitzero"`
+}
+
+// A RefusedCopy is a process that wants a slot and may not have it.
+type RefusedCopy struct {
+	roster.Process
+	Grounds evidence.Grounds `json:"grounds"`
+
+	at time.Duration
+}
+
+// Status returns the voter's view as of its last input.
+func (v *Voter) Status() Status {
+	s := Status{
+		Group: v.cfg.Group, Slot: v.cfg.Slot, Role: NoRole, Self: v.self,
+		Known: v.known.All(), Holders: v.leadersMarker().Describe(),
+	}
+	found := v.coordinator.finding
+	s.Evidence, s.Doubts = found.doubts.Texts(), found.doubts.Kinds()
+	s.State, s.Reason = v.state()
+	switch s.State {
+	case Refused:
+		if s.Grounds = v.claimant().refusal; s.Grounds != evidence.OlderBuild {
+			s.Advice = v.claimant().replaceCommand()
+		}
+	case RecoveryRequired:
+		s.Advice = v.coordinator.recoverCommand()
+	case Unformed:
+		s.Advice = "muster form"
+	}
+	if leader, ok := v.role.leaderHint(); ok {
+		s.Leader = &leader
+	}
+	if addr, ok := v.redirect(); ok {
+		s.Redirect = addr
+	}
+	if v.coordinator.latched() {
+		s.MissingEntries = found.rollback.Missing
+	}
+	if m := v.member(); m != nil {
+		m.describe(&s)
+	}
+	return s
+}
+
+func (m *member) describe(s *Status) {
+	s.Era, s.Generation = m.me.Era, m.me.Generation
+	s.Term, s.Applied, s.Sessions = m.term, m.Applied.Index, m.Sessions.Len()
+	s.Restore = m.Sessions.Restoration()
+	if m.Applied.Index > 0 {
+		s.Roster = new(m.Roster)
+	}
+	if o := m.Sessions.Ownership(); o != nil {
+		s.HashSlots = append([]keyspace.Range{}, o.Claims()...)
+	}
+	for _, t := range m.Sessions.Transits() {
+		move := *t.Move
+		move.Signature, move.Deed = nil, nil // or whoever has one of the two groups' keys could act on the order
+		s.Moves = append(s.Moves, MoveStatus{Move: move, Stage: t.Stage, Bytes: t.Bytes, Seconds: t.Age.Seconds()})
+	}
+	switch {
+	case m.leader != nil:
+		s.Role = Leader
+		for _, seat := range m.Roster.Seats {
+			stored := m.match(m.Roster.Incarnation(seat.Voter))
+			s.Lag = append(s.Lag, m.Applied.Index-min(m.Applied.Index, stored))
+		}
+		for _, c := range m.leader.refused {
+			if m.leader.waits.StillClaims(c.Boot, c.at) && m.Roster.Seats[c.Slot].Voter.Boot != c.Boot {
+				s.RefusedCopies = append(s.RefusedCopies, c)
+			}
+		}
+	case m.standing() == roster.Seated:
+		s.Role = Follower
+	default:
+		s.Role = Learner
+	}
+}
+
+func (v *Voter) state() (State, string) {
+	m, c, found := v.member(), v.claimant(), v.coordinator.finding
+	switch {
+	case v.stopped:
+		return Waiting, "this process has resigned"
+	case v.promiser() != nil:
+		return Joining, fmt.Sprintf("it has promised term %d to a roll call, and awaits the founding", v.promiser().term)
+	case c != nil && errors.Is(c.diskError, errBuildTooOld):
+		return Waiting, c.diskError.Error()
+	case c != nil && c.diskError != nil:
+		return Waiting, fmt.Sprintf("its data directory cannot be used (%v); "+
+			"free some space or mend the disk, and it will rejoin", c.diskError)
+	case found.state == RecoveryRequired && found.rollback.Missing > 0:
+		return RecoveryRequired, "the group has been rolled back, and will not serve its old data: " + found.doubts[0].Text
+	case found.state == RecoveryRequired: // before any refusal, since replace needs a leader
+		return RecoveryRequired, "the group has lost its majority, and may not restart by itself: " + found.doubts[0].Text
+	case c != nil && c.refusal != "":
+		return Refused, c.refusal.Reason()
+	case found.state == Unformed:
+		return Unformed, "all five slots are empty; if this is not a new group, restore their disks instead of forming it"
+	case m == nil && found.state != NoQuorum:
+		return Waiting, "it is asking the group for its slot"
+	case m != nil && m.standing() != roster.Seated && found.state != NoQuorum:
+		return Joining, "it has been admitted, and is catching up"
+	case m == nil || m.leaderID == raft.None:
+		return NoQuorum, "it cannot reach a leader, or three voters to elect one"
+	case m.Sessions.Restoration().Closed:
+		return Waiting, closedReason
+	}
+	return Serving, "it holds its slot, and the group has a leader"
+}
+
+// Leadership returns the slot that leads, its term, and the roster, or a nil
+// roster if this process is not following or leading. Unlike Status it copies
+// nothing, and so can be asked after every Work.
+func (v *Voter) Leadership() (slot int, term uint64, r *roster.Roster) {
+	m := v.member()
+	if m == nil || m.leaderID == raft.None || m.Applied.Index == 0 {
+		return 0, 0, nil
+	}
+	return roster.FromRaftID(m.me.Era, m.leaderID).Slot, m.term, &m.Roster
+}

@@ -1,0 +1,94 @@
+package voter
+
+import (
+	"slices"
+
+	"example.com/muster/internal/protocol/evidence"
+	"example.com/muster/internal/protocol/marks"
+	"example.com/muster/internal/protocol/message"
+	"example.com/muster/internal/protocol/orders"
+	"example.com/muster/internal/protocol/roster"
+	"example.com/muster/internal/tuning/timers"
+)
+
+// A markCheck notices that all of a group's disks have been rolled back, by the marks that other groups hold
+// for it. The rest of the protocol needs to know no more than this. It can only stop a roll call. See marks.go.
+type markCheck interface {
+	// BeginSurvey returns the marks that are evidence in a new survey.
+	BeginSurvey(nonce uint64) marks.Set
+	// Ask repeats the survey's question to the holders, if that is due.
+	Ask()
+	EndSurvey()
+	// hear takes the marks that another process has recorded.
+	hear(*evidence.Summary)
+	// review decides whether the marks let a survey conclude.
+	review(verdict *evidence.Verdict, forOperator bool) marks.Outcome
+}
+
+// A survey gathers evidence for a coordinator. It changes nothing.
+type survey struct {
+	*env
+	evidence.Survey
+	nonce          uint64
+	asked, probing []roster.Process
+
+	timer     timers.Survey
+	probeAll  bool                       // set halfway through
+	gathered  bool                       // only the marks keep it from its conclusion
+	operators []func(orders.Plan, error) // waiting for a plan
+}
+
+func newSurvey(e *env, timer timers.Survey, check markCheck) *survey {
+	s := &survey{env: e, nonce: e.rng.Uint64(), timer: timer}
+	s.Probed = map[roster.Process]roster.Presence{}
+	s.Marks = check.BeginSurvey(s.nonce)
+	e.counters.Surveys++
+	e.tell(e.self, &message.Survey{Nonce: s.nonce})
+	s.askEveryone()
+	e.again()
+	return s
+}
+
+// askEveryone asks each known process that has not been asked yet.
+func (s *survey) askEveryone() {
+	fresh := slices.DeleteFunc(s.everyone(), func(p roster.Process) bool { return slices.Contains(s.asked, p) || s.Answered(p.Boot) })
+	s.asked = append(s.asked, fresh...)
+	s.broadcast(fresh, message.Message{Body: &message.Survey{Nonce: s.nonce}})
+}
+
+func (s *survey) timedOut() bool {
+	var answered [roster.Slots]bool
+	for _, r := range s.Respondents {
+		answered[r.Slot] = true
+	}
+	return s.timer.Over(!slices.Contains(answered[:], false))
+}
+
+// add records an answer, and asks any processes that it has revealed.
+func (s *survey) add(from roster.Process, a *message.Answer) {
+	if a.Storage.Roster != nil {
+		s.known.Learn(a.Storage.Roster.Processes()...)
+	}
+	s.Respondents = append(s.Respondents,
+		evidence.Respondent{Process: from, Storage: a.Storage, Live: a.Live, Leaderless: a.Leaderless})
+	s.askEveryone()
+}
+
+func (s *survey) weigh() evidence.Verdict {
+	return s.Weigh(evidence.Policy{
+		ManualRollCall: s.cfg.ManualRollCall, RebuildSuperseded: s.cfg.RebuildSuperseded,
+		IsDeadlock: s.outage.IsDeadlock,
+	})
+}
+
+// probe looks for proof that the unaccounted processes are gone. A probe costs a TLS
+// handshake, which is wasted on a process that is about to answer. So at first
+// it probes only those for whose slot another process has answered.
+func (s *survey) probe(verdict *evidence.Verdict) {
+	for _, p := range verdict.Unaccounted {
+		if (s.probeAll || verdict.Chosen[p.Slot] != nil) && !slices.Contains(s.probing, p) {
+			s.probing = append(s.probing, p)
+			s.out.Probe = append(s.out.Probe, p)
+		}
+	}
+}

@@ -1,0 +1,147 @@
+package voter
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"example.com/muster/internal/protocol/message"
+	"example.com/muster/internal/protocol/replica"
+	"example.com/muster/internal/protocol/roster"
+	"example.com/muster/internal/store/session"
+	"example.com/muster/internal/tuning/flow"
+	"example.com/muster/internal/tuning/timers"
+)
+
+// transfers holds the snapshots that a member is sending, at most one to each incarnation.
+type transfers struct {
+	*node
+	active []*transfer
+}
+
+// A transfer streams a snapshot over the ordinary link, a few chunks ahead of
+// the receipts, so that it never holds up other messages for long.
+type transfer struct {
+	id   uint64
+	to   roster.Incarnation
+	view *session.View
+	// founding marks one to a promiser. No later leader could take its place, since a promiser has no Raft node.
+	founding bool
+	// unacked are the chunks in flight, and next is the sequence after them.
+	unacked  []*message.Chunk
+	next     int
+	ended    bool // the last chunk has been made
+	account  flow.Account
+	sizeHint int // for the next chunk's buffer
+
+	heardAt    time.Duration
+	nextResend timers.Timer
+}
+
+const transferWindow = 4
+
+// begin sends the state as it is now.
+func (ts *transfers) begin(to roster.Incarnation) *transfer {
+	ts.end(func(t *transfer) bool { return t.to == to })
+	t := &transfer{id: ts.rng.Uint64(), to: to, view: ts.Sessions.View(), heardAt: ts.clock.Now, nextResend: ts.clock.NextReminder()}
+	ts.active = append(ts.active, t)
+	ts.counters.SnapshotsSent++
+	ts.sendChunk(t, &message.Chunk{Head: &message.SnapshotHead{Term: ts.term, At: ts.Applied, Roster: ts.Roster}})
+	ts.again()
+	return t
+}
+
+func (ts *transfers) sendChunk(t *transfer, c *message.Chunk) {
+	c.Transfer, c.Sequence = t.id, t.next
+	t.unacked, t.next, t.ended = append(t.unacked, c), t.next+1, c.Last
+	ts.sendTo(t.to, c)
+}
+
+func (ts *transfers) work(budget *flow.CatchUp, slack func(roster.BootKey) time.Duration) {
+	ts.end(func(t *transfer) bool { return ts.drive(t, budget, slack) })
+}
+
+// drive fills a transfer's window, or sends it again if receipts have stopped.
+func (ts *transfers) drive(t *transfer, budget *flow.CatchUp, slack func(roster.BootKey) time.Duration) (over bool) {
+	receiver, _ := ts.locate(t.to)
+	switch {
+	case t.ended && len(t.unacked) == 0:
+		ts.raft.ReportSnapshot(t.to.RaftID(), raft.SnapshotFinish)
+		return true
+	case ts.Roster.Judge(t.to).Refused() || ts.clock.ReceiverIsSilent(t.heardAt, slack(receiver.Boot)):
+		ts.raft.ReportSnapshot(t.to.RaftID(), raft.SnapshotFailure)
+		return true
+	}
+	budget.Send(ts.clock.Now, &t.account, func() bool { return !t.ended && len(t.unacked) < transferWindow }, func() int {
+		data := t.view.Next(make([]byte, 0, t.sizeHint))
+		t.sizeHint = len(data) + len(data)/64
+		ts.sendChunk(t, &message.Chunk{Data: data, Last: data == nil})
+		return len(data)
+	})
+	if t.nextResend.Over() {
+		t.nextResend = ts.clock.NextReminder()
+		for _, c := range t.unacked {
+			ts.sendTo(t.to, c)
+		}
+	}
+	return false
+}
+
+func (ts *transfers) acknowledge(r *message.Receipt) {
+	for _, t := range ts.active {
+		if t.id == r.Transfer && len(t.unacked) > 0 && r.Sequence >= t.unacked[0].Sequence {
+			t.unacked = slices.DeleteFunc(t.unacked, func(c *message.Chunk) bool { return c.Sequence <= r.Sequence })
+			t.heardAt, t.nextResend = ts.clock.Now, ts.clock.NextReminder()
+		}
+	}
+}
+
+// leaveToSuccessor ends the transfers that a leader began as a leader.
+func (ts *transfers) leaveToSuccessor() { ts.end(func(t *transfer) bool { return !t.founding }) }
+
+func (ts *transfers) end(over func(*transfer) bool) {
+	ts.active = slices.DeleteFunc(ts.active, func(t *transfer) bool {
+		ended := over(t)
+		if ended {
+			t.view.Close()
+		}
+		return ended
+	})
+}
+
+// inbound is the receiving end of the latest transfer.
+type inbound struct {
+	id     uint64
+	next   int
+	head   *message.SnapshotHead
+	loader *session.Loader // nil once it has ended
+}
+
+// receive acknowledges a chunk, and returns the replica if that was the last.
+func (in *inbound) receive(e *env, from roster.Process, c *message.Chunk) (whole *replica.Replica) {
+	if c.Transfer != in.id && c.Head != nil && c.Head.Roster.Check() == nil && e.checkLevel(&c.Head.Roster) == nil {
+		*in = inbound{id: c.Transfer, next: 1, head: c.Head, loader: session.NewLoader()}
+	}
+	if c.Transfer != in.id {
+		return nil
+	}
+	if c.Sequence == in.next && in.loader != nil {
+		var err error
+		if c.Last {
+			whole = &replica.Replica{Applied: in.head.At, Roster: in.head.Roster}
+			whole.Sessions, err = in.loader.Done()
+			in.loader = nil
+		} else {
+			err = in.loader.Add(c.Data)
+		}
+		if err != nil {
+			e.log.Error("a snapshot from a peer is unusable", "from", from.Addr, "error", err)
+			*in = inbound{}
+			return nil
+		}
+		in.next++
+	}
+	e.tell(from, &message.Receipt{Transfer: in.id, Sequence: in.next - 1})
+	return whole
+}

@@ -1,0 +1,224 @@
+package voter
+
+import (
+	"cmp"
+	"crypto/ed25519"
+	"log/slog"
+	"time"
+
+	"example.com/muster/internal/protocol/datadir"
+	"example.com/muster/internal/protocol/evidence"
+	"example.com/muster/internal/protocol/marks"
+	"example.com/muster/internal/protocol/message"
+	"example.com/muster/internal/protocol/roster"
+	"example.com/muster/internal/store/session"
+	"example.com/muster/internal/tuning/flow"
+	"example.com/muster/internal/tuning/timers"
+)
+
+// A Voter is one process's part in its group. It passes each input to the part
+// that owns the matter, and makes every change of role (transitions.go).
+type Voter struct {
+	*env
+	shared
+	key  ed25519.PrivateKey // the boot key; env.self.Boot is its public half
+	role role               // never nil
+
+	fork  *message.Fork // seen by an incarnation of this process; nil in a member
+	marks *markKeeper
+
+	surveys   []pendingSurvey // not yet answered
+	nonces    []uint64        // of the latest surveys, each of which may arrive by several routes
+	prepare   pendingPrepare  // the one with the highest term since the last Work
+	postponed bool            // toSelf has waited for a turn already
+
+	nextNameCheck, resignBy timers.Timer
+	stopped                 bool    // if set, role is a claimant that does nothing
+	spare                   Effects // last returned, and whose memory is used next
+}
+
+// Effects is the work that the caller owes the voter. It is valid until the
+// next call of Work.
+type Effects struct {
+	// Send may be lost, repeated or reordered.
+	Send []message.Envelope
+	// Jobs are each run once and then handed to Finished.
+	Jobs []*Job
+	// Probe asks whether each process is gone. See Probed.
+	Probe []roster.Process
+	// Locate asks which of each process's addresses lead to it. See Located.
+	Locate []roster.Process
+	// Ask are queries for holders, and may be lost. See HolderReplied.
+	Ask []marks.Message
+	// Wake is when Work must be called again if nothing else happens.
+	Wake time.Duration
+	// Paced means that no round will begin before Wake, so the caller need not
+	// wake for clients until then.
+	Paced bool
+}
+
+// New returns a claimant with a fresh boot key.
+func New(cfg Config, now time.Duration) *Voter {
+	cfg.Timing, cfg.Limits = cmp.Or(cfg.Timing, timers.Default()), cmp.Or(cfg.Limits, flow.DefaultLimits())
+	cfg.Preference = cmp.Or(cfg.Preference, [roster.Slots]int{0, 1, 2, 3, 4})
+	cfg.Level = cmp.Or(cfg.Level, session.NewestLevel)
+	if cfg.Log == nil {
+		cfg.Log = slog.New(slog.DiscardHandler)
+	}
+	e := newEnv(cfg, now)
+	v := &Voter{env: e, marks: newMarkKeeper(e)}
+	v.shared = shared{
+		voter: v, witnesses: &witnesses{env: e}, queue: &queue{},
+		coordinator: &coordinator{env: e, diagnosis: diagnosis{env: e}, deaths: deaths{env: e}, marks: v.marks},
+	}
+	v.dir = &datadir.Dir{Disk: cfg.Disk, Random: cfg.Random, Timer: e.outage, Genuine: v.marks.Genuine, SawRoster: v.sawStoredRoster}
+	v.becomeClaimant()
+	return v
+}
+
+// sawStoredRoster learns of the other processes from the disk, unless a Raft node runs, whose roster is newer.
+func (v *Voter) sawStoredRoster(r *roster.Roster) error {
+	err := v.checkLevel(r)
+	if err == nil && v.member() == nil {
+		v.known.Adopt(r)
+	}
+	return err
+}
+
+// Key returns the current boot key, which the transport proves on every link.
+func (v *Voter) Key() ed25519.PrivateKey { return v.key }
+
+// Self returns this process as its peers know it.
+func (v *Voter) Self() roster.Process { return v.self }
+
+// Work does whatever is due, and returns all that the calls since the last
+// Work have asked for.
+func (v *Voter) Work(now time.Duration) Effects {
+	v.clock.Now, v.turnAgain = now, false
+	// Messages to itself may block on the disk, so those to others go first. They wait for one
+	// turn only: a process whose disk is slow has something to send in every turn.
+	v.postponed = !v.postponed && len(v.toSelf) > 0 && len(v.out.Send) > 0
+	if !v.postponed {
+		for _, m := range take(&v.toSelf) {
+			v.Receive(v.clock.Now, m)
+		}
+	}
+	v.step()
+	if len(v.toSelf) > 0 {
+		v.again()
+	}
+	v.out.Wake = v.nextTurn()
+	done := v.out
+	clear(v.spare.Send)
+	clear(v.spare.Jobs)
+	v.out, v.spare = Effects{Send: v.spare.Send[:0], Jobs: v.spare.Jobs[:0]}, done
+	return done
+}
+
+// nextTurn returns when Work must be called again if nothing arrives. Nothing else schedules a turn.
+func (v *Voter) nextTurn() time.Duration {
+	if v.turnAgain {
+		return v.clock.Now
+	}
+	alarm := v.clock.NewAlarm()
+	alarm.PollIf(v.resigning || v.coordinator.survey != nil || v.coordinator.rollCall != nil)
+	v.role.setAlarm(&alarm)
+	return alarm.At
+}
+
+func (v *Voter) step() {
+	v.answerPrepare()
+	v.answerSurveys()
+	if !v.stopped {
+		v.role.work()
+		v.watchMarks()
+	}
+	v.refuseWaiting()
+	v.checkNames()
+	if m := v.member(); m != nil && m.hasLeader() {
+		v.coordinator.deaths.review()
+	}
+	if v.resigning {
+		v.shutDown()
+	} else if v.dir.Own != nil {
+		v.coordinator.work(v.promiser() == nil)
+		v.recordMarks()
+	}
+}
+
+// Receive hands the voter a message from a peer of its own group.
+func (v *Voter) Receive(now time.Duration, m message.Message) {
+	v.clock.Now = now
+	v.coordinator.deaths.forget(m.From.Boot)
+	if v.stopped || v.dir.Own == nil {
+		return // a process that cannot write its storage must not speak for it
+	}
+	if m.Sender != (roster.Incarnation{}) {
+		v.role.receiveFromIncarnation(m)
+		return
+	}
+	v.known.Meet(m.From)
+	switch body := m.Body.(type) {
+	case *message.Survey:
+		v.receiveSurvey(m.From, body)
+	case *message.Answer:
+		v.coordinator.receiveAnswer(m.From, body)
+		v.role.receive(m.From, body)
+	case *message.Prepare:
+		v.receivePrepare(m.From, body)
+	case *message.PromiseNotice:
+		v.witnesses.Witnesses[m.From.Slot].Promised = body.Term
+	case *message.Claim:
+		v.outage.HeardDisk(m.From, body.DiskTime, body.WriteTime)
+		v.marks.hear(&body.Storage)
+		v.role.receive(m.From, body)
+	case *message.ShutdownNotice:
+		if member := v.member(); member != nil && body.Valid() {
+			member.markDeparted(&evidence.Summary{Shutdowns: []message.ShutdownNotice{*body}}, func(roster.Occupant, *contact) bool { return false })
+			v.Disconnected(v.clock.Now, body.Boot)
+		}
+	case *message.Rollback:
+		v.receiveRollback(body)
+	case *message.RosterReply:
+		v.witnesses.recordRoster(m.From, &body.Roster)
+		v.role.receive(m.From, body)
+	default:
+		v.role.receive(m.From, body)
+	}
+}
+
+// Finished hands back a Job that has been run.
+func (v *Voter) Finished(now time.Duration, job *Job, err error) {
+	v.clock.Now = now
+	switch {
+	case job.node.stopped: // whatever it stored will never be acknowledged
+	case err != nil:
+		v.diskFailed(err)
+	default:
+		job.then()
+	}
+}
+
+// Probed reports on a process in Effects.Probe.
+func (v *Voter) Probed(now time.Duration, p roster.Process, found roster.Presence) {
+	v.clock.Now = now
+	v.coordinator.probed(p, found)
+}
+
+// Disconnected reports that a peer has closed its last link.
+func (v *Voter) Disconnected(now time.Duration, boot roster.BootKey) {
+	v.clock.Now = now
+	v.known.Disconnected(boot)
+	v.coordinator.disconnected(boot)
+	if m := v.member(); m != nil {
+		m.disconnected(boot)
+	}
+}
+
+// Discover tells the voter of client addresses at which the routing map has
+// seen processes of its group.
+func (v *Voter) Discover(addrs ...string) {
+	for _, addr := range addrs {
+		v.known.Learn(roster.Process{Addr: addr})
+	}
+}

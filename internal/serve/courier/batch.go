@@ -1,0 +1,62 @@
+package courier
+
+import (
+	"errors"
+
+	"example.com/muster/internal/protocol/voter"
+	"example.com/muster/internal/store/keyspace"
+	"example.com/muster/internal/store/session"
+)
+
+// A Batch is some consecutive pieces of a shipment, on their way to the target.
+type Batch struct {
+	Move     keyspace.Move `json:"move"`
+	Shipment []byte        `json:"shipment"`
+	// First is the number of the first piece here, and Of is how many the shipment has.
+	First  int      `json:"first"`
+	Of     int      `json:"of"`
+	Pieces [][]byte `json:"-"`
+}
+
+// A Receipt says how far a move has come in the group that gave it.
+type Receipt struct {
+	Stage keyspace.Stage `json:"stage"`
+	// Staged is how many of the shipment's pieces the target has.
+	Staged int `json:"staged,omitzero"`
+	// Unmarked means that the move is installed, but that no holder has a mark of that yet.
+	Unmarked bool `json:"unmarked,omitzero"`
+}
+
+// Op checks a batch, and returns the op with which the target stages it.
+func (b *Batch) Op() (*session.Op, error) {
+	if err := b.Move.Check(); err != nil {
+		return nil, err
+	}
+	if b.Of < 1 || b.First < 0 || b.First > b.Of-len(b.Pieces) {
+		return nil, errors.New("the pieces are numbered wrongly")
+	}
+	for _, piece := range b.Pieces {
+		if err := session.CheckPiece(&b.Move, piece); err != nil {
+			return nil, err
+		}
+	}
+	return session.StageOp(&b.Move, b.Shipment, b.First, b.Of, b.Pieces), nil
+}
+
+// Request returns a request for one op of a move. It calls done once, with a receipt or a refusal.
+// Whoever gives the receipt to the source must first set Unmarked.
+func Request(op *session.Op, done func(Receipt, *voter.Refusal)) *voter.Request {
+	r := &voter.Request{Client: &client{done: done}}
+	r.Add(op)
+	return r
+}
+
+type client struct {
+	receipt Receipt
+	done    func(Receipt, *voter.Refusal)
+}
+
+func (c *client) Answer(res *session.Result) {
+	c.receipt = Receipt{Stage: res.Stage, Staged: int(res.N)}
+}
+func (c *client) Done(_ *voter.Request, refusal *voter.Refusal) { c.done(c.receipt, refusal) }

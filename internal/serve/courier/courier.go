@@ -1,0 +1,192 @@
+// Package courier carries parcels from a move's source to its target. It runs beside
+// every voter, and acts while that voter leads, so a frozen move finishes with no operator.
+//
+// It keeps nothing that matters: a new leader starts again from the replicated parcel, and
+// two couriers at once can only waste time. One rule here bears on safety. A parcel is
+// dropped only after the target has said that it is installed, and holders have marks of both the
+// freeze and the install. Otherwise a rollback of a moment could lose sessions of any age, unnoticed.
+//
+// Like the voter it does no I/O, and belongs to one goroutine.
+package courier
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"example.com/muster/internal/protocol/voter"
+	"example.com/muster/internal/store/keyspace"
+	"example.com/muster/internal/store/session"
+)
+
+// The wait after a failure doubles from the first of these to the second.
+const firstRetry, longestRetry = 5 * time.Millisecond, 250 * time.Millisecond
+
+// DefaultBatchBytes keeps an entry that stages pieces about as large as a busy round's.
+const DefaultBatchBytes = 1 << 20
+
+// Config connects a courier to its voter and to the world. The callbacks that it
+// passes to Background and Send must be called later, on its goroutine, before a Work.
+type Config struct {
+	// Sessions returns the voter's applied state, or nil unless it leads.
+	Sessions func() *session.Store
+	// Eras describes the log that has been applied to it.
+	Eras   func() keyspace.Lineage
+	Submit func(*voter.Request)
+	// HasMarked is [voter.Voter.HasMarked].
+	HasMarked func(*keyspace.Move) bool
+	// Background runs work on another goroutine, and then calls done.
+	Background func(work, done func())
+	// Send takes a batch to the target's leader. It must call done, if only after a timeout.
+	Send func(b *Batch, done func(Receipt, error))
+	// BatchBytes is the size at which a batch takes no more pieces.
+	BatchBytes int
+}
+
+// A Courier sends every parcel that its voter holds.
+type Courier struct {
+	cfg        Config
+	deliveries []*delivery
+}
+
+// A delivery is the sending of one parcel.
+type delivery struct {
+	move   *keyspace.Move // the parcel's own, so the pointer identifies the parcel
+	pieces [][]byte       // nil until the shipment has been put together
+	name   []byte
+	// staged is how many pieces the target last said that it had.
+	staged int
+	// installed is what the target last said, and marked is set once the parcel may be dropped.
+	installed, marked bool
+
+	busy    bool // it awaits a callback
+	failure error
+	failed  bool // since the last Work
+	retry   time.Duration
+	retryAt time.Duration
+}
+
+// New returns a courier that has nothing to do yet.
+func New(cfg Config) *Courier { return &Courier{cfg: cfg} }
+
+// Work takes each delivery's next step. Call it after every Work of the voter. It
+// returns when the next call is needed, which is no later than wake.
+func (c *Courier) Work(now, wake time.Duration) time.Duration {
+	store := c.cfg.Sessions()
+	c.follow(store)
+	for _, d := range c.deliveries {
+		if d.failed {
+			d.retry = min(max(2*d.retry, firstRetry), longestRetry)
+			d.retryAt, d.failed = now+d.retry, false
+		}
+		switch {
+		case d.busy:
+		case now < d.retryAt:
+			wake = min(wake, d.retryAt)
+		case d.marked:
+			c.drop(d)
+			wake = now // for the voter
+		case d.pieces == nil:
+			c.assemble(d, store)
+		default:
+			c.send(d)
+		}
+	}
+	return wake
+}
+
+// follow makes the deliveries match the outgoing parcels.
+func (c *Courier) follow(store *session.Store) {
+	before := c.deliveries
+	if c.deliveries = nil; store == nil {
+		return
+	}
+	for _, t := range store.Transits() {
+		if t.Stage != keyspace.Frozen && t.Stage != keyspace.Dropped {
+			continue
+		}
+		d := &delivery{move: t.Move, marked: t.Stage == keyspace.Dropped} // which has nothing to send
+		if i := slices.IndexFunc(before, func(d *delivery) bool { return d.move == t.Move }); i >= 0 {
+			d = before[i]
+		}
+		c.deliveries = append(c.deliveries, d)
+	}
+}
+
+func (c *Courier) assemble(d *delivery, store *session.Store) {
+	shipment := store.Shipment(d.move, c.cfg.Eras())
+	if shipment == nil {
+		return // the leader logs entries until it is packed
+	}
+	var pieces [][]byte
+	var name []byte
+	d.busy = true
+	c.cfg.Background(
+		func() { pieces, name = shipment.Pieces() },
+		func() { d.pieces, d.name, d.busy = pieces, name, false })
+}
+
+// send sends the next pieces. Once the target has them all, a batch without any asks whether it is done.
+func (c *Courier) send(d *delivery) {
+	end := d.staged
+	for size := 0; end < len(d.pieces) && size < c.cfg.BatchBytes; end++ {
+		size += len(d.pieces[end])
+	}
+	d.busy = true
+	batch := &Batch{Move: *d.move, Shipment: d.name, First: d.staged, Of: len(d.pieces), Pieces: d.pieces[d.staged:end]}
+	c.cfg.Send(batch, func(r Receipt, err error) {
+		if err == nil {
+			d.installed = r.Stage == keyspace.Installed
+		}
+		if r.Stage == keyspace.Installed || r.Stage == keyspace.Installing {
+			d.staged = len(d.pieces)
+		}
+		switch {
+		case err != nil:
+		case d.installed && r.Unmarked:
+			err = unmarked(d.move.Target)
+		case d.installed && !c.cfg.HasMarked(d.move):
+			err = unmarked(d.move.Source)
+		case d.installed:
+			d.marked = true
+		case r.Stage == keyspace.Installing:
+		case r.Stage == keyspace.Awaited:
+			d.staged = min(max(r.Staged, 0), len(d.pieces))
+		default:
+			err = fmt.Errorf("group %d's owners and epochs contradict the order", d.move.Target)
+		}
+		d.finishStep(err)
+	})
+}
+
+func unmarked(group int) error {
+	return fmt.Errorf("the parcel is installed, but none of group %d's holders has stored a mark of the move", group)
+}
+
+func (c *Courier) drop(d *delivery) {
+	d.busy = true
+	c.cfg.Submit(Request(session.MoveOp(session.Drop, d.move), func(_ Receipt, refusal *voter.Refusal) {
+		if refusal != nil {
+			d.finishStep(fmt.Errorf("the parcel is installed, but could not be dropped: %s", refusal.Reason))
+		} else {
+			d.finishStep(nil)
+		}
+	}))
+}
+
+func (d *delivery) finishStep(err error) {
+	if d.busy, d.failure, d.failed = false, err, err != nil; err == nil {
+		d.retry = 0
+	}
+}
+
+// Progress reports whether the target serves a move's hash slots while their parcel is still
+// here, and why the last step of sending it failed, if it did.
+func (c *Courier) Progress(m *keyspace.Move) (held bool, reason string) {
+	for _, d := range c.deliveries {
+		if d.move.Equal(m) && d.failure != nil {
+			return d.installed, d.failure.Error()
+		}
+	}
+	return false, ""
+}

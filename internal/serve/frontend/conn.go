@@ -1,0 +1,228 @@
+package frontend
+
+import (
+	"fmt"
+	"slices"
+
+	"example.com/muster/internal/serve/frontend/resp"
+)
+
+// Conn is the state of one client's connection. This file moves its bytes.
+// What a feature must remember is a type of its own, in that feature's file.
+type Conn struct {
+	service *Service
+	wire    Wire
+	framer  resp.Framer
+
+	// bursts are those whose replies are not all on the wire, oldest first.
+	// The last may be filling: not yet submitted, and only during Received.
+	bursts  []*burst
+	filling *burst
+
+	held     int  // bytes of replies in bursts, awaiting their turn
+	unparsed int  // bytes that Received last left with the wire
+	ending   bool // no more input counts; close after the last reply
+	closed   bool
+
+	greeting                 // greeting.go
+	login                    // login.go
+	charges                  // account.go
+	wait        wait         // queue.go
+	order       order        // order.go
+	flood       flood        // shed.go
+	pacing      pacing       // pace.go
+	early       early        // early.go
+	positions   positions    // position.go
+	transaction *transaction // transaction.go; nil except between MULTI and its end
+	watches     watches      // watch.go
+}
+
+// Received takes the whole commands at the start of data, as far as the
+// connection's bounds allow, and returns their length. It does not keep data.
+func (c *Conn) Received(data []byte) (consumed int) {
+	if s := c.service; !s.reading { // the input came with a TLS handshake
+		s.clock = s.cfg.Backend.Now()
+	}
+	c.flood.now, c.wait.wanted = c.service.clock, 0
+	for more := true; more && consumed < len(data) && !c.ending; {
+		if !c.mayRead() {
+			c.pause()
+			break
+		}
+		var n int
+		n, more = c.take(data[consumed:])
+		consumed += n
+		if c.filling != nil && c.filling.full() {
+			c.submit()
+		}
+	}
+	c.unparsed = len(data) - consumed
+	c.flood.watch(c.wait.paused || c.wire.Behind())
+	c.submit()
+	c.settle()
+	if c.order.unordered && c.flood.on() {
+		c.spendSinceClock(0)
+		c.wire.ReadOn()
+	}
+	return consumed
+}
+
+// Drained tells c that the wire has sent all its output.
+func (c *Conn) Drained() { c.settle() }
+
+// Ended tells c that the client will send no more. It still gets its replies.
+func (c *Conn) Ended() {
+	c.ending = true
+	c.settle()
+}
+
+// Closed tells c that the wire is gone. What the voter has already been given
+// runs its course.
+func (c *Conn) Closed(error) {
+	c.closed, c.ending = true, true
+	c.recount()
+	c.setUse(connections, 0)
+	c.account.conns.Remove(c.member)
+	delete(c.service.conns, c)
+	delete(c.service.refused, c)
+}
+
+// abort drops the connection at once, with its unsent replies.
+func (c *Conn) abort() {
+	c.wire.Abort()
+	c.Closed(nil)
+}
+
+var tooBig = resp.Failure(fmt.Sprintf("ERR the command is too big: a value may have 1 MiB, and a command %d words", resp.MaxWords))
+
+// take handles the first command in data, and reports whether to go on.
+func (c *Conn) take(data []byte) (n int, more bool) {
+	s, limit := c.service, resp.MaxFrame
+	if !c.authenticated() {
+		limit = maxFrameBeforeAuth
+	}
+	output, outcome := c.output(), answered
+	words, n, err := c.framer.Next(s.words[:0], data, limit)
+	if !c.authenticated() && err == nil {
+		c.commandsBeforeAuth++
+	}
+	switch {
+	case err == resp.ErrIncomplete:
+	case !c.authenticated() && c.commandsBeforeAuth > maxCommandsBeforeAuth:
+		c.hangUp(needPassword)
+	case err == resp.ErrTooBig && c.authenticated():
+		c.reply().Fail(tooBig)
+		c.transaction.abort(earlierError)
+	case err == resp.ErrTooBig:
+		c.hangUp(needPassword)
+	case err != nil:
+		c.hangUp("ERR Protocol error: " + resp.Failure(err.Error()))
+	case len(words) > 0:
+		outcome = c.dispatch(words)
+	}
+	switch outcome {
+	case postponed:
+		n, err = 0, resp.ErrIncomplete
+		c.pause()
+	case answered:
+		// Only such a command can be costly and yet have no weight, so only now is the clock worth reading.
+		c.spendSinceClock(leastTime(n, c.output()-output))
+	}
+	clear(words) // or they would keep the wire's buffer alive
+	s.words = words
+	return n, err != resp.ErrIncomplete
+}
+
+func (c *Conn) hangUp(why resp.Failure) {
+	c.reply().Fail(why)
+	c.ending = true
+}
+
+func (c *Conn) encoder(buf *[]byte) resp.Encoder { return c.service.codec.Encoder(buf, c.resp3) }
+
+// reply returns where to put the reply to a command that needs no voter.
+func (c *Conn) reply() resp.Encoder {
+	if t := c.transaction; t != nil && t.diverted != nil {
+		return c.encoder(t.diverted)
+	}
+	if len(c.bursts) == 0 {
+		c.wire.Reserve(replyRoom)
+		return c.encoder(c.wire.Output())
+	}
+	return c.encoder(&c.fill().ready)
+}
+
+// fill returns the burst that is filling, which it starts if there is none.
+func (c *Conn) fill() *burst {
+	if c.filling == nil {
+		c.filling = newBurst(c)
+		c.bursts = append(c.bursts, c.filling)
+	}
+	return c.filling
+}
+
+func (c *Conn) submit() {
+	b := c.filling
+	if b == nil {
+		return
+	}
+	c.filling = nil
+	c.held += len(b.ready)
+	if b.request.Len() == 0 {
+		b.finish()
+		return
+	}
+	_, b.request.Withdrawn = c.service.refused[c]
+	b.request.Heavy = b.weight >= heavyWeight
+	b.request.Gathered, b.request.Urgent = c.pacing.gathers && !b.seeksGuesses(), c.early.urgent
+	c.pacing.operations += b.request.Len()
+	c.service.operations += b.request.Len()
+	b.submitted = c.service.cfg.Backend.Now()
+	c.service.cfg.Backend.Submit(&b.request)
+}
+
+// release moves to the wire the replies whose turn has come.
+func (c *Conn) release() {
+	n := 0
+	for _, b := range c.bursts {
+		if len(b.gaps) > 0 {
+			break
+		}
+		if len(b.out) > 0 && !c.closed {
+			c.wire.Reserve(len(b.out))
+			c.encoder(c.wire.Output()).Raw(b.out)
+		}
+		c.held -= len(b.out)
+		b.out = b.out[:0]
+		if !b.finished {
+			break
+		}
+		b.recycle()
+		n++
+	}
+	c.bursts = slices.Delete(c.bursts, 0, n)
+}
+
+func (c *Conn) unread() int { return c.wire.Unsent() + c.held }
+
+// output returns a count that grows by the length of each reply made without the voter.
+func (c *Conn) output() int {
+	if c.filling != nil {
+		return len(c.filling.ready)
+	} else if len(c.bursts) > 0 {
+		return 0
+	}
+	return c.wire.Unsent()
+}
+
+// settle acts on any change in what the connection holds.
+func (c *Conn) settle() {
+	c.service.limitMemory(c)
+	switch {
+	case c.closed:
+	case c.ending && len(c.bursts) == 0:
+		c.wire.Close()
+	case c.ending:
+		c.wire.Pause()
+	}
+}

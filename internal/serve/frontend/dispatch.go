@@ -1,0 +1,96 @@
+package frontend
+
+import (
+	"example.com/muster/internal/serve/frontend/resp"
+	"example.com/muster/internal/store/session"
+)
+
+// An outcome is what became of a command when it was read.
+type outcome int
+
+const (
+	answered  outcome = iota // without the voter
+	forwarded                // it is in the burst that is filling
+	postponed                // nothing was done, and it must be read again
+	wasShed                  // it was refused unparsed
+)
+
+// dispatch handles one command.
+func (c *Conn) dispatch(words [][]byte) (result outcome) {
+	call := c.service.call
+	call.Reset(words[1:])
+	cmd := c.service.spellings[string(words[0])]
+	if cmd == nil {
+		cmd = c.service.commands[string(call.Upper(words[0]))]
+	}
+	if cmd != nil && cmd.rules&wraps != 0 {
+		cmd, words = c.service.unwrap(cmd, call, words)
+	}
+
+	var known *resp.Command
+	if cmd != nil {
+		known = cmd.Command
+	}
+
+	switch {
+	case !c.authenticated() && (cmd == nil || cmd.rules&beforeAuth == 0):
+		call.Fail(needPassword)
+	case cmd == nil:
+		call.Fail("ERR unknown command " + resp.Quote(words[0]) + ": docs/commands.md lists those that Muster has")
+		c.transaction.abort(earlierError)
+	case len(words) != cmd.Arity && (cmd.Arity > 0 || len(words) < -cmd.Arity):
+		call.Misuse("wrong number of arguments")
+		c.transaction.abort(earlierError)
+	case c.authenticated() && !c.user.May(cmd.needs):
+		call.Fail(c.lacksRole(cmd))
+		c.transaction.abort(earlierError)
+	case c.transaction != nil && cmd.rules&neverQueued == 0:
+		c.enqueue(cmd, call)
+	case cmd.local != nil:
+		cmd.local(c, call)
+	case cmd.custom != nil:
+		result = cmd.custom(c, cmd, call)
+	case c.shed(cmd):
+		result = wasShed
+	default:
+		result = c.forward(cmd, call)
+	}
+
+	if call.Failure != "" {
+		c.reply().Mistake(known, call)
+	}
+	return result
+}
+
+// forward passes a command on to the voter, if it is well formed and allowed, belongs to this group,
+// and fits in the connection's share.
+func (c *Conn) forward(cmd *command, call *resp.Call) outcome {
+	s := c.service
+	hashSlot := call.ParseForOneHashSlot(cmd.Command)
+	if c.confine(cmd, call); call.Failure != "" {
+		return answered
+	}
+	if s.isElsewhere(hashSlot) {
+		c.redirect(c.reply(), hashSlot)
+		return answered
+	}
+	weight := call.Weight(s.recordBytes)
+	// A SESSION.ATOMIC that is too heavy cannot simply be refused: an earlier attempt may
+	// have been applied while its sessions were smaller. So its ID is still looked up.
+	heavy := cmd.Kind == session.Atomic && weight > maxTransactionWeight
+	if heavy {
+		weight = call.Weight(func([]byte) int { return 0 })
+	}
+	if !c.affords(weight) {
+		c.wait.wanted = weight
+		return postponed
+	}
+
+	b := c.fill()
+	c.charge(b, weight)
+	a := b.await(cmd, hashSlot)
+	a.heavy = heavy
+	b.add(a, call, !heavy && s.mayPerform(&call.Op))
+	c.guess(&call.Op)
+	return forwarded
+}

@@ -1,0 +1,45 @@
+package frontend
+
+import (
+	"hash/maphash"
+
+	"example.com/muster/internal/store/session"
+)
+
+// recordBytes returns how large a key's record may be once the voter has applied
+// all that it has been given. That is when the command being read will run.
+func (s *Service) recordBytes(key []byte) int {
+	return min(s.cfg.Backend.RecordBytes(key)+s.growth.of(key), session.MaxRecord)
+}
+
+// growth has, by the hash of a key, how much the writes in flight may add to its record.
+type growth map[uint64]int
+
+type keyGrowth struct {
+	hash  uint64
+	bytes int
+}
+
+var growthSeed = maphash.MakeSeed()
+
+func (g growth) of(key []byte) int {
+	if len(g) == 0 {
+		return 0
+	}
+	return g[maphash.Bytes(growthSeed, key)]
+}
+
+// add appends to undo what remove will need.
+func (g growth) add(undo []keyGrowth, key []byte, bytes int) []keyGrowth {
+	hash := maphash.Bytes(growthSeed, key)
+	g[hash] += bytes
+	return append(undo, keyGrowth{hash, bytes})
+}
+
+func (g growth) remove(undo []keyGrowth) {
+	for _, k := range undo {
+		if g[k.hash] -= k.bytes; g[k.hash] == 0 {
+			delete(g, k.hash)
+		}
+	}
+}

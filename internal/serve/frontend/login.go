@@ -1,0 +1,115 @@
+package frontend
+
+import (
+	"time"
+
+	"example.com/muster/internal/operate/users"
+	"example.com/muster/internal/serve/frontend/resp"
+)
+
+const (
+	needPassword  = resp.Failure("NOAUTH send AUTH or HELLO with a user's name and password")
+	wrongPassword = resp.Failure("WRONGPASS there is no user with that name and password")
+	limitsChanged = resp.Failure("NOPERM the transaction was discarded, because its user's role or prefixes have changed")
+)
+
+// A login is who a connection is.
+type login struct {
+	// user is nil until the connection has authenticated. It is from Service.users.
+	user *users.User
+	// password is the hash of the one that it gave.
+	password users.Hash
+	// prefixes are the user's, in the form that ops take.
+	prefixes [][]byte
+
+	// These bound a connection that has not authenticated. Even an empty command counts.
+	opened             time.Duration
+	commandsBeforeAuth int
+}
+
+func (l *login) authenticated() bool { return l.user != nil }
+
+func (l *login) userName() string {
+	if !l.authenticated() {
+		return nobody
+	}
+	return l.user.Name
+}
+
+func (l *login) become(u *users.User) {
+	l.user, l.prefixes = u, nil
+	for _, prefix := range u.Prefixes {
+		l.prefixes = append(l.prefixes, []byte(prefix))
+	}
+}
+
+func (c *Conn) auth(call *resp.Call) {
+	var name []byte
+	if len(call.Args) > 2 {
+		call.Misuse("wrong number of arguments")
+	} else if len(call.Args) == 2 {
+		name = call.Word()
+	}
+	c.logIn(name, call)
+	c.replyOK(call)
+}
+
+// logIn consumes a password. As in Redis, a wrong one leaves the connection as it was.
+func (c *Conn) logIn(name []byte, call *resp.Call) {
+	s, password := c.service, users.HashOf(string(call.Word()))
+	if call.Failure != "" {
+		return
+	}
+	// The users are reread, so that a new one can log in at once. But connections are
+	// closed only between turns, and so never in the middle of their own command.
+	if latest := s.cfg.Users(); latest != s.users {
+		s.users, s.usersChanged = latest, true
+	}
+	u := s.users.Authenticate(string(name), password, !s.cfg.NeedPassword)
+	if u == nil {
+		call.Fail(wrongPassword)
+		return
+	}
+	c.become(u)
+	c.password = password
+	c.wire.Trust()
+	if !s.admit(c) {
+		call.Fail(TooManyClients)
+	}
+}
+
+func (c *Conn) acl(call *resp.Call) {
+	if !call.Option("WHOAMI") {
+		call.Misuse("users are listed and changed with `muster user`")
+	} else if call.Ended() {
+		c.reply().Text(c.user.Name)
+	}
+}
+
+// RereadUsers makes the latest users apply to the connections that are open.
+func (s *Service) RereadUsers() {
+	s.users = s.cfg.Users()
+	s.applyUsers()
+}
+
+// applyUsers gives each connection its user's new limits, or closes it if its user or its
+// password is gone. What the voter has already been given runs its course. The default user's
+// connections outlive their password, so that rotating it costs no client its connection.
+func (s *Service) applyUsers() {
+	s.usersChanged = false
+	for c := range s.conns {
+		if !c.authenticated() || c.user.Name == users.Default {
+			continue
+		}
+		u := s.users.Find(c.user.Name)
+		if u == nil || !u.Accepts(c.password) {
+			s.cfg.Log.Info("closed a connection whose user or password has been removed", "client", c.wire.RemoteAddr(), "user", c.user.Name)
+			c.abort()
+			continue
+		}
+		if !u.SameLimits(c.user) {
+			c.transaction.abort(limitsChanged)
+		}
+		c.become(u)
+	}
+}

@@ -1,0 +1,27 @@
+package frontend
+
+import (
+	"example.com/muster/internal/serve/frontend/resp"
+	"example.com/muster/internal/store/session"
+)
+
+// ONCE id command... gives any write an ID. It is taken off before anything else looks at the
+// command, which is then checked, routed, weighed and queued as if it had come alone.
+
+// unwrap takes the ID from the front of a call to ONCE, and returns the command that follows, or nil if it is unknown.
+// If that command cannot have an ID, it changes nothing and returns once, whose only effect is an error.
+func (s *Service) unwrap(once *command, call *resp.Call, words [][]byte) (*command, [][]byte) {
+	if len(words) < -once.Arity || len(words[1]) == 0 || len(words[1]) > session.MaxID {
+		return once, words
+	}
+	cmd := s.commands[string(call.Upper(words[2]))]
+	if cmd != nil && (cmd.Kind == 0 || cmd.Kind == session.Watch) {
+		return once, words
+	}
+	call.Once, call.Args = words[1], words[3:]
+	return cmd, words[2:]
+}
+
+func (c *Conn) misuseOnce(call *resp.Call) {
+	call.Misuse("ONCE takes an ID of 1 to 64 bytes and a command on keys. In a transaction, put it before each command")
+}

@@ -1,0 +1,56 @@
+package frontend
+
+import (
+	"slices"
+
+	"example.com/muster/internal/protocol/voter"
+)
+
+// Redis clients resend a command by themselves after MOVED, TRYAGAIN or
+// CLUSTERDOWN. If a later command from the same connection had been applied
+// meanwhile, the two would change places, and an older value could be the one
+// that stays. So once the voter has refused a command, it applies no later one
+// from that connection. It cannot tell which of them the client sent before it saw
+// the refusal, so that lasts for as long as the connection does. Such a connection is
+// still good for redirects, and is closed as soon as this voter leads.
+//
+// A client whose commands are independent of each other, as when it carries the
+// calls of many threads, can say so with CLIENT UNORDERED. Its connection survives
+// refusals, and under overload some of its commands are refused (shed.go).
+
+// order is what a client has said about the order of its commands.
+type order struct{ unordered bool }
+
+// afterRefusal replaces the results of a request that was already in a round when an
+// earlier one was refused. A client must not be told that it succeeded.
+var afterRefusal = &voter.Refusal{Kind: voter.Unknown, Reason: "an earlier command on this connection was refused"}
+
+// refuseAfter withdraws all that follows a burst that the voter has refused.
+func (c *Conn) refuseAfter(b *burst) {
+	if c.order.unordered {
+		return
+	}
+	for _, later := range c.bursts[slices.Index(c.bursts, b)+1:] {
+		later.request.Withdrawn = true
+	}
+	if !c.closed {
+		c.service.refused[c] = struct{}{}
+	}
+}
+
+func (c *Conn) allowReordering() {
+	c.order.unordered = true
+	delete(c.service.refused, c)
+}
+
+// endRefused closes the connections that this voter could serve but must not.
+// It does not wait for their next command, so that a pool finds them closed.
+func (s *Service) endRefused() {
+	if len(s.refused) == 0 || !s.cfg.Backend.Leads() {
+		return
+	}
+	for c := range s.refused {
+		c.Ended()
+	}
+	clear(s.refused)
+}

@@ -1,0 +1,95 @@
+package frontend
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"example.com/muster/internal/protocol/voter"
+)
+
+func TestOverloadRefusesNothingOnAnOrderedConnection(t *testing.T) {
+	const each = 10_000
+	s, b := newService(1, Config{})
+	var wires []*wire
+	for range 8 {
+		w := dial(s)
+		w.behind, w.in = true, bytes.Repeat(frame("SESSION.GET", "k"), each)
+		wires = append(wires, w)
+	}
+	for busy := true; busy; {
+		b.store.Advance(b.store.Now() + floodAfter)
+		for _, w := range wires {
+			w.send(nil)
+		}
+		if busy = len(b.waiting) > 0; busy {
+			b.finish(0, nil)
+		}
+	}
+	for _, w := range wires {
+		if got := string(w.read()); got != strings.Repeat("$-1\r\n", each) {
+			t.Fatalf("%d bytes of replies, with %d refusals", len(got), strings.Count(got, "TRYAGAIN"))
+		}
+	}
+}
+
+// However leadership comes and goes, no command succeeds after one was refused.
+func TestNothingSucceedsAfterARefusal(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		s, b := newService(1, Config{})
+		w, proposed := dial(s), 0 // the first so many of the waiting requests are in rounds
+		t.Repeat(map[string]func(*rapid.T){
+			"send":       func(*rapid.T) { w.send(frame("INCR", "n")) },
+			"leadership": func(*rapid.T) { b.follows = !b.follows },
+			"propose": func(*rapid.T) {
+				if proposed == len(b.waiting) || b.follows {
+					return
+				} else if b.waiting[proposed].Withdrawn {
+					b.finish(proposed, &voter.Refusal{Kind: voter.TryAgain})
+				} else {
+					proposed++
+				}
+			},
+			"redirect": func(*rapid.T) {
+				if proposed < len(b.waiting) && b.follows {
+					b.finish(proposed, &voter.Refusal{Kind: voter.Moved, Leader: "h:1"})
+				}
+			},
+			"end a round": func(t *rapid.T) {
+				if proposed > 0 {
+					proposed--
+					b.finish(0, rapid.SampledFrom([]*voter.Refusal{nil, nil, {Kind: voter.Unknown}}).Draw(t, "refusal"))
+				}
+			},
+		})
+		got := show(w.out)
+		first := slices.IndexFunc(got, func(reply string) bool { return reply[0] == '-' })
+		for i, reply := range got {
+			if want := fmt.Sprint(i + 1); (first < 0 || i < first) != (reply[0] != '-') || reply[0] != '-' && reply != want {
+				t.Fatalf("got %q", got)
+			}
+		}
+		b.follows = false
+		for len(b.waiting) > 0 {
+			b.finish(0, &voter.Refusal{Kind: voter.Unknown})
+		}
+		if s.EndTurn(0, 0); first >= 0 && !w.closed {
+			t.Fatal("the connection is still open")
+		}
+	})
+}
+
+func TestUnorderedConnectionSurvivesARefusal(t *testing.T) {
+	s, b := newService(1, Config{})
+	w := dial(s)
+	w.send(slices.Concat(frame("CLIENT", "UNORDERED"), frame("INCR", "n")))
+	w.send(frame("INCR", "n"))
+	b.finish(0, &voter.Refusal{Kind: voter.Down, Reason: "x"})
+	if w.serve(b); w.closed || !slices.Equal(show(w.out), []string{"+OK", "-CLUSTERDOWN x", "1"}) {
+		t.Errorf("closed is %v, after %q", w.closed, w.out)
+	}
+}

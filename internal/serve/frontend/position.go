@@ -1,0 +1,118 @@
+package frontend
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+
+	"example.com/muster/internal/protocol/marks"
+	"example.com/muster/internal/protocol/voter"
+	"example.com/muster/internal/serve/frontend/resp"
+	"example.com/muster/internal/store/keyspace"
+)
+
+// A client can find out whether its acknowledged writes have survived a recovery or a
+// restore. After CLIENT POSITIONS it is told where in the log its writes are, and with
+// SESSION.POSITION it has one judged by whichever group serves that hash slot now. A verdict lasts
+// as long as the [voter.Continuity] does, and such a connection is answered in only one.
+
+// Positions is the part of the voter that this needs. See [voter.Voter.Judge].
+type Positions interface {
+	Position() marks.Position
+	Continuity() voter.Continuity
+	Judge(voter.Write, func(marks.Verdict, *voter.Refusal))
+}
+
+// positions is what a connection has been told of them.
+type positions struct {
+	wanted        bool             // it has sent CLIENT POSITIONS
+	continuity    voter.Continuity // at that time
+	told          marks.Position
+	awaitsVerdict bool
+}
+
+// tellContinuity answers CLIENT POSITIONS.
+func (c *Conn) tellContinuity(call *resp.Call) {
+	switch s := c.service; {
+	case !call.Ended():
+	case s.cfg.Positions == nil:
+		call.Misuse("this voter gives no positions")
+	default:
+		now := s.cfg.Positions.Continuity()
+		c.positions.wanted, c.positions.continuity = true, now
+		c.reply().Text(fmt.Sprintf("%d:%d-%x-%d", s.cfg.Group, now.Era, now.Founding[:], now.Setbacks))
+	}
+}
+
+// outlivedContinuity reports whether the connection must be closed rather than answered.
+func (c *Conn) outlivedContinuity() bool {
+	return c.positions.wanted && c.positions.continuity != c.service.cfg.Positions.Continuity()
+}
+
+// tellPosition begins the reply to a write with its position, unless the client has that
+// already. The two are one reply, so that it cannot get the acknowledgement alone.
+func (c *Conn) tellPosition(e resp.Encoder) {
+	if p := c.service.cfg.Positions.Position(); p != c.positions.told {
+		c.positions.told = p
+		var text [96]byte
+		e.Raw([]byte("*3\r\n+POSITION\r\n"))
+		e.Bulk(p.Append(append(strconv.AppendInt(text[:0], int64(c.service.cfg.Group), 10), ':')))
+	}
+}
+
+// judgePosition answers SESSION.POSITION. The connection is not read until it has, which bounds the verdicts awaited.
+func (c *Conn) judgePosition(call *resp.Call) {
+	s := c.service
+	number, text, _ := strings.Cut(string(call.Word()), ":")
+	hashSlot := int(call.Integer("a hash slot", 0, keyspace.HashSlots-1))
+	group, err := strconv.ParseUint(number, 10, 16)
+	position, ok := marks.ParsePosition(text)
+	if !ok || err != nil || s.cfg.Positions == nil {
+		call.Misuse("that is not a position that a group has given")
+	}
+	if call.Failure != "" {
+		return
+	}
+	if s.isElsewhere(hashSlot) { // a store that has never heard of a move cannot tell that itself
+		c.redirect(c.reply(), hashSlot)
+		return
+	}
+	reply, inCall := c.replyLater(), true
+	c.positions.awaitsVerdict = true
+	s.cfg.Positions.Judge(voter.Write{HashSlot: hashSlot, Group: int(group), Position: position}, func(verdict marks.Verdict, refusal *voter.Refusal) {
+		switch {
+		case refusal != nil:
+			askToResend(reply.Encoder, hashSlot, refusal)
+		case verdict == voter.NotServed:
+			c.redirect(reply.Encoder, hashSlot)
+		default:
+			reply.Text(string(verdict))
+		}
+		c.positions.awaitsVerdict = false
+		if reply.finish(); !inCall {
+			c.settle()
+		}
+	})
+	inCall = false
+}
+
+// endOldEra ends every connection when the voter has entered another era. Their waiting
+// requests are withdrawn, and none has been served yet, since an election comes first.
+func (s *Service) endOldEra() {
+	if s.cfg.Positions == nil {
+		return
+	}
+	now := s.cfg.Positions.Position()
+	if now.Era == 0 || now.Era == s.era.Era && now.Founding == s.era.Founding {
+		return
+	}
+	if s.era.Era != 0 {
+		for c := range s.conns {
+			for _, b := range c.bursts {
+				b.request.Withdrawn = true
+			}
+			c.Ended()
+		}
+	}
+	s.era = now
+}

@@ -1,0 +1,101 @@
+package resp
+
+import (
+	"example.com/muster/internal/store/keyspace"
+	"example.com/muster/internal/store/session"
+)
+
+const (
+	notAToken   = Failure("ERR that is not a token for this alias and key: get one from ALIAS.RESERVE")
+	notAReceipt = Failure("ERR that is not a receipt for this alias: get one from SESSION.REVOKE")
+)
+
+func (e Encoder) ticket(number uint64, subject subject) {
+	e.Bulk(e.codec.tickets.issue(number, subject))
+}
+
+// ticket parses a ticket that this fleet issued for the subject, and returns its number.
+func (c *Call) ticket(subject subject, otherwise Failure) uint64 {
+	number, ok := c.tickets.verify(c.Word(), subject)
+	if !ok {
+		c.Fail(otherwise)
+	}
+	return number
+}
+
+// reservedAlias parses an alias and the token that reserved it for key.
+func (c *Call) reservedAlias(key []byte) {
+	alias := c.Name("an alias")
+	var token uint64
+	if c.Op.Kind != session.Revoke && c.More() && isUnkeyedToken(c.Args[0], alias, key, &token) {
+		c.Word()
+	} else {
+		token = c.ticket(tokenFor(alias, key), notAToken)
+	}
+	c.label(session.Label{Kind: session.Alias, Name: alias, Slot: uint16(keyspace.HashSlot(alias)), Token: token})
+}
+
+func parseReserve(c *Call, op *session.Op) { op.Key, op.Value = c.Name("an alias"), c.Key() }
+
+func parseRevoke(c *Call, op *session.Op) {
+	op.Key = c.Key()
+	c.reservedAlias(op.Key)
+}
+
+func parseRelease(c *Call, op *session.Op) {
+	op.Key = c.Name("an alias")
+	op.IfVersion = c.ticket(receiptFor(op.Key), notAReceipt)
+}
+
+func parseCarries(c *Call, op *session.Op) {
+	op.Key = c.Key()
+	c.label(session.Label{Kind: session.Alias, Name: c.Name("an alias")})
+}
+
+func parseAliasScan(c *Call, op *session.Op) {
+	c.anchor()
+	op.Cursor, op.Limit = c.cursor(), defaultPage
+	if c.Option("COUNT") {
+		op.Limit = c.count()
+	}
+}
+
+func (e Encoder) token(reservation *session.Session) {
+	e.ticket(reservation.Version, tokenFor(reservation.Key, reservation.Value))
+}
+
+func replyReserved(e Encoder, res *session.Result, _ *Progress) {
+	if res.Status == session.Exists {
+		e.Fail("EXISTS the alias is reserved for another session, which ALIAS.GET names")
+	} else if !e.failed(res) {
+		e.token(&res.Session)
+	}
+}
+
+func replyRevoked(e Encoder, res *session.Result, _ *Progress) {
+	if res.Status == session.Exists {
+		e.Fail("EXISTS the session carries the alias")
+	} else if !e.failed(res) {
+		e.ticket(res.Version, receiptFor(res.Key))
+	}
+}
+
+func replyReservation(e Encoder, res *session.Result, _ *Progress) {
+	if res.Status == session.Hidden {
+		e.Fail("NOPERM the alias is reserved for a key that is outside this user's prefixes")
+	} else if !e.absent(res) {
+		e.Array(2)
+		e.Bulk(res.Value)
+		e.token(&res.Session)
+	}
+}
+
+func replyReservations(e Encoder, res *session.Result, _ *Progress) {
+	e.beginPage(res)
+	for i := range res.Page {
+		e.Array(3)
+		e.Bulk(res.Page[i].Key)
+		e.Bulk(res.Page[i].Value)
+		e.token(&res.Page[i])
+	}
+}

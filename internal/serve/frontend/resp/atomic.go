@@ -1,0 +1,62 @@
+package resp
+
+import (
+	"fmt"
+
+	"example.com/muster/internal/store/keyspace"
+	"example.com/muster/internal/store/session"
+)
+
+// SESSION.ATOMIC is several session writes that all succeed or none does. It is one
+// command, with one ID, so any cluster client can route it and safely resend it.
+
+func parseAtomic(commands map[string]*Command) func(*Call, *session.Op) {
+	return func(c *Call, op *session.Op) {
+		op.Key = c.Key()
+		for hashSlot := keyspace.HashSlot(op.Key); c.More(); {
+			if len(op.Keys) > 0 && c.Option("ID") {
+				op.ID = c.Bytes("an ID", 1, session.MaxID)
+				return
+			}
+			count := c.Integer("a write's count of words", 1, int64(max(1, len(c.Args)-1)))
+			name := c.Word()
+			if c.Failure != "" {
+				return
+			}
+			part := Call{tickets: c.tickets, Args: c.Args[:count-1]}
+			c.Args = c.Args[count-1:]
+			switch cmd := commands[string(c.Upper(name))]; {
+			case cmd == nil || cmd.Kind < session.Create || cmd.Kind > session.Delete:
+				part.Fail("ERR expected SESSION.CREATE, UPDATE, HANDOVER, TOUCH or DELETE, not " + Quote(name))
+			case !part.More():
+				part.Fail("ERR its key is missing")
+			case part.ParseForOneHashSlot(cmd) != hashSlot:
+				part.Fail(CrossHashSlot)
+			case len(part.Op.ID) > 0:
+				part.Fail("ERR the ID goes at the end, outside the count of any write's words")
+			}
+			if part.Failure != "" {
+				c.Fail(part.Failure + inWrite(len(op.Keys)))
+				return
+			}
+			op.AddPart(&part.Op)
+		}
+	}
+}
+
+// inWrite ends an error about one of the writes. They are counted from one.
+func inWrite(position int) Failure { return Failure(fmt.Sprintf(" (in write %d)", position+1)) }
+
+func replyAtomic(e Encoder, res *session.Result, _ *Progress) {
+	switch res.Status {
+	case session.OK:
+		e.Array(len(res.Page))
+		for _, written := range res.Page {
+			replyWritten(e, &session.Result{Session: written}, nil)
+		}
+	case session.ReusedID:
+		e.failed(res)
+	default:
+		e.Fail(failures[res.Status] + inWrite(int(res.N)))
+	}
+}

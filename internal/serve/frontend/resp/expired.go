@@ -1,0 +1,98 @@
+package resp
+
+import (
+	"fmt"
+	"time"
+
+	"example.com/muster/internal/store/session"
+)
+
+// feedFailures has the errors for statuses that mean something else for a feed.
+var feedFailures = map[session.Status]Failure{
+	session.NotFound: "NOTFOUND this group has no such consumer: send EXPIRED.SUBSCRIBE first",
+	session.Conflict: "CONFLICT the cursor is past the end of the feed: take one from EXPIRED.READ in this group",
+	session.TooMany: Failure(fmt.Sprintf("ERR a group may have %d consumers: "+
+		"send EXPIRED.UNSUBSCRIBE for one that is gone", session.MaxConsumers)),
+}
+
+func parseConsumer(c *Call, op *session.Op) {
+	c.anchor()
+	op.Key = c.Name("a consumer's name")
+}
+
+func parseSubscribe(c *Call, op *session.Op) {
+	parseConsumer(c, op)
+	op.Flags = session.Versioned
+	c.writeOptions(op, withID)
+}
+
+func parseUnsubscribe(c *Call, op *session.Op) {
+	parseConsumer(c, op)
+	if c.Option("IFVERSION") {
+		op.IfVersion = c.positive("a version")
+	}
+}
+
+func parseFeedRead(c *Call, op *session.Op) {
+	parseConsumer(c, op)
+	op.Limit = defaultPage
+	if c.Option("COUNT") {
+		op.Limit = c.count()
+	}
+}
+
+func parseAcknowledge(c *Call, op *session.Op) {
+	parseConsumer(c, op)
+	op.Cursor, op.TTL = c.cursor(), ActiveFor
+}
+
+func replyFeedOK(e Encoder, res *session.Result, _ *Progress) {
+	if failure, special := feedFailures[res.Status]; special {
+		e.Fail(failure)
+	} else if !e.failed(res) {
+		e.OK()
+	}
+}
+
+func replyConsumerVersion(e Encoder, res *session.Result, _ *Progress) {
+	if !e.absent(res) {
+		e.Integer(int64(res.Version))
+	}
+}
+
+func replyUnsubscribed(e Encoder, res *session.Result, _ *Progress) {
+	if res.Status == session.Conflict {
+		e.Fail("CONFLICT the consumer has subscribed again since it had that version")
+		return
+	}
+	e.Integer(res.N)
+}
+
+// replyFeed appends [cursor, missed, [description, ...]].
+func replyFeed(e Encoder, res *session.Result, _ *Progress) {
+	if res.Status != session.OK {
+		e.Fail(feedFailures[res.Status])
+		return
+	}
+	e.Array(3)
+	e.cursor(res.Cursor)
+	e.Integer(res.N)
+	e.Array(len(res.Page))
+	for i := range res.Page {
+		e.description(&res.Page[i], true)
+	}
+}
+
+// A consumer that has read or acknowledged within the last minute is active, and the
+// group keeps its events even in a mass expiry. All voters must agree on who is active,
+// and they do not see reads. So the leader logs one read in every renewAfter.
+const (
+	// ActiveFor is how long an acknowledgement keeps its consumer active.
+	ActiveFor  = time.Minute + renewAfter
+	renewAfter = 20 * time.Second
+)
+
+// NeedsRenewal reports whether a read of the feed found that its consumer's activity is due to be logged.
+func NeedsRenewal(res *session.Result) bool {
+	return res.Status == session.OK && res.TTL < ActiveFor-renewAfter
+}

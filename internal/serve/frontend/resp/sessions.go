@@ -1,0 +1,240 @@
+package resp
+
+import (
+	"fmt"
+	"time"
+
+	"example.com/muster/internal/store/session"
+)
+
+// options is a set of the options of SESSION writes. All of them take ID.
+type options uint8
+
+const (
+	withID options = 1 << iota
+	withTTL
+	withIfVersion
+	withValue
+	withLabels   // TAG and ALIAS
+	withUnlabels // UNTAG and UNALIAS
+)
+
+// writeOptions parses options in any order. It stops at one that is not
+// allowed or has come before, which the caller then reports.
+func (c *Call) writeOptions(op *session.Op, allowed options) {
+	allowed |= withID
+	once := func(o options, name string) bool {
+		found := allowed&o != 0 && c.Option(name)
+		if found {
+			allowed &^= o
+		}
+		return found
+	}
+	for c.More() {
+		switch {
+		case once(withID, "ID"):
+			op.ID = c.Bytes("an ID", 1, session.MaxID)
+		case once(withTTL, "TTL"):
+			op.TTL = c.sessionTTL()
+		case once(withIfVersion, "IFVERSION"):
+			op.IfVersion = c.positive("a version")
+		case once(withValue, "VALUE"):
+			op.Value, op.Flags = c.value(), session.WithValue
+		case allowed&withLabels != 0 && c.Option("TAG"):
+			c.tag()
+		case allowed&withLabels != 0 && c.Option("ALIAS"):
+			c.reservedAlias(op.Key)
+		case allowed&withUnlabels != 0 && c.Option("UNTAG"):
+			c.label(session.Label{Kind: session.Untag, Name: c.Name("a tag's name")})
+		case allowed&withUnlabels != 0 && c.Option("UNALIAS"):
+			c.label(session.Label{Kind: session.Unalias, Name: c.Name("an alias")})
+		default:
+			return
+		}
+	}
+}
+
+func parseKey(c *Call, op *session.Op) { op.Key = c.Key() }
+
+func parseCreate(c *Call, op *session.Op) {
+	op.Key, op.Owner, op.Value = c.Key(), c.Name("an owner"), c.value()
+	c.writeOptions(op, withTTL|withLabels)
+}
+
+func parseUpdate(c *Call, op *session.Op) {
+	op.Key, op.Fence, op.Value = c.Key(), c.fence(), c.value()
+	c.writeOptions(op, withIfVersion|withTTL|withLabels|withUnlabels)
+}
+
+func parseHandover(c *Call, op *session.Op) {
+	op.Key, op.Fence, op.Owner = c.Key(), c.fence(), c.Name("an owner")
+	c.writeOptions(op, withIfVersion|withValue|withTTL|withLabels|withUnlabels)
+}
+
+func parseTouch(c *Call, op *session.Op) {
+	op.Key, op.Fence, op.TTL = c.Key(), c.fence(), c.sessionTTL()
+	c.writeOptions(op, 0)
+}
+
+func parseDelete(c *Call, op *session.Op) {
+	op.Key, op.Fence = c.Key(), c.fence()
+	c.writeOptions(op, withIfVersion)
+}
+
+func parseDescribe(c *Call, op *session.Op) {
+	op.Key = c.Key()
+	if c.Option("ALIAS") {
+		c.label(session.Label{Kind: session.Alias, Name: c.Name("an alias")})
+	}
+}
+
+// defaultPage is the COUNT of a command that gives none.
+const defaultPage = 100
+
+// parseGroupScan is for a SCAN that is routed, and that is refused if its group has gained or lost hash slots.
+func parseGroupScan(c *Call, op *session.Op) {
+	c.anchor()
+	digest := op.Fence
+	parseScan(c, op)
+	op.Fence = digest
+}
+
+func parseList(c *Call, op *session.Op) {
+	c.anchor()
+	op.Cursor, op.Limit = c.cursor(), defaultPage
+	for {
+		switch {
+		case c.Option("OWNER"):
+			op.Owner = c.Name("an owner")
+		case c.Option("TAG"):
+			c.tag()
+		case c.Option("COUNT"):
+			op.Limit = c.count()
+		default:
+			return
+		}
+	}
+}
+
+// TooManyLabels is the error for a session with more than session.MaxLabels.
+var TooManyLabels = Failure(fmt.Sprintf("ERR a session may have %d tags and aliases in all", session.MaxLabels))
+
+// failures has the error for each status, where a command has none of its own.
+var failures = map[session.Status]Failure{
+	session.Exists:   "EXISTS a session has this key already",
+	session.NotFound: "NOTFOUND no session has this key",
+	session.Fenced: "FENCED the session has an owner and a fence that this write does not hold: " +
+		"stop acting for it, or read it and hand it over",
+	session.Conflict:    "CONFLICT the session has another version: read it again",
+	session.Revoked:     "REVOKED an alias's token is too old: reserve the alias again, and write with a new ID",
+	session.ReusedID:    "ERR this ID was used with other arguments: give each write an ID of its own",
+	session.NotInteger:  "ERR value is not an integer or out of range",
+	session.RepeatedKey: "ERR each write must be to a key of its own",
+	session.WrongType:   "WRONGTYPE Operation against a key holding the wrong kind of value",
+	session.TooBig:      collectionTooBig,
+	session.TooMany:     TooManyLabels,
+	session.Full:        "OOM this group holds as many keys as it can: delete some, or use a fleet with more groups",
+}
+
+// failed replies with the error for res, if it has one.
+func (e Encoder) failed(res *session.Result) bool {
+	if res.Status != session.OK {
+		e.Fail(failures[res.Status])
+	}
+	return res.Status != session.OK
+}
+
+// absent replies with null, if a read found nothing.
+func (e Encoder) absent(res *session.Result) bool {
+	if res.Status != session.OK {
+		e.Null()
+	}
+	return res.Status != session.OK
+}
+
+// noString is absent for a read of a string, which also replies with an error if it found a hash or a list.
+func (e Encoder) noString(res *session.Result) bool {
+	if res.Type != session.String {
+		e.Fail(failures[session.WrongType])
+		return true
+	}
+	return e.absent(res)
+}
+
+func replyWritten(e Encoder, res *session.Result, _ *Progress) {
+	if !e.failed(res) {
+		e.Array(2)
+		e.Integer(int64(res.Version))
+		e.Integer(int64(res.Fence))
+	}
+}
+
+func replySession(e Encoder, res *session.Result, _ *Progress) {
+	if !e.noString(res) {
+		e.Array(5)
+		e.Bulk(res.Value)
+		e.state(&res.Session)
+	}
+}
+
+func replyDescription(e Encoder, res *session.Result, _ *Progress) {
+	if !e.noString(res) {
+		e.description(&res.Session, true)
+	}
+}
+
+// beginPage begins [cursor, [item, ...]]. The caller appends the items.
+func (e Encoder) beginPage(res *session.Result) {
+	e.Array(2)
+	e.cursor(res.Cursor)
+	e.Array(len(res.Page))
+}
+
+// replyList leaves the values out, which keeps a page small.
+func replyList(e Encoder, res *session.Result, _ *Progress) {
+	e.beginPage(res)
+	for i := range res.Page {
+		e.description(&res.Page[i], false)
+	}
+}
+
+// state appends version, owner, fence and ttl_ms.
+func (e Encoder) state(s *session.Session) {
+	e.Integer(int64(s.Version))
+	e.Bulk(s.Owner)
+	e.Integer(int64(s.Fence))
+	e.Integer(milliseconds(s.TTL))
+}
+
+// milliseconds rounds a TTL up, so that a session that exists never shows zero.
+func milliseconds(left time.Duration) int64 {
+	if left == session.Forever {
+		return -1
+	}
+	return (left + time.Millisecond - 1).Milliseconds()
+}
+
+// description appends [key, value, version, owner, fence, ttl_ms, [name, value, ...], [alias, ...]].
+func (e Encoder) description(s *session.Session, withValue bool) {
+	e.Array(8)
+	e.Bulk(s.Key)
+	if withValue {
+		e.Bulk(s.Value)
+	} else {
+		e.Null()
+	}
+	e.state(s)
+	e.Array(2 * s.Labels.Count(session.Tag))
+	for l := range s.Labels.All() {
+		if l.Kind == session.Tag {
+			e.Bulk(l.Name)
+			e.Bulk(l.Value)
+		}
+	}
+	e.Array(s.Labels.Count(session.Alias))
+	for l := range s.Labels.All() {
+		if l.Kind == session.Alias {
+			e.Bulk(l.Name)
+		}
+	}
+}

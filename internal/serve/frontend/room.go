@@ -1,0 +1,66 @@
+package frontend
+
+import (
+	"example.com/muster/internal/serve/frontend/resp"
+	"example.com/muster/internal/store/session"
+)
+
+const storeFull = resp.Failure("OOM this group is full: delete sessions, or raise max_store_mib in fleet.toml")
+
+// overdraft is how far owners and labels may take a full store past its limit.
+// Remembered replies may take it as far again. Package memory's formula allows for both.
+func overdraft(limit int64) int64 { return max(min(limit, 4<<20), limit/16) }
+
+// hasRoom reports whether a write may be let in. A full store's sessions can still be
+// handed over, extended and deleted, until that too has used up its overdraft.
+func (s *Service) hasRoom(write *session.Op) bool {
+	used, limit := s.cfg.Backend.StoreBytes(), s.cfg.MaxBytes
+	switch kind := write.Kind; {
+	case s.cfg.MemoryShort != nil && s.cfg.MemoryShort() && !freesMemory(kind):
+		return false
+	case used < limit:
+		return true
+	case len(write.Value) > 0 && !write.OnlyRemoves(), kind == session.Create, kind == session.Reserve,
+		kind == session.Set, kind == session.SetMany, kind == session.Increment:
+		return false
+	case len(write.ID) > 0 && s.repliesAreFull(used, limit):
+		return false
+	case kind == session.Update || kind == session.Handover:
+		return used < limit+overdraft(limit)
+	}
+	return true
+}
+
+// repliesAreFull reports whether a full store must remember no more replies. It is false
+// while they take less than their overdraft, so that a store which is far over its limit,
+// as after the limit was lowered, still accepts the deletes that will bring it down.
+func (s *Service) repliesAreFull(used, limit int64) bool {
+	replies := s.cfg.Backend.ReplyBytes()
+	return replies >= limit || replies >= overdraft(limit) && used >= limit+2*overdraft(limit)
+}
+
+// freesMemory reports whether writes of a kind are the ones that bring a voter's memory down.
+// Any other may add to it, since even a touch copies its session while a snapshot is being read.
+func freesMemory(kind session.Kind) bool {
+	switch kind {
+	case session.Delete, session.Remove, session.Revoke, session.Release, session.Acknowledge, session.Unsubscribe:
+		return true
+	}
+	return false
+}
+
+// mayPerform reports whether the store has room for an op.
+func (s *Service) mayPerform(op *session.Op) bool {
+	switch {
+	case !op.Kind.Writes() || s.cfg.MaxBytes == 0:
+		return true
+	case op.Kind == session.Atomic:
+		for _, part := range op.Parts() {
+			if part.ID = op.ID; !s.hasRoom(part) {
+				return false
+			}
+		}
+		return true
+	}
+	return s.hasRoom(op)
+}

@@ -1,0 +1,44 @@
+package frontend
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"example.com/muster/internal/store/session"
+)
+
+func TestAVoterShortOfMemoryStillReadsAndDeletes(t *testing.T) {
+	short := false
+	ask, _ := asker(t, Config{MaxBytes: 1 << 20, MemoryShort: func() bool { return short }})
+	ask("[1 1]", "SESSION.CREATE", "k", "smf", "v")
+	short = true
+	ask("-OOM", "SET", "other", "v")
+	ask("-OOM", "SESSION.TOUCH", "k", "1", "1000")
+	ask(`"v"`, "GET", "k")
+	ask("[2 1]", "SESSION.DELETE", "k", "1", "ID", "x")
+	short = false
+	ask("+OK", "SET", "other", "v")
+}
+
+func TestAStoreFarOverALoweredLimitCanBeEmptied(t *testing.T) {
+	ask, b := asker(t, Config{MaxBytes: 1 << 10})
+	var fill session.Batch
+	fill.Add(&session.Op{Kind: session.Create, Key: []byte("k"), Owner: []byte("smf"), Value: []byte(megabyte)})
+	b.store.Apply(fill.Writes())
+	ask("[2 1]", "SESSION.DELETE", "k", "1", "ID", "x")
+}
+
+// Polling an empty feed is all that a consumer does before a mass expiry.
+func TestAConsumerThatPollsMissesNothing(t *testing.T) {
+	ask, b := asker(t, Config{})
+	ask("+OK", "EXPIRED.SUBSCRIBE", "0", "billing")
+	for i := range session.MaxFeedBytes/session.MaxValue + 5 {
+		ask("+OK", "PSETEX", fmt.Sprint(i), "600000", megabyte)
+	}
+	for range 10 {
+		ask(`["0" 0 []]`, "EXPIRED.READ", "0", "billing")
+		b.store.Advance(b.store.Now() + time.Minute)
+	}
+	ask(`["1" 0 [["0"`, "EXPIRED.READ", "0", "billing")
+}

@@ -1,0 +1,220 @@
+package frontend
+
+import (
+	"cmp"
+	"log/slog"
+	"maps"
+	"net"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"example.com/muster/internal/operate/users"
+	"example.com/muster/internal/protocol/marks"
+	"example.com/muster/internal/protocol/voter"
+	"example.com/muster/internal/serve/frontend/resp"
+	"example.com/muster/internal/serve/routes"
+	"example.com/muster/internal/store/keyspace"
+	"example.com/muster/internal/store/session"
+)
+
+// Backend is the voter, as connections see it.
+type Backend interface {
+	Submit(*voter.Request)
+	// Leads reports whether the voter would try to serve a request.
+	Leads() bool
+	// RecordBytes is [session.Store.RecordBytes].
+	RecordBytes(key []byte) int
+	// ReservedFor is [session.Store.ReservedFor].
+	ReservedFor(alias []byte) []byte
+	// Ownership is [session.Store.Ownership].
+	Ownership() *keyspace.Ownership
+	StoreBytes() int64
+	// ReplyBytes is the part of StoreBytes that is remembered replies.
+	ReplyBytes() int64
+	// Now is a monotonic clock.
+	Now() time.Duration
+}
+
+// Wire is a client's socket. No method blocks, and only Resume calls back into the Conn.
+type Wire interface {
+	// Output returns the buffer to append replies to, for immediate use.
+	Output() *[]byte
+	// Reserve makes room for n more bytes of output. It may begin a new buffer, so it
+	// must not be called in the middle of a reply.
+	Reserve(n int)
+	// Unsent returns how much output has yet to leave.
+	Unsent() int
+	// Pause stops input. Resume restarts it, and at once offers what was left unconsumed and what has arrived.
+	Pause()
+	Resume()
+	// Behind reports whether more input was waiting after that being offered.
+	// ReadOn asks for it in this turn rather than the next.
+	Behind() bool
+	ReadOn()
+	// Close ends the connection after its output has left; Abort, at once.
+	Close()
+	Abort()
+	// Trust says that the client has given its password, or needs none.
+	Trust()
+	// MakeUrgent has input offered as soon as it arrives, even between rounds.
+	MakeUrgent()
+	RemoteAddr() net.Addr
+}
+
+// Config describes one voter's service to its clients.
+type Config struct {
+	Backend Backend
+	// Positions may be nil, and then no connection is told of positions.
+	Positions Positions
+	// Routes returns the current routing map, which has a route for every group.
+	Routes      func() *routes.Map
+	Group, Slot int
+	// Addr is this voter's client address, as advertised.
+	Addr string
+	// MaxBytes is the size of store at which writes that grow it get OOM.
+	// Zero means no limit.
+	MaxBytes int64
+	// IDWindow is the voter's, for telling clients.
+	IDWindow time.Duration
+	// BatchInterval is [voter.Voter.BatchInterval]. If it is nil, no client sets the pace.
+	BatchInterval func() time.Duration
+	// MaxBuffered bounds the unread output and unfinished input of all connections
+	// together, and MaxClients their number. See reclaim.go. Zero means the default.
+	MaxBuffered, MaxClients int
+	// MemoryShort, if set, reports whether the process is near its memory limit.
+	MemoryShort func() bool
+	// TicketKey is the secret that authenticates alias tokens. All of a fleet's voters need the same one.
+	TicketKey []byte
+	// Users returns the latest users. If it is nil, there is only the default user.
+	Users func() *users.Table
+	// NeedPassword says that a client must log in. Otherwise it begins as the default user.
+	NeedPassword bool
+	// Observe, if set, is told of each request that the voter answered.
+	Observe func(took time.Duration, reads, writes int)
+	Log     *slog.Logger
+}
+
+// Stats counts what a Service has done since it was made.
+type Stats struct {
+	// Reads and Writes are the commands that the voter answered, whether or
+	// not their conditions held.
+	Reads, Writes uint64
+	// Errors counts error replies by their first word.
+	Errors map[string]uint64
+	// Evictions counts the connections dropped to keep within Config.MaxBuffered and Config.MaxClients.
+	Evictions   uint64
+	Connections int // open now
+}
+
+// Service holds what the connections of one voter share.
+type Service struct {
+	cfg         Config
+	commands    map[string]*command
+	spellings   map[string]*command // see usualSpellings
+	topology    topology
+	leaderWaits leaderWaits
+	moveWaits   moveWaits
+	era         marks.Position // any of the era that the voter was last in
+	codec       *resp.Codec
+	stats       Stats
+	operations  int    // that the voter has been given
+	shed        uint64 // TRYAGAINs not yet in stats
+
+	// users is what Config.Users last returned. Unless usersChanged, every connection has its limits from there.
+	users        *users.Table
+	usersChanged bool
+
+	conns   map[*Conn]struct{}
+	lastID  int64
+	refused map[*Conn]struct{} // see order.go
+
+	// See account.go.
+	accounts         map[string]*account
+	used             usage // the sum of theirs
+	evictionWarnings rate.Sometimes
+
+	// See share.go and queue.go.
+	turn       uint64
+	timeBudget int           // for this half of the turn
+	spenders   []*Conn       // that have been charged for time
+	clock      time.Duration // up to which the connection being read has been charged
+	reading    bool          // within Conn.read
+	backlog    []*account    // that have a queue
+	exception  exception
+	growth     growth
+
+	// Only one command is parsed at a time, so its memory can be shared.
+	words [][]byte
+	call  *resp.Call
+}
+
+// NewService returns a service with no connections.
+func NewService(cfg Config) *Service {
+	if cfg.Log == nil {
+		cfg.Log = slog.New(slog.DiscardHandler)
+	}
+	cfg.MaxBuffered = cmp.Or(cfg.MaxBuffered, maxBuffered)
+	cfg.MaxClients = cmp.Or(cfg.MaxClients, DefaultMaxClients)
+	cfg.IDWindow = cmp.Or(cfg.IDWindow, session.DefaultIDWindow)
+	if cfg.Users == nil {
+		onlyDefault := users.NewTable(users.List{})
+		cfg.Users = func() *users.Table { return onlyDefault }
+	}
+	codec := resp.NewCodec(cfg.TicketKey)
+	commands := commandsByName()
+	return &Service{
+		codec: codec, call: codec.NewCall(),
+		cfg: cfg, commands: commands, spellings: usualSpellings(commands), users: cfg.Users(),
+		conns: map[*Conn]struct{}{}, accounts: map[string]*account{},
+		timeBudget: timeBudget, evictionWarnings: rate.Sometimes{Interval: time.Second},
+		leaderWaits: leaderWaits{conns: map[*Conn]bool{}},
+		growth:      growth{}, refused: map[*Conn]struct{}{},
+	}
+}
+
+// Accept starts serving a client.
+func (s *Service) Accept(wire Wire) *Conn {
+	s.lastID++
+	c := &Conn{service: s, wire: wire, pacing: s.newPacing()}
+	c.id, c.opened = s.lastID, s.cfg.Backend.Now()
+	s.conns[c] = struct{}{}
+	c.join(s.accountOf(nobody))
+	if !s.cfg.NeedPassword {
+		c.become(s.users.Find(users.Default))
+		wire.Trust()
+		if !s.admit(c) {
+			c.hangUp(TooManyClients)
+			c.settle()
+		}
+	}
+	s.limitUnauthenticated(c.opened, 0)
+	return c
+}
+
+// EndTurn must be called at the end of each turn of the loop, after the voter has worked.
+// It returns when the next turn is needed, which is no later than wake.
+func (s *Service) EndTurn(now, wake time.Duration) time.Duration {
+	s.turn++
+	s.refundTime()
+	s.endOldEra()
+	if s.usersChanged {
+		s.applyUsers()
+	}
+	s.endRefused()
+	return s.wakeForWaiting(now, s.limitUnauthenticated(now, wake))
+}
+
+// Stats returns a copy of the counters.
+func (s *Service) Stats() Stats {
+	if s.shed > 0 {
+		s.codec.Errors["TRYAGAIN"] += s.shed
+		s.shed = 0
+	}
+	stats := s.stats
+	stats.Errors, stats.Connections = maps.Clone(s.codec.Errors), len(s.conns)
+	return stats
+}
+
+// Len returns the number of open connections.
+func (s *Service) Len() int { return len(s.conns) }

@@ -1,0 +1,91 @@
+package frontend
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"example.com/muster/internal/serve/frontend/resp"
+	"example.com/muster/internal/store/keyspace"
+	"example.com/muster/internal/store/session"
+)
+
+// watches are the keys that a connection's next EXEC requires to be unchanged.
+// session/watch.go explains how their versions show that.
+type watches struct {
+	versions  map[string]uint64
+	hashSlots map[int]struct{} // of those keys
+	bytes     int              // the memory of both
+	// missing counts keys that a WATCH named but got no version for. A client
+	// that pipelines has not seen that error, so its EXEC must fail.
+	missing int
+	// awaited is the burst with a WATCH that the voter has not finished. The
+	// connection is not read meanwhile, so that EXEC finds every version here.
+	awaited *burst
+}
+
+const maxWatches = 1 << 10
+
+func (c *Conn) watch(cmd *command, call *resp.Call) outcome {
+	w, keys := &c.watches, call.Args
+	if c.transaction != nil {
+		call.Fail("ERR WATCH inside MULTI is not allowed")
+		return answered
+	}
+	total := len(w.versions)
+	for _, key := range keys {
+		if w.versions[string(key)] == 0 {
+			total++
+		}
+	}
+	if total > maxWatches {
+		call.Fail(resp.Failure(fmt.Sprintf("ERR a connection may watch %d keys: send UNWATCH", maxWatches)))
+	}
+	result := c.forward(cmd, call)
+	if result != postponed {
+		w.missing += len(keys)
+	}
+	if result == forwarded {
+		w.awaited = c.filling
+	}
+	return result
+}
+
+func (c *Conn) unwatch(call *resp.Call) {
+	c.watches = watches{}
+	c.replyOK(call)
+}
+
+// record keeps the result of a Watch. As in Redis, the first for a key counts.
+func (w *watches) record(res *session.Result) {
+	if w.versions == nil {
+		w.versions, w.hashSlots = map[string]uint64{}, map[int]struct{}{}
+	}
+	w.missing--
+	if w.versions[string(res.Key)] == 0 {
+		w.hashSlots[keyspace.HashSlot(res.Key)] = struct{}{}
+		w.versions[string(res.Key)] = res.Version
+		w.bytes += len(res.Key) + 2*wordOverhead
+	}
+}
+
+// anyHasLeft reports whether a watched key has moved to another group, or a WATCH has been refused.
+func (w *watches) anyHasLeft(s *Service) bool {
+	if w.missing > 0 {
+		return true
+	}
+	for hashSlot := range w.hashSlots {
+		if s.isElsewhere(hashSlot) {
+			return true
+		}
+	}
+	return false
+}
+
+func (w *watches) guard() session.Op {
+	guard := session.Op{Kind: session.Guard}
+	for _, key := range slices.Sorted(maps.Keys(w.versions)) {
+		guard.AddWatched([]byte(key), w.versions[key])
+	}
+	return guard
+}

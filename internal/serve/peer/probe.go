@@ -1,0 +1,112 @@
+package peer
+
+import (
+	"errors"
+	"net"
+	"syscall"
+	"time"
+
+	"example.com/muster/internal/operate/fleet"
+	"example.com/muster/internal/protocol/roster"
+)
+
+// A process that is being killed closes its links a moment before its listener,
+// so a probe that the first prompts can be accepted and then reset.
+const (
+	probeAttempts = 3
+	probeGap      = 5 * time.Millisecond
+)
+
+// Probe looks for evidence that p runs or does not, and passes the verdict to
+// the receiver's Probed. A roll call may rest on that verdict, so it comes only
+// from a fresh connection to the very address that p bound: never from its
+// name, which may have moved or be mapped to a closed port while p runs.
+func (t *Transport) Probe(p roster.Process) {
+	self := t.id.Load().self
+	t.once(t.probing, p, func() func() {
+		found := t.atBound(self, p)
+		return func() { t.receiver.Probed(p, found) }
+	})
+}
+
+// Locate finds out whether p's name leads to it and, if not, whether its bound
+// address does. It passes the result to the receiver's Located.
+func (t *Transport) Locate(p roster.Process) {
+	self := t.id.Load().self
+	t.once(t.locating, p, func() func() {
+		atName, atBound := t.atName(p), roster.Unknown
+		if atName != roster.Alive {
+			atBound = t.atBound(self, p)
+		}
+		return func() { t.receiver.Located(p, atName, atBound) }
+	})
+}
+
+// once runs look off the loop, unless it is running for p already, and then
+// runs on the loop what it returns.
+func (t *Transport) once(running map[roster.Process]bool, p roster.Process, look func() (report func())) {
+	if running[p] {
+		return
+	}
+	running[p] = true
+	go func() {
+		report := look()
+		t.loop.Post(func() {
+			delete(running, p)
+			report()
+		})
+	}()
+}
+
+func (t *Transport) atBound(self, p roster.Process) roster.Presence {
+	if !p.BoundFor(self) {
+		return roster.Unknown
+	}
+	return t.lookAt(p.Bound, p.Boot)
+}
+
+// atName is for redirects, and is no evidence. In the usual case it spares the
+// handshake: a name that stands for the bound address alone is as good as that.
+func (t *Transport) atName(p roster.Process) roster.Presence {
+	name := fleet.PeerAddr(p.Addr)
+	addrs, err := t.resolve(name)
+	if failure, ok := errors.AsType[*net.DNSError](err); ok && failure.IsNotFound {
+		return roster.Gone
+	}
+	if err != nil {
+		return roster.Unknown
+	}
+	if len(addrs) == 1 && addrs[0].String() == p.Bound && !t.id.Load().self.Displaces(p) {
+		return roster.Alive
+	}
+	return t.lookAt(name, p.Boot)
+}
+
+// lookAt makes a new connection, to see whether a boot key is there. Silence,
+// resets and failed handshakes show nothing.
+func (t *Transport) lookAt(hostPort string, boot roster.BootKey) roster.Presence {
+	for attempt := 1; ; attempt++ {
+		found, err := t.whoIsAt(hostPort)
+		switch {
+		case err == nil && found.Boot == boot:
+			return roster.Alive
+		case err == nil || errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, errOtherGroup):
+			return roster.Gone
+		case !hungUp(err) || attempt == probeAttempts:
+			return roster.Unknown
+		}
+		time.Sleep(time.Duration(attempt) * probeGap)
+	}
+}
+
+func (t *Transport) whoIsAt(hostPort string) (roster.Process, error) {
+	conn, err := t.connect(hostPort)
+	if err != nil {
+		return roster.Process{}, err
+	}
+	defer conn.Close()
+	// Sending no hello keeps the other side from taking this for a link, and
+	// its closing for our death.
+	found, err := t.handshake(conn, dialer, nil)
+	return found.from, err
+}

@@ -1,0 +1,141 @@
+package proxy
+
+import (
+	"bytes"
+	"strings"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"example.com/muster/internal/serve/frontend/resp"
+)
+
+// A command is an entry in the table of all that a program may send.
+type command struct {
+	*resp.Command
+	// local answers a command that names no key. The others are forwarded.
+	local func(c *conn, args [][]byte) []byte
+	rules rules
+
+	received prometheus.Counter
+	seconds  prometheus.Observer
+}
+
+// rules say when a local command may run.
+type rules uint8
+
+const (
+	beforeAuth  rules = 1 << iota // without a password
+	neverQueued                   // at once, even in a transaction
+	listing                       // once all the commands before it have ended
+)
+
+// sessionCommands are those of Muster's own commands that are about one key, and do not return it.
+// The others take anchors or aliases, which need a client that knows of groups.
+const sessionCommands = "SESSION.CREATE SESSION.GET SESSION.UPDATE SESSION.HANDOVER SESSION.TOUCH SESSION.DELETE"
+
+func commandsByName(m *metrics) map[string]*command {
+	byName, voters := map[string]*command{}, resp.Commands()
+	for name, cmd := range voters {
+		if !strings.Contains(name, ".") && cmd.Traits&resp.Keyless == 0 {
+			byName[name] = &command{Command: cmd}
+		}
+	}
+	for name := range strings.FieldsSeq(sessionCommands) {
+		byName[name] = &command{Command: voters[name]}
+	}
+	delete(byName, "ONCE") // the proxy chooses the IDs
+	local := func(name string, arity int, rules rules, run func(*conn, [][]byte) []byte) {
+		byName[name] = &command{Command: &resp.Command{Name: name, Arity: arity}, local: run, rules: rules}
+	}
+
+	// greeting.go
+	local("AUTH", -2, beforeAuth, (*conn).auth)
+	local("HELLO", -1, beforeAuth, (*conn).hello)
+	local("QUIT", -1, beforeAuth|neverQueued, (*conn).quit)
+	local("PING", -1, 0, (*conn).ping)
+	local("ECHO", 2, 0, (*conn).ping)
+	local("SELECT", 2, 0, (*conn).selectDatabase)
+	local("CLIENT", -2, 0, (*conn).client)
+	local("INFO", -1, 0, (*conn).info)
+	local("CONFIG", -3, 0, (*conn).config)
+	local("CLUSTER", -1, 0, always(failure("ERR This instance has cluster support disabled"))) // Redis's words
+
+	// listing.go
+	local("KEYS", 2, listing, (*conn).keys)
+	local("SCAN", -2, listing, (*conn).scan)
+	local("DBSIZE", 1, listing, (*conn).dbsize)
+
+	// transaction.go
+	local("MULTI", 1, neverQueued, (*conn).multi)
+	local("EXEC", 1, neverQueued, (*conn).exec)
+	local("DISCARD", 1, neverQueued, (*conn).discard)
+	local("WATCH", -2, neverQueued, (*conn).watch)
+	local("UNWATCH", 1, 0, (*conn).unwatch)
+
+	for name, cmd := range byName {
+		cmd.received, cmd.seconds = m.commands.WithLabelValues(name), m.seconds.WithLabelValues(cmd.kind())
+	}
+	return byName
+}
+
+func always(reply []byte) func(*conn, [][]byte) []byte {
+	return func(*conn, [][]byte) []byte { return reply }
+}
+
+func (cmd *command) writes() bool { return cmd.Name == "EXEC" || cmd.local == nil && cmd.Kind.Writes() }
+
+func (cmd *command) kind() string {
+	if cmd.writes() {
+		return "write"
+	}
+	return "read"
+}
+
+// isKey reports whether the word at a position in a forwarded command is a key. The name is at 0.
+func (cmd *command) isKey(position int) bool {
+	if cmd.Traits&(resp.AllKeys|resp.KeysAndValues) == 0 {
+		return position == 1
+	}
+	return position > 0 && (position-1)%cmd.KeyStep() == 0
+}
+
+// longestName is more than any command's.
+const longestName = 24
+
+func (s *Server) lookUp(name []byte) *command {
+	if cmd := s.commands[string(name)]; cmd != nil || len(name) > longestName {
+		return cmd
+	}
+	return s.commands[string(bytes.ToUpper(name))]
+}
+
+// dispatch handles one command. It keeps none of the words.
+func (c *conn) dispatch(words [][]byte) {
+	cmd := c.server.lookUp(words[0])
+	if cmd != nil {
+		cmd.received.Inc()
+	}
+	_, hasDatabase := c.server.cfg.Databases[c.database]
+	switch {
+	case !c.authenticated && (cmd == nil || cmd.rules&beforeAuth == 0):
+		c.refuse(needPassword)
+	case cmd == nil:
+		c.server.metrics.unknown.Inc()
+		c.server.warn("refused a command that the proxy does not have", "command", resp.Quote(words[0]))
+		c.refuse("ERR unknown command " + string(resp.Quote(words[0])) + ": see docs/start/proxy.md")
+	case len(words) != cmd.Arity && (cmd.Arity > 0 || len(words) < -cmd.Arity):
+		c.refuse("ERR wrong number of arguments for '" + strings.ToLower(cmd.Name) + "' command")
+	case !hasDatabase && (cmd.local == nil || cmd.rules&listing != 0):
+		c.refuse(noSuchDatabase)
+	case c.transaction != nil && cmd.rules&neverQueued == 0:
+		c.enqueue(cmd, words)
+	case cmd.local == nil:
+		c.forward(cmd, words)
+	case cmd.rules&listing != 0:
+		c.list(cmd, words[1:])
+	default:
+		if reply := cmd.local(c, words[1:]); reply != nil { // or it has started a request, which will reply
+			c.reply(reply)
+		}
+	}
+}

@@ -1,0 +1,175 @@
+package proxy
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.com/muster/internal/serve/frontend/resp"
+)
+
+// lingerTime is how long a connection that has had its last reply is still read. Closing
+// it with input unread would reset it, and the program could lose replies that were sent.
+const lingerTime = 500 * time.Millisecond
+
+// A conn is one program's connection. One goroutine reads its commands, and starts another
+// for each that goes to the fleet. Its outbox has a third.
+type conn struct {
+	server *Server
+	socket net.Conn
+	id     int64
+	out    *outbox
+	jobs   *jobs
+	// stopped means that the socket is read no more.
+	stopped atomic.Bool
+	// whole ends when the connection breaks, after which none of its commands starts.
+	whole   context.Context
+	breakUp context.CancelFunc
+
+	// Only the reader uses the rest.
+	authenticated bool
+	resp3         bool
+	name          string
+	database      int
+	transaction   *transaction // nil outside MULTI
+	wantedWatch   bool         // since the last transaction
+	quitting      bool
+}
+
+func newConn(s *Server, socket net.Conn, id int64) *conn {
+	c := &conn{server: s, socket: socket, id: id, out: newOutbox(s, socket), jobs: newJobs()}
+	c.whole, c.breakUp = context.WithCancel(context.Background())
+	if c.authenticated = s.cfg.Password == ""; !c.authenticated {
+		_ = socket.SetReadDeadline(time.Now().Add(loginTime))
+	}
+	return c
+}
+
+// serve returns when the connection is closed, and none of its commands is in progress.
+func (c *conn) serve() {
+	var sending sync.WaitGroup
+	sending.Go(c.out.send)
+	c.read()
+	c.jobs.leaveTo(&c.server.orphans)
+	c.out.finish()
+	sending.Wait()
+
+	_ = c.socket.SetReadDeadline(time.Now().Add(lingerTime))
+	_, _ = io.Copy(io.Discard, c.socket)
+	c.socket.Close()
+	c.jobs.awaitAll(context.Background())
+	c.out.release()
+}
+
+// read handles commands until the input ends, or the connection is to take no more.
+func (c *conn) read() {
+	in := input{out: c.out, buf: make([]byte, 0, minInput)}
+	for !c.quitting && !c.broken() {
+		limit := resp.MaxFrame
+		if !c.authenticated {
+			limit = maxLoginFrame
+		}
+		switch words, err := in.next(limit); {
+		case errors.Is(err, resp.ErrIncomplete):
+			if c.stopped.Load() || !in.fill(c.socket) {
+				return
+			}
+		case errors.Is(err, resp.ErrTooBig):
+			c.out.awaitRoom()
+			c.refuse("ERR the command is too big: it may have 1,024 words, and a value may have 1 MiB")
+		case err != nil:
+			c.server.closing(c.socket, badProtocol, err)
+			c.reply(failure("ERR Protocol error: expected a command, as a Redis client sends it, without TLS"))
+			return
+		case len(words) > 0:
+			c.out.awaitRoom()
+			c.dispatch(words)
+		}
+	}
+}
+
+// reply answers the command that has just been read.
+func (c *conn) reply(reply []byte) { c.out.fill(c.out.reserve(), reply) }
+
+// refuse answers it with an error, which also dooms a transaction.
+func (c *conn) refuse(why string) {
+	if c.transaction != nil {
+		c.transaction.doom(c.out, earlierError)
+	}
+	c.reply(failure(why))
+}
+
+// stopReading ends the connection after the commands that have been read.
+func (c *conn) stopReading() {
+	c.stopped.Store(true)
+	_ = c.socket.SetReadDeadline(time.Now())
+}
+
+// giveUp ends the connection after the commands that have started.
+func (c *conn) giveUp() {
+	c.breakUp()
+	c.stopReading()
+}
+
+func (c *conn) broken() bool { return c.whole.Err() != nil }
+
+// abort ends the connection now.
+func (c *conn) abort() {
+	c.giveUp()
+	c.socket.Close()
+	c.out.release()
+}
+
+// input is what has been read from a socket, and not yet handled.
+type input struct {
+	out    *outbox // counts what it has beyond its first size
+	held   int64
+	framer resp.Framer
+	buf    []byte
+	taken  int // bytes at the start of buf
+	words  [][]byte
+}
+
+// next takes a command, which is valid until the next call. It may have no words.
+func (in *input) next(limit int) (words [][]byte, err error) {
+	if clear(in.words); cap(in.words) > keptWords {
+		in.words = nil
+	}
+	n := 0
+	if err = resp.ErrIncomplete; in.taken < len(in.buf) {
+		in.words, n, err = in.framer.Next(in.words[:0], in.buf[in.taken:], limit)
+	}
+	in.taken += n
+	in.count()
+	return in.words, err
+}
+
+// fill waits for more bytes, and reports whether any came.
+func (in *input) fill(socket net.Conn) bool {
+	clear(in.words)
+	rest, full := in.buf[in.taken:], len(in.buf) == cap(in.buf)
+	switch {
+	case full && (cap(in.buf) < maxInput || in.taken == 0):
+		in.buf = append(make([]byte, 0, min(2*cap(in.buf), resp.MaxFrame+minInput)), rest...)
+	case !full && cap(in.buf) > minInput && len(rest) == 0:
+		in.buf = make([]byte, 0, minInput)
+	default:
+		in.buf = append(in.buf[:0], rest...)
+	}
+	in.taken = 0
+	in.count()
+	n, _ := socket.Read(in.buf[len(in.buf):cap(in.buf)])
+	in.buf = in.buf[:len(in.buf)+n]
+	return n > 0
+}
+
+func (in *input) count() {
+	if size := int64(cap(in.buf) - minInput + wordCost*max(cap(in.words)-keptWords, 0)); size != in.held {
+		in.out.hold(size - in.held)
+		in.held = size
+	}
+}

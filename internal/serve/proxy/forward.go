@@ -1,0 +1,201 @@
+package proxy
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"example.com/muster/client"
+	"example.com/muster/internal/serve/frontend/resp"
+	"example.com/muster/internal/store/keyspace"
+	"example.com/muster/internal/store/session"
+)
+
+// forward starts a command that has keys.
+func (c *conn) forward(cmd *command, words [][]byte) {
+	words, resp3 := c.own(cmd, words), c.resp3
+	r := request{command: cmd, bytes: sizeOf(words)}
+	for i, word := range words {
+		if !cmd.isKey(i) {
+			continue
+		}
+		if len(word) > session.MaxKey { // checked here, or a DEL could fail for only some of its keys
+			c.refuse(fmt.Sprintf("ERR a key may have %d bytes, with its database's prefix", session.MaxKey))
+			return
+		}
+		r.hashSlots, r.keys = append(r.hashSlots, keyspace.HashSlot(word)), r.keys+1
+	}
+	slices.Sort(r.hashSlots)
+	r.hashSlots = slices.Compact(r.hashSlots)
+
+	switch {
+	case len(r.hashSlots) == 1:
+		r.perform = func(ctx context.Context) []byte {
+			return inProtocol(resp3, cmd, c.conclude(c.send(ctx, cmd, words)))
+		}
+	case cmd.Traits&resp.AllKeys != 0:
+		r.perform = func(ctx context.Context) []byte {
+			return inProtocol(resp3, cmd, c.conclude(c.sendApart(ctx, cmd, words)))
+		}
+	default:
+		c.refuse(string(resp.CrossHashSlot))
+		return
+	}
+	c.start(r)
+}
+
+// own returns a copy of a command's words, with the database's prefix before each key.
+func (c *conn) own(cmd *command, words [][]byte) [][]byte {
+	prefix, size := c.server.cfg.Databases[c.database], 0
+	for i, word := range words {
+		if size += len(word); cmd.isKey(i) {
+			size += len(prefix)
+		}
+	}
+	buf, copies := make([]byte, 0, size), make([][]byte, len(words))
+	for i, word := range words {
+		start := len(buf)
+		if cmd.isKey(i) {
+			buf = append(buf, prefix...)
+		}
+		buf = append(buf, word...)
+		copies[i] = buf[start:]
+	}
+	return copies
+}
+
+func (c *conn) send(ctx context.Context, cmd *command, words [][]byte) ([]byte, error) {
+	if !cmd.writes() {
+		return c.server.cfg.Fleet.Read(ctx, words)
+	}
+	reply, err := c.server.cfg.Fleet.Write(ctx, words)
+	if isApplied(reply) {
+		return nil, errReplyLost
+	}
+	return reply, err
+}
+
+// Like client.ErrUnknown, these leave nothing true to say to the program.
+var (
+	errReplyLost = errors.New("the write was applied, and the values in its reply were lost in a failover")
+	errHalfDone  = errors.New("only some of the keys were deleted")
+)
+
+// isApplied recognizes the voters' reply to a repeated write whose first reply was too large to remember.
+func isApplied(reply []byte) bool { return bytes.HasPrefix(reply, []byte("-APPLIED")) }
+
+// conclude returns the reply to a command. If none would be true, it ends the connection and returns nil.
+func (c *conn) conclude(reply []byte, err error) []byte {
+	s := c.server
+	switch {
+	case err == nil:
+		if isError(reply) {
+			s.metrics.errors.WithLabelValues(firstWord(reply)).Inc()
+		}
+		return reply
+	case errors.Is(err, client.ErrLost):
+		s.reportLoss(err)
+		return nil
+	case errors.Is(err, client.ErrUnknown), errors.Is(err, errReplyLost), errors.Is(err, errHalfDone):
+		s.closing(c.socket, unknownOutcome, err)
+		c.giveUp()
+		return nil
+	}
+	// The first word is not TRYAGAIN or CLUSTERDOWN. On those a library may resend
+	// its whole pipeline, in which other commands have been applied.
+	s.metrics.unavailable.Inc()
+	s.warn("a command was not applied", "client", c.socket.RemoteAddr(), "error", err)
+	return failure("ERR not applied: " + err.Error())
+}
+
+// A part is the keys of a command that have one hash slot.
+type part struct {
+	words     [][]byte
+	positions []int // of its keys among all the command's
+	reply     []byte
+	err       error
+}
+
+var tooManyValues = failure("ERR the values take more than 16 MiB: ask for fewer keys")
+
+// sendApart performs an MGET, EXISTS, DEL or UNLINK as one command for each hash slot, all at once.
+func (c *conn) sendApart(ctx context.Context, cmd *command, words [][]byte) ([]byte, error) {
+	keys, parts := words[1:], map[int]*part{}
+	for position, key := range keys {
+		hashSlot := keyspace.HashSlot(key)
+		if parts[hashSlot] == nil {
+			parts[hashSlot] = &part{words: words[:1:1]}
+		}
+		p := parts[hashSlot]
+		p.words, p.positions = append(p.words, key), append(p.positions, position)
+	}
+
+	var sending sync.WaitGroup
+	var received, kept atomic.Int64
+	for _, p := range parts {
+		sending.Go(func() {
+			p.reply, p.err = c.send(ctx, cmd, p.words)
+			size := int64(len(p.reply))
+			if !cmd.writes() && (received.Add(size) > maxValues || c.broken()) {
+				p.reply, size = tooManyValues, 0
+			}
+			kept.Add(size)
+			c.out.hold(size)
+		})
+	}
+	sending.Wait()
+	defer c.out.hold(-kept.Load())
+	if !cmd.writes() && c.broken() {
+		return nil, nil // some values may have been dropped
+	}
+	return join(cmd, parts, len(keys))
+}
+
+// join makes one reply of the parts' counts, or of their values.
+func join(cmd *command, parts map[int]*part, keys int) ([]byte, error) {
+	var count int64
+	var refusal []byte
+	var errs []error
+	values := make([][]byte, keys)
+	for _, p := range parts {
+		switch {
+		case p.err != nil:
+			errs = append(errs, p.err)
+		case isError(p.reply):
+			refusal = p.reply
+		case p.reply[0] == ':':
+			n, _ := header(p.reply)
+			count += n
+		default:
+			for i, value := range elements(p.reply) {
+				values[p.positions[i]] = value
+			}
+		}
+	}
+	switch err := gravest(errs); {
+	case cmd.writes() && count > 0 && (err != nil || refusal != nil):
+		return nil, errors.Join(errHalfDone, err)
+	case err != nil || refusal != nil:
+		return refusal, err
+	case values[0] == nil:
+		return integer(count), nil
+	}
+	return array(values...), nil
+}
+
+// gravest chooses the error that conclude must act on.
+func gravest(errs []error) error {
+	for _, kind := range [...]error{client.ErrLost, client.ErrUnknown, errReplyLost} {
+		if i := slices.IndexFunc(errs, func(err error) bool { return errors.Is(err, kind) }); i >= 0 {
+			return errs[i]
+		}
+	}
+	if len(errs) == 0 {
+		return nil
+	}
+	return errs[0]
+}

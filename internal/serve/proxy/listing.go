@@ -1,0 +1,287 @@
+package proxy
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"hash/fnv"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.com/muster/client"
+	"example.com/muster/internal/store/session"
+)
+
+// A group refuses an anchor once it has gained or lost a hash slot. So a listing is complete when it has
+// finished every anchor of one map. What it learned under any other anchor is thrown away.
+
+const (
+	// All listings together fetch at most pagesPerSecond, and each of them one page at a time from
+	// each of groupsAtOnce. A page has a leader look at 1,024 keys at most.
+	pagesPerSecond = 2000
+	groupsAtOnce   = 8
+)
+
+// list answers a listing. No other command of the connection is in progress meanwhile.
+func (c *conn) list(cmd *command, args [][]byte) {
+	c.jobs.awaitAll(c.whole)
+	c.server.orphans.awaitAll(c.whole)
+	c.reply(cmd.local(c, args))
+}
+
+// A query is the options of a SESSION.SCAN, whose pattern begins with a database's prefix.
+type query struct {
+	prefix  string
+	options [][]byte
+}
+
+func (c *conn) query(pattern []byte, options ...[]byte) query {
+	prefix := c.server.cfg.Databases[c.database]
+	if prefix != "" || string(pattern) != "*" {
+		options = append(options, []byte("MATCH"), append(escape(prefix), pattern...))
+	}
+	return query{prefix, options}
+}
+
+// escape returns the pattern that matches only a text.
+func escape(text string) (pattern []byte) {
+	for _, b := range []byte(text) {
+		if bytes.IndexByte([]byte(`*?[]\`), b) >= 0 {
+			pattern = append(pattern, '\\')
+		}
+		pattern = append(pattern, b)
+	}
+	return pattern
+}
+
+// A refusal is an error reply that ends a listing.
+type refusal []byte
+
+func (r refusal) Error() string { return string(r) }
+
+var errAbandoned = errors.New("the connection has ended")
+
+// page returns some of a group's keys as bulk strings, without the prefix, and the next cursor.
+func (c *conn) page(anchor string, cursor uint64, q query) (keys [][]byte, next uint64, err error) {
+	s := c.server
+	if s.pages.Wait(c.whole) != nil || s.work.Acquire(c.whole, pageCost) != nil {
+		return nil, 0, errAbandoned
+	}
+	defer s.work.Release(pageCost)
+	ctx, cancel := context.WithTimeout(context.Background(), s.cfg.Timeout)
+	defer cancel()
+	words := [][]byte{[]byte("SESSION.SCAN"), []byte(anchor), strconv.AppendUint(nil, cursor, 10)}
+	reply, err := s.cfg.Fleet.ReadGroup(ctx, append(words, q.options...))
+	if err != nil {
+		return nil, 0, err
+	}
+	if isError(reply) {
+		return nil, 0, refusal(reply)
+	}
+	both := elements(reply)
+	keys = elements(both[1])
+	for i, key := range keys {
+		keys[i] = bulk(textOf(key)[len(q.prefix):])
+	}
+	next, err = strconv.ParseUint(string(textOf(both[0])), 10, rowBits)
+	return keys, next, err
+}
+
+// failedListing is conclude for a listing.
+func (c *conn) failedListing(err error) []byte {
+	if r, refused := errors.AsType[refusal](err); refused {
+		return c.conclude(r, nil)
+	}
+	if errors.Is(err, errAbandoned) {
+		return nil
+	}
+	return c.conclude(nil, err)
+}
+
+// found is what a whole listing of one anchor gave.
+type found struct {
+	count int64
+	keys  [][]byte // if they are kept
+	bytes int64    // that the outbox counts for those
+}
+
+// walk lists every group to its end, and calls use with the result.
+func (c *conn) walk(pattern []byte, keepKeys bool, use func([]found) []byte) []byte {
+	q := c.query(pattern, []byte("COUNT"), strconv.AppendInt(nil, session.MaxPage, 10))
+	w := walk{conn: c, query: q, keepKeys: keepKeys, done: map[string]found{}, progressAt: time.Now()}
+	defer func() { c.out.hold(-w.bytes.Load()) }()
+	for {
+		anchors := c.server.cfg.Fleet.Anchors()
+		switch err := w.finish(anchors); {
+		case err == nil:
+			all := make([]found, len(anchors))
+			for i, anchor := range anchors {
+				all[i] = w.done[anchor]
+			}
+			return use(all)
+		case !errors.Is(err, client.ErrStaleAnchor) || time.Since(w.progressAt) > c.server.cfg.Timeout:
+			return c.failedListing(err)
+		}
+	}
+}
+
+type walk struct {
+	conn     *conn
+	query    query
+	keepKeys bool
+	bytes    atomic.Int64 // that the outbox counts
+
+	mu         sync.Mutex
+	done       map[string]found // by anchor
+	progressAt time.Time        // when the last was finished
+}
+
+// finish lists the anchors that are not done yet, and forgets all others.
+func (w *walk) finish(anchors []string) error {
+	kept := map[string]found{}
+	var todo []string
+	for _, anchor := range anchors {
+		if f, done := w.done[anchor]; done {
+			kept[anchor] = f
+			delete(w.done, anchor)
+		} else {
+			todo = append(todo, anchor)
+		}
+	}
+	for _, f := range w.done {
+		w.hold(-f.bytes)
+	}
+	w.done = kept
+
+	var groups errgroup.Group
+	groups.SetLimit(groupsAtOnce)
+	var errs []error
+	for _, anchor := range todo {
+		groups.Go(func() error {
+			f, err := w.group(anchor)
+			w.mu.Lock()
+			defer w.mu.Unlock()
+			if err == nil {
+				w.done[anchor], w.progressAt = f, time.Now()
+			} else if !errors.Is(err, client.ErrStaleAnchor) {
+				errs = append(errs, err)
+			}
+			return err
+		})
+	}
+	stale := groups.Wait()
+	return gravest(append(errs, stale))
+}
+
+var errTooManyKeys = refusal(failure("ERR the keys would take too much of the proxy's memory: use SCAN"))
+
+func (w *walk) group(anchor string) (f found, err error) {
+	for cursor, more := uint64(0), true; more && err == nil; more = cursor != 0 {
+		var keys [][]byte
+		keys, cursor, err = w.conn.page(anchor, cursor, w.query)
+		if f.count += int64(len(keys)); w.keepKeys {
+			size := sizeOf(keys)
+			f.keys, f.bytes = append(f.keys, keys...), f.bytes+size
+			if w.hold(size) > w.conn.server.connectionShare() && err == nil {
+				err = errTooManyKeys
+			}
+		}
+	}
+	if err != nil {
+		w.hold(-f.bytes)
+	}
+	return f, err
+}
+
+func (w *walk) hold(bytes int64) (total int64) {
+	w.conn.out.hold(bytes)
+	return w.bytes.Add(bytes)
+}
+
+func (c *conn) keys(args [][]byte) []byte {
+	return c.walk(args[0], true, func(all []found) []byte {
+		var keys [][]byte
+		for _, f := range all {
+			keys = append(keys, f.keys...)
+		}
+		slices.SortFunc(keys, bytes.Compare) // a key that was deleted and made again may have been met twice
+		return array(slices.CompactFunc(keys, bytes.Equal)...)
+	})
+}
+
+func (c *conn) dbsize([][]byte) []byte {
+	return c.walk([]byte("*"), false, func(all []found) []byte {
+		var count int64
+		for _, f := range all {
+			count += f.count
+		}
+		return integer(count)
+	})
+}
+
+// A cursor of SCAN holds all that there is to remember, so it is good on any connection to any proxy. If the
+// map has changed, the scan starts again: SCAN may return a key twice. Clients keep cursors in 63 bits.
+//
+//	| 0 | hash of the anchors (23) | index of an anchor (14) | that group's cursor (26) |
+const mapBits, indexBits, rowBits = 23, 14, 26
+
+func hashOf(anchors []string) uint64 {
+	h := fnv.New64a()
+	for _, anchor := range anchors {
+		fmt.Fprintln(h, anchor)
+	}
+	return h.Sum64()%(1<<mapBits-1) + 1
+}
+
+func (c *conn) scan(args [][]byte) []byte {
+	cursor, err := strconv.ParseUint(string(args[0]), 10, 64)
+	if err != nil {
+		return failure("ERR invalid cursor")
+	}
+	pattern, options := []byte("*"), [][]byte(nil)
+	for option := range slices.Chunk(args[1:], 2) {
+		if len(option) == 2 && is(option[0], "MATCH") {
+			pattern = option[1]
+		} else {
+			options = append(options, option...) // which the voter checks
+		}
+	}
+	if len(options)%2 != 0 {
+		return failure("ERR syntax error")
+	}
+	q := c.query(pattern, options...)
+	for began := time.Now(); ; {
+		reply, err := c.scanFrom(cursor, q)
+		if err == nil {
+			return reply
+		}
+		if !errors.Is(err, client.ErrStaleAnchor) || time.Since(began) > c.server.cfg.Timeout {
+			return c.failedListing(err)
+		}
+	}
+}
+
+func (c *conn) scanFrom(cursor uint64, q query) ([]byte, error) {
+	anchors := c.server.cfg.Fleet.Anchors()
+	hash, index, row := hashOf(anchors), cursor>>rowBits%(1<<indexBits), cursor%(1<<rowBits)
+	if cursor>>(indexBits+rowBits) != hash || index >= uint64(len(anchors)) {
+		index, row = 0, 0
+	}
+	keys, row, err := c.page(anchors[index], row, q)
+	if err != nil {
+		return nil, err
+	}
+	if row == 0 {
+		index++
+	}
+	if cursor = 0; index < uint64(len(anchors)) {
+		cursor = (hash<<indexBits|index)<<rowBits | row
+	}
+	return array(bulk(strconv.FormatUint(cursor, 10)), array(keys...)), nil
+}

@@ -1,0 +1,157 @@
+package proxy
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"example.com/muster/internal/store/keyspace"
+)
+
+// The Go client keeps no order among its calls: it may repeat one after a later one has been applied.
+// So a command starts only when the connection's earlier commands on its hash slots have ended.
+
+// A job is a command on its way through the fleet. It is closed when that has ended.
+type job chan struct{}
+
+// jobs are one connection's.
+type jobs struct {
+	window *semaphore.Weighted // counts their keys
+	mu     sync.Mutex
+	// latest has, for each hash slot that has a job, the one that came last.
+	latest map[int]job
+}
+
+func newJobs() *jobs { return &jobs{window: semaphore.NewWeighted(window), latest: map[int]job{}} }
+
+// A request is a command for the fleet, or a transaction.
+type request struct {
+	command   *command
+	hashSlots []int // each once
+	keys      int
+	bytes     int64
+	// perform returns the reply, or nil if there is no true one.
+	perform func(context.Context) []byte
+}
+
+// cost is the request's part of maxWork. Its words are copied once by the proxy, and once more by the client.
+func (r *request) cost() int64 { return min(2*r.bytes+int64(len(r.hashSlots))*partCost, maxWork) }
+
+func (r *request) width() int64 { return int64(min(r.keys, window)) }
+
+// start gives a request its place among the replies, and performs it in its turn.
+func (c *conn) start(r request) {
+	s, began := c.server, time.Now()
+	if !c.awaitRoomFor(&r) {
+		return
+	}
+	place := c.out.reserve()
+	j, earlier := c.jobs.add(r.hashSlots, &s.orphans)
+	go func() {
+		for _, other := range earlier {
+			<-other
+		}
+		var reply []byte
+		if !c.broken() {
+			ctx, cancel := context.WithTimeout(context.Background(), s.cfg.Timeout)
+			reply = r.perform(ctx)
+			cancel()
+			r.command.seconds.Observe(time.Since(began).Seconds())
+		}
+		c.out.fill(place, reply)
+		c.jobs.end(j, r.hashSlots)
+		c.jobs.window.Release(r.width())
+		s.work.Release(r.cost())
+	}()
+}
+
+// awaitRoomFor takes a request's part of the connection's window and of maxWork, unless the connection breaks first.
+func (c *conn) awaitRoomFor(r *request) bool {
+	if r.bytes > minInput {
+		c.out.hold(r.bytes)
+		defer c.out.hold(-r.bytes)
+	}
+	if c.jobs.window.Acquire(c.whole, r.width()) != nil {
+		return false
+	}
+	if c.server.work.Acquire(c.whole, r.cost()) != nil {
+		c.jobs.window.Release(r.width())
+		return false
+	}
+	return true
+}
+
+// awaitAll returns when every job has ended, or ctx has.
+func (js *jobs) awaitAll(ctx context.Context) {
+	if js.window.Acquire(ctx, window) == nil {
+		js.window.Release(window)
+	}
+}
+
+// add returns a new job, and those that it must wait for.
+func (js *jobs) add(hashSlots []int, o *orphans) (j job, earlier []job) {
+	j = make(job)
+	js.mu.Lock()
+	defer js.mu.Unlock()
+	for _, hashSlot := range hashSlots {
+		if other := js.latest[hashSlot]; other != nil {
+			earlier = append(earlier, other)
+		}
+		if orphan := o[hashSlot].Load(); orphan != nil {
+			earlier = append(earlier, *orphan)
+		}
+		js.latest[hashSlot] = j
+	}
+	return j, slices.Compact(earlier)
+}
+
+func (js *jobs) end(j job, hashSlots []int) {
+	close(j)
+	js.mu.Lock()
+	defer js.mu.Unlock()
+	for _, hashSlot := range hashSlots {
+		if js.latest[hashSlot] == j {
+			delete(js.latest, hashSlot)
+		}
+	}
+	if len(hashSlots) > window && len(js.latest) == 0 {
+		js.latest = map[int]job{} // a map never shrinks
+	}
+}
+
+// orphans are the jobs of connections that are read no more, as one job for each hash slot.
+//
+// A program that is tired of waiting hangs up, connects again and goes on. One Redis server would have run the
+// old command first. Here that may still be waiting for a leader, and so every connection's commands wait for it.
+type orphans [keyspace.HashSlots]atomic.Pointer[job]
+
+func (js *jobs) leaveTo(o *orphans) {
+	js.mu.Lock()
+	defer js.mu.Unlock()
+	for hashSlot, j := range js.latest {
+		all := make(job)
+		older := o[hashSlot].Swap(&all)
+		go func() {
+			if <-j; older != nil {
+				<-*older
+			}
+			close(all)
+			o[hashSlot].CompareAndSwap(&all, nil)
+		}()
+	}
+}
+
+func (o *orphans) awaitAll(ctx context.Context) {
+	for hashSlot := range o {
+		if orphan := o[hashSlot].Load(); orphan != nil {
+			select {
+			case <-*orphan:
+			case <-ctx.Done():
+			}
+		}
+	}
+}

@@ -1,0 +1,75 @@
+package routes
+
+import (
+	"example.com/muster/internal/store/binfmt"
+	"example.com/muster/internal/store/keyspace"
+)
+
+// maxClaims leaves room in one datagram for five addresses of 60 bytes.
+const maxClaims = 840
+
+// Claims are the hash slots of a group's [keyspace.Deed], with their epochs. Those of
+// epoch 0 are left out, since every voter's map begins with them. So a group that only
+// gives hash slots away has no news.
+//
+// They are kept as they travel, which makes routes comparable: for each range, uvarints
+// for the gap since the last one, its length less one, and its epoch.
+type Claims string
+
+// ClaimsOf encodes one group's ranges, which must be in rising order.
+func ClaimsOf(ranges []keyspace.Range) Claims {
+	var b []byte
+	next := 0
+	for _, r := range ranges {
+		if r.Epoch > 0 {
+			b = binfmt.AppendNumbers(b, uint64(r.First-next), uint64(r.Last-r.First), uint64(r.Epoch))
+			next = r.Last + 1
+		}
+	}
+	return Claims(b)
+}
+
+// Fit reports whether a route with these claims fits in a datagram.
+func (c Claims) Fit() bool { return len(c) <= maxClaims }
+
+// ranges decodes the claims of a group, and reports whether they are well formed.
+func (c Claims) ranges(group int) (ranges []keyspace.Range, ok bool) {
+	r := binfmt.NewReader([]byte(c))
+	for next := uint64(0); r.More(); {
+		gap, more, epoch := r.Number(), r.Number(), r.Number()
+		if r.Require(max(gap, more, next+gap+more) < keyspace.HashSlots && epoch == uint64(uint32(epoch))) {
+			ranges = append(ranges, keyspace.Range{First: int(next + gap), Last: int(next + gap + more), Group: group, Epoch: uint32(epoch)})
+			next += gap + more + 1
+		}
+	}
+	return ranges, !r.Failed()
+}
+
+// StateOwnership sets what a route says of its group's hash slots.
+func (r *Route) StateOwnership(o *keyspace.Ownership) {
+	if o.Deed == nil {
+		return
+	}
+	r.Claims, r.Stamp.Moves = ClaimsOf(o.Deed.HashSlots), 0
+	copy(r.deed[:], o.Deed.Signature)
+	for _, moved := range o.Map.Moved() {
+		r.Stamp.Moves += uint64(moved.Len()) * uint64(moved.Epoch)
+	}
+}
+
+// Deeds returns those that the map's routes show. Their signatures have not all been checked.
+func (m *Map) Deeds() (deeds []*keyspace.Deed) {
+	for group, r := range m.listed {
+		if claimed, _ := r.Claims.ranges(group); len(claimed) > 0 {
+			deeds = append(deeds, &keyspace.Deed{HashSlots: claimed, Signature: r.deed[:]})
+		}
+	}
+	return deeds
+}
+
+// lacksDeed reports whether a route's claims would change a map, and no operator has signed them.
+func (c *Config) lacksDeed(r groupRoute, m keyspace.Map) bool {
+	claimed, _ := r.Claims.ranges(r.group)
+	deed := keyspace.Deed{HashSlots: claimed, Signature: r.deed[:]}
+	return m.IsBehind(claimed...) && !deed.SignedBy(c.Operators)
+}

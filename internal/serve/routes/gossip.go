@@ -1,0 +1,225 @@
+package routes
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.com/muster/internal/store/keyspace"
+)
+
+// Config describes the fleet, and this process's place in it.
+type Config struct {
+	Layout
+	// Reread returns the layout if it has changed, and otherwise nil. Run calls it
+	// every few seconds, when it is awake anyway. It may be nil.
+	Reread func() *Layout
+
+	Key         []byte // the fleet-wide secret that signs datagrams
+	Group, Slot int
+	Addr        string // this process's client address, as it advertises it
+
+	GroupKey  ed25519.PrivateKey  // signs this group's route
+	Operators []ed25519.PublicKey // check claims to hash slots
+
+	// Found is given client addresses at which processes of this group have
+	// been seen, while Seek is on. They may be stale or repeated. It is called
+	// on the goroutine of Run. It may be nil.
+	Found func(addrs []string)
+	// Carried is given what others have sent with Carry. It is called on the goroutine of Run, and
+	// must not keep the payload. Any goroutine may call answer, then or later. Carried may be nil.
+	Carried func(payload []byte, answer func([]byte))
+}
+
+// A Gossip keeps one process's map up to date. Any goroutine may call its
+// methods; Map, Publish and Seek never wait for the network.
+type Gossip struct {
+	conn    *net.UDPConn
+	codec   *codec // used only by Run
+	sender  *sender
+	started time.Time
+	current atomic.Pointer[Map]
+
+	mu         sync.Mutex // guards what follows, and conn's read deadline, which is its timer
+	node       *node
+	nextReread time.Duration
+}
+
+// New returns a Gossip that speaks through conn, a socket on the peer port:
+// the one after the client port.
+func New(cfg Config, conn *net.UDPConn) (*Gossip, error) {
+	switch {
+	case len(cfg.Key) == 0 || len(cfg.GroupKey) == 0 || len(cfg.GroupKeys) != len(cfg.Defaults):
+		return nil, errors.New("routes: the fleet lacks a key to sign routing hints with")
+	case cfg.Group < 0 || cfg.Group >= len(cfg.Defaults) || cfg.Slot < 0 || cfg.Slot >= slots:
+		return nil, fmt.Errorf("routes: a fleet of %d groups has no group %d, slot %d", len(cfg.Defaults), cfg.Group, cfg.Slot)
+	case len(cfg.Addr) > maxAddr:
+		return nil, fmt.Errorf("routes: address %q is longer than %d bytes", cfg.Addr, maxAddr)
+	}
+	g := &Gossip{
+		conn:    conn,
+		codec:   newCodec(cfg.Key, cfg.Defaults),
+		sender:  newSender(conn),
+		started: time.Now(),
+		node:    newNode(cfg, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), 0),
+	}
+	g.current.Store(g.node.snapshot())
+	return g, nil
+}
+
+// Map returns the current map, without taking a lock.
+func (g *Gossip) Map() *Map { return g.current.Load() }
+
+// Publish says who leads this process's group, and who is in it. Every voter
+// that knows its leader should call it whenever that or the roster may have
+// changed. Repeating a route costs a lock and a comparison.
+func (g *Gossip) Publish(r Route) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if r != g.node.own {
+		g.node.publish(time.Since(g.started), r)
+		g.current.Store(g.node.snapshot())
+		g.wakeAt(0)
+	}
+}
+
+// Remember adds to the map hash slots that this process knows their groups to serve, without
+// waiting for those groups' routes. So a client that it redirects finds them there.
+func (g *Gossip) Remember(served []keyspace.Range) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	known := slices.DeleteFunc(slices.Clone(served), func(r keyspace.Range) bool { return r.Group >= len(g.node.Defaults) })
+	if m := g.node.current.Keyspace.With(known...); !m.Same(g.node.current.Keyspace) {
+		g.node.editable().Keyspace = m
+		g.current.Store(g.node.snapshot())
+	}
+}
+
+// Seek says whether this process is without a leader. While it is, it makes its
+// address known to the others of its group, and looks for theirs. Repeating a
+// value costs a lock and a comparison.
+func (g *Gossip) Seek(seeking bool) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if seeking != g.node.seeking {
+		g.node.seek(time.Since(g.started), seeking)
+		g.wakeAt(0)
+	}
+}
+
+// wakeAt can fail only on a closed socket, which Run finds out by itself.
+func (g *Gossip) wakeAt(t time.Duration) { _ = g.conn.SetReadDeadline(g.started.Add(t)) }
+
+// Run gossips until ctx ends, and then closes the socket and returns nil.
+func (g *Gossip) Run(ctx context.Context) error {
+	defer g.conn.Close()
+	defer context.AfterFunc(ctx, func() { g.conn.Close() })()
+	buf := make([]byte, maxFragmented)
+	for {
+		g.reread()
+		g.work(ctx)
+		g.checkIfNeeded()
+		size, from, err := g.conn.ReadFromUDPAddrPort(buf)
+		switch {
+		case ctx.Err() != nil:
+			return nil
+		case err == nil && g.deliver(from, buf[:size]):
+		case err == nil:
+			g.sender.sendTo(from, g.receive(buf[:size]))
+		case !errors.Is(err, os.ErrDeadlineExceeded):
+			return fmt.Errorf("routes: %w", err)
+		}
+	}
+}
+
+// Reread has Run call Config.Reread at once.
+func (g *Gossip) Reread() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.nextReread = 0
+	g.wakeAt(0)
+}
+
+func (g *Gossip) reread() {
+	g.mu.Lock()
+	now := time.Since(g.started)
+	due := g.node.Reread != nil && now >= g.nextReread
+	if due {
+		g.nextReread = now + rereadGap
+	}
+	g.mu.Unlock()
+	if !due {
+		return
+	}
+	if l := g.node.Reread(); l != nil { // it reads files, so not under the lock
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		g.node.adopt(*l)
+		g.codec.defaults = l.Defaults
+		g.current.Store(g.node.snapshot())
+	}
+}
+
+// receive returns the answer to a datagram. One that is not authenticated gets none.
+func (g *Gossip) receive(datagram []byte) [][]byte {
+	m, err := g.codec.decode(datagram)
+	if err != nil {
+		return nil
+	}
+	if m.forgery {
+		g.node.alarm.Store(true)
+	}
+	sawForgery := g.node.screen(&m, g.Map(), g.checkIfNeeded())
+	g.checkIfNeeded() // a forgery that screen has exposed must not outrank what it has let through
+	g.mu.Lock()
+	answer := g.node.receive(time.Since(g.started), m)
+	g.current.Store(g.node.snapshot())
+	g.mu.Unlock()
+	answer.forgery = sawForgery
+	return g.codec.encode(g.node.sign(answer))
+}
+
+// checkIfNeeded checks every route that was left unchecked, unless this voter may go on deferring that.
+func (g *Gossip) checkIfNeeded() (mayDefer bool) {
+	g.mu.Lock()
+	mayDefer, hasDeferredChecks := g.node.mayDefer(time.Since(g.started)), g.node.hasDeferredChecks
+	g.mu.Unlock()
+	if !mayDefer && hasDeferredChecks {
+		for _, r := range g.Map().listed {
+			r.checked()
+		}
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		g.node.finishDeferredChecks()
+		g.current.Store(g.node.snapshot())
+	}
+	return mayDefer
+}
+
+func (g *Gossip) work(ctx context.Context) {
+	g.mu.Lock()
+	envelopes, wake := g.node.work(time.Since(g.started))
+	g.current.Store(g.node.snapshot())
+	found := g.node.found
+	g.node.found = nil
+	g.wakeAt(wake)
+	g.mu.Unlock()
+
+	for _, l := range envelopes {
+		datagrams := g.codec.encode(g.node.sign(l.message))
+		for _, addr := range l.to {
+			g.sender.send(ctx, addr, datagrams)
+		}
+	}
+	if len(found) > 0 && g.node.Found != nil {
+		g.node.Found(found)
+	}
+}

@@ -1,0 +1,94 @@
+package server
+
+import (
+	"context"
+	"net/http"
+	"time"
+
+	"example.com/muster/internal/operate/adminapi"
+	"example.com/muster/internal/operate/fleet"
+	"example.com/muster/internal/operate/users"
+)
+
+// needs has the right that each of these patterns needs. Any other needs users.Operate.
+var needs = map[string]users.Rights{
+	"GET " + adminapi.MetricsPath:             users.Observe,
+	"GET " + adminapi.StatusPath:              users.Observe,
+	"GET " + adminapi.MembersPath + "{group}": users.Observe,
+	"GET " + adminapi.TargetsPath:             users.Observe,
+	"GET " + adminapi.MapPath:                 users.Observe,
+	"POST " + adminapi.ParcelPath:             users.Deliver,
+}
+
+// guard demands TLS and a password wherever clients need them, and a user with the right to ask.
+func (s *server) guard(private *http.ServeMux) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		_, pattern := private.Handler(r)
+		needed, listed := needs[pattern]
+		if !listed {
+			needed = users.Operate
+		}
+		switch user := userOf(r); {
+		case s.lacksTLS(r):
+			http.Error(w, "this voter needs TLS: use https, and trust credentials/ca.pem from the fleet's folder",
+				http.StatusForbidden)
+		case user == nil:
+			w.Header().Set("WWW-Authenticate", `Basic realm="muster"`)
+			http.Error(w, "this voter needs a user's name and password, as HTTP Basic: "+
+				"`muster user add NAME --role monitor` makes a user for status and metrics, "+
+				"and muster's commands take one from MUSTER_USER and MUSTER_PASSWORD", http.StatusUnauthorized)
+		case !user.May(needed):
+			http.Error(w, "the user "+user.Name+" may not ask for this: status and metrics need the role monitor, "+
+				"and orders need the operator's folder", http.StatusForbidden)
+		default:
+			private.ServeHTTP(w, r)
+		}
+	})
+}
+
+func (s *server) lacksTLS(r *http.Request) bool { return s.needTLS && r.TLS == nil }
+
+func (s *server) mayObserve(r *http.Request) bool {
+	user := userOf(r)
+	return !s.lacksTLS(r) && user != nil && user.May(users.Observe)
+}
+
+type userKey struct{}
+
+// authenticate returns the request with its user attached. Every request is
+// judged afresh, so a connection that is kept open outlives no user.
+func (s *server) authenticate(r *http.Request) *http.Request {
+	name, password, _ := r.BasicAuth()
+	user := s.credentials.Authenticate(fleet.Login{User: name, Password: password}, !s.needPassword)
+	return r.WithContext(context.WithValue(r.Context(), userKey{}, user))
+}
+
+// userOf returns nil if the request's login is wrong or missing.
+func userOf(r *http.Request) *users.User {
+	user, _ := r.Context().Value(userKey{}).(*users.User)
+	return user
+}
+
+// usersPoll is how long a change to the users' file may take to reach open connections.
+const usersPoll = time.Second
+
+func (s *server) followUsers(ctx context.Context) {
+	for tick := time.Tick(usersPoll); ; s.rereadUsers() {
+		select {
+		case <-tick:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// rereadUsers reads files, so it does not run on the loop. Whatever is
+// posted to the loop after it has returned finds any change applied.
+func (s *server) rereadUsers() {
+	s.usersMu.Lock()
+	defer s.usersMu.Unlock()
+	if latest := s.credentials.Users(); latest != s.usersPosted {
+		s.usersPosted = latest
+		s.loop.Post(s.clients.RereadUsers)
+	}
+}

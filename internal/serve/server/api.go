@@ -1,0 +1,189 @@
+package server
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/http/pprof"
+	"strconv"
+	"time"
+
+	"example.com/muster/internal/operate/adminapi"
+	"example.com/muster/internal/operate/fleet"
+	"example.com/muster/internal/protocol/orders"
+	"example.com/muster/internal/protocol/voter"
+)
+
+const (
+	// maxQuestions bounds the HTTP requests that the loop has yet to answer,
+	// including those whose clients have given up.
+	maxQuestions = 1024
+
+	readyTimeout   = 2 * time.Second
+	commandTimeout = time.Minute
+	// A survey reads five logs, however long that takes.
+	whileTheClientWaits time.Duration = 1 << 62
+)
+
+func (s *server) routes() http.Handler {
+	private := http.NewServeMux()
+	private.HandleFunc("GET "+adminapi.MetricsPath, s.metrics)
+	private.HandleFunc("GET "+adminapi.StatusPath, s.status)
+	private.HandleFunc("GET "+adminapi.MembersPath+"{group}", s.members)
+	private.HandleFunc("GET "+adminapi.TargetsPath, s.targets)
+	private.HandleFunc("GET "+adminapi.MapPath, s.keyspaceHint)
+	private.HandleFunc("POST "+adminapi.SurveyPath, s.survey)
+	private.HandleFunc("POST "+adminapi.OrderPath, s.order)
+	private.HandleFunc("POST "+adminapi.MovePath, s.move)
+	private.HandleFunc("GET "+adminapi.DeedsPath, s.deeds)
+	private.HandleFunc("POST "+adminapi.HoldingPath, s.signed(s.holding))
+	private.HandleFunc("POST "+adminapi.LoggedPath, s.signed(s.loggedHolding))
+	private.HandleFunc("POST "+adminapi.AlignPath, s.signed(s.align))
+	private.HandleFunc("POST "+adminapi.ParcelPath, s.parcel)
+	private.HandleFunc("POST "+adminapi.BackupPath, s.signed(s.backup))
+	private.HandleFunc("POST "+adminapi.BackedUpPath, s.signed(s.backedUp))
+	private.HandleFunc("POST "+adminapi.RestoreCheckPath, s.signed(s.restoreCheck))
+	private.HandleFunc("POST "+adminapi.RestoreLoadPath, s.signed(s.restoreLoad))
+	private.HandleFunc("POST "+adminapi.RestoreOpenPath, s.signed(s.restoreOpen))
+	if s.cfg.Profile {
+		private.HandleFunc("GET /debug/pprof/", pprof.Index)
+		private.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
+		private.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
+	}
+	mux := http.NewServeMux()
+	mux.HandleFunc("GET "+adminapi.LivePath, func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "alive") })
+	mux.HandleFunc("GET "+adminapi.ReadyPath, s.readyz)
+	mux.HandleFunc("GET "+adminapi.BundleHeadPath, s.withBundleLogin(s.giveBundle))
+	mux.HandleFunc("GET "+adminapi.BundlePath, s.withBundleLogin(s.giveBundle))
+	mux.HandleFunc("POST "+adminapi.BundlePath, s.withBundleLogin(s.takeBundle))
+	mux.Handle("/", s.guard(private))
+	return mux
+}
+
+var errBusy = errors.New("the voter is too busy to answer; try again")
+
+// ask puts a question to the loop, which must call answer exactly once, then
+// or later.
+func ask[T any](ctx context.Context, s *server, timeout time.Duration, question func(answer func(T, error))) (T, error) {
+	type reply struct {
+		value T
+		err   error
+	}
+	var none T
+	select {
+	case s.questions <- struct{}{}:
+	default:
+		return none, errBusy
+	}
+	replies := make(chan reply, 1)
+	s.loop.Post(func() {
+		question(func(value T, err error) {
+			replies <- reply{value, err}
+			<-s.questions
+		})
+	})
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	select {
+	case r := <-replies:
+		return r.value, r.err
+	case <-ctx.Done():
+		return none, fmt.Errorf("the voter gave no answer within %v: see its status", timeout)
+	case <-s.loop.Done():
+		return none, errors.New("the voter has shut down")
+	}
+}
+
+// readyz answers 200 only if a quorum has confirmed it, after the request arrived,
+// and the group is open to clients. The headers say which incarnation was confirmed.
+func (s *server) readyz(w http.ResponseWriter, r *http.Request) {
+	who, err := ask(r.Context(), s, readyTimeout, func(answer func(voter.Status, error)) {
+		s.voter.Ready(s.loop.Now(), func(err error) { answer(s.voter.Status(), err) })
+	})
+	if err == nil && who.Restore.Closed {
+		err = errors.New(who.Reason)
+	}
+	w.Header().Set("Cache-Control", "no-store")
+	if err != nil {
+		reason := err.Error()
+		if !s.mayObserve(r) {
+			reason = "not ready: `muster status` says why" // a reason may name files and addresses
+		}
+		http.Error(w, reason, http.StatusServiceUnavailable)
+		return
+	}
+	boot, _ := who.Self.Boot.MarshalText()
+	w.Header().Set("Muster-Group", strconv.Itoa(who.Group))
+	w.Header().Set("Muster-Slot", strconv.Itoa(who.Slot))
+	w.Header().Set("Muster-Era", strconv.FormatUint(who.Era, 10))
+	w.Header().Set("Muster-Generation", strconv.FormatUint(who.Generation, 10))
+	w.Header().Set("Muster-Boot", string(boot))
+	fmt.Fprintln(w, "ready")
+}
+
+func (s *server) status(w http.ResponseWriter, r *http.Request) {
+	writeJSON(w, s.view(r.Context()).status)
+}
+
+// members answers with the routing map's hint of where any group's voters are.
+func (s *server) members(w http.ResponseWriter, r *http.Request) {
+	group, err := strconv.Atoi(r.PathValue("group"))
+	if err != nil || group < 0 || group >= s.gossip.Map().Groups() {
+		http.Error(w, "there is no such group", http.StatusNotFound)
+		return
+	}
+	writeJSON(w, s.gossip.Map().Route(group).Members)
+}
+
+func (s *server) keyspaceHint(w http.ResponseWriter, _ *http.Request) {
+	writeJSON(w, s.gossip.Map().Keyspace)
+}
+
+func (s *server) survey(w http.ResponseWriter, r *http.Request) {
+	var permit fleet.Permit
+	err := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxUnsignedBody)).Decode(&permit)
+	if err != nil || !s.credentials.Honours(permit, fleet.Voter{Group: s.cfg.Group, Slot: s.cfg.Slot}) {
+		http.Error(w, "the request is not signed with this fleet's operator credential: "+
+			"use `muster form` or `muster recover`", http.StatusForbidden)
+		return
+	}
+	protectFromEviction(w, r)
+	plan, err := ask(r.Context(), s, whileTheClientWaits, func(answer func(orders.Plan, error)) {
+		s.voter.Plan(s.loop.Now(), answer)
+	})
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusServiceUnavailable)
+		return
+	}
+	writeJSON(w, plan)
+}
+
+// order takes an operator's order. The voter checks the signature again, but a forgery must cost its loop nothing.
+func (s *server) order(w http.ResponseWriter, r *http.Request) {
+	var order orders.Order
+	if !s.readOrder(w, r, &order) {
+		return
+	}
+	if !order.SignedBy(s.credentials.OperatorsNow()) {
+		http.Error(w, orders.ErrUnauthorized.Error(), http.StatusForbidden)
+		return
+	}
+	refusal, err := ask(r.Context(), s, commandTimeout, func(answer func(error, error)) {
+		answer(s.voter.Obey(s.loop.Now(), order), nil)
+	})
+	switch {
+	case err != nil:
+		http.Error(w, err.Error(), http.StatusServiceUnavailable)
+	case refusal != nil:
+		http.Error(w, refusal.Error(), http.StatusConflict)
+	default:
+		fmt.Fprintln(w, "accepted")
+	}
+}
+
+func writeJSON(w http.ResponseWriter, value any) {
+	w.Header().Set("Content-Type", "application/json")
+	json.NewEncoder(w).Encode(value)
+}

@@ -1,0 +1,113 @@
+package server
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"net/http"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.com/muster/internal/operate/adminapi"
+	"example.com/muster/internal/operate/backup"
+	"example.com/muster/internal/store/session"
+)
+
+// pieceTimeout ends a backup whose reader has stopped, since the store
+// keeps the old copy of every record that changes meanwhile.
+const pieceTimeout = 30 * time.Second
+
+// backups lets a process send one backup at a time, and each only for a fresh signature.
+type backups struct {
+	mu        sync.Mutex
+	challenge string
+	running   bool
+
+	completed atomic.Int64 // see adminapi.BackedUpPath
+}
+
+var errBackupRunning = errors.New("this voter is already sending a backup")
+
+// begin returns the current challenge if the one offered is not it. Otherwise
+// the caller must call end, unless there is an error.
+func (b *backups) begin(offered string) (challenge string, _ error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.challenge == "" {
+		b.challenge = rand.Text()
+	}
+	if offered != b.challenge {
+		return b.challenge, nil
+	}
+	if b.challenge = ""; b.running {
+		return "", errBackupRunning
+	}
+	b.running = true
+	return "", nil
+}
+
+func (b *backups) end() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.running = false
+}
+
+// backedUp takes no time from the future, which would silence the alert on old backups.
+func (s *server) backedUp(w http.ResponseWriter, r *http.Request, _ []byte) {
+	at, err := strconv.ParseInt(r.URL.Query().Get("at"), 10, 64)
+	if err != nil {
+		http.Error(w, "the call has no time", http.StatusBadRequest)
+		return
+	}
+	s.backups.completed.Store(min(at, time.Now().Unix()))
+}
+
+// backup streams the group's sessions. The loop only takes the export: this goroutine encodes
+// and sends it, at the pace at which the operator's command reads.
+func (s *server) backup(w http.ResponseWriter, r *http.Request, _ []byte) {
+	switch challenge, err := s.backups.begin(r.URL.Query().Get("challenge")); {
+	case err != nil:
+		http.Error(w, err.Error(), http.StatusServiceUnavailable)
+		return
+	case challenge != "":
+		w.Header().Set(adminapi.ChallengeHeader, challenge)
+		http.Error(w, "sign the call again, with this voter's challenge", http.StatusConflict)
+		return
+	}
+	defer s.backups.end()
+	protectFromEviction(w, r)
+	var cut adminapi.Cut
+	// The answer is always awaited, since an export must be closed.
+	export, err := ask(context.WithoutCancel(r.Context()), s, whileTheClientWaits, func(answer func(*session.Export, error)) {
+		s.voter.Export(s.loop.Now(), func(export *session.Export, err error) {
+			if err == nil {
+				status := s.voter.Status()
+				cut = adminapi.Cut{Sessions: export.Sessions, Counter: export.Counter, HashSlots: status.HashSlots, Moving: len(status.Moves) > 0}
+			}
+			answer(export, err)
+		})
+	})
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusServiceUnavailable)
+		return
+	}
+	defer export.Close()
+	s.log.Info("sending a backup", "to", r.RemoteAddr, "sessions", cut.Sessions)
+	header, _ := json.Marshal(cut)
+	w.Header().Set(adminapi.CutHeader, string(header))
+	w.Header().Set("Content-Type", "application/octet-stream")
+	control := http.NewResponseController(w)
+	_ = control.SetReadDeadline(time.Time{})
+	piece := make([]byte, 0, session.PieceBytes+session.PieceBytes/8)
+	for more := true; more && err == nil; more = len(piece) > 0 {
+		piece = export.Next(piece)
+		_ = control.SetWriteDeadline(time.Now().Add(pieceTimeout))
+		err = backup.WritePiece(w, piece)
+	}
+	if err != nil {
+		s.log.Warn("a backup was cut short", "to", r.RemoteAddr, "error", err)
+	}
+}

@@ -1,0 +1,38 @@
+package server
+
+import (
+	"math"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
+
+	"example.com/muster/internal/serve/memory"
+	"example.com/muster/internal/tuning/flow"
+)
+
+// newBudget returns the memory budget for max_store_mib, made smaller if the
+// process's cgroup would kill it first.
+func (s *server) newBudget() memory.Budget {
+	wanted := memory.ForStore(s.cfg.Fleet.MaxStoreBytes())
+	limit, err := memlimit.FromCgroup()
+	if err != nil { // there is no limit, or none that can be read
+		return wanted
+	}
+	budget := wanted.Within(int64(min(limit, math.MaxInt64)))
+	switch {
+	case budget.Total < memory.LeastTotal:
+		s.log.Error("the memory limit is so low that clients which do not read their replies could get this voter killed: raise it",
+			"limit_mib", budget.Total>>20, "least_mib", memory.LeastTotal>>20, "store_mib", budget.Store>>20)
+	case budget != wanted:
+		s.log.Warn("the memory limit is too low for max_store_mib, so this voter answers OOM sooner when it leads: "+
+			"raise the limit, or lower max_store_mib",
+			"limit_mib", budget.Total>>20, "needed_mib", wanted.Total>>20, "store_mib", budget.Store>>20)
+	}
+	return budget
+}
+
+// limitsWithin returns the voter's limits, with those on memory lowered to fit a budget.
+func limitsWithin(b memory.Budget) flow.Limits {
+	l := flow.DefaultLimits()
+	l.Retained, l.RetainedForCatchUp = b.Log(), b.Store
+	return l
+}

@@ -1,0 +1,105 @@
+package server
+
+import (
+	"crypto/tls"
+	"errors"
+	"io"
+	"math"
+	"net"
+	"strings"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"example.com/muster/internal/serve/frontend"
+	"example.com/muster/internal/serve/loop"
+)
+
+const (
+	// reservedFiles are the descriptors that clients may not take: those for
+	// storage, peers, HTTP, and handshakes and logins in progress on all three ports.
+	reservedFiles = 2048
+	maxHandshakes = 1024
+	// maxAdmissions bounds the connections that one turn of the loop takes on, which is no user's time.
+	maxAdmissions    = 32
+	handshakeTimeout = 10 * time.Second
+	// longestGreeting is how many commands a client library may send on connecting.
+	longestGreeting = 7
+
+	tlsRequired = "-ERR this voter needs TLS: connect with it, and trust credentials/ca.pem from the fleet's folder\r\n"
+)
+
+func (s *server) newClients() *frontend.Service {
+	return frontend.NewService(frontend.Config{
+		Backend: inputs{s}, Positions: inputs{s}, Routes: s.gossip.Map,
+		Group: s.cfg.Group, Slot: s.cfg.Slot, Addr: s.cfg.addr(), TicketKey: s.credentials.HintKey,
+		MaxBytes: s.budget.Store, MaxBuffered: int(s.budget.Clients()), MemoryShort: s.governor.Short,
+		IDWindow: s.cfg.Fleet.IDWindow(), BatchInterval: s.voter.BatchInterval, Observe: s.timings.observeRequest, Log: s.log,
+		Users: s.credentials.Users, NeedPassword: s.needPassword, MaxClients: s.cfg.MaxClients,
+	})
+}
+
+func (s *server) serveClients(ln net.Listener) {
+	config, admitting := s.credentials.ServerTLS(), make(chan struct{}, maxAdmissions)
+	loop.Accept(ln, maxHandshakes, s.log, func(nc *loop.Socket) {
+		conn := net.Conn(nc)
+		if s.needTLS {
+			conn = secure(nc, config)
+			if conn == nil {
+				return
+			}
+		}
+		// Waiting keeps a stalled loop from collecting descriptors without bound.
+		admitting <- struct{}{}
+		defer func() { <-admitting }()
+		admitted := make(chan struct{})
+		s.loop.Post(func() { s.admit(conn); close(admitted) })
+		select {
+		case <-admitted:
+		case <-s.loop.Done():
+			nc.Close()
+		}
+	})
+}
+
+// secure does a client's TLS handshake. If that fails it closes nc and returns nil.
+func secure(nc *loop.Socket, config *tls.Config) net.Conn {
+	nc.LimitUntilTrusted()
+	nc.SetDeadline(time.Now().Add(handshakeTimeout))
+	conn := tls.Server(nc, config)
+	err := nc.Handshake(conn)
+	if err == nil {
+		nc.SetDeadline(time.Time{})
+		return conn
+	}
+	if errors.As(err, new(tls.RecordHeaderError)) {
+		// Libraries ignore errors to their greetings, and would report only
+		// the hang-up. So there is one for each of those, and one to be seen.
+		io.WriteString(nc, strings.Repeat(tlsRequired, longestGreeting+1))
+		io.CopyN(io.Discard, nc.TCPConn, 64<<10)
+	}
+	nc.Close()
+	return nil
+}
+
+func (s *server) admit(conn net.Conn) {
+	s.loop.Adopt(conn, loop.Deferrable, func(c *loop.Conn) loop.Handler { return s.clients.Accept(c) })
+}
+
+// growFileTable has the kernel make room for so many descriptors now. Otherwise it doubles its table
+// whenever clients fill it, and stops the thread that needed the room, which may be the loop, for up to 30 ms.
+func growFileTable(files int) {
+	if fd, err := unix.FcntlInt(uintptr(syscall.Stderr), unix.F_DUPFD_CLOEXEC, files-1); err == nil {
+		unix.Close(fd)
+	}
+}
+
+// roomForClients returns how many clients the limit on open files leaves room for.
+func roomForClients() int {
+	var files syscall.Rlimit
+	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) != nil {
+		return math.MaxInt32
+	}
+	return int(min(math.MaxInt32, files.Cur-min(reservedFiles, files.Cur/2)))
+}

@@ -1,0 +1,155 @@
+package server
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"sync"
+	"time"
+
+	"example.com/muster/internal/operate/adminapi"
+	"example.com/muster/internal/operate/fleet"
+	"example.com/muster/internal/serve/courier"
+	"example.com/muster/internal/store/keyspace"
+)
+
+const (
+	// A batch that is not answered within parcelTimeout goes to another of the target's
+	// voters. Each timeout in a row doubles that, in case the target is only slow.
+	parcelTimeout, longestParcelTimeout = 2 * time.Second, time.Minute
+	parcelDialTimeout                   = time.Second
+	parcelIdleTimeout                   = 20 * time.Second
+	longestReceipt                      = 4 << 10
+)
+
+func (s *server) newCourier() *courier.Courier {
+	sender := &parcelSender{server: s, failures: map[int]failures{}}
+	sender.transports = sync.OnceValue(sender.newTransports)
+	background := func(work, done func()) {
+		go func() {
+			work()
+			s.loop.Post(done)
+		}()
+	}
+	return courier.New(courier.Config{
+		Sessions: s.voter.LeaderSessions, Eras: s.voter.Eras, Submit: inputs{s}.Submit, HasMarked: s.voter.HasMarked,
+		Background: background, BatchBytes: courier.DefaultBatchBytes,
+		Send: func(b *courier.Batch, done func(courier.Receipt, error)) {
+			var receipt courier.Receipt
+			var err error
+			background(func() {
+				// Waiting clients can be redirected now, without waiting for the marks or the drop.
+				if receipt, err = sender.send(b); err == nil && receipt.Stage == keyspace.Installed {
+					s.gossip.Remember(b.Move.HashSlots)
+				}
+			}, func() { done(receipt, err) })
+		},
+	})
+}
+
+// A parcelSender posts batches to other groups' leaders. It is safe for concurrent use.
+type parcelSender struct {
+	*server
+	transports func() transports
+
+	mu       sync.Mutex
+	failures map[int]failures // by target
+}
+
+// failures counts the attempts that have failed since a group last answered.
+type failures struct{ all, timeouts int }
+
+type transports struct {
+	plain, secure *http.Transport
+	tlsError      error // a fleet on loopback may have no use for TLS
+}
+
+func (p *parcelSender) newTransports() transports {
+	transport := func(config *tls.Config) *http.Transport {
+		return &http.Transport{
+			DialContext: (&net.Dialer{Timeout: parcelDialTimeout}).DialContext, TLSClientConfig: config,
+			IdleConnTimeout: parcelIdleTimeout, DisableCompression: true,
+		}
+	}
+	config, err := p.cfg.Fleet.DialTLS()
+	return transports{transport(nil), transport(config), err}
+}
+
+// send goes to the leader that the routing map names. The map is only a hint, so after
+// each failure it goes to the next member instead, and follows that one's redirect.
+func (p *parcelSender) send(b *courier.Batch) (courier.Receipt, error) {
+	target, routes := b.Move.Target, p.gossip.Map()
+	if target >= routes.Groups() {
+		return courier.Receipt{}, fmt.Errorf("this voter does not know group %d: give it the latest fleet.toml and routes.pub", target)
+	}
+	p.mu.Lock()
+	failed := p.failures[target]
+	p.mu.Unlock()
+	route, wire := routes.Route(target), b.Encode(p.credentials.GroupKey)
+	timeout := min(parcelTimeout<<min(failed.timeouts, 8), longestParcelTimeout)
+
+	reply, leader, err := p.post(target, route.Members[(route.Leader+failed.all)%len(route.Members)], wire, timeout)
+	if leader != "" {
+		reply, _, err = p.post(target, leader, wire, timeout)
+	}
+	var receipt courier.Receipt
+	if err == nil {
+		receipt, err = courier.ParseReceipt(reply, &b.Move, p.groupKey)
+	}
+
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if err == nil {
+		delete(p.failures, target)
+		return receipt, nil
+	}
+	if failed.all++; isTimeout(err) {
+		failed.timeouts++
+	}
+	p.failures[target] = failed
+	return receipt, fmt.Errorf("sending the parcel to group %d: %w", target, err)
+}
+
+// isTimeout reports whether a voter was reached, and then did not answer in time.
+func isTimeout(err error) bool {
+	_, inDial := errors.AsType[*net.OpError](err)
+	return errors.Is(err, context.DeadlineExceeded) && !inDial
+}
+
+// post returns the reply, or an error and perhaps the address of the leader.
+func (p *parcelSender) post(target int, addr string, body []byte, timeout time.Duration) (reply []byte, leader string, _ error) {
+	f, host, t := p.cfg.Fleet, fleet.HostOf(addr), p.transports()
+	transport, scheme := t.plain, "http://"
+	if f.NeedsTLS(host) {
+		if transport, scheme = t.secure, "https://"; t.tlsError != nil {
+			return nil, "", t.tlsError
+		}
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, scheme+fleet.HTTPAddr(addr)+adminapi.ParcelPath, bytes.NewReader(body))
+	if err != nil {
+		return nil, "", err
+	}
+	request.Header.Set(adminapi.SenderHeader, courier.Sender(p.cfg.Group, target, p.credentials.GroupKey))
+	if f.NeedsPassword(host) {
+		login := p.credentials.VoterLogin()
+		request.SetBasicAuth(login.User, login.Password)
+	}
+	response, err := transport.RoundTrip(request)
+	if err != nil {
+		return nil, "", fmt.Errorf("%s: %w", addr, err)
+	}
+	defer response.Body.Close()
+	reply, err = io.ReadAll(io.LimitReader(response.Body, longestReceipt))
+	if err == nil && response.StatusCode != http.StatusOK {
+		err = fmt.Errorf("%s answers: %s", addr, strings.TrimSpace(string(reply)))
+	}
+	return reply, response.Header.Get(adminapi.LeaderHeader), err
+}

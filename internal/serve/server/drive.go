@@ -1,0 +1,129 @@
+package server
+
+import (
+	"errors"
+	"time"
+
+	"example.com/muster/internal/protocol/message"
+	"example.com/muster/internal/protocol/roster"
+	"example.com/muster/internal/protocol/voter"
+	"example.com/muster/internal/serve/loop"
+	"example.com/muster/internal/store/keyspace"
+)
+
+// partingTime is how long a process lives on after its voter has stopped, so
+// that its shutdown notices and its last replies get out.
+const partingTime = 50 * time.Millisecond
+
+// redirectingTime takes its place in a leader that has clients. A stock client follows a redirect
+// at once, but may take seconds to look for a new leader after a closed connection.
+const redirectingTime = 250 * time.Millisecond
+
+// work ends each turn of the loop: it lets the voter act on what has arrived,
+// and does what the voter asks.
+func (s *server) work() loop.Sleep {
+	s.clients.ResumeWaiting()
+	now := s.loop.Now()
+	effects := s.voter.Work(now)
+	wake := s.clients.EndTurn(now, effects.Wake)
+	s.peers.Become(s.voter.Self(), s.voter.Key())
+	for i := range effects.Send {
+		e := &effects.Send[i]
+		encode := func(buf []byte) []byte { return message.Append(buf, e.Message) }
+		if e.ToAll != nil {
+			s.peers.Broadcast(e.ToAll, encode)
+		} else {
+			s.peers.Send(e.To, encode)
+		}
+	}
+	for _, job := range effects.Jobs {
+		s.start(job)
+	}
+	for _, p := range effects.Probe {
+		s.peers.Probe(p)
+	}
+	for _, p := range effects.Locate {
+		s.peers.Locate(p)
+	}
+	for _, query := range effects.Ask {
+		s.askHolder(query)
+	}
+	s.announce()
+	wake = s.clients.AnswerLeaderWaits(now, wake)
+	wake = s.clients.AnswerMoveWaits(now, s.courier.Work(now, wake))
+	s.headroom.adjust(now)
+	s.governor.Check(now)
+	if s.voter.Stopped() {
+		return loop.Sleep{Until: s.part(now)}
+	}
+	return loop.Sleep{Until: wake, UrgentOnly: effects.Paced}
+}
+
+// start runs a disk job, and later hands it back to the voter.
+func (s *server) start(job *voter.Job) {
+	finish := func(err error) { s.voter.Finished(s.loop.Now(), job, err) }
+	if job.Background {
+		go func() {
+			err := job.Run()
+			s.loop.Post(func() { finish(err) })
+		}()
+		return
+	}
+	s.loop.RunBlocking(job.Run, func(took time.Duration, err error) {
+		s.timings.syncs.Observe(took.Seconds(), 1)
+		finish(err)
+	})
+}
+
+func (s *server) resign() {
+	s.log.Info("resigning")
+	if s.voter.Leads() && s.clients.Len() > 0 {
+		s.redirects = true
+	}
+	s.voter.Resign(s.loop.Now())
+}
+
+// part stops the loop once the time for parting is over, and returns when that is.
+func (s *server) part(now time.Duration) time.Duration {
+	if s.exitAt == 0 {
+		s.exitAt = now + partingTime
+		if s.redirects {
+			s.exitAt = now + redirectingTime
+		}
+	}
+	if now >= s.exitAt {
+		s.loop.Stop()
+	}
+	return s.exitAt
+}
+
+// inputs passes on to the voter what peers and clients send, with the time.
+type inputs struct{ *server }
+
+func (in inputs) Receive(from roster.Process, wire []byte) error {
+	m, err := message.Parse(wire)
+	if errors.Is(err, message.ErrUnknownKind) {
+		return nil
+	}
+	if err == nil {
+		m.From = from
+		in.voter.Receive(in.Now(), m)
+	}
+	return err
+}
+
+func (in inputs) Probed(p roster.Process, found roster.Presence) { in.voter.Probed(in.Now(), p, found) }
+
+func (in inputs) Located(p roster.Process, atName, atBound roster.Presence) {
+	in.voter.Located(in.Now(), p, atName, atBound)
+}
+
+func (in inputs) Disconnected(boot roster.BootKey) { in.voter.Disconnected(in.Now(), boot) }
+func (in inputs) Submit(r *voter.Request)          { in.voter.Submit(in.Now(), r) }
+func (in inputs) Leads() bool                      { return in.voter.Leads() }
+func (in inputs) RecordBytes(key []byte) int       { return in.voter.Sessions().RecordBytes(key) }
+func (in inputs) ReservedFor(alias []byte) []byte  { return in.voter.Sessions().ReservedFor(alias) }
+func (in inputs) Ownership() *keyspace.Ownership   { return in.voter.Sessions().Ownership() }
+func (in inputs) StoreBytes() int64                { return in.voter.Sessions().Memory() }
+func (in inputs) ReplyBytes() int64                { return in.voter.Sessions().ReplyMemory() }
+func (in inputs) Now() time.Duration               { return in.loop.Now() }

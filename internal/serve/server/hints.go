@@ -1,0 +1,119 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"net"
+
+	"example.com/muster/internal/operate/fleet"
+	"example.com/muster/internal/protocol/roster"
+	"example.com/muster/internal/serve/routes"
+	"example.com/muster/internal/store/keyspace"
+)
+
+func (s *server) newGossip(conn *net.UDPConn) (*routes.Gossip, error) {
+	inUse := s.credentials.Layout()
+	reread := func() *routes.Layout {
+		latest := s.credentials.RereadLayout()
+		if latest == inUse {
+			return nil
+		}
+		inUse = latest
+		s.log.Info("the fleet's files have changed", "groups", latest.Groups)
+		return new(routesLayout(latest))
+	}
+	return routes.New(routes.Config{
+		Layout: routesLayout(inUse), Reread: reread, Key: s.credentials.HintKey, GroupKey: s.credentials.GroupKey, Operators: s.credentials.Operators,
+		Group: s.cfg.Group, Slot: s.cfg.Slot, Addr: s.cfg.addr(),
+		Found:   func(addrs []string) { s.loop.Post(func() { s.voter.Discover(addrs...) }) },
+		Carried: s.receiveMarks,
+	}, conn)
+}
+
+func routesLayout(l *fleet.Layout) routes.Layout {
+	defaults := make([]routes.Route, len(l.Voters))
+	for group := range defaults {
+		defaults[group] = routes.Route{Leader: l.Preference(group)[0], Members: l.Peers(group)}
+	}
+	return routes.Layout{Defaults: defaults, GroupKeys: l.GroupKeys, Retired: len(l.Voters) - l.Groups, FirstGroups: l.FirstGroups}
+}
+
+// layoutInUse rereads the fleet's files, so it must not run on the loop. It returns
+// their digest once the routing map has every group that they list.
+func (s *server) layoutInUse() string {
+	before := s.credentials.Layout()
+	l := s.credentials.RereadLayout()
+	behind := s.gossip.Map().Groups() < len(l.Voters)
+	if l != before || behind {
+		s.gossip.Reread()
+	}
+	if behind {
+		return "changing"
+	}
+	return l.Digest
+}
+
+func (s *server) spreadHints(ctx context.Context) {
+	if err := s.gossip.Run(ctx); err != nil && !errors.Is(err, net.ErrClosed) {
+		s.log.Error("routing hints have stopped, so clients may need more redirects; restart this voter", "error", err)
+	}
+}
+
+// announce tells the routing map who leads this group, or that this process
+// is looking for them.
+func (s *server) announce() {
+	leader, term, r := s.voter.Leadership()
+	s.gossip.Seek(r == nil)
+	if r == nil {
+		return
+	}
+	if o := s.voter.Sessions().Ownership(); o != s.holdings.ownership {
+		s.holdings = holdings{ownership: o}
+		if o != nil {
+			s.holdings.route.StateOwnership(o)
+		}
+		if o != nil && len(o.Frozen) == 0 { // otherwise o.Map is ahead of what the targets serve
+			s.gossip.Remember(o.Map.Moved())
+		}
+	}
+	route := s.holdings.route
+	route.Stamp.Era, route.Stamp.Term, route.Leader = r.Era, term, leader
+	var members [roster.Slots]roster.Process
+	for slot := range r.Seats {
+		seat := &r.Seats[slot]
+		route.Stamp.Roster += seat.Version << revisionBits
+		if members[slot] = seat.Voter.Process; seat.Retired {
+			members[slot] = seat.Learner.Process // it is certain to be seated next
+		}
+		route.Members[slot] = members[slot].Addr
+	}
+	route.Members[leader] = s.voter.ClientAddr(members[leader])
+	if leader == s.cfg.Slot {
+		route.Stamp.Roster += s.revision.of(route.Members[leader])
+	}
+	s.gossip.Publish(route)
+}
+
+// holdings keeps the part of a route that changes only with the group's hash slots.
+type holdings struct {
+	ownership *keyspace.Ownership
+	route     routes.Route
+}
+
+// revisionBits is the room for revisions below the roster's part of a stamp.
+const revisionBits = 20
+
+// A revision counts the changes of the address at which a leader wants clients.
+// Voters may disagree on whether its name leads to it, and with the revision in
+// its stamp, the leader's latest word outranks all others.
+type revision struct {
+	addr  string
+	count uint64
+}
+
+func (r *revision) of(addr string) uint64 {
+	if addr != r.addr {
+		r.addr, r.count = addr, r.count%(1<<revisionBits-1)+1
+	}
+	return r.count
+}

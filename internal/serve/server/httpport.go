@@ -1,0 +1,130 @@
+package server
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"example.com/muster/internal/serve/loop"
+)
+
+const (
+	httpReadTimeout = 10 * time.Second
+	httpIdleTimeout = 2 * time.Minute
+	maxHTTPConns    = 256
+	maxHeaderBytes  = 16 << 10
+
+	// tlsHandshakeRecord is the first byte of TLS, and of no HTTP request.
+	tlsHandshakeRecord = 0x16
+)
+
+// serveHTTP speaks HTTP with and without TLS on one port, since a kubelet's
+// probes may be plain even where everything else must not be.
+//
+// loop.Accept counts every connection as a pending handshake for as long as it is open.
+// That bounds their number, and idle ones cannot keep a probe out. For the one
+// exception, see protectFromEviction.
+func (s *server) serveHTTP(ln net.Listener) {
+	sniffed := &sniffedListener{Listener: ln, conns: make(chan net.Conn), closed: make(chan struct{})}
+	defer close(sniffed.closed)
+	web := &http.Server{
+		Handler:        s.identify(s.routes()),
+		ConnContext:    rememberConn,
+		ReadTimeout:    httpReadTimeout,
+		IdleTimeout:    httpIdleTimeout,
+		MaxHeaderBytes: maxHeaderBytes,
+		ErrorLog:       slog.NewLogLogger(s.log.Handler(), slog.LevelDebug), // unauthenticated clients must not fill the log
+	}
+	defer web.SetKeepAlivesEnabled(false)
+	go web.Serve(sniffed)
+	config := s.credentials.ServerTLS()
+	loop.Accept(ln, maxHTTPConns, s.log, func(nc *loop.Socket) { sniffed.sniff(nc, config) })
+}
+
+type connKey struct{}
+
+func rememberConn(ctx context.Context, conn net.Conn) context.Context {
+	if secure, ok := conn.(*tls.Conn); ok {
+		conn = secure.NetConn()
+	}
+	return context.WithValue(ctx, connKey{}, conn)
+}
+
+// identify attaches its user to each request. A connection without a valid login gets only one request.
+func (s *server) identify(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r = s.authenticate(r); userOf(r) == nil {
+			w.Header().Set("Connection", "close")
+		} else {
+			r.Context().Value(connKey{}).(*peekedConn).Trust()
+		}
+		next.ServeHTTP(w, r)
+	})
+}
+
+// protectFromEviction keeps idle connections from crowding out an operator's request, which may
+// take seconds. The connection ends with the request.
+func protectFromEviction(w http.ResponseWriter, r *http.Request) {
+	w.Header().Set("Connection", "close")
+	r.Context().Value(connKey{}).(*peekedConn).release()
+}
+
+// A sniffedListener yields connections that have been found to be with or without TLS.
+type sniffedListener struct {
+	net.Listener
+	conns  chan net.Conn
+	closed chan struct{}
+}
+
+func (l *sniffedListener) Accept() (net.Conn, error) {
+	select {
+	case conn := <-l.conns:
+		return conn, nil
+	case <-l.closed:
+		return nil, net.ErrClosed
+	}
+}
+
+// sniff hands nc to Accept, under TLS if that is what its first byte says, and
+// waits until it is closed or protected.
+func (l *sniffedListener) sniff(nc *loop.Socket, config *tls.Config) {
+	done := make(chan struct{})
+	peeked := &peekedConn{nc, bufio.NewReaderSize(nc, 1), sync.OnceFunc(func() { close(done) })}
+	nc.SetDeadline(time.Now().Add(httpReadTimeout))
+	first, err := peeked.reader.Peek(1)
+	conn := net.Conn(peeked)
+	if err == nil && first[0] == tlsHandshakeRecord {
+		secure := tls.Server(conn, config)
+		nc.LimitUntilTrusted()
+		conn, err = secure, nc.Handshake(secure)
+	}
+	if err != nil {
+		nc.Close()
+		return
+	}
+	nc.SetDeadline(time.Time{})
+	select {
+	case l.conns <- conn:
+		<-done
+	case <-l.closed:
+		nc.Close()
+	}
+}
+
+type peekedConn struct {
+	*loop.Socket
+	reader  *bufio.Reader
+	release func()
+}
+
+func (c *peekedConn) Read(p []byte) (int, error) { return c.reader.Read(p) }
+
+func (c *peekedConn) Close() error {
+	defer c.release()
+	return c.Socket.Close()
+}

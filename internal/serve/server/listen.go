@@ -1,0 +1,106 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/netip"
+	"slices"
+	"syscall"
+
+	"example.com/muster/internal/operate/fleet"
+)
+
+// listeners are a voter's three ports. The peer port is also open for UDP,
+// which carries routing hints.
+type listeners struct {
+	clients, peers, http net.Listener
+	hints                *net.UDPConn
+	opened               []io.Closer
+}
+
+// listen opens every port, or none.
+func listen(ip netip.Addr, port int) (*listeners, error) {
+	ls := new(listeners)
+	at := func(offset int) netip.AddrPort { return netip.AddrPortFrom(ip, uint16(port+offset)) }
+	var err error
+	for offset, ln := range []*net.Listener{0: &ls.clients, fleet.PeerOffset: &ls.peers, fleet.HTTPOffset: &ls.http} {
+		if *ln, err = net.Listen("tcp", at(offset).String()); err != nil {
+			ls.close()
+			return nil, explainListen(err, port)
+		}
+		ls.opened = append(ls.opened, *ln)
+	}
+	if ls.hints, err = net.ListenUDP("udp", net.UDPAddrFromAddrPort(at(fleet.PeerOffset))); err != nil {
+		ls.close()
+		return nil, explainListen(err, port)
+	}
+	ls.opened = append(ls.opened, ls.hints)
+	return ls, nil
+}
+
+func (ls *listeners) close() {
+	for _, c := range ls.opened {
+		c.Close()
+	}
+}
+
+func explainListen(err error, port int) error {
+	switch {
+	case errors.Is(err, syscall.EADDRINUSE):
+		return fmt.Errorf("%w: this voter needs ports %d to %d, "+
+			"so stop what has them (is it running already?) or choose others with --port",
+			err, port, port+fleet.HTTPOffset)
+	case errors.Is(err, syscall.EADDRNOTAVAIL):
+		return fmt.Errorf("%w: that is not this machine's address, so run the voter where fleet.toml puts it, "+
+			"or give --host or --bind", err)
+	case errors.Is(err, syscall.EACCES):
+		return fmt.Errorf("%w: choose a port above 1023 with --port", err)
+	}
+	return err
+}
+
+// resolve returns the IP address to listen on for a host.
+func resolve(host string) (netip.Addr, error) {
+	ips, err := net.DefaultResolver.LookupNetIP(context.Background(), "ip", host)
+	if err != nil {
+		return netip.Addr{}, fmt.Errorf("%w: say which IP address to listen on with --bind", err)
+	}
+	return chooseIP(ips), nil
+}
+
+// chooseIP picks among a name's addresses. While a container and its
+// replacement both run, the name leads to both, so one of this machine's comes
+// first. After that it prefers IPv4, as Go's own listeners do.
+func chooseIP(ips []netip.Addr) netip.Addr {
+	for i, ip := range ips {
+		ips[i] = ip.Unmap()
+	}
+	slices.SortStableFunc(ips, func(a, b netip.Addr) int { return a.BitLen() - b.BitLen() })
+	return ips[max(0, slices.IndexFunc(ips, isLocal))]
+}
+
+// isLocal reports whether this machine can listen on an address.
+func isLocal(ip netip.Addr) bool {
+	test, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(netip.AddrPortFrom(ip, 0)))
+	if err == nil {
+		test.Close()
+	}
+	return err == nil
+}
+
+// boundIP returns the address at which others can later check that this
+// process is gone. A listener on every address has no one address of its own,
+// so it takes its host's, if that is this machine's and means the same to others.
+func boundIP(listening netip.Addr, host string) netip.Addr {
+	if !listening.IsUnspecified() {
+		return listening
+	}
+	ip, err := resolve(host)
+	if err != nil || ip.IsLoopback() != fleet.IsLoopback(host) || !isLocal(ip) {
+		return listening
+	}
+	return ip
+}

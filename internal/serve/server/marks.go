@@ -1,0 +1,175 @@
+package server
+
+import (
+	"context"
+	"crypto/ed25519"
+	"sync"
+	"time"
+
+	"example.com/muster/internal/operate/fleet"
+	"example.com/muster/internal/protocol/marks"
+	"example.com/muster/internal/protocol/voter"
+	"example.com/muster/internal/store/storage"
+)
+
+// saveGap is the least time between two writes of the marks. It bounds what holding
+// costs the disk, however many groups have chosen this process. A move may have to wait for it.
+const saveGap = 20 * time.Millisecond
+
+// A holder keeps other groups' marks. It runs beside the loop and never on it, so that
+// it answers while its own voter is reading a long log, and costs that voter no time.
+type holder struct {
+	disk    *storage.Dir
+	unsaved chan struct{} // has room for one
+
+	mu    sync.Mutex
+	marks *marks.Holder
+	// changes counts those of marks, of which the first so many are stored.
+	changes, stored int
+	// receipts send each group the reply to its latest offer. They wait for the
+	// disk, since a parcel may be dropped on the strength of one.
+	receipts map[int]func()
+}
+
+// newHolder reads the marks on the disk. It must run before the voter can delete older subdirectories.
+func (s *server) newHolder(disk *storage.Dir) *holder {
+	h := &holder{disk: disk, unsaved: make(chan struct{}, 1), marks: marks.NewHolder(s.cfg.Fleet.Name, s.groupKey)}
+	h.receipts = map[int]func(){}
+	for _, saved := range disk.ReadMarks() {
+		h.marks.Load(saved)
+	}
+	disk.Began = h.saveSoon
+	return h
+}
+
+func (h *holder) saveSoon() {
+	select {
+	case h.unsaved <- struct{}{}:
+	default:
+	}
+}
+
+func (h *holder) answer(query marks.Message, send func([]byte)) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	reply, changed := h.marks.Answer(query)
+	if changed {
+		h.changes++
+		h.saveSoon()
+	}
+	for _, part := range reply {
+		datagram := part.Append(nil)
+		if isReceipt := query.Mark != nil && part.Mark == nil; isReceipt && h.stored < h.changes {
+			h.receipts[query.Group] = func() { send(datagram) }
+			h.saveSoon()
+		} else {
+			send(datagram)
+		}
+	}
+}
+
+// save writes the marks, and then sends the receipts that were waiting for that.
+func (h *holder) save() error {
+	h.mu.Lock()
+	saved, changes, receipts := h.marks.Save(), h.changes, h.receipts
+	h.receipts = map[int]func(){}
+	h.mu.Unlock()
+	if len(saved) == 0 {
+		return nil
+	}
+	if err := h.disk.WriteMarks(saved); err != nil {
+		return err
+	}
+	h.mu.Lock()
+	h.stored = changes
+	h.mu.Unlock()
+	for _, send := range receipts {
+		send()
+	}
+	return nil
+}
+
+// saveMarks writes the marks whenever they change, and into each new subdirectory.
+// A failure stops nothing: the marks are still in memory, and others hold them.
+func (s *server) saveMarks(ctx context.Context) {
+	h, failing := s.holder, false
+	var next time.Time
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-h.unsaved:
+		}
+		time.Sleep(time.Until(next)) // as a rule no time at all, which saves a wake-up
+		err := h.save()
+		if err != nil && !failing {
+			s.log.Warn("cannot store other groups' marks; they are kept in memory meanwhile", "error", err)
+		}
+		next, failing = time.Now().Add(saveGap), err != nil
+		if failing {
+			next = next.Add(time.Second)
+			h.saveSoon()
+		}
+	}
+}
+
+// receiveMarks takes a datagram about marks, on the gossip's goroutine.
+func (s *server) receiveMarks(payload []byte, answer func([]byte)) {
+	switch m, err := marks.ParseMessage(payload); {
+	case err != nil:
+	case m.IsQuery():
+		// A process that has taken over a holder's address must not answer for it.
+		if m.Holder == (marks.Place{Group: s.cfg.Group, Slot: s.cfg.Slot}) {
+			s.holder.answer(m, answer)
+		}
+	case m.Group == s.cfg.Group:
+		s.postHolderReply(m)
+	}
+}
+
+// maxHolderReplies bounds the replies that await the loop. A poll has at most 32 parts, and is repeated if one is lost.
+const maxHolderReplies = 64
+
+// postHolderReply keeps a flood of replies from holding up the loop, since any voter of the fleet can
+// make them. The voter would ignore a forged mark, but only after checking its signature.
+func (s *server) postHolderReply(m marks.Message) {
+	if m.Mark != nil && !m.Mark.Verify(s.cfg.Fleet.Name, s.credentials.GroupKey.Public().(ed25519.PublicKey)) {
+		m.Mark = nil
+	}
+	select {
+	case s.replies <- struct{}{}:
+		s.loop.Post(func() {
+			<-s.replies
+			s.voter.HolderReplied(s.loop.Now(), m)
+		})
+	default:
+	}
+}
+
+func (s *server) askHolder(query marks.Message) {
+	to := query.Holder
+	s.gossip.Carry(context.Background(), to.Group, to.Slot, s.credentials.Layout().Addr(to.Group, to.Slot), query.Append(nil))
+}
+
+// holders returns a function that gives this group's holders, and follows a resize.
+func (s *server) holders() func() []marks.Place {
+	var chosenIn *fleet.Layout
+	var places []marks.Place
+	return func() []marks.Place {
+		if layout := s.credentials.Layout(); layout != chosenIn {
+			chosenIn, places = layout, nil
+			for _, v := range layout.Holders(s.cfg.Group) {
+				places = append(places, marks.Place(v))
+			}
+		}
+		return places
+	}
+}
+
+func (in inputs) Position() marks.Position { return in.voter.Position() }
+
+func (in inputs) Continuity() voter.Continuity { return in.voter.Continuity() }
+
+func (in inputs) Judge(w voter.Write, done func(marks.Verdict, *voter.Refusal)) {
+	in.voter.Judge(in.Now(), w, done)
+}

@@ -1,0 +1,221 @@
+// Package server is one voter's process. It connects the protocol, which does
+// no I/O, to the world, and decides nothing itself.
+//
+//	clients ── frontend ──┐                 ┌── disk jobs ── storage
+//	peers ────── peer ────┼── loop ─ voter ─┤
+//	HTTP ─────────────────┘                 └── routing hints
+//
+// The voter, and everything that calls it, runs on the loop's one goroutine.
+// drive.go is the place to start: it is the whole of a turn.
+package server
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"log/slog"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.com/muster/internal/operate/build"
+	"example.com/muster/internal/operate/fleet"
+	"example.com/muster/internal/operate/users"
+	"example.com/muster/internal/protocol/voter"
+	"example.com/muster/internal/serve/courier"
+	"example.com/muster/internal/serve/frontend"
+	"example.com/muster/internal/serve/loop"
+	"example.com/muster/internal/serve/memory"
+	"example.com/muster/internal/serve/peer"
+	"example.com/muster/internal/serve/routes"
+	"example.com/muster/internal/store/storage"
+	"example.com/muster/internal/tuning/timers"
+)
+
+// Config says which voter to run, and where. The first three fields are needed.
+type Config struct {
+	Fleet       *fleet.Config
+	Group, Slot int
+
+	// Data, Host and Port default to what fleet.toml says.
+	Data string
+	Host string
+	Port int
+	// Bind is the address to listen on. It defaults to Host's.
+	Bind netip.Addr
+	// Machine defaults to Host, and Zone to what fleet.toml says of the machine.
+	Machine, Zone string
+	// MaxClients defaults to frontend.DefaultMaxClients. The limit on open files may lower it.
+	MaxClients int
+	// FeatureLevel is the highest that the voter offers; the newest if zero.
+	FeatureLevel int
+	// Profile serves net/http/pprof on the HTTP port.
+	Profile bool
+	Log     *slog.Logger
+}
+
+type server struct {
+	cfg         Config
+	log         *slog.Logger
+	credentials *fleet.Credentials
+	// These apply to clients and to HTTP. Peers always use TLS.
+	needTLS, needPassword bool
+	budget                memory.Budget
+
+	loop   *loop.Loop
+	gossip *routes.Gossip
+	holder *holder
+
+	// These belong to the loop.
+	voter     *voter.Voter
+	peers     *peer.Transport
+	clients   *frontend.Service
+	courier   *courier.Courier
+	timings   timings
+	headroom  headroom
+	governor  *memory.Governor
+	revision  revision
+	holdings  holdings
+	exitAt    time.Duration // zero until the voter has stopped
+	redirects bool          // it led, and had clients, when it was told to resign
+
+	questions chan struct{} // a token for each that HTTP has put to the loop
+	replies   chan struct{} // a token for each holder's reply that awaits the loop
+	decoding  sync.Mutex    // see readOrder
+	arrivals  arrivals
+	backups   backups
+	started   time.Time
+	disk      diskGauge
+	lastView  atomic.Pointer[view]
+
+	takingBundle sync.Mutex
+
+	usersMu     sync.Mutex
+	usersPosted *users.Table // the latest of which the loop has been told
+}
+
+// Run runs a voter until ctx ends, and then has it resign. It returns an error
+// only if the voter cannot start: once running, a process stays up through any
+// trouble, and says what is wrong in its status.
+func Run(ctx context.Context, cfg Config) error {
+	credentials, err := cfg.Fleet.Credentials(cfg.Group, cfg.Slot)
+	if err != nil {
+		return err
+	}
+	if err := cfg.fillDefaults(); err != nil {
+		return err
+	}
+	// Peers take a refused connection for this voter's death, so the ports
+	// open before it exists, and close only once it has stopped.
+	ports, err := listen(cfg.Bind, cfg.Port)
+	if err != nil {
+		return err
+	}
+	defer ports.close()
+	s := &server{
+		cfg: cfg, log: cfg.Log, credentials: credentials,
+		needTLS:      cfg.Fleet.NeedsTLS(cfg.Host, cfg.Bind.String()),
+		needPassword: cfg.Fleet.NeedsPassword(cfg.Host, cfg.Bind.String()),
+		started:      time.Now(),
+		timings:      newTimings(),
+		questions:    make(chan struct{}, maxQuestions),
+		replies:      make(chan struct{}, maxHolderReplies),
+	}
+	if err := s.assemble(ports); err != nil {
+		return err
+	}
+
+	limitThreads()
+	running, stop := context.WithCancel(context.WithoutCancel(ctx))
+	defer stop()
+	// Only the first Close waits until the port is free, and after stop the gossip's would be the first.
+	defer ports.hints.Close()
+	go growFileTable(s.cfg.MaxClients + reservedFiles)
+	go s.spreadHints(running)
+	go s.saveMarks(running)
+	go s.sweep(running)
+	go s.followUsers(running)
+	go s.peers.Serve(ports.peers)
+	go s.serveClients(ports.clients)
+	go s.serveHTTP(ports.http)
+	defer context.AfterFunc(ctx, func() { s.loop.Post(s.resign) })()
+	s.loop.Run(s.work)
+	return nil
+}
+
+func (c *Config) fillDefaults() error {
+	host, port, _ := fleet.SplitAddr(c.Fleet.Addr(c.Group, c.Slot))
+	c.Host, c.Port = cmp.Or(c.Host, host), cmp.Or(c.Port, port)
+	c.Machine = cmp.Or(c.Machine, c.Host)
+	c.Zone = cmp.Or(c.Zone, c.Fleet.ZoneOf(c.Machine))
+	c.Data = cmp.Or(c.Data, c.Fleet.DataDir(c.Group, c.Slot))
+	c.MaxClients = min(cmp.Or(c.MaxClients, frontend.DefaultMaxClients), roomForClients())
+	c.Log = cmp.Or(c.Log, slog.Default()).With("group", c.Group, "slot", c.Slot)
+	_, _, err := fleet.SplitAddr(c.addr())
+	if err == nil && !c.Bind.IsValid() {
+		c.Bind, err = resolve(c.Host)
+		if c.Bind.IsLoopback() && !fleet.IsLoopback(c.Host) {
+			c.Log.Warn("the host's name leads to loopback here, so no other machine can reach this voter: "+
+				"correct /etc/hosts, or set MUSTER_BIND to this machine's IP address", "host", c.Host, "ip", c.Bind)
+		}
+	}
+	return err
+}
+
+func (c *Config) addr() string { return fleet.JoinAddr(c.Host, c.Port) }
+
+// assemble makes the parts, and starts none.
+func (s *server) assemble(ports *listeners) (err error) {
+	cfg := &s.cfg
+	if s.gossip, err = s.newGossip(ports.hints); err != nil {
+		return err
+	}
+	if s.loop, err = loop.New(); err != nil {
+		return err
+	}
+	s.budget = s.newBudget()
+	s.loop.MaxSpare, s.headroom.budget = int(s.budget.SpareBuffers()), uint64(s.budget.Garbage())
+	s.governor = memory.NewGovernor(s.budget, s.log)
+	s.voter = s.newVoter()
+	s.peers = peer.New(s.loop, peer.Config{
+		Group: cfg.Group, TLS: s.credentials.PeerTLS(), Identify: cfg.Fleet.Identify, Log: s.log,
+	}, inputs{s})
+	s.peers.Become(s.voter.Self(), s.voter.Key())
+	s.clients, s.courier = s.newClients(), s.newCourier()
+	s.lastView.Store(s.look())
+	return nil
+}
+
+func (s *server) newVoter() *voter.Voter {
+	cfg, f := &s.cfg, s.cfg.Fleet
+	bound := netip.AddrPortFrom(boundIP(cfg.Bind, cfg.Host), uint16(cfg.Port+fleet.PeerOffset))
+	s.log.Info("starting", "build", build.Version(), "addr", cfg.addr(), "bound", bound, "data", cfg.Data,
+		"client_tls", s.needTLS, "client_password", s.needPassword)
+	if bound.Addr().IsUnspecified() {
+		s.log.Warn("listening on no one address, so peers cannot verify this process's death " +
+			"and a majority restart will need `muster recover`: give --bind this machine's IP address")
+	}
+	id := storage.Identity{Fleet: f.Name, Group: cfg.Group, Slot: cfg.Slot}
+	fs, pacer := storage.FS(storage.OS), &pacer{now: s.loop.Now, sleep: time.Sleep}
+	if now := s.loop.Now(); crowded() {
+		pacer.start = &startPacer{now: s.loop.Now, sleep: time.Sleep, resumed: now, until: now + startTime}
+		fs = pacedFS{fs, pacer.start}
+	}
+	disk := storage.Open(fs, cfg.Data, id, rand.Reader)
+	disk.Pace, disk.Linger = pacer.pace, pacer.linger
+	disk.Clock = s.loop.Now
+	s.holder = s.newHolder(disk)
+	timing := timers.Suspecting(f.SuspectAfter())
+	timing.Pace = f.RoundInterval()
+	return voter.New(voter.Config{
+		Fleet: f.Name, Group: cfg.Group, Slot: cfg.Slot,
+		Addr: cfg.addr(), Bound: bound.String(),
+		Peers: f.Peers(cfg.Group), Preference: f.Preference(cfg.Group),
+		ManualRollCall: f.ManualRollCall(), RebuildSuperseded: f.RebuildSuperseded(), IDWindow: f.IDWindow(),
+		Operators: s.credentials.Operators, GroupKey: s.credentials.GroupKey, Holders: s.holders(),
+		Groups: func() int { return s.gossip.Map().Groups() },
+		Disk:   disk, Random: rand.Reader, Clock: s.loop.Now, Wall: time.Now, Log: s.log, Observe: s.timings.observeEvent,
+		Timing: timing, Limits: limitsWithin(s.budget), Level: cfg.FeatureLevel,
+	}, s.loop.Now())
+}

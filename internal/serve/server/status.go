@@ -1,0 +1,80 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"os"
+	"time"
+
+	"example.com/muster/internal/operate/adminapi"
+	"example.com/muster/internal/operate/build"
+	"example.com/muster/internal/protocol/voter"
+	"example.com/muster/internal/serve/frontend"
+	"example.com/muster/internal/serve/peer"
+	"example.com/muster/internal/store/keyspace"
+	"example.com/muster/internal/store/session"
+)
+
+// stallTimeout is how long a status or a scrape waits for the loop.
+const stallTimeout = 250 * time.Millisecond
+
+// A view is a copy of all that the loop can report, for HTTP to read at leisure.
+type view struct {
+	status  adminapi.Status
+	voter   voter.Counters
+	clients frontend.Stats
+	peers   peer.Stats
+	timings timings
+
+	storeBytes, storeLimit int64
+
+	// These are added off the loop.
+	owners   keyspace.Map // by which it redirects clients
+	backedUp int64
+}
+
+// look takes a view. It runs on the loop.
+func (s *server) look() *view {
+	v := &view{voter: s.voter.Counters(), clients: s.clients.Stats(), peers: s.peers.Stats(), timings: s.timings.clone()}
+	v.storeBytes, v.storeLimit = s.voter.Sessions().Memory(), s.budget.Store
+	v.status = adminapi.Status{
+		Status: s.voter.Status(), Fleet: s.cfg.Fleet.Name, PID: os.Getpid(),
+		Build: build.Version(), FeatureLevel: cmp.Or(s.cfg.FeatureLevel, session.NewestLevel),
+		Started: s.started, Machine: s.cfg.Machine, Zone: s.cfg.Zone,
+		StoreBytes: v.storeBytes, StoreLimit: v.storeLimit, ReplyBytes: s.voter.Sessions().ReplyMemory(),
+		Counters:     adminapi.Counters{Reads: v.clients.Reads, Writes: v.clients.Writes},
+		WriteLatency: v.timings.writes, ReadLatency: v.timings.reads, SyncLatency: v.timings.syncs,
+	}
+	for i := range v.status.Moves {
+		m := &v.status.Moves[i]
+		m.Held, m.Reason = s.courier.Progress(&m.Move)
+	}
+	for _, word := range []string{"TRYAGAIN", "CLUSTERDOWN", "UNKNOWN", "OOM"} {
+		v.status.Counters.TurnedAway += v.clients.Errors[word]
+	}
+	return v
+}
+
+// view returns a fresh view if the loop can give one promptly, or else the last.
+func (s *server) view(ctx context.Context) *view {
+	credentials := s.credentials.Summary() // it reads files, so not on the loop
+	s.rereadUsers()                        // so that the users that it reports are in force
+	v, err := ask(ctx, s, stallTimeout, func(answer func(*view, error)) {
+		v := s.look()
+		s.lastView.Store(v)
+		answer(v, nil)
+	})
+	if err != nil {
+		v = s.lastView.Load()
+	}
+	own := *v // other requests may be reading v
+	own.status.Stalled, own.status.Usage = err != nil, s.usage()
+	own.status.Credentials, own.status.Layout = credentials, s.layoutInUse()
+	own.status.AwaitingRestart = s.credentials.AwaitingRestart(s.cfg.Group)
+	if b := s.credentials.Bundle(); b != nil {
+		own.status.Bundle = b.ID()
+	}
+	own.owners, own.backedUp = s.gossip.Map().Keyspace, s.backups.completed.Load()
+	own.status.Owners = own.owners.OwnersDigest()
+	return &own
+}

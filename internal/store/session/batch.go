@@ -1,0 +1,106 @@
+package session
+
+import (
+	"encoding/binary"
+	"fmt"
+	"time"
+
+	"example.com/muster/internal/store/binfmt"
+)
+
+// Batch is a sequence of ops, encoded as they are added. Its writes are kept
+// apart from its reads, since only they go into the log. The zero value is
+// empty and ready for use.
+type Batch struct {
+	writes, reads []byte
+	order         []Kind
+	level         int
+}
+
+// Add appends a copy of op.
+func (b *Batch) Add(op *Op) {
+	b.order = append(b.order, op.Kind)
+	if op.Kind.Writes() {
+		b.writes, b.level = appendOp(b.writes, op), max(b.level, op.Level())
+	} else {
+		b.reads = appendOp(b.reads, op)
+	}
+}
+
+// AddRecall appends a write that is not to be performed, as a read. Its result is
+// the remembered reply if the write's ID has one, and otherwise NotPerformed.
+func (b *Batch) AddRecall(write *Op) {
+	b.order = append(b.order, recall)
+	b.reads = appendOp(b.reads, write)
+}
+
+// Reset empties the batch and keeps its memory.
+func (b *Batch) Reset() { *b = Batch{writes: b.writes[:0], reads: b.reads[:0], order: b.order[:0]} }
+
+// Len returns the number of ops.
+func (b *Batch) Len() int { return len(b.order) }
+
+// Size returns the number of bytes that the ops take, reads included.
+func (b *Batch) Size() int { return len(b.writes) + len(b.reads) }
+
+// Writes returns what Store.Apply needs to have this batch's effect: nothing,
+// if it only reads. The writes of several batches may be concatenated.
+func (b *Batch) Writes() []byte { return b.writes }
+
+// appendOp encodes op. Every kind has the same layout, at the price of a byte
+// for each field that it does not use:
+//
+//	kind flags fence if-version ttl delta cursor limit   varints
+//	key owner id labels value                            each a length and bytes
+//	count key...
+func appendOp(buf []byte, op *Op) []byte {
+	buf = binfmt.AppendNumbers(buf, uint64(op.Kind), uint64(op.Flags), op.Fence, op.IfVersion,
+		uint64(op.TTL), uint64(op.Delta), op.Cursor, uint64(op.Limit))
+	buf = binfmt.AppendBytes(buf, op.Key)
+	buf = binfmt.AppendBytes(buf, op.Owner)
+	buf = binfmt.AppendBytes(buf, op.ID)
+	buf = binfmt.AppendBytes(buf, op.Labels)
+	buf = binfmt.AppendBytes(buf, op.Value)
+	buf = binary.AppendUvarint(buf, uint64(len(op.Keys)))
+	for _, key := range op.Keys {
+		buf = binfmt.AppendBytes(buf, key)
+	}
+	return buf
+}
+
+// A decoder reads the store's encodings: ops, records, and the items of snapshots and parcels.
+type decoder struct{ binfmt.Reader }
+
+func newDecoder(input []byte) decoder { return decoder{binfmt.NewReader(input)} }
+
+// op decodes the next op and returns its encoding. Ops are encoded by a Batch and protected
+// by checksums everywhere after that, so one that does not parse is a bug.
+func (d *decoder) op(op *Op) (encoded []byte) {
+	start := d.Rest()
+	var v [8]uint64
+	d.Numbers(v[:])
+	op.Kind, op.Flags, op.Fence, op.IfVersion = Kind(v[0]), Flags(v[1]), v[2], v[3]
+	op.TTL, op.Delta, op.Cursor, op.Limit = time.Duration(v[4]), int64(v[5]), v[6], int(v[7])
+	op.Key = d.Bytes()
+	op.Owner = d.Bytes()
+	op.ID = d.Bytes()
+	op.Labels = d.Bytes()
+	op.Value = d.Bytes()
+	op.Keys = op.Keys[:0]
+	for n := d.Number(); n > 0 && !d.Failed(); n-- {
+		op.Keys = append(op.Keys, d.Bytes())
+	}
+	if d.Failed() {
+		panic(fmt.Sprintf("session: an op of kind %d is cut short at %d bytes", op.Kind, len(start)))
+	}
+	return start[:len(start)-len(d.Rest())]
+}
+
+// cutOp removes the first of some encoded ops if it is of a kind, and otherwise returns the zero Op.
+func cutOp(data []byte, kind Kind) (op Op, rest []byte) {
+	d := newDecoder(data)
+	if d.More() && Kind(data[0]) == kind {
+		d.op(&op)
+	}
+	return op, d.Rest()
+}

@@ -1,0 +1,145 @@
+package session
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"example.com/muster/internal/store/binfmt"
+)
+
+// An Item is one thing that a backup holds, or that a restore loads. It has no version,
+// fence or token, since a restore issues new ones. A piece is a run of whole items:
+//
+//	kind ttl                   varints; a ttl of zero means no expiry. The kind has the Type from bit 4 up
+//	key owner labels value     each a length and bytes
+type Item struct {
+	Kind              ItemKind
+	Key, Owner, Value []byte
+	Labels            Labels
+	Type              Type
+	// TTL is the time that remains. It is zero only if the session never expires.
+	TTL time.Duration
+}
+
+// ItemKind says what an Item is. The values are in backups and in the log: never renumber them.
+type ItemKind uint8
+
+const (
+	SessionItem     ItemKind = iota + 1
+	ConsumerItem             // Key is the name of a consumer of expired sessions
+	ReservationItem          // Key is an alias, and Value its session's key. No backup holds one
+)
+
+// typeShift places an item's Type in its kind, where a build that knows only strings refuses it.
+const typeShift = 4
+
+// A piece ends with the item that takes it to PieceBytes, so it is smaller than MaxPiece.
+const (
+	PieceBytes = 256 << 10
+	MaxPiece   = PieceBytes + 2*MaxRecord
+)
+
+// Append adds the item to a piece.
+func (it *Item) Append(piece []byte) []byte {
+	piece = binfmt.AppendNumbers(piece, uint64(it.Kind)|uint64(it.Type)<<typeShift, uint64(it.TTL))
+	return binfmt.AppendBytes(binfmt.AppendBytes(binfmt.AppendBytes(binfmt.AppendBytes(piece, it.Key), it.Owner), it.Labels), it.Value)
+}
+
+// Memory estimates what the item adds to [Store.Memory].
+func (it *Item) Memory() int64 {
+	const fixedFields = 3*8 + 4*2
+	var t table
+	t.account(uint32(fixedFields+len(it.Key)+len(it.Owner)+len(it.Labels)+len(it.Value)), +1)
+	size := t.bytes + t.padding + pageBytes/pageSize + indexEntryBytes
+	if it.TTL > 0 {
+		size += deadlineBytes
+	}
+	return size
+}
+
+// ReadItems calls visit with each item of a piece, which may come from outside.
+// An item points into the piece, and is valid only during the call.
+func ReadItems(piece []byte, visit func(*Item) error) error {
+	var it Item
+	for d := newDecoder(piece); d.More(); {
+		kind, ttl := d.Number(), d.Number()
+		it = Item{Kind: ItemKind(kind), TTL: time.Duration(ttl), Key: d.Bytes(), Owner: d.Bytes(), Labels: d.Bytes(), Value: d.Bytes()}
+		if typ := kind >> typeShift; typ <= uint64(List) && kind%(1<<typeShift) == uint64(SessionItem) {
+			kind, it.Kind, it.Type = uint64(SessionItem), SessionItem, Type(typ)
+		}
+		switch {
+		case d.Failed():
+			return errors.New("an item is cut short")
+		case kind < uint64(SessionItem) || kind > uint64(ReservationItem):
+			return fmt.Errorf("an item is of kind %d, which this version does not know", kind)
+		case ttl > uint64(MaxTTL) || max(len(it.Key), len(it.Owner)) > MaxKey || len(it.Value) > MaxValue || !it.Labels.storable():
+			return errors.New("an item is beyond the limits of a session")
+		case !it.Type.wellFormed(it.Value):
+			return fmt.Errorf("an item is not a well-formed %s", it.Type)
+		}
+		if err := visit(&it); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// storable reports whether a list from outside is one that a session could hold.
+func (ls Labels) storable() bool {
+	d := newDecoder(ls)
+	for count := 1; d.More(); count++ {
+		kind, slot, token, name, value := d.Number(), d.Number(), d.Number(), d.Bytes(), d.Bytes()
+		if count > MaxLabels || kind > uint64(Alias) || slot|token != 0 || max(len(name), len(value)) > MaxKey {
+			return false
+		}
+	}
+	return !d.Failed()
+}
+
+// An Export is a store's sessions and consumers at one instant, for a backup. One goroutine
+// at a time may use it. Until it is closed, the store copies whatever it changes.
+type Export struct {
+	// Counter is at least every version, fence and token that the store had given out.
+	Counter  uint64
+	Sessions int
+
+	now       time.Duration
+	consumers []string
+	sessions  *tableSnapshot
+}
+
+// Export is as cheap as [Store.View].
+func (s *Store) Export() *Export {
+	e := &Export{Counter: s.counter, Sessions: s.Len(), now: s.now, sessions: s.sessions.snapshot()}
+	for _, c := range s.feed.consumers {
+		e.consumers = append(e.consumers, c.name)
+	}
+	return e
+}
+
+// Next returns the next piece in buf's memory. After the last it returns an empty one.
+func (e *Export) Next(buf []byte) []byte {
+	for buf = buf[:0]; len(e.consumers) > 0 && len(buf) < PieceBytes; e.consumers = e.consumers[1:] {
+		buf = (&Item{Kind: ConsumerItem, Key: []byte(e.consumers[0])}).Append(buf)
+	}
+	var r record
+	for len(buf) < PieceBytes {
+		_, encoded := e.sessions.next()
+		if encoded == nil {
+			break
+		}
+		if r.parse(encoded); r.expired(e.now) {
+			continue // with no time left, it would pass for one that never expires
+		}
+		it := Item{
+			Kind: SessionItem, Key: r.key, Owner: r.owner, Labels: r.labels,
+			Type: r.typ, Value: r.value, TTL: max(r.deadline-e.now, 0),
+		}
+		buf = it.Append(buf)
+	}
+	return buf
+}
+
+// Close lets the store overwrite in place again.
+func (e *Export) Close() { e.sessions.release() }

@@ -1,0 +1,118 @@
+package session
+
+import (
+	"bytes"
+	"iter"
+
+	"example.com/muster/internal/store/binfmt"
+)
+
+// LabelKind tells tags from aliases and, in a write, setting from removing.
+type LabelKind uint8
+
+// The kinds of label. Sessions hold only Tag and Alias.
+const (
+	Tag LabelKind = iota
+	Alias
+	Untag
+	Unalias
+)
+
+// A Label is a tag, which many sessions may share, or an alias: a second,
+// unique key by which one session can be found.
+type Label struct {
+	Kind  LabelKind
+	Name  []byte
+	Value []byte // a tag's
+	// An op that adds or revokes an alias gives the alias's hash slot and the
+	// token of its reservation. See alias.go.
+	Slot  uint16
+	Token uint64
+}
+
+// same reports whether two labels name the same tag or the same alias.
+func (l Label) same(other Label) bool {
+	isTag := func(k LabelKind) bool { return k == Tag || k == Untag }
+	return isTag(l.Kind) == isTag(other.Kind) && bytes.Equal(l.Name, other.Name)
+}
+
+// Labels is an encoded list of labels.
+type Labels []byte
+
+// Append returns the list with l at its end.
+func (ls Labels) Append(l Label) Labels {
+	ls = binfmt.AppendNumbers(ls, uint64(l.Kind), uint64(l.Slot), l.Token)
+	return binfmt.AppendBytes(binfmt.AppendBytes(ls, l.Name), l.Value)
+}
+
+// All yields the labels in order.
+func (ls Labels) All() iter.Seq[Label] {
+	return func(yield func(Label) bool) {
+		for d := newDecoder(ls); d.More(); {
+			l := Label{Kind: LabelKind(d.Number()), Slot: uint16(d.Number()), Token: d.Number(), Name: d.Bytes(), Value: d.Bytes()}
+			if d.Failed() || !yield(l) {
+				return
+			}
+		}
+	}
+}
+
+// Has reports whether the list holds a label of this kind, name and value.
+func (ls Labels) Has(want Label) bool {
+	for l := range ls.All() {
+		if l.Kind == want.Kind && bytes.Equal(l.Name, want.Name) && bytes.Equal(l.Value, want.Value) {
+			return true
+		}
+	}
+	return false
+}
+
+// Count returns the number of labels of one kind.
+func (ls Labels) Count(kind LabelKind) (n int) {
+	for l := range ls.All() {
+		if l.Kind == kind {
+			n++
+		}
+	}
+	return n
+}
+
+// Without returns a new list that lacks the labels for which drop is true.
+func (ls Labels) Without(drop func(Label) bool) (kept Labels) {
+	for l := range ls.All() {
+		if !drop(l) {
+			kept = kept.Append(l)
+		}
+	}
+	return kept
+}
+
+// edit appends to dst what ls becomes after the changes. Where several of
+// them name one label, the last wins.
+func (ls Labels) edit(dst, changes Labels) Labels {
+	for l := range ls.All() {
+		if changes.last(l) < 0 {
+			dst = dst.Append(l)
+		}
+	}
+	i := 0
+	for l := range changes.All() {
+		if (l.Kind == Tag || l.Kind == Alias) && changes.last(l) == i {
+			dst = dst.Append(Label{Kind: l.Kind, Name: l.Name, Value: l.Value})
+		}
+		i++
+	}
+	return dst
+}
+
+// last returns the position of the last label that is the same as want, or -1.
+func (ls Labels) last(want Label) int {
+	found, i := -1, 0
+	for l := range ls.All() {
+		if l.same(want) {
+			found = i
+		}
+		i++
+	}
+	return found
+}

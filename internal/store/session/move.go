@@ -1,0 +1,309 @@
+package session
+
+import (
+	"encoding/json"
+	"fmt"
+	"slices"
+	"time"
+
+	"example.com/muster/internal/store/keyspace"
+)
+
+// A move passes hash slots from a source group to a target. spec/move.pml models it.
+//
+//	the source                               the target
+//	Freeze: stop serving them, and pack
+//	  their records into a parcel
+//	                    ── pieces ──▶        Stage: keep the pieces. With the last,
+//	                                           unpack them and start serving
+//	                    ◀─ installed ──
+//	Drop: forget the parcel
+//
+// Invariant: at most one group serves a hash slot. Each group remembers an owner and
+// an epoch for every hash slot, and epochs only rise. The source gives up an epoch
+// before a parcel for the next can exist, and never takes it back: there is no timer
+// and no cancelling. So every op may be repeated, or arrive years late.
+//
+// Packing and unpacking take as many entries as they need, so that no entry is slow.
+
+// moveWork is the weight of the packing and unpacking that one step does, give or take a record or a piece.
+const moveWork = 2 << 20
+
+// moves is the part of a store that moves change.
+type moves struct {
+	// ownership is nil until the group first hears of a move. Until then it serves whatever
+	// reaches it, which is what it was first given, since no map says otherwise.
+	ownership *keyspace.Ownership
+	digest    uint64 // of the hash slots that it serves
+	deed      *keyspace.Deed
+	// proofs are other deeds, newest first, that vouch for parts of the map. An operator
+	// rebuilds the record of moves from them. No op depends on them.
+	proofs []*keyspace.Deed
+	// outgoing are frozen and not dropped, and incoming are begun and not served. Within
+	// each list, no two have a hash slot in common.
+	outgoing, incoming []*parcel
+	tenures            tenures
+}
+
+// A parcel is the contents of a move's hash slots, in the pieces that parcel.go describes.
+type parcel struct {
+	move  keyspace.Move
+	since time.Duration
+	// pieces are only ever appended to, so that a snapshot or a shipment can share them.
+	pieces [][]byte
+	bytes  int64
+	phase  phase
+
+	// In the source: the next row to look at.
+	row row
+	// In the target: the shipment that the pieces come from.
+	shipment string
+}
+
+// A phase is what a parcel is waiting for. The values are in snapshots.
+type phase uint8
+
+const (
+	packingSessions phase = iota
+	packingReservations
+	packed
+	// resent is the phase of an empty parcel, made when an order is repeated after the drop. It is only
+	// ever dropped again. Builds of feature level 2 send it, and their logs must go on applying alike.
+	resent
+
+	staging
+	unpacking
+)
+
+func (p *parcel) packing() bool { return p.phase < packed }
+
+// MoveOp returns the Freeze, Drop or Arrival for a move, which must pass its Check.
+func MoveOp(kind Kind, m *keyspace.Move) *Op { return &Op{Kind: kind, Value: m.Encode()} }
+
+func (op *Op) move() *keyspace.Move {
+	m := new(keyspace.Move)
+	if err := json.Unmarshal(op.Value, m); err != nil {
+		panic(fmt.Sprintf("session: an op of kind %d has no move: %v", op.Kind, err))
+	}
+	return m
+}
+
+func find(parcels []*parcel, m *keyspace.Move) int {
+	return slices.IndexFunc(parcels, func(p *parcel) bool { return p.move.Equal(m) })
+}
+
+func anyOverlaps(parcels []*parcel, m *keyspace.Move) bool {
+	return slices.ContainsFunc(parcels, func(p *parcel) bool { return p.move.Overlaps(m) })
+}
+
+// mapFor returns the group's map. A move supplies the first one.
+func (ms *moves) mapFor(m *keyspace.Move) keyspace.Map {
+	if ms.ownership == nil {
+		return keyspace.Even(m.FirstGroups)
+	}
+	return ms.ownership.Map
+}
+
+// publish must follow every change of the map, or of the outgoing parcels.
+func (ms *moves) publish(group int, m keyspace.Map) {
+	ms.ownership, ms.digest = &keyspace.Ownership{Group: group, Map: m, Deed: ms.deed}, m.Digest(group)
+	for _, p := range ms.outgoing {
+		if p.phase != resent {
+			ms.ownership.Frozen = append(ms.ownership.Frozen, p.move)
+		}
+	}
+}
+
+// adopt publishes a new map and the group's deed. It keeps the other deeds that still vouch for something.
+func (ms *moves) adopt(group int, m keyspace.Map, deed, other *keyspace.Deed) {
+	ms.proofs = keyspace.Proofs(m, append([]*keyspace.Deed{deed, other, ms.deed}, ms.proofs...)...)
+	ms.deed, ms.proofs = deed, slices.DeleteFunc(ms.proofs, func(d *keyspace.Deed) bool { return d == deed })
+	ms.publish(group, m)
+}
+
+// A comparison says how what a map knows of a hash slot relates to what a move says.
+type comparison func(known, ordered keyspace.Range) bool
+
+// all reports whether a comparison holds for every hash slot of a move.
+func all(known keyspace.Map, m *keyspace.Move, holds comparison) bool {
+	for _, ordered := range m.HashSlots {
+		for _, r := range known.Within(ordered) {
+			if !holds(r, ordered) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+func isBefore(known, ordered keyspace.Range) bool { return known.Epoch < ordered.Epoch }
+
+func isExactly(known, ordered keyspace.Range) bool {
+	return known.Epoch == ordered.Epoch && known.Group == ordered.Group
+}
+
+func isPast(known, ordered keyspace.Range) bool {
+	return known.Epoch > ordered.Epoch || isExactly(known, ordered)
+}
+
+// freeze carries out an order in its source. With force, it does not wait for consumers.
+func (s *Store) freeze(m *keyspace.Move, force bool) keyspace.Stage {
+	ms, known := &s.moves, s.moves.mapFor(m)
+	ownedJustBefore := func(r, ordered keyspace.Range) bool { return r.Group == m.Source && r.Epoch+1 == ordered.Epoch }
+	next := known.With(m.HashSlots...)
+	switch i := find(ms.outgoing, m); {
+	case i >= 0 && ms.outgoing[i].phase == resent:
+		return keyspace.Dropped
+	case i >= 0:
+		return keyspace.Frozen
+
+	case all(known, m, ownedJustBefore):
+		if !force && len(next.RangesOf(m.Source)) == 0 && s.owesEvents() {
+			return keyspace.Draining // without a hash slot it would have no anchor to read them by
+		}
+		// These hash slots have come back, so any earlier move of theirs is over.
+		ms.outgoing = slices.DeleteFunc(ms.outgoing, func(p *parcel) bool { return p.move.Overlaps(m) && p.phase == resent })
+		ms.outgoing = append(ms.outgoing, &parcel{move: *m, since: s.now})
+		ms.adopt(m.Source, next, ms.deed, m.Deed)
+		ms.tenures.leave(m)
+		s.absences = absences{} // a key may come and go while it is away
+		s.stepMoves()
+		return keyspace.Frozen
+
+	case all(known, m, isExactly) && !anyOverlaps(ms.outgoing, m):
+		ms.outgoing = append(ms.outgoing, &parcel{move: *m, since: s.now, phase: resent})
+		return keyspace.Dropped
+	case all(known, m, isPast) && !all(known, m, isExactly):
+		return keyspace.Dropped
+	}
+	return keyspace.Conflicting
+}
+
+func (s *Store) owesEvents() bool {
+	return len(s.feed.events) > 0 || len(s.feed.consumers) > 0 && s.deadlines.anyDue(s.now)
+}
+
+// dropParcel must be logged only once the target has said that it has installed the move.
+func (s *Store) dropParcel(m *keyspace.Move) keyspace.Stage {
+	ms := &s.moves
+	if i := find(ms.outgoing, m); i >= 0 {
+		if ms.outgoing[i].packing() {
+			return keyspace.Frozen // its records must leave the tables first
+		}
+		ms.outgoing = slices.Delete(ms.outgoing, i, i+1)
+		ms.publish(m.Source, ms.ownership.Map)
+		if len(ms.outgoing)+len(ms.incoming)+len(ms.ownership.Claims())+len(s.feed.events) == 0 {
+			s.feed.consumers = nil // they have followed the hash slots, and could never unsubscribe here
+		}
+	}
+	return keyspace.Dropped
+}
+
+// arrival returns how far a move has come in its target.
+func (s *Store) arrival(m *keyspace.Move) keyspace.Stage {
+	ms, known := &s.moves, s.moves.mapFor(m)
+	switch i := find(ms.incoming, m); {
+	case i >= 0 && ms.incoming[i].phase == unpacking:
+		return keyspace.Installing
+	case all(known, m, isPast):
+		return keyspace.Installed
+	case all(known, m, isBefore) && (i >= 0 || !anyOverlaps(ms.incoming, m)):
+		return keyspace.Awaited
+	}
+	return keyspace.Conflicting
+}
+
+// stage keeps the pieces that come next, and begins the install once it has them all.
+// It obeys no limit on size, since a move cannot be refused.
+func (s *Store) stage(op *Op, res *Result) keyspace.Stage {
+	ms, m := &s.moves, op.move()
+	if stage := s.arrival(m); stage != keyspace.Awaited {
+		return stage
+	}
+	i := find(ms.incoming, m)
+	if i < 0 {
+		i, ms.incoming = len(ms.incoming), append(ms.incoming, &parcel{move: *m, since: s.now, phase: staging})
+		ms.publish(m.Target, ms.mapFor(m))
+	}
+	p := ms.incoming[i]
+	if p.shipment != string(op.Key) {
+		p.shipment, p.pieces, p.bytes = string(op.Key), nil, 0
+	}
+	for n, piece := range op.Keys {
+		if op.Cursor+uint64(n) == uint64(len(p.pieces)) {
+			p.pieces, p.bytes = append(p.pieces, slices.Clone(piece)), p.bytes+int64(len(piece))
+		}
+	}
+	if res.N = int64(len(p.pieces)); len(p.pieces) == op.Limit {
+		p.phase = unpacking
+		s.stepMoves()
+	}
+	return s.arrival(m)
+}
+
+// working reports whether a parcel is being packed or unpacked.
+func (ms *moves) working() bool {
+	return slices.ContainsFunc(ms.outgoing, (*parcel).packing) ||
+		slices.ContainsFunc(ms.incoming, func(p *parcel) bool { return p.phase == unpacking })
+}
+
+// stepMoves does a bounded amount of packing and unpacking, the oldest parcels first.
+func (s *Store) stepMoves() {
+	ms, work := &s.moves, 0
+	for _, p := range ms.outgoing {
+		for p.packing() && work < moveWork {
+			work += s.packNext(p)
+		}
+	}
+	for i := 0; i < len(ms.incoming); i++ {
+		p := ms.incoming[i]
+		for p.phase == unpacking && len(p.pieces) > 0 && work < moveWork {
+			work += s.unpackNext(p)
+		}
+		if p.phase == unpacking && len(p.pieces) == 0 {
+			ms.incoming, i = slices.Delete(ms.incoming, i, i+1), i-1
+			ms.adopt(p.move.Target, ms.ownership.Map.With(p.move.HashSlots...), p.move.Deed, nil)
+		}
+	}
+	s.hiddenWork += int64(work)
+}
+
+// Ownership returns which hash slots the group serves, or nil if it has never heard of a move.
+func (s *Store) Ownership() *keyspace.Ownership { return s.moves.ownership }
+
+// A Transit describes a move that is under way in this group.
+type Transit struct {
+	Move  *keyspace.Move // which nobody may change
+	Stage keyspace.Stage
+	Bytes int64
+	Age   time.Duration
+}
+
+// Transits lists the parcels that the store holds. An outgoing one is Frozen, or
+// Dropped if it is the empty parcel of a repeated order.
+func (s *Store) Transits() (transits []Transit) {
+	for _, p := range slices.Concat(s.moves.outgoing, s.moves.incoming) {
+		stage := keyspace.Frozen
+		switch p.phase {
+		case resent:
+			stage = keyspace.Dropped
+		case staging:
+			stage = keyspace.Awaited
+		case unpacking:
+			stage = keyspace.Installing
+		}
+		transits = append(transits, Transit{&p.move, stage, p.bytes, s.now - p.since})
+	}
+	return transits
+}
+
+// parcelBytes returns the size of all parcels.
+func (ms *moves) parcelBytes() (bytes int64) {
+	for _, p := range ms.outgoing {
+		bytes += p.bytes
+	}
+	for _, p := range ms.incoming {
+		bytes += p.bytes
+	}
+	return bytes
+}

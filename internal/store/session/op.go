@@ -1,0 +1,223 @@
+package session
+
+import (
+	"time"
+
+	"example.com/muster/internal/store/keyspace"
+)
+
+// Limits on an Op. Whoever builds one from a client's input enforces them.
+const (
+	MaxKey   = 1 << 10 // also an owner, an alias, and a tag's name or value
+	MaxValue = 1 << 20
+	MaxID    = 64
+	// MaxLabels bounds a session's tags and aliases together.
+	MaxLabels = 32
+	// MaxTTL keeps every deadline far from overflow.
+	MaxTTL = 100 * 365 * 24 * time.Hour
+)
+
+// Forever, as a TTL, means no expiry.
+const Forever time.Duration = -1
+
+// Kind says what an Op does. The values are in the log: never renumber them.
+type Kind uint8
+
+// Writes. Each comment lists the fields of Op that the kind uses, then those
+// of Result that it fills.
+const (
+	Create   Kind = iota + 1 // Key Owner Value TTL Labels ID -> Version Fence
+	Update                   // Key Fence Value IfVersion TTL Labels ID -> Version Fence
+	Handover                 // as Update, and Owner; Value only with WithValue
+	Touch                    // Key Fence TTL ID -> Version Fence
+	Delete                   // Key Fence IfVersion ID -> Version Fence
+
+	Set       // Key Value TTL, IfAbsent or IfPresent
+	Remove    // Keys -> N removed; all or nothing
+	Increment // Key Delta -> N
+	Expire    // Key TTL -> N changed; a TTL of zero deletes, Forever persists
+
+	Reserve // Key (the alias) Value (the session's key) -> as Resolve
+	Revoke  // Key Labels (one Alias, with its token) -> Key (the alias) Version (the token)
+	Release // Key (the alias) IfVersion (the revoked token) -> N released
+
+	Subscribe   // Key (the consumer's name) ID, Versioned
+	Acknowledge // Key Cursor TTL (for how long the consumer counts as active)
+	Unsubscribe // Key IfVersion (from Subscription) -> N removed
+
+	// A voter stops at a kind that it does not know, but would ignore a new flag.
+	// So a new behaviour always gets a new kind. These came after the first release.
+
+	SetMany    // Keys, which are key, value, key, value...; all or nothing
+	SetExpired // as Set, with an expiry that has passed: it leaves the key absent
+	ExpireIf   // as Expire, if all of IfPersistent, IfVolatile, IfLater and IfSooner that are set hold
+
+	Watch  // Key -> Key Version, which an absent key has too
+	Guard  // AddWatched, Limit: after Conflict, that many of the next writes are Skipped
+	Atomic // Key ID AddPart -> Page (the Version and Fence of each), or N (which one failed)
+
+	Freeze // from MoveOp -> Stage
+	Stage  // from StageOp -> Stage, N (how many pieces of that shipment are staged)
+	Drop   // from MoveOp -> Stage
+)
+
+// The writes of a restore. See restore.go.
+const (
+	Load Kind = iota + 25 // LoadOp -> Version (the counter) N (sessions) Cursor (reservations)
+	Open                  // OpenOp -> as Load
+)
+
+// These may begin an entry. They are cut off, and never performed.
+const (
+	Remember Kind = 27 // TTL (the entry's window for IDs); see idwindow.go
+	Raise    Kind = 28 // Limit (the store's new level); see level.go
+)
+
+// Edit writes to a hash or a list, and Inspect reads one: Key, and what the Verb in Fence takes. See verbs.go.
+const (
+	Edit    Kind = 30
+	Inspect Kind = 72
+)
+
+// Reads. Scan, Resolve, ScanReservations and Expired also take Keys. If there are any, they are
+// prefixes, and the op sees only the keys and aliases that begin with one of them.
+const (
+	Get   Kind = iota + firstRead // Key, and filters as Scan -> Session
+	Count                         // -> N
+	Scan                          // Cursor Limit; filters: Value (a glob, if WithValue) Owner Labels OfType -> Cursor Page
+
+	Resolve          // Key (the alias) -> Key Value (the session's key) Version (the token)
+	ScanReservations // Cursor Limit -> Cursor Page, each as from Resolve
+
+	Expired      // Key (the consumer's name) Limit -> Cursor Page, N missed, Key, TTL (what is left of Acknowledge's)
+	Subscription // Key (the consumer's name) -> Version
+)
+
+// Align brings a serving group into line with the record of moves: from AlignOp -> Stage.
+const Align Kind = 29
+
+// Arrival reads how far a move has come in its target: from MoveOp -> Stage.
+const Arrival Kind = 71
+
+const firstRead = 64
+
+// recall marks, in a Batch's order, an op that was added by AddRecall.
+const recall Kind = 255
+
+// Writes reports whether ops of this kind go through the log.
+func (k Kind) Writes() bool { return k < firstRead }
+
+// Flags modify an Op.
+type Flags uint16
+
+// The flags.
+const (
+	WithValue Flags = 1 << iota // Value is meant, even if it is empty
+	IfAbsent                    // Set fails with Exists
+	IfPresent                   // Set fails with NotFound
+
+	IfPersistent // the key has no expiry
+	IfVolatile   // it has one
+	IfLater      // the new expiry is after the old, where none counts as the latest
+	IfSooner     // it is before the old
+)
+
+// Versioned makes Subscribe give the consumer a new version. Early logs lack it.
+const Versioned Flags = 1 << 7
+
+// OfType confines a Scan to records of the Type in Delta. It makes a Set, an Expire or a Remove fail with
+// WrongType unless its Key is a string or absent. A build that ignores it never holds any other type.
+const OfType Flags = 1 << 8
+
+// Op is one read or write. A Batch copies it, so its slices may point into
+// a buffer that is about to be reused.
+type Op struct {
+	Kind  Kind
+	Flags Flags
+
+	Key   []byte
+	Keys  [][]byte
+	Value []byte
+	Owner []byte
+	// ID, unless empty, makes a repetition of this write return the first
+	// outcome and change nothing. It is remembered under Key, even if the op has Keys.
+	ID     []byte
+	Labels Labels
+
+	Fence     uint64        // or, if the kind is Anchored, the anchor's digest
+	IfVersion uint64        // zero: any version
+	TTL       time.Duration // zero: keep the expiry, which a new session lacks
+	Delta     int64
+	Cursor    uint64 // or, in a write that has a TTL and an ID, the date from which the TTL was worked out
+	Limit     int
+}
+
+// Status is how an Op ended. Any but OK means that it had no effect. The
+// values are in snapshots: never renumber them.
+type Status uint8
+
+// The statuses. The four conditions are checked in this order.
+const (
+	OK Status = iota
+	Exists
+	NotFound
+	Fenced
+	Conflict
+
+	Revoked     // an alias's token is too old: reserve it again
+	ReusedID    // the ID was last used with other arguments
+	NotInteger  // Increment met another kind of value, or would overflow
+	TooMany     // more than MaxLabels labels, or MaxConsumers consumers
+	Full        // the group holds MaxSessions sessions, or as many reservations
+	RepeatedKey // two parts of an Atomic op have one key
+	WrongType   // the key holds a value of another Type
+	TooBig      // a hash or a list would pass MaxValue, or a reply its limit
+
+	endOfStatuses
+)
+
+// NotPerformed is the status of a recalled write that has no remembered reply.
+// It is never stored.
+const NotPerformed Status = 255
+
+// Skipped is the status of a write whose Guard failed. It is never stored, so
+// the write's ID can be used again.
+const Skipped Status = 254
+
+// NotServed is the status of an op on a hash slot that is frozen or belongs to another group,
+// and Stale that of an Anchored op whose digest is not the group's. Neither is ever stored.
+const (
+	NotServed Status = 253
+	Stale     Status = 252
+)
+
+// Hidden is the status of a Resolve whose alias is reserved for a key that
+// is outside the op's prefixes. It is never stored.
+const Hidden Status = 251
+
+// Session is a session as a read sees it.
+type Session struct {
+	Key     []byte
+	Value   []byte
+	Owner   []byte // empty if a plain write made it
+	Labels  Labels
+	Version uint64
+	Fence   uint64
+	TTL     time.Duration // what is left, or Forever
+	Type    Type
+}
+
+// Result is the answer to one Op. It and its slices belong to the store, and
+// are valid only during the call that is given it.
+type Result struct {
+	Status Status
+	// Repeated means that the write's ID was remembered, so this is the result of an earlier attempt.
+	Repeated bool
+	Session
+	N      int64
+	Cursor uint64
+	Page   []Session
+	Stage  keyspace.Stage
+	// Elements are those of a hash or a list.
+	Elements [][]byte
+}

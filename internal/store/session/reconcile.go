@@ -1,0 +1,100 @@
+package session
+
+import (
+	"encoding/json"
+	"fmt"
+	"slices"
+
+	"example.com/muster/internal/store/keyspace"
+)
+
+// Holding returns the group's account of its hash slots. It looks at every session.
+func (s *Store) Holding(group int) *keyspace.Holding {
+	ms := &s.moves
+	h := &keyspace.Holding{Group: group, Deed: ms.deed, Proofs: ms.proofs, Sessions: map[int]int{}}
+	if ms.ownership != nil {
+		h.Moved, h.Moves = ms.ownership.Map.Moved(), slices.Clone(ms.ownership.Frozen)
+	}
+	for at, more := s.sessions.used.next(0); more; at, more = s.sessions.used.next(at + 1) {
+		h.Sessions[int(s.sessions.hashSlots[at])]++
+	}
+	for _, p := range ms.outgoing {
+		for _, piece := range p.pieces {
+			for d := newDecoder(piece); d.More(); {
+				var r record
+				if it := d.parcelItem(); it.kind == itemSession && r.parse(it.bytes) {
+					h.Sessions[keyspace.HashSlot(r.key)]++
+				}
+			}
+		}
+	}
+	for _, p := range ms.incoming {
+		h.Moves = append(h.Moves, p.move)
+	}
+	return h
+}
+
+// FinishPacking does all the packing and unpacking that later entries would do.
+func (s *Store) FinishPacking() {
+	for s.moves.working() {
+		s.stepMoves()
+	}
+}
+
+// Reconcile brings the store into line with the operator's record of moves, as part of a
+// founding. The log may have lost any of its moves, and other groups have acted on them.
+//
+// Hash slots that are behind the last finished move advance to it, and lose what they
+// held, as [keyspace.Ledger.Losses] foretells. Then the group's own unfinished moves are frozen.
+func (s *Store) Reconcile(group int, ledger *keyspace.Ledger) {
+	s.FinishPacking()
+	s.moves.outgoing = slices.DeleteFunc(s.moves.outgoing, func(p *parcel) bool { return ledger.HasFinished(&p.move) })
+	s.advanceTo(group, ledger)
+	s.RaiseLevel((&Op{Kind: Freeze}).Level())
+	for i := range ledger.Unfinished {
+		if m := &ledger.Unfinished[i]; m.Source == group {
+			s.freeze(m, true)
+		}
+	}
+}
+
+func (s *Store) advanceTo(group int, ledger *keyspace.Ledger) {
+	ms := &s.moves
+	known := ms.mapFor(&keyspace.Move{FirstGroups: ledger.Finished.FirstGroups()})
+	next := known.AlignedWith(ledger.Finished)
+	for _, t := range []*table{&s.sessions, &s.reservations} {
+		for p, more := t.used.next(0); more; p, more = t.used.next(p + 1) {
+			if hashSlot := int(t.hashSlots[p]); !next.Agrees(known, hashSlot) {
+				s.removeRow(t, p)
+			}
+		}
+	}
+	ms.incoming = nil // a source that has the parcel sends it again
+	ms.adopt(group, next, ledger.DeedAfter(ms.deed), ledger.Proof)
+	ms.tenures.empty(group, known, next)
+	s.absences = absences{}
+}
+
+// AlignOp returns the op that does to a serving group what [Store.Reconcile] does in a founding, but leaves
+// outgoing moves alone. It does nothing, and its stage is Conflicting, unless what the group serves has that digest.
+func AlignOp(group int, digest uint64, ledger *keyspace.Ledger) *Op {
+	text, _ := json.Marshal(ledger) // it has nothing that could fail
+	return &Op{Kind: Align, Limit: group, Fence: digest, Value: text}
+}
+
+func (s *Store) align(op *Op) keyspace.Stage {
+	var ledger keyspace.Ledger
+	if err := json.Unmarshal(op.Value, &ledger); err != nil {
+		panic(fmt.Sprintf("session: an op of kind %d has no ledger: %v", op.Kind, err))
+	}
+	ms, group := &s.moves, op.Limit
+	known := ms.mapFor(&keyspace.Move{FirstGroups: ledger.Finished.FirstGroups()})
+	if known.Digest(group) != op.Fence || ms.working() {
+		return keyspace.Conflicting
+	}
+	if known.AlignedWith(ledger.Finished).Digest(group) != op.Fence {
+		ms.tenures.setbacks++ // the era goes on, so nothing else would make clients ask about their writes
+	}
+	s.advanceTo(group, &ledger)
+	return keyspace.Installed
+}

@@ -1,0 +1,70 @@
+package session
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+
+	"github.com/zeebo/xxh3"
+
+	"example.com/muster/internal/store/binfmt"
+)
+
+// A replyID names a remembered reply. It is a 128-bit hash of the write's key and ID, since
+// those could take a kilobyte. It has no secret in it, so it means the same in every group.
+//
+// The first release's hash is XXH3, whose collisions can be computed. That is harmless while every
+// writer may write every key. But a user with prefixes could take the ID of a key that it may not
+// touch, and so have another's write refused, or acknowledged and not applied. So:
+//
+//   - From SecureIDLevel on, a store makes secure IDs, with SHA-256.
+//   - A write with an ID needs that level if its user has prefixes. So only those who may write
+//     any key have ever made a reply whose ID is not secure.
+//   - Those replies are still found by XXH3 until they are forgotten. No other reply ever is.
+type replyID = xxh3.Uint128
+
+// SecureIDLevel is the feature level from which no client can choose a collision of reply IDs.
+const SecureIDLevel = 2
+
+func (s *Store) hasSecureIDs() bool { return s.level >= SecureIDLevel }
+
+// replyIDOf returns the ID under which the store would remember the reply to op.
+func (s *Store) replyIDOf(op *Op) replyID {
+	if s.hasSecureIDs() {
+		return secureReplyID(op)
+	}
+	return legacyReplyID(op)
+}
+
+// replyIDInput is enough room for an ID with most keys.
+const replyIDInput = MaxID + 128
+
+func secureReplyID(op *Op) replyID {
+	var buf [replyIDInput]byte
+	input := binfmt.AppendBytes(binfmt.AppendBytes(buf[:0], op.Key), op.ID)
+	if op.Kind.Anchored() {
+		input = binfmt.AppendNumbers(input, op.Fence) // under another anchor it is another write
+	}
+	sum := sha256.Sum256(input)
+	return replyID{Hi: binary.BigEndian.Uint64(sum[:]), Lo: binary.BigEndian.Uint64(sum[8:])}
+}
+
+func legacyReplyID(op *Op) replyID {
+	var buf [replyIDInput]byte
+	id := xxh3.Hash128(append(binfmt.AppendBytes(buf[:0], op.Key), op.ID...))
+	if op.Kind.Anchored() {
+		id.Lo ^= op.Fence
+	}
+	return id
+}
+
+// remembered returns the reply to an earlier write with the same key and ID, or nil.
+func (s *Store) remembered(next *decodedOp) *reply {
+	r := s.replies.find(next.id, s.now)
+	if r != nil || !s.hasSecureIDs() || s.replies.legacy == 0 {
+		return r
+	}
+	if r = s.replies.find(legacyReplyID(&next.op), s.now); r != nil && !r.secure {
+		return r
+	}
+	return nil
+}

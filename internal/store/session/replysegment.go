@@ -1,0 +1,73 @@
+package session
+
+import (
+	"fmt"
+
+	"example.com/muster/internal/store/binfmt"
+)
+
+// A busy store's remembered replies take ten times the space of its sessions, and they never
+// change. To avoid writing them to disk again with every snapshot, most of them can be split off
+// into reply segments, which successive snapshots share. A snapshot then begins with these items:
+//
+//	reply segment  sequence number of its first reply, a count, and 48 bytes for each
+//	reply range    sequence numbers of the first reply that is still remembered, and of
+//	               the one after the last in a segment
+
+// SplitReplies moves most of the replies out of a view that has not been read yet, and returns
+// them as segments numbered from first. Each gives chunks as Next does. Segment n ends before
+// reply (n+1)*size, so a segment with the same number from an earlier view of this store can be
+// used instead.
+func (v *View) SplitReplies(size uint64) (first uint64, replySegments []func(buf []byte) []byte) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	oldest := v.replies.first
+	for end := (oldest/size + 1) * size; end <= v.replies.end(); end += size {
+		replySegment := v.replies.take(int(end - v.replies.first))
+		replySegments = append(replySegments, replySegment.nextReplySegmentChunk)
+	}
+	if len(replySegments) > 0 {
+		v.head = append(binfmt.AppendNumbers(nil, itemReplyRange, oldest, v.replies.first), v.head...)
+	}
+	return oldest / size, replySegments
+}
+
+func (q *replyQueue) nextReplySegmentChunk(buf []byte) []byte {
+	if q.len == 0 {
+		return nil
+	}
+	run := q.take(min(q.len, chunkBytes/replyBytes))
+	buf = binfmt.AppendNumbers(buf[:0], itemReplySegment, run.first, uint64(run.len))
+	for i := range run.len {
+		buf = appendReply(buf, run.at(i))
+	}
+	return buf
+}
+
+func (l *Loader) replySegment(d *decoder) error {
+	rs, first, count := &l.store.replies, d.Number(), d.Number()
+	if rs.len == 0 {
+		rs.first = first
+	}
+	if first != rs.end() || first>>63 != 0 {
+		return fmt.Errorf("reply %d comes where reply %d should", first, rs.end())
+	}
+	for ; count > 0 && !d.Failed(); count-- {
+		if err := l.reply(d.reply()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// replyRange drops the replies that were forgotten after the first reply segment was written.
+func (l *Loader) replyRange(first, end uint64) error {
+	rs := &l.store.replies
+	if first < rs.first || first > end || end != rs.end() {
+		return fmt.Errorf("it needs replies %d to %d, and the reply segments have %d to %d", first, end, rs.first, rs.end())
+	}
+	for rs.first < first {
+		rs.pop()
+	}
+	return nil
+}

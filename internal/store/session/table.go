@@ -1,0 +1,149 @@
+package session
+
+import (
+	"bytes"
+
+	"example.com/muster/internal/store/keyspace"
+)
+
+const pageSize = 256
+
+// A table holds encoded records, which can be found by key and by row. It has one
+// pointer for each page or slab, and none for a record.
+type table struct {
+	index keyIndex
+	// pages hold a cell for each row. A page that has no record is nil.
+	pages     []*page
+	sparePage *page // an empty one, so that a record that comes and goes allocates nothing
+	// hashSlots has that of each row in use, so that a move need not read every record.
+	hashSlots []uint16
+	used      rowSet
+	arena     arena
+
+	count, pagesInUse int
+	// bytes is the length of all records, and padding what Go's allocator adds to the large ones.
+	bytes, padding int64
+	// searched is the slab at which compaction last stopped searching.
+	searched int
+	// heldLarge is set for good by the first record that is not small.
+	heldLarge bool
+
+	// Pages and blocks record the epoch in which they were made, and each
+	// snapshot starts a new one. See tablesnapshot.go.
+	epoch     uint32
+	snapshots []*tableSnapshot
+}
+
+type page struct {
+	cells [pageSize]cell
+	count int32
+	epoch uint32
+}
+
+// A cell says where the record at one row is.
+type cell struct {
+	epochBlock
+	next row // the next record in the same bucket of the index
+}
+
+type epochBlock struct {
+	block
+	epoch uint32
+}
+
+const noRow = ^row(0)
+
+func (t *table) len() int { return t.count }
+
+func (t *table) cell(p row) *cell { return &t.pages[p/pageSize].cells[p%pageSize] }
+
+// at returns the record at a row in use. It is valid until the table changes.
+func (t *table) at(p row) []byte { return t.cell(p).in(t.arena.memory) }
+
+func (t *table) find(key []byte) (row, bool) {
+	for p := t.index.chain(bucketOf(key)); p != noRow; p = t.cell(p).next {
+		if bytes.Equal(keyOf(t.at(p)), key) {
+			return p, true
+		}
+	}
+	return 0, false
+}
+
+// insert copies a record with a new key to a free row.
+func (t *table) insert(p row, encoded []byte) {
+	t.pages = growTo(t.pages, int(p/pageSize))
+	if t.pages[p/pageSize] == nil {
+		t.pages[p/pageSize] = t.newPage()
+	}
+	bucket := bucketOf(keyOf(encoded))
+	*t.writableCell(p) = cell{t.store(encoded), t.index.chain(bucket)}
+	t.index.setChain(bucket, p)
+	t.used.add(p)
+	t.hashSlots = growTo(t.hashSlots, int(p))
+	t.hashSlots[p] = uint16(keyspace.HashSlot(keyOf(encoded)))
+	t.pages[p/pageSize].count++
+	t.count++
+	t.account(uint32(len(encoded)), +1)
+}
+
+// replace copies a record over the one with the same key.
+func (t *table) replace(p row, encoded []byte) {
+	c := t.writableCell(p)
+	t.account(c.len, -1)
+	t.account(uint32(len(encoded)), +1)
+	if c.fits(len(encoded)) && !t.shared(c.epoch) {
+		c.len = uint32(len(encoded))
+		copy(c.in(t.arena.memory), encoded)
+		return
+	}
+	t.discard(c.epochBlock, len(t.snapshots))
+	c.epochBlock = t.store(encoded)
+}
+
+func (t *table) remove(p row) {
+	bucket, c := bucketOf(keyOf(t.at(p))), t.writableCell(p)
+	if before := t.index.chain(bucket); before == p {
+		t.index.setChain(bucket, c.next)
+	} else {
+		for t.cell(before).next != p {
+			before = t.cell(before).next
+		}
+		t.writableCell(before).next = c.next
+	}
+	t.used.remove(p)
+	t.count--
+	t.account(c.len, -1)
+	t.discard(c.epochBlock, len(t.snapshots))
+	*c = cell{}
+
+	pg := t.pages[p/pageSize]
+	if pg.count--; pg.count == 0 {
+		t.pages[p/pageSize], t.sparePage = nil, pg
+		t.pagesInUse--
+	}
+}
+
+func (t *table) store(encoded []byte) epochBlock {
+	t.heldLarge = t.heldLarge || len(encoded) > smallRecord
+	b := t.arena.allocate(len(encoded), t.epoch)
+	copy(b.in(t.arena.memory), encoded)
+	return epochBlock{b, t.epoch}
+}
+
+func (t *table) newPage() *page {
+	pg := t.sparePage
+	if pg == nil {
+		pg = new(page)
+	}
+	pg.epoch, t.sparePage = t.epoch, nil
+	t.pagesInUse++
+	return pg
+}
+
+// writableCell returns p's cell. If a snapshot can see its page, it first copies the page.
+func (t *table) writableCell(p row) *cell {
+	if pg := t.pages[p/pageSize]; t.shared(pg.epoch) {
+		t.pages[p/pageSize] = &page{pg.cells, pg.count, t.epoch}
+	}
+	return t.cell(p)
+}

@@ -1,0 +1,171 @@
+package session
+
+import (
+	"maps"
+	"slices"
+	"sync"
+
+	"example.com/muster/internal/store/binfmt"
+	"example.com/muster/internal/store/keyspace"
+)
+
+// A snapshot is a series of items, divided into chunks between items. Each starts
+// with its type, and the types come in this order. Numbers are varints, and a
+// name or a record is a length and bytes.
+//
+//	header         format (the feature level), log time, counter, number of the feed's first event
+//	revoked        hash slot, token
+//	consumer       cursor, name
+//	subscriptions  their count, then each consumer's subscription and activeUntil;
+//	               left out if all of these are zero
+//	absences       see watch.go; left out if no absent key has ever been watched
+//	moves          see movesnapshot.go; left out if the group has never heard of a move
+//	restoration    ID, closed, floor; left out if the group has never been restored
+//	tenure         see tenure.go
+//	piece          which parcel, bytes
+//	event          record
+//	session        row, record
+//	reservation    row, record
+//	reply          48 bytes
+//	end            the number of items before it
+//
+// On disk, the items of replysegment.go may come before all these, and are not counted.
+const (
+	itemHeader = iota + 1
+	itemRevoked
+	itemConsumer
+	itemEvent
+	itemSession
+	itemReservation
+	itemReply
+	itemEnd
+
+	itemReplySegment
+	itemReplyRange
+
+	itemSubscriptions
+	itemAbsences
+	itemMoves
+	itemPiece
+	itemRestoration
+	itemTenure
+)
+
+const chunkBytes = 256 << 10
+
+// View is a store's state at one instant, for writing a snapshot while the
+// store goes on changing. Stores in the same state give the same chunks.
+// Its methods may be called on any goroutine.
+type View struct {
+	mu            sync.Mutex
+	ended, closed bool
+	items         uint64
+
+	head                   []byte // the items before the events, already encoded
+	tenures                []tenureRun
+	pieces                 []savedPiece
+	events                 [][]byte
+	sessions, reservations *tableSnapshot
+	replies                replyQueue
+}
+
+// View takes a snapshot of the store. That copies only one pointer for every hundred or so
+// sessions or replies. Until the view is closed, the store copies whatever it changes.
+func (s *Store) View() *View {
+	head := binfmt.AppendNumbers(nil, itemHeader, uint64(s.Level()), uint64(s.now), s.counter, s.feed.first)
+	for _, slot := range slices.Sorted(maps.Keys(s.revoked)) {
+		head = binfmt.AppendNumbers(head, itemRevoked, uint64(slot), s.revoked[slot])
+	}
+	for _, c := range s.feed.consumers {
+		head = binfmt.AppendBytes(binfmt.AppendNumbers(head, itemConsumer, c.cursor), []byte(c.name))
+	}
+	items := uint64(1 + len(s.revoked) + len(s.feed.consumers))
+	if s.feed.subscriptions > 0 || slices.ContainsFunc(s.feed.consumers, func(c consumer) bool { return c.activeUntil > 0 }) {
+		head, items = binfmt.AppendNumbers(head, itemSubscriptions, s.feed.subscriptions), items+1
+		for _, c := range s.feed.consumers {
+			head = binfmt.AppendNumbers(head, c.subscription, uint64(c.activeUntil))
+		}
+	}
+	if len(s.absences.ring) > 0 {
+		head, items = s.absences.appendTo(binfmt.AppendNumbers(head, itemAbsences)), items+1
+	}
+	var pieces []savedPiece
+	if s.moves.ownership != nil {
+		var text []byte
+		text, pieces = s.moves.save()
+		head, items = binfmt.AppendBytes(binfmt.AppendNumbers(head, itemMoves), text), items+1
+	}
+	if s.restoration.ID != "" {
+		head, items = s.restoration.appendTo(binfmt.AppendNumbers(head, itemRestoration)), items+1
+	}
+	return &View{
+		head: head, items: items, pieces: pieces,
+		tenures:  slices.Collect(s.moves.tenures.runs(keyspace.Range{Last: keyspace.HashSlots - 1})),
+		events:   slices.Clone(s.feed.events),
+		sessions: s.sessions.snapshot(), reservations: s.reservations.snapshot(),
+		replies: s.replies.clone(),
+	}
+}
+
+// Next returns the next chunk in buf's memory, or nil after the last.
+//
+// It panics if the view was closed before its end, since returning nil would make
+// an incomplete snapshot look complete.
+func (v *View) Next(buf []byte) []byte {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.ended {
+		return nil
+	}
+	if v.closed {
+		panic("session: a view was closed while it was still being read")
+	}
+	buf, v.head = append(buf[:0], v.head...), nil
+	for ; len(buf) < chunkBytes && !v.ended; v.items++ {
+		buf = v.appendItem(buf)
+	}
+	return buf
+}
+
+func (v *View) appendItem(buf []byte) []byte {
+	if len(v.tenures) > 0 {
+		buf = v.tenures[0].appendTo(buf)
+		v.tenures = v.tenures[1:]
+		return buf
+	}
+	if len(v.pieces) > 0 {
+		buf = binfmt.AppendBytes(binfmt.AppendNumbers(buf, itemPiece, uint64(v.pieces[0].parcel)), v.pieces[0].bytes)
+		v.pieces = v.pieces[1:]
+		return buf
+	}
+	if len(v.events) > 0 {
+		buf = binfmt.AppendBytes(append(buf, itemEvent), v.events[0])
+		v.events = v.events[1:]
+		return buf
+	}
+	if p, encoded := v.sessions.next(); encoded != nil {
+		return binfmt.AppendBytes(binfmt.AppendNumbers(buf, itemSession, uint64(p)), encoded)
+	}
+	if p, encoded := v.reservations.next(); encoded != nil {
+		return binfmt.AppendBytes(binfmt.AppendNumbers(buf, itemReservation, uint64(p)), encoded)
+	}
+	if v.replies.len > 0 {
+		buf = appendReply(append(buf, itemReply), v.replies.at(0))
+		v.replies.pop()
+		return buf
+	}
+	v.ended = true
+	return binfmt.AppendNumbers(buf, itemEnd, v.items)
+}
+
+// Close lets the store overwrite in place again. It may be called repeatedly.
+func (v *View) Close() {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if !v.closed {
+		v.closed = true
+		v.sessions.release()
+		v.reservations.release()
+		v.pieces, v.events, v.replies = nil, nil, replyQueue{}
+	}
+}

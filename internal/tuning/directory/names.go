@@ -1,0 +1,111 @@
+package directory
+
+import (
+	"slices"
+	"time"
+
+	"example.com/muster/internal/protocol/roster"
+	"example.com/muster/internal/tuning/timers"
+)
+
+// A Reach says how clients can get to a process.
+type Reach int
+
+const (
+	ByName    Reach = iota // or there is no evidence against that
+	ByAddress              // only its bound address leads to it
+	Unreachable
+)
+
+// Names holds the latest check of each slot's name.
+//
+// Clients are sent to the leader by name, since that is what their firewalls
+// and certificates expect. But a name can lead to a copy of the leader, or to
+// where it ran before it moved. So every process checks the name of the leader
+// that it redirects to, and falls back on the bound address.
+type Names [roster.Slots]nameCheck
+
+type nameCheck struct {
+	of       roster.Process
+	reach    Reach
+	askedAt  time.Duration
+	answered bool // there has been a result for this process
+	silent   bool // the name gave no answer the last time
+	suspect  bool // the next check should come soon
+}
+
+// Check calls check if p's name is due for that. A name that is in doubt is checked sooner.
+func (n *Names) Check(clock *timers.Clock, p roster.Process, check func(roster.Process)) {
+	c, period := &n[p.Slot], clock.Timing.NameCheck
+	if c.suspect {
+		period /= 20
+	} else if c.reach != ByName {
+		period /= 5
+	}
+	if c.of != p {
+		*c = nameCheck{of: p}
+	} else if clock.Now < c.askedAt+period {
+		return
+	}
+	c.askedAt, c.suspect = clock.Now, false
+	check(p)
+}
+
+// End records what a check found at p's name and at its bound address. It
+// returns p's reach before and after, which are both ByName if the check is out of date.
+func (n *Names) End(p roster.Process, atName, atBound roster.Presence) (before, after Reach) {
+	c := &n[p.Slot]
+	if c.of != p {
+		return ByName, ByName
+	}
+	before, wasSilent := c.reach, c.silent
+	c.answered, c.silent = true, atName == roster.Unknown
+	switch {
+	case c.silent && !wasSilent:
+		c.suspect = true // one lost packet is no reason to move the clients
+	case atName == roster.Alive:
+		c.reach = ByName
+	case atBound == roster.Alive:
+		c.reach = ByAddress
+	case atName == roster.Gone:
+		c.reach = Unreachable
+	}
+	return before, c.reach
+}
+
+// suspect has a name checked again soon if another process has spoken under it.
+func (n *Names) suspect(speaker roster.Process) {
+	for i := range n {
+		n[i].suspect = n[i].suspect || speaker.SharesName(n[i].of)
+	}
+}
+
+// Checked reports whether a check of a slot's latest process has ended.
+func (n *Names) Checked(slot int) bool { return n[slot].answered }
+
+// Reach returns how clients can get to p, as far as the checks show.
+func (n *Names) Reach(p roster.Process) Reach {
+	if c := &n[p.Slot]; c.of.Boot == p.Boot {
+		return c.reach
+	}
+	return ByName
+}
+
+// Reaches holds what each follower last said of its leader. A leader cannot
+// check its own name, which its own machine may resolve differently from all others.
+type Reaches [roster.Slots]struct {
+	Reach Reach
+	Until time.Duration
+}
+
+// Reach returns the second worst of the current reports, since one slot alone is not believed.
+func (rs *Reaches) Reach(now time.Duration) Reach {
+	var said [roster.Slots]Reach
+	for slot, report := range rs {
+		if now < report.Until {
+			said[slot] = report.Reach
+		}
+	}
+	slices.Sort(said[:])
+	return said[roster.Slots-2]
+}

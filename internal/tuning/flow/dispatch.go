@@ -1,0 +1,186 @@
+package flow
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"example.com/muster/internal/protocol/roster"
+)
+
+// A Dispatcher decides when a leader's appends and heartbeats leave.
+//
+// A quorum is the leader and two followers, so only two prompt followers are sent
+// each round at once. The other two get several rounds together a little later,
+// which costs them one wake-up and one sync instead of many. An overdue round goes
+// to all four, and the two that have lately been quickest become the prompt ones.
+type Dispatcher struct {
+	cfg *Config
+	// send is told the follower's place, from 1 for the one with the longest log.
+	send func(m *pb.Message, turn int)
+	// followers are the other four slots. The first two are prompt.
+	followers []*follower
+	// hurryUntil suspends all batching while the roster or the leader changes.
+	hurryUntil time.Duration
+}
+
+const promptFollowers = roster.Quorum - 1
+
+// A delayed batch leaves once it is this fraction of the largest round. On a disk
+// that voters share, prompt syncs would queue behind a larger one.
+const delayedShare = 5
+
+type follower struct {
+	slot int
+	outbox
+	roundTrip roundTripEstimator
+}
+
+// An outbox holds the messages that a follower has not been sent yet.
+type outbox struct {
+	append, heartbeat *pb.Message
+	bytes             int
+	// pending is set if it holds entries or a heartbeat, and since is when it first did.
+	// A new commit index alone can wait for whatever comes next.
+	pending bool
+	since   time.Duration
+}
+
+// NewDispatcher returns the dispatcher of the leader in slot self.
+func NewDispatcher(cfg *Config, preference [roster.Slots]int, self int, send func(m *pb.Message, turn int)) *Dispatcher {
+	d := &Dispatcher{cfg: cfg, send: send}
+	for _, slot := range preference {
+		if slot != self {
+			d.followers = append(d.followers, &follower{slot: slot})
+		}
+	}
+	return d
+}
+
+func (d *Dispatcher) follower(slot int) *follower {
+	return d.followers[slices.IndexFunc(d.followers, func(f *follower) bool { return f.slot == slot })]
+}
+
+// Send keeps an append or a heartbeat for a slot's voter, and sends any other message at once.
+func (d *Dispatcher) Send(now time.Duration, slot int, m *pb.Message) {
+	f := d.follower(slot)
+	switch m.GetType() {
+	case pb.MsgHeartbeat:
+		f.heartbeat = m
+	case pb.MsgApp:
+		if f.append != nil && (f.bytes >= d.cfg.RoundBytes || !d.cfg.Continues(f.append, m)) {
+			d.flush(now, f)
+		}
+		if f.append == nil {
+			f.append = m
+		} else {
+			d.cfg.Extend(f.append, m)
+		}
+		if len(m.GetEntries()) == 0 {
+			return
+		}
+		f.bytes += entryBytes(m)
+	default:
+		d.flush(now, f)
+		d.send(m, 0)
+		return
+	}
+	if !f.pending {
+		f.pending, f.since = true, now
+	}
+}
+
+// Conditions are what Dispatch needs to know of the leader.
+type Conditions struct {
+	// Urgent sends everything to everyone.
+	Urgent bool
+	// SlowDisk makes a third follower prompt, in place of the leader's own disk.
+	SlowDisk bool
+	// RoundBegan lets delayed batches leave early with that round, which saves a wake-up.
+	RoundBegan bool
+}
+
+// Dispatch sends whatever should be held no longer.
+func (d *Dispatcher) Dispatch(now time.Duration, c Conditions) {
+	prompt := promptFollowers
+	if c.SlowDisk {
+		prompt++
+	}
+	for place, f := range d.followers {
+		if f.bytes > 0 && len(f.heartbeat.GetContext()) == 0 {
+			f.heartbeat = nil // it confirms no read, and the append is answered too
+		}
+		switch {
+		case c.Urgent || now < d.hurryUntil || place < prompt && f.pending || f.bytes >= d.cfg.RoundBytes/delayedShare:
+			d.flush(now, f)
+		case !f.pending:
+		case c.RoundBegan && now+d.cfg.Pace*3/2 >= f.since+d.cfg.Lag, now >= f.since+d.cfg.Lag:
+			if f.bytes > 0 {
+				f.heartbeat = nil
+			}
+			d.flush(now, f)
+		}
+	}
+}
+
+// Wake returns when the next delayed batch must leave, or 0.
+func (d *Dispatcher) Wake() (at time.Duration) {
+	for _, f := range d.followers {
+		if f.pending && (at == 0 || f.since+d.cfg.Lag < at) {
+			at = f.since + d.cfg.Lag
+		}
+	}
+	return at
+}
+
+// Flush sends all that is held for a slot.
+func (d *Dispatcher) Flush(now time.Duration, slot int) { d.flush(now, d.follower(slot)) }
+
+func (d *Dispatcher) flush(now time.Duration, f *follower) {
+	for _, m := range [...]*pb.Message{f.append, f.heartbeat} {
+		if m != nil {
+			d.send(m, 1+slices.Index(d.followers, f))
+			f.roundTrip.sent(now, m)
+		}
+	}
+	f.outbox = outbox{}
+}
+
+// Hurry turns batching off for a moment.
+func (d *Dispatcher) Hurry(now time.Duration) { d.hurryUntil = now + d.cfg.Retry }
+
+// Heard records a message from another slot.
+func (d *Dispatcher) Heard(now time.Duration, slot int, m *pb.Message) {
+	d.follower(slot).roundTrip.heard(now, m, 2*d.HedgeDelay())
+}
+
+// HedgeDelay is when a round is overdue: twice what the slower prompt follower usually takes.
+func (d *Dispatcher) HedgeDelay() time.Duration {
+	return min(max(2*d.followers[0].roundTrip.usual, 2*d.followers[1].roundTrip.usual, d.cfg.Hedge), d.cfg.Lag)
+}
+
+// OverdueAt returns when a round that began at some time will be overdue.
+func (d *Dispatcher) OverdueAt(began time.Duration) time.Duration { return began + d.HedgeDelay() }
+
+// Misranked reports whether a prompt follower is much slower than another would be. No
+// round would show that by being overdue, since HedgeDelay grows with the prompt followers' times.
+func (d *Dispatcher) Misranked(now time.Duration) bool {
+	slowest := max(d.followers[0].roundTrip.usual, d.followers[1].roundTrip.usual)
+	return slices.ContainsFunc(d.followers[promptFollowers:], func(f *follower) bool {
+		return slowest > 2*f.roundTrip.expected(now)+d.cfg.Hedge
+	})
+}
+
+// Rank puts the quickest followers first. One that is still catching up goes
+// last: it answers heartbeats quickly, but cannot store the next round.
+func (d *Dispatcher) Rank(now time.Duration, keepsUp func(slot int) bool) {
+	expected := func(f *follower) time.Duration {
+		if !keepsUp(f.slot) {
+			return time.Hour
+		}
+		return f.roundTrip.expected(now)
+	}
+	slices.SortStableFunc(d.followers, func(a, b *follower) int { return cmp.Compare(expected(a), expected(b)) })
+}

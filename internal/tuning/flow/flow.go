@@ -1,0 +1,60 @@
+// Package flow decides when a leader's messages leave, and how much of the log stays in memory.
+//
+// All of it is tuning. It only delays, merges or drops messages, which Raft
+// cannot tell from a slow network, so a review of safety can skip this package.
+package flow
+
+import (
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"example.com/muster/internal/tuning/timers"
+)
+
+// Config is the settings that flow needs.
+type Config struct {
+	timers.Timing
+	Limits
+	// Continues and Extend say whether one append follows another, and join the two. That bears on safety, so the caller supplies them.
+	Continues, Extend func(first, next *pb.Message) bool
+}
+
+// Limits bound a voter's memory and disk.
+type Limits struct {
+	// RoundBytes is the size at which a round takes no more requests.
+	RoundBytes int
+	// Rounds is how many rounds may be in flight.
+	Rounds int
+	// Unsynced is how many bytes may await the leader's own disk.
+	Unsynced int
+	// Window is how many bytes may await a follower's acknowledgement.
+	Window int
+	// CatchUp is how many bytes a second a voter that is behind may gain on a busy leader.
+	// A large or heavily loaded group allows more; see [CatchUp].
+	CatchUp int64
+	// Retained is how many bytes of applied entries stay in memory, and Spare
+	// how many do once every member has stored them.
+	Retained, Spare int64
+	// RetainedForCatchUp is the most that stay for a follower that is still waiting for them.
+	RetainedForCatchUp int64
+	// Checkpoint is the least growth of the log, in bytes, between snapshots.
+	Checkpoint int64
+	// SegmentReplies is how many remembered replies go in one reply segment, a file that successive snapshots share.
+	SegmentReplies uint64
+}
+
+// DefaultLimits suits groups of up to a few million sessions.
+func DefaultLimits() Limits {
+	return Limits{
+		RoundBytes: 1 << 20, Rounds: 4,
+		Unsynced: 16 << 20, Window: 8 << 20, CatchUp: 2 << 20,
+		Retained: 64 << 20, Spare: 1 << 20, RetainedForCatchUp: 2 << 30,
+		Checkpoint: 128 << 20, SegmentReplies: 1 << 16,
+	}
+}
+
+func entryBytes(m *pb.Message) (bytes int) {
+	for _, e := range m.GetEntries() {
+		bytes += len(e.GetData())
+	}
+	return bytes
+}

@@ -1,0 +1,99 @@
+package succession
+
+import (
+	"time"
+
+	"example.com/muster/internal/protocol/roster"
+	"example.com/muster/internal/tuning/timers"
+)
+
+// Ping is a request with Sent and Latencies, a reply with Echo, or a notice
+// that the sender should not lead, because it is Slow or lacks an owner.
+type Ping struct {
+	Sent, Echo time.Duration `json:",omitzero"`
+	Latencies  Latencies     `json:",omitzero"`
+	Slow       bool          `json:",omitzero"`
+}
+
+// A Pinger measures how quickly each voter would lead. A leader that is slow
+// cannot tell by itself whether another would be faster, because followers never
+// speak to each other. So for a moment it has all five ping one another.
+type Pinger struct {
+	*timers.Clock
+	Slot int
+	// Send sends a ping to a slot's voter.
+	Send func(slot int, p *Ping)
+
+	until, next time.Duration
+	nextDecline timers.Timer
+	meter       latencyMeter
+	table       latencyTable
+	avoided     [roster.Slots]struct {
+		who   roster.Incarnation
+		until time.Duration
+	}
+}
+
+// runUntil begins a measurement, or prolongs the one under way.
+func (p *Pinger) runUntil(t time.Duration) {
+	if p.Now >= p.until {
+		p.meter, p.table = latencyMeter{}, latencyTable{}
+	}
+	p.until = t
+}
+
+// Work sends the pings that are due. A member that is unfit to lead says so. It may still campaign.
+func (p *Pinger) Work(unfit bool) {
+	if unfit && p.nextDecline.Over() {
+		p.nextDecline = p.NextReminder()
+		p.pingAll(&Ping{Slow: true})
+	}
+	if p.Now >= p.until || p.Now < p.next {
+		return
+	}
+	p.next = p.Now + p.Timing.Heartbeat
+	p.meter.Add(p.Slot, p.Disk.Sync)
+	p.table[p.Slot] = p.meter.Means(p.Now)
+	p.pingAll(&Ping{Sent: p.Now, Latencies: p.table[p.Slot]})
+}
+
+// SetAlarm asks for the turns that a measurement needs.
+func (p *Pinger) SetAlarm(a *timers.Alarm) {
+	if p.Now < p.until {
+		a.By(p.next, p.until)
+	}
+}
+
+func (p *Pinger) pingAll(ping *Ping) {
+	for slot := range roster.Slots {
+		if slot != p.Slot {
+			p.meter.Sent(ping.Sent, slot)
+			p.Send(slot, ping)
+		}
+	}
+}
+
+// Receive takes a seated voter's ping.
+func (p *Pinger) Receive(from roster.Incarnation, leads bool, ping *Ping) {
+	switch {
+	case ping.Slow:
+		p.avoid(from)
+	case ping.Echo != 0:
+		p.meter.Add(from.Slot, p.Now-ping.Echo)
+	default:
+		if leads {
+			p.runUntil(p.Now + 5*p.Timing.Heartbeat)
+		}
+		p.table[from.Slot] = ping.Latencies
+		p.Send(from.Slot, &Ping{Echo: ping.Sent})
+	}
+}
+
+// avoid keeps this member from handing leadership to an incarnation for a while.
+func (p *Pinger) avoid(i roster.Incarnation) {
+	p.avoided[i.Slot].who, p.avoided[i.Slot].until = i, p.Now+p.Timing.Avoid
+}
+
+func (p *Pinger) avoids(i roster.Incarnation) bool {
+	return p.avoided[i.Slot].who == i && p.Now < p.avoided[i.Slot].until
+}

@@ -1,0 +1,223 @@
+// Package succession decides when a leader hands over, and to whom. Raft carries that out, so it can only cost time.
+//
+// A leader gives way to a voter that is preferred to it, and to any other when it is shutting down, is about to be
+// retired, cannot be reached by clients, does not know every group, or is much slower than another would be.
+package succession
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"example.com/muster/internal/protocol/roster"
+	"example.com/muster/internal/tuning/directory"
+	"example.com/muster/internal/tuning/timers"
+)
+
+// A Group is what a leader lets this package see and do.
+type Group interface {
+	// Healthy returns the voters that answer and keep up, or have stored all that is applied, in the order of preference.
+	Healthy(storedAll bool) []roster.Incarnation
+	Seat(slot int) roster.Seat
+	// HandOver starts a transfer of leadership.
+	HandOver(to roster.Incarnation, why string)
+}
+
+// Config is what lasts for longer than a term.
+type Config struct {
+	Me        roster.Incarnation
+	Preferred int // the slot that should lead if it can
+	Names     *directory.Names
+	Pinger    *Pinger
+	Rounds    *timers.Rounds
+}
+
+// A Succession lasts for one leader's term.
+type Succession struct {
+	Config
+	*timers.Heartbeat
+	group Group
+	// failsAt is when the last transfer is taken to have failed.
+	failsAt time.Duration
+	// preferred is the voter that should lead instead, and has been healthy since preferredAt.
+	preferred   roster.Incarnation
+	preferredAt time.Duration
+	// reach is what the followers say of this leader's name.
+	reach directory.Reaches
+
+	// A comparison of the voters is in a step until stepEnds. Late rounds begin no other before nextComparison.
+	step                     step
+	stepEnds, nextComparison time.Duration
+	// lateness is that of the member's rounds at windowAt.
+	lateness, windowAt time.Duration
+}
+
+type step int
+
+const (
+	notComparing step = iota
+	// measuringSlow follows late rounds, and measuringReturn is to show whether the preferred voter may lead.
+	measuringSlow
+	measuringReturn
+	// A leader that has lost either pauses, and then measures again, since on a
+	// crowded machine any process can have one bad second.
+	pausing
+	measuringAgain
+)
+
+// New returns that of a leader which has just been elected.
+func New(cfg Config, beat *timers.Heartbeat, group Group) *Succession {
+	return &Succession{Config: cfg, Heartbeat: beat, group: group, windowAt: beat.Now, lateness: cfg.Rounds.Lateness}
+}
+
+// A Standing is what Review needs to know of the leader.
+type Standing struct {
+	// Ready means that it has committed an entry, and First that no earlier leader of its era had.
+	Ready, First bool
+	// Unfit means that it has given hash slots to a group that it does not know.
+	Unfit bool
+}
+
+// Review is called at each heartbeat, with the healthy voters.
+func (s *Succession) Review(healthy []roster.Incarnation, leader Standing) {
+	reachable := slices.DeleteFunc(healthy, s.unreachable)
+	if s.unreachable(s.Me) {
+		unchecked := func(i roster.Incarnation) bool { return !s.Names.Checked(i.Slot) }
+		s.handToOneOf(slices.DeleteFunc(slices.Clone(reachable), unchecked), "clients cannot reach it")
+	}
+	if leader.Unfit {
+		s.handToOneOf(slices.DeleteFunc(slices.Clone(reachable), s.Pinger.avoids), "it does not know every group")
+	}
+	s.yieldToPreferred(reachable, leader)
+	s.compareIfSlow()
+}
+
+// yieldToPreferred hands leadership to a more preferred voter that has been healthy for a while. That spreads
+// leaders over the hosts. It is not worth an election that would wait for a slow disk, and several times over.
+func (s *Succession) yieldToPreferred(healthy []roster.Incarnation, leader Standing) {
+	healthy = slices.DeleteFunc(healthy, func(i roster.Incarnation) bool { return i != s.Me && s.Pinger.avoids(i) })
+	switch {
+	case !leader.Ready || s.Rounds.QuorumIsSlow() || slices.Index(healthy, s.Me) < 1 || s.beingReplaced(healthy[0]):
+		s.preferred = roster.Incarnation{}
+	case healthy[0] != s.preferred:
+		s.preferred, s.preferredAt = healthy[0], s.Now
+	case s.Now < s.preferredAt:
+	case leader.First && healthy[0].Slot != s.Preferred && s.JustElected():
+		// The most preferred voter may only be a moment behind, and one handover is better than two.
+	case leader.First: // whoever won an era's first election had merely installed first
+		s.preferredAt = s.Now + s.Timing.Settle // in case this transfer fails
+		s.handTo(s.preferred, "that voter is preferred")
+	case s.Now-s.preferredAt >= s.Timing.Settle-s.comparisonTime() && s.step == notComparing:
+		s.preferredAt = s.Now + s.Timing.Settle
+		s.measure(measuringReturn)
+	}
+}
+
+// comparisonTime is how long rounds must be late before the voters are compared, and how long that takes.
+func (s *Succession) comparisonTime() time.Duration { return 20 * s.Timing.Heartbeat }
+
+// compareIfSlow begins a comparison if rounds have lately been late for a twentieth of the time.
+func (s *Succession) compareIfSlow() {
+	if s.Now-s.windowAt >= s.comparisonTime() {
+		slow := 20*(s.Rounds.Lateness-s.lateness) >= s.Now-s.windowAt
+		if slow && s.Now >= s.nextComparison && s.step == notComparing {
+			s.measure(measuringSlow)
+		}
+		s.lateness, s.windowAt = s.Rounds.Lateness, s.Now
+	}
+}
+
+func (s *Succession) measure(step step) {
+	s.step, s.stepEnds, s.nextComparison = step, s.Now+s.comparisonTime(), s.Now+s.Timing.Settle/2
+	s.Pinger.runUntil(s.stepEnds)
+}
+
+// SetAlarm asks for a turn at the end of a comparison's step.
+func (s *Succession) SetAlarm(a *timers.Alarm) { a.By(s.stepEnds) }
+
+// Work ends a step whose time is over. It hands leadership to a voter that would be much
+// faster, or to the preferred one unless that would be slower. The first test has the
+// wider margin, so leadership does not pass back and forth when many machines are slow.
+func (s *Succession) Work() {
+	step, table := s.step, &s.Pinger.table
+	if step == notComparing || s.Now < s.stepEnds {
+		return
+	}
+	s.step = notComparing
+	switch faster, lost := s.muchFasterVoter(); {
+	case step == pausing:
+		s.measure(measuringAgain)
+	case lost && step != measuringAgain:
+		s.step, s.stepEnds = pausing, s.Now+6*s.Timing.Heartbeat // by then the followers' samples begin afresh
+	case lost:
+		s.Pinger.pingAll(&Ping{Slow: true})
+		s.handTo(faster, fmt.Sprintf("a round would take %v, and takes %v here", table.Cost(faster.Slot), table.Cost(s.Me.Slot)))
+	case step != measuringReturn || s.preferred == roster.Incarnation{}:
+	case table.Slower(s.preferred.Slot, s.Me.Slot, 2, s.Timing.Slow/2) || table.SyncsTooSlowly(s.preferred.Slot):
+		s.Pinger.avoid(s.preferred)
+	default:
+		s.handTo(s.preferred, "that voter is preferred")
+	}
+}
+
+// muchFasterVoter returns the most preferred voter to which this leader has lost the last measurement.
+func (s *Succession) muchFasterVoter() (roster.Incarnation, bool) {
+	for _, i := range s.group.Healthy(false) {
+		if !s.unreachable(i) && !s.Pinger.avoids(i) && s.Pinger.table.Slower(s.Me.Slot, i.Slot, 3, s.Timing.Slow) {
+			return i, true
+		}
+	}
+	return roster.Incarnation{}, false
+}
+
+// HeardReach records what a follower says of this leader's name.
+func (s *Succession) HeardReach(slot int, reach directory.Reach) {
+	s.reach[slot].Reach, s.reach[slot].Until = reach, s.Now+s.Timing.NameCheck
+}
+
+// OwnReach returns how clients can get to this leader.
+func (s *Succession) OwnReach() directory.Reach { return s.reach.Reach(s.Now) }
+
+// unreachable reports whether clients are known to have no way to a voter.
+func (s *Succession) unreachable(i roster.Incarnation) bool {
+	if i == s.Me {
+		return s.OwnReach() == directory.Unreachable
+	}
+	return s.Names.Reach(s.group.Seat(i.Slot).Voter.Process) == directory.Unreachable
+}
+
+func (s *Succession) beingReplaced(i roster.Incarnation) bool {
+	return s.group.Seat(i.Slot).Learner.Exists()
+}
+
+// StepAside hands leadership to the best other voter, if there is one. Writes stop until
+// that voter has the whole log, so those that helped to commit the last entry come first.
+func (s *Succession) StepAside(why string) {
+	s.handToOneOf(append(s.group.Healthy(true), s.group.Healthy(false)...), why)
+}
+
+// handToOneOf hands leadership to the first of the other voters that would keep it, or else to the first.
+// One that clients cannot reach, or that is about to be retired, would pass it on, and perhaps straight back.
+func (s *Succession) handToOneOf(voters []roster.Incarnation, why string) {
+	voters = slices.DeleteFunc(voters, func(i roster.Incarnation) bool { return i == s.Me })
+	wouldKeep := func(i roster.Incarnation) bool { return !s.unreachable(i) && !s.beingReplaced(i) }
+	if len(voters) > 0 {
+		s.handTo(voters[max(slices.IndexFunc(voters, wouldKeep), 0)], why)
+	}
+}
+
+// TransferTicks is the number of heartbeats after which Raft gives a transfer up, and checks its quorum.
+const TransferTicks = 10
+
+func (s *Succession) handTo(to roster.Incarnation, why string) {
+	if s.Now >= s.failsAt {
+		s.failsAt = s.Now + (TransferTicks+1)*s.Timing.Heartbeat
+		s.group.HandOver(to, why)
+	}
+}
+
+// Cancelled lets another transfer begin at once.
+func (s *Succession) Cancelled() { s.failsAt = 0 }
+
+// HasHandedOver reports whether a transfer may be under way.
+func (s *Succession) HasHandedOver() bool { return s.failsAt != 0 }

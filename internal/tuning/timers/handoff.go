@@ -1,0 +1,239 @@
+package timers
+
+import (
+	"maps"
+	"time"
+
+	"example.com/muster/internal/protocol/roster"
+)
+
+// Claims paces a claimant.
+type Claims struct {
+	*Outage
+	since, next time.Duration
+}
+
+// NewClaims returns those of a process that has just become a claimant. The first is due at once.
+func (o *Outage) NewClaims() Claims { return Claims{Outage: o, since: o.Now} }
+
+// Due reports whether to claim.
+func (c *Claims) Due() bool { return c.Now >= c.next }
+
+// Sent records a claim, which may be one that only an operator can help. The pause grows while no leader
+// answers. After a power cut every process is a claimant, and they must leave the machine to the roll calls.
+func (c *Claims) Sent(hopeless bool) {
+	c.next = c.Now + max(c.Timing.Retry, min(c.unanswered()/4, c.Timing.Refused/2))
+	if hopeless {
+		c.next = c.Now + c.Timing.Refused
+	}
+}
+
+func (c *Claims) unanswered() time.Duration { return c.Now - max(c.since, c.leaderAt) }
+
+// GoUnanswered reports whether no leader has ruled for a long time.
+func (c *Claims) GoUnanswered() bool { return c.unanswered() > c.Timing.Unanswered }
+
+// Hurry makes the next claim due at once.
+func (c *Claims) Hurry() { c.next = c.Now }
+
+// Pause leaves time for other work before the next claim, such as answering for the process's status.
+func (c *Claims) Pause() { c.next = max(c.next, c.Now+c.Timing.Retry) }
+
+// Retired delays all disk work, so that a former voter's clients are redirected first.
+func (c *Claims) Retired() {
+	c.Pause()
+	c.nextSurvey += c.Timing.Retry
+}
+
+// Began gives a leader time to answer before a survey reads the log again, however long the claimant took to start.
+func (c *Claims) Began() { c.nextSurvey = max(c.nextSurvey, c.Now+c.Timing.Retry) }
+
+// Ruled records a leader's ruling.
+func (c *Claims) Ruled(refused bool) {
+	c.sawLeader(c.Timing.Election)
+	if refused {
+		c.next = c.Now + c.refusedInterval()
+		c.nextSurvey = c.next + 2*c.Timing.Refused
+	} else {
+		c.next = min(c.next, c.Now+c.Timing.Retry)
+	}
+}
+
+// refusedInterval allows for a slow disk. Each claim from the incumbent's own
+// directory has it write a new seal, and it must have time left for its work.
+func (c *Claims) refusedInterval() time.Duration { return c.Timing.Refused + c.Disk.slack() }
+
+// RulingIsFresh reports whether the last leader to rule is likely to lead still.
+func (c *Claims) RulingIsFresh() bool {
+	return c.Now-c.leaderAt < c.refusedInterval()+c.Timing.Election+c.groupSlack()
+}
+
+// SetAlarm asks for the turns that a claimant needs.
+func (c *Claims) SetAlarm(a *Alarm) { a.By(c.next, c.nextSurvey) }
+
+// Handoffs decides how long a leader waits for incumbents and learners. It lasts for one term.
+type Handoffs struct {
+	*Clock
+	// Contested is set for a slot whose incumbent has spoken since it was claimed, so that it has had two live processes.
+	Contested [roster.Slots]bool
+	Learners  [roster.Slots]Learner
+
+	disks      diskTimes
+	nominees   [roster.Slots]nominee
+	resealedAt map[roster.BootKey]time.Duration // by claimant
+}
+
+// NewHandoffs returns those of a leader that has just been elected.
+func (c *Clock) NewHandoffs() *Handoffs {
+	return &Handoffs{Clock: c, resealedAt: map[roster.BootKey]time.Duration{}}
+}
+
+// HeardDisk records what a claimant says of its disk.
+func (h *Handoffs) HeardDisk(p roster.Process, whole, write time.Duration) {
+	h.disks.heard(p, whole, write)
+}
+
+// Slack is the time to allow for a process's disk.
+func (h *Handoffs) Slack(boot roster.BootKey) time.Duration { return h.disks.slack(boot) }
+
+// StillClaims reports whether a process that was refused at some time is likely to be running.
+func (h *Handoffs) StillClaims(boot roster.BootKey, refusedAt time.Duration) bool {
+	return h.Now-refusedAt < 3*h.Timing.Refused+h.disks.writeSlack(boot)
+}
+
+// Resealed records that a seal has been written against a claimant.
+func (h *Handoffs) Resealed(claimant roster.BootKey) {
+	maps.DeleteFunc(h.resealedAt, func(boot roster.BootKey, _ time.Duration) bool { return !h.ResealedLately(boot) })
+	h.resealedAt[claimant] = h.Now
+}
+
+// ResealedLately reports whether a seal was written against this very process a moment ago. If it has the new
+// one too, it shares the incumbent's directory, and a seal for each of its claims would only fill the log.
+func (h *Handoffs) ResealedLately(claimant roster.BootKey) bool {
+	const claimsPerSeal = 5
+	at, ever := h.resealedAt[claimant]
+	return ever && h.Now-at < claimsPerSeal*h.Timing.Refused
+}
+
+type nominee struct {
+	boot  roster.BootKey
+	until time.Duration
+}
+
+// Nominate records a claimant that brings an operator's order, and returns whose order to carry out.
+// If two claimants of a slot both bring one, each gets the time to be admitted before the other's is taken up.
+func (h *Handoffs) Nominate(claimant roster.Process) roster.BootKey {
+	current := &h.nominees[claimant.Slot]
+	if h.Now >= current.until {
+		if current.boot != claimant.Boot {
+			h.Learners[claimant.Slot].wasted = 0 // it need not wait for as long as earlier learners have earned
+		}
+		*current = nominee{claimant.Boot, h.Now + h.Timing.Refused}
+	}
+	return current.boot
+}
+
+// A Contest times a claim that waits for the incumbent's answer.
+type Contest struct {
+	*Handoffs
+	claimant         roster.Process
+	since, claimedAt time.Duration
+}
+
+// NewContest begins one.
+func (h *Handoffs) NewContest(claimant roster.Process) Contest {
+	return Contest{Handoffs: h, claimant: claimant, since: h.Now}
+}
+
+// Claimed records that the claimant has asked, or asked again.
+func (c *Contest) Claimed() { c.claimedAt = c.Now }
+
+// ClaimantLeft reports whether the claimant has stopped asking.
+func (c *Contest) ClaimantLeft() bool {
+	return c.Now >= c.claimedAt+c.Timing.Refused+c.disks.slack(c.claimant.Boot)
+}
+
+// IncumbentIsSilent reports whether the incumbent has had its time to answer.
+func (c *Contest) IncumbentIsSilent(basis roster.Basis, resealing bool) bool {
+	timeout := c.Timing.Silent
+	if resealing {
+		timeout = c.Timing.Learner + c.Disk.slack()
+	} else if basis == roster.Rebuild {
+		timeout = c.Timing.SilentForRebuild
+	}
+	if c.Contested[c.claimant.Slot] {
+		timeout += c.disks.writeSlack(c.claimant.Boot) // the incumbent may be writing a seal for another copy
+	}
+	return c.Now >= c.since+timeout
+}
+
+// A Learner has one timeout. It runs while the learner is silent, or makes no progress though another process
+// wants the slot: one whose disk hangs still answers heartbeats. Each that runs out is added to the next learner's.
+type Learner struct {
+	h    *Handoffs
+	boot roster.BootKey
+	// rivalAt is when another process last wanted the slot, and heirAt when one did that has the learner's storage or address.
+	since, progressAt, rivalAt, heirAt time.Duration
+	// wasted is the sum of the timeouts that have run out since a learner was seated or an
+	// operator named a claimant. ranOut is the one that this learner has run out of, if any.
+	wasted, ranOut time.Duration
+	// A leader that is itself to be retired waits for the learner until caughtUpBy, and tries to step aside until retireBy.
+	caughtUpBy, retireBy time.Duration
+}
+
+// Admitted begins to time a slot's new learner.
+func (h *Handoffs) Admitted(learner roster.Process, lastWasSeated bool) {
+	l := &h.Learners[learner.Slot]
+	wasted := l.wasted + l.ranOut
+	if lastWasSeated {
+		wasted = 0
+	}
+	*l = Learner{h: h, boot: learner.Boot, since: h.Now, progressAt: h.Now, wasted: wasted}
+}
+
+// HeardRival records that another process wants a slot that has a learner.
+func (h *Handoffs) HeardRival(slot int) { h.Learners[slot].rivalAt = h.Now }
+
+// HeardHeir is HeardRival for a claimant that is most likely the learner's own restart.
+// The group is a voter short meanwhile, so the timeout then begins as short as an incumbent's.
+func (h *Handoffs) HeardHeir(slot int) { h.Learners[slot].heirAt = h.Now }
+
+// Progressed records that the learner has stored more, or all that there is.
+func (l *Learner) Progressed() { l.progressAt = l.h.Now }
+
+// Outlives reports whether an incumbent that was last heard at some time has spoken since the admission.
+func (l *Learner) Outlives(heardAt time.Duration) bool { return heardAt > l.since+l.h.Timing.Election }
+
+// Review runs the timeout, given when the learner was last heard.
+func (l *Learner) Review(heardAt time.Duration) {
+	timeout := l.h.Timing.Learner
+	if l.heirAt > l.progressAt {
+		timeout = l.h.Timing.Silent
+	}
+	timeout += l.h.Disk.slack() + l.h.disks.slack(l.boot) + l.wasted
+	if l.h.Now >= max(l.since, heardAt)+timeout || max(l.rivalAt, l.heirAt) > l.progressAt+timeout {
+		l.ranOut = timeout
+	}
+}
+
+// RanOut reports whether the learner has run out of time.
+func (l *Learner) RanOut() bool { return l.ranOut > 0 }
+
+// Succeed has a leader that is to be retired step aside, so that another retires it with no election, or else
+// retire itself. It first waits for the learner to keep up, since the others have not kept the log for that.
+func (l *Learner) Succeed(keepsUp bool, stepAside, retire func()) {
+	now := l.h.Now
+	if l.caughtUpBy == 0 {
+		l.caughtUpBy = now + l.h.Timing.Learner
+	}
+	if l.retireBy == 0 && (keepsUp || now >= l.caughtUpBy) {
+		l.retireBy = now + 4*l.h.Timing.Election
+	}
+	switch {
+	case l.retireBy == 0:
+	case now < l.retireBy:
+		stepAside()
+	default:
+		retire()
+	}
+}

@@ -1,0 +1,171 @@
+package timers
+
+import (
+	"time"
+
+	"example.com/muster/internal/protocol/roster"
+)
+
+// An Outage knows how long a process has been without a leader, and times its surveys and roll calls.
+// Those times grow with each attempt that fails, since a large log or a crowded machine may be the reason.
+type Outage struct {
+	*Clock
+	leaderAt   time.Duration // when this process last heard from a leader, or was one
+	nextSurvey time.Duration
+	attempts
+	expired    bool   // from when a survey times out until a late answer is counted
+	failedTerm uint64 // of the last roll call counted in wasted
+}
+
+// attempts covers the time since the group last had a leader.
+type attempts struct {
+	surveys, lateSurveys int
+	disks                diskTimes
+	wasted               time.Duration // the sum of the timeouts that roll calls have run out of
+	holdersUntil         time.Duration // when the one long wait for silent holders ends, or 0 if it has not begun
+}
+
+// NewOutage returns that of a process which has just started.
+func (c *Clock) NewOutage() *Outage { return &Outage{Clock: c, leaderAt: c.Now} }
+
+// sawLeader records that the group is working. Its leader may now be silent for the time given.
+func (o *Outage) sawLeader(silence time.Duration) {
+	o.leaderAt, o.attempts, o.nextSurvey = o.Now, attempts{}, o.Now+o.Timing.Survey+silence
+}
+
+// Length returns how long this process has been without a leader.
+func (o *Outage) Length() time.Duration { return o.Now - o.leaderAt }
+
+// LeaderSince reports whether it has had a leader after some time.
+func (o *Outage) LeaderSince(t time.Duration) bool { return o.leaderAt > t }
+
+// Lasts reports whether an election would have ended by now.
+func (o *Outage) Lasts() bool { return o.Length() > o.Timing.Round }
+
+// IsDeadlock reports whether a process has been without a leader for so long that a roll call may stop live voters.
+func (o *Outage) IsDeadlock(length time.Duration) bool {
+	return length >= o.Timing.Deadlock+2*o.Disk.slack()+o.groupSlack()
+}
+
+// HeardDisk records what another process says of its disk.
+func (o *Outage) HeardDisk(p roster.Process, whole, write time.Duration) {
+	o.disks.heard(p, whole, write)
+}
+
+// Slack is the time to allow for a process's disk.
+func (o *Outage) Slack(boot roster.BootKey) time.Duration { return o.disks.slack(boot) }
+
+func (o *Outage) groupSlack() time.Duration { return o.disks.groupSlack(&o.Disk) }
+
+// ClaimantStarted gives a leader a moment to answer before the first survey.
+func (o *Outage) ClaimantStarted() {
+	o.nextSurvey = o.Now + o.Timing.Retry + o.jitter(2*o.Timing.Retry)
+}
+
+// MemberStarted gives a new Raft node time to find its leader. The others may still be installing a founding.
+func (o *Outage) MemberStarted() {
+	o.leaderAt, o.nextSurvey = o.Now, o.Now+o.Timing.Promise+o.groupSlack()
+}
+
+// MakeSubdirectory times a call that does so. Processes that one slow disk has held up must not then all survey at once.
+func (o *Outage) MakeSubdirectory(call func()) {
+	o.Disk.MadeSubdirectory(o.Block(call))
+	o.nextSurvey = max(o.nextSurvey, o.Now+o.jitter(o.Disk.slack()/2))
+}
+
+// SurveyDue reports whether to begin a survey.
+func (o *Outage) SurveyDue() bool { return o.Now >= o.nextSurvey }
+
+// AttemptEnded leaves a random time before the next survey.
+func (o *Outage) AttemptEnded() {
+	gap := o.Disk.backoff(o.Timing.Survey/2, o.surveys, 3) + o.jitter(o.Disk.backoff(o.Timing.Survey, o.surveys, 2))
+	o.nextSurvey = max(o.nextSurvey, o.Now+gap)
+}
+
+// HeardOfLeader records that another process has one, so that surveys need not back off.
+func (o *Outage) HeardOfLeader() { o.surveys = 0 }
+
+// AnsweredLate counts one answer after each timeout. It may be for any earlier survey.
+func (o *Outage) AnsweredLate() {
+	if o.expired {
+		o.lateSurveys, o.expired = o.lateSurveys+1, false
+	}
+}
+
+// OutsidersTurn reports whether a process that its slot has not chosen may call the roll this time.
+func (o *Outage) OutsidersTurn() bool { return o.surveys%8 == 0 }
+
+// WaitForHolders returns how long a survey that is otherwise over waits for silent holders. All of an outage's surveys
+// share one long wait, which five blank disks do not begin: the holders of a new group may not be running yet.
+// After it, each survey waits for a round trip, so that a holder which is up is still heard while another is down.
+func (o *Outage) WaitForHolders(blank bool) Timer {
+	if o.holdersUntil == 0 && !blank {
+		o.holdersUntil = o.Now + o.Timing.Holders
+	}
+	return Timer{o.Clock, max(o.holdersUntil, o.Now+o.Timing.Retry)}
+}
+
+// A Survey times one survey. It ends at the deadline if every slot has answered, and
+// otherwise at the limit plus the time for slow disks. An operator may bring the deadline forward.
+type Survey struct {
+	o                        *Outage
+	beganAt, deadline, limit time.Duration
+	sync                     time.Duration // the disk's estimate, on which those times were based
+}
+
+// NewSurvey begins one.
+func (o *Outage) NewSurvey() Survey {
+	o.surveys++
+	return o.newSurvey(doubled(o.Timing.Survey, o.lateSurveys) + o.Disk.slack())
+}
+
+func (o *Outage) newSurvey(timeout time.Duration) Survey {
+	return Survey{o, o.Now, o.Now + timeout, o.Now + timeout, o.Disk.Sync}
+}
+
+// Again begins another with the same timeout.
+func (s *Survey) Again() Survey { return s.o.newSurvey(s.deadline - s.beganAt) }
+
+// ForOperator bounds an operator's wait once every slot has answered. A survey is that long only after late answers.
+func (s *Survey) ForOperator() { s.deadline = min(s.deadline, s.o.Now+10*time.Second) }
+
+// RestsOnStall reports whether the survey allowed for a slow disk, which had only stalled.
+func (s *Survey) RestsOnStall() bool {
+	return s.sync > max(s.o.Timing.Election, farLonger*s.o.Disk.Sync)
+}
+
+// LeaderAppeared reports whether this process has heard from a leader since the survey began.
+func (s *Survey) LeaderAppeared() bool { return s.o.LeaderSince(s.beganAt) }
+
+// HalfOver reports whether it is time to probe all who are silent.
+func (s *Survey) HalfOver() bool { return s.o.Now >= (s.beganAt+s.deadline)/2 }
+
+// Over reports whether the survey has waited long enough.
+func (s *Survey) Over(allAnswered bool) bool {
+	return s.o.Now >= s.deadline && (allAnswered || s.o.Now >= s.limit+s.o.groupSlack())
+}
+
+// Expired records that the survey has ended by its timeout.
+func (s *Survey) Expired() { s.o.expired = true }
+
+// roundTimeout is how long each round of a roll call may take. It allows for
+// late surveys too, since each round has the same logs read again.
+func (o *Outage) roundTimeout() time.Duration {
+	return doubled(o.Timing.Promise, o.lateSurveys-1) + o.Disk.slack() + o.groupSlack() + o.wasted
+}
+
+// RoundIsOver reports whether a round of a roll call, which began at some time, has run out.
+func (o *Outage) RoundIsOver(began time.Duration) bool { return o.Now >= began+o.roundTimeout() }
+
+// PromiseIsOver reports whether a promiser that last heard of its roll call at some time should give up.
+func (o *Outage) PromiseIsOver(heardAt time.Duration) bool {
+	return o.Now >= heardAt+2*o.roundTimeout()
+}
+
+// RollCallFailed lengthens the next timeouts, once for each term, if a round that began at some time has run out. A few
+// roll calls that are deserted at once would otherwise earn a wait of minutes, in which no other can start.
+func (o *Outage) RollCallFailed(term uint64, began time.Duration) {
+	if term != o.failedTerm && o.RoundIsOver(began) {
+		o.wasted, o.failedTerm = o.wasted+o.roundTimeout(), term
+	}
+}

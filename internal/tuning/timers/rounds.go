@@ -1,0 +1,180 @@
+package timers
+
+import (
+	"time"
+
+	"example.com/muster/internal/tuning/pace"
+)
+
+// stampGap is the least time between entries that only move log time, and
+// staleLogTime the most by which log time may lag when a read reports a TTL.
+const stampGap, staleLogTime = 10 * time.Millisecond, 100 * time.Millisecond
+
+// A Pacing decides when a leader begins a round, and when that must commit log time. It lasts for one term.
+type Pacing struct {
+	*Clock
+	pace.Pacer
+	stampedAt time.Duration // when it last proposed an ordinary entry
+}
+
+// NextRound returns the earliest time for a round. Urgent requests can make rounds at most four times as frequent.
+func (p *Pacing) NextRound(operations int, urgent func() bool) time.Duration {
+	next := p.Next(operations)
+	if next > p.Now && urgent() {
+		return min(next, p.BeganAt()+p.Timing.Pace/4)
+	}
+	return next
+}
+
+// RoundBegan records a round, which may be an entry.
+func (p *Pacing) RoundBegan(isEntry bool) {
+	p.Began(p.Now, p.Timing.Pace)
+	if isEntry {
+		p.stampedAt = p.Now
+	}
+}
+
+// JustBegan reports whether a round has begun in this turn.
+func (p *Pacing) JustBegan() bool { return p.Now == p.BeganAt() }
+
+// BatchInterval returns the time to leave between batches, for a client that sets the pace.
+func (p *Pacing) BatchInterval() time.Duration { return p.ForClient(p.Timing.Pace) }
+
+// NextStamp returns when log time must be committed even if nobody writes, given when the next session expires.
+func (p *Pacing) NextStamp(expiresAt time.Duration, expires bool) time.Duration {
+	if !expires {
+		return p.stampedAt + p.Timing.LogTime
+	}
+	return min(p.stampedAt+p.Timing.LogTime, max(p.stampedAt+stampGap, expiresAt))
+}
+
+// MustStamp reports whether a round must commit log time though it has only reads.
+func (p *Pacing) MustStamp(expiresAt time.Duration, expires bool) bool {
+	return p.Now >= p.NextStamp(expiresAt, expires) || expires && p.Now-p.stampedAt > staleLogTime
+}
+
+// LongestUnstamped is the most log time that can have passed since the last entry.
+func (c *Clock) LongestUnstamped() time.Duration { return c.Timing.LogTime }
+
+// Reached reports whether a time that this package has returned has come.
+func (c *Clock) Reached(t time.Duration) bool { return c.Now >= t }
+
+// Rounds times a member's rounds.
+type Rounds struct {
+	*Clock
+	// Lateness is the total time by which answered rounds have exceeded Timing.Slow.
+	Lateness time.Duration
+	// entryTook is how long the last round that was an entry took, until it was answered or given up.
+	entryTook time.Duration
+	// quorum has how long the last entry took to commit, as if that were one sync. A leader
+	// whose own disk is quick has no other way to know that its quorum's is slow.
+	quorum Disk
+	// overdue is a round that was given up and whose entry is still awaited for that purpose, or zero.
+	overdue Round
+}
+
+// A Round is what the timers know of one round.
+type Round struct {
+	Number  uint64
+	Began   time.Duration
+	IsEntry bool
+	Hedged  bool
+	// Keep runs while the round may not be given up.
+	Keep Timer
+}
+
+// AwaitsEntry reports whether the entry of a round that was given up would still tell it something.
+func (rs *Rounds) AwaitsEntry() bool { return rs.overdue.IsEntry }
+
+// SawEntry records that the entry of one of this member's rounds has committed.
+func (rs *Rounds) SawEntry(number uint64) {
+	if rs.AwaitsEntry() && number >= rs.overdue.Number {
+		rs.Committed(&rs.overdue)
+		rs.ForgetEntry()
+	}
+}
+
+// ForgetEntry stops waiting for it.
+func (rs *Rounds) ForgetEntry() { rs.overdue = Round{} }
+
+// Committed records that a round's entry has just committed.
+func (rs *Rounds) Committed(r *Round) { rs.quorum.synced(rs.Now - r.Began) }
+
+// Ended records the end of a round.
+func (rs *Rounds) Ended(r *Round, answered bool) {
+	if r.IsEntry {
+		rs.entryTook = rs.Now - r.Began
+	}
+	if answered {
+		rs.Lateness += max(rs.Now-r.Began-rs.Timing.Slow, 0)
+	}
+}
+
+// Over reports whether to give a round up. That allows for the sync under way, for its own, and for one more.
+func (rs *Rounds) Over(r *Round) bool {
+	return r.Keep.Over() && rs.Now >= r.Began+rs.Timing.Round+3*max(rs.Disk.Sync, rs.quorum.Sync)
+}
+
+// GaveUp records that a round has timed out.
+func (rs *Rounds) GaveUp(r *Round) {
+	if !rs.AwaitsEntry() {
+		rs.overdue = *r
+	}
+}
+
+// QuorumIsSlow reports whether commits wait for a far slower disk than this member's.
+func (rs *Rounds) QuorumIsSlow() bool { return rs.entryTook > rs.Timing.Election+3*rs.Disk.Sync }
+
+// farLonger is the factor by which a write must exceed another to show that something is wrong with its disk.
+const farLonger = 4
+
+// Writes times the writes of a member's log. A member without a leader may never write again, and one stall
+// would then lengthen its timeouts for good. So a write that was slow is followed by another, if need be an empty one.
+type Writes struct {
+	*Clock
+	writing bool
+	// outrunAt is when the other voters committed something that waits for the write under way, or 0.
+	beganAt, outrunAt, syncedAt time.Duration
+	suspect                     bool // the last write was slow, and may have misled the estimate
+}
+
+// Began records the start of a write.
+func (w *Writes) Began() { w.writing, w.beganAt, w.outrunAt, w.suspect = true, w.Now, 0, false }
+
+// Ended records its end. The time for a snapshot says nothing of one sync.
+func (w *Writes) Ended(snapshot bool) {
+	w.writing, w.suspect = false, w.Disk.Sync > w.Timing.Election
+	if !snapshot {
+		took := w.Now - w.beganAt
+		w.suspect, w.syncedAt = took > max(w.Timing.Election, farLonger*w.Disk.Sync), w.Now
+		w.Disk.synced(took)
+	}
+}
+
+// WantsSample reports whether to write even if there is nothing to store.
+func (w *Writes) WantsSample(leaderless bool) bool {
+	return w.suspect || leaderless && w.Disk.Sync > w.Timing.Election && w.Now >= w.syncedAt+farLonger*w.Disk.Sync
+}
+
+// Slower reports whether the last sync, or the write under way, has taken longer than limit.
+func (w *Writes) Slower(limit time.Duration) bool {
+	return w.Disk.Sync > limit || w.writing && w.Now-w.beganAt > limit
+}
+
+// Outrun records that the others have committed an entry that is not yet durable here.
+func (w *Writes) Outrun() {
+	if w.outrunAt == 0 {
+		w.outrunAt = w.Now
+	}
+}
+
+// FallsBehind reports whether one write has taken long, and far longer than the other voters needed. If they are
+// as slow, as when they share a disk, a new leader would be no better, and electing it would cost everyone more syncs.
+func (w *Writes) FallsBehind() bool {
+	return w.writing && w.outrunAt != 0 && w.Now-w.beganAt > max(w.Timing.Election, farLonger*(w.outrunAt-w.beganAt))
+}
+
+// ReceiverIsSilent reports whether to give up a snapshot, given when its receiver was last heard and the slack for its disk.
+func (c *Clock) ReceiverIsSilent(heardAt, slack time.Duration) bool {
+	return c.Now >= heardAt+c.Timing.Learner+c.Disk.slack()+slack
+}
