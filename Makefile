@@ -19,8 +19,8 @@ build: ## build bin/muster
 quick: ## gofmt, vet, and the short tests of the protocol, the formats and the documents
 	@unformatted=$$(gofmt -l .); [ -z "$$unformatted" ] || { echo "run gofmt -w on:" $$unformatted; exit 1; }
 	go vet ./...
-	go test -short ./docs ./internal/lab/lint ./internal/lab/formats ./internal/protocol/roster ./internal/store/session ./internal/store/storage/... \
-		./internal/protocol/voter/... ./internal/serve/frontend/... ./internal/lab/sim ./tools/mutants
+	go test -short ./docs ./internal/lab/lint ./internal/lab/formats ./internal/protocol/... ./internal/tuning/... \
+		./internal/store/... ./internal/serve/frontend/... ./internal/lab/sim ./tools/mutants
 
 test: ## every test; one that needs root or an outside program skips without it
 	go test -timeout 40m ./...

@@ -69,7 +69,7 @@ func (m mutant) try(seeds int) (row string, err error) {
 		return "", err
 	}
 	defer os.RemoveAll(dir)
-	pkg, test := "sim", m.test
+	pkg, test := "lab/sim", m.test
 	if before, name, ok := strings.Cut(m.test, ".Test"); ok {
 		pkg, test = before, "Test"+name
 	}
@@ -83,7 +83,7 @@ func (m mutant) try(seeds int) (row string, err error) {
 	} else {
 		row = m.test + "\t" + check
 	}
-	if seeds == 0 || pkg != "sim" {
+	if seeds == 0 || pkg != "lab/sim" {
 		return row + "\tnot tried", err
 	}
 	random := "TestRandom"

@@ -14,7 +14,7 @@ import (
 // callsBetweenFiles maps each file of a package to the files whose functions
 // and methods it uses. A call through an interface counts as a use of the interface's file.
 func callsBetweenFiles(t *testing.T, name string) map[string]map[string]bool {
-	p, positions := load(t, name), token.NewFileSet()
+	p, positions := packages(t, name)[name], token.NewFileSet()
 	var files []*ast.File
 	for _, file := range p.GoFiles {
 		tree, err := parser.ParseFile(positions, filepath.Join(p.Dir, file), nil, 0)
@@ -41,7 +41,7 @@ func callsBetweenFiles(t *testing.T, name string) map[string]map[string]bool {
 
 // With -v this prints the layers, from the bottom up.
 func TestCallsWithinTheVoterPointOneWay(t *testing.T) {
-	calls := callsBetweenFiles(t, "voter")
+	calls := callsBetweenFiles(t, "protocol/voter")
 	for len(calls) > 0 {
 		var layer []string
 		for file, callees := range calls {

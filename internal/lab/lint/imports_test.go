@@ -12,54 +12,47 @@ import (
 	"testing"
 )
 
-const internal = "example.com/muster/internal/"
+const internal, root = "example.com/muster/internal/", "../.."
 
-// mayImport lists, for the packages on a request's or an order's path, the others that they may use.
+// mayImport lists, for each group of packages, the groups and packages outside it that they may use.
 var mayImport = map[string][]string{
-	"roster":          {},
-	"binfmt":          {},
-	"keyspace":        {},
-	"pace":            {},
-	"users":           {},
-	"offheap":         {},
-	"session":         {"binfmt", "keyspace", "offheap"},
-	"storage":         {"binfmt"},
-	"loop":            {},
-	"routes":          {"binfmt", "keyspace", "roster"},
-	"replica":         {"keyspace", "roster", "session", "storage"},
-	"marks":           {"binfmt", "roster", "storage"},
-	"voter/evidence":  {"marks", "roster", "storage"},
-	"voter/flow":      {"roster", "replica"},
-	"voter/directory": {"roster"},
-	"courier":         {"keyspace", "session", "voter"},
-	"voter":           {"marks", "keyspace", "pace", "roster", "session", "storage", "replica", "voter/evidence", "voter/flow", "voter/directory"},
-	"peer":            {"roster", "voter", "loop", "fleet"},
-	"adminapi":        {"keyspace", "voter", "fleet"},
-	"backup":          {"keyspace", "session"},
-	"bundle":          {},
-	"admin":           {"bundle", "adminapi", "routes", "backup", "session", "keyspace", "voter", "voter/evidence", "roster", "fleet"},
-	"frontend":        {"frontend/resp", "keyspace", "marks", "pace", "session", "voter", "routes", "fleet", "users"},
-
-	"frontend/resp": {"keyspace", "session"},
+	"store":    {},
+	"tuning":   {"protocol/roster"}, // plain values, so nothing that it could damage
+	"protocol": {"store", "tuning"},
+	"serve":    {"store", "tuning", "protocol", "operate"},
+	"operate":  {"store", "tuning", "protocol", "serve/routes", "serve/memory"},
 }
 
-// pure are the packages that the simulator runs as they are.
-var pure = []string{"binfmt", "courier", "marks", "pace", "roster", "session", "replica", "voter", "voter/evidence", "voter/flow", "voter/directory"}
-
-func load(t *testing.T, name string) *build.Package {
+// packages returns those that a pattern matches, by their paths from internal.
+func packages(t *testing.T, patterns ...string) map[string]*build.Package {
 	t.Helper()
-	p, err := build.ImportDir(filepath.Join("..", name), 0)
-	if err != nil {
-		t.Fatal(err)
+	found := map[string]*build.Package{}
+	for _, pattern := range patterns {
+		dirs, _ := filepath.Glob(filepath.Join(root, pattern))
+		for _, dir := range dirs {
+			if p, err := build.ImportDir(dir, 0); err == nil {
+				found[strings.TrimPrefix(dir, root+"/")] = p
+			}
+		}
 	}
-	return p
+	if len(found) == 0 {
+		t.Fatalf("no package matches %q", patterns)
+	}
+	return found
 }
 
 func TestImportsPointOneWay(t *testing.T) {
-	for name, allowed := range mayImport {
-		for _, path := range load(t, name).Imports {
-			if other, ours := strings.CutPrefix(path, internal); ours && !slices.Contains(allowed, other) {
-				t.Errorf("%s imports %s", name, other)
+	for group, allowed := range mayImport {
+		for name, p := range packages(t, group+"/*", group+"/*/*") {
+			for _, path := range p.Imports {
+				other, ours := strings.CutPrefix(path, internal)
+				within := func(prefix string) bool { return strings.HasPrefix(other+"/", prefix+"/") }
+				if ours && !within(group) && !slices.ContainsFunc(allowed, within) {
+					t.Errorf("%s imports %s", name, other)
+				}
+				if group == "tuning" && path == "go.etcd.io/raft/v3" {
+					t.Errorf("%s could drive a Raft node", name)
+				}
 			}
 		}
 	}
@@ -67,8 +60,7 @@ func TestImportsPointOneWay(t *testing.T) {
 
 func TestTheProtocolDoesNoIOAndReadsNoClock(t *testing.T) {
 	clocks := []string{"Now", "Since", "Until", "Sleep", "After", "AfterFunc", "NewTimer", "NewTicker"}
-	for _, name := range pure {
-		p := load(t, name)
+	for name, p := range packages(t, "protocol/*", "tuning/*", "store/session", "store/binfmt", "serve/courier") {
 		for _, banned := range []string{"os", "net", "syscall", "crypto/rand"} {
 			if slices.Contains(p.Imports, banned) {
 				t.Errorf("%s imports %s", name, banned)

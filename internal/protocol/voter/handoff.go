@@ -27,25 +27,6 @@ type handoff struct {
 	stored uint64
 }
 
-// driveHandoffs takes the next step for every slot that is changing hands.
-func (l *leader) driveHandoffs() {
-	for slot := range l.Roster.Seats {
-		if seat := &l.Roster.Seats[slot]; seat.Retired {
-			// Even if the learner has died: four voters need three, as five do.
-			l.propose(roster.Promote, seat.Learner, seat.Basis)
-		}
-	}
-	for slot := range l.Roster.Seats {
-		seat := &l.Roster.Seats[slot]
-		if c := l.contests[slot]; c != nil {
-			l.contests[slot] = l.decideContest(c, seat)
-		}
-		if seat.Learner.Exists() && !seat.Retired {
-			l.driveLearner(seat, &l.handoffs[slot])
-		}
-	}
-}
-
 // driveLearner retires the incumbent once that leaves the group no weaker, or abandons the learner.
 func (l *leader) driveLearner(seat *roster.Seat, h *handoff) {
 	learner := l.Roster.Incarnation(seat.Learner)

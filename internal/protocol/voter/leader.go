@@ -99,6 +99,25 @@ func (l *leader) heartbeat() {
 	l.raft.Tick()
 }
 
+// driveHandoffs takes the next step for every slot that is changing hands.
+func (l *leader) driveHandoffs() {
+	for slot := range l.Roster.Seats {
+		if seat := &l.Roster.Seats[slot]; seat.Retired {
+			// Even if the learner has died: four voters need three, as five do.
+			l.propose(roster.Promote, seat.Learner, seat.Basis)
+		}
+	}
+	for slot := range l.Roster.Seats {
+		seat := &l.Roster.Seats[slot]
+		if c := l.contests[slot]; c != nil {
+			l.contests[slot] = l.decideContest(c, seat)
+		}
+		if seat.Learner.Exists() && !seat.Retired {
+			l.driveLearner(seat, &l.handoffs[slot])
+		}
+	}
+}
+
 // greetOutsiders says hello to every process that the roster lacks, and to the members
 // of earlier eras. An older era that has a leader too would otherwise never meet this
 // one, and would go on serving. A refused connection ends no greeting, since a firewall
