@@ -67,14 +67,17 @@ another voter for them. The Go client does.
 ## What the model found
 [The model of a move](../spec/README.md#a-move) had one folder that was always right, and rollbacks that always ended in `recover`. That is why it had missed all of this.
 It now has marks, unnoticed rollbacks, silent groups, and two operators with folders that are lost, behind or ahead. We ran it on the first version of the rules by which a command
-rebuilds the record of moves, and it found four holes.
+rebuilds the record of moves, and it found three holes.
 
 | the hole | the rule now |
 |---|---|
 | `recover` told a group that a hash slot had moved on, and left it no signature of that. If the folder was then lost while the target lacked the move, nobody served the hash slot, and no group seemed to be behind | a recovered group keeps the operator's signature of the whole record |
 | After a rollback, two groups can be given one epoch. Only a higher epoch changed a group's map, so both served for ever | a group is also behind if it has the record's epoch with another owner |
 | A repeated order made the source send an empty parcel, in case the target had been recovered. That emptied a hash slot which no plan had listed | no empty parcel is sent; `recover` starts the hash slot empty, and says so |
-| An order in the folder that had not begun kept the move before it from being reopened, so sessions that could have travelled again were deleted | a move is reopened first, unless the later order's target is silent |
+
+It also showed that an order in the folder which has not begun keeps the move before it from being reopened, so that a plan lists sessions as lost which could have travelled
+again. We tried reopening first. The model passed, but the simulator found a run in which that lowered an epoch: the later order had been carried out, and both its groups had been
+rolled back. So the order comes first, and the model's property is the weaker for it.
 
 Our first statement of "one owner" was too strong in three ways, which are now stated limits. `recover` cannot promise one owner while other groups that were rolled back with their marks still serve.
 A silent group matters even when the plan gives the recovered group nothing, since an old parcel may reach that group later. And a parcel that outlives its sender can be installed after `recover`

@@ -154,8 +154,7 @@ inline learn(newOwner, newEpoch) {
 	fi
 }
 
-#define lacksTop(g)    (!HAS(heard, g) || group[g].epoch < topEpoch)
-#define hasOrderedNext (folder.destination != NOBODY && folder.owner == topOwner && folder.epoch == topEpoch)
+#define lacksTop(g) (!HAS(heard, g) || group[g].epoch < topEpoch)
 
 /* How every command begins: it merges the folder with what the groups in `heard` say. */
 inline merge() {
@@ -180,22 +179,33 @@ inline merge() {
 	learn(GROUPS - 1, MOVES);  /* a thief's invention */
 #endif
 
-	/* Whatever the folder says, a move is unfinished if its source holds the parcel; */
+	/* A move is unfinished if the folder has ordered it, and nothing shows that it has begun; */
+	if
+	:: folder.destination != NOBODY && folder.owner == topOwner && folder.epoch == topEpoch ->
+		from = folder.owner; t = folder.destination; topEpoch++
+	:: else
+	fi;
+	/* or else, whatever the folder says, if its source holds the parcel; */
 	for (h : 0 .. GROUPS-1) {
 		if
 #ifndef PARCELS_ARE_IGNORED
-		:: HAS(heard, h) && topEpoch > 0 && group[h].parcelOf == topEpoch && group[h].parcelTo == topOwner ->
-			from = h; t = topOwner
+		:: from == NOBODY && HAS(heard, h) && topEpoch > 0 &&
+		   group[h].parcelOf == topEpoch && group[h].parcelTo == topOwner -> from = h; t = topOwner
 #endif
 		:: else
 		fi
 	}
-	/* or it has been rolled back, unless a later order may have reached a target that is silent; */
+	/* or if the folder has ordered it, and a silent source may hold the parcel; */
+	if
+	:: from == NOBODY && topOwner == folder.destination && topEpoch == folder.epoch + 1 &&
+	   !HAS(heard, folder.owner) && lacksTop(topOwner) -> from = folder.owner; t = folder.destination
+	:: else
+	fi;
+	/* or if it has been rolled back. */
 	for (h : 0 .. GROUPS-1) {
 		if
 #ifndef NO_REOPENING
 		:: from == NOBODY && HAS(heard, h) && owns(h) && group[h].epoch + 1 == topEpoch && h != topOwner &&
-		   !(hasOrderedNext && !HAS(heard, folder.destination)) &&
 #ifdef REOPENED_ONLY_FOR_THE_SOURCE
 		   h == g &&
 #endif
@@ -209,15 +219,6 @@ inline merge() {
 		:: else
 		fi
 	}
-	/* or the folder has ordered it, and it has not happened or a silent source may hold the parcel. */
-	if
-	:: from == NOBODY && hasOrderedNext ->
-		from = folder.owner; t = folder.destination; topEpoch++
-	:: from == NOBODY && topOwner == folder.destination && topEpoch == folder.epoch + 1 &&
-	   !HAS(heard, folder.owner) && lacksTop(topOwner) ->
-		from = folder.owner; t = folder.destination
-	:: else
-	fi;
 	if
 	:: from == NOBODY -> folder.owner = topOwner; folder.epoch = topEpoch; folder.destination = NOBODY
 	:: else -> folder.owner = from; folder.epoch = topEpoch - 1; folder.destination = t
@@ -255,7 +256,7 @@ inline recover(g) {
 	lossListed = lossListed || owns(g) && group[g].contents == EMPTY;
 #endif
 	if
-	:: group[g].parcelOf <= folder.epoch -> dropParcel(g)
+	:: group[g].latched && group[g].parcelOf <= folder.epoch -> dropParcel(g)
 	:: else
 	fi;
 #ifndef RECOVER_IGNORES_UNFINISHED
@@ -344,7 +345,7 @@ inline mend() {
 		:: else
 		fi
 	}
-	travels = count == 1 && folder.epoch <= floor && !lossListed && !rivalNamed;
+	travels = count == 1 && folder.epoch + (folder.destination != NOBODY) <= floor && !lossListed && !rivalNamed;
 
 	for (pass : 1 .. 2 * GROUPS) {
 		merge();

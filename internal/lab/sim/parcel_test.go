@@ -106,9 +106,17 @@ func TestAMoveFinishesThoughLaterMarksOvertakeEveryReply(t *testing.T) {
 func TestAMoveDoesNotWaitForTheNextPeriodsMark(t *testing.T) {
 	markedFleetScenario(t, func(f *Fleet) {
 		for range 4 {
-			m, before := record(f, "ue"), f.Count(stepDropped)
-			f.Groups[m.Source].Send(f.Groups[m.Source].Leader(), session.MoveOp(session.Freeze, m), timeout, func(Reply) {})
-			f.Require("the parcel is dropped soon", f.Within(f.Timing.Mark/4, func() bool { return f.Count(stepDropped) > before }))
+			m := record(f, "ue")
+			source := f.Groups[m.Source]
+			source.Send(source.Leader(), session.MoveOp(session.Freeze, m), timeout, func(Reply) {})
+			for _, side := range []*World{source, f.Groups[m.Target]} {
+				leader := side.Leader().voter
+				f.Await("it takes its step", func() bool {
+					o := leader.Sessions().Ownership()
+					return o != nil && !o.Map.IsBehind(m.HashSlots...)
+				})
+				f.Require("that is marked at once", f.Within(f.Timing.Mark/10, func() bool { return leader.HasMarked(m) }))
+			}
 			f.Finish(m)
 		}
 	})
