@@ -224,3 +224,4 @@ Each has a regression test.
 - Without `moves.json`, `backup`, `restore`, `resize` and `recover` were refused for good. Found by an outside trial; `TestEveryCommandDoesWithoutTheFoldersRecord` in `cmd/muster`.
 - A repeated order sent an empty parcel, so a target that had lost a move served its hash slots empty, and no plan said so. Found by `spec/move.pml`; `sim.TestATargetThatHasLostADroppedParcelStartsEmptyOnlyByAPlan`.
 - A leader repeated a pending change of the roster every 100 ms, and Raft logged an empty entry for each. If commits waited for a voter that stored entries more slowly than that, a handoff took minutes. A change is now proposed once. Found by `sim.TestRandomWithTightLimits` (seed 5100676); `sim.TestAHandoffThatWaitsForASlowVoterDoesNotFillTheLog`.
+- A `resize` that could not recover a returning group, because a mark was ahead of the clock, waited without saying why. Found by an outside trial; [reproduced by hand](record.md#a-regrow-that-stalled).

@@ -49,6 +49,7 @@ Every command that needs the record asks each group once, and a `move` or `resiz
 The first renewed deed raises a group to feature level 3, which ends the chance to roll that upgrade back. The change adds more code than the refusals that it deletes.
 
 ## A regrow that stalled
-The trial also saw a retired group take 170 s to come back, once, while the clock of `recover` was jumping. We did not reproduce it, but reading gives a cause that fits.
-A `recover` takes its term from the wall clock, and other groups keep a mark of that era. If the clock then goes back, and the group returns on empty disks, no order may be made until the clock passes the mark.
-`resize` discarded that refusal, and said only that it was waiting. It now prints it.
+The trial also saw a retired group take 170 s to come back, once, while the clock of `recover` was jumping. A `recover` takes its term from the wall clock, and other groups
+keep a mark of that era. If the clock then goes back, and the group returns on empty disks, no order may be made until the clock passes the mark. `resize` discarded that refusal,
+and said only that it was waiting. With a `recover` built to run 40 s ahead, a shrink, and a regrow on empty disks, the regrow ended 41 s after that `recover`. We cannot be sure
+that the trial's stall was the same. The wait is right, since the mark would latch the group, so it stays, but `resize` now prints the reason. That has no test.

@@ -95,7 +95,7 @@ var moveMutants = []mutant{
 	{"watches that outlive a move", "TestAWatchNoticesAKeyThatCameAndWentWhileItWasAway", []edit{
 		{"store/session/move.go", "s.absences = absences{} // a key", "// a key"},
 	}},
-	{"a recover that ignores unfinished moves", "TestRecoverFreezesAnUnfinishedMoveAgain", []edit{
+	{"a recover that ignores unfinished moves", "TestARolledBackMoveDoesNotDisplaceALaterOrder", []edit{
 		{"store/session/reconcile.go", "s.freeze(m, true)", ""},
 	}},
 	{"a recover that ignores finished moves", "TestRecoverAdvancesToTheLastFinishedMove", []edit{

@@ -51,7 +51,7 @@ var recordMutants = []mutant{
 		{"serve/courier/courier.go", "marked: t.Stage == keyspace.Dropped", "marked: false"},
 		{"store/session/parcel.go", "s.moves.outgoing[i].phase != packed", "s.moves.outgoing[i].packing()"},
 	}},
-	{"record: a silent source's parcel given up", "TestATargetThatHasLostADroppedParcelStartsEmptyOnlyByAPlan", []edit{
+	{"record: a silent source's parcel given up", "TestATargetWaitsForTheParcelThatASilentSourceMayHold", []edit{
 		{"store/keyspace/merge.go", "if e.Holdings[move.Source] == nil {", "if false {"},
 	}},
 	{"record: a hash slot starts empty unlisted", "TestATargetThatHasLostADroppedParcelStartsEmptyOnlyByAPlan", []edit{

@@ -198,6 +198,21 @@ func TestAFinishedMoveIsOpenWhileItsSourceHoldsTheParcel(t *testing.T) {
 	})
 }
 
+func TestATargetWaitsForTheParcelThatASilentSourceMayHold(t *testing.T) {
+	markedFleetScenario(t, func(f *Fleet) {
+		kept, target := save(f.World, "ue"), f.Groups[1]
+		setDown(target.holders, true)
+		stepper(f, record(f, "ue"))(slices.Index(steps, stepInstalled))
+		f.Await("its route has spread", func() bool { return f.routed[1] != nil })
+		f.unheard = []int{0}
+		f.Disaster(target, noDisks)
+		f.unheard = nil
+		setDown(target.holders, false)
+		f.Mend()
+		kept()
+	})
+}
+
 func TestATargetThatHasLostADroppedParcelStartsEmptyOnlyByAPlan(t *testing.T) {
 	recordScenario(t, 2, func(f *Fleet, _ func()) {
 		m := record(f, "ue")
