@@ -40,6 +40,7 @@ One file for each key decision: the problem, the options with their numbers, the
 | [fleet-page](fleet-page.md) | machines, percentiles over a range and events, with nothing kept in the voters |
 | [health](health.md) | what `status` calls healthy, when `up` may stop a voter, and what pages |
 | [users](users.md) | limits that cover aliases, listings and events, and voters that hold no password |
+| [relocation](relocation.md) | moving voters between hosts, what a removed host knows, and rolling restarts |
 | [fleet-folder](fleet-folder.md) | addresses, placement, credentials and their rotation |
 
 | speed | |

@@ -54,7 +54,7 @@ func (g *twoGroups) post(p *rig.Process, path string, body []byte) (code int, re
 	must(g.t, err)
 	sender, err := g.Config.Credentials(p.Group, 0) // any group's key gets a parcel read
 	must(g.t, err)
-	request.Header.Set(adminapi.SenderHeader, courier.Sender(p.Group, p.Group, sender.GroupKey))
+	request.Header.Set(adminapi.SenderHeader, courier.Sender(p.Group, p.Group, sender.GroupKey()))
 	response, err := http.DefaultClient.Do(request)
 	if err != nil {
 		return 0, err.Error()
@@ -165,7 +165,7 @@ func TestOnlyAnOperatorOrdersAMoveAndOnlyItsSourceSendsTheParcel(t *testing.T) {
 	third, err := g.Config.Credentials(m.Target, 0) // the wrong group's key
 	must(t, err)
 	empty := courier.Batch{Move: *m, Of: 1, Pieces: [][]byte{nil}}
-	if code, reply := g.post(g.Leader(g.voters[m.Target]...), adminapi.ParcelPath, empty.Encode(third.GroupKey)); code != http.StatusForbidden {
+	if code, reply := g.post(g.Leader(g.voters[m.Target]...), adminapi.ParcelPath, empty.Encode(third.GroupKey())); code != http.StatusForbidden {
 		t.Errorf("a forged parcel got %d %s", code, reply)
 	}
 	g.awaitStage(m, m.Target, keyspace.Awaited)
@@ -238,7 +238,7 @@ func TestTheStatusDoesNotGiveAwayAMovesOrder(t *testing.T) {
 	stolen, err := g.Config.Credentials(m.Source, 0)
 	must(t, err)
 	forged := courier.Batch{Move: status.Moves[0].Move, Of: 1, Pieces: [][]byte{nil}}
-	if code, reply := g.post(g.Leader(target...), adminapi.ParcelPath, forged.Encode(stolen.GroupKey)); code != http.StatusForbidden {
+	if code, reply := g.post(g.Leader(target...), adminapi.ParcelPath, forged.Encode(stolen.GroupKey())); code != http.StatusForbidden {
 		t.Errorf("a forged parcel got %d %s", code, reply)
 	}
 }

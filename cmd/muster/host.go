@@ -48,8 +48,7 @@ func (h *host) places(f *fleet.Config, v fleet.Voter) bool {
 	if f.Has(v.Group, v.Slot) != nil {
 		return false
 	}
-	at := fleet.HostOf(f.Addr(v.Group, v.Slot))
-	return at == h.name || h.name == "" && fleet.IsLoopback(at)
+	return f.HomeOn(v, h.name) != "" || h.name == "" && fleet.IsLoopback(fleet.HostOf(f.Addr(v.Group, v.Slot)))
 }
 
 func (h *host) adopt(f *fleet.Config) {
@@ -108,12 +107,13 @@ func (h *host) release(ctx context.Context) {
 	}
 	for b, voters := range leaving {
 		client := admin.NewClient(b.from)
-		needed := client.StillNeeded(ctx, latest, voters...)
+		needed := client.StillNeeded(ctx, latest, h.name, voters...)
 		client.Close()
 		for _, v := range voters {
 			if why := needed[v]; why != nil {
 				h.explain(v, "is kept running, though fleet.toml leaves it out", why)
 			} else {
+				say("%v is no longer needed here. Its data stays in %s", v, latest.DataDir(v.Group, v.Slot))
 				delete(h.voters, v)
 			}
 		}
@@ -127,7 +127,7 @@ func (h *host) mayStart(v fleet.Voter) bool {
 		return false
 	}
 	_, err := f.Credentials(v.Group, v.Slot)
-	if addr := portInUse(f, v); err == nil && addr != "" {
+	if addr := portInUse(f, v, h.name); err == nil && addr != "" {
 		err = fmt.Errorf("%s is in use: stop the process that has the port", addr)
 	}
 	if err != nil {
@@ -158,7 +158,7 @@ func (h *host) children() (children []supervisor.Child) {
 		group, slot := strconv.Itoa(v.Group), strconv.Itoa(v.Slot)
 		children = append(children, supervisor.Child{
 			Name: v.String(), Log: f.LogPath(v), MayStart: func() bool { return h.mayStart(v) },
-			Args: []string{h.program, "serve", "--dir", f.Dir, "--group", group, "--slot", slot},
+			Args: []string{h.program, "serve", "--dir", f.Dir, "--group", group, "--slot", slot, "--host=" + h.name},
 		})
 	}
 	return children

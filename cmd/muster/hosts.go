@@ -18,6 +18,7 @@ type hostCmd struct {
 	fleetFlag
 	Add    hostAddCmd    `cmd:"" help:"Give a host a key and write its join file, or write that file again."`
 	List   hostListCmd   `cmd:"" help:"List the hosts, and which version of the fleet's files each has."`
+	Remove hostRemoveCmd `cmd:"" help:"Move a host's voters to the others, and make its credentials useless."`
 	Revoke hostRevokeCmd `cmd:"" help:"Take a stolen host's key and certificates away at once, without moving its voters."`
 }
 
@@ -57,7 +58,17 @@ func (c *hostAddCmd) Run(ctx context.Context, parent *hostCmd) error {
 	if err := spread(ctx, f); err != nil {
 		return err
 	}
-	return writeJoins(f, h.Name)
+	if f, err = parent.load(); err != nil {
+		return err
+	}
+	if err := writeJoins(f, h.Name); err != nil {
+		return err
+	}
+	if moves := f.Rebalance(f.Members()); len(moves) > 0 {
+		fmt.Printf("Then `%s` would do this:\n", admin.NewClient(f).Command("rebalance", ""))
+		describeRelocations(f, moves)
+	}
+	return nil
 }
 
 // writeJoins writes some hosts' join files, and says what to do with them.

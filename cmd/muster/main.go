@@ -37,6 +37,9 @@ type commands struct {
 	Recover   recoverCmd   `cmd:"" help:"Plan, and then confirm, the restart of a latched group."`
 	Resize    resizeCmd    `cmd:"" help:"Change the number of groups while the fleet serves."`
 	Move      moveCmd      `cmd:"" help:"Move chosen hash slots to another group."`
+	Rebalance rebalanceCmd `cmd:"" help:"Even out the voters over the hosts, while the fleet serves."`
+	Restart   restartCmd   `cmd:"" help:"Restart the hosts, one at a time, while the fleet serves."`
+	Upgrade   upgradeCmd   `cmd:"" help:"Restart the hosts on which a new binary is installed, one at a time."`
 	Backup    backupCmd    `cmd:"" help:"Write every session of a serving fleet to a folder."`
 	Verify    verifyCmd    `cmd:"" help:"Check a backup. It needs no fleet."`
 	Restore   restoreCmd   `cmd:"" help:"Plan, and then confirm, replacing every session with those of a backup."`

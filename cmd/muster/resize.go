@@ -97,7 +97,7 @@ func (c *resizeCmd) configuration(f *fleet.Config) (*fleet.Config, error) {
 	}
 	next, err := f.Resized(f.Extend(c.Groups, hosts), hosts)
 	if err == nil && next.Local() && len(f.Voters) == f.Groups { // a retired voter may still have its own port
-		if addr, v := takenPort(next, slices.Collect(fleet.VotersOf(f.Groups, c.Groups))); addr != "" {
+		if addr, v := takenPort(next, slices.Collect(fleet.VotersOf(f.Groups, c.Groups)), ""); addr != "" {
 			err = fmt.Errorf("%s is in use, and %v would need it: stop the program that has the port", addr, v)
 		}
 	}

@@ -25,8 +25,6 @@ type rotationStep struct {
 	then string
 }
 
-const afterRestart = "Voters use it once they have restarted."
-
 // renewOperator takes no bundle from the fleet, which a thief of the old key may have signed.
 func renewOperator(f *fleet.Config, ctx context.Context) error {
 	own := f.Bundle()
@@ -51,9 +49,11 @@ func (c *rotateCmd) step() (rotationStep, error) {
 		{"authority", "finish"}: {(*fleet.Config).FinishAuthority, "ca.pem trusts only the new authority.", ""},
 		{"password", "begin"}:   {(*fleet.Config).BeginPassword, "The last line of passwords is a second password. Move your clients to it.", "finish"},
 		{"password", "finish"}:  {(*fleet.Config).FinishPassword, "Only the new password is accepted.", ""},
-		{"routes", ""}:          {(*fleet.Config).RenewRouteKeys, "Every group has a new key for its route. " + afterRestart, ""},
-		{"hints", ""}:           {(*fleet.Config).RenewHintKey, "There is a new key for hints. " + afterRestart, ""},
-		{"operator", ""}:        {renewOperator, "operator/operator.key is new, and the only key that the fleet obeys. " + afterRestart, ""},
+		{"routes", ""}: {(*fleet.Config).RenewRouteKeys, "Every group has a new key. " +
+			"One that a false mark has latched forgets it when its voters restart.", ""},
+		{"hints", ""}: {(*fleet.Config).RenewHintKey, "There is a new key for hints.", ""},
+		{"operator", ""}: {renewOperator, "operator/operator.key is new, and the only key that the fleet obeys. " +
+			"Voters use it once they have restarted.", ""},
 	}[[2]string{c.What, c.Step}]
 	if !ok {
 		return step, errors.New("say one of: certificates; authority begin, switch or finish; password begin or finish; routes; hints; operator")

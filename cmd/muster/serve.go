@@ -51,6 +51,7 @@ func (c *serveCmd) Run(ctx context.Context) error {
 		Fleet: f, Group: c.Group, Slot: c.Slot,
 		Data: c.Data, Host: c.Host, Port: c.Port, Bind: c.Bind, Machine: c.Machine, Zone: c.Zone,
 		MaxClients: c.MaxClients, FeatureLevel: c.FeatureLevel, Profile: c.Pprof, Log: newLogger(c.LogFormat, c.LogLevel),
+		RestartHost: hostRestarter(),
 	})
 }
 

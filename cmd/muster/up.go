@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -49,11 +50,11 @@ func (c *upCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := awaitFreePorts(f, voters); err != nil {
+	if err := awaitFreePorts(f, voters, c.Host); err != nil {
 		return err
 	}
 	// A restart runs whatever is at this path then, which is how an upgrade rolls.
-	self, err := os.Executable()
+	self, err := installedPath()
 	if err != nil {
 		return err
 	}
@@ -61,7 +62,8 @@ func (c *upCmd) Run(ctx context.Context) error {
 	s := newSupervisor(here.children(), changes)
 	fmt.Printf("Starting %s of %s, each its own process. Their logs are in %s/logs.\n", admin.Count(len(voters), "voter"), f.Name, f.Dir)
 	warnOfUnlistedData(f)
-	ctx, stop := context.WithCancel(ctx)
+	whole := ctx
+	ctx, stop := untilRestart(ctx)
 	defer stop()
 	go here.follow(ctx, changes)
 	if c.Host != "" {
@@ -80,6 +82,9 @@ func (c *upCmd) Run(ctx context.Context) error {
 	s.Run(ctx)
 	if err := <-failure; err != nil {
 		return err
+	}
+	if whole.Err() == nil {
+		return startAfresh(self)
 	}
 	fmt.Println("\nAll stopped. The same command brings back the same data.")
 	return nil
@@ -115,7 +120,7 @@ func (c *upCmd) initOnFreePorts() (*fleet.Config, error) {
 	if err != nil {
 		return nil, err
 	}
-	if addr, v := takenPort(draft, slices.Collect(draft.All())); addr != "" {
+	if addr, v := takenPort(draft, slices.Collect(draft.All()), ""); addr != "" {
 		return nil, fmt.Errorf("%s is in use, and %v would need it: stop the program that has the port, or choose another --base-port", addr, v)
 	}
 	return fleet.Init(c.Dir, options)
@@ -140,7 +145,7 @@ func (c *upCmd) choose(f *fleet.Config) ([]fleet.Voter, error) {
 	if c.Host == "" && f.Local() {
 		return voters, nil
 	}
-	voters = slices.DeleteFunc(voters, func(v fleet.Voter) bool { return fleet.HostOf(f.Addr(v.Group, v.Slot)) != c.Host })
+	voters = slices.DeleteFunc(voters, func(v fleet.Voter) bool { return f.HomeOn(v, c.Host) == "" })
 	switch example := fleet.HostOf(f.Addr(0, 0)); {
 	case c.Host == "":
 		return nil, fmt.Errorf("say which of the hosts in %s/fleet.toml this is, as in --host %s", f.Dir, example)
@@ -153,8 +158,8 @@ func (c *upCmd) choose(f *fleet.Config) ([]fleet.Voter, error) {
 
 // awaitFreePorts finds out before anything starts that the fleet is running
 // already, or that another program has one of its ports.
-func awaitFreePorts(f *fleet.Config, voters []fleet.Voter) error {
-	if addr, v := takenPort(f, voters); addr != "" {
+func awaitFreePorts(f *fleet.Config, voters []fleet.Voter, host string) error {
+	if addr, v := takenPort(f, voters, host); addr != "" {
 		return fmt.Errorf("%s is in use, and %v needs it. If this fleet is running already, see `%s`; if not, stop the program that has the port, or make a fleet with another --dir and --base-port",
 			addr, v, admin.NewClient(f).Command("status", ""))
 	}
@@ -162,10 +167,10 @@ func awaitFreePorts(f *fleet.Config, voters []fleet.Voter) error {
 }
 
 // takenPort returns the first of the voters' addresses that stays in use, and whose it is; or "".
-func takenPort(f *fleet.Config, voters []fleet.Voter) (string, fleet.Voter) {
+func takenPort(f *fleet.Config, voters []fleet.Voter, host string) (string, fleet.Voter) {
 	deadline := time.Now().Add(portPatience)
 	for _, v := range voters {
-		for addr := portInUse(f, v); addr != ""; addr = portInUse(f, v) {
+		for addr := portInUse(f, v, host); addr != ""; addr = portInUse(f, v, host) {
 			if time.Now().After(deadline) {
 				return addr, v
 			}
@@ -176,8 +181,8 @@ func takenPort(f *fleet.Config, voters []fleet.Voter) (string, fleet.Voter) {
 }
 
 // portInUse returns one of a voter's three addresses that is in use, or "".
-func portInUse(f *fleet.Config, v fleet.Voter) string {
-	client := f.Addr(v.Group, v.Slot)
+func portInUse(f *fleet.Config, v fleet.Voter, host string) string {
+	client := cmp.Or(f.HomeOn(v, host), f.Addr(v.Group, v.Slot))
 	for _, addr := range []string{client, fleet.PeerAddr(client), fleet.HTTPAddr(client)} {
 		if inUse(addr) {
 			return addr
@@ -198,7 +203,8 @@ func inUse(addr string) bool {
 
 func newSupervisor(children []supervisor.Child, changes <-chan []supervisor.Child) *supervisor.Supervisor {
 	s := &supervisor.Supervisor{
-		Children: children, Changes: changes, Env: os.Environ(), Grace: stopGrace, Exited: tellDeath,
+		Children: children, Changes: changes, Grace: stopGrace, Exited: tellDeath,
+		Env: append(os.Environ(), fmt.Sprint(upVariable, "=", os.Getpid())),
 	}
 	// By the time a voter can set this itself, Go has started threads that it
 	// never ends, and 2,000 voters would use up a kernel's default 32,768 pids.

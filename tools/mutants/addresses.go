@@ -4,6 +4,12 @@ var importSlices = after("protocol/voter/env.go", `"io"`, `"slices"`)
 
 // addressMutants break the rules on names, addresses and evidence of death.
 var addressMutants = []mutant{
+	{"a standby that claims its slot", "TestAStandbyTakesNoSlotFromASilentIncumbentUntilItIsNamed", []edit{
+		{"protocol/voter/voter.go", "standby = cfg.Standby", "standby = false"},
+	}},
+	{"a standby that answers a survey", "TestAStandbyIsNotARollCallsEmptySlotUntilItIsNamed", []edit{
+		{"protocol/voter/voter.go", "standby = cfg.Standby", "standby = false"},
+	}},
 	{"a leader that counts itself as departed", "TestBindingTheLeadersAddressInAnotherNetworkTakesNoSeat", []edit{
 		{"protocol/voter/node.go", "h.Boot != n.self.Boot && ", ""},
 	}},

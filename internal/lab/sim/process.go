@@ -114,7 +114,7 @@ func (p *Process) boot() {
 		ManualRollCall: p.ManualRollCall, RebuildSuperseded: p.RebuildSuperseded, Level: p.Level, IDWindow: p.IDWindow,
 		Operators: []ed25519.PublicKey{operatorKey.Public().(ed25519.PublicKey)},
 		Disk:      dir, Random: random, Log: p.logger(), Timing: p.Timing, Limits: p.Limits,
-		GroupKey: p.GroupKey, Holders: w.holderPlaces(),
+		GroupKey: p.GroupKey, Holders: w.holderPlaces(), Standby: p.Standby,
 		Clock:   p.now,
 		Wall:    func() time.Time { return epoch.Add(w.now + p.clock.wall) },
 		Observe: func(e voter.Event) { w.referee.observe(p, e) },

@@ -36,7 +36,7 @@ type Options struct {
 
 // Settings are what the next process starts with.
 type Settings struct {
-	ManualRollCall, RebuildSuperseded bool
+	ManualRollCall, RebuildSuperseded, Standby bool
 	// Wildcards has a new group's processes listen on every address, each in a network of its own.
 	Wildcards bool
 	GroupKey  ed25519.PrivateKey

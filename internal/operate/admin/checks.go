@@ -202,7 +202,7 @@ func (in *inspection) routes() (Result, []Problem) {
 }
 
 const layoutAdvice = "`muster apply` publishes this folder's, and `muster pull` fetches the fleet's. On Kubernetes, " +
-	"apply the manifests. After `muster rotate routes`, restart the voters too."
+	"apply the manifests."
 
 // layout compares the groups, addresses and keys that each voter uses with the folder's.
 func (in *inspection) layout() (Result, []Problem) {

@@ -154,7 +154,8 @@ func (g *Group) takeOccupant(slot int, home string, answers []answer) Process {
 		func(p Process) bool { return !p.is(voter.Refused) },
 		func(Process) bool { return true },
 	} {
-		if i := slices.IndexFunc(g.Others, func(p Process) bool { return p.Slot == slot && stands(p) }); i >= 0 {
+		i := slices.IndexFunc(g.Others, func(p Process) bool { return p.Slot == slot && !p.status.Standby && stands(p) })
+		if i >= 0 {
 			p := g.Others[i]
 			g.Others = slices.Delete(g.Others, i, i+1)
 			if p.Condition.Serving() && p.status.Self.Boot != seat.Voter.Boot && p.status.Self.Boot != seat.Learner.Boot {

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,12 +14,14 @@ import (
 	"example.com/muster/internal/store/keyspace"
 )
 
-// StillNeeded takes some voters of one group, which run where this client's fleet.toml puts them and which a
-// later reading of that file leaves out. It returns why each must go on running, and omits those that may stop.
+// StillNeeded takes some voters of one group, which run on a host where this client's fleet.toml puts them, and which
+// a later reading of that file leaves out. It returns why each must go on running, and omits those that may stop.
 //
 // A file can be old or wrong, so it is never reason enough. A voter may stop only if another process serves in
 // its slot, or if its group is retired and holds neither a hash slot nor a parcel.
-func (c *Client) StillNeeded(ctx context.Context, latest *fleet.Config, voters ...fleet.Voter) map[fleet.Voter]error {
+func (c *Client) StillNeeded(
+	ctx context.Context, latest *fleet.Config, host string, voters ...fleet.Voter,
+) map[fleet.Voter]error {
 	g := c.Look(ctx, voters[0].Group)[0]
 	var why error
 	switch {
@@ -31,9 +34,10 @@ func (c *Client) StillNeeded(ctx context.Context, latest *fleet.Config, voters .
 	}
 	needed := map[fleet.Voter]error{}
 	for _, v := range voters {
-		home, occupant := c.fleet.Addr(v.Group, v.Slot), g.Slots[v.Slot]
+		home, occupant := cmp.Or(c.fleet.HomeOn(v, host), c.fleet.Addr(v.Group, v.Slot)), g.Slots[v.Slot]
 		superseded := occupant.Condition.Serving() && fleet.HostOf(occupant.status.Self.Addr) != fleet.HostOf(home)
-		if why != nil && !superseded && !errors.Is(occupant.err, syscall.ECONNREFUSED) {
+		stopped := occupant.Addr == home && errors.Is(occupant.err, syscall.ECONNREFUSED)
+		if why != nil && !superseded && !stopped {
 			needed[v] = why
 		}
 	}

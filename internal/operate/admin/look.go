@@ -96,7 +96,10 @@ func (c *Client) search(ctx context.Context, group int) []answer {
 			}
 		}
 	}
-	ask(c.fleet.Voters[group])
+	for v := range fleet.VotersOf(group, group+1) {
+		ask(c.fleet.Homes(v))
+	}
+	homes := len(asked)
 	var answers []answer
 	namesAreLate, waitForNames := time.After(namePatience), true
 	for found := false; len(answers) < len(asked); {
@@ -108,7 +111,7 @@ func (c *Client) search(ctx context.Context, group int) []answer {
 				found = true
 				ask(mentioned(a.status))
 			}
-			if len(answers) == fleet.Slots && !found {
+			if len(answers) == homes && !found {
 				ask(c.locateElsewhere(ctx, group))
 			}
 		}

@@ -51,7 +51,7 @@ func (g *Group) crowding(kind string, domainOf func(Process) string) []Problem {
 		case name != "" && voters[name] > fleet.Spare:
 			p.What = fmt.Sprintf("%d of its voters are in %s %s, so it would not survive its loss",
 				voters[name], kind, name)
-			p.Advice = "Move one of them elsewhere, as the runbook says."
+			p.Advice = "Move one of them elsewhere, with `muster rebalance`."
 			p.many = remedy{what: "groups would not survive the loss of " + kind + " " + name}
 			return []Problem{p}
 		case voters[name]+voters[""] > fleet.Spare && p.What == "":

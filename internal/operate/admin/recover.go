@@ -134,11 +134,13 @@ func (c *Client) planOne(ctx context.Context, number int) (plan orders.Plan, coo
 	}
 	for again := true; again; {
 		g := c.Look(ctx, number)[0]
-		plan, coordinator, err = c.survey(ctx, g)
+		if err = c.wakeStandbys(ctx, g); err == nil {
+			plan, coordinator, err = c.survey(ctx, g)
+		}
 		if slot, ok := stalledAndMissing(g, plan); ok && err == nil {
 			err = fmt.Errorf("slot %d of group %d %w", slot, number, errStalled)
 		}
-		again = (busy(err) || errors.Is(err, errStalled)) && pause(ctx, pollEvery)
+		again = (busy(err) || errors.Is(err, errStalled) || errors.Is(err, errWaking)) && pause(ctx, pollEvery)
 	}
 	if err != nil && ctx.Err() != nil {
 		err = fmt.Errorf("%w; if a disk is slow, run this again with a longer --timeout", err)

@@ -34,6 +34,11 @@ type Status struct {
 	AwaitingRestart []string `json:"awaiting_restart,omitempty"`
 	// Owners is the keyspace.Map.OwnersDigest of the map by which it redirects clients.
 	Owners uint64 `json:"owners,omitzero"`
+	// HoldsMarks lists the groups whose marks it keeps.
+	HoldsMarks []int `json:"holds_marks,omitempty"`
+	// Supervised means that it can have its host restarted, and Outdated that another binary would then run.
+	Supervised bool `json:"supervised,omitzero"`
+	Outdated   bool `json:"outdated,omitzero"`
 	// StoreBytes is the size of the group's store. At StoreLimit, writes that would grow it get OOM.
 	StoreBytes int64 `json:"store_bytes,omitzero"`
 	StoreLimit int64 `json:"store_limit,omitzero"`

@@ -13,12 +13,9 @@ import (
 type Credentials struct {
 	// Operators could sign orders when the voter started. See OperatorsNow.
 	Operators []ed25519.PublicKey
-	// HintKey authenticates routing hints and alias tokens. Every voter has the same one.
-	HintKey []byte
-	// GroupKey signs this group's route. The keys that check every group's are in the [Layout].
-	GroupKey ed25519.PrivateKey
 
 	fleet       *Config
+	group       int
 	layout      followedLayout
 	certificate *watched[*tls.Certificate]
 	trust       *trust
@@ -32,7 +29,7 @@ func (c *Config) Credentials(group, slot int) (*Credentials, error) {
 	if err := c.Has(group, slot); err != nil {
 		return nil, err
 	}
-	cr := &Credentials{fleet: c}
+	cr := &Credentials{fleet: c, group: group}
 	var err error
 	if cr.trust, err = c.watchTrust(); err != nil {
 		return nil, err
@@ -46,17 +43,14 @@ func (c *Config) Credentials(group, slot int) (*Credentials, error) {
 		return nil, err
 	}
 	cr.Operators = cr.OperatorsNow()
-	if cr.HintKey, err = readParsed(c.path(credentialsDir, hintKeyFile), parseKey); err != nil {
+	layout, err := c.layoutFor(group)
+	if err != nil {
 		return nil, err
 	}
-	var keys []ed25519.PublicKey
-	if cr.GroupKey, keys, err = c.routeKeys(group); err != nil {
-		return nil, err
-	}
+	cr.layout.current.Store(layout)
 	if err := cr.followUsers(); err != nil {
 		return nil, err
 	}
-	cr.layout.current.Store(newLayout(c, keys))
 	return cr, nil
 }
 

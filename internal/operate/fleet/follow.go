@@ -1,7 +1,6 @@
 package fleet
 
 import (
-	"bytes"
 	"cmp"
 	"crypto/ed25519"
 	"crypto/sha256"
@@ -24,19 +23,34 @@ type Layout struct {
 	*Config
 	// GroupKeys check the groups' signatures. There is one for each row of Voters.
 	GroupKeys []ed25519.PublicKey
+	// GroupKey and HintKey are the secrets of the voter that read the files, if one did.
+	GroupKey ed25519.PrivateKey
+	HintKey  []byte
 	// Digest is equal for two layouts with the same groups, addresses and keys.
 	Digest string
 }
 
 func newLayout(c *Config, keys []ed25519.PublicKey) *Layout {
 	sum := sha256.Sum256(fmt.Append(nil, c.Groups, c.FirstGroups, c.Voters, keys))
-	return &Layout{c, keys, hex.EncodeToString(sum[:8])}
+	return &Layout{Config: c, GroupKeys: keys, Digest: hex.EncodeToString(sum[:8])}
 }
 
 // Layout reads routes.pub.
 func (c *Config) Layout() (*Layout, error) {
 	keys, err := c.publicRouteKeys()
 	return newLayout(c, keys), err
+}
+
+// layoutFor is Layout for a voter of a group.
+func (c *Config) layoutFor(group int) (l *Layout, err error) {
+	own, keys, err := c.routeKeys(group)
+	if err != nil {
+		return nil, err
+	}
+	l = newLayout(c, keys)
+	l.GroupKey = own
+	l.HintKey, err = readParsed(c.path(credentialsDir, hintKeyFile), parseKey)
+	return l, err
 }
 
 // followedLayout is how a running voter learns of a resize.
@@ -53,9 +67,15 @@ type followedLayout struct {
 // may differ from those with which the voter started, which are the ones in force.
 func (cr *Credentials) Layout() *Layout { return cr.layout.current.Load() }
 
+// GroupKey signs this group's routes, marks and parcels.
+func (cr *Credentials) GroupKey() ed25519.PrivateKey { return cr.Layout().GroupKey }
+
+// HintKey authenticates routing hints and alias tokens. Every voter has the same one.
+func (cr *Credentials) HintKey() []byte { return cr.Layout().HintKey }
+
 // RereadLayout is like Layout, but first looks whether the files have changed. The pointer
-// changes only with the digest. Files that are missing, damaged or older are ignored.
-// So are new keys for the groups that it knows, since its own key is read only once.
+// changes only with the digest or a key. Files that are missing, damaged or older are ignored.
+// New keys are taken once routes.pub and its own group's key agree.
 func (cr *Credentials) RereadLayout() *Layout {
 	f := &cr.layout
 	f.mu.Lock()
@@ -69,22 +89,23 @@ func (cr *Credentials) RereadLayout() *Layout {
 		return old
 	}
 	f.settings = &c.Settings
-	keys, err := c.publicRouteKeys()
+	l, err := c.layoutFor(cr.group)
 	if err != nil {
+		f.seen = Version{} // the key may come after the list
 		return old
 	}
-	if l := newLayout(c, slices.Concat(old.GroupKeys, keys[len(old.GroupKeys):])); l.Digest != old.Digest {
+	if l.Digest != old.Digest || !slices.Equal(l.HintKey, old.HintKey) {
 		f.current.Store(l)
 	}
 	return f.current.Load()
 }
 
-// A Version is a cheap way to notice a change of fleet.toml or routes.pub. The zero value differs from any.
-type Version [2]fs.FileInfo
+// A Version is a cheap way to notice a change of a layout's files. The zero value differs from any.
+type Version [3]fs.FileInfo
 
-// Changed reports whether either file differs from the last time that it was called.
+// Changed reports whether any file differs from the last time that it was called.
 func (v *Version) Changed(dir string) (changed bool) {
-	for i, name := range [...]string{configFile, routeKeysFile} {
+	for i, name := range [...]string{configFile, routeKeysFile, hintKeyPath} {
 		now, err := os.Stat(filepath.Join(dir, name))
 		if err == nil && differs(v[i], now) {
 			v[i], changed = now, true
@@ -126,7 +147,7 @@ func (cr *Credentials) AdmitsToBundle(login string) bool {
 }
 
 // AwaitingRestart names what a voter reads only when it starts, and the folder now has another value of.
-func (cr *Credentials) AwaitingRestart(group int) (names []string) {
+func (cr *Credentials) AwaitingRestart() (names []string) {
 	f := &cr.layout
 	f.mu.Lock()
 	was, now := reflect.ValueOf(cr.fleet.Settings), reflect.ValueOf(*cmp.Or(f.settings, &cr.fleet.Settings))
@@ -135,16 +156,6 @@ func (cr *Credentials) AwaitingRestart(group int) (names []string) {
 		if !was.Field(i).Equal(now.Field(i)) {
 			names = append(names, was.Type().Field(i).Tag.Get("toml"))
 		}
-	}
-	changed := func(path string, inUse []byte) bool {
-		key, err := readParsed(cr.fleet.path(path), parseKey)
-		return err == nil && !bytes.Equal(key, inUse)
-	}
-	if changed(routeKeyPath(group), cr.GroupKey.Seed()) {
-		names = append(names, "the keys for routes")
-	}
-	if changed(hintKeyPath, cr.HintKey) {
-		names = append(names, "the key for hints")
 	}
 	if !reflect.DeepEqual(cr.Operators, cr.OperatorsNow()) {
 		names = append(names, "the operators' keys")

@@ -125,3 +125,9 @@ func (c *Config) renderSecondHomes() (text string) {
 	}
 	return text
 }
+
+// HasHomesOf reports whether two configurations put every slot in the same places.
+func (c *Config) HasHomesOf(other *Config) bool {
+	return c.Groups == other.Groups && slices.EqualFunc(c.Voters, other.Voters, slices.Equal) &&
+		maps.Equal(c.SecondHomes, other.SecondHomes)
+}

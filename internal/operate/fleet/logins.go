@@ -37,10 +37,10 @@ func derivedLogin(user string, key []byte) Login {
 }
 
 // VoterLogin is for this voter's requests to other groups.
-func (cr *Credentials) VoterLogin() Login { return derivedLogin(voterUser, cr.HintKey) }
+func (cr *Credentials) VoterLogin() Login { return derivedLogin(voterUser, cr.HintKey()) }
 
 // SweeperLogin is for this voter's commands to its own group.
-func (cr *Credentials) SweeperLogin() Login { return derivedLogin(sweeperUser, cr.GroupKey.Seed()) }
+func (cr *Credentials) SweeperLogin() Login { return derivedLogin(sweeperUser, cr.GroupKey().Seed()) }
 
 func (cr *Credentials) builtInUsers() []*users.User {
 	user := func(l Login, rights users.Rights) *users.User {
@@ -49,7 +49,7 @@ func (cr *Credentials) builtInUsers() []*users.User {
 	return []*users.User{
 		user(cr.VoterLogin(), users.CheckAliases|users.Deliver|users.Observe),
 		user(cr.SweeperLogin(), users.CheckAliases|users.SweepAliases),
-		user(derivedLogin(metricsUser, cr.HintKey), users.Observe),
+		user(derivedLogin(metricsUser, cr.HintKey()), users.Observe),
 	}
 }
 

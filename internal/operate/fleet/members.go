@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"crypto/x509"
@@ -141,9 +142,9 @@ func (c *Config) AddHost(ctx context.Context, h Host) error {
 // RevokeHost takes a host's key away. It can read no later bundle, and voters refuse every certificate that it had.
 func (c *Config) RevokeHost(ctx context.Context, host string) error {
 	return c.amendMembers(ctx, "host revoke "+host, func(d *draft, m members) error {
-		if old, known := m[host]; !known {
-			return fmt.Errorf("the fleet has no host %s: `muster host list` shows those that it has", host)
-		} else if old.Key != nil {
+		if err := m.checkKnown(host); err != nil {
+			return err
+		} else if old := m[host]; old.Key != nil {
 			m[host] = member{Generation: old.Generation + 1}
 		}
 		for _, v := range c.VotersOn(host) {
@@ -159,6 +160,27 @@ func (c *Config) RevokeHost(ctx context.Context, host string) error {
 		d.dropFiles(host)
 		return nil
 	})
+}
+
+func (m members) checkKnown(hosts ...string) error {
+	for _, host := range hosts {
+		if _, known := m[host]; !known {
+			return fmt.Errorf("the fleet has no host %s: `muster host list` shows those that it has", host)
+		}
+	}
+	return nil
+}
+
+// CheckHosts returns an error unless this folder can change hosts, and the fleet has, or has had, the given ones.
+func (c *Config) CheckHosts(ctx context.Context, hosts ...string) error {
+	errChecked := errors.New("nothing is to change")
+	err := c.amendMembers(ctx, "host", func(_ *draft, m members) error {
+		return cmp.Or(m.checkKnown(hosts...), errChecked)
+	})
+	if err == errChecked {
+		return nil
+	}
+	return err
 }
 
 // Members returns the hosts that have a key, in the order of their names. Some may run no voter.

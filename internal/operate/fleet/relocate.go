@@ -14,16 +14,16 @@ type Relocation struct {
 	From, To string
 }
 
-// Evacuate plans the moves that take every voter to one of the given hosts. Unless crowding is allowed, none
+// Evacuate plans the moves that take the voters of some hosts to others. Unless crowding is allowed, none
 // puts a second voter of a group on a host, or more in a zone than the group can lose.
 //
 // Like Rebalance, it begins with the moves that have begun. A group's moves must be made in order, one at a time.
-func (c *Config) Evacuate(hosts []Host, allowCrowding bool) ([]Relocation, error) {
+func (c *Config) Evacuate(leaving []string, hosts []Host, allowCrowding bool) ([]Relocation, error) {
 	p := newPlanner(c, hosts)
 	if !allowCrowding && len(Zones(hosts)) < FewestDomains && len(Zones(c.Hosts())) >= FewestDomains {
 		return nil, fmt.Errorf("no group would survive the loss of a zone with only %d left", len(Zones(hosts)))
 	}
-	stranded := func(v Voter) bool { return !slices.Contains(p.targets, p.at[v]) }
+	stranded := func(v Voter) bool { return slices.Contains(leaving, p.at[v].Name) }
 	for p.moveEach(func(v Voter, to *place) bool { return stranded(v) && p.crowding(v, to) == crowding{} }) {
 	}
 	p.moveEach(func(v Voter, _ *place) bool { return stranded(v) && allowCrowding })
@@ -45,6 +45,26 @@ func (c *Config) Rebalance(hosts []Host) []Relocation {
 	for p.moveBest(p.leadersGain) || p.moveBest(p.votersGain) {
 	}
 	return p.moves
+}
+
+// MoveOne plans the move of one voter, after those that have begun.
+func (c *Config) MoveOne(name, to string, hosts []Host) ([]Relocation, error) {
+	p := newPlanner(c, hosts)
+	target := slices.IndexFunc(p.targets, func(at *place) bool { return at.Name == to })
+	for v, at := range p.at {
+		switch {
+		case v.String() != name:
+			continue
+		case target < 0:
+			return nil, fmt.Errorf("the fleet has no host %q: `muster host list` shows those that it has", to)
+		case !p.harmless(v, p.targets[target]):
+			return nil, fmt.Errorf("group %d has enough voters on %s or in its zone: choose another host", v.Group, to)
+		case at.Name != to:
+			p.move(v, p.targets[target])
+		}
+		return p.moves, nil
+	}
+	return nil, fmt.Errorf("the fleet has no voter %q: write its group and slot, as in g0-s4", name)
 }
 
 const (

@@ -27,6 +27,17 @@ func placedOn(groups int, hosts []Host, used int) *Config {
 	return c
 }
 
+// evacuate plans to leave every host but the given ones.
+func evacuate(c *Config, staying []Host, allowCrowding bool) ([]Relocation, error) {
+	var leaving []string
+	for _, h := range c.Hosts() {
+		if !slices.Contains(staying, h) {
+			leaving = append(leaving, h.Name)
+		}
+	}
+	return c.Evacuate(leaving, staying, allowCrowding)
+}
+
 // carryOut makes the moves, and checks after each that its group would survive the loss of a host or a zone.
 func carryOut(t *testing.T, c *Config, moves []Relocation) *Config {
 	t.Helper()
@@ -69,7 +80,7 @@ func TestAddingAndRemovingHostsKeepsVotersAndLeadersEven(t *testing.T) {
 		if fair := added * (size.groups*Slots/len(hosts) + 1); len(moves) > fair || len(c.Rebalance(hosts)) > 0 {
 			t.Errorf("%+v: %d moves where %d would do, and then %v", size, len(moves), fair, c.Rebalance(hosts))
 		}
-		c = carryOut(t, c, must(c.Evacuate(hosts[added:], false)))
+		c = carryOut(t, c, must(evacuate(c, hosts[added:], false)))
 		if voters, leaders := unevenness(c, hosts[added:]); voters > 2 || leaders > 2 {
 			t.Errorf("%+v: hosts differ by %d voters and %d leaders after shrinking", size, voters, leaders)
 		}
@@ -85,7 +96,7 @@ func TestThePlacementRulesHoldAfterEveryMove(t *testing.T) {
 		for range 4 {
 			random.Shuffle(len(hosts), func(i, j int) { hosts[i], hosts[j] = hosts[j], hosts[i] })
 			staying := hosts[random.IntN(4):]
-			moves, err := c.Evacuate(staying, false)
+			moves, err := evacuate(c, staying, false)
 			if err != nil && CheckSpread(staying) == nil && len(Zones(staying)) >= min(len(c.Zones), FewestDomains) {
 				t.Fatalf("seed %d: %v could hold the fleet, but: %v", seed, staying, err)
 			}
@@ -100,10 +111,10 @@ func TestThePlacementRulesHoldAfterEveryMove(t *testing.T) {
 func TestTheLastHostOfAThirdZoneStaysUnlessCrowdingIsAllowed(t *testing.T) {
 	hosts := append(zonedHosts(6, 2), Host{"last", "z2"})
 	c := placedOn(3, hosts, 7)
-	if _, err := c.Evacuate(hosts[:6], false); err == nil || !strings.Contains(err.Error(), "loss of a zone") {
+	if _, err := evacuate(c, hosts[:6], false); err == nil || !strings.Contains(err.Error(), "loss of a zone") {
 		t.Errorf("got %v", err)
 	}
-	if moves := must(c.Evacuate(hosts[:6], true)); len(moves) != 3 {
+	if moves := must(evacuate(c, hosts[:6], true)); len(moves) != 3 {
 		t.Errorf("got %v", moves)
 	}
 }
@@ -145,14 +156,26 @@ func TestMovingASlotKeepsTheOperatorsComments(t *testing.T) {
 				t.Fatalf("%v:\n%s", err, text)
 			}
 		}
-		for _, m := range must(c.Evacuate(hosts[1:], false)) {
+		for _, m := range must(evacuate(c, hosts[1:], false)) {
 			become(must(c.WithSecondHomes(m)))
 			become(c.Arrived(m.Voter))
 		}
-		next := c.clone()
-		next.Zones = byZone(hosts[1:])
-		if become(next); strings.Contains(text, "h0") || strings.Contains(text, "moving") {
+		become(c.WithoutZonesOf("h0"))
+		if strings.Contains(text, "h0") || strings.Contains(text, "moving") {
 			t.Errorf("something is left:\n%s", text)
 		}
+	}
+}
+
+func TestOneVoterIsNotMovedIntoACrowdedZone(t *testing.T) {
+	hosts := zonedHosts(9, 3)
+	c := placedOn(1, hosts, 5) // slot N is on host N, so only z2 has one voter
+	for _, refused := range [][2]string{{"g0-s2", "h6"}, {"g0-s0", "h2"}, {"g0-s0", "db1"}, {"g1-s0", "h6"}} {
+		if moves, err := c.MoveOne(refused[0], refused[1], hosts); err == nil {
+			t.Errorf("%v is planned", moves)
+		}
+	}
+	if c = carryOut(t, c, must(c.MoveOne("g0-s0", "h8", hosts))); c.HomeOn(Voter{0, 0}, "h8") == "" {
+		t.Errorf("the group is on %v", c.Voters)
 	}
 }

@@ -67,9 +67,8 @@ func (d *draft) setPasswords(list users.List, passwords []string) error {
 
 // followedUsers is how a running voter learns of a change of users.
 type followedUsers struct {
-	builtIn []*users.User
-
 	mu        sync.Mutex
+	layout    *Layout // from whose keys the built-in users were made
 	list      *watched[users.List]
 	passwords *watched[[]string]
 	table     *users.Table
@@ -78,10 +77,10 @@ type followedUsers struct {
 func (cr *Credentials) followUsers() error {
 	list, err := cr.fleet.Users()
 	f := &cr.users
-	f.builtIn = cr.builtInUsers()
+	f.layout = cr.Layout()
 	f.list = &watched[users.List]{path: cr.fleet.UsersPath(), parse: users.Parse, value: list}
 	f.passwords = &watched[[]string]{path: cr.fleet.PasswordsPath(), parse: parsePasswords}
-	f.table = users.NewTable(list, f.builtIn...)
+	f.table = users.NewTable(list, cr.builtInUsers()...)
 	return err
 }
 
@@ -99,8 +98,10 @@ func (cr *Credentials) Users() *users.Table {
 	case !errors.Is(err, fs.ErrNotExist) || f.list.version == 0:
 		list.Default = inUse.Default
 	}
-	if f.list.version != before || !slices.Equal(list.Default, inUse.Default) {
-		f.table = users.NewTable(list, f.builtIn...)
+	rekeyed := !f.layout.GroupKey.Equal(cr.GroupKey()) || !slices.Equal(f.layout.HintKey, cr.HintKey())
+	if f.list.version != before || !slices.Equal(list.Default, inUse.Default) || rekeyed {
+		f.layout = cr.Layout()
+		f.table = users.NewTable(list, cr.builtInUsers()...)
 	}
 	return f.table
 }

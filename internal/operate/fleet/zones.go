@@ -53,3 +53,16 @@ func (c *Config) renderZones() string {
 	}
 	return text
 }
+
+// WithoutZonesOf returns the configuration in which no zone lists these machines.
+func (c *Config) WithoutZonesOf(machines ...string) *Config {
+	next := c.clone()
+	next.Zones = map[string][]string{}
+	for zone, listed := range c.Zones {
+		listed = slices.DeleteFunc(slices.Clone(listed), func(m string) bool { return slices.Contains(machines, m) })
+		if len(listed) > 0 {
+			next.Zones[zone] = listed
+		}
+	}
+	return next
+}

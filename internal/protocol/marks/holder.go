@@ -25,6 +25,9 @@ func NewHolder(fleet string, keyOf func(group int) ed25519.PublicKey) *Holder {
 // Marks returns those that it holds for a group.
 func (h *Holder) Marks(group int) Set { return h.sets[group] }
 
+// Groups returns those of which it holds a mark, in order.
+func (h *Holder) Groups() []int { return slices.Sorted(maps.Keys(h.sets)) }
+
 // Answer keeps the mark that a query offers, and returns the reply, and whether there
 // is anything new to save. It does not reply to a mark that it cannot verify, so that
 // the leader does not count on it.
@@ -61,7 +64,7 @@ func (h *Holder) keep(m Mark) bool {
 
 // Save returns all the marks, one after another. They need no checksum, since each is signed.
 func (h *Holder) Save() (saved []byte) {
-	for _, group := range slices.Sorted(maps.Keys(h.sets)) {
+	for _, group := range h.Groups() {
 		for _, m := range h.sets[group] {
 			saved = m.append(saved)
 		}

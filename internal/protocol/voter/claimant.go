@@ -38,6 +38,7 @@ type claimant struct {
 	refusal  evidence.Grounds // why it was last refused
 	namesake bool             // it had a voter's name when it was refused
 	order    *orders.Order    // an operator's replace, to send with its claims
+	standby  bool             // it waits for one; see standby.go
 }
 
 func (c *claimant) afterDiskFailure(err error, memory *datadir.Salvage) {
@@ -52,11 +53,14 @@ func (c *claimant) afterRetirement(leader roster.Process) {
 }
 
 func (c *claimant) obey(replace *orders.Order) {
-	c.order = replace
+	c.order, c.standby = replace, false
 	c.claims.Hurry()
 }
 
 func (c *claimant) work() {
+	if c.standby {
+		return
+	}
 	if !c.claims.Due() {
 		return
 	}
@@ -202,6 +206,8 @@ func (c *claimant) leaderHint() (roster.Process, bool) {
 }
 
 func (c *claimant) setAlarm(a *timers.Alarm) {
-	c.claims.SetAlarm(a)
+	if !c.standby {
+		c.claims.SetAlarm(a)
+	}
 	a.PollIf(len(c.queue.requests) > 0)
 }

@@ -29,6 +29,8 @@ type Config struct {
 	ManualRollCall bool
 	// RebuildSuperseded treats this slot's superseded storage as empty.
 	RebuildSuperseded bool
+	// Standby has it do nothing until a replace order names it. It is for an empty directory.
+	Standby bool
 	// Level is the feature level that it offers; session.NewestLevel if zero.
 	Level int
 	// IDWindow is how long the writes that this voter proposes have their IDs remembered. Zero is the default.

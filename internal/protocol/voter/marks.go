@@ -1,6 +1,7 @@
 package voter
 
 import (
+	"crypto/ed25519"
 	"time"
 
 	"example.com/muster/internal/protocol/datadir"
@@ -131,6 +132,13 @@ func (v *Voter) HolderReplied(now time.Duration, reply marks.Message) {
 		marker.Receive(reply)
 	}
 	v.marks.Receive(reply)
+}
+
+// MarkAgain has a leader give all its holders a new mark, since they or the group's key may have changed.
+func (v *Voter) MarkAgain(now time.Duration, key ed25519.PrivateKey) {
+	k := v.marks
+	v.clock.Now, k.Key, k.markerOf = now, key, nil
+	k.Heard = k.Genuine(nil, k.Heard...)
 }
 
 // HasMarked reports whether this voter leads, and knows that a rollback of its group to before its

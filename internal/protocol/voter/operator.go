@@ -67,6 +67,8 @@ func (v *Voter) Obey(now time.Duration, o orders.Order) error {
 	switch rc, c := v.coordinator.rollCall, v.claimant(); {
 	case rc != nil && rc.ballot == o.Ballot:
 		// A repeat. Beginning again would ask for a term that all have promised already.
+	case v.standsBy() && o.Replaces(v.self):
+		c.obey(&o)
 	case v.dir.Own == nil || v.promiser() != nil:
 		return errBusy
 	case o.Restores() && v.member() != nil && !v.member().mayStopFor(&o):

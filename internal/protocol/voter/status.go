@@ -47,6 +47,8 @@ type Status struct {
 	Role       Role   `json:"role"`
 	State      State  `json:"state"`
 	Reason     string `json:"reason"`
+	// Standby means that it waits at its slot's second home to be named.
+	Standby bool `json:"standby,omitzero"`
 	// Advice is the command to run, if anything is wrong that one would mend.
 	Advice  string           `json:"advice,omitzero"`
 	Grounds evidence.Grounds `json:"grounds,omitzero"`
@@ -109,7 +111,7 @@ type RefusedCopy struct {
 // Status returns the voter's view as of its last input.
 func (v *Voter) Status() Status {
 	s := Status{
-		Group: v.cfg.Group, Slot: v.cfg.Slot, Role: NoRole, Self: v.self,
+		Group: v.cfg.Group, Slot: v.cfg.Slot, Role: NoRole, Self: v.self, Standby: v.standsBy(),
 		Known: v.known.All(), Holders: v.leadersMarker().Describe(),
 	}
 	found := v.coordinator.finding
@@ -179,6 +181,8 @@ func (v *Voter) state() (State, string) {
 	switch {
 	case v.stopped:
 		return Waiting, "this process has resigned"
+	case v.standsBy():
+		return Waiting, standbyReason
 	case v.promiser() != nil:
 		return Joining, fmt.Sprintf("it has promised term %d to a roll call, and awaits the founding", v.promiser().term)
 	case c != nil && errors.Is(c.diskError, errBuildTooOld):

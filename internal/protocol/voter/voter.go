@@ -73,6 +73,7 @@ func New(cfg Config, now time.Duration) *Voter {
 	}
 	v.dir = &datadir.Dir{Disk: cfg.Disk, Random: cfg.Random, Timer: e.outage, Genuine: v.marks.Genuine, SawRoster: v.sawStoredRoster}
 	v.becomeClaimant()
+	v.claimant().standby = cfg.Standby
 	return v
 }
 

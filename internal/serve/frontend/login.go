@@ -86,6 +86,9 @@ func (c *Conn) acl(call *resp.Call) {
 	}
 }
 
+// UseTicketKeys takes the place of Config.TicketKey. The first key issues alias tokens, and any verifies them.
+func (s *Service) UseTicketKeys(keys ...[]byte) { s.codec.UseTicketKeys(keys...) }
+
 // RereadUsers makes the latest users apply to the connections that are open.
 func (s *Service) RereadUsers() {
 	s.users = s.cfg.Users()

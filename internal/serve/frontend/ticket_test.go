@@ -53,3 +53,23 @@ func TestATokenFromBeforeAnUpgradeStillAddsItsAlias(t *testing.T) {
 	first := ask("[", "SESSION.CREATE", "k", "smf", "v", "ALIAS", "ip", unkeyedToken(1, "ip", "k"), "ID", "x")
 	ask(first, "SESSION.CREATE", "k", "smf", "v", "ALIAS", "ip", token, "ID", "x")
 }
+
+func TestATokenOfTheLastKeyWorksUntilThatIsDropped(t *testing.T) {
+	before, after := []byte("before"), []byte("after")
+	s, b := newService(1, Config{TicketKey: before})
+	w := dial(s)
+	ask := func(words ...string) string {
+		w.send(frame(words...))
+		w.serve(b)
+		return strings.Trim(show(w.read())[0], `"`)
+	}
+	first, second := ask("ALIAS.RESERVE", "ip1", "k1"), ask("ALIAS.RESERVE", "ip2", "k2")
+	s.UseTicketKeys(after, before)
+	if got := ask("SESSION.CREATE", "k1", "smf", "v", "ALIAS", "ip1", first); !strings.HasPrefix(got, "[") {
+		t.Errorf("with both keys: %s", got)
+	}
+	s.UseTicketKeys(after)
+	if got := ask("SESSION.CREATE", "k2", "smf", "v", "ALIAS", "ip2", second); !strings.HasPrefix(got, "-ERR") {
+		t.Errorf("with the new key alone: %s", got)
+	}
+}

@@ -27,7 +27,10 @@ func (g *Gossip) Carry(ctx context.Context, group, slot int, home string, payloa
 
 func (g *Gossip) withMAC(payload []byte) []byte {
 	body := append([]byte{carriedFormat}, payload...)
-	mac := hmac.New(sha256.New, g.node.Key)
+	g.mu.Lock()
+	key := g.node.Key
+	g.mu.Unlock()
+	mac := hmac.New(sha256.New, key)
 	mac.Write(body)
 	return mac.Sum(body)[:len(body)+macSize]
 }

@@ -8,7 +8,7 @@ import (
 func TestOnlyAuthenticPayloadsAreDelivered(t *testing.T) {
 	var delivered []string
 	withKey := func(key string) *Gossip {
-		return &Gossip{node: &node{Config: Config{Key: []byte(key), Carried: func(payload []byte, _ func([]byte)) {
+		return &Gossip{node: &node{Config: Config{Layout: Layout{Key: []byte(key)}, Carried: func(payload []byte, _ func([]byte)) {
 			delivered = append(delivered, string(payload))
 		}}}}
 	}

@@ -50,7 +50,7 @@ func TestAGroupThatIsNotInTheFilesYetIsSkippedAndLearntLater(t *testing.T) {
 	l, larger := newListener(t, 2), testDefaults(3, 7000)
 	moved := keyspace.Even(2).With(keyspace.Range{Last: 99, Group: 2, Epoch: 1})
 	sign := func(group int, r Route) groupRoute {
-		return (&Config{GroupKey: groupKey(group)}).sign(message{routes: []groupRoute{{group, &r}}}).routes[0]
+		return (&Config{Layout: Layout{GroupKey: groupKey(group)}}).sign(message{routes: []groupRoute{{group, &r}}}).routes[0]
 	}
 	datagram := newCodec(testKey, larger).encode(message{
 		routes: []groupRoute{sign(2, owning(larger[2], 2, moved)), sign(1, elected(larger[1], 2))}, seeking: []groupAddr{{2, "here:1"}},
@@ -58,10 +58,32 @@ func TestAGroupThatIsNotInTheFilesYetIsSkippedAndLearntLater(t *testing.T) {
 	if l.receive(datagram); l.Map().Route(1).Leader != 2 || l.Map().Keyspace.Owner(0) != 0 {
 		t.Fatalf("with two groups in its files, its map is %+v", l.Map())
 	}
-	l.node.Reread = func() *Layout { return &Layout{Defaults: larger, GroupKeys: groupKeys()[:3], FirstGroups: 2} }
+	l.node.Reread = func() *Layout {
+		return &Layout{Defaults: larger, Key: testKey, GroupKeys: groupKeys()[:3], FirstGroups: 2}
+	}
 	l.reread()
 	if l.receive(datagram); l.Map().Route(1).Leader != 2 || l.Map().Keyspace.Owner(0) != 2 || l.Map().Keyspace.Owner(100) != 0 {
 		t.Fatalf("with three, its map is %+v", l.Map())
+	}
+}
+
+func TestANewKeyEndsARouteThatAThiefHasMadeTooNewToReplace(t *testing.T) {
+	l := newListener(t, 2)
+	send := func(signer int, r Route) {
+		signed := (&Config{Layout: Layout{GroupKey: groupKey(signer)}}).sign(message{routes: []groupRoute{{1, &r}}})
+		l.receive(newCodec(testKey, l.node.Defaults).encode(signed)[0])
+	}
+	forged := elected(l.node.Defaults[1], 3)
+	forged.Stamp.Era = 1 << 60
+	send(1, forged)
+	renewed := l.node.Layout
+	renewed.GroupKeys = append(groupKeys()[:1:1], groupKeys()[2])
+	l.node.Reread = func() *Layout { return &renewed }
+	l.reread()
+	send(1, forged)
+	send(2, elected(l.node.Defaults[1], 2))
+	if got := l.Map().Route(1); got.Leader != 2 {
+		t.Errorf("its route is %+v", got)
 	}
 }
 

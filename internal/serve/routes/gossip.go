@@ -23,11 +23,9 @@ type Config struct {
 	// every few seconds, when it is awake anyway. It may be nil.
 	Reread func() *Layout
 
-	Key         []byte // the fleet-wide secret that signs datagrams
 	Group, Slot int
 	Addr        string // this process's client address, as it advertises it
 
-	GroupKey  ed25519.PrivateKey  // signs this group's route
 	Operators []ed25519.PublicKey // check claims to hash slots
 
 	// Found is given client addresses at which processes of this group have
@@ -163,7 +161,8 @@ func (g *Gossip) reread() {
 		g.mu.Lock()
 		defer g.mu.Unlock()
 		g.node.adopt(*l)
-		g.codec.defaults = l.Defaults
+		g.node.correct(now)
+		g.codec = newCodec(l.Key, l.Defaults)
 		g.current.Store(g.node.snapshot())
 	}
 }

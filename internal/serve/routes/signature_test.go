@@ -24,7 +24,7 @@ func newListener(t *testing.T, groups int) listener {
 
 // hear has signer vouch for a route of a group, and returns the listener's answer.
 func (l listener) hear(signer, group int, r Route) (answer message) {
-	cfg := Config{GroupKey: groupKey(signer)}
+	cfg := Config{Layout: Layout{GroupKey: groupKey(signer)}}
 	for _, datagram := range l.receive(l.codec.encode(cfg.sign(message{routes: []groupRoute{{group, &r}}}))[0]) {
 		answer, _ = l.codec.decode(datagram)
 	}

@@ -47,6 +47,7 @@ func (s *server) routes() http.Handler {
 	private.HandleFunc("POST "+adminapi.RestoreCheckPath, s.signed(s.restoreCheck))
 	private.HandleFunc("POST "+adminapi.RestoreLoadPath, s.signed(s.restoreLoad))
 	private.HandleFunc("POST "+adminapi.RestoreOpenPath, s.signed(s.restoreOpen))
+	private.HandleFunc("POST "+adminapi.RestartPath, s.signed(s.restart))
 	if s.cfg.Profile {
 		private.HandleFunc("GET /debug/pprof/", pprof.Index)
 		private.HandleFunc("GET /debug/pprof/profile", pprof.Profile)

@@ -91,7 +91,7 @@ func (p *parcelSender) send(b *courier.Batch) (courier.Receipt, error) {
 	p.mu.Lock()
 	failed := p.failures[target]
 	p.mu.Unlock()
-	route, wire := routes.Route(target), b.Encode(p.credentials.GroupKey)
+	route, wire := routes.Route(target), b.Encode(p.credentials.GroupKey())
 	timeout := min(parcelTimeout<<min(failed.timeouts, 8), longestParcelTimeout)
 
 	reply, leader, err := p.post(target, route.Members[(route.Leader+failed.all)%len(route.Members)], wire, timeout)
@@ -137,7 +137,7 @@ func (p *parcelSender) post(target int, addr string, body []byte, timeout time.D
 	if err != nil {
 		return nil, "", err
 	}
-	request.Header.Set(adminapi.SenderHeader, courier.Sender(p.cfg.Group, target, p.credentials.GroupKey))
+	request.Header.Set(adminapi.SenderHeader, courier.Sender(p.cfg.Group, target, p.credentials.GroupKey()))
 	if f.NeedsPassword(host) {
 		login := p.credentials.VoterLogin()
 		request.SetBasicAuth(login.User, login.Password)

@@ -70,7 +70,7 @@ func TestOnlyAGroupsKeyHasAParcelReadAndOnlyAFewAtOnce(t *testing.T) {
 	send := func(sender string) int {
 		return g.begin(adminapi.ParcelPath, courier.MaxBatchBytes, adminapi.SenderHeader+": "+sender+"\r\n")
 	}
-	key := credentials.GroupKey
+	key := credentials.GroupKey()
 	for _, forged := range []string{"", "-1 00", courier.Sender(1, 0, key), courier.Sender(0, 1, key)} {
 		if got := send(forged); got != http.StatusForbidden {
 			t.Errorf("the sender %q got %d", forged, got)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"slices"
 
 	"example.com/muster/internal/operate/fleet"
 	"example.com/muster/internal/protocol/roster"
@@ -18,16 +19,29 @@ func (s *server) newGossip(conn *net.UDPConn) (*routes.Gossip, error) {
 		if latest == inUse {
 			return nil
 		}
+		if !slices.EqualFunc(inUse.GroupKeys, latest.GroupKeys[:len(inUse.GroupKeys)], slices.Equal) {
+			s.holder.dropUnverifiable(s.cfg.Fleet.Name, s.groupKey)
+		}
 		inUse = latest
+		s.loop.Post(func() { s.followLayout(latest) })
 		s.log.Info("the fleet's files have changed", "groups", latest.Groups)
 		return new(routesLayout(latest))
 	}
 	return routes.New(routes.Config{
-		Layout: routesLayout(inUse), Reread: reread, Key: s.credentials.HintKey, GroupKey: s.credentials.GroupKey, Operators: s.credentials.Operators,
+		Layout: routesLayout(inUse), Reread: reread, Operators: s.credentials.Operators,
 		Group: s.cfg.Group, Slot: s.cfg.Slot, Addr: s.cfg.addr(),
 		Found:   func(addrs []string) { s.loop.Post(func() { s.voter.Discover(addrs...) }) },
 		Carried: s.receiveMarks,
 	}, conn)
+}
+
+// followLayout tells the voter of what may have changed for it.
+func (s *server) followLayout(l *fleet.Layout) {
+	s.followTicketKey(l.HintKey)
+	s.voter.MarkAgain(s.loop.Now(), l.GroupKey)
+	if l.Addr(s.cfg.Group, s.cfg.Slot) == s.cfg.addr() {
+		s.voter.Activate(s.loop.Now())
+	}
 }
 
 func routesLayout(l *fleet.Layout) routes.Layout {
@@ -35,7 +49,10 @@ func routesLayout(l *fleet.Layout) routes.Layout {
 	for group := range defaults {
 		defaults[group] = routes.Route{Leader: l.Preference(group)[0], Members: l.Peers(group)}
 	}
-	return routes.Layout{Defaults: defaults, GroupKeys: l.GroupKeys, Retired: len(l.Voters) - l.Groups, FirstGroups: l.FirstGroups}
+	return routes.Layout{
+		Defaults: defaults, GroupKeys: l.GroupKeys, GroupKey: l.GroupKey, Key: l.HintKey,
+		Retired: len(l.Voters) - l.Groups, FirstGroups: l.FirstGroups,
+	}
 }
 
 // layoutInUse rereads the fleet's files, so it must not run on the loop. It returns

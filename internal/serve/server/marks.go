@@ -49,6 +49,22 @@ func (h *holder) saveSoon() {
 	}
 }
 
+// dropUnverifiable forgets the marks of keys that have been replaced. They would seem to cover the new ones.
+func (h *holder) dropUnverifiable(fleet string, keyOf func(group int) ed25519.PublicKey) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	saved := h.marks.Save()
+	h.marks = marks.NewHolder(fleet, keyOf)
+	h.marks.Load(saved)
+}
+
+// groups returns those whose marks it keeps.
+func (h *holder) groups() []int {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.marks.Groups()
+}
+
 func (h *holder) answer(query marks.Message, send func([]byte)) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -133,7 +149,7 @@ const maxHolderReplies = 64
 // postHolderReply keeps a flood of replies from holding up the loop, since any voter of the fleet can
 // make them. The voter would ignore a forged mark, but only after checking its signature.
 func (s *server) postHolderReply(m marks.Message) {
-	if m.Mark != nil && !m.Mark.Verify(s.cfg.Fleet.Name, s.credentials.GroupKey.Public().(ed25519.PublicKey)) {
+	if m.Mark != nil && !m.Mark.Verify(s.cfg.Fleet.Name, s.credentials.GroupKey().Public().(ed25519.PublicKey)) {
 		m.Mark = nil
 	}
 	select {

@@ -159,7 +159,7 @@ func (s *server) parcel(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "the parcel is refused: "+err.Error(), http.StatusBadRequest)
 	case s.acceptMove(w, &batch.Move, batch.Move.Target):
 		if receipt, ok := s.performMoveOp(w, r, &batch.Move, op); ok {
-			w.Write(receipt.Encode(&batch.Move, s.credentials.GroupKey))
+			w.Write(receipt.Encode(&batch.Move, s.credentials.GroupKey()))
 		}
 	}
 }

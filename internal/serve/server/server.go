@@ -15,6 +15,7 @@ import (
 	"crypto/rand"
 	"log/slog"
 	"net/netip"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -50,6 +51,8 @@ type Config struct {
 	MaxClients int
 	// FeatureLevel is the highest that the voter offers; the newest if zero.
 	FeatureLevel int
+	// RestartHost, if it is not nil, has every voter of this host restarted.
+	RestartHost func()
 	// Profile serves net/http/pprof on the HTTP port.
 	Profile bool
 	Log     *slog.Logger
@@ -68,17 +71,18 @@ type server struct {
 	holder *holder
 
 	// These belong to the loop.
-	voter     *voter.Voter
-	peers     *peer.Transport
-	clients   *frontend.Service
-	courier   *courier.Courier
-	timings   timings
-	headroom  headroom
-	governor  *memory.Governor
-	revision  revision
-	holdings  holdings
-	exitAt    time.Duration // zero until the voter has stopped
-	redirects bool          // it led, and had clients, when it was told to resign
+	voter      *voter.Voter
+	peers      *peer.Transport
+	clients    *frontend.Service
+	courier    *courier.Courier
+	timings    timings
+	headroom   headroom
+	governor   *memory.Governor
+	revision   revision
+	ticketKeys ticketKeys
+	holdings   holdings
+	exitAt     time.Duration // zero until the voter has stopped
+	redirects  bool          // it led, and had clients, when it was told to resign
 
 	questions chan struct{} // a token for each that HTTP has put to the loop
 	replies   chan struct{} // a token for each holder's reply that awaits the loop
@@ -145,7 +149,7 @@ func Run(ctx context.Context, cfg Config) error {
 }
 
 func (c *Config) fillDefaults() error {
-	host, port, _ := fleet.SplitAddr(c.Fleet.Addr(c.Group, c.Slot))
+	host, port, _ := fleet.SplitAddr(cmp.Or(c.Fleet.HomeOn(c.voter(), c.Host), c.Fleet.Addr(c.Group, c.Slot)))
 	c.Host, c.Port = cmp.Or(c.Host, host), cmp.Or(c.Port, port)
 	c.Machine = cmp.Or(c.Machine, c.Host)
 	c.Zone = cmp.Or(c.Zone, c.Fleet.ZoneOf(c.Machine))
@@ -162,6 +166,8 @@ func (c *Config) fillDefaults() error {
 	}
 	return err
 }
+
+func (c *Config) voter() fleet.Voter { return fleet.Voter{Group: c.Group, Slot: c.Slot} }
 
 func (c *Config) addr() string { return fleet.JoinAddr(c.Host, c.Port) }
 
@@ -182,6 +188,7 @@ func (s *server) assemble(ports *listeners) (err error) {
 		Group: cfg.Group, TLS: s.credentials.PeerTLS(), Identify: cfg.Fleet.Identify, Log: s.log,
 	}, inputs{s})
 	s.peers.Become(s.voter.Self(), s.voter.Key())
+	s.ticketKeys = ticketKeys{s.credentials.HintKey()}
 	s.clients, s.courier = s.newClients(), s.newCourier()
 	s.lastView.Store(s.look())
 	return nil
@@ -202,6 +209,7 @@ func (s *server) newVoter() *voter.Voter {
 		pacer.start = &startPacer{now: s.loop.Now, sleep: time.Sleep, resumed: now, until: now + startTime}
 		fs = pacedFS{fs, pacer.start}
 	}
+	standby := cfg.addr() == f.SecondHome(cfg.voter()) && isEmpty(cfg.Data)
 	disk := storage.Open(fs, cfg.Data, id, rand.Reader)
 	disk.Pace, disk.Linger = pacer.pace, pacer.linger
 	disk.Clock = s.loop.Now
@@ -213,9 +221,17 @@ func (s *server) newVoter() *voter.Voter {
 		Addr: cfg.addr(), Bound: bound.String(),
 		Peers: f.Peers(cfg.Group), Preference: f.Preference(cfg.Group),
 		ManualRollCall: f.ManualRollCall(), RebuildSuperseded: f.RebuildSuperseded(), IDWindow: f.IDWindow(),
-		Operators: s.credentials.Operators, GroupKey: s.credentials.GroupKey, Holders: s.holders(),
+		Operators: s.credentials.Operators, GroupKey: s.credentials.GroupKey(), Holders: s.holders(),
 		Groups: func() int { return s.gossip.Map().Groups() },
 		Disk:   disk, Random: rand.Reader, Clock: s.loop.Now, Wall: time.Now, Log: s.log, Observe: s.timings.observeEvent,
-		Timing: timing, Limits: limitsWithin(s.budget), Level: cfg.FeatureLevel,
+		Timing: timing, Limits: limitsWithin(s.budget), Level: cfg.FeatureLevel, Standby: standby,
 	}, s.loop.Now())
+}
+
+// isEmpty reports whether a directory is empty, and makes it if need be, so that its free space can be told.
+// A process that has been named has written there, and must rejoin by itself when it restarts.
+func isEmpty(dir string) bool {
+	_ = os.MkdirAll(dir, 0o700) // the voter will say so if it cannot write there
+	entries, _ := os.ReadDir(dir)
+	return len(entries) == 0
 }

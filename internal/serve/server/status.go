@@ -70,11 +70,13 @@ func (s *server) view(ctx context.Context) *view {
 	own := *v // other requests may be reading v
 	own.status.Stalled, own.status.Usage = err != nil, s.usage()
 	own.status.Credentials, own.status.Layout = credentials, s.layoutInUse()
-	own.status.AwaitingRestart = s.credentials.AwaitingRestart(s.cfg.Group)
+	own.status.AwaitingRestart = s.credentials.AwaitingRestart()
 	if b := s.credentials.Bundle(); b != nil {
 		own.status.Bundle = b.ID()
 	}
 	own.owners, own.backedUp = s.gossip.Map().Keyspace, s.backups.completed.Load()
 	own.status.Owners = own.owners.OwnersDigest()
+	own.status.HoldsMarks = s.holder.groups()
+	own.status.Supervised, own.status.Outdated = s.cfg.RestartHost != nil, s.cfg.RestartHost != nil && outdated()
 	return &own
 }

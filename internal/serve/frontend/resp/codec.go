@@ -9,8 +9,13 @@ type Codec struct {
 
 // NewCodec takes the secret that authenticates alias tokens. All of a fleet's voters need the same one.
 func NewCodec(ticketKey []byte) *Codec {
-	return &Codec{Errors: map[string]uint64{}, tickets: newTickets(ticketKey)}
+	c := &Codec{Errors: map[string]uint64{}, tickets: new(tickets)}
+	c.UseTicketKeys(ticketKey)
+	return c
 }
+
+// UseTicketKeys issues alias tokens with the first of some secrets, and accepts those of any.
+func (c *Codec) UseTicketKeys(keys ...[]byte) { c.tickets.use(keys...) }
 
 // NewCall returns a call that is ready for Reset.
 func (c *Codec) NewCall() *Call { return &Call{tickets: c.tickets} }

@@ -37,25 +37,30 @@ func receiptFor(alias []byte) subject { return subject{'R', alias, nil} }
 
 // tickets issues and verifies tickets, without allocating.
 type tickets struct {
-	mac           hash.Hash
+	macs          []hash.Hash // the first issues, and any verifies
 	message, text []byte
 }
 
-func newTickets(fleetKey []byte) *tickets {
-	// The fleet's key has another use, so tickets get one that is derived from it.
-	derive := hmac.New(sha256.New, fleetKey)
-	derive.Write([]byte("muster alias tickets"))
-	return &tickets{mac: hmac.New(sha256.New, derive.Sum(nil))}
+func (t *tickets) use(fleetKeys ...[]byte) {
+	t.macs = nil
+	for _, key := range fleetKeys {
+		// The fleet's key has another use, so tickets get one that is derived from it.
+		derive := hmac.New(sha256.New, key)
+		derive.Write([]byte("muster alias tickets"))
+		t.macs = append(t.macs, hmac.New(sha256.New, derive.Sum(nil)))
+	}
 }
 
 // issue returns a ticket's text, which is valid until the next call.
-func (t *tickets) issue(number uint64, s subject) []byte {
+func (t *tickets) issue(number uint64, s subject) []byte { return t.sign(t.macs[0], number, s) }
+
+func (t *tickets) sign(mac hash.Hash, number uint64, s subject) []byte {
 	m := binary.BigEndian.AppendUint64(t.message[:0], number)
 	m = binary.BigEndian.AppendUint32(append(m, s.kind), uint32(len(s.alias)))
 	m = append(append(m, s.alias...), s.key...)
-	t.mac.Reset()
-	t.mac.Write(m)
-	t.message = t.mac.Sum(m[:numberBytes])
+	mac.Reset()
+	mac.Write(m)
+	t.message = mac.Sum(m[:numberBytes])
 	t.text = hex.AppendEncode(t.text[:0], t.message[:ticketBytes])
 	return t.text
 }
@@ -67,8 +72,13 @@ func (t *tickets) verify(text []byte, s subject) (number uint64, ok bool) {
 		return 0, false
 	}
 	number = binary.BigEndian.Uint64(ticket[:])
-	t.issue(number, s)
-	return number, hmac.Equal(ticket[:], t.message[:ticketBytes])
+	for _, mac := range t.macs {
+		t.sign(mac, number, s)
+		if hmac.Equal(ticket[:], t.message[:ticketBytes]) {
+			return number, true
+		}
+	}
+	return number, false
 }
 
 // isUnkeyedToken recognizes the tokens of early versions, whose checksum anyone can

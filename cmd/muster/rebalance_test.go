@@ -1,0 +1,328 @@
+package main_test
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+
+	"example.com/muster/client"
+	"example.com/muster/internal/lab/rig"
+	"example.com/muster/internal/lab/rig/rigtest"
+	"example.com/muster/internal/operate/admin"
+	"example.com/muster/internal/operate/fleet"
+)
+
+// A site is a fleet whose hosts are loopback addresses in three zones, each with its own folder and binary.
+type site struct {
+	*rig.Fleet
+	t   *testing.T
+	ups map[string]*daemon
+}
+
+func hostName(n int) string { return fmt.Sprint("127.0.0.", 10+n) }
+
+func withZone(n int) string { return fmt.Sprintf("%s@z%d", hostName(n), n%3) }
+
+func startSite(t *testing.T, groups, hosts int) *site {
+	s := &site{Fleet: rigtest.New(t, rig.Options{Groups: groups}), t: t, ups: map[string]*daemon{}}
+	var names []string
+	for n := range hosts {
+		names = append(names, withZone(n))
+	}
+	port := strconv.Itoa(s.Home(0, 0).Port)
+	must(t, os.RemoveAll(s.Config.Dir))
+	s.MustRun("init", "--groups", strconv.Itoa(groups), "--base-port", port, "--hosts", strings.Join(names, ","),
+		"--client-tls", "required", "--client-password", "required")
+	s.reload()
+	for n := range hosts {
+		s.join(hostName(n))
+	}
+	s.MustRun("form")
+	s.settle()
+	return s
+}
+
+func (s *site) reload() *fleet.Config {
+	var err error
+	s.Config, err = fleet.Load(s.Config.Dir)
+	must(s.t, err)
+	return s.Config
+}
+
+func (s *site) dir(host string) string { return filepath.Join(s.Root, host) }
+
+func (s *site) program(host string) string { return filepath.Join(s.Root, host+".bin") }
+
+func (s *site) join(host string) {
+	must(s.t, os.Symlink(s.Binary, s.program(host)))
+	s.start(host, "--join", s.Config.JoinPath(host))
+}
+
+func (s *site) start(host string, args ...string) {
+	own := &rig.Fleet{}
+	own.Binary = s.program(host)
+	s.ups[host] = startDaemon(s.t, own, append([]string{"up", "--dir", s.dir(host)}, args...)...)
+	s.ups[host].f = s.Fleet
+}
+
+func (s *site) add(n int) string {
+	s.host("add", withZone(n))
+	return hostName(n)
+}
+
+func (s *site) host(verb string, args ...string) string {
+	s.t.Helper()
+	return s.MustRun("host", append([]string{verb}, args...)...)
+}
+
+// settle waits until the fleet passes every check, placement among them.
+func (s *site) settle() { s.MustRun("status", "--wait", s.Patience.String()) }
+
+func (s *site) login() client.Options {
+	trust, password, err := s.reload().ClientCredentials(hostName(0))
+	must(s.t, err)
+	return client.Options{Addrs: s.Config.Voters[0], TLS: trust, Password: password}
+}
+
+// serve keeps a client counting, and returns a function that insists that no call has failed.
+func (s *site) serve() (check func()) {
+	load := &counter{options: s.login(), patience: s.Patience}
+	ctx, stop := context.WithCancel(context.Background())
+	var running sync.WaitGroup
+	running.Go(func() { load.run(ctx) })
+	s.t.Cleanup(func() { stop(); running.Wait() })
+	return func() { s.t.Helper(); load.use(s.t, s.login()) }
+}
+
+// beginMove has a rebalance give a slot a second home on a new host, and kills it there. Then the host starts.
+func (s *site) beginMove(n int) fleet.Relocation {
+	host := s.add(n)
+	command := startDaemon(s.t, s.Fleet, "rebalance", "--dir", s.Config.Dir)
+	command.await("nothing answers at " + host)
+	command.stop(syscall.SIGKILL)
+	s.join(host)
+	m := s.reload().Relocations()[0]
+	s.Await("the standby", func() error {
+		if !slices.ContainsFunc(status(s.t, s.Fleet).Groups[m.Group].Others, standsBy) {
+			return errors.New("no process stands by")
+		}
+		return nil
+	})
+	return m
+}
+
+func standsBy(p admin.Process) bool { return strings.Contains(p.Reason, "stands by") }
+
+func TestHostsAreAddedRemovedAndMendedUnderLoad(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, 3, 6)
+	check := s.serve()
+
+	added := hostName(6)
+	wantText(t, s.host("add", withZone(6)), "to "+added, "muster rebalance")
+	s.join(added)
+	wantText(t, s.MustRun("rebalance", "--dry-run"), "0 to 2", "Nothing has been changed")
+	wantText(t, s.MustRun("rebalance"), "2 of 2", "Done")
+	wantText(t, s.MustRun("rebalance"), "No voter needs to move")
+	s.settle()
+	check()
+
+	leaving := hostName(0)
+	had := s.reload().VotersOn(leaving)
+	mustFail(t, s.Fleet, "is not gone", "host", "remove", leaving, "--gone")
+	mustFail(t, s.Fleet, "has no host db9", "host", "remove", "db9")
+	mustFail(t, s.Fleet, "add a host first", "host", "remove", hostName(2), hostName(5))
+	s.host("remove", leaving)
+	s.settle()
+	check()
+	wantText(t, s.ups[leaving].await("no longer needed"), "Its data stays")
+	for _, v := range had {
+		if kept, _ := os.ReadDir(filepath.Join(s.dir(leaving), "data", v.String())); len(kept) == 0 {
+			t.Errorf("the data of %v is gone", v)
+		}
+	}
+
+	dead := hostName(1)
+	s.ups[dead].stop(syscall.SIGKILL)
+	mustFail(t, s.Fleet, "host remove --dir "+s.Config.Dir+" "+dead+" --gone", "rebalance")
+	s.host("remove", dead, "--gone")
+	s.settle()
+	check()
+	if f := s.reload(); len(f.Members()) != 5 || len(f.Hosts()) != 5 || f.ZoneOf(dead) != "" {
+		t.Errorf("the fleet has the hosts %v, uses %v, and has the zones %v", f.Members(), f.Hosts(), f.Zones)
+	}
+}
+
+func TestARemovedHostKeepsNoKeyThatWorks(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, 2, 6)
+	leaving := hostName(0)
+	stolenDir := filepath.Join(s.Root, "stolen")
+	must(t, os.Mkdir(stolenDir, 0o700))
+	must(t, os.CopyFS(filepath.Join(stolenDir, "credentials"), os.DirFS(filepath.Join(s.dir(leaving), "credentials"))))
+	for _, name := range []string{"fleet.toml", "routes.pub"} {
+		must(t, os.Link(filepath.Join(s.dir(leaving), name), filepath.Join(stolenDir, name)))
+	}
+	folder, err := fleet.Load(stolenDir)
+	must(t, err)
+	v := folder.VotersOn(leaving)[0]
+	stolen, err := folder.Credentials(v.Group, v.Slot)
+	must(t, err)
+	// A voter that accepts a peer's certificate goes on to wait for its greeting, and one that does not sends an alert.
+	refusedAsPeer := func(addr string) bool {
+		conn, err := tls.Dial("tcp", fleet.PeerAddr(addr), stolen.PeerTLS())
+		if err == nil {
+			defer conn.Close()
+			must(t, conn.CloseWrite())
+			_, err = conn.Read(make([]byte, 1))
+		}
+		return err != nil && strings.Contains(err.Error(), "bad certificate")
+	}
+	mayLogIn := func(addr string, login fleet.Login) bool {
+		options := s.login()
+		options.Addrs, options.Username, options.Password = []string{addr}, login.User, login.Password
+		conn, err := client.Dial(t.Context(), options)
+		if err == nil {
+			conn.Close()
+		}
+		return err == nil || !strings.Contains(err.Error(), "WRONGPASS")
+	}
+	peer := folder.Addr(v.Group, (v.Slot+1)%fleet.Slots)
+	if refusedAsPeer(peer) || !mayLogIn(peer, stolen.VoterLogin()) || !mayLogIn(peer, stolen.SweeperLogin()) {
+		t.Fatal("the credentials do not work even before the removal")
+	}
+
+	s.host("remove", leaving)
+	s.settle()
+	if !refusedAsPeer(peer) || mayLogIn(peer, stolen.VoterLogin()) || mayLogIn(peer, stolen.SweeperLogin()) {
+		t.Error("the certificate, hints.key or the group's key still works")
+	}
+	// The host has been running all along, and has taken every bundle that it could.
+	for _, name := range []string{"hints.key", "g0.key", "g1.key"} {
+		current, err := os.ReadFile(filepath.Join(s.Config.Dir, "credentials", name))
+		must(t, err)
+		if kept, _ := os.ReadFile(filepath.Join(s.dir(leaving), "credentials", name)); bytes.Equal(kept, current) {
+			t.Errorf("the removed host has the new %s", name)
+		}
+	}
+	s.Await("marks with the new keys", func() error {
+		ctx, cancel := context.WithTimeout(t.Context(), s.Patience)
+		defer cancel()
+		mover := &admin.Mover{Client: admin.NewClient(s.reload()), Patience: s.Patience, Say: t.Logf}
+		return (&admin.Relocator{Mover: mover}).AwaitMarks(ctx)
+	})
+}
+
+func TestAMoveThatIsKilledAtAnyStepIsFinishedByRunningItAgain(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, 2, 5)
+	check := s.serve()
+	m := s.beginMove(5)
+	s.settle() // a process that stands by is no fault
+
+	// The slot changes hands, and both its hosts restart before fleet.toml says so.
+	s.MustRun("replace", "--group", strconv.Itoa(m.Group), "--slot", strconv.Itoa(m.Slot))
+	for _, host := range []string{m.To, m.From} {
+		s.ups[host].stop(syscall.SIGTERM)
+		s.start(host)
+		s.MustRun("status", "--wait", s.Patience.String(), "--only", "voters")
+	}
+	s.MustRun("rebalance")
+	s.settle()
+	check()
+	if f := s.reload(); len(f.Relocations()) > 0 || f.HomeOn(m.Voter, m.To) == "" {
+		t.Errorf("%v is at %v", m.Voter, f.Homes(m.Voter))
+	}
+
+	// It can go back to the host that still has its old data.
+	s.ups[m.From].await("no longer needed")
+	s.MustRun("rebalance", "--move", m.Voter.String(), "--to", m.From)
+	s.settle()
+	check()
+}
+
+func TestNoSlotMovesWhileItsGroupLacksAnotherVoter(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, 2, 5)
+	m := s.beginMove(5)
+	other := fleet.HostOf(s.Config.Addr(m.Group, (m.Slot+1)%fleet.Slots))
+	s.ups[other].stop(syscall.SIGTERM)
+	mustFail(t, s.Fleet, "is not whole", "rebalance")
+	s.start(other)
+	s.settle()
+
+	// The move can be given up, with its host.
+	s.host("remove", m.To)
+	if f := s.reload(); len(f.Relocations()) > 0 || f.HomeOn(m.Voter, m.From) == "" {
+		t.Errorf("%v is at %v", m.Voter, f.Homes(m.Voter))
+	}
+	s.ups[m.To].await("no longer needed")
+}
+
+func TestRecoverNamesAStandbyWhoseSlotHasNoOtherProcess(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, 2, 5)
+	m := s.beginMove(5)
+	group := strconv.Itoa(m.Group)
+	for n := range 5 {
+		s.ups[hostName(n)].stop(syscall.SIGKILL)
+	}
+	for n := range 5 {
+		if hostName(n) != m.From {
+			s.start(hostName(n))
+		}
+	}
+	awaitStatus(s.Fleet, fmt.Sprintf("slot %d has no process that answers", m.Slot))
+	// With the standby as its one empty slot, the group may restart by itself before the plan is made.
+	_, _ = s.Run("recover", "--group", group)
+	s.MustRun("status", "--group", group, "--wait", s.Patience.String(), "--only", "voters")
+}
+
+// No group keeps the record of where slots live, so even group 0 can be mended without a majority.
+func TestAGroupThatHasLostThreeHostsGetsNewHomesAndIsRecovered(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, 1, 5)
+	gone := []string{hostName(0), hostName(1), hostName(2)}
+	for n := 6; n < 9; n++ {
+		s.join(s.add(n))
+	}
+	for _, host := range gone {
+		s.ups[host].stop(syscall.SIGKILL)
+	}
+	removal := append([]string{"remove", "--gone"}, gone...)
+	awaitStatus(s.Fleet, "0 of 1 group serving")
+	mustFail(t, s.Fleet, "group 0 is not serving", "host", removal...)
+	awaitStatus(s.Fleet, "are empty or damaged")
+	follow(t, s.Fleet, s.MustRun("recover", "--group", "0"))
+	s.MustRun("host", removal...)
+	s.settle()
+}
+
+// A recovery needs a process in every slot, so `up` must not stop one just because it is refused.
+func TestUpKeepsTheSupersededVotersOfAHostThatWasRestoredFromABackup(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, 1, 5)
+	host := hostName(0)
+	data, backup := filepath.Join(s.dir(host), "data"), filepath.Join(s.Root, "backup")
+	s.ups[host].stop(syscall.SIGTERM)
+	must(t, os.CopyFS(backup, os.DirFS(data)))
+	s.start(host)
+	s.settle()
+	s.ups[host].stop(syscall.SIGTERM)
+	must(t, errors.Join(os.RemoveAll(data), os.Rename(backup, data)))
+	s.start(host)
+	awaitStatus(s.Fleet, "superseded")
+	s.add(5) // a new bundle has `up` think again
+	s.MustRun("replace", "--all")
+	s.settle()
+}

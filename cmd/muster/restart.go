@@ -1,0 +1,148 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"os/signal"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+
+	"example.com/muster/internal/operate/admin"
+	"example.com/muster/internal/operate/fleet"
+)
+
+// rollFlags are those of the commands that restart one host after another.
+type rollFlags struct {
+	fleetFlag
+	Watch   time.Duration `default:"30s" help:"How long to watch the first host (default: ${default})."`
+	Timeout time.Duration `default:"5m" help:"How long to wait for each host (default: ${default})."`
+	DryRun  bool          `help:"Show the plan, and change nothing."`
+}
+
+type restartCmd struct {
+	rollFlags
+	Hosts []string `arg:"" optional:"" name:"host" help:"The hosts to restart (default: all)."`
+}
+
+func (c *restartCmd) Run(ctx context.Context) error {
+	return c.roll(ctx, "restart", func(all []admin.HostRestart) ([]admin.HostRestart, error) {
+		for _, name := range c.Hosts {
+			if !slices.ContainsFunc(all, func(h admin.HostRestart) bool { return h.Host == name }) {
+				return nil, fmt.Errorf("no voter runs on %s: write the name as `muster host list` does", name)
+			}
+		}
+		return slices.DeleteFunc(all, func(h admin.HostRestart) bool {
+			return len(c.Hosts) > 0 && !slices.Contains(c.Hosts, h.Host)
+		}), nil
+	})
+}
+
+type upgradeCmd struct{ rollFlags }
+
+func (c *upgradeCmd) Run(ctx context.Context) error {
+	return c.roll(ctx, "upgrade", func(all []admin.HostRestart) ([]admin.HostRestart, error) {
+		outdated := slices.DeleteFunc(slices.Clone(all), func(h admin.HostRestart) bool { return !h.Outdated })
+		if len(outdated) == 0 {
+			return nil, errors.New("every host runs the binary that is installed there: install the new one first")
+		}
+		if rest := len(all) - len(outdated); rest > 0 {
+			fmt.Printf("Leaving alone %s on which the installed binary runs already.\n", admin.Count(rest, "host"))
+		}
+		return outdated, nil
+	})
+}
+
+func (c *rollFlags) roll(
+	ctx context.Context, command string, choose func([]admin.HostRestart) ([]admin.HostRestart, error),
+) error {
+	f, unlock, err := c.loadLocked(ctx, (*fleet.Config).LockForBackup, command) // a recover need not wait for it
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	mover := (&moveFlags{Timeout: c.Timeout}).mover(f)
+	hosts, err := mover.PlanRestart(ctx)
+	if err == nil {
+		hosts, err = choose(hosts)
+	}
+	if err != nil {
+		return err
+	}
+	var names []string
+	for _, h := range hosts {
+		names = append(names, h.Host)
+	}
+	fmt.Printf("The plan for %s: restart %s, one at a time: %s.\n",
+		f.Name, admin.Count(len(hosts), "host"), strings.Join(names, ", "))
+	if c.DryRun {
+		fmt.Println("Nothing has been changed.")
+		return nil
+	}
+	var tried string // the first host's build
+	for i, h := range hosts {
+		var watch time.Duration
+		if i == 0 && len(hosts) > 1 {
+			watch = c.Watch
+			fmt.Printf("Trying %s first, and watching it for %v.\n", h.Host, watch)
+		}
+		build, err := mover.Restart(ctx, h, watch)
+		if i == 0 {
+			tried = build
+		}
+		if err == nil && build != tried && command == "upgrade" {
+			err = fmt.Errorf("it runs %s now, and %s runs %s: install one build on all", build, names[0], tried)
+		}
+		if err != nil {
+			return fmt.Errorf("stopped at %s, and left the %s after it alone: %w\nSee `%s`, and then run this again",
+				h.Host, admin.Count(len(hosts)-i-1, "host"), err, mover.Command("status", ""))
+		}
+		fmt.Printf("%d of %d  %s serves again, with %s of %s\n",
+			i+1, len(hosts), h.Host, admin.Count(h.Voters, "voter"), build)
+	}
+	fmt.Println("Done.")
+	return nil
+}
+
+// A voter passes an operator's request for a restart on to its `muster up` with a signal.
+const (
+	restartSignal = syscall.SIGUSR1
+	// upVariable has the pid of `muster up`, in its voters' environment.
+	upVariable = "MUSTER_UP_PID"
+)
+
+// hostRestarter returns how this voter can ask its `muster up` to restart, or nil if it has none.
+func hostRestarter() func() {
+	parent := os.Getppid()
+	if os.Getenv(upVariable) != strconv.Itoa(parent) {
+		return nil
+	}
+	return func() { _ = syscall.Kill(parent, restartSignal) } // it cannot have ended: its voters end with it
+}
+
+// untilRestart returns a context that also ends when a restart is asked for.
+func untilRestart(ctx context.Context) (context.Context, context.CancelFunc) {
+	return signal.NotifyContext(ctx, restartSignal)
+}
+
+// installedPath returns the path by which this program was started. If that is
+// a symbolic link it is not followed, since an upgrade may point it elsewhere.
+func installedPath() (string, error) {
+	if path, err := exec.LookPath(os.Args[0]); err == nil {
+		return filepath.Abs(path)
+	}
+	return os.Executable()
+}
+
+// startAfresh replaces this process with the program at a path, so that an upgrade reaches `muster up` too.
+// If that cannot run, this one ends, and systemd goes on trying until a binary that works is installed.
+func startAfresh(program string) error {
+	say("restarting from %s, as an operator has asked", program)
+	return fmt.Errorf("starting %s: %w", program, syscall.Exec(program, os.Args, os.Environ()))
+}

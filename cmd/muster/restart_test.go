@@ -1,0 +1,94 @@
+package main_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+	"time"
+
+	"example.com/muster/internal/lab/rig"
+	"example.com/muster/internal/lab/rig/rigtest"
+	"example.com/muster/internal/operate/fleet"
+)
+
+func (s *site) install(host, program string) {
+	must(s.t, os.Remove(s.program(host)))
+	must(s.t, os.Symlink(program, s.program(host)))
+}
+
+// started returns when each host's voter of group 0 started.
+func (s *site) started() map[string]time.Time {
+	times := map[string]time.Time{}
+	for _, p := range status(s.t, s.Fleet).Groups[0].Slots {
+		times[fleet.HostOf(p.Addr)] = p.Started
+	}
+	return times
+}
+
+func (s *site) restartedSince(before map[string]time.Time) (n int) {
+	for host, at := range s.started() {
+		if !at.Equal(before[host]) {
+			n++
+		}
+	}
+	return n
+}
+
+func TestAnUpgradeStopsAtABadFirstHostAndGoesOnWithAGoodBinary(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, 1, 5)
+	check := s.serve()
+	mustFail(t, s.Fleet, "install the new one first", "upgrade")
+	mustFail(t, s.Fleet, "no voter runs on db9", "restart", "db9")
+
+	binary, err := os.ReadFile(s.Binary)
+	must(t, err)
+	good, bad := filepath.Join(s.Root, "good"), filepath.Join(s.Root, "bad")
+	// A child that is forked while these are open for writing would keep them from being run.
+	syscall.ForkLock.RLock()
+	must(t, os.WriteFile(good, binary, 0o700))
+	must(t, os.WriteFile(bad, []byte("#!/bin/sh\necho broken\n"), 0o700))
+	syscall.ForkLock.RUnlock()
+	for host := range s.ups {
+		s.install(host, bad)
+	}
+	before := s.started()
+	mustFail(t, s.Fleet, "left the 4 hosts after it alone", "upgrade", "--timeout", "3s")
+	if n := s.restartedSince(before); n != 1 {
+		t.Fatalf("%d hosts have been restarted", n)
+	}
+	mustFail(t, s.Fleet, "is not whole", "upgrade")
+	check()
+
+	for host, at := range s.started() {
+		s.install(host, good)
+		if at.IsZero() { // as systemd would
+			s.ups[host].await("broken")
+			s.start(host)
+		}
+	}
+	s.settle()
+	wantText(t, s.MustRun("upgrade", "--watch", "1s"), "Leaving alone 1 host", "4 of 4", "Done")
+	for host, up := range s.ups {
+		if running, _ := os.Readlink(fmt.Sprintf("/proc/%d/exe", up.Process.Pid)); running != good {
+			t.Errorf("the `muster up` of %s runs %s", host, running)
+		}
+	}
+	check()
+
+	before = s.started()
+	s.MustRun("restart", hostName(1), hostName(3), "--watch", "0s")
+	if n := s.restartedSince(before); n != 2 {
+		t.Errorf("%d hosts have been restarted", n)
+	}
+	check()
+}
+
+func TestARestartRefusesVotersThatNothingWouldStartAgain(t *testing.T) {
+	t.Parallel()
+	f := rigtest.New(t, rig.Options{})
+	f.Boot()
+	mustFail(t, f, "not started by `muster up`", "restart")
+}

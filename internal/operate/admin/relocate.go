@@ -1,0 +1,292 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"example.com/muster/internal/operate/adminapi"
+	"example.com/muster/internal/operate/fleet"
+	"example.com/muster/internal/protocol/orders"
+)
+
+// secondHomeLevel is the feature level of the first build that can read a fleet.toml with second homes.
+const secondHomeLevel = 3
+
+// A Relocator moves slots between hosts, in the four steps of fleet/homes.go. The caller must hold the folder's lock.
+//
+// It keeps nothing that is not in fleet.toml or the rosters. So after it has been stopped at any point, a new plan
+// for the same goal takes up the work where it was left.
+type Relocator struct {
+	*Mover
+	// Publish changes the fleet's homes from those of one configuration to those of another.
+	Publish func(ctx context.Context, note string, from, to *fleet.Config) error
+	// Leaving are the hosts that are being emptied. Gone means that they are dead, so that their slots are
+	// mended even while other things are wrong.
+	Leaving []string
+	Gone    bool
+	// Moved is told of each slot that has changed hands, one call at a time.
+	Moved func(fleet.Relocation)
+}
+
+func (r *Relocator) isGone(addr string) bool {
+	return r.Gone && slices.Contains(r.Leaving, fleet.HostOf(addr))
+}
+
+// Survey returns the configuration from which to plan and the hosts that have a voter down, or why no slot should move
+// now. It changes nothing. The moves that an earlier command began are complete in that configuration if they
+// have happened, and dropped if they are in the way.
+func (r *Relocator) Survey(ctx context.Context) (from *fleet.Config, unfit map[string]bool, err error) {
+	groups := r.lookGently(ctx, r.everyGroup())
+	from, unfit = r.fleet, map[string]bool{}
+	if err := checkUpgraded(groups, secondHomeLevel); err != nil {
+		return nil, nil, err
+	}
+	for _, m := range from.Relocations() {
+		g, second := groups[m.Group], r.fleet.SecondHome(m.Voter)
+		seat := g.roster.Seats[m.Slot]
+		mendFirst := slices.ContainsFunc(r.fleet.Voters[m.Group], r.isGone) && !r.isGone(r.fleet.Homes(m.Voter)[0])
+		switch {
+		case seat.Voter.Addr == second:
+			from = from.Arrived(m.Voter)
+		case slices.Contains(r.Leaving, m.To) || mendFirst && seat.Learner.Addr != second:
+			from = from.Stayed(m.Voter)
+		}
+	}
+	for _, g := range groups {
+		for _, p := range g.Slots {
+			v := fleet.Voter{Group: g.Number, Slot: p.Slot}
+			switch {
+			case r.isGone(p.Addr) && p.Condition.Serving():
+				return nil, nil, fmt.Errorf("%s is not gone: %v serves there. Leave out --gone", fleet.HostOf(p.Addr), v)
+			case !r.Gone && !p.Condition.Serving() && from.SecondHome(v) == "":
+				return nil, nil, fmt.Errorf("%w. Mend that first; or if that host is gone for good, run `%s`",
+					notServing(g, p), r.Command("host remove", "%s --gone", fleet.HostOf(p.Addr)))
+			case r.Gone && p.Condition == Down:
+				unfit[fleet.HostOf(p.Addr)] = true
+			}
+		}
+	}
+	return from, unfit, ctx.Err()
+}
+
+func notServing(g *Group, p Process) error {
+	return fmt.Errorf("group %d is not whole: slot %d, at %s, is not serving (%s)", g.Number, p.Slot, p.Addr, p.Reason)
+}
+
+// Relocate carries out a plan that was made from what Survey returned, and returns the final configuration.
+// It goes in rounds, each of which moves at most one slot of every group.
+func (r *Relocator) Relocate(ctx context.Context, from *fleet.Config, moves []fleet.Relocation) (*fleet.Config, error) {
+	if err := r.become(ctx, "settle interrupted moves", from); err != nil {
+		return nil, err
+	}
+	for len(moves) > 0 {
+		var round []fleet.Relocation
+		round, moves = firstOfEachGroup(moves)
+		if err := r.moveRound(ctx, round); err != nil {
+			return nil, err
+		}
+	}
+	return r.fleet, nil
+}
+
+func firstOfEachGroup(moves []fleet.Relocation) (first, rest []fleet.Relocation) {
+	seen := map[int]bool{}
+	for _, m := range moves {
+		if seen[m.Group] {
+			rest = append(rest, m)
+		} else {
+			seen[m.Group], first = true, append(first, m)
+		}
+	}
+	return first, rest
+}
+
+// become publishes a configuration, unless it has the homes of the present one.
+func (r *Relocator) become(ctx context.Context, note string, next *fleet.Config) error {
+	if next.HasHomesOf(r.fleet) {
+		return nil
+	}
+	if err := r.Publish(ctx, note, r.fleet, next); err != nil {
+		return err
+	}
+	r.Close()
+	r.Client = NewClient(next)
+	return nil
+}
+
+func (r *Relocator) moveRound(ctx context.Context, round []fleet.Relocation) error {
+	if !r.Gone {
+		if err := r.AwaitMarks(ctx); err != nil {
+			return err
+		}
+	}
+	next, err := r.fleet.WithSecondHomes(round...)
+	if err != nil {
+		return err
+	}
+	if err := r.become(ctx, "give second homes to "+Count(len(round), "slot"), next); err != nil {
+		return err
+	}
+	arrived, failure := r.handOverAll(ctx, round)
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	return errors.Join(failure, r.become(ctx, "move "+Count(len(arrived), "slot"), r.fleet.Arrived(arrived...)))
+}
+
+// handOverAll moves the slots of many groups at once. A move costs the host of its group's leader a snapshot,
+// and the new host the loading of it, so each host has a part in one move at a time. No move begins after a failure.
+func (r *Relocator) handOverAll(ctx context.Context, round []fleet.Relocation) (arrived []fleet.Voter, failure error) {
+	var mu sync.Mutex
+	ended, busy := sync.NewCond(&mu), map[string]bool{}
+	hostsOf := func(m fleet.Relocation) [2]string {
+		return [2]string{m.To, fleet.HostOf(r.fleet.Addr(m.Group, r.fleet.Preference(m.Group)[0]))}
+	}
+	occupy := func(m fleet.Relocation, is bool) { busy[hostsOf(m)[0]], busy[hostsOf(m)[1]] = is, is }
+	mayBegin := func(m fleet.Relocation) bool { return !busy[hostsOf(m)[0]] && !busy[hostsOf(m)[1]] }
+
+	var running sync.WaitGroup
+	mu.Lock()
+	for waiting := slices.Clone(round); len(waiting) > 0 && failure == nil; {
+		i := slices.IndexFunc(waiting, mayBegin)
+		if i < 0 {
+			ended.Wait()
+			continue
+		}
+		m := waiting[i]
+		waiting = slices.Delete(waiting, i, i+1)
+		occupy(m, true)
+		running.Go(func() {
+			err := r.handOver(ctx, m)
+			mu.Lock()
+			defer mu.Unlock()
+			if err == nil {
+				arrived = append(arrived, m.Voter)
+				r.Moved(m)
+			}
+			failure = cmp.Or(failure, err)
+			occupy(m, false)
+			ended.Signal()
+		})
+	}
+	mu.Unlock()
+	running.Wait()
+	return arrived, failure
+}
+
+// handOver waits until a slot may go to the process at its second home, and then replaces its voter with that.
+func (r *Relocator) handOver(ctx context.Context, m fleet.Relocation) error {
+	addr, majority := r.fleet.SecondHome(m.Voter), true
+	err := r.until(ctx, fmt.Sprint("the move of ", m.Voter), func(ctx context.Context) error {
+		g := r.Look(ctx, m.Group)[0]
+		if r.isGone(r.fleet.Homes(m.Voter)[0]) && !g.Health.Serving() {
+			majority = false
+			return nil
+		}
+		return r.checkHandOver(g, m, addr)
+	})
+	// A group with no leader cannot hand anything over. The dead slot gets its new home all the same, since an empty
+	// process there is what a roll call or a recovery needs, and it is only those that can seat it.
+	if err != nil || !majority {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, r.Patience)
+	defer cancel()
+	_, err = r.Replace(ctx, m.Voter, addr)
+	return err
+}
+
+// checkHandOver returns why a slot should not go to the process at addr yet. A replacement leaves a group
+// with four voters for a moment, so the other four must serve, unless this one is lost already.
+func (r *Relocator) checkHandOver(g *Group, m fleet.Relocation, addr string) error {
+	for _, p := range g.Slots {
+		needed := p.Slot != m.Slot && (g.Slots[m.Slot].Condition.Serving() || !g.Health.Serving())
+		if needed && !p.Condition.Serving() {
+			return notServing(g, p)
+		}
+	}
+	running := g.running()
+	i := slices.IndexFunc(running, func(p Process) bool { return p.Addr == addr && p.Slot == m.Slot })
+	if i < 0 {
+		return fmt.Errorf("nothing answers at %s. Start `muster up` on %s, with its join file if it is new; "+
+			"or give that host up with `%s`", addr, m.To, r.Command("host remove", "%s", m.To))
+	}
+	if p := running[i]; p.status.Standby && p.Usage.DiskSize > 0 && p.Usage.DiskFree < 2*g.latest.StoreBytes {
+		return permanentError{fmt.Errorf("%s has %s of disk free, and %v needs %s: make room there",
+			m.To, Size(p.Usage.DiskFree), m.Voter, Size(2*g.latest.StoreBytes))}
+	}
+	return nil
+}
+
+// AwaitMarks waits until every group's holders have its marks. A slot's marks stay behind when it moves, and a change
+// of homes may choose other holders. So without this, a few rounds could leave a group with no holder that has one.
+func (r *Relocator) AwaitMarks(ctx context.Context) error {
+	return r.until(ctx, "the holders of marks", func(ctx context.Context) error {
+		groups := r.lookGently(ctx, r.everyGroup())
+		for _, g := range groups {
+			for _, v := range r.fleet.Holders(g.Number) {
+				p := groups[v.Group].Slots[v.Slot]
+				switch {
+				case p.Condition == Down && r.fleet.SecondHome(v) == "":
+					return notServing(groups[v.Group], p)
+				case p.Condition != Down && !slices.Contains(p.status.HoldsMarks, g.Number):
+					return fmt.Errorf("%v has no mark of group %d: see `%s`",
+						v, g.Number, r.Command("status", "--group %d", g.Number))
+				}
+			}
+		}
+		return ctx.Err()
+	})
+}
+
+// LeavingAddrs returns the addresses at which the hosts that are leaving may run processes.
+func (r *Relocator) LeavingAddrs() (addrs []string) {
+	for _, host := range r.Leaving {
+		addrs = append(addrs, slices.DeleteFunc(r.fleet.AddrsByHost()[host], r.isGone)...)
+	}
+	return addrs
+}
+
+// AwaitStop waits a while for nothing to answer at some client addresses, and returns those at which something does.
+func (c *Client) AwaitStop(ctx context.Context, patience time.Duration, addrs []string) []string {
+	for began := time.Now(); len(addrs) > 0 && time.Since(began) < patience && pause(ctx, pollEvery); {
+		asking, cancel := context.WithTimeout(ctx, lookTimeout)
+		if c.call(asking, http.MethodGet, addrs[0], adminapi.LivePath, nil, nil) != nil {
+			addrs = addrs[1:]
+		}
+		cancel()
+	}
+	return addrs
+}
+
+// CheckServing returns an error unless every group serves.
+func (c *Client) CheckServing(ctx context.Context) error {
+	for _, g := range c.lookGently(ctx, c.everyGroup()) {
+		if !g.Health.Serving() {
+			return fmt.Errorf("group %d is not serving: see `%s`", g.Number, c.Command("status", ""))
+		}
+	}
+	return nil
+}
+
+// wakeStandbys names the processes that stand by for slots which have no other, as a recovery needs one in each.
+func (c *Client) wakeStandbys(ctx context.Context, g *Group) error {
+	for _, p := range g.Others {
+		if p.status.Standby && g.Slots[p.Slot].Condition == Down && !g.Health.Serving() {
+			key, err := c.fleet.OperatorKey()
+			if err == nil {
+				err = c.deliver(ctx, p.Addr, orders.ReplaceOrder(c.fleet.Name, g.Number, p.status.Self.Boot), key)
+			}
+			return cmp.Or(err, errWaking)
+		}
+	}
+	return nil
+}
+
+var errWaking = errors.New("a process that stood by for a slot has yet to answer")

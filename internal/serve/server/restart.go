@@ -1,0 +1,35 @@
+package server
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"os"
+
+	"example.com/muster/internal/operate/adminapi"
+)
+
+// restart passes an operator's request on to whoever supervises this process.
+func (s *server) restart(w http.ResponseWriter, r *http.Request, body []byte) {
+	var order adminapi.Restart
+	switch {
+	case s.cfg.RestartHost == nil:
+		http.Error(w, "this voter was not started by `muster up`", http.StatusConflict)
+	case json.Unmarshal(body, &order) != nil || order.Boot != s.view(r.Context()).status.Self.Boot:
+		http.Error(w, "the request is not for this process as it is now; run the command again", http.StatusConflict)
+	default:
+		s.log.Info("an operator has asked for this host's voters to restart")
+		fmt.Fprintln(w, "accepted")
+		s.cfg.RestartHost()
+	}
+}
+
+// outdated reports whether another file has taken the place of this process's binary.
+func outdated() bool {
+	running, err := os.Stat("/proc/self/exe")
+	if err != nil {
+		return false
+	}
+	installed, err := os.Stat(os.Args[0]) // `muster up` gives the whole path
+	return err == nil && !os.SameFile(running, installed)
+}

@@ -1,0 +1,76 @@
+# Moving voters between hosts
+
+## The problem
+
+Moving and replacing voters is Muster's main job, and it was the hardest thing to do with it. In an outside trial on seven hosts, moving one voter took 9 steps and
+14 copies of files, and replacing a host took 15 copies. The runbook's move could put three voters of a group in one zone. One of its variants raced with `muster up`, and ended in a crash loop.
+
+## The design
+
+`muster rebalance` and `muster host remove` move a slot in four steps. `fleet.toml` gives it a second home; that host starts an empty process; a `replace` order hands the slot over through the log; `fleet.toml` drops the
+old home. The file only says where processes should run, so at every step the roster alone says who votes.
+
+**The command keeps no record.** The second homes in the file say which moves have begun, and the rosters say which have happened. A command that is run again
+completes those that have happened, and plans the rest afresh. It believes a roster only about a second home that the operator has signed. Letting homes follow wherever
+a roster points would have been more general, but a thief with one certificate could then have had other slots' credentials sent to it.
+
+**The new process stands by** until an order names it. An ordinary empty process takes its slot after three seconds of the incumbent's silence, which would make the moves
+happen unpaced, and at the worst moment. It could also be a roll call's one empty slot while the real disk is still booting. Standing by is one flag in the voter, which keeps it from writing its first seal: a process
+with no seal already speaks to nobody. The server sets the flag only for an empty directory, so a process that has been seated rejoins by itself even if the file still calls its address a second home.
+
+**Moves go in rounds.** Each round gives a second home to at most one slot of every group, so a rebalance publishes a few bundles, and not two for each voter. Within a round, each host is the
+target of one move at a time, or the preferred leader of the group in one. The leader's existing limit on catching up paces the bytes. The pace has not been measured on real machines.
+
+**A dead slot in a group with no leader** cannot be handed over. It gets its new home all the same, and the process there stops standing by, since that is what a roll call or a `recover` needs.
+So a group that has lost three hosts is mended by the same command, with a `recover` in the middle.
+
+## The plan
+
+The planner is a pure function in `fleet/relocate.go`. It first spreads any crowded group, and then takes the move that most evens out the preferred leaders, or failing that the voters, until none is left.
+
+| option | why not |
+|---|---|
+| place the fleet afresh as `init` would, and move the differences | nearly every voter would move |
+| an optimal assignment, by minimum-cost flow | it gives an end state, and a safe order of steps must still be found. In the tests the greedy plan is even to within one voter and one leader, and moves no more than the new hosts' share |
+| a list of preferred leaders in `fleet.toml` | a new setting that every voter must follow. A slot keeps its rank wherever it goes, so choosing which slots move is enough |
+
+These were compared by reasoning, and only the greedy plan was built. It has one limit: on exactly five hosts every group uses them all, so no voter can move, and leaders that a removal left uneven stay so.
+
+## Marks
+
+A slot's marks stay on the old disk, and holders are chosen by host, so a round can both empty some holders and choose others. An idle group repeats its mark only every ten seconds, and a small fleet's rounds take less.
+So a leader now offers a mark whenever the layout changes, each voter's status lists the groups whose marks it holds, and a round begins only when every holder has one. `--gone` does not wait for that, since a fifth voter matters more.
+
+## What a removed host knows
+
+| secret | what it would allow | what `host remove` does |
+|---|---|---|
+| its own key | reading later bundles | revokes it |
+| its voters' certificates | claiming those slots | revokes them with the key |
+| the keys of its groups | false routes and marks, and releasing alias reservations | renews every group's, since nothing records which groups a host has had |
+| `hints.key` | reading status, and forging alias tokens | renews it |
+| the hashes of passwords | nothing, as passwords are 128 random bits | nothing |
+| the passwords of clients that logged in to it | all that those users may do, if the host was taken over | nothing: only the clients' owners can change them |
+
+Voters used to read the shared keys only when they started, and the first design ended a removal with a rolling restart. But for as long as that takes, half the fleet refuses the other half's routes and marks, and writes
+that add an alias get `ERR`. So voters now follow both keys, and the two halves disagree only while the bundle spreads. Routes and marks are repeated anyway. An alias token is not, so a voter accepts the new key at once, issues with
+it after 30 seconds, and accepts the old one until no client can still be repeating a write. A voter that restarts in that time knows only the new key.
+
+New keys void the old marks, so they are renewed only while every group serves and can make new ones.
+
+## Restarts and upgrades
+
+`muster restart` and `muster upgrade` send a signed request to one voter of a host. It signals its `muster up`, which stops the voters and executes whatever binary is installed.
+
+| option | why not |
+|---|---|
+| a loop over `ssh`, as before | the operator needs root on every host, and nothing watches the first one |
+| a counter in the bundle, which `up` follows | a host that was away would restart at a moment that nobody had checked |
+| each voter exits, and `up` starts it again | `up` itself would never be upgraded |
+
+There is no record here either. A voter reports whether another file has taken its binary's place, so `upgrade` skips the hosts that are done. `restart` takes the hosts that have run longest first, so a wrong clock can only change the order.
+The old binary does not try the new one before it stops. If that is broken, one host is down until a good one is installed, which is the fault that every group is placed to survive.
+
+## What went wrong
+
+A host that had lost its last voter was not in the new file, so nobody offered it that file. It was revoked before it asked for it, and kept its superseded processes running. The command now offers the file at the old addresses too.
