@@ -65,6 +65,7 @@ One file for each key decision: the problem, the options with their numbers, the
 | [reply-ids](reply-ids.md) | why replies are found by SHA-256, and how a serving group changes its hash |
 | [peak](peak.md) | the last milliseconds at the peak, and why not 850,000 on one disk |
 | [overload](overload.md) | keeping goodput at five times the peak |
+| [accounts](accounts.md) | charging a user, and not only a connection, for memory, connections and time |
 | [fairness](fairness.md) | what a command weighs, who goes next, and why overload no longer refuses part of a pipeline |
 | [scale-one-machine](scale-one-machine.md) | 2,000 voters on one machine, and a collapse |
 | [scale](scale.md) | the whole fleet on a hundred machines, and why it missed 15 ms |

@@ -225,3 +225,6 @@ Each has a regression test.
 - A repeated order sent an empty parcel, so a target that had lost a move served its hash slots empty, and no plan said so. Found by `spec/move.pml`; `sim.TestATargetThatHasLostADroppedParcelStartsEmptyOnlyByAPlan`.
 - A leader repeated a pending change of the roster every 100 ms, and Raft logged an empty entry for each. If commits waited for a voter that stored entries more slowly than that, a handoff took minutes. A change is now proposed once. Found by `sim.TestRandomWithTightLimits` (seed 5100676); `sim.TestAHandoffThatWaitsForASlowVoterDoesNotFillTheLog`.
 - A `resize` that could not recover a returning group, because a mark was ahead of the clock, waited without saying why. Found by an outside trial; [reproduced by hand](record.md#a-regrow-that-stalled).
+- A user with many connections could hold all of a voter's buffers, so that others' connections were dropped, or fill every connection. Found by an outside trial; `frontend.TestMemoryIsTakenBackFromTheUserWhoHoldsMost`, `frontend.TestAUserWhoFillsEveryConnectionMakesWayForOthers`.
+- A connection's first command in a turn never waited, so a reader with many connections could depose the leader. Found by an outside trial; `frontend.TestThousandsOfConnectionsGetOneUsersShareOfATurn`, `hostile.TestCrowdsThatOnceHarmedAnotherUser`.
+- Wrong passwords used up the tokens for handshakes, and then honest clients were reset. Found by an outside trial; `loop.TestWrongPasswordsLockNobodyOut`, `server.TestACrowdThatStartsTogetherConnectsAfterManyFailedLogins`.

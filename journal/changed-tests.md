@@ -178,3 +178,8 @@ The simulator called a group settled while a slow holder's datagram was still on
 | `TestRandomMoves` | It has more faults, and the check `emptied-in-silence`, so every seed takes another path. **The check `conflict` is weaker:** it skips runs with two folders or a lost one, and groups that have been destroyed. There a contradicted order is now right, since `recover` may reopen two moves as one (seed 119 at the time). Every run must still end with each move finished. A parcel from a destroyed group is not delivered late if the folder has been lost or copied, which is a stated limit |
 | `TestAParcelOutlastsARollbackOfItsTargetThatNoMarkShows` | It looked at one instant for the source to say "held", which it does not after a batch has gone to a follower, as one in five does. It now waits for that, and requires the rest as before |
 | `TestAMoveDoesNotWaitForTheNextPeriodsMark` | It gave the whole move 250 ms, which failed at seed 51, since the simulator sends one batch in five to a follower and the courier then backs off. It now gives each side 100 ms from its step to a holder's acknowledgement. It catches the same mutant. |
+## Users' accounts, and waiting for a handshake token
+
+- `loop.TestAFloodIsTurnedAwayAndNobodyElse` and `loop.TestThoseWhoShowACredentialAreNeverTurnedAway` were rewritten for a limiter that waits, on a fake clock. Their floods and their bounds are the same.
+- The fake socket of `frontend`'s tests now offers input from inside `Resume`, as the real one does. No assertion changed.
+- `test/hostile` writes its floods through a buffer, so that thousands of connections can share one copy. A lone attack's commands and seeds are the same.

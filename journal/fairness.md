@@ -94,4 +94,4 @@ On a disk shared with other work, gaps over 100 ms remain. In each of the three 
 - A new leader weighs the requests that it holds before it has applied its whole log. They can be underweighed, once.
 - `DBSIZE` still counts the overdue sessions once for each log entry. We measured it with 400,000 of them, not with millions.
 - A voter that catches up applies the entries that it missed without regard to their weight.
-- The fuzzer attacks from one connection at a time. Many at once are covered only by unit tests.
+- Shares were for connections, so a user with many could still harm others. [Accounts](accounts.md) have since replaced the rule under "Who goes next".

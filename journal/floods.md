@@ -34,6 +34,24 @@ most of them from its first full bucket.
 
 The price: 4,000 honest clients that connect at once were all served in 1.7 to 2.1 s, where it took 1.1 to 1.4 s (three runs each, on 7 cores).
 
+## Later: wait rather than refuse
+The buckets above treated every connection that did not log in alike, and reset whoever found them empty. An outside trial showed two costs.
+Forty clients of a removed user redialled 600 times a second, and only 6 of 50 dials by another user got through. And 250 honest clients that
+started together on real machines were turned away as a flood. We could not reproduce that one. They cannot have emptied a bucket of 2,048 by logging in, so we
+suppose that they timed out and abandoned handshakes, each of which lost a token.
+
+| option | verdict |
+|---|---|
+| Return the token after a wrong password | Rejected: anyone could then take a whole core, and queue a thousand handshakes ahead of every newcomer. |
+| Hold back the reply to a wrong password | Rejected: it slows only clients that wait for it, and they would report a timeout instead of the cause. |
+| Raise the rates | Rejected: replayed hellos would get them too. |
+| Let the outcome decide when a token comes back, and wait for one | Chosen. |
+
+Only the last was built (`loop/limiter.go`). A handshake that we computed and that was never finished costs as much as before. Any other failure returns its token at 500 a second.
+A connection that finds no token waits for up to 2 s, addresses take turns, and a client that logs in passes its token to the next from its own address. Nothing is computed for a client
+that has already hung up. With the same forty clients, still at about 590 dials a second, 50 of 50 dials succeeded, from fresh addresses and from those clients' own.
+The table above was not measured again. Tokens of unfinished handshakes now come back together after 41 s, so a lasting flood gets its 2,048 in bursts.
+
 ## Limits
-- From more than twenty addresses, a flood competes with newcomers for the small buckets too. Connections that are open do not notice.
+- From more than twenty addresses, a flood competes with newcomers for the spare tokens too. Connections that are open do not notice.
 - Unauthenticated clients who send their twelve records at one instant could still hold the loop up. Floods of records were bounded by reading, and not measured.
