@@ -72,6 +72,9 @@ var failoverMutants = []mutant{
 	{"leadership never returns to a voter whose name leads elsewhere", "TestClientsGetTheBoundAddressUntilTheLeadersNameFollowsIt", []edit{
 		{"tuning/succession/succession.go", "i != s.Me && s.Pinger.avoids(i) }", "i != s.Me && (s.Pinger.avoids(i) || s.Names.Reach(s.group.Seat(i.Slot).Voter.Process) != 0) }"},
 	}},
+	{"an overworked leader hands over", "TestALeaderThatIsSlowedByItsClientsStays", []edit{
+		{"tuning/succession/succession.go", "s.Overworked() &&", "false &&"},
+	}},
 	{"leadership returns unmeasured", "TestLeadershipDoesNotReturnToAMachineThatIsStillSlow", []edit{
 		{"tuning/succession/succession.go", "table.Slower(s.preferred.Slot, s.Me.Slot, 2, s.Timing.Slow/2)", "false"},
 	}},

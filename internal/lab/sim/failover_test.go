@@ -228,6 +228,15 @@ func TestALeaderOnASlowMachineHandsOverAndIsLeftAlone(t *testing.T) {
 	})
 }
 
+// Otherwise any client could pass leadership around for as long as it liked.
+func TestALeaderThatIsSlowedByItsClientsStays(t *testing.T) {
+	scenario(t, func(w *World) {
+		a, _, _, _, _ := busy(w, 10*second)
+		a.lag, a.overworked = 10*ms, true
+		w.Throughout(8*second, "it stays", a.leads)
+	})
+}
+
 func TestALeaderThatIsSlowForAMomentStays(t *testing.T) {
 	scenario(t, func(w *World) {
 		a, _, _, _, _ := busy(w, 8*second)

@@ -32,6 +32,8 @@ type Process struct {
 	clock   clock
 	drive   drive
 	lag     time.Duration // its share of a calm network's latency
+	// overworked means that it takes its lag for the result of its own work.
+	overworked bool
 
 	dead, paused bool
 	// vanished means that its address went with it, and answers nothing at all.
@@ -115,9 +117,10 @@ func (p *Process) boot() {
 		Operators: []ed25519.PublicKey{operatorKey.Public().(ed25519.PublicKey)},
 		Disk:      dir, Random: random, Log: p.logger(), Timing: p.Timing, Limits: p.Limits,
 		GroupKey: p.GroupKey, Holders: w.holderPlaces(), Standby: p.Standby,
-		Clock:   p.now,
-		Wall:    func() time.Time { return epoch.Add(w.now + p.clock.wall) },
-		Observe: func(e voter.Event) { w.referee.observe(p, e) },
+		Clock:      p.now,
+		Overworked: func() bool { return p.overworked },
+		Wall:       func() time.Time { return epoch.Add(w.now + p.clock.wall) },
+		Observe:    func(e voter.Event) { w.referee.observe(p, e) },
 	}
 	for slot := range cfg.Peers {
 		cfg.Peers[slot] = homeAddr(slot)

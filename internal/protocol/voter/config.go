@@ -43,6 +43,9 @@ type Config struct {
 	Holders  func() []marks.Place
 	// Groups returns how many groups this process can send clients to. It may be nil.
 	Groups func() int
+	// Overworked reports whether this process has lately been working hard, and been given the processor time for it.
+	// It may be nil.
+	Overworked func() bool
 
 	Disk   datadir.Disk
 	Random io.Reader

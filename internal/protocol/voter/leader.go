@@ -51,7 +51,10 @@ func newLeader(n *node, q *queue, r *rounds, w *logWriter, pinger *succession.Pi
 	l.beat, l.waits, l.pacing.Clock = n.clock.NewHeartbeat(), n.clock.NewHandoffs(), n.clock
 	l.dispatcher = flow.NewDispatcher(&n.flow, n.cfg.Preference, n.me.Slot, l.sendWithTurn)
 	l.catchUp = flow.NewCatchUp(&n.flow, l.sendNow)
-	cfg := succession.Config{Me: n.me, Preferred: n.cfg.Preference[0], Names: &n.known.Names, Pinger: pinger, Rounds: &r.timer}
+	cfg := succession.Config{
+		Me: n.me, Preferred: n.cfg.Preference[0], Names: &n.known.Names,
+		Pinger: pinger, Rounds: &r.timer, Overworked: n.cfg.Overworked,
+	}
 	l.succession = succession.New(cfg, l.beat, l)
 	return l
 }

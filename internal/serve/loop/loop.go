@@ -106,6 +106,9 @@ func (l *Loop) Run(work func() Sleep) {
 	<-l.done
 }
 
+// Overworked reports whether the process has lately used half a processor or more. One that is starved has not.
+func (l *Loop) Overworked() bool { return l.poller.cpuShare >= 0.5 }
+
 // Stop makes this turn the last.
 func (l *Loop) Stop() { l.stopped = true }
 

@@ -73,6 +73,9 @@ func (t *latencyTable) Cost(leader int) time.Duration {
 // SyncsTooSlowly reports whether a slot's syncs take longer than can be measured, so that its Cost may be far too low.
 func (t *latencyTable) SyncsTooSlowly(slot int) bool { return t[slot][slot] >= longestSample }
 
+// waitsForOwnDisk reports whether a slot's Cost is that of its own syncs, and not of its round trips.
+func (t *latencyTable) waitsForOwnDisk(slot int) bool { return t.Cost(slot) == t[slot][slot] }
+
 // Slower reports whether both slots have reported, and a would be slower than b
 // by a factor and by a margin.
 func (t *latencyTable) Slower(a, b int, factor, margin time.Duration) bool {

@@ -30,6 +30,8 @@ type Config struct {
 	Names     *directory.Names
 	Pinger    *Pinger
 	Rounds    *timers.Rounds
+	// Overworked, if set, reports whether this process is working hard, and is given the processor time for it.
+	Overworked func() bool
 }
 
 // A Succession lasts for one leader's term.
@@ -161,7 +163,11 @@ func (s *Succession) Work() {
 }
 
 // muchFasterVoter returns the most preferred voter to which this leader has lost the last measurement.
+// A leader whose own work delays its pings has lost to nobody, since that work would follow leadership.
 func (s *Succession) muchFasterVoter() (roster.Incarnation, bool) {
+	if s.Overworked != nil && s.Overworked() && !s.Pinger.table.waitsForOwnDisk(s.Me.Slot) {
+		return roster.Incarnation{}, false
+	}
 	for _, i := range s.group.Healthy(false) {
 		if !s.unreachable(i) && !s.Pinger.avoids(i) && s.Pinger.table.Slower(s.Me.Slot, i.Slot, 3, s.Timing.Slow) {
 			return i, true
