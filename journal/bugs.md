@@ -228,3 +228,4 @@ Each has a regression test.
 - A user with many connections could hold all of a voter's buffers, so that others' connections were dropped, or fill every connection. Found by an outside trial; `frontend.TestMemoryIsTakenBackFromTheUserWhoHoldsMost`, `frontend.TestAUserWhoFillsEveryConnectionMakesWayForOthers`.
 - A connection's first command in a turn never waited, so a reader with many connections could depose the leader. Found by an outside trial; `frontend.TestThousandsOfConnectionsGetOneUsersShareOfATurn`, `hostile.TestCrowdsThatOnceHarmedAnotherUser`.
 - Wrong passwords used up the tokens for handshakes, and then honest clients were reset. Found by an outside trial; `loop.TestWrongPasswordsLockNobodyOut`, `server.TestACrowdThatStartsTogetherConnectsAfterManyFailedLogins`.
+- A crowd of clients could keep a leader so busy that it took itself for slow and handed over, and then do the same to the next. Found by `test/hostile`; `sim.TestALeaderThatIsSlowedByItsClientsStays`.
