@@ -27,7 +27,7 @@ Whatever a connection uses is charged to it, to its user and to the voter (`fron
 Time is charged from before the `read` call, since 1,024 reads of 256 KiB would hold the loop up before one command was parsed. So the loop now only says that input has
 arrived, and the front end decides when to read it (`queue.go`). New input is read first, and then the waiting connections, one of each user in turn. A turn costs what it reads, and not a system call for each connection that waits.
 
-This replaced the turn's own budget and its free first command, the one queue of all paused connections, the list of unauthenticated ones, and the server's check of the number of clients. The code grew all the same, by about 300 lines.
+This replaced the turn's own budget and its free first command, the one queue of all paused connections, the list of unauthenticated ones, and the server's check of the number of clients. The code grew all the same, by about 250 lines.
 
 ## What the fuzzer and the benchmarks then found
 `test/hostile` now also attacks with crowds of up to 4,000 connections of up to four users.
