@@ -14,6 +14,8 @@ One file for each key decision: the problem, the options with their numbers, the
 | [unreachable-leader](unreachable-leader.md) | why no leader moves for a client that cannot reach it |
 | [slow-disks](slow-disks.md) | why no timeout has a ceiling, and how a voter on a full disk rejoins |
 | [voter-structure](voter-structure.md) | one owner for each piece of state, and how that was shown to change nothing |
+| [timers](timers.md) | which adaptive timeouts beat a constant, and which were deleted |
+| [boundary](boundary.md) | separating what keeps the promises from what only decides when |
 | [simplification](simplification.md) | which functions had been written twice, and why the code is no shorter for merging them |
 | [upgrades](upgrades.md) | feature levels, by which neighbouring builds share a group |
 | [backup](backup.md) | a backup that cannot vote, and a restore that empties, loads and only then opens |

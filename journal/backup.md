@@ -4,7 +4,7 @@
 refused or rolls a group back. It also brings back old fences, and fits only the fleet that it came from.
 
 **The choice.** A backup is a logical export of sessions. A restore is an operator's roll call that founds an empty, closed store; the sessions then
-go through the ordinary log, and the groups are opened once all are loaded. [design.md](../docs/design.md#backup-and-restore) has the rules.
+go through the ordinary log, and the groups are opened once all are loaded. [design.md](../docs/internals/backups.md) has the rules.
 
 Only this design was built. The others below were rejected by argument, and have no figures.
 

@@ -1,5 +1,7 @@
 # Replacing a frozen or slow leader
 
+The adaptive wait and the promise of a message every 36 ms that this entry describes were later [replaced by a constant](timers.md).
+
 ## The problem
 
 A leader that froze cost its group about 500 ms, and one machine with 20 ms of delay took the whole fleet's p99 to 60 ms for as long as it

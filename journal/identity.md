@@ -12,7 +12,7 @@ trial started real processes that way, and found four faults with that one cause
 | a refused process with the leader's name | another slot's restart never rejoined | the directory kept one process for each name |
 | five copies under the old names, then `recover` | two eras acknowledged conflicting writes | nobody ever dialled a bound address, and a probe that reached a voter reported only "not gone" |
 
-The rules that replace this are in [design.md](../docs/design.md#names-addresses-and-evidence-of-death). This page has the choices behind them.
+The rules that replace this are in [design.md](../docs/internals/addresses.md). This page has the choices behind them.
 Unless it says that something was seen, an option was rejected by argument and not built.
 
 ## One copy of a broadcast

@@ -1,7 +1,7 @@
 # Moving hash slots
 
 The number of groups could never change. Redis Cluster and Valkey can move hash slots, but they end their pause on a timer, and neither
-remembers replies. We wanted a move that keeps all five promises, with no call waiting over 100 ms. [design.md](../docs/design.md#moving-hash-slots)
+remembers replies. We wanted a move that keeps all five promises, with no call waiting over 100 ms. [design.md](../docs/internals/moves.md)
 has the rules. This page is about what happens inside the two groups.
 
 ## The model came first

@@ -1,5 +1,7 @@
 # Elections on starved machines
 
+The allowance for starvation that this entry describes was later [replaced by a constant](timers.md).
+
 ## The problem
 
 [Fast failover](fast-failover.md) replaces a busy leader after 70 ms of silence. A leader on a machine with too few cores is sometimes silent for that long.

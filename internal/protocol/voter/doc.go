@@ -30,11 +30,11 @@
 //	leader                       a member's state for one term as leader
 //	logWriter, rounds, ...       a member's other parts
 //	node                         one Raft id, its replica and its contacts
-//	dataDir, coordinator         what outlives a role: the subdirectory, and surveys and roll calls
-//	env                          time, randomness, the log, outgoing messages
-//	evidence, flow, directory    pure packages that know nothing of the voter
+//	coordinator                  surveys and roll calls, which outlive a role
+//	env                          the timers, randomness, the log, outgoing messages
 //
-// docs/architecture.md gives a reading order, and says which files bear on safety.
+// Every question of time goes to package timers, whose answers can only cost time.
+// docs/architecture.md gives a reading order.
 //
 // # Driving a Voter
 //
@@ -42,5 +42,5 @@
 // goroutine hands it whatever has happened, calls [Voter.Work], and carries
 // out the [Effects]. The log is written by a [Job] that the caller runs where
 // it likes. Rare steps that nothing may overtake, such as writing a seal or a
-// promise, call the [Disk] directly and block.
+// promise, call the disk directly and block.
 package voter
