@@ -192,3 +192,7 @@ These in `sim` described adaptive rules that were [deleted on purpose](timers.md
 - `TestAStarvedLeaderIsNotReplaced` and `TestALeaderIsNotReplacedInTheBurstThatBeginsItsLoad` have new names and the same stalls.
 - `TestAShortStallOfTheWholeMachineCausesNoElection` is weaker: its stall is 130 ms in all, and was 180. The rule that let a follower discount its own stall is gone, and a longer one now causes an election.
 - `TestASlowVoterPromisesOnlyTheHighestOfTheTermsThatWait` could not gather three roll calls if the voter under test began one itself. Its surveys are now held back.
+
+## A client that repeated a write for ever
+In seed 5203570 of `sim.TestRandomWithTightLimits`, the simulated client repeated one create for 274 s, which is beyond the two minutes for which an `ID` is remembered. The session expired in between, the create was rightly applied three times,
+and the check of expiry events failed. The client now stops after nine tenths of the window, as a real one does, and the write counts as unanswered: it may take effect once. The checks are unchanged.

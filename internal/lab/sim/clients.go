@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -183,6 +184,11 @@ func cloneSession(s session.Session) session.Session {
 // client that has been told "not applied" every time may also walk away, and
 // then gets that refusal.
 func (w *World) sendUntilAnswered(op *session.Op, mayGiveUp bool, then func(Reply)) {
+	w.sendUntil(math.MaxInt64, op, mayGiveUp, then)
+}
+
+// sendUntil also gives up at a deadline. Its refusal is then Unknown, unless it may give up anyway.
+func (w *World) sendUntil(deadline time.Duration, op *session.Op, mayGiveUp bool, then func(Reply)) {
 	asked := w.clients.leader
 	if w.fleet != nil {
 		asked = w.fleet.route(op)
@@ -194,8 +200,13 @@ func (w *World) sendUntilAnswered(op *session.Op, mayGiveUp bool, then func(Repl
 			return
 		}
 		w.tally["client: "+refusalNames[reply.Refusal.Kind]]++
-		if mayGiveUp = mayGiveUp && reply.Refusal.Kind != voter.Unknown; mayGiveUp && w.rng.chance(0.2) {
+		mayGiveUp = mayGiveUp && reply.Refusal.Kind != voter.Unknown
+		if mayGiveUp && (w.rng.chance(0.2) || w.now > deadline) {
 			then(reply)
+			return
+		}
+		if w.now > deadline {
+			then(Reply{Refusal: &voter.Refusal{Kind: voter.Unknown}})
 			return
 		}
 		if w.clients.leader == asked && len(w.processes) > 0 {
@@ -203,7 +214,7 @@ func (w *World) sendUntilAnswered(op *session.Op, mayGiveUp bool, then func(Repl
 				w.clients.leader = pick(w.rng, w.processes...)
 			}
 		}
-		w.After(w.rng.span(20*ms, 500*ms), func() { w.sendUntilAnswered(op, mayGiveUp, then) })
+		w.After(w.rng.span(20*ms, 500*ms), func() { w.sendUntil(deadline, op, mayGiveUp, then) })
 	})
 }
 

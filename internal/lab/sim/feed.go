@@ -87,7 +87,7 @@ func (w *World) balance(key int) {
 		w.balance(key) // it expired meanwhile
 		return
 	}
-	writes := slices.DeleteFunc(slices.Clone(w.clients.calls[key]), func(c *Call) bool { return c.Status != session.OK })
+	writes := slices.DeleteFunc(slices.Clone(w.clients.calls[key]), func(c *Call) bool { return !c.Answered || c.Status != session.OK })
 	left := 0
 	for _, c := range writes {
 		left += map[session.Kind]int{session.Create: 1, session.Delete: -1}[c.Op.Kind]

@@ -30,8 +30,12 @@ func (w *World) own() {
 		call := &Call{Op: w.nextWrite(key), began: w.now}
 		c.calls[key] = append(c.calls[key], call)
 		c.open++
-		w.sendUntilAnswered(&call.Op, true, func(reply Reply) {
-			if c.open--; reply.Refusal != nil {
+		// Like a real client, it stops repeating a write before the ID can be forgotten.
+		w.sendUntil(w.now+cmp.Or(w.IDWindow, session.DefaultIDWindow)*9/10, &call.Op, true, func(reply Reply) {
+			c.open--
+			if reply.Refusal != nil && reply.Refusal.Kind == voter.Unknown {
+				call.ended = w.now
+			} else if reply.Refusal != nil {
 				c.calls[key] = slices.DeleteFunc(c.calls[key], func(other *Call) bool { return other == call })
 			} else {
 				w.answer(key, call, &reply.Result)
@@ -110,8 +114,7 @@ func (w *World) readBack(key int) session.Status {
 }
 
 func (w *World) answer(key int, call *Call, r *session.Result) {
-	// A real client gives a write up before its ID can be forgotten. This one has gone on, so
-	// a failed condition may be that of a repeat, and says nothing of the first attempt.
+	// If the last attempt was slow to arrive, its failed condition may be that of a repeat, and says nothing of the first.
 	outlived := call.Op.Kind.Writes() && w.now-call.began > cmp.Or(w.IDWindow, session.DefaultIDWindow)
 	call.Answered, call.ended = !outlived || r.Status == session.OK, w.now
 	call.Status, call.Value, call.Owner, call.Version, call.Fence, call.TTL = r.Status, string(r.Value), string(r.Owner), r.Version, r.Fence, r.TTL
