@@ -28,7 +28,7 @@ func (c *applyCmd) Run(ctx context.Context) error {
 	} else if _, err := f.OperatorKey(); err != nil {
 		return err
 	}
-	splits, kept, err := takeNewer(ctx, f, admin.NewExchange(f, "").Survey(ctx, false)...)
+	splits, kept, err := takeFromFleet(ctx, f, false)
 	if err != nil {
 		return err
 	} else if len(kept) > 0 {

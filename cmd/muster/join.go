@@ -65,7 +65,8 @@ func checkIsThisMachine(host string) error {
 // fetch keeps a host's folder up to date. Its voters never wait for that.
 func (h *host) fetch(ctx context.Context) {
 	var seen fleet.Version
-	told, whole := "", false
+	var complained time.Time
+	whole := false
 	for ctx.Err() == nil {
 		f, wait := h.latest.Load(), fetchEvery
 		if seen.Changed(f.Dir) || whole {
@@ -76,8 +77,8 @@ func (h *host) fetch(ctx context.Context) {
 			say("fetched version %d of the fleet's files: %s", b.Version(), b.Note())
 		}
 		adopted := f.JoinedAs() != ""
-		if err != nil && adopted && !admin.IsUnreachable(err) && err.Error() != told && ctx.Err() == nil {
-			told = err.Error()
+		if err != nil && adopted && !admin.IsUnreachable(err) && time.Since(complained) > repeatAfter {
+			complained = time.Now()
 			say("cannot fetch the fleet's files: %v", err)
 		}
 		if adopted && (b != nil || admin.IsUnreachable(err) || len(f.VotersOn(h.name)) == 0) {

@@ -28,7 +28,7 @@ func catchUp(ctx context.Context, f *fleet.Config) (*fleet.Config, error) {
 	if onKubernetes(f) {
 		return f, nil
 	}
-	splits, _, err := takeNewer(ctx, f, admin.NewExchange(f, "").Survey(ctx, true)...)
+	splits, _, err := takeFromFleet(ctx, f, true)
 	if err != nil {
 		return nil, err
 	} else if len(splits) > 0 {
@@ -40,6 +40,16 @@ func catchUp(ctx context.Context, f *fleet.Config) (*fleet.Config, error) {
 func errSplit(f *fleet.Config) error {
 	return fmt.Errorf("two operators have changed the fleet's files at once. No change is lost: `%s` merges them",
 		admin.NewClient(f).Command("apply", ""))
+}
+
+// takeFromFleet is takeNewer of what the hosts have, for a command that is about to sign. See Survey for quick.
+func takeFromFleet(ctx context.Context, f *fleet.Config, quick bool) (splits []*bundle.Bundle, kept []string, err error) {
+	exchange := admin.NewExchange(f, "")
+	found := exchange.Survey(ctx, quick)
+	if err := exchange.CheckClock(); err != nil {
+		return nil, nil, err
+	}
+	return takeNewer(ctx, f, found...)
 }
 
 // takeNewer offers bundles to an operator's folder. It returns those that have split

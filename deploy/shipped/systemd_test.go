@@ -30,8 +30,7 @@ func TestTheUnitUnderSystemd(t *testing.T) {
 			install -d -o muster -m 700 /var/lib/muster /var/lib/muster/data
 			echo /srv/disk /var/lib/muster/data none bind >>/etc/fstab && systemctl daemon-reload
 			mount /var/lib/muster/data && chown muster /var/lib/muster/data
-			cp -r /mnt/fleet/fleet.toml /mnt/fleet/routes.pub /mnt/fleet/credentials /var/lib/muster/ && chown -R muster /var/lib/muster
-			rm /var/lib/muster/credentials/passwords
+			install -o muster -m 600 /mnt/fleet/hosts/` + h.name + `.join /var/lib/muster/
 			cp /mnt/muster.service /etc/systemd/system/ && systemctl enable --now muster`)
 		hosts = append(hosts, h)
 	}
@@ -70,10 +69,18 @@ func TestTheUnitUnderSystemd(t *testing.T) {
 	s.want(db1.inside(`systemctl stop muster; systemctl show -p Result muster; cat /var/lib/muster/logs/*`), "Result=success", "resigning")
 
 	t.Log("the unit does not give up on a fault that takes a while to mend")
-	db1.inside(`cd /var/lib/muster; mv fleet.toml away; systemctl start muster
+	db1.inside(`cd /var/lib/muster; mkdir away; mv fleet.toml host.key db1.join away; systemctl start muster
 		until [ $(systemctl show -P NRestarts muster) -gt 5 ] || systemctl is-failed -q muster; do sleep 0.2; done
-		mv away fleet.toml; ! systemctl is-failed muster`)
+		mv away/* .; ! systemctl is-failed muster`)
 	settled()
+
+	t.Log("changes reach every host by themselves, also one that is away through a whole rotation")
+	s.want(s.run(`./muster user add smf --role write`), "5 of 5 hosts")
+	db1.inside(`systemctl stop muster`)
+	s.run(`for step in begin switch finish; do ./muster rotate authority $step --unchecked; done`)
+	db1.inside(`systemctl start muster`)
+	settled()
+	s.run(`mkdir rebuilt; cp -r fleet/operator rebuilt; ./muster pull --dir rebuilt --from db2:7000; diff -r {fleet,rebuilt}/credentials`)
 
 	t.Log("a host whose name leads to loopback says so, and MUSTER_BIND mends it")
 	db1.inside(`sed -i 's/.* db1$/127.0.1.1 db1/' /etc/hosts; systemctl restart muster

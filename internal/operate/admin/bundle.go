@@ -22,6 +22,8 @@ import (
 const (
 	// bundleTimeout bounds the giving or taking of a whole bundle.
 	bundleTimeout = time.Minute
+	// longestSkew is well within the week by which certificates are backdated.
+	longestSkew = 24 * time.Hour
 	// hostsAsked is how many other hosts one that wants to catch up asks at most.
 	hostsAsked = 3
 	// votersAsked is how many of a host's voters are tried, of those that neither answer nor refuse.
@@ -40,11 +42,15 @@ type Exchange struct {
 	folder *fleet.Config
 	host   string
 	login  string
+
+	mu sync.Mutex
+	// skew is the least difference between this machine's clock and a voter's, once one has answered.
+	skew *time.Duration
 }
 
 // NewExchange is for an operator's folder or, with its name, a host's.
 func NewExchange(folder *fleet.Config, host string) *Exchange {
-	return &Exchange{folder, host, folder.BundleLogin(host)}
+	return &Exchange{folder: folder, host: host, login: folder.BundleLogin(host)}
 }
 
 func (e *Exchange) request(ctx context.Context, method, addr, path, unless string, body []byte) (*http.Response, error) {
@@ -60,7 +66,30 @@ func (e *Exchange) request(ctx context.Context, method, addr, path, unless strin
 	if err != nil {
 		return nil, &unreachableError{addr, err}
 	}
+	if theirs, err := http.ParseTime(response.Header.Get("Date")); err == nil {
+		e.noteSkew(time.Since(theirs).Abs())
+	}
 	return response, nil
+}
+
+func (e *Exchange) noteSkew(skew time.Duration) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if e.skew == nil || skew < *e.skew {
+		e.skew = &skew
+	}
+}
+
+// CheckClock returns an error if this machine's clock is far from that of every voter which has answered.
+// Bundles do not depend on a clock, but the certificates that a change may issue have dates.
+func (e *Exchange) CheckClock() error {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if e.skew != nil && *e.skew > longestSkew {
+		return fmt.Errorf("this machine's clock is %v away from the voters', so they might refuse its certificates: "+
+			"correct it. Nothing has been changed", e.skew.Round(time.Hour))
+	}
+	return nil
 }
 
 // get returns a voter's bundle. That is own, which may be nil, if the voter has the same.

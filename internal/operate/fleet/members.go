@@ -8,7 +8,9 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
+	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -49,6 +51,20 @@ func (m members) revoked(cert *x509.Certificate) string {
 		}
 	}
 	return ""
+}
+
+// Revocations is how a running voter learns that connections which it has accepted must end. The zero value is ready.
+type Revocations struct{ seen fs.FileInfo }
+
+// Reread returns a test of certificates, or nil if the hosts are as they were the last time.
+func (r *Revocations) Reread(cr *Credentials) func(*x509.Certificate) bool {
+	now, err := os.Stat(cr.trust.members.path)
+	if err != nil || !differs(r.seen, now) {
+		return nil
+	}
+	r.seen = now
+	m := cr.trust.members.get()
+	return func(cert *x509.Certificate) bool { return m.revoked(cert) != "" }
 }
 
 func (d *draft) members() (members, error) {

@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"crypto/x509"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -33,6 +34,7 @@ type link struct {
 	conn   *loop.Conn
 	from   roster.Process
 	remote netip.AddrPort
+	cert   *x509.Certificate
 	rank   uint64
 	dialed *address // nil if the other side dialled
 	heard  time.Duration

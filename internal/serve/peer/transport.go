@@ -125,6 +125,15 @@ func (t *Transport) Become(self roster.Process, key ed25519.PrivateKey) {
 	}
 }
 
+// Revoke drops the links of processes whose certificates have been revoked since their handshakes.
+func (t *Transport) Revoke(revoked func(*x509.Certificate) bool) {
+	for _, l := range slices.Clone(t.links) {
+		if revoked(l.cert) {
+			l.drop()
+		}
+	}
+}
+
 // Serve accepts links on ln until it is closed. Others take a refused
 // connection as proof that the voter is gone, so ln must be open from before
 // the voter's first message until it has stopped for good.
@@ -194,6 +203,7 @@ func (t *Transport) adopt(id *identity, p proof, dialed *address) *link {
 	}
 	l := &link{t: t, from: p.from, rank: p.rank, dialed: dialed, heard: t.loop.Now()}
 	l.remote = unmap(p.conn.RemoteAddr().(*net.TCPAddr).AddrPort())
+	l.cert = p.conn.ConnectionState().PeerCertificates[0]
 	t.loop.Adopt(p.conn, loop.Urgent, func(c *loop.Conn) loop.Handler {
 		l.conn = c
 		return l

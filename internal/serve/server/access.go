@@ -69,11 +69,15 @@ func userOf(r *http.Request) *users.User {
 	return user
 }
 
-// usersPoll is how long a change to the users' file may take to reach open connections.
+// usersPoll is how long a change of users, or the revocation of a host, may take to reach open connections.
 const usersPoll = time.Second
 
 func (s *server) followUsers(ctx context.Context) {
+	var revocations fleet.Revocations
 	for tick := time.Tick(usersPoll); ; s.rereadUsers() {
+		if revoked := revocations.Reread(s.credentials); revoked != nil {
+			s.loop.Post(func() { s.peers.Revoke(revoked) })
+		}
 		select {
 		case <-tick:
 		case <-ctx.Done():

@@ -1,0 +1,237 @@
+package main_test
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+
+	"example.com/muster/client"
+	"example.com/muster/internal/lab/rig"
+	"example.com/muster/internal/lab/rig/rigtest"
+	"example.com/muster/internal/operate/fleet"
+	"example.com/muster/internal/operate/users"
+)
+
+// copyFolder makes another operator's folder.
+func (h *hosts) copyFolder() *fleet.Config {
+	dir := filepath.Join(h.EmptyDir(), "fleet")
+	must(h.t, exec.Command("cp", "-a", h.Config.Dir, dir).Run())
+	config, err := fleet.Load(dir)
+	must(h.t, err)
+	return config
+}
+
+// start starts a host again, with nothing but its folder.
+func (h *hosts) start(i int) { h.ups[i] = startDaemon(h.t, h.Fleet, "up", "--dir", h.dirs[i]) }
+
+func (h *hosts) awaitHealth() { h.MustRun("status", "--wait", h.Patience.String()) }
+
+// signUser adds a user to a folder's bundle, and tells no host.
+func signUser(t *testing.T, folder *fleet.Config, name string) {
+	must(t, folder.ChangeUsers(t.Context(), "user add "+name, func(l *users.List) error {
+		l.Add(users.User{Name: name, Role: "read", Hashes: []users.Hash{users.HashOf(name)}})
+		return nil
+	}))
+}
+
+func TestAHostThatWasAwayThroughAWholeRotationCatchesUpByItself(t *testing.T) {
+	t.Parallel()
+	h := startHosts(t)
+	h.ups[0].stop(syscall.SIGTERM)
+	wantText(t, h.MustRun("user", "add", "smf", "--role", "write"), "4 of 5 hosts", "not 127.0.0.2: nothing is running")
+	mustFail(t, h.Fleet, "--unchecked", "rotate", "authority", "begin")
+	for _, step := range []string{"begin", "switch", "finish"} {
+		h.MustRun("rotate", "authority", step, "--unchecked")
+	}
+	h.start(0)
+	h.awaitHealth()
+	h.MustRun("user", "list")
+	h.MustRun("rotate", "certificates") // which checks every voter's credentials
+}
+
+func TestTheFleetRestartsAfterAPowerCutWithNoOperatorAndEvenWithNoBundle(t *testing.T) {
+	t.Parallel()
+	h := startHosts(t)
+	load := &counter{options: h.as("smf", h.user("add", "smf", "--role", "write")), patience: h.Patience}
+	load.use(t, load.options)
+	for _, up := range h.ups {
+		must(t, up.Process.Signal(syscall.SIGSTOP))
+	}
+	for _, pid := range pids(t, h.Fleet, 0) {
+		must(t, syscall.Kill(pid, syscall.SIGKILL))
+	}
+	must(t, os.RemoveAll(h.Config.Dir))
+	for i, up := range h.ups {
+		up.stop(syscall.SIGKILL)
+		must(t, os.Truncate(filepath.Join(h.dirs[i], "bundle"), 1000))
+		h.start(i)
+	}
+	h.MustRun("status", "--dir", h.dirs[0], "--wait", h.Patience.String())
+	load.use(t, load.options)
+}
+
+func TestPullRebuildsAFolderFromItsKeysAndNeverGoesBackward(t *testing.T) {
+	t.Parallel()
+	h := startHosts(t)
+	h.ups[0].stop(syscall.SIGTERM)
+	h.MustRun("user", "add", "smf", "--role", "write")
+	release := withhold(t, h.dirs[0])
+	behind := h.Config.Addr(0, h.Config.VotersOn("127.0.0.2")[0].Slot)
+	startDaemon(t, h.Fleet, "serve", "--dir", h.dirs[0], "--group", "0", "--slot", strconv.Itoa(h.Config.VotersOn("127.0.0.2")[0].Slot))
+	awaitStatus(h.Fleet, "1 voter, on 127.0.0.2, is behind version 3")
+	wantText(t, h.MustRun("pull", "--from", behind), "is behind this folder", "version 3")
+
+	keys := filepath.Join(h.Root, "keys")
+	must(t, errors.Join(os.Rename(filepath.Join(h.Config.Dir, "operator"), keys), os.RemoveAll(h.Config.Dir)))
+	mustFail(t, h.Fleet, "needs the operator's keys", "pull", "--from", behind)
+	must(t, os.CopyFS(filepath.Join(h.Config.Dir, "operator"), os.DirFS(keys)))
+	mustFail(t, h.Fleet, "--from", "pull")
+	wantText(t, h.MustRun("pull", "--from", behind), "version 3")
+	release()
+	h.user("remove", "smf")
+	h.MustRun("host", "add", "127.0.0.2")
+	h.dial(h.clientOptions())
+	h.awaitHealth()
+}
+
+func TestAnOldFolderCatchesUpBeforeItChangesAnything(t *testing.T) {
+	t.Parallel()
+	h := startHosts(t)
+	h.user("add", "dismissed", "--role", "write")
+	old := h.copyFolder()
+	h.user("remove", "dismissed")
+	wantText(t, h.MustRun("status", "--dir", old.Dir), "ahead of this folder")
+	h.user("add", "smf", "--role", "write", "--dir", old.Dir)
+	if list := h.MustRun("user", "list", "--dir", old.Dir); strings.Contains(list, "dismissed") {
+		t.Error(list)
+	}
+}
+
+func TestStatusReportsASplitAndApplyEndsIt(t *testing.T) {
+	t.Parallel()
+	h := startHosts(t)
+	other := h.copyFolder()
+	signUser(t, h.Config, "amf")
+	signUser(t, other, "smf")
+	signalAll := func(signal syscall.Signal) {
+		for _, up := range h.ups {
+			must(t, up.Process.Signal(signal))
+		}
+	}
+	release := withhold(t, h.dirs...)
+	signalAll(syscall.SIGSTOP) // so that no host fetches one side before it has been given the other
+	release()
+	h.deliver(h.Config, h.dirs[:2]...)
+	h.deliver(other, h.dirs[2:]...)
+	signalAll(syscall.SIGCONT)
+	mustFail(t, h.Fleet, "3 voters, on 127.0.0.4", "status", "--wait", "100ms")
+	mustFail(t, h.Fleet, "nothing has been changed, since two operators", "user", "remove", "amf")
+	wantText(t, h.MustRun("apply", "--dry-run"), "user add smf", "Nothing has been changed")
+	wantText(t, h.MustRun("apply"), "5 of 5 hosts")
+	h.awaitHealth()
+	h.MustRun("pull", "--dir", other.Dir)
+	wantText(t, h.MustRun("user", "list", "--dir", other.Dir), "amf", "smf")
+}
+
+func TestASettingIsPublishedAndWaitsForARestart(t *testing.T) {
+	t.Parallel()
+	h := startHosts(t)
+	text, write := fleetFile(t, h.Fleet)
+	write(strings.Replace(text, `roll_call = "auto"`, `roll_call = "by hand"`, 1))
+	mustFail(t, h.Fleet, `it must be "auto" or "manual"`, "apply")
+	write(strings.Replace(text, `roll_call = "auto"`, `roll_call = "manual"`, 1))
+	wantText(t, h.MustRun("apply", "--dry-run"), `+roll_call = "manual"`)
+	h.user("add", "smf", "--role", "write") // which publishes no edit
+	if out := awaitStatus(h.Fleet, "fleet.toml has been edited"); strings.Contains(out, "waiting for a restart") {
+		t.Error(out)
+	}
+	h.MustRun("apply")
+	awaitStatus(h.Fleet, "5 voters, on", "waiting for a restart to use a change of roll_call")
+	h.awaitHealth()
+	h.restart(0)
+	awaitStatus(h.Fleet, "4 voters, on")
+}
+
+func TestARevokedHostIsCutOffAndANewMachineTakesItsName(t *testing.T) {
+	t.Parallel()
+	h := startHosts(t)
+	const name = "127.0.0.6"
+	h.MustRun("host", "revoke", name)
+	wantText(t, h.MustRun("host", "list"), "its key has been revoked")
+	addr := h.Config.Addr(0, h.Config.VotersOn(name)[0].Slot)
+	h.Await("its voter loses its peers", func() error {
+		if out := h.MustRun("status", "--dir", h.dirs[4]); strings.Contains(out, "5 of 5 voters") {
+			return fmt.Errorf("%s is serving:\n%s", addr, out)
+		}
+		return nil
+	})
+	h.ups[4].stop(syscall.SIGTERM)
+	must(t, os.RemoveAll(h.dirs[4]))
+	h.MustRun("host", "add", name)
+	h.join(name)
+	h.awaitHealth()
+}
+
+func TestAStolenOperatorKeyIsReplacedWithNoOutage(t *testing.T) {
+	t.Parallel()
+	h := startHosts(t)
+	thief := h.copyFolder()
+	must(t, os.Remove(filepath.Join(thief.Dir, "operator", "authority.pem")))
+	evil := h.as("evil", h.user("add", "evil", "--role", "write", "--dir", thief.Dir))
+	wantText(t, h.MustRun("rotate", "operator"), "user add evil", "5 of 5 hosts")
+	wantText(t, h.MustRun("user", "add", "again", "--role", "write", "--dir", thief.Dir), "0 of 5 hosts")
+	mustFail(t, h.Fleet, "", "backup", "--dir", thief.Dir, "--to", h.EmptyDir(), "--timeout", "1s")
+	h.MustRun("user", "list")
+	if _, err := client.Dial(t.Context(), evil); err == nil {
+		t.Error("the thief's user still works")
+	}
+	awaitStatus(h.Fleet, "a change of the operators' keys")
+}
+
+func TestAFleetOfCopiedFoldersAdoptsABundleWithOneCommand(t *testing.T) {
+	t.Parallel()
+	h := &hosts{Fleet: rigtest.New(t, rig.Options{}), t: t}
+	names, err := fleet.ParseHosts(strings.Fields("127.0.3.1 127.0.3.2 127.0.3.3 127.0.3.4 127.0.3.5"))
+	must(t, errors.Join(err, os.RemoveAll(h.Config.Dir)))
+	h.Config, err = fleet.Init(h.Config.Dir, fleet.Options{Groups: 1, Hosts: names, BasePort: h.Home(0, 0).Port, Unbundled: true})
+	must(t, err)
+	up := func(i int) *daemon { return startDaemon(t, h.Fleet, "up", "--dir", h.dirs[i], "--host", names[i].Name) }
+	for i := range names {
+		h.dirs = append(h.dirs, h.copyFolder().Dir)
+		must(t, os.RemoveAll(filepath.Join(h.dirs[i], "operator")))
+		h.ups = append(h.ups, up(i))
+	}
+	h.MustRun("form")
+	writeCanaries(t, h.Fleet)
+	h.ups[4].stop(syscall.SIGTERM)
+	before := pids(t, h.Fleet, 0)
+	mustFail(t, h.Fleet, "muster apply", "host", "add", "127.0.3.6")
+	wantText(t, h.MustRun("apply"), "4 of 5 hosts")
+	if now := pids(t, h.Fleet, 0); !slices.Equal(now, before) {
+		t.Errorf("the voters were %v, and are %v", before, now)
+	}
+	up(4).await("fetched version 1")
+	h.awaitHealth()
+	h.user("add", "smf", "--role", "write")
+	readCanaries(t, h.Fleet)
+}
+
+func TestAJoinFileForAnotherMachineOrFolderIsRefused(t *testing.T) {
+	t.Parallel()
+	f := rigtest.New(t, rig.Options{})
+	must(t, os.RemoveAll(f.Config.Dir))
+	f.MustRun("init", "--groups", "1", "--hosts", "192.0.2.1,192.0.2.2,192.0.2.3,192.0.2.4,192.0.2.5,192.0.2.6")
+	join, empty := f.Config.JoinPath("192.0.2.6"), f.EmptyDir()
+	mustFail(t, f, "not an address of this machine", "up", "--dir", empty, "--join", join)
+	mustFail(t, f, "is an operator's folder", "up", "--join", join)
+	must(t, os.Truncate(join, 2000))
+	mustFail(t, f, "cut short", "up", "--dir", empty, "--join", join)
+	mustFail(t, f, "--join", "up", "--dir", empty)
+}

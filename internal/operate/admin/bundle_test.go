@@ -1,0 +1,27 @@
+package admin
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/muster/internal/operate/fleet"
+)
+
+func TestAWrongClockIsFoundBeforeAnythingIsSigned(t *testing.T) {
+	for skew, wrong := range map[time.Duration]bool{time.Hour: false, 30 * 24 * time.Hour: true, -48 * time.Hour: true} {
+		voter := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			w.Header().Set("Date", time.Now().Add(skew).UTC().Format(http.TimeFormat))
+			w.WriteHeader(http.StatusNotFound)
+		}))
+		defer voter.Close()
+		host, port, _ := fleet.SplitAddr(strings.TrimPrefix(voter.URL, "https://"))
+		e := NewExchange(&fleet.Config{Dir: t.TempDir(), Voters: [][]string{{fleet.JoinAddr(host, port-fleet.HTTPOffset)}}}, "")
+		e.Survey(t.Context(), true)
+		if err := e.CheckClock(); (err != nil) != wrong {
+			t.Errorf("with a difference of %v: %v", skew, err)
+		}
+	}
+}

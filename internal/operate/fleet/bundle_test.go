@@ -1,0 +1,500 @@
+package fleet
+
+import (
+	"bytes"
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"example.com/muster/internal/operate/bundle"
+	"example.com/muster/internal/operate/users"
+	"example.com/muster/internal/store/keyspace"
+)
+
+func ok(t testing.TB, errs ...error) {
+	t.Helper()
+	if err := errors.Join(errs...); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// onHosts is one group on h0 to h4.
+func onHosts(t *testing.T) *Config {
+	return must(Init(t.TempDir(), Options{Groups: 1, Hosts: must(ParseHosts(strings.Fields("h0 h1 h2 h3 h4")))}))
+}
+
+func anyHost(string) error { return nil }
+
+func joined(t *testing.T, c *Config, host string) *Config {
+	t.Helper()
+	folder := Folder(t.TempDir())
+	ok(t, c.WriteJoin(host))
+	must(folder.Join(t.Context(), c.JoinPath(host), anyHost))
+	return must(Load(folder.Dir))
+}
+
+// offer sends one folder's bundle to another, as the network would, and insists on how it stood.
+func offer(t *testing.T, from, to *Config, want bundle.Relation) {
+	t.Helper()
+	offerBundle(t, from.WholeBundle(), to, want)
+}
+
+func offerBundle(t *testing.T, b *bundle.Bundle, to *Config, want bundle.Relation) {
+	t.Helper()
+	before := contentsOf(to)
+	taken, err := to.Take(t.Context(), must(bundle.Parse(bytes.NewReader(b.Encode()))), "")
+	if err != nil || taken.Relation != want {
+		t.Fatalf("its relation is %d, not %d: %v", taken.Relation, want, err)
+	}
+	if want != bundle.Newer && want != bundle.Same && !maps.Equal(before, contentsOf(to)) {
+		t.Fatal("the folder has changed")
+	}
+}
+
+func contentsOf(c *Config) map[string]string {
+	contents := map[string]string{}
+	_ = fs.WalkDir(os.DirFS(c.Dir), ".", func(name string, entry fs.DirEntry, _ error) error {
+		if !entry.IsDir() && !strings.HasPrefix(name, lockFile) {
+			contents[name] = string(must(os.ReadFile(c.path(name))))
+		}
+		return nil
+	})
+	return contents
+}
+
+func wantUsers(t *testing.T, c *Config, want ...string) {
+	t.Helper()
+	var got []string
+	for _, u := range must(c.Users()).Users {
+		got = append(got, u.Name)
+	}
+	if slices.Sort(got); !slices.Equal(got, want) {
+		t.Fatalf("the users are %v, not %v", got, want)
+	}
+}
+
+func removeUser(t *testing.T, c *Config, name string) error {
+	return c.ChangeUsers(t.Context(), "user remove", func(l *users.List) error { return l.Remove(name) })
+}
+
+func editConfig(t *testing.T, c *Config, old, replacement string) {
+	t.Helper()
+	text := string(must(os.ReadFile(c.path(configFile))))
+	if !strings.Contains(text, old) {
+		t.Fatalf("fleet.toml lacks %s", old)
+	}
+	ok(t, os.WriteFile(c.path(configFile), []byte(strings.Replace(text, old, replacement, 1)), public))
+}
+
+func apply(t *testing.T, c *Config, o ApplyOptions) error {
+	o.Show = func(string, string, []string) {}
+	return must(Load(c.Dir)).Apply(t.Context(), o)
+}
+
+func splitFrom(others ...*Config) (o ApplyOptions) {
+	for _, other := range others {
+		o.Splits = append(o.Splits, other.WholeBundle())
+	}
+	return o
+}
+
+// thiefOf is a copy of the operator's folder with the operator's key, and not the authority's.
+func thiefOf(t *testing.T, c *Config) *Config {
+	thief := copyOf(t, c)
+	ok(t, os.Remove(thief.path(operatorDir, authorityFile)))
+	return thief
+}
+
+// peersAccept reports whether the voter of one host's folder lets another's connect.
+func peersAccept(listener, caller *Config) bool {
+	credentials := func(c *Config) *Credentials { return must(c.Credentials(0, c.VotersOn(c.JoinedAs())[0].Slot)) }
+	calling := credentials(caller).PeerTLS()
+	calling.VerifyConnection = nil
+	_, err := handshake(calling, credentials(listener).PeerTLS())
+	return err == nil
+}
+
+func TestAHostGetsOnlyItsOwnSecrets(t *testing.T) {
+	c := onHosts(t)
+	host := joined(t, c, "h1")
+	offer(t, c, host, bundle.Same) // which brings the others' packets
+	own := certificatePath(c.VotersOn("h1")[0])
+	want := []string{bundleFile, configFile, routeKeysFile, hostKeyFile, trustPath, operatorsPath, membersPath,
+		usersPath, hintKeyPath, routeKeyPath(0), own}
+	if got := slices.Sorted(maps.Keys(contentsOf(host))); !slices.Equal(got, slices.Sorted(slices.Values(want))) {
+		t.Errorf("it has %v", got)
+	}
+	keys, _ := host.keys("")
+	if opened := must(host.WholeBundle().Open(keys...)); len(opened.Packets) != 1 || opened.Private != nil {
+		t.Errorf("it can read %d packets, and %v", len(opened.Packets), opened.Private)
+	}
+	if opened := must(c.WholeBundle().Open(must(c.OperatorKey()))); len(opened.Packets) > 0 {
+		t.Error("the operator's key alone opens voters' credentials")
+	}
+	if b := host.Bundle(); !bundle.Admits(b.Readers(), host.BundleLogin("")) ||
+		bundle.Admits(b.Readers(), onHosts(t).BundleLogin("")) || bundle.Admits(b.Readers(), "00 zz") {
+		t.Error("the wrong logins are admitted")
+	}
+}
+
+func TestAnOldBundleOrJoinFileChangesNothing(t *testing.T) {
+	c := onHosts(t)
+	ok(t, addUser(t, c, "smf", "write"))
+	host, old := joined(t, c, "h0"), copyOf(t, c)
+	ok(t, removeUser(t, c, "smf"))
+	offer(t, c, host, bundle.Newer)
+	offer(t, old, host, bundle.Older)
+	offer(t, old, c, bundle.Older)
+	before := contentsOf(host)
+	must(host.Join(t.Context(), old.JoinPath("h0"), anyHost))
+	if !maps.Equal(before, contentsOf(host)) {
+		t.Error("an old join file changed the folder")
+	}
+}
+
+func TestAnOldFileInTheOperatorsFolderIsNeverPublished(t *testing.T) {
+	c := onHosts(t)
+	ok(t, addUser(t, c, "smf", "write"))
+	old := contentsOf(c)
+	ok(t, removeUser(t, c, "smf"))
+	c = resized(t, c, 2)
+	for _, name := range []string{usersPath, configFile, routeKeysFile} {
+		ok(t, os.WriteFile(c.path(name), []byte(old[name]), secret))
+	}
+	stale := must(Load(c.Dir))
+	wantError(t, apply(t, stale, ApplyOptions{}), "`muster pull` puts the latest back")
+	wantError(t, stale.Become(must(stale.Resized(stale.Extend(3, stale.Hosts()), nil))), "muster pull")
+	ok(t, addUser(t, stale, "amf", "read"))
+	host := joined(t, c, "h0")
+	if wantUsers(t, host, "amf"); host.Groups != 2 {
+		t.Errorf("the host has %d groups", host.Groups)
+	}
+	if kept := must(c.Unpack(t.Context())); must(Load(c.Dir)).Groups != 2 || len(kept) != 1 {
+		t.Errorf("unpacking kept %v", kept)
+	}
+}
+
+func TestAForgedOrDamagedBundleChangesNothing(t *testing.T) {
+	c := onHosts(t)
+	host := joined(t, c, "h0")
+	forger := copyOf(t, c)
+	ok(t, os.Remove(forger.BundlePath()), forger.create(true), addUser(t, forger, "evil", "write"))
+	offer(t, forger, host, bundle.Foreign)
+	offer(t, onHosts(t), host, bundle.Foreign)
+	ok(t, forger.WriteJoin("h0"), c.WriteJoin("h1"))
+	for path, want := range map[string]string{forger.JoinPath("h0"): "not from the fleet", c.JoinPath("h1"): "the folder of h0",
+		c.BundlePath(): "muster host add"} {
+		_, err := host.Join(t.Context(), path, anyHost)
+		wantError(t, err, want)
+	}
+
+	ok(t, addUser(t, c, "smf", "write"))
+	text, id := c.WholeBundle().EncodeFor(), c.Bundle().ID()
+	for i := 0; i < len(text); i += 7 {
+		changed := slices.Clone(text)
+		changed[i] ^= 1
+		for _, bad := range [][]byte{changed, text[:min(i, len(text)-2)]} {
+			if b, err := bundle.Parse(bytes.NewReader(bad)); err == nil && b.ID() != id {
+				t.Fatalf("a change of byte %d is accepted", i)
+			}
+		}
+	}
+}
+
+func TestASplitIsEndedByNamingBothParentsAndLosesNothing(t *testing.T) {
+	a := onHosts(t)
+	ok(t, addUser(t, a, "gone", "read"), addUser(t, a, "left", "read"))
+	b, east, west := copyOf(t, a), joined(t, a, "h0"), joined(t, a, "h1")
+	ok(t, addUser(t, a, "amf", "read"), removeUser(t, a, "left"), a.AddHost(t.Context(), Host{Name: "h5"}))
+	editConfig(t, b, `roll_call = "auto"`, `roll_call = "manual"`)
+	ok(t, apply(t, b, ApplyOptions{}), addUser(t, b, "smf", "write"), removeUser(t, b, "gone"))
+	ok(t, b.AddHost(t.Context(), Host{Name: "h6"}), b.RevokeHost(t.Context(), "h4"), b.RenewCertificates(t.Context()))
+	added := joined(t, b, "h6")
+	offer(t, a, east, bundle.Newer)
+	offer(t, b, west, bundle.Newer)
+	offer(t, a, west, bundle.Split)
+	offer(t, b, east, bundle.Split)
+
+	ok(t, apply(t, a, splitFrom(b)))
+	for _, folder := range []*Config{east, west, added, b} {
+		offer(t, a, folder, bundle.Newer)
+		wantUsers(t, folder, "amf", "smf")
+		if got := fmt.Sprint(folder.Members(), must(Load(folder.Dir)).RollCall); got != "[{h0 } {h1 } {h2 } {h3 } {h5 } {h6 }]manual" {
+			t.Errorf("it has %s", got)
+		}
+	}
+	if !peersAccept(east, west) {
+		t.Error("the hosts refuse each other")
+	}
+}
+
+func TestWhatBothSidesOfASplitChangedNeedsAChoiceButARemovalWins(t *testing.T) {
+	a := onHosts(t)
+	ok(t, addUser(t, a, "smf", "read"))
+	b := copyOf(t, a)
+	editConfig(t, a, "max_store_mib = 2048", "max_store_mib = 100")
+	editConfig(t, b, "max_store_mib = 2048", "max_store_mib = 200")
+	ok(t, apply(t, a, ApplyOptions{}), apply(t, b, ApplyOptions{}), removeUser(t, a, "smf"))
+	ok(t, b.ChangeUsers(t.Context(), "user set", func(l *users.List) error { l.Users[0].Role = "write"; return nil }))
+	wantError(t, apply(t, a, splitFrom(b)), "both operators have changed fleet.toml")
+	for keep, want := range map[Side]int64{Mine: 100, Theirs: 200} {
+		c, o := copyOf(t, a), splitFrom(b)
+		o.Keep = keep
+		ok(t, apply(t, c, o))
+		if wantUsers(t, c); must(Load(c.Dir)).MaxStoreMiB != want {
+			t.Errorf("keeping %s does not give %d", keep, want)
+		}
+	}
+}
+
+func TestAThiefOfTheOperatorsKeyCannotKeepTheFleet(t *testing.T) {
+	c := onHosts(t)
+	ok(t, addUser(t, c, "dismissed", "write"), addUser(t, c, "smf", "write"))
+	thief, colleague, host := thiefOf(t, c), copyOf(t, c), joined(t, c, "h0")
+	wantError(t, thief.AddHost(t.Context(), Host{Name: "lair"}), "authority")
+	wantError(t, thief.RenewOperator(t.Context()), "authority")
+	ok(t, removeUser(t, colleague, "dismissed"))
+	offer(t, colleague, thief, bundle.Newer)
+	for i := range 3 {
+		ok(t, addUser(t, thief, fmt.Sprint("evil", i), "write"))
+	}
+	offer(t, thief, host, bundle.Newer)
+	running := must(host.Credentials(0, host.VotersOn("h0")[0].Slot))
+
+	ok(t, c.RenewOperator(t.Context(), host.WholeBundle()))
+	offer(t, c, host, bundle.Newer)
+	wantUsers(t, host, "smf") // a forced change brings no removed user back
+	ok(t, addUser(t, thief, "again", "write"))
+	offer(t, thief, host, bundle.Older)
+	if running.AdmitsToBundle(thief.BundleLogin("")) || running.Honours(must(thief.Permit(Voter{})), Voter{}) {
+		t.Error("a running voter still accepts the stolen key")
+	}
+
+	// Nor can it build on the new bundle, or read it.
+	stolen := bundle.Signer{Operator: must(thief.OperatorKey())}
+	_, err := stolen.Sign(new(bundle.Contents), bundle.Change{}, c.WholeBundle())
+	wantError(t, err, "no operator of its fleet")
+	if _, err := c.WholeBundle().Open(stolen.Operator); !errors.Is(err, bundle.ErrNoPart) {
+		t.Errorf("reading gave %v", err)
+	}
+}
+
+func TestAnOperatorCannotStandInForTheAuthority(t *testing.T) {
+	c := onHosts(t)
+	beforeRevoking := c.WholeBundle()
+	ok(t, c.RevokeHost(t.Context(), "h4"))
+	host, operator := joined(t, c, "h0"), bundle.Signer{Operator: must(c.OperatorKey())}
+	contents := must(c.WholeBundle().Open(operator.Operator))
+
+	beforeRevoking.History = c.Bundle().History // an operator can claim any ancestors
+	offerBundle(t, must(operator.Sign(contents, bundle.Change{}, beforeRevoking)), host, bundle.Split)
+
+	before := contentsOf(host)
+	for _, name := range []string{trustPath, operatorsPath, membersPath, hostKeyFile, routeKeyPath(0), "../escaped"} {
+		contents.Public[name], contents.Shared[name] = []byte("{}"), []byte("{}")
+	}
+	offerBundle(t, must(operator.Sign(contents, bundle.Change{}, c.WholeBundle())), host, bundle.Newer)
+	if before[bundleFile] = contentsOf(host)[bundleFile]; !maps.Equal(before, contentsOf(host)) {
+		t.Error("it replaced one of the authority's files")
+	}
+
+	contents.Public[configFile] = []byte("nonsense")
+	_, err := host.Take(t.Context(), must(operator.Sign(contents, bundle.Change{}, host.WholeBundle())), "")
+	wantError(t, err, "cannot use the bundle's files")
+}
+
+func TestAHostThatWasAwayThroughTwoRotationsCatchesUpAndTheOldAuthorityIsPowerless(t *testing.T) {
+	c := onHosts(t)
+	away, present, thief := joined(t, c, "h0"), joined(t, c, "h1"), copyOf(t, c)
+	for range 2 {
+		for _, step := range []func(context.Context) error{c.BeginAuthority, c.SwitchAuthority, c.FinishAuthority} {
+			ok(t, step(t.Context()))
+			offer(t, c, present, bundle.Newer)
+		}
+	}
+	if peersAccept(present, away) || !bundle.Admits(present.Bundle().Readers(), away.BundleLogin("")) {
+		t.Error("it should be able to fetch, and to do nothing else")
+	}
+	offer(t, present, away, bundle.Newer)
+	if !peersAccept(present, away) || !peersAccept(away, present) {
+		t.Error("it has not caught up")
+	}
+	ok(t, thief.RenewOperator(t.Context()))
+	offer(t, thief, away, bundle.Older)
+	ok(t, thief.BeginAuthority(t.Context()))
+	offer(t, thief, away, bundle.Foreign)
+}
+
+func TestNothingNewIsEncryptedToARevokedHostAndAllItsCertificatesAreRefused(t *testing.T) {
+	c := onHosts(t)
+	host, earlier := joined(t, c, "h0"), joined(t, c, "h4")
+	ok(t, c.RenewCertificates(t.Context()))
+	stolen := joined(t, c, "h4")
+	ok(t, c.RevokeHost(t.Context(), "h4"), c.RenewCertificates(t.Context()), c.RenewRouteKeys(t.Context()))
+	offer(t, c, host, bundle.Newer)
+	_, err := stolen.Take(t.Context(), c.WholeBundle(), "")
+	if !errors.Is(err, bundle.ErrNoPart) || bundle.Admits(host.Bundle().Readers(), stolen.BundleLogin("")) {
+		t.Errorf("the stolen key gave %v", err)
+	}
+	ok(t, c.AddHost(t.Context(), Host{Name: "h4"}))
+	offer(t, c, host, bundle.Newer)
+	if peersAccept(host, stolen) || peersAccept(host, earlier) || !peersAccept(host, joined(t, c, "h4")) {
+		t.Error("only the new machine of that name should be accepted")
+	}
+	must(stolen.Join(t.Context(), c.JoinPath("h4"), anyHost))
+	ok(t, c.RevokeHost(t.Context(), "h1"), c.RevokeHost(t.Context(), "h2"))
+	wantError(t, c.RevokeHost(t.Context(), "h3"), "with 2 voters")
+}
+
+func TestAFolderIsRebuiltFromItsKeysWithTheMapAndTheFormedGroups(t *testing.T) {
+	c := resized(t, onHosts(t), 2)
+	record := must(c.Moves())
+	record.Finished = record.Finished.With(keyspace.Range{First: 10, Last: 20, Group: 1, Epoch: 1})
+	ok(t, c.RecordFormed(0, 1), c.RecordMoves(record), c.PublishRecords(t.Context(), "resize"))
+
+	rebuilt := Folder(t.TempDir())
+	ok(t, os.CopyFS(rebuilt.path(operatorDir), os.DirFS(c.path(operatorDir))))
+	offer(t, onHosts(t), rebuilt, bundle.Foreign)
+	offer(t, c, rebuilt, bundle.Newer)
+	want := contentsOf(c)
+	delete(want, formedFile)
+	delete(want, movesFile)
+	if rebuilt = must(Load(rebuilt.Dir)); !maps.Equal(contentsOf(rebuilt), want) {
+		t.Errorf("it has %v", slices.Sorted(maps.Keys(contentsOf(rebuilt))))
+	}
+	if rebuilt.Keyspace().Owner(15) != 1 || len(must(rebuilt.Formed())) != 2 {
+		t.Error("it lacks the map or the formed groups")
+	}
+}
+
+func TestAHostFromBeforeBundlesAdoptsOnlyItsAuthoritys(t *testing.T) {
+	c := must(Init(t.TempDir(), Options{Groups: 1, Hosts: onHosts(t).Hosts(), Unbundled: true}))
+	host, thief := copyOf(t, c), copyOf(t, c)
+	ok(t, os.RemoveAll(host.path(operatorDir)))
+
+	// This thief has the operator's key and the host's files, and makes an authority.
+	ok(t, os.WriteFile(thief.path(operatorDir, authorityFile), must(c.newAuthority()), secret))
+	ok(t, thief.amend(t.Context(), "", func(d *draft) error { d.trustOnly(d.authority); return nil }))
+	ok(t, apply(t, thief, ApplyOptions{}), apply(t, c, ApplyOptions{}))
+	before := contentsOf(host)
+	if taken := must(host.Take(t.Context(), thief.WholeBundle(), "h2")); taken.Relation != bundle.Foreign {
+		t.Error("it took the thief's")
+	}
+	must(host.Take(t.Context(), c.WholeBundle(), "h2"))
+	after := contentsOf(host)
+	for _, name := range []string{bundleFile, hostKeyFile, membersPath} {
+		delete(after, name)
+	}
+	if delete(before, passwordsPath); host.JoinedAs() != "h2" || !maps.Equal(before, after) {
+		t.Errorf("it is %q, or its files have changed", host.JoinedAs())
+	}
+}
+
+func TestAnEditThatPutsAGroupAtRiskIsRefused(t *testing.T) {
+	c := onHosts(t)
+	ok(t, c.AddHost(t.Context(), Host{Name: "h5"}), c.AddHost(t.Context(), Host{Name: "h6"}))
+	for want, edits := range map[string][]string{
+		"first run `muster host add hh`": {`"h0:`, `"hh:`},
+		"2 voters on one host":           {`"h0:7000`, `"h1:7100`},
+		"would change hosts at once":     {`"h0:`, `"h5:`, `"h1:`, `"h6:`},
+		"and this fleet is":              {c.Name, "other"},
+	} {
+		edited := copyOf(t, c)
+		for edit := range slices.Chunk(edits, 2) {
+			editConfig(t, edited, edit[0], edit[1])
+		}
+		wantError(t, apply(t, edited, ApplyOptions{}), want)
+		offer(t, edited, c, bundle.Same)
+	}
+}
+
+func TestAFullDiskLeavesAFolderAsItWas(t *testing.T) {
+	c := onHosts(t)
+	host := joined(t, c, "h0")
+	ahead := copyOf(t, c)
+	ok(t, ahead.RenewCertificates(t.Context()))
+	before := []map[string]string{contentsOf(c), contentsOf(host)}
+
+	// Under this limit every file but the bundle can be written.
+	var usual syscall.Rlimit
+	signal.Ignore(syscall.SIGXFSZ)
+	ok(t, syscall.Getrlimit(syscall.RLIMIT_FSIZE, &usual))
+	ok(t, syscall.Setrlimit(syscall.RLIMIT_FSIZE, &syscall.Rlimit{Cur: 4096, Max: usual.Max}))
+	_, takeErr := host.Take(t.Context(), ahead.WholeBundle(), "")
+	signErr := addUser(t, c, "smf", "write")
+	ok(t, syscall.Setrlimit(syscall.RLIMIT_FSIZE, &usual))
+	for i, err := range []error{signErr, takeErr} {
+		if wantError(t, err, "file too large"); !maps.Equal(before[i], contentsOf([]*Config{c, host}[i])) {
+			t.Errorf("folder %d has changed", i)
+		}
+	}
+	offer(t, ahead, host, bundle.Newer)
+}
+
+func TestAHostReplacesADamagedBundleAndPutsItsFilesBack(t *testing.T) {
+	c := onHosts(t)
+	host := joined(t, c, "h0")
+	offer(t, c, host, bundle.Same)
+	want := contentsOf(host)
+	ok(t, os.RemoveAll(host.path(credentialsDir)), os.Truncate(host.path(configFile), 9))
+	must(host.Unpack(t.Context()))
+	ok(t, os.Truncate(host.BundlePath(), 100))
+	offer(t, c, host, bundle.Newer)
+	if !maps.Equal(contentsOf(host), want) {
+		t.Error("it is not as it was")
+	}
+}
+
+func TestMoreHostsThanOneAgeHeaderHolds(t *testing.T) {
+	c, last := onHosts(t), ed25519.PrivateKey(nil)
+	ok(t, c.amendMembers(t.Context(), "", func(d *draft, m members) error {
+		for i := range 1030 {
+			last = newKey()
+			m[fmt.Sprint("x", i)] = member{Key: bundle.Public(last)}
+		}
+		d.setMembers(m)
+		return nil
+	}))
+	for _, key := range []ed25519.PrivateKey{last, must(c.OperatorKey())} {
+		if must(c.WholeBundle().Open(key)).Shared[usersPath] == nil {
+			t.Error("a key cannot read the users")
+		}
+	}
+}
+
+// Hosts hold such files, so this one is never rewritten. Its keys are those of no fleet.
+func TestAJoinFileOfVersion1CanBeRead(t *testing.T) {
+	folder := Folder(t.TempDir())
+	must(folder.Join(t.Context(), filepath.Join("testdata", "version-1.join"), anyHost))
+	if folder.JoinedAs() != "db1" || must(Load(folder.Dir)).Groups != 1 {
+		t.Errorf("it has %v", contentsOf(folder))
+	}
+}
+
+// BenchmarkAChangeOfUsers is what the operator and one host each do in a fleet of 2,000 voters on 200 hosts.
+func BenchmarkAChangeOfUsers(b *testing.B) {
+	c := must(Init(b.TempDir(), Options{Groups: 400, Hosts: zonedHosts(200, 3)}))
+	host := Folder(b.TempDir())
+	ok(b, c.WriteJoin("h0"))
+	must(host.Join(b.Context(), c.JoinPath("h0"), anyHost))
+	must(host.Take(b.Context(), c.WholeBundle(), ""))
+	for i := 0; b.Loop(); i++ {
+		ok(b, c.ChangeUsers(b.Context(), "user add", func(l *users.List) error {
+			l.Add(users.User{Name: fmt.Sprint("u", i), Role: "read", Hashes: hashesOf("")})
+			return nil
+		}))
+		must(host.Take(b.Context(), c.Bundle(), ""))
+	}
+	b.ReportMetric(float64(len(c.Bundle().EncodeFor())), "bytes-sent")
+	b.ReportMetric(float64(len(c.WholeBundle().Encode())), "bytes-whole")
+}
