@@ -40,6 +40,7 @@ One file for each key decision: the problem, the options with their numbers, the
 | [routing](routing.md) | telling 2,000 voters who leads 400 groups |
 | [floods](floods.md) | limiting handshakes that never authenticate |
 | [fleet-page](fleet-page.md) | machines, percentiles over a range and events, with nothing kept in the voters |
+| [bundle](bundle.md) | how the fleet's files spread, and why no old, forged or stolen one does lasting harm |
 | [health](health.md) | what `status` calls healthy, when `up` may stop a voter, and what pages |
 | [users](users.md) | limits that cover aliases, listings and events, and voters that hold no password |
 | [relocation](relocation.md) | moving voters between hosts, what a removed host knows, and rolling restarts |

@@ -196,3 +196,13 @@ These in `sim` described adaptive rules that were [deleted on purpose](timers.md
 ## A client that repeated a write for ever
 In seed 5203570 of `sim.TestRandomWithTightLimits`, the simulated client repeated one create for 274 s, which is beyond the two minutes for which an `ID` is remembered. The session expired in between, the create was rightly applied three times,
 and the check of expiry events failed. The client now stops after nine tenths of the window, as a real one does, and the write counts as unanswered: it may take effect once. The checks are unchanged.
+
+## The bundle
+
+Tests that copied files to hosts by hand now join the hosts, and keep one behind by holding its folder's lock.
+
+- `TestRotationUnderLoad` has the same load, steps and kills, each with two hosts ahead of three. It now also repeats each step. The wait after a kill leaves out only the new `bundle` check, which that state fails on purpose.
+- `TestUsersChangeUnderLoadWhileVotersAreKilled` no longer restarts every voter first to take the passwords file away, since a host never has it. It requires that each change reaches all five hosts, where it required that none had.
+- `TestResizeOnHosts` still requires that nothing moves while one host is behind. It no longer requires that `up` refuses a host with no voters, which now waits for some.
+- `TestAThiefsOwnEraFencesNoVoter` and `TestFormIsSafeToRepeatEvenWithoutItsRecord` delete the folder's bundle too, which would otherwise undo their edits.
+- The test under systemd joins its hosts. Its lasting fault now moves the host's key and join file away too, since `up` would put `fleet.toml` back.

@@ -17,7 +17,7 @@ import (
 
 const (
 	// followEvery is how often fleet.toml is looked at.
-	followEvery = 250 * time.Millisecond
+	followEvery = 500 * time.Millisecond
 	// askEvery is how often voters that the file has left out are asked whether they may stop.
 	askEvery = time.Second
 	// repeatAfter is how long `up` goes without giving the same reason twice.
@@ -32,6 +32,9 @@ type host struct {
 	latest  atomic.Pointer[fleet.Config]
 	// voters are those to keep running, each with the last fleet.toml that put it here. They belong to follow.
 	voters map[fleet.Voter]*fleet.Config
+
+	// complained belongs to fetch.
+	complained time.Time
 
 	mu   sync.Mutex
 	told map[string]time.Time // by reason

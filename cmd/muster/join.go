@@ -65,23 +65,14 @@ func checkIsThisMachine(host string) error {
 // fetch keeps a host's folder up to date. Its voters never wait for that.
 func (h *host) fetch(ctx context.Context) {
 	var seen fleet.Version
-	var complained time.Time
-	whole := false
+	var id string // of the folder's bundle, if that is whole and the last look found none newer
 	for ctx.Err() == nil {
-		f, wait := h.latest.Load(), fetchEvery
-		if seen.Changed(f.Dir) || whole {
-			whole = h.mend(ctx, f)
+		f, eager := h.latest.Load(), false
+		if seen.Changed(f.Dir) || id == "" || !admin.SomeoneHas(ctx, f, h.name, id) {
+			id, eager = h.catchUp(ctx, f)
 		}
-		b, err := admin.NewExchange(f, h.name).CatchUp(ctx, whole)
-		if b != nil {
-			say("fetched version %d of the fleet's files: %s", b.Version(), b.Note())
-		}
-		adopted := f.JoinedAs() != ""
-		if err != nil && adopted && !admin.IsUnreachable(err) && time.Since(complained) > repeatAfter {
-			complained = time.Now()
-			say("cannot fetch the fleet's files: %v", err)
-		}
-		if adopted && (b != nil || admin.IsUnreachable(err) || len(f.VotersOn(h.name)) == 0) {
+		wait := fetchEvery
+		if eager || len(f.VotersOn(h.name)) == 0 {
 			wait = eagerFetchEvery
 		}
 		select {
@@ -91,16 +82,28 @@ func (h *host) fetch(ctx context.Context) {
 	}
 }
 
-// mend undoes any change that was made to a host's files by hand. It reports whether its bundle lacks packets.
-func (h *host) mend(ctx context.Context, f *fleet.Config) (lacksPackets bool) {
-	if f.JoinedAs() == "" {
-		return false
-	}
-	if len(f.Unpublished()) > 0 {
+// catchUp undoes any edit of a host's files, and takes a newer bundle if it finds
+// one. It returns the ID of the folder's, if that is whole, and whether to look again soon.
+func (h *host) catchUp(ctx context.Context, f *fleet.Config) (id string, soon bool) {
+	joined := f.JoinedAs() != ""
+	if joined && len(f.Unpublished()) > 0 {
 		if _, err := f.Unpack(ctx); err == nil {
 			say("the files here have been put back as the fleet has them: edit the operator's, and run `muster apply`")
 		}
 	}
-	b := f.WholeBundle()
-	return b == nil || b.Missing() > 0
+	if own := f.WholeBundle(); own != nil && own.Missing() == 0 {
+		id = own.ID()
+	}
+	b, err := admin.NewExchange(f, h.name).CatchUp(ctx, id == "")
+	if b != nil {
+		say("fetched version %d of the fleet's files: %q", b.Version(), b.Note())
+	}
+	if err != nil && joined && !admin.IsUnreachable(err) && time.Since(h.complained) > repeatAfter {
+		h.complained = time.Now()
+		say("cannot fetch the fleet's files: %v", err)
+	}
+	if b != nil || err != nil {
+		return "", b != nil || joined && admin.IsUnreachable(err)
+	}
+	return id, false
 }

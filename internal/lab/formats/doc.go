@@ -5,4 +5,5 @@
 // Formats that only their own package can reach are pinned there, by a file
 // named format_test.go: the manifest and entry header (voter), the hello (peer),
 // datagrams (routes), the files of a log (storage), and whole data directories (sim).
+// The bundle is pinned by a join file in the testdata of package fleet.
 package formats

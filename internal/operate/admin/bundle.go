@@ -195,6 +195,26 @@ func (e *Exchange) isNews(b *bundle.Bundle) bool {
 	return relation == bundle.Newer || relation == bundle.Split
 }
 
+// SomeoneHas asks one voter of another host whether its bundle has this ID. An idle fleet does nothing
+// else about bundles, so this goes without TLS. A false answer could only do what dropping packets can.
+func SomeoneHas(ctx context.Context, f *fleet.Config, host, id string) bool {
+	ctx, cancel := context.WithTimeout(ctx, lookTimeout)
+	defer cancel()
+	others := slices.DeleteFunc(slices.Clone(f.Voters[rand.N(f.Groups)]), func(addr string) bool {
+		return fleet.HostOf(addr) == host
+	})
+	if len(others) == 0 {
+		return false
+	}
+	url := "http://" + fleet.HTTPAddr(others[rand.N(len(others))]) + adminapi.BundleIsPath + id
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	if err != nil {
+		return false
+	}
+	response, err := unverified.Do(request)
+	return err == nil && readReply("", response, nil) == nil
+}
+
 // CatchUp has a host's folder ask a few other hosts, until one is not behind it, and take what that one has.
 // It returns the bundle, if it is new. With whole it fetches even its own, for the packets that it lacks.
 func (e *Exchange) CatchUp(ctx context.Context, whole bool) (b *bundle.Bundle, err error) {

@@ -30,6 +30,9 @@ const (
 	LoginHeader    = "Muster-Login"
 )
 
+// BundleIsPath, followed by an ID, answers 200 if that is the ID of the voter's bundle. It needs no credential.
+const BundleIsPath = "/v1/bundle/is/"
+
 // A BundleReceipt says which bundle a voter has, once it has been offered one.
 type BundleReceipt struct {
 	ID string `json:"id"`

@@ -54,7 +54,7 @@ func offerBundle(t *testing.T, b *bundle.Bundle, to *Config, want bundle.Relatio
 	before := contentsOf(to)
 	taken, err := to.Take(t.Context(), must(bundle.Parse(bytes.NewReader(b.Encode()))), "")
 	if err != nil || taken.Relation != want {
-		t.Fatalf("its relation is %d, not %d: %v", taken.Relation, want, err)
+		t.Fatalf("[bundle-order] its relation is %d, not %d: %v", taken.Relation, want, err)
 	}
 	if want != bundle.Newer && want != bundle.Same && !maps.Equal(before, contentsOf(to)) {
 		t.Fatal("the folder has changed")
@@ -349,7 +349,7 @@ func TestNothingNewIsEncryptedToARevokedHostAndAllItsCertificatesAreRefused(t *t
 	ok(t, c.AddHost(t.Context(), Host{Name: "h4"}))
 	offer(t, c, host, bundle.Newer)
 	if peersAccept(host, stolen) || peersAccept(host, earlier) || !peersAccept(host, joined(t, c, "h4")) {
-		t.Error("only the new machine of that name should be accepted")
+		t.Error("[revoked-host] only the new machine of that name should be accepted")
 	}
 	must(stolen.Join(t.Context(), c.JoinPath("h4"), anyHost))
 	ok(t, c.RevokeHost(t.Context(), "h1"), c.RevokeHost(t.Context(), "h2"))

@@ -56,6 +56,7 @@ func (s *server) routes() http.Handler {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET "+adminapi.LivePath, func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "alive") })
 	mux.HandleFunc("GET "+adminapi.ReadyPath, s.readyz)
+	mux.HandleFunc("GET "+adminapi.BundleIsPath+"{id}", s.matchBundle)
 	mux.HandleFunc("GET "+adminapi.BundleHeadPath, s.withBundleLogin(s.giveBundle))
 	mux.HandleFunc("GET "+adminapi.BundlePath, s.withBundleLogin(s.giveBundle))
 	mux.HandleFunc("POST "+adminapi.BundlePath, s.withBundleLogin(s.takeBundle))

@@ -23,6 +23,13 @@ func (s *server) withBundleLogin(next http.HandlerFunc) http.HandlerFunc {
 	}
 }
 
+// matchBundle needs no login, since it tells nothing to whoever does not know a bundle's ID already.
+func (s *server) matchBundle(w http.ResponseWriter, r *http.Request) {
+	if head := s.credentials.Bundle(); head == nil || head.ID() != r.PathValue("id") {
+		w.WriteHeader(http.StatusNotFound)
+	}
+}
+
 func (s *server) giveBundle(w http.ResponseWriter, r *http.Request) {
 	switch head := s.credentials.Bundle(); {
 	case head == nil:
