@@ -56,7 +56,7 @@ about 1.8 times its earlier idle CPU. Now it is one plain request with the bundl
 ## Limits
 
 - A host that has no `muster up`, only `muster serve`, takes what commands push and fetches nothing.
-- A revoked host still knows its groups' keys and the key for hints, until those are rotated and the voters restarted.
+- A revoked host still knows its groups' keys and the key for hints, until those are rotated, as `host remove` does.
 - Two operators who begin to rotate the authority in the same instant make two successions, which no `apply` can join. The hosts that took the wrong one must lose their `bundle` file, and join again.
 - The history grows by a line with each change, and is never cut.
 - A command that reaches no host signs on what its folder knows. That is a split if the folder was old.

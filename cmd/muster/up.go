@@ -133,7 +133,7 @@ func warnOfUnlistedData(f *fleet.Config) {
 		var v fleet.Voter
 		if n, _ := fmt.Sscanf(dir.Name(), "g%d-s%d", &v.Group, &v.Slot); n == 2 && v.Group >= len(f.Voters) {
 			fmt.Printf("%v has data here, and cannot be started: fleet.toml is from before its group was added. "+
-				"Put the latest one back.\n", v)
+				"Put the latest one back, as `muster pull` does.\n", v)
 			return
 		}
 	}

@@ -131,7 +131,7 @@ func (in *inspection) hashSlots() (Result, []Problem) {
 		problems = append(problems, in.ownerProblem(Problem{
 			What: fmt.Sprintf("No group of this fleet.toml serves %s, from %d on",
 				Count(len(unowned), "hash slot"), unowned[0]),
-			Advice: "If the fleet has more groups, put its latest fleet.toml back, here and on every host. " +
+			Advice: "If the fleet has more groups, `muster pull` fetches its latest fleet.toml. " +
 				"If not, a move is unfinished or was rolled back:",
 			Command: in.Command("move", "--finish"),
 		}))

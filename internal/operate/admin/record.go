@@ -212,7 +212,7 @@ func (c *Client) checkWhole(r *record) error {
 	for _, owned := range slices.Concat(r.Finished.Ranges(), r.Ordered().Ranges()) {
 		if owned.Group >= c.fleet.Groups {
 			return fmt.Errorf("group %d owns hash slots, and is not in service in this fleet.toml: "+
-				"put back the latest one, and start any voters that are missing", owned.Group)
+				"fetch the latest with `muster pull`, and start any voters that are missing", owned.Group)
 		}
 	}
 	return r.checkProven(func(int, int) bool { return true })

@@ -86,7 +86,7 @@ func (p *parcelSender) newTransports() transports {
 func (p *parcelSender) send(b *courier.Batch) (courier.Receipt, error) {
 	target, routes := b.Move.Target, p.gossip.Map()
 	if target >= routes.Groups() {
-		return courier.Receipt{}, fmt.Errorf("this voter does not know group %d: give it the latest fleet.toml and routes.pub", target)
+		return courier.Receipt{}, fmt.Errorf("this voter does not know group %d: its fleet.toml is behind", target)
 	}
 	p.mu.Lock()
 	failed := p.failures[target]
