@@ -206,3 +206,6 @@ Tests that copied files to hosts by hand now join the hosts, and keep one behind
 - `TestResizeOnHosts` still requires that nothing moves while one host is behind. It no longer requires that `up` refuses a host with no voters, which now waits for some.
 - `TestAThiefsOwnEraFencesNoVoter` and `TestFormIsSafeToRepeatEvenWithoutItsRecord` delete the folder's bundle too, which would otherwise undo their edits.
 - The test under systemd joins its hosts. Its lasting fault now moves the host's key and join file away too, since `up` would put `fleet.toml` back.
+
+The simulator's `recover` now asks the other groups first. An operator whose folder has been lost or copied confirms no plan that names a silent group, and after ten seconds ends that group's faults.
+Its first versions waited without a limit for a dead process or a very slow disk, and several seeds failed for liveness on that. The limits of those checks are unchanged.

@@ -60,6 +60,9 @@ func (f *Fleet) LoseFolder() {
 	f.locks++
 }
 
+// logPatience is how long an operator waits for the logs of a group that is not being recovered.
+const logPatience = 10 * second
+
 // gather asks every group for its holding. With logs, it reads those of the groups that have no leader.
 // If winner is not nil, its log alone speaks for its group.
 func (f *Fleet) gather(logs bool, winner *Process, then func(*keyspace.Evidence)) {
@@ -87,6 +90,7 @@ func (f *Fleet) gather(logs bool, winner *Process, then func(*keyspace.Evidence)
 		case slices.Contains(f.unheard, w.group), leader == nil && !logs:
 			w.After(w.latency(), func() { heard(nil) })
 		case leader == nil:
+			w.After(logPatience, func() { heard(nil) })
 			w.readLogs(w.Processes(), roster.Slots, heard)
 		default:
 			w.After(timeout, func() { heard(nil) })
@@ -168,6 +172,7 @@ func (f *Fleet) Rebuild() (e *keyspace.Evidence) {
 // A recovery is one run of muster recover. It gathers once, however often it has to order the roll call.
 type recovery struct {
 	plan   string
+	began  time.Duration // when the first of the plans that it has declined was made
 	ready  bool
 	ledger *keyspace.Ledger
 }
@@ -182,7 +187,10 @@ func (f *Fleet) planRecovery(plan string, winner *Process, confirm func(*keyspac
 		}
 		return
 	}
-	r := &recovery{plan: plan}
+	r := &recovery{plan: plan, began: f.now}
+	if earlier := w.recovery; earlier != nil && !earlier.ready {
+		r.began = earlier.began
+	}
 	w.recovery = r
 	folder, group := f.Folder, winner.world.group
 	folder.locks++
@@ -190,7 +198,9 @@ func (f *Fleet) planRecovery(plan string, winner *Process, confirm func(*keyspac
 		h := e.Holdings[group]
 		if h == nil || f.astray && len(e.Holdings) < len(f.Groups)-len(f.unheard) {
 			r.plan = ""
-			f.bringBack(e)
+			if f.now >= r.began+logPatience {
+				f.bringBack(e)
+			}
 			return
 		}
 		folder.ledger = e.Merge(folder.ledger)
@@ -207,10 +217,10 @@ func (f *Fleet) planRecovery(plan string, winner *Process, confirm func(*keyspac
 	})
 }
 
-// bringBack now and then ends the faults of a group that is silent.
+// bringBack ends the faults of the groups that are silent.
 func (f *Fleet) bringBack(e *keyspace.Evidence) {
 	for _, w := range f.Groups {
-		if e.Holdings[w.group] == nil && f.rng.chance(0.3) {
+		if e.Holdings[w.group] == nil {
 			f.note("operator", "recover: a silent group is brought back")
 			w.adversary, w.traps = nil, nil
 			w.Heal()
