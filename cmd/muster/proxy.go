@@ -64,6 +64,7 @@ func (c *proxyCmd) Run(ctx context.Context) error {
 	if err := c.checkAccess(options); err != nil {
 		return err
 	}
+	options.Logger = config.Log
 	upstream, err := client.Dial(ctx, options)
 	if err != nil {
 		return errors.New(strings.TrimPrefix(err.Error(), "muster: "))
@@ -137,7 +138,7 @@ func (c *proxyCmd) checkAccess(upstream client.Options) error {
 	if err != nil {
 		return fmt.Errorf("--listen takes HOST:PORT or unix:PATH: %w", err)
 	}
-	if upstream.Password == "" && fleet.IsLoopback(host) {
+	if upstream.Credentials == nil && fleet.IsLoopback(host) {
 		return nil
 	}
 	return fmt.Errorf("anyone who can connect to %s would have the proxy's rights in the fleet: "+
@@ -145,19 +146,26 @@ func (c *proxyCmd) checkAccess(upstream client.Options) error {
 }
 
 func (c *proxyCmd) clientOptions() (o client.Options, err error) {
-	o = client.Options{Addrs: c.Addr, Username: c.User, MaxCalls: proxyCalls, Unpaced: true}
+	o = client.Options{Addrs: c.Addr, MaxCalls: proxyCalls, Unpaced: true}
 	switch {
 	case c.User != "" && c.UserPasswordFile == "":
 		return o, errors.New("--user needs --user-password-file")
 	case c.Authority != "" && len(c.Addr) == 0:
 		return o, errors.New("--authority needs --addr: a fleet's folder has its own")
-	case c.Authority != "":
-		o.TLS, err = trusting(c.Authority)
-	case len(c.Addr) == 0:
-		err = c.fromFolder(&o)
+	case c.UserPasswordFile != "":
+		if _, err := readPassword(c.UserPasswordFile); err != nil {
+			return o, err
+		}
+		// It is read for each new connection, so that it can be rotated.
+		o.Credentials = func(context.Context) (user, password string, err error) {
+			password, err = readPassword(c.UserPasswordFile)
+			return c.User, password, err
+		}
 	}
-	if err == nil && c.UserPasswordFile != "" {
-		o.Password, err = readPassword(c.UserPasswordFile)
+	if c.Authority != "" {
+		o.TLS, err = trusting(c.Authority)
+	} else if len(c.Addr) == 0 {
+		err = c.fromFolder(&o)
 	}
 	return o, err
 }
@@ -175,9 +183,13 @@ func (c *proxyCmd) fromFolder(o *client.Options) error {
 		o.Addrs = append(o.Addrs, homes[:]...)
 	}
 	host := fleet.HostOf(o.Addrs[0])
-	if c.UserPasswordFile == "" {
-		o.TLS, o.Password, err = f.ClientCredentials(host)
-	} else if f.NeedsTLS(host) {
+	if o.Credentials == nil && f.NeedsPassword(host) {
+		o.Credentials = func(context.Context) (user, password string, err error) {
+			password, err = f.Password()
+			return "", password, err
+		}
+	}
+	if f.NeedsTLS(host) {
 		o.TLS, err = f.DialTLS()
 	}
 	return err

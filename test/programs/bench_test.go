@@ -62,9 +62,7 @@ func BenchmarkThroughput(b *testing.B) {
 			f := rigtest.New(b, rig.Options{Groups: 4, Settings: fleet.Settings{ClientTLS: "required"}})
 			f.Boot()
 			proxy := s.startStore(append([]string{"taskset", "-c", "0-3"}, s.proxyCommand(f)...)...)
-			began := time.Now()
-			times := t.send(b, s.storeAddr(), duration)
-			seconds := time.Since(began).Seconds()
+			times, seconds := t.send(b, s.storeAddr(), duration), duration.Seconds()
 			report(b, map[string]float64{
 				"commands/s": float64(len(times)) / seconds, "cores": proxy.cpuSeconds() / seconds,
 				"p50-ms": quantile(times, 0.5), "p99-ms": quantile(times, 0.99),
@@ -192,7 +190,7 @@ type traffic struct {
 	depth, rate int
 }
 
-// send returns the time that each command took.
+// send returns the time that each command took. It sends none after the duration, even if it has fallen behind.
 func (t traffic) send(b *testing.B, addr string, duration time.Duration) (times []time.Duration) {
 	var all errgroup.Group
 	var mu sync.Mutex
@@ -248,7 +246,9 @@ func (t traffic) speak(socket net.Conn, end time.Time, expected chan<- expectati
 		if t.rate > 0 {
 			out.Flush()
 			due = due.Add(time.Duration(random.ExpFloat64() * float64(t.connections) / float64(t.rate) * 1e9))
-			time.Sleep(time.Until(due))
+			if time.Sleep(time.Until(due)); due.After(end) {
+				return
+			}
 		} else if sent >= t.depth {
 			if len(answered) == 0 {
 				out.Flush()

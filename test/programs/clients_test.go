@@ -147,6 +147,13 @@ func TestAProxyLendsItsUsersRightsOnlyBehindAPasswordOrAPrivateSocket(t *testing
 		t.Errorf("DBSIZE is %d: %v", size, err)
 	}
 
+	t.Log("the user's password is rotated under the running proxy")
+	must(t, s.run("sh", "-c", `"$0" user --dir "$1" rotate sip begin >new && mv new user`, f.Binary, f.Config.Dir))
+	s.await("the old password's end", func() error {
+		return s.run(f.Binary, "user", "--dir", f.Config.Dir, "rotate", "sip", "finish")
+	})
+	must(t, store.Set(ctx, "key", "rotated", 0).Err())
+
 	socket := filepath.Join(s.Dir, "socket")
 	s.spawn(f.Binary, "proxy", "--dir", f.Config.Dir, "--listen", "unix:"+socket)
 	s.await("the socket", func() error { _, err := os.Stat(socket); return err })
