@@ -119,8 +119,9 @@ func BenchmarkPrograms(b *testing.B) {
 			f := rigtest.New(b, rig.Options{Groups: 3})
 			f.Boot()
 			beside, behind := newSite(b), newSite(b)
-			beside.startStore("redis-server", "--bind", "127.0.0.1", "--port", strconv.Itoa(beside.Port), "--save", "")
-			behind.startStore(behind.proxyCommand(f, "--db", "1=program:")...)
+			beside.startStore("redis-server", "--bind", "127.0.0.1", "--port", strconv.Itoa(beside.Port), "--save", "",
+				"--requirepass", beside.Password)
+			behind.startProxy(f)
 			report(b, map[string]float64{
 				"on-Redis/s":  subscribersPerSecond(b, c.new(beside), c.wave),
 				"on-Muster/s": subscribersPerSecond(b, c.new(behind), c.wave),

@@ -20,7 +20,7 @@ import (
 )
 
 func TestPipelinesTransactionsAndListingsAreRightThroughFaults(t *testing.T) {
-	losesNothing(t, func(s *site) program { return plainClient{s, s.connect(redis.Options{DB: 1})} })
+	losesNothing(t, func(s *site) program { return plainClient{s, s.database()} })
 }
 
 // plainClient is go-redis, used as for one server.

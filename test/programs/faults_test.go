@@ -31,14 +31,14 @@ const atOnce = 16
 
 func imsi(subscriber int) string { return fmt.Sprintf("00101%010d", subscriber) }
 
-// losesNothing takes a program through every fault. Its database is number 1, which has a prefix.
+// losesNothing takes a program through every fault.
 func losesNothing(t *testing.T, newProgram func(*site) program) {
 	t.Parallel()
 	s := newSite(t)
 	p := newProgram(s)
 	f := rigtest.New(t, rig.Options{Groups: 2})
 	groups := f.Boot()
-	s.startStore(s.proxyCommand(f, "--db", "1=program:")...)
+	s.startProxy(f)
 	running := p.start()
 	l := startLoad(t, p)
 	l.awaitProgress("at first")

@@ -30,7 +30,7 @@ func newFreeRADIUS(s *site) program {
 		rigtest.Skip(s, fmt.Errorf("%w: install freeradius-redis", err))
 	}
 	s.install("radiusd.conf")
-	return &freeRADIUS{s, s.connect(redis.Options{DB: 1})}
+	return &freeRADIUS{s, s.database()}
 }
 
 func (r *freeRADIUS) start() *daemon {

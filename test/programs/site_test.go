@@ -43,6 +43,7 @@ type site struct {
 	// The program has the address IP, and those who call it and whom it calls have the others.
 	IP, Caller, Callee string
 	Patience           time.Duration
+	Password           string // that the program gives to its store
 }
 
 func newSite(t testing.TB) *site {
@@ -52,7 +53,7 @@ func newSite(t testing.TB) *site {
 	subnet := fmt.Sprintf("127.%d.%d.", ports.First>>8, ports.First&0xff)
 	return &site{
 		TB: t, Dir: rigtest.Dir(t), Port: ports.First,
-		IP: subnet + "1", Caller: subnet + "2", Callee: subnet + "3", Patience: patience,
+		IP: subnet + "1", Caller: subnet + "2", Callee: subnet + "3", Patience: patience, Password: "secret",
 	}
 }
 
@@ -162,6 +163,16 @@ func (s *site) proxyCommand(f *rig.Fleet, flags ...string) []string {
 		"--timeout", patience.String(),
 	}, flags...)
 }
+
+// startProxy starts one for the site's program, which has database 1.
+func (s *site) startProxy(f *rig.Fleet) {
+	s.Helper()
+	must(s, os.WriteFile(filepath.Join(s.Dir, "password"), []byte(s.Password), 0o600))
+	s.startStore(s.proxyCommand(f, "--db", "1=program:", "--password-file", "password")...)
+}
+
+// database returns a client of what the site's program has stored.
+func (s *site) database() *redis.Client { return s.connect(redis.Options{DB: 1, Password: s.Password}) }
 
 // get fetches one of the proxy's pages.
 func (s *site) get(path string) ([]byte, error) {
