@@ -136,7 +136,11 @@ func (s *site) spawn(words ...string) *daemon {
 	s.Cleanup(func() {
 		d.kill()
 		log.Close()
-		if text, _ := os.ReadFile(log.Name()); s.Failed() {
+		text, _ := os.ReadFile(log.Name())
+		if _, race, found := strings.Cut(string(text), "DATA RACE"); found {
+			s.Errorf("%s has a data race:%.5000s", words[0], race)
+		}
+		if s.Failed() {
 			s.Logf("%s ends its log with:\n%s", words[0], tail(string(text)))
 		}
 	})

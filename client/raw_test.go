@@ -1,0 +1,43 @@
+package client_test
+
+import (
+	"bytes"
+	"strings"
+	"testing"
+
+	"example.com/muster/client"
+)
+
+func wordsOf(command string) [][]byte { return bytes.Fields([]byte(command)) }
+
+func TestARawWriteWhoseReplyIsLostIsAppliedOnce(t *testing.T) {
+	key := unique(inGroup0)
+	for _, c := range [][2]string{
+		{"INCR " + key, ":1"}, {"INCR " + key, ":2"}, {"LPUSH " + key + " x", "-WRONGTYPE"},
+		{"GETDEL " + key, "-APPLIED"}, {"DECRBY " + key + " 1", ":-1"}, {"SET " + key + " x NX", "$-1"},
+	} {
+		raw := (&stage{script: &script{command: "once", mishaps: []mishap{lostReply}}}).connect(t, patient).Raw()
+		if reply, err := raw.Write(t.Context(), wordsOf(c[0])); !strings.HasPrefix(string(reply), c[1]) {
+			t.Errorf("%s got %q, %v", c[0], reply, err)
+		}
+	}
+}
+
+func TestATransactionsInterimRepliesReachNoOtherCall(t *testing.T) {
+	c := must(client.Dial(t.Context(), client.Options{Addrs: []string{voterAddr()}}))
+	defer c.Close()
+	key := unique(inGroup0)
+	for _, step := range [][3]string{
+		{"INCR " + key, "INCR " + key, "*2\r\n:1\r\n:2\r\n"},
+		{"INCR " + key, "NONESUCH " + key, "-ERR unknown command"},
+		{"INCR " + key, "INCR {c}other", "-CROSSSLOT"},
+	} {
+		reply, err := c.Raw().Transact(t.Context(), [][][]byte{wordsOf(step[0]), wordsOf(step[1])})
+		if !strings.HasPrefix(string(reply), step[2]) {
+			t.Errorf("%q got %q, %v", step[:2], reply, err)
+		}
+		if reply, err := c.Raw().Read(t.Context(), wordsOf("GET "+key)); string(reply) != "$1\r\n2\r\n" {
+			t.Errorf("after %q, GET got %q, %v", step[:2], reply, err)
+		}
+	}
+}
