@@ -60,6 +60,7 @@ One file for each key decision: the problem, the options with their numbers, the
 | [failover](failover.md) | why `replace` stalled, how a voter catches up unnoticed, and memory during a bulk load |
 | [fast-failover](fast-failover.md) | replacing a frozen leader in 70 ms, and a slow one by measurement |
 | [starved-leaders](starved-leaders.md) | why starved machines held needless elections, the wait that grows with a leader's lateness, and what a deposed leader answers |
+| [proxy](proxy.md) | one address for programs that do not speak Redis Cluster, and what it may tell them |
 | [stock-clients](stock-clients.md) | a failover as go-redis, redis-py, ioredis and node-redis see it |
 | [first-benchmarks](first-benchmarks.md) | the first release's figures on one machine, through the private driver |
 | [earlier-benchmarks](earlier-benchmarks.md) | the figures on one machine that later runs have replaced |
