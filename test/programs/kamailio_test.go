@@ -25,6 +25,7 @@ type kamailio struct {
 
 func newKamailio(s *site, config, module string, scenarios ...string) kamailio {
 	rigtest.Need(s, "kamailio", "kamailio")
+	rigtest.Need(s, "setpriv", "util-linux")
 	rigtest.Need(s, "sipp", "sip-tester")
 	if found, _ := filepath.Glob("/usr/lib/*/kamailio/modules/" + module + ".so"); found == nil {
 		rigtest.Skip(s, fmt.Errorf("%s is missing: install kamailio-redis-modules", module))
@@ -34,7 +35,9 @@ func newKamailio(s *site, config, module string, scenarios ...string) kamailio {
 }
 
 func (k kamailio) start() *daemon {
-	d := k.spawn("kamailio", "-f", k.config, "-DD", "-E", "-m", "512", "-Y", k.Dir, "-w", k.Dir)
+	// If the test itself is killed, Kamailio must get a signal on which it stops its children.
+	d := k.spawn("setpriv", "--pdeathsig", "TERM",
+		"kamailio", "-f", k.config, "-DD", "-E", "-m", "512", "-Y", k.Dir, "-w", k.Dir)
 	k.await("Kamailio", func() error { return probe(k.IP) })
 	return d
 }
