@@ -137,7 +137,7 @@ func (c *conn) read() {
 			if reply, err = c.socket.next(); reply == nil {
 				break
 			}
-			if c.group.client.guesses.take(reply) {
+			if c.group.client.guesses.take(reply) || c.group.listeners.take(reply) {
 				continue
 			}
 			if position, rest := cutPosition(reply); position != nil {

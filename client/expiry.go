@@ -51,8 +51,8 @@ type Consumer[T any] struct {
 	Name string
 	// Prefix, if set, skips the sessions whose keys lack it.
 	Prefix string
-	// Expired is given each session as it was last written, at least once: again
-	// after a crash or an error, or if two processes consume under one name.
+	// Expired is given each session as it was last written, at least once: again after a crash or
+	// an error, or if a page of 100 takes over five seconds while another process consumes under the same name.
 	Expired func(context.Context, Session[T]) error
 	// Undecodable is given, in place of Expired, each session whose value the
 	// store's codec rejects, such as somebody's plain key, with the codec's
@@ -61,13 +61,15 @@ type Consumer[T any] struct {
 	// Missed is told that so many of a group's expiries, of any prefix, were
 	// dropped unread. If it is nil, Consume returns ErrMissed instead.
 	Missed func(ctx context.Context, group int, count int64) error
-	// Poll is how often a group with no news is asked. The default is 500 ms.
+	// Poll is how often a group is asked while its leader is too old to send notices. The default is 500 ms.
 	Poll time.Duration
 }
 
 // Consume calls a consumer's functions, one call at a time, until one of them
 // fails or the context ends, and returns that error. It waits out failovers
 // and outages. It subscribes if that has not been done.
+//
+// Processes that consume under one name share its events, and one that waits costs the fleet almost nothing.
 func (s *Store[T]) Consume(ctx context.Context, consumer Consumer[T]) error {
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
@@ -113,36 +115,81 @@ type feed[T any] struct {
 	group  int
 	anchor string
 	turn   *sync.Mutex // held while a function of the consumer runs
+
+	listener     *listener
+	polls        bool   // the leader sends no notices
+	moved        bool   // the last page moved the cursor
+	failed       bool   // a function of the consumer has, so its error is none of the fleet's
+	acknowledged string // the last cursor
 }
 
 func (f *feed[T]) follow(ctx context.Context) error {
-	// A named user's page may be empty because its events are other users'.
-	// The cursor has then moved, and the next page comes only after that is acknowledged.
-	o := &f.store.client.options
-	named, acknowledged := o.Username != "" || o.Credentials != nil, ""
+	listeners := &f.store.client.knownGroup(f.group).listeners
+	f.listener = listeners.add(f.Name)
+	defer listeners.remove(f.listener)
 	for {
-		reply, err := f.command(ctx, harmless, "EXPIRED.READ")
-		if errors.Is(err, ErrNotFound) {
-			if _, err = f.command(ctx, minor, "EXPIRED.SUBSCRIBE", "ID", rand.Text()); err == nil {
-				continue
-			}
+		err := f.awaitTurn(ctx)
+		if err == nil {
+			err = f.handlePage(ctx)
 		}
-		page := fieldsOf(reply, &err)
-		cursor, missed, events := page.text(), page.number(), page.array()
-		switch {
-		case err != nil:
-		case missed == 0 && !events.more() && (!named || cursor == acknowledged):
-			err = sleep(ctx, cmp.Or(f.Poll, 500*time.Millisecond))
-		default:
-			if err = f.deliver(ctx, missed, events); err == nil {
-				_, err = f.command(ctx, minor, "EXPIRED.ACK", cursor)
-				acknowledged = cursor
-			}
+		if errors.Is(err, ErrNotFound) && !f.failed {
+			_, err = f.command(ctx, minor, "EXPIRED.SUBSCRIBE", "ID", rand.Text())
 		}
 		if err != nil {
 			return err
 		}
 	}
+}
+
+// awaitTurn returns when there may be events for this process.
+func (f *feed[T]) awaitTurn(ctx context.Context) error {
+	for {
+		wait := cmp.Or(f.Poll, 500*time.Millisecond)
+		if !f.polls {
+			ms, err := numberOf(f.command(ctx, harmless, "EXPIRED.NOTIFY"))
+			if err != nil && strings.Contains(err.Error(), "ERR unknown command") {
+				f.polls = true
+				return nil
+			} else if err != nil {
+				return err
+			}
+			wait = time.Duration(ms) * time.Millisecond
+		} else if f.moved {
+			wait = 0
+		}
+		select {
+		case <-f.listener.readNow:
+			return nil
+		case <-f.listener.askAgain:
+			f.polls = false
+		case <-time.After(wait):
+			if f.polls {
+				return nil
+			}
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// handlePage reads a page, delivers it and acknowledges it.
+func (f *feed[T]) handlePage(ctx context.Context) error {
+	reply, err := f.command(ctx, harmless, "EXPIRED.READ")
+	page := fieldsOf(reply, &err)
+	cursor, missed, events := page.text(), page.number(), page.array()
+	// A page may be empty because its events are other users'.
+	// The cursor has then moved, and the next page comes only after that is acknowledged.
+	f.moved = err == nil && (missed > 0 || events.more() || cursor != f.acknowledged)
+	if !f.moved {
+		return err
+	}
+	if err := f.deliver(ctx, missed, events); err != nil {
+		f.failed = true
+		return err
+	}
+	_, err = f.command(ctx, minor, "EXPIRED.ACK", cursor)
+	f.acknowledged = cursor
+	return err
 }
 
 // command outlasts any outage, since all of a feed's may be repeated for ever.

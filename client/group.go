@@ -30,6 +30,7 @@ type group struct {
 	wake   chan struct{} // tells run that there may be something to send
 	// lastLeader is route.leader, for other groups' searches, which do not hold mu.
 	lastLeader atomic.Pointer[string]
+	listeners  listeners // notice.go
 
 	mu     sync.Mutex
 	queue  callList
@@ -139,6 +140,7 @@ func (g *group) run() {
 		}
 		g.client.workers.Go(c.read)
 		c.write()
+		g.listeners.askAgain()
 	}
 }
 
@@ -238,6 +240,7 @@ func (g *group) close() {
 	g.closed = true
 	g.queue.fail(ErrClosed)
 	g.searcher.keep(nil)
+	g.listeners.askAgain()
 }
 
 // turnTo makes another voter the one to connect to. g.mu must be held, as for all below.

@@ -66,6 +66,13 @@ func (c *Client) groupNumbered(number int, voters []string) *group {
 	return g
 }
 
+// knownGroup returns a group that has been in the map.
+func (c *Client) knownGroup(number int) *group {
+	c.fleet.mu.Lock()
+	defer c.fleet.mu.Unlock()
+	return c.fleet.byNumber[number]
+}
+
 // adopt replaces the map.
 func (c *Client) adopt(l *layout) {
 	f := &c.fleet

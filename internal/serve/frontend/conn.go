@@ -85,6 +85,9 @@ func (c *Conn) Closed(error) {
 	c.account.conns.Remove(c.member)
 	delete(c.service.conns, c)
 	delete(c.service.refused, c)
+	for _, w := range c.service.feedWaits {
+		w.Leave(c)
+	}
 }
 
 // abort drops the connection at once, with its unsent replies.

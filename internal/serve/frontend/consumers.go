@@ -1,10 +1,83 @@
 package frontend
 
 import (
+	"slices"
+	"time"
+
 	"example.com/muster/internal/protocol/voter"
 	"example.com/muster/internal/serve/frontend/resp"
 	"example.com/muster/internal/store/session"
+	"example.com/muster/internal/tuning/turns"
 )
+
+// EXPIRED.NOTIFY is a read, so that it is redirected and refused like any other. Its reply comes at
+// once, and the connection then waits for a notice while it carries other commands. Nothing about
+// that is replicated: a voter that stops leading tells its connections to ask again.
+
+// A feedWait has the connections that wait for one consumer's events.
+type feedWait struct {
+	consumer []byte
+	turns.Queue[*Conn]
+}
+
+func (s *Service) findFeedWait(consumer []byte) *feedWait {
+	for _, w := range s.feedWaits {
+		if slices.Equal(w.consumer, consumer) {
+			return w
+		}
+	}
+	return nil
+}
+
+// noteConsumer acts on a command that has found its consumer. It returns the result to reply with.
+func (c *Conn) noteConsumer(cmd *command, res *session.Result) *session.Result {
+	s := c.service
+	notifies := cmd.Traits&resp.Notifies != 0
+	if cmd.Kind != session.Expired && !notifies {
+		return res
+	}
+	if resp.NeedsRenewal(res) {
+		s.keepActive(res.Key)
+	}
+	w := s.findFeedWait(res.Key)
+	if !notifies {
+		if w != nil {
+			w.Read(c, s.cfg.Backend.Now())
+		}
+		return res
+	}
+	if w == nil {
+		w = &feedWait{consumer: slices.Clone(res.Key)}
+		s.feedWaits = append(s.feedWaits, w)
+	}
+	return &session.Result{N: w.Wait(c).Milliseconds()}
+}
+
+// wakeConsumers sends the notices that are due. It returns when the next turn is needed, which is no later than wake.
+func (s *Service) wakeConsumers(now, wake time.Duration) time.Duration {
+	s.feedWaits = slices.DeleteFunc(s.feedWaits, func(w *feedWait) bool {
+		cursor, end, subscribed := s.cfg.Backend.Unacknowledged(w.consumer)
+		if !subscribed || !s.cfg.Backend.Leads() {
+			notify(w.Waiting(), resp.AskAgain, w.consumer)
+			return true
+		}
+		woken, due := w.Wake(now, cursor, end)
+		notify(woken, resp.ReadNow, w.consumer)
+		wake = min(wake, due)
+		return w.Idle()
+	})
+	return wake
+}
+
+// notify must be called between turns, when each wire holds only whole replies.
+func notify(conns []*Conn, notice string, consumer []byte) {
+	for _, c := range conns {
+		if !c.ending {
+			c.wire.Reserve(replyRoom)
+			c.encoder(c.wire.Output()).Notice(notice, consumer)
+		}
+	}
+}
 
 // keepActive keeps a consumer of expiry events active, by logging an acknowledgement of no events.
 // If it is lost, the next read repeats it.

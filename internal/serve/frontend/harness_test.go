@@ -189,3 +189,7 @@ func showOne(data []byte) (string, []byte) {
 	}
 	panic(fmt.Sprintf("bad reply %.80q", data))
 }
+
+func (b *backend) Unacknowledged(consumer []byte) (cursor, end uint64, subscribed bool) {
+	return b.store.Unacknowledged(consumer)
+}

@@ -55,9 +55,6 @@ func (a *pending) answer(s *Service, e resp.Encoder, res *session.Result, p *res
 		resp.ReplyOldValue(e, res, p)
 	default:
 		a.command.Reply(e, res, p)
-		if a.command.Kind == session.Expired && resp.NeedsRenewal(res) {
-			s.keepActive(res.Key)
-		}
 	}
 	if p.Answered++; p.Answered == p.Of {
 		p.Answered = 0

@@ -51,7 +51,7 @@ var permissions = []struct {
 
 	{permission{users.Write, oneKey}, "SESSION.CREATE SESSION.UPDATE SESSION.HANDOVER SESSION.TOUCH SESSION.DELETE"},
 	{permission{users.Write, oneKey}, "SET SETNX SETEX PSETEX GETDEL GETEX INCR DECR INCRBY DECRBY EXPIRE PEXPIRE PERSIST"},
-	{permission{users.Write, oneKey}, "EXPIRED.SUBSCRIBE EXPIRED.ACK EXPIRED.UNSUBSCRIBE"},
+	{permission{users.Write, oneKey}, "EXPIRED.SUBSCRIBE EXPIRED.NOTIFY EXPIRED.ACK EXPIRED.UNSUBSCRIBE"},
 	{permission{users.Write, oneKey}, "HSET HMSET HSETNX HDEL HINCRBY"},
 	{permission{users.Write, oneKey}, "LPUSH RPUSH LPUSHX RPUSHX LPOP RPOP LSET LTRIM LREM LINSERT"},
 	{permission{users.Write, manyKeys}, "MSET DEL UNLINK"},

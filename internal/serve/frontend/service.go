@@ -27,6 +27,8 @@ type Backend interface {
 	RecordBytes(key []byte) int
 	// ReservedFor is [session.Store.ReservedFor].
 	ReservedFor(alias []byte) []byte
+	// Unacknowledged is [session.Store.Unacknowledged].
+	Unacknowledged(consumer []byte) (cursor, end uint64, subscribed bool)
 	// Ownership is [session.Store.Ownership].
 	Ownership() *keyspace.Ownership
 	StoreBytes() int64
@@ -115,6 +117,7 @@ type Service struct {
 	topology    topology
 	leaderWaits leaderWaits
 	moveWaits   moveWaits
+	feedWaits   []*feedWait
 	era         marks.Position // any of the era that the voter was last in
 	codec       *resp.Codec
 	stats       Stats
@@ -202,7 +205,7 @@ func (s *Service) EndTurn(now, wake time.Duration) time.Duration {
 		s.applyUsers()
 	}
 	s.endRefused()
-	return s.wakeForWaiting(now, s.limitUnauthenticated(now, wake))
+	return s.wakeForWaiting(now, s.limitUnauthenticated(now, s.wakeConsumers(now, wake)))
 }
 
 // Stats returns a copy of the counters.

@@ -127,3 +127,7 @@ func (in inputs) Ownership() *keyspace.Ownership   { return in.voter.Sessions().
 func (in inputs) StoreBytes() int64                { return in.voter.Sessions().Memory() }
 func (in inputs) ReplyBytes() int64                { return in.voter.Sessions().ReplyMemory() }
 func (in inputs) Now() time.Duration               { return in.loop.Now() }
+
+func (in inputs) Unacknowledged(consumer []byte) (cursor, end uint64, subscribed bool) {
+	return in.voter.Sessions().Unacknowledged(consumer)
+}

@@ -194,13 +194,22 @@ func (f *feed) acknowledge(op *Op, now time.Duration) Status {
 }
 
 // consumerVersion answers a Subscription read.
-func (f *feed) consumerVersion(op *Op, res *Result) Status {
+func (f *feed) consumerVersion(op *Op, now time.Duration, res *Result) Status {
 	i := f.find(op.Key)
 	if i < 0 {
 		return NotFound
 	}
-	res.Version = f.consumers[i].version()
+	res.Key, res.Version, res.TTL = op.Key, f.consumers[i].version(), max(f.consumers[i].activeUntil-now, 0)
 	return OK
+}
+
+// Unacknowledged returns the numbers of the first event that a consumer has not acknowledged, and of the next to come.
+func (s *Store) Unacknowledged(consumer []byte) (cursor, end uint64, subscribed bool) {
+	i := s.feed.find(consumer)
+	if i < 0 {
+		return 0, 0, false
+	}
+	return s.feed.consumers[i].cursor, s.feed.end(), true
 }
 
 // read returns the events after a consumer's cursor, and the cursor that

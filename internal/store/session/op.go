@@ -90,7 +90,7 @@ const (
 	ScanReservations // Cursor Limit -> Cursor Page, each as from Resolve
 
 	Expired      // Key (the consumer's name) Limit -> Cursor Page, N missed, Key, TTL (what is left of Acknowledge's)
-	Subscription // Key (the consumer's name) -> Version
+	Subscription // Key (the consumer's name) -> Version, and Key and TTL as Expired
 )
 
 // Align brings a serving group into line with the record of moves: from AlignOp -> Stage.

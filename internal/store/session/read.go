@@ -38,7 +38,7 @@ func (s *Store) read(op *Op, res *Result) Status {
 	case Expired:
 		return s.feed.read(op, s.now, res)
 	case Subscription:
-		return s.feed.consumerVersion(op, res)
+		return s.feed.consumerVersion(op, s.now, res)
 	case Arrival:
 		res.Stage = s.arrival(op.move())
 		return OK

@@ -5,6 +5,7 @@
 package floor
 
 import (
+	"cmp"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -21,6 +22,7 @@ import (
 	"example.com/muster/internal/serve/frontend/resp"
 	"example.com/muster/internal/store/keyspace"
 	"example.com/muster/internal/store/session"
+	"example.com/muster/internal/tuning/turns"
 )
 
 var commands = resp.Commands()
@@ -36,6 +38,7 @@ type server struct {
 	codec *resp.Codec
 	call  *resp.Call
 	batch session.Batch
+	waits map[string]*turns.Queue[net.Conn] // by consumer
 }
 
 func leaderOf(config *fleet.Config, group int) string {
@@ -72,6 +75,8 @@ func Listen(config *fleet.Config, host string) (*errgroup.Group, error) {
 		}
 		s := &server{config: config, keyspace: config.Keyspace(), began: time.Now()}
 		s.store, s.codec = session.New(), resp.NewCodec(nil)
+		s.waits = map[string]*turns.Queue[net.Conn]{}
+		go s.notify()
 		s.call = s.codec.NewCall()
 		running.Go(func() error { return s.accept(listeners[0]) })
 		running.Go(func() error { return http.Serve(listeners[1], metrics) })
@@ -102,7 +107,7 @@ func (s *server) serve(conn net.Conn) {
 		for err == nil && len(rest) > 0 {
 			words, n, err = framer.Next(words[:0], rest, 2*session.MaxValue)
 			if rest = rest[n:]; err == nil && len(words) > 0 {
-				s.answer(words, &out)
+				s.answer(conn, words, &out)
 			}
 		}
 		if err != nil && !errors.Is(err, resp.ErrIncomplete) {
@@ -115,7 +120,7 @@ func (s *server) serve(conn net.Conn) {
 	}
 }
 
-func (s *server) answer(words [][]byte, out *[]byte) {
+func (s *server) answer(conn net.Conn, words [][]byte, out *[]byte) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	e, command := s.codec.Encoder(out, false), commands[string(words[0])]
@@ -131,7 +136,33 @@ func (s *server) answer(words [][]byte, out *[]byte) {
 	s.batch.Reset()
 	s.batch.Add(&s.call.Op)
 	s.store.Advance(time.Since(s.began))
-	s.store.Run(&s.batch, func(r *session.Result) { command.Reply(e, r, &resp.Progress{Of: 1}) })
+	s.store.Run(&s.batch, func(r *session.Result) {
+		if command.Traits&resp.Notifies != 0 && r.Status == session.OK {
+			consumer := string(r.Key)
+			s.waits[consumer] = cmp.Or(s.waits[consumer], new(turns.Queue[net.Conn]))
+			r.N = s.waits[consumer].Wait(conn).Milliseconds()
+		}
+		command.Reply(e, r, &resp.Progress{Of: 1})
+	})
+}
+
+// notify wakes consumers of expiry events as a leader does. A connection that has closed is passed over as silent.
+func (s *server) notify() {
+	for range time.Tick(50 * time.Millisecond) {
+		s.mu.Lock()
+		now := time.Since(s.began)
+		s.store.Advance(now)
+		for consumer, queue := range s.waits {
+			cursor, end, _ := s.store.Unacknowledged([]byte(consumer))
+			woken, _ := queue.Wake(now, cursor, end)
+			for _, conn := range woken {
+				var notice []byte
+				s.codec.Encoder(&notice, false).Notice(resp.ReadNow, []byte(consumer))
+				go conn.Write(notice) // every write is of whole replies, so it lands between two
+			}
+		}
+		s.mu.Unlock()
+	}
 }
 
 // describe answers what the Go client asks when it connects.

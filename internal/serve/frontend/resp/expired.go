@@ -68,6 +68,27 @@ func replyUnsubscribed(e Encoder, res *session.Result, _ *Progress) {
 	e.Integer(res.N)
 }
 
+func replyNotify(e Encoder, res *session.Result, _ *Progress) {
+	if res.Status != session.OK {
+		e.Fail(feedFailures[res.Status])
+		return
+	}
+	e.Integer(res.N)
+}
+
+// The notices, one of which may follow an EXPIRED.NOTIFY.
+const ReadNow, AskAgain = "EXPIRED", "RENOTIFY"
+
+// Notice appends [+notice, consumer], which is a push in RESP3.
+func (e Encoder) Notice(notice string, consumer []byte) {
+	kind := "*"
+	if e.resp3 {
+		kind = ">"
+	}
+	e.Raw([]byte(kind + "2\r\n+" + notice + "\r\n"))
+	e.Bulk(consumer)
+}
+
 // replyFeed appends [cursor, missed, [description, ...]].
 func replyFeed(e Encoder, res *session.Result, _ *Progress) {
 	if res.Status != session.OK {

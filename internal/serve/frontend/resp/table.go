@@ -25,7 +25,7 @@ type (
 	replier = func(Encoder, *session.Result, *Progress)
 )
 
-// Traits mark the commands whose key is not simply their first argument.
+// Traits mark the commands that do more than make one op of their first argument.
 type Traits uint8
 
 // The traits.
@@ -34,6 +34,7 @@ const (
 	AllKeys                          // every argument is a key
 	KeysAndValues                    // or every other one
 	OpPerKey                         // each key becomes an op
+	Notifies                         // it asks for a notice, and its reply is in Result.N
 )
 
 // KeyStep is the distance from one key to the next, in a command with several.
@@ -78,6 +79,7 @@ func Commands() map[string]*Command {
 	// expired.go
 	op("EXPIRED.SUBSCRIBE", -3, "anchor consumer [ID id]", session.Subscribe, parseSubscribe, replyFeedOK)
 	op("EXPIRED.READ", -3, "anchor consumer [COUNT n]", session.Expired, parseFeedRead, replyFeed)
+	op("EXPIRED.NOTIFY", 3, "anchor consumer", session.Subscription, parseConsumer, replyNotify).Traits = Notifies
 	op("EXPIRED.ACK", 4, "anchor consumer cursor", session.Acknowledge, parseAcknowledge, replyFeedOK)
 	op("EXPIRED.VERSION", 3, "anchor consumer", session.Subscription, parseConsumer, replyConsumerVersion)
 	op("EXPIRED.UNSUBSCRIBE", -3, "anchor consumer [IFVERSION v]", session.Unsubscribe, parseUnsubscribe, replyUnsubscribed)
