@@ -154,13 +154,14 @@ groups:
       - alert: MusterVotersDisagree
         expr: >-
           count by (fleet) (count by (fleet, digest) (muster_layout_info)) > 1
+          or count by (fleet) (count by (fleet, digest) (muster_bundle_info)) > 1
           or (max by (fleet) (muster_routes_digest) != min by (fleet) (muster_routes_digest)
             unless changes(muster:hash_slots_owned[5m]) > 0)
         for: 15m
         labels: {severity: ticket}
         annotations:
-          summary: The voters of {{ $labels.fleet }} differ in their layout, or on who owns the hash slots.
-          action: Run `muster status`, and give the hosts that it names the latest files.
+          summary: The voters of {{ $labels.fleet }} differ in their files, or on who owns the hash slots.
+          action: Run `muster status`, which names the hosts that are behind, and says what to do.
 
       # As in `muster status`, nothing is asked of a fleet with fewer than three machines, or zones.
       - alert: MusterGroupCrowded

@@ -305,8 +305,11 @@ func TestUpkeepRaisesTickets(t *testing.T) {
 
 func TestAHostThatMissedAChangeRaisesATicket(t *testing.T) {
 	w := watch(t, 1)
-	w.MustRun("rotate", "routes")
+	stale := *w.Config
+	stale.Dir = w.Copy(w.Config.Dir)
 	w.voters[0][0].Term()
+	w.MustRun("user", "add", "smf", "--role", "read")
+	w.Config = &stale
 	w.startIn("a", w.voters[0][0].Place)
 	w.expect(replay{}, "VotersDisagree")
 }

@@ -24,7 +24,7 @@ The first three were rejected by argument, and not built.
 | It never grants a vote, and serving never waits for it | `TestTheFleetRestartsAfterAPowerCutWithNoOperatorAndEvenWithNoBundle` |
 | A bundle replaces only an ancestor. No clock is used | `TestAnOldBundleOrJoinFileChangesNothing`, `TestAForgedOrDamagedBundleChangesNothing` |
 | A command starts from the fleet's latest bundle, and not from the files beside it | `TestAnOldFolderCatchesUpBeforeItChangesAnything`, `TestAnOldFileInTheOperatorsFolderIsNeverPublished` |
-| Two changes at once are a split, which a bundle with both as parents ends. Each change lists what it touched, so merging needs no old versions | `TestASplitIsEndedByNamingBothParentsAndLosesNothing`, `TestWhatBothSidesOfASplitChangedNeedsAChoiceButARemovalWins` |
+| Two changes at once are a split, which a bundle with both as parents ends. Each change lists what it touched, so merging needs no old versions | `TestASplitIsEndedByNamingBothParentsAndLosesNothing`, `TestOfWhatBothSidesOfASplitChangedOneIsKeptButARemovalWins`, `TestASplitInFleetTomlIsMergedBySettingAndOnlyAddressesNeedAChoice` |
 | Only the authority signs the keys of operators and hosts, and the voters' credentials | `TestAnOperatorCannotStandInForTheAuthority` |
 | Taking a key from an operator outranks every other bundle, but brings no removed user back | `TestAThiefOfTheOperatorsKeyCannotKeepTheFleet` |
 | Each authority signs the next, and fetching needs no certificate | `TestAHostThatWasAwayThroughAWholeRotationCatchesUpByItself` |
@@ -51,7 +51,8 @@ For 2,000 voters on 200 hosts a whole bundle is 4.4 MB, nearly all of it credent
 with it had 120 voters on 24 loopback addresses, so **the aim of 10 s for 2,000 voters has not been measured.** That fleet was made by the build before bundles, upgraded a host at a time, and adopted with `muster apply`.
 
 An idle host asks one voter of another whether it has the same bundle, every 5 to 10 s. The first version did that over TLS with a signed login, and `muster up` then took
-about 1.8 times its earlier idle CPU. Now it is one plain request with the bundle's ID, and `up` looks at its folder half as often.
+about 1.8 times its earlier idle CPU. Now it is one plain request with the bundle's ID, and `up` looks at its folder half as often,
+which left it below where it began. A voter does one more `stat` a second. On the busy machine at hand, that could not be told from noise or from other changes.
 
 ## Limits
 

@@ -15,7 +15,7 @@ import (
 type applyCmd struct {
 	fleetFlag
 	DryRun bool       `help:"Only show the difference, and check it."`
-	Keep   fleet.Side `enum:",mine,theirs" default:"" placeholder:"mine|theirs" help:"In a split, whose version to keep of what both operators have changed."`
+	Keep   fleet.Side `enum:",mine,theirs" default:"" placeholder:"mine|theirs" help:"In a split, whose version to keep of what both operators have changed (default: mine, except for the voters' addresses)."`
 	Force  bool       `help:"Accept an edit that moves several voters of a group at once, or crowds a host or a zone."`
 }
 
@@ -45,7 +45,7 @@ func (c *applyCmd) Run(ctx context.Context) error {
 	for _, other := range splits {
 		tellChanges("Merging another operator's changes", other.Beyond(before))
 	}
-	options := fleet.ApplyOptions{Splits: splits, Keep: c.Keep, Force: c.Force, DryRun: c.DryRun, Show: showEdits}
+	options := fleet.ApplyOptions{Splits: splits, Keep: c.Keep, Force: c.Force, DryRun: c.DryRun, Show: c.show}
 	if err := f.Apply(ctx, options); err != nil {
 		return err
 	}
@@ -62,15 +62,22 @@ func (c *applyCmd) Run(ctx context.Context) error {
 	return nil
 }
 
-func showEdits(before, after string, others []string) {
-	if before == after {
+func (c *applyCmd) show(d fleet.Difference) {
+	if d.Before == d.After {
 		fmt.Println("fleet.toml is as the fleet has it.")
 	}
 	_ = difflib.WriteUnifiedDiff(os.Stdout, difflib.UnifiedDiff{
-		A: difflib.SplitLines(before), FromFile: "the fleet's fleet.toml",
-		B: difflib.SplitLines(after), ToFile: "this folder's",
+		A: difflib.SplitLines(d.Before), FromFile: "the fleet's fleet.toml",
+		B: difflib.SplitLines(d.After), ToFile: "this folder's",
 	})
-	for _, name := range others {
+	for _, name := range d.Edited {
 		fmt.Printf("%s has been edited.\n", name)
+	}
+	whose := "this folder's"
+	if c.Keep == fleet.Theirs {
+		whose = "the other's"
+	}
+	for _, item := range d.Conflicts {
+		fmt.Printf("Both operators changed %s, and %s change stands. Tell them.\n", item, whose)
 	}
 }

@@ -104,8 +104,9 @@ func (c *hostRevokeCmd) Run(ctx context.Context, parent *hostCmd) error {
 	if err := f.RevokeHost(ctx, c.Name); err != nil {
 		return err
 	}
-	fmt.Printf("%s can read no later change, and its certificates are refused. `muster host add %[1]s` gives it new ones.\n"+
-		"It also had keys that other hosts share: if it was stolen, go on with \"After a theft\" in SECURITY.md.\n", c.Name)
+	fmt.Printf("%s can read no later change, and its certificates are refused. "+
+		"`muster host add %[1]s` gives it new ones.\nIt also had keys that other hosts share: "+
+		"if it was stolen, go on with \"After a theft\" in SECURITY.md.\n", c.Name)
 	return spread(ctx, f)
 }
 

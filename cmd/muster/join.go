@@ -26,7 +26,8 @@ const (
 // names no file, so one that has been put in the folder is used too.
 func (c *upCmd) join(ctx context.Context) error {
 	folder, named := fleet.Folder(c.Dir), c.Join != ""
-	if found, _ := filepath.Glob(filepath.Join(c.Dir, "*"+fleet.JoinSuffix)); len(found) > 1 && !named && folder.JoinedAs() == "" {
+	found, _ := filepath.Glob(filepath.Join(c.Dir, "*"+fleet.JoinSuffix))
+	if len(found) > 1 && !named && folder.JoinedAs() == "" {
 		return fmt.Errorf("%s has %d join files: leave only this host's", c.Dir, len(found))
 	} else if len(found) == 1 && !named {
 		c.Join = found[0]
@@ -57,7 +58,8 @@ func checkIsThisMachine(host string) error {
 	if err == nil {
 		listener.Close()
 	} else if errors.Is(err, syscall.EADDRNOTAVAIL) && os.Getenv("MUSTER_BIND") == "" {
-		return fmt.Errorf("it is for %s, which is not an address of this machine: use this host's own, or set MUSTER_BIND", host)
+		return fmt.Errorf("it is for %s, which is not an address of this machine: "+
+			"use this host's own, or set MUSTER_BIND", host)
 	}
 	return nil
 }

@@ -43,7 +43,7 @@ func errSplit(f *fleet.Config) error {
 }
 
 // takeFromFleet is takeNewer of what the hosts have, for a command that is about to sign. See Survey for quick.
-func takeFromFleet(ctx context.Context, f *fleet.Config, quick bool) (splits []*bundle.Bundle, kept []string, err error) {
+func takeFromFleet(ctx context.Context, f *fleet.Config, quick bool) ([]*bundle.Bundle, []string, error) {
 	exchange := admin.NewExchange(f, "")
 	found := exchange.Survey(ctx, quick)
 	if err := exchange.CheckClock(); err != nil {
@@ -54,7 +54,9 @@ func takeFromFleet(ctx context.Context, f *fleet.Config, quick bool) (splits []*
 
 // takeNewer offers bundles to an operator's folder. It returns those that have split
 // from the folder's, and where the operator's edits are that had to make way.
-func takeNewer(ctx context.Context, f *fleet.Config, found ...*bundle.Bundle) (splits []*bundle.Bundle, kept []string, err error) {
+func takeNewer(
+	ctx context.Context, f *fleet.Config, found ...*bundle.Bundle,
+) (splits []*bundle.Bundle, kept []string, err error) {
 	for _, b := range found {
 		before := f.Bundle()
 		taken, err := f.Take(ctx, b, "")

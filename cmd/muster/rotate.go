@@ -36,7 +36,8 @@ func renewOperator(f *fleet.Config, ctx context.Context) error {
 		return err
 	}
 	for _, other := range others {
-		tellChanges("These changes were not made from this folder, and are undone unless they removed a user", other.Beyond(own))
+		tellChanges("These changes were not made from this folder, and are undone unless they removed a user",
+			other.Beyond(own))
 	}
 	return nil
 }
@@ -56,7 +57,8 @@ func (c *rotateCmd) step() (rotationStep, error) {
 			"Voters use it once they have restarted.", ""},
 	}[[2]string{c.What, c.Step}]
 	if !ok {
-		return step, errors.New("say one of: certificates; authority begin, switch or finish; password begin or finish; routes; hints; operator")
+		return step, errors.New("say one of: certificates; authority begin, switch or finish; " +
+			"password begin or finish; routes; hints; operator")
 	}
 	return step, nil
 }
@@ -79,8 +81,8 @@ func (c *rotateCmd) Run(ctx context.Context) error {
 	client := admin.NewClient(f)
 	if !c.Unchecked && slices.Contains([]string{"certificates", "authority", "password"}, c.What) {
 		if err := client.CheckCredentials(ctx); err != nil {
-			return fmt.Errorf("%w\nA step could cut off a voter that lacks the last one. Wait for it, or pass --unchecked: "+
-				"a host that is down catches up when it returns", err)
+			return fmt.Errorf("%w\nA step could cut off a voter that lacks the last one. "+
+				"Wait for it, or pass --unchecked: a host that is down catches up when it returns", err)
 		}
 	}
 	if err := step.take(f, ctx); err != nil {

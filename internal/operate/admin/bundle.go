@@ -53,7 +53,9 @@ func NewExchange(folder *fleet.Config, host string) *Exchange {
 	return &Exchange{folder: folder, host: host, login: folder.BundleLogin(host)}
 }
 
-func (e *Exchange) request(ctx context.Context, method, addr, path, unless string, body []byte) (*http.Response, error) {
+func (e *Exchange) request(
+	ctx context.Context, method, addr, path, unless string, body []byte,
+) (*http.Response, error) {
 	request, err := http.NewRequestWithContext(ctx, method, "https://"+fleet.HTTPAddr(addr)+path, bytes.NewReader(body))
 	if err != nil {
 		return nil, err

@@ -18,7 +18,8 @@ func TestAWrongClockIsFoundBeforeAnythingIsSigned(t *testing.T) {
 		}))
 		defer voter.Close()
 		host, port, _ := fleet.SplitAddr(strings.TrimPrefix(voter.URL, "https://"))
-		e := NewExchange(&fleet.Config{Dir: t.TempDir(), Voters: [][]string{{fleet.JoinAddr(host, port-fleet.HTTPOffset)}}}, "")
+		addr := fleet.JoinAddr(host, port-fleet.HTTPOffset)
+		e := NewExchange(&fleet.Config{Dir: t.TempDir(), Voters: [][]string{{addr}}}, "")
 		e.Survey(t.Context(), true)
 		if err := e.CheckClock(); (err != nil) != wrong {
 			t.Errorf("with a difference of %v: %v", skew, err)

@@ -32,12 +32,14 @@ func (in *inspection) bundles() (Result, []Problem) {
 		in.byHost(that(bundle.Split), "on the other side of a split: two operators changed the fleet's files at once",
 			"Nothing is lost. This merges the changes:"))
 	advice = append(advice, asAdvice(slices.Concat(
-		in.byHost(func(p Process) bool { return p.status.Bundle == "" }, "without a bundle, so changes do not reach that host",
+		in.byHost(func(p Process) bool { return p.status.Bundle == "" },
+			"without a bundle, so changes do not reach that host",
 			"Upgrade its voters if they are of an earlier build. Then run:"),
 		in.unpublished()), in.Command("apply", ""))...)
 	advice = append(advice, asAdvice(slices.Concat(
 		in.byHost(that(bundle.Newer), "ahead of this folder", "Bring it up to date:"),
-		in.byHost(that(bundle.Foreign), "using a bundle that this folder cannot check", "Try:")), in.Command("pull", ""))...)
+		in.byHost(that(bundle.Foreign), "using a bundle that this folder cannot check", "Try:"),
+	), in.Command("pull", ""))...)
 	for i := range failures {
 		failures[i].Command = in.Command("apply", "")
 	}

@@ -102,7 +102,8 @@ func (s Signer) signTrust(h *head, c *Contents, parent *Bundle, packets map[stri
 	t.Fleet, t.Operators, t.Hosts, t.Files, t.Packets = c.Fleet, c.Operators, c.Hosts, c.Trusted, map[string]string{}
 	if s.Successor != nil {
 		key = s.Successor
-		t.Authorities = append(slices.Clip(t.Authorities), Authority{Public(key), sign(s.Authority, "successor", Public(key))})
+		appointed := Authority{Public(key), sign(s.Authority, "successor", Public(key))}
+		t.Authorities = append(slices.Clip(t.Authorities), appointed)
 	}
 	if slices.ContainsFunc(old.Operators, func(k ed25519.PublicKey) bool { return !HasKey(t.Operators, k) }) {
 		t.Revocations++
@@ -181,6 +182,7 @@ func seal(files Files, readers ...ed25519.PublicKey) ([]byte, error) {
 		if err != nil {
 			return nil, err
 		}
+		//lint:ignore SA1019 A post-quantum key would add over a KiB for each host to every change.
 		recipient, err := agessh.NewEd25519Recipient(key)
 		if err != nil {
 			return nil, err

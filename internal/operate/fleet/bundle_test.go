@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"maps"
 	"os"
+	"os/exec"
 	"os/signal"
 	"path/filepath"
 	"slices"
@@ -97,7 +98,7 @@ func editConfig(t *testing.T, c *Config, old, replacement string) {
 }
 
 func apply(t *testing.T, c *Config, o ApplyOptions) error {
-	o.Show = func(string, string, []string) {}
+	o.Show = func(Difference) {}
 	return must(Load(c.Dir)).Apply(t.Context(), o)
 }
 
@@ -192,8 +193,9 @@ func TestAForgedOrDamagedBundleChangesNothing(t *testing.T) {
 	offer(t, forger, host, bundle.Foreign)
 	offer(t, onHosts(t), host, bundle.Foreign)
 	ok(t, forger.WriteJoin("h0"), c.WriteJoin("h1"))
-	for path, want := range map[string]string{forger.JoinPath("h0"): "not from the fleet", c.JoinPath("h1"): "the folder of h0",
-		c.BundlePath(): "muster host add"} {
+	for path, want := range map[string]string{
+		forger.JoinPath("h0"): "not from the fleet", c.JoinPath("h1"): "the folder of h0", c.BundlePath(): "host add",
+	} {
 		_, err := host.Join(t.Context(), path, anyHost)
 		wantError(t, err, want)
 	}
@@ -229,7 +231,8 @@ func TestASplitIsEndedByNamingBothParentsAndLosesNothing(t *testing.T) {
 	for _, folder := range []*Config{east, west, added, b} {
 		offer(t, a, folder, bundle.Newer)
 		wantUsers(t, folder, "amf", "smf")
-		if got := fmt.Sprint(folder.Members(), must(Load(folder.Dir)).RollCall); got != "[{h0 } {h1 } {h2 } {h3 } {h5 } {h6 }]manual" {
+		got := fmt.Sprint(folder.Members(), must(Load(folder.Dir)).RollCall)
+		if got != "[{h0 } {h1 } {h2 } {h3 } {h5 } {h6 }]manual" {
 			t.Errorf("it has %s", got)
 		}
 	}
@@ -238,7 +241,7 @@ func TestASplitIsEndedByNamingBothParentsAndLosesNothing(t *testing.T) {
 	}
 }
 
-func TestWhatBothSidesOfASplitChangedNeedsAChoiceButARemovalWins(t *testing.T) {
+func TestOfWhatBothSidesOfASplitChangedOneIsKeptButARemovalWins(t *testing.T) {
 	a := onHosts(t)
 	ok(t, addUser(t, a, "smf", "read"))
 	b := copyOf(t, a)
@@ -246,8 +249,7 @@ func TestWhatBothSidesOfASplitChangedNeedsAChoiceButARemovalWins(t *testing.T) {
 	editConfig(t, b, "max_store_mib = 2048", "max_store_mib = 200")
 	ok(t, apply(t, a, ApplyOptions{}), apply(t, b, ApplyOptions{}), removeUser(t, a, "smf"))
 	ok(t, b.ChangeUsers(t.Context(), "user set", func(l *users.List) error { l.Users[0].Role = "write"; return nil }))
-	wantError(t, apply(t, a, splitFrom(b)), "both operators have changed fleet.toml")
-	for keep, want := range map[Side]int64{Mine: 100, Theirs: 200} {
+	for keep, want := range map[Side]int64{"": 100, Mine: 100, Theirs: 200} {
 		c, o := copyOf(t, a), splitFrom(b)
 		o.Keep = keep
 		ok(t, apply(t, c, o))
@@ -255,6 +257,33 @@ func TestWhatBothSidesOfASplitChangedNeedsAChoiceButARemovalWins(t *testing.T) {
 			t.Errorf("keeping %s does not give %d", keep, want)
 		}
 	}
+}
+
+func TestASplitInFleetTomlIsMergedBySettingAndOnlyAddressesNeedAChoice(t *testing.T) {
+	a := must(Init(t.TempDir(), Options{Groups: 1, Hosts: zonedHosts(6, 3)}))
+	b := copyOf(t, a)
+	editConfig(t, a, `roll_call = "auto"`, `roll_call = "manual"`)
+	editConfig(t, a, "# round_interval_ms = 4", "round_interval_ms = 7")
+	editConfig(t, b, "max_store_mib = 2048", "max_store_mib = 200")
+	ok(t, apply(t, a, ApplyOptions{}), must(Load(a.Dir)).AddHost(t.Context(), Host{"east", "z0"}))
+	ok(t, apply(t, b, ApplyOptions{}), must(Load(b.Dir)).AddHost(t.Context(), Host{"west", "z1"}))
+	b = resized(t, must(Load(b.Dir)), 2)
+	for _, sides := range [][2]*Config{{a, b}, {b, a}} {
+		c := copyOf(t, sides[0])
+		ok(t, apply(t, c, splitFrom(sides[1])))
+		c = must(Load(c.Dir))
+		got := fmt.Sprintln(c.Groups, c.RollCall, c.RoundIntervalMS, c.MaxStoreMiB, c.ZoneOf("east"), c.ZoneOf("west"))
+		if must(c.Credentials(1, 0)); got != "2 manual 7 200 z0 z1\n" {
+			t.Errorf("it has %s", got)
+		}
+	}
+	a = resized(t, must(Load(a.Dir)), 3)
+	o := splitFrom(b)
+	wantError(t, apply(t, a, o), "--keep mine or --keep theirs")
+	o.Keep = Theirs
+	wantError(t, apply(t, a, o), "would drop groups")
+	o.Keep = Mine
+	ok(t, apply(t, a, o))
 }
 
 func TestAThiefOfTheOperatorsKeyCannotKeepTheFleet(t *testing.T) {
@@ -419,6 +448,16 @@ func TestAnEditThatPutsAGroupAtRiskIsRefused(t *testing.T) {
 }
 
 func TestAFullDiskLeavesAFolderAsItWas(t *testing.T) {
+	// A limit on the size of files stands in for it. That binds a whole process, so the test gets its own.
+	const alone = "MUSTER_TEST_ALONE"
+	if os.Getenv(alone) == "" {
+		child := exec.Command(os.Args[0], "-test.run=^"+t.Name()+"$")
+		child.Env = append(os.Environ(), alone+"=1")
+		if out, err := child.CombinedOutput(); err != nil {
+			t.Fatalf("%v:\n%s", err, out)
+		}
+		return
+	}
 	c := onHosts(t)
 	host := joined(t, c, "h0")
 	ahead := copyOf(t, c)

@@ -151,11 +151,13 @@ func checkFile[T any](files bundle.Files, name string, parse func([]byte) (T, er
 }
 
 // An item is what a change is said to have changed, so that two which changed different ones can be merged.
-// Most are files. Each user is one, and all the certificates together are.
+// Most are files. Each user is one, and all the certificates together are. A change of
+// fleet.toml also lists each setting that it changed, and whether it changed where voters run.
 const (
 	userItem         = "user "
 	removedItem      = "removed user "
 	certificatesItem = "certificates"
+	placementItem    = "the voters' addresses"
 )
 
 func itemOf(name string) string {
@@ -184,6 +186,9 @@ func changedItems(before, after bundle.Files) []string {
 			}
 		}
 	}
+	if items[configFile] {
+		maps.Copy(items, differences(before[configFile], after[configFile]))
+	}
 	was, _ := users.Parse(before[usersPath])
 	is, _ := users.Parse(after[usersPath])
 	for _, u := range slices.Concat(was.Users, is.Users) {
@@ -195,6 +200,26 @@ func changedItems(before, after bundle.Files) []string {
 		}
 	}
 	return slices.Sorted(maps.Keys(items))
+}
+
+// differences returns the items in which two texts of fleet.toml differ.
+func differences(a, b []byte) map[string]bool {
+	items := map[string]bool{}
+	one, _ := parseConfig("", a)
+	other, _ := parseConfig("", b)
+	if one == nil || other == nil {
+		return items
+	}
+	for name, value := range one.Settings.byName() {
+		if value != other.Settings.byName()[name] {
+			items[name] = true
+		}
+	}
+	if one.Groups != other.Groups || !reflect.DeepEqual(one.Voters, other.Voters) ||
+		!maps.Equal(one.SecondHomes, other.SecondHomes) {
+		items[placementItem] = true
+	}
+	return items
 }
 
 func itemsOf(changes []bundle.Change) map[string]bool {

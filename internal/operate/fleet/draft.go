@@ -68,7 +68,8 @@ func (c *Config) openDraft() (*draft, error) {
 	}
 	files, err := unpack(own, c.operatorKeys())
 	if errors.Is(err, bundle.ErrNoPart) {
-		err = fmt.Errorf("this needs the operator's credential, and %s has none that the fleet lists", c.path(operatorDir))
+		err = fmt.Errorf("this needs the operator's credential, and %s has none that the fleet lists",
+			c.path(operatorDir))
 	}
 	return c.newDraft(own, files), err
 }
@@ -140,8 +141,8 @@ func (d *draft) sign(note string) (*bundle.Bundle, error) {
 	if err != nil {
 		return nil, err
 	} else if !bundle.HasKey(contents.Operators, bundle.Public(signer.Operator)) {
-		return nil, fmt.Errorf("the fleet does not list the key in %s: `muster rotate operator` makes one that it does",
-			d.folder.path(operatorDir, operatorKeyFile))
+		return nil, fmt.Errorf("the fleet does not list the key in %s: `muster apply` publishes an edit of "+
+			"operators.pem, and `muster rotate operator` makes a new key", d.folder.path(operatorDir, operatorKeyFile))
 	}
 	return signer.Sign(contents, bundle.Change{Note: note, Items: items}, d.parents...)
 }
@@ -190,7 +191,8 @@ func (d *draft) issueMissing() error {
 			if d.files[name] != nil {
 				continue
 			}
-			if d.files[name], err = certify(c.voterTemplate(v, host, m.Generation), voterLifetime, d.authority); err != nil {
+			d.files[name], err = certify(c.voterTemplate(v, host, m.Generation), voterLifetime, d.authority)
+			if err != nil {
 				return fmt.Errorf("issuing a certificate for %v: %w", v, err)
 			}
 		}

@@ -79,7 +79,8 @@ func syncDir(dir string) error {
 }
 
 // restoreAdvice is for a file that is missing or damaged.
-const restoreAdvice = "put it back, as `muster up` does when it starts on a host, and `muster pull` in the operator's folder"
+const restoreAdvice = "put it back, as `muster up` does when it starts on a host, " +
+	"and `muster pull` in the operator's folder"
 
 // readParsed reads one credential.
 func readParsed[T any](path string, parse func([]byte) (T, error)) (T, error) {

@@ -150,13 +150,14 @@ func (cr *Credentials) AdmitsToBundle(login string) bool {
 func (cr *Credentials) AwaitingRestart() (names []string) {
 	f := &cr.layout
 	f.mu.Lock()
-	was, now := reflect.ValueOf(cr.fleet.Settings), reflect.ValueOf(*cmp.Or(f.settings, &cr.fleet.Settings))
+	now := cmp.Or(f.settings, &cr.fleet.Settings).byName()
 	f.mu.Unlock()
-	for i := range was.NumField() {
-		if !was.Field(i).Equal(now.Field(i)) {
-			names = append(names, was.Type().Field(i).Tag.Get("toml"))
+	for name, was := range cr.fleet.Settings.byName() {
+		if was != now[name] {
+			names = append(names, name)
 		}
 	}
+	slices.Sort(names)
 	if !reflect.DeepEqual(cr.Operators, cr.OperatorsNow()) {
 		names = append(names, "the operators' keys")
 	}

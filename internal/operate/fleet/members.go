@@ -168,8 +168,8 @@ func (c *Config) RevokeHost(ctx context.Context, host string) error {
 				return m[HostOf(addr)].Key == nil
 			})
 			if len(left) < roster.Quorum {
-				return fmt.Errorf("that would leave group %d with %d voters: first move its others to hosts that have keys",
-					v.Group, len(left))
+				return fmt.Errorf("that would leave group %d with %d voters: "+
+					"first move its others to hosts that have keys", v.Group, len(left))
 			}
 		}
 		d.setMembers(m)

@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"reflect"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -22,17 +24,19 @@ const (
 	Theirs Side = "theirs"
 )
 
-// merge adds the changes of a bundle that has split from the draft, and makes it a parent. An item that both have
-// changed is an error unless a side is chosen, with one exception: what either took away stays away.
-func (d *draft) merge(other *bundle.Bundle, keep Side) error {
+// merge adds the changes of a bundle that has split from the draft, and makes it a parent. It returns the items
+// that both have changed. Of those it keeps this side's unless told otherwise, with two exceptions: what either
+// took away stays away, and two changes of where voters run need a side to be chosen.
+func (d *draft) merge(other *bundle.Bundle, keep Side) (conflicts []string, err error) {
 	if err := d.needAuthority(); err != nil && !reflect.DeepEqual(other.Trust, d.parents[0].Trust) {
-		return err
+		return nil, err
 	}
 	theirs, err := unpack(other, d.folder.operatorKeys())
 	if err != nil {
-		return err
+		return nil, err
 	}
-	m := merger{keep: keep, mine: map[string]bool{}, theirs: itemsOf(other.Beyond(d.parents[0])), both: map[string]bool{}}
+	m := merger{keep: keep, mine: map[string]bool{}, both: map[string]bool{}}
+	m.theirs = itemsOf(other.Beyond(d.parents[0]))
 	for _, parent := range d.parents {
 		maps.Copy(m.mine, itemsOf(parent.Beyond(other)))
 	}
@@ -41,7 +45,7 @@ func (d *draft) merge(other *bundle.Bundle, keep Side) error {
 	}
 	for name, text := range theirs {
 		switch item := itemOf(name); {
-		case item == usersPath || item == membersPath || bytes.Equal(text, d.files[name]):
+		case item == usersPath || item == membersPath || item == configFile || bytes.Equal(text, d.files[name]):
 		case item == formedFile || item == movesFile:
 			d.files[name] = mergeRecords(name, d.files[name], text)
 		case item == certificatesItem && d.files[name] == nil, m.takes(item):
@@ -49,19 +53,59 @@ func (d *draft) merge(other *bundle.Bundle, keep Side) error {
 		}
 	}
 	if err := cmp.Or(d.mergeUsers(&m, theirs), d.mergeMembers(theirs)); err != nil {
-		return err
+		return nil, err
 	}
-	if len(m.both) > 0 && keep == "" {
-		return fmt.Errorf("both operators have changed %s: say whose to keep, with --keep mine or --keep theirs",
-			strings.Join(slices.Sorted(maps.Keys(m.both)), ", "))
-	}
-	merged, err := d.config()
-	if their, _ := parseConfig(d.folder.Dir, theirs[configFile]); err == nil && their != nil &&
-		len(merged.Voters) < max(len(their.Voters), len(d.folder.Voters)) {
-		return fmt.Errorf("that would drop groups which the other side's resize has added: keep its %s", configFile)
+	if err := d.mergeConfig(&m, theirs[configFile]); err != nil {
+		return nil, err
 	}
 	d.parents = append(d.parents, other)
-	return err
+	return slices.Sorted(maps.Keys(m.both)), nil
+}
+
+// mergeConfig starts from the text of the side whose addresses are to stand, and writes the rest into it.
+func (d *draft) mergeConfig(m *merger, theirText []byte) error {
+	mine, err := d.config()
+	theirs, theirErr := parseConfig(d.folder.Dir, theirText)
+	members, membersErr := d.members()
+	if err := cmp.Or(err, theirErr, membersErr); err != nil {
+		return err
+	}
+	differing := differences(d.files[configFile], theirText)
+	base, other, text := mine, theirs, d.files[configFile]
+	if !m.mine[configFile] && m.theirs[configFile] || differing[placementItem] && m.takes(placementItem) {
+		base, other, text = theirs, mine, theirText
+	}
+	if m.both[placementItem] && m.keep == "" {
+		return fmt.Errorf("both operators have changed %s: say whose to keep, with --keep mine or --keep theirs",
+			placementItem)
+	} else if len(base.Voters) < len(other.Voters) {
+		return errors.New("that would drop groups which a resize has added: keep the other side")
+	}
+	next := base
+	for host, member := range members {
+		if member.Key != nil && next.ZoneOf(host) == "" {
+			if next, err = next.withZones(Host{host, other.ZoneOf(host)}); err != nil {
+				return err
+			}
+		}
+	}
+	text = base.edit(string(text), next)
+	for name := range differing {
+		if value, isSetting := other.Settings.byName()[name]; isSetting && m.takes(name) == (other == theirs) {
+			text = withSetting(text, name, value)
+		}
+	}
+	d.files[configFile] = text
+	return nil
+}
+
+// withSetting returns a text of fleet.toml in which a setting has a value. Zero is the same as none.
+func withSetting(text []byte, name string, value any) []byte {
+	line := fmt.Appendf(nil, "%s = %#v", name, value)
+	if present := regexp.MustCompile(`(?m)^[ \t]*` + name + `\s*=\s*[^\s#]+`); present.Match(text) {
+		return present.ReplaceAllLiteral(text, line)
+	}
+	return slices.Concat(line, []byte("\n"), text)
 }
 
 // A merger knows the items that each side has changed, and collects those that both have.

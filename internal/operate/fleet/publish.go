@@ -60,7 +60,8 @@ func (d *draft) setConfig(next *Config) error {
 // checkEdit returns an error if an edit of c changes what only a resize may, as putting an old file back does.
 func (c *Config) checkEdit(edited *Config) error {
 	if edited.Name != c.Name {
-		return fmt.Errorf("%s is of %s, and this fleet is %s: `muster pull` puts it right", configFile, edited.Name, c.Name)
+		return fmt.Errorf("%s is of %s, and this fleet is %s: `muster pull` puts it right",
+			configFile, edited.Name, c.Name)
 	}
 	if edited.Groups != c.Groups || edited.FirstGroups != c.FirstGroups || len(edited.Voters) != len(c.Voters) {
 		return fmt.Errorf("%s does not list the fleet's groups, of which %d are in service. If it is an old file, "+
@@ -72,7 +73,8 @@ func (c *Config) checkEdit(edited *Config) error {
 // Unpublished names the files that have been edited since the folder's bundle was signed.
 func (c *Config) Unpublished() (names []string) {
 	if b := c.Bundle(); b != nil {
-		d := &draft{folder: c, before: bundle.Files{configFile: b.File(configFile), operatorsPath: b.Trust.Files[operatorsPath]}}
+		signed := bundle.Files{configFile: b.File(configFile), operatorsPath: b.Trust.Files[operatorsPath]}
+		d := &draft{folder: c, before: signed}
 		names = slices.Sorted(maps.Keys(pick(d.edited(), slices.Collect(maps.Keys(d.before)))))
 	}
 	return names
@@ -86,8 +88,15 @@ type ApplyOptions struct {
 	// Force accepts a placement that puts a group at risk.
 	Force  bool
 	DryRun bool
-	// Show is told the fleet.toml that the fleet has and the one that it is to have, and which other files differ.
-	Show func(before, after string, others []string)
+	Show   func(Difference)
+}
+
+// A Difference is what Apply is about to publish.
+type Difference struct {
+	// Before is the fleet.toml that the fleet has, and After the one that it is to have.
+	Before, After string
+	// Edited are the other files that differ, and Conflicts the items that both sides of a split have changed.
+	Edited, Conflicts []string
 }
 
 // Apply signs the edits in the folder, and ends any splits. In a folder with no bundle it signs the first.
@@ -133,14 +142,16 @@ func (d *draft) applyEdits(o ApplyOptions) error {
 	if err != nil {
 		return err
 	}
+	var conflicts []string
 	for _, other := range o.Splits {
-		err = cmp.Or(err, d.merge(other, o.Keep))
+		both, mergeErr := d.merge(other, o.Keep)
+		conflicts, err = append(conflicts, both...), cmp.Or(err, mergeErr)
 		if !bytes.Equal(other.File(configFile), d.files[configFile]) {
 			before = other.File(configFile)
 		}
 	}
 	delete(edits, configFile)
-	o.Show(string(before), string(d.files[configFile]), slices.Sorted(maps.Keys(edits)))
+	o.Show(Difference{string(before), string(d.files[configFile]), slices.Sorted(maps.Keys(edits)), conflicts})
 	return cmp.Or(err, published.checkEdit(edited), d.checkHosts(published, edited, o.Force))
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"reflect"
 	"slices"
 	"strings"
 	"time"
@@ -35,6 +36,15 @@ type Settings struct {
 	RoundIntervalMS   int64  `toml:"round_interval_ms"`
 	SuspectAfterMS    int64  `toml:"suspect_after_ms"`
 	IDWindowSeconds   int64  `toml:"id_window_seconds"`
+}
+
+// byName returns the settings by their names in fleet.toml.
+func (s Settings) byName() map[string]any {
+	values := map[string]any{}
+	for field, value := range reflect.ValueOf(s).Fields() {
+		values[field.Tag.Get("toml")] = value.Interface()
+	}
+	return values
 }
 
 // ManualRollCall reports whether every roll call needs an operator's order.

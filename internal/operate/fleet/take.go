@@ -121,7 +121,8 @@ func (c *Config) Compare(b *bundle.Bundle) bundle.Relation {
 	trust, _ := os.ReadFile(c.TrustPath())
 	authorities := c.authorities()
 	believed := isEndorsed(b, trust) || slices.ContainsFunc(b.Trust.Authorities, func(a bundle.Authority) bool {
-		return slices.ContainsFunc(authorities, func(ours *tls.Certificate) bool { return a.Key.Equal(bundleKey(ours).Public()) })
+		isSame := func(ours *tls.Certificate) bool { return a.Key.Equal(bundleKey(ours).Public()) }
+		return slices.ContainsFunc(authorities, isSame)
 	})
 	if key, err := c.OperatorKey(); err == nil && trust == nil && authorities == nil {
 		believed = b.Operator().Equal(key.Public())
@@ -272,7 +273,8 @@ func (c *Config) install(b *bundle.Bundle, files, had bundle.Files, host string)
 			continue
 		}
 		if err == nil && host == "" && slices.Contains(editable, name) && !bytes.Equal(present, had[name]) {
-			writes, kept = append(writes, file{name + oldSuffix, present, modeOf(name)}), append(kept, c.path(name+oldSuffix))
+			writes = append(writes, file{name + oldSuffix, present, modeOf(name)})
+			kept = append(kept, c.path(name+oldSuffix))
 		}
 		writes = append(writes, file{name, want[name], modeOf(name)})
 	}

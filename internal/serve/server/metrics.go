@@ -127,6 +127,7 @@ func (v *view) collectUpkeep(e exporter) {
 	e.gauge("backup_timestamp_seconds", "When this process last heard that a backup of the fleet was complete, or 0.",
 		float64(v.backedUp))
 	e.with("digest", s.Layout).gauge("layout_info", "1, labelled with the digest of fleet.toml and routes.pub.", 1)
+	e.with("digest", s.Bundle).gauge("bundle_info", "1, labelled with the ID of its folder's bundle, if any.", 1)
 	if s.Roster != nil {
 		e.gauge("feature_level_used", "The group refuses builds below this feature level.",
 			float64(max(s.Roster.Level, session.FirstLevel)))
