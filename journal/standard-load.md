@@ -70,7 +70,7 @@ A create with three aliases had a p99 of 23 to 27 ms, which is 1.8 to 2.0 times 
   round trip of 21 ms at p99, though only 1.24 of their cores were busy. The host's work for a machine seems to count against its cores. The servers' own round trip stayed at 3.4 ms in that run.
 - **Shorter rounds do not lower p99 here.** They save up to 1.3 ms at the median, for half as much CPU again. Neither they nor a third prompt follower can be told from the noise in p99.
 - **The client's collector makes the p99.9,** and about 1 ms of the p99: without it p99.9 was 18 ms, against 33 to 52. A collection took about 100 ms on two cores, every 16 s.
-- **Polls keep an idle fleet's rounds going.** With no load, the voters used 2.8 cores (with 67,500 aliases in each group), and 5.3 with 200 consumers, whose polls caused as many messages between voters as the whole load does. Consumers that share a name also got each event seven times, and 16 to 19 times in the longer runs with faults.
+- **Polls keep an idle fleet's rounds going.** With no load, the voters used 2.8 cores (with 67,500 aliases in each group), and 5.3 with 200 consumers, whose polls caused as many messages between voters as the whole load does. Consumers that share a name also got each event seven times, and up to 19 times in the longer runs with faults.
 - **The sweeper is cheap when calm, and comes in bursts.** It took up to 0.8 cores. Just after loading it opened over 2,000 connections a second, and with short rounds p99 was then 25 to 70 ms for several seconds. By reading, a new leader does the same, since its pacer counts every reservation as new.
 - **Elections do not make the calm tail.** The calm runs had none, or at most two.
 - **In a resize, consumers reload the map over a new TLS connection at every stale anchor,** by reading. The clients opened 1,900 connections a second throughout, and their two-core machines were again the limit: their bare round trip was 9.9 ms at p99.
