@@ -19,6 +19,7 @@ package client
 // To follow a call, read retry.go (the caller's goroutine), admission.go, group.go (the queue,
 // and which voter it goes to) and conn.go (the connection). watchdog.go notices
 // that calls are late, search.go then finds the new leader, and outage.go slows that down if there is none.
+// detour.go goes through a follower to a leader that is out of reach.
 // layout.go follows moves of hash slots. position.go finds lost writes, and loss.go reports them.
 
 import (
@@ -113,6 +114,7 @@ type Client struct {
 	cancel  context.CancelFunc
 	workers sync.WaitGroup
 
+	detours                       atomic.Int64
 	retries, leaderChanges, dials atomic.Uint64
 	records                       chan slog.Record // nil without a logger
 }

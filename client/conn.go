@@ -30,6 +30,9 @@ type conn struct {
 	cancel context.CancelFunc
 	// patience is how long after it began a call may be sent, if it is ever sent here. It is set while connecting.
 	patience time.Duration
+	// follower has spliced it, unless that is empty. It is then replaced at renewAt. See detour.go.
+	follower string
+	renewAt  time.Duration
 	// See position.go. The continuity is set while connecting.
 	number     uint64
 	continuity continuity

@@ -48,6 +48,7 @@ type group struct {
 	lateness lateness    // watchdog.go
 	outage   outage      // outage.go
 	searcher searchState // search.go
+	detour   detourState // detour.go
 	audit    audit       // position.go
 }
 
@@ -120,7 +121,7 @@ func (g *group) whyUnanswered() error {
 		why += "; no other leader has been elected, so see in `muster status` whether the group has a majority"
 	default:
 		why += "; a follower says that " + leader + " still leads, so either the group has lost its majority " +
-			"or the network from here to that voter is broken, and `muster status` shows which"
+			"or that voter cannot be reached from here, even through a follower, and `muster status` shows which"
 	}
 	return errors.New(why)
 }
@@ -129,14 +130,18 @@ func (g *group) whyUnanswered() error {
 func (g *group) run() {
 	for g.awaitCalls() {
 		g.mu.Lock()
-		ctx, cancel := context.WithCancel(g.client.ctx)
-		c := &conn{group: g, addr: g.route.leader, ctx: ctx, cancel: cancel, number: g.client.conns.Add(1)}
-		g.conn = c
+		ready := g.conn != nil // a detour has made it
+		if !ready {
+			g.conn = g.newConn(g.route.leader)
+		}
+		c := g.conn
 		g.mu.Unlock()
 
-		if err := g.connect(c); err != nil {
-			g.cannotUse(c, err)
-			continue
+		if !ready {
+			if err := g.connect(c); err != nil {
+				g.cannotUse(c, err)
+				continue
+			}
 		}
 		g.client.workers.Go(c.read)
 		c.write()
@@ -144,19 +149,28 @@ func (g *group) run() {
 	}
 }
 
+func (g *group) newConn(addr string) *conn {
+	ctx, cancel := context.WithCancel(g.client.ctx)
+	return &conn{group: g, addr: addr, ctx: ctx, cancel: cancel, number: g.client.conns.Add(1)}
+}
+
 // awaitCalls returns when it is time for another connection, or false once the client is closed.
 func (g *group) awaitCalls() bool {
 	ctx := g.client.ctx
 	g.mu.Lock()
-	wait, changed := g.redial, g.changed
+	wait, changed, ready := g.redial, g.changed, g.conn != nil
 	g.redial.next()
 	g.mu.Unlock()
-	if wait > 0 {
+	if wait > 0 && !ready {
 		wait.sleepUnless(ctx, changed)
 	}
 	for ctx.Err() == nil {
 		var tick <-chan time.Time
 		g.mu.Lock()
+		if g.conn != nil {
+			g.mu.Unlock()
+			return true
+		}
 		if g.queue.len > 0 {
 			if g.dialDue(g.outage.leader) {
 				g.outage.leader = newDial()
@@ -181,7 +195,7 @@ func (g *group) awaitCalls() bool {
 func (g *group) connect(c *conn) error {
 	ctx, cancel := context.WithTimeout(c.ctx, g.client.dialTimeout())
 	defer cancel()
-	s, err := g.client.open(ctx, c.addr, g.client.poller)
+	s, err := c.open(ctx)
 	if err != nil {
 		return err
 	}

@@ -57,6 +57,8 @@ type Stats struct {
 	Losses uint64
 	// Dials counts the attempts to open a connection.
 	Dials uint64
+	// Detours is the number of groups whose leader is now reached through a follower. If it stays above 0, mend the network.
+	Detours int
 	// Calls is the number in progress now, which Options.MaxCalls bounds.
 	Calls int
 }
@@ -66,6 +68,7 @@ func (c *Client) Stats() Stats {
 	return Stats{
 		Retries: c.retries.Load(), Overloads: c.admission.refusals.Load(), LeaderChanges: c.leaderChanges.Load(),
 		Losses: c.losses.found.Load(), Dials: c.dials.Load(), Calls: int(c.admission.calls.Load()),
+		Detours: int(c.detours.Load()),
 	}
 }
 

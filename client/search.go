@@ -11,8 +11,7 @@ import (
 )
 
 // When a group's calls are late, the client asks one follower to answer as soon as the
-// leader has changed. Only that question goes to the follower, never a call: one that
-// froze while relaying a write could deliver it after its ID had been forgotten.
+// leader has changed. If it has not, and cannot be reached from here, see detour.go.
 const (
 	// questionWait is how long a follower holds the question. The next goes to another,
 	// in case this one is cut off from the election.
@@ -205,6 +204,7 @@ func (g *group) ask(addr string, listening func()) bool {
 	defer g.mu.Unlock()
 	g.outage.misses = 0
 	g.lateness.stillFollowed = news == agrees && g.lateness.late()
+	g.lateness.witness = addr
 	g.searcher.keep(s)
 	if g.closed {
 		g.searcher.keep(nil)

@@ -62,6 +62,12 @@ func (c *Client) open(ctx context.Context, addr string, poller *coalesce.Poller)
 			}
 		}
 	}
+	return c.greet(ctx, conn, login)
+}
+
+// greet does the TLS handshake with a voter, if there is one, and posts the login.
+func (c *Client) greet(ctx context.Context, conn net.Conn, login login) (*socket, error) {
+	addr := login.addr
 	if config := c.tlsConfig(addr); config != nil {
 		secure := tls.Client(conn, config)
 		if err := secure.HandshakeContext(ctx); err != nil {
@@ -81,11 +87,14 @@ func (c *Client) open(ctx context.Context, addr string, poller *coalesce.Poller)
 }
 
 // Close never blocks. It leaves out TLS's closing alert, which could.
-func (s *socket) Close() error {
+func (s *socket) Close() error { return s.raw().Close() }
+
+// raw returns the connection beneath any TLS.
+func (s *socket) raw() net.Conn {
 	if secure, ok := s.Conn.(*tls.Conn); ok {
-		return secure.NetConn().Close()
+		return secure.NetConn()
 	}
-	return s.Conn.Close()
+	return s.Conn
 }
 
 // post adds a command to the next exchange, which saves a round trip.

@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -12,25 +13,36 @@ import (
 
 	"example.com/muster/client"
 	"example.com/muster/internal/lab/rig"
+	"example.com/muster/internal/lab/rig/rigtest"
 )
 
+// withoutSplices makes every voter look like one of a build that has no CLIENT SPLICE.
+type withoutSplices struct{ net.Conn }
+
+func (c withoutSplices) Write(p []byte) (int, error) {
+	return c.Conn.Write(bytes.ReplaceAll(p, []byte("SPLICE"), []byte("NOSUCH")))
+}
+
 func TestAClientThatAloneCannotReachALeaderSaysSo(t *testing.T) {
-	f := newStormy(t)
+	t.Parallel()
+	f := rigtest.New(t, rig.Options{Groups: 2})
+	voters := f.Boot()
 	var cutOff atomic.Value
 	options := client.Options{
-		Addrs: []string{f.Config.Addr(1, 0)}, TLS: must(f.Config.DialTLS()), Password: must(f.Config.Password()),
+		Addrs: []string{f.Config.Addr(1, 0)},
 		Dialer: func(ctx context.Context, network, addr string) (net.Conn, error) {
 			if cutOff.Load() == addr {
 				<-ctx.Done()
 			}
-			return new(net.Dialer).DialContext(ctx, network, addr)
+			conn, err := new(net.Dialer).DialContext(ctx, network, addr)
+			return withoutSplices{conn}, err
 		},
 	}
 	var leader *rig.Process
 	var c *client.Client
 	patience := 250 * time.Millisecond
 	f.Await("the error names the leader", func() error { // which may change meanwhile
-		leader = f.Leader(f.voters[0]...)
+		leader = f.Leader(voters[0]...)
 		cutOff.Store(f.Config.Addr(0, leader.Slot))
 		c = must(client.Dial(t.Context(), options))
 		t.Cleanup(func() { c.Close() })

@@ -30,6 +30,7 @@ var errStalled = errors.New("the connection stalled")
 type lateness struct {
 	waited        time.Duration // by calls, since one was last decided or the leader changed
 	stillFollowed bool          // a follower has heard of no other leader for a whole questionWait of that time
+	witness       string        // that follower
 	stalls        int
 	lastStall     time.Duration
 }
@@ -80,6 +81,7 @@ func (g *group) inspect(expire bool) (down bool) {
 	if l.late() {
 		g.suspect()
 	}
+	g.considerDetour()
 	g.share.stalled.Store(l.late())
 	if expire {
 		g.expire(now)

@@ -11,7 +11,7 @@ One file for each key decision: the problem, the options with their numbers, the
 | [identity](identity.md) | copies that share names, restarts that change addresses, and what proves a death |
 | [marks](marks.md) | how a group notices that its disks have been replaced with older copies |
 | [positions](positions.md) | how a client learns of a lost write after its hash slot has moved |
-| [unreachable-leader](unreachable-leader.md) | why no leader moves for a client that cannot reach it |
+| [unreachable-leader](unreachable-leader.md) | how a client gets through to a leader that it cannot reach, and why no leader moves for it |
 | [slow-disks](slow-disks.md) | why no timeout has a ceiling, and how a voter on a full disk rejoins |
 | [voter-structure](voter-structure.md) | one owner for each piece of state, and how that was shown to change nothing |
 | [timers](timers.md) | which adaptive timeouts beat a constant, and which were deleted |

@@ -210,3 +210,4 @@ Tests that copied files to hosts by hand now join the hosts, and keep one behind
 The simulator's `recover` now asks the other groups first. An operator whose folder has been lost or copied confirms no plan that names a silent group, and after ten seconds ends that group's faults.
 Its first versions waited without a limit for a dead process or a very slow disk, and several seeds failed for liveness on that. The limits of those checks are unchanged.
 - `deploy.TestAHostThatMissedAChangeRaisesATicket` made one voter differ by restarting it after `rotate routes`. Running voters now take those keys too, so the voter starts from a folder that missed a new user.
+| `TestAClientThatAloneCannotReachALeaderSaysSo` | Such a client is now served through a follower. So the test hides `CLIENT SPLICE` from the voters, as if they were of an older build, for which it needs a fleet without TLS. It requires the same error as before |

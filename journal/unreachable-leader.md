@@ -7,17 +7,42 @@ that client's calls failed, while every voter was healthy. A user would like tho
 
 ## The options
 
-None of the first three was built.
+Only the last two were built.
 
 | option | what is wrong with it |
 |---|---|
-| The client complains to a follower, and the leader hands over | Any client with a password, or with a broken network card, could cause elections in every group. A limit on their rate bounds the harm but not the unfairness: nobody knows whether other clients can reach the next leader. With two clients on two sides of a fault, leadership would pass to and fro |
-| A leader hands over when its clients are fewer than its predecessor's | A client that has stopped looks the same as one that is cut off, and one client among twenty is within the normal change of load |
-| A follower relays the client's calls | This serves the client and moves nothing, so it is the one to build if the need is shown. But a follower that froze could deliver a write after its `ID` had been forgotten, so writes would need a deadline in log time. Order, shares, permissions and positions would all have to cross the extra hop. That is a second path for every write |
-| **Say what is wrong, and leave it to the operator** | chosen. The client's calls to that group fail until someone acts |
+| The client complains to a follower, and the leader hands over | Any client with a password, or with a broken network card, could cause elections in every group. With two clients on two sides of a fault, leadership would pass to and fro |
+| A leader hands over when its clients are fewer than its predecessor's | A client that has stopped looks the same as one that is cut off |
+| A follower relays the client's commands | Order, shares, permissions and positions would all have to cross the extra hop. That is a second path for every write |
+| Say what is wrong, and leave it to the operator | This was our first choice. The client's calls fail until someone acts |
+| **A follower splices the client's raw TCP bytes to the leader** | chosen. TLS runs from end to end, so the leader serves an ordinary connection, and the protocol does not change |
 
-The fault is in the network, and only its operator can tell which clients matter. What the client can know is that a follower has just held its question for 200 ms without hearing of another leader,
-so its error now says that, with the leader's address. Before, it said only that no answer came in time, which is also what it says in an election.
-[The runbook](../docs/runbook.md#one-client-cannot-reach-a-leader) has the remedy, and `client.TestAClientThatAloneCannotReachALeaderSaysSo` follows it.
+## The trap
+
+The client relies on a reset to take back a write that it has given up on. But a follower that freezes keeps the bytes, and may deliver them after the write's `ID` has been forgotten,
+so that it is applied twice. A deadline in the follower is no cure, since it can freeze between looking at its clock and writing. So the *leader* reads a spliced connection for only ten seconds from
+accepting it, which is the time that the client already leaves for its last attempt. The client says that the connection is spliced, inside TLS, and sends no call until the leader has agreed. So neither a follower
+nor a leader of an older build can drop the rule. The test is `TestAFrozenRelayCannotDeliverAWriteAfterItsIDIsForgotten`.
+
+After five seconds the client makes the next connection, and only then turns to it. The old one drains, so no call is repeated. In between it tries the direct path.
+
+## When to splice
+
+A leader that is frozen, dead or slow also serves nothing, and hundreds of clients that spliced to it would add to a failover's work. So three things must hold.
+
+- The group has served this client nothing for 500 ms, by when a failover is over.
+- A new direct connection has failed, or has had 150 ms. A leader with a slow disk, or without a majority, takes one at once. This uses the connection that the client makes anyway after a stall, so it costs no dial.
+- The follower has heard from the leader within 400 ms, and so since the client's trouble began. An idle leader speaks every 300 ms. We first meant the follower to wait for the leader's *next* message,
+  which needs no constant, but in an idle group that takes the client to about a second.
+
+The search for a new leader runs beside all this, unchanged. In `TestNobodySplicesToALeaderThatIsFrozenOrDead`, 200 clients get no splice.
+
+A follower has at most 256 splices. They are a resource of [the users' accounts](accounts.md), so when they run out, the user with the most loses one. Goroutines copy the bytes, off the voter's loop.
+
+## What remains
+
+- A client that has raised `AttemptTimeout`, or whose timeout has doubled because of a slow disk, notices a silent connection that much later.
+- A path that lets a handshake through and then drops packets looks like a slow leader, and is not spliced.
+- Stock Redis clients do not splice. They can go through `muster proxy`.
 
 A leader whose *name* does not lead to it is another matter. Its followers can see that for themselves, and it [does hand over](identity.md).

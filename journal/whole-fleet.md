@@ -33,6 +33,6 @@ The calm run had 104 changes of leader. Of those, 41 followed a silence of over 
 
 - **A leader that one client could not reach.** After 30 machines had returned, leadership of one group went back to one of them. Its followers reached it, but its client got no answer for the last 5.5 s of the run,
   and 11,740 calls failed. That client then missed the start of the drain, which therefore had 95% of the load. [An earlier run](scale-faults.md#runs-that-failed-or-were-spoiled) had the same failure from a link
-  that stayed down after a partition. This time the link was not checked. [Nothing moves such a leader](unreachable-leader.md).
+  that stayed down after a partition. This time the link was not checked. Such a client now [goes through a follower](unreachable-leader.md).
 - **One call took 3.1 s in the drain,** while no group had a gap of over 213 ms. The other 18 clients' longest calls were 102 to 352 ms. The cause was not found.
 - **Leadership moved 37 times in the calm run.** Each was a hand-over and not a timeout, and the logs give a slow leader as the reason for five.

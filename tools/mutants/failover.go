@@ -2,6 +2,9 @@ package main
 
 // failoverMutants break the rules on replacing a busy or a slow leader.
 var failoverMutants = []mutant{
+	{"a spliced connection is read for ever", "serve/frontend.TestAFrozenRelayCannotDeliverAWriteAfterItsIDIsForgotten", []edit{
+		{"serve/frontend/conn.go", "c.ending || c.lastUntil != 0 &&", "c.ending || false &&"},
+	}},
 	{"a pending change is proposed again and again", "TestAHandoffThatWaitsForASlowVoterDoesNotFillTheLog", []edit{
 		{"protocol/voter/handoff.go", "l.changing = err == nil", "l.changing = err == nil && false"},
 	}},

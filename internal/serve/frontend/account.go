@@ -18,6 +18,7 @@ const (
 	inFlight                    // the weight of the commands that the voter has
 	memory                      // bytes of unread replies, unfinished commands, transactions and watches
 	connections                 // that have logged in
+	splices                     // that this follower makes to its leader; see splice.go
 	resources
 )
 

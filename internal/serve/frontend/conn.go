@@ -3,6 +3,7 @@ package frontend
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"example.com/muster/internal/serve/frontend/resp"
 )
@@ -23,6 +24,8 @@ type Conn struct {
 	unparsed int  // bytes that Received last left with the wire
 	ending   bool // no more input counts; close after the last reply
 	closed   bool
+	// lastUntil is when input stops counting, if the connection came through a splice. See splice.go.
+	lastUntil time.Duration
 
 	greeting                 // greeting.go
 	login                    // login.go
@@ -43,6 +46,7 @@ func (c *Conn) Received(data []byte) (consumed int) {
 	if s := c.service; !s.reading { // the input came with a TLS handshake
 		s.clock = s.cfg.Backend.Now()
 	}
+	c.ending = c.ending || c.lastUntil != 0 && c.service.cfg.Backend.Now() >= c.lastUntil
 	c.flood.now, c.wait.wanted = c.service.clock, 0
 	for more := true; more && consumed < len(data) && !c.ending; {
 		if !c.mayRead() {
@@ -82,6 +86,7 @@ func (c *Conn) Closed(error) {
 	c.closed, c.ending = true, true
 	c.recount()
 	c.setUse(connections, 0)
+	c.setUse(splices, 0)
 	c.account.conns.Remove(c.member)
 	delete(c.service.conns, c)
 	delete(c.service.refused, c)

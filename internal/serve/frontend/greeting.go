@@ -135,6 +135,12 @@ func (c *Conn) client(call *resp.Call) {
 			c.makeUrgent()
 		}
 		c.replyOK(call)
+	case call.Option("SPLICE"):
+		c.splice(call)
+	case call.Option("SPLICED"):
+		if call.Ended() {
+			c.limitLifetime()
+		}
 	case call.Option("IDWINDOW"):
 		if call.Ended() {
 			c.reply().Integer(int64(c.service.cfg.IDWindow.Seconds()))

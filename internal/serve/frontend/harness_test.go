@@ -71,6 +71,7 @@ type wire struct {
 	in, out                 []byte
 	paused, closed, aborted bool
 	reserved                int
+	splicedTo               string
 	behind                  bool
 }
 
@@ -91,6 +92,8 @@ func (w *wire) ReadOn()              {}
 func (w *wire) Close()               { w.closed = true }
 func (w *wire) Abort()               { w.closed, w.aborted, w.out = true, true, nil }
 func (w *wire) RemoteAddr() net.Addr { return &net.TCPAddr{} }
+
+func (w *wire) Splice(addr string, _ time.Duration) { w.closed, w.splicedTo = true, addr }
 
 func (w *wire) Reserve(n int) {
 	if cap(w.out)-len(w.out) < n {

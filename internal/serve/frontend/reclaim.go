@@ -103,6 +103,8 @@ const (
 		"make it read its replies, or send shorter pipelines"
 	heldMostConnections = "dropped the newest client of the user that had the most, to admit another user's: " +
 		"share connections, or raise --max-clients"
+	heldMostSplices = "ended the newest splice of the user that had the most, to admit another user's: " +
+		"mend the network between clients and the leader"
 )
 
 func (s *Service) evict(c *Conn, why string) {

@@ -57,6 +57,8 @@ type Wire interface {
 	// Close ends the connection after its output has left; Abort, at once.
 	Close()
 	Abort()
+	// Splice is like Close, but then joins the raw connection to another address, for at most so long.
+	Splice(addr string, lifetime time.Duration)
 	// Trust says that the client has given its password, or needs none.
 	Trust()
 	// MakeUrgent has input offered as soon as it arrives, even between rounds.
@@ -74,6 +76,8 @@ type Config struct {
 	Group, Slot int
 	// Addr is this voter's client address, as advertised.
 	Addr string
+	// Hears, if set, reports whether the voter in a slot has been heard from as lately as a live leader would be.
+	Hears func(slot int) bool
 	// MaxBytes is the size of store at which writes that grow it get OOM.
 	// Zero means no limit.
 	MaxBytes int64
@@ -105,7 +109,9 @@ type Stats struct {
 	// Errors counts error replies by their first word.
 	Errors map[string]uint64
 	// Evictions counts the connections dropped to keep within Config.MaxBuffered and Config.MaxClients.
-	Evictions   uint64
+	Evictions uint64
+	// Splices counts the connections that this follower has joined to its leader.
+	Splices     uint64
 	Connections int // open now
 }
 
@@ -131,6 +137,7 @@ type Service struct {
 	conns   map[*Conn]struct{}
 	lastID  int64
 	refused map[*Conn]struct{} // see order.go
+	spliced []*Conn            // see splice.go
 
 	// See account.go.
 	accounts         map[string]*account
@@ -205,6 +212,7 @@ func (s *Service) EndTurn(now, wake time.Duration) time.Duration {
 		s.applyUsers()
 	}
 	s.endRefused()
+	wake = s.endOutlived(now, wake)
 	return s.wakeForWaiting(now, s.limitUnauthenticated(now, s.wakeConsumers(now, wake)))
 }
 

@@ -76,6 +76,8 @@ type Conn struct {
 
 	spare int // out's part of the loop's spare
 
+	splice *splice // nil unless Splice was called
+
 	written writeResult
 	records int // received before Trust
 
@@ -199,6 +201,9 @@ func (c *Conn) finish(err error) {
 		return
 	}
 	c.closed, c.closing = true, true
+	if c.splice != nil {
+		c.splice.stop()
+	}
 	if c.loop.conns[int32(c.fd)] == c {
 		delete(c.loop.conns, int32(c.fd))
 		c.loop.poller.watch(unix.EPOLL_CTL_DEL, c.fd, 0, bool(c.urgency))

@@ -98,9 +98,12 @@ func (c *Conn) afterWrite() {
 	drained := c.Unsent() == 0
 	err := c.written.err
 	failed := err != nil && err != unix.EAGAIN
-	if failed || c.closed || c.closing && drained {
+	if failed || c.closed || c.closing && drained && c.splice == nil {
 		c.finish(err)
 		return
+	}
+	if c.splice != nil && drained {
+		c.splice.begin(c.fd)
 	}
 	c.limitSpare()
 	if c.paused && c.written.any && drained {

@@ -9,6 +9,7 @@ import (
 	"example.com/muster/internal/protocol/voter"
 	"example.com/muster/internal/serve/loop"
 	"example.com/muster/internal/store/keyspace"
+	"example.com/muster/internal/tuning/timers"
 )
 
 // partingTime is how long a process lives on after its voter has stopped, so
@@ -106,10 +107,16 @@ func (in inputs) Receive(from roster.Process, wire []byte) error {
 		return nil
 	}
 	if err == nil {
-		m.From = from
-		in.voter.Receive(in.Now(), m)
+		now := in.Now()
+		m.From, in.heardAt[from.Slot] = from, now
+		in.voter.Receive(now, m)
 	}
 	return err
+}
+
+// hears reports whether a slot has spoken as lately as even an idle leader would have.
+func (s *server) hears(slot int) bool {
+	return s.heardAt[slot] != 0 && s.loop.Now()-s.heardAt[slot] <= timers.LongestLeaderSilence
 }
 
 func (in inputs) Probed(p roster.Process, found roster.Presence) { in.voter.Probed(in.Now(), p, found) }

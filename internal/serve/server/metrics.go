@@ -157,6 +157,7 @@ func (v *view) collectClients(e exporter) {
 	countBy(e, "word", "client_errors_total", "Error replies, by their first word.", v.clients.Errors, words)
 	e.gauge("clients", "Open client connections.", float64(v.clients.Connections))
 	e.counter("client_evictions_total", "Clients dropped to free memory or connections.", v.clients.Evictions)
+	e.counter("client_splices_total", "Connections joined to the leader for clients that cannot reach it.", v.clients.Splices)
 	e.gauge("sessions", "Sessions in the group.", float64(v.status.Sessions))
 	e.gauge("store_bytes", "The approximate size of the group's sessions.", float64(v.storeBytes))
 	e.gauge("store_limit_bytes", "The size at which writes that grow the store are refused.", float64(v.storeLimit))

@@ -81,8 +81,9 @@ type server struct {
 	revision   revision
 	ticketKeys ticketKeys
 	holdings   holdings
-	exitAt     time.Duration // zero until the voter has stopped
-	redirects  bool          // it led, and had clients, when it was told to resign
+	heardAt    [fleet.Slots]time.Duration // the last message from each slot
+	exitAt     time.Duration              // zero until the voter has stopped
+	redirects  bool                       // it led, and had clients, when it was told to resign
 
 	questions chan struct{} // a token for each that HTTP has put to the loop
 	replies   chan struct{} // a token for each holder's reply that awaits the loop

@@ -5,6 +5,10 @@ import "time"
 // An idle group's heartbeats are idleBeats times slower, and its followers wait idleSilences times longer.
 const idleBeats, idleSilences = 6, 3
 
+// LongestLeaderSilence is a little more than the time between an idle leader's heartbeats. A follower splices
+// clients only to a leader that it has heard within it. A client asks when it has waited for longer than that.
+const LongestLeaderSilence = 400 * time.Millisecond
+
 // busyRounds is how many rounds between two heartbeats make a leader busy.
 const busyRounds = 3
 
