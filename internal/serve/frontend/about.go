@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 
@@ -143,5 +144,16 @@ func appendCommand(e resp.Encoder, cmd *command) {
 	}
 	for range 4 { // categories, tips, key specifications and subcommands
 		e.Set(0)
+	}
+}
+
+// carriedAliases answers ALIAS.CARRIED from what this voter has applied. It is a hint, so it takes no round.
+func (c *Conn) carriedAliases(call *resp.Call) {
+	cfg, n := &c.service.cfg, 0
+	for _, r := range cfg.Routes().Keyspace.RangesOf(int(call.Integer("a group", 0, math.MaxUint16))) {
+		n += cfg.Backend.CarriedAliases(r)
+	}
+	if call.Ended() {
+		c.reply().Integer(int64(n))
 	}
 }

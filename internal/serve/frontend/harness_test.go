@@ -196,3 +196,5 @@ func showOne(data []byte) (string, []byte) {
 func (b *backend) Unacknowledged(consumer []byte) (cursor, end uint64, subscribed bool) {
 	return b.store.Unacknowledged(consumer)
 }
+
+func (b *backend) CarriedAliases(r keyspace.Range) int { return b.store.CarriedAliases(r) }

@@ -61,6 +61,7 @@ var permissions = []struct {
 	// The voters' sweepers send these too.
 	{permission{users.Read | users.SweepAliases, filtered}, "ALIAS.SCAN"},
 	{permission{users.Read | users.CheckAliases, oneKey}, "SESSION.CARRIES"},
+	{permission{users.CheckAliases, noKeys}, "ALIAS.CARRIED"},
 	{permission{users.Write | users.CheckAliases, oneKey}, "SESSION.REVOKE"},
 	{permission{users.Write | users.SweepAliases, oneKey}, "ALIAS.RELEASE"},
 }

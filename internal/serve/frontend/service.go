@@ -27,6 +27,8 @@ type Backend interface {
 	RecordBytes(key []byte) int
 	// ReservedFor is [session.Store.ReservedFor].
 	ReservedFor(alias []byte) []byte
+	// CarriedAliases is [session.Store.CarriedAliases].
+	CarriedAliases(keyspace.Range) int
 	// Unacknowledged is [session.Store.Unacknowledged].
 	Unacknowledged(consumer []byte) (cursor, end uint64, subscribed bool)
 	// Ownership is [session.Store.Ownership].

@@ -68,6 +68,7 @@ func commandsByName() map[string]*command {
 	local("CLUSTER", -2, "SLOTS | SHARDS | NODES | INFO | MYID | KEYSLOT key", (*Conn).cluster)
 	local("SESSION.GROUPS", 1, "", (*Conn).groups)
 	local("SESSION.LEADER", -2, "anchor [UNLESS address WAIT ms]", (*Conn).leader)
+	local("ALIAS.CARRIED", 2, "group", (*Conn).carriedAliases)
 
 	// position.go
 	local("SESSION.POSITION", 3, "position hash-slot", (*Conn).judgePosition)

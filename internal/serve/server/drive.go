@@ -138,3 +138,5 @@ func (in inputs) Now() time.Duration               { return in.loop.Now() }
 func (in inputs) Unacknowledged(consumer []byte) (cursor, end uint64, subscribed bool) {
 	return in.voter.Sessions().Unacknowledged(consumer)
 }
+
+func (in inputs) CarriedAliases(r keyspace.Range) int { return in.voter.Sessions().CarriedAliases(r) }

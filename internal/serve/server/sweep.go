@@ -12,26 +12,33 @@ import (
 func (s *server) sweep(ctx context.Context) {
 	sweeper.Run(ctx, sweeper.Config{
 		Group: s.cfg.Group, Routes: s.gossip.Map, Credentials: s.sweeperCredentials, Log: s.log,
-		Reservations: func() int {
-			// The route's address would not tell: it may be this process's name, or its bound address.
-			if s.gossip.Map().Route(s.cfg.Group).Leader != s.cfg.Slot {
-				return 0
-			}
-			reservations := make(chan int, 1)
-			s.loop.Post(func() {
-				if s.voter.Leads() {
-					reservations <- s.voter.Sessions().Reservations()
-				}
-				close(reservations)
-			})
-			select {
-			case n := <-reservations:
-				return n
-			case <-ctx.Done():
-				return 0
-			}
-		},
+		Reservations: func() ([]int, uint64) { return s.reservations(ctx) },
 	})
+}
+
+// reservations is [sweeper.Config.Reservations].
+func (s *server) reservations(ctx context.Context) ([]int, uint64) {
+	// The route's address would not tell: it may be this process's name, or its bound address.
+	m := s.gossip.Map()
+	if m.Route(s.cfg.Group).Leader != s.cfg.Slot {
+		return nil, 0
+	}
+	byGroup, counter := make([]int, m.Groups()), make(chan uint64, 1)
+	s.loop.Post(func() {
+		store := s.voter.Sessions()
+		for _, r := range m.Keyspace.Ranges() {
+			if s.voter.Leads() && r.Group < len(byGroup) {
+				byGroup[r.Group] += store.ReservationsFor(r)
+			}
+		}
+		counter <- store.Counter()
+	})
+	select {
+	case n := <-counter:
+		return byGroup, n
+	case <-ctx.Done():
+		return nil, 0
+	}
 }
 
 // sweeperCredentials gives the sweeper more rights in its own group than in others,

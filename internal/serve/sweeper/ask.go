@@ -2,88 +2,60 @@ package sweeper
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"time"
 
 	"github.com/redis/go-redis/v9"
-	"golang.org/x/sync/errgroup"
 
 	"example.com/muster/internal/operate/fleet"
 )
 
 const (
 	// pipelineSize commands are sent at once, on each of at most maxConnections.
-	pipelineSize   = 512
+	pipelineSize   = 1024
 	maxConnections = 8
-	// A connection is given at most commandsPerConnection, so that one group's
-	// share of a large batch is sent on several.
-	commandsPerConnection = 4 * pipelineSize
-	timeout               = 2 * time.Second
+	timeout        = 2 * time.Second
+	bufferBytes    = 4 << 10
 )
 
-// A step is one command of the protocol, to be sent for many reservations.
-type step struct {
-	// command returns the command's words. The second one routes it.
-	command func(*reservation) []any
-	// replied is given each reply that is not an error. Calls may be concurrent.
-	replied func(*reservation, any)
-	paced   bool
+// ask sends a command for each reservation, and returns the replies. That to one which is in use may be nil.
+func ask(ctx context.Context, leader *redis.Client, part []reservation, words func(reservation) []any) ([]any, error) {
+	pipeline := leader.Pipeline()
+	cmds, replies := make([]*redis.Cmd, len(part)), make([]any, len(part))
+	for i, r := range part {
+		cmds[i] = pipeline.Do(ctx, words(r)...)
+	}
+	pipeline.Exec(ctx) // each command has its own error
+	for i, cmd := range cmds {
+		if err := cmd.Err(); err != nil && !redis.HasErrorPrefix(err, "EXISTS") {
+			return nil, err
+		}
+		replies[i] = cmd.Val()
+	}
+	return replies, nil
 }
 
-// ask performs a step for each reservation of a batch. It carries on past a
-// group that is down, and returns the first such error.
-func (s *sweeper) ask(ctx context.Context, batch []*reservation, st step) error {
-	keyspace := s.Routes().Keyspace
-	byGroup := map[int][]*reservation{}
-	for _, r := range batch {
-		group := keyspace.OwnerOfKey([]byte(st.command(r)[1].(string)))
-		byGroup[group] = append(byGroup[group], r)
-	}
-	var connections errgroup.Group
-	connections.SetLimit(maxConnections)
-	for group, share := range byGroup {
-		for part := range slices.Chunk(share, commandsPerConnection) {
-			if st.paced && s.pacer.spend(ctx, dialCost+time.Duration(len(part))*checkCost) != nil {
-				break
-			}
-			connections.Go(func() error {
-				if err := s.askGroup(ctx, group, part, st); err != nil {
-					return fmt.Errorf("group %d: %w", group, err)
-				}
-				return nil
-			})
+// keep makes s.kept hold a client for the present leader of each of the groups, and no other.
+func (s *sweeper) keep(groups []int) error {
+	for group, leader := range s.kept {
+		if !slices.Contains(groups, group) || leader.Options().Addr != s.Routes().Route(group).LeaderAddr() {
+			leader.Close()
+			delete(s.kept, group)
 		}
 	}
-	return connections.Wait()
-}
-
-func (s *sweeper) askGroup(ctx context.Context, group int, part []*reservation, st step) error {
-	leader, err := s.dial(group)
-	if err != nil {
-		return err
-	}
-	defer leader.Close()
-	for chunk := range slices.Chunk(part, pipelineSize) {
-		pipeline := leader.Pipeline()
-		var cmds []*redis.Cmd
-		for _, r := range chunk {
-			cmds = append(cmds, pipeline.Do(ctx, st.command(r)...))
-		}
-		pipeline.Exec(ctx) // each command has its own error
-		for i, cmd := range cmds {
-			if reply, err := cmd.Result(); err == nil {
-				st.replied(chunk[i], reply)
-			} else if !redis.HasErrorPrefix(err, "EXISTS") {
+	for _, group := range groups {
+		if s.kept[group] == nil {
+			leader, err := s.dial(group)
+			if err != nil {
 				return err
 			}
+			s.kept[group] = leader
 		}
 	}
 	return nil
 }
 
-// dial makes a client of a group's leader. Connections are not kept, or 400
-// groups would hold 160,000 of them.
+// dial makes a client of a group's leader, which connects at its first command.
 func (s *sweeper) dial(group int) (*redis.Client, error) {
 	addr := s.Routes().Route(group).LeaderAddr()
 	config, login, err := s.Credentials(group, fleet.HostOf(addr))
@@ -92,6 +64,7 @@ func (s *sweeper) dial(group int) (*redis.Client, error) {
 	}
 	return redis.NewClient(&redis.Options{
 		Addr: addr, TLSConfig: config, Username: login.User, Password: login.Password, Protocol: 2, DisableIdentity: true,
-		PoolSize: 1, MaxRetries: -1, DialerRetries: 1, DialTimeout: timeout, ReadTimeout: timeout,
+		PoolSize: maxConnections, MaxRetries: -1, DialerRetries: 1, DialTimeout: timeout, ReadTimeout: timeout,
+		ReadBufferSize: bufferBytes, WriteBufferSize: bufferBytes,
 	}), nil
 }

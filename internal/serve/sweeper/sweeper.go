@@ -7,7 +7,11 @@
 // session/alias.go, a sweeper that is deposed, frozen or too early can at worst make a
 // writer reserve again. Nobody waits for the sweeper either, since a look-up checks the
 // session and a writer removes an unused reservation that is in its way. Its only job is
-// to give memory back, and pace.go makes it do so as fast as sessions end.
+// to give memory back.
+//
+// It need not search to learn whether there is work. Every alias that is carried is reserved, so
+// the reservations here for another group's sessions, less the aliases of this group that those
+// sessions carry, are the unused ones. It asks a few groups for that count, and plan.go decides from it.
 package sweeper
 
 import (
@@ -18,8 +22,10 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"sync/atomic"
 	"time"
 
+	"github.com/redis/go-redis/v9"
 	"github.com/redis/go-redis/v9/logging"
 	"golang.org/x/sync/errgroup"
 
@@ -28,12 +34,12 @@ import (
 )
 
 const (
-	// The least time from the start of one pass to the start of the next. It is
-	// shorter while the number of reservations is changing.
-	quietInterval, busyInterval = 3 * time.Second, time.Second
-	// batchBytes is the memory for the reservations that are checked together. It is
-	// large so that, in a fleet of hundreds of groups, each connection has much to ask.
-	batchBytes = 2 << 20
+	// The time between two surveys. It is shorter while there are unused reservations.
+	quietInterval, busyInterval = 4 * time.Second, time.Second
+	// dialGap spaces the connections that are not kept, since every leader may be sweeping at once.
+	dialGap = 200 * time.Millisecond
+	// The memory for the reservations that are checked together grows with the fleet, so that each connection has much to ask.
+	batchBytes, batchBytesPerGroup = 2 << 20, 64 << 10
 	// pageSize reservations are listed at a time.
 	pageSize = 1024
 )
@@ -42,8 +48,9 @@ const (
 type Config struct {
 	Group  int
 	Routes func() *routes.Map
-	// Reservations returns how many the group holds, or zero unless this voter leads it.
-	Reservations func() int
+	// Reservations returns how many the group holds for the sessions of each group, and
+	// the counter from which it gives tokens. It returns none unless this voter leads.
+	Reservations func() (byGroup []int, counter uint64)
 	// Credentials returns what the sweeper needs at a group's leader on a host; either may be empty.
 	Credentials func(group int, host string) (*tls.Config, fleet.Login, error)
 	Log         *slog.Logger
@@ -51,121 +58,196 @@ type Config struct {
 
 type sweeper struct {
 	Config
-	pacer pacer
-	ages  ages
+	panel   panel
+	planner planner
+	ages    ages
+	// kept has a client for this group and for each of the panel.
+	kept map[int]*redis.Client
+	// These count what the present sweep has cost.
+	inUse atomic.Int64
+	dials int
 }
 
-type reservation struct {
-	alias, key, token string
-	unused            bool   // when it was checked
-	receipt           string // once revoked
-}
+type reservation struct{ alias, key, token string }
 
 // size is about what a reservation costs the sweeper in memory.
-func (r *reservation) size() int { return len(r.alias) + len(r.key) + 2*len(r.token) + 96 }
+func (r reservation) size() int { return len(r.alias) + len(r.key) + len(r.token) + 80 }
 
-// Run sweeps whenever this voter leads a group that has reservations, until the context ends.
+// Run sweeps whenever this voter leads a group that has unused reservations, until the context ends.
 func Run(ctx context.Context, cfg Config) {
 	logging.Disable() // or go-redis would print each failed dial among the voter's log lines
-	s := &sweeper{Config: cfg, pacer: pacer{reservations: cfg.Reservations, sleep: sleep}}
-	for next, before := time.Now().Add(quietInterval), 0; sleep(ctx, time.Until(next)) == nil; {
-		count, interval := s.Reservations(), quietInterval
-		if count != before {
+	s := &sweeper{Config: cfg, kept: map[int]*redis.Client{}}
+	defer s.keep(nil)
+	for interval := quietInterval; sleep(ctx, interval) == nil; {
+		err := s.step(ctx)
+		interval = quietInterval
+		if err != nil && ctx.Err() == nil {
+			s.Log.Info("some unused aliases could not be swept, and will be tried again", "error", err)
+			s.keep(nil) // new clients take the latest credentials
+		} else if s.planner.unused > 0 && time.Now().After(s.planner.restUntil) {
 			interval = busyInterval
 		}
-		if next, before = time.Now().Add(interval), count; count == 0 {
+	}
+}
+
+// step surveys the panel, and sweeps if that is due. It carries on past a group that is down.
+func (s *sweeper) step(ctx context.Context) error {
+	reserved, counter := s.Reservations()
+	if !slices.ContainsFunc(reserved, func(n int) bool { return n > 0 }) {
+		s.panel, s.planner = panel{}, planner{}
+		return s.keep(nil)
+	}
+	now := time.Now()
+	s.ages.saw(counter, now)
+	s.panel.update(reserved, now)
+	if err := s.keep(append([]int{s.Group}, s.panel.groups...)); err != nil {
+		return err
+	}
+	found, surveyErr := s.survey(ctx, reserved)
+	extent, pays := s.planner.choose(found, now)
+	if extent == nothing {
+		return surveyErr
+	}
+	s.inUse.Store(0)
+	s.dials = 0
+	err := s.sweep(ctx, func(group int) bool { return extent == allGroups || slices.Contains(found.untidy, group) })
+	if !pays {
+		s.planner.rest(int(s.inUse.Load()), s.dials, time.Now())
+	}
+	return errors.Join(surveyErr, err)
+}
+
+// survey asks each group of the panel how many of this group's aliases its sessions carry.
+func (s *sweeper) survey(ctx context.Context, reserved []int) (found survey, failure error) {
+	answers := make([]*redis.Cmd, len(s.panel.groups))
+	var asking errgroup.Group
+	for i, group := range s.panel.groups {
+		asking.Go(func() error {
+			answers[i] = s.kept[group].Do(ctx, "ALIAS.CARRIED", s.Group)
+			return nil
+		})
+	}
+	asking.Wait()
+	for i, group := range s.panel.groups {
+		carried, err := answers[i].Int()
+		if redis.HasErrorPrefix(err, "unknown command") {
+			carried = reserved[group] - 1 // a leader of an older version, so its group is swept slowly all the time
+		} else if err != nil {
+			failure = cmp.Or(failure, fmt.Errorf("group %d: %w", group, err))
 			continue
 		}
-		s.pacer.beginPass(count)
-		if err := s.pass(ctx); err != nil && ctx.Err() == nil {
-			s.Log.Info("some unused aliases could not be swept, and will be tried again", "error", err)
+		found.reserved += reserved[group]
+		if unused := reserved[group] - max(carried, 0); unused > 0 {
+			found.unused, found.untidy = found.unused+unused, append(found.untidy, group)
 		}
 	}
+	for group, n := range reserved {
+		found.partial = found.partial || n > 0 && !slices.Contains(s.panel.groups, group)
+	}
+	return found, failure
 }
 
-// pass goes once through the reservations. It checks each batch while it frees the
-// unused ones of the batch before. It carries on past a group that is down.
-func (s *sweeper) pass(ctx context.Context) error {
+// sweep goes once through the reservations for the sessions of the chosen groups.
+func (s *sweeper) sweep(ctx context.Context, chosen func(group int) bool) (failure error) {
 	const start, end = "0", "0"
-	var freeing errgroup.Group
-	freeing.SetLimit(1)
-	var failure error
 	for cursor := start; ; {
-		batch, next, err := s.scan(ctx, cursor)
+		byGroup, next, err := s.scan(ctx, cursor, chosen)
 		if err != nil {
-			return errors.Join(err, freeing.Wait())
+			return err
 		}
-		s.ages.saw(batch, time.Now())
-		unused, err := s.check(ctx, s.ages.old(batch))
-		failure = cmp.Or(failure, err)
-		if len(unused) > 0 {
-			freeing.Go(func() error { return s.free(ctx, unused) })
+		var visits errgroup.Group
+		visits.SetLimit(maxConnections)
+		for group, share := range byGroup {
+			if s.kept[group] != nil {
+				for part := range slices.Chunk(share, pipelineSize) {
+					visits.Go(func() error { return s.free(ctx, s.kept[group], part) })
+				}
+			} else if sleep(ctx, dialGap) == nil {
+				s.dials++
+				visits.Go(func() error { return s.visit(ctx, group, share) })
+			}
 		}
+		failure = cmp.Or(failure, visits.Wait())
 		if cursor = next; cursor == end {
-			return errors.Join(failure, freeing.Wait())
+			return failure
 		}
 	}
 }
 
-// check returns the reservations whose sessions do not carry the alias.
-func (s *sweeper) check(ctx context.Context, batch []*reservation) (unused []*reservation, _ error) {
-	err := s.ask(ctx, batch, step{
-		command: func(r *reservation) []any { return []any{"SESSION.CARRIES", r.key, r.alias} },
-		replied: func(r *reservation, carried any) {
-			if r.unused = carried == int64(0); r.unused {
-				s.pacer.unused.Add(1)
-			}
-		},
-		paced: true,
-	})
-	return slices.DeleteFunc(batch, func(r *reservation) bool { return !r.unused }), err
-}
-
-// free revokes and releases reservations. Revoking fails for one that has been used since it was checked.
-func (s *sweeper) free(ctx context.Context, unused []*reservation) error {
-	revoking := s.ask(ctx, unused, step{
-		command: func(r *reservation) []any { return []any{"SESSION.REVOKE", r.key, r.alias, r.token} },
-		replied: func(r *reservation, receipt any) { r.receipt = fmt.Sprint(receipt) },
-	})
-	revoked := slices.DeleteFunc(unused, func(r *reservation) bool { return r.receipt == "" })
-	releasing := s.ask(ctx, revoked, step{
-		command: func(r *reservation) []any { return []any{"ALIAS.RELEASE", r.alias, r.receipt} },
-		replied: func(*reservation, any) {},
-	})
-	return errors.Join(revoking, releasing)
-}
-
-// scan reads a batch of this group's reservations.
-func (s *sweeper) scan(ctx context.Context, cursor string) (batch []*reservation, next string, err error) {
-	leader, err := s.dial(s.Group)
+// visit is free, for a group to which no connection is kept.
+func (s *sweeper) visit(ctx context.Context, group int, share []reservation) error {
+	leader, err := s.dial(group)
 	if err != nil {
-		return nil, "", err
+		return err
 	}
 	defer leader.Close()
-	anchor := s.Routes().Keyspace.Anchors()[s.Group]
+	for part := range slices.Chunk(share, pipelineSize) {
+		if err := s.free(ctx, leader, part); err != nil {
+			return fmt.Errorf("group %d: %w", group, err)
+		}
+	}
+	return nil
+}
+
+// free checks reservations with the leader of their sessions, and revokes and releases those
+// that are unused. Revoking fails for one that has been used since it was checked.
+func (s *sweeper) free(ctx context.Context, leader *redis.Client, part []reservation) error {
+	carried, err := ask(ctx, leader, part, func(r reservation) []any { return []any{"SESSION.CARRIES", r.key, r.alias} })
+	if err != nil {
+		return err
+	}
+	var unused, revoked []reservation
+	for i, r := range part {
+		if carried[i] == int64(0) {
+			unused = append(unused, r)
+		}
+	}
+	s.inUse.Add(int64(len(part) - len(unused)))
+	receipts, err := ask(ctx, leader, unused, func(r reservation) []any {
+		return []any{"SESSION.REVOKE", r.key, r.alias, r.token}
+	})
+	if err != nil {
+		return err
+	}
+	for i, r := range unused {
+		if receipt, ok := receipts[i].(string); ok {
+			revoked = append(revoked, reservation{alias: r.alias, token: receipt})
+		}
+	}
+	_, err = ask(ctx, s.kept[s.Group], revoked, func(r reservation) []any { return []any{"ALIAS.RELEASE", r.alias, r.token} })
+	return err
+}
+
+// scan reads a batch of the reservations that are past their grace, and sorts them by their sessions' groups.
+func (s *sweeper) scan(ctx context.Context, cursor string, chosen func(int) bool) (map[int][]reservation, string, error) {
+	m, byGroup := s.Routes(), map[int][]reservation{}
+	anchor := m.Keyspace.Anchors()[s.Group]
 	for size := 0; ; {
-		reply, err := leader.Do(ctx, "ALIAS.SCAN", anchor, cursor, "COUNT", pageSize).Slice()
+		reply, err := s.kept[s.Group].Do(ctx, "ALIAS.SCAN", anchor, cursor, "COUNT", pageSize).Slice()
 		if err != nil {
 			return nil, "", fmt.Errorf("listing reservations: %w", err)
 		}
-		before := len(batch)
-		if batch, cursor, err = appendPage(batch, reply); err != nil {
+		var page []reservation
+		if page, cursor, err = parsePage(reply); err != nil {
 			return nil, "", err
 		}
-		for _, r := range batch[before:] {
-			size += r.size()
+		for _, r := range page {
+			if group := m.Keyspace.OwnerOfKey([]byte(r.key)); chosen(group) && s.ages.old(r.token) {
+				byGroup[group] = append(byGroup[group], r)
+				size += r.size()
+			}
 		}
-		if cursor == "0" || size >= batchBytes {
-			return batch, cursor, nil
+		if cursor == "0" || size >= batchBytes+m.Groups()*batchBytesPerGroup {
+			return byGroup, cursor, nil
 		}
 	}
 }
 
 var errNotAPage = errors.New("what answers at the leader's address is not a voter of this version")
 
-// appendPage parses a reply to ALIAS.SCAN. The address that it came from was
+// parsePage parses a reply to ALIAS.SCAN. The address that it came from was
 // only a hint, so it may have any shape.
-func appendPage(batch []*reservation, reply []any) (_ []*reservation, cursor string, _ error) {
+func parsePage(reply []any) (page []reservation, cursor string, _ error) {
 	if len(reply) != 2 {
 		return nil, "", errNotAPage
 	}
@@ -175,7 +257,15 @@ func appendPage(batch []*reservation, reply []any) (_ []*reservation, cursor str
 		if len(r) != 3 {
 			return nil, "", errNotAPage
 		}
-		batch = append(batch, &reservation{alias: fmt.Sprint(r[0]), key: fmt.Sprint(r[1]), token: fmt.Sprint(r[2])})
+		page = append(page, reservation{alias: fmt.Sprint(r[0]), key: fmt.Sprint(r[1]), token: fmt.Sprint(r[2])})
 	}
-	return batch, fmt.Sprint(reply[0]), nil
+	return page, fmt.Sprint(reply[0]), nil
+}
+
+func sleep(ctx context.Context, d time.Duration) error {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
+	return ctx.Err()
 }

@@ -33,7 +33,8 @@ func (s *Store) Restoration() Restoration { return s.restoration }
 
 // Emptied returns the closed store with which a restore begins. It keeps only the counter.
 func (s *Store) Emptied(restoreID string) *Store {
-	return &Store{counter: s.counter, restoration: Restoration{ID: restoreID, Closed: true}, level: max(s.level, LoadOp(restoreID, 0, nil).Level())}
+	return &Store{counter: s.counter, restoration: Restoration{ID: restoreID, Closed: true},
+		reservations: newReservations(), level: max(s.level, LoadOp(restoreID, 0, nil).Level())}
 }
 
 // LoadOp returns the op that loads a piece. With no floor and no piece, it only reports.

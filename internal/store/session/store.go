@@ -57,7 +57,7 @@ type Store struct {
 }
 
 // New returns an empty store at log time zero.
-func New() *Store { return &Store{} }
+func New() *Store { return &Store{reservations: newReservations()} }
 
 // Now returns the log time.
 func (s *Store) Now() time.Duration { return s.now }
@@ -165,6 +165,9 @@ func (s *Store) perform(next *decodedOp) *Result {
 	}
 	return res
 }
+
+// Counter returns the last version, fence or token that was given out.
+func (s *Store) Counter() uint64 { return s.counter }
 
 // RaiseCounter makes every later version, fence and token greater than atLeast.
 func (s *Store) RaiseCounter(atLeast uint64) { s.counter = max(s.counter, atLeast) }

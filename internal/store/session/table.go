@@ -19,6 +19,7 @@ type table struct {
 	hashSlots []uint16
 	used      rowSet
 	arena     arena
+	tally     tally
 
 	count, pagesInUse int
 	// bytes is the length of all records, and padding what Go's allocator adds to the large ones.
@@ -83,11 +84,13 @@ func (t *table) insert(p row, encoded []byte) {
 	t.hashSlots[p] = uint16(keyspace.HashSlot(keyOf(encoded)))
 	t.pages[p/pageSize].count++
 	t.count++
+	t.tally.add(encoded, +1)
 	t.account(uint32(len(encoded)), +1)
 }
 
 // replace copies a record over the one with the same key.
 func (t *table) replace(p row, encoded []byte) {
+	t.tally.replace(t.at(p), encoded)
 	c := t.writableCell(p)
 	t.account(c.len, -1)
 	t.account(uint32(len(encoded)), +1)
@@ -112,6 +115,7 @@ func (t *table) remove(p row) {
 	}
 	t.used.remove(p)
 	t.count--
+	t.tally.add(c.in(t.arena.memory), -1)
 	t.account(c.len, -1)
 	t.discard(c.epochBlock, len(t.snapshots))
 	*c = cell{}

@@ -1,0 +1,64 @@
+package sweeper
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+// The model is one leader of 400, for an hour in which a steady number of aliases is replaced each second.
+func TestWorkFollowsWhatThereIsToFree(t *testing.T) {
+	const groups, seconds = 400, 3600
+	for _, c := range []struct{ inUse, perSecond, mostChecks, mostDials, mostUnused int }{
+		{inUse: 1000},
+		{inUse: 67_500},
+		{67_500, 100, 140, 1, 52_000},
+		{67_500, 2000, 2800, 16, 54_000},
+		{1000, 100, 3, 1, 52_000},
+	} {
+		var p planner
+		var unused, worst, checks, dials int
+		for second := range seconds {
+			unused += c.perSecond
+			worst = max(worst, unused)
+			sample := survey{reserved: (c.inUse + unused) * panelSize / groups, unused: unused * panelSize / groups, partial: true}
+			if extent, _ := p.choose(sample, time.Unix(int64(second), 0)); extent != nothing {
+				unused, checks, dials = 0, checks+c.inUse, dials+groups-panelSize
+			}
+		}
+		if checks > c.mostChecks*seconds || dials > c.mostDials*seconds || worst > c.mostUnused {
+			t.Errorf("%+v: %d checks of aliases in use, %d connections, and up to %d unused", c, checks, dials, worst)
+		}
+	}
+}
+
+func TestAFewUnusedReservationsAreSweptOnceTheyStopComing(t *testing.T) {
+	var p planner
+	few, now := survey{reserved: 10_000, unused: 1}, time.Unix(0, 0)
+	expect := func(after time.Duration, want extent) {
+		t.Helper()
+		if got, _ := p.choose(few, now.Add(after)); got != want {
+			t.Errorf("after %v: got %v, want %v", after, got, want)
+		}
+	}
+	expect(0, nothing)
+	expect(grace, untidyGroups)
+	p.rest(few.reserved, 0, now)
+	expect(2*grace, nothing)
+	expect(time.Minute, untidyGroups)
+}
+
+func TestThePanelStaysSmallAndFindsAGroupThatHasMostReservations(t *testing.T) {
+	var p panel
+	reserved, now := slices.Repeat([]int{1}, 400), time.Unix(0, 0)
+	p.update(reserved, now)
+	before := slices.Clone(p.groups)
+	if p.update(reserved, now.Add(rotateEvery-1)); len(before) != panelSize || !slices.Equal(p.groups, before) {
+		t.Errorf("the panel was %v, and is now %v", before, p.groups)
+	}
+	reserved[7] = 1 << 40
+	p.update(reserved, now.Add(rotateEvery))
+	if p.update(reserved, now.Add(2*rotateEvery)); len(p.groups) != panelSize || !slices.Contains(p.groups, 7) {
+		t.Errorf("the panel is %v", p.groups)
+	}
+}
