@@ -223,6 +223,21 @@ func TestAFleetOfCopiedFoldersAdoptsABundleWithOneCommand(t *testing.T) {
 	readCanaries(t, h.Fleet)
 }
 
+func TestAnEditBeforeTheFirstStartIsInTheJoinFiles(t *testing.T) {
+	t.Parallel()
+	f := rigtest.New(t, rig.Options{})
+	must(t, os.RemoveAll(f.Config.Dir))
+	f.MustRun("init", "--groups", "1", "--base-port", strconv.Itoa(f.Home(0, 0).Port),
+		"--hosts", "127.0.4.1,127.0.4.2,127.0.4.3,127.0.4.4,127.0.4.5")
+	text, write := fleetFile(t, f)
+	write(strings.Replace(text, `roll_call = "auto"`, `roll_call = "manual"`, 1))
+	wantText(t, f.MustRun("apply"), "0 of 5 hosts")
+	host := fleet.Folder(f.EmptyDir())
+	_, err := host.Join(t.Context(), f.Config.JoinPath("127.0.4.1"), func(string) error { return nil })
+	must(t, err)
+	wantText(t, string(host.Bundle().File("fleet.toml")), `roll_call = "manual"`)
+}
+
 func TestAJoinFileForAnotherMachineOrFolderIsRefused(t *testing.T) {
 	t.Parallel()
 	f := rigtest.New(t, rig.Options{})

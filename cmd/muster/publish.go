@@ -124,10 +124,22 @@ func spread(ctx context.Context, f *fleet.Config) error {
 	}
 	if len(missed) == hosts {
 		fmt.Printf("Once a host is running, `%s` offers it again.\n", admin.NewClient(f).Command("apply", ""))
+		renewJoins(f)
 	} else if len(missed) > 0 && err == nil {
 		fmt.Println("Each host fetches it from the others as soon as its `muster up` can reach them.")
 	}
 	return err
+}
+
+// renewJoins writes the folder's join files again, so that a fleet which has yet to start begins with its latest files.
+func renewJoins(f *fleet.Config) {
+	hosts := slices.DeleteFunc(namesOf(f.Members()), func(host string) bool {
+		_, err := os.Stat(f.JoinPath(host))
+		return err != nil
+	})
+	if len(hosts) > 0 && f.WriteJoin(hosts...) == nil { // the old ones still work
+		fmt.Println("The join files have it too, for hosts that have yet to start.")
+	}
 }
 
 // publishRecords puts the formed groups and the map of hash slots in the bundle. The command's work is done by

@@ -77,7 +77,7 @@ func (in *inspection) awaitingRestart() []Problem {
 	return asAdvice(in.byHost(
 		func(p Process) bool { return len(p.status.AwaitingRestart) > 0 },
 		"waiting for a restart to use a change of "+strings.Join(slices.Compact(names), ", "),
-		"Restart one host at a time, as in the runbook's rolling upgrade."), "")
+		"Restart them a few at a time. On hosts, this does that:"), in.Command("restart", ""))
 }
 
 // asAdvice makes problems fail no check, and gives them a command.
