@@ -1,4 +1,4 @@
-rule_files: [../../../deploy/alerts.yml]
+rule_files: [../../../../deploy/alerts.yml]
 tests:
   - name: a refused copy beside its original neither hides nor adds a voter
     interval: 1m
