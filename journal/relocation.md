@@ -18,8 +18,9 @@ a roster points would have been more general, but a thief with one certificate c
 happen unpaced, and at the worst moment. It could also be a roll call's one empty slot while the real disk is still booting. Standing by is one flag in the voter, which keeps it from writing its first seal: a process
 with no seal already speaks to nobody. The server sets the flag only for an empty directory, so a process that has been seated rejoins by itself even if the file still calls its address a second home.
 
-**Moves go in rounds.** Each round gives a second home to at most one slot of every group, so a rebalance publishes a few bundles, and not two for each voter. Within a round, each host is the
+**Moves go in rounds.** Each round gives a second home to at most one slot of every group, and to at most four on a host. It publishes two bundles. Within a round, each host is the
 target of one move at a time, or the preferred leader of the group in one. The leader's existing limit on catching up paces the bytes. The pace has not been measured on real machines.
+The old voter serves until the new one has caught up. The group then has four voters between two entries of its log, so a move begins only if the other four serve.
 
 **A dead slot in a group with no leader** cannot be handed over. It gets its new home all the same, and the process there stops standing by, since that is what a roll call or a `recover` needs.
 So a group that has lost three hosts is mended by the same command, with a `recover` in the middle.

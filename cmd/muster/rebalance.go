@@ -88,7 +88,7 @@ func (c *hostRemoveCmd) Run(ctx context.Context, parent *hostCmd) error {
 	if running := r.AwaitStop(ctx, leavePatience, addrs); len(running) > 0 {
 		fmt.Printf("Superseded processes still run at %s. They can do no harm.\n", firstFew(running))
 	}
-	if err := c.shutOut(ctx, r.Client, f); err != nil {
+	if err := c.shutOut(ctx, r, f); err != nil {
 		return resume(err)
 	}
 	fmt.Printf("Done. %s can be switched off. No data has been deleted there, so wipe the disks.\n",
@@ -98,7 +98,7 @@ func (c *hostRemoveCmd) Run(ctx context.Context, parent *hostCmd) error {
 
 // shutOut makes useless all that the hosts know: their keys, their voters' certificates, the groups' keys and
 // hints.key. Every group gets a new key, since nothing records which groups a host has had in its time.
-func (c *hostRemoveCmd) shutOut(ctx context.Context, client *admin.Client, f *fleet.Config) error {
+func (c *hostRemoveCmd) shutOut(ctx context.Context, r *admin.Relocator, f *fleet.Config) error {
 	f, err := catchUp(ctx, f)
 	for _, name := range c.Names {
 		if err == nil {
@@ -113,15 +113,17 @@ func (c *hostRemoveCmd) shutOut(ctx context.Context, client *admin.Client, f *fl
 	}
 	fmt.Printf("The keys and certificates of %s are revoked.\n", firstFew(c.Names))
 	// New keys void the marks, which may be the only evidence that a group which is down has been rolled back.
-	if err := client.CheckServing(ctx); err != nil {
+	if err := r.CheckServing(ctx); err != nil {
 		return errors.Join(fmt.Errorf("the keys that hosts share cannot be renewed yet, since %w", err), spread(ctx, f))
 	}
 	if err := errors.Join(f.RenewRouteKeys(ctx), f.RenewHintKey(ctx), spread(ctx, f)); err != nil {
 		return err
 	}
 	fmt.Println("The groups' keys and hints.key are new.")
-	_, err = client.AwaitChecks(ctx, leavePatience, []string{"layout"})
-	return err
+	if _, err := r.AwaitChecks(ctx, leavePatience, []string{"layout"}); err != nil {
+		return err
+	}
+	return r.AwaitMarks(ctx)
 }
 
 // open locks the folder, and brings it up to date.

@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -215,12 +216,26 @@ func TestARemovedHostKeepsNoKeyThatWorks(t *testing.T) {
 			t.Errorf("the removed host has the new %s", name)
 		}
 	}
-	s.Await("marks with the new keys", func() error {
-		ctx, cancel := context.WithTimeout(t.Context(), s.Patience)
-		defer cancel()
-		mover := &admin.Mover{Client: admin.NewClient(s.reload()), Patience: s.Patience, Say: t.Logf}
-		return (&admin.Relocator{Mover: mover}).AwaitMarks(ctx)
-	})
+}
+
+func TestARollbackIsStillNoticedWhenEveryHolderHasMoved(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, 2, 5)
+	old := slices.Collect(maps.Keys(s.ups))
+	for n := 6; n < 11; n++ {
+		s.join(s.add(n))
+	}
+	s.host("remove", old...)
+	for _, up := range s.ups {
+		up.stop(syscall.SIGKILL)
+	}
+	for _, h := range s.reload().Members() {
+		for v := range fleet.VotersOf(0, 1) {
+			must(t, os.RemoveAll(filepath.Join(s.dir(h.Name), "data", v.String())))
+		}
+		s.start(h.Name)
+	}
+	awaitStatus(s.Fleet, "Group 0: it has been rolled back")
 }
 
 func TestAMoveThatIsKilledAtAnyStepIsFinishedByRunningItAgain(t *testing.T) {
@@ -237,6 +252,7 @@ func TestAMoveThatIsKilledAtAnyStepIsFinishedByRunningItAgain(t *testing.T) {
 		s.start(host)
 		s.MustRun("status", "--wait", s.Patience.String(), "--only", "voters")
 	}
+	awaitStatus(s.Fleet, "fleet.toml has yet to say so")
 	s.MustRun("rebalance")
 	s.settle()
 	check()
@@ -249,6 +265,26 @@ func TestAMoveThatIsKilledAtAnyStepIsFinishedByRunningItAgain(t *testing.T) {
 	s.MustRun("rebalance", "--move", m.Voter.String(), "--to", m.From)
 	s.settle()
 	check()
+}
+
+func TestOfTwoOperatorsWhoMoveVotersOneStopsAndLosesNothing(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, 2, 5)
+	host, other := s.add(5), filepath.Join(s.Root, "other")
+	must(t, os.CopyFS(other, os.DirFS(s.Config.Dir)))
+	first := startDaemon(t, s.Fleet, "rebalance", "--dir", s.Config.Dir)
+	first.await("nothing answers at " + host)
+	mustFail(t, s.Fleet, "another command is at work", "rebalance")
+
+	// From another folder, the second takes up the first's move and finishes it.
+	must(t, first.Process.Signal(syscall.SIGSTOP))
+	s.join(host)
+	s.MustRun("rebalance", "--dir", other)
+	must(t, first.Process.Signal(syscall.SIGCONT))
+	first.await("another operator has moved voters")
+	_ = first.Wait()
+	wantText(t, s.MustRun("rebalance"), "No voter needs to move")
+	s.settle()
 }
 
 func TestNoSlotMovesWhileItsGroupLacksAnotherVoter(t *testing.T) {

@@ -76,7 +76,13 @@ func (c *Client) diagnose(g *Group, now time.Time, lost map[string]bool) (proble
 		add(c.expiryProblem(p, now))
 	}
 	for _, p := range g.Others {
-		if p.is(voter.Refused) {
+		if v := (fleet.Voter{Group: g.Number, Slot: p.Slot}); c.fleet.SecondHome(v) == g.Slots[p.Slot].Addr {
+			const advice = "If the `muster rebalance` or `muster host remove` has stopped, run it again."
+			add(Problem{
+				What:   fmt.Sprintf("slot %d has moved to %s, and fleet.toml has yet to say so", p.Slot, c.fleet.SecondHome(v)),
+				Advice: advice, many: remedy{what: "slots have moved, and fleet.toml has yet to say so", advice: advice},
+			})
+		} else if p.is(voter.Refused) {
 			add(Problem{
 				What:    fmt.Sprintf("a second process for slot %d, at %s, is refused: %s", p.Slot, p.Addr, p.Reason),
 				Advice:  "It can do no harm. Stop it, or give it the slot:",

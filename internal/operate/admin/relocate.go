@@ -15,8 +15,12 @@ import (
 	"example.com/muster/internal/protocol/orders"
 )
 
-// secondHomeLevel is the feature level of the first build that can read a fleet.toml with second homes.
-const secondHomeLevel = 3
+const (
+	// secondHomeLevel is the feature level of the first build that can read a fleet.toml with second homes.
+	secondHomeLevel = 3
+	// arrivalsPerRound bounds the processes that a host starts at once, and the time that superseded ones linger.
+	arrivalsPerRound = 4
+)
 
 // A Relocator moves slots between hosts, in the four steps of fleet/homes.go. The caller must hold the folder's lock.
 //
@@ -87,24 +91,27 @@ func (r *Relocator) Relocate(ctx context.Context, from *fleet.Config, moves []fl
 	}
 	for len(moves) > 0 {
 		var round []fleet.Relocation
-		round, moves = firstOfEachGroup(moves)
+		round, moves = nextRound(moves)
 		if err := r.moveRound(ctx, round); err != nil {
 			return nil, err
 		}
 	}
-	return r.fleet, nil
+	return r.fleet, r.AwaitMarks(ctx)
 }
 
-func firstOfEachGroup(moves []fleet.Relocation) (first, rest []fleet.Relocation) {
-	seen := map[int]bool{}
+// nextRound takes at most one move of each group, and keeps the order of a group's moves.
+func nextRound(moves []fleet.Relocation) (round, rest []fleet.Relocation) {
+	seen, arrivals := map[int]bool{}, map[string]int{}
 	for _, m := range moves {
-		if seen[m.Group] {
+		if seen[m.Group] || arrivals[m.To] == arrivalsPerRound {
 			rest = append(rest, m)
 		} else {
-			seen[m.Group], first = true, append(first, m)
+			round = append(round, m)
+			arrivals[m.To]++
 		}
+		seen[m.Group] = true
 	}
-	return first, rest
+	return round, rest
 }
 
 // become publishes a configuration, unless it has the homes of the present one.
@@ -121,10 +128,8 @@ func (r *Relocator) become(ctx context.Context, note string, next *fleet.Config)
 }
 
 func (r *Relocator) moveRound(ctx context.Context, round []fleet.Relocation) error {
-	if !r.Gone {
-		if err := r.AwaitMarks(ctx); err != nil {
-			return err
-		}
+	if err := r.AwaitMarks(ctx); err != nil {
+		return err
 	}
 	next, err := r.fleet.WithSecondHomes(round...)
 	if err != nil {
@@ -226,7 +231,12 @@ func (r *Relocator) checkHandOver(g *Group, m fleet.Relocation, addr string) err
 
 // AwaitMarks waits until every group's holders have its marks. A slot's marks stay behind when it moves, and a change
 // of homes may choose other holders. So without this, a few rounds could leave a group with no holder that has one.
+//
+// It does not hold up the mending of a dead host, whose marks are lost already.
 func (r *Relocator) AwaitMarks(ctx context.Context) error {
+	if r.Gone {
+		return nil
+	}
 	return r.until(ctx, "the holders of marks", func(ctx context.Context) error {
 		groups := r.lookGently(ctx, r.everyGroup())
 		for _, g := range groups {
