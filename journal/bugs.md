@@ -229,3 +229,4 @@ Each has a regression test.
 - A connection's first command in a turn never waited, so a reader with many connections could depose the leader. Found by an outside trial; `frontend.TestThousandsOfConnectionsGetOneUsersShareOfATurn`, `hostile.TestCrowdsThatOnceHarmedAnotherUser`.
 - Wrong passwords used up the tokens for handshakes, and then honest clients were reset. Found by an outside trial; `loop.TestWrongPasswordsLockNobodyOut`, `server.TestACrowdThatStartsTogetherConnectsAfterManyFailedLogins`.
 - A crowd of clients could keep a leader so busy that it took itself for slow and handed over, and then do the same to the next. Found by `test/hostile`; `sim.TestALeaderThatIsSlowedByItsClientsStays`.
+- On a host whose own name leads to loopback, and which sets `MUSTER_BIND`, a leader's marks never reached the holders on that same host. Found when `muster host remove` waited for them; `shipped.TestTheUnitUnderSystemd`.

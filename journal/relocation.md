@@ -54,8 +54,8 @@ So a leader now offers a mark whenever the layout changes, each voter's status l
 | the passwords of clients that logged in to it | all that those users may do, if the host was taken over | nothing: only the clients' owners can change them |
 
 Voters used to read the shared keys only when they started, and the first design ended a removal with a rolling restart. But for as long as that takes, half the fleet refuses the other half's routes and marks, and writes
-that add an alias get `ERR`. So voters now follow both keys, and the two halves disagree only while the bundle spreads. Routes and marks are repeated anyway. An alias token is not, so a voter accepts the new key at once, issues with
-it after 30 seconds, and accepts the old one until no client can still be repeating a write. A voter that restarts in that time knows only the new key.
+that add an alias get `ERR`. So voters now follow both keys, and the two halves disagree only while the bundle spreads. Routes and marks are repeated anyway. An alias token is not, so `hints.key` changes in two bundles. The first lists the old key and
+the new one in a file, and for three minutes from that file's arrival a voter accepts the tokens of both. The second puts the new key in use.
 
 New keys void the old marks, so they are renewed only while every group serves and can make new ones.
 
@@ -75,3 +75,9 @@ The old binary does not try the new one before it stops. If that is broken, one 
 ## What went wrong
 
 A host that had lost its last voter was not in the new file, so nobody offered it that file. It was revoked before it asked for it, and kept its superseded processes running. The command now offers the file at the old addresses too.
+
+The first version of the change of `hints.key` kept the old key only in each voter's memory, and had the voter go on issuing with it for 30 seconds. Every test passed. Then a trial on 15 loopback hosts, under `muster bench`,
+removed hosts and restarted the rest straight afterwards, and 165 creates with aliases were rejected: a voter that has just started knew only the new key. Both keys are now on disk.
+The same trial then had no failed call and no wrong answer among 436,523. It ran on a machine that was busy with other work, so its latencies say nothing.
+
+Waiting for every holder hung the test under systemd. One of its hosts has a name that leads to loopback, and a leader there had never been able to reach the holders on its own host. Nothing had depended on them before.

@@ -116,7 +116,10 @@ func (c *hostRemoveCmd) shutOut(ctx context.Context, r *admin.Relocator, f *flee
 	if err := r.CheckServing(ctx); err != nil {
 		return errors.Join(fmt.Errorf("the keys that hosts share cannot be renewed yet, since %w", err), spread(ctx, f))
 	}
-	if err := errors.Join(f.RenewRouteKeys(ctx), f.RenewHintKey(ctx), spread(ctx, f)); err != nil {
+	if f, err = fleet.Load(f.Dir); err != nil {
+		return err
+	}
+	if err := errors.Join(f.RenewRouteKeys(ctx), renewHintKey(f, ctx), spread(ctx, f)); err != nil {
 		return err
 	}
 	fmt.Println("The groups' keys and hints.key are new.")

@@ -17,6 +17,7 @@ import (
 	"testing"
 
 	"example.com/muster/client"
+	"example.com/muster/client/goredis"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
 	"example.com/muster/internal/operate/admin"
@@ -216,6 +217,23 @@ func TestARemovedHostKeepsNoKeyThatWorks(t *testing.T) {
 			t.Errorf("the removed host has the new %s", name)
 		}
 	}
+}
+
+func TestAnAliasTokenOutlivesANewKeyAndARestart(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, 1, 5)
+	conn, err := client.Dial(t.Context(), s.login())
+	must(t, err)
+	defer conn.Close()
+	redis := goredis.New(conn)
+	defer redis.Close()
+	token, err := redis.Do(t.Context(), "ALIAS.RESERVE", "ip", "k").Text()
+	must(t, err)
+	s.MustRun("rotate", "hints")
+	s.MustRun("restart", "--watch", "0s")
+	s.Await("the write", func() error {
+		return redis.Do(t.Context(), "SESSION.CREATE", "k", "smf", "v", "ALIAS", "ip", token, "ID", "x").Err()
+	})
 }
 
 func TestARollbackIsStillNoticedWhenEveryHolderHasMoved(t *testing.T) {

@@ -42,6 +42,20 @@ func renewOperator(f *fleet.Config, ctx context.Context) error {
 	return nil
 }
 
+// renewHintKey has every voter accept the alias tokens of a new key before any issues one. The caller spreads that.
+func renewHintKey(f *fleet.Config, ctx context.Context) error {
+	if err := f.BeginHintKey(ctx); err != nil {
+		return err
+	}
+	if err := spread(ctx, f); err != nil {
+		return err
+	}
+	if _, err := admin.NewClient(f).Report(ctx); err != nil { // a voter reads its files when it is asked for its status
+		return err
+	}
+	return f.FinishHintKey(ctx)
+}
+
 func (c *rotateCmd) step() (rotationStep, error) {
 	step, ok := map[[2]string]rotationStep{
 		{"certificates", ""}:    {(*fleet.Config).RenewCertificates, "Every voter has a new certificate.", ""},
@@ -52,7 +66,7 @@ func (c *rotateCmd) step() (rotationStep, error) {
 		{"password", "finish"}:  {(*fleet.Config).FinishPassword, "Only the new password is accepted.", ""},
 		{"routes", ""}: {(*fleet.Config).RenewRouteKeys, "Every group has a new key. " +
 			"One that a false mark has latched forgets it when its voters restart.", ""},
-		{"hints", ""}: {(*fleet.Config).RenewHintKey, "There is a new key for hints.", ""},
+		{"hints", ""}: {renewHintKey, "There is a new key for hints.", ""},
 		{"operator", ""}: {renewOperator, "operator/operator.key is new, and the only key that the fleet obeys. " +
 			"Voters use it once they have restarted.", ""},
 	}[[2]string{c.What, c.Step}]

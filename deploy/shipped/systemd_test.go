@@ -19,19 +19,12 @@ func TestTheUnitUnderSystemd(t *testing.T) {
 		./muster init --groups 2 --hosts db1,db2,db3,db4,db5
 		./muster user add sip --role write --prefix sip: >user-password
 		ip link add site type bridge && ip address add 198.19.0.254/24 dev site && ip link set site up
-		{ echo 127.0.0.1 localhost; for n in 1 2 3 4 5; do echo 198.19.0.$n db$n; done; } >hosts
+		{ echo 127.0.0.1 localhost; for n in 1 2 3 4 5 6 7; do echo 198.19.0.$n db$n; done; } >hosts
 		mount --bind hosts /etc/hosts`)
 	var hosts []*host
 	for n := 1; n <= 5; n++ {
 		h := newHost(s, n)
-		h.boot()
-		h.inside(`install /mnt/muster /usr/local/bin/
-			useradd --system muster
-			install -d -o muster -m 700 /var/lib/muster /var/lib/muster/data
-			echo /srv/disk /var/lib/muster/data none bind >>/etc/fstab && systemctl daemon-reload
-			mount /var/lib/muster/data && chown muster /var/lib/muster/data
-			install -o muster -m 600 /mnt/fleet/hosts/` + h.name + `.join /var/lib/muster/
-			cp /mnt/muster.service /etc/systemd/system/ && systemctl enable --now muster`)
+		h.setUp()
 		hosts = append(hosts, h)
 	}
 	s.run(`./muster form`)
@@ -101,6 +94,8 @@ func TestTheUnitUnderSystemd(t *testing.T) {
 		h.boot()
 	}
 	settled()
+
+	changeHosts(s, hosts, settled)
 }
 
 // A host is a container that boots systemd. It has this machine's /usr, so that
@@ -126,6 +121,18 @@ func newHost(s *shell, number int) *host {
 		}
 	})
 	return h
+}
+
+// setUp boots a new host, and starts it with its join file.
+func (h *host) setUp() {
+	h.boot()
+	h.inside(`install /mnt/muster /usr/local/bin/
+		useradd --system muster
+		install -d -o muster -m 700 /var/lib/muster /var/lib/muster/data
+		echo /srv/disk /var/lib/muster/data none bind >>/etc/fstab && systemctl daemon-reload
+		mount /var/lib/muster/data && chown muster /var/lib/muster/data
+		install -o muster -m 600 /mnt/fleet/hosts/` + h.name + `.join /var/lib/muster/
+		cp /mnt/muster.service /etc/systemd/system/ && systemctl enable --now muster`)
 }
 
 func (h *host) boot() {

@@ -18,12 +18,13 @@ import (
 
 // A bundle's files are named by their paths in a folder. What only one host may have is under hosts/NAME/.
 const (
-	trustPath     = credentialsDir + "/" + trustFile
-	operatorsPath = credentialsDir + "/" + operatorsFile
-	membersPath   = credentialsDir + "/hosts.json"
-	usersPath     = credentialsDir + "/" + usersFile
-	hintKeyPath   = credentialsDir + "/" + hintKeyFile
-	passwordsPath = credentialsDir + "/" + passwordsFile
+	trustPath        = credentialsDir + "/" + trustFile
+	operatorsPath    = credentialsDir + "/" + operatorsFile
+	membersPath      = credentialsDir + "/hosts.json"
+	usersPath        = credentialsDir + "/" + usersFile
+	hintKeyPath      = credentialsDir + "/" + hintKeyFile
+	changingKeysPath = credentialsDir + "/hints.changing"
+	passwordsPath    = credentialsDir + "/" + passwordsFile
 
 	hostsDir = "hosts"
 	// noHost names the packet in which the authority keeps every group's key.
@@ -34,7 +35,7 @@ const (
 var (
 	trustedFiles = []string{trustPath, operatorsPath, membersPath}
 	publicFiles  = []string{configFile, routeKeysFile, formedFile, movesFile}
-	sharedFiles  = []string{usersPath, hintKeyPath}
+	sharedFiles  = []string{usersPath, hintKeyPath, changingKeysPath}
 	privateFiles = []string{passwordsPath}
 
 	// editable are those that an operator may change by hand, for `muster apply` to publish.

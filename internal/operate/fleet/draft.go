@@ -231,6 +231,7 @@ func (c *Config) gather() bundle.Files {
 			files[as] = text
 		}
 	}
+	read(changingKeysPath, changingKeysPath)
 	for _, name := range []string{configFile, routeKeysFile, trustPath, operatorsPath, hintKeyPath, passwordsPath} {
 		read(name, name)
 	}

@@ -13,6 +13,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"example.com/muster/internal/operate/bundle"
 )
@@ -26,6 +27,9 @@ type Layout struct {
 	// GroupKey and HintKey are the secrets of the voter that read the files, if one did.
 	GroupKey ed25519.PrivateKey
 	HintKey  []byte
+	// ChangingKeys are the last change of HintKey, from and to, and ChangingSince is when this host heard of it.
+	ChangingKeys  [][]byte
+	ChangingSince time.Time
 	// Digest is equal for two layouts with the same groups, addresses and keys.
 	Digest string
 }
@@ -49,6 +53,10 @@ func (c *Config) layoutFor(group int) (l *Layout, err error) {
 	}
 	l = newLayout(c, keys)
 	l.GroupKey = own
+	if file, err := os.Stat(c.path(changingKeysPath)); err == nil {
+		l.ChangingKeys, _ = readParsed(c.path(changingKeysPath), parseKeys) // a voter can do without them
+		l.ChangingSince = file.ModTime()
+	}
 	l.HintKey, err = readParsed(c.path(credentialsDir, hintKeyFile), parseKey)
 	return l, err
 }
@@ -94,18 +102,18 @@ func (cr *Credentials) RereadLayout() *Layout {
 		f.seen = Version{} // the key may come after the list
 		return old
 	}
-	if l.Digest != old.Digest || !slices.Equal(l.HintKey, old.HintKey) {
+	if l.Digest != old.Digest || !slices.Equal(l.HintKey, old.HintKey) || !l.ChangingSince.Equal(old.ChangingSince) {
 		f.current.Store(l)
 	}
 	return f.current.Load()
 }
 
 // A Version is a cheap way to notice a change of a layout's files. The zero value differs from any.
-type Version [3]fs.FileInfo
+type Version [4]fs.FileInfo
 
 // Changed reports whether any file differs from the last time that it was called.
 func (v *Version) Changed(dir string) (changed bool) {
-	for i, name := range [...]string{configFile, routeKeysFile, hintKeyPath} {
+	for i, name := range [...]string{configFile, routeKeysFile, hintKeyPath, changingKeysPath} {
 		now, err := os.Stat(filepath.Join(dir, name))
 		if err == nil && differs(v[i], now) {
 			v[i], changed = now, true

@@ -8,6 +8,7 @@ import (
 	"crypto/tls"
 	"encoding/hex"
 	"errors"
+	"fmt"
 	"io/fs"
 	"maps"
 	"os"
@@ -156,10 +157,23 @@ func (c *Config) changePasswords(ctx context.Context, note string, change func([
 	})
 }
 
-// RenewHintKey replaces the key for routing hints and alias tokens.
-func (c *Config) RenewHintKey(ctx context.Context) error {
-	return c.amend(ctx, "rotate hints", func(d *draft) error {
-		d.files[hintKeyPath] = newHintKey()
+// BeginHintKey makes a new key for routing hints and alias tokens, and lists it after the present one in
+// hints.changing. Voters accept the tokens of both for a few minutes from when that file reaches them.
+func (c *Config) BeginHintKey(ctx context.Context) error {
+	return c.amend(ctx, "rotate hints begin", func(d *draft) error {
+		d.files[changingKeysPath] = slices.Concat(d.files[hintKeyPath], []byte("\n"), newHintKey())
+		return nil
+	})
+}
+
+// FinishHintKey puts that key in use. It should follow BeginHintKey as soon as that has spread.
+func (c *Config) FinishHintKey(ctx context.Context) error {
+	return c.amend(ctx, "rotate hints finish", func(d *draft) error {
+		keys, err := parseKeys(d.files[changingKeysPath])
+		if err != nil || len(keys) != 2 {
+			return errors.New("no change of hints.key has begun")
+		}
+		d.files[hintKeyPath] = fmt.Appendf(nil, "%x\n", keys[1])
 		return nil
 	})
 }

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"bytes"
 	"context"
 	"crypto/ed25519"
 	"encoding/hex"
@@ -95,4 +96,15 @@ func parseKey(text []byte) ([]byte, error) {
 		return nil, fmt.Errorf("a key must be %d hexadecimal digits", 2*keySize)
 	}
 	return key, nil
+}
+
+func parseKeys(text []byte) (keys [][]byte, err error) {
+	for line := range bytes.FieldsSeq(text) {
+		key, err := parseKey(line)
+		if err != nil {
+			return nil, err
+		}
+		keys = append(keys, key)
+	}
+	return keys, nil
 }

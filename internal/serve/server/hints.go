@@ -37,7 +37,7 @@ func (s *server) newGossip(conn *net.UDPConn) (*routes.Gossip, error) {
 
 // followLayout tells the voter of what may have changed for it.
 func (s *server) followLayout(l *fleet.Layout) {
-	s.followTicketKey(l.HintKey)
+	s.useTicketKeys()
 	s.voter.MarkAgain(s.loop.Now(), l.GroupKey)
 	if l.Addr(s.cfg.Group, s.cfg.Slot) == s.cfg.addr() {
 		s.voter.Activate(s.loop.Now())

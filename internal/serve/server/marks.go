@@ -164,7 +164,11 @@ func (s *server) postHolderReply(m marks.Message) {
 
 func (s *server) askHolder(query marks.Message) {
 	to := query.Holder
-	s.gossip.Carry(context.Background(), to.Group, to.Slot, s.credentials.Layout().Addr(to.Group, to.Slot), query.Append(nil))
+	home := s.credentials.Layout().Addr(to.Group, to.Slot)
+	if host, port, _ := fleet.SplitAddr(home); host == s.cfg.Host && !s.cfg.Bind.IsUnspecified() {
+		home = fleet.JoinAddr(s.cfg.Bind.String(), port) // here the host's own name may lead to loopback
+	}
+	s.gossip.Carry(context.Background(), to.Group, to.Slot, home, query.Append(nil))
 }
 
 // holders returns a function that gives this group's holders, and follows a resize.

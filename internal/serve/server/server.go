@@ -71,19 +71,18 @@ type server struct {
 	holder *holder
 
 	// These belong to the loop.
-	voter      *voter.Voter
-	peers      *peer.Transport
-	clients    *frontend.Service
-	courier    *courier.Courier
-	timings    timings
-	headroom   headroom
-	governor   *memory.Governor
-	revision   revision
-	ticketKeys ticketKeys
-	holdings   holdings
-	heardAt    [fleet.Slots]time.Duration // the last message from each slot
-	exitAt     time.Duration              // zero until the voter has stopped
-	redirects  bool                       // it led, and had clients, when it was told to resign
+	voter     *voter.Voter
+	peers     *peer.Transport
+	clients   *frontend.Service
+	courier   *courier.Courier
+	timings   timings
+	headroom  headroom
+	governor  *memory.Governor
+	revision  revision
+	holdings  holdings
+	heardAt   [fleet.Slots]time.Duration // the last message from each slot
+	exitAt    time.Duration              // zero until the voter has stopped
+	redirects bool                       // it led, and had clients, when it was told to resign
 
 	questions chan struct{} // a token for each that HTTP has put to the loop
 	replies   chan struct{} // a token for each holder's reply that awaits the loop
@@ -189,8 +188,8 @@ func (s *server) assemble(ports *listeners) (err error) {
 		Group: cfg.Group, TLS: s.credentials.PeerTLS(), Identify: cfg.Fleet.Identify, Log: s.log,
 	}, inputs{s})
 	s.peers.Become(s.voter.Self(), s.voter.Key())
-	s.ticketKeys = ticketKeys{s.credentials.HintKey()}
 	s.clients, s.courier = s.newClients(), s.newCourier()
+	s.useTicketKeys()
 	s.lastView.Store(s.look())
 	return nil
 }
