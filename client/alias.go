@@ -19,7 +19,6 @@ func (s *Store[T]) Lookup(ctx context.Context, alias string) (Session[T], error)
 	guessing, stopGuessing := context.WithCancel(ctx)
 	defer stopGuessing()
 	resolve := newCall([]any{"ALIAS.GET", alias})
-	resolve.early = len(guessed) == 0
 	go func() {
 		var reply []byte
 		reply, err = c.perform(asSteps(ctx), harmless, resolve)

@@ -19,8 +19,6 @@ type call struct {
 	// expires is when the call may no longer be sent, since its ID could be
 	// forgotten before the attempt arrives. It is a reading of clock.
 	expires time.Duration
-	// early lets it leave ahead of its batch: see pace.go.
-	early bool
 	// attempts counts all, and redirects those that were sent on to another group.
 	attempts, redirects int
 	// interimReplies come before its own, if it is several commands: see raw.go.

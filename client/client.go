@@ -70,13 +70,6 @@ type Options struct {
 	// Username names the user to log in as. A call that its role or prefixes forbid
 	// fails with ErrNotPermitted, and listings and expiries leave out other keys.
 	Username string
-	// Urgent makes leaders begin a round for this client's calls without waiting to gather
-	// others. That saves each step of a call a few milliseconds, and costs the fleet a round.
-	// So use it in a second client, for a small share of the calls, such as creates with aliases.
-	Urgent bool
-	// Unpaced sends every call at once. Otherwise a client that makes most of a group's calls holds
-	// them until its next round, which saves packets and adds about a millisecond to the median.
-	Unpaced bool
 	// OnLoss, if set, is told of each loss of acknowledged writes as soon as the client finds it, so that one
 	// place can drop what is cached of those hash slots. One call fails with the same error as well.
 	// It runs on a goroutine of its own, for one loss at a time, and may use the client.

@@ -41,7 +41,6 @@ type conn struct {
 	socket   *socket // nil until it is connected
 	inFlight callList
 	interim  interim       // see raw.go
-	pacing   pacing        // see pace.go
 	silence  time.Duration // for which calls have been in flight with no input, as the watchdog counts
 }
 
@@ -57,11 +56,9 @@ func (c *conn) learnIDWindow(reply []byte, err error) error {
 func (c *conn) write() {
 	context.AfterFunc(c.ctx, func() { c.fail(ErrClosed) })
 	var batch []byte
-	timer := time.NewTimer(0)
 	for {
-		onlyEarly := c.awaitBatch(timer)
 		var inUse, more bool
-		if batch, inUse, more = c.nextBatch(batch[:0], onlyEarly); !inUse {
+		if batch, inUse, more = c.nextBatch(batch[:0]); !inUse {
 			return
 		}
 		if len(batch) > 0 {
@@ -82,24 +79,19 @@ func (c *conn) write() {
 }
 
 // nextBatch moves calls from the queue into flight, and appends their commands to batch.
-func (c *conn) nextBatch(batch []byte, onlyEarly bool) (_ []byte, inUse, more bool) {
+func (c *conn) nextBatch(batch []byte) (_ []byte, inUse, more bool) {
 	g := c.group
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if g.conn != c {
 		return batch, false, false
 	}
-	now, before := clock(), c.inFlight.len
-	for next := g.queue.first; next != nil && c.inFlight.len < maxInFlight; {
+	now := clock()
+	for g.queue.len > 0 && c.inFlight.len < maxInFlight {
 		if len(batch) >= maxWrite {
 			return batch, true, true
 		}
-		call := next
-		next = call.next
-		if onlyEarly && !call.early {
-			continue
-		}
-		g.queue.remove(call)
+		call := g.queue.remove(g.queue.first)
 		call.expires = min(call.expires, call.began+c.patience)
 		if now >= call.expires {
 			call.finish(nil, errNoAnswer)
@@ -114,10 +106,7 @@ func (c *conn) nextBatch(batch []byte, onlyEarly bool) (_ []byte, inUse, more bo
 		c.interim.due += call.interimReplies
 		batch = call.appendTo(batch)
 	}
-	if onlyEarly {
-		return batch, true, g.queue.len > 0
-	}
-	return c.endBatch(batch, c.inFlight.len-before, now), true, false
+	return batch, true, false
 }
 
 // An arrival is a reply on its way from the socket to its call.
@@ -183,10 +172,6 @@ func (c *conn) match(arrivals []arrival) {
 			continue
 		}
 		a.call = c.inFlight.remove(c.inFlight.first)
-		if a.call == &c.pacing.question {
-			c.pacing.learn(a)
-			continue
-		}
 		verdict := judge(true, a.err)
 		if verdict == answered && a.call.effect.writes() && a.written != nil {
 			g.client.writes.note(a.call.hashSlot, a.written)

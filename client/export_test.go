@@ -1,7 +1,6 @@
 package client
 
 import (
-	"time"
 	"unique"
 
 	"example.com/muster/internal/store/keyspace"
@@ -24,15 +23,4 @@ func (c *Client) FindLoss(key string) {
 	hashSlot, w := keyspace.HashSlot([]byte(key)), &written{position: "lost"}
 	c.writes[hashSlot].Store(w)
 	c.groupOf([]byte(key)).lose(hashSlot, w, unique.Make("another continuity"), "lost")
-}
-
-// BatchInterval returns the time that the leader of this key's group has told the client to leave between batches.
-func (c *Client) BatchInterval(key string) time.Duration {
-	g := c.groupOf([]byte(key))
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	if g.conn == nil {
-		return 0
-	}
-	return g.conn.pacing.interval
 }

@@ -9,8 +9,6 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
-
-	"example.com/muster/internal/tuning/pace"
 )
 
 var (
@@ -79,11 +77,7 @@ func (g *group) send(ctx context.Context, c *call) (reply []byte, sent bool, err
 	}
 	c.sent = false
 	g.queue.push(c)
-	first := g.queue.len == 1 || g.queue.len == pace.FullRound || c.early
-	if g.conn != nil {
-		g.conn.noteArrival(c.began)
-		g.conn.pacing.early = g.conn.pacing.early || c.early
-	}
+	first := g.queue.len == 1
 	g.mu.Unlock()
 	if first {
 		g.client.poller.WakeInTurn(g.wake)
@@ -204,9 +198,6 @@ func (g *group) connect(c *conn) error {
 	s.postFor(c.learnContinuity, "CLIENT", "POSITIONS")
 	optional := func([]byte, error) error { return nil } // an older voter refuses these
 	s.postFor(optional, "CLIENT", "GUESSES")
-	if g.client.options.Urgent {
-		s.postFor(optional, "CLIENT", "URGENT")
-	}
 	s.postFor(c.learnIDWindow, "CLIENT", "IDWINDOW")
 	r, err := g.askRoute(ctx, s)
 

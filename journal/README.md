@@ -76,6 +76,7 @@ One file for each key decision: the problem, the options with their numbers, the
 | [scale-first-release](scale-first-release.md) | the first release's runs on several machines, and with 2,000 voters on one |
 | [scale-faults](scale-faults.md) | drains, lost zones and slow machines on a tenth of the fleet, and why they broke 15 ms |
 | [client-batches](client-batches.md) | what a round costs a machine, why a client sends one batch for each round, and a dozen things that gained nothing |
+| [fleet-latency](fleet-latency.md) | what the whole fleet's p99 and CPU are made of, and which changes to rounds, packets and the client helped |
 | [whole-fleet](whole-fleet.md) | why 400 groups missed 15 ms through the shipped client, and how much of that is the machines |
 | [scale-slack](scale-slack.md) | the faults of scale-faults again, once those batches had freed some CPU, and catching up from the log |
 

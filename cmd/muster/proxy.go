@@ -146,7 +146,7 @@ func (c *proxyCmd) checkAccess(upstream client.Options) error {
 }
 
 func (c *proxyCmd) clientOptions() (o client.Options, err error) {
-	o = client.Options{Addrs: c.Addr, MaxCalls: proxyCalls, Unpaced: true}
+	o = client.Options{Addrs: c.Addr, MaxCalls: proxyCalls}
 	switch {
 	case c.User != "" && c.UserPasswordFile == "":
 		return o, errors.New("--user needs --user-password-file")

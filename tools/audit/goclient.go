@@ -24,8 +24,8 @@ const (
 )
 
 // dial keeps trying, since the client cannot use a voter of the first release. It returns nil if ctx ends.
-func (f *fleet) dial(ctx context.Context, urgent bool) *client.Client {
-	o := client.Options{MaxCalls: maxCalls, Urgent: urgent}
+func (f *fleet) dial(ctx context.Context) *client.Client {
+	o := client.Options{MaxCalls: maxCalls}
 	for _, h := range f.allHosts[:groups*slots] {
 		o.Addrs = append(o.Addrs, h.name()+":7000")
 	}
@@ -37,21 +37,21 @@ func (f *fleet) dial(ctx context.Context, urgent bool) *client.Client {
 	return nil
 }
 
-// loadThroughGoClient adds a quarter to the load, through one client. A second, urgent one shares its calls with aliases.
+// loadThroughGoClient adds a quarter to the load, through one client. A second one shares its calls with aliases.
 func (f *fleet) loadThroughGoClient(ctx context.Context) {
-	c, urgent := f.dial(ctx, false), f.dial(ctx, true)
-	if c == nil || urgent == nil {
+	c, second := f.dial(ctx), f.dial(ctx)
+	if c == nil || second == nil {
 		return
 	}
 	defer c.Close()
-	defer urgent.Close()
+	defer second.Close()
 	store, all := client.Bytes(c), f.newCrew()
 	for _, g := range f.groups[:groups] {
 		if g.idle() {
 			continue
 		}
 		for range 3 {
-			all.repeat(10*time.Millisecond, func() { g.carryAlias([]*client.Client{c, urgent}) })
+			all.repeat(10*time.Millisecond, func() { g.carryAlias([]*client.Client{c, second}) })
 		}
 		for caller := range uint64(callers) {
 			rng := rand.New(rand.NewPCG(g.Seed, caller<<16+uint64(g.number)))
@@ -189,7 +189,7 @@ func (l *link) transferThrough(store *client.Store[[]byte]) {
 // expectToHearOfLoss counts upwards in one session, through a client that does nothing else.
 // It may read less than it has saved only after ErrLost.
 func (g *group) expectToHearOfLoss(ctx context.Context) {
-	c := g.dial(ctx, false)
+	c := g.dial(ctx)
 	if c == nil {
 		return
 	}
@@ -225,7 +225,7 @@ func (g *group) expectToHearOfLoss(ctx context.Context) {
 // hash slots move and groups restart. Half read it within a minute, and all do so at the end, after
 // any restore. The session may be missing only after ErrLost.
 func (f *fleet) awaitLossInSilence(ctx context.Context) {
-	c := f.dial(ctx, false)
+	c := f.dial(ctx)
 	if c == nil {
 		return
 	}

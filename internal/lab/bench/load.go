@@ -50,7 +50,6 @@ type Load struct {
 	Repeats   float64       `default:"0.001" help:"Share of answered writes sent again with the same ID, as a check."`
 
 	Clients  int           `aliases:"connections" help:"How many, each calling all groups (0: ten, or one if plain)."`
-	Urgent   bool          `help:"Give each client an urgent twin, for its creates with aliases."`
 	Pipeline int           `default:"16384" help:"Most calls in progress on a connection; 1 turns pipelining off."`
 	Callers  int           `default:"4096" help:"Goroutines that call the Go client. To see it shed load, give a quarter of --max-calls or more."`
 	Ballast  int           `default:"256" help:"MiB of small linked objects in the heap, as an application has."`

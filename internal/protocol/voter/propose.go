@@ -22,12 +22,10 @@ func (l *leader) beginRounds() {
 			l.beginRound()
 		}
 	}
-	l.out.Paced = !l.pacing.SetByClient(l.clock.Now) && !l.clock.Reached(l.nextRound()) && !l.pacing.Doubtful()
+	l.out.Paced = !l.clock.Reached(l.nextRound()) && !l.pacing.Doubtful()
 }
 
-func (l *leader) nextRound() time.Duration {
-	return l.pacing.NextRound(l.queue.operations, l.queue.urgent)
-}
+func (l *leader) nextRound() time.Duration { return l.pacing.Next(l.queue.operations) }
 
 // mayBeginRound holds rounds back while too much is in flight, or leadership is passing.
 func (l *leader) mayBeginRound() bool {

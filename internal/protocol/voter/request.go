@@ -17,10 +17,6 @@ type Request struct {
 	Withdrawn bool
 	// Heavy warns that answering it may keep the leader from its followers for a while.
 	Heavy bool
-	// Gathered says that its client has held it back for a round, so the leader need not. See package pace.
-	Gathered bool
-	// Urgent asks for a round sooner than the pace would allow.
-	Urgent bool
 	// ForRestore marks the operator's requests, which alone are served while a restore has the group closed.
 	ForRestore bool
 
@@ -79,10 +75,6 @@ func (q *queue) pushLost(requests []*Request) {
 		q.operations += r.Len()
 	}
 	q.requests = slices.Insert(q.requests, 0, requests...)
-}
-
-func (q *queue) urgent() bool {
-	return slices.ContainsFunc(q.requests, func(r *Request) bool { return r.Urgent })
 }
 
 // pop removes the first n requests.

@@ -15,21 +15,11 @@ func (v *Voter) Submit(now time.Duration, r *Request) {
 	v.queue.push(r)
 	switch l := v.leader(); {
 	case l == nil:
-	case r.Gathered:
-		l.pacing.Gathered()
 	case len(l.rounds.inFlight) > 0:
 		l.pacing.Overlap()
 	default:
 		l.pacing.Arrived(now)
 	}
-}
-
-// BatchInterval returns the time to leave between batches, for a client that sets the pace of rounds.
-func (v *Voter) BatchInterval() time.Duration {
-	if l := v.leader(); l != nil {
-		return l.pacing.BatchInterval()
-	}
-	return 0
 }
 
 // refuseWaiting refuses the waiting requests that will not be served here. During

@@ -33,8 +33,7 @@ type Conn struct {
 	wait        wait         // queue.go
 	order       order        // order.go
 	flood       flood        // shed.go
-	pacing      pacing       // pace.go
-	early       early        // early.go
+	guesses     bool         // guess.go
 	positions   positions    // position.go
 	transaction *transaction // transaction.go; nil except between MULTI and its end
 	watches     watches      // watch.go
@@ -182,9 +181,6 @@ func (c *Conn) submit() {
 	}
 	_, b.request.Withdrawn = c.service.refused[c]
 	b.request.Heavy = b.weight >= heavyWeight
-	b.request.Gathered, b.request.Urgent = c.pacing.gathers && !b.seeksGuesses(), c.early.urgent
-	c.pacing.operations += b.request.Len()
-	c.service.operations += b.request.Len()
 	b.submitted = c.service.cfg.Backend.Now()
 	c.service.cfg.Backend.Submit(&b.request)
 }

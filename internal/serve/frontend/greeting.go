@@ -128,12 +128,7 @@ func (c *Conn) client(call *resp.Call) {
 	case call.Option("POSITIONS"):
 		c.tellContinuity(call)
 	case call.Option("GUESSES"):
-		c.early.guesses = call.Ended()
-		c.replyOK(call)
-	case call.Option("URGENT"):
-		if call.Ended() {
-			c.makeUrgent()
-		}
+		c.guesses = call.Ended()
 		c.replyOK(call)
 	case call.Option("SPLICE"):
 		c.splice(call)
@@ -144,10 +139,6 @@ func (c *Conn) client(call *resp.Call) {
 	case call.Option("IDWINDOW"):
 		if call.Ended() {
 			c.reply().Integer(int64(c.service.cfg.IDWindow.Seconds()))
-		}
-	case call.Option("PACE"):
-		if call.Ended() {
-			c.reply().Integer(c.offerPace().Microseconds())
 		}
 	case call.Option("SETINFO"):
 		call.Word()

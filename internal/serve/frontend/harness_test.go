@@ -84,7 +84,6 @@ func dial(s *Service) *wire {
 func (w *wire) Output() *[]byte      { return &w.out }
 func (w *wire) Unsent() int          { return len(w.out) }
 func (w *wire) Trust()               {}
-func (w *wire) MakeUrgent()          {}
 func (w *wire) Pause()               { w.paused = true }
 func (w *wire) Resume()              { w.paused = false; w.offer(nil) }
 func (w *wire) Behind() bool         { return w.behind }

@@ -63,8 +63,6 @@ type Wire interface {
 	Splice(addr string, lifetime time.Duration)
 	// Trust says that the client has given its password, or needs none.
 	Trust()
-	// MakeUrgent has input offered as soon as it arrives, even between rounds.
-	MakeUrgent()
 	RemoteAddr() net.Addr
 }
 
@@ -85,8 +83,6 @@ type Config struct {
 	MaxBytes int64
 	// IDWindow is the voter's, for telling clients.
 	IDWindow time.Duration
-	// BatchInterval is [voter.Voter.BatchInterval]. If it is nil, no client sets the pace.
-	BatchInterval func() time.Duration
 	// MaxBuffered bounds the unread output and unfinished input of all connections
 	// together, and MaxClients their number. See reclaim.go. Zero means the default.
 	MaxBuffered, MaxClients int
@@ -129,7 +125,6 @@ type Service struct {
 	era         marks.Position // any of the era that the voter was last in
 	codec       *resp.Codec
 	stats       Stats
-	operations  int    // that the voter has been given
 	shed        uint64 // TRYAGAINs not yet in stats
 
 	// users is what Config.Users last returned. Unless usersChanged, every connection has its limits from there.
@@ -188,7 +183,7 @@ func NewService(cfg Config) *Service {
 // Accept starts serving a client.
 func (s *Service) Accept(wire Wire) *Conn {
 	s.lastID++
-	c := &Conn{service: s, wire: wire, pacing: s.newPacing()}
+	c := &Conn{service: s, wire: wire}
 	c.id, c.opened = s.lastID, s.cfg.Backend.Now()
 	s.conns[c] = struct{}{}
 	c.join(s.accountOf(nobody))

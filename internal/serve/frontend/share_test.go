@@ -149,3 +149,11 @@ func TestRoomIsReservedForLargeRepliesAndNotMuchMore(t *testing.T) {
 		}
 	}
 }
+
+// clocked is a backend whose time the test moves.
+type clocked struct {
+	*backend
+	now time.Duration
+}
+
+func (c *clocked) Now() time.Duration { return c.now }

@@ -123,18 +123,6 @@ func (c *Conn) RemoteAddr() net.Addr { return c.socket.RemoteAddr() }
 // Trust says that the other side has shown a credential, or needs none.
 func (c *Conn) Trust() { c.socket.Trust() }
 
-// MakeUrgent makes a connection Urgent from now on.
-func (c *Conn) MakeUrgent() {
-	if c.urgency == Urgent || c.closed {
-		return
-	}
-	c.urgency = Urgent
-	event := unix.EpollEvent{Events: c.watched, Fd: int32(c.fd)}
-	if err := unix.EpollCtl(c.loop.poller.urgent, unix.EPOLL_CTL_ADD, c.fd, &event); err != nil {
-		c.urgency = Deferrable
-	}
-}
-
 // Output returns the buffer to append output to. It is valid until the end of
 // the turn, so callers ask for it each time.
 func (c *Conn) Output() *[]byte {

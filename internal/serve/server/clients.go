@@ -35,7 +35,7 @@ func (s *server) newClients() *frontend.Service {
 		Backend: inputs{s}, Positions: inputs{s}, Routes: s.gossip.Map, Hears: s.hears,
 		Group: s.cfg.Group, Slot: s.cfg.Slot, Addr: s.cfg.addr(),
 		MaxBytes: s.budget.Store, MaxBuffered: int(s.budget.Clients()), MemoryShort: s.governor.Short,
-		IDWindow: s.cfg.Fleet.IDWindow(), BatchInterval: s.voter.BatchInterval, Observe: s.timings.observeRequest, Log: s.log,
+		IDWindow: s.cfg.Fleet.IDWindow(), Observe: s.timings.observeRequest, Log: s.log,
 		Users: s.credentials.Users, NeedPassword: s.needPassword, MaxClients: s.cfg.MaxClients,
 	})
 }

@@ -17,15 +17,6 @@ type Pacing struct {
 	stampedAt time.Duration // when it last proposed an ordinary entry
 }
 
-// NextRound returns the earliest time for a round. Urgent requests can make rounds at most four times as frequent.
-func (p *Pacing) NextRound(operations int, urgent func() bool) time.Duration {
-	next := p.Next(operations)
-	if next > p.Now && urgent() {
-		return min(next, p.BeganAt()+p.Timing.Pace/4)
-	}
-	return next
-}
-
 // RoundBegan records a round, which may be an entry.
 func (p *Pacing) RoundBegan(isEntry bool) {
 	p.Began(p.Now, p.Timing.Pace)
@@ -36,9 +27,6 @@ func (p *Pacing) RoundBegan(isEntry bool) {
 
 // JustBegan reports whether a round has begun in this turn.
 func (p *Pacing) JustBegan() bool { return p.Now == p.BeganAt() }
-
-// BatchInterval returns the time to leave between batches, for a client that sets the pace.
-func (p *Pacing) BatchInterval() time.Duration { return p.ForClient(p.Timing.Pace) }
 
 // NextStamp returns when log time must be committed even if nobody writes, given when the next session expires.
 func (p *Pacing) NextStamp(expiresAt time.Duration, expires bool) time.Duration {

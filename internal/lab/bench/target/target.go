@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
-	"slices"
 	"time"
 	"unsafe"
 
@@ -33,8 +32,7 @@ type Fleet struct {
 	http     *http.Client
 
 	// clients stand for so many applications: each has its own connection to every group.
-	// urgent has a twin for each, if the load asks for that.
-	clients, urgent []*client.Client
+	clients []*client.Client
 }
 
 // Dial connects to a fleet with the clients that a load needs.
@@ -57,10 +55,6 @@ func Dial(ctx context.Context, config *fleet.Config, load bench.Load) (_ *Fleet,
 	f.callers.Limit, f.ballast = int64(load.Callers), ballast(load)
 	f.http = &http.Client{Timeout: meterTimeout, Transport: &http.Transport{DisableCompression: true, TLSClientConfig: f.options.TLS}}
 	f.clients, err = dial(ctx, f.options, load.ClientCount())
-	if urgent := f.options; err == nil && load.Urgent {
-		urgent.Urgent = true
-		f.urgent, err = dial(ctx, urgent, load.ClientCount())
-	}
 	if err != nil {
 		f.Close()
 		return nil, fmt.Errorf("%w\nstart the fleet with muster up --dir %s", err, config.Dir)
@@ -103,7 +97,7 @@ func ballast(load bench.Load) any {
 
 // Close closes the clients.
 func (f *Fleet) Close() {
-	for _, c := range slices.Concat(f.clients, f.urgent) {
+	for _, c := range f.clients {
 		c.Close()
 	}
 	f.http.CloseIdleConnections()
@@ -144,9 +138,6 @@ func KeyPrefixes(m keyspace.Map) (prefixes []string) {
 // Open implements bench.Store.
 func (f *Fleet) Open(config bench.ClientConfig) bench.Client {
 	return f.callers.Blocking(config, func(ctx context.Context, connection int, r *bench.Request) ledger.Answer {
-		if r.Kind == ledger.Create && f.urgent != nil {
-			return perform(ctx, client.Bytes(f.urgent[connection]), r)
-		}
 		return perform(ctx, client.Bytes(f.clients[connection]), r)
 	})
 }

@@ -25,26 +25,3 @@ func TestAGuessShowsNoKeyBeyondAUsersPrefixes(t *testing.T) {
 	f.expect(w, "CLIENT GUESSES", `^\+OK$`)
 	f.expect(w, "ALIAS.GET a:ip", `^-NOPERM [^\n]*$`)
 }
-
-func TestALookUpThatIsSentAheadOfItsBatchBeginsNoRound(t *testing.T) {
-	f := newTenancy(t, false)
-	w := dial(f.service)
-	f.expect(w, "CLIENT GUESSES", `^\+OK$`)
-	w.conn.pacing.gathers = true
-	w.send(frame("ALIAS.GET", "ip"))
-	w.send(slices.Concat(frame("ALIAS.GET", "ip"), frame("GET", "k")))
-	if requests := f.backend.waiting; requests[0].Gathered || !requests[1].Gathered {
-		t.Errorf("gathered: %v and %v", requests[0].Gathered, requests[1].Gathered)
-	}
-}
-
-func TestOnlyAnUrgentConnectionMakesUrgentRequests(t *testing.T) {
-	f := newTenancy(t, false)
-	usual, urgent := dial(f.service), dial(f.service)
-	f.expect(urgent, "CLIENT URGENT", `^\+OK$`)
-	usual.send(frame("GET", "k"))
-	urgent.send(frame("GET", "k"))
-	if requests := f.backend.waiting; requests[0].Urgent || !requests[1].Urgent {
-		t.Errorf("urgent: %v and %v", requests[0].Urgent, requests[1].Urgent)
-	}
-}
