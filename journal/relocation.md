@@ -81,3 +81,5 @@ removed hosts and restarted the rest straight afterwards, and 165 creates with a
 The same trial then had no failed call and no wrong answer among 436,523. It ran on a machine that was busy with other work, so its latencies say nothing.
 
 Waiting for every holder hung the test under systemd. One of its hosts has a name that leads to loopback, and a leader there had never been able to reach the holders on its own host. Nothing had depended on them before.
+
+For a group with no leader, `--gone` at first gave out new homes without waiting for a process at each, so the `recover` that follows could come too early. It now waits, as for any other move.

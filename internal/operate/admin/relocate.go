@@ -187,18 +187,18 @@ func (r *Relocator) handOverAll(ctx context.Context, round []fleet.Relocation) (
 
 // handOver waits until a slot may go to the process at its second home, and then replaces its voter with that.
 func (r *Relocator) handOver(ctx context.Context, m fleet.Relocation) error {
-	addr, majority := r.fleet.SecondHome(m.Voter), true
+	addr, byOrder := r.fleet.SecondHome(m.Voter), true
 	err := r.until(ctx, fmt.Sprint("the move of ", m.Voter), func(ctx context.Context) error {
 		g := r.Look(ctx, m.Group)[0]
-		if r.isGone(r.fleet.Homes(m.Voter)[0]) && !g.Health.Serving() {
-			majority = false
-			return nil
+		byOrder = g.Health.Serving() || !r.isGone(r.fleet.Homes(m.Voter)[0])
+		if !byOrder {
+			return r.checkHeir(g, m, addr)
 		}
 		return r.checkHandOver(g, m, addr)
 	})
 	// A group with no leader cannot hand anything over. The dead slot gets its new home all the same, since an empty
 	// process there is what a roll call or a recovery needs, and it is only those that can seat it.
-	if err != nil || !majority {
+	if err != nil || !byOrder {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, r.Patience)
@@ -216,13 +216,19 @@ func (r *Relocator) checkHandOver(g *Group, m fleet.Relocation, addr string) err
 			return notServing(g, p)
 		}
 	}
+	return r.checkHeir(g, m, addr)
+}
+
+// checkHeir returns an error unless the slot has a process at addr, with room for the group's sessions.
+func (r *Relocator) checkHeir(g *Group, m fleet.Relocation, addr string) error {
 	running := g.running()
 	i := slices.IndexFunc(running, func(p Process) bool { return p.Addr == addr && p.Slot == m.Slot })
 	if i < 0 {
 		return fmt.Errorf("nothing answers at %s. Start `muster up` on %s, with its join file if it is new; "+
 			"or give that host up with `%s`", addr, m.To, r.Command("host remove", "%s", m.To))
 	}
-	if p := running[i]; p.status.Standby && p.Usage.DiskSize > 0 && p.Usage.DiskFree < 2*g.latest.StoreBytes {
+	p := running[i]
+	if p.status.Standby && g.latest != nil && p.Usage.DiskSize > 0 && p.Usage.DiskFree < 2*g.latest.StoreBytes {
 		return permanentError{fmt.Errorf("%s has %s of disk free, and %v needs %s: make room there",
 			m.To, Size(p.Usage.DiskFree), m.Voter, Size(2*g.latest.StoreBytes))}
 	}
