@@ -230,3 +230,5 @@ Each has a regression test.
 - Wrong passwords used up the tokens for handshakes, and then honest clients were reset. Found by an outside trial; `loop.TestWrongPasswordsLockNobodyOut`, `server.TestACrowdThatStartsTogetherConnectsAfterManyFailedLogins`.
 - A crowd of clients could keep a leader so busy that it took itself for slow and handed over, and then do the same to the next. Found by `test/hostile`; `sim.TestALeaderThatIsSlowedByItsClientsStays`.
 - On a host whose own name leads to loopback, and which sets `MUSTER_BIND`, a leader's marks never reached the holders on that same host. Found when `muster host remove` waited for them; `shipped.TestTheUnitUnderSystemd`.
+- Two claimants in one slow directory claimed at the same instant every time, so one of them never got a ruling. Jitter did not help, since each survey put them in step again. A claim that finds a contest under way is now judged again after it. Found by `sim.TestRandom` (seed 5200420); `sim.TestAClaimantThatAlwaysComesSecondGetsARuling`.
+- Once roll calls' timeouts doubled from the first failure, a coordinator that had given up went on waiting as a promiser, for four times as long. It now stops at once. Found by `sim.TestRandomMoves` (seed 5200954); `sim.TestACoordinatorThatGivesUpStopsWaitingForTheFounding`.

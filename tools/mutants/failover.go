@@ -2,6 +2,12 @@ package main
 
 // failoverMutants break the rules on replacing a busy or a slow leader.
 var failoverMutants = []mutant{
+	{"a claim behind a contest is forgotten", "TestAClaimantThatAlwaysComesSecondGetsARuling", []edit{
+		{"protocol/voter/leader.go", "range c.behind", "range c.behind[:0]"},
+	}},
+	{"a coordinator waits for a founding that it has given up", "TestACoordinatorThatGivesUpStopsWaitingForTheFounding", []edit{
+		{"tuning/timers/outage.go", "term == o.failedTerm || ", ""},
+	}},
 	{"a spliced connection is read for ever", "serve/frontend.TestAFrozenRelayCannotDeliverAWriteAfterItsIDIsForgotten", []edit{
 		{"serve/frontend/conn.go", "c.ending || c.lastUntil != 0 &&", "c.ending || false &&"},
 	}},

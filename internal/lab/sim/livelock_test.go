@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -292,5 +293,33 @@ func TestAHandoffThatWaitsForASlowVoterDoesNotFillTheLog(t *testing.T) {
 		restart(&d, &e)
 		seated(w, d, e)
 		w.Require("two handoffs take few entries", a.Status().Applied < before+20)
+	})
+}
+
+// Two processes shared a slow directory. Each survey had both read it, and then both claimed at once, in the same order every time.
+func TestAClaimantThatAlwaysComesSecondGetsARuling(t *testing.T) {
+	scenario(t, func(w *World) {
+		a, b, _, _, _ := serving(w)
+		claims := w.Catch(func(p Packet) bool { return is[message.Claim](p) && p.To == a })
+		first, later := b.Twin(w.NewDirectory()), b.Twin(w.NewDirectory())
+		w.Run(second)
+		for _, p := range []*Process{first, later} {
+			claims.Caught[slices.IndexFunc(claims.Caught, func(c Packet) bool { return c.From == p })].deliver()
+		}
+		w.Require("both are refused", w.Within(second, func() bool { return first.Is(voter.Refused)() && later.Is(voter.Refused)() }))
+		claims.Lift()
+	})
+}
+
+// Its own failure doubled its timeout as a promiser, and meanwhile it kept every other roll call from starting.
+func TestACoordinatorThatGivesUpStopsWaitingForTheFounding(t *testing.T) {
+	scenario(t, func(w *World) {
+		a, b, c, d, e := serving(w)
+		w.Idle(100 * time.Hour)
+		defer onlyCoordinator(w, a.Slot).Lift()
+		defer w.Catch(is[message.Report]).Lift()
+		restart(&a, &b, &c, &d, &e)
+		w.Await("it promises", a.Is(voter.Joining))
+		w.Require("it soon claims again", w.Within(w.Timing.Promise+second, a.Is(voter.Waiting)))
 	})
 }

@@ -13,7 +13,7 @@ import (
 
 // judge is the leader's answer to a claim. A copy is refused here if its seal is an old one,
 // and in decideContest if its seal is current and the original answers.
-// The leader keeps no queue: a claimant asks until it is admitted.
+// A claimant asks until it is admitted.
 func (l *leader) judge(from roster.Process, c *message.Claim) {
 	l.waits.HeardDisk(from, c.DiskTime, c.WriteTime)
 	seat := &l.Roster.Seats[from.Slot]
@@ -43,6 +43,10 @@ func (l *leader) judge(from roster.Process, c *message.Claim) {
 		if ruling.Refusal == "" {
 			l.enterContest(claimant, basis, c.Storage.Holds(seat.Voter.Seal) && !l.waits.ResealedLately(from.Boot))
 		}
+	}
+	if open := l.contests[from.Slot]; open != nil && open.claimant.Boot != from.Boot && ruling.Refusal == "" {
+		others := slices.DeleteFunc(open.behind, func(m message.Message) bool { return m.From.Boot == from.Boot })
+		open.behind = directory.AppendBounded(others, message.Message{From: from, Body: c})
 	}
 	h := seat.Learner
 	if h.Exists() && ruling.Refusal == "" && (from.Boot != h.Boot && c.Storage.Holds(h.Seal) || from.Displaces(h.Process)) {
@@ -90,6 +94,9 @@ type contest struct {
 	basis    roster.Basis
 	copied   bool   // the claimant holds the current seal
 	version  uint64 // the seat's; the contest is void once that changes
+
+	// behind are other claims to the slot. They are judged again afterwards, or one that always came second would never be.
+	behind []message.Message
 
 	stage   stage
 	nonce   uint64          // of this stage's challenge

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/muster/internal/protocol/message"
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/tuning/directory"
 	"example.com/muster/internal/tuning/flow"
@@ -114,6 +115,11 @@ func (l *leader) driveHandoffs() {
 		seat := &l.Roster.Seats[slot]
 		if c := l.contests[slot]; c != nil {
 			l.contests[slot] = l.decideContest(c, seat)
+			if l.contests[slot] == nil {
+				for _, m := range c.behind {
+					l.judge(m.From, m.Body.(*message.Claim))
+				}
+			}
 		}
 		if seat.Learner.Exists() && !seat.Retired {
 			l.driveLearner(seat, &l.handoffs[slot])

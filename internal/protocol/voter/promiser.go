@@ -30,7 +30,7 @@ type promiser struct {
 
 // work makes a claimant of a promiser whose founding does not come.
 func (p *promiser) work() {
-	if p.outage.PromiseIsOver(p.heardAt) {
+	if p.outage.PromiseIsOver(p.term, p.heardAt) {
 		p.giveUp()
 	}
 }

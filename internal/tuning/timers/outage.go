@@ -158,8 +158,9 @@ func (o *Outage) roundTimeout() time.Duration {
 func (o *Outage) RoundIsOver(began time.Duration) bool { return o.Now >= began+o.roundTimeout() }
 
 // PromiseIsOver reports whether a promiser that last heard of its roll call at some time should give up.
-func (o *Outage) PromiseIsOver(heardAt time.Duration) bool {
-	return o.Now >= heardAt+2*o.roundTimeout()
+// It should at once if this process was the coordinator, and has given up itself.
+func (o *Outage) PromiseIsOver(term uint64, heardAt time.Duration) bool {
+	return term == o.failedTerm || o.Now >= heardAt+2*o.roundTimeout()
 }
 
 // RollCallFailed lengthens the next timeouts, once for each term, if a round that began at some time has run out. A few
