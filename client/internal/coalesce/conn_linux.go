@@ -11,6 +11,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"example.com/muster/internal/tuning/trial"
 )
 
 // A conn is a TCP connection that a Poller serves. One goroutine may read while another
@@ -96,6 +98,9 @@ func (c *conn) Read(p []byte) (int, error) {
 }
 
 func (c *conn) Write(p []byte) (written int, _ error) {
+	if trial.On("lateack") {
+		c.acknowledgeLate()
+	}
 	for written < len(p) {
 		n, err := c.transfer(unix.SYS_SENDTO, p[written:])
 		written += n
@@ -106,6 +111,17 @@ func (c *conn) Write(p []byte) (written int, _ error) {
 		}
 	}
 	return written, nil
+}
+
+// acknowledgeLate lets the next request carry the acknowledgement of this one's reply, if it comes within 40 ms.
+// On a connection that is seldom used, Linux would otherwise answer every reply with a packet of its own.
+// The kernel forgets the option whenever those 40 ms run out.
+func (c *conn) acknowledgeLate() {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	var off int32
+	unix.RawSyscall6(unix.SYS_SETSOCKOPT, uintptr(c.fd), unix.IPPROTO_TCP, unix.TCP_QUICKACK,
+		uintptr(unsafe.Pointer(&off)), unsafe.Sizeof(off), 0)
 }
 
 func (c *conn) transfer(call uintptr, p []byte) (int, error) {

@@ -1,10 +1,12 @@
 package voter
 
 import (
+	"slices"
 	"time"
 
 	"example.com/muster/internal/protocol/replica"
 	"example.com/muster/internal/tuning/timers"
+	"example.com/muster/internal/tuning/trial"
 )
 
 // beginRounds turns the waiting requests into rounds, when it is time.
@@ -22,10 +24,16 @@ func (l *leader) beginRounds() {
 			l.beginRound()
 		}
 	}
-	l.out.Paced = !l.clock.Reached(l.nextRound()) && !l.pacing.Doubtful()
+	l.out.Paced = !l.clock.Reached(l.nextRound()) && !l.pacing.Doubtful() && !trial.On("reads")
 }
 
-func (l *leader) nextRound() time.Duration { return l.pacing.Next(l.queue.operations) }
+func (l *leader) nextRound() time.Duration {
+	writes := func(r *Request) bool { return len(r.Writes()) > 0 }
+	if trial.On("reads") && len(l.queue.requests) > 0 && !slices.ContainsFunc(l.queue.requests, writes) {
+		return l.pacing.BeganAt()
+	}
+	return l.pacing.Next(l.queue.operations)
+}
 
 // mayBeginRound holds rounds back while too much is in flight, or leadership is passing.
 func (l *leader) mayBeginRound() bool {

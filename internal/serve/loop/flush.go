@@ -5,6 +5,8 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sys/unix"
+
+	"example.com/muster/internal/tuning/trial"
 )
 
 const (
@@ -24,6 +26,9 @@ func (l *Loop) flush() {
 	load := 0
 	for _, c := range l.dirty {
 		load += writeOverhead + c.Unsent()
+	}
+	if trial.On("solo") && !l.loaded() {
+		load = 0
 	}
 	if helpers := min(load/helperLoad, len(l.dirty)-1, maxHelpers); helpers > 0 {
 		writeTogether(l.dirty, helpers)

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"example.com/muster/internal/tuning/trial"
 )
 
 const (
@@ -154,7 +156,9 @@ func (p *poller) block(urgentOnly bool) {
 		p.parkingConn.Read(p.pollNow)
 	case urgentOnly:
 		p.hold(p.urgent)
-		p.poll(p.all, 0)
+		if !trial.On("once") || p.now() >= p.alarm {
+			p.poll(p.all, 0)
+		}
 	default:
 		p.hold(p.all)
 	}

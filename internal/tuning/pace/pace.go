@@ -1,7 +1,11 @@
 // Package pace spaces a group's rounds. It can only cost time.
 package pace
 
-import "time"
+import (
+	"time"
+
+	"example.com/muster/internal/tuning/trial"
+)
 
 // A Pacer spaces a leader's rounds. A round costs about the same for one request
 // as for fifty, so a few milliseconds of waiting save most of a group's wake-ups,
@@ -66,6 +70,9 @@ func (p *Pacer) Alarm() time.Duration { return p.alarm }
 // Began records that a round has begun.
 func (p *Pacer) Began(now, pace time.Duration) {
 	p.beganAt, p.gap = now, pace+min(stretch*max(p.oversleep-calmOversleep, 0), pace)
+	if trial.On("flat") {
+		p.gap = pace
+	}
 	p.alarm = now + p.gap
 	if now < p.offUntil {
 		p.sinceOverlap, p.gap, p.alarm = 0, 0, 0
