@@ -235,3 +235,50 @@ func TestEveryCommandDoesWithoutTheFoldersRecord(t *testing.T) {
 	f.awaitHealth()
 	readCanaries(t, f.Fleet)
 }
+
+// Whole machines are restored, so the retired group's voters start again, with the files that they had.
+func TestARetiredGroupThatIsRolledBackSendsItsSessionsAgain(t *testing.T) {
+	f := newMovingFleet(t, rig.Options{Groups: 2})
+	rollBack, before := f.snapshot(0, 1), f.copyFolder()
+	f.MustRun("resize", "--groups", "1", "--linger", "0s")
+	after := f.copyFolder()
+	must(t, os.RemoveAll(filepath.Join(f.Config.Dir, "bundle")))
+	must(t, exec.Command("cp", "-a", before+"/.", f.Config.Dir).Run())
+	rollBack()
+	f.awaitAll()
+
+	rig.Kill(f.voters[1]...)
+	wantText(t, f.MustRun("recover", "--dir", after, "--group", "0"), "Start empty", "second owners: 1 group [1]")
+	f.restart(func(*rig.Process) {}, 1)
+	f.awaitAll()
+	mustFail(t, f.Fleet, "needs no recovery", "recover", "--dir", after, "--group", "0")
+	f.MustRun("move", "--dir", after, "--finish")
+	wantText(t, f.MustRun("status", "--dir", after), fmt.Sprintf("5 of 5 voters, %d sessions", canaries))
+	readCanaries(t, f.Fleet)
+}
+
+func TestAFleetThatIsRolledBackPastTwoMovesKeepsItsSessionsByABackup(t *testing.T) {
+	f := newMovingFleet(t, rig.Options{Groups: 2})
+	rollBack, backup := f.snapshot(0, 1), f.EmptyDir()
+	f.MustRun("move", "--hash-slots", "0-4095", "--to", "1")
+	f.MustRun("move", "--hash-slots", "0-4095", "--to", "0")
+	rollBack()
+	f.awaitAll()
+	awaitStatus(f.Fleet, "Not healthy: a group has been rolled back past a move", "muster backup")
+	mustFail(t, f.Fleet, "rolled back past a move", "status", "--wait", "1s")
+
+	f.MustRun("backup", "--to", backup)
+	follow(t, f.Fleet, f.MustRun("restore", "--from", backup))
+	f.awaitHealth()
+	readCanaries(t, f.Fleet)
+}
+
+func TestAFolderFromBeforeAGrowNamesTheGroupThatItCannotAsk(t *testing.T) {
+	f := newMovingFleet(t, rig.Options{Groups: 2})
+	old := f.copyFolder()
+	f.voters = append(f.voters, f.Enlarge(3)...)
+	f.MustRun("resize", "--groups", "3")
+	f.awaitHealth()
+	f.latch(0, fleet.Slots)
+	wantText(t, f.recover(0, "--dir", old), "Possible second owners: 1 group [2]", "Other files:", "muster pull")
+}

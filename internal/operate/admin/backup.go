@@ -62,10 +62,15 @@ func (c *Client) Backup(ctx context.Context, o BackupOptions, meter Meter) (*bac
 	if err != nil {
 		return nil, err
 	}
-	if behind := moves.outOfLine(); len(behind) > 0 {
+	// Groups that have all been rolled back together are behind the record, and yet whole. A
+	// backup and a restore are then the one way into line that deletes no session.
+	served, whole := moves.served(c.fleet.Groups)
+	switch behind := moves.outOfLine(); {
+	case len(behind) > 0 && !whole:
 		return nil, c.errOutOfLine(behind[0])
-	}
-	if len(moves.Unfinished) > 0 {
+	case len(behind) > 0:
+		moves.Finished = served
+	case len(moves.Unfinished) > 0:
 		return nil, fmt.Errorf("hash slots are on their way between groups: first run `%s`", c.Command("move", "--finish"))
 	}
 	run := &backupRun{operator: op, keyspace: moves.Finished, meter: meter, limiter: rate.NewLimiter(rate.Limit(o.BytesPerSecond), session.MaxPiece)}

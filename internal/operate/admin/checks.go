@@ -20,6 +20,8 @@ var checks = []struct {
 	{votersCheck, "every group has five serving voters", "not every voter was serving", (*inspection).voters},
 	{"hash-slots", "every hash slot has exactly one serving owner",
 		"not every hash slot has exactly one serving owner", (*inspection).hashSlots},
+	{"moves", "no group is behind the record of moves", "a group has been rolled back past a move",
+		(*inspection).moves},
 	{"routes", "every voter knows every owner", "not every voter knows every owner", (*inspection).routes},
 	{"placement", "every group survives the loss of any one host or zone",
 		"not every group would survive the loss of one host or zone", (*inspection).placement},
@@ -46,7 +48,7 @@ const (
 	Failed Result = "failed"
 	// Unknown means that the check does not apply, or needs groups that were not asked or that fail another check.
 	Unknown Result = "unknown"
-	// notMade leaves out a check that this kind of fleet has no use for.
+	// notMade leaves out a check that this fleet has no use for.
 	notMade Result = ""
 )
 
@@ -71,13 +73,14 @@ func (r *Report) Failed(names ...string) (failures []string) {
 type inspection struct {
 	*Client
 	*Report
+	rebuilt *record // nil unless the folder's copy differs from what the groups serve
 	// served has the hash slots that the groups serve, in rising order. It is nil unless each has one owner.
 	served []keyspace.Range
 }
 
 // runChecks adds the checks' results and problems to a report, and lowers its verdict to match.
-func (c *Client) runChecks(r *Report) {
-	in := &inspection{Client: c, Report: r}
+func (c *Client) runChecks(r *Report, rebuilt *record) {
+	in := &inspection{Client: c, Report: r, rebuilt: rebuilt}
 	for _, check := range checks {
 		result, problems := check.run(in)
 		if result != notMade {

@@ -71,10 +71,11 @@ func (c *Client) lookInTurn(ctx context.Context, gap time.Duration, numbers []in
 }
 
 // everyGroup returns the numbers of all the fleet's groups.
-func (c *Client) everyGroup() []int {
-	numbers := make([]int, c.fleet.Groups)
-	for i := range numbers {
-		numbers[i] = i
+func (c *Client) everyGroup() []int { return numbersFrom(0, c.fleet.Groups) }
+
+func numbersFrom(first, end int) (numbers []int) {
+	for n := first; n < end; n++ {
+		numbers = append(numbers, n)
 	}
 	return numbers
 }

@@ -86,12 +86,6 @@ func (c *Client) addMoves(r *Report, rebuilt *record) {
 	}
 	if rebuilt != nil {
 		record = &rebuilt.Moves
-		for _, g := range rebuilt.outOfLine() {
-			r.Problems = append(r.Problems, Problem{
-				Group: g.Number, Health: Unavailable, What: "it has been rolled back past a move that cannot be made again",
-				Advice: "Put its latest disks back, or see what it would lose:", Command: c.Command("recover", "--group %d", g.Number),
-			})
-		}
 	}
 	for _, m := range record.Unfinished {
 		add(voter.MoveStatus{Move: m, Stage: ordered})
@@ -111,6 +105,35 @@ func (c *Client) addMoves(r *Report, rebuilt *record) {
 		p.Command = c.Command("move", "--finish")
 		r.Problems = append(r.Problems, p)
 	}
+}
+
+// moves fails if a serving group is out of line with the record. The record is rebuilt only if that could be so.
+func (in *inspection) moves() (Result, []Problem) {
+	if in.rebuilt == nil || len(in.rebuilt.outOfLine()) == 0 {
+		return notMade, nil
+	}
+	var problems []Problem
+	for _, g := range in.rebuilt.outOfLine() {
+		p := Problem{
+			Group: g.Number, Health: Unavailable, What: "it has been rolled back past a move that cannot be made again",
+			Advice:  "Put its latest disks back, or see what it would lose:",
+			Command: in.Command("recover", "--group %d", g.Number),
+		}
+		_, whole := in.rebuilt.served(in.fleet.Groups)
+		switch silent := in.rebuilt.silent(); {
+		case g.Number >= in.fleet.Groups:
+			p.Advice, p.Command = "It has been retired. Stop its voters, and keep its disks.", ""
+		case len(silent) > 0:
+			p.What = "it has been rolled back past a move"
+			p.Advice = fmt.Sprintf("First bring back groups %v, so that the move can be made again. "+
+				"If they are gone for good, see what it would lose:", silent)
+		case whole:
+			p.Advice = "Put its latest disks back. Or stop the clients, and run `muster backup` and " +
+				"`muster restore`, which keeps every session. Or see what it would lose:"
+		}
+		problems = append(problems, p)
+	}
+	return Failed, problems
 }
 
 func (c *Client) stuckProblem(m Move) Problem {

@@ -52,7 +52,8 @@ func (p Printer) otherGroups(r *Recovery) {
 	}
 	for _, g := range r.record.groups {
 		if h := r.record.Holdings[g.Number]; h != nil && !inPlan(g.Number) && len(r.record.Losses(h).Deleted) > 0 {
-			p.printf("%s group %d still has hash slots that have moved away, and must be recovered too.\n",
+			p.printf("%s group %d still has hash slots that have moved away, and must be recovered too, "+
+				"or stopped if it is retired.\n",
 				p.paint("1;31", "Second owner:"), g.Number)
 		}
 	}
@@ -62,6 +63,10 @@ func (p Printer) otherGroups(r *Recovery) {
 			"knowledge, they would have two owners, and sessions that are there may be left behind. "+
 			"Bring those groups back first, if you can.\n",
 			p.paint("1;31", "Possible second owners:"), Count(len(silent), "group"), silent)
+	}
+	if r.Outdated != nil {
+		p.printf("%s groups that this folder does not list have not been asked, and %v\n",
+			p.paint("1;31", "Other files:"), r.Outdated)
 	}
 }
 

@@ -38,7 +38,8 @@ type record struct {
 // also return deeds, which are worth having even from a group that has not been heard in full.
 type hearing func(*operator, context.Context, *Group) (*keyspace.Holding, []*keyspace.Deed)
 
-// rebuild merges the folder's copy with what some groups hold. It writes nothing.
+// rebuild merges the folder's copy with what the groups in service hold, and if need be the retired ones.
+// It writes nothing.
 func (c *Client) rebuild(ctx context.Context, groups []*Group, hear hearing) (*record, error) {
 	op, err := c.asOperator(0)
 	if err != nil {
@@ -73,7 +74,23 @@ func (c *Client) rebuild(ctx context.Context, groups []*Group, hear hearing) (*r
 		_ = forEach(behind, ask)
 		r.Ledger = r.Merge(r.cached.Ledger)
 	}
+	if len(groups) < len(c.fleet.Voters) && r.mayPrecedeAShrink(len(groups)) {
+		retired := c.Look(ctx, numbersFrom(len(groups), len(c.fleet.Voters))...)
+		_ = forEach(retired, ask)
+		r.groups, r.Ledger = slices.Concat(groups, retired), r.Merge(r.cached.Ledger)
+	}
 	return r, ctx.Err()
+}
+
+// mayPrecedeAShrink reports whether sessions may be with a group that is not in service. A
+// retired group is rolled back along with the rest, and then has hash slots that another lacks.
+func (r *record) mayPrecedeAShrink(inService int) bool {
+	for _, h := range r.Holdings {
+		if len(r.Losses(h).Missing) > 0 {
+			return true
+		}
+	}
+	return slices.ContainsFunc(r.Unfinished, func(m keyspace.Move) bool { return m.Source >= inService })
 }
 
 // hearQuorum is the hearing of a group that has a leader.
@@ -160,14 +177,41 @@ func (c *Client) routedDeeds(ctx context.Context, groups []*Group) []*keyspace.D
 
 func (r *record) serves(group int) bool { return r.Holdings[group] != nil && r.Holdings[group].Serving }
 
-// silent returns the groups that were asked, and not heard.
+// silent returns the groups that were asked and not heard, and the owners that this folder has no addresses for.
 func (r *record) silent() (numbers []int) {
 	for _, g := range r.groups {
 		if r.Holdings[g.Number] == nil {
 			numbers = append(numbers, g.Number)
 		}
 	}
-	return numbers
+	for _, owned := range r.Ordered().Ranges() {
+		if owned.Group >= len(r.groups) {
+			numbers = append(numbers, owned.Group)
+		}
+	}
+	slices.Sort(numbers)
+	return slices.Compact(numbers)
+}
+
+// served returns the map by which the groups serve, whatever the record says.
+// It reports false unless each hash slot has exactly one serving owner.
+func (r *record) served(inService int) (keyspace.Map, bool) {
+	first, claimed := r.Finished.FirstGroups(), 0
+	owners := keyspace.Even(first).WithGroups(inService)
+	for group := range inService {
+		if !r.serves(group) {
+			return owners, false
+		}
+		owners = owners.With(r.Holdings[group].Map(first).RangesOf(group)...)
+	}
+	for group := range inService {
+		own := r.Holdings[group].Map(first).RangesOf(group)
+		if !slices.Equal(own, owners.RangesOf(group)) {
+			return owners, false
+		}
+		claimed += keyspace.Count(own)
+	}
+	return owners, claimed == keyspace.HashSlots
 }
 
 // outOfLine returns the serving groups that have been rolled back past moves which cannot be made again.
@@ -209,7 +253,9 @@ func (r *record) checkProven(matters func(claimant, owner int) bool) error {
 
 // checkWhole returns an error unless a command that works on the whole fleet can go by the record.
 func (c *Client) checkWhole(r *record) error {
-	for _, owned := range slices.Concat(r.Finished.Ranges(), r.Ordered().Ranges()) {
+	// A retired group that serves can still send what it has.
+	held := slices.DeleteFunc(r.Finished.Ranges(), func(owned keyspace.Range) bool { return r.serves(owned.Group) })
+	for _, owned := range slices.Concat(held, r.Ordered().Ranges()) {
 		if owned.Group >= c.fleet.Groups {
 			return fmt.Errorf("group %d owns hash slots, and is not in service in this fleet.toml: "+
 				"fetch the latest with `muster pull`, and start any voters that are missing", owned.Group)

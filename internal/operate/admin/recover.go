@@ -25,6 +25,8 @@ type Recovery struct {
 	Groups []GroupRecovery
 	// Silent are the groups that could not be asked which hash slots they hold.
 	Silent []int
+	// Outdated, if set, says that voters have other files than this folder, and so may know of other groups.
+	Outdated error
 
 	record *record
 }
@@ -94,6 +96,9 @@ func (c *Client) PlanRecovery(ctx context.Context, numbers ...int) (*Recovery, e
 		r.Groups[i].foretell(r.record)
 	}
 	r.Silent = r.record.silent()
+	if layout, err := c.fleet.Layout(); err == nil {
+		r.Outdated = checkLayouts(r.record.groups[:c.fleet.Groups], layout)
+	}
 	digest := sha256.New()
 	fmt.Fprintln(digest, r.Silent)
 	for _, g := range r.Feasible() {

@@ -83,7 +83,7 @@ func (c *Client) reportWith(at time.Time, groups []*Group, rebuilt *record) (*Re
 		r.Problems = append(r.Problems, g.Problems...)
 	}
 	c.addMoves(r, rebuilt)
-	c.runChecks(r)
+	c.runChecks(r, rebuilt)
 	r.Problems = merge(r.Problems)
 	slices.SortStableFunc(r.Problems, func(a, b Problem) int {
 		return cmp.Or(a.Health.severity()-b.Health.severity(), a.Group-b.Group)
