@@ -21,6 +21,7 @@ One file for each key decision: the problem, the options with their numbers, the
 | [backup](backup.md) | a backup that cannot vote, and a restore that empties, loads and only then opens |
 | [moves](moves.md) | moving hash slots between groups with every promise intact |
 | [record](record.md) | why `moves.json` is only a cache, and how `recover` makes a rolled-back move again |
+| [attack on moves](attack-on-moves.md) | what a review broke where rollbacks, shrinks and old folders meet, and what held |
 | [moves-and-marks](moves-and-marks.md) | why a parcel waits for marks, which holders a resize cannot replace, and who may lead after one |
 | [resize](resize.md) | the map, the folder, the command and the clients around a move |
 | [resize-pace](resize-pace.md) | why a resize delayed other calls, and how moves are paced |

@@ -232,3 +232,7 @@ Each has a regression test.
 - On a host whose own name leads to loopback, and which sets `MUSTER_BIND`, a leader's marks never reached the holders on that same host. Found when `muster host remove` waited for them; `shipped.TestTheUnitUnderSystemd`.
 - Two claimants in one slow directory claimed at the same instant every time, so one of them never got a ruling. Jitter did not help, since each survey put them in step again. A claim that finds a contest under way is now judged again after it. Found by `sim.TestRandom` (seed 5200420); `sim.TestAClaimantThatAlwaysComesSecondGetsARuling`.
 - Once roll calls' timeouts doubled from the first failure, a coordinator that had given up went on waiting as a promiser, for four times as long. It now stops at once. Found by `sim.TestRandomMoves` (seed 5200954); `sim.TestACoordinatorThatGivesUpStopsWaitingForTheFounding`.
+- After a rollback past a shrink, `recover` started hash slots empty while the retired group still served them, and did not name it. Found by [an attack](attack-on-moves.md); `muster.TestARetiredGroupThatIsRolledBackSendsItsSessionsAgain`, `muster.TestAResizeBringsBackARetiredGroupThatWasRolledBack`.
+- A shrink said that a group held no sessions after another operator had moved some there, and no command could bring that group back. Found by the same attack; `muster.TestAShrinkNoticesAnotherOperatorsMoveToAGroupThatItRetires`.
+- A fleet that was rolled back past two moves passed every check of `status`, and could not be backed up until sessions had been deleted. Found by the same attack; `muster.TestAFleetThatIsRolledBackPastTwoMovesKeepsItsSessionsByABackup`.
+- From a folder older than a grow, the plan of `recover` did not name the new groups as silent. Found by the same attack; `muster.TestAFolderFromBeforeAGrowNamesTheGroupThatItCannotAsk`.

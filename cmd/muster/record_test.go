@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"example.com/muster/client"
@@ -281,4 +282,40 @@ func TestAFolderFromBeforeAGrowNamesTheGroupThatItCannotAsk(t *testing.T) {
 	f.awaitHealth()
 	f.latch(0, fleet.Slots)
 	wantText(t, f.recover(0, "--dir", old), "Possible second owners: 1 group [2]", "Other files:", "muster pull")
+}
+
+func TestAShrinkNoticesAnotherOperatorsMoveToAGroupThatItRetires(t *testing.T) {
+	f := newMovingFleet(t, rig.Options{Groups: 2})
+	other := f.copyFolder()
+	shrink := startDaemon(t, f.Fleet, "resize", "--dir", f.Config.Dir, "--groups", "1", "--linger", "2s")
+	shrink.await("go on redirecting")
+	must(t, shrink.Process.Signal(syscall.SIGSTOP))
+	f.MustRun("move", "--dir", other, "--hash-slots", "0-4095", "--to", "1")
+	must(t, shrink.Process.Signal(syscall.SIGCONT))
+	if shrink.Wait() == nil {
+		t.Error("the shrink succeeded")
+	}
+	mustFail(t, f.Fleet, "back in service", "resize", "--groups", "2")
+	f.MustRun("resize", "--groups", "2")
+	f.awaitHealth()
+	readCanaries(t, f.Fleet)
+}
+
+func TestAResizeBringsBackARetiredGroupThatWasRolledBack(t *testing.T) {
+	f := newMovingFleet(t, rig.Options{Groups: 2})
+	copies := map[string]string{}
+	f.restart(func(p *rig.Process) { copies[p.Data] = f.Copy(p.Data) }, 0, 1)
+	f.awaitAll()
+	f.MustRun("resize", "--groups", "1", "--linger", "0s")
+	rig.Kill(f.voters[1]...)
+	rollBack := func(p *rig.Process) { f.Restore(p.Data, copies[p.Data]) }
+	f.restart(rollBack, 0)
+	awaitStatus(f.Fleet, "First bring back groups [1]")
+
+	mustFail(t, f.Fleet, "back in service", "resize", "--groups", "2")
+	f.restart(rollBack, 1)
+	f.awaitAll()
+	f.MustRun("move", "--finish")
+	f.awaitHealth()
+	readCanaries(t, f.Fleet)
 }

@@ -50,6 +50,9 @@ func (c *resizeCmd) Run(ctx context.Context) error {
 		return c.writeFiles(f, next)
 	}
 	client := admin.NewClient(f)
+	if err := c.recall(ctx, client, f); err != nil {
+		return err
+	}
 	plan, err := client.PlanMoves(ctx, func(m keyspace.Map) []keyspace.Transfer { return m.Balance(c.Groups) })
 	if err != nil {
 		return err
@@ -68,6 +71,28 @@ func (c *resizeCmd) Run(ctx context.Context) error {
 	}
 	fmt.Printf("Done after %.1f s: the hash slots are spread over %s.\n", time.Since(began).Seconds(), admin.Count(c.Groups, "group"))
 	return nil
+}
+
+// recall puts retired groups back in service, where their disks are, if they may have
+// sessions. No plan can be made until they have been heard, so it then returns an error.
+func (c *resizeCmd) recall(ctx context.Context, client *admin.Client, f *fleet.Config) error {
+	groups := min(c.Groups, len(f.Voters))
+	if groups <= f.Groups || c.DryRun {
+		return nil
+	}
+	if needed, err := client.NeedsRetired(ctx); !needed {
+		return err
+	}
+	next, err := f.Resized(f.Voters[:groups], nil)
+	if err == nil {
+		err = grow(ctx, f, next)
+	}
+	if err != nil {
+		return err
+	}
+	return fmt.Errorf("the retired groups from %d on may have sessions, so they are back in service at their old "+
+		"addresses, and nothing has moved. Once they run on their old disks, see `%s`, and then resize again",
+		f.Groups, client.Command("status", ""))
 }
 
 // configuration returns what fleet.toml is to say at the end.
@@ -187,6 +212,7 @@ func (c *resizeCmd) retire(ctx context.Context, mover *admin.Mover, f, next *fle
 			next.Groups, emptiedCode(f, next))
 		return nil
 	}
+	fmt.Printf("The groups from %d on are empty, and go on redirecting clients for %v.\n", next.Groups, c.Linger)
 	select {
 	case <-time.After(c.Linger):
 	case <-ctx.Done():
@@ -202,11 +228,16 @@ func (c *resizeCmd) retire(ctx context.Context, mover *admin.Mover, f, next *fle
 	for group := next.Groups; group < f.Groups; group++ {
 		retired = append(retired, group)
 	}
-	for deadline := time.Now().Add(stopPatience); mover.Running(ctx, retired...) > 0; time.Sleep(followEvery) {
-		if time.Now().After(deadline) {
-			fmt.Println("Voters of the retired groups are still running. They hold no sessions: stop them.")
-			break
-		}
+	deadline := time.Now().Add(stopPatience)
+	for mover.Running(ctx, retired...) > 0 && time.Now().Before(deadline) {
+		time.Sleep(followEvery)
+	}
+	// Until the voters had the new files, another operator could still move hash slots to those groups.
+	if err := c.mover(next).AwaitUnused(ctx, next.Groups); err != nil {
+		return err
+	}
+	if mover.Running(ctx, retired...) > 0 {
+		fmt.Println("Voters of the retired groups are still running. They hold no sessions: stop them.")
 	}
 	return nil
 }

@@ -201,7 +201,8 @@ func (in *inspection) routes() (Result, []Problem) {
 	return failedBy(in.byHost(
 		func(p Process) bool { return p.status.Owners != 0 && p.status.Owners != want },
 		"sending clients to the wrong group for some hash slots",
-		"That passes within seconds of a move or a restart. If it lasts, let UDP through between the peer ports."))
+		"That passes within seconds of a move or a restart. If it lasts, let UDP through between the peer ports. "+
+			"If two groups have been serving the same hash slots, move those once."))
 }
 
 const layoutAdvice = "`muster apply` publishes this folder's, and `muster pull` fetches the fleet's. On Kubernetes, " +

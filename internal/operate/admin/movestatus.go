@@ -127,6 +127,9 @@ func (in *inspection) moves() (Result, []Problem) {
 			p.What = "it has been rolled back past a move"
 			p.Advice = fmt.Sprintf("First bring back groups %v, so that the move can be made again. "+
 				"If they are gone for good, see what it would lose:", silent)
+			if slices.Max(silent) >= in.fleet.Groups {
+				p.Evidence = []string{"`muster resize` to the earlier number of groups brings back retired ones"}
+			}
 		case whole:
 			p.Advice = "Put its latest disks back. Or stop the clients, and run `muster backup` and " +
 				"`muster restore`, which keeps every session. Or see what it would lose:"

@@ -74,7 +74,7 @@ func (c *Client) rebuild(ctx context.Context, groups []*Group, hear hearing) (*r
 		_ = forEach(behind, ask)
 		r.Ledger = r.Merge(r.cached.Ledger)
 	}
-	if len(groups) < len(c.fleet.Voters) && r.mayPrecedeAShrink(len(groups)) {
+	if len(groups) < len(c.fleet.Voters) && r.mayNeedRetired(len(groups)) {
 		retired := c.Look(ctx, numbersFrom(len(groups), len(c.fleet.Voters))...)
 		_ = forEach(retired, ask)
 		r.groups, r.Ledger = slices.Concat(groups, retired), r.Merge(r.cached.Ledger)
@@ -82,15 +82,22 @@ func (c *Client) rebuild(ctx context.Context, groups []*Group, hear hearing) (*r
 	return r, ctx.Err()
 }
 
-// mayPrecedeAShrink reports whether sessions may be with a group that is not in service. A
-// retired group is rolled back along with the rest, and then has hash slots that another lacks.
-func (r *record) mayPrecedeAShrink(inService int) bool {
+// mayNeedRetired reports whether sessions may be with a group that is not in service. Another operator may have moved
+// them there as it was being retired. Or it has been rolled back along with the rest, and has what another lacks.
+func (r *record) mayNeedRetired(inService int) bool {
 	for _, h := range r.Holdings {
 		if len(r.Losses(h).Missing) > 0 {
 			return true
 		}
 	}
-	return slices.ContainsFunc(r.Unfinished, func(m keyspace.Move) bool { return m.Source >= inService })
+	owners := slices.Concat(r.Finished.Ranges(), r.Ordered().Ranges())
+	return slices.ContainsFunc(owners, func(owned keyspace.Range) bool { return owned.Group >= inService })
+}
+
+// NeedsRetired reports whether a retired group may have sessions.
+func (c *Client) NeedsRetired(ctx context.Context) (bool, error) {
+	r, err := c.rebuild(ctx, c.lookGently(ctx, c.everyGroup()), (*operator).hearQuorum)
+	return err == nil && len(r.groups) > c.fleet.Groups, err
 }
 
 // hearQuorum is the hearing of a group that has a leader.
@@ -256,9 +263,13 @@ func (c *Client) checkWhole(r *record) error {
 	// A retired group that serves can still send what it has.
 	held := slices.DeleteFunc(r.Finished.Ranges(), func(owned keyspace.Range) bool { return r.serves(owned.Group) })
 	for _, owned := range slices.Concat(held, r.Ordered().Ranges()) {
-		if owned.Group >= c.fleet.Groups {
+		switch {
+		case owned.Group >= len(c.fleet.Voters):
 			return fmt.Errorf("group %d owns hash slots, and is not in service in this fleet.toml: "+
 				"fetch the latest with `muster pull`, and start any voters that are missing", owned.Group)
+		case owned.Group >= c.fleet.Groups:
+			return fmt.Errorf("group %d owns hash slots, and is retired in this fleet.toml: keep its voters and "+
+				"their disks, and run `%s`", owned.Group, c.Command("resize", "--groups %d", len(c.fleet.Voters)))
 		}
 	}
 	return r.checkProven(func(int, int) bool { return true })
