@@ -76,6 +76,8 @@ type reservation struct {
 	token      string // empty until it has been made
 }
 
+func (r *reservation) lacksToken() bool { return r.token == "" }
+
 // reservationsAtOnce bounds those that one call makes at a time.
 const reservationsAtOnce = 256
 
@@ -85,7 +87,7 @@ func (c *Client) reserveAll(ctx context.Context, writes ...*write) error {
 	var lacking []*reservation
 	for _, w := range writes {
 		for _, r := range w.aliases {
-			if r.token == "" {
+			if r.lacksToken() {
 				lacking = append(lacking, r)
 			}
 		}

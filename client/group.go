@@ -63,26 +63,36 @@ func newGroup(c *Client, number int, voters []string) *group {
 // send queues a call, and waits until that attempt has ended or ctx has.
 // An error reply is returned as an errorReply.
 func (g *group) send(ctx context.Context, c *call) (reply []byte, sent bool, err error) {
-	if ctx.Err() != nil {
-		return nil, false, errNoAnswer
-	}
 	g.mu.Lock()
-	if g.closed {
-		g.mu.Unlock()
-		return nil, false, ErrClosed
-	}
-	if !g.owns(c) { // under the mutex, so that adopt cannot miss it
-		g.mu.Unlock()
-		return nil, false, errRerouted
-	}
-	c.sent = false
-	g.queue.push(c)
+	err = g.enqueue(ctx, c)
 	first := g.queue.len == 1
 	g.mu.Unlock()
+	if err != nil {
+		return nil, false, err
+	}
 	if first {
 		g.client.poller.WakeInTurn(g.wake)
 	}
+	return g.await(ctx, c)
+}
 
+// enqueue begins an attempt, or says why it cannot. g.mu must be held, so that adopt cannot miss the call.
+func (g *group) enqueue(ctx context.Context, c *call) error {
+	switch {
+	case ctx.Err() != nil:
+		return errNoAnswer
+	case g.closed:
+		return ErrClosed
+	case !g.owns(c):
+		return errRerouted
+	}
+	c.sent = false
+	g.queue.push(c)
+	return nil
+}
+
+// await waits until an attempt has ended, or ctx has.
+func (g *group) await(ctx context.Context, c *call) (reply []byte, sent bool, err error) {
 	select {
 	case <-c.done:
 		return c.reply, c.sent, c.err

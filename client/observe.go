@@ -32,17 +32,21 @@ type Result struct {
 	Duration time.Duration
 }
 
-func (c *Client) repeatWithHook(ctx context.Context, effect effect, call *call) ([]byte, error) {
+// callHook tells the hook, if there is one, that a call begins. The result tells it how the call has ended.
+func (c *Client) callHook(ctx context.Context, call *call) func(error) {
+	if c.options.Hook == nil {
+		return func(error) {}
+	}
 	done, began := c.options.Hook(ctx, Command{call.name(), string(call.key)}), clock()
-	reply, err := c.repeat(ctx, effect, call)
-	r := Result{Err: err, Group: c.groupOf(call.key).number, Attempts: call.attempts, Duration: clock() - began}
-	if call.via != nil {
-		r.Addr = call.via.addr
+	return func(err error) {
+		r := Result{Err: err, Group: c.groupOf(call.key).number, Attempts: call.attempts, Duration: clock() - began}
+		if call.via != nil {
+			r.Addr = call.via.addr
+		}
+		if done != nil {
+			done(r)
+		}
 	}
-	if done != nil {
-		done(r)
-	}
-	return reply, err
 }
 
 // Stats are a client's counters since Dial, for an application's metrics.

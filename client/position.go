@@ -115,13 +115,18 @@ func (g *group) attempt(ctx context.Context, c *call) (reply []byte, sent bool, 
 		if reply, sent, err = g.send(ctx, c); err != errUnjudged {
 			return reply, sent, err
 		}
-		if err = g.askAboutAll(ctx, c); err == nil {
-			err = g.askAbout(ctx, c.hashSlot, c)
-		}
-		if err != nil {
+		if err = g.judgeEarlierWrites(ctx, c); err != nil {
 			return nil, false, err
 		}
 	}
+}
+
+// judgeEarlierWrites gets the verdicts for which a call was withheld.
+func (g *group) judgeEarlierWrites(ctx context.Context, c *call) error {
+	if err := g.askAboutAll(ctx, c); err != nil {
+		return err
+	}
+	return g.askAbout(ctx, c.hashSlot, c)
 }
 
 // questionsAtOnce bounds the verdicts that a group is asked for at one time.

@@ -42,6 +42,7 @@ func TestWhatSurvivesFailoversSurvivesResizes(t *testing.T) {
 	for name, test := range map[string]func(*testing.T, *stormy){
 		"every write counts once": everyWriteCountsOnce, "aliases stay unique": aliasesStayUnique,
 		"a take-over misses nothing": takeOverMissesNothing, "every expiry is delivered": everyExpiryIsDelivered,
+		"batches count once": batchesCountOnce,
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newStormy(t)

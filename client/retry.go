@@ -49,66 +49,102 @@ func (c *Client) doAnchored(ctx context.Context, effect effect, args ...any) (ra
 
 // perform is do, for a command that has been built.
 func (c *Client) perform(ctx context.Context, effect effect, call *call) ([]byte, error) {
-	if c.options.Hook != nil {
-		return c.repeatWithHook(ctx, effect, call)
-	}
-	return c.repeat(ctx, effect, call)
+	tell := c.callHook(ctx, call)
+	reply, err := c.repeat(ctx, effect, call)
+	tell(err)
+	return reply, err
 }
 
-// repeat is the only place that repeats a command, and it begins an attempt only when the
-// last has ended. So it sees every attempt that a voter may have received, and any
-// error but ErrUnknown means that none of them was applied.
+// A course is how far the repeating of one call has got.
+type course struct {
+	call         *call
+	group        *group // among whose calls it counts
+	maybeApplied bool
+	wait         backoff
+	// reply and err are its outcome, once it is settled.
+	reply []byte
+	err   error
+	tell  func(error) // tells the hook of its end, if it is one of many
+}
+
+// repeat makes attempts at a command until it is settled. It begins one only when the last has ended.
 func (c *Client) repeat(ctx context.Context, effect effect, call *call) ([]byte, error) {
-	g := c.fleet.owners[call.hashSlot].Load()
-	switch c.admission.admit(&g.share) {
-	case 0:
+	r := course{call: call}
+	admitted := c.begin(&r, effect)
+	if !admitted {
 		return nil, ErrOverloaded
+	}
+	defer func() { c.admission.release(&r.group.share) }()
+	for {
+		c.followOwner(&r)
+		call.attempts++
+		reply, sent, err := r.group.attempt(ctx, call)
+		settled := c.settle(ctx, &r, reply, sent, err, true)
+		if settled {
+			return r.reply, r.err
+		}
+	}
+}
+
+// begin reports whether there is room for a call. If so, its place must later be released.
+func (c *Client) begin(r *course, effect effect) bool {
+	r.group = c.fleet.owners[r.call.hashSlot].Load()
+	switch c.admission.admit(&r.group.share) {
+	case 0:
+		return false
 	case 1:
 		signal(c.busy)
 	}
-	defer func() { c.admission.release(&g.share) }()
+	r.call.began, r.call.effect = clock(), effect
+	r.call.expires = r.call.began + patience
+	return true
+}
 
-	call.began, call.effect = clock(), effect
-	call.expires = call.began + patience
-	maybeApplied := false
-	for wait := backoff(0); ; c.retries.Add(1) {
-		if owner := c.fleet.owners[call.hashSlot].Load(); owner != g {
-			c.admission.count(&owner.share)
-			c.admission.release(&g.share)
-			g = owner
-		}
-		call.attempts++
-		reply, sent, err := g.attempt(ctx, call)
-		verdict := judge(sent, err)
-		if verdict == answered {
-			return answer(reply, err)
-		}
-		maybeApplied = maybeApplied || verdict == uncertain
-		if loss, lost := err.(*LossError); lost {
-			if !isStep(ctx) && !c.losses.claim(loss) {
-				continue // another call has reported it
-			}
-			if maybeApplied && effect == lasting {
-				err = errors.Join(err, ErrUnknown)
-			}
-			return nil, err
-		}
-		if verdict != refused && c.mayRepeat(ctx, g, call, err, &wait) {
-			continue
-		}
-		switch {
-		case firstWord(err) == "STALE": // commands with anchors are safe to repeat, whatever earlier attempts did
-			return nil, errStale
-		case maybeApplied && effect == lasting:
-			return nil, g.givenUp(ctx, ErrUnknown, err)
-		case verdict == refused:
-			return nil, refusal(err)
-		case c.ctx.Err() != nil:
-			return nil, ErrClosed
-		default:
-			return nil, g.givenUp(ctx, ErrUnavailable, err)
-		}
+// followOwner moves a call to the group that has its hash slot now.
+func (c *Client) followOwner(r *course) {
+	if owner := c.fleet.owners[r.call.hashSlot].Load(); owner != r.group {
+		c.admission.count(&owner.share)
+		c.admission.release(&r.group.share)
+		r.group = owner
 	}
+}
+
+// settle takes the outcome of an attempt, and either sets the call's own or reports that it must be repeated.
+// It is the only place that decides so, and it sees every attempt that a voter may have received. So any error but
+// ErrUnknown means that none of them was applied.
+func (c *Client) settle(ctx context.Context, r *course, reply []byte, sent bool, err error, mayPause bool) bool {
+	verdict := judge(sent, err)
+	r.maybeApplied = r.maybeApplied || verdict == uncertain
+	unknown := r.maybeApplied && r.call.effect == lasting
+	loss, lost := err.(*LossError)
+	again := false
+	if lost && !isStep(ctx) {
+		again = !c.losses.claim(loss) // another call may have reported it
+	} else if !lost && verdict != answered && verdict != refused {
+		again = c.mayRepeat(ctx, r, err, mayPause)
+	}
+	switch {
+	case verdict == answered:
+		r.reply, r.err = answer(reply, err)
+	case again:
+		c.retries.Add(1)
+		return false
+	case lost && unknown:
+		r.err = errors.Join(err, ErrUnknown)
+	case lost:
+		r.err = err
+	case firstWord(err) == "STALE": // commands with anchors are safe to repeat, whatever earlier attempts did
+		r.err = errStale
+	case unknown:
+		r.err = r.group.givenUp(ctx, ErrUnknown, err)
+	case verdict == refused:
+		r.err = refusal(err)
+	case c.ctx.Err() != nil:
+		r.err = ErrClosed
+	default:
+		r.err = r.group.givenUp(ctx, ErrUnavailable, err)
+	}
+	return true
 }
 
 // givenUp is the error of a call that will get no answer. It also matches whatever ended the call.
@@ -121,14 +157,16 @@ func (g *group) givenUp(ctx context.Context, kind, lastFailure error) error {
 }
 
 // mayRepeat waits as long as a failed attempt calls for, and reports whether there is time for another.
-func (c *Client) mayRepeat(ctx context.Context, g *group, call *call, failure error, wait *backoff) bool {
+func (c *Client) mayRepeat(ctx context.Context, r *course, failure error, mayPause bool) bool {
+	g, call, wait := r.group, r.call, &r.wait
 	// After any other failure the group changes its connection, and paces that itself.
 	switch reply, isReply := failure.(errorReply); {
 	case c.redirected(g, call, failure):
 		call.redirects++
-		if call.redirects > 1 { // two voters whose maps disagree may send it to and fro
+		if call.redirects > 1 && mayPause { // two voters whose maps disagree may send it to and fro
 			_ = wait.sleep(ctx)
 		}
+	case !mayPause:
 	case isMoving(failure):
 		// A move takes a few rounds, so waits grow slowly: by an eighth of the time so far.
 		waited := clock() - call.began

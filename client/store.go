@@ -76,7 +76,10 @@ func (s *Store[T]) Get(ctx context.Context, key string) (Session[T], error) {
 }
 
 func (s *Store[T]) describe(ctx context.Context, args ...any) (Session[T], error) {
-	reply, err := s.client.do(ctx, harmless, args...)
+	return s.described(s.client.do(ctx, harmless, args...))
+}
+
+func (s *Store[T]) described(reply []byte, err error) (Session[T], error) {
 	info, value := fieldsOf(reply, &err).description()
 	if err != nil {
 		return Session[T]{}, err

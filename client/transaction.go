@@ -1,13 +1,11 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"regexp"
 	"slices"
 	"strconv"
-	"time"
 
 	"example.com/muster/internal/store/keyspace"
 )
@@ -19,78 +17,32 @@ import (
 //
 // Its methods are like those of [Store], but only collect the writes until
 // [Transaction.Commit]. It is not safe for concurrent use.
-type Transaction[T any] struct {
-	store  *Store[T]
-	writes []*write
-	claims map[string]string // the key that each alias is given to
-	err    error             // the first mistake
-}
+type Transaction[T any] struct{ collector[T] }
 
 // Transaction returns an empty transaction.
-func (s *Store[T]) Transaction() *Transaction[T] {
-	return &Transaction[T]{store: s, claims: map[string]string{}}
-}
+func (s *Store[T]) Transaction() *Transaction[T] { return &Transaction[T]{collector[T]{store: s}} }
 
-// Create adds a write like [Store.Create].
-func (t *Transaction[T]) Create(key, owner string, value T, options ...Option) {
-	t.add("SESSION.CREATE", key, options, owner, t.encode(key, value))
-}
-
-// Update adds a write like [Store.Update].
-func (t *Transaction[T]) Update(key string, fence int64, value T, options ...Option) {
-	t.add("SESSION.UPDATE", key, options, fence, t.encode(key, value))
-}
-
-// Handover adds a write like [Store.Handover].
-func (t *Transaction[T]) Handover(key string, fence int64, owner string, options ...Option) {
-	t.add("SESSION.HANDOVER", key, options, fence, owner)
-}
-
-// HandoverWith adds a write like [Store.HandoverWith].
-func (t *Transaction[T]) HandoverWith(key string, fence int64, owner string, value T, options ...Option) {
-	t.add("SESSION.HANDOVER", key, options, fence, owner, "VALUE", t.encode(key, value))
-}
-
-// Touch adds a write like [Store.Touch].
-func (t *Transaction[T]) Touch(key string, fence int64, ttl time.Duration) {
-	t.add("SESSION.TOUCH", key, nil, fence, milliseconds(ttl))
-}
-
-// Delete adds a write like [Store.Delete].
-func (t *Transaction[T]) Delete(key string, fence int64, options ...Option) {
-	t.add("SESSION.DELETE", key, options, fence)
-}
-
-func (t *Transaction[T]) encode(key string, value T) []byte {
-	encoded, err := t.store.codec.Encode(value)
-	if err != nil {
-		t.err = cmp.Or(t.err, fmt.Errorf("muster: encoding the value of %q: %w", key, err))
-	}
-	return encoded
-}
-
-func (t *Transaction[T]) reject(format string, args ...any) {
-	t.err = cmp.Or(t.err, fmt.Errorf("%w: %s", ErrRejected, fmt.Sprintf(format, args...)))
-}
-
-func (t *Transaction[T]) add(name, key string, options []Option, args ...any) {
-	c := new(command)
-	c.add(name, key)
-	c.add(args...)
-	w := newWrite(c, key, options)
-	t.writes = append(t.writes, w)
-	for _, r := range w.aliases {
-		if other, claimed := t.claims[r.alias]; claimed {
-			t.reject("%q and %q cannot both have the alias %q", other, key, r.alias)
+// mistake returns the first reason why the writes cannot be a transaction, if there is one.
+func (t *Transaction[T]) mistake() error {
+	claims := map[string]string{} // the key that each alias is given to
+	for _, w := range t.writes {
+		if w.err != nil {
+			return w.err
 		}
-		t.claims[r.alias] = key
+		for _, r := range w.aliases {
+			if other, claimed := claims[r.alias]; claimed {
+				return fmt.Errorf("%w: %q and %q cannot both have the alias %q", ErrRejected, other, w.key, r.alias)
+			}
+			claims[r.alias] = w.key
+		}
+		if w.id != "" {
+			return fmt.Errorf("%w: give the ID to Commit, and not to one write", ErrRejected)
+		}
+		if first := t.writes[0].key; keyspace.HashSlot([]byte(w.key)) != keyspace.HashSlot([]byte(first)) {
+			return fmt.Errorf("%w: %q and %q have different hash slots: give them one {hash tag}", ErrRejected, first, w.key)
+		}
 	}
-	if w.id != "" {
-		t.reject("give the ID to Commit, and not to one write")
-	}
-	if first := t.writes[0].key; keyspace.HashSlot([]byte(key)) != keyspace.HashSlot([]byte(first)) {
-		t.reject("%q and %q have different hash slots: give them one {hash tag}", first, key)
-	}
+	return nil
 }
 
 // Commit makes the writes exactly once, and returns their stamps in the order in
@@ -99,9 +51,9 @@ func (t *Transaction[T]) add(name, key string, options []Option, args ...any) {
 // were made or none. The only option that Commit takes is [ID].
 func (t *Transaction[T]) Commit(ctx context.Context, options ...Option) (stamps []Stamp, err error) {
 	whole := newWrite(new(command), "", options)
-	switch {
-	case t.err != nil || len(t.writes) == 0:
-		return nil, t.err
+	switch err := t.mistake(); {
+	case err != nil || len(t.writes) == 0:
+		return nil, err
 	case whole.command.words > 0 || len(whole.aliases) > 0:
 		return nil, fmt.Errorf("%w: Commit takes no option but ID", ErrRejected)
 	}

@@ -18,6 +18,7 @@ type write struct {
 	key     string
 	aliases []*reservation
 	id      string
+	err     error // why it cannot be made, if it has only been collected
 }
 
 func newWrite(c *command, key string, options []Option) *write {
@@ -44,6 +45,12 @@ func (w *write) addAlias(r reservation) {
 func (w *write) addTokens(c *command) {
 	for _, r := range w.aliases {
 		c.add("ALIAS", r.alias, r.token)
+	}
+}
+
+func (w *write) dropTokens() {
+	for _, r := range w.aliases {
+		r.token = ""
 	}
 }
 
@@ -136,9 +143,7 @@ func (c *Client) withAliases(ctx context.Context, id string, writes []*write, pe
 			return err
 		}
 		for _, w := range writes {
-			for _, r := range w.aliases {
-				r.token = ""
-			}
+			w.dropTokens()
 		}
 		if err := wait.sleep(ctx); err != nil {
 			return outOfTime(err)

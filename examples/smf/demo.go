@@ -42,12 +42,12 @@ type demo struct {
 
 func subscriber(i int) string { return fmt.Sprintf("imsi-00101%010d", i) }
 
-// attach asks the instances in turn, until one gives subscriber i a session.
+// attach asks the instance that the balancer prefers, and then each in turn, until one gives subscriber i a session.
 func (d *demo) attach(ctx context.Context, i int) (session pduSession, err error) {
-	turn := i
+	turn := d.balancer.prefer(subscriber(i))
 	err = retry(ctx, func() error {
-		turn++
 		session, err = d.instances[turn%2].call(ctx, "PUT", "/sessions/"+subscriber(i))
+		turn++
 		return err
 	})
 	return session, err
@@ -55,6 +55,7 @@ func (d *demo) attach(ctx context.Context, i int) (session pduSession, err error
 
 func (d *demo) attachAndKill(ctx context.Context) error {
 	fmt.Printf("%d subscribers attach, to a pool of %d addresses.\n", poolSize, poolSize)
+	fmt.Println("  the balancer sends those of group 0 to A, and those of group 1 to B")
 	var attached atomic.Int32
 	return each(poolSize, func(i int) (err error) {
 		if d.told[i], err = d.attach(ctx, i); err != nil || attached.Add(1) != killAfter {

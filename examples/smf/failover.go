@@ -78,10 +78,14 @@ func (s *smf) takeOver(ctx context.Context, dead string) error {
 	if err != nil {
 		return err
 	}
+	var keys []string
 	for _, info := range taken {
-		session, err := s.sessions.Get(ctx, info.Key)
+		keys = append(keys, info.Key)
+	}
+	for _, found := range s.sessions.GetMany(ctx, keys...) {
+		err := found.Err
 		if err == nil {
-			err = s.n4.adopt(ctx, session.Value)
+			err = s.n4.adopt(ctx, found.Value)
 		}
 		if err != nil && !errors.Is(err, client.ErrNotFound) {
 			return err

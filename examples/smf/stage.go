@@ -23,6 +23,7 @@ type stage struct {
 	dir       string
 	children  []*exec.Cmd
 	upf       *userPlane
+	balancer  *balancer
 	instances [2]*instance
 }
 
@@ -38,6 +39,9 @@ func setStage(ctx context.Context, basePort int) (s *stage, err error) {
 		return s, err
 	}
 	if err := s.startFleet(ctx, basePort); err != nil {
+		return s, err
+	}
+	if s.balancer, err = startBalancer(ctx, fmt.Sprint("127.0.0.1:", basePort), len(s.instances)); err != nil {
 		return s, err
 	}
 	if s.upf, err = startUserPlane(); err != nil {
