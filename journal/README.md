@@ -11,6 +11,8 @@ One file for each key decision: the problem, the options with their numbers, the
 | [identity](identity.md) | copies that share names, restarts that change addresses, and what proves a death |
 | [marks](marks.md) | how a group notices that its disks have been replaced with older copies |
 | [positions](positions.md) | how a client learns of a lost write after its hash slot has moved |
+| [backup-stream](backup-stream.md) | a backup that can leave a pod, and the manifests' zones, schedule and waves |
+| [many-sessions](many-sessions.md) | one call for many sessions, and telling a load balancer which group a key is in |
 | [unreachable-leader](unreachable-leader.md) | how a client gets through to a leader that it cannot reach, and why no leader moves for it |
 | [slow-disks](slow-disks.md) | why no timeout has a ceiling, and how a voter on a full disk rejoins |
 | [voter-structure](voter-structure.md) | one owner for each piece of state, and how that was shown to change nothing |

@@ -4,23 +4,39 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"time"
+
+	"golang.org/x/term"
 
 	"example.com/muster/internal/operate/admin"
 	"example.com/muster/internal/operate/fleet"
 )
 
+// stream, in place of a folder, means standard output or input.
+const stream = "-"
+
 type backupCmd struct {
 	fleetFlag
-	To        string        `required:"" placeholder:"FOLDER" help:"Where to write the backup: a new or empty folder."`
+	To        string        `required:"" placeholder:"FOLDER" help:"Where to write the backup: a new or empty folder, or - for one stream on standard output."`
+	Keep      int           `placeholder:"N" help:"Afterwards delete all but the newest N backups of this fleet in the folders beside that one."`
 	Recipient []string      `placeholder:"AGE-KEY" help:"Encrypt the sessions for this age public key. It may be repeated. Without one, the backup is not encrypted."`
 	MaxRate   float64       `default:"200" placeholder:"MIB" help:"The most MiB a second to take from the fleet (default: ${default})."`
 	Timeout   time.Duration `default:"30s" help:"How long to wait for a group that does not answer (default: ${default})."`
 }
 
 func (c *backupCmd) Run(ctx context.Context) error {
-	if !(c.MaxRate > 0) {
+	switch {
+	case !(c.MaxRate > 0):
 		return errors.New("--max-rate must be above zero")
+	case c.Keep < 0 || c.Keep > 0 && c.To == stream:
+		return errors.New("--keep needs a number above zero, and a folder for --to")
+	case c.To == stream && term.IsTerminal(int(os.Stdout.Fd())):
+		return errors.New("a backup cannot go to a terminal: redirect the output, and give kubectl exec no -t")
+	}
+	options := admin.BackupOptions{Dir: c.To, Recipients: c.Recipient, BytesPerSecond: c.MaxRate * (1 << 20), Patience: c.Timeout}
+	if c.To == stream {
+		options.Stream, os.Stdout = os.Stdout, os.Stderr // so that nothing which is printed can get into the stream
 	}
 	f, unlock, err := c.loadLocked(ctx, (*fleet.Config).LockForBackup, "backup")
 	if err != nil {
@@ -28,12 +44,21 @@ func (c *backupCmd) Run(ctx context.Context) error {
 	}
 	defer unlock()
 	meter := newMeter()
-	options := admin.BackupOptions{Dir: c.To, Recipients: c.Recipient, BytesPerSecond: c.MaxRate * (1 << 20), Patience: c.Timeout}
 	b, err := admin.NewClient(f).Backup(ctx, options, meter)
 	if err != nil {
 		return fmt.Errorf("no backup was made: %w", err)
 	}
 	printer().Backup(b)
 	fmt.Printf("Backed up in %.1f s.\n", meter.elapsed())
+	if c.Keep == 0 {
+		return nil
+	}
+	pruned, err := b.Prune(c.Keep)
+	for _, dir := range pruned {
+		fmt.Printf("Deleted the older backup in %s.\n", dir)
+	}
+	if err != nil {
+		return fmt.Errorf("the backup was made, but older ones could not be deleted: %w", err)
+	}
 	return nil
 }

@@ -2,14 +2,17 @@ package main
 
 import (
 	"bytes"
+	"fmt"
 	"os"
+	"strings"
 
 	"example.com/muster/internal/operate/kube"
 )
 
 type manifestsCmd struct {
 	fleetFlag
-	Image   string `required:"" help:"The container image, built from deploy/Dockerfile."`
+	Image   string `required:"" xor:"output" help:"The container image, built from deploy/Dockerfile."`
+	Waves   bool   `required:"" xor:"output" help:"Print no manifests, but the selectors of the pods to restart in turn for an upgrade, beginning with one pod."`
 	Network string `enum:"host,pod" default:"host" placeholder:"host|pod" help:"Whose IP address a voter binds (default: host). With pod, a group that loses three pods at once needs \"muster recover\"."`
 	Secrets string `enum:"include,omit,only" default:"include" placeholder:"include|omit|only" help:"Which Secrets to print: ${enum}. Without them the output is safe to commit."`
 
@@ -25,11 +28,21 @@ type manifestsCmd struct {
 	NodeSelector  map[string]string `placeholder:"LABEL=VALUE" help:"Run only on nodes with this label."`
 	Tolerate      []string          `placeholder:"KEY[=VALUE][:EFFECT]" help:"Run on nodes with this taint too."`
 	PodMonitor    bool              `help:"Add a PodMonitor, for clusters that have the Prometheus Operator."`
+	Zones         string            `enum:"require,prefer" default:"require" placeholder:"require|prefer" help:"Whether a pod waits rather than be a group's third in one zone (default: require). Use prefer with fewer than three zones."`
+
+	BackupSchedule  string   `placeholder:"CRON" help:"Add a CronJob that makes a backup on this schedule."`
+	BackupClaim     string   `placeholder:"NAME" help:"The existing PersistentVolumeClaim to which it writes."`
+	BackupRecipient []string `placeholder:"AGE-KEY" help:"Encrypt those backups for this age public key."`
+	BackupKeep      int      `placeholder:"N" help:"How many of them to keep (default: 7)."`
 }
 
 func (c *manifestsCmd) Run() error {
 	f, err := c.load()
 	if err != nil {
+		return err
+	}
+	if c.Waves {
+		_, err = fmt.Println(strings.Join(kube.Waves(f.Groups), "\n"))
 		return err
 	}
 	// The output goes straight to kubectl, which must get all of it or none.
@@ -39,7 +52,9 @@ func (c *manifestsCmd) Run() error {
 		Memory: c.Memory, CPU: c.CPU, Storage: c.Storage, StorageClass: c.StorageClass,
 		OperatorStorage: c.OperatorStorage, OperatorStorageClass: c.OperatorStorageClass,
 		PriorityClass: c.PriorityClass, PullSecrets: c.PullSecret, NodeSelector: c.NodeSelector,
-		Tolerations: c.Tolerate, PodMonitor: c.PodMonitor,
+		Tolerations: c.Tolerate, PodMonitor: c.PodMonitor, LooseZones: c.Zones == "prefer",
+		BackupSchedule: c.BackupSchedule, BackupClaim: c.BackupClaim,
+		BackupRecipients: c.BackupRecipient, BackupKeep: c.BackupKeep,
 	}); err != nil {
 		return err
 	}

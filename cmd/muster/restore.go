@@ -18,6 +18,11 @@ type restoreCmd struct {
 }
 
 func (c *restoreCmd) Run(ctx context.Context) error {
+	// This comes before the lock, which a backup that feeds the stream may be holding.
+	b, err := c.open(ctx)
+	if err != nil {
+		return fmt.Errorf("%w\nNothing has been changed", err)
+	}
 	lock := (*fleet.Config).Lock
 	if c.Confirm == "" {
 		lock = (*fleet.Config).LockForBackup // making a plan reads the whole backup, and changes nothing
@@ -28,15 +33,14 @@ func (c *restoreCmd) Run(ctx context.Context) error {
 	}
 	defer unlock()
 	client, meter := admin.NewClient(f), newMeter()
-	b, err := c.open()
-	if err != nil {
-		return fmt.Errorf("%w\nNothing has been changed", err)
-	}
 	plan, err := client.PlanRestore(ctx, b, c.Timeout, meter)
 	if err != nil {
 		return fmt.Errorf("%w\nNothing has been changed", err)
 	}
 	command := client.Command("restore", "%s --confirm %s", c.backupFlags, plan.ID)
+	if c.From == stream {
+		command += "   # with the same stream as its input"
+	}
 	if c.Confirm != plan.ID {
 		printer().RestorePlan(plan)
 		fmt.Printf("Nothing has been changed. To carry out plan %s:\n  %s\n", plan.ID, command)

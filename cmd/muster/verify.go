@@ -1,8 +1,13 @@
 package main
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"os"
+
+	"golang.org/x/term"
 
 	"example.com/muster/internal/operate/backup"
 	"example.com/muster/internal/store/keyspace"
@@ -10,16 +15,40 @@ import (
 
 // backupFlags are embedded by the subcommands that read a backup.
 type backupFlags struct {
-	From     string `required:"" placeholder:"FOLDER" help:"The backup's folder."`
+	From     string `required:"" placeholder:"FOLDER" help:"The backup's folder, or - for a stream on standard input. Unless that is a file, it is kept in TMPDIR or /var/tmp meanwhile."`
 	Identity string `placeholder:"FILE" help:"The age identity file, if the backup is encrypted."`
 }
 
-func (f backupFlags) open() (*backup.Backup, error) {
-	b, err := backup.Open(f.From)
+func (f backupFlags) open(ctx context.Context) (b *backup.Backup, err error) {
+	if f.From == stream {
+		b, err = openStandardInput(ctx)
+	} else {
+		b, err = backup.Open(f.From)
+	}
 	if err == nil && f.Identity != "" {
 		err = b.UseIdentity(f.Identity)
 	}
 	return b, err
+}
+
+// openStandardInput uses /var/tmp, because /tmp is often in memory.
+func openStandardInput(ctx context.Context) (*backup.Backup, error) {
+	if term.IsTerminal(int(os.Stdin.Fd())) {
+		return nil, errors.New("--from - reads a backup from standard input: redirect that, and give kubectl exec -i and no -t")
+	}
+	var b *backup.Backup
+	opened := make(chan error, 1)
+	go func() { // a read of a pipe cannot be interrupted
+		var err error
+		b, err = backup.OpenStream(os.Stdin, cmp.Or(os.Getenv("TMPDIR"), "/var/tmp"))
+		opened <- err
+	}()
+	select {
+	case err := <-opened:
+		return b, err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
 }
 
 type verifyCmd struct {
@@ -27,7 +56,7 @@ type verifyCmd struct {
 }
 
 func (c *verifyCmd) Run(ctx context.Context) error {
-	b, err := c.open()
+	b, err := c.open(ctx)
 	if err != nil {
 		return err
 	}

@@ -14,3 +14,9 @@ patches:
     patch: |-
       - {op: add, path: /spec/template/spec/containers/0/args/-, value: --log-format=json}
       - {op: add, path: /spec/template/metadata/labels/team, value: packet-core}
+  # For a restore in the operator's pod, with --identity /identity/backup.key. Delete the Secret afterwards:
+  #   kubectl -n NAMESPACE create secret generic backup-identity --from-file backup.key
+  - target: {kind: StatefulSet, labelSelector: app=muster-operator}
+    patch: |-
+      - {op: add, path: /spec/template/spec/containers/0/volumeMounts/-, value: {name: identity, mountPath: /identity}}
+      - {op: add, path: /spec/template/spec/volumes/-, value: {name: identity, secret: {secretName: backup-identity, optional: true}}}

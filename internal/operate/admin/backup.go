@@ -31,7 +31,9 @@ const (
 
 // BackupOptions say where and how a backup is made.
 type BackupOptions struct {
-	Dir        string
+	Dir string
+	// Stream, if set, takes the backup in place of Dir.
+	Stream     io.Writer
 	Recipients []string
 	// BytesPerSecond limits all groups together.
 	BytesPerSecond float64
@@ -51,7 +53,7 @@ type backupRun struct {
 	cuts    int
 }
 
-// Backup writes every session to a folder. Each group's part holds all the writes that were
+// Backup writes every session to a folder or a stream. Each group's part holds all the writes that were
 // acknowledged before the call. The caller holds the folder's lock, so that no move begins.
 func (c *Client) Backup(ctx context.Context, o BackupOptions, meter Meter) (*backup.Backup, error) {
 	op, err := c.asOperator(o.Patience)
@@ -74,7 +76,12 @@ func (c *Client) Backup(ctx context.Context, o BackupOptions, meter Meter) (*bac
 		return nil, fmt.Errorf("hash slots are on their way between groups: first run `%s`", c.Command("move", "--finish"))
 	}
 	run := &backupRun{operator: op, keyspace: moves.Finished, meter: meter, limiter: rate.NewLimiter(rate.Limit(o.BytesPerSecond), session.MaxPiece)}
-	if run.writer, err = backup.Create(o.Dir, c.fleet.Name, o.Recipients); err != nil {
+	if o.Stream != nil {
+		run.writer, err = backup.CreateStream(o.Stream, c.fleet.Name, o.Recipients)
+	} else {
+		run.writer, err = backup.Create(o.Dir, c.fleet.Name, o.Recipients)
+	}
+	if err != nil {
 		return nil, err
 	}
 	defer run.writer.Discard()

@@ -13,5 +13,6 @@
 // find accidents. They are no defence against someone who can write to the folder.
 //
 // Read manifest.go and piece.go for the format, then writer.go and reader.go.
+// The files are kept in a folder (folder.go), or in one stream (stream.go).
 // split.go divides a backup among another set of groups.
 package backup

@@ -61,6 +61,14 @@ func (m *Manifest) fileOf(group int) string {
 	return name
 }
 
+// files returns the names of all of a backup's files, in the order in which they are finished.
+func (m *Manifest) files() (names []string) {
+	for _, p := range m.Parts {
+		names = append(names, p.File)
+	}
+	return append(names, manifestFile, sumsFile)
+}
+
 // sums returns the contents of sumsFile, given those of manifestFile.
 func (m *Manifest) sums(manifest []byte) (text []byte) {
 	for _, p := range m.Parts {

@@ -12,7 +12,6 @@ import (
 	"io"
 	"io/fs"
 	"os"
-	"path/filepath"
 	"runtime"
 
 	"filippo.io/age"
@@ -21,14 +20,26 @@ import (
 	"example.com/muster/internal/store/session"
 )
 
-// A Backup is a folder whose manifest has been checked. Its files are checked whenever they are read.
+// A Backup is a folder or a stream whose manifest has been checked. Its files are checked whenever they are read.
 type Backup struct {
 	Manifest
+	// Dir is its folder, or words that stand for the stream.
 	Dir string
 	// ID is a digest of the manifest, and so of every byte of the backup.
 	ID string
 
+	from       source
 	identities []age.Identity
+}
+
+// A source is a folder or a stream.
+type source interface {
+	open(name string) (file io.ReadCloser, size int64, err error)
+}
+
+func idOf(manifest []byte) string {
+	digest := sha256.Sum256(manifest)
+	return hex.EncodeToString(digest[:16])
 }
 
 // Open checks a backup's manifest, and that every file is there at its full length.
@@ -36,7 +47,11 @@ func Open(dir string) (*Backup, error) {
 	if _, err := os.Stat(dir); err != nil {
 		return nil, fmt.Errorf("there is no backup: %w", err)
 	}
-	b := &Backup{Dir: dir}
+	return open(dir, folder(dir))
+}
+
+func open(dir string, from source) (*Backup, error) {
+	b := &Backup{Dir: dir, from: from}
 	text, err := b.readSmall(manifestFile)
 	if err != nil {
 		return nil, err
@@ -46,7 +61,7 @@ func Open(dir string) (*Backup, error) {
 		return nil, err
 	}
 	digest := sha256.Sum256(text)
-	b.ID = hex.EncodeToString(digest[:16])
+	b.ID = idOf(text)
 	switch err := json.Unmarshal(text, &b.Manifest); {
 	case b.Format > format && bytes.Contains(sums, hex.AppendEncode(nil, digest[:])):
 		return nil, fmt.Errorf("the backup in %s has format %d, and this version reads %d: use a newer muster", dir, b.Format, format)
@@ -59,34 +74,42 @@ func Open(dir string) (*Backup, error) {
 		return nil, b.damaged(manifestFile, err)
 	}
 	for _, p := range b.Parts {
-		switch info, err := os.Stat(filepath.Join(dir, p.File)); {
+		file, size, err := from.open(p.File)
+		if err == nil {
+			file.Close()
+		}
+		switch {
 		case errors.Is(err, fs.ErrNotExist):
 			return nil, b.incomplete(p.File)
 		case err != nil:
 			return nil, err
-		case info.Size() < p.Bytes:
-			return nil, b.damaged(p.File, fmt.Errorf("it is truncated, to %d of its %d bytes", info.Size(), p.Bytes))
-		case info.Size() > p.Bytes:
-			return nil, b.damaged(p.File, fmt.Errorf("it has %d bytes, and should have %d", info.Size(), p.Bytes))
+		case size < p.Bytes:
+			return nil, b.damaged(p.File, fmt.Errorf("it is truncated, to %d of its %d bytes", size, p.Bytes))
+		case size > p.Bytes:
+			return nil, b.damaged(p.File, fmt.Errorf("it has %d bytes, and should have %d", size, p.Bytes))
 		}
 	}
 	return b, nil
 }
 
 func (b *Backup) readSmall(name string) ([]byte, error) {
-	text, err := os.ReadFile(filepath.Join(b.Dir, name))
+	file, _, err := b.from.open(name)
 	if errors.Is(err, fs.ErrNotExist) {
-		err = b.incomplete(name)
+		return nil, b.incomplete(name)
+	} else if err != nil {
+		return nil, err
 	}
-	return text, err
+	defer file.Close()
+	const longestManifest = 64 << 20
+	return io.ReadAll(io.LimitReader(file, longestManifest))
 }
 
 func (b *Backup) incomplete(name string) error {
-	return fmt.Errorf("the backup in %s is incomplete: %s is missing; copy the whole folder again, or use another backup", b.Dir, name)
+	return fmt.Errorf("the backup in %s is incomplete: %s is missing; copy all of it again, or use another backup", b.Dir, name)
 }
 
 func (b *Backup) damaged(name string, why error) error {
-	return fmt.Errorf("the backup in %s is damaged: %s: %w; copy the folder again, or use another backup", b.Dir, name, why)
+	return fmt.Errorf("the backup in %s is damaged: %s: %w; copy it again, or use another backup", b.Dir, name, why)
 }
 
 // UseIdentity reads the file of secret keys with which an encrypted backup is to be read.
@@ -130,7 +153,7 @@ func (b *Backup) eachPart(ctx context.Context, work func(ctx context.Context, i 
 // readStored passes a file's bytes to use, and then checks them all. A bad checksum
 // outranks any other error, since damage can look like a wrong key.
 func (b *Backup) readStored(p *Part, use func(io.Reader) error) error {
-	file, err := os.Open(filepath.Join(b.Dir, p.File))
+	file, _, err := b.from.open(p.File)
 	if err != nil {
 		return err
 	}

@@ -9,8 +9,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -20,13 +18,18 @@ import (
 	"example.com/muster/internal/store/session"
 )
 
-// syncEvery keeps few bytes unwritten. The folder may share a disk with
-// voters, whose own syncs would wait behind a large flush.
-const syncEvery = 1 << 20
+// A destination is a folder or a stream.
+type destination interface {
+	// create begins a file, in place of any earlier attempt at it.
+	create(name string) (io.WriteCloser, error)
+	// commit makes the files a backup, and discard deletes what it can of those that are not.
+	commit(names []string) error
+	discard()
+}
 
 // A Writer makes a backup. Add may be called from several goroutines.
 type Writer struct {
-	dir        string
+	to         destination
 	recipients []age.Recipient
 
 	mu       sync.Mutex
@@ -36,7 +39,21 @@ type Writer struct {
 
 // Create begins a backup in a folder, which must be new, empty, or what an interrupted backup left.
 func Create(dir, fleet string, recipients []string) (*Writer, error) {
-	w := &Writer{dir: dir, manifest: Manifest{Format: format, Fleet: fleet, Recipients: recipients}, order: map[int]int{}}
+	w, err := newWriter(folder(dir), fleet, recipients)
+	if err != nil {
+		return nil, err
+	}
+	return w, folder(dir).prepare()
+}
+
+// CreateStream begins a backup that is one stream. The Backup that it ends with describes that, and cannot be read.
+func CreateStream(out io.Writer, fleet string, recipients []string) (*Writer, error) {
+	return newWriter(&streamWriter{out: out}, fleet, recipients)
+}
+
+func newWriter(to destination, fleet string, recipients []string) (*Writer, error) {
+	w := &Writer{to: to, order: map[int]int{}}
+	w.manifest = Manifest{Format: format, Fleet: fleet, Recipients: recipients}
 	for _, text := range recipients {
 		//lint:ignore SA1019 Debian's age has only X25519 keys, and must be able to decrypt a backup.
 		parsed, err := age.ParseRecipients(strings.NewReader(text))
@@ -51,34 +68,11 @@ func Create(dir, fleet string, recipients []string) (*Writer, error) {
 			return nil, fmt.Errorf("cannot encrypt for these recipients: %w", err)
 		}
 	}
-	if err := os.MkdirAll(dir, 0o700); err != nil {
-		return nil, err
-	}
-	entries, err := os.ReadDir(dir)
-	if err != nil {
-		return nil, err
-	}
-	for _, entry := range entries {
-		if name := entry.Name(); !strings.HasSuffix(name, unfinished) && name != "lost+found" {
-			return nil, fmt.Errorf("%s is not empty (it has %s): give each backup a folder of its own", dir, name)
-		}
-	}
-	w.Discard()
 	return w, nil
 }
 
-// unfinished ends the name of every file until the whole backup has been written.
-const unfinished = ".muster-unfinished"
-
 // Discard deletes the files of a backup that has not been finished.
-func (w *Writer) Discard() {
-	entries, _ := os.ReadDir(w.dir)
-	for _, entry := range entries {
-		if strings.HasSuffix(entry.Name(), unfinished) {
-			os.Remove(filepath.Join(w.dir, entry.Name()))
-		}
-	}
-}
+func (w *Writer) Discard() { w.to.discard() }
 
 // A SourceError means that what a voter sent was cut short or unusable. Another attempt may succeed.
 type SourceError struct{ error }
@@ -87,13 +81,13 @@ type SourceError struct{ error }
 // Counter, and numbers the cuts in the order in which it made them. After each piece, Add calls stored.
 func (w *Writer) Add(part Part, cutNumber int, pieces io.Reader, stored func(sessions, bytes int) error) error {
 	part.File = w.manifest.fileOf(part.Group)
-	file, err := os.OpenFile(filepath.Join(w.dir, part.File+unfinished), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	file, err := w.to.create(part.File)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	sum, synced := sha256.New(), &syncingFile{file: file}
-	buffered := bufio.NewWriterSize(io.MultiWriter(sum, synced), session.PieceBytes)
+	sum, size := sha256.New(), new(byteCount)
+	buffered := bufio.NewWriterSize(io.MultiWriter(sum, size, file), session.PieceBytes)
 	plain, finish := io.Writer(buffered), func() error { return nil }
 	if len(w.recipients) > 0 {
 		encrypted, err := age.Encrypt(buffered, w.recipients...)
@@ -116,10 +110,10 @@ func (w *Writer) Add(part Part, cutNumber int, pieces io.Reader, stored func(ses
 	case err != nil:
 		return SourceError{err}
 	}
-	if err := cmp.Or(finish(), buffered.Flush(), file.Sync()); err != nil {
+	if err := cmp.Or(finish(), buffered.Flush(), file.Close()); err != nil {
 		return err
 	}
-	part.Bytes, part.SHA256 = synced.written, hex.EncodeToString(sum.Sum(nil))
+	part.Bytes, part.SHA256 = int64(*size), hex.EncodeToString(sum.Sum(nil))
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.manifest.Parts, w.order[part.Group] = append(w.manifest.Parts, part), cutNumber
@@ -138,51 +132,33 @@ func (w *Writer) Finish() (*Backup, error) {
 		return nil, err
 	}
 	text = append(text, '\n')
-	if err := cmp.Or(w.writeUnfinished(manifestFile, text), w.writeUnfinished(sumsFile, m.sums(text))); err != nil {
+	if err := w.writeSmall(manifestFile, text); err != nil {
 		return nil, err
 	}
-	var names []string
-	for _, p := range m.Parts {
-		names = append(names, p.File)
-	}
-	for _, name := range append(names, manifestFile, sumsFile) {
-		if err := os.Rename(filepath.Join(w.dir, name+unfinished), filepath.Join(w.dir, name)); err != nil {
-			return nil, err
-		}
-	}
-	if err := cmp.Or(syncDir(w.dir), syncDir(filepath.Join(w.dir, ".."))); err != nil {
+	if err := w.writeSmall(sumsFile, m.sums(text)); err != nil {
 		return nil, err
 	}
-	return Open(w.dir)
+	if err := w.to.commit(m.files()); err != nil {
+		return nil, err
+	}
+	if dir, inFolder := w.to.(folder); inFolder {
+		return Open(string(dir))
+	}
+	return &Backup{Manifest: *m, Dir: streamName, ID: idOf(text)}, nil
 }
 
-func (w *Writer) writeUnfinished(name string, text []byte) error {
-	file, err := os.OpenFile(filepath.Join(w.dir, name+unfinished), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+func (w *Writer) writeSmall(name string, text []byte) error {
+	file, err := w.to.create(name)
 	if err != nil {
 		return err
 	}
 	_, err = file.Write(text)
-	return errors.Join(err, file.Sync(), file.Close())
+	return errors.Join(err, file.Close())
 }
 
-func syncDir(path string) error {
-	dir, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
-}
+type byteCount int64
 
-// A syncingFile syncs after every syncEvery bytes.
-type syncingFile struct {
-	file            *os.File
-	written, synced int64
-}
-
-func (f *syncingFile) Write(p []byte) (int, error) {
-	n, err := f.file.Write(p)
-	if f.written += int64(n); err == nil && f.written-f.synced >= syncEvery {
-		f.synced, err = f.written, f.file.Sync()
-	}
-	return n, err
+func (n *byteCount) Write(p []byte) (int, error) {
+	*n += byteCount(len(p))
+	return len(p), nil
 }

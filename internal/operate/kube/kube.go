@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"text/template"
 
 	"example.com/muster/internal/operate/fleet"
@@ -52,11 +53,18 @@ func Write(w io.Writer, f *fleet.Config, o Options) error {
 		return err
 	}
 	encode := base64.StdEncoding.EncodeToString
-	t := template.Must(template.New("").Option("missingkey=error").Funcs(template.FuncMap{
+	t := template.New("")
+	template.Must(t.Option("missingkey=error").Funcs(template.FuncMap{
 		"quote": strconv.Quote,
 		"file": func(name string) (string, error) {
 			text, err := os.ReadFile(filepath.Join(f.Dir, name))
 			return encode(text), err
+		},
+		// nested is a template's text, four columns further in.
+		"nested": func(name string, data any) (string, error) {
+			var text strings.Builder
+			err := t.ExecuteTemplate(&text, name, data)
+			return strings.ReplaceAll(text.String(), "\n", "\n    "), err
 		},
 		"base64": func(text string) string { return encode([]byte(text)) },
 	}).ParseFS(templates, "templates/*"))

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	apps "k8s.io/api/apps/v1"
+	batch "k8s.io/api/batch/v1"
 	core "k8s.io/api/core/v1"
 	networking "k8s.io/api/networking/v1"
 	policy "k8s.io/api/policy/v1"
@@ -61,6 +62,7 @@ func decode(t *testing.T, f *fleet.Config, options Options) cluster {
 			"v1 ConfigMap": &core.ConfigMap{}, "v1 Secret": &core.Secret{}, "v1 Service": &core.Service{},
 			"apps/v1 StatefulSet": &apps.StatefulSet{}, "policy/v1 PodDisruptionBudget": &policy.PodDisruptionBudget{},
 			"networking.k8s.io/v1 NetworkPolicy": &networking.NetworkPolicy{}, "scheduling.k8s.io/v1 PriorityClass": &scheduling.PriorityClass{},
+			"batch/v1 CronJob":                    &batch.CronJob{},
 			"monitoring.coreos.com/v1 PodMonitor": &podMonitor{},
 		}[kind.APIVersion+" "+kind.Kind]
 		check(t, yaml.UnmarshalStrict(document, object))
@@ -78,7 +80,7 @@ func (c cluster) mount(t *testing.T, pod core.PodSpec) *fleet.Config {
 	for _, v := range pod.Volumes {
 		if v.Secret != nil {
 			volumes[v.Name] = get[*core.Secret](c, v.Secret.SecretName).Data
-		} else {
+		} else if v.ConfigMap != nil {
 			volumes[v.Name] = get[*core.ConfigMap](c, v.ConfigMap.Name).BinaryData
 		}
 	}
@@ -187,6 +189,61 @@ func TestNoSecretHoldsAClientsPassword(t *testing.T) {
 	for _, login := range []fleet.Login{{Password: password}, operator} {
 		if user := voter.Authenticate(login, false); user == nil || !user.May(users.Operate) {
 			t.Errorf("%q cannot give orders", login.User)
+		}
+	}
+}
+
+func TestTheBackupJobCanSignAndItsMistakesAreFoundEarly(t *testing.T) {
+	f, o := newFleet(t), options
+	o.BackupSchedule, o.BackupClaim, o.PullSecrets = "30 2 * * *", "backups", []string{"registry"}
+	c := decode(t, f, o)
+	pod := get[*batch.CronJob](c, "backup").Spec.JobTemplate.Spec.Template.Spec
+	_, err := c.mount(t, pod).OperatorKey()
+	check(t, err)
+	if len(pod.ImagePullSecrets) != 1 {
+		t.Errorf("the job has the pull secrets %v", pod.ImagePullSecrets)
+	}
+	for _, bad := range []Options{
+		{BackupSchedule: "@daily"}, {BackupClaim: "backups"}, {BackupSchedule: "daily", BackupClaim: "backups"},
+		{BackupSchedule: "@daily", BackupClaim: "backups", BackupRecipients: []string{"AGE-SECRET-KEY-1"}},
+	} {
+		if Write(&bytes.Buffer{}, f, bad) == nil {
+			t.Errorf("%+v is accepted", bad)
+		}
+	}
+}
+
+func TestNoZoneMayHaveAMajorityUnlessThatIsAskedFor(t *testing.T) {
+	for _, loose := range []bool{false, true} {
+		pod := get[*apps.StatefulSet](decode(t, newFleet(t), Options{LooseZones: loose}), "g1-s2").Spec.Template.Spec
+		last := pod.TopologySpreadConstraints[len(pod.TopologySpreadConstraints)-1]
+		enforced := last.WhenUnsatisfiable == core.DoNotSchedule && last.MaxSkew == 2 && *last.MinDomains > fleet.Slots
+		if enforced == loose || last.LabelSelector.MatchLabels["group"] != "1" {
+			t.Errorf("with loose %v: %+v", loose, last)
+		}
+	}
+}
+
+func TestWavesBeginWithOnePodAndTakeEachOnce(t *testing.T) {
+	for _, groups := range []int{1, 3, 90} {
+		taken := map[fleet.Voter]bool{}
+		for i, text := range Waves(groups) {
+			selector, err := labels.Parse(text)
+			check(t, err)
+			inWave := map[int]bool{}
+			for n := range groups * fleet.Slots {
+				v := fleet.Voter{Group: n / fleet.Slots, Slot: n % fleet.Slots}
+				if !selector.Matches(labels.Set{"app": "muster", "group": fmt.Sprint(v.Group), "slot": fmt.Sprint(v.Slot)}) {
+					continue
+				}
+				if taken[v] || inWave[v.Group] || len(inWave) >= []int{1, 4, 40}[min(i, 2)] {
+					t.Fatalf("wave %d of %d groups, %s, takes %v", i, groups, text, v)
+				}
+				taken[v], inWave[v.Group] = true, true
+			}
+		}
+		if len(taken) != groups*fleet.Slots {
+			t.Errorf("%d pods of %d groups are taken", len(taken), groups)
 		}
 	}
 }

@@ -96,6 +96,20 @@ func Selector(first, end int) string {
 	return "app=muster,group in (" + strings.Join(numbers, ",") + ")"
 }
 
+// Waves returns selectors that take every voter's pod once, and never two of a group together. An upgrade
+// that goes through them in order tries one pod, then four, and then at most forty at a time.
+func Waves(groups int) (selectors []string) {
+	sizes := []int{1, 4, 40}
+	for slot := range fleet.Slots {
+		for first := 0; first < groups; {
+			end := min(first+sizes[min(len(selectors), len(sizes)-1)], groups)
+			selectors = append(selectors, fmt.Sprintf("%s,slot=%d", Selector(first, end), slot))
+			first = end
+		}
+	}
+	return selectors
+}
+
 // checkHostPorts returns an error unless any of the pods can share any node's network.
 func checkHostPorts(pods []pod) error {
 	const remedy = "change its port in fleet.toml, or pass --network pod"

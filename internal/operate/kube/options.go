@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 
+	"example.com/muster/internal/operate/backup"
 	"example.com/muster/internal/operate/fleet"
 )
 
@@ -40,6 +42,15 @@ type Options struct {
 	// PodMonitor adds an object for the Prometheus Operator, which must be installed.
 	PodMonitor bool
 
+	// LooseZones only prefers to spread a group over zones. Otherwise no zone may have three of its voters.
+	LooseZones bool
+
+	// BackupSchedule, if set, is a cron schedule on which backups go to the PersistentVolumeClaim BackupClaim.
+	// They are encrypted for BackupRecipients, and the newest BackupKeep are kept.
+	BackupSchedule, BackupClaim string
+	BackupRecipients            []string
+	BackupKeep                  int
+
 	// NoSecrets and OnlySecrets each select a part of the manifests.
 	NoSecrets, OnlySecrets bool
 }
@@ -59,6 +70,11 @@ func (o *Options) complete(s fleet.Settings) error {
 	o.CPU = cmp.Or(o.CPU, "250m")
 	o.Memory = cmp.Or(o.Memory, fmt.Sprint(neededMiB, "Mi"))
 
+	o.BackupKeep = cmp.Or(o.BackupKeep, 7)
+	if err := o.checkBackup(); err != nil {
+		return err
+	}
+
 	memory, err := parseQuantity(o.Memory)
 	for _, size := range []string{o.Storage, o.OperatorStorage, o.CPU} {
 		_, bad := parseQuantity(size)
@@ -67,6 +83,20 @@ func (o *Options) complete(s fleet.Settings) error {
 	if err == nil && memory < float64(neededMiB<<20) {
 		return fmt.Errorf("a voter limited to %s could be killed before it answers OOM: give it %dMi, or lower max_store_mib in fleet.toml", o.Memory, neededMiB)
 	}
+	return err
+}
+
+// checkBackup finds now the mistakes that would otherwise make a job fail at night.
+func (o *Options) checkBackup() error {
+	switch {
+	case o.BackupSchedule == "" && o.BackupClaim == "" && len(o.BackupRecipients) == 0:
+		return nil
+	case o.BackupSchedule == "" || o.BackupClaim == "" || o.BackupKeep < 0:
+		return errors.New("a scheduled backup needs both --backup-schedule and --backup-claim, and must keep at least one")
+	case len(strings.Fields(o.BackupSchedule)) != 5 && !strings.HasPrefix(o.BackupSchedule, "@"):
+		return fmt.Errorf(`%q is not a cron schedule: write five fields, like "30 2 * * *"`, o.BackupSchedule)
+	}
+	_, err := backup.CreateStream(io.Discard, "", o.BackupRecipients)
 	return err
 }
 

@@ -38,5 +38,6 @@
 {{- if not .Options.OnlySecrets}}
 {{- template "fleet.yaml" .}}
 {{- template "operator.yaml" .}}
+{{- template "backup.yaml" .}}
 {{- template "groups.yaml" .}}
 {{- end}}

@@ -56,6 +56,15 @@ spec:
           whenUnsatisfiable: ScheduleAnyway
           labelSelector:
             matchLabels: {app: muster, group: "{{$group}}"}
+        {{- if not $.Options.LooseZones}}
+        # No zone may have three. With fewer zones than minDomains, maxSkew is simply the most in one zone.
+        - maxSkew: 2
+          minDomains: 6
+          topologyKey: topology.kubernetes.io/zone
+          whenUnsatisfiable: DoNotSchedule
+          labelSelector:
+            matchLabels: {app: muster, group: "{{$group}}"}
+        {{- end}}
       containers:
         - name: muster
           image: {{quote $.Options.Image}}

@@ -34,7 +34,11 @@ spec:
             - {name: config, mountPath: /fleet/routes.pub, subPath: routes.pub}
             - {name: secret, mountPath: /fleet/credentials}
             - {name: secret, mountPath: /fleet/operator}
+            - {name: scratch, mountPath: /var/tmp}
       volumes:
+        # A backup that comes on standard input is kept here, on the node's disk, while it is read.
+        - name: scratch
+          emptyDir: {}
         - name: config
           configMap: {name: muster}
         - name: secret

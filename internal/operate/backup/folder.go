@@ -1,0 +1,127 @@
+package backup
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+)
+
+// syncEvery keeps few bytes unwritten. The folder may share a disk with
+// voters, whose own syncs would wait behind a large flush.
+const syncEvery = 1 << 20
+
+// unfinished ends the name of every file until the whole backup has been written.
+const unfinished = ".muster-unfinished"
+
+// A folder is the path of a directory that holds a backup's files.
+type folder string
+
+// prepare insists that the folder is new, empty, or what an interrupted backup left.
+func (f folder) prepare() error {
+	if err := os.MkdirAll(string(f), 0o700); err != nil {
+		return err
+	}
+	entries, err := os.ReadDir(string(f))
+	if err != nil {
+		return err
+	}
+	for _, entry := range entries {
+		if name := entry.Name(); !strings.HasSuffix(name, unfinished) && name != "lost+found" {
+			return fmt.Errorf("%s is not empty (it has %s): give each backup a folder of its own", f, name)
+		}
+	}
+	f.discard()
+	return nil
+}
+
+func (f folder) path(name string) string { return filepath.Join(string(f), name) }
+
+func (f folder) discard() {
+	entries, _ := os.ReadDir(string(f))
+	for _, entry := range entries {
+		if strings.HasSuffix(entry.Name(), unfinished) {
+			os.Remove(f.path(entry.Name()))
+		}
+	}
+}
+
+func (f folder) create(name string) (io.WriteCloser, error) {
+	file, err := os.OpenFile(f.path(name+unfinished), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	return &syncingFile{file: file}, err
+}
+
+func (f folder) commit(names []string) error {
+	for _, name := range names {
+		if err := os.Rename(f.path(name+unfinished), f.path(name)); err != nil {
+			return err
+		}
+	}
+	return cmp.Or(syncDir(string(f)), syncDir(f.path("..")))
+}
+
+func (f folder) open(name string) (io.ReadCloser, int64, error) {
+	info, err := os.Stat(f.path(name))
+	if err != nil {
+		return nil, 0, err
+	}
+	file, err := os.Open(f.path(name))
+	return file, info.Size(), err
+}
+
+func syncDir(path string) error {
+	dir, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}
+
+// A syncingFile syncs after every syncEvery bytes, and on closing.
+type syncingFile struct {
+	file            *os.File
+	written, synced int64
+}
+
+func (f *syncingFile) Write(p []byte) (int, error) {
+	n, err := f.file.Write(p)
+	if f.written += int64(n); err == nil && f.written-f.synced >= syncEvery {
+		f.synced, err = f.written, f.file.Sync()
+	}
+	return n, err
+}
+
+func (f *syncingFile) Close() error { return errors.Join(f.file.Sync(), f.file.Close()) }
+
+// Prune deletes the backups in the folders beside b's that are of the same fleet and older, until so many are left,
+// counting b. It deletes only the files that a sound manifest names, and returns the folders that it has emptied.
+func (b *Backup) Prune(keep int) (pruned []string, err error) {
+	parent := filepath.Join(b.Dir, "..")
+	entries, err := os.ReadDir(parent)
+	if err != nil {
+		return nil, err
+	}
+	newestFirst := func(x, y *Backup) int { return y.Parts[0].CutAt.Compare(x.Parts[0].CutAt) }
+	var older []*Backup
+	for _, entry := range entries {
+		other, err := Open(filepath.Join(parent, entry.Name()))
+		if err == nil && entry.IsDir() && other.Fleet == b.Fleet && newestFirst(b, other) < 0 {
+			older = append(older, other)
+		}
+	}
+	slices.SortFunc(older, newestFirst)
+	for _, old := range older[min(keep-1, len(older)):] {
+		for _, name := range old.files() {
+			if err := os.Remove(folder(old.Dir).path(name)); err != nil {
+				return pruned, err
+			}
+		}
+		_ = os.Remove(old.Dir) // it stays if someone has put more in it
+		pruned = append(pruned, old.Dir)
+	}
+	return pruned, nil
+}

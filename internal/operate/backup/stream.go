@@ -1,0 +1,174 @@
+package backup
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"sync"
+)
+
+// A stream has the same files as a folder. Groups are read side by side and their sizes are not known beforehand,
+// which rules out tar. So after streamMagic come frames, each of which adds bytes to a file:
+//
+//	+-------------------+-------------------------------+------+-------+
+//	| name's length: 1  | bytes' length, big-endian: 4  | name | bytes |
+//	+-------------------+-------------------------------+------+-------+
+//
+// A frame with no bytes begins its file afresh, as when a group is read again from another voter. SHA256SUMS is
+// written last, in one frame, so no prefix of a stream is a backup.
+const (
+	streamMagic = "muster backup stream 1\n"
+	frameHeader = 5
+	// streamName stands where messages would name a folder.
+	streamName = "the stream"
+)
+
+// A streamWriter holds one frame at a time.
+type streamWriter struct {
+	mu    sync.Mutex
+	out   io.Writer
+	begun bool
+	err   error // the first, after which nothing more is written
+}
+
+func (s *streamWriter) frame(name string, data []byte) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	var header []byte
+	if !s.begun {
+		header, s.begun = []byte(streamMagic), true
+	}
+	header = binary.BigEndian.AppendUint32(append(header, byte(len(name))), uint32(len(data)))
+	for _, part := range [][]byte{append(header, name...), data} {
+		if s.err == nil && len(part) > 0 {
+			_, s.err = s.out.Write(part)
+		}
+	}
+	return s.err
+}
+
+func (s *streamWriter) create(name string) (io.WriteCloser, error) {
+	return streamFile{s, name}, s.frame(name, nil)
+}
+
+func (s *streamWriter) discard() {}
+
+func (s *streamWriter) commit([]string) error {
+	if file := regularFile(s.out); file != nil {
+		return file.Sync()
+	}
+	return nil
+}
+
+// regularFile returns nil for a pipe, or anything else that is no file on a disk.
+func regularFile(stream any) *os.File {
+	if file, ok := stream.(*os.File); ok {
+		if info, err := file.Stat(); err == nil && info.Mode().IsRegular() {
+			return file
+		}
+	}
+	return nil
+}
+
+type streamFile struct {
+	stream *streamWriter
+	name   string
+}
+
+func (f streamFile) Write(p []byte) (int, error) {
+	if len(p) == 0 {
+		return 0, nil
+	}
+	return len(p), f.stream.frame(f.name, p)
+}
+
+func (streamFile) Close() error { return nil }
+
+// OpenStream is Open for a stream. A restore reads a backup twice, and changes nothing until it has read it once. So
+// unless r is a file, the stream is first copied, still encrypted, to a file without a name in the folder scratch.
+func OpenStream(r io.Reader, scratch string) (*Backup, error) {
+	file := regularFile(r)
+	if file == nil {
+		var err error
+		if file, err = spool(r, scratch); err != nil {
+			return nil, fmt.Errorf("cannot keep the stream in %s while it is read: %w; set TMPDIR to a folder with room for it", scratch, err)
+		}
+	}
+	files, err := indexStream(file)
+	if err != nil {
+		return nil, fmt.Errorf("the backup in %s is damaged: %w; send it again, or use another backup", streamName, err)
+	}
+	return open(streamName, files)
+}
+
+func spool(r io.Reader, scratch string) (*os.File, error) {
+	file, err := os.CreateTemp(scratch, "muster-backup-")
+	if err != nil {
+		return nil, err
+	}
+	if err = os.Remove(file.Name()); err == nil {
+		_, err = io.Copy(&syncingFile{file: file}, r)
+	}
+	if err != nil {
+		file.Close()
+	}
+	return file, err
+}
+
+// A streamIndex has, by name, where each file's bytes are.
+type streamIndex map[string][]*io.SectionReader
+
+var errTruncatedStream = errors.New("it is truncated")
+
+func indexStream(file *os.File) (streamIndex, error) {
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	var at int64
+	next := func(n int) []byte {
+		data := make([]byte, n)
+		if at += int64(n); err == nil && at > info.Size() {
+			err = errTruncatedStream
+		} else if err == nil {
+			_, err = file.ReadAt(data, at-int64(n))
+		}
+		return data
+	}
+	if magic := next(len(streamMagic)); err == nil && string(magic) != streamMagic {
+		return nil, errors.New("it is not what `muster backup --to -` writes, or is from a newer version")
+	}
+	index := streamIndex{}
+	for err == nil && len(index[sumsFile]) == 0 {
+		header := next(frameHeader)
+		name, length := string(next(int(header[0]))), int64(binary.BigEndian.Uint32(header[1:]))
+		if length == 0 {
+			delete(index, name)
+		} else {
+			index[name] = append(index[name], io.NewSectionReader(file, at, length))
+		}
+		at += length
+	}
+	switch {
+	case err == nil && at > info.Size():
+		err = errTruncatedStream
+	case err == nil && at < info.Size():
+		err = errors.New("there is more after its end")
+	}
+	return index, err
+}
+
+func (x streamIndex) open(name string) (io.ReadCloser, int64, error) {
+	if len(x[name]) == 0 {
+		return nil, 0, fs.ErrNotExist
+	}
+	var size int64
+	var readers []io.Reader
+	for _, section := range x[name] {
+		readers, size = append(readers, io.NewSectionReader(section.Outer())), size+section.Size()
+	}
+	return io.NopCloser(io.MultiReader(readers...)), size, nil
+}

@@ -1,0 +1,110 @@
+package backup
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"filippo.io/age"
+
+	"example.com/muster/internal/store/keyspace"
+	"example.com/muster/internal/store/session"
+)
+
+// writeTo makes a backup of two groups, in which the first attempt at each is cut short.
+func writeTo(t *testing.T, w *Writer, at time.Time, items ...session.Item) *Backup {
+	for group := range 2 {
+		part, sent := stream(keyspace.Even(2), group, items)
+		part.CutAt = at
+		expectError(t, w.Add(part, group, bytes.NewReader(sent[:len(sent)-1]), ignoreStored), "ends before")
+		must(t, w.Add(part, group, bytes.NewReader(sent), ignoreStored))
+	}
+	b, err := w.Finish()
+	must(t, err)
+	return b
+}
+
+func TestAStreamOutlastsAttemptsThatFailedAndHidesItsSessions(t *testing.T) {
+	identity, err := age.GenerateX25519Identity()
+	must(t, err)
+	var sent bytes.Buffer
+	w, err := CreateStream(&sent, "source", []string{identity.Recipient().String()})
+	must(t, err)
+	large := sessionWith("large")
+	large.Value = make([]byte, 3*session.PieceBytes) // so that some of a failed attempt is sent
+	written := writeTo(t, w, time.Now(), large, sessionWith("a", "alias"), sessionWith("b"))
+	if bytes.Contains(sent.Bytes(), []byte("value of")) {
+		t.Error("the stream shows a value")
+	}
+
+	scratch := t.TempDir()
+	b, err := OpenStream(&sent, scratch)
+	must(t, err)
+	b.identities = []age.Identity{identity}
+	split, err := b.Split(t.Context(), keyspace.Even(1), ignoreProgress)
+	must(t, err)
+	if left, _ := os.ReadDir(scratch); b.ID != written.ID || split.Shares[0].Sessions != 3 || len(left) > 0 {
+		t.Errorf("%s is read as %s, with %+v, and leaves %v", written.ID, b.ID, split.Shares, left)
+	}
+}
+
+func TestNoTruncatedOrChangedStreamIsABackup(t *testing.T) {
+	var sent bytes.Buffer
+	w, err := CreateStream(&sent, "source", nil)
+	must(t, err)
+	written := writeTo(t, w, time.Now(), sessionWith("a"), sessionWith("b"))
+	file, err := os.Create(filepath.Join(t.TempDir(), "stream"))
+	must(t, err)
+	defer file.Close()
+	read := func(data []byte) (*Backup, error) {
+		must(t, file.Truncate(0))
+		_, err := file.WriteAt(data, 0)
+		must(t, err)
+		b, err := OpenStream(file, "/nowhere") // a file is read in place
+		if err == nil {
+			err = b.CheckSums(t.Context())
+		}
+		return b, err
+	}
+	whole := sent.Bytes()
+	for i := range whole {
+		_, err := read(whole[:i])
+		expectError(t, err, "truncated")
+		changed := slices.Clone(whole)
+		changed[i] ^= 1
+		// Only the name in a frame that begins a file, and so has nothing to discard, does not matter.
+		if b, err := read(changed); err == nil && b.ID != written.ID {
+			t.Fatalf("with byte %d changed it is another backup", i)
+		}
+	}
+	_, err = read(slices.Concat(whole, whole))
+	expectError(t, err, "more after its end")
+	_, err = read(whole)
+	must(t, err)
+	_, err = OpenStream(&sent, "/nowhere")
+	expectError(t, err, "set TMPDIR")
+}
+
+func TestPruningDeletesOnlyOlderBackupsOfTheSameFleet(t *testing.T) {
+	parent, now := t.TempDir(), time.Now()
+	create := func(name, fleet string, age time.Duration) *Backup {
+		w, err := Create(filepath.Join(parent, name), fleet, nil)
+		must(t, err)
+		return writeTo(t, w, now.Add(-age))
+	}
+	create("annotated", "ours", 4*time.Hour)
+	create("oldest", "ours", 3*time.Hour)
+	create("foreign", "theirs", 2*time.Hour)
+	create("previous", "ours", time.Hour)
+	create("future", "ours", -time.Hour)
+	must(t, os.WriteFile(filepath.Join(parent, "annotated", "notes"), nil, 0o600))
+	pruned, err := create("newest", "ours", 0).Prune(2)
+	must(t, err)
+	left, _ := filepath.Glob(filepath.Join(parent, "*", manifestFile))
+	if _, err := os.Stat(filepath.Join(parent, "annotated", "notes")); err != nil || len(pruned) != 2 || len(left) != 4 {
+		t.Errorf("pruned %v, and left %v: %v", pruned, left, err)
+	}
+}
