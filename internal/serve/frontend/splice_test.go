@@ -34,7 +34,7 @@ func TestAFrozenRelayCannotDeliverAWriteAfterItsIDIsForgotten(t *testing.T) {
 	spliced.arrive(frame(write...))
 	spliced.serve(b)
 	if got := direct.ask(b, "GET", "n"); got != `"1"` || !spliced.closed {
-		t.Errorf("the counter is %s, and closed is %v", got, spliced.closed)
+		t.Errorf("[exactly-once] the counter is %s, and closed is %v", got, spliced.closed)
 	}
 	if got := direct.ask(b, write...); got != "2" {
 		t.Errorf("the ID was not forgotten, so this shows nothing: a repeat gives %s", got)
