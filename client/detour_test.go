@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -144,6 +145,32 @@ func cutOff(t *testing.T, f *rig.Fleet, dial dialer, cut func(*rig.Process)) {
 		})
 	}
 	(&stormy{t: t, trouble: trouble}).storm(writers...)
+}
+
+// The group is idle, so its leader seldom speaks, and no call waits for long.
+func TestANewAndImpatientClientThatIsRefusedByALeaderIsServed(t *testing.T) {
+	t.Parallel()
+	f := rigtest.New(t, rig.Options{})
+	voters := f.Boot()[0]
+	leader, follower := f.Leader(voters...), f.Followers(voters...)[0]
+	c := must(client.Dial(t.Context(), client.Options{
+		Addrs: []string{follower.Addr()},
+		Dialer: func(ctx context.Context, network, addr string) (net.Conn, error) {
+			if addr == leader.Addr() {
+				return nil, syscall.ECONNREFUSED
+			}
+			return new(net.Dialer).DialContext(ctx, network, addr)
+		},
+	}))
+	defer c.Close()
+	c.ForgetFollowers()
+	began := time.Now()
+	f.Await("it is served", func() error {
+		ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+		defer cancel()
+		return c.Ping(ctx)
+	})
+	t.Logf("it took %v", time.Since(began))
 }
 
 func TestNobodySplicesToALeaderThatIsFrozenOrDead(t *testing.T) {

@@ -15,7 +15,7 @@ type Found[T any] struct {
 }
 
 // GetMany reads sessions side by side, and returns a result for each key, in their order. Each read is
-// linearizable by itself: together they are no snapshot. It costs far less than a goroutine for each [Store.Get].
+// linearizable by itself: together they are no snapshot. It starts one goroutine for each group.
 func (s *Store[T]) GetMany(ctx context.Context, keys ...string) []Found[T] {
 	calls := make([]*call, len(keys))
 	for i, key := range keys {

@@ -236,3 +236,4 @@ Each has a regression test.
 - A shrink said that a group held no sessions after another operator had moved some there, and no command could bring that group back. Found by the same attack; `muster.TestAShrinkNoticesAnotherOperatorsMoveToAGroupThatItRetires`.
 - A fleet that was rolled back past two moves passed every check of `status`, and could not be backed up until sessions had been deleted. Found by the same attack; `muster.TestAFleetThatIsRolledBackPastTwoMovesKeepsItsSessionsByABackup`.
 - From a folder older than a grow, the plan of `recover` did not name the new groups as silent. Found by the same attack; `muster.TestAFolderFromBeforeAGrowNamesTheGroupThatItCannotAsk`.
+- The manifests' Secret for the operator's pod lacked `operators.pem`, which commands need once they gather the record of moves from the fleet, so `muster backup` failed there. Found by running a backup with only that pod's files; `kube.TestOperatorCanOrderButNobodyCanCertify`.

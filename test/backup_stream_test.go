@@ -69,7 +69,7 @@ func TestAScheduledBackupNeedsNoRecordAndKeepsTheNewest(t *testing.T) {
 	backups := t.TempDir()
 	for _, name := range []string{"first", "second", "third"} {
 		dir := t.TempDir()
-		for _, file := range []string{"fleet.toml", "routes.pub", "credentials/ca.pem", "operator/operator.key"} {
+		for _, file := range []string{"fleet.toml", "routes.pub", "credentials/ca.pem", "credentials/operators.pem", "operator/operator.key"} {
 			text, err := os.ReadFile(filepath.Join(s.Config.Dir, file))
 			must(t, err)
 			must(t, os.MkdirAll(filepath.Dir(filepath.Join(dir, file)), 0o700))

@@ -121,7 +121,10 @@ func TestEachPodHasItsNameAndOnlyItsOwnKey(t *testing.T) {
 
 func TestOperatorCanOrderButNobodyCanCertify(t *testing.T) {
 	f, c := apply(t)
-	_, err := c.mount(t, get[*apps.StatefulSet](c, "operator").Spec.Template.Spec).OperatorKey()
+	inPod := c.mount(t, get[*apps.StatefulSet](c, "operator").Spec.Template.Spec)
+	_, err := inPod.OperatorKey()
+	check(t, err)
+	_, err = inPod.Operators() // with which it checks the record of moves
 	check(t, err)
 	authority, err := os.ReadFile(filepath.Join(f.Dir, "operator", "authority.pem"))
 	check(t, err)

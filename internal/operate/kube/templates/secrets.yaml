@@ -4,6 +4,7 @@ kind: Secret
 metadata: {name: muster-operator, namespace: {{quote .Namespace}}}
 data:
   ca.pem: {{file "credentials/ca.pem"}}
+  operators.pem: {{file "credentials/operators.pem"}}
   users.json: {{base64 .Users}}
   operator.key: {{file "operator/operator.key"}}
 ---
