@@ -31,7 +31,7 @@ func TestABackupGoesThroughAPipeAndBackUnlessItIsTruncated(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, rig.Options{Groups: 2})
 	s.fill(40)
-	identity, err := age.GenerateX25519Identity()
+	identity, err := age.GenerateHybridIdentity()
 	must(t, err)
 	key := filepath.Join(t.TempDir(), "key")
 	must(t, os.WriteFile(key, []byte(identity.String()), 0o600))

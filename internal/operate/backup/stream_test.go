@@ -28,7 +28,7 @@ func writeTo(t *testing.T, w *Writer, at time.Time, items ...session.Item) *Back
 }
 
 func TestAStreamOutlastsAttemptsThatFailedAndHidesItsSessions(t *testing.T) {
-	identity, err := age.GenerateX25519Identity()
+	identity, err := age.GenerateHybridIdentity()
 	must(t, err)
 	var sent bytes.Buffer
 	w, err := CreateStream(&sent, "source", []string{identity.Recipient().String()})
