@@ -19,7 +19,7 @@ States for the smallest useful bound, one roll call in term 2:
 |---|--:|--:|---|
 | disks, backups and claimants in the state; **one** copy allowed | 5,046,373 | 32 s | not tried |
 | claimants appear when they act, on any disk; unlimited copies | 2,496,906 | 29 s | unfinished after 40 s |
-| a process dies only to make room; the report round is one step; doomed calls are cut | 142,812 | 1.9 s | unfinished after 60 s |
+| a process dies only to make room; the recheck is one step; doomed calls are cut | 142,812 | 1.9 s | unfinished after 60 s |
 | a promiser is just sound or unsound | 16,841 | 0.2 s | unfinished after 90 s |
 | count an entry's acknowledgements, not who gave them | 10,764 | 0.1 s | a false alarm after 123 s |
 | cut calls that too many slots have already passed | 3,617 | | 1,721,125 states, 52 s |
@@ -43,7 +43,7 @@ are our evidence that they did not cut away the dangerous runs.
 ## Wrong turns
 - **A false alarm.** At three terms Spin reported a stale quorum. A promiser had installed its founding after the new era had already replaced it, so one
   slot had two voters in one era. The model's one-step handoff had failed to retire a voter that had not started yet; the real one retires it by its id.
-- **Mutants that failed for the wrong reason.** With only the loss check on, "no report round" was caught at once, and we nearly left it there. The trace
+- **Mutants that failed for the wrong reason.** With only the loss check on, "no recheck" was caught at once, and we nearly left it there. The trace
   showed one term founded again and again, overwriting the model's own record of the log. Once that was forbidden the mutant *passed* at two terms.
   A real loss needs an election in between, so it now runs with three. Read the counterexample, even when it is the one you wanted.
 - **A rule that looked harmless.** "Retire and seat in one entry" loses no write within four entries, though it lets a superseded voter count.

@@ -22,7 +22,7 @@ and one dead pod wait until something, even an empty process, runs in the fifth 
 
 - **Promises outlive their makers.** A and B promise, lose their disks and are rebuilt; then a superseded C, with D and
   E, completes the roll call. Two eras have a quorum, though only one slot was ever unsound at a time. Hence the
-  report round. 6,000 random seeds did not find this; it came from reading, and a script then forked 47 runs of 50.
+  recheck. 6,000 random seeds did not find this; it came from reading, and a script then forked 47 runs of 50.
 - **The directory was read only at start.** A successor started just before its predecessor's last write reported
   a log without it. Every report now looks afresh.
 - **A separate era counter** let an abandoned roll call leave a later era with older data. The promise is the Raft term.

@@ -99,7 +99,7 @@ Clean seeds are weak evidence, and the mutants say how weak. `go run ./tools/mut
 | no new seal for a copied voter | `liveness` | **none of 500** |
 | a roll call of three slots | `fork` | seed 4: `liveness` |
 | a roll call of four slots | `fork` | seed 4: `liveness` |
-| no report round | `fork` | **none of 500** |
+| no recheck | `fork` | **none of 500** |
 | a term not inherited | `fork` | **none of 500** |
 | the directory read only once | `fork` | seed 70: `fork` |
 | a founding in a new subdirectory | `self-harm` | **none of 500** |

@@ -206,10 +206,10 @@ inline promise_unsoundly() {
 	me.unsound = true
 }
 
-/* The report round begins after the last promise, and a promiser never returns
+/* The recheck begins after the last promise, and a promiser never returns
  * once it has gone. So five reports prove that there was one instant at which
  * all five were waiting. This step is that instant. */
-#ifdef NO_REPORT_ROUND
+#ifdef NO_RECHECK
 #define REPORTS(n) HAS_PROMISED(n)
 #else
 #define REPORTS(n) (HAS_PROMISED(n) && EITHER(WAITS, n))

@@ -67,7 +67,7 @@ var mutants = []struct {
 
 	{"a roll call of three slots", check{"rollcall", "ROLL=3 UNSOUND=1 LOSS_ONLY"}, "no_saved_write_is_lost"},
 	{"a roll call of four slots", check{"rollcall", "ROLL=4 LOSS_ONLY"}, "no_saved_write_is_lost"},
-	{"no report round", check{"rollcall", "NO_REPORT_ROUND TERMS=3 UNSOUND=1 LOSS_ONLY"}, "no_saved_write_is_lost"},
+	{"no recheck", check{"rollcall", "NO_RECHECK TERMS=3 UNSOUND=1 LOSS_ONLY"}, "no_saved_write_is_lost"},
 	{"the promised term is not inherited", check{"rollcall", "TERM_NOT_INHERITED TERMS=4 UNSOUND=0 LOSS_ONLY"}, "no_saved_write_is_lost"},
 	{"any log may win", check{"rollcall", "ANY_LOG_WINS LOSS_ONLY"}, "no_saved_write_is_lost"},
 

@@ -15,7 +15,7 @@ var failoverMutants = []mutant{
 		{"protocol/voter/handoff.go", "l.changing = err == nil", "l.changing = err == nil && false"},
 	}},
 	{"a refused copy counts as a learner's restart", "TestARefusedCopyDoesNotShortenTheWaitForASlowLearner", []edit{
-		{"protocol/voter/contest.go", ` && ruling.Refusal == "" && (`, " && ("},
+		{"protocol/voter/contest.go", ` && restarted && ruling.Refusal == ""`, " && restarted"},
 		{"tuning/timers/disk.go", "r.Addr == p.Addr && r.Bound == p.Bound", "true"},
 	}},
 	{"a process promises each term in turn", "TestASlowVoterPromisesOnlyTheHighestOfTheTermsThatWait", []edit{

@@ -2,7 +2,7 @@
 // one way at a time, and reports which check catches each breakage.
 //
 //	go run ./tools/mutants                      every mutant, against its named test
-//	go run ./tools/mutants -seeds 2000 report   those whose names have "report", against random seeds too
+//	go run ./tools/mutants -seeds 2000 recheck   those whose names have "recheck", against random seeds too
 //
 // A mutant is a few replacements in the source, given to the compiler as an
 // overlay. No file changes, and nothing of it can reach a muster binary that is kept.

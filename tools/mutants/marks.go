@@ -37,8 +37,8 @@ var markMutants = []mutant{
 		{"protocol/voter/marks.go", "k.reading = m\n", "k.reading, k.disproved, k.proof = m, m, suspects[0]\n"},
 	}},
 	{"marks: the leader's term with an inherited index", "TestANewLeaderMarksNothingUntilItHasCommittedInItsOwnTerm", []edit{
-		{"protocol/voter/marks.go", "l != nil && l.ready {", "l != nil {\nhistory := l.history()\nhistory.End.Term = l.term"},
-		{"protocol/voter/marks.go", "History: l.history()", "History: history"},
+		{"protocol/voter/marks.go", "l != nil && l.ready {", "l != nil {\nhistory := l.History()\nhistory.End.Term = l.term"},
+		{"protocol/voter/marks.go", "History: l.History()", "History: history"},
 	}},
 	{"marks: foundings without IDs", "TestOneBackupRestoredTwiceIsNotTakenForOneEra", []edit{
 		{"protocol/marks/history.go", "(f.ID == id || ", "(true || "},

@@ -66,14 +66,14 @@ var coreMutants = []mutant{
 
 	{"a roll call of three slots", "TestAnOldCopyAndTwoLaggardsAreNoMajority", rollCallWithout(2)},
 	{"a roll call of four slots", "TestFourSlotsAreNotEnough", rollCallWithout(1)},
-	{"no report round", "TestPromisesFromTheDeadFoundNoEra", []edit{
-		{"protocol/voter/rollcall.go", "if !rc.reporting {", "if false {"},
+	{"no recheck", "TestPromisesFromTheDeadFoundNoEra", []edit{
+		{"protocol/voter/rollcall.go", "if !rc.rechecking {", "if false {"},
 		{"protocol/voter/promise.go", "&message.Answer{Nonce: p.Nonce}", "&message.Answer{Nonce: p.Nonce, Seal: v.dir.Seal(), Storage: found.Summary}"},
 	}},
 	{"a term not inherited", "TestAPromiseBindsWhoeverStartsOnThatStorageNext", []edit{
 		{"protocol/datadir/datadir.go", "c.add(&m)", "m.Term = d.Manifest.Term; c.add(&m)"},
 	}},
-	{"the directory read only once", "TestAReportReadsTheDirectoryAgain", []edit{
+	{"the directory read only once", "TestARecheckReadsTheDirectoryAgain", []edit{
 		{"protocol/datadir/datadir.go", "type Dir struct {", "type Dir struct {\nfirstScan *Contents\nOfMember bool"},
 		{"protocol/voter/transitions.go", "v.role = next", "v.role = next\nv.dir.OfMember = v.member() != nil"},
 		{"protocol/datadir/datadir.go", "func (d *Dir) ScanLogs() (c Contents, err error) {", "func (d *Dir) ScanLogs() (c Contents, err error) {\nc, err = d.scanAfresh()\nif d.firstScan == nil || d.OfMember { d.firstScan = new(c) }"},

@@ -17,7 +17,7 @@ func (m *adversary) carry(p Packet) {
 	switch body := p.Body.(type) {
 	case *message.Raft:
 		isRaft = true
-	case *message.Prepare, *message.Report, *message.BeginEra, *message.Chunk, *message.Ruling, *message.Rejected, *message.RosterReply, *message.PromiseNotice:
+	case *message.Prepare, *message.Recheck, *message.BeginEra, *message.Chunk, *message.Ruling, *message.Rejected, *message.RosterReply, *message.PromiseNotice:
 		late += m.lateCall
 	case *message.Claim:
 		claim := *body

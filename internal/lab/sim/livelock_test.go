@@ -122,7 +122,7 @@ func TestDesertedRollCallsDoNotLengthenAPromisersWait(t *testing.T) {
 	scenario(t, func(w *World) {
 		a, b, c, d, e := serving(w)
 		promised := func(p *Process) bool { return strings.Contains(p.Status().Reason, "has promised") }
-		noReports := w.Catch(is[message.Report])
+		noRechecks := w.Catch(is[message.Recheck])
 		restart(&a, &b, &c, &d, &e)
 		for range 7 {
 			w.Await("two have promised", func() bool { return promised(a) && promised(e) })
@@ -132,7 +132,7 @@ func TestDesertedRollCallsDoNotLengthenAPromisersWait(t *testing.T) {
 			w.Await("the other gives up", func() bool { return !promised(e) })
 		}
 		w.Await("it has promised", func() bool { return promised(e) })
-		noReports.Lift()
+		noRechecks.Lift()
 		restart(&a, &b, &c, &d)
 		w.Require("the group soon restarts", w.Within(15*second, func() bool { return w.Leader() != nil }))
 	})
@@ -317,7 +317,7 @@ func TestACoordinatorThatGivesUpStopsWaitingForTheFounding(t *testing.T) {
 		a, b, c, d, e := serving(w)
 		w.Idle(100 * time.Hour)
 		defer onlyCoordinator(w, a.Slot).Lift()
-		defer w.Catch(is[message.Report]).Lift()
+		defer w.Catch(is[message.Recheck]).Lift()
 		restart(&a, &b, &c, &d, &e)
 		w.Await("it promises", a.Is(voter.Joining))
 		w.Require("it soon claims again", w.Within(w.Timing.Promise+second, a.Is(voter.Waiting)))

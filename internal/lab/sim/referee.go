@@ -142,7 +142,7 @@ func (r *referee) sent(p *Process, m message.Message) {
 		r.require(false, "false-alarm", "%v says that %v", p, body)
 	case *message.Alive:
 		w.milestone(p, "handoff: challenge answered")
-	case *message.Report:
+	case *message.Recheck:
 		w.milestone(p, "roll call: report asked for")
 	case *message.BeginEra:
 		w.milestone(p, "roll call: founder told")

@@ -224,7 +224,7 @@ func TestThreeDeadlockedVotersLatchIfNoRollCallMayGoAhead(t *testing.T) {
 	})
 }
 
-// Promises outlive their makers. Without the report round, two eras would both
+// Promises outlive their makers. Without the recheck, two eras would both
 // save writes here, though never more than one slot is unsound.
 func TestPromisesFromTheDeadFoundNoEra(t *testing.T) {
 	scenario(t, func(w *World) {
@@ -269,7 +269,7 @@ func TestPromisesFromTheDeadFoundNoEra(t *testing.T) {
 }
 
 // Two pods start on their predecessors' volumes a little before those stop.
-func TestAReportReadsTheDirectoryAgain(t *testing.T) {
+func TestARecheckReadsTheDirectoryAgain(t *testing.T) {
 	scenario(t, func(w *World) {
 		a, b, c, _, _ := serving(w)
 		w.Catch(is[message.Claim])
@@ -487,7 +487,7 @@ func TestAPromiserDoesNotReadItsLogForACallThatHasLost(t *testing.T) {
 	scenario(t, func(w *World) {
 		a, b, c, d, e := serving(w)
 		onlyCoordinator(w, a.Slot)
-		w.Catch(is[message.Report])
+		w.Catch(is[message.Recheck])
 		calls := w.Catch(func(p Packet) bool { return is[message.Prepare](p) && p.To == e })
 		restart(&a, &b, &c, &d, &e)
 		w.Await("it is called", func() bool { return len(calls.Caught) > 0 })
@@ -506,7 +506,7 @@ func TestAPromiserDoesNotReadItsLogForACallThatHasLost(t *testing.T) {
 func TestAPromiserGivesUpOnceAnotherHasLeftTheRollCall(t *testing.T) {
 	scenario(t, func(w *World) {
 		a, b, c, d, e := serving(w)
-		noReports := w.Catch(is[message.Report])
+		noRechecks := w.Catch(is[message.Recheck])
 		restart(&a, &b, &c, &d, &e)
 		promised := func(p *Process) bool { return strings.Contains(p.Status().Reason, "has promised") }
 		w.Await("all five have promised", func() bool { return promised(a) && promised(b) && promised(c) && promised(d) && promised(e) })
@@ -519,7 +519,7 @@ func TestAPromiserGivesUpOnceAnotherHasLeftTheRollCall(t *testing.T) {
 			waiting = slices.DeleteFunc(waiting, func(p *Process) bool { return !promised(p) })
 			return len(waiting) <= 1
 		}))
-		noReports.Lift()
+		noRechecks.Lift()
 	})
 }
 

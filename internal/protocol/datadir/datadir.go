@@ -153,7 +153,8 @@ const roomForManifests = 64 << 10
 func (d *Dir) CheckRoom() (err error) {
 	d.Timer.Block(func() {
 		var trial *storage.Writer
-		if trial, err = d.Disk.Begin(append(encode(Manifest{}), bytes.Repeat([]byte{' '}, roomForManifests)...)); err == nil {
+		trial, err = d.Disk.Begin(append(encode(Manifest{}), bytes.Repeat([]byte{' '}, roomForManifests)...))
+		if err == nil {
 			trial.Discard()
 		}
 	})

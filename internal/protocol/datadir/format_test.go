@@ -14,5 +14,6 @@ import (
 func TestFormats(t *testing.T) {
 	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 	golden.Check(t, "formats", fmt.Sprintf("empty manifest %s\nmanifest %s\nentry header %x\nshutdown signature %x\n",
-		encode(Manifest{}), encode(golden.Fill(new(Manifest))), replica.Header{Proposer: 1, Round: 2, LogTime: 3}.Append(nil), evidence.SignShutdown(key).Signature))
+		encode(Manifest{}), encode(golden.Fill(new(Manifest))),
+		replica.Header{Proposer: 1, Round: 2, LogTime: 3}.Append(nil), evidence.SignShutdown(key).Signature))
 }

@@ -51,7 +51,9 @@ func Shortfall(h marks.History, m marks.Mark) string {
 	} else if h.End.Index > 0 {
 		ours = "the best log is from before the group was last formed or recovered"
 	}
-	return fmt.Sprintf("at least %d committed entries are missing: another group holds a mark that this one had reached "+
+	return fmt.Sprintf("at least %d committed entries are missing: another group holds a mark that "+
+		"this one had reached "+
 		"entry %d of term %d, with %d sessions, by %s, and %s",
-		NewRollback(h, marks.Set{m}).Missing, m.End.Index, m.End.Term, m.Sessions, m.When().Format(time.DateTime+" MST"), ours)
+		NewRollback(h, marks.Set{m}).Missing,
+		m.End.Index, m.End.Term, m.Sessions, m.When().Format(time.DateTime+" MST"), ours)
 }

@@ -23,9 +23,11 @@ func TestAMarkIsNotCoveredByALogThatTheRollCallWouldLeaveOut(t *testing.T) {
 	longest := logUpTo(30)
 	s := Survey{Marks: marks.Set{{History: longest.History()}}}
 	for _, seat := range r.Seats {
-		s.Respondents = append(s.Respondents, Respondent{Process: seat.Voter.Process, Live: r.Incarnation(seat.Voter), Storage: logUpTo(10)})
+		s.Respondents = append(s.Respondents,
+			Respondent{Process: seat.Voter.Process, Live: r.Incarnation(seat.Voter), Storage: logUpTo(10)})
 	}
-	s.Respondents = append(s.Respondents, Respondent{Process: roster.Process{Boot: roster.BootKey{9}}, Storage: longest})
+	s.Respondents = append(s.Respondents,
+		Respondent{Process: roster.Process{Boot: roster.BootKey{9}}, Storage: longest})
 	if v := s.Weigh(Policy{IsDeadlock: func(time.Duration) bool { return false }}); len(v.Uncovered) != 1 {
 		t.Errorf("[rolled-back] the mark counts as covered, and the doubts are %q", v.Doubts)
 	}

@@ -13,7 +13,8 @@ import (
 	"example.com/muster/internal/store/storage"
 )
 
-// A Summary describes a data directory: all its subdirectories, whoever wrote them.
+// A Summary describes a data directory. Each process that starts there writes only in a new subdirectory,
+// which has a manifest (its seals and its promise) and a log. A summary covers them all, whoever wrote them.
 type Summary struct {
 	// Term is the highest in any manifest or log.
 	Term uint64
@@ -35,15 +36,15 @@ type Summary struct {
 	Roster *roster.Roster  `json:",omitempty"`
 }
 
-// A Condition is the first column of the handoff table in docs/design.md.
+// A Condition is what a disk amounts to, as in the first column of the handoff table in docs/design.md.
 type Condition string
 
 const (
-	Current    Condition = "current"
-	Empty      Condition = "empty"
-	Damaged    Condition = "damaged"
-	Superseded Condition = "superseded"
-	Foreign    Condition = "foreign"
+	Current    Condition = "current"    // it has the seal that the roster names
+	Empty      Condition = "empty"      // no voter has been seated on it
+	Damaged    Condition = "damaged"    // some of it cannot be read
+	Superseded Condition = "superseded" // a voter has sat on it, and the slot has had another seal since
+	Foreign    Condition = "foreign"    // it is of another slot, group or fleet
 )
 
 // Condition judges storage against the seal that the roster calls current.

@@ -69,7 +69,8 @@ type Verdict struct {
 	Best marks.History
 	Rollback
 
-	// live counts the incumbents that answered, and lost those that are gone or have a claimant.
+	// live counts the slots whose voter has answered. lost counts those whose voter is known
+	// to be gone, or for which only some other process has answered.
 	live, lost int
 	deadlocked bool // by Policy.IsDeadlock, for every respondent
 }
@@ -197,7 +198,8 @@ func (v *Verdict) doubtAbsentees(s *Survey, best *Summary) {
 		switch {
 		case len(slots) < roster.Quorum:
 		case silent:
-			v.doubt(UnseenQuorum, "%s of slots %v are silent, and could still be a quorum if paused or cut off", who, slots)
+			v.doubt(UnseenQuorum,
+				"%s of slots %v are silent, and could still be a quorum if paused or cut off", who, slots)
 		default:
 			v.doubt(UnseenQuorum, "%s of slots %v could still be a quorum: "+
 				"they do not answer the survey, but not all are dead", who, slots)

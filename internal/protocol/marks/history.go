@@ -100,6 +100,7 @@ func (p Position) Append(b []byte) []byte {
 // ParsePosition is the inverse of Append.
 func ParsePosition(text string) (p Position, ok bool) {
 	var founding []byte
-	_, err := fmt.Sscanf(strings.ReplaceAll(text, "-", " "), "%d %s %d %d", &p.Era, &founding, &p.Entry.Term, &p.Entry.Index)
+	spaced := strings.ReplaceAll(text, "-", " ")
+	_, err := fmt.Sscanf(spaced, "%d %s %d %d", &p.Era, &founding, &p.Entry.Term, &p.Entry.Index)
 	return p, err == nil && p.Founding.UnmarshalText(founding) == nil && string(p.Append(nil)) == text
 }

@@ -55,7 +55,8 @@ func TestJudge(t *testing.T) {
 		{"a rollback to before a roll call", backup, backup.then(15, 2).at(16, 60), Lost},
 		{"one backup restored twice", backup.then(15, 3).at(16, 900), backup.then(15, 2).at(16, 60), Lost},
 		{"an ID that an older build has dropped", backup.then(15, 0).at(16, 60), backup.then(15, 2).at(16, 60), Held},
-		{"a mark that an older build's roster gave", backup.then(15, 2).at(16, 60), backup.then(15, 0).at(16, 60), Held},
+		{"a mark that an older build's roster gave",
+			backup.then(15, 2).at(16, 60), backup.then(15, 0).at(16, 60), Held},
 		{"a recovery", History{}.then(99, 4), formed.at(11, 100), Unknown},
 		{"a rollback to before a recovery", formed.at(11, 100), History{}.then(99, 4).at(100, 2), Lost},
 	} {
@@ -84,7 +85,8 @@ func TestAHolderKeepsOnlyMarksThatNoOtherCoversAndAtMostFour(t *testing.T) {
 		t.Fatalf("an honest group's marks left %v", held)
 	}
 	for id := range byte(6) {
-		if evidence, _ := offer(h, backup.then(15, 2+id).at(16, 900).mark()); len(evidence) == 0 || evidence[0].End.Index != 100 {
+		evidence, _ := offer(h, backup.then(15, 2+id).at(16, 900).mark())
+		if len(evidence) == 0 || evidence[0].End.Index != 100 {
 			t.Fatalf("rollback %d was told of %v", id, evidence)
 		}
 	}

@@ -36,7 +36,8 @@ func (m Message) IsQuery() bool { return m.Parts == 0 }
 
 // Append appends the wire form of the message to b.
 func (m Message) Append(b []byte) []byte {
-	b = binfmt.AppendNumbers(b, uint64(m.Group), uint64(m.Holder.Group), uint64(m.Holder.Slot), m.Nonce, uint64(m.Parts), uint64(m.Part))
+	b = binfmt.AppendNumbers(b, uint64(m.Group), uint64(m.Holder.Group), uint64(m.Holder.Slot),
+		m.Nonce, uint64(m.Parts), uint64(m.Part))
 	if m.Mark != nil {
 		b = m.Mark.append(b)
 	}
@@ -48,7 +49,9 @@ var errMalformed = errors.New("malformed mark or message")
 // ParseMessage reads the wire form of a message, and keeps no part of b. It verifies no signature.
 func ParseMessage(b []byte) (Message, error) {
 	r := binfmt.NewReader(b)
-	m := Message{Group: r.Int(maxGroup), Holder: Place{Group: r.Int(maxGroup), Slot: r.Int(roster.Slots - 1)}, Nonce: r.Number()}
+	m := Message{
+		Group: r.Int(maxGroup), Holder: Place{Group: r.Int(maxGroup), Slot: r.Int(roster.Slots - 1)}, Nonce: r.Number(),
+	}
 	m.Parts = r.Int(MaxSet)
 	m.Part = r.Int(max(m.Parts-1, 0))
 	if r.More() {

@@ -37,6 +37,8 @@ type Message struct {
 // A Body is a pointer to one of the types below. Nobody changes it once it is sent.
 type Body any
 
+// A JSON tag that differs from its field, here or in package evidence, is the name that older builds use.
+
 // Between incarnations.
 type (
 	// Raft carries a message of etcd's Raft.
@@ -44,7 +46,8 @@ type (
 		Message *pb.Message
 		// Idle warns a follower that heartbeats will be few.
 		Idle bool
-		// Turn is set by a busy leader. If that falls silent for Timing.Suspect, its followers campaign in this order, from 1 to 4.
+		// Turn is set by a busy leader. If that falls silent for Timing.Suspect,
+		// its followers campaign in this order, from 1 to 4.
 		Turn int
 	}
 
@@ -164,12 +167,12 @@ type (
 		Term uint64
 	}
 
-	// Report asks a promiser for its log once all five have promised.
-	Report struct {
+	// Recheck asks a promiser, once all five have promised, whether it is still there and where its log ends.
+	Recheck struct {
 		Nonce, Term uint64
 	}
 
-	// Answer answers a Survey, a Prepare or a Report.
+	// Answer answers a Survey, a Prepare or a Recheck.
 	Answer struct {
 		Nonce uint64
 		// HasLeader and Busy answer a survey without a scan of the disk. Busy
@@ -183,7 +186,7 @@ type (
 		Leaderless time.Duration
 		Storage    evidence.Summary `json:"Holding"`
 		Known      []roster.Process
-		// Seal is the one that it wrote with its promise, and Level is as in a Claim. Both answer a Report.
+		// Seal is the one that it wrote with its promise, and Level is as in a Claim. Both answer a Recheck.
 		Seal  roster.SealHash
 		Level int `json:",omitzero"`
 		// DiskTime is as in a Claim, in the answer to a survey that made it scan its logs.

@@ -27,16 +27,19 @@ import (
 //	others:  JSON, since they are rare and gain fields easily
 const wireHeader = 1 + 4*8
 
-// olderBuildsWait has earlier builds, which add 12 ms to their 70 for each unit, wait as long for a busy leader as this one does.
+// olderBuildsWait has earlier builds, which add 12 ms to their 70 for each unit,
+// wait as long for a busy leader as this one does.
 const olderBuildsWait = 6 << 3
 
 // kinds gives each body its number on the wire. Append only.
 var kinds = []reflect.Type{
 	reflect.TypeFor[*Raft](), reflect.TypeFor[*Hello](), reflect.TypeFor[*Challenge](), reflect.TypeFor[*Alive](),
 	reflect.TypeFor[*Chunk](), reflect.TypeFor[*Claim](), reflect.TypeFor[*Ruling](), reflect.TypeFor[*Rejected](),
-	reflect.TypeFor[*Fork](), reflect.TypeFor[*ShutdownNotice](), reflect.TypeFor[*Survey](), reflect.TypeFor[*Prepare](),
-	reflect.TypeFor[*Report](), reflect.TypeFor[*Answer](), reflect.TypeFor[*BeginEra](), reflect.TypeFor[*Receipt](),
-	reflect.TypeFor[*RosterRequest](), reflect.TypeFor[*RosterReply](), reflect.TypeFor[*PromiseNotice](), reflect.TypeFor[*Rollback](),
+	reflect.TypeFor[*Fork](), reflect.TypeFor[*ShutdownNotice](), reflect.TypeFor[*Survey](),
+	reflect.TypeFor[*Prepare](),
+	reflect.TypeFor[*Recheck](), reflect.TypeFor[*Answer](), reflect.TypeFor[*BeginEra](), reflect.TypeFor[*Receipt](),
+	reflect.TypeFor[*RosterRequest](), reflect.TypeFor[*RosterReply](),
+	reflect.TypeFor[*PromiseNotice](), reflect.TypeFor[*Rollback](),
 }
 
 // StoredByAll is how much of the log every member has stored, as an append tells the

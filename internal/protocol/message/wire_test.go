@@ -11,7 +11,8 @@ import (
 )
 
 func sampleMessages() (all []Message) {
-	sender, receiver := roster.Incarnation{Era: 7, Generation: 2, Slot: 4}, roster.Incarnation{Era: 7, Generation: 9, Slot: 1}
+	sender := roster.Incarnation{Era: 7, Generation: 2, Slot: 4}
+	receiver := roster.Incarnation{Era: 7, Generation: 9, Slot: 1}
 	for _, kind := range kinds[1:] {
 		all = append(all, Message{Body: reflect.New(kind.Elem()).Interface()})
 	}

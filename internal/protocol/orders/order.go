@@ -54,7 +54,9 @@ func ReplaceOrder(fleet string, group int, claimant roster.BootKey) Order {
 
 // RestoreOrder returns the unsigned order that empties a group for a restore. It needs no
 // survey, since no evidence could change its outcome. It must be given to the coordinator.
-func RestoreOrder(fleet string, group int, id string, five [roster.Slots]roster.Process, coordinator int, term uint64, wall time.Time) Order {
+func RestoreOrder(
+	fleet string, group int, id string, five [roster.Slots]roster.Process, coordinator int, term uint64, wall time.Time,
+) Order {
 	ballot := evidence.Ballot{Promisers: five, Term: orderTerm(term, wall, coordinator)}
 	return Order{Kind: Restore, Fleet: fleet, Group: group, Ballot: ballot, Restore: id}
 }
@@ -71,7 +73,8 @@ func (o *Order) Sign(key ed25519.PrivateKey) { o.Signature = ed25519.Sign(key, o
 // SignedBy reports whether one of the operators signed the order.
 func (o *Order) SignedBy(operators []ed25519.PublicKey) bool {
 	text := o.signedText()
-	return slices.ContainsFunc(operators, func(key ed25519.PublicKey) bool { return ed25519.Verify(key, text, o.Signature) })
+	signed := func(key ed25519.PublicKey) bool { return ed25519.Verify(key, text, o.Signature) }
+	return slices.ContainsFunc(operators, signed)
 }
 
 func (o *Order) signedText() []byte {

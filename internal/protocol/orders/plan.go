@@ -51,10 +51,11 @@ type PlanSlot struct {
 
 // NewPlan returns the plan of the process in a slot.
 func NewPlan(fleet string, group, slot int, verdict *evidence.Verdict) Plan {
+	byBoot := func(a, b roster.Process) int { return slices.Compare(a.Boot[:], b.Boot[:]) }
 	p := Plan{
 		Fleet: fleet, Group: group, Coordinator: slot, Term: verdict.Term(),
 		Formed: !verdict.Blank, Serving: verdict.Quorate() && !verdict.Forked, Doubts: verdict.Doubts.Texts(),
-		Alive: slices.SortedFunc(slices.Values(verdict.Alive), func(a, b roster.Process) int { return slices.Compare(a.Boot[:], b.Boot[:]) }),
+		Alive: slices.SortedFunc(slices.Values(verdict.Alive), byBoot),
 	}
 	current := 0
 	for slot, c := range verdict.Chosen {
@@ -96,7 +97,8 @@ func risk(best storage.EntryID, current int, verdict *evidence.Verdict) string {
 	case current < roster.Quorum:
 		return fmt.Sprintf("%s, since only %d of the five slots have current storage", after, current)
 	case len(verdict.Unaccounted) >= roster.Quorum:
-		return after + " that the voters which do not answer have saved, or go on to save before they hear of this recovery"
+		return after + " that the voters which do not answer have saved, " +
+			"or go on to save before they hear of this recovery"
 	}
 	return "nothing if three of the slots marked current are on their own latest storage; " +
 		"if they are copies or backups, " + after
@@ -120,8 +122,9 @@ func (p Plan) Order(kind Kind, wall time.Time) (Order, error) {
 	}
 	o.Ballot.Term = orderTerm(p.Term, wall, p.Coordinator)
 	if p.MarkedEra >= o.Ballot.Term {
-		return Order{}, fmt.Errorf("group %d has a mark of era %d, which term %d would not write off: correct this machine's clock, "+
-			"or if the group's key may have been stolen, run `muster rotate routes` first", p.Group, p.MarkedEra, o.Ballot.Term)
+		return Order{}, fmt.Errorf("group %d has a mark of era %d, which term %d would not write off: "+
+			"correct this machine's clock, or if the group's key may have been stolen, "+
+			"run `muster rotate routes` first", p.Group, p.MarkedEra, o.Ballot.Term)
 	}
 	return o, nil
 }

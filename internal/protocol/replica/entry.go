@@ -104,3 +104,24 @@ func Extend(m, next *pb.Message) bool {
 	m.Entries, m.Commit = append(slices.Clip(m.Entries), next.Entries...), next.Commit // the old slice is Raft's
 	return true
 }
+
+// ConfChange returns the configuration entry that proposes a change to a roster.
+func ConfChange(r *roster.Roster, c roster.Change) *pb.ConfChange {
+	context, err := json.Marshal(c)
+	if err != nil {
+		panic(err)
+	}
+	id := r.Incarnation(c.Subject).RaftID()
+	return &pb.ConfChange{Type: raftChanges[c.Step].Enum(), NodeId: &id, Context: context}
+}
+
+// raftChanges is what each step means to Raft. No step uses joint consensus,
+// and none lets one slot have two voters.
+var raftChanges = map[roster.Step]pb.ConfChangeType{
+	roster.Admit:   pb.ConfChangeAddLearnerNode,
+	roster.Retire:  pb.ConfChangeRemoveNode,
+	roster.Promote: pb.ConfChangeAddNode,
+	roster.Abandon: pb.ConfChangeRemoveNode,
+	roster.Reseal:  pb.ConfChangeUpdateNode,
+	roster.Replace: pb.ConfChangeUpdateNode,
+}

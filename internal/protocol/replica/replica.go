@@ -60,9 +60,12 @@ func (r *Replica) applyTail(index uint64) {
 
 // Found begins an era. It applies the whole log, committed or not, and then
 // the founding entry, which seats the five voters.
-func (r *Replica) Found(id roster.FoundingID, term uint64, byOperator bool, voters [roster.Slots]roster.Occupant, wall time.Time) {
+func (r *Replica) Found(
+	id roster.FoundingID, term uint64, byOperator bool, voters [roster.Slots]roster.Occupant, wall time.Time,
+) {
 	r.applyTail(^uint64(0))
-	f := roster.Founding{Era: term, Index: r.Applied.Index + 1, LastTerm: r.Applied.Term, ByOperator: byOperator, ID: id}
+	f := roster.Founding{Era: term, Index: r.Applied.Index + 1, LastTerm: r.Applied.Term}
+	f.ByOperator, f.ID = byOperator, id
 	r.Roster.Found(f, voters)
 	r.Applied = storage.EntryID{Term: term, Index: f.Index}
 	r.Sessions.SetEntry(f.Index)

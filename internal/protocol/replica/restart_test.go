@@ -47,10 +47,12 @@ func BenchmarkRestart(b *testing.B) {
 		}
 		batch.Reset()
 		for n := round * writesPerRound; batch.Len() < writesPerRound; n++ {
-			batch.Add(&session.Op{Kind: session.Set, Key: fmt.Append(nil, n*7919%sessions), Value: value, ID: fmt.Append(nil, n)})
+			key := fmt.Append(nil, n*7919%sessions)
+			batch.Add(&session.Op{Kind: session.Set, Key: key, Value: value, ID: fmt.Append(nil, n)})
 		}
 		header := Header{Proposer: r.Roster.Incarnation(r.Roster.Seats[0].Voter).RaftID()}
-		e := &pb.Entry{Term: new(uint64(1)), Index: new(r.Applied.Index + 1), Data: append(header.Append(nil), batch.Writes()...)}
+		e := &pb.Entry{Term: new(uint64(1)), Index: new(r.Applied.Index + 1)}
+		e.Data = append(header.Append(nil), batch.Writes()...)
 		if r.Apply(e); own != nil {
 			check(own.Append(storage.Record{Term: 1, Commit: e.GetIndex(), Entries: []*pb.Entry{e}}))
 		}

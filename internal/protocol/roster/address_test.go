@@ -24,7 +24,8 @@ func TestWhichBoundAddressesMeanTheSameToAnObserver(t *testing.T) {
 
 func TestADirectAddressHasTheBoundIPAndTheClientPort(t *testing.T) {
 	for bound, want := range map[string]string{
-		"10.0.0.1:7001": "10.0.0.1:7000", "[fd00::1]:7001": "[fd00::1]:7000", "0.0.0.0:7001": "db0:7000", "": "db0:7000",
+		"10.0.0.1:7001": "10.0.0.1:7000", "[fd00::1]:7001": "[fd00::1]:7000",
+		"0.0.0.0:7001": "db0:7000", "": "db0:7000",
 	} {
 		if got := (Process{Addr: "db0:7000", Bound: bound}).DirectAddr(); got != want {
 			t.Errorf("bound at %q: got %s, want %s", bound, got, want)

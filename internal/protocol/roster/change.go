@@ -8,7 +8,7 @@ type Step string
 const (
 	Admit   Step = "admit"   // a claimant gets a generation and becomes the learner
 	Retire  Step = "retire"  // the voter stops counting
-	Promote Step = "seat"    // the learner becomes the voter
+	Promote Step = "seat"    // the learner is seated: it becomes the voter
 	Abandon Step = "abandon" // the learner is dropped, before retire
 	Reseal  Step = "reseal"  // the voter has a new seal, which its copies lack, or has stated its level
 	Replace Step = "replace" // an operator names the claimant that is to have the slot

@@ -67,14 +67,15 @@ func (r *Roster) Founding() Founding {
 	return r.Foundings[len(r.Foundings)-1]
 }
 
-// WritesOff reports whether an operator has given up the era for this one.
+// WritesOff reports whether an operator has formed or recovered the group since an era,
+// and so has accepted the loss of whatever only that era holds.
 func (r *Roster) WritesOff(era uint64) bool {
 	return len(r.Foundings) > 0 && r.Foundings[0].ByOperator && era < r.Foundings[0].Era
 }
 
-// Lacks reports whether the entry (term, index), committed in the era that
-// older began, was left behind by an automatic roll call on the way to this
-// era. If so the group has forked: more than two slots were unsound.
+// Lacks reports whether this roster's log is missing an entry (term, index) that an earlier era has
+// committed. That era began with the founding older. The entry is missing if the next founding continued
+// a log which did not reach it. The group has then forked, since more than two slots were unsound.
 func (r *Roster) Lacks(older Founding, term, index uint64) bool {
 	if r.WritesOff(older.Era) || index <= older.Index {
 		return false // a founding alone commits nothing, since it may never have taken effect

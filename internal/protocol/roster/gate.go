@@ -26,7 +26,7 @@ func (s Standing) String() string {
 	return [...]string{"seated", "learning", "newer", "superseded", "older-era", "impostor"}[s]
 }
 
-// Judge is the gate. Every vote, append, response, read confirmation,
+// Judge is the gate's rule. Every vote, append, response, read confirmation,
 // snapshot, applied entry and readiness check passes through it.
 //
 // It refuses a process that has had a slot and lost it. A copy that is refused

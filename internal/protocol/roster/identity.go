@@ -10,8 +10,8 @@ import (
 const (
 	// Slots is the number of voter positions in a group.
 	Slots = 5
-	// Quorum is the number of slots that a vote or a commit needs. It is the
-	// same during a handoff, when Raft's configuration has four voters.
+	// Quorum is the number of slots that a vote or a commit needs. It is the same
+	// between a retire and a seat, when Raft's configuration has only four voters.
 	Quorum = 3
 )
 
@@ -31,9 +31,9 @@ type Process struct {
 	// Addr is the host:port that it advertises to clients. It may be a name,
 	// and another live process may have the same one.
 	Addr string `json:"addr"`
-	// Bound is the IP:port of its peer listener. It is never a name, which
-	// would move with the pod, so whatever else answers there proves it gone,
-	// unless it is a wildcard: see [Process.BoundFor].
+	// Bound is the IP:port of its peer listener. Two live processes cannot bind one address, so if
+	// another process answers there, this one is gone. That would not hold for a name, which moves
+	// with a pod. For a wildcard address, see [Process.BoundFor].
 	Bound string `json:"bound"`
 }
 

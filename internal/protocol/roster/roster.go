@@ -8,17 +8,17 @@ package roster
 
 import "fmt"
 
-// An Occupant is a process that has been given a generation. It has nothing to do with the occupants of marks.
+// An Occupant is a slot's voter or learner: a process that has been given a generation.
 type Occupant struct {
 	Process
 	Generation uint64   `json:"generation"`
 	Seal       SealHash `json:"seal"`
-	// Level is the feature level of its build, or 0 if that is not known.
+	// Level is its build's feature level (which kinds of entry it can apply), or 0 if that is not known.
 	Level int `json:"level,omitzero"`
 }
 
-// Exists reports whether h is anybody. Generations start at 1.
-func (h Occupant) Exists() bool { return h.Generation != 0 }
+// Exists reports whether the place is taken. Generations start at 1.
+func (o Occupant) Exists() bool { return o.Generation != 0 }
 
 // A Seat is the state of one slot.
 //
@@ -54,8 +54,8 @@ const (
 type Roster struct {
 	Era   uint64      `json:"era"`
 	Seats [Slots]Seat `json:"seats"`
-	// Foundings is this era's descent, oldest first, since an operator last
-	// formed or recovered the group.
+	// Foundings began this era and those that led to it, oldest first, back to
+	// when an operator last formed or recovered the group.
 	Foundings []Founding `json:"foundings,omitempty"`
 	// Earlier are the foundings that came before those, oldest first. They serve
 	// only to tell a client whether a recovery has kept its writes.
@@ -63,16 +63,19 @@ type Roster struct {
 	// Former are the last members of earlier eras, oldest first. A roll call
 	// takes them for dead, and leaders go on greeting them in case they are not.
 	Former []Process `json:"former,omitempty"`
-	// Level is the highest feature level of any entry applied, or 0 while that is the first.
+	// Level is the highest feature level of any entry applied, or 0 while all have been of level 1.
 	Level int `json:"level,omitzero"`
 	// History is the latest changes, oldest first. The protocol reads only the last; the rest are for people.
 	History []Event `json:"history,omitempty"`
 }
 
-// Incarnation returns the incarnation that h is in this era.
-func (r *Roster) Incarnation(h Occupant) Incarnation {
-	return Incarnation{Era: r.Era, Generation: h.Generation, Slot: h.Slot}
+// Incarnation returns the incarnation that an occupant is in this era.
+func (r *Roster) Incarnation(o Occupant) Incarnation {
+	return Incarnation{Era: r.Era, Generation: o.Generation, Slot: o.Slot}
 }
+
+// VoterOf returns the incarnation of a slot's voter, retired or not.
+func (r *Roster) VoterOf(slot int) Incarnation { return r.Incarnation(r.Seats[slot].Voter) }
 
 // Occupant returns the voter or learner that i names, if it still counts.
 func (r *Roster) Occupant(i Incarnation) (Occupant, bool) {
@@ -101,9 +104,9 @@ func (r *Roster) Members() (voters, learners []uint64) {
 // Processes returns the voters, retired or not, and the learners.
 func (r *Roster) Processes() (all []Process) {
 	for i := range r.Seats {
-		for _, h := range [...]Occupant{r.Seats[i].Voter, r.Seats[i].Learner} {
-			if h.Exists() {
-				all = append(all, h.Process)
+		for _, o := range [...]Occupant{r.Seats[i].Voter, r.Seats[i].Learner} {
+			if o.Exists() {
+				all = append(all, o.Process)
 			}
 		}
 	}

@@ -23,7 +23,8 @@ func founded() Roster {
 // step applies a change that slot 0's voter proposes against the seat as it is.
 func step(r *Roster, s Step, slot int) bool {
 	seat := r.Seats[slot]
-	subject := Occupant{Process: Process{Slot: slot, Boot: BootKey{byte(slot), byte(seat.Issued)}}, Generation: seat.Issued + 1}
+	process := Process{Slot: slot, Boot: BootKey{byte(slot), byte(seat.Issued)}}
+	subject := Occupant{Process: process, Generation: seat.Issued + 1}
 	proposer := r.Incarnation(r.Seats[0].Voter).RaftID()
 	return r.Apply(0, Change{Step: s, Proposer: proposer, Version: seat.Version, Subject: subject})
 }
@@ -41,7 +42,8 @@ func TestAHandoffMovesTheGate(t *testing.T) {
 		{Promote, Superseded, Seated},
 	} {
 		if !step(&r, want.after, 2) || r.Judge(old) != want.old || r.Judge(heir) != want.heir {
-			t.Fatalf("after %s: old is %s and heir is %s; want %s and %s", want.after, r.Judge(old), r.Judge(heir), want.old, want.heir)
+			t.Fatalf("after %s: old is %s and heir is %s; want %s and %s",
+				want.after, r.Judge(old), r.Judge(heir), want.old, want.heir)
 		}
 	}
 }
@@ -109,7 +111,8 @@ func TestNoSequenceOfChangesReopensTheGate(t *testing.T) {
 		for range 60 {
 			before := r
 			saved, _ := json.Marshal(before)
-			step(&r, rapid.SampledFrom([]Step{Admit, Retire, Promote, Abandon, Reseal, Replace}).Draw(t, "step"), rapid.IntRange(1, 4).Draw(t, "slot"))
+			step(&r, rapid.SampledFrom([]Step{Admit, Retire, Promote, Abandon, Reseal, Replace}).Draw(t, "step"),
+				rapid.IntRange(1, 4).Draw(t, "slot"))
 			var decoded Roster
 			if err := json.Unmarshal(saved, &decoded); err != nil || !reflect.DeepEqual(decoded, before) {
 				t.Fatalf("a copy of the roster changed, or did not survive JSON: %v", err)

@@ -58,10 +58,7 @@ func (c *claimant) obey(replace *orders.Order) {
 }
 
 func (c *claimant) work() {
-	if c.standby {
-		return
-	}
-	if !c.claims.Due() {
+	if c.standby || !c.claims.Due() {
 		return
 	}
 	c.claims.Sent(c.refusal != "" || c.diskError != nil || c.coordinator.latched())
@@ -182,7 +179,8 @@ func (c *claimant) join(me roster.Incarnation, seat *roster.Seat) {
 		return
 	}
 	state := replica.New(me.Era)
-	if seat.Basis == roster.Restart && !c.dir.WasFull && found.Damage == "" && found.Roster != nil && found.Roster.Era == me.Era {
+	usable := found.Damage == "" && found.Roster != nil && found.Roster.Era == me.Era
+	if seat.Basis == roster.Restart && !c.dir.WasFull && usable {
 		if loaded, err := c.dir.Load(&found); err != nil {
 			c.log.Warn("cannot start from the log found here; waiting for a snapshot instead", "error", err)
 		} else {

@@ -19,7 +19,8 @@ func TestClaimantLeavesNothingBehindWhileItsDiskFails(t *testing.T) {
 		}
 		return nil
 	})
-	v := New(Config{Disk: storage.Open(unreadable, "data", storage.Identity{}, rand.Reader), Random: rand.Reader, Clock: func() time.Duration { return 0 }}, 0)
+	dir := storage.Open(unreadable, "data", storage.Identity{}, rand.Reader)
+	v := New(Config{Disk: dir, Random: rand.Reader, Clock: func() time.Duration { return 0 }}, 0)
 	for now := time.Duration(0); now < time.Minute; now += time.Second {
 		v.Work(now)
 	}

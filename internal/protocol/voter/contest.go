@@ -11,15 +11,16 @@ import (
 	"example.com/muster/internal/tuning/timers"
 )
 
-// judge is the leader's answer to a claim. A copy is refused here if its seal is an old one,
+// answerClaim is the leader's answer to a claim. A copy is refused here if its seal is an old one,
 // and in decideContest if its seal is current and the original answers.
 // A claimant asks until it is admitted.
-func (l *leader) judge(from roster.Process, c *message.Claim) {
+func (l *leader) answerClaim(from roster.Process, c *message.Claim) {
 	l.waits.HeardDisk(from, c.DiskTime, c.WriteTime)
 	seat := &l.Roster.Seats[from.Slot]
-	l.markDeparted(&c.Storage, func(h roster.Occupant, heard *contact) bool {
+	l.noteDepartures(&c.Storage, func(h roster.Occupant, heard *contact) bool {
 		// The claimant may have that address only in a network of its own, so the incumbent must be silent too.
-		return !l.waits.Contested[h.Slot] && from.Displaces(h.Process) && l.beat.FellSilent(heard.heardAt, heard.disconnected)
+		return !l.waits.Contested[h.Slot] && from.Displaces(h.Process) &&
+			l.beat.FellSilent(heard.heardAt, heard.disconnected)
 	})
 	claimant := roster.Occupant{Process: from, Generation: seat.Issued + 1, Seal: c.Seal, Level: c.Level}
 	ruling := &message.Ruling{Claimant: from.Boot}
@@ -48,8 +49,10 @@ func (l *leader) judge(from roster.Process, c *message.Claim) {
 		others := slices.DeleteFunc(open.behind, func(m message.Message) bool { return m.From.Boot == from.Boot })
 		open.behind = directory.AppendBounded(others, message.Message{From: from, Body: c})
 	}
-	h := seat.Learner
-	if h.Exists() && ruling.Refusal == "" && (from.Boot != h.Boot && c.Storage.Holds(h.Seal) || from.Displaces(h.Process)) {
+	// A claimant with the learner's seal or address is most likely its restart, so the learner gets less time.
+	learner := seat.Learner
+	restarted := from.Boot != learner.Boot && c.Storage.Holds(learner.Seal) || from.Displaces(learner.Process)
+	if learner.Exists() && restarted && ruling.Refusal == "" {
 		l.waits.HeardHeir(from.Slot)
 	}
 	l.rule(from, ruling)
@@ -60,7 +63,8 @@ func (l *leader) rule(claimant roster.Process, r *message.Ruling) {
 	if r.Refusal != "" {
 		l.counters.ClaimsRefused[r.Refusal]++
 		samePlace := func(c RefusedCopy) bool { return c.Addr == claimant.Addr && c.Bound == claimant.Bound }
-		l.refused = directory.AppendBounded(slices.DeleteFunc(l.refused, samePlace), RefusedCopy{claimant, r.Refusal, l.clock.Now})
+		others := slices.DeleteFunc(l.refused, samePlace)
+		l.refused = directory.AppendBounded(others, RefusedCopy{claimant, r.Refusal, l.clock.Now})
 		r.Namesake = l.isNamesake(claimant)
 	}
 	l.tell(claimant, r)
@@ -159,7 +163,8 @@ func (l *leader) decideContest(c *contest, seat *roster.Seat) *contest {
 		l.propose(roster.Reseal, resealed, "")
 	case c.timer.ClaimantLeft():
 		return nil
-	case c.basis == roster.Replacement || l.departed(seat.Voter) || c.timer.IncumbentIsSilent(c.basis, c.stage == resealing):
+	case c.basis == roster.Replacement || l.departed(seat.Voter) ||
+		c.timer.IncumbentIsSilent(c.basis, c.stage == resealing):
 		l.propose(roster.Admit, c.claimant, c.basis)
 	case c.nextChallenge.Over():
 		c.nextChallenge = l.clock.NextRetry()

@@ -41,7 +41,7 @@ func (c *coordinator) work(maySurvey bool) {
 	case c.outage.RoundIsOver(rc.askedAt):
 		c.log.Warn("roll call abandoned: not all five answered", "term", rc.ballot.Term)
 		c.outage.RollCallFailed(rc.ballot.Term, rc.askedAt)
-		c.abandon()
+		c.reset()
 	}
 }
 
@@ -53,7 +53,7 @@ func (c *coordinator) receiveAnswer(from roster.Process, a *message.Answer) {
 	case rc != nil && rc.nonce == a.Nonce:
 		complete := rc.receive(from, a)
 		if complete {
-			c.abandon()
+			c.reset()
 			rc.chooseFounder()
 		}
 	case s != nil && s.nonce == a.Nonce:
@@ -63,8 +63,8 @@ func (c *coordinator) receiveAnswer(from roster.Process, a *message.Answer) {
 	}
 }
 
-// abandon drops any survey or roll call that is under way, and schedules the next survey.
-func (c *coordinator) abandon() {
+// reset ends any survey or roll call, whether or not it has succeeded, and schedules the next survey.
+func (c *coordinator) reset() {
 	if c.survey != nil {
 		for _, done := range c.survey.operators {
 			done(orders.Plan{}, errBusy)
@@ -96,13 +96,13 @@ func (c *coordinator) surveyForOperator(done func(orders.Plan, error)) {
 func (c *coordinator) driveSurvey(s *survey) {
 	automatic := len(s.operators) == 0
 	if automatic && s.timer.RestsOnStall() {
-		c.abandon()
+		c.reset()
 		return
 	}
 	c.marks.Ask()
 	switch {
 	case s.gathered && automatic && s.timer.LeaderAppeared():
-		c.abandon()
+		c.reset()
 	case s.gathered:
 		c.conclude(s.weigh())
 	case s.probeAll && s.timedOut():
@@ -127,7 +127,7 @@ func (c *coordinator) receiveSurveyAnswer(s *survey, from roster.Process, a *mes
 		c.finding = finding{}
 		c.endSurvey(orders.Plan{Group: c.cfg.Group, Formed: true, Serving: true})
 	case a.Busy:
-		c.abandon()
+		c.reset()
 	default:
 		c.marks.hear(&a.Storage)
 		s.add(from, a)
@@ -139,7 +139,7 @@ func (c *coordinator) receiveSurveyAnswer(s *survey, from roster.Process, a *mes
 func (c *coordinator) disconnected(boot roster.BootKey) {
 	c.deaths.disconnected(boot)
 	if c.survey != nil && c.survey.gathered && c.survey.Answered(boot) {
-		c.abandon()
+		c.reset()
 	}
 }
 
@@ -191,7 +191,7 @@ func (c *coordinator) endSurvey(plan orders.Plan) {
 	for _, done := range take(&c.survey.operators) {
 		done(plan, nil)
 	}
-	c.abandon()
+	c.reset()
 }
 
 // outranks reports whether this process is itself running a roll call with a higher term.
@@ -202,6 +202,6 @@ func (c *coordinator) outranks(term uint64) bool {
 // yieldTo abandons whatever is under way, unless p is from this process's own roll call.
 func (c *coordinator) yieldTo(p *message.Prepare) {
 	if c.rollCall == nil || c.rollCall.nonce != p.Nonce {
-		c.abandon()
+		c.reset()
 	}
 }

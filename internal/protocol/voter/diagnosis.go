@@ -71,7 +71,8 @@ func (d *diagnosis) latch(doubts evidence.Doubts) {
 func (d *diagnosis) latchUntilComplete(doubts evidence.Doubts) {
 	isNew := d.recordLatch(doubts)
 	if isNew {
-		d.log.Warn("the group has lost its majority, and is waiting for a process in every slot", "evidence", doubts.Texts(),
+		d.log.Warn("the group has lost its majority, and is waiting for a process in every slot",
+			"evidence", doubts.Texts(),
 			"next", "start the missing voters; the group will then restart by itself, or log that it cannot")
 	}
 }

@@ -33,7 +33,9 @@
 //	coordinator                  surveys and roll calls, which outlive a role
 //	env                          the timers, randomness, the log, outgoing messages
 //
-// Every question of time goes to package timers, whose answers can only cost time.
+// Every part embeds env. Its tell sends to a process, as a node's sendTo does to an incarnation; known is the
+// processes that have been heard of; and again asks for another Work at once. The fields clock, outage, claims,
+// election, beat and waits belong to package timers, whose answers can only cost time.
 // docs/architecture.md gives a reading order.
 //
 // # Driving a Voter

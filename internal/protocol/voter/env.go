@@ -1,13 +1,12 @@
 package voter
 
 import (
-	"errors"
-	"fmt"
 	"io"
 	"log/slog"
 	"math/rand/v2"
 	"time"
 
+	"example.com/muster/internal/protocol/evidence"
 	"example.com/muster/internal/protocol/message"
 	"example.com/muster/internal/protocol/orders"
 	"example.com/muster/internal/protocol/replica"
@@ -41,7 +40,10 @@ type env struct {
 }
 
 func newEnv(cfg Config, now time.Duration) *env {
-	e := &env{cfg: cfg, log: cfg.Log, counters: newCounters()}
+	e := &env{cfg: cfg, log: cfg.Log}
+	e.counters.RosterChanges = map[roster.Step]uint64{}
+	e.counters.ClaimsRefused = map[evidence.Grounds]uint64{}
+	e.counters.GateRefusals = map[roster.Standing]uint64{}
 	e.self = roster.Process{Slot: cfg.Slot, Addr: cfg.Addr, Bound: cfg.Bound}
 	e.flow = flow.Config{Timing: cfg.Timing, Limits: cfg.Limits, Continues: replica.Continues, Extend: replica.Extend}
 	var seed [32]byte
@@ -88,7 +90,8 @@ func (e *env) tellEveryone(body message.Body) { e.broadcast(e.everyone(), messag
 
 // broadcast sends one copy of a message to each other process that the entries lead to.
 func (e *env) broadcast(to []roster.Process, m message.Message) {
-	if m.From = e.self; len(to) > 0 {
+	m.From = e.self
+	if len(to) > 0 {
 		e.out.Send = append(e.out.Send, message.Envelope{ToAll: to, Message: m})
 	}
 }
@@ -115,16 +118,6 @@ func must(err error) {
 	if err != nil {
 		panic(err)
 	}
-}
-
-var errBuildTooOld = errors.New("run a newer build")
-
-// checkLevel fails if this build could not apply the log that a roster belongs to.
-func (e *env) checkLevel(r *roster.Roster) error {
-	if r.Level > e.cfg.Level {
-		return fmt.Errorf("the group has used feature level %d, and this build has only %d: %w", r.Level, e.cfg.Level, errBuildTooOld)
-	}
-	return nil
 }
 
 // verify checks that an order is signed by an operator, and is for this group.

@@ -95,7 +95,8 @@ func (l *leader) sendWithTurn(m *pb.Message, turn int) {
 	l.sendRaft(&message.Raft{Message: m, Idle: l.beat.Idle && turn == 0, Turn: turn})
 }
 
-// dispatch sends whatever should be queued no longer. An overdue round goes to all, and the quickest become the prompt ones.
+// dispatch sends whatever should be queued no longer. An overdue round goes to all,
+// and the quickest become the prompt ones.
 func (l *leader) dispatch() {
 	at := l.hedgeAt()
 	overdue := at != 0 && l.clock.Reached(at)
@@ -121,7 +122,7 @@ func (l *leader) hedgeAt() time.Duration {
 }
 
 func (l *leader) rankFollowers() {
-	l.dispatcher.Rank(l.clock.Now, func(slot int) bool { return l.keepsUp(l.Roster.Incarnation(l.Roster.Seats[slot].Voter)) })
+	l.dispatcher.Rank(l.clock.Now, func(slot int) bool { return l.keepsUp(l.Roster.VoterOf(slot)) })
 }
 
 // compact drops from memory the applied entries that no follower is likely to need. l is nil on a follower.
@@ -132,7 +133,8 @@ func compact(n *node, l *leader) {
 			n.retention.StoredByAll, needed, n.retention.Installing = l.leastStored()
 		}
 		// Followers keep entries for a missing voter too, since any of them may lead when it returns.
-		missing := n.retention.StoredByAll < n.retention.RecentIndex() || l != nil && len(l.healthyVoters(0)) < roster.Slots
+		missing := n.retention.StoredByAll < n.retention.RecentIndex() ||
+			l != nil && len(l.healthyVoters(0)) < roster.Slots
 		cut := n.retention.Cut(&n.flow, n.clock.Now, missing, needed, n.Sessions.Bytes())
 		if first, _ := n.entries.FirstIndex(); cut >= first {
 			must(n.entries.Compact(cut))
@@ -151,7 +153,7 @@ func (l *leader) leastStored() (byAll, needed uint64, installing bool) {
 		switch {
 		case i == l.me:
 		case i.Generation == seat.Voter.Generation && seat.Basis == roster.Restart && p.Match > 0:
-			needed = min(needed, p.Match) // the learner, which is silent while it reads this voter's log, goes on from there
+			needed = min(needed, p.Match) // the learner is reading this voter's log, and goes on from there
 		case !l.beat.MayNeedEntries(l.heardAt(i)):
 		case p.State == tracker.StateReplicate:
 			needed = min(needed, p.Match)

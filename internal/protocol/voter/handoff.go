@@ -1,12 +1,10 @@
 package voter
 
 import (
-	"encoding/json"
 	"slices"
 
-	pb "go.etcd.io/raft/v3/raftpb"
-
 	"example.com/muster/internal/protocol/message"
+	"example.com/muster/internal/protocol/replica"
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/tuning/timers"
 )
@@ -36,7 +34,7 @@ func (l *leader) driveLearner(seat *roster.Seat, h *handoff) {
 		l.tell(seat.Learner.Process, &message.Ruling{Claimant: seat.Learner.Boot, Admitted: learner})
 	}
 	if last := l.Roster.LastChange(); last.Step == roster.Promote {
-		h.target = max(h.target, last.Index) // the learner may have to vouch for that voter
+		h.target = max(h.target, last.Index) // or the learner's gate would not know that slot's new voter
 	}
 	// Three other slots must be able to commit the seat entry that follows.
 	inThisSlot := func(i roster.Incarnation) bool { return i.Slot == learner.Slot }
@@ -50,7 +48,7 @@ func (l *leader) driveLearner(seat *roster.Seat, h *handoff) {
 			l.propose(roster.Retire, seat.Voter, seat.Basis)
 		}
 	}
-	// Silence and a taken address are not enough, as they are for an incumbent: a learner is silent while it reads its log.
+	// A learner is silent while it reads its log, so silence and a taken address do not show that it is gone.
 	switch c := l.contact(learner); {
 	case c.resigned || c.displaced && c.disconnected || timer.RanOut():
 		l.propose(roster.Abandon, seat.Learner, seat.Basis)
@@ -62,8 +60,8 @@ func (l *leader) driveLearner(seat *roster.Seat, h *handoff) {
 	}
 }
 
-// timeLearner tells a learner's timer what has happened. If the group needs
-// the incumbent, the learner would wait for ever, and only an operator's choice may.
+// timeLearner tells a learner's timer what has happened. While the group cannot do without the
+// incumbent, no progress counts, so the learner runs out of time unless an operator has named it.
 func (l *leader) timeLearner(seat *roster.Seat, h *handoff, needsIncumbent bool) *timers.Learner {
 	learner := l.Roster.Incarnation(seat.Learner)
 	timer, stored := &l.waits.Learners[learner.Slot], l.match(learner)
@@ -88,25 +86,9 @@ func (l *leader) propose(step roster.Step, subject roster.Occupant, basis roster
 		return
 	}
 	version := l.Roster.Seats[subject.Slot].Version
-	change, err := json.Marshal(roster.Change{Step: step, Proposer: l.me.RaftID(), Version: version, Subject: subject, Basis: basis})
-	must(err)
+	change := roster.Change{Step: step, Proposer: l.me.RaftID(), Version: version, Subject: subject, Basis: basis}
 	l.beat.Worked()
 	l.dispatcher.Hurry(l.clock.Now)
-	err = l.raft.ProposeConfChange(&pb.ConfChange{
-		Type:    raftChanges[step].Enum(),
-		NodeId:  new(l.Roster.Incarnation(subject).RaftID()),
-		Context: change,
-	})
+	err := l.raft.ProposeConfChange(replica.ConfChange(&l.Roster, change))
 	l.changing = err == nil // it is dropped while leadership is passing
-}
-
-// raftChanges is what each step means to Raft. No step uses joint consensus,
-// and none lets one slot have two voters.
-var raftChanges = map[roster.Step]pb.ConfChangeType{
-	roster.Admit:   pb.ConfChangeAddLearnerNode,
-	roster.Retire:  pb.ConfChangeRemoveNode,
-	roster.Promote: pb.ConfChangeAddNode,
-	roster.Abandon: pb.ConfChangeRemoveNode,
-	roster.Reseal:  pb.ConfChangeUpdateNode,
-	roster.Replace: pb.ConfChangeUpdateNode,
 }

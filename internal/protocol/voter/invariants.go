@@ -35,7 +35,8 @@ func (v *Voter) Check() error {
 }
 
 func (c *claimant) check() error {
-	return holds(c.dir.Own == nil || c.salvage == nil && c.diskError == nil, "a claimant with a subdirectory has no salvage or disk error")
+	return holds(c.dir.Own == nil || c.salvage == nil && c.diskError == nil,
+		"a claimant with a subdirectory has no salvage or disk error")
 }
 
 func (p *promiser) check() error {
@@ -46,20 +47,24 @@ func (m *member) check() error {
 	members, agrees := 0, true
 	m.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
 		standing := m.Roster.Judge(m.incarnation(id))
-		members, agrees = members+1, agrees && (standing == roster.Seated && !p.IsLearner || standing == roster.Learning && p.IsLearner)
+		members++
+		agrees = agrees && (standing == roster.Seated && !p.IsLearner || standing == roster.Learning && p.IsLearner)
 	})
 	voters, learners := m.Roster.Members()
 	byNumber := func(a, b *round) int { return cmp.Compare(a.Number, b.Number) }
 	return cmp.Or(
 		holds(!m.stopped && !m.standing().Refused(), "a member has not been retired"),
-		holds(m.standing() == roster.Newer || m.Roster.Names(m.self, m.me), "the roster names a member by its boot key"),
+		holds(m.standing() == roster.Newer || m.Roster.Names(m.self, m.me),
+			"the roster names a member by its boot key"),
 		holds(agrees && members == len(voters)+len(learners), "Raft's configuration is the roster's"),
 		holds(m.Applied.Term <= m.term, "no applied entry has a later term than the node"),
-		holds((m.leader != nil) == (m.leaderID == m.me.RaftID()), "a member has a leader's state exactly when it leads"),
+		holds((m.leader != nil) == (m.leaderID == m.me.RaftID()),
+			"a member has a leader's state exactly when it leads"),
 		holds(m.leader == nil || m.leader.term == m.term, "a leader's state is of the current term"),
 		holds(m.dir.Own != nil && m.writer.own == m.dir.Own, "a member writes its log in its own subdirectory"),
 		holds(m.maintenance.planned || !m.maintenance.running, "a running task was planned"),
-		holds(len(m.rounds.inFlight) <= m.cfg.Limits.Rounds && slices.IsSortedFunc(m.rounds.inFlight, byNumber), "rounds are bounded and in order"),
+		holds(len(m.rounds.inFlight) <= m.cfg.Limits.Rounds && slices.IsSortedFunc(m.rounds.inFlight, byNumber),
+			"rounds are bounded and in order"),
 		holds(len(m.readiness.checks) <= maxChecks, "readiness checks are bounded"),
 	)
 }

@@ -117,7 +117,7 @@ func (l *leader) driveHandoffs() {
 			l.contests[slot] = l.decideContest(c, seat)
 			if l.contests[slot] == nil {
 				for _, m := range c.behind {
-					l.judge(m.From, m.Body.(*message.Claim))
+					l.answerClaim(m.From, m.Body.(*message.Claim))
 				}
 			}
 		}

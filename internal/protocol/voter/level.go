@@ -23,7 +23,8 @@ import (
 // announceLevel tells the leader this member's level if the roster has another,
 // as it does when a build that knew of no levels has admitted it.
 func (m *member) announceLevel() {
-	if !m.nextAnnouncement.Over() || m.standing() != roster.Seated || m.Roster.Seats[m.me.Slot].Voter.Level == m.cfg.Level {
+	if !m.nextAnnouncement.Over() || m.standing() != roster.Seated ||
+		m.Roster.Seats[m.me.Slot].Voter.Level == m.cfg.Level {
 		return
 	}
 	m.nextAnnouncement = m.clock.NextRetry()
@@ -90,10 +91,11 @@ func (l *leader) refusal(r *Request) *Refusal {
 		return &Refusal{Kind: TryAgain, Reason: "the leader changed"}
 	case r.Withdrawn:
 		return &Refusal{Kind: TryAgain, Reason: "an earlier command on this connection was refused"}
-	case l.Sessions.Restoration().Closed && !r.ForRestore: // an era is closed from its founding, so this is never behind
+	case l.Sessions.Restoration().Closed && !r.ForRestore: // closed since the founding, so never out of date
 		return &Refusal{Kind: Down, Reason: closedReason}
 	case !l.mayLog(r.Level()):
-		return &Refusal{Kind: TryAgain, Reason: "this command, or one sent with it, needs all five voters to be upgraded first"}
+		const reason = "this command, or one sent with it, needs all five voters to be upgraded first"
+		return &Refusal{Kind: TryAgain, Reason: reason}
 	}
 	return nil
 }

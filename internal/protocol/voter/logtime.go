@@ -16,7 +16,8 @@ type unstampedTime struct {
 	appliedAt, ledAt time.Duration
 }
 
-// resumeLogTime sets a leader's epoch: the time on its clock at which log time would have been zero, had it never stood still.
+// resumeLogTime sets a leader's epoch: the time on its clock at which
+// log time would have been zero, had it never stood still.
 func (l *leader) resumeLogTime() {
 	uncommitted := min(max(l.unstamped.ledAt-l.unstamped.appliedAt, 0), l.clock.LongestUnstamped())
 	l.epoch = l.clock.Now - l.Sessions.Now() - uncommitted

@@ -57,7 +57,9 @@ type write struct {
 }
 
 // newLogWriter makes a copy of the node's replica and tail its first write.
-func newLogWriter(n *node, own *storage.Writer, found storage.EntryID, tail []*pb.Entry, send func(*pb.Message)) *logWriter {
+func newLogWriter(
+	n *node, own *storage.Writer, found storage.EntryID, tail []*pb.Entry, send func(*pb.Message),
+) *logWriter {
 	w := &logWriter{node: n, own: own, found: found, send: send, hardTerm: n.term, commit: n.Applied.Index}
 	w.timer.Clock, w.next.dirty = n.clock, true
 	if n.Applied.Index > 0 {

@@ -61,7 +61,9 @@ func (v *Voter) watchMarks() {
 			k.marker, k.markerOf = &marks.Marker{Link: k.Link}, l
 		}
 		written := l.retention.Applied - int64(l.Applied.Index)*replica.HeaderSize
-		k.marker.Work(marks.State{History: l.history(), Sessions: l.Sessions.Len(), Written: written, Owners: l.Sessions.Ownership()}, v.resigning)
+		state := marks.State{History: l.History(), Sessions: l.Sessions.Len(), Written: written}
+		state.Owners = l.Sessions.Ownership()
+		k.marker.Work(state, v.resigning)
 	}
 	if k.disproved == m {
 		v.latchRollback(k.proof)
@@ -79,7 +81,7 @@ func (v *Voter) watchMarks() {
 // era had committed by then, and in an era that has ended it never completes.
 func (v *Voter) checkEra(m *member) {
 	k := v.marks
-	k.Heard = k.Heard.NotCoveredBy(m.history())
+	k.Heard = k.Heard.NotCoveredBy(m.History())
 	suspects := k.Heard
 	if len(suspects) == 0 {
 		return
@@ -88,7 +90,7 @@ func (v *Voter) checkEra(m *member) {
 	v.again()
 	m.readiness.add(func(err error) {
 		k.reading = nil
-		if uncovered := suspects.NotCoveredBy(m.history()); err == nil && len(uncovered) > 0 {
+		if uncovered := suspects.NotCoveredBy(m.History()); err == nil && len(uncovered) > 0 {
 			k.disproved, k.proof = m, uncovered[0]
 			v.again()
 		}
@@ -98,7 +100,7 @@ func (v *Voter) checkEra(m *member) {
 // receiveRollback stops a member on another's word. One slot's is enough, as
 // for a fork: it only stops the group, and a survey then judges the mark afresh.
 func (v *Voter) receiveRollback(r *message.Rollback) {
-	if m := v.member(); m != nil && r.Era == m.me.Era && !m.history().Covers(r.Mark) && v.marks.IsGenuine(r.Mark) {
+	if m := v.member(); m != nil && r.Era == m.me.Era && !m.History().Covers(r.Mark) && v.marks.IsGenuine(r.Mark) {
 		v.latchRollback(r.Mark)
 	}
 }
@@ -111,14 +113,15 @@ func (v *Voter) latchRollback(proof marks.Mark) {
 	k.rollback, k.nextRollback = &message.Rollback{Era: m.me.Era, Mark: proof}, timers.Timer{}
 	v.becomeClaimant()
 	k.Prefer(marks.Set{proof})
-	v.coordinator.latch(evidence.Doubts{{Kind: evidence.RolledBack, Text: evidence.Shortfall(m.history(), proof)}})
-	v.coordinator.finding.rollback = evidence.NewRollback(m.history(), marks.Set{proof})
+	v.coordinator.latch(evidence.Doubts{{Kind: evidence.RolledBack, Text: evidence.Shortfall(m.History(), proof)}})
+	v.coordinator.finding.rollback = evidence.NewRollback(m.History(), marks.Set{proof})
 }
 
 // recordMarks puts the marks that have been found uncovered in the manifest. Otherwise a
 // restart would clear the latch, if their holders had fallen silent meanwhile.
 func (v *Voter) recordMarks() {
-	if uncovered := v.coordinator.finding.rollback.Uncovered; len(uncovered) > 0 && !uncovered.Equal(v.dir.Manifest.Marks) {
+	uncovered := v.coordinator.finding.rollback.Uncovered
+	if len(uncovered) > 0 && !uncovered.Equal(v.dir.Manifest.Marks) {
 		if err := v.dir.Amend(func(m *datadir.Manifest) { m.Marks = uncovered }); err != nil {
 			v.diskFailed(err)
 		}

@@ -38,7 +38,7 @@ type member struct {
 	steppedDownAt                     time.Duration
 	nextHello, nextAnnouncement, rest timers.Timer
 
-	inbound  inbound
+	inbound  replica.Inbound
 	received *replica.Replica // a snapshot, while it is being offered to Raft
 }
 
@@ -47,11 +47,12 @@ func newMember(e *env, s shared, from start) *member {
 	tail := take(&from.replica.Tail)
 	n := newNode(e, from, tail)
 	m := &member{
-		node: n, shared: s, election: e.outage.NewElection(n.me.Slot, e.cfg.Preference), beganEmpty: n.Applied.Index == 0,
-		rounds: &rounds{node: n, timer: timers.Rounds{Clock: e.clock}}, readiness: &readiness{node: n}, transfers: &transfers{node: n},
+		node: n, shared: s, election: e.outage.NewElection(n.me.Slot, e.cfg.Preference),
+		rounds: &rounds{node: n, timer: timers.Rounds{Clock: e.clock}}, beganEmpty: n.Applied.Index == 0,
+		readiness: &readiness{node: n}, transfers: &transfers{node: n},
 	}
 	m.pinger = &succession.Pinger{Clock: e.clock, Slot: n.me.Slot, Send: func(slot int, p *succession.Ping) {
-		n.sendTo(n.Roster.Incarnation(n.Roster.Seats[slot].Voter), &message.Hello{Ping: p})
+		n.sendTo(n.Roster.VoterOf(slot), &message.Hello{Ping: p})
 	}}
 	m.writer = newLogWriter(n, s.dir.Own, from.found, tail, m.route)
 	m.maintenance = &maintenance{node: n, shared: s, writer: m.writer, damaged: from.damaged}
@@ -150,7 +151,7 @@ func (m *member) setAlarm(a *timers.Alarm) {
 
 // disconnected takes note that a peer has closed its last link.
 func (m *member) disconnected(boot roster.BootKey) {
-	m.markDisconnected(boot)
+	m.noteDisconnected(boot)
 	if m.leader != nil {
 		m.leader.beat.Worked()
 	} else if leader, ok := m.leaderHint(); ok && leader.Boot == boot {
@@ -289,9 +290,9 @@ func (m *member) store(msg *pb.Message) {
 
 // receiveSnapshot offers Raft a snapshot once its last chunk has arrived.
 func (m *member) receiveSnapshot(msg message.Message, c *message.Chunk) {
-	whole := m.inbound.receive(m.env, msg.From, c)
+	whole := m.receiveChunk(&m.inbound, msg.From, c)
 	// A snapshot whose term is the era's is a repeat of the founding, and not from a leader.
-	if whole == nil || whole.Roster.Era != m.me.Era || m.inbound.head.Term == m.me.Era {
+	if whole == nil || whole.Roster.Era != m.me.Era || m.inbound.Head.Term == m.me.Era {
 		return
 	}
 	m.pump()
@@ -301,7 +302,7 @@ func (m *member) receiveSnapshot(msg message.Message, c *message.Chunk) {
 	m.received = whole
 	_ = m.raft.Step(&pb.Message{
 		Type: pb.MsgSnap.Enum(), From: new(msg.Sender.RaftID()), To: new(m.me.RaftID()),
-		Term: new(m.inbound.head.Term), Snapshot: whole.RaftSnapshot(),
+		Term: new(m.inbound.Head.Term), Snapshot: whole.RaftSnapshot(),
 	})
 	m.pump()
 	m.received = nil

@@ -11,7 +11,6 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"example.com/muster/internal/protocol/evidence"
-	"example.com/muster/internal/protocol/marks"
 	"example.com/muster/internal/protocol/message"
 	"example.com/muster/internal/protocol/replica"
 	"example.com/muster/internal/protocol/roster"
@@ -180,20 +179,20 @@ func (n *node) heardFrom(i roster.Incarnation, from roster.Process) {
 
 func (n *node) heardAt(i roster.Incarnation) time.Duration { return n.contact(i).heardAt }
 
-// departed reports whether h is taken to be gone, so that nobody need wait for it.
+// departed reports whether h has shut down or lost its address to a claimant, so that nobody need wait for it.
 func (n *node) departed(h roster.Occupant) bool {
 	c := n.contact(n.Roster.Incarnation(h))
 	return c.resigned || c.displaced
 }
 
-func (n *node) markDisconnected(boot roster.BootKey) {
+func (n *node) noteDisconnected(boot roster.BootKey) {
 	for _, c := range n.contacts {
 		c.disconnected = c.disconnected || c.process.Boot == boot
 	}
 }
 
-// markDeparted records which of the other members have a shutdown notice in the storage, or have been displaced.
-func (n *node) markDeparted(storage *evidence.Summary, displaced func(roster.Occupant, *contact) bool) {
+// noteDepartures records which other members have a shutdown notice in the storage, or have been displaced.
+func (n *node) noteDepartures(storage *evidence.Summary, displaced func(roster.Occupant, *contact) bool) {
 	for _, seat := range n.Roster.Seats {
 		for _, h := range []roster.Occupant{seat.Voter, seat.Learner} {
 			if h.Exists() && h.Boot != n.self.Boot && !n.departed(h) {
@@ -213,9 +212,4 @@ func (n *node) forgetRetired() {
 func (n *node) lacksAnOwner() bool {
 	o := n.Sessions.Ownership()
 	return o != nil && n.cfg.Groups != nil && o.Map.Groups() > n.cfg.Groups()
-}
-
-// history describes what this node has applied.
-func (n *node) history() marks.History {
-	return marks.History{Foundings: n.Roster.Foundings, End: n.Applied}
 }

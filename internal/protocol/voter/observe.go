@@ -20,14 +20,6 @@ type Counters struct {
 	GateRefusals  map[roster.Standing]uint64
 }
 
-func newCounters() Counters {
-	return Counters{
-		RosterChanges: map[roster.Step]uint64{},
-		ClaimsRefused: map[evidence.Grounds]uint64{},
-		GateRefusals:  map[roster.Standing]uint64{},
-	}
-}
-
 // Counters returns a copy of the counters.
 func (v *Voter) Counters() Counters {
 	c := v.counters

@@ -75,7 +75,7 @@ func (v *Voter) Obey(now time.Duration, o orders.Order) error {
 		// A follower that has yet to hear of the opening would promise, and lose its seat for nothing.
 		return errors.New("this restore has opened the group already")
 	case o.Kind != orders.Replace && o.Ballot.Term%roster.Slots == uint64(v.cfg.Slot):
-		v.coordinator.abandon()
+		v.coordinator.reset()
 		v.coordinator.rollCall = newRollCall(v.env, o.Ballot, o.Logs, &o)
 	case o.Replaces(v.self) && c != nil:
 		c.obey(&o)

@@ -2,21 +2,18 @@ package voter
 
 import (
 	"cmp"
-	"math"
-	"slices"
 	"time"
 
 	"example.com/muster/internal/protocol/marks"
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/store/keyspace"
-	"example.com/muster/internal/store/storage"
 )
 
 // Position returns the last entry that this process has applied, or zero if it is in
 // no era. Within [Client.Answer] of a write, that is the entry which holds the write.
 func (v *Voter) Position() marks.Position {
 	if m := v.member(); m != nil {
-		return m.history().Position()
+		return m.History().Position()
 	}
 	return marks.Position{}
 }
@@ -39,18 +36,11 @@ func (v *Voter) Continuity() Continuity {
 }
 
 // Eras returns the eras of this group's log, as far as this process has applied it.
-func (v *Voter) Eras() (log keyspace.Lineage) {
-	m := v.member()
-	if m == nil {
-		return nil
+func (v *Voter) Eras() keyspace.Lineage {
+	if m := v.member(); m != nil {
+		return m.Lineage(v.cfg.Group)
 	}
-	end := m.Applied
-	for _, f := range slices.Backward(slices.Concat(m.Roster.Earlier, m.Roster.Foundings)) {
-		log = append(log, keyspace.Span{Group: v.cfg.Group, Era: f.Era, Founding: f.ID, First: f.Index, Last: end.Index, LastTerm: end.Term})
-		end = storage.EntryID{Term: f.LastTerm, Index: f.Index - 1}
-	}
-	slices.Reverse(log)
-	return log
+	return nil
 }
 
 // A Write is what a client remembers of a write: its hash slot, and which entry of which group held it.
@@ -85,33 +75,11 @@ func (v *Voter) Judge(now time.Duration, w Write, done func(marks.Verdict, *Refu
 	}
 }
 
-// judge looks for a write in what its hash slot brought here, and then in this group's own log.
+// judge says whether this node has a write.
 func (n *node) judge(w Write) marks.Verdict {
 	tenure, served := n.Sessions.Tenure(w.HashSlot)
-	entry := keyspace.Span{Group: w.Group, Era: w.Era, Founding: w.Founding, First: w.Entry.Index, Last: w.Entry.Index, LastTerm: w.Entry.Term}
-	switch {
-	case !served:
+	if !served {
 		return NotServed
-	case tenure.Before.Includes(entry):
-		return marks.Held
-	case w.Group == n.cfg.Group && w.Entry.Index >= tenure.Since:
-		return n.judgeOwn(w.Position)
-	case tenure.Before.Reaches(w.Group, w.Era):
-		return marks.Lost
 	}
-	return marks.Unknown
-}
-
-// judgeOwn says whether this node's era includes an entry of its group. An entry of the era itself is
-// always held, even if this node has yet to apply it, since the incarnations that committed it never forget.
-func (n *node) judgeOwn(p marks.Position) marks.Verdict {
-	// Unlike a mark, a client's position is not written off by a recovery.
-	all := marks.History{
-		Foundings: slices.Concat(n.Roster.Earlier, n.Roster.Foundings),
-		End:       storage.EntryID{Term: math.MaxUint64, Index: math.MaxUint64},
-	}
-	if verdict := all.Judge(p); verdict != marks.Unknown || all.Foundings[0].Index > 1 {
-		return verdict
-	}
-	return marks.Lost // the oldest founding began an empty log
+	return n.JudgeWrite(n.cfg.Group, tenure, w.Group, w.Position)
 }

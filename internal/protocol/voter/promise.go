@@ -22,7 +22,8 @@ type pendingSurvey struct {
 
 func (v *Voter) receiveSurvey(from roster.Process, s *message.Survey) {
 	if !slices.Contains(v.nonces, s.Nonce) {
-		v.nonces, v.surveys = directory.AppendBounded(v.nonces, s.Nonce), append(v.surveys, pendingSurvey{from, s.Nonce})
+		v.nonces = directory.AppendBounded(v.nonces, s.Nonce)
+		v.surveys = append(v.surveys, pendingSurvey{from, s.Nonce})
 	}
 }
 
@@ -96,7 +97,8 @@ func (v *Voter) answerPrepare() {
 
 func (v *Voter) mayPromise(p *message.Prepare) bool {
 	m := v.member()
-	return p.Promisers[v.cfg.Slot].Boot == v.self.Boot && (m == nil || m.mayStopFor(p.Order)) && !v.resigning && v.authorized(p)
+	return p.Promisers[v.cfg.Slot].Boot == v.self.Boot && (m == nil || m.mayStopFor(p.Order)) &&
+		!v.resigning && v.authorized(p)
 }
 
 // promise stops this process's Raft node for good, and makes the roll call's

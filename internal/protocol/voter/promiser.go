@@ -25,7 +25,7 @@ type promiser struct {
 	reported bool
 	left     [roster.Slots]bool // the slots whose promisers are known to have left the roll call
 	heardAt  time.Duration
-	founding inbound
+	founding replica.Inbound
 }
 
 // work makes a claimant of a promiser whose founding does not come.
@@ -43,8 +43,9 @@ func (p *promiser) giveUp() {
 	p.voter.becomeClaimant()
 }
 
-// noteClaim gives up once waiting is useless: if one of the five has left before this one has reported, or
-// so many that a founding would have no quorum. A promiser that waits keeps every other roll call from starting.
+// noteClaim looks in a claim for the shutdown notice of that slot's promiser, which has then left. It gives up
+// once waiting is useless: if one has left before this one was rechecked, or so many that a founding would
+// have no quorum. A promiser that waits keeps every other roll call from starting.
 func (p *promiser) noteClaim(slot int, c *message.Claim) {
 	shutDown := c.Storage.ShutDown(p.dir.Manifest.Ballot.Promisers[slot].Boot)
 	p.left[slot] = p.left[slot] || shutDown
@@ -62,28 +63,29 @@ func (p *promiser) noteClaim(slot int, c *message.Claim) {
 func (p *promiser) receive(from roster.Process, body message.Body) {
 	var err error
 	switch body := body.(type) {
-	case *message.Report:
-		err = p.report(from, body)
+	case *message.Recheck:
+		err = p.recheck(from, body)
 	case *message.Claim:
 		p.noteClaim(from.Slot, body)
 	case *message.BeginEra:
-		err = p.found(body)
+		err = p.beginEra(body)
 	}
 	if err != nil {
 		p.voter.diskFailed(err)
 	}
 }
 
-// report says where the log ends, from a fresh scan: since the survey, a predecessor
+// recheck says where the log ends, from a fresh scan: since the survey, a predecessor
 // may have written to this directory, or another process in it promised a later term.
-func (p *promiser) report(coordinator roster.Process, r *message.Report) error {
+func (p *promiser) recheck(coordinator roster.Process, r *message.Recheck) error {
 	if r.Term != p.term {
 		return nil
 	}
 	found, err := p.dir.CheckAndScan()
 	if err == nil && found.Term == r.Term {
 		p.heardAt, p.reported = p.clock.Now, true
-		p.tell(coordinator, &message.Answer{Nonce: r.Nonce, Seal: p.dir.Seal(), Level: p.cfg.Level, Storage: evidence.Summary{Last: found.Last}})
+		end := evidence.Summary{Last: found.Last}
+		p.tell(coordinator, &message.Answer{Nonce: r.Nonce, Seal: p.dir.Seal(), Level: p.cfg.Level, Storage: end})
 	}
 	return err
 }
@@ -94,9 +96,9 @@ func (p *promiser) mayFound(term uint64) bool {
 	return term == p.term && (p.order != nil || p.witnesses.Promised(term))
 }
 
-// found runs on the promiser that reported the best log. It makes the
+// beginEra runs on the promiser that reported the best log. It makes the
 // founding, installs it, and sends it to the other four.
-func (p *promiser) found(b *message.BeginEra) error {
+func (p *promiser) beginEra(b *message.BeginEra) error {
 	if !p.mayFound(b.Term) {
 		return nil
 	}
@@ -107,7 +109,7 @@ func (p *promiser) found(b *message.BeginEra) error {
 	state, err := p.loadReported(&found, b.Last)
 	if p.order.Restores() {
 		if err != nil {
-			state = replica.New(0) // the log would only have lent its counter and its roster
+			state = replica.New(0) // a restore would keep only the roster and the last version given out
 		}
 		state.Empty(p.order.Restore)
 	} else if err != nil {
@@ -151,7 +153,7 @@ func (p *promiser) receiveFromIncarnation(m message.Message) {
 		return
 	}
 	p.heardAt = p.clock.Now
-	state := p.founding.receive(p.env, m.From, chunk)
+	state := p.receiveChunk(&p.founding, m.From, chunk)
 	if state == nil || state.Roster.Seats[p.cfg.Slot].Voter.Boot != p.self.Boot {
 		return
 	}
@@ -175,15 +177,14 @@ func (p *promiser) scanAsPromised() (datadir.Contents, error) {
 	return found, err
 }
 
-// install starts a Raft node in the new era. The node takes over the promise's
-// subdirectory. A new one might be younger than a successor's, which this node
-// would then delete.
+// install starts a Raft node in the new era, in the promise's subdirectory. A voter deletes the subdirectories
+// that are older than its own, so with a new one it might delete that of a process which has started since.
 func (p *promiser) install(state *replica.Replica, found *datadir.Contents) *member {
-	p.coordinator.abandon()
+	p.coordinator.reset()
 	p.log.Info("roster changed", "step", string(roster.Found), "era", state.Roster.Era, "index", state.Applied.Index)
 	p.counters.RosterChanges[roster.Found]++
 	m := p.voter.becomeMember(start{
-		me: state.Roster.Incarnation(state.Roster.Seats[p.cfg.Slot].Voter), replica: state, found: found.Last,
+		me: state.Roster.VoterOf(p.cfg.Slot), replica: state, found: found.Last,
 		term:    max(p.term, state.Applied.Term), // a leader's later snapshot may have come in place of the founding
 		damaged: p.damaged,
 	})

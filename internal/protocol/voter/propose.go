@@ -37,11 +37,13 @@ func (l *leader) nextRound() time.Duration {
 
 // mayBeginRound holds rounds back while too much is in flight, or leadership is passing.
 func (l *leader) mayBeginRound() bool {
-	return len(l.rounds.inFlight) < l.cfg.Limits.Rounds && l.writer.unsyncedBytes() < l.cfg.Limits.Unsynced && !l.transferring()
+	return len(l.rounds.inFlight) < l.cfg.Limits.Rounds && l.writer.unsyncedBytes() < l.cfg.Limits.Unsynced &&
+		!l.transferring()
 }
 
 func (l *leader) needsRound() bool {
-	return len(l.queue.requests) > 0 || len(l.rounds.inFlight) == 0 && l.clock.Reached(l.pacing.NextStamp(l.nextExpiry()))
+	return len(l.queue.requests) > 0 ||
+		len(l.rounds.inFlight) == 0 && l.clock.Reached(l.pacing.NextStamp(l.nextExpiry()))
 }
 
 func (l *leader) beginRound() {

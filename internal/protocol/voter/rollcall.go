@@ -17,7 +17,7 @@ import (
 // together still hold it even if two are old copies.
 //
 //	coordinator ── Prepare ───▶ all five   stop for good; write the term and a new seal
-//	coordinator ── Report ────▶ all five   scan the directory again; say where the log ends
+//	coordinator ── Recheck ───▶ all five   scan the directory again; say where the log ends
 //	coordinator ── BeginEra ──▶ best log   apply all of it; add the entry that seats the five
 //	best log ───── Chunk ─────▶ the rest   install it, and start a new Raft node
 //
@@ -29,18 +29,18 @@ type rollCall struct {
 	surveyed [roster.Slots]storage.EntryID
 	order    *orders.Order // nil unless this is an operator's form or recover
 
-	// The round in progress: first the promises, and then the reports.
-	reporting bool
-	nonce     uint64
-	askedAt   time.Duration
-	answers   [roster.Slots]*message.Answer
+	// The round in progress: first the promises, and then the rechecks.
+	rechecking bool
+	nonce      uint64
+	askedAt    time.Duration
+	answers    [roster.Slots]*message.Answer
 }
 
-func newRollCall(e *env, ballot evidence.Ballot, surveyed [roster.Slots]storage.EntryID, order *orders.Order) *rollCall {
-	e.log.Info("calling the roll", "term", ballot.Term, "by_operator", order != nil)
+func newRollCall(e *env, b evidence.Ballot, surveyed [roster.Slots]storage.EntryID, order *orders.Order) *rollCall {
+	e.log.Info("calling the roll", "term", b.Term, "by_operator", order != nil)
 	e.counters.RollCalls++
-	rc := &rollCall{env: e, ballot: ballot, surveyed: surveyed, order: order, nonce: e.rng.Uint64()}
-	rc.askAllFive(&message.Prepare{Nonce: rc.nonce, Ballot: ballot, Order: order})
+	rc := &rollCall{env: e, ballot: b, surveyed: surveyed, order: order, nonce: e.rng.Uint64()}
+	rc.askAllFive(&message.Prepare{Nonce: rc.nonce, Ballot: b, Order: order})
 	return rc
 }
 
@@ -51,7 +51,7 @@ func (rc *rollCall) askAllFive(question message.Body) {
 	}
 }
 
-// receive takes an answer, and reports whether all five have now promised and reported.
+// receive takes an answer, and reports whether all five have now promised and been rechecked.
 func (rc *rollCall) receive(from roster.Process, a *message.Answer) (complete bool) {
 	if from.Boot != rc.ballot.Promisers[from.Slot].Boot {
 		return false
@@ -60,11 +60,11 @@ func (rc *rollCall) receive(from roster.Process, a *message.Answer) (complete bo
 	if slices.Contains(rc.answers[:], nil) {
 		return false
 	}
-	if !rc.reporting {
+	if !rc.rechecking {
 		// A process may promise and then die. Hearing from the same five boot keys
 		// again proves that there was an instant at which all were alive and stopped.
-		rc.reporting, rc.nonce = true, rc.rng.Uint64()
-		rc.askAllFive(&message.Report{Nonce: rc.nonce, Term: rc.ballot.Term})
+		rc.rechecking, rc.nonce = true, rc.rng.Uint64()
+		rc.askAllFive(&message.Recheck{Nonce: rc.nonce, Term: rc.ballot.Term})
 		return false
 	}
 	return true
@@ -76,7 +76,8 @@ func (rc *rollCall) receive(from roster.Process, a *message.Answer) (complete bo
 func (rc *rollCall) chooseFounder() {
 	begin, winner := &message.BeginEra{Term: rc.ballot.Term}, 0
 	for slot, a := range rc.answers {
-		if grew := a.Storage.Last.Compare(rc.surveyed[slot]); !rc.order.Restores() && (grew < 0 || grew > 0 && rc.order != nil) {
+		grew := a.Storage.Last.Compare(rc.surveyed[slot])
+		if !rc.order.Restores() && (grew < 0 || grew > 0 && rc.order != nil) {
 			rc.log.Warn("roll call abandoned: a log has changed since the evidence was weighed", "of_slot", slot)
 			return
 		}

@@ -33,7 +33,7 @@ func (v *Voter) shutDown() {
 		}
 		v.setRole(idle)
 	}
-	v.coordinator.abandon()
+	v.coordinator.reset()
 	v.stopped = true
 	v.refuseWaiting()
 	notice := evidence.SignShutdown(v.key)

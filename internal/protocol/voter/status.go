@@ -119,7 +119,8 @@ func (v *Voter) Status() Status {
 	s.State, s.Reason = v.state()
 	switch s.State {
 	case Refused:
-		if s.Grounds = v.claimant().refusal; s.Grounds != evidence.OlderBuild {
+		s.Grounds = v.claimant().refusal
+		if s.Grounds != evidence.OlderBuild {
 			s.Advice = v.claimant().replaceCommand()
 		}
 	case RecoveryRequired:
@@ -184,20 +185,24 @@ func (v *Voter) state() (State, string) {
 	case v.standsBy():
 		return Waiting, standbyReason
 	case v.promiser() != nil:
-		return Joining, fmt.Sprintf("it has promised term %d to a roll call, and awaits the founding", v.promiser().term)
+		return Joining, fmt.Sprintf("it has promised term %d to a roll call, and awaits the founding",
+			v.promiser().term)
 	case c != nil && errors.Is(c.diskError, errBuildTooOld):
 		return Waiting, c.diskError.Error()
 	case c != nil && c.diskError != nil:
 		return Waiting, fmt.Sprintf("its data directory cannot be used (%v); "+
 			"free some space or mend the disk, and it will rejoin", c.diskError)
 	case found.state == RecoveryRequired && found.rollback.Missing > 0:
-		return RecoveryRequired, "the group has been rolled back, and will not serve its old data: " + found.doubts[0].Text
+		return RecoveryRequired, "the group has been rolled back, and will not serve its old data: " +
+			found.doubts[0].Text
 	case found.state == RecoveryRequired: // before any refusal, since replace needs a leader
-		return RecoveryRequired, "the group has lost its majority, and may not restart by itself: " + found.doubts[0].Text
+		return RecoveryRequired, "the group has lost its majority, and may not restart by itself: " +
+			found.doubts[0].Text
 	case c != nil && c.refusal != "":
 		return Refused, c.refusal.Reason()
 	case found.state == Unformed:
-		return Unformed, "all five slots are empty; if this is not a new group, restore their disks instead of forming it"
+		return Unformed, "all five slots are empty; " +
+			"if this is not a new group, restore their disks instead of forming it"
 	case m == nil && found.state != NoQuorum:
 		return Waiting, "it is asking the group for its slot"
 	case m != nil && m.standing() != roster.Seated && found.state != NoQuorum:

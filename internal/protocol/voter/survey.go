@@ -11,20 +11,6 @@ import (
 	"example.com/muster/internal/tuning/timers"
 )
 
-// A markCheck notices that all of a group's disks have been rolled back, by the marks that other groups hold
-// for it. The rest of the protocol needs to know no more than this. It can only stop a roll call. See marks.go.
-type markCheck interface {
-	// BeginSurvey returns the marks that are evidence in a new survey.
-	BeginSurvey(nonce uint64) marks.Set
-	// Ask repeats the survey's question to the holders, if that is due.
-	Ask()
-	EndSurvey()
-	// hear takes the marks that another process has recorded.
-	hear(*evidence.Summary)
-	// review decides whether the marks let a survey conclude.
-	review(verdict *evidence.Verdict, forOperator bool) marks.Outcome
-}
-
 // A survey gathers evidence for a coordinator. It changes nothing.
 type survey struct {
 	*env
@@ -51,7 +37,8 @@ func newSurvey(e *env, timer timers.Survey, check markCheck) *survey {
 
 // askEveryone asks each known process that has not been asked yet.
 func (s *survey) askEveryone() {
-	fresh := slices.DeleteFunc(s.everyone(), func(p roster.Process) bool { return slices.Contains(s.asked, p) || s.Answered(p.Boot) })
+	asked := func(p roster.Process) bool { return slices.Contains(s.asked, p) || s.Answered(p.Boot) }
+	fresh := slices.DeleteFunc(s.everyone(), asked)
 	s.asked = append(s.asked, fresh...)
 	s.broadcast(fresh, message.Message{Body: &message.Survey{Nonce: s.nonce}})
 }
@@ -91,4 +78,18 @@ func (s *survey) probe(verdict *evidence.Verdict) {
 			s.out.Probe = append(s.out.Probe, p)
 		}
 	}
+}
+
+// A markCheck notices that all of a group's disks have been rolled back, by the marks that other groups hold
+// for it. The rest of the protocol needs to know no more than this. It can only stop a roll call. See marks.go.
+type markCheck interface {
+	// BeginSurvey returns the marks that are evidence in a new survey.
+	BeginSurvey(nonce uint64) marks.Set
+	// Ask repeats the survey's question to the holders, if that is due.
+	Ask()
+	EndSurvey()
+	// hear takes the marks that another process has recorded.
+	hear(*evidence.Summary)
+	// review decides whether the marks let a survey conclude.
+	review(verdict *evidence.Verdict, forOperator bool) marks.Outcome
 }

@@ -44,7 +44,8 @@ const transferWindow = 4
 // begin sends the state as it is now.
 func (ts *transfers) begin(to roster.Incarnation) *transfer {
 	ts.end(func(t *transfer) bool { return t.to == to })
-	t := &transfer{id: ts.rng.Uint64(), to: to, view: ts.Sessions.View(), heardAt: ts.clock.Now, nextResend: ts.clock.NextReminder()}
+	t := &transfer{id: ts.rng.Uint64(), to: to, view: ts.Sessions.View()}
+	t.heardAt, t.nextResend = ts.clock.Now, ts.clock.NextReminder()
 	ts.active = append(ts.active, t)
 	ts.counters.SnapshotsSent++
 	ts.sendChunk(t, &message.Chunk{Head: &message.SnapshotHead{Term: ts.term, At: ts.Applied, Roster: ts.Roster}})
@@ -73,7 +74,8 @@ func (ts *transfers) drive(t *transfer, budget *flow.CatchUp, slack func(roster.
 		ts.raft.ReportSnapshot(t.to.RaftID(), raft.SnapshotFailure)
 		return true
 	}
-	budget.Send(ts.clock.Now, &t.account, func() bool { return !t.ended && len(t.unacked) < transferWindow }, func() int {
+	hasRoom := func() bool { return !t.ended && len(t.unacked) < transferWindow }
+	budget.Send(ts.clock.Now, &t.account, hasRoom, func() int {
 		data := t.view.Next(make([]byte, 0, t.sizeHint))
 		t.sizeHint = len(data) + len(data)/64
 		ts.sendChunk(t, &message.Chunk{Data: data, Last: data == nil})
@@ -110,38 +112,13 @@ func (ts *transfers) end(over func(*transfer) bool) {
 	})
 }
 
-// inbound is the receiving end of the latest transfer.
-type inbound struct {
-	id     uint64
-	next   int
-	head   *message.SnapshotHead
-	loader *session.Loader // nil once it has ended
-}
-
-// receive acknowledges a chunk, and returns the replica if that was the last.
-func (in *inbound) receive(e *env, from roster.Process, c *message.Chunk) (whole *replica.Replica) {
-	if c.Transfer != in.id && c.Head != nil && c.Head.Roster.Check() == nil && e.checkLevel(&c.Head.Roster) == nil {
-		*in = inbound{id: c.Transfer, next: 1, head: c.Head, loader: session.NewLoader()}
+// receiveChunk acknowledges a chunk of a snapshot, and returns the replica if that was the last.
+func (e *env) receiveChunk(in *replica.Inbound, from roster.Process, c *message.Chunk) *replica.Replica {
+	whole, receipt, err := in.Receive(c, e.cfg.Level)
+	if err != nil {
+		e.log.Error("a snapshot from a peer is unusable", "from", from.Addr, "error", err)
+	} else if receipt != nil {
+		e.tell(from, receipt)
 	}
-	if c.Transfer != in.id {
-		return nil
-	}
-	if c.Sequence == in.next && in.loader != nil {
-		var err error
-		if c.Last {
-			whole = &replica.Replica{Applied: in.head.At, Roster: in.head.Roster}
-			whole.Sessions, err = in.loader.Done()
-			in.loader = nil
-		} else {
-			err = in.loader.Add(c.Data)
-		}
-		if err != nil {
-			e.log.Error("a snapshot from a peer is unusable", "from", from.Addr, "error", err)
-			*in = inbound{}
-			return nil
-		}
-		in.next++
-	}
-	e.tell(from, &message.Receipt{Transfer: in.id, Sequence: in.next - 1})
 	return whole
 }

@@ -35,7 +35,7 @@ func (v *Voter) becomeClaimant() *claimant {
 	v.self.Boot = roster.BootKey(v.key.Public().(ed25519.PublicKey))
 	v.known.Self = v.self.Boot
 	v.out.Send, v.toSelf = v.out.Send[:0], nil // they were from the old key
-	v.coordinator.abandon()
+	v.coordinator.reset()
 	v.outage.ClaimantStarted()
 	v.dir.Close()
 	v.again()
@@ -87,7 +87,8 @@ func (m *member) salvage() *datadir.Salvage {
 	if m.stopped {
 		return nil
 	}
-	s := &datadir.Salvage{Replica: m.Replica, Manifest: m.dir.Manifest, Stored: cmp.Or(m.writer.durable, m.writer.found)}
+	s := &datadir.Salvage{Replica: m.Replica, Manifest: m.dir.Manifest}
+	s.Stored = cmp.Or(m.writer.durable, m.writer.found)
 	s.Manifest.Term = max(s.Manifest.Term, m.term)
 	s.Unacknowledged = m.beganEmpty && m.writer.durable == storage.EntryID{}
 	if last, _ := m.entries.LastIndex(); last > m.Applied.Index {

@@ -3,6 +3,8 @@ package voter
 import (
 	"cmp"
 	"crypto/ed25519"
+	"errors"
+	"fmt"
 	"log/slog"
 	"time"
 
@@ -71,19 +73,26 @@ func New(cfg Config, now time.Duration) *Voter {
 		voter: v, witnesses: &witnesses{env: e}, queue: &queue{},
 		coordinator: &coordinator{env: e, diagnosis: diagnosis{env: e}, deaths: deaths{env: e}, marks: v.marks},
 	}
-	v.dir = &datadir.Dir{Disk: cfg.Disk, Random: cfg.Random, Timer: e.outage, Genuine: v.marks.Genuine, SawRoster: v.sawStoredRoster}
+	v.dir = &datadir.Dir{Disk: cfg.Disk, Random: cfg.Random, Timer: e.outage}
+	v.dir.Genuine, v.dir.SawRoster = v.marks.Genuine, v.sawStoredRoster
 	v.becomeClaimant()
 	v.claimant().standby = cfg.Standby
 	return v
 }
 
-// sawStoredRoster learns of the other processes from the disk, unless a Raft node runs, whose roster is newer.
+var errBuildTooOld = errors.New("run a newer build")
+
+// sawStoredRoster fails if this build could not apply the log on the disk. Otherwise it learns
+// of the other processes from it, unless a Raft node runs, whose roster is newer.
 func (v *Voter) sawStoredRoster(r *roster.Roster) error {
-	err := v.checkLevel(r)
-	if err == nil && v.member() == nil {
+	if r.Level > v.cfg.Level {
+		return fmt.Errorf("the group has used feature level %d, and this build has only %d: %w",
+			r.Level, v.cfg.Level, errBuildTooOld)
+	}
+	if v.member() == nil {
 		v.known.Adopt(r)
 	}
-	return err
+	return nil
 }
 
 // Key returns the current boot key, which the transport proves on every link.
@@ -175,7 +184,8 @@ func (v *Voter) Receive(now time.Duration, m message.Message) {
 		v.role.receive(m.From, body)
 	case *message.ShutdownNotice:
 		if member := v.member(); member != nil && body.Valid() {
-			member.markDeparted(&evidence.Summary{Shutdowns: []message.ShutdownNotice{*body}}, func(roster.Occupant, *contact) bool { return false })
+			notice := &evidence.Summary{Shutdowns: []message.ShutdownNotice{*body}}
+			member.noteDepartures(notice, func(roster.Occupant, *contact) bool { return false })
 			v.Disconnected(v.clock.Now, body.Boot)
 		}
 	case *message.Rollback:

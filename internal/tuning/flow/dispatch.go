@@ -50,7 +50,9 @@ type outbox struct {
 }
 
 // NewDispatcher returns the dispatcher of the leader in slot self.
-func NewDispatcher(cfg *Config, preference [roster.Slots]int, self int, send func(m *pb.Message, turn int)) *Dispatcher {
+func NewDispatcher(
+	cfg *Config, preference [roster.Slots]int, self int, send func(m *pb.Message, turn int),
+) *Dispatcher {
 	d := &Dispatcher{cfg: cfg, send: send}
 	for _, slot := range preference {
 		if slot != self {

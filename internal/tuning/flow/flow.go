@@ -14,7 +14,8 @@ import (
 type Config struct {
 	timers.Timing
 	Limits
-	// Continues and Extend say whether one append follows another, and join the two. That bears on safety, so the caller supplies them.
+	// Continues and Extend say whether one append follows another, and join the two.
+	// That bears on safety, so the caller supplies them.
 	Continues, Extend func(first, next *pb.Message) bool
 }
 

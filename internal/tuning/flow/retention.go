@@ -76,7 +76,8 @@ func (r *Retention) Cut(cfg *Config, now time.Duration, missing bool, needed uin
 	return cut
 }
 
-// CheckpointDue reports whether the log has grown enough for a new snapshot. That grows with the state, so that snapshots are a bounded share
+// CheckpointDue reports whether the log has grown enough for a new snapshot.
+// That grows with the state, so that snapshots are a bounded share
 // of what is written, and differs by slot, so that a group's voters do not all write one at once. A write of
 // forty bytes can rewrite a record of a megabyte, so the work of replaying the log counts besides its length.
 func (l *Limits) CheckpointDue(slot int, logBytes, hiddenWork, snapshotBytes int64) bool {

@@ -9,7 +9,8 @@ import (
 
 func TestAMissingVotersEntriesStayWhileTheyAreSmallerThanASnapshot(t *testing.T) {
 	const mib = 1 << 20
-	cfg := &Config{Timing: timers.Timing{Retention: 3 * time.Second, Retry: time.Second}, Limits: Limits{Retained: 64 * mib, Spare: mib}}
+	cfg := &Config{Timing: timers.Timing{Retention: 3 * time.Second, Retry: time.Second}}
+	cfg.Limits = Limits{Retained: 64 * mib, Spare: mib}
 	for _, c := range []struct {
 		missing       bool
 		snapshotBytes int64

@@ -17,7 +17,8 @@ import (
 
 // A Group is what a leader lets this package see and do.
 type Group interface {
-	// Healthy returns the voters that answer and keep up, or have stored all that is applied, in the order of preference.
+	// Healthy returns the voters that answer and keep up, or have stored all that is applied, in
+	// the order of preference.
 	Healthy(storedAll bool) []roster.Incarnation
 	Seat(slot int) roster.Seat
 	// HandOver starts a transfer of leadership.
@@ -155,7 +156,8 @@ func (s *Succession) Work() {
 		s.step, s.stepEnds = pausing, s.Now+6*s.Timing.Heartbeat // by then the followers' samples begin afresh
 	case lost:
 		s.Pinger.pingAll(&Ping{Slow: true})
-		s.handTo(faster, fmt.Sprintf("a round would take %v, and takes %v here", table.Cost(faster.Slot), table.Cost(s.Me.Slot)))
+		s.handTo(faster, fmt.Sprintf("a round would take %v, and takes %v here",
+			table.Cost(faster.Slot), table.Cost(s.Me.Slot)))
 	case step != measuringReturn || s.preferred == roster.Incarnation{}:
 	case table.Slower(s.preferred.Slot, s.Me.Slot, 2, s.Timing.Slow/2) || table.SyncsTooSlowly(s.preferred.Slot):
 		s.Pinger.avoid(s.preferred)

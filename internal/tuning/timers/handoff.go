@@ -74,7 +74,8 @@ func (c *Claims) SetAlarm(a *Alarm) { a.By(c.next, c.nextSurvey) }
 // Handoffs decides how long a leader waits for incumbents and learners. It lasts for one term.
 type Handoffs struct {
 	*Clock
-	// Contested is set for a slot whose incumbent has spoken since it was claimed, so that it has had two live processes.
+	// Contested is set for a slot whose incumbent has spoken since it was claimed, so that it
+	// has had two live processes.
 	Contested [roster.Slots]bool
 	Learners  [roster.Slots]Learner
 
@@ -172,12 +173,14 @@ func (c *Contest) IncumbentIsSilent(basis roster.Basis, resealing bool) bool {
 type Learner struct {
 	h    *Handoffs
 	boot roster.BootKey
-	// rivalAt is when another process last wanted the slot, and heirAt when one did that has the learner's storage or address.
+	// rivalAt is when another process last wanted the slot, and heirAt when one did that has the
+	// learner's storage or address.
 	since, progressAt, rivalAt, heirAt time.Duration
 	// wasted is the sum of the timeouts that have run out since a learner was seated or an
 	// operator named a claimant. ranOut is the one that this learner has run out of, if any.
 	wasted, ranOut time.Duration
-	// A leader that is itself to be retired waits for the learner until caughtUpBy, and tries to step aside until retireBy.
+	// A leader that is itself to be retired waits for the learner until caughtUpBy, and tries to
+	// step aside until retireBy.
 	caughtUpBy, retireBy time.Duration
 }
 

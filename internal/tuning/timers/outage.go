@@ -67,7 +67,8 @@ func (o *Outage) MemberStarted() {
 	o.leaderAt, o.nextSurvey = o.Now, o.Now+o.Timing.Promise+o.groupSlack()
 }
 
-// MakeSubdirectory times a call that does so. Processes that one slow disk has held up must not then all survey at once.
+// MakeSubdirectory times a call that does so. Processes that one slow disk has held up must
+// not then all survey at once.
 func (o *Outage) MakeSubdirectory(call func()) {
 	o.Disk.MadeSubdirectory(o.Block(call))
 	o.nextSurvey = max(o.nextSurvey, o.Now+o.jitter(o.Disk.slack()/2))

@@ -172,7 +172,8 @@ func (w *Writes) FallsBehind() bool {
 	return w.writing && w.outrunAt != 0 && w.Now-w.beganAt > max(w.Timing.Election, farLonger*(w.outrunAt-w.beganAt))
 }
 
-// ReceiverIsSilent reports whether to give up a snapshot, given when its receiver was last heard and the slack for its disk.
+// ReceiverIsSilent reports whether to give up a snapshot, given when its receiver was last
+// heard and the slack for its disk.
 func (c *Clock) ReceiverIsSilent(heardAt, slack time.Duration) bool {
 	return c.Now >= heardAt+c.Timing.Learner+c.Disk.slack()+slack
 }

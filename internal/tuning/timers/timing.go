@@ -111,7 +111,10 @@ func Suspecting(silence time.Duration) Timing {
 	for _, d := range []*time.Duration{&t.Election, &t.Heartbeat, &t.Stagger} {
 		*d = scaled(*d)
 	}
-	for _, d := range []*time.Duration{&t.Idle, &t.Forgive, &t.Hold, &t.Round, &t.Silent, &t.SilentForRebuild, &t.Learner, &t.Survey, &t.Promise, &t.Deadlock} {
+	for _, d := range []*time.Duration{
+		&t.Idle, &t.Forgive, &t.Hold, &t.Round, &t.Silent, &t.SilentForRebuild,
+		&t.Learner, &t.Survey, &t.Promise, &t.Deadlock,
+	} {
 		*d = max(*d, scaled(*d))
 	}
 	return t
