@@ -33,6 +33,7 @@ var smallBounds = []check{
 	{"rollcall", "TERMS=4 UNSOUND=0"},
 	{"marks", "ENTRIES=5"},
 	{"move", "MOVES=3 DISASTERS=0"},
+	{"move", "MOVES=3"},
 	{"move", "OPERATORS=2"},
 	{"move", "DISASTERS=2"},
 	{"move", "GROUPS=3 MOVES=1 OPERATORS=2"},
@@ -47,7 +48,6 @@ var largeBounds = []check{
 	{"move", "GROUPS=3 OPERATORS=2 DISASTERS=0"},
 	{"move", "GROUPS=3 MOVES=1 DISASTERS=2"},
 	{"move", "GROUPS=3"},
-	{"move", "MOVES=3"},
 	{"move", "OPERATORS=2 DISASTERS=2"},
 }
 

@@ -56,7 +56,10 @@ func failoverTime(w *World, five ...*Process) time.Duration {
 }
 
 // isQuick reports whether an election took under 30 ms, once the leader was suspected.
-func isQuick(w *World, failover time.Duration) bool { return failover < w.Timing.Suspect+30*ms }
+// It names the default wait, so that raising that fails here.
+func isQuick(w *World, failover time.Duration) bool {
+	return failover < min(w.Timing.Suspect, 140*ms)+30*ms
+}
 
 func TestABusyLeaderIsReplacedSoonAndLessSoonEachTime(t *testing.T) {
 	scenario(t, func(w *World) {
@@ -64,11 +67,10 @@ func TestABusyLeaderIsReplacedSoonAndLessSoonEachTime(t *testing.T) {
 		w.Require("the first failover is quick", isQuick(w, failoverTime(w, a, b, c, d, e)))
 		w.Run(second)
 		w.Require("so is the second", isQuick(w, failoverTime(w, a, b, c, d, e)))
-		var took time.Duration
-		for range 2 { // each leader has missed its own loss
-			w.Run(second)
-			took = failoverTime(w, a, b, c, d, e)
-		}
+		w.Run(second)
+		w.Require("the third waits at most twice as long", failoverTime(w, a, b, c, d, e) < 2*w.Timing.Suspect+30*ms)
+		w.Run(second) // each leader has missed its own loss
+		took := failoverTime(w, a, b, c, d, e)
 		w.Require("a later one waits at least twice as long", took > 2*w.Timing.Suspect-10*ms && took < 4*w.Timing.Suspect+30*ms)
 		w.Run(35 * second)
 		writeSteadily(w, 2*second, a, b, c, d, e)

@@ -24,7 +24,7 @@ func (f *Fleet) record(folder *Folder, target int, hashSlots ...keyspace.Range) 
 	if err != nil || folder.locked || slices.ContainsFunc(l.Unfinished, overlaps) {
 		return nil
 	}
-	l.Unfinished = append(l.Unfinished, m)
+	l.Unfinished, f.ordered = append(l.Unfinished, m), append(f.ordered, m)
 	f.tracef("operator", "orders %v", m)
 	return l.Order(m, operatorKey)
 }
@@ -41,11 +41,27 @@ func (f *Fleet) Instruct(m *keyspace.Move, group int, then func(keyspace.Stage))
 		kind = session.Freeze
 	}
 	p.world.Send(p, session.MoveOp(kind, m), timeout, func(reply Reply) {
-		// A recover may have reopened the hash slots of a late order as part of another move.
-		if reply.Stage == keyspace.Conflicting && !f.rolledBack && !f.astray && p.world.disasters == 0 {
+		if reply.Stage == keyspace.Conflicting && !f.rolledBack && !f.mayContradict(p.world, m) {
 			f.Fail("conflict", "%v says that %v contradicts what it knows", p, m)
 		}
 		then(reply.Stage)
+	})
+}
+
+// mayContradict reports whether a group has a reason to say that an order contradicts what it knows.
+// Another operator, or a recover, may have ordered one of its hash slots away at the same epoch.
+// Or the group has been recovered with one folder, and the order is from another that is ahead.
+func (f *Fleet) mayContradict(w *World, m *keyspace.Move) bool {
+	rivalled := slices.ContainsFunc(f.ordered, func(other keyspace.Move) bool { return areRivals(m, &other) })
+	destroyed := w.disasters > 0
+	return rivalled && (f.astray || destroyed) || f.astray && destroyed
+}
+
+func areRivals(a, b *keyspace.Move) bool {
+	return !a.Equal(b) && slices.ContainsFunc(a.HashSlots, func(r keyspace.Range) bool {
+		return slices.ContainsFunc(b.HashSlots, func(other keyspace.Range) bool {
+			return r.Epoch == other.Epoch && r.First <= other.Last && other.First <= r.Last
+		})
 	})
 }
 

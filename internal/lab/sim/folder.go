@@ -33,6 +33,8 @@ type records struct {
 	*Folder
 	// astray is set once a folder has been lost or copied. Until then the one folder knows of every move.
 	astray bool
+	// ordered has every move that any folder has had.
+	ordered []keyspace.Move
 	// unheard are groups that no operator can reach.
 	unheard []int
 	// routed has each group's deed as the routing map last heard it.
@@ -153,9 +155,14 @@ func (f *Fleet) rebuild(folder *Folder, then func(*keyspace.Evidence)) {
 			then(nil)
 			return
 		}
-		folder.ledger = e.Merge(folder.ledger)
+		f.merge(folder, e)
 		then(e)
 	})
+}
+
+func (f *Fleet) merge(folder *Folder, e *keyspace.Evidence) {
+	folder.ledger = e.Merge(folder.ledger)
+	f.ordered = append(f.ordered, folder.ledger.Unfinished...)
 }
 
 // Rebuild rebuilds the folder from all the groups that an operator can reach.
@@ -203,7 +210,7 @@ func (f *Fleet) planRecovery(plan string, winner *Process, confirm func(*keyspac
 			}
 			return
 		}
-		folder.ledger = e.Merge(folder.ledger)
+		f.merge(folder, e)
 		folder.locks++
 		f.list(&folder.ledger, h)
 		l := folder.ledger

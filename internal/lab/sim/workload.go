@@ -25,27 +25,34 @@ func (w *World) addBallast() {
 // write under its ID. A write that was refused for certain leaves the history,
 // so if it takes effect all the same, nothing explains what is read.
 func (w *World) own() {
-	w.think(2, func() {
-		c, key := &w.clients, w.rng.IntN(keys)
-		call := &Call{Op: w.nextWrite(key), began: w.now}
-		c.calls[key] = append(c.calls[key], call)
-		c.open++
-		// Like a real client, it stops repeating a write before the ID can be forgotten.
-		w.sendUntil(w.now+cmp.Or(w.IDWindow, session.DefaultIDWindow)*9/10, &call.Op, true, func(reply Reply) {
-			c.open--
-			if reply.Refusal != nil && reply.Refusal.Kind == voter.Unknown {
-				call.ended = w.now
-			} else if reply.Refusal != nil {
-				c.calls[key] = slices.DeleteFunc(c.calls[key], func(other *Call) bool { return other == call })
-			} else {
-				w.answer(key, call, &reply.Result)
-				w.tally["client: writes answered"]++
-				if w.rng.chance(0.05) {
-					w.After(w.rng.upTo(5*second), func() { w.resend(call) })
-				}
+	w.think(2, func() { w.write(w.rng.IntN(keys), true) })
+}
+
+// write is one step of own. Like a real client, it stops repeating a write before the ID can be forgotten.
+// It then makes another to that key, which must be answered, so that giving up hides no outage.
+func (w *World) write(key int, mayBeRefused bool) {
+	c := &w.clients
+	call := &Call{Op: w.nextWrite(key), began: w.now}
+	c.calls[key] = append(c.calls[key], call)
+	c.open++
+	deadline := w.now + cmp.Or(w.IDWindow, session.DefaultIDWindow)*9/10
+	w.sendUntil(deadline, &call.Op, mayBeRefused, func(reply Reply) {
+		c.open--
+		if reply.Refusal != nil && reply.Refusal.Kind == voter.Unknown {
+			call.ended = w.now
+			w.write(key, false)
+			return
+		}
+		if reply.Refusal != nil {
+			c.calls[key] = slices.DeleteFunc(c.calls[key], func(other *Call) bool { return other == call })
+		} else {
+			w.answer(key, call, &reply.Result)
+			w.tally["client: writes answered"]++
+			if w.rng.chance(0.05) {
+				w.After(w.rng.upTo(5*second), func() { w.resend(call) })
 			}
-			w.own()
-		})
+		}
+		w.own()
 	})
 }
 

@@ -36,6 +36,18 @@ func TestEveryKindOfMessageSurvivesTheWire(t *testing.T) {
 	}
 }
 
+// The rest of the byte is for older builds, which put any value there.
+func TestABusyLeadersTurnSurvivesWhateverSharesItsByte(t *testing.T) {
+	wire := Append(nil, Message{Body: &Raft{Turn: 4, Message: &pb.Message{}}})
+	for rest := range byte(32) {
+		wire[wireHeader] = wire[wireHeader]&7 | rest<<3
+		m, err := Parse(wire)
+		if got, _ := m.Body.(*Raft); err != nil || got.Idle || got.Turn != 4 {
+			t.Errorf("beside %d it came back as %+v, %v", rest, got, err)
+		}
+	}
+}
+
 func FuzzParseMessage(f *testing.F) {
 	for _, m := range sampleMessages() {
 		f.Add(Append(nil, m))

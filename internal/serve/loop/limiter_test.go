@@ -79,9 +79,10 @@ func TestAFloodIsTurnedAwayAndNobodyElse(t *testing.T) {
 func TestThoseWhoShowACredentialAreNeverTurnedAway(t *testing.T) {
 	withPort(t, 256, func(p *port) {
 		for range 2 {
+			began := time.Now()
 			for range 10_000 {
-				if !p.connect(net.IPv4(10, 0, 0, 1), (*ticket).trust) {
-					t.Error("a client was turned away")
+				if !p.connect(net.IPv4(10, 0, 0, 1), (*ticket).trust) || time.Since(began) > 0 {
+					t.Error("a client was turned away, or had to wait")
 					return
 				}
 			}
