@@ -108,7 +108,7 @@ type Client struct {
 	cancel  context.CancelFunc
 	workers sync.WaitGroup
 
-	detours                       atomic.Int64
+	detours, detoursBeginning     atomic.Int64
 	retries, leaderChanges, dials atomic.Uint64
 	records                       chan slog.Record // nil without a logger
 }

@@ -23,6 +23,9 @@ const (
 	spliceTimeout = 2 * time.Second
 	// After a detour that could not begin, the next waits for this share of the outage, within these bounds.
 	detourPauseShare, shortestDetourPause, longestDetourPause = 4, 100 * time.Millisecond, 10 * time.Second
+	// maxBeginning bounds the detours that a client is trying to begin. A leader that is swamped by handshakes
+	// looks cut off too, and each attempt costs it another.
+	maxBeginning = 8
 	// directPause follows a failure to connect directly during a detour.
 	directPause = time.Second
 )
@@ -32,6 +35,7 @@ type detourState struct {
 	running     bool
 	unconnected time.Duration // for which calls have had no connection, as the watchdog counts
 	notBefore   time.Duration // a reading of clock
+	last        dial
 }
 
 // considerDetour is called each watchEvery while the group has calls in progress. g.mu must be held.
@@ -43,8 +47,10 @@ func (g *group) considerDetour() {
 	}
 	_, refuses := errors.AsType[errorReply](g.failed) // so it can be reached
 	cutOff := l.waited >= detourAfter && d.unconnected >= directHeadStart && l.stillFollowed && !refuses
-	if cutOff && !d.running && !g.closed && clock() >= d.notBefore {
-		d.running = true
+	due := !d.running && !g.closed && clock() >= d.notBefore && g.dialDue(d.last)
+	if cutOff && due && g.client.detoursBeginning.Load() < maxBeginning {
+		g.client.detoursBeginning.Add(1)
+		d.running, d.last = true, newDial()
 		leader, follower := g.route.leader, l.witness
 		g.client.workers.Go(func() { g.takeDetour(leader, follower) })
 	}
@@ -55,13 +61,16 @@ func (g *group) connected() bool { return g.conn != nil && g.conn.socket != nil 
 // takeDetour gives the group one spliced connection after another, until it has some other connection or none.
 func (g *group) takeDetour(leader, follower string) {
 	c := g.prepare(g.client.ctx, leader, follower, spliceTimeout)
-	if c != nil && g.replace(nil, c) {
+	g.client.detoursBeginning.Add(-1)
+	inUse := c != nil && g.replace(nil, c)
+	if inUse {
 		g.client.log(slog.LevelWarn, "the leader cannot be reached from here, so calls go through a follower",
 			"group", g.number, "leader", leader, "follower", follower)
 		g.client.detours.Add(1)
 		for c.follower != "" {
 			next := g.successor(c)
-			if !g.replace(c, next) || next == nil {
+			replaced := g.replace(c, next)
+			if !replaced || next == nil {
 				break
 			}
 			c = next
@@ -84,8 +93,9 @@ func (g *group) successor(c *conn) *conn {
 		_ = sleep(c.ctx, min(directPause, c.renewAt-clock()))
 	}
 	g.mu.Lock()
-	others := slices.DeleteFunc(slices.Clone(g.route.members), func(a string) bool { return a == c.addr || a == c.follower })
+	others := slices.Clone(g.route.members)
 	g.mu.Unlock()
+	others = slices.DeleteFunc(others, func(a string) bool { return a == c.addr || a == c.follower })
 	rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
 	for _, follower := range append([]string{c.follower}, others...) {
 		if next := g.prepare(c.ctx, c.addr, follower, spliceTimeout); next != nil {
@@ -106,7 +116,8 @@ func (g *group) prepare(ctx context.Context, leader, follower string, timeout ti
 	defer cancel()
 	stop := context.AfterFunc(ctx, c.cancel)
 	err := g.connect(c)
-	if !stop() || err != nil {
+	inTime := stop()
+	if !inTime || err != nil {
 		c.fail(errSuperseded)
 		return nil
 	}

@@ -45,7 +45,8 @@ func TestAClientThatPacketFiltersCutOffFromALeaderIsServedExactlyOnce(t *testing
 func TestAClientWhoseConnectionsToALeaderFallSilentIsServedExactlyOnce(t *testing.T) {
 	t.Parallel()
 	var silenced atomic.Pointer[rig.Process]
-	cutOff(t, rigtest.New(t, rig.Options{Settings: secured}), func(ctx context.Context, network, addr string) (net.Conn, error) {
+	f := rigtest.New(t, rig.Options{Settings: secured})
+	cutOff(t, f, func(ctx context.Context, network, addr string) (net.Conn, error) {
 		conn, err := new(net.Dialer).DialContext(ctx, network, addr)
 		return silenceable{conn, addr, &silenced}, err
 	}, silenced.Store)
@@ -66,10 +67,12 @@ func (s silenceable) Write(p []byte) (int, error) {
 	return s.Conn.Write(p)
 }
 
+var splicesMetric = regexp.MustCompile(`(?m)^muster_client_splices_total\S* (\d+)`)
+
 // splicesOf returns how many connections the voters have spliced.
 func splicesOf(f *rig.Fleet, voters ...*rig.Process) (n int) {
 	for _, p := range voters {
-		match := regexp.MustCompile(`(?m)^muster_client_splices_total\S* (\d+)`).FindSubmatch(must(f.Get(p.Addr(), "/metrics")))
+		match := splicesMetric.FindSubmatch(must(f.Get(p.Addr(), "/metrics")))
 		n += must(strconv.Atoi(string(match[1])))
 	}
 	return n
@@ -110,7 +113,8 @@ func cutOff(t *testing.T, f *rig.Fleet, dial dialer, cut func(*rig.Process)) {
 			}
 			return nil
 		})
-		t.Logf("%s: the longest call took %v, and %d were repeated", what, time.Duration(longest.Load()), c.Stats().Retries-retries)
+		t.Logf("%s: the longest call took %v, and %d were repeated",
+			what, time.Duration(longest.Load()), c.Stats().Retries-retries)
 	}
 	trouble := func(*stormy) {
 		await("healed", voters, func() bool { return true })

@@ -46,18 +46,22 @@ func TestEachOfManySessionsHasItsOwnResult(t *testing.T) {
 	batch.Delete(k[6], 1)
 	batch.Create(k[7], "smf", nil, client.Alias("c:"+k[0]), client.ID("id"))
 	written := batch.Send(ctx)
-	for i, want := range []error{client.ErrFenced, nil, nil, client.ErrAliasTaken, nil, written[5].Err, client.ErrNotFound, client.ErrRejected} {
+	for i, want := range []error{
+		client.ErrFenced, nil, nil, client.ErrAliasTaken, nil, written[5].Err, client.ErrNotFound, client.ErrRejected,
+	} {
 		if w := written[i]; w.Key != k[i] || !errors.Is(w.Err, want) || written[5].Err == nil {
 			t.Errorf("write %d gives %+v, and not %v", i, w, want)
 		}
 	}
 	for i, found := range store.GetMany(ctx, k[:8]...) {
 		want := map[int]any{0: "old", 1: "plain", 2: "aliased", 4: "heir"}[i]
-		if found.Value != want || errors.Is(found.Err, client.ErrNotFound) != (want == nil) || i > 0 && found.Stamp != written[i].Stamp {
+		if found.Value != want || errors.Is(found.Err, client.ErrNotFound) != (want == nil) ||
+			i > 0 && found.Stamp != written[i].Stamp {
 			t.Errorf("session %d is %+v, after %+v", i, found, written[i])
 		}
 	}
-	if got := must(store.Lookup(ctx, "b:"+k[0])); got.Key != k[2] || len(batch.Send(ctx)) > 0 || len(store.GetMany(ctx)) > 0 {
+	got := must(store.Lookup(ctx, "b:"+k[0]))
+	if got.Key != k[2] || len(batch.Send(ctx)) > 0 || len(store.GetMany(ctx)) > 0 {
 		t.Errorf("the alias leads to %+v, or nothing has results", got)
 	}
 }
@@ -88,7 +92,8 @@ func (c spiedConn) Write(p []byte) (int, error) {
 func TestABatchTakesOneWriteAndOneGoroutineForEachGroup(t *testing.T) {
 	var writes, goroutines atomic.Int64
 	options := patient
-	options.Addrs, options.Dialer = []string{voterAddr()}, func(ctx context.Context, network, addr string) (net.Conn, error) {
+	options.Addrs = []string{voterAddr()}
+	options.Dialer = func(ctx context.Context, network, addr string) (net.Conn, error) {
 		conn, err := new(net.Dialer).DialContext(ctx, network, addr)
 		return spiedConn{conn, func(p []byte) {
 			if bytes.Contains(p, []byte("SESSION.CREATE")) {
@@ -102,7 +107,8 @@ func TestABatchTakesOneWriteAndOneGoroutineForEachGroup(t *testing.T) {
 	before := int64(runtime.NumGoroutine())
 	must(createAll(t.Context(), client.Bytes(c), freshKeys(1000)))
 	if repeats := int64(c.Stats().Retries); writes.Load() > 2+repeats || goroutines.Load() > before+100 {
-		t.Errorf("two groups took %d writes with %d repeats, and %d more goroutines", writes.Load(), repeats, goroutines.Load()-before)
+		t.Errorf("two groups took %d writes with %d repeats, and %d more goroutines",
+			writes.Load(), repeats, goroutines.Load()-before)
 	}
 }
 
@@ -113,12 +119,14 @@ func TestABatchOfMoreThanMaxCallsIsSentInParts(t *testing.T) {
 }
 
 func TestABatchWhoseRepliesAreLostIsMadeOnce(t *testing.T) {
-	mishaps := slices.Concat(slices.Repeat([]mishap{func(send func() error) error { return send() }}, 7), []mishap{lostReply, says("TRYAGAIN")})
-	must(createAll(t.Context(), scripted(t, &script{command: "session.create", mishaps: slices.Repeat(mishaps, 3)}), freshKeys(40)))
+	passes := func(send func() error) error { return send() }
+	mishaps := slices.Repeat(append(slices.Repeat([]mishap{passes}, 7), lostReply, says("TRYAGAIN")), 3)
+	must(createAll(t.Context(), scripted(t, &script{command: "session.create", mishaps: mishaps}), freshKeys(40)))
 
 	ctx, cancel := context.WithCancel(t.Context())
 	giveUp := func(send func() error) error { send(); cancel(); return io.EOF }
-	written, _ := createAll(ctx, scripted(t, &script{command: "session.create", mishaps: []mishap{giveUp}, endless: true}), freshKeys(1))
+	store := scripted(t, &script{command: "session.create", mishaps: []mishap{giveUp}, endless: true})
+	written, _ := createAll(ctx, store, freshKeys(1))
 	if !errors.Is(written[0].Err, client.ErrUnknown) {
 		t.Errorf("a write that was given up in flight gives %v", written[0].Err)
 	}

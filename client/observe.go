@@ -61,7 +61,7 @@ type Stats struct {
 	Losses uint64
 	// Dials counts the attempts to open a connection.
 	Dials uint64
-	// Detours is the number of groups whose leader is now reached through a follower. If it stays above 0, mend the network.
+	// Detours is the number of groups whose leader is now reached through a follower.
 	Detours int
 	// Calls is the number in progress now, which Options.MaxCalls bounds.
 	Calls int

@@ -39,10 +39,14 @@ The search for a new leader runs beside all this, unchanged. In `TestNobodySplic
 
 A follower has at most 256 splices. They are a resource of [the users' accounts](accounts.md), so when they run out, the user with the most loses one. Goroutines copy the bytes, off the voter's loop.
 
+The tests cut a client off with nftables, or with connections that fall silent. Its longest call should be the 500 ms, the 150 ms and two handshakes; `go test ./client -v -run ServedExactlyOnce` logs it.
+No call is repeated at a renewal, or on the return to the direct path.
+
 ## What remains
 
 - A client that has raised `AttemptTimeout`, or whose timeout has doubled because of a slow disk, notices a silent connection that much later.
 - A path that lets a handshake through and then drops packets looks like a slow leader, and is not spliced.
+- A leader that is swamped by handshakes looks cut off, and a splice costs it one more. So a client tries to begin at most eight at once, at the pace of its other dials in an outage. We have not measured that case.
 - Stock Redis clients do not splice. They can go through `muster proxy`.
 
 A leader whose *name* does not lead to it is another matter. Its followers can see that for themselves, and it [does hand over](identity.md).

@@ -89,7 +89,8 @@ type syncingFile struct {
 
 func (f *syncingFile) Write(p []byte) (int, error) {
 	n, err := f.file.Write(p)
-	if f.written += int64(n); err == nil && f.written-f.synced >= syncEvery {
+	f.written += int64(n)
+	if err == nil && f.written-f.synced >= syncEvery {
 		f.synced, err = f.written, f.file.Sync()
 	}
 	return n, err

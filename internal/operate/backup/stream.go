@@ -93,8 +93,10 @@ func OpenStream(r io.Reader, scratch string) (*Backup, error) {
 	file := regularFile(r)
 	if file == nil {
 		var err error
-		if file, err = spool(r, scratch); err != nil {
-			return nil, fmt.Errorf("cannot keep the stream in %s while it is read: %w; set TMPDIR to a folder with room for it", scratch, err)
+		file, err = spool(r, scratch)
+		if err != nil {
+			return nil, fmt.Errorf("cannot keep the stream in %s while it is read: %w; "+
+				"set TMPDIR to a folder with room for it", scratch, err)
 		}
 	}
 	files, err := indexStream(file)
@@ -109,7 +111,8 @@ func spool(r io.Reader, scratch string) (*os.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err = os.Remove(file.Name()); err == nil {
+	err = os.Remove(file.Name())
+	if err == nil {
 		_, err = io.Copy(&syncingFile{file: file}, r)
 	}
 	if err != nil {
@@ -131,14 +134,16 @@ func indexStream(file *os.File) (streamIndex, error) {
 	var at int64
 	next := func(n int) []byte {
 		data := make([]byte, n)
-		if at += int64(n); err == nil && at > info.Size() {
+		at += int64(n)
+		if err == nil && at > info.Size() {
 			err = errTruncatedStream
 		} else if err == nil {
 			_, err = file.ReadAt(data, at-int64(n))
 		}
 		return data
 	}
-	if magic := next(len(streamMagic)); err == nil && string(magic) != streamMagic {
+	magic := next(len(streamMagic))
+	if err == nil && string(magic) != streamMagic {
 		return nil, errors.New("it is not what `muster backup --to -` writes, or is from a newer version")
 	}
 	index := streamIndex{}

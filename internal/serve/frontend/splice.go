@@ -37,9 +37,12 @@ func (c *Conn) splice(call *resp.Call) {
 		call.Fail("ERR CLIENT SPLICE must wait for the replies to earlier commands")
 	case route.Leader == s.cfg.Slot || s.cfg.Hears == nil || !s.cfg.Hears(route.Leader):
 		call.Fail(leaderSilent)
-	case !s.admitSplice(c):
-		call.Fail(tooManySplices)
 	default:
+		admitted := s.admitSplice(c)
+		if !admitted {
+			call.Fail(tooManySplices)
+			return
+		}
 		c.reply().OK()
 		c.wire.Splice(route.LeaderAddr(), spliceLifetime)
 		c.ending = true

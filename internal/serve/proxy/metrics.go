@@ -58,6 +58,9 @@ func (s *Server) Handler(stats func() client.Stats) http.Handler {
 	add.NewCounterFunc(
 		prometheus.CounterOpts{Name: metricPrefix + "leader_changes_total", Help: "Turns from one voter to another."},
 		func() float64 { return float64(stats().LeaderChanges) })
+	add.NewGaugeFunc(
+		prometheus.GaugeOpts{Name: metricPrefix + "detours", Help: "Leaders that are reached only through a follower."},
+		func() float64 { return float64(stats().Detours) })
 	mux := http.NewServeMux()
 	mux.Handle("GET /metrics", promhttp.HandlerFor(s.metrics.registry, promhttp.HandlerOpts{MaxRequestsInFlight: 4}))
 	mux.HandleFunc("GET /livez", func(http.ResponseWriter, *http.Request) {})
