@@ -88,7 +88,14 @@ func (f *movingFleet) recover(group int, flags ...string) (plan string) {
 
 func (f *movingFleet) copyFolder() string {
 	other := filepath.Join(f.EmptyDir(), "fleet")
-	must(f.t, exec.Command("cp", "-a", f.Config.Dir, other).Run())
+	must(f.t, os.Mkdir(other, 0o700))
+	entries, err := os.ReadDir(f.Config.Dir)
+	must(f.t, err)
+	for _, e := range entries {
+		if e.Name() != "data" { // whose files come and go
+			must(f.t, exec.Command("cp", "-a", filepath.Join(f.Config.Dir, e.Name()), other).Run())
+		}
+	}
 	return other
 }
 
