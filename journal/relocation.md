@@ -19,7 +19,7 @@ happen unpaced, and at the worst moment. It could also be a roll call's one empt
 with no seal already speaks to nobody. The server sets the flag only for an empty directory, so a process that has been seated rejoins by itself even if the file still calls its address a second home.
 
 **Moves go in rounds.** Each round gives a second home to at most one slot of every group, and to at most four on a host. It publishes two bundles. Within a round, each host is the
-target of one move at a time, or the preferred leader of the group in one. The leader's existing limit on catching up paces the bytes. The pace has not been measured on real machines.
+target of one move at a time, or the preferred leader of the group in one. The leader's existing limit on catching up paces the bytes.
 The old voter serves until the new one has caught up. The group then has four voters between two entries of its log, so a move begins only if the other four serve.
 
 **A dead slot in a group with no leader** cannot be handed over. It gets its new home all the same, and the process there stops standing by, since that is what a roll call or a `recover` needs.
@@ -71,6 +71,23 @@ New keys void the old marks, so they are renewed only while every group serves a
 
 There is no record here either. A voter reports whether another file has taken its binary's place, so `upgrade` skips the hosts that are done. `restart` takes the hosts that have run longest first, so a wrong clock can only change the order.
 The old binary does not try the new one before it stops. If that is broken, one host is down until a good one is installed, which is the fault that every group is placed to survive.
+
+## On real machines
+
+The aim was no failed call, and a write p99 under 15 ms in every 10 seconds. **The first was met, and the second was missed,** also before anything moved. This is one run, of commit c482eec.
+
+The fleet was 40 groups on 21 virtual machines of four cores, in three zones, with TLS. Three more had been given to `muster host add`, and were idle. Ten such machines each ran
+`muster bench --shard I/10 --rate 85000 --clients 20 --duration 260s`, which is a tenth of the standard load. The machines' traffic went through tunnels that use their own cores, and their processors differ.
+
+| seconds | what ran | voters moved | write p99 in each 10 s, ms |
+|---|---|--:|---|
+| 0 to 30 | nothing | | 17.4 to 18.4 |
+| 30 to 131 | `muster rebalance` | 24 | 15.4 to 20.5 |
+| 131 to 207 | `muster host remove` of three hosts | 24 | 15.9 to 21.5 |
+| 208 to 271 | a host is destroyed; eight seconds later, `muster host remove --gone` | 10 | 16.4 to 22.5 |
+
+None of 21.8 million answers was wrong, and no call failed. The worst 10 seconds, wherever they begin, had a p99 of 24.6 ms. The longest call took 412 ms, during the removal, when one group
+paused for about that long. We have not found out why. The load ended 11 seconds before the last command did, so its change of keys was not under load. That of the first removal was.
 
 ## What went wrong
 
