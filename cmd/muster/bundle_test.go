@@ -182,17 +182,17 @@ func TestARevokedHostIsCutOffAndANewMachineTakesItsName(t *testing.T) {
 func TestAStolenOperatorKeyIsReplacedWithNoOutage(t *testing.T) {
 	t.Parallel()
 	h := startHosts(t)
-	thief := h.copyFolder()
-	must(t, os.Remove(filepath.Join(thief.Dir, "operator", "authority.pem")))
+	thief := h.stealOperatorKey()
 	evil := h.as("evil", h.user("add", "evil", "--role", "write", "--dir", thief.Dir))
 	wantText(t, h.MustRun("rotate", "operator"), "user add evil", "5 of 5 hosts")
-	wantText(t, h.MustRun("user", "add", "again", "--role", "write", "--dir", thief.Dir), "0 of 5 hosts")
+	mustFail(t, h.Fleet, "do not know the keys", "user", "add", "again", "--role", "write", "--dir", thief.Dir)
+	mustFail(t, h.Fleet, "do not know the keys", "pull", "--dir", thief.Dir)
 	mustFail(t, h.Fleet, "", "backup", "--dir", thief.Dir, "--to", h.EmptyDir(), "--timeout", "1s")
 	h.MustRun("user", "list")
 	if _, err := client.Dial(t.Context(), evil); err == nil {
 		t.Error("the thief's user still works")
 	}
-	awaitStatus(h.Fleet, "a change of the operators' keys")
+	h.awaitHealth()
 }
 
 func TestAFleetOfCopiedFoldersAdoptsABundleWithOneCommand(t *testing.T) {

@@ -94,7 +94,8 @@ func tellKept(kept []string) {
 	}
 }
 
-// spread offers the folder's bundle to every host, and names those that it missed. Only a split is an error.
+// spread offers the folder's bundle to every host, and names those that it missed. Only a split
+// is an error, and hosts that all refuse the folder's keys.
 func spread(ctx context.Context, f *fleet.Config) error {
 	f, err := fleet.Load(f.Dir)
 	if err != nil {
@@ -110,7 +111,12 @@ func spread(ctx context.Context, f *fleet.Config) error {
 		}
 		return nil
 	}
-	hosts, missed := admin.NewExchange(f, "").Spread(ctx)
+	exchange := admin.NewExchange(f, "")
+	hosts, missed := exchange.Spread(ctx)
+	if _, err := exchange.Answered(); err != nil {
+		renewJoins(f)
+		return fmt.Errorf("the change is not in force, since %w", err)
+	}
 	fmt.Printf("Version %d of the fleet's files has reached %d of %s.\n",
 		own.Version(), hosts-len(missed), admin.Count(hosts, "host"))
 	const named = 10

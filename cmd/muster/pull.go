@@ -17,7 +17,7 @@ type pullCmd struct {
 
 func (c *pullCmd) Run(ctx context.Context) error {
 	folder := fleet.Folder(c.Dir)
-	if folder.BundleLogin("") == "" || folder.JoinedAs() != "" && !folder.HasAuthority() {
+	if folder.BundleLogin("", nil) == "" || folder.JoinedAs() != "" && !folder.HasAuthority() {
 		return fmt.Errorf("this needs the operator's keys: put the operator/ folder back in %s", c.Dir)
 	}
 	if c.From != "" {
@@ -37,11 +37,17 @@ func (c *pullCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	splits, _, err := takeNewer(ctx, f, admin.NewExchange(f, "").Survey(ctx, false)...)
+	exchange := admin.NewExchange(f, "")
+	splits, _, err := takeNewer(ctx, f, exchange.Survey(ctx, false)...)
 	if err != nil {
 		return err
 	} else if len(splits) > 0 {
 		return errSplit(f)
+	}
+	if answered, err := exchange.Answered(); err != nil {
+		return err
+	} else if !answered {
+		fmt.Println("No host answered, so the fleet may have a later version. --from HOST:PORT asks at another address.")
 	}
 	fmt.Printf("%s has version %d of the files of %s.\n", c.Dir, f.Bundle().Version(), f.Name)
 	return nil

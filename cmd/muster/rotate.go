@@ -39,7 +39,7 @@ func renewOperator(f *fleet.Config, ctx context.Context) error {
 		tellChanges("These changes were not made from this folder, and are undone unless they removed a user",
 			other.Beyond(own))
 	}
-	return nil
+	return renewHintKey(f, ctx) // which the old key could read, or choose
 }
 
 // renewHintKey has every voter accept the alias tokens of a new key before any issues one. The caller spreads that.
@@ -68,7 +68,7 @@ func (c *rotateCmd) step() (rotationStep, error) {
 			"One that a false mark has latched forgets it when its voters restart.", ""},
 		{"hints", ""}: {renewHintKey, "There is a new key for hints.", ""},
 		{"operator", ""}: {renewOperator, "operator/operator.key is new, and the only key that the fleet obeys. " +
-			"Voters use it once they have restarted.", ""},
+			"If hash slots have ever moved, run `muster move --renew` now.", ""},
 	}[[2]string{c.What, c.Step}]
 	if !ok {
 		return step, errors.New("say one of: certificates; authority begin, switch or finish; " +

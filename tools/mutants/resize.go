@@ -49,7 +49,7 @@ var resizeMutants = []mutant{
 	}},
 
 	{"moved hash slots claimed without a deed", "serve/routes.TestAGroupCannotClaimWhatNoOperatorGaveIt", []edit{
-		{"serve/routes/claims.go", "&& !deed.SignedBy(c.Operators)", "&& !deed.SignedBy(c.Operators) && false"},
+		{"serve/routes/claims.go", "&& !deed.SignedBy(c.Operators())", "&& !deed.SignedBy(c.Operators()) && false"},
 	}},
 	{"an election held back by moves", "serve/routes.TestASeriesOfMovesMakesOneRouteAndDelaysNoOtherNews", []edit{
 		{"serve/routes/node.go", "n.settledAt != 0 && n.own.Leader == listed.Leader && n.own.Members == listed.Members", "n.settledAt != 0 && listed != nil"},

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"crypto/ed25519"
 	"slices"
 	"time"
 
@@ -68,7 +67,7 @@ const logPatience = 10 * second
 // gather asks every group for its holding. With logs, it reads those of the groups that have no leader.
 // If winner is not nil, its log alone speaks for its group.
 func (f *Fleet) gather(logs bool, winner *Process, then func(*keyspace.Evidence)) {
-	e := &keyspace.Evidence{Fleet: fleetName, Operators: []ed25519.PublicKey{operatorKey.Public().(ed25519.PublicKey)}}
+	e := &keyspace.Evidence{Fleet: fleetName, Operators: operators()}
 	e.Holdings = map[int]*keyspace.Holding{}
 	waiting := len(f.Groups)
 	for _, w := range f.Groups {

@@ -114,7 +114,7 @@ func (p *Process) boot() {
 	cfg := voter.Config{
 		Fleet: fleetName, Group: w.group, Slot: p.Slot, Addr: p.addr, Bound: p.bound,
 		ManualRollCall: p.ManualRollCall, RebuildSuperseded: p.RebuildSuperseded, Level: p.Level, IDWindow: p.IDWindow,
-		Operators: []ed25519.PublicKey{operatorKey.Public().(ed25519.PublicKey)},
+		Operators: operators,
 		Disk:      dir, Random: random, Log: p.logger(), Timing: p.Timing, Limits: p.Limits,
 		GroupKey: p.GroupKey, Holders: w.holderPlaces(), Standby: p.Standby,
 		Clock:      p.now,
@@ -296,4 +296,8 @@ func (l logWriter) Write(line []byte) (int, error) {
 		l.p.world.tracef(l.p, "%s", line[:len(line)-1])
 	}
 	return len(line), nil
+}
+
+func operators() []ed25519.PublicKey {
+	return []ed25519.PublicKey{operatorKey.Public().(ed25519.PublicKey)}
 }

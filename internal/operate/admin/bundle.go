@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"slices"
 	"sync"
@@ -32,25 +33,23 @@ const (
 
 // unverified verifies no voter. A bundle proves itself, and a host that has been away
 // for a whole rotation, or whose clock is wrong, has nothing to verify a certificate with.
-var unverified = &http.Client{Transport: &http.Transport{
-	TLSClientConfig:   &tls.Config{MinVersion: tls.VersionTLS13, InsecureSkipVerify: true},
-	DisableKeepAlives: true,
-}}
+var unverified = &tls.Dialer{Config: &tls.Config{MinVersion: tls.VersionTLS13, InsecureSkipVerify: true}}
 
 // An Exchange carries bundles between a folder and the voters.
 type Exchange struct {
 	folder *fleet.Config
 	host   string
-	login  string
 
 	mu sync.Mutex
 	// skew is the least difference between this machine's clock and a voter's, once one has answered.
 	skew *time.Duration
+	// admitted and refused say whether any voter has accepted the folder's keys, and whether any has not.
+	admitted, refused bool
 }
 
 // NewExchange is for an operator's folder or, with its name, a host's.
 func NewExchange(folder *fleet.Config, host string) *Exchange {
-	return &Exchange{folder: folder, host: host, login: folder.BundleLogin(host)}
+	return &Exchange{folder: folder, host: host}
 }
 
 func (e *Exchange) request(
@@ -60,26 +59,56 @@ func (e *Exchange) request(
 	if err != nil {
 		return nil, err
 	}
-	request.Header.Set(adminapi.LoginHeader, e.login)
 	if unless != "" {
 		request.Header.Set("If-None-Match", unless)
 	}
-	response, err := unverified.Do(request)
+	response, err := e.send(request)
 	if err != nil {
 		return nil, &unreachableError{addr, err}
 	}
-	if theirs, err := http.ParseTime(response.Header.Get("Date")); err == nil {
-		e.noteSkew(time.Since(theirs).Abs())
-	}
+	e.note(response)
 	return response, nil
 }
 
-func (e *Exchange) noteSkew(skew time.Duration) {
+// send makes a connection for one request, and logs in on it. The connection ends with the request's context.
+func (e *Exchange) send(request *http.Request) (*http.Response, error) {
+	conn, err := unverified.DialContext(request.Context(), "tcp", request.URL.Host)
+	if err != nil {
+		return nil, err
+	}
+	context.AfterFunc(request.Context(), func() { conn.Close() })
+	binding, err := adminapi.Binding(conn.(*tls.Conn).ConnectionState())
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set(adminapi.LoginHeader, e.folder.BundleLogin(e.host, binding))
+	dial := func(context.Context, string, string) (net.Conn, error) { return conn, nil }
+	return (&http.Transport{DialTLSContext: dial, DisableKeepAlives: true}).RoundTrip(request)
+}
+
+func (e *Exchange) note(response *http.Response) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	if e.skew == nil || skew < *e.skew {
+	if response.StatusCode == http.StatusForbidden {
+		e.refused = true
+	} else {
+		e.admitted = true
+	}
+	theirs, err := http.ParseTime(response.Header.Get("Date"))
+	if skew := time.Since(theirs).Abs(); err == nil && (e.skew == nil || skew < *e.skew) {
 		e.skew = &skew
 	}
+}
+
+// Answered reports whether any voter has. The error is for a folder whose keys all of those have refused.
+func (e *Exchange) Answered() (bool, error) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if e.refused && !e.admitted {
+		return true, fmt.Errorf("the hosts do not know the keys in %s, so this folder can neither read nor change "+
+			"the fleet's files. If the keys have been rotated, copy operator/ from the folder that did it", e.folder.Dir)
+	}
+	return e.admitted, nil
 }
 
 // CheckClock returns an error if this machine's clock is far from that of every voter which has answered.
@@ -164,16 +193,22 @@ func (e *Exchange) askAll(ctx context.Context, hosts map[string][]string, own *b
 	return sightings
 }
 
-// Survey returns the hosts' bundles that are newer than the folder's, or have split from it. With
-// quick it waits only for a majority of the hosts, so it may miss one that is still spreading.
+// Survey returns the hosts' bundles that are newer than the folder's, or have split from it. With quick it
+// waits only a moment more once a majority has answered, so it may miss one that only a slow host has.
 func (e *Exchange) Survey(ctx context.Context, quick bool) (found []*bundle.Bundle) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	hosts, own := e.folder.AddrsByHost(), e.folder.Bundle()
 	sightings := e.askAll(ctx, hosts, own)
 	answered := 0
+	var enough <-chan time.Time
 	for range hosts {
-		s := <-sightings
+		var s sighting
+		select {
+		case s = <-sightings:
+		case <-enough:
+			return found
+		}
 		if s.err != nil {
 			continue
 		}
@@ -185,8 +220,8 @@ func (e *Exchange) Survey(ctx context.Context, quick bool) (found []*bundle.Bund
 				found = append(found, b)
 			}
 		}
-		if quick && answered > len(hosts)/2 {
-			break
+		if quick && answered == len(hosts)/2+1 {
+			enough = time.After(namePatience)
 		}
 	}
 	return found
@@ -213,7 +248,7 @@ func SomeoneHas(ctx context.Context, f *fleet.Config, host, id string) bool {
 	if err != nil {
 		return false
 	}
-	response, err := unverified.Do(request)
+	response, err := (&http.Transport{DisableKeepAlives: true}).RoundTrip(request)
 	return err == nil && readReply("", response, nil) == nil
 }
 

@@ -6,6 +6,8 @@
 // be added here, but not renamed or given another meaning.
 package adminapi
 
+import "crypto/tls"
+
 // The paths that only read. ReadyPath and LivePath need no credential.
 const (
 	ReadyPath   = "/readyz"
@@ -29,6 +31,11 @@ const (
 	BundleHeadPath = "/v1/bundle/head"
 	LoginHeader    = "Muster-Login"
 )
+
+// Binding returns what a bundle.Login signs. Both ends of a TLS connection have it, and no other connection does.
+func Binding(state tls.ConnectionState) ([]byte, error) {
+	return state.ExportKeyingMaterial("EXPERIMENTAL muster bundle login", nil, 32)
+}
 
 // BundleIsPath, followed by an ID, answers 200 if that is the ID of the voter's bundle. It needs no credential.
 const BundleIsPath = "/v1/bundle/is/"

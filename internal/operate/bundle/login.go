@@ -12,22 +12,22 @@ import (
 const mostLogins = 4
 
 // Login returns the proof of some keys with which their holder asks a voter for its bundle, or offers one.
-// It is sent to voters that cannot be verified, so it opens nothing else, and a bundle's secrets are encrypted.
-func Login(keys ...ed25519.PrivateKey) string {
+// It is sent to voters that cannot be verified, so it signs a binding that only that one connection has.
+func Login(binding []byte, keys ...ed25519.PrivateKey) string {
 	var proofs []string
 	for _, key := range keys {
-		proofs = append(proofs, hex.EncodeToString(slices.Concat(Public(key), sign(key, "login", nil))))
+		proofs = append(proofs, hex.EncodeToString(slices.Concat(Public(key), sign(key, "login", binding))))
 	}
 	return strings.Join(proofs, " ")
 }
 
-// Admits reports whether a login proves one of the allowed keys.
-func Admits(allowed []ed25519.PublicKey, login string) bool {
+// Admits reports whether a login proves one of the allowed keys, on the connection with this binding.
+func Admits(login string, binding []byte, allowed ...ed25519.PublicKey) bool {
 	proofs := strings.Fields(login)
 	return len(proofs) <= mostLogins && slices.ContainsFunc(proofs, func(text string) bool {
 		proof, _ := hex.DecodeString(text)
 		key := proof[:min(len(proof), ed25519.PublicKeySize)]
-		return HasKey(allowed, key) && verify(key, "login", nil, proof[len(key):])
+		return HasKey(allowed, key) && verify(key, "login", binding, proof[len(key):])
 	})
 }
 

@@ -125,6 +125,32 @@ func peersAccept(listener, caller *Config) bool {
 	return err == nil
 }
 
+func admits(listener, caller *Config) bool {
+	return bundle.Admits(caller.BundleLogin("", nil), nil, listener.Bundle().Readers()...)
+}
+
+func TestAHostThatWasGivenEveryCertificateKeepsOnlyThoseOfItsVoters(t *testing.T) {
+	hosts := must(ParseHosts(strings.Fields("h0 h1 h2 h3 h4")))
+	c := must(Init(t.TempDir(), Options{Groups: 1, Hosts: hosts, Unbundled: true}))
+	host, own, guest := copyOf(t, c), c.VotersOn("h0")[0], c.VotersOn("h1")[0]
+	ok(t, os.RemoveAll(host.path(operatorDir)), os.MkdirAll(host.DataDir(guest.Group, guest.Slot), 0o700))
+	ok(t, apply(t, c, ApplyOptions{}))
+	must(host.Take(t.Context(), c.WholeBundle(), "h0"))
+	for v := range c.All() {
+		if _, err := os.Stat(host.path(certificatePath(v))); (err == nil) != (v == own || v == guest) {
+			t.Errorf("the certificate of %v: %v", v, err)
+		}
+	}
+}
+
+func TestANewOperatorsKeyBringsNoRevokedHostBack(t *testing.T) {
+	c := onHosts(t)
+	colleague := copyOf(t, c)
+	ok(t, colleague.RevokeHost(t.Context(), "h4"), c.AddHost(t.Context(), Host{Name: "h5"}))
+	wantError(t, c.RenewOperator(t.Context(), colleague.WholeBundle()), "changes that this folder lacks")
+	ok(t, apply(t, c, splitFrom(colleague)), c.RenewOperator(t.Context()))
+}
+
 func TestAHostGetsOnlyItsOwnSecrets(t *testing.T) {
 	c := onHosts(t)
 	host := joined(t, c, "h1")
@@ -142,8 +168,7 @@ func TestAHostGetsOnlyItsOwnSecrets(t *testing.T) {
 	if opened := must(c.WholeBundle().Open(must(c.OperatorKey()))); len(opened.Packets) > 0 {
 		t.Error("the operator's key alone opens voters' credentials")
 	}
-	if b := host.Bundle(); !bundle.Admits(b.Readers(), host.BundleLogin("")) ||
-		bundle.Admits(b.Readers(), onHosts(t).BundleLogin("")) || bundle.Admits(b.Readers(), "00 zz") {
+	if b := host.Bundle(); !admits(host, host) || admits(host, onHosts(t)) || bundle.Admits("00 zz", nil, b.Readers()...) {
 		t.Error("the wrong logins are admitted")
 	}
 }
@@ -305,7 +330,8 @@ func TestAThiefOfTheOperatorsKeyCannotKeepTheFleet(t *testing.T) {
 	wantUsers(t, host, "smf") // a forced change brings no removed user back
 	ok(t, addUser(t, thief, "again", "write"))
 	offer(t, thief, host, bundle.Older)
-	if running.AdmitsToBundle(thief.BundleLogin("")) || running.Honours(must(thief.Permit(Voter{})), Voter{}) {
+	if running.StandingOf(thief.BundleLogin("", nil), nil) != Unknown ||
+		running.Honours(must(thief.Permit(Voter{})), Voter{}) {
 		t.Error("a running voter still accepts the stolen key")
 	}
 
@@ -329,7 +355,7 @@ func TestAnOperatorCannotStandInForTheAuthority(t *testing.T) {
 	offerBundle(t, must(operator.Sign(contents, bundle.Change{}, beforeRevoking)), host, bundle.Split)
 
 	before := contentsOf(host)
-	for _, name := range []string{trustPath, operatorsPath, membersPath, hostKeyFile, routeKeyPath(0), "../escaped"} {
+	for _, name := range []string{trustPath, operatorsPath, membersPath, hostKeyFile, routeKeysFile, routeKeyPath(0), "../x"} {
 		contents.Public[name], contents.Shared[name] = []byte("{}"), []byte("{}")
 	}
 	offerBundle(t, must(operator.Sign(contents, bundle.Change{}, c.WholeBundle())), host, bundle.Newer)
@@ -351,7 +377,7 @@ func TestAHostThatWasAwayThroughTwoRotationsCatchesUpAndTheOldAuthorityIsPowerle
 			offer(t, c, present, bundle.Newer)
 		}
 	}
-	if peersAccept(present, away) || !bundle.Admits(present.Bundle().Readers(), away.BundleLogin("")) {
+	if peersAccept(present, away) || !admits(present, away) {
 		t.Error("it should be able to fetch, and to do nothing else")
 	}
 	offer(t, present, away, bundle.Newer)
@@ -372,7 +398,7 @@ func TestNothingNewIsEncryptedToARevokedHostAndAllItsCertificatesAreRefused(t *t
 	ok(t, c.RevokeHost(t.Context(), "h4"), c.RenewCertificates(t.Context()), c.RenewRouteKeys(t.Context()))
 	offer(t, c, host, bundle.Newer)
 	_, err := stolen.Take(t.Context(), c.WholeBundle(), "")
-	if !errors.Is(err, bundle.ErrNoPart) || bundle.Admits(host.Bundle().Readers(), stolen.BundleLogin("")) {
+	if !errors.Is(err, bundle.ErrNoPart) || admits(host, stolen) {
 		t.Errorf("the stolen key gave %v", err)
 	}
 	ok(t, c.AddHost(t.Context(), Host{Name: "h4"}))
@@ -423,6 +449,9 @@ func TestAHostFromBeforeBundlesAdoptsOnlyItsAuthoritys(t *testing.T) {
 	after := contentsOf(host)
 	for _, name := range []string{bundleFile, hostKeyFile, membersPath} {
 		delete(after, name)
+	}
+	for _, v := range slices.Concat(c.VotersOn("h0"), c.VotersOn("h1"), c.VotersOn("h3"), c.VotersOn("h4")) {
+		delete(before, certificatePath(v))
 	}
 	if delete(before, passwordsPath); host.JoinedAs() != "h2" || !maps.Equal(before, after) {
 		t.Errorf("it is %q, or its files have changed", host.JoinedAs())

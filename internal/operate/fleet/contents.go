@@ -26,14 +26,17 @@ const (
 	changingKeysPath = credentialsDir + "/hints.changing"
 	passwordsPath    = credentialsDir + "/" + passwordsFile
 
+	certificatesPattern = credentialsDir + "/g*-s*.pem"
+
 	hostsDir = "hosts"
 	// noHost names the packet in which the authority keeps every group's key.
 	noHost = ""
 )
 
 // The files of each part of a bundle. Any other name is ignored, so an operator cannot stand in for the authority.
+// The first bundles had routes.pub only in the operator's part. Where the authority's has it, that counts.
 var (
-	trustedFiles = []string{trustPath, operatorsPath, membersPath}
+	trustedFiles = []string{trustPath, operatorsPath, membersPath, routeKeysFile}
 	publicFiles  = []string{configFile, routeKeysFile, formedFile, movesFile}
 	sharedFiles  = []string{usersPath, hintKeyPath, changingKeysPath}
 	privateFiles = []string{passwordsPath}
@@ -51,7 +54,7 @@ func matches(pattern, name string) bool {
 	return matched
 }
 
-func isCertificate(name string) bool { return matches(onHost("*", credentialsDir+"/g*-s*.pem"), name) }
+func isCertificate(name string) bool { return matches(onHost("*", certificatesPattern), name) }
 func isRouteKey(name string) bool    { return matches(credentialsDir+"/g*.key", name) }
 
 // splitHost is the inverse of onHost.
@@ -116,8 +119,8 @@ func unpack(b *bundle.Bundle, keys []ed25519.PrivateKey) (bundle.Files, error) {
 	if err != nil {
 		return nil, err
 	}
-	files := pick(c.Trusted, trustedFiles)
-	maps.Copy(files, pick(c.Public, publicFiles))
+	files := pick(c.Public, publicFiles)
+	maps.Copy(files, pick(c.Trusted, trustedFiles))
 	maps.Copy(files, pick(c.Shared, sharedFiles))
 	maps.Copy(files, pick(c.Private, privateFiles))
 	for host, packet := range c.Packets {
@@ -175,7 +178,7 @@ func itemOf(name string) string {
 
 // isAuthoritys reports whether only the authority can change an item.
 func isAuthoritys(item string) bool {
-	return item == certificatesItem || item == routeKeysFile || slices.Contains(trustedFiles, item)
+	return item == certificatesItem || slices.Contains(trustedFiles, item)
 }
 
 func changedItems(before, after bundle.Files) []string {

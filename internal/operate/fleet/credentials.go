@@ -6,20 +6,19 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"sync/atomic"
 )
 
-// Credentials are what one voter holds. Its certificate, the authorities and
+// Credentials are what one voter holds. Its certificate, the authorities, the operators and
 // the users follow their files. It is safe for concurrent use.
 type Credentials struct {
-	// Operators could sign orders when the voter started. See OperatorsNow.
-	Operators []ed25519.PublicKey
-
 	fleet       *Config
 	group       int
 	layout      followedLayout
 	certificate *watched[*tls.Certificate]
 	trust       *trust
 	operators   *watched[[]ed25519.PublicKey]
+	obeyed      atomic.Pointer[[]ed25519.PublicKey]
 	held        heldBundle
 	users       followedUsers
 }
@@ -42,7 +41,7 @@ func (c *Config) Credentials(group, slot int) (*Credentials, error) {
 	if cr.operators, err = watch(c.path(operatorsPath), parseOperators); err != nil {
 		return nil, err
 	}
-	cr.Operators = cr.OperatorsNow()
+	cr.OperatorsNow()
 	layout, err := c.layoutFor(group)
 	if err != nil {
 		return nil, err
@@ -54,8 +53,15 @@ func (c *Config) Credentials(group, slot int) (*Credentials, error) {
 	return cr, nil
 }
 
-// OperatorsNow follows its file, so that a stolen key stops opening the HTTP port as soon as it is replaced.
-func (cr *Credentials) OperatorsNow() []ed25519.PublicKey { return cr.operators.get() }
+// OperatorsNow follows its file, so that a stolen key is refused as soon as it is replaced.
+func (cr *Credentials) OperatorsNow() []ed25519.PublicKey {
+	keys := cr.operators.get()
+	cr.obeyed.Store(&keys)
+	return keys
+}
+
+// Operators returns the keys that OperatorsNow or RereadLayout last read. It does no I/O.
+func (cr *Credentials) Operators() []ed25519.PublicKey { return *cr.obeyed.Load() }
 
 // trust is what certificates are checked against.
 type trust struct {

@@ -9,7 +9,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"reflect"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -92,6 +91,7 @@ func (cr *Credentials) RereadLayout() *Layout {
 	if !f.seen.Changed(old.Dir) {
 		return old
 	}
+	cr.OperatorsNow()
 	c, err := Load(old.Dir)
 	if err != nil || c.Name != old.Name || c.FirstGroups != old.FirstGroups || len(c.Voters) < len(old.Voters) {
 		return old
@@ -109,11 +109,11 @@ func (cr *Credentials) RereadLayout() *Layout {
 }
 
 // A Version is a cheap way to notice a change of a layout's files. The zero value differs from any.
-type Version [4]fs.FileInfo
+type Version [5]fs.FileInfo
 
 // Changed reports whether any file differs from the last time that it was called.
 func (v *Version) Changed(dir string) (changed bool) {
-	for i, name := range [...]string{configFile, routeKeysFile, hintKeyPath, changingKeysPath} {
+	for i, name := range [...]string{configFile, routeKeysFile, hintKeyPath, changingKeysPath, operatorsPath} {
 		now, err := os.Stat(filepath.Join(dir, name))
 		if err == nil && differs(v[i], now) {
 			v[i], changed = now, true
@@ -146,15 +146,30 @@ func (cr *Credentials) Bundle() *bundle.Bundle {
 	return h.head
 }
 
-// AdmitsToBundle reports whether a [bundle.Login] may ask for the folder's bundle, or offer another.
-func (cr *Credentials) AdmitsToBundle(login string) bool {
-	if b := cr.Bundle(); b != nil {
-		return bundle.Admits(b.Readers(), login)
+// A Standing is the best of the keys that a [bundle.Login] proves.
+type Standing int
+
+const (
+	Unknown Standing = iota
+	AsHost
+	AsOperator
+	AsAuthority
+)
+
+// StandingOf checks a login that came on the connection with this binding.
+func (cr *Credentials) StandingOf(login string, binding []byte) Standing {
+	switch b := cr.Bundle(); {
+	case b != nil && bundle.Admits(login, binding, b.Authority()):
+		return AsAuthority
+	case bundle.Admits(login, binding, cr.OperatorsNow()...):
+		return AsOperator
+	case b != nil && bundle.Admits(login, binding, b.Readers()...):
+		return AsHost
 	}
-	return bundle.Admits(cr.OperatorsNow(), login)
+	return Unknown
 }
 
-// AwaitingRestart names what a voter reads only when it starts, and the folder now has another value of.
+// AwaitingRestart names the settings that have changed since the voter started.
 func (cr *Credentials) AwaitingRestart() (names []string) {
 	f := &cr.layout
 	f.mu.Lock()
@@ -166,8 +181,5 @@ func (cr *Credentials) AwaitingRestart() (names []string) {
 		}
 	}
 	slices.Sort(names)
-	if !reflect.DeepEqual(cr.Operators, cr.OperatorsNow()) {
-		names = append(names, "the operators' keys")
-	}
 	return names
 }

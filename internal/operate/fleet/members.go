@@ -119,6 +119,18 @@ func (d *draft) dropFiles(host string) {
 	maps.DeleteFunc(d.files, func(name string, _ []byte) bool { return strings.HasPrefix(name, onHost(host, "")) })
 }
 
+// lacksRevocationOf reports whether another bundle has revoked a host's key that the draft has not.
+func (d *draft) lacksRevocationOf(other *bundle.Bundle) bool {
+	mine, _ := d.members()
+	theirs, _ := parseMembers(other.Trust.Files[membersPath])
+	for host, their := range theirs {
+		if their.Generation > mine[host].Generation {
+			return true
+		}
+	}
+	return false
+}
+
 // ErrNoBundle is returned for what only a fleet with a bundle can do.
 var ErrNoBundle = errors.New("this folder has no bundle: `muster apply` makes a fleet's first, with no outage")
 

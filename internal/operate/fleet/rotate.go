@@ -188,7 +188,7 @@ func (c *Config) RenewOperator(ctx context.Context, others ...*bundle.Bundle) er
 			return err
 		}
 		for _, other := range others {
-			if other.Trust.Serial > d.parents[0].Trust.Serial {
+			if other.Trust.Serial > d.parents[0].Trust.Serial || d.lacksRevocationOf(other) {
 				return errors.New("the authority has signed changes that this folder lacks: " +
 					"run `muster pull`, check its users and fleet.toml, and run this again")
 			}

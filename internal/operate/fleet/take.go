@@ -107,9 +107,9 @@ func (c *Config) keys(name string) (keys []ed25519.PrivateKey, host string) {
 }
 
 // BundleLogin returns the folder's [bundle.Login], or "" if it has no key. A host gives its name.
-func (c *Config) BundleLogin(host string) string {
+func (c *Config) BundleLogin(host string, binding []byte) string {
 	keys, _ := c.keys(host)
-	return bundle.Login(keys...)
+	return bundle.Login(binding, keys...)
 }
 
 // Compare says how a bundle stands to the folder's. A folder that has none believes its
@@ -231,7 +231,8 @@ func (c *Config) checkJoin(b *bundle.Bundle, host string, check func(string) err
 	case own != nil && b.Compare(own) == bundle.Foreign, err == nil && present.Name != b.Trust.Fleet:
 		return fmt.Errorf("it is not from the fleet in %s: use that fleet's join file, or an empty folder", c.Dir)
 	case was != "" && was != host:
-		return fmt.Errorf("it is for %s, and %s is the folder of %s", host, c.Dir, was)
+		return fmt.Errorf("it is for %s, and %s is the folder of %s. If that was a mistake, start again in an empty folder",
+			host, c.Dir, was)
 	case was == "":
 		return check(host)
 	}
@@ -282,9 +283,23 @@ func (c *Config) install(b *bundle.Bundle, files, had bundle.Files, host string)
 		return nil, fmt.Errorf("writing to %s: %w", c.Dir, err)
 	}
 	if host != "" {
-		_ = os.Remove(c.PasswordsPath()) // one that was copied here by hand would overrule users.json
+		c.removeOthersSecrets(want)
 	}
 	return kept, nil
+}
+
+// removeOthersSecrets deletes what a host was once given by hand, and has no use for. Passwords would overrule
+// users.json. The certificate of another host's voter would outlive this host's revocation, and may yield that one's key.
+func (c *Config) removeOthersSecrets(own bundle.Files) {
+	_ = os.Remove(c.PasswordsPath())
+	found, _ := fs.Glob(os.DirFS(c.Dir), certificatesPattern)
+	for _, name := range found {
+		var v Voter
+		_, _ = fmt.Sscanf(name, credentialsDir+"/g%d-s%d.pem", &v.Group, &v.Slot)
+		if _, err := os.Stat(c.DataDir(v.Group, v.Slot)); own[name] == nil && errors.Is(err, fs.ErrNotExist) {
+			_ = os.Remove(c.path(name))
+		}
+	}
 }
 
 // inFolder returns a bundle's files as a folder has them. An operator's has each voter's certificate for its home.

@@ -35,8 +35,8 @@ type Config struct {
 	Level int
 	// IDWindow is how long the writes that this voter proposes have their IDs remembered. Zero is the default.
 	IDWindow time.Duration
-	// Operators are the keys that may sign an Order.
-	Operators []ed25519.PublicKey
+	// Operators returns the keys that may sign an Order now.
+	Operators func() []ed25519.PublicKey
 	// GroupKey signs this group's marks, and Holders returns who keeps them. Holders
 	// may be nil, and otherwise needs GroupKey. Its answer may change as the fleet does.
 	GroupKey ed25519.PrivateKey

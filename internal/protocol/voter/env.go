@@ -122,5 +122,5 @@ func must(err error) {
 
 // verify checks that an order is signed by an operator, and is for this group.
 func (e *env) verify(o *orders.Order) error {
-	return o.Verify(e.cfg.Fleet, e.cfg.Group, e.cfg.Operators)
+	return o.Verify(e.cfg.Fleet, e.cfg.Group, e.cfg.Operators())
 }

@@ -71,5 +71,5 @@ func (m *Map) Deeds() (deeds []*keyspace.Deed) {
 func (c *Config) lacksDeed(r groupRoute, m keyspace.Map) bool {
 	claimed, _ := r.Claims.ranges(r.group)
 	deed := keyspace.Deed{HashSlots: claimed, Signature: r.deed[:]}
-	return m.IsBehind(claimed...) && !deed.SignedBy(c.Operators)
+	return m.IsBehind(claimed...) && !deed.SignedBy(c.Operators())
 }

@@ -26,7 +26,7 @@ type Config struct {
 	Group, Slot int
 	Addr        string // this process's client address, as it advertises it
 
-	Operators []ed25519.PublicKey // check claims to hash slots
+	Operators func() []ed25519.PublicKey // check claims to hash slots
 
 	// Found is given client addresses at which processes of this group have
 	// been seen, while Seek is on. They may be stale or repeated. It is called

@@ -36,7 +36,7 @@ var groupKeys = sync.OnceValue(func() (keys []ed25519.PublicKey) {
 
 func withKeys(cfg Config) Config {
 	cfg.Key, cfg.GroupKey, cfg.GroupKeys = testKey, groupKey(cfg.Group), groupKeys()[:len(cfg.Defaults)]
-	cfg.Operators = []ed25519.PublicKey{operatorKey.Public().(ed25519.PublicKey)}
+	cfg.Operators = func() []ed25519.PublicKey { return []ed25519.PublicKey{operatorKey.Public().(ed25519.PublicKey)} }
 	return cfg
 }
 

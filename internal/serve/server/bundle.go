@@ -12,13 +12,33 @@ import (
 
 // A voter gives and takes the bundle on behalf of its folder. Nothing here touches the loop.
 
+func (s *server) standingOf(r *http.Request) fleet.Standing {
+	if r.TLS == nil {
+		return fleet.Unknown
+	}
+	binding, err := adminapi.Binding(*r.TLS)
+	if err != nil {
+		return fleet.Unknown
+	}
+	return s.credentials.StandingOf(r.Header.Get(adminapi.LoginHeader), binding)
+}
+
+// withBundleLogin lets hosts ask for the bundle, and only operators offer one. Offers take turns, which bounds their
+// memory. The authority's neither wait nor are evicted, so no thief of a lesser key can keep out its replacement.
 func (s *server) withBundleLogin(next http.HandlerFunc) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		if r.TLS == nil || !s.credentials.AdmitsToBundle(r.Header.Get(adminapi.LoginHeader)) {
-			http.Error(w, "this needs TLS, and the key of one of the fleet's operators or hosts", http.StatusForbidden)
+		standing, offers := s.standingOf(r), r.Method == http.MethodPost
+		if standing == fleet.Unknown || standing == fleet.AsHost && offers {
+			http.Error(w, "the fleet does not list this key for that", http.StatusForbidden)
 			return
 		}
 		r.Context().Value(connKey{}).(*peekedConn).Trust()
+		if standing == fleet.AsAuthority {
+			protectFromEviction(w, r)
+		} else if offers {
+			s.takingBundle.Lock()
+			defer s.takingBundle.Unlock()
+		}
 		next(w, r)
 	}
 }
@@ -44,8 +64,6 @@ func (s *server) giveBundle(w http.ResponseWriter, r *http.Request) {
 }
 
 func (s *server) takeBundle(w http.ResponseWriter, r *http.Request) {
-	s.takingBundle.Lock() // which bounds the memory that offers take
-	defer s.takingBundle.Unlock()
 	b, err := bundle.Parse(r.Body)
 	if err != nil {
 		http.Error(w, "the bundle is refused: "+err.Error(), http.StatusBadRequest)
@@ -62,7 +80,7 @@ func (s *server) takeBundle(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, fmt.Sprint("it cannot take the bundle: ", err), http.StatusConflict)
 		return
 	case taken.Relation == bundle.Foreign:
-		http.Error(w, "the bundle is not signed by this fleet's authority", http.StatusForbidden)
+		http.Error(w, "the bundle is not signed by this fleet's authority", http.StatusConflict)
 		return
 	case taken.Relation == bundle.Newer:
 		s.log.Info("took a bundle", "version", b.Version(), "change", b.Note())
