@@ -1,7 +1,7 @@
 # Prometheus alert rules for a Muster fleet. Scrape /metrics on every voter's
 # HTTP port, in a job whose name begins with "muster"; each series names its own
 # fleet, group and slot. A "page" means that sessions are unavailable or one
-# failure from it; a "ticket" can wait for the morning. docs/runbook.md has the
+# failure from it; a "ticket" can wait for the morning. docs/operate/runbook.md has the
 # procedures.
 #
 # A failure is rarely one group's, so most alerts are one for the whole fleet.

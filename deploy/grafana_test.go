@@ -41,7 +41,7 @@ var (
 	legendLabel = regexp.MustCompile(`{{(\w+)}}`)
 )
 
-// A real Prometheus, set up as docs/monitoring.md says, scrapes a real fleet
+// A real Prometheus, set up as docs/operate/monitoring.md says, scrapes a real fleet
 // over TLS as it grows, and every query of the dashboard must find something to show.
 func TestEveryQueryOfTheDashboardFindsData(t *testing.T) {
 	program := rigtest.Need(t, "prometheus", "prometheus")
@@ -125,7 +125,7 @@ func userOf(t *testing.T, f *fleet.Config, sessions int) func() error {
 type prometheus string
 
 func startPrometheus(t *testing.T, program string, f *fleet.Config) prometheus {
-	_, config, _ := strings.Cut(string(readFile(t, "../docs/monitoring.md")), "```yaml\n")
+	_, config, _ := strings.Cut(string(readFile(t, "../docs/operate/monitoring.md")), "```yaml\n")
 	config, _, _ = strings.Cut(config, "```")
 	seeds := []string{"db1:7002", fleet.HTTPAddr(f.Addr(0, 0)), "db2:7002", fleet.HTTPAddr(f.Addr(0, 1))}
 	config = strings.NewReplacer(append(seeds, "10s", "1s", "30s", "1s")...).Replace(config)

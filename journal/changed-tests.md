@@ -18,7 +18,7 @@ a timing, a workload, a seed or an assertion had become easier to pass.
 | `TestAWriteSlowerThanTheAttemptTimeoutGetsItsAnswer` (`d8537f3`) | It delayed the request, where it had delayed the reply to an applied write. | It does both. |
 | `TestTheWireAllocatesNothing` (`843fda7`) | It was deleted with the private driver. | It tests the Go client's encoder and parser. |
 
-The tests pass as restored, and the audit's runs are in docs/audit.md. One run found a bug in `test/hostile` itself, which took a refusal for a session and panicked.
+The tests pass as restored, and the audit's runs are in docs/evidence/audit.md. One run found a bug in `test/hostile` itself, which took a refusal for a session and panicked.
 
 ## Changed, and as strict
 
@@ -135,7 +135,7 @@ The auditor who ran seed 13, and who wrote none of the code, checked these at `0
 **The client's test of a loss just after a move (`110b280`) is as strict.** The old test required the loss to be handed to the new owner, which was the mechanism that had the race.
 The new one requires that a call to the new owner waits for a verdict. It fails on the code before that commit. Unlike the old one, it stops short of the `ErrLost` itself, which `test.TestTheClientNoticesARestoreAfterAMove` covers.
 
-**`TestStockClientsSeeOnlyRedirectsInAResize` (`821a334`) was wrong** to forbid a closed connection after an election, since [that is documented](../docs/commands.md#order-and-overload), and keeps a pipeline in order.
+**`TestStockClientsSeeOnlyRedirectsInAResize` (`821a334`) was wrong** to forbid a closed connection after an election, since [that is documented](../docs/reference/commands.md#order-and-overload), and keeps a pipeline in order.
 A throwaway test with no resize had leadership pass away and back four times under rueidis. One command failed on a broken connection, and its repeat got the right count.
 
 The new form is as strict about lost and doubled writes, because a repeated `INCR` must still get the exact count. It is as strict about closed connections whenever no former leader is elected again,

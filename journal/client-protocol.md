@@ -72,7 +72,7 @@ attempt's reply was lost and the next gets `OOM`, the honest answer is "unknown"
 We first checked the plain commands against our reading of Redis's manual, and an outside trial found many differences
 ([bugs](bugs.md)). `test.TestCommandsWorkAsInRedis` now sends the same fixed and random commands to Muster and to Debian's
 `redis-server`, in both versions of the protocol. It uses a client of its own, because libraries hide the types of replies.
-The differences that we keep are in that test too, so the list in [commands.md](../docs/commands.md#differences-from-redis) cannot quietly go stale.
+The differences that we keep are in that test too, so the list in [commands.md](../docs/reference/commands.md#differences-from-redis) cannot quietly go stale.
 
 One difference was Redis's: its `DBSIZE` counts a key that has expired until something looks for it.
 

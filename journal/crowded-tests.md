@@ -50,8 +50,8 @@ In the fourth's scenario a restart no longer had to wait, so it now starts on an
 ## What is left
 
 - `TestStockClientsSeeOnlyRedirectsInAResize` can fail with rueidis if leadership goes to another voter and comes back. The first voter then closes a connection that it had redirected,
-  as docs/commands.md says, and rueidis reports that at its next write. It was seen only with injected trouble.
+  as docs/reference/commands.md says, and rueidis reports that at its next write. It was seen only with injected trouble.
 - The server's test of sweeping needs one leader for about three seconds, in one of three tries. It failed in every run with injected handovers, and in no other.
-- The Python snippet of docs/commands.md met `CLUSTERDOWN` once, with a handover every 0.7 s.
+- The Python snippet of docs/reference/commands.md met `CLUSTERDOWN` once, with a handover every 0.7 s.
 - `TestAFloodOfHandshakesIsTurnedAwayAndAProbeIsNot` ends only once it has made more than 50 handshakes a second for a while. Under the race detector, beside ten busy loops on two cores, it took 142 s.
 - With two cores to itself, `test` took 281 s and `test/drills` 330 s, using 1.5 and 1.7 cores. Only a lighter load would make them much shorter, so they are as they were.

@@ -1,7 +1,7 @@
 # Drills: checking the promises on real processes
 
 The simulator cannot see the event loop, TLS, signals or a real file system, and a carrier will not take its word. `muster drill` is the check from
-outside. [docs/drills.md](../docs/drills.md) says what it does; this says why, and what it found. All runs were on a 32-vCPU Xeon 2.3 GHz virtual
+outside. [docs/evidence/drills.md](../docs/evidence/drills.md) says what it does; this says why, and what it found. All runs were on a 32-vCPU Xeon 2.3 GHz virtual
 machine, ext4 on a virtio disk, shared with other work that at times used all of it.
 
 ## Decisions

@@ -1,6 +1,6 @@
 # Benchmarks between the first release and now
 
-These figures were once in [docs/benchmarks.md](../docs/benchmarks.md), which now has later runs of most of the same things. They were taken in the way that it describes, on
+These figures were once in [docs/evidence/benchmarks.md](../docs/evidence/benchmarks.md), which now has later runs of most of the same things. They were taken in the way that it describes, on
 32-vCPU AMD EPYC virtual machines unless they say otherwise, and no answer was wrong. Those that missed their target are in bold. [The first release's](first-benchmarks.md) are older still.
 
 ## One group

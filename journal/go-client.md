@@ -5,7 +5,7 @@
 Our published figures came from a private driver inside `muster bench`. The client that we shipped was go-redis with a retry
 loop, and it took a connection for each call in flight. An outside trial of 47451f2 found that on four cores it held 50,000 calls
 a second at 33 to 46 µs each, failed 44% at 100,000, and waited 3 s for a frozen leader. The goal was 200,000 a second at 15 µs,
-with TLS, also over 40 or 400 groups. [docs/go-client.md](../docs/go-client.md) describes the result.
+with TLS, also over 40 or 400 groups. [docs/reference/go-client.md](../docs/reference/go-client.md) describes the result.
 
 Figures are from 32-vCPU AMD EPYC virtual machines that ran nothing else, with data in memory and the client's process kept to
 four cores. **CPU is that of the whole process**, with the generator and its checks. Those marked *busy* are from a crowded Xeon.

@@ -12,7 +12,7 @@ These have one cause. `up`, `status` and the alerts each took a list of groups f
 ## Status
 
 Health is now a table of five checks in `admin/checks.go`. The text, the JSON, the page and `--wait` all read its results, so they cannot disagree.
-[Monitoring](../docs/monitoring.md) lists the checks.
+[Monitoring](../docs/operate/monitoring.md) lists the checks.
 
 - **Owners come from the groups, and not from the folder.** The folder is the thing that may be old. Each voter also reports a 48-bit digest of its routing map, which is compared with
   what the groups claim. Fetching 2,000 whole maps would have doubled the requests of a look.

@@ -2,7 +2,7 @@
 
 **Chosen:** a voter needs 4 × `max_store_mib` + 128 MiB, and at least 256. Slabs are compacted at the pace of the writes, the
 limit counts indexes too, every buffer has a share of one budget, and a governor checks the result against the kernel's figure.
-[docs/memory.md](../docs/memory.md) has the operator's side.
+[docs/operate/memory.md](../docs/operate/memory.md) has the operator's side.
 
 Figures are from a 32-vCPU Xeon virtual machine that was busy with other work.
 

@@ -3,7 +3,7 @@
 ## The problem
 The prototype's simulator tested a model of the protocol. Bugs live in the code, and above all where the protocol meets storage: two processes in one
 directory, a crash between two renames. We wanted the production voter, sessions and storage under test, exact replay, and about 100 ms a seed.
-[docs/simulator.md](../docs/simulator.md) says how to use it. Times are from a 32-vCPU Xeon 2.3 GHz virtual machine, shared with other work.
+[docs/evidence/simulator.md](../docs/evidence/simulator.md) says how to use it. Times are from a 32-vCPU Xeon 2.3 GHz virtual machine, shared with other work.
 
 ## Decisions
 **Coroutines, not whole jobs.** Storage is synchronous, and the voter calls it directly for seals and promises. Running each call to its end would have

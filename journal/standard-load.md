@@ -4,7 +4,7 @@
 
 The whole fleet held a write p99 of 12 ms when each group was called by one client. An outside trial found no real network function that works that way, and measured 17.5 ms with 250 clients that each called every group.
 Our load also had no aliases or expiry events, which every real session has, and whose costs grow with groups times clients. So we had been tuning for a load that nobody sends.
-[The benchmarks](../docs/benchmarks.md#using-muster-bench) describe the load that replaced it.
+[The benchmarks](../docs/evidence/benchmarks.md#using-muster-bench) describe the load that replaced it.
 
 ## Choices in the load
 
@@ -27,7 +27,7 @@ It replaces a bare UDP round trip as the measure of what the machines allow: tha
 
 Forty groups ran on 21 four-core virtual machines (AMD EPYC), with 200 clients on 20 two-core ones, at 85,000 commands a second, with TLS and real syncs. So each leader saw as many clients, and each connection as many calls, as in the whole fleet.
 The build was a601258 or a few commits before it, unless a row says otherwise. Calm runs lasted 15 to 25 s. Each figure is one run, all on one set of machines within 40 minutes. No answer was wrong in any, and no call failed except on two-core servers.
-The machines' network is a tunnel in user space, which took over twice the CPU of the voters. Their hosts often kept one of them waiting for half a core or more, and that moved p99 by more than most settings did. [docs/scale.md](../docs/scale.md#repeating-the-runs) has the commands.
+The machines' network is a tunnel in user space, which took over twice the CPU of the voters. Their hosts often kept one of them waiting for half a core or more, and that moved p99 by more than most settings did. [docs/evidence/scale.md](../docs/evidence/scale.md#repeating-the-runs) has the commands.
 
 | | write p50, ms | write p99 | servers' cores | clients' cores | packets a command |
 |---|--:|---|---|---|--:|

@@ -1,7 +1,7 @@
 # Users
 
 One password opened every session, and every voter held it, because the sweeper and the courier logged in with it.
-So the Secret of any one of 2,000 pods opened the whole fleet. [docs/users.md](../docs/users.md) says what replaced that.
+So the Secret of any one of 2,000 pods opened the whole fleet. [docs/operate/users.md](../docs/operate/users.md) says what replaced that.
 The options below were weighed by argument, and only the chosen ones were built.
 
 ## Where users are kept

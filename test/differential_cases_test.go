@@ -9,7 +9,7 @@ import (
 	"example.com/muster/internal/store/keyspace"
 )
 
-// commandsAsInRedis are those of which docs/commands.md says so.
+// commandsAsInRedis are those of which docs/reference/commands.md says so.
 const commandsAsInRedis = `GET MGET EXISTS STRLEN TYPE TTL PTTL SCAN DBSIZE SET SETNX SETEX PSETEX MSET GETDEL GETEX
 	DEL UNLINK INCR DECR INCRBY DECRBY EXPIRE PEXPIRE PERSIST HELLO AUTH QUIT PING ECHO SELECT INFO READONLY READWRITE
 	MULTI DISCARD WATCH UNWATCH HSET HMSET HSETNX HDEL HINCRBY HGET HMGET HEXISTS HSTRLEN HGETALL HKEYS HVALS HLEN HSCAN
@@ -70,7 +70,7 @@ var rawCases = []string{
 	"*-1\r\nPING\r\n", "*0\r\n\r\nPING\r\n", "*1\r\n$-1\r\n", "*1\r\n+PING\r\n",
 }
 
-// deliberateDifferences has Muster's last reply to each script. docs/commands.md gives the reasons.
+// deliberateDifferences has Muster's last reply to each script. docs/reference/commands.md gives the reasons.
 var deliberateDifferences = map[string]string{
 	"SET k v EX 4000000000":                      "-ERR",
 	"SET k v; EXPIRE k 4000000000":               "-ERR",

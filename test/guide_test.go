@@ -13,7 +13,7 @@ import (
 
 func TestTheGuidesProgramPrintsWhatTheGuideSays(t *testing.T) {
 	t.Parallel()
-	guide, err := os.ReadFile("../docs/guide.md")
+	guide, err := os.ReadFile("../docs/start/network-function.md")
 	must(t, err)
 	_, rest, _ := strings.Cut(string(guide), "```go\n")
 	source, rest, _ := strings.Cut(rest, "```")

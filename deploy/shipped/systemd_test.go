@@ -11,7 +11,7 @@ import (
 	"testing"
 )
 
-// Five hosts boot systemd, and are set up with the commands of docs/deploy.md.
+// Five hosts boot systemd, and are set up with the commands of docs/operate/deploy.md.
 func TestTheUnitUnderSystemd(t *testing.T) {
 	s := newShell(t, "systemd")
 	s.env = append(s.env, "MUSTER_DIR="+filepath.Join(s.dir, "fleet"))

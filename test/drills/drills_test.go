@@ -21,7 +21,7 @@ func TestMain(m *testing.M) {
 	os.Exit(m.Run())
 }
 
-// Every scene of every drill, with short faults and a light load. docs/drills.md
+// Every scene of every drill, with short faults and a light load. docs/evidence/drills.md
 // has the runs in full.
 func TestShortDrills(t *testing.T) {
 	pause, drain := []string{"--pause=1s", "--sessions=300"}, []string{"--groups=6"}

@@ -175,7 +175,7 @@ func (f *fleet) contendedAlias() string {
 	return fmt.Sprint(home.hashTag(), "alias", rand.N(aliases/groups))
 }
 
-// contendForAliases fights the other clients for a few aliases, by the steps in docs/commands.md.
+// contendForAliases fights the other clients for a few aliases, by the steps in docs/reference/commands.md.
 // The session is in this group, and the reservation in either.
 func (g *group) contendForAliases(ctx context.Context) {
 	var links [groups]*link

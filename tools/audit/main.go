@@ -6,7 +6,7 @@
 //	go run ./tools/audit [-seed N] [-duration 160s] [-muster BINARY] [-old BINARY]
 //
 // It needs ip (iproute2), nft (nftables) and user namespaces, but not root. The voters' data,
-// up to 10 GB, goes under $TMPDIR. docs/audit.md says what it does and what it has found.
+// up to 10 GB, goes under $TMPDIR. docs/evidence/audit.md says what it does and what it has found.
 package main
 
 import (

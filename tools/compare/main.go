@@ -1,5 +1,5 @@
 // Compare runs etcd and Redis Cluster under the generator of muster bench, and draws the plots of
-// docs/benchmarks.md.
+// docs/evidence/benchmarks.md.
 //
 // Both get an easier job than Muster does: every write is a plain overwrite, with no fence to check
 // and no ID to remember, and nothing between their members is encrypted.

@@ -1,4 +1,4 @@
-// Measure takes the figures of docs/benchmarks.md. Each subcommand starts a fresh fleet on this
+// Measure takes the figures of docs/evidence/benchmarks.md. Each subcommand starts a fresh fleet on this
 // machine, prints its figures last, and removes the fleet. Data goes under $TMPDIR.
 package main
 

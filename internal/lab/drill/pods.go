@@ -131,7 +131,7 @@ func (s *stage) oldSnapshot(g group) {
 	s.AwaitReady(pod)
 }
 
-// roll is the upgrade in docs/deploy.md.
+// roll is the upgrade in docs/operate/deploy.md.
 func (s *stage) roll() {
 	for slot := range fleet.Slots {
 		var pods group
@@ -144,7 +144,7 @@ func (s *stage) roll() {
 	}
 }
 
-// onPodNetwork shows what docs/deploy.md says that this form costs.
+// onPodNetwork shows what docs/operate/deploy.md says that this form costs.
 func (s *stage) onPodNetwork(g group) {
 	s.mark(record.Note, "apply the manifests with --network pod")
 	s.Apply("--network", "pod")

@@ -4,7 +4,7 @@
 // A [World] is one group. A script does things to it: [Random] at random, and
 // the tests of this package by name. Whatever the script does, a referee that
 // sees every process checks the five promises at each step, and [World.Settle]
-// ends the faults and demands that the group recover. docs/simulator.md says
+// ends the faults and demands that the group recover. docs/evidence/simulator.md says
 // how to run it and what it leaves out.
 //
 // # Reading order

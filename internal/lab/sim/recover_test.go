@@ -38,7 +38,7 @@ func TestThreeCopiesBehindARejectingFirewallForkTheGroup(t *testing.T) {
 		w.Run(10 * second)
 	})
 	if v, ok := errors.AsType[*Violation](err); !ok || v.Check != "fork" {
-		t.Fatalf("got %v, want a fork; if the limit has been narrowed, say so in docs/promises.md", err)
+		t.Fatalf("got %v, want a fork; if the limit has been narrowed, say so in docs/evidence/promises.md", err)
 	}
 }
 

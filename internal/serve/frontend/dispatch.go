@@ -36,7 +36,7 @@ func (c *Conn) dispatch(words [][]byte) (result outcome) {
 	case !c.authenticated() && (cmd == nil || cmd.rules&beforeAuth == 0):
 		call.Fail(needPassword)
 	case cmd == nil:
-		call.Fail("ERR unknown command " + resp.Quote(words[0]) + ": docs/commands.md lists those that Muster has")
+		call.Fail("ERR unknown command " + resp.Quote(words[0]) + ": docs/reference/commands.md lists the commands")
 		c.transaction.abort(earlierError)
 	case len(words) != cmd.Arity && (cmd.Arity > 0 || len(words) < -cmd.Arity):
 		call.Misuse("wrong number of arguments")

@@ -94,7 +94,7 @@ func usualSpellings(byName map[string]*command) map[string]*command {
 	return spellings
 }
 
-// Usages returns, by name, the arguments that each command takes, as docs/commands.md writes them.
+// Usages returns, by name, the arguments that each command takes, as docs/reference/commands.md writes them.
 func Usages() map[string]string {
 	usages := map[string]string{}
 	for name, cmd := range commandsByName() {

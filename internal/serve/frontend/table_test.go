@@ -10,14 +10,14 @@ import (
 )
 
 func TestEveryCommandIsDocumented(t *testing.T) {
-	page, err := os.ReadFile("../../../docs/commands.md")
+	page, err := os.ReadFile("../../../docs/reference/commands.md")
 	if err != nil {
 		t.Fatal(err)
 	}
 	text := strings.ReplaceAll(string(page), `\|`, "|")
 	for name, cmd := range commandsByName() {
 		if usage := strings.TrimSpace(name + " " + cmd.Usage); !strings.Contains(text, "`"+usage+"`") {
-			t.Errorf("docs/commands.md lacks `%s`", usage)
+			t.Errorf("docs/reference/commands.md lacks `%s`", usage)
 		}
 	}
 }

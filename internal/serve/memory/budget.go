@@ -1,7 +1,7 @@
 // Package memory says how much memory a voter needs, and holds its process to that.
 //
 // budget.go has the formula that the documents and the Kubernetes manifests use.
-// docs/memory.md explains it to operators.
+// docs/operate/memory.md explains it to operators.
 package memory
 
 // The formula is storeCopies * max_store_mib + baseBytes, and at least LeastTotal.

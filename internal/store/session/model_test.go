@@ -13,7 +13,7 @@ import (
 	"pgregory.net/rapid"
 )
 
-// model is the store as docs/commands.md describes it, with nothing clever:
+// model is the store as docs/reference/commands.md describes it, with nothing clever:
 // maps of strings, and expiry by looking at every session.
 type model struct {
 	now      time.Duration

@@ -110,7 +110,7 @@ func (e Encoder) NullArray() {
 }
 
 // A Failure is the text of an error reply. Its first word says whether the
-// command took effect: see docs/commands.md.
+// command took effect: see docs/reference/commands.md.
 type Failure string
 
 // Fail appends an error reply made of the parts. They may hold anything, so
