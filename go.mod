@@ -16,6 +16,7 @@ require (
 	github.com/redis/rueidis v1.0.80
 	github.com/willabides/kongplete v0.4.0
 	github.com/wmnsk/go-pfcp v0.0.24
+	github.com/yuin/goldmark v1.8.8
 	github.com/zeebo/xxh3 v1.1.0
 	go.etcd.io/raft/v3 v3.7.0
 	golang.org/x/crypto v0.58.0

@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// harmlessStall is too short to explain an election, which takes 70 ms of silence.
+// harmlessStall is too short to explain an election, which takes 140 ms of silence.
 const harmlessStall = 20 * time.Millisecond
 
 // watchMachine measures delays that are no voter's doing, until stop is called. That returns
