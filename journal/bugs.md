@@ -237,3 +237,4 @@ Each has a regression test.
 - A fleet that was rolled back past two moves passed every check of `status`, and could not be backed up until sessions had been deleted. Found by the same attack; `muster.TestAFleetThatIsRolledBackPastTwoMovesKeepsItsSessionsByABackup`.
 - From a folder older than a grow, the plan of `recover` did not name the new groups as silent. Found by the same attack; `muster.TestAFolderFromBeforeAGrowNamesTheGroupThatItCannotAsk`.
 - The manifests' Secret for the operator's pod lacked `operators.pem`, which commands need once they gather the record of moves from the fleet, so `muster backup` failed there. Found by running a backup with only that pod's files; `kube.TestOperatorCanOrderButNobodyCanCertify`.
+- Any user of the machine could read a folder's lock files, and so hold them and keep every command out. They and `hosts.json` are now private. Found by `test.TestOnlyItsOwnerCanReadAFleetsSecretsOrData`.

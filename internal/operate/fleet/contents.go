@@ -66,7 +66,7 @@ func splitHost(name string) (host, rest string, ok bool) {
 }
 
 func modeOf(name string) fs.FileMode {
-	if slices.Contains(trustedFiles, name) || slices.Contains(publicFiles, name) {
+	if name == trustPath || name == operatorsPath || slices.Contains(publicFiles, name) {
 		return public
 	}
 	return secret

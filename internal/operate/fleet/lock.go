@@ -55,13 +55,14 @@ func (c *Config) LockForRecover(ctx context.Context, command string) (unlock fun
 }
 
 func (c *Config) lock(ctx context.Context, name, command string) (unlock func(), err error) {
-	f, err := os.OpenFile(c.path(name), os.O_RDWR|os.O_CREATE, public)
+	// Whoever can read a file can lock it, and so could keep every command out.
+	f, err := os.OpenFile(c.path(name), os.O_RDWR|os.O_CREATE, secret)
 	if err != nil {
 		return nil, fmt.Errorf("locking the fleet's folder: %w", err)
 	}
 	ctx, cancel := context.WithTimeout(ctx, lockPatience)
 	defer cancel()
-	if queue, err := os.OpenFile(c.path(queueFile), os.O_RDONLY|os.O_CREATE, public); err == nil {
+	if queue, err := os.OpenFile(c.path(queueFile), os.O_RDONLY|os.O_CREATE, secret); err == nil {
 		defer queue.Close()
 		_ = syscall.Flock(int(queue.Fd()), syscall.LOCK_SH) // it is only a hint to the holder
 	}
