@@ -12,7 +12,7 @@
 // [Store.GetMany] and a [Batch] read and write many at once, and [Client.Placements] says which group each is in.
 //
 // Everything else is safe for concurrent use, and one Client is enough for a process:
-// the calls of all its goroutines share one connection to each group. The client
+// the calls of all its goroutines share one connection to each group, and a spare. The client
 // bounds the calls that it holds ([Options.MaxCalls]). For metrics, traces and
 // logs see [Options.Hook] and [Options.Logger]. For tests, package clienttest starts a fleet.
 package client
@@ -21,7 +21,8 @@ package client
 // and which voter it goes to) and conn.go (the connection). watchdog.go notices
 // that calls are late, search.go then finds the new leader, and outage.go slows that down if there is none.
 // detour.go goes through a follower to a leader that is out of reach.
-// layout.go follows moves of hash slots. position.go finds lost writes, and loss.go reports them.
+// spare.go keeps a connection ready for that. layout.go follows moves of hash slots.
+// position.go finds lost writes, and loss.go reports them.
 
 import (
 	"cmp"
@@ -101,6 +102,9 @@ type Client struct {
 	// busy wakes the watchdog when a call begins and is the only one.
 	busy    chan struct{}
 	watched atomic.Int64 // see watchTime
+	// See spare.go. Only the watchdog uses lastTended.
+	optionalDials dialBudget
+	lastTended    int
 	// groupsDown are in a long outage, and lastRecovery is the reading of clock when one last ended.
 	groupsDown, lastRecovery atomic.Int64
 
@@ -152,7 +156,7 @@ func newClient(o Options) *Client {
 	o.Addrs, o.TLS = slices.Clone(o.Addrs), o.TLS.Clone()
 	o.MaxCalls, o.AttemptTimeout = cmp.Or(o.MaxCalls, 1<<16), cmp.Or(o.AttemptTimeout, 500*time.Millisecond)
 	if o.Dialer == nil {
-		o.Dialer = new(net.Dialer).DialContext
+		o.Dialer = (&net.Dialer{KeepAlive: keepAlive}).DialContext
 	}
 	c := &Client{options: o, busy: make(chan struct{}, 1)}
 	c.serverName.Store(new(string))
@@ -161,6 +165,7 @@ func newClient(o Options) *Client {
 	c.admission.bound.Store(c.admission.maxCalls)
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.fleet.byNumber, c.fleet.outdated = map[int]*group{}, make(chan string, 1)
+	c.fleet.reloading = make(chan struct{}, 1)
 	c.fleet.groups.Store(new([]*group))
 	return c
 }

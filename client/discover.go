@@ -99,17 +99,24 @@ func (c *Client) askLayout(ctx context.Context, addr string) (*layout, error) {
 		return nil, err
 	}
 	defer s.Close()
+	l, err := readLayout(func(words ...any) ([]byte, error) { return s.exchange(ctx, words...) })
+	if err == nil {
+		l.serverName = fleetName(s.Conn)
+	}
+	return l, err
+}
 
-	l := &layout{voters: map[int][]string{}, serverName: fleetName(s.Conn)}
-	l.owners = slices.Repeat([]int{-1}, keyspace.HashSlots)
-	reply, err := s.exchange(ctx, "SESSION.GROUPS")
+// readLayout gets a layout by asking two questions of one voter.
+func readLayout(ask func(words ...any) ([]byte, error)) (*layout, error) {
+	l := &layout{voters: map[int][]string{}, owners: slices.Repeat([]int{-1}, keyspace.HashSlots)}
+	reply, err := ask("SESSION.GROUPS")
 	for anchors := fieldsOf(reply, &err); anchors.more(); {
 		l.anchors = append(l.anchors, anchor{key: anchors.text()})
 	}
 	if err != nil {
 		return nil, err
 	}
-	if reply, err = s.exchange(ctx, "CLUSTER", "SLOTS"); err != nil {
+	if reply, err = ask("CLUSTER", "SLOTS"); err != nil {
 		return nil, err
 	}
 	return l, l.readRanges(reply)

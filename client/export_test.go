@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"unique"
 
 	"example.com/muster/internal/store/keyspace"
@@ -23,4 +24,17 @@ func (c *Client) FindLoss(key string) {
 	hashSlot, w := keyspace.HashSlot([]byte(key)), &written{position: "lost"}
 	c.writes[hashSlot].Store(w)
 	c.groupOf([]byte(key)).lose(hashSlot, w, unique.Make("another continuity"), "lost")
+}
+
+// Spare returns the voter to which the group of this key has a spare connection, if any.
+func (c *Client) Spare(key string) string {
+	g := c.groupOf([]byte(key))
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.spareAddr()
+}
+
+// Reload fetches the map as if the leader of this key's group had shown it to be out of date.
+func (c *Client) Reload(ctx context.Context, key string) {
+	c.reload(ctx, *c.groupOf([]byte(key)).lastLeader.Load())
 }

@@ -43,11 +43,12 @@ type group struct {
 	// redial spaces connections that serve nothing.
 	redial backoff
 
-	lateness lateness    // watchdog.go
-	outage   outage      // outage.go
-	searcher searchState // search.go
-	detour   detourState // detour.go
-	audit    audit       // position.go
+	lateness  lateness    // watchdog.go
+	outage    outage      // outage.go
+	searching bool        // search.go
+	spare     spare       // spare.go
+	detour    detourState // detour.go
+	audit     audit       // position.go
 }
 
 func newGroup(c *Client, number int, voters []string) *group {
@@ -55,6 +56,7 @@ func newGroup(c *Client, number int, voters []string) *group {
 		client: c, number: number, route: route{leader: voters[0], members: voters},
 		wake: make(chan struct{}, 1), changed: make(chan struct{}), audit: audit{turn: make(chan struct{}, 1)},
 	}
+	g.spare = spare{asked: map[string]chan struct{}{}, tendedAt: clock() - tendEvery*3/4}
 	g.lastLeader.Store(&voters[0])
 	g.anchor.Store(new(string))
 	return g
@@ -193,16 +195,30 @@ func (g *group) awaitCalls() bool {
 	return false
 }
 
-// connect is the one place where the client begins to use a connection for a group's
-// calls, whether to another voter or afresh to the same. No call is sent on it before
-// connect has returned nil, so this is where to check anything about that voter.
+// connect gives c the spare connection, if that is to the right voter and still works, or else a new one.
 func (g *group) connect(c *conn) error {
+	if c.follower == "" {
+		if s := g.promoteSpare(c.ctx, c.addr); s != nil {
+			ctx, cancel := context.WithTimeout(c.ctx, g.client.options.AttemptTimeout)
+			defer cancel()
+			if g.begin(ctx, c, s) == nil {
+				return nil
+			}
+		}
+	}
 	ctx, cancel := context.WithTimeout(c.ctx, g.client.dialTimeout())
 	defer cancel()
 	s, err := c.open(ctx)
 	if err != nil {
 		return err
 	}
+	return g.begin(ctx, c, s)
+}
+
+// begin is the one place where the client begins to use a connection for a group's
+// calls, whether to another voter or afresh to the same. No call is sent on it before
+// begin has returned nil, so this is where to check anything about that voter.
+func (g *group) begin(ctx context.Context, c *conn, s *socket) error {
 	// The calls are independent, so the voter may refuse some and serve later ones.
 	s.post("CLIENT", "UNORDERED")
 	s.postFor(c.learnContinuity, "CLIENT", "POSITIONS")
@@ -254,7 +270,7 @@ func (g *group) close() {
 	defer g.mu.Unlock()
 	g.closed = true
 	g.queue.fail(ErrClosed)
-	g.searcher.keep(nil)
+	g.dropSpare()
 	g.listeners.askAgain()
 }
 
@@ -275,6 +291,7 @@ func (g *group) turnTo(addr string) {
 // served notes that the voter in use has decided a call.
 func (g *group) served() {
 	g.failed, g.redial = nil, 0
+	g.spare.calls++
 	g.endOutage()
 	g.lateness.forgive()
 }

@@ -39,6 +39,9 @@ type fleetMap struct {
 	anchors atomic.Pointer[[]anchor]
 	// outdated takes the address of a voter whose map differs. It has room for one.
 	outdated chan string
+	// reloading is held during a fetch. It guards reloadedAt, which is when the last one began.
+	reloading  chan struct{}
+	reloadedAt time.Duration
 
 	mu       sync.Mutex // held while adding a group or adopting a layout
 	byNumber map[int]*group
@@ -108,7 +111,12 @@ func (g *group) adopt(anchor string, voters []string, hashSlots []int) {
 	g.anchor.Store(&anchor)
 }
 
-func (g *group) owns(c *call) bool { return g.client.fleet.owners[c.hashSlot].Load() == g }
+// anyHashSlot marks a call that stays with the group to which it is given.
+const anyHashSlot = -1
+
+func (g *group) owns(c *call) bool {
+	return c.hashSlot == anyHashSlot || g.client.fleet.owners[c.hashSlot].Load() == g
+}
 
 // movedAway parses "MOVED hash-slot leader group", which is how a voter sends a connection
 // that is unordered to another group. It reports whether the failure is that, and the group is not g.
@@ -139,14 +147,46 @@ func (c *Client) redirected(g *group, call *call, failure error) bool {
 	return true
 }
 
-// reload fetches the map, from the given voter if it answers promptly.
+// reload fetches the map, from the given voter if it answers promptly. Callers that wait together share one fetch.
 // A failure needs no remedy: if the map still matters, another voter will show that it is out of date.
 func (c *Client) reload(ctx context.Context, from string) {
-	groups := *c.fleet.groups.Load()
+	f, asked := &c.fleet, clock()
+	select {
+	case f.reloading <- struct{}{}:
+		defer func() { <-f.reloading }()
+	case <-ctx.Done():
+		return
+	}
+	if f.reloadedAt > asked {
+		return
+	}
+	f.reloadedAt = clock()
+	groups := *f.groups.Load()
+	for _, g := range groups {
+		if *g.lastLeader.Load() == from {
+			if l, err := g.askLayout(ctx); err == nil {
+				c.adopt(l)
+				return
+			}
+		}
+	}
 	other := *groups[rand.N(len(groups))].lastLeader.Load()
 	if l, err := c.discover(ctx, slices.Concat([]string{from, other}, c.options.Addrs)); err == nil {
 		c.adopt(l)
 	}
+}
+
+// askLayout asks on the connection that carries the group's calls, so that a resize takes no handshakes.
+func (g *group) askLayout(ctx context.Context) (*layout, error) {
+	ctx, cancel := context.WithTimeout(ctx, nextAddrAfter)
+	defer cancel()
+	return readLayout(func(words ...any) ([]byte, error) {
+		question := &call{effect: judging, hashSlot: anyHashSlot, began: clock(), done: make(chan struct{}, 1)}
+		question.expires = question.began + patience
+		question.add(words...)
+		reply, _, err := g.send(ctx, question)
+		return reply, err
+	})
 }
 
 // followMap reloads the map whenever a voter has shown that it is out of date.

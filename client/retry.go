@@ -26,7 +26,7 @@ const (
 	harmless effect = iota // a read
 	minor                  // a write that is of no consequence alone
 	lasting                // a write: it matters that one given up may have been applied
-	judging                // the question whether an earlier write is held
+	judging                // a question of the client's own, such as whether an earlier write is held
 )
 
 func (e effect) writes() bool { return e == minor || e == lasting }

@@ -55,26 +55,11 @@ func (g *group) askRoute(ctx context.Context, s *socket, options ...any) (r rout
 	return r, err
 }
 
-// searchState is what a group keeps between searches. The group's mutex guards it.
-type searchState struct {
-	running bool
-	// spare is the connection to the follower that was last asked. Keeping it saves
-	// a handshake each time that a group is slow for a moment.
-	spare *socket
-}
-
-func (s *searchState) keep(spare *socket) {
-	if s.spare != nil {
-		s.spare.Close()
-	}
-	s.spare = spare
-}
-
 // suspect sees that a search is running. g.mu must be held.
 func (g *group) suspect() {
 	g.lateness.waited = max(g.lateness.waited, lateAfter)
-	if !g.searcher.running && !g.closed {
-		g.searcher.running = true
+	if !g.searching && !g.closed {
+		g.searching = true
 		g.client.workers.Go(g.search)
 	}
 }
@@ -110,18 +95,18 @@ func (g *group) search() {
 			wanted = wanted && state != listening && (state != calling || !recent)
 		}
 		g.mu.Lock()
-		late, spare := g.lateness.late() && g.share.calls.Load() > 0 && !g.closed, g.searcher.spare
+		late, spare := g.lateness.late() && g.share.calls.Load() > 0 && !g.closed, g.spareAddr()
 		switch {
 		case !late && len(inquiries) == 0:
-			g.searcher.running = false
+			g.searching = false
 			g.mu.Unlock()
 			return
 		case !late || len(inquiries) >= maxAsking:
-		case wanted && g.outage.long() && spare != nil && inquiries[spare.addr] == over:
-			begin(spare.addr) // which takes no dial
+		case wanted && (first || g.outage.long()) && spare != "" && inquiries[spare] == over:
+			begin(spare) // which takes no dial
 		case (wanted || g.outage.long() && clock()-g.outage.search.at >= questionWait) && g.dialDue(g.outage.search):
 			turn++
-			if addr := g.whomToAsk(first, turn); inquiries[addr] == over {
+			if addr := g.whomToAsk(first, turn); inquiries[addr] == over && (addr == spare || g.mayDialToAsk()) {
 				g.outage.search = newDial()
 				begin(addr)
 			}
@@ -140,15 +125,17 @@ func (g *group) search() {
 	}
 }
 
-// whomToAsk goes round the followers, and then picks a voter from elsewhere in the
-// fleet, which knows where the group is even if all its voters have moved. g.mu must be held.
+// mayDialToAsk charges the budget if the leader may only be slow. Longer outages are paced by outage.go.
+func (g *group) mayDialToAsk() bool {
+	return g.failed != nil || g.outage.long() || g.client.optionalDials.spend(0)
+}
+
+// whomToAsk begins with the follower that is next in line, goes round the others, and then picks a voter from
+// elsewhere in the fleet, which knows where the group is even if all its voters have moved. g.mu must be held.
 func (g *group) whomToAsk(first bool, turn int) string {
-	followers := slices.DeleteFunc(slices.Clone(g.route.members), func(a string) bool { return a == g.route.leader })
-	if spare := g.searcher.spare; first && spare != nil && slices.Contains(followers, spare.addr) {
-		return spare.addr
-	}
+	followers := g.route.followers()
 	if first && len(followers) > 0 {
-		return followers[turn%len(followers)]
+		return followers[0]
 	}
 	turn %= len(followers) + 1
 	if turn < len(followers) {
@@ -177,6 +164,16 @@ func (g *group) inquire(addr string, rest time.Duration, news chan<- progress) {
 func (g *group) ask(addr string, listening func()) bool {
 	ctx, cancel := context.WithTimeout(g.client.ctx, g.client.dialTimeout())
 	defer cancel()
+	over := make(chan struct{})
+	g.mu.Lock()
+	g.spare.asked[addr] = over
+	g.mu.Unlock()
+	defer func() {
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		delete(g.spare.asked, addr)
+		close(over)
+	}()
 	s, err := g.socketTo(ctx, addr)
 	if err != nil {
 		return false
@@ -186,7 +183,13 @@ func (g *group) ask(addr string, listening func()) bool {
 	// Only the leader's own followers hear of an election at once.
 	if err == nil && g.hear(r) == agrees {
 		if addr == r.leader || !slices.Contains(r.members, addr) {
-			s.Close()
+			g.mu.Lock()
+			defer g.mu.Unlock()
+			if addr == r.leader && !g.connected() {
+				g.keepSpare(s, r) // the calls are waiting for just this
+			} else {
+				s.Close()
+			}
 			return false
 		}
 		listening()
@@ -205,22 +208,15 @@ func (g *group) ask(addr string, listening func()) bool {
 	g.outage.misses = 0
 	g.lateness.stillFollowed = news == agrees && g.lateness.late()
 	g.lateness.witness = addr
-	g.searcher.keep(s)
-	if g.closed {
-		g.searcher.keep(nil)
-	}
+	g.keepSpare(s, r)
 	return news != outdated
 }
 
 func (g *group) socketTo(ctx context.Context, addr string) (*socket, error) {
-	g.mu.Lock()
-	if s := g.searcher.spare; s != nil && s.addr == addr {
-		g.searcher.spare = nil
-		g.mu.Unlock()
+	if s := g.takeSpare(addr); s != nil {
 		return s, nil
 	}
-	g.mu.Unlock()
-	return g.client.open(ctx, addr, nil)
+	return g.client.open(ctx, addr, g.client.poller)
 }
 
 // A hint is how another voter's route compares with ours.

@@ -15,6 +15,10 @@ import (
 // maxRead, and beyond that only for as long as one reply needs.
 const minRead, maxRead = 4 << 10, 256 << 10
 
+// keepAlive is how often the kernel tests an idle connection. Calls have timeouts of their own, so
+// that only keeps a firewall's memory of it fresh, and a fleet's clients hold many thousands.
+const keepAlive = time.Minute
+
 // A socket is a connection to a voter, and the input not yet taken from it.
 type socket struct {
 	net.Conn // plain, or TLS

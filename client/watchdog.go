@@ -14,6 +14,8 @@ const (
 	// lateAfter is how long a group may decide no call before a follower is asked who leads.
 	// Asking is cheap and changes nothing, unless there is a new leader.
 	lateAfter = 30 * time.Millisecond
+	// With a spare connection the question takes no time to ask, and no election ends this soon.
+	lateWithSpare = 80 * time.Millisecond
 	// expireEvery is how often queues are searched for calls that are out of time.
 	expireEvery = time.Second
 
@@ -60,6 +62,9 @@ func (c *Client) watch() {
 			}
 		}
 		c.groupsDown.Store(down)
+		if c.watchTime()%tendGap == 0 {
+			c.tendSpares()
+		}
 		c.admission.review(clock(), census)
 		// A lowered bound must be lifted before the watchdog rests.
 		if a := &c.admission; a.calls.Load() == 0 && a.bound.Load() == a.maxCalls {
@@ -78,7 +83,7 @@ func (g *group) inspect(expire bool) (down bool) {
 	l, now := &g.lateness, clock()
 	l.waited += watchEvery
 	g.prolongOutage(now)
-	if l.late() {
+	if l.late() && (g.spare.socket == nil || l.waited >= lateWithSpare) {
 		g.suspect()
 	}
 	g.considerDetour()

@@ -160,3 +160,9 @@ func (c *conn) RemoteAddr() net.Addr             { return c.remote }
 func (c *conn) SetDeadline(time.Time) error      { return os.ErrNoDeadline }
 func (c *conn) SetReadDeadline(time.Time) error  { return os.ErrNoDeadline }
 func (c *conn) SetWriteDeadline(time.Time) error { return os.ErrNoDeadline }
+
+// HasEnded reports whether a connection is known to have ended, without reading from it.
+func HasEnded(nc net.Conn) bool {
+	c, adopted := nc.(*conn)
+	return adopted && c.ending.Load()
+}

@@ -18,3 +18,6 @@ func (*Poller) WakeInTurn(c chan<- struct{}) { signal(c) }
 
 // Close does nothing.
 func (*Poller) Close() {}
+
+// HasEnded cannot tell.
+func HasEnded(net.Conn) bool { return false }

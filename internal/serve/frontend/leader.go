@@ -108,7 +108,13 @@ func (q leaderWait) appendRoute(s *Service, e resp.Encoder, r *routes.Route) {
 	e.Integer(int64(r.Stamp.Era))
 	e.Integer(int64(r.Stamp.Term))
 	e.Text(r.LeaderAddr())
-	members := slices.DeleteFunc(slices.Clone(r.Members[:]), func(addr string) bool { return addr == "" })
+	members := slices.Clone(r.Members[:])
+	if s.cfg.Preference != nil {
+		for rank, slot := range s.cfg.Preference(q.group) {
+			members[rank] = r.Members[slot]
+		}
+	}
+	members = slices.DeleteFunc(members, func(addr string) bool { return addr == "" })
 	e.Array(len(members))
 	e.Text(members...)
 	if q.numbered {

@@ -11,6 +11,7 @@ import (
 
 	"example.com/muster/internal/operate/users"
 	"example.com/muster/internal/protocol/marks"
+	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/protocol/voter"
 	"example.com/muster/internal/serve/frontend/resp"
 	"example.com/muster/internal/serve/routes"
@@ -74,6 +75,8 @@ type Config struct {
 	// Routes returns the current routing map, which has a route for every group.
 	Routes      func() *routes.Map
 	Group, Slot int
+	// Preference, if set, gives a group's slots in the order in which they campaign.
+	Preference func(group int) [roster.Slots]int
 	// Addr is this voter's client address, as advertised.
 	Addr string
 	// Hears, if set, reports whether the voter in a slot has been heard from as lately as a live leader would be.

@@ -33,7 +33,7 @@ const (
 func (s *server) newClients() *frontend.Service {
 	return frontend.NewService(frontend.Config{
 		Backend: inputs{s}, Positions: inputs{s}, Routes: s.gossip.Map, Hears: s.hears,
-		Group: s.cfg.Group, Slot: s.cfg.Slot, Addr: s.cfg.addr(),
+		Group: s.cfg.Group, Slot: s.cfg.Slot, Preference: s.cfg.Fleet.Preference, Addr: s.cfg.addr(),
 		MaxBytes: s.budget.Store, MaxBuffered: int(s.budget.Clients()), MemoryShort: s.governor.Short,
 		IDWindow: s.cfg.Fleet.IDWindow(), Observe: s.timings.observeRequest, Log: s.log,
 		Users: s.credentials.Users, NeedPassword: s.needPassword, MaxClients: s.cfg.MaxClients,

@@ -9,6 +9,7 @@ import (
 	"net/netip"
 	"slices"
 	"syscall"
+	"time"
 
 	"example.com/muster/internal/operate/fleet"
 )
@@ -27,7 +28,7 @@ func listen(ip netip.Addr, port int) (*listeners, error) {
 	at := func(offset int) netip.AddrPort { return netip.AddrPortFrom(ip, uint16(port+offset)) }
 	var err error
 	for offset, ln := range []*net.Listener{0: &ls.clients, fleet.PeerOffset: &ls.peers, fleet.HTTPOffset: &ls.http} {
-		if *ln, err = net.Listen("tcp", at(offset).String()); err != nil {
+		if *ln, err = listening.Listen(context.Background(), "tcp", at(offset).String()); err != nil {
 			ls.close()
 			return nil, explainListen(err, port)
 		}
@@ -104,3 +105,7 @@ func boundIP(listening netip.Addr, host string) netip.Addr {
 	}
 	return ip
 }
+
+// listening has the kernel test an idle connection less often than Go would, since a leader's are
+// mostly idle in a large fleet. Its clients test them sooner, and peer links have a setting of their own.
+var listening = net.ListenConfig{KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: 75 * time.Second}}

@@ -1,0 +1,84 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"net"
+	"slices"
+	"sync"
+	"testing"
+
+	"example.com/muster/client"
+	"example.com/muster/internal/lab/rig"
+	"example.com/muster/internal/lab/rig/rigtest"
+)
+
+// dialLog is a dialer that counts connections by address.
+type dialLog struct {
+	mu sync.Mutex
+	to map[string]int
+}
+
+func (d *dialLog) dial(ctx context.Context, network, addr string) (net.Conn, error) {
+	d.mu.Lock()
+	d.to[addr]++
+	d.mu.Unlock()
+	return new(net.Dialer).DialContext(ctx, network, addr)
+}
+
+func (d *dialLog) count(addr string) int {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.to[addr]
+}
+
+// Each client once made two handshakes in a failover, and the second only after the election.
+func TestAFailoverNeedsNoNewConnectionToTheNewLeader(t *testing.T) {
+	t.Parallel()
+	f := rigtest.New(t, rig.Options{Groups: 1})
+	voters := f.Boot()[0]
+	dials := &dialLog{to: map[string]int{}}
+	c := must(client.Dial(t.Context(), client.Options{Addrs: []string{f.Config.Addr(0, 0)}, Dialer: dials.dial}))
+	defer c.Close()
+	read := func() {
+		if _, err := client.Bytes(c).Get(t.Context(), "absent"); !errors.Is(err, client.ErrNotFound) {
+			t.Fatal(err)
+		}
+	}
+	// On a crowded machine another voter may win, or the spare be given up as silent. So one clean failover is enough.
+	f.Await("a failover takes no connection to its winner", func() error {
+		f.AwaitReady(voters...)
+		for c.Spare("absent") == "" {
+			read()
+		}
+		old, spare := f.Leader(voters...), c.Spare("absent")
+		before := dials.count(spare)
+		old.Pause()
+		defer old.Resume()
+		read()
+		winner := f.Leader(slices.DeleteFunc(slices.Clone(voters), func(p *rig.Process) bool { return p == old })...)
+		if winner.Addr() != spare || dials.count(spare) > before {
+			return errors.New("this one did")
+		}
+		return nil
+	})
+}
+
+func TestTheMapIsFetchedAgainWithoutAConnection(t *testing.T) {
+	t.Parallel()
+	c := connect()
+	defer c.Close()
+	calmFleet().Await("a hundred fetches take no dial", func() error {
+		if err := c.Ping(t.Context()); err != nil {
+			return err
+		}
+		before := c.Stats().Dials
+		for range 100 {
+			c.Reload(t.Context(), "key")
+		}
+		if c.Stats().Dials > before+10 { // a few are for spares
+			return errors.New("they took many")
+		}
+		return nil
+	})
+}
