@@ -50,6 +50,7 @@ type commands struct {
 	Backup   backupCmd   `cmd:"" help:"Measure a load alone, and while backups are taken."`
 	Restore  restoreCmd  `cmd:"" help:"Time a restore of made-up sessions, and a backup of them."`
 	Marks    marksCmd    `cmd:"" help:"Find what marks cost: CPU when idle and under load, and the time of an honest restart."`
+	Idle     idleCmd     `cmd:"" help:"Find the CPU of a fleet that has aliases and consumers of expiry events, but no load."`
 	Profile  profileCmd  `cmd:"" help:"Profile a leader and a follower with perf, and give the gate's share."`
 }
 
@@ -67,6 +68,9 @@ type lab struct {
 func main() {
 	if dir := os.Getenv(floorEnv); dir != "" {
 		log.Fatal(runFloor(dir))
+	}
+	if dir := os.Getenv(consumersEnv); dir != "" {
+		log.Fatal(runConsumers(dir, os.Args[1]))
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
@@ -90,7 +94,7 @@ func main() {
 	}
 	l.Fleet = rig.New(l, options)
 	if c.Floor {
-		l.floor = l.startFloor()
+		l.floor = l.startSelf(floorEnv + "=" + l.Config.Dir)
 		defer l.floor.Kill()
 	} else {
 		l.voters = l.Boot()
@@ -113,11 +117,12 @@ func main() {
 // floorEnv names the fleet's folder to the process that is to be the floor.
 const floorEnv = "MEASURE_FLOOR"
 
-func (l *lab) startFloor() *os.Process {
+// startSelf starts this program in another role, and returns once that has printed something.
+func (l *lab) startSelf(role string, args ...string) *os.Process {
 	self, err := os.Executable()
 	l.Must(err)
-	cmd := exec.Command(self)
-	cmd.Env, cmd.Stderr = append(os.Environ(), floorEnv+"="+l.Config.Dir), os.Stderr
+	cmd := exec.Command(self, args...)
+	cmd.Env, cmd.Stderr = append(os.Environ(), role), os.Stderr
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	listening, err := cmd.StdoutPipe()
 	l.Must(err)

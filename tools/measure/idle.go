@@ -1,0 +1,83 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"strconv"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.com/muster/client"
+	"example.com/muster/internal/operate/fleet"
+)
+
+type idleCmd struct {
+	Aliases   int           `default:"1000" help:"For each group, all in use."`
+	Consumers int           `default:"200" help:"Clients that consume expiry events from every group, under one name."`
+	Settle    time.Duration `default:"15s" help:"Before the last reading."`
+	Duration  time.Duration `default:"10s" help:"For each reading of the voters' CPU."`
+}
+
+func (c *idleCmd) Run(l *lab) error {
+	ctx := l.Ctx
+	writer, err := dialFleet(ctx, l.Config)
+	l.Must(err)
+	defer writer.Close()
+	l.Must(writer.Subscribe(ctx, "idle"))
+	l.sleep(warmup)
+	empty := l.voterCores(c.Duration / 2)
+
+	var creating errgroup.Group
+	creating.SetLimit(8192)
+	for i := range c.Aliases * l.Groups {
+		creating.Go(func() error {
+			alias := client.Alias(fmt.Sprint("ip:", i))
+			_, err := client.Bytes(writer).Create(ctx, fmt.Sprint("ue:", i), "smf", nil, alias, client.TTL(time.Hour))
+			return err
+		})
+	}
+	l.Must(creating.Wait())
+	for left := c.Consumers; left > 0; left -= consumersPerProcess {
+		defer l.startSelf(consumersEnv+"="+l.Config.Dir, fmt.Sprint(min(left, consumersPerProcess))).Kill()
+	}
+	l.sleep(c.Settle)
+	fmt.Printf("empty: %.2f cores; with aliases and consumers: %.2f cores\n", empty, l.voterCores(c.Duration))
+	return nil
+}
+
+// consumersEnv names the fleet's folder to a process that is to run consumers. One could not open enough files for all.
+const consumersEnv, consumersPerProcess = "MEASURE_CONSUMERS", 25
+
+// runConsumers returns only if one fails.
+func runConsumers(dir, count string) error {
+	config, err := fleet.Load(dir)
+	if err != nil {
+		return err
+	}
+	n, _ := strconv.Atoi(count)
+	consuming, ctx := errgroup.WithContext(context.Background())
+	for range n {
+		c, err := dialFleet(ctx, config)
+		if err == nil {
+			err = c.Ping(ctx) // or all would connect at once
+		}
+		if err != nil {
+			return err
+		}
+		consuming.Go(func() error {
+			ignore := func(context.Context, client.Session[[]byte]) error { return nil }
+			return client.Bytes(c).Consume(ctx, client.Consumer[[]byte]{Name: "idle", Expired: ignore})
+		})
+	}
+	fmt.Println()
+	return consuming.Wait()
+}
+
+func dialFleet(ctx context.Context, config *fleet.Config) (c *client.Client, err error) {
+	options := client.Options{Addrs: config.Voters[0]}
+	if options.TLS, options.Password, err = config.ClientCredentials(fleet.HostOf(options.Addrs[0])); err != nil {
+		return nil, err
+	}
+	return client.Dial(ctx, options)
+}
