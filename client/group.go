@@ -212,7 +212,13 @@ func (g *group) connect(c *conn) error {
 	if err != nil {
 		return err
 	}
-	return g.begin(ctx, c, s)
+	err = g.begin(ctx, c, s)
+	if _, bad := badLogin(err); bad {
+		if latest, _ := g.client.loginFor(ctx, c.addr); latest != s.login {
+			return errors.New("the password was rotated during the login") // so the calls wait for the next
+		}
+	}
+	return err
 }
 
 // begin is the one place where the client begins to use a connection for a group's

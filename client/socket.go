@@ -23,6 +23,7 @@ const keepAlive = time.Minute
 type socket struct {
 	net.Conn // plain, or TLS
 	addr     string
+	login    login
 	in       []byte
 	taken    int         // bytes at the start of in
 	refused  func(error) // is told if the voter refuses the login
@@ -80,7 +81,7 @@ func (c *Client) greet(ctx context.Context, conn net.Conn, login login) (*socket
 		}
 		conn = secure
 	}
-	s := &socket{Conn: conn, addr: addr, in: make([]byte, 0, minRead)}
+	s := &socket{Conn: conn, addr: addr, login: login, in: make([]byte, 0, minRead)}
 	s.refused = func(err error) { c.noteRefusal(login, err) }
 	if login.username != "" {
 		s.post("AUTH", login.username, login.password)

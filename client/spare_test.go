@@ -6,6 +6,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"example.com/muster/client"
@@ -81,4 +82,25 @@ func TestTheMapIsFetchedAgainWithoutAConnection(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestALoginThatARotationOvertakesFailsNoCall(t *testing.T) {
+	f := newStormy(t)
+	var password atomic.Value
+	var overtaken atomic.Bool
+	password.Store(f.password("add", "smf", "--role", "write"))
+	c := must(client.Dial(t.Context(), client.Options{
+		Addrs: []string{f.Config.Addr(0, 0)}, TLS: must(f.Config.DialTLS()),
+		Credentials: func(context.Context) (string, string, error) {
+			if overtaken.Swap(false) {
+				return "smf", "the one before", nil
+			}
+			return "smf", password.Load().(string), nil
+		},
+	}))
+	defer c.Close()
+	overtaken.Store(true)
+	if _, err := client.Bytes(c).Create(t.Context(), unique("pdu"), "smf", nil); err != nil {
+		t.Error(err)
+	}
 }
