@@ -197,3 +197,5 @@ func (b *backend) Unacknowledged(consumer []byte) (cursor, end uint64, subscribe
 }
 
 func (b *backend) CarriedAliases(r keyspace.Range) int { return b.store.CarriedAliases(r) }
+
+func (b *backend) Peek(op *session.Op) session.Result { return b.store.Peek(op) }

@@ -30,6 +30,8 @@ type Backend interface {
 	ReservedFor(alias []byte) []byte
 	// CarriedAliases is [session.Store.CarriedAliases].
 	CarriedAliases(keyspace.Range) int
+	// Peek is [session.Store.Peek].
+	Peek(*session.Op) session.Result
 	// Unacknowledged is [session.Store.Unacknowledged].
 	Unacknowledged(consumer []byte) (cursor, end uint64, subscribed bool)
 	// Ownership is [session.Store.Ownership].

@@ -9,6 +9,7 @@ import (
 	"example.com/muster/internal/protocol/voter"
 	"example.com/muster/internal/serve/loop"
 	"example.com/muster/internal/store/keyspace"
+	"example.com/muster/internal/store/session"
 	"example.com/muster/internal/tuning/timers"
 )
 
@@ -140,3 +141,5 @@ func (in inputs) Unacknowledged(consumer []byte) (cursor, end uint64, subscribed
 }
 
 func (in inputs) CarriedAliases(r keyspace.Range) int { return in.voter.Sessions().CarriedAliases(r) }
+
+func (in inputs) Peek(op *session.Op) session.Result { return in.voter.Sessions().Peek(op) }

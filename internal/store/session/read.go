@@ -46,6 +46,15 @@ func (s *Store) read(op *Op, res *Result) Status {
 	panic(fmt.Sprintf("session: no read is of kind %d", op.Kind))
 }
 
+// Peek performs a read on what has been applied so far. That is not linearizable, so it is only for hints.
+func (s *Store) Peek(op *Op) (res Result) {
+	res.Status = s.moves.judge(op)
+	if res.Status == OK {
+		res.Status = s.read(op, &res)
+	}
+	return res
+}
+
 func (s *Store) get(t *table, op *Op, res *Result) Status {
 	e := lookUp(t, op.Key)
 	if !e.found || e.expired(s.now) || !e.matches(op) {
