@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -31,23 +32,23 @@ func (s *server) routes() http.Handler {
 	private := http.NewServeMux()
 	private.HandleFunc("GET "+adminapi.MetricsPath, s.metrics)
 	private.HandleFunc("GET "+adminapi.StatusPath, s.status)
-	private.HandleFunc("GET "+adminapi.MembersPath+"{group}", s.members)
+	private.Handle("GET "+adminapi.MembersPath+"{group}", call(s.members))
 	private.HandleFunc("GET "+adminapi.TargetsPath, s.targets)
 	private.HandleFunc("GET "+adminapi.MapPath, s.keyspaceHint)
-	private.HandleFunc("POST "+adminapi.SurveyPath, s.survey)
-	private.HandleFunc("POST "+adminapi.OrderPath, s.order)
-	private.HandleFunc("POST "+adminapi.MovePath, s.move)
+	private.Handle("POST "+adminapi.SurveyPath, call(s.survey))
+	private.Handle("POST "+adminapi.OrderPath, call(s.order))
+	private.Handle("POST "+adminapi.MovePath, call(s.move))
 	private.HandleFunc("GET "+adminapi.DeedsPath, s.deeds)
-	private.HandleFunc("POST "+adminapi.HoldingPath, s.signed(s.holding))
-	private.HandleFunc("POST "+adminapi.LoggedPath, s.signed(s.loggedHolding))
-	private.HandleFunc("POST "+adminapi.AlignPath, s.signed(s.align))
-	private.HandleFunc("POST "+adminapi.ParcelPath, s.parcel)
-	private.HandleFunc("POST "+adminapi.BackupPath, s.signed(s.backup))
-	private.HandleFunc("POST "+adminapi.BackedUpPath, s.signed(s.backedUp))
-	private.HandleFunc("POST "+adminapi.RestoreCheckPath, s.signed(s.restoreCheck))
-	private.HandleFunc("POST "+adminapi.RestoreLoadPath, s.signed(s.restoreLoad))
-	private.HandleFunc("POST "+adminapi.RestoreOpenPath, s.signed(s.restoreOpen))
-	private.HandleFunc("POST "+adminapi.RestartPath, s.signed(s.restart))
+	private.Handle("POST "+adminapi.HoldingPath, s.signed(s.holding))
+	private.Handle("POST "+adminapi.LoggedPath, s.signed(s.loggedHolding))
+	private.Handle("POST "+adminapi.AlignPath, s.signed(s.align))
+	private.Handle("POST "+adminapi.ParcelPath, call(s.parcel))
+	private.Handle("POST "+adminapi.BackupPath, s.signed(s.backup))
+	private.Handle("POST "+adminapi.BackedUpPath, s.signed(s.backedUp))
+	private.Handle("POST "+adminapi.RestoreCheckPath, s.signed(s.restoreCheck))
+	private.Handle("POST "+adminapi.RestoreLoadPath, s.signed(s.restoreLoad))
+	private.Handle("POST "+adminapi.RestoreOpenPath, s.signed(s.restoreOpen))
+	private.Handle("POST "+adminapi.RestartPath, s.signed(s.restart))
 	if s.cfg.Profile {
 		private.HandleFunc("GET /debug/pprof/", pprof.Index)
 		private.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
@@ -59,9 +60,33 @@ func (s *server) routes() http.Handler {
 	mux.HandleFunc("GET "+adminapi.BundleIsPath+"{id}", s.matchBundle)
 	mux.HandleFunc("GET "+adminapi.BundleHeadPath, s.withBundleLogin(s.giveBundle))
 	mux.HandleFunc("GET "+adminapi.BundlePath, s.withBundleLogin(s.giveBundle))
-	mux.HandleFunc("POST "+adminapi.BundlePath, s.withBundleLogin(s.takeBundle))
+	mux.HandleFunc("POST "+adminapi.BundlePath, s.withBundleLogin(call(s.takeBundle).ServeHTTP))
 	mux.Handle("/", s.guard(private))
 	return mux
+}
+
+// A call is a handler that returns its answer: bytes, a value to send as JSON, or nil if it has no more to say.
+// An error is reported as 503, which invites another attempt, unless it is a refusal.
+type call func(http.ResponseWriter, *http.Request) (any, error)
+
+// A refusal is an error with its own HTTP status.
+type refusal struct {
+	status int
+	text   string
+}
+
+func (r refusal) Error() string { return r.text }
+
+func (c call) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	answer, err := c(w, r)
+	if err != nil {
+		refused, _ := errors.AsType[refusal](err)
+		http.Error(w, err.Error(), cmp.Or(refused.status, http.StatusServiceUnavailable))
+	} else if raw, ok := answer.([]byte); ok {
+		w.Write(raw)
+	} else if answer != nil {
+		writeJSON(w, answer)
+	}
 }
 
 var errBusy = errors.New("the voter is too busy to answer; try again")
@@ -130,59 +155,47 @@ func (s *server) status(w http.ResponseWriter, r *http.Request) {
 }
 
 // members answers with the routing map's hint of where any group's voters are.
-func (s *server) members(w http.ResponseWriter, r *http.Request) {
+func (s *server) members(_ http.ResponseWriter, r *http.Request) (any, error) {
 	group, err := strconv.Atoi(r.PathValue("group"))
 	if err != nil || group < 0 || group >= s.gossip.Map().Groups() {
-		http.Error(w, "there is no such group", http.StatusNotFound)
-		return
+		return nil, refusal{http.StatusNotFound, "there is no such group"}
 	}
-	writeJSON(w, s.gossip.Map().Route(group).Members)
+	return s.gossip.Map().Route(group).Members, nil
 }
 
 func (s *server) keyspaceHint(w http.ResponseWriter, _ *http.Request) {
 	writeJSON(w, s.gossip.Map().Keyspace)
 }
 
-func (s *server) survey(w http.ResponseWriter, r *http.Request) {
+func (s *server) survey(w http.ResponseWriter, r *http.Request) (any, error) {
 	var permit fleet.Permit
 	err := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxUnsignedBody)).Decode(&permit)
 	if err != nil || !s.credentials.Honours(permit, fleet.Voter{Group: s.cfg.Group, Slot: s.cfg.Slot}) {
-		http.Error(w, "the request is not signed with this fleet's operator credential: "+
-			"use `muster form` or `muster recover`", http.StatusForbidden)
-		return
+		return nil, refusal{http.StatusForbidden, "the request is not signed with this fleet's operator credential: " +
+			"use `muster form` or `muster recover`"}
 	}
 	protectFromEviction(w, r)
-	plan, err := ask(r.Context(), s, whileTheClientWaits, func(answer func(orders.Plan, error)) {
+	return ask(r.Context(), s, whileTheClientWaits, func(answer func(orders.Plan, error)) {
 		s.voter.Plan(s.loop.Now(), answer)
 	})
-	if err != nil {
-		http.Error(w, err.Error(), http.StatusServiceUnavailable)
-		return
-	}
-	writeJSON(w, plan)
 }
 
 // order takes an operator's order. The voter checks the signature again, but a forgery must cost its loop nothing.
-func (s *server) order(w http.ResponseWriter, r *http.Request) {
+func (s *server) order(_ http.ResponseWriter, r *http.Request) (any, error) {
 	var order orders.Order
-	if !s.readOrder(w, r, &order) {
-		return
+	if err := s.readOrder(r, &order); err != nil {
+		return nil, err
 	}
 	if !order.SignedBy(s.credentials.OperatorsNow()) {
-		http.Error(w, orders.ErrUnauthorized.Error(), http.StatusForbidden)
-		return
+		return nil, refusal{http.StatusForbidden, orders.ErrUnauthorized.Error()}
 	}
-	refusal, err := ask(r.Context(), s, commandTimeout, func(answer func(error, error)) {
-		answer(s.voter.Obey(s.loop.Now(), order), nil)
+	return ask(r.Context(), s, commandTimeout, func(answer func([]byte, error)) {
+		err := s.voter.Obey(s.loop.Now(), order)
+		if err != nil {
+			err = refusal{http.StatusConflict, err.Error()}
+		}
+		answer([]byte("accepted\n"), err)
 	})
-	switch {
-	case err != nil:
-		http.Error(w, err.Error(), http.StatusServiceUnavailable)
-	case refusal != nil:
-		http.Error(w, refusal.Error(), http.StatusConflict)
-	default:
-		fmt.Fprintln(w, "accepted")
-	}
 }
 
 func writeJSON(w http.ResponseWriter, value any) {

@@ -56,26 +56,24 @@ func (b *backups) end() {
 }
 
 // backedUp takes no time from the future, which would silence the alert on old backups.
-func (s *server) backedUp(w http.ResponseWriter, r *http.Request, _ []byte) {
+func (s *server) backedUp(_ http.ResponseWriter, r *http.Request, _ []byte) (any, error) {
 	at, err := strconv.ParseInt(r.URL.Query().Get("at"), 10, 64)
 	if err != nil {
-		http.Error(w, "the call has no time", http.StatusBadRequest)
-		return
+		return nil, refusal{http.StatusBadRequest, "the call has no time"}
 	}
 	s.backups.completed.Store(min(at, time.Now().Unix()))
+	return nil, nil
 }
 
 // backup streams the group's sessions. The loop only takes the export: this goroutine encodes
 // and sends it, at the pace at which the operator's command reads.
-func (s *server) backup(w http.ResponseWriter, r *http.Request, _ []byte) {
+func (s *server) backup(w http.ResponseWriter, r *http.Request, _ []byte) (any, error) {
 	switch challenge, err := s.backups.begin(r.URL.Query().Get("challenge")); {
 	case err != nil:
-		http.Error(w, err.Error(), http.StatusServiceUnavailable)
-		return
+		return nil, err
 	case challenge != "":
 		w.Header().Set(adminapi.ChallengeHeader, challenge)
-		http.Error(w, "sign the call again, with this voter's challenge", http.StatusConflict)
-		return
+		return nil, refusal{http.StatusConflict, "sign the call again, with this voter's challenge"}
 	}
 	defer s.backups.end()
 	protectFromEviction(w, r)
@@ -91,8 +89,7 @@ func (s *server) backup(w http.ResponseWriter, r *http.Request, _ []byte) {
 		})
 	})
 	if err != nil {
-		http.Error(w, err.Error(), http.StatusServiceUnavailable)
-		return
+		return nil, err
 	}
 	defer export.Close()
 	s.log.Info("sending a backup", "to", r.RemoteAddr, "sessions", cut.Sessions)
@@ -110,4 +107,5 @@ func (s *server) backup(w http.ResponseWriter, r *http.Request, _ []byte) {
 	if err != nil {
 		s.log.Warn("a backup was cut short", "to", r.RemoteAddr, "error", err)
 	}
+	return nil, nil
 }

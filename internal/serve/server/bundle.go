@@ -63,11 +63,10 @@ func (s *server) giveBundle(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-func (s *server) takeBundle(w http.ResponseWriter, r *http.Request) {
+func (s *server) takeBundle(_ http.ResponseWriter, r *http.Request) (any, error) {
 	b, err := bundle.Parse(r.Body)
 	if err != nil {
-		http.Error(w, "the bundle is refused: "+err.Error(), http.StatusBadRequest)
-		return
+		return nil, refusal{http.StatusBadRequest, "the bundle is refused: " + err.Error()}
 	}
 	f := s.cfg.Fleet
 	taken, err := f.Take(r.Context(), b, fleet.HostOf(f.Addr(s.cfg.Group, s.cfg.Slot)))
@@ -77,16 +76,14 @@ func (s *server) takeBundle(w http.ResponseWriter, r *http.Request) {
 		receipt.NeedsPackets = true
 	case err != nil:
 		s.log.Warn("a bundle could not be taken", "version", b.Version(), "error", err)
-		http.Error(w, fmt.Sprint("it cannot take the bundle: ", err), http.StatusConflict)
-		return
+		return nil, refusal{http.StatusConflict, fmt.Sprint("it cannot take the bundle: ", err)}
 	case taken.Relation == bundle.Foreign:
-		http.Error(w, "the bundle is not signed by this fleet's authority", http.StatusConflict)
-		return
+		return nil, refusal{http.StatusConflict, "the bundle is not signed by this fleet's authority"}
 	case taken.Relation == bundle.Newer:
 		s.log.Info("took a bundle", "version", b.Version(), "change", b.Note())
 	}
 	if own := s.credentials.Bundle(); own != nil {
 		receipt.ID = own.ID()
 	}
-	writeJSON(w, receipt)
+	return receipt, nil
 }

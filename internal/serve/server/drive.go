@@ -79,9 +79,7 @@ func (s *server) start(job *voter.Job) {
 
 func (s *server) resign() {
 	s.log.Info("resigning")
-	if s.voter.Leads() && s.clients.Len() > 0 {
-		s.redirects = true
-	}
+	s.redirects = s.voter.Leads() && s.clients.Len() > 0
 	s.voter.Resign(s.loop.Now())
 }
 

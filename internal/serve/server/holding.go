@@ -14,40 +14,26 @@ import (
 
 func (s *server) deeds(w http.ResponseWriter, _ *http.Request) { writeJSON(w, s.gossip.Map().Deeds()) }
 
-func (s *server) holding(w http.ResponseWriter, r *http.Request, _ []byte) {
-	h, err := ask(r.Context(), s, commandTimeout, func(answer func(*keyspace.Holding, error)) {
+func (s *server) holding(_ http.ResponseWriter, r *http.Request, _ []byte) (any, error) {
+	return ask(r.Context(), s, commandTimeout, func(answer func(*keyspace.Holding, error)) {
 		s.voter.Holding(s.loop.Now(), answer)
 	})
-	if err != nil {
-		http.Error(w, err.Error(), http.StatusServiceUnavailable)
-		return
-	}
-	writeJSON(w, h)
 }
 
-func (s *server) loggedHolding(w http.ResponseWriter, r *http.Request, _ []byte) {
-	h, err := ask(r.Context(), s, whileTheClientWaits, func(answer func(voter.Logged, error)) {
+func (s *server) loggedHolding(_ http.ResponseWriter, r *http.Request, _ []byte) (any, error) {
+	return ask(r.Context(), s, whileTheClientWaits, func(answer func(voter.Logged, error)) {
 		answer(s.voter.LoggedHolding(s.loop.Now()))
 	})
-	if err != nil {
-		http.Error(w, err.Error(), http.StatusServiceUnavailable)
-		return
-	}
-	writeJSON(w, h)
 }
 
-func (s *server) align(w http.ResponseWriter, r *http.Request, body []byte) {
+func (s *server) align(w http.ResponseWriter, r *http.Request, body []byte) (any, error) {
 	var a adminapi.Alignment
 	if json.Unmarshal(body, &a) != nil || a.Ledger.Finished.FirstGroups() != s.cfg.Fleet.FirstGroups {
-		http.Error(w, "that is not this fleet's record of moves: use `muster recover`", http.StatusBadRequest)
-		return
+		return nil, refusal{http.StatusBadRequest, "that is not this fleet's record of moves: use `muster recover`"}
 	}
-	receipt, ok := s.performMoveOp(w, r, nil, session.AlignOp(s.cfg.Group, a.Digest, &a.Ledger))
-	switch {
-	case !ok:
-	case receipt.Stage == keyspace.Conflicting:
-		http.Error(w, "the group's hash slots have changed meanwhile", http.StatusConflict)
-	default:
-		writeJSON(w, adminapi.MoveProgress{Stage: receipt.Stage})
+	receipt, err := s.performMoveOp(w, r, nil, session.AlignOp(s.cfg.Group, a.Digest, &a.Ledger))
+	if receipt.Stage == keyspace.Conflicting {
+		return nil, refusal{http.StatusConflict, "the group's hash slots have changed meanwhile"}
 	}
+	return adminapi.MoveProgress{Stage: receipt.Stage}, err
 }

@@ -21,30 +21,28 @@ import (
 const dropWait, dropPoll = time.Second, 2 * time.Millisecond
 
 // move takes an operator's order to move hash slots. See adminapi.MovePath.
-func (s *server) move(w http.ResponseWriter, r *http.Request) {
+func (s *server) move(w http.ResponseWriter, r *http.Request) (any, error) {
 	m := new(keyspace.Move)
-	if !s.readOrder(w, r, m) {
-		return
+	if err := s.readOrder(r, m); err != nil {
+		return nil, err
 	}
 	if m.Check() != nil {
-		http.Error(w, "that is not a move: use `muster resize`", http.StatusBadRequest)
-		return
+		return nil, refusal{http.StatusBadRequest, "that is not a move: use `muster resize`"}
 	}
 	group, kind := m.Target, session.Arrival
 	if m.Source == s.cfg.Group {
 		group, kind = m.Source, session.Freeze
 	}
-	if !s.acceptMove(w, m, group) {
-		return
+	if err := s.acceptMove(m, group); err != nil {
+		return nil, err
 	}
 	if kind == session.Freeze && s.mustOutwaitReplies(r.Context(), m) {
-		writeJSON(w, adminapi.MoveProgress{Stage: keyspace.Draining, Reason: "the group was upgraded a moment ago, " +
-			"and still remembers replies that cannot be moved: this passes within the window for IDs"})
-		return
+		return adminapi.MoveProgress{Stage: keyspace.Draining, Reason: "the group was upgraded a moment ago, " +
+			"and still remembers replies that cannot be moved: this passes within the window for IDs"}, nil
 	}
-	receipt, ok := s.performMoveOp(w, r, m, session.MoveOp(kind, m))
-	if !ok {
-		return
+	receipt, err := s.performMoveOp(w, r, m, session.MoveOp(kind, m))
+	if err != nil {
+		return nil, err
 	}
 	progress := adminapi.MoveProgress{Stage: receipt.Stage}
 	switch receipt.Stage {
@@ -56,7 +54,7 @@ func (s *server) move(w http.ResponseWriter, r *http.Request) {
 	case keyspace.Conflicting:
 		progress.Reason = "the group's owners and epochs contradict the order"
 	}
-	writeJSON(w, progress)
+	return progress, nil
 }
 
 // mustOutwaitReplies reports whether a move that is not frozen yet would have a needlessly large parcel.
@@ -69,46 +67,49 @@ func (s *server) mustOutwaitReplies(ctx context.Context, m *keyspace.Move) bool 
 }
 
 // acceptMove checks that an operator ordered a move, and that this is the given group of it.
-func (s *server) acceptMove(w http.ResponseWriter, m *keyspace.Move, group int) bool {
+func (s *server) acceptMove(m *keyspace.Move, group int) error {
 	switch {
 	case !m.SignedBy(s.credentials.OperatorsNow()):
-		http.Error(w, orders.ErrUnauthorized.Error(), http.StatusForbidden)
+		return refusal{http.StatusForbidden, orders.ErrUnauthorized.Error()}
 	case m.Fleet != s.cfg.Fleet.Name || group != s.cfg.Group:
-		http.Error(w, fmt.Sprintf("the move is of %v in fleet %s, and this is group %d of fleet %s", m, m.Fleet, s.cfg.Group, s.cfg.Fleet.Name),
-			http.StatusBadRequest)
-	default:
-		return true
+		return refusal{http.StatusBadRequest, fmt.Sprintf("the move is of %v in fleet %s, and this is group %d of fleet %s",
+			m, m.Fleet, s.cfg.Group, s.cfg.Fleet.Name)}
 	}
-	return false
+	return nil
 }
 
-// performMoveOp has the group perform an op. If it does not, the reply says why.
-func (s *server) performMoveOp(w http.ResponseWriter, r *http.Request, m *keyspace.Move, op *session.Op) (_ courier.Receipt, ok bool) {
-	type outcome struct {
-		receipt courier.Receipt
-		refusal *voter.Refusal
-	}
-	var answer func(outcome, error)
-	request := courier.Request(op, func(receipt courier.Receipt, refusal *voter.Refusal) {
+// performMoveOp has the group perform an op. If this voter does not lead, it names the leader in a header.
+func (s *server) performMoveOp(w http.ResponseWriter, r *http.Request, m *keyspace.Move, op *session.Op) (courier.Receipt, error) {
+	var answer func(courier.Receipt, error)
+	request := courier.Request(op, func(receipt courier.Receipt, refused *voter.Refusal) {
 		receipt.Unmarked = m != nil && receipt.Stage == keyspace.Installed && !s.voter.HasMarked(m)
-		answer(outcome{receipt, refusal}, nil)
+		answer(receipt, errorOf(refused))
 	})
-	got, err := ask(r.Context(), s, commandTimeout, func(a func(outcome, error)) {
+	receipt, err := ask(r.Context(), s, commandTimeout, func(a func(courier.Receipt, error)) {
 		answer = a
 		s.voter.Submit(s.loop.Now(), request)
 	})
-	switch {
-	case err != nil:
-		http.Error(w, err.Error(), http.StatusServiceUnavailable)
-	case got.refusal == nil:
-		return got.receipt, true
-	case got.refusal.Kind == voter.Moved:
-		w.Header().Set(adminapi.LeaderHeader, got.refusal.Leader)
-		http.Error(w, "this voter does not lead: ask "+got.refusal.Leader, http.StatusMisdirectedRequest)
-	default:
-		http.Error(w, got.refusal.Reason, http.StatusServiceUnavailable)
+	if leader, moved := errors.AsType[leaderIsAt](err); moved {
+		w.Header().Set(adminapi.LeaderHeader, string(leader))
+		err = refusal{http.StatusMisdirectedRequest, "this voter does not lead: ask " + string(leader)}
 	}
-	return courier.Receipt{}, false
+	return receipt, err
+}
+
+// leaderIsAt is the error of a request that this voter has redirected.
+type leaderIsAt string
+
+func (addr leaderIsAt) Error() string { return "the leader is at " + string(addr) }
+
+// errorOf returns nil unless the voter has refused a request.
+func errorOf(refused *voter.Refusal) error {
+	switch {
+	case refused == nil:
+		return nil
+	case refused.Kind == voter.Moved:
+		return leaderIsAt(refused.Leader)
+	}
+	return errors.New(refused.Reason)
 }
 
 // awaitDrop follows a move that this group has frozen.
@@ -132,20 +133,18 @@ func (s *server) awaitDrop(ctx context.Context, m *keyspace.Move) adminapi.MoveP
 }
 
 // parcel takes a batch of pieces from the leader of a move's source.
-func (s *server) parcel(w http.ResponseWriter, r *http.Request) {
+func (s *server) parcel(w http.ResponseWriter, r *http.Request) (any, error) {
 	source, err := courier.ParseSender(r.Header.Get(adminapi.SenderHeader), s.cfg.Group, s.groupKey)
 	if err != nil {
-		http.Error(w, "the parcel is refused: "+err.Error(), http.StatusForbidden)
-		return
+		return nil, refusal{http.StatusForbidden, "the parcel is refused: " + err.Error()}
 	}
 	if !s.arrivals.begin(source) {
-		http.Error(w, "this voter is busy with other parcels from that group", http.StatusServiceUnavailable)
-		return
+		return nil, refusal{http.StatusServiceUnavailable, "this voter is busy with other parcels from that group"}
 	}
 	defer s.arrivals.end(source)
-	wire, ok := readBody(w, r, courier.MaxBatchBytes)
-	if !ok {
-		return
+	wire, err := readBody(r, courier.MaxBatchBytes)
+	if err != nil {
+		return nil, err
 	}
 	var op *session.Op
 	batch, err := courier.ParseBatch(wire, s.groupKey)
@@ -154,14 +153,15 @@ func (s *server) parcel(w http.ResponseWriter, r *http.Request) {
 	}
 	switch {
 	case errors.Is(err, courier.ErrUnsigned):
-		http.Error(w, "the parcel is refused: "+err.Error(), http.StatusForbidden)
+		return nil, refusal{http.StatusForbidden, "the parcel is refused: " + err.Error()}
 	case err != nil:
-		http.Error(w, "the parcel is refused: "+err.Error(), http.StatusBadRequest)
-	case s.acceptMove(w, &batch.Move, batch.Move.Target):
-		if receipt, ok := s.performMoveOp(w, r, &batch.Move, op); ok {
-			w.Write(receipt.Encode(&batch.Move, s.credentials.GroupKey()))
-		}
+		return nil, refusal{http.StatusBadRequest, "the parcel is refused: " + err.Error()}
 	}
+	if err := s.acceptMove(&batch.Move, batch.Move.Target); err != nil {
+		return nil, err
+	}
+	receipt, err := s.performMoveOp(w, r, &batch.Move, op)
+	return receipt.Encode(&batch.Move, s.credentials.GroupKey()), err
 }
 
 // arrivals counts, by source, the batches that this process holds. So one group's key can

@@ -1,7 +1,6 @@
 package server
 
 import (
-	"errors"
 	"net/http"
 	"strconv"
 
@@ -10,33 +9,31 @@ import (
 	"example.com/muster/internal/store/session"
 )
 
-func (s *server) restoreCheck(w http.ResponseWriter, _ *http.Request, _ []byte) {
-	writeJSON(w, adminapi.RestoreCheck{StoreBytes: s.budget.Store})
+func (s *server) restoreCheck(_ http.ResponseWriter, _ *http.Request, _ []byte) (any, error) {
+	return adminapi.RestoreCheck{StoreBytes: s.budget.Store}, nil
 }
 
-func (s *server) restoreLoad(w http.ResponseWriter, r *http.Request, piece []byte) {
+func (s *server) restoreLoad(_ http.ResponseWriter, r *http.Request, piece []byte) (any, error) {
 	query := r.URL.Query()
 	floor, err := strconv.ParseUint(query.Get("floor"), 10, 63)
 	if err != nil {
-		http.Error(w, "the call has no floor", http.StatusBadRequest)
-		return
+		return nil, refusal{http.StatusBadRequest, "the call has no floor"}
 	}
-	s.restore(w, r, session.LoadOp(query.Get("id"), floor, piece))
+	return s.restore(r, session.LoadOp(query.Get("id"), floor, piece))
 }
 
-func (s *server) restoreOpen(w http.ResponseWriter, r *http.Request, _ []byte) {
+func (s *server) restoreOpen(_ http.ResponseWriter, r *http.Request, _ []byte) (any, error) {
 	query := r.URL.Query()
 	sessions, err1 := strconv.Atoi(query.Get("sessions"))
 	reservations, err2 := strconv.Atoi(query.Get("reservations"))
 	if err1 != nil || err2 != nil {
-		http.Error(w, "the call does not say how much the group should hold", http.StatusBadRequest)
-		return
+		return nil, refusal{http.StatusBadRequest, "the call does not say how much the group should hold"}
 	}
-	s.restore(w, r, session.OpenOp(query.Get("id"), sessions, reservations))
+	return s.restore(r, session.OpenOp(query.Get("id"), sessions, reservations))
 }
 
 // restore puts one op of a restore through the log.
-func (s *server) restore(w http.ResponseWriter, r *http.Request, op *session.Op) {
+func (s *server) restore(r *http.Request, op *session.Op) (any, error) {
 	client := new(restoreClient)
 	request := &voter.Request{Client: client, ForRestore: true}
 	request.Add(op)
@@ -46,15 +43,15 @@ func (s *server) restore(w http.ResponseWriter, r *http.Request, op *session.Op)
 	})
 	switch {
 	case err != nil:
-		http.Error(w, err.Error(), http.StatusServiceUnavailable)
+		return nil, err
 	case result.Status == session.NotFound:
-		http.Error(w, "the group has not been closed for this restore", http.StatusConflict)
+		return nil, refusal{http.StatusConflict, "the group has not been closed for this restore"}
 	case result.Status == session.Exists:
-		writeJSON(w, adminapi.RestoreProgress{WasOpen: true})
+		return adminapi.RestoreProgress{WasOpen: true}, nil
 	case result.Status != session.OK:
-		http.Error(w, "what the group has loaded does not agree with the call", http.StatusConflict)
+		return nil, refusal{http.StatusConflict, "what the group has loaded does not agree with the call"}
 	default:
-		writeJSON(w, adminapi.RestoreProgress{Counter: result.Version, Sessions: int(result.N), Reservations: int(result.Cursor)})
+		return adminapi.RestoreProgress{Counter: result.Version, Sessions: int(result.N), Reservations: int(result.Cursor)}, nil
 	}
 }
 
@@ -68,13 +65,6 @@ func (c *restoreClient) Answer(result *session.Result) {
 	c.result = session.Result{Status: result.Status, N: result.N, Cursor: result.Cursor, Session: session.Session{Version: result.Version}}
 }
 
-func (c *restoreClient) Done(_ *voter.Request, refusal *voter.Refusal) {
-	switch {
-	case refusal == nil:
-		c.answer(c.result, nil)
-	case refusal.Kind == voter.Moved:
-		c.answer(c.result, errors.New("the leader is at "+refusal.Leader))
-	default:
-		c.answer(c.result, errors.New(refusal.Reason))
-	}
+func (c *restoreClient) Done(_ *voter.Request, refused *voter.Refusal) {
+	c.answer(c.result, errorOf(refused))
 }

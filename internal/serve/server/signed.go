@@ -22,11 +22,13 @@ const (
 
 // signed admits only calls that the operator has signed for this group. It checks the
 // signature before it reads the body, so that nobody else can make it hold one.
-func (s *server) signed(next func(w http.ResponseWriter, r *http.Request, body []byte)) http.HandlerFunc {
-	return func(w http.ResponseWriter, r *http.Request) {
-		if body, ok := s.readSigned(w, r); ok {
-			next(w, r, body)
+func (s *server) signed(next func(w http.ResponseWriter, r *http.Request, body []byte) (any, error)) call {
+	return func(w http.ResponseWriter, r *http.Request) (any, error) {
+		body, err := s.readSigned(r)
+		if err != nil {
+			return nil, err
 		}
+		return next(w, r, body)
 	}
 }
 
@@ -37,52 +39,47 @@ func (s *server) signedDigest(r *http.Request) (digest []byte, isSigned bool) {
 	return digest, s.credentials.HonoursCall(fleet.Call{Group: s.cfg.Group, URI: r.URL.RequestURI(), Digest: digest}, signature)
 }
 
-// readSigned returns the body of a signed call, or replies with why there is none.
-func (s *server) readSigned(w http.ResponseWriter, r *http.Request) (body []byte, ok bool) {
+// readSigned returns the body of a signed call.
+func (s *server) readSigned(r *http.Request) ([]byte, error) {
 	digest, isSigned := s.signedDigest(r)
 	if !isSigned {
-		http.Error(w, "the request is not signed for this group with this fleet's operator credential: "+
-			"run `muster` in the operator's folder", http.StatusForbidden)
-		return nil, false
+		return nil, refusal{http.StatusForbidden, "the request is not signed for this group with this fleet's operator credential: " +
+			"run `muster` in the operator's folder"}
 	}
-	body, ok = readBody(w, r, maxSignedBody)
-	if sum := sha256.Sum256(body); ok && !bytes.Equal(sum[:], digest) {
-		http.Error(w, "the body is not the one that was signed", http.StatusBadRequest)
-		return nil, false
+	body, err := readBody(r, maxSignedBody)
+	if sum := sha256.Sum256(body); err == nil && !bytes.Equal(sum[:], digest) {
+		return nil, refusal{http.StatusBadRequest, "the body is not the one that was signed"}
 	}
-	return body, ok
+	return body, err
 }
 
-// readBody returns a body of at most limit bytes, or replies with why there is none.
-func readBody(w http.ResponseWriter, r *http.Request, limit int64) (body []byte, ok bool) {
+// readBody returns a body of at most limit bytes.
+func readBody(r *http.Request, limit int64) ([]byte, error) {
 	if r.ContentLength < 0 || r.ContentLength > limit {
-		http.Error(w, "the body is too long, or of no stated length", http.StatusBadRequest)
-		return nil, false
+		return nil, refusal{http.StatusBadRequest, "the body is too long, or of no stated length"}
 	}
-	body = make([]byte, r.ContentLength)
+	body := make([]byte, r.ContentLength)
 	if _, err := io.ReadFull(r.Body, body); err != nil {
-		http.Error(w, "the body was cut short", http.StatusBadRequest)
-		return nil, false
+		return nil, refusal{http.StatusBadRequest, "the body was cut short"}
 	}
-	return body, true
+	return body, nil
 }
 
-// readOrder decodes an order or a move, or replies with why it cannot. The caller must
-// still check the signature inside it.
+// readOrder decodes an order or a move. The caller must still check the signature inside it.
 //
 // JSON can take a hundred times its length to decode. So a long order must come as a
 // signed call. Those that do not are decoded one at a time, which keeps them to one core.
-func (s *server) readOrder(w http.ResponseWriter, r *http.Request, order any) (ok bool) {
+func (s *server) readOrder(r *http.Request, order any) (err error) {
 	var body []byte
 	if _, isSigned := s.signedDigest(r); isSigned || r.ContentLength > maxUnsignedBody {
-		body, ok = s.readSigned(w, r)
-	} else if body, ok = readBody(w, r, maxUnsignedBody); ok {
+		body, err = s.readSigned(r)
+	} else {
+		body, err = readBody(r, maxUnsignedBody)
 		s.decoding.Lock()
 		defer s.decoding.Unlock()
 	}
-	if ok && (r.Context().Err() != nil || json.Unmarshal(body, order) != nil) {
-		http.Error(w, "that is not an order: use `muster form`, `replace`, `recover` or `resize`", http.StatusBadRequest)
-		return false
+	if err == nil && (r.Context().Err() != nil || json.Unmarshal(body, order) != nil) {
+		return refusal{http.StatusBadRequest, "that is not an order: use `muster form`, `replace`, `recover` or `resize`"}
 	}
-	return ok
+	return err
 }
