@@ -12,6 +12,7 @@ import (
 	"example.com/muster/internal/lab/bench"
 	"example.com/muster/internal/lab/bench/report"
 	"example.com/muster/internal/lab/bench/target"
+	"example.com/muster/internal/operate/fleet"
 )
 
 type benchCmd struct {
@@ -38,11 +39,7 @@ type benchOutput struct {
 	Subset   bench.Numbers `placeholder:"0-9,12" help:"Also print figures for these groups, and for all the others."`
 }
 
-func (c *benchRunCmd) Run(ctx context.Context) error {
-	config, err := c.load()
-	if err != nil {
-		return err
-	}
+func (c *benchRunCmd) Run(ctx context.Context, config *fleet.Config) error {
 	store, err := target.Dial(ctx, config, c.Load)
 	if err != nil {
 		return err

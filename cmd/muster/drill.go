@@ -20,6 +20,7 @@ import (
 	"example.com/muster/internal/lab/drill/recorder"
 	"example.com/muster/internal/lab/drill/report"
 	"example.com/muster/internal/lab/rig"
+	"example.com/muster/internal/operate/fleet"
 	"example.com/muster/internal/serve/server"
 )
 
@@ -104,11 +105,7 @@ type recordCmd struct {
 	For time.Duration `default:"1m" help:"How long to go on, unless interrupted (default: ${default})."`
 }
 
-func (c *recordCmd) Run(ctx context.Context) error {
-	config, err := c.load()
-	if err != nil {
-		return err
-	}
+func (c *recordCmd) Run(ctx context.Context, config *fleet.Config) error {
 	ctx, cancel := context.WithTimeout(ctx, c.For)
 	defer cancel()
 	fmt.Printf("Recording %d groups for %v, then reading back. Inject your faults now.\n", config.Groups, c.For)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"example.com/muster/internal/operate/admin"
+	"example.com/muster/internal/operate/fleet"
 )
 
 type formCmd struct {
@@ -13,18 +14,14 @@ type formCmd struct {
 	timeoutFlag
 }
 
-func (c *formCmd) Run(ctx context.Context) error {
-	f, err := c.load()
-	if err != nil {
-		return err
-	}
+func (c *formCmd) Run(ctx context.Context, f *fleet.Config) error {
 	if _, err := f.OperatorKey(); err != nil {
 		return err
 	}
 	ctx, cancel := c.bound(ctx)
 	defer cancel()
 	progress := newProgress()
-	err = admin.NewClient(f).Form(ctx, func(r *admin.Report) error {
+	err := admin.NewClient(f).Form(ctx, func(r *admin.Report) error {
 		emptied := 0
 		for _, g := range r.Groups {
 			if g.Health == admin.Emptied || g.RolledBack() {

@@ -112,11 +112,7 @@ func (c *hostRevokeCmd) Run(ctx context.Context, parent *hostCmd) error {
 
 type hostListCmd struct{}
 
-func (c *hostListCmd) Run(ctx context.Context, parent *hostCmd) error {
-	f, err := parent.load()
-	if err != nil {
-		return err
-	}
+func (c *hostListCmd) Run(ctx context.Context, f *fleet.Config) error {
 	members := namesOf(f.Members())
 	names := slices.Concat(members, namesOf(f.Hosts()))
 	slices.Sort(names)

@@ -60,6 +60,9 @@ type fleetFlag struct {
 
 func (f fleetFlag) load() (*fleet.Config, error) { return fleet.Load(f.Dir) }
 
+// ProvideFleet has kong read the folder for a Run that takes a *fleet.Config.
+func (f fleetFlag) ProvideFleet() (*fleet.Config, error) { return f.load() }
+
 // A locker is one of the methods that lock a fleet's folder.
 type locker func(config *fleet.Config, ctx context.Context, command string) (unlock func(), err error)
 

@@ -6,6 +6,7 @@ import (
 	"os"
 	"strings"
 
+	"example.com/muster/internal/operate/fleet"
 	"example.com/muster/internal/operate/kube"
 )
 
@@ -36,13 +37,9 @@ type manifestsCmd struct {
 	BackupKeep      int      `placeholder:"N" help:"How many of them to keep (default: 7)."`
 }
 
-func (c *manifestsCmd) Run() error {
-	f, err := c.load()
-	if err != nil {
-		return err
-	}
+func (c *manifestsCmd) Run(f *fleet.Config) error {
 	if c.Waves {
-		_, err = fmt.Println(strings.Join(kube.Waves(f.Groups), "\n"))
+		_, err := fmt.Println(strings.Join(kube.Waves(f.Groups), "\n"))
 		return err
 	}
 	// The output goes straight to kubectl, which must get all of it or none.
@@ -58,6 +55,6 @@ func (c *manifestsCmd) Run() error {
 	}); err != nil {
 		return err
 	}
-	_, err = text.WriteTo(os.Stdout)
+	_, err := text.WriteTo(os.Stdout)
 	return err
 }

@@ -27,11 +27,7 @@ func (c *replaceCmd) Validate() error {
 	return nil
 }
 
-func (c *replaceCmd) Run(ctx context.Context) error {
-	f, err := c.load()
-	if err != nil {
-		return err
-	}
+func (c *replaceCmd) Run(ctx context.Context, f *fleet.Config) error {
 	ctx, cancel := c.bound(ctx)
 	defer cancel()
 	client := admin.NewClient(f)

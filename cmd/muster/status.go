@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"example.com/muster/internal/operate/admin"
+	"example.com/muster/internal/operate/fleet"
 )
 
 type statusCmd struct {
@@ -22,11 +23,7 @@ type statusCmd struct {
 	Only  []string      `enum:"voters,hash-slots,moves,routes,placement,layout,bundle" placeholder:"CHECK" help:"With --wait, wait only for these checks: ${enum}."`
 }
 
-func (c *statusCmd) Run(ctx context.Context) error {
-	f, err := c.load()
-	if err != nil {
-		return err
-	}
+func (c *statusCmd) Run(ctx context.Context, f *fleet.Config) error {
 	for _, group := range c.Group {
 		if err := f.Has(group, 0); err != nil {
 			return err

@@ -164,11 +164,7 @@ func (c *userRemoveCmd) Run(ctx context.Context, parent *userCmd) error {
 
 type userListCmd struct{}
 
-func (c *userListCmd) Run(ctx context.Context, parent *userCmd) error {
-	f, err := parent.load()
-	if err != nil {
-		return err
-	}
+func (c *userListCmd) Run(ctx context.Context, f *fleet.Config) error {
 	list, err := f.Users()
 	if err != nil {
 		return err

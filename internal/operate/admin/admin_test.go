@@ -51,7 +51,7 @@ func reportOn(t *testing.T, f *fleet.Config, groups ...[]answer) *Report {
 	for number, answers := range groups {
 		judged = append(judged, groupFromAnswers(number, homes, answers))
 	}
-	r, err := NewClient(f).report(time.Now(), judged)
+	r, err := NewClient(f).report(time.Now(), judged, nil)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -61,7 +61,7 @@ func (c *Client) await(ctx context.Context, numbers []int, progress Progress, st
 		if err != nil {
 			return err
 		}
-		report, err := c.report(began, slices.DeleteFunc(slices.Clone(latest), func(g *Group) bool { return g == nil }))
+		report, err := c.report(began, slices.DeleteFunc(slices.Clone(latest), func(g *Group) bool { return g == nil }), nil)
 		if err != nil {
 			return err
 		}

@@ -105,6 +105,13 @@ func (c *Client) do(ctx context.Context, method, addr, path string, body []byte,
 	return client.Do(request)
 }
 
+// get is call for a page, with a timeout.
+func (c *Client) get(ctx context.Context, timeout time.Duration, addr, path string, out any) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	return c.call(ctx, http.MethodGet, addr, path, nil, out)
+}
+
 // call sends in, if any, as JSON, and decodes the reply into out, if any.
 func (c *Client) call(ctx context.Context, method, addr, path string, in, out any) error {
 	var body []byte

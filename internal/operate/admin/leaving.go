@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 	"slices"
 	"syscall"
 
@@ -57,11 +56,9 @@ func (c *Client) checkEmpty(ctx context.Context, g *Group) error {
 	heard := false
 	for _, p := range slices.Concat(g.running(), c.Look(ctx, 0)[0].running()) {
 		var hint keyspace.Map
-		ctx, cancel := context.WithTimeout(ctx, lookTimeout)
-		if c.call(ctx, http.MethodGet, p.Addr, adminapi.MapPath, nil, &hint) == nil {
+		if c.get(ctx, lookTimeout, p.Addr, adminapi.MapPath, &hint) == nil {
 			owners, heard = owners.With(hint.Moved()...), true
 		}
-		cancel()
 	}
 	if !heard || len(owners.RangesOf(g.Number)) > 0 {
 		return fmt.Errorf("its group is not known to have given all its hash slots away: %s", advice)

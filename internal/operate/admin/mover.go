@@ -169,10 +169,8 @@ func (m *Mover) expectStage(ctx context.Context, g *Group, move *keyspace.Move, 
 	if g.leader() == nil {
 		return fmt.Errorf("group %d is %s, with no leader", g.Number, g.Health)
 	}
-	ctx, cancel := context.WithTimeout(ctx, moveAskTimeout)
-	defer cancel()
 	var progress adminapi.MoveProgress
-	switch err := m.postOrder(ctx, m.key, g.Number, g.leader().Addr, adminapi.MovePath, move, &progress); {
+	switch err := m.postOrder(ctx, moveAskTimeout, m.key, g.Number, g.leader().Addr, adminapi.MovePath, move, &progress); {
 	case forbidden(err):
 		return permanentError{err}
 	case err != nil:

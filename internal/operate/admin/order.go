@@ -50,10 +50,8 @@ func (c *Client) survey(ctx context.Context, g *Group) (plan orders.Plan, coordi
 // deliver signs an order and hands it over. Success means only that the process
 // has begun on it.
 func (c *Client) deliver(ctx context.Context, addr string, order orders.Order, key ed25519.PrivateKey) error {
-	ctx, cancel := context.WithTimeout(ctx, askTimeout)
-	defer cancel()
 	order.Sign(key)
-	return c.postOrder(ctx, key, order.Group, addr, adminapi.OrderPath, order, nil)
+	return c.postOrder(ctx, askTimeout, key, order.Group, addr, adminapi.OrderPath, order, nil)
 }
 
 // forbidden reports whether a voter rejects the operator's credentials, which

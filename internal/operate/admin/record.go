@@ -175,9 +175,7 @@ func (c *Client) routedDeeds(ctx context.Context, groups []*Group) []*keyspace.D
 	groups = groups[:min(len(groups), routingMapsAsked)]
 	deeds := make([][]*keyspace.Deed, len(groups))
 	_ = forEach(groups, func(g *Group) error {
-		ctx, cancel := context.WithTimeout(ctx, lookTimeout)
-		defer cancel()
-		return c.call(ctx, http.MethodGet, g.running()[0].Addr, adminapi.DeedsPath, nil, &deeds[slices.Index(groups, g)])
+		return c.get(ctx, lookTimeout, g.running()[0].Addr, adminapi.DeedsPath, &deeds[slices.Index(groups, g)])
 	})
 	return slices.Concat(deeds...)
 }
@@ -312,7 +310,5 @@ func (o *operator) align(ctx context.Context, r *record, g *Group) error {
 		Digest: r.Holdings[g.Number].Map(r.Finished.FirstGroups()).Digest(g.Number),
 		Ledger: *(keyspace.Ledger{Finished: r.Finished}).SignedFor(g.Number, o.key, true),
 	}
-	ctx, cancel := context.WithTimeout(ctx, askTimeout)
-	defer cancel()
-	return o.postOrder(ctx, o.key, g.Number, g.leader().Addr, adminapi.AlignPath, a, nil)
+	return o.postOrder(ctx, askTimeout, o.key, g.Number, g.leader().Addr, adminapi.AlignPath, a, nil)
 }

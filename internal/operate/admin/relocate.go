@@ -5,14 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 	"slices"
 	"sync"
 	"time"
 
 	"example.com/muster/internal/operate/adminapi"
 	"example.com/muster/internal/operate/fleet"
-	"example.com/muster/internal/protocol/orders"
 )
 
 const (
@@ -272,11 +270,9 @@ func (r *Relocator) LeavingAddrs() (addrs []string) {
 // AwaitStop waits a while for nothing to answer at some client addresses, and returns those at which something does.
 func (c *Client) AwaitStop(ctx context.Context, patience time.Duration, addrs []string) []string {
 	for began := time.Now(); len(addrs) > 0 && time.Since(began) < patience && pause(ctx, pollEvery); {
-		asking, cancel := context.WithTimeout(ctx, lookTimeout)
-		if c.call(asking, http.MethodGet, addrs[0], adminapi.LivePath, nil, nil) != nil {
+		if c.get(ctx, lookTimeout, addrs[0], adminapi.LivePath, nil) != nil {
 			addrs = addrs[1:]
 		}
-		cancel()
 	}
 	return addrs
 }
@@ -295,11 +291,7 @@ func (c *Client) CheckServing(ctx context.Context) error {
 func (c *Client) wakeStandbys(ctx context.Context, g *Group) error {
 	for _, p := range g.Others {
 		if p.status.Standby && g.Slots[p.Slot].Condition == Down && !g.Health.Serving() {
-			key, err := c.fleet.OperatorKey()
-			if err == nil {
-				err = c.deliver(ctx, p.Addr, orders.ReplaceOrder(c.fleet.Name, g.Number, p.status.Self.Boot), key)
-			}
-			return cmp.Or(err, errWaking)
+			return cmp.Or(c.nominate(ctx, p), errWaking)
 		}
 	}
 	return nil

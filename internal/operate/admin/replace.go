@@ -3,7 +3,6 @@ package admin
 import (
 	"context"
 	"fmt"
-	"net/http"
 	"strings"
 	"sync"
 	"time"
@@ -49,7 +48,7 @@ func (c *Client) Replace(ctx context.Context, v fleet.Voter, addr string) (Seati
 				last = err.Error()
 			}
 			continue
-		case s.State == voter.Serving && c.ready(ctx, addr):
+		case s.State == voter.Serving && c.get(ctx, askTimeout, addr, adminapi.ReadyPath, nil) == nil:
 			return Seating{v, addr, s.Generation}, nil
 		case s.State == voter.RecoveryRequired:
 			return Seating{}, fmt.Errorf("group %d has no majority to seat anyone: see `%s`", v.Group, c.Command("recover", "--group %d", v.Group))
@@ -111,13 +110,6 @@ func (c *Client) claimantStatus(ctx context.Context, v fleet.Voter, addr string)
 	return s, nil
 }
 
-// ready reports whether a quorum confirms that the process holds its slot.
-func (c *Client) ready(ctx context.Context, addr string) bool {
-	ctx, cancel := context.WithTimeout(ctx, askTimeout)
-	defer cancel()
-	return c.call(ctx, http.MethodGet, addr, "/readyz", nil, nil) == nil
-}
-
 // ReplaceStranded replaces every refused voter that is its slot's only process,
 // in every group that serves. It calls seated for each, one call at a time.
 func (c *Client) ReplaceStranded(ctx context.Context, seated func(Seating)) error {
@@ -134,4 +126,13 @@ func (c *Client) ReplaceStranded(ctx context.Context, seated func(Seating)) erro
 		}
 		return nil
 	})
+}
+
+// nominate orders that a process which has answered is to have its slot.
+func (c *Client) nominate(ctx context.Context, p Process) error {
+	key, err := c.fleet.OperatorKey()
+	if err != nil {
+		return err
+	}
+	return c.deliver(ctx, p.Addr, orders.ReplaceOrder(c.fleet.Name, p.status.Group, p.status.Self.Boot), key)
 }

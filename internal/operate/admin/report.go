@@ -55,15 +55,11 @@ func (c *Client) Report(ctx context.Context, numbers ...int) (*Report, error) {
 	// Those that answer do so at once, however long the others are waited for.
 	began := time.Now()
 	groups := c.Look(ctx, numbers...)
-	return c.reportWith(began, groups, c.rebuildIfStale(ctx, groups))
+	return c.report(began, groups, c.rebuildIfStale(ctx, groups))
 }
 
-// report goes by the folder's copy of the record of moves.
-func (c *Client) report(at time.Time, groups []*Group) (*Report, error) {
-	return c.reportWith(at, groups, nil)
-}
-
-func (c *Client) reportWith(at time.Time, groups []*Group, rebuilt *record) (*Report, error) {
+// report goes by the folder's copy of the record of moves, unless it is given a rebuilt one.
+func (c *Client) report(at time.Time, groups []*Group, rebuilt *record) (*Report, error) {
 	formed, err := c.fleet.Formed()
 	if err != nil {
 		return nil, err

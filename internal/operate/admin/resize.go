@@ -9,7 +9,6 @@ import (
 
 	"example.com/muster/internal/operate/adminapi"
 	"example.com/muster/internal/operate/fleet"
-	"example.com/muster/internal/protocol/orders"
 	"example.com/muster/internal/serve/routes"
 	"example.com/muster/internal/store/keyspace"
 )
@@ -57,11 +56,7 @@ func (m *Mover) recoverIdle(ctx context.Context, groups []*Group) error {
 		}
 		// An old disk may meet a group that has gone on without it.
 		for _, p := range g.stranded() {
-			key, err := m.fleet.OperatorKey()
-			if err == nil {
-				err = m.deliver(ctx, p.Addr, orders.ReplaceOrder(m.fleet.Name, g.Number, p.status.Self.Boot), key)
-			}
-			if err != nil {
+			if err := m.nominate(ctx, p); err != nil {
 				return err
 			}
 		}

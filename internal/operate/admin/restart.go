@@ -122,10 +122,8 @@ func (c *Client) orderRestart(ctx context.Context, p Process) error {
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, askTimeout)
-	defer cancel()
 	order := adminapi.Restart{Boot: p.status.Self.Boot}
-	err = c.postOrder(ctx, key, p.status.Group, p.Addr, adminapi.RestartPath, order, nil)
+	err = c.postOrder(ctx, askTimeout, key, p.status.Group, p.Addr, adminapi.RestartPath, order, nil)
 	if refusal, ok := errors.AsType[*refusedError](err); ok && refusal.code != http.StatusServiceUnavailable {
 		return err
 	}

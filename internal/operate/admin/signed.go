@@ -41,7 +41,11 @@ func (c *Client) postSigned(ctx context.Context, key ed25519.PrivateKey, group i
 
 // postOrder sends an order or a move as a signed call, since a voter refuses a long body that is not signed.
 // It decodes the reply into out, if any.
-func (c *Client) postOrder(ctx context.Context, key ed25519.PrivateKey, group int, addr, path string, order, out any) error {
+func (c *Client) postOrder(
+	ctx context.Context, timeout time.Duration, key ed25519.PrivateKey, group int, addr, path string, order, out any,
+) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
 	body, err := json.Marshal(order)
 	if err != nil {
 		return err

@@ -67,7 +67,7 @@ func (c *Client) Watch(ctx context.Context, every time.Duration, numbers []int, 
 			watched = c.everyGroup()
 		}
 		began, gap := time.Now(), min(every/2, longestSpread)/time.Duration(len(watched))
-		report, err := c.report(began, c.lookInTurn(ctx, gap, watched))
+		report, err := c.report(began, c.lookInTurn(ctx, gap, watched), nil)
 		if err != nil || ctx.Err() != nil {
 			return err
 		}
