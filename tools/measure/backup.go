@@ -47,9 +47,7 @@ func (c *backupCmd) Run(l *lab) error {
 		show(fmt.Sprintf("during backups of %.1f s each, at --max-rate %s", took.Seconds()/float64(backups), maxRate), result)
 		l.Must(os.RemoveAll(filepath.Join(l.Root, "backups")))
 	}
-	check := l.verify(b)
-	fmt.Println(check)
-	return check.Err()
+	return l.printCheck(b)
 }
 
 func (l *lab) newAgeKey() (identityFile, recipient string) {

@@ -67,7 +67,11 @@ func (l *lab) costOf(p *rig.Process) cost {
 	body, err := l.Get(p.Addr(), adminapi.StatusPath)
 	l.Must(err)
 	l.Must(json.Unmarshal(body, &status))
-	total := cost{syncs: float64(status.SyncLatency.Count())}
+	return scheduled(p).plus(cost{syncs: float64(status.SyncLatency.Count())}, 1)
+}
+
+// scheduled sums the scheduler's own account of every thread, which is finer than the 10 ms of /proc/PID/stat.
+func scheduled(p *rig.Process) (total cost) {
 	threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/schedstat", p.Pid()))
 	for _, path := range threads {
 		var ran, waited, slices float64

@@ -57,9 +57,7 @@ func (c *gapCmd) Run(l *lab) error {
 		fmt.Printf("%-8s at %.0f/s for %v: longest gaps %v ms, of which %v after the election; %d failed\n",
 			fault, c.Rate, c.Duration, gaps, sinceElection, r.Groups[0].Failed)
 	}
-	check := l.verify(b)
-	fmt.Println(check)
-	return check.Err()
+	return l.printCheck(b)
 }
 
 var electedLine = regexp.MustCompile(`time=(\S+) .*"elected leader" group=0 `)
@@ -143,9 +141,7 @@ func (c *followerCmd) Run(l *lab) error {
 	}
 	fmt.Printf("at %.0f/s for %v: write p99 %.1f ms, %d failed, %d elections, at most %d MiB\n",
 		c.Rate, length, p99(r, r.Began, r.Began.Add(length)), r.Groups[0].Failed, r.Voters.Elections, r.Voters.MaxBytes>>20)
-	check := l.verify(b)
-	fmt.Println(check)
-	return check.Err()
+	return l.printCheck(b)
 }
 
 // p99 is that of the writes in the ticks that overlap a stretch of time, in milliseconds.
@@ -197,9 +193,7 @@ func (c *readyCmd) Run(l *lab) error {
 		}
 		fmt.Printf("kill -9 of %s at %.0f/s: ready after %v ms\n", restart.of, c.Rate, times)
 	}
-	check := l.verify(b)
-	fmt.Println(check)
-	return check.Err()
+	return l.printCheck(b)
 }
 
 // restart kills some voters of group 0, starts them again at once, and times how long the group

@@ -204,6 +204,13 @@ func (l *lab) verify(b *bench.Bench) report.Check {
 	return check
 }
 
+// printCheck is verify for a command that has printed its own figures.
+func (l *lab) printCheck(b *bench.Bench) error {
+	check := l.verify(b)
+	fmt.Println(check)
+	return check.Err()
+}
+
 // conclude verifies a run and prints it.
 func (l *lab) conclude(b *bench.Bench, result *report.Result) error {
 	result.Check = l.verify(b)

@@ -2,14 +2,11 @@ package main
 
 import (
 	"fmt"
-	"os"
-	"path/filepath"
 	"slices"
 	"time"
 
 	"example.com/muster/client"
 	"example.com/muster/internal/lab/bench"
-	"example.com/muster/internal/lab/rig"
 )
 
 // marksCmd measures whatever marks could make dearer. Compare it with a build that has none.
@@ -69,23 +66,13 @@ func (c *marksCmd) timeRestarts(l *lab, holders string) {
 
 // voterCores returns how many cores the voters use on average over the next while.
 func (l *lab) voterCores(d time.Duration) float64 {
-	voters := slices.Concat(l.voters...)
-	began, before := time.Now(), cpuTime(voters)
-	l.sleep(time.Until(began.Add(d)))
-	return float64(cpuTime(voters)-before) / float64(d)
-}
-
-// cpuTime sums the scheduler's own account of every thread, which is finer than the 10 ms of /proc/PID/stat.
-func cpuTime(processes []*rig.Process) (total time.Duration) {
-	for _, p := range processes {
-		threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/schedstat", p.Pid()))
-		for _, thread := range threads {
-			var ran int64
-			if text, err := os.ReadFile(thread); err == nil {
-				fmt.Sscan(string(text), &ran)
-			}
-			total += time.Duration(ran)
+	seconds := func() (total float64) {
+		for _, p := range slices.Concat(l.voters...) {
+			total += scheduled(p).cpuSeconds
 		}
+		return total
 	}
-	return total
+	began, before := time.Now(), seconds()
+	l.sleep(time.Until(began.Add(d)))
+	return (seconds() - before) / d.Seconds()
 }

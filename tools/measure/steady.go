@@ -46,9 +46,7 @@ func (c *ladderCmd) Run(l *lab) error {
 			break
 		}
 	}
-	check := l.verify(b)
-	fmt.Println(check)
-	return check.Err()
+	return l.printCheck(b)
 }
 
 // floodPipeline is deep enough that the generator is not what limits a flood.
