@@ -5,10 +5,10 @@ import (
 	"strings"
 	"time"
 
+	"example.com/muster/internal/lab/memfs"
 	"example.com/muster/internal/protocol/orders"
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/protocol/voter"
-	"example.com/muster/internal/store/storage/memfs"
 )
 
 // adversary injects the faults of a random run. Each seed gives it a different mix,

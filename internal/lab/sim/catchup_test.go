@@ -6,11 +6,11 @@ import (
 	"testing"
 	"time"
 
+	"example.com/muster/internal/lab/memfs"
 	"example.com/muster/internal/protocol/evidence"
 	"example.com/muster/internal/protocol/message"
 	"example.com/muster/internal/protocol/voter"
 	"example.com/muster/internal/store/session"
-	"example.com/muster/internal/store/storage/memfs"
 )
 
 // The default limits are far beyond what a simulated group ever writes.

@@ -4,9 +4,9 @@ import (
 	"syscall"
 	"time"
 
+	"example.com/muster/internal/lab/memfs"
 	"example.com/muster/internal/protocol/voter"
 	"example.com/muster/internal/store/storage"
-	"example.com/muster/internal/store/storage/memfs"
 )
 
 // drive is how the disk treats one process.

@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"example.com/muster/internal/lab/memfs"
 	"example.com/muster/internal/protocol/message"
 	"example.com/muster/internal/protocol/voter"
-	"example.com/muster/internal/store/storage/memfs"
 )
 
 // If the copies went ahead, the originals would wake as a quorum of their own.

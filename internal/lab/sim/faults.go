@@ -3,8 +3,8 @@ package sim
 import (
 	"time"
 
+	"example.com/muster/internal/lab/memfs"
 	"example.com/muster/internal/protocol/roster"
-	"example.com/muster/internal/store/storage/memfs"
 )
 
 // A fault is one thing that can be done to a process or its surroundings.

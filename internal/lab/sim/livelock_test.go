@@ -6,11 +6,11 @@ import (
 	"testing"
 	"time"
 
+	"example.com/muster/internal/lab/memfs"
 	"example.com/muster/internal/protocol/evidence"
 	"example.com/muster/internal/protocol/message"
 	"example.com/muster/internal/protocol/voter"
 	"example.com/muster/internal/store/session"
-	"example.com/muster/internal/store/storage/memfs"
 )
 
 // In each of these, rules that are sensible one by one kept a group from coming to rest, for minutes or for ever.

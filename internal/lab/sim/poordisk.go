@@ -4,7 +4,7 @@ import (
 	"strings"
 	"time"
 
-	"example.com/muster/internal/store/storage/memfs"
+	"example.com/muster/internal/lab/memfs"
 )
 
 // A disk that is slow or nearly full is not a passing fault. It stays so when

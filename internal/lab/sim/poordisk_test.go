@@ -6,11 +6,11 @@ import (
 	"testing"
 	"time"
 
+	"example.com/muster/internal/lab/memfs"
 	"example.com/muster/internal/protocol/message"
 	"example.com/muster/internal/protocol/orders"
 	"example.com/muster/internal/protocol/voter"
 	"example.com/muster/internal/store/session"
-	"example.com/muster/internal/store/storage/memfs"
 )
 
 // No timeout or ceiling may turn a slow or full disk into a permanent failure.

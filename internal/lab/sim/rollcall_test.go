@@ -8,12 +8,12 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"example.com/muster/internal/lab/memfs"
 	"example.com/muster/internal/protocol/evidence"
 	"example.com/muster/internal/protocol/message"
 	"example.com/muster/internal/protocol/orders"
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/protocol/voter"
-	"example.com/muster/internal/store/storage/memfs"
 	"example.com/muster/internal/tuning/timers"
 )
 

@@ -3,10 +3,10 @@ package sim
 import (
 	"slices"
 
+	"example.com/muster/internal/lab/memfs"
 	"example.com/muster/internal/protocol/orders"
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/protocol/voter"
-	"example.com/muster/internal/store/storage/memfs"
 )
 
 // Settle ends all faults, and demands that the group come to rest beside its

@@ -9,9 +9,9 @@ import (
 	"slices"
 	"time"
 
+	"example.com/muster/internal/lab/memfs"
 	"example.com/muster/internal/protocol/marks"
 	"example.com/muster/internal/protocol/roster"
-	"example.com/muster/internal/store/storage/memfs"
 	"example.com/muster/internal/tuning/flow"
 	"example.com/muster/internal/tuning/timers"
 )

@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"example.com/muster/internal/lab/memfs"
 	"example.com/muster/internal/store/storage"
-	"example.com/muster/internal/store/storage/memfs"
 )
 
 func TestClaimantLeavesNothingBehindWhileItsDiskFails(t *testing.T) {

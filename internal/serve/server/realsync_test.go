@@ -7,8 +7,8 @@ import (
 	"strings"
 	"testing"
 
+	"example.com/muster/internal/lab/failsync"
 	"example.com/muster/internal/operate/fleet"
-	"example.com/muster/internal/store/storage/failsync"
 )
 
 // Promise 1, from the client's socket to the kernel: once every real sync

@@ -9,8 +9,8 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"example.com/muster/internal/lab/memfs"
 	"example.com/muster/internal/store/storage"
-	"example.com/muster/internal/store/storage/memfs"
 )
 
 // benchLog is a log with the default sizes.

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"testing"
 
+	"example.com/muster/internal/lab/memfs"
 	"example.com/muster/internal/store/storage"
-	"example.com/muster/internal/store/storage/memfs"
 )
 
 var disturbances = map[string]func(m machine, data, backup string) error{

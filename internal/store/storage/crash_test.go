@@ -7,7 +7,7 @@ import (
 	"syscall"
 	"testing"
 
-	"example.com/muster/internal/store/storage/memfs"
+	"example.com/muster/internal/lab/memfs"
 )
 
 const crashSteps = 40

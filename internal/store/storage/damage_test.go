@@ -11,8 +11,8 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"example.com/muster/internal/lab/memfs"
 	"example.com/muster/internal/store/storage"
-	"example.com/muster/internal/store/storage/memfs"
 )
 
 // specimen is a sound directory, and every state that it has been in since its snapshot.

@@ -8,8 +8,8 @@ import (
 	"strings"
 	"testing"
 
+	"example.com/muster/internal/lab/memfs"
 	"example.com/muster/internal/store/storage"
-	"example.com/muster/internal/store/storage/memfs"
 )
 
 var rewrite = flag.Bool("rewrite", false, "rewrite the sample of the current format")

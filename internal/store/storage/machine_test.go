@@ -7,8 +7,8 @@ import (
 	"slices"
 	"testing"
 
+	"example.com/muster/internal/lab/memfs"
 	"example.com/muster/internal/store/storage"
-	"example.com/muster/internal/store/storage/memfs"
 )
 
 // machine is a file system and an operator's tools. Running one test on both kinds also shows

@@ -9,8 +9,8 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"example.com/muster/internal/lab/memfs"
 	"example.com/muster/internal/store/storage"
-	"example.com/muster/internal/store/storage/memfs"
 )
 
 // expectNoOlder checks a ScanLogs that began after floor was confirmed.

@@ -6,8 +6,8 @@ import (
 	"syscall"
 	"testing"
 
+	"example.com/muster/internal/lab/failsync"
 	"example.com/muster/internal/store/storage"
-	"example.com/muster/internal/store/storage/failsync"
 )
 
 // The other tests of durability run on a fake file system. This one ties them

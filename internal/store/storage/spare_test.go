@@ -5,8 +5,8 @@ import (
 	"slices"
 	"testing"
 
+	"example.com/muster/internal/lab/memfs"
 	"example.com/muster/internal/store/storage"
-	"example.com/muster/internal/store/storage/memfs"
 )
 
 func TestSteadyLogReusesItsFiles(t *testing.T) {

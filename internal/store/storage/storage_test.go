@@ -6,8 +6,8 @@ import (
 	"strings"
 	"testing"
 
+	"example.com/muster/internal/lab/memfs"
 	"example.com/muster/internal/store/storage"
-	"example.com/muster/internal/store/storage/memfs"
 )
 
 func TestDirectoryFollowsTheModel(t *testing.T) {

@@ -10,8 +10,8 @@ import (
 	"syscall"
 	"testing"
 
+	"example.com/muster/internal/lab/memfs"
 	"example.com/muster/internal/store/storage"
-	"example.com/muster/internal/store/storage/memfs"
 )
 
 // Package storage runs its tests on both memfs and a real disk, which covers copies, links and
