@@ -85,7 +85,8 @@ func (l *eventLog) observeGroups(r *admin.Report) {
 			l.groups[g.Number] = memory
 		}
 		for _, e := range memory.update(g) {
-			if e.At, e.Groups = r.At, []int{g.Number}; known {
+			e.At, e.Groups = r.At, []int{g.Number}
+			if known {
 				found = append(found, e)
 			}
 		}
@@ -96,7 +97,8 @@ func (l *eventLog) observeGroups(r *admin.Report) {
 // updateGoal tells of a resize as a whole. Its moves are too many, and mostly fall between two reports.
 func (l *eventLog) updateGoal(r *admin.Report) []event {
 	was := l.goal
-	switch l.goal = r.Goal; r.Goal {
+	l.goal = r.Goal
+	switch r.Goal {
 	case was:
 		return nil
 	case 0:
@@ -147,7 +149,8 @@ func (m *groupMemory) updateRefused(g *admin.Group) (events []event) {
 		if p.Condition != admin.Condition(voter.Refused) {
 			continue
 		}
-		if refused = append(refused, p.Addr); !slices.Contains(m.refused, p.Addr) {
+		refused = append(refused, p.Addr)
+		if !slices.Contains(m.refused, p.Addr) {
 			events = append(events, event{
 				Tone: warning, Machines: []string{p.Machine}, many: "processes on " + p.Machine + " were refused their slots",
 				What: fmt.Sprintf("the process at %s was refused slot %d", p.Addr, p.Slot),

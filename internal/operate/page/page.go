@@ -40,7 +40,8 @@ type Page struct {
 func (p *Page) Update(report *admin.Report, load *admin.Sample) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.report = report; p.began.IsZero() {
+	p.report = report
+	if p.began.IsZero() {
 		p.began = report.At
 	}
 	if load != nil {

@@ -138,7 +138,8 @@ func (s *Supervisor) want(children []Child) {
 		present[p.Name] = true
 	}
 	for pid, p := range s.running {
-		if present[p.Name] = true; !s.wanted[p.Name] {
+		present[p.Name] = true
+		if !s.wanted[p.Name] {
 			askToEnd(pid)
 			s.dismissed = append(s.dismissed, dismissal{p, pid, time.Now().Add(s.Grace)})
 		}

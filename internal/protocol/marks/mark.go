@@ -76,7 +76,8 @@ func (m Mark) MarshalText() ([]byte, error) {
 func (m *Mark) UnmarshalText(text []byte) error {
 	raw, _ := base64.StdEncoding.AppendDecode(nil, text)
 	r := binfmt.NewReader(raw)
-	if *m = readMark(&r); !r.Complete() {
+	*m = readMark(&r)
+	if !r.Complete() {
 		*m = Mark{}
 	}
 	return nil

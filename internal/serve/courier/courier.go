@@ -98,7 +98,8 @@ func (c *Courier) Work(now, wake time.Duration) time.Duration {
 // follow makes the deliveries match the outgoing parcels.
 func (c *Courier) follow(store *session.Store) {
 	before := c.deliveries
-	if c.deliveries = nil; store == nil {
+	c.deliveries = nil
+	if store == nil {
 		return
 	}
 	for _, t := range store.Transits() {
@@ -175,7 +176,8 @@ func (c *Courier) drop(d *delivery) {
 }
 
 func (d *delivery) finishStep(err error) {
-	if d.busy, d.failure, d.failed = false, err, err != nil; err == nil {
+	d.busy, d.failure, d.failed = false, err, err != nil
+	if err == nil {
 		d.retry = 0
 	}
 }

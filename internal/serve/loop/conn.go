@@ -270,7 +270,8 @@ func (c *Conn) decrypt(data []byte) {
 		if n > 0 && c.socket.limited.Load() {
 			c.offer(plain) // the password may be in it
 			plain = plain[:0]
-			if c.records++; c.records >= maxUntrustedRecords && c.socket.limited.Load() {
+			c.records++
+			if c.records >= maxUntrustedRecords && c.socket.limited.Load() {
 				c.Close()
 				return
 			}

@@ -141,7 +141,8 @@ func (t *Transport) dial(a *address) {
 		var found proof
 		conn, err := t.connect(a.hostPort)
 		if err == nil {
-			if found, err = t.handshake(conn, dialer, id); err != nil {
+			found, err = t.handshake(conn, dialer, id)
+			if err != nil {
 				conn.Close()
 				if a.named || !errors.Is(err, errOtherGroup) { // an old IP address may well have been reused
 					t.reject(a.hostPort, err)

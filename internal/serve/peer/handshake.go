@@ -55,7 +55,8 @@ func (t *Transport) connect(hostPort string) (*tls.Conn, error) {
 	addrs, err := t.resolve(hostPort)
 	for _, addr := range addrs {
 		var nc *loop.Socket
-		if nc, err = loop.Dial(addr.String(), connectTimeout); err == nil {
+		nc, err = loop.Dial(addr.String(), connectTimeout)
+		if err == nil {
 			return tls.Client(prepare(nc), t.cfg.TLS), nil
 		}
 	}

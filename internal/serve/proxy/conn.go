@@ -43,7 +43,8 @@ type conn struct {
 func newConn(s *Server, socket net.Conn, id int64) *conn {
 	c := &conn{server: s, socket: socket, id: id, out: newOutbox(s, socket), jobs: newJobs()}
 	c.whole, c.breakUp = context.WithCancel(context.Background())
-	if c.authenticated = s.cfg.Password == ""; !c.authenticated {
+	c.authenticated = s.cfg.Password == ""
+	if !c.authenticated {
 		_ = socket.SetReadDeadline(time.Now().Add(loginTime))
 	}
 	return c
@@ -136,11 +137,13 @@ type input struct {
 
 // next takes a command, which is valid until the next call. It may have no words.
 func (in *input) next(limit int) (words [][]byte, err error) {
-	if clear(in.words); cap(in.words) > keptWords {
+	clear(in.words)
+	if cap(in.words) > keptWords {
 		in.words = nil
 	}
 	n := 0
-	if err = resp.ErrIncomplete; in.taken < len(in.buf) {
+	err = resp.ErrIncomplete
+	if in.taken < len(in.buf) {
 		in.words, n, err = in.framer.Next(in.words[:0], in.buf[in.taken:], limit)
 	}
 	in.taken += n

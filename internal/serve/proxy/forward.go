@@ -52,7 +52,8 @@ func (c *conn) forward(cmd *command, words [][]byte) {
 func (c *conn) own(cmd *command, words [][]byte) [][]byte {
 	prefix, size := c.server.cfg.Databases[c.database], 0
 	for i, word := range words {
-		if size += len(word); cmd.isKey(i) {
+		size += len(word)
+		if cmd.isKey(i) {
 			size += len(prefix)
 		}
 	}

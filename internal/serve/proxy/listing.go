@@ -185,7 +185,8 @@ func (w *walk) group(anchor string) (f found, err error) {
 	for cursor, more := uint64(0), true; more && err == nil; more = cursor != 0 {
 		var keys [][]byte
 		keys, cursor, err = w.conn.page(anchor, cursor, w.query)
-		if f.count += int64(len(keys)); w.keepKeys {
+		f.count += int64(len(keys))
+		if w.keepKeys {
 			size := sizeOf(keys)
 			f.keys, f.bytes = append(f.keys, keys...), f.bytes+size
 			if w.hold(size) > w.conn.server.connectionShare() && err == nil {
@@ -280,7 +281,8 @@ func (c *conn) scanFrom(cursor uint64, q query) ([]byte, error) {
 	if row == 0 {
 		index++
 	}
-	if cursor = 0; index < uint64(len(anchors)) {
+	cursor = 0
+	if index < uint64(len(anchors)) {
 		cursor = (hash<<indexBits|index)<<rowBits | row
 	}
 	return array(bulk(strconv.FormatUint(cursor, 10)), array(keys...)), nil

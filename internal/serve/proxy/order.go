@@ -136,7 +136,8 @@ func (js *jobs) leaveTo(o *orphans) {
 		all := make(job)
 		older := o[hashSlot].Swap(&all)
 		go func() {
-			if <-j; older != nil {
+			<-j
+			if older != nil {
 				<-*older
 			}
 			close(all)

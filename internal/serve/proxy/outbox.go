@@ -178,7 +178,8 @@ func (o *outbox) sent(last *place, size int64) {
 	if o.deaf {
 		return
 	}
-	if o.first = last.next; o.first == nil {
+	o.first = last.next
+	if o.first == nil {
 		o.last = nil
 	}
 	o.count(-size)

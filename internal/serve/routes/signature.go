@@ -158,8 +158,11 @@ func (n *node) finishDeferredChecks() {
 		}
 		if good := r.checked(); good == r {
 			n.editable().listed[group] = r.verified()
-		} else if n.list(groupRoute{group, good.verified()}); good.Stamp == (Stamp{}) {
-			delete(n.news, group)
+		} else {
+			n.list(groupRoute{group, good.verified()})
+			if good.Stamp == (Stamp{}) {
+				delete(n.news, group)
+			}
 		}
 	}
 	n.hasDeferredChecks = false

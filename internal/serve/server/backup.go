@@ -42,7 +42,8 @@ func (b *backups) begin(offered string) (challenge string, _ error) {
 	if offered != b.challenge {
 		return b.challenge, nil
 	}
-	if b.challenge = ""; b.running {
+	b.challenge = ""
+	if b.running {
 		return "", errBackupRunning
 	}
 	b.running = true

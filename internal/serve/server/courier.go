@@ -45,7 +45,8 @@ func (s *server) newCourier() *courier.Courier {
 			var err error
 			background(func() {
 				// Waiting clients can be redirected now, without waiting for the marks or the drop.
-				if receipt, err = sender.send(b); err == nil && receipt.Stage == keyspace.Installed {
+				receipt, err = sender.send(b)
+				if err == nil && receipt.Stage == keyspace.Installed {
 					s.gossip.Remember(b.Move.HashSlots)
 				}
 			}, func() { done(receipt, err) })
@@ -109,7 +110,8 @@ func (p *parcelSender) send(b *courier.Batch) (courier.Receipt, error) {
 		delete(p.failures, target)
 		return receipt, nil
 	}
-	if failed.all++; isTimeout(err) {
+	failed.all++
+	if isTimeout(err) {
 		failed.timeouts++
 	}
 	p.failures[target] = failed
@@ -127,7 +129,8 @@ func (p *parcelSender) post(target int, addr string, body []byte, timeout time.D
 	f, host, t := p.cfg.Fleet, fleet.HostOf(addr), p.transports()
 	transport, scheme := t.plain, "http://"
 	if f.NeedsTLS(host) {
-		if transport, scheme = t.secure, "https://"; t.tlsError != nil {
+		transport, scheme = t.secure, "https://"
+		if t.tlsError != nil {
 			return nil, "", t.tlsError
 		}
 	}

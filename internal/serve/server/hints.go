@@ -99,7 +99,8 @@ func (s *server) announce() {
 	for slot := range r.Seats {
 		seat := &r.Seats[slot]
 		route.Stamp.Roster += seat.Version << revisionBits
-		if members[slot] = seat.Voter.Process; seat.Retired {
+		members[slot] = seat.Voter.Process
+		if seat.Retired {
 			members[slot] = seat.Learner.Process // it is certain to be seated next
 		}
 		route.Members[slot] = members[slot].Addr

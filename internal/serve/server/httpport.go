@@ -58,7 +58,8 @@ func rememberConn(ctx context.Context, conn net.Conn) context.Context {
 // identify attaches its user to each request. A connection without a valid login gets only one request.
 func (s *server) identify(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r = s.authenticate(r); userOf(r) == nil {
+		r = s.authenticate(r)
+		if userOf(r) == nil {
 			w.Header().Set("Connection", "close")
 		} else {
 			r.Context().Value(connKey{}).(*peekedConn).Trust()

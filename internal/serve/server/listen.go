@@ -28,13 +28,15 @@ func listen(ip netip.Addr, port int) (*listeners, error) {
 	at := func(offset int) netip.AddrPort { return netip.AddrPortFrom(ip, uint16(port+offset)) }
 	var err error
 	for offset, ln := range []*net.Listener{0: &ls.clients, fleet.PeerOffset: &ls.peers, fleet.HTTPOffset: &ls.http} {
-		if *ln, err = listening.Listen(context.Background(), "tcp", at(offset).String()); err != nil {
+		*ln, err = listening.Listen(context.Background(), "tcp", at(offset).String())
+		if err != nil {
 			ls.close()
 			return nil, explainListen(err, port)
 		}
 		ls.opened = append(ls.opened, *ln)
 	}
-	if ls.hints, err = net.ListenUDP("udp", net.UDPAddrFromAddrPort(at(fleet.PeerOffset))); err != nil {
+	ls.hints, err = net.ListenUDP("udp", net.UDPAddrFromAddrPort(at(fleet.PeerOffset)))
+	if err != nil {
 		ls.close()
 		return nil, explainListen(err, port)
 	}

@@ -174,10 +174,12 @@ func (c *Config) addr() string { return fleet.JoinAddr(c.Host, c.Port) }
 // assemble makes the parts, and starts none.
 func (s *server) assemble(ports *listeners) (err error) {
 	cfg := &s.cfg
-	if s.gossip, err = s.newGossip(ports.hints); err != nil {
+	s.gossip, err = s.newGossip(ports.hints)
+	if err != nil {
 		return err
 	}
-	if s.loop, err = loop.New(); err != nil {
+	s.loop, err = loop.New()
+	if err != nil {
 		return err
 	}
 	s.budget = s.newBudget()

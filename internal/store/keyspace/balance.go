@@ -24,10 +24,12 @@ func Count(ranges []Range) (n int) {
 func Split(ranges []Range, n int) (head, tail []Range) {
 	for _, r := range ranges {
 		taken := min(n, r.Len())
-		if n -= taken; taken > 0 {
+		n -= taken
+		if taken > 0 {
 			head = append(head, Range{r.First, r.First + taken - 1, r.Group, r.Epoch})
 		}
-		if r.First += taken; r.Len() > 0 {
+		r.First += taken
+		if r.Len() > 0 {
 			tail = append(tail, r)
 		}
 	}
@@ -44,14 +46,16 @@ func (m Map) Balance(groups int) (transfers []Transfer) {
 	// excess is negative for a group that needs more.
 	excess, byCount := make([]int, len(owned)), make([]int, groups)
 	for group := range owned {
-		if excess[group] = Count(owned[group]); group < groups {
+		excess[group] = Count(owned[group])
+		if group < groups {
 			byCount[group] = group
 		}
 	}
 	// The remainder goes to the groups that have most, since they need not be sent it.
 	slices.SortStableFunc(byCount, func(a, b int) int { return excess[b] - excess[a] })
 	for rank, group := range byCount {
-		if excess[group] -= HashSlots / groups; rank < HashSlots%groups {
+		excess[group] -= HashSlots / groups
+		if rank < HashSlots%groups {
 			excess[group]--
 		}
 	}

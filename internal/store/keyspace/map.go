@@ -195,7 +195,8 @@ func (m Map) RangesOf(group int) (ranges []Range) {
 // Within returns the map's ranges from bounds.First to bounds.Last, cut to fit.
 func (m Map) Within(bounds Range) (ranges []Range) {
 	for _, r := range m.ranges[search(m.ranges, bounds.First):] {
-		if r.First, r.Last = max(r.First, bounds.First), min(r.Last, bounds.Last); r.First > r.Last {
+		r.First, r.Last = max(r.First, bounds.First), min(r.Last, bounds.Last)
+		if r.First > r.Last {
 			break
 		}
 		ranges = append(ranges, r)
@@ -223,7 +224,8 @@ func (m *Map) UnmarshalJSON(text []byte) error {
 	if err := json.Unmarshal(text, &j); err != nil {
 		return err
 	}
-	if *m = (Map{}); j.FirstGroups == 0 {
+	*m = (Map{})
+	if j.FirstGroups == 0 {
 		return nil
 	}
 	if j.FirstGroups < 1 || j.FirstGroups > HashSlots {

@@ -164,7 +164,8 @@ func (m *merger) lacking(group int, ranges []Range) []Range {
 
 // leaveUnfinished adds a move of those of some hash slots that are not in one yet. They are as they will be after it.
 func (m *merger) leaveUnfinished(source int, hashSlots []Range) {
-	if hashSlots = m.moving.except(hashSlots); len(hashSlots) == 0 {
+	hashSlots = m.moving.except(hashSlots)
+	if len(hashSlots) == 0 {
 		return
 	}
 	move := Move{Fleet: m.Fleet, FirstGroups: m.latest.firstGroups, Source: source, Target: hashSlots[0].Group, HashSlots: hashSlots}

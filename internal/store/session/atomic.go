@@ -22,7 +22,8 @@ func (op *Op) Parts() iter.Seq2[int, *Op] {
 	return func(yield func(int, *Op) bool) {
 		var part Op
 		for i, d := 0, newDecoder(encoded); d.More(); i++ {
-			if d.op(&part); !yield(i, &part) {
+			d.op(&part)
+			if !yield(i, &part) {
 				return
 			}
 		}

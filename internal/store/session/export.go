@@ -129,7 +129,8 @@ func (e *Export) Next(buf []byte) []byte {
 		if encoded == nil {
 			break
 		}
-		if r.parse(encoded); r.expired(e.now) {
+		r.parse(encoded)
+		if r.expired(e.now) {
 			continue // with no time left, it would pass for one that never expires
 		}
 		it := Item{

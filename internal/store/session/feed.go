@@ -228,7 +228,8 @@ func (f *feed) read(op *Op, now time.Duration, res *Result) Status {
 	end := min(f.end(), res.Cursor+MaxPage)
 	for size := 0; res.Cursor < end && size <= maxPageBytes && len(res.Page) < limit; res.Cursor++ {
 		event := f.events[res.Cursor-f.first]
-		if r.parse(event); op.sees(r.key) {
+		r.parse(event)
+		if op.sees(r.key) {
 			res.Page = append(res.Page, r.session(now))
 			size += len(event)
 		}

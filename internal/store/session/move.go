@@ -234,7 +234,8 @@ func (s *Store) stage(op *Op, res *Result) keyspace.Stage {
 			p.pieces, p.bytes = append(p.pieces, slices.Clone(piece)), p.bytes+int64(len(piece))
 		}
 	}
-	if res.N = int64(len(p.pieces)); len(p.pieces) == op.Limit {
+	res.N = int64(len(p.pieces))
+	if len(p.pieces) == op.Limit {
 		p.phase = unpacking
 		s.stepMoves()
 	}

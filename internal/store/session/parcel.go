@@ -173,7 +173,8 @@ type parcelItem struct {
 }
 
 func (d *decoder) parcelItem() (it parcelItem) {
-	switch it.kind = d.Number(); it.kind {
+	it.kind = d.Number()
+	switch it.kind {
 	case itemHeader:
 		it.number = d.Number()
 	case itemRevoked:

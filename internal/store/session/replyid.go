@@ -63,7 +63,8 @@ func (s *Store) remembered(next *decodedOp) *reply {
 	if r != nil || !s.hasSecureIDs() || s.replies.legacy == 0 {
 		return r
 	}
-	if r = s.replies.find(legacyReplyID(&next.op), s.now); r != nil && !r.secure {
+	r = s.replies.find(legacyReplyID(&next.op), s.now)
+	if r != nil && !r.secure {
 		return r
 	}
 	return nil

@@ -106,7 +106,8 @@ func (rs *replies) add(r reply) {
 		rs.shards = new([1 << shardBits]shard)
 	}
 	s, hash := rs.locate(r.id)
-	if s.live++; 4*int(s.used+1) > 3*len(s.slots) {
+	s.live++
+	if 4*int(s.used+1) > 3*len(s.slots) {
 		rs.rebuild(s, hash)
 	}
 	s.insert(slot{hash, uint32(rs.end())})
@@ -131,7 +132,8 @@ func (rs *replies) index() {
 	for i := range rs.len {
 		rs.count(rs.at(i), 1)
 		s, hash := rs.locate(rs.at(i).id)
-		if s.live++; s.slots == nil {
+		s.live++
+		if s.slots == nil {
 			s.slots = make([]slot, 0, rs.len>>shardBits*9/8)
 		}
 		s.slots = append(s.slots, slot{hash, uint32(rs.first) + uint32(i)})
@@ -167,7 +169,8 @@ func (rs *replies) forget(now time.Duration, limit int) {
 		s, hash := rs.locate(rs.at(0).id)
 		rs.count(rs.at(0), -1)
 		rs.pop()
-		if s.live--; s.live == 0 {
+		s.live--
+		if s.live == 0 {
 			*s = shard{}
 		} else if len(s.slots) > max(leastSlots, 8*int(s.live)) {
 			rs.rebuild(s, hash)

@@ -121,7 +121,8 @@ func (t *table) remove(p row) {
 	*c = cell{}
 
 	pg := t.pages[p/pageSize]
-	if pg.count--; pg.count == 0 {
+	pg.count--
+	if pg.count == 0 {
 		t.pages[p/pageSize], t.sparePage = nil, pg
 		t.pagesInUse--
 	}

@@ -227,7 +227,8 @@ func (c *collection) between(first, last int64) [][]byte {
 	if last < 0 {
 		last += n
 	}
-	if last = min(last, n-1); first > last {
+	last = min(last, n-1)
+	if first > last {
 		return nil
 	}
 	return c.elements[first : last+1]

@@ -60,7 +60,8 @@ func (a *absences) add(next absence) {
 		delete(a.index, oldest.hash)
 	}
 	a.ring[i] = next
-	if a.added++; next.version != 0 {
+	a.added++
+	if next.version != 0 {
 		a.index[next.hash] = i
 	}
 }
@@ -109,7 +110,8 @@ func (s *Store) versionOf(key []byte) uint64 {
 
 func (s *Store) watch(op *Op, res *Result) Status {
 	res.Key = op.Key
-	if res.Version = s.versionOf(op.Key); res.Version == 0 {
+	res.Version = s.versionOf(op.Key)
+	if res.Version == 0 {
 		res.Version = s.nextVersion()
 		s.absences.add(absence{xxh3.Hash(op.Key), res.Version})
 	}

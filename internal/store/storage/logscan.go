@@ -127,7 +127,8 @@ func (s *logScan) openSnapshot(name fileName, listed []string) error {
 	if err != nil {
 		return err
 	}
-	if s.head, err = readSnapshotHead(r); err != nil {
+	s.head, err = readSnapshotHead(r)
+	if err != nil {
 		return err
 	}
 	at := s.head.at

@@ -63,7 +63,8 @@ func (s *subdir) openFound(f *LogInfo) (files foundFiles, err error) {
 	if _, err := s.readManifest(); err != nil {
 		return files, err
 	}
-	if files.snapshot, err = s.openLogFile(f.snapshot); err != nil {
+	files.snapshot, err = s.openLogFile(f.snapshot)
+	if err != nil {
 		return files, err
 	}
 	for _, name := range f.replySegments {
@@ -86,7 +87,8 @@ func (s *subdir) openFound(f *LogInfo) (files foundFiles, err error) {
 // openSegment prefers the closed name, as ScanLogs does, and allows for a rename between two tries.
 func (s *subdir) openSegment(name fileName) (seg *frameReader, err error) {
 	for _, suffix := range [...]string{closedSuffix, openSuffix, closedSuffix} {
-		if seg, err = s.openLogFile(name.with(suffix)); !errors.Is(err, fs.ErrNotExist) {
+		seg, err = s.openLogFile(name.with(suffix))
+		if !errors.Is(err, fs.ErrNotExist) {
 			break
 		}
 	}

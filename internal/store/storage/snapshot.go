@@ -31,10 +31,12 @@ func (o *Writer) Reset(s Snapshot, r Record) error {
 		o.switchTo(out)
 		log := writtenLog{open: open, base: s.At.Index, last: s.At.Index, term: old.term, changes: old.changes + 1}
 		log.recordAppended(r)
-		if log.replySegments, err = o.writeReplySegments(name.series, s, nil, true); err != nil {
+		log.replySegments, err = o.writeReplySegments(name.series, s, nil, true)
+		if err != nil {
 			return err
 		}
-		if log.snapshot, err = o.writeSnapshot(name.with(snapshotSuffix), s, log, true); err != nil {
+		log.snapshot, err = o.writeSnapshot(name.with(snapshotSuffix), s, log, true)
+		if err != nil {
 			return err
 		}
 		o.update(func(l *writtenLog) { *l = log })
@@ -207,7 +209,8 @@ const checkpointLead = 2
 // ahead records a step, and reports whether the next can wait. It cannot if the log has
 // stopped growing, since a Reset may be waiting for the checkpoint to end.
 func (p *checkpointProgress) ahead(step, logged int64) bool {
-	if p.written += step; p.written <= checkpointLead*logged || logged == p.loggedAt {
+	p.written += step
+	if p.written <= checkpointLead*logged || logged == p.loggedAt {
 		return false
 	}
 	p.loggedAt = logged

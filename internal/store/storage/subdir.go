@@ -59,7 +59,8 @@ func (s *subdir) readManifest() (manifestBody, error) {
 	} else if err != nil {
 		return manifestBody{}, err
 	}
-	if r.salt, err = r.preamble(manifestKind); err != nil {
+	r.salt, err = r.preamble(manifestKind)
+	if err != nil {
 		return manifestBody{}, err
 	}
 	body, err := r.nextRequired()

@@ -51,17 +51,20 @@ func (d *Dir) Begin(manifest []byte) (*Writer, error) {
 		o.release()
 		return nil, fmt.Errorf("making a subdirectory of %s: %w", d.path, err)
 	}
-	if d.marks.subdir.Store(&o.name); d.Began != nil {
+	d.marks.subdir.Store(&o.name)
+	if d.Began != nil {
 		d.Began()
 	}
 	return o, nil
 }
 
 func (o *Writer) begin(manifest []byte) (err error) {
-	if o.root, err = o.dir.fs.Make(o.dir.path); err != nil {
+	o.root, err = o.dir.fs.Make(o.dir.path)
+	if err != nil {
 		return err
 	}
-	if o.earlier, err = o.root.List(); err != nil {
+	o.earlier, err = o.root.List()
+	if err != nil {
 		return err
 	}
 	draft := o.name + newSuffix
@@ -80,13 +83,15 @@ func (o *Writer) begin(manifest []byte) (err error) {
 
 // populate writes the first files of the new subdirectory, and then renames it to its real name.
 func (o *Writer) populate(draft string, manifest []byte) (err error) {
-	if o.folder, err = o.root.Folder(draft); err != nil {
+	o.folder, err = o.root.Folder(draft)
+	if err != nil {
 		return err
 	}
 	if err := o.writeManifest(manifest); err != nil {
 		return err
 	}
-	if o.out, o.log.open, err = o.writeSegment(fileName{suffix: openSuffix}, 0, Record{}); err != nil {
+	o.out, o.log.open, err = o.writeSegment(fileName{suffix: openSuffix}, 0, Record{})
+	if err != nil {
 		return err
 	}
 	return o.root.Rename(draft, o.name)
