@@ -55,6 +55,10 @@ func (r Raw) Transact(ctx context.Context, commands [][][]byte) ([]byte, error) 
 	return r.perform(ctx, lasting, call)
 }
 
+// Losses counts the losses that have been found. Just one call fails with each, and others then
+// see the older state. The count has risen before any of them returns.
+func (r Raw) Losses() uint64 { return r.client.losses.found.Load() }
+
 // Anchors returns an anchor for each group that owns a hash slot, as last heard.
 // If ReadGroup accepts all the anchors of one result, it has covered every hash slot once.
 func (r Raw) Anchors() (keys []string) {

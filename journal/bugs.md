@@ -238,3 +238,6 @@ Each has a regression test.
 - From a folder older than a grow, the plan of `recover` did not name the new groups as silent. Found by the same attack; `muster.TestAFolderFromBeforeAGrowNamesTheGroupThatItCannotAsk`.
 - The manifests' Secret for the operator's pod lacked `operators.pem`, which commands need once they gather the record of moves from the fleet, so `muster backup` failed there. Found by running a backup with only that pod's files; `kube.TestOperatorCanOrderButNobodyCanCertify`.
 - Any user of the machine could read a folder's lock files, and so hold them and keep every command out. They and `hosts.json` are now private. Found by `test.TestOnlyItsOwnerCanReadAFleetsSecretsOrData`.
+- The proxy answered guesses at its password as fast as they came. `proxy.TestGuessesAtThePasswordAreSlowHoweverManyConnectionsMakeThem`.
+- After a rollback, one connection to the proxy could read the older state before the call that found the loss had closed it. Found by reading; `proxy.TestNoReplyOvertakesTheNewsOfALoss`.
+- If an `MGET` over several hash slots found a loss while its own connection was ending, the proxy dropped the news and closed no other. Found by reading; `proxy.TestALossThatAClosedConnectionFindsClosesTheOthers`.

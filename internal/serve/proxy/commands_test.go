@@ -7,7 +7,9 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -156,6 +158,43 @@ func TestNothingReachesTheFleetWithoutTheProxysPassword(t *testing.T) {
 		p.send("GET a")
 		greeter.send("GET b")
 		s.expectCalls("GET a", "GET b")
+	})
+}
+
+func TestGuessesAtThePasswordAreSlowHoweverManyConnectionsMakeThem(t *testing.T) {
+	play(t, Config{Password: "secret"}, func(s *stage) {
+		logIn := func() *program {
+			p := s.connect()
+			p.send("AUTH secret")
+			return p
+		}
+		var honest *program
+		for range 200 {
+			honest = logIn()
+			honest.expect("+OK")
+		}
+		var answered atomic.Int32
+		began := time.Now()
+		for range 20 {
+			guesser := s.connect()
+			go func() {
+				for _, err := guesser.in.ReadString('\n'); err == nil; _, err = guesser.in.ReadString('\n') {
+					answered.Add(1)
+				}
+			}()
+			guesser.send(slices.Repeat([]string{"AUTH wrong", "HELLO 2 AUTH default wrong"}, 500)...)
+		}
+		time.Sleep(time.Second)
+		if n := answered.Load(); float64(n) > 100+100*time.Since(began).Seconds() {
+			t.Errorf("%d guesses were answered in %v", n, time.Since(began))
+		}
+
+		honest.send("AUTH secret", "PING")
+		honest.expect("+OK", "+PONG")
+		newcomer := logIn()
+		newcomer.expect("nothing") // or a guesser would not have to wait for its verdict
+		time.Sleep(time.Second)
+		newcomer.expect("+OK")
 	})
 }
 

@@ -24,6 +24,8 @@ type conn struct {
 	id     int64
 	out    *outbox
 	jobs   *jobs
+	// losses is how many had been found when it was accepted.
+	losses uint64
 	// stopped means that the socket is read no more.
 	stopped atomic.Bool
 	// whole ends when the connection breaks, after which none of its commands starts.
@@ -32,6 +34,7 @@ type conn struct {
 
 	// Only the reader uses the rest.
 	authenticated bool
+	loginEnds     time.Time
 	resp3         bool
 	name          string
 	database      int
@@ -43,9 +46,10 @@ type conn struct {
 func newConn(s *Server, socket net.Conn, id int64) *conn {
 	c := &conn{server: s, socket: socket, id: id, out: newOutbox(s, socket), jobs: newJobs()}
 	c.whole, c.breakUp = context.WithCancel(context.Background())
-	c.authenticated = s.cfg.Password == ""
+	c.authenticated, c.losses = s.cfg.Password == "", s.cfg.Fleet.Losses()
 	if !c.authenticated {
-		_ = socket.SetReadDeadline(time.Now().Add(loginTime))
+		c.loginEnds = time.Now().Add(loginTime)
+		_ = socket.SetReadDeadline(c.loginEnds)
 	}
 	return c
 }

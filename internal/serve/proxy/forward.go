@@ -93,14 +93,17 @@ func isApplied(reply []byte) bool { return bytes.HasPrefix(reply, []byte("-APPLI
 func (c *conn) conclude(reply []byte, err error) []byte {
 	s := c.server
 	switch {
+	case errors.Is(err, client.ErrLost):
+		s.reportLoss(err)
+		return nil
+	case s.cfg.Fleet.Losses() != c.losses: // another call is about to report one, and this may be the older state
+		c.abort()
+		return nil
 	case err == nil:
 		if isError(reply) {
 			s.metrics.errors.WithLabelValues(firstWord(reply)).Inc()
 		}
 		return reply
-	case errors.Is(err, client.ErrLost):
-		s.reportLoss(err)
-		return nil
 	case errors.Is(err, client.ErrUnknown), errors.Is(err, errReplyLost), errors.Is(err, errHalfDone):
 		s.closing(c.socket, unknownOutcome, err)
 		c.giveUp()
@@ -150,10 +153,11 @@ func (c *conn) sendApart(ctx context.Context, cmd *command, words [][]byte) ([]b
 	}
 	sending.Wait()
 	defer c.out.hold(-kept.Load())
-	if !cmd.writes() && c.broken() {
+	reply, err := join(cmd, parts, len(keys))
+	if err == nil && !cmd.writes() && c.broken() {
 		return nil, nil // some values may have been dropped
 	}
-	return join(cmd, parts, len(keys))
+	return reply, err
 }
 
 // join makes one reply of the parts' counts, or of their values.

@@ -2,6 +2,7 @@ package proxy
 
 import (
 	"bytes"
+	"context"
 	"crypto/sha256"
 	"crypto/subtle"
 	"fmt"
@@ -9,6 +10,9 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"example.com/muster/internal/serve/frontend/resp"
 	"example.com/muster/internal/store/session"
@@ -35,11 +39,45 @@ func (c *conn) logIn(password []byte) bool {
 		return true
 	}
 	given, wanted := sha256.Sum256(password), sha256.Sum256([]byte(c.server.cfg.Password))
-	if subtle.ConstantTimeCompare(given[:], wanted[:]) != 1 {
+	right := subtle.ConstantTimeCompare(given[:], wanted[:]) == 1
+	if !c.authenticated && !c.server.guesses.awaitVerdict(c.loginEnds, right) {
+		c.abort() // or it would be told that the password is wrong
+		return false
+	}
+	if !right {
 		return false
 	}
 	c.authenticated = true
 	_ = c.socket.SetReadDeadline(time.Time{}) // if that undoes stopReading, the reader still sees its flag
+	return true
+}
+
+// All connections together may give so many wrong passwords in a second, and as many at once.
+const guessesPerSecond = 100
+
+// guesses holds logins back, in the order of their coming, once there have been too many wrong ones.
+// A right password waits too, since a guesser would otherwise take any delay for its answer.
+type guesses struct {
+	turn  *semaphore.Weighted
+	wrong *rate.Limiter
+}
+
+func newGuesses() guesses {
+	return guesses{semaphore.NewWeighted(1), rate.NewLimiter(guessesPerSecond, guessesPerSecond)}
+}
+
+// awaitVerdict reports whether a login's turn has come before the deadline.
+func (g guesses) awaitVerdict(deadline time.Time, right bool) bool {
+	ctx, cancel := context.WithDeadline(context.Background(), deadline)
+	defer cancel()
+	if g.turn.Acquire(ctx, 1) != nil {
+		return false
+	}
+	defer g.turn.Release(1)
+	time.Sleep(time.Duration((1 - g.wrong.Tokens()) * float64(time.Second) / guessesPerSecond))
+	if !right {
+		g.wrong.Reserve()
+	}
 	return true
 }
 

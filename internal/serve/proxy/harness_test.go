@@ -12,6 +12,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -27,6 +28,7 @@ type stage struct {
 	accepted chan net.Conn
 	shutDown context.CancelFunc
 	served   chan error
+	losses   atomic.Uint64
 
 	mu      sync.Mutex
 	calls   []*call
@@ -92,6 +94,8 @@ func (s *stage) Transact(ctx context.Context, commands [][][]byte) ([]byte, erro
 	}
 	return s.take(ctx, "together "+strings.Join(texts, "; "))
 }
+
+func (s *stage) Losses() uint64 { return s.losses.Load() }
 
 func (s *stage) Anchors() []string {
 	s.mu.Lock()

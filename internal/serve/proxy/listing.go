@@ -124,7 +124,7 @@ func (c *conn) walk(pattern []byte, keepKeys bool, use func([]found) []byte) []b
 			for i, anchor := range anchors {
 				all[i] = w.done[anchor]
 			}
-			return use(all)
+			return c.conclude(use(all), nil)
 		case !errors.Is(err, client.ErrStaleAnchor) || time.Since(w.progressAt) > c.server.cfg.Timeout:
 			return c.failedListing(err)
 		}
@@ -260,7 +260,7 @@ func (c *conn) scan(args [][]byte) []byte {
 	for began := time.Now(); ; {
 		reply, err := c.scanFrom(cursor, q)
 		if err == nil {
-			return reply
+			return c.conclude(reply, nil)
 		}
 		if !errors.Is(err, client.ErrStaleAnchor) || time.Since(began) > c.server.cfg.Timeout {
 			return c.failedListing(err)

@@ -162,6 +162,40 @@ func TestALostWriteIsLoggedAndClosesEveryConnection(t *testing.T) {
 	}
 }
 
+// The call that finds a loss may be slower to return than another, which has read the older state.
+func TestNoReplyOvertakesTheNewsOfALoss(t *testing.T) {
+	play(t, Config{}, func(s *stage) {
+		finder, reader, lister := s.connect(), s.connect(), s.connect()
+		s.setAnchors("a")
+		finder.send("GET a")
+		reader.send("GET b")
+		lister.send("SCAN 0")
+		s.losses.Add(1)
+		s.answer("GET b", "$3 old")
+		s.answer("SESSION.SCAN a 0", "*2 $1 0 *0")
+		reader.expect("closed")
+		lister.expect("closed")
+		s.fail("GET a", client.ErrLost)
+		finder.expect("closed")
+
+		later := s.connect()
+		later.send("GET b")
+		s.answer("GET b", "$3 old")
+		later.expect("$3 old")
+	})
+}
+
+func TestALossThatAClosedConnectionFindsClosesTheOthers(t *testing.T) {
+	play(t, Config{}, func(s *stage) {
+		p, idle := s.connect(), s.connect()
+		p.send("MGET a c", "INCR b")
+		s.fail("once INCR b", client.ErrUnknown)
+		s.answer("MGET a", "*1 $-1")
+		s.fail("MGET c", client.ErrLost)
+		idle.expect("closed")
+	})
+}
+
 func TestAShutdownAnswersEveryCommandThatItHasRead(t *testing.T) {
 	play(t, Config{}, func(s *stage) {
 		p, idle := s.connect(), s.connect()

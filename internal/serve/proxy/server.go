@@ -21,6 +21,7 @@ type Fleet interface {
 	Read(ctx context.Context, words [][]byte) ([]byte, error)
 	Write(ctx context.Context, words [][]byte) ([]byte, error)
 	Transact(ctx context.Context, commands [][][]byte) ([]byte, error)
+	Losses() uint64
 	Anchors() []string
 	ReadGroup(ctx context.Context, words [][]byte) ([]byte, error)
 }
@@ -56,6 +57,7 @@ type Server struct {
 	evicting sync.Mutex
 	orphans  orphans
 	pages    *rate.Limiter
+	guesses  guesses
 	// warnings limits the lines of the log that a program can cause at will.
 	warnings *rate.Limiter
 
@@ -75,7 +77,7 @@ func New(cfg Config) *Server {
 		cfg.Databases = Databases{0: ""}
 	}
 	s := &Server{
-		cfg: cfg, conns: map[*conn]struct{}{}, work: semaphore.NewWeighted(maxWork),
+		cfg: cfg, conns: map[*conn]struct{}{}, work: semaphore.NewWeighted(maxWork), guesses: newGuesses(),
 		pages: rate.NewLimiter(pagesPerSecond, groupsAtOnce), warnings: rate.NewLimiter(1, 20),
 	}
 	s.metrics = newMetrics(s)
