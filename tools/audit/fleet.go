@@ -67,6 +67,9 @@ func newFleet(p plan) *fleet {
 	rollCall := map[bool]string{false: "auto", true: "manual"}[p.Manual]
 	run("", p.Muster, "init", "--dir", p.Dir, "--groups", fmt.Sprint(groups), "--roll-call", rollCall,
 		"--hosts", namesOf(f.allHosts[:groups*slots]), "--client-tls", "off", "--client-password", "off")
+	if p.Proxied {
+		f.shortenIDWindow()
+	}
 	must(os.Mkdir(filepath.Join(p.Dir, "disks"), 0o700))
 	for _, g := range f.groups[:groups] {
 		g.findHomes()
@@ -104,6 +107,9 @@ func (g *group) findHomes() {
 // audit runs the faults under load, restarts everything and reads it all back.
 // Then it restores a backup from the midst of the faults, reads that, and checks the record.
 func (f *fleet) audit() *ledger {
+	if f.Proxied {
+		return f.auditProxy()
+	}
 	watchers, clients, operators := f.newCrew(), f.newCrew(), f.newCrew()
 	f.eachGroup((*group).prepare)
 	f.load(clients)

@@ -44,11 +44,21 @@ const (
 	bounded      rule = "the size limits are as stated"
 	answered     rule = "every reply is a documented one"
 	noCrash      rule = "no voter exits by itself"
+
+	proxyOnce      rule = "proxy: once, in order, and errors are true"
+	proxyFinishes  rule = "proxy: it finishes for a program that hung up"
+	proxyShutsDown rule = "proxy: a shutdown answers all that it applied"
+	proxyLists     rule = "proxy: KEYS and DBSIZE miss nothing"
+	proxyScans     rule = "proxy: SCAN misses nothing"
+	proxyBarrier   rule = "proxy: a listing keeps its place in a pipeline"
+	proxyTells     rule = "proxy: a loss closes every connection first"
+	proxyStays     rule = "proxy: it does not crash"
 )
 
 var rules = []rule{saved, majority, linear, oneHolder, noCopy, reachable, rejoins, latches, mends, noticed, told, noAlarm,
 	certain, once, growth, whole, gated, finishes, backedUp,
-	inOrder, notEarly, notEarlyIdle, reported, oneAlias, findable, listed, counted, bounded, answered, noCrash}
+	inOrder, notEarly, notEarlyIdle, reported, oneAlias, findable, listed, counted, bounded, answered, noCrash,
+	proxyOnce, proxyFinishes, proxyShutsDown, proxyLists, proxyScans, proxyBarrier, proxyTells, proxyStays}
 
 // evenBeyond are the rules that must hold even in a fleet that loses saved writes.
 var evenBeyond = []rule{latches, mends, noticed, told, whole, noCrash}

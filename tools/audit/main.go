@@ -4,12 +4,14 @@
 // under audit like the binary.
 //
 //	go run ./tools/audit [-seed N] [-duration 160s] [-muster BINARY] [-old BINARY]
+//	go run ./tools/audit -fleets proxy    # only plain Redis programs, through muster proxy
 //
 // It needs ip (iproute2), nft (nftables) and user namespaces, but not root. The voters' data,
 // up to 10 GB, goes under $TMPDIR. docs/evidence/audit.md says what it does and what it has found.
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"flag"
@@ -45,6 +47,8 @@ type plan struct {
 	// Sparse marks a fleet with few clients. The Go client makes most of the first group's calls,
 	// and so sets the pace of its rounds. The second group is idle.
 	Sparse bool
+	// Proxied marks a resizing fleet whose clients are plain Redis programs behind `muster proxy`.
+	Proxied bool
 	// Beyond marks a fleet that suffers one fault outside the stated limits.
 	Beyond bool
 }
@@ -64,7 +68,7 @@ func main() {
 	flag.StringVar(&p.Muster, "muster", "", "the binary to audit (default: build ./cmd/muster)")
 	flag.StringVar(&p.Old, "old", "", "a binary of feature level 1, on which one fleet begins (default: use --feature-level)")
 	flag.StringVar(&p.Only, "only", "", "use only the faults whose names match this regular expression")
-	fleets := flag.String("fleets", "", "run only the fleets whose names match this regular expression: auto, manual, resizing, sparse, beyond")
+	fleets := flag.String("fleets", "", "run only the fleets whose names match this regular expression: auto, manual, resizing, sparse, proxy, beyond")
 	keepLogs := flag.Bool("keep", false, "keep the logs even if every promise held")
 	flag.Parse()
 
@@ -91,13 +95,13 @@ func main() {
 }
 
 // auditAll runs a fleet with automatic roll calls, one with manual ones, one that keeps changing
-// size, and a sparse one. Beside them it runs a short-lived fleet for each fault beyond the limits.
+// size, a sparse one, and one behind a proxy. Beside them it runs a short-lived fleet for each fault beyond the limits.
 func auditAll(base plan, wanted *regexp.Regexp) (within, beyond []*ledger, err error) {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	var all errgroup.Group
-	within = make([]*ledger, 4)
-	for i, name := range []string{"auto", "manual", "resizing", "sparse"} {
+	within = make([]*ledger, 5)
+	for i, name := range []string{"auto", "manual", "resizing", "sparse", "proxy"} {
 		if !wanted.MatchString(name) {
 			continue
 		}
@@ -105,6 +109,9 @@ func auditAll(base plan, wanted *regexp.Regexp) (within, beyond []*ledger, err e
 		p.Name, p.Manual, p.Resizing, p.Seed = name, name == "manual", name == "resizing", 3*base.Seed+uint64(i)
 		if p.Resizing {
 			p.Rate /= 2
+		}
+		if name == "proxy" {
+			p.Proxied, p.Resizing, p.Only = true, true, cmp.Or(p.Only, proxiedFaults)
 		}
 		if p.Sparse = name == "sparse"; p.Sparse {
 			p.Rate *= 2 // of which the Go client's share is a quarter

@@ -35,7 +35,7 @@ type directory struct {
 
 func newDirectory(dir string) *directory {
 	must(os.MkdirAll(dir, 0o700))
-	file, err := os.Create(filepath.Join(dir, "hosts"))
+	file, err := os.Create(filepath.Join(dir, "names"))
 	must(err)
 	must(syscall.Mount(file.Name(), "/etc/hosts", "", syscall.MS_BIND, ""))
 	return &directory{file: file}
