@@ -7,13 +7,15 @@ import (
 	"math/rand/v2"
 	"strings"
 	"time"
+
+	"example.com/muster/client/internal/coalesce"
 )
 
 const (
 	// No attempt at a command begins after patience, even if its context allows longer,
 	// and the last has lastAttemptTime more. Together they stay inside the two minutes
 	// for which an ID is remembered by default. A shorter window lowers it: see learnIDWindow.
-	patience, lastAttemptTime = 90 * time.Second, 10 * time.Second
+	patience, lastAttemptTime = 90 * time.Second, coalesce.DeliveryTime
 
 	firstBackoff   = 2 * time.Millisecond
 	longestBackoff = 200 * time.Millisecond

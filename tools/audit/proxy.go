@@ -275,7 +275,11 @@ func (p *proxy) freezeWithARepeatOnItsWay() {
 	c.exchange(pushes...) // which connects to every leader
 	heal := p.deafen(p.allHosts)
 	c.send(pushes...)
-	time.Sleep(100 * time.Millisecond)
+	direct := p.groups[0].newLink()
+	defer direct.close()
+	for _, words := range pushes {
+		p.groups[0].await(func() bool { return direct.call("LLEN", "cell:"+words[1]).number() == 2 })
+	}
 	run(fmt.Sprintf(table, p.host.ip()), "nft", "-f", "-")
 	reset := block("rejected", p.allHosts, []*host{p.host})
 	time.Sleep(time.Second)
@@ -292,6 +296,7 @@ func (p *proxy) freezeWithARepeatOnItsWay() {
 	time.Sleep(shortWindow + 8*time.Second)
 	run("", "nft", "delete", "table", "ip", "large")
 	p.groups[0].await(func() bool { return p.undelivered() == 0 })
+	time.Sleep(time.Second) // for the voters to read whatever has come
 	others.stop()
 	_ = p.cmd.Process.Signal(syscall.SIGCONT)
 
@@ -299,7 +304,7 @@ func (p *proxy) freezeWithARepeatOnItsWay() {
 	defer c.Close()
 	for _, words := range pushes {
 		n := c.call("LLEN", words[1]).number()
-		p.judge(proxyOnce, n <= 2, "two pushes to %q left %d elements", words[1], n)
+		p.judge(proxyOnce, n == 2, "two pushes to %q left %d elements", words[1], n)
 	}
 }
 

@@ -15,9 +15,15 @@
 // Only Linux has this. Elsewhere a Poller does nothing.
 package coalesce
 
+import "time"
+
 func signal(c chan<- struct{}) {
 	select {
 	case c <- struct{}{}:
 	default:
 	}
 }
+
+// DeliveryTime is how long Linux tries to deliver what has been written, before it ends the connection.
+// A process that is frozen cannot do that itself, and a repeat that arrives after its ID is forgotten applies twice.
+const DeliveryTime = 10 * time.Second

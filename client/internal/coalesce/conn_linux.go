@@ -52,6 +52,11 @@ func (p *Poller) Adopt(tcp *net.TCPConn) (net.Conn, error) {
 		return nil, errors.Join(closed, os.NewSyscallError("fcntl", err))
 	}
 
+	err = unix.SetsockoptInt(c.fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(DeliveryTime.Milliseconds()))
+	if err != nil {
+		unix.Close(c.fd)
+		return nil, os.NewSyscallError("setsockopt", err)
+	}
 	// Kernels before 6.15 refuse this, and wait their usual 200 ms for a lost packet.
 	_ = unix.SetsockoptInt(c.fd, unix.IPPROTO_TCP, unix.TCP_RTO_MIN_US, int(leastRetransmitTimeout.Microseconds()))
 

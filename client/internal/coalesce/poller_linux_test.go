@@ -10,6 +10,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // pair returns the two ends of a connection, the first served by p.
@@ -77,6 +79,15 @@ func TestNoWakeUpIsLost(t *testing.T) {
 		}
 	}
 	all.Wait()
+}
+
+// The audit's fleet behind a proxy shows what this prevents, but takes a minute for that.
+func TestTheKernelGivesUpOnWhatAFrozenProcessHasWritten(t *testing.T) {
+	near, _ := pair(t, start(t))
+	ms, err := unix.GetsockoptInt(near.(*conn).fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT)
+	if err != nil || ms != 10_000 {
+		t.Errorf("it does so after %d ms: %v", ms, err)
+	}
 }
 
 func TestCloseInterruptsReadsAndWrites(t *testing.T) {
