@@ -61,12 +61,10 @@ One file for each key decision: the problem, the options with their numbers, the
 | [round-costs](round-costs.md) | counting a round's wake-ups, packets and syncs, and what could be avoided |
 | [slow-paths](slow-paths.md) | restarts, dead learners, calls of two steps, large values, idle groups, and the window for IDs |
 | [failover](failover.md) | why `replace` stalled, how a voter catches up unnoticed, and memory during a bulk load |
-| [fast-failover](fast-failover.md) | replacing a frozen leader in 70 ms, and a slow one by measurement |
+| [fast-failover](fast-failover.md) | replacing a frozen leader quickly, and a slow one by measurement |
 | [starved-leaders](starved-leaders.md) | why starved machines held needless elections, the wait that grows with a leader's lateness, and what a deposed leader answers |
 | [proxy](proxy.md) | one address for programs that do not speak Redis Cluster, and what it may tell them |
 | [stock-clients](stock-clients.md) | a failover as go-redis, redis-py, ioredis and node-redis see it |
-| [first-benchmarks](first-benchmarks.md) | the first release's figures on one machine, through the private driver |
-| [earlier-benchmarks](earlier-benchmarks.md) | the figures on one machine that later runs have replaced |
 | [log-writes](log-writes.md) | how the log reaches the disk |
 | [replies](replies.md) | two minutes of remembered replies, on disk and in memory |
 | [reply-ids](reply-ids.md) | why replies are found by SHA-256, and how a serving group changes its hash |
@@ -76,7 +74,6 @@ One file for each key decision: the problem, the options with their numbers, the
 | [fairness](fairness.md) | what a command weighs, who goes next, and why overload no longer refuses part of a pipeline |
 | [scale-one-machine](scale-one-machine.md) | 2,000 voters on one machine, and a collapse |
 | [scale](scale.md) | the whole fleet on a hundred machines, and why it missed 15 ms |
-| [scale-first-release](scale-first-release.md) | the first release's runs on several machines, and with 2,000 voters on one |
 | [scale-faults](scale-faults.md) | drains, lost zones and slow machines on a tenth of the fleet, and why they broke 15 ms |
 | [client-batches](client-batches.md) | what a round costs a machine, why a client sends one batch for each round, and a dozen things that gained nothing |
 | [fleet-latency](fleet-latency.md) | what the whole fleet's p99 and CPU are made of, and which changes to rounds, packets and the client helped |
@@ -96,6 +93,13 @@ One file for each key decision: the problem, the options with their numbers, the
 | [crowded-tests](crowded-tests.md) | tests that failed on a crowded machine, how they were found, and elections that did not end |
 | [bugs](bugs.md) | a line for every bug found, with its regression test |
 | [first-use](first-use.md) | what confused a new user, and what changed |
+
+| logs of runs | |
+|---|---|
+| [first-benchmarks](runs/first-benchmarks.md) | the first release's figures on one machine |
+| [earlier-benchmarks](runs/earlier-benchmarks.md), [one-machine](runs/one-machine.md) | later runs on one machine |
+| [scale-first-release](runs/scale-first-release.md) | the first release on several machines, and with 2,000 voters on one |
+| [drills](runs/drills.md), [simulator](runs/simulator.md) | earlier drills and searches |
 
 ## Older words
 An entry keeps the words of the day on which it was written. The code and the documents now use those on the right.

@@ -94,7 +94,7 @@ On a 32-vCPU Xeon 2.3 GHz virtual machine, shared with other work.
 | `368a6e6` | `-seed 8 -duration 200s`, those and all the closing faults | ext4 | 175 | 13,981,060 | held; 9 s |
 
 `368a6e6` has the last change to the store. Its runs, like those of `350a30b`, were made by someone who had written none of Muster, most of them beside the
-[drills](../docs/evidence/drills.md#what-has-been-run) and the [simulator](../docs/evidence/simulator.md#what-has-been-run). Log time stands still in an outage, so the default run may end before it sees
+[drills](runs/drills.md) and the [simulator](../docs/evidence/simulator.md#what-has-been-run). Log time stands still in an outage, so the default run may end before it sees
 an `ID` forgotten. Seeds 7 and 8 have mild faults for that reason: log time keeps up, and 11,425 were seen forgotten, none too soon.
 
 ### Found and fixed

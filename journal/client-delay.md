@@ -57,5 +57,5 @@ every stage above queues for 1 to 3 ms.
 - A collection took 12 to 31 ms, about every 1.5 s, and at that utilisation the backlog takes several times as long to drain.
 - Waiting for a reply without also selecting on the context gave 17.2 and 17.4 µs against 18.3 and 17.8, and p99 21 and 33 ms against 41 and 39. It would have made cancellation late, and it still missed, so it was not kept.
 
-Without the timing of stages, and on the other machine, the finished client cost 14.4 to 16 µs and had a p99 of 15 to 20 ms ([the runs](earlier-benchmarks.md#through-the-go-client)).
+Without the timing of stages, and on the other machine, the finished client cost 14.4 to 16 µs and had a p99 of 15 to 20 ms ([the runs](runs/earlier-benchmarks.md#through-the-go-client)).
 A client of hundreds of groups should be given more cores, or fewer calls.

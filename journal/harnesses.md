@@ -19,7 +19,7 @@ has to be added again. We went through them, and asked of each whether it differ
 - `freeze` uses the pause drill's clients and checks. It used to compare two updates of each session with one final read. Now every request is recorded and checked
   for linearizability, and the woken leader is also sent reads. Its writes go in one pipeline instead of fifty, and half of them are resent instead of all.
 - `drain` stops all of a host's voters before it starts their successors, as the drill does. It used to start each as soon as its predecessor had ended, so new
-  figures for a drain may be slightly worse than those in [scale-first-release.md](scale-first-release.md), which were taken the old way.
+  figures for a drain may be slightly worse than those in [scale-first-release.md](runs/scale-first-release.md), which were taken the old way.
 
 It has a test now, which runs each of its commands on one host.
 

@@ -3,7 +3,7 @@
 `muster bench` has to offer 850,000 operations a second beside the voters it measures, follow 400 groups through
 failovers, and check every answer, all without becoming the thing that is measured. Code: `internal/lab/bench`.
 Figures marked *busy* are from a 32-vCPU Xeon virtual machine that was running much else, so only their CPU times and
-counts mean anything. The rest are from the quiet machine of [the benchmarks](first-benchmarks.md).
+counts mean anything. The rest are from the quiet machine of [the benchmarks](runs/first-benchmarks.md).
 
 ## Our own connections, not a stock client
 This driver has since been removed, and the generator calls [the Go client](go-client.md), so that its figures are a user's.

@@ -66,7 +66,7 @@ in two runs of nine, perhaps because more of a short run is on fresh blocks; so 
 not by 12 ms, so that a group at its usual load syncs no more often than before.
 
 The cost is a larger directory, and up to twice as much log to replay after a restart. The constants were chosen on one kind of disk, from short runs; the
-180 s runs in [the benchmarks](first-benchmarks.md) came afterwards. At 450,000 a second two of nine held, and they were the two before which the skeleton had held 600,000.
+180 s runs in [the benchmarks](runs/first-benchmarks.md) came afterwards. At 450,000 a second two of nine held, and they were the two before which the skeleton had held 600,000.
 
 ## What would carry the whole 850,000
 

@@ -119,6 +119,6 @@ The 760 extra instructions were spread over many functions, so they were won bac
   (105 instructions). An op's fields no longer pass through an array.
 - **Not done: keeping a key's bucket from the prefetch.** It would save a hash and a look-up in cached memory, but an earlier op of the batch can change the chain, and every write would need another argument.
 
-**This does not show that the peak is back, and it probably is not all back.** The peak was measured again [only much later](../docs/evidence/benchmarks.md#the-peak-of-one-group). In `perf` of a real group at 60,000 a second with TLS, after these changes,
+**This does not show that the peak is back, and it probably is not all back.** The peak was measured again [only much later](runs/one-machine.md#the-peak-of-one-group). In `perf` of a real group at 60,000 a second with TLS, after these changes,
 reading commands is 4% of the voters' CPU, replying 3%, and the store 20%, much of that in cache misses. A tenth of their instructions is at most 3% of a group.
 Copying bytes alone is 14%, for TLS, Raft's messages, the log and replies. The client took as much CPU as the five voters, and the 4 to 8% included it.

@@ -40,7 +40,7 @@ three of five would do. With the hedge it did not, within the noise of these run
 - **Slack.** A saved write is always on three disks, as promised, but it reaches the other two up to 48 ms later. For that long, losing
   two disks leaves one copy where it would usually have left three.
 - **Failover.** A voter that lags cannot win the election, and each that tries first costs 30 ms. The prompt followers start as the
-  two next in line, so that is rare: the gap after `kill -9` is in [the benchmarks](first-benchmarks.md).
+  two next in line, so that is rare: the gap after `kill -9` is in [the benchmarks](runs/first-benchmarks.md).
 - **A follower that stalls** delays the round in flight by the hedge, twice its usual time and at least 2 ms.
 
 Letting the other two skip the log and keep only snapshots would save two fifths of the disk's bandwidth, which is what limits

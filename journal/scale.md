@@ -1,6 +1,6 @@
 # From five machines to a hundred
 
-[scale-first-release.md](scale-first-release.md) has the runs, and [scale-one-machine.md](scale-one-machine.md) the step before.
+[scale-first-release.md](runs/scale-first-release.md) has the runs, and [scale-one-machine.md](scale-one-machine.md) the step before.
 
 ## Five machines, 40 groups
 

@@ -4,7 +4,7 @@
 
 The whole fleet held a write p99 of 12 ms when each group was called by one client. An outside trial found no real network function that works that way, and measured 17.5 ms with 250 clients that each called every group.
 Our load also had no aliases or expiry events, which every real session has, and whose costs grow with groups times clients. So we had been tuning for a load that nobody sends.
-[The benchmarks](../docs/evidence/benchmarks.md#using-muster-bench) describe the load that replaced it.
+[The benchmarks](../docs/reference/command-line.md#muster-bench) describe the load that replaced it.
 
 ## Choices in the load
 

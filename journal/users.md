@@ -62,7 +62,7 @@ socket or disk. It was run 20 times for each row in turn, on a 32-core Xeon that
 | the default user | 694 | 823 | 1,127 | 2,038 |
 | a user whose keys match the last of its three prefixes | 784 | 831 | 1,079 | 1,646 |
 
-In a profile of the last row, checking prefixes is 1.3% of the time. An operation costs a group [12 µs in all](first-benchmarks.md), so even the
+In a profile of the last row, checking prefixes is 1.3% of the time. An operation costs a group [12 µs in all](runs/first-benchmarks.md), so even the
 largest difference in the first column, 93 ns, is under 1% of the main job. No paired run of a whole fleet was made.
 
 ## Trying it from the documents

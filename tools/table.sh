@@ -1,5 +1,5 @@
 #!/bin/bash
-# Measures rows of the tables in journal/first-benchmarks.md, each on a fresh fleet: tools/table.sh ROW...
+# Measures rows of the tables in journal/runs/first-benchmarks.md, each on a fresh fleet: tools/table.sh ROW...
 # With no arguments it measures them all, once, which takes about an hour.
 #
 # PEAK is what one group holds on this machine (tools/compare.sh finds it), and MACHINE what

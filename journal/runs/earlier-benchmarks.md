@@ -1,6 +1,6 @@
 # Benchmarks between the first release and now
 
-These figures were once in [docs/evidence/benchmarks.md](../docs/evidence/benchmarks.md), which now has later runs of most of the same things. They were taken in the way that it describes, on
+These figures were once in [docs/evidence/benchmarks.md](../../docs/evidence/benchmarks.md), which now has later runs of most of the same things. They were taken in the way that it describes, on
 32-vCPU AMD EPYC virtual machines unless they say otherwise, and no answer was wrong. Those that missed their target are in bold. [The first release's](first-benchmarks.md) are older still.
 
 ## One group
@@ -25,12 +25,12 @@ The runs at a fixed rate lasted 20 s each. Cores are those of the five voters; o
 | ready again after `kill -9` at 90,000 a second: a follower | 1.9, **2.2, 2.1** s | 2 s | 3434f18 | Go client |
 | the leader | 1.9, **2.1**, 1.9 s | 2 s | 3434f18 | Go client |
 | all five | 4.0, 3.7, 4.0 s | 5 s | 3434f18 | Go client |
-| one group at 2,125 a second, its share of a fleet | write p99 8.0, 8.2, 7.9 ms; **0.21, 0.23, 0.21** cores | 70% of 47451f2's 0.26, 0.30, 0.30, at no more than its 6.1 ms | e0c4bd1, as in [client-batches.md](client-batches.md) | Go client |
+| one group at 2,125 a second, its share of a fleet | write p99 8.0, 8.2, 7.9 ms; **0.21, 0.23, 0.21** cores | 70% of 47451f2's 0.26, 0.30, 0.30, at no more than its 6.1 ms | e0c4bd1, as in [client-batches.md](../client-batches.md) | Go client |
 
 At 180,000 a second the load generator and the Go client took another 2.4 cores, and the private driver 0.6.
 
 - **One run at 90,000 a second had a p99 of 65 ms,** with no election and no failed call. We do not know why. The same processes then held 140,000, 180,000 and 220,000.
-- **Writes take longer than in the first release's figures:** 1 to 1.5 ms more at the median, and about 3 ms more at p99 at 180,000. These runs cannot separate the Go client's share of that from the voters'. [Later ones](client-delay.md) found the client's, and removed its pause.
+- **Writes take longer than in the first release's figures:** 1 to 1.5 ms more at the median, and about 3 ms more at p99 at 180,000. These runs cannot separate the Go client's share of that from the voters'. [Later ones](../client-delay.md) found the client's, and removed its pause.
 
 ## Through the Go client
 This is what one client process can do on four cores, with TLS (`tools/table.sh client` at 7e1e60d, but in runs of 4 to 8 s and with data in memory). CPU includes the generator
@@ -47,7 +47,7 @@ and its checks. One machine cannot run 400 groups under load, so some rows use a
 | 400, a stub | 200,000 | **19.6, 18.5, 18.4** | **48.4, 28.5, 30.2** | none |
 | 1, overloaded | 400,000 | | | 219,000, 234,000 and 231,000 a second were answered, and the rest failed |
 
-Since then the client [pauses less](client-delay.md). In these runs of 5 s, the clients of cbf516d (before) and d60faf7 (after) took turns on 8-vCPU AMD EPYC virtual machines,
+Since then the client [pauses less](../client-delay.md). In these runs of 5 s, the clients of cbf516d (before) and d60faf7 (after) took turns on 8-vCPU AMD EPYC virtual machines,
 with `measure --secure --cores 4 ladder RATE`. No call failed, and no answer was wrong.
 
 | groups | calls a second | write p50 before; after | write p99 before | write p99 after | µs a call before | µs a call after |

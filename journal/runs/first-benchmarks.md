@@ -1,18 +1,18 @@
 # The first release's benchmarks
 
-This is the record of the first release (47451f2) on one machine, in the words of its day. [docs/evidence/benchmarks.md](../docs/evidence/benchmarks.md) has the current figures.
+This is the record of the first release (47451f2) on one machine, in the words of its day. [docs/evidence/benchmarks.md](../../docs/evidence/benchmarks.md) has the current figures.
 Two things have changed since, so do not compare these figures with the current ones directly.
 
-- **The load came from a private driver** inside `muster bench`, which cost less and added less delay than [the client that we ship](go-client.md). It was removed after 5a91a56.
+- **The load came from a private driver** inside `muster bench`, which cost less and added less delay than [the client that we ship](../go-client.md). It was removed after 5a91a56.
   To repeat a run, check out 47451f2 and use its own `tools/table.sh`.
-- **A frozen leader** then cost about 500 ms. [It is now replaced sooner](fast-failover.md).
+- **A frozen leader** then cost about 500 ms. [It is now replaced sooner](../fast-failover.md).
 
-A load *holds* if write p99 is under 15 ms. No answer was wrong in any run. Runs from before these are in [peak.md](peak.md#before-these-changes).
+A load *holds* if write p99 is under 15 ms. No answer was wrong in any run. Runs from before these are in [peak.md](../peak.md#before-these-changes).
 
 ## How it was measured
 - **Load**: the default of `muster bench`. 22,500 sessions a group, incompressible 1 KiB values, Zipf 0.9, 250 writes to 600
   reads, an ID on every write. It is open-loop and timed from each request's intended start, a failure counts as 5 s, and
-  every answer is checked ([how](load-generator.md)). A load *holds* if write p99 is under 15 ms.
+  every answer is checked ([how](../load-generator.md)). A load *holds* if write p99 is under 15 ms.
 - **Muster**: real syncs, TLS between peers, snapshots on. Clients are on loopback without TLS. All voters and the generator
   share one machine and **one disk**.
 - **Machines**: 32-vCPU AMD EPYC virtual machines with ext4 on a virtio disk, running nothing else. Rows marked † are from 8-vCPU ones, a different
@@ -61,12 +61,12 @@ Each figure is from three runs or more, of at least 60 s.
 | Redis 7.0.15† | 12,000 | 1.1 | 93 µs | 60 s: 9.3, 11.6, 12.5. At 16,000: 11.5, 16.5, 18.9. It stalls to rewrite its append-only file |
 | Redis, never rewriting that file† | 48,000 | 1.6 | 34 µs | 60 s: 6.6, 9.3, 10.0. At 64,000: 11.4, 19.2, 30.1 |
 
-![Write p99 against load, for one group](../docs/evidence/benchmarks/first-release.svg)
+![Write p99 against load, for one group](../../docs/evidence/benchmarks/first-release.svg)
 
-![Write p99 against load, for a whole machine](../docs/evidence/benchmarks/one-machine.svg)
+![Write p99 against load, for a whole machine](../../docs/evidence/benchmarks/one-machine.svg)
 
 Each point is a run, and lines join the medians. Points over a second are drawn at a second. The runs and their lengths, some of them short,
-are in [first-release.csv](../docs/evidence/benchmarks/first-release.csv) and [one-machine.csv](../docs/evidence/benchmarks/one-machine.csv);
+are in [first-release.csv](../../docs/evidence/benchmarks/first-release.csv) and [one-machine.csv](../../docs/evidence/benchmarks/one-machine.csv);
 `go run -C tools/compare . plot "$PWD/docs/evidence/benchmarks/first-release.csv"` draws one again.
 
 When the leader is killed at 5,000 operations a second, writes stop for this long. Data was in memory (`TMPDIR=/dev/shm`), on 14
@@ -98,7 +98,7 @@ A log grows to three or four times its sessions before a snapshot, so a voter wi
 
 ## The misses, and the worse runs
 - **A whole machine.** Twenty voters put 830 MB a second on one virtual disk, whose speed depends on its host's other tenants. In trials of 10 to 12 s, four groups held 450,000
-  (p99 10.1, 11.2, 11.1 ms) and 550,000 (14.7, 14.4, 14.9), while the constants were being chosen, and the skeleton held 600,000 ([journal](peak.md)). These are all the long runs of the final design, each just after 60 s of the skeleton.
+  (p99 10.1, 11.2, 11.1 ms) and 550,000 (14.7, 14.4, 14.9), while the constants were being chosen, and the skeleton held 600,000 ([journal](../peak.md)). These are all the long runs of the final design, each just after 60 s of the skeleton.
   Where the skeleton fails too, they say more of the host than of either program.
 
   | machine | skeleton at 600,000, p99 in ms | Muster at 450,000 for 180 s | at 540,000 |
@@ -107,12 +107,12 @@ A log grows to three or four times its sessions before a snapshot, so a voter wi
   | Xeon | 191, 1,636, 41,718 | 151, 3,785, 1,565; 16,277 failed | |
   | another EPYC, whose host withheld 282, 47 and 5 | 15.6, **8.5, 8.9** | 50.7, **13.8, 10.6**; none failed | |
 
-  The skeleton also held 720,000 in one short trial of three, and 75% of that is 540,000. The whole 850,000 would need fewer than five copies on that disk, which [was weighed and refused](peak.md#what-would-carry-the-whole-850000).
-- **A restart at 90,000** has 3.3 million replies to load and copy, and then a log to catch up with ([journal](failover.md#a-restart-under-load)).
+  The skeleton also held 720,000 in one short trial of three, and 75% of that is 540,000. The whole 850,000 would need fewer than five copies on that disk, which [was weighed and refused](../peak.md#what-would-carry-the-whole-850000).
+- **A restart at 90,000** has 3.3 million replies to load and copy, and then a log to catch up with ([journal](../failover.md#a-restart-under-load)).
   On the Xeon, busy with other work, all five took 5.5 to 6.6 s, which misses too.
 - **Single stalls** set the p99.9 of the worse `tails` run, and two `hot` runs lagged for their first 3 or 4 s. The disk and the host's first touch of memory are suspects; neither is shown.
 - **On a crowded host the lead over etcd shrinks.** `tools/compare.sh --duration 5s` on the Xeon, beside the test suite and just after its disk had failed the skeleton, found 9,500 for etcd, 8,700 for Redis
   (36,000 without rewrites) and 40,000 for Muster.
 - **The peak costs memory**: two minutes of replies at 180,000 a second bring a voter to 650 MiB, and a flood to 815.
 - **In the `share` runs** the host withheld 23 to 351 CPU-seconds from the baseline and the skeleton, which keep far more cores busy, and about 1 from the new code. That inflates their latencies.
-- **At 2,125 a second on an idle machine the baseline is quicker** (p99 3.0 to 3.4 ms, against 5.8 to 6.4), on three to five times the CPU. That is [the pace](rounds.md).
+- **At 2,125 a second on an idle machine the baseline is quicker** (p99 3.0 to 3.4 ms, against 5.8 to 6.4), on three to five times the CPU. That is [the pace](../rounds.md).
