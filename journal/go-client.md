@@ -97,7 +97,7 @@ What had to be avoided:
 - **Parking the question at another group's voter**, which hears only by gossip. Those are asked only where the followers are.
 
 `group.connect` is the one place where the client begins to use a connection for a group.
-`target.TestErrorsStayTrueWhileLeadersAreCutOff` runs the ledger against the client's errors, with deadlines shorter than a failover.
+`target.TestErrorsStayTrueWhileLeadersAreCutOff` runs the oracle against the client's errors, with deadlines shorter than a failover.
 
 ## Missed, and not tried
 

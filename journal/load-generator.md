@@ -22,7 +22,7 @@ reconnecting. Stock clients are covered where they matter, in `test/` and the dr
 ## Checking in constant time
 Porcupine, which the drills use, needs the whole history, and its search grows with the operations in flight on a key.
 Here the hottest key gets 5.6% of the load, which is a hundred in flight, and three minutes are 100 million operations.
-But the store hands out versions, and those *are* the order that Porcupine would search for. So the ledger keeps, for each
+But the store hands out versions, and those *are* the order that Porcupine would search for. So the oracle keeps, for each
 key, the newest state that any finished operation has shown, and copies it into each new operation as a floor.
 
 - A value is its write's stamp followed by noise made from stamp, key and length. It is checked by making it again, so
@@ -32,7 +32,7 @@ key, the newest state that any finished operation has shown, and copies it into 
 - The price is completeness. "No such session" has no version, so an absence passes whenever a delete or expiry could
   explain it, even if a full search would find that no order works. Nor is it checked that a session ever expires.
 
-`ledger_test.go` has 33 wrong answers that must each be caught. `bench_test.go` runs the real state machine behind a
+`oracle_test.go` has 33 wrong answers that must each be caught. `bench_test.go` runs the real state machine behind a
 network that reorders, loses and delivers late, and demands no alarm. That test once failed with 29,552 "lost sessions"
 after a change to `internal/store/session`. The store was right: its reads had gained an owner filter, and the test's stand-in
 had been sending an owner with every read.
@@ -61,7 +61,7 @@ has a 40-byte header and a zlib stream for each, so ours is the bare counts as t
 A group's gap cannot be merged exactly; the merge takes the longest that any shard saw, which can only overstate it.
 
 ## The peers
-etcd and Redis run under the same lanes and ledger (`tools/compare`), with plain overwrites only and no encryption.
+etcd and Redis run under the same lanes and oracle (`tools/compare`), with plain overwrites only and no encryption.
 Redis gets one `WAIT 2` for each pipeline rather than each write. It still held only 5,000 a second, which looked like a
 mistake of ours. It is the rewriting of its append-only file, which stalls it for 60 to 120 ms; with rewrites off it held
 54,000. Both figures are reported, since Muster's include its snapshots.

@@ -9,7 +9,7 @@ Our load also had no aliases or expiry events, which every real session has, and
 ## Choices in the load
 
 - **A key gets new aliases each time that it is created.** With fixed ones, the generator would reserve them again within a second, and the sweeper would have almost nothing to free.
-  They are named after the stamp of the create. The ledger keeps that stamp with the key's state, so a look-up is judged exactly as a read is, and every read checks the aliases.
+  They are named after the stamp of the create. The oracle keeps that stamp with the key's state, so a look-up is judged exactly as a read is, and every read checks the aliases.
 - **All clients consume under one name.** A group allows 64 names, and each name gets every event, so 200 names are impossible, and 64 would deliver 64 copies of 4,000 sessions a second.
   An event can therefore go to another machine than the one that wrote the session. Each machine checks that the session in an event is intact, and for its own keys that the event is neither early nor stale.
   It also saves a fingerprint of each session that must expire and of each event, and the merge of all results checks that none is missing.

@@ -36,7 +36,7 @@ func TestClientsSeeOneSwitchFromOldDataToRestored(t *testing.T) {
 	defer running.Wait()
 	defer stop()
 	for n := range clients {
-		c := newLedger(t, s.Fleet).client
+		c := newSaver(t, s.Fleet).client
 		running.Go(func() {
 			for i := n; ctx.Err() == nil; i++ {
 				after, key := switched.Load(), fmt.Sprint("write:", n, ":", i)

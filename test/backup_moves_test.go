@@ -13,7 +13,7 @@ import (
 
 func TestABackupAndARestoreFollowMoves(t *testing.T) {
 	g := newTwoGroups(t)
-	s := &site{Fleet: g.Fleet, t: t, voters: g.voters, ledger: newLedger(t, g.Fleet)}
+	s := &site{Fleet: g.Fleet, t: t, voters: g.voters, saver: newSaver(t, g.Fleet)}
 	s.save(30)
 	before := s.backUp()
 	record := func(unfinished ...keyspace.Move) {

@@ -26,14 +26,14 @@ import (
 // A site is a fleet that is backed up or restored.
 type site struct {
 	*rig.Fleet
-	*ledger
+	*saver
 	t      *testing.T
 	voters [][]*rig.Process
 }
 
 func newSite(t *testing.T, o rig.Options) *site {
 	f := rigtest.New(t, o)
-	return &site{Fleet: f, t: t, voters: f.Boot(), ledger: newLedger(t, f)}
+	return &site{Fleet: f, t: t, voters: f.Boot(), saver: newSaver(t, f)}
 }
 
 func (s *site) all() []*rig.Process { return slices.Concat(s.voters...) }
@@ -57,7 +57,7 @@ func (s *site) fill(keys int) {
 	}
 }
 
-// expectRestored insists on the bulk keys, on the first sessions of a ledger with new versions, and on nothing else.
+// expectRestored insists on the bulk keys, on the first sessions of a saver with new versions, and on nothing else.
 func (s *site) expectRestored(bulk int, versions []int64) {
 	s.t.Helper()
 	for i := range bulk {
@@ -220,7 +220,7 @@ func TestATestFleetRestoredFromProductionLeavesItAlone(t *testing.T) {
 
 	// The test fleet has another number of groups, and has never been formed.
 	f := rigtest.New(t, rig.Options{Groups: 3})
-	test := &site{Fleet: f, t: t, ledger: newLedger(t, f), voters: make([][]*rig.Process, 3)}
+	test := &site{Fleet: f, t: t, saver: newSaver(t, f), voters: make([][]*rig.Process, 3)}
 	for v := range f.Config.All() {
 		test.voters[v.Group] = append(test.voters[v.Group], f.Start(f.Home(v.Group, v.Slot)))
 	}

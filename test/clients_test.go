@@ -91,7 +91,7 @@ func TestAPipelineKeepsItsOrderAcrossGroups(t *testing.T) {
 	t.Parallel()
 	f := rigtest.New(t, rig.Options{Groups: 3})
 	f.Boot()
-	client := newLedger(t, f).client
+	client := newSaver(t, f).client
 	// Each try has keys of its own: an election may leave a plain write in doubt.
 	try := 0
 	f.Await("a pipeline is answered in full", func() error {
@@ -154,7 +154,7 @@ func TestRedisTools(t *testing.T) {
 		return err
 	})
 	expectText(t, out, "3 master nodes", "SET:", "GET:", "requests per second")
-	if keys, err := newLedger(t, f).client.DBSize(t.Context()).Result(); err != nil || keys < 500 {
+	if keys, err := newSaver(t, f).client.DBSize(t.Context()).Result(); err != nil || keys < 500 {
 		t.Errorf("the benchmark left %d keys, %v", keys, err)
 	}
 }

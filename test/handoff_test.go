@@ -123,7 +123,7 @@ func TestWrongStorageIsRefusedAndLeftAsItWas(t *testing.T) {
 		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()
 			f := rigtest.New(t, rig.Options{Groups: 2})
-			g := &group{Fleet: f, t: t, voters: f.Boot()[0], ledger: newLedger(t, f)}
+			g := &group{Fleet: f, t: t, voters: f.Boot()[0], saver: newSaver(t, f)}
 			g.save(20)
 			storage := c.storage(g)
 			before := g.Copy(storage)

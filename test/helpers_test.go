@@ -29,7 +29,7 @@ const aWhile = 4 * time.Second
 // A group is a fleet of one group, and a client that remembers what was saved.
 type group struct {
 	*rig.Fleet
-	*ledger
+	*saver
 	t      *testing.T
 	voters []*rig.Process // by slot
 }
@@ -39,7 +39,7 @@ func newGroup(t *testing.T, settings fleet.Settings) *group {
 	t.Helper()
 	t.Parallel()
 	f := rigtest.New(t, rig.Options{Settings: settings})
-	g := &group{Fleet: f, t: t, voters: f.Boot()[0], ledger: newLedger(t, f)}
+	g := &group{Fleet: f, t: t, voters: f.Boot()[0], saver: newSaver(t, f)}
 	g.save(20)
 	return g
 }

@@ -40,7 +40,7 @@ func strainMemory(t *testing.T, o rig.Options, limitMiB int64) {
 	}
 	t.Parallel()
 	f := rigtest.New(t, o)
-	g := &group{Fleet: f, t: t, voters: f.Boot()[0], ledger: newLedger(t, f)}
+	g := &group{Fleet: f, t: t, voters: f.Boot()[0], saver: newSaver(t, f)}
 	g.save(20)
 	for _, stage := range []struct {
 		name string

@@ -27,7 +27,7 @@ func TestMixedBuildsServeUnderLoad(t *testing.T) {
 	f := rigtest.New(t, rig.Options{})
 	ours, theirs := f.Binary, otherBuild(t, f)
 	f.Binary = theirs
-	g := &group{Fleet: f, t: t, voters: f.Boot()[0], ledger: newLedger(t, f)}
+	g := &group{Fleet: f, t: t, voters: f.Boot()[0], saver: newSaver(t, f)}
 	g.save(20)
 	builds := [...]string{theirs, theirs, theirs, theirs, theirs}
 	start := func(slot int) {
@@ -86,7 +86,7 @@ func TestMixedBuildsNeverServeFromTheFirstReleaseAtALaterLevel(t *testing.T) {
 	if exec.Command(theirs, "version").Run() == nil {
 		t.Skip("the other build is not the first release")
 	}
-	g := &group{Fleet: f, t: t, voters: f.Boot()[0], ledger: newLedger(t, f)}
+	g := &group{Fleet: f, t: t, voters: f.Boot()[0], saver: newSaver(t, f)}
 	g.save(20)
 	g.must(direct(t, g.Leader(g.voters...)).Do(t.Context(), "EXPIRED.SUBSCRIBE", "key", "billing").Err())
 	for slot := range g.voters {

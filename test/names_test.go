@@ -17,7 +17,7 @@ import (
 // onNetwork gives a test a serving group on a private network with DNS.
 func onNetwork(t *testing.T, o rig.Options, test func(*group)) {
 	rigtest.OnNetwork(t, o, func(f *rig.Fleet) {
-		g := &group{Fleet: f, t: t, voters: f.Boot()[0], ledger: newLedger(t, f)}
+		g := &group{Fleet: f, t: t, voters: f.Boot()[0], saver: newSaver(t, f)}
 		g.save(20)
 		test(g)
 	})

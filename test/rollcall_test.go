@@ -15,7 +15,7 @@ import (
 func TestFiveEmptyDisksWaitForForm(t *testing.T) {
 	t.Parallel()
 	f := rigtest.New(t, rig.Options{})
-	g := &group{Fleet: f, t: t, voters: make([]*rig.Process, fleet.Slots), ledger: newLedger(t, f)}
+	g := &group{Fleet: f, t: t, voters: make([]*rig.Process, fleet.Slots), saver: newSaver(t, f)}
 	for slot := range fleet.Slots {
 		g.start(f.Home(0, slot))
 	}

@@ -22,7 +22,7 @@ func TestUpRunsAFleetAndBringsItBack(t *testing.T) {
 	// The rig only lends its ports and its patience: up starts from nothing.
 	f := rigtest.New(t, rig.Options{Groups: groups})
 	must(t, os.RemoveAll(f.Config.Dir))
-	sessions := newLedger(t, f)
+	sessions := newSaver(t, f)
 
 	interrupt := up(t, f, "first")
 	sessions.save(20)

@@ -30,7 +30,7 @@ func upgradeAndRollBack(t *testing.T, newer int, command []any) {
 	f := rigtest.New(t, rig.Options{})
 	useLevel := func(level int) { f.Env = []string{fmt.Sprint("MUSTER_FEATURE_LEVEL=", level)} }
 	useLevel(older)
-	g := &group{Fleet: f, t: t, voters: f.Boot()[0], ledger: newLedger(t, f)}
+	g := &group{Fleet: f, t: t, voters: f.Boot()[0], saver: newSaver(t, f)}
 	g.save(20)
 	roll := func(level int, slots ...int) {
 		useLevel(level)
@@ -69,7 +69,7 @@ func TestResizeAndRestoreChangeNothingBeforeTheUpgradeIsDone(t *testing.T) {
 	t.Parallel()
 	f := rigtest.New(t, rig.Options{})
 	f.Env = []string{fmt.Sprint("MUSTER_FEATURE_LEVEL=", session.FirstLevel)}
-	g := &group{Fleet: f, t: t, voters: f.Boot()[0], ledger: newLedger(t, f)}
+	g := &group{Fleet: f, t: t, voters: f.Boot()[0], saver: newSaver(t, f)}
 	g.save(20)
 	backup, settings := filepath.Join(f.Root, "backup"), filepath.Join(f.Config.Dir, "fleet.toml")
 	f.MustRun("backup", "--to", backup)

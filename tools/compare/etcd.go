@@ -16,7 +16,7 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 
 	"example.com/muster/internal/lab/bench"
-	"example.com/muster/internal/lab/bench/ledger"
+	"example.com/muster/internal/lab/bench/oracle"
 )
 
 // etcdInFlight bounds a client's calls, each of which is a goroutine at both ends.
@@ -111,33 +111,33 @@ func (c *etcdClient) Send(r *bench.Request) {
 	c.running.Go(func() {
 		ctx, cancel := context.WithTimeout(context.Background(), c.config.Deadline)
 		defer cancel()
-		var a ledger.Answer
-		if kind == ledger.Read {
+		var a oracle.Answer
+		if kind == oracle.Read {
 			a = c.get(ctx, key)
 		} else {
 			a = c.put(ctx, key, value)
 		}
 		a.Ticket = ticket
-		c.config.Deliver([]ledger.Answer{a})
+		c.config.Deliver([]oracle.Answer{a})
 		<-c.calls
 	})
 }
 
-func (c *etcdClient) get(ctx context.Context, key []byte) ledger.Answer {
+func (c *etcdClient) get(ctx context.Context, key []byte) oracle.Answer {
 	switch reply, err := c.kv().Range(ctx, &pb.RangeRequest{Key: key}); {
 	case err != nil:
-		return ledger.Answer{Outcome: ledger.Unknown}
+		return oracle.Answer{Outcome: oracle.Unknown}
 	case len(reply.Kvs) == 0:
-		return ledger.Answer{Outcome: ledger.Absent}
+		return oracle.Answer{Outcome: oracle.Absent}
 	default:
-		return ledger.Answer{Outcome: ledger.Found, Version: uint64(reply.Kvs[0].ModRevision), Fence: 1, Value: reply.Kvs[0].Value}
+		return oracle.Answer{Outcome: oracle.Found, Version: uint64(reply.Kvs[0].ModRevision), Fence: 1, Value: reply.Kvs[0].Value}
 	}
 }
 
-func (c *etcdClient) put(ctx context.Context, key, value []byte) ledger.Answer {
+func (c *etcdClient) put(ctx context.Context, key, value []byte) oracle.Answer {
 	reply, err := c.kv().Put(ctx, &pb.PutRequest{Key: key, Value: value})
 	if err != nil {
-		return ledger.Answer{Outcome: ledger.Unknown}
+		return oracle.Answer{Outcome: oracle.Unknown}
 	}
-	return ledger.Answer{Outcome: ledger.Saved, Version: uint64(reply.Header.Revision), Fence: 1}
+	return oracle.Answer{Outcome: oracle.Saved, Version: uint64(reply.Header.Revision), Fence: 1}
 }

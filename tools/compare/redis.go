@@ -13,7 +13,7 @@ import (
 	"github.com/redis/go-redis/v9"
 
 	"example.com/muster/internal/lab/bench"
-	"example.com/muster/internal/lab/bench/ledger"
+	"example.com/muster/internal/lab/bench/oracle"
 	"example.com/muster/internal/lab/bench/target"
 	"example.com/muster/internal/store/keyspace"
 )
@@ -147,7 +147,7 @@ type redisClient struct {
 }
 
 type command struct {
-	ticket ledger.Ticket
+	ticket oracle.Ticket
 	key    string
 	value  []byte // empty for a read
 }
@@ -184,7 +184,7 @@ func (c *redisClient) serve() {
 	}
 }
 
-func (c *redisClient) exchange(ctx context.Context, batch []command) []ledger.Answer {
+func (c *redisClient) exchange(ctx context.Context, batch []command) []oracle.Answer {
 	pipe := c.conns[c.master.Load()].Pipeline()
 	for _, cmd := range batch {
 		if len(cmd.value) == 0 {
@@ -197,17 +197,17 @@ func (c *redisClient) exchange(ctx context.Context, batch []command) []ledger.An
 	replies, _ := pipe.Exec(ctx) // each reply has its own error
 	reached, _ := wait.Int()
 
-	answers := make([]ledger.Answer, len(batch))
+	answers := make([]oracle.Answer, len(batch))
 	for i, cmd := range batch {
-		a := ledger.Answer{Ticket: cmd.ticket, Outcome: ledger.Unknown, Fence: 1}
+		a := oracle.Answer{Ticket: cmd.ticket, Outcome: oracle.Unknown, Fence: 1}
 		switch err := replies[i].Err(); {
 		case err == redis.Nil:
-			a.Outcome = ledger.Absent
+			a.Outcome = oracle.Absent
 		case err == nil && len(cmd.value) == 0:
 			a.Value, _ = replies[i].(*redis.StringCmd).Bytes()
-			a.Outcome, a.Version = ledger.Found, ledger.StampOf(a.Value)
+			a.Outcome, a.Version = oracle.Found, oracle.StampOf(a.Value)
 		case err == nil && reached >= copies:
-			a.Outcome, a.Version = ledger.Saved, ledger.StampOf(cmd.value)
+			a.Outcome, a.Version = oracle.Saved, oracle.StampOf(cmd.value)
 		}
 		answers[i] = a
 	}

@@ -3,9 +3,9 @@
 // Operations fall due at random moments that do not depend on the answers, and are timed from
 // those moments, so a store that stalls is charged for all that should have been sent meanwhile.
 //
-// Each group's keys are divided among a few lanes. A lane has its own schedule, ledger and
+// Each group's keys are divided among a few lanes. A lane has its own schedule, oracle and
 // Client. A few pacer goroutines visit all the lanes once a tick, and send what is due; answers
-// are checked by the goroutine that gets them. Read lane.go first, then package ledger.
+// are checked by the goroutine that gets them. Read lane.go first, then package oracle.
 //
 // Rates count commands, so a look-up counts as two operations and a create with three aliases
 // as four. What consumers send in order to get expiry events comes on top of the rate.
@@ -21,7 +21,7 @@ import (
 	"sync"
 	"time"
 
-	"example.com/muster/internal/lab/bench/ledger"
+	"example.com/muster/internal/lab/bench/oracle"
 	"example.com/muster/internal/lab/bench/report"
 )
 
@@ -102,11 +102,11 @@ func (b *Bench) addLane(index, part int, hands []popularity, firstConnection, co
 		prefix: b.keyPrefix(group),
 		group:  group, part: part, parts: len(hands),
 	}}
-	l.ledger = ledger.New(ledger.Config{
+	l.oracle = oracle.New(oracle.Config{
 		Keys: keys, Identity: l.names.identity, FirstStamp: uint64(time.Now().UnixNano()), TTL: b.load.TTL,
 		Aliases: !b.load.Plain,
 	})
-	l.mix = mix{load: &b.load, ledger: l.ledger, popular: hands[part], keys: make([]keyUse, keys)}
+	l.mix = mix{load: &b.load, oracle: l.oracle, popular: hands[part], keys: make([]keyUse, keys)}
 	l.client = b.store.Open(ClientConfig{
 		Group: group, Connections: connections, FirstConnection: firstConnection,
 		Pipeline: b.load.Pipeline, Deadline: b.load.Deadline, Deliver: l.deliver,
@@ -155,7 +155,7 @@ func (b *Bench) Preload(ctx context.Context) error {
 	began := clock()
 	fmt.Fprintf(b.progress, "loading %d groups\n", len(b.load.Groups))
 	var created int64
-	for _, kind := range []ledger.Kind{ledger.Read, ledger.Create} {
+	for _, kind := range []oracle.Kind{oracle.Read, oracle.Create} {
 		sweeps, err := b.sweep(ctx, kind)
 		if err != nil {
 			return err
@@ -232,7 +232,7 @@ func (b *Bench) metered() []int {
 // Verify reads every key back, and returns the verdict on all the answers so far.
 func (b *Bench) Verify(ctx context.Context) (report.Check, error) {
 	var check report.Check
-	sweeps, err := b.sweep(ctx, ledger.Read)
+	sweeps, err := b.sweep(ctx, oracle.Read)
 	for _, s := range sweeps {
 		check.Add(report.Check{ReadBack: s.answered, Live: s.found, Unread: int64(s.keys) - s.answered})
 	}
@@ -262,7 +262,7 @@ func (b *Bench) Remove(ctx context.Context) error {
 	if err := b.awaitIdle(ctx); err != nil {
 		return err
 	}
-	for _, kind := range []ledger.Kind{ledger.Read, ledger.Delete} {
+	for _, kind := range []oracle.Kind{oracle.Read, oracle.Delete} {
 		sweeps, err := b.sweep(ctx, kind)
 		if err != nil {
 			return err

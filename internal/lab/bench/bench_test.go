@@ -11,7 +11,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"example.com/muster/internal/lab/bench/ledger"
+	"example.com/muster/internal/lab/bench/oracle"
 	"example.com/muster/internal/lab/bench/report"
 )
 
@@ -49,7 +49,7 @@ func TestARightStoreRaisesNoAlarm(t *testing.T) {
 		if r.Check.Err() != nil || r.Check.ReadBack != 40 || r.Check.Repeats == 0 {
 			t.Errorf("%q: %v", flags, r.Check)
 		}
-		if s := r.Steps[0]; len(s.Answered) != int(ledger.Kinds) || len(s.Unmet) == 0 {
+		if s := r.Steps[0]; len(s.Answered) != int(oracle.Kinds) || len(s.Unmet) == 0 {
 			t.Errorf("%q: the load was too tame to prove much: %v, %v", flags, s.Answered, s.Unmet)
 		}
 	}

@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"example.com/muster/internal/lab/bench/ledger"
+	"example.com/muster/internal/lab/bench/oracle"
 )
 
 // Callers is a pool of goroutines for all the lanes that share it, like an application's
@@ -25,7 +25,7 @@ type Callers struct {
 //
 // An answer is timed when its call returns, and checked at the lane's next tick, so that
 // thousands of goroutines do not queue for the lane's lock.
-func (all *Callers) Blocking(config ClientConfig, perform func(ctx context.Context, connection int, r *Request) ledger.Answer) Client {
+func (all *Callers) Blocking(config ClientConfig, perform func(ctx context.Context, connection int, r *Request) oracle.Answer) Client {
 	b := &blocking{all: all, config: config, perform: perform, inFlight: make([]int, config.Connections)}
 	b.closing, b.close = context.WithCancel(context.Background())
 	return b
@@ -42,7 +42,7 @@ const (
 type blocking struct {
 	all     *Callers
 	config  ClientConfig
-	perform func(context.Context, int, *Request) ledger.Answer
+	perform func(context.Context, int, *Request) oracle.Answer
 
 	inFlight  []int // by connection
 	turn      int   // the connection for the next request
@@ -50,7 +50,7 @@ type blocking struct {
 	idle, due []*caller
 	unneeded  int // the fewest that have been idle since retired
 	retired   time.Duration
-	answers   []ledger.Answer
+	answers   []oracle.Answer
 
 	mu       sync.Mutex
 	returned []*caller // with answers that have yet to be delivered
@@ -66,9 +66,9 @@ type caller struct {
 	begin      chan struct{}
 	cancel     context.CancelFunc // of its latest context
 	request    Request
-	op         ledger.Op
+	op         oracle.Op
 	connection int
-	answer     ledger.Answer
+	answer     oracle.Answer
 }
 
 func (b *blocking) Room() bool {
@@ -145,7 +145,7 @@ func (b *blocking) Flush() {
 	defer clear(returned)
 
 	for _, c := range returned {
-		b.answers, c.answer = append(b.answers, c.answer), ledger.Answer{}
+		b.answers, c.answer = append(b.answers, c.answer), oracle.Answer{}
 		b.inFlight[c.connection]--
 		b.idle = append(b.idle, c)
 	}

@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"example.com/muster/internal/lab/bench/ledger"
+	"example.com/muster/internal/lab/bench/oracle"
 	"example.com/muster/internal/lab/bench/report"
 )
 
@@ -16,7 +16,7 @@ import (
 const eventGrace = 3 * time.Second
 
 // events consumes expiry events, and checks them. Any event must hold an intact session. One for a key of
-// this shard is judged by its ledger too. The methods of a nil *events do nothing.
+// this shard is judged by its oracle too. The methods of a nil *events do nothing.
 type events struct {
 	bench *Bench
 	store Notifier
@@ -94,7 +94,7 @@ func (e *events) stop() {
 	}
 }
 
-func (e *events) hear(key string, a *ledger.Answer) {
+func (e *events) hear(key string, a *oracle.Answer) {
 	split := strings.LastIndexByte(key, ':') + 1
 	group, ours := e.groups[key[:split]]
 	rank, err := strconv.Atoi(key[split:])
@@ -102,7 +102,7 @@ func (e *events) hear(key string, a *ledger.Answer) {
 		return
 	}
 	identity := keyNames{group: group, parts: 1}.identity(rank)
-	if a.Outcome != ledger.Found || !ledger.Intact(a.Value, identity) {
+	if a.Outcome != oracle.Found || !oracle.Intact(a.Value, identity) {
 		e.add(wrong("%s: its expiry event is damaged", key))
 		return
 	}
@@ -111,7 +111,7 @@ func (e *events) hear(key string, a *ledger.Answer) {
 	if l := e.lanes[[2]int{group, rank % parts}]; l != nil {
 		l.mu.Lock()
 		defer l.mu.Unlock()
-		if err := l.ledger.Expired(rank/parts, a, clock()); err != nil {
+		if err := l.oracle.Expired(rank/parts, a, clock()); err != nil {
 			l.check.Add(wrong("%s: %v", key, err))
 		}
 	}

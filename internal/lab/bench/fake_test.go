@@ -10,7 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"example.com/muster/internal/lab/bench/ledger"
+	"example.com/muster/internal/lab/bench/oracle"
 	"example.com/muster/internal/store/session"
 )
 
@@ -27,13 +27,13 @@ type fakeStore struct {
 	forgetsIDs, dropsWrites, fastClock, losesEvents bool
 
 	progress strings.Builder // what the generator has said
-	expired  atomic.Pointer[func(string, *ledger.Answer)]
+	expired  atomic.Pointer[func(string, *oracle.Answer)]
 }
 
 func (f *fakeStore) Subscribe(context.Context, string) error   { return nil }
 func (f *fakeStore) Unsubscribe(context.Context, string) error { return nil }
 
-func (f *fakeStore) Consume(ctx context.Context, _ string, expired func(string, *ledger.Answer)) error {
+func (f *fakeStore) Consume(ctx context.Context, _ string, expired func(string, *oracle.Answer)) error {
 	f.expired.Store(&expired)
 	<-ctx.Done()
 	return ctx.Err()
@@ -54,7 +54,7 @@ var consumer = []byte("consumer")
 
 type fakeClient struct {
 	*fakeStore
-	deliver func([]ledger.Answer)
+	deliver func([]oracle.Answer)
 	store   *session.Store
 	events  []event
 	sent    int // in this tick
@@ -108,18 +108,18 @@ func (c *fakeClient) passOnExpiries() {
 
 func (c *fakeClient) Send(r *Request) {
 	ticket, op := r.Ticket, c.translate(r)
-	answer := func(a ledger.Answer) {
+	answer := func(a oracle.Answer) {
 		a.Ticket = ticket
-		c.later(1, func() { c.deliver([]ledger.Answer{a}) })
+		c.later(1, func() { c.deliver([]oracle.Answer{a}) })
 	}
 	c.sent++
 	switch luck := rand.Float64(); {
 	case luck < c.loss || c.capacity > 0 && c.sent > c.capacity:
-		answer(ledger.Answer{Outcome: ledger.TryAgain})
+		answer(oracle.Answer{Outcome: oracle.TryAgain})
 	case luck < 2*c.loss:
-		c.later(1, func() { c.apply(op); answer(ledger.Answer{Outcome: ledger.Unknown}) })
+		c.later(1, func() { c.apply(op); answer(oracle.Answer{Outcome: oracle.Unknown}) })
 	case luck < 3*c.loss:
-		answer(ledger.Answer{Outcome: ledger.Lost})
+		answer(oracle.Answer{Outcome: oracle.Lost})
 		c.later(20, func() { c.apply(op) })
 	default:
 		c.later(1, func() { answer(c.apply(op)) })
@@ -133,7 +133,7 @@ func (c *fakeClient) translate(r *Request) *session.Op {
 	if r.ByAlias || reserves(r.Op) {
 		labels = labels.Append(session.Label{Kind: session.Tag, Name: []byte("life"), Value: life})
 	}
-	if r.Kind == ledger.Read {
+	if r.Kind == oracle.Read {
 		return &session.Op{Kind: session.Get, Key: slices.Clone(r.Name), Labels: labels}
 	}
 	op := &session.Op{
@@ -141,7 +141,7 @@ func (c *fakeClient) translate(r *Request) *session.Op {
 		Key:  slices.Clone(r.Name), Value: slices.Clone(r.Value), Flags: session.WithValue,
 		Owner: append(life, byte(r.Owner)), Fence: r.Fence, Labels: labels,
 	}
-	if r.Kind == ledger.Expire {
+	if r.Kind == oracle.Expire {
 		op.TTL = r.TTL
 	}
 	if !c.forgetsIDs && !reserves(r.Op) {
@@ -161,25 +161,25 @@ func (c *fakeClient) run(op *session.Op, answer func(*session.Result)) {
 	c.store.Run(&batch, answer)
 }
 
-func (c *fakeClient) apply(op *session.Op) (a ledger.Answer) {
+func (c *fakeClient) apply(op *session.Op) (a oracle.Answer) {
 	if c.dropsWrites && op.Kind == session.Update && rand.IntN(100) == 0 {
-		return ledger.Answer{Outcome: ledger.Saved, Version: 1 << 40, Fence: op.Fence}
+		return oracle.Answer{Outcome: oracle.Saved, Version: 1 << 40, Fence: op.Fence}
 	}
 	c.run(op, func(r *session.Result) {
-		a = ledger.Answer{Version: r.Version, Fence: r.Fence}
-		a.Outcome = [...]ledger.Outcome{ledger.Saved, ledger.Exists, ledger.NotFound, ledger.Fenced}[r.Status]
+		a = oracle.Answer{Version: r.Version, Fence: r.Fence}
+		a.Outcome = [...]oracle.Outcome{oracle.Saved, oracle.Exists, oracle.NotFound, oracle.Fenced}[r.Status]
 		if op.Kind == session.Get && r.Status == session.OK {
 			a = describe(&r.Session)
 		} else if op.Kind == session.Get {
-			a.Outcome = ledger.Absent
+			a.Outcome = oracle.Absent
 		}
 	})
 	return a
 }
 
-func describe(s *session.Session) ledger.Answer {
-	return ledger.Answer{
-		Outcome: ledger.Found, Version: s.Version, Fence: s.Fence, Value: slices.Clone(s.Value),
-		Life: binary.BigEndian.Uint64(s.Owner), Owner: ledger.Owner(s.Owner[8]),
+func describe(s *session.Session) oracle.Answer {
+	return oracle.Answer{
+		Outcome: oracle.Found, Version: s.Version, Fence: s.Fence, Value: slices.Clone(s.Value),
+		Life: binary.BigEndian.Uint64(s.Owner), Owner: oracle.Owner(s.Owner[8]),
 	}
 }

@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"example.com/muster/internal/lab/bench/ledger"
+	"example.com/muster/internal/lab/bench/oracle"
 	"example.com/muster/internal/lab/bench/report"
 )
 
@@ -29,7 +29,7 @@ type lane struct {
 	names  keyNames
 
 	mu       sync.Mutex // held for a tick's requests or a read's answers, never across a system call
-	ledger   *ledger.Ledger
+	oracle   *oracle.Oracle
 	mix      mix
 	schedule schedule
 	sweep    *sweep // nil unless one is under way
@@ -72,16 +72,16 @@ func (l *lane) sendArrivals(now time.Duration) {
 	for s := &l.schedule; !s.over() && s.due <= now; {
 		switch {
 		case now-s.due > l.load.Deadline:
-			kind := ledger.Update
+			kind := oracle.Update
 			if l.mix.reads() {
-				kind = ledger.Read
+				kind = oracle.Read
 			}
-			l.samples.add(sample{due: s.due, took: now - s.due, kind: kind, commands: 1, outcome: ledger.Unsent})
+			l.samples.add(sample{due: s.due, took: now - s.due, kind: kind, commands: 1, outcome: oracle.Unsent})
 			s.advance(1)
-		case l.ledger.Span() < maxSpan && l.client.Room():
+		case l.oracle.Span() < maxSpan && l.client.Room():
 			kind, key := l.mix.choose(now)
 			op := l.begin(kind, key, s.due, now)
-			op.ByAlias = kind == ledger.Read && !l.load.Plain && rand.Float64() < l.load.Lookups
+			op.ByAlias = kind == oracle.Read && !l.load.Plain && rand.Float64() < l.load.Lookups
 			l.send(op)
 			s.advance(commandsOf(op))
 		default:
@@ -93,10 +93,10 @@ func (l *lane) sendArrivals(now time.Duration) {
 func (l *lane) sendRetries(now time.Duration) {
 	for len(l.retries) > 0 && l.retries[0].at <= now {
 		r := l.retries[0]
-		switch op := l.ledger.Op(r.ticket); {
+		switch op := l.oracle.Op(r.ticket); {
 		case now-op.Due > l.deadline():
 			l.retries.dropFirst()
-			l.finish(op, &ledger.Answer{Ticket: r.ticket, Outcome: r.last}, now)
+			l.finish(op, &oracle.Answer{Ticket: r.ticket, Outcome: r.last}, now)
 		case l.client.Room():
 			l.retries.dropFirst()
 			l.send(op)
@@ -106,18 +106,18 @@ func (l *lane) sendRetries(now time.Duration) {
 	}
 }
 
-func (l *lane) begin(kind ledger.Kind, key int, due, now time.Duration) *ledger.Op {
-	op := l.ledger.Begin(kind, key, now)
+func (l *lane) begin(kind oracle.Kind, key int, due, now time.Duration) *oracle.Op {
+	op := l.oracle.Begin(kind, key, now)
 	op.Due = due
 	return op
 }
 
 // reserves reports whether an operation is a create with aliases. The Go client lets
 // its caller choose no ID for one, so it cannot be repeated once it may have been applied.
-func reserves(op *ledger.Op) bool { return op.Kind == ledger.Create && op.Life != 0 }
+func reserves(op *oracle.Op) bool { return op.Kind == oracle.Create && op.Life != 0 }
 
 // commandsOf returns how many commands an operation takes. If it is more than one, they take two steps.
-func commandsOf(op *ledger.Op) int {
+func commandsOf(op *oracle.Op) int {
 	switch {
 	case op.ByAlias:
 		return 2
@@ -127,27 +127,27 @@ func commandsOf(op *ledger.Op) int {
 	return 1
 }
 
-func (l *lane) send(op *ledger.Op) {
+func (l *lane) send(op *oracle.Op) {
 	r := &l.request
 	r.Op, r.Name, r.Value, r.TTL = op, l.names.appendName(r.Name[:0], op.Key), r.Value[:0], l.load.TTL
 	r.Deadline = op.Due + l.deadline()
-	if op.Kind != ledger.Read && op.Kind != ledger.Delete {
-		r.Value = ledger.AppendValue(r.Value, l.names.identity(op.Key), op.Stamp, l.load.ValueSize)
+	if op.Kind != oracle.Read && op.Kind != oracle.Delete {
+		r.Value = oracle.AppendValue(r.Value, l.names.identity(op.Key), op.Stamp, l.load.ValueSize)
 	}
 	l.client.Send(r)
 }
 
 // deliver takes answers from the client.
-func (l *lane) deliver(answers []ledger.Answer) {
+func (l *lane) deliver(answers []oracle.Answer) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	delivered, wrote := clock(), time.Duration(0)
 	for i := range answers {
 		a := &answers[i]
 		now := cmp.Or(a.At, delivered)
-		op := l.ledger.Op(a.Ticket)
+		op := l.oracle.Op(a.Ticket)
 		op.Doubtful = op.Doubtful || a.Outcome.Doubtful()
-		if op.Kind != ledger.Read && a.Outcome.Final() {
+		if op.Kind != oracle.Read && a.Outcome.Final() {
 			wrote = max(wrote, now)
 		}
 		if l.mayRetry(a.Outcome) && !(op.Doubtful && reserves(op)) {
@@ -162,14 +162,14 @@ func (l *lane) deliver(answers []ledger.Answer) {
 }
 
 // mayRetry does not repeat a timed operation that the Go client has shed: that is a failure.
-func (l *lane) mayRetry(o ledger.Outcome) bool {
-	patient := l.sweep != nil || !l.load.NoRetry && o != ledger.Overloaded
-	return o == ledger.Moved || patient && (o.Refused() || o.Doubtful())
+func (l *lane) mayRetry(o oracle.Outcome) bool {
+	patient := l.sweep != nil || !l.load.NoRetry && o != oracle.Overloaded
+	return o == oracle.Moved || patient && (o.Refused() || o.Doubtful())
 }
 
-func (l *lane) tryAgain(op *ledger.Op, last ledger.Outcome, now time.Duration) {
+func (l *lane) tryAgain(op *oracle.Op, last oracle.Outcome, now time.Duration) {
 	at := now
-	if last.Refused() && last != ledger.Moved {
+	if last.Refused() && last != oracle.Moved {
 		op.Busy = min(op.Busy+1, backoffLengths)
 		length := backoff << (op.Busy - 1)
 		at += length/2 + rand.N(length)
@@ -178,8 +178,8 @@ func (l *lane) tryAgain(op *ledger.Op, last ledger.Outcome, now time.Duration) {
 	l.samples.add(sample{due: op.Due, retry: true})
 }
 
-func (l *lane) finish(op *ledger.Op, a *ledger.Answer, now time.Duration) {
-	if err := l.ledger.Finish(a, now); err != nil {
+func (l *lane) finish(op *oracle.Op, a *oracle.Answer, now time.Duration) {
+	if err := l.oracle.Finish(a, now); err != nil {
 		l.check.Add(wrong("%s: %v", l.names.appendName(nil, op.Key), err))
 	}
 	final := a.Outcome.Final()
@@ -189,24 +189,24 @@ func (l *lane) finish(op *ledger.Op, a *ledger.Answer, now time.Duration) {
 	if op.Repeat {
 		return
 	}
-	if op.Kind != ledger.Read && op.Kind != ledger.Update {
+	if op.Kind != oracle.Read && op.Kind != oracle.Update {
 		l.mix.changed(op.Key, now)
 	}
-	if op.Kind == ledger.Expire && a.Outcome == ledger.Saved && op.Life != 0 && l.ledger.Doomed(op.Key) {
+	if op.Kind == oracle.Expire && a.Outcome == oracle.Saved && op.Life != 0 && l.oracle.Doomed(op.Key) {
 		l.check.Events.Owed = append(l.check.Events.Owed, fingerprint(l.names.identity(op.Key), op.Life))
 	}
 	if l.sweep != nil {
 		if op.Doubtful && reserves(op) && now-op.Due < sweepDeadline { // a new create takes its place
-			l.retries.add(retry{l.begin(ledger.Create, op.Key, op.Due, now).Ticket, now, ledger.Unsent})
+			l.retries.add(retry{l.begin(oracle.Create, op.Key, op.Due, now).Ticket, now, oracle.Unsent})
 		} else {
 			l.sweep.note(a)
 		}
 		return
 	}
 	l.samples.add(sample{due: op.Due, took: now - op.Due, kind: op.Kind, commands: commandsOf(op), outcome: a.Outcome})
-	if final && op.Kind != ledger.Read && !reserves(op) && rand.Float64() < l.load.Repeats {
+	if final && op.Kind != oracle.Read && !reserves(op) && rand.Float64() < l.load.Repeats {
 		l.check.Repeats++
-		l.retries.add(retry{l.ledger.Repeat(op).Ticket, now, ledger.Unsent})
+		l.retries.add(retry{l.oracle.Repeat(op).Ticket, now, oracle.Unsent})
 	}
 }
 
@@ -226,12 +226,12 @@ func (l *lane) settle(t time.Duration) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.samples.handOver()
-	return (l.schedule.over() || l.schedule.due >= t) && (l.ledger.Span() == 0 || l.ledger.Oldest().Due >= t)
+	return (l.schedule.over() || l.schedule.due >= t) && (l.oracle.Span() == 0 || l.oracle.Oldest().Due >= t)
 }
 
 // idle reports whether the lane has nothing left to send or to wait for.
 func (l *lane) idle() bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.schedule.over() && l.ledger.Span() == 0 && (l.sweep == nil || l.sweep.over())
+	return l.schedule.over() && l.oracle.Span() == 0 && (l.sweep == nil || l.sweep.over())
 }

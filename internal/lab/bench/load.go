@@ -8,7 +8,7 @@ import (
 	"strings"
 	"time"
 
-	"example.com/muster/internal/lab/bench/ledger"
+	"example.com/muster/internal/lab/bench/oracle"
 )
 
 const (
@@ -67,8 +67,8 @@ func (l *Load) check(groups int) error {
 	switch {
 	case l.Sessions < l.Shard.Of*maxLanes:
 		return fmt.Errorf("--sessions must be at least %d", l.Shard.Of*maxLanes)
-	case l.ValueSize < ledger.MinValueSize || l.ValueSize > maxValueSize:
-		return fmt.Errorf("--value-size must be from %d to %d", ledger.MinValueSize, maxValueSize)
+	case l.ValueSize < oracle.MinValueSize || l.ValueSize > maxValueSize:
+		return fmt.Errorf("--value-size must be from %d to %d", oracle.MinValueSize, maxValueSize)
 	case min(l.Skew, l.Reads, l.Writes, l.Updates, l.Handovers, l.Creates, l.Deletes, l.Expiries) < 0:
 		return errors.New("--skew and the weights cannot be negative")
 	case l.Reads+l.Writes == 0 || l.writeWeights() == 0:

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"example.com/muster/internal/lab/bench/ledger"
+	"example.com/muster/internal/lab/bench/oracle"
 )
 
 // expiryGrace is how long after its deadline a session is expected to be gone.
@@ -47,7 +47,7 @@ func (p popularity) draw() int {
 // often have a new fence in flight, and five times as many writes would be cheap failures.
 type mix struct {
 	load    *Load
-	ledger  *ledger.Ledger
+	oracle  *oracle.Oracle
 	popular popularity
 	keys    []keyUse
 	// The keys to create again: those deleted, and those that will have expired by some time.
@@ -66,50 +66,50 @@ type vacancy struct {
 
 func (m *mix) reads() bool { return rand.Float64() < m.load.readShare() }
 
-func (m *mix) choose(now time.Duration) (ledger.Kind, int) {
+func (m *mix) choose(now time.Duration) (oracle.Kind, int) {
 	if m.reads() {
-		return ledger.Read, m.popular.draw()
+		return oracle.Read, m.popular.draw()
 	}
 	switch kind := m.writeKind(); kind {
-	case ledger.Update:
-	case ledger.Create:
+	case oracle.Update:
+	case oracle.Create:
 		if key, ok := m.vacant(now); ok {
 			return m.change(kind, key)
 		}
 	default:
 		key := rand.IntN(len(m.keys))
-		crowded := kind != ledger.Handover && m.deleted.len()+m.expiring.len() > len(m.keys)/4
+		crowded := kind != oracle.Handover && m.deleted.len()+m.expiring.len() > len(m.keys)/4
 		if !crowded && !m.keys[key].changing && !m.ended(key) {
 			return m.change(kind, key)
 		}
 	}
 	key := m.popular.draw()
-	if m.ledger.Absent(key) && !m.keys[key].changing {
-		return m.change(ledger.Create, key)
+	if m.oracle.Absent(key) && !m.keys[key].changing {
+		return m.change(oracle.Create, key)
 	}
-	return ledger.Update, key
+	return oracle.Update, key
 }
 
-func (m *mix) writeKind() ledger.Kind {
+func (m *mix) writeKind() oracle.Kind {
 	l := m.load
 	x := rand.Float64() * l.writeWeights()
 	for kind, weight := range [...]float64{
-		ledger.Create: l.Creates, ledger.Handover: l.Handovers, ledger.Delete: l.Deletes, ledger.Expire: l.Expiries,
+		oracle.Create: l.Creates, oracle.Handover: l.Handovers, oracle.Delete: l.Deletes, oracle.Expire: l.Expiries,
 	} {
 		if x -= weight; x < 0 {
-			return ledger.Kind(kind)
+			return oracle.Kind(kind)
 		}
 	}
-	return ledger.Update
+	return oracle.Update
 }
 
-func (m *mix) change(kind ledger.Kind, key int) (ledger.Kind, int) {
+func (m *mix) change(kind oracle.Kind, key int) (oracle.Kind, int) {
 	m.keys[key].changing = true
 	return kind, key
 }
 
 // ended reports whether a key's session is gone or on its way.
-func (m *mix) ended(key int) bool { return m.ledger.Absent(key) || m.ledger.Mortal(key) }
+func (m *mix) ended(key int) bool { return m.oracle.Absent(key) || m.oracle.Mortal(key) }
 
 // vacant returns a key that is due to be created again.
 func (m *mix) vacant(now time.Duration) (int, bool) {
@@ -133,7 +133,7 @@ func (m *mix) changed(key int, now time.Duration) {
 		return
 	}
 	use.listed = true
-	if m.ledger.Absent(key) {
+	if m.oracle.Absent(key) {
 		m.deleted.push(vacancy{key, now})
 	} else {
 		m.expiring.push(vacancy{key, now + m.load.TTL + expiryGrace})

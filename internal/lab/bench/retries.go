@@ -4,13 +4,13 @@ import (
 	"container/heap"
 	"time"
 
-	"example.com/muster/internal/lab/bench/ledger"
+	"example.com/muster/internal/lab/bench/oracle"
 )
 
 type retry struct {
-	ticket ledger.Ticket
+	ticket oracle.Ticket
 	at     time.Duration
-	last   ledger.Outcome
+	last   oracle.Outcome
 }
 
 // retries is a heap with the earliest first.

@@ -3,7 +3,7 @@ package bench
 import (
 	"time"
 
-	"example.com/muster/internal/lab/bench/ledger"
+	"example.com/muster/internal/lab/bench/oracle"
 )
 
 // A lane hands its samples to the tally when it has this many, or has had them this long.
@@ -16,8 +16,8 @@ const (
 type sample struct {
 	due, took time.Duration
 	commands  int
-	kind      ledger.Kind
-	outcome   ledger.Outcome
+	kind      oracle.Kind
+	outcome   oracle.Outcome
 	retry     bool
 }
 

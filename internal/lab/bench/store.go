@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"example.com/muster/internal/lab/bench/ledger"
+	"example.com/muster/internal/lab/bench/oracle"
 )
 
 // Store is the system under load. Package target makes a Muster fleet into one.
@@ -23,7 +23,7 @@ type Notifier interface {
 	Subscribe(ctx context.Context, name string) error
 	Unsubscribe(ctx context.Context, name string) error
 	// Consume describes each session that expires as a read would, until ctx ends or it fails.
-	Consume(ctx context.Context, name string, expired func(key string, a *ledger.Answer)) error
+	Consume(ctx context.Context, name string, expired func(key string, a *oracle.Answer)) error
 }
 
 // ClientConfig describes a Client.
@@ -37,7 +37,7 @@ type ClientConfig struct {
 	Deadline        time.Duration // after which a silent connection is given up
 	// Deliver takes exactly one answer for each request sent. It keeps nothing, and may be called
 	// from any goroutine, but not from within Room or Send.
-	Deliver func([]ledger.Answer)
+	Deliver func([]oracle.Answer)
 }
 
 // Client sends requests to one group. Its methods are called from one goroutine and never block.
@@ -53,7 +53,7 @@ type Client interface {
 
 // Request is one attempt at an operation.
 type Request struct {
-	*ledger.Op
+	*oracle.Op
 	Name     []byte // of the key
 	Value    []byte
 	TTL      time.Duration // for an Expire

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"time"
 
-	"example.com/muster/internal/lab/bench/ledger"
+	"example.com/muster/internal/lab/bench/oracle"
 )
 
 const (
@@ -18,7 +18,7 @@ const (
 
 // sweep visits every key of a lane once, as fast as the store answers, and is not timed.
 type sweep struct {
-	kind            ledger.Kind // Read; Create, for the keys that are absent; or Delete, for the rest
+	kind            oracle.Kind // Read; Create, for the keys that are absent; or Delete, for the rest
 	next, keys      int
 	answered, found int64
 	lastSent        time.Duration
@@ -27,14 +27,14 @@ type sweep struct {
 
 func (s *sweep) over() bool { return s.next == s.keys || s.err != nil }
 
-func (s *sweep) note(a *ledger.Answer) {
+func (s *sweep) note(a *oracle.Answer) {
 	switch {
-	case a.Outcome == ledger.Found:
+	case a.Outcome == oracle.Found:
 		s.found++
 		s.answered++
 	case a.Outcome.Final():
 		s.answered++
-	case s.err == nil && a.Outcome == ledger.Rejected:
+	case s.err == nil && a.Outcome == oracle.Rejected:
 		s.err = errors.New(string(a.Value))
 	case s.err == nil:
 		s.err = fmt.Errorf("no answer in %v (%v); see muster status", sweepDeadline, a.Outcome)
@@ -43,16 +43,16 @@ func (s *sweep) note(a *ledger.Answer) {
 
 func (l *lane) sendSweep(now time.Duration) {
 	window := min(sweepWindow, sweepBytes/l.load.ValueSize)
-	for s := l.sweep; !s.over() && l.ledger.Span() < window; s.next++ {
+	for s := l.sweep; !s.over() && l.oracle.Span() < window; s.next++ {
 		switch {
-		case s.kind == ledger.Create && !l.ledger.Absent(s.next):
+		case s.kind == oracle.Create && !l.oracle.Absent(s.next):
 			l.mix.changed(s.next, now) // an earlier run may have left it to expire
-		case s.kind == ledger.Delete && l.ledger.Absent(s.next):
+		case s.kind == oracle.Delete && l.oracle.Absent(s.next):
 		case l.client.Room():
 			s.lastSent = now
 			l.send(l.begin(s.kind, s.next, now, now))
 		case now-s.lastSent > sweepDeadline:
-			s.note(&ledger.Answer{Outcome: ledger.Unsent})
+			s.note(&oracle.Answer{Outcome: oracle.Unsent})
 		default:
 			return
 		}
@@ -60,7 +60,7 @@ func (l *lane) sendSweep(now time.Duration) {
 }
 
 // sweep runs a sweep in every lane, and returns them once all are over.
-func (b *Bench) sweep(ctx context.Context, kind ledger.Kind) ([]*sweep, error) {
+func (b *Bench) sweep(ctx context.Context, kind oracle.Kind) ([]*sweep, error) {
 	var sweeps []*sweep
 	b.eachLane(func(l *lane) {
 		l.sweep = &sweep{kind: kind, keys: len(l.mix.keys), lastSent: clock()}

@@ -4,7 +4,7 @@ import (
 	"sync"
 	"time"
 
-	"example.com/muster/internal/lab/bench/ledger"
+	"example.com/muster/internal/lab/bench/oracle"
 	"example.com/muster/internal/lab/bench/report"
 )
 
@@ -33,7 +33,7 @@ type tally struct {
 
 	mu     sync.Mutex
 	result report.Result
-	counts [][ledger.Kinds][ledger.Outcomes]int64 // for each step
+	counts [][oracle.Kinds][oracle.Outcomes]int64 // for each step
 }
 
 func newTally(load *Load, steps []Step, share float64, start time.Duration) *tally {
@@ -49,7 +49,7 @@ func newTally(load *Load, steps []Step, share float64, start time.Duration) *tal
 			Answered: map[string]int64{}, Unmet: map[string]int64{}, Failed: map[string]int64{},
 		})
 	}
-	t.end, t.counts = start+length, make([][ledger.Kinds][ledger.Outcomes]int64, len(steps))
+	t.end, t.counts = start+length, make([][oracle.Kinds][oracle.Outcomes]int64, len(steps))
 	for at := time.Duration(0); at < length; at += time.Second {
 		t.result.Timeline = append(t.result.Timeline, report.Second{Writes: report.Coarse()})
 	}
@@ -92,7 +92,7 @@ func (t *tally) record(group *report.Group, s sample) {
 	case s.outcome.Refused():
 		step.Refusals.Record(s.took)
 	case s.outcome.Final() && s.took > t.deadline:
-		s.outcome = ledger.Late
+		s.outcome = oracle.Late
 	}
 	t.counts[i][s.kind][s.outcome]++
 	if s.outcome.Final() {
@@ -104,9 +104,9 @@ func (t *tally) record(group *report.Group, s sample) {
 		s.took = max(s.took, t.deadline)
 	}
 	switch {
-	case s.kind == ledger.Read && s.commands > 1:
+	case s.kind == oracle.Read && s.commands > 1:
 		step.Lookups.Record(s.took)
-	case s.kind == ledger.Read:
+	case s.kind == oracle.Read:
 		step.Reads.Record(s.took)
 	case s.commands > 1:
 		step.Creates.Record(s.took)
@@ -134,8 +134,8 @@ func (t *tally) finish() *report.Result {
 		}
 	}
 	for i, counts := range t.counts {
-		for kind := range ledger.Kinds {
-			for outcome := range ledger.Outcomes {
+		for kind := range oracle.Kinds {
+			for outcome := range oracle.Outcomes {
 				count(&t.result.Steps[i], kind, outcome, counts[kind][outcome])
 			}
 		}
@@ -143,7 +143,7 @@ func (t *tally) finish() *report.Result {
 	return &t.result
 }
 
-func count(step *report.Step, kind ledger.Kind, outcome ledger.Outcome, n int64) {
+func count(step *report.Step, kind oracle.Kind, outcome oracle.Outcome, n int64) {
 	if n == 0 {
 		return
 	}

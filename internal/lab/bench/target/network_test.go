@@ -16,7 +16,7 @@ import (
 )
 
 // Deadlines are shorter than a failover and the client's bound is small, so many calls
-// fail, in every way. The ledger holds the client to each error: a write that it said
+// fail, in every way. The oracle holds the client to each error: a write that it said
 // was not applied must never be seen.
 func TestErrorsStayTrueWhileLeadersAreCutOff(t *testing.T) { cutOffLeaders(t, "--plain") }
 

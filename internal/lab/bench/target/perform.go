@@ -12,29 +12,29 @@ import (
 
 	"example.com/muster/client"
 	"example.com/muster/internal/lab/bench"
-	"example.com/muster/internal/lab/bench/ledger"
+	"example.com/muster/internal/lab/bench/oracle"
 )
 
-// ownerNames has the name of each ledger.Owner, and ownerNumbers the reverse.
-var ownerNames, ownerNumbers = func() (names [ledger.Owners]string, numbers map[string]ledger.Owner) {
-	numbers = map[string]ledger.Owner{}
+// ownerNames has the name of each oracle.Owner, and ownerNumbers the reverse.
+var ownerNames, ownerNumbers = func() (names [oracle.Owners]string, numbers map[string]oracle.Owner) {
+	numbers = map[string]oracle.Owner{}
 	for n := range names {
 		names[n] = "amf-" + strconv.Itoa(n)
-		numbers[names[n]] = ledger.Owner(n)
+		numbers[names[n]] = oracle.Owner(n)
 	}
 	return names, numbers
 }()
 
 // perform makes one call. A write's ID is its stamp, so that the generator can send it again.
-func perform(ctx context.Context, store *client.Store[[]byte], r *bench.Request) ledger.Answer {
+func perform(ctx context.Context, store *client.Store[[]byte], r *bench.Request) oracle.Answer {
 	key := string(r.Name)
-	if r.Kind == ledger.Read {
+	if r.Kind == oracle.Read {
 		return read(ctx, store, key, r.Op)
 	}
 	var stamp client.Stamp
 	var err error
 	switch id, fence := client.ID(strconv.FormatUint(r.Stamp, 16)), int64(r.Fence); r.Kind {
-	case ledger.Create:
+	case oracle.Create:
 		options := []client.Option{id}
 		if r.Life != 0 {
 			options = []client.Option{client.TTL(bench.Lifetime)}
@@ -43,19 +43,19 @@ func perform(ctx context.Context, store *client.Store[[]byte], r *bench.Request)
 			}
 		}
 		stamp, err = store.Create(ctx, key, ownerNames[r.Owner], r.Value, options...)
-	case ledger.Update:
+	case oracle.Update:
 		stamp, err = store.Update(ctx, key, fence, r.Value, id)
-	case ledger.Expire:
+	case oracle.Expire:
 		stamp, err = store.Update(ctx, key, fence, r.Value, client.TTL(r.TTL), id)
-	case ledger.Handover:
+	case oracle.Handover:
 		stamp, err = store.HandoverWith(ctx, key, fence, ownerNames[r.Owner], r.Value, id)
-	case ledger.Delete:
+	case oracle.Delete:
 		stamp, err = store.Delete(ctx, key, fence, id)
 	}
 	if err != nil {
 		return failure(err)
 	}
-	return ledger.Answer{Outcome: ledger.Saved, Version: uint64(stamp.Version), Fence: uint64(stamp.Fence)}
+	return oracle.Answer{Outcome: oracle.Saved, Version: uint64(stamp.Version), Fence: uint64(stamp.Fence)}
 }
 
 var aliasKinds = [bench.Aliases]string{"bench:ip:", "bench:teid:", "bench:guti:"}
@@ -82,7 +82,7 @@ func lifeOf(s client.Info) (life uint64, ok bool) {
 	return life, err == nil
 }
 
-func read(ctx context.Context, store *client.Store[[]byte], key string, op *ledger.Op) ledger.Answer {
+func read(ctx context.Context, store *client.Store[[]byte], key string, op *oracle.Op) oracle.Answer {
 	var s client.Session[[]byte]
 	var err error
 	if op.ByAlias {
@@ -92,56 +92,56 @@ func read(ctx context.Context, store *client.Store[[]byte], key string, op *ledg
 	}
 	switch {
 	case errors.Is(err, client.ErrNotFound):
-		return ledger.Answer{Outcome: ledger.Absent}
+		return oracle.Answer{Outcome: oracle.Absent}
 	case err != nil:
 		return failure(err)
 	case s.Key != key:
-		return ledger.Answer{Outcome: ledger.Garbled}
+		return oracle.Answer{Outcome: oracle.Garbled}
 	}
 	return found(s)
 }
 
-func found(s client.Session[[]byte]) ledger.Answer {
+func found(s client.Session[[]byte]) oracle.Answer {
 	life, ok := lifeOf(s.Info)
 	if !ok || life != 0 && s.TTL == client.Forever {
-		return ledger.Answer{Outcome: ledger.Garbled}
+		return oracle.Answer{Outcome: oracle.Garbled}
 	}
 	owner, known := ownerNumbers[s.Owner]
 	if !known {
-		owner = ledger.Owners // which owns nothing
+		owner = oracle.Owners // which owns nothing
 	}
-	return ledger.Answer{
-		Outcome: ledger.Found, Value: s.Value, Version: uint64(s.Version), Fence: uint64(s.Fence),
+	return oracle.Answer{
+		Outcome: oracle.Found, Value: s.Value, Version: uint64(s.Version), Fence: uint64(s.Fence),
 		Owner: owner, Life: life, Expires: s.TTL != client.Forever && s.TTL < bench.Lifetime/2,
 	}
 }
 
-// outcomes takes the client at its word: the ledger checks that a write which
+// outcomes takes the client at its word: the oracle checks that a write which
 // failed with any error but ErrUnknown is never seen.
 var outcomes = []struct {
 	err     error
-	outcome ledger.Outcome
+	outcome oracle.Outcome
 }{
-	{client.ErrOverloaded, ledger.Overloaded},
-	{client.ErrFenced, ledger.Fenced},
-	{client.ErrNotFound, ledger.NotFound},
-	{client.ErrExists, ledger.Exists},
-	{client.ErrConflict, ledger.Conflict},
-	{client.ErrUnknown, ledger.Unknown},
-	{client.ErrUnavailable, ledger.Unavailable},
-	{client.ErrFull, ledger.Rejected},
-	{client.ErrRejected, ledger.Rejected},
+	{client.ErrOverloaded, oracle.Overloaded},
+	{client.ErrFenced, oracle.Fenced},
+	{client.ErrNotFound, oracle.NotFound},
+	{client.ErrExists, oracle.Exists},
+	{client.ErrConflict, oracle.Conflict},
+	{client.ErrUnknown, oracle.Unknown},
+	{client.ErrUnavailable, oracle.Unavailable},
+	{client.ErrFull, oracle.Rejected},
+	{client.ErrRejected, oracle.Rejected},
 }
 
-func failure(err error) ledger.Answer {
+func failure(err error) oracle.Answer {
 	for _, o := range outcomes {
 		switch {
 		case !errors.Is(err, o.err):
-		case o.outcome == ledger.Rejected:
-			return ledger.Answer{Outcome: o.outcome, Value: []byte(err.Error())}
+		case o.outcome == oracle.Rejected:
+			return oracle.Answer{Outcome: o.outcome, Value: []byte(err.Error())}
 		default:
-			return ledger.Answer{Outcome: o.outcome}
+			return oracle.Answer{Outcome: o.outcome}
 		}
 	}
-	return ledger.Answer{Outcome: ledger.Garbled}
+	return oracle.Answer{Outcome: oracle.Garbled}
 }

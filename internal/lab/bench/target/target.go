@@ -14,7 +14,7 @@ import (
 
 	"example.com/muster/client"
 	"example.com/muster/internal/lab/bench"
-	"example.com/muster/internal/lab/bench/ledger"
+	"example.com/muster/internal/lab/bench/oracle"
 	"example.com/muster/internal/operate/fleet"
 	"example.com/muster/internal/store/keyspace"
 )
@@ -137,7 +137,7 @@ func KeyPrefixes(m keyspace.Map) (prefixes []string) {
 
 // Open implements bench.Store.
 func (f *Fleet) Open(config bench.ClientConfig) bench.Client {
-	return f.callers.Blocking(config, func(ctx context.Context, connection int, r *bench.Request) ledger.Answer {
+	return f.callers.Blocking(config, func(ctx context.Context, connection int, r *bench.Request) oracle.Answer {
 		return perform(ctx, client.Bytes(f.clients[connection]), r)
 	})
 }
@@ -153,7 +153,7 @@ func (f *Fleet) Unsubscribe(ctx context.Context, name string) error {
 }
 
 // Consume implements bench.Notifier. Every client consumes.
-func (f *Fleet) Consume(ctx context.Context, name string, expired func(string, *ledger.Answer)) error {
+func (f *Fleet) Consume(ctx context.Context, name string, expired func(string, *oracle.Answer)) error {
 	consumer := client.Consumer[[]byte]{
 		Name: name, Prefix: "bench:",
 		Expired: func(_ context.Context, s client.Session[[]byte]) error {

@@ -1,4 +1,4 @@
-package ledger
+package oracle
 
 import (
 	"fmt"
@@ -8,7 +8,7 @@ import (
 // Fault is a kind of wrong answer.
 type Fault string
 
-// The wrong answers that a ledger can recognise.
+// The wrong answers that an oracle can recognise.
 const (
 	Nonsense     Fault = "reply of the wrong kind"
 	Damaged      Fault = "damaged or misplaced value"
@@ -31,8 +31,8 @@ type Violation struct {
 
 func (v *Violation) Error() string { return string(v.Fault) + ": " + v.Detail }
 
-func (l *Ledger) judge(op *Op, a *Answer, now time.Duration) error {
-	fault := l.fault(op, a, now)
+func (o *Oracle) judge(op *Op, a *Answer, now time.Duration) error {
+	fault := o.fault(op, a, now)
 	if fault == "" {
 		return nil
 	}
@@ -42,15 +42,15 @@ func (l *Ledger) judge(op *Op, a *Answer, now time.Duration) error {
 		op.before.position.version(), op.before.fence, op.before.stamp, op.before.position.absent())}
 }
 
-func (l *Ledger) fault(op *Op, a *Answer, now time.Duration) Fault {
-	h := &l.keys[op.Key]
+func (o *Oracle) fault(op *Op, a *Answer, now time.Duration) Fault {
+	h := &o.keys[op.Key]
 	switch {
 	case !a.Outcome.Final():
-		return l.givenUp(h, op, a.Outcome)
+		return o.givenUp(h, op, a.Outcome)
 	case !fits(op.Kind, a.Outcome):
 		return Nonsense
 	case a.Outcome == Found:
-		return l.found(h, op, a, now)
+		return o.found(h, op, a, now)
 	case a.Outcome == Absent:
 		return h.absence(op, now)
 	case a.Outcome == Saved:
@@ -82,12 +82,12 @@ func fits(kind Kind, outcome Outcome) bool {
 	}
 }
 
-func (l *Ledger) givenUp(h *history, op *Op, outcome Outcome) Fault {
+func (o *Oracle) givenUp(h *history, op *Op, outcome Outcome) Fault {
 	switch {
 	case op.Kind == Read || op.Repeat:
 	case op.Doubtful:
 		kept := *op
-		l.doubtful[op.Stamp] = &kept
+		o.doubtful[op.Stamp] = &kept
 	case op.settled:
 		return Twice // every attempt was refused, yet a read has seen it
 	default:
@@ -97,10 +97,10 @@ func (l *Ledger) givenUp(h *history, op *Op, outcome Outcome) Fault {
 }
 
 // found judges a read that returned a session.
-func (l *Ledger) found(h *history, read *Op, a *Answer, now time.Duration) Fault {
+func (o *Oracle) found(h *history, read *Op, a *Answer, now time.Duration) Fault {
 	seen := state{at(a.Version), StampOf(a.Value), a.Fence, a.Owner, a.Life}
 	switch {
-	case !Intact(a.Value, l.config.Identity(read.Key)):
+	case !Intact(a.Value, o.config.Identity(read.Key)):
 		return Damaged
 	case read.ByAlias && seen.life != read.Life:
 		return Misdescribed
@@ -116,7 +116,7 @@ func (l *Ledger) found(h *history, read *Op, a *Answer, now time.Duration) Fault
 	case seen.stamp == read.before.stamp:
 		return Twice
 	}
-	write := l.write(seen.stamp)
+	write := o.write(seen.stamp)
 	switch {
 	case write == nil || write.Key != read.Key || write.Kind == Read || write.Kind == Delete:
 		return NeverWritten
@@ -198,9 +198,9 @@ func (h *history) absence(op *Op, now time.Duration) Fault {
 
 // Expired judges an event which says that a key's session has expired, and describes that
 // session as a read would. An event may come late or twice, so one from an earlier life passes.
-func (l *Ledger) Expired(key int, a *Answer, now time.Duration) error {
+func (o *Oracle) Expired(key int, a *Answer, now time.Duration) error {
 	var fault Fault
-	switch h := &l.keys[key]; {
+	switch h := &o.keys[key]; {
 	case h.newest.position == 0 || a.Life != h.newest.life:
 	case a.Version < h.newest.position.version():
 		fault = Stale

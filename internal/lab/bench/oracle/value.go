@@ -1,4 +1,4 @@
-package ledger
+package oracle
 
 import (
 	"encoding/binary"

@@ -1,4 +1,4 @@
-package ledger
+package oracle
 
 import "time"
 
@@ -34,7 +34,7 @@ type history struct {
 	deadline    time.Duration
 }
 
-// Config describes the keys of a ledger. Nobody else may write to them.
+// Config describes the keys of an oracle. Nobody else may write to them.
 type Config struct {
 	Keys       int
 	Identity   func(key int) uint64 // differs among all the keys in the store
@@ -43,10 +43,10 @@ type Config struct {
 	Aliases    bool                 // whether a create gives its session some
 }
 
-// Ledger follows the operations on a set of keys. It is not safe for concurrent use: the order
+// Oracle follows the operations on a set of keys. It is not safe for concurrent use: the order
 // of its calls is its clock, so call Begin before sending and Finish after receiving.
 // The first operation on each key must be a read, whose answer is taken on trust if intact.
-type Ledger struct {
+type Oracle struct {
 	config Config
 	keys   []history
 
@@ -58,9 +58,9 @@ type Ledger struct {
 	doubtful     map[uint64]*Op // writes given up with no outcome, by stamp
 }
 
-// New returns a ledger that knows nothing yet about its keys.
-func New(config Config) *Ledger {
-	return &Ledger{
+// New returns an oracle that knows nothing yet about its keys.
+func New(config Config) *Oracle {
+	return &Oracle{
 		config:   config,
 		keys:     make([]history, config.Keys),
 		ring:     make([]Op, 64),
@@ -69,94 +69,94 @@ func New(config Config) *Ledger {
 }
 
 // Op returns an unfinished operation. Every *Op is valid until the next Begin or Repeat.
-func (l *Ledger) Op(t Ticket) *Op { return &l.ring[int(t)&(len(l.ring)-1)] }
+func (o *Oracle) Op(t Ticket) *Op { return &o.ring[int(t)&(len(o.ring)-1)] }
 
 // Span is how many operations have begun since the oldest unfinished one, itself included.
-func (l *Ledger) Span() int { return int(l.next - l.oldest) }
+func (o *Oracle) Span() int { return int(o.next - o.oldest) }
 
 // Oldest returns the oldest unfinished operation. Span must not be 0.
-func (l *Ledger) Oldest() *Op { return l.Op(l.oldest) }
+func (o *Oracle) Oldest() *Op { return o.Op(o.oldest) }
 
 // Absent reports whether the key had no session when last seen.
-func (l *Ledger) Absent(key int) bool { return l.keys[key].newest.position.absent() }
+func (o *Oracle) Absent(key int) bool { return o.keys[key].newest.position.absent() }
 
 // Mortal reports whether the key's session may expire, or has. Such a key takes no second Expire.
-func (l *Ledger) Mortal(key int) bool { return l.keys[key].mortal }
+func (o *Oracle) Mortal(key int) bool { return o.keys[key].mortal }
 
 // Doomed reports whether a session whose Expire has just been saved can end in no other way.
-func (l *Ledger) Doomed(key int) bool { return l.keys[key].openDeletes == 0 }
+func (o *Oracle) Doomed(key int) bool { return o.keys[key].openDeletes == 0 }
 
 // Begin starts an operation, with the newest fence known for its key.
-func (l *Ledger) Begin(kind Kind, key int, now time.Duration) *Op {
-	h := &l.keys[key]
-	op := l.push(Op{
-		Kind: kind, Key: key, Stamp: l.config.FirstStamp + uint64(l.next),
+func (o *Oracle) Begin(kind Kind, key int, now time.Duration) *Op {
+	h := &o.keys[key]
+	op := o.push(Op{
+		Kind: kind, Key: key, Stamp: o.config.FirstStamp + uint64(o.next),
 		Fence: h.newest.fence, Owner: h.newest.owner, Life: h.newest.life, before: h.newest,
 	})
 	h.count(kind, +1)
 	switch kind {
 	case Create:
 		op.Owner = 0
-		if l.config.Aliases {
+		if o.config.Aliases {
 			op.Life = op.Stamp
 		}
 	case Handover:
 		op.Owner = (op.Owner + 1) % Owners
 	case Expire:
 		// The store's clock may tick a little faster than ours.
-		h.mortal, h.mortalFence, h.deadline = true, op.Fence, now+l.config.TTL-l.config.TTL/1000
+		h.mortal, h.mortalFence, h.deadline = true, op.Fence, now+o.config.TTL-o.config.TTL/1000
 	}
 	return op
 }
 
 // Repeat starts a second sending of a write that has just been given a final answer.
-func (l *Ledger) Repeat(write *Op) *Op {
-	op := l.push(*write)
+func (o *Oracle) Repeat(write *Op) *Op {
+	op := o.push(*write)
 	op.Repeat, op.finished = true, false
 	return op
 }
 
 // Finish ends an operation with its last answer, final or not. It returns a *Violation if no
 // correct store could have given that answer.
-func (l *Ledger) Finish(a *Answer, now time.Duration) error {
-	op := l.Op(a.Ticket)
-	err := l.judge(op, a, now)
+func (o *Oracle) Finish(a *Answer, now time.Duration) error {
+	op := o.Op(a.Ticket)
+	err := o.judge(op, a, now)
 	op.finished = true
-	for l.oldest < l.next && l.Op(l.oldest).finished {
-		l.oldest++
+	for o.oldest < o.next && o.Op(o.oldest).finished {
+		o.oldest++
 	}
 	return err
 }
 
-func (l *Ledger) push(op Op) *Op {
-	if kept := l.firstKept(); int(l.next-kept) == len(l.ring) {
-		old := l.ring
-		l.ring = make([]Op, 2*len(old))
+func (o *Oracle) push(op Op) *Op {
+	if kept := o.firstKept(); int(o.next-kept) == len(o.ring) {
+		old := o.ring
+		o.ring = make([]Op, 2*len(old))
 		for _, op := range old {
-			*l.Op(op.Ticket) = op
+			*o.Op(op.Ticket) = op
 		}
 	}
-	op.Ticket, op.oldest = l.next, l.oldest
-	l.next++
-	slot := l.Op(op.Ticket)
+	op.Ticket, op.oldest = o.next, o.oldest
+	o.next++
+	slot := o.Op(op.Ticket)
 	*slot = op
 	return slot
 }
 
-func (l *Ledger) firstKept() Ticket {
-	if l.oldest == l.next {
-		return l.next
+func (o *Oracle) firstKept() Ticket {
+	if o.oldest == o.next {
+		return o.next
 	}
-	return l.Op(l.oldest).oldest
+	return o.Op(o.oldest).oldest
 }
 
 // write returns the write with this stamp, if a read in flight could still return its value.
-func (l *Ledger) write(stamp uint64) *Op {
-	if op := l.doubtful[stamp]; op != nil {
+func (o *Oracle) write(stamp uint64) *Op {
+	if op := o.doubtful[stamp]; op != nil {
 		return op
 	}
-	if t := Ticket(stamp - l.config.FirstStamp); l.firstKept() <= t && t < l.next && !l.Op(t).Repeat {
-		return l.Op(t)
+	if t := Ticket(stamp - o.config.FirstStamp); o.firstKept() <= t && t < o.next && !o.Op(t).Repeat {
+		return o.Op(t)
 	}
 	return nil
 }

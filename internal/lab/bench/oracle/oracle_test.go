@@ -1,4 +1,4 @@
-package ledger
+package oracle
 
 import (
 	"bytes"
@@ -10,20 +10,20 @@ import (
 
 const ttl = time.Second
 
-func newLedger(keys int) *Ledger {
+func newOracle(keys int) *Oracle {
 	return New(Config{Keys: keys, Identity: func(key int) uint64 { return uint64(key) }, FirstStamp: 1000, TTL: ttl})
 }
 
 // script plays a store's part on key 0, which starts at version 10 with fence 10.
 type script struct {
-	*Ledger
+	*Oracle
 	now    time.Duration
 	first  Op // the create
 	faults []Fault
 }
 
 func newScript() *script {
-	s := &script{Ledger: newLedger(2)}
+	s := &script{Oracle: newOracle(2)}
 	s.answer(s.begin(Read), Absent)
 	s.first = s.begin(Create)
 	s.save(s.first, 10, 10)

@@ -1,14 +1,14 @@
-// Package ledger checks a store's answers as they arrive, in constant time for each and in memory
+// Package oracle checks a store's answers as they arrive, in constant time for each and in memory
 // that grows with the keys and the operations in flight, never with the length of the run.
 //
-// It rests on the store's own versions. They order the states of a key, so the ledger need not
+// It rests on the store's own versions. They order the states of a key, so the oracle need not
 // search for an order as a general linearizability checker must. It keeps the newest state that any
 // finished operation has shown, copies that into each operation as it begins, and demands that the
 // answer be no older, and be the work of a write that was really sent.
 //
 // It raises no false alarms, but it is not complete: "no such session" carries no version, so an
 // absence is accepted whenever some delete or expiry could explain it.
-package ledger
+package oracle
 
 import "time"
 
@@ -84,7 +84,7 @@ type Owner uint16
 // Owners is how many owners the sessions are handed among.
 const Owners = 64
 
-// Ticket names an operation within its ledger.
+// Ticket names an operation within its oracle.
 type Ticket uint64
 
 // Answer is the store's reply to one attempt.
