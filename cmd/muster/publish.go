@@ -42,10 +42,10 @@ func errSplit(f *fleet.Config) error {
 		admin.NewClient(f).Command("apply", ""))
 }
 
-// takeFromFleet is takeNewer of what the hosts have, for a command that is about to sign. See Survey for quick.
+// takeFromFleet is takeNewer of what the hosts have, for a command that is about to sign. See FindNewer for quick.
 func takeFromFleet(ctx context.Context, f *fleet.Config, quick bool) ([]*bundle.Bundle, []string, error) {
 	exchange := admin.NewExchange(f, "")
-	found := exchange.Survey(ctx, quick)
+	found := exchange.FindNewer(ctx, quick)
 	if err := exchange.CheckClock(); err != nil {
 		return nil, nil, err
 	}

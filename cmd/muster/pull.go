@@ -38,7 +38,7 @@ func (c *pullCmd) Run(ctx context.Context) error {
 		return err
 	}
 	exchange := admin.NewExchange(f, "")
-	splits, _, err := takeNewer(ctx, f, exchange.Survey(ctx, false)...)
+	splits, _, err := takeNewer(ctx, f, exchange.FindNewer(ctx, false)...)
 	if err != nil {
 		return err
 	} else if len(splits) > 0 {

@@ -37,7 +37,7 @@ func (c *rebalanceCmd) Run(ctx context.Context) error {
 		return err
 	}
 	defer unlock()
-	from, _, err := r.Survey(ctx)
+	from, _, err := r.Assess(ctx)
 	if err != nil {
 		return err
 	}
@@ -69,7 +69,7 @@ func (c *hostRemoveCmd) Run(ctx context.Context, parent *hostCmd) error {
 	defer unlock()
 	r.Gone = c.Gone
 	addrs := r.LeavingAddrs()
-	from, unfit, err := r.Survey(ctx)
+	from, unfit, err := r.Assess(ctx)
 	if err != nil {
 		return err
 	}

@@ -31,7 +31,7 @@ func renewOperator(f *fleet.Config, ctx context.Context) error {
 	if own == nil {
 		return f.RenewOperator(ctx)
 	}
-	others := admin.NewExchange(f, "").Survey(ctx, false)
+	others := admin.NewExchange(f, "").FindNewer(ctx, false)
 	if err := f.RenewOperator(ctx, others...); err != nil {
 		return err
 	}

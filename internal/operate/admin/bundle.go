@@ -193,9 +193,9 @@ func (e *Exchange) askAll(ctx context.Context, hosts map[string][]string, own *b
 	return sightings
 }
 
-// Survey returns the hosts' bundles that are newer than the folder's, or have split from it. With quick it
+// FindNewer returns the hosts' bundles that are newer than the folder's, or have split from it. With quick it
 // waits only a moment more once a majority has answered, so it may miss one that only a slow host has.
-func (e *Exchange) Survey(ctx context.Context, quick bool) (found []*bundle.Bundle) {
+func (e *Exchange) FindNewer(ctx context.Context, quick bool) (found []*bundle.Bundle) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	hosts, own := e.folder.AddrsByHost(), e.folder.Bundle()

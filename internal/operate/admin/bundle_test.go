@@ -20,7 +20,7 @@ func TestAWrongClockIsFoundBeforeAnythingIsSigned(t *testing.T) {
 		host, port, _ := fleet.SplitAddr(strings.TrimPrefix(voter.URL, "https://"))
 		addr := fleet.JoinAddr(host, port-fleet.HTTPOffset)
 		e := NewExchange(&fleet.Config{Dir: t.TempDir(), Voters: [][]string{{addr}}}, "")
-		e.Survey(t.Context(), true)
+		e.FindNewer(t.Context(), true)
 		if err := e.CheckClock(); (err != nil) != wrong {
 			t.Errorf("with a difference of %v: %v", skew, err)
 		}

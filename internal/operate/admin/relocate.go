@@ -40,10 +40,10 @@ func (r *Relocator) isGone(addr string) bool {
 	return r.Gone && slices.Contains(r.Leaving, fleet.HostOf(addr))
 }
 
-// Survey returns the configuration from which to plan and the hosts that have a voter down, or why no slot should move
+// Assess returns the configuration from which to plan and the hosts that have a voter down, or why no slot should move
 // now. It changes nothing. The moves that an earlier command began are complete in that configuration if they
 // have happened, and dropped if they are in the way.
-func (r *Relocator) Survey(ctx context.Context) (from *fleet.Config, unfit map[string]bool, err error) {
+func (r *Relocator) Assess(ctx context.Context) (from *fleet.Config, unfit map[string]bool, err error) {
 	groups := r.lookGently(ctx, r.everyGroup())
 	from, unfit = r.fleet, map[string]bool{}
 	if err := checkUpgraded(groups, secondHomeLevel); err != nil {
@@ -81,7 +81,7 @@ func notServing(g *Group, p Process) error {
 	return fmt.Errorf("group %d is not whole: slot %d, at %s, is not serving (%s)", g.Number, p.Slot, p.Addr, p.Reason)
 }
 
-// Relocate carries out a plan that was made from what Survey returned, and returns the final configuration.
+// Relocate carries out a plan that was made from what Assess returned, and returns the final configuration.
 // It goes in rounds, each of which moves at most one slot of every group.
 func (r *Relocator) Relocate(ctx context.Context, from *fleet.Config, moves []fleet.Relocation) (*fleet.Config, error) {
 	if err := r.become(ctx, "settle interrupted moves", from); err != nil {

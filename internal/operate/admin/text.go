@@ -20,13 +20,13 @@ const (
 	problemsShown = 12
 )
 
-type mark struct {
+type symbol struct {
 	condition Condition
 	letter    string
 	colour    string // an ANSI attribute
 }
 
-var marks = []mark{
+var symbols = []symbol{
 	{Leader, "L", "32"}, {Follower, ".", "32"}, {Condition(voter.Joining), "j", "34"}, {Condition(voter.Waiting), "w", "34"},
 	{Condition(voter.NoQuorum), "q", "33"}, {Condition(voter.Refused), "R", "1;35"}, {Condition(voter.RecoveryRequired), "!", "1;31"},
 	{Down, "x", "1;31"}, {Condition(voter.Unformed), "u", "2"},
@@ -164,7 +164,7 @@ func (p Printer) groupMap(groups []*Group) {
 func (p Printer) slots(g *Group) (letters string) {
 	for _, process := range g.Slots {
 		letter := "?"
-		for _, m := range marks {
+		for _, m := range symbols {
 			if m.condition == process.Condition {
 				letter = p.paint(m.colour, m.letter)
 			}
@@ -177,7 +177,7 @@ func (p Printer) slots(g *Group) (letters string) {
 // legend explains the letters that appear.
 func (p Printer) legend(groups []*Group) {
 	var entries []string
-	for _, m := range marks {
+	for _, m := range symbols {
 		for _, g := range groups {
 			if g.count(func(process Process) bool { return process.Condition == m.condition }) > 0 {
 				entries = append(entries, p.paint(m.colour, m.letter)+" "+string(m.condition))

@@ -79,9 +79,9 @@ func (cr *Credentials) parseCertificate(text []byte, self Voter) (*tls.Certifica
 	if err != nil {
 		return nil, err
 	}
-	holder, err := cr.fleet.verify(pair.Leaf, cr.trust)
-	if err == nil && holder != self {
-		err = fmt.Errorf("the certificate is for %v, and this is %v", holder, self)
+	named, err := cr.fleet.verify(pair.Leaf, cr.trust)
+	if err == nil && named != self {
+		err = fmt.Errorf("the certificate is for %v, and this is %v", named, self)
 	}
 	return pair, err
 }

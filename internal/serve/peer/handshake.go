@@ -116,18 +116,18 @@ func (t *Transport) handshake(conn *tls.Conn, r role, id *identity) (proof, erro
 		return proof{}, err
 	}
 	state := conn.ConnectionState()
-	holder, err := t.cfg.Identify(state.PeerCertificates[0])
+	named, err := t.cfg.Identify(state.PeerCertificates[0])
 	if err != nil {
 		return proof{}, err
 	}
-	if holder.Group != t.cfg.Group {
+	if named.Group != t.cfg.Group {
 		if r == listener {
 			// A dialler that has found its old peer's address reused goes away without a hello. That is no fault.
 			if _, err := conn.Read(make([]byte, 1)); err != nil {
 				return proof{}, err
 			}
 		}
-		return proof{}, fmt.Errorf("%v: %w", holder, errOtherGroup)
+		return proof{}, fmt.Errorf("%v: %w", named, errOtherGroup)
 	}
 	socket.Trust()
 	secret, err := state.ExportKeyingMaterial(exporterLabel, nil, secretSize)
@@ -143,6 +143,6 @@ func (t *Transport) handshake(conn *tls.Conn, r role, id *identity) (proof, erro
 	if err != nil {
 		return proof{}, err
 	}
-	from.Slot = holder.Slot
+	from.Slot = named.Slot
 	return proof{conn, from, binary.BigEndian.Uint64(secret)}, conn.SetDeadline(time.Time{})
 }
