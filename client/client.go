@@ -133,7 +133,8 @@ func Dial(ctx context.Context, o Options) (*Client, error) {
 	}
 	c := newClient(o)
 	var err error
-	if c.poller, err = coalesce.New(); err != nil {
+	c.poller, err = coalesce.New()
+	if err != nil {
 		return nil, fmt.Errorf("muster: %w", err)
 	}
 	if o.Logger != nil {

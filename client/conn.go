@@ -58,7 +58,8 @@ func (c *conn) write() {
 	var batch []byte
 	for {
 		var inUse, more bool
-		if batch, inUse, more = c.nextBatch(batch[:0]); !inUse {
+		batch, inUse, more = c.nextBatch(batch[:0])
+		if !inUse {
 			return
 		}
 		if len(batch) > 0 {
@@ -126,7 +127,8 @@ func (c *conn) read() {
 	for err == nil {
 		for err = c.socket.fill(); err == nil; {
 			var reply []byte
-			if reply, err = c.socket.next(); reply == nil {
+			reply, err = c.socket.next()
+			if reply == nil {
 				break
 			}
 			if c.group.client.guesses.take(reply) || c.group.listeners.take(reply) {

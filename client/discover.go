@@ -116,7 +116,8 @@ func readLayout(ask func(words ...any) ([]byte, error)) (*layout, error) {
 	if err != nil {
 		return nil, err
 	}
-	if reply, err = ask("CLUSTER", "SLOTS"); err != nil {
+	reply, err = ask("CLUSTER", "SLOTS")
+	if err != nil {
 		return nil, err
 	}
 	return l, l.readRanges(reply)

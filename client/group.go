@@ -238,7 +238,8 @@ func (g *group) begin(ctx context.Context, c *conn, s *socket) error {
 	if len(r.members) > 0 && c.ctx.Err() == nil {
 		g.route.members = r.members
 	}
-	if err = cmp.Or(err, c.ctx.Err()); err != nil {
+	err = cmp.Or(err, c.ctx.Err())
+	if err != nil {
 		s.Close()
 		return err
 	}

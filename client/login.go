@@ -34,7 +34,8 @@ type refusedLogin struct {
 func (c *Client) loginFor(ctx context.Context, addr string) (l login, err error) {
 	l = login{addr, c.options.Username, c.options.Password}
 	if c.options.Credentials != nil {
-		if l.username, l.password, err = c.options.Credentials(ctx); err != nil {
+		l.username, l.password, err = c.options.Credentials(ctx)
+		if err != nil {
 			return l, fmt.Errorf("Options.Credentials: %w", err)
 		}
 	}

@@ -112,10 +112,12 @@ func (c *conn) withhold(call *call) error {
 // attempt sends a call once, after having earlier writes judged if need be. A failure of that is the attempt's.
 func (g *group) attempt(ctx context.Context, c *call) (reply []byte, sent bool, err error) {
 	for {
-		if reply, sent, err = g.send(ctx, c); err != errUnjudged {
+		reply, sent, err = g.send(ctx, c)
+		if err != errUnjudged {
 			return reply, sent, err
 		}
-		if err = g.judgeEarlierWrites(ctx, c); err != nil {
+		err = g.judgeEarlierWrites(ctx, c)
+		if err != nil {
 			return nil, false, err
 		}
 	}
@@ -247,7 +249,8 @@ func cutPosition(whole []byte) (position, reply []byte) {
 	}
 	var err error
 	f := fields{rest, &err}
-	if position = f.bytes(); err != nil {
+	position = f.bytes()
+	if err != nil {
 		return nil, whole
 	}
 	return position, f.rest

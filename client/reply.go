@@ -45,9 +45,11 @@ func header(buf []byte) (kind byte, n int64, length int) {
 	if len(buf) == 0 {
 		return 0, 0, 0
 	}
-	switch kind = buf[0]; kind {
+	kind = buf[0]
+	switch kind {
 	case '+', '-':
-		if length = bytes.IndexByte(buf, '\n') + 1; length > 0 && buf[length-2] != '\r' {
+		length = bytes.IndexByte(buf, '\n') + 1
+		if length > 0 && buf[length-2] != '\r' {
 			length = -1
 		}
 		return kind, 0, length
@@ -120,7 +122,8 @@ func numberOf(reply []byte, err error) (int64, error) {
 func (f *fields) take(want byte) int64 {
 	kind, n, length := header(f.rest)
 	if kind != want {
-		if f.rest = nil; *f.err == nil {
+		f.rest = nil
+		if *f.err == nil {
 			*f.err = errBadReply
 		}
 		return -1
@@ -155,7 +158,8 @@ func (f *fields) array() *fields { return &fields{f.elements(), f.err} }
 
 func (f *fields) elements() []byte {
 	whole := f.rest
-	if f.take('*'); f.rest == nil {
+	f.take('*')
+	if f.rest == nil {
 		return nil
 	}
 	length, _ := replyLength(whole)
@@ -171,7 +175,8 @@ func (f *fields) stamp() Stamp { return Stamp{Version: f.number(), Fence: f.numb
 func (f *fields) description() (info Info, value []byte) {
 	info.Key, value = f.text(), f.bytes()
 	info.Version, info.Owner, info.Fence = f.number(), f.text(), f.number()
-	if info.TTL = time.Duration(f.number()) * time.Millisecond; info.TTL < 0 {
+	info.TTL = time.Duration(f.number()) * time.Millisecond
+	if info.TTL < 0 {
 		info.TTL = Forever
 	}
 	info.Tags = map[string]string{}

@@ -62,7 +62,8 @@ func (c *Client) open(ctx context.Context, addr string, poller *coalesce.Poller)
 		// trying to deliver writes that were abandoned, perhaps minutes later.
 		tcp.SetLinger(0)
 		if poller != nil {
-			if conn, err = poller.Adopt(tcp); err != nil {
+			conn, err = poller.Adopt(tcp)
+			if err != nil {
 				return nil, err
 			}
 		}
@@ -123,7 +124,8 @@ func (s *socket) exchange(ctx context.Context, words ...any) (reply []byte, err 
 	s.post(words...)
 	_, err = s.Write(s.posted)
 	for s.posted = nil; err == nil && len(s.awaited) > 0; {
-		if reply, err = s.next(); reply != nil {
+		reply, err = s.next()
+		if reply != nil {
 			err = s.awaited[0](reply, errorIn(reply))
 			s.awaited = s.awaited[1:]
 		} else if err == nil {

@@ -167,7 +167,8 @@ func (g *group) openSpare(followers []string, has string) {
 		s, err := g.socketTo(ctx, addr)
 		var r route
 		if err == nil {
-			if r, err = g.askRoute(ctx, s); err != nil {
+			r, err = g.askRoute(ctx, s)
+			if err != nil {
 				s.Close()
 			}
 		}

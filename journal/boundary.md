@@ -34,3 +34,21 @@ and a heartbeat's period was computed after a handover and not before it. All th
 | meanings of `Settle` | 5 | 1 |
 
 The product as a whole grew by about 620 lines in those commits. Deleting rules removed about 220, and the comments and constructors of the new types added more. Most of the voter's loss is code that moved.
+
+## A newcomer's reading
+Someone who had not seen the project read steps 1 to 5 of the reading order and nothing else, and then explained correctly why a copy cannot vote and why a roll call needs five.
+They listed 25 places where they had stumbled. These were the kinds:
+
+| stumble | cure |
+|---|---|
+| the design page used "group", "fleet" and "era" before defining them, and never introduced "incarnation" | it defines them first |
+| the roll call's second round was called "report", though it is a question, and the page only asserted that a group could fork without it | it is the *recheck*, and the page says how |
+| step 4 relied on manifests, subdirectories and fields that step 6 or 7 explains | the reading order and `voter/doc.go` give each a sentence |
+| `found` was a verb and a scan's result in one function; `abandon` also followed success; `markDeparted` had nothing to do with marks | `beginEra`, `reset`, `noteDepartures` |
+
+All of 300 seeds ran exactly as before.
+
+## Trying to make the product shorter
+We then looked for 700 lines to delete, and did not find them. `deadcode` reports no function that neither the program nor a test calls, and a search for repeated
+lines finds mostly lists of imports. Having the HTTP port's handlers return their errors saved 21 lines, and passing timeouts and the fleet's folder as arguments about 40.
+Giving a line of its own to each assignment that stood inside a condition cost about 170. To be much shorter, the product would have to do less.

@@ -117,7 +117,8 @@ func serve(args []string) (err error) {
 	flags.StringVar(&config.Host, "host", "", "")
 	flags.IntVar(&config.Port, "port", 0, "")
 	_ = flags.Parse(args) // it exits on an error
-	if config.Fleet, err = fleet.Load(*dir); err != nil {
+	config.Fleet, err = fleet.Load(*dir)
+	if err != nil {
 		return err
 	}
 	return server.Run(context.Background(), config)

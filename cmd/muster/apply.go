@@ -35,7 +35,8 @@ func (c *applyCmd) Run(ctx context.Context) error {
 		return errors.New("the fleet had a later version of what was edited here, so nothing has been published: " +
 			"make the edit again, and then run this again")
 	}
-	if f, err = c.load(); err != nil {
+	f, err = c.load()
+	if err != nil {
 		return err
 	}
 	before := f.Bundle()

@@ -74,7 +74,8 @@ func (h *host) follow(ctx context.Context, changes chan<- []supervisor.Child) {
 			return
 		}
 		before, old := h.sorted(), h.latest.Load()
-		if seen.Changed(old.Dir) {
+		changed := seen.Changed(old.Dir)
+		if changed {
 			if f, err := fleet.Load(old.Dir); err == nil && f.Name == old.Name { // it may be half written
 				h.adopt(f)
 				asked = time.Time{}

@@ -58,7 +58,8 @@ func (c *hostAddCmd) Run(ctx context.Context, parent *hostCmd) error {
 	if err := spread(ctx, f); err != nil {
 		return err
 	}
-	if f, err = parent.load(); err != nil {
+	f, err = parent.load()
+	if err != nil {
 		return err
 	}
 	if err := writeJoins(f, h.Name); err != nil {

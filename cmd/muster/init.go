@@ -87,7 +87,8 @@ func (c *initCmd) options() (fleet.Options, error) {
 		o.Voters = kube.Addresses(c.Groups, c.Kubernetes, c.BasePort)
 	}
 	var err error
-	if o.Hosts, err = fleet.ParseHosts(c.Hosts); err != nil || len(o.Hosts) == 0 || c.AllowCrowding {
+	o.Hosts, err = fleet.ParseHosts(c.Hosts)
+	if err != nil || len(o.Hosts) == 0 || c.AllowCrowding {
 		return o, err
 	}
 	if err := fleet.CheckSpread(o.Hosts); err != nil {

@@ -70,7 +70,8 @@ func (h *host) fetch(ctx context.Context) {
 	var id string // of the folder's bundle, if that is whole and the last look found none newer
 	for ctx.Err() == nil {
 		f, eager := h.latest.Load(), false
-		if seen.Changed(f.Dir) || id == "" || !admin.SomeoneHas(ctx, f, h.name, id) {
+		changed := seen.Changed(f.Dir)
+		if changed || id == "" || !admin.SomeoneHas(ctx, f, h.name, id) {
 			id, eager = h.catchUp(ctx, f)
 		}
 		wait := fetchEvery

@@ -69,13 +69,16 @@ type locker func(config *fleet.Config, ctx context.Context, command string) (unl
 // loadLocked is load for a command that must keep others out of the folder. It reads the
 // folder again once it has the lock, since whoever held that may have changed it.
 func (f fleetFlag) loadLocked(ctx context.Context, lock locker, command string) (config *fleet.Config, unlock func(), err error) {
-	if config, err = f.load(); err != nil {
+	config, err = f.load()
+	if err != nil {
 		return nil, nil, err
 	}
-	if unlock, err = lock(config, ctx, command); err != nil {
+	unlock, err = lock(config, ctx, command)
+	if err != nil {
 		return nil, nil, err
 	}
-	if config, err = f.load(); err != nil {
+	config, err = f.load()
+	if err != nil {
 		unlock()
 	}
 	return config, unlock, err

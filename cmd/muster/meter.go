@@ -28,7 +28,8 @@ func (m *meter) Begin(stage string, total int, unit string) {
 func (m *meter) Advance(units int) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.done += units; time.Since(m.printed) >= progressEvery {
+	m.done += units
+	if time.Since(m.printed) >= progressEvery {
 		m.print()
 	}
 }

@@ -114,11 +114,13 @@ func (c *moveFlags) open(ctx context.Context, folder fleetFlag, command string) 
 	if c.Rate != 0 && !(c.Rate >= 0.01 && c.Rate <= 1e6) {
 		return nil, nil, errors.New("--rate must be from 0.01 to 1000000 MiB a second")
 	}
-	if f, err = folder.load(); err != nil || c.DryRun {
+	f, err = folder.load()
+	if err != nil || c.DryRun {
 		return f, func() {}, err
 	}
 	before, _ := f.Moves() // an error is reported when it is read under the lock
-	if f, unlock, err = folder.loadLocked(ctx, (*fleet.Config).Lock, command); err != nil {
+	f, unlock, err = folder.loadLocked(ctx, (*fleet.Config).Lock, command)
+	if err != nil {
 		return nil, nil, err
 	}
 	restoring, err := f.Restoring()

@@ -120,7 +120,8 @@ func (c *proxyCmd) config() (config proxy.Config, err error) {
 	}
 	config = proxy.Config{Timeout: c.Timeout, MaxClients: c.MaxClients, MaxBuffers: c.MaxBuffersMiB << 20}
 	config.Log = newLogger(c.LogFormat, slog.LevelInfo)
-	if config.Databases, err = proxy.ParseDatabases(c.DB); err != nil {
+	config.Databases, err = proxy.ParseDatabases(c.DB)
+	if err != nil {
 		return config, fmt.Errorf("--db: %w", err)
 	}
 	if c.PasswordFile != "" {

@@ -44,7 +44,10 @@ func (c *rebalanceCmd) Run(ctx context.Context) error {
 	var moves []fleet.Relocation
 	if c.Move == "" {
 		moves = from.Rebalance(from.Members())
-	} else if moves, err = from.MoveOne(c.Move, c.To, from.Members()); err != nil {
+	} else {
+		moves, err = from.MoveOne(c.Move, c.To, from.Members())
+	}
+	if err != nil {
 		return err
 	}
 	_, err = c.carryOut(ctx, r, from, moves)
@@ -116,7 +119,8 @@ func (c *hostRemoveCmd) shutOut(ctx context.Context, r *admin.Relocator, f *flee
 	if err := r.CheckServing(ctx); err != nil {
 		return errors.Join(fmt.Errorf("the keys that hosts share cannot be renewed yet, since %w", err), spread(ctx, f))
 	}
-	if f, err = fleet.Load(f.Dir); err != nil {
+	f, err = fleet.Load(f.Dir)
+	if err != nil {
 		return err
 	}
 	if err := errors.Join(f.RenewRouteKeys(ctx), renewHintKey(f, ctx), spread(ctx, f)); err != nil {

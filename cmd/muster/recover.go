@@ -25,7 +25,8 @@ func (c *recoverCmd) Run(ctx context.Context) error {
 	f, err := c.load()
 	if c.Confirm != "" && err == nil {
 		var unlock func()
-		if f, unlock, err = c.loadLocked(ctx, (*fleet.Config).LockForRecover, "recover"); err == nil {
+		f, unlock, err = c.loadLocked(ctx, (*fleet.Config).LockForRecover, "recover")
+		if err == nil {
 			defer unlock()
 		}
 	}

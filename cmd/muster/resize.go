@@ -39,7 +39,8 @@ func (c *resizeCmd) Run(ctx context.Context) error {
 		return err
 	}
 	defer unlock()
-	if f, err = catchUp(ctx, f); err != nil {
+	f, err = catchUp(ctx, f)
+	if err != nil {
 		return err
 	}
 	next, err := c.configuration(f)

@@ -88,7 +88,8 @@ func (c *rotateCmd) Run(ctx context.Context) error {
 	}
 	defer unlock()
 	if c.What != "operator" {
-		if f, err = catchUp(ctx, f); err != nil {
+		f, err = catchUp(ctx, f)
+		if err != nil {
 			return err
 		}
 	}

@@ -75,7 +75,8 @@ func (c *upCmd) Run(ctx context.Context) error {
 		if ctx.Err() != nil {
 			err = nil
 		}
-		if failure <- err; err != nil {
+		failure <- err
+		if err != nil {
 			stop()
 		}
 	}()

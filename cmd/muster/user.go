@@ -141,7 +141,8 @@ func (c *userRotateCmd) checkBegun(ctx context.Context, parent *userCmd) error {
 	if err != nil || c.Unchecked {
 		return err
 	}
-	if f, err = catchUp(ctx, f); err != nil {
+	f, err = catchUp(ctx, f)
+	if err != nil {
 		return err
 	}
 	list, err := f.Users()

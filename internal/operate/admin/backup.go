@@ -190,11 +190,13 @@ func (b *backupRun) cut(ctx context.Context, group int, addr string) (*http.Resp
 	if err != nil {
 		return nil, err
 	}
-	if err = readReply(addr, response, nil); response.StatusCode != http.StatusConflict {
+	err = readReply(addr, response, nil)
+	if response.StatusCode != http.StatusConflict {
 		return nil, cmp.Or(err, errors.New("it gave no challenge"))
 	}
 	query := url.Values{"challenge": {response.Header.Get(adminapi.ChallengeHeader)}}
-	if response, err = b.post(ctx, group, addr, adminapi.BackupPath+"?"+query.Encode(), nil); err == nil && response.StatusCode != http.StatusOK {
+	response, err = b.post(ctx, group, addr, adminapi.BackupPath+"?"+query.Encode(), nil)
+	if err == nil && response.StatusCode != http.StatusOK {
 		return nil, cmp.Or(readReply(addr, response, nil), errors.New("it made no cut"))
 	}
 	return response, err

@@ -261,14 +261,16 @@ func (e *Exchange) CatchUp(ctx context.Context, whole bool) (b *bundle.Bundle, e
 	rand.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
 	for _, name := range names[:min(len(names), hostsAsked)] {
 		s := e.ask(ctx, name, hosts[name], own)
-		if err = s.err; err != nil {
+		err = s.err
+		if err != nil {
 			continue
 		} else if s.head == own && !whole {
 			return nil, nil
 		} else if s.head != own && e.folder.Compare(s.head) != bundle.Newer {
 			continue
 		}
-		if b, err = e.Fetch(ctx, s.addr); err != nil {
+		b, err = e.Fetch(ctx, s.addr)
+		if err != nil {
 			continue
 		}
 		taken, err := e.folder.Take(ctx, b, e.host)

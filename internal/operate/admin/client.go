@@ -83,7 +83,8 @@ func (c *Client) do(ctx context.Context, method, addr, path string, body []byte,
 	}
 	client, scheme := c.plain, "http://"
 	if c.fleet.NeedsTLS(host) {
-		if client, err = c.secure(); err != nil {
+		client, err = c.secure()
+		if err != nil {
 			return nil, err
 		}
 		scheme = "https://"
@@ -117,7 +118,8 @@ func (c *Client) call(ctx context.Context, method, addr, path string, in, out an
 	var body []byte
 	if in != nil {
 		var err error
-		if body, err = json.Marshal(in); err != nil {
+		body, err = json.Marshal(in)
+		if err != nil {
 			return err
 		}
 	}

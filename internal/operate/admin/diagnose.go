@@ -240,7 +240,8 @@ func groupsOf(problems []Problem) string {
 	for _, p := range problems {
 		numbers = append(numbers, fmt.Sprint(p.Group))
 	}
-	if numbers = slices.Compact(numbers); len(numbers) == 1 {
+	numbers = slices.Compact(numbers)
+	if len(numbers) == 1 {
 		return "group " + numbers[0]
 	}
 	return "groups " + firstFew(numbers)

@@ -71,7 +71,8 @@ func (c *Client) formOne(ctx context.Context, g *Group, r *record, key ed25519.P
 	plan, coordinator, err := c.survey(ctx, g)
 	if err == nil {
 		var order orders.Order
-		if order, err = plan.Order(orders.Form, time.Now()); err == nil {
+		order, err = plan.Order(orders.Form, time.Now())
+		if err == nil {
 			order.Ledger = c.ledgerFor(r, g, key)
 			err = c.deliver(ctx, coordinator, order, key)
 		}

@@ -111,8 +111,10 @@ func groupFromAnswers(number int, homes [fleet.Slots]string, answers []answer) *
 	for slot, home := range homes {
 		g.Slots[slot] = g.takeOccupant(slot, home, answers)
 	}
-	if g.Health = g.health(); g.Health.Serving() {
-		if g.deadEnd = g.followRedirects(answers); g.deadEnd != "" {
+	g.Health = g.health()
+	if g.Health.Serving() {
+		g.deadEnd = g.followRedirects(answers)
+		if g.deadEnd != "" {
 			g.Health = Unavailable
 		}
 	}

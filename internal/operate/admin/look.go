@@ -108,7 +108,8 @@ func (c *Client) search(ctx context.Context, group int) []answer {
 		case <-namesAreLate:
 			waitForNames = false
 		case a := <-arrivals:
-			if answers = append(answers, a); a.err == nil {
+			answers = append(answers, a)
+			if a.err == nil {
 				found = true
 				ask(mentioned(a.status))
 			}

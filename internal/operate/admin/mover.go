@@ -75,10 +75,12 @@ func (m *Mover) change(edit func(*fleet.Moves) error) (err error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.record == nil {
-		if m.key, err = m.fleet.OperatorKey(); err != nil {
+		m.key, err = m.fleet.OperatorKey()
+		if err != nil {
 			return err
 		}
-		if m.record, err = m.fleet.Moves(); err != nil {
+		m.record, err = m.fleet.Moves()
+		if err != nil {
 			return err
 		}
 	}

@@ -90,7 +90,8 @@ func (c *Client) addMoves(r *Report, rebuilt *record) {
 	for _, m := range record.Unfinished {
 		add(voter.MoveStatus{Move: m, Stage: ordered})
 	}
-	if r.Goal = record.Goal; r.Goal != 0 {
+	r.Goal = record.Goal
+	if r.Goal != 0 {
 		r.ToMove = (&MovePlan{Transfers: record.Finished.Balance(r.Goal)}).HashSlots()
 	}
 	switch p := (Problem{Group: WholeFleet, Health: Degraded}); {

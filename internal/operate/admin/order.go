@@ -37,10 +37,12 @@ func (c *Client) survey(ctx context.Context, g *Group) (plan orders.Plan, coordi
 			continue
 		}
 		var permit fleet.Permit
-		if permit, err = c.fleet.Permit(fleet.Voter{Group: g.Number, Slot: slot}); err != nil {
+		permit, err = c.fleet.Permit(fleet.Voter{Group: g.Number, Slot: slot})
+		if err != nil {
 			break
 		}
-		if err = c.call(ctx, http.MethodPost, p.Addr, adminapi.SurveyPath, permit, &plan); err == nil {
+		err = c.call(ctx, http.MethodPost, p.Addr, adminapi.SurveyPath, permit, &plan)
+		if err == nil {
 			return plan, p.Addr, nil
 		}
 	}

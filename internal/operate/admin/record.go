@@ -47,7 +47,8 @@ func (c *Client) rebuild(ctx context.Context, groups []*Group, hear hearing) (*r
 	}
 	r := &record{groups: groups}
 	r.Evidence = keyspace.Evidence{Fleet: c.fleet.Name, Holdings: map[int]*keyspace.Holding{}}
-	if r.Operators, err = c.fleet.Operators(); err != nil {
+	r.Operators, err = c.fleet.Operators()
+	if err != nil {
 		return nil, err
 	}
 	var mu sync.Mutex
@@ -65,7 +66,8 @@ func (c *Client) rebuild(ctx context.Context, groups []*Group, hear hearing) (*r
 	if slices.ContainsFunc(groups, func(g *Group) bool { return !r.serves(g.Number) }) {
 		r.Routed = append(r.Routed, c.routedDeeds(ctx, groups)...)
 	}
-	if r.cached, err = c.fleet.Moves(); err != nil {
+	r.cached, err = c.fleet.Moves()
+	if err != nil {
 		return nil, err
 	}
 	r.Goal, r.Ledger = r.cached.Goal, r.Merge(r.cached.Ledger)

@@ -89,7 +89,8 @@ func (c *Client) PlanRecovery(ctx context.Context, numbers ...int) (*Recovery, e
 		}
 		return op.hearAnyhow(ctx, g)
 	}
-	if r.record, err = c.rebuild(ctx, c.lookTwice(ctx), hear); err != nil {
+	r.record, err = c.rebuild(ctx, c.lookTwice(ctx), hear)
+	if err != nil {
 		return nil, err
 	}
 	for i := range r.Groups {
@@ -139,7 +140,8 @@ func (c *Client) planOne(ctx context.Context, number int) (plan orders.Plan, coo
 	}
 	for again := true; again; {
 		g := c.Look(ctx, number)[0]
-		if err = c.wakeStandbys(ctx, g); err == nil {
+		err = c.wakeStandbys(ctx, g)
+		if err == nil {
 			plan, coordinator, err = c.survey(ctx, g)
 		}
 		if slot, ok := stalledAndMissing(g, plan); ok && err == nil {
@@ -229,7 +231,8 @@ func (o *operator) recoverOne(ctx context.Context, confirmed orders.Plan, coordi
 		if err := o.awaitRollCall(ctx, plan.Group); !errors.Is(err, errNoFounding) {
 			return err
 		}
-		if plan, coordinator, err = o.planOne(ctx, plan.Group); plan.Serving {
+		plan, coordinator, err = o.planOne(ctx, plan.Group)
+		if plan.Serving {
 			return nil
 		} else if err != nil {
 			return err

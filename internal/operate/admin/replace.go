@@ -35,7 +35,8 @@ func (c *Client) Replace(ctx context.Context, v fleet.Voter, addr string) (Seati
 	if err != nil {
 		return Seating{}, err
 	}
-	if addr, err = c.findClaimant(ctx, v, addr); err != nil {
+	addr, err = c.findClaimant(ctx, v, addr)
+	if err != nil {
 		return Seating{}, err
 	}
 	var ordered time.Time
@@ -71,7 +72,8 @@ func (c *Client) findClaimant(ctx context.Context, v fleet.Voter, addr string) (
 		}
 	}
 	for began := time.Now(); ; {
-		if found = addr; addr == "" {
+		found = addr
+		if addr == "" {
 			found, err = c.onlyClaimant(c.Look(ctx, v.Group)[0], v.Slot)
 		} else {
 			_, err = c.claimantStatus(ctx, v, addr)

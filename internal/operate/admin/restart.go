@@ -69,7 +69,8 @@ func (m *Mover) Restart(ctx context.Context, h HostRestart, watch time.Duration)
 	}
 	var after []Process
 	err = m.until(ctx, h.Host, func(ctx context.Context) (err error) {
-		if after, err = m.votersOn(ctx, h); err == nil && survivors(before, after) > 0 {
+		after, err = m.votersOn(ctx, h)
+		if err == nil && survivors(before, after) > 0 {
 			return errors.New("its voters have not restarted: see the output of its `muster up`")
 		}
 		return err

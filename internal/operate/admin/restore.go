@@ -49,7 +49,8 @@ type restoringGroup struct {
 // The caller holds the folder's lock.
 func (c *Client) Restore(ctx context.Context, plan *RestorePlan, meter Meter) ([]backup.Loss, error) {
 	r := &restoreRun{RestorePlan: plan, operator: plan.operator, meter: meter}
-	if r.record = (fleet.Restoring{ID: rand.Text(), Plan: plan.ID, Backup: plan.Split.ID}); plan.Resumes != nil {
+	r.record = (fleet.Restoring{ID: rand.Text(), Plan: plan.ID, Backup: plan.Split.ID})
+	if plan.Resumes != nil {
 		r.record = *plan.Resumes
 	}
 	for _, number := range c.everyGroup() {

@@ -40,7 +40,8 @@ func (c *Client) PlanRestore(ctx context.Context, b *backup.Backup, patience tim
 		return nil, err
 	}
 	p := &RestorePlan{Fleet: c.fleet.Name, operator: op}
-	if p.rebuilt, err = c.rebuild(ctx, c.lookTwice(ctx), (*operator).hearAnyhow); err != nil {
+	p.rebuilt, err = c.rebuild(ctx, c.lookTwice(ctx), (*operator).hearAnyhow)
+	if err != nil {
 		return nil, err
 	}
 	if err := c.checkWhole(p.rebuilt); err != nil {
@@ -51,7 +52,8 @@ func (c *Client) PlanRestore(ctx context.Context, b *backup.Backup, patience tim
 	p.rebuilt.Ledger = keyspace.Ledger{Finished: owners}
 	sessions, _, _ := b.Totals()
 	meter.Begin("verifying", sessions, "session")
-	if p.Split, err = b.Split(ctx, owners, meter.Advance); err != nil {
+	p.Split, err = b.Split(ctx, owners, meter.Advance)
+	if err != nil {
 		return nil, err
 	}
 	p.Groups = c.lookTwice(ctx)
@@ -116,7 +118,8 @@ func (p *RestorePlan) name() string {
 	ledger, _ := json.Marshal(p.rebuilt.Finished)
 	fmt.Fprintf(digest, "%s %s %s\n", p.Fleet, p.Split.ID, ledger)
 	for _, g := range p.Groups {
-		if fmt.Fprintln(digest, g.Number); len(g.roster.Foundings) > 0 {
+		fmt.Fprintln(digest, g.Number)
+		if len(g.roster.Foundings) > 0 {
 			fmt.Fprintln(digest, g.roster.Foundings[0].Era)
 		}
 	}

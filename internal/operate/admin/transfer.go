@@ -74,7 +74,8 @@ func (m *Mover) Transfer(ctx context.Context, p *MovePlan) (failure error) {
 			if len(o.HashSlots) == 0 {
 				pending = slices.DeleteFunc(pending, func(t *transfer) bool { return t == o.transfer })
 			}
-			if failure = cmp.Or(failure, o.err); failure == nil {
+			failure = cmp.Or(failure, o.err)
+			if failure == nil {
 				moved += o.hashSlots
 				m.Say("%d of %d hash slots have moved", moved, p.HashSlots())
 			}
@@ -94,7 +95,8 @@ func (m *Mover) moveSome(ctx context.Context, t *transfer) (int, error) {
 		}
 		part, rest = keyspace.Split(t.HashSlots, max(int((orderBytes+t.hashSlotBytes/2)/max(t.hashSlotBytes, 1)), 1))
 		t.sent += t.hashSlotBytes * int64(keyspace.Count(part))
-		if err = t.groups[1].checkTarget(t.sent); err != nil {
+		err = t.groups[1].checkTarget(t.sent)
+		if err != nil {
 			t.groups = nil
 		}
 		if errors.Is(err, errNoRoom) {
@@ -135,7 +137,8 @@ func (m *Mover) lookAt(ctx context.Context, t *transfer) error {
 // recordOrder makes the order for a move durable in the folder, which must come before it is sent.
 func (m *Mover) recordOrder(target int, hashSlots []keyspace.Range) (move keyspace.Move, err error) {
 	err = m.change(func(record *fleet.Moves) (err error) {
-		if move, err = keyspace.NewMove(m.fleet.Name, record.Finished, target, hashSlots...); err != nil {
+		move, err = keyspace.NewMove(m.fleet.Name, record.Finished, target, hashSlots...)
+		if err != nil {
 			return err
 		}
 		if slices.ContainsFunc(record.Unfinished, func(other keyspace.Move) bool { return other.Overlaps(&move) }) {

@@ -92,7 +92,8 @@ func (d *distributor) add(it *session.Item) error {
 	out := &d.outboxes[group]
 	out.Lock()
 	defer out.Unlock()
-	if out.piece = it.Append(out.piece); len(out.piece) < session.PieceBytes {
+	out.piece = it.Append(out.piece)
+	if len(out.piece) < session.PieceBytes {
 		return nil
 	}
 	full := out.piece

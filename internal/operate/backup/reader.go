@@ -118,7 +118,8 @@ func (b *Backup) UseIdentity(path string) error {
 	if err != nil {
 		return fmt.Errorf("cannot read the identity: %w", err)
 	}
-	if b.identities, err = age.ParseIdentities(bytes.NewReader(text)); err != nil {
+	b.identities, err = age.ParseIdentities(bytes.NewReader(text))
+	if err != nil {
 		return fmt.Errorf("%s is not an identity file as age-keygen writes it, with a line that begins with AGE-SECRET-KEY-", path)
 	}
 	return nil

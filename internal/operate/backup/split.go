@@ -66,7 +66,8 @@ func (x *aliasIndex) add(alias []byte, at place) (first bool) {
 		shard.last, shard.contested = map[aliasHash]place{}, map[string]place{}
 	}
 	other, seen := shard.last[hash]
-	if shard.last[hash] = max(at, other); seen {
+	shard.last[hash] = max(at, other)
+	if seen {
 		shard.contested[string(alias)] = max(at, other)
 	}
 	return !seen

@@ -99,7 +99,8 @@ func (w *Writer) Add(part Part, cutNumber int, pieces io.Reader, stored func(ses
 	var ourErr error
 	found := 0
 	err = part.read(pieces, func(*session.Item) error { return nil }, func(piece []byte, sessions int) error {
-		if ourErr = WritePiece(plain, piece); ourErr == nil {
+		ourErr = WritePiece(plain, piece)
+		if ourErr == nil {
 			ourErr, found = stored(sessions-found, len(piece)), sessions
 		}
 		return ourErr

@@ -81,7 +81,8 @@ func (s Signer) Sign(c *Contents, change Change, parents ...*Bundle) (*Bundle, e
 	}
 	h.Body = marshal(body{hash(h.Trust), ancestors, change, c.Public, shared, private})
 	h.BodySignature = sign(s.Operator, "body", h.Body)
-	if b, err = h.check(); err != nil {
+	b, err = h.check()
+	if err != nil {
 		return nil, err
 	}
 	b.packets = packets
@@ -94,7 +95,8 @@ func (s Signer) signTrust(h *head, c *Contents, parent *Bundle, packets map[stri
 	if parent != nil {
 		var err error
 		old = parent.Trust
-		if before, err = parent.Open(s.Authority); err != nil {
+		before, err = parent.Open(s.Authority)
+		if err != nil {
 			return err
 		}
 	}

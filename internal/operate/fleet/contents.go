@@ -59,7 +59,8 @@ func isRouteKey(name string) bool    { return matches(credentialsDir+"/g*.key", 
 
 // splitHost is the inverse of onHost.
 func splitHost(name string) (host, rest string, ok bool) {
-	if rest, ok = strings.CutPrefix(name, hostsDir+"/"); !ok {
+	rest, ok = strings.CutPrefix(name, hostsDir+"/")
+	if !ok {
 		return "", name, false
 	}
 	return strings.Cut(rest, "/")

@@ -30,15 +30,18 @@ func (c *Config) Credentials(group, slot int) (*Credentials, error) {
 	}
 	cr := &Credentials{fleet: c, group: group}
 	var err error
-	if cr.trust, err = c.watchTrust(); err != nil {
+	cr.trust, err = c.watchTrust()
+	if err != nil {
 		return nil, err
 	}
 	self := Voter{group, slot}
 	parseOwn := func(text []byte) (*tls.Certificate, error) { return cr.parseCertificate(text, self) }
-	if cr.certificate, err = watch(c.path(credentialsDir, certificateFile(self)), parseOwn); err != nil {
+	cr.certificate, err = watch(c.path(credentialsDir, certificateFile(self)), parseOwn)
+	if err != nil {
 		return nil, err
 	}
-	if cr.operators, err = watch(c.path(operatorsPath), parseOperators); err != nil {
+	cr.operators, err = watch(c.path(operatorsPath), parseOperators)
+	if err != nil {
 		return nil, err
 	}
 	cr.OperatorsNow()

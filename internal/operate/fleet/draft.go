@@ -148,7 +148,8 @@ func (d *draft) sign(note string) (*bundle.Bundle, error) {
 }
 
 func (d *draft) keys(changesTrust bool) (s bundle.Signer, err error) {
-	if s.Operator, err = d.folder.OperatorKey(); err != nil {
+	s.Operator, err = d.folder.OperatorKey()
+	if err != nil {
 		return s, err
 	}
 	if err := d.needAuthority(); err != nil && changesTrust {

@@ -88,7 +88,8 @@ func (cr *Credentials) RereadLayout() *Layout {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	old := f.current.Load()
-	if !f.seen.Changed(old.Dir) {
+	changed := f.seen.Changed(old.Dir)
+	if !changed {
 		return old
 	}
 	cr.OperatorsNow()

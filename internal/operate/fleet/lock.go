@@ -67,7 +67,8 @@ func (c *Config) lock(ctx context.Context, name, command string) (unlock func(),
 		_ = syscall.Flock(int(queue.Fd()), syscall.LOCK_SH) // it is only a hint to the holder
 	}
 	for {
-		if err = syscall.Flock(int(f.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); !errors.Is(err, syscall.EWOULDBLOCK) {
+		err = syscall.Flock(int(f.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
+		if !errors.Is(err, syscall.EWOULDBLOCK) {
 			break
 		}
 		select {

@@ -84,7 +84,8 @@ func (d *draft) mergeConfig(m *merger, theirText []byte) error {
 	next := base
 	for host, member := range members {
 		if member.Key != nil && next.ZoneOf(host) == "" {
-			if next, err = next.withZones(Host{host, other.ZoneOf(host)}); err != nil {
+			next, err = next.withZones(Host{host, other.ZoneOf(host)})
+			if err != nil {
 				return err
 			}
 		}

@@ -29,7 +29,8 @@ func (c *Config) NewHosts(specs []string) ([]Host, error) {
 	specs = slices.Clone(specs)
 	for i, spec := range specs {
 		name, zone, _ := strings.Cut(spec, "@")
-		switch zone = cmp.Or(zone, c.ZoneOf(name)); {
+		zone = cmp.Or(zone, c.ZoneOf(name))
+		switch {
 		case !isHost(name): // ParseHosts says why
 		case c.Local() && !IsLoopback(name):
 			return nil, fmt.Errorf("this fleet is on loopback, where voters on %s could not reach it: to move to other hosts, restore a backup into a new fleet there", name)

@@ -68,7 +68,8 @@ func (c *Config) BeginAuthority(ctx context.Context) error {
 func (c *Config) SwitchAuthority(ctx context.Context) error {
 	return c.amend(ctx, "rotate authority switch", func(d *draft) (err error) {
 		text, _ := os.ReadFile(c.path(operatorDir, nextAuthorityFile))
-		if d.authority, err = parseKeyPair(text); err != nil || !d.trusts(d.authority) {
+		d.authority, err = parseKeyPair(text)
+		if err != nil || !d.trusts(d.authority) {
 			return errors.New("no new authority is trusted yet: run `muster rotate authority begin` first")
 		}
 		maps.DeleteFunc(d.files, func(name string, _ []byte) bool { return isCertificate(name) })

@@ -92,7 +92,8 @@ func (c *Config) JoinedAs() string {
 // keys returns those with which the folder reads bundles, and its host's name unless they are
 // an operator's. The name that it is given is for a host that has never had a bundle.
 func (c *Config) keys(name string) (keys []ed25519.PrivateKey, host string) {
-	if keys = c.operatorKeys(); len(keys) > 0 {
+	keys = c.operatorKeys()
+	if len(keys) > 0 {
 		return keys, ""
 	}
 	if k, err := readParsed(c.path(hostKeyFile), parseHostKey); err == nil {
@@ -154,7 +155,8 @@ func (c *Config) Take(ctx context.Context, b *bundle.Bundle, host string) (t Tak
 		return t, err
 	}
 	defer unlock()
-	if t.Relation = c.Compare(b); t.Relation != bundle.Newer && t.Relation != bundle.Same {
+	t.Relation = c.Compare(b)
+	if t.Relation != bundle.Newer && t.Relation != bundle.Same {
 		return t, nil
 	}
 	keys, host := c.keys(host)

@@ -335,7 +335,8 @@ func (m *member) apply(e *pb.Entry) {
 		m.unstamped.appliedAt = m.clock.Now
 	}
 	var cc *pb.ConfChange
-	if !m.rounds.apply(e) {
+	own := m.rounds.apply(e)
+	if !own {
 		cc = m.Apply(e)
 	}
 	m.observe(Event{Kind: Applied, Who: m.me, Term: e.GetTerm(), Entry: e, Roster: &m.Roster, Sessions: m.Sessions})

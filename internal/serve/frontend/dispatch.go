@@ -67,7 +67,8 @@ func (c *Conn) dispatch(words [][]byte) (result outcome) {
 func (c *Conn) forward(cmd *command, call *resp.Call) outcome {
 	s := c.service
 	hashSlot := call.ParseForOneHashSlot(cmd.Command)
-	if c.confine(cmd, call); call.Failure != "" {
+	c.confine(cmd, call)
+	if call.Failure != "" {
 		return answered
 	}
 	if s.isElsewhere(hashSlot) {

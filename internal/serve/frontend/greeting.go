@@ -33,7 +33,8 @@ func (c *Conn) hello(call *resp.Call) {
 	resp3, name := c.resp3, c.name
 	if call.More() {
 		version := call.Integer("the protocol's version", math.MinInt64, math.MaxInt64)
-		if resp3 = version == 3; !resp3 && version != 2 {
+		resp3 = version == 3
+		if !resp3 && version != 2 {
 			call.Fail("NOPROTO the protocol's version must be 2 or 3")
 		}
 	}

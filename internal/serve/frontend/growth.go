@@ -38,7 +38,8 @@ func (g growth) add(undo []keyGrowth, key []byte, bytes int) []keyGrowth {
 
 func (g growth) remove(undo []keyGrowth) {
 	for _, k := range undo {
-		if g[k.hash] -= k.bytes; g[k.hash] == 0 {
+		g[k.hash] -= k.bytes
+		if g[k.hash] == 0 {
 			delete(g, k.hash)
 		}
 	}

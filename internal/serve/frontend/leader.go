@@ -49,7 +49,8 @@ func (c *Conn) leader(call *resp.Call) {
 		call.Fail("TRYAGAIN this voter has yet to hear of that group")
 	}
 	if call.Option("UNLESS") {
-		if q.unless = string(call.Name("an address")); !call.Option("WAIT") {
+		q.unless = string(call.Name("an address"))
+		if !call.Option("WAIT") {
 			call.Misuse("UNLESS needs WAIT")
 		}
 		q.until = s.cfg.Backend.Now() + time.Duration(call.Integer("WAIT", 1, maxLeaderWait.Milliseconds()))*time.Millisecond

@@ -56,7 +56,8 @@ func (a *pending) answer(s *Service, e resp.Encoder, res *session.Result, p *res
 	default:
 		a.command.Reply(e, res, p)
 	}
-	if p.Answered++; p.Answered == p.Of {
+	p.Answered++
+	if p.Answered == p.Of {
 		p.Answered = 0
 	}
 	return p.Answered == 0

@@ -89,7 +89,8 @@ func (c *Conn) judgePosition(call *resp.Call) {
 			reply.Text(string(verdict))
 		}
 		c.positions.awaitsVerdict = false
-		if reply.finish(); !inCall {
+		reply.finish()
+		if !inCall {
 			c.settle()
 		}
 	})

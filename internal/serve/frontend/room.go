@@ -56,7 +56,8 @@ func (s *Service) mayPerform(op *session.Op) bool {
 		return true
 	case op.Kind == session.Atomic:
 		for _, part := range op.Parts() {
-			if part.ID = op.ID; !s.hasRoom(part) {
+			part.ID = op.ID
+			if !s.hasRoom(part) {
 				return false
 			}
 		}

@@ -123,7 +123,8 @@ func (c *Conn) prepare(q *queued, call, own *resp.Call) (hashSlot int) {
 	cmd, hashSlot := q.pending.command, resp.NoHashSlot
 	switch {
 	case cmd.local == nil:
-		if hashSlot = own.ParseForOneHashSlot(cmd.Command); !c.confine(cmd, own) {
+		hashSlot = own.ParseForOneHashSlot(cmd.Command)
+		if !c.confine(cmd, own) {
 			call.Fail(own.Failure)
 		}
 	case cmd.rules&stateless != 0:
@@ -249,12 +250,14 @@ func (t *transaction) answer(s *Service, e resp.Encoder, res *session.Result, p 
 			return
 		}
 		e.Array(len(t.queue))
-		if t.sendReady(e); t.guarded {
+		t.sendReady(e)
+		if t.guarded {
 			return
 		}
 	}
 	next := &t.queue[t.replied].pending
-	if next.begin(e, &t.progress); next.answer(s, e, res, &t.progress) {
+	next.begin(e, &t.progress)
+	if next.answer(s, e, res, &t.progress) {
 		t.replied++
 		t.sendReady(e)
 	}

@@ -129,9 +129,11 @@ func (g *Gossip) Run(ctx context.Context) error {
 		switch {
 		case ctx.Err() != nil:
 			return nil
-		case err == nil && g.deliver(from, buf[:size]):
 		case err == nil:
-			g.sender.sendTo(from, g.receive(buf[:size]))
+			carried := g.deliver(from, buf[:size])
+			if !carried {
+				g.sender.sendTo(from, g.receive(buf[:size]))
+			}
 		case !errors.Is(err, os.ErrDeadlineExceeded):
 			return fmt.Errorf("routes: %w", err)
 		}

@@ -168,7 +168,8 @@ func (s *sweeper) sweep(ctx context.Context, chosen func(group int) bool) (failu
 			}
 		}
 		failure = cmp.Or(failure, visits.Wait())
-		if cursor = next; cursor == end {
+		cursor = next
+		if cursor == end {
 			return failure
 		}
 	}
@@ -228,7 +229,8 @@ func (s *sweeper) scan(ctx context.Context, cursor string, chosen func(int) bool
 			return nil, "", fmt.Errorf("listing reservations: %w", err)
 		}
 		var page []reservation
-		if page, cursor, err = parsePage(reply); err != nil {
+		page, cursor, err = parsePage(reply)
+		if err != nil {
 			return nil, "", err
 		}
 		for _, r := range page {

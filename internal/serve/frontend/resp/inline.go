@@ -23,7 +23,8 @@ func inline(words [][]byte, data []byte, limit int) ([][]byte, int, error) {
 			return words, len(line) + 1, ErrTooBig
 		}
 		var word []byte
-		if word, rest, found = cutWord(rest); !found {
+		word, rest, found = cutWord(rest)
+		if !found {
 			return words, 0, errQuotes
 		}
 		words = append(words, word)

@@ -25,7 +25,8 @@ type expiry struct {
 func (x *expiry) take(c *Call, timeless string) bool {
 	for _, name := range [...]string{"EX", "PX", "EXAT", "PXAT", timeless} {
 		if (x.option == "" || x.option == name) && c.Option(name) {
-			if x.option = name; name != timeless {
+			x.option = name
+			if name != timeless {
 				x.number = c.Word()
 			}
 			return true
@@ -72,7 +73,8 @@ func parseSet(c *Call, op *session.Op) {
 		op.TTL = session.Forever
 	case "KEEPTTL":
 	default:
-		if op.TTL = x.ttl(c); op.TTL == 0 {
+		op.TTL = x.ttl(c)
+		if op.TTL == 0 {
 			op.Kind = session.SetExpired
 		}
 	}
@@ -133,7 +135,8 @@ func parseExpire(unit time.Duration) func(*Call, *session.Op) {
 		least := math.MinInt64 / unit.Milliseconds()
 		op.TTL = time.Duration(max(0, c.Integer("a TTL", least, int64(session.MaxTTL/unit)))) * unit
 		for c.More() {
-			switch op.Kind = session.ExpireIf; {
+			op.Kind = session.ExpireIf
+			switch {
 			case c.Option("NX"):
 				op.Flags |= session.IfPersistent
 			case c.Option("XX"):
