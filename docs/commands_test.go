@@ -17,7 +17,7 @@ import (
 var printed = regexp.MustCompile(`(?m)(?:print|console\.log)\(.* (?:#|//) (.*)$`)
 
 func TestSnippetsOfCommands(t *testing.T) {
-	page, err := os.ReadFile("reference/commands.md")
+	page, err := os.ReadFile("start/redis-libraries.md")
 	if err != nil {
 		t.Fatal(err)
 	}

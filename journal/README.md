@@ -99,6 +99,7 @@ One file for each key decision: the problem, the options with their numbers, the
 | [first-benchmarks](runs/first-benchmarks.md) | the first release's figures on one machine |
 | [earlier-benchmarks](runs/earlier-benchmarks.md), [one-machine](runs/one-machine.md) | later runs on one machine |
 | [scale-first-release](runs/scale-first-release.md) | the first release on several machines, and with 2,000 voters on one |
+| [proxy](runs/proxy.md) | the delay that the proxy adds, its throughput, and real programs on it |
 | [drills](runs/drills.md), [simulator](runs/simulator.md) | earlier drills and searches |
 
 ## Older words

@@ -33,7 +33,7 @@ bounds no memory. Telling systemd that it is ready is one datagram, which did no
 
 ## Speed
 
-[The proxy's page](../docs/start/proxy.md#speed) has the figures and the command. The first version (`411d60c`) let the Go client hold commands until the leader's next round, as it does by default. `9f694e6` sends them at once.
+[The log of runs](runs/proxy.md) has the figures and the command. The first version (`411d60c`) let the Go client hold commands until the leader's next round, as it does by default. `9f694e6` sends them at once.
 They were run alternately, three times each, on a 32-core AMD EPYC virtual machine.
 
 | | held | at once |

@@ -4,7 +4,7 @@
 
     go run ./tools/measure --fleet 3 stock kill stop term --trials 5
 
-Each library runs twice, with its defaults and with [the settings that we recommend](../docs/reference/commands.md#settings-for-stock-clients), and all eight live through the same faults.
+Each library runs twice, with its defaults and with [the settings that we recommend](../docs/start/redis-libraries.md#settings-for-failover), and all eight live through the same faults.
 Each increments a key every 5 ms, and the values must rise. The figures are from a 32-vCPU virtual machine that was shared and busy (load average about 100 to 200), with data in memory and no TLS.
 
 ## A killed or frozen leader

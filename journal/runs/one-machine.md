@@ -60,4 +60,4 @@ In the third, 2,256, 2,097 and 12,110 more calls failed, and the load did not ho
 [Earlier runs](earlier-benchmarks.md#through-the-go-client) put a *stub*, one process that only answers, in place of the voters. There the client held 200,000 a second over 40 groups, and about 150,000 over 400.
 [The journal](../go-client.md) compares rueidis, go-redis and the private driver.
 
-Redis's own client libraries take longer to find a new leader. [commands.md](../../docs/reference/commands.md#settings-for-stock-clients) has their times and their best settings.
+Redis's own client libraries take longer to find a new leader. [commands.md](../../docs/start/redis-libraries.md#settings-for-failover) has their times and their best settings.

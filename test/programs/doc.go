@@ -5,7 +5,7 @@
 // a disk is cloned and the fleet is resized. It then kills the program, starts it again, and checks that
 // every subscriber's state is there. No test needs root, and each has loopback addresses of its own.
 //
-// The benchmarks give the figures in docs/start/proxy.md:
+// The benchmarks give the figures in journal/runs/proxy.md:
 //
 //	go test ./test/programs -run '^$' -bench . -benchtime 1x
 package programs

@@ -30,7 +30,7 @@ type stockCmd struct {
 }
 
 // A stockClient increments a key, one call at a time and 5 ms apart, and prints each new value.
-// It repeats a call that fails. If tuned, it has the settings that docs/reference/commands.md recommends.
+// It repeats a call that fails. If tuned, it has the settings that docs/start/redis-libraries.md gives.
 type stockClient func(ctx context.Context, addrs []string, key string, tuned bool, out io.Writer) error
 
 var (
