@@ -213,8 +213,9 @@ func (f *Fleet) planRecovery(plan string, winner *Process, confirm func(*keyspac
 		folder.locks++
 		f.list(&folder.ledger, h)
 		l := folder.ledger
-		f.strandsEvents = f.strandsEvents || len(l.Ordered().RangesOf(group)) == 0 &&
-			slices.ContainsFunc(l.Unfinished, func(m keyspace.Move) bool { return m.Source == group })
+		frozen := keyspace.Ledger{Finished: l.Finished, Unfinished: slices.DeleteFunc(slices.Clone(l.Unfinished),
+			func(m keyspace.Move) bool { return m.Source != group })} // what is on its way to it may never come
+		f.strandsEvents = f.strandsEvents || len(frozen.Unfinished) > 0 && len(frozen.Ordered().RangesOf(group)) == 0
 		if len(l.Ordered().Moved()) > 0 || group >= l.Finished.FirstGroups() {
 			r.ledger = l.SignedFor(group, operatorKey, true)
 		}

@@ -150,6 +150,8 @@ func isPast(known, ordered keyspace.Range) bool {
 func (s *Store) freeze(m *keyspace.Move, force bool) keyspace.Stage {
 	ms, known := &s.moves, s.moves.mapFor(m)
 	ownedJustBefore := func(r, ordered keyspace.Range) bool { return r.Group == m.Source && r.Epoch+1 == ordered.Epoch }
+	// The parcel of an earlier move of these hash slots may still be held, and contradicts nothing.
+	isRival := func(p *parcel) bool { return p.move.Overlaps(m) && all(known, &p.move, isExactly) }
 	next := known.With(m.HashSlots...)
 	switch i := find(ms.outgoing, m); {
 	case i >= 0 && ms.outgoing[i].phase == resent:
@@ -173,7 +175,7 @@ func (s *Store) freeze(m *keyspace.Move, force bool) keyspace.Stage {
 	case all(known, m, isExactly) && !anyOverlaps(ms.outgoing, m):
 		ms.outgoing = append(ms.outgoing, &parcel{move: *m, since: s.now, phase: resent})
 		return keyspace.Dropped
-	case all(known, m, isPast) && !all(known, m, isExactly):
+	case all(known, m, isPast) && !(all(known, m, isExactly) && slices.ContainsFunc(ms.outgoing, isRival)):
 		return keyspace.Dropped
 	}
 	return keyspace.Conflicting

@@ -254,3 +254,22 @@ func TestAdoptedConsumersMakeNoPieceTooLong(t *testing.T) {
 		t.Errorf("the target has %d consumers", len(target.feed.consumers))
 	}
 }
+
+// The first parcel is held for a mark, while its hash slots come back and leave again.
+func TestAnOrderIsRepeatedWhileAnEarlierParcelIsHeld(t *testing.T) {
+	a, b := New(), New()
+	out, back, again := lowerHalf(), lowerHalf(), lowerHalf()
+	back.Source, back.Target, back.HashSlots[0].Group, back.HashSlots[0].Epoch = 1, 0, 0, 2
+	again.HashSlots[0].Epoch = 3
+	do(a, *MoveOp(Freeze, out))
+	unheard := New()
+	do(unheard, *MoveOp(Freeze, out))
+	deliver(t, out, &unheard, &b, func(**Store) {})
+	do(b, *MoveOp(Freeze, back))
+	deliver(t, back, &b, &a, func(**Store) {})
+	do(a, *MoveOp(Freeze, again))
+	deliver(t, again, &a, &b, func(**Store) {})
+	if stage := do(a, *MoveOp(Freeze, again)).Stage; stage != keyspace.Dropped {
+		t.Errorf("the repeated order is %q", stage)
+	}
+}
