@@ -1,6 +1,6 @@
 # The journal
 
-One file for each key decision: the problem, the options with their numbers, the choice, and what failed.
+One file for each key decision: the problem, the options with their numbers, the choice, and what failed. Begin with [incarnations](incarnations.md). [The glossary](../docs/reference/glossary.md) has the words.
 
 | the protocol | |
 |---|---|
@@ -10,92 +10,121 @@ One file for each key decision: the problem, the options with their numbers, the
 | [peer-reports](peer-reports.md) | why a report from one slot is never enough |
 | [identity](identity.md) | copies that share names, restarts that change addresses, and what proves a death |
 | [marks](marks.md) | how a group notices that its disks have been replaced with older copies |
+| [holders](holders.md) | choosing the holders of marks so that any two layouts share one |
 | [positions](positions.md) | how a client learns of a lost write after its hash slot has moved |
-| [backup-stream](backup-stream.md) | a backup that can leave a pod, and the manifests' zones, schedule and waves |
-| [many-sessions](many-sessions.md) | one call for many sessions, and telling a load balancer which group a key is in |
-| [unreachable-leader](unreachable-leader.md) | how a client gets through to a leader that it cannot reach, and why no leader moves for it |
 | [slow-disks](slow-disks.md) | why no timeout has a ceiling, and how a voter on a full disk rejoins |
-| [voter-structure](voter-structure.md) | one owner for each piece of state, and how that was shown to change nothing |
+| [dead-learners](dead-learners.md) | how soon a leader gives up on a joining voter that has been killed |
 | [timers](timers.md) | which adaptive timeouts beat a constant, and which were deleted |
-| [boundary](boundary.md) | separating what keeps the promises from what only decides when |
-| [simplification](simplification.md) | which functions had been written twice, and why the code is no shorter for merging them |
 | [upgrades](upgrades.md) | feature levels, by which neighbouring builds share a group |
-| [backup](backup.md) | a backup that cannot vote, and a restore that empties, loads and only then opens |
+
+| moves and backups | |
+|---|---|
 | [moves](moves.md) | moving hash slots between groups with every promise intact |
+| [moves-and-marks](moves-and-marks.md) | why a parcel waits for marks |
+| [stale-leaders](stale-leaders.md) | who may lead after missing a resize |
 | [record](record.md) | why `moves.json` is only a cache, and how `recover` makes a rolled-back move again |
-| [attack on moves](attack-on-moves.md) | what a review broke where rollbacks, shrinks and old folders meet, and what held |
-| [moves-and-marks](moves-and-marks.md) | why a parcel waits for marks, which holders a resize cannot replace, and who may lead after one |
 | [resize](resize.md) | the map, the folder, the command and the clients around a move |
 | [resize-pace](resize-pace.md) | why a resize delayed other calls, and how moves are paced |
-| [model](model.md) | what Spin can show about handoffs and roll calls, and what it took |
+| [backup](backup.md) | a backup that cannot vote, and a restore that empties, loads and only then opens |
+| [backup-stream](backup-stream.md) | a backup that can leave a pod |
 
-| the parts | |
+| sessions and commands | |
 |---|---|
-| [storage](storage.md) | a log that two processes can share without a lock |
 | [sessions](sessions.md) | the state machine, and where its bytes live |
-| [memory](memory.md) | making `max_store_mib` bound what a voter really holds |
-| [aliases](aliases.md) | secondary keys, take-over and expiry events, with no shared log |
-| [client-protocol](client-protocol.md) | why Redis Cluster, and what stock clients really do |
+| [aliases](aliases.md) | secondary keys that stay unique, with no shared log |
+| [sweeper](sweeper.md) | why leaders poll for unused aliases, and how fast |
+| [take-over](take-over.md) | why listing by owner scans |
+| [expiry-events](expiry-events.md) | events kept only for named consumers, and none lost in a mass expiry |
 | [transactions](transactions.md) | `WATCH` in a replicated log, and all or nothing with one remembered reply |
 | [once](once.md) | an ID on any write, with no growth in what a voter remembers |
+| [id-window](id-window.md) | a setting on which replicas must agree, though each reads its own file |
+| [reply-ids](reply-ids.md) | why replies are found by SHA-256, and how a serving group changes its hash |
 | [hashes-and-lists](hashes-and-lists.md) | each as one value, what a command on a large one costs, and what old builds make of them |
+
+| clients | |
+|---|---|
+| [client-protocol](client-protocol.md) | why Redis Cluster, and what stock clients really do |
+| [stock-clients](stock-clients.md) | a failover as go-redis, redis-py, ioredis and node-redis see it |
+| [proxy](proxy.md) | one address for programs that do not speak Redis Cluster, and what it may tell them |
+| [go-client](go-client.md) | a client as fast as the store: its base, the garbage collector, how much to queue, and finding a new leader |
+| [client-backoff](client-backoff.md) | how the Go client backs off without slowing a failover |
+| [client-delay](client-delay.md) | where the Go client added a millisecond to every call |
+| [client-batches](client-batches.md) | what a round costs a machine, why a client sends one batch for each round, and a dozen things that gained nothing |
+| [many-sessions](many-sessions.md) | one call for many sessions, and telling a load balancer which group a key is in |
+| [two-step-calls](two-step-calls.md) | making a look-up by alias, or a create with aliases, wait for only one round |
+| [unreachable-leader](unreachable-leader.md) | how a client gets through to a leader that it cannot reach, and why no leader moves for it |
+| [client-hooks](client-hooks.md) | why a hook only watches |
+| [client-test-fleet](client-test-fleet.md) | why `clienttest` starts real voters, and is no fake |
+| [client-integers](client-integers.md) | why fences and versions have no types of their own |
+
+| a voter | |
+|---|---|
+| [storage](storage.md) | a log that two processes can share without a lock |
+| [log-writes](log-writes.md) | how the log reaches the disk |
+| [replies](replies.md) | two minutes of remembered replies, on disk and in memory |
+| [memory](memory.md) | making `max_store_mib` bound what a voter really holds |
 | [peer-links](peer-links.md) | links that know which copy is speaking |
 | [routing](routing.md) | telling 2,000 voters who leads 400 groups |
 | [floods](floods.md) | limiting handshakes that never authenticate |
-| [fleet-page](fleet-page.md) | machines, percentiles over a range and events, with nothing kept in the voters |
-| [bundle](bundle.md) | how the fleet's files spread, and why no old, forged or stolen one does lasting harm |
-| [health](health.md) | what `status` calls healthy, when `up` may stop a voter, and what pages |
-| [users](users.md) | limits that cover aliases, listings and events, and voters that hold no password |
-| [relocation](relocation.md) | moving voters between hosts, what a removed host knows, and rolling restarts |
+| [overload](overload.md) | keeping goodput at five times the peak |
+| [fairness](fairness.md) | what a command weighs, who goes next, and why overload no longer refuses part of a pipeline |
+| [accounts](accounts.md) | charging a user, and not only a connection, for memory, connections and time |
+
+| operating | |
+|---|---|
 | [fleet-folder](fleet-folder.md) | addresses, placement, credentials and their rotation |
+| [bundle](bundle.md) | how the fleet's files spread, and why no old, forged or stolen one does lasting harm |
+| [relocation](relocation.md) | moving voters between hosts, what a removed host knows, and rolling restarts |
+| [users](users.md) | limits that cover aliases, listings and events, and voters that hold no password |
+| [health](health.md) | what `status` calls healthy, when `up` may stop a voter, and what pages |
+| [fleet-page](fleet-page.md) | machines, percentiles over a range and events, with nothing kept in the voters |
+| [pods](pods.md) | why voters use the host's network on Kubernetes, and how that is tested without Kubernetes |
+| [manifest-rollouts](manifest-rollouts.md) | no three pods in a zone, scheduled backups, and upgrades in waves |
 
 | speed | |
 |---|---|
 | [load-generator](load-generator.md) | an open loop that checks every answer |
 | [standard-load](standard-load.md) | a load that calls as network functions do, the floor beneath it, and what limits its p99 |
-| [go-client](go-client.md) | a client as fast as the store: its base, the garbage collector, how much to queue, and finding a new leader |
-| [client-finish](client-finish.md) | how the Go client backs off without slowing a failover; its hooks, credentials and test fleet; why fences are plain integers |
-| [client-delay](client-delay.md) | where the Go client added a millisecond to every call |
 | [event-loop](event-loop.md) | what a wake-up costs, and a voter that wakes one thread |
 | [rounds](rounds.md) | when a round begins, and why only two followers get it at once |
 | [round-costs](round-costs.md) | counting a round's wake-ups, packets and syncs, and what could be avoided |
-| [slow-paths](slow-paths.md) | restarts, dead learners, calls of two steps, large values, idle groups, and the window for IDs |
+| [peak](peak.md) | the last milliseconds at the peak, and why not 850,000 on one disk |
+| [large-values](large-values.md) | why 4 KiB values seemed slow, and how fast a checkpoint is written |
+| [idle-groups](idle-groups.md) | why an idle group commits its clock only every ten seconds |
+| [restarts](restarts.md) | where the time of a restart goes |
 | [failover](failover.md) | why `replace` stalled, how a voter catches up unnoticed, and memory during a bulk load |
 | [fast-failover](fast-failover.md) | replacing a frozen leader quickly, and a slow one by measurement |
 | [starved-leaders](starved-leaders.md) | why starved machines held needless elections, the wait that grows with a leader's lateness, and what a deposed leader answers |
-| [proxy](proxy.md) | one address for programs that do not speak Redis Cluster, and what it may tell them |
-| [stock-clients](stock-clients.md) | a failover as go-redis, redis-py, ioredis and node-redis see it |
-| [log-writes](log-writes.md) | how the log reaches the disk |
-| [replies](replies.md) | two minutes of remembered replies, on disk and in memory |
-| [reply-ids](reply-ids.md) | why replies are found by SHA-256, and how a serving group changes its hash |
-| [peak](peak.md) | the last milliseconds at the peak, and why not 850,000 on one disk |
-| [overload](overload.md) | keeping goodput at five times the peak |
-| [accounts](accounts.md) | charging a user, and not only a connection, for memory, connections and time |
-| [fairness](fairness.md) | what a command weighs, who goes next, and why overload no longer refuses part of a pipeline |
-| [scale-one-machine](scale-one-machine.md) | 2,000 voters on one machine, and a collapse |
-| [scale](scale.md) | the whole fleet on a hundred machines, and why it missed 15 ms |
-| [scale-faults](scale-faults.md) | drains, lost zones and slow machines on a tenth of the fleet, and why they broke 15 ms |
-| [client-batches](client-batches.md) | what a round costs a machine, why a client sends one batch for each round, and a dozen things that gained nothing |
 | [fleet-latency](fleet-latency.md) | what the whole fleet's p99 and CPU are made of, and which changes to rounds, packets and the client helped |
-| [whole-fleet](whole-fleet.md) | why 400 groups missed 15 ms through the shipped client, and how much of that is the machines |
-| [scale-slack](scale-slack.md) | the faults of scale-faults again, once those batches had freed some CPU, and catching up from the log |
+
+| the code | |
+|---|---|
+| [voter-structure](voter-structure.md) | one owner for each piece of state, and how that was shown to change nothing |
+| [boundary](boundary.md) | separating what keeps the promises from what only decides when |
+| [simplification](simplification.md) | which functions had been written twice, and why the code is no shorter for merging them |
+| [harnesses](harnesses.md) | which launchers and fault injectors were merged, and which stay apart |
 
 | finding what is wrong | |
 |---|---|
+| [model](model.md) | what Spin can show about handoffs and roll calls, and what it took |
 | [simulator](simulator.md) | the production code under 100,000 seeds, and what random search misses |
 | [pinning](pinning.md) | golden formats, trace digests, and tying an acknowledgement to the real sync |
 | [drills](drills.md) | faults under load, and judging the record |
 | [audit](audit.md) | attacking the promises from outside, and the earlier runs |
-| [pods](pods.md) | why voters use the host's network on Kubernetes, and how that is tested without Kubernetes |
-| [harnesses](harnesses.md) | which launchers and fault injectors were merged, and which stay apart |
 | [shipped](shipped.md) | running the image and the systemd unit with no registry, and what that found |
 | [changed-tests](changed-tests.md) | a review of every test that was changed along with its code, and which had been eased |
 | [crowded-tests](crowded-tests.md) | tests that failed on a crowded machine, how they were found, and elections that did not end |
 | [bugs](bugs.md) | a line for every bug found, with its regression test |
-| [first-use](first-use.md) | what confused a new user, and what changed |
 
-| logs of runs | |
+| logs of runs and trials | |
 |---|---|
+| [attack on moves](runs/attack-on-moves.md) | what a review broke where rollbacks, shrinks and old folders meet, and what held |
+| [scale-one-machine](runs/scale-one-machine.md) | 2,000 voters on one machine, and a collapse |
+| [scale](runs/scale.md) | the whole fleet on a hundred machines, and why it missed 15 ms |
+| [scale-faults](runs/scale-faults.md) | drains, lost zones and slow machines on a tenth of the fleet, and why they broke 15 ms |
+| [whole-fleet](runs/whole-fleet.md) | why 400 groups missed 15 ms through the shipped client, and how much of that is the machines |
+| [scale-slack](runs/scale-slack.md) | the faults of scale-faults again, once those batches had freed some CPU, and catching up from the log |
+| [first-use](runs/first-use.md) | what confused a new user, and what changed |
 | [first-benchmarks](runs/first-benchmarks.md) | the first release's figures on one machine |
 | [earlier-benchmarks](runs/earlier-benchmarks.md), [one-machine](runs/one-machine.md) | later runs on one machine |
 | [scale-first-release](runs/scale-first-release.md) | the first release on several machines, and with 2,000 voters on one |

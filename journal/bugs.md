@@ -42,7 +42,7 @@ Each has a regression test.
 - `up` explained a stuck start once, and then kept quiet when the reason changed. The process tests on a saturated disk; `TestProgressExplainsEachNewReasonOnce`.
 - A voter whose log took seconds to read was reported as "no process" for over a minute after a restart of all five, and `recover` could not see it either. Each survey cost its own reading, so its answers fell several surveys behind, where they no longer counted as late; and an operator's survey never waited over 2 s. Waiting surveys now share one reading, and late answers lengthen every wait of a roll call. Found by `tools/audit` on a `-race` binary; `sim.TestARollCallWaitsForAVoterWhoseLogIsSlowToRead`.
 - The example SMF's lease of 3 s lapsed when syncs took 1.5 s, so a healthy instance stopped; and it paid a sync for each address in use that it tried. Found by CI on a saturated disk; `smf.TestTheDemonstration`, with syncs delayed by `strace`.
-- `up` wrote a new fleet before it found one of its ports taken, and then ignored the `--base-port` of the next attempt. Found on [first use](first-use.md); `TestUpWritesNoFleetOnAPortInUse`.
+- `up` wrote a new fleet before it found one of its ports taken, and then ignored the `--base-port` of the next attempt. Found on [first use](runs/first-use.md); `TestUpWritesNoFleetOnAPortInUse`.
 - A flooded connection refused every create, so their retries kept the flood going. Found by 180 s runs at 200,000 a second; `TestAFloodIsShedOnlyWhileItLasts`, `TestRetriesBackOff`.
 - The load generator backed off without jitter, so operations refused together came back together, and a store with little room served few of them. Found by CI; `bench.TestRetriesBackOff`.
 - `/readyz` said 503 for a healthy voter if leadership was handed over meanwhile: Raft dropped its `ReadIndex`, and nobody asked again. Found by a flake in `internal/serve/server`; `sim.TestAVoterStaysReadyWhileLeadershipIsHandedOver`.
@@ -232,7 +232,7 @@ Each has a regression test.
 - On a host whose own name leads to loopback, and which sets `MUSTER_BIND`, a leader's marks never reached the holders on that same host. Found when `muster host remove` waited for them; `shipped.TestTheUnitUnderSystemd`.
 - Two claimants in one slow directory claimed at the same instant every time, so one of them never got a ruling. Jitter did not help, since each survey put them in step again. A claim that finds a contest under way is now judged again after it. Found by `sim.TestRandom` (seed 5200420); `sim.TestAClaimantThatAlwaysComesSecondGetsARuling`.
 - Once roll calls' timeouts doubled from the first failure, a coordinator that had given up went on waiting as a promiser, for four times as long. It now stops at once. Found by `sim.TestRandomMoves` (seed 5200954); `sim.TestACoordinatorThatGivesUpStopsWaitingForTheFounding`.
-- After a rollback past a shrink, `recover` started hash slots empty while the retired group still served them, and did not name it. Found by [an attack](attack-on-moves.md); `muster.TestARetiredGroupThatIsRolledBackSendsItsSessionsAgain`, `muster.TestAResizeBringsBackARetiredGroupThatWasRolledBack`.
+- After a rollback past a shrink, `recover` started hash slots empty while the retired group still served them, and did not name it. Found by [an attack](runs/attack-on-moves.md); `muster.TestARetiredGroupThatIsRolledBackSendsItsSessionsAgain`, `muster.TestAResizeBringsBackARetiredGroupThatWasRolledBack`.
 - A shrink said that a group held no sessions after another operator had moved some there, and no command could bring that group back. Found by the same attack; `muster.TestAShrinkNoticesAnotherOperatorsMoveToAGroupThatItRetires`.
 - A fleet that was rolled back past two moves passed every check of `status`, and could not be backed up until sessions had been deleted. Found by the same attack; `muster.TestAFleetThatIsRolledBackPastTwoMovesKeepsItsSessionsByABackup`.
 - From a folder older than a grow, the plan of `recover` did not name the new groups as silent. Found by the same attack; `muster.TestAFolderFromBeforeAGrowNamesTheGroupThatItCannotAsk`.

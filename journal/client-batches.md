@@ -1,8 +1,10 @@
 # One packet each way for each round
 
+These batches were [later removed](fleet-latency.md), since they cannot help when many clients call each group.
+
 **Chosen:** a client that sends most of a group's calls holds them for 5.5 ms, and the leader begins a round as soon as each batch arrives.
 On a tenth of the fleet that removed a third of all packets and a quarter of all interrupts, and write p99 was no higher. That was enough slack for
-[the faults](scale-slack.md) to come near their targets. Everything else that was tried on this page gained nothing.
+[the faults](runs/scale-slack.md) to come near their targets. Everything else that was tried on this page gained nothing.
 
 All figures are from 42 groups at 89,250 operations a second, with TLS, on two-core virtual machines (AMD EPYC, Linux 7.3) whose network is a tunnel in user space.
 The settings of a table changed together on all machines every four seconds, so drift is the same for each row. The first second of each turn is left out, so a row is 9 to 16 s.
@@ -21,7 +23,7 @@ Each request travelled alone, only to wait in the leader for the next round. Ove
 
 | | |
 |---|---|
-| the client gathers for a while, and the leader paces as before | [Tried earlier](scale-faults.md): a request waits twice, and p99 rose by 1 ms. |
+| the client gathers for a while, and the leader paces as before | [Tried earlier](runs/scale-faults.md): a request waits twice, and p99 rose by 1 ms. |
 | the client aims each batch just ahead of the leader's next round | Not built. It needs a margin for the network's jitter, 2.5 ms here, and a batch that misses costs a whole round. |
 | **the client's batch begins the round** | No margin, no clock to share, and the leader needs no timer. But it works only for one client in each group. |
 

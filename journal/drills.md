@@ -67,7 +67,7 @@ seconds, and a protocol that could not have finished at that speed however long 
 | 1.5 s | not ready in 180 s | 74 s | 56 s |
 
 One run each; the first two columns began while the disk was still recovering. The 139 s went on 31 elections, as each leader stepped aside for a disk
-as slow as its own, which has since been mended too ([scale-one-machine.md](scale-one-machine.md)). Longer fixed timeouts would have slowed every ordinary restart, and doubling
+as slow as its own, which has since been mended too ([scale-one-machine.md](runs/scale-one-machine.md)). Longer fixed timeouts would have slowed every ordinary restart, and doubling
 on failure was there already: it learns slowly, and each failure costs every process five more syncs. Measuring the disk costs nothing when it is fast. My first
 try at sending before promising did nothing, since the message to self was still handled in the same turn; the log's timestamps showed it.
 

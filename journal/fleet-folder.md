@@ -1,5 +1,7 @@
 # The fleet's folder: layout, credentials and rotation
 
+A fleet is described by one folder: `fleet.toml`, which says where every voter lives, and the credentials. These are the choices in its design. It was first copied to each host by hand, and now [spreads as a bundle](bundle.md).
+
 ## Addresses are written out, not computed
 `fleet.toml` could hold the hosts and let every process run the placement. Then the algorithm could never be improved, since an old and
 a new binary would disagree about where a voter lives, and an operator could not move one by editing a line. So `init` writes all 2,000

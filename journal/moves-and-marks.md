@@ -2,7 +2,7 @@
 
 [Marks](marks.md) notice that a group's disks have been put back to an earlier time, and [moves](moves.md) pass hash slots
 between groups. Each held alone. An outside trial of 2d2e0b2, on real processes, found three faults where a move or a resize
-meets something else. [The design](../docs/internals/marks.md) has the rules; this page says why they are so.
+meets something else. The other two concern [holders](holders.md) and [leaders with old files](stale-leaders.md). [The design](../docs/internals/marks.md) has the rules; this page says why they are so.
 
 ## A parcel waits for marks
 **The problem.** Marks may miss the last second of a group's log, which we had read as "the last second of writes". But one entry
@@ -33,36 +33,6 @@ simply installs the parcel again, and loses only its own last writes. After the 
   so a move in which either is led by an older build is as exposed as it was.
 
 If all of a group's holders are down, its moves do not finish, and `status` says why. In a fleet of two groups each side's holders are the other side's voters, so they are up whenever a move is possible.
-
-## Holders that a resize cannot replace
-**The problem.** Holders are computed from `fleet.toml`, and hosts other than the group's own come first. So adding one group on five new hosts
-replaced *all* the holders of every other group, before the new voters had started. The trial then rolled a group back, and lost 203 of 203 sessions unnoticed.
-
-| a design | what is wrong with it |
-|---|---|
-| remember the old holders until the new ones have a mark | the memory would be on the disk that is rolled back |
-| ask the holders of every earlier size of the fleet | the sizes are not recorded, so it means all sizes up to the present one; and a host that missed the resize still cannot name the new ones |
-| choose only among the fleet's first groups | a shrink and a regrowth changes those too, and an upgrade would change the holders of a fleet that has been resized |
-| **keep the five, and add enough voters of the preceding group to make three** | chosen |
-
-A shrink retires the last groups, so the preceding group outlives this one. Group 0 uses group 1, which exists whenever there is anyone to hold a mark. Any two sets of three
-among five meet. So two processes share a holder whichever `fleet.toml` each has, even after voters have moved to other hosts, and there is no state and no transition. The five are
-chosen as before, so older builds ask holders that have the marks.
-
-It costs up to eight datagrams and syncs for a mark, in place of five. We have not measured that; with five, marks and positions had [1.7% of a voter's CPU](marks.md#what-it-costs).
-While a resize's new holders are down, a rollback is noticed only once one of the three answers.
-
-## A voter that lacks an owner does not lead
-**The problem.** A host that was down during a resize came back with its old `fleet.toml`. Its voter was the preferred leader, so it was handed leadership.
-It knew from the log that hash slots had gone to group 2, had no address for that group, and answered `TRYAGAIN` for their keys for ever.
-
-Refusing to campaign would stop a whole group if all its up-to-date voters were behind in the log. Preferring whoever knows the most groups would move every leader
-to the first host that gets new files. So a voter compares its own group's replicated map with its own files. If the map names a group that it lacks, it sends the notice
-that a slow leader already sends, which asks the others not to hand it leadership, and which older builds obey. If it is elected all the same, it hands over to a voter that has sent no such
-notice. If all five lack the files, the leader stays. Leadership returns three minutes after the files arrive.
-
-Only the new files mend that voter's own map. Its answer to `CLUSTER SLOTS` costs a client one more redirect, and its anchors get `STALE`, so a stock client must ask
-another voter for them. The Go client does.
 
 ## What the model found
 [The model of a move](../spec/README.md#a-move) had one folder that was always right, and rollbacks that always ended in `recover`. That is why it had missed all of this.

@@ -2,7 +2,7 @@
 
 ## The problem
 
-In [a run with faults](scale-faults.md), the links from some machines to one client stayed down after a partition. Leadership returned to those machines, and 36,512 of
+In [a run with faults](runs/scale-faults.md), the links from some machines to one client stayed down after a partition. Leadership returned to those machines, and 36,512 of
 that client's calls failed, while every voter was healthy. A user would like those calls to be served. A user also expects that no client can cause elections for everyone else.
 
 ## The options

@@ -9,13 +9,13 @@ A tenth of the fleet, on five of them, held it in two runs of three at bc9597b, 
 
 Each figure is from the commit named with it. Only those of 55ee404 include reply segments, rarer snapshots, rationed catch-up and signed routes.
 
-[The journal](../scale.md) has what broke and what was tried. [scale/](../../docs/evidence/scale) has the summaries of the runs on several machines.
+[The journal](scale.md) has what broke and what was tried. [scale/](../../docs/evidence/scale) has the summaries of the runs on several machines.
 
 ## All 2,000 voters on one machine
 
 One disk cannot sync for the full load, but everything else can be tried here. The machine is a 32-vCPU Xeon 2.3 GHz virtual machine with
 ext4 on a virtio disk. It was shared with other work, which kept up to half of its cores busy, so every run is listed.
-[The journal](../scale-one-machine.md) has the earlier runs, one of which collapsed.
+[The journal](scale-one-machine.md) has the earlier runs, one of which collapsed.
 
     muster up --groups 400 &
     time muster status

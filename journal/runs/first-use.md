@@ -13,7 +13,7 @@ shared with other work. Nothing gave a wrong answer. What failed was mostly the 
 | `status` straight after starting the copy showed nothing, and the README did not say what to expect | a pause, and the output |
 | The README said "slot" and "voter" before it said what they are | one sentence does |
 | The copy's reason for being refused changed after two seconds | the runbook says why |
-| No document mentioned `/metrics`, the alert rules, or what `reseal` and `found` mean on the fleet page | [monitoring.md](../docs/operate/monitoring.md) |
+| No document mentioned `/metrics`, the alert rules, or what `reseal` and `found` mean on the fleet page | [monitoring.md](../../docs/operate/monitoring.md) |
 | The runbook said that damaged files are kept in `*.aside`. A rebuild deletes them, unless it cannot read whose they are | the runbook was corrected. Keeping them would leave a second copy of the store on a failing disk |
 | After moving a voter with `replace`, the runbook said to stop the original. `up` restarts it, and nothing restarts the new one | three more steps, which were then followed |
 | With three voters frozen, `status` said both "slot 0 has no process" and "it is frozen" | "has no process that answers" |
@@ -21,7 +21,7 @@ shared with other work. Nothing gave a wrong answer. What failed was mostly the 
 | `rotate authority switch`, out of order, began with a missing file's name | it says only which step comes first |
 | The Python snippet printed a traceback, and seemed to have failed | it turns down redis-py's logger |
 | `bench` printed "unmet at 6375/s" under a rate that held, and its `--groups 1` is a group's number where `up`'s is a count | both say what they mean |
-| `go get` cannot fetch the client | [commands.md](../docs/reference/commands.md) gives the `replace` line |
+| `go get` cannot fetch the client | [commands.md](../../docs/reference/commands.md) gives the `replace` line |
 
 ## What was tried, and worked
 
@@ -52,4 +52,4 @@ on fleets of one to four groups on loopback. (`status` does show builds now.) Th
   in a form that the first release refuses, and left a new group that could not start. The voters did refuse, but too late. They now report their level, and the commands check it first.
 - `muster up`, which the systemd unit runs, has no `--feature-level`. The runbook now gives the environment variable.
 - `redis-cli -c` follows a redirect inside `MULTI` on a new connection, so the commands ran one by one and `EXEC` failed. That is `redis-cli`'s doing, and
-  [the page of commands](../docs/reference/commands.md#as-in-redis) now says how to avoid it.
+  [the page of commands](../../docs/reference/commands.md#as-in-redis) now says how to avoid it.

@@ -1,11 +1,13 @@
 # From five machines to a hundred
 
-[scale-first-release.md](runs/scale-first-release.md) has the runs, and [scale-one-machine.md](scale-one-machine.md) the step before.
+The aim was 850,000 operations a second on 400 groups, with a write p99 under 15 ms. This is what the first attempts on several machines taught.
+
+[scale-first-release.md](scale-first-release.md) has the runs, and [scale-one-machine.md](scale-one-machine.md) the step before.
 
 ## Five machines, 40 groups
 
 - **Appending to files missed the target** at once: write p99 was 95 and 22 ms in two runs. Each sync that grows a file commits ext4's journal, which all 40 voters of a
-  machine share. With zeros written ahead it was 9.7 ms, and with direct writes 10.3; see [log-writes.md](log-writes.md).
+  machine share. With zeros written ahead it was 9.7 ms, and with direct writes 10.3; see [log-writes.md](../log-writes.md).
 - **A new fleet held 16 elections in its first ten seconds.** Whoever installed the founding first won, and later handed over to the preferred voter under load. Now the
   preferred voter is let win, or is handed the lead at once.
 - **A machine that was back in six seconds needed 40 snapshots,** because leaders kept three seconds of log, and each voter first copied its own stale state for nothing.

@@ -1,6 +1,6 @@
 # An attack on moves, rollbacks and folders
 
-[The record of moves](record.md) had just become a cache, and [parcels](moves-and-marks.md) had begun to wait for marks. An engineer who wrote none of that read the code,
+[The record of moves](../record.md) had just become a cache, and [parcels](../moves-and-marks.md) had begun to wait for marks. An engineer who wrote none of that read the code,
 looked for places where two features meet, and tried each on real processes, on loopback. Each attack ran once or twice, so "held" is weak evidence.
 
 ## The earlier trial, again

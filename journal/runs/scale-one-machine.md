@@ -2,7 +2,7 @@
 
 The aim: `muster up --groups 400` serves within 60 s, `status` answers within 3 s, and the idle fleet takes under 4 cores. All runs were on a
 32-vCPU Xeon 2.3 GHz virtual machine (ext4, virtio), shared with other work that varied from run to run, so times compare only roughly. The CPU that
-each voter had used by the time the fleet served, and the counts of log lines, are the steadier figures. The last figures are in [scale-first-release.md](runs/scale-first-release.md).
+each voter had used by the time the fleet served, and the counts of log lines, are the steadier figures. The last figures are in [scale-first-release.md](scale-first-release.md).
 
 | build | serves after | CPU a voter | elections for 400 groups |
 |---|---|---|---|

@@ -3,7 +3,7 @@
 The aim was a write p99 under 15 ms in every ten seconds, while machines fail. **That was not reached here.** [scale-slack.md](scale-slack.md) goes on from this page.
 
 Four sets of 21 two-core virtual machines (AMD EPYC, Linux 7.3) with two clients each ran side by side for 45 minutes, and may have shared hosts.
-[The summaries](../docs/evidence/scale/two-core-machines.jsonl) are in order of time. Builds before 0ed47cd were made before a rebase, so the commit named for them
+[The summaries](../../docs/evidence/scale/two-core-machines.jsonl) are in order of time. Builds before 0ed47cd were made before a rebase, so the commit named for them
 has the same changes to this work, and a few more from elsewhere. Times are in milliseconds, and a *window* is the fleet's write p99 in its worst ten seconds.
 
 ## The machines drifted
@@ -52,6 +52,6 @@ The first four calm runs had none. Later ones had up to five, and all but four o
 ## Runs that failed or were spoiled
 - Three machines were cut off in three different zones. One group had a voter on each, so 32,130 calls failed until they were back. That is by design, and later runs cut off machines of one zone.
 - After one partition had ended, the links from those machines to one client stayed down. Leadership returned to them, so that client could not reach two groups: 36,512 calls failed, and 45,000 keys
-  could not be read back. No answer was wrong. Such a client now [goes through a follower](unreachable-leader.md).
+  could not be read back. No answer was wrong. Such a client now [goes through a follower](../unreachable-leader.md).
 - One machine's network was so poor that it was replaced. Some runs never began because loading took too long, and one freeze had only one of its two clients.
 - The first run with 4 KiB values had a p99 of 24.7, and the first with aliases 20.2 for a create, 20.3 for a look-up, and 11.9 and 10.8 for their one-step forms. Both were better than the later runs.

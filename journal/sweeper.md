@@ -1,0 +1,32 @@
+# Sweeping unused aliases
+
+An [alias](aliases.md) is reserved in one group for a session in another. When the session ends, or its writer crashes, the reservation is an *orphan*, and someone must free it.
+
+## The sweeper polls
+
+The session's group could tell the alias's group when a session lets go. That needs a replicated outbox, its
+acknowledgements, and still a check for writers that crashed. Since only memory waits on the sweeper, each leader simply
+walks its reservations as an ordinary client, at 500 commands a second. It keeps no connections, since 400 leaders
+would hold 160,000, and it does nothing at all in a group without reservations. The cost: a group with 90,000 aliases
+takes three minutes to find an orphan, or over ten among 400 groups, and pays for those reads all the time.
+
+## The sweeper's pace
+
+At 500 commands a second, and three for each unused reservation, a group freed 166 a second. Faster churn ended in `OOM` with no session.
+A higher fixed pace would only move the limit, and make every quiet group pay. An outbox in the session's group would still need the
+polling, for writers that crash. So the pace now follows the churn: each new reservation earns four checks without waiting, and each unused
+one found earns eight. Revoking and releasing are never slowed. The two seconds of grace were a sleep in every batch, and so a limit too.
+They are now read from the tokens, which only rise.
+
+On a busy 32-vCPU Xeon, with sessions made and deleted for 45 s and sampled every 15:
+
+| sessions a second | unused reservations |
+|--:|---|
+| 400 | 1,240, 1,640, 1,640 |
+| 10,000 | 48,000, 24,576, 41,000 |
+
+A client that did nothing but reserve, as fast as it could, got 2.9 million reservations in 40 s out of a store of 64 MiB. It did fill the
+store at times, and ten seconds after it stopped the store was empty.
+
+In a fleet of 20 groups, one group held 45,000 aliases in use whose sessions were in all twenty, while 1,000 more a second came and went. Over 90 s it had
+between 51,300 and 60,000 reservations, and no writer was refused. Larger fleets have not been measured.
