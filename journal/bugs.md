@@ -243,3 +243,4 @@ Each has a regression test.
 - If an `MGET` over several hash slots found a loss while its own connection was ending, the proxy dropped the news and closed no other. Found by reading; `proxy.TestALossThatAClosedConnectionFindsClosesTheOthers`.
 - A write was applied twice if the Go client or the proxy was frozen for longer than the window of IDs while the network held up its repeat: the kernel went on trying, and delivered it a minute later. Found by `go run ./tools/audit -fleets proxy`; `coalesce.TestTheKernelGivesUpOnWhatAFrozenProcessHasWritten`.
 - A source that still held the parcel of an earlier move said that a repeated order for the same hash slots contradicted it. Found by `sim.TestRandomMoves` (seeds 6001838 and 6004382); `session.TestAnOrderIsRepeatedWhileAnEarlierParcelIsHeld`.
+- A command that looked at a group in the moment between two leaders gave up: `restore` said to bring the group back first. A look now waits up to a second for the next leader. Found on a crowded machine; `admin.TestALookOutlastsAnElectionButNotAnOutage`.

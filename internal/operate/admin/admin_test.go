@@ -10,6 +10,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"example.com/muster/internal/operate/adminapi"
@@ -115,6 +116,39 @@ func TestSupersededProcessIsNotBelieved(t *testing.T) {
 	answers[0] = old
 	if g := groupFromAnswers(0, homes, answers); g.Slots[0].Condition.Serving() || g.Health != Degraded {
 		t.Errorf("slot 0 is %s in a %s group", g.Slots[0].Condition, g.Health)
+	}
+}
+
+func TestALookOutlastsAnElectionButNotAnOutage(t *testing.T) {
+	for _, test := range []struct {
+		name                  string
+		down, leaderlessLooks int
+		led                   bool
+		took                  time.Duration
+	}{
+		{"a group with a leader", 0, 0, true, 0},
+		{"a handover", 0, 1, true, 2 * pollEvery},
+		{"an election among three", 2, 3, true, 6 * pollEvery},
+		{"an election that does not end", 0, math.MaxInt, false, electionPatience},
+		{"a lost majority", 3, math.MaxInt, false, 0},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			began, looks := time.Now(), 0
+			g := outlastElection(t.Context(), func(context.Context) *Group {
+				answers := healthy()
+				if looks < test.leaderlessLooks {
+					answers[0].status.Role = voter.Follower
+				}
+				for i := range test.down {
+					fail(&answers[4-i], syscall.ECONNREFUSED)
+				}
+				looks++
+				return groupFromAnswers(0, homes, answers)
+			})
+			if led := g.leader() != nil; led != test.led || time.Since(began) != test.took {
+				t.Errorf("%s: after %v, having a leader is %v", test.name, time.Since(began), led)
+			}
+		})
 	}
 }
 

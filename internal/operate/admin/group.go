@@ -217,6 +217,14 @@ func (g *Group) leader() (leader *Process) {
 	return leader
 }
 
+// isElecting reports whether the group has no leader, though enough of its voters answer to elect one.
+func (g *Group) isElecting() bool {
+	seated := func(p Process) bool {
+		return p.Condition != Down && p.status.Self.Boot == g.roster.Seats[p.Slot].Voter.Boot
+	}
+	return g.leader() == nil && g.Health != Latched && g.count(seated) >= roster.Quorum
+}
+
 // running returns every process that answered.
 func (g *Group) running() []Process {
 	return slices.DeleteFunc(slices.Concat(g.Slots[:], g.Others), func(p Process) bool { return p.Condition == Down })

@@ -19,6 +19,8 @@ const (
 	lookTimeout = 2 * time.Second
 	// namePatience is how long names have to answer before bound addresses are asked.
 	namePatience = lookTimeout / 4
+	// electionPatience is how much of a look may be spent waiting for a group to have a leader again.
+	electionPatience = lookTimeout / 2
 	// A gentle look at more than gentleAtOnce groups starts on one each gentleGap, or on as many as will take it gentleTime.
 	gentleAtOnce, gentleGap, gentleTime = 5, 30 * time.Millisecond, 3 * time.Second
 	// maxAddresses bounds the search for one group's processes.
@@ -61,13 +63,29 @@ func (c *Client) lookInTurn(ctx context.Context, gap time.Duration, numbers []in
 	for i, number := range numbers {
 		looks.Go(func() {
 			pause(ctx, time.Duration(i)*gap)
-			ctx, cancel := context.WithTimeout(ctx, lookTimeout)
-			defer cancel()
-			groups[i] = groupFromAnswers(number, c.fleet.Peers(number), c.search(ctx, number))
+			groups[i] = outlastElection(ctx, func(ctx context.Context) *Group {
+				return groupFromAnswers(number, c.fleet.Peers(number), c.search(ctx, number))
+			})
 		})
 	}
 	looks.Wait()
 	return groups
+}
+
+// outlastElection looks at a group, and again for a while if it is between two leaders.
+// Leadership may change hands at any moment, and that is no reason for a command to give up.
+func outlastElection(ctx context.Context, look func(context.Context) *Group) *Group {
+	ctx, cancel := context.WithTimeout(ctx, lookTimeout)
+	defer cancel()
+	began := time.Now()
+	first := look(ctx)
+	for first.isElecting() && time.Since(began) < electionPatience && pause(ctx, 2*pollEvery) {
+		// A look that ran out of time would call the slower voters down.
+		if g := look(ctx); !g.isElecting() && ctx.Err() == nil {
+			return g
+		}
+	}
+	return first
 }
 
 // everyGroup returns the numbers of all the fleet's groups.
