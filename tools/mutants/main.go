@@ -113,9 +113,12 @@ func (m mutant) build(dir, pkg string) (simulator string, err error) {
 	if err := errors.Join(err, os.WriteFile(overlayFile, encoded, 0o600)); err != nil {
 		return "", err
 	}
-	// Debug information would take about a seventh of the time.
-	compile := exec.Command("go", "test", "-c", "-vet=off", "-ldflags=-s -w", "-gcflags=example.com/muster/...=-dwarf=false",
+	// Most mutants take longer to build than to catch. Debug information, inlining
+	// in the simulator and the compiler's garbage collection would add half as much again.
+	compile := exec.Command("go", "test", "-c", "-vet=off", "-ldflags=-s -w",
+		"-gcflags=example.com/muster/...=-dwarf=false", "-gcflags=example.com/muster/internal/lab/sim=-dwarf=false -l",
 		"-overlay", overlayFile, "-o", simulator, "./"+filepath.Join("internal", pkg))
+	compile.Env = append(os.Environ(), "GOGC=400", fmt.Sprint("GOMAXPROCS=", coresPerMutant))
 	if out, err := compile.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("%w\n%s", err, out)
 	}
