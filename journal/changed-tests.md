@@ -238,3 +238,9 @@ the alerts (a vanished group is now tried on a real fleet); rotations, users and
 ## Events that a recovery strands
 If `recover` freezes a group's last hash slots, its unread expiry events cannot be read until it has a hash slot again. That limit is documented, and the check of events skips such a run.
 In seed 6000224 of `sim.TestRandomMoves` the check did not skip, because another move to that group had been ordered. The folder was then lost, and that move never began. Moves to the group no longer count against the exemption, which is thus a little wider.
+## Tests that depended on a quiet machine
+
+| test | change |
+|---|---|
+| `TestARolledBackMoveIsMadeAgainThoughItsTargetIsRecoveredFirst` | Stricter. On a quiet machine it rolled the move back before any voter had its route, so the move was forgotten and never made again. It now waits for the route, and requires the move in the plan |
+| `TestAnAliasTokenOutlivesANewKeyAndARestart` | It held a token unused through a rolling restart, and the sweeper rightly revokes one after two seconds. It now uses the token before, and repeats that write afterwards. It still fails if voters forget the old key |

@@ -229,11 +229,14 @@ func TestAnAliasTokenOutlivesANewKeyAndARestart(t *testing.T) {
 	defer redis.Close()
 	token, err := redis.Do(t.Context(), "ALIAS.RESERVE", "ip", "k").Text()
 	must(t, err)
+	// The sweeper would revoke an unused token within seconds. A repeated write has its token checked like the first.
+	write := func() error {
+		return redis.Do(t.Context(), "SESSION.CREATE", "k", "smf", "v", "ALIAS", "ip", token, "ID", "x").Err()
+	}
+	s.Await("the write", write)
 	s.MustRun("rotate", "hints")
 	s.MustRun("restart", "--watch", "0s")
-	s.Await("the write", func() error {
-		return redis.Do(t.Context(), "SESSION.CREATE", "k", "smf", "v", "ALIAS", "ip", token, "ID", "x").Err()
-	})
+	s.Await("its repetition", write)
 }
 
 func TestARollbackIsStillNoticedWhenEveryHolderHasMoved(t *testing.T) {

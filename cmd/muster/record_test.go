@@ -129,13 +129,14 @@ func TestARolledBackMoveIsMadeAgainThoughItsTargetIsRecoveredFirst(t *testing.T)
 	f := newMovingFleet(t, rig.Options{Groups: 3})
 	rollBack := f.snapshot(0, 1)
 	f.MustRun("move", "--hash-slots", "0-4095", "--to", "1")
+	f.awaitHealth() // so the routing map has the move, and will be all that remembers it
 	rollBack()
 	for _, group := range []int{1, 0} {
 		f.AwaitState(rig.RecoveryRequired, f.voters[group]...)
 	}
 	f.recover(1)
 	must(t, os.Remove(filepath.Join(f.Config.Dir, "moves.json"))) // as if another operator took over
-	f.recover(0)
+	wantText(t, f.recover(0), fmt.Sprintf("0-4095 from group 0 to group 1, with %d sessions", canariesIn(4095)))
 	f.awaitHealth()
 	readCanaries(t, f.Fleet)
 }

@@ -38,6 +38,30 @@ func TestTheHighestEpochWinsInAnyOrderAndLeavesNoGap(t *testing.T) {
 	}
 }
 
+func TestAMapCanProveEveryMoveThatItRemembers(t *testing.T) {
+	defaults, first := testDefaults(3, 7000), keyspace.Even(3)
+	there := first.With(keyspace.Range{First: 10, Last: 99, Group: 1, Epoch: 1})
+	onward := there.With(keyspace.Range{First: 10, Last: 99, Group: 2, Epoch: 2})
+	recovered := elected(defaults[1], 1)
+	recovered.Stamp.Era++
+	n := newNode(Config{Layout: Layout{Defaults: defaults}}, rand.New(rand.NewPCG(1, 1)), 0)
+	for _, step := range []struct {
+		news groupRoute
+		want keyspace.Map
+	}{
+		{groupRoute{1, new(owning(defaults[1], 1, there))}, there},
+		{groupRoute{1, &recovered}, there},
+		{groupRoute{2, new(owning(defaults[2], 2, onward))}, onward},
+	} {
+		n.learn(step.news)
+		m := n.snapshot()
+		deeds, want := m.Deeds(), step.want.Moved()
+		if len(deeds) != 1 || !slices.Equal(deeds[0].HashSlots, want) || !slices.Equal(m.Keyspace.Moved(), want) {
+			t.Fatalf("the map should have and prove %v, and has %v with %d deeds", want, m.Keyspace.Moved(), len(deeds))
+		}
+	}
+}
+
 func TestAGroupThatOnlyGivesHashSlotsAwayHasNoNews(t *testing.T) {
 	f := newFakeFleet(4)
 	f.publish(owning(f.defaults[0], 0, keyspace.Even(4).With(keyspace.Range{Last: 99, Group: 1, Epoch: 1})))

@@ -100,7 +100,9 @@ func (n *node) snapshot() *Map {
 // editable returns the current map, after copying it if it has been handed out.
 func (n *node) editable() *Map {
 	if n.shared {
-		n.current = &Map{Version: n.current.Version + 1, listed: slices.Clone(n.current.listed), Keyspace: n.current.Keyspace}
+		next := *n.current
+		next.Version, next.listed = next.Version+1, slices.Clone(next.listed)
+		n.current = &next
 		n.shared = false
 	}
 	return n.current
@@ -184,6 +186,9 @@ func (n *node) list(r groupRoute) {
 	if (r.Claims != old.Claims || old.unproven) && !r.unproven {
 		claimed, _ := r.Claims.ranges(r.group)
 		n.current.Keyspace = n.current.Keyspace.With(claimed...)
+	}
+	if r.Claims != old.Claims {
+		n.current.keepWithdrawn(r, old)
 	}
 	n.sums[r.group%buckets] ^= checksum(r.group, old) ^ checksum(r.group, r.Route)
 	n.news[r.group] = true
