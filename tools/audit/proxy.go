@@ -221,7 +221,7 @@ func (p *proxy) hangUpDuringFailover() {
 	defer c.Close()
 	for _, words := range commands {
 		var got string
-		p.groups[0].await(func() bool { got = c.call("GET", words[1]).text(); return got == fmt.Sprint(times) })
+		p.groups[0].await(func() bool { got = c.call("GET", words[1]).text(); return atoi(got) >= times })
 		p.judge(proxyFinishes, got == fmt.Sprint(times), "%d increments of %q left %q", times, words[1], got)
 	}
 	for _, thaw := range thaws {
