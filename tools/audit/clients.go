@@ -107,7 +107,8 @@ func (f *fleet) consume(ctx context.Context) {
 	l := f.groups[0].newLink()
 	for ; !f.subscribed.Load() && ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
 		f.subscribed.Store(!slices.ContainsFunc(f.groups[:groups], func(g *group) bool {
-			return f.upgrades() && !g.upgraded.Load() || l.call("EXPIRED.SUBSCRIBE", g.hashTag(), "audit").word() != ""
+			refuses := func(name string) bool { return l.call("EXPIRED.SUBSCRIBE", g.hashTag(), name).word() != "" }
+			return g.lacks(2) || refuses(sharedConsumer) || refuses("audit")
 		}))
 	}
 	f.eachGroup(func(g *group) { // so that one group's outage does not hide another's early event

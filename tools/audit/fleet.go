@@ -32,6 +32,13 @@ type fleet struct {
 	allHosts []*host
 	byAddr   map[string]*host // by IP address and port
 	names    *directory
+	// The hosted fleet has machines, and a host for each port on which one may run a voter.
+	machines  []*machine
+	endpoints []*host
+	// relay is the follower through which a Go client last said that it goes.
+	relay atomic.Pointer[host]
+	// delivered has each delivery that a Go client's consumer was given.
+	delivered sync.Map
 	// turns is held by each fault, and exclusively by one that needs the other groups healthy.
 	turns sync.RWMutex
 	// subscribed is set once expiries would be reported. Until then no session has a TTL.
@@ -64,10 +71,14 @@ func newFleet(p plan) *fleet {
 	for number := range maxGroups {
 		f.groups[number] = &group{fleet: f, number: number, rng: rand.New(rand.NewPCG(p.Seed, uint64(number)))}
 	}
+	if p.Hosted {
+		f.foundMachines()
+		return f
+	}
 	rollCall := map[bool]string{false: "auto", true: "manual"}[p.Manual]
 	run("", p.Muster, "init", "--dir", p.Dir, "--groups", fmt.Sprint(groups), "--roll-call", rollCall,
 		"--hosts", namesOf(f.allHosts[:groups*slots]), "--client-tls", "off", "--client-password", "off")
-	if p.Proxied {
+	if p.Proxied || p.Spliced {
 		f.shortenIDWindow()
 	}
 	must(os.Mkdir(filepath.Join(p.Dir, "disks"), 0o700))
@@ -82,8 +93,17 @@ func newFleet(p plan) *fleet {
 	return f
 }
 
-// upgrades reports whether the fleet begins at feature level 1.
+// upgrades reports whether the audit itself starts the fleet's voters at an earlier feature level.
 func (f *fleet) upgrades() bool { return !f.Beyond && !f.Resizing && !f.Sparse }
+
+// lacks reports whether one of the group's voters is surely below a feature level.
+func (g *group) lacks(level int) bool {
+	first := 1
+	if g.Old != "" && !g.Manual {
+		first = g.OldLevel
+	}
+	return g.upgrades() && !g.upgraded.Load() && first < level
+}
 
 // addresses returns those in fleet.toml of each group in service.
 func (f *fleet) addresses() [][]string {
@@ -109,10 +129,12 @@ func (g *group) findHomes() {
 func (f *fleet) audit() *ledger {
 	if f.Proxied {
 		return f.auditProxy()
+	} else if f.Hosted {
+		return f.auditMachines()
 	}
 	watchers, clients, operators := f.newCrew(), f.newCrew(), f.newCrew()
 	f.eachGroup((*group).prepare)
-	f.load(clients)
+	f.load(clients, watchers)
 	for _, g := range f.groups[:groups] {
 		if g.watch(watchers); !g.idle() {
 			watchers.run(g.expectToHearOfLoss)
@@ -139,7 +161,7 @@ func (f *fleet) audit() *ledger {
 	f.readBack()
 	f.endOfRecord = now()
 	if !f.Beyond {
-		f.restoreBackup()
+		f.restoreBackup(func(g *group) { g.restart(g.few(g.victims())) }, func(g *group) { g.settle(g.Manual) })
 	}
 	watchers.stop()
 	for _, g := range f.groups {
@@ -206,7 +228,9 @@ func (g *group) runFaults() {
 	deck := withinLimits
 	if g.Manual {
 		deck = slices.Concat(deck, withinManualLimits)
-	} else if !g.Resizing && !g.Sparse {
+	} else if g.Spliced && g.number == 0 {
+		deck = splicedFaults
+	} else if !g.Proxied && !g.Sparse {
 		deck = slices.Concat(deck, rollbacks)
 	}
 	deck = matching(deck, g.Only)

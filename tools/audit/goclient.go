@@ -4,8 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"math"
 	"math/rand/v2"
+	"net"
+	"slices"
 	"strconv"
 	"time"
 
@@ -25,11 +28,11 @@ const (
 
 // dial keeps trying, since the client cannot use a voter of the first release. It returns nil if ctx ends.
 func (f *fleet) dial(ctx context.Context) *client.Client {
-	o := client.Options{MaxCalls: maxCalls}
-	for _, h := range f.allHosts[:groups*slots] {
-		o.Addrs = append(o.Addrs, h.name()+":7000")
-	}
+	dialer := &net.Dialer{LocalAddr: &net.TCPAddr{IP: net.ParseIP(goClients.ip())}}
+	o := client.Options{MaxCalls: maxCalls, Dialer: dialer.DialContext}
+	o.Logger = slog.New(slog.NewJSONHandler(detourLog{f}, nil))
 	for ; ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
+		o.Addrs = slices.Concat(f.addresses()[:groups]...)
 		if c, err := client.Dial(ctx, o); err == nil {
 			return c
 		}
@@ -57,6 +60,8 @@ func (f *fleet) loadThroughGoClient(ctx context.Context) {
 			rng := rand.New(rand.NewPCG(g.Seed, caller<<16+uint64(g.number)))
 			all.repeat(4*callers*time.Second/time.Duration(g.Rate), func() { g.callOnce(store, rng) })
 		}
+		rng := rand.New(rand.NewPCG(g.Seed, callers<<16+uint64(g.number)))
+		all.repeat(50*time.Millisecond, func() { g.callMany(store, rng) })
 		l := g.newLink()
 		all.repeat(10*time.Millisecond, func() { l.transferThrough(store) })
 	}
@@ -68,14 +73,7 @@ func (f *fleet) loadThroughGoClient(ctx context.Context) {
 // as on its own connections: after "not applied", with another value, which exposes a false claim.
 // For the rest the client makes the ID, and has as long as it likes.
 func (g *group) callOnce(store *client.Store[[]byte], rng *rand.Rand) {
-	keys := keysPerGroup
-	if g.Sparse {
-		keys = taggedKeys // the others would reach the idle group
-	}
-	o := g.invent(rng, rng.IntN([]int{hotKeys, keys}[min(1, rng.IntN(5))]))
-	if g.readOnly.Load() > 0 {
-		o = op{key: o.key}
-	}
+	o := g.inventCall(rng)
 	hurried := o.verb != touch && rng.IntN(2) == 0
 	for {
 		limit := time.Hour
@@ -99,30 +97,94 @@ func (g *group) callOnce(store *client.Store[[]byte], rng *rand.Rand) {
 	}
 }
 
-// perform makes an op's call, and returns its result in the shape of the command's reply.
-func perform(ctx context.Context, store *client.Store[[]byte], o *op, withID bool) ([]reply, error) {
-	key, fence, owner, value := keyName(o.key), o.quoted.fence, fmt.Sprint(o.owner), []byte(valueOf(o.value))
-	ttl := time.Duration(o.ttl) * time.Millisecond
-	var options []client.Option
+func (g *group) inventCall(rng *rand.Rand) op {
+	keys := keysPerGroup
+	if g.Sparse {
+		keys = taggedKeys // the others would reach the idle group
+	}
+	o := g.invent(rng, rng.IntN([]int{hotKeys, keys}[min(1, rng.IntN(5))]))
+	if g.readOnly.Load() > 0 {
+		o = op{key: o.key}
+	}
+	return o
+}
+
+// callMany makes some reads with GetMany, and then some writes as a Batch.
+func (g *group) callMany(store *client.Store[[]byte], rng *rand.Rand) {
+	var reads, writes []op
+	var keys []string
+	batch := store.Batch()
+	for range 30 {
+		o := g.inventCall(rng)
+		key, fence, owner, value := keyName(o.key), o.quoted.fence, fmt.Sprint(o.owner), []byte(valueOf(o.value))
+		switch options := o.options(false); o.verb {
+		case get:
+			reads, keys = append(reads, o), append(keys, key)
+			continue
+		case create:
+			batch.Create(key, owner, value, options...)
+		case update:
+			batch.Update(key, fence, value, options...)
+		case handover:
+			batch.HandoverWith(key, fence, owner, value, options...)
+		case touch:
+			batch.Touch(key, fence, time.Duration(o.ttl)*time.Millisecond)
+		case remove:
+			batch.Delete(key, fence, options...)
+		}
+		writes = append(writes, o)
+	}
+	settle := func(o op, during span, result []reply, err error) {
+		if g.absorb(&o, attempt{reply: g.translate(result, err), span: during, host: noHost}) || o.doubted {
+			g.record(o)
+			g.add(g.Counts, "Go client: calls in batches", 1)
+		}
+	}
+	from := now()
+	found := store.GetMany(g.abandoned, keys...)
+	between := now()
+	written := batch.Send(g.abandoned)
+	to := now()
+	for i, f := range found {
+		settle(reads[i], span{from, between}, replyFor(f.Session), f.Err)
+	}
+	for i, w := range written {
+		settle(writes[i], span{between, to}, []reply{{w.Version}, {w.Fence}}, w.Err)
+	}
+}
+
+func replyFor(s client.Session[[]byte]) []reply {
+	left := s.TTL.Milliseconds()
+	if s.TTL == client.Forever {
+		left = -1
+	}
+	return []reply{{string(s.Value)}, {s.Version}, {s.Owner}, {s.Fence}, {left}}
+}
+
+func (o *op) options(withID bool) (options []client.Option) {
 	if withID {
 		options = append(options, client.ID(fmt.Sprint(o.id)))
 	}
-	if ttl > 0 {
-		options = append(options, client.TTL(ttl))
+	if o.ttl > 0 {
+		options = append(options, client.TTL(time.Duration(o.ttl)*time.Millisecond))
 	}
 	if o.quoted.version > 0 {
 		options = append(options, client.IfVersion(o.quoted.version))
 	}
+	return options
+}
+
+// perform makes an op's call, and returns its result in the shape of the command's reply.
+func perform(ctx context.Context, store *client.Store[[]byte], o *op, withID bool) ([]reply, error) {
+	key, fence, owner, value := keyName(o.key), o.quoted.fence, fmt.Sprint(o.owner), []byte(valueOf(o.value))
+	ttl := time.Duration(o.ttl) * time.Millisecond
+	options := o.options(withID)
 	var s client.Stamp
 	var err error
 	switch o.verb {
 	case get:
 		found, err := store.Get(ctx, key)
-		left := found.TTL.Milliseconds()
-		if found.TTL == client.Forever {
-			left = -1
-		}
-		return []reply{{string(found.Value)}, {found.Version}, {found.Owner}, {found.Fence}, {left}}, err
+		return replyFor(found), err
 	case create:
 		s, err = store.Create(ctx, key, owner, value, options...)
 	case update:

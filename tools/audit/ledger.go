@@ -28,7 +28,7 @@ const (
 	noAlarm      rule = "and of none that did not happen"
 	whole        rule = "a transaction is all or nothing"
 	gated        rule = "a new command waits for five upgrades"
-	finishes     rule = "resize, move and restore can be resumed"
+	finishes     rule = "an operator's command can be resumed"
 	backedUp     rule = "a restore brings back the backup's time"
 	certain      rule = "a refused write is not applied"
 	once         rule = "an ID takes effect once"
@@ -40,6 +40,11 @@ const (
 	oneAlias     rule = "an alias has one session"
 	findable     rule = "look-ups find the carrier"
 	listed       rule = "a listing has each session once"
+	wrapped      rule = "ONCE applies a write to a hash or list once"
+	unswept      rule = "no live alias is swept"
+	consumed     rule = "consumers that wait get every event"
+	spliced      rule = "a frozen splice repeats no write"
+	travels      rule = "a rolled-back move keeps older sessions"
 	counted      rule = "INCR counts every success"
 	bounded      rule = "the size limits are as stated"
 	answered     rule = "every reply is a documented one"
@@ -56,12 +61,12 @@ const (
 )
 
 var rules = []rule{saved, majority, linear, oneHolder, noCopy, reachable, rejoins, latches, mends, noticed, told, noAlarm,
-	certain, once, growth, whole, gated, finishes, backedUp,
+	certain, once, growth, whole, gated, finishes, backedUp, wrapped, unswept, consumed, spliced, travels,
 	inOrder, notEarly, notEarlyIdle, reported, oneAlias, findable, listed, counted, bounded, answered, noCrash,
 	proxyOnce, proxyFinishes, proxyShutsDown, proxyLists, proxyScans, proxyBarrier, proxyTells, proxyStays}
 
 // evenBeyond are the rules that must hold even in a fleet that loses saved writes.
-var evenBeyond = []rule{latches, mends, noticed, told, whole, noCrash}
+var evenBeyond = []rule{latches, mends, noticed, told, whole, travels, finishes, noCrash}
 
 // maxExamples is how many breaches of a rule are spelled out.
 const maxExamples = 3

@@ -164,9 +164,10 @@ func (g *group) invent(rng *rand.Rand, key int) op {
 	return o
 }
 
-// load starts every client that changes anything.
-func (f *fleet) load(clients *crew) {
+// load starts every client that changes anything. The Go client's consumers go on after the rest have stopped.
+func (f *fleet) load(clients, watchers *crew) {
 	clients.run(f.loadThroughGoClient)
+	clients.run(f.groups[0].editCollections)
 	if f.Sparse {
 		clients.repeat(time.Second, f.groups[1].newLink().timeIdleGroup)
 		return
@@ -178,11 +179,16 @@ func (f *fleet) load(clients *crew) {
 		for range aliasClients {
 			clients.run(g.contendForAliases)
 		}
+		clients.run(g.holdAliases)
+		clients.run(g.editCollections)
 		clients.run(g.increment)
 		clients.run(g.transact)
 		clients.run(g.misbehave)
 	}
 	clients.run(f.consume)
+	for _, lifetime := range []time.Duration{10 * time.Second, time.Hour} {
+		watchers.run(func(ctx context.Context) { f.consumeThroughGoClient(ctx, lifetime) })
+	}
 	lister := f.groups[0].newLink()
 	clients.repeat(0, func() { lister.list(100 * time.Millisecond) })
 }
@@ -213,7 +219,7 @@ func (l *link) runLane(ctx context.Context, lane uint64, depth int) {
 			if o := batch[i]; g.absorb(&o, a) {
 				if g.record(o); o.verb != get && rng.IntN(100) == 0 {
 					later = append(later, repeat{first: o, again: op{sent: now() + time.Duration(rng.Int64N(int64(90*time.Second)))},
-						atLevel1: g.upgrades() && !g.upgraded.Load()})
+						atLevel1: g.lacks(2)})
 				}
 				if o.verb == handover && o.outcome == done && o.id%4 == 0 {
 					later = append(later, repeat{first: o, again: op{sent: o.from + 90*time.Second + rand.N(50*time.Second)}})
@@ -268,7 +274,9 @@ func (f *fleet) readBack() {
 	f.readAll(func(o op) { o.readBack = true; keep(f.history, &f.ops[o.key], o) })
 	for l := f.groups[0].newLink(); l.readEvents(l.anchors()...); {
 	}
-	f.drained = f.abandoned.Err() == nil
+	if f.drained = f.abandoned.Err() == nil; f.drained && !f.Beyond {
+		f.expectDeliveries()
+	}
 }
 
 // readAll reads every session of the main load, and checks the cold ones and the accounts.

@@ -23,6 +23,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -37,6 +38,7 @@ type plan struct {
 	Name, Dir string
 	// Muster is the binary under audit. Old, if set, is an earlier one from which to upgrade.
 	Muster, Old string
+	OldLevel    int
 	Seed        uint64
 	Duration    time.Duration
 	Rate        int
@@ -49,6 +51,10 @@ type plan struct {
 	Sparse bool
 	// Proxied marks a resizing fleet whose clients are plain Redis programs behind `muster proxy`.
 	Proxied bool
+	// Spliced marks a sparse fleet whose first group's leader the Go clients keep losing sight of.
+	Spliced bool
+	// Hosted marks a resizing fleet on machines that run `muster up`, and that come and go.
+	Hosted bool
 	// Beyond marks a fleet that suffers one fault outside the stated limits.
 	Beyond bool
 }
@@ -66,9 +72,9 @@ func main() {
 	flag.DurationVar(&p.Duration, "duration", 160*time.Second, "how long to go on beginning shuffled faults")
 	flag.IntVar(&p.Rate, "rate", 15000, "operations a second for each group")
 	flag.StringVar(&p.Muster, "muster", "", "the binary to audit (default: build ./cmd/muster)")
-	flag.StringVar(&p.Old, "old", "", "a binary of feature level 1, on which one fleet begins (default: use --feature-level)")
+	flag.StringVar(&p.Old, "old", "", "an earlier binary, on which two fleets begin (default: use --feature-level)")
 	flag.StringVar(&p.Only, "only", "", "use only the faults whose names match this regular expression")
-	fleets := flag.String("fleets", "", "run only the fleets whose names match this regular expression: auto, manual, resizing, sparse, proxy, beyond")
+	fleets := flag.String("fleets", "", "run only the fleets whose names match this regular expression: auto, manual, resizing, sparse, proxy, spliced, hosted, beyond")
 	keepLogs := flag.Bool("keep", false, "keep the logs even if every promise held")
 	flag.Parse()
 
@@ -79,6 +85,7 @@ func main() {
 		p.Muster = filepath.Join(p.Dir, "muster")
 		run("", "go", "build", "-o", p.Muster, "example.com/muster/cmd/muster")
 	}
+	p.OldLevel = levelOf(p.Old)
 	within, beyond, err := auditAll(p, regexp.MustCompile(*fleets))
 	if err != nil {
 		log.Fatalf("the audit could not finish: %v; its logs are in %s", err, p.Dir)
@@ -94,26 +101,37 @@ func main() {
 	}
 }
 
-// auditAll runs a fleet with automatic roll calls, one with manual ones, one that keeps changing
-// size, a sparse one, and one behind a proxy. Beside them it runs a short-lived fleet for each fault beyond the limits.
+// levelOf returns a binary's feature level. The first release names none.
+func levelOf(binary string) int {
+	out, _ := exec.Command(binary, "version").Output()
+	_, text, _ := strings.Cut(string(out), "feature level ")
+	level := 1
+	_, _ = fmt.Sscanf(text, "%d", &level)
+	return level
+}
+
+// auditAll runs a fleet of each kind that a plan can describe.
+// Beside them it runs a short-lived fleet for each fault beyond the limits.
 func auditAll(base plan, wanted *regexp.Regexp) (within, beyond []*ledger, err error) {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	var all errgroup.Group
-	within = make([]*ledger, 5)
-	for i, name := range []string{"auto", "manual", "resizing", "sparse", "proxy"} {
+	names := []string{"auto", "manual", "resizing", "sparse", "proxy", "spliced", "hosted"}
+	within = make([]*ledger, len(names))
+	for i, name := range names {
 		if !wanted.MatchString(name) {
 			continue
 		}
 		p := base
 		p.Name, p.Manual, p.Resizing, p.Seed = name, name == "manual", name == "resizing", 3*base.Seed+uint64(i)
-		if p.Resizing {
+		p.Spliced, p.Hosted = name == "spliced", name == "hosted"
+		if p.Resizing = p.Resizing || p.Hosted; p.Resizing {
 			p.Rate /= 2
 		}
 		if name == "proxy" {
 			p.Proxied, p.Resizing, p.Only = true, true, cmp.Or(p.Only, proxiedFaults)
 		}
-		if p.Sparse = name == "sparse"; p.Sparse {
+		if p.Sparse = name == "sparse" || p.Spliced; p.Sparse {
 			p.Rate *= 2 // of which the Go client's share is a quarter
 		}
 		all.Go(func() (err error) {

@@ -19,7 +19,9 @@ func init() { runtime.LockOSThread() }
 // both sides of every partition.
 type host struct {
 	number int
-	calls  chan func()
+	// machine is its number too, unless it stands for one of several ports of another host.
+	machine, port int
+	calls         chan func()
 	// shunned is set while only the watchers may send to it.
 	shunned atomic.Bool
 }
@@ -34,16 +36,18 @@ const firewall = `table ip audit {
 		ip saddr . ip daddr @rejected drop
 		ip saddr . ip daddr @dropped drop
 	}
+	chain input { type filter hook input priority 0; ip saddr . ip daddr @dropped drop; }
+	chain output { type filter hook postrouting priority 0; ip saddr . ip daddr @dropped drop; }
 }`
 
 func becomeRouter() {
 	must(os.WriteFile("/proc/sys/net/ipv4/ip_forward", []byte("1"), 0))
-	run("link set lo up", "ip", "-batch", "-")
+	run("link set lo up\naddress add "+goClients.ip()+" dev lo", "ip", "-batch", "-")
 	run(firewall, "nft", "-f", "-")
 }
 
 func newHost(number int) *host {
-	h := &host{number: number, calls: make(chan func())}
+	h := &host{number: number, machine: number, port: 7000, calls: make(chan func())}
 	go func() {
 		runtime.LockOSThread()
 		must(syscall.Unshare(syscall.CLONE_NEWNET))
@@ -65,9 +69,9 @@ func newHost(number int) *host {
 	return h
 }
 
-func (h *host) ip() string     { return fmt.Sprintf("10.0.%d.2", h.number) }
-func (h *host) addr() string   { return h.ip() + ":7000" }
-func (h *host) url() string    { return "http://" + h.ip() + ":7002" }
+func (h *host) ip() string     { return fmt.Sprintf("10.0.%d.2", h.machine) }
+func (h *host) addr() string   { return fmt.Sprint(h.ip(), ":", h.port) }
+func (h *host) url() string    { return fmt.Sprint("http://", h.ip(), ":", h.port+2) }
 func (h *host) String() string { return h.ip() }
 
 // inside runs call on the host's thread, so that any process that it starts is on the host.

@@ -131,7 +131,7 @@ func (f *fleet) takeBackup() {
 
 // restoreBackup restores one of the backups, while leaders are killed and readers look for a
 // half-restored group. It adds what it then reads to the record, as of the time of the backup.
-func (f *fleet) restoreBackup() {
+func (f *fleet) restoreBackup(harm, settle func(*group)) {
 	if len(f.backups) == 0 || f.abandoned.Err() != nil {
 		return
 	}
@@ -152,12 +152,12 @@ func (f *fleet) restoreBackup() {
 		})
 		meanwhile.run(func(context.Context) {
 			g.wait(0, time.Second)
-			g.restart(g.few(g.victims()))
+			harm(g)
 		})
 	}
 	f.insist(append(args, "--confirm", planIn(words))...)
 	meanwhile.stop()
-	f.eachGroup(func(g *group) { g.settle(g.Manual) })
+	f.eachGroup(settle)
 	f.readAll(func(o op) {
 		if o.span, o.sent, o.host, o.restored = b.span, b.from, noHost, true; !canExpire(int(o.key)) {
 			keep(f.history, &f.ops[o.key], o)

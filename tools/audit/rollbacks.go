@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"os"
 	"time"
 )
@@ -83,4 +84,33 @@ func rollBackFleet(g *group, v []*process) {
 	}
 	g.revive(old...)
 	other.settle(true)
+}
+
+// rollBackMove may lose the latest writes, but none of the sessions that were there before the disks were copied.
+func rollBackMove(both bool) func(*group, []*process) {
+	return func(g *group, _ []*process) {
+		restored := g.groups[:map[bool]int{false: 1, true: groups}[both]]
+		var disks [][]string
+		for _, r := range restored {
+			disks = append(disks, r.backUp(r.running, quickly))
+		}
+		g.insist("move", "--key", g.hashTag(), "--to", "1")
+		time.Sleep(markAge)
+		var dead [][]*process
+		for _, r := range restored {
+			dead = append(dead, r.running)
+			r.kill(r.running...)
+		}
+		for i, r := range restored {
+			for n, p := range dead[i] {
+				r.start(p.slot, p.host, disks[i][n])
+			}
+		}
+		g.eachGroup(func(r *group) { r.settle(true) })
+		g.insist("move", "--finish")
+		for l, i := g.newLink(), 0; i < coldSessions; i += 10 {
+			got := l.call("GET", fmt.Sprint(g.hashTag(), "cold", i))
+			g.judge(travels, got.text() == "value", "at %v, cold session %d was %v", now(), i, got.value)
+		}
+	}
 }

@@ -129,7 +129,7 @@ func (l *link) settleTransfer(pair []account, applied bool) {
 		return
 	}
 	l.add(l.Counts, "transactions applied", 1)
-	l.judge(gated, !l.upgrades() || l.upgraded.Load(), "a transaction was applied at %v, beside a voter of level 1", now())
+	l.judge(gated, !l.lacks(2), "a transaction was applied at %v, beside a voter of level 1", now())
 	for _, after := range l.readAccounts() {
 		for _, before := range pair {
 			if before.key == after.key {

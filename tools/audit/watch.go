@@ -13,23 +13,31 @@ import (
 // is thus always waiting for a paused voter that wakes, and for a clone that starts.
 func (g *group) watch(watchers *crew) {
 	for i, h := range g.hosts() {
-		watchers.repeat(40*time.Millisecond, func() {
-			if p := h.probe(); p.to > 0 {
-				p.group, p.slot = g.number, i%slots
-				keep(g.history, &g.probes, p)
-			}
-		})
-		if g.idle() {
-			continue
-		}
-		l := &link{group: g, to: h, pinned: true}
-		watchers.repeat(25*time.Millisecond, func() {
-			o := op{key: uint16(g.number%groups*keysPerGroup + rand.N(hotKeys))}
-			if g.absorb(&o, l.exchange(o.words())[0]) {
-				g.record(o)
-			}
-		})
+		g.watchHost(watchers, h, i%slots)
 	}
+}
+
+// watchHost goes by the slot that a process claims only in the hosted fleet, where the audit does not start them.
+func (g *group) watchHost(watchers *crew, h *host, slot int) {
+	rest := map[bool]time.Duration{false: 0, true: 100 * time.Millisecond}[g.Hosted]
+	watchers.repeat(40*time.Millisecond+rest, func() {
+		if p := h.probe(); p.to > 0 {
+			if !g.Hosted {
+				p.group, p.slot = g.number, slot
+			}
+			keep(g.history, &g.probes, p)
+		}
+	})
+	if g.idle() {
+		return
+	}
+	l := &link{group: g, to: h, pinned: true}
+	watchers.repeat(25*time.Millisecond+rest, func() {
+		o := op{key: uint16(g.number%groups*keysPerGroup + rand.N(hotKeys))}
+		if g.absorb(&o, l.exchange(o.words())[0]) {
+			g.record(o)
+		}
+	})
 }
 
 var web = &http.Client{Timeout: 1500 * time.Millisecond, Transport: &http.Transport{}}
@@ -43,6 +51,8 @@ func (h *host) probe() probe {
 	}
 	defer response.Body.Close()
 	p.to, p.ready, p.boot = now(), response.StatusCode == http.StatusOK, response.Header.Get("Muster-Boot")
+	p.group, _ = strconv.Atoi(response.Header.Get("Muster-Group"))
+	p.slot, _ = strconv.Atoi(response.Header.Get("Muster-Slot"))
 	p.era, _ = strconv.ParseUint(response.Header.Get("Muster-Era"), 10, 64)
 	p.generation, _ = strconv.ParseUint(response.Header.Get("Muster-Generation"), 10, 64)
 	_, _ = io.Copy(io.Discard, response.Body) // to keep the connection

@@ -192,9 +192,16 @@ func (l *link) follow(last reply) {
 	if leader := l.resolve(last.movedTo()); leader != nil {
 		l.to = leader
 	} else if !l.pinned {
-		l.to = l.hosts()[rand.N(2*slots)]
+		l.to = l.anyHost()
 	}
 	time.Sleep(5 * time.Millisecond)
+}
+
+func (g *group) anyHost() *host {
+	if g.Hosted {
+		return g.byAddr[g.addresses()[g.number][rand.N(slots)]]
+	}
+	return g.hosts()[rand.N(2*slots)]
 }
 
 // call repeats a command, which must bear repeating, until its outcome is known.
