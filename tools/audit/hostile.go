@@ -39,10 +39,10 @@ func (g *group) misbehave(ctx context.Context) {
 		leader.exchange([]string{"EXISTS", large})
 		a, target := abuses[rand.N(len(abuses))], leader.to
 		if rand.N(4) == 0 {
-			target = g.home[rand.N(slots)]
+			target = g.anyHost()
 		}
 		for i := 0; i < a.connections && !target.shunned.Load(); i++ {
-			conn, err := net.DialTimeout("tcp", fmt.Sprint(target, ":", a.port), 200*time.Millisecond)
+			conn, err := net.DialTimeout("tcp", fmt.Sprint(target, ":", a.port-7000+target.port), 200*time.Millisecond)
 			if err != nil {
 				break
 			}
