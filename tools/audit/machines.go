@@ -73,11 +73,17 @@ func (m *machine) join() {
 		m.start("--join", filepath.Join(m.Dir, "hosts", m.ip()+".join"))
 		return
 	}
-	must(os.Mkdir(m.dir, 0o700))
-	for _, name := range []string{"fleet.toml", "routes.pub", "credentials"} {
-		copyOver(filepath.Join(m.Dir, name), filepath.Join(m.dir, name), 0)
-	}
+	m.copyFolder(m.dir)
 	m.start()
+}
+
+// copyFolder copies what a voter needs of the operator's folder, and some more.
+func (f *fleet) copyFolder(to string, more ...string) string {
+	must(os.Mkdir(to, 0o700))
+	for _, name := range append(more, "fleet.toml", "routes.pub", "credentials") {
+		copyOver(filepath.Join(f.Dir, name), filepath.Join(to, name), 0)
+	}
+	return to
 }
 
 func (m *machine) start(args ...string) {
@@ -250,7 +256,13 @@ func (f *fleet) auditMachines() *ledger {
 	operators.repeat(2*time.Second, func() { watchers.run(f.awaitLossInSilence) })
 	f.upgradeMachines()
 	operators.repeat(time.Second, f.changeMachines)
-	operators.repeat(10*time.Second, f.takeBackup)
+	second := f.copyFolder(filepath.Join(f.Dir, "disks", "second"), "operator", "bundle") // so that it needs no lock
+	operators.repeat(3*time.Second, func() {
+		if rand.N(4) > 0 {
+			_, _ = f.groups[groups].command(patience, "pull", "--dir", second)
+		}
+		f.takeBackup("--dir", second)
+	})
 	operators.run(func(ctx context.Context) {
 		for size := maxGroups; ctx.Err() == nil; size = groups + maxGroups - size {
 			f.insist("resize", "--groups", fmt.Sprint(size))

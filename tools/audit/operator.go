@@ -116,9 +116,10 @@ type backup struct {
 }
 
 // takeBackup may fail, since a group may be down, but a backup that succeeds must be whole.
-func (f *fleet) takeBackup() {
+func (f *fleet) takeBackup(flags ...string) {
 	g, b := f.groups[groups], backup{span{from: now()}, filepath.Join(f.Dir, "disks", fmt.Sprint("backup", serials.Add(1)))}
-	if _, err := g.command(patience, "backup", "--to", b.dir, "--max-rate", "4", "--timeout", "10s"); err != nil {
+	args := append([]string{"backup", "--to", b.dir, "--max-rate", "4", "--timeout", "10s"}, flags...)
+	if _, err := g.command(patience, args...); err != nil {
 		f.add(f.Counts, "operator: backup, failed", 1)
 		return
 	}
