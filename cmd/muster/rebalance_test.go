@@ -308,6 +308,17 @@ func TestOfTwoOperatorsWhoMoveVotersOneStopsAndLosesNothing(t *testing.T) {
 	s.settle()
 }
 
+func TestAResizeSaysHowToFinishAVotersMoveFirst(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, 2, 5)
+	s.beginMove(5)
+	for _, groups := range []string{"1", "3"} {
+		mustFail(t, s.Fleet, "has yet to finish moving", "resize", "--groups", groups)
+	}
+	s.MustRun("rebalance")
+	s.MustRun("resize", "--groups", "3")
+}
+
 func TestNoSlotMovesWhileItsGroupLacksAnotherVoter(t *testing.T) {
 	t.Parallel()
 	s := startSite(t, 2, 5)

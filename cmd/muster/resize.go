@@ -103,6 +103,10 @@ func (c *resizeCmd) configuration(f *fleet.Config) (*fleet.Config, error) {
 	switch {
 	case err != nil:
 		return nil, err
+	case c.Groups != f.Groups && len(f.SecondHomes) > 0:
+		m := f.Relocations()[0]
+		return nil, fmt.Errorf("%v has yet to finish moving to %s. Run the `muster host remove` that was interrupted "+
+			"again, or `%s`, and then resize", m.Voter, m.To, admin.NewClient(f).Command("rebalance", ""))
 	case len(hosts) > 0 && (c.Groups < f.Groups || onKubernetes):
 		return nil, errors.New("--hosts says where to put new groups, and is not for shrinking or for Kubernetes: leave it out")
 	case len(hosts) > 0 && c.Groups == f.Groups && !isResuming(f):
