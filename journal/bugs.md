@@ -245,3 +245,5 @@ Each has a regression test.
 - A source that still held the parcel of an earlier move said that a repeated order for the same hash slots contradicted it. Found by `sim.TestRandomMoves` (seeds 6001838 and 6004382); `session.TestAnOrderIsRepeatedWhileAnEarlierParcelIsHeld`.
 - A command that looked at a group in the moment between two leaders gave up: `restore` said to bring the group back first. A look now waits up to a second for the next leader. Found on a crowded machine; `admin.TestALookOutlastsAnElectionButNotAnOutage`.
 - A move was rolled back, its target was recovered, and `moves.json` was then lost. The routing maps went on naming the target but had dropped its deed, so `recover` of the source knew of no move, and clients were sent to the wrong group for good. Its test had passed only because it rolled back before the route had spread. Found on a crowded machine; `routes.TestAMapCanProveEveryMoveThatItRemembers`, `muster.TestARolledBackMoveIsMadeAgainThoughItsTargetIsRecoveredFirst`.
+- A shrink published the `fleet.toml` that it had planned at its start. That dropped the zone of a host which was added meanwhile, and could put voters back on one that another operator had removed. Found by reading, for [the audit](audit.md); `muster.TestAShrinkPutsNoVoterBackOnAHostThatWasRemovedMeanwhile`, `muster.TestAShrinkKeepsTheZoneOfAHostThatWasAddedMeanwhile`.
+- After an interrupted move of a voter, `resize` failed with advice to edit `fleet.toml`. Found by `go run ./tools/audit -fleets hosted`; `muster.TestAResizeSaysHowToFinishAVotersMoveFirst`.

@@ -308,6 +308,41 @@ func TestOfTwoOperatorsWhoMoveVotersOneStopsAndLosesNothing(t *testing.T) {
 	s.settle()
 }
 
+// lingeringShrink returns a shrink to one group that is paused just before it publishes that.
+func (s *site) lingeringShrink() *daemon {
+	shrink := startDaemon(s.t, s.Fleet, "resize", "--dir", s.Config.Dir, "--groups", "1", "--linger", "3s")
+	shrink.await("go on redirecting clients")
+	must(s.t, shrink.Process.Signal(syscall.SIGSTOP))
+	return shrink
+}
+
+func TestAShrinkPutsNoVoterBackOnAHostThatWasRemovedMeanwhile(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, 2, 6)
+	removed, other := fleet.HostOf(s.Config.Addr(0, 0)), filepath.Join(s.Root, "other")
+	must(t, os.CopyFS(other, os.DirFS(s.Config.Dir)))
+	shrink := s.lingeringShrink()
+	s.host("remove", removed, "--allow-crowding", "--dir", other)
+	s.MustRun("user", "add", "smf", "--role", "write") // which brings the folder up to date under the shrink
+	must(t, shrink.Process.Signal(syscall.SIGCONT))
+	must(t, shrink.Wait())
+	if f := s.reload(); f.Groups != 1 || strings.Contains(fmt.Sprint(f.Voters), removed) {
+		t.Errorf("%s was removed, and %d groups are left of %v", removed, f.Groups, f.Voters)
+	}
+}
+
+func TestAShrinkKeepsTheZoneOfAHostThatWasAddedMeanwhile(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, 2, 5)
+	shrink := s.lingeringShrink()
+	added := s.add(5)
+	must(t, shrink.Process.Signal(syscall.SIGCONT))
+	must(t, shrink.Wait())
+	if f := s.reload(); f.Groups != 1 || f.ZoneOf(added) != "z2" {
+		t.Errorf("there are %d groups, and the zones are %v", f.Groups, f.Zones)
+	}
+}
+
 func TestAResizeSaysHowToFinishAVotersMoveFirst(t *testing.T) {
 	t.Parallel()
 	s := startSite(t, 2, 5)

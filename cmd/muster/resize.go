@@ -223,7 +223,18 @@ func (c *resizeCmd) retire(ctx context.Context, mover *admin.Mover, f, next *fle
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	if err := f.Become(next); err != nil {
+	// Hosts may have been added or removed while the hash slots moved.
+	latest, err := catchUp(ctx, f)
+	if err != nil {
+		return err
+	} else if latest.Groups != f.Groups {
+		return errors.New("another operator has resized the fleet meanwhile")
+	}
+	next, err = c.configuration(latest)
+	if err != nil {
+		return err
+	}
+	if err := latest.Become(next); err != nil {
 		return err
 	}
 	if err := spread(ctx, next); err != nil {

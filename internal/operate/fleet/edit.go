@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"os"
@@ -22,10 +23,14 @@ const oldConfigFile = configFile + oldSuffix
 
 // rewrite returns fleet.toml, changed from c to next. If it has been laid out in a way that editing
 // does not understand, it is written afresh, and the old text is kept beside it.
+//
+// It fails if the groups, homes or zones in the file have changed since c was read, as next would undo that.
 func (c *Config) rewrite(next *Config) ([]byte, error) {
 	old, err := os.ReadFile(c.path(configFile))
 	if err != nil {
 		return nil, err
+	} else if !c.hasGroupsOf(old) {
+		return nil, errors.New("another command has just changed the fleet's hosts or groups: run this one again")
 	}
 	if text := c.edit(string(old), next); next.hasGroupsOf(text) {
 		return text, nil

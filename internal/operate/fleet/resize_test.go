@@ -101,3 +101,11 @@ func TestAVoterFollowsOnlyWholeAndNewerFiles(t *testing.T) {
 		t.Errorf("the folder has %+v", c)
 	}
 }
+
+func TestAChangeThatWasPlannedBeforeAnotherDoesNotUndoIt(t *testing.T) {
+	c := onHosts(t)
+	shrunk := must(c.Resized(c.Voters[:1], nil))
+	ok(t, c.AddHost(t.Context(), Host{Name: "h9"}))
+	ok(t, c.Publish(t.Context(), "move", must(c.WithSecondHomes(Relocation{Voter: Voter{0, 0}, To: "h9"}))))
+	wantError(t, c.Become(shrunk), "another command has just changed")
+}
