@@ -95,7 +95,7 @@ func (l *link) list(rest time.Duration) bool {
 
 // judgeAnchored reports whether a command with an anchor succeeded. Only a move may make it fail.
 func (l *link) judgeAnchored(r reply) bool {
-	l.judge(answered, r.word() == "" || !r.final() || r.word() == "STALE" && l.Resizing, "at %v, a command with an anchor got %v", now(), r.value)
+	l.judge(answered, r.word() == "" || !r.final() || r.word() == "STALE" && (l.Resizing || l.Beyond), "at %v, a command with an anchor got %v", now(), r.value)
 	if r.word() != "" {
 		time.Sleep(50 * time.Millisecond)
 	}

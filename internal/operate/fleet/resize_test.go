@@ -78,7 +78,7 @@ func TestAVoterFollowsOnlyWholeAndNewerFiles(t *testing.T) {
 	voter := must(c.Credentials(1, 0))
 	oldConfig, oldKeys := must(os.ReadFile(c.path(configFile))), must(os.ReadFile(c.path(routeKeysFile)))
 	c = resized(t, c, 3)
-	newKeys := must(os.ReadFile(c.path(routeKeysFile)))
+	newConfig, newKeys := must(os.ReadFile(c.path(configFile))), must(os.ReadFile(c.path(routeKeysFile)))
 	expect := func(name string, text []byte, groups int) {
 		t.Helper()
 		if err := os.WriteFile(c.path(name), text, public); err != nil {
@@ -95,6 +95,7 @@ func TestAVoterFollowsOnlyWholeAndNewerFiles(t *testing.T) {
 		t.Error("its digest is not the folder's")
 	}
 	expect(configFile, oldConfig, 3)
+	expect(configFile, newConfig, 3)
 	c = resized(t, c, 1)
 	expect(routeKeysFile, newKeys, 1)
 	if c.FirstGroups != 2 || len(c.Voters) != 3 {
