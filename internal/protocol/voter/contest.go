@@ -99,7 +99,8 @@ type contest struct {
 	copied   bool   // the claimant holds the current seal
 	version  uint64 // the seat's; the contest is void once that changes
 
-	// behind are other claims to the slot. They are judged again afterwards, or one that always came second would never be.
+	// behind are other claims to the slot. They are judged again afterwards,
+	// or one that always came second would never be.
 	behind []message.Message
 
 	stage   stage

@@ -198,6 +198,7 @@ func (d *Dispatcher) Rank(now time.Duration, keepsUp func(slot int) bool) {
 	enough := expected(d.followers[promptFollowers-1])*9/8 + d.cfg.Hedge/4
 	heir := d.preferred[slices.IndexFunc(d.preferred, func(f *follower) bool { return expected(f) <= enough })]
 	if expected(heir) < time.Hour {
-		d.followers = slices.Insert(slices.DeleteFunc(d.followers, func(f *follower) bool { return f == heir }), 0, heir)
+		others := slices.DeleteFunc(d.followers, func(f *follower) bool { return f == heir })
+		d.followers = slices.Insert(others, 0, heir)
 	}
 }
