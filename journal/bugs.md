@@ -247,3 +247,11 @@ Each has a regression test.
 - A move was rolled back, its target was recovered, and `moves.json` was then lost. The routing maps went on naming the target but had dropped its deed, so `recover` of the source knew of no move, and clients were sent to the wrong group for good. Its test had passed only because it rolled back before the route had spread. Found on a crowded machine; `routes.TestAMapCanProveEveryMoveThatItRemembers`, `muster.TestARolledBackMoveIsMadeAgainThoughItsTargetIsRecoveredFirst`.
 - A shrink published the `fleet.toml` that it had planned at its start. That dropped the zone of a host which was added meanwhile, and could put voters back on one that another operator had removed. Found by reading, for [the audit](audit.md); `muster.TestAShrinkPutsNoVoterBackOnAHostThatWasRemovedMeanwhile`, `muster.TestAShrinkKeepsTheZoneOfAHostThatWasAddedMeanwhile`.
 - After an interrupted move of a voter, `resize` failed with advice to edit `fleet.toml`. Found by `go run ./tools/audit -fleets hosted`; `muster.TestAResizeSaysHowToFinishAVotersMoveFirst`.
+- `muster init` overwrote the authority's and the operator's keys in a folder that had nothing else, and `status` advised running it there. Found by [an operator's trial](operators-trial.md); `muster.TestAnOperatorsSlipsAreNamed`.
+- After `rotate operator`, running voters ignored `replace` until they restarted, and `muster restart` refused until the group was whole. Found by the same trial; `muster.TestARunningVoterObeysANewOperatorsKey`.
+- A folder from before a rotation said that no group was serving, and reported success for changes that every host had refused. Found by the same trial; `muster.TestAFolderFromBeforeANewAuthorityDoesNotSayThatTheFleetIsDown`, `muster.TestAStolenOperatorKeyIsReplacedWithNoOutage`.
+- A thief of the operator's key kept `hints.key` after it was replaced. Found by [stealing each key](stolen-keys.md); `muster.TestANewOperatorsKeyTakesAwayTheKeyForHints`.
+- A stolen host could hold up its own revocation with offers that it never finished, and could replay an operator's login. Found in the same way; `muster.TestAStolenHostCanNeitherOfferABundleNorReplayALogin`, `muster.TestTheAuthoritysOfferDoesNotWaitForAThiefs`.
+- An operator's key could replace `routes.pub`, and after a split `rotate operator` could undo a host's revocation. Found in the same way; `fleet.TestAnOperatorCannotStandInForTheAuthority`, `fleet.TestANewOperatorsKeyBringsNoRevokedHostBack`.
+- A command that was killed between the two parts of an offer left hosts with a bundle whose credentials only its own folder had, and no other folder could change anything. Found by [an operator's trial](operators-trial.md); `fleet.TestAHostTakesNoBundleThatAnotherOperatorCouldNotGoOnFrom`.
+- After `rotate operator`, `move --renew` could not renew a move that another folder had ordered, and restarted voters misdirected clients. Found by the same trial; `muster.TestANewOperatorsKeyCanRenewAMoveThatAnotherFolderOrdered`.

@@ -57,7 +57,7 @@ which left it below where it began. A voter does one more `stat` a second. On th
 ## Limits
 
 - A host that has no `muster up`, only `muster serve`, takes what commands push and fetches nothing.
-- A revoked host still knows its groups' keys and the key for hints, until those are rotated, as `host remove` does.
+- A revoked host still knows its groups' keys and the key for hints, until those are rotated, as `host remove` does. Clients trust its certificates until the authority is ([more](stolen-keys.md)).
 - Two operators who begin to rotate the authority in the same instant make two successions, which no `apply` can join. The hosts that took the wrong one must lose their `bundle` file, and join again.
 - The history grows by a line with each change, and is never cut.
 - A command that reaches no host signs on what its folder knows. That is a split if the folder was old.

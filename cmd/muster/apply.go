@@ -16,7 +16,7 @@ type applyCmd struct {
 	fleetFlag
 	DryRun bool       `help:"Only show the difference, and check it."`
 	Keep   fleet.Side `enum:",mine,theirs" default:"" placeholder:"mine|theirs" help:"In a split, whose version to keep of what both operators have changed (default: mine, except for the voters' addresses)."`
-	Force  bool       `help:"Accept an edit that moves several voters of a group at once, or crowds a host or a zone."`
+	Force  bool       `help:"Accept an edit that moves several voters of a group at once, crowds a host or a zone, or leaves a group no room."`
 }
 
 func (c *applyCmd) Run(ctx context.Context) error {
@@ -25,7 +25,9 @@ func (c *applyCmd) Run(ctx context.Context) error {
 		return err
 	} else if onKubernetes(f) {
 		return errors.New("on Kubernetes the manifests carry the fleet's files: use `muster manifests`")
-	} else if _, err := f.OperatorKey(); err != nil {
+	} else if _, err := f.OperatorKey(); err != nil && f.JoinedAs() != "" {
+		return fmt.Errorf("%s is the folder of the host %s: edit and apply an operator's", f.Dir, f.JoinedAs())
+	} else if err != nil {
 		return err
 	}
 	splits, kept, err := takeFromFleet(ctx, f, false)
@@ -45,6 +47,11 @@ func (c *applyCmd) Run(ctx context.Context) error {
 	}
 	for _, other := range splits {
 		tellChanges("Merging another operator's changes", other.Beyond(before))
+	}
+	if !c.Force && f.LowersStoreLimit() {
+		if err := admin.NewClient(f).CheckStoreLimit(ctx); err != nil {
+			return fmt.Errorf("%w, or pass --force. Nothing has been published", err)
+		}
 	}
 	options := fleet.ApplyOptions{Splits: splits, Keep: c.Keep, Force: c.Force, DryRun: c.DryRun, Show: c.show}
 	if err := f.Apply(ctx, options); err != nil {

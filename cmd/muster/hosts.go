@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"slices"
 	"strings"
@@ -54,6 +55,10 @@ func (c *hostAddCmd) Run(ctx context.Context, parent *hostCmd) error {
 	}
 	if err := f.AddHost(ctx, h); err != nil {
 		return err
+	}
+	if h.Zone != "" && f.Zones[h.Zone] == nil {
+		fmt.Printf("%s is a new zone, beside %s. If that is a slip, correct fleet.toml and run `muster apply` "+
+			"before any voter moves.\n", h.Zone, firstFew(slices.Sorted(maps.Keys(f.Zones))))
 	}
 	if err := spread(ctx, f); err != nil {
 		return err

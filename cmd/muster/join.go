@@ -46,6 +46,9 @@ func (c *upCmd) join(ctx context.Context) error {
 	} else if err != nil {
 		fmt.Printf("Starting on the files that are here, since %v\n", err)
 	}
+	if c.Host != "" && c.Host != folder.JoinedAs() {
+		return fmt.Errorf("%s is the folder of %s, and not of %s: leave out --host", c.Dir, folder.JoinedAs(), c.Host)
+	}
 	c.Host = folder.JoinedAs()
 	return nil
 }

@@ -128,13 +128,15 @@ func spread(ctx context.Context, f *fleet.Config) error {
 			err = errSplit(f)
 		}
 	}
-	if len(missed) == hosts {
+	if err != nil {
+		return err
+	} else if len(missed) == hosts {
 		fmt.Printf("Once a host is running, `%s` offers it again.\n", admin.NewClient(f).Command("apply", ""))
 		renewJoins(f)
-	} else if len(missed) > 0 && err == nil {
+	} else if len(missed) > 0 {
 		fmt.Println("Each host fetches it from the others as soon as its `muster up` can reach them.")
 	}
-	return err
+	return nil
 }
 
 // renewJoins writes the folder's join files again, so that a fleet which has yet to start begins with its latest files.

@@ -94,7 +94,8 @@ func (c *hostRemoveCmd) Run(ctx context.Context, parent *hostCmd) error {
 	if err := c.shutOut(ctx, r, f); err != nil {
 		return resume(err)
 	}
-	fmt.Printf("Done. %s can be switched off. No data has been deleted there, so wipe the disks.\n",
+	fmt.Printf("Done. %s can be switched off. No data has been deleted there, so wipe the disks.\n"+
+		"Clients still trust the certificates on them, so if you cannot, see \"After a theft\" in SECURITY.md.\n",
 		strings.Join(c.Names, ", "))
 	return nil
 }

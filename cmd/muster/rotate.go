@@ -27,6 +27,12 @@ type rotationStep struct {
 
 // renewOperator takes no bundle from the fleet, which a thief of the old key may have signed.
 func renewOperator(f *fleet.Config, ctx context.Context) error {
+	// From now on, the moves that the old key has signed are believed only if this folder has them.
+	if !onKubernetes(f) {
+		if err := admin.NewClient(f).LearnMoves(ctx); err != nil {
+			fmt.Println("This folder may lack moves of hash slots that were ordered from another:", err)
+		}
+	}
 	own := f.Bundle()
 	if own == nil {
 		return f.RenewOperator(ctx)

@@ -117,3 +117,13 @@ func TestARunningVoterObeysANewOperatorsKey(t *testing.T) {
 		t.Error(out)
 	}
 }
+
+func TestANewOperatorsKeyCanRenewAMoveThatAnotherFolderOrdered(t *testing.T) {
+	t.Parallel()
+	h := startHosts(t)
+	h.MustRun("resize", "--groups", "2")
+	h.MustRun("move", "--hash-slots", "0-9,16380-16383", "--to", "1", "--dir", h.stealOperatorKey().Dir)
+	h.MustRun("rotate", "operator")
+	h.MustRun("move", "--renew")
+	h.awaitHealth()
+}

@@ -120,7 +120,7 @@ func (c *Client) groupProblem(g *Group) Problem {
 		p.What = "it has no leader"
 		p.Advice, p.Command = "It goes on by itself when three live voters can reach each other, or all five slots have a process.", ""
 		p.many = remedy{"groups have no leader", "Each goes on by itself when three live voters can reach each other, or all five slots have a process.", ""}
-	case g.Health == Unavailable && g.count(func(p Process) bool { return forbidden(p.err) }) == 0:
+	case g.Health == Unavailable && g.count(Process.withholds) == 0:
 		p.What, p.Command = "none of its voters answers, so its sessions are unavailable", ""
 		p.many = remedy{what: "groups have no voter that answers, so their sessions are unavailable"}
 	default:
@@ -162,6 +162,13 @@ func (c *Client) downProblem(g *Group, p Process) Problem {
 			advice: "Check MUSTER_USER and MUSTER_PASSWORD if you use them, and that the voters and this folder have the same fleet.toml and credentials."}
 		return problem
 	}
+	if untrusted(p.err) {
+		problem.Advice, problem.Command = "If the authority has been rotated from another folder, copy that one's "+
+			"operator/ here, and run:", c.Command("pull", "")
+		problem.many = remedy{"voters have certificates from an authority that this folder does not know",
+			problem.Advice, problem.Command}
+		return problem
+	}
 	if !errors.Is(p.err, syscall.ECONNREFUSED) {
 		problem.Advice = "Look at its process, its host and the network."
 		if g.Health.Serving() {
@@ -174,6 +181,11 @@ func (c *Client) downProblem(g *Group, p Process) Problem {
 	problem.many = remedy{"voters on " + host + " are not running", "If none is running there, start them all:", c.Command("up", "--host %s", host)}
 	if host == fleet.DefaultHost {
 		problem.many.command = c.Command("up", "")
+	} else if c.fleet.Bundle() != nil { // so this folder is not the one that runs the voter
+		problem.Advice = "Start `muster up` on " + host + ", or if that is running, read its output. " +
+			"Only if the host is gone for good:"
+		problem.Command = c.Command("host remove", "%s --gone", host)
+		problem.many.advice, problem.many.command = problem.Advice, problem.Command
 	}
 	return problem
 }

@@ -164,6 +164,19 @@ func checkRoom(group int, bytes, limit int64) error {
 	return nil
 }
 
+// CheckStoreLimit returns an error if a group that answers would be nearly full under this fleet.toml's limit.
+func (c *Client) CheckStoreLimit(ctx context.Context) error {
+	for _, g := range c.lookGently(ctx, c.everyGroup()) {
+		if g.latest == nil {
+			continue
+		}
+		if err := checkRoom(g.Number, g.latest.StoreBytes, c.fleet.MaxStoreBytes()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // bytesOf estimates what some of a serving group's hash slots hold. A group keeps the replies of
 // hash slots that have left until their time is over, so those are shared among at least an even share.
 func (g *Group) bytesOf(hashSlots []keyspace.Range, m keyspace.Map) int64 {

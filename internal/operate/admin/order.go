@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"crypto/ed25519"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"net/http"
@@ -62,6 +63,15 @@ func forbidden(err error) bool {
 	refusal, ok := errors.AsType[*refusedError](err)
 	return ok && (refusal.code == http.StatusForbidden || refusal.code == http.StatusUnauthorized)
 }
+
+// untrusted reports whether a voter's certificate is from no authority of this folder's.
+func untrusted(err error) bool {
+	_, unknown := errors.AsType[x509.UnknownAuthorityError](err)
+	return unknown
+}
+
+// withholds reports whether a process runs, but this folder's credentials cannot get its status.
+func (p Process) withholds() bool { return forbidden(p.err) || untrusted(p.err) }
 
 // busy reports whether a voter asks to be tried again.
 func busy(err error) bool {

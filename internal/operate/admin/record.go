@@ -102,6 +102,15 @@ func (c *Client) NeedsRetired(ctx context.Context) (bool, error) {
 	return err == nil && len(r.groups) > c.fleet.Groups, err
 }
 
+// LearnMoves brings the folder's record up to date from the groups that serve. The caller holds the folder's lock.
+func (c *Client) LearnMoves(ctx context.Context) error {
+	r, err := c.rebuild(ctx, c.lookGently(ctx, c.everyGroup()), (*operator).hearQuorum)
+	if err != nil {
+		return err
+	}
+	return c.save(r)
+}
+
 // hearQuorum is the hearing of a group that has a leader.
 func (o *operator) hearQuorum(ctx context.Context, g *Group) (*keyspace.Holding, []*keyspace.Deed) {
 	h := new(keyspace.Holding)

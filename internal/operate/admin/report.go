@@ -101,7 +101,7 @@ func total(groups []*Group) Totals {
 	t.Rollback = rollbackOf(groups)
 	turnedAway := 0
 	for _, g := range groups {
-		turnedAway += g.count(func(p Process) bool { return forbidden(p.err) })
+		turnedAway += g.count(Process.withholds)
 		if g.Health.severity() < t.Health.severity() {
 			t.Health = g.Health
 		}

@@ -143,10 +143,24 @@ func TestAHostThatWasGivenEveryCertificateKeepsOnlyThoseOfItsVoters(t *testing.T
 	}
 }
 
+func TestAHostTakesNoBundleThatAnotherOperatorCouldNotGoOnFrom(t *testing.T) {
+	c := onHosts(t)
+	host, colleague := joined(t, c, "h0"), copyOf(t, c)
+	offer(t, c, host, bundle.Same)
+	ok(t, c.AddHost(t.Context(), Host{Name: "h5"}))
+	_, err := host.Take(t.Context(), c.Bundle(), "") // which has no packets, and h0's has not changed
+	if !errors.Is(err, bundle.ErrNoPacket) {
+		t.Errorf("it gave %v", err)
+	}
+	offer(t, host, colleague, bundle.Same)
+}
+
 func TestANewOperatorsKeyBringsNoRevokedHostBack(t *testing.T) {
 	c := onHosts(t)
 	colleague := copyOf(t, c)
 	ok(t, colleague.RevokeHost(t.Context(), "h4"), c.AddHost(t.Context(), Host{Name: "h5"}))
+	wantError(t, c.RenewOperator(t.Context(), colleague.WholeBundle()), "changes that this folder lacks")
+	ok(t, c.AddHost(t.Context(), Host{Name: "h6"}))
 	wantError(t, c.RenewOperator(t.Context(), colleague.WholeBundle()), "changes that this folder lacks")
 	ok(t, apply(t, c, splitFrom(colleague)), c.RenewOperator(t.Context()))
 }

@@ -89,6 +89,10 @@ func Load(dir string) (*Config, error) {
 	path := filepath.Join(dir, configFile)
 	text, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
+		if _, err := os.Stat(filepath.Join(dir, operatorDir, operatorKeyFile)); err == nil {
+			return nil, fmt.Errorf("%w in %s, only its keys: `muster pull --dir %[2]s --from HOST:PORT` rebuilds the "+
+				"folder from any voter", ErrNoFleet, dir)
+		}
 		return nil, fmt.Errorf("%w in %s: check --dir, or make one with `muster init --dir %[2]s --groups N`", ErrNoFleet, dir)
 	}
 	if err != nil {

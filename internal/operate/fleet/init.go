@@ -42,11 +42,14 @@ func Init(dir string, o Options) (*Config, error) {
 	if found, _ := os.ReadDir(filepath.Join(dir, "data")); len(found) > 0 {
 		return nil, fmt.Errorf("%s has voters' data but no %s: restore that file, or choose another --dir", dir, configFile)
 	}
+	if found, _ := os.ReadDir(filepath.Join(dir, operatorDir)); len(found) > 0 {
+		return nil, fmt.Errorf("%s has a fleet's keys, which a new fleet would overwrite: `muster pull` rebuilds "+
+			"that fleet's folder. If an interrupted `muster init` left them, delete them", filepath.Join(dir, operatorDir))
+	}
 	c, err := o.Draft(dir)
 	if err != nil {
 		return nil, err
 	}
-	// fleet.toml comes last, so that an interrupted Init can be repeated.
 	return c, c.create(!o.Unbundled, o.Hosts...)
 }
 

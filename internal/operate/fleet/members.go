@@ -11,6 +11,7 @@ import (
 	"io/fs"
 	"maps"
 	"os"
+	"reflect"
 	"slices"
 	"strconv"
 	"strings"
@@ -119,8 +120,12 @@ func (d *draft) dropFiles(host string) {
 	maps.DeleteFunc(d.files, func(name string, _ []byte) bool { return strings.HasPrefix(name, onHost(host, "")) })
 }
 
-// lacksRevocationOf reports whether another bundle has revoked a host's key that the draft has not.
-func (d *draft) lacksRevocationOf(other *bundle.Bundle) bool {
+// lacksTrustOf reports whether the authority has signed a change in another bundle that the draft lacks. Across
+// a split, one with a lower serial can be told from an ancestor only by what it has revoked.
+func (d *draft) lacksTrustOf(other *bundle.Bundle) bool {
+	if own := d.parents[0].Trust; other.Trust.Serial >= own.Serial {
+		return !reflect.DeepEqual(other.Trust, own)
+	}
 	mine, _ := d.members()
 	theirs, _ := parseMembers(other.Trust.Files[membersPath])
 	for host, their := range theirs {

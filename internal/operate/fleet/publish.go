@@ -80,6 +80,12 @@ func (c *Config) Unpublished() (names []string) {
 	return names
 }
 
+// LowersStoreLimit reports whether max_store_mib is lower than in the folder's bundle.
+func (c *Config) LowersStoreLimit() bool {
+	published, err := parseConfig(c.Dir, c.published(configFile))
+	return err == nil && c.MaxStoreBytes() < published.MaxStoreBytes()
+}
+
 // ApplyOptions say how to publish an operator's edits.
 type ApplyOptions struct {
 	// Splits are the fleet's bundles that have split from the folder's. See [draft.merge] for Keep.

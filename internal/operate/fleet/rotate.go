@@ -189,7 +189,7 @@ func (c *Config) RenewOperator(ctx context.Context, others ...*bundle.Bundle) er
 			return err
 		}
 		for _, other := range others {
-			if other.Trust.Serial > d.parents[0].Trust.Serial || d.lacksRevocationOf(other) {
+			if d.lacksTrustOf(other) {
 				return errors.New("the authority has signed changes that this folder lacks: " +
 					"run `muster pull`, check its users and fleet.toml, and run this again")
 			}

@@ -163,6 +163,10 @@ func (c *Config) Take(ctx context.Context, b *bundle.Bundle, host string) (t Tak
 	var had bundle.Files
 	if own := c.WholeBundle(); own != nil {
 		b.Borrow(own)
+		// If a command died between the two parts of an offer, its own folder would have the only whole copy.
+		if b.Missing() > 0 && own.Missing() == 0 {
+			return t, bundle.ErrNoPacket
+		}
 		if host == "" {
 			had, _ = unpack(own, keys)
 		}
