@@ -18,7 +18,7 @@ import (
 
 type freezeCommand struct {
 	moment
-	Group    int           `help:"The group. The host of its preferred leader acts."`
+	Group    int           `help:"The group. The host of its leader acts."`
 	For      time.Duration `default:"40s" help:"How long the leader is frozen."`
 	Watch    time.Duration `default:"10s" help:"How long it is watched once it wakes."`
 	Sessions int           `default:"5000" help:"How many sessions have a write in flight."`
@@ -26,7 +26,14 @@ type freezeCommand struct {
 
 // Run uses the clients and the checks of `muster drill pause`.
 func (c freezeCommand) Run(h *host) error {
-	at := slices.IndexFunc(h.voters, func(p *rig.Process) bool { return p.Group == c.Group && p.Slot == h.Config.Preference(c.Group)[0] })
+	c.await(copyAhead)
+	at := slices.IndexFunc(h.voters, func(p *rig.Process) bool {
+		if p.Group != c.Group {
+			return false
+		}
+		status, _ := p.Status()
+		return status.Role == "leader"
+	})
 	if at < 0 {
 		return nil
 	}
@@ -53,8 +60,6 @@ func (c freezeCommand) Run(h *host) error {
 }
 
 func (c freezeCommand) freeze(h *host, old *rig.Process, w *recorder.Recorder, log *record.Writer) {
-	c.await(copyAhead)
-	h.Leader(old)
 	set := w.NewSessionSet(h.Ctx, c.Group, c.Sessions)
 	dial := func() *recorder.DirectConn {
 		conn, err := set.DirectConn(h.Ctx, old.Addr(), 2*c.For+time.Minute)

@@ -11,8 +11,6 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
-
-	"example.com/muster/internal/tuning/trial"
 )
 
 // A conn is a TCP connection that a Poller serves. One goroutine may read while another
@@ -103,9 +101,7 @@ func (c *conn) Read(p []byte) (int, error) {
 }
 
 func (c *conn) Write(p []byte) (written int, _ error) {
-	if trial.On("lateack") {
-		c.acknowledgeLate()
-	}
+	c.acknowledgeLate()
 	for written < len(p) {
 		n, err := c.transfer(unix.SYS_SENDTO, p[written:])
 		written += n

@@ -103,3 +103,11 @@ func TestCloseInterruptsReadsAndWrites(t *testing.T) {
 		}
 	}
 }
+
+func TestTheReplyToAWriteIsNotAcknowledgedAtOnce(t *testing.T) {
+	near, _ := pair(t, start(t))
+	near.Write([]byte("request"))
+	if quick, err := unix.GetsockoptInt(near.(*conn).fd, unix.IPPROTO_TCP, unix.TCP_QUICKACK); quick != 0 || err != nil {
+		t.Errorf("TCP_QUICKACK is %d: %v", quick, err)
+	}
+}

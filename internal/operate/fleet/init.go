@@ -93,7 +93,7 @@ client_password = %q
 max_store_mib = %d
 
 # The time between a busy group's rounds, from 1 to 10. A request waits half of it on
-# average, and a longer one needs less CPU. Leaders stretch it on a crowded machine.
+# average, and a longer one needs less CPU.
 %s
 
 # How long a busy leader may be silent before it is replaced, from 50 to 2000.

@@ -1,17 +1,14 @@
 package voter
 
 import (
-	"slices"
 	"time"
 
 	"example.com/muster/internal/protocol/replica"
 	"example.com/muster/internal/tuning/timers"
-	"example.com/muster/internal/tuning/trial"
 )
 
 // beginRounds turns the waiting requests into rounds, when it is time.
 func (l *leader) beginRounds() {
-	l.pacing.Running(l.clock.Now)
 	l.queue.refuse(l.refusal)
 	if l.Sessions.Restoration().Closed {
 		l.holdLogTime() // no session may run out of time while nobody can touch it
@@ -24,16 +21,10 @@ func (l *leader) beginRounds() {
 			l.beginRound()
 		}
 	}
-	l.out.Paced = !l.clock.Reached(l.nextRound()) && !l.pacing.Doubtful() && !trial.On("reads")
+	l.out.Paced = !l.clock.Reached(l.nextRound()) && !l.pacing.Doubtful()
 }
 
-func (l *leader) nextRound() time.Duration {
-	writes := func(r *Request) bool { return len(r.Writes()) > 0 }
-	if trial.On("reads") && len(l.queue.requests) > 0 && !slices.ContainsFunc(l.queue.requests, writes) {
-		return l.pacing.BeganAt()
-	}
-	return l.pacing.Next(l.queue.operations)
-}
+func (l *leader) nextRound() time.Duration { return l.pacing.Next(l.queue.operations) }
 
 // mayBeginRound holds rounds back while too much is in flight, or leadership is passing.
 func (l *leader) mayBeginRound() bool {

@@ -5,8 +5,6 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sys/unix"
-
-	"example.com/muster/internal/tuning/trial"
 )
 
 const (
@@ -26,9 +24,6 @@ func (l *Loop) flush() {
 	load := 0
 	for _, c := range l.dirty {
 		load += writeOverhead + c.Unsent()
-	}
-	if trial.On("solo") && !l.loaded() {
-		load = 0
 	}
 	if helpers := min(load/helperLoad, len(l.dirty)-1, maxHelpers); helpers > 0 {
 		writeTogether(l.dirty, helpers)

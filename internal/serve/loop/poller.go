@@ -11,8 +11,6 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
-
-	"example.com/muster/internal/tuning/trial"
 )
 
 const (
@@ -156,9 +154,7 @@ func (p *poller) block(urgentOnly bool) {
 		p.parkingConn.Read(p.pollNow)
 	case urgentOnly:
 		p.hold(p.urgent)
-		if !trial.On("once") || p.now() >= p.alarm {
-			p.poll(p.all, 0)
-		}
+		p.poll(p.all, 0)
 	default:
 		p.hold(p.all)
 	}

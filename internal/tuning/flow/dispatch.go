@@ -8,7 +8,6 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"example.com/muster/internal/protocol/roster"
-	"example.com/muster/internal/tuning/trial"
 )
 
 // A Dispatcher decides when a leader's appends and heartbeats leave.
@@ -111,7 +110,7 @@ type Conditions struct {
 // Dispatch sends whatever should be held no longer.
 func (d *Dispatcher) Dispatch(now time.Duration, c Conditions) {
 	prompt := promptFollowers
-	if c.SlowDisk || trial.On("third") {
+	if c.SlowDisk {
 		prompt++
 	}
 	for place, f := range d.followers {
@@ -164,9 +163,6 @@ func (d *Dispatcher) Heard(now time.Duration, slot int, m *pb.Message) {
 
 // HedgeDelay is when a round is overdue: twice what the slower prompt follower usually takes.
 func (d *Dispatcher) HedgeDelay() time.Duration {
-	if trial.On("hedge") {
-		return min(max(max(d.followers[0].roundTrip.usual, d.followers[1].roundTrip.usual)*5/4, d.cfg.Hedge), d.cfg.Lag)
-	}
 	return min(max(2*d.followers[0].roundTrip.usual, 2*d.followers[1].roundTrip.usual, d.cfg.Hedge), d.cfg.Lag)
 }
 

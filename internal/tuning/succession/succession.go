@@ -12,7 +12,6 @@ import (
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/tuning/directory"
 	"example.com/muster/internal/tuning/timers"
-	"example.com/muster/internal/tuning/trial"
 )
 
 // A Group is what a leader lets this package see and do.
@@ -124,7 +123,6 @@ func (s *Succession) comparisonTime() time.Duration { return 20 * s.Timing.Heart
 func (s *Succession) compareIfSlow() {
 	if s.Now-s.windowAt >= s.comparisonTime() {
 		slow := 20*(s.Rounds.Lateness-s.lateness) >= s.Now-s.windowAt
-		slow = slow || trial.On("busy") && 200*(s.Rounds.Lateness-s.lateness) >= s.Now-s.windowAt
 		if slow && s.Now >= s.nextComparison && s.step == notComparing {
 			s.measure(measuringSlow)
 		}
@@ -173,9 +171,6 @@ func (s *Succession) muchFasterVoter() (roster.Incarnation, bool) {
 		return roster.Incarnation{}, false
 	}
 	for _, i := range s.group.Healthy(false) {
-		if trial.On("busy") && !s.Pinger.avoids(i) && s.Pinger.table.Slower(s.Me.Slot, i.Slot, 1, s.Timing.Slow/5) {
-			return i, true
-		}
 		if !s.unreachable(i) && !s.Pinger.avoids(i) && s.Pinger.table.Slower(s.Me.Slot, i.Slot, 3, s.Timing.Slow) {
 			return i, true
 		}

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"example.com/muster/internal/tuning/pace"
-	"example.com/muster/internal/tuning/trial"
 )
 
 // stampGap is the least time between entries that only move log time, and
@@ -20,16 +19,7 @@ type Pacing struct {
 
 // RoundBegan records a round, which may be an entry.
 func (p *Pacing) RoundBegan(isEntry bool) {
-	if !isEntry && trial.On("reads") {
-		return
-	}
-	interval := p.Timing.Pace
-	for i, name := range []string{"pace1", "pace2", "pace3", "pace4", "pace5", "pace6"} {
-		if trial.On(name) {
-			interval = time.Duration(i+1) * time.Millisecond
-		}
-	}
-	p.Began(p.Now, interval)
+	p.Began(p.Now, p.Timing.Pace)
 	if isEntry {
 		p.stampedAt = p.Now
 	}
