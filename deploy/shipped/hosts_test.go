@@ -2,7 +2,7 @@
 
 package shipped
 
-// changeHosts follows the runbook to upgrade the five hosts, add two, remove one, and mend the loss of another.
+// changeHosts follows the documents to upgrade the five hosts, add two, remove one, and mend the loss of another.
 func changeHosts(s *shell, hosts []*host, settled func()) {
 	s.Log("an upgrade reaches the unit's own process too, and systemd sees no restart")
 	for _, h := range hosts {

@@ -45,7 +45,8 @@ func (c *Client) PlanRestart(ctx context.Context) (hosts []HostRestart, err erro
 					"if that will do, stop and start its `muster up`", name, g.Number)
 			case !p.status.Supervised:
 				return nil, fmt.Errorf("the voter at %s cannot restart its host, since it is of an earlier "+
-					"release or was not started by `muster up`: restart the hosts by hand, as the runbook says", p.Addr)
+					"release or was not started by `muster up`: restart the hosts by hand, as "+
+					"docs/operate/maintenance.md says", p.Addr)
 			case p.Started.Before(h.since):
 				h.since = p.Started
 			}
