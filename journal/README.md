@@ -126,6 +126,7 @@ One file for each key decision: the problem, the options with their numbers, the
 | [scale-faults](runs/scale-faults.md) | drains, lost zones and slow machines on a tenth of the fleet, and why they broke 15 ms |
 | [whole-fleet](runs/whole-fleet.md) | why 400 groups missed 15 ms through the shipped client, and how much of that is the machines |
 | [scale-slack](runs/scale-slack.md) | the faults of scale-faults again, once those batches had freed some CPU, and catching up from the log |
+| [scale-plain-load](runs/scale-plain-load.md) | a tenth of the fleet and the whole, through faults and power cuts, with one client to each group |
 | [first-use](runs/first-use.md) | what confused a new user, and what changed |
 | [first-benchmarks](runs/first-benchmarks.md) | the first release's figures on one machine |
 | [earlier-benchmarks](runs/earlier-benchmarks.md), [one-machine](runs/one-machine.md) | later runs on one machine |

@@ -66,7 +66,7 @@ Oversleep is a weak sign here, since these hosts hold a machine back seldom and 
 
 ## Against the first release
 
-**The target of 70% of its CPU, with p99 no worse, was missed.** On 21 machines the voters used 77 to 83% at the same p99 ([the runs](../docs/evidence/scale.md)). On an otherwise idle 32-vCPU EPYC,
+**The target of 70% of its CPU, with p99 no worse, was missed.** On 21 machines the voters used 77 to 83% at the same p99 ([the runs](runs/scale-plain-load.md)). On an otherwise idle 32-vCPU EPYC,
 where there is no network time to win back, the longer interval shows. These are three runs of each in turn, with `measure --secure ladder 2125`, and with `--fleet 10` at ten times that rate. 47451f2 has its own load driver.
 
 | | one group: cores | write p99, ms | ten groups: cores | write p99, ms |
@@ -77,7 +77,7 @@ where there is no network time to win back, the longer interval shows. These are
 ## Its limit
 
 **A group with many equal clients gains nothing.** None of them sends most of its calls, so the leader paces as before, and each call is a packet. `muster bench` gives each group to one client
-process, and the figures in [docs/evidence/scale.md](../docs/evidence/scale.md) have that benefit. With `--connections 10`, so that ten clients shared each group, p99 was 39, 45 and 41 ms.
+process, and the figures in [scale-plain-load.md](runs/scale-plain-load.md) have that benefit. With `--connections 10`, so that ten clients shared each group, p99 was 39, 45 and 41 ms.
 A server had 13,000 packets a second and was busy for 1.25 cores. The two client machines, each with ten clients, had twice their usual load. Nothing here was aimed at that case.
 Later, with one client on each of ten machines, p99 was 22.0, 15.9 and 15.2 ms, and the first release had 20.0, 16.5 and 17.2 in turn with it. So most of that miss was the two client machines.
 

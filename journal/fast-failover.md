@@ -53,4 +53,4 @@ handed over. A leader must now lose twice in a row, which adds about 1.3 s. The 
 The plan was to record a slow leader in the log. It is kept in the other members' memory instead. A new kind of roster change could not have been
 applied by the previous build, and the record is not needed for long: leadership never returns to a voter without the same measurement, so forgetting costs a second of pings.
 
-[The runs on several machines](../docs/evidence/scale.md) have the figures for slow machines.
+[The runs on several machines](runs/scale-plain-load.md) have the figures for slow machines.

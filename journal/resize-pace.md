@@ -4,7 +4,7 @@ The aim is that 40 groups become 50 and 40 again, each way in under two minutes,
 The first run on several machines took 29 and 30 s, but its worst window was 70 ms and its longest call 440 ms. There was no run without a resize, and we did not know the cause.
 
 All runs here were on one set of 21 two-core virtual machines with two four-core clients, under 85,000 calls a second, as [scale.md](../docs/evidence/scale.md#repeating-the-runs) describes.
-The command ran on one of the clients. Times are in milliseconds unless they say otherwise. [scale/resize.jsonl](../docs/evidence/scale/resize.jsonl) has a summary of each run, by phase.
+The command ran on one of the clients. Times are in milliseconds unless they say otherwise. [runs/data/resize.jsonl](runs/data/resize.jsonl) has a summary of each run, by phase.
 The builds named 259431b, 0334b0a and d61e816 were made before a rebase, so those commits have a few more changes from elsewhere.
 
 ## The causes

@@ -55,7 +55,7 @@ On one 32-core AMD EPYC virtual machine that ran nothing else, at db16aa5, three
 | write p99 in the worst 10 s of that, and the longest call | 508, 885 and 688 ms; 680 to 1,081 ms | 15 ms and 100 ms: **missed** |
 
 The load ended before the shrinking did, so those latencies are mostly of growing. The median write took 30 to 42 ms, with 250 voters on one disk, and no group's longest gap was over 91 ms.
-So we suspect the machine and the generator's 4,096 callers more than the moves, but we made no run without a resize, and do not know. [scale.md](../docs/evidence/scale.md) is for runs on several machines.
+So we suspect the machine and the generator's 4,096 callers more than the moves, but we made no run without a resize, and do not know. [scale.md](runs/scale-plain-load.md) is for runs on several machines.
 
 **Why 400 did not become 410.** Each move changed a route, and each change was a rumour that woke the whole fleet. With 100 groups growing to 110 on a crowded machine, the resize took 18 s, 119 core-seconds and
 213,000 datagrams: four for each voter and move. That cost grows with the square of the fleet. News that is only of hash slots is now passed on at most once in as many milliseconds as there are voters.

@@ -3,7 +3,7 @@
 The aim was a write p99 under 15 ms in every ten seconds, while machines fail. **That was not reached here.** [scale-slack.md](scale-slack.md) goes on from this page.
 
 Four sets of 21 two-core virtual machines (AMD EPYC, Linux 7.3) with two clients each ran side by side for 45 minutes, and may have shared hosts.
-[The summaries](../../docs/evidence/scale/two-core-machines.jsonl) are in order of time. Builds before 0ed47cd were made before a rebase, so the commit named for them
+[The summaries](data/two-core-machines.jsonl) are in order of time. Builds before 0ed47cd were made before a rebase, so the commit named for them
 has the same changes to this work, and a few more from elsewhere. Times are in milliseconds, and a *window* is the fleet's write p99 in its worst ten seconds.
 
 ## The machines drifted

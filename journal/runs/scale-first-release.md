@@ -1,6 +1,6 @@
 # Scale at the first release
 
-These runs used a private load driver and mostly eight-core machines. [docs/evidence/scale.md](../../docs/evidence/scale.md) has the current figures.
+These runs used a private load driver and mostly eight-core machines. [scale-plain-load.md](scale-plain-load.md) has the current figures.
 
 The target is 400 groups: 2,000 voters, 9 million 1 KiB sessions, and 250,000 writes and 600,000 reads a second with write
 p99 under 15 ms. The whole fleet has carried that load, and twice that, with no failure and no wrong answer.
@@ -9,7 +9,7 @@ A tenth of the fleet, on five of them, held it in two runs of three at bc9597b, 
 
 Each figure is from the commit named with it. Only those of 55ee404 include reply segments, rarer snapshots, rationed catch-up and signed routes.
 
-[The journal](scale.md) has what broke and what was tried. [scale/](../../docs/evidence/scale) has the summaries of the runs on several machines.
+[The journal](scale.md) has what broke and what was tried. [data/](data) has the summaries of the runs on several machines.
 
 ## All 2,000 voters on one machine
 
@@ -146,7 +146,7 @@ all 831,410 got their first reply, across every cut. These cuts do not tear a 4 
 
 The 40 groups at 85,000 a second, in one run of six minutes at b595155: six servers in three zones, two client machines, TLS for clients too. A power loss drops whatever was not synced.
 
-![Write p99 for each second of the run](../../docs/evidence/scale/40-groups-faults.svg)
+![Write p99 for each second of the run](data/40-groups-faults.svg)
 
 | second | fault | worst second's write p99 | all ready after the restart |
 |---|---|---|---|
@@ -179,7 +179,7 @@ They were **slower**. One machine's 40 voters took 15.7 s to be ready, and two m
 | the same | | | 62 s | 10.4 / 47 / 95 | 47 | 410 | 0 | |
 | **the 65 least crowded (520 cores)** | 20 | 7c86bed | 180 s | 9.7 / **35** / 101 | 35 | 295 | 0 | 129 |
 
-![Write p99 for each second of the steady runs](../../docs/evidence/scale/steady.svg)
+![Write p99 for each second of the steady runs](data/steady.svg)
 
 **Why it misses.** The voters use a quarter of the cores that they were given; the machines do not get those cores when they need them. Under this load about a third of
 the servers lost more than a whole core to their hosts ("steal"), and some lost three or more. A bare UDP round trip had a p99 of 12 to 36 ms, and a write needs two. In the 62 s run,
@@ -204,7 +204,7 @@ A rescheduled voter gets SIGTERM, and its successor starts on the same directory
 | 300 at random: 13 groups lose their majority | 100 | 41 ms | 3.6 s in those 13, which came back unaided; 615 ms in the rest | 8.5 s |
 | a leader is frozen for 40 s with 5,000 writes in flight, and a copy takes its slot | 65 | 49 ms (all groups) | 474 ms | 2.5 s |
 
-![Write p99 for each second of the drains, which begin at second 10](../../docs/evidence/scale/drains.svg)
+![Write p99 for each second of the drains, which begin at second 10](data/drains.svg)
 
 The targets of 1 s for a gap and 30 s for readiness are met. The 15 ms for untouched groups is missed, as it is without any fault; it was met, at 13.3 ms, in a drain of 30 of the 200 voters on five machines.
 The frozen leader was never ready again. Of its 5,000 writes 300 got their result, 4,000 `UNKNOWN` and 700 `CLUSTERDOWN`; none took effect twice.

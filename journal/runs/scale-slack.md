@@ -2,7 +2,7 @@
 
 The aim was a write p99 under 15 ms in every ten seconds, on a tenth of the fleet, while machines are cut off and voters drained.
 
-This follows [scale-faults.md](scale-faults.md), on one set of the same machines. [docs/evidence/scale.md](../../docs/evidence/scale.md) has the last figures.
+This follows [scale-faults.md](scale-faults.md), on one set of the same machines. [scale-plain-load.md](scale-plain-load.md) has the last figures.
 Times are in milliseconds, and a *window* is the fleet's write p99 in its worst ten seconds. Every run here has [the client's batches](../client-batches.md).
 
 **Most of the gain came from the slack.** With the batches and no other change to catch-up, a zone's window was 35, where it had been 59 to 139, and a drain's 15.4, where it had been 31 to 37.

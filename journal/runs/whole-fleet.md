@@ -3,7 +3,7 @@
 ## The problem
 
 The first release held a write p99 of 11.8 ms on 200 two-core machines, through a private driver. That had to be repeated through the Go client, and through faults.
-A tenth of the fleet held 12 to 14 ms by then, so the guess was that the whole would too. **It did not.** [docs/evidence/scale.md](../../docs/evidence/scale.md#the-whole-fleet) has the figures.
+A tenth of the fleet held 12 to 14 ms by then, so the guess was that the whole would too. **It did not.** [scale-plain-load.md](scale-plain-load.md#the-whole-fleet) has the figures.
 
 ## The first set: too few client machines
 
