@@ -66,3 +66,19 @@ The programs run three to nine times slower than on a Redis that syncs nothing. 
 SIPp and radclient send nothing twice, so no failure is hidden by a retransmission, and the proxy's counters must show no error either. They found no fault in the proxy, and passed three times in a row on two busy cores without root.
 
 Kamailio's `usrloc` and `dialog` [do not work](../docs/start/kamailio.md#usrloc-and-dialog-do-not-work). They need a script, and sets with a member for every subscriber, which no store of single values can serve well.
+
+## An audit
+
+Someone who wrote none of it [attacked it from outside](../docs/evidence/audit.md#the-proxy), on a 32-vCPU Xeon that other work kept overloaded.
+
+- **A frozen proxy applied writes twice.** The Go client takes back a repeat by resetting its connection, which a frozen process cannot do. If the network held the repeat up, the kernel delivered it
+  54 s later, when a window of 30 s had forgotten its ID: 16 of 16 pushes were doubled. Random freezes are unlikely to meet this, so the audit stages it. Its first two stagings missed it; they did not confirm
+  that the first attempt had been applied, or give the voters time to read the repeat. The client now sets `TCP_USER_TIMEOUT` to the 10 s that a last attempt has. That leaves a process that stops between checking the clock and writing,
+  a machine that stops whole, and a dialer that returns no plain TCP connection. Only a deadline inside the command would cure those.
+- **A reply could overtake the news of a loss.** One call reports a loss, and others go on meanwhile. Each connection now compares the count of losses before it replies. A split `MGET` could also drop the news.
+  Both were found by reading, and shown with a fake fleet only.
+- **Guesses at the password were unlimited.** Delaying only wrong answers would not help, since silence is then the answer. So all logins share one queue, which only wrong ones slow down.
+  The price is that about a thousand guessing connections keep newcomers out, as 10,000 idle ones already could.
+
+The checker catches proxies that were broken on purpose: with no IDs (63 breaches), with no order (6,078), and with an error for an unknown outcome (58).
+Its first search did not end, since each write with no reply doubles it. So programs now leave a hash slot after three of those.
