@@ -182,7 +182,8 @@ func TestAHostGetsOnlyItsOwnSecrets(t *testing.T) {
 	if opened := must(c.WholeBundle().Open(must(c.OperatorKey()))); len(opened.Packets) > 0 {
 		t.Error("the operator's key alone opens voters' credentials")
 	}
-	if b := host.Bundle(); !admits(host, host) || admits(host, onHosts(t)) || bundle.Admits("00 zz", nil, b.Readers()...) {
+	if b := host.Bundle(); !admits(host, host) || admits(host, onHosts(t)) ||
+		bundle.Admits("00 zz", nil, b.Readers()...) {
 		t.Error("the wrong logins are admitted")
 	}
 }
@@ -369,7 +370,8 @@ func TestAnOperatorCannotStandInForTheAuthority(t *testing.T) {
 	offerBundle(t, must(operator.Sign(contents, bundle.Change{}, beforeRevoking)), host, bundle.Split)
 
 	before := contentsOf(host)
-	for _, name := range []string{trustPath, operatorsPath, membersPath, hostKeyFile, routeKeysFile, routeKeyPath(0), "../x"} {
+	for _, name := range []string{trustPath, operatorsPath, membersPath, hostKeyFile, routeKeysFile,
+		routeKeyPath(0), "../escaped"} {
 		contents.Public[name], contents.Shared[name] = []byte("{}"), []byte("{}")
 	}
 	offerBundle(t, must(operator.Sign(contents, bundle.Change{}, c.WholeBundle())), host, bundle.Newer)

@@ -44,7 +44,8 @@ func Init(dir string, o Options) (*Config, error) {
 	}
 	if found, _ := os.ReadDir(filepath.Join(dir, operatorDir)); len(found) > 0 {
 		return nil, fmt.Errorf("%s has a fleet's keys, which a new fleet would overwrite: `muster pull` rebuilds "+
-			"that fleet's folder. If an interrupted `muster init` left them, delete them", filepath.Join(dir, operatorDir))
+			"that fleet's folder. If an interrupted `muster init` left them, delete them",
+			filepath.Join(dir, operatorDir))
 	}
 	c, err := o.Draft(dir)
 	if err != nil {

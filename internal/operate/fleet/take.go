@@ -237,8 +237,8 @@ func (c *Config) checkJoin(b *bundle.Bundle, host string, check func(string) err
 	case own != nil && b.Compare(own) == bundle.Foreign, err == nil && present.Name != b.Trust.Fleet:
 		return fmt.Errorf("it is not from the fleet in %s: use that fleet's join file, or an empty folder", c.Dir)
 	case was != "" && was != host:
-		return fmt.Errorf("it is for %s, and %s is the folder of %s. If that was a mistake, start again in an empty folder",
-			host, c.Dir, was)
+		return fmt.Errorf("it is for %s, and %s is the folder of %s. "+
+			"If that was a mistake, start again in an empty folder", host, c.Dir, was)
 	case was == "":
 		return check(host)
 	}
@@ -295,7 +295,8 @@ func (c *Config) install(b *bundle.Bundle, files, had bundle.Files, host string)
 }
 
 // removeOthersSecrets deletes what a host was once given by hand, and has no use for. Passwords would overrule
-// users.json. The certificate of another host's voter would outlive this host's revocation, and may yield that one's key.
+// users.json. The certificate of another host's voter would outlive this host's revocation,
+// and may yield the other host's key.
 func (c *Config) removeOthersSecrets(own bundle.Files) {
 	_ = os.Remove(c.PasswordsPath())
 	found, _ := fs.Glob(os.DirFS(c.Dir), certificatesPattern)
