@@ -40,7 +40,7 @@ need three, as five do, so removing first costs nothing provided that only one s
   inconsistent. Without the reseal it would count as merely damaged, and be rebuilt once the original died.
 - **Reseal and replace are configuration entries** that change nothing in Raft. Then the roster at the end of a log
   can be had from the snapshot's header and those few entries, without loading any sessions, which every survey needs.
-- **No wait when the incumbent is provably gone:** the claimant holds its signed farewell, or has bound its address
+- **No wait when the incumbent is provably gone:** the claimant holds its signed shutdown notice, or has bound its address
   and it has fallen silent. (The address alone was enough at first, but a copy in a network of its own can have the
   same one.) That covers SIGTERM and a restart in place. Otherwise 500 ms, or 3 s for empty storage.
 - **Snapshots travel as ordinary messages,** four chunks ahead of the receipts, not on a stream of their own. They

@@ -1,5 +1,7 @@
 # The last milliseconds at the peak
 
+The aim was a write p99 under 15 ms at a group's highest load, and with several groups on one disk.
+
 **Chosen:** a round begins when 256 operations *are* waiting; and whatever shares the disk with a prompt sync goes in small pieces.
 
 ## Where the time went

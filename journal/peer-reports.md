@@ -1,4 +1,4 @@
-# Hearsay: what one stolen certificate may say
+# What one stolen certificate may say
 
 ## The problem
 The security audit stole one voter's certificate, added an authority of its own to that voter's `ca.pem`, and formed a newer era with

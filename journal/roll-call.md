@@ -27,7 +27,7 @@ and one dead pod wait until something, even an empty process, runs in the fifth 
   a log without it. Every report now looks afresh.
 - **A separate era counter** let an abandoned roll call leave a later era with older data. The promise is the Raft term.
 - **Three paused voters and three copies forked the group** with no partition at all. Silence is no longer evidence:
-  an incumbent must answer, have signed a farewell, or be proved gone from its address.
+  an incumbent must answer, have signed a shutdown notice, or be proved gone from its address.
 - **An ordinary leader restart began a roll call,** stopping four healthy voters. Three live incarnations now veto it,
   unless they have elected nobody for ten seconds.
 - **Callers that picked the same term split the promises** in lockstep. Each slot has its own terms, modulo five.

@@ -26,7 +26,7 @@ Once Spin had shown that the limit matters only at the fifth promise, we let it,
 nothing makes that linear, in 20 lines; that whole seed now takes 0.09 s, and passes. A test spoils real histories and asks both: of 30,000, Porcupine rejected 16,808, and our search rejected every one of those.
 
 **Speed.** The first profile had 170 ms a seed, 28% of it in putting messages through their wire form. Raft's all still go through it, and one in twenty of the JSON ones. With more checks since,
-a seed costs 110 ms. A profile at the start put another 8% in verifying farewells; we left that, since it is production code.
+a seed costs 110 ms. A profile at the start put another 8% in verifying shutdown notices; we left that, since it is production code.
 
 ## 100,000 seeds
 `go test ./internal/lab/sim -run Random -seeds 1-100000 -v -timeout 0` at `a4742c3`: **no violation**, in 17 min 52 s on 14 cores. That is 429 simulated hours, 1.7 billion steps and 1,744,268 processes.

@@ -74,7 +74,7 @@ func (c *rotateCmd) step() (rotationStep, error) {
 			"One that a false mark has latched forgets it when its voters restart.", ""},
 		{"hints", ""}: {renewHintKey, "There is a new key for hints.", ""},
 		{"operator", ""}: {renewOperator, "operator/operator.key is new, and the only key that the fleet obeys. " +
-			"If hash slots have ever moved, run `muster move --renew` now.", ""},
+			"If hash slots have ever moved, run `muster move --finish` now.", ""},
 	}[[2]string{c.What, c.Step}]
 	if !ok {
 		return step, errors.New("say one of: certificates; authority begin, switch or finish; " +
