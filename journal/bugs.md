@@ -255,3 +255,4 @@ Each has a regression test.
 - An operator's key could replace `routes.pub`, and after a split `rotate operator` could undo a host's revocation. Found in the same way; `fleet.TestAnOperatorCannotStandInForTheAuthority`, `fleet.TestANewOperatorsKeyBringsNoRevokedHostBack`.
 - A command that was killed between the two parts of an offer left hosts with a bundle whose credentials only its own folder had, and no other folder could change anything. Found by [an operator's trial](operators-trial.md); `fleet.TestAHostTakesNoBundleThatAnotherOperatorCouldNotGoOnFrom`.
 - After `rotate operator`, `move --renew` could not renew a move that another folder had ordered, and restarted voters misdirected clients. Found by the same trial; `muster.TestANewOperatorsKeyCanRenewAMoveThatAnotherFolderOrdered`.
+- `recover` asked only one voter of each group for the deeds in its routing map. If those had restarted since the target of a rolled-back move was recovered, and `moves.json` was lost, the plan left the move out, though every other voter could prove it. It now asks all five. Found by reading; `muster.TestRecoverFindsADeedThatOnlySomeVotersOfAGroupRemember`.

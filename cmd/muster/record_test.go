@@ -141,6 +141,27 @@ func TestARolledBackMoveIsMadeAgainThoughItsTargetIsRecoveredFirst(t *testing.T)
 	readCanaries(t, f.Fleet)
 }
 
+// A deed that no route shows any more is not passed on, so a voter that starts afterwards never has it.
+func TestRecoverFindsADeedThatOnlySomeVotersOfAGroupRemember(t *testing.T) {
+	f := newMovingFleet(t, rig.Options{Groups: 3})
+	rollBack := f.snapshot(0, 1)
+	f.MustRun("move", "--hash-slots", "0-4095", "--to", "1")
+	f.awaitHealth()
+	rollBack()
+	for _, group := range []int{1, 0} {
+		f.AwaitState(rig.RecoveryRequired, f.voters[group]...)
+	}
+	f.recover(1)
+	must(t, os.Remove(filepath.Join(f.Config.Dir, "moves.json")))
+	for _, voters := range f.voters {
+		rig.Kill(voters[0])
+		voters[0] = f.Start(voters[0].Place)
+	}
+	f.AwaitReady(f.voters[1][0], f.voters[2][0])
+	wantText(t, f.recover(0), fmt.Sprintf("0-4095 from group 0 to group 1, with %d sessions", canariesIn(4095)))
+	readCanaries(t, f.Fleet)
+}
+
 func TestRecoverListsTheSessionsOfAMoveThatCannotBeMadeAgain(t *testing.T) {
 	f := newMovingFleet(t, rig.Options{Groups: 2})
 	rollBack := f.snapshot(0, 1)

@@ -22,7 +22,7 @@ import (
 const (
 	// hearingPatience is how long a group that has a majority of its processes is asked before it counts as silent.
 	hearingPatience = 3 * time.Second
-	// routingMapsAsked is how many voters are asked for the deeds of the groups that do not serve.
+	// routingMapsAsked is how many groups are asked for the deeds of those that do not serve.
 	routingMapsAsked = 8
 )
 
@@ -179,14 +179,20 @@ func (o *operator) hearWinner(ctx context.Context, coordinated orders.Plan) (*ke
 	}
 }
 
-// routedDeeds returns the deeds in the routing maps of a few groups, those that serve first.
+// routedDeeds returns the deeds in the routing maps of a few groups, those that serve first. It asks all their
+// voters, since a deed that no route shows any more is not passed on to one that has restarted.
 func (c *Client) routedDeeds(ctx context.Context, groups []*Group) []*keyspace.Deed {
 	groups = slices.DeleteFunc(slices.Clone(groups), func(g *Group) bool { return len(g.running()) == 0 })
 	slices.SortStableFunc(groups, func(a, b *Group) int { return b.Health.severity() - a.Health.severity() })
-	groups = groups[:min(len(groups), routingMapsAsked)]
-	deeds := make([][]*keyspace.Deed, len(groups))
-	_ = forEach(groups, func(g *Group) error {
-		return c.get(ctx, lookTimeout, g.running()[0].Addr, adminapi.DeedsPath, &deeds[slices.Index(groups, g)])
+	var addrs []string
+	for _, g := range groups[:min(len(groups), routingMapsAsked)] {
+		for _, p := range g.running() {
+			addrs = append(addrs, p.Addr)
+		}
+	}
+	deeds := make([][]*keyspace.Deed, len(addrs))
+	_ = forEach(addrs, func(addr string) error {
+		return c.get(ctx, lookTimeout, addr, adminapi.DeedsPath, &deeds[slices.Index(addrs, addr)])
 	})
 	return slices.Concat(deeds...)
 }
