@@ -256,3 +256,5 @@ Each has a regression test.
 - A command that was killed between the two parts of an offer left hosts with a bundle whose credentials only its own folder had, and no other folder could change anything. Found by [an operator's trial](operators-trial.md); `fleet.TestAHostTakesNoBundleThatAnotherOperatorCouldNotGoOnFrom`.
 - After `rotate operator`, `move --renew` could not renew a move that another folder had ordered, and restarted voters misdirected clients. Found by the same trial; `muster.TestANewOperatorsKeyCanRenewAMoveThatAnotherFolderOrdered`.
 - `recover` asked only one voter of each group for the deeds in its routing map. If those had restarted since the target of a rolled-back move was recovered, and `moves.json` was lost, the plan left the move out, though every other voter could prove it. It now asks all five. Found by reading; `muster.TestRecoverFindsADeedThatOnlySomeVotersOfAGroupRemember`.
+- The sweeper checked every live alias again and again, on a new connection each time. Found by an outside trial; `client.TestTheSweeperRestsWhileEveryAliasIsInUse`.
+- If a password was rotated while the Go client was connecting, the waiting calls failed with `ErrRejected`. Found by a test on a crowded machine; `client.TestALoginThatARotationOvertakesFailsNoCall`.

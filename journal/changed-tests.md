@@ -244,3 +244,7 @@ In seed 6000224 of `sim.TestRandomMoves` the check did not skip, because another
 |---|---|
 | `TestARolledBackMoveIsMadeAgainThoughItsTargetIsRecoveredFirst` | Stricter. On a quiet machine it rolled the move back before any voter had its route, so the move was forgotten and never made again. It now waits for the route, and requires the move in the plan |
 | `TestAnAliasTokenOutlivesANewKeyAndARestart` | It held a token unused through a rolling restart, and the sweeper rightly revokes one after two seconds. It now uses the token before, and repeats that write afterwards. It still fails if voters forget the old key |
+## Consumers that wait, and a sweeper that counts
+
+- `sweeper.TestUnusedReservationsStayAFractionAtAnyChurn` modelled the pacer, and went with it. `TestWorkFollowsWhatThereIsToFree` models the new rule, which lets [more stay unused](many-clients.md#the-sweeper-counts) in a large fleet. The tests on real voters are unchanged.
+- `frontend.TestNoCommandTakesANameOutsideThePrefixes` expects `EXPIRED.NOTIFY` to need the role `write`, though it changes nothing.

@@ -13,7 +13,7 @@ func (l *leader) beginRounds() {
 	if l.Sessions.Restoration().Closed {
 		l.holdLogTime() // no session may run out of time while nobody can touch it
 	}
-	if len(l.queue.requests) > 0 {
+	if slices.ContainsFunc(l.queue.requests, func(r *Request) bool { return !r.Chore }) {
 		l.beat.Worked()
 	}
 	if l.clock.Reached(l.nextRound()) {

@@ -17,6 +17,8 @@ type Request struct {
 	Withdrawn bool
 	// Heavy warns that answering it may keep the leader from its followers for a while.
 	Heavy bool
+	// Chore says that no client waits for it, so an idle group may stay idle.
+	Chore bool
 	// ForRestore marks the operator's requests, which alone are served while a restore has the group closed.
 	ForRestore bool
 

@@ -10,7 +10,7 @@ import (
 	"example.com/muster/internal/tuning/turns"
 )
 
-// EXPIRED.NOTIFY is a read, so that it is redirected and refused like any other. Its reply comes at
+// EXPIRED.NOTIFY is redirected and refused like any read. Its reply comes at
 // once, and the connection then waits for a notice while it carries other commands. Nothing about
 // that is replicated: a voter that stops leading tells its connections to ask again.
 
@@ -96,7 +96,7 @@ func notify(conns []*Conn, notice string, consumer []byte) {
 // keepActive keeps a consumer of expiry events active, by logging an acknowledgement of no events.
 // If it is lost, the next read repeats it.
 func (s *Service) keepActive(consumer []byte) {
-	request := &voter.Request{Client: noClient{}}
+	request := &voter.Request{Client: noClient{}, Chore: true}
 	request.Add(&session.Op{Kind: session.Acknowledge, Key: consumer, Fence: session.AnyAnchor, TTL: resp.ActiveFor})
 	s.cfg.Backend.Submit(request)
 }
