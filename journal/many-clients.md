@@ -67,7 +67,8 @@ So a frozen leader's gap did not change. It ends with the first client that is s
 
 ## An idle fleet
 
-`go run ./tools/measure --secure --fleet 400 idle` measures it.
+`go run ./tools/measure --secure --fleet 400 idle` is meant to measure it. **The aim of 5 cores has not been shown.** On 32 cores, six runs of the builds before and after were each
+stopped at 110 s, with about 26 cores busy on average and no reading yet. Where that time goes was not found out.
 
 ## Looked at, and left
 
