@@ -91,17 +91,6 @@ One file for each key decision: the problem, the options with their numbers, the
 | [rounds](rounds.md) | when a round begins, and why only two followers get it at once |
 | [round-costs](round-costs.md) | counting a round's wake-ups, packets and syncs, and what could be avoided |
 | [many-clients](many-clients.md) | costs that grow with groups times clients: consumers, the sweeper, handshakes in a failover, and what breaks at 4,000 groups |
-| [slow-paths](slow-paths.md) | restarts, dead learners, calls of two steps, large values, idle groups, and the window for IDs |
-| [failover](failover.md) | why `replace` stalled, how a voter catches up unnoticed, and memory during a bulk load |
-| [fast-failover](fast-failover.md) | replacing a frozen leader in 70 ms, and a slow one by measurement |
-| [starved-leaders](starved-leaders.md) | why starved machines held needless elections, the wait that grows with a leader's lateness, and what a deposed leader answers |
-| [proxy](proxy.md) | one address for programs that do not speak Redis Cluster, and what it may tell them |
-| [stock-clients](stock-clients.md) | a failover as go-redis, redis-py, ioredis and node-redis see it |
-| [first-benchmarks](first-benchmarks.md) | the first release's figures on one machine, through the private driver |
-| [earlier-benchmarks](earlier-benchmarks.md) | the figures on one machine that later runs have replaced |
-| [log-writes](log-writes.md) | how the log reaches the disk |
-| [replies](replies.md) | two minutes of remembered replies, on disk and in memory |
-| [reply-ids](reply-ids.md) | why replies are found by SHA-256, and how a serving group changes its hash |
 | [peak](peak.md) | the last milliseconds at the peak, and why not 850,000 on one disk |
 | [large-values](large-values.md) | why 4 KiB values seemed slow, and how fast a checkpoint is written |
 | [idle-groups](idle-groups.md) | why an idle group commits its clock only every ten seconds |

@@ -28,6 +28,7 @@ func (c *idleCmd) Run(l *lab) error {
 	l.sleep(warmup)
 	empty := l.voterCores(c.Duration / 2)
 
+	fmt.Fprintf(l.progress, "%s empty: %.2f cores\n", time.Now().Format(time.TimeOnly), empty)
 	var creating errgroup.Group
 	creating.SetLimit(8192)
 	for i := range c.Aliases * l.Groups {
@@ -38,9 +39,11 @@ func (c *idleCmd) Run(l *lab) error {
 		})
 	}
 	l.Must(creating.Wait())
+	fmt.Fprintln(l.progress, time.Now().Format(time.TimeOnly), "the sessions are created")
 	for left := c.Consumers; left > 0; left -= consumersPerProcess {
 		defer l.startSelf(consumersEnv+"="+l.Config.Dir, fmt.Sprint(min(left, consumersPerProcess))).Kill()
 	}
+	fmt.Fprintln(l.progress, time.Now().Format(time.TimeOnly), "the consumers are connected")
 	l.sleep(c.Settle)
 	fmt.Printf("empty: %.2f cores; with aliases and consumers: %.2f cores\n", empty, l.voterCores(c.Duration))
 	return nil
