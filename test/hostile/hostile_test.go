@@ -99,7 +99,7 @@ func TestCostlyWritesCauseACheckpoint(t *testing.T) {
 // An attack that earns only syntax errors tests little. If this fails for a new
 // command, teach arguments.style its placeholders.
 func TestEveryCommandIsSentInAValidForm(t *testing.T) {
-	g := newGroup(t)
+	g, sent := newGroup(t), 0
 	g.withClient(func(c *client) (err error) {
 		args := newArguments(rand.New(rand.NewPCG(1, 0)), c, target{prepare: func(c *client) (string, string) {
 			return "key", c.replace("key", "")
@@ -108,7 +108,12 @@ func TestEveryCommandIsSentInAValidForm(t *testing.T) {
 			var reply []string
 			for try := 0; try == 0 || try < 100 && isError(reply, "ERR"); try++ {
 				c := dial(c.RemoteAddr().String(), g.Patience)
-				reply = c.ask(args.command(name)...)
+				sent++
+				words := slices.Clone(args.command(name))
+				for i := range words {
+					words[i] = strings.Replace(words[i], serial, fmt.Sprintf("%0*d", len(serial), sent), 1)
+				}
+				reply = c.ask(words...)
 				c.Close()
 			}
 			if isError(reply, "ERR") && !strings.Contains(reply[0], "MULTI") { // not a matter of its form
