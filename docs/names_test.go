@@ -13,7 +13,10 @@ var citedTest = regexp.MustCompile("`(\\w+)\\.(Test\\w+)`")
 func TestEveryCitedTestExists(t *testing.T) {
 	for _, page := range []string{"evidence/audit.md", "evidence/promises.md", "evidence/simulator.md"} {
 		for _, cited := range citedTest.FindAllStringSubmatch(readAll(t, page), -1) {
-			sources := readAll(t, "../"+cited[1]+"/*_test.go") + readAll(t, "../internal/*/"+cited[1]+"/*_test.go")
+			sources := ""
+			for _, parent := range []string{"../", "../cmd/", "../internal/*/"} {
+				sources += readAll(t, parent+cited[1]+"/*_test.go")
+			}
 			if !strings.Contains(sources, "func "+cited[2]+"(") {
 				t.Errorf("%s cites %s, which does not exist", page, cited[0])
 			}
