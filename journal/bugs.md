@@ -258,3 +258,4 @@ Each has a regression test.
 - `recover` asked only one voter of each group for the deeds in its routing map. If those had restarted since the target of a rolled-back move was recovered, and `moves.json` was lost, the plan left the move out, though every other voter could prove it. It now asks all five. Found by reading; `muster.TestRecoverFindsADeedThatOnlySomeVotersOfAGroupRemember`.
 - The sweeper checked every live alias again and again, on a new connection each time. Found by an outside trial; `client.TestTheSweeperRestsWhileEveryAliasIsInUse`.
 - If a password was rotated while the Go client was connecting, the waiting calls failed with `ErrRejected`. Found by a test on a crowded machine; `client.TestALoginThatARotationOvertakesFailsNoCall`.
+- With any voter's credentials, `ONCE id SESSION.REVOKE` stored a reply under any key of any group. That took memory, and made the key's owner get `ERR` for that ID. Found by reading, for [the audit](audit.md); `frontend.TestAnotherGroupsVoterCannotStoreAReplyWithOnce`.

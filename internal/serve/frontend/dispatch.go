@@ -24,7 +24,7 @@ func (c *Conn) dispatch(words [][]byte) (result outcome) {
 		cmd = c.service.commands[string(call.Upper(words[0]))]
 	}
 	if cmd != nil && cmd.rules&wraps != 0 {
-		cmd, words = c.service.unwrap(cmd, call, words)
+		cmd, words = c.unwrap(cmd, call, words)
 	}
 
 	var known *resp.Command

@@ -1,6 +1,7 @@
 package frontend
 
 import (
+	"example.com/muster/internal/operate/users"
 	"example.com/muster/internal/serve/frontend/resp"
 	"example.com/muster/internal/store/session"
 )
@@ -10,15 +11,19 @@ import (
 
 // unwrap takes the ID from the front of a call to ONCE, and returns the command that follows, or nil if it is unknown.
 // If that command cannot have an ID, it changes nothing and returns once, whose only effect is an error.
-func (s *Service) unwrap(once *command, call *resp.Call, words [][]byte) (*command, [][]byte) {
+func (c *Conn) unwrap(once *command, call *resp.Call, words [][]byte) (*command, [][]byte) {
 	if len(words) < -once.Arity || len(words[1]) == 0 || len(words[1]) > session.MaxID {
 		return once, words
 	}
-	cmd := s.commands[string(call.Upper(words[2]))]
+	cmd := c.service.commands[string(call.Upper(words[2]))]
 	if cmd != nil && (cmd.Kind == 0 || cmd.Kind == session.Watch) {
 		return once, words
 	}
-	call.Once, call.Args = words[1], words[3:]
+	call.Args = words[3:]
+	// An ID takes memory, and a name under its key. Other groups' voters may revoke a token, but take neither.
+	if c.authenticated() && c.user.May(users.Write) {
+		call.Once = words[1]
+	}
 	return cmd, words[2:]
 }
 

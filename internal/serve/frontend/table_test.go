@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"example.com/muster/internal/operate/users"
 	"example.com/muster/internal/serve/frontend/resp"
 	"example.com/muster/internal/store/session"
 )
@@ -68,6 +69,17 @@ func TestARepeatOfAnAliasCommandGetsTheSameTicket(t *testing.T) {
 	token := twice("ONCE 1 ALIAS.RESERVE ip k", `^"`)
 	receipt := twice("ONCE 2 SESSION.REVOKE k ip "+token, `^"`)
 	twice("ONCE 3 ALIAS.RELEASE ip "+receipt, "^1")
+}
+
+// Any voter's credentials give this login, in every group.
+func TestAnotherGroupsVoterCannotStoreAReplyWithOnce(t *testing.T) {
+	f := newTenancy(t, true)
+	f.table = users.NewTable(users.List{Default: []users.Hash{users.HashOf("default")}},
+		users.BuiltIn("voter", users.Connect|users.CheckAliases, users.HashOf("voter")))
+	root := f.logIn("default")
+	token := f.expect(root, "ALIAS.RESERVE ip k", `^"`)
+	f.expect(f.logIn("voter"), "ONCE 7 SESSION.REVOKE k ip "+token, `^"`)
+	f.expect(root, "SESSION.CREATE k smf v ID 7", `^\[`)
 }
 
 func TestOnceLendsNoRights(t *testing.T) {
