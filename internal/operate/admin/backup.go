@@ -43,7 +43,8 @@ type BackupOptions struct {
 
 // A backupRun is one `muster backup`.
 type backupRun struct {
-	*operator
+	*Client
+	patience time.Duration
 	keyspace keyspace.Map
 	writer   *backup.Writer
 	limiter  *rate.Limiter
@@ -56,10 +57,6 @@ type backupRun struct {
 // Backup writes every session to a folder or a stream. Each group's part holds all the writes that were
 // acknowledged before the call. The caller holds the folder's lock, so that no move begins.
 func (c *Client) Backup(ctx context.Context, o BackupOptions, meter Meter) (*backup.Backup, error) {
-	op, err := c.asOperator(o.Patience)
-	if err != nil {
-		return nil, err
-	}
 	moves, err := c.rebuildWhole(ctx)
 	if err != nil {
 		return nil, err
@@ -75,7 +72,8 @@ func (c *Client) Backup(ctx context.Context, o BackupOptions, meter Meter) (*bac
 	case len(moves.Unfinished) > 0:
 		return nil, fmt.Errorf("hash slots are on their way between groups: first run `%s`", c.Command("move", "--finish"))
 	}
-	run := &backupRun{operator: op, keyspace: moves.Finished, meter: meter, limiter: rate.NewLimiter(rate.Limit(o.BytesPerSecond), session.MaxPiece)}
+	limiter := rate.NewLimiter(rate.Limit(o.BytesPerSecond), session.MaxPiece)
+	run := &backupRun{Client: c, patience: o.Patience, keyspace: moves.Finished, meter: meter, limiter: limiter}
 	if o.Stream != nil {
 		run.writer, err = backup.CreateStream(o.Stream, c.fleet.Name, o.Recipients)
 	} else {
@@ -101,20 +99,20 @@ func (c *Client) Backup(ctx context.Context, o BackupOptions, meter Meter) (*bac
 	}
 	b, err := run.writer.Finish()
 	if err == nil {
-		op.announceBackup(context.WithoutCancel(ctx), groups[0])
+		c.announceBackup(context.WithoutCancel(ctx), groups[0])
 	}
 	return b, err
 }
 
 // announceBackup lets one group's voters tell Prometheus that a backup is complete. One that hears is enough.
-func (o *operator) announceBackup(ctx context.Context, g *Group) {
+func (c *Client) announceBackup(ctx context.Context, g *Group) {
 	uri := fmt.Sprint(adminapi.BackedUpPath, "?at=", time.Now().Unix())
-	_ = forEach(g.running(), func(p Process) error { return o.ask(ctx, lookTimeout, g.Number, p.Addr, uri, nil, nil) })
+	_ = forEach(g.running(), func(p Process) error { return c.ask(ctx, lookTimeout, g.Number, p.Addr, uri, nil, nil) })
 }
 
 // copyGroup tries one voter after another. Each attempt is a new cut.
 func (b *backupRun) copyGroup(ctx context.Context, g *Group) error {
-	return b.retry(ctx, g.Number, func(attempt int) error {
+	return retry(ctx, b.patience, g.Number, func(attempt int) error {
 		if attempt > 0 {
 			g = b.Look(ctx, g.Number)[0]
 		}

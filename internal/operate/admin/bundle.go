@@ -340,7 +340,7 @@ func (e *Exchange) Spread(ctx context.Context) (hosts int, missed map[string]err
 
 // offer gives a bundle to a host that has been asked for its own. It sends the packets only if the host needs them.
 func (e *Exchange) offer(ctx context.Context, s sighting, own *bundle.Bundle, head []byte, whole func() []byte) error {
-	if refusal, ok := errors.AsType[*refusedError](s.err); s.err != nil && (!ok || refusal.code != http.StatusNotFound) {
+	if s.err != nil && !refusedWith(s.err, http.StatusNotFound) {
 		return s.err
 	} else if s.head == own {
 		return nil
@@ -360,7 +360,7 @@ func (e *Exchange) offer(ctx context.Context, s sighting, own *bundle.Bundle, he
 	if err == nil && receipt.NeedsPackets {
 		err = post(whole())
 	}
-	if refusal, ok := errors.AsType[*refusedError](err); ok && refusal.code == http.StatusNotFound {
+	if refusedWith(err, http.StatusNotFound) {
 		return fmt.Errorf("the voter at %s is of a build from before bundles: upgrade it", s.addr)
 	} else if err != nil || receipt.ID == own.ID() {
 		return err

@@ -2,7 +2,6 @@ package admin
 
 import (
 	"context"
-	"crypto/ed25519"
 	"slices"
 	"time"
 
@@ -46,11 +45,7 @@ func (c *Client) formNew(ctx context.Context, groups []*Group) error {
 	if err := c.fleet.RecordFormed(found...); err != nil || len(candidates) == 0 {
 		return err
 	}
-	r, err := c.rebuild(ctx, groups, (*operator).hearQuorum)
-	if err != nil {
-		return err
-	}
-	key, err := c.fleet.OperatorKey()
+	r, err := c.rebuild(ctx, groups, (*Client).hearQuorum)
 	if err != nil {
 		return err
 	}
@@ -61,11 +56,11 @@ func (c *Client) formNew(ctx context.Context, groups []*Group) error {
 		return err
 	}
 	candidates = slices.DeleteFunc(candidates, func(g *Group) bool { return slices.Contains(found, g.Number) })
-	return forEach(candidates, func(g *Group) error { return c.formOne(ctx, g, r, key) })
+	return forEach(candidates, func(g *Group) error { return c.formOne(ctx, g, r) })
 }
 
 // formOne returns only errors that another attempt would meet again.
-func (c *Client) formOne(ctx context.Context, g *Group, r *record, key ed25519.PrivateKey) error {
+func (c *Client) formOne(ctx context.Context, g *Group, r *record) error {
 	ctx, cancel := context.WithTimeout(ctx, askTimeout) // the disks are empty
 	defer cancel()
 	plan, coordinator, err := c.survey(ctx, g)
@@ -73,8 +68,8 @@ func (c *Client) formOne(ctx context.Context, g *Group, r *record, key ed25519.P
 		var order orders.Order
 		order, err = plan.Order(orders.Form, time.Now())
 		if err == nil {
-			order.Ledger = c.ledgerFor(r, g, key)
-			err = c.deliver(ctx, coordinator, order, key)
+			order.Ledger = c.ledgerFor(r, g)
+			err = c.deliver(ctx, coordinator, order)
 		}
 	}
 	if forbidden(err) {

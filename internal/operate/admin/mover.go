@@ -115,10 +115,6 @@ func (m *Mover) carryOutAll(ctx context.Context, moves []keyspace.Move) error {
 // RenewDeeds gives a new deed to each group whose own lacks something that it serves. It must follow
 // a command's last move, since another operator's moves are not in the deeds that went with them.
 func (m *Mover) RenewDeeds(ctx context.Context) error {
-	op, err := m.asOperator(m.Patience)
-	if err != nil {
-		return err
-	}
 	return m.until(ctx, "the groups' deeds", func(ctx context.Context) error {
 		r, err := m.rebuildWhole(ctx)
 		if err != nil {
@@ -129,7 +125,7 @@ func (m *Mover) RenewDeeds(ctx context.Context) error {
 			if !r.serves(g.Number) || slices.Contains(behind, g) || !r.NeedsDeed(&r.Ledger, r.Holdings[g.Number]) {
 				return nil
 			}
-			return op.align(ctx, r, g)
+			return m.align(ctx, r, g)
 		})
 		switch {
 		case errors.Is(err, errNotUpgraded):
@@ -172,7 +168,7 @@ func (m *Mover) expectStage(ctx context.Context, g *Group, move *keyspace.Move, 
 		return fmt.Errorf("group %d is %s, with no leader", g.Number, g.Health)
 	}
 	var progress adminapi.MoveProgress
-	switch err := m.postOrder(ctx, moveAskTimeout, m.key, g.Number, g.leader().Addr, adminapi.MovePath, move, &progress); {
+	switch err := m.postOrder(ctx, moveAskTimeout, g.Number, g.leader().Addr, adminapi.MovePath, move, &progress); {
 	case forbidden(err):
 		return permanentError{err}
 	case err != nil:

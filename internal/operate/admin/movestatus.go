@@ -46,7 +46,7 @@ func (c *Client) rebuildIfStale(ctx context.Context, groups []*Group) *record {
 	if len(cached.Unfinished) == 0 && !slices.ContainsFunc(groups, differs) {
 		return nil
 	}
-	r, _ := c.rebuild(ctx, groups, (*operator).hearQuorum)
+	r, _ := c.rebuild(ctx, groups, (*Client).hearQuorum)
 	return r
 }
 

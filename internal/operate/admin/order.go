@@ -2,7 +2,6 @@ package admin
 
 import (
 	"context"
-	"crypto/ed25519"
 	"crypto/x509"
 	"errors"
 	"fmt"
@@ -52,16 +51,25 @@ func (c *Client) survey(ctx context.Context, g *Group) (plan orders.Plan, coordi
 
 // deliver signs an order and hands it over. Success means only that the process
 // has begun on it.
-func (c *Client) deliver(ctx context.Context, addr string, order orders.Order, key ed25519.PrivateKey) error {
+func (c *Client) deliver(ctx context.Context, addr string, order orders.Order) error {
+	key, err := c.fleet.OperatorKey()
+	if err != nil {
+		return err
+	}
 	order.Sign(key)
-	return c.postOrder(ctx, askTimeout, key, order.Group, addr, adminapi.OrderPath, order, nil)
+	return c.postOrder(ctx, askTimeout, order.Group, addr, adminapi.OrderPath, order, nil)
+}
+
+// refusedWith reports whether an error is a voter's reply with one of these HTTP statuses.
+func refusedWith(err error, codes ...int) bool {
+	refusal, ok := errors.AsType[*refusedError](err)
+	return ok && slices.Contains(codes, refusal.code)
 }
 
 // forbidden reports whether a voter rejects the operator's credentials, which
 // no retry will change.
 func forbidden(err error) bool {
-	refusal, ok := errors.AsType[*refusedError](err)
-	return ok && (refusal.code == http.StatusForbidden || refusal.code == http.StatusUnauthorized)
+	return refusedWith(err, http.StatusForbidden, http.StatusUnauthorized)
 }
 
 // untrusted reports whether a voter's certificate is from no authority of this folder's.
@@ -75,8 +83,7 @@ func (p Process) withholds() bool { return forbidden(p.err) || untrusted(p.err) 
 
 // busy reports whether a voter asks to be tried again.
 func busy(err error) bool {
-	refusal, ok := errors.AsType[*refusedError](err)
-	return ok && (refusal.code == http.StatusServiceUnavailable || refusal.code == http.StatusConflict)
+	return refusedWith(err, http.StatusServiceUnavailable, http.StatusConflict)
 }
 
 // forEach works on every item, a few at a time, and returns the first few errors.

@@ -3,7 +3,6 @@ package admin
 import (
 	"context"
 	"crypto/ed25519"
-	"errors"
 	"fmt"
 	"net/http"
 	"reflect"
@@ -32,20 +31,21 @@ type record struct {
 	keyspace.Evidence
 	cached *fleet.Moves
 	groups []*Group
+	key    ed25519.PrivateKey // the operator's
 }
 
 // A hearing asks one group for its holding. It returns nil if the group is silent. It may
 // also return deeds, which are worth having even from a group that has not been heard in full.
-type hearing func(*operator, context.Context, *Group) (*keyspace.Holding, []*keyspace.Deed)
+type hearing func(*Client, context.Context, *Group) (*keyspace.Holding, []*keyspace.Deed)
 
 // rebuild merges the folder's copy with what the groups in service hold, and if need be the retired ones.
 // It writes nothing.
 func (c *Client) rebuild(ctx context.Context, groups []*Group, hear hearing) (*record, error) {
-	op, err := c.asOperator(0)
+	key, err := c.fleet.OperatorKey()
 	if err != nil {
 		return nil, err
 	}
-	r := &record{groups: groups}
+	r := &record{groups: groups, key: key}
 	r.Evidence = keyspace.Evidence{Fleet: c.fleet.Name, Holdings: map[int]*keyspace.Holding{}}
 	r.Operators, err = c.fleet.Operators()
 	if err != nil {
@@ -53,7 +53,7 @@ func (c *Client) rebuild(ctx context.Context, groups []*Group, hear hearing) (*r
 	}
 	var mu sync.Mutex
 	ask := func(g *Group) error {
-		h, deeds := hear(op, ctx, g)
+		h, deeds := hear(c, ctx, g)
 		mu.Lock()
 		defer mu.Unlock()
 		r.Routed = append(r.Routed, deeds...)
@@ -98,13 +98,13 @@ func (r *record) mayNeedRetired(inService int) bool {
 
 // NeedsRetired reports whether a retired group may have sessions.
 func (c *Client) NeedsRetired(ctx context.Context) (bool, error) {
-	r, err := c.rebuild(ctx, c.lookGently(ctx, c.everyGroup()), (*operator).hearQuorum)
+	r, err := c.rebuild(ctx, c.lookGently(ctx, c.everyGroup()), (*Client).hearQuorum)
 	return err == nil && len(r.groups) > c.fleet.Groups, err
 }
 
 // LearnMoves brings the folder's record up to date from the groups that serve. The caller holds the folder's lock.
 func (c *Client) LearnMoves(ctx context.Context) error {
-	r, err := c.rebuild(ctx, c.lookGently(ctx, c.everyGroup()), (*operator).hearQuorum)
+	r, err := c.rebuild(ctx, c.lookGently(ctx, c.everyGroup()), (*Client).hearQuorum)
 	if err != nil {
 		return err
 	}
@@ -112,21 +112,21 @@ func (c *Client) LearnMoves(ctx context.Context) error {
 }
 
 // hearQuorum is the hearing of a group that has a leader.
-func (o *operator) hearQuorum(ctx context.Context, g *Group) (*keyspace.Holding, []*keyspace.Deed) {
+func (c *Client) hearQuorum(ctx context.Context, g *Group) (*keyspace.Holding, []*keyspace.Deed) {
 	h := new(keyspace.Holding)
-	if g.leader() == nil || o.ask(ctx, lookTimeout, g.Number, g.leader().Addr, adminapi.HoldingPath, nil, h) != nil {
+	if g.leader() == nil || c.ask(ctx, lookTimeout, g.Number, g.leader().Addr, adminapi.HoldingPath, nil, h) != nil {
 		return nil, nil
 	}
 	return h, nil
 }
 
 // hearAnyhow is hearQuorum, or else the best log of its five slots. It outlasts an election.
-func (o *operator) hearAnyhow(ctx context.Context, g *Group) (h *keyspace.Holding, deeds []*keyspace.Deed) {
-	for began := time.Now(); ; g = o.Look(ctx, g.Number)[0] {
+func (c *Client) hearAnyhow(ctx context.Context, g *Group) (h *keyspace.Holding, deeds []*keyspace.Deed) {
+	for began := time.Now(); ; g = c.Look(ctx, g.Number)[0] {
 		if g.leader() != nil {
-			h, _ = o.hearQuorum(ctx, g)
+			h, _ = c.hearQuorum(ctx, g)
 		} else {
-			h, deeds = o.hearLogs(ctx, g)
+			h, deeds = c.hearLogs(ctx, g)
 		}
 		able := g.count(func(p Process) bool { return p.Condition != Down && p.status.FeatureLevel >= recordLevel })
 		if h != nil || able < roster.Quorum || time.Since(began) > hearingPatience || !pause(ctx, 4*pollEvery) {
@@ -136,14 +136,14 @@ func (o *operator) hearAnyhow(ctx context.Context, g *Group) (h *keyspace.Holdin
 }
 
 // hearLogs needs every slot, as a roll call does: an entry that is on only one disk may yet win.
-func (o *operator) hearLogs(ctx context.Context, g *Group) (*keyspace.Holding, []*keyspace.Deed) {
+func (c *Client) hearLogs(ctx context.Context, g *Group) (*keyspace.Holding, []*keyspace.Deed) {
 	var mu sync.Mutex
 	var best voter.Logged
 	var deeds []*keyspace.Deed
 	slots := map[int]bool{}
 	_ = forEach(g.running(), func(p Process) error {
 		var log voter.Logged
-		if err := o.ask(ctx, askTimeout, g.Number, p.Addr, adminapi.LoggedPath, nil, &log); err != nil {
+		if err := c.ask(ctx, askTimeout, g.Number, p.Addr, adminapi.LoggedPath, nil, &log); err != nil {
 			return err
 		}
 		mu.Lock()
@@ -161,16 +161,16 @@ func (o *operator) hearLogs(ctx context.Context, g *Group) (*keyspace.Holding, [
 }
 
 // hearWinner returns the holding of the log from which a plan would go on, or nil if its build cannot tell.
-func (o *operator) hearWinner(ctx context.Context, coordinated orders.Plan) (*keyspace.Holding, error) {
+func (c *Client) hearWinner(ctx context.Context, coordinated orders.Plan) (*keyspace.Holding, error) {
 	winner, log := coordinated.Slots[coordinated.Winner].Process, new(voter.Logged)
 	for {
-		g := o.Look(ctx, coordinated.Group)[0]
+		g := c.Look(ctx, coordinated.Group)[0]
 		i := slices.IndexFunc(g.running(), func(p Process) bool { return p.status.Self.Boot == winner.Boot })
 		if i < 0 {
 			return nil, fmt.Errorf("the process at %s, whose log wins, does not answer on its HTTP port", winner.Addr)
 		}
-		err := o.ask(ctx, whileTheCommandWaits, g.Number, g.running()[i].Addr, adminapi.LoggedPath, nil, log)
-		if refusal, ok := errors.AsType[*refusedError](err); ok && refusal.code == http.StatusNotFound {
+		err := c.ask(ctx, whileTheCommandWaits, g.Number, g.running()[i].Addr, adminapi.LoggedPath, nil, log)
+		if refusedWith(err, http.StatusNotFound) {
 			return nil, nil
 		}
 		if !busy(err) || g.leader() != nil || !pause(ctx, pollEvery) {
@@ -292,7 +292,7 @@ func (c *Client) checkWhole(r *record) error {
 
 // rebuildWhole is rebuild, from every group that serves, and then checkWhole.
 func (c *Client) rebuildWhole(ctx context.Context) (*record, error) {
-	r, err := c.rebuild(ctx, c.lookGently(ctx, c.everyGroup()), (*operator).hearQuorum)
+	r, err := c.rebuild(ctx, c.lookGently(ctx, c.everyGroup()), (*Client).hearQuorum)
 	if err != nil {
 		return nil, err
 	}
@@ -308,15 +308,15 @@ func (c *Client) save(r *record) error {
 }
 
 // ledgerFor returns what an order to form, recover or restore a group must carry.
-func (c *Client) ledgerFor(r *record, g *Group, key ed25519.PrivateKey) *keyspace.Ledger {
+func (c *Client) ledgerFor(r *record, g *Group) *keyspace.Ledger {
 	if c.fleet.ForOrders(&r.Ledger) == nil {
 		return nil
 	}
-	return r.SignedFor(g.Number, key, !g.hasSlotDown() && checkUpgraded([]*Group{g}, recordLevel) == nil)
+	return r.SignedFor(g.Number, r.key, !g.hasSlotDown() && checkUpgraded([]*Group{g}, recordLevel) == nil)
 }
 
 // align brings a serving group into line with the record, and renews its deed. It loses what the record's Losses say.
-func (o *operator) align(ctx context.Context, r *record, g *Group) error {
+func (c *Client) align(ctx context.Context, r *record, g *Group) error {
 	if g.leader() == nil {
 		return fmt.Errorf("group %d is %s, with no leader", g.Number, g.Health)
 	}
@@ -325,7 +325,7 @@ func (o *operator) align(ctx context.Context, r *record, g *Group) error {
 	}
 	a := adminapi.Alignment{
 		Digest: r.Holdings[g.Number].Map(r.Finished.FirstGroups()).Digest(g.Number),
-		Ledger: *(keyspace.Ledger{Finished: r.Finished}).SignedFor(g.Number, o.key, true),
+		Ledger: *(keyspace.Ledger{Finished: r.Finished}).SignedFor(g.Number, r.key, true),
 	}
-	return o.postOrder(ctx, askTimeout, o.key, g.Number, g.leader().Addr, adminapi.AlignPath, a, nil)
+	return c.postOrder(ctx, askTimeout, g.Number, g.leader().Addr, adminapi.AlignPath, a, nil)
 }

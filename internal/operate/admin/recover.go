@@ -65,17 +65,13 @@ func (r *Report) Latched() (numbers []int) {
 //
 // A group that serves needs no roll call. It has a plan only if it is out of line with the record.
 func (c *Client) PlanRecovery(ctx context.Context, numbers ...int) (*Recovery, error) {
-	op, err := c.asOperator(0)
-	if err != nil {
-		return nil, err
-	}
 	r := &Recovery{Groups: make([]GroupRecovery, len(numbers))}
 	winners := make([]*keyspace.Holding, len(numbers))
 	_ = forEach(numbers, func(number int) error {
 		i := slices.Index(numbers, number)
 		plan, coordinator, err := c.planOne(ctx, number)
 		if err == nil {
-			winners[i], err = op.hearWinner(ctx, plan)
+			winners[i], err = c.hearWinner(ctx, plan)
 		}
 		r.Groups[i] = GroupRecovery{Group: number, Plan: plan, Obstacle: err, coordinator: coordinator}
 		return nil
@@ -83,12 +79,13 @@ func (c *Client) PlanRecovery(ctx context.Context, numbers ...int) (*Recovery, e
 	if !slices.ContainsFunc(r.Groups, func(g GroupRecovery) bool { return g.Obstacle == nil || g.Plan.Serving }) {
 		return r, nil
 	}
-	hear := func(op *operator, ctx context.Context, g *Group) (*keyspace.Holding, []*keyspace.Deed) {
+	hear := func(c *Client, ctx context.Context, g *Group) (*keyspace.Holding, []*keyspace.Deed) {
 		if i := slices.Index(numbers, g.Number); i >= 0 && r.Groups[i].Obstacle == nil {
 			return winners[i], nil
 		}
-		return op.hearAnyhow(ctx, g)
+		return c.hearAnyhow(ctx, g)
 	}
+	var err error
 	r.record, err = c.rebuild(ctx, c.lookTwice(ctx), hear)
 	if err != nil {
 		return nil, err
@@ -172,18 +169,17 @@ func stalledAndMissing(g *Group, plan orders.Plan) (slot int, found bool) {
 
 // Recover carries out a confirmed plan, and waits until its groups serve. The caller holds the folder's lock.
 func (c *Client) Recover(ctx context.Context, r *Recovery) error {
-	op, err := c.asOperator(0)
-	if err != nil || len(r.Feasible()) == 0 {
-		return err
+	if len(r.Feasible()) == 0 {
+		return nil
 	}
 	if err := c.save(r.record); err != nil {
 		return err
 	}
 	return forEach(r.Feasible(), func(g GroupRecovery) (err error) {
 		if g.Plan.Serving {
-			err = op.align(ctx, r.record, c.Look(ctx, g.Group)[0])
+			err = c.align(ctx, r.record, c.Look(ctx, g.Group)[0])
 		} else {
-			err = op.recoverOne(ctx, g.Plan, g.coordinator, c.ledgerFor(r.record, r.record.groups[g.Group], op.key))
+			err = c.recoverOne(ctx, g.Plan, g.coordinator, c.ledgerFor(r.record, r.record.groups[g.Group]))
 		}
 		if err != nil {
 			return fmt.Errorf("group %d: %w", g.Group, err)
@@ -218,20 +214,20 @@ var ErrEvidenceChanged = errors.New("the evidence is not what was confirmed: loo
 
 // recoverOne orders the roll call, and again for as long as it fails and the
 // evidence stays exactly what was confirmed.
-func (o *operator) recoverOne(ctx context.Context, confirmed orders.Plan, coordinator string, l *keyspace.Ledger) error {
+func (c *Client) recoverOne(ctx context.Context, confirmed orders.Plan, coordinator string, l *keyspace.Ledger) error {
 	for plan := confirmed; ; {
 		order, err := plan.Order(orders.Recover, time.Now())
 		if err != nil {
 			return err
 		}
 		order.Ledger = l
-		if err := o.deliver(ctx, coordinator, order, o.key); forbidden(err) {
+		if err := c.deliver(ctx, coordinator, order); forbidden(err) {
 			return err
 		}
-		if err := o.awaitRollCall(ctx, plan.Group); !errors.Is(err, errNoFounding) {
+		if err := c.awaitRollCall(ctx, plan.Group); !errors.Is(err, errNoFounding) {
 			return err
 		}
-		plan, coordinator, err = o.planOne(ctx, plan.Group)
+		plan, coordinator, err = c.planOne(ctx, plan.Group)
 		if plan.Serving {
 			return nil
 		} else if err != nil {

@@ -31,11 +31,10 @@ type Seating struct {
 // Replace gives a slot to the process at addr, and waits until that is seated.
 // With no addr it is the slot's only claimant.
 func (c *Client) Replace(ctx context.Context, v fleet.Voter, addr string) (Seating, error) {
-	key, err := c.fleet.OperatorKey()
-	if err != nil {
+	if _, err := c.fleet.OperatorKey(); err != nil {
 		return Seating{}, err
 	}
-	addr, err = c.findClaimant(ctx, v, addr)
+	addr, err := c.findClaimant(ctx, v, addr)
 	if err != nil {
 		return Seating{}, err
 	}
@@ -55,7 +54,7 @@ func (c *Client) Replace(ctx context.Context, v fleet.Voter, addr string) (Seati
 			return Seating{}, fmt.Errorf("group %d has no majority to seat anyone: see `%s`", v.Group, c.Command("recover", "--group %d", v.Group))
 		case s.Role == voter.NoRole && time.Since(ordered) > reorderEvery:
 			ordered = time.Now()
-			if err := c.deliver(ctx, addr, orders.ReplaceOrder(c.fleet.Name, v.Group, s.Self.Boot), key); forbidden(err) {
+			if err := c.deliver(ctx, addr, orders.ReplaceOrder(c.fleet.Name, v.Group, s.Self.Boot)); forbidden(err) {
 				return Seating{}, err
 			}
 		}
@@ -132,9 +131,5 @@ func (c *Client) ReplaceStranded(ctx context.Context, seated func(Seating)) erro
 
 // nominate orders that a process which has answered is to have its slot.
 func (c *Client) nominate(ctx context.Context, p Process) error {
-	key, err := c.fleet.OperatorKey()
-	if err != nil {
-		return err
-	}
-	return c.deliver(ctx, p.Addr, orders.ReplaceOrder(c.fleet.Name, p.status.Group, p.status.Self.Boot), key)
+	return c.deliver(ctx, p.Addr, orders.ReplaceOrder(c.fleet.Name, p.status.Group, p.status.Self.Boot))
 }

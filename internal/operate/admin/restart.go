@@ -120,14 +120,10 @@ func survivors(before, after []Process) (n int) {
 }
 
 func (c *Client) orderRestart(ctx context.Context, p Process) error {
-	key, err := c.fleet.OperatorKey()
-	if err != nil {
-		return err
-	}
 	order := adminapi.Restart{Boot: p.status.Self.Boot}
-	err = c.postOrder(ctx, askTimeout, key, p.status.Group, p.Addr, adminapi.RestartPath, order, nil)
-	if refusal, ok := errors.AsType[*refusedError](err); ok && refusal.code != http.StatusServiceUnavailable {
-		return err
+	err := c.postOrder(ctx, askTimeout, p.status.Group, p.Addr, adminapi.RestartPath, order, nil)
+	if IsUnreachable(err) || refusedWith(err, http.StatusServiceUnavailable) {
+		return nil // the voter may have stopped before it could answer, and the caller is about to see
 	}
-	return nil // the voter may have stopped before it could answer, and the caller is about to see
+	return err
 }

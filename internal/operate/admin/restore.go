@@ -32,7 +32,7 @@ const firstLoadTimeout = 3 * time.Second
 // step can be repeated, and the folder's record (fleet.Restoring) says where to resume.
 type restoreRun struct {
 	*RestorePlan
-	*operator
+	*Client
 	record fleet.Restoring
 	groups []*restoringGroup // by number
 	meter  Meter
@@ -48,7 +48,7 @@ type restoringGroup struct {
 // Restore carries out a confirmed plan, and returns the aliases that sessions have lost.
 // The caller holds the folder's lock.
 func (c *Client) Restore(ctx context.Context, plan *RestorePlan, meter Meter) ([]backup.Loss, error) {
-	r := &restoreRun{RestorePlan: plan, operator: plan.operator, meter: meter}
+	r := &restoreRun{RestorePlan: plan, Client: c, meter: meter}
 	r.record = (fleet.Restoring{ID: rand.Text(), Plan: plan.ID, Backup: plan.Split.ID})
 	if plan.Resumes != nil {
 		r.record = *plan.Resumes
@@ -105,7 +105,7 @@ func (r *restoreRun) eachGroup(ctx context.Context, stage string, step func(cont
 func (r *restoreRun) empty(ctx context.Context, rg *restoringGroup) error {
 	var orders int
 	var orderedAt time.Time
-	return r.retry(ctx, rg.number, func(attempt int) error {
+	return retry(ctx, r.patience, rg.number, func(attempt int) error {
 		g := r.Look(ctx, rg.number)[0]
 		if g.ledFor(&r.record) {
 			rg.leader = g.leader().Addr
@@ -145,8 +145,8 @@ func (r *restoreRun) orderRollCall(ctx context.Context, g *Group, earlier int) e
 	}
 	coordinator := r.fleet.Preference(g.Number)[earlier%roster.Slots]
 	order := orders.RestoreOrder(r.fleet.Name, g.Number, r.record.ID, five, coordinator, term, time.Now())
-	order.Ledger = r.ledgerFor(r.rebuilt, g, r.key)
-	return r.deliver(ctx, g.Slots[coordinator].Addr, order, r.key)
+	order.Ledger = r.ledgerFor(r.rebuilt, g)
+	return r.deliver(ctx, g.Slots[coordinator].Addr, order)
 }
 
 // chooseFloor runs once no group can give out another number. Each has kept the counter
@@ -225,7 +225,7 @@ func (r *restoreRun) sendUntilStored(ctx context.Context, g *restoringGroup, uri
 	if g.progress.WasOpen {
 		return nil
 	}
-	return r.retry(ctx, g.number, func(attempt int) error {
+	return retry(ctx, r.patience, g.number, func(attempt int) error {
 		if g.leader == "" {
 			leader := r.Look(ctx, g.number)[0].leader()
 			if leader == nil {
@@ -234,7 +234,7 @@ func (r *restoreRun) sendUntilStored(ctx context.Context, g *restoringGroup, uri
 			g.leader = leader.Addr
 		}
 		err := r.askLeader(ctx, g, firstLoadTimeout*time.Duration(1+attempt), uri, piece)
-		if refusal, ok := errors.AsType[*refusedError](err); ok && refusal.code == http.StatusConflict {
+		if refusedWith(err, http.StatusConflict) {
 			return permanentError{err}
 		}
 		return err

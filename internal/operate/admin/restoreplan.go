@@ -29,18 +29,16 @@ type RestorePlan struct {
 	// Resumes is the interrupted restore that the plan would finish, if any. The ID is then that restore's.
 	Resumes *fleet.Restoring
 
-	operator *operator
+	// patience bounds the wait for one step in one group. The whole takes as long as its size needs.
+	patience time.Duration
 	rebuilt  *record
 }
 
 // PlanRestore reads all of a backup, and checks that the fleet can take it. It changes nothing.
 func (c *Client) PlanRestore(ctx context.Context, b *backup.Backup, patience time.Duration, meter Meter) (*RestorePlan, error) {
-	op, err := c.asOperator(patience)
-	if err != nil {
-		return nil, err
-	}
-	p := &RestorePlan{Fleet: c.fleet.Name, operator: op}
-	p.rebuilt, err = c.rebuild(ctx, c.lookTwice(ctx), (*operator).hearAnyhow)
+	p := &RestorePlan{Fleet: c.fleet.Name, patience: patience}
+	var err error
+	p.rebuilt, err = c.rebuild(ctx, c.lookTwice(ctx), (*Client).hearAnyhow)
 	if err != nil {
 		return nil, err
 	}
@@ -70,7 +68,7 @@ func (c *Client) PlanRestore(ctx context.Context, b *backup.Backup, patience tim
 		return nil, err
 	}
 	p.Resumes = p.resumable(unfinished)
-	if err := forEach(p.Groups, func(g *Group) error { return p.check(ctx, g) }); err != nil {
+	if err := forEach(p.Groups, func(g *Group) error { return p.check(ctx, c, g) }); err != nil {
 		return nil, err
 	}
 	p.ID = p.name()
@@ -128,12 +126,12 @@ func (p *RestorePlan) name() string {
 
 // check finds whatever would stop the restore of a group halfway. Asking each process also
 // shows that it knows how to restore, and accepts the operator's credential.
-func (p *RestorePlan) check(ctx context.Context, g *Group) error {
+func (p *RestorePlan) check(ctx context.Context, c *Client, g *Group) error {
 	if r := p.Resumes; r != nil && g.ledFor(r) {
 		return nil // it has been emptied already, and the rest takes only a quorum
 	} else if r != nil && r.Opening {
 		return fmt.Errorf("group %d has no leader, and may have saved writes since it was restored: bring it back first; see `%s`",
-			g.Number, p.operator.Command("status", "--group %d", g.Number))
+			g.Number, c.Command("status", "--group %d", g.Number))
 	}
 	for _, process := range g.Slots {
 		if process.Condition == Down {
@@ -141,7 +139,7 @@ func (p *RestorePlan) check(ctx context.Context, g *Group) error {
 				g.Number, process.Slot, process.Reason)
 		}
 		var room adminapi.RestoreCheck
-		if err := p.operator.ask(ctx, askTimeout, g.Number, process.Addr, adminapi.RestoreCheckPath, nil, &room); err != nil {
+		if err := c.ask(ctx, askTimeout, g.Number, process.Addr, adminapi.RestoreCheckPath, nil, &room); err != nil {
 			return fmt.Errorf("group %d: %w", g.Number, err)
 		}
 		if err := fits(p.Split.Shares[g.Number], room.StoreBytes, process); err != nil {
@@ -154,7 +152,7 @@ func (p *RestorePlan) check(ctx context.Context, g *Group) error {
 	// A mark that the new era's term did not write off would latch the group again. If the survey fails, none is known.
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
-	if plan, _, _ := p.operator.survey(ctx, g); plan.MarkedEra > uint64(max(time.Now().UnixMilli(), 0)) {
+	if plan, _, _ := c.survey(ctx, g); plan.MarkedEra > uint64(max(time.Now().UnixMilli(), 0)) {
 		return fmt.Errorf("group %d has a mark of era %d, which is ahead of this machine's clock: correct the clock, "+
 			"or if the group's key may have been stolen, run `muster rotate routes` first", g.Number, plan.MarkedEra)
 	}
