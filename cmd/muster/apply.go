@@ -19,11 +19,8 @@ type applyCmd struct {
 	Force  bool       `help:"Accept an edit that moves several voters of a group at once, crowds a host or a zone, or leaves a group no room."`
 }
 
-func (c *applyCmd) Run(ctx context.Context) error {
-	f, err := c.load()
-	if err != nil {
-		return err
-	} else if onKubernetes(f) {
+func (c *applyCmd) Run(ctx context.Context, f *fleet.Config) error {
+	if onKubernetes(f) {
 		return errors.New("on Kubernetes the manifests carry the fleet's files: use `muster manifests`")
 	} else if _, err := f.OperatorKey(); err != nil && f.JoinedAs() != "" {
 		return fmt.Errorf("%s is the folder of the host %s: edit and apply an operator's", f.Dir, f.JoinedAs())

@@ -8,7 +8,6 @@ import (
 	"maps"
 	"os"
 	"slices"
-	"strings"
 	"text/tabwriter"
 
 	"example.com/muster/internal/operate/admin"
@@ -58,7 +57,7 @@ func (c *hostAddCmd) Run(ctx context.Context, parent *hostCmd) error {
 	}
 	if h.Zone != "" && f.Zones[h.Zone] == nil {
 		fmt.Printf("%s is a new zone, beside %s. If that is a slip, correct fleet.toml and run `muster apply` "+
-			"before any voter moves.\n", h.Zone, firstFew(slices.Sorted(maps.Keys(f.Zones))))
+			"before any voter moves.\n", h.Zone, admin.FirstFew(slices.Sorted(maps.Keys(f.Zones))))
 	}
 	if err := spread(ctx, f); err != nil {
 		return err
@@ -87,7 +86,7 @@ func writeJoins(f *fleet.Config, hosts ...string) error {
 		name = hosts[0]
 	}
 	fmt.Printf("Copy %s to %s. It holds that host's key, so keep it from others. Start the host with\n"+
-		"  muster up --dir D --join %s\n", f.JoinPath(name), firstFew(hosts), name+fleet.JoinSuffix)
+		"  muster up --dir D --join %s\n", f.JoinPath(name), admin.FirstFew(hosts), name+fleet.JoinSuffix)
 	return nil
 }
 
@@ -135,12 +134,4 @@ func (c *hostListCmd) Run(ctx context.Context, f *fleet.Config) error {
 		fmt.Fprintf(table, "%s\t%s\t%d\t%s\n", name, cmp.Or(f.ZoneOf(name), "-"), voters, state)
 	}
 	return table.Flush()
-}
-
-func firstFew(names []string) string {
-	const named = 5
-	if len(names) > named {
-		return fmt.Sprint(strings.Join(names[:named], " "), " and ", len(names)-named, " more")
-	}
-	return strings.Join(names, " ")
 }

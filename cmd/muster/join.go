@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"net"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -55,12 +54,8 @@ func (c *upCmd) join(ctx context.Context) error {
 
 // checkIsThisMachine catches another host's join file, whose voters could not listen here.
 func checkIsThisMachine(host string) error {
-	ctx, cancel := context.WithTimeout(context.Background(), lookupPatience)
-	defer cancel()
-	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", fleet.JoinAddr(host, 0))
-	if err == nil {
-		listener.Close()
-	} else if errors.Is(err, syscall.EADDRNOTAVAIL) && os.Getenv("MUSTER_BIND") == "" {
+	err := tryListening(fleet.JoinAddr(host, 0))
+	if errors.Is(err, syscall.EADDRNOTAVAIL) && os.Getenv("MUSTER_BIND") == "" {
 		return fmt.Errorf("it is for %s, which is not an address of this machine: "+
 			"use this host's own, or set MUSTER_BIND", host)
 	}

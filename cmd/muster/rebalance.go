@@ -89,7 +89,7 @@ func (c *hostRemoveCmd) Run(ctx context.Context, parent *hostCmd) error {
 	}
 	// A host cannot decide to stop its voters once its key is revoked.
 	if running := r.AwaitStop(ctx, leavePatience, addrs); len(running) > 0 {
-		fmt.Printf("Superseded processes still run at %s. They can do no harm.\n", firstFew(running))
+		fmt.Printf("Superseded processes still run at %s. They can do no harm.\n", admin.FirstFew(running))
 	}
 	if err := c.shutOut(ctx, r, f); err != nil {
 		return resume(err)
@@ -115,7 +115,7 @@ func (c *hostRemoveCmd) shutOut(ctx context.Context, r *admin.Relocator, f *flee
 	if err != nil {
 		return err
 	}
-	fmt.Printf("The keys and certificates of %s are revoked.\n", firstFew(c.Names))
+	fmt.Printf("The keys and certificates of %s are revoked.\n", admin.FirstFew(c.Names))
 	// New keys void the marks, which may be the only evidence that a group which is down has been rolled back.
 	if err := r.CheckServing(ctx); err != nil {
 		return errors.Join(fmt.Errorf("the keys that hosts share cannot be renewed yet, since %w", err), spread(ctx, f))

@@ -185,21 +185,22 @@ func takenPort(f *fleet.Config, voters []fleet.Voter, host string) (string, flee
 func portInUse(f *fleet.Config, v fleet.Voter, host string) string {
 	client := cmp.Or(f.HomeOn(v, host), f.Addr(v.Group, v.Slot))
 	for _, addr := range []string{client, fleet.PeerAddr(client), fleet.HTTPAddr(client)} {
-		if inUse(addr) {
+		if errors.Is(tryListening(addr), syscall.EADDRINUSE) {
 			return addr
 		}
 	}
 	return ""
 }
 
-func inUse(addr string) bool {
+// tryListening returns why this machine cannot listen at an address, if it cannot.
+func tryListening(addr string) error {
 	ctx, cancel := context.WithTimeout(context.Background(), lookupPatience)
 	defer cancel()
 	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", addr)
 	if err == nil {
 		listener.Close()
 	}
-	return errors.Is(err, syscall.EADDRINUSE)
+	return err
 }
 
 func newSupervisor(children []supervisor.Child, changes <-chan []supervisor.Child) *supervisor.Supervisor {

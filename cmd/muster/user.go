@@ -201,7 +201,7 @@ func tellRollout(ctx context.Context, f *fleet.Config, digest string) (everywher
 	rollout := admin.NewClient(f).CheckUsers(ctx, digest)
 	tell := func(what string, voters []string) {
 		if len(voters) > 0 {
-			fmt.Printf("%s: %s\n", what, firstFew(voters))
+			fmt.Printf("%s: %s\n", what, admin.FirstFew(voters))
 		}
 	}
 	behind := len(rollout.Stale) + len(rollout.Silent)

@@ -238,7 +238,7 @@ func (in *inspection) byHost(faulty func(Process) bool, what, advice string) []P
 		verb = "is"
 	}
 	slices.Sort(hosts)
-	what = fmt.Sprintf("%s, on %s, %s %s", Count(voters, "voter"), firstFew(slices.Compact(hosts)), verb, what)
+	what = fmt.Sprintf("%s, on %s, %s %s", Count(voters, "voter"), FirstFew(slices.Compact(hosts)), verb, what)
 	return []Problem{{Group: WholeFleet, Health: Degraded, What: what, Advice: advice}}
 }
 

@@ -256,10 +256,11 @@ func groupsOf(problems []Problem) string {
 	if len(numbers) == 1 {
 		return "group " + numbers[0]
 	}
-	return "groups " + firstFew(numbers)
+	return "groups " + FirstFew(numbers)
 }
 
-func firstFew(names []string) string {
+// FirstFew lists some names, and counts those that would make the list too long.
+func FirstFew(names []string) string {
 	const few = 6
 	if len(names) > few {
 		return fmt.Sprintf("%s and %d more", strings.Join(names[:few], ", "), len(names)-few)

@@ -59,7 +59,7 @@ func (o Options) Draft(dir string) (*Config, error) {
 	const nameEntropy = 10 // base-32 digits
 	c := &Config{
 		Dir: dir, Format: format, Name: "fleet-" + strings.ToLower(rand.Text()[:nameEntropy]),
-		Groups: o.Groups, FirstGroups: o.Groups, Settings: o.Settings, Voters: o.Voters, Zones: byZone(o.Hosts),
+		Groups: o.Groups, FirstGroups: o.Groups, Settings: o.Settings, Voters: o.Voters,
 	}
 	c.Settings.fillDefaults()
 	if c.Voters == nil && CheckGroups(c.Groups) == nil {
@@ -68,7 +68,7 @@ func (o Options) Draft(dir string) (*Config, error) {
 		}
 		c.Voters = Place(o.Groups, o.Hosts, cmp.Or(o.BasePort, DefaultBasePort))
 	}
-	return c, c.check()
+	return c.withZones(o.Hosts...)
 }
 
 const configText = `# A Muster fleet. "muster apply" publishes an edit, and voters read settings when they start.

@@ -22,7 +22,8 @@ func (c *Config) Publish(ctx context.Context, note string, next *Config) error {
 		if err := cmp.Or(d.setConfig(next), err); err != nil {
 			return err
 		}
-		return cmp.Or(d.extendRouteKeys(keys, len(next.Voters)), d.addMap())
+		d.extendRouteKeys(keys, len(next.Voters))
+		return d.addMap()
 	})
 }
 

@@ -23,8 +23,7 @@ func zonedHosts(count, zones int) (hosts []Host) {
 // placedOn returns a fleet that knows the zones of all the hosts, and uses the first so many.
 func placedOn(groups int, hosts []Host, used int) *Config {
 	c := must(Options{Groups: groups, Hosts: hosts[:used]}.Draft(""))
-	c.Zones = byZone(hosts)
-	return c
+	return must(c.withZones(hosts...))
 }
 
 // evacuate plans to leave every host but the given ones.

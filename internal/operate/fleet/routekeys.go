@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"encoding/hex"
@@ -10,6 +11,8 @@ import (
 	"io/fs"
 	"os"
 	"strings"
+
+	"example.com/muster/internal/operate/bundle"
 )
 
 // Each group signs its route with a key of its own, and every voter has the list
@@ -25,28 +28,24 @@ func routeKeyFile(group int) string { return fmt.Sprintf("g%d.key", group) }
 func (c *Config) RenewRouteKeys(ctx context.Context) error {
 	return c.amend(ctx, "rotate routes", func(d *draft) error {
 		published, err := d.config()
-		if err != nil {
-			return err
+		if err == nil {
+			d.extendRouteKeys(nil, len(published.Voters))
 		}
-		return d.extendRouteKeys(nil, len(published.Voters))
+		return err
 	})
 }
 
 // extendRouteKeys makes a key for each of so many groups, after those whose public keys are given.
-func (d *draft) extendRouteKeys(all []ed25519.PublicKey, groups int) error {
+func (d *draft) extendRouteKeys(all []ed25519.PublicKey, groups int) {
 	for group := len(all); group < groups; group++ {
-		publicKey, key, err := ed25519.GenerateKey(nil)
-		if err != nil {
-			return err
-		}
-		d.files[routeKeyPath(group)], all = fmt.Appendf(nil, "%x\n", key.Seed()), append(all, publicKey)
+		key := newKey()
+		d.files[routeKeyPath(group)], all = fmt.Appendf(nil, "%x\n", key.Seed()), append(all, bundle.Public(key))
 	}
 	var list []byte
 	for _, key := range all {
 		list = fmt.Appendf(list, "%x\n", []byte(key))
 	}
 	d.files[routeKeysFile] = list
-	return nil
 }
 
 // routeKeys returns one group's key, and every group's public one.
@@ -74,17 +73,14 @@ func (c *Config) publicRouteKeys() ([]ed25519.PublicKey, error) {
 }
 
 func (c *Config) parseRouteKeys(text []byte) (all []ed25519.PublicKey, err error) {
-	for line := range strings.FieldsSeq(string(text)) {
-		key, err := parseKey([]byte(line))
-		if err != nil {
-			return nil, err
-		}
+	keys, err := parseKeys(text)
+	if err != nil || len(keys) < len(c.Voters) {
+		return nil, cmp.Or(err, fmt.Errorf("it must list %d keys", len(c.Voters)))
+	}
+	for _, key := range keys[:len(c.Voters)] {
 		all = append(all, key)
 	}
-	if len(all) < len(c.Voters) {
-		return nil, fmt.Errorf("it must list %d keys", len(c.Voters))
-	}
-	return all[:len(c.Voters)], nil
+	return all, nil
 }
 
 // keySize is the length of the key for hints, and of each half of a key for routes.

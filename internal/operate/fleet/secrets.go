@@ -89,8 +89,8 @@ func (c *Config) create(bundled bool, hosts ...Host) error {
 	d.bundled, d.inPlaceOfAll = bundled, true
 	d.files[configFile], d.files[operatorsPath], d.files[hintKeyPath] = c.render(), operatorPublic, newHintKey()
 	d.trustOnly(d.authority)
-	err = errors.Join(d.setPasswords(users.List{}, []string{rand.Text()}), d.extendRouteKeys(nil, len(c.Voters)))
-	if err != nil {
+	d.extendRouteKeys(nil, len(c.Voters))
+	if err := d.setPasswords(users.List{}, []string{rand.Text()}); err != nil {
 		return err
 	}
 	spare := members{}
@@ -109,15 +109,12 @@ func newHintKey() []byte {
 }
 
 func newOperator() (publicText, privateText []byte, err error) {
-	publicKey, privateKey, err := ed25519.GenerateKey(nil)
+	key := newKey()
+	der, err := x509.MarshalPKIXPublicKey(key.Public())
 	if err != nil {
 		return nil, nil, err
 	}
-	der, err := x509.MarshalPKIXPublicKey(publicKey)
-	if err != nil {
-		return nil, nil, err
-	}
-	privateText, err = encodePrivateKey(privateKey)
+	privateText, err = encodePrivateKey(key)
 	return pem.EncodeToMemory(&pem.Block{Type: "PUBLIC KEY", Bytes: der}), privateText, err
 }
 

@@ -104,10 +104,8 @@ func (s *Settings) fillDefaults() {
 }
 
 func (s Settings) check() error {
-	if s.MaxStoreMiB < 1 || s.MaxStoreMiB > largestStoreMiB {
-		return fmt.Errorf("max_store_mib is %d: it must be from 1 to %d", s.MaxStoreMiB, largestStoreMiB)
-	}
 	return errors.Join(
+		between("max_store_mib", s.MaxStoreMiB, 1, largestStoreMiB),
 		between("id_window_seconds", cmp.Or(s.IDWindowSeconds, defaultIDWindowSeconds), shortestIDWindowSeconds, longestIDWindowSeconds),
 		between("round_interval_ms", cmp.Or(s.RoundIntervalMS, defaultRoundIntervalMS), 1, longestRoundIntervalMS),
 		between("suspect_after_ms", s.SuspectAfter().Milliseconds(), shortestSuspectAfterMS, longestSuspectAfterMS),

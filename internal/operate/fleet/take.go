@@ -8,6 +8,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"maps"
 	"os"
@@ -30,23 +31,18 @@ func (c *Config) BundlePath() string { return c.path(bundleFile) }
 
 // Bundle returns the folder's bundle without its packets, or nil if it has no sound one.
 func (c *Config) Bundle() *bundle.Bundle {
-	f, err := os.Open(c.BundlePath())
-	if err != nil {
-		return nil
-	}
-	defer f.Close()
-	b, _ := bundle.ParseHead(f)
+	b, _ := c.readBundle(bundle.ParseHead)
 	return b
 }
 
 // WholeBundle is like Bundle, with the packets.
 func (c *Config) WholeBundle() *bundle.Bundle {
-	b, _ := c.readBundle()
+	b, _ := c.readBundle(bundle.Parse)
 	return b
 }
 
 // readBundle returns nil and no error if there is no such file.
-func (c *Config) readBundle() (*bundle.Bundle, error) {
+func (c *Config) readBundle(parse func(io.Reader) (*bundle.Bundle, error)) (*bundle.Bundle, error) {
 	f, err := os.Open(c.BundlePath())
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
@@ -54,7 +50,7 @@ func (c *Config) readBundle() (*bundle.Bundle, error) {
 		return nil, err
 	}
 	defer f.Close()
-	b, err := bundle.Parse(f)
+	b, err := parse(f)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", c.BundlePath(), err)
 	}
@@ -183,7 +179,7 @@ func (c *Config) Unpack(ctx context.Context) (kept []string, err error) {
 		return nil, err
 	}
 	defer unlock()
-	own, err := c.readBundle()
+	own, err := c.readBundle(bundle.Parse)
 	if own == nil {
 		return nil, cmp.Or(err, ErrNoBundle)
 	}

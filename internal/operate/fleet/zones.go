@@ -29,19 +29,6 @@ func (c *Config) checkZones() error {
 	return nil
 }
 
-// byZone lists the hosts of each zone. It is nil if they have no zones.
-func byZone(hosts []Host) (zones map[string][]string) {
-	for _, h := range hosts {
-		if h.Zone != "" {
-			if zones == nil {
-				zones = map[string][]string{}
-			}
-			zones[h.Zone] = append(zones[h.Zone], h.Name)
-		}
-	}
-	return zones
-}
-
 // renderZones returns the lines of fleet.toml that list the zones, if there are any.
 func (c *Config) renderZones() string {
 	if len(c.Zones) == 0 {
