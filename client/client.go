@@ -37,6 +37,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"example.com/muster/client/internal/coalesce"
 	"example.com/muster/internal/store/keyspace"
 )
@@ -103,7 +105,7 @@ type Client struct {
 	busy    chan struct{}
 	watched atomic.Int64 // see watchTime
 	// See spare.go. Only the watchdog uses lastTended.
-	optionalDials dialBudget
+	optionalDials *rate.Limiter
 	lastTended    int
 	// groupsDown are in a long outage, and lastRecovery is the reading of clock when one last ended.
 	groupsDown, lastRecovery atomic.Int64
@@ -160,6 +162,7 @@ func newClient(o Options) *Client {
 		o.Dialer = (&net.Dialer{KeepAlive: keepAlive}).DialContext
 	}
 	c := &Client{options: o, busy: make(chan struct{}, 1)}
+	c.optionalDials = rate.NewLimiter(rate.Every(optionalDialGap), optionalDialBurst)
 	c.serverName.Store(new(string))
 	c.refused.last = map[login]refusedLogin{}
 	c.admission.maxCalls = int64(o.MaxCalls)
