@@ -249,3 +249,4 @@ In seed 6000224 of `sim.TestRandomMoves` the check did not skip, because another
 - `sweeper.TestUnusedReservationsStayAFractionAtAnyChurn` modelled the pacer, and went with it. `TestWorkFollowsWhatThereIsToFree` models the new rule, which lets [more stay unused](many-clients.md#the-sweeper-counts) in a large fleet. The tests on real voters are unchanged.
 - `frontend.TestNoCommandTakesANameOutsideThePrefixes` expects `EXPIRED.NOTIFY` to need the role `write`, though it changes nothing.
 | `hostile.TestEveryCommandIsSentInAValidForm` | It sent every write with one `ID`, which a command that always has an `ID` was rightly refused. Each write now has its own, as in the attacks |
+| `TestTheUnitUnderSystemd` | Its hosts had their loopback interfaces down, so two voters on one host could not reach each other. `host remove` then waited for ever if a leader shared a host with a holder of its marks. Every host now has that interface up. No step or limit has changed |

@@ -43,7 +43,6 @@ func TestTheUnitUnderSystemd(t *testing.T) {
 		"user muster", "NoNewPrivs: 1", "CapBnd: 0000000000000000", "Max core file size 0 0")
 
 	t.Log("a proxy listens as soon as its unit has started, and stops cleanly")
-	s.run(`ip -n db1 link set lo up`)
 	s.want(db1.inside(`install -d -m 700 /etc/muster-proxy/sip && cd /etc/muster-proxy/sip
 		cp /mnt/fleet/credentials/ca.pem /mnt/user-password . && echo local >password
 		echo 'FLAGS=--addr db2:7000,db3:7000 --user sip --db 0=sip:' >flags
@@ -113,7 +112,8 @@ func newHost(s *shell, number int) *host {
 	s.run(`name=%s; mkdir -p $name/{etc/systemd/system,usr,var,local/bin,srv/disk,mnt} && ln -s usr/bin usr/sbin usr/lib usr/lib64 $name
 		cp /usr/lib/os-release hosts $name/etc && systemd-id128 new >$name/etc/machine-id && systemd-sysusers --root $PWD/$name - <<<'u root 0'
 		ip netns add $name && ip link add $name master site up type veth peer name eth0 netns $name
-		ip -n $name address add 198.19.0.%d/24 dev eth0 && ip -n $name link set eth0 up`, h.name, number)
+		ip -n $name address add 198.19.0.%d/24 dev eth0 && ip -n $name link set eth0 up
+		ip -n $name link set lo up`, h.name, number)
 	s.Cleanup(func() {
 		if s.Failed() {
 			out, _ := h.tryInside(`journalctl -n 10 -u muster -u muster-proxy@sip; tail -n 5 /var/lib/muster/logs/*`)
