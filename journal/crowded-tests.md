@@ -20,7 +20,7 @@ Running the tests again and again on few cores found little, and slowly. Injecti
 - **A step that needs one leader** runs in `rig.Fleet.WithLeader`. It is run again only if it meets a refusal or a broken connection, and the status shows that its leader was deposed meanwhile.
 - **Only two drills still wait for the preferred voter to lead**, since a voter that has been found slow is passed over for three minutes. `PromotePreferred` restarts the other leader instead.
 - **The client's scripts** hold every attempt, and end a context between attempts. A timeout could end it in flight, and the outcome is then rightly unknown.
-- **CI runs two packages of fleets at a time**, and none of them beside the simulator. Each already starts a dozen fleets or more at once.
+- **CI runs two packages of fleets at a time,** besides the drills. Each already starts a dozen fleets or more at once.
 
 ## The bug: elections that did not end
 
@@ -46,6 +46,15 @@ so calls that arrived together could all take the last place. It now counts firs
 
 Four mutants had become harmless through changes to the code, and each would have failed CI. Three no longer made the fault that they name, and were brought up to date.
 In the fourth's scenario a restart no longer had to wait, so it now starts on an earlier copy of its directory. `go test` checks only that a mutant still applies, so run them after changing the voter.
+
+## Running CI's steps side by side
+
+Most of CI's time was waiting. The longest drill runs its scenes in turn, and so do the simulator's slowest tests under the race detector. Splitting the drills
+by scene would have put dozens more fleets on the machine at once. Instead the drills and the shipped files now run beside everything else, and the steps that keep every core busy run
+under `nice`. The hostile clients still run alone, and with fewer than 16 cores so does every step. No test was dropped. The compiler's settings for a mutant went from 6.7 s of processor time to 4.1, measured once.
+
+Before that, every step was run at a load average of 200 to 500 on 32 cores. That found two bugs, which [the list](bugs.md) has: a command gave up if it looked at a group between two leaders,
+and the routing map lost the proof of a move that it remembered. The second had a test, which had passed only because a quiet machine finished it before the route had spread.
 
 ## What is left
 
