@@ -250,3 +250,4 @@ In seed 6000224 of `sim.TestRandomMoves` the check did not skip, because another
 - `frontend.TestNoCommandTakesANameOutsideThePrefixes` expects `EXPIRED.NOTIFY` to need the role `write`, though it changes nothing.
 | `hostile.TestEveryCommandIsSentInAValidForm` | It sent every write with one `ID`, which a command that always has an `ID` was rightly refused. Each write now has its own, as in the attacks |
 | `TestTheUnitUnderSystemd` | Its hosts had their loopback interfaces down, so two voters on one host could not reach each other. `host remove` then waited for ever if a leader shared a host with a holder of its marks. Every host now has that interface up. No step or limit has changed |
+| `server.TestAFloodOfHandshakesIsTurnedAwayAndAProbeIsNot` | It made one handshake at a time until one was refused, which takes over 50 a second. Under the race detector on a busy machine it ran for minutes. It now makes 32 at a time, with the same bound, and probes at the first refusal as before |

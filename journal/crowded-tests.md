@@ -62,5 +62,4 @@ and the routing map lost the proof of a move that it remembered. The second had 
   as docs/reference/commands.md says, and rueidis reports that at its next write. It was seen only with injected trouble.
 - The server's test of sweeping needs one leader for about three seconds, in one of three tries. It failed in every run with injected handovers, and in no other.
 - The Python snippet of docs/reference/commands.md met `CLUSTERDOWN` once, with a handover every 0.7 s.
-- `TestAFloodOfHandshakesIsTurnedAwayAndAProbeIsNot` ends only once it has made more than 50 handshakes a second for a while. Under the race detector, beside ten busy loops on two cores, it took 142 s.
 - With two cores to itself, `test` took 281 s and `test/drills` 330 s, using 1.5 and 1.7 cores. Only a lighter load would make them much shorter, so they are as they were.

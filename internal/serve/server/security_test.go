@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"crypto/tls"
 	"encoding/json"
 	"errors"
@@ -13,6 +14,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -101,22 +103,37 @@ func TestAFloodOfHandshakesIsTurnedAwayAndAProbeIsNot(t *testing.T) {
 	g.must(err)
 
 	addr, flooder := g.fleet.Addr(0, 0), net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 1, 1)}}
-	for _, to := range []string{addr, fleet.PeerAddr(addr), fleet.HTTPAddr(addr)} {
-		began := time.Now()
-		for answered := 0; ; answered++ {
-			if most := 2*maxHandshakes + 100 + 55*time.Since(began).Seconds(); float64(answered) > most {
-				t.Fatalf("%s has answered %d handshakes that came to nothing", to, answered)
-			}
-			conn, err := flooder.Dial("tcp", to)
-			if err == nil {
-				conn.Write(hello[:size])
-				_, err = conn.Read(make([]byte, 1))
-				conn.Close()
-			}
-			if err != nil {
-				break
-			}
+	isAnswered := func(to string) bool {
+		conn, err := flooder.Dial("tcp", to)
+		if err == nil {
+			conn.Write(hello[:size])
+			_, err = conn.Read(make([]byte, 1))
+			conn.Close()
 		}
+		return err == nil
+	}
+	var floods sync.WaitGroup
+	defer floods.Wait()
+	for _, to := range []string{addr, fleet.PeerAddr(addr), fleet.HTTPAddr(addr)} {
+		// On a busy machine, one connection at a time would stay below the limit for ever.
+		const flooders = 32
+		var answered atomic.Int64
+		flood, end := context.WithCancel(t.Context())
+		defer end()
+		began := time.Now()
+		for range flooders {
+			floods.Go(func() {
+				defer end()
+				for flood.Err() == nil && isAnswered(to) {
+					n := answered.Add(1)
+					if most := 2*maxHandshakes + 100 + 55*time.Since(began).Seconds(); float64(n) > most {
+						t.Errorf("%s has answered %d handshakes that came to nothing", to, n)
+						return
+					}
+				}
+			})
+		}
+		<-flood.Done()
 		if got := g.fetch("GET", "https://", 0, "/livez", nil); got.code != http.StatusOK {
 			t.Errorf("a probe got %d %q", got.code, got.body)
 		}
