@@ -251,3 +251,7 @@ In seed 6000224 of `sim.TestRandomMoves` the check did not skip, because another
 | `hostile.TestEveryCommandIsSentInAValidForm` | It sent every write with one `ID`, which a command that always has an `ID` was rightly refused. Each write now has its own, as in the attacks |
 | `TestTheUnitUnderSystemd` | Its hosts had their loopback interfaces down, so two voters on one host could not reach each other. `host remove` then waited for ever if a leader shared a host with a holder of its marks. Every host now has that interface up. No step or limit has changed |
 | `server.TestAFloodOfHandshakesIsTurnedAwayAndAProbeIsNot` | It made one handshake at a time until one was refused, which takes over 50 a second. Under the race detector on a busy machine it ran for minutes. It now makes 32 at a time, with the same bound, and probes at the first refusal as before |
+
+## A source that is out of line
+In seeds 7003036, 7003277 and 7004276 of `sim.TestRandomMoves`, a group lost all its disks, and was recovered just before another dropped a parcel for it. It then lacked those hash slots, and rightly said that an order to move them on
+contradicted what it knew. `muster move` reports that, and `recover` mends it. The `conflict` check now allows that answer from a destroyed source whose map is behind the order. Every run must still end with all groups in line.

@@ -41,7 +41,7 @@ func (f *Fleet) Instruct(m *keyspace.Move, group int, then func(keyspace.Stage))
 		kind = session.Freeze
 	}
 	p.world.Send(p, session.MoveOp(kind, m), timeout, func(reply Reply) {
-		if reply.Stage == keyspace.Conflicting && !f.rolledBack && !f.mayContradict(p.world, m) {
+		if reply.Stage == keyspace.Conflicting && !f.rolledBack && !f.mayContradict(p.world, m) && !isOutOfLine(p, m) {
 			f.Fail("conflict", "%v says that %v contradicts what it knows", p, m)
 		}
 		then(reply.Stage)
@@ -55,6 +55,17 @@ func (f *Fleet) mayContradict(w *World, m *keyspace.Move) bool {
 	rivalled := slices.ContainsFunc(f.ordered, func(other keyspace.Move) bool { return areRivals(m, &other) })
 	destroyed := w.disasters > 0
 	return rivalled && (f.astray || destroyed) || f.astray && destroyed
+}
+
+// isOutOfLine reports whether a source that has been destroyed lacks an earlier move of an order's hash slots.
+// Its recover may have counted on a parcel that was dropped a moment later. Settle requires that to be mended.
+func isOutOfLine(p *Process, m *keyspace.Move) bool {
+	before := slices.Clone(m.HashSlots)
+	for i := range before {
+		before[i].Group, before[i].Epoch = m.Source, before[i].Epoch-1
+	}
+	owners := p.voter.Sessions().Ownership()
+	return p.world.group == m.Source && p.world.disasters > 0 && (owners == nil || owners.Map.IsBehind(before...))
 }
 
 func areRivals(a, b *keyspace.Move) bool {
