@@ -18,10 +18,12 @@ func (s *Store[T]) Lookup(ctx context.Context, alias string) (Session[T], error)
 	guessed, tried, resolved := c.guesses.await(alias), make(chan string, 1), make(chan struct{})
 	guessing, stopGuessing := context.WithCancel(ctx)
 	defer stopGuessing()
+	resolve := newCall([]any{"ALIAS.GET", alias})
 	go func() {
 		var reply []byte
-		reply, err = c.do(asSteps(ctx), harmless, "ALIAS.GET", alias)
+		reply, err = c.perform(asSteps(ctx), harmless, resolve)
 		key = fieldsOf(reply, &err).text()
+		resolve.recycle()
 		close(resolved)
 		select {
 		case guess := <-tried:

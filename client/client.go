@@ -37,8 +37,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"example.com/muster/client/internal/coalesce"
 	"example.com/muster/internal/store/keyspace"
 )
@@ -105,7 +103,7 @@ type Client struct {
 	busy    chan struct{}
 	watched atomic.Int64 // see watchTime
 	// See spare.go. Only the watchdog uses lastTended.
-	optionalDials *rate.Limiter
+	optionalDials dialBudget
 	lastTended    int
 	// groupsDown are in a long outage, and lastRecovery is the reading of clock when one last ended.
 	groupsDown, lastRecovery atomic.Int64
@@ -162,7 +160,6 @@ func newClient(o Options) *Client {
 		o.Dialer = (&net.Dialer{KeepAlive: keepAlive}).DialContext
 	}
 	c := &Client{options: o, busy: make(chan struct{}, 1)}
-	c.optionalDials = rate.NewLimiter(rate.Every(optionalDialGap), optionalDialBurst)
 	c.serverName.Store(new(string))
 	c.refused.last = map[login]refusedLogin{}
 	c.admission.maxCalls = int64(o.MaxCalls)

@@ -127,7 +127,7 @@ func (g *group) search() {
 
 // mayDialToAsk charges the budget if the leader may only be slow. Longer outages are paced by outage.go.
 func (g *group) mayDialToAsk() bool {
-	return g.failed != nil || g.outage.long() || g.client.spendDial(0)
+	return g.failed != nil || g.outage.long() || g.client.optionalDials.spend(0)
 }
 
 // whomToAsk begins with the follower that is next in line, goes round the others, and then picks a voter from

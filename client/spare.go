@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"example.com/muster/client/internal/coalesce"
@@ -35,9 +36,23 @@ type spare struct {
 	tendedAt time.Duration
 }
 
-// spendDial takes one dial from the budget, if that leaves at least so many.
-func (c *Client) spendDial(leave int) bool {
-	return c.optionalDials.Tokens() >= float64(leave+1) && c.optionalDials.Allow()
+// A dialBudget is a token bucket, kept as the time at which it will be full.
+type dialBudget struct {
+	mu     sync.Mutex
+	fullAt time.Duration
+}
+
+// spend takes a token, if that leaves at least so many.
+func (b *dialBudget) spend(leave int) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	now := clock()
+	next := max(b.fullAt, now) + optionalDialGap
+	if next-now > time.Duration(optionalDialBurst-leave)*optionalDialGap {
+		return false
+	}
+	b.fullAt = next
+	return true
 }
 
 // takeSpare returns the spare connection if it is to this voter, and otherwise nil.
@@ -131,7 +146,7 @@ func (g *group) tendSpare() bool {
 	}
 	followers, has := g.route.followers(), g.spareAddr()
 	lacks := len(followers) > 0 && has != followers[0]
-	if lacks && !g.client.spendDial(optionalDialBurst/2) {
+	if lacks && !g.client.optionalDials.spend(optionalDialBurst/2) {
 		return true
 	}
 	s.calls, s.tendedAt = 0, now
@@ -145,7 +160,7 @@ func (g *group) tendSpare() bool {
 // has the spare already is only asked for the route, in case an earlier one has a new address.
 func (g *group) openSpare(followers []string, has string) {
 	for i, addr := range followers {
-		if i > 0 && addr != has && !g.client.spendDial(optionalDialBurst/2) {
+		if i > 0 && addr != has && !g.client.optionalDials.spend(optionalDialBurst/2) {
 			return
 		}
 		ctx, cancel := context.WithTimeout(g.client.ctx, tendEvery)
