@@ -20,6 +20,9 @@ var recordMutants = []mutant{
 	{"record: the routing map's deeds ignored", "TestAnOldMapGivesNothingBackWhileTheTargetServesOutOfReach", []edit{
 		{"store/keyspace/merge.go", "groups), m.Routed", "groups), m.Routed[:0]"},
 	}},
+	{"record: a promiser hides its log", "TestAGroupIsHeardWhileItsVotersAwaitAFounding", []edit{
+		{"protocol/voter/operator.go", "nil || v.resigning ||", "nil || v.resigning || v.promiser() != nil ||"},
+	}},
 	{"record: a source that keeps no proof", "TestASourceProvesAMoveThatItsTargetAndTheFolderHaveLost", []edit{
 		{"store/session/move.go", "ms.deed, m.Deed)", "ms.deed, nil)"},
 	}},

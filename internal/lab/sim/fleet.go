@@ -218,6 +218,7 @@ func (f *Fleet) Settle() {
 			return slices.ContainsFunc(f.transits[w], func(t session.Transit) bool { return t.Stage == keyspace.Frozen })
 		})
 	})
+	f.Await("the last fault has struck the folder", func() bool { return !f.doomed })
 	f.unheard, f.tamper = nil, nil
 	for behind := f.Mend(); len(behind) > 0; behind = f.Mend() {
 		f.Require("only a group that has been lost is out of line", f.Groups[behind[0]].disasters > 0)

@@ -35,8 +35,7 @@ func RandomMoves(w *World) {
 		f.operate(folders[1], pick(f.rng, 100*ms, second))
 	}
 	if f.rng.chance(0.2) {
-		f.astray = true
-		f.After(f.rng.upTo(12*second), f.LoseFolder)
+		f.loseFolderAfter(f.rng.upTo(12 * second))
 	}
 	for _, m := range adversaries {
 		m.begin()

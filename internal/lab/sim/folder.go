@@ -32,6 +32,8 @@ type records struct {
 	*Folder
 	// astray is set once a folder has been lost or copied. Until then the one folder knows of every move.
 	astray bool
+	// doomed is set while the loss of the folder is still to come.
+	doomed bool
 	// ordered has every move that any folder has had.
 	ordered []keyspace.Move
 	// unheard are groups that no operator can reach.
@@ -59,6 +61,15 @@ func (f *Fleet) LoseFolder() {
 	f.note("operator", "fault: the folder is lost")
 	f.astray, f.ledger = true, keyspace.Ledger{Finished: keyspace.Even(f.hints.FirstGroups()).WithGroups(len(f.Groups))}
 	f.locks++
+}
+
+// loseFolderAfter plans a loss, which Settle waits for.
+func (f *Fleet) loseFolderAfter(d time.Duration) {
+	f.astray, f.doomed = true, true
+	f.After(d, func() {
+		f.LoseFolder()
+		f.doomed = false
+	})
 }
 
 // logPatience is how long an operator waits for the logs of a group that is not being recovered.

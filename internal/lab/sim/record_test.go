@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/muster/internal/protocol/message"
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/serve/courier"
 	"example.com/muster/internal/store/keyspace"
@@ -160,6 +161,24 @@ func TestALostFolderFindsAFrozenMove(t *testing.T) {
 		f.catch = nil
 		f.Mend()
 		kept()
+	})
+}
+
+func TestAGroupIsHeardWhileItsVotersAwaitAFounding(t *testing.T) {
+	recordScenario(t, 2, func(f *Fleet, _ func()) {
+		moveTo(f, 1)
+		target := f.Groups[1]
+		defer target.Catch(is[message.BeginEra]).Lift()
+		for _, p := range target.Processes() {
+			p.Restart()
+		}
+		f.AwaitNext("roll call: log reported")
+		var heard *keyspace.Holding
+		f.await("the logs are read", func(then func()) {
+			f.gather(true, nil, func(e *keyspace.Evidence) { heard = e.Holdings[1]; then() })
+		})
+		f.Require("the target is not silent", heard != nil)
+		f.Require("its logs have the session", !heard.Serving && heard.SessionsIn(ue) == 1)
 	})
 }
 

@@ -41,10 +41,11 @@ type Logged struct {
 }
 
 // LoggedHolding is Holding for a group that has no leader. It reads this process's whole log, as a founding would.
+// A promiser answers too: its promise has not changed its log, and it may wait for minutes if its disk has been slow.
 func (v *Voter) LoggedHolding(now time.Duration) (Logged, error) {
 	v.clock.Now = now
 	m := v.member()
-	if v.dir.Own == nil || v.resigning || v.promiser() != nil || m != nil && (m.hasLeader() || m.writer.installing()) {
+	if v.dir.Own == nil || v.resigning || m != nil && (m.hasLeader() || m.writer.installing()) {
 		return Logged{}, errBusy
 	}
 	found, err := v.dir.CheckAndScan()
