@@ -1,0 +1,58 @@
+#!/bin/bash
+# Runs a fleet on loopback hosts, each with its own folder and its own `muster up`. It prints the CPU that all of
+# them use when idle, and then how long a new user takes to be admitted by every voter. Needs python3.
+#
+#     tools/measure/hosts.sh MUSTER [GROUPS [HOSTS]]
+#
+# A build from before bundles gets a copy of the folder on each host, and only its CPU is measured.
+set -euo pipefail
+muster=$(realpath "$1") groups=${2:-400} hosts=$(seq -f 127.0.1.%g "${3:-200}")
+root=$(mktemp -d)
+trap 'kill $(jobs -p); wait; rm -rf "$root"' EXIT
+cd "$root"
+
+"$muster" init --groups "$groups" --hosts "$(paste -sd, <<<"$hosts")" >/dev/null
+for host in $hosts; do
+	if [ -d fleet/hosts ]; then
+		"$muster" up --dir "$host" --join "fleet/hosts/$host.join" >/dev/null &
+	else
+		cp -al fleet "$host"
+		"$muster" up --dir "$host" --host "$host" >/dev/null &
+	fi
+done
+"$muster" form >/dev/null
+echo "formed after $SECONDS s"
+sleep "${SETTLE:-15}"
+
+python3 - "$muster" $(jobs -p) <<'END'
+import glob, os, re, socket, subprocess, sys, time
+
+muster, ups = sys.argv[1], sys.argv[2:]
+voters = [pid for up in ups for path in glob.glob(f"/proc/{up}/task/*/children") for pid in open(path).read().split()]
+
+def cpu_seconds(pids):
+    return sum(time.clock_gettime(~int(pid) << 3 | 2) for pid in pids)  # as clock_getcpuclockid(3) would name it
+
+began, before = time.monotonic(), (cpu_seconds(voters), cpu_seconds(ups))
+time.sleep(10)
+took, after = time.monotonic() - began, (cpu_seconds(voters), cpu_seconds(ups))
+cores = [(a - b) / took for a, b in zip(after, before)]
+print(f"idle: {len(voters)} voters {cores[0]:.2f} cores, {len(ups)} hosts' up {cores[1]:.2f}, in all {sum(cores):.2f}")
+if not os.path.isdir("fleet/hosts"):
+    sys.exit()
+
+def admits(addr, user, password):
+    with socket.create_connection(addr.split(":")) as s:
+        s.sendall(f"AUTH {user} {password}\r\n".encode())
+        return s.recv(256).startswith(b"+OK")
+
+addrs = set(re.findall(r"127\.0\.1\.\d+:\d+", open("fleet/fleet.toml").read()))
+began = time.monotonic()
+password = subprocess.check_output([muster, "user", "add", "smf", "--role", "write"], text=True).split()[-1]
+returned = time.monotonic() - began
+for addr in addrs:
+    while not admits(addr, "smf", password):
+        time.sleep(0.05)
+print(f"user add returned after {returned:.1f} s; all {len(addrs)} voters admitted it by {time.monotonic() - began:.1f} s")
+assert not admits(addr, "smf", "wrong")
+END
