@@ -12,6 +12,8 @@ trap 'kill $(jobs -p); wait; rm -rf "$root"' EXIT
 cd "$root"
 
 "$muster" init --groups "$groups" --hosts "$(paste -sd, <<<"$hosts")" >/dev/null
+"$muster" form --timeout 5m >/dev/null &
+form=$!
 for host in $hosts; do
 	if [ -d fleet/hosts ]; then
 		"$muster" up --dir "$host" --join "fleet/hosts/$host.join" >/dev/null &
@@ -19,8 +21,9 @@ for host in $hosts; do
 		cp -al fleet "$host"
 		"$muster" up --dir "$host" --host "$host" >/dev/null &
 	fi
+	sleep 0.12 # voters that wait for their group cost more than those that serve
 done
-"$muster" form >/dev/null
+wait $form
 echo "formed after $SECONDS s"
 sleep "${SETTLE:-15}"
 
@@ -33,11 +36,12 @@ voters = [pid for up in ups for path in glob.glob(f"/proc/{up}/task/*/children")
 def cpu_seconds(pids):
     return sum(time.clock_gettime(~int(pid) << 3 | 2) for pid in pids)  # as clock_getcpuclockid(3) would name it
 
-began, before = time.monotonic(), (cpu_seconds(voters), cpu_seconds(ups))
-time.sleep(10)
-took, after = time.monotonic() - began, (cpu_seconds(voters), cpu_seconds(ups))
-cores = [(a - b) / took for a, b in zip(after, before)]
-print(f"idle: {len(voters)} voters {cores[0]:.2f} cores, {len(ups)} hosts' up {cores[1]:.2f}, in all {sum(cores):.2f}")
+for _ in range(3):
+    began, before = time.monotonic(), (cpu_seconds(voters), cpu_seconds(ups))
+    time.sleep(5)
+    took, after = time.monotonic() - began, (cpu_seconds(voters), cpu_seconds(ups))
+    cores = [(a - b) / took for a, b in zip(after, before)]
+    print(f"idle: {len(voters)} voters {cores[0]:.2f} cores, {len(ups)} hosts' up {cores[1]:.2f}, in all {sum(cores):.2f}")
 if not os.path.isdir("fleet/hosts"):
     sys.exit()
 
@@ -47,12 +51,13 @@ def admits(addr, user, password):
         return s.recv(256).startswith(b"+OK")
 
 addrs = set(re.findall(r"127\.0\.1\.\d+:\d+", open("fleet/fleet.toml").read()))
-began = time.monotonic()
-password = subprocess.check_output([muster, "user", "add", "smf", "--role", "write"], text=True).split()[-1]
-returned = time.monotonic() - began
-for addr in addrs:
-    while not admits(addr, "smf", password):
-        time.sleep(0.05)
-print(f"user add returned after {returned:.1f} s; all {len(addrs)} voters admitted it by {time.monotonic() - began:.1f} s")
-assert not admits(addr, "smf", "wrong")
+for user in "amf", "smf", "upf":
+    began = time.monotonic()
+    password = subprocess.check_output([muster, "user", "add", user, "--role", "write"], text=True).split()[-1]
+    returned = time.monotonic() - began
+    for addr in addrs:
+        while not admits(addr, user, password):
+            time.sleep(0.05)
+    print(f"user add took {returned:.1f} s; all {len(addrs)} voters admitted it by {time.monotonic() - began:.1f} s")
+assert not admits(addr, user, "wrong")
 END

@@ -15,7 +15,7 @@ import (
 type idleCmd struct {
 	Aliases   int           `default:"1000" help:"For each group, all in use."`
 	Consumers int           `default:"200" help:"Clients that consume expiry events from every group, under one name."`
-	Settle    time.Duration `default:"15s" help:"Before the last reading."`
+	Settle    time.Duration `default:"12s" help:"Before each reading."`
 	Duration  time.Duration `default:"10s" help:"For each reading of the voters' CPU."`
 }
 
@@ -25,20 +25,11 @@ func (c *idleCmd) Run(l *lab) error {
 	l.Must(err)
 	defer writer.Close()
 	l.Must(writer.Subscribe(ctx, "idle"))
-	l.sleep(warmup)
+	l.sleep(c.Settle)
 	empty := l.voterCores(c.Duration / 2)
 
 	fmt.Fprintf(l.progress, "%s empty: %.2f cores\n", time.Now().Format(time.TimeOnly), empty)
-	var creating errgroup.Group
-	creating.SetLimit(8192)
-	for i := range c.Aliases * l.Groups {
-		creating.Go(func() error {
-			alias := client.Alias(fmt.Sprint("ip:", i))
-			_, err := client.Bytes(writer).Create(ctx, fmt.Sprint("ue:", i), "smf", nil, alias, client.TTL(time.Hour))
-			return err
-		})
-	}
-	l.Must(creating.Wait())
+	l.Must(c.create(l, writer))
 	fmt.Fprintln(l.progress, time.Now().Format(time.TimeOnly), "the sessions are created")
 	for left := c.Consumers; left > 0; left -= consumersPerProcess {
 		defer l.startSelf(consumersEnv+"="+l.Config.Dir, fmt.Sprint(min(left, consumersPerProcess))).Kill()
@@ -47,6 +38,40 @@ func (c *idleCmd) Run(l *lab) error {
 	l.sleep(c.Settle)
 	fmt.Printf("empty: %.2f cores; with aliases and consumers: %.2f cores\n", empty, l.voterCores(c.Duration))
 	return nil
+}
+
+// fanOut is how many groups have the sessions of one group's aliases. It is more than a sweeper watches.
+const fanOut = 20
+
+// create fills one group with aliases after another. To have every group of 400 busy at once would take over 32 cores.
+func (c *idleCmd) create(l *lab, writer *client.Client) error {
+	newKey, newAlias := l.namer("ue:"), l.namer("ip:")
+	var creating errgroup.Group
+	creating.SetLimit(2048)
+	for i := range c.Aliases * l.Groups {
+		group := i / c.Aliases
+		key, alias := newKey((group+1+i%fanOut)%l.Groups), client.Alias(newAlias(group))
+		creating.Go(func() error {
+			_, err := client.Bytes(writer).Create(l.Ctx, key, "smf", nil, alias, client.TTL(time.Hour))
+			return err
+		})
+	}
+	return creating.Wait()
+}
+
+// namer returns a source of new names, each in the group that is asked for.
+func (l *lab) namer(prefix string) func(group int) string {
+	space, unused, next := l.Config.Keyspace(), make([][]string, l.Groups), 0
+	return func(group int) string {
+		for ; len(unused[group]) == 0; next++ {
+			name := prefix + strconv.Itoa(next)
+			owner := space.OwnerOfKey([]byte(name))
+			unused[owner] = append(unused[owner], name)
+		}
+		name := unused[group][0]
+		unused[group] = unused[group][1:]
+		return name
+	}
 }
 
 // consumersEnv names the fleet's folder to a process that is to run consumers. One could not open enough files for all.
