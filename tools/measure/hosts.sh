@@ -12,20 +12,21 @@ trap 'kill $(jobs -p); wait; rm -rf "$root"' EXIT
 cd "$root"
 
 "$muster" init --groups "$groups" --hosts "$(paste -sd, <<<"$hosts")" >/dev/null
+cp -a fleet unformed
 "$muster" form --timeout 5m >/dev/null &
 form=$!
 for host in $hosts; do
 	if [ -d fleet/hosts ]; then
 		"$muster" up --dir "$host" --join "fleet/hosts/$host.join" >/dev/null &
 	else
-		cp -al fleet "$host"
+		cp -al unformed "$host"
 		"$muster" up --dir "$host" --host "$host" >/dev/null &
 	fi
 	sleep 0.12 # voters that wait for their group cost more than those that serve
 done
 wait $form
 echo "formed after $SECONDS s"
-sleep "${SETTLE:-15}"
+sleep "${SETTLE:-35}"
 
 python3 - "$muster" $(jobs -p) <<'END'
 import glob, os, re, socket, subprocess, sys, time
@@ -41,7 +42,7 @@ for _ in range(3):
     time.sleep(5)
     took, after = time.monotonic() - began, (cpu_seconds(voters), cpu_seconds(ups))
     cores = [(a - b) / took for a, b in zip(after, before)]
-    print(f"idle: {len(voters)} voters {cores[0]:.2f} cores, {len(ups)} hosts' up {cores[1]:.2f}, in all {sum(cores):.2f}")
+    print(f"idle: {len(voters)} voters {cores[0]:.3f} cores, {len(ups)} hosts' up {cores[1]:.3f}, in all {sum(cores):.2f}")
 if not os.path.isdir("fleet/hosts"):
     sys.exit()
 

@@ -3,7 +3,9 @@ package main
 import (
 	"context"
 	"fmt"
+	"os"
 	"strconv"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -17,6 +19,7 @@ type idleCmd struct {
 	Consumers int           `default:"200" help:"Clients that consume expiry events from every group, under one name."`
 	Settle    time.Duration `default:"12s" help:"Before each reading."`
 	Duration  time.Duration `default:"10s" help:"For each reading of the voters' CPU."`
+	Readings  int           `default:"3" help:"With the consumers, one after another."`
 }
 
 func (c *idleCmd) Run(l *lab) error {
@@ -31,12 +34,21 @@ func (c *idleCmd) Run(l *lab) error {
 	fmt.Fprintf(l.progress, "%s empty: %.2f cores\n", time.Now().Format(time.TimeOnly), empty)
 	l.Must(c.create(l, writer))
 	fmt.Fprintln(l.progress, time.Now().Format(time.TimeOnly), "the sessions are created")
-	for left := c.Consumers; left > 0; left -= consumersPerProcess {
-		defer l.startSelf(consumersEnv+"="+l.Config.Dir, fmt.Sprint(min(left, consumersPerProcess))).Kill()
+	processes := make([]*os.Process, (c.Consumers+consumersPerProcess-1)/consumersPerProcess)
+	var connecting sync.WaitGroup
+	for i := range processes {
+		count := min(c.Consumers-i*consumersPerProcess, consumersPerProcess)
+		connecting.Go(func() { processes[i] = l.startSelf(consumersEnv+"="+l.Config.Dir, strconv.Itoa(count)) })
+	}
+	connecting.Wait()
+	for _, p := range processes {
+		defer p.Kill()
 	}
 	fmt.Fprintln(l.progress, time.Now().Format(time.TimeOnly), "the consumers are connected")
 	l.sleep(c.Settle)
-	fmt.Printf("empty: %.2f cores; with aliases and consumers: %.2f cores\n", empty, l.voterCores(c.Duration))
+	for range c.Readings {
+		fmt.Printf("empty: %.2f cores; with aliases and consumers: %.2f cores\n", empty, l.voterCores(c.Duration))
+	}
 	return nil
 }
 
