@@ -30,6 +30,7 @@ sleep "${SETTLE:-35}"
 
 python3 - "$muster" $(jobs -p) <<'END'
 import glob, os, re, socket, subprocess, sys, time
+from concurrent.futures import ThreadPoolExecutor
 
 muster, ups = sys.argv[1], sys.argv[2:]
 voters = [pid for up in ups for path in glob.glob(f"/proc/{up}/task/*/children") for pid in open(path).read().split()]
@@ -51,14 +52,16 @@ def admits(addr, user, password):
         s.sendall(f"AUTH {user} {password}\r\n".encode())
         return s.recv(256).startswith(b"+OK")
 
+def await_admission(addr):
+    while not admits(addr, user, password):
+        time.sleep(0.05)
+
 addrs = set(re.findall(r"127\.0\.1\.\d+:\d+", open("fleet/fleet.toml").read()))
 for user in "amf", "smf", "upf":
     began = time.monotonic()
     password = subprocess.check_output([muster, "user", "add", user, "--role", "write"], text=True).split()[-1]
     returned = time.monotonic() - began
-    for addr in addrs:
-        while not admits(addr, user, password):
-            time.sleep(0.05)
+    list(ThreadPoolExecutor(16).map(await_admission, addrs))
     print(f"user add took {returned:.1f} s; all {len(addrs)} voters admitted it by {time.monotonic() - began:.1f} s")
-assert not admits(addr, user, "wrong")
+assert not admits(min(addrs), user, "wrong")
 END
