@@ -113,7 +113,7 @@ One file for each key decision: the problem, the options with their numbers, the
 | [simulator](simulator.md) | the production code under 100,000 seeds, and what random search misses |
 | [pinning](pinning.md) | golden formats, trace digests, and tying an acknowledgement to the real sync |
 | [drills](drills.md) | faults under load, and judging the record |
-| [audit](audit.md) | attacking the promises from outside, and the earlier runs |
+| [audit](audit.md) | attacking the promises from outside, and how the audit was itself tested |
 | [shipped](shipped.md) | running the image and the systemd unit with no registry, and what that found |
 | [changed-tests](changed-tests.md) | a review of every test that was changed along with its code, and which had been eased |
 | [crowded-tests](crowded-tests.md) | tests that failed on a crowded machine, how they were found, and elections that did not end |
@@ -133,7 +133,7 @@ One file for each key decision: the problem, the options with their numbers, the
 | [earlier-benchmarks](runs/earlier-benchmarks.md), [one-machine](runs/one-machine.md) | later runs on one machine |
 | [scale-first-release](runs/scale-first-release.md) | the first release on several machines, and with 2,000 voters on one |
 | [proxy](runs/proxy.md) | the delay that the proxy adds, its throughput, and real programs on it |
-| [drills](runs/drills.md), [simulator](runs/simulator.md) | earlier drills and searches |
+| [drills](runs/drills.md), [simulator](runs/simulator.md), [audits](runs/audits.md) | earlier drills, searches and audits |
 
 ## Older words
 An entry keeps the words of the day on which it was written. The code and the documents now use those on the right.

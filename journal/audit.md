@@ -1,6 +1,6 @@
 # Auditing the promises from outside
 
-[docs/evidence/audit.md](../docs/evidence/audit.md) has the method and the current results. This is how it came to cover resizes, backups, rollbacks, upgrades and the Go client, and the runs before that.
+[docs/evidence/audit.md](../docs/evidence/audit.md) has the method and the current results. This is how it came to cover resizes, backups, rollbacks, upgrades and the Go client, and then hosts and splices. [The earlier runs](runs/audits.md) are logged apart.
 
 ## Choices
 
@@ -67,71 +67,31 @@ These were tried later, on the sparse fleet alone (`-fleets sparse`).
 The sparse fleet probably misses that last one because the Go client sends a refused write again with the same `ID` and value, which hides the false refusal.
 Even in the other fleet no session write of the pipelines exposed it, so that check rests on the clients that always have a write in flight.
 
-## The first release
+## Where the later features meet
 
-Up to `368a6e6` the audit had two fleets, fixed addresses and only its own clients, at 15,000 operations a second for each group.
+The audit held on `d6f7495` as it was, in 6,082,650 operations under 105 faults. But it started every voter itself, from one folder, so it could not meet a bundle, a relocation or `muster up`.
+It also never made the Go client take a detour, and no alias of its own lived long enough for a sweep to pass over it.
 
-### Every run
+| added | why in this way |
+|---|---|
+| the hosted fleet | Machines run `muster up` from a join file, so the faults hit a whole folder, bundle included. A removed machine comes back on an old snapshot, and stays running. The clients and the checker are the same |
+| its backups, from a second folder | From the first, five of six failed on the lock of a resize or a removal, and so never overlapped one |
+| an address of their own for the Go clients | The firewall can then hide a leader from them alone, while the audit's clients watch what it does |
+| the spliced fleet | It has the shortest window of IDs, 30 s. The other fleets repeat writes for two minutes, and so cannot |
+| one writer for each hash and list | It knows every reply beforehand, so `ONCE` needs no checker |
+| a second consumer, for the Go client | What the audit's own consumer reads is checked against the writes, and is then what the Go clients must have been given |
 
-On a 32-vCPU Xeon 2.3 GHz virtual machine, shared with other work.
-
-| commit | options | data on | faults | operations | result |
-|---|---|---|---|---|---|
-| before `85cf0b3` | `-duration 30s` | tmpfs | 16 | 2,756,484 | **a leader crashed** |
-| `4f83411` | seed 1, 180 s | tmpfs | 88 | 7,772,999 | held |
-| `4f83411`, `c8758f6` | seed 2, 100 s, only storms, overload and full disks | tmpfs | 60 | 6,795,272 | held |
-| `5c5110c` | seed 3, 180 s, beside 2,000 other voters | ext4 | 56 | 4,088,921 | held; one return to five voters took 37 s |
-| `2e23ae7` | `-seed 4 -rate 4000`, a `-race` binary | tmpfs | 37 | 1,334,951 | **three groups stayed down** |
-| the fix in `3925eb9` | the same | tmpfs | 53 | 1,873,422 | held; no data race |
-| `3925eb9` | none | ext4 | 78 | 6,643,505 | held; the longest return took 9 s |
-| `350a30b` | none | ext4 | 84 | 6,990,734 | held; the longest return took 10 s |
-| `350a30b` | `-seed 5` | ext4 | 78 | 7,608,850 | held; the longest return took 10 s |
-| `f011d0e` | `-seed 9`, only the closing faults | tmpfs | 32 | 4,101,613 | held; 9 s |
-| `368a6e6` | none | ext4 | 108 | 11,204,011 | held; 9 s |
-| `368a6e6` | `-seed 6 -duration 480s` | ext4 | 218 | 25,894,518 | held; 14 s |
-| `368a6e6` | `-seed 5` | ext4 | 105 | 12,484,674 | held; 11 s |
-| `368a6e6` | `-seed 7 -duration 240s -only 'one or two\|annex'` | ext4 | 186 | 13,089,808 | held; 11 s |
-| `368a6e6` | `-seed 8 -duration 200s`, those and all the closing faults | ext4 | 175 | 13,981,060 | held; 9 s |
-
-`368a6e6` has the last change to the store. Its runs, like those of `350a30b`, were made by someone who had written none of Muster, most of them beside the
-[drills](runs/drills.md) and the [simulator](../docs/evidence/simulator.md#what-has-been-run). Log time stands still in an outage, so the default run may end before it sees
-an `ID` forgotten. Seeds 7 and 8 have mild faults for that reason: log time keeps up, and 11,425 were seen forgotten, none too soon.
-
-### Found and fixed
-
-| finding | fix | test |
-|---|---|---|
-| After a one-way cut, the leader joined 16 MiB of appends for a lagging voter into one message, and panicked. A review found it at the same time | `85cf0b3` bounds the message | `sim.TestAVoterThatIsFarBehindIsSentItsEntriesInPieces` |
-| After a restart of all five, a voter whose log took seconds to read was called absent for over a minute, and `recover` could not see it. This broke promise 4. The race detector made it slow, as a large store would | `3925eb9`: waiting surveys share one reading, and late answers lengthen every wait | `sim.TestARollCallWaitsForAVoterWhoseLogIsSlowToRead` |
-| The simulator's random runs would have excused a roll call that no operator had ordered in a manual fleet, if three slots were unsound | the referee fails any such roll call | `sim.TestRandom` |
-
-The last came from reading the simulator's referee and the changes made to existing fault tests, up to `a4742c3`. No other change made a
-check weaker. The search that replaced Porcupine in the simulator accepts a history only by building a legal order for it.
-
-Two later changes were read too. `a245d2f` let three tests of `internal/serve/server` try again after an election, which also excused a wrong answer
-given just before one; that now fails the test at once. `5f072bd` lengthened the example SMF's lease, and left its test's checks and deadline as they
-were. But the SMF now reads its way past addresses in use, so that test meets a refused alias only in a race.
-
-So was every change to a test from `57386da` to `368a6e6`, and none weakens a check of the promises. `2c64f85` lets the referee accept an answer that an older era
-gives late, but only once the entry is found on the founder's disk and on three slots; before, it checked nothing about such entries. `62d5d3a` dropped two
-tests of a rule that was withdrawn, that a fork needs two witnesses. The earlier tests of forks are unchanged. Two bounds outside the fault tests were raised
-with what they measure: disk use in `storage.TestDiskUseIsBounded` by the size of its reply segments, and the size of the index of replies by its least size.
-
-### Broken binaries then
-
-Eight broken binaries were also given to it, with `-muster`:
+One build had four rules broken, and each new check failed in a run of 35 s:
 
 | breakage | caught as |
 |---|---|
-| a roll call founds from the worst log | 4,944 breaches of promise 1 |
-| silence is taken for death | 8,109 of promise 3, and 18,221 of promise 5 |
-| readiness is cached | 299 ready answers from a minority |
-| snapshots forget `ID`s | 22 repeats with a second effect |
-| the replies in reply segments are dropped on loading | 6,063 repeats with the wrong reply |
-| log time jumps a second at each election | 1,195 early expiries |
-| a read needs no round | 138 of promise 2, and 184 answers from a minority |
-| a proposed write is told `TRYAGAIN` | 382 refused writes that had been applied |
+| `ONCE RPUSH` loses its ID | 1,416 wrong replies of 3,067 |
+| the sweeper revokes what is carried | 87 of 228 held aliases lost |
+| a consumer acknowledges first, and drops one page in twenty | 128 events of 1,945 never given |
+| a spliced connection is read for an hour | the one increment was applied twice |
 
-The last two got through at first. Under heavy load a stale read queues behind a write that cannot commit, and a cut-off leader's writes
-seldom reach anyone. So the audit gained a group with no TTLs, a leader that has only reads to answer, and a deaf leader.
+The runs found only a misleading error. The two real bugs came from reading with the question "what was planned before this, and is published after it?", and "who else has this right?".
+A shrink planned its `fleet.toml` minutes before it published it. The first fix only made the shrink look again; but `host add` had the same gap, so any rewrite of the file now fails if the file has changed since it was read.
 
+Two things are left. A `resize` that waits for a dead host holds the folder's lock, so `host remove --gone` must wait until someone stops it; the error says which process that is.
+And a resize of 9 MiB took 135 s on eight overloaded cores, with its groups under faults, where its plan said "at least 3s".

@@ -186,7 +186,7 @@ Each has a regression test.
 - The simulator's own check rejected a correct history. A create that was repeated after its ID was forgotten counts as unanswered, but the check still used the repeat's status, and so did not let the earlier session expire before it. Found by `sim.TestRandomWithTightLimits`; `sim.TestAReplyThatSaysNothingOfTheFirstAttemptIsIgnored`.
 - The rule that drops entries after two minutes also dropped those that followed a snapshot which a follower was still storing. If that took over two minutes in a small group, the follower was sent snapshots for ever, and was seldom ready. Found by review; `sim.TestOneSnapshotIsEnoughHoweverLongItTakesToStore`.
 - `server.Run` could return while another goroutine was still closing its UDP socket, so a test that restarts a voter inside one process could find the port in use. That was seen once, on a crowded machine. The cause was found by reading: 1,000 restarts did not show it again, so it has no test.
-- A founder that was elected and then handed over to the preferred voter stopped sending the founding. A promiser that had not yet received all of it waited out its timeout, and joined as a learner 11 s after a power cut. Found in [the power cuts](../docs/evidence/audit.md#power-cuts); `sim.TestAFounderThatStopsLeadingStillSendsTheFounding`.
+- A founder that was elected and then handed over to the preferred voter stopped sending the founding. A promiser that had not yet received all of it waited out its timeout, and joined as a learner 11 s after a power cut. Found in [the power cuts](runs/audits.md#power-cuts); `sim.TestAFounderThatStopsLeadingStillSendsTheFounding`.
 - A voter that started or installed a snapshot synced every reply segment before it acknowledged anything. On a slow disk and under load, the leader had dropped its log by then, and sent one snapshot after another. That first snapshot is now one file. Found by `sim.TestRandomMoves`, whose segments hold 16 replies; `sim.TestInstallingASnapshotTakesFewSyncsHoweverManyRepliesItHas`.
 - A promiser that had missed its founding, and shared an address with a learner, started from the learner's snapshot. Its Raft term was then older than its last entry. An invariant caught that before anything followed from it. Found by `sim.TestRandom`; `sim.TestAPromiserThatGetsALaterSnapshotTakesItsTerm`.
 - Two stalled syncs in a row still left a voter without a leader believing its disk to be slow. Such a voter now syncs again every so often, and drops a survey whose timeouts rested on the stall. Found by `sim.TestRandomWithTightLimits`; `sim.TestTwoStalledSyncsDoNotDelayTheLatch`.

@@ -74,7 +74,7 @@ The journal has [the earlier runs](scale-faults.md), better and worse, and [what
 ## Power cuts
 
 At 13e50c6, two fleets of five four-core virtual machines lost power 48 times under load. Each cut discarded whatever had not been synced, and the voters were started again 3 s later.
-Each fleet was offered 20,000 calls a second, half of them writes, with TLS. [The audit](../../docs/evidence/audit.md#power-cuts) has the method and the checks: **no write was lost and no answer was wrong.**
+Each fleet was offered 20,000 calls a second, half of them writes, with TLS. [The audit](audits.md#power-cuts) has the method and the checks: **no write was lost and no answer was wrong.**
 
 | machines cut, of five | times | what clients saw |
 |---|---|---|
@@ -92,7 +92,7 @@ A machine's voters were all ready 1.5 to 11.5 s after their start, and up to 21 
 The picture is the second run of the four-group fleet. Between cuts its write p99 was 14 to 20 ms in most seconds, which misses 15 ms. These are not runs for speed: each group had
 5,000 calls a second and a recorder besides, the disks were loop devices, and no bare round trip was measured. The median machine was about half busy.
 
-**The cuts were [repeated](../../docs/evidence/audit.md#the-cuts-repeated) after restarts and catching up had changed**, with 22 cuts of a four-group fleet under the same load. Again nothing was lost and no answer was wrong.
+**The cuts were [repeated](audits.md#the-cuts-repeated) after restarts and catching up had changed**, with 22 cuts of a four-group fleet under the same load. Again nothing was lost and no answer was wrong.
 
 | commit | cuts | a machine's voters were all ready after | longest gap in writes, counting the time without power | write p99 in the second of a cut that left a majority |
 |---|---|---|---|---|
