@@ -90,8 +90,11 @@ One build had four rules broken, and each new check failed in a run of 35 s:
 | a consumer acknowledges first, and drops one page in twenty | 128 events of 1,945 never given |
 | a spliced connection is read for an hour | the one increment was applied twice |
 
-The runs found only a misleading error. The two real bugs came from reading with the question "what was planned before this, and is published after it?", and "who else has this right?".
+The first runs found only a misleading error. Two bugs came from reading with the question "what was planned before this, and is published after it?", and "who else has this right?".
 A shrink planned its `fleet.toml` minutes before it published it. The first fix only made the shrink look again; but `host add` had the same gap, so any rewrite of the file now fails if the file has changed since it was read.
 
-Two things are left. A `resize` that waits for a dead host holds the folder's lock, so `host remove --gone` must wait until someone stops it; the error says which process that is.
-And a resize of 9 MiB took 135 s on eight overloaded cores, with its groups under faults, where its plan said "at least 3s".
+A wrong guess: an early run showed a `resize` that waited for a dead host while it held the folder's lock, which `host remove --gone` needs. That looked harmless, since the error names the process to stop.
+Seed 19 then failed on it, with a slot vacant for over a minute. A mover already gave way if a group had latched. Now any wait of over 15 s does, if another command wants the lock.
+The price is that a scheduled backup can end a resize which is stuck, and that must then be run again.
+
+One thing is left. A resize of 9 MiB took 135 s on eight overloaded cores, with its groups under faults, where its plan said "at least 3s".

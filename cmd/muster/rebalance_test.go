@@ -343,6 +343,26 @@ func TestAShrinkKeepsTheZoneOfAHostThatWasAddedMeanwhile(t *testing.T) {
 	}
 }
 
+func TestAResizeThatWaitsForADeadHostGivesWayToItsRemoval(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, 2, 6)
+	dead := s.add(6)
+	hosts := strings.Join([]string{hostName(0), hostName(1), hostName(2), hostName(4), dead}, ",")
+	grow := startDaemon(t, s.Fleet, "resize", "--dir", s.Config.Dir, "--groups", "3", "--hosts", hosts)
+	grow.await("waiting for the new groups")
+	s.Await("the dead host's slot has a new home", func() error {
+		_, err := s.Run("host", "remove", dead, "--gone") // it renews no key while the new group is unformed
+		if len(s.reload().AddrsByHost()[dead]) == 0 {
+			return nil
+		}
+		return err
+	})
+	grow.await("giving way to another command")
+	_ = grow.Wait()
+	s.MustRun("resize", "--groups", "3")
+	s.host("remove", dead, "--gone")
+}
+
 func TestAResizeSaysHowToFinishAVotersMoveFirst(t *testing.T) {
 	t.Parallel()
 	s := startSite(t, 2, 5)

@@ -32,7 +32,7 @@ type Mover struct {
 	// Say is told of progress, and of what is being waited for. Calls may be concurrent.
 	Say func(format string, args ...any)
 
-	gaveWay atomic.Pointer[permanentError] // see checkLatches
+	gaveWay atomic.Pointer[permanentError] // see giveWay
 
 	mu     sync.Mutex // guards record, and orders the writes of it
 	record *fleet.Moves
@@ -54,6 +54,9 @@ func (m *Mover) until(ctx context.Context, what string, attempt func(context.Con
 		err := attempt(bounded)
 		if _, final := errors.AsType[permanentError](err); err == nil || final {
 			return err
+		}
+		if time.Since(began) > giveWayAfter {
+			m.giveWay(err)
 		}
 		if gaveWay := m.gaveWay.Load(); gaveWay != nil {
 			return *gaveWay
@@ -200,10 +203,19 @@ func (m *Mover) checkLatches(groups []*Group) error {
 		return nil
 	}
 	err := fmt.Errorf("group %d needs its voters back, or `%s`", groups[i].Number, m.Command("recover", "--group %d", groups[i].Number))
-	if m.fleet.LockIsWanted() {
-		m.gaveWay.Store(&permanentError{fmt.Errorf("giving way to another command, since %w", err)})
-	}
+	m.giveWay(err)
 	return err
+}
+
+// giveWayAfter is longer than a voter's restart. A longer wait may be for a dead host, and
+// `muster host remove --gone`, which would end it, needs the folder's lock.
+const giveWayAfter = 15 * time.Second
+
+// giveWay ends all the Mover's waits, if another command is waiting for the folder's lock.
+func (m *Mover) giveWay(why error) {
+	if m.fleet.LockIsWanted() {
+		m.gaveWay.Store(&permanentError{fmt.Errorf("giving way to another command, since %w", why)})
+	}
 }
 
 // awaitLayouts waits until every voter that answers knows all the groups, so that none is sent a route that it must skip.
