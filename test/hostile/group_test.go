@@ -124,14 +124,16 @@ type outcome struct {
 
 // suffer runs an attack until it has lasted for some time, and the bystander has made some writes.
 func (g *group) suffer(prepare func(*client) *attack, least time.Duration, count int) (o outcome) {
-	bystander := g.dial()
-	if number(bystander.must("INFO", "memory"), "used_memory:") > storeMiB<<20/2 {
-		bystander.Close()
+	inspector := g.dial()
+	used := number(inspector.must("INFO", "memory"), "used_memory:")
+	inspector.Close()
+	if used > storeMiB<<20/2 {
 		g.boot()
-		bystander = g.dial()
 	}
-	defer bystander.Close()
+	// Counting begins before the leader is found, so that no election can depose it uncounted.
 	elections, stall := g.elections(), g.watchMachine()
+	bystander := g.dial()
+	defer bystander.Close()
 	defer func() {
 		if err := asSetback(recover()); err != nil {
 			o.err = errors.Join(o.err, err)
