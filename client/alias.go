@@ -35,6 +35,10 @@ func (s *Store[T]) Lookup(ctx context.Context, alias string) (Session[T], error)
 	}()
 	// No two sessions carry one alias, so finding it on a guessed one settles the
 	// matter. The alias is resolved meanwhile, so that a wrong guess costs no time.
+	noGuess := resolved
+	if len(guessed) > 0 {
+		noGuess = nil // a guess that is at hand is tried, even if resolving has already failed
+	}
 	select {
 	case guess := <-guessed:
 		tried <- guess
@@ -43,7 +47,7 @@ func (s *Store[T]) Lookup(ctx context.Context, alias string) (Session[T], error)
 			return found, err
 		}
 		<-resolved
-	case <-resolved:
+	case <-noGuess:
 	}
 	if err != nil {
 		return Session[T]{}, c.losses.report(err)

@@ -261,3 +261,4 @@ Each has a regression test.
 - With any voter's credentials, `ONCE id SESSION.REVOKE` stored a reply under any key of any group. That took memory, and made the key's owner get `ERR` for that ID. Found by reading, for [the audit](audit.md); `frontend.TestAnotherGroupsVoterCannotStoreAReplyWithOnce`.
 - A voter that had promised to a roll call refused to show its log to `recover` and `restore`, so its whole group counted as silent. After one very slow read of its disk it waited 203 s for a founding that never came, and for that long no other group could be recovered without the risk of a second owner. Found by seed 7004451 of `sim.TestRandomMoves`; `sim.TestAGroupIsHeardWhileItsVotersAwaitAFounding`.
 - A resize that waited for a dead host kept the folder's lock, which `host remove --gone` needs, so a group stayed at four voters. A wait of over 15 s now gives way. Found by `go run ./tools/audit -seed 19`; `muster.TestAResizeThatWaitsForADeadHostGivesWayToItsRemoval`.
+- `Lookup` could fail with the error of resolving an alias, without trying the right guess that it had. Found under the race detector on a crowded machine; `client.TestAWrongGuessOfAnAliasIsNeverTheAnswer`.
