@@ -133,6 +133,7 @@ One file for each key decision: the problem, the options with their numbers, the
 | [earlier-benchmarks](runs/earlier-benchmarks.md), [one-machine](runs/one-machine.md) | later runs on one machine |
 | [scale-first-release](runs/scale-first-release.md) | the first release on several machines, and with 2,000 voters on one |
 | [proxy](runs/proxy.md) | the delay that the proxy adds, its throughput, and real programs on it |
+| [data](runs/data) | the files that those runs produced |
 | [drills](runs/drills.md), [simulator](runs/simulator.md), [audits](runs/audits.md) | earlier drills, searches and audits |
 
 ## Older words
