@@ -91,7 +91,7 @@ Each has a regression test.
 - Slabs were given back only when wholly empty, and indexes never shrank, so voters with 13 MiB in use held 1.1 GiB. Found by an outside trial; `session.TestRealMemoryFollowsTheAccountThroughFragmentation`, `test.TestVotersStayWithinTheMemoryFormula`.
 - Under a cgroup limit lower than `max_store_mib`, voters were killed before any answered `OOM`. Found by an outside trial; `test.TestVotersUnderACgroupLimitAnswerOOMAndLive`.
 - An idle group dropped only 4,096 old replies every ten seconds, so one that was full of replies went on answering `OOM` long after they had expired. Found by reading the code; `session.TestAnIdleStoreAsksToForgetItsReplies`.
-- The sweeper freed at most 166 reservations a second, so faster churn filled a group that had no session. Found by an outside trial; `sweeper.TestUnusedReservationsStayAFractionAtAnyChurn`, `client.TestUnusedReservationsAreSweptAsFastAsTheyAreMade`.
+- The sweeper freed at most 166 reservations a second, so faster churn filled a group that had no session. Found by an outside trial; `sweeper.TestWorkFollowsWhatThereIsToFree`, `client.TestUnusedReservationsAreSweptAsFastAsTheyAreMade`.
 - One `SESSION.REVOKE` with a forged or foreign token blocked a hash slot's aliases for good. Found by an outside trial; `TestOnlyThisFleetsTokensCanBeRevoked`.
 - A consumer that kept up still lost events when more than 64 MiB of sessions expired together. Found by an outside trial; `session.TestAnActiveConsumerMissesNothingInAMassExpiry`, `client.TestARunningConsumerMissesNothingInAMassExpiry`.
 - A delayed copy of an `Unsubscribe` undid a later `Subscribe`, and events were lost without a sign. Found by an outside trial; `session.TestALateUnsubscribeCannotUndoALaterSubscribe`.

@@ -80,9 +80,7 @@ func (w *World) takePage(acknowledged uint64, page *session.Result) (first uint6
 // was created is still there, or was deleted, or has exactly one event, after its deadline.
 func (w *World) balance(key int) {
 	before := w.readBack(key)
-	if w.drainEvents(); w.fleet != nil && w.fleet.strandsEvents {
-		return
-	}
+	w.drainEvents()
 	if w.readBack(key) != before {
 		w.balance(key) // it expired meanwhile
 		return
@@ -98,8 +96,12 @@ func (w *World) balance(key int) {
 			w.referee.require(e.seen >= deadline(writes, e.version), "feed", "version %d of %s was in the feed before its deadline", e.version, e.key)
 		}
 	}
+	want := map[session.Status]int{session.OK: 1}[before]
+	if w.fleet != nil && w.fleet.strandsEvents() && left > want {
+		w.tally["client: keys whose expiry events may be stranded"]++
+		left = want
+	}
 	for _, c := range w.clients.calls[key] {
-		want := map[session.Status]int{session.OK: 1}[before]
 		outlived := !c.Answered && c.ended > 0
 		if change := map[session.Kind]int{session.Create: 1, session.Delete: -1}[c.Op.Kind]; outlived && change*(want-left) > 0 {
 			left += change // it outlived its ID, and may have taken effect

@@ -64,8 +64,11 @@ func isOutOfLine(p *Process, m *keyspace.Move) bool {
 	for i := range before {
 		before[i].Group, before[i].Epoch = m.Source, before[i].Epoch-1
 	}
-	owners := p.voter.Sessions().Ownership()
-	return p.world.group == m.Source && p.world.disasters > 0 && (owners == nil || owners.Map.IsBehind(before...))
+	behind := slices.ContainsFunc(before, func(r keyspace.Range) bool { return r.Epoch > 0 })
+	if owners := p.voter.Sessions().Ownership(); owners != nil {
+		behind = owners.Map.IsBehind(before...)
+	}
+	return p.world.group == m.Source && p.world.disasters > 0 && behind
 }
 
 func areRivals(a, b *keyspace.Move) bool {

@@ -6,24 +6,30 @@ import (
 	"time"
 )
 
-// The model is one leader of 400, for an hour in which a steady number of aliases is replaced each second.
+// The model is one leader, for an hour in which a steady number of aliases is replaced each second.
 func TestWorkFollowsWhatThereIsToFree(t *testing.T) {
-	const groups, seconds = 400, 3600
-	for _, c := range []struct{ inUse, perSecond, mostChecks, mostDials, mostUnused int }{
-		{inUse: 1000},
-		{inUse: 67_500},
-		{67_500, 100, 140, 1, 52_000},
-		{67_500, 2000, 2800, 16, 54_000},
-		{1000, 100, 3, 1, 52_000},
+	const seconds = 3600
+	for _, c := range []struct{ groups, inUse, perSecond, mostChecks, mostDials, mostUnused int }{
+		{groups: 400, inUse: 1000},
+		{groups: 400, inUse: 67_500},
+		{400, 67_500, 100, 140, 1, 52_000},
+		{400, 67_500, 2000, 2800, 16, 54_000},
+		{400, 1000, 100, 3, 1, 52_000},
+		// While the panel is the whole fleet, the unused stay a fraction, or else what one second brings.
+		{groups: panelSize, inUse: 100_000},
+		{panelSize, 100_000, 100, 300, 0, 40_000},
+		{panelSize, 100_000, 2000, 6000, 0, 40_000},
+		{panelSize, 100_000, 50_000, 100_000, 0, 50_000},
 	} {
 		var p planner
 		var unused, worst, checks, dials int
 		for second := range seconds {
 			unused += c.perSecond
 			worst = max(worst, unused)
-			sample := survey{reserved: (c.inUse + unused) * panelSize / groups, unused: unused * panelSize / groups, partial: true}
+			sample := survey{reserved: (c.inUse + unused) * panelSize / c.groups, unused: unused * panelSize / c.groups}
+			sample.partial = c.groups > panelSize
 			if extent, _ := p.choose(sample, time.Unix(int64(second), 0)); extent != nothing {
-				unused, checks, dials = 0, checks+c.inUse, dials+groups-panelSize
+				unused, checks, dials = 0, checks+c.inUse, dials+c.groups-panelSize
 			}
 		}
 		if checks > c.mostChecks*seconds || dials > c.mostDials*seconds || worst > c.mostUnused {
