@@ -220,9 +220,11 @@ func (f *Fleet) Settle() {
 	})
 	f.Await("the last fault has struck the folder", func() bool { return !f.doomed })
 	f.unheard, f.tamper = nil, nil
-	for behind := f.Mend(); len(behind) > 0; behind = f.Mend() {
-		f.Require("only a group that has been lost is out of line", f.Groups[behind[0]].disasters > 0)
-		f.Align(f.Rebuild(), behind[0])
+	late := f.astray && f.lateOrders > 0
+	f.alignAll()
+	if late { // another folder's order may begin a move that this one has not heard of
+		f.Await("the late orders are answered", func() bool { return f.lateOrders == 0 })
+		f.alignAll()
 	}
 	for _, w := range f.Groups {
 		w.Await("a group serves what the folder gives it", func() bool {
@@ -239,5 +241,13 @@ func (f *Fleet) Settle() {
 	if !f.rolledBack {
 		f.countResidents()
 		f.drainClients()
+	}
+}
+
+// alignAll mends the record, and aligns each group that is behind it.
+func (f *Fleet) alignAll() {
+	for behind := f.Mend(); len(behind) > 0; behind = f.Mend() {
+		f.Require("only a group that has been lost is out of line", f.Groups[behind[0]].disasters > 0)
+		f.Align(f.Rebuild(), behind[0])
 	}
 }

@@ -78,7 +78,7 @@ func (f *Fleet) operate(folder *Folder, pause time.Duration) {
 		l := &folder.ledger
 		if f.operating && (len(l.Unfinished) == 0 || f.rng.chance(0.2)) {
 			if m := f.record(folder, f.rng.IntN(len(f.Groups)), f.someHashSlots(l)...); m != nil && f.rng.chance(0.3) {
-				f.After(f.rng.upTo(10*second), func() { f.Instruct(m, m.Source, func(keyspace.Stage) {}) })
+				f.orderAgainAfter(f.rng.upTo(10*second), m)
 			}
 		}
 		if len(l.Unfinished) == 0 {
@@ -92,6 +92,15 @@ func (f *Fleet) operate(folder *Folder, pause time.Duration) {
 	} else {
 		work(nil) // the same command goes on
 	}
+}
+
+// orderAgainAfter plans a late copy of an order.
+func (f *Fleet) orderAgainAfter(d time.Duration, m *keyspace.Move) {
+	f.lateOrders++
+	f.After(d, func() {
+		f.tracef("operator", "fault: a late order for %v", m)
+		f.Instruct(m, m.Source, func(keyspace.Stage) { f.lateOrders-- })
+	})
 }
 
 // someHashSlots returns one hash slot that clients use, or the range around it, or all that its group has.

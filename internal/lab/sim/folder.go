@@ -34,6 +34,8 @@ type records struct {
 	astray bool
 	// doomed is set while the loss of the folder is still to come.
 	doomed bool
+	// lateOrders is how many late copies of orders have yet to be answered.
+	lateOrders int
 	// ordered has every move that any folder has had.
 	ordered []keyspace.Move
 	// unheard are groups that no operator can reach.
