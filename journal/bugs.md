@@ -162,7 +162,7 @@ Each has a regression test.
 - While a majority was briefly down, the other voters logged `recovery required` as an error and named `muster recover`, which was not needed and could not have run. They seldom logged that it was over. Found by cutting the power of real machines; `sim.TestTheLogCallsForRecoverOnlyWhenWaitingCannotHelp`.
 - A running `muster backup`, or the planning of a restore, locked the fleet's folder against `muster recover`. Found by the audit; `test.TestRecoverDoesNotWaitForABackup`.
 - A deposed leader answered `UNKNOWN` for writes that the next leader's log had overwritten for certain. Found by `test.TestStockClientsSeeOnlyRedirectsInAResize` on two cores; `sim.TestADeposedLeaderLearnsWhichOfItsWritesCommitted`.
-- On a starved machine, a busy leader was replaced for a stall of 70 ms. Found on two cores; `sim.TestAStarvedLeaderIsGivenLongerUntilItRunsOnTime`.
+- On a starved machine, a busy leader was replaced for a stall of 70 ms. Found on two cores; `sim.TestAStarvedLeaderIsNotReplaced`.
 - A leader that was shutting down handed over to a voter that was shutting down too, and its group took no write for 540 ms. Found in a drain of the whole fleet; `sim.TestAHandoverToAVoterThatShutsDownTooIsNotAwaited`.
 - A leader that stepped down with no successor waited 450 ms before it campaigned. Found in a run of the whole fleet; `sim.TestALeaderThatRunsAgainInTheMiddleOfAnElectionSoonLeadsAgain`.
 - After several failed roll calls, one promiser's timeout had grown to two minutes. It went on waiting for a dead coordinator when all the others had given up, and so kept the group down. Found by `sim.TestRandomMoves`; `sim.TestAPromiserThatHasReportedGivesUpOnceThreeOthersHave`.

@@ -148,12 +148,14 @@ which was so in all four runs in which that was counted. With a planted bug that
 ## The Go client's losses
 
 `client.TestALossFoundJustAfterAMoveStillStopsTheNewOwnersCalls` required that the new owner's call waits for another verdict. Losses are now kept by hash slot, so it requires `ErrLost` itself.
+
 ## `EXEC` after a refused `WATCH`
 
 Redis runs a transaction whose `WATCH` got `CROSSSLOT`, and Muster now deliberately does not. So the comparison with Redis sends `UNWATCH` after such a `WATCH`,
 whose error is still compared. Its seeds and other commands are the same. `frontend.TestAWatchThatWasRefusedFailsItsTransaction` checks the difference.
 **When the default load of `muster bench` gained aliases and expiry events,** the fault tests that use it were given `--plain`, so that their load stays as it was. They are `TestLoadFollowsLeadersOverTLS`,
 `TestErrorsStayTrueWhileLeadersAreCutOff`, and the test of the image in `deploy/shipped`. The first two have new twins with the standard load.
+
 ## Delayed marks
 The simulator called a group settled while a slow holder's datagram was still on its way. In seed 3059037 of `sim.TestRandomWithTightLimits` that mark arrived just afterwards, the group rightly latched, and the referee, which no longer expected to run `recover`, failed. The referee now waits for delayed datagrams before it judges. Its time limit is the same.
 
@@ -178,6 +180,7 @@ The simulator called a group settled while a slow holder's datagram was still on
 | `TestRandomMoves` | It has more faults, and the check `emptied-in-silence`, so every seed takes another path. **The check `conflict` is weaker:** it skips runs with two folders or a lost one, and groups that have been destroyed. There a contradicted order is now right, since `recover` may reopen two moves as one (seed 119 at the time). Every run must still end with each move finished. A parcel from a destroyed group is not delivered late if the folder has been lost or copied, which is a stated limit |
 | `TestAParcelOutlastsARollbackOfItsTargetThatNoMarkShows` | It looked at one instant for the source to say "held", which it does not after a batch has gone to a follower, as one in five does. It now waits for that, and requires the rest as before |
 | `TestAMoveDoesNotWaitForTheNextPeriodsMark` | It gave the whole move 250 ms, which failed at seed 51, since the simulator sends one batch in five to a follower and the courier then backs off. It now gives each side 100 ms from its step to a holder's acknowledgement. It catches the same mutant. |
+
 ## Users' accounts, and waiting for a handshake token
 
 - `loop.TestAFloodIsTurnedAwayAndNobodyElse` and `loop.TestThoseWhoShowACredentialAreNeverTurnedAway` were rewritten for a limiter that waits, on a fake clock. Their floods and their bounds are the same.
@@ -210,7 +213,7 @@ Tests that copied files to hosts by hand now join the hosts, and keep one behind
 The simulator's `recover` now asks the other groups first. An operator whose folder has been lost or copied confirms no plan that names a silent group, and after ten seconds ends that group's faults.
 Its first versions waited without a limit for a dead process or a very slow disk, and several seeds failed for liveness on that. The limits of those checks are unchanged.
 - `deploy.TestAHostThatMissedAChangeRaisesATicket` made one voter differ by restarting it after `rotate routes`. Running voters now take those keys too, so the voter starts from a folder that missed a new user.
-| `TestAClientThatAloneCannotReachALeaderSaysSo` | Such a client is now served through a follower. So the test hides `CLIENT SPLICE` from the voters, as if they were of an older build, for which it needs a fleet without TLS. It requires the same error as before |
+- `TestAClientThatAloneCannotReachALeaderSaysSo`: such a client is now served through a follower. So the test hides `CLIENT SPLICE` from the voters, as if they were of an older build, for which it needs a fleet without TLS. It requires the same error as before.
 
 ## A review of the changes since `2d2e0b2`
 
@@ -242,21 +245,53 @@ The run now waits for that loss before its last command. No check or limit has c
 ## Events that a recovery strands
 If `recover` freezes a group's last hash slots, its unread expiry events cannot be read until it has a hash slot again. That limit is documented, and the check of events skips such a run.
 In seed 6000224 of `sim.TestRandomMoves` the check did not skip, because another move to that group had been ordered. The folder was then lost, and that move never began. Moves to the group no longer count against the exemption, which is thus a little wider.
+
 ## Tests that depended on a quiet machine
 
 | test | change |
 |---|---|
 | `TestARolledBackMoveIsMadeAgainThoughItsTargetIsRecoveredFirst` | Stricter. On a quiet machine it rolled the move back before any voter had its route, so the move was forgotten and never made again. It now waits for the route, and requires the move in the plan |
 | `TestAnAliasTokenOutlivesANewKeyAndARestart` | It held a token unused through a rolling restart, and the sweeper rightly revokes one after two seconds. It now uses the token before, and repeats that write afterwards. It still fails if voters forget the old key |
+
 ## Consumers that wait, and a sweeper that counts
 
 - `sweeper.TestUnusedReservationsStayAFractionAtAnyChurn` modelled the pacer, and went with it. `TestWorkFollowsWhatThereIsToFree` models the new rule, which lets [more stay unused](many-clients.md#the-sweeper-counts) in a large fleet. The tests on real voters are unchanged.
 - `frontend.TestNoCommandTakesANameOutsideThePrefixes` expects `EXPIRED.NOTIFY` to need the role `write`, though it changes nothing.
-| `hostile.TestEveryCommandIsSentInAValidForm` | It sent every write with one `ID`, which a command that always has an `ID` was rightly refused. Each write now has its own, as in the attacks |
-| `TestTheUnitUnderSystemd` | Its hosts had their loopback interfaces down, so two voters on one host could not reach each other. `host remove` then waited for ever if a leader shared a host with a holder of its marks. Every host now has that interface up. No step or limit has changed |
-| `server.TestAFloodOfHandshakesIsTurnedAwayAndAProbeIsNot` | It made one handshake at a time until one was refused, which takes over 50 a second. Under the race detector on a busy machine it ran for minutes. It now makes 32 at a time, with the same bound, and probes at the first refusal as before |
+- `hostile.TestEveryCommandIsSentInAValidForm`: it sent every write with one `ID`, which a command that always has an `ID` was rightly refused. Each write now has its own, as in the attacks.
+- `TestTheUnitUnderSystemd`: its hosts had their loopback interfaces down, so two voters on one host could not reach each other. `host remove` then waited for ever if a leader shared a host with a holder of its marks. Every host now has that interface up. No step or limit has changed.
+- `server.TestAFloodOfHandshakesIsTurnedAwayAndAProbeIsNot`: it made one handshake at a time until one was refused, which takes over 50 a second. Under the race detector on a busy machine it ran for minutes. It now makes 32 at a time, with the same bound, and probes at the first refusal as before.
 
 ## A source that is out of line
 In seeds 7003036, 7003277 and 7004276 of `sim.TestRandomMoves`, a group lost all its disks, and was recovered just before another dropped a parcel for it. It then lacked those hash slots, and rightly said that an order to move them on
 contradicted what it knew. `muster move` reports that, and `recover` mends it. The `conflict` check now allows that answer from a destroyed source whose map is behind the order. Every run must still end with all groups in line.
-| `test/hostile` | It found the leader and then began to count elections, so one in between showed as a wrong reply. It now counts first. Its limits and tries are the same |
+- `test/hostile`: it found the leader and then began to count elections, so one in between showed as a wrong reply. It now counts first. Its limits and tries are the same.
+
+## A review of the changes since `b9d9225`
+
+Another reviewer, who wrote none of the code, read the later changes to tests, checkers, models, mutants, the audit and `.ci/run`, up to `b22604a`.
+
+| wider than needed | how | now |
+|---|---|---|
+| stranded expiry events (`065743e`) | One such recovery turned off the balance of events for every key, even against an early or a surplus event. | Only missing events are excused, and only if that group ends with no hash slot. That excuses 15 keys in 1,000 seeds. |
+| `isOutOfLine` (`bd477df`) | A destroyed source that knew of no move was excused even for a first move, which it cannot be behind. | Only for a later move. Its three seeds pass. |
+| the sweeper's model (`4a2daf1`) | It lost the bound of 40% unused, which still holds up to 16 groups, and the case of 50,000 a second. | Both are back for 16 groups. At 50,000 a second the bound is one second's worth, or 50%. |
+
+| weaker, on purpose | why |
+|---|---|
+| the sweeper's model at 400 groups | The new rule lets about 52,000 stay unused, however few are in use. A sweep takes no time in this model, so only the tests on real voters show that it keeps up. |
+| the tests of `CLIENT PACE` and `CLIENT URGENT` (`253b31b`), and of longer rounds on a crowded machine (`20bb10c`) | They were deleted with their code. |
+| the folder's loss (`0616f23`) | The test was wrong. Every planned loss must now be mended, but none strikes during the last command. |
+
+| as strict, or stricter | why |
+|---|---|
+| the previous reviewer's repairs (`b78a0ca`) | Each only adds a demand or narrows an excuse. |
+| `TestAStolenOperatorKeyIsReplacedWithNoOutage` (`9a06241`) | The thief's commands must now fail, and the fleet must be healthy with no restart. |
+| `TestAHostFromBeforeBundlesAdoptsOnlyItsAuthoritys` (`9a06241`) | The other hosts' certificates must now be gone, and all other files are still compared exactly. |
+| the alias token and the rolled-back move (`cdced0a`) | A token is verified as its command is parsed, so a repeat needs the old key too. The move must now be in the plan. |
+| the flood of handshakes (`f16df34`), `test/hostile` (`d6acf88`, `e737f3a`), systemd (`c081e32`) | The bounds are the same. An election just before an attack still buys another try only with a measured stall. |
+| the audit (`7bed6b5` to `7a68233`) | The old fleets keep their seeds and rates, and gain checks and faults, so each old fault is dealt less often. `STALE` is newly allowed only in fleets that this rule never bound. |
+| `.ci/run` (`b8ae61d`), the mutants' build (`e68c0b6`), and the renamings | The same steps, tests and mutants run. |
+
+**Seed 235 of `sim.TestRandomMoves` failed, and the test was wrong.** A late copy of an order from a lost folder began a move just after the last command had heard the groups.
+The move finished, but the final check compared the groups with a record that could not know of it. If such an order is outstanding, the run now ends as before, waits for the order, and
+runs the last command again. No check or limit has changed. Seeds 1 to 1,000 pass. This reviewer wrote that change and the three above, and nobody else has read them yet.

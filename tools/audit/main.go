@@ -46,8 +46,8 @@ type plan struct {
 	Only        string
 	// Resizing marks a fleet that grows, shrinks and moves hash slots throughout.
 	Resizing bool
-	// Sparse marks a fleet with few clients. The Go client makes most of the first group's calls,
-	// and so sets the pace of its rounds. The second group is idle.
+	// Sparse marks a fleet with few clients. The Go client makes most of the first group's calls.
+	// The second group is idle.
 	Sparse bool
 	// Proxied marks a resizing fleet whose clients are plain Redis programs behind `muster proxy`.
 	Proxied bool
