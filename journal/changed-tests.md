@@ -242,6 +242,10 @@ the alerts (a vanished group is now tried on a real fleet); rotations, users and
 `sim.TestRandomMoves` loses the operator's folder at a random time, which could fall after the last command of a short run had rebuilt it. In seed 7003604 the final check then compared the groups with an empty record.
 The run now waits for that loss before its last command. No check or limit has changed, and a loss that used to miss its run altogether must now be mended. It can no longer strike in the middle of that last command.
 
+## A check of a history that did not end
+In seed 7102056 of `sim.TestRandomMoves`, the search for a linearization had not ended after five minutes, since it explored the same state again for every order of writes that led to it. It now remembers its dead ends,
+and finds a valid order in 12 s. It accepts and rejects the same histories as before.
+
 ## Events that a recovery strands
 If `recover` freezes a group's last hash slots, its unread expiry events cannot be read until it has a hash slot again. That limit is documented, and the check of events skips such a run.
 In seed 6000224 of `sim.TestRandomMoves` the check did not skip, because another move to that group had been ordered. The folder was then lost, and that move never began. Moves to the group no longer count against the exemption, which is thus a little wider.

@@ -126,28 +126,49 @@ func linearizable(calls []*Call) bool {
 			*c = Call{Op: c.Op, began: c.began, ended: math.MaxInt64} // last of all is as good as never
 		}
 	}
-	return model{}.explains(nil, slices.SortedStableFunc(slices.Values(calls), func(a, b *Call) int { return cmp.Compare(a.began, b.began) }))
+	byStart := func(a, b *Call) int { return cmp.Compare(a.began, b.began) }
+	return model{}.explains(nil, slices.SortedStableFunc(slices.Values(calls), byStart), map[deadEnd]bool{})
+}
+
+// A deadEnd is a state from which no order explains the calls that remain. Many orders of writes lead to the same one.
+type deadEnd struct {
+	model
+	open  string // the calls' addresses
+	later int
+}
+
+func newDeadEnd(m model, open, later []*Call) deadEnd {
+	var addresses []byte
+	for _, c := range open {
+		addresses = fmt.Appendf(addresses, "%p", c)
+	}
+	return deadEnd{m, string(addresses), len(later)}
 }
 
 // explains searches for an order of the calls that are open, and then of the
 // later ones. An answer that fits now and changes nothing need never be tried
 // elsewhere. That is the reason not to use Porcupine, which tries every subset of
 // the dozens of reads that a paused leader answers together.
-func (m model) explains(open, later []*Call) bool {
+func (m model) explains(open, later []*Call, tried map[deadEnd]bool) bool {
 	for len(later) > 0 && !slices.ContainsFunc(open, func(c *Call) bool { return c.ended < later[0].began }) {
 		open, later = append(slices.Clip(open), later[0]), later[1:]
 	}
 	without := func(i int) []*Call { return slices.Concat(open[:i], open[i+1:]) }
 	for i, c := range open {
 		if ok, next := m.step(c); ok && next == m && c.Answered {
-			return m.explains(without(i), later)
+			return m.explains(without(i), later, tried)
 		}
 	}
+	here := newDeadEnd(m, open, later)
+	if tried[here] {
+		return false
+	}
 	for i, c := range open {
-		if ok, next := m.step(c); ok && next.explains(without(i), later) {
+		if ok, next := m.step(c); ok && next.explains(without(i), later, tried) {
 			return true
 		}
 	}
+	tried[here] = true
 	return len(open) == 0
 }
 

@@ -70,6 +70,17 @@ func TestTheSearchIsQuickOverManyReadsAnsweredTogether(t *testing.T) {
 	}
 }
 
+func TestTheSearchIsQuickOverManyWritesThatWereNeverAnswered(t *testing.T) {
+	calls := []*Call{{Op: session.Op{Kind: session.Create}, Answered: true, Version: 1, Fence: 1, ended: 1}}
+	for i := range byte(12) {
+		calls = append(calls, &Call{Op: session.Op{Kind: session.Update, Fence: 1, Value: []byte{i}}, began: 2})
+	}
+	stale := &Call{Op: get(""), Answered: true, Status: session.NotFound, began: 3, ended: 4}
+	if !linearizable(calls) || linearizable(append(calls, stale)) {
+		t.Error("want the history accepted, and with a stale read rejected")
+	}
+}
+
 // A create took effect once the last session had expired. Its repeat came after its ID was forgotten, and found its own work.
 func TestAReplyThatSaysNothingOfTheFirstAttemptIsIgnored(t *testing.T) {
 	history := func(ttl time.Duration) []*Call {
