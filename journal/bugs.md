@@ -262,3 +262,4 @@ Each has a regression test.
 - A voter that had promised to a roll call refused to show its log to `recover` and `restore`, so its whole group counted as silent. After one very slow read of its disk it waited 203 s for a founding that never came, and for that long no other group could be recovered without the risk of a second owner. Found by seed 7004451 of `sim.TestRandomMoves`; `sim.TestAGroupIsHeardWhileItsVotersAwaitAFounding`.
 - A resize that waited for a dead host kept the folder's lock, which `host remove --gone` needs, so a group stayed at four voters. A wait of over 15 s now gives way. Found by `go run ./tools/audit -seed 19`; `muster.TestAResizeThatWaitsForADeadHostGivesWayToItsRemoval`.
 - `Lookup` could fail with the error of resolving an alias, without trying the right guess that it had. Found under the race detector on a crowded machine; `client.TestAWrongGuessOfAnAliasIsNeverTheAnswer`.
+- A voter whose full disk was also damaged saved its memory in the room that had been made for it, founded an era, ran out of room, and saved its memory again, for ever. It now asks for space until another copy fits. Found by `sim.TestRandomWithTightLimits` (seed 7022197); `sim.TestAFullDiskThatHasSavedItsMemoryStillWaitsForRoomToRejoin`.

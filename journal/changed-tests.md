@@ -299,3 +299,6 @@ Another reviewer, who wrote none of the code, read the later changes to tests, c
 **Seed 235 of `sim.TestRandomMoves` failed, and the test was wrong.** A late copy of an order from a lost folder began a move just after the last command had heard the groups.
 The move finished, but the final check compared the groups with a record that could not know of it. If such an order is outstanding, the run now ends as before, waits for the order, and
 runs the last command again. No check or limit has changed. Seeds 1 to 1,000 pass. This reviewer wrote that change and the three above, and nobody else has read them yet.
+
+## The expiry that an unanswered write set
+In seed 7025193 of `sim.TestRandom`, a write that its client had given up took effect, with a short TTL. The check of early expiry knew only the answered writes, and failed. It now also counts an unanswered write's TTL, unless an answered write made that very version and set its expiry.

@@ -93,7 +93,7 @@ func (w *World) balance(key int) {
 	for _, e := range w.clients.feed.events {
 		if e.key == string(keyName(key)) {
 			left--
-			w.referee.require(e.seen >= deadline(writes, e.version), "feed", "version %d of %s was in the feed before its deadline", e.version, e.key)
+			w.referee.require(e.seen >= deadline(w.clients.calls[key], e.version), "feed", "version %d of %s was in the feed before its deadline", e.version, e.key)
 		}
 	}
 	want := map[session.Status]int{session.OK: 1}[before]
@@ -124,12 +124,18 @@ func (w *World) drainEvents() {
 	}
 }
 
-// deadline returns the earliest true time at which a version may expire.
-func deadline(writes []*Call, version uint64) (at time.Duration) {
+// deadline returns the earliest true time at which a version may expire. A write
+// that was never answered may have set the expiry, unless an answered one made that very version and set it too.
+func deadline(calls []*Call, version uint64) (at time.Duration) {
 	var latest uint64
-	for _, c := range writes {
-		if c.Op.TTL > 0 && latest < c.Version && c.Version <= version {
+	for _, c := range calls {
+		if c.Answered && c.Status == session.OK && c.Op.TTL > 0 && latest < c.Version && c.Version <= version {
 			latest, at = c.Version, c.began+c.Op.TTL
+		}
+	}
+	for _, c := range calls {
+		if !c.Answered && c.Op.TTL > 0 && latest < version {
+			at = min(at, c.began+c.Op.TTL)
 		}
 	}
 	return at

@@ -107,6 +107,22 @@ func TestAFullDiskThatLostItsLogStillSavesItsMemory(t *testing.T) {
 	})
 }
 
+// The copy that it saved took the room that had been made. It then claimed, ran out of room again, and saved another.
+func TestAFullDiskThatHasSavedItsMemoryStillWaitsForRoomToRejoin(t *testing.T) {
+	scenario(t, func(w *World) {
+		_, b, _, _, _, size := bulky(w)
+		damage(b.Dir).Tighten(0)
+		w.Await("it asks for space", b.AsksForSpace)
+		admitted := w.Count("handoff: admit")
+		b.Dir.Tighten(size * 13 / 10)
+		w.Run(10 * second)
+		w.Require("it asks again, and has not claimed", b.AsksForSpace() && w.Count("handoff: admit") == admitted)
+		w.Await("it is between two attempts", func() bool { return !b.inTurn })
+		b.Dir.Tighten(size * 13 / 10)
+		seated(w, b)
+	})
+}
+
 func TestAVoterRejoinsHoweverLongItsLogTakesToRead(t *testing.T) {
 	for _, slow := range []time.Duration{21 * second, 2 * time.Minute} {
 		t.Run(slow.String(), func(t *testing.T) {

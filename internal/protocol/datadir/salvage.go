@@ -13,8 +13,8 @@ type Salvage struct {
 	Manifest Manifest
 	// Stored is where the data directory's log should end, at the least.
 	Stored storage.EntryID
-	// Unacknowledged means that it was a learner which had yet to store its first snapshot.
-	Unacknowledged bool
+	// Expendable means that no copy of the log need stay: it is saved already, or the member had yet to store its first snapshot.
+	Expendable bool
 }
 
 // intactIn reports whether a data directory still holds all that the member acknowledged.
@@ -47,9 +47,14 @@ func (d *Dir) WriteSalvage(s *Salvage, segmentReplies uint64) error {
 		d.Discard()
 		return nil
 	}
-	if s.Unacknowledged {
+	if s.Expendable {
 		d.Discard()
 		return d.Begin(s.Manifest)
 	}
-	return d.Amend(func(m *Manifest) { *m = s.Manifest })
+	if err := d.Amend(func(m *Manifest) { *m = s.Manifest }); err != nil || !d.WasFull {
+		return err
+	}
+	// The copy stays, and may have taken the room that was made for rejoining. So try another.
+	s.Expendable = true
+	return d.WriteSalvage(s, segmentReplies)
 }
