@@ -263,3 +263,4 @@ Each has a regression test.
 - A resize that waited for a dead host kept the folder's lock, which `host remove --gone` needs, so a group stayed at four voters. A wait of over 15 s now gives way. Found by `go run ./tools/audit -seed 19`; `muster.TestAResizeThatWaitsForADeadHostGivesWayToItsRemoval`.
 - `Lookup` could fail with the error of resolving an alias, without trying the right guess that it had. Found under the race detector on a crowded machine; `client.TestAWrongGuessOfAnAliasIsNeverTheAnswer`.
 - A voter whose full disk was also damaged saved its memory in the room that had been made for it, founded an era, ran out of room, and saved its memory again, for ever. It now asks for space until another copy fits. Found by `sim.TestRandomWithTightLimits` (seed 7022197); `sim.TestAFullDiskThatHasSavedItsMemoryStillWaitsForRoomToRejoin`.
+- A `move` to a latched group held the folder's lock for as long as `recover` waits for it, so a script that retried the move kept the group down. It now gives up at once if the lock is wanted. Found by `go run ./tools/audit -seed 20`; `admin.TestAMoveThatCannotBeginKeepsNoOtherCommandFromTheLock`.

@@ -82,6 +82,7 @@ func (c *Client) CheckMoves(ctx context.Context, p *MovePlan, toBeStarted bool) 
 	for began := time.Now(); ; {
 		bytes, err = c.checkMoves(ctx, p, toBeStarted)
 		if err == nil || errors.Is(err, errNoRoom) || errors.Is(err, errNotUpgraded) ||
+			c.fleet.LockIsWanted() || // perhaps by the recover that would mend this
 			time.Since(began) > checkPatience || !pause(ctx, checkPatience/20) {
 			return bytes, cmp.Or(ctx.Err(), err)
 		}

@@ -188,6 +188,25 @@ func TestWhatWouldLeaveAMoveStuckIsRefusedBeforeAnyOrder(t *testing.T) {
 	}
 }
 
+func TestAMoveThatCannotBeginKeepsNoOtherCommandFromTheLock(t *testing.T) {
+	withFakeFleet(t, 3, func(f *fakeFleet, m *Mover) {
+		f.edit = func(s *adminapi.Status) bool { return s.Group != 1 || s.Slot != 4 }
+		unlock, err := f.config.Lock(f.t.Context(), "move")
+		if err != nil {
+			t.Fatal(err)
+		}
+		go func() {
+			defer unlock()
+			_ = m.gather(f.t.Context(), 1, aFew)
+		}()
+		unlockRecover, err := f.config.LockForRecover(f.t.Context(), "recover")
+		if err != nil {
+			t.Fatal(err)
+		}
+		unlockRecover()
+	})
+}
+
 func TestNothingMovesFromAGroupThatIsOutOfLine(t *testing.T) {
 	withFakeFleet(t, 3, func(f *fakeFleet, m *Mover) {
 		ahead := f.owners.With(keyspace.Range{Group: 2, Epoch: 2})
