@@ -96,5 +96,8 @@ A shrink planned its `fleet.toml` minutes before it published it. The first fix 
 A wrong guess: an early run showed a `resize` that waited for a dead host while it held the folder's lock, which `host remove --gone` needs. That looked harmless, since the error names the process to stop.
 Seed 19 then failed on it, with a slot vacant for over a minute. A mover already gave way if a group had latched. Now any wait of over 15 s does, if another command wants the lock.
 The price is that a scheduled backup can end a resize which is stuck, and that must then be run again.
+Seed 20 failed on the same lock. A `move` to a latched group waited 5 s for it to heal, `recover --confirm` waits 5 s for the lock, and the audit retries the move at once. So `recover` lost twice, and
+a third time to another group's `recover`. On the overloaded cores each of its plans also took 6 to 15 s. That first check of a move now ends as soon as the lock is wanted.
+When a fleet's run is given up, its other waits and its writes in flight are counted as breaches too, which accounts for the other broken rows of seeds 19 and 20.
 
 One thing is left. A resize of 9 MiB took 135 s on eight overloaded cores, with its groups under faults, where its plan said "at least 3s".
