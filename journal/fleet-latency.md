@@ -12,7 +12,7 @@ With `CLIENT URGENT`, a connection's requests began a round early. Creates sent 
 
 ## The trials
 
-All are in 53ff58d, chosen by `MUSTER_TRIAL`, and 20bb10c removed the losers. A virtual machine's host moves p99 by more than any of them does, so the setting changed on all machines together every two seconds.
+All are in 53ff58d, chosen by `MUSTER_TRIAL`, and 20bb10c removed the losers. The builds that ran were d6f7495 and 7bed6b5. A virtual machine's host moves p99 by more than any of them does, so the setting changed on all machines together every two seconds.
 There were 40 groups, 85,000 commands a second and 200 or 210 clients, with TLS. Each row is 8 to 14 s in all, so differences in p99 of under 2 ms mean little. The median and the costs are steadier.
 
 These ran on 20 servers, most of which had six cores and also ran the clients. Each cell has two runs, or one.
@@ -41,7 +41,7 @@ Stretching was made for crowded machines, so this is the same load on ten four-c
 | no stretching, and rounds of 6 ms | 8.8 | 20.7 | 8.6 | 43.3 | 3.57 |
 
 - **Late acknowledgements, kept.** A connection that carries ten calls a second looks idle to Linux, which then acknowledges each reply at once. The Go client now clears `TCP_QUICKACK` before each write, so that a request within 40 ms carries the
-  acknowledgement. That saves 3 to 7% of all packets. We had expected 10%. The rest cannot be saved on such a connection, since the kernel waits no longer. Fewer groups, or [affinity](../docs/reference/go-client.md), do save it.
+  acknowledgement. That saves 3 to 7% of all packets. We had expected 10%. The rest cannot be saved on such a connection, since the kernel waits no longer. Fewer groups, or [affinity](../docs/reference/go-client.md#calling-few-groups), do save it.
 - **Stretching, deleted.** It saved at most 2% of the CPU, even on the crowded servers, and added a little to the median. It was not tried again on saturated ones, where it had [saved a tenth](round-costs.md) with no better tail. Those need a longer `round_interval_ms`.
 - **Rounds of 3 ms are the best setting for latency here,** at 7 to 13% more CPU. Shorter ones lose in queues what they save in waiting. The default stays at 4, and [the sizing table](../docs/operate/sizing.md) says when to change it.
 - **A third prompt follower costs 12% more CPU,** and gains less than a shorter round does for the same. It had taken 1.5 ms off p99 over a delay line, where CPU was free.
@@ -73,3 +73,18 @@ A slow server can be left by its leaders, but a slow client machine cannot, and 
 | 20bb10c | 4.27, 4.76, 4.96 (78, 77 and 78%) | 7.8, 8.2, 8.0 | 3.54 each time |
 
 Most of that comes from the consumers and the sweeper.
+
+**One group's peak is unchanged,** as far as three noisy pairs show. This is `measure --secure ladder 150000 220000 --plain --duration 6s`, in the same way. Neither build holds 220,000.
+
+| | write p99 at 150,000 | voters' cores | write p99 at 220,000 |
+|---|---|---|---|
+| 2d2e0b2 | 100.9, 12.2, 16.5 | 3.04, 2.24, 2.26 | 1,147, 28, 322 |
+| c081e32 | 18.0, 20.9, 14.0 | 2.38, 2.41, 2.25 | 528, 432, 63 |
+
+## The whole fleet
+
+[Its one run](../docs/evidence/scale.md#the-whole-fleet) had a calm p99 of 56 to 73 ms. We had put the clients on the servers' machines, since at a tenth that was no worse than ten client machines, and it spreads their packets and their collections.
+That was with six cores, though. Only five were to be had for the whole fleet, and there the same voters needed 168 cores, where a tenth had needed 12. So the guess was wrong, or the machines were slower, and one run cannot tell which.
+Without stretching, rounds do not slow down on such machines. Whether it would have helped there is not known.
+
+What to try next: clients on machines of their own; 200 groups, which saved a third of the CPU at a tenth; and fewer connections at once after a fault, since the bursts of 25,000 to 40,000 made the worst seconds.
