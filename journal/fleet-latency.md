@@ -47,7 +47,7 @@ Stretching was made for crowded machines, so this is the same load on ten four-c
 - **A third prompt follower costs 12% more CPU,** and gains less than a shorter round does for the same. It had taken 1.5 ms off p99 over a delay line, where CPU was free.
 - **Reads that do not wait cost a fifth more packets,** since each needs a quorum of its own. A lease would avoid that, but reads would then depend on clocks.
 - **Leaders that move more readily gained nothing.** A leader hands over if another voter would be three times as fast. The trial did so for 1 ms, and measured far more often. Two fleets of 20 groups ran side by side on the same machines
-  for 50 s: p99 was 11.0 ms with the old rule and 11.7 with the trial. The trial made nine handovers, seven of them while the sessions were being loaded. A busy host holds a machine back in bursts of seconds, which end before a leader has measured twice.
+  for 50 s: p99 was 11.0 ms with the old rule and 11.7 with the trial. The trial made nine handovers, seven of them while the sessions were being loaded. A busy host holds a machine back in bursts of seconds, which probably end before a leader has measured twice.
   Those machines were fairly quiet then, and it might do better on worse ones.
 
 ## Where nothing was found
@@ -83,8 +83,8 @@ Most of that comes from the consumers and the sweeper.
 
 ## The whole fleet
 
-[Its one run](../docs/evidence/scale.md#the-whole-fleet) had a calm p99 of 56 to 73 ms. We had put the clients on the servers' machines, since at a tenth that was no worse than ten client machines, and it spreads their packets and their collections.
-That was with six cores, though. Only five were to be had for the whole fleet, and there the same voters needed 168 cores, where a tenth had needed 12. So the guess was wrong, or the machines were slower, and one run cannot tell which.
+[Its one run](../docs/evidence/scale.md#the-whole-fleet) had a calm p99 of 56 to 73 ms. We had put the clients on the servers' machines, since at a tenth that was about as good as ten client machines, and it spreads their packets and their collections.
+That was with six cores, though. The whole fleet had five, after a larger set could not be had, and its voters needed 168 cores, where a tenth had needed 12. So the guess was wrong, or the machines were slower, and one run cannot tell which.
 Without stretching, rounds do not slow down on such machines. Whether it would have helped there is not known.
 
 What to try next: clients on machines of their own; 200 groups, which saved a third of the CPU at a tenth; and fewer connections at once after a fault, since the bursts of 25,000 to 40,000 made the worst seconds.
