@@ -264,3 +264,4 @@ Each has a regression test.
 - `Lookup` could fail with the error of resolving an alias, without trying the right guess that it had. Found under the race detector on a crowded machine; `client.TestAWrongGuessOfAnAliasIsNeverTheAnswer`.
 - A voter whose full disk was also damaged saved its memory in the room that had been made for it, founded an era, ran out of room, and saved its memory again, for ever. It now asks for space until another copy fits. Found by `sim.TestRandomWithTightLimits` (seed 7022197); `sim.TestAFullDiskThatHasSavedItsMemoryStillWaitsForRoomToRejoin`.
 - A `move` to a latched group held the folder's lock for as long as `recover` waits for it, so a script that retried the move kept the group down. It now gives up at once if the lock is wanted. Found by `go run ./tools/audit -seed 20`; `admin.TestAMoveThatCannotBeginKeepsNoOtherCommandFromTheLock`.
+- `recover` could make no plan if the name of the process with the best log led to a copy of it, so a latched group stayed down until the copy was stopped. It now asks at the bound address. Found by `go run ./tools/audit -seed 20`; `admin.TestRecoverHearsAWinnerWhoseNameLeadsToItsCopy`.

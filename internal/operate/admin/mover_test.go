@@ -16,6 +16,9 @@ import (
 
 	"example.com/muster/internal/operate/adminapi"
 	"example.com/muster/internal/operate/fleet"
+	"example.com/muster/internal/protocol/orders"
+	"example.com/muster/internal/protocol/roster"
+	"example.com/muster/internal/protocol/voter"
 	"example.com/muster/internal/store/keyspace"
 	"example.com/muster/internal/store/session"
 )
@@ -204,6 +207,39 @@ func TestAMoveThatCannotBeginKeepsNoOtherCommandFromTheLock(t *testing.T) {
 			t.Fatal(err)
 		}
 		unlockRecover()
+	})
+}
+
+// A hiddenVoter answers only at its bound address, since its name leads to another process of its slot.
+type hiddenVoter struct {
+	*fakeFleet
+	process roster.Process
+}
+
+func (h hiddenVoter) RoundTrip(r *http.Request) (*http.Response, error) {
+	if r.URL.Host != fleet.HTTPAddr(h.process.DirectAddr()) {
+		return h.fakeFleet.RoundTrip(r)
+	}
+	status := h.status(fleet.Voter{})
+	status.Self = h.process
+	var reply any = status
+	if r.URL.Path == adminapi.LoggedPath {
+		reply = voter.Logged{Holding: *h.holding(status)}
+	}
+	w := httptest.NewRecorder()
+	err := json.NewEncoder(w).Encode(reply)
+	return w.Result(), err
+}
+
+func TestRecoverHearsAWinnerWhoseNameLeadsToItsCopy(t *testing.T) {
+	withFakeFleet(t, 2, func(f *fakeFleet, m *Mover) {
+		winner := roster.Process{Boot: roster.BootKey{9, 9}, Addr: f.config.Addr(0, 0), Bound: "127.0.0.9:7001"}
+		m.plain.Transport = hiddenVoter{f, winner}
+		var plan orders.Plan
+		plan.Slots[0].Process = winner
+		if holding, err := m.hearWinner(f.t.Context(), plan); holding == nil || err != nil {
+			t.Errorf("it heard %v: %v", holding, err)
+		}
 	})
 }
 

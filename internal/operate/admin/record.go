@@ -166,10 +166,13 @@ func (c *Client) hearWinner(ctx context.Context, coordinated orders.Plan) (*keys
 	for {
 		g := c.Look(ctx, coordinated.Group)[0]
 		i := slices.IndexFunc(g.running(), func(p Process) bool { return p.status.Self.Boot == winner.Boot })
-		if i < 0 {
+		addr := winner.DirectAddr() // a look misses a process whose name leads to another of its slot
+		if i >= 0 {
+			addr = g.running()[i].Addr
+		} else if !c.runsAt(ctx, g.Number, winner, addr) {
 			return nil, fmt.Errorf("the process at %s, whose log wins, does not answer on its HTTP port", winner.Addr)
 		}
-		err := c.ask(ctx, whileTheCommandWaits, g.Number, g.running()[i].Addr, adminapi.LoggedPath, nil, log)
+		err := c.ask(ctx, whileTheCommandWaits, g.Number, addr, adminapi.LoggedPath, nil, log)
 		if refusedWith(err, http.StatusNotFound) {
 			return nil, nil
 		}
@@ -177,6 +180,13 @@ func (c *Client) hearWinner(ctx context.Context, coordinated orders.Plan) (*keys
 			return &log.Holding, err
 		}
 	}
+}
+
+func (c *Client) runsAt(ctx context.Context, group int, p roster.Process, addr string) bool {
+	ctx, cancel := context.WithTimeout(ctx, lookTimeout)
+	defer cancel()
+	status, err := c.status(ctx, addr, group)
+	return err == nil && status.Self.Boot == p.Boot
 }
 
 // routedDeeds returns the deeds in the routing maps of a few groups, those that serve first. It asks all their
