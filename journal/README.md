@@ -130,7 +130,7 @@ One file for each key decision: the problem, the options with their numbers, the
 | [scale-plain-load](runs/scale-plain-load.md) | a tenth of the fleet and the whole, through faults and power cuts, with one client to each group |
 | [first-use](runs/first-use.md) | what confused a new user, and what changed |
 | [first-benchmarks](runs/first-benchmarks.md) | the first release's figures on one machine |
-| [earlier-benchmarks](runs/earlier-benchmarks.md), [one-machine](runs/one-machine.md) | later runs on one machine |
+| [earlier-benchmarks](runs/earlier-benchmarks.md), [one-machine](runs/one-machine.md), [against-2d2e0b2](runs/against-2d2e0b2.md) | later runs on one machine |
 | [scale-first-release](runs/scale-first-release.md) | the first release on several machines, and with 2,000 voters on one |
 | [proxy](runs/proxy.md) | the delay that the proxy adds, its throughput, and real programs on it |
 | [data](runs/data) | the files that those runs produced |

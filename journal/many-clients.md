@@ -67,8 +67,8 @@ So a frozen leader's gap did not change. It ends with the first client that is s
 
 ## An idle fleet
 
-`go run ./tools/measure --secure --fleet 400 idle` is meant to measure it. **The aim of 5 cores has not been shown.** On 32 cores, six runs of the builds before and after were each
-stopped at 110 s, with about 26 cores busy on average and no reading yet. Where that time goes was not found out.
+`go run ./tools/measure --secure --fleet 400 idle` measures it. In the one run that ended, the voters took 5.4, then 4.7, then 3.9 cores, against an aim of 5.
+Earlier attempts never became idle, because of the way that the tool loaded them ([the runs](runs/against-2d2e0b2.md#idle-fleets-and-a-change-of-users)).
 
 ## Looked at, and left
 

@@ -61,3 +61,22 @@ In the third, 2,256, 2,097 and 12,110 more calls failed, and the load did not ho
 [The journal](../go-client.md) compares rueidis, go-redis and the private driver.
 
 Redis's own client libraries take longer to find a new leader. [commands.md](../../docs/start/redis-libraries.md#settings-for-failover) has their times and their best settings.
+
+## Rows that later runs have replaced
+
+`OLD` is `tools/measure` built at the first release (47451f2), and `BUILD` is either commit's `muster`.
+
+| what | result | target | commit |
+|---|---|---|---|
+| CPU of a group at 2,125 a second, against the first release: one client | **75, 74, 76%**, and a p99 **0.7 to 2.1 ms higher** | 70%, and no higher | 85ed324 |
+| twenty clients | **98, 95, 99%**, and a p99 **0.1 to 1.6 ms higher** | the same | 85ed324 |
+| a group's greatest throughput, against the first release | **4% lower** at the median, and **7%** with data in memory; single runs differ by more | at most 3% lower | 85ed324 |
+| when it freezes at 2,125 a second | 83, 85, 92 ms; 88, 97, 128 if the load began about 2 s before | 200 ms | 1dcbc4a |
+| 2,000 idle voters, empty | 3.4, 3.3, 3.3 cores | 4 cores | 297e7a2 |
+| the same, with a session that can expire in each group | 3.95, 3.75, **4.02** cores | 4 cores | 297e7a2 |
+
+    taskset -c 4-7 go run ./tools/measure --secure load --duration 30s --connections 1     # and 20; and with OLD --muster BUILD
+    OLD --muster BUILD ladder 180000 220000 260000 300000 --duration 6s
+    OLD --muster BUILD load --rate 600000 --warmup 1s --duration 3s --deadline 30s --pipeline 1024   # answered after 4 s plus the p99.9
+    go run ./tools/measure --secure gap stop --rate 2125 --trials 1 --age 4s --duration 4s   # and with no --age
+    go run ./tools/measure --fleet 400 marks --rate 0
