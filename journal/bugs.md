@@ -265,3 +265,5 @@ Each has a regression test.
 - A voter whose full disk was also damaged saved its memory in the room that had been made for it, founded an era, ran out of room, and saved its memory again, for ever. It now asks for space until another copy fits. Found by `sim.TestRandomWithTightLimits` (seed 7022197); `sim.TestAFullDiskThatHasSavedItsMemoryStillWaitsForRoomToRejoin`.
 - A `move` to a latched group held the folder's lock for as long as `recover` waits for it, so a script that retried the move kept the group down. It now gives up at once if the lock is wanted. Found by `go run ./tools/audit -seed 20`; `admin.TestAMoveThatCannotBeginKeepsNoOtherCommandFromTheLock`.
 - `recover` could make no plan if the name of the process with the best log led to a copy of it, so a latched group stayed down until the copy was stopped. It now asks at the bound address. Found by `go run ./tools/audit -seed 20`; `admin.TestRecoverHearsAWinnerWhoseNameLeadsToItsCopy`.
+- A leader whose quorum needed a very slow voter gave rounds up and proposed new ones faster than that voter stored them, so a handoff took half an hour. It now begins no round while sixteen entries await their commit. Found by `sim.TestRandomWithTightLimits` (seed 8002219); `sim.TestALeaderDoesNotBuryASlowQuorumInEntries`.
+- A source said that an order contradicted it, if the merged record had joined a frozen move to an earlier one. It now says that the order is frozen. Found by `sim.TestRandomMoves` (seed 8001904); `session.TestAnOrderThatJoinsAFrozenMoveToAnEarlierOneWaitsForIt`.

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	pb "go.etcd.io/raft/v3/raftpb"
+
 	"example.com/muster/internal/lab/memfs"
 	"example.com/muster/internal/protocol/evidence"
 	"example.com/muster/internal/protocol/message"
@@ -321,5 +323,25 @@ func TestACoordinatorThatGivesUpStopsWaitingForTheFounding(t *testing.T) {
 		restart(&a, &b, &c, &d, &e)
 		w.Await("it promises", a.Is(voter.Joining))
 		w.Require("it soon claims again", w.Within(w.Timing.Promise+second, a.Is(voter.Waiting)))
+	})
+}
+
+// Each round that was given up made room for another, though its entry had yet to commit.
+func TestALeaderDoesNotBuryASlowQuorumInEntries(t *testing.T) {
+	scenario(t, func(w *World) {
+		a, b, _, d, e := serving(w)
+		d.Pause()
+		e.Pause()
+		b.StallDisk(time.Minute)
+		var last uint64
+		w.Catch(func(p Packet) bool {
+			if p.From == a && p.holds(pb.MsgApp) {
+				m := p.Body.(*message.Raft).Message
+				last = max(last, m.GetIndex()+uint64(len(m.GetEntries())))
+			}
+			return false
+		})
+		w.Run(55 * second)
+		w.Require("few entries await their commit", last <= a.Status().Applied+uint64(5*w.Limits.Rounds+1))
 	})
 }

@@ -273,3 +273,15 @@ func TestAnOrderIsRepeatedWhileAnEarlierParcelIsHeld(t *testing.T) {
 		t.Errorf("the repeated order is %q", stage)
 	}
 }
+
+func TestAnOrderThatJoinsAFrozenMoveToAnEarlierOneWaitsForIt(t *testing.T) {
+	source, target := New(), New()
+	first, second, joined := lowerHalf(), lowerHalf(), lowerHalf()
+	first.HashSlots[0].Last, second.HashSlots[0].First = 99, 100
+	do(source, *MoveOp(Freeze, first))
+	deliver(t, first, &source, &target, func(**Store) {})
+	do(source, *MoveOp(Freeze, second))
+	if stage := do(source, *MoveOp(Freeze, joined)).Stage; stage != keyspace.Frozen {
+		t.Errorf("the joined order is %q", stage)
+	}
+}
