@@ -52,3 +52,5 @@ All of 300 seeds ran exactly as before.
 We then looked for 700 lines to delete, and did not find them. `deadcode` reports no function that neither the program nor a test calls, and a search for repeated
 lines finds mostly lists of imports. Having the HTTP port's handlers return their errors saved 21 lines, and passing timeouts and the fleet's folder as arguments about 40.
 Giving a line of its own to each assignment that stood inside a condition cost about 170. To be much shorter, the product would have to do less.
+
+A second pass read the client, the commands, the proxy and the bundle for two mechanisms that do one job, and deleted 76 lines. So the product is about 750 lines longer for this restructuring, and not shorter.

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 	"testing"
@@ -120,6 +121,29 @@ func TestAFullDiskThatHasSavedItsMemoryStillWaitsForRoomToRejoin(t *testing.T) {
 		w.Await("it is between two attempts", func() bool { return !b.inTurn })
 		b.Dir.Tighten(size * 13 / 10)
 		seated(w, b)
+	})
+}
+
+// It had saved its memory once, and took that for a reason never to do so again.
+func TestAFullDiskThatLosesItsSavedMemorySavesItAgain(t *testing.T) {
+	scenario(t, func(w *World) {
+		_, b, _, _, _, size := bulky(w)
+		old := b.Dir.Copy()
+		written := w.Do(session.Op{Kind: session.Set, Key: []byte("later"), Value: []byte("only in its memory")})
+		w.Require("the write is saved", written.Status == session.OK)
+		w.Run(second)
+		damage(b.Dir).Tighten(0)
+		w.Await("it asks for space", b.AsksForSpace)
+		b.Dir.Tighten(size * 13 / 10)
+		w.Run(10 * second)
+		w.Await("it is between two attempts", func() bool { return !b.inTurn })
+		w.Isolate(b)
+		b.Dir.Restore(old)
+		w.mendDisks()
+		w.Await("it has room", func() bool { return !b.AsksForSpace() })
+		w.Require("its disk has the write again", slices.ContainsFunc(b.Dir.Files(), func(file string) bool {
+			return bytes.Contains(b.Dir.Read(file), []byte("only in its memory"))
+		}))
 	})
 }
 

@@ -13,14 +13,16 @@ type Salvage struct {
 	Manifest Manifest
 	// Stored is where the data directory's log should end, at the least.
 	Stored storage.EntryID
-	// Expendable means that no copy of the log need stay: it is saved already, or the member had yet to store its first snapshot.
-	Expendable bool
+	// Unacknowledged means that it was a learner which had yet to store its first snapshot.
+	Unacknowledged bool
+	// saved is set once a copy has been kept, beside whatever damage was there.
+	saved bool
 }
 
 // intactIn reports whether a data directory still holds all that the member acknowledged.
 func (s *Salvage) intactIn(c *Contents) bool {
 	manifestKept := c.Holds(s.Manifest.Seal()) && (c.Seated || !s.Manifest.Seated)
-	return manifestKept && c.Damage == "" && c.Last.Compare(s.Stored) >= 0
+	return manifestKept && (c.Damage == "" || s.saved) && c.Last.Compare(s.Stored) >= 0
 }
 
 // WriteSalvage writes the log first and the seals last, so that a salvage that
@@ -47,14 +49,14 @@ func (d *Dir) WriteSalvage(s *Salvage, segmentReplies uint64) error {
 		d.Discard()
 		return nil
 	}
-	if s.Expendable {
+	if s.Unacknowledged {
 		d.Discard()
 		return d.Begin(s.Manifest)
 	}
-	if err := d.Amend(func(m *Manifest) { *m = s.Manifest }); err != nil || !d.WasFull {
+	if err := d.Amend(func(m *Manifest) { *m = s.Manifest }); err != nil || !d.WasFull || s.saved {
 		return err
 	}
 	// The copy stays, and may have taken the room that was made for rejoining. So try another.
-	s.Expendable = true
+	s.saved = true
 	return d.WriteSalvage(s, segmentReplies)
 }

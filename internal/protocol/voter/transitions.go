@@ -90,7 +90,7 @@ func (m *member) salvage() *datadir.Salvage {
 	s := &datadir.Salvage{Replica: m.Replica, Manifest: m.dir.Manifest}
 	s.Stored = cmp.Or(m.writer.durable, m.writer.found)
 	s.Manifest.Term = max(s.Manifest.Term, m.term)
-	s.Expendable = m.beganEmpty && m.writer.durable == storage.EntryID{}
+	s.Unacknowledged = m.beganEmpty && m.writer.durable == storage.EntryID{}
 	if last, _ := m.entries.LastIndex(); last > m.Applied.Index {
 		var err error
 		s.Tail, err = m.entries.Entries(m.Applied.Index+1, last+1, math.MaxUint64)
