@@ -74,7 +74,7 @@ var addressMutants = []mutant{
 		{"protocol/voter/coordinator.go", "recall(", "recall(s.probing, "},
 	}},
 	{"a plan that ignores who is alive", "TestAPlanShowsTheIncumbentsFoundAliveAndDependsOnThem", []edit{
-		{"protocol/orders/plan.go", "encode(p.Alive)...", "0"},
+		{"protocol/orders/plan.go", "binfmt.JSON(p.Alive)...", "0"},
 	}},
 	{"the previous era never greeted", "TestLeadersGreetThePreviousEraEvenWhereItRefuses", []edit{
 		{"protocol/voter/leader.go", "append(l.everyone(), l.Roster.Former...)", "l.everyone()"},

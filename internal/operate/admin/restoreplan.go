@@ -5,7 +5,6 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/hex"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -14,6 +13,7 @@ import (
 	"example.com/muster/internal/operate/adminapi"
 	"example.com/muster/internal/operate/backup"
 	"example.com/muster/internal/operate/fleet"
+	"example.com/muster/internal/store/binfmt"
 	"example.com/muster/internal/store/keyspace"
 	"example.com/muster/internal/store/session"
 )
@@ -113,8 +113,7 @@ func (p *RestorePlan) name() string {
 		return p.Resumes.Plan
 	}
 	digest := sha256.New()
-	ledger, _ := json.Marshal(p.rebuilt.Finished)
-	fmt.Fprintf(digest, "%s %s %s\n", p.Fleet, p.Split.ID, ledger)
+	fmt.Fprintf(digest, "%s %s %s\n", p.Fleet, p.Split.ID, binfmt.JSON(p.rebuilt.Finished))
 	for _, g := range p.Groups {
 		fmt.Fprintln(digest, g.Number)
 		if len(g.roster.Foundings) > 0 {

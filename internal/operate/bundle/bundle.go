@@ -21,6 +21,8 @@ import (
 	"io"
 	"maps"
 	"slices"
+
+	"example.com/muster/internal/store/binfmt"
 )
 
 const (
@@ -181,7 +183,7 @@ func (b *Bundle) EncodeFor(hosts ...string) []byte {
 			packets = append(packets, packet)
 		}
 	}
-	return slices.Concat(marshal(b.head), []byte("\n"), marshal(packets), []byte("\n"))
+	return slices.Concat(binfmt.JSON(b.head), []byte("\n"), binfmt.JSON(packets), []byte("\n"))
 }
 
 // Borrow adds the packets of another bundle. Most changes leave them as they were, and so travel without them.
@@ -218,12 +220,4 @@ func sign(key ed25519.PrivateKey, purpose string, text []byte) []byte {
 func verify(key ed25519.PublicKey, purpose string, text, signature []byte) bool {
 	return len(key) == ed25519.PublicKeySize &&
 		ed25519.Verify(key, []byte("muster bundle: "+purpose+" "+hash(text)), signature)
-}
-
-func marshal(value any) []byte {
-	text, err := json.Marshal(value)
-	if err != nil {
-		panic(err)
-	}
-	return text
 }

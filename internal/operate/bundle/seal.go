@@ -15,6 +15,8 @@ import (
 	"filippo.io/age"
 	"filippo.io/age/agessh"
 	"golang.org/x/crypto/ssh"
+
+	"example.com/muster/internal/store/binfmt"
 )
 
 // readersAtOnce is below the 1,024 that age allows.
@@ -79,7 +81,7 @@ func (s Signer) Sign(c *Contents, change Change, parents ...*Bundle) (*Bundle, e
 		}
 		shared = append(shared, sealed)
 	}
-	h.Body = marshal(body{hash(h.Trust), ancestors, change, c.Public, shared, private})
+	h.Body = binfmt.JSON(body{hash(h.Trust), ancestors, change, c.Public, shared, private})
 	h.BodySignature = sign(s.Operator, "body", h.Body)
 	b, err = h.check()
 	if err != nil {
@@ -122,9 +124,9 @@ func (s Signer) signTrust(h *head, c *Contents, parent *Bundle, packets map[stri
 		}
 		t.Packets[host], packets[hash(packet)] = hash(packet), packet
 	}
-	if split || !bytes.Equal(marshal(t), h.Trust) {
+	if split || !bytes.Equal(binfmt.JSON(t), h.Trust) {
 		t.Serial, t.Endorsement = t.Serial+1, s.Endorsement
-		h.Trust = marshal(t)
+		h.Trust = binfmt.JSON(t)
 		h.TrustSignature = sign(key, "trust", h.Trust)
 	}
 	return nil
@@ -196,7 +198,7 @@ func seal(files Files, readers ...ed25519.PublicKey) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	_, err = w.Write(marshal(files))
+	_, err = w.Write(binfmt.JSON(files))
 	err = errors.Join(err, w.Close())
 	return sealed.Bytes(), err
 }

@@ -18,6 +18,7 @@ import (
 
 	"example.com/muster/internal/operate/bundle"
 	"example.com/muster/internal/protocol/roster"
+	"example.com/muster/internal/store/binfmt"
 )
 
 const (
@@ -76,8 +77,7 @@ func (d *draft) members() (members, error) {
 }
 
 func (d *draft) setMembers(m members) {
-	text, _ := json.MarshalIndent(m, "", "  ") // it has nothing that could fail
-	d.files[membersPath] = append(text, '\n')
+	d.files[membersPath] = binfmt.JSONFile(m)
 }
 
 // A hostKey is a host's host.key. The bundle has it too, so a join file can be written again.
@@ -109,8 +109,7 @@ func newKey() ed25519.PrivateKey {
 }
 
 func (d *draft) admit(m members, host string, key ed25519.PrivateKey) {
-	text, _ := json.Marshal(hostKey{host, key}) // it has nothing that could fail
-	d.files[onHost(host, hostKeyFile)] = append(text, '\n')
+	d.files[onHost(host, hostKeyFile)] = append(binfmt.JSON(hostKey{host, key}), '\n')
 	m[host] = member{bundle.Public(key), m[host].Generation}
 	d.setMembers(m)
 }

@@ -14,6 +14,7 @@ import (
 
 	"example.com/muster/internal/operate/bundle"
 	"example.com/muster/internal/operate/users"
+	"example.com/muster/internal/store/binfmt"
 )
 
 // A Side is whose version to keep of what both sides of a split have changed. The zero value is neither.
@@ -134,8 +135,7 @@ func mergeRecords(name string, mine, theirs []byte) []byte {
 		return theirs
 	}
 	a.Finished = a.Finished.With(b.Finished.Moved()...)
-	text, _ := json.Marshal(a) // it has just been decoded
-	return text
+	return binfmt.JSON(a)
 }
 
 func (d *draft) mergeUsers(m *merger, theirFiles bundle.Files) error {

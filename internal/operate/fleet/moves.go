@@ -9,6 +9,7 @@ import (
 	"os"
 	"slices"
 
+	"example.com/muster/internal/store/binfmt"
 	"example.com/muster/internal/store/keyspace"
 )
 
@@ -57,11 +58,7 @@ func (c *Config) Moves() (*Moves, error) {
 
 // RecordMoves durably replaces the record.
 func (c *Config) RecordMoves(m *Moves) error {
-	text, err := json.Marshal(m)
-	if err != nil {
-		return err
-	}
-	return writeFiles(c.Dir, file{movesFile, append(text, '\n'), public})
+	return writeFiles(c.Dir, file{movesFile, append(binfmt.JSON(m), '\n'), public})
 }
 
 // ForOrders returns what an order to form or recover a group must carry. It is nil if the

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
@@ -13,6 +12,7 @@ import (
 	"example.com/muster/internal/operate/bundle"
 	"example.com/muster/internal/operate/users"
 	"example.com/muster/internal/protocol/roster"
+	"example.com/muster/internal/store/binfmt"
 )
 
 // Publish changes fleet.toml from c to next, and signs that with any keys and certificates that it calls for.
@@ -39,7 +39,7 @@ func (d *draft) addMap() error {
 	record, err := d.folder.Moves()
 	if err == nil && len(record.Finished.Moved()) > 0 {
 		record.Unfinished, record.Goal = nil, 0
-		d.files[movesFile], err = json.Marshal(record)
+		d.files[movesFile] = binfmt.JSON(record)
 	}
 	return err
 }

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+
+	"example.com/muster/internal/store/binfmt"
 )
 
 // restoringFile exists from before a restore changes anything until it has opened every group.
@@ -42,8 +44,7 @@ func (c *Config) Restoring() (*Restoring, error) {
 
 // RecordRestoring durably replaces the record.
 func (c *Config) RecordRestoring(r *Restoring) error {
-	text, _ := json.MarshalIndent(r, "", "  ") // it has nothing that could fail
-	return writeFiles(c.Dir, file{restoringFile, append(text, '\n'), public})
+	return writeFiles(c.Dir, file{restoringFile, binfmt.JSONFile(r), public})
 }
 
 // RecordRestored durably deletes the record.

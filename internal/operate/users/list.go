@@ -9,6 +9,8 @@ import (
 	"fmt"
 	"io"
 	"slices"
+
+	"example.com/muster/internal/store/binfmt"
 )
 
 // A List is the contents of a fleet's users.json.
@@ -55,13 +57,7 @@ func (l *List) Check() error {
 }
 
 // Text returns the list as its file has it.
-func (l *List) Text() []byte {
-	text, err := json.MarshalIndent(l, "", "  ")
-	if err != nil {
-		panic(err)
-	}
-	return append(text, '\n')
-}
+func (l *List) Text() []byte { return binfmt.JSONFile(l) }
 
 // Digest is equal for two lists with the same named users. It leaves out the default
 // user, whose password an operator may have chosen, so that it can be shown.

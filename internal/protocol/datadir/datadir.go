@@ -13,6 +13,7 @@ import (
 	"example.com/muster/internal/protocol/marks"
 	"example.com/muster/internal/protocol/replica"
 	"example.com/muster/internal/protocol/roster"
+	"example.com/muster/internal/store/binfmt"
 	"example.com/muster/internal/store/storage"
 	"example.com/muster/internal/tuning/timers"
 )
@@ -90,7 +91,7 @@ func (d *Dir) Begin(m Manifest) error {
 	d.Close()
 	var own *storage.Writer
 	var err error
-	d.Timer.MakeSubdirectory(func() { own, err = d.Disk.Begin(encode(m)) })
+	d.Timer.MakeSubdirectory(func() { own, err = d.Disk.Begin(binfmt.JSON(m)) })
 	if err != nil {
 		return err
 	}
@@ -110,7 +111,7 @@ func (d *Dir) BeginAndScan(m Manifest) (Contents, error) {
 // Amend durably replaces the manifest with an edited one.
 func (d *Dir) Amend(edit func(*Manifest)) error {
 	edit(&d.Manifest)
-	return d.Own.ReplaceManifest(encode(d.Manifest))
+	return d.Own.ReplaceManifest(binfmt.JSON(d.Manifest))
 }
 
 // SetAsideIf makes sure that the older subdirectories will be kept, if there is a reason.
@@ -153,7 +154,7 @@ const roomForManifests = 64 << 10
 func (d *Dir) CheckRoom() (err error) {
 	d.Timer.Block(func() {
 		var trial *storage.Writer
-		trial, err = d.Disk.Begin(append(encode(Manifest{}), bytes.Repeat([]byte{' '}, roomForManifests)...))
+		trial, err = d.Disk.Begin(append(binfmt.JSON(Manifest{}), bytes.Repeat([]byte{' '}, roomForManifests)...))
 		if err == nil {
 			trial.Discard()
 		}
@@ -238,12 +239,4 @@ func (c *Contents) add(m *Manifest) {
 	if m.Fork != nil {
 		c.Forks = append(c.Forks, *m.Fork)
 	}
-}
-
-func encode(value any) []byte {
-	b, err := json.Marshal(value)
-	if err != nil {
-		panic(err)
-	}
-	return b
 }

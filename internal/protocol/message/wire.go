@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"example.com/muster/internal/protocol/roster"
+	"example.com/muster/internal/store/binfmt"
 )
 
 // A message on the wire, with integers in little-endian order:
@@ -28,7 +29,8 @@ import (
 const wireHeader = 1 + 4*8
 
 // olderBuildsWait has earlier builds, which add 12 ms to their 70 for each unit,
-// wait as long for a busy leader as this one does.
+// wait as long for a busy leader as this one does by default. It need not follow
+// suspect_after_ms, since they refuse a fleet.toml which has that setting.
 const olderBuildsWait = 6 << 3
 
 // kinds gives each body its number on the wire. Append only.
@@ -68,11 +70,15 @@ func Append(buf []byte, m Message) []byte {
 		} else if body.Idle {
 			pace = 1
 		}
-		return must(proto.MarshalOptions{}.MarshalAppend(append(buf, pace), body.Message))
+		buf, err := proto.MarshalOptions{}.MarshalAppend(append(buf, pace), body.Message)
+		if err != nil {
+			panic(err)
+		}
+		return buf
 	case *Chunk:
-		return append(append(append(buf, encode(body)...), '\n'), body.Data...)
+		return append(append(append(buf, binfmt.JSON(body)...), '\n'), body.Data...)
 	}
-	return append(buf, encode(m.Body)...)
+	return append(buf, binfmt.JSON(m.Body)...)
 }
 
 // ErrUnknownKind means that a message is from a later build. It can be dropped like any other.
@@ -101,14 +107,4 @@ func Parse(b []byte) (Message, error) {
 		body.Data, b = bytes.Clone(data), head
 	}
 	return m, json.Unmarshal(b, m.Body)
-}
-
-func encode(value any) []byte { return must(json.Marshal(value)) }
-
-// must panics on an error that only a bug of ours can cause.
-func must(b []byte, err error) []byte {
-	if err != nil {
-		panic(err)
-	}
-	return b
 }

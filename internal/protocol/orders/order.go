@@ -4,7 +4,6 @@ package orders
 
 import (
 	"crypto/ed25519"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -12,6 +11,7 @@ import (
 
 	"example.com/muster/internal/protocol/evidence"
 	"example.com/muster/internal/protocol/roster"
+	"example.com/muster/internal/store/binfmt"
 	"example.com/muster/internal/store/keyspace"
 	"example.com/muster/internal/store/storage"
 )
@@ -80,7 +80,7 @@ func (o *Order) SignedBy(operators []ed25519.PublicKey) bool {
 func (o *Order) signedText() []byte {
 	unsigned := *o
 	unsigned.Signature = nil
-	return append([]byte("muster order: "), encode(unsigned)...)
+	return append([]byte("muster order: "), binfmt.JSON(unsigned)...)
 }
 
 // Restores reports whether there is an order, and it is a restore.
@@ -110,12 +110,4 @@ func (o *Order) Verify(fleet string, group int, operators []ed25519.PublicKey) e
 		return o.Ledger.Check()
 	}
 	return nil
-}
-
-func encode(value any) []byte {
-	b, err := json.Marshal(value)
-	if err != nil {
-		panic(err)
-	}
-	return b
 }

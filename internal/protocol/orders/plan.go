@@ -9,6 +9,7 @@ import (
 
 	"example.com/muster/internal/protocol/evidence"
 	"example.com/muster/internal/protocol/roster"
+	"example.com/muster/internal/store/binfmt"
 	"example.com/muster/internal/store/storage"
 )
 
@@ -70,13 +71,13 @@ func NewPlan(fleet string, group, slot int, verdict *evidence.Verdict) Plan {
 			current++
 		}
 	}
-	confirmed := append(encode(p.Slots), encode(p.Alive)...)
+	confirmed := append(binfmt.JSON(p.Slots), binfmt.JSON(p.Alive)...)
 	for _, m := range verdict.Uncovered {
 		p.MarkedEra = max(p.MarkedEra, m.Position().Era)
 	}
 	if p.MarkedEra != 0 {
 		// Not the marks themselves, which change every second while their era runs out of sight.
-		confirmed = append(confirmed, encode(p.MarkedEra)...)
+		confirmed = append(confirmed, binfmt.JSON(p.MarkedEra)...)
 	}
 	digest := sha256.Sum256(confirmed)
 	p.ID = hex.EncodeToString(digest[:6])

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"example.com/muster/internal/protocol/roster"
+	"example.com/muster/internal/store/binfmt"
 	"example.com/muster/internal/store/session"
 	"example.com/muster/internal/store/storage"
 )
@@ -107,12 +108,8 @@ func Extend(m, next *pb.Message) bool {
 
 // ConfChange returns the configuration entry that proposes a change to a roster.
 func ConfChange(r *roster.Roster, c roster.Change) *pb.ConfChange {
-	context, err := json.Marshal(c)
-	if err != nil {
-		panic(err)
-	}
 	id := r.Incarnation(c.Subject).RaftID()
-	return &pb.ConfChange{Type: raftChanges[c.Step].Enum(), NodeId: &id, Context: context}
+	return &pb.ConfChange{Type: raftChanges[c.Step].Enum(), NodeId: &id, Context: binfmt.JSON(c)}
 }
 
 // raftChanges is what each step means to Raft. No step uses joint consensus,

@@ -11,6 +11,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"example.com/muster/internal/protocol/roster"
+	"example.com/muster/internal/store/binfmt"
 	"example.com/muster/internal/store/keyspace"
 	"example.com/muster/internal/store/session"
 	"example.com/muster/internal/store/storage"
@@ -100,12 +101,8 @@ func (r *Replica) Snapshot(segmentReplies uint64) (storage.Snapshot, *session.Vi
 
 // WholeSnapshot is Snapshot with no reply segments.
 func (r *Replica) WholeSnapshot() (storage.Snapshot, *session.View) {
-	meta, err := json.Marshal(r.Roster)
-	if err != nil {
-		panic(err)
-	}
 	view := r.Sessions.View()
-	return storage.Snapshot{At: r.Applied, Meta: meta, Next: view.Next}, view
+	return storage.Snapshot{At: r.Applied, Meta: binfmt.JSON(r.Roster), Next: view.Next}, view
 }
 
 // RaftSnapshot describes the replica to Raft. The sessions travel separately.

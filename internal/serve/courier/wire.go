@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"slices"
 
+	"example.com/muster/internal/store/binfmt"
 	"example.com/muster/internal/store/keyspace"
 )
 
@@ -78,7 +79,7 @@ func (b *Batch) Encode(key ed25519.PrivateKey) []byte {
 	for _, piece := range b.Pieces {
 		header.Sizes = append(header.Sizes, len(piece))
 	}
-	text, _ := json.Marshal(header) // it has nothing that could fail
+	text := binfmt.JSON(header)
 	wire := slices.Concat(append([][]byte{make([]byte, ed25519.SignatureSize), text, {'\n'}}, b.Pieces...)...)
 	copy(wire, ed25519.Sign(key, signedText("parcel", wire[ed25519.SignatureSize:])))
 	return wire
@@ -109,7 +110,7 @@ func ParseBatch(wire []byte, keys Keys) (*Batch, error) {
 
 // Encode signs the receipt for a move with the target's key.
 func (r Receipt) Encode(m *keyspace.Move, key ed25519.PrivateKey) []byte {
-	text, _ := json.Marshal(r) // it has nothing that could fail
+	text := binfmt.JSON(r)
 	return append(ed25519.Sign(key, signedText("receipt", m.Encode(), text)), text...)
 }
 

@@ -3,7 +3,6 @@ package server
 import (
 	"context"
 	"crypto/rand"
-	"encoding/json"
 	"errors"
 	"net/http"
 	"strconv"
@@ -13,6 +12,7 @@ import (
 
 	"example.com/muster/internal/operate/adminapi"
 	"example.com/muster/internal/operate/backup"
+	"example.com/muster/internal/store/binfmt"
 	"example.com/muster/internal/store/session"
 )
 
@@ -94,8 +94,7 @@ func (s *server) backup(w http.ResponseWriter, r *http.Request, _ []byte) (any, 
 	}
 	defer export.Close()
 	s.log.Info("sending a backup", "to", r.RemoteAddr, "sessions", cut.Sessions)
-	header, _ := json.Marshal(cut)
-	w.Header().Set(adminapi.CutHeader, string(header))
+	w.Header().Set(adminapi.CutHeader, string(binfmt.JSON(cut)))
 	w.Header().Set("Content-Type", "application/octet-stream")
 	control := http.NewResponseController(w)
 	_ = control.SetReadDeadline(time.Time{})

@@ -1,5 +1,5 @@
 // Package binfmt writes and reads the fields of Muster's binary formats. A number
-// is an unsigned varint, and bytes of no fixed size follow their length.
+// is an unsigned varint, and bytes of no fixed size follow their length. Rare fields are JSON.
 package binfmt
 
 import "encoding/binary"

@@ -2,11 +2,12 @@ package keyspace
 
 import (
 	"crypto/ed25519"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
+
+	"example.com/muster/internal/store/binfmt"
 )
 
 // A Move is an operator's signed order to pass hash slots from one group to another.
@@ -73,10 +74,7 @@ func (m *Move) signedText() []byte {
 }
 
 // Encode returns the move in JSON.
-func (m *Move) Encode() []byte {
-	text, _ := json.Marshal(m) // it has nothing that could fail
-	return text
-}
+func (m *Move) Encode() []byte { return binfmt.JSON(m) }
 
 // Equal reports whether two orders are for the same move.
 func (m *Move) Equal(other *Move) bool {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/muster/internal/store/binfmt"
 	"example.com/muster/internal/store/keyspace"
 )
 
@@ -41,8 +42,7 @@ func (ms *moves) save() (text []byte, pieces []savedPiece) {
 			pieces = append(pieces, savedPiece{i, piece})
 		}
 	}
-	text, _ = json.Marshal(saved) // it has nothing that could fail
-	return text, pieces
+	return binfmt.JSON(saved), pieces
 }
 
 var errMalformedMoves = errors.New("the moves are malformed")

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"example.com/muster/internal/store/binfmt"
 	"example.com/muster/internal/store/keyspace"
 )
 
@@ -78,8 +79,7 @@ func (s *Store) advanceTo(group int, ledger *keyspace.Ledger) {
 // AlignOp returns the op that does to a serving group what [Store.Reconcile] does in a founding, but leaves
 // outgoing moves alone. It does nothing, and its stage is Conflicting, unless what the group serves has that digest.
 func AlignOp(group int, digest uint64, ledger *keyspace.Ledger) *Op {
-	text, _ := json.Marshal(ledger) // it has nothing that could fail
-	return &Op{Kind: Align, Limit: group, Fence: digest, Value: text}
+	return &Op{Kind: Align, Limit: group, Fence: digest, Value: binfmt.JSON(ledger)}
 }
 
 func (s *Store) align(op *Op) keyspace.Stage {
