@@ -46,7 +46,7 @@ var failoverMutants = []mutant{
 		{"tuning/timers/election.go", "e.Timing.Deadlock/3", "e.Timing.Election"},
 	}},
 	{"a leader that a failed candidate has deposed waits like any other", "TestALeaderThatRunsAgainInTheMiddleOfAnElectionSoonLeadsAgain", []edit{
-		{"protocol/voter/member.go", "SteppedDown(m.leader.outranked)", "SteppedDown(false)"},
+		{"protocol/voter/pump.go", "SteppedDown(m.leader.outranked)", "SteppedDown(false)"},
 	}},
 	{"followers ignore a leader that a failed candidate has deposed", "TestALeaderThatRunsAgainInTheMiddleOfAnElectionSoonLeadsAgain", []edit{
 		{"protocol/voter/member.go", "if kind == pb.MsgPreVote {", "if false {"},
@@ -61,13 +61,13 @@ var failoverMutants = []mutant{
 		{"tuning/timers/election.go", "e.startedAt && !e.Leaderless()", "e.startedAt && !e.TimedOut()"},
 	}},
 	{"a deposed leader refuses its writes before a later term commits", "TestADeposedLeaderSaysNothingUntilALaterTermCommits", []edit{
-		{"protocol/voter/member.go", "m.rounds.awaitSuccessor(m.leader.term)", "m.queue.pushLost(m.rounds.loseBefore(m.leader.term + 1))"},
+		{"protocol/voter/pump.go", "m.rounds.awaitSuccessor(m.leader.term)", "m.queue.pushLost(m.rounds.loseBefore(m.leader.term + 1))"},
 	}},
 	{"a deposed leader takes a snapshot for the loss of its writes", "TestADeposedLeaderThatIsSentASnapshotAnswersUnknown", []edit{
-		{"protocol/voter/member.go", `m.rounds.failAll("this voter fell behind")`, "m.queue.pushLost(m.rounds.loseBefore(m.term + 1))"},
+		{"protocol/voter/pump.go", `m.rounds.failAll("this voter fell behind")`, "m.queue.pushLost(m.rounds.loseBefore(m.term + 1))"},
 	}},
 	{"a leader that wakes deposed gives up at once", "TestADeposedLeaderLearnsWhichOfItsWritesCommitted", []edit{
-		{"protocol/voter/member.go", "m.rounds.awaitSuccessor(m.leader.term)", ""},
+		{"protocol/voter/pump.go", "m.rounds.awaitSuccessor(m.leader.term)", ""},
 	}},
 	{"a slow leader is forgiven at once", "TestALeaderOnASlowMachineHandsOverAndIsLeftAlone", []edit{
 		{"tuning/succession/succession.go", "s.Pinger.pingAll(&Ping{Slow: true})", ""},

@@ -83,6 +83,7 @@ func newAdversary(w *World) *adversary {
 	w.Limits.Retained = pick[int64](r, 200, 1<<20)
 	w.Limits.RoundBytes = pick(r, 1, 200, 1<<20)
 	w.Limits.Rounds = pick(r, 1, w.Limits.Rounds)
+	w.Limits.Unapplied = 4 * uint64(w.Limits.Rounds)
 	if t := &w.Timing; r.chance(0.5) {
 		t.Pace, t.Lag, t.Hedge = pick(r, 0, t.Pace, 20*ms), pick(r, 0, t.Lag, 100*ms), pick(r, 0, t.Hedge, 50*ms)
 	}

@@ -19,19 +19,26 @@ func (m *member) receiveFromIncarnation(msg message.Message) {
 	case *message.Challenge:
 		m.answerChallenge(msg.Sender, body)
 	case *message.Hello:
-		if body.Ping != nil {
-			if m.Roster.Judge(msg.Sender) == roster.Seated {
-				m.pinger.Receive(msg.Sender, msg.Sender.RaftID() == m.leaderID, body.Ping)
-			}
-		} else if m.leader != nil && body.Level != 0 {
-			m.leader.recordLevel(msg.Sender, body.Level)
-		} else if m.leader != nil {
-			m.leader.succession.HeardReach(msg.Sender.Slot, body.Reach)
-		}
+		m.receiveHello(msg.Sender, body)
 	case *message.Alive:
 		if m.leader != nil {
 			m.leader.receiveAlive(msg.Sender, body)
 		}
+	}
+}
+
+// receiveHello takes the hint that a greeting carries, if any.
+func (m *member) receiveHello(sender roster.Incarnation, h *message.Hello) {
+	switch {
+	case h.Ping != nil:
+		if m.Roster.Judge(sender) == roster.Seated {
+			m.pinger.Receive(sender, sender.RaftID() == m.leaderID, h.Ping)
+		}
+	case m.leader == nil:
+	case h.Level != 0:
+		m.leader.recordLevel(sender, h.Level)
+	default:
+		m.leader.succession.HeardReach(sender.Slot, h.Reach)
 	}
 }
 

@@ -28,13 +28,11 @@ func (l *leader) beginRounds() {
 func (l *leader) nextRound() time.Duration { return l.pacing.Next(l.queue.operations) }
 
 // mayBeginRound holds rounds back while too much is in flight, or leadership is passing.
-// The entries of rounds that were given up count too, or a slow quorum would fall ever further behind.
 func (l *leader) mayBeginRound() bool {
-	if last, _ := l.entries.LastIndex(); last > l.Applied.Index+uint64(4*l.cfg.Limits.Rounds) {
-		return false
-	}
-	return len(l.rounds.inFlight) < l.cfg.Limits.Rounds && l.writer.unsyncedBytes() < l.cfg.Limits.Unsynced &&
-		!l.transferring()
+	limits := &l.cfg.Limits
+	last, _ := l.entries.LastIndex()
+	return len(l.rounds.inFlight) < limits.Rounds && last <= l.Applied.Index+limits.Unapplied &&
+		l.writer.unsyncedBytes() < limits.Unsynced && !l.transferring()
 }
 
 func (l *leader) needsRound() bool {

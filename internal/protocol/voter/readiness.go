@@ -48,7 +48,10 @@ func (r *readiness) add(done func(error)) *readyCheck {
 func (r *readiness) join(done func(error)) {
 	if i := slices.IndexFunc(r.checks, func(c *readyCheck) bool { return c.joinable && c.number == 0 }); i >= 0 {
 		r.checks[i].waiting = append(r.checks[i].waiting, done)
-	} else if c := r.add(done); c != nil {
+		return
+	}
+	c := r.add(done)
+	if c != nil {
 		c.joinable = true
 	}
 }

@@ -25,6 +25,9 @@ type Limits struct {
 	RoundBytes int
 	// Rounds is how many rounds may be in flight.
 	Rounds int
+	// Unapplied is how many entries may await their commit. Those of rounds that were given up count
+	// too, or a slow quorum would fall ever further behind. So it is several times Rounds.
+	Unapplied uint64
 	// Unsynced is how many bytes may await the leader's own disk.
 	Unsynced int
 	// Window is how many bytes may await a follower's acknowledgement.
@@ -46,7 +49,7 @@ type Limits struct {
 // DefaultLimits suits groups of up to a few million sessions.
 func DefaultLimits() Limits {
 	return Limits{
-		RoundBytes: 1 << 20, Rounds: 4,
+		RoundBytes: 1 << 20, Rounds: 4, Unapplied: 16,
 		Unsynced: 16 << 20, Window: 8 << 20, CatchUp: 2 << 20,
 		Retained: 64 << 20, Spare: 1 << 20, RetainedForCatchUp: 2 << 30,
 		Checkpoint: 128 << 20, SegmentReplies: 1 << 16,
