@@ -14,12 +14,16 @@ import (
 
 const (
 	checkEvery = 50 * time.Millisecond
+	// calmTurns must also pass between two checks while the process uses under calmPercent. That takes
+	// a busy one no time, and spares an idle one a check at every heartbeat.
+	calmTurns = 4
 	// collectEvery is how often a process that is short of memory collects garbage,
 	// to find out whether it still is.
 	collectEvery = 500 * time.Millisecond
 
 	// Percentages of Budget.Total. The rest is for the program's own text, the kernel's
 	// buffers, and what can be allocated between two checks.
+	calmPercent    = 20
 	watchPercent   = 40 // below this, nothing needs doing
 	shortPercent   = 70 // of memory that is in use, and so cannot be collected
 	collectPercent = 75 // the garbage collector keeps the process below this
@@ -41,6 +45,7 @@ type Governor struct {
 	heapLimit            int64 // as last given to the runtime
 	short                bool
 	nextCheck, collectAt time.Duration
+	turnsToSkip          int
 	collecting           atomic.Bool
 }
 
@@ -57,12 +62,15 @@ func (g *Governor) Short() bool { return g.short }
 // Check may be called as often as the process wakes. The governor has no timer of its own,
 // since that would wake an idle process.
 func (g *Governor) Check(now time.Duration) {
-	if now < g.nextCheck {
+	g.turnsToSkip--
+	if now < g.nextCheck || g.turnsToSkip > 0 {
 		return
 	}
 	g.nextCheck = now + checkEvery
 	var offHeap, inUse int64
-	if resident := g.resident(); resident >= g.share(watchPercent) {
+	if resident := g.resident(); resident < g.share(calmPercent) {
+		g.turnsToSkip = calmTurns
+	} else if resident >= g.share(watchPercent) {
 		held, live := goMemory()
 		offHeap = max(resident-held, 0)
 		inUse = min(offHeap+live, resident)

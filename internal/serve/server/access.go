@@ -74,7 +74,10 @@ const usersPoll = time.Second
 
 func (s *server) followUsers(ctx context.Context) {
 	var revocations fleet.Revocations
-	for tick := time.Tick(usersPoll); ; s.rereadUsers() {
+	for tick := time.Tick(usersPoll); ; {
+		if s.hasClients.Load() { // a login reads the users for itself
+			s.rereadUsers()
+		}
 		if revoked := revocations.Reread(s.credentials); revoked != nil {
 			s.loop.Post(func() { s.peers.Revoke(revoked) })
 		}

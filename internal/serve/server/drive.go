@@ -51,6 +51,8 @@ func (s *server) work() loop.Sleep {
 		s.askHolder(query)
 	}
 	s.announce()
+	s.wakeSweeper()
+	s.hasClients.Store(s.clients.Len() > 0)
 	wake = s.clients.AnswerLeaderWaits(now, wake)
 	wake = s.clients.AnswerMoveWaits(now, s.courier.Work(now, wake))
 	s.headroom.adjust(now)

@@ -95,6 +95,10 @@ type server struct {
 
 	takingBundle sync.Mutex
 
+	// elected has a token once the voter has led since the sweeper last took one.
+	elected chan struct{}
+
+	hasClients  atomic.Bool
 	usersMu     sync.Mutex
 	usersPosted *users.Table // the latest of which the loop has been told
 }
@@ -123,6 +127,7 @@ func Run(ctx context.Context, cfg Config) error {
 		needPassword: cfg.Fleet.NeedsPassword(cfg.Host, cfg.Bind.String()),
 		started:      time.Now(),
 		timings:      newTimings(),
+		elected:      make(chan struct{}, 1),
 		questions:    make(chan struct{}, maxQuestions),
 		replies:      make(chan struct{}, maxHolderReplies),
 	}

@@ -12,8 +12,14 @@ import (
 func (s *server) sweep(ctx context.Context) {
 	sweeper.Run(ctx, sweeper.Config{
 		Group: s.cfg.Group, Routes: s.gossip.Map, Credentials: s.sweeperCredentials, Log: s.log,
-		Reservations: func() ([]int, uint64) { return s.reservations(ctx) },
+		Reservations: func() ([]int, uint64) { return s.reservations(ctx) }, Leads: s.elected,
 	})
+}
+
+func (s *server) wakeSweeper() {
+	if len(s.elected) == 0 && s.voter.Leads() {
+		s.elected <- struct{}{}
+	}
 }
 
 // reservations is [sweeper.Config.Reservations].

@@ -51,6 +51,8 @@ type Config struct {
 	// Reservations returns how many the group holds for the sessions of each group, and
 	// the counter from which it gives tokens. It returns none unless this voter leads.
 	Reservations func() (byGroup []int, counter uint64)
+	// Leads, if it is not nil, can be read while this voter leads. It spares a follower its wake-ups.
+	Leads <-chan struct{}
 	// Credentials returns what the sweeper needs at a group's leader on a host; either may be empty.
 	Credentials func(group int, host string) (*tls.Config, fleet.Login, error)
 	Log         *slog.Logger
@@ -86,6 +88,11 @@ func Run(ctx context.Context, cfg Config) {
 			s.keep(nil) // new clients take the latest credentials
 		} else if s.planner.unused > 0 && time.Now().After(s.planner.restUntil) {
 			interval = busyInterval
+		} else if len(s.kept) == 0 && s.Leads != nil {
+			select {
+			case <-s.Leads:
+			case <-ctx.Done():
+			}
 		}
 	}
 }
