@@ -33,8 +33,9 @@ type host struct {
 	// voters are those to keep running, each with the last fleet.toml that put it here. They belong to follow.
 	voters map[fleet.Voter]*fleet.Config
 
-	// complained belongs to fetch.
-	complained time.Time
+	// These belong to fetch. packetsChecked means that it has once read a whole bundle here.
+	complained     time.Time
+	packetsChecked bool
 
 	mu   sync.Mutex
 	told map[string]time.Time // by reason

@@ -92,8 +92,10 @@ func (h *host) catchUp(ctx context.Context, f *fleet.Config) (id string, soon bo
 			say("the files here have been put back as the fleet has them: edit the operator's, and run `muster apply`")
 		}
 	}
-	if own := f.WholeBundle(); own != nil && own.Missing() == 0 {
+	if own := f.Bundle(); own != nil && h.packetsChecked && f.KeepsPacketsOf(own) {
 		id = own.ID()
+	} else if own := f.WholeBundle(); own != nil && own.Missing() == 0 {
+		id, h.packetsChecked = own.ID(), true
 	}
 	b, err := admin.NewExchange(f, h.name).CatchUp(ctx, id == "")
 	if b != nil {

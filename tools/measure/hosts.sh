@@ -59,9 +59,10 @@ def await_admission(addr):
 addrs = set(re.findall(r"127\.0\.1\.\d+:\d+", open("fleet/fleet.toml").read()))
 for user in "amf", "smf", "upf":
     began = time.monotonic()
-    password = subprocess.check_output([muster, "user", "add", user, "--role", "write"], text=True).split()[-1]
-    returned = time.monotonic() - began
+    said = subprocess.check_output([muster, "user", "add", user, "--role", "write"], text=True)
+    returned, password = time.monotonic() - began, said.split()[-1]
     list(ThreadPoolExecutor(16).map(await_admission, addrs))
-    print(f"user add took {returned:.1f} s; all {len(addrs)} voters admitted it by {time.monotonic() - began:.1f} s")
+    print(f"user add took {returned:.1f} s, and {re.search('reached .* hosts', said)[0]};",
+          f"all {len(addrs)} voters admitted it by {time.monotonic() - began:.1f} s")
 assert not admits(min(addrs), user, "wrong")
 END

@@ -316,7 +316,7 @@ func (e *Exchange) Spread(ctx context.Context) (hosts int, missed map[string]err
 	if own == nil {
 		return 0, nil
 	}
-	head, whole := own.EncodeFor(), sync.OnceValue(own.Encode)
+	whole := sync.OnceValue(own.Encode)
 	var mu sync.Mutex
 	var offers sync.WaitGroup
 	missed = map[string]error{}
@@ -327,7 +327,7 @@ func (e *Exchange) Spread(ctx context.Context) (hosts int, missed map[string]err
 			hosts++
 		}
 		offers.Go(func() {
-			if err := e.offer(ctx, e.ask(ctx, host, addrs, own), own, head, whole); err != nil && inService {
+			if err := e.offer(ctx, e.ask(ctx, host, addrs, own), own, whole); err != nil && inService {
 				mu.Lock()
 				defer mu.Unlock()
 				missed[host] = err
@@ -338,8 +338,8 @@ func (e *Exchange) Spread(ctx context.Context) (hosts int, missed map[string]err
 	return hosts, missed
 }
 
-// offer gives a bundle to a host that has been asked for its own. It sends the packets only if the host needs them.
-func (e *Exchange) offer(ctx context.Context, s sighting, own *bundle.Bundle, head []byte, whole func() []byte) error {
+// offer gives a bundle to a host that has been asked for its own. It sends only the packets that the host needs.
+func (e *Exchange) offer(ctx context.Context, s sighting, own *bundle.Bundle, whole func() []byte) error {
 	if s.err != nil && !refusedWith(s.err, http.StatusNotFound) {
 		return s.err
 	} else if s.head == own {
@@ -356,7 +356,7 @@ func (e *Exchange) offer(ctx context.Context, s sighting, own *bundle.Bundle, he
 		receipt = adminapi.BundleReceipt{}
 		return readReply(s.addr, response, &receipt)
 	}
-	err := post(head)
+	err := post(own.EncodeBeyond(cmp.Or(s.head, own)))
 	if err == nil && receipt.NeedsPackets {
 		err = post(whole())
 	}

@@ -11,6 +11,7 @@
 package bundle
 
 import (
+	"bufio"
 	"bytes"
 	"crypto/ed25519"
 	"crypto/sha256"
@@ -88,7 +89,7 @@ type body struct {
 	Private []byte   `json:"private"`
 }
 
-// The encoding is two JSON values, a head and the packets, so that a reader can stop after the first.
+// The encoding is two lines of JSON, a head and the packets, so that a reader can stop after the first.
 type head struct {
 	Format         int               `json:"format"`
 	Trust          json.RawMessage   `json:"trust"`
@@ -184,6 +185,23 @@ func (b *Bundle) EncodeFor(hosts ...string) []byte {
 		}
 	}
 	return slices.Concat(binfmt.JSON(b.head), []byte("\n"), binfmt.JSON(packets), []byte("\n"))
+}
+
+// EncodeBeyond returns the bundle without the packets that another names too.
+func (b *Bundle) EncodeBeyond(other *Bundle) []byte {
+	return b.EncodeFor(slices.DeleteFunc(slices.Sorted(maps.Keys(b.Trust.Packets)), func(host string) bool {
+		return b.Trust.Packets[host] == other.Trust.Packets[host]
+	})...)
+}
+
+// Splice writes the bundle with the packets of an encoded one, which it does not parse.
+func (b *Bundle) Splice(w io.Writer, encoded io.Reader) error {
+	rest := bufio.NewReader(encoded)
+	if _, err := rest.ReadBytes('\n'); err != nil {
+		return err
+	}
+	_, err := io.Copy(w, io.MultiReader(bytes.NewReader(append(binfmt.JSON(b.head), '\n')), rest))
+	return err
 }
 
 // Borrow adds the packets of another bundle. Most changes leave them as they were, and so travel without them.

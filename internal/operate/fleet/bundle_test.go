@@ -170,7 +170,7 @@ func TestAHostGetsOnlyItsOwnSecrets(t *testing.T) {
 	host := joined(t, c, "h1")
 	offer(t, c, host, bundle.Same) // which brings the others' packets
 	own := certificatePath(c.VotersOn("h1")[0])
-	want := []string{bundleFile, configFile, routeKeysFile, hostKeyFile, trustPath, operatorsPath, membersPath,
+	want := []string{bundleFile, packetsFile, configFile, routeKeysFile, hostKeyFile, trustPath, operatorsPath, membersPath,
 		usersPath, hintKeyPath, routeKeyPath(0), own}
 	if got := slices.Sorted(maps.Keys(contentsOf(host))); !slices.Equal(got, slices.Sorted(slices.Values(want))) {
 		t.Errorf("it has %v", got)
@@ -375,7 +375,8 @@ func TestAnOperatorCannotStandInForTheAuthority(t *testing.T) {
 		contents.Public[name], contents.Shared[name] = []byte("{}"), []byte("{}")
 	}
 	offerBundle(t, must(operator.Sign(contents, bundle.Change{}, c.WholeBundle())), host, bundle.Newer)
-	if before[bundleFile] = contentsOf(host)[bundleFile]; !maps.Equal(before, contentsOf(host)) {
+	before[bundleFile], before[packetsFile] = contentsOf(host)[bundleFile], contentsOf(host)[packetsFile]
+	if !maps.Equal(before, contentsOf(host)) {
 		t.Error("it replaced one of the authority's files")
 	}
 
@@ -463,7 +464,7 @@ func TestAHostFromBeforeBundlesAdoptsOnlyItsAuthoritys(t *testing.T) {
 	}
 	must(host.Take(t.Context(), c.WholeBundle(), "h2"))
 	after := contentsOf(host)
-	for _, name := range []string{bundleFile, hostKeyFile, membersPath} {
+	for _, name := range []string{bundleFile, packetsFile, hostKeyFile, membersPath} {
 		delete(after, name)
 	}
 	for _, v := range slices.Concat(c.VotersOn("h0"), c.VotersOn("h1"), c.VotersOn("h3"), c.VotersOn("h4")) {
@@ -581,4 +582,35 @@ func BenchmarkAChangeOfUsers(b *testing.B) {
 	}
 	b.ReportMetric(float64(len(c.Bundle().EncodeFor())), "bytes-sent")
 	b.ReportMetric(float64(len(c.WholeBundle().Encode())), "bytes-whole")
+}
+
+func TestAChangeOfUsersLeavesAHostsPacketsAloneAndTheHostStillPassesThemOn(t *testing.T) {
+	c := onHosts(t)
+	host, colleague := joined(t, c, "h0"), copyOf(t, c)
+	offer(t, c, host, bundle.Same)
+	before := must(os.Stat(host.path(packetsFile)))
+	ok(t, addUser(t, c, "smf", "write"))
+	offerBundle(t, c.Bundle(), host, bundle.Newer)
+	wantUsers(t, host, "smf")
+	if differs(before, must(os.Stat(host.path(packetsFile)))) {
+		t.Error("the packets were written again")
+	}
+
+	ok(t, c.AddHost(t.Context(), Host{Name: "h5"}))
+	changed := c.WholeBundle().EncodeBeyond(host.Bundle())
+	offerBundle(t, must(bundle.Parse(bytes.NewReader(changed))), host, bundle.Newer)
+	ok(t, removeUser(t, c, "smf"))
+	offerBundle(t, c.Bundle(), host, bundle.Newer)
+	var passed bytes.Buffer
+	ok(t, host.CopyBundle(&passed, host.Bundle()))
+	if !bytes.Equal(passed.Bytes(), c.WholeBundle().Encode()) {
+		t.Error("the host passes on another bundle than the operator's")
+	}
+	offerBundle(t, must(bundle.Parse(&passed)), colleague, bundle.Newer)
+
+	ok(t, os.Truncate(host.path(packetsFile), before.Size()-100))
+	offer(t, c, host, bundle.Same)
+	if host.WholeBundle().Missing() > 0 {
+		t.Error("damaged packets were not replaced")
+	}
 }

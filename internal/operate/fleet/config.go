@@ -13,6 +13,7 @@
 //	operator/                   the authority's and the operator's private keys
 //	credentials/hosts.json      the hosts' public keys, and which of their certificates are revoked
 //	bundle                      all of the above but operator/, as it was last published
+//	bundle.packets              on a host, the other hosts' encrypted parts of it
 //	host.key                    on a host, its name and private key
 //	hosts/NAME.join             what a host needs for its first start
 //	moves.json                  where hash slots have moved, and the moves that are unfinished

@@ -60,7 +60,7 @@ func (c *Config) authorities() (found []*tls.Certificate) {
 
 // openDraft is for a caller that holds the bundle's lock, or will write nothing.
 func (c *Config) openDraft() (*draft, error) {
-	own, err := c.readBundle(bundle.Parse)
+	own, err := c.readWhole()
 	if err != nil {
 		return nil, fmt.Errorf("%w: `muster pull` replaces it", err)
 	} else if own == nil {

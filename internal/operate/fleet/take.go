@@ -22,6 +22,9 @@ import (
 
 const (
 	bundleFile = "bundle"
+	// A host's bundleFile has only that host's packet. It keeps the others', to pass them on, in packetsFile: the
+	// last whole bundle that changed any. They are nearly all of a bundle's size, and most changes leave them alone.
+	packetsFile = "bundle.packets"
 	// oldSuffix marks an operator's edit that was kept when its file was replaced.
 	oldSuffix = ".old"
 )
@@ -31,19 +34,49 @@ func (c *Config) BundlePath() string { return c.path(bundleFile) }
 
 // Bundle returns the folder's bundle without its packets, or nil if it has no sound one.
 func (c *Config) Bundle() *bundle.Bundle {
-	b, _ := c.readBundle(bundle.ParseHead)
+	b, _ := c.readBundle(bundleFile, bundle.ParseHead)
 	return b
 }
 
 // WholeBundle is like Bundle, with the packets.
 func (c *Config) WholeBundle() *bundle.Bundle {
-	b, _ := c.readBundle(bundle.Parse)
+	b, _ := c.readWhole()
 	return b
 }
 
+func (c *Config) readWhole() (*bundle.Bundle, error) {
+	b, err := c.readBundle(bundleFile, bundle.Parse)
+	if b != nil && b.Missing() > 0 {
+		if rest, _ := c.readBundle(packetsFile, bundle.Parse); rest != nil {
+			b.Borrow(rest)
+		}
+	}
+	return b, err
+}
+
+// KeepsPacketsOf reports whether a host has a bundle's packets. It does not read them, so they may be damaged.
+func (c *Config) KeepsPacketsOf(b *bundle.Bundle) bool {
+	kept, _ := c.readBundle(packetsFile, bundle.ParseHead)
+	return kept != nil && maps.Equal(kept.Trust.Packets, b.Trust.Packets)
+}
+
+// CopyBundle writes the folder's bundle, whose head it is given, with the packets that the folder has.
+func (c *Config) CopyBundle(w io.Writer, head *bundle.Bundle) error {
+	name := bundleFile
+	if c.KeepsPacketsOf(head) {
+		name = packetsFile
+	}
+	f, err := os.Open(c.path(name))
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	return head.Splice(w, f)
+}
+
 // readBundle returns nil and no error if there is no such file.
-func (c *Config) readBundle(parse func(io.Reader) (*bundle.Bundle, error)) (*bundle.Bundle, error) {
-	f, err := os.Open(c.BundlePath())
+func (c *Config) readBundle(name string, parse func(io.Reader) (*bundle.Bundle, error)) (*bundle.Bundle, error) {
+	f, err := os.Open(c.path(name))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	} else if err != nil {
@@ -52,7 +85,7 @@ func (c *Config) readBundle(parse func(io.Reader) (*bundle.Bundle, error)) (*bun
 	defer f.Close()
 	b, err := parse(f)
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w", c.BundlePath(), err)
+		return nil, fmt.Errorf("%s: %w", c.path(name), err)
 	}
 	return b, nil
 }
@@ -143,7 +176,7 @@ type Taken struct {
 // Take offers the folder a bundle. A host gives its name.
 func (c *Config) Take(ctx context.Context, b *bundle.Bundle, host string) (t Taken, err error) {
 	// Most offers need no lock, which a folder that is read-only could not give.
-	if own := c.WholeBundle(); own != nil && own.ID() == b.ID() && own.Missing() == 0 {
+	if own := c.Bundle(); own != nil && own.ID() == b.ID() && isWhole(c.WholeBundle()) {
 		return Taken{Relation: bundle.Same}, nil
 	}
 	unlock, err := c.lock(ctx, bundleLockFile, "taking a bundle")
@@ -156,6 +189,14 @@ func (c *Config) Take(ctx context.Context, b *bundle.Bundle, host string) (t Tak
 		return t, nil
 	}
 	keys, host := c.keys(host)
+	if t.Relation == bundle.Newer && host != "" && c.KeepsPacketsOf(b) {
+		if own, _ := c.readBundle(bundleFile, bundle.Parse); own != nil {
+			b.Borrow(own)
+		}
+		if _, err := c.unpackAndInstall(b, keys, nil, host); !errors.Is(err, bundle.ErrNoPacket) {
+			return t, err
+		}
+	}
 	var had bundle.Files
 	if own := c.WholeBundle(); own != nil {
 		b.Borrow(own)
@@ -172,6 +213,8 @@ func (c *Config) Take(ctx context.Context, b *bundle.Bundle, host string) (t Tak
 	return t, err
 }
 
+func isWhole(b *bundle.Bundle) bool { return b != nil && b.Missing() == 0 }
+
 // Unpack puts back every file as the folder's bundle has it. It returns where it has kept an operator's edits.
 func (c *Config) Unpack(ctx context.Context) (kept []string, err error) {
 	unlock, err := c.lock(ctx, bundleLockFile, "unpacking the bundle")
@@ -179,7 +222,7 @@ func (c *Config) Unpack(ctx context.Context) (kept []string, err error) {
 		return nil, err
 	}
 	defer unlock()
-	own, err := c.readBundle(bundle.Parse)
+	own, err := c.readWhole()
 	if own == nil {
 		return nil, cmp.Or(err, ErrNoBundle)
 	}
@@ -261,8 +304,15 @@ func (c *Config) unpackAndInstall(
 func (c *Config) install(b *bundle.Bundle, files, had bundle.Files, host string) (kept []string, err error) {
 	want, had := c.inFolder(files, host), c.inFolder(had, host)
 	names := slices.Sorted(maps.Keys(want))
-	if b != nil {
+	switch {
+	case b == nil:
+	case host == "":
 		want[bundleFile], names = b.Encode(), slices.Insert(names, 0, bundleFile)
+	case b.Missing() > 0:
+		want[bundleFile], names = b.EncodeFor(host), slices.Insert(names, 0, bundleFile)
+	default:
+		want[bundleFile], want[packetsFile] = b.EncodeFor(host), b.Encode()
+		names = slices.Insert(names, 0, bundleFile, packetsFile)
 	}
 	// A running `up` starts voters when it sees fleet.toml change.
 	names = append(slices.DeleteFunc(names, func(name string) bool { return name == configFile }), configFile)

@@ -59,7 +59,7 @@ func (s *server) giveBundle(w http.ResponseWriter, r *http.Request) {
 	case r.URL.Path == adminapi.BundleHeadPath:
 		w.Write(head.EncodeFor())
 	default:
-		http.ServeFile(w, r, s.cfg.Fleet.BundlePath())
+		_ = s.cfg.Fleet.CopyBundle(w, head) // the reader finds it cut short, and asks another host
 	}
 }
 
