@@ -18,16 +18,6 @@ import (
 
 // A bundle's files are named by their paths in a folder. What only one host may have is under hosts/NAME/.
 const (
-	trustPath        = credentialsDir + "/" + trustFile
-	operatorsPath    = credentialsDir + "/" + operatorsFile
-	membersPath      = credentialsDir + "/hosts.json"
-	usersPath        = credentialsDir + "/" + usersFile
-	hintKeyPath      = credentialsDir + "/" + hintKeyFile
-	changingKeysPath = credentialsDir + "/hints.changing"
-	passwordsPath    = credentialsDir + "/" + passwordsFile
-
-	certificatesPattern = credentialsDir + "/g*-s*.pem"
-
 	hostsDir = "hosts"
 	// noHost names the packet in which the authority keeps every group's key.
 	noHost = ""
@@ -45,8 +35,6 @@ var (
 	editable = []string{configFile, operatorsPath, hintKeyPath, passwordsPath}
 )
 
-func certificatePath(v Voter) string  { return credentialsDir + "/" + certificateFile(v) }
-func routeKeyPath(group int) string   { return credentialsDir + "/" + routeKeyFile(group) }
 func onHost(host, name string) string { return hostsDir + "/" + host + "/" + name }
 
 func matches(pattern, name string) bool {
@@ -220,8 +208,7 @@ func differences(a, b []byte) map[string]bool {
 			items[name] = true
 		}
 	}
-	if one.Groups != other.Groups || !reflect.DeepEqual(one.Voters, other.Voters) ||
-		!maps.Equal(one.SecondHomes, other.SecondHomes) {
+	if !one.HasHomesOf(other) {
 		items[placementItem] = true
 	}
 	return items

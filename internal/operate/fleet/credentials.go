@@ -36,7 +36,7 @@ func (c *Config) Credentials(group, slot int) (*Credentials, error) {
 	}
 	self := Voter{group, slot}
 	parseOwn := func(text []byte) (*tls.Certificate, error) { return cr.parseCertificate(text, self) }
-	cr.certificate, err = watch(c.path(credentialsDir, certificateFile(self)), parseOwn)
+	cr.certificate, err = watch(c.path(certificatePath(self)), parseOwn)
 	if err != nil {
 		return nil, err
 	}

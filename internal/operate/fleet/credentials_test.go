@@ -93,7 +93,7 @@ func TestHalfCopiedFilesChangeNothing(t *testing.T) {
 	c := newFleet(t, 1)
 	running, peer := must(c.Credentials(0, 0)), must(copyOf(t, c).Credentials(0, 1))
 	password := must(c.Password())
-	for _, name := range []string{trustFile, passwordsFile, "g0-s0.pem"} {
+	for _, name := range []string{"ca.pem", "passwords", "g0-s0.pem"} {
 		if err := os.Truncate(c.path(credentialsDir, name), 3); err != nil {
 			t.Fatal(err)
 		}

@@ -41,10 +41,8 @@ func (c *Config) rewrite(next *Config) ([]byte, error) {
 // hasGroupsOf reports whether a text agrees with c in all that commands change.
 func (c *Config) hasGroupsOf(text []byte) bool {
 	var read Config
-	return toml.Unmarshal(text, &read) == nil && read.Groups == c.Groups &&
-		cmp.Or(read.FirstGroups, len(read.Voters)) == c.FirstGroups &&
-		slices.EqualFunc(read.Voters, c.Voters, slices.Equal) && maps.EqualFunc(read.Zones, c.Zones, slices.Equal) &&
-		maps.Equal(read.SecondHomes, c.SecondHomes)
+	return toml.Unmarshal(text, &read) == nil && c.HasHomesOf(&read) &&
+		cmp.Or(read.FirstGroups, len(read.Voters)) == c.FirstGroups && maps.EqualFunc(read.Zones, c.Zones, slices.Equal)
 }
 
 var (

@@ -56,7 +56,7 @@ func (c *Config) layoutFor(group int) (l *Layout, err error) {
 		l.ChangingKeys, _ = readParsed(c.path(changingKeysPath), parseKeys) // a voter can do without them
 		l.ChangingSince = file.ModTime()
 	}
-	l.HintKey, err = readParsed(c.path(credentialsDir, hintKeyFile), parseKey)
+	l.HintKey, err = readParsed(c.path(hintKeyPath), parseKey)
 	return l, err
 }
 

@@ -55,7 +55,7 @@ func (cr *Credentials) builtInUsers() []*users.User {
 
 // MetricsLogin can read status and metrics, and nothing else.
 func (c *Config) MetricsLogin() (Login, error) {
-	key, err := readParsed(c.path(credentialsDir, hintKeyFile), parseKey)
+	key, err := readParsed(c.path(hintKeyPath), parseKey)
 	return derivedLogin(metricsUser, key), err
 }
 

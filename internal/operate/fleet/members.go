@@ -141,15 +141,21 @@ var ErrNoBundle = errors.New("this folder has no bundle: `muster apply` makes a 
 // amendMembers is amend for a change of hosts.
 func (c *Config) amendMembers(ctx context.Context, note string, change func(*draft, members) error) error {
 	return c.amend(ctx, note, func(d *draft) error {
-		if !d.bundled {
-			return ErrNoBundle
-		}
-		m, err := d.members()
-		if err := errors.Join(err, d.needAuthority()); err != nil {
+		m, err := d.membersToChange()
+		if err != nil {
 			return err
 		}
 		return change(d, m)
 	})
+}
+
+// membersToChange is members, and fails unless this folder could sign a change of them.
+func (d *draft) membersToChange() (members, error) {
+	if !d.bundled {
+		return nil, ErrNoBundle
+	}
+	m, err := d.members()
+	return m, errors.Join(err, d.needAuthority())
 }
 
 // AddHost gives a host a key, unless it has one, and puts it in its zone.
@@ -204,15 +210,13 @@ func (m members) checkKnown(hosts ...string) error {
 }
 
 // CheckHosts returns an error unless this folder can change hosts, and the fleet has, or has had, the given ones.
-func (c *Config) CheckHosts(ctx context.Context, hosts ...string) error {
-	errChecked := errors.New("nothing is to change")
-	err := c.amendMembers(ctx, "host", func(_ *draft, m members) error {
-		return cmp.Or(m.checkKnown(hosts...), errChecked)
-	})
-	if err == errChecked {
-		return nil
+func (c *Config) CheckHosts(hosts ...string) error {
+	d, err := c.openDraft()
+	if err != nil {
+		return err
 	}
-	return err
+	m, err := d.membersToChange()
+	return cmp.Or(err, m.checkKnown(hosts...))
 }
 
 // Members returns the hosts that have a key, in the order of their names. Some may run no voter.

@@ -108,29 +108,34 @@ type Difference struct {
 
 // Apply signs the edits in the folder, and ends any splits. In a folder with no bundle it signs the first.
 func (c *Config) Apply(ctx context.Context, o ApplyOptions) error {
-	errDryRun := errors.New("a dry run")
-	err := c.amend(ctx, "apply", func(d *draft) error {
-		if !d.bundled && c.rotatingAuthority() {
-			return errors.New("the authority is being rotated: run `muster rotate authority finish` first")
-		} else if !d.bundled {
-			d.bundled = true
-			if err := cmp.Or(d.needAuthority(), d.addMap()); err != nil {
-				return err
-			}
-		}
-		if err := d.applyEdits(o); err != nil || !o.DryRun {
-			return err
-		}
-		_, err := d.sign("apply")
-		return cmp.Or(err, errDryRun)
-	})
-	if err == errDryRun {
-		return nil
+	if !o.DryRun {
+		return c.amend(ctx, "apply", func(d *draft) error { return d.applyEdits(o) })
+	}
+	d, err := c.openDraft()
+	if err == nil {
+		err = d.applyEdits(o)
+	}
+	if err == nil {
+		_, err = d.sign("apply")
 	}
 	return err
 }
 
+// beginBundles makes a draft that has no parent the fleet's first bundle.
+func (d *draft) beginBundles() error {
+	if d.bundled {
+		return nil
+	} else if d.folder.rotatingAuthority() {
+		return errors.New("the authority is being rotated: run `muster rotate authority finish` first")
+	}
+	d.bundled = true
+	return cmp.Or(d.needAuthority(), d.addMap())
+}
+
 func (d *draft) applyEdits(o ApplyOptions) error {
+	if err := d.beginBundles(); err != nil {
+		return err
+	}
 	published, err := d.config()
 	if err != nil {
 		return err

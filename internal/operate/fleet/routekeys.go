@@ -22,8 +22,6 @@ import (
 // routeKeysFile is beside fleet.toml, since it too grows with the fleet and is no secret.
 const routeKeysFile = "routes.pub"
 
-func routeKeyFile(group int) string { return fmt.Sprintf("g%d.key", group) }
-
 // RenewRouteKeys gives every group a new key.
 func (c *Config) RenewRouteKeys(ctx context.Context) error {
 	return c.amend(ctx, "rotate routes", func(d *draft) error {
@@ -54,14 +52,14 @@ func (c *Config) routeKeys(group int) (ed25519.PrivateKey, []ed25519.PublicKey, 
 		return nil, nil, fmt.Errorf("%s is missing: %s. If an earlier build made the fleet, "+
 			"run `muster rotate routes` in the operator's folder, once", c.path(routeKeysFile), restoreAdvice)
 	}
-	seed, err := readParsed(c.path(credentialsDir, routeKeyFile(group)), parseKey)
+	seed, err := readParsed(c.path(routeKeyPath(group)), parseKey)
 	if err != nil {
 		return nil, nil, err
 	}
 	own := ed25519.NewKeyFromSeed(seed)
 	all, err := c.publicRouteKeys()
 	if err == nil && !all[group].Equal(own.Public()) {
-		err = fmt.Errorf("%s does not list the key in %s: %s", c.path(routeKeysFile), routeKeyFile(group), restoreAdvice)
+		err = fmt.Errorf("%s does not list the key in %s: %s", c.path(routeKeysFile), routeKeyPath(group), restoreAdvice)
 	}
 	return own, all, err
 }

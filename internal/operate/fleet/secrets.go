@@ -18,14 +18,19 @@ import (
 
 // What is in credentials/. Voters hold all of it but the passwords.
 const (
-	credentialsDir = "credentials"
-	trustFile      = "ca.pem"
-	operatorsFile  = "operators.pem"
-	passwordsFile  = "passwords"
-	hintKeyFile    = "hints.key"
+	credentialsDir      = "credentials"
+	trustPath           = credentialsDir + "/ca.pem"
+	operatorsPath       = credentialsDir + "/operators.pem"
+	membersPath         = credentialsDir + "/hosts.json"
+	usersPath           = credentialsDir + "/users.json"
+	passwordsPath       = credentialsDir + "/passwords"
+	hintKeyPath         = credentialsDir + "/hints.key"
+	changingKeysPath    = credentialsDir + "/hints.changing"
+	certificatesPattern = credentialsDir + "/g*-s*.pem"
 )
 
-func certificateFile(v Voter) string { return v.String() + ".pem" }
+func certificatePath(v Voter) string { return credentialsDir + "/" + v.String() + ".pem" }
+func routeKeyPath(group int) string  { return fmt.Sprintf("%s/g%d.key", credentialsDir, group) }
 
 // What only the operator holds.
 const (
@@ -39,10 +44,10 @@ func (c *Config) path(elem ...string) string {
 }
 
 // TrustPath names the file of authorities that a client must trust.
-func (c *Config) TrustPath() string { return c.path(credentialsDir, trustFile) }
+func (c *Config) TrustPath() string { return c.path(trustPath) }
 
 // PasswordsPath names the file whose first line is the default user's password.
-func (c *Config) PasswordsPath() string { return c.path(credentialsDir, passwordsFile) }
+func (c *Config) PasswordsPath() string { return c.path(passwordsPath) }
 
 // Password returns the default user's password, which voters do not need.
 // The environment may give it in place of the folder.
@@ -59,7 +64,7 @@ func (c *Config) Password() (string, error) {
 
 // Operators returns the keys whose orders the voters obey.
 func (c *Config) Operators() ([]ed25519.PublicKey, error) {
-	return readParsed(c.path(credentialsDir, operatorsFile), parseOperators)
+	return readParsed(c.path(operatorsPath), parseOperators)
 }
 
 // OperatorKey returns the key that signs orders to form, replace and recover.

@@ -12,10 +12,8 @@ import (
 	"example.com/muster/internal/operate/users"
 )
 
-const usersFile = "users.json"
-
 // UsersPath names the file of users and the hashes of their passwords.
-func (c *Config) UsersPath() string { return c.path(credentialsDir, usersFile) }
+func (c *Config) UsersPath() string { return c.path(usersPath) }
 
 // Users reads the fleet's users from two files, of which a folder needs only one. A voter's folder may
 // lack the passwords file, and a folder from before there were users has no users.json. If both
