@@ -38,11 +38,10 @@ func (c *backupCmd) Run(ctx context.Context) error {
 	if c.To == stream {
 		options.Stream, os.Stdout = os.Stdout, os.Stderr // so that nothing which is printed can get into the stream
 	}
-	f, unlock, err := c.loadLocked(ctx, (*fleet.Config).LockForBackup, "backup")
+	f, err := c.loadLocked(ctx, (*fleet.Config).LockForBackup, "backup")
 	if err != nil {
 		return err
 	}
-	defer unlock()
 	meter := newMeter()
 	b, err := admin.NewClient(f).Backup(ctx, options, meter)
 	if err != nil {

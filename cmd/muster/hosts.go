@@ -22,8 +22,8 @@ type hostCmd struct {
 	Revoke hostRevokeCmd `cmd:"" help:"Take a stolen host's key and certificates away at once, without moving its voters."`
 }
 
-// open reads the folder, once it has caught up with the fleet.
-func (c *hostCmd) open(ctx context.Context) (*fleet.Config, error) {
+// loadForHosts reads the folder for a change of hosts, once it has caught up with the fleet.
+func (c fleetFlag) loadForHosts(ctx context.Context) (*fleet.Config, error) {
 	f, err := c.load()
 	if err != nil {
 		return nil, err
@@ -38,7 +38,7 @@ type hostAddCmd struct {
 }
 
 func (c *hostAddCmd) Run(ctx context.Context, parent *hostCmd) error {
-	f, err := parent.open(ctx)
+	f, err := parent.loadForHosts(ctx)
 	if err != nil {
 		return err
 	}
@@ -102,7 +102,7 @@ type hostRevokeCmd struct {
 }
 
 func (c *hostRevokeCmd) Run(ctx context.Context, parent *hostCmd) error {
-	f, err := parent.open(ctx)
+	f, err := parent.loadForHosts(ctx)
 	if err != nil {
 		return err
 	}

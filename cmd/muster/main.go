@@ -66,22 +66,22 @@ func (f fleetFlag) ProvideFleet() (*fleet.Config, error) { return f.load() }
 // A locker is one of the methods that lock a fleet's folder.
 type locker func(config *fleet.Config, ctx context.Context, command string) (unlock func(), err error)
 
-// loadLocked is load for a command that must keep others out of the folder. It reads the
-// folder again once it has the lock, since whoever held that may have changed it.
-func (f fleetFlag) loadLocked(ctx context.Context, lock locker, command string) (config *fleet.Config, unlock func(), err error) {
-	config, err = f.load()
+// locks are held until the process ends. They are kept here, or the collector would close their files.
+var locks []func()
+
+// loadLocked is load for a command that must keep others out of the folder, until it ends. It reads
+// the folder again once it has the lock, since whoever held that may have changed it.
+func (f fleetFlag) loadLocked(ctx context.Context, lock locker, command string) (*fleet.Config, error) {
+	config, err := f.load()
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	unlock, err = lock(config, ctx, command)
+	unlock, err := lock(config, ctx, command)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	config, err = f.load()
-	if err != nil {
-		unlock()
-	}
-	return config, unlock, err
+	locks = append(locks, unlock)
+	return f.load()
 }
 
 // timeoutFlag is embedded by every subcommand that waits for the voters.

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,7 +9,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"sync"
 	"time"
 
 	"example.com/muster/internal/operate/admin"
@@ -30,11 +30,10 @@ func (c *moveCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	f, unlock, err := c.open(ctx, c.fleetFlag, "move")
+	f, err := c.open(ctx, c.fleetFlag, "move")
 	if err != nil {
 		return err
 	}
-	defer unlock()
 	target := 0
 	if c.To != nil {
 		target = *c.To
@@ -110,34 +109,31 @@ type moveFlags struct {
 }
 
 // open reads the folder, under its lock unless nothing is to change.
-func (c *moveFlags) open(ctx context.Context, folder fleetFlag, command string) (f *fleet.Config, unlock func(), err error) {
+func (c *moveFlags) open(ctx context.Context, folder fleetFlag, command string) (*fleet.Config, error) {
 	if c.Rate != 0 && !(c.Rate >= 0.01 && c.Rate <= 1e6) {
-		return nil, nil, errors.New("--rate must be from 0.01 to 1000000 MiB a second")
+		return nil, errors.New("--rate must be from 0.01 to 1000000 MiB a second")
 	}
-	f, err = folder.load()
+	f, err := folder.load()
 	if err != nil || c.DryRun {
-		return f, func() {}, err
+		return f, err
 	}
 	before, _ := f.Moves() // an error is reported when it is read under the lock
-	f, unlock, err = folder.loadLocked(ctx, (*fleet.Config).Lock, command)
+	f, err = folder.loadLocked(ctx, (*fleet.Config).Lock, command)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	restoring, err := f.Restoring()
-	if restoring != nil {
-		err = errors.New("a restore has not finished: run the same `muster restore` again first")
+	_, keyErr := f.OperatorKey()
+	switch {
+	case restoring != nil:
+		return nil, errors.New("a restore has not finished: run the same `muster restore` again first")
+	case err != nil || keyErr != nil:
+		return nil, cmp.Or(err, keyErr)
+	case overtaken(f, before):
+		return nil, errors.New("another command moved hash slots while this one waited for the folder's lock. " +
+			"Nothing has been frozen: look at the fleet as it is now, and run this again if it is still wanted")
 	}
-	if err == nil {
-		_, err = f.OperatorKey()
-	}
-	if err == nil && overtaken(f, before) {
-		err = errors.New("another command moved hash slots while this one waited for the folder's lock. Nothing has been frozen: look at the fleet as it is now, and run this again if it is still wanted")
-	}
-	if err != nil {
-		unlock()
-		return nil, nil, err
-	}
-	return f, unlock, nil
+	return f, nil
 }
 
 // overtaken reports whether another command has completed a resize or a move since the record was
@@ -167,23 +163,11 @@ func (c *moveFlags) check(ctx context.Context, f *fleet.Config, plan *admin.Move
 	return nil
 }
 
-// mover returns one that prints at most a line a second, and repeats a line only now and then.
 func (c *moveFlags) mover(f *fleet.Config) *admin.Mover {
-	var mu sync.Mutex
-	var printed time.Time
-	told := map[string]time.Time{}
-	return &admin.Mover{Client: admin.NewClient(f), Patience: c.Timeout, Rate: int64(c.Rate * (1 << 20)), Say: func(format string, args ...any) {
-		mu.Lock()
-		defer mu.Unlock()
-		if line := fmt.Sprintf(format, args...); time.Since(printed) >= progressEvery && time.Since(told[line]) >= repeatEvery {
-			printed, told[line] = time.Now(), time.Now()
-			fmt.Printf("%s  %s\n", printed.Format(time.TimeOnly), line)
-		}
-	}}
+	mover := newMover(f, c.Timeout)
+	mover.Rate = int64(c.Rate * (1 << 20))
+	return mover
 }
-
-// repeatEvery is how often a wait is told of again.
-const repeatEvery = 30 * time.Second
 
 // resumable says how to go on after a failure.
 func resumable(err error, command string) error {

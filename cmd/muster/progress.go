@@ -3,9 +3,11 @@ package main
 import (
 	"fmt"
 	"strings"
+	"sync"
 	"time"
 
 	"example.com/muster/internal/operate/admin"
+	"example.com/muster/internal/operate/fleet"
 )
 
 const (
@@ -13,6 +15,8 @@ const (
 	progressEvery = time.Second
 	// stuckAfter is how long a wait goes without progress before it says why.
 	stuckAfter = 8 * time.Second
+	// repeatEvery is how often a mover's wait is told of again.
+	repeatEvery = 30 * time.Second
 )
 
 // progress tells how a wait for the groups is going.
@@ -53,4 +57,20 @@ func (p *progress) explain() {
 		p.explained, p.printed = text.String(), time.Now()
 		fmt.Fprintln(p.out, p.explained)
 	}
+}
+
+// newMover returns one that prints at most a line a second, and repeats a line only now and then.
+func newMover(f *fleet.Config, patience time.Duration) *admin.Mover {
+	var mu sync.Mutex
+	var printed time.Time
+	told := map[string]time.Time{}
+	return &admin.Mover{Client: admin.NewClient(f), Patience: patience, Say: func(format string, args ...any) {
+		mu.Lock()
+		defer mu.Unlock()
+		line := fmt.Sprintf(format, args...)
+		if time.Since(printed) >= progressEvery && time.Since(told[line]) >= repeatEvery {
+			printed, told[line] = time.Now(), time.Now()
+			fmt.Printf("%s  %s\n", printed.Format(time.TimeOnly), line)
+		}
+	}}
 }

@@ -32,11 +32,10 @@ type rebalanceCmd struct {
 }
 
 func (c *rebalanceCmd) Run(ctx context.Context) error {
-	r, unlock, err := c.open(ctx, c.fleetFlag, "rebalance")
+	r, err := c.open(ctx, c.fleetFlag, "rebalance")
 	if err != nil {
 		return err
 	}
-	defer unlock()
 	from, _, err := r.Assess(ctx)
 	if err != nil {
 		return err
@@ -65,11 +64,10 @@ type hostRemoveCmd struct {
 }
 
 func (c *hostRemoveCmd) Run(ctx context.Context, parent *hostCmd) error {
-	r, unlock, err := c.open(ctx, parent.fleetFlag, "host remove "+strings.Join(c.Names, " "), c.Names...)
+	r, err := c.open(ctx, parent.fleetFlag, "host remove "+strings.Join(c.Names, " "), c.Names...)
 	if err != nil {
 		return err
 	}
-	defer unlock()
 	r.Gone = c.Gone
 	addrs := r.LeavingAddrs()
 	from, unfit, err := r.Assess(ctx)
@@ -137,21 +135,16 @@ func (c *hostRemoveCmd) shutOut(ctx context.Context, r *admin.Relocator, f *flee
 // open locks the folder, and brings it up to date.
 func (c *relocateFlags) open(
 	ctx context.Context, folder fleetFlag, command string, leaving ...string,
-) (*admin.Relocator, func(), error) {
-	_, unlock, err := folder.loadLocked(ctx, (*fleet.Config).Lock, command)
+) (*admin.Relocator, error) {
+	if _, err := folder.loadLocked(ctx, (*fleet.Config).Lock, command); err != nil {
+		return nil, err
+	}
+	f, err := folder.loadForHosts(ctx)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	f, err := (&hostCmd{fleetFlag: folder}).open(ctx)
-	if err == nil {
-		err = f.CheckHosts(ctx, leaving...)
-	}
-	if err != nil {
-		unlock()
-		return nil, nil, err
-	}
-	r := &admin.Relocator{Mover: (&moveFlags{Timeout: c.Timeout}).mover(f), Publish: publishHomes, Leaving: leaving}
-	return r, unlock, nil
+	r := &admin.Relocator{Mover: newMover(f, c.Timeout), Publish: publishHomes, Leaving: leaving}
+	return r, f.CheckHosts(leaving...)
 }
 
 // publishHomes changes the fleet's homes from those of one configuration to those of another.

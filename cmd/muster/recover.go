@@ -24,11 +24,7 @@ type recoverCmd struct {
 func (c *recoverCmd) Run(ctx context.Context) error {
 	f, err := c.load()
 	if c.Confirm != "" && err == nil {
-		var unlock func()
-		f, unlock, err = c.loadLocked(ctx, (*fleet.Config).LockForRecover, "recover")
-		if err == nil {
-			defer unlock()
-		}
+		f, err = c.loadLocked(ctx, (*fleet.Config).LockForRecover, "recover")
 	}
 	if err != nil {
 		return err

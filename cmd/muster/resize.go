@@ -34,11 +34,10 @@ func (c *resizeCmd) Run(ctx context.Context) error {
 	if err := fleet.CheckGroups(c.Groups); err != nil {
 		return err
 	}
-	f, unlock, err := c.open(ctx, c.fleetFlag, fmt.Sprint("resize --groups ", c.Groups))
+	f, err := c.open(ctx, c.fleetFlag, fmt.Sprint("resize --groups ", c.Groups))
 	if err != nil {
 		return err
 	}
-	defer unlock()
 	f, err = catchUp(ctx, f)
 	if err != nil {
 		return err
@@ -212,7 +211,7 @@ func (c *resizeCmd) retire(ctx context.Context, mover *admin.Mover, f, next *fle
 	if err := mover.AwaitUnused(ctx, next.Groups); err != nil {
 		return err
 	}
-	if _, onKubernetes := kube.Namespace(f); onKubernetes && !f.HasAuthority() {
+	if onKubernetes(f) && !f.HasAuthority() {
 		fmt.Printf("The groups from %d on are empty. In the folder outside the cluster, run\n  muster resize --groups %[1]d --files-only --confirm %s\n",
 			next.Groups, emptiedCode(f, next))
 		return nil

@@ -62,12 +62,11 @@ func (c *upgradeCmd) Run(ctx context.Context) error {
 func (c *rollFlags) roll(
 	ctx context.Context, command string, choose func([]admin.HostRestart) ([]admin.HostRestart, error),
 ) error {
-	f, unlock, err := c.loadLocked(ctx, (*fleet.Config).LockForBackup, command) // a recover need not wait for it
+	f, err := c.loadLocked(ctx, (*fleet.Config).LockForBackup, command) // a recover need not wait for it
 	if err != nil {
 		return err
 	}
-	defer unlock()
-	mover := (&moveFlags{Timeout: c.Timeout}).mover(f)
+	mover := newMover(f, c.Timeout)
 	hosts, err := mover.PlanRestart(ctx)
 	if err == nil {
 		hosts, err = choose(hosts)

@@ -27,11 +27,10 @@ func (c *restoreCmd) Run(ctx context.Context) error {
 	if c.Confirm == "" {
 		lock = (*fleet.Config).LockForBackup // making a plan reads the whole backup, and changes nothing
 	}
-	f, unlock, err := c.loadLocked(ctx, lock, "restore")
+	f, err := c.loadLocked(ctx, lock, "restore")
 	if err != nil {
 		return err
 	}
-	defer unlock()
 	client, meter := admin.NewClient(f), newMeter()
 	plan, err := client.PlanRestore(ctx, b, c.Timeout, meter)
 	if err != nil {

@@ -88,11 +88,10 @@ func (c *rotateCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	f, unlock, err := c.loadLocked(ctx, (*fleet.Config).Lock, "rotate")
+	f, err := c.loadLocked(ctx, (*fleet.Config).Lock, "rotate")
 	if err != nil {
 		return err
 	}
-	defer unlock()
 	if c.What != "operator" {
 		f, err = catchUp(ctx, f)
 		if err != nil {

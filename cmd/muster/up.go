@@ -1,15 +1,12 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"os"
 	"path/filepath"
 	"slices"
-	"syscall"
 	"time"
 
 	"example.com/muster/internal/operate/admin"
@@ -21,11 +18,6 @@ import (
 const (
 	// stopGrace is how long voters have to resign before they are killed.
 	stopGrace = 30 * time.Second
-	// portPatience is how long the voters of an `up` that was just killed have
-	// to let go of their ports.
-	portPatience = 2 * time.Second
-	// lookupPatience is how long a check of a port waits for DNS. After that the port is taken to be free.
-	lookupPatience = 100 * time.Millisecond
 	// deathsTold is how many deaths in a row are told of one voter.
 	deathsTold = 3
 )
@@ -50,8 +42,10 @@ func (c *upCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := awaitFreePorts(f, voters, c.Host); err != nil {
-		return err
+	if addr, v := takenPort(f, voters, c.Host); addr != "" {
+		return fmt.Errorf("%s is in use, and %v needs it. If this fleet is running already, see `%s`; if not, stop "+
+			"the program that has the port, or make a fleet with another --dir and --base-port",
+			addr, v, admin.NewClient(f).Command("status", ""))
 	}
 	// A restart runs whatever is at this path then, which is how an upgrade rolls.
 	self, err := installedPath()
@@ -155,52 +149,6 @@ func (c *upCmd) choose(f *fleet.Config) ([]fleet.Voter, error) {
 			"or, for a new host, use --join", f.Dir, c.Host, example)
 	}
 	return voters, nil
-}
-
-// awaitFreePorts finds out before anything starts that the fleet is running
-// already, or that another program has one of its ports.
-func awaitFreePorts(f *fleet.Config, voters []fleet.Voter, host string) error {
-	if addr, v := takenPort(f, voters, host); addr != "" {
-		return fmt.Errorf("%s is in use, and %v needs it. If this fleet is running already, see `%s`; if not, stop the program that has the port, or make a fleet with another --dir and --base-port",
-			addr, v, admin.NewClient(f).Command("status", ""))
-	}
-	return nil
-}
-
-// takenPort returns the first of the voters' addresses that stays in use, and whose it is; or "".
-func takenPort(f *fleet.Config, voters []fleet.Voter, host string) (string, fleet.Voter) {
-	deadline := time.Now().Add(portPatience)
-	for _, v := range voters {
-		for addr := portInUse(f, v, host); addr != ""; addr = portInUse(f, v, host) {
-			if time.Now().After(deadline) {
-				return addr, v
-			}
-			time.Sleep(portPatience / 20)
-		}
-	}
-	return "", fleet.Voter{}
-}
-
-// portInUse returns one of a voter's three addresses that is in use, or "".
-func portInUse(f *fleet.Config, v fleet.Voter, host string) string {
-	client := cmp.Or(f.HomeOn(v, host), f.Addr(v.Group, v.Slot))
-	for _, addr := range []string{client, fleet.PeerAddr(client), fleet.HTTPAddr(client)} {
-		if errors.Is(tryListening(addr), syscall.EADDRINUSE) {
-			return addr
-		}
-	}
-	return ""
-}
-
-// tryListening returns why this machine cannot listen at an address, if it cannot.
-func tryListening(addr string) error {
-	ctx, cancel := context.WithTimeout(context.Background(), lookupPatience)
-	defer cancel()
-	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", addr)
-	if err == nil {
-		listener.Close()
-	}
-	return err
 }
 
 func newSupervisor(children []supervisor.Child, changes <-chan []supervisor.Child) *supervisor.Supervisor {
