@@ -55,7 +55,7 @@ func withFakeFleet(t *testing.T, groups int, test func(*fakeFleet, *Mover)) {
 		f := &fakeFleet{t: t, config: config, layout: layout.Digest, owners: keyspace.Even(groups), busy: map[int]*keyspace.Move{},
 			edit: func(*adminapi.Status) bool { return true }, arrival: keyspace.Installed}
 		client := NewClient(config)
-		client.plain = &http.Client{Transport: f}
+		client.caller.Plain = f
 		test(f, &Mover{Client: client, Patience: 3 * time.Second, Say: func(string, ...any) {}})
 	})
 }
@@ -234,7 +234,7 @@ func (h hiddenVoter) RoundTrip(r *http.Request) (*http.Response, error) {
 func TestRecoverHearsAWinnerWhoseNameLeadsToItsCopy(t *testing.T) {
 	withFakeFleet(t, 2, func(f *fakeFleet, m *Mover) {
 		winner := roster.Process{Boot: roster.BootKey{9, 9}, Addr: f.config.Addr(0, 0), Bound: "127.0.0.9:7001"}
-		m.plain.Transport = hiddenVoter{f, winner}
+		m.caller.Plain = hiddenVoter{f, winner}
 		var plan orders.Plan
 		plan.Slots[0].Process = winner
 		if holding, err := m.hearWinner(f.t.Context(), plan); holding == nil || err != nil {

@@ -14,6 +14,7 @@ import (
 	"example.com/muster/internal/operate/adminapi"
 	"example.com/muster/internal/operate/fleet"
 	"example.com/muster/internal/protocol/orders"
+	"example.com/muster/internal/store/binfmt"
 )
 
 const (
@@ -41,7 +42,7 @@ func (c *Client) survey(ctx context.Context, g *Group) (plan orders.Plan, coordi
 		if err != nil {
 			break
 		}
-		err = c.call(ctx, http.MethodPost, p.Addr, adminapi.SurveyPath, permit, &plan)
+		err = c.call(ctx, http.MethodPost, p.Addr, adminapi.SurveyPath, binfmt.JSON(permit), &plan)
 		if err == nil {
 			return plan, p.Addr, nil
 		}

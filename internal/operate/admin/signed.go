@@ -4,13 +4,13 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
-	"encoding/json"
 	"fmt"
 	"net/http"
 	"time"
 
 	"example.com/muster/internal/operate/adminapi"
 	"example.com/muster/internal/operate/fleet"
+	"example.com/muster/internal/store/binfmt"
 )
 
 // post makes a call to a process of a group, signed with the operator's key.
@@ -21,8 +21,9 @@ func (c *Client) post(ctx context.Context, group int, addr, uri string, body []b
 	}
 	digest := sha256.Sum256(body)
 	signature := c.fleet.SignCall(key, fleet.Call{Group: group, URI: uri, Digest: digest[:]})
-	response, err := c.do(ctx, http.MethodPost, addr, uri, body,
-		header{adminapi.DigestHeader, hex.EncodeToString(digest[:])}, header{adminapi.SignatureHeader, hex.EncodeToString(signature)})
+	response, err := c.caller.Do(ctx, http.MethodPost, addr, uri, body,
+		adminapi.Header{Name: adminapi.DigestHeader, Value: hex.EncodeToString(digest[:])},
+		adminapi.Header{Name: adminapi.SignatureHeader, Value: hex.EncodeToString(signature)})
 	if err != nil {
 		return nil, &unreachableError{addr, err}
 	}
@@ -37,11 +38,7 @@ func (c *Client) post(ctx context.Context, group int, addr, uri string, body []b
 func (c *Client) postOrder(
 	ctx context.Context, timeout time.Duration, group int, addr, path string, order, out any,
 ) error {
-	body, err := json.Marshal(order)
-	if err != nil {
-		return err
-	}
-	return c.ask(ctx, timeout, group, addr, path, body, out)
+	return c.ask(ctx, timeout, group, addr, path, binfmt.JSON(order), out)
 }
 
 // ask is post for a call whose reply is JSON.

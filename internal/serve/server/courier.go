@@ -1,9 +1,7 @@
 package server
 
 import (
-	"bytes"
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -24,13 +22,13 @@ const (
 	// voters. Each timeout in a row doubles that, in case the target is only slow.
 	parcelTimeout, longestParcelTimeout = 2 * time.Second, time.Minute
 	parcelDialTimeout                   = time.Second
-	parcelIdleTimeout                   = 20 * time.Second
 	longestReceipt                      = 4 << 10
 )
 
 func (s *server) newCourier() *courier.Courier {
-	sender := &parcelSender{server: s, failures: map[int]failures{}}
-	sender.transports = sync.OnceValue(sender.newTransports)
+	login := func() (fleet.Login, error) { return s.credentials.VoterLogin(), nil }
+	caller := adminapi.NewCaller(s.cfg.Fleet, login, parcelDialTimeout)
+	sender := &parcelSender{server: s, caller: caller, failures: map[int]failures{}}
 	background := func(work, done func()) {
 		go func() {
 			work()
@@ -57,7 +55,7 @@ func (s *server) newCourier() *courier.Courier {
 // A parcelSender posts batches to other groups' leaders. It is safe for concurrent use.
 type parcelSender struct {
 	*server
-	transports func() transports
+	caller *adminapi.Caller
 
 	mu       sync.Mutex
 	failures map[int]failures // by target
@@ -65,22 +63,6 @@ type parcelSender struct {
 
 // failures counts the attempts that have failed since a group last answered.
 type failures struct{ all, timeouts int }
-
-type transports struct {
-	plain, secure *http.Transport
-	tlsError      error // a fleet on loopback may have no use for TLS
-}
-
-func (p *parcelSender) newTransports() transports {
-	transport := func(config *tls.Config) *http.Transport {
-		return &http.Transport{
-			DialContext: (&net.Dialer{Timeout: parcelDialTimeout}).DialContext, TLSClientConfig: config,
-			IdleConnTimeout: parcelIdleTimeout, DisableCompression: true,
-		}
-	}
-	config, err := p.cfg.Fleet.DialTLS()
-	return transports{transport(nil), transport(config), err}
-}
 
 // send goes to the leader that the routing map names. The map is only a hint, so after
 // each failure it goes to the next member instead, and follows that one's redirect.
@@ -126,26 +108,11 @@ func isTimeout(err error) bool {
 
 // post returns the reply, or an error and perhaps the address of the leader.
 func (p *parcelSender) post(target int, addr string, body []byte, timeout time.Duration) (reply []byte, leader string, _ error) {
-	f, host, t := p.cfg.Fleet, fleet.HostOf(addr), p.transports()
-	transport, scheme := t.plain, "http://"
-	if f.NeedsTLS(host) {
-		transport, scheme = t.secure, "https://"
-		if t.tlsError != nil {
-			return nil, "", t.tlsError
-		}
-	}
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, scheme+fleet.HTTPAddr(addr)+adminapi.ParcelPath, bytes.NewReader(body))
-	if err != nil {
-		return nil, "", err
-	}
-	request.Header.Set(adminapi.SenderHeader, courier.Sender(p.cfg.Group, target, p.credentials.GroupKey()))
-	if f.NeedsPassword(host) {
-		login := p.credentials.VoterLogin()
-		request.SetBasicAuth(login.User, login.Password)
-	}
-	response, err := transport.RoundTrip(request)
+	sender := courier.Sender(p.cfg.Group, target, p.credentials.GroupKey())
+	response, err := p.caller.Do(ctx, http.MethodPost, addr, adminapi.ParcelPath, body,
+		adminapi.Header{Name: adminapi.SenderHeader, Value: sender})
 	if err != nil {
 		return nil, "", fmt.Errorf("%s: %w", addr, err)
 	}
