@@ -159,8 +159,8 @@ func (v *view) collectClients(e exporter) {
 	e.counter("client_evictions_total", "Clients dropped to free memory or connections.", v.clients.Evictions)
 	e.counter("client_splices_total", "Connections joined to the leader for clients that cannot reach it.", v.clients.Splices)
 	e.gauge("sessions", "Sessions in the group.", float64(v.status.Sessions))
-	e.gauge("store_bytes", "The approximate size of the group's sessions.", float64(v.storeBytes))
-	e.gauge("store_limit_bytes", "The size at which writes that grow the store are refused.", float64(v.storeLimit))
+	e.gauge("store_bytes", "The approximate size of the group's sessions.", float64(v.status.StoreBytes))
+	e.gauge("store_limit_bytes", "The size at which writes that grow the store are refused.", float64(v.status.StoreLimit))
 }
 
 func (v *view) collectMachine(e exporter) {

@@ -26,8 +26,6 @@ type view struct {
 	peers   peer.Stats
 	timings timings
 
-	storeBytes, storeLimit int64
-
 	// These are added off the loop.
 	owners   keyspace.Map // by which it redirects clients
 	backedUp int64
@@ -36,12 +34,12 @@ type view struct {
 // look takes a view. It runs on the loop.
 func (s *server) look() *view {
 	v := &view{voter: s.voter.Counters(), clients: s.clients.Stats(), peers: s.peers.Stats(), timings: s.timings.clone()}
-	v.storeBytes, v.storeLimit = s.voter.Sessions().Memory(), s.budget.Store
+	store := s.voter.Sessions()
 	v.status = adminapi.Status{
 		Status: s.voter.Status(), Fleet: s.cfg.Fleet.Name, PID: os.Getpid(),
 		Build: build.Version(), FeatureLevel: cmp.Or(s.cfg.FeatureLevel, session.NewestLevel),
 		Started: s.started, Machine: s.cfg.Machine, Zone: s.cfg.Zone,
-		StoreBytes: v.storeBytes, StoreLimit: v.storeLimit, ReplyBytes: s.voter.Sessions().ReplyMemory(),
+		StoreBytes: store.Memory(), StoreLimit: s.budget.Store, ReplyBytes: store.ReplyMemory(),
 		Counters:     adminapi.Counters{Reads: v.clients.Reads, Writes: v.clients.Writes},
 		WriteLatency: v.timings.writes, ReadLatency: v.timings.reads, SyncLatency: v.timings.syncs,
 	}

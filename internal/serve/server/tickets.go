@@ -1,11 +1,8 @@
 package server
 
 import (
-	"cmp"
 	"slices"
 	"time"
-
-	"example.com/muster/internal/store/session"
 )
 
 // keySpread is how long the second step of a change of hints.key may take to reach every host.
@@ -16,7 +13,7 @@ const keySpread = time.Minute
 func (s *server) useTicketKeys() {
 	l := s.credentials.Layout()
 	keys := [][]byte{l.HintKey}
-	age, limit := time.Since(l.ChangingSince), keySpread+cmp.Or(s.cfg.Fleet.IDWindow(), session.DefaultIDWindow)
+	age, limit := time.Since(l.ChangingSince), keySpread+s.cfg.Fleet.IDWindow()
 	if age.Abs() < limit {
 		keys = slices.Concat(keys, l.ChangingKeys)
 		time.AfterFunc(limit-age, func() { s.loop.Post(s.useTicketKeys) })
