@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"time"
 )
@@ -36,7 +37,7 @@ func (c *Client) AwaitChecks(
 		if err != nil || len(r.Failed(names...)) == 0 || waiting.Err() != nil {
 			return r, err
 		}
-		pause(waiting, max(pollEvery, min(time.Since(began), time.Second)))
+		pause(waiting, restAfter(began))
 	}
 }
 
@@ -55,8 +56,7 @@ func (c *Client) await(ctx context.Context, numbers []int, progress Progress, st
 		for _, g := range pending {
 			latest[g.Number] = g
 		}
-		// Resting as long as the look took leaves a crowded machine to the voters.
-		rest := max(pollEvery, min(time.Since(began), time.Second))
+		rest := restAfter(began)
 		pending, err := step(pending)
 		if err != nil {
 			return err
@@ -76,6 +76,11 @@ func (c *Client) await(ctx context.Context, numbers []int, progress Progress, st
 	}
 }
 
+// restAfter returns the pause after a look. Resting as long as that took leaves a crowded machine to the voters.
+func restAfter(began time.Time) time.Duration {
+	return max(pollEvery, min(time.Since(began), time.Second))
+}
+
 // pause sleeps, and reports whether ctx is still alive.
 func pause(ctx context.Context, d time.Duration) bool {
 	select {
@@ -83,4 +88,24 @@ func pause(ctx context.Context, d time.Duration) bool {
 	case <-ctx.Done():
 	}
 	return ctx.Err() == nil
+}
+
+// retry repeats a step in a group until it succeeds, fails for good, or has been failing for so long.
+func retry(ctx context.Context, patience time.Duration, group int, attempt func(number int) error) error {
+	var firstFailed time.Time
+	for number := 0; ; number++ {
+		err := attempt(number)
+		if err == nil {
+			return nil
+		}
+		if number == 0 {
+			firstFailed = time.Now()
+		}
+		if _, permanent := err.(permanentError); permanent || forbidden(err) || time.Since(firstFailed) > patience {
+			return fmt.Errorf("group %d: %w", group, err)
+		}
+		if !pause(ctx, pollEvery*time.Duration(min(1+number, 10))) {
+			return context.Cause(ctx)
+		}
+	}
 }

@@ -85,7 +85,7 @@ func (c *Client) Backup(ctx context.Context, o BackupOptions, meter Meter) (*bac
 	defer run.writer.Discard()
 	owners := slices.DeleteFunc(c.everyGroup(), func(group int) bool { return len(run.keyspace.RangesOf(group)) == 0 })
 	groups := c.Look(ctx, owners...)
-	if !slices.ContainsFunc(groups, func(g *Group) bool { return len(g.running()) > 0 }) {
+	if !slices.ContainsFunc(groups, (*Group).answers) {
 		return nil, fmt.Errorf("no voter answers (%s): see `%s`", groups[0].Slots[0].Reason, c.Command("status", ""))
 	}
 	meter.Begin("writing", total(groups).Sessions, "session")
@@ -121,7 +121,7 @@ func (b *backupRun) copyGroup(ctx context.Context, g *Group) error {
 		case g.Health == Restoring || g.Health == Unformed:
 			return permanentError{fmt.Errorf("it is %s: see `%s`", g.Health, b.Command("status", ""))}
 		case len(sources) == 0:
-			return fmt.Errorf("it is %s: see `%s`", g.Health, b.Command("status", "--group %d", g.Number))
+			return fmt.Errorf("it is %s: see `%s`", g.Health, b.statusCommand(g.Number))
 		}
 		return b.copyFrom(ctx, g.Number, sources[attempt%len(sources)].Addr)
 	})
@@ -216,4 +216,12 @@ func (w stallWatch) during(wait func()) {
 func (w stallWatch) Read(p []byte) (n int, err error) {
 	w.during(func() { n, err = w.body.Read(p) })
 	return n, err
+}
+
+// A Meter is told the progress of a long task. Its methods are called from several goroutines.
+type Meter interface {
+	// Begin starts a stage of so many units.
+	Begin(stage string, total int, unit string)
+	// Advance counts units. They are negative when a part has to be done again.
+	Advance(units int)
 }

@@ -3,12 +3,10 @@ package admin
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"strings"
-	"syscall"
 	"time"
 
 	"example.com/muster/internal/operate/adminapi"
@@ -64,31 +62,4 @@ func readReply(addr string, response *http.Response, out any) error {
 		return fmt.Errorf("%s does not answer like a voter of this version", addr)
 	}
 	return nil
-}
-
-// refusedError is a voter's "no".
-type refusedError struct {
-	addr     string
-	code     int
-	sentence string
-}
-
-func (e *refusedError) Error() string { return fmt.Sprintf("%s answers: %s", e.addr, e.sentence) }
-
-// unreachableError is the lack of any answer.
-type unreachableError struct {
-	addr string
-	err  error
-}
-
-func (e *unreachableError) Unwrap() error { return e.err }
-
-func (e *unreachableError) Error() string {
-	switch {
-	case errors.Is(e.err, syscall.ECONNREFUSED):
-		return "nothing is running at " + e.addr
-	case errors.Is(e.err, context.DeadlineExceeded):
-		return e.addr + " does not answer: it is frozen, overloaded or cut off"
-	}
-	return fmt.Sprintf("cannot reach %s: %v", e.addr, e.err)
 }

@@ -39,23 +39,6 @@ type Problem struct {
 
 type remedy struct{ what, advice, command string }
 
-// Command returns a command line that works on this fleet.
-func (c *Client) Command(subcommand, format string, args ...any) string {
-	line := "muster " + subcommand
-	if dir := c.fleet.Dir; dir != fleet.DefaultDir {
-		line += " --dir " + ShellWord(dir)
-	}
-	return strings.TrimSpace(line + " " + fmt.Sprintf(format, args...))
-}
-
-// ShellWord quotes a path, if a shell would not take it as it is.
-func ShellWord(path string) string {
-	if strings.ContainsAny(path, " \t\n\"'\\`$&;()<>|*?#~!") {
-		return "'" + strings.ReplaceAll(path, "'", `'\''`) + "'"
-	}
-	return path
-}
-
 // diagnose lists a group's problems. lost has the zones in which nothing answers.
 func (c *Client) diagnose(g *Group, now time.Time, lost map[string]bool) (problems []Problem) {
 	add := func(p Problem) {
@@ -95,7 +78,7 @@ func (c *Client) diagnose(g *Group, now time.Time, lost map[string]bool) (proble
 }
 
 func (c *Client) groupProblem(g *Group) Problem {
-	p := Problem{Health: g.Health, Evidence: g.evidence(), Command: c.Command("recover", "--group %d", g.Number)}
+	p := Problem{Health: g.Health, Evidence: g.evidence(), Command: c.recoverCommand(g.Number)}
 	switch {
 	case g.RolledBack():
 		return c.rollbackProblem(g)
@@ -116,7 +99,7 @@ func (c *Client) groupProblem(g *Group) Problem {
 		p.What = "its clients are not served: " + g.deadEnd
 		p.Advice, p.Command = "The voters mend that within seconds. If it lasts, check where that name leads from here and from their hosts.", ""
 		p.many = remedy{"groups send their clients where they are not served", "If it lasts, check where the voters' names lead. For one group's details:", c.Command("status", "--group G")}
-	case g.Health == Unavailable && len(g.running()) > 0:
+	case g.Health == Unavailable && g.answers():
 		p.What = "it has no leader"
 		p.Advice, p.Command = "It goes on by itself when three live voters can reach each other, or all five slots have a process.", ""
 		p.many = remedy{"groups have no leader", "Each goes on by itself when three live voters can reach each other, or all five slots have a process.", ""}
@@ -201,10 +184,6 @@ func (c *Client) expiryProblem(p Process, now time.Time) Problem {
 	}
 }
 
-func (c *Client) replaceCommand(g *Group, p Process) string {
-	return c.Command("replace", "--group %d --slot %d --with %s", g.Number, p.Slot, p.Addr)
-}
-
 // merge tells like problems as one, so that a dead host is a line and not a page.
 func merge(problems []Problem) []Problem {
 	alike := map[remedy][]Problem{}
@@ -257,13 +236,4 @@ func groupsOf(problems []Problem) string {
 		return "group " + numbers[0]
 	}
 	return "groups " + FirstFew(numbers)
-}
-
-// FirstFew lists some names, and counts those that would make the list too long.
-func FirstFew(names []string) string {
-	const few = 6
-	if len(names) > few {
-		return fmt.Sprintf("%s and %d more", strings.Join(names[:few], ", "), len(names)-few)
-	}
-	return strings.Join(names, ", ")
 }

@@ -230,6 +230,9 @@ func (g *Group) running() []Process {
 	return slices.DeleteFunc(slices.Concat(g.Slots[:], g.Others), func(p Process) bool { return p.Condition == Down })
 }
 
+// answers reports whether any process did.
+func (g *Group) answers() bool { return len(g.running()) > 0 }
+
 // claimants returns the processes that want a slot and do not hold it.
 func (g *Group) claimants(slot int) []Process {
 	seat := g.roster.Seats[slot]

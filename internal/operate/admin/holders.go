@@ -121,7 +121,7 @@ func (g *Group) missingEntries() (missing uint64) {
 func (c *Client) rollbackProblem(g *Group) Problem {
 	const advice = "Waiting will not help. If the newer disks still exist, start the voters on them, and nothing is lost. To go on from the old data, see what a recovery would lose:"
 	return Problem{
-		Health: Latched, Evidence: g.evidence(), Advice: advice, Command: c.Command("recover", "--group %d", g.Number),
+		Health: Latched, Evidence: g.evidence(), Advice: advice, Command: c.recoverCommand(g.Number),
 		What: fmt.Sprintf("it has been rolled back: its disks lack at least %d entries that it had committed, so it serves nothing", g.missingEntries()),
 		many: remedy{"groups have been rolled back, and will not serve their old data", advice, c.Command("recover", "--all")},
 	}

@@ -12,7 +12,7 @@ import (
 func (c *Client) latchProblem(g *Group) Problem {
 	p := Problem{
 		Health: Latched, What: "it has lost its majority, and may not restart by itself",
-		Evidence: g.evidence(), Command: c.Command("recover", "--group %d", g.Number),
+		Evidence: g.evidence(), Command: c.recoverCommand(g.Number),
 	}
 	switch {
 	case c.fleet.ManualRollCall():

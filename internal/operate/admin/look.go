@@ -47,6 +47,9 @@ func (c *Client) Look(ctx context.Context, numbers ...int) []*Group {
 	return c.lookInTurn(ctx, 0, numbers)
 }
 
+// lookAtAll is lookGently for the whole fleet.
+func (c *Client) lookAtAll(ctx context.Context) []*Group { return c.lookGently(ctx, c.everyGroup()) }
+
 // lookGently is like Look, for a command that is in no hurry. A handshake and a status for
 // every voter of a busy machine at the same moment would hold up the writes there.
 func (c *Client) lookGently(ctx context.Context, numbers []int) []*Group {

@@ -92,8 +92,8 @@ func (c *Client) CheckMoves(ctx context.Context, p *MovePlan, toBeStarted bool) 
 // checkMoves returns an error unless the transfers could begin now. It returns about how
 // many bytes they will move. With toBeStarted, a target that owns nothing need not be running.
 func (c *Client) checkMoves(ctx context.Context, p *MovePlan, toBeStarted bool) (bytes int64, err error) {
-	groups := c.lookGently(ctx, c.everyGroup())
-	if !slices.ContainsFunc(groups, func(g *Group) bool { return len(g.running()) > 0 }) {
+	groups := c.lookAtAll(ctx)
+	if !slices.ContainsFunc(groups, (*Group).answers) {
 		return 0, fmt.Errorf("no voter of this fleet answers, and hash slots move only while it runs: %s", groups[0].Slots[0].Reason)
 	}
 	if err := checkUpgraded(groups, highestLevel(groups)); err != nil {
@@ -126,7 +126,7 @@ func (c *Client) nothingFrozen(err error, group int) error {
 	if errors.Is(err, errNoRoom) {
 		return fmt.Errorf("%w. Nothing has been frozen", err)
 	}
-	return fmt.Errorf("%w. Nothing has been frozen: see `%s`", err, c.Command("status", "--group %d", group))
+	return fmt.Errorf("%w. Nothing has been frozen: see `%s`", err, c.statusCommand(group))
 }
 
 // checkSource asks less than checkTarget, so that hash slots can be moved off a sick group.
@@ -167,7 +167,7 @@ func checkRoom(group int, bytes, limit int64) error {
 
 // CheckStoreLimit returns an error if a group that answers would be nearly full under this fleet.toml's limit.
 func (c *Client) CheckStoreLimit(ctx context.Context) error {
-	for _, g := range c.lookGently(ctx, c.everyGroup()) {
+	for _, g := range c.lookAtAll(ctx) {
 		if g.latest == nil {
 			continue
 		}
@@ -202,12 +202,4 @@ func checkLayouts(groups []*Group, want *fleet.Layout) error {
 			Count(len(behind), "voter"), behind[0].Addr, layoutAdvice)
 	}
 	return nil
-}
-
-// Size writes a number of bytes for people.
-func Size(bytes int64) string {
-	if bytes < 1<<20 {
-		return fmt.Sprintf("%d KiB", (bytes+1<<10-1)>>10)
-	}
-	return fmt.Sprintf("%.1f MiB", float64(bytes)/(1<<20))
 }

@@ -39,11 +39,6 @@ type Mover struct {
 	key    ed25519.PrivateKey
 }
 
-// A permanentError ends a wait at once.
-type permanentError struct{ error }
-
-func (e permanentError) Unwrap() error { return e.error }
-
 // until repeats an attempt until it succeeds, fails for good, or has taken too long.
 func (m *Mover) until(ctx context.Context, what string, attempt func(context.Context) error) error {
 	bounded, cancel := context.WithTimeout(ctx, m.Patience)
@@ -67,7 +62,7 @@ func (m *Mover) until(ctx context.Context, what string, attempt func(context.Con
 		if time.Since(began) > quietWait {
 			m.Say("waiting for %s: %v", what, last)
 		}
-		if !pause(bounded, max(pollEvery, min(time.Since(tried), time.Second))) {
+		if !pause(bounded, restAfter(tried)) {
 			return cmp.Or(ctx.Err(), fmt.Errorf("gave up waiting for %s after %v: %w", what, m.Patience, last))
 		}
 	}
@@ -202,7 +197,7 @@ func (m *Mover) checkLatches(groups []*Group) error {
 	if i < 0 {
 		return nil
 	}
-	err := fmt.Errorf("group %d needs its voters back, or `%s`", groups[i].Number, m.Command("recover", "--group %d", groups[i].Number))
+	err := fmt.Errorf("group %d needs its voters back, or `%s`", groups[i].Number, m.recoverCommand(groups[i].Number))
 	m.giveWay(err)
 	return err
 }
@@ -225,6 +220,6 @@ func (m *Mover) awaitLayouts(ctx context.Context) error {
 		return err
 	}
 	return m.until(ctx, "the voters to have the latest files", func(ctx context.Context) error {
-		return cmp.Or(checkLayouts(m.lookGently(ctx, m.everyGroup()), want), ctx.Err())
+		return cmp.Or(checkLayouts(m.lookAtAll(ctx), want), ctx.Err())
 	})
 }

@@ -118,7 +118,7 @@ func (in *inspection) moves() (Result, []Problem) {
 		p := Problem{
 			Group: g.Number, Health: Unavailable, What: "it has been rolled back past a move that cannot be made again",
 			Advice:  "Put its latest disks back, or see what it would lose:",
-			Command: in.Command("recover", "--group %d", g.Number),
+			Command: in.recoverCommand(g.Number),
 		}
 		_, whole := in.rebuilt.served(in.fleet.Groups)
 		switch silent := in.rebuilt.silent(); {
@@ -145,7 +145,7 @@ func (c *Client) stuckProblem(m Move) Problem {
 		Group: m.Source, Health: Unavailable,
 		What:    fmt.Sprintf("the move of %s is stuck, and nobody serves them", m.What),
 		Advice:  fmt.Sprintf("A move cannot be cancelled. It finishes by itself once group %d serves and can be reached on its HTTP ports:", m.Target),
-		Command: c.Command("status", "--group %d", m.Target),
+		Command: c.statusCommand(m.Target),
 	}
 	if m.Reason != "" {
 		p.Evidence = []string{m.Reason}

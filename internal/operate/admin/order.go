@@ -2,7 +2,6 @@ package admin
 
 import (
 	"context"
-	"crypto/x509"
 	"errors"
 	"fmt"
 	"net/http"
@@ -61,31 +60,8 @@ func (c *Client) deliver(ctx context.Context, addr string, order orders.Order) e
 	return c.postOrder(ctx, askTimeout, order.Group, addr, adminapi.OrderPath, order, nil)
 }
 
-// refusedWith reports whether an error is a voter's reply with one of these HTTP statuses.
-func refusedWith(err error, codes ...int) bool {
-	refusal, ok := errors.AsType[*refusedError](err)
-	return ok && slices.Contains(codes, refusal.code)
-}
-
-// forbidden reports whether a voter rejects the operator's credentials, which
-// no retry will change.
-func forbidden(err error) bool {
-	return refusedWith(err, http.StatusForbidden, http.StatusUnauthorized)
-}
-
-// untrusted reports whether a voter's certificate is from no authority of this folder's.
-func untrusted(err error) bool {
-	_, unknown := errors.AsType[x509.UnknownAuthorityError](err)
-	return unknown
-}
-
 // withholds reports whether a process runs, but this folder's credentials cannot get its status.
 func (p Process) withholds() bool { return forbidden(p.err) || untrusted(p.err) }
-
-// busy reports whether a voter asks to be tried again.
-func busy(err error) bool {
-	return refusedWith(err, http.StatusServiceUnavailable, http.StatusConflict)
-}
 
 // forEach works on every item, a few at a time, and returns the first few errors.
 func forEach[T any](items []T, work func(T) error) error {

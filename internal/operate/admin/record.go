@@ -98,13 +98,13 @@ func (r *record) mayNeedRetired(inService int) bool {
 
 // NeedsRetired reports whether a retired group may have sessions.
 func (c *Client) NeedsRetired(ctx context.Context) (bool, error) {
-	r, err := c.rebuild(ctx, c.lookGently(ctx, c.everyGroup()), (*Client).hearQuorum)
+	r, err := c.rebuildFromLeaders(ctx)
 	return err == nil && len(r.groups) > c.fleet.Groups, err
 }
 
 // LearnMoves brings the folder's record up to date from the groups that serve. The caller holds the folder's lock.
 func (c *Client) LearnMoves(ctx context.Context) error {
-	r, err := c.rebuild(ctx, c.lookGently(ctx, c.everyGroup()), (*Client).hearQuorum)
+	r, err := c.rebuildFromLeaders(ctx)
 	if err != nil {
 		return err
 	}
@@ -256,7 +256,7 @@ func (r *record) outOfLine() []*Group {
 // errOutOfLine is the error for one of those.
 func (c *Client) errOutOfLine(g *Group) error {
 	return permanentError{fmt.Errorf("group %d has been rolled back past a move that cannot be made again: "+
-		"`%s` shows what it would lose", g.Number, c.Command("recover", "--group %d", g.Number))}
+		"`%s` shows what it would lose", g.Number, c.recoverCommand(g.Number))}
 }
 
 // checkProven returns an error if a group says that it has been given hash slots, and nothing proves
@@ -300,9 +300,14 @@ func (c *Client) checkWhole(r *record) error {
 	return r.checkProven(func(int, int) bool { return true })
 }
 
-// rebuildWhole is rebuild, from every group that serves, and then checkWhole.
+// rebuildFromLeaders is rebuild, from every group that serves.
+func (c *Client) rebuildFromLeaders(ctx context.Context) (*record, error) {
+	return c.rebuild(ctx, c.lookAtAll(ctx), (*Client).hearQuorum)
+}
+
+// rebuildWhole is rebuildFromLeaders, and then checkWhole.
 func (c *Client) rebuildWhole(ctx context.Context) (*record, error) {
-	r, err := c.rebuild(ctx, c.lookGently(ctx, c.everyGroup()), (*Client).hearQuorum)
+	r, err := c.rebuildFromLeaders(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -252,5 +252,5 @@ func (c *Client) awaitRollCall(ctx context.Context, number int) error {
 			return errNoFounding
 		}
 	}
-	return fmt.Errorf("it is not serving yet: see `%s`", c.Command("status", "--group %d", number))
+	return fmt.Errorf("it is not serving yet: see `%s`", c.statusCommand(number))
 }

@@ -44,7 +44,7 @@ func (r *Relocator) isGone(addr string) bool {
 // now. It changes nothing. The moves that an earlier command began are complete in that configuration if they
 // have happened, and dropped if they are in the way.
 func (r *Relocator) Assess(ctx context.Context) (from *fleet.Config, unfit map[string]bool, err error) {
-	groups := r.lookGently(ctx, r.everyGroup())
+	groups := r.lookAtAll(ctx)
 	from, unfit = r.fleet, map[string]bool{}
 	if err := checkUpgraded(groups, secondHomeLevel); err != nil {
 		return nil, nil, err
@@ -242,7 +242,7 @@ func (r *Relocator) AwaitMarks(ctx context.Context) error {
 		return nil
 	}
 	return r.until(ctx, "the holders of marks", func(ctx context.Context) error {
-		groups := r.lookGently(ctx, r.everyGroup())
+		groups := r.lookAtAll(ctx)
 		for _, g := range groups {
 			for _, v := range r.fleet.Holders(g.Number) {
 				p := groups[v.Group].Slots[v.Slot]
@@ -251,7 +251,7 @@ func (r *Relocator) AwaitMarks(ctx context.Context) error {
 					return notServing(groups[v.Group], p)
 				case p.Condition != Down && !slices.Contains(p.status.HoldsMarks, g.Number):
 					return fmt.Errorf("%v has no mark of group %d: see `%s`",
-						v, g.Number, r.Command("status", "--group %d", g.Number))
+						v, g.Number, r.statusCommand(g.Number))
 				}
 			}
 		}
@@ -279,7 +279,7 @@ func (c *Client) AwaitStop(ctx context.Context, patience time.Duration, addrs []
 
 // CheckServing returns an error unless every group serves.
 func (c *Client) CheckServing(ctx context.Context) error {
-	for _, g := range c.lookGently(ctx, c.everyGroup()) {
+	for _, g := range c.lookAtAll(ctx) {
 		if !g.Health.Serving() {
 			return fmt.Errorf("group %d is not serving: see `%s`", g.Number, c.Command("status", ""))
 		}

@@ -51,7 +51,7 @@ func (c *Client) Replace(ctx context.Context, v fleet.Voter, addr string) (Seati
 		case s.State == voter.Serving && c.get(ctx, askTimeout, addr, adminapi.ReadyPath, nil) == nil:
 			return Seating{v, addr, s.Generation}, nil
 		case s.State == voter.RecoveryRequired:
-			return Seating{}, fmt.Errorf("group %d has no majority to seat anyone: see `%s`", v.Group, c.Command("recover", "--group %d", v.Group))
+			return Seating{}, fmt.Errorf("group %d has no majority to seat anyone: see `%s`", v.Group, c.recoverCommand(v.Group))
 		case s.Role == voter.NoRole && time.Since(ordered) > reorderEvery:
 			ordered = time.Now()
 			if err := c.deliver(ctx, addr, orders.ReplaceOrder(c.fleet.Name, v.Group, s.Self.Boot)); forbidden(err) {
@@ -60,7 +60,7 @@ func (c *Client) Replace(ctx context.Context, v fleet.Voter, addr string) (Seati
 		}
 		last = s.Reason
 	}
-	return Seating{}, fmt.Errorf("%s is not seated yet (%s); the order stands while it runs: see `%s`", addr, last, c.Command("status", "--group %d", v.Group))
+	return Seating{}, fmt.Errorf("%s is not seated yet (%s); the order stands while it runs: see `%s`", addr, last, c.statusCommand(v.Group))
 }
 
 // findClaimant checks the given claimant, or without one finds it.

@@ -8,7 +8,6 @@ import (
 	"slices"
 
 	"example.com/muster/internal/operate/adminapi"
-	"example.com/muster/internal/operate/fleet"
 	"example.com/muster/internal/serve/routes"
 	"example.com/muster/internal/store/keyspace"
 )
@@ -50,8 +49,7 @@ func (m *Mover) recoverIdle(ctx context.Context, groups []*Group) error {
 	}
 	var numbers []int
 	for _, g := range groups {
-		running := g.count(func(p Process) bool { return p.Condition != Down })
-		if running == fleet.Slots && (g.Health == Latched || g.Health == Unformed && formed[g.Number]) {
+		if !g.hasSlotDown() && (g.Health == Latched || g.Health == Unformed && formed[g.Number]) {
 			numbers = append(numbers, g.Number)
 		}
 		// An old disk may meet a group that has gone on without it.
@@ -73,7 +71,7 @@ func (m *Mover) recoverIdle(ctx context.Context, groups []*Group) error {
 		obstacles = append(obstacles, g.Obstacle)
 		if g.Sessions > 0 {
 			return permanentError{fmt.Errorf("the disks of group %d date from before it was emptied: `%s` shows "+
-				"what they hold", g.Group, m.Command("recover", "--group %d", g.Group))}
+				"what they hold", g.Group, m.recoverCommand(g.Group))}
 		}
 	}
 	return errors.Join(m.Recover(ctx, plan), errors.Join(obstacles...))

@@ -27,7 +27,7 @@ type HostRestart struct {
 // PlanRestart returns every host that has a voter. The one that has run longest comes
 // first, so that a command which is run again begins with those that it had not reached.
 func (c *Client) PlanRestart(ctx context.Context) (hosts []HostRestart, err error) {
-	for _, g := range c.lookGently(ctx, c.everyGroup()) {
+	for _, g := range c.lookAtAll(ctx) {
 		onHost := map[string]int{}
 		for _, p := range g.Slots {
 			name := fleet.HostOf(p.Addr)

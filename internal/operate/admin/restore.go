@@ -49,7 +49,7 @@ type restoringGroup struct {
 // The caller holds the folder's lock.
 func (c *Client) Restore(ctx context.Context, plan *RestorePlan, meter Meter) ([]backup.Loss, error) {
 	r := &restoreRun{RestorePlan: plan, Client: c, meter: meter}
-	r.record = (fleet.Restoring{ID: rand.Text(), Plan: plan.ID, Backup: plan.Split.ID})
+	r.record = fleet.Restoring{ID: rand.Text(), Plan: plan.ID, Backup: plan.Split.ID}
 	if plan.Resumes != nil {
 		r.record = *plan.Resumes
 	}
@@ -229,7 +229,7 @@ func (r *restoreRun) sendUntilStored(ctx context.Context, g *restoringGroup, uri
 		if g.leader == "" {
 			leader := r.Look(ctx, g.number)[0].leader()
 			if leader == nil {
-				return fmt.Errorf("it has no leader: see `%s`", r.Command("status", "--group %d", g.number))
+				return fmt.Errorf("it has no leader: see `%s`", r.statusCommand(g.number))
 			}
 			g.leader = leader.Addr
 		}

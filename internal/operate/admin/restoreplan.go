@@ -130,7 +130,7 @@ func (p *RestorePlan) check(ctx context.Context, c *Client, g *Group) error {
 		return nil // it has been emptied already, and the rest takes only a quorum
 	} else if r != nil && r.Opening {
 		return fmt.Errorf("group %d has no leader, and may have saved writes since it was restored: bring it back first; see `%s`",
-			g.Number, c.Command("status", "--group %d", g.Number))
+			g.Number, c.statusCommand(g.Number))
 	}
 	for _, process := range g.Slots {
 		if process.Condition == Down {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
-	"fmt"
 	"net/http"
 	"time"
 
@@ -50,32 +49,4 @@ func (c *Client) ask(ctx context.Context, timeout time.Duration, group int, addr
 		return err
 	}
 	return readReply(addr, response, out)
-}
-
-// retry repeats a step in a group until it succeeds, fails for good, or has been failing for so long.
-func retry(ctx context.Context, patience time.Duration, group int, attempt func(number int) error) error {
-	var firstFailed time.Time
-	for number := 0; ; number++ {
-		err := attempt(number)
-		if err == nil {
-			return nil
-		}
-		if number == 0 {
-			firstFailed = time.Now()
-		}
-		if _, permanent := err.(permanentError); permanent || forbidden(err) || time.Since(firstFailed) > patience {
-			return fmt.Errorf("group %d: %w", group, err)
-		}
-		if !pause(ctx, pollEvery*time.Duration(min(1+number, 10))) {
-			return context.Cause(ctx)
-		}
-	}
-}
-
-// A Meter is told the progress of a long task. Its methods are called from several goroutines.
-type Meter interface {
-	// Begin starts a stage of so many units.
-	Begin(stage string, total int, unit string)
-	// Advance counts units. They are negative when a part has to be done again.
-	Advance(units int)
 }

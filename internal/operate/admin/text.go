@@ -210,11 +210,3 @@ func (p Printer) Problems(problems []Problem) {
 		p.printf("\n* %d more, which `muster status --json` lists.\n", more)
 	}
 }
-
-// Count puts a number before a regular noun.
-func Count(n int, noun string) string {
-	if n != 1 {
-		noun += "s"
-	}
-	return fmt.Sprint(n, " ", noun)
-}

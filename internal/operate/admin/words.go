@@ -1,0 +1,57 @@
+package admin
+
+import (
+	"fmt"
+	"strings"
+
+	"example.com/muster/internal/operate/fleet"
+)
+
+// Command returns a command line that works on this fleet.
+func (c *Client) Command(subcommand, format string, args ...any) string {
+	line := "muster " + subcommand
+	if dir := c.fleet.Dir; dir != fleet.DefaultDir {
+		line += " --dir " + ShellWord(dir)
+	}
+	return strings.TrimSpace(line + " " + fmt.Sprintf(format, args...))
+}
+
+func (c *Client) statusCommand(group int) string  { return c.Command("status", "--group %d", group) }
+func (c *Client) recoverCommand(group int) string { return c.Command("recover", "--group %d", group) }
+
+func (c *Client) replaceCommand(g *Group, p Process) string {
+	return c.Command("replace", "--group %d --slot %d --with %s", g.Number, p.Slot, p.Addr)
+}
+
+// ShellWord quotes a path, if a shell would not take it as it is.
+func ShellWord(path string) string {
+	if strings.ContainsAny(path, " \t\n\"'\\`$&;()<>|*?#~!") {
+		return "'" + strings.ReplaceAll(path, "'", `'\''`) + "'"
+	}
+	return path
+}
+
+// FirstFew lists some names, and counts those that would make the list too long.
+func FirstFew(names []string) string {
+	const few = 6
+	if len(names) > few {
+		return fmt.Sprintf("%s and %d more", strings.Join(names[:few], ", "), len(names)-few)
+	}
+	return strings.Join(names, ", ")
+}
+
+// Count puts a number before a regular noun.
+func Count(n int, noun string) string {
+	if n != 1 {
+		noun += "s"
+	}
+	return fmt.Sprint(n, " ", noun)
+}
+
+// Size writes a number of bytes for people.
+func Size(bytes int64) string {
+	if bytes < 1<<20 {
+		return fmt.Sprintf("%d KiB", (bytes+1<<10-1)>>10)
+	}
+	return fmt.Sprintf("%.1f MiB", float64(bytes)/(1<<20))
+}
