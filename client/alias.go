@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"slices"
 )
 
 // This is the client's side of the protocol in internal/store/session/alias.go.
@@ -78,14 +79,19 @@ func (c *Client) Reserve(ctx context.Context, key string, aliases ...string) (Op
 type reservation struct {
 	alias, key string
 	token      string // empty until it has been made
+	// mayHaveHeir is set if the alias may be taken even though it can be reserved.
+	mayHaveHeir bool
 }
+
+// inherit takes the place of a token for an alias that the session, or another in its transaction, carries already.
+const inherit = "INHERIT"
 
 func (r *reservation) lacksToken() bool { return r.token == "" }
 
 // reservationsAtOnce bounds those that one call makes at a time.
 const reservationsAtOnce = 256
 
-// reserveAll makes the reservations that the writes still lack, side by side.
+// reserveAll makes the reservations that one write, or those of one transaction, still lack, side by side.
 // If a write never comes, the fleet sweeps its reservations away.
 func (c *Client) reserveAll(ctx context.Context, writes ...*write) error {
 	var lacking []*reservation
@@ -97,7 +103,12 @@ func (c *Client) reserveAll(ctx context.Context, writes ...*write) error {
 		}
 	}
 	return c.losses.report(each(lacking, c.atOnce(reservationsAtOnce), func(r *reservation) (err error) {
-		r.token, err = c.reserve(asSteps(ctx), r.alias, r.key)
+		r.token, err = c.reserve(asSteps(ctx), r)
+		if taken, ok := errors.AsType[*AliasError](err); ok {
+			if taken.Key == r.key || slices.ContainsFunc(writes, func(w *write) bool { return w.givesUp(taken) }) {
+				r.token, err = inherit, nil
+			}
+		}
 		if err == nil {
 			c.guesses.remember(r.alias, r.key)
 		}
@@ -105,19 +116,24 @@ func (c *Client) reserveAll(ctx context.Context, writes ...*write) error {
 	}))
 }
 
-func (c *Client) reserve(ctx context.Context, alias, key string) (token string, err error) {
+func (c *Client) reserve(ctx context.Context, r *reservation) (token string, err error) {
+	if r.mayHaveHeir {
+		if err := c.requireFree(ctx, r.alias, r.key); err != nil {
+			return "", err
+		}
+	}
 	for {
-		token, err = textOf(c.do(ctx, minor, "ALIAS.RESERVE", alias, key))
+		token, err = textOf(c.do(ctx, minor, "ALIAS.RESERVE", r.alias, r.key))
 		if !errors.Is(err, ErrExists) {
 			return token, err
 		}
-		if err := c.evict(ctx, alias, key); err != nil {
+		if err := c.evict(ctx, r.alias, r.key); err != nil {
 			return "", err
 		}
 	}
 }
 
-// evict ends another session's reservation, unless that session carries the
+// evict ends another session's reservation, unless that session or its heir carries the
 // alias. So an alias is free the moment its session lets go of it, with no
 // wait for the sweeper.
 func (c *Client) evict(ctx context.Context, alias, forKey string) error {
@@ -135,10 +151,23 @@ func (c *Client) evict(ctx context.Context, alias, forKey string) error {
 	receipt, err := textOf(c.do(ctx, minor, "SESSION.REVOKE", holder, alias, token))
 	switch {
 	case errors.Is(err, ErrExists):
-		return &AliasError{alias, holder}
+		return c.requireFree(ctx, alias, holder)
 	case err != nil:
 		return err
 	}
 	_, err = c.do(ctx, minor, "ALIAS.RELEASE", alias, receipt)
+	return err
+}
+
+// requireFree returns an AliasError if the session with this key carries the alias, or its heir does.
+func (c *Client) requireFree(ctx context.Context, alias, key string) error {
+	reply, err := c.do(ctx, harmless, "SESSION.DESCRIBE", key, "ALIAS", alias)
+	carrier, _ := fieldsOf(reply, &err).description()
+	switch {
+	case errors.Is(err, ErrNotFound):
+		return nil
+	case err == nil, errors.Is(err, ErrNotPermitted):
+		return &AliasError{alias, carrier.Key}
+	}
 	return err
 }

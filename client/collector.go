@@ -38,7 +38,7 @@ func (c *collector[T]) Touch(key string, fence int64, ttl time.Duration) {
 
 // Delete adds a write like [Store.Delete].
 func (c *collector[T]) Delete(key string, fence int64, options ...Option) {
-	c.add("SESSION.DELETE", key, options, fence)
+	c.add("SESSION.DELETE", key, options, fence).deletes = true
 }
 
 func (c *collector[T]) addWithValue(name, key string, value T, options []Option, args ...any) {

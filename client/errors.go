@@ -98,9 +98,13 @@ var (
 // errRevoked never reaches the caller: the write reserves its aliases again.
 var errRevoked = errors.New("muster: a reservation was revoked")
 
+// errInherited is errRevoked for a write whose reservation is sound, but whose alias another session has inherited.
+var errInherited = fmt.Errorf("%w, or its alias inherited", errRevoked)
+
 // conditions are the errors that Muster remembers under a write's ID, by their first word.
 var conditions = map[string]error{
 	"EXISTS": ErrExists, "NOTFOUND": ErrNotFound, "FENCED": ErrFenced, "CONFLICT": ErrConflict, "REVOKED": errRevoked,
+	"TAKEN": errInherited,
 }
 
 func firstWord(reply error) string {

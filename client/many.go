@@ -71,7 +71,7 @@ func (b *Batch[T]) Send(ctx context.Context) []Written {
 		results[i].Stamp = fieldsOf(e.reply, &e.err).stamp()
 		results[i].Err = e.err
 		if errors.Is(e.err, errRevoked) {
-			writes[i].dropTokens()
+			writes[i].dropTokens(e.err)
 			alone = append(alone, i)
 		}
 	}

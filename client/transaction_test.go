@@ -201,3 +201,53 @@ func TestATransactionUsesWhatWasReservedAhead(t *testing.T) {
 		return err
 	})
 }
+
+func TestATransactionPassesAnAliasOn(t *testing.T) {
+	ctx, tag := t.Context(), "{"+rand.Text()+"}"
+	store := scripted(t, &script{command: "session.atomic", mishaps: []mishap{lostReply, lostReply}})
+	name := unique("ip:")
+	alias, first, second, third := client.Alias(name), tag+"1", tag+"2", tag+"3"
+	expectCarrier := func(key string) {
+		t.Helper()
+		if s, err := store.Lookup(ctx, name); err != nil || s.Key != key {
+			t.Fatalf("the alias leads to %q, %v, and not to %q", s.Key, err, key)
+		}
+		for _, rival := range []string{first, unique("stranger")} { // it stays reserved for the first
+			if rival != key {
+				_, err := store.Create(ctx, rival, "smf", nil, alias)
+				if taken, _ := errors.AsType[*client.AliasError](err); taken == nil || taken.Key != key {
+					t.Fatalf("while %q carries the alias, creating %q gets %v", key, rival, err)
+				}
+			}
+		}
+	}
+
+	tx := store.Transaction()
+	tx.Delete(first, must(store.Create(ctx, first, "smf", nil, alias)).Fence)
+	tx.Create(second, "smf", nil, alias)
+	fence := must(tx.Commit(ctx))[1].Fence
+	expectCarrier(second)
+	must(store.Update(ctx, second, fence, nil, alias))
+
+	tx = store.Transaction()
+	tx.Create(third, "smf", nil, alias)
+	tx.Touch(second, fence, time.Hour)
+	if _, err := tx.Commit(ctx); !errors.Is(err, client.ErrAliasTaken) {
+		t.Fatalf("a transaction in which the carrier keeps the alias gets %v", err)
+	}
+
+	tx = store.Transaction()
+	tx.Create(third, "smf", nil, alias)
+	tx.Update(second, fence, nil, client.Unalias(name))
+	fence = must(tx.Commit(ctx))[0].Fence
+	expectCarrier(third)
+
+	tx = store.Transaction()
+	tx.Create(first, "smf", nil, alias)
+	tx.Delete(third, fence)
+	fence = must(tx.Commit(ctx))[0].Fence
+	expectCarrier(first)
+
+	must(store.Delete(ctx, first, fence))
+	must(store.Create(ctx, unique("stranger"), "smf", nil, alias))
+}

@@ -17,6 +17,9 @@ type write struct {
 	command *command
 	key     string
 	aliases []*reservation
+	// A write gives up the aliases that it removes, or all if it deletes its session.
+	removes []string
+	deletes bool
 	id      string
 	err     error // why it cannot be made, if it has only been collected
 }
@@ -48,10 +51,16 @@ func (w *write) addTokens(c *command) {
 	}
 }
 
-func (w *write) dropTokens() {
+// dropTokens makes the write reserve its aliases again, after a refusal.
+func (w *write) dropTokens(refusal error) {
 	for _, r := range w.aliases {
-		r.token = ""
+		r.token, r.mayHaveHeir = "", errors.Is(refusal, errInherited)
 	}
+}
+
+// givesUp reports whether the write takes an alias from the session that carries it.
+func (w *write) givesUp(taken *AliasError) bool {
+	return w.key == taken.Key && (w.deletes || slices.Contains(w.removes, taken.Alias))
 }
 
 func option(args ...any) Option { return func(w *write) { w.command.add(args...) } }
@@ -70,12 +79,17 @@ func Tag(name, value string) Option { return option("TAG", name, value) }
 func Untag(name string) Option { return option("UNTAG", name) }
 
 // Alias gives the session a further key, such as "ip:10.45.0.7". The write
-// fails with ErrAliasTaken if another session carries it. Aliases cost a write
-// one more round trip, however many they are, unless [Client.Reserve] has made it already.
+// fails with ErrAliasTaken if another session carries it, unless that one gives it up in the same [Transaction].
+// Aliases cost a write one more round trip, however many they are, unless [Client.Reserve] has made it already.
 func Alias(alias string) Option { return func(w *write) { w.addAlias(reservation{alias: alias}) } }
 
 // Unalias removes an alias, if the session has it.
-func Unalias(alias string) Option { return option("UNALIAS", alias) }
+func Unalias(alias string) Option {
+	return func(w *write) {
+		w.command.add("UNALIAS", alias)
+		w.removes = append(w.removes, alias)
+	}
+}
 
 // ID gives a write this ID, of up to 64 bytes, in place of a random one. If the
 // write is made again within the fleet's window for IDs (by default two minutes),
@@ -139,11 +153,12 @@ func (c *Client) withAliases(ctx context.Context, id string, writes []*write, pe
 		if err := c.reserveAll(ctx, writes...); err != nil {
 			return err
 		}
-		if err := perform(idOr(id)); !errors.Is(err, errRevoked) {
+		err := perform(idOr(id))
+		if !errors.Is(err, errRevoked) {
 			return err
 		}
 		for _, w := range writes {
-			w.dropTokens()
+			w.dropTokens(err)
 		}
 		if err := wait.sleep(ctx); err != nil {
 			return outOfTime(err)

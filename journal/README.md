@@ -32,6 +32,7 @@ One file for each key decision: the problem, the options with their numbers, the
 |---|---|
 | [sessions](sessions.md) | the state machine, and where its bytes live |
 | [aliases](aliases.md) | secondary keys that stay unique, with no shared log |
+| [passing-aliases](passing-aliases.md) | how a transaction gives one session's alias to another, without the alias's group |
 | [sweeper](sweeper.md) | why leaders poll for unused aliases, and how fast |
 | [take-over](take-over.md) | why listing by owner scans |
 | [expiry-events](expiry-events.md) | events kept only for named consumers, and none lost in a mass expiry |

@@ -68,8 +68,4 @@ or a staging fleet of the same name. So tokens and receipts carry an HMAC, under
 fleet already has. Old tokens may still add an alias, so that a write repeated across the upgrade gets its first reply. They may not revoke.
 During the upgrade, a group that is still old refuses new tokens. A number that was raised before the upgrade stays raised.
 
-## A transaction cannot pass an alias on
-
-While a session carries an alias, the alias's group must have it reserved for that session. To pass it at one instant, a reservation would have to name both sessions, which changes
-the log, the tokens, the sweeper and every client's look-up. Having `Commit` add the alias in a second write would break its promise of one instant, and hide that a rival can take the alias in between.
-So it fails at once with `ErrAliasTaken`, and the client's page says to use two writes.
+How a transaction passes an alias from one session to another is in [passing-aliases.md](passing-aliases.md).

@@ -268,3 +268,4 @@ Each has a regression test.
 - A leader whose quorum needed a very slow voter gave rounds up and proposed new ones faster than that voter stored them, so a handoff took half an hour. It now begins no round while sixteen entries await their commit. Found by `sim.TestRandomWithTightLimits` (seed 8002219); `sim.TestALeaderDoesNotBuryASlowQuorumInEntries`.
 - A source said that an order contradicted it, if the merged record had joined a frozen move to an earlier one. It now says that the order is frozen. Found by `sim.TestRandomMoves` (seed 8001904); `session.TestAnOrderThatJoinsAFrozenMoveToAnEarlierOneWaitsForIt`.
 - The first fix of that full and damaged disk never saved the voter's memory a second time. If the volume was swapped meanwhile, the current seal was written beside an old log. Found by review; `sim.TestAFullDiskThatLosesItsSavedMemorySavesItAgain`.
+- A transaction that deleted a session and gave its alias to a successor failed with `ErrAliasTaken`. The successor now [inherits it](passing-aliases.md). Found by an outside trial; `client.TestATransactionPassesAnAliasOn`.

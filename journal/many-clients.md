@@ -76,7 +76,7 @@ Earlier attempts never became idle, because of the way that the tool loaded them
 - **Redirects** correct one hash slot and fetch no map. **Positions** are asked about only after a move or a new era. **A login** is one SHA-256.
 - **A create with aliases** takes two round trips, and 1.7 to 1.9 times a write's p99 even against servers that only answer. The write cannot go first or alongside, since a session must never carry an
   alias that is not reserved for it. A session that stayed hidden until a third step would not shorten the call. `Client.Reserve` takes the first step early, and remains the only cure.
-- **A transaction cannot pass an alias on.** The reservation names one key and is in another group, so a look-up would have to try two keys. That is a change of the protocol.
+- **A transaction cannot pass an alias on.** The reservation names one key and is in another group, so a look-up would have to try two keys. That is a change of the protocol. [A later design](passing-aliases.md) avoids it.
 
 ## At 4,000 groups, on paper
 

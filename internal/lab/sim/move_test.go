@@ -357,6 +357,29 @@ func TestARevokedTokenStaysRevokedWhenItsSessionMoves(t *testing.T) {
 	})
 }
 
+func TestAnInheritedAliasIsNotFreedWhenItsSessionMoves(t *testing.T) {
+	fleetScenario(t, 1, func(f *Fleet) {
+		f.subscribe()
+		old, heir := create(f.World, "{ue}old"), create(f.World, "{ue}new")
+		token := f.Do(session.Op{Kind: session.Reserve, Key: alias.Name, Value: old.Key}).Version
+		old.Labels = aliasWith(session.Alias, token)
+		inherited := session.Label{Kind: session.Alias, Name: alias.Name, Inherited: true}
+		heir.ID, heir.Labels = nil, session.Labels{}.Append(inherited)
+		pass := session.Op{Kind: session.Atomic, Key: old.Key, ID: f.newID()}
+		pass.AddPart(&heir)
+		pass.AddPart(&session.Op{Kind: session.Delete, Key: old.Key, Fence: f.Do(old).Fence})
+		f.Require("the alias passes", f.Do(pass).Status == session.OK)
+		move(f, "ue")
+
+		lookUp := session.Op{Kind: session.Get, Key: old.Key, Labels: old.Labels}
+		f.Require("a look-up finds the heir", string(f.Do(lookUp).Key) == "{ue}new")
+		revoke := session.Op{Kind: session.Revoke, Key: old.Key, Labels: old.Labels}
+		f.Require("the sweeper is refused", f.Do(revoke).Status == session.Exists)
+		old.ID = f.newID()
+		f.Require("and so is the old token", f.Do(old).Status == session.Taken)
+	})
+}
+
 func TestAWatchNoticesAKeyThatCameAndWentWhileItWasAway(t *testing.T) {
 	fleetScenario(t, 1, func(f *Fleet) {
 		f.subscribe()

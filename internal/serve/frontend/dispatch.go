@@ -78,7 +78,7 @@ func (c *Conn) forward(cmd *command, call *resp.Call) outcome {
 	if cmd.Traits&resp.Notifies != 0 && c.waitAtOnce(cmd, &call.Op) {
 		return answered
 	}
-	weight := call.Weight(s.recordBytes)
+	weight := s.weigh(call, s.recordBytes)
 	// A SESSION.ATOMIC that is too heavy cannot simply be refused: an earlier attempt may
 	// have been applied while its sessions were smaller. So its ID is still looked up.
 	heavy := cmd.Kind == session.Atomic && weight > maxTransactionWeight

@@ -42,11 +42,11 @@ var permissions = []struct {
 	{permission{users.Connect, noKeys}, "ONCE"}, // the command that follows it is what is judged
 	{permission{users.Read, noKeys}, "MULTI EXEC DISCARD UNWATCH SESSION.POSITION"},
 
-	{permission{users.Read, oneKey}, "SESSION.GET SESSION.DESCRIBE GET STRLEN TYPE TTL PTTL EXPIRED.VERSION"},
+	{permission{users.Read, oneKey}, "SESSION.GET GET STRLEN TYPE TTL PTTL EXPIRED.VERSION"},
 	{permission{users.Read, oneKey}, "HGET HMGET HEXISTS HSTRLEN HGETALL HKEYS HVALS HLEN HSCAN LRANGE LINDEX LLEN"},
 	{permission{users.Read, manyKeys}, "MGET EXISTS WATCH"},
 	{permission{users.Read, filtered}, "SCAN SESSION.SCAN SESSION.LIST"},
-	{permission{users.Read, oneKey | filtered}, "ALIAS.GET EXPIRED.READ"},
+	{permission{users.Read, oneKey | filtered}, "SESSION.DESCRIBE ALIAS.GET EXPIRED.READ"},
 	{permission{users.Read, wholeGroup}, "DBSIZE"},
 
 	{permission{users.Write, oneKey}, "SESSION.CREATE SESSION.UPDATE SESSION.HANDOVER SESSION.TOUCH SESSION.DELETE"},
@@ -96,7 +96,8 @@ func (c *Conn) confine(cmd *command, call *resp.Call) bool {
 			c.requireKeyAndAliases(call, part)
 		}
 	}
-	if cmd.scope&filtered != 0 {
+	// The Keys of a Get are prefixes only if it asks for an alias, which is how it can find another key.
+	if cmd.scope&filtered != 0 && (op.Kind != session.Get || len(op.Labels) > 0) {
 		op.Keys = append(op.Keys, c.prefixes...)
 	}
 	if cmd.scope&wholeGroup != 0 {

@@ -287,3 +287,13 @@ func TestASessionShowsOnlyTheAliasesWithinThePrefixes(t *testing.T) {
 		f.expect(root, line, `\["z:secret" "b:ip"\]`)
 	}
 }
+
+func TestAnHeirBeyondThePrefixesIsNotShown(t *testing.T) {
+	f := newTenancy(t, true)
+	root, smf := f.logIn("default"), f.logIn("smf")
+	f.expect(root, "SESSION.CREATE a:{t} smf v ALIAS b:ip "+f.expect(root, "ALIAS.RESERVE b:ip a:{t}", `^"`), `^\[2 2\]`)
+	heir := "SESSION.CREATE z:{t} amf secret ALIAS b:ip INHERIT"
+	f.expect(root, "SESSION.ATOMIC {t} 3 SESSION.DELETE a:{t} 2 7 "+heir, `^\[\[`)
+	f.expect(root, "SESSION.DESCRIBE a:{t} ALIAS b:ip", `^\["z:{t}" "secret"`)
+	f.expect(smf, "SESSION.DESCRIBE a:{t} ALIAS b:ip", "^-NOPERM[^:]*$")
+}

@@ -31,6 +31,24 @@ func TestCommandsOnALargeSessionAreWeighedByItsSize(t *testing.T) {
 	}
 }
 
+func TestALookUpIsWeighedByTheHeirThatItFinds(t *testing.T) {
+	for _, stored := range []bool{true, false} {
+		f := newTenancy(t, true)
+		creator, w := f.logIn("default"), f.logIn("default")
+		token := f.expect(creator, "ALIAS.RESERVE ip {t}old", `^"`)
+		f.expect(creator, "SESSION.CREATE {t}old smf v ALIAS ip "+token, `^\[2 2\]`)
+		creator.send(frame("SESSION.ATOMIC", "{t}", "3", "SESSION.DELETE", "{t}old", "2",
+			"7", "SESSION.CREATE", "{t}new", "smf", megabyte[:900<<10], "ALIAS", "ip", "INHERIT"))
+		if stored {
+			creator.serve(f.backend)
+		}
+		w.send(bytes.Repeat(frame("SESSION.DESCRIBE", "{t}old", "ALIAS", "ip"), 1000))
+		if !w.paused || f.backend.ops() > 20 {
+			t.Errorf("with stored %v: paused is %v, with %d ops waiting", stored, w.paused, f.backend.ops())
+		}
+	}
+}
+
 func TestSessionThatGrowsByTagsInFlightIsWeighedByItsSize(t *testing.T) {
 	s, b := newService(1, Config{})
 	w, input := dial(s), frame("SESSION.CREATE", "k", "smf", "")

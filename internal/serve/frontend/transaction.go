@@ -234,7 +234,7 @@ func (t *transaction) weigh(s *Service, guard *session.Op) (weight int) {
 	recordBytes := func(key []byte) int { return min(s.recordBytes(key)+grown[string(key)], session.MaxRecord) }
 	for _, q := range t.queue {
 		if q.call != nil && weight <= maxTransactionWeight {
-			weight += q.call.Weight(recordBytes)
+			weight += s.weigh(q.call, recordBytes)
 			q.call.Op.Growth(func(key []byte, bytes int) { grown[string(key)] += bytes })
 		}
 	}

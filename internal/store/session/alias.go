@@ -20,7 +20,7 @@ import "bytes"
 // instant when the session did not carry the alias. From that instant no write
 // with that token or an older one can add it, however slow the writer; and a
 // newer token makes the Release fail. None of this depends on a clock, so anyone may
-// revoke at any time, and at worst makes a writer start again.
+// revoke at any time, and at worst makes a writer start again. inherit.go extends this to transactions.
 //
 // Revocations are never forgotten, yet take bounded memory. One group gives out
 // all the tokens of a hash slot in rising order, so it is enough to keep the
@@ -38,20 +38,28 @@ func (s *Store) reserve(op *Op, res *Result) Status {
 	return status
 }
 
-// anyRevoked reports whether changes would add an alias on a revoked token.
-func (s *Store) anyRevoked(changes, carried Labels) bool {
-	for l := range changes.All() {
-		if l.Kind == Alias && l.Token <= s.revoked[l.Slot] && !carried.Has(l) {
-			return true
+// admitsAliases checks that a write may add those of its aliases that the session does not carry yet.
+func (s *Store) admitsAliases(op *Op, carried Labels) Status {
+	for l := range op.Labels.All() {
+		if l.Kind != Alias || carried.Has(l) {
+			continue
+		}
+		passed := s.passing != nil && s.passing[localTo(op.Key, l.Name)]
+		switch {
+		case l.Inherited && passed:
+		case l.Inherited, l.Token <= s.revoked[l.Slot]:
+			return Revoked
+		case passed, s.hasHeir(op.Key, l.Name):
+			return Taken
 		}
 	}
-	return false
+	return OK
 }
 
 func (s *Store) revoke(op *Op, res *Result) Status {
 	e := s.lookUpForWrite(op.Key)
 	for l := range op.Labels.All() {
-		if e.labels.Has(l) {
+		if e.labels.Has(l) || s.hasHeir(op.Key, l.Name) {
 			return Exists
 		}
 		s.raiseRevoked(l.Slot, l.Token)

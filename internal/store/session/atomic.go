@@ -5,7 +5,8 @@ import "iter"
 // An Atomic op is several writes to sessions, which all succeed or none does.
 //
 // Each must be to a key of its own. Then no write's conditions depend on another
-// write, so all can be checked before any is made, and there is nothing to undo.
+// write, so all can be checked before any is made, and there is nothing to undo. Which
+// aliases pass from one to another is settled before either.
 //
 // Each takes one version from the counter, so the first version determines the whole
 // result. That is why one remembered reply is enough, however many writes there are.
@@ -31,6 +32,8 @@ func (op *Op) Parts() iter.Seq2[int, *Op] {
 }
 
 func (s *Store) atomic(op *Op, res *Result) Status {
+	s.passing = s.passedOn(op)
+	defer func() { s.passing = nil }()
 	if failed, status := s.checkParts(op); status != OK {
 		res.Fence = uint64(failed)
 		return status

@@ -16,6 +16,7 @@
 //	replies.go, replyindex.go   remembered replies, which make a write exactly-once
 //	replyid.go, once.go         the hash by which one is found, and what it keeps of a result
 //	alias.go                    secondary keys that are unique across groups
+//	inherit.go                  passing one between the sessions of a transaction
 //	feed.go                     expired sessions, kept for their consumers
 //	watch.go, atomic.go         transactions
 //	move.go, parcel.go          moving hash slots between groups; serves.go refuses the rest

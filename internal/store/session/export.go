@@ -134,8 +134,9 @@ func (e *Export) Next(buf []byte) []byte {
 			continue // with no time left, it would pass for one that never expires
 		}
 		it := Item{
-			Kind: SessionItem, Key: r.key, Owner: r.owner, Labels: r.labels,
-			Type: r.typ, Value: r.value, TTL: max(r.deadline-e.now, 0),
+			Kind: SessionItem, Key: r.key, Owner: r.owner,
+			Labels: r.labels.withoutInheritance(), // a restore reserves each alias for its own session
+			Type:   r.typ, Value: r.value, TTL: max(r.deadline-e.now, 0),
 		}
 		buf = it.Append(buf)
 	}

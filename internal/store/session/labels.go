@@ -16,6 +16,7 @@ const (
 	Alias
 	Untag
 	Unalias
+	inheritedAlias // how an Alias that is Inherited is encoded
 )
 
 // A Label is a tag, which many sessions may share, or an alias: a second,
@@ -28,6 +29,8 @@ type Label struct {
 	// token of its reservation. See alias.go.
 	Slot  uint16
 	Token uint64
+	// Inherited marks an alias that a session takes, or took, from another, with no token. See inherit.go.
+	Inherited bool
 }
 
 // same reports whether two labels name the same tag or the same alias.
@@ -41,6 +44,9 @@ type Labels []byte
 
 // Append returns the list with l at its end.
 func (ls Labels) Append(l Label) Labels {
+	if l.Inherited {
+		l.Kind = inheritedAlias
+	}
 	ls = binfmt.AppendNumbers(ls, uint64(l.Kind), uint64(l.Slot), l.Token)
 	return binfmt.AppendBytes(binfmt.AppendBytes(ls, l.Name), l.Value)
 }
@@ -50,6 +56,9 @@ func (ls Labels) All() iter.Seq[Label] {
 	return func(yield func(Label) bool) {
 		for d := newDecoder(ls); d.More(); {
 			l := Label{Kind: LabelKind(d.Number()), Slot: uint16(d.Number()), Token: d.Number(), Name: d.Bytes(), Value: d.Bytes()}
+			if l.Kind == inheritedAlias {
+				l.Kind, l.Inherited = Alias, true
+			}
 			if d.Failed() || !yield(l) {
 				return
 			}
@@ -59,12 +68,38 @@ func (ls Labels) All() iter.Seq[Label] {
 
 // Has reports whether the list holds a label of this kind, name and value.
 func (ls Labels) Has(want Label) bool {
+	_, found := ls.find(want)
+	return found
+}
+
+func (ls Labels) find(want Label) (Label, bool) {
 	for l := range ls.All() {
 		if l.Kind == want.Kind && bytes.Equal(l.Name, want.Name) && bytes.Equal(l.Value, want.Value) {
+			return l, true
+		}
+	}
+	return Label{}, false
+}
+
+func (ls Labels) anyInherited() bool {
+	for l := range ls.All() {
+		if l.Inherited {
 			return true
 		}
 	}
 	return false
+}
+
+// withoutInheritance returns the list with no alias marked as inherited.
+func (ls Labels) withoutInheritance() (plain Labels) {
+	if !ls.anyInherited() {
+		return ls
+	}
+	for l := range ls.All() {
+		l.Inherited = false
+		plain = plain.Append(l)
+	}
+	return plain
 }
 
 // Count returns the number of labels of one kind.
@@ -88,7 +123,7 @@ func (ls Labels) Without(drop func(Label) bool) (kept Labels) {
 }
 
 // edit appends to dst what ls becomes after the changes. Where several of
-// them name one label, the last wins.
+// them name one label, the last wins. An alias that is added again stays inherited, or not.
 func (ls Labels) edit(dst, changes Labels) Labels {
 	for l := range ls.All() {
 		if changes.last(l) < 0 {
@@ -98,7 +133,10 @@ func (ls Labels) edit(dst, changes Labels) Labels {
 	i := 0
 	for l := range changes.All() {
 		if (l.Kind == Tag || l.Kind == Alias) && changes.last(l) == i {
-			dst = dst.Append(Label{Kind: l.Kind, Name: l.Name, Value: l.Value})
+			if carried, found := ls.find(l); found {
+				l = carried
+			}
+			dst = dst.Append(Label{Kind: l.Kind, Name: l.Name, Value: l.Value, Inherited: l.Inherited})
 		}
 		i++
 	}

@@ -10,7 +10,7 @@ import "fmt"
 const (
 	FirstLevel = 1 // the first release, which does not state its level
 	// Level 2 added more string commands, transactions, versioned consumers, moves, restores, and secure reply IDs.
-	NewestLevel = 3 // hashes, lists, and an ID on any write
+	NewestLevel = 3 // hashes, lists, an ID on any write, and inherited aliases
 )
 
 // Level returns the feature level that every voter needs before op may be logged.
@@ -20,7 +20,7 @@ func (op *Op) Level() int {
 		return FirstLevel
 	case len(op.ID) > 0 && (op.Kind.counts() || op.dated()): // earlier builds would remember another reply
 		return 3
-	case op.Kind == Edit, op.Kind == Align:
+	case op.Kind == Edit, op.Kind == Align, op.inherits():
 		return 3
 	case op.Kind == Stage || op.Kind == Load:
 		return max(2, op.levelOfContents())
@@ -44,9 +44,11 @@ func (op *Op) levelOfContents() (level int) {
 	for _, piece := range op.Keys {
 		for d := newDecoder(piece); d.More(); {
 			var r record
-			if it := d.parcelItem(); it.kind == itemSession && r.parse(it.bytes) {
+			it := d.parcelItem()
+			if it.kind == itemSession && r.parse(it.bytes) {
 				level = max(level, r.typ.Level())
-			} else if it.reply.status() >= WrongType {
+			}
+			if it.reply.status() >= WrongType || r.labels.anyInherited() {
 				return 3
 			}
 		}

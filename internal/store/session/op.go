@@ -80,9 +80,9 @@ const (
 )
 
 // Reads. Scan, Resolve, ScanReservations and Expired also take Keys. If there are any, they are
-// prefixes, and the op sees only the keys and aliases that begin with one of them.
+// prefixes, and the op sees only the keys and aliases that begin with one of them. So does a Get that has Labels.
 const (
-	Get   Kind = iota + firstRead // Key, and filters as Scan -> Session
+	Get   Kind = iota + firstRead // Key, and filters as Scan -> Session, which may be the heir to an alias in Labels
 	Count                         // -> N
 	Scan                          // Cursor Limit; filters: Value (a glob, if WithValue) Owner Labels OfType -> Cursor Page
 
@@ -172,6 +172,7 @@ const (
 	RepeatedKey // two parts of an Atomic op have one key
 	WrongType   // the key holds a value of another Type
 	TooBig      // a hash or a list would pass MaxValue, or a reply its limit
+	Taken       // another session has inherited an alias that is reserved for this one
 
 	endOfStatuses
 )
@@ -191,8 +192,8 @@ const (
 	Stale     Status = 252
 )
 
-// Hidden is the status of a Resolve whose alias is reserved for a key that
-// is outside the op's prefixes. It is never stored.
+// Hidden is the status of a Resolve whose alias is reserved for a key, or a Get whose alias has an heir,
+// that is outside the op's prefixes. It is never stored.
 const Hidden Status = 251
 
 // Session is a session as a read sees it.

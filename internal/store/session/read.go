@@ -19,9 +19,12 @@ const (
 func (s *Store) read(op *Op, res *Result) Status {
 	switch op.Kind {
 	case Get:
-		return s.get(&s.sessions, op, res)
+		if s.get(&s.sessions, op.Key, op, res) == OK {
+			return OK
+		}
+		return s.getHeir(op, res)
 	case Resolve:
-		status := s.get(&s.reservations, op, res)
+		status := s.get(&s.reservations, op.Key, op, res)
 		if status == OK && !op.sees(res.Value) {
 			res.Session, status = Session{}, Hidden
 		}
@@ -55,8 +58,8 @@ func (s *Store) Peek(op *Op) (res Result) {
 	return res
 }
 
-func (s *Store) get(t *table, op *Op, res *Result) Status {
-	e := lookUp(t, op.Key)
+func (s *Store) get(t *table, key []byte, op *Op, res *Result) Status {
+	e := lookUp(t, key)
 	if !e.found || e.expired(s.now) || !e.matches(op) {
 		return NotFound
 	}

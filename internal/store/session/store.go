@@ -42,6 +42,8 @@ type Store struct {
 
 	// skipping is how many more writes a failed Guard cancels. It is zero between batches.
 	skipping int
+	// passing has the aliases that the Atomic op in progress passes on. It is nil between ops.
+	passing map[localAlias]bool
 
 	hiddenWork     int64 // not replicated; see HiddenWork
 	compactionOwed int   // bytes written or expired since the last step of compaction

@@ -11,6 +11,7 @@ import (
 type tally struct {
 	ofReservations bool
 	counts         []int32 // nil until the first
+	heirs          heirs   // no mere hint, but it is kept in the same pass over the labels
 }
 
 func newReservations() table { return table{tally: tally{ofReservations: true}} }
@@ -24,6 +25,9 @@ func (t *tally) add(encoded []byte, delta int32) {
 	for l := range r.labels.All() {
 		if l.Kind == Alias {
 			t.count(l.Name, delta)
+		}
+		if l.Inherited {
+			t.heirs.add(r.key, l.Name, delta)
 		}
 	}
 }

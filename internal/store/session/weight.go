@@ -37,6 +37,11 @@ func (op *Op) Weight(recordBytes func(key []byte) int) int {
 		for _, part := range op.Parts() {
 			weight += KeyWeight + 2*labelsWeight(part.Labels) // it is checked, and then made
 		}
+	case op.Kind == Get && len(op.Labels) > 0:
+		for alias := range op.Labels.All() {
+			weight += recordBytes(alias.Name) // see Growth
+		}
+		return weight + KeyWeight + recordBytes(op.Key)
 	case len(op.Keys) == 0 || op.Kind == Resolve:
 		return weight + KeyWeight + recordBytes(op.Key)
 	}
@@ -75,6 +80,11 @@ func (op *Op) Growth(grow func(key []byte, bytes int)) {
 		for _, part := range op.Parts() {
 			if size := part.growth(); size > 0 {
 				grow(part.Key, size)
+			}
+			for l := range part.Labels.All() {
+				if l.Inherited {
+					grow(l.Name, MaxRecord) // nobody can tell yet which record a Get for the alias will find
+				}
 			}
 		}
 	case !op.Kind.Writes() || len(op.Keys) > 0:

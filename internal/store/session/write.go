@@ -116,8 +116,8 @@ func (s *Store) editLabels(e *entry, op *Op) Status {
 		return OK
 	}
 	s.hiddenWork += int64(labelsWeight(op.Labels))
-	if s.anyRevoked(op.Labels, e.labels) {
-		return Revoked
+	if status := s.admitsAliases(op, e.labels); status != OK {
+		return status
 	}
 	s.labels = e.labels.edit(s.labels[:0], op.Labels)
 	if s.labels.Count(Tag)+s.labels.Count(Alias) > MaxLabels {

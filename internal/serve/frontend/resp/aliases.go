@@ -23,9 +23,13 @@ func (c *Call) ticket(subject subject, otherwise Failure) uint64 {
 	return number
 }
 
-// reservedAlias parses an alias and the token that reserved it for key.
+// reservedAlias parses an alias and the token that reserved it for key, or in a write the word INHERIT.
 func (c *Call) reservedAlias(key []byte) {
 	alias := c.Name("an alias")
+	if c.Op.Kind != session.Revoke && c.Option("INHERIT") {
+		c.label(session.Label{Kind: session.Alias, Name: alias, Inherited: true})
+		return
+	}
 	var token uint64
 	if c.Op.Kind != session.Revoke && c.More() && isUnkeyedToken(c.Args[0], alias, key, &token) {
 		c.Word()

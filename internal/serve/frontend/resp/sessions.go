@@ -125,8 +125,10 @@ var failures = map[session.Status]Failure{
 	session.NotFound: "NOTFOUND no session has this key",
 	session.Fenced: "FENCED the session has an owner and a fence that this write does not hold: " +
 		"stop acting for it, or read it and hand it over",
-	session.Conflict:    "CONFLICT the session has another version: read it again",
-	session.Revoked:     "REVOKED an alias's token is too old: reserve the alias again, and write with a new ID",
+	session.Conflict: "CONFLICT the session has another version: read it again",
+	session.Revoked: "REVOKED an alias's token is too old, or no other write gives up an alias to inherit: " +
+		"reserve the alias again, and write with a new ID",
+	session.Taken:       "TAKEN another session has inherited an alias: a look-up finds it",
 	session.ReusedID:    "ERR this ID was used with other arguments: give each write an ID of its own",
 	session.NotInteger:  "ERR value is not an integer or out of range",
 	session.RepeatedKey: "ERR each write must be to a key of its own",
@@ -178,7 +180,9 @@ func replySession(e Encoder, res *session.Result, _ *Progress) {
 }
 
 func replyDescription(e Encoder, res *session.Result, _ *Progress) {
-	if !e.noString(res) {
+	if res.Status == session.Hidden {
+		e.Fail("NOPERM the alias was inherited by a key that is outside this user's prefixes")
+	} else if !e.noString(res) {
 		e.description(&res.Session, true)
 	}
 }

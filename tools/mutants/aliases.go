@@ -1,0 +1,29 @@
+package main
+
+const (
+	heirMoves = "TestAnInheritedAliasIsNotFreedWhenItsSessionMoves"
+	oneHeir   = "store/session.TestAnAliasHasOneHeir"
+	heirLevel = "store/session.TestWhatBringsAnHeirNeedsItsLevelButABackupHasNone"
+)
+
+// aliasMutants break the rules by which a transaction passes an alias on.
+var aliasMutants = []mutant{
+	{"an heir that a look-up misses", heirMoves, []edit{
+		{"store/session/read.go", "return s.getHeir(op, res)", "return NotFound"},
+	}},
+	{"an heir's alias revoked", heirMoves, []edit{
+		{"store/session/alias.go", " || s.hasHeir(op.Key, l.Name)", ""},
+	}},
+	{"an heir's alias added with the old token", heirMoves, []edit{
+		{"store/session/alias.go", "case passed, s.hasHeir(op.Key, l.Name):", "case passed:"},
+	}},
+	{"an heir to an alias that is kept", oneHeir, []edit{
+		{"store/session/inherit.go", "!kept.Has(l)", "len(kept) >= 0"},
+	}},
+	{"two heirs to one alias", oneHeir, []edit{
+		{"store/session/inherit.go", "claims[local] == 1", "claims[local] > 0"},
+	}},
+	{"an heir moved to voters that know of none", heirLevel, []edit{
+		{"store/session/level.go", " || r.labels.anyInherited()", ""},
+	}},
+}
