@@ -50,3 +50,6 @@ A client that sets the pace would have lost the gain, since each step waits for 
 
 Still not built: writing the session as an intent while its aliases are being reserved. Whoever finds an unfinished intent could complete it, so it would be safe. But every read, listing, expiry, move and backup would have
 to know of intents, each create would need one more write, and it would still wait for the slowest of four groups.
+
+`muster bench --reserve-ahead 50ms` measures the remaining cure under the standard load. Half of the creates call `Client.Reserve` when they fall due, and write 50 ms later. They are timed from
+that later moment, on a line of their own, so a reservation that overruns counts against them. The other half stay as they are.

@@ -82,6 +82,9 @@ func (l *lane) sendArrivals(now time.Duration) {
 			kind, key := l.mix.choose(now)
 			op := l.begin(kind, key, s.due, now)
 			op.ByAlias = kind == oracle.Read && !l.load.Plain && rand.Float64() < l.load.Lookups
+			if reserves(op) && rand.N(2) == 0 {
+				op.Ahead = l.load.ReserveAhead
+			}
 			l.send(op)
 			s.advance(commandsOf(op))
 		default:
@@ -203,7 +206,10 @@ func (l *lane) finish(op *oracle.Op, a *oracle.Answer, now time.Duration) {
 		}
 		return
 	}
-	l.samples.add(sample{due: op.Due, took: now - op.Due, kind: op.Kind, commands: commandsOf(op), outcome: a.Outcome})
+	l.samples.add(sample{
+		due: op.Due, took: now - op.Due - op.Ahead, kind: op.Kind, commands: commandsOf(op), outcome: a.Outcome,
+		reserved: op.Ahead > 0,
+	})
 	if final && op.Kind != oracle.Read && !reserves(op) && rand.Float64() < l.load.Repeats {
 		l.check.Repeats++
 		l.retries.add(retry{l.oracle.Repeat(op).Ticket, now, oracle.Unsent})

@@ -49,6 +49,8 @@ type Load struct {
 	TTL       time.Duration `default:"1s" help:"How long such a session has left."`
 	Repeats   float64       `default:"0.001" help:"Share of answered writes sent again with the same ID, as a check."`
 
+	ReserveAhead time.Duration `help:"Half the creates reserve their aliases this early, and are timed apart."`
+
 	Clients  int           `aliases:"connections" help:"How many, each calling all groups (0: ten, or one if plain)."`
 	Pipeline int           `default:"16384" help:"Most calls in progress on a connection; 1 turns pipelining off."`
 	Callers  int           `default:"4096" help:"Goroutines that call the Go client. To see it shed load, give a quarter of --max-calls or more."`
@@ -81,6 +83,8 @@ func (l *Load) check(groups int) error {
 		return errors.New("--callers and --max-calls must be positive, and --ballast cannot be negative")
 	case l.Tick <= 0 || l.TTL < time.Millisecond || l.Deadline < l.Tick || l.Deadline > maxDeadline:
 		return fmt.Errorf("--tick must be positive, --ttl at least 1ms, and --deadline from one tick to %v", maxDeadline)
+	case l.ReserveAhead < 0 || l.ReserveAhead > l.Deadline/2:
+		return errors.New("--reserve-ahead must be from 0 to half of --deadline")
 	case l.TTL >= Lifetime/2:
 		return fmt.Errorf("--ttl must be less than %v", Lifetime/2)
 	case len(l.Groups) > 0 && slices.Max(l.Groups) >= groups:
@@ -119,6 +123,9 @@ func (l *Load) describe() string {
 	}
 	if !l.Plain {
 		text += fmt.Sprintf(", %d aliases each, %g%% of reads by alias, expiry events", Aliases, 100*l.Lookups)
+	}
+	if l.ReserveAhead > 0 {
+		text += fmt.Sprintf(", half the creates reserved %v ahead", l.ReserveAhead)
 	}
 	if l.NoRetry {
 		text += ", no retries"

@@ -19,6 +19,7 @@ type sample struct {
 	kind      oracle.Kind
 	outcome   oracle.Outcome
 	retry     bool
+	reserved  bool // a create whose aliases were reserved ahead
 }
 
 // samples saves a lane from taking the tally's lock for every operation.

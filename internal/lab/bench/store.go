@@ -60,6 +60,10 @@ type Request struct {
 	Deadline time.Duration // by the generator's clock, when the operation has failed
 }
 
+// AwaitWrite waits until a create that has reserved its aliases ahead is due to write. It is
+// timed from that moment, so a reservation that takes longer still counts against it.
+func (r *Request) AwaitWrite(ctx context.Context) { _ = sleepUntil(ctx, r.Due+r.Ahead) }
+
 // Usage is a reading of one process's meters. CPU and Elections count from its start.
 type Usage struct {
 	CPU          time.Duration

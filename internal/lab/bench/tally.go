@@ -45,7 +45,7 @@ func newTally(load *Load, steps []Step, share float64, start time.Duration) *tal
 		t.result.Steps = append(t.result.Steps, report.Step{
 			Rate: s.Rate * share, Seconds: s.Length.Seconds(),
 			Writes: report.Fine(), Reads: report.Fine(), Creates: report.Fine(), Lookups: report.Fine(),
-			Refusals: report.Fine(),
+			Reserved: report.Fine(), Refusals: report.Fine(),
 			Answered: map[string]int64{}, Unmet: map[string]int64{}, Failed: map[string]int64{},
 		})
 	}
@@ -108,6 +108,8 @@ func (t *tally) record(group *report.Group, s sample) {
 		step.Lookups.Record(s.took)
 	case s.kind == oracle.Read:
 		step.Reads.Record(s.took)
+	case s.reserved:
+		step.Reserved.Record(s.took)
 	case s.commands > 1:
 		step.Creates.Record(s.took)
 	default:

@@ -114,6 +114,7 @@ type Op struct {
 	ByAlias bool
 	Due     time.Duration // when it was meant to start; for the caller's use
 	Busy    uint8         // how often the store was too busy for it; likewise
+	Ahead   time.Duration // how long a create waits between reserving its aliases and writing; likewise
 	Repeat  bool          // a finished write sent once more, to see that the reply is the same
 
 	// Doubtful is set by the caller once any attempt may have taken effect.

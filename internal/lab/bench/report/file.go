@@ -53,5 +53,10 @@ func Load(path string) (*Result, error) {
 	if r.Steps[0].Creates.h == nil {
 		return nil, fmt.Errorf("%s is from an older muster bench; read it with that one", path)
 	}
+	for i := range r.Steps {
+		if r.Steps[i].Reserved.h == nil { // from before --reserve-ahead
+			r.Steps[i].Reserved = Fine()
+		}
+	}
 	return &r, nil
 }

@@ -47,6 +47,7 @@ func (s *Step) add(other *Step) {
 	s.Writes.Add(other.Writes)
 	s.Reads.Add(other.Reads)
 	s.Creates.Add(other.Creates)
+	s.Reserved.Add(other.Reserved)
 	s.Lookups.Add(other.Lookups)
 	s.Commands += other.Commands
 	s.Refusals.Add(other.Refusals)

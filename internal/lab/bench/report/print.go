@@ -62,6 +62,10 @@ func (s *Step) printExceptions(w io.Writer) {
 		fmt.Fprintf(w, "two steps  at %.0f/s: creates with aliases %v ms, look-ups %v ms\n",
 			s.Rate, percentiles(s.Creates), percentiles(s.Lookups))
 	}
+	if s.Reserved.Count() > 0 {
+		fmt.Fprintf(w, "reserved   at %.0f/s: creates whose aliases were reserved ahead %v ms, not counting that step\n",
+			s.Rate, percentiles(s.Reserved))
+	}
 	if len(s.Unmet) > 0 {
 		fmt.Fprintf(w, "unmet      conditions at %.0f/s, which are right answers: %s\n", s.Rate, list(s.Unmet))
 	}

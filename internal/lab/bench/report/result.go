@@ -45,6 +45,7 @@ type Step struct {
 	Reads    Histogram `json:"reads"`    // by key
 	Creates  Histogram `json:"creates"`  // with aliases, which take two steps
 	Lookups  Histogram `json:"lookups"`  // by alias, likewise
+	Reserved Histogram `json:"reserved"` // creates whose aliases were reserved ahead, which are not among Creates
 	Refusals Histogram `json:"refusals"` // how long the store took to say no
 
 	Answered map[string]int64 `json:"answered"` // by kind of operation

@@ -30,6 +30,8 @@ type StepSummary struct {
 	Read    Percentiles `json:"read_ms"`
 	Create  Percentiles `json:"create_with_aliases_ms"`
 	Lookup  Percentiles `json:"lookup_ms"`
+
+	Reserved Percentiles `json:"create_reserved_ahead_ms,omitzero"`
 }
 
 // Percentiles are in milliseconds.
@@ -45,7 +47,7 @@ func (r *Result) Summary() Summary {
 	s := Summary{WorstGroupP99: ms(all.WorstP99), LongestGap: ms(all.Gap.Length)}
 	for _, step := range r.Steps {
 		s.Steps = append(s.Steps, step.Summary())
-		for _, calls := range []Histogram{step.Writes, step.Reads, step.Creates, step.Lookups} {
+		for _, calls := range []Histogram{step.Writes, step.Reads, step.Creates, step.Lookups, step.Reserved} {
 			s.LongestCall = max(s.LongestCall, ms(calls.Percentile(100)))
 		}
 	}
@@ -67,6 +69,7 @@ func (s *Step) Summary() StepSummary {
 	return StepSummary{
 		s.Rate, s.Seconds, s.Goodput(), s.Holds(), total(s.Failed),
 		percentiles(s.Writes), percentiles(s.Reads), percentiles(s.Creates), percentiles(s.Lookups),
+		percentiles(s.Reserved),
 	}
 }
 

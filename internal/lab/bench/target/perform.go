@@ -26,8 +26,8 @@ var ownerNames, ownerNumbers = func() (names [oracle.Owners]string, numbers map[
 }()
 
 // perform makes one call. A write's ID is its stamp, so that the generator can send it again.
-func perform(ctx context.Context, store *client.Store[[]byte], r *bench.Request) oracle.Answer {
-	key := string(r.Name)
+func perform(ctx context.Context, c *client.Client, r *bench.Request) oracle.Answer {
+	store, key := client.Bytes(c), string(r.Name)
 	if r.Kind == oracle.Read {
 		return read(ctx, store, key, r.Op)
 	}
@@ -37,12 +37,11 @@ func perform(ctx context.Context, store *client.Store[[]byte], r *bench.Request)
 	case oracle.Create:
 		options := []client.Option{id}
 		if r.Life != 0 {
-			options = []client.Option{client.TTL(bench.Lifetime)}
-			for n := range bench.Aliases {
-				options = append(options, client.Alias(alias(n, key, r.Life)))
-			}
+			options, err = withAliases(ctx, c, key, r)
 		}
-		stamp, err = store.Create(ctx, key, ownerNames[r.Owner], r.Value, options...)
+		if err == nil {
+			stamp, err = store.Create(ctx, key, ownerNames[r.Owner], r.Value, options...)
+		}
 	case oracle.Update:
 		stamp, err = store.Update(ctx, key, fence, r.Value, id)
 	case oracle.Expire:
@@ -56,6 +55,22 @@ func perform(ctx context.Context, store *client.Store[[]byte], r *bench.Request)
 		return failure(err)
 	}
 	return oracle.Answer{Outcome: oracle.Saved, Version: uint64(stamp.Version), Fence: uint64(stamp.Fence)}
+}
+
+// withAliases returns the options of a create with aliases, after reserving them if that is to be done ahead.
+func withAliases(ctx context.Context, c *client.Client, key string, r *bench.Request) ([]client.Option, error) {
+	options := []client.Option{client.TTL(bench.Lifetime)}
+	var names [bench.Aliases]string
+	for n := range names {
+		names[n] = alias(n, key, r.Life)
+		options = append(options, client.Alias(names[n]))
+	}
+	if r.Ahead == 0 {
+		return options, nil
+	}
+	reserved, err := c.Reserve(ctx, key, names[:]...)
+	r.AwaitWrite(ctx)
+	return append(options, reserved), err
 }
 
 var aliasKinds = [bench.Aliases]string{"bench:ip:", "bench:teid:", "bench:guti:"}

@@ -138,7 +138,7 @@ func KeyPrefixes(m keyspace.Map) (prefixes []string) {
 // Open implements bench.Store.
 func (f *Fleet) Open(config bench.ClientConfig) bench.Client {
 	return f.callers.Blocking(config, func(ctx context.Context, connection int, r *bench.Request) oracle.Answer {
-		return perform(ctx, client.Bytes(f.clients[connection]), r)
+		return perform(ctx, f.clients[connection], r)
 	})
 }
 

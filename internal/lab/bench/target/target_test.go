@@ -122,3 +122,31 @@ func TestARunLeavesNoSessionsUnlessAskedTo(t *testing.T) {
 type onLine func(string)
 
 func (f onLine) Write(line []byte) (int, error) { f(string(line)); return len(line), nil }
+
+func TestCreatesThatReserveAheadAreTimedApart(t *testing.T) {
+	f := rigtest.New(t, rig.Options{Groups: 1})
+	f.Boot()
+	var flags struct {
+		bench.Load
+		bench.Plan
+	}
+	words := strings.Fields("--sessions=200 --ballast=0 --deadline=1m --warmup=0s --duration=2s --reserve-ahead=20ms")
+	if _, err := kong.Must(&flags).Parse(words); err != nil {
+		t.Fatal(err)
+	}
+	store, err := target.Dial(t.Context(), f.Config, flags.Load)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer store.Close()
+	f.Await("creates of both kinds have been timed", func() error {
+		r, err := bench.Run(t.Context(), store, flags.Load, flags.Plan, io.Discard)
+		if err != nil || r.Check.Wrong > 0 {
+			t.Fatalf("%v, %+v", err, r)
+		}
+		if r.Steps[0].Creates.Count() == 0 || r.Steps[0].Reserved.Count() == 0 {
+			return errors.New("one kind is missing")
+		}
+		return nil
+	})
+}
