@@ -151,7 +151,7 @@ func appendCommand(e resp.Encoder, cmd *command) {
 func (c *Conn) carriedAliases(call *resp.Call) {
 	cfg, n := &c.service.cfg, 0
 	for _, r := range cfg.Routes().Keyspace.RangesOf(int(call.Integer("a group", 0, math.MaxUint16))) {
-		n += cfg.Backend.CarriedAliases(r)
+		n += cfg.Backend.Sessions().CarriedAliases(r)
 	}
 	if call.Ended() {
 		c.reply().Integer(int64(n))

@@ -60,7 +60,7 @@ func (c *Conn) waitAtOnce(cmd *command, op *session.Op) bool {
 	if !backend.Leads() || len(c.bursts) > 0 { // an acknowledgement may be ahead of it
 		return false
 	}
-	res := backend.Peek(op)
+	res := backend.Sessions().Peek(op)
 	if res.Status == session.OK {
 		cmd.Reply(c.reply(), c.noteConsumer(cmd, &res), nil)
 	}
@@ -70,7 +70,7 @@ func (c *Conn) waitAtOnce(cmd *command, op *session.Op) bool {
 // wakeConsumers sends the notices that are due. It returns when the next turn is needed, which is no later than wake.
 func (s *Service) wakeConsumers(now, wake time.Duration) time.Duration {
 	s.feedWaits = slices.DeleteFunc(s.feedWaits, func(w *feedWait) bool {
-		cursor, end, subscribed := s.cfg.Backend.Unacknowledged(w.consumer)
+		cursor, end, subscribed := s.cfg.Backend.Sessions().Unacknowledged(w.consumer)
 		if !subscribed || !s.cfg.Backend.Leads() {
 			notify(w.Waiting(), resp.AskAgain, w.consumer)
 			return true

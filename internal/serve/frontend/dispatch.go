@@ -38,7 +38,7 @@ func (c *Conn) dispatch(words [][]byte) (result outcome) {
 	case cmd == nil:
 		call.Fail("ERR unknown command " + resp.Quote(words[0]) + ": docs/reference/commands.md lists the commands")
 		c.transaction.abort(earlierError)
-	case len(words) != cmd.Arity && (cmd.Arity > 0 || len(words) < -cmd.Arity):
+	case !cmd.Takes(len(words)):
 		call.Misuse("wrong number of arguments")
 		c.transaction.abort(earlierError)
 	case c.authenticated() && !c.user.May(cmd.needs):

@@ -11,14 +11,14 @@ import (
 // recordBytes returns how large a key's record may be once the voter has applied
 // all that it has been given. That is when the command being read will run.
 func (s *Service) recordBytes(key []byte) int {
-	return min(s.cfg.Backend.RecordBytes(key)+s.growth.of(key), session.MaxRecord)
+	return min(s.cfg.Backend.Sessions().RecordBytes(key)+s.growth.of(key), session.MaxRecord)
 }
 
 // weigh returns a call's weight. A read by alias may find an heir, whose key the call does not name.
 func (s *Service) weigh(call *resp.Call, recordBytes func(key []byte) int) int {
 	weight := call.Weight(recordBytes)
 	if op := &call.Op; op.Kind == session.Get && len(op.Labels) > 0 {
-		if found := s.cfg.Backend.Peek(op); found.Status == session.OK && !bytes.Equal(found.Key, op.Key) {
+		if found := s.cfg.Backend.Sessions().Peek(op); found.Status == session.OK && !bytes.Equal(found.Key, op.Key) {
 			weight += recordBytes(found.Key)
 		}
 	}

@@ -12,7 +12,7 @@ func (c *Conn) guess(op *session.Op) {
 	if op.Kind != session.Resolve || !c.guesses || !backend.Leads() {
 		return
 	}
-	if key := backend.ReservedFor(op.Key); key != nil && c.user.Reaches(key) {
+	if key := backend.Sessions().ReservedFor(op.Key); key != nil && c.user.Reaches(key) {
 		c.wire.Reserve(replyRoom)
 		e := c.encoder(c.wire.Output())
 		e.Raw([]byte("*3\r\n+GUESS\r\n"))

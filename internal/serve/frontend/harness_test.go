@@ -11,7 +11,6 @@ import (
 	"example.com/muster/internal/protocol/voter"
 	"example.com/muster/internal/serve/frontend/resp"
 	"example.com/muster/internal/serve/routes"
-	"example.com/muster/internal/store/keyspace"
 	"example.com/muster/internal/store/session"
 )
 
@@ -24,14 +23,12 @@ type backend struct {
 	routes  *routes.Map
 }
 
-func (b *backend) Submit(r *voter.Request)         { b.waiting = append(b.waiting, r) }
-func (b *backend) Leads() bool                     { return !b.follows }
-func (b *backend) RecordBytes(key []byte) int      { return b.store.RecordBytes(key) }
-func (b *backend) ReservedFor(alias []byte) []byte { return b.store.ReservedFor(alias) }
-func (b *backend) Ownership() *keyspace.Ownership  { return b.store.Ownership() }
-func (b *backend) StoreBytes() int64               { return b.store.Bytes() }
-func (b *backend) ReplyBytes() int64               { return b.store.ReplyBytes() }
-func (b *backend) Now() time.Duration              { return b.store.Now() }
+func (b *backend) Submit(r *voter.Request)  { b.waiting = append(b.waiting, r) }
+func (b *backend) Leads() bool              { return !b.follows }
+func (b *backend) Sessions() *session.Store { return b.store }
+func (b *backend) StoreBytes() int64        { return b.store.Bytes() }
+func (b *backend) ReplyBytes() int64        { return b.store.ReplyBytes() }
+func (b *backend) Now() time.Duration       { return b.store.Now() }
 
 // ops returns how many ops are waiting.
 func (b *backend) ops() (n int) {
@@ -191,11 +188,3 @@ func showOne(data []byte) (string, []byte) {
 	}
 	panic(fmt.Sprintf("bad reply %.80q", data))
 }
-
-func (b *backend) Unacknowledged(consumer []byte) (cursor, end uint64, subscribed bool) {
-	return b.store.Unacknowledged(consumer)
-}
-
-func (b *backend) CarriedAliases(r keyspace.Range) int { return b.store.CarriedAliases(r) }
-
-func (b *backend) Peek(op *session.Op) session.Result { return b.store.Peek(op) }

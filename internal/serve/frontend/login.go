@@ -86,7 +86,8 @@ func (c *Conn) acl(call *resp.Call) {
 	}
 }
 
-// UseTicketKeys takes the place of Config.TicketKey. The first key issues alias tokens, and any verifies them.
+// UseTicketKeys sets the secrets of alias tokens, which all of a fleet's voters share. The first issues
+// them, and any verifies them. Call it before the first client is accepted.
 func (s *Service) UseTicketKeys(keys ...[]byte) { s.codec.UseTicketKeys(keys...) }
 
 // RereadUsers makes the latest users apply to the connections that are open.

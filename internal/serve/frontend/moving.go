@@ -69,7 +69,7 @@ func (s *Service) AnswerMoveWaits(now, wake time.Duration) time.Duration {
 	if len(ws.bursts) == 0 {
 		return wake
 	}
-	version, ownership := s.cfg.Routes().Version, s.cfg.Backend.Ownership()
+	version, ownership := s.cfg.Routes().Version, s.cfg.Backend.Sessions().Ownership()
 	if version == ws.version && ownership == ws.ownership && now < ws.due {
 		return min(wake, ws.due)
 	}

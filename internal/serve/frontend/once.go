@@ -12,7 +12,7 @@ import (
 // unwrap takes the ID from the front of a call to ONCE, and returns the command that follows, or nil if it is unknown.
 // If that command cannot have an ID, it changes nothing and returns once, whose only effect is an error.
 func (c *Conn) unwrap(once *command, call *resp.Call, words [][]byte) (*command, [][]byte) {
-	if len(words) < -once.Arity || len(words[1]) == 0 || len(words[1]) > session.MaxID {
+	if !once.Takes(len(words)) || len(words[1]) == 0 || len(words[1]) > session.MaxID {
 		return once, words
 	}
 	cmd := c.service.commands[string(call.Upper(words[2]))]

@@ -15,7 +15,6 @@ import (
 	"example.com/muster/internal/protocol/voter"
 	"example.com/muster/internal/serve/frontend/resp"
 	"example.com/muster/internal/serve/routes"
-	"example.com/muster/internal/store/keyspace"
 	"example.com/muster/internal/store/session"
 )
 
@@ -24,18 +23,8 @@ type Backend interface {
 	Submit(*voter.Request)
 	// Leads reports whether the voter would try to serve a request.
 	Leads() bool
-	// RecordBytes is [session.Store.RecordBytes].
-	RecordBytes(key []byte) int
-	// ReservedFor is [session.Store.ReservedFor].
-	ReservedFor(alias []byte) []byte
-	// CarriedAliases is [session.Store.CarriedAliases].
-	CarriedAliases(keyspace.Range) int
-	// Peek is [session.Store.Peek].
-	Peek(*session.Op) session.Result
-	// Unacknowledged is [session.Store.Unacknowledged].
-	Unacknowledged(consumer []byte) (cursor, end uint64, subscribed bool)
-	// Ownership is [session.Store.Ownership].
-	Ownership() *keyspace.Ownership
+	// Sessions is [voter.Voter.Sessions]. What it holds may be out of date, and so is only a hint.
+	Sessions() *session.Store
 	StoreBytes() int64
 	// ReplyBytes is the part of StoreBytes that is remembered replies.
 	ReplyBytes() int64
@@ -93,8 +82,6 @@ type Config struct {
 	MaxBuffered, MaxClients int
 	// MemoryShort, if set, reports whether the process is near its memory limit.
 	MemoryShort func() bool
-	// TicketKey is the secret that authenticates alias tokens. All of a fleet's voters need the same one.
-	TicketKey []byte
 	// Users returns the latest users. If it is nil, there is only the default user.
 	Users func() *users.Table
 	// NeedPassword says that a client must log in. Otherwise it begins as the default user.
@@ -173,7 +160,7 @@ func NewService(cfg Config) *Service {
 		onlyDefault := users.NewTable(users.List{})
 		cfg.Users = func() *users.Table { return onlyDefault }
 	}
-	codec := resp.NewCodec(cfg.TicketKey)
+	codec := resp.NewCodec()
 	commands := commandsByName()
 	return &Service{
 		codec: codec, call: codec.NewCall(),

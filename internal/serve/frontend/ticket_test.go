@@ -10,8 +10,11 @@ import (
 )
 
 // asker returns a function that sends one command to a new voter, and checks how its reply begins.
-func asker(t *testing.T, cfg Config) (ask func(want string, words ...string) string, _ *backend) {
+func asker(t *testing.T, cfg Config, ticketKey ...[]byte) (ask func(want string, words ...string) string, _ *backend) {
 	s, b := newService(1, cfg)
+	if ticketKey != nil {
+		s.UseTicketKeys(ticketKey...)
+	}
 	w := dial(s)
 	return func(want string, words ...string) string {
 		t.Helper()
@@ -33,8 +36,8 @@ func unkeyedToken(number uint64, alias, key string) string {
 }
 
 func TestOnlyThisFleetsTokensCanBeRevoked(t *testing.T) {
-	ask, _ := asker(t, Config{TicketKey: []byte("production")})
-	staging, stagingVoter := asker(t, Config{TicketKey: []byte("staging")})
+	ask, _ := asker(t, Config{}, []byte("production"))
+	staging, stagingVoter := asker(t, Config{}, []byte("staging"))
 	stagingVoter.store.RaiseCounter(1 << 50)
 	foreign := staging(`"`, "ALIAS.RESERVE", "ip", "k")
 	genuine := ask(`"`, "ALIAS.RESERVE", "ip", "k")
@@ -48,7 +51,7 @@ func TestOnlyThisFleetsTokensCanBeRevoked(t *testing.T) {
 }
 
 func TestATokenFromBeforeAnUpgradeStillAddsItsAlias(t *testing.T) {
-	ask, _ := asker(t, Config{TicketKey: []byte("production")})
+	ask, _ := asker(t, Config{}, []byte("production"))
 	token := ask(`"`, "ALIAS.RESERVE", "ip", "k")
 	first := ask("[", "SESSION.CREATE", "k", "smf", "v", "ALIAS", "ip", unkeyedToken(1, "ip", "k"), "ID", "x")
 	ask(first, "SESSION.CREATE", "k", "smf", "v", "ALIAS", "ip", token, "ID", "x")
@@ -56,7 +59,8 @@ func TestATokenFromBeforeAnUpgradeStillAddsItsAlias(t *testing.T) {
 
 func TestATokenOfTheLastKeyWorksUntilThatIsDropped(t *testing.T) {
 	before, after := []byte("before"), []byte("after")
-	s, b := newService(1, Config{TicketKey: before})
+	s, b := newService(1, Config{})
+	s.UseTicketKeys(before)
 	w := dial(s)
 	ask := func(words ...string) string {
 		w.send(frame(words...))

@@ -123,7 +123,7 @@ func (c *conn) dispatch(words [][]byte) {
 		c.server.metrics.unknown.Inc()
 		c.server.warn("refused a command that the proxy does not have", "command", resp.Quote(words[0]))
 		c.refuse("ERR unknown command " + string(resp.Quote(words[0])) + ": see docs/start/proxy.md")
-	case len(words) != cmd.Arity && (cmd.Arity > 0 || len(words) < -cmd.Arity):
+	case !cmd.Takes(len(words)):
 		c.refuse("ERR wrong number of arguments for '" + strings.ToLower(cmd.Name) + "' command")
 	case !hasDatabase && (cmd.local == nil || cmd.rules&listing != 0):
 		c.refuse(noSuchDatabase)

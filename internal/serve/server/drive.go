@@ -8,7 +8,6 @@ import (
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/protocol/voter"
 	"example.com/muster/internal/serve/loop"
-	"example.com/muster/internal/store/keyspace"
 	"example.com/muster/internal/store/session"
 	"example.com/muster/internal/tuning/timers"
 )
@@ -129,17 +128,7 @@ func (in inputs) Located(p roster.Process, atName, atBound roster.Presence) {
 func (in inputs) Disconnected(boot roster.BootKey) { in.voter.Disconnected(in.Now(), boot) }
 func (in inputs) Submit(r *voter.Request)          { in.voter.Submit(in.Now(), r) }
 func (in inputs) Leads() bool                      { return in.voter.Leads() }
-func (in inputs) RecordBytes(key []byte) int       { return in.voter.Sessions().RecordBytes(key) }
-func (in inputs) ReservedFor(alias []byte) []byte  { return in.voter.Sessions().ReservedFor(alias) }
-func (in inputs) Ownership() *keyspace.Ownership   { return in.voter.Sessions().Ownership() }
+func (in inputs) Sessions() *session.Store         { return in.voter.Sessions() }
 func (in inputs) StoreBytes() int64                { return in.voter.Sessions().Memory() }
 func (in inputs) ReplyBytes() int64                { return in.voter.Sessions().ReplyMemory() }
 func (in inputs) Now() time.Duration               { return in.loop.Now() }
-
-func (in inputs) Unacknowledged(consumer []byte) (cursor, end uint64, subscribed bool) {
-	return in.voter.Sessions().Unacknowledged(consumer)
-}
-
-func (in inputs) CarriedAliases(r keyspace.Range) int { return in.voter.Sessions().CarriedAliases(r) }
-
-func (in inputs) Peek(op *session.Op) session.Result { return in.voter.Sessions().Peek(op) }

@@ -74,7 +74,7 @@ func Listen(config *fleet.Config, host string) (*errgroup.Group, error) {
 			}
 		}
 		s := &server{config: config, keyspace: config.Keyspace(), began: time.Now()}
-		s.store, s.codec = session.New(), resp.NewCodec(nil)
+		s.store, s.codec = session.New(), resp.NewCodec()
 		s.waits = map[string]*turns.Queue[net.Conn]{}
 		go s.notify()
 		s.call = s.codec.NewCall()

@@ -7,10 +7,10 @@ type Codec struct {
 	tickets *tickets
 }
 
-// NewCodec takes the secret that authenticates alias tokens. All of a fleet's voters need the same one.
-func NewCodec(ticketKey []byte) *Codec {
+// NewCodec returns one whose alias tokens have no secret, until UseTicketKeys gives them one.
+func NewCodec() *Codec {
 	c := &Codec{Errors: map[string]uint64{}, tickets: new(tickets)}
-	c.UseTicketKeys(ticketKey)
+	c.UseTicketKeys(nil)
 	return c
 }
 

@@ -123,3 +123,6 @@ func Commands() map[string]*Command {
 
 	return byName
 }
+
+// Takes reports whether so many words, with the name, suit the command's arity.
+func (c *Command) Takes(words int) bool { return words == c.Arity || c.Arity <= 0 && words >= -c.Arity }
