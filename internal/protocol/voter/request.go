@@ -36,6 +36,21 @@ type Client interface {
 	Done(*Request, *Refusal)
 }
 
+// NewRequest returns a request for one op, which calls done once. Only the numbers in the result are valid by then.
+func NewRequest(op *session.Op, done func(*session.Result, *Refusal)) *Request {
+	r := &Request{Client: &oneOp{done: done}}
+	r.Add(op)
+	return r
+}
+
+type oneOp struct {
+	result session.Result
+	done   func(*session.Result, *Refusal)
+}
+
+func (c *oneOp) Answer(result *session.Result)     { c.result = *result }
+func (c *oneOp) Done(_ *Request, refusal *Refusal) { c.done(&c.result, refusal) }
+
 // A RefusalKind says whether a request may have taken effect, and what to do next.
 type RefusalKind int
 

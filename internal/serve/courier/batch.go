@@ -46,17 +46,7 @@ func (b *Batch) Op() (*session.Op, error) {
 // Request returns a request for one op of a move. It calls done once, with a receipt or a refusal.
 // Whoever gives the receipt to the source must first set Unmarked.
 func Request(op *session.Op, done func(Receipt, *voter.Refusal)) *voter.Request {
-	r := &voter.Request{Client: &client{done: done}}
-	r.Add(op)
-	return r
+	return voter.NewRequest(op, func(res *session.Result, refusal *voter.Refusal) {
+		done(Receipt{Stage: res.Stage, Staged: int(res.N)}, refusal)
+	})
 }
-
-type client struct {
-	receipt Receipt
-	done    func(Receipt, *voter.Refusal)
-}
-
-func (c *client) Answer(res *session.Result) {
-	c.receipt = Receipt{Stage: res.Stage, Staged: int(res.N)}
-}
-func (c *client) Done(_ *voter.Request, refusal *voter.Refusal) { c.done(c.receipt, refusal) }

@@ -34,11 +34,11 @@ func (s *server) restoreOpen(_ http.ResponseWriter, r *http.Request, _ []byte) (
 
 // restore puts one op of a restore through the log.
 func (s *server) restore(r *http.Request, op *session.Op) (any, error) {
-	client := new(restoreClient)
-	request := &voter.Request{Client: client, ForRestore: true}
-	request.Add(op)
-	result, err := ask(r.Context(), s, commandTimeout, func(answer func(session.Result, error)) {
-		client.answer = answer
+	var answer func(*session.Result, error)
+	request := voter.NewRequest(op, func(res *session.Result, refused *voter.Refusal) { answer(res, errorOf(refused)) })
+	request.ForRestore = true
+	result, err := ask(r.Context(), s, commandTimeout, func(a func(*session.Result, error)) {
+		answer = a
 		s.voter.Submit(s.loop.Now(), request)
 	})
 	switch {
@@ -53,18 +53,4 @@ func (s *server) restore(r *http.Request, op *session.Op) (any, error) {
 	default:
 		return adminapi.RestoreProgress{Counter: result.Version, Sessions: int(result.N), Reservations: int(result.Cursor)}, nil
 	}
-}
-
-// restoreClient is the voter.Client of one op.
-type restoreClient struct {
-	result session.Result
-	answer func(session.Result, error)
-}
-
-func (c *restoreClient) Answer(result *session.Result) {
-	c.result = session.Result{Status: result.Status, N: result.N, Cursor: result.Cursor, Session: session.Session{Version: result.Version}}
-}
-
-func (c *restoreClient) Done(_ *voter.Request, refused *voter.Refusal) {
-	c.answer(c.result, errorOf(refused))
 }
