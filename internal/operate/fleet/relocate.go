@@ -24,7 +24,8 @@ func (c *Config) Evacuate(leaving []string, hosts []Host, allowCrowding bool) ([
 		return nil, fmt.Errorf("no group would survive the loss of a zone with only %d left", len(Zones(hosts)))
 	}
 	stranded := func(v Voter) bool { return slices.Contains(leaving, p.at[v].Name) }
-	for p.moveEach(func(v Voter, to *place) bool { return stranded(v) && p.crowding(v, to) == crowding{} }) {
+	for moved := true; moved; {
+		moved = p.moveEach(func(v Voter, to *place) bool { return stranded(v) && p.crowding(v, to) == crowding{} })
 	}
 	p.moveEach(func(v Voter, _ *place) bool { return stranded(v) && allowCrowding })
 	for v := range c.All() {
@@ -42,7 +43,11 @@ func (c *Config) Rebalance(hosts []Host) []Relocation {
 	p.moveEach(func(v Voter, to *place) bool {
 		return p.harmless(v, to) && p.crowding(v, to) != p.crowding(v, p.at[v])
 	})
-	for p.moveBest(p.leadersGain) || p.moveBest(p.votersGain) {
+	for moved := true; moved; {
+		moved = p.moveBest(p.leadersGain)
+		if !moved {
+			moved = p.moveBest(p.votersGain)
+		}
 	}
 	return p.moves
 }

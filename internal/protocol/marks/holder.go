@@ -35,7 +35,8 @@ func (h *Holder) Answer(query Message) (reply []Message, changed bool) {
 	before := h.sets[query.Group]
 	news := before
 	if offered := query.Mark; offered != nil {
-		if !h.keep(*offered) {
+		verified := h.keep(*offered)
+		if !verified {
 			return nil, false
 		}
 		news = before.NotCoveredBy(offered.History)

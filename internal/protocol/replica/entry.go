@@ -69,8 +69,11 @@ func (r *Replica) Enter(h Header) {
 // applyChange applies a configuration entry, and returns nil if it had no effect.
 func applyChange(r *roster.Roster, e *pb.Entry) *pb.ConfChange {
 	cc, change := &pb.ConfChange{}, roster.Change{}
-	readable := proto.Unmarshal(e.GetData(), cc) == nil && json.Unmarshal(cc.GetContext(), &change) == nil
-	if !readable || !r.Apply(e.GetIndex(), change) {
+	if proto.Unmarshal(e.GetData(), cc) != nil || json.Unmarshal(cc.GetContext(), &change) != nil {
+		return nil
+	}
+	applied := r.Apply(e.GetIndex(), change)
+	if !applied {
 		return nil
 	}
 	return cc

@@ -53,19 +53,9 @@ func (c *Conn) noteConsumer(cmd *command, res *session.Result) *session.Result {
 	return &session.Result{N: w.Wait(c).Milliseconds()}
 }
 
-// waitAtOnce answers EXPIRED.NOTIFY from what a leader has applied, if all is well, and reports whether it did.
-// The answer promises nothing, and rounds for it would keep an idle group from slowing its heartbeat.
-func (c *Conn) waitAtOnce(cmd *command, op *session.Op) bool {
-	backend := c.service.cfg.Backend
-	if !backend.Leads() || len(c.bursts) > 0 { // an acknowledgement may be ahead of it
-		return false
-	}
-	res := backend.Sessions().Peek(op)
-	if res.Status == session.OK {
-		cmd.Reply(c.reply(), c.noteConsumer(cmd, &res), nil)
-	}
-	return res.Status == session.OK
-}
+// mayWaitAtOnce reports whether EXPIRED.NOTIFY may be answered from what a leader has applied. The answer promises
+// nothing, and rounds for it would keep an idle group from slowing its heartbeat. But it may overtake no acknowledgement.
+func (c *Conn) mayWaitAtOnce() bool { return c.service.cfg.Backend.Leads() && len(c.bursts) == 0 }
 
 // wakeConsumers sends the notices that are due. It returns when the next turn is needed, which is no later than wake.
 func (s *Service) wakeConsumers(now, wake time.Duration) time.Duration {

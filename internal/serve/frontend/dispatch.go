@@ -75,8 +75,11 @@ func (c *Conn) forward(cmd *command, call *resp.Call) outcome {
 		c.redirect(c.reply(), hashSlot)
 		return answered
 	}
-	if cmd.Traits&resp.Notifies != 0 && c.waitAtOnce(cmd, &call.Op) {
-		return answered
+	if cmd.Traits&resp.Notifies != 0 && c.mayWaitAtOnce() {
+		if res := s.cfg.Backend.Sessions().Peek(&call.Op); res.Status == session.OK {
+			cmd.Reply(c.reply(), c.noteConsumer(cmd, &res), nil)
+			return answered
+		}
 	}
 	weight := s.weigh(call, s.recordBytes)
 	// A SESSION.ATOMIC that is too heavy cannot simply be refused: an earlier attempt may

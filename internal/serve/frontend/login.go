@@ -73,7 +73,8 @@ func (c *Conn) logIn(name []byte, call *resp.Call) {
 	c.become(u)
 	c.password = password
 	c.wire.Trust()
-	if !s.admit(c) {
+	admitted := s.admit(c)
+	if !admitted {
 		call.Fail(TooManyClients)
 	}
 }

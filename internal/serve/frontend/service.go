@@ -182,7 +182,8 @@ func (s *Service) Accept(wire Wire) *Conn {
 	if !s.cfg.NeedPassword {
 		c.become(s.users.Find(users.Default))
 		wire.Trust()
-		if !s.admit(c) {
+		admitted := s.admit(c)
+		if !admitted {
 			c.hangUp(TooManyClients)
 			c.settle()
 		}

@@ -111,7 +111,8 @@ func (n *node) screen(m *message, current *Map, mayDefer bool) (sawForgery bool)
 		switch {
 		case !r.supersedes(listed):
 			return true
-		case mayDefer && n.deferCheck(r, listed):
+		case mayDefer && n.mayRestOn(r, listed):
+			n.deferCheck(r, listed)
 			return false
 		case !r.signedWith(n.GroupKeys[r.group]):
 			n.alarm.Store(true)
@@ -124,22 +125,30 @@ func (n *node) screen(m *message, current *Map, mayDefer bool) (sawForgery bool)
 	return sawForgery
 }
 
-// deferCheck lets a route rest unchecked on the listed one, if its only news is an election in another group.
-func (n *node) deferCheck(r groupRoute, listed *Route) bool {
-	if listed.deferred != nil && listed.deferred.verdict.Load() == genuine {
+// mayRestOn reports whether a route's only news is an election in another group, so that its check can wait.
+func (n *node) mayRestOn(r groupRoute, listed *Route) bool {
+	isElection := r.Members == listed.Members && r.Claims == listed.Claims && r.deed == listed.deed
+	return isElection && r.signature != signature{} && r.group != n.Group && listed.unchecked() < maxUnchecked
+}
+
+// unchecked counts the routes, from this one back, that are not known to be genuine.
+func (r *Route) unchecked() int {
+	if r.deferred == nil || r.deferred.verdict.Load() == genuine {
+		return 0
+	}
+	return r.deferred.depth
+}
+
+// deferCheck lets a route rest unchecked on the listed one.
+func (n *node) deferCheck(r groupRoute, listed *Route) {
+	depth := listed.unchecked()
+	if listed.deferred != nil && depth == 0 {
 		listed = listed.verified()
 	}
-	depth := 1
-	if listed.deferred != nil {
-		depth += listed.deferred.depth
+	r.deferred = &deferredCheck{
+		group: r.group, key: n.GroupKeys[r.group], previous: listed, depth: depth + 1, alarm: &n.alarm,
 	}
-	isElection := r.Members == listed.Members && r.Claims == listed.Claims && r.deed == listed.deed && r.signature != signature{}
-	if !isElection || r.group == n.Group || depth > maxUnchecked {
-		return false
-	}
-	r.deferred = &deferredCheck{group: r.group, key: n.GroupKeys[r.group], previous: listed, depth: depth, alarm: &n.alarm}
 	r.unproven = listed.unproven
-	return true
 }
 
 // mayDefer is false for a leader. Clients ask leaders for the whole map, and checking 400 routes then would hold up its writes.

@@ -188,8 +188,8 @@ func (o *Writer) writeChunks(w *frameWriter, next Chunks, urgent bool) error {
 			}
 			flushed = w.written
 			o.dir.pace(step, urgent)
-			if !urgent && o.dir.Linger != nil && o.checkpoint.ahead(step, o.LogBytes()) {
-				o.dir.Linger()
+			if !urgent && o.dir.Linger != nil {
+				o.checkpoint.advance(step, o.LogBytes(), o.dir.Linger)
 			}
 		}
 	}
@@ -206,15 +206,14 @@ type checkpointProgress struct {
 // checkpointLead is how many bytes of a checkpoint are due for each that is appended to the log.
 const checkpointLead = 2
 
-// ahead records a step, and reports whether the next can wait. It cannot if the log has
+// advance records a step, and lingers if the next can wait. It cannot if the log has
 // stopped growing, since a Reset may be waiting for the checkpoint to end.
-func (p *checkpointProgress) ahead(step, logged int64) bool {
+func (p *checkpointProgress) advance(step, logged int64, linger func()) {
 	p.written += step
-	if p.written <= checkpointLead*logged || logged == p.loggedAt {
-		return false
+	if p.written > checkpointLead*logged && logged != p.loggedAt {
+		p.loggedAt = logged
+		linger()
 	}
-	p.loggedAt = logged
-	return true
 }
 
 // drop removes files that the log no longer lists.
