@@ -54,6 +54,9 @@ var coreMutants = []mutant{
 	{"retire needs no third voter", "TestRetireNeverRemovesTheThirdLiveVoter", []edit{
 		{"protocol/voter/handoff.go", "inThisSlot)) >= roster.Quorum", "inThisSlot)) > 0"},
 	}},
+	{"no contest during a handoff", "TestACopyIsRefusedWhileAHandoffOfItsSlotWaits", []edit{
+		{"protocol/voter/contest.go", "!refutable || seat.Retired", "!refutable || true"},
+	}},
 	{"no new seal for a copied voter", "TestACopyOfALiveVoterIsRefusedForGood", []edit{
 		{"protocol/voter/contest.go", "c.Copied == m.dir.Seal()", "false"},
 	}},

@@ -37,6 +37,24 @@ func TestALearnerIsAbandonedIfTheGroupCannotDoWithoutItsIncumbent(t *testing.T) 
 	})
 }
 
+// An operator has named the learner, so it waits for a third voter for as long as that takes.
+func TestACopyIsRefusedWhileAHandoffOfItsSlotWaits(t *testing.T) {
+	scenario(t, func(w *World) {
+		_, b, _, d, e := serving(w)
+		d.Kill()
+		e.Kill()
+		named := b.Twin(w.NewDirectory())
+		w.Replace(named)
+		w.Await("the named process is admitted", named.Is(voter.Joining))
+		clone, empty := b.Twin(b.Dir.Copy()), b.Twin(w.NewDirectory())
+		refused(w, clone, evidence.SupersededStorage)
+		refused(w, empty, evidence.IncumbentAnswers)
+		empty.Kill()
+		restart(&d, &e)
+		seated(w, named)
+	})
+}
+
 func TestTwoSlowProcessesAtOneAddressDoNotTakeTheSlotInTurn(t *testing.T) {
 	scenario(t, func(w *World) {
 		_, b, _, _, _ := serving(w)

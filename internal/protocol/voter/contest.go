@@ -123,12 +123,15 @@ const (
 // priority says which of two claims to one slot displaces the other.
 var priority = map[roster.Basis]int{roster.Rebuild: 1, roster.Restart: 2, roster.Replacement: 3}
 
-// enterContest opens a contest for the slot, unless one of at least its priority is open.
+// enterContest opens a contest for the slot, unless one of at least its priority is open. A slot has one
+// handoff at a time, which may last, so meanwhile a claim is contested only if the incumbent could refute it.
 func (l *leader) enterContest(claimant roster.Occupant, basis roster.Basis, copied bool) {
 	seat := &l.Roster.Seats[claimant.Slot]
-	if seat.Learner.Exists() { // one handoff at a time
+	if seat.Learner.Exists() {
 		l.waits.HeardRival(claimant.Slot)
-		return
+		if refutable := basis == roster.Restart || basis == roster.Rebuild; !refutable || seat.Retired {
+			return
+		}
 	}
 	c := l.contests[claimant.Slot]
 	if c == nil || priority[basis] > priority[c.basis] {
@@ -164,8 +167,8 @@ func (l *leader) decideContest(c *contest, seat *roster.Seat) *contest {
 		l.propose(roster.Reseal, resealed, "")
 	case c.timer.ClaimantLeft():
 		return nil
-	case c.basis == roster.Replacement || l.departed(seat.Voter) ||
-		c.timer.IncumbentIsSilent(c.basis, c.stage == resealing):
+	case !seat.Learner.Exists() && (c.basis == roster.Replacement || l.departed(seat.Voter) ||
+		c.timer.IncumbentIsSilent(c.basis, c.stage == resealing)):
 		l.propose(roster.Admit, c.claimant, c.basis)
 	case c.nextChallenge.Over():
 		c.nextChallenge = l.clock.NextRetry()
