@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -66,7 +67,7 @@ func (w *World) takePage(acknowledged uint64, page *session.Result) (first uint6
 	r.require(page.Status == session.OK && page.N == 0 && acknowledged <= first && first <= uint64(len(f.events)), "feed",
 		"a page begins at event %d, with %d missed, after %d were seen and %d acknowledged", first, page.N, len(f.events), acknowledged)
 	for i, s := range page.Page {
-		if number := int(first) + i; number < len(f.events) {
+		if number := first + uint64(i); number < uint64(len(f.events)) {
 			r.require(f.events[number].version == s.Version, "feed", "event %d has changed", number)
 		} else {
 			f.events = append(f.events, expiry{string(s.Key), s.Version, w.now})
@@ -124,18 +125,18 @@ func (w *World) drainEvents() {
 	}
 }
 
-// deadline returns the earliest true time at which a version may expire. A write
-// that was never answered may have set the expiry, unless an answered one made that very version and set it too.
-func deadline(calls []*Call, version uint64) (at time.Duration) {
-	var latest uint64
+// deadline returns the earliest true time at which a version may expire. The last answered write with a TTL set
+// its expiry, or else, if that one made an earlier version, an unanswered write that took effect after it.
+func deadline(calls []*Call, version uint64) time.Duration {
+	last, at := new(Call), time.Duration(math.MaxInt64)
 	for _, c := range calls {
-		if c.Answered && c.Status == session.OK && c.Op.TTL > 0 && latest < c.Version && c.Version <= version {
-			latest, at = c.Version, c.began+c.Op.TTL
+		if c.Answered && c.Status == session.OK && c.Op.TTL > 0 && last.Version < c.Version && c.Version <= version {
+			last, at = c, c.began+c.Op.TTL
 		}
 	}
 	for _, c := range calls {
-		if !c.Answered && c.Op.TTL > 0 && latest < version {
-			at = min(at, c.began+c.Op.TTL)
+		if !c.Answered && c.Op.TTL > 0 && last.Version < version {
+			at = min(at, max(c.began, last.began)+c.Op.TTL)
 		}
 	}
 	return at

@@ -94,3 +94,22 @@ func TestAReplyThatSaysNothingOfTheFirstAttemptIsIgnored(t *testing.T) {
 		t.Error("want the history accepted if the old session expires, and otherwise rejected")
 	}
 }
+
+func TestAnUnansweredWritesTTLCountsFromNoEarlierThanTheWriteThatItFollows(t *testing.T) {
+	early, late := &Call{Op: session.Op{TTL: 5}, began: 10}, &Call{Op: session.Op{TTL: 5}, began: 120}
+	answered := &Call{Op: session.Op{TTL: 50}, Answered: true, Version: 7, began: 100}
+	for _, c := range []struct {
+		calls   []*Call
+		version uint64
+		want    time.Duration
+	}{
+		{[]*Call{early, answered}, 7, 150},
+		{[]*Call{early, answered}, 8, 105},
+		{[]*Call{answered, late}, 8, 125},
+		{[]*Call{early, answered}, 6, 15},
+	} {
+		if got := deadline(c.calls, c.version); got != c.want {
+			t.Errorf("after %v, version %d may expire at %v, and not at %v", c.calls, c.version, c.want, got)
+		}
+	}
+}

@@ -323,6 +323,28 @@ func TestAnAcknowledgementOfEventsThatARecoverLostDiscardsNoOthers(t *testing.T)
 	})
 }
 
+// The consumer's cursors rise with a recover, and fall again when the disks go back to before it.
+func TestTheFeedIsReadAfterARecoverIsRolledBack(t *testing.T) {
+	scenario(t, func(w *World) {
+		five, holders := marked(w)
+		expire := func() {
+			w.Do(session.Op{Kind: session.Set, Key: []byte("bill"), TTL: ms})
+			w.Run(w.Timing.Mark + second)
+		}
+		expire()
+		old := backUpAll(five)
+		expire()
+		restartAllOn(five, old)
+		allLatched(w, five)
+		setDown(holders, true)
+		recoverExcused(w, five)
+		w.drainEvents()
+		slipThrough(w, five, holders, old)
+		expire()
+		w.drainEvents()
+	})
+}
+
 // `recover` cannot even run until every slot has a process, and then the group may need none.
 func TestTheLogCallsForRecoverOnlyWhenWaitingCannotHelp(t *testing.T) {
 	t.Parallel()
