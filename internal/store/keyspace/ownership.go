@@ -43,7 +43,19 @@ func (o *Ownership) Claims() (claims []Range) {
 	return claims
 }
 
-// HasDropped reports whether a move from this group has been frozen, and then dropped.
+// HasDropped reports whether a move from this group has been frozen, and none of it is still in a parcel.
+//
+// It goes by hash slots and epochs. Deeds do not say where one move ends, so an
+// order from a merged record may join the moves of several parcels, or be a part of one.
 func (o *Ownership) HasDropped(m *Move) bool {
-	return !o.Map.IsBehind(m.HashSlots...) && !slices.ContainsFunc(o.Frozen, func(f Move) bool { return f.Equal(m) })
+	return !o.Map.IsBehind(m.HashSlots...) && !slices.ContainsFunc(o.Frozen, m.sharesAnEpochWith)
+}
+
+// sharesAnEpochWith reports whether two moves take some hash slot to the same epoch.
+func (m *Move) sharesAnEpochWith(other Move) bool {
+	return slices.ContainsFunc(other.HashSlots, func(r Range) bool {
+		return slices.ContainsFunc(m.HashSlots, func(own Range) bool {
+			return own.Epoch == r.Epoch && own.First <= r.Last && r.First <= own.Last
+		})
+	})
 }

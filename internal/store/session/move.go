@@ -150,8 +150,6 @@ func isPast(known, ordered keyspace.Range) bool {
 func (s *Store) freeze(m *keyspace.Move, force bool) keyspace.Stage {
 	ms, known := &s.moves, s.moves.mapFor(m)
 	ownedJustBefore := func(r, ordered keyspace.Range) bool { return r.Group == m.Source && r.Epoch+1 == ordered.Epoch }
-	// The parcel of an earlier move of these hash slots may still be held, and contradicts nothing.
-	current := slices.IndexFunc(ms.outgoing, func(p *parcel) bool { return p.move.Overlaps(m) && all(known, &p.move, isExactly) })
 	next := known.With(m.HashSlots...)
 	switch i := find(ms.outgoing, m); {
 	case i >= 0 && ms.outgoing[i].phase == resent:
@@ -175,10 +173,8 @@ func (s *Store) freeze(m *keyspace.Move, force bool) keyspace.Stage {
 	case all(known, m, isExactly) && !anyOverlaps(ms.outgoing, m):
 		ms.outgoing = append(ms.outgoing, &parcel{move: *m, since: s.now, phase: resent})
 		return keyspace.Dropped
-	case all(known, m, isExactly) && current >= 0:
-		if keyspace.Count(ms.outgoing[current].move.HashSlots) < keyspace.Count(m.HashSlots) {
-			return keyspace.Frozen // a merged record has joined that move to earlier ones
-		}
+	case all(known, m, isExactly) && !ms.ownership.HasDropped(m):
+		return keyspace.Frozen
 	case all(known, m, isPast):
 		return keyspace.Dropped
 	}

@@ -140,10 +140,9 @@ func TestAnOrderFromAStaleFolderChangesNothing(t *testing.T) {
 	do(source, *MoveOp(Freeze, m))
 	before := snapshot(source)
 	for name, r := range map[string]keyspace.Range{
-		"part of a frozen move, which would send an empty parcel": {Last: 9, Group: 1, Epoch: 1},
-		"more than it":      {Last: keyspace.HashSlots - 1, Group: 1, Epoch: 1},
-		"to another target": {Last: 9, Group: 2, Epoch: 1},
-		"an epoch too far":  {First: keyspace.HashSlots - 1, Last: keyspace.HashSlots - 1, Group: 1, Epoch: 2},
+		"more than the frozen move": {Last: keyspace.HashSlots - 1, Group: 1, Epoch: 1},
+		"to another target":         {Last: 9, Group: 2, Epoch: 1},
+		"an epoch too far":          {First: keyspace.HashSlots - 1, Last: keyspace.HashSlots - 1, Group: 1, Epoch: 2},
 	} {
 		other := &keyspace.Move{FirstGroups: 1, Target: r.Group, HashSlots: []keyspace.Range{r}}
 		if stage := do(source, *MoveOp(Freeze, other)).Stage; stage != keyspace.Conflicting || !bytes.Equal(before, snapshot(source)) {
@@ -274,14 +273,33 @@ func TestAnOrderIsRepeatedWhileAnEarlierParcelIsHeld(t *testing.T) {
 	}
 }
 
-func TestAnOrderThatJoinsAFrozenMoveToAnEarlierOneWaitsForIt(t *testing.T) {
-	source, target := New(), New()
-	first, second, joined := lowerHalf(), lowerHalf(), lowerHalf()
-	first.HashSlots[0].Last, second.HashSlots[0].First = 99, 100
-	do(source, *MoveOp(Freeze, first))
-	deliver(t, first, &source, &target, func(**Store) {})
-	do(source, *MoveOp(Freeze, second))
-	if stage := do(source, *MoveOp(Freeze, joined)).Stage; stage != keyspace.Frozen {
-		t.Errorf("the joined order is %q", stage)
+func TestAnOrderWaitsForEveryParcelThatHasSomeOfItsHashSlots(t *testing.T) {
+	between := func(first, last int) *keyspace.Move {
+		m := lowerHalf()
+		m.HashSlots[0].First, m.HashSlots[0].Last = first, last
+		return m
 	}
+	source, target, delivered, frozen := New(), New(), between(0, 99), between(100, 999)
+	expect := func(want keyspace.Stage, orders ...*keyspace.Move) {
+		t.Helper()
+		for _, m := range orders {
+			stage, dropped := do(source, *MoveOp(Freeze, m)).Stage, source.Ownership().HasDropped(m)
+			if stage != want || dropped != (want == keyspace.Dropped) {
+				t.Errorf("the order for %v is %q, and should be %q; HasDropped says %v", m, stage, want, dropped)
+			}
+		}
+	}
+	expect(keyspace.Frozen, delivered)
+	deliver(t, delivered, &source, &target, func(**Store) {})
+	regrouped := []*keyspace.Move{between(0, 999), between(90, 109), between(200, 299)}
+	expect(keyspace.Frozen, frozen)
+	before := snapshot(source)
+	expect(keyspace.Frozen, regrouped...)
+	if !bytes.Equal(before, snapshot(source)) {
+		t.Error("those orders have changed the source")
+	}
+	expect(keyspace.Dropped, between(0, 49))
+	expect(keyspace.Conflicting, between(900, 1099))
+	deliver(t, frozen, &source, &target, func(**Store) {})
+	expect(keyspace.Dropped, regrouped...)
 }
