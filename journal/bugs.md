@@ -244,7 +244,7 @@ Each has a regression test.
 - A write was applied twice if the Go client or the proxy was frozen for longer than the window of IDs while the network held up its repeat: the kernel went on trying, and delivered it a minute later. Found by `go run ./tools/audit -fleets proxy`; `coalesce.TestTheKernelGivesUpOnWhatAFrozenProcessHasWritten`.
 - A source that still held the parcel of an earlier move said that a repeated order for the same hash slots contradicted it. Found by `sim.TestRandomMoves` (seeds 6001838 and 6004382); `session.TestAnOrderIsRepeatedWhileAnEarlierParcelIsHeld`.
 - A command that looked at a group in the moment between two leaders gave up: `restore` said to bring the group back first. A look now waits up to a second for the next leader. Found on a crowded machine; `admin.TestALookOutlastsAnElectionButNotAnOutage`.
-- A move was rolled back, its target was recovered, and `moves.json` was then lost. The routing maps went on naming the target but had dropped its deed, so `recover` of the source knew of no move, and clients were sent to the wrong group for good. Its test had passed only because it rolled back before the route had spread. Found on a crowded machine; `routes.TestAMapCanProveEveryMoveThatItRemembers`, `muster.TestARolledBackMoveIsMadeAgainThoughItsTargetIsRecoveredFirst`.
+- A move was rolled back, its target was recovered, and `moves.json` was then lost. The routing maps went on naming the target but had dropped its deed, so `recover` of the source knew of no move, and clients were sent to the wrong group for good. Its test had passed only because it rolled back before the route had spread. Found on a crowded machine; `routes.TestEveryDeedThatAMapFollowsIsHandedOn`, `muster.TestARolledBackMoveIsMadeAgainThoughItsTargetIsRecoveredFirst`.
 - A shrink published the `fleet.toml` that it had planned at its start. That dropped the zone of a host which was added meanwhile, and could put voters back on one that another operator had removed. Found by reading, for [the audit](audit.md); `muster.TestAShrinkPutsNoVoterBackOnAHostThatWasRemovedMeanwhile`, `muster.TestAShrinkKeepsTheZoneOfAHostThatWasAddedMeanwhile`.
 - After an interrupted move of a voter, `resize` failed with advice to edit `fleet.toml`. Found by `go run ./tools/audit -fleets hosted`; `muster.TestAResizeSaysHowToFinishAVotersMoveFirst`.
 - `muster init` overwrote the authority's and the operator's keys in a folder that had nothing else, and `status` advised running it there. Found by [an operator's trial](operators-trial.md); `muster.TestAnOperatorsSlipsAreNamed`.
@@ -266,6 +266,6 @@ Each has a regression test.
 - A `move` to a latched group held the folder's lock for as long as `recover` waits for it, so a script that retried the move kept the group down. It now gives up at once if the lock is wanted. Found by `go run ./tools/audit -seed 20`; `admin.TestAMoveThatCannotBeginKeepsNoOtherCommandFromTheLock`.
 - `recover` could make no plan if the name of the process with the best log led to a copy of it, so a latched group stayed down until the copy was stopped. It now asks at the bound address. Found by `go run ./tools/audit -seed 20`; `admin.TestRecoverHearsAWinnerWhoseNameLeadsToItsCopy`.
 - A leader whose quorum needed a very slow voter gave rounds up and proposed new ones faster than that voter stored them, so a handoff took half an hour. It now begins no round while sixteen entries await their commit. Found by `sim.TestRandomWithTightLimits` (seed 8002219); `sim.TestALeaderDoesNotBuryASlowQuorumInEntries`.
-- A source said that an order contradicted it, if the merged record had joined a frozen move to an earlier one. It now says that the order is frozen. Found by `sim.TestRandomMoves` (seed 8001904); `session.TestAnOrderThatJoinsAFrozenMoveToAnEarlierOneWaitsForIt`.
+- A source said that an order contradicted it, if the merged record had joined a frozen move to an earlier one. It now says that the order is frozen. Found by `sim.TestRandomMoves` (seed 8001904); `session.TestAnOrderWaitsForEveryParcelThatHasSomeOfItsHashSlots`.
 - The first fix of that full and damaged disk never saved the voter's memory a second time. If the volume was swapped meanwhile, the current seal was written beside an old log. Found by review; `sim.TestAFullDiskThatLosesItsSavedMemorySavesItAgain`.
 - A transaction that deleted a session and gave its alias to a successor failed with `ErrAliasTaken`. The successor now [inherits it](passing-aliases.md). Found by an outside trial; `client.TestATransactionPassesAnAliasOn`.

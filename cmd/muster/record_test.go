@@ -141,25 +141,41 @@ func TestARolledBackMoveIsMadeAgainThoughItsTargetIsRecoveredFirst(t *testing.T)
 	readCanaries(t, f.Fleet)
 }
 
-// A deed that no route shows any more is not passed on, so a voter that starts afterwards never has it.
-func TestRecoverFindsADeedThatOnlySomeVotersOfAGroupRemember(t *testing.T) {
+// A deed that no route shows any more is not passed on, so only the voters' disks have it.
+func TestRecoverFindsARolledBackMoveAfterTheFolderIsLostAndEveryVoterRestarts(t *testing.T) {
 	f := newMovingFleet(t, rig.Options{Groups: 3})
 	rollBack := f.snapshot(0, 1)
 	f.MustRun("move", "--hash-slots", "0-4095", "--to", "1")
 	f.awaitHealth()
+	forget := func() {
+		f.awaitStoredDeeds(2)
+		must(t, os.Remove(filepath.Join(f.Config.Dir, "moves.json")))
+		f.restart(func(*rig.Process) {}, 0, 1, 2)
+		f.AwaitReady(f.voters[2]...)
+	}
 	rollBack()
 	for _, group := range []int{1, 0} {
 		f.AwaitState(rig.RecoveryRequired, f.voters[group]...)
+		forget()
+		wantText(t, f.recover(group), fmt.Sprintf("0-4095 from group 0 to group 1, with %d sessions", canariesIn(4095)))
 	}
-	f.recover(1)
-	must(t, os.Remove(filepath.Join(f.Config.Dir, "moves.json")))
-	for _, voters := range f.voters {
-		rig.Kill(voters[0])
-		voters[0] = f.Start(voters[0].Place)
-	}
-	f.AwaitReady(f.voters[1][0], f.voters[2][0])
-	wantText(t, f.recover(0), fmt.Sprintf("0-4095 from group 0 to group 1, with %d sessions", canariesIn(4095)))
+	f.awaitHealth()
 	readCanaries(t, f.Fleet)
+}
+
+// awaitStoredDeeds waits until each voter of a group has a deed on its disk.
+func (f *movingFleet) awaitStoredDeeds(group int) {
+	for _, p := range f.voters[group] {
+		f.Await("a deed is stored", func() error {
+			files, _ := filepath.Glob(filepath.Join(p.Data, strings.Repeat("?", 16), "deeds.0"))
+			for _, file := range files {
+				if text, _ := os.ReadFile(file); len(text) > 0 {
+					return nil
+				}
+			}
+			return os.ErrNotExist
+		})
+	}
 }
 
 func TestRecoverListsTheSessionsOfAMoveThatCannotBeMadeAgain(t *testing.T) {

@@ -75,6 +75,58 @@ func TestARolledBackMoveTravelsAgainWhicheverGroupIsRecoveredFirst(t *testing.T)
 	}
 }
 
+// A session moves from group 0 to 1, and on to 2. Each group then goes back to when it had made so many of those moves.
+// The session survives if group 2 keeps it, or group 1 has it again. A copy that is two moves old does not travel.
+func TestEveryRollbackAcrossTwoMovesKeepsASessionOrListsItsHashSlot(t *testing.T) {
+	t.Parallel()
+	const groups, latest = 3, 2
+	for n := range groups*groups*groups - 1 {
+		moments := [groups]int{n / 9, n / 3 % 3, n % 3}
+		t.Run(fmt.Sprint(moments), func(t *testing.T) {
+			recordScenario(t, groups, func(f *Fleet, _ func()) {
+				backups := map[*World][roster.Slots]*Directory{}
+				var rolledBack []*World
+				for moment := range latest {
+					for group, w := range f.Groups {
+						if moments[group] == moment {
+							backups[w] = w.BackUp()
+							rolledBack = slices.Insert(rolledBack, f.rng.IntN(len(rolledBack)+1), w)
+						}
+					}
+					moveTo(f, moment+1)
+				}
+				f.Await("the routes have spread", func() bool { return f.routed[2] != nil })
+				stored := slices.Clone(f.routed) // by voters that are not rolled back
+				f.tamper = func(e *keyspace.Evidence) { e.Routed = stored }
+				if f.rng.chance(0.5) {
+					f.LoseFolder()
+				}
+				var latched []*World
+				for _, w := range rolledBack {
+					if f.rng.chance(0.3) {
+						rollBackUnnoticed(w, backups[w])
+					} else {
+						f.Destroy(w, backups[w])
+						latched = append(latched, w)
+					}
+				}
+				for _, w := range latched {
+					f.Recover(w)
+				}
+				for behind := f.Mend(); len(behind) > 0; behind = f.Mend() {
+					f.Align(f.Rebuild(), behind[0])
+				}
+				servedBy(f, 2)
+				var reply Reply
+				f.Await("its owner answers", func() bool { reply = askGroup(f, 2, get("ue")); return reply.Refusal == nil })
+				survives := moments[2] == latest || moments[1] == 1
+				f.Require(fmt.Sprint("that it survives is ", survives), survives == (reply.Status == session.OK))
+				f.Require("a plan has listed its loss", survives || f.listed[ue.First])
+			})
+		})
+	}
+}
+
 func TestARecoveredSourceSendsItsParcelToATargetThatWasSilent(t *testing.T) {
 	recordScenario(t, 2, func(f *Fleet, kept func()) {
 		source, target := f.BackUp(), f.Groups[1].BackUp()

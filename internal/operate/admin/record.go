@@ -21,7 +21,7 @@ import (
 const (
 	// hearingPatience is how long a group that has a majority of its processes is asked before it counts as silent.
 	hearingPatience = 3 * time.Second
-	// routingMapsAsked is how many groups are asked for the deeds of those that do not serve.
+	// routingMapsAsked is how many groups are asked for the deeds of others, which may be silent or rolled back.
 	routingMapsAsked = 8
 )
 
@@ -63,9 +63,7 @@ func (c *Client) rebuild(ctx context.Context, groups []*Group, hear hearing) (*r
 		return nil
 	}
 	_ = forEach(groups, ask)
-	if slices.ContainsFunc(groups, func(g *Group) bool { return !r.serves(g.Number) }) {
-		r.Routed = append(r.Routed, c.routedDeeds(ctx, groups)...)
-	}
+	r.Routed = append(r.Routed, c.routedDeeds(ctx, groups)...)
 	r.cached, err = c.fleet.Moves()
 	if err != nil {
 		return nil, err
@@ -189,8 +187,8 @@ func (c *Client) runsAt(ctx context.Context, group int, p roster.Process, addr s
 	return err == nil && status.Self.Boot == p.Boot
 }
 
-// routedDeeds returns the deeds in the routing maps of a few groups, those that serve first. It asks all their
-// voters, since a deed that no route shows any more is not passed on to one that has restarted.
+// routedDeeds returns the deeds that the voters of a few groups have seen in routes, those that serve first.
+// It asks all their voters, since a deed that no route shows any more is not passed on to one with a new disk.
 func (c *Client) routedDeeds(ctx context.Context, groups []*Group) []*keyspace.Deed {
 	groups = slices.DeleteFunc(slices.Clone(groups), func(g *Group) bool { return len(g.running()) == 0 })
 	slices.SortStableFunc(groups, func(a, b *Group) int { return b.Health.severity() - a.Health.severity() })

@@ -18,7 +18,7 @@ const (
 	// MapPath answers a GET with the voter's hint of who owns each hash slot, as a keyspace.Map.
 	MapPath = "/v1/map"
 
-	// DeedsPath answers a GET with the deeds in the voter's routing map, as a list of keyspace.Deed.
+	// DeedsPath answers a GET with the deeds that the voter has seen in routes, as a list of keyspace.Deed.
 	DeedsPath = "/v1/deeds"
 
 	// HoldingPath answers a signed call with a keyspace.Holding that a quorum has confirmed. LoggedPath is

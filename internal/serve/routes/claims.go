@@ -1,8 +1,6 @@
 package routes
 
 import (
-	"slices"
-
 	"example.com/muster/internal/store/binfmt"
 	"example.com/muster/internal/store/keyspace"
 )
@@ -59,36 +57,14 @@ func (r *Route) StateOwnership(o *keyspace.Ownership) {
 	}
 }
 
-// deedOf returns the deed that a group's route shows, or nil if it has none that is believed.
-func (r *Route) deedOf(group int) *keyspace.Deed {
-	claimed, _ := r.Claims.ranges(group)
-	if len(claimed) == 0 || r.unproven {
-		return nil
-	}
+// shownDeed returns the deed that a route shows, which may be forged.
+func (r groupRoute) shownDeed() *keyspace.Deed {
+	claimed, _ := r.Claims.ranges(r.group)
 	return &keyspace.Deed{HashSlots: claimed, Signature: r.deed[:]}
-}
-
-// Deeds returns those that the map follows. Their signatures have not all been checked.
-func (m *Map) Deeds() (deeds []*keyspace.Deed) {
-	for group, r := range m.listed {
-		if d := r.deedOf(group); d != nil {
-			deeds = append(deeds, d)
-		}
-	}
-	return append(deeds, m.withdrawn...)
-}
-
-// keepWithdrawn keeps the deed of a route that has been replaced, until others cover or overtake it. A group
-// that has been rolled back stops claiming hash slots, and this may then be the only proof that they ever moved.
-func (m *Map) keepWithdrawn(now groupRoute, old *Route) {
-	shown := now.deedOf(now.group)
-	needed := keyspace.Proofs(m.Keyspace, append([]*keyspace.Deed{shown, old.deedOf(now.group)}, m.withdrawn...)...)
-	m.withdrawn = slices.DeleteFunc(needed, func(d *keyspace.Deed) bool { return d == shown })
 }
 
 // lacksDeed reports whether a route's claims would change a map, and no operator has signed them.
 func (c *Config) lacksDeed(r groupRoute, m keyspace.Map) bool {
-	claimed, _ := r.Claims.ranges(r.group)
-	deed := keyspace.Deed{HashSlots: claimed, Signature: r.deed[:]}
-	return m.IsBehind(claimed...) && !deed.SignedBy(c.Operators())
+	deed := r.shownDeed()
+	return m.IsBehind(deed.HashSlots...) && !deed.SignedBy(c.Operators())
 }

@@ -1,6 +1,7 @@
 package routes
 
 import (
+	"crypto/ed25519"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -38,12 +39,13 @@ func TestTheHighestEpochWinsInAnyOrderAndLeavesNoGap(t *testing.T) {
 	}
 }
 
-func TestAMapCanProveEveryMoveThatItRemembers(t *testing.T) {
+func TestEveryDeedThatAMapFollowsIsHandedOn(t *testing.T) {
 	defaults, first := testDefaults(3, 7000), keyspace.Even(3)
 	there := first.With(keyspace.Range{First: 10, Last: 99, Group: 1, Epoch: 1})
 	onward := there.With(keyspace.Range{First: 10, Last: 99, Group: 2, Epoch: 2})
 	recovered := elected(defaults[1], 1)
 	recovered.Stamp.Era++
+	operators := []ed25519.PublicKey{operatorKey.Public().(ed25519.PublicKey)}
 	n := newNode(Config{Layout: Layout{Defaults: defaults}}, rand.New(rand.NewPCG(1, 1)), 0)
 	for _, step := range []struct {
 		news groupRoute
@@ -55,7 +57,7 @@ func TestAMapCanProveEveryMoveThatItRemembers(t *testing.T) {
 	} {
 		n.learn(step.news)
 		m := n.snapshot()
-		deeds, want := m.Deeds(), step.want.Moved()
+		deeds, want := keyspace.NewArchive().With(operators, n.shown...).Deeds, step.want.Moved()
 		if len(deeds) != 1 || !slices.Equal(deeds[0].HashSlots, want) || !slices.Equal(m.Keyspace.Moved(), want) {
 			t.Fatalf("the map should have and prove %v, and has %v with %d deeds", want, m.Keyspace.Moved(), len(deeds))
 		}

@@ -32,6 +32,9 @@ type Config struct {
 	// been seen, while Seek is on. They may be stale or repeated. It is called
 	// on the goroutine of Run. It may be nil.
 	Found func(addrs []string)
+	// Shown is given each deed that a route brings, whose signature may not
+	// have been checked. It is called on the goroutine of Run. It may be nil.
+	Shown func(deeds []*keyspace.Deed)
 	// Carried is given what others have sent with Carry. It is called on the goroutine of Run, and
 	// must not keep the payload. Any goroutine may call answer, then or later. Carried may be nil.
 	Carried func(payload []byte, answer func([]byte))
@@ -209,8 +212,8 @@ func (g *Gossip) work(ctx context.Context) {
 	g.mu.Lock()
 	envelopes, wake := g.node.work(time.Since(g.started))
 	g.current.Store(g.node.snapshot())
-	found := g.node.found
-	g.node.found = nil
+	found, shown := g.node.found, g.node.shown
+	g.node.found, g.node.shown = nil, nil
 	g.wakeAt(wake)
 	g.mu.Unlock()
 
@@ -222,5 +225,8 @@ func (g *Gossip) work(ctx context.Context) {
 	}
 	if len(found) > 0 && g.node.Found != nil {
 		g.node.Found(found)
+	}
+	if len(shown) > 0 && g.node.Shown != nil {
+		g.node.Shown(shown)
 	}
 }

@@ -31,7 +31,7 @@ func (l *Layout) mapAfter(old *Map) *Map {
 	m := NewMap(l.Defaults)
 	m.Keyspace = keyspace.Even(cmp.Or(l.FirstGroups, len(l.Defaults)))
 	if old != nil {
-		m.Version, m.Keyspace, m.withdrawn = old.Version+1, old.Keyspace, old.withdrawn
+		m.Version, m.Keyspace = old.Version+1, old.Keyspace
 		for group, r := range old.listed {
 			if r.Stamp != (Stamp{}) {
 				m.listed[group] = r

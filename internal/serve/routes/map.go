@@ -90,8 +90,6 @@ type Map struct {
 	Keyspace keyspace.Map
 
 	listed []*Route // by group; only their Members and Claims may be used without a check
-	// withdrawn are the deeds that no route shows any more, and that Keyspace still follows.
-	withdrawn []*keyspace.Deed
 }
 
 // Groups returns the number of groups that have a route, retired ones included.

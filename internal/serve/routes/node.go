@@ -7,6 +7,8 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"example.com/muster/internal/store/keyspace"
 )
 
 const (
@@ -22,7 +24,7 @@ const (
 	movesGapPerVoter = time.Millisecond
 
 	// A group tells the fleet of its new hash slots once they have not changed for ClaimsSettle, or after
-	// longestSettling. Every voter checks two signatures for each such route, so a series of moves
+	// longestSettling. Every voter checks three signatures for each such route, so a series of moves
 	// should make one route and not one each.
 	ClaimsSettle, longestSettling = 250 * time.Millisecond, 10 * time.Second
 
@@ -58,6 +60,8 @@ type node struct {
 	sums       [buckets]uint32 // of current
 	nextRepair time.Duration
 	repairGap  time.Duration
+
+	shown []*keyspace.Deed // not yet handed to Config.Shown
 
 	seeking  bool
 	visitors []visitor // least recently heard first
@@ -183,12 +187,9 @@ func (n *node) list(r groupRoute) {
 	old := n.current.listed[r.group]
 	n.hasDeferredChecks = n.hasDeferredChecks || r.deferred != nil
 	n.editable().listed[r.group] = r.Route
-	if (r.Claims != old.Claims || old.unproven) && !r.unproven {
-		claimed, _ := r.Claims.ranges(r.group)
-		n.current.Keyspace = n.current.Keyspace.With(claimed...)
-	}
-	if r.Claims != old.Claims {
-		n.current.keepWithdrawn(r, old)
+	if r.Claims != "" && !r.unproven && (r.Claims != old.Claims || r.deed != old.deed || old.unproven) {
+		deed := r.shownDeed()
+		n.current.Keyspace, n.shown = n.current.Keyspace.With(deed.HashSlots...), append(n.shown, deed)
 	}
 	n.sums[r.group%buckets] ^= checksum(r.group, old) ^ checksum(r.group, r.Route)
 	n.news[r.group] = true

@@ -12,8 +12,6 @@ import (
 
 // These are the calls by which an operator rebuilds the record of moves, and brings a group into line with it.
 
-func (s *server) deeds(w http.ResponseWriter, _ *http.Request) { writeJSON(w, s.gossip.Map().Deeds()) }
-
 func (s *server) holding(_ http.ResponseWriter, r *http.Request, _ []byte) (any, error) {
 	return ask(r.Context(), s, commandTimeout, func(answer func(*keyspace.Holding, error)) {
 		s.voter.Holding(s.loop.Now(), answer)

@@ -12,15 +12,14 @@ import (
 	"example.com/muster/internal/store/storage"
 )
 
-// saveGap is the least time between two writes of the marks. It bounds what holding
+// marksGap is the least time between two writes of the marks. It bounds what holding
 // costs the disk, however many groups have chosen this process. A move may have to wait for it.
-const saveGap = 20 * time.Millisecond
+const marksGap = 20 * time.Millisecond
 
 // A holder keeps other groups' marks. It runs beside the loop and never on it, so that
 // it answers while its own voter is reading a long log, and costs that voter no time.
 type holder struct {
-	disk    *storage.Dir
-	unsaved chan struct{} // has room for one
+	memo
 
 	mu    sync.Mutex
 	marks *marks.Holder
@@ -33,20 +32,12 @@ type holder struct {
 
 // newHolder reads the marks on the disk. It must run before the voter can delete older subdirectories.
 func (s *server) newHolder(disk *storage.Dir) *holder {
-	h := &holder{disk: disk, unsaved: make(chan struct{}, 1), marks: marks.NewHolder(s.cfg.Fleet.Name, s.groupKey)}
+	h := &holder{memo: newMemo(disk, "marks", marksGap), marks: marks.NewHolder(s.cfg.Fleet.Name, s.groupKey)}
 	h.receipts = map[int]func(){}
-	for _, saved := range disk.ReadMarks() {
+	for _, saved := range h.Read() {
 		h.marks.Load(saved)
 	}
-	disk.Began = h.saveSoon
 	return h
-}
-
-func (h *holder) saveSoon() {
-	select {
-	case h.unsaved <- struct{}{}:
-	default:
-	}
 }
 
 // dropUnverifiable forgets the marks of keys that have been replaced. They would seem to cover the new ones.
@@ -93,7 +84,7 @@ func (h *holder) save() error {
 	if len(saved) == 0 {
 		return nil
 	}
-	if err := h.disk.WriteMarks(saved); err != nil {
+	if err := h.Write(saved); err != nil {
 		return err
 	}
 	h.mu.Lock()
@@ -103,30 +94,6 @@ func (h *holder) save() error {
 		send()
 	}
 	return nil
-}
-
-// saveMarks writes the marks whenever they change, and into each new subdirectory.
-// A failure stops nothing: the marks are still in memory, and others hold them.
-func (s *server) saveMarks(ctx context.Context) {
-	h, failing := s.holder, false
-	var next time.Time
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-h.unsaved:
-		}
-		time.Sleep(time.Until(next)) // as a rule no time at all, which saves a wake-up
-		err := h.save()
-		if err != nil && !failing {
-			s.log.Warn("cannot store other groups' marks; they are kept in memory meanwhile", "error", err)
-		}
-		next, failing = time.Now().Add(saveGap), err != nil
-		if failing {
-			next = next.Add(time.Second)
-			h.saveSoon()
-		}
-	}
 }
 
 // receiveMarks takes a datagram about marks, on the gossip's goroutine.

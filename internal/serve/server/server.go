@@ -66,9 +66,10 @@ type server struct {
 	needTLS, needPassword bool
 	budget                memory.Budget
 
-	loop   *loop.Loop
-	gossip *routes.Gossip
-	holder *holder
+	loop      *loop.Loop
+	gossip    *routes.Gossip
+	holder    *holder
+	archivist *archivist
 
 	// These belong to the loop.
 	voter     *voter.Voter
@@ -142,7 +143,8 @@ func Run(ctx context.Context, cfg Config) error {
 	defer ports.hints.Close()
 	go growFileTable(s.cfg.MaxClients + reservedFiles)
 	go s.spreadHints(running)
-	go s.saveMarks(running)
+	go s.keepSaved(running, &s.holder.memo, s.holder.save)
+	go s.keepSaved(running, &s.archivist.memo, s.archivist.save)
 	go s.sweep(running)
 	go s.followUsers(running)
 	go s.peers.Serve(ports.peers)
@@ -220,7 +222,11 @@ func (s *server) newVoter() *voter.Voter {
 	disk := storage.Open(fs, cfg.Data, id, rand.Reader)
 	disk.Pace, disk.Linger = pacer.pace, pacer.linger
 	disk.Clock = s.loop.Now
-	s.holder = s.newHolder(disk)
+	s.holder, s.archivist = s.newHolder(disk), s.newArchivist(disk)
+	disk.Began = func() {
+		s.holder.saveSoon()
+		s.archivist.saveSoon()
+	}
 	timing := timers.Suspecting(f.SuspectAfter())
 	timing.Pace = f.RoundInterval()
 	return voter.New(voter.Config{

@@ -12,7 +12,7 @@ type Evidence struct {
 	Operators []ed25519.PublicKey
 	// Holdings are by group, and must pass their Check. A group that has none is silent.
 	Holdings map[int]*Holding
-	// Routed are deeds from routing maps. They speak for the groups that are silent.
+	// Routed are deeds that voters have seen in routes. They speak for groups that are silent or have been rolled back.
 	Routed []*Deed
 }
 

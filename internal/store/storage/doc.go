@@ -16,7 +16,8 @@
 //	    0001-00000005.closed.spare  an obsolete file, kept to be overwritten
 //	    0001-00000007.closed        a log segment that has a successor
 //	    0001-00000008.open          the log segment that takes new records
-//	    marks.0, marks.1            what the process remembers for other groups (see marks.go)
+//	    marks.0, marks.1            what the process remembers for other groups (see memo.go)
+//	    deeds.0, deeds.1            likewise
 //	  93aa04f6e1b87d25.new/         being made
 //	  0c41d7e95f2ab360-*.gone/      being removed
 //	  71f2e8b04a6c59d3-*.aside/     kept for an operator, and never read again

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -116,10 +117,10 @@ type Dir struct {
 	Pace func(bytes int64, urgent bool)
 	// Linger, if set, is also called after each step of a checkpoint that is ahead of the log's growth, and may sleep.
 	Linger func()
-	// Began, if set, is called when there is a new subdirectory for WriteMarks to write in.
+	// Began, if set, is called when there is a new subdirectory for each [Memo] to be written in.
 	Began func()
 
-	marks  marksPlace
+	newest atomic.Pointer[string] // the last subdirectory that Begin made
 	fs     FS
 	path   string
 	id     Identity

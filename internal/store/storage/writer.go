@@ -51,7 +51,7 @@ func (d *Dir) Begin(manifest []byte) (*Writer, error) {
 		o.release()
 		return nil, fmt.Errorf("making a subdirectory of %s: %w", d.path, err)
 	}
-	d.marks.subdir.Store(&o.name)
+	d.newest.Store(&o.name)
 	if d.Began != nil {
 		d.Began()
 	}

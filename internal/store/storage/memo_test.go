@@ -14,6 +14,7 @@ import (
 func TestMarksAreWrittenInTurnAndDisturbNothingElse(t *testing.T) {
 	path := t.TempDir()
 	dir := storage.Open(storage.OS, path, storage.Identity{Fleet: "marks"}, rand.Reader)
+	memo := dir.Memo("marks")
 	check := func(err error) {
 		t.Helper()
 		if err != nil {
@@ -23,27 +24,27 @@ func TestMarksAreWrittenInTurnAndDisturbNothingElse(t *testing.T) {
 	expect := func(want ...string) {
 		t.Helper()
 		var got []string
-		for _, file := range dir.ReadMarks() {
+		for _, file := range memo.Read() {
 			got = append(got, string(file))
 		}
 		if slices.Sort(got); !slices.Equal(got, want) {
 			t.Fatalf("read %q, want %q", got, want)
 		}
 	}
-	check(dir.WriteMarks([]byte("too early")))
+	check(memo.Write([]byte("too early")))
 	expect()
 
 	writer, err := dir.Begin([]byte("manifest"))
 	check(err)
 	defer writer.Close()
 	for _, marks := range strings.Fields("1 2 3") {
-		check(dir.WriteMarks([]byte(marks)))
+		check(memo.Write([]byte(marks)))
 	}
 	expect("2", "3")
 
 	link := filepath.Join(t.TempDir(), "link")
 	check(os.Link(filepath.Join(writer.Path(), "marks.1"), link))
-	check(dir.WriteMarks([]byte("4")))
+	check(memo.Write([]byte("4")))
 	expect("3", "4")
 	if linked, _ := os.ReadFile(link); string(linked) != "2" {
 		t.Fatalf("a hard-linked copy now has %q", linked)
@@ -52,7 +53,7 @@ func TestMarksAreWrittenInTurnAndDisturbNothingElse(t *testing.T) {
 	// A directory in the file's place makes the next write fail.
 	check(os.Remove(filepath.Join(writer.Path(), "marks.0")))
 	check(os.MkdirAll(filepath.Join(writer.Path(), "marks.0", "obstacle"), 0o700))
-	if dir.WriteMarks([]byte("5")) == nil {
+	if memo.Write([]byte("5")) == nil {
 		t.Fatal("the write did not fail")
 	}
 	expect("4")

@@ -6,39 +6,41 @@ import (
 	"io/fs"
 	"path/filepath"
 	"slices"
-	"sync/atomic"
 )
 
-// A process also keeps marks for other groups (see package marks), in two files of its
-// newest subdirectory. They are written in turn, each over its old bytes, so that a
-// crash spoils at most one and a write costs a single sync. Marks are signed, so the
-// files need no framing, and whatever follows the latest write is harmless.
+// A Memo is something that a process remembers for other groups, such as their marks. It is kept in two
+// files of the newest subdirectory. They are written in turn, each over its old bytes, so that a crash
+// spoils at most one and a write costs a single sync. The files have no framing, so what they hold must be
+// signed, and its reader must ignore whatever follows the latest write.
 //
 // These files are no part of the voter's own evidence. Scans ignore them, and a failure
 // to write them does not disturb the Writer.
-var marksNames = [...]string{"marks.0", "marks.1"}
-
-// maxMarksBytes bounds what is read of one file.
-const maxMarksBytes = 16 << 20
-
-// marksPlace is where the next marks go.
-type marksPlace struct {
-	subdir atomic.Pointer[string] // the last that Begin made
-	turn   int                    // used only by WriteMarks
+type Memo struct {
+	dir   *Dir
+	names [2]string
+	turn  int // used only by Write
 }
 
-// WriteMarks durably stores marks in the subdirectory that was begun last. It does
+// maxMemoBytes bounds what is read of one file.
+const maxMemoBytes = 16 << 20
+
+// Memo returns the memo of that name, which is part of the format on disk. It does no I/O.
+func (d *Dir) Memo(name string) *Memo {
+	return &Memo{dir: d, names: [2]string{name + ".0", name + ".1"}}
+}
+
+// Write durably stores data in the subdirectory that was begun last. It does
 // nothing if there is none yet. Calls must not overlap.
-func (d *Dir) WriteMarks(marks []byte) error {
-	subdir := d.marks.subdir.Load()
+func (m *Memo) Write(data []byte) error {
+	subdir := m.dir.newest.Load()
 	if subdir == nil {
 		return nil
 	}
-	path := filepath.Join(d.path, *subdir)
-	if err := d.overwrite(path, marksNames[d.marks.turn], marks); err != nil {
-		return fmt.Errorf("writing marks in %s: %w", path, err)
+	path, name := filepath.Join(m.dir.path, *subdir), m.names[m.turn]
+	if err := m.dir.overwrite(path, name, data); err != nil {
+		return fmt.Errorf("writing %s in %s: %w", name, path, err)
 	}
-	d.marks.turn = 1 - d.marks.turn
+	m.turn = 1 - m.turn
 	return nil
 }
 
@@ -68,9 +70,9 @@ func (d *Dir) overwrite(path, name string, data []byte) error {
 	return folder.Sync()
 }
 
-// ReadMarks returns the contents of every file of marks that can be read, in any subdirectory.
-func (d *Dir) ReadMarks() (files [][]byte) {
-	root, err := d.fs.Open(d.path)
+// Read returns the contents of each of the memo's files that can be read, in any subdirectory.
+func (m *Memo) Read() (files [][]byte) {
+	root, err := m.dir.fs.Open(m.dir.path)
 	if err != nil {
 		return nil
 	}
@@ -81,8 +83,8 @@ func (d *Dir) ReadMarks() (files [][]byte) {
 		if err != nil {
 			continue
 		}
-		for _, name := range marksNames {
-			if data := readUpTo(folder, name, maxMarksBytes); len(data) > 0 {
+		for _, name := range m.names {
+			if data := readUpTo(folder, name, maxMemoBytes); len(data) > 0 {
 				files = append(files, data)
 			}
 		}

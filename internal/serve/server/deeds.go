@@ -1,0 +1,60 @@
+package server
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"encoding/json"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"example.com/muster/internal/store/keyspace"
+	"example.com/muster/internal/store/storage"
+)
+
+// deedsGap is the least time between two writes of the deeds, which a resize changes all the time.
+const deedsGap = 5 * time.Second
+
+// An archivist stores the deeds that routes have shown. A group that has been rolled back stops showing
+// its own, and if the operator's folder is lost too, these are the only proof that its hash slots ever moved.
+// They are for operators' commands alone: the routing map begins without them.
+type archivist struct {
+	memo
+	operators func() []ed25519.PublicKey
+	archive   atomic.Pointer[keyspace.Archive]
+}
+
+// newArchivist reads the deeds on the disk. It must run before the voter can delete older subdirectories.
+func (s *server) newArchivist(disk *storage.Dir) *archivist {
+	a := &archivist{memo: newMemo(disk, "deeds", deedsGap), operators: s.credentials.Operators}
+	a.archive.Store(keyspace.NewArchive())
+	for _, saved := range a.Read() {
+		var deeds []*keyspace.Deed
+		if json.NewDecoder(bytes.NewReader(saved)).Decode(&deeds) == nil {
+			a.keep(deeds)
+		}
+	}
+	return a
+}
+
+// keep adds those of some deeds that an operator has signed. Calls must not overlap.
+func (a *archivist) keep(deeds []*keyspace.Deed) {
+	before := a.archive.Load()
+	if after := before.With(a.operators(), deeds...); after != before {
+		a.archive.Store(after)
+		a.saveSoon()
+	}
+}
+
+func (a *archivist) save() error {
+	deeds := a.archive.Load().Deeds
+	if len(deeds) == 0 {
+		return nil
+	}
+	text, _ := json.Marshal(deeds) // it has nothing that could fail
+	return a.Write(text)
+}
+
+func (s *server) deeds(w http.ResponseWriter, _ *http.Request) {
+	writeJSON(w, s.archivist.archive.Load().Deeds)
+}
