@@ -255,7 +255,7 @@ Each has a regression test.
 - An operator's key could replace `routes.pub`, and after a split `rotate operator` could undo a host's revocation. Found in the same way; `fleet.TestAnOperatorCannotStandInForTheAuthority`, `fleet.TestANewOperatorsKeyBringsNoRevokedHostBack`.
 - A command that was killed between the two parts of an offer left hosts with a bundle whose credentials only its own folder had, and no other folder could change anything. Found by [an operator's trial](operators-trial.md); `fleet.TestAHostTakesNoBundleThatAnotherOperatorCouldNotGoOnFrom`.
 - After `rotate operator`, `move --renew` could not renew a move that another folder had ordered, and restarted voters misdirected clients. Found by the same trial; `muster.TestANewOperatorsKeyCanRenewAMoveThatAnotherFolderOrdered`.
-- `recover` asked only one voter of each group for the deeds in its routing map. If those had restarted since the target of a rolled-back move was recovered, and `moves.json` was lost, the plan left the move out, though every other voter could prove it. It now asks all five. Found by reading; `muster.TestRecoverFindsADeedThatOnlySomeVotersOfAGroupRemember`.
+- `recover` asked only one voter of each group for the deeds in its routing map. If those had restarted since the target of a rolled-back move was recovered, and `moves.json` was lost, the plan left the move out, though every other voter could prove it. It now asks all five. Found by reading; `muster.TestRecoverFindsARolledBackMoveAfterTheFolderIsLostAndEveryVoterRestarts`.
 - The sweeper checked every live alias again and again, on a new connection each time. Found by an outside trial; `client.TestTheSweeperRestsWhileEveryAliasIsInUse`.
 - If a password was rotated while the Go client was connecting, the waiting calls failed with `ErrRejected`. Found by a test on a crowded machine; `client.TestALoginThatARotationOvertakesFailsNoCall`.
 - With any voter's credentials, `ONCE id SESSION.REVOKE` stored a reply under any key of any group. That took memory, and made the key's owner get `ERR` for that ID. Found by reading, for [the audit](audit.md); `frontend.TestAnotherGroupsVoterCannotStoreAReplyWithOnce`.
@@ -269,3 +269,6 @@ Each has a regression test.
 - A source said that an order contradicted it, if the merged record had joined a frozen move to an earlier one. It now says that the order is frozen. Found by `sim.TestRandomMoves` (seed 8001904); `session.TestAnOrderWaitsForEveryParcelThatHasSomeOfItsHashSlots`.
 - The first fix of that full and damaged disk never saved the voter's memory a second time. If the volume was swapped meanwhile, the current seal was written beside an old log. Found by review; `sim.TestAFullDiskThatLosesItsSavedMemorySavesItAgain`.
 - A transaction that deleted a session and gave its alias to a successor failed with `ErrAliasTaken`. The successor now [inherits it](passing-aliases.md). Found by an outside trial; `client.TestATransactionPassesAnAliasOn`.
+- If `moves.json` was lost and every voter had restarted, `recover` left a rolled-back move out of its plan, because voters held other groups' deeds only in memory. They now store them. Found by reading; `muster.TestRecoverFindsARolledBackMoveAfterTheFolderIsLostAndEveryVoterRestarts`.
+- A source's leader answered "dropped" to an order that joined a frozen move to earlier ones, though its store had said "frozen", so a command could report a healthy target as rolled back. A join of about the frozen move's size was still called a contradiction. Both now go by hash slots and epochs. Found by reading; `session.TestAnOrderWaitsForEveryParcelThatHasSomeOfItsHashSlots`.
+- While a learner that an operator had named waited for a third voter, a copy of its slot's incumbent was never refused, and kept the current seal. The incumbent is now challenged during a handoff too. Found by `sim.TestRandom` (seed 10025866); `sim.TestACopyIsRefusedWhileAHandoffOfItsSlotWaits`.

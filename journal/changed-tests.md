@@ -284,7 +284,7 @@ Another reviewer, who wrote none of the code, read the later changes to tests, c
 |---|---|
 | the sweeper's model at 400 groups | The new rule lets about 52,000 stay unused, however few are in use. A sweep takes no time in this model, so only the tests on real voters show that it keeps up. |
 | the tests of `CLIENT PACE` and `CLIENT URGENT` (`253b31b`), and of longer rounds on a crowded machine (`20bb10c`) | They were deleted with their code. |
-| the earliest time of an expiry (`1813f4b`) | The check was wrong to ignore writes that were never answered. It now allows more than it must: such a write's TTL counts from when it was sent, though it can have set the expiry only after the last answered write that did. That was left, since a tighter bound needs a long search to trust. Keys with no such write are checked as before. |
+| the earliest time of an expiry (`1813f4b`) | The check was wrong to ignore writes that were never answered. It then allowed more than it had to, and [has been tightened](#the-expiry-that-an-unanswered-write-set). Keys with no such write are checked as before. |
 | the folder's loss (`0616f23`) | The test was wrong. Every planned loss must now be mended, but none strikes during the last command. |
 
 | as strict, or stricter | why |
@@ -304,3 +304,15 @@ runs the last command again. No check or limit has changed. Seeds 1 to 2,000 pas
 
 ## The expiry that an unanswered write set
 In seed 7025193 of `sim.TestRandom`, a write that its client had given up took effect, with a short TTL. The check of early expiry knew only the answered writes, and failed. It now also counts an unanswered write's TTL, unless an answered write made that very version and set its expiry.
+
+That was wider than it had to be, and is now stricter in two ways. An unanswered write can have set the expiry only after the last answered write that set one, so its TTL counts from the later of their two starts.
+And a session that no answered write gave a TTL is now checked too; it used to be allowed to expire at any time. Seeds 1 to 500 of `TestRandom`, 1 to 300 of `TestRandomMoves` and 1 to 200 of `TestRandomWithTightLimits` pass.
+
+## A cursor that went back
+Seed 10021007 of `sim.TestRandom` panicked in the check of expiry events. The run was beyond the limits, where that check is suspended, and the disks had gone back to before a `recover`, which renumbers events.
+The check turned the lower cursor into a negative index. It now compares without a sign, and demands all that it did before. `sim.TestTheFeedIsReadAfterARecoverIsRolledBack` panics without that.
+
+## Orders that regroup a move
+`session.TestAnOrderFromAStaleFolderChangesNothing` expected an order for part of a frozen move to be called a contradiction. The answer is now "frozen", so that case has gone to
+`TestAnOrderWaitsForEveryParcelThatHasSomeOfItsHashSlots`, which still requires that it changes nothing. `muster.TestRecoverFindsADeedThatOnlySomeVotersOfAGroupRemember` restarted one voter of each group.
+The test that replaces it restarts them all, and loses the folder, before each of two recoveries.

@@ -43,6 +43,23 @@ has always frozen its group's unfinished moves. Across two moves that is not pos
 - **Renewing a deed by moving a hash slot there and back** needs no new kind of entry, but two operators would race to do it. A serving group that is out of line needs an entry
   anyway, so one entry does both, and `move --renew` no longer moves anything.
 
+## A move that only memory remembered
+When both groups of a move are rolled back and the folder is lost, the only proof of the move is the deed that other voters saw in a route. They held it in memory, so after a restart of
+the fleet `recover` left the move out of its plan. No session was lost by that, since the source kept them, but an epoch fell, and a plan could promise a move that the next one forgot.
+
+| option | why not |
+|---|---|
+| the founding of the target keeps the deeds of its unfinished moves | it helps only after one `recover`, and the record cannot tell a move that was rolled back from an order that never began |
+| store only the deeds that routes have stopped showing | a power cut loses the ones that were still shown |
+| start the routing map from the stored deeds | a disk may be old or foreign, and a wrong map would then outlast a restart |
+| **every voter stores the deeds that it sees, for commands alone** | chosen. It uses the same kind of file as marks, and the routing map no longer keeps deeds |
+
+Commands now ask for those deeds even if every group serves, so that a move cannot come to light months later. A voter checks one more signature for each deed, and writes at most once in five seconds. Neither has been timed.
+
+## Orders that regroup moves
+A deed lists hash slots and epochs, and not the moves that brought them. So the merge can join two moves into one order, or leave part of one, and it cannot be made not to. The source at first compared orders with its parcels
+for equality, and then, as a patch, by size. It now asks one question, in its store and in its server alike: is any of these hash slots still in a parcel at this epoch?
+
 ## What it costs
 Every command that needs the record asks each group once, and a `move` or `resize` asks again at its end. `status` asks only if the folder differs from what the leaders report.
 `recover` and `restore` have every process of a leaderless group read its whole log, so for a moment a voter that is still seated holds its sessions twice. None of this has been timed on a large fleet.

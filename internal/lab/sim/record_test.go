@@ -118,7 +118,10 @@ func TestEveryRollbackAcrossTwoMovesKeepsASessionOrListsItsHashSlot(t *testing.T
 				}
 				servedBy(f, 2)
 				var reply Reply
-				f.Await("its owner answers", func() bool { reply = askGroup(f, 2, get("ue")); return reply.Refusal == nil })
+				f.Await("its owner answers", func() bool {
+					reply = askGroup(f, 2, get("ue"))
+					return reply.Refusal == nil
+				})
 				survives := moments[2] == latest || moments[1] == 1
 				f.Require(fmt.Sprint("that it survives is ", survives), survives == (reply.Status == session.OK))
 				f.Require("a plan has listed its loss", survives || f.listed[ue.First])

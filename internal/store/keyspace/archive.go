@@ -22,7 +22,8 @@ func (a *Archive) With(operators []ed25519.PublicKey, deeds ...*Deed) *Archive {
 	next := *a
 	for _, d := range deeds {
 		isKept := func(kept *Deed) bool { return bytes.Equal(kept.Signature, d.Signature) }
-		if d != nil && !slices.ContainsFunc(next.Deeds, isKept) && CheckRanges(d.HashSlots) == nil && d.SignedBy(operators) {
+		isNew := d != nil && !slices.ContainsFunc(next.Deeds, isKept)
+		if isNew && CheckRanges(d.HashSlots) == nil && d.SignedBy(operators) {
 			next.Deeds = slices.Concat([]*Deed{d}, next.Deeds)
 			next.latest = next.latest.replace(next.latest.overruled(d.HashSlots))
 		}
