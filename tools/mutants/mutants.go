@@ -159,6 +159,9 @@ var coreMutants = []mutant{
 	{"a backup passes for an intact log", "TestAFullDiskThatLostItsLogStillSavesItsMemory", []edit{
 		{"protocol/datadir/salvage.go", " && c.Last.Compare(s.Stored) >= 0", ""},
 	}},
+	{"a rotten salvage passes for a sound one", "TestAFullDiskWhoseSavedMemoryRotsSavesItAgain", []edit{
+		{"protocol/datadir/salvage.go", " && !c.Log.Damaged", ""},
+	}},
 	{"no check for room to promise", "TestADiskWithNoRoomToPromiseAsksForSpace", []edit{
 		after("protocol/datadir/datadir.go", "func (d *Dir) CheckRoom() (err error) {", "return nil"),
 	}},

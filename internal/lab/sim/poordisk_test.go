@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -144,6 +145,32 @@ func TestAFullDiskThatLosesItsSavedMemorySavesItAgain(t *testing.T) {
 		w.Require("its disk has the write again", slices.ContainsFunc(b.Dir.Files(), func(file string) bool {
 			return bytes.Contains(b.Dir.Read(file), []byte("only in its memory"))
 		}))
+	})
+}
+
+// Once it had saved its memory it overlooked all damage, even to that copy.
+func TestAFullDiskWhoseSavedMemoryRotsSavesItAgain(t *testing.T) {
+	scenario(t, func(w *World) {
+		_, b, _, _, _, size := bulky(w)
+		snapshots := func() []string {
+			return slices.DeleteFunc(b.Dir.Files(), func(f string) bool { return !strings.HasSuffix(f, ".snapshot") })
+		}
+		damage(b.Dir).Tighten(0)
+		w.Await("it asks for space", b.AsksForSpace)
+		old := b.Dir.Files()
+		b.Dir.Tighten(size * 13 / 10)
+		w.Run(10 * second)
+		w.Await("it is between two attempts", func() bool { return !b.inTurn })
+		w.Isolate(b)
+		for _, file := range b.Dir.Files() {
+			if !slices.Contains(old, file) && strings.HasSuffix(file, ".open") {
+				b.Dir.Rot(file, 1)
+			}
+		}
+		before := len(snapshots())
+		w.mendDisks()
+		w.Await("it has room", func() bool { return !b.AsksForSpace() })
+		w.Require("its disk has another copy", len(snapshots()) == before+1)
 	})
 }
 

@@ -15,14 +15,15 @@ type Salvage struct {
 	Stored storage.EntryID
 	// Unacknowledged means that it was a learner which had yet to store its first snapshot.
 	Unacknowledged bool
-	// saved is set once a copy has been kept, beside whatever damage was there.
+	// saved is set once a copy has been kept, beside whatever damage was there. Only the best log must be sound then.
 	saved bool
 }
 
 // intactIn reports whether a data directory still holds all that the member acknowledged.
 func (s *Salvage) intactIn(c *Contents) bool {
 	manifestKept := c.Holds(s.Manifest.Seal()) && (c.Seated || !s.Manifest.Seated)
-	return manifestKept && (c.Damage == "" || s.saved) && c.Last.Compare(s.Stored) >= 0
+	sound := c.Damage == "" || s.saved && c.Log != nil && !c.Log.Damaged
+	return manifestKept && sound && c.Last.Compare(s.Stored) >= 0
 }
 
 // WriteSalvage writes the log first and the seals last, so that a salvage that

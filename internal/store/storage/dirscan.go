@@ -52,8 +52,7 @@ func (d *Dir) scanUntilStable(logs bool) (Contents, error) {
 // A dirScan is one attempt to read a directory.
 type dirScan struct {
 	Contents
-	logs       bool
-	logDamaged bool
+	logs bool
 }
 
 func (a *dirScan) directory(d *Dir) error {
@@ -123,18 +122,19 @@ func (a *dirScan) keepBestLog(f *LogInfo, damaged bool) {
 	if f == nil {
 		return
 	}
+	f.Damaged = damaged
 	var better bool
 	switch best := a.Log; {
 	case best == nil:
 		better = true
 	case f.Last != best.Last:
 		better = f.Last.Compare(best.Last) > 0
-	case damaged != a.logDamaged:
+	case damaged != best.Damaged:
 		better = !damaged
 	default:
 		better = f.Commit > best.Commit
 	}
 	if better {
-		a.Log, a.logDamaged = f, damaged
+		a.Log = f
 	}
 }

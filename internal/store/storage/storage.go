@@ -85,6 +85,7 @@ type LogInfo struct {
 	Meta       []byte          // the snapshot's Meta
 	Changes    []*raftpb.Entry // the surviving entries after Base that are not EntryNormal
 	Bytes      int64           // the size of its files
+	Damaged    bool
 
 	subdir        string
 	snapshot      fileName
