@@ -62,7 +62,7 @@ func (w *World) Order(kind orders.Kind, p *Process) {
 
 // Confirm signs a plan, and gives it to the process that made it.
 func (w *World) Confirm(kind orders.Kind, p *Process, plan orders.Plan) error {
-	order, err := plan.Order(kind, epoch.Add(w.now))
+	order, err := plan.Order(kind, epoch.Add(w.now+w.OperatorAhead))
 	switch f := w.fleet; {
 	case err != nil:
 	case f == nil, kind == orders.Form && w.group < f.hints.FirstGroups():

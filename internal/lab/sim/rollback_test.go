@@ -416,6 +416,24 @@ func TestRecoverRefusesAMarkFromTheFutureAndNewKeysVoidIt(t *testing.T) {
 	})
 }
 
+func TestAGroupThatWasFormedByAClockFarAheadCanBeRecoveredFromARollback(t *testing.T) {
+	scenario(t, func(w *World) {
+		w.OperatorAhead = 1000 * time.Hour
+		five, _, backups := markedPastBackups(w)
+		w.OperatorAhead = 0
+		for range 2 { // each begins an era that the backups know nothing of
+			restartAll(five)
+			seated(w, five...)
+			saveAndMark(w, fmt.Sprint("lost at ", w.now))
+		}
+		w.Excuse()
+		restartAllOn(five, backups)
+		allLatched(w, five)
+		recoverExcused(w, five)
+		staysServing(w, five...)
+	})
+}
+
 func TestAnIdleLeaderRepeatsItsMarkToAHolderThatHasLostIt(t *testing.T) {
 	scenario(t, func(w *World) {
 		five, holders := marked(w)

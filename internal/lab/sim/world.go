@@ -53,6 +53,9 @@ type Settings struct {
 
 // A World is one group with its disks, network, clients and operator.
 type World struct {
+	// OperatorAhead is the error of the clock by which orders are numbered.
+	OperatorAhead time.Duration
+
 	*agenda
 	Settings
 	Network

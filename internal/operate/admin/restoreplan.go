@@ -151,9 +151,10 @@ func (p *RestorePlan) check(ctx context.Context, c *Client, g *Group) error {
 	// A mark that the new era's term did not write off would latch the group again. If the survey fails, none is known.
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
-	if plan, _, _ := c.survey(ctx, g); plan.MarkedEra > uint64(max(time.Now().UnixMilli(), 0)) {
+	if plan, _, _ := c.survey(ctx, g); plan.MarkedEra > max(plan.Term, uint64(max(time.Now().UnixMilli(), 0))) {
 		return fmt.Errorf("group %d has a mark of era %d, which is ahead of this machine's clock: correct the clock, "+
-			"or if the group's key may have been stolen, run `muster rotate routes` first", g.Number, plan.MarkedEra)
+			"or if the group's key may have been stolen, run `muster rotate routes --unchecked`",
+			g.Number, plan.MarkedEra)
 	}
 	return nil
 }

@@ -50,6 +50,10 @@ type PlanSlot struct {
 	Last      storage.EntryID    `json:"last,omitzero"`
 }
 
+// nearbyTerms is how far beyond the disks' terms a mark is believed, whatever the operator's clock says. A group that
+// was formed by a clock that was ahead has all its eras there. A thief's mark could otherwise use up the terms.
+const nearbyTerms = 1 << 24
+
 // NewPlan returns the plan of the process in a slot.
 func NewPlan(fleet string, group, slot int, verdict *evidence.Verdict) Plan {
 	byBoot := func(a, b roster.Process) int { return slices.Compare(a.Boot[:], b.Boot[:]) }
@@ -74,6 +78,9 @@ func NewPlan(fleet string, group, slot int, verdict *evidence.Verdict) Plan {
 	confirmed := append(binfmt.JSON(p.Slots), binfmt.JSON(p.Alive)...)
 	for _, m := range verdict.Uncovered {
 		p.MarkedEra = max(p.MarkedEra, m.Position().Era)
+	}
+	if p.MarkedEra > p.Term && p.MarkedEra-p.Term < nearbyTerms {
+		p.Term = p.MarkedEra
 	}
 	if p.MarkedEra != 0 {
 		// Not the marks themselves, which change every second while their era runs out of sight.
@@ -125,7 +132,7 @@ func (p Plan) Order(kind Kind, wall time.Time) (Order, error) {
 	if p.MarkedEra >= o.Ballot.Term {
 		return Order{}, fmt.Errorf("group %d has a mark of era %d, which term %d would not write off: "+
 			"correct this machine's clock, or if the group's key may have been stolen, "+
-			"run `muster rotate routes` first", p.Group, p.MarkedEra, o.Ballot.Term)
+			"run `muster rotate routes --unchecked`", p.Group, p.MarkedEra, o.Ballot.Term)
 	}
 	return o, nil
 }
