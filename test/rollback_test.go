@@ -123,6 +123,22 @@ func TestARestoredGroupLatchesAndItsClientIsToldOfTheLoss(t *testing.T) {
 	p.Throughout(aWhile, "the old marks latch nothing", rig.AreReady(p.groups[0]...))
 }
 
+// New keys void the marks. A routine rotation thus lifted the latch, and the old data was served with no word of it.
+func TestTheKeysForRoutesAreNotRotatedWhileAGroupIsLatched(t *testing.T) {
+	p := newMarkedFleet(t)
+	backups := p.backUp(0)
+	p.create("new")
+	time.Sleep(markTime)
+	rig.Kill(p.groups[0]...)
+	p.start(0, backups...)
+	p.expectRollbackLatch()
+	refusal, _ := p.Run("rotate", "routes")
+	expectText(t, refusal, "would serve its old data")
+	p.expectRollbackLatch()
+	p.MustRun("rotate", "routes", "--unchecked") // which is the remedy for a false mark, and needs no restart
+	p.AwaitReady(p.groups[0]...)
+}
+
 func TestARollbackWhileTheHoldersAreDownLatchesWhenTheyReturn(t *testing.T) {
 	p := newMarkedFleet(t)
 	backups := p.backUp(0)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"example.com/muster/internal/operate/admin"
 	"example.com/muster/internal/operate/fleet"
@@ -14,7 +13,7 @@ type rotateCmd struct {
 	fleetFlag
 	What      string `arg:"" enum:"certificates,authority,password,routes,hints,operator" help:"One of: ${enum}."`
 	Step      string `arg:"" optional:"" help:"For the authority: begin, switch or finish. For the password: begin or finish."`
-	Unchecked bool   `help:"Do not first check that the last step has reached every voter."`
+	Unchecked bool   `help:"Skip the check that every voter has the last step or, for routes, that every group serves."`
 }
 
 // A rotationStep changes the fleet's folder, and leaves something to do.
@@ -70,9 +69,8 @@ func (c *rotateCmd) step() (rotationStep, error) {
 		{"authority", "finish"}: {(*fleet.Config).FinishAuthority, "ca.pem trusts only the new authority.", ""},
 		{"password", "begin"}:   {(*fleet.Config).BeginPassword, "The last line of passwords is a second password. Move your clients to it.", "finish"},
 		{"password", "finish"}:  {(*fleet.Config).FinishPassword, "Only the new password is accepted.", ""},
-		{"routes", ""}: {(*fleet.Config).RenewRouteKeys, "Every group has a new key. " +
-			"One that a false mark has latched forgets it when its voters restart.", ""},
-		{"hints", ""}: {renewHintKey, "There is a new key for hints.", ""},
+		{"routes", ""}:          {(*fleet.Config).RenewRouteKeys, "Every group has a new key. Old marks are void.", ""},
+		{"hints", ""}:           {renewHintKey, "There is a new key for hints.", ""},
 		{"operator", ""}: {renewOperator, "operator/operator.key is new, and the only key that the fleet obeys. " +
 			"If hash slots have ever moved, run `muster move --finish` now.", ""},
 	}[[2]string{c.What, c.Step}]
@@ -99,11 +97,8 @@ func (c *rotateCmd) Run(ctx context.Context) error {
 		}
 	}
 	client := admin.NewClient(f)
-	if !c.Unchecked && slices.Contains([]string{"certificates", "authority", "password"}, c.What) {
-		if err := client.CheckCredentials(ctx); err != nil {
-			return fmt.Errorf("%w\nA step could cut off a voter that lacks the last one. "+
-				"Wait for it, or pass --unchecked: a host that is down catches up when it returns", err)
-		}
+	if err := c.check(ctx, f, client); err != nil {
+		return err
 	}
 	if err := step.take(f, ctx); err != nil {
 		return err
@@ -114,6 +109,28 @@ func (c *rotateCmd) Run(ctx context.Context) error {
 	}
 	if step.then != "" {
 		fmt.Println("Then:", client.Command("rotate "+c.What+" "+step.then, ""))
+	}
+	return nil
+}
+
+// check returns an error if the step could do harm now.
+func (c *rotateCmd) check(ctx context.Context, f *fleet.Config, client *admin.Client) error {
+	if c.Unchecked {
+		return nil
+	}
+	switch c.What {
+	case "certificates", "authority", "password":
+		if err := client.CheckCredentials(ctx); err != nil {
+			return fmt.Errorf("%w\nA step could cut off a voter that lacks the last one. "+
+				"Wait for it, or pass --unchecked: a host that is down catches up when it returns", err)
+		}
+	case "routes":
+		if _, err := f.Layout(); err != nil {
+			return nil // a fleet that has no such keys has no marks
+		} else if err := client.CheckServing(ctx); err != nil {
+			return fmt.Errorf("%w\nNew keys void the marks, so a group that has been rolled back would serve its old "+
+				"data. Mend the group first. Only if a thief has made a false mark, pass --unchecked", err)
+		}
 	}
 	return nil
 }
