@@ -2,7 +2,10 @@ package main_test
 
 import (
 	"bufio"
+	"crypto/rand"
 	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
 	"errors"
 	"fmt"
 	"net/http"
@@ -13,6 +16,8 @@ import (
 	"testing"
 	"time"
 
+	"example.com/muster/client"
+	"example.com/muster/internal/operate/admin"
 	"example.com/muster/internal/operate/adminapi"
 	"example.com/muster/internal/operate/fleet"
 )
@@ -126,4 +131,106 @@ func TestANewOperatorsKeyCanRenewAMoveThatAnotherFolderOrdered(t *testing.T) {
 	h.MustRun("rotate", "operator")
 	h.MustRun("move", "--renew")
 	h.awaitHealth()
+}
+
+// Each theft is of a copy of the operator's folder, and each remedy is the one in SECURITY.md.
+func TestEachStolenCredentialWorksUntilItsRemedyAndNotAfter(t *testing.T) {
+	t.Parallel()
+	h := startHosts(t)
+	const host = "127.0.0.6"
+	smf := h.user("add", "smf", "--role", "write")
+	logIn := func(l fleet.Login) error {
+		c, err := client.Dial(t.Context(), h.as(l.User, l.Password))
+		if err == nil {
+			c.Close()
+		}
+		return err
+	}
+	asVoter := func(login func(*fleet.Credentials) fleet.Login) func(*fleet.Config) error {
+		return func(loot *fleet.Config) error {
+			credentials, err := loot.Credentials(0, 0)
+			must(t, err)
+			return logIn(login(credentials))
+		}
+	}
+	pull := func(loot *fleet.Config) error {
+		_, err := h.Run("pull", "--dir", loot.Dir)
+		return err
+	}
+	for _, c := range []struct {
+		stolen string
+		use    func(loot *fleet.Config) error
+		remedy string // commands, of which the thief gives those that begin with "thief"
+	}{
+		{"a user's password", func(*fleet.Config) error { return logIn(fleet.Login{User: "smf", Password: smf}) },
+			"user rotate smf begin; user rotate smf finish"},
+		{"the default user's password", func(loot *fleet.Config) error {
+			password, _ := loot.Password()
+			return logIn(fleet.Login{User: "default", Password: password})
+		}, "rotate password begin; rotate password finish"},
+		{"a group's key", asVoter((*fleet.Credentials).SweeperLogin), "rotate routes"},
+		{"hints.key", asVoter((*fleet.Credentials).VoterLogin), "rotate hints"},
+		{"the authority's key", pull, "rotate operator; thief pull; thief shares; " +
+			"rotate authority begin; rotate operator; rotate authority switch; rotate authority finish"},
+		{"a join file", func(loot *fleet.Config) error {
+			thief := fleet.Folder(h.EmptyDir())
+			_, err := thief.Join(t.Context(), loot.JoinPath(host), func(string) error { return nil })
+			must(t, err)
+			_, err = admin.NewExchange(thief, host).Fetch(t.Context(), h.Config.AddrsByHost()["127.0.0.2"][0])
+			return err
+		}, "host revoke " + host},
+	} {
+		loot := h.copyFolder()
+		if err := c.use(loot); err != nil {
+			t.Fatalf("%s is of no use: %v", c.stolen, err)
+		}
+		for command := range strings.SplitSeq(c.remedy, "; ") {
+			words := strings.Fields(command)
+			if command == "thief shares" {
+				addOperator(h, loot)
+			} else if words[0] == "thief" {
+				h.MustRun(words[1], append(words[2:], "--dir", loot.Dir)...)
+			} else {
+				h.MustRun(words[0], words[1:]...)
+			}
+		}
+		h.MustRun("status") // at which voters read their files
+		if c.use(loot) == nil {
+			t.Errorf("%s still works", c.stolen)
+		}
+	}
+}
+
+// addOperator has a thief of the authority's key list a key of its own beside the owner's, who goes on unhindered.
+func addOperator(h *hosts, loot *fleet.Config) {
+	read := func(f *fleet.Config) []byte {
+		text, err := os.ReadFile(filepath.Join(f.Dir, "credentials", "operators.pem"))
+		must(h.t, err)
+		return text
+	}
+	h.MustRun("rotate", "operator", "--dir", loot.Dir)
+	both := append(read(loot), read(h.Config)...)
+	must(h.t, os.WriteFile(filepath.Join(loot.Dir, "credentials", "operators.pem"), both, 0o644))
+	h.MustRun("apply", "--dir", loot.Dir)
+}
+
+// Voters went on with their old certificates, status saw nothing wrong, and after a power cut none started.
+func TestStatusTellsOfACertificateFromAClockThatWasAhead(t *testing.T) {
+	t.Parallel()
+	h := startHosts(t)
+	slot := h.Config.VotersOn("127.0.0.2")[0].Slot
+	issuer, path := filepath.Join(h.Config.Dir, "operator", "authority.pem"),
+		filepath.Join(h.dirs[0], "credentials", fmt.Sprintf("g0-s%d.pem", slot))
+	authority, authorityErr := tls.LoadX509KeyPair(issuer, issuer)
+	pair, pairErr := tls.LoadX509KeyPair(path, path)
+	text, err := os.ReadFile(path)
+	must(t, errors.Join(authorityErr, pairErr, err))
+	pair.Leaf.NotBefore = time.Now().AddDate(0, 1, 0)
+	der, err := x509.CreateCertificate(rand.Reader, pair.Leaf, authority.Leaf, pair.Leaf.PublicKey, authority.PrivateKey)
+	_, key := pem.Decode(text)
+	text = append(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: der}), key...)
+	must(t, errors.Join(err, os.WriteFile(path, text, 0o600)))
+	awaitStatus(h.Fleet, "could not start again", "clock", "muster rotate certificates --unchecked")
+	h.MustRun("rotate", "certificates", "--unchecked")
+	h.restart(slot)
 }

@@ -41,15 +41,15 @@ type Exchange struct {
 	host   string
 
 	mu sync.Mutex
-	// skew is the least difference between this machine's clock and a voter's, once one has answered.
-	skew *time.Duration
+	// skews are the differences between this machine's clock and those of the hosts that have answered.
+	skews map[string]time.Duration
 	// admitted and refused say whether any voter has accepted the folder's keys, and whether any has not.
 	admitted, refused bool
 }
 
 // NewExchange is for an operator's folder or, with its name, a host's.
 func NewExchange(folder *fleet.Config, host string) *Exchange {
-	return &Exchange{folder: folder, host: host}
+	return &Exchange{folder: folder, host: host, skews: map[string]time.Duration{}}
 }
 
 func (e *Exchange) request(
@@ -66,7 +66,7 @@ func (e *Exchange) request(
 	if err != nil {
 		return nil, &unreachableError{addr, err}
 	}
-	e.note(response)
+	e.note(fleet.HostOf(addr), response)
 	return response, nil
 }
 
@@ -86,7 +86,7 @@ func (e *Exchange) send(request *http.Request) (*http.Response, error) {
 	return (&http.Transport{DialTLSContext: dial, DisableKeepAlives: true}).RoundTrip(request)
 }
 
-func (e *Exchange) note(response *http.Response) {
+func (e *Exchange) note(host string, response *http.Response) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	if response.StatusCode == http.StatusForbidden {
@@ -94,9 +94,8 @@ func (e *Exchange) note(response *http.Response) {
 	} else {
 		e.admitted = true
 	}
-	theirs, err := http.ParseTime(response.Header.Get("Date"))
-	if skew := time.Since(theirs).Abs(); err == nil && (e.skew == nil || skew < *e.skew) {
-		e.skew = &skew
+	if theirs, err := http.ParseTime(response.Header.Get("Date")); err == nil {
+		e.skews[host] = time.Since(theirs).Abs()
 	}
 }
 
@@ -111,14 +110,15 @@ func (e *Exchange) Answered() (bool, error) {
 	return e.admitted, nil
 }
 
-// CheckClock returns an error if this machine's clock is far from that of every voter which has answered.
+// CheckClock returns an error if this machine's clock is far from those of most hosts that have answered. One that
+// agrees proves nothing, since it may be this machine.
 // Bundles do not depend on a clock, but the certificates that a change may issue have dates.
 func (e *Exchange) CheckClock() error {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	if e.skew != nil && *e.skew > longestSkew {
+	if skews := slices.Sorted(maps.Values(e.skews)); len(skews) > 0 && skews[(len(skews)-1)/2] > longestSkew {
 		return fmt.Errorf("this machine's clock is %v away from the voters', so they might refuse its certificates: "+
-			"correct it. Nothing has been changed", e.skew.Round(time.Hour))
+			"correct it. Nothing has been changed", skews[(len(skews)-1)/2].Round(time.Hour))
 	}
 	return nil
 }
@@ -309,7 +309,7 @@ func IsUnreachable(err error) bool {
 // ErrSplit is why a host that has another operator's change does not take the folder's.
 var ErrSplit = errors.New("it has a change that another operator made at the same time")
 
-// Spread offers the folder's bundle to every host. It returns how many run
+// Spread offers the folder's bundle to every host. It returns how many have a key and run
 // voters, and for each of those that does not now have it or a later one, why.
 func (e *Exchange) Spread(ctx context.Context) (hosts int, missed map[string]error) {
 	own := e.folder.WholeBundle()
@@ -322,6 +322,9 @@ func (e *Exchange) Spread(ctx context.Context) (hosts int, missed map[string]err
 	missed = map[string]error{}
 	serving := e.folder.Hosts()
 	for host, addrs := range e.folder.AddrsByHost() {
+		if own.Trust.Hosts[host] == nil {
+			continue // it has been revoked, so it could not take the bundle, and may be a thief who stalls
+		}
 		inService := slices.ContainsFunc(serving, func(h fleet.Host) bool { return h.Name == host })
 		if inService {
 			hosts++

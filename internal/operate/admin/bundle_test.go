@@ -3,6 +3,7 @@ package admin
 import (
 	"net/http"
 	"net/http/httptest"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -23,6 +24,20 @@ func TestAWrongClockIsFoundBeforeAnythingIsSigned(t *testing.T) {
 		e.FindNewer(t.Context(), true)
 		if err := e.CheckClock(); (err != nil) != wrong {
 			t.Errorf("with a difference of %v: %v", skew, err)
+		}
+	}
+}
+
+func TestMostHostsDecideWhetherAClockIsWrong(t *testing.T) {
+	const far = 30 * 24 * time.Hour
+	for wrong, skews := range map[bool][]time.Duration{true: {0, far, far}, false: {0, 0, far}} {
+		e := NewExchange(fleet.Folder(t.TempDir()), "")
+		for host, skew := range skews {
+			date := time.Now().Add(skew).UTC().Format(http.TimeFormat)
+			e.note(strconv.Itoa(host), &http.Response{Header: http.Header{"Date": {date}}})
+		}
+		if err := e.CheckClock(); (err != nil) != wrong {
+			t.Errorf("with differences of %v: %v", skews, err)
 		}
 	}
 }

@@ -56,7 +56,7 @@ func (c *Client) diagnose(g *Group, now time.Time, lost map[string]bool) (proble
 				advice: "Look at that zone's hosts and its network, and stop any drain or upgrade elsewhere."}
 		}
 		add(problem)
-		add(c.expiryProblem(p, now))
+		add(c.certificateProblem(p, now))
 	}
 	for _, p := range g.Others {
 		if v := (fleet.Voter{Group: g.Number, Slot: p.Slot}); c.fleet.SecondHome(v) == g.Slots[p.Slot].Addr {
@@ -145,6 +145,12 @@ func (c *Client) downProblem(g *Group, p Process) Problem {
 			advice: "Check MUSTER_USER and MUSTER_PASSWORD if you use them, and that the voters and this folder have the same fleet.toml and credentials."}
 		return problem
 	}
+	if fleet.IsOutOfDate(p.err) {
+		problem.Advice = "Correct this machine's clock, or if that is right, run:"
+		problem.Command = c.Command("rotate certificates", "--unchecked")
+		problem.many = remedy{"voters have certificates that are out of date", problem.Advice, problem.Command}
+		return problem
+	}
 	if untrusted(p.err) {
 		problem.Advice, problem.Command = "If the authority has been rotated from another folder, copy that one's "+
 			"operator/ here, and run:", c.Command("pull", "")
@@ -173,8 +179,14 @@ func (c *Client) downProblem(g *Group, p Process) Problem {
 	return problem
 }
 
-func (c *Client) expiryProblem(p Process, now time.Time) Problem {
-	if p.Condition == Down || p.status.Credentials.Expires.Sub(now) > expiryWarning {
+func (c *Client) certificateProblem(p Process, now time.Time) Problem {
+	if p.Condition != Down && p.status.Credentials.Unusable != "" {
+		return Problem{
+			What: fmt.Sprintf("slot %d could not start again: %s", p.Slot, p.status.Credentials.Unusable),
+			many: remedy{what: "voters cannot use their certificates' files, and so could not start again",
+				advice: "Check the clocks. For one group's details:", command: c.Command("status", "--group G")},
+		}
+	} else if p.Condition == Down || p.status.Credentials.Expires.Sub(now) > expiryWarning {
 		return Problem{}
 	}
 	renew := c.Command("rotate certificates", "")

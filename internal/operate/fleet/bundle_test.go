@@ -203,6 +203,22 @@ func TestAnOldBundleOrJoinFileChangesNothing(t *testing.T) {
 	}
 }
 
+func TestAnOldJoinFileDoesNotStandInForADamagedBundle(t *testing.T) {
+	c := onHosts(t)
+	ok(t, addUser(t, c, "smf", "write"))
+	host := joined(t, c, "h0")
+	ok(t, removeUser(t, c, "smf"))
+	for _, size := range []int{100, len(c.Bundle().EncodeFor())} { // within the head, and within the packets
+		offer(t, c, host, bundle.Newer)
+		ok(t, os.Truncate(host.BundlePath(), int64(size)))
+		before := contentsOf(host)
+		_, err := host.Join(t.Context(), c.JoinPath("h0"), anyHost)
+		if wantError(t, err, "cut short"); !maps.Equal(before, contentsOf(host)) {
+			t.Error("the removed user is back")
+		}
+	}
+}
+
 func TestAnOldFileInTheOperatorsFolderIsNeverPublished(t *testing.T) {
 	c := onHosts(t)
 	ok(t, addUser(t, c, "smf", "write"))

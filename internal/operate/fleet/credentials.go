@@ -104,6 +104,12 @@ func (c *Config) verify(cert *x509.Certificate, trust *trust) (Voter, error) {
 	return v, nil
 }
 
+// IsOutOfDate reports whether an error is of a certificate that has expired, or is not valid yet.
+func IsOutOfDate(err error) bool {
+	invalid, ok := errors.AsType[x509.CertificateInvalidError](err)
+	return ok && invalid.Reason == x509.Expired
+}
+
 // verifyVoter stands in for crypto/tls's own verification, which can neither
 // follow a changing trust file nor accept a voter at whatever host it moved to.
 func (c *Config) verifyVoter(trust *trust) func(tls.ConnectionState) error {

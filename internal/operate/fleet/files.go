@@ -111,15 +111,16 @@ func watch[T any](path string, parse func([]byte) (T, error)) (*watched[T], erro
 // get returns the file's meaning, or the last good one if the file is missing
 // or damaged: that must not cut a running voter off.
 func (w *watched[T]) get() T {
-	value, _ := w.getWithText()
+	value, _, _ := w.look()
 	return value
 }
 
-func (w *watched[T]) getWithText() (T, []byte) {
+// look is get, with the text of the value, and what is wrong with the file now.
+func (w *watched[T]) look() (T, []byte, error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	_ = w.refresh()
-	return w.value, w.text
+	err := w.refresh()
+	return w.value, w.text, err
 }
 
 func (w *watched[T]) refresh() error {
@@ -131,7 +132,10 @@ func (w *watched[T]) refresh() error {
 		return nil
 	}
 	value, err := w.parse(text)
-	if err != nil {
+	if IsOutOfDate(err) {
+		return fmt.Errorf("%s: %w: correct this machine's clock, or if that is right, "+
+			"run `muster rotate certificates --unchecked` in the operator's folder", w.path, err)
+	} else if err != nil {
 		return fmt.Errorf("%s: %w: %s", w.path, err, restoreAdvice)
 	}
 	w.text, w.value = text, value

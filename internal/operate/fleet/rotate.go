@@ -191,7 +191,7 @@ func (c *Config) RenewOperator(ctx context.Context, others ...*bundle.Bundle) er
 		for _, other := range others {
 			if d.lacksTrustOf(other) {
 				return errors.New("the authority has signed changes that this folder lacks: " +
-					"run `muster pull`, check its users and fleet.toml, and run this again")
+					"run `muster pull`, and this again. Then check the users, the hosts and fleet.toml")
 			}
 			changed := itemsOf(other.Beyond(d.parents[0]))
 			list.Users = slices.DeleteFunc(list.Users, func(u users.User) bool { return changed[removedItem+u.Name] })
@@ -214,14 +214,21 @@ type CredentialSummary struct {
 	Users string `json:"users,omitempty"`
 	// Expires is when peers will begin to refuse the certificate.
 	Expires time.Time `json:"expires"`
+	// Unusable says why the certificate in its file is not the one in use, so that the voter could not start again.
+	Unusable string `json:"unusable,omitempty"`
 }
 
 // Summary tells which credentials are in use now, so that an operator can see
 // whether a step of a rotation has arrived.
 func (cr *Credentials) Summary() CredentialSummary {
-	_, trust := cr.trust.authorities.getWithText()
+	_, trust, _ := cr.trust.authorities.look()
 	list := cr.Users().List()
-	certificate, pair := cr.certificate.getWithText()
+	certificate, pair, err := cr.certificate.look()
 	digest := sha256.Sum256(slices.Concat(trust, list.Text(), pair))
-	return CredentialSummary{Digest: hex.EncodeToString(digest[:8]), Users: list.Digest(), Expires: certificate.Leaf.NotAfter}
+	s := CredentialSummary{Digest: hex.EncodeToString(digest[:8]), Users: list.Digest()}
+	s.Expires = certificate.Leaf.NotAfter
+	if err != nil {
+		s.Unusable = err.Error()
+	}
+	return s
 }

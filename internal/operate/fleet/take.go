@@ -257,7 +257,11 @@ func (c *Config) Join(ctx context.Context, path string, check func(host string) 
 		return "", err
 	}
 	defer unlock()
-	if own := c.WholeBundle(); own != nil {
+	own, err := c.readWhole()
+	if head := c.Bundle(); err != nil && (head == nil || !b.Includes(head.ID())) {
+		// The join file is often still there from the host's first day, with users and keys that are long gone.
+		return "", fmt.Errorf("%w. Another host will supply one. To go back to %s, delete the bundle", err, path)
+	} else if own != nil {
 		b.Borrow(own)
 		if b.Compare(own) != bundle.Newer {
 			b = own
