@@ -76,7 +76,7 @@ One file for each key decision: the problem, the options with their numbers, the
 | [fleet-folder](fleet-folder.md) | addresses, placement, credentials and their rotation |
 | [bundle](bundle.md) | how the fleet's files spread, and why no old, forged or stolen one does lasting harm |
 | [operators-trial](operators-trial.md) | what tripped a newcomer who ran nine hosts from the documents, making mistakes on purpose |
-| [stolen-keys](stolen-keys.md) | what a thief of each key could keep after the owner had followed the runbook |
+| [stolen-keys](stolen-keys.md) | what a thief of each key could keep after the owner had followed the runbook, and what wrong clocks and bad bundles did |
 | [relocation](relocation.md) | moving voters between hosts, what a removed host knows, and rolling restarts |
 | [users](users.md) | limits that cover aliases, listings and events, and voters that hold no password |
 | [health](health.md) | what `status` calls healthy, when `up` may stop a voter, and what pages |

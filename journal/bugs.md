@@ -272,3 +272,10 @@ Each has a regression test.
 - If `moves.json` was lost and every voter had restarted, `recover` left a rolled-back move out of its plan, because voters held other groups' deeds only in memory. They now store them. Found by reading; `muster.TestRecoverFindsARolledBackMoveAfterTheFolderIsLostAndEveryVoterRestarts`.
 - A source's leader answered "dropped" to an order that joined a frozen move to earlier ones, though its store had said "frozen", so a command could report a healthy target as rolled back. A join of about the frozen move's size was still called a contradiction. Both now go by hash slots and epochs. Found by reading; `session.TestAnOrderWaitsForEveryParcelThatHasSomeOfItsHashSlots`.
 - While a learner that an operator had named waited for a third voter, a copy of its slot's incumbent was never refused, and kept the current seal. The incumbent is now challenged during a handoff too. Found by `sim.TestRandom` (seed 10025866); `sim.TestACopyIsRefusedWhileAHandoffOfItsSlotWaits`.
+- `rotate routes` voided the marks that held a rolled-back group latched, so the group served an old value with no `recover`. It now refuses unless every group serves. Found by [stealing keys](stolen-keys.md), as were the next five; `test.TestTheKeysForRoutesAreNotRotatedWhileAGroupIsLatched`.
+- The steps after a theft of the authority's key left the thief an operator's key. They now rotate that after the authority too; `cmd/muster.TestEachStolenCredentialWorksUntilItsRemedyAndNotAfter`.
+- A host with a damaged bundle went back to the join file in its folder, and admitted a removed user; `fleet.TestAnOldJoinFileDoesNotStandInForADamagedBundle`.
+- One host that shared the operator's wrong clock was enough to pass the check of clocks; `admin.TestMostHostsDecideWhetherAClockIsWrong`.
+- `status` saw nothing wrong with voters that could not start on their new certificates, so a power cut stopped the fleet for good; `cmd/muster.TestStatusTellsOfACertificateFromAClockThatWasAhead`.
+- After `form` with a clock that was ahead, `recover` refused to write off true marks; `sim.TestAGroupThatWasFormedByAClockFarAheadCanBeRecoveredFromARollback`.
+- A voter that waited for room overlooked damage to the copy of its memory that it had saved. No case was found in which that lost an acknowledged entry. Found by review; `sim.TestAFullDiskWhoseSavedMemoryRotsSavesItAgain`.

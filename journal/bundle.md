@@ -42,7 +42,7 @@ The first three were rejected by argument, and not built.
 - **A list of revoked certificates would have been incomplete.** Certificates from before a renewal stay valid, and nobody remembers them.
 - **Adoption copies nothing.** A join file for each host would have been 200 copies more. A host's first key is derived from its first voter's private key, which it has already,
   and the authority's certificate key endorses the key that signs bundles. The cost is stated in [the guide](../docs/operate/deploy.md#a-fleet-from-before-bundles).
-- **A wrong clock cannot misorder bundles, but can still misdate certificates.** So a command refuses to sign if its clock is a day away from every voter's that answers.
+- **A wrong clock cannot misorder bundles, but can still misdate certificates.** So a command refuses to sign if its clock is a day away from those of most hosts that answer.
 
 ## What it costs
 

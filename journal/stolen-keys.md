@@ -17,8 +17,35 @@ The tests are in `cmd/muster/theft_test.go` and `fleet/bundle_test.go`.
 | | the other voters' certificates, on a host from before bundles | They yield the other hosts' keys. A host now deletes them when it takes a bundle |
 | a voter's certificate | working out its host's key | That works for a host's first certificate, so the steps now treat this as the theft of the host |
 
-Forged, replayed and split bundles, and a removed user's return, were read against their existing tests, and no way round was found. Bundles have no dates, and a version number decides nothing.
-A group's key, `hints.key`, a user's password, the backup's key and the authority's key were reviewed only by reading.
+## The other credentials, bad bundles, clocks and disks
+
+The first review had only read about these. A second, by someone who had written none of the code, tried them on `12ce355`: two groups on six loopback hosts, with TLS and passwords, and no load.
+Datagrams and offers were forged by a small program. Clocks were shifted, a process at a time, in a build whose `time.Now` adds an offset (`go build -overlay`). Full disks were a 1 MiB `tmpfs`.
+The fixed code then went through the cases in bold again. The offers and the operator's full disk were tried only on that code.
+
+| stolen or wrong | what was tried | result |
+|---|---|---|
+| a group's key alone | false routes and marks | No voter answered them |
+| `hints.key` alone | the same, and its login | Routes and marks were refused. The login could neither read nor write, and failed after `rotate hints` |
+| both | a route with the highest version | It misdirected `redis-cli`, and `status` passed. `rotate routes` ended that |
+| | a mark from the far future | The group latched, and `recover` refused. After `rotate routes` it served with nothing lost, and without the restart that the steps asked for, and that `muster restart` refused |
+| nothing | that same remedy, on a group that really had been rolled back | **It served an old value, with no `recover` and no warning.** `host remove` already waited for every group to serve before it renewed these keys, and now `rotate routes` does |
+| a user's password, and the default user's | reading and writing within and beyond its prefixes; a new consumer | The prefixes held. Each password failed after its rotation. The steps now say that consumers stay |
+| the backup's key | decrypting a backup; restoring it to its fleet | It read the sessions, and could restore nothing |
+| a join file | starting it while its host was down | It was given the seat, as documented. After `host revoke` it had no quorum but still read status, and after `host remove --gone` nothing |
+| the authority's key | adding a user and a host; listing its own operator's key between the owner's first two steps | **After `rotate operator`, a new authority and a new password, it read that password and added a user.** The steps now rotate the operator's key after `authority begin` too. A thief that also held a seat was then shut out |
+| bundles | old, cut short, altered, empty and another fleet's, offered to every voter, and served to `pull` from a host's address | No file changed |
+| | a host's own bundle cut short, with its join file still in the folder | **It went back to the join file, admitted a removed user and listed the old operator's key,** until it reached another host. It now keeps its files |
+| the operator's clock | 30 days either way, for `rotate certificates` | It was refused |
+| | 30 days ahead, and one host's too, as when commands are run on a host | **Every host took certificates that were not yet valid, `status` passed, and after a stop of all hosts no voter started.** Most hosts must now agree with the clock, and `status` tells of a certificate that a voter cannot use |
+| | 400 days ahead for `form`, and right for `recover` after a rollback | **`recover` refused, blamed the clock, and suggested `rotate routes`.** It now outranks marks within 2^24 terms of the disks', whatever the clock says |
+| | 30 days ahead for `init` | No voter started, and the error showed both dates. A new authority and new join files mended that |
+| a host's clock | 30 days behind during a rotation; 800 days ahead | The fleet served, and no session expired early. The host that was behind could not restart its voters until its clock was right |
+| every clock | past the certificates' end | `rotate certificates --unchecked` mended it with no restart |
+| a full disk | on a host, while a user is removed | The command and `status` named the host, which admitted that user until it had room, and then caught up by itself |
+| | in the operator's folder | The commands failed, and worked once there was room |
+
+A check of the clock in `form` was the other way to keep eras from the future. It was not built, since it must allow some error, and an error of any size blocks `recover` for as long.
 
 ## What cannot be fixed here
 
@@ -26,4 +53,6 @@ A group's key, `hints.key`, a user's password, the backup's key and the authorit
   So the steps for a stolen host now rotate the authority before the passwords, and after that `redis-cli` refused the thief.
 - **An earlier copy of a host that had every certificate** still yields the keys. Sending each host a fresh key would not help, since it would be encrypted to the old one. Only a new join file does.
 - **A thief of the operator's key can sign a bundle that operators cannot decrypt.** A folder that has the authority's last change replaces it. One that must `pull` first cannot. This was not reproduced.
+- **A false mark cannot be told from a true one,** so its remedy voids the true marks of every group too.
+- **With five empty disks,** `recover` still refuses the marks of a group that was formed by a clock that was ahead, since it has no term to compare them with. This was not tried.
 - **A host that a thief runs** sees the login with which commands read status, which lasts until `rotate operator`. It gives no order.
