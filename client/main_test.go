@@ -13,19 +13,20 @@ import (
 	"example.com/muster/internal/lab/rig/rigtest"
 )
 
-var stopCalmFleet = func() {}
-
-// calmFleet is shared by the examples and the tests that harm no voter.
-var calmFleet = sync.OnceValue(func() (f *rig.Fleet) {
-	f, stopCalmFleet = rigtest.ForExamples(rig.Options{Groups: 2})
-	return f
-})
+// calmFleet is shared by the examples and the tests that harm no voter. They use fixed keys.
+var calmFleet func() *rig.Fleet
 
 func TestMain(m *testing.M) {
 	logging.Disable()
-	code := m.Run()
-	stopCalmFleet()
-	os.Exit(code)
+	os.Exit(rigtest.EachCount(func() int {
+		stop := func() {}
+		defer func() { stop() }()
+		calmFleet = sync.OnceValue(func() (f *rig.Fleet) {
+			f, stop = rigtest.ForExamples(rig.Options{Groups: 2})
+			return f
+		})
+		return m.Run()
+	}))
 }
 
 // voterAddr stands for an address such as 127.0.0.1:7000.

@@ -16,6 +16,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"example.com/muster/internal/lab/rig/rigtest"
 )
 
 const (
@@ -33,10 +35,13 @@ func TestMain(m *testing.M) {
 	if os.Getenv(scratchEnv) != "" {
 		os.Exit(m.Run())
 	}
-	if err := runIsolated(); err != nil {
-		fmt.Println(err)
-		os.Exit(1)
-	}
+	os.Exit(rigtest.EachCount(func() int {
+		if err := runIsolated(); err != nil {
+			fmt.Println(err)
+			return 1
+		}
+		return 0
+	}))
 }
 
 func runIsolated() error {
@@ -60,7 +65,8 @@ func runIsolated() error {
 	// The shell stays, as the namespace's first process, to collect orphans.
 	const script = `mount -t tmpfs tmpfs /run && ip link set lo up && "$@"; exit $?`
 	cmd := exec.Command("unshare", slices.Concat(
-		[]string{"--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc", "sh", "-c", script, "sh"}, os.Args)...)
+		[]string{"--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc", "sh", "-c", script, "sh"},
+		os.Args, []string{"-test.count=1"})...)
 	cmd.Env = append(os.Environ(), scratchEnv+"="+scratch, "PATH="+os.Getenv("PATH")+":/usr/sbin:/sbin")
 	cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = os.Stdout, os.Stderr, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	return cmd.Run()

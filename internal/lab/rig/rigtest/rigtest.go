@@ -3,6 +3,7 @@
 package rigtest
 
 import (
+	"flag"
 	"fmt"
 	"io/fs"
 	"os"
@@ -121,4 +122,17 @@ func dependOnSources() error {
 		}
 	}
 	return nil
+}
+
+// EachCount is for a TestMain whose tests share something that they would not find fresh a second time. It
+// takes over the flag -count, and calls run that often, or until it fails. It returns the last exit code.
+func EachCount(run func() int) (code int) {
+	flag.Parse()
+	count := flag.Lookup("test.count").Value
+	times := count.(flag.Getter).Get().(uint)
+	_ = count.Set("1")
+	for i := uint(0); i < times && code == 0; i++ {
+		code = run()
+	}
+	return code
 }
