@@ -73,7 +73,7 @@ func (s *site) expectRestored(bulk int, versions []int64) {
 	}
 	s.AwaitReady(s.all()...)
 	s.Await("status counts the sessions", func() error {
-		return says(s.MustRun("status", "--json"), fmt.Sprintf(`"sessions": %d,`, bulk+len(versions)))
+		return rig.Says(s.MustRun("status", "--json"), fmt.Sprintf(`"sessions": %d,`, bulk+len(versions)))
 	})
 }
 
@@ -383,7 +383,7 @@ func TestAnInterruptedRestoreServesNothingHalfRestored(t *testing.T) {
 		})
 		s.Await("status says what to do", func() error {
 			out, _ := s.Run("status")
-			return says(out, "0 of 2 groups serving", "closed for a restore", "muster restore")
+			return rig.Says(out, "0 of 2 groups serving", "closed for a restore", "muster restore")
 		})
 	}
 
@@ -424,7 +424,7 @@ func TestResumingARestoreKeepsWhatOpenGroupsHaveSaved(t *testing.T) {
 	rig.Kill(s.voters[1][:3]...)
 	s.Await("group 1 has no leader", func() error {
 		out, _ := s.Run("restore", "--from", folder)
-		return says(out, "bring it back first")
+		return rig.Says(out, "bring it back first")
 	})
 	s.restart(s.voters[1][:3]...)
 	s.AwaitReady(s.all()...)

@@ -167,7 +167,7 @@ func TestAVoterOfAnotherFleetAtTheRightAddressGetsNowhere(t *testing.T) {
 	}
 	g.must(os.WriteFile(filepath.Join(otherFleet.Config.Dir, "fleet.toml"), text, 0o644))
 	foreign := otherFleet.Start(absent.On(g.Copy(absent.Data)))
-	g.Await("the other fleet's process says what is wrong", func() error { return says(foreign.Log(), "certificate") })
+	g.Await("the other fleet's process says what is wrong", func() error { return rig.Says(foreign.Log(), "certificate") })
 	g.expectNoService(foreign)
 
 	foreign.Kill()
@@ -232,7 +232,7 @@ func TestFullDisksStopWritesAndLoseNone(t *testing.T) {
 		}
 		full := 0
 		for _, p := range g.voters {
-			if says(g.status(p).Reason, "no space left", "free some space") == nil {
+			if rig.Says(g.status(p).Reason, "no space left", "free some space") == nil {
 				full++
 			}
 		}

@@ -135,7 +135,7 @@ func TestRedisTools(t *testing.T) {
 		key := fmt.Sprint("ue:", i)
 		f.Await("redis-cli creates and reads "+key, func() error {
 			run(t, cli, "-c", "-p", port, "SESSION.CREATE", key, "smf-1", "attached", "ID", "once")
-			return says(run(t, cli, "-c", "-p", port, "SESSION.GET", key), "attached", "smf-1")
+			return rig.Says(run(t, cli, "-c", "-p", port, "SESSION.GET", key), "attached", "smf-1")
 		})
 	}
 
@@ -191,7 +191,7 @@ func TestTLSAndPasswords(t *testing.T) {
 	client := redis.NewClusterClient(&redis.ClusterOptions{Addrs: []string{leader.Addr()}, TLSConfig: trust, Password: password})
 	defer client.Close()
 	f.Await("a client with both finds that nothing was written", func() error {
-		return says(fmt.Sprint(client.Get(t.Context(), "secret").Err()), redis.Nil.Error())
+		return rig.Says(fmt.Sprint(client.Get(t.Context(), "secret").Err()), redis.Nil.Error())
 	})
 
 	for path, open := range map[string]bool{"/livez": true, "/readyz": true, "/v1/status": false, "/metrics": false} {

@@ -1,7 +1,6 @@
 package test
 
 import (
-	"bytes"
 	"os/exec"
 	"path/filepath"
 	"sync"
@@ -32,17 +31,10 @@ func TestRecordsFromSeveralRecordersMakeOneVerdict(t *testing.T) {
 	expectText(t, printed, "Every promise that was tested held")
 }
 
-// muster runs the program, which must succeed. Any goroutine may call it.
 func muster(t *testing.T, args ...string) string {
-	var out bytes.Buffer
-	cmd := exec.Command(rigtest.Binary(t), args...)
-	cmd.Stdout, cmd.Stderr = &out, &out
-	err := rig.Spawn(cmd)
-	if err == nil {
-		err = cmd.Wait()
-	}
+	out, err := rig.CombinedOutput(exec.Command(rigtest.Binary(t), args...))
 	if err != nil {
-		t.Errorf("muster %q: %v\n%s", args, err, &out)
+		t.Errorf("muster %q: %v\n%s", args, err, out)
 	}
-	return out.String()
+	return out
 }

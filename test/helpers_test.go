@@ -92,7 +92,7 @@ func (g *group) expectRefused(p *rig.Process, reason string) {
 		}
 		return nil
 	})
-	g.Await("its log says what to do", func() error { return says(p.Log(), "muster replace") })
+	g.Await("its log says what to do", func() error { return rig.Says(p.Log(), "muster replace") })
 	g.expectNoService(p)
 }
 
@@ -133,16 +133,7 @@ func must(t *testing.T, err error) {
 
 func expectText(t *testing.T, text string, wanted ...string) {
 	t.Helper()
-	must(t, says(text, wanted...))
-}
-
-func says(text string, wanted ...string) error {
-	for _, want := range wanted {
-		if !strings.Contains(text, want) {
-			return fmt.Errorf("no %q in:\n%s", want, text)
-		}
-	}
-	return nil
+	must(t, rig.Says(text, wanted...))
 }
 
 // direct returns a client of one process, which never tries again.

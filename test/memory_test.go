@@ -135,7 +135,7 @@ func catchUpWhenFull(g *group) {
 		rewrite()
 		rewrite()
 		g.AwaitReady(g.voters...)
-		g.must(says(laggards[0].Log(), "installed a snapshot"))
+		g.must(rig.Says(laggards[0].Log(), "installed a snapshot"))
 	}
 	g.remove(keys)
 }

@@ -126,5 +126,5 @@ func TestAParcelTravelsWithTLSAndAPassword(t *testing.T) {
 	defer client.Close()
 	f.Await("the key is set", func() error { return client.Set(t.Context(), "b", "kept", 0).Err() })
 	f.MustRun("move", "--key", "b", "--to", "1")
-	f.Await("the target has it", func() error { return says(client.Get(t.Context(), "b").String(), "kept") })
+	f.Await("the target has it", func() error { return rig.Says(client.Get(t.Context(), "b").String(), "kept") })
 }

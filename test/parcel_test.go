@@ -64,7 +64,7 @@ func TestASourceHoldsItsParcelUntilAHolderHasStoredTheTargetsMark(t *testing.T) 
 	}()
 	p.Await("status shows the parcel", func() error {
 		status, _ := p.Run("status")
-		return says(status, "to group 1: held", "though its target serves them", "none of group 1's holders")
+		return rig.Says(status, "to group 1: held", "though its target serves them", "none of group 1's holders")
 	})
 	p.expectGet("old", nil)
 	if len(moved) > 0 {
@@ -121,7 +121,7 @@ func TestAVoterWhoseHostMissedAResizeLeavesLeadingToAnother(t *testing.T) {
 		leader := direct(t, p.Leader(voters...))
 		for end := time.Now().Add(aWhile); time.Now().Before(end); time.Sleep(aWhile / 10) {
 			reply := fmt.Sprint(leader.Get(t.Context(), p.key("")).Err())
-			if !slices.ContainsFunc(p.groups[2], func(owner *rig.Process) bool { return says(reply, "MOVED", owner.Addr()) == nil }) {
+			if !slices.ContainsFunc(p.groups[2], func(owner *rig.Process) bool { return rig.Says(reply, "MOVED", owner.Addr()) == nil }) {
 				return fmt.Errorf("it answers %s", reply)
 			}
 		}

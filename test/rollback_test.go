@@ -82,7 +82,7 @@ func (p *markedFleet) expectRollbackLatch() {
 	p.AwaitState(rig.RecoveryRequired, p.groups[0]...)
 	p.Await("status tells of the rollback", func() error {
 		status, _ := p.Run("status")
-		return says(status, "rolled back", "committed entries are missing", "muster recover")
+		return rig.Says(status, "rolled back", "committed entries are missing", "muster recover")
 	})
 	p.Throughout(aWhile, "none is ready", rig.NoneReady(p.groups[0]...))
 }
@@ -149,7 +149,7 @@ func TestARollbackWhileTheHoldersAreDownLatchesWhenTheyReturn(t *testing.T) {
 	p.AwaitReady(p.groups[0]...)
 	p.Await("status says that the marks are not held", func() error {
 		status, _ := p.Run("status")
-		return says(status, "none of its holders")
+		return rig.Says(status, "none of its holders")
 	})
 	p.start(1)
 	p.expectRollbackLatch()

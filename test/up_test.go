@@ -60,7 +60,7 @@ func up(t *testing.T, f *rig.Fleet, name string) (interrupt func()) {
 	t.Cleanup(func() { cmd.Process.Kill() })
 	f.Await("up prints a command to try", func() error {
 		printed, _ := os.ReadFile(output.Name())
-		return says(string(printed), "redis-cli")
+		return rig.Says(string(printed), "redis-cli")
 	})
 
 	return func() {
@@ -93,6 +93,6 @@ func TestStatusNamesARefusedCopyAndWhatToDo(t *testing.T) {
 	g.AwaitState(rig.Refused, copied)
 	g.Await("status tells of the copy", func() error {
 		status, _ := g.Run("status")
-		return says(status, copied.Addr(), "muster replace")
+		return rig.Says(status, copied.Addr(), "muster replace")
 	})
 }

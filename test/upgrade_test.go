@@ -49,7 +49,7 @@ func upgradeAndRollBack(t *testing.T, newer int, command []any) {
 			if err == nil {
 				t.Fatal(command, "was accepted")
 			}
-			return says(err.Error(), "upgraded")
+			return rig.Says(err.Error(), "upgraded")
 		})
 		roll(newer, 4)
 		roll(older, 4, 3, 2, 1, 0)
@@ -59,7 +59,7 @@ func upgradeAndRollBack(t *testing.T, newer int, command []any) {
 		useLevel(older)
 		g.voters[4].Term()
 		old := g.start(g.voters[4].Place)
-		g.Await("it is too late to go back", func() error { return says(g.status(old).Reason, "newer") })
+		g.Await("it is too late to go back", func() error { return rig.Says(g.status(old).Reason, "newer") })
 		roll(newer, 4)
 	})
 }
@@ -81,7 +81,7 @@ func TestResizeAndRestoreChangeNothingBeforeTheUpgradeIsDone(t *testing.T) {
 		if err == nil {
 			t.Fatalf("%s succeeded:\n%s", args[0], out)
 		}
-		g.must(says(fmt.Sprint(out, err), "upgrade every voter first"))
+		g.must(rig.Says(fmt.Sprint(out, err), "upgrade every voter first"))
 	}
 	if after, _ := os.ReadFile(settings); !bytes.Equal(before, after) {
 		t.Errorf("fleet.toml became:\n%s", after)

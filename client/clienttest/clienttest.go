@@ -40,9 +40,7 @@ func Start(t testing.TB, groups int) *Fleet {
 	t.Cleanup(r.Close)
 	f := &Fleet{t: t, rig: r, voters: make([][]*rig.Process, r.Groups)}
 	for group := range f.voters {
-		for slot := range fleet.Slots {
-			f.voters[group] = append(f.voters[group], r.Start(r.Home(group, slot)))
-		}
+		f.voters[group] = r.StartGroup(group)
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), r.Patience)
 	defer cancel()

@@ -1,6 +1,7 @@
 package main_test
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -25,11 +26,7 @@ func must(t *testing.T, err error) {
 
 func wantText(t *testing.T, got string, wants ...string) {
 	t.Helper()
-	for _, want := range wants {
-		if !strings.Contains(got, want) {
-			t.Fatalf("want %q in:\n%s", want, got)
-		}
-	}
+	must(t, rig.Says(got, wants...))
 }
 
 // mustFail runs a subcommand that must fail, and say this.
@@ -64,12 +61,7 @@ func status(t *testing.T, f *rig.Fleet) (r admin.Report) {
 func awaitStatus(f *rig.Fleet, wants ...string) (out string) {
 	f.Await("the status", func() error {
 		out = f.MustRun("status")
-		for _, want := range wants {
-			if !strings.Contains(out, want) {
-				return fmt.Errorf("want %q in:\n%s", want, out)
-			}
-		}
-		return nil
+		return rig.Says(out, wants...)
 	})
 	return out
 }
@@ -103,10 +95,8 @@ func (d *daemon) await(want string) (out string) {
 	d.t.Helper()
 	d.f.Await("the output", func() error {
 		text, err := os.ReadFile(d.output)
-		if out = string(text); err == nil && !strings.Contains(out, want) {
-			return fmt.Errorf("want %q in:\n%s", want, out)
-		}
-		return err
+		out = string(text)
+		return cmp.Or(err, rig.Says(out, want))
 	})
 	return out
 }

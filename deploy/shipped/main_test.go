@@ -17,6 +17,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
 )
 
@@ -179,11 +180,7 @@ func (s *shell) onFailure(script string) {
 
 func (s *shell) want(got string, wants ...string) {
 	s.Helper()
-	for _, want := range wants {
-		if !strings.Contains(got, want) {
-			s.Fatalf("want %q in:\n%s", want, got)
-		}
-	}
+	s.must(rig.Says(got, wants...))
 }
 
 // A ledger writes keys with redis-cli, and checks that none has been lost.

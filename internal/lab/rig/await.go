@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"regexp"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -201,6 +202,16 @@ func (p *Process) passes(test func(*Process) error) error {
 	}
 	if err := test(p); err != nil {
 		return fmt.Errorf("%v %w", p, err)
+	}
+	return nil
+}
+
+// Says returns an error unless a text has all that is wanted.
+func Says(text string, wanted ...string) error {
+	for _, want := range wanted {
+		if !strings.Contains(text, want) {
+			return fmt.Errorf("no %q in:\n%s", want, text)
+		}
 	}
 	return nil
 }

@@ -135,13 +135,20 @@ func (f *Fleet) Boot() [][]*Process {
 		if group >= bootAhead {
 			f.AwaitReady(groups[group-bootAhead]...)
 		}
-		for slot := range fleet.Slots {
-			groups[group] = append(groups[group], f.Start(f.Home(group, slot)))
-		}
+		groups[group] = f.StartGroup(group)
 	}
 	f.must(form.Wait())
 	f.AwaitReady(f.processes...)
 	return groups
+}
+
+// StartGroup starts a group's voters at home, and returns them by slot.
+func (f *Fleet) StartGroup(group int) (voters []*Process) {
+	f.t.Helper()
+	for slot := range fleet.Slots {
+		voters = append(voters, f.Start(f.Home(group, slot)))
+	}
+	return voters
 }
 
 // LogDir is where every process's output is kept.

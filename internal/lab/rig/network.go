@@ -1,7 +1,6 @@
 package rig
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"os"
@@ -169,15 +168,10 @@ func runIP(where spawner, commands ...string) error {
 	if err != nil {
 		return err
 	}
-	var out bytes.Buffer
 	cmd := exec.Command(ip, "-batch", "-")
 	cmd.Stdin = strings.NewReader(strings.Join(commands, "\n") + "\n")
-	cmd.Stdout, cmd.Stderr = &out, &out
-	if err := where.start(cmd); err != nil {
-		return err
-	}
-	if err := cmd.Wait(); err != nil {
-		return fmt.Errorf("ip %q: %w: %s", commands, err, &out)
+	if out, err := where.run(cmd); err != nil {
+		return fmt.Errorf("ip %q: %w: %s", commands, err, out)
 	}
 	return nil
 }

@@ -1,7 +1,6 @@
 package rig
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"os/exec"
@@ -14,17 +13,12 @@ import (
 func (f *Fleet) Run(subcommand string, args ...string) (string, error) {
 	ctx, cancel := context.WithTimeout(f.t.Context(), 2*f.Patience)
 	defer cancel()
-	var out bytes.Buffer
 	cmd := exec.CommandContext(ctx, f.Binary, append([]string{subcommand, "--dir", f.Config.Dir}, args...)...)
-	cmd.Stdout, cmd.Stderr = &out, &out
-	err := Spawn(cmd)
-	if err == nil {
-		err = cmd.Wait()
-	}
+	out, err := CombinedOutput(cmd)
 	if err != nil {
-		err = fmt.Errorf("muster %s %q: %w\n%s", subcommand, args, err, &out)
+		err = fmt.Errorf("muster %s %q: %w\n%s", subcommand, args, err, out)
 	}
-	return out.String(), err
+	return out, err
 }
 
 // MustRun is Run for a subcommand that must succeed.

@@ -24,11 +24,7 @@ func (f *Fleet) Enlarge(groups int) (added [][]*Process) {
 	}
 	f.Reload()
 	for group := old.Groups; group < groups; group++ {
-		var processes []*Process
-		for slot := range fleet.Slots {
-			processes = append(processes, f.Start(f.Home(group, slot)))
-		}
-		added = append(added, processes)
+		added = append(added, f.StartGroup(group))
 	}
 	return added
 }

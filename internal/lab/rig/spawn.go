@@ -3,6 +3,7 @@ package rig
 import (
 	"os/exec"
 	"runtime"
+	"strings"
 	"sync"
 	"syscall"
 )
@@ -46,3 +47,16 @@ func (s spawner) start(cmd *exec.Cmd) error {
 
 // Spawn is cmd.Start for a program that must not outlive this one.
 func Spawn(cmd *exec.Cmd) error { return localSpawner().start(cmd) }
+
+// CombinedOutput is cmd.CombinedOutput for such a program.
+func CombinedOutput(cmd *exec.Cmd) (string, error) { return localSpawner().run(cmd) }
+
+func (s spawner) run(cmd *exec.Cmd) (string, error) {
+	var out strings.Builder
+	cmd.Stdout, cmd.Stderr = &out, &out
+	err := s.start(cmd)
+	if err == nil {
+		err = cmd.Wait()
+	}
+	return out.String(), err
+}

@@ -1,7 +1,6 @@
 package rigtest
 
 import (
-	"bytes"
 	"os"
 	"regexp"
 	"testing"
@@ -33,14 +32,9 @@ func OnNetwork(t *testing.T, o rig.Options, body func(*rig.Fleet)) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	var out bytes.Buffer
 	cmd := rig.IsolatedCommand(t.Context(), self, "-test.run=^"+regexp.QuoteMeta(t.Name())+"$")
 	cmd.Env = append(cmd.Env, binaryEnv+"="+Binary(t))
-	cmd.Stdout, cmd.Stderr = &out, &out
-	if err = rig.Spawn(cmd); err == nil {
-		err = cmd.Wait()
-	}
-	if err != nil {
-		t.Fatalf("%v\n%s", err, &out)
+	if out, err := rig.CombinedOutput(cmd); err != nil {
+		t.Fatalf("%v\n%s", err, out)
 	}
 }
