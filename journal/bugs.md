@@ -279,3 +279,4 @@ Each has a regression test.
 - `status` saw nothing wrong with voters that could not start on their new certificates, so a power cut stopped the fleet for good; `cmd/muster.TestStatusTellsOfACertificateFromAClockThatWasAhead`.
 - After `form` with a clock that was ahead, `recover` refused to write off true marks; `sim.TestAGroupThatWasFormedByAClockFarAheadCanBeRecoveredFromARollback`.
 - A voter that waited for room overlooked damage to the copy of its memory that it had saved. No case was found in which that lost an acknowledged entry. Found by review; `sim.TestAFullDiskWhoseSavedMemoryRotsSavesItAgain`.
+- With `suspect_after_ms` above 186, an idle leader spoke less often than the fixed 400 ms within which a follower had to have heard it, so the follower refused splices between its heartbeats. Found by reading; `timers.TestAFollowerGoesOnHearingAnIdleLeaderHoweverSlowItsHeartbeats`.

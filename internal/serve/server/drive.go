@@ -9,7 +9,6 @@ import (
 	"example.com/muster/internal/protocol/voter"
 	"example.com/muster/internal/serve/loop"
 	"example.com/muster/internal/store/session"
-	"example.com/muster/internal/tuning/timers"
 )
 
 // partingTime is how long a process lives on after its voter has stopped, so
@@ -116,7 +115,7 @@ func (in inputs) Receive(from roster.Process, wire []byte) error {
 
 // hears reports whether a slot has spoken as lately as even an idle leader would have.
 func (s *server) hears(slot int) bool {
-	return s.heardAt[slot] != 0 && s.loop.Now()-s.heardAt[slot] <= timers.LongestLeaderSilence
+	return s.heardAt[slot] != 0 && s.loop.Now()-s.heardAt[slot] <= s.timing.LongestLeaderSilence()
 }
 
 func (in inputs) Probed(p roster.Process, found roster.Presence) { in.voter.Probed(in.Now(), p, found) }

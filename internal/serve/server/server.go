@@ -65,6 +65,7 @@ type server struct {
 	// These apply to clients and to HTTP. Peers always use TLS.
 	needTLS, needPassword bool
 	budget                memory.Budget
+	timing                timers.Timing
 
 	loop      *loop.Loop
 	gossip    *routes.Gossip
@@ -227,8 +228,8 @@ func (s *server) newVoter() *voter.Voter {
 		s.holder.saveSoon()
 		s.archivist.saveSoon()
 	}
-	timing := timers.Suspecting(f.SuspectAfter())
-	timing.Pace = f.RoundInterval()
+	s.timing = timers.Suspecting(f.SuspectAfter())
+	s.timing.Pace = f.RoundInterval()
 	return voter.New(voter.Config{
 		Fleet: f.Name, Group: cfg.Group, Slot: cfg.Slot,
 		Addr: cfg.addr(), Bound: bound.String(),
@@ -237,7 +238,7 @@ func (s *server) newVoter() *voter.Voter {
 		Operators: s.credentials.Operators, GroupKey: s.credentials.GroupKey(), Holders: s.holders(),
 		Groups: func() int { return s.gossip.Map().Groups() },
 		Disk:   disk, Random: rand.Reader, Clock: s.loop.Now, Wall: time.Now, Log: s.log, Observe: s.timings.observeEvent,
-		Timing: timing, Limits: limitsWithin(s.budget), Level: cfg.FeatureLevel, Standby: standby,
+		Timing: s.timing, Limits: limitsWithin(s.budget), Level: cfg.FeatureLevel, Standby: standby,
 		Overworked: s.loop.Overworked,
 	}, s.loop.Now())
 }

@@ -7,7 +7,9 @@ const idleBeats, idleSilences = 6, 3
 
 // LongestLeaderSilence is a little more than the time between an idle leader's heartbeats. A follower splices
 // clients only to a leader that it has heard within it. A client asks when it has waited for longer than that.
-const LongestLeaderSilence = 400 * time.Millisecond
+func (t Timing) LongestLeaderSilence() time.Duration {
+	return (idleBeats + 2) * max(t.Heartbeat, Default().Heartbeat)
+}
 
 // busyRounds is how many rounds between two heartbeats make a leader busy.
 const busyRounds = 3
