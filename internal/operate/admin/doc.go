@@ -8,7 +8,7 @@
 //	looking          look.go finds a group's processes, and group.go puts their answers together
 //	muster status    report.go, from diagnose.go (each group) and checks.go (the fleet); text.go prints it
 //	orders           order.go, and then form.go, replace.go and recover.go
-//	hash slots       record.go, moveplan.go, mover.go, transfer.go, resize.go
+//	hash slots       hearing.go and record.go, and then moveplan.go, mover.go, transfer.go, resize.go
 //	hosts            relocate.go, leaving.go, restart.go, and bundle.go for their files
 //	backups          backup.go, restoreplan.go, restore.go
 package admin

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"example.com/muster/internal/operate/fleet"
 	"example.com/muster/internal/protocol/voter"
 	"example.com/muster/internal/store/keyspace"
 )
@@ -55,20 +56,12 @@ func (c *Client) addMoves(r *Report, rebuilt *record) {
 	var seen []keyspace.Move
 	add := func(s voter.MoveStatus) {
 		if m := s.Move; !slices.ContainsFunc(seen, func(other keyspace.Move) bool { return other.Equal(&m) }) {
-			seen, r.Moves = append(seen, m), append(r.Moves, Move{m.String(), m.Source, m.Target, s.Stage, s.Seconds, s.Reason})
+			seen = append(seen, m)
+			r.Moves = append(r.Moves, Move{m.String(), m.Source, m.Target, s.Stage, s.Seconds, s.Reason})
 		}
 	}
-	for _, g := range r.Groups {
-		if leader := g.leader(); leader != nil {
-			for _, s := range leader.status.Moves {
-				if s.Stage == keyspace.Frozen {
-					if s.Held {
-						s.Stage = held
-					}
-					add(s)
-				}
-			}
-		}
+	for _, s := range frozenMoves(r.Groups) {
+		add(s)
 	}
 	for _, m := range r.Moves {
 		switch {
@@ -94,18 +87,41 @@ func (c *Client) addMoves(r *Report, rebuilt *record) {
 	if r.Goal != 0 {
 		r.ToMove = (&MovePlan{Transfers: record.Finished.Balance(r.Goal)}).HashSlots()
 	}
-	switch p := (Problem{Group: WholeFleet, Health: Degraded}); {
-	case record.Goal == 0 && len(record.Unfinished) == 0, c.fleet.Locked():
-	case record.Goal != 0:
-		p.What, p.Advice = fmt.Sprintf("A resize to %s was interrupted", Count(record.Goal, "group")), "The fleet serves meanwhile. To go on:"
-		p.Command = c.Command("resize", "--groups %d", record.Goal)
-		r.Problems = append(r.Problems, p)
-	default:
-		p.What, p.Advice = "The fleet has "+Count(len(record.Unfinished), "unfinished move"),
-			"It was interrupted or rolled back. A move cannot be cancelled, and backups wait for it:"
-		p.Command = c.Command("move", "--finish")
-		r.Problems = append(r.Problems, p)
+	if (record.Goal != 0 || len(record.Unfinished) > 0) && !c.fleet.Locked() {
+		r.Problems = append(r.Problems, c.interruptedProblem(record))
 	}
+}
+
+// frozenMoves returns the moves for which the groups' leaders still have a parcel.
+func frozenMoves(groups []*Group) (moves []voter.MoveStatus) {
+	for _, g := range groups {
+		if g.leader() == nil {
+			continue
+		}
+		for _, s := range g.leader().status.Moves {
+			if s.Stage != keyspace.Frozen {
+				continue
+			}
+			if s.Held {
+				s.Stage = held
+			}
+			moves = append(moves, s)
+		}
+	}
+	return moves
+}
+
+func (c *Client) interruptedProblem(record *fleet.Moves) Problem {
+	p := Problem{Group: WholeFleet, Health: Degraded}
+	if record.Goal != 0 {
+		p.What = fmt.Sprintf("A resize to %s was interrupted", Count(record.Goal, "group"))
+		p.Advice, p.Command = "The fleet serves meanwhile. To go on:", c.Command("resize", "--groups %d", record.Goal)
+		return p
+	}
+	p.What = "The fleet has " + Count(len(record.Unfinished), "unfinished move")
+	p.Advice = "It was interrupted or rolled back. A move cannot be cancelled, and backups wait for it:"
+	p.Command = c.Command("move", "--finish")
+	return p
 }
 
 // moves fails if a serving group is out of line with the record. The record is rebuilt only if that could be so.

@@ -4,25 +4,13 @@ import (
 	"context"
 	"crypto/ed25519"
 	"fmt"
-	"net/http"
 	"reflect"
 	"slices"
 	"sync"
-	"time"
 
 	"example.com/muster/internal/operate/adminapi"
 	"example.com/muster/internal/operate/fleet"
-	"example.com/muster/internal/protocol/orders"
-	"example.com/muster/internal/protocol/roster"
-	"example.com/muster/internal/protocol/voter"
 	"example.com/muster/internal/store/keyspace"
-)
-
-const (
-	// hearingPatience is how long a group that has a majority of its processes is asked before it counts as silent.
-	hearingPatience = 3 * time.Second
-	// routingMapsAsked is how many groups are asked for the deeds of others, which may be silent or rolled back.
-	routingMapsAsked = 8
 )
 
 // A record is the record of moves as a command has rebuilt it, from the folder's copy and from the groups.
@@ -33,10 +21,6 @@ type record struct {
 	groups []*Group
 	key    ed25519.PrivateKey // the operator's
 }
-
-// A hearing asks one group for its holding. It returns nil if the group is silent. It may
-// also return deeds, which are worth having even from a group that has not been heard in full.
-type hearing func(*Client, context.Context, *Group) (*keyspace.Holding, []*keyspace.Deed)
 
 // rebuild merges the folder's copy with what the groups in service hold, and if need be the retired ones.
 // It writes nothing.
@@ -107,102 +91,6 @@ func (c *Client) LearnMoves(ctx context.Context) error {
 		return err
 	}
 	return c.save(r)
-}
-
-// hearQuorum is the hearing of a group that has a leader.
-func (c *Client) hearQuorum(ctx context.Context, g *Group) (*keyspace.Holding, []*keyspace.Deed) {
-	h := new(keyspace.Holding)
-	if g.leader() == nil || c.ask(ctx, lookTimeout, g.Number, g.leader().Addr, adminapi.HoldingPath, nil, h) != nil {
-		return nil, nil
-	}
-	return h, nil
-}
-
-// hearAnyhow is hearQuorum, or else the best log of its five slots. It outlasts an election.
-func (c *Client) hearAnyhow(ctx context.Context, g *Group) (h *keyspace.Holding, deeds []*keyspace.Deed) {
-	for began := time.Now(); ; g = c.Look(ctx, g.Number)[0] {
-		if g.leader() != nil {
-			h, _ = c.hearQuorum(ctx, g)
-		} else {
-			h, deeds = c.hearLogs(ctx, g)
-		}
-		able := g.count(func(p Process) bool { return p.Condition != Down && p.status.FeatureLevel >= recordLevel })
-		if h != nil || able < roster.Quorum || time.Since(began) > hearingPatience || !pause(ctx, 4*pollEvery) {
-			return h, deeds
-		}
-	}
-}
-
-// hearLogs needs every slot, as a roll call does: an entry that is on only one disk may yet win.
-func (c *Client) hearLogs(ctx context.Context, g *Group) (*keyspace.Holding, []*keyspace.Deed) {
-	var mu sync.Mutex
-	var best voter.Logged
-	var deeds []*keyspace.Deed
-	slots := map[int]bool{}
-	_ = forEach(g.running(), func(p Process) error {
-		var log voter.Logged
-		if err := c.ask(ctx, askTimeout, g.Number, p.Addr, adminapi.LoggedPath, nil, &log); err != nil {
-			return err
-		}
-		mu.Lock()
-		defer mu.Unlock()
-		slots[p.Slot], deeds = true, append(append(deeds, log.Holding.Deed), log.Holding.Proofs...)
-		if log.Last.Compare(best.Last) >= 0 {
-			best = log
-		}
-		return nil
-	})
-	if len(slots) < fleet.Slots {
-		return nil, deeds
-	}
-	return &best.Holding, deeds
-}
-
-// hearWinner returns the holding of the log from which a plan would go on, or nil if its build cannot tell.
-func (c *Client) hearWinner(ctx context.Context, coordinated orders.Plan) (*keyspace.Holding, error) {
-	winner, log := coordinated.Slots[coordinated.Winner].Process, new(voter.Logged)
-	for {
-		g := c.Look(ctx, coordinated.Group)[0]
-		i := slices.IndexFunc(g.running(), func(p Process) bool { return p.status.Self.Boot == winner.Boot })
-		addr := winner.DirectAddr() // a look misses a process whose name leads to another of its slot
-		if i >= 0 {
-			addr = g.running()[i].Addr
-		} else if !c.runsAt(ctx, g.Number, winner, addr) {
-			return nil, fmt.Errorf("the process at %s, whose log wins, does not answer on its HTTP port", winner.Addr)
-		}
-		err := c.ask(ctx, whileTheCommandWaits, g.Number, addr, adminapi.LoggedPath, nil, log)
-		if refusedWith(err, http.StatusNotFound) {
-			return nil, nil
-		}
-		if !busy(err) || g.leader() != nil || !pause(ctx, pollEvery) {
-			return &log.Holding, err
-		}
-	}
-}
-
-func (c *Client) runsAt(ctx context.Context, group int, p roster.Process, addr string) bool {
-	ctx, cancel := context.WithTimeout(ctx, lookTimeout)
-	defer cancel()
-	status, err := c.status(ctx, addr, group)
-	return err == nil && status.Self.Boot == p.Boot
-}
-
-// routedDeeds returns the deeds that the voters of a few groups have seen in routes, those that serve first.
-// It asks all their voters, since a deed that no route shows any more is not passed on to one with a new disk.
-func (c *Client) routedDeeds(ctx context.Context, groups []*Group) []*keyspace.Deed {
-	groups = slices.DeleteFunc(slices.Clone(groups), func(g *Group) bool { return len(g.running()) == 0 })
-	slices.SortStableFunc(groups, func(a, b *Group) int { return b.Health.severity() - a.Health.severity() })
-	var addrs []string
-	for _, g := range groups[:min(len(groups), routingMapsAsked)] {
-		for _, p := range g.running() {
-			addrs = append(addrs, p.Addr)
-		}
-	}
-	deeds := make([][]*keyspace.Deed, len(addrs))
-	_ = forEach(addrs, func(addr string) error {
-		return c.get(ctx, lookTimeout, addr, adminapi.DeedsPath, &deeds[slices.Index(addrs, addr)])
-	})
-	return slices.Concat(deeds...)
 }
 
 func (r *record) serves(group int) bool { return r.Holdings[group] != nil && r.Holdings[group].Serving }

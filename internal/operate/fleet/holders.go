@@ -22,14 +22,40 @@ const spreadHolders = 5
 // A resize may replace all five of those. So a majority of the preceding group, which no resize retires
 // before this one, are holders too; for group 0 it is group 1. Any two majorities meet, so a process
 // asks a holder that has the latest mark whichever fleet.toml it has, and whichever the leader had.
-func (c *Config) Holders(group int) []Voter {
-	type candidate struct {
-		Voter
-		host string
-		// objections are: on one of the group's hosts, on a holder's host, in a holder's group.
-		objections [3]int
-		draw       uint64
+func (c *Config) Holders(group int) (holders []Voter) {
+	candidates := c.candidates(group)
+	if len(candidates) == 0 {
+		return nil
 	}
+	choose := func() {
+		var best Voter
+		best, candidates = takeBest(candidates)
+		holders = append(holders, best)
+	}
+	for range spreadHolders {
+		choose()
+	}
+	neighbour := group - 1
+	if group == 0 {
+		neighbour = 1
+	}
+	candidates = slices.DeleteFunc(candidates, func(c candidate) bool { return c.Group != neighbour })
+	for len(candidates) > Slots-roster.Quorum {
+		choose()
+	}
+	return holders
+}
+
+// A candidate is a voter that could hold another group's marks.
+type candidate struct {
+	Voter
+	host string
+	// objections are: on one of the group's hosts, on a holder's host, in a holder's group.
+	objections [3]int
+	draw       uint64
+}
+
+func (c *Config) candidates(group int) []candidate {
 	var own []string
 	for _, addr := range c.Voters[group] {
 		own = append(own, hostPart(addr))
@@ -45,37 +71,24 @@ func (c *Config) Holders(group int) []Voter {
 		}
 		candidates = append(candidates, next)
 	}
-	var holders []Voter
-	choose := func() {
-		best := slices.MinFunc(candidates, func(a, b candidate) int {
-			return cmp.Or(slices.Compare(a.objections[:], b.objections[:]), cmp.Compare(a.draw, b.draw))
-		})
-		holders = append(holders, best.Voter)
-		candidates = slices.DeleteFunc(candidates, func(other candidate) bool { return other.Voter == best.Voter })
-		for i := range candidates {
-			if candidates[i].host == best.host {
-				candidates[i].objections[1]++
-			}
-			if candidates[i].Group == best.Group {
-				candidates[i].objections[2]++
-			}
+	return candidates
+}
+
+// takeBest returns the best candidate, and the rest with the objections that choosing it raises.
+func takeBest(candidates []candidate) (Voter, []candidate) {
+	best := slices.MinFunc(candidates, func(a, b candidate) int {
+		return cmp.Or(slices.Compare(a.objections[:], b.objections[:]), cmp.Compare(a.draw, b.draw))
+	})
+	rest := slices.DeleteFunc(candidates, func(other candidate) bool { return other.Voter == best.Voter })
+	for i := range rest {
+		if rest[i].host == best.host {
+			rest[i].objections[1]++
+		}
+		if rest[i].Group == best.Group {
+			rest[i].objections[2]++
 		}
 	}
-	if len(candidates) == 0 {
-		return nil
-	}
-	for range spreadHolders {
-		choose()
-	}
-	neighbour := group - 1
-	if group == 0 {
-		neighbour = 1
-	}
-	candidates = slices.DeleteFunc(candidates, func(c candidate) bool { return c.Group != neighbour })
-	for len(candidates) > Slots-roster.Quorum {
-		choose()
-	}
-	return holders
+	return best.Voter, rest
 }
 
 // draw is a hash that every build must compute alike. PCG's output for a seed is fixed.
