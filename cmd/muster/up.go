@@ -47,6 +47,11 @@ func (c *upCmd) Run(ctx context.Context) error {
 			"the program that has the port, or make a fleet with another --dir and --base-port",
 			addr, v, admin.NewClient(f).Command("status", ""))
 	}
+	return c.supervise(ctx, f, len(voters))
+}
+
+// supervise runs the voters until ctx ends, or until this process is told to start afresh.
+func (c *upCmd) supervise(ctx context.Context, f *fleet.Config, voters int) error {
 	// A restart runs whatever is at this path then, which is how an upgrade rolls.
 	self, err := installedPath()
 	if err != nil {
@@ -54,7 +59,8 @@ func (c *upCmd) Run(ctx context.Context) error {
 	}
 	here, changes := newHost(c.Host, self, f), make(chan []supervisor.Child)
 	s := newSupervisor(here.children(), changes)
-	fmt.Printf("Starting %s of %s, each its own process. Their logs are in %s/logs.\n", admin.Count(len(voters), "voter"), f.Name, f.Dir)
+	fmt.Printf("Starting %s of %s, each its own process. Their logs are in %s/logs.\n",
+		admin.Count(voters, "voter"), f.Name, f.Dir)
 	warnOfUnlistedData(f)
 	whole := ctx
 	ctx, stop := untilRestart(ctx)
