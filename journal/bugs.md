@@ -280,3 +280,7 @@ Each has a regression test.
 - After `form` with a clock that was ahead, `recover` refused to write off true marks; `sim.TestAGroupThatWasFormedByAClockFarAheadCanBeRecoveredFromARollback`.
 - A voter that waited for room overlooked damage to the copy of its memory that it had saved. No case was found in which that lost an acknowledged entry. Found by review; `sim.TestAFullDiskWhoseSavedMemoryRotsSavesItAgain`.
 - With `suspect_after_ms` above 186, an idle leader spoke less often than the fixed 400 ms within which a follower had to have heard it, so the follower refused splices between its heartbeats. Found by reading; `timers.TestAFollowerGoesOnHearingAnIdleLeaderHoweverSlowItsHeartbeats`.
+- Just after the last missing slot had started, `status` said that waiting would not help and advised `recover`, though the group was about to restart by itself. Found by [replaying the runbook](operators-trial.md#a-second-replay); `admin.TestALatchThatOnlyLackedAProcessIsNotSentToRecover`.
+- From a folder that had missed a resize, `status` advised `move --finish` and `apply` for a healthy fleet. It now advises only `pull`. Found by the same replay; `muster.TestAFolderFromBeforeAResizeAdvisesOnlyAPull`.
+- `verify` and `restore` answered "not a directory" when given the file in which a backup's stream had been saved. Found by the same replay; `backup.TestAStreamThatWasSavedInAFileIsOpenedByItsName`.
+- Halfway through an upgrade, `apply` and `host list` said that the old voters needed a password, and not that they needed upgrading. Found by the same replay; `admin.TestAVoterFromBeforeBundlesIsNotSaidToNeedAPassword`.

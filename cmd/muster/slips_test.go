@@ -1,6 +1,7 @@
 package main_test
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -48,4 +49,16 @@ func TestAnOperatorsSlipsAreNamed(t *testing.T) {
 	mustFail(t, h.Fleet, "muster pull", "status")
 	mustFail(t, h.Fleet, "has a fleet's keys", "init", "--groups", "1")
 	h.MustRun("pull")
+}
+
+func TestAFolderFromBeforeAResizeAdvisesOnlyAPull(t *testing.T) {
+	t.Parallel()
+	h := startHosts(t)
+	old := h.copyFolder()
+	h.MustRun("resize", "--groups", fmt.Sprint(old.Groups+1))
+	out := h.MustRun("status", "--dir", old.Dir)
+	wantText(t, out, "No group of this fleet.toml serves", "This folder is out of date")
+	if strings.Contains(out, "muster move") || strings.Contains(out, "muster apply") {
+		t.Errorf("an old folder prescribes for a healthy fleet:\n%s", out)
+	}
 }

@@ -15,7 +15,7 @@ import (
 
 // backupFlags are embedded by the subcommands that read a backup.
 type backupFlags struct {
-	From     string `required:"" placeholder:"FOLDER" help:"The backup's folder, or - for a stream on standard input. Unless that is a file, it is kept in TMPDIR or /var/tmp meanwhile."`
+	From     string `required:"" placeholder:"PATH" help:"The backup's folder or file, or - for standard input. A pipe is kept in TMPDIR or /var/tmp meanwhile."`
 	Identity string `placeholder:"FILE" help:"The age identity file, if the backup is encrypted."`
 }
 

@@ -136,6 +136,8 @@ func (e *Exchange) get(ctx context.Context, addr, path string, own *bundle.Bundl
 	defer response.Body.Close()
 	if response.StatusCode == http.StatusNotModified && own != nil {
 		return own, nil
+	} else if response.StatusCode == http.StatusUnauthorized { // which it says of any path that it does not know
+		return nil, beforeBundles(addr)
 	} else if response.StatusCode != http.StatusOK {
 		return nil, cmp.Or(readReply(addr, response, nil), fmt.Errorf("%s gave no bundle", addr))
 	}
@@ -144,6 +146,10 @@ func (e *Exchange) get(ctx context.Context, addr, path string, own *bundle.Bundl
 		return nil, fmt.Errorf("the bundle from %s is refused: %w", addr, err)
 	}
 	return b, nil
+}
+
+func beforeBundles(addr string) error {
+	return fmt.Errorf("the voter at %s is of a build from before bundles: upgrade it", addr)
 }
 
 // Fetch returns the whole bundle of the voter with this client address.
@@ -364,7 +370,7 @@ func (e *Exchange) offer(ctx context.Context, s sighting, own *bundle.Bundle, wh
 		err = post(whole())
 	}
 	if refusedWith(err, http.StatusNotFound) {
-		return fmt.Errorf("the voter at %s is of a build from before bundles: upgrade it", s.addr)
+		return beforeBundles(s.addr)
 	} else if err != nil || receipt.ID == own.ID() {
 		return err
 	}

@@ -11,6 +11,19 @@ import (
 	"example.com/muster/internal/operate/fleet"
 )
 
+func TestAVoterFromBeforeBundlesIsNotSaidToNeedAPassword(t *testing.T) {
+	voter := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		http.Error(w, "this voter needs a user's name and password", http.StatusUnauthorized)
+	}))
+	defer voter.Close()
+	host, port, _ := fleet.SplitAddr(strings.TrimPrefix(voter.URL, "https://"))
+	e := NewExchange(&fleet.Config{Dir: t.TempDir()}, "")
+	_, err := e.Fetch(t.Context(), fleet.JoinAddr(host, port-fleet.HTTPOffset))
+	if err == nil || !strings.Contains(err.Error(), "upgrade it") {
+		t.Error(err)
+	}
+}
+
 func TestAWrongClockIsFoundBeforeAnythingIsSigned(t *testing.T) {
 	for skew, wrong := range map[time.Duration]bool{time.Hour: false, 30 * 24 * time.Hour: true, -48 * time.Hour: true} {
 		voter := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {

@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -15,16 +16,8 @@ func (in *inspection) bundles() (Result, []Problem) {
 	if own == nil {
 		return notMade, advice
 	}
-	relations := map[string]bundle.Relation{own.ID(): bundle.Same}
-	for _, g := range in.Groups {
-		for _, p := range g.running() {
-			if _, known := relations[p.status.Bundle]; !known && p.status.Bundle != "" {
-				relations[p.status.Bundle] = in.relationOf(p, own)
-			}
-		}
-	}
 	that := func(relation bundle.Relation) func(Process) bool {
-		return func(p Process) bool { return p.status.Bundle != "" && relations[p.status.Bundle] == relation }
+		return func(p Process) bool { return p.status.Bundle != "" && in.relations[p.status.Bundle] == relation }
 	}
 	failures := slices.Concat(
 		in.byHost(that(bundle.Older), fmt.Sprintf("behind version %d of the fleet's files", own.Version()),
@@ -45,6 +38,36 @@ func (in *inspection) bundles() (Result, []Problem) {
 	}
 	result, _ := failedBy(failures)
 	return result, append(failures, advice...)
+}
+
+// adviseOnlyPullIfBehind withholds the cures for the whole fleet if the folder is out of date.
+// It may lack groups, moves or keys, so what it finds wrong may be its own fault.
+func (in *inspection) adviseOnlyPullIfBehind() {
+	if !slices.Contains(slices.Collect(maps.Values(in.relations)), bundle.Newer) {
+		return
+	}
+	for i := range in.Problems {
+		if p := &in.Problems[i]; p.Group == WholeFleet && p.Health != Healthy {
+			p.Advice, p.Command = "This folder is out of date. Before anything else, run:", in.Command("pull", "")
+		}
+	}
+}
+
+// relationsOf says how each bundle that a voter has stands to the folder's, if that has one.
+func (c *Client) relationsOf(groups []*Group) map[string]bundle.Relation {
+	own := c.fleet.Bundle()
+	if own == nil {
+		return nil
+	}
+	relations := map[string]bundle.Relation{own.ID(): bundle.Same}
+	for _, g := range groups {
+		for _, p := range g.running() {
+			if _, known := relations[p.status.Bundle]; !known && p.status.Bundle != "" {
+				relations[p.status.Bundle] = c.relationOf(p, own)
+			}
+		}
+	}
+	return relations
 }
 
 // relationOf says how a voter's bundle stands to the folder's, or Foreign if that is unknown.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"example.com/muster/internal/operate/bundle"
 	"example.com/muster/internal/store/keyspace"
 )
 
@@ -76,11 +77,13 @@ type inspection struct {
 	rebuilt *record // nil unless the folder's copy differs from what the groups serve
 	// served has the hash slots that the groups serve, in rising order. It is nil unless each has one owner.
 	served []keyspace.Range
+	// relations says how each bundle that a voter has stands to the folder's, by its ID.
+	relations map[string]bundle.Relation
 }
 
 // runChecks adds the checks' results and problems to a report, and lowers its verdict to match.
 func (c *Client) runChecks(r *Report, rebuilt *record) {
-	in := &inspection{Client: c, Report: r, rebuilt: rebuilt}
+	in := &inspection{Client: c, Report: r, rebuilt: rebuilt, relations: c.relationsOf(r.Groups)}
 	for _, check := range checks {
 		result, problems := check.run(in)
 		if result != notMade {
@@ -93,6 +96,7 @@ func (c *Client) runChecks(r *Report, rebuilt *record) {
 			}
 		}
 	}
+	in.adviseOnlyPullIfBehind()
 }
 
 func (in *inspection) voters() (Result, []Problem) {

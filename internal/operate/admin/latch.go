@@ -22,11 +22,30 @@ func (c *Client) latchProblem(g *Group) Problem {
 	case slices.ContainsFunc(g.running(), suspectsQuorum):
 		p.Advice = "Waiting helps only if the old voters' IP addresses come back, as a machine's does when it restarts. A deleted pod's own IP address never does. " +
 			"If they will not, make sure that the old voters have stopped, and see what a recovery would lose:"
+	case awaitsOnlyAnswers(g):
+		p.Advice = "Every slot has a process now, so it should restart by itself. " +
+			"If it does not, let the voters reach each other's peer ports. To wait for it:"
+		p.Command = c.Command("status", "--wait 1m")
+		p.many = remedy{"groups are about to restart", p.Advice, p.Command}
+		return p
 	default:
 		p.Advice = "Waiting will not help. If the evidence names a slot's storage, start that slot on its own latest disk. Otherwise see what a recovery would lose:"
 	}
 	p.many = remedy{what: "groups have lost their majority, and may not restart by themselves", command: c.Command("recover", "--all")}
 	return p
+}
+
+// awaitsOnlyAnswers reports whether the only fault that a group's voters found, when they last
+// looked, was that slots did not answer. That evidence lasts for a moment after the slots have started.
+func awaitsOnlyAnswers(g *Group) bool {
+	var doubts []evidence.DoubtKind
+	for _, p := range g.running() {
+		if len(p.status.Doubts) < len(p.status.Evidence) {
+			return false // an earlier build does not say of what kind its evidence is
+		}
+		doubts = append(doubts, p.status.Doubts...)
+	}
+	return slices.Equal(slices.Compact(doubts), []evidence.DoubtKind{evidence.SlotDown})
 }
 
 func suspectsQuorum(p Process) bool { return slices.Contains(p.status.Doubts, evidence.UnseenQuorum) }

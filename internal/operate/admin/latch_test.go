@@ -47,3 +47,19 @@ func TestALatchSaysWhetherWaitingCanHelp(t *testing.T) {
 		}
 	}
 }
+
+func TestALatchThatOnlyLackedAProcessIsNotSentToRecover(t *testing.T) {
+	answers := healthy()
+	for _, a := range answers {
+		a.status.State, a.status.Role = voter.RecoveryRequired, voter.NoRole
+		a.status.Evidence = []string{"slot 4 has no process that answers"}
+		a.status.Doubts = []evidence.DoubtKind{evidence.SlotDown}
+	}
+	if got := text(t, answers); strings.Contains(got, "muster recover") || !strings.Contains(got, "status --wait") {
+		t.Errorf("the last slot has just started, and status says:\n%s", got)
+	}
+	answers[2].status.Doubts = []evidence.DoubtKind{evidence.WrongStorage}
+	if got := text(t, answers); !strings.Contains(got, "Waiting will not help") {
+		t.Errorf("one voter has found the wrong storage, and status says:\n%s", got)
+	}
+}

@@ -109,8 +109,11 @@ func (b *Backup) Prune(keep int) (pruned []string, err error) {
 	newestFirst := func(x, y *Backup) int { return y.Parts[0].CutAt.Compare(x.Parts[0].CutAt) }
 	var older []*Backup
 	for _, entry := range entries {
+		if !entry.IsDir() {
+			continue
+		}
 		other, err := Open(filepath.Join(parent, entry.Name()))
-		if err == nil && entry.IsDir() && other.Fleet == b.Fleet && newestFirst(b, other) < 0 {
+		if err == nil && other.Fleet == b.Fleet && newestFirst(b, other) < 0 {
 			older = append(older, other)
 		}
 	}

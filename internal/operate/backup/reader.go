@@ -43,11 +43,20 @@ func idOf(manifest []byte) string {
 }
 
 // Open checks a backup's manifest, and that every file is there at its full length.
-func Open(dir string) (*Backup, error) {
-	if _, err := os.Stat(dir); err != nil {
+// The path is that of its folder, or of a file in which its stream was saved.
+func Open(path string) (*Backup, error) {
+	info, err := os.Stat(path)
+	if err != nil {
 		return nil, fmt.Errorf("there is no backup: %w", err)
 	}
-	return open(dir, folder(dir))
+	if !info.Mode().IsRegular() {
+		return open(path, folder(path))
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	return OpenStream(file, "")
 }
 
 func open(dir string, from source) (*Backup, error) {

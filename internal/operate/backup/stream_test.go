@@ -51,6 +51,18 @@ func TestAStreamOutlastsAttemptsThatFailedAndHidesItsSessions(t *testing.T) {
 	}
 }
 
+func TestAStreamThatWasSavedInAFileIsOpenedByItsName(t *testing.T) {
+	file, err := os.Create(filepath.Join(t.TempDir(), "saved"))
+	must(t, err)
+	defer file.Close()
+	w, err := CreateStream(file, "source", nil)
+	must(t, err)
+	written := writeTo(t, w, time.Now(), sessionWith("a"))
+	if b, err := Open(file.Name()); err != nil || b.ID != written.ID {
+		t.Errorf("%s is read as %+v: %v", written.ID, b, err)
+	}
+}
+
 func TestNoTruncatedOrChangedStreamIsABackup(t *testing.T) {
 	var sent bytes.Buffer
 	w, err := CreateStream(&sent, "source", nil)
