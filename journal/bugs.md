@@ -284,3 +284,4 @@ Each has a regression test.
 - From a folder that had missed a resize, `status` advised `move --finish` and `apply` for a healthy fleet. It now advises only `pull`. Found by the same replay; `muster.TestAFolderFromBeforeAResizeAdvisesOnlyAPull`.
 - `verify` and `restore` answered "not a directory" when given the file in which a backup's stream had been saved. Found by the same replay; `backup.TestAStreamThatWasSavedInAFileIsOpenedByItsName`.
 - Halfway through an upgrade, `apply` and `host list` said that the old voters needed a password, and not that they needed upgrading. Found by the same replay; `admin.TestAVoterFromBeforeBundlesIsNotSaidToNeedAPassword`.
+- `status` said nothing of a group that was refusing writes with `OOM`. Found by the same replay; `admin.TestChecks`.

@@ -32,8 +32,34 @@ Typos in `fleet.toml`, another fleet's join file, `--gone` for a live host and t
 A full disk, the operator's or a host's, changed nothing, and the host caught up once it had room. A host that had been away through every rotation, one restored from an early backup,
 and one with only its first join file all fetched the latest files by themselves. The fleet restarted by itself after the power cut.
 
+## A second replay
+
+Later, someone else who was new to Muster followed the runbook and the pages under `docs/start` and `docs/operate` word for word. The fleet had seven hosts in three zones, each with a name, an address and a folder
+in one network namespace, with TLS and passwords, and three to five groups. In all, twelve host names came and went. Two hundred keys were rewritten between faults, and read back after them.
+
+| where features met | what happened |
+|---|---|
+| a host died during a resize, under `muster bench --rate 200 --spread` | The resize was stopped, the host removed and the resize finished. None of 27,274 answers was wrong, and no call failed |
+| a host died during a backup, and was removed from a second folder | The backup read a group again, and had all 24,199 sessions |
+| a host died during a restore | The same `--confirm` line finished it |
+| a power cut, after which one host never returned; three hosts lost at once | `host remove --gone` was enough for the first. The second needed `recover` too |
+| a shrink, the removal of a host that the retired groups had used, and a regrowth | The groups came back on other hosts |
+| a folder from before a resize | `backup` and `restore` refused, and asked for a `pull` |
+| five empty disks, and `form` from a rebuilt folder | It refused, and the real disks then brought every key back |
+| an upgrade from 2d2e0b2 stopped at three hosts of seven, with `apply`, a dead host and a rollback | It served throughout. `host remove` refused until the others were upgraded, which no page had said |
+
+No key was lost but those that a confirmed plan of `recover` had said would be, after a move's target was rolled back. The faults were in the advice, and [bugs.md](bugs.md) names their tests:
+
+- **`status` said "Waiting will not help" a moment before a group restarted by itself.** The last slot had just started, and the voters' evidence still said that it was missing. It now says to wait.
+- **An old folder prescribed `move --finish` and `apply` for a healthy fleet,** with `pull` last of three. It now says only `pull`.
+- A full group was called healthy, with no remark. `verify` could not open the file that the page on backups had just written. Voters of the old build were said to need a password.
+- The runbook had the operator hand a slot to a process started by hand, and stop the original, which `muster up` at once restarts. It also led to `host remove --gone` without saying that the host's disk might be the one that a latched group needs.
+
+Not replayed: systemd, containers, Kubernetes, the pages for Kamailio, rtpengine, FreeRADIUS and Redis's libraries, a move that is `held`, `draining` or frozen for long, and a split between two operators. Tests run those, except Kubernetes itself.
+
 ## Left as it is
 
 - Two operators who run `rebalance` at once must choose a side, though both had the same plan.
 - `apply` offers a bundle at the addresses in it. So an edit of every voter's port reaches no host.
 - A folder that is given new keys after its own were all replaced keeps three unedited files as `*.old`.
+- `muster restart` does not say that `fleet.toml` has an edit that was never applied, though `status` does.

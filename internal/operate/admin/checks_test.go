@@ -29,6 +29,10 @@ func TestChecks(t *testing.T) {
 			func(first, _ []answer) { first[0].status.Owners = keyspace.Even(2).OwnersDigest() },
 			[]string{"with five voters", "Checks passed: voters, hash-slots, routes, placement, layout."},
 		},
+		"a group is full": {
+			func(first, _ []answer) { first[0].status.StoreBytes, first[0].status.StoreLimit = 31<<20, 32<<20 },
+			[]string{"Checks passed: voters", "Group 0: it is nearly full, with 31.0 MiB of the 32.0 MiB"},
+		},
 		"a target has lost a move": {
 			func(first, _ []answer) { claim(first, keyspace.Range{First: 10, Last: 8191}) },
 			[]string{"Not healthy", "failed: hash-slots", "serves 10 hash slots, from 0 on"},

@@ -49,6 +49,7 @@ func (c *Client) diagnose(g *Group, now time.Time, lost map[string]bool) (proble
 	}
 	add(c.groupProblem(g))
 	add(holderProblem(g))
+	add(fullProblem(g))
 	for _, p := range g.Slots {
 		problem := c.slotProblem(g, p)
 		if lost[p.Zone] {
@@ -110,6 +111,20 @@ func (c *Client) groupProblem(g *Group) Problem {
 		return Problem{}
 	}
 	return p
+}
+
+// fullProblem allows a margin, since a write is refused if it would pass the limit.
+func fullProblem(g *Group) Problem {
+	const advice = "Unsubscribe consumers that are gone, add groups with `muster resize`, or raise max_store_mib."
+	leader := g.leader()
+	if leader == nil || leader.status.StoreLimit == 0 || leader.status.StoreBytes*100 < leader.status.StoreLimit*95 {
+		return Problem{}
+	}
+	return Problem{
+		What: fmt.Sprintf("it is nearly full, with %s of the %s at which writes get OOM",
+			Size(leader.status.StoreBytes), Size(leader.status.StoreLimit)),
+		Advice: advice, many: remedy{what: "groups are nearly full", advice: advice},
+	}
 }
 
 func (c *Client) slotProblem(g *Group, p Process) Problem {
