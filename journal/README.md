@@ -12,7 +12,8 @@ One file for each key decision: the problem, the options with their numbers, the
 | [marks](marks.md) | how a group notices that its disks have been replaced with older copies |
 | [holders](holders.md) | choosing the holders of marks so that any two layouts share one |
 | [positions](positions.md) | how a client learns of a lost write after its hash slot has moved |
-| [slow-disks](slow-disks.md) | why no timeout has a ceiling, and how a voter on a full disk rejoins |
+| [slow-disks](slow-disks.md) | why no timeout has a ceiling |
+| [full-disks](full-disks.md) | how a voter on a full disk rejoins |
 | [dead-learners](dead-learners.md) | how soon a leader gives up on a joining voter that has been killed |
 | [timers](timers.md) | which adaptive timeouts beat a constant, and which were deleted |
 | [upgrades](upgrades.md) | feature levels, by which neighbouring builds share a group |
@@ -23,14 +24,18 @@ One file for each key decision: the problem, the options with their numbers, the
 | [moves-and-marks](moves-and-marks.md) | why a parcel waits for marks |
 | [stale-leaders](stale-leaders.md) | who may lead after missing a resize |
 | [record](record.md) | why `moves.json` is only a cache, and how `recover` makes a rolled-back move again |
-| [resize](resize.md) | the map, the folder, the command and the clients around a move |
+| [resize](resize.md) | a command that keeps no plan, and the clients around a move |
+| [deeds](deeds.md) | how the routing map learns of moves, and why that needs the operator's signature |
 | [resize-pace](resize-pace.md) | why a resize delayed other calls, and how moves are paced |
-| [backup](backup.md) | a backup that cannot vote, and a restore that empties, loads and only then opens |
+| [backup](backup.md) | a restore that empties, loads and only then opens |
+| [backup-format](backup-format.md) | a backup that cannot vote, and what taking one costs the clients |
 | [backup-stream](backup-stream.md) | a backup that can leave a pod |
 
 | sessions and commands | |
 |---|---|
-| [sessions](sessions.md) | the state machine, and where its bytes live |
+| [sessions](sessions.md) | a state machine whose replicas agree to the byte |
+| [slabs](slabs.md) | why sessions live outside the Go heap |
+| [cache-misses](cache-misses.md) | touching memory ahead of time, in applying commands and in loading replies |
 | [aliases](aliases.md) | secondary keys that stay unique, with no shared log |
 | [passing-aliases](passing-aliases.md) | how a transaction gives one session's alias to another, without the alias's group |
 | [sweeper](sweeper.md) | why leaders poll for unused aliases, and how fast |
@@ -45,9 +50,12 @@ One file for each key decision: the problem, the options with their numbers, the
 | clients | |
 |---|---|
 | [client-protocol](client-protocol.md) | why Redis Cluster, and what stock clients really do |
+| [real-redis](real-redis.md) | checking the plain commands against a real Redis |
 | [stock-clients](stock-clients.md) | a failover as go-redis, redis-py, ioredis and node-redis see it |
 | [proxy](proxy.md) | one address for programs that do not speak Redis Cluster, and what it may tell them |
-| [go-client](go-client.md) | a client as fast as the store: its base, the garbage collector, how much to queue, and finding a new leader |
+| [go-client](go-client.md) | why the client has its own connections, and reads and writes them in turns |
+| [client-queue](client-queue.md) | the garbage collector in an overload, and how many calls may wait |
+| [client-failover](client-failover.md) | finding a new leader without polling |
 | [client-backoff](client-backoff.md) | how the Go client backs off without slowing a failover |
 | [client-delay](client-delay.md) | where the Go client added a millisecond to every call |
 | [client-batches](client-batches.md) | what a round costs a machine, why a client sends one batch for each round, and a dozen things that gained nothing |
@@ -64,24 +72,31 @@ One file for each key decision: the problem, the options with their numbers, the
 | [log-writes](log-writes.md) | how the log reaches the disk |
 | [replies](replies.md) | two minutes of remembered replies, on disk and in memory |
 | [memory](memory.md) | making `max_store_mib` bound what a voter really holds |
+| [forgetting-entries](forgetting-entries.md) | why a bulk load was held in memory twice |
 | [peer-links](peer-links.md) | links that know which copy is speaking |
 | [routing](routing.md) | telling 2,000 voters who leads 400 groups |
+| [signed-routes](signed-routes.md) | why each group signs its route, and how checking them was made cheaper |
 | [floods](floods.md) | limiting handshakes that never authenticate |
+| [unread-replies](unread-replies.md) | what a voter does with a client that never reads |
 | [overload](overload.md) | keeping goodput at five times the peak |
 | [fairness](fairness.md) | what a command weighs, who goes next, and why overload no longer refuses part of a pipeline |
 | [accounts](accounts.md) | charging a user, and not only a connection, for memory, connections and time |
 
 | operating | |
 |---|---|
-| [fleet-folder](fleet-folder.md) | addresses, placement, credentials and their rotation |
+| [placement](placement.md) | why addresses are written out, and how leaders are balanced by choosing slots |
 | [bundle](bundle.md) | how the fleet's files spread, and why no old, forged or stolen one does lasting harm |
+| [credential-files](credential-files.md) | how a running voter takes up a new certificate or password |
 | [operators-trial](operators-trial.md) | what tripped a newcomer who ran nine hosts from the documents, making mistakes on purpose |
 | [stolen-keys](stolen-keys.md) | what a thief of each key could keep after the owner had followed the runbook, and what wrong clocks and bad bundles did |
 | [relocation](relocation.md) | moving voters between hosts, what a removed host knows, and rolling restarts |
+| [stopping-voters](stopping-voters.md) | when `up` may stop a voter that `fleet.toml` leaves out |
 | [users](users.md) | limits that cover aliases, listings and events, and voters that hold no password |
-| [health](health.md) | what `status` calls healthy, when `up` may stop a voter, and what pages |
+| [health](health.md) | what `status` calls healthy |
+| [alerts](alerts.md) | what pages, and how a dead group is told from a retired one |
 | [fleet-page](fleet-page.md) | machines, percentiles over a range and events, with nothing kept in the voters |
 | [pods](pods.md) | why voters use the host's network on Kubernetes, and how that is tested without Kubernetes |
+| [statefulsets](statefulsets.md) | why each voter has a StatefulSet of its own |
 | [manifest-rollouts](manifest-rollouts.md) | no three pods in a zone, scheduled backups, and upgrades in waves |
 
 | speed | |
@@ -93,11 +108,13 @@ One file for each key decision: the problem, the options with their numbers, the
 | [round-costs](round-costs.md) | counting a round's wake-ups, packets and syncs, and what could be avoided |
 | [many-clients](many-clients.md) | costs that grow with groups times clients: consumers, the sweeper, handshakes in a failover, and what breaks at 4,000 groups |
 | [peak](peak.md) | the last milliseconds at the peak, and why not 850,000 on one disk |
+| [snapshot-interval](snapshot-interval.md) | why fewer snapshots made the disk slower |
 | [large-values](large-values.md) | why 4 KiB values seemed slow, and how fast a checkpoint is written |
 | [idle-groups](idle-groups.md) | why an idle group commits its clock only every ten seconds |
 | [restarts](restarts.md) | where the time of a restart goes |
-| [failover](failover.md) | why `replace` stalled, how a voter catches up unnoticed, and memory during a bulk load |
-| [fast-failover](fast-failover.md) | replacing a frozen leader quickly, and a slow one by measurement |
+| [catch-up](catch-up.md) | why `replace` stalled, and how a voter catches up unnoticed |
+| [fast-failover](fast-failover.md) | replacing a frozen leader quickly |
+| [slow-leaders](slow-leaders.md) | replacing a slow leader, by measurement |
 | [starved-leaders](starved-leaders.md) | why starved machines held needless elections, the wait that grows with a leader's lateness, and what a deposed leader answers |
 | [fleet-latency](fleet-latency.md) | what the whole fleet's p99 and CPU are made of, and which changes to rounds, packets and the client helped |
 
@@ -112,12 +129,14 @@ One file for each key decision: the problem, the options with their numbers, the
 |---|---|
 | [model](model.md) | what Spin can show about handoffs and roll calls, and what it took |
 | [simulator](simulator.md) | the production code under 100,000 seeds, and what random search misses |
-| [pinning](pinning.md) | golden formats, trace digests, and tying an acknowledgement to the real sync |
+| [pinning](pinning.md) | golden formats and trace digests |
+| [real-sync](real-sync.md) | showing that an acknowledgement depends on the real sync |
 | [drills](drills.md) | faults under load, and judging the record |
 | [audit](audit.md) | attacking the promises from outside, and how the audit was itself tested |
 | [shipped](shipped.md) | running the image and the systemd unit with no registry, and what that found |
 | [changed-tests](changed-tests.md) | a review of every test that was changed along with its code, and which had been eased |
 | [crowded-tests](crowded-tests.md) | tests that failed on a crowded machine, how they were found, and elections that did not end |
+| [ci-time](ci-time.md) | running CI's steps side by side |
 | [bugs](bugs.md) | a line for every bug found, with its regression test |
 
 | logs of runs and trials | |

@@ -47,7 +47,7 @@ with a saboteur that revokes every reservation that it sees.
 
 An empty field in each op and record, and a few branches. To measure that, a scratch copy had every trace of aliases, [take-over](take-over.md)
 and [expiry events](expiry-events.md) taken out of the path of an update and a read. Both ran `BenchmarkSteadyLoad` of `internal/serve/frontend` at the same
-time, pinned to the same core so as to share its noise (the machine of [sessions.md](sessions.md)):
+time, pinned to the same core so as to share its noise (the machine of [slabs.md](slabs.md)):
 
 | CPU seconds for 2.88 million commands | | | | | |
 |---|--:|--:|--:|--:|--:|

@@ -1,9 +1,9 @@
-# Backup and restore
+# A restore empties, loads, and only then opens
 
 **The problem.** The only backup was a snapshot of the voters' volumes. That holds seals and rosters, so putting it back either gets a voter
 refused or rolls a group back. It also brings back old fences, and fits only the fleet that it came from.
 
-**The choice.** A backup is a logical export of sessions. A restore is an operator's roll call that founds an empty, closed store; the sessions then
+**The choice.** A backup is [a logical export of sessions](backup-format.md). A restore is an operator's roll call that founds an empty, closed store; the sessions then
 go through the ordinary log, and the groups are opened once all are loaded. [design.md](../docs/internals/backups.md) has the rules.
 
 Only this design was built. The others below were rejected by argument, and have no figures.
@@ -46,35 +46,8 @@ The old subdirectories are kept as `*.aside`.
 A wrong first thought: resuming always kept the recorded floor. But a group that was recovered in between may have given out numbers above it.
 Now, unless opening has begun or every group is still closed for it, a resumed restore takes a new ID and a new floor.
 
-## The backup
-
-- **From a follower.** The check behind `/readyz` is a quorum read that any voter can make, so the cut is linearizable without the leader sending a byte.
-  The command asks the least preferred follower. The voter's loop only takes a copy-on-write view, as it does for a snapshot.
-- **Its own format**, and not a snapshot's. Snapshots hold fences, tokens and replies, and change with the store. A folder in the first format is in `testdata`.
-- **Checksums of the stored bytes**, in `sha256sum`'s format, so that a copy can be checked by someone who has neither the key nor Muster.
-- **X25519 recipients.** The age library now deprecates them in favour of post-quantum keys. Both are accepted, because Debian's age 1.1.1 has only the former.
-- **Not compressed.** Values are opaque, and may be encrypted already.
-- **Reservations are not backed up.** They are rebuilt from the aliases that sessions carry, since the two are cut at different instants and may disagree.
-  Finding aliases that two sessions carry takes a hash table of all aliases in the command's memory.
-
 ## Measured
 At 6c9b456, on one otherwise idle virtual machine with 32 AMD EPYC cores and one disk, which all the voters and the backup's folder shared. Backups were encrypted.
-
-**Writes during a backup.** Twenty groups, each with 22,500 sessions of 1 KiB and its 2,125 operations a second. Each step lasted 8 s, in which one backup followed
-another. No operation failed, no answer was wrong, and there was no election.
-
-    go run ./tools/measure --fleet 20 backup --duration 8s --max-rates 200,50,5000
-
-| write p50 / p99, ms | run 1 | run 2 | run 3 | one backup takes |
-|---|---|---|---|---|
-| no backup | 6.6 / 27.3 | 5.3 / 9.3 | 5.6 / 12.7 | |
-| `--max-rate 50` | 7.0 / 27.5 | 6.6 / 15.4 | 5.7 / 10.6 | 9.1 s |
-| **`--max-rate 200`**, the default | 7.6 / 21.9 | 6.0 / 13.5 | 6.0 / 13.4 | 2.3 to 2.4 s |
-| in effect unlimited | 12.4 / 26.1 | 11.8 / 21.9 | 7.9 / 15.9 | 0.9 to 1.5 s |
-
-At the default, p99 stayed under 15 ms in two runs of three. Run 1 missed with no backup at all; its virtual processors waited 13 s for the host's, against 1 to 3 s in the others.
-The default adds 0.4 to 1 ms to the median. With no limit the median grows by 2 to 7 ms and every run misses, so the limit stays. These runs are too noisy
-to show that 50 is any better than 200, and at 50 MiB/s, 9 million sessions of 1 KiB would take three minutes.
 
 **Nine million sessions.** Each had a value of 256 bytes, a tag, an alias and an expiry: 2,779 MiB in all. A backup of 400 groups was restored into 40, and those were backed up again.
 

@@ -52,7 +52,7 @@ Each has a regression test.
 - Any voter's `hints.key` could misdirect every group's clients. Found by the security audit; `routes.TestOnlyAGroupItselfCanSayWhereItIs`.
 - Replayed TLS hellos took all of a leader's cores, failed its probes and deposed it. Found by [a flood of them](floods.md); `server.TestAFloodOfHandshakesIsTurnedAwayAndAProbeIsNot`.
 - A client with no password could send any number of small TLS records, each with sixteen changes of key, for the loop to work through. Found by reading; `server.TestTLSRecordsAreLimitedOnlyBeforeAuthentication`.
-- A leader encoded 16 MiB for a voter that was behind in one turn, and its clients waited up to 300 ms. Found by [logging slow turns](failover.md); `sim.TestABusyLeaderLimitsWhatALaggardIsSent`.
+- A leader encoded 16 MiB for a voter that was behind in one turn, and its clients waited up to 300 ms. Found by [logging slow turns](catch-up.md); `sim.TestABusyLeaderLimitsWhatALaggardIsSent`.
 - A snapshot that awaited a small ration was given up and begun again for ever. Found by `sim.TestRandomWithTightLimits`; `sim.TestASnapshotIsNotGivenUpWhileItAwaitsItsBudget`.
 - The referee took a right answer for an unsaved one, if an older era's leader found a write committed only after the next era had inherited it. It checked nothing else about such entries, and now holds them to the founder's disk and to three synced slots. Found by 600 seeds of one scenario; `sim.TestALeaderThatWakesInANewerEraMayAnswerWhatThatEraInherited`.
 - With second opinions, a fork that had one surviving witness left the newer era serving. Found by review; `sim.TestOneSurvivorThatMeetsOneVoterLatchesBothEras`.
@@ -201,7 +201,7 @@ Each has a regression test.
 - A source dropped its parcel as soon as the target had installed it. A rollback of the target by 0.1 s then lost sessions of any age, with no latch. Found by an outside trial; `test.TestATargetThatIsRolledBackJustAfterAMoveLatches`.
 - A resize onto new hosts replaced all of a group's holders, and the old ones were never asked again, so a rollback went unnoticed. Found by an outside trial; `test.TestARollbackIsNoticedWhileTheHoldersThatAResizeBringsAreDown`.
 - A voter whose host had missed a resize took leadership back, and answered `TRYAGAIN` for moved keys for ever. Found by an outside trial; `test.TestAVoterWhoseHostMissedAResizeLeavesLeadingToAnother`.
-- A `fleet.toml` from before a resize made `muster up` stop groups that held sessions, and `status --wait` then succeeded. Found by an outside trial; `TestAnOldFleetFileStopsNoGroupAndIsNotCalledHealthy` in `cmd/muster`, and [the journal](health.md).
+- A `fleet.toml` from before a resize made `muster up` stop groups that held sessions, and `status --wait` then succeeded. Found by an outside trial; `TestAnOldFleetFileStopsNoGroupAndIsNotCalledHealthy` in `cmd/muster`, and [the journal](stopping-voters.md).
 - A voter could be moved so that one zone held three of its group, with no warning. The runbook's move raced with `up`, and a host without `routes.pub` restarted its voters for ever. Found by an outside trial; `TestAMoveByHandThatGivesAZoneThreeVoters`, `TestMovingAVoterAsTheRunbookSays` and `TestUpWaitsForAMissingFile` in `cmd/muster`.
 - A planned shrink paged for a day, a lost zone paged once for each group, and a fleet closed by an interrupted restore raised no alert and said that it was ready. Found by an outside trial; `deploy.TestAPlannedShrinkRaisesNoAlert`, `deploy.TestALostZonePagesOnce`, `deploy.TestAnInterruptedRestorePagesAndIsNotReady`.
 - `user rotate finish` succeeded though `begin` had reached no voter, `user list` succeeded though voters had other users, and `resize --hosts` said "Done" when it had nothing to place. `status` listed a dead group after every dead host, or not at all. Found by an outside trial; `TestAUsersRotationIsNotFinishedBeforeItHasArrived` and `TestAResizeThatAddsNoGroupTakesNoHosts` in `cmd/muster`, and `admin.TestALostZoneIsOneProblemAndADeadGroupComesBeforeIt`.

@@ -47,15 +47,6 @@ so calls that arrived together could all take the last place. It now counts firs
 Four mutants had become harmless through changes to the code, and each would have failed CI. Three no longer made the fault that they name, and were brought up to date.
 In the fourth's scenario a restart no longer had to wait, so it now starts on an earlier copy of its directory. `go test` checks only that a mutant still applies, so run them after changing the voter.
 
-## Running CI's steps side by side
-
-Most of CI's time was waiting. The longest drill runs its scenes in turn, and so do the simulator's slowest tests under the race detector. Splitting the drills
-by scene would have put dozens more fleets on the machine at once. Instead the drills and the shipped files now run beside everything else, and the steps that keep every core busy run
-under `nice`. The hostile clients still run alone, and with fewer than 16 cores so does every step. No test was dropped. The compiler's settings for a mutant went from 6.7 s of processor time to 4.1, measured once.
-
-Before that, every step was run at a load average of 200 to 500 on 32 cores. That found two bugs, which [the list](bugs.md) has: a command gave up if it looked at a group between two leaders,
-and the routing map lost the proof of a move that it remembered. The second had a test, which had passed only because a quiet machine finished it before the route had spread.
-
 ## What is left
 
 - `TestStockClientsSeeOnlyRedirectsInAResize` can fail with rueidis if leadership goes to another voter and comes back. The first voter then closes a connection that it had redirected,

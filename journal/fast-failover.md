@@ -1,13 +1,12 @@
-# Replacing a frozen or slow leader
+# Replacing a frozen leader
 
 The adaptive wait and the promise of a message every 36 ms that this entry describes were later [replaced by a constant](timers.md).
 
 ## The problem
 
-A leader that froze cost its group about 500 ms, and one machine with 20 ms of delay took the whole fleet's p99 to 60 ms for as long as it
-lasted, because the groups that it led never left it. The aim was 100 to 200 ms for the first, and ten seconds for the second.
+A leader that froze cost its group about 500 ms, and the aim was 100 to 200 ms.
 
-## A frozen leader: two designs
+## Two designs
 
 | design | commit |
 |---|---|
@@ -38,19 +37,3 @@ On a starved machine that was not enough: see [starved-leaders.md](starved-leade
   showed the followers a silence of a heartbeat or more, they lengthened their wait, and the next real failover took over 100 ms in the simulator. It is back.
 - **A client could cause an election.** A transaction with a 16 MiB reply kept a leader on a crowded machine silent for over 70 ms, and the hostile
   fuzzer failed. A leader now stops calling itself busy before it runs a heavy request. Such a client can therefore slow its group's failover to the old 450 ms.
-
-## A slow leader
-
-A leader knows that its rounds are slow, but not whose fault that is, since followers never speak to each other. Two ways to find out were considered,
-and only the second was built.
-
-- *Hand over and see.* Where every machine is slow, as between distant zones or in an overload, leadership would go round all five.
-- **Measure.** For one second all five ping each other, and the leader estimates what a round would cost under each. It needs a margin of three times and 5 ms.
-
-**One comparison was not enough.** On a starved machine any process can have one bad second, and two tests of real processes failed because their leader
-handed over. A leader must now lose twice in a row, which adds about 1.3 s. The runs on several machines predate that.
-
-The plan was to record a slow leader in the log. It is kept in the other members' memory instead. A new kind of roster change could not have been
-applied by the previous build, and the record is not needed for long: leadership never returns to a voter without the same measurement, so forgetting costs a second of pings.
-
-[The runs on several machines](runs/scale-plain-load.md) have the figures for slow machines.

@@ -1,4 +1,4 @@
-# The Go client
+# The Go client has connections of its own
 
 ## The problem
 
@@ -47,57 +47,7 @@ That rule has since been [replaced](client-delay.md).
 At 400 groups what remains is largely a system call and a TLS record for each command and reply: system calls alone were 23% of a profile (*busy*),
 and even the driver takes 22 µs there. Only a longer pause would share them out, and the 15 ms cannot spare it.
 
-## What went wrong: the collector
-
-The first version collapsed at 200,000 a second, with 45% of the calls failing, although it cost 14 µs at 100,000. I blamed
-lock contention and a shared context, and removing those gained little. `GODEBUG=gctrace=1` showed the cause:
-
-- In a collection every goroutine that allocates is made to help with it. With a thousand callers that is all of them, so the process
-  in effect stops until the marking is done, and marking includes every goroutine's stack.
-- An open loop starts a goroutine for each call that falls due meanwhile. Successive collections took 7, 29, 74 and 192 ms, as the stacks grew from 2 to 195 MB.
-
-So `muster bench` uses a bounded pool of callers, as an application should (cfb51f5; before it, da19f59 and 81c2336 had a pool that grew).
-It is still an open loop: a call that finds no caller waits, and is timed from when it was due. It also holds 256 MiB of untouched heap, since
-with a 10 MB heap it collected eight times a second. Both are flags. **A program that starts a goroutine for every request, without bound,
-will not reach these figures**: with the growing pool and no ballast, the runs at 200,000 on one group all failed calls.
-
-The same overload exposed a second loop. Replies lay unread, so every group looked late, and TLS handshakes with followers took 25% of the CPU.
-The watchdog now counts its own rounds instead of time, and each round queues behind the readers (da19f59).
-
-## How much to queue
-
-| one group, offered 400,000/s (*busy*, one run of 3 s) | answered in each second |
-|---|---|
-| at most 32,768 calls in progress | 150,000 to 168,000 |
-| at most 4,096 | 253,000 to 281,000; but at 200,000/s every short stall failed some calls |
-
-A failover needs a deep queue, and an overload a short one. So the bound drops to an eighth once a queue has stood for half a second
-while being served (0c7e3f9). Offered 400,000 a second by 16,384 callers, it answered 219,000, 234,000 and 231,000. Back at 200,000 it failed
-866, 2,387 and 298 more calls in the next 4 s, and did not hold 15 ms within them. With 131,072 callers the generator itself used up
-the four cores, and only 83,000 were answered (*busy*).
-
-Calls were first weighed by their bytes too. Sixteen writers of 1 MiB would then have counted as an overload, so that went: the client's copy
-of a command is about the size of what its caller already holds.
-
-## Finding a new leader
-
-A late call makes the client ask one follower `SESSION.LEADER … UNLESS … WAIT`, which the follower answers when it learns of another leader.
-The driver polled all five voters every 10 ms. In six failovers (*busy*) the client turned to the new leader 1 to 3 ms after its election, and
-had a TLS connection to it 2 to 7 ms later. In the 18 on the quiet machine, the first write was answered 6 to 20 ms after the election, which
-includes the new leader's first commits. The rest of a gap is the election.
-
-What had to be avoided:
-
-- **Relaying writes through the follower.** It could freeze, and deliver one after its ID had been forgotten. For the same reason a connection is reset
-  and not just closed, so that the kernel drops what it has not sent, and no attempt stays in flight beyond the window for IDs.
-- **Two copies of a call in flight.** "Not applied" from one would say nothing of the other. The old connection is reset first, and its calls count as unknown.
-  After `MOVED` it is drained instead, which keeps their outcomes certain.
-- **A follower that failed with its leader**, as in a zone's outage. It must answer a plain question within 30 ms, or a second one is tried.
-- **A follower that is behind.** A working connection is given up only for a later term.
-- **Parking the question at another group's voter**, which hears only by gossip. Those are asked only where the followers are.
-
-`group.connect` is the one place where the client begins to use a connection for a group.
-`target.TestErrorsStayTrueWhileLeadersAreCutOff` runs the oracle against the client's errors, with deadlines shorter than a failover.
+[How many calls may queue](client-queue.md) and [how it finds a new leader](client-failover.md) have their own entries.
 
 ## Missed, and not tried
 

@@ -30,7 +30,7 @@ A profile at 135 s showed why: Go's map of replies was a fifth of a follower's t
 
 | option | |
 |---|---|
-| snapshot more often | Tried before ([rounds.md](rounds.md)): a smaller footprint, and more bytes. With a full window, twice the log's |
+| snapshot more often | Tried before ([snapshot-interval.md](snapshot-interval.md)): a smaller footprint, and more bytes. With a full window, twice the log's |
 | keep the log for 125 s, and no replies | 4.5 GB a voter. Not built |
 | smaller replies | Varints might give 30 bytes for 48. It moves the limit and does not remove it. Not built |
 | a file of new replies with each snapshot | As many files as snapshots, of any size, so spares would not fit. Not built |
@@ -44,7 +44,7 @@ the gain is a footprint that is reused after seconds, and snapshots of 23 MB whe
 
 ## In memory
 
-An index of our own had been [tried and removed](sessions.md#cache-misses), since walking its chains missed the cache as often as the map did. What the map
+An index of our own had been [tried and removed](cache-misses.md), since walking its chains missed the cache as often as the map did. What the map
 costs is three things: a directory and then a group for each look-up, behind branches that keep misses from overlapping; another such walk to delete; and
 rehashing in waves, since its tables all fill together.
 

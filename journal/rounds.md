@@ -63,20 +63,6 @@ send while a round is in flight. After twelve rounds without an overlap the pace
   the three machines that serve everything meanwhile; that was not shown.
 - **`replace` of a busy leader** missed its 100 ms. The retired process rereads its directory before it redirects its clients, which looked like the cause. Making it
   redirect for 100 ms first showed no gain on a busy machine at 80,000 a second (46 to 224 ms in ten tries, against 54 to 131), and little with 250,000 sessions (79 to 145, against 82 to 245),
-  so it was not kept then. The cause is in [failover.md](failover.md).
+  so it was not kept then. The cause is in [catch-up.md](catch-up.md).
 - **Smaller late batches** (`Lag` of 12 ms) gave 14.1 ms for eight groups at 450,000 a second, against 15.4 and 21.6; a pace of 2 ms gave 16.0. Those
   are single 20 s runs, and the spread between two equal ones is larger than either difference. Neither was kept.
-
-## How often to write a snapshot
-
-At the peak of one machine the disk is the limit, and snapshots are a quarter of what it writes, so taking fewer looked like free bandwidth.
-Eight groups at 450,000 a second on a 32-vCPU EPYC, one 20 s run each:
-
-| the log grows to this many times the snapshot | 1 (or 64 MiB) | **3** | 8 | never |
-|---|---|---|---|---|
-| written, GB | 29.0 | 25.6 | 21.7 | 21.0 |
-| write p99, ms | 21.1 | 15.4, 21.6 | 5,079 | 2,900 |
-
-With few snapshots the first eight or ten seconds were the best of all, at 11 to 14 ms, and then the disk all but stopped. No file is
-reused until a snapshot frees it, and this virtual disk takes only some 12 to 14 GB of fresh blocks at that speed. The footprint matters more than the bytes.
-Fewer groups helped more than any setting: four held 450,000 at 11.6 ms on 5.6 cores, where eight took 8.4. [replies.md](replies.md) and [peak.md](peak.md) take this further.

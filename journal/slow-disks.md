@@ -1,12 +1,10 @@
-# Slow and full disks
+# No timeout has a ceiling, since a disk may be slow
 
 ## The problem
-An outside trial found three ways in which a poor disk became a permanent failure.
+An outside trial found two ways in which a slow disk became a permanent failure. A third was [a full disk](full-disks.md).
 
 - A log that took 17 s to read kept a restarted group down, even through `recover`. At 21 s, one voter never rejoined.
   Timeouts doubled, but only up to a ceiling.
-- A voter with less free space than its snapshot failed to join, and wrote its memory to disk in case its log was lost.
-  The log was intact. Whatever the operator freed went on that copy, so the next attempt failed in the same way.
 - A learner whose disk hung still answered heartbeats. It was never abandoned, and nobody else could have the slot.
 
 The simulator had missed them because its disks were slow or full for at most three seconds, and it mended them before it demanded recovery.
@@ -47,12 +45,6 @@ A pause inflates a reported time. So the figure is replaced by the slot's next o
 
 The voter had no clock, and learned the time only with its next input. A timer that it set after a long read had run out already: a slow founder gave up
 sending its founding at once. We first corrected each such timer afterwards, and missed some. It now reads a clock around each call that blocks.
-
-## A full disk
-We considered asking the file system for its free space, but the size of a snapshot is known only by writing it, and quotas differ. So the copy of memory is
-still written, as a trial. If the directory turns out to hold all that was acknowledged, the copy is deleted again, and the voter claims with room for one.
-It then joins from the leader's snapshot, since copying its own stale log first would take twice the room. In the trial's reproduction, with a 20 MB snapshot,
-the voter now rejoins after the first 26 MB is freed.
 
 ## A learner that stores nothing
 Abandoning every learner that makes no progress would punish a large snapshot or a slow disk for nothing. So that happens only while another process asks

@@ -40,7 +40,7 @@ Each of these has a mutant in `tools/mutants` that puts a constant in its place,
 | rule | with a constant |
 |---|---|
 | timeouts grow with this process's syncs, and with what the other says of its disk | a voter whose log takes two minutes to read does not rejoin in time |
-| a leader compares the voters when its rounds are late | a leader on a slow machine stays; [that took a fleet's p99 to 60 ms](fast-failover.md) |
+| a leader compares the voters when its rounds are late | a leader on a slow machine stays; [that took a fleet's p99 to 60 ms](slow-leaders.md) |
 
 ## Asking does not schedule
 `due(t)` used to set the next wake-up as a side effect, so a call that `&&` skipped was a lost timer. Now questions are pure, and one function sets the next turn (b21eeea).

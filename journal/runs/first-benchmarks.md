@@ -108,7 +108,7 @@ A log grows to three or four times its sessions before a snapshot, so a voter wi
   | another EPYC, whose host withheld 282, 47 and 5 | 15.6, **8.5, 8.9** | 50.7, **13.8, 10.6**; none failed | |
 
   The skeleton also held 720,000 in one short trial of three, and 75% of that is 540,000. The whole 850,000 would need fewer than five copies on that disk, which [was weighed and refused](../peak.md#what-would-carry-the-whole-850000).
-- **A restart at 90,000** has 3.3 million replies to load and copy, and then a log to catch up with ([journal](../failover.md#a-restart-under-load)).
+- **A restart at 90,000** has 3.3 million replies to load and copy, and then a log to catch up with ([journal](../catch-up.md#how-large-a-ration)).
   On the Xeon, busy with other work, all five took 5.5 to 6.6 s, which misses too.
 - **Single stalls** set the p99.9 of the worse `tails` run, and two `hot` runs lagged for their first 3 or 4 s. The disk and the host's first touch of memory are suspects; neither is shown.
 - **On a crowded host the lead over etcd shrinks.** `tools/compare.sh --duration 5s` on the Xeon, beside the test suite and just after its disk had failed the skeleton, found 9,500 for etcd, 8,700 for Redis

@@ -6,7 +6,7 @@ import (
 )
 
 // Moves share the machines with the fleet's clients, so they are small and evenly spaced.
-// journal/resize.md has the measurements behind these values.
+// journal/resize-pace.md has the measurements behind these values.
 const (
 	// orderBytes is about how much one order moves, unless a single hash slot holds more. Its hash slots
 	// are frozen until all of it has arrived, and the target's other writes queue behind it.

@@ -17,7 +17,7 @@ import (
 
 // Each group signs its route with a key of its own, and every voter has the list
 // of their public halves. Certificates would need no list, but would have to
-// travel with the routes: see journal/routing.md.
+// travel with the routes: see journal/signed-routes.md.
 
 // routeKeysFile is beside fleet.toml, since it too grows with the fleet and is no secret.
 const routeKeysFile = "routes.pub"

@@ -1,10 +1,9 @@
-# Catching up and handing over, unnoticed
+# A leader rations what it sends to a voter that is behind
 
-**Chosen:** a busy leader rations what it sends to a voter that is behind. A leader that is being replaced first brings its heir
-level. Entries that every member has stored are forgotten after 1 MiB.
+**Chosen:** a busy leader sends old entries and snapshots within a budget of bytes, its *ration*. One that is being replaced waits for its successor to catch up in that way, and only then hands over.
 
 All figures are for one group on a 32-vCPU Xeon virtual machine that was busy with other work, at 90,000 operations a second unless they say
-otherwise. Old and new ran alternately, and every answer was checked. "Before" is 176e424 on disk and for memory, and 57386da on tmpfs.
+otherwise. Old and new ran alternately, and every answer was checked. "Before" is 176e424 on disk, and 57386da on tmpfs.
 
 ## The problem
 
@@ -53,7 +52,7 @@ each, p99 was 7 to 9 ms with 4 MiB, 8 to 9 with 8, and 18 to 35 with 16. It is 8
 
 **The price:** under load a large snapshot takes longer, about a second for each 64 MiB.
 
-## A restart under load
+## How large a ration
 
 `measure ready --trials 5 --rate 90000 --age 130s`, once on each of three 8-vCPU EPYC virtual machines, **misses the 2 s**: a voter is ready after 2.4 to 4.1 s.
 At 45,000 it takes 1.2 to 1.7 s. In a typical restart 0.6 s pass before its Raft node starts, 1.2 s until it has applied its own admission, and 0.5 s until it has applied its seat.
@@ -65,24 +64,7 @@ The guess was the ration. Three other machines ran a build with four times as mu
 | **64 MiB a second** | 2.4–4.1 s | 4.8–5.9 s | 6.1–8.4 ms |
 | 256 | 2.2–2.8 s | 0.7–0.8 s | 6.5–9.7 ms |
 
-The larger ration does bring a frozen follower back seven times as fast, on these quick disks. It stays at 64, since it has not been tried with `replace` or on the slower disk above.
-
-## Memory during a bulk load
-
-`measure memory` loads 22,500 sessions in 0.3 s. A voter then held them twice, once as entries kept for three seconds, and the collector's headroom doubled the entries.
-
-| the most, in MiB | leader | followers |
-|---|---|---|
-| before, three runs of 180 s | 86–90 | 63–71 |
-| forgetting what is everywhere (19398c2) | 63–74 | 45–52 |
-| and headroom only for garbage that lasts (6d39928), three runs of 180 s | **54–57** | 42–48 |
-
-The leader tells the followers what every member has stored, in a field that Raft does not use in an append. While a voter is away that index stands still, so all of
-them keep what it will need. Forgetting at once (19398c2) failed two scenarios, rightly: a torn tail or a fresh backup then cost a whole snapshot. Hence the spare 1 MiB.
-
-The collector now starts with a quarter for headroom, and gets more only after two busy periods. With periods of a second, a step from idle
-to saturation went worse than before in three runs of four. They are now half a second (the leader's most was 53 to 61 MiB in six short runs). Whether that closes the difference
-could not be shown: on that machine, at those rates, equal runs differed a hundredfold.
+[Restarts were later made quicker](restarts.md) in other ways. The larger ration does bring a frozen follower back seven times as fast, on these quick disks. It stays at 64, since it has not been tried with `replace` or on the slower disk above.
 
 ## What went wrong
 
