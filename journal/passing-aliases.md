@@ -44,4 +44,4 @@ An older Go client that gives the first key the alias again gets `ErrRejected`, 
 
 `session.TestAnAliasThatIsPassedOnStaysUniqueAndCanBeFound` takes the steps of two groups in any order, with any token ever issued, and with expiries and
 snapshots in between. After each step a look-up must find exactly the sessions that carry the alias. A simulator scenario moves an heir to another group,
-and six mutants (`tools/mutants/aliases.go`) each break one rule. The simulator's random runs send no transactions, and so pass no aliases.
+and six mutants (`tools/mutants/aliases.go`) each break one rule. In the simulator's random runs a rival passes its alias on and back, or lets an heir expire, while another client looks it up.

@@ -51,6 +51,7 @@ func Random(w *World) {
 	w.referee.promises = map[uint64]int{}
 	w.AddHolders(pick(w.rng, 0, 1, 2, 5, 5))
 	w.Form()
+	w.clients.passAliases = true
 	w.StartLoad(pick(w.rng, 100*ms, 300*ms, second))
 	if w.rng.chance(0.01) {
 		w.addBallast()

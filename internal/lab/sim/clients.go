@@ -38,8 +38,10 @@ type clients struct {
 	open    int
 	counter counter
 	feed    feed
-	// carrier is the session that is known to carry the alias, if any.
-	carrier []byte
+	// carrier is the rival that is known to carry the alias, or whose heir is. releases counts its changes to nil.
+	carrier     []byte
+	releases    int
+	passAliases bool
 }
 
 // A Reply is a result or a refusal. A lost connection is a refusal of kind Unknown.
@@ -63,6 +65,9 @@ func (w *World) StartLoad(think time.Duration) {
 		w.rival(key)
 	}
 	w.sweep()
+	if w.clients.passAliases {
+		w.watchAlias()
+	}
 	if w.fleet == nil {
 		w.consume()
 	}

@@ -24,6 +24,7 @@ func RandomMoves(w *World) {
 		adversaries, w.referee.promises = append(adversaries, m), map[uint64]int{}
 	}
 	f.FormAll()
+	f.clients.passAliases = true
 	f.StartLoad(pick(f.rng, 100*ms, 300*ms))
 	f.operating = true
 	for range 1 + f.rng.IntN(3) {
