@@ -44,6 +44,8 @@ in one network namespace, with TLS and passwords, and three to five groups. In a
 | a host died during a restore | The same `--confirm` line finished it |
 | a power cut, after which one host never returned; three hosts lost at once | `host remove --gone` was enough for the first. The second needed `recover` too |
 | a shrink, the removal of a host that the retired groups had used, and a regrowth | The groups came back on other hosts |
+| two operators changed one setting while each reached only some hosts | `apply --keep theirs` merged them |
+| a move with UDP blocked; a shrink with an absent consumer | Each named its obstacle, and finished once that was removed |
 | a folder from before a resize | `backup` and `restore` refused, and asked for a `pull` |
 | five empty disks, and `form` from a rebuilt folder | It refused, and the real disks then brought every key back |
 | an upgrade from 2d2e0b2 stopped at three hosts of seven, with `apply`, a dead host and a rollback | It served throughout. `host remove` refused until the others were upgraded, which no page had said |
@@ -55,7 +57,7 @@ No key was lost but those that a confirmed plan of `recover` had said would be, 
 - A full group was called healthy, with no remark. `verify` could not open the file that the page on backups had just written. Voters of the old build were said to need a password.
 - The runbook had the operator hand a slot to a process started by hand, and stop the original, which `muster up` at once restarts. It also led to `host remove --gone` without saying that the host's disk might be the one that a latched group needs.
 
-Not replayed: systemd, containers, Kubernetes, the pages for Kamailio, rtpengine, FreeRADIUS and Redis's libraries, a move that is `held`, `draining` or frozen for long, and a split between two operators. Tests run those, except Kubernetes itself.
+Not replayed: systemd, containers, Kubernetes, the pages for Kamailio, rtpengine, FreeRADIUS and Redis's libraries, a move that stays frozen, and a rollback of both groups of a move. Tests run those, except Kubernetes itself.
 
 ## Left as it is
 
