@@ -12,11 +12,19 @@ One file for each key decision: the problem, the options with their numbers, the
 | [marks](marks.md) | how a group notices that its disks have been replaced with older copies |
 | [holders](holders.md) | choosing the holders of marks so that any two layouts share one |
 | [positions](positions.md) | how a client learns of a lost write after its hash slot has moved |
+| [upgrades](upgrades.md) | feature levels, by which neighbouring builds share a group |
+
+| failovers and restarts | |
+|---|---|
+| [fast-failover](fast-failover.md) | replacing a frozen leader quickly |
+| [slow-leaders](slow-leaders.md) | replacing a slow leader, by measurement |
+| [starved-leaders](starved-leaders.md) | why starved machines held needless elections, the wait that grows with a leader's lateness, and what a deposed leader answers |
+| [timers](timers.md) | which adaptive timeouts beat a constant, and which were deleted |
+| [dead-learners](dead-learners.md) | how soon a leader gives up on a joining voter that has been killed |
+| [catch-up](catch-up.md) | why `replace` stalled, and how a voter catches up unnoticed |
+| [restarts](restarts.md) | where the time of a restart goes |
 | [slow-disks](slow-disks.md) | why no timeout has a ceiling |
 | [full-disks](full-disks.md) | how a voter on a full disk rejoins |
-| [dead-learners](dead-learners.md) | how soon a leader gives up on a joining voter that has been killed |
-| [timers](timers.md) | which adaptive timeouts beat a constant, and which were deleted |
-| [upgrades](upgrades.md) | feature levels, by which neighbouring builds share a group |
 
 | moves and backups | |
 |---|---|
@@ -47,12 +55,15 @@ One file for each key decision: the problem, the options with their numbers, the
 | [reply-ids](reply-ids.md) | why replies are found by SHA-256, and how a serving group changes its hash |
 | [hashes-and-lists](hashes-and-lists.md) | each as one value, what a command on a large one costs, and what old builds make of them |
 
-| clients | |
+| Redis's protocol and programs | |
 |---|---|
 | [client-protocol](client-protocol.md) | why Redis Cluster, and what stock clients really do |
 | [real-redis](real-redis.md) | checking the plain commands against a real Redis |
 | [stock-clients](stock-clients.md) | a failover as go-redis, redis-py, ioredis and node-redis see it |
 | [proxy](proxy.md) | one address for programs that do not speak Redis Cluster, and what it may tell them |
+
+| the Go client | |
+|---|---|
 | [go-client](go-client.md) | why the client has its own connections, and reads and writes them in turns |
 | [client-queue](client-queue.md) | the garbage collector in an overload, and how many calls may wait |
 | [client-failover](client-failover.md) | finding a new leader without polling |
@@ -75,26 +86,40 @@ One file for each key decision: the problem, the options with their numbers, the
 | [forgetting-entries](forgetting-entries.md) | why a bulk load was held in memory twice |
 | [peer-links](peer-links.md) | links that know which copy is speaking |
 | [routing](routing.md) | telling 2,000 voters who leads 400 groups |
-| [signed-routes](signed-routes.md) | why each group signs its route, and how checking them was made cheaper |
-| [floods](floods.md) | limiting handshakes that never authenticate |
-| [unread-replies](unread-replies.md) | what a voter does with a client that never reads |
+
+| overload and abuse | |
+|---|---|
 | [overload](overload.md) | keeping goodput at five times the peak |
 | [fairness](fairness.md) | what a command weighs, who goes next, and why overload no longer refuses part of a pipeline |
 | [accounts](accounts.md) | charging a user, and not only a connection, for memory, connections and time |
+| [unread-replies](unread-replies.md) | what a voter does with a client that never reads |
+| [floods](floods.md) | limiting handshakes that never authenticate |
 
-| operating | |
+| users and keys | |
+|---|---|
+| [users](users.md) | limits that cover aliases, listings and events, and voters that hold no password |
+| [credential-files](credential-files.md) | how a running voter takes up a new certificate or password |
+| [signed-routes](signed-routes.md) | why each group signs its route, and how checking them was made cheaper |
+| [removed-hosts](removed-hosts.md) | making the keys of a removed host useless |
+| [stolen-keys](stolen-keys.md) | what a thief of each key could keep after the owner had followed the runbook, and what wrong clocks and bad bundles did |
+
+| hosts and their files | |
 |---|---|
 | [placement](placement.md) | why addresses are written out, and how leaders are balanced by choosing slots |
 | [bundle](bundle.md) | how the fleet's files spread, and why no old, forged or stolen one does lasting harm |
-| [credential-files](credential-files.md) | how a running voter takes up a new certificate or password |
-| [operators-trial](operators-trial.md) | what tripped a newcomer who ran nine hosts from the documents, making mistakes on purpose |
-| [stolen-keys](stolen-keys.md) | what a thief of each key could keep after the owner had followed the runbook, and what wrong clocks and bad bundles did |
-| [relocation](relocation.md) | moving voters between hosts, what a removed host knows, and rolling restarts |
+| [operators-trial](operators-trial.md) | what tripped two newcomers who ran fleets from the documents, making mistakes on purpose |
+| [relocation](relocation.md) | moving voters between hosts, with no record but the file and the rosters |
+| [rolling-restarts](rolling-restarts.md) | restarting and upgrading hosts in turn, without `ssh` |
 | [stopping-voters](stopping-voters.md) | when `up` may stop a voter that `fleet.toml` leaves out |
-| [users](users.md) | limits that cover aliases, listings and events, and voters that hold no password |
+
+| monitoring | |
+|---|---|
 | [health](health.md) | what `status` calls healthy |
 | [alerts](alerts.md) | what pages, and how a dead group is told from a retired one |
 | [fleet-page](fleet-page.md) | machines, percentiles over a range and events, with nothing kept in the voters |
+
+| Kubernetes | |
+|---|---|
 | [pods](pods.md) | why voters use the host's network on Kubernetes, and how that is tested without Kubernetes |
 | [statefulsets](statefulsets.md) | why each voter has a StatefulSet of its own |
 | [manifest-rollouts](manifest-rollouts.md) | no three pods in a zone, scheduled backups, and upgrades in waves |
@@ -111,11 +136,6 @@ One file for each key decision: the problem, the options with their numbers, the
 | [snapshot-interval](snapshot-interval.md) | why fewer snapshots made the disk slower |
 | [large-values](large-values.md) | why 4 KiB values seemed slow, and how fast a checkpoint is written |
 | [idle-groups](idle-groups.md) | why an idle group commits its clock only every ten seconds |
-| [restarts](restarts.md) | where the time of a restart goes |
-| [catch-up](catch-up.md) | why `replace` stalled, and how a voter catches up unnoticed |
-| [fast-failover](fast-failover.md) | replacing a frozen leader quickly |
-| [slow-leaders](slow-leaders.md) | replacing a slow leader, by measurement |
-| [starved-leaders](starved-leaders.md) | why starved machines held needless elections, the wait that grows with a leader's lateness, and what a deposed leader answers |
 | [fleet-latency](fleet-latency.md) | what the whole fleet's p99 and CPU are made of, and which changes to rounds, packets and the client helped |
 
 | the code | |

@@ -25,6 +25,8 @@ The old voter serves until the new one has caught up. The group then has four vo
 **A dead slot in a group with no leader** cannot be handed over. It gets its new home all the same, and the process there stops standing by, since that is what a roll call or a `recover` needs.
 So a group that has lost three hosts is mended by the same command, with a `recover` in the middle.
 
+[Revoking a removed host's keys](removed-hosts.md) and [rolling restarts](rolling-restarts.md) have entries of their own.
+
 ## The plan
 
 The planner is a pure function in `fleet/relocate.go`. It first spreads any crowded group, and then takes the move that most evens out the preferred leaders, or failing that the voters, until none is left.
@@ -41,36 +43,6 @@ These were compared by reasoning, and only the greedy plan was built. It has one
 
 A slot's marks stay on the old disk, and holders are chosen by host, so a round can both empty some holders and choose others. An idle group repeats its mark only every ten seconds, and a small fleet's rounds take less.
 So a leader now offers a mark whenever the layout changes, each voter's status lists the groups whose marks it holds, and a round begins only when every holder has one. `--gone` does not wait for that, since a fifth voter matters more.
-
-## What a removed host knows
-
-| secret | what it would allow | what `host remove` does |
-|---|---|---|
-| its own key | reading later bundles | revokes it |
-| its voters' certificates | claiming those slots | revokes them with the key |
-| the keys of its groups | false routes and marks, and releasing alias reservations | renews every group's, since nothing records which groups a host has had |
-| `hints.key` | reading status, and forging alias tokens | renews it |
-| the hashes of passwords | nothing, as passwords are 128 random bits | nothing |
-| the passwords of clients that logged in to it | all that those users may do, if the host was taken over | nothing: only the clients' owners can change them |
-
-Voters used to read the shared keys only when they started, and the first design ended a removal with a rolling restart. But for as long as that takes, half the fleet refuses the other half's routes and marks, and writes
-that add an alias get `ERR`. So voters now follow both keys, and the two halves disagree only while the bundle spreads. Routes and marks are repeated anyway. An alias token is not, so `hints.key` changes in two bundles. The first lists the old key and
-the new one in a file, and for three minutes from that file's arrival a voter accepts the tokens of both. The second puts the new key in use.
-
-New keys void the old marks, so they are renewed only while every group serves and can make new ones.
-
-## Restarts and upgrades
-
-`muster restart` and `muster upgrade` send a signed request to one voter of a host. It signals its `muster up`, which stops the voters and executes whatever binary is installed.
-
-| option | why not |
-|---|---|
-| a loop over `ssh`, as before | the operator needs root on every host, and nothing watches the first one |
-| a counter in the bundle, which `up` follows | a host that was away would restart at a moment that nobody had checked |
-| each voter exits, and `up` starts it again | `up` itself would never be upgraded |
-
-There is no record here either. A voter reports whether another file has taken its binary's place, so `upgrade` skips the hosts that are done. `restart` takes the hosts that have run longest first, so a wrong clock can only change the order.
-The old binary does not try the new one before it stops. If that is broken, one host is down until a good one is installed, which is the fault that every group is placed to survive.
 
 ## On real machines
 
@@ -92,10 +64,6 @@ paused for about that long. We have not found out why. The load ended 11 seconds
 ## What went wrong
 
 A host that had lost its last voter was not in the new file, so nobody offered it that file. It was revoked before it asked for it, and kept its superseded processes running. The command now offers the file at the old addresses too.
-
-The first version of the change of `hints.key` kept the old key only in each voter's memory, and had the voter go on issuing with it for 30 seconds. Every test passed. Then a trial on 15 loopback hosts, under `muster bench`,
-removed hosts and restarted the rest straight afterwards, and 165 creates with aliases were rejected: a voter that has just started knew only the new key. Both keys are now on disk.
-The same trial then had no failed call and no wrong answer among 436,523. It ran on a machine that was busy with other work, so its latencies say nothing.
 
 Waiting for every holder hung the test under systemd. One of its hosts has a name that leads to loopback, and a leader there had never been able to reach the holders on its own host. Nothing had depended on them before.
 
