@@ -76,9 +76,7 @@ func (t *latencyTable) SyncsTooSlowly(slot int) bool { return t[slot][slot] >= l
 // waitsForOwnDisk reports whether a slot's Cost is that of its own syncs, and not of its round trips.
 func (t *latencyTable) waitsForOwnDisk(slot int) bool { return t.Cost(slot) == t[slot][slot] }
 
-// Slower reports whether both slots have reported, and a would be slower than b
-// by a factor and by a margin.
-func (t *latencyTable) Slower(a, b int, factor, margin time.Duration) bool {
-	costA, costB := t.Cost(a), t.Cost(b)
-	return costB != 0 && costA > factor*costB && costA > costB+margin
+// Slower reports whether both slots have reported, and a would be slower than b by more than a margin.
+func (t *latencyTable) Slower(a, b int, margin time.Duration) bool {
+	return t.Cost(b) != 0 && t.Cost(a) > t.Cost(b)+margin
 }

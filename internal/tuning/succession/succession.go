@@ -157,11 +157,22 @@ func (s *Succession) Work() {
 		s.handTo(faster, fmt.Sprintf("a round would take %v, and takes %v here",
 			table.Cost(faster.Slot), table.Cost(s.Me.Slot)))
 	case step != measuringReturn || s.preferred == roster.Incarnation{}:
-	case table.Slower(s.preferred.Slot, s.Me.Slot, 2, s.Timing.Slow/2) || table.SyncsTooSlowly(s.preferred.Slot):
+	case table.Slower(s.preferred.Slot, s.Me.Slot, s.leeway(s.Me.Slot)/2) || table.SyncsTooSlowly(s.preferred.Slot):
 		s.Pinger.avoid(s.preferred)
 	default:
 		s.handTo(s.preferred, "that voter is preferred")
 	}
+}
+
+// leeway is how much slower than a slot another may be, and still lead. Beside a quick voter that is
+// little, since a slow machine delays the clients' packets as much as the rounds. If that voter is slow
+// too, the likely cause is an overload, which would follow leadership.
+func (s *Succession) leeway(slot int) time.Duration {
+	cost := s.Pinger.table.Cost(slot)
+	if cost > 2*s.Timing.Slow {
+		return 2 * cost
+	}
+	return max(cost/2, s.Timing.Slow/3)
 }
 
 // muchFasterVoter returns the most preferred voter to which this leader has lost the last measurement.
@@ -171,7 +182,7 @@ func (s *Succession) muchFasterVoter() (roster.Incarnation, bool) {
 		return roster.Incarnation{}, false
 	}
 	for _, i := range s.group.Healthy(false) {
-		if !s.unreachable(i) && !s.Pinger.avoids(i) && s.Pinger.table.Slower(s.Me.Slot, i.Slot, 3, s.Timing.Slow) {
+		if !s.unreachable(i) && !s.Pinger.avoids(i) && s.Pinger.table.Slower(s.Me.Slot, i.Slot, s.leeway(i.Slot)) {
 			return i, true
 		}
 	}

@@ -91,7 +91,7 @@ func Default() Timing {
 	const ms, s = time.Millisecond, time.Second
 	return Timing{
 		Suspect: 140 * ms, Election: 450 * ms, Heartbeat: 50 * ms, Stagger: 30 * ms, Idle: s,
-		Forgive: 10 * s, Settle: 10 * s, Slow: 5 * ms, Avoid: 3 * time.Minute,
+		Forgive: 10 * s, Settle: 10 * s, Slow: 5 * ms, Avoid: time.Minute,
 		Pace: 4 * ms, Lag: 48 * ms, Hedge: 2 * ms, Hold: s, Round: 3 * s, LogTime: 10 * s, Retention: 3 * s,
 		Poll: 20 * ms, Retry: 100 * ms, Refused: 2 * s, Unanswered: 10 * s,
 		Silent: 500 * ms, SilentForRebuild: 3 * s, Learner: 10 * s,

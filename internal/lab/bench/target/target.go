@@ -107,7 +107,8 @@ func (f *Fleet) Close() {
 // so the generator does not see them.
 func (f *Fleet) Summary() string {
 	s := f.Stats()
-	return fmt.Sprintf("client     %d retries, %d calls refused as overloaded, %d changes of leader", s.Retries, s.Overloads, s.LeaderChanges)
+	return fmt.Sprintf("client     %d retries, %d calls refused as overloaded, %d changes of leader, %d dials",
+		s.Retries, s.Overloads, s.LeaderChanges, s.Dials)
 }
 
 // Stats returns the sum of the clients' counters.
@@ -117,6 +118,7 @@ func (f *Fleet) Stats() (sum client.Stats) {
 		sum.Retries += s.Retries
 		sum.Overloads += s.Overloads
 		sum.LeaderChanges += s.LeaderChanges
+		sum.Dials += s.Dials
 	}
 	return sum
 }
