@@ -12,7 +12,7 @@
 // [Store.GetMany] and a [Batch] read and write many at once, and [Client.Placements] says which group each is in.
 //
 // Everything else is safe for concurrent use, and one Client is enough for a process:
-// the calls of all its goroutines share one connection to each group, and a spare. The client
+// the calls of all its goroutines share one connection to each group. The client
 // bounds the calls that it holds ([Options.MaxCalls]). For metrics, traces and
 // logs see [Options.Hook] and [Options.Logger]. For tests, package clienttest starts a fleet.
 package client
@@ -21,7 +21,7 @@ package client
 // and which voter it goes to) and conn.go (the connection). watchdog.go notices
 // that calls are late, search.go then finds the new leader, and outage.go slows that down if there is none.
 // detour.go goes through a follower to a leader that is out of reach.
-// spare.go keeps a connection ready for that. layout.go follows moves of hash slots.
+// spare.go keeps connections ready for that. layout.go follows moves of hash slots.
 // position.go finds lost writes, and loss.go reports them.
 
 import (

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"slices"
 	"unique"
 
 	"example.com/muster/internal/store/keyspace"
@@ -26,12 +27,12 @@ func (c *Client) FindLoss(key string) {
 	c.groupOf([]byte(key)).lose(hashSlot, w, unique.Make("another continuity"), "lost")
 }
 
-// Spare returns the voter to which the group of this key has a spare connection, if any.
-func (c *Client) Spare(key string) string {
+// Spares returns how many spare connections the group of this key has.
+func (c *Client) Spares(key string) int {
 	g := c.groupOf([]byte(key))
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return g.spareAddr()
+	return len(g.route.followers()) - len(slices.DeleteFunc(g.route.followers(), g.hasSpare))
 }
 
 // Reload fetches the map as if the leader of this key's group had shown it to be out of date.

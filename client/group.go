@@ -46,7 +46,7 @@ type group struct {
 	lateness  lateness    // watchdog.go
 	outage    outage      // outage.go
 	searching bool        // search.go
-	spare     spare       // spare.go
+	spares    spares      // spare.go
 	detour    detourState // detour.go
 	audit     audit       // position.go
 }
@@ -56,7 +56,7 @@ func newGroup(c *Client, number int, voters []string) *group {
 		client: c, number: number, route: route{leader: voters[0], members: voters},
 		wake: make(chan struct{}, 1), changed: make(chan struct{}), audit: audit{turn: make(chan struct{}, 1)},
 	}
-	g.spare = spare{asked: map[string]chan struct{}{}, tendedAt: clock() - tendEvery*3/4}
+	g.spares = spares{idle: map[string]*socket{}, asked: map[string]chan struct{}{}, tendedAt: clock() - tendEvery*3/4}
 	g.lastLeader.Store(&voters[0])
 	g.anchor.Store(new(string))
 	return g
@@ -195,7 +195,7 @@ func (g *group) awaitCalls() bool {
 	return false
 }
 
-// connect gives c the spare connection, if that is to the right voter and still works, or else a new one.
+// connect gives c the spare connection to its voter, if there is one that still works, or else a new one.
 func (g *group) connect(c *conn) error {
 	if c.follower == "" {
 		if s := g.promoteSpare(c.ctx, c.addr); s != nil {
@@ -277,7 +277,7 @@ func (g *group) close() {
 	defer g.mu.Unlock()
 	g.closed = true
 	g.queue.fail(ErrClosed)
-	g.dropSpare()
+	g.dropSpares(nil)
 	g.listeners.askAgain()
 }
 
@@ -298,7 +298,7 @@ func (g *group) turnTo(addr string) {
 // served notes that the voter in use has decided a call.
 func (g *group) served() {
 	g.failed, g.redial = nil, 0
-	g.spare.calls++
+	g.spares.calls++
 	g.endOutage()
 	g.lateness.forgive()
 }

@@ -82,7 +82,7 @@ type progress struct {
 // search keeps one live voter holding the question, for as long as the group is late.
 // In a long outage that stays the same one, and others are tried beside it at the pace of outage.go.
 func (g *group) search() {
-	began, turn := clock(), rand.N(1<<16)
+	began, turn := clock(), 0
 	inquiries, news := map[string]inquiry{}, make(chan progress)
 	var lastBegun time.Duration
 	begin := func(addr string) {
@@ -95,7 +95,7 @@ func (g *group) search() {
 			wanted = wanted && state != listening && (state != calling || !recent)
 		}
 		g.mu.Lock()
-		late, spare := g.lateness.late() && g.share.calls.Load() > 0 && !g.closed, g.spareAddr()
+		late, spare := g.lateness.late() && g.share.calls.Load() > 0 && !g.closed, g.sparedFollower()
 		switch {
 		case !late && len(inquiries) == 0:
 			g.searching = false
@@ -103,10 +103,12 @@ func (g *group) search() {
 			return
 		case !late || len(inquiries) >= maxAsking:
 		case wanted && (first || g.outage.long()) && spare != "" && inquiries[spare] == over:
+			turn++
 			begin(spare) // which takes no dial
 		case (wanted || g.outage.long() && clock()-g.outage.search.at >= questionWait) && g.dialDue(g.outage.search):
+			addr := g.whomToAsk(turn)
 			turn++
-			if addr := g.whomToAsk(first, turn); inquiries[addr] == over && (addr == spare || g.mayDialToAsk()) {
+			if inquiries[addr] == over && (g.hasSpare(addr) || g.mayDialToAsk()) {
 				g.outage.search = newDial()
 				begin(addr)
 			}
@@ -130,13 +132,10 @@ func (g *group) mayDialToAsk() bool {
 	return g.failed != nil || g.outage.long() || g.client.optionalDials.spend(0)
 }
 
-// whomToAsk begins with the follower that is next in line, goes round the others, and then picks a voter from
-// elsewhere in the fleet, which knows where the group is even if all its voters have moved. g.mu must be held.
-func (g *group) whomToAsk(first bool, turn int) string {
+// whomToAsk goes round the followers, and then picks a voter from elsewhere in the fleet,
+// which knows where the group is even if all its voters have moved. g.mu must be held.
+func (g *group) whomToAsk(turn int) string {
 	followers := g.route.followers()
-	if first && len(followers) > 0 {
-		return followers[0]
-	}
 	turn %= len(followers) + 1
 	if turn < len(followers) {
 		return followers[turn]
@@ -166,12 +165,12 @@ func (g *group) ask(addr string, listening func()) bool {
 	defer cancel()
 	over := make(chan struct{})
 	g.mu.Lock()
-	g.spare.asked[addr] = over
+	g.spares.asked[addr] = over
 	g.mu.Unlock()
 	defer func() {
 		g.mu.Lock()
 		defer g.mu.Unlock()
-		delete(g.spare.asked, addr)
+		delete(g.spares.asked, addr)
 		close(over)
 	}()
 	s, err := g.socketTo(ctx, addr)
@@ -186,7 +185,7 @@ func (g *group) ask(addr string, listening func()) bool {
 			g.mu.Lock()
 			defer g.mu.Unlock()
 			if addr == r.leader && !g.connected() {
-				g.keepSpare(s, r) // the calls are waiting for just this
+				g.keepSpare(s) // the calls are waiting for just this
 			} else {
 				s.Close()
 			}
@@ -208,7 +207,7 @@ func (g *group) ask(addr string, listening func()) bool {
 	g.outage.misses = 0
 	g.lateness.stillFollowed = news == agrees && g.lateness.late()
 	g.lateness.witness = addr
-	g.keepSpare(s, r)
+	g.keepSpare(s)
 	return news != outdated
 }
 

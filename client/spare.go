@@ -9,14 +9,13 @@ import (
 	"example.com/muster/client/internal/coalesce"
 )
 
-// A group that is in steady use has a spare connection, to the voter that is next in line to lead. It carries
-// nothing until calls are late. It then carries the question who leads (search.go), and if that voter has
-// won, the calls. So a slow moment or a failover takes no handshake, however many clients there are.
+// A group that is in steady use has a spare connection to each follower. They carry nothing until calls are late.
+// One then carries the question who leads (search.go), and the winner's carries the calls. So a slow moment, a failover
+// or a handover takes no handshake. A voter does those one at a time, and for 200 clients they outlast the election.
 const (
-	// One group's spare is seen to in each tendGap, and each group's at most once in tendEvery. That is
-	// within the ten seconds for which a preferred voter must be back before leadership returns to it.
+	// At most one spare is opened in each tendGap, and a group's are seen to at most once in tendEvery.
 	tendGap, tendEvery = 50 * time.Millisecond, 4 * time.Second
-	// A group is in steady use if it has served so many calls since its spare was last seen to.
+	// A group is in steady use if it has served so many calls since its spares were last seen to.
 	steadyCalls = 16
 	// handBackWait is how long a new connection waits for a spare that is still holding the question.
 	handBackWait = 20 * time.Millisecond
@@ -26,14 +25,15 @@ const (
 	optionalDialGap, optionalDialBurst = 50 * time.Millisecond, 100
 )
 
-// A spare is a group's part in this. The group's mutex guards it.
-type spare struct {
-	socket *socket // nil if there is none, or it is in use
+// spares are a group's part in this. The group's mutex guards them.
+type spares struct {
+	idle map[string]*socket // by address
 	// asked has a channel for each voter that is being asked, which is closed when that is over.
 	asked map[string]chan struct{}
 
 	calls    int // served since tendedAt
 	tendedAt time.Duration
+	tries    int // to open one, so that a follower that is down does not hold up the others
 }
 
 // A dialBudget is a token bucket, kept as the time at which it will be full.
@@ -55,22 +55,22 @@ func (b *dialBudget) spend(leave int) bool {
 	return true
 }
 
-// takeSpare returns the spare connection if it is to this voter, and otherwise nil.
+// takeSpare returns the spare connection to a voter, or nil.
 func (g *group) takeSpare(addr string) *socket {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if g.spareAddr() != addr {
+	if !g.hasSpare(addr) {
 		return nil
 	}
-	s := g.spare.socket
-	g.spare.socket = nil
+	s := g.spares.idle[addr]
+	delete(g.spares.idle, addr)
 	return s
 }
 
 // promoteSpare is takeSpare for a voter that now leads. That voter is the first to know, so it is about to answer.
 func (g *group) promoteSpare(ctx context.Context, addr string) *socket {
 	g.mu.Lock()
-	over := g.spare.asked[addr]
+	over := g.spares.asked[addr]
 	g.mu.Unlock()
 	if over != nil {
 		select {
@@ -82,45 +82,44 @@ func (g *group) promoteSpare(ctx context.Context, addr string) *socket {
 	return g.takeSpare(addr)
 }
 
-// spareAddr returns the voter to which there is a spare connection, if any. g.mu must be held, as for the next two.
-func (g *group) spareAddr() string {
-	if s := g.spare.socket; s != nil && coalesce.HasEnded(s.raw()) {
-		g.dropSpare()
-	}
-	if g.spare.socket == nil {
-		return ""
-	}
-	return g.spare.socket.addr
-}
-
-func (g *group) dropSpare() {
-	if g.spare.socket != nil {
-		g.spare.socket.Close()
-		g.spare.socket = nil
-	}
-}
-
-// keepSpare keeps the more useful of s and the spare. Its voter has just given the route.
-func (g *group) keepSpare(s *socket, r route) {
-	rank := func(addr string) int {
-		i := slices.Index(r.members, addr)
-		switch {
-		case addr == r.leader && !(g.connected() && g.conn.addr == addr):
-			return -1
-		case addr == r.leader || i < 0:
-			return len(r.members)
-		}
-		return i
-	}
-	if old := g.spareAddr(); g.closed || old != "" && rank(old) < rank(s.addr) {
+// hasSpare reports whether there is an open spare connection to a voter. g.mu must be held, as for the next three.
+func (g *group) hasSpare(addr string) bool {
+	if s := g.spares.idle[addr]; s != nil && coalesce.HasEnded(s.raw()) {
 		s.Close()
-		return
+		delete(g.spares.idle, addr)
 	}
-	g.dropSpare()
-	g.spare.socket = s
+	return g.spares.idle[addr] != nil
 }
 
-// followers returns the voters other than the leader. An up-to-date voter lists them in the order in which they campaign.
+// sparedFollower returns the most preferred follower to which there is a spare connection, if any.
+func (g *group) sparedFollower() string {
+	followers := g.route.followers()
+	if i := slices.IndexFunc(followers, g.hasSpare); i >= 0 {
+		return followers[i]
+	}
+	return ""
+}
+
+// keepSpare keeps s, unless its voter has one.
+func (g *group) keepSpare(s *socket) {
+	if g.closed || g.hasSpare(s.addr) {
+		s.Close()
+	} else {
+		g.spares.idle[s.addr] = s
+	}
+}
+
+// dropSpares closes all but those to some voters.
+func (g *group) dropSpares(except []string) {
+	for addr, s := range g.spares.idle {
+		if !slices.Contains(except, addr) {
+			s.Close()
+			delete(g.spares.idle, addr)
+		}
+	}
+}
+
+// followers returns the voters other than the leader. An up-to-date voter lists them in the order of preference.
 func (r route) followers() []string {
 	return slices.DeleteFunc(slices.Clone(r.members), func(addr string) bool { return addr == r.leader })
 }
@@ -136,51 +135,49 @@ func (c *Client) tendSpares() {
 	}
 }
 
-// tendSpare reports whether the group lacks the spare that it should have, and if so begins to get it.
+// tendSpare reports whether the group lacks a spare that it should have, and if so begins to get it.
 func (g *group) tendSpare() bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	s, now := &g.spare, clock()
+	s, now := &g.spares, clock()
 	if now-s.tendedAt < tendEvery || s.calls < steadyCalls || g.searching || g.closed || !g.connected() {
 		return false
 	}
-	followers, has := g.route.followers(), g.spareAddr()
-	lacks := len(followers) > 0 && has != followers[0]
-	if lacks && !g.client.optionalDials.spend(optionalDialBurst/2) {
-		return true
+	g.dropSpares(g.route.followers())
+	lacking := slices.DeleteFunc(g.route.followers(), g.hasSpare)
+	if len(lacking) == 0 {
+		s.calls, s.tendedAt, s.tries = 0, now, 0
+	} else if g.client.optionalDials.spend(optionalDialBurst / 2) {
+		addr, other := lacking[s.tries%len(lacking)], g.sparedFollower()
+		s.calls, s.tendedAt, s.tries = 0, now, s.tries+1
+		g.client.workers.Go(func() {
+			opened := g.refreshSpare(addr)
+			if !opened && other != "" {
+				g.refreshSpare(other) // which knows if that voter has a new address
+			}
+		})
 	}
-	s.calls, s.tendedAt = 0, now
-	if lacks {
-		g.client.workers.Go(func() { g.openSpare(followers, has) })
-	}
-	return lacks
+	return len(lacking) > 0
 }
 
-// openSpare tries the followers in order. One that is down is not next in line, and one that
-// has the spare already is only asked for the route, in case an earlier one has a new address.
-func (g *group) openSpare(followers []string, has string) {
-	for i, addr := range followers {
-		if i > 0 && addr != has && !g.client.optionalDials.spend(optionalDialBurst/2) {
-			return
-		}
-		ctx, cancel := context.WithTimeout(g.client.ctx, tendEvery)
-		s, err := g.socketTo(ctx, addr)
-		var r route
-		if err == nil {
-			r, err = g.askRoute(ctx, s)
-			if err != nil {
-				s.Close()
-			}
-		}
-		cancel()
-		if err == nil {
-			g.mu.Lock()
-			defer g.mu.Unlock()
-			g.keepSpare(s, r)
-			if r.leader == g.route.leader && !g.route.newerThan(r) {
-				g.route = r
-			}
-			return
-		}
+// refreshSpare asks a follower for the route, keeps the connection, and reports whether that worked.
+func (g *group) refreshSpare(addr string) bool {
+	ctx, cancel := context.WithTimeout(g.client.ctx, tendEvery)
+	defer cancel()
+	s, err := g.socketTo(ctx, addr)
+	if err != nil {
+		return false
 	}
+	r, err := g.askRoute(ctx, s)
+	if err != nil {
+		s.Close()
+		return false
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.keepSpare(s)
+	if r.leader == g.route.leader && !g.route.newerThan(r) {
+		g.route = r
+	}
+	return true
 }

@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"errors"
+	"maps"
 	"net"
 	"slices"
 	"sync"
@@ -27,13 +28,13 @@ func (d *dialLog) dial(ctx context.Context, network, addr string) (net.Conn, err
 	return new(net.Dialer).DialContext(ctx, network, addr)
 }
 
-func (d *dialLog) count(addr string) int {
+func (d *dialLog) counts() map[string]int {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return d.to[addr]
+	return maps.Clone(d.to)
 }
 
-// Each client once made two handshakes in a failover, and the second only after the election.
+// A spare to the preferred follower alone left a queue of handshakes whenever another won.
 func TestAFailoverNeedsNoNewConnectionToTheNewLeader(t *testing.T) {
 	t.Parallel()
 	f := rigtest.New(t, rig.Options{Groups: 1})
@@ -46,19 +47,20 @@ func TestAFailoverNeedsNoNewConnectionToTheNewLeader(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	// On a crowded machine another voter may win, or the spare be given up as silent. So one clean failover is enough.
+	// On a crowded machine a spare may be given up as silent. So one clean failover is enough.
 	f.Await("a failover takes no connection to its winner", func() error {
 		f.AwaitReady(voters...)
-		for c.Spare("absent") == "" {
+		for c.Spares("absent") < len(voters)-1 {
 			read()
 		}
-		old, spare := f.Leader(voters...), c.Spare("absent")
-		before := dials.count(spare)
-		old.Pause()
-		defer old.Resume()
+		leader, before := f.Leader(voters...), dials.counts()
+		others := slices.DeleteFunc(slices.Clone(voters), func(p *rig.Process) bool { return p == leader })
+		for _, p := range []*rig.Process{others[0], leader} { // the follower that is asked first fails too
+			p.Pause()
+			defer p.Resume()
+		}
 		read()
-		winner := f.Leader(slices.DeleteFunc(slices.Clone(voters), func(p *rig.Process) bool { return p == old })...)
-		if winner.Addr() != spare || dials.count(spare) > before {
+		if winner := f.Leader(others[1:]...).Addr(); dials.counts()[winner] > before[winner] {
 			return errors.New("this one did")
 		}
 		return nil

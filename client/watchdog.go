@@ -83,7 +83,7 @@ func (g *group) inspect(expire bool) (down bool) {
 	l, now := &g.lateness, clock()
 	l.waited += watchEvery
 	g.prolongOutage(now)
-	if l.late() && (g.spare.socket == nil || l.waited >= lateWithSpare) {
+	if l.late() && (len(g.spares.idle) == 0 || l.waited >= lateWithSpare) {
 		g.suspect()
 	}
 	g.considerDetour()

@@ -316,3 +316,8 @@ The check turned the lower cursor into a negative index. It now compares without
 `session.TestAnOrderFromAStaleFolderChangesNothing` expected an order for part of a frozen move to be called a contradiction. The answer is now "frozen", so that case has gone to
 `TestAnOrderWaitsForEveryParcelThatHasSomeOfItsHashSlots`, which still requires that it changes nothing. `muster.TestRecoverFindsADeedThatOnlySomeVotersOfAGroupRemember` restarted one voter of each group.
 The test that replaces it restarts them all, and loses the folder, before each of two recoveries.
+
+## A failover takes no connection, whoever wins
+
+`client.TestAFailoverNeedsNoNewConnectionToTheNewLeader` waited for a failover that the one follower with a spare connection won. There is now a spare to [every follower](spare-connections.md),
+so the test freezes the most preferred one together with the leader, and accepts no dial to whichever wins. It fails with the old client.

@@ -22,8 +22,6 @@ type Dispatcher struct {
 	send func(m *pb.Message, turn int)
 	// followers are the other four slots. The first two are prompt.
 	followers []*follower
-	// preferred has the same ones, in the order of the group's preference.
-	preferred []*follower
 	// hurryUntil suspends all batching while the roster or the leader changes.
 	hurryUntil time.Duration
 }
@@ -60,7 +58,6 @@ func NewDispatcher(
 			d.followers = append(d.followers, &follower{slot: slot})
 		}
 	}
-	d.preferred = slices.Clone(d.followers)
 	return d
 }
 
@@ -180,9 +177,6 @@ func (d *Dispatcher) Misranked(now time.Duration) bool {
 
 // Rank puts the quickest followers first. One that is still catching up goes
 // last: it answers heartbeats quickly, but cannot store the next round.
-//
-// The first also campaigns first, and clients keep a connection ready to the follower that the
-// group prefers. So that one is first unless it is clearly slower than a prompt follower need be.
 func (d *Dispatcher) Rank(now time.Duration, keepsUp func(slot int) bool) {
 	expected := func(f *follower) time.Duration {
 		if !keepsUp(f.slot) {
@@ -191,10 +185,4 @@ func (d *Dispatcher) Rank(now time.Duration, keepsUp func(slot int) bool) {
 		return f.roundTrip.expected(now)
 	}
 	slices.SortStableFunc(d.followers, func(a, b *follower) int { return cmp.Compare(expected(a), expected(b)) })
-	enough := expected(d.followers[promptFollowers-1])*9/8 + d.cfg.Hedge/4
-	heir := d.preferred[slices.IndexFunc(d.preferred, func(f *follower) bool { return expected(f) <= enough })]
-	if expected(heir) < time.Hour {
-		others := slices.DeleteFunc(d.followers, func(f *follower) bool { return f == heir })
-		d.followers = slices.Insert(others, 0, heir)
-	}
 }
