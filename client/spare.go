@@ -13,7 +13,7 @@ import (
 // One then carries the question who leads (search.go), and the winner's carries the calls. So a slow moment, a failover
 // or a handover takes no handshake. A voter does those one at a time, and for 200 clients they outlast the election.
 const (
-	// At most one spare is opened in each tendGap, and a group's are seen to at most once in tendEvery.
+	// At most one spare is opened in each tendGap. A group that has them all, or could not get one, rests for tendEvery.
 	tendGap, tendEvery = 50 * time.Millisecond, 4 * time.Second
 	// A group is in steady use if it has served so many calls since its spares were last seen to.
 	steadyCalls = 16
@@ -33,7 +33,7 @@ type spares struct {
 
 	calls    int // served since tendedAt
 	tendedAt time.Duration
-	tries    int // to open one, so that a follower that is down does not hold up the others
+	failures int // to open one, so that a follower that is down does not hold up the others
 }
 
 // A dialBudget is a token bucket, kept as the time at which it will be full.
@@ -146,18 +146,28 @@ func (g *group) tendSpare() bool {
 	g.dropSpares(g.route.followers())
 	lacking := slices.DeleteFunc(g.route.followers(), g.hasSpare)
 	if len(lacking) == 0 {
-		s.calls, s.tendedAt, s.tries = 0, now, 0
+		s.calls, s.tendedAt, s.failures = 0, now, 0
 	} else if g.client.optionalDials.spend(optionalDialBurst / 2) {
-		addr, other := lacking[s.tries%len(lacking)], g.sparedFollower()
-		s.calls, s.tendedAt, s.tries = 0, now, s.tries+1
-		g.client.workers.Go(func() {
-			opened := g.refreshSpare(addr)
-			if !opened && other != "" {
-				g.refreshSpare(other) // which knows if that voter has a new address
-			}
-		})
+		s.tendedAt = now
+		addr := lacking[s.failures%len(lacking)]
+		g.client.workers.Go(func() { g.openSpare(addr) })
 	}
 	return len(lacking) > 0
+}
+
+func (g *group) openSpare(addr string) {
+	opened := g.refreshSpare(addr)
+	g.mu.Lock()
+	other := g.sparedFollower()
+	if opened {
+		g.spares.tendedAt -= tendEvery // the next need not wait
+	} else {
+		g.spares.calls, g.spares.failures = 0, g.spares.failures+1
+	}
+	g.mu.Unlock()
+	if !opened && other != "" {
+		g.refreshSpare(other) // which knows if that voter has a new address
+	}
 }
 
 // refreshSpare asks a follower for the route, keeps the connection, and reports whether that worked.
