@@ -14,8 +14,8 @@ import (
 // leader has changed. If it has not, and cannot be reached from here, see detour.go.
 const (
 	// questionWait is how long a follower holds the question. The next goes to another,
-	// in case this one is cut off from the election.
-	questionWait = 200 * time.Millisecond
+	// in case this one is cut off from the election, and is there about when that ends.
+	questionWait = 100 * time.Millisecond
 	// askNextAfter is how long a voter has to show that it is alive before another is
 	// tried as well. A follower often fails together with its leader.
 	askNextAfter = 30 * time.Millisecond
@@ -108,7 +108,11 @@ func (g *group) search() {
 		case (wanted || g.outage.long() && clock()-g.outage.search.at >= questionWait) && g.dialDue(g.outage.search):
 			addr := g.whomToAsk(turn)
 			turn++
-			if inquiries[addr] == over && (g.hasSpare(addr) || g.mayDialToAsk()) {
+			if inquiries[addr] != over {
+				break
+			}
+			paid := g.payToAsk(addr)
+			if paid {
 				g.outage.search = newDial()
 				begin(addr)
 			}
@@ -127,9 +131,13 @@ func (g *group) search() {
 	}
 }
 
-// mayDialToAsk charges the budget if the leader may only be slow. Longer outages are paced by outage.go.
-func (g *group) mayDialToAsk() bool {
-	return g.failed != nil || g.outage.long() || g.client.optionalDials.spend(0)
+// payToAsk charges the budget for a dial if the leader may only be slow, and reports whether the voter may be asked.
+// Longer outages are paced by outage.go. g.mu must be held.
+func (g *group) payToAsk(addr string) bool {
+	if g.hasSpare(addr) || g.failed != nil || g.outage.long() {
+		return true
+	}
+	return g.client.optionalDials.spend(0)
 }
 
 // whomToAsk goes round the followers, and then picks a voter from elsewhere in the fleet,

@@ -147,12 +147,15 @@ func (g *group) tendSpare() bool {
 	lacking := slices.DeleteFunc(g.route.followers(), g.hasSpare)
 	if len(lacking) == 0 {
 		s.calls, s.tendedAt, s.failures = 0, now, 0
-	} else if g.client.optionalDials.spend(optionalDialBurst / 2) {
+		return false
+	}
+	granted := g.client.optionalDials.spend(optionalDialBurst / 2)
+	if granted {
 		s.tendedAt = now
 		addr := lacking[s.failures%len(lacking)]
 		g.client.workers.Go(func() { g.openSpare(addr) })
 	}
-	return len(lacking) > 0
+	return true
 }
 
 func (g *group) openSpare(addr string) {

@@ -94,6 +94,6 @@ var failoverMutants = []mutant{
 		{"tuning/succession/succession.go", "max(slices.IndexFunc(voters, wouldKeep), 0)", "min(max(slices.IndexFunc(voters, wouldKeep), 0), 0)"},
 	}},
 	{"any lead is reason to hand over", "TestLeadershipStaysWhenNobodyWouldBeFaster", []edit{
-		{"tuning/succession/succession.go", "i.Slot, 3, s.Timing.Slow)", "i.Slot, 1, 0)"},
+		{"tuning/succession/succession.go", "i.Slot, s.leeway(i.Slot))", "i.Slot, 0)"},
 	}},
 }

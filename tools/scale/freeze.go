@@ -27,13 +27,7 @@ type freezeCommand struct {
 // Run uses the clients and the checks of `muster drill pause`.
 func (c freezeCommand) Run(h *host) error {
 	c.await(copyAhead)
-	at := slices.IndexFunc(h.voters, func(p *rig.Process) bool {
-		if p.Group != c.Group {
-			return false
-		}
-		status, _ := p.Status()
-		return status.Role == "leader"
-	})
+	at := slices.IndexFunc(h.voters, func(p *rig.Process) bool { return p.Group == c.Group && h.leads(p) })
 	if at < 0 {
 		return nil
 	}
@@ -57,6 +51,14 @@ func (c freezeCommand) Run(h *host) error {
 		return fmt.Errorf("the verdict on %s is %q", path, verdict.Result)
 	}
 	return nil
+}
+
+// leads waits out any election, so that one host is sure to find the leader among its voters.
+func (h *host) leads(p *rig.Process) bool {
+	h.AwaitReady(p)
+	status, err := p.Status()
+	h.Must(err)
+	return status.Role == "leader"
 }
 
 func (c freezeCommand) freeze(h *host, old *rig.Process, w *recorder.Recorder, log *record.Writer) {

@@ -230,6 +230,18 @@ func TestALeaderOnASlowMachineHandsOverAndIsLeftAlone(t *testing.T) {
 	})
 }
 
+// A machine whose host is busy is seldom three times as slow, and yet its groups make a fleet's p99.
+func TestALeaderThatIsTwiceAsSlowAsAQuickVoterHandsOver(t *testing.T) {
+	scenario(t, func(w *World) {
+		a, b, c, d, e := busy(w, 8*second)
+		for _, p := range []*Process{b, c, d, e} {
+			p.lag = 3 * ms / 4
+		}
+		a.lag = 3 * ms
+		w.Require("a quick voter leads", w.Within(6*second, func() bool { return leaderAmong(b, c, d, e) != nil }))
+	})
+}
+
 // Otherwise any client could pass leadership around for as long as it liked.
 func TestALeaderThatIsSlowedByItsClientsStays(t *testing.T) {
 	scenario(t, func(w *World) {
