@@ -55,10 +55,16 @@ func (h *host) places(f *fleet.Config, v fleet.Voter) bool {
 	return f.HomeOn(v, h.name) != "" || h.name == "" && fleet.IsLoopback(fleet.HostOf(f.Addr(v.Group, v.Slot)))
 }
 
+// returns reports whether a slot is coming back at a new port, while this host still runs its last process.
+func (h *host) returns(f *fleet.Config, v fleet.Voter) bool {
+	was, second := h.voters[v], f.SecondHome(v)
+	return was != nil && second != "" && second == f.HomeOn(v, h.name) && second != was.HomeOn(v, h.name)
+}
+
 func (h *host) adopt(f *fleet.Config) {
 	h.latest.Store(f)
 	for v := range f.All() {
-		if h.places(f, v) {
+		if h.places(f, v) && !h.returns(f, v) {
 			h.voters[v] = f
 		}
 	}
@@ -87,6 +93,7 @@ func (h *host) follow(ctx context.Context, changes chan<- []supervisor.Child) {
 			asked = time.Now()
 		}
 		if !slices.Equal(h.sorted(), before) {
+			seen = fleet.Version{} // a voter that has stopped may be wanted at another port
 			say("fleet.toml has %s now, with %s to run here",
 				admin.Count(h.latest.Load().Groups, "group"), admin.Count(len(h.voters), "voter"))
 			select {
@@ -106,7 +113,7 @@ func (h *host) release(ctx context.Context) {
 	}
 	leaving := map[batch][]fleet.Voter{}
 	for v, f := range h.voters {
-		if !h.places(latest, v) {
+		if !h.places(latest, v) || h.returns(latest, v) {
 			leaving[batch{v.Group, f}] = append(leaving[batch{v.Group, f}], v)
 		}
 	}

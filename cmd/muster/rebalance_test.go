@@ -449,3 +449,19 @@ func TestUpKeepsTheSupersededVotersOfAHostThatWasRestoredFromABackup(t *testing.
 	s.MustRun("replace", "--all")
 	s.settle()
 }
+
+func TestAVoterMovesBackToAHostThatHasYetToStopItsLastProcess(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, 2, 5)
+	from, to := hostName(2), s.add(5)
+	s.join(to)
+	voter, up := s.reload().VotersOn(from)[0].String(), s.ups[from].Process
+	must(t, up.Signal(syscall.SIGSTOP))
+	defer up.Signal(syscall.SIGCONT)
+	s.MustRun("rebalance", "--move", voter, "--to", to)
+	back := startDaemon(t, s.Fleet, "rebalance", "--dir", s.Config.Dir, "--move", voter, "--to", from)
+	back.await("nothing answers at " + from)
+	must(t, up.Signal(syscall.SIGCONT))
+	back.await("Done.")
+	s.settle()
+}
