@@ -4,6 +4,7 @@
 #
 #     tools/measure/hosts.sh MUSTER [GROUPS [HOSTS]]
 #
+# SETTLE is the seconds to wait first, and READING those of each of the three readings of CPU.
 # A build from before bundles gets a copy of the folder on each host, and only its CPU is measured.
 set -euo pipefail
 muster=$(realpath "$1") groups=${2:-400} hosts=$(seq -f 127.0.1.%g "${3:-200}")
@@ -40,7 +41,7 @@ def cpu_seconds(pids):
 
 for _ in range(3):
     began, before = time.monotonic(), (cpu_seconds(voters), cpu_seconds(ups))
-    time.sleep(5)
+    time.sleep(float(os.environ.get("READING", 5)))
     took, after = time.monotonic() - began, (cpu_seconds(voters), cpu_seconds(ups))
     cores = [(a - b) / took for a, b in zip(after, before)]
     print(f"idle: {len(voters)} voters {cores[0]:.3f} cores, {len(ups)} hosts' up {cores[1]:.3f}, in all {sum(cores):.2f}")

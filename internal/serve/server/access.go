@@ -70,22 +70,19 @@ func userOf(r *http.Request) *users.User {
 }
 
 // usersPoll is how long a change of users, or the revocation of a host, may take to reach open connections.
+// A voter with no clients, in a group that writes nothing, looks only when its gossip wakes, every few seconds.
 const usersPoll = time.Second
 
 func (s *server) followUsers(ctx context.Context) {
-	var revocations fleet.Revocations
 	for tick := time.Tick(usersPoll); ; {
-		if s.hasClients.Load() { // a login reads the users for itself
-			s.rereadUsers()
-		}
-		if revoked := revocations.Reread(s.credentials); revoked != nil {
-			s.loop.Post(func() { s.peers.Revoke(revoked) })
-		}
 		select {
-		case <-tick:
+		case <-s.active:
 		case <-ctx.Done():
 			return
 		}
+		<-tick
+		s.rereadUsers()
+		s.rereadRevocations()
 	}
 }
 
@@ -97,5 +94,13 @@ func (s *server) rereadUsers() {
 	if latest := s.credentials.Users(); latest != s.usersPosted {
 		s.usersPosted = latest
 		s.loop.Post(s.clients.RereadUsers)
+	}
+}
+
+func (s *server) rereadRevocations() {
+	s.usersMu.Lock()
+	defer s.usersMu.Unlock()
+	if revoked := s.revocations.Reread(s.credentials); revoked != nil {
+		s.loop.Post(func() { s.peers.Revoke(revoked) })
 	}
 }

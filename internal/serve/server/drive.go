@@ -49,8 +49,7 @@ func (s *server) work() loop.Sleep {
 		s.askHolder(query)
 	}
 	s.announce()
-	s.wakeSweeper()
-	s.hasClients.Store(s.clients.Len() > 0)
+	s.wakeHelpers()
 	wake = s.clients.AnswerLeaderWaits(now, wake)
 	wake = s.clients.AnswerMoveWaits(now, s.courier.Work(now, wake))
 	s.headroom.adjust(now)
@@ -59,6 +58,20 @@ func (s *server) work() loop.Sleep {
 		return loop.Sleep{Until: s.part(now)}
 	}
 	return loop.Sleep{Until: wake, UrgentOnly: effects.Paced}
+}
+
+// wakeHelpers lets the goroutines run that poll for something, and whose timers would only wake an idle follower.
+func (s *server) wakeHelpers() {
+	if len(s.elected) == 0 && s.voter.Leads() {
+		s.elected <- struct{}{}
+	}
+	if len(s.active) == 0 {
+		applied := s.voter.Position()
+		if s.clients.Len() > 0 || applied != s.applied {
+			s.active <- struct{}{}
+		}
+		s.applied = applied
+	}
 }
 
 // start runs a disk job, and later hands it back to the voter.

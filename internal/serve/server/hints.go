@@ -15,6 +15,7 @@ import (
 func (s *server) newGossip(conn *net.UDPConn) (*routes.Gossip, error) {
 	inUse := s.credentials.Layout()
 	reread := func() *routes.Layout {
+		s.rereadRevocations()
 		latest := s.credentials.RereadLayout()
 		if latest == inUse {
 			return nil

@@ -23,6 +23,7 @@ import (
 	"example.com/muster/internal/operate/build"
 	"example.com/muster/internal/operate/fleet"
 	"example.com/muster/internal/operate/users"
+	"example.com/muster/internal/protocol/marks"
 	"example.com/muster/internal/protocol/voter"
 	"example.com/muster/internal/serve/courier"
 	"example.com/muster/internal/serve/frontend"
@@ -81,6 +82,7 @@ type server struct {
 	headroom  headroom
 	governor  *memory.Governor
 	revision  revision
+	applied   marks.Position
 	holdings  holdings
 	heardAt   [fleet.Slots]time.Duration // the last message from each slot
 	exitAt    time.Duration              // zero until the voter has stopped
@@ -97,10 +99,10 @@ type server struct {
 
 	takingBundle sync.Mutex
 
-	// elected has a token once the voter has led since the sweeper last took one.
-	elected chan struct{}
+	// The loop keeps a token in elected while the voter leads, and in active while it has clients or applies entries.
+	elected, active chan struct{}
 
-	hasClients  atomic.Bool
+	revocations fleet.Revocations // under usersMu
 	usersMu     sync.Mutex
 	usersPosted *users.Table // the latest of which the loop has been told
 }
@@ -130,6 +132,7 @@ func Run(ctx context.Context, cfg Config) error {
 		started:      time.Now(),
 		timings:      newTimings(),
 		elected:      make(chan struct{}, 1),
+		active:       make(chan struct{}, 1),
 		questions:    make(chan struct{}, maxQuestions),
 		replies:      make(chan struct{}, maxHolderReplies),
 	}

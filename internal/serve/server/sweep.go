@@ -16,12 +16,6 @@ func (s *server) sweep(ctx context.Context) {
 	})
 }
 
-func (s *server) wakeSweeper() {
-	if len(s.elected) == 0 && s.voter.Leads() {
-		s.elected <- struct{}{}
-	}
-}
-
 // reservations is [sweeper.Config.Reservations].
 func (s *server) reservations(ctx context.Context) ([]int, uint64) {
 	// The route's address would not tell: it may be this process's name, or its bound address.
