@@ -33,3 +33,8 @@ A later review counted three programs that timed the calls with aliases, and two
 | the stub of `tools/measure` | **became** `internal/lab/bench/floor`, which `scale` runs too. It now uses the voters' own parser instead of a second one |
 | `tools/skeleton`, which copied and synced the bytes that Muster would | **removed**: its experiment had ended. Its last commit is 2d2e0b2 |
 | `tools/measure` and `tools/scale` | stay apart: one removes its fleet when it ends, and the other must not. They share the rig, the generator and the floor, so one program would be no shorter |
+
+## Repeating tests
+
+The client's tests share one fleet and use fixed keys, and the shipped tests share one set of namespaces, so neither could run with `-count=2`.
+`rigtest.EachCount` now gives each repetition a fresh start, which was shorter than making every test's keys unique.

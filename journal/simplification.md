@@ -46,3 +46,26 @@ Sharing the reader could have slowed the store, whose every command is decoded. 
 - Four packages each have a six-line sleep that a context can end. A package for that would be longer than the copies.
 - `tools/audit` repeats some of the product on purpose, so that it shares no mistake with it.
 - `Hello` carries three unrelated hints. Messages of their own would be clearer, but would change the wire.
+
+## Again, after 2d2e0b2
+
+By 12ce355 the product had grown to 60,440 lines, with bundles, the proxy and the record of moves. The same searches were made, and one for calls with effects inside conditions.
+Again they found no losing design and no dead flag. The only dead code was one field. What changed:
+
+| there was | there is |
+|---|---|
+| five helpers that encoded our own types as JSON, and a dozen ignored errors | `binfmt.JSON` |
+| two HTTP clients for a voter's port, the operator's and the courier's | `adminapi.Caller` |
+| three types that each stood for a request of one op | `voter.NewRequest` |
+| six accessors of the store in `frontend.Backend` | `Backend.Sessions` |
+| an `unlock` function that commands passed around | a lock that lasts until the process ends |
+| checks and dry runs that ended a draft with a pretended error | a draft that is opened and not signed |
+| the bound `4*Rounds` in `mayBeginRound` | `flow.Limits.Unapplied` |
+| `voter/member.go` and `admin/record.go`, each with two subjects | `voter/pump.go` and `admin/hearing.go` beside them |
+
+**It is again no shorter:** these commits add 1,160 lines to the product and remove 1,126. Merging copies saved lines, and naming steps and splitting files spent them.
+We found nothing large that could go without a feature going too. The simulator's traces were the same on all 450 seeds that were compared.
+
+Two waits did not follow `suspect_after_ms`. One was [a bug](bugs.md). The other, `olderBuildsWait`, need not: the builds that it waits for refuse a `fleet.toml` with that setting.
+
+Two kinds of call stay inside conditions: a parser's `Call.Option`, which consumes the word that it matches, and `merger.takes`, which notes a conflict as it answers.
