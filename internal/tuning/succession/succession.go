@@ -169,6 +169,9 @@ func (s *Succession) Work() {
 // too, the likely cause is an overload, which would follow leadership.
 func (s *Succession) leeway(slot int) time.Duration {
 	cost := s.Pinger.table.Cost(slot)
+	if cost > 2*s.Timing.Slow {
+		return 2 * cost
+	}
 	return max(cost/2, s.Timing.Slow/3)
 }
 
