@@ -6,7 +6,7 @@ A leader knows that its rounds are slow, but not whose fault that is, since foll
 and only the second was built.
 
 - *Hand over and see.* Where every machine is slow, as between distant zones or in an overload, leadership would go round all five.
-- **Measure.** For one second all five ping each other, and the leader estimates what a round would cost under each. It needs a margin of three times and 5 ms.
+- **Measure.** For one second all five ping each other, and the leader estimates what a round would cost under each. It needs [a margin](leader-margin.md).
 
 **One comparison was not enough.** On a starved machine any process can have one bad second, and two tests of real processes failed because their leader
 handed over. A leader must now lose twice in a row, which adds about 1.3 s. The runs on several machines predate that.
