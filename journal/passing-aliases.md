@@ -38,10 +38,11 @@ and the command is [weighed](fairness.md) by the heir's size.
 
 The Go client learns who carries the alias by trying to reserve it, so such a commit takes five rounds. A client that knows can send `INHERIT` at once.
 `ErrAliasTaken` costs one more read than before, to name the real carrier. A user with prefixes must reach the first key as well as the heir's.
+Such a user can also find the hash slot, though not the key, of another user's heir to an alias within its own prefixes, by asking about keys of its own.
 An older Go client that gives the first key the alias again gets `ErrRejected`, and not `ErrAliasTaken`. None of this was timed.
 
 ## How it is checked
 
 `session.TestAnAliasThatIsPassedOnStaysUniqueAndCanBeFound` takes the steps of two groups in any order, with any token ever issued, and with expiries and
 snapshots in between. After each step a look-up must find exactly the sessions that carry the alias. A simulator scenario moves an heir to another group,
-and six mutants (`tools/mutants/aliases.go`) each break one rule. In the simulator's random runs a rival passes its alias on and back, or lets an heir expire, while another client looks it up.
+and six mutants (`tools/mutants/aliases.go`) each break one rule. In the simulator's random runs a rival passes its alias on and back, or lets an heir expire, while another client looks it up. The audit's clients pass aliases down lines of heirs, and no look-up may miss one meanwhile.

@@ -120,8 +120,12 @@ func (h *history) checkAliases(l *ledger) {
 	for _, found := range h.lookups {
 		t, tenures := byKey[found.key], byAlias[found.alias]
 		right := found.key == "" || t.alias == found.alias && t.maybe.overlaps(found.span)
-		if i := sort.Search(len(tenures), func(i int) bool { return tenures[i].certain.from > found.from }); i > 0 && found.within(tenures[i-1].certain) {
-			right = found.key == tenures[i-1].key
+		if i := sort.Search(len(tenures), func(i int) bool { return tenures[i].certain.from > found.from }); i > 0 {
+			if last := tenures[i-1]; found.within(last.certain) {
+				right = found.key == last.key
+			} else if found.to <= last.heldUntil {
+				right = right && found.key != ""
+			}
 		}
 		l.judge(findable, right, "%v: looking up %s found %q", found.span, found.alias, found.key)
 	}

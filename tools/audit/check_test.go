@@ -42,7 +42,7 @@ func honest() *history {
 		{span: during(100, 110), host: 1},
 	}
 	h.bans = []ban{{span: during(95, 500), rule: noCopy, host: 1}}
-	h.tenures = []tenure{{"ip", "a", during(0, 40), during(10, 30)}, {"ip", "b", during(35, 80), during(50, 70)}}
+	h.tenures = []tenure{{"ip", "a", during(0, 40), during(10, 30), 0}, {"ip", "b", during(35, 80), during(50, 70), 0}}
 	h.lookups = []lookup{{during(15, 20), "ip", "a"}, {during(32, 45), "ip", ""}}
 	h.seenTransfers, h.refusedTransfers = []int32{9, 7}, []int32{8}
 	return h
@@ -95,6 +95,9 @@ func TestTheCheckerCatchesDoctoredHistories(t *testing.T) {
 		{"a failed transaction that was seen", certain, func(h *history, _ []op) { h.refusedTransfers[0] = 7 }},
 		{"an alias on two sessions", oneAlias, func(h *history, _ []op) { h.tenures[1].certain = during(25, 70) }},
 		{"a hidden alias", findable, func(h *history, _ []op) { h.lookups[0].key = "" }},
+		{"an alias that is hidden while it is passed on", findable, func(h *history, _ []op) {
+			h.tenures[0].heldUntil = h.tenures[1].certain.to
+		}},
 		{"an alias that leads astray", findable, func(h *history, _ []op) { h.lookups[1] = lookup{during(42, 45), "ip", "a"} }},
 	} {
 		h, l := honest(), newLedger("")

@@ -189,8 +189,18 @@ func (g *group) contendForAliases(ctx context.Context) {
 		}
 		return links[1].call(words...)
 	}
+	lookUp := func(alias string) {
+		found := lookup{alias: alias, span: span{from: now()}}
+		if held := send("ALIAS.GET", alias); len(held.items()) == 2 {
+			found.key = send("SESSION.DESCRIBE", held.at(0).text(), "ALIAS", alias).at(0).text()
+		}
+		found.to = now()
+		if g.abandoned.Err() == nil {
+			keep(g.history, &g.lookups, found)
+		}
+	}
 	for ctx.Err() == nil {
-		t := tenure{alias: g.contendedAlias(), key: fmt.Sprint(g.hashTag(), "carrier", serials.Add(1))}
+		t := g.newCarrier(g.contendedAlias())
 		token := send("ALIAS.RESERVE", t.alias, t.key)
 		if token.word() != "" {
 			if held := send("ALIAS.GET", t.alias); len(held.items()) == 2 {
@@ -205,20 +215,14 @@ func (g *group) contendForAliases(ctx context.Context) {
 		if created.word() != "" {
 			continue
 		}
-		t.certain.from = now()
-		for _, alias := range []string{t.alias, g.contendedAlias(), g.contendedAlias()} {
-			found := lookup{alias: alias, span: span{from: now()}}
-			if held := send("ALIAS.GET", alias); len(held.items()) == 2 {
-				found.key = send("SESSION.DESCRIBE", held.at(0).text(), "ALIAS", alias).at(0).text()
-			}
-			if found.to = now(); g.abandoned.Err() == nil {
-				keep(g.history, &g.lookups, found)
-			}
+		t.fence = created.at(1).number()
+		pass := func(heir string) (int64, reply) { return links[g.number].inherit(t.alias, t.key, t.fence, heir) }
+		if !g.passOn(&t, lookUp, pass) {
+			continue
 		}
-		t.certain.to = now()
-		deleted := send("SESSION.DELETE", t.key, fmt.Sprint(created.at(1).value), "ID", "2")
+		deleted := send("SESSION.DELETE", t.key, fmt.Sprint(t.fence), "ID", "2")
 		t.maybe.to = now()
 		g.judge(saved, deleted.word() == "" || !deleted.final(), "%v: deleting %s got %v", t.maybe, t.key, deleted.value)
-		keep(g.history, &g.tenures, t)
+		keep(g.history, &g.tenures, t.tenure)
 	}
 }

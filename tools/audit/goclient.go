@@ -324,40 +324,48 @@ func (f *fleet) awaitLossInSilence(ctx context.Context) {
 	read()
 }
 
-// carryAlias gives an alias to a new session through one of the Go clients, looks up aliases
-// through any, and deletes the session. Half the aliases are those that the audit's own clients
+// carryAlias gives an alias to a new session through one of the Go clients, looks up aliases through any,
+// may pass it on, and deletes the last session. Half the aliases are those that the audit's own clients
 // fight for, so that guesses are often stale. The rest are new, so that only a leader can guess.
 func (g *group) carryAlias(clients []*client.Client) {
 	if g.readOnly.Load() > 0 {
 		return
 	}
 	anyStore := func() *client.Store[[]byte] { return client.Bytes(clients[rand.N(len(clients))]) }
-	t := tenure{alias: g.contendedAlias(), key: fmt.Sprint(g.hashTag(), "carrier", serials.Add(1))}
+	t := g.newCarrier(g.contendedAlias())
 	if rand.N(2) == 0 {
 		t.alias += fmt.Sprint("-", serials.Add(1))
 	}
-	t.maybe = span{now(), forever}
 	created, err := anyStore().Create(g.abandoned, t.key, "owner", []byte(t.key), client.Alias(t.alias))
 	if word := g.translate(nil, err).word(); word == "UNKNOWN" {
-		keep(g.history, &g.tenures, t)
+		keep(g.history, &g.tenures, t.tenure)
 	}
 	if err != nil {
 		return
 	}
-	t.certain.from = now()
-	for _, alias := range []string{t.alias, g.contendedAlias(), t.alias} {
-		g.lookUpThrough(anyStore(), alias)
+	t.fence = created.Fence
+	pass := func(heir string) (fence int64, got reply) {
+		tx := anyStore().Transaction()
+		tx.Create(heir, "owner", []byte(heir), client.Alias(t.alias))
+		tx.Delete(t.key, t.fence)
+		stamps, err := tx.Commit(g.abandoned)
+		if err == nil {
+			fence = stamps[0].Fence
+		}
+		return fence, g.translate(nil, err)
 	}
-	t.certain.to = now()
+	if !g.passOn(&t, func(alias string) { g.lookUpThrough(anyStore(), alias) }, pass) {
+		return
+	}
 	for ; g.abandoned.Err() == nil; time.Sleep(20 * time.Millisecond) {
-		_, err := anyStore().Delete(g.abandoned, t.key, created.Fence, client.ID("2"))
+		_, err := anyStore().Delete(g.abandoned, t.key, t.fence, client.ID("2"))
 		if g.translate(nil, err).final() {
 			g.judge(saved, err == nil, "at %v, deleting %s got %v", now(), t.key, err)
 			t.maybe.to = now()
 			break
 		}
 	}
-	keep(g.history, &g.tenures, t)
+	keep(g.history, &g.tenures, t.tenure)
 	g.lookUpThrough(anyStore(), t.alias)
 }
 

@@ -110,6 +110,8 @@ type ban struct {
 type tenure struct {
 	alias, key     string
 	maybe, certain span
+	// heldUntil is set if it passed the alias on. Until then, it or one of its heirs surely carried it.
+	heldUntil time.Duration
 }
 
 // A lookup found key by an alias, or "" for nothing.

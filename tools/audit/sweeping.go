@@ -11,6 +11,7 @@ import (
 // A holding is an alias that only one client uses, and the session for which it is reserved.
 type holding struct {
 	alias, key, token string
+	carrier           string // that session, or its heir
 	fence             int64
 	due               time.Duration
 }
@@ -30,7 +31,7 @@ func (g *group) holdAliases(ctx context.Context) {
 			}
 			created := l.call("SESSION.CREATE", h.key, "owner", "value", "ALIAS", h.alias, h.token, "ID", "1")
 			if created.word() == "" {
-				h.fence = created.at(1).number()
+				h.carrier, h.fence = h.key, created.at(1).number()
 				carried = append(carried, h)
 			} else {
 				g.add(g.Counts, "late alias tokens that got "+created.word(), 1)
@@ -42,17 +43,31 @@ func (g *group) holdAliases(ctx context.Context) {
 			h := carried[at]
 			l.expectHeld(h)
 			if at >= 20 { // the first ones stay to the end
-				l.call("SESSION.DELETE", h.key, fmt.Sprint(h.fence), "ID", "2")
+				l.call("SESSION.DELETE", h.carrier, fmt.Sprint(h.fence), "ID", "2")
 				carried = slices.Delete(carried, at, at+1)
+			} else if at%2 == 0 && rand.N(8) == 0 && !slices.ContainsFunc(g.groups[:groups], cannotInherit) {
+				l.passHeld(&carried[at])
 			}
 		}
+	}
+}
+
+// passHeld passes an alias to a new heir or, now and then, back to its first key.
+func (l *link) passHeld(h *holding) {
+	heir := fmt.Sprint("{", h.key, "}heir", serials.Add(1))
+	if h.carrier != h.key && rand.N(4) == 0 {
+		heir = h.key
+	}
+	fence, got := l.inherit(h.alias, h.carrier, h.fence, heir)
+	if got.final() && l.judge(unswept, got.word() == "", "at %v, passing %s on got %v", now(), h.alias, got.value) {
+		h.carrier, h.fence = heir, fence
 	}
 }
 
 func (l *link) expectHeld(h holding) {
 	reservation, found := l.call("ALIAS.GET", h.alias), l.call("SESSION.DESCRIBE", h.key, "ALIAS", h.alias)
 	if reservation.final() && found.final() {
-		l.judge(unswept, reservation.at(0).text() == h.key && found.at(0).text() == h.key,
+		l.judge(unswept, reservation.at(0).text() == h.key && found.at(0).text() == h.carrier,
 			"at %v, %s was reserved for %v and carried by %v", now(), h.alias, reservation.value, found.value)
 	}
 }
