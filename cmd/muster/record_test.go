@@ -147,16 +147,23 @@ func TestRecoverFindsARolledBackMoveAfterTheFolderIsLostAndEveryVoterRestarts(t 
 	rollBack := f.snapshot(0, 1)
 	f.MustRun("move", "--hash-slots", "0-4095", "--to", "1")
 	f.awaitHealth()
-	forget := func() {
+	forget := func(mostLoseDeeds bool) {
 		f.awaitStoredDeeds(2)
 		must(t, os.Remove(filepath.Join(f.Config.Dir, "moves.json")))
-		f.restart(func(*rig.Process) {}, 0, 1, 2)
+		f.restart(func(p *rig.Process) {
+			files, _ := filepath.Glob(filepath.Join(p.Data, "*", "deeds.?"))
+			for _, file := range files {
+				if mostLoseDeeds && p.Slot != 2 { // so every voter must be asked
+					must(t, os.Remove(file))
+				}
+			}
+		}, 0, 1, 2)
 		f.AwaitReady(f.voters[2]...)
 	}
 	rollBack()
 	for _, group := range []int{1, 0} {
 		f.AwaitState(rig.RecoveryRequired, f.voters[group]...)
-		forget()
+		forget(group == 0)
 		wantText(t, f.recover(group), fmt.Sprintf("0-4095 from group 0 to group 1, with %d sessions", canariesIn(4095)))
 	}
 	f.awaitHealth()
@@ -167,7 +174,7 @@ func TestRecoverFindsARolledBackMoveAfterTheFolderIsLostAndEveryVoterRestarts(t 
 func (f *movingFleet) awaitStoredDeeds(group int) {
 	for _, p := range f.voters[group] {
 		f.Await("a deed is stored", func() error {
-			files, _ := filepath.Glob(filepath.Join(p.Data, strings.Repeat("?", 16), "deeds.0"))
+			files, _ := filepath.Glob(filepath.Join(p.Data, strings.Repeat("?", 16), "deeds.?"))
 			for _, file := range files {
 				if text, _ := os.ReadFile(file); len(text) > 0 {
 					return nil

@@ -5,9 +5,11 @@ import (
 	"crypto/ed25519"
 	"encoding/json"
 	"net/http"
+	"slices"
 	"sync/atomic"
 	"time"
 
+	"example.com/muster/internal/store/binfmt"
 	"example.com/muster/internal/store/keyspace"
 	"example.com/muster/internal/store/storage"
 )
@@ -25,12 +27,13 @@ type archivist struct {
 }
 
 // newArchivist reads the deeds on the disk. It must run before the voter can delete older subdirectories.
-func (s *server) newArchivist(disk *storage.Dir) *archivist {
-	a := &archivist{memo: newMemo(disk, "deeds", deedsGap), operators: s.credentials.Operators}
+func newArchivist(disk *storage.Dir, operators func() []ed25519.PublicKey) *archivist {
+	a := &archivist{memo: newMemo(disk, "deeds", deedsGap), operators: operators}
 	a.archive.Store(keyspace.NewArchive())
 	for _, saved := range a.Read() {
 		var deeds []*keyspace.Deed
 		if json.NewDecoder(bytes.NewReader(saved)).Decode(&deeds) == nil {
+			slices.Reverse(deeds) // the newest must be added last
 			a.keep(deeds)
 		}
 	}
@@ -51,8 +54,7 @@ func (a *archivist) save() error {
 	if len(deeds) == 0 {
 		return nil
 	}
-	text, _ := json.Marshal(deeds) // it has nothing that could fail
-	return a.Write(text)
+	return a.Write(binfmt.JSON(deeds))
 }
 
 func (s *server) deeds(w http.ResponseWriter, _ *http.Request) {

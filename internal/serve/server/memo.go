@@ -10,18 +10,29 @@ import (
 // A memo is a [storage.Memo] that is written in the background.
 type memo struct {
 	*storage.Memo
-	name    string
-	gap     time.Duration // the least time between two writes
-	unsaved chan struct{} // has room for one
+	name string
+	gap  time.Duration // the least time between two writes
+	// Each of these has room for one. A new subdirectory does not wait for the gap, since the old one is soon deleted.
+	unsaved, begun chan struct{}
 }
 
 func newMemo(disk *storage.Dir, name string, gap time.Duration) memo {
-	return memo{Memo: disk.Memo(name), name: name, gap: gap, unsaved: make(chan struct{}, 1)}
+	m := memo{Memo: disk.Memo(name), name: name, gap: gap}
+	m.unsaved, m.begun = make(chan struct{}, 1), make(chan struct{}, 1)
+	return m
 }
 
-func (m *memo) saveSoon() {
+func (m *memo) saveSoon() { signal(m.unsaved) }
+
+// saveInNewSubdirectory is called when the voter has begun one.
+func (m *memo) saveInNewSubdirectory() {
+	signal(m.begun)
+	m.saveSoon()
+}
+
+func signal(c chan<- struct{}) {
 	select {
-	case m.unsaved <- struct{}{}:
+	case c <- struct{}{}:
 	default:
 	}
 }
@@ -37,7 +48,14 @@ func (s *server) keepSaved(ctx context.Context, m *memo, save func() error) {
 			return
 		case <-m.unsaved:
 		}
-		time.Sleep(time.Until(next)) // as a rule no time at all, which saves a wake-up
+		if wait := time.Until(next); wait > 0 { // as a rule there is none, which saves a wake-up
+			select {
+			case <-ctx.Done():
+				return
+			case <-m.begun:
+			case <-time.After(wait):
+			}
+		}
 		err := save()
 		if err != nil && !failing {
 			s.log.Warn("cannot store other groups' "+m.name+"; they are kept in memory meanwhile", "error", err)

@@ -226,10 +226,10 @@ func (s *server) newVoter() *voter.Voter {
 	disk := storage.Open(fs, cfg.Data, id, rand.Reader)
 	disk.Pace, disk.Linger = pacer.pace, pacer.linger
 	disk.Clock = s.loop.Now
-	s.holder, s.archivist = s.newHolder(disk), s.newArchivist(disk)
+	s.holder, s.archivist = s.newHolder(disk), newArchivist(disk, s.credentials.Operators)
 	disk.Began = func() {
-		s.holder.saveSoon()
-		s.archivist.saveSoon()
+		s.holder.saveInNewSubdirectory()
+		s.archivist.saveInNewSubdirectory()
 	}
 	s.timing = timers.Suspecting(f.SuspectAfter())
 	s.timing.Pace = f.RoundInterval()
