@@ -285,3 +285,6 @@ Each has a regression test.
 - `verify` and `restore` answered "not a directory" when given the file in which a backup's stream had been saved. Found by the same replay; `backup.TestAStreamThatWasSavedInAFileIsOpenedByItsName`.
 - Halfway through an upgrade, `apply` and `host list` said that the old voters needed a password, and not that they needed upgrading. Found by the same replay; `admin.TestAVoterFromBeforeBundlesIsNotSaidToNeedAPassword`.
 - `status` said nothing of a group that was refusing writes with `OOM`. Found by the same replay; `admin.TestChecks`.
+- A deposed leader did not count itself as a lost leader, so its wait for the next was shorter than the others'. It campaigned too early, backed off, and delayed the fourth failover in a row by up to 80 ms. Found by running the named scenarios on more seeds, as was the next; `sim.TestABusyLeaderIsReplacedSoonAndLessSoonEachTime`.
+- A leader that was paused during a sync took its disk to be slow. If a failed candidate then deposed it, it waited for twice the pause before it campaigned; `sim.TestALeaderThatRunsAgainInTheMiddleOfAnElectionSoonLeadsAgain`.
+- For five seconds after a restart a voter's disk had no deeds, since the old subdirectory was deleted while the next write waited for its turn. A restart also reversed their order, so of two deeds with one epoch the older stood. Found by review; `server.TestDeedsSurviveRestartsInQuickSuccessionAndKeepTheirOrder`.

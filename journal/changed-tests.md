@@ -321,3 +321,19 @@ The test that replaces it restarts them all, and loses the folder, before each o
 
 `client.TestAFailoverNeedsNoNewConnectionToTheNewLeader` waited for a failover that the one follower with a spare connection won. There is now a spare to [every follower](spare-connections.md),
 so the test freezes the most preferred one together with the leader, and accepts no dial to whichever wins. It fails with the old client.
+## A review of the last three entries
+A reviewer who wrote none of those changes compared each with the check that it replaced.
+
+| change | verdict |
+|---|---|
+| the expiry that an unanswered write set | Stricter. The new bound is never earlier than the old one. |
+| a cursor that went back | As strict. Only an index changed its type, after the check that bounds it. |
+| orders that regroup a move | As strict. An order for part of a frozen move must still leave the snapshot as it was. |
+| the deed that only some voters remember | **It was less strict.** Every voter had the deed, so a `recover` that asked one voter of each group would have passed. Before the second recovery, four of each five now lose their files of deeds. The test also waited for `deeds.0`, though either of the two files may be written first. |
+
+The reviewer also changed these, and added passes of an alias to the random runs, which sends every seed down another path.
+
+- `sim.TestABusyLeaderIsReplacedSoonAndLessSoonEachTime` failed on 6 of seeds 1 to 60, at its upper bound. [The system was wrong](bugs.md). The third failover must now take two waits and the fourth four, each from 10 ms less to 30 ms more. The third had no lower bound, and the fourth's was two waits.
+- `sim.TestALeaderThatRunsAgainInTheMiddleOfAnElectionSoonLeadsAgain` failed on 4 of seeds 4 to 33, and again the system was wrong. It runs 18 seeds in place of 3, so that it meets that case.
+
+Every other named scenario passed on seeds 4 to 33.

@@ -48,6 +48,13 @@ var failoverMutants = []mutant{
 	{"a leader that a failed candidate has deposed waits like any other", "TestALeaderThatRunsAgainInTheMiddleOfAnElectionSoonLeadsAgain", []edit{
 		{"protocol/voter/pump.go", "SteppedDown(m.leader.outranked)", "SteppedDown(false)"},
 	}},
+	{"a deposed leader takes its own stall for a slow disk",
+		"TestALeaderThatRunsAgainInTheMiddleOfAnElectionSoonLeadsAgain", []edit{
+			{"tuning/timers/election.go", "e.Now + e.Timing.Stagger/2", "e.Now + e.Timing.Stagger/2 + 2*e.Disk.Sync"},
+		}},
+	{"a deposed leader misses its own loss", "TestABusyLeaderIsReplacedSoonAndLessSoonEachTime", []edit{
+		{"protocol/voter/pump.go", "!m.leader.succession.HasHandedOver()", "false"},
+	}},
 	{"followers ignore a leader that a failed candidate has deposed", "TestALeaderThatRunsAgainInTheMiddleOfAnElectionSoonLeadsAgain", []edit{
 		{"protocol/voter/member.go", "if kind == pb.MsgPreVote {", "if false {"},
 	}},

@@ -68,10 +68,11 @@ func TestABusyLeaderIsReplacedSoonAndLessSoonEachTime(t *testing.T) {
 		w.Run(second)
 		w.Require("so is the second", isQuick(w, failoverTime(w, a, b, c, d, e)))
 		w.Run(second)
-		w.Require("the third waits at most twice as long", failoverTime(w, a, b, c, d, e) < 2*w.Timing.Suspect+30*ms)
-		w.Run(second) // each leader has missed its own loss
-		took := failoverTime(w, a, b, c, d, e)
-		w.Require("a later one waits at least twice as long", took > 2*w.Timing.Suspect-10*ms && took < 4*w.Timing.Suspect+30*ms)
+		for _, wait := range []time.Duration{2 * w.Timing.Suspect, 4 * w.Timing.Suspect} {
+			took := failoverTime(w, a, b, c, d, e)
+			w.Require("each later one waits twice as long", took > wait-10*ms && took < wait+30*ms)
+			w.Run(second)
+		}
 		w.Run(35 * second)
 		writeSteadily(w, 2*second, a, b, c, d, e)
 		w.Run(second)
@@ -325,8 +326,10 @@ func TestAnElectionThatFailsIsSoonRepeated(t *testing.T) {
 }
 
 // The candidate's term deposes the leader, but the others have heard the leader again, and give it no vote.
+// In about one seed in eight it is paused during a sync, and so takes its disk to be slow.
 func TestALeaderThatRunsAgainInTheMiddleOfAnElectionSoonLeadsAgain(t *testing.T) {
-	scenario(t, func(w *World) {
+	t.Parallel()
+	play(t, 6*scriptSeeds(), func(w *World) {
 		a, b, c, d, e := serving(w)
 		w.Idle(time.Hour)
 		writeSteadily(w, 2*second, a, b, c, d, e)
@@ -338,6 +341,7 @@ func TestALeaderThatRunsAgainInTheMiddleOfAnElectionSoonLeadsAgain(t *testing.T)
 		w.Await("the leader steps down", func() bool { return !a.leads() })
 		w.Require("it soon leads again", w.Within(50*ms, a.leads))
 		votes.Lift()
+		w.Settle()
 	})
 }
 

@@ -60,6 +60,9 @@ func (m *member) trackLeadership() {
 		m.log.Info("no longer leading", "term", m.term)
 		m.rounds.awaitSuccessor(m.leader.term)
 		m.election.SteppedDown(m.leader.outranked)
+		if !m.leader.succession.HasHandedOver() {
+			m.election.GaveUp(m.leader.term) // as its followers did, so that all wait equally long for the next
+		}
 		m.leader, m.steppedDownAt = nil, m.clock.Now
 		m.transfers.leaveToSuccessor()
 	}

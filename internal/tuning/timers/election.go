@@ -21,7 +21,7 @@ type Election struct {
 
 	leaderIdle bool // the leader has said that its heartbeats will be slow
 	turn       int  // this member's turn to campaign if the leader has said that it is busy, and otherwise 0
-	// losses counts the leaders that it has lately waited for in vain, the last of them at lostAt in lostTerm.
+	// losses counts the leaders that were lately lost, itself among them, the last at lostAt in lostTerm.
 	losses   int
 	lostAt   time.Duration
 	lostTerm uint64
@@ -110,10 +110,11 @@ func (e *Election) LeaderCampaigns() { e.lostLeader(e.timeToWin()) }
 // SteppedDown records the end of this member's term. If it has learned of a later term but of no successor,
 // there may be none: when a leader runs again just after a candidate's pre-vote, the others ignore that
 // candidate, and still wait for the leader. So it campaigns soon. If there is one, they ignore this member.
+// It allows nothing for a slow disk, since its latest sync may have spanned the stall that deposed it.
 func (e *Election) SteppedDown(outranked bool) {
 	e.lostLeader(e.Timing.Election)
 	if outranked && e.Leader == NoLeader {
-		e.campaignAt = e.Now + e.Timing.Stagger/2 + 2*e.Disk.Sync
+		e.campaignAt = e.Now + e.Timing.Stagger/2
 	}
 }
 
