@@ -39,6 +39,7 @@ voters = [pid for up in ups for path in glob.glob(f"/proc/{up}/task/*/children")
 def cpu_seconds(pids):
     return sum(time.clock_gettime(~int(pid) << 3 | 2) for pid in pids)  # as clock_getcpuclockid(3) would name it
 
+print(f"so far the voters have used {cpu_seconds(voters):.0f} core-seconds, and up {cpu_seconds(ups):.0f}")
 for _ in range(3):
     began, before = time.monotonic(), (cpu_seconds(voters), cpu_seconds(ups))
     time.sleep(float(os.environ.get("READING", 5)))

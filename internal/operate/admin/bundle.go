@@ -278,6 +278,8 @@ func (e *Exchange) CatchUp(ctx context.Context, whole bool) (b *bundle.Bundle, e
 		b, err = e.Fetch(ctx, s.addr)
 		if err != nil {
 			continue
+		} else if s.head == own && b.Missing() > 0 {
+			return nil, nil // as every host of a new fleet does, until a command has offered it the whole
 		}
 		taken, err := e.folder.Take(ctx, b, e.host)
 		if err != nil || taken.Relation != bundle.Newer {
