@@ -108,7 +108,10 @@ var conditions = map[string]error{
 }
 
 func firstWord(reply error) string {
-	word, _, _ := strings.Cut(reply.Error(), " ")
+	word, rest, _ := strings.Cut(reply.Error(), " ")
+	if word == "ERR" && strings.HasPrefix(rest, "TAKEN ") {
+		return "TAKEN" // it follows ERR because older clients repeat a write after any word that they do not know
+	}
 	return word
 }
 

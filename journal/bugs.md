@@ -288,3 +288,4 @@ Each has a regression test.
 - A deposed leader did not count itself as a lost leader, so its wait for the next was shorter than the others'. It campaigned too early, backed off, and delayed the fourth failover in a row by up to 80 ms. Found by running the named scenarios on more seeds, as was the next; `sim.TestABusyLeaderIsReplacedSoonAndLessSoonEachTime`.
 - A leader that was paused during a sync took its disk to be slow. If a failed candidate then deposed it, it waited for twice the pause before it campaigned; `sim.TestALeaderThatRunsAgainInTheMiddleOfAnElectionSoonLeadsAgain`.
 - For five seconds after a restart a voter's disk had no deeds, since the old subdirectory was deleted while the next write waited for its turn. A restart also reversed their order, so of two deeds with one epoch the older stood. Found by review; `server.TestDeedsSurviveRestartsInQuickSuccessionAndKeepTheirOrder`.
+- A Go client of `2d2e0b2` that gave an inherited alias to its first key again repeated the write until its deadline, and then said `ErrUnknown`, since it did not know the word `TAKEN`. The refusal now begins with `ERR`. Found by running that client; `resp.TestOlderClientsKnowTheFirstWordOfEveryFailure`.

@@ -25,7 +25,7 @@ They were weighed on paper, and only the last was built.
 A write in `SESSION.ATOMIC` may say `ALIAS alias INHERIT`, if another write in it gives the alias up. The reservation is not touched. From then on the
 group answers every question about the old key and that alias for the heir as well ([inherit.go](../internal/store/session/inherit.go)).
 
-- **One session.** Inheriting needs a giver in the same log entry, and only one write may claim the alias. The old key can still get a token, so a write with it is refused as `TAKEN`.
+- **One session.** Inheriting needs a giver in the same log entry, and only one write may claim the alias. The old key can still get a token, so a write with it is refused as `ERR TAKEN`.
 - **Look-ups** are still one read in the sessions' group, so they are linearizable for the same reason as before. Older clients find the heir with no change.
 - **A crash** leaves nothing, since passing is one write.
 - **The sweeper** is unchanged. Revoking fails while an heir carries the alias, and its counts are by hash slot.
@@ -39,7 +39,7 @@ and the command is [weighed](fairness.md) by the heir's size.
 The Go client learns who carries the alias by trying to reserve it, so such a commit takes five rounds. A client that knows can send `INHERIT` at once.
 `ErrAliasTaken` costs one more read than before, to name the real carrier. A user with prefixes must reach the first key as well as the heir's.
 Such a user can also find the hash slot, though not the key, of another user's heir to an alias within its own prefixes, by asking about keys of its own.
-An older Go client that gives the first key the alias again gets `ErrRejected`, and not `ErrAliasTaken`. None of this was timed.
+An older Go client that gives an heir its own alias again gets `ErrAliasTaken`. One that gives the first key the alias again gets `ErrRejected`, and not `ErrAliasTaken`. The refusal first began with `TAKEN`, which made such a client repeat the write until its deadline. None of this was timed.
 
 ## How it is checked
 

@@ -128,7 +128,7 @@ var failures = map[session.Status]Failure{
 	session.Conflict: "CONFLICT the session has another version: read it again",
 	session.Revoked: "REVOKED an alias's token is too old, or no other write gives up an alias to inherit: " +
 		"reserve the alias again, and write with a new ID",
-	session.Taken:       "TAKEN another session has inherited an alias: a look-up finds it",
+	session.Taken:       "ERR TAKEN another session has inherited an alias: a look-up finds it",
 	session.ReusedID:    "ERR this ID was used with other arguments: give each write an ID of its own",
 	session.NotInteger:  "ERR value is not an integer or out of range",
 	session.RepeatedKey: "ERR each write must be to a key of its own",
