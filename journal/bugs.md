@@ -289,3 +289,4 @@ Each has a regression test.
 - A leader that was paused during a sync took its disk to be slow. If a failed candidate then deposed it, it waited for twice the pause before it campaigned; `sim.TestALeaderThatRunsAgainInTheMiddleOfAnElectionSoonLeadsAgain`.
 - For five seconds after a restart a voter's disk had no deeds, since the old subdirectory was deleted while the next write waited for its turn. A restart also reversed their order, so of two deeds with one epoch the older stood. Found by review; `server.TestDeedsSurviveRestartsInQuickSuccessionAndKeepTheirOrder`.
 - A Go client of `2d2e0b2` that gave an inherited alias to its first key again repeated the write until its deadline, and then said `ErrUnknown`, since it did not know the word `TAKEN`. The refusal now begins with `ERR`. Found by running that client; `resp.TestOlderClientsKnowTheFirstWordOfEveryFailure`.
+- `host remove` or `rebalance` waited in vain if it moved a slot back to a host whose `up` had yet to stop that slot's last process. Found by [moving voters without a rest](relocation.md#what-went-wrong); `muster.TestAVoterMovesBackToAHostThatHasYetToStopItsLastProcess`.

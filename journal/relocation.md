@@ -46,9 +46,9 @@ So a leader now offers a mark whenever the layout changes, each voter's status l
 
 ## On real machines
 
-The aim was no failed call, and a write p99 under 15 ms in every 10 seconds. **The first was met, and the second was missed,** also before anything moved. This is one run, of commit c482eec.
+The aim was no failed call, and a write p99 under 15 ms in every 10 seconds. **The first was met, and the second was missed,** also before anything moved, in each of three runs.
 
-The fleet was 40 groups on 21 virtual machines of four cores, in three zones, with TLS. Three more had been given to `muster host add`, and were idle. Ten such machines each ran
+In the first, of commit c482eec, the fleet was 40 groups on 21 virtual machines of four cores, in three zones, with TLS. Three more had been given to `muster host add`, and were idle. Ten such machines each ran
 `muster bench --shard I/10 --rate 85000 --clients 20 --duration 260s`, which is a tenth of the standard load. The machines' traffic went through tunnels that use their own cores, and their processors differ.
 
 | seconds | what ran | voters moved | write p99 in each 10 s, ms |
@@ -61,7 +61,31 @@ The fleet was 40 groups on 21 virtual machines of four cores, in three zones, wi
 None of 21.8 million answers was wrong, and no call failed. The worst 10 seconds, wherever they begin, had a p99 of 24.6 ms. The longest call took 412 ms, during the removal, when one group
 paused for about that long. We have not found out why. The load ended 11 seconds before the last command did, so its change of keys was not under load. That of the first removal was.
 
+Two more runs, of 082083a, were to tell the cost of a move from that of the machines. They had 20 groups of 22,500 sessions on 21 such machines, and six for the clients. The three new hosts were added under load.
+The machines did not hold the standard 2,125 commands a second in each group even when calm, so the last run offered 500. [The data](runs/data/relocation.jsonl) has every second.
+
+| write p99 in each 10 s, ms | voters moved | 42,500 a second, 102 clients | 10,000 a second, 48 clients |
+|---|--:|---|---|
+| servers that only answer, for 15 s; seven minutes before, and one | | 12.8, 23.6 | 6.4, 6.9 |
+| nothing, for 30 s | | **24.6 to 28.7** | 14.3 to **15.9** |
+| `host add` three times, and `rebalance` | 12 | **17.4 to 22.5** | 13.8 to **15.4** |
+| `host remove` of three | 14 | **15.4 to 19.5** | 13.8 to **15.4** |
+| a host is destroyed, and eight seconds later `host remove --gone` | 5 | **20.5 to 23.6** | 11.3 to 14.3 |
+| periods of 10 s that were under 15 ms | | **0** of 24 | **21** of 24 |
+| the longest call, which came when the host was destroyed, ms | | 241 | 188 |
+| cores that the machines' hosts took from them, of 124 | | 4.1 to 9.3 | 0.9 to 3.9 |
+
+No call failed, and none of 13.2 million answers was wrong. In both runs the worst period came before anything moved, so a move costs less than these machines vary. No write in a planned move took over about 120 ms.
+A leader that is to move hands over first, which left its group without one for 2 to 3 ms, and a snapshot of 22 MB is spread over 11 s. So we changed neither. A set of machines that is calm at the standard load is still wanted.
+
+**The pause of 412 ms did not come again, and is still unexplained.** Our guess was this. A leader that has stepped aside is retired within milliseconds, and may then hear nothing until its election timer runs out, about 450 ms later,
+as the logs do show. Calls that it had begun would wait that long. But in 800 simulated replacements of a leader under writes, most with a stall of up to 20 ms just after the handover, no call took 30 ms.
+Over a hundred moves on a busy machine's loopback had no gap over 184 ms. With the whole fleet on two shared cores there were pauses of half a second, which we could not tell from a lack of CPU.
+
 ## What went wrong
+
+Adding and removing hosts without a rest hung one `host remove`. It moved a slot back to a host that the slot had left a second before, at a new port. That host's `up` had yet to stop the old process, saw the slot in
+its file again, and so kept that process and never started the new one. It now stops the old one first, on the same evidence as any other.
 
 A host that had lost its last voter was not in the new file, so nobody offered it that file. It was revoked before it asked for it, and kept its superseded processes running. The command now offers the file at the old addresses too.
 
