@@ -16,7 +16,7 @@ import (
 )
 
 type gapCmd struct {
-	Faults   []string      `arg:"" enum:"kill,stop,term,replace" help:"What befalls the leader of group 0: kill, stop, term or replace."`
+	Faults   []string      `arg:"" enum:"kill,stop,stop-two,term,replace" help:"What befalls group 0's leader: ${enum}."`
 	Rate     float64       `default:"20000" help:"Operations a second."`
 	Trials   int           `default:"3" help:"How often each fault happens in its run."`
 	Duration time.Duration `default:"60s" help:"Of each fault's run."`
@@ -56,6 +56,8 @@ func (c *gapCmd) Run(l *lab) error {
 		}
 		fmt.Printf("%-8s at %.0f/s for %v: longest gaps %v ms, of which %v after the election; %d failed\n",
 			fault, c.Rate, c.Duration, gaps, sinceElection, r.Groups[0].Failed)
+		fmt.Printf("%-8s longest call %.0f ms; the last trial's writes %v ms; slot %d leads\n",
+			"", r.Summary().LongestCall, r.Steps[c.Trials-1].Summary().Write, l.Leader(l.voters[0]...).Slot)
 	}
 	return l.printCheck(b)
 }
@@ -86,6 +88,11 @@ func (l *lab) strike(p *rig.Process, fault string) (repair func() *rig.Process) 
 	case "stop":
 		p.Pause()
 		return func() *rig.Process { p.Resume(); return p }
+	case "stop-two": // with the most preferred follower, which in group 0 has the lowest slot
+		follower := l.Followers(l.voters[0]...)[0]
+		p.Pause()
+		follower.Pause()
+		return func() *rig.Process { p.Resume(); follower.Resume(); return p }
 	case "replace":
 		successor := l.Start(l.Beside(p.Place).On(l.EmptyDir()))
 		l.AwaitState(rig.Refused, successor)
