@@ -68,6 +68,7 @@ One file for each key decision: the problem, the options with their numbers, the
 | [go-client](go-client.md) | why the client has its own connections, and reads and writes them in turns |
 | [client-queue](client-queue.md) | the garbage collector in an overload, and how many calls may wait |
 | [client-failover](client-failover.md) | finding a new leader without polling |
+| [spare-connections](spare-connections.md) | why a client keeps an idle connection to every follower, and what that costs |
 | [client-backoff](client-backoff.md) | how the Go client backs off without slowing a failover |
 | [client-delay](client-delay.md) | where the Go client added a millisecond to every call |
 | [client-batches](client-batches.md) | what a round costs a machine, why a client sends one batch for each round, and a dozen things that gained nothing |
@@ -132,7 +133,7 @@ One file for each key decision: the problem, the options with their numbers, the
 | [event-loop](event-loop.md) | what a wake-up costs, and a voter that wakes one thread |
 | [rounds](rounds.md) | when a round begins, and why only two followers get it at once |
 | [round-costs](round-costs.md) | counting a round's wake-ups, packets and syncs, and what could be avoided |
-| [many-clients](many-clients.md) | costs that grow with groups times clients: consumers, the sweeper, handshakes in a failover, and what breaks at 4,000 groups |
+| [many-clients](many-clients.md) | costs that grow with groups times clients: consumers, the sweeper, and what breaks at 4,000 groups |
 | [peak](peak.md) | the last milliseconds at the peak, and why not 850,000 on one disk |
 | [snapshot-interval](snapshot-interval.md) | why fewer snapshots made the disk slower |
 | [large-values](large-values.md) | why 4 KiB values seemed slow, and how fast a checkpoint is written |

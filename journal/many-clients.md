@@ -42,28 +42,9 @@ each new connection would free 128. In the model of `TestWorkFollowsWhatThereIsT
 checks at most 1.4 live aliases for each one freed. With none replaced it makes no check. **Live aliases are still checked:** up to three for each one freed, and 200 a second while tidying a quiet group. The price is up to 51,000 unused reservations in a group, a few megabytes.
 A sweep of 400 groups has not been measured on real machines.
 
-## A spare connection
+## Clients do not dial in a hurry
 
-`go test ./internal/operate/fleet -run none -bench Handshake -cpu 1` times both ends together. Three runs on an otherwise idle 32-core AMD EPYC virtual machine, in microseconds; the host was busy in the first:
-
-| | full | resumed |
-|---|---|---|
-| X25519 with ML-KEM, the default | 1,299, 867, 852 | 1,161, 967, 750 |
-| X25519 alone | 916, 658, 582 | 763, 666, 471 |
-
-Resumption saves little, because TLS 1.3 still does the key exchange, and it would need a ticket key that a revoked host also knows. Plain X25519 saves a quarter to a third, and gives up the protection of
-recorded sessions against a quantum computer. Neither removes a burst. So a client keeps one more connection to each group that it uses steadily, to the preferred follower, and the leader
-lets that follower campaign first unless it is clearly slower. The connection carries the question who leads, and then the calls. It is renewed at 20 dials a second at most, from a
-budget that the search for a leader shares while that leader is only late. The map is fetched on a group's own connection, one fetch at a time.
-
-`go run ./tools/measure --secure gap stop term --clients 200 --rate 4000 --trials 2 --duration 28s --sessions 4000`, three times in turn, on that machine. Milliseconds with no write answered to any client:
-
-| | before (4a2daf1) | with spares |
-|---|---|---|
-| a frozen leader | 186, 163, 165, 165, 163, 167 | 165, 176, 158, 159, 165, 172 |
-| a leader that resigns | 36, 59, 34, 60, 45, 84 | 39, 32, 28, 21, 33, 20 |
-
-So a frozen leader's gap did not change. It ends with the first client that is served, and so hides the queue of handshakes behind that one. The longest call, and the overload, have not been measured again.
+A client keeps [spare connections](spare-connections.md) to a group's followers, and dials that no call needs have a budget. The map is fetched on a group's own connection, one fetch at a time.
 
 ## An idle fleet
 
@@ -81,7 +62,7 @@ Earlier attempts never became idle, because of the way that the tool loaded them
 ## At 4,000 groups, on paper
 
 1. **Packets, first.** A client's calls spread over ten times the connections, so none share a packet, and each draws a bare acknowledgement. Only keeping subscribers with few clients helps.
-2. **Connections.** 500 clients hold 4 million with the spares: 8,000 files and 12,000 goroutines in each. A client needs 200 s to open its spares, so a failover within that time takes handshakes again.
+2. **Connections.** 500 clients hold 10 million with the spares: 20,000 files and 12,000 goroutines in each. A client needs 800 s to open its spares, so a failover within that time takes handshakes again.
 3. **Hash slots.** There are 16,384, so groups have four or five, and the busiest has a fifth more than the mean. The map is some 400 KB, and every client fetches all of it after each move.
 4. **The sweeper** takes 13 minutes for a round of all groups, and lets 512,000 unused reservations gather first, which is more than are in use. It would have to relay through a grid of groups.
 5. **Idle heartbeats** grow only with groups, to about 40 cores.

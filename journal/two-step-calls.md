@@ -53,3 +53,16 @@ to know of intents, each create would need one more write, and it would still wa
 
 `muster bench --reserve-ahead 50ms` measures the remaining cure under the standard load. Half of the creates call `Client.Reserve` when they fall due, and write 50 ms later. They are timed from
 that later moment, on a line of their own, so a reservation that overruns counts against them. The other half stay as they are.
+
+    go run ./tools/measure --secure --fleet 10 load --clients 200 --warmup 10s --duration 10s --reserve-ahead 50ms
+
+Two commits ran four times each, in turn, on an otherwise idle 32-vCPU AMD EPYC. They differ mainly in their [spare connections](spare-connections.md). Times are p99 in milliseconds.
+
+| | 8b97efd | 46ac85e | over a plain write's |
+|---|---|---|---|
+| a plain write | 9.0, 7.6, 7.6, 8.6 | 8.9, 10.3, 8.8, 8.0 | |
+| a create with three aliases | 15.2, 13.0, 13.4, 14.5 | 23.6, 21.5, 15.2, 13.7 | 1.7 to 2.7 |
+| the same, reserved ahead | 8.4, 6.9, 7.0, 7.8 | 8.3, 8.2, 7.7, 7.0 | 0.8 to 0.9 |
+
+**So a create misses the aim of 1.5 times a plain write's p99, unless its aliases are reserved ahead.** It then costs what any write does. It only seems quicker, probably because a plain write's time includes
+up to a millisecond of waiting for the generator's next tick.
