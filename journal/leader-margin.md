@@ -27,8 +27,13 @@ Two fleets of 20 groups and 100 clients ran side by side on the same 15 five-cor
 | half as long again, and 1.7 ms (1aa9edf) | 8.7 / 19.5 | 14 | 9.8 / 22.0 | 20 to 28 |
 
 The second also made twelve handovers while the sessions were being loaded, to voters whose rounds would have taken 20 to 45 ms. That was an overload, which follows leadership. So the small margin applies only if the other voter
-would take at most 10 ms, and otherwise the old one does. Leadership returns to the preferred voter at half the margin, so that it does not pass back and forth. A slow voter is now left alone for one minute, not three,
+would take at most 10 ms, and otherwise the old one does. Leadership returns to the preferred voter within two thirds of the margin, so that it does not pass back and forth. A slow voter is now left alone for one minute, not three,
 since a group could otherwise run out of voters to go to.
+
+## The least margin
+
+At first the margin was at least 1.7 ms, and half of it for a return. That was within the noise of a measurement. In two of 500 simulated runs a healthy preferred voter measured over 0.8 ms slower, and leadership
+came back to it in two handovers instead of one. On real machines, leaders moved for 4.5 ms against 2.6, and mostly returned within a minute. The margin is now at least 2.5 ms, and so 1.7 for a return. A thousand seeds then passed.
 
 ## What it costs
 

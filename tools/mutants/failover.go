@@ -92,7 +92,7 @@ var failoverMutants = []mutant{
 		{"tuning/succession/succession.go", "s.Overworked() &&", "false &&"},
 	}},
 	{"leadership returns unmeasured", "TestLeadershipDoesNotReturnToAMachineThatIsStillSlow", []edit{
-		{"tuning/succession/succession.go", "table.Slower(s.preferred.Slot, s.Me.Slot, s.leeway(s.Me.Slot)/2)", "false"},
+		{"tuning/succession/succession.go", "table.Slower(s.preferred.Slot, s.Me.Slot, s.leeway(s.Me.Slot)*2/3)", "false"},
 	}},
 	{"leadership returns to a disk that is too slow to measure", "TestLeadershipDoesNotReturnToADiskThatIsTooSlowToMeasure", []edit{
 		{"tuning/succession/succession.go", "table.SyncsTooSlowly(s.preferred.Slot)", "false"},

@@ -157,7 +157,7 @@ func (s *Succession) Work() {
 		s.handTo(faster, fmt.Sprintf("a round would take %v, and takes %v here",
 			table.Cost(faster.Slot), table.Cost(s.Me.Slot)))
 	case step != measuringReturn || s.preferred == roster.Incarnation{}:
-	case table.Slower(s.preferred.Slot, s.Me.Slot, s.leeway(s.Me.Slot)/2) || table.SyncsTooSlowly(s.preferred.Slot):
+	case table.Slower(s.preferred.Slot, s.Me.Slot, s.leeway(s.Me.Slot)*2/3) || table.SyncsTooSlowly(s.preferred.Slot):
 		s.Pinger.avoid(s.preferred)
 	default:
 		s.handTo(s.preferred, "that voter is preferred")
@@ -172,7 +172,7 @@ func (s *Succession) leeway(slot int) time.Duration {
 	if cost > 2*s.Timing.Slow {
 		return 2 * cost
 	}
-	return max(cost/2, s.Timing.Slow/3)
+	return max(cost, s.Timing.Slow) / 2
 }
 
 // muchFasterVoter returns the most preferred voter to which this leader has lost the last measurement.
