@@ -41,6 +41,7 @@ type conn struct {
 	socket   *socket // nil until it is connected
 	inFlight callList
 	interim  interim       // see raw.go
+	deadline deadline      // see deadline.go
 	silence  time.Duration // for which calls have been in flight with no input, as the watchdog counts
 }
 
@@ -104,8 +105,11 @@ func (c *conn) nextBatch(batch []byte) (_ []byte, inUse, more bool) {
 		}
 		call.sent = true
 		c.inFlight.push(call)
+		batch = call.appendTo(c.deadline.precede(batch, call, now))
 		c.interim.due += call.interimReplies
-		batch = call.appendTo(batch)
+		if call.followsDeadline {
+			c.interim.due++
+		}
 	}
 	return batch, true, false
 }
@@ -170,6 +174,12 @@ func (c *conn) match(arrivals []arrival) {
 	c.silence = 0
 	for i := range arrivals {
 		a := &arrivals[i]
+		if first := c.inFlight.first; first.followsDeadline {
+			first.followsDeadline = false
+			c.interim.due--
+			_ = c.deadline.learn(a.reply, a.err) // if it was refused, so are the calls
+			continue
+		}
 		if c.interim.absorb(c.inFlight.first, a) {
 			continue
 		}
@@ -182,6 +192,8 @@ func (c *conn) match(arrivals []arrival) {
 		case g.conn != c:
 		case verdict == answered || verdict == refused || isMoving(a.err):
 			g.served()
+		case isLate(a.err): // perhaps because this machine's clock has stood still
+			c.deadline.at = 0
 		case turnsAway(a.err.(errorReply)):
 			if _, _, moved := g.movedAway(a.err); !moved {
 				c.leave(a.err)

@@ -2,6 +2,7 @@ package client
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 )
@@ -19,6 +20,24 @@ func TestACallIsNotSentOnceAVoterCouldHaveForgottenItsID(t *testing.T) {
 		g.queue.push(call)
 		if batch, _, _ := g.conn.nextBatch(nil); (len(batch) > 0) != wantSent {
 			t.Errorf("with a window of %d s, a call that is 16 s old gave %q", window, batch)
+		}
+	}
+}
+
+func TestOneDeadlineServesAllCallsThatMayOutlastIt(t *testing.T) {
+	const s = time.Second
+	d := deadline{known: true, voterTime: 1000 * s}
+	for _, step := range []struct {
+		began, now time.Duration
+		want       string // the voter's time in a new deadline
+	}{
+		{0, 0, "1098901"}, {50 * s, 50 * s, ""}, {-s / 2, 60 * s, ""},
+		{-20 * s, 60 * s, "1078921"}, // an old call lowers it
+		{70 * s, 70 * s, ""}, {75 * s, 75 * s, "1173826"},
+	} {
+		got := string(d.precede(nil, &call{expires: step.began + patience}, step.now))
+		if (got == "") != (step.want == "") || !strings.Contains(got, step.want) {
+			t.Errorf("%+v: got %q", step, got)
 		}
 	}
 }

@@ -53,6 +53,7 @@ One file for each key decision: the problem, the options with their numbers, the
 | [transactions](transactions.md) | `WATCH` in a replicated log, and all or nothing with one remembered reply |
 | [once](once.md) | an ID on any write, with no growth in what a voter remembers |
 | [id-window](id-window.md) | a setting on which replicas must agree, though each reads its own file |
+| [late-repeats](late-repeats.md) | a repeat that a frozen client, relay or group holds until its ID is forgotten |
 | [reply-ids](reply-ids.md) | why replies are found by SHA-256, and how a serving group changes its hash |
 | [hashes-and-lists](hashes-and-lists.md) | each as one value, what a command on a large one costs, and what old builds make of them |
 

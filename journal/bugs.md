@@ -290,3 +290,5 @@ Each has a regression test.
 - For five seconds after a restart a voter's disk had no deeds, since the old subdirectory was deleted while the next write waited for its turn. A restart also reversed their order, so of two deeds with one epoch the older stood. Found by review; `server.TestDeedsSurviveRestartsInQuickSuccessionAndKeepTheirOrder`.
 - A Go client of `2d2e0b2` that gave an inherited alias to its first key again repeated the write until its deadline, and then said `ErrUnknown`, since it did not know the word `TAKEN`. The refusal now begins with `ERR`. Found by running that client; `resp.TestOlderClientsKnowTheFirstWordOfEveryFailure`.
 - `host remove` or `rebalance` waited in vain if it moved a slot back to a host whose `up` had yet to stop that slot's last process. Found by [moving voters without a rest](relocation.md#what-went-wrong); `muster.TestAVoterMovesBackToAHostThatHasYetToStopItsLastProcess`.
+- **A write was applied twice** if its repeat waited for a group whose voters all stood still for longer than the window of IDs, or was held up that long on its way. Found by [an audit](late-repeats.md); `sim.TestARepeatThatWaitedForAFrozenGroupTakesEffectOnce`, `client.TestARepeatThatIsHeldUpUntilItsIDIsForgottenIsRefused`.
+- In a group that was formed by a clock that was ahead, `recover` on old disks chose a term below that of a later era which it could not see. It now leaves a margin of 65,536 terms. Found by review; `sim.TestRecoverOutranksAHiddenEraOfAGroupThatWasFormedByAClockFarAhead`.

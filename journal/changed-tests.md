@@ -337,3 +337,8 @@ The reviewer also changed these, and added passes of an alias to the random runs
 - `sim.TestALeaderThatRunsAgainInTheMiddleOfAnElectionSoonLeadsAgain` failed on 4 of seeds 4 to 33, and again the system was wrong. It runs 18 seeds in place of 3, so that it meets that case.
 
 Every other named scenario passed on seeds 4 to 33.
+
+## With the deadline for repeats
+
+- The transcript `greeting` of package `frontend` has `DEADLINE` in the usage of `CLIENT`.
+- The body of `sim.TestRecoverOutranksAndWritesOffAnEraThatItCannotSee` is now shared with a test whose group is formed by a clock that is ahead. Its checks are unchanged.

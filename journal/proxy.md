@@ -74,7 +74,7 @@ Someone who wrote none of it [attacked it from outside](../docs/evidence/audit.m
 - **A frozen proxy applied writes twice.** The Go client takes back a repeat by resetting its connection, which a frozen process cannot do. If the network held the repeat up, the kernel delivered it
   54 s later, when a window of 30 s had forgotten its ID: 16 of 16 pushes were doubled. Random freezes are unlikely to meet this, so the audit stages it. Its first two stagings missed it; they did not confirm
   that the first attempt had been applied, or give the voters time to read the repeat. The client now sets `TCP_USER_TIMEOUT` to the 10 s that a last attempt has. That leaves a process that stops between checking the clock and writing,
-  a machine that stops whole, and a dialer that returns no plain TCP connection. Only a deadline inside the command would cure those.
+  a machine that stops whole, and a dialer that returns no plain TCP connection. [A deadline that the voter checks](late-repeats.md) has since cured those, unless the machine's clock stops too.
 - **A reply could overtake the news of a loss.** One call reports a loss, and others go on meanwhile. Each connection now compares the count of losses before it replies. A split `MGET` could also drop the news.
   Both were found by reading, and shown with a fake fleet only.
 - **Guesses at the password were unlimited.** Delaying only wrong answers would not help, since silence is then the answer. So all logins share one queue, which only wrong ones slow down.

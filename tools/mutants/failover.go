@@ -11,6 +11,9 @@ var failoverMutants = []mutant{
 	{"a spliced connection is read for ever", "serve/frontend.TestAFrozenRelayCannotDeliverAWriteAfterItsIDIsForgotten", []edit{
 		{"serve/frontend/conn.go", "c.ending || c.lastUntil != 0 &&", "c.ending || false &&"},
 	}},
+	{"a leader's stall counts as log time", "TestARepeatThatWaitedForAFrozenGroupTakesEffectOnce", []edit{
+		{"protocol/voter/propose.go", "l.skipStall()", ""},
+	}},
 	{"a pending change is proposed again and again", "TestAHandoffThatWaitsForASlowVoterDoesNotFillTheLog", []edit{
 		{"protocol/voter/handoff.go", "l.changing = err == nil", "l.changing = err == nil && false"},
 	}},

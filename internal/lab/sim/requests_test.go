@@ -31,6 +31,22 @@ func TestAWriteRepeatedAfterALongOutageTakesEffectOnce(t *testing.T) {
 	})
 }
 
+func TestARepeatThatWaitedForAFrozenGroupTakesEffectOnce(t *testing.T) {
+	scenario(t, func(w *World) {
+		a, b, c, d, e := serving(w)
+		write := create(w, "session")
+		first := ask(w, a, write)
+		for _, p := range w.Processes() {
+			p.Pause()
+		}
+		w.Run(3 * time.Minute)
+		for _, p := range []*Process{a, b, c, d, e} {
+			p.Resume()
+		}
+		w.Require("the repeat gets the first reply", w.Do(write).Version == first.Version)
+	})
+}
+
 func TestRepliesOutliveDeletesSnapshotsAndRollCalls(t *testing.T) {
 	scenario(t, func(w *World) {
 		a, b, c, d, e := serving(w)

@@ -33,7 +33,7 @@ type leader struct {
 	refused  []RefusedCopy
 	changing bool // a configuration entry has been proposed, and not yet applied
 
-	epoch         time.Duration // see logtime.go
+	epoch, ranAt  time.Duration // see logtime.go
 	proposedLevel int           // the highest feature level that it has proposed
 	entry         []byte        // scratch
 

@@ -89,6 +89,8 @@ func (l *leader) refusal(r *Request) *Refusal {
 	switch {
 	case r.lost:
 		return &Refusal{Kind: TryAgain, Reason: "the leader changed"}
+	case r.NotAfter != 0 && l.clock.Reached(r.NotAfter):
+		return &Refusal{Kind: TryAgain, Reason: "late: the connection's deadline has passed"}
 	case r.Withdrawn:
 		return &Refusal{Kind: TryAgain, Reason: "an earlier command on this connection was refused"}
 	case l.Sessions.Restoration().Closed && !r.ForRestore: // closed since the founding, so never out of date

@@ -21,6 +21,14 @@ type unstampedTime struct {
 func (l *leader) resumeLogTime() {
 	uncommitted := min(max(l.unstamped.ledAt-l.unstamped.appliedAt, 0), l.clock.LongestUnstamped())
 	l.epoch = l.clock.Now - l.Sessions.Now() - uncommitted
+	l.ranAt = l.clock.Now
+}
+
+// skipStall keeps a long stall of this process out of log time. If its followers stood still too, it still leads,
+// and would forget the IDs of the repeats that have been waiting for it.
+func (l *leader) skipStall() {
+	l.epoch += max(l.clock.Now-l.ranAt-l.clock.LongestStall(), 0)
+	l.ranAt = l.clock.Now
 }
 
 // holdLogTime keeps log time where the last entry has left it.

@@ -2,6 +2,7 @@ package voter
 
 import (
 	"slices"
+	"time"
 
 	"example.com/muster/internal/store/session"
 	"example.com/muster/internal/tuning/timers"
@@ -15,6 +16,8 @@ type Request struct {
 	// Withdrawn may be set at any time. Unless the request is already in a
 	// round, it is then refused, and none of it is applied.
 	Withdrawn bool
+	// NotAfter, unless it is zero, is the time on the voter's clock from which it may not join a round.
+	NotAfter time.Duration
 	// Heavy warns that answering it may keep the leader from its followers for a while.
 	Heavy bool
 	// Chore says that no client waits for it, so an idle group may stay idle.

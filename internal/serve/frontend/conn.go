@@ -26,6 +26,8 @@ type Conn struct {
 	closed   bool
 	// lastUntil is when input stops counting, if the connection came through a splice. See splice.go.
 	lastUntil time.Duration
+	// deadline is when the commands that it sends become too old, or zero. See once.go.
+	deadline time.Duration
 
 	greeting                 // greeting.go
 	login                    // login.go

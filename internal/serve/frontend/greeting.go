@@ -137,6 +137,8 @@ func (c *Conn) client(call *resp.Call) {
 		if call.Ended() {
 			c.limitLifetime()
 		}
+	case call.Option("DEADLINE"):
+		c.setDeadline(call)
 	case call.Option("IDWINDOW"):
 		if call.Ended() {
 			c.reply().Integer(int64(c.service.cfg.IDWindow.Seconds()))

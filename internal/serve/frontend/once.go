@@ -1,6 +1,9 @@
 package frontend
 
 import (
+	"math"
+	"time"
+
 	"example.com/muster/internal/operate/users"
 	"example.com/muster/internal/serve/frontend/resp"
 	"example.com/muster/internal/store/session"
@@ -29,4 +32,17 @@ func (c *Conn) unwrap(once *command, call *resp.Call, words [][]byte) (*command,
 
 func (c *Conn) misuseOnce(call *resp.Call) {
 	call.Misuse("ONCE takes an ID of 1 to 64 bytes and a command on keys. In a transaction, put it before each command")
+}
+
+// setDeadline answers CLIENT DEADLINE with the voter's clock. A time on that clock, if one is given, applies to the
+// commands that follow. So a client can keep a repeat from outliving its ID, whoever holds it up on the way.
+func (c *Conn) setDeadline(call *resp.Call) {
+	deadline := c.deadline
+	if call.More() {
+		deadline = time.Duration(call.Integer("the deadline", 1, math.MaxInt64/int64(time.Millisecond))) * time.Millisecond
+	}
+	if call.Ended() {
+		c.deadline = deadline
+		c.reply().Integer(c.service.cfg.Backend.Now().Milliseconds())
+	}
 }

@@ -1,0 +1,47 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"example.com/muster/client"
+	"example.com/muster/internal/lab/rig"
+	"example.com/muster/internal/lab/rig/rigtest"
+	"example.com/muster/internal/operate/fleet"
+)
+
+// The stage holds the repeat where no reset reaches it, as a process does that freezes just before it writes.
+func TestARepeatThatIsHeldUpUntilItsIDIsForgottenIsRefused(t *testing.T) {
+	t.Parallel()
+	f := rigtest.New(t, rig.Options{Settings: fleet.Settings{IDWindowSeconds: 30}})
+	f.Boot()
+	options := client.Options{Addrs: []string{f.Config.Addr(0, 0)}, AttemptTimeout: time.Hour}
+	idle := must(client.Dial(t.Context(), options))
+	defer idle.Close()
+	must(idle.Raw().Write(t.Context(), wordsOf("INCR other")))
+
+	delivered := make(chan error, 1)
+	heldUp := func(send func() error) error {
+		time.Sleep(40 * time.Second)
+		err := send()
+		delivered <- err
+		return err
+	}
+	options.Dialer = (&stage{script: &script{command: "once", mishaps: []mishap{lostReply, heldUp}}}).dial
+	c := must(client.Dial(t.Context(), options))
+	defer c.Close()
+	must(c.Raw().Read(t.Context(), wordsOf("EXISTS n"))) // which finds the leader
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+	defer cancel()
+	if reply, err := c.Raw().Write(ctx, wordsOf("INCR n")); !errors.Is(err, client.ErrUnknown) {
+		t.Fatalf("the write got %q, %v", reply, err)
+	}
+	refusal := <-delivered
+
+	// This connection's own deadline has passed meanwhile.
+	if reply, err := idle.Raw().Read(t.Context(), wordsOf("GET n")); string(reply) != "$1\r\n1\r\n" {
+		t.Errorf("[exactly-once] one increment left %q, %v; its repeat got %v", reply, err, refusal)
+	}
+}
