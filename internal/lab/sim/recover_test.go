@@ -122,9 +122,17 @@ func TestAClaimantsFilesLatchNothing(t *testing.T) {
 }
 
 // The era that recover cannot see has had later terms, and has given out later versions.
-func TestRecoverOutranksAndWritesOffAnEraThatItCannotSee(t *testing.T) {
+func TestRecoverOutranksAndWritesOffAnEraThatItCannotSee(t *testing.T) { recoverBesideAHiddenEra(t, 0) }
+
+func TestRecoverOutranksAHiddenEraOfAGroupThatWasFormedByAClockFarAhead(t *testing.T) {
+	recoverBesideAHiddenEra(t, 1000*time.Hour)
+}
+
+func recoverBesideAHiddenEra(t *testing.T, formedAhead time.Duration) {
 	scenario(t, func(w *World) {
+		w.OperatorAhead = formedAhead
 		a, b, c, d, e := serving(w)
+		w.OperatorAhead = 0
 		var backups []*Directory
 		for _, p := range w.Processes() {
 			backups = append(backups, p.Dir.Copy())

@@ -61,10 +61,18 @@ func RestoreOrder(
 	return Order{Kind: Restore, Fleet: fleet, Group: group, Ballot: ballot, Restore: id}
 }
 
+// unseenTerms is more than a group uses in thousands of elections.
+const unseenTerms = 1 << 16
+
 // orderTerm returns a term of the coordinator's that is above the highest known. It is also above
-// the wall clock in milliseconds, so that it outranks eras which the operator could not see.
+// the wall clock in milliseconds, so that it outranks eras which the operator could not see. If the group's
+// terms are ahead of that clock, those eras are too, and only a wide margin can outrank them.
 func orderTerm(highest uint64, wall time.Time, coordinator int) uint64 {
-	return evidence.TermAbove(max(highest, uint64(max(wall.UnixMilli(), 0))), coordinator)
+	now := uint64(max(wall.UnixMilli(), 0))
+	if highest > now {
+		highest += unseenTerms
+	}
+	return evidence.TermAbove(max(highest, now), coordinator)
 }
 
 // Sign signs the order with the operator's credential.
