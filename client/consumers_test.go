@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.com/muster/client"
+	"example.com/muster/internal/lab/require"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
 )
@@ -33,9 +34,7 @@ func TestConsumersOfOneNameShareTheEventsAndOutliveTheirLeader(t *testing.T) {
 		return c
 	}
 	writer := dial()
-	if err := writer.Subscribe(t.Context(), "billing"); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, writer.Subscribe(t.Context(), "billing"))
 	var heard sync.Map
 	consumer := client.Consumer[[]byte]{Name: "billing", Expired: func(_ context.Context, s client.Session[[]byte]) error {
 		deliveries.Add(1)

@@ -13,6 +13,7 @@ import (
 
 	"example.com/muster/client"
 	"example.com/muster/client/goredis"
+	"example.com/muster/internal/lab/require"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
 )
@@ -33,9 +34,7 @@ func TestARunningConsumerMissesNothingInAMassExpiry(t *testing.T) {
 	ctx := t.Context()
 	_, c := dialNewFleet(t, 1)
 	store, value := client.Bytes(c), bytes.Repeat([]byte{1}, 1<<20)
-	if err := c.Subscribe(ctx, "billing"); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, c.Subscribe(ctx, "billing"))
 	// They are written first, since that could outlast the minute for which a silent consumer counts as running.
 	fences := make([]int64, n)
 	for i := range fences {

@@ -13,6 +13,7 @@ import (
 
 	"example.com/muster/client"
 	"example.com/muster/client/goredis"
+	"example.com/muster/internal/lab/require"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
 	"example.com/muster/internal/operate/fleet"
@@ -280,9 +281,7 @@ func everyExpiryIsDelivered(t *testing.T, f *stormy) {
 	ctx := t.Context()
 	c := f.dial()
 	store := client.JSON[int64](c)
-	if err := c.Subscribe(ctx, "billing"); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, c.Subscribe(ctx, "billing"))
 
 	var delivered sync.Map
 	consuming, stop := context.WithCancel(ctx)

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"example.com/muster/client"
+	"example.com/muster/internal/lab/require"
 	"example.com/muster/internal/lab/rig"
 )
 
@@ -111,9 +112,7 @@ func TestPingAndTheLogNameAGroupThatIsDown(t *testing.T) {
 		Addrs: []string{f.Config.Addr(0, 0)}, TLS: must(f.Config.DialTLS()), Password: must(f.Config.Password()),
 		Logger: slog.New(slog.NewTextHandler(log, nil)),
 	}))
-	if err := c.Ping(t.Context()); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, c.Ping(t.Context()))
 	rig.Kill(f.voters[1]...)
 	f.Await("both name group 1", func() error {
 		ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"example.com/muster/client"
+	"example.com/muster/internal/lab/require"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
 )
@@ -118,9 +119,7 @@ func TestDialOutlastsAVoterThatIsTooBusy(t *testing.T) {
 		return new(net.Dialer).DialContext(ctx, network, addr)
 	}
 	c, err := client.Dial(t.Context(), client.Options{Addrs: []string{voterAddr()}, Dialer: dial})
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	c.Close()
 }
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.com/muster/client"
+	"example.com/muster/internal/lab/require"
 )
 
 // An error other than ErrUnknown promises that no attempt was applied.
@@ -133,9 +134,7 @@ func TestConsumerThatFellBehindIsTold(t *testing.T) {
 	c, ctx := connect(), t.Context()
 	defer c.Close()
 	store := client.Bytes(c)
-	if err := c.Subscribe(ctx, "laggard"); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, c.Subscribe(ctx, "laggard"))
 	defer c.Unsubscribe(ctx, "laggard")
 	for i := range n {
 		must(store.Create(ctx, "{big}"+strings.Repeat("i", i), "smf", make([]byte, 1<<20), client.TTL(time.Millisecond)))

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/muster/client"
+	"example.com/muster/internal/lab/require"
 )
 
 // A second listing does not show a session that has changed hands, so it cannot settle such a handover.
@@ -23,9 +24,7 @@ func TestTakeOverReportsAnUnknownHandoverThoughItsListingGoesStale(t *testing.T)
 			return err
 		})
 	}
-	if err := creates.Wait(); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, creates.Wait())
 	play := func(command string, mishaps ...mishap) {
 		s.mu.Lock()
 		defer s.mu.Unlock()

@@ -7,15 +7,14 @@ import (
 	"time"
 
 	"example.com/muster/client"
+	"example.com/muster/internal/lab/require"
 )
 
 func TestAValueThatDoesNotDecodeBlocksNoOtherEvent(t *testing.T) {
 	c, ctx := connect(), t.Context()
 	defer c.Close()
 	for _, name := range []string{"skips", "is told"} {
-		if err := c.Subscribe(ctx, name); err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, c.Subscribe(ctx, name))
 		defer c.Unsubscribe(ctx, name)
 	}
 	numbers := client.JSON[int](c)

@@ -21,6 +21,7 @@ import (
 
 	"example.com/muster/client"
 	"example.com/muster/client/goredis"
+	"example.com/muster/internal/lab/require"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
 	"example.com/muster/internal/operate/adminapi"
@@ -74,7 +75,7 @@ func (w *watched) scrape() scrape {
 		must(w.t, json.Unmarshal(text, &lists))
 		w.targets = lists[0].Targets
 	}
-	rules, s := string(readFile(w.t, "alerts.yml")), scrape{}
+	rules, s := string(require.File(w.t, "alerts.yml")), scrape{}
 	for _, target := range w.targets {
 		host, port, err := fleet.SplitAddr(target)
 		must(w.t, err)
@@ -259,7 +260,7 @@ func TestAStuckMovePages(t *testing.T) {
 func TestAGroupThatAnOldFileLeavesOutPages(t *testing.T) {
 	w := watch(t, 1)
 	path := filepath.Join(w.Config.Dir, "fleet.toml")
-	old := readFile(t, path)
+	old := require.File(t, path)
 	added := w.Enlarge(2)[0]
 	w.MustRun("resize", "--groups", "2")
 	w.expect(replay{}, "GroupCrowded") // the new voters share one machine

@@ -19,6 +19,7 @@ import (
 
 	"example.com/muster/client"
 	"example.com/muster/client/goredis"
+	"example.com/muster/internal/lab/require"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
 	"example.com/muster/internal/operate/fleet"
@@ -46,7 +47,7 @@ var (
 func TestEveryQueryOfTheDashboardFindsData(t *testing.T) {
 	program := rigtest.Need(t, "prometheus", "prometheus")
 	var board dashboard
-	must(t, json.Unmarshal(readFile(t, "grafana.json"), &board))
+	must(t, json.Unmarshal(require.File(t, "grafana.json"), &board))
 	f := rigtest.New(t, rig.Options{
 		Env:      []string{"MUSTER_MACHINE=db1", "MUSTER_ZONE=east"},
 		Settings: fleet.Settings{ClientTLS: "required", ClientPassword: "required"},
@@ -125,7 +126,7 @@ func userOf(t *testing.T, f *fleet.Config, sessions int) func() error {
 type prometheus string
 
 func startPrometheus(t *testing.T, program string, f *fleet.Config) prometheus {
-	_, config, _ := strings.Cut(string(readFile(t, "../docs/operate/monitoring.md")), "```yaml\n")
+	_, config, _ := strings.Cut(string(require.File(t, "../docs/operate/monitoring.md")), "```yaml\n")
 	config, _, _ = strings.Cut(config, "```")
 	seeds := []string{"db1:7002", fleet.HTTPAddr(f.Addr(0, 0)), "db2:7002", fleet.HTTPAddr(f.Addr(0, 1))}
 	config = strings.NewReplacer(append(seeds, "10s", "1s", "30s", "1s")...).Replace(config)
@@ -136,8 +137,8 @@ func startPrometheus(t *testing.T, program string, f *fleet.Config) prometheus {
 	}))
 	dir := rigtest.Dir(t)
 	for name, content := range map[string][]byte{
-		"prometheus.yml": []byte(config), "alerts.yml": readFile(t, "alerts.yml"),
-		"password": []byte(password), "ca.pem": readFile(t, f.TrustPath()),
+		"prometheus.yml": []byte(config), "alerts.yml": require.File(t, "alerts.yml"),
+		"password": []byte(password), "ca.pem": require.File(t, f.TrustPath()),
 	} {
 		must(t, os.WriteFile(filepath.Join(dir, name), content, 0o600))
 	}
@@ -189,16 +190,4 @@ func (p prometheus) first(expr string) (labels map[string]string, value float64,
 	return data.Result[0].Metric, value, err
 }
 
-func readFile(t *testing.T, path string) []byte {
-	t.Helper()
-	content, err := os.ReadFile(path)
-	must(t, err)
-	return content
-}
-
-func must(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
+var must = require.NoError

@@ -3,12 +3,12 @@ package docs
 
 import (
 	"fmt"
-	"os"
 	"os/exec"
 	"regexp"
 	"strings"
 	"testing"
 
+	"example.com/muster/internal/lab/require"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
 )
@@ -17,10 +17,7 @@ import (
 var printed = regexp.MustCompile(`(?m)(?:print|console\.log)\(.* (?:#|//) (.*)$`)
 
 func TestSnippetsOfCommands(t *testing.T) {
-	page, err := os.ReadFile("start/redis-libraries.md")
-	if err != nil {
-		t.Fatal(err)
-	}
+	page := require.File(t, "start/redis-libraries.md")
 	f := rigtest.New(t, rig.Options{Groups: 3})
 	port := f.Boot()[0][0].Port
 

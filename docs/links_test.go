@@ -65,9 +65,7 @@ func readPages(t *testing.T) map[string]page {
 		pages[name] = parsePage(source)
 		return err
 	})
-	if err != nil {
-		t.Fatal(err)
-	}
+	must(t, err)
 	return pages
 }
 

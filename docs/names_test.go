@@ -1,12 +1,15 @@
 package docs
 
 import (
-	"os"
 	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
+
+	"example.com/muster/internal/lab/require"
 )
+
+var must = require.NoError
 
 var citedTest = regexp.MustCompile("`(\\w+)\\.(Test\\w+)`")
 
@@ -26,14 +29,9 @@ func TestEveryCitedTestExists(t *testing.T) {
 
 func readAll(t *testing.T, pattern string) (all string) {
 	files, err := filepath.Glob(pattern)
-	if err != nil {
-		t.Fatal(err)
-	}
+	must(t, err)
 	for _, file := range files {
-		text, err := os.ReadFile(file)
-		if err != nil {
-			t.Fatal(err)
-		}
+		text := require.File(t, file)
 		all += string(text)
 	}
 	return all

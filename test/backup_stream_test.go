@@ -11,6 +11,7 @@ import (
 
 	"filippo.io/age"
 
+	"example.com/muster/internal/lab/require"
 	"example.com/muster/internal/lab/rig"
 )
 
@@ -70,8 +71,7 @@ func TestAScheduledBackupNeedsNoRecordAndKeepsTheNewest(t *testing.T) {
 	for _, name := range []string{"first", "second", "third"} {
 		dir := t.TempDir()
 		for _, file := range []string{"fleet.toml", "routes.pub", "credentials/ca.pem", "credentials/operators.pem", "operator/operator.key"} {
-			text, err := os.ReadFile(filepath.Join(s.Config.Dir, file))
-			must(t, err)
+			text := require.File(t, s.Config.Dir, file)
 			must(t, os.MkdirAll(filepath.Dir(filepath.Join(dir, file)), 0o700))
 			must(t, os.WriteFile(filepath.Join(dir, file), text, 0o600))
 		}

@@ -18,6 +18,7 @@ import (
 	"github.com/redis/go-redis/v9"
 
 	"example.com/muster/client"
+	"example.com/muster/internal/lab/require"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
 	"example.com/muster/internal/operate/fleet"
@@ -208,8 +209,7 @@ func TestATestFleetRestoredFromProductionLeavesItAlone(t *testing.T) {
 	// Nothing in the backup names a voter or an address, or could pass for a voter's storage.
 	paths, _ := filepath.Glob(filepath.Join(folder, "*"))
 	for _, path := range paths {
-		text, err := os.ReadFile(path)
-		must(t, err)
+		text := require.File(t, path)
 		if found := regexp.MustCompile(`(?i)127\.0\.0\.1|seal|roster|boot|PRIVATE KEY`).Find(text); found != nil {
 			t.Errorf("%s holds %q", path, found)
 		}
@@ -230,8 +230,7 @@ func TestATestFleetRestoredFromProductionLeavesItAlone(t *testing.T) {
 	test.expectRefusal("that is not a token", "SESSION.CREATE", "pdu:8", "smf-1", "v", "ALIAS", "ip:8", token)
 
 	// Even a test folder that lists production's addresses gets nowhere.
-	text, err := os.ReadFile(filepath.Join(f.Config.Dir, "fleet.toml"))
-	must(t, err)
+	text := require.File(t, f.Config.Dir, "fleet.toml")
 	for _, p := range production.all() {
 		text = bytes.ReplaceAll(text, []byte(`"`+test.voters[p.Group][p.Slot].Addr()+`"`), []byte(`"`+p.Addr()+`"`))
 	}
@@ -258,8 +257,7 @@ func TestDebiansAgeDecryptsABackup(t *testing.T) {
 	folder := s.backUp("--recipient", recipient)
 
 	path := filepath.Join(folder, "group-0000.sessions.age")
-	stored, err := os.ReadFile(path)
-	must(t, err)
+	stored := require.File(t, path)
 	plain, err := exec.Command(age, "--decrypt", "--identity", identity, path).Output()
 	if secret := []byte("value of session:3"); err != nil || !bytes.Contains(plain, secret) || bytes.Contains(stored, secret) {
 		t.Fatalf("age gives %q, %v", plain, err)
@@ -286,8 +284,7 @@ func TestARestoreThatCannotFinishChangesNothing(t *testing.T) {
 	confirmed := s.planRestore(folder)
 
 	path := filepath.Join(folder, "group-0001.sessions")
-	whole, err := os.ReadFile(path)
-	must(t, err)
+	whole := require.File(t, path)
 	flipped := slices.Clone(whole)
 	flipped[len(flipped)-100]++
 	for complaint, text := range map[string][]byte{"truncated": whole[:len(whole)/2], "checksum is wrong": flipped} {

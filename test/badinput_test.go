@@ -17,6 +17,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/muster/internal/lab/require"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
 	"example.com/muster/internal/operate/fleet"
@@ -99,8 +100,7 @@ func TestAClientThatNeverReadsCostsBoundedMemory(t *testing.T) {
 	_, _ = io.WriteString(conn, strings.Repeat(frame("GET", "big"), 1<<20))
 	g.expectWhole()
 
-	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", leader.Pid()))
-	g.must(err)
+	status := require.File(g.t, fmt.Sprintf("/proc/%d/status", leader.Pid()))
 	_, line, _ := strings.Cut(string(status), "VmHWM:")
 	var peakKiB int
 	if _, err := fmt.Sscan(line, &peakKiB); err != nil || peakKiB > 512<<10 {
@@ -112,8 +112,7 @@ func TestAVoterThatCannotStartSaysWhatToDo(t *testing.T) {
 	edit := func(old, new string) func(*testing.T, *rig.Fleet) {
 		return func(t *testing.T, f *rig.Fleet) {
 			path := filepath.Join(f.Config.Dir, "fleet.toml")
-			text, err := os.ReadFile(path)
-			must(t, err)
+			text := require.File(t, path)
 			expectText(t, string(text), old)
 			must(t, os.WriteFile(path, bytes.ReplaceAll(text, []byte(old), []byte(new)), 0o644))
 		}
@@ -160,8 +159,7 @@ func TestAVoterOfAnotherFleetAtTheRightAddressGetsNowhere(t *testing.T) {
 
 	// The same fleet.toml and the very disk, under another authority.
 	otherFleet := rigtest.New(t, rig.Options{})
-	text, err := os.ReadFile(filepath.Join(otherFleet.Config.Dir, "fleet.toml"))
-	g.must(err)
+	text := require.File(g.t, otherFleet.Config.Dir, "fleet.toml")
 	for slot := range fleet.Slots {
 		text = bytes.ReplaceAll(text, []byte(otherFleet.Config.Addr(0, slot)), []byte(g.Config.Addr(0, slot)))
 	}

@@ -7,14 +7,14 @@ import (
 	"strings"
 	"testing"
 
+	"example.com/muster/internal/lab/require"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
 )
 
 func TestTheGuidesProgramPrintsWhatTheGuideSays(t *testing.T) {
 	t.Parallel()
-	guide, err := os.ReadFile("../docs/start/network-function.md")
-	must(t, err)
+	guide := require.File(t, "../docs/start/network-function.md")
 	_, rest, _ := strings.Cut(string(guide), "```go\n")
 	source, rest, _ := strings.Cut(rest, "```")
 	path := filepath.Join(t.TempDir(), "main.go")

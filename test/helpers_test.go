@@ -17,6 +17,7 @@ import (
 	"example.com/muster/internal/lab/drill/record"
 	"example.com/muster/internal/lab/drill/recorder"
 	"example.com/muster/internal/lab/drill/report"
+	"example.com/muster/internal/lab/require"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
 	"example.com/muster/internal/operate/fleet"
@@ -124,12 +125,7 @@ func (g *group) must(err error) {
 	must(g.t, err)
 }
 
-func must(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
+var must = require.NoError
 
 func expectText(t *testing.T, text string, wanted ...string) {
 	t.Helper()

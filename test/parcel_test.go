@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"example.com/muster/client"
+	"example.com/muster/internal/lab/require"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/operate/fleet"
 )
@@ -98,8 +99,7 @@ func TestAVoterWhoseHostMissedAResizeLeavesLeadingToAnother(t *testing.T) {
 	stale.Dir = filepath.Join(p.Root, "stale")
 	must(t, os.CopyFS(filepath.Join(stale.Dir, "credentials"), os.DirFS(filepath.Join(p.Config.Dir, "credentials"))))
 	for _, name := range []string{"fleet.toml", "routes.pub"} {
-		text, err := os.ReadFile(filepath.Join(p.Config.Dir, name))
-		must(t, err)
+		text := require.File(t, p.Config.Dir, name)
 		must(t, os.WriteFile(filepath.Join(stale.Dir, name), text, 0o600))
 	}
 	p.create("old")

@@ -16,6 +16,7 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
+	"example.com/muster/internal/lab/require"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
 	"example.com/muster/internal/operate/fleet"
@@ -31,8 +32,7 @@ func TestAThiefWithAVotersFolderCanOrderNothing(t *testing.T) {
 	thief := rigtest.New(t, rig.Options{})
 	thief.Config.Name = g.Config.Name
 	for _, name := range []string{"fleet.toml", "credentials/ca.pem", "credentials/passwords", "credentials/hints.key", "credentials/g0-s0.pem"} {
-		text, err := os.ReadFile(filepath.Join(g.Config.Dir, name))
-		g.must(err)
+		text := require.File(g.t, g.Config.Dir, name)
 		g.must(os.WriteFile(filepath.Join(thief.Config.Dir, name), text, 0o600))
 	}
 	copied := thief.Start(thief.Home(0, 0).On(stolen))
@@ -81,8 +81,7 @@ func TestAThiefsOwnEraFencesNoVoter(t *testing.T) {
 	g := newGroup(t, fleet.Settings{})
 	thief := rigtest.New(t, rig.Options{})
 	read := func(f *rig.Fleet, name string) string {
-		text, err := os.ReadFile(filepath.Join(f.Config.Dir, name))
-		g.must(err)
+		text := require.File(g.t, f.Config.Dir, name)
 		return string(text)
 	}
 	write := func(name, text string) {
@@ -172,10 +171,8 @@ func TestNothingThatAVoterTellsHoldsASecretOrASubscribersData(t *testing.T) {
 			told += string(page)
 		}
 	}
-	hintKey, err := os.ReadFile(filepath.Join(f.Config.Dir, "credentials", "hints.key"))
-	must(t, err)
-	groupKey, err := os.ReadFile(filepath.Join(f.Config.Dir, "credentials", "g0.key"))
-	must(t, err)
+	hintKey := require.File(t, f.Config.Dir, "credentials", "hints.key")
+	groupKey := require.File(t, f.Config.Dir, "credentials", "g0.key")
 	for _, secret := range []string{private, fmt.Sprintf("%x", private), password, string(hintKey), string(groupKey), "PRIVATE KEY"} {
 		if strings.Contains(told, strings.TrimSpace(secret)) {
 			t.Errorf("%q is in a log, a metric, a status or a profile", secret)

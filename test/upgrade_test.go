@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"example.com/muster/internal/lab/require"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
 	"example.com/muster/internal/store/session"
@@ -73,8 +74,7 @@ func TestResizeAndRestoreChangeNothingBeforeTheUpgradeIsDone(t *testing.T) {
 	g.save(20)
 	backup, settings := filepath.Join(f.Root, "backup"), filepath.Join(f.Config.Dir, "fleet.toml")
 	f.MustRun("backup", "--to", backup)
-	before, err := os.ReadFile(settings)
-	g.must(err)
+	before := require.File(g.t, settings)
 
 	for _, args := range [][]string{{"resize", "--groups", "2", "--hosts", "127.0.0.2", "--allow-crowding"}, {"restore", "--from", backup}} {
 		out, err := f.Run(args[0], args[1:]...)

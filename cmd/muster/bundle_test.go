@@ -1,7 +1,6 @@
 package main_test
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -89,7 +88,7 @@ func TestPullRebuildsAFolderFromItsKeysAndNeverGoesBackward(t *testing.T) {
 	wantText(t, h.MustRun("pull", "--from", behind), "is behind this folder", "version 3")
 
 	keys := filepath.Join(h.Root, "keys")
-	must(t, errors.Join(os.Rename(filepath.Join(h.Config.Dir, "operator"), keys), os.RemoveAll(h.Config.Dir)))
+	must(t, os.Rename(filepath.Join(h.Config.Dir, "operator"), keys), os.RemoveAll(h.Config.Dir))
 	mustFail(t, h.Fleet, "needs the operator's keys", "pull", "--from", behind)
 	must(t, os.CopyFS(filepath.Join(h.Config.Dir, "operator"), os.DirFS(keys)))
 	mustFail(t, h.Fleet, "--from", "pull")
@@ -199,7 +198,7 @@ func TestAFleetOfCopiedFoldersAdoptsABundleWithOneCommand(t *testing.T) {
 	t.Parallel()
 	h := &hosts{Fleet: rigtest.New(t, rig.Options{}), t: t}
 	names, err := fleet.ParseHosts(strings.Fields("127.0.3.1 127.0.3.2 127.0.3.3 127.0.3.4 127.0.3.5"))
-	must(t, errors.Join(err, os.RemoveAll(h.Config.Dir)))
+	must(t, err, os.RemoveAll(h.Config.Dir))
 	h.Config, err = fleet.Init(h.Config.Dir, fleet.Options{Groups: 1, Hosts: names, BasePort: h.Home(0, 0).Port, Unbundled: true})
 	must(t, err)
 	up := func(i int) *daemon { return startDaemon(t, h.Fleet, "up", "--dir", h.dirs[i], "--host", names[i].Name) }

@@ -12,6 +12,7 @@ import (
 
 	"example.com/muster/client"
 	"example.com/muster/client/goredis"
+	"example.com/muster/internal/lab/require"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
 	"example.com/muster/internal/operate/admin"
@@ -38,8 +39,7 @@ func awaitFailed(t *testing.T, f *rig.Fleet, want ...string) {
 
 func fleetFile(t *testing.T, f *rig.Fleet) (text string, write func(string)) {
 	path := filepath.Join(f.Config.Dir, "fleet.toml")
-	old, err := os.ReadFile(path)
-	must(t, err)
+	old := require.File(t, path)
 	return string(old), func(text string) { must(t, os.WriteFile(path, []byte(text), 0o644)) }
 }
 

@@ -13,16 +13,12 @@ import (
 	"testing"
 
 	"example.com/muster/client"
+	"example.com/muster/internal/lab/require"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/operate/admin"
 )
 
-func must(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
+var must = require.NoError
 
 func wantText(t *testing.T, got string, wants ...string) {
 	t.Helper()

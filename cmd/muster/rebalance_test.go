@@ -18,6 +18,7 @@ import (
 
 	"example.com/muster/client"
 	"example.com/muster/client/goredis"
+	"example.com/muster/internal/lab/require"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
 	"example.com/muster/internal/operate/admin"
@@ -211,8 +212,7 @@ func TestARemovedHostKeepsNoKeyThatWorks(t *testing.T) {
 	}
 	// The host has been running all along, and has taken every bundle that it could.
 	for _, name := range []string{"hints.key", "g0.key", "g1.key"} {
-		current, err := os.ReadFile(filepath.Join(s.Config.Dir, "credentials", name))
-		must(t, err)
+		current := require.File(t, s.Config.Dir, "credentials", name)
 		if kept, _ := os.ReadFile(filepath.Join(s.dir(leaving), "credentials", name)); bytes.Equal(kept, current) {
 			t.Errorf("the removed host has the new %s", name)
 		}
@@ -442,7 +442,7 @@ func TestUpKeepsTheSupersededVotersOfAHostThatWasRestoredFromABackup(t *testing.
 	s.start(host)
 	s.settle()
 	s.ups[host].stop(syscall.SIGTERM)
-	must(t, errors.Join(os.RemoveAll(data), os.Rename(backup, data)))
+	must(t, os.RemoveAll(data), os.Rename(backup, data))
 	s.start(host)
 	awaitStatus(s.Fleet, "superseded")
 	s.add(5) // a new bundle has `up` think again

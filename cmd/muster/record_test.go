@@ -226,7 +226,7 @@ func TestTwoFoldersMoveToOneGroupAtOnce(t *testing.T) {
 	folders := []string{f.Config.Dir, f.copyFolder()}
 	first := startDaemon(t, f.Fleet, "move", "--dir", folders[0], "--hash-slots", "0-99", "--to", "2")
 	second := startDaemon(t, f.Fleet, "move", "--dir", folders[1], "--hash-slots", "6000-6099", "--to", "2")
-	must(t, errors.Join(first.Wait(), second.Wait()))
+	must(t, first.Wait(), second.Wait())
 	f.restart(func(*rig.Process) {}, 0, 1, 2, 3)
 	f.awaitHealth()
 	if text, _ := f.Get(f.voters[3][0].Addr(), adminapi.MapPath); strings.Count(string(text), `"group":2`) != 2 {

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/muster/internal/lab/require"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
 	"example.com/muster/internal/operate/fleet"
@@ -43,8 +44,7 @@ func TestAnUpgradeStopsAtABadFirstHostAndGoesOnWithAGoodBinary(t *testing.T) {
 	mustFail(t, s.Fleet, "install the new one first", "upgrade")
 	mustFail(t, s.Fleet, "no voter runs on db9", "restart", "db9")
 
-	binary, err := os.ReadFile(s.Binary)
-	must(t, err)
+	binary := require.File(t, s.Binary)
 	good, bad := filepath.Join(s.Root, "good"), filepath.Join(s.Root, "bad")
 	// A child that is forked while these are open for writing would keep them from being run.
 	syscall.ForkLock.RLock()

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"example.com/muster/client"
+	"example.com/muster/internal/lab/require"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
 	"example.com/muster/internal/operate/fleet"
@@ -87,10 +88,8 @@ func (h *hosts) restart(slot int) {
 
 // clientOptions reads what an operator would give to a client now.
 func (h *hosts) clientOptions() client.Options {
-	trust, err := os.ReadFile(h.Config.TrustPath())
-	must(h.t, err)
-	passwords, err := os.ReadFile(h.Config.PasswordsPath())
-	must(h.t, err)
+	trust := require.File(h.t, h.Config.TrustPath())
+	passwords := require.File(h.t, h.Config.PasswordsPath())
 	roots := x509.NewCertPool()
 	roots.AppendCertsFromPEM(trust)
 	lines := strings.Fields(string(passwords))

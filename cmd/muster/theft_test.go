@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"example.com/muster/client"
+	"example.com/muster/internal/lab/require"
 	"example.com/muster/internal/operate/admin"
 	"example.com/muster/internal/operate/adminapi"
 	"example.com/muster/internal/operate/fleet"
@@ -79,7 +80,7 @@ func TestTheAuthoritysOfferDoesNotWaitForAThiefs(t *testing.T) {
 	conn, login := dialHTTP(t, h.Config.Addr(0, 0), h.Config)
 	beginRequest(t, conn, http.MethodPost, login, 0)
 	_, err := http.ReadResponse(bufio.NewReader(conn), nil)
-	must(t, errors.Join(err, unfinished.SetReadDeadline(time.Now().Add(100*time.Millisecond))))
+	must(t, err, unfinished.SetReadDeadline(time.Now().Add(100*time.Millisecond)))
 	if _, err := unfinished.Read(make([]byte, 1)); !errors.Is(err, os.ErrDeadlineExceeded) {
 		t.Error("it was answered only when the thief's had ended:", err)
 	}
@@ -204,8 +205,7 @@ func TestEachStolenCredentialWorksUntilItsRemedyAndNotAfter(t *testing.T) {
 // addOperator has a thief of the authority's key list a key of its own beside the owner's, who goes on unhindered.
 func addOperator(h *hosts, loot *fleet.Config) {
 	read := func(f *fleet.Config) []byte {
-		text, err := os.ReadFile(filepath.Join(f.Dir, "credentials", "operators.pem"))
-		must(h.t, err)
+		text := require.File(h.t, f.Dir, "credentials", "operators.pem")
 		return text
 	}
 	h.MustRun("rotate", "operator", "--dir", loot.Dir)
@@ -224,12 +224,12 @@ func TestStatusTellsOfACertificateFromAClockThatWasAhead(t *testing.T) {
 	authority, authorityErr := tls.LoadX509KeyPair(issuer, issuer)
 	pair, pairErr := tls.LoadX509KeyPair(path, path)
 	text, err := os.ReadFile(path)
-	must(t, errors.Join(authorityErr, pairErr, err))
+	must(t, authorityErr, pairErr, err)
 	pair.Leaf.NotBefore = time.Now().AddDate(0, 1, 0)
 	der, err := x509.CreateCertificate(rand.Reader, pair.Leaf, authority.Leaf, pair.Leaf.PublicKey, authority.PrivateKey)
 	_, key := pem.Decode(text)
 	text = append(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: der}), key...)
-	must(t, errors.Join(err, os.WriteFile(path, text, 0o600)))
+	must(t, err, os.WriteFile(path, text, 0o600))
 	awaitStatus(h.Fleet, "could not start again", "clock", "muster rotate certificates --unchecked")
 	h.MustRun("rotate", "certificates", "--unchecked")
 	h.restart(slot)

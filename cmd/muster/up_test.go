@@ -13,6 +13,7 @@ import (
 	"syscall"
 	"testing"
 
+	"example.com/muster/internal/lab/require"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
 	"example.com/muster/internal/operate/fleet"
@@ -37,8 +38,7 @@ func TestUpKeepsVotersRunningAndBringsBackTheData(t *testing.T) {
 	mustFail(t, f, "a fleet of 2 groups", "up", "--groups", "3")
 
 	pid := status(t, f).Groups[1].Slots[1].PID
-	environment, err := os.ReadFile(fmt.Sprintf("/proc/%d/environ", pid))
-	must(t, err)
+	environment := require.File(t, fmt.Sprintf("/proc/%d/environ", pid))
 	if !bytes.Contains(environment, []byte("GOMAXPROCS=")) {
 		t.Error("a voter starts with a thread for every core")
 	}

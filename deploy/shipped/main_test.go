@@ -17,6 +17,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/muster/internal/lab/require"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
 )
@@ -112,9 +113,7 @@ func newShell(t *testing.T, name string) *shell {
 
 func (s *shell) must(err error) {
 	s.Helper()
-	if err != nil {
-		s.Fatal(err)
-	}
+	require.NoError(s, err)
 }
 
 func (s *shell) command(ctx context.Context, script string) *exec.Cmd {

@@ -1,7 +1,6 @@
 package programs
 
 import (
-	"os"
 	"strings"
 	"testing"
 
@@ -9,6 +8,7 @@ import (
 	core "k8s.io/api/core/v1"
 	"sigs.k8s.io/yaml"
 
+	"example.com/muster/internal/lab/require"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
 )
@@ -16,8 +16,7 @@ import (
 func TestTheSidecarExampleRuns(t *testing.T) {
 	t.Parallel()
 	var pod core.Pod
-	manifest, err := os.ReadFile("../../deploy/sidecar.yaml")
-	must(t, err)
+	manifest := require.File(t, "../../deploy/sidecar.yaml")
 	must(t, yaml.UnmarshalStrict(manifest, &pod))
 
 	s := newSite(t)

@@ -21,6 +21,7 @@ import (
 	"github.com/redis/go-redis/v9"
 	"github.com/redis/go-redis/v9/logging"
 
+	"example.com/muster/internal/lab/require"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
 )
@@ -57,12 +58,7 @@ func newSite(t testing.TB) *site {
 	}
 }
 
-func must(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
+var must = require.NoError
 
 func (s *site) storeAddr() string   { return "127.0.0.1:" + strconv.Itoa(s.Port) }
 func (s *site) metricsAddr() string { return "127.0.0.1:" + strconv.Itoa(s.Port+2) }

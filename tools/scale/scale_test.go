@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/muster/internal/lab/require"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
 )
@@ -21,9 +22,7 @@ func TestEveryCommandOnOneHost(t *testing.T) {
 	if out, err := exec.Command("go", "build", "-o", bin, ".").CombinedOutput(); err != nil {
 		t.Fatalf("%v\n%s", err, out)
 	}
-	if err := os.Symlink(f.Binary, filepath.Join(f.Root, "muster")); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, os.Symlink(f.Binary, filepath.Join(f.Root, "muster")))
 	scale := func(want string, args ...string) {
 		t.Helper()
 		common := []string{"--dir", f.Config.Dir, "--host", "127.0.0.1", "--data", f.Root, "--logs", f.LogDir()}
@@ -33,9 +32,7 @@ func TestEveryCommandOnOneHost(t *testing.T) {
 		}
 	}
 	spare, err := rig.ReservePorts(15)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	defer spare.Release()
 	now := fmt.Sprint("--at=", time.Now().Unix())
 

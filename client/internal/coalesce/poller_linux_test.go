@@ -12,14 +12,14 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"example.com/muster/internal/lab/require"
 )
 
 // pair returns the two ends of a connection, the first served by p.
 func pair(t *testing.T, p *Poller) (near, far net.Conn) {
 	ln, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	defer ln.Close()
 	tcp, err := net.Dial("tcp", ln.Addr().String())
 	if err == nil {
@@ -28,9 +28,7 @@ func pair(t *testing.T, p *Poller) (near, far net.Conn) {
 	if err == nil {
 		near, err = p.Adopt(tcp.(*net.TCPConn))
 	}
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	t.Cleanup(func() { near.Close(); far.Close() })
 	return near, far
 }
@@ -40,9 +38,7 @@ func start(t *testing.T) *Poller {
 	p, err := newPoller(func(int) time.Duration {
 		return mathrand.N[time.Duration](2) * (100 + mathrand.N[time.Duration](100)) * time.Microsecond
 	})
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	t.Cleanup(p.Close)
 	return p
 }

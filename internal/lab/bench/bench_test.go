@@ -13,6 +13,7 @@ import (
 
 	"example.com/muster/internal/lab/bench/oracle"
 	"example.com/muster/internal/lab/bench/report"
+	"example.com/muster/internal/lab/require"
 )
 
 func parse(t testing.TB, flags string) (Load, Plan) {
@@ -148,18 +149,14 @@ func TestShardsMergeIntoTheWholeRun(t *testing.T) {
 	for _, shard := range []string{"0/3", "1/3", "2/3"} {
 		path := filepath.Join(t.TempDir(), "result.json.gz")
 		flags := "--sessions 100 --rate 4000 --duration 11s --start-at 946684810 --shard " + shard
-		if err := run(t, &fakeStore{groups: 2}, flags).Save(path); err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, run(t, &fakeStore{groups: 2}, flags).Save(path))
 		r, err := report.Load(path)
 		if err == nil && merged != nil {
 			err = merged.Merge(r)
 		} else {
 			merged = r
 		}
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		if merged.Merge(r) == nil {
 			t.Fatal("a shard was counted twice")
 		}

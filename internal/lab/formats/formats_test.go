@@ -11,6 +11,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"example.com/muster/internal/lab/golden"
+	"example.com/muster/internal/lab/require"
 	"example.com/muster/internal/operate/adminapi"
 	"example.com/muster/internal/protocol/evidence"
 	"example.com/muster/internal/protocol/message"
@@ -61,9 +62,7 @@ func TestJSON(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			encoded, err := json.Marshal(golden.Fill(value))
-			if err != nil {
-				t.Fatal(err)
-			}
+			require.NoError(t, err)
 			golden.Check(t, name, indent(t, encoded))
 		})
 	}
@@ -98,8 +97,6 @@ func TestConstants(t *testing.T) {
 
 func indent(t *testing.T, encoded []byte) string {
 	var b bytes.Buffer
-	if err := json.Indent(&b, encoded, "", " "); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, json.Indent(&b, encoded, "", " "))
 	return b.String() + "\n"
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.com/muster/internal/lab/golden"
+	"example.com/muster/internal/lab/require"
 	"example.com/muster/internal/serve/courier"
 	"example.com/muster/internal/store/keyspace"
 	"example.com/muster/internal/store/session"
@@ -82,9 +83,7 @@ func TestSnapshot(t *testing.T) {
 
 func TestAMove(t *testing.T) {
 	m, err := keyspace.NewMove("fleet", keyspace.Even(1), 1, keyspace.Range{Last: keyspace.HashSlots - 2})
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 	m.Sign(key)
 	s := session.New()

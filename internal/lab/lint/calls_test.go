@@ -18,9 +18,7 @@ func callsBetweenFiles(t *testing.T, name string) map[string]map[string]bool {
 	var files []*ast.File
 	for _, file := range p.GoFiles {
 		tree, err := parser.ParseFile(positions, filepath.Join(p.Dir, file), nil, 0)
-		if err != nil {
-			t.Fatal(err)
-		}
+		must(t, err)
 		files = append(files, tree)
 	}
 	// Imports are left unresolved, which does not hide the package's own functions.

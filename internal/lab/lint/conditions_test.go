@@ -19,9 +19,7 @@ func TestNoConditionChangesState(t *testing.T) {
 	for _, p := range packages(t, product...) {
 		for _, file := range p.GoFiles {
 			tree, err := parser.ParseFile(positions, filepath.Join(p.Dir, file), nil, 0)
-			if err != nil {
-				t.Fatal(err)
-			}
+			must(t, err)
 			for node := range ast.Preorder(tree) {
 				var first ast.Stmt
 				switch node := node.(type) {

@@ -10,7 +10,11 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"example.com/muster/internal/lab/require"
 )
+
+var must = require.NoError
 
 const internal, root = "example.com/muster/internal/", "../.."
 
@@ -68,9 +72,7 @@ func TestTheProtocolDoesNoIOAndReadsNoClock(t *testing.T) {
 		}
 		for _, file := range p.GoFiles {
 			tree, err := parser.ParseFile(token.NewFileSet(), filepath.Join(p.Dir, file), nil, 0)
-			if err != nil {
-				t.Fatal(err)
-			}
+			must(t, err)
 			for node := range ast.Preorder(tree) {
 				switch node := node.(type) {
 				case *ast.GoStmt:

@@ -28,9 +28,7 @@ func TestTheProtocolLeavesEveryQuestionOfTimeToTheTimers(t *testing.T) {
 		var files []*ast.File
 		for _, file := range p.GoFiles {
 			tree, err := parser.ParseFile(positions, filepath.Join(p.Dir, file), nil, 0)
-			if err != nil {
-				t.Fatal(err)
-			}
+			must(t, err)
 			files = append(files, tree)
 		}
 		info := types.Info{Types: map[ast.Expr]types.TypeAndValue{}}
@@ -60,9 +58,7 @@ func TestTheProtocolLeavesEveryQuestionOfTimeToTheTimers(t *testing.T) {
 // compiled imports the protocol's dependencies from the build cache.
 func compiled(t *testing.T, positions *token.FileSet) types.Importer {
 	out, err := exec.Command("go", "list", "-export", "-deps", "-f", "{{.ImportPath}}={{.Export}}", internal+"protocol/...").Output()
-	if err != nil {
-		t.Fatal(err)
-	}
+	must(t, err)
 	exports := map[string]string{}
 	for line := range strings.Lines(string(out)) {
 		path, file, _ := strings.Cut(strings.TrimSpace(line), "=")

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"example.com/muster/internal/lab/memfs"
+	"example.com/muster/internal/lab/require"
 	"example.com/muster/internal/store/storage"
 )
 
@@ -24,12 +25,7 @@ func must[T any](v T, err error) T {
 	return v
 }
 
-func check(t *testing.T, errs ...error) {
-	t.Helper()
-	if err := errors.Join(errs...); err != nil {
-		t.Fatal(err)
-	}
-}
+var check = require.NoError
 
 // halfSynced returns a directory and its one file, which holds "safe" durably and "risk" not.
 func halfSynced(t *testing.T, disk *memfs.Disk, path string) (storage.Folder, storage.File) {

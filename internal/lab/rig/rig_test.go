@@ -7,6 +7,8 @@ import (
 	"strconv"
 	"sync"
 	"testing"
+
+	"example.com/muster/internal/lab/require"
 )
 
 func TestReservedPortsNeverOverlap(t *testing.T) {
@@ -37,14 +39,10 @@ func TestReservedPortsNeverOverlap(t *testing.T) {
 
 func TestABlockWithAPortInUseIsPassedOver(t *testing.T) {
 	ports, err := ReservePorts(1)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	first := ports.First
 	taken, err := net.Listen("tcp", net.JoinHostPort(loopback, strconv.Itoa(first+7)))
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	defer taken.Close()
 	ports.Release()
 	if ports.extend((first - firstPort) / blockPorts) {

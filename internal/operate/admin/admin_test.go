@@ -13,11 +13,14 @@ import (
 	"testing/synctest"
 	"time"
 
+	"example.com/muster/internal/lab/require"
 	"example.com/muster/internal/operate/adminapi"
 	"example.com/muster/internal/operate/fleet"
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/protocol/voter"
 )
+
+var must = require.NoError
 
 var homes = [fleet.Slots]string{"db0:7000", "db1:7000", "db2:7000", "db3:7000", "db4:7000"}
 
@@ -41,9 +44,7 @@ func fail(a *answer, err error) { a.status, a.err = nil, &unreachableError{a.add
 // testFleet is in the default folder, so that suggested commands need no --dir.
 func testFleet(t *testing.T, groups int) *fleet.Config {
 	t.Chdir(t.TempDir())
-	if err := errors.Join(os.Mkdir(fleet.DefaultDir, 0o700), os.WriteFile("fleet/routes.pub", nil, 0o600)); err != nil {
-		t.Fatal(err)
-	}
+	must(t, errors.Join(os.Mkdir(fleet.DefaultDir, 0o700), os.WriteFile("fleet/routes.pub", nil, 0o600)))
 	return &fleet.Config{Dir: fleet.DefaultDir, Name: "fleet-test", Groups: groups}
 }
 
@@ -53,9 +54,7 @@ func reportOn(t *testing.T, f *fleet.Config, groups ...[]answer) *Report {
 		judged = append(judged, groupFromAnswers(number, homes, answers))
 	}
 	r, err := NewClient(f).report(time.Now(), judged, nil)
-	if err != nil {
-		t.Fatal(err)
-	}
+	must(t, err)
 	return r
 }
 

@@ -44,13 +44,9 @@ const fakeHashSlotBytes = 8 << 10
 
 func withFakeFleet(t *testing.T, groups int, test func(*fakeFleet, *Mover)) {
 	config, err := fleet.Init(t.TempDir(), fleet.Options{Groups: groups})
-	if err != nil {
-		t.Fatal(err)
-	}
+	must(t, err)
 	layout, err := config.Layout()
-	if err != nil {
-		t.Fatal(err)
-	}
+	must(t, err)
 	synctest.Test(t, func(t *testing.T) {
 		f := &fakeFleet{t: t, config: config, layout: layout.Digest, owners: keyspace.Even(groups), busy: map[int]*keyspace.Move{},
 			edit: func(*adminapi.Status) bool { return true }, arrival: keyspace.Installed}
@@ -141,9 +137,7 @@ var aFew = keyspace.Range{Last: 99}
 
 func TestOrdersAreSmallRecordedFirstAndOneAtATimeInEachGroup(t *testing.T) {
 	withFakeFleet(t, 3, func(f *fakeFleet, m *Mover) {
-		if err := m.gather(f.t.Context(), 1, aFew, keyspace.Range{First: 16000, Last: 16099}); err != nil {
-			t.Fatal(err)
-		}
+		must(t, m.gather(f.t.Context(), 1, aFew, keyspace.Range{First: 16000, Last: 16099}))
 		for _, move := range f.orders {
 			if keyspace.Count(move.HashSlots)*fakeHashSlotBytes > orderBytes {
 				t.Errorf("[small] one order moves %v", move)
@@ -195,17 +189,13 @@ func TestAMoveThatCannotBeginKeepsNoOtherCommandFromTheLock(t *testing.T) {
 	withFakeFleet(t, 3, func(f *fakeFleet, m *Mover) {
 		f.edit = func(s *adminapi.Status) bool { return s.Group != 1 || s.Slot != 4 }
 		unlock, err := f.config.Lock(f.t.Context(), "move")
-		if err != nil {
-			t.Fatal(err)
-		}
+		must(t, err)
 		go func() {
 			defer unlock()
 			_ = m.gather(f.t.Context(), 1, aFew)
 		}()
 		unlockRecover, err := f.config.LockForRecover(f.t.Context(), "recover")
-		if err != nil {
-			t.Fatal(err)
-		}
+		must(t, err)
 		unlockRecover()
 	})
 }
@@ -246,9 +236,7 @@ func TestRecoverHearsAWinnerWhoseNameLeadsToItsCopy(t *testing.T) {
 func TestNothingMovesFromAGroupThatIsOutOfLine(t *testing.T) {
 	withFakeFleet(t, 3, func(f *fakeFleet, m *Mover) {
 		ahead := f.owners.With(keyspace.Range{Group: 2, Epoch: 2})
-		if err := f.config.RecordMoves(&fleet.Moves{Ledger: keyspace.Ledger{Finished: ahead}}); err != nil {
-			t.Fatal(err)
-		}
+		must(t, f.config.RecordMoves(&fleet.Moves{Ledger: keyspace.Ledger{Finished: ahead}}))
 		if err := m.gather(f.t.Context(), 1, aFew); err == nil || !strings.Contains(err.Error(), "rolled back") || len(f.orders) > 0 {
 			t.Errorf("[refused] after %d orders it says %v", len(f.orders), err)
 		}
@@ -283,9 +271,7 @@ func TestTheRepliesThatAGroupKeepsDoNotSlowItsEmptying(t *testing.T) {
 		const replies = 4 << 20
 		f.edit = func(s *adminapi.Status) bool { s.StoreBytes, s.ReplyBytes = s.StoreBytes+replies, replies; return true }
 		all := f.owners.RangesOf(0)
-		if err := m.gather(f.t.Context(), 1, all...); err != nil {
-			t.Fatal(err)
-		}
+		must(t, m.gather(f.t.Context(), 1, all...))
 		if want := (keyspace.Count(all)*fakeHashSlotBytes + replies) / orderBytes; len(f.orders) > want+2 {
 			t.Errorf("it took %d orders, and %d would do", len(f.orders), want)
 		}

@@ -14,23 +14,12 @@ import (
 	"filippo.io/age"
 	"github.com/zeebo/xxh3"
 
+	"example.com/muster/internal/lab/require"
 	"example.com/muster/internal/store/keyspace"
 	"example.com/muster/internal/store/session"
 )
 
-func must(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func expectError(t *testing.T, err error, text string) {
-	t.Helper()
-	if err == nil || !strings.Contains(err.Error(), text) {
-		t.Fatalf("the error is %v, and should say %q", err, text)
-	}
-}
+var must = require.NoError
 
 func sessionWith(key string, aliases ...string) session.Item {
 	it := session.Item{Kind: session.SessionItem, Key: []byte(key), Owner: []byte("smf"), Value: []byte("value of " + key)}
@@ -181,12 +170,11 @@ func TestNoDamageToAnyFileGoesUnnoticed(t *testing.T) {
 		dir := write(t, []int{0, 1}, recipients, sessionWith("a"), sessionWith("b", "alias")).Dir
 		paths, _ := filepath.Glob(filepath.Join(dir, "*"))
 		for _, path := range paths {
-			whole, err := os.ReadFile(path)
-			must(t, err)
+			whole := require.File(t, path)
 			expectDamage := func(text []byte) {
 				t.Helper()
 				must(t, os.WriteFile(path, text, 0o600))
-				expectError(t, verify(t, dir, identity), "is damaged")
+				require.ErrorSays(t, verify(t, dir, identity), "is damaged")
 			}
 			for i := range whole {
 				flipped := slices.Clone(whole)
@@ -196,7 +184,7 @@ func TestNoDamageToAnyFileGoesUnnoticed(t *testing.T) {
 			}
 			expectDamage(append(slices.Clone(whole), 0))
 			must(t, os.Remove(path))
-			expectError(t, verify(t, dir, identity), "is incomplete")
+			require.ErrorSays(t, verify(t, dir, identity), "is incomplete")
 			must(t, os.WriteFile(path, whole, 0o600))
 		}
 		must(t, verify(t, dir, identity))
@@ -211,13 +199,13 @@ func TestAnEncryptedBackupTakesOneOfItsKeys(t *testing.T) {
 	must(t, verify(t, b.Dir, first))
 	must(t, verify(t, b.Dir, second))
 	must(t, b.CheckSums(t.Context()))
-	expectError(t, verify(t, b.Dir, wrong), "wrong key")
-	expectError(t, verify(t, b.Dir, ""), "give --identity")
-	expectError(t, verify(t, b.Dir, filepath.Join(b.Dir, manifestFile)), "not an identity file")
+	require.ErrorSays(t, verify(t, b.Dir, wrong), "wrong key")
+	require.ErrorSays(t, verify(t, b.Dir, ""), "give --identity")
+	require.ErrorSays(t, verify(t, b.Dir, filepath.Join(b.Dir, manifestFile)), "not an identity file")
 
 	secret, _ := os.ReadFile(first)
 	_, err := Create(t.TempDir(), "source", []string{string(secret)})
-	if expectError(t, err, "age public key"); strings.Contains(err.Error(), "SECRET") {
+	if require.ErrorSays(t, err, "age public key"); strings.Contains(err.Error(), "SECRET") {
 		t.Fatal("the error repeats a secret key")
 	}
 }
@@ -230,7 +218,7 @@ func TestABackupThatChangesAfterItsVerificationIsNotDealt(t *testing.T) {
 	text, _ := os.ReadFile(path)
 	must(t, os.WriteFile(path, bytes.ReplaceAll(text, []byte("value"), []byte("other")), 0o600))
 	_, err = s.Distribute(t.Context(), func(int, []byte) error { return nil }, ignoreProgress)
-	expectError(t, err, "checksum is wrong")
+	require.ErrorSays(t, err, "checksum is wrong")
 }
 
 func TestOnlyAWholeFleetMakesABackup(t *testing.T) {
@@ -245,13 +233,13 @@ func TestOnlyAWholeFleetMakesABackup(t *testing.T) {
 	}
 	must(t, w.Add(part, 0, bytes.NewReader(sent), ignoreStored))
 	_, err = w.Finish()
-	expectError(t, err, "every hash slot")
-	expectError(t, verify(t, dir, ""), "is incomplete")
+	require.ErrorSays(t, err, "every hash slot")
+	require.ErrorSays(t, verify(t, dir, ""), "is incomplete")
 
 	_, err = Create(dir, "source", nil) // over what an interrupted backup left
 	must(t, err)
 	_, err = Create(write(t, []int{0}, nil).Dir, "source", nil)
-	expectError(t, err, "is not empty")
+	require.ErrorSays(t, err, "is not empty")
 }
 
 // The folder in testdata was written by the first version that had backups, and must always be readable.

@@ -10,6 +10,7 @@ import (
 
 	"filippo.io/age"
 
+	"example.com/muster/internal/lab/require"
 	"example.com/muster/internal/store/keyspace"
 	"example.com/muster/internal/store/session"
 )
@@ -19,7 +20,7 @@ func writeTo(t *testing.T, w *Writer, at time.Time, items ...session.Item) *Back
 	for group := range 2 {
 		part, sent := stream(keyspace.Even(2), group, items)
 		part.CutAt = at
-		expectError(t, w.Add(part, group, bytes.NewReader(sent[:len(sent)-1]), ignoreStored), "ends before")
+		require.ErrorSays(t, w.Add(part, group, bytes.NewReader(sent[:len(sent)-1]), ignoreStored), "ends before")
 		must(t, w.Add(part, group, bytes.NewReader(sent), ignoreStored))
 	}
 	b, err := w.Finish()
@@ -84,7 +85,7 @@ func TestNoTruncatedOrChangedStreamIsABackup(t *testing.T) {
 	whole := sent.Bytes()
 	for i := range whole {
 		_, err := read(whole[:i])
-		expectError(t, err, "truncated")
+		require.ErrorSays(t, err, "truncated")
 		changed := slices.Clone(whole)
 		changed[i] ^= 1
 		// Only the name in a frame that begins a file, and so has nothing to discard, does not matter.
@@ -93,11 +94,11 @@ func TestNoTruncatedOrChangedStreamIsABackup(t *testing.T) {
 		}
 	}
 	_, err = read(slices.Concat(whole, whole))
-	expectError(t, err, "more after its end")
+	require.ErrorSays(t, err, "more after its end")
 	_, err = read(whole)
 	must(t, err)
 	_, err = OpenStream(&sent, "/nowhere")
-	expectError(t, err, "set TMPDIR")
+	require.ErrorSays(t, err, "set TMPDIR")
 }
 
 func TestPruningDeletesOnlyOlderBackupsOfTheSameFleet(t *testing.T) {

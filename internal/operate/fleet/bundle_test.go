@@ -17,17 +17,13 @@ import (
 	"syscall"
 	"testing"
 
+	"example.com/muster/internal/lab/require"
 	"example.com/muster/internal/operate/bundle"
 	"example.com/muster/internal/operate/users"
 	"example.com/muster/internal/store/keyspace"
 )
 
-func ok(t testing.TB, errs ...error) {
-	t.Helper()
-	if err := errors.Join(errs...); err != nil {
-		t.Fatal(err)
-	}
-}
+var ok = require.NoError
 
 // onHosts is one group on h0 to h4.
 func onHosts(t *testing.T) *Config {

@@ -8,6 +8,8 @@ import (
 	"reflect"
 	"strings"
 	"testing"
+
+	"example.com/muster/internal/lab/require"
 )
 
 func must[T any](value T, err error) T {
@@ -21,12 +23,7 @@ func newFleet(t testing.TB, groups int) *Config {
 	return must(Init(t.TempDir(), Options{Groups: groups}))
 }
 
-func wantError(t *testing.T, err error, text string) {
-	t.Helper()
-	if err == nil || !strings.Contains(err.Error(), text) {
-		t.Errorf("got error %v, want one with %q", err, text)
-	}
-}
+var wantError = require.ErrorSays
 
 func TestLoadReadsWhatInitWrote(t *testing.T) {
 	wrote := newFleet(t, 3)
@@ -60,9 +57,7 @@ func TestBadConfigSaysWhatIsWrong(t *testing.T) {
 		{`127.0.0.1:7015`, `127.0.0.1:7002`, `g0-s0 and g1-s0 overlap`},
 		{good, ``, `format`},
 	} {
-		if err := os.WriteFile(c.path(configFile), []byte(strings.Replace(good, test.old, test.new, 1)), public); err != nil {
-			t.Fatal(err)
-		}
+		ok(t, os.WriteFile(c.path(configFile), []byte(strings.Replace(good, test.old, test.new, 1)), public))
 		_, err := Load(c.Dir)
 		wantError(t, err, test.want)
 	}
@@ -76,9 +71,7 @@ func TestInitNeverOverwrites(t *testing.T) {
 	_, err := Init(c.Dir, Options{Groups: 1})
 	wantError(t, err, "exists already")
 
-	if err := errors.Join(os.MkdirAll(c.DataDir(0, 0), 0o755), os.Remove(c.path(configFile))); err != nil {
-		t.Fatal(err)
-	}
+	ok(t, os.MkdirAll(c.DataDir(0, 0), 0o755), os.Remove(c.path(configFile)))
 	_, err = Init(c.Dir, Options{Groups: 1})
 	wantError(t, err, "has voters' data")
 }
@@ -106,9 +99,7 @@ func TestOnlyLoopbackIsOpenByDefault(t *testing.T) {
 
 func TestFormedGroupsAccumulate(t *testing.T) {
 	c := newFleet(t, 3)
-	if err := errors.Join(c.RecordFormed(2), c.RecordFormed(0, 2)); err != nil {
-		t.Fatal(err)
-	}
+	ok(t, c.RecordFormed(2), c.RecordFormed(0, 2))
 	if got := must(c.Formed()); !maps.Equal(got, map[int]bool{0: true, 2: true}) {
 		t.Errorf("formed: %v", got)
 	}

@@ -30,18 +30,14 @@ func handshake(client, server *tls.Config) (tls.ConnectionState, error) {
 // copyOf returns a fleet's folder as it would be on another host.
 func copyOf(t *testing.T, c *Config) *Config {
 	dir := t.TempDir()
-	if err := os.CopyFS(dir, os.DirFS(c.Dir)); err != nil {
-		t.Fatal(err)
-	}
+	ok(t, os.CopyFS(dir, os.DirFS(c.Dir)))
 	return must(Load(dir))
 }
 
 func TestPeersLearnEachOthersSlot(t *testing.T) {
 	c := newFleet(t, 2)
 	state, err := handshake(must(c.Credentials(1, 3)).PeerTLS(), must(c.Credentials(0, 0)).PeerTLS())
-	if err != nil {
-		t.Fatal(err)
-	}
+	ok(t, err)
 	if got := must(c.Identify(state.PeerCertificates[0])); got != (Voter{1, 3}) {
 		t.Errorf("the peer is %v", got)
 	}
@@ -51,9 +47,7 @@ func TestCertificatesOfOtherFleetsAndAuthoritiesAreRefused(t *testing.T) {
 	c, other := newFleet(t, 1), newFleet(t, 1)
 	ours := must(c.Credentials(0, 0)).PeerTLS()
 	forger := copyOf(t, c)
-	if err := forger.create(false); err != nil {
-		t.Fatal(err)
-	}
+	ok(t, forger.create(false))
 	for want, config := range map[string]*tls.Config{
 		"the certificate is for " + other.Name: must(other.Credentials(0, 1)).PeerTLS(),
 		"unknown authority":                    must(forger.Credentials(0, 1)).PeerTLS(),
@@ -80,9 +74,7 @@ func TestStockClientAcceptsVoter(t *testing.T) {
 
 func TestWrongCertificateIsFoundAtStart(t *testing.T) {
 	c := newFleet(t, 1)
-	if err := os.Rename(c.path(credentialsDir, "g0-s1.pem"), c.path(credentialsDir, "g0-s0.pem")); err != nil {
-		t.Fatal(err)
-	}
+	ok(t, os.Rename(c.path(credentialsDir, "g0-s1.pem"), c.path(credentialsDir, "g0-s0.pem")))
 	_, err := c.Credentials(0, 0)
 	wantError(t, err, "the certificate is for g0-s1, and this is g0-s0")
 	_, err = c.Credentials(0, 1)
@@ -94,9 +86,7 @@ func TestHalfCopiedFilesChangeNothing(t *testing.T) {
 	running, peer := must(c.Credentials(0, 0)), must(copyOf(t, c).Credentials(0, 1))
 	password := must(c.Password())
 	for _, name := range []string{"ca.pem", "passwords", "g0-s0.pem"} {
-		if err := os.Truncate(c.path(credentialsDir, name), 3); err != nil {
-			t.Fatal(err)
-		}
+		ok(t, os.Truncate(c.path(credentialsDir, name), 3))
 	}
 	if _, err := handshake(peer.PeerTLS(), running.PeerTLS()); err != nil {
 		t.Error(err)
@@ -140,13 +130,9 @@ func TestEachRotationStepWorksWithTheOneBefore(t *testing.T) {
 func TestRotationStepsCannotBeSkipped(t *testing.T) {
 	c := newFleet(t, 1)
 	wantError(t, c.SwitchAuthority(t.Context()), "begin` first")
-	if err := c.BeginAuthority(t.Context()); err != nil {
-		t.Fatal(err)
-	}
+	ok(t, c.BeginAuthority(t.Context()))
 	wantError(t, c.FinishAuthority(t.Context()), "switch` first")
-	if err := c.SwitchAuthority(t.Context()); err != nil {
-		t.Fatal(err)
-	}
+	ok(t, c.SwitchAuthority(t.Context()))
 	wantError(t, c.BeginAuthority(t.Context()), "finish` first")
 }
 

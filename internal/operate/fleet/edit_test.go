@@ -21,12 +21,8 @@ func TestAResizeKeepsTheOperatorsComments(t *testing.T) {
 		c := must(Init(t.TempDir(), Options{Groups: 2, Hosts: first}))
 		text := strings.NewReplacer("groups = 2", "# groups = 9 next year\ngroups = 2 # ticket 41", "# group 1", "# group 1, rack 4",
 			"voters = [\n", "voters = [\n  # The old hall.\n").Replace(replacer.Replace(string(must(os.ReadFile(c.path(configFile))))))
-		if err := os.WriteFile(c.path(configFile), []byte(text+"# The end.\n"), public); err != nil {
-			t.Fatal(err)
-		}
-		if err := c.Become(must(c.Resized(c.Extend(4, hosts), hosts))); err != nil {
-			t.Fatal(err)
-		}
+		ok(t, os.WriteFile(c.path(configFile), []byte(text+"# The end.\n"), public))
+		ok(t, c.Become(must(c.Resized(c.Extend(4, hosts), hosts))))
 		c = resized(t, must(Load(c.Dir)), 1)
 		retired := string(must(os.ReadFile(c.path(configFile))))
 		c = resized(t, c, 3)
@@ -45,9 +41,7 @@ func TestAResizeKeepsTheOperatorsComments(t *testing.T) {
 func TestAFileThatCannotBeEditedIsWrittenAfreshAndKept(t *testing.T) {
 	c := newFleet(t, 2)
 	text := strings.ReplaceAll(string(must(os.ReadFile(c.path(configFile)))), `", "`, "\",\n    \"") + "# Mine.\n"
-	if err := os.WriteFile(c.path(configFile), []byte(text), public); err != nil {
-		t.Fatal(err)
-	}
+	ok(t, os.WriteFile(c.path(configFile), []byte(text), public))
 	if c = resized(t, c, 3); c.Groups != 3 || string(must(os.ReadFile(c.path(oldConfigFile)))) != text {
 		t.Errorf("it has %d groups, or the old text is lost", c.Groups)
 	}

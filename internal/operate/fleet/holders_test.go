@@ -13,9 +13,7 @@ func draftOn(t *testing.T, groups, hosts int) *Config {
 		o.Hosts = append(o.Hosts, Host{Name: fmt.Sprint("db", i)})
 	}
 	c, err := o.Draft("")
-	if err != nil {
-		t.Fatal(err)
-	}
+	ok(t, err)
 	return c
 }
 

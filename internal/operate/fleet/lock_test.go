@@ -13,9 +13,7 @@ func TestOnlyABackupAndARecoverRunTogether(t *testing.T) {
 	for first, lockFirst := range locks {
 		for second, lockSecond := range locks {
 			unlockFirst, err := lockFirst(t.Context(), first)
-			if err != nil {
-				t.Fatal(err)
-			}
+			ok(t, err)
 			unlockSecond, err := lockSecond(impatient, second)
 			if want := first != second && first != "move" && second != "move"; (err == nil) != want {
 				t.Errorf("a %s during a %s: got %v", second, first, err)

@@ -144,9 +144,7 @@ func TestMovingASlotKeepsTheOperatorsComments(t *testing.T) {
 	} {
 		c := must(Init(t.TempDir(), Options{Groups: 2, Hosts: hosts}))
 		text := table.Replace(string(must(os.ReadFile(c.path(configFile))))) + "# Mine.\n"
-		if err := os.WriteFile(c.path(configFile), []byte(text), public); err != nil {
-			t.Fatal(err)
-		}
+		ok(t, os.WriteFile(c.path(configFile), []byte(text), public))
 		become := func(next *Config) {
 			t.Helper()
 			err := c.Publish(t.Context(), "edit", next)

@@ -13,9 +13,7 @@ func resized(t *testing.T, c *Config, groups int) *Config {
 	if groups > c.Groups {
 		voters = c.Extend(groups, c.Hosts())
 	}
-	if err := c.Become(must(c.Resized(voters, nil))); err != nil {
-		t.Fatal(err)
-	}
+	ok(t, c.Become(must(c.Resized(voters, nil))))
 	return must(Load(c.Dir))
 }
 
@@ -81,9 +79,7 @@ func TestAVoterFollowsOnlyWholeAndNewerFiles(t *testing.T) {
 	newConfig, newKeys := must(os.ReadFile(c.path(configFile))), must(os.ReadFile(c.path(routeKeysFile)))
 	expect := func(name string, text []byte, groups int) {
 		t.Helper()
-		if err := os.WriteFile(c.path(name), text, public); err != nil {
-			t.Fatal(err)
-		}
+		ok(t, os.WriteFile(c.path(name), text, public))
 		if l := voter.RereadLayout(); l.Groups != groups || len(l.GroupKeys) != len(l.Voters) {
 			t.Fatalf("it has %d groups and %d keys, and should have %d groups", l.Groups, len(l.GroupKeys), groups)
 		}

@@ -2,7 +2,6 @@ package fleet
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"os"
 	"strings"
@@ -21,9 +20,7 @@ func addUser(t *testing.T, c *Config, name string, role users.Role, prefixes ...
 
 func TestABadUserChangesNothing(t *testing.T) {
 	c := newFleet(t, 1)
-	if err := addUser(t, c, "smf", "write"); err != nil {
-		t.Fatal(err)
-	}
+	ok(t, addUser(t, c, "smf", "write"))
 	before := must(os.ReadFile(c.UsersPath()))
 	wantError(t, addUser(t, c, "smf", "read"), "already")
 	wantError(t, addUser(t, c, "default", "read"), "part of every fleet")
@@ -60,22 +57,16 @@ func TestConcurrentChangesAreAllKept(t *testing.T) {
 func TestAFleetFromBeforeUsersGainsThemAndLosesItsPasswords(t *testing.T) {
 	c := newFleet(t, 1)
 	password := must(c.Password())
-	if err := os.Remove(c.UsersPath()); err != nil {
-		t.Fatal(err)
-	}
+	ok(t, os.Remove(c.UsersPath()))
 	running := must(c.Credentials(0, 0))
 	if first := running.Users(); !accepts(running, password) || running.Users() != first {
 		t.Error("the old folder does not work as it did")
 	}
-	if err := errors.Join(addUser(t, c, "smf", "write"), os.Remove(c.PasswordsPath())); err != nil {
-		t.Fatal(err)
-	}
+	ok(t, addUser(t, c, "smf", "write"), os.Remove(c.PasswordsPath()))
 	restarted := must(c.Credentials(0, 0))
 	whole := must(os.ReadFile(c.UsersPath()))
 	for _, text := range [][]byte{whole, whole[:len(whole)-3], nil} {
-		if err := os.WriteFile(c.UsersPath(), text, secret); err != nil {
-			t.Fatal(err)
-		}
+		ok(t, os.WriteFile(c.UsersPath(), text, secret))
 		for _, cr := range []*Credentials{running, restarted} {
 			if !accepts(cr, password) || accepts(cr, "") || cr.Authenticate(Login{"smf", "smf"}, false) == nil {
 				t.Errorf("with %d bytes of the file, the wrong users are accepted", len(text))
@@ -88,9 +79,7 @@ func TestAFleetFromBeforeUsersGainsThemAndLosesItsPasswords(t *testing.T) {
 
 func TestNoBuiltInUserReachesASession(t *testing.T) {
 	c, other := newFleet(t, 2), newFleet(t, 1)
-	if err := errors.Join(os.Remove(c.PasswordsPath()), os.Remove(other.PasswordsPath())); err != nil {
-		t.Fatal(err)
-	}
+	ok(t, os.Remove(c.PasswordsPath()), os.Remove(other.PasswordsPath()))
 	voter, otherGroup := must(c.Credentials(0, 0)), must(c.Credentials(1, 0))
 	for _, login := range []Login{otherGroup.VoterLogin(), voter.SweeperLogin(), must(c.MetricsLogin()), must(c.Login())} {
 		u := voter.Authenticate(login, false)

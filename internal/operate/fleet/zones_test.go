@@ -7,17 +7,13 @@ import (
 
 func TestZonesAreKeptInTheFile(t *testing.T) {
 	hosts, err := ParseHosts([]string{"db1@east", "db2@east", "db3@west 2", "db4@west 2", "db5@north"})
-	if err != nil {
-		t.Fatal(err)
-	}
+	ok(t, err)
 	dir := t.TempDir()
 	if _, err := Init(dir, Options{Groups: 2, Hosts: hosts}); err != nil {
 		t.Fatal(err)
 	}
 	c, err := Load(dir)
-	if err != nil {
-		t.Fatal(err)
-	}
+	ok(t, err)
 	for _, h := range append(hosts, Host{Name: "elsewhere"}) {
 		if got := c.ZoneOf(h.Name); got != h.Zone {
 			t.Errorf("%s is in %q, want %q", h.Name, got, h.Zone)

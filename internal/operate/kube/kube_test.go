@@ -18,6 +18,7 @@ import (
 	"k8s.io/apimachinery/pkg/labels"
 	"sigs.k8s.io/yaml"
 
+	"example.com/muster/internal/lab/require"
 	"example.com/muster/internal/operate/fleet"
 	"example.com/muster/internal/operate/users"
 )
@@ -32,12 +33,7 @@ func get[T meta.Object](c cluster, name string) T {
 	return c[fmt.Sprintf("%T %s", kind, name)].(T)
 }
 
-func check(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
+var check = require.NoError
 
 // apply generates a fleet's manifests and decodes them, allowing no unknown field.
 func apply(t *testing.T) (*fleet.Config, cluster) {
@@ -126,8 +122,7 @@ func TestOperatorCanOrderButNobodyCanCertify(t *testing.T) {
 	check(t, err)
 	_, err = inPod.Operators() // with which it checks the record of moves
 	check(t, err)
-	authority, err := os.ReadFile(filepath.Join(f.Dir, "operator", "authority.pem"))
-	check(t, err)
+	authority := require.File(t, f.Dir, "operator", "authority.pem")
 	_, key, _ := bytes.Cut(authority, []byte("-----BEGIN PRIVATE KEY-----"))
 	for _, object := range c {
 		if secret, ok := object.(*core.Secret); ok {

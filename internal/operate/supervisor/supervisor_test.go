@@ -11,6 +11,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"example.com/muster/internal/lab/require"
 )
 
 // shell returns a child that runs a script.
@@ -49,9 +51,7 @@ func TestKilledChildIsRestarted(t *testing.T) {
 	child := shell(t.TempDir(), "a", sleeper)
 	exits, _ := start(t, child)
 	pid := nextPid(t, child, 0)
-	if err := syscall.Kill(pid, syscall.SIGKILL); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, syscall.Kill(pid, syscall.SIGKILL))
 	if e := <-exits; e.Cause != "killed" {
 		t.Errorf("reported %+v", e)
 	}
@@ -79,9 +79,7 @@ func TestStopEndsEvenFrozenAndDeafChildren(t *testing.T) {
 	frozen, deaf := shell(dir, "frozen", sleeper), shell(dir, "deaf", "trap '' TERM; "+sleeper)
 	exits, stop := start(t, frozen, deaf)
 	pids := []int{nextPid(t, frozen, 0), nextPid(t, deaf, 0)}
-	if err := syscall.Kill(pids[0], syscall.SIGSTOP); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, syscall.Kill(pids[0], syscall.SIGSTOP))
 	stop()
 	for _, pid := range pids {
 		if err := syscall.Kill(pid, 0); err != syscall.ESRCH {
@@ -134,11 +132,7 @@ func TestChildrenComeAndGoWithoutDisturbingTheRest(t *testing.T) {
 	kept, dismissed := nextPid(t, stays, 0), nextPid(t, stubborn, 0)
 	changes <- []Child{stays, comes}
 	nextPid(t, comes, 0)
-	for deadline := time.Now().Add(time.Minute); syscall.Kill(dismissed, 0) == nil; time.Sleep(5 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatal("a child that was left out is still running")
-		}
-	}
+	require.Eventually(t, time.Minute, "the dismissed child ends", func() bool { return syscall.Kill(dismissed, 0) != nil })
 	if syscall.Kill(kept, 0) != nil {
 		t.Error("a child that was kept has ended")
 	}

@@ -14,7 +14,11 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"example.com/muster/internal/lab/require"
 )
+
+var must = require.NoError
 
 // start runs a loop with no work of its own until the test ends.
 func start(t testing.TB) *Loop { return startWith(t, Sleep{Until: time.Hour}) }
@@ -22,9 +26,7 @@ func start(t testing.TB) *Loop { return startWith(t, Sleep{Until: time.Hour}) }
 func startWith(t testing.TB, sleep Sleep) *Loop {
 	t.Helper()
 	l, err := New()
-	if err != nil {
-		t.Fatal(err)
-	}
+	must(t, err)
 	go l.Run(func() Sleep { return sleep })
 	t.Cleanup(func() {
 		l.Post(l.Stop)
@@ -43,9 +45,7 @@ func on(l *Loop, f func()) {
 func listen(t testing.TB) net.Listener {
 	t.Helper()
 	ln, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
+	must(t, err)
 	t.Cleanup(func() { ln.Close() })
 	return ln
 }
@@ -53,9 +53,7 @@ func listen(t testing.TB) net.Listener {
 func dial(t testing.TB, ln net.Listener) *net.TCPConn {
 	t.Helper()
 	nc, err := net.Dial("tcp", ln.Addr().String())
-	if err != nil {
-		t.Fatal(err)
-	}
+	must(t, err)
 	nc.SetDeadline(time.Now().Add(time.Minute))
 	t.Cleanup(func() { nc.Close() })
 	return nc.(*net.TCPConn)
@@ -95,9 +93,7 @@ func accepted(t testing.TB) (*net.TCPConn, *Socket) {
 	ln := listen(t)
 	client := dial(t, ln)
 	nc, err := ln.Accept()
-	if err != nil {
-		t.Fatal(err)
-	}
+	must(t, err)
 	return client, &Socket{TCPConn: nc.(*net.TCPConn)}
 }
 
@@ -119,16 +115,12 @@ func connectTLS(t testing.TB, l *Loop, greet func(client, server *tls.Conn)) (*t
 	t.Helper()
 	public, key, _ := ed25519.GenerateKey(nil)
 	cert, err := x509.CreateCertificate(nil, &x509.Certificate{SerialNumber: big.NewInt(1)}, &x509.Certificate{}, public, key)
-	if err != nil {
-		t.Fatal(err)
-	}
+	must(t, err)
 	config := &tls.Config{Certificates: []tls.Certificate{{Certificate: [][]byte{cert}, PrivateKey: key}}, InsecureSkipVerify: true}
 	nc, socket := accepted(t)
 	client, server := tls.Client(nc, config), tls.Server(socket, config)
 	go server.Handshake()
-	if err := errors.Join(client.Handshake(), server.Handshake()); err != nil {
-		t.Fatal(err)
-	}
+	must(t, errors.Join(client.Handshake(), server.Handshake()))
 	greet(client, server)
 	return client, adoptEcho(l, server, Deferrable)
 }
@@ -225,9 +217,7 @@ func TestResetIsReportedAndLaterCallsAreHarmless(t *testing.T) {
 
 func TestWorkIsCalledWhenItAsks(t *testing.T) {
 	l, err := New()
-	if err != nil {
-		t.Fatal(err)
-	}
+	must(t, err)
 	const alarm = 20 * time.Millisecond
 	turns := 0
 	l.Run(func() Sleep {

@@ -100,9 +100,7 @@ func TestTheLoopHasOneOwnerThroughTakeOvers(t *testing.T) {
 
 func TestWorkSeesTheInputThatArrivedDuringAStall(t *testing.T) {
 	l, err := New()
-	if err != nil {
-		t.Fatal(err)
-	}
+	must(t, err)
 	client, socket := accepted(t)
 	e := &echo{closed: make(chan error, 1)}
 	l.Adopt(socket, Urgent, func(c *Conn) Handler { e.conn = c; return e })

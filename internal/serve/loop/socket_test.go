@@ -9,9 +9,7 @@ import (
 
 func TestAnUntrustedHandshakeIsLimitedInLength(t *testing.T) {
 	ln, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
+	must(t, err)
 	defer ln.Close()
 	go func() {
 		if client, err := ln.Accept(); err == nil {
@@ -20,9 +18,7 @@ func TestAnUntrustedHandshakeIsLimitedInLength(t *testing.T) {
 		}
 	}()
 	socket, err := Dial(ln.Addr().String(), time.Minute)
-	if err != nil {
-		t.Fatal(err)
-	}
+	must(t, err)
 	defer socket.Close()
 	socket.LimitUntilTrusted()
 	if got, err := io.ReadAll(socket); len(got) != maxHandshakeBytes || err != errLongHandshake {

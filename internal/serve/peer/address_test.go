@@ -4,6 +4,7 @@ import (
 	"net"
 	"testing"
 
+	"example.com/muster/internal/lab/require"
 	"example.com/muster/internal/operate/fleet"
 	"example.com/muster/internal/protocol/roster"
 )
@@ -55,7 +56,7 @@ func TestANameIsDialledAgainWhenItHasMoved(t *testing.T) {
 	sender.send(name, "first")
 	original.expect(t, sender, "first")
 	sender.names.Store("pod", "127.0.0.2")
-	eventually(t, "the name's new bearer to hear", func() bool {
+	require.Eventually(t, patience, "the name's new bearer to hear", func() bool {
 		sender.send(name, "later")
 		for len(original.messages) > 0 {
 			<-original.messages
@@ -99,7 +100,7 @@ func TestAnOldAddressThatAnotherGroupHasTakenIsNoCauseForComplaint(t *testing.T)
 	f := newFleet(t)
 	a, otherGroup := startNode(t, f, 0, 0), startNode(t, f, 1, 0)
 	a.send(roster.Process{Bound: otherGroup.self.Bound}, "hello")
-	eventually(t, "the dial to end", func() bool { return a.counts().Dropped == 2 })
+	require.Eventually(t, patience, "the dial to end", func() bool { return a.counts().Dropped == 2 })
 	if a.counts().Rejected+otherGroup.counts().Rejected > 0 {
 		t.Error("a peer was rejected")
 	}

@@ -16,19 +16,20 @@ import (
 	"testing"
 	"time"
 
+	"example.com/muster/internal/lab/require"
 	"example.com/muster/internal/operate/fleet"
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/serve/loop"
 )
+
+var must = require.NoError
 
 const patience = 30 * time.Second
 
 func newFleet(t testing.TB) *fleet.Config {
 	t.Helper()
 	f, err := fleet.Init(t.TempDir(), fleet.Options{Groups: 2})
-	if err != nil {
-		t.Fatal(err)
-	}
+	must(t, err)
 	return f
 }
 
@@ -76,9 +77,7 @@ func (n *node) lookUp(_ context.Context, host string) ([]netip.Addr, error) {
 func listen(t *testing.T, addr string) (net.Listener, roster.Process) {
 	t.Helper()
 	ln, err := net.Listen("tcp", addr)
-	if err != nil {
-		t.Fatal(err)
-	}
+	must(t, err)
 	t.Cleanup(func() { ln.Close() })
 	port := ln.Addr().(*net.TCPAddr).Port - fleet.PeerOffset
 	return ln, roster.Process{Addr: "127.0.0.1:" + strconv.Itoa(port), Bound: ln.Addr().String()}
@@ -92,13 +91,9 @@ func startNode(t *testing.T, f *fleet.Config, group, slot int) *node {
 func startNodeAt(t *testing.T, f *fleet.Config, group, slot int, bound string) *node {
 	t.Helper()
 	credentials, err := f.Credentials(group, slot)
-	if err != nil {
-		t.Fatal(err)
-	}
+	must(t, err)
 	l, err := loop.New()
-	if err != nil {
-		t.Fatal(err)
-	}
+	must(t, err)
 	n := &node{messages: make(chan message, 1024), hangUps: make(chan roster.BootKey, 64), verdicts: make(chan roster.Presence, 1), locations: make(chan [2]roster.Presence, 1)}
 	n.ln, n.self = listen(t, bound)
 	n.self.Slot = slot
@@ -154,9 +149,7 @@ func call(t *testing.T, caller, n *node) *tls.Conn {
 	if err == nil {
 		_, err = caller.handshake(conn, dialer, id)
 	}
-	if err != nil {
-		t.Fatal(err)
-	}
+	must(t, err)
 	t.Cleanup(func() { conn.Close() })
 	return conn
 }
@@ -169,15 +162,6 @@ func next[T any](t *testing.T, c <-chan T) T {
 	case <-time.After(patience):
 		t.Fatal("nothing arrived")
 		panic("unreachable")
-	}
-}
-
-func eventually(t *testing.T, what string, ok func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(patience); !ok(); time.Sleep(5 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatal("gave up waiting for " + what)
-		}
 	}
 }
 
@@ -237,7 +221,7 @@ func TestOutsidersAreRejected(t *testing.T) {
 			outsider.cfg.Identify = n.cfg.Identify
 			outsider.cfg.Group = 0
 			outsider.send(n.self, "let me in")
-			eventually(t, "a rejection", func() bool { return n.counts().Rejected > 0 })
+			require.Eventually(t, patience, "a rejection", func() bool { return n.counts().Rejected > 0 })
 			if len(n.messages) > 0 || n.counts().Links > 0 {
 				t.Error("the outsider was heard")
 			}
@@ -272,7 +256,7 @@ func TestOneCertificateCannotHoldManyLinks(t *testing.T) {
 	for range 3 * maxCallers {
 		call(t, a, b)
 	}
-	eventually(t, "the links to settle", func() bool { return b.counts().Links == maxCallers+1 })
+	require.Eventually(t, patience, "the links to settle", func() bool { return b.counts().Links == maxCallers+1 })
 	if len(a.hangUps) > 0 {
 		t.Error("callers crowded out a link that was dialled")
 	}
@@ -282,7 +266,7 @@ func TestAPeerThatNeverReadsCostsBoundedMemoryAndThenItsLink(t *testing.T) {
 	f := newFleet(t)
 	a, b := startNode(t, f, 0, 1), startNode(t, f, 0, 2)
 	call(t, a, b)
-	eventually(t, "the link", func() bool { return b.counts().Links == 1 })
+	require.Eventually(t, patience, "the link", func() bool { return b.counts().Links == 1 })
 	b.do(func() {
 		l, m := b.links[0], envelope{message: make([]byte, 1<<20)}
 		for range 64 {
@@ -292,7 +276,7 @@ func TestAPeerThatNeverReadsCostsBoundedMemoryAndThenItsLink(t *testing.T) {
 			t.Errorf("%d bytes wait for a peer that does not read", l.conn.Unsent())
 		}
 	})
-	eventually(t, "the link to time out", func() bool { return b.counts().Links == 0 })
+	require.Eventually(t, patience, "the link to time out", func() bool { return b.counts().Links == 0 })
 	if len(b.hangUps) > 0 {
 		t.Error("silence was reported as hanging up")
 	}
@@ -303,7 +287,7 @@ func TestDiallingResumesWhenAListenerAppears(t *testing.T) {
 	a, b := startNode(t, f, 0, 1), startNode(t, f, 0, 2)
 	b.ln.Close()
 	a.send(b.self, "lost")
-	eventually(t, "the dial to fail", func() bool { return a.counts().Dropped == 1 })
+	require.Eventually(t, patience, "the dial to fail", func() bool { return a.counts().Dropped == 1 })
 	ln, _ := listen(t, b.self.Bound)
 	go b.Serve(ln)
 	a.send(b.self, "found")

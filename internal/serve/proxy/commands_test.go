@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"example.com/muster/client"
+	"example.com/muster/internal/lab/require"
 	"example.com/muster/internal/serve/frontend/resp"
 )
 
@@ -200,16 +201,12 @@ func TestGuessesAtThePasswordAreSlowHoweverManyConnectionsMakeThem(t *testing.T)
 
 func TestASocketIsPrivateAndReplacesOnlyADeadOne(t *testing.T) {
 	dir, err := os.MkdirTemp("", "proxy") // t.TempDir is too long for a socket
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	defer os.RemoveAll(dir)
 	path := filepath.Join(dir, "socket")
 	for range 2 {
 		listener, err := Listen("unix:" + path)
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		if info, err := os.Stat(path); err != nil || info.Mode() != fs.ModeSocket|0o600 {
 			t.Errorf("the socket has mode %v: %v", info.Mode(), err)
 		}
@@ -220,9 +217,7 @@ func TestASocketIsPrivateAndReplacesOnlyADeadOne(t *testing.T) {
 		listener.Close()
 	}
 	file := filepath.Join(dir, "file")
-	if err := os.WriteFile(file, nil, 0o600); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, os.WriteFile(file, nil, 0o600))
 	for _, bad := range []string{file, "@abstract", ""} {
 		if _, err := Listen("unix:" + bad); err == nil {
 			t.Errorf("it listens on %q", bad)

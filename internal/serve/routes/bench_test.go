@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/muster/internal/lab/require"
 	"example.com/muster/internal/store/keyspace"
 )
 
@@ -43,7 +44,7 @@ func BenchmarkSpread(b *testing.B) {
 						voter.Publish(r)
 					}
 				}
-				eventually(b, "everyone knows", allAgree(fleet, want...))
+				require.Eventually(b, time.Minute, "everyone knows", allAgree(fleet, want...))
 				b.StopTimer()
 				time.Sleep(3 * rumourGap)
 				b.StartTimer()

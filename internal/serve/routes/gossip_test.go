@@ -9,14 +9,16 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"example.com/muster/internal/lab/require"
 )
+
+var must = require.NoError
 
 // listen opens a socket and returns the client address that goes with it.
 func listen(t testing.TB, host string) (*net.UDPConn, string) {
 	conn, err := net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
-	if err != nil {
-		t.Fatal(err)
-	}
+	must(t, err)
 	t.Cleanup(func() { conn.Close() })
 	return conn, fmt.Sprintf("%s:%d", host, conn.LocalAddr().(*net.UDPAddr).Port-1)
 }
@@ -42,9 +44,7 @@ func withKeys(cfg Config) Config {
 
 func run(t testing.TB, cfg Config, conn *net.UDPConn) *Gossip {
 	g, err := New(withKeys(cfg), conn)
-	if err != nil {
-		t.Fatal(err)
-	}
+	must(t, err)
 	ctx, cancel := context.WithCancel(context.Background())
 	done := make(chan error)
 	go func() { done <- g.Run(ctx) }()
@@ -70,15 +70,6 @@ func runFleet(t testing.TB, groups int, host string) (defaults []Route, fleet []
 		fleet = append(fleet, run(t, cfg, conn))
 	}
 	return defaults, fleet
-}
-
-func eventually(t testing.TB, what string, done func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(time.Minute); !done(); time.Sleep(5 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("gave up waiting until %s", what)
-		}
-	}
 }
 
 func allAgree(fleet []*Gossip, want ...groupRoute) func() bool {
@@ -109,7 +100,7 @@ func TestOverRealSockets(t *testing.T) {
 				g.Seek(true)
 				moved.Members[slot], fleet[slots+slot] = addr, g
 			}
-			eventually(t, "the first finds the rest", func() bool {
+			require.Eventually(t, time.Minute, "the first finds the rest", func() bool {
 				mu.Lock()
 				defer mu.Unlock()
 				return !slices.ContainsFunc(moved.Members[1:], func(addr string) bool { return !found[moved.Members[0]+addr] })
@@ -117,7 +108,7 @@ func TestOverRealSockets(t *testing.T) {
 
 			// ...elect a leader, and tell the fleet.
 			fleet[slots+moved.Leader].Publish(moved)
-			eventually(t, "everyone knows", allAgree(fleet, groupRoute{1, &moved}))
+			require.Eventually(t, time.Minute, "everyone knows", allAgree(fleet, groupRoute{1, &moved}))
 		})
 	}
 }
@@ -127,9 +118,7 @@ func TestOnlyAGroupItselfCanSayWhereItIs(t *testing.T) {
 	conn, _ := listen(t, "127.0.0.1")
 	newVoter := func() *Gossip {
 		g, err := New(withKeys(Config{Layout: Layout{Defaults: defaults}}), conn)
-		if err != nil {
-			t.Fatal(err)
-		}
+		must(t, err)
 		return g
 	}
 	// A voter checks signatures sooner once it has met a forgery, so each route goes to both kinds.

@@ -16,9 +16,7 @@ func newListener(t *testing.T, groups int) listener {
 	conn, _ := listen(t, "127.0.0.1")
 	defaults := testDefaults(groups, 7000)
 	g, err := New(withKeys(Config{Layout: Layout{Defaults: defaults}, Slot: 1}), conn)
-	if err != nil {
-		t.Fatal(err)
-	}
+	must(t, err)
 	return listener{g, defaults}
 }
 

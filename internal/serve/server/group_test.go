@@ -17,6 +17,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/muster/internal/lab/require"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/operate/adminapi"
 	"example.com/muster/internal/operate/fleet"
@@ -80,9 +81,7 @@ func newGroup(t *testing.T, settings fleet.Settings) *group {
 
 func (g *group) must(err error) {
 	g.Helper()
-	if err != nil {
-		g.Fatal(err)
-	}
+	require.NoError(g, err)
 }
 
 func (g *group) await(what string, ok func() bool) {

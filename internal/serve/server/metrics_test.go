@@ -3,12 +3,12 @@ package server
 import (
 	"fmt"
 	"math"
-	"os"
 	"os/exec"
 	"regexp"
 	"strings"
 	"testing"
 
+	"example.com/muster/internal/lab/require"
 	"example.com/muster/internal/lab/rig/rigtest"
 	"example.com/muster/internal/operate/fleet"
 )
@@ -54,8 +54,7 @@ func TestALeaderExportsEveryMetricThatAnAlertUses(t *testing.T) {
 		return sample(g.get(leader, "/metrics").body, `muster_sync_duration_seconds_count\{.*\}`) > 0
 	})
 
-	alerts, err := os.ReadFile(alertsPath)
-	g.must(err)
+	alerts := require.File(g, alertsPath)
 	for _, name := range regexp.MustCompile(`muster_\w+`).FindAllString(string(alerts), -1) {
 		if !strings.Contains(scrape, "\n"+name+"{") {
 			t.Errorf("an alert uses %s, which is not exported", name)

@@ -15,12 +15,6 @@ func TestMarksAreWrittenInTurnAndDisturbNothingElse(t *testing.T) {
 	path := t.TempDir()
 	dir := storage.Open(storage.OS, path, storage.Identity{Fleet: "marks"}, rand.Reader)
 	memo := dir.Memo("marks")
-	check := func(err error) {
-		t.Helper()
-		if err != nil {
-			t.Fatal(err)
-		}
-	}
 	expect := func(want ...string) {
 		t.Helper()
 		var got []string
@@ -31,31 +25,31 @@ func TestMarksAreWrittenInTurnAndDisturbNothingElse(t *testing.T) {
 			t.Fatalf("read %q, want %q", got, want)
 		}
 	}
-	check(memo.Write([]byte("too early")))
+	check(t, memo.Write([]byte("too early")))
 	expect()
 
 	writer, err := dir.Begin([]byte("manifest"))
-	check(err)
+	check(t, err)
 	defer writer.Close()
 	for _, marks := range strings.Fields("1 2 3") {
-		check(memo.Write([]byte(marks)))
+		check(t, memo.Write([]byte(marks)))
 	}
 	expect("2", "3")
 
 	link := filepath.Join(t.TempDir(), "link")
-	check(os.Link(filepath.Join(writer.Path(), "marks.1"), link))
-	check(memo.Write([]byte("4")))
+	check(t, os.Link(filepath.Join(writer.Path(), "marks.1"), link))
+	check(t, memo.Write([]byte("4")))
 	expect("3", "4")
 	if linked, _ := os.ReadFile(link); string(linked) != "2" {
 		t.Fatalf("a hard-linked copy now has %q", linked)
 	}
 
 	// A directory in the file's place makes the next write fail.
-	check(os.Remove(filepath.Join(writer.Path(), "marks.0")))
-	check(os.MkdirAll(filepath.Join(writer.Path(), "marks.0", "obstacle"), 0o700))
+	check(t, os.Remove(filepath.Join(writer.Path(), "marks.0")))
+	check(t, os.MkdirAll(filepath.Join(writer.Path(), "marks.0", "obstacle"), 0o700))
 	if memo.Write([]byte("5")) == nil {
 		t.Fatal("the write did not fail")
 	}
 	expect("4")
-	check(writer.Check())
+	check(t, writer.Check())
 }

@@ -9,6 +9,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"example.com/muster/internal/lab/require"
 	"example.com/muster/internal/store/storage"
 )
 
@@ -27,12 +28,7 @@ func openAs(fs storage.FS, path string, id storage.Identity, seed uint64) *stora
 	return d
 }
 
-func check(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
+var check = require.NoError
 
 func must[T any](v T, err error) T {
 	if err != nil {

@@ -35,13 +35,9 @@ func TestNothingIsDurableUnlessTheKernelHasSyncedIt(t *testing.T) {
 			t.Run(c.name+" without "+name, func(t *testing.T) {
 				dir := storage.Open(storage.OS, t.TempDir(), storage.Identity{}, rand.Reader)
 				own, err := dir.Begin([]byte("note"))
-				if err != nil {
-					t.Fatal(err)
-				}
+				check(t, err)
 				defer own.Close()
-				if err := own.Reset(snapshot, storage.Record{Term: 1, Commit: 1}); err != nil {
-					t.Fatal(err)
-				}
+				check(t, own.Reset(snapshot, storage.Record{Term: 1, Commit: 1}))
 				if err := failsync.OnThread(call); err != nil {
 					t.Skipf("this kernel takes no seccomp filter: %v", err)
 				}

@@ -9,6 +9,7 @@ import (
 	"example.com/muster/internal/lab/bench"
 	"example.com/muster/internal/lab/bench/floor"
 	"example.com/muster/internal/lab/bench/target"
+	"example.com/muster/internal/lab/require"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
 	"example.com/muster/internal/operate/fleet"
@@ -29,14 +30,10 @@ func TestTheFloorServesTheStandardLoad(t *testing.T) {
 		t.Fatal(err)
 	}
 	store, err := target.Dial(t.Context(), config, flags.Load)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	defer store.Close()
 	r, err := bench.Run(t.Context(), store, flags.Load, flags.Plan, io.Discard)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	if r.Check.Err() != nil || len(r.Check.Events.Owed) == 0 || r.Steps[0].Lookups.Count() == 0 || r.Voters.Count != 3 {
 		t.Errorf("%v; voters %v", r.Check, r.Voters)
 	}

@@ -29,9 +29,7 @@ func cutOffLeaders(t *testing.T, flags ...string) {
 	rigtest.OnNetwork(t, rig.Options{Settings: settings}, func(f *rig.Fleet) {
 		must := func(err error) {
 			t.Helper()
-			if err != nil {
-				t.Fatal(err)
-			}
+			must(t, err)
 		}
 		voters := f.Boot()[0]
 		var load bench.Load

@@ -13,10 +13,13 @@ import (
 	"example.com/muster/client"
 	"example.com/muster/internal/lab/bench"
 	"example.com/muster/internal/lab/bench/target"
+	"example.com/muster/internal/lab/require"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
 	"example.com/muster/internal/operate/fleet"
 )
+
+var must = require.NoError
 
 // One leader is killed and the other frozen for good, so the load can finish only if the client
 // finds their successors by itself.
@@ -33,18 +36,12 @@ func followLeaders(t *testing.T, flag string) {
 		t.Fatal(err)
 	}
 	store, err := target.Dial(t.Context(), f.Config, load)
-	if err != nil {
-		t.Fatal(err)
-	}
+	must(t, err)
 	defer store.Close()
 	b, err := bench.New(store, load, io.Discard)
-	if err != nil {
-		t.Fatal(err)
-	}
+	must(t, err)
 	defer b.Close()
-	if err := b.Preload(t.Context()); err != nil {
-		t.Fatal(err)
-	}
+	must(t, b.Preload(t.Context()))
 
 	killed, frozen := f.Leader(voters[0]...), f.Leader(voters[1]...)
 	struck := make(chan struct{})
@@ -72,14 +69,10 @@ func TestARunLeavesNoSessionsUnlessAskedTo(t *testing.T) {
 	f := rigtest.New(t, rig.Options{Groups: 2})
 	f.Boot()
 	store, err := target.Dial(t.Context(), f.Config, bench.Load{Callers: 4096})
-	if err != nil {
-		t.Fatal(err)
-	}
+	must(t, err)
 	defer store.Close()
 	c, err := client.Dial(t.Context(), client.Options{Addrs: []string{f.Config.Addr(0, 0)}})
-	if err != nil {
-		t.Fatal(err)
-	}
+	must(t, err)
 	defer c.Close()
 	if _, err := client.Bytes(c).Create(t.Context(), "somebody else's", "smf", nil); err != nil {
 		t.Fatal(err)
@@ -135,9 +128,7 @@ func TestCreatesThatReserveAheadAreTimedApart(t *testing.T) {
 		t.Fatal(err)
 	}
 	store, err := target.Dial(t.Context(), f.Config, flags.Load)
-	if err != nil {
-		t.Fatal(err)
-	}
+	must(t, err)
 	defer store.Close()
 	f.Await("creates of both kinds have been timed", func() error {
 		r, err := bench.Run(t.Context(), store, flags.Load, flags.Plan, io.Discard)

@@ -5,6 +5,7 @@ import (
 	"regexp"
 	"testing"
 
+	"example.com/muster/internal/lab/require"
 	"example.com/muster/internal/lab/rig"
 )
 
@@ -29,9 +30,7 @@ func OnNetwork(t *testing.T, o rig.Options, body func(*rig.Fleet)) {
 		Skip(t, err)
 	}
 	self, err := os.Executable()
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	cmd := rig.IsolatedCommand(t.Context(), self, "-test.run=^"+regexp.QuoteMeta(t.Name())+"$")
 	cmd.Env = append(cmd.Env, binaryEnv+"="+Binary(t))
 	if out, err := rig.CombinedOutput(cmd); err != nil {

@@ -15,6 +15,7 @@ import (
 	"sync"
 	"testing"
 
+	"example.com/muster/internal/lab/require"
 	"example.com/muster/internal/lab/rig"
 )
 
@@ -42,9 +43,7 @@ func New(t testing.TB, o rig.Options) *rig.Fleet {
 func Dir(t testing.TB) string {
 	t.Helper()
 	dir, err := os.MkdirTemp("", "muster-test-")
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	t.Cleanup(func() {
 		if t.Failed() {
 			t.Logf("logs and data are kept in %s", dir)
@@ -79,9 +78,7 @@ func Skip(t testing.TB, why error) {
 func Binary(t testing.TB) string {
 	t.Helper()
 	path, err := build()
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return path
 }
 
