@@ -29,9 +29,7 @@ func TestConsumersOfOneNameShareTheEventsAndOutliveTheirLeader(t *testing.T) {
 		}
 	}
 	dial := func() *client.Client {
-		c := must(client.Dial(t.Context(), client.Options{Addrs: []string{f.Config.Addr(0, 0)}, Hook: count}))
-		t.Cleanup(func() { c.Close() })
-		return c
+		return rigtest.Dial(t, client.Options{Addrs: []string{f.Config.Addr(0, 0)}, Hook: count})
 	}
 	writer := dial()
 	require.NoError(t, writer.Subscribe(t.Context(), "billing"))

@@ -34,9 +34,7 @@ func TestAClientThatPacketFiltersCutOffFromALeaderIsServedExactlyOnce(t *testing
 			}
 			cmd := exec.Command(nft, "-f", "-")
 			cmd.Stdin = strings.NewReader(rules)
-			if out, err := cmd.CombinedOutput(); err != nil {
-				t.Fatalf("nft: %v: %s", err, out)
-			}
+			rigtest.Output(t, cmd)
 		})
 	})
 }
@@ -84,13 +82,12 @@ func cutOff(t *testing.T, f *rig.Fleet, dial dialer, cut func(*rig.Process)) {
 	voters := f.Boot()[0]
 	var longest, served atomic.Int64
 	peers := f.Config.Peers(0)
-	c := must(client.Dial(t.Context(), client.Options{
+	c := rigtest.Dial(t, client.Options{
 		Addrs: peers[:], TLS: must(f.Config.DialTLS()), Password: must(f.Config.Password()), Dialer: dial,
 		Hook: func(context.Context, client.Command) func(client.Result) {
 			return func(r client.Result) { longest.Store(max(longest.Load(), int64(r.Duration))) }
 		},
-	}))
-	defer c.Close()
+	})
 
 	// await keeps the client from whoever leads, until a condition holds and calls have been served since.
 	await := func(what string, live []*rig.Process, holds func() bool) {
@@ -157,7 +154,7 @@ func TestANewAndImpatientClientThatIsRefusedByALeaderIsServed(t *testing.T) {
 	f := rigtest.New(t, rig.Options{})
 	voters := f.Boot()[0]
 	leader, follower := f.Leader(voters...), f.Followers(voters...)[0]
-	c := must(client.Dial(t.Context(), client.Options{
+	c := rigtest.Dial(t, client.Options{
 		Addrs: []string{follower.Addr()},
 		Dialer: func(ctx context.Context, network, addr string) (net.Conn, error) {
 			if addr == leader.Addr() {
@@ -165,8 +162,7 @@ func TestANewAndImpatientClientThatIsRefusedByALeaderIsServed(t *testing.T) {
 			}
 			return new(net.Dialer).DialContext(ctx, network, addr)
 		},
-	}))
-	defer c.Close()
+	})
 	c.ForgetFollowers()
 	began := time.Now()
 	f.Await("it is served", func() error {
@@ -214,9 +210,7 @@ func TestNobodySplicesToALeaderThatIsFrozenOrDead(t *testing.T) {
 
 	// Two followers freeze as well, so the others go on naming that leader, and clients have time to ask them.
 	leader, followers := f.Leader(voters...), f.Followers(voters...)
-	for _, p := range []*rig.Process{followers[0], followers[1], leader} {
-		p.Pause()
-	}
+	rig.Pause(followers[0], followers[1], leader)
 	wait := pingAll()
 	f.Throughout(1500*time.Millisecond, "the leader is frozen", noSplices(followers[2:]))
 	leader.Kill()

@@ -22,9 +22,7 @@ func dialNewFleet(t *testing.T, groups int) (*rig.Fleet, *client.Client) {
 	t.Parallel()
 	f := rigtest.New(t, rig.Options{Groups: groups})
 	f.Boot()
-	c := must(client.Dial(t.Context(), client.Options{Addrs: []string{f.Config.Addr(0, 0)}}))
-	t.Cleanup(func() { c.Close() })
-	return f, c
+	return f, rigtest.Dial(t, client.Options{Addrs: []string{f.Config.Addr(0, 0)}})
 }
 
 // Half as much again expires as a group keeps for a consumer that has stopped.

@@ -39,9 +39,7 @@ func newStormy(t *testing.T) *stormy {
 
 func (f *stormy) dial() *client.Client {
 	peers := f.Config.Peers(0)
-	c := must(client.Dial(f.t.Context(), client.Options{Addrs: peers[:], TLS: must(f.Config.DialTLS()), Password: must(f.Config.Password())}))
-	f.t.Cleanup(func() { c.Close() })
-	return c
+	return rigtest.Dial(f.t, client.Options{Addrs: peers[:], TLS: must(f.Config.DialTLS()), Password: must(f.Config.Password())})
 }
 
 // storm brings the fleet's trouble, and meanwhile calls each piece of work over and over.
@@ -82,9 +80,7 @@ func (f *stormy) failovers() {
 	}
 	rig.Kill(slices.Concat(f.voters...)...)
 	for _, group := range f.voters {
-		for slot, p := range group {
-			group[slot] = p.Restart()
-		}
+		rig.RestartAll(group)
 	}
 	f.AwaitReady(slices.Concat(f.voters...)...)
 	time.Sleep(calm)

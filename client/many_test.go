@@ -17,6 +17,7 @@ import (
 
 	"example.com/muster/client"
 	"example.com/muster/internal/lab/rig"
+	"example.com/muster/internal/lab/rig/rigtest"
 	"example.com/muster/internal/store/keyspace"
 )
 
@@ -102,8 +103,7 @@ func TestABatchTakesOneWriteAndOneGoroutineForEachGroup(t *testing.T) {
 			}
 		}}, err
 	}
-	c := must(client.Dial(t.Context(), options))
-	defer c.Close()
+	c := rigtest.Dial(t, options)
 	before := int64(runtime.NumGoroutine())
 	must(createAll(t.Context(), client.Bytes(c), freshKeys(1000)))
 	if repeats := int64(c.Stats().Retries); writes.Load() > 2+repeats || goroutines.Load() > before+100 {
@@ -113,8 +113,7 @@ func TestABatchTakesOneWriteAndOneGoroutineForEachGroup(t *testing.T) {
 }
 
 func TestABatchOfMoreThanMaxCallsIsSentInParts(t *testing.T) {
-	c := must(client.Dial(t.Context(), client.Options{Addrs: []string{voterAddr()}, MaxCalls: 64}))
-	defer c.Close()
+	c := rigtest.Dial(t, client.Options{Addrs: []string{voterAddr()}, MaxCalls: 64})
 	must(createAll(t.Context(), client.Bytes(c), freshKeys(200)))
 }
 

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"example.com/muster/client"
+	"example.com/muster/internal/lab/rig/rigtest"
 )
 
 // In the calm fleet, keys tagged {b} are in group 0 and those tagged {a} in group 1.
@@ -19,8 +20,7 @@ import (
 // More calls than a connection takes at once, some far larger than a socket's buffers.
 func TestConcurrentCallsEachGetTheirOwnReply(t *testing.T) {
 	ctx := t.Context()
-	c := must(client.Dial(ctx, client.Options{Addrs: []string{voterAddr()}, MaxCalls: 1 << 20}))
-	defer c.Close()
+	c := rigtest.Dial(t, client.Options{Addrs: []string{voterAddr()}, MaxCalls: 1 << 20})
 	store := client.Bytes(c)
 	var all sync.WaitGroup
 	for i := range 10_000 {

@@ -16,6 +16,7 @@ import (
 	"example.com/muster/client"
 	"example.com/muster/internal/lab/require"
 	"example.com/muster/internal/lab/rig"
+	"example.com/muster/internal/lab/rig/rigtest"
 )
 
 func TestTheClientLinksNeitherGoRedisNorAnyOtherLargeModule(t *testing.T) {
@@ -71,11 +72,10 @@ func TestErrorsSayWhichAliasAndWhichWrite(t *testing.T) {
 func TestAnAliasOfAnotherUsersSessionIsTaken(t *testing.T) {
 	f := newStormy(t)
 	must(client.Bytes(f.dial()).Create(t.Context(), "smf:1", "smf", nil, client.Alias("ip:1")))
-	c := must(client.Dial(t.Context(), client.Options{
+	c := rigtest.Dial(t, client.Options{
 		Addrs: []string{f.Config.Addr(0, 0)}, TLS: must(f.Config.DialTLS()),
 		Username: "upf", Password: f.password("add", "upf", "--role", "write", "--prefix", "upf:", "--prefix", "ip:"),
-	}))
-	defer c.Close()
+	})
 	_, err := client.Bytes(c).Create(t.Context(), "upf:1", "upf", nil, client.Alias("ip:1"))
 	if !errors.Is(err, client.ErrAliasTaken) {
 		t.Errorf("got %v", err)
@@ -86,11 +86,10 @@ func TestAPasswordIsRotatedUnderOneClient(t *testing.T) {
 	f := newStormy(t)
 	var password atomic.Value
 	password.Store(f.password("add", "smf", "--role", "write"))
-	c := must(client.Dial(t.Context(), client.Options{
+	c := rigtest.Dial(t, client.Options{
 		Addrs: []string{f.Config.Addr(0, 0)}, TLS: must(f.Config.DialTLS()),
 		Credentials: func(context.Context) (string, string, error) { return "smf", password.Load().(string), nil },
-	}))
-	defer c.Close()
+	})
 	f.trouble = func(*stormy) {
 		password.Store(f.password("rotate", "smf", "begin"))
 		f.MustRun("user", "rotate", "smf", "finish")

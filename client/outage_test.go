@@ -33,8 +33,7 @@ func TestAClientBacksOffFromGroupsThatAreDown(t *testing.T) {
 	voter := f.Start(f.Home(0, 0))
 	f.Await("one voter answers", func() error { _, err := voter.Status(); return err })
 	var dials atomic.Int64
-	c := must(client.Dial(t.Context(), client.Options{Addrs: []string{f.Config.Addr(0, 0)}, Dialer: counting(&dials)}))
-	defer c.Close()
+	c := rigtest.Dial(t, client.Options{Addrs: []string{f.Config.Addr(0, 0)}, Dialer: counting(&dials)})
 	go client.Bytes(c).Consume(t.Context(), client.Consumer[[]byte]{Name: "billing"})
 	f.Await("the dials slow down", func() error {
 		dials.Store(0)
@@ -62,20 +61,17 @@ func TestAGroupWithoutAMajorityIsNotBlamedOnTheNetworkAndIsUsedWhenItReturns(t *
 		}
 		return nil
 	})
-	for _, p := range dead {
-		p.Restart()
-	}
+	rig.RestartAll(dead)
 	must(client.Bytes(c).Get(t.Context(), inGroup0))
 }
 
 func TestAClientWhoseUserIsRemovedBacksOff(t *testing.T) {
 	f := newStormy(t)
 	var dials atomic.Int64
-	c := must(client.Dial(t.Context(), client.Options{
+	c := rigtest.Dial(t, client.Options{
 		Addrs: []string{f.Config.Addr(0, 0)}, TLS: must(f.Config.DialTLS()), Dialer: counting(&dials),
 		Username: "smf", Password: f.password("add", "smf", "--role", "write"),
-	}))
-	defer c.Close()
+	})
 	f.MustRun("user", "remove", "smf")
 	f.Await("ten calls in a row are rejected, most with no dial", func() error {
 		dials.Store(0)
@@ -133,8 +129,7 @@ func TestDialLetsASlowVoterFinishItsHandshake(t *testing.T) {
 		}
 		return new(net.Dialer).DialContext(ctx, network, voterAddr())
 	}
-	c := must(client.Dial(t.Context(), client.Options{Addrs: []string{"slow:1", voterAddr()}, Dialer: dial}))
-	defer c.Close()
+	rigtest.Dial(t, client.Options{Addrs: []string{"slow:1", voterAddr()}, Dialer: dial})
 	close(dialed)
 	if err := <-abandoned; errors.Is(err, context.Canceled) {
 		t.Error("the first attempt was given up")

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.com/muster/client"
+	"example.com/muster/internal/lab/rig/rigtest"
 )
 
 func TestAVoterWithoutPositionsIsUsedUnchecked(t *testing.T) {
@@ -40,8 +41,7 @@ func TestAVoterOfAnotherGroupReportsNoLoss(t *testing.T) {
 		}
 		return conn, err
 	}
-	c := must(client.Dial(t.Context(), client.Options{Addrs: []string{voterAddr()}, Dialer: dial}))
-	defer c.Close()
+	c := rigtest.Dial(t, client.Options{Addrs: []string{voterAddr()}, Dialer: dial})
 	store, key := client.Bytes(c), unique(inGroup0)
 	must(store.Create(t.Context(), key, "smf", nil))
 

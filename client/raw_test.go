@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"example.com/muster/client"
+	"example.com/muster/internal/lab/rig/rigtest"
 )
 
 func wordsOf(command string) [][]byte { return bytes.Fields([]byte(command)) }
@@ -24,8 +25,7 @@ func TestARawWriteWhoseReplyIsLostIsAppliedOnce(t *testing.T) {
 }
 
 func TestATransactionsInterimRepliesReachNoOtherCall(t *testing.T) {
-	c := must(client.Dial(t.Context(), client.Options{Addrs: []string{voterAddr()}}))
-	defer c.Close()
+	c := rigtest.Dial(t, client.Options{Addrs: []string{voterAddr()}})
 	key := unique(inGroup0)
 	for _, step := range [][3]string{
 		{"INCR " + key, "INCR " + key, "*2\r\n:1\r\n:2\r\n"},

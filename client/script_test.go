@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"example.com/muster/client"
+	"example.com/muster/internal/lab/rig/rigtest"
 )
 
 // A mishap takes the place of one attempt at a command. send makes the real one,
@@ -82,8 +83,7 @@ func scripted(t *testing.T, s *script) *client.Store[[]byte] {
 
 func (s *stage) connect(t *testing.T, o client.Options) *client.Client {
 	o.Addrs, o.Dialer = []string{voterAddr()}, s.dial
-	c := must(client.Dial(t.Context(), o))
-	t.Cleanup(func() { c.Close() })
+	c := rigtest.Dial(t, o)
 	return c
 }
 

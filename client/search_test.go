@@ -17,6 +17,7 @@ import (
 
 	"example.com/muster/client"
 	"example.com/muster/internal/lab/rig"
+	"example.com/muster/internal/lab/rig/rigtest"
 )
 
 // No timeout can end these calls, and the frozen voters never wake. The client was given
@@ -24,17 +25,14 @@ import (
 func TestAFollowerNamesTheSuccessorOfAFrozenLeader(t *testing.T) {
 	f, ctx := newStormy(t), t.Context()
 	leader := f.Leader(f.voters[0]...)
-	c := must(client.Dial(ctx, client.Options{
+	c := rigtest.Dial(t, client.Options{
 		Addrs: []string{f.Config.Addr(0, leader.Slot)}, AttemptTimeout: time.Hour,
 		TLS: must(f.Config.DialTLS()), Password: must(f.Config.Password()),
-	}))
-	defer c.Close()
+	})
 	store := client.Bytes(c)
 	must(store.Create(ctx, "{b}before", "smf", nil))
 
-	for _, p := range []*rig.Process{f.Followers(f.voters[0]...)[0], leader} {
-		p.Pause()
-	}
+	rig.Pause(f.Followers(f.voters[0]...)[0], leader)
 	var all sync.WaitGroup
 	for i := range 100 {
 		all.Go(func() {
@@ -49,10 +47,9 @@ func TestAFollowerNamesTheSuccessorOfAFrozenLeader(t *testing.T) {
 func TestAnotherGroupSaysWhereTheFollowersAre(t *testing.T) {
 	f, ctx := newStormy(t), t.Context()
 	leader := f.Leader(f.voters[0]...)
-	c := must(client.Dial(ctx, client.Options{
+	c := rigtest.Dial(t, client.Options{
 		Addrs: []string{f.Config.Addr(0, leader.Slot)}, TLS: must(f.Config.DialTLS()), Password: must(f.Config.Password()),
-	}))
-	defer c.Close()
+	})
 	c.ForgetFollowers()
 	leader.Kill()
 	if _, err := client.Bytes(c).Create(ctx, "{b}", "smf", nil); err != nil {
@@ -64,7 +61,7 @@ func TestAnotherGroupSaysWhereTheFollowersAre(t *testing.T) {
 func TestAClientLeavesAVoterThatSaysClusterDown(t *testing.T) {
 	var copies atomic.Int64
 	refusing := &stage{script: &script{command: "session.create", mishaps: []mishap{says("CLUSTERDOWN a copy")}, endless: true}}
-	c := must(client.Dial(t.Context(), client.Options{
+	c := rigtest.Dial(t, client.Options{
 		Addrs: []string{voterAddr()},
 		Dialer: func(ctx context.Context, network, addr string) (net.Conn, error) {
 			if copies.Add(1) <= 5 {
@@ -72,8 +69,7 @@ func TestAClientLeavesAVoterThatSaysClusterDown(t *testing.T) {
 			}
 			return new(net.Dialer).DialContext(ctx, network, addr)
 		},
-	}))
-	defer c.Close()
+	})
 	if _, err := client.Bytes(c).Create(t.Context(), t.Name(), "smf", nil); err != nil {
 		t.Error(err)
 	}

@@ -40,8 +40,7 @@ func TestAFailoverNeedsNoNewConnectionToTheNewLeader(t *testing.T) {
 	f := rigtest.New(t, rig.Options{Groups: 1})
 	voters := f.Boot()[0]
 	dials := &dialLog{to: map[string]int{}}
-	c := must(client.Dial(t.Context(), client.Options{Addrs: []string{f.Config.Addr(0, 0)}, Dialer: dials.dial}))
-	defer c.Close()
+	c := rigtest.Dial(t, client.Options{Addrs: []string{f.Config.Addr(0, 0)}, Dialer: dials.dial})
 	read := func() {
 		if _, err := client.Bytes(c).Get(t.Context(), "absent"); !errors.Is(err, client.ErrNotFound) {
 			t.Fatal(err)
@@ -91,7 +90,7 @@ func TestALoginThatARotationOvertakesFailsNoCall(t *testing.T) {
 	var password atomic.Value
 	var overtaken atomic.Bool
 	password.Store(f.password("add", "smf", "--role", "write"))
-	c := must(client.Dial(t.Context(), client.Options{
+	c := rigtest.Dial(t, client.Options{
 		Addrs: []string{f.Config.Addr(0, 0)}, TLS: must(f.Config.DialTLS()),
 		Credentials: func(context.Context) (string, string, error) {
 			if overtaken.Swap(false) {
@@ -99,8 +98,7 @@ func TestALoginThatARotationOvertakesFailsNoCall(t *testing.T) {
 			}
 			return "smf", password.Load().(string), nil
 		},
-	}))
-	defer c.Close()
+	})
 	overtaken.Store(true)
 	if _, err := client.Bytes(c).Create(t.Context(), unique("pdu"), "smf", nil); err != nil {
 		t.Error(err)

@@ -18,8 +18,7 @@ func TestTheSweeperRestsWhileEveryAliasIsInUse(t *testing.T) {
 	t.Parallel()
 	f := rigtest.New(t, rig.Options{Groups: 2})
 	groups := f.Boot()
-	c := must(client.Dial(t.Context(), client.Options{Addrs: []string{f.Config.Addr(0, 0)}}))
-	defer c.Close()
+	c := rigtest.Dial(t, client.Options{Addrs: []string{f.Config.Addr(0, 0)}})
 	const aliases = 200
 	var creating sync.WaitGroup
 	for i := range aliases {

@@ -9,6 +9,7 @@ import (
 
 	"example.com/muster/client"
 	"example.com/muster/internal/lab/require"
+	"example.com/muster/internal/lab/rig/rigtest"
 )
 
 // A second listing does not show a session that has changed hands, so it cannot settle such a handover.
@@ -54,8 +55,7 @@ func TestTakeOverStaysWithinItsClientsBound(t *testing.T) {
 		create.Create(fmt.Sprint("{", owner, "}", i), owner, nil)
 	}
 	must(create.Commit(t.Context()))
-	c := must(client.Dial(t.Context(), client.Options{Addrs: []string{voterAddr()}, MaxCalls: 16}))
-	defer c.Close()
+	c := rigtest.Dial(t, client.Options{Addrs: []string{voterAddr()}, MaxCalls: 16})
 	heir := func(client.Info) string { return "heir" }
 	if taken, err := client.Bytes(c).TakeOver(t.Context(), client.Filter{Owner: owner}, heir); len(taken) != sessions {
 		t.Errorf("it took %d: %v", len(taken), err)

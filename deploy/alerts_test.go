@@ -206,9 +206,7 @@ func TestALatchPagesOnce(t *testing.T) {
 
 func TestAnInterruptedRestorePagesAndIsNotReady(t *testing.T) {
 	w := watch(t, 2)
-	c, err := client.Dial(t.Context(), client.Options{Addrs: w.Config.Voters[0]})
-	must(t, err)
-	defer c.Close()
+	c := rigtest.Dial(t, client.Options{Addrs: w.Config.Voters[0]})
 	stock := goredis.New(c)
 	defer stock.Close()
 	for i := range 40 { // so that loading takes a moment

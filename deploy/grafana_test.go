@@ -14,7 +14,6 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
-	"syscall"
 	"testing"
 
 	"example.com/muster/client"
@@ -104,13 +103,9 @@ func TestEveryQueryOfTheDashboardFindsData(t *testing.T) {
 
 // userOf returns a function that writes and reads some sessions.
 func userOf(t *testing.T, f *fleet.Config, sessions int) func() error {
-	trust, err := f.DialTLS()
+	trust, password, err := f.ClientCredentials(fleet.DefaultHost)
 	must(t, err)
-	password, err := f.Password()
-	must(t, err)
-	c, err := client.Dial(t.Context(), client.Options{Addrs: f.Voters[0], TLS: trust, Password: password})
-	must(t, err)
-	t.Cleanup(func() { c.Close() })
+	c := rigtest.Dial(t, client.Options{Addrs: f.Voters[0], TLS: trust, Password: password})
 	stock := goredis.New(c)
 	t.Cleanup(func() { stock.Close() })
 	return func() (err error) {
@@ -142,17 +137,14 @@ func startPrometheus(t *testing.T, program string, f *fleet.Config) prometheus {
 	} {
 		must(t, os.WriteFile(filepath.Join(dir, name), content, 0o600))
 	}
-	ports, err := rig.ReservePorts(1)
-	must(t, err)
-	t.Cleanup(ports.Release)
-	addr := fleet.JoinAddr(fleet.DefaultHost, ports.First)
+	firstPort := rigtest.Ports(t, 1)
+	addr := fleet.JoinAddr(fleet.DefaultHost, firstPort)
 	log, err := os.Create(filepath.Join(dir, "log"))
 	must(t, err)
 	defer log.Close()
 	cmd := exec.CommandContext(t.Context(), program, "--config.file=prometheus.yml", "--storage.tsdb.path=data", "--web.listen-address="+addr)
-	cmd.Dir, cmd.Stderr, cmd.SysProcAttr = dir, log, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	must(t, cmd.Start())
-	t.Cleanup(func() { _ = cmd.Wait() }) // it has been killed
+	cmd.Dir, cmd.Stderr = dir, log
+	rigtest.Spawn(t, cmd)
 	return prometheus(addr)
 }
 

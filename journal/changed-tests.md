@@ -342,3 +342,9 @@ Every other named scenario passed on seeds 4 to 33.
 
 - The transcript `greeting` of package `frontend` has `DEADLINE` in the usage of `CLIENT`.
 - The body of `sim.TestRecoverOutranksAndWritesOffAnEraThatItCannotSee` is now shared with a test whose group is formed by a clock that is ahead. Its checks are unchanged.
+
+## Shared helpers
+
+Many tests now use [shared helpers](harnesses.md#the-helpers-inside-the-tests). No limit, workload or seed changed. Three things differ:
+the waits for `muster status` in `test` also require it to exit with zero, `fleet`'s `wantError` ends a test that it fails,
+and Go clients and the load of the rotation tests end in the test's clean-up, in place of a `defer`.

@@ -38,3 +38,13 @@ A later review counted three programs that timed the calls with aliases, and two
 
 The client's tests share one fleet and use fixed keys, and the shipped tests share one set of namespaces, so neither could run with `-count=2`.
 `rigtest.EachCount` now gives each repetition a fresh start, which was shorter than making every test's keys unique.
+
+## The helpers inside the tests
+
+Each package of tests had its own way to fail on an error, reserve ports, dial the Go client, run a program, expect a command to fail, wait for `muster status`
+and read a process's memory. Those are now in `internal/lab/require`, `rigtest` and the rig, which also pauses, restarts and wipes several processes in one call.
+`test` had two ways to drive Python's and Node's clients, each with its own scripts, and now has one.
+
+Some stay apart. The tests of `muster up` poll a file of output, while those of backups read a pipe, since they must strike within a stage.
+The voters of `internal/serve/server`'s tests run inside the test, where the rig cannot reach them. Every subcommand of `tools/measure` and `tools/scale`
+is cited by a document, the journal or `tools/table.sh`, so only one flag went, `profile --top`.

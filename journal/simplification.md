@@ -69,3 +69,10 @@ We found nothing large that could go without a feature going too. The simulator'
 Two waits did not follow `suspect_after_ms`. One was [a bug](bugs.md). The other, `olderBuildsWait`, need not: the builds that it waits for refuse a `fleet.toml` with that setting.
 
 Two kinds of call stay inside conditions: a parser's `Call.Option`, which consumes the word that it matches, and `merger.takes`, which notes a conflict as it answers.
+
+## A pass over the tests
+
+At 04603b3 the repository had 130,718 lines of Go, of which 41,294 were tests and 61,150 the product. This pass left 130,112, 40,609 and 61,142.
+So it took 606 lines off, **and only 8 of them from the product.** The rest came from [helpers that the tests now share](harnesses.md#the-helpers-inside-the-tests).
+We read `admin`, `cmd/muster` and the largest files of `fleet` and `client`, and found no rule that could go. `go fix` offered only changes that saved no line.
+Lines of more than 120 columns were left alone, since breaking them adds lines.

@@ -22,15 +22,15 @@ func TestABackupAndARestoreFollowMoves(t *testing.T) {
 
 	g.finish(g.order("session:0")) // which has no deed
 	s.AwaitReady(s.all()...)
-	s.expectFailure("shows no signature", "backup", "--to", s.EmptyDir())
-	s.expectFailure("shows no signature", "restore", "--from", before)
+	s.MustFail("shows no signature", "backup", "--to", s.EmptyDir())
+	s.MustFail("shows no signature", "restore", "--from", before)
 	record()
 	after := s.backUp()
 
 	// This move is on record, and has yet to be sent.
 	unsent := g.order("session:1")
 	record(*unsent)
-	s.expectFailure("on their way between groups", "backup", "--to", s.EmptyDir())
+	s.MustFail("on their way between groups", "backup", "--to", s.EmptyDir())
 	for _, folder := range []string{before, after} {
 		s.restore(folder)
 		s.expectRestored(0, s.versions)

@@ -58,7 +58,7 @@ func TestOnlyTheOperatorCanBackUpOrRestore(t *testing.T) {
 	folder := s.backUp()
 	confirmed := s.planRestore(folder)
 	must(t, os.RemoveAll(filepath.Join(s.Config.Dir, "operator")))
-	s.expectFailure("operator", "backup", "--to", s.EmptyDir())
-	s.expectFailure("operator", "restore", confirmed...)
+	s.MustFail("operator", "backup", "--to", s.EmptyDir())
+	s.MustFail("operator", "restore", confirmed...)
 	s.verify()
 }

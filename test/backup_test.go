@@ -98,15 +98,6 @@ func (s *site) restore(folder string, flags ...string) string {
 	return s.MustRun("restore", s.planRestore(folder, flags...)...)
 }
 
-func (s *site) expectFailure(text, subcommand string, args ...string) {
-	s.t.Helper()
-	out, err := s.Run(subcommand, args...)
-	if err == nil {
-		s.t.Fatalf("muster %s %q succeeded:\n%s", subcommand, args, out)
-	}
-	expectText(s.t, out, text)
-}
-
 // A command is a subcommand that runs in the background.
 type command struct {
 	*exec.Cmd
@@ -153,9 +144,7 @@ func TestNothingFromBeforeARestoreWorksAfterIt(t *testing.T) {
 	s, ctx := newSite(t, rig.Options{Groups: 3}), t.Context()
 	s.save(30)
 	saved := slices.Clone(s.versions)
-	c, err := client.Dial(ctx, client.Options{Addrs: []string{s.voters[0][0].Addr()}})
-	must(t, err)
-	defer c.Close()
+	c := rigtest.Dial(t, client.Options{Addrs: []string{s.voters[0][0].Addr()}})
 	store := client.Bytes(c)
 	first, err := store.Create(ctx, "pdu:7", "smf-1", []byte("attached"), client.Alias("ip:7"), client.Tag("upf", "a"), client.TTL(time.Hour))
 	must(t, err)
@@ -167,15 +156,13 @@ func TestNothingFromBeforeARestoreWorksAfterIt(t *testing.T) {
 	lateToken := s.do("ALIAS.RESERVE", "ip:8", "pdu:8").Val()
 	confirmed := s.planRestore(folder)
 	s.verify() // a plan changes nothing
-	s.expectFailure("not the plan", "restore", "--from", folder, "--confirm", "0123456789ab")
+	s.MustFail("not the plan", "restore", "--from", folder, "--confirm", "0123456789ab")
 	s.MustRun("restore", confirmed...)
 
 	if _, err := store.Get(ctx, "pdu:7"); !errors.Is(err, client.ErrLost) {
 		t.Fatalf("a client whose handover has been undone is told: %v", err)
 	}
-	fresh, err := client.Dial(ctx, client.Options{Addrs: []string{s.voters[0][0].Addr()}})
-	must(t, err)
-	defer fresh.Close()
+	fresh := rigtest.Dial(t, client.Options{Addrs: []string{s.voters[0][0].Addr()}})
 	store = client.Bytes(fresh)
 	got, err := store.Lookup(ctx, "ip:7")
 	if err != nil || got.Key != "pdu:7" || got.Owner != "smf-1" || got.Tags["upf"] != "a" || got.TTL <= 0 || got.TTL > time.Hour {
@@ -192,7 +179,7 @@ func TestNothingFromBeforeARestoreWorksAfterIt(t *testing.T) {
 	must(t, err)
 	s.expectRefusal("REVOKED", "SESSION.CREATE", "pdu:8", "smf-1", "v", "ALIAS", "ip:8", lateToken)
 
-	s.expectFailure("not the plan", "restore", confirmed...) // a confirmation is good once
+	s.MustFail("not the plan", "restore", confirmed...) // a confirmation is good once
 	s.restart(s.all()...)
 	must(t, s.do("SESSION.DELETE", "pdu:7", got.Fence, "ID", "a").Err())
 	must(t, s.do("SESSION.DELETE", "pdu:9", rival.Fence, "ID", "a").Err())
@@ -220,9 +207,9 @@ func TestATestFleetRestoredFromProductionLeavesItAlone(t *testing.T) {
 
 	// The test fleet has another number of groups, and has never been formed.
 	f := rigtest.New(t, rig.Options{Groups: 3})
-	test := &site{Fleet: f, t: t, saver: newSaver(t, f), voters: make([][]*rig.Process, 3)}
-	for v := range f.Config.All() {
-		test.voters[v.Group] = append(test.voters[v.Group], f.Start(f.Home(v.Group, v.Slot)))
+	test := &site{Fleet: f, t: t, saver: newSaver(t, f)}
+	for group := range f.Groups {
+		test.voters = append(test.voters, f.StartGroup(group))
 	}
 	test.AwaitState(rig.Unformed, test.all()...)
 	test.restore(folder)
@@ -236,7 +223,7 @@ func TestATestFleetRestoredFromProductionLeavesItAlone(t *testing.T) {
 	}
 	must(t, os.WriteFile(filepath.Join(f.Config.Dir, "fleet.toml"), text, 0o644))
 	rig.Kill(test.all()...)
-	test.expectFailure("is taken by", "restore", "--from", folder)
+	test.MustFail("is taken by", "restore", "--from", folder)
 	production.verify()
 }
 
@@ -262,13 +249,12 @@ func TestDebiansAgeDecryptsABackup(t *testing.T) {
 	if secret := []byte("value of session:3"); err != nil || !bytes.Contains(plain, secret) || bytes.Contains(stored, secret) {
 		t.Fatalf("age gives %q, %v", plain, err)
 	}
-	out, err := exec.Command(s.Binary, "verify", "--from", folder, "--identity", identity).CombinedOutput()
-	must(t, err)
-	expectText(t, string(out), "10 sessions", "every session is sound")
+	out := run(t, s.Binary, "verify", "--from", folder, "--identity", identity)
+	expectText(t, out, "10 sessions", "every session is sound")
 
 	confirm := s.planRestore(folder, "--identity", identity)[4:]
-	s.expectFailure("wrong key", "restore", append([]string{"--from", folder, "--identity", wrong}, confirm...)...)
-	s.expectFailure("give --identity", "restore", append([]string{"--from", folder}, confirm...)...)
+	s.MustFail("wrong key", "restore", append([]string{"--from", folder, "--identity", wrong}, confirm...)...)
+	s.MustFail("give --identity", "restore", append([]string{"--from", folder}, confirm...)...)
 	s.verify()
 	s.restore(folder, "--identity", identity)
 	s.expectRestored(0, s.versions)
@@ -289,18 +275,18 @@ func TestARestoreThatCannotFinishChangesNothing(t *testing.T) {
 	flipped[len(flipped)-100]++
 	for complaint, text := range map[string][]byte{"truncated": whole[:len(whole)/2], "checksum is wrong": flipped} {
 		must(t, os.WriteFile(path, text, 0o600))
-		s.expectFailure(complaint, "restore", confirmed...)
+		s.MustFail(complaint, "restore", confirmed...)
 	}
 	must(t, os.Remove(path))
-	s.expectFailure("is incomplete", "restore", confirmed...)
+	s.MustFail("is incomplete", "restore", confirmed...)
 	must(t, os.WriteFile(path, whole, 0o600))
 	s.voters[1][4].Kill()
-	s.expectFailure("no process in slot 4", "restore", confirmed...)
+	s.MustFail("no process in slot 4", "restore", confirmed...)
 	s.verify()
 
 	small := newSite(t, rig.Options{Settings: fleet.Settings{MaxStoreMiB: 8}})
 	small.save(5)
-	small.expectFailure("raise max_store_mib", "restore", "--from", folder)
+	small.MustFail("raise max_store_mib", "restore", "--from", folder)
 	small.verify()
 }
 
@@ -314,7 +300,7 @@ func TestABackupOutlastsFaultsAndDisturbsNoClient(t *testing.T) {
 	interrupted := s.begin("backup", "--to", folder, "--max-rate", "2")
 	interrupted.await(`writing: [1-9]`)
 	interrupted.kill()
-	s.expectFailure("is incomplete", "restore", "--from", folder)
+	s.MustFail("is incomplete", "restore", "--from", folder)
 
 	underLoad(t, s.Fleet, func() {
 		backup := s.begin("backup", "--to", folder, "--max-rate", "4")
@@ -378,10 +364,7 @@ func TestAnInterruptedRestoreServesNothingHalfRestored(t *testing.T) {
 			}
 			return nil
 		})
-		s.Await("status says what to do", func() error {
-			out, _ := s.Run("status")
-			return rig.Says(out, "0 of 2 groups serving", "closed for a restore", "muster restore")
-		})
+		s.AwaitStatus("0 of 2 groups serving", "closed for a restore", "muster restore")
 	}
 
 	// Group 0 can finish loading, and group 1 cannot.
@@ -394,7 +377,7 @@ func TestAnInterruptedRestoreServesNothingHalfRestored(t *testing.T) {
 	expectClosed()
 	s.restart(s.all()...)
 	expectClosed()
-	s.expectFailure("is restoring", "backup", "--to", s.EmptyDir())
+	s.MustFail("is restoring", "backup", "--to", s.EmptyDir())
 
 	expectText(t, s.MustRun("restore", "--from", folder), "interrupted before it opened any group")
 	s.MustRun("restore", confirmed...)
@@ -461,8 +444,7 @@ func TestRecoverDoesNotWaitForABackup(t *testing.T) {
 	backup.await("writing: ")
 	voters := s.voters[0]
 	rig.Kill(voters[:3]...)
-	s.Wipe(voters[0].Data)
-	s.Wipe(voters[1].Data)
+	s.WipeDisks(voters[:2]...)
 	s.restart(voters[:3]...)
 	s.Await("a plan is confirmed", func() error { return s.Recover(0) })
 	s.verify()

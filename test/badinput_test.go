@@ -100,11 +100,8 @@ func TestAClientThatNeverReadsCostsBoundedMemory(t *testing.T) {
 	_, _ = io.WriteString(conn, strings.Repeat(frame("GET", "big"), 1<<20))
 	g.expectWhole()
 
-	status := require.File(g.t, fmt.Sprintf("/proc/%d/status", leader.Pid()))
-	_, line, _ := strings.Cut(string(status), "VmHWM:")
-	var peakKiB int
-	if _, err := fmt.Sscan(line, &peakKiB); err != nil || peakKiB > 512<<10 {
-		t.Errorf("the voter's memory peaked at %d KiB, %v", peakKiB, err)
+	if peakKiB := leader.MemoryKiB("VmHWM"); peakKiB > 512<<10 {
+		t.Errorf("the voter's memory peaked at %d KiB", peakKiB)
 	}
 }
 

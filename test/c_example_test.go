@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
 	"example.com/muster/internal/operate/fleet"
 )
@@ -68,9 +69,7 @@ func (g *group) runCExample(program, key string) error {
 	if !lost.Load() {
 		return errors.New("no reply was lost")
 	}
-	for _, p := range g.others(first) {
-		p.Resume()
-	}
+	rig.Resume(g.others(first)...)
 	if got, err := g.do("SESSION.GET", key).Slice(); err != nil || got[0] != fmt.Sprint(updates) || got[1] != version {
 		t.Fatalf("the session is %v after version %d: %v", got, version, err)
 	}
@@ -83,10 +82,7 @@ func compileCExample(t *testing.T) string {
 		rigtest.Skip(t, fmt.Errorf("hiredis is missing: install libhiredis-dev"))
 	}
 	program := filepath.Join(t.TempDir(), "session")
-	out, err := exec.Command(cc, "-Wall", "-Wextra", "-Werror", "../examples/c/session.c", "-lhiredis", "-o", program).CombinedOutput()
-	if err != nil {
-		t.Fatalf("%v\n%s", err, out)
-	}
+	rigtest.Output(t, exec.Command(cc, "-Wall", "-Wextra", "-Werror", "../examples/c/session.c", "-lhiredis", "-o", program))
 	return program
 }
 

@@ -1,8 +1,10 @@
 package test
 
 import (
+	"bufio"
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"net/http"
 	"os/exec"
@@ -23,7 +25,10 @@ import (
 // A stockClient sends one command, with its key second, and returns the reply as text.
 type stockClient func(ctx context.Context, words ...string) (string, error)
 
-func goRedis(protocol int) func(*testing.T, []string) stockClient {
+// A connector makes a stockClient that starts from some addresses.
+type connector func(*testing.T, []string) stockClient
+
+func goRedis(protocol int) connector {
 	return func(t *testing.T, addrs []string) stockClient {
 		client := redis.NewClusterClient(&redis.ClusterOptions{Addrs: addrs, Protocol: protocol})
 		t.Cleanup(func() { client.Close() })
@@ -48,10 +53,65 @@ func newRueidis(t *testing.T, addrs []string) stockClient {
 	}
 }
 
+// Each script sends the commands that it reads, a line at a time, with its library's
+// default settings. It answers each with a line: the reply, or the error that the library raised.
+const (
+	pythonScript = `
+import sys, redis
+client = redis.RedisCluster(host="127.0.0.1", port=int(sys.argv[1]))
+for line in sys.stdin:
+    try:
+        print(client.execute_command(*line.split()), flush=True)
+    except Exception as error:
+        print("failed:", repr(error), flush=True)
+`
+	nodeScript = `
+const client = new (require("ioredis").Cluster)([{ host: "127.0.0.1", port: Number(process.argv[1]) }]);
+require("readline").createInterface({ input: process.stdin }).on("line", (line) =>
+  client.call(...line.split(" ")).then((reply) => console.log(String(reply)), (error) => console.log("failed:", error.message)));
+`
+)
+
+var (
+	redisPy = relay([]string{"/usr/bin/python3", "-c", "import redis"}, "/usr/bin/python3", "-c", pythonScript)
+	ioredis = ioredisWith(nodeScript)
+)
+
+func ioredisWith(script string) connector {
+	return relay([]string{"node", "-e", "require('ioredis')"}, "node", "-e", script)
+}
+
+// relay is for a client that is another program, whose last argument is a port.
+// It skips the test unless the probe succeeds.
+func relay(probe []string, command ...string) connector {
+	return func(t *testing.T, addrs []string) stockClient {
+		if err := exec.Command(probe[0], probe[1:]...).Run(); err != nil {
+			rigtest.Skip(t, fmt.Errorf("%q fails; .ci/run installs what it needs: %w", probe, err))
+		}
+		_, port, _ := fleet.SplitAddr(addrs[0])
+		cmd := exec.Command(command[0], slices.Concat(command[1:], []string{strconv.Itoa(port)})...)
+		in, _ := cmd.StdinPipe() // neither fails before the start
+		out, _ := cmd.StdoutPipe()
+		rigtest.Spawn(t, cmd)
+		lines := bufio.NewScanner(out)
+		return func(_ context.Context, words ...string) (string, error) {
+			fmt.Fprintln(in, strings.Join(words, " "))
+			for lines.Scan() {
+				if failure, failed := strings.CutPrefix(lines.Text(), "failed: "); failed {
+					return "", errors.New(failure)
+				} else if !strings.HasPrefix(lines.Text(), "-> Redirected") { // as redis-cli says
+					return lines.Text(), nil
+				}
+			}
+			return "", fmt.Errorf("%s has ended", command[0])
+		}
+	}
+}
+
 // The test only repeats a command that failed. Finding the new leader is left
 // to the client, with its default settings.
 func TestStockClientsFollowAFailover(t *testing.T) {
-	for name, connect := range map[string]func(*testing.T, []string) stockClient{
+	for name, connect := range map[string]connector{
 		"go-redis RESP2": goRedis(2), "go-redis RESP3": goRedis(3), "rueidis": newRueidis,
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -117,11 +177,7 @@ func run(t *testing.T, program string, args ...string) string {
 	t.Helper()
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()
-	out, err := exec.CommandContext(ctx, program, args...).CombinedOutput()
-	if err != nil {
-		t.Fatalf("%s %q: %v\n%s", program, args, err, out)
-	}
-	return string(out)
+	return rigtest.Output(t, exec.CommandContext(ctx, program, args...))
 }
 
 func TestRedisTools(t *testing.T) {
@@ -163,9 +219,7 @@ func TestTLSAndPasswords(t *testing.T) {
 	t.Parallel()
 	f := rigtest.New(t, rig.Options{Settings: fleet.Settings{ClientTLS: "required", ClientPassword: "required"}})
 	leader := f.Leader(f.Boot()[0]...)
-	trust, err := f.Config.DialTLS()
-	must(t, err)
-	password, err := f.Config.Password()
+	trust, password, err := f.Config.ClientCredentials(fleet.DefaultHost)
 	must(t, err)
 	otherFleet, err := rigtest.New(t, rig.Options{}).Config.DialTLS()
 	must(t, err)

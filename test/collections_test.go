@@ -58,9 +58,9 @@ func TestHashesAndListsOutlastAMoveARestartAndARestore(t *testing.T) {
 	f := rigtest.New(t, rig.Options{})
 	f.Env = []string{"MUSTER_FEATURE_LEVEL=2"}
 	older := &site{Fleet: f, t: t, voters: f.Boot()}
-	older.expectFailure("needs feature level 3", "restore", "--from", backup)
+	older.MustFail("needs feature level 3", "restore", "--from", backup)
 	f.Env = nil
 	older.restart(older.voters[0][4])
 	older.AwaitReady(older.all()...)
-	older.expectFailure("needs feature level 3", "resize", "--groups", "2", "--hosts", "127.0.0.2", "--allow-crowding")
+	older.MustFail("needs feature level 3", "resize", "--groups", "2", "--hosts", "127.0.0.2", "--allow-crowding")
 }

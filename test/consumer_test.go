@@ -16,9 +16,7 @@ func TestAConsumerOutlastsAnOutageThatIsLongerThanTheWindowForIDsAllows(t *testi
 	t.Parallel()
 	f := rigtest.New(t, rig.Options{Settings: fleet.Settings{IDWindowSeconds: 30}})
 	voters := f.Boot()[0]
-	c, err := client.Dial(t.Context(), client.Options{Addrs: []string{voters[0].Addr()}})
-	must(t, err)
-	defer c.Close()
+	c := rigtest.Dial(t, client.Options{Addrs: []string{voters[0].Addr()}})
 	store, expired := client.Bytes(c), errors.New("a session has expired")
 	must(t, c.Subscribe(t.Context(), "billing"))
 	ended := make(chan error, 1)
@@ -30,11 +28,9 @@ func TestAConsumerOutlastsAnOutageThatIsLongerThanTheWindowForIDsAllows(t *testi
 
 	rig.Kill(voters...)
 	time.Sleep(17 * time.Second) // with this window, a command is given up after 15
-	for slot, p := range voters {
-		voters[slot] = f.Start(p.Place)
-	}
+	rig.RestartAll(voters)
 	f.AwaitReady(voters...)
-	_, err = store.Create(t.Context(), "session", "smf", nil, client.TTL(time.Millisecond))
+	_, err := store.Create(t.Context(), "session", "smf", nil, client.TTL(time.Millisecond))
 	must(t, err)
 	if err := <-ended; err != expired {
 		t.Fatalf("the consumer ended with: %v", err)

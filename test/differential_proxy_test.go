@@ -21,15 +21,12 @@ func TestCommandsWorkAsInRedisThroughTheProxy(t *testing.T) {
 	redisAddr := startRedis(t)
 	f := rigtest.New(t, rig.Options{Groups: 2})
 	f.Boot()
-	ports, err := rig.ReservePorts(1)
-	must(t, err)
-	t.Cleanup(ports.Release)
-	addr := "127.0.0.1:" + strconv.Itoa(ports.First)
+	firstPort := rigtest.Ports(t, 1)
+	addr := "127.0.0.1:" + strconv.Itoa(firstPort)
 	proxy := exec.CommandContext(t.Context(), f.Binary,
 		"proxy", "--dir", f.Config.Dir, "--listen", addr, "--db", "0=[p]*")
 	proxy.Stderr = t.Output()
-	must(t, rig.Spawn(proxy))
-	t.Cleanup(func() { _ = proxy.Wait() })
+	rigtest.Spawn(t, proxy)
 	f.Await("the proxy listens", func() error {
 		conn, err := net.Dial("tcp", addr)
 		if err == nil {

@@ -96,14 +96,11 @@ func TestCommandsWorkAsInRedis(t *testing.T) {
 // startRedis returns the address of a Redis Cluster of one node.
 func startRedis(t *testing.T) string {
 	program := rigtest.Need(t, "redis-server", "redis-server")
-	ports, err := rig.ReservePorts(2)
-	must(t, err)
-	t.Cleanup(ports.Release)
-	port := strconv.Itoa(ports.First)
+	firstPort := rigtest.Ports(t, 2)
+	port := strconv.Itoa(firstPort)
 	server := exec.CommandContext(t.Context(), program, "--bind", "127.0.0.1", "--port", port, "--dir", t.TempDir(),
-		"--save", "", "--databases", "1", "--cluster-enabled", "yes", "--cluster-port", strconv.Itoa(ports.First+1))
-	must(t, server.Start())
-	t.Cleanup(func() { _ = server.Wait() })
+		"--save", "", "--databases", "1", "--cluster-enabled", "yes", "--cluster-port", strconv.Itoa(firstPort+1))
+	rigtest.Spawn(t, server)
 
 	addr := net.JoinHostPort("127.0.0.1", port)
 	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
@@ -230,19 +227,14 @@ type rawConn struct {
 }
 
 func dialRaw(t *testing.T, addr string) *rawConn {
-	conn, err := net.Dial("tcp", addr)
-	must(t, err)
-	t.Cleanup(func() { conn.Close() })
+	conn := dial(t, addr)
 	return &rawConn{t: t, Conn: conn, replies: bufio.NewReader(conn)}
 }
 
 func (c *rawConn) do(commands ...[]string) []string {
 	var text strings.Builder
 	for _, words := range commands {
-		fmt.Fprintf(&text, "*%d\r\n", len(words))
-		for _, word := range words {
-			fmt.Fprintf(&text, "$%d\r\n%s\r\n", len(word), word)
-		}
+		text.WriteString(frame(words...))
 	}
 	return c.exchange(text.String(), len(commands))
 }

@@ -122,9 +122,7 @@ func TestWrongStorageIsRefusedAndLeftAsItWas(t *testing.T) {
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()
-			f := rigtest.New(t, rig.Options{Groups: 2})
-			g := &group{Fleet: f, t: t, voters: f.Boot()[0], saver: newSaver(t, f)}
-			g.save(20)
+			g := bootGroup(t, rigtest.New(t, rig.Options{Groups: 2}))
 			storage := c.storage(g)
 			before := g.Copy(storage)
 			g.voters[0].Kill()

@@ -39,7 +39,12 @@ type group struct {
 func newGroup(t *testing.T, settings fleet.Settings) *group {
 	t.Helper()
 	t.Parallel()
-	f := rigtest.New(t, rig.Options{Settings: settings})
+	return bootGroup(t, rigtest.New(t, rig.Options{Settings: settings}))
+}
+
+// bootGroup is newGroup for a fleet that the test has made.
+func bootGroup(t *testing.T, f *rig.Fleet) *group {
+	t.Helper()
 	g := &group{Fleet: f, t: t, voters: f.Boot()[0], saver: newSaver(t, f)}
 	g.save(20)
 	return g

@@ -39,9 +39,7 @@ func strainMemory(t *testing.T, o rig.Options, limitMiB int64) {
 		t.Skip("the race detector multiplies memory")
 	}
 	t.Parallel()
-	f := rigtest.New(t, o)
-	g := &group{Fleet: f, t: t, voters: f.Boot()[0], saver: newSaver(t, f)}
-	g.save(20)
+	g := bootGroup(t, rigtest.New(t, o))
 	for _, stage := range []struct {
 		name string
 		run  func(*group)
@@ -54,7 +52,7 @@ func strainMemory(t *testing.T, o rig.Options, limitMiB int64) {
 		g.AwaitReady(g.voters...)
 		var peaks []int64
 		for _, p := range g.voters {
-			peaks = append(peaks, peakMiB(t, p))
+			peaks = append(peaks, p.MemoryKiB("VmHWM")>>10)
 		}
 		if t.Logf("after %s the peaks are %v MiB", stage.name, peaks); slices.Max(peaks) > limitMiB {
 			t.Fatalf("that is over %d MiB", limitMiB)
@@ -122,16 +120,12 @@ func catchUpWhenFull(g *group) {
 	}
 	for range 2 {
 		laggards := g.Followers(g.voters...)[:2]
-		for _, p := range laggards {
-			p.Pause()
-		}
+		rig.Pause(laggards...)
 		rewrite()
 		rewrite()
 		time.Sleep(3 * time.Second) // until the leader stops keeping its log for them
 		rewrite()
-		for _, p := range laggards {
-			p.Resume()
-		}
+		rig.Resume(laggards...)
 		rewrite()
 		rewrite()
 		g.AwaitReady(g.voters...)
@@ -221,22 +215,7 @@ func (g *group) info(field string) int {
 
 // running returns the voters that are not paused.
 func (g *group) running() []*rig.Process {
-	return slices.DeleteFunc(slices.Clone(g.voters), func(p *rig.Process) bool { return procStatus(g.t, p, "State") == "T" })
-}
-
-func peakMiB(t *testing.T, p *rig.Process) int64 {
-	kib, err := strconv.ParseInt(procStatus(t, p, "VmHWM"), 10, 64)
-	must(t, err)
-	return kib >> 10
-}
-
-func procStatus(t *testing.T, p *rig.Process, field string) string {
-	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", p.Pid()))
-	match := regexp.MustCompile(field + `:\s+(\w+)`).FindSubmatch(status)
-	if match == nil {
-		t.Fatalf("%v has no %s (%v): was it killed?", p, field, err)
-	}
-	return string(match[1])
+	return slices.DeleteFunc(slices.Clone(g.voters), (*rig.Process).Frozen)
 }
 
 // inOwnCgroup returns a wrapper that runs each voter under a memory limit, in a cgroup

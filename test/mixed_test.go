@@ -27,8 +27,7 @@ func TestMixedBuildsServeUnderLoad(t *testing.T) {
 	f := rigtest.New(t, rig.Options{})
 	ours, theirs := f.Binary, otherBuild(t, f)
 	f.Binary = theirs
-	g := &group{Fleet: f, t: t, voters: f.Boot()[0], saver: newSaver(t, f)}
-	g.save(20)
+	g := bootGroup(t, f)
 	builds := [...]string{theirs, theirs, theirs, theirs, theirs}
 	start := func(slot int) {
 		f.Binary = builds[slot]
@@ -86,8 +85,7 @@ func TestMixedBuildsNeverServeFromTheFirstReleaseAtALaterLevel(t *testing.T) {
 	if exec.Command(theirs, "version").Run() == nil {
 		t.Skip("the other build is not the first release")
 	}
-	g := &group{Fleet: f, t: t, voters: f.Boot()[0], saver: newSaver(t, f)}
-	g.save(20)
+	g := bootGroup(t, f)
 	g.must(direct(t, g.Leader(g.voters...)).Do(t.Context(), "EXPIRED.SUBSCRIBE", "key", "billing").Err())
 	for slot := range g.voters {
 		rig.Kill(g.voters...)
@@ -120,8 +118,6 @@ func otherBuild(t *testing.T, f *rig.Fleet) string {
 	}
 	tree := t.TempDir()
 	const script = `git -C .. archive -o "$1/tree.tar" "$2" && cd "$1" && tar xf tree.tar && go build -trimpath ./cmd/muster`
-	if out, err := exec.Command("sh", "-c", script, "sh", tree, *against).CombinedOutput(); err != nil {
-		t.Fatalf("building %s: %v\n%s", *against, err, out)
-	}
+	rigtest.Output(t, exec.Command("sh", "-c", script, "sh", tree, *against))
 	return filepath.Join(tree, "muster")
 }

@@ -7,6 +7,7 @@ import (
 
 	"example.com/muster/client"
 	"example.com/muster/internal/lab/rig"
+	"example.com/muster/internal/lab/rig/rigtest"
 )
 
 // In these tests the Go client writes in group 0, and is then idle while that hash slot moves.
@@ -20,9 +21,7 @@ func (p *markedFleet) move(to int) {
 func (p *markedFleet) loseDisks(group int) {
 	p.t.Helper()
 	rig.Kill(p.groups[group]...)
-	for _, voter := range p.groups[group] {
-		p.Wipe(voter.Data)
-	}
+	p.WipeDisks(p.groups[group]...)
 	p.start(group)
 	p.Await("a plan is confirmed", func() error { return p.Recover(group) })
 	p.AwaitReady(p.groups[group]...)
@@ -37,9 +36,7 @@ func (p *markedFleet) resize(groups int) {
 	p.Reload()
 	for _, retired := range p.groups[groups:] {
 		rig.Kill(retired...)
-		for _, voter := range retired {
-			p.Wipe(voter.Data)
-		}
+		p.WipeDisks(retired...)
 	}
 	p.groups = p.groups[:groups]
 }
@@ -115,11 +112,9 @@ func TestTheClientRaisesNoAlarmOverWritesThatHaveMovedToSafety(t *testing.T) {
 func TestEveryGroupsLossReachesTheApplicationWithItsHashSlots(t *testing.T) {
 	p := newMarkedFleet(t)
 	ctx, told := t.Context(), make(chan *client.LossError, 2)
-	c, err := client.Dial(ctx, client.Options{
+	c := rigtest.Dial(t, client.Options{
 		Addrs: []string{p.Config.Addr(0, 0)}, OnLoss: func(loss *client.LossError) { told <- loss },
 	})
-	must(t, err)
-	defer c.Close()
 	operator := &site{Fleet: p.Fleet, t: t}
 	folder, keys := operator.backUp(), []string{"{b}in group 0", "{a}in group 1"}
 	for _, key := range keys {

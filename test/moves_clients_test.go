@@ -1,10 +1,8 @@
 package test
 
 import (
-	"bufio"
 	"context"
 	"fmt"
-	"io"
 	"os/exec"
 	"strconv"
 	"strings"
@@ -19,44 +17,6 @@ import (
 	"example.com/muster/internal/operate/fleet"
 )
 
-// These programs pass each line of their input to a cluster client with its default settings.
-const (
-	redisPyRelay = `
-import sys, redis.cluster
-client = redis.cluster.RedisCluster(host="127.0.0.1", port=int(sys.argv[1]))
-for line in sys.stdin:
-    try: print(client.execute_command(*line.split()), flush=True)
-    except Exception as e: print("error:", repr(e), flush=True)`
-	ioredisRelay = `
-const client = new (require("ioredis").Cluster)([{host: "127.0.0.1", port: +process.argv[1]}]);
-require("readline").createInterface({input: process.stdin}).on("line", line =>
-    client.call(...line.split(" ")).then(console.log, e => console.log("error:", e.message)));`
-)
-
-// relay returns a client that is another program. It skips the test unless the program can run probe.
-func relay(program, flag, probe, source string) func(*testing.T, []string) stockClient {
-	return func(t *testing.T, addrs []string) stockClient {
-		if exec.Command(program, flag, probe).Run() != nil {
-			rigtest.Skip(t, fmt.Errorf("%s cannot %s", program, probe))
-		}
-		_, port, _ := fleet.SplitAddr(addrs[0])
-		cmd := exec.CommandContext(t.Context(), program, flag, source, strconv.Itoa(port))
-		in, _ := cmd.StdinPipe() // neither fails before the start
-		out, _ := cmd.StdoutPipe()
-		must(t, cmd.Start())
-		t.Cleanup(func() { cmd.Wait() })
-		replies := bufio.NewReader(out)
-		return func(_ context.Context, words ...string) (string, error) {
-			io.WriteString(in, strings.Join(words, " ")+"\n")
-			reply, err := replies.ReadString('\n')
-			if err == nil && strings.HasPrefix(reply, "error:") {
-				err = fmt.Errorf("%s", reply)
-			}
-			return strings.TrimSpace(reply), err
-		}
-	}
-}
-
 func redisCLI(t *testing.T, addrs []string) stockClient {
 	cli := rigtest.Need(t, "redis-cli", "redis-tools")
 	_, port, _ := fleet.SplitAddr(addrs[0])
@@ -68,10 +28,8 @@ func redisCLI(t *testing.T, addrs []string) stockClient {
 
 // A counter goes up by one with every call, while its hash slot goes back and forth.
 func TestStockClientsSeeOnlyRedirectsDuringMoves(t *testing.T) {
-	for name, connect := range map[string]func(*testing.T, []string) stockClient{
-		"go-redis": goRedis(3), "rueidis": newRueidis, "redis-cli": redisCLI,
-		"redis-py": relay("/usr/bin/python3", "-c", "import redis", redisPyRelay),
-		"ioredis":  relay("node", "-e", "require('ioredis')", ioredisRelay),
+	for name, connect := range map[string]connector{
+		"go-redis": goRedis(3), "rueidis": newRueidis, "redis-cli": redisCLI, "redis-py": redisPy, "ioredis": ioredis,
 	} {
 		t.Run(name, func(t *testing.T) {
 			g := newTwoGroups(t)
@@ -118,9 +76,7 @@ func TestAParcelTravelsWithTLSAndAPassword(t *testing.T) {
 	t.Parallel()
 	f := rigtest.New(t, rig.Options{Groups: 2, Settings: fleet.Settings{ClientTLS: "required", ClientPassword: "required"}})
 	voters := f.Boot()
-	trust, err := f.Config.DialTLS()
-	must(t, err)
-	password, err := f.Config.Password()
+	trust, password, err := f.Config.ClientCredentials(fleet.DefaultHost)
 	must(t, err)
 	client := redis.NewClusterClient(&redis.ClusterOptions{Addrs: []string{voters[0][0].Addr()}, TLSConfig: trust, Password: password})
 	defer client.Close()

@@ -127,9 +127,7 @@ func TestAFrozenMoveFinishesWithoutTheOperatorOrEitherLeader(t *testing.T) {
 	g.do("SET", "ue", "kept")
 	m := g.order("ue")
 	source, target := g.voters[m.Source], g.voters[m.Target]
-	for _, p := range target {
-		p.Pause()
-	}
+	rig.Pause(target...)
 	g.awaitStage(m, m.Source, keyspace.Frozen)
 	g.WithLeader(source, func(leader *rig.Process) error {
 		return refusedWith("TRYAGAIN", direct(t, leader).Set(t.Context(), "ue", "lost", 0).Err())
@@ -138,11 +136,7 @@ func TestAFrozenMoveFinishesWithoutTheOperatorOrEitherLeader(t *testing.T) {
 	leader := g.Leader(source...)
 	leader.Kill()
 	target[g.Config.Preference(m.Target)[0]].Kill()
-	for _, p := range target {
-		if p.Running() {
-			p.Resume()
-		}
-	}
+	rig.Resume(target...)
 	g.Await("a client is served", func() error {
 		c := redis.NewClusterClient(&redis.ClusterOptions{Addrs: []string{source[(leader.Slot+1)%fleet.Slots].Addr()}})
 		defer c.Close()
@@ -205,12 +199,12 @@ require("readline").createInterface({ input: process.stdin }).on("line", (line) 
 
 func TestIoredisFollowsAMoveInsideATransaction(t *testing.T) {
 	g := newTwoGroups(t)
-	command := func(port string) []string { return []string{"node", "-e", nodeTransactionScript, port} }
-	send := scriptClient([]string{"node", "-e", "require('ioredis')"}, command)(t, g.voters[0][0])
-	first := send("incr counter")
+	send := ioredisWith(nodeTransactionScript)(t, []string{g.voters[0][0].Addr()})
+	first, err := send(t.Context(), "incr", "counter")
+	must(t, err)
 	g.finish(g.order("counter"))
-	if second := send("incr counter"); first != "1" || second != "2" {
-		t.Fatalf("the transactions got %q and %q", first, second)
+	if second, err := send(t.Context(), "incr", "counter"); first != "1" || second != "2" {
+		t.Fatalf("the transactions got %q, and %q, %v", first, second, err)
 	}
 }
 
@@ -219,9 +213,7 @@ func TestTheStatusDoesNotGiveAwayAMovesOrder(t *testing.T) {
 	g := newTwoGroups(t)
 	m := g.order("ue")
 	source, target := g.voters[m.Source], g.voters[m.Target]
-	for _, p := range target {
-		p.Pause()
-	}
+	rig.Pause(target...)
 	g.awaitStage(m, m.Source, keyspace.Frozen)
 	var status adminapi.Status
 	g.Await("the status shows the move", func() error {
@@ -232,9 +224,7 @@ func TestTheStatusDoesNotGiveAwayAMovesOrder(t *testing.T) {
 		return nil
 	})
 	rig.Kill(source...)
-	for _, p := range target {
-		p.Resume()
-	}
+	rig.Resume(target...)
 	stolen, err := g.Config.Credentials(m.Source, 0)
 	must(t, err)
 	forged := courier.Batch{Move: status.Moves[0].Move, Of: 1, Pieces: [][]byte{nil}}

@@ -16,11 +16,7 @@ import (
 
 // onNetwork gives a test a serving group on a private network with DNS.
 func onNetwork(t *testing.T, o rig.Options, test func(*group)) {
-	rigtest.OnNetwork(t, o, func(f *rig.Fleet) {
-		g := &group{Fleet: f, t: t, voters: f.Boot()[0], saver: newSaver(t, f)}
-		g.save(20)
-		test(g)
-	})
+	rigtest.OnNetwork(t, o, func(f *rig.Fleet) { test(bootGroup(t, f)) })
 }
 
 var pods = rig.Options{Pods: true}
@@ -146,9 +142,7 @@ func TestPodsNeedNoOperatorOnceTheirOldNodesReturn(t *testing.T) {
 		nodes := g.Network.Hosts[:len(g.voters)]
 		g.reschedule(g.CutPower(nodes...)...)
 		g.AwaitState(rig.RecoveryRequired, g.voters...)
-		g.Await("the status says what to wait for", func() error {
-			return rig.Says(g.MustRun("status"), "only if the old voters' IP addresses come back", "muster recover")
-		})
+		g.AwaitStatus("only if the old voters' IP addresses come back", "muster recover")
 		g.must(g.Network.Plug(nodes...))
 		g.expectWhole()
 	})

@@ -12,6 +12,7 @@ import (
 	"example.com/muster/client"
 	"example.com/muster/internal/lab/require"
 	"example.com/muster/internal/lab/rig"
+	"example.com/muster/internal/lab/rig/rigtest"
 	"example.com/muster/internal/operate/fleet"
 )
 
@@ -63,10 +64,7 @@ func TestASourceHoldsItsParcelUntilAHolderHasStoredTheTargetsMark(t *testing.T) 
 		_, err := p.Run("move", "--key", p.key(""), "--to", "1")
 		moved <- err
 	}()
-	p.Await("status shows the parcel", func() error {
-		status, _ := p.Run("status")
-		return rig.Says(status, "to group 1: held", "though its target serves them", "none of group 1's holders")
-	})
+	p.AwaitStatus("to group 1: held", "though its target serves them", "none of group 1's holders")
 	p.expectGet("old", nil)
 	if len(moved) > 0 {
 		t.Fatal("the command has ended:", <-moved)
@@ -129,9 +127,7 @@ func TestAVoterWhoseHostMissedAResizeLeavesLeadingToAnother(t *testing.T) {
 	})
 
 	// A client that first asks that voter is given an old map.
-	c, err := client.Dial(t.Context(), client.Options{Addrs: []string{voters[current.Preference(0)[0]].Addr()}})
-	must(t, err)
-	defer c.Close()
+	c := rigtest.Dial(t, client.Options{Addrs: []string{voters[current.Preference(0)[0]].Addr()}})
 	ctx, cancel := context.WithTimeout(t.Context(), p.Patience)
 	defer cancel()
 	listed := 0

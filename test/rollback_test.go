@@ -3,13 +3,13 @@ package test
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"example.com/muster/client"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
-	"example.com/muster/internal/operate/fleet"
 )
 
 // markTime is how long a test leaves for a write to be marked, and the mark to be stored.
@@ -34,10 +34,7 @@ func newMarkedFleet(t *testing.T) *markedFleet {
 }
 
 func (p *markedFleet) dial() *client.Client {
-	c, err := client.Dial(p.t.Context(), client.Options{Addrs: []string{p.Config.Addr(0, 0)}})
-	must(p.t, err)
-	p.t.Cleanup(func() { c.Close() })
-	return c
+	return rigtest.Dial(p.t, client.Options{Addrs: []string{p.Config.Addr(0, 0)}})
 }
 
 // key returns a key of group 0.
@@ -73,17 +70,12 @@ func (p *markedFleet) start(group int, backups ...string) {
 	}
 }
 
-func (p *markedFleet) killAll() {
-	rig.Kill(append(p.groups[0][:fleet.Slots:fleet.Slots], p.groups[1]...)...)
-}
+func (p *markedFleet) killAll() { rig.Kill(slices.Concat(p.groups[:2]...)...) }
 
 func (p *markedFleet) expectRollbackLatch() {
 	p.t.Helper()
 	p.AwaitState(rig.RecoveryRequired, p.groups[0]...)
-	p.Await("status tells of the rollback", func() error {
-		status, _ := p.Run("status")
-		return rig.Says(status, "rolled back", "committed entries are missing", "muster recover")
-	})
+	p.AwaitStatus("rolled back", "committed entries are missing", "muster recover")
 	p.Throughout(aWhile, "none is ready", rig.NoneReady(p.groups[0]...))
 }
 
@@ -147,10 +139,7 @@ func TestARollbackWhileTheHoldersAreDownLatchesWhenTheyReturn(t *testing.T) {
 	p.killAll()
 	p.start(0, backups...)
 	p.AwaitReady(p.groups[0]...)
-	p.Await("status says that the marks are not held", func() error {
-		status, _ := p.Run("status")
-		return rig.Says(status, "none of its holders")
-	})
+	p.AwaitStatus("none of its holders")
 	p.start(1)
 	p.expectRollbackLatch()
 }
@@ -160,9 +149,7 @@ func TestFiveEmptiedDisksLatchAndCannotBeFormed(t *testing.T) {
 	p.create("new")
 	time.Sleep(markTime)
 	rig.Kill(p.groups[0]...)
-	for _, voter := range p.groups[0] {
-		p.Wipe(voter.Data)
-	}
+	p.WipeDisks(p.groups[0]...)
 	p.start(0)
 	p.expectRollbackLatch()
 	refusal, _ := p.Run("form")
@@ -202,8 +189,7 @@ func TestTheClientRaisesNoAlarmWhenNothingIsLost(t *testing.T) {
 		},
 		func() {
 			rig.Kill(p.groups[0]...)
-			p.Wipe(p.groups[0][0].Data)
-			p.Wipe(p.groups[0][1].Data)
+			p.WipeDisks(p.groups[0][:2]...)
 			p.start(0)
 			p.AwaitState(rig.RecoveryRequired, p.groups[0]...)
 			p.recover()
@@ -221,10 +207,7 @@ func TestAVoterClosesItsClientsConnectionsWhenItsEraChanges(t *testing.T) {
 	survivor := p.groups[0][0]
 	conn := direct(t, survivor).Conn()
 	must(t, conn.Ping(t.Context()).Err())
-	rig.Kill(p.groups[0][1:]...)
-	for slot := 1; slot < fleet.Slots; slot++ {
-		p.groups[0][slot] = p.Start(p.groups[0][slot].Place)
-	}
+	rig.RestartAll(p.groups[0][1:])
 	p.AwaitReady(p.groups[0]...)
 	if conn.Ping(t.Context()).Err() == nil {
 		t.Fatal("the connection has outlived a roll call")

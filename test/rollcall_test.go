@@ -2,6 +2,7 @@ package test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -15,10 +16,7 @@ import (
 func TestFiveEmptyDisksWaitForForm(t *testing.T) {
 	t.Parallel()
 	f := rigtest.New(t, rig.Options{})
-	g := &group{Fleet: f, t: t, voters: make([]*rig.Process, fleet.Slots), saver: newSaver(t, f)}
-	for slot := range fleet.Slots {
-		g.start(f.Home(0, slot))
-	}
+	g := &group{Fleet: f, t: t, voters: f.StartGroup(0), saver: newSaver(t, f)}
 	g.AwaitState(rig.Unformed, g.voters...)
 	g.expectNoService(g.voters...)
 	g.MustRun("form")
@@ -31,17 +29,11 @@ func TestFiveEmptyDisksWaitForForm(t *testing.T) {
 func TestKillingEveryVoterUnderLoadLosesNothing(t *testing.T) {
 	t.Parallel()
 	f := rigtest.New(t, rig.Options{Groups: 2})
-	f.Boot()
+	all := slices.Concat(f.Boot()...)
 	underLoad(t, f, func() {
 		for range 3 {
-			all := f.Processes()
-			all = all[len(all)-2*fleet.Slots:]
-			rig.Kill(all...)
-			var back []*rig.Process
-			for _, p := range all {
-				back = append(back, f.Start(p.Place))
-			}
-			f.AwaitReady(back...)
+			rig.RestartAll(all)
+			f.AwaitReady(all...)
 			time.Sleep(500 * time.Millisecond)
 		}
 	})
@@ -75,9 +67,7 @@ func TestAnOldCopyCannotOutvoteTheVotersThatHoldAWrite(t *testing.T) {
 func TestCopiesOfThreeFrozenVotersLatchAndDoNotFork(t *testing.T) {
 	g := newGroup(t, fleet.Settings{})
 	pretenders := g.others(g.voters[:3]...)
-	for _, p := range g.voters[:3] {
-		p.Pause()
-	}
+	rig.Pause(g.voters[:3]...)
 	for _, p := range g.voters[:3] {
 		pretenders = append(pretenders, g.Start(g.Beside(p.Place).On(p.Backup())))
 	}
@@ -93,8 +83,7 @@ func TestCopiesOfThreeFrozenVotersLatchAndDoNotFork(t *testing.T) {
 func TestALatchOutlastsRestartsUntilRecoverIsConfirmed(t *testing.T) {
 	g := newGroup(t, fleet.Settings{})
 	rig.Kill(g.voters[:3]...)
-	g.Wipe(g.voters[0].Data)
-	g.Wipe(g.voters[1].Data)
+	g.WipeDisks(g.voters[:2]...)
 	g.restart(g.voters[:3]...)
 	g.AwaitState(rig.RecoveryRequired, g.voters...)
 	stalePlan, err := g.Plan(0)

@@ -56,8 +56,7 @@ func up(t *testing.T, f *rig.Fleet, name string) (interrupt func()) {
 	cmd := exec.Command(f.Binary, "up", "--dir", f.Config.Dir,
 		"--groups", strconv.Itoa(f.Groups), "--base-port", strconv.Itoa(f.Home(0, 0).Port))
 	cmd.Stdout, cmd.Stderr = output, output
-	must(t, rig.Spawn(cmd))
-	t.Cleanup(func() { cmd.Process.Kill() })
+	rigtest.Spawn(t, cmd)
 	f.Await("up prints a command to try", func() error {
 		printed, _ := os.ReadFile(output.Name())
 		return rig.Says(string(printed), "redis-cli")
@@ -91,8 +90,5 @@ func TestStatusNamesARefusedCopyAndWhatToDo(t *testing.T) {
 	g := newGroup(t, fleet.Settings{})
 	copied := g.Start(g.Beside(g.voters[3].Place).On(g.voters[3].Backup()))
 	g.AwaitState(rig.Refused, copied)
-	g.Await("status tells of the copy", func() error {
-		status, _ := g.Run("status")
-		return rig.Says(status, copied.Addr(), "muster replace")
-	})
+	g.AwaitStatus(copied.Addr(), "muster replace")
 }

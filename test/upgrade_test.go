@@ -31,8 +31,7 @@ func upgradeAndRollBack(t *testing.T, newer int, command []any) {
 	f := rigtest.New(t, rig.Options{})
 	useLevel := func(level int) { f.Env = []string{fmt.Sprint("MUSTER_FEATURE_LEVEL=", level)} }
 	useLevel(older)
-	g := &group{Fleet: f, t: t, voters: f.Boot()[0], saver: newSaver(t, f)}
-	g.save(20)
+	g := bootGroup(t, f)
 	roll := func(level int, slots ...int) {
 		useLevel(level)
 		for _, slot := range slots {
@@ -70,19 +69,13 @@ func TestResizeAndRestoreChangeNothingBeforeTheUpgradeIsDone(t *testing.T) {
 	t.Parallel()
 	f := rigtest.New(t, rig.Options{})
 	f.Env = []string{fmt.Sprint("MUSTER_FEATURE_LEVEL=", session.FirstLevel)}
-	g := &group{Fleet: f, t: t, voters: f.Boot()[0], saver: newSaver(t, f)}
-	g.save(20)
+	g := bootGroup(t, f)
 	backup, settings := filepath.Join(f.Root, "backup"), filepath.Join(f.Config.Dir, "fleet.toml")
 	f.MustRun("backup", "--to", backup)
 	before := require.File(g.t, settings)
 
-	for _, args := range [][]string{{"resize", "--groups", "2", "--hosts", "127.0.0.2", "--allow-crowding"}, {"restore", "--from", backup}} {
-		out, err := f.Run(args[0], args[1:]...)
-		if err == nil {
-			t.Fatalf("%s succeeded:\n%s", args[0], out)
-		}
-		g.must(rig.Says(fmt.Sprint(out, err), "upgrade every voter first"))
-	}
+	f.MustFail("upgrade every voter first", "resize", "--groups", "2", "--hosts", "127.0.0.2", "--allow-crowding")
+	f.MustFail("upgrade every voter first", "restore", "--from", backup)
 	if after, _ := os.ReadFile(settings); !bytes.Equal(before, after) {
 		t.Errorf("fleet.toml became:\n%s", after)
 	}

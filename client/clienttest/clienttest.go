@@ -80,14 +80,8 @@ func (f *Fleet) Failover(key string) {
 func (f *Fleet) Freeze(key string) (thaw func()) {
 	f.t.Helper()
 	group := slices.Clone(f.groupOf(key))
-	for _, voter := range group {
-		voter.Pause()
-	}
-	return func() {
-		for _, voter := range group {
-			voter.Resume()
-		}
-	}
+	rig.Pause(group...)
+	return func() { rig.Resume(group...) }
 }
 
 func (f *Fleet) groupOf(key string) []*rig.Process {

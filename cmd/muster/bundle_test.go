@@ -225,9 +225,7 @@ func TestAFleetOfCopiedFoldersAdoptsABundleWithOneCommand(t *testing.T) {
 func TestAnEditBeforeTheFirstStartIsInTheJoinFiles(t *testing.T) {
 	t.Parallel()
 	f := rigtest.New(t, rig.Options{})
-	must(t, os.RemoveAll(f.Config.Dir))
-	f.MustRun("init", "--groups", "1", "--base-port", strconv.Itoa(f.Home(0, 0).Port),
-		"--hosts", "127.0.4.1,127.0.4.2,127.0.4.3,127.0.4.4,127.0.4.5")
+	initOnHosts(t, f, strings.Fields("127.0.4.1 127.0.4.2 127.0.4.3 127.0.4.4 127.0.4.5"))
 	text, write := fleetFile(t, f)
 	write(strings.Replace(text, `roll_call = "auto"`, `roll_call = "manual"`, 1))
 	wantText(t, f.MustRun("apply"), "0 of 5 hosts")

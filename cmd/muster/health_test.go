@@ -83,13 +83,8 @@ func TestAnOldFleetFileStopsNoGroupAndIsNotCalledHealthy(t *testing.T) {
 
 // zoned is two groups on six hosts in three zones, each host with an `up`.
 func zoned(t *testing.T) (*rig.Fleet, map[string]*daemon) {
-	f := rigtest.New(t, rig.Options{Groups: 2}) // which reserves the ports
-	must(t, os.RemoveAll(f.Config.Dir))
-	f.MustRun("init", "--groups", "2", "--base-port", strconv.Itoa(f.Home(0, 0).Port),
-		"--hosts", "127.0.2.1@a,127.0.2.2@a,127.0.2.3@b,127.0.2.4@b,127.0.2.5@c,127.0.2.6@c")
-	var err error
-	f.Config, err = fleet.Load(f.Config.Dir)
-	must(t, err)
+	f := rigtest.New(t, rig.Options{Groups: 2})
+	initOnHosts(t, f, strings.Fields("127.0.2.1@a 127.0.2.2@a 127.0.2.3@b 127.0.2.4@b 127.0.2.5@c 127.0.2.6@c"))
 	ups := map[string]*daemon{}
 	for _, host := range f.Config.Hosts() {
 		ups[host.Name] = startDaemon(t, f, "up", "--dir", f.Config.Dir, "--host", host.Name)
@@ -206,9 +201,7 @@ func TestStatusSaysWhenARollbackIsClosed(t *testing.T) {
 	voters := f.Boot()[0]
 	writeCanaries(t, f)
 	awaitStatus(f, "rollback open to builds of feature level 1 or later")
-	c, err := client.Dial(t.Context(), client.Options{Addrs: []string{voters[0].Addr()}})
-	must(t, err)
-	defer c.Close()
+	c := rigtest.Dial(t, client.Options{Addrs: []string{voters[0].Addr()}})
 	stock := goredis.New(c)
 	defer stock.Close()
 	f.Await("MSET", func() error { return stock.MSet(t.Context(), "{a}1", "v", "{a}2", "v").Err() })

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
@@ -15,6 +16,7 @@ import (
 	"example.com/muster/client"
 	"example.com/muster/internal/lab/require"
 	"example.com/muster/internal/lab/rig"
+	"example.com/muster/internal/lab/rig/rigtest"
 	"example.com/muster/internal/operate/admin"
 )
 
@@ -28,11 +30,7 @@ func wantText(t *testing.T, got string, wants ...string) {
 // mustFail runs a subcommand that must fail, and say this.
 func mustFail(t *testing.T, f *rig.Fleet, want, subcommand string, args ...string) {
 	t.Helper()
-	out, err := f.Run(subcommand, args...)
-	if err == nil {
-		t.Fatalf("muster %s succeeded:\n%s", subcommand, out)
-	}
-	wantText(t, out, want)
+	f.MustFail(want, subcommand, args...)
 }
 
 // follow runs the last command that some output suggests.
@@ -40,11 +38,7 @@ func follow(t *testing.T, f *rig.Fleet, output string) string {
 	t.Helper()
 	_, line, _ := strings.Cut(output[strings.LastIndex(output, "  muster "):], "muster ")
 	line, _, _ = strings.Cut(line, "\n")
-	out, err := exec.Command(f.Binary, strings.Fields(line)...).CombinedOutput()
-	if err != nil {
-		t.Fatalf("muster %s: %v\n%s", line, err, out)
-	}
-	return string(out)
+	return rigtest.Output(t, exec.Command(f.Binary, strings.Fields(line)...))
 }
 
 func status(t *testing.T, f *rig.Fleet) (r admin.Report) {
@@ -53,13 +47,15 @@ func status(t *testing.T, f *rig.Fleet) (r admin.Report) {
 	return r
 }
 
-// awaitStatus waits until `muster status` says all these things, and returns what it said.
-func awaitStatus(f *rig.Fleet, wants ...string) (out string) {
-	f.Await("the status", func() error {
-		out = f.MustRun("status")
-		return rig.Says(out, wants...)
-	})
-	return out
+var awaitStatus = (*rig.Fleet).AwaitStatus
+
+// initOnHosts has `muster init` replace a rig's folder, which only lends its ports, by one for these hosts.
+func initOnHosts(t *testing.T, f *rig.Fleet, hosts []string, flags ...string) {
+	t.Helper()
+	must(t, os.RemoveAll(f.Config.Dir))
+	f.MustRun("init", append(flags, "--groups", strconv.Itoa(f.Groups), "--hosts", strings.Join(hosts, ","),
+		"--base-port", strconv.Itoa(f.Home(0, 0).Port))...)
+	f.Reload()
 }
 
 // A daemon is a subcommand that runs until it is told to stop.

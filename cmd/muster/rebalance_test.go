@@ -2,7 +2,6 @@ package main_test
 
 import (
 	"bytes"
-	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -12,7 +11,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"sync"
 	"syscall"
 	"testing"
 
@@ -42,11 +40,7 @@ func startSite(t *testing.T, groups, hosts int) *site {
 	for n := range hosts {
 		names = append(names, withZone(n))
 	}
-	port := strconv.Itoa(s.Home(0, 0).Port)
-	must(t, os.RemoveAll(s.Config.Dir))
-	s.MustRun("init", "--groups", strconv.Itoa(groups), "--base-port", port, "--hosts", strings.Join(names, ","),
-		"--client-tls", "required", "--client-password", "required")
-	s.reload()
+	initOnHosts(t, s.Fleet, names, "--client-tls", "required", "--client-password", "required")
 	for n := range hosts {
 		s.join(hostName(n))
 	}
@@ -56,9 +50,7 @@ func startSite(t *testing.T, groups, hosts int) *site {
 }
 
 func (s *site) reload() *fleet.Config {
-	var err error
-	s.Config, err = fleet.Load(s.Config.Dir)
-	must(s.t, err)
+	s.Reload()
 	return s.Config
 }
 
@@ -100,10 +92,7 @@ func (s *site) login() client.Options {
 // serve keeps a client counting, and returns a function that insists that no call has failed.
 func (s *site) serve() (check func()) {
 	load := &counter{options: s.login(), patience: s.Patience}
-	ctx, stop := context.WithCancel(context.Background())
-	var running sync.WaitGroup
-	running.Go(func() { load.run(ctx) })
-	s.t.Cleanup(func() { stop(); running.Wait() })
+	load.start(s.t)
 	return func() { s.t.Helper(); load.use(s.t, s.login()) }
 }
 
@@ -222,9 +211,7 @@ func TestARemovedHostKeepsNoKeyThatWorks(t *testing.T) {
 func TestAnAliasTokenOutlivesANewKeyAndARestart(t *testing.T) {
 	t.Parallel()
 	s := startSite(t, 1, 5)
-	conn, err := client.Dial(t.Context(), s.login())
-	must(t, err)
-	defer conn.Close()
+	conn := rigtest.Dial(t, s.login())
 	redis := goredis.New(conn)
 	defer redis.Close()
 	token, err := redis.Do(t.Context(), "ALIAS.RESERVE", "ip", "k").Text()

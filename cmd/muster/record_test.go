@@ -48,9 +48,7 @@ func (f *movingFleet) restart(disks func(*rig.Process), groups ...int) {
 		}
 	}
 	for _, group := range groups {
-		for slot, p := range f.voters[group] {
-			f.voters[group][slot] = f.Start(p.Place)
-		}
+		rig.RestartAll(f.voters[group])
 	}
 }
 

@@ -99,8 +99,7 @@ func TestOnePlanRecoversEveryLatchedGroup(t *testing.T) {
 	rig.Kill(slices.Concat(voters...)...)
 	late := voters[2][4]
 	for _, group := range voters {
-		f.Wipe(group[0].Data)
-		f.Wipe(group[1].Data)
+		f.WipeDisks(group[:2]...)
 		for slot, p := range group {
 			if p != late {
 				group[slot] = p.Restart()

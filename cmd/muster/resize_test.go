@@ -82,10 +82,9 @@ func TestResizeUnderUp(t *testing.T) {
 // Each host has a folder of its own, without the operator's files.
 func TestResizeOnHosts(t *testing.T) {
 	t.Parallel()
-	f := rigtest.New(t, rig.Options{Groups: 2}) // which reserves the ports
-	must(t, os.RemoveAll(f.Config.Dir))
+	f := rigtest.New(t, rig.Options{Groups: 2})
 	hosts := []string{"127.0.1.1", "127.0.1.2", "127.0.1.3", "127.0.1.4", "127.0.1.5", "127.0.1.6"}
-	f.MustRun("init", "--groups", "2", "--hosts", strings.Join(hosts[:5], ","), "--base-port", strconv.Itoa(f.Home(0, 0).Port))
+	initOnHosts(t, f, hosts[:5])
 	up := func(host string) *daemon {
 		return startDaemon(t, f, "up", "--dir", filepath.Join(f.Root, host), "--join", f.Config.JoinPath(host))
 	}
@@ -130,9 +129,7 @@ func TestResizeRefusesBeforeAnythingIsFrozen(t *testing.T) {
 	f := rigtest.New(t, rig.Options{Groups: 2, Settings: fleet.Settings{MaxStoreMiB: 8}})
 	mustFail(t, f, "no voter of this fleet answers", "resize", "--groups", "1")
 	voters := f.Boot()
-	c, err := client.Dial(t.Context(), client.Options{Addrs: []string{voters[0][0].Addr()}})
-	must(t, err)
-	defer c.Close()
+	c := rigtest.Dial(t, client.Options{Addrs: []string{voters[0][0].Addr()}})
 	for i := range 80 {
 		_, err := client.Bytes(c).Create(t.Context(), fmt.Sprint("ue:", i), "smf", make([]byte, 100<<10))
 		must(t, err)
@@ -195,10 +192,8 @@ func TestAStaleFolderMovesAndRecoversByWhatTheFleetKnows(t *testing.T) {
 	wantText(t, f.MustRun("resize", "--groups", "2", "--dry-run", "--dir", stale), "4001 hash slots")
 
 	rig.Kill(voters[0]...)
-	for _, p := range voters[0] {
-		f.Wipe(p.Data)
-		f.Start(p.Place)
-	}
+	f.WipeDisks(voters[0]...)
+	rig.RestartAll(voters[0])
 	(&movingFleet{Fleet: f}).recover(0, "--dir", stale)
 	writeCanaries(t, f)
 	wantText(t, f.MustRun("resize", "--groups", "2"), "4001 hash slots") // so group 0 did not take them back
@@ -217,10 +212,8 @@ func TestAMoveFinishesAfterItsSourceHasLostEverything(t *testing.T) {
 	moves.Unfinished = append(moves.Unfinished, move)
 	must(t, f.Config.RecordMoves(moves))
 	rig.Kill(voters[0]...)
-	for _, p := range voters[0] {
-		f.Wipe(p.Data)
-		f.Start(p.Place)
-	}
+	f.WipeDisks(voters[0]...)
+	rig.RestartAll(voters[0])
 	f.Await("a plan is confirmed", func() error { return f.Recover(0) })
 	writeCanaries(t, f)
 	wantText(t, f.MustRun("move", "--finish"), "Done")
@@ -239,12 +232,8 @@ func TestTheMapOutlivesARestartARecoveryAndANewOperatorKey(t *testing.T) {
 	all := slices.Concat(voters[:2]...)
 	restart := func(wipe ...*rig.Process) {
 		rig.Kill(all...)
-		for _, p := range wipe {
-			f.Wipe(p.Data)
-		}
-		for i, p := range all {
-			all[i] = p.Restart()
-		}
+		f.WipeDisks(wipe...)
+		rig.RestartAll(all)
 	}
 	expectMap := func() {
 		f.AwaitReady(all...)
@@ -279,9 +268,7 @@ func TestAnInterruptedResizeSaysHowToGoOnAndGivesWayToRecover(t *testing.T) {
 	f := rigtest.New(t, rig.Options{Groups: 2})
 	voters := f.Boot()
 	writeCanaries(t, f)
-	c, err := client.Dial(t.Context(), client.Options{Addrs: []string{voters[0][0].Addr()}})
-	must(t, err)
-	defer c.Close()
+	c := rigtest.Dial(t, client.Options{Addrs: []string{voters[0][0].Addr()}})
 	must(t, c.Subscribe(t.Context(), "billing"))
 	stock := goredis.New(c)
 	defer stock.Close()

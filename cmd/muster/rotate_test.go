@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"strconv"
 	"strings"
 	"sync"
 	"syscall"
@@ -33,13 +32,9 @@ type hosts struct {
 func startHosts(t *testing.T) *hosts {
 	h := &hosts{Fleet: rigtest.New(t, rig.Options{}), t: t}
 	names := []string{"127.0.0.2", "127.0.0.3", "127.0.0.4", "127.0.0.5", "127.0.0.6"}
-	port := strconv.Itoa(h.Home(0, 0).Port)
 	must(t, os.RemoveAll(h.Config.Dir))
 	mustFail(t, h.Fleet, "--allow-crowding", "init", "--groups", "1", "--hosts", strings.Join(names[:4], ","))
-	h.MustRun("init", "--groups", "1", "--base-port", port, "--hosts", strings.Join(names, ","), "--client-tls", "required", "--client-password", "required")
-	var err error
-	h.Config, err = fleet.Load(h.Config.Dir)
-	must(t, err)
+	initOnHosts(t, h.Fleet, names, "--client-tls", "required", "--client-password", "required")
 	for _, name := range names {
 		h.join(name)
 	}
@@ -105,14 +100,19 @@ type counter struct {
 	patience time.Duration
 }
 
-func (c *counter) run(ctx context.Context) {
-	for ; ctx.Err() == nil; time.Sleep(time.Millisecond) {
-		c.mu.Lock()
-		if c.err == nil {
-			c.err = c.increment(c.options)
+// start keeps the load up until the test ends.
+func (c *counter) start(t *testing.T) {
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	running.Go(func() {
+		for ; t.Context().Err() == nil; time.Sleep(time.Millisecond) {
+			c.mu.Lock()
+			if c.err == nil {
+				c.err = c.increment(c.options)
+			}
+			c.mu.Unlock()
 		}
-		c.mu.Unlock()
-	}
+	})
 }
 
 func (c *counter) increment(options client.Options) error {
@@ -152,11 +152,7 @@ func TestRotationUnderLoad(t *testing.T) {
 	h := startHosts(t)
 	first := h.clientOptions()
 	load := &counter{options: first, patience: h.Patience}
-	ctx, stop := context.WithCancel(t.Context())
-	var running sync.WaitGroup
-	running.Go(func() { load.run(ctx) })
-	defer running.Wait()
-	defer stop()
+	load.start(t)
 
 	steps := []func(context.Context) error{
 		h.Config.RenewCertificates, h.Config.BeginAuthority, h.Config.SwitchAuthority, h.Config.FinishAuthority,
@@ -164,7 +160,7 @@ func TestRotationUnderLoad(t *testing.T) {
 	}
 	for i, line := range []string{"certificates", "authority begin", "authority switch", "authority finish", "password begin", "password finish"} {
 		step, release := strings.Fields(line), withhold(t, h.dirs[2:]...)
-		must(t, steps[i](ctx))
+		must(t, steps[i](t.Context()))
 		h.deliver(h.Config, h.dirs[:2]...)
 		mustFail(t, h.Fleet, "does not hold this folder's credentials", "rotate", step...)
 		h.restart(i % fleet.Slots)

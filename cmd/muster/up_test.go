@@ -88,12 +88,8 @@ func TestFormIsSafeToRepeatEvenWithoutItsRecord(t *testing.T) {
 	// One disk with data among four empty ones must stop it too.
 	rig.Kill(voters...)
 	must(t, os.Remove(filepath.Join(f.Config.Dir, "formed")))
-	for _, p := range voters[:4] {
-		f.Wipe(p.Data)
-	}
-	for _, p := range voters {
-		p.Restart()
-	}
+	f.WipeDisks(voters[:4]...)
+	rig.RestartAll(voters)
 	awaitStatus(f, "latched")
 	mustFail(t, f, "muster recover", "form", "--timeout", "3s")
 	follow(t, f, f.MustRun("recover", "--group", "0"))
@@ -129,8 +125,6 @@ func TestHelpAndVersion(t *testing.T) {
 	t.Parallel()
 	f := rigtest.New(t, rig.Options{})
 	for args, want := range map[string]string{"": "Commands:", "help": "Commands:", "help up": "--base-port", "--version": "muster "} {
-		out, err := exec.Command(f.Binary, strings.Fields(args)...).CombinedOutput()
-		must(t, err)
-		wantText(t, string(out), want)
+		wantText(t, rigtest.Output(t, exec.Command(f.Binary, strings.Fields(args)...)), want)
 	}
 }

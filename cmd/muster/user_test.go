@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"os"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
@@ -35,23 +34,14 @@ func (h *hosts) as(name, password string) client.Options {
 	return options
 }
 
-func (h *hosts) dial(options client.Options) *client.Client {
-	c, err := client.Dial(h.t.Context(), options)
-	must(h.t, err)
-	h.t.Cleanup(func() { c.Close() })
-	return c
-}
+func (h *hosts) dial(options client.Options) *client.Client { return rigtest.Dial(h.t, options) }
 
 func TestUsersChangeUnderLoadWhileVotersAreKilled(t *testing.T) {
 	t.Parallel()
 	h := startHosts(t)
 	first := h.as("smf", h.user("add", "smf", "--role", "write", "--prefix", "count", "--prefix", "spare"))
 	load := &counter{options: first, patience: h.Patience}
-	ctx, stop := context.WithCancel(t.Context())
-	var running sync.WaitGroup
-	running.Go(func() { load.run(ctx) })
-	defer running.Wait()
-	defer stop()
+	load.start(t)
 
 	// A connection that is never reopened.
 	pinned := func(o client.Options) func() error {
@@ -185,8 +175,6 @@ func TestARoleAloneNeverGivesAUserEveryKey(t *testing.T) {
 	f.MustRun("user", "add", "smf", "--role", "write", "--prefix", "smf:")
 	f.MustRun("user", "set", "smf", "--role", "read")
 	f.MustRun("user", "set", "smf", "--role", "monitor")
-	if out, err := f.Run("user", "set", "smf", "--role", "write"); err == nil || !strings.Contains(out, "--all-keys") {
-		t.Errorf("a monitor became a writer without being given keys: %v: %s", err, out)
-	}
+	f.MustFail("--all-keys", "user", "set", "smf", "--role", "write")
 	f.MustRun("user", "set", "smf", "--role", "write", "--prefix", "smf:")
 }

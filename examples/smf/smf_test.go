@@ -6,17 +6,13 @@ import (
 	"regexp"
 	"testing"
 
-	"example.com/muster/internal/lab/rig"
+	"example.com/muster/internal/lab/rig/rigtest"
 )
 
 // TestTheDemonstration runs the command that README.md gives.
 func TestTheDemonstration(t *testing.T) {
-	ports, err := rig.ReservePorts(30)
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer ports.Release()
-	out, err := exec.Command("go", "run", ".", "-base-port", fmt.Sprint(ports.First)).CombinedOutput()
+	firstPort := rigtest.Ports(t, 30)
+	out, err := exec.Command("go", "run", ".", "-base-port", fmt.Sprint(firstPort)).CombinedOutput()
 	t.Logf("%s", out)
 	if err != nil {
 		t.Fatal(err)

@@ -1,7 +1,6 @@
 package drills
 
 import (
-	"bytes"
 	"flag"
 	"os"
 	"os/exec"
@@ -11,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	"example.com/muster/internal/lab/require"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
 )
@@ -54,16 +54,8 @@ func TestShortDrills(t *testing.T) {
 			}
 			out := rigtest.Dir(t)
 			args := append([]string{"drill", c.name, "--out", out, "--seed=1", "--rate=300", "--linger=300ms"}, c.flags...)
-			var printed bytes.Buffer
-			cmd := exec.Command(rigtest.Binary(t), args...)
-			cmd.Stdout, cmd.Stderr = &printed, &printed
-			err := rig.Spawn(cmd)
-			if err == nil {
-				err = cmd.Wait()
-			}
-			if err != nil || !strings.Contains(printed.String(), "Every promise that was tested held") {
-				t.Fatalf("muster %q: %v\n%s", args, err, &printed)
-			}
+			printed := rigtest.Output(t, exec.Command(rigtest.Binary(t), args...))
+			require.NoError(t, rig.Says(printed, "Every promise that was tested held"))
 			page, err := os.ReadFile(filepath.Join(out, "report.html"))
 			for _, want := range []string{"Who held each slot", `class="tenure`} {
 				if !strings.Contains(string(page), want) {

@@ -103,11 +103,7 @@ func number(text, after string) int {
 // peakMiB returns the most memory that any voter has ever had resident.
 func (g *group) peakMiB() (most int) {
 	for _, p := range g.voters {
-		status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", p.Pid()))
-		if err != nil {
-			g.t.Fatalf("%v has gone: %v", p, err)
-		}
-		most = max(most, number(string(status), "VmHWM:")>>10)
+		most = max(most, int(p.MemoryKiB("VmHWM")>>10))
 	}
 	return most
 }

@@ -48,12 +48,10 @@ type site struct {
 }
 
 func newSite(t testing.TB) *site {
-	ports, err := rig.ReservePorts(3)
-	must(t, err)
-	t.Cleanup(ports.Release)
-	subnet := fmt.Sprintf("127.%d.%d.", ports.First>>8, ports.First&0xff)
+	firstPort := rigtest.Ports(t, 3)
+	subnet := fmt.Sprintf("127.%d.%d.", firstPort>>8, firstPort&0xff)
 	return &site{
-		TB: t, Dir: rigtest.Dir(t), Port: ports.First,
+		TB: t, Dir: rigtest.Dir(t), Port: firstPort,
 		IP: subnet + "1", Caller: subnet + "2", Callee: subnet + "3", Patience: patience, Password: "secret",
 	}
 }
@@ -90,15 +88,10 @@ func (s *site) await(what string, condition func() error) {
 func (s *site) run(words ...string) error {
 	ctx, cancel := context.WithTimeout(s.Context(), 3*patience)
 	defer cancel()
-	var out strings.Builder
 	cmd := exec.CommandContext(ctx, words[0], words[1:]...)
-	cmd.Dir, cmd.Stdout, cmd.Stderr = s.Dir, &out, &out
-	err := rig.Spawn(cmd)
-	if err == nil {
-		err = cmd.Wait()
-	}
-	if err != nil {
-		return fmt.Errorf("%q: %w\n%s", words, err, tail(out.String()))
+	cmd.Dir = s.Dir
+	if out, err := rig.CombinedOutput(cmd); err != nil {
+		return fmt.Errorf("%q: %w\n%s", words, err, tail(out))
 	}
 	return nil
 }

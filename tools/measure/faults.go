@@ -90,9 +90,8 @@ func (l *lab) strike(p *rig.Process, fault string) (repair func() *rig.Process) 
 		return func() *rig.Process { p.Resume(); return p }
 	case "stop-two": // with the most preferred follower, which in group 0 has the lowest slot
 		follower := l.Followers(l.voters[0]...)[0]
-		p.Pause()
-		follower.Pause()
-		return func() *rig.Process { p.Resume(); follower.Resume(); return p }
+		rig.Pause(p, follower)
+		return func() *rig.Process { rig.Resume(p, follower); return p }
 	case "replace":
 		successor := l.Start(l.Beside(p.Place).On(l.EmptyDir()))
 		l.AwaitState(rig.Refused, successor)

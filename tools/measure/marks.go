@@ -7,6 +7,7 @@ import (
 
 	"example.com/muster/client"
 	"example.com/muster/internal/lab/bench"
+	"example.com/muster/internal/lab/rig"
 )
 
 // marksCmd measures whatever marks could make dearer. Compare it with a build that has none.
@@ -29,23 +30,17 @@ func (c *marksCmd) Run(l *lab) error {
 
 	others := slices.Concat(l.voters[1:]...)
 	c.timeRestarts(l, "up")
-	for _, p := range others {
-		p.Pause()
-	}
+	rig.Pause(others...)
 	c.timeRestarts(l, "frozen")
-	for _, p := range others {
-		p.Resume()
-	}
+	rig.Resume(others...)
 	return l.verify(b).Err()
 }
 
 // measureIdle also gives each group a session that can expire. That keeps log time moving, and so the marks too.
 func (c *marksCmd) measureIdle(l *lab) error {
 	fmt.Printf("idle and empty: %.3f cores\n", l.voterCores(c.Duration))
-	fleet, err := client.Dial(l.Ctx, client.Options{Addrs: l.Config.Voters[0]})
-	if err != nil {
-		return err
-	}
+	fleet, err := dialFleet(l.Ctx, l.Config)
+	l.Must(err)
 	for _, anchor := range l.Config.Keyspace().Anchors() {
 		_, err := client.Bytes(fleet).Create(l.Ctx, anchor, "smf", nil, client.TTL(time.Hour))
 		l.Must(err)

@@ -1,14 +1,11 @@
 package main
 
 import (
-	"bytes"
 	"fmt"
-	"os"
 	"time"
 
 	"example.com/muster/internal/lab/bench"
 	"example.com/muster/internal/lab/bench/report"
-	"example.com/muster/internal/lab/rig"
 )
 
 type memoryCmd struct {
@@ -42,15 +39,8 @@ func (l *lab) watchMemory(phase string, run func()) {
 		case <-time.After(5 * time.Millisecond):
 		}
 		for slot, p := range l.voters[0] {
-			most[slot] = max(most[slot], privateMiB(p))
+			most[slot] = max(most[slot], float64(p.MemoryKiB("RssAnon"))/1024)
 		}
 	}
 	fmt.Printf("%-12s at most %.1f MiB, in %.2f s\n", phase, most, time.Since(began).Seconds())
-}
-
-func privateMiB(p *rig.Process) (mib float64) {
-	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", p.Pid()))
-	_, line, _ := bytes.Cut(status, []byte("RssAnon:"))
-	fmt.Sscan(string(line), &mib)
-	return mib / 1024
 }

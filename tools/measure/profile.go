@@ -17,7 +17,6 @@ type profileCmd struct {
 	Rate     float64        `default:"2125" help:"Operations a second."`
 	Duration time.Duration  `default:"20s" help:"For the leader, and again for the follower."`
 	Gate     *regexp.Regexp `default:"[.](gate|standing|Judge|JudgeSender)\\b" help:"The functions that count as the gate, with all that they call."`
-	Top      int            `help:"Also list this many of the busiest functions."`
 	bench.Load
 }
 
@@ -32,10 +31,6 @@ func (c *profileCmd) Run(l *lab) error {
 		l.during(b, func() { c.record(l, p, data) }, bench.Step{Rate: c.Rate, Length: c.Duration})
 		all, gate := c.count(l.perf("script", "-i", data, "-F", "ip,sym"))
 		fmt.Printf("%s at %.0f/s: the gate is in %d of %d samples, %.3f%%\n", role, c.Rate, gate, all, 100*float64(gate)/float64(all))
-		if c.Top > 0 {
-			lines := strings.Split(l.perf("report", "-i", data, "-q", "--no-children", "-g", "none", "--sort", "sym", "--stdio"), "\n")
-			fmt.Println(strings.Join(lines[:min(c.Top, len(lines))], "\n"))
-		}
 	}
 	return l.verify(b).Err()
 }

@@ -89,9 +89,7 @@ type stopCommand struct{}
 
 func (stopCommand) Run(h *host) error {
 	all := slices.Concat(h.voters, h.strays)
-	for _, p := range all {
-		p.Resume() // a freeze that failed leaves its leader paused
-	}
+	rig.Resume(all...) // a freeze that failed leaves its leader paused
 	h.Term(all...)
 	h.strays = nil
 	h.save()

@@ -1,12 +1,10 @@
 package main
 
 import (
-	"bytes"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"strings"
 	"testing"
 	"time"
 
@@ -19,28 +17,21 @@ import (
 func TestEveryCommandOnOneHost(t *testing.T) {
 	f := rigtest.New(t, rig.Options{})
 	bin := filepath.Join(f.Root, "scale")
-	if out, err := exec.Command("go", "build", "-o", bin, ".").CombinedOutput(); err != nil {
-		t.Fatalf("%v\n%s", err, out)
-	}
+	rigtest.Output(t, exec.Command("go", "build", "-o", bin, "."))
 	require.NoError(t, os.Symlink(f.Binary, filepath.Join(f.Root, "muster")))
 	scale := func(want string, args ...string) {
 		t.Helper()
 		common := []string{"--dir", f.Config.Dir, "--host", "127.0.0.1", "--data", f.Root, "--logs", f.LogDir()}
-		out, err := exec.Command(bin, append(common, args...)...).CombinedOutput()
-		if err != nil || !bytes.Contains(out, []byte(want)) {
-			t.Fatalf("scale %s: %v; want %q in:\n%s", strings.Join(args, " "), err, want, out)
-		}
+		require.NoError(t, rig.Says(rigtest.Output(t, exec.Command(bin, append(common, args...)...)), want))
 	}
-	spare, err := rig.ReservePorts(15)
-	require.NoError(t, err)
-	defer spare.Release()
+	spare := rigtest.Ports(t, 15)
 	now := fmt.Sprint("--at=", time.Now().Unix())
 
 	defer scale("stopped", "stop")
-	scale("", "start", "--wait=0", fmt.Sprint("--spare-port=", spare.First))
+	scale("", "start", "--wait=0", fmt.Sprint("--spare-port=", spare))
 	f.MustRun("form")
 	scale("Every promise that was tested held", "freeze", now, "--for=1s", "--watch=1s", "--sessions=100")
-	scale("2 ready", "drain", now, "--voters=2", "--copies=0", fmt.Sprint("--port=", spare.First+14))
+	scale("2 ready", "drain", now, "--voters=2", "--copies=0", fmt.Sprint("--port=", spare+14))
 	scale("stopped 6 processes", "stop")
 	scale("5 ready", "start")
 }

@@ -97,9 +97,7 @@ func (s *stage) deleteUnder(processes ...*rig.Process) {
 	victims := slices.Clone(group(processes)) // the group itself changes below
 	rejoined := s.renewed(victims...)
 	s.mark(record.Fault, "delete the files of %v", victims)
-	for _, p := range victims {
-		s.Wipe(p.Data)
-	}
+	s.WipeDisks(victims...)
 	s.expect(record.Rejoins, "each writes its memory out again and rejoins", rejoined)
 	s.kill(victims...)
 	s.expectRejoin(s.restart(victims...)...)

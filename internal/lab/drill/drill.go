@@ -143,9 +143,7 @@ func (s *stage) perform(d Drill) {
 	}
 	defer s.Close()
 	s.liftBans(s.Processes()...)
-	for _, p := range s.Processes() {
-		p.Resume()
-	}
+	rig.Resume(s.Processes()...)
 	if s.Network != nil {
 		_ = errors.Join(s.Network.Heal(), s.Network.Plug(s.Network.Hosts...)) // if it fails, the read-back will show it
 	}

@@ -94,14 +94,10 @@ func (s *stage) outvote(g group) {
 func (s *stage) frozenOriginals(g group) {
 	originals := s.draw(3, g)
 	s.mark(record.Fault, "SIGSTOP %v", originals)
-	for _, p := range originals {
-		p.Pause()
-	}
+	rig.Pause(originals...)
 	s.copyMajority(g, originals, s.placeCopy, func() {
 		s.mark(record.Repair, "SIGCONT %v", originals)
-		for _, p := range originals {
-			p.Resume()
-		}
+		rig.Resume(originals...)
 	})
 }
 

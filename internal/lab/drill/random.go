@@ -135,9 +135,7 @@ func (st *storm) harmDisk(p *rig.Process) {
 // thaw ends every pause and partition.
 func (st *storm) thaw() {
 	st.mark(record.Repair, "SIGCONT to all")
-	for _, p := range st.g {
-		p.Resume()
-	}
+	rig.Resume(st.g...)
 	if st.Network != nil {
 		st.heal()
 	}

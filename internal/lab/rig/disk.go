@@ -53,6 +53,14 @@ func (f *Fleet) Restore(dir, backup string) {
 	f.Await("the old files are deleted", func() error { return os.RemoveAll(restored) })
 }
 
+// WipeDisks empties the data directories of processes.
+func (f *Fleet) WipeDisks(processes ...*Process) {
+	f.t.Helper()
+	for _, p := range processes {
+		f.Wipe(p.Data)
+	}
+}
+
 // Wipe deletes everything in a directory.
 func (f *Fleet) Wipe(dir string) {
 	f.t.Helper()

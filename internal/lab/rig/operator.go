@@ -29,6 +29,26 @@ func (f *Fleet) MustRun(subcommand string, args ...string) string {
 	return out
 }
 
+// MustFail is Run for a subcommand that must fail, and say this.
+func (f *Fleet) MustFail(want, subcommand string, args ...string) {
+	f.t.Helper()
+	out, err := f.Run(subcommand, args...)
+	if err == nil {
+		f.t.Fatalf("muster %s %q succeeded:\n%s", subcommand, args, out)
+	}
+	f.must(Says(out, want))
+}
+
+// AwaitStatus waits until `muster status` says all these things, and returns what it said.
+func (f *Fleet) AwaitStatus(wants ...string) (out string) {
+	f.t.Helper()
+	f.Await("the status says so", func() error {
+		out = f.MustRun("status")
+		return Says(out, wants...)
+	})
+	return out
+}
+
 // Replace gives a slot to a claimant, as an operator would, and waits until it is seated.
 func (f *Fleet) Replace(with *Process) error {
 	_, err := f.Run("replace", "--group", strconv.Itoa(with.Group), "--slot", strconv.Itoa(with.Slot), "--with", with.Addr())

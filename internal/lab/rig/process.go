@@ -111,10 +111,32 @@ func (p *Process) Restart() *Process {
 	return p.fleet.Start(p.Place)
 }
 
+// RestartAll is Restart for the processes of a list, which it kills together. It puts their successors in the list.
+func RestartAll(processes []*Process) {
+	Kill(processes...)
+	for i, p := range processes {
+		processes[i] = p.Restart()
+	}
+}
+
+// Pause freezes processes with SIGSTOP, one after another. On return they run no more instructions.
+func Pause(processes ...*Process) {
+	for _, p := range processes {
+		p.Pause()
+	}
+}
+
+// Resume wakes paused processes.
+func Resume(processes ...*Process) {
+	for _, p := range processes {
+		p.Resume()
+	}
+}
+
 // Pause freezes the process with SIGSTOP. On return it runs no more instructions.
 func (p *Process) Pause() {
 	p.signal(syscall.SIGSTOP)
-	for p.Running() && !p.frozen() {
+	for p.Running() && !p.Frozen() {
 		time.Sleep(time.Millisecond)
 	}
 }
@@ -126,16 +148,27 @@ func (p *Process) Resume() { p.signal(syscall.SIGCONT) }
 // snapshot of a volume. A paused process stays paused.
 func (p *Process) Backup() string {
 	p.fleet.t.Helper()
-	if !p.frozen() {
+	if !p.Frozen() {
 		p.Pause()
 		defer p.Resume()
 	}
 	return p.fleet.Copy(p.Data)
 }
 
-// frozen reports whether every thread has stopped. One that is inside a system
+// MemoryKiB returns a figure from the kernel's status of a process that must be running, such as its peak, VmHWM.
+func (p *Process) MemoryKiB(field string) (kib int64) {
+	p.fleet.t.Helper()
+	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", p.Pid()))
+	_, line, _ := strings.Cut(string(status), field+":")
+	if _, err := fmt.Sscan(line, &kib); err != nil {
+		p.fleet.t.Fatalf("%v has no %s: was it killed?", p, field)
+	}
+	return kib
+}
+
+// Frozen reports whether every thread has stopped. One that is inside a system
 // call, such as a write, finishes it first.
-func (p *Process) frozen() bool {
+func (p *Process) Frozen() bool {
 	threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/status", p.Pid()))
 	for _, thread := range threads {
 		status, err := os.ReadFile(thread)

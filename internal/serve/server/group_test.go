@@ -18,7 +18,7 @@ import (
 	"time"
 
 	"example.com/muster/internal/lab/require"
-	"example.com/muster/internal/lab/rig"
+	"example.com/muster/internal/lab/rig/rigtest"
 	"example.com/muster/internal/operate/adminapi"
 	"example.com/muster/internal/operate/fleet"
 	"example.com/muster/internal/protocol/orders"
@@ -61,10 +61,9 @@ func (b *lockedBuffer) String() string {
 func newGroup(t *testing.T, settings fleet.Settings) *group {
 	t.Parallel()
 	g := &group{T: t}
-	ports, err := rig.ReservePorts(fleet.Slots * fleet.PortsPerVoter)
-	g.must(err)
-	t.Cleanup(ports.Release)
-	g.fleet, err = fleet.Init(t.TempDir(), fleet.Options{Groups: 1, BasePort: ports.First, Settings: settings})
+	firstPort := rigtest.Ports(t, fleet.Slots*fleet.PortsPerVoter)
+	var err error
+	g.fleet, err = fleet.Init(t.TempDir(), fleet.Options{Groups: 1, BasePort: firstPort, Settings: settings})
 	g.must(err)
 	g.tls, err = g.fleet.DialTLS()
 	g.must(err)

@@ -71,9 +71,7 @@ func TestARunLeavesNoSessionsUnlessAskedTo(t *testing.T) {
 	store, err := target.Dial(t.Context(), f.Config, bench.Load{Callers: 4096})
 	must(t, err)
 	defer store.Close()
-	c, err := client.Dial(t.Context(), client.Options{Addrs: []string{f.Config.Addr(0, 0)}})
-	must(t, err)
-	defer c.Close()
+	c := rigtest.Dial(t, client.Options{Addrs: []string{f.Config.Addr(0, 0)}})
 	if _, err := client.Bytes(c).Create(t.Context(), "somebody else's", "smf", nil); err != nil {
 		t.Fatal(err)
 	}

@@ -33,7 +33,5 @@ func OnNetwork(t *testing.T, o rig.Options, body func(*rig.Fleet)) {
 	require.NoError(t, err)
 	cmd := rig.IsolatedCommand(t.Context(), self, "-test.run=^"+regexp.QuoteMeta(t.Name())+"$")
 	cmd.Env = append(cmd.Env, binaryEnv+"="+Binary(t))
-	if out, err := rig.CombinedOutput(cmd); err != nil {
-		t.Fatalf("%v\n%s", err, out)
-	}
+	Output(t, cmd)
 }

@@ -15,6 +15,7 @@ import (
 	"sync"
 	"testing"
 
+	"example.com/muster/client"
 	"example.com/muster/internal/lab/require"
 	"example.com/muster/internal/lab/rig"
 )
@@ -52,6 +53,44 @@ func Dir(t testing.TB) string {
 		}
 	})
 	return dir
+}
+
+// Ports returns the first of n consecutive ports that are the test's until it ends.
+func Ports(t testing.TB, n int) int {
+	t.Helper()
+	ports, err := rig.ReservePorts(n)
+	require.NoError(t, err)
+	t.Cleanup(ports.Release)
+	return ports.First
+}
+
+// Dial returns a Go client that is closed when the test ends.
+func Dial(t testing.TB, o client.Options) *client.Client {
+	t.Helper()
+	c, err := client.Dial(t.Context(), o)
+	require.NoError(t, err)
+	t.Cleanup(func() { c.Close() })
+	return c
+}
+
+// Spawn starts a program that is killed when the test ends.
+func Spawn(t testing.TB, cmd *exec.Cmd) {
+	t.Helper()
+	require.NoError(t, rig.Spawn(cmd))
+	t.Cleanup(func() {
+		_ = cmd.Process.Kill() // it may have ended, and been waited for
+		_ = cmd.Wait()
+	})
+}
+
+// Output runs a program that must succeed, and returns all that it printed.
+func Output(t testing.TB, cmd *exec.Cmd) string {
+	t.Helper()
+	out, err := rig.CombinedOutput(cmd)
+	if err != nil {
+		t.Fatalf("%v: %v\n%s", cmd, err, out)
+	}
+	return out
 }
 
 // Need returns the path of an outside program, or skips the test.
