@@ -39,30 +39,28 @@ func fill(w *World, count int) {
 // All at once, 16 MiB kept a leader from its clients for up to 300 ms.
 func TestABusyLeaderLimitsWhatALaggardIsSent(t *testing.T) {
 	for means, snapshots := range map[string]int{"log": 0, "snapshot": 1} {
-		t.Run(means, func(t *testing.T) {
-			scenario(t, func(w *World) {
-				w.Limits.Checkpoint, w.Limits.CatchUp = 1<<30, 8<<20
-				a, _, _, _, e := serving(w)
-				w.Isolate(e)
-				fill(w, 48)
-				if snapshots > 0 {
-					w.Run(20 * second)
+		variant(t, means, func(w *World) {
+			w.Limits.Checkpoint, w.Limits.CatchUp = 1<<30, 8<<20
+			a, _, _, _, e := serving(w)
+			w.Isolate(e)
+			fill(w, 48)
+			if snapshots > 0 {
+				w.Run(20 * second)
+			}
+			keepBusy(w, a, second)
+			w.Run(100 * ms)
+			w.Heal()
+			sent := 0
+			w.Catch(func(p Packet) bool {
+				if p.To == e {
+					sent += len(message.Append(nil, p.Message))
 				}
-				keepBusy(w, a, second)
-				w.Run(100 * ms)
-				w.Heal()
-				sent := 0
-				w.Catch(func(p Packet) bool {
-					if p.To == e {
-						sent += len(message.Append(nil, p.Message))
-					}
-					return false
-				})
-				w.Throughout(100*ms, "it is sent no more than its catch-up budget, and a probe", func() bool { return sent < 3<<19 })
-				level := a.Status().Applied
-				w.Require("it catches up meanwhile", w.Within(750*ms, func() bool { return e.Status().Applied >= level }))
-				w.Require("by "+means, w.Count("raft: snapshot installed") == snapshots)
+				return false
 			})
+			w.Throughout(100*ms, "it is sent no more than its catch-up budget, and a probe", func() bool { return sent < 3<<19 })
+			level := a.Status().Applied
+			w.Require("it catches up meanwhile", w.Within(750*ms, func() bool { return e.Status().Applied >= level }))
+			w.Require("by "+means, w.Count("raft: snapshot installed") == snapshots)
 		})
 	}
 }

@@ -21,29 +21,21 @@ func copiesOfThreeCutOff(w *World, three ...*Process) (copies []*Process) {
 	return copies
 }
 
-func kill(ps ...*Process) {
-	for _, p := range ps {
-		p.Kill()
-	}
-}
-
 // As with a network plugin that ignores hostPort: every name refuses connections, and the pods still vote.
 func TestAClosedPortAtANameIsNoEvidence(t *testing.T) {
 	for name, wildcards := range map[string]bool{"pods' own addresses": false, "wildcards": true} {
-		t.Run(name, func(t *testing.T) {
-			scenario(t, func(w *World) {
-				w.Wildcards = wildcards
-				a, b, c, d, _ := serving(w)
-				for _, p := range []*Process{a, b, c} {
-					w.Start(p.Namesake(w.NewDirectory())).Kill()
-				}
-				copies := copiesOfThreeCutOff(w, a, b, c)
-				latched(w, d, "the incumbents of slots [0 1 2] are silent")
-				kill(copies...)
-				for _, p := range []*Process{a, b, c} {
-					w.PointName(p)
-				}
-			})
+		variant(t, name, func(w *World) {
+			w.Wildcards = wildcards
+			a, b, c, d, _ := serving(w)
+			for _, p := range []*Process{a, b, c} {
+				w.Start(p.Namesake(w.NewDirectory())).Kill()
+			}
+			copies := copiesOfThreeCutOff(w, a, b, c)
+			latched(w, d, "the incumbents of slots [0 1 2] are silent")
+			kill(copies...)
+			for _, p := range []*Process{a, b, c} {
+				w.PointName(p)
+			}
 		})
 	}
 }

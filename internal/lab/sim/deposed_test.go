@@ -29,26 +29,24 @@ func refusedAs(r Reply, kind voter.RefusalKind) bool {
 // The longer pause outlasts the timeout of a round.
 func TestADeposedLeaderLearnsWhichOfItsWritesCommitted(t *testing.T) {
 	for _, pause := range []time.Duration{0, 4 * second} {
-		t.Run(pause.String(), func(t *testing.T) {
-			scenario(t, func(w *World) {
-				a, b, c, d, e := serving(w)
-				w.Idle(time.Hour)
-				w.Run(second)
-				w.AwaitWrite()
-				deaf := w.Catch(func(p Packet) bool { return p.To == a })
-				stored := propose(w, a, "stored")
-				mute := w.Catch(func(p Packet) bool { return p.From == a })
-				unsent := propose(w, a, "unsent")
-				a.Pause()
-				w.Await("another leads", func() bool { return leaderAmong(b, c, d, e) != nil })
-				deaf.Lift()
-				mute.Lift()
-				w.Run(pause + 200*ms)
-				a.Resume()
-				w.Require("the write that the others had is answered", stored().Refusal == nil && stored().Status == session.OK)
-				w.Require("the other is redirected", refusedAs(unsent(), voter.Moved) && w.atClientAddr(unsent().Refusal.Leader) != a)
-				w.Require("only the first took effect", w.Do(get("stored")).Status == session.OK && w.Do(get("unsent")).Status == session.NotFound)
-			})
+		variant(t, pause.String(), func(w *World) {
+			a, b, c, d, e := serving(w)
+			w.Idle(time.Hour)
+			w.Run(second)
+			w.AwaitWrite()
+			deaf := w.Catch(func(p Packet) bool { return p.To == a })
+			stored := propose(w, a, "stored")
+			mute := w.Catch(func(p Packet) bool { return p.From == a })
+			unsent := propose(w, a, "unsent")
+			a.Pause()
+			w.Await("another leads", func() bool { return leaderAmong(b, c, d, e) != nil })
+			deaf.Lift()
+			mute.Lift()
+			w.Run(pause + 200*ms)
+			a.Resume()
+			w.Require("the write that the others had is answered", stored().Refusal == nil && stored().Status == session.OK)
+			w.Require("the other is redirected", refusedAs(unsent(), voter.Moved) && w.atClientAddr(unsent().Refusal.Leader) != a)
+			w.Require("only the first took effect", w.Do(get("stored")).Status == session.OK && w.Do(get("unsent")).Status == session.NotFound)
 		})
 	}
 }

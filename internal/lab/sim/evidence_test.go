@@ -13,29 +13,23 @@ import (
 func TestSilenceIsNotEvidence(t *testing.T) {
 	for name, silence := range map[string]func(w *World, three ...*Process){
 		"paused": func(_ *World, three ...*Process) {
-			for _, p := range three {
-				p.Pause()
-			}
+			pause(three...)
 		},
 		"cut off": func(w *World, three ...*Process) { w.Isolate(three...) },
 	} {
-		t.Run(name, func(t *testing.T) {
-			scenario(t, func(w *World) {
-				a, b, c, d, _ := serving(w)
-				copies := []*Process{a.Twin(a.Dir.Copy()), b.Twin(b.Dir.Copy()), c.Twin(c.Dir.Copy())}
-				silence(w, a, b, c)
-				latched(w, d, "the incumbents of slots [0 1 2] are silent")
+		variant(t, name, func(w *World) {
+			a, b, c, d, _ := serving(w)
+			copies := []*Process{a.Twin(a.Dir.Copy()), b.Twin(b.Dir.Copy()), c.Twin(c.Dir.Copy())}
+			silence(w, a, b, c)
+			latched(w, d, "the incumbents of slots [0 1 2] are silent")
 
-				w.Heal()
-				for _, p := range []*Process{a, b, c} {
-					p.Resume()
-				}
-				seated(w, a, b, c, d) // a quorum of live incarnations clears the latch
-				for _, p := range copies {
-					w.Await("the copy is refused", p.Is(voter.Refused))
-					p.Kill()
-				}
-			})
+			w.Heal()
+			resume(a, b, c)
+			seated(w, a, b, c, d) // a quorum of live incarnations clears the latch
+			for _, p := range copies {
+				w.Await("the copy is refused", p.Is(voter.Refused))
+				p.Kill()
+			}
 		})
 	}
 }
@@ -56,19 +50,17 @@ func TestWhatAccountsForAnIncumbent(t *testing.T) {
 			p.Twin(p.Dir)
 		},
 	} {
-		t.Run(name, func(t *testing.T) {
-			scenario(t, func(w *World) {
-				_, _, c, d, e := serving(w)
-				d.Vanish()
-				e.Vanish()
-				succeed(w, c)
-				for _, p := range w.Processes()[:2] {
-					p.Restart()
-				}
-				d.Twin(d.Dir)
-				e.Twin(e.Dir)
-				w.AwaitNext("roll call: era in effect")
-			})
+		variant(t, name, func(w *World) {
+			_, _, c, d, e := serving(w)
+			d.Vanish()
+			e.Vanish()
+			succeed(w, c)
+			for _, p := range w.Processes()[:2] {
+				p.Restart()
+			}
+			d.Twin(d.Dir)
+			e.Twin(e.Dir)
+			w.AwaitNext("roll call: era in effect")
 		})
 	}
 }
@@ -107,9 +99,7 @@ func TestThePromisersOfALaterRollCallMustBeAccountedForToo(t *testing.T) {
 		}
 		// The incumbents' addresses have other processes behind them: the promisers.
 		latched(w, d, "promisers of slots [0 1 2] could still be a quorum")
-		for _, p := range w.Processes()[5:] {
-			p.Kill()
-		}
+		kill(w.Processes()[5:]...)
 	})
 }
 
@@ -190,26 +180,21 @@ func TestVotersSaveTheirMemoryWhenAllFiveDirectoriesAreLost(t *testing.T) {
 		"swapped":     (*Directory).Restore,
 		"overwritten": (*Directory).Overwrite,
 	} {
-		t.Run(name, func(t *testing.T) {
-			scenario(t, func(w *World) {
-				serving(w)
-				var backups []*Directory
-				for _, p := range w.Processes() {
-					backups = append(backups, p.Dir.Copy())
-				}
-				kept := save(w, "after the backups")
-				for i, p := range w.Processes() {
-					lose(p.Dir, backups[i])
-				}
-				// Overwriting can leave damage beside the saved memory, and then it takes an operator.
-				a, era := w.Processes()[0], w.Roster().Era
-				w.Await("there is a roll call or a latch", func() bool { return w.Roster().Era != era || a.Is(voter.RecoveryRequired)() })
-				if w.Roster().Era == era {
-					w.Require("there is cause to latch", name == "overwritten")
-					recoverGroup(w, a)
-				}
-				kept()
-			})
+		variant(t, name, func(w *World) {
+			serving(w)
+			backups := backUpAll(w.Processes())
+			kept := save(w, "after the backups")
+			for i, p := range w.Processes() {
+				lose(p.Dir, backups[i])
+			}
+			// Overwriting can leave damage beside the saved memory, and then it takes an operator.
+			a, era := w.Processes()[0], w.Roster().Era
+			w.Await("there is a roll call or a latch", func() bool { return w.Roster().Era != era || a.Is(voter.RecoveryRequired)() })
+			if w.Roster().Era == era {
+				w.Require("there is cause to latch", name == "overwritten")
+				recoverGroup(w, a)
+			}
+			kept()
 		})
 	}
 }

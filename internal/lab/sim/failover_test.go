@@ -120,13 +120,9 @@ func TestLeadershipSettlesIfEveryLeaderStalls(t *testing.T) {
 
 // stall keeps processes from running for a while, as a crowded machine does.
 func stall(w *World, d time.Duration, ps ...*Process) {
-	for _, p := range ps {
-		p.Pause()
-	}
+	pause(ps...)
 	w.Run(d)
-	for _, p := range ps {
-		p.Resume()
-	}
+	resume(ps...)
 }
 
 func TestAStarvedLeaderIsNotReplaced(t *testing.T) {

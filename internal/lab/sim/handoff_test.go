@@ -30,14 +30,12 @@ func TestCurrentSealAndSilentIncumbentIsSeated(t *testing.T) {
 			return p.RestartOn(backup)
 		},
 	} {
-		t.Run(name, func(t *testing.T) {
-			scenario(t, func(w *World) {
-				_, b, _, _, _ := serving(w)
-				heir := succeed(w, b)
-				seated(w, heir)
-				w.Require("it has a new generation", heir.Status().Generation == 2)
-				w.Require("it caught up from its own log", w.Count("raft: snapshot installed") == 0)
-			})
+		variant(t, name, func(w *World) {
+			_, b, _, _, _ := serving(w)
+			heir := succeed(w, b)
+			seated(w, heir)
+			w.Require("it has a new generation", heir.Status().Generation == 2)
+			w.Require("it caught up from its own log", w.Count("raft: snapshot installed") == 0)
 		})
 	}
 }
@@ -70,18 +68,16 @@ func TestBindingALiveVotersAddressInAnotherNetworkTakesNoSeat(t *testing.T) {
 
 func TestACopyOfALiveVoterIsRefusedForGood(t *testing.T) {
 	for name, duplicate := range map[string]func(*Directory) *Directory{"copy": (*Directory).Copy, "hard links": (*Directory).Link} {
-		t.Run(name, func(t *testing.T) {
-			scenario(t, func(w *World) {
-				_, b, _, _, _ := serving(w)
-				clone := b.Twin(duplicate(b.Dir))
-				refused(w, clone, evidence.IncumbentAnswers)
-				w.Require("the original is undisturbed", b.Ready() && b.Status().Generation == 1)
-				b.Kill()
-				refused(w, clone, evidence.SupersededStorage)
-				clone = clone.Restart()
-				refused(w, clone, evidence.SupersededStorage)
-				seated(w, w.Start(b.Place))
-			})
+		variant(t, name, func(w *World) {
+			_, b, _, _, _ := serving(w)
+			clone := b.Twin(duplicate(b.Dir))
+			refused(w, clone, evidence.IncumbentAnswers)
+			w.Require("the original is undisturbed", b.Ready() && b.Status().Generation == 1)
+			b.Kill()
+			refused(w, clone, evidence.SupersededStorage)
+			clone = clone.Restart()
+			refused(w, clone, evidence.SupersededStorage)
+			seated(w, w.Start(b.Place))
 		})
 	}
 }
@@ -144,24 +140,22 @@ func TestRebuildingSetsSupersededStorageAside(t *testing.T) {
 		},
 	}
 	for name, rebuild := range ways {
-		t.Run(name, func(t *testing.T) {
-			scenario(t, func(w *World) {
-				w.RebuildSuperseded = true
-				a, b, c, d, e := serving(w)
-				old := supersede(w, &b)
-				five := []*Process{a, b, c, d, e}
-				rebuild(w, old, five)
-				seated(w, five...)
-				w.Require("its old bytes are kept", hasFilesSetAside(old))
-				w.Require("no other voter's are", !hasFilesSetAside(c.Dir))
-				for _, file := range old.Files() {
-					if strings.Contains(file, ".aside/") {
-						w.disk.RemoveAll(path.Dir(file))
-					}
+		variant(t, name, func(w *World) {
+			w.RebuildSuperseded = true
+			a, b, c, d, e := serving(w)
+			old := supersede(w, &b)
+			five := []*Process{a, b, c, d, e}
+			rebuild(w, old, five)
+			seated(w, five...)
+			w.Require("its old bytes are kept", hasFilesSetAside(old))
+			w.Require("no other voter's are", !hasFilesSetAside(c.Dir))
+			for _, file := range old.Files() {
+				if strings.Contains(file, ".aside/") {
+					w.disk.RemoveAll(path.Dir(file))
 				}
-				seated(w, five[1].Restart())
-				w.Require("the next restart keeps nothing", !hasFilesSetAside(old))
-			})
+			}
+			seated(w, five[1].Restart())
+			w.Require("the next restart keeps nothing", !hasFilesSetAside(old))
 		})
 	}
 }
@@ -173,27 +167,23 @@ var bareDirectories = map[string]func(w *World, p *Process) *Directory{
 
 func TestBareStorageIsRebuiltAfterALongerWait(t *testing.T) {
 	for name, bare := range bareDirectories {
-		t.Run(name, func(t *testing.T) {
-			scenario(t, func(w *World) {
-				_, b, _, _, _ := serving(w)
-				b.Vanish()
-				heir := b.Twin(bare(w, b))
-				w.Require("it waits", !w.Within(w.Timing.SilentForRebuild, heir.Seated))
-				seated(w, heir)
-				w.Require("it was sent a snapshot", w.Count("raft: snapshot installed") == 1)
-			})
+		variant(t, name, func(w *World) {
+			_, b, _, _, _ := serving(w)
+			b.Vanish()
+			heir := b.Twin(bare(w, b))
+			w.Require("it waits", !w.Within(w.Timing.SilentForRebuild, heir.Seated))
+			seated(w, heir)
+			w.Require("it was sent a snapshot", w.Count("raft: snapshot installed") == 1)
 		})
 	}
 }
 
 func TestBareStorageIsRefusedWhileTheIncumbentAnswers(t *testing.T) {
 	for name, bare := range bareDirectories {
-		t.Run(name, func(t *testing.T) {
-			scenario(t, func(w *World) {
-				_, b, _, _, _ := serving(w)
-				refused(w, b.Twin(bare(w, b)), evidence.IncumbentAnswers)
-				w.Throughout(10*second, "the incumbent keeps its seat", b.Seated)
-			})
+		variant(t, name, func(w *World) {
+			_, b, _, _, _ := serving(w)
+			refused(w, b.Twin(bare(w, b)), evidence.IncumbentAnswers)
+			w.Throughout(10*second, "the incumbent keeps its seat", b.Seated)
 		})
 	}
 }
@@ -232,8 +222,7 @@ func TestReplacingTheLeaderHandsLeadershipOverFirst(t *testing.T) {
 func TestASecondReplacementDisplacesALearnerThatCannotBeSeated(t *testing.T) {
 	scenario(t, func(w *World) {
 		_, b, _, d, e := serving(w)
-		d.Pause()
-		e.Pause()
+		pause(d, e)
 		w.Run(5 * second)
 		learns := func(p *Process) func() bool {
 			return func() bool { return w.Roster().Judge(p.live) == roster.Learning && b.Seated() }
@@ -249,8 +238,7 @@ func TestASecondReplacementDisplacesALearnerThatCannotBeSeated(t *testing.T) {
 		w.Replace(next)
 		w.Await("the second is the learner", learns(next))
 		w.Throughout(30*second, "it stays so, and the incumbent keeps its seat", learns(next))
-		d.Resume()
-		e.Resume()
+		resume(d, e)
 		seated(w, next)
 	})
 }
@@ -262,27 +250,25 @@ var handoffSteps = []string{"handoff: replace", "handoff: admit", "handoff: reti
 func TestAVoterFrozenAtAnyStepOfItsHandoffWakesPowerless(t *testing.T) {
 	for _, role := range []string{"leader", "follower"} {
 		for _, step := range handoffSteps {
-			t.Run(role+" at "+strings.TrimPrefix(step, "handoff: "), func(t *testing.T) {
-				scenario(t, func(w *World) {
-					old, follower, _, _, _ := serving(w)
-					if role == "follower" {
-						old = follower
-					}
-					w.Require("it is ready at first", old.Ready())
-					heir := old.Twin(old.Dir.Copy())
-					w.Replace(heir)
-					w.AwaitNext(step)
-					old.Pause()
-					seated(w, heir)
-					w.Idle(38 * second)
-					w.Run(40 * second)
-					w.Isolate(old)
-					w.After(ms, old.Resume)
-					w.Require("it serves no read", ask(w, old, get("k0")).Refusal != nil)
-					w.Require("it is not ready", !old.Ready())
-					w.Heal()
-					refused(w, old, evidence.SupersededStorage)
-				})
+			variant(t, role+" at "+strings.TrimPrefix(step, "handoff: "), func(w *World) {
+				old, follower, _, _, _ := serving(w)
+				if role == "follower" {
+					old = follower
+				}
+				w.Require("it is ready at first", old.Ready())
+				heir := old.Twin(old.Dir.Copy())
+				w.Replace(heir)
+				w.AwaitNext(step)
+				old.Pause()
+				seated(w, heir)
+				w.Idle(38 * second)
+				w.Run(40 * second)
+				w.Isolate(old)
+				w.After(ms, old.Resume)
+				w.Require("it serves no read", ask(w, old, get("k0")).Refusal != nil)
+				w.Require("it is not ready", !old.Ready())
+				w.Heal()
+				refused(w, old, evidence.SupersededStorage)
 			})
 		}
 	}
@@ -290,16 +276,14 @@ func TestAVoterFrozenAtAnyStepOfItsHandoffWakesPowerless(t *testing.T) {
 
 func TestAnyLeaderFinishesAHandoffFromTheLogAlone(t *testing.T) {
 	for _, step := range handoffSteps {
-		t.Run(strings.TrimPrefix(step, "handoff: "), func(t *testing.T) {
-			scenario(t, func(w *World) {
-				a, b, _, _, _ := serving(w)
-				heir := b.Twin(w.NewDirectory())
-				w.Replace(heir)
-				w.AwaitNext(step)
-				a.Kill()
-				seated(w, heir)
-				w.Start(a.Place)
-			})
+		variant(t, strings.TrimPrefix(step, "handoff: "), func(w *World) {
+			a, b, _, _, _ := serving(w)
+			heir := b.Twin(w.NewDirectory())
+			w.Replace(heir)
+			w.AwaitNext(step)
+			a.Kill()
+			seated(w, heir)
+			w.Start(a.Place)
 		})
 	}
 }
@@ -331,8 +315,7 @@ func TestTwoHandoffsAtOnceLeaveOneSlotVacantAtATime(t *testing.T) {
 func TestRetireNeverRemovesTheThirdLiveVoter(t *testing.T) {
 	scenario(t, func(w *World) {
 		_, b, _, d, e := serving(w)
-		d.Pause()
-		e.Pause()
+		pause(d, e)
 		w.Replace(b.Twin(w.NewDirectory()))
 		w.Throughout(5*second, "the incumbent stays", b.Seated)
 		w.AwaitWrite()
@@ -471,8 +454,7 @@ func TestAnEntryProposedAfterItsProposersRetirementDoesNothing(t *testing.T) {
 func TestALearnerIsNeverReady(t *testing.T) {
 	scenario(t, func(w *World) {
 		_, b, _, d, e := serving(w)
-		d.Pause()
-		e.Pause()
+		pause(d, e)
 		heir := b.Twin(w.NewDirectory())
 		w.Replace(heir)
 		w.AwaitNext("raft: snapshot installed")

@@ -72,9 +72,7 @@ func loseMajorityDuringSync(w *World, slow *Process, majority ...*Process) {
 	w.Do(session.Op{Kind: session.Set, Key: []byte("last")})
 	w.Run(200 * ms)
 	w.Isolate(slow)
-	for _, p := range majority {
-		p.Kill()
-	}
+	kill(majority...)
 	w.Run(5 * second)
 }
 
@@ -330,8 +328,7 @@ func TestACoordinatorThatGivesUpStopsWaitingForTheFounding(t *testing.T) {
 func TestALeaderDoesNotBuryASlowQuorumInEntries(t *testing.T) {
 	scenario(t, func(w *World) {
 		a, b, _, d, e := serving(w)
-		d.Pause()
-		e.Pause()
+		pause(d, e)
 		b.StallDisk(time.Minute)
 		var last uint64
 		w.Catch(func(p Packet) bool {

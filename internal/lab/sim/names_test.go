@@ -131,18 +131,16 @@ func TestALeaderOnAWildcardHandsOverWhenItLosesItsName(t *testing.T) {
 
 func TestClientsGetTheBoundAddressUntilTheLeadersNameFollowsIt(t *testing.T) {
 	for name, end := range map[string]func(*Process){"the old address refuses": (*Process).Kill, "it is silent": (*Process).Vanish} {
-		t.Run(name, func(t *testing.T) {
-			scenario(t, func(w *World) {
-				a, b, c, d, e := serving(w)
-				w.NameDelay = time.Hour
-				end(a)
-				a = w.Start(a.Namesake(a.Dir))
-				w.Await("it leads again", func() bool { return w.Leader() == a })
-				w.Run(second)
-				noClientIsStranded(w, b, c, d, e)
-				w.PointName(a)
-				w.Require("clients go by name again", w.Within(5*second, func() bool { return a.Status().Redirect == a.addr && b.Status().Redirect == a.addr }))
-			})
+		variant(t, name, func(w *World) {
+			a, b, c, d, e := serving(w)
+			w.NameDelay = time.Hour
+			end(a)
+			a = w.Start(a.Namesake(a.Dir))
+			w.Await("it leads again", func() bool { return w.Leader() == a })
+			w.Run(second)
+			noClientIsStranded(w, b, c, d, e)
+			w.PointName(a)
+			w.Require("clients go by name again", w.Within(5*second, func() bool { return a.Status().Redirect == a.addr && b.Status().Redirect == a.addr }))
 		})
 	}
 }
@@ -159,22 +157,20 @@ func TestOneCertificateDoesNotChangeTheLeadersAddress(t *testing.T) {
 // earlier copy lacks the learner's seal. So it must wait, and hears from the zombie meanwhile.
 func TestARefusedProcessWithTheLeadersNameKeepsNoRestartOut(t *testing.T) {
 	for _, dir := range []string{"same", "earlier"} {
-		t.Run(dir, func(t *testing.T) {
-			scenario(t, func(w *World) {
-				zombie, _, c, _, _ := serving(w)
-				zombie.Pause()
-				a := namesake(w, zombie)
-				seated(w, a)
-				zombie.Resume()
-				refused(w, zombie, evidence.SupersededStorage)
-				w.Await("the successor leads", func() bool { return w.Leader() == a })
-				c.Kill()
-				dirs := map[string]*Directory{"same": c.Dir, "earlier": c.Dir.Copy()}
-				c = w.Start(c.Namesake(c.Dir))
-				w.AwaitNext("handoff: admit for a restart")
-				c.Kill()
-				seated(w, w.Start(c.Namesake(dirs[dir])))
-			})
+		variant(t, dir, func(w *World) {
+			zombie, _, c, _, _ := serving(w)
+			zombie.Pause()
+			a := namesake(w, zombie)
+			seated(w, a)
+			zombie.Resume()
+			refused(w, zombie, evidence.SupersededStorage)
+			w.Await("the successor leads", func() bool { return w.Leader() == a })
+			c.Kill()
+			dirs := map[string]*Directory{"same": c.Dir, "earlier": c.Dir.Copy()}
+			c = w.Start(c.Namesake(c.Dir))
+			w.AwaitNext("handoff: admit for a restart")
+			c.Kill()
+			seated(w, w.Start(c.Namesake(dirs[dir])))
 		})
 	}
 }
@@ -212,9 +208,7 @@ func TestFiveCopiesUnderTheSameNamesFindTheirOriginals(t *testing.T) {
 		}
 		noClientIsStranded(w, copies...)
 		w.Require("recover has nothing to do", plan(w, copies[0]).Serving)
-		for _, p := range copies {
-			p.Kill()
-		}
+		kill(copies...)
 	})
 }
 

@@ -176,14 +176,12 @@ func TestAFullDiskWhoseSavedMemoryRotsSavesItAgain(t *testing.T) {
 
 func TestAVoterRejoinsHoweverLongItsLogTakesToRead(t *testing.T) {
 	for _, slow := range []time.Duration{21 * second, 2 * time.Minute} {
-		t.Run(slow.String(), func(t *testing.T) {
-			scenario(t, func(w *World) {
-				_, b, _, _, _ := serving(w)
-				w.Idle(100 * time.Hour)
-				b.Dir.Slow(Slowness{Log: slow})
-				b = b.Restart()
-				eventually(w, "it is seated", allSeated(b))
-			})
+		variant(t, slow.String(), func(w *World) {
+			_, b, _, _, _ := serving(w)
+			w.Idle(100 * time.Hour)
+			b.Dir.Slow(Slowness{Log: slow})
+			b = b.Restart()
+			eventually(w, "it is seated", allSeated(b))
 		})
 	}
 }
@@ -209,20 +207,18 @@ func TestAGroupRestartsHoweverSlowItsDisks(t *testing.T) {
 		"one sync takes 8 s":   {1, Slowness{Sync: 8 * second}},
 		"every sync takes 8 s": {5, Slowness{Sync: 8 * second}},
 	} {
-		t.Run(name, func(t *testing.T) {
-			scenario(t, func(w *World) {
-				a, b, c2, d, e := serving(w)
-				kept := save(w, "before the power cut")
-				w.Idle(100 * time.Hour)
-				restart(&a, &b, &c2, &d, &e)
-				five := []*Process{e, d, c2, b, a}
-				for _, p := range five[:c.disks] {
-					p.Dir.Slow(c.Slowness)
-				}
-				eventually(w, "all five serve", allSeated(five...))
-				w.mendDisks()
-				kept()
-			})
+		variant(t, name, func(w *World) {
+			a, b, c2, d, e := serving(w)
+			kept := save(w, "before the power cut")
+			w.Idle(100 * time.Hour)
+			restart(&a, &b, &c2, &d, &e)
+			five := []*Process{e, d, c2, b, a}
+			for _, p := range five[:c.disks] {
+				p.Dir.Slow(c.Slowness)
+			}
+			eventually(w, "all five serve", allSeated(five...))
+			w.mendDisks()
+			kept()
 		})
 	}
 }

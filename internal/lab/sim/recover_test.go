@@ -133,10 +133,7 @@ func recoverBesideAHiddenEra(t *testing.T, formedAhead time.Duration) {
 		w.OperatorAhead = formedAhead
 		a, b, c, d, e := serving(w)
 		w.OperatorAhead = 0
-		var backups []*Directory
-		for _, p := range w.Processes() {
-			backups = append(backups, p.Dir.Copy())
-		}
+		backups := backUpAll(w.Processes())
 		for range 3 {
 			restart(&a, &b, &c, &d, &e)
 			seated(w, a, b, c, d, e)
@@ -168,10 +165,7 @@ func recoverBesideAHiddenEra(t *testing.T, formedAhead time.Duration) {
 func TestRestoringAllFiveRollsBackButReusesNoFence(t *testing.T) {
 	scenario(t, func(w *World) {
 		serving(w)
-		var backups []*Directory
-		for _, p := range w.Processes() {
-			backups = append(backups, p.Dir.Copy())
-		}
+		backups := backUpAll(w.Processes())
 		w.Run(10 * second)
 		lost := w.Do(create(w, "session"))
 		w.Excuse()
@@ -188,8 +182,7 @@ func TestTwoBackupsAndOneEmptyDiskAreBeyondTheLimit(t *testing.T) {
 	scenario(t, func(w *World) {
 		a, b, c, d, e := serving(w)
 		oldA, oldB := a.Dir.Copy(), b.Dir.Copy()
-		d.Kill()
-		e.Kill()
+		kill(d, e)
 		w.Do(create(w, "on A, B and C"))
 		a.RestartOn(oldA)
 		b.RestartOn(oldB)
@@ -360,9 +353,7 @@ func TestTheLogCallsForRecoverOnlyWhenWaitingCannotHelp(t *testing.T) {
 	says := func(text string) bool { return strings.Contains(log.String(), text) }
 	_, err := Play(Options{Seed: 1, Trace: &log}, func(w *World) {
 		a, b, c, d, e := serving(w)
-		for _, p := range []*Process{a, b, c} {
-			p.Kill()
-		}
+		kill(a, b, c)
 		latched(w, d, "no process")
 		restart(&a, &b, &c)
 		seated(w, a, b, c, d, e)

@@ -81,20 +81,18 @@ func TestAVoterThatIsSlowToRestartNeedsNoSnapshot(t *testing.T) {
 			p.StallDisk(2 * w.Timing.Retention)
 		},
 	} {
-		t.Run(name, func(t *testing.T) {
-			scenario(t, func(w *World) {
-				w.Limits.Retained = 1 // so only what a member needs is kept
-				a, b, _, _, _ := serving(w)
-				ask(w, a, session.Op{Kind: session.Set, Key: []byte("large"), Value: make([]byte, 64<<10)})
-				w.Run(second)
-				b.Kill()
-				w.Run(second)
-				b = w.Start(b.Place)
-				before := w.Count("raft: snapshot installed")
-				slow(w, b)
-				seated(w, b)
-				w.Require("it caught up from the log", w.Count("raft: snapshot installed") == before)
-			})
+		variant(t, name, func(w *World) {
+			w.Limits.Retained = 1 // so only what a member needs is kept
+			a, b, _, _, _ := serving(w)
+			ask(w, a, session.Op{Kind: session.Set, Key: []byte("large"), Value: make([]byte, 64<<10)})
+			w.Run(second)
+			b.Kill()
+			w.Run(second)
+			b = w.Start(b.Place)
+			before := w.Count("raft: snapshot installed")
+			slow(w, b)
+			seated(w, b)
+			w.Require("it caught up from the log", w.Count("raft: snapshot installed") == before)
 		})
 	}
 }

@@ -21,9 +21,7 @@ func TestAWriteRepeatedAfterALongOutageTakesEffectOnce(t *testing.T) {
 		write := create(w, "session")
 		w.Isolate(a)
 		w.Require("its outcome is unknown", ask(w, a, write).Refusal.Kind == voter.Unknown)
-		for _, p := range w.Processes() {
-			p.Kill()
-		}
+		kill(w.Processes()...)
 		w.Heal()
 		w.Run(3 * time.Minute)
 		restart(&a, &b, &c, &d, &e)
@@ -128,9 +126,7 @@ func TestASessionExpiresLateAndNeverEarly(t *testing.T) {
 		write := create(w, "session")
 		write.TTL = 20 * second
 		w.Do(write)
-		for _, p := range w.Processes() {
-			p.Kill()
-		}
+		kill(w.Processes()...)
 		w.Run(time.Minute)
 		restart(&a, &b, &c, &d, &e)
 		for _, p := range w.Processes() {

@@ -28,8 +28,7 @@ func TestALearnerIsAbandonedIfTheGroupCannotDoWithoutItsIncumbent(t *testing.T) 
 		retiring := w.Catch(func(p Packet) bool { return p.To != b && p.To.Slot == b.Slot && is[message.Raft](p) })
 		twin := b.Twin(b.Dir.Copy())
 		w.Await("the copy is admitted", twin.Is(voter.Joining))
-		d.Kill()
-		e.Kill()
+		kill(d, e)
 		b.Resume()
 		retiring.Lift()
 		w.Await("the copy is refused", twin.Is(voter.Refused))
@@ -41,8 +40,7 @@ func TestALearnerIsAbandonedIfTheGroupCannotDoWithoutItsIncumbent(t *testing.T) 
 func TestACopyIsRefusedWhileAHandoffOfItsSlotWaits(t *testing.T) {
 	scenario(t, func(w *World) {
 		_, b, _, d, e := serving(w)
-		d.Kill()
-		e.Kill()
+		kill(d, e)
 		named := b.Twin(w.NewDirectory())
 		w.Replace(named)
 		w.Await("the named process is admitted", named.Is(voter.Joining))
@@ -88,9 +86,7 @@ func TestTheOnlyProcessThatSawTheDeathsCallsTheRollThoughItIsNotChosen(t *testin
 		a, b, c, d, e := serving(w)
 		stale := e.Twin(e.Dir.Copy())
 		refused(w, stale, evidence.IncumbentAnswers)
-		for _, p := range []*Process{a, b, c, d, e} {
-			p.Kill()
-		}
+		kill(a, b, c, d, e)
 		w.Run(100 * ms)
 		var five []*Process
 		for _, p := range []*Process{a, b, c, d, e} {

@@ -108,28 +108,26 @@ func staysServing(w *World, ps ...*Process) {
 // of a mix is a slot: b is on a backup, e on an empty disk, and l a laggard on its own.
 func TestARollbackOfThreeOrMoreSlotsLatchesAndSaysHowMuchIsMissing(t *testing.T) {
 	for _, mix := range []string{"bbbbb", "bbbbl", "bbbll", "ebbbb", "ebbll", "eebbb", "eeell", "eeeee"} {
-		t.Run(mix, func(t *testing.T) {
-			scenario(t, func(w *World) {
-				five, _ := marked(w)
-				spoiled := len(strings.TrimRight(mix, "l"))
-				backups := backUpAll(five)
-				w.Isolate(five[spoiled:]...)
-				w.Run(50 * ms)
-				before := w.referee.last.Index
-				saveAndMark(w, "lost")
-				for slot := range strings.Count(mix, "e") {
-					backups[slot] = w.NewDirectory()
-				}
-				restartAllOn(five[:spoiled], backups)
-				w.Heal()
-				noRollCall(w, 5*second)
-				allLatched(w, five)
-				if s := five[0].Status(); mix != "eeeee" {
-					w.Require("it says about how much is missing", s.MissingEntries <= w.referee.last.Index-before+10)
-				}
-				recoverExcused(w, five)
-				staysServing(w, five...)
-			})
+		variant(t, mix, func(w *World) {
+			five, _ := marked(w)
+			spoiled := len(strings.TrimRight(mix, "l"))
+			backups := backUpAll(five)
+			w.Isolate(five[spoiled:]...)
+			w.Run(50 * ms)
+			before := w.referee.last.Index
+			saveAndMark(w, "lost")
+			for slot := range strings.Count(mix, "e") {
+				backups[slot] = w.NewDirectory()
+			}
+			restartAllOn(five[:spoiled], backups)
+			w.Heal()
+			noRollCall(w, 5*second)
+			allLatched(w, five)
+			if s := five[0].Status(); mix != "eeeee" {
+				w.Require("it says about how much is missing", s.MissingEntries <= w.referee.last.Index-before+10)
+			}
+			recoverExcused(w, five)
+			staysServing(w, five...)
 		})
 	}
 }
@@ -158,29 +156,27 @@ func TestAnHonestRestartNeedsNoOperatorWhateverHappenedToTheHolders(t *testing.T
 		"emptied":  func(h *Holder, _ []byte) { h.Restore(nil) },
 		"restored": (*Holder).Restore,
 	} {
-		t.Run(name, func(t *testing.T) {
-			scenario(t, func(w *World) {
-				five, holders := marked(w)
-				old := holders[0].Backup()
-				kept := saveAndMark(w, "kept")
-				for _, h := range holders {
-					trouble(h, old)
-				}
-				// Without holders the first survey begins within 300 ms, and the roll call takes a few.
-				limit := 400 * ms
-				if name == "down" || name == "slow" {
-					limit += 2 * second
-				}
-				for range 3 {
-					restartAll(five)
-					era := w.Roster().Era
-					w.Require("a roll call ends in time", w.Within(limit, func() bool { return five[0].Status().Era > era }))
-					seated(w, five...)
-					w.Run(2 * second)
-				}
-				staysServing(w, five...)
-				kept()
-			})
+		variant(t, name, func(w *World) {
+			five, holders := marked(w)
+			old := holders[0].Backup()
+			kept := saveAndMark(w, "kept")
+			for _, h := range holders {
+				trouble(h, old)
+			}
+			// Without holders the first survey begins within 300 ms, and the roll call takes a few.
+			limit := 400 * ms
+			if name == "down" || name == "slow" {
+				limit += 2 * second
+			}
+			for range 3 {
+				restartAll(five)
+				era := w.Roster().Era
+				w.Require("a roll call ends in time", w.Within(limit, func() bool { return five[0].Status().Era > era }))
+				seated(w, five...)
+				w.Run(2 * second)
+			}
+			staysServing(w, five...)
+			kept()
 		})
 	}
 }
@@ -203,23 +199,21 @@ func TestARollCallWaitsForAHolderThatIsSlowToStart(t *testing.T) {
 
 func TestARollbackThatSlipsThroughLatchesWhenAHolderReturns(t *testing.T) {
 	for _, load := range []string{"busy", "idle"} {
-		t.Run(load, func(t *testing.T) {
-			scenario(t, func(w *World) {
-				five, holders, backups := markedPastBackups(w)
-				slipThrough(w, five, holders, backups)
-				if load == "idle" {
-					w.Idle(time.Hour)
-				}
-				w.Run(5 * second)
-				holders[3].Down = false
-				w.Require("all five stop within moments", w.Within(w.Timing.Mark+500*ms, func() bool {
-					return !slices.ContainsFunc(five, func(p *Process) bool { return !p.Is(voter.RecoveryRequired)() })
-				}))
-				allLatched(w, five)
-				recoverExcused(w, five)
-				setDown(holders, false)
-				staysServing(w, five...)
-			})
+		variant(t, load, func(w *World) {
+			five, holders, backups := markedPastBackups(w)
+			slipThrough(w, five, holders, backups)
+			if load == "idle" {
+				w.Idle(time.Hour)
+			}
+			w.Run(5 * second)
+			holders[3].Down = false
+			w.Require("all five stop within moments", w.Within(w.Timing.Mark+500*ms, func() bool {
+				return !slices.ContainsFunc(five, func(p *Process) bool { return !p.Is(voter.RecoveryRequired)() })
+			}))
+			allLatched(w, five)
+			recoverExcused(w, five)
+			setDown(holders, false)
+			staysServing(w, five...)
 		})
 	}
 }
@@ -337,9 +331,7 @@ func TestTwoLaggardsAloneAreNoEvidenceOfLoss(t *testing.T) {
 		five, _ := marked(w)
 		w.Isolate(five[3:]...)
 		kept := saveAndMark(w, "kept")
-		for _, p := range five[:3] {
-			p.Kill()
-		}
+		kill(five[:3]...)
 		w.Heal()
 		w.Throughout(10*second, "they do not speak of a rollback", func() bool {
 			return five[3].Status().MissingEntries+five[4].Status().MissingEntries == 0

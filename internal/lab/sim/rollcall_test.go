@@ -44,39 +44,35 @@ func TestFiveDisksThatHaveBeenMixedUpAreNotANewGroup(t *testing.T) {
 
 func TestAMajorityRestartsUnaided(t *testing.T) {
 	for name, count := range map[string]int{"three": 3, "four": 4, "five": 5} {
-		t.Run(name, func(t *testing.T) {
-			scenario(t, func(w *World) {
-				serving(w)
-				kept := save(w, "session")
-				for _, p := range w.Processes()[:count] {
-					p.Dir.PowerCut()
-					w.Start(p.Place)
-				}
-				w.AwaitNext("roll call: era in effect")
-				kept()
-			})
+		variant(t, name, func(w *World) {
+			serving(w)
+			kept := save(w, "session")
+			for _, p := range w.Processes()[:count] {
+				p.Dir.PowerCut()
+				w.Start(p.Place)
+			}
+			w.AwaitNext("roll call: era in effect")
+			kept()
 		})
 	}
 }
 
 func TestARollCallSurvivesAPowerCutAtEachOfItsSteps(t *testing.T) {
 	for _, step := range []string{"promise made", "report asked for", "log reported", "era founded", "era in effect"} {
-		t.Run(step, func(t *testing.T) {
-			scenario(t, func(w *World) {
-				serving(w)
-				kept := save(w, "session")
-				blackOut := func() {
-					for _, p := range w.Processes() {
-						p.Dir.PowerCut()
-						w.Start(p.Place)
-					}
+		variant(t, step, func(w *World) {
+			serving(w)
+			kept := save(w, "session")
+			blackOut := func() {
+				for _, p := range w.Processes() {
+					p.Dir.PowerCut()
+					w.Start(p.Place)
 				}
-				blackOut()
-				w.AwaitNext("roll call: " + step)
-				w.Run(w.rng.upTo(5 * ms))
-				blackOut()
-				kept()
-			})
+			}
+			blackOut()
+			w.AwaitNext("roll call: " + step)
+			w.Run(w.rng.upTo(5 * ms))
+			blackOut()
+			kept()
 		})
 	}
 }
@@ -86,11 +82,9 @@ func TestAnOldCopyAndTwoLaggardsAreNoMajority(t *testing.T) {
 	scenario(t, func(w *World) {
 		a, b, c, d, e := serving(w)
 		old := c.Dir.Copy()
-		d.Kill()
-		e.Kill()
+		kill(d, e)
 		kept := save(w, "on A, B and C")
-		a.Kill()
-		b.Kill()
+		kill(a, b)
 		c = c.RestartOn(old)
 		restart(&d, &e)
 		latched(w, c, "has no process")
@@ -132,18 +126,16 @@ func TestAmbiguousStorageLatchesUntilRecover(t *testing.T) {
 		"superseded storage":   func(w *World, d, _ *Process) { old := supersede(w, &d); d.RestartOn(old) },
 		"foreign storage":      func(_ *World, d, e *Process) { d.RestartOn(e.Dir.Copy()) },
 	} {
-		t.Run(evidence, func(t *testing.T) {
-			scenario(t, func(w *World) {
-				a, b, c, d, e := serving(w)
-				kept := save(w, "session")
-				spoil(w, d, e)
-				restart(&a, &b, &c)
-				latched(w, a, evidence)
-				restart(&a, &b, &c)
-				latched(w, a, evidence)
-				recoverGroup(w, a)
-				kept()
-			})
+		variant(t, evidence, func(w *World) {
+			a, b, c, d, e := serving(w)
+			kept := save(w, "session")
+			spoil(w, d, e)
+			restart(&a, &b, &c)
+			latched(w, a, evidence)
+			restart(&a, &b, &c)
+			latched(w, a, evidence)
+			recoverGroup(w, a)
+			kept()
 		})
 	}
 }
@@ -201,8 +193,7 @@ func deadlock(w *World) *Process {
 	a, b, c, d, e := serving(w)
 	restart(&c)
 	w.AwaitNext("handoff: retire")
-	d.Pause()
-	e.Pause()
+	pause(d, e)
 	w.Run(100 * ms)
 	restart(&d, &e)
 	w.Require("three are alive", a.Seated() && b.Seated() && c.Is(voter.Joining)())
@@ -280,8 +271,7 @@ func TestARecheckReadsTheDirectoryAgain(t *testing.T) {
 		w.Run(100 * ms)
 		w.Isolate(a, b, c)
 		kept := save(w, "on A, B and C")
-		a.Kill()
-		b.Kill()
+		kill(a, b)
 		c.RestartOn(w.NewDirectory())
 		w.Heal()
 		kept()
@@ -444,9 +434,7 @@ func TestARollCallThatFailsAfterALongOutageIsSoonTriedAgain(t *testing.T) {
 func TestUnansweredClaimsSlowDown(t *testing.T) {
 	scenario(t, func(w *World) {
 		a, b, c, d, e := serving(w)
-		for _, p := range []*Process{a, b, c, d} {
-			p.Pause()
-		}
+		pause(a, b, c, d)
 		e.Restart()
 		w.Run(5 * second)
 		claims := 0
@@ -545,8 +533,7 @@ func TestAPromiserThatHasReportedGivesUpOnceThreeOthersHave(t *testing.T) {
 func TestAFounderThatStopsLeadingStillSendsTheFounding(t *testing.T) {
 	scenario(t, func(w *World) {
 		a, b, c, d, late := serving(w)
-		a.Kill()
-		late.Kill()
+		kill(a, late)
 		w.AwaitNext("raft: leader elected")
 		w.AwaitWrite() // so that neither has the best log
 		restart(&a, &b, &c, &d, &late)

@@ -36,6 +36,11 @@ func scenario(t *testing.T, script func(w *World)) {
 	})
 }
 
+// variant is a scenario that is one of a test's several.
+func variant(t *testing.T, name string, script func(w *World)) {
+	t.Run(name, func(t *testing.T) { scenario(t, script) })
+}
+
 // serving returns a group under load. a leads.
 func serving(w *World) (a, b, c, d, e *Process) {
 	a, b, c, d, e = w.Form()
@@ -80,6 +85,16 @@ func recoverGroup(w *World, p *Process) {
 		w.Order(orders.Recover, p)
 		return w.Within(3*second, func() bool { return w.Roster().Era != era })
 	})
+}
+
+func kill(ps ...*Process)   { each(ps, (*Process).Kill) }
+func pause(ps ...*Process)  { each(ps, (*Process).Pause) }
+func resume(ps ...*Process) { each(ps, (*Process).Resume) }
+
+func each(ps []*Process, do func(*Process)) {
+	for _, p := range ps {
+		do(p)
+	}
 }
 
 // restart restarts processes at one instant, and updates the variables that name them.

@@ -8,44 +8,39 @@ import (
 // With two slots down no roll call is possible, so the election itself must succeed.
 func TestThreeVotersElectALeaderHoweverSlowlyOneOfThemVotes(t *testing.T) {
 	for _, sync := range []time.Duration{1500 * ms, 3 * second, 10 * second} {
-		t.Run(sync.String(), func(t *testing.T) {
-			scenario(t, func(w *World) {
-				a, b, _, _, slow := serving(w)
-				w.Idle(100 * time.Hour)
-				slow.Dir.Slow(Slowness{Sync: sync})
-				a.Kill()
-				b.Kill()
-				// The slow voter may win, but it then hands over.
-				serves := func() bool { leader := w.Leader(); return leader != nil && leader != slow && leader.Ready() }
-				began := w.Now()
-				for w.Run(second); !serves(); w.Run(second) {
-					w.Require("a quick voter leads within a hundred syncs", w.Now()-began < 100*sync)
-				}
-				leader := w.Leader()
-				w.Throughout(60*second, "it goes on leading", func() bool { return w.Leader() == leader })
-				w.mendDisks()
-				a.Restart()
-				b.Restart()
-			})
+		variant(t, sync.String(), func(w *World) {
+			a, b, _, _, slow := serving(w)
+			w.Idle(100 * time.Hour)
+			slow.Dir.Slow(Slowness{Sync: sync})
+			kill(a, b)
+			// The slow voter may win, but it then hands over.
+			serves := func() bool { leader := w.Leader(); return leader != nil && leader != slow && leader.Ready() }
+			began := w.Now()
+			for w.Run(second); !serves(); w.Run(second) {
+				w.Require("a quick voter leads within a hundred syncs", w.Now()-began < 100*sync)
+			}
+			leader := w.Leader()
+			w.Throughout(60*second, "it goes on leading", func() bool { return w.Leader() == leader })
+			w.mendDisks()
+			a.Restart()
+			b.Restart()
 		})
 	}
 }
 
 func TestAQuickLeaderWaitsForTheSlowFollowersThatItsQuorumNeeds(t *testing.T) {
 	for _, sync := range []time.Duration{2 * second, 4 * second, 10 * second} {
-		t.Run(sync.String(), func(t *testing.T) {
-			scenario(t, func(w *World) {
-				a, _, c, d, e := serving(w)
-				w.Idle(100 * time.Hour)
-				for _, p := range []*Process{c, d, e} {
-					p.Dir.Slow(Slowness{Sync: sync})
-				}
-				op := create(w, "patient")
-				for attempts := 1; ask(w, a, op).Refusal != nil; attempts++ {
-					w.Require("one of ten attempts at a write is answered", attempts < 10)
-				}
-				w.mendDisks()
-			})
+		variant(t, sync.String(), func(w *World) {
+			a, _, c, d, e := serving(w)
+			w.Idle(100 * time.Hour)
+			for _, p := range []*Process{c, d, e} {
+				p.Dir.Slow(Slowness{Sync: sync})
+			}
+			op := create(w, "patient")
+			for attempts := 1; ask(w, a, op).Refusal != nil; attempts++ {
+				w.Require("one of ten attempts at a write is answered", attempts < 10)
+			}
+			w.mendDisks()
 		})
 	}
 }

@@ -42,21 +42,19 @@ func TestThePromisesHoldWhateverTheTiming(t *testing.T) {
 
 func TestOneSettingDecidesHowSoonALeaderIsSuspected(t *testing.T) {
 	for _, silence := range []time.Duration{50 * ms, 70 * ms, 500 * ms, 2 * second} {
-		t.Run(silence.String(), func(t *testing.T) {
-			scenario(t, func(w *World) {
-				w.Timing = timers.Suspecting(silence)
-				a, b, c, d, e := serving(w)
-				w.Idle(time.Hour)
-				writeSteadily(w, second+5*silence, a, b, c, d, e)
-				w.Run(second + silence)
-				before := elections(w)
-				stall(w, silence*3/4, a)
-				w.Run(silence)
-				w.Require("a shorter silence causes no election", elections(w) == before)
-				took := failoverTime(w, a, b, c, d, e)
-				w.Require("another leads soon after that silence", took > silence-10*ms && took < silence*9/8+20*ms)
-				w.Throughout(time.Minute, "an idle group keeps a leader", func() bool { return elections(w) <= before+2 })
-			})
+		variant(t, silence.String(), func(w *World) {
+			w.Timing = timers.Suspecting(silence)
+			a, b, c, d, e := serving(w)
+			w.Idle(time.Hour)
+			writeSteadily(w, second+5*silence, a, b, c, d, e)
+			w.Run(second + silence)
+			before := elections(w)
+			stall(w, silence*3/4, a)
+			w.Run(silence)
+			w.Require("a shorter silence causes no election", elections(w) == before)
+			took := failoverTime(w, a, b, c, d, e)
+			w.Require("another leads soon after that silence", took > silence-10*ms && took < silence*9/8+20*ms)
+			w.Throughout(time.Minute, "an idle group keeps a leader", func() bool { return elections(w) <= before+2 })
 		})
 	}
 }
