@@ -41,8 +41,7 @@ func (s *stage) clearAway(superseded ...*rig.Process) {
 		}
 	}
 	if len(bystanders) > 0 {
-		s.kill(bystanders...)
-		s.expectRejoin(s.restart(bystanders...)...)
+		s.crashAndRejoin(bystanders...)
 	}
 	for _, p := range bystanders {
 		s.expectService(s.groups[p.Group])
@@ -58,6 +57,12 @@ func (s *stage) restart(dead ...*rig.Process) group {
 	}
 	s.mark(record.Repair, "start %v", started)
 	return started
+}
+
+// crashAndRejoin kills processes together, starts them again, and expects them to rejoin.
+func (s *stage) crashAndRejoin(processes ...*rig.Process) {
+	s.kill(processes...)
+	s.expectRejoin(s.restart(processes...)...)
 }
 
 // startHolder starts the process that should hold its slot from now on.

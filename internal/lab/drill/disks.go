@@ -99,8 +99,7 @@ func (s *stage) deleteUnder(processes ...*rig.Process) {
 	s.mark(record.Fault, "delete the files of %v", victims)
 	s.WipeDisks(victims...)
 	s.expect(record.Rejoins, "each writes its memory out again and rejoins", rejoined)
-	s.kill(victims...)
-	s.expectRejoin(s.restart(victims...)...)
+	s.crashAndRejoin(victims...)
 }
 
 func (s *stage) wipe(g group) {
@@ -152,8 +151,7 @@ func (s *stage) supersededBackup(p *rig.Process) (next *rig.Process, backup stri
 // restartInTurn shows that what is on these voters' disks is good for a restart.
 func (s *stage) restartInTurn(processes ...*rig.Process) {
 	for _, p := range processes {
-		s.kill(p)
-		s.expectRejoin(s.restart(p)...)
+		s.crashAndRejoin(p)
 	}
 }
 

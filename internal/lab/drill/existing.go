@@ -3,6 +3,7 @@ package drill
 import (
 	"context"
 	"encoding/json"
+	"slices"
 	"sync"
 	"time"
 
@@ -45,21 +46,18 @@ func watchGroup(ctx context.Context, w *recorder.Recorder, operator *admin.Clien
 	var watchers sync.WaitGroup
 	defer watchers.Wait()
 	var addrs []string
-	watched := map[string]bool{}
 	watch := func(addr string, pace time.Duration) {
-		if !watched[addr] {
-			addrs, watched[addr] = append(addrs, addr), true
+		if !slices.Contains(addrs, addr) {
+			addrs = append(addrs, addr)
 			watchers.Go(func() { w.Watch(ctx, addr, group, pace) })
 		}
 	}
 	for _, home := range config.Peers(group) {
 		watch(home, w.Pace())
 	}
-	ticker := time.NewTicker(lookAroundEvery)
-	defer ticker.Stop()
-	for turn := 0; ; turn++ {
+	for turn, ticks := 0, time.Tick(lookAroundEvery); ; turn++ {
 		select {
-		case <-ticker.C:
+		case <-ticks:
 		case <-ctx.Done():
 			return
 		}

@@ -140,8 +140,7 @@ func (s *stage) twoEmpty(g group) {
 	victims := s.draw(3, g)
 	s.loseMajority(g, victims)
 	s.mark(record.Fault, "wipe the directories of %v", victims[:2])
-	s.Wipe(victims[0].Data)
-	s.Wipe(victims[1].Data)
+	s.WipeDisks(victims[:2]...)
 	s.restartInDoubt(victims...)
 	s.expectLatch(g...)
 

@@ -1,9 +1,9 @@
 package drill
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
-	"strings"
 
 	"example.com/muster/internal/lab/drill/record"
 	"example.com/muster/internal/lab/rig"
@@ -206,11 +206,6 @@ func (s *stage) placePod(old rig.Place, avoid ...string) rig.Place {
 func (s *stage) expectAdvice(phrases ...string) {
 	s.expect(record.NeverGuesses, "muster status says what to do", func() error {
 		out, err := s.Run("status")
-		for _, phrase := range phrases {
-			if err == nil && !strings.Contains(out, phrase) {
-				err = fmt.Errorf("want %q in:\n%s", phrase, out)
-			}
-		}
-		return err
+		return cmp.Or(err, rig.Says(out, phrases...))
 	})
 }

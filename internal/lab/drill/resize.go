@@ -25,8 +25,7 @@ func resizeScenes() []scene {
 		{title: "a leader is frozen with writes in flight, and all its hash slots move", play: (*stage).frozenThroughMove},
 		{title: "a move is stuck, and its source's leader is killed", play: whileStuck(func(s *stage, g group) {
 			leader := s.Leader(g...)
-			s.kill(leader)
-			s.expectRejoin(s.restart(leader)...)
+			s.crashAndRejoin(leader)
 		})},
 		{title: "a move is stuck, and its whole source restarts", play: whileStuck((*stage).oneEmpty)},
 		{title: "a move is stuck, and its source is recovered", play: whileStuck((*stage).twoEmpty)},

@@ -28,13 +28,11 @@ func rollbackScenes() []scene {
 	}
 	return append(scenes,
 		scene{title: "all five start on backups, and the holders lose power with them", play: func(s *stage, g group) {
-			s.rollBack(g, fleet.Slots, 0, func() { s.restartOthers(g) })
+			s.rollBack(g, fleet.Slots, 0, func() { s.crashAndRejoin(s.others(g)...) })
 		}},
 		scene{title: "an honest restart while the holders are frozen", play: (*stage).restartWithoutHolders},
 		scene{title: "an honest restart of the whole fleet", play: func(s *stage, _ group) {
-			all := slices.Concat(s.groups...)
-			s.kill(all...)
-			s.expectRejoin(s.restart(all...)...)
+			s.crashAndRejoin(slices.Concat(s.groups...)...)
 		}},
 	)
 }
@@ -101,29 +99,19 @@ func (s *stage) expectRollbackLatch(g group) {
 // others returns the voters of all other groups, among which are g's holders.
 func (s *stage) others(g group) group { return slices.Concat(s.groups...).without(g...) }
 
-func (s *stage) restartOthers(g group) {
-	others := s.others(g)
-	s.kill(others...)
-	s.expectRejoin(s.restart(others...)...)
-}
-
 func (s *stage) freezeOthers(g group) (thaw func()) {
 	others := s.others(g)
-	signalAll := func(kind record.MarkKind, name string, signal func(*rig.Process)) {
-		s.mark(kind, "%s %v", name, others)
-		for _, p := range others {
-			signal(p)
-		}
+	s.mark(record.Fault, "SIGSTOP %v", others)
+	rig.Pause(others...)
+	return func() {
+		s.mark(record.Repair, "SIGCONT %v", others)
+		rig.Resume(others...)
 	}
-	signalAll(record.Fault, "SIGSTOP", (*rig.Process).Pause)
-	return func() { signalAll(record.Repair, "SIGCONT", (*rig.Process).Resume) }
 }
 
 func (s *stage) restartWithoutHolders(g group) {
 	thaw := s.freezeOthers(g)
-	all := slices.Clone(g)
-	s.kill(all...)
-	s.expectRejoin(s.restart(all...)...)
+	s.crashAndRejoin(slices.Clone(g)...)
 	thaw()
 	s.sleep(markTime)
 	s.expectRejoin(slices.Concat(s.groups...)...)

@@ -2,7 +2,6 @@ package lint
 
 import (
 	"go/ast"
-	"go/parser"
 	"go/token"
 	"go/types"
 	"maps"
@@ -15,12 +14,7 @@ import (
 // and methods it uses. A call through an interface counts as a use of the interface's file.
 func callsBetweenFiles(t *testing.T, name string) map[string]map[string]bool {
 	p, positions := packages(t, name)[name], token.NewFileSet()
-	var files []*ast.File
-	for _, file := range p.GoFiles {
-		tree, err := parser.ParseFile(positions, filepath.Join(p.Dir, file), nil, 0)
-		must(t, err)
-		files = append(files, tree)
-	}
+	files := parse(t, positions, p)
 	// Imports are left unresolved, which does not hide the package's own functions.
 	config, info := types.Config{Error: func(error) {}}, types.Info{Uses: map[*ast.Ident]types.Object{}}
 	checked, _ := config.Check(name, positions, files, &info)

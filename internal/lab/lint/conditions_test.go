@@ -2,9 +2,7 @@ package lint
 
 import (
 	"go/ast"
-	"go/parser"
 	"go/token"
-	"path/filepath"
 	"testing"
 )
 
@@ -17,9 +15,7 @@ func TestNoConditionChangesState(t *testing.T) {
 		product = append(product, group+"/*", group+"/*/*")
 	}
 	for _, p := range packages(t, product...) {
-		for _, file := range p.GoFiles {
-			tree, err := parser.ParseFile(positions, filepath.Join(p.Dir, file), nil, 0)
-			must(t, err)
+		for _, tree := range parse(t, positions, p) {
 			for node := range ast.Preorder(tree) {
 				var first ast.Stmt
 				switch node := node.(type) {

@@ -45,6 +45,15 @@ func packages(t *testing.T, patterns ...string) map[string]*build.Package {
 	return found
 }
 
+func parse(t *testing.T, positions *token.FileSet, p *build.Package) (files []*ast.File) {
+	for _, file := range p.GoFiles {
+		tree, err := parser.ParseFile(positions, filepath.Join(p.Dir, file), nil, 0)
+		must(t, err)
+		files = append(files, tree)
+	}
+	return files
+}
+
 func TestImportsPointOneWay(t *testing.T) {
 	for group, allowed := range mayImport {
 		for name, p := range packages(t, group+"/*", group+"/*/*") {
@@ -70,9 +79,8 @@ func TestTheProtocolDoesNoIOAndReadsNoClock(t *testing.T) {
 				t.Errorf("%s imports %s", name, banned)
 			}
 		}
-		for _, file := range p.GoFiles {
-			tree, err := parser.ParseFile(token.NewFileSet(), filepath.Join(p.Dir, file), nil, 0)
-			must(t, err)
+		for i, tree := range parse(t, token.NewFileSet(), p) {
+			file := p.GoFiles[i]
 			for node := range ast.Preorder(tree) {
 				switch node := node.(type) {
 				case *ast.GoStmt:

@@ -4,13 +4,11 @@ import (
 	"go/ast"
 	"go/constant"
 	"go/importer"
-	"go/parser"
 	"go/token"
 	"go/types"
 	"io"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -25,12 +23,7 @@ func TestTheProtocolLeavesEveryQuestionOfTimeToTheTimers(t *testing.T) {
 	positions := token.NewFileSet()
 	config := types.Config{Importer: compiled(t, positions)}
 	for name, p := range packages(t, "protocol/*") {
-		var files []*ast.File
-		for _, file := range p.GoFiles {
-			tree, err := parser.ParseFile(positions, filepath.Join(p.Dir, file), nil, 0)
-			must(t, err)
-			files = append(files, tree)
-		}
+		files := parse(t, positions, p)
 		info := types.Info{Types: map[ast.Expr]types.TypeAndValue{}}
 		if _, err := config.Check(name, positions, files, &info); err != nil {
 			t.Fatal(err)

@@ -27,31 +27,27 @@ func TestErrorsStayTrueWithAliasesAndEvents(t *testing.T) {
 func cutOffLeaders(t *testing.T, flags ...string) {
 	settings := fleet.Settings{ClientTLS: "required", ClientPassword: "required"}
 	rigtest.OnNetwork(t, rig.Options{Settings: settings}, func(f *rig.Fleet) {
-		must := func(err error) {
-			t.Helper()
-			must(t, err)
-		}
 		voters := f.Boot()[0]
 		var load bench.Load
 		common := []string{"--sessions=100", "--deadline=60ms", "--max-calls=200", "--repeats=0.1", "--writes=600"}
 		_, err := kong.Must(&load).Parse(append(common, flags...))
-		must(err)
+		must(t, err)
 		store, err := target.Dial(t.Context(), f.Config, load)
-		must(err)
+		must(t, err)
 		defer store.Close()
 		b, err := bench.New(store, load, io.Discard)
-		must(err)
+		must(t, err)
 		defer b.Close()
-		must(b.Preload(t.Context()))
+		must(t, b.Preload(t.Context()))
 
 		failed := map[string]int64{}
 		for _, cut := range []func(leader *rig.Process, others []string) (mend func() error){
 			func(leader *rig.Process, others []string) func() error { // the client still reaches it
-				must(f.Network.Partition([]string{leader.Host}, others))
+				must(t, f.Network.Partition([]string{leader.Host}, others))
 				return f.Network.Heal
 			},
 			func(leader *rig.Process, others []string) func() error { // with a follower, as in a zone
-				must(f.Network.Unplug(leader.Host, others[0]))
+				must(t, f.Network.Unplug(leader.Host, others[0]))
 				return func() error { return f.Network.Plug(leader.Host, others[0]) }
 			},
 			func(leader *rig.Process, _ []string) func() error {
@@ -78,8 +74,8 @@ func cutOffLeaders(t *testing.T, flags ...string) {
 			time.Sleep(300 * time.Millisecond)
 			mend := cut(leader, others)
 			time.Sleep(1500 * time.Millisecond)
-			must(mend())
-			must(<-measured)
+			must(t, mend())
+			must(t, <-measured)
 			f.AwaitReady(voters...)
 			if check, err := b.Verify(t.Context()); err != nil || check.Err() != nil || check.ReadBack != 100 {
 				t.Fatalf("%v; %v", err, check)
