@@ -81,9 +81,8 @@ func splicesOf(f *rig.Fleet, voters ...*rig.Process) (n int) {
 func cutOff(t *testing.T, f *rig.Fleet, dial dialer, cut func(*rig.Process)) {
 	voters := f.Boot()[0]
 	var longest, served atomic.Int64
-	peers := f.Config.Peers(0)
 	c := rigtest.Dial(t, client.Options{
-		Addrs: peers[:], TLS: must(f.Config.DialTLS()), Password: must(f.Config.Password()), Dialer: dial,
+		Addrs: f.Config.Voters[0], TLS: must(f.Config.DialTLS()), Password: must(f.Config.Password()), Dialer: dial,
 		Hook: func(context.Context, client.Command) func(client.Result) {
 			return func(r client.Result) { longest.Store(max(longest.Load(), int64(r.Duration))) }
 		},
@@ -177,10 +176,9 @@ func TestNobodySplicesToALeaderThatIsFrozenOrDead(t *testing.T) {
 	t.Parallel()
 	f := rigtest.New(t, rig.Options{})
 	voters := f.Boot()[0]
-	peers := f.Config.Peers(0)
 	var clients []*client.Client
 	for range 200 {
-		c := must(client.Dial(t.Context(), client.Options{Addrs: peers[:]}))
+		c := must(client.Dial(t.Context(), client.Options{Addrs: f.Config.Voters[0]}))
 		defer c.Close()
 		clients = append(clients, c)
 	}

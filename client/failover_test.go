@@ -38,8 +38,7 @@ func newStormy(t *testing.T) *stormy {
 }
 
 func (f *stormy) dial() *client.Client {
-	peers := f.Config.Peers(0)
-	return rigtest.Dial(f.t, client.Options{Addrs: peers[:], TLS: must(f.Config.DialTLS()), Password: must(f.Config.Password())})
+	return rigtest.Dial(f.t, client.Options{Addrs: f.Config.Voters[0], TLS: must(f.Config.DialTLS()), Password: must(f.Config.Password())})
 }
 
 // storm brings the fleet's trouble, and meanwhile calls each piece of work over and over.

@@ -138,8 +138,7 @@ func TestDialLetsASlowVoterFinishItsHandshake(t *testing.T) {
 
 func TestFiveHundredClientsThatStartTogetherAllConnect(t *testing.T) {
 	f := newStormy(t)
-	peers := f.Config.Peers(0)
-	o := client.Options{Addrs: peers[:], TLS: must(f.Config.DialTLS()), Password: must(f.Config.Password())}
+	o := client.Options{Addrs: f.Config.Voters[0], TLS: must(f.Config.DialTLS()), Password: must(f.Config.Password())}
 	var all sync.WaitGroup
 	for i := range 500 {
 		all.Go(func() {
