@@ -180,8 +180,7 @@ func (c *proxyCmd) fromFolder(o *client.Options) error {
 		return fmt.Errorf("%w\nwithout a fleet's folder, give the proxy --addr", err)
 	}
 	for group := range min(f.Groups, seedGroups) {
-		homes := f.Peers(group)
-		o.Addrs = append(o.Addrs, homes[:]...)
+		o.Addrs = append(o.Addrs, f.Voters[group]...)
 	}
 	host := fleet.HostOf(o.Addrs[0])
 	if o.Credentials == nil && f.NeedsPassword(host) {

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
-	"os/signal"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -123,11 +122,6 @@ func hostRestarter() func() {
 		return nil
 	}
 	return func() { _ = syscall.Kill(parent, restartSignal) } // it cannot have ended: its voters end with it
-}
-
-// untilRestart returns a context that also ends when a restart is asked for.
-func untilRestart(ctx context.Context) (context.Context, context.CancelFunc) {
-	return signal.NotifyContext(ctx, restartSignal)
 }
 
 // installedPath returns the path by which this program was started. If that is

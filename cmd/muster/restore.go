@@ -58,7 +58,7 @@ func (c *restoreCmd) Run(ctx context.Context) error {
 	// Every session is saved and served. Followers may still be a moment behind.
 	settling, cancel := context.WithTimeout(ctx, 5*time.Second)
 	defer cancel()
-	_ = client.Await(settling, func(*admin.Report) error { return nil })
+	_ = client.Await(settling)
 	sessions, _, _ := b.Totals()
 	fmt.Printf("Restored %s into %s in %.1f s. The fleet is serving.\n", admin.Count(sessions, "session"), admin.Count(len(plan.Groups), "group"), meter.elapsed())
 	return nil

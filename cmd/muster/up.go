@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/signal"
 	"path/filepath"
 	"slices"
 	"time"
@@ -63,7 +64,7 @@ func (c *upCmd) supervise(ctx context.Context, f *fleet.Config, voters int) erro
 		admin.Count(voters, "voter"), f.Name, f.Dir)
 	warnOfUnlistedData(f)
 	whole := ctx
-	ctx, stop := untilRestart(ctx)
+	ctx, stop := signal.NotifyContext(ctx, restartSignal)
 	defer stop()
 	go here.follow(ctx, changes)
 	if c.Host != "" {

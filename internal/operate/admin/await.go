@@ -14,8 +14,8 @@ const pollEvery = 50 * time.Millisecond
 type Progress func(*Report) error
 
 // Await waits until the given groups, or with none all groups, are healthy.
-func (c *Client) Await(ctx context.Context, progress Progress, numbers ...int) error {
-	return c.await(ctx, numbers, progress, func(pending []*Group) ([]*Group, error) {
+func (c *Client) Await(ctx context.Context, numbers ...int) error {
+	return c.await(ctx, numbers, func(*Report) error { return nil }, func(pending []*Group) ([]*Group, error) {
 		return slices.DeleteFunc(pending, func(g *Group) bool { return g.Health == Healthy }), nil
 	})
 }
@@ -30,7 +30,7 @@ func (c *Client) AwaitChecks(
 	for {
 		if waiting.Err() == nil && (len(names) == 0 || slices.Contains(names, votersCheck)) {
 			// This asks only the groups that are not whole yet. The report meets any error again.
-			_ = c.Await(waiting, func(*Report) error { return nil }, numbers...)
+			_ = c.Await(waiting, numbers...)
 		}
 		began := time.Now()
 		r, err := c.Report(ctx, numbers...)

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"example.com/muster/internal/operate/bundle"
+	"example.com/muster/internal/protocol/voter"
 	"example.com/muster/internal/store/keyspace"
 )
 
@@ -184,11 +185,8 @@ func (g *Group) servedHashSlots(first keyspace.Map) (hashSlots []int) {
 	}
 	for _, r := range claims {
 		for hashSlot := r.First; hashSlot <= r.Last; hashSlot++ {
-			frozen := false
-			for _, m := range g.latest.Moves {
-				frozen = frozen || m.Stage == keyspace.Frozen && m.Move.Has(hashSlot)
-			}
-			if !frozen {
+			frozen := func(m voter.MoveStatus) bool { return m.Stage == keyspace.Frozen && m.Move.Has(hashSlot) }
+			if !slices.ContainsFunc(g.latest.Moves, frozen) {
 				hashSlots = append(hashSlots, hashSlot)
 			}
 		}
@@ -226,18 +224,18 @@ func (in *inspection) layout() (Result, []Problem) {
 
 // byHost returns one problem for all the running voters that have some fault, which names their first few hosts.
 func (in *inspection) byHost(faulty func(Process) bool, what, advice string) []Problem {
-	voters, hosts := 0, []string{}
+	var hosts []string
 	for _, g := range in.Groups {
 		for _, p := range g.Slots {
-			if p.Condition != Down && faulty(p) {
-				voters, hosts = voters+1, append(hosts, p.Machine)
+			if p.runs() && faulty(p) {
+				hosts = append(hosts, p.Machine)
 			}
 		}
 	}
-	if voters == 0 {
+	if len(hosts) == 0 {
 		return nil
 	}
-	verb := "are"
+	voters, verb := len(hosts), "are"
 	if voters == 1 {
 		verb = "is"
 	}

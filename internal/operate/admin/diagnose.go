@@ -39,6 +39,12 @@ type Problem struct {
 
 type remedy struct{ what, advice, command string }
 
+// orMany lets a problem be merged with like ones, under the same advice and command.
+func (p Problem) orMany(what string) Problem {
+	p.many = remedy{what, p.Advice, p.Command}
+	return p
+}
+
 // diagnose lists a group's problems. lost has the zones in which nothing answers.
 func (c *Client) diagnose(g *Group, now time.Time, lost map[string]bool) (problems []Problem) {
 	add := func(p Problem) {
@@ -61,11 +67,10 @@ func (c *Client) diagnose(g *Group, now time.Time, lost map[string]bool) (proble
 	}
 	for _, p := range g.Others {
 		if v := (fleet.Voter{Group: g.Number, Slot: p.Slot}); c.fleet.SecondHome(v) == g.Slots[p.Slot].Addr {
-			const advice = "If the `muster rebalance` or `muster host remove` has stopped, run it again."
 			add(Problem{
 				What:   fmt.Sprintf("slot %d has moved to %s, and fleet.toml has yet to say so", p.Slot, c.fleet.SecondHome(v)),
-				Advice: advice, many: remedy{what: "slots have moved, and fleet.toml has yet to say so", advice: advice},
-			})
+				Advice: "If the `muster rebalance` or `muster host remove` has stopped, run it again.",
+			}.orMany("slots have moved, and fleet.toml has yet to say so"))
 		} else if p.is(voter.Refused) {
 			add(Problem{
 				What:    fmt.Sprintf("a second process for slot %d, at %s, is refused: %s", p.Slot, p.Addr, p.Reason),
@@ -88,14 +93,14 @@ func (c *Client) groupProblem(g *Group) Problem {
 	case g.Health == Restoring:
 		p.What, p.Advice = "it is closed for a restore", "If the restore has stopped, run it again:"
 		p.Command = c.Command("restore", "--from FOLDER")
-		p.many = remedy{"groups are closed for a restore", p.Advice, p.Command}
+		return p.orMany("groups are closed for a restore")
 	case g.Health == Emptied:
 		p.What = "it was formed, and now all five of its disks are empty"
 		p.Advice = "Check the mounts, or restore the disks. To start it again with no sessions:"
 		p.many = remedy{"groups were formed, and now all their disks are empty", "Check the mounts, or restore the disks. To start them again with no sessions:", c.Command("recover", "--all")}
 	case g.Health == Unformed:
 		p.What, p.Advice, p.Command = "it has not been formed", "If the fleet is new:", c.Command("form", "")
-		p.many = remedy{"groups have not been formed", p.Advice, p.Command}
+		return p.orMany("groups have not been formed")
 	case g.deadEnd != "":
 		p.What = "its clients are not served: " + g.deadEnd
 		p.Advice, p.Command = "The voters mend that within seconds. If it lasts, check where that name leads from here and from their hosts.", ""
@@ -115,7 +120,6 @@ func (c *Client) groupProblem(g *Group) Problem {
 
 // fullProblem allows a margin, since a write is refused if it would pass the limit.
 func fullProblem(g *Group) Problem {
-	const advice = "Unsubscribe consumers that are gone, add groups with `muster resize`, or raise max_store_mib."
 	leader := g.leader()
 	if leader == nil || leader.status.StoreLimit == 0 || leader.status.StoreBytes*100 < leader.status.StoreLimit*95 {
 		return Problem{}
@@ -123,8 +127,8 @@ func fullProblem(g *Group) Problem {
 	return Problem{
 		What: fmt.Sprintf("it is nearly full, with %s of the %s at which writes get OOM",
 			Size(leader.status.StoreBytes), Size(leader.status.StoreLimit)),
-		Advice: advice, many: remedy{what: "groups are nearly full", advice: advice},
-	}
+		Advice: "Unsubscribe consumers that are gone, add groups with `muster resize`, or raise max_store_mib.",
+	}.orMany("groups are nearly full")
 }
 
 func (c *Client) slotProblem(g *Group, p Process) Problem {
@@ -163,15 +167,12 @@ func (c *Client) downProblem(g *Group, p Process) Problem {
 	if fleet.IsOutOfDate(p.err) {
 		problem.Advice = "Correct this machine's clock, or if that is right, run:"
 		problem.Command = c.Command("rotate certificates", "--unchecked")
-		problem.many = remedy{"voters have certificates that are out of date", problem.Advice, problem.Command}
-		return problem
+		return problem.orMany("voters have certificates that are out of date")
 	}
 	if untrusted(p.err) {
 		problem.Advice, problem.Command = "If the authority has been rotated from another folder, copy that one's "+
 			"operator/ here, and run:", c.Command("pull", "")
-		problem.many = remedy{"voters have certificates from an authority that this folder does not know",
-			problem.Advice, problem.Command}
-		return problem
+		return problem.orMany("voters have certificates from an authority that this folder does not know")
 	}
 	if !errors.Is(p.err, syscall.ECONNREFUSED) {
 		problem.Advice = "Look at its process, its host and the network."
@@ -204,11 +205,10 @@ func (c *Client) certificateProblem(p Process, now time.Time) Problem {
 	} else if p.Condition == Down || p.status.Credentials.Expires.Sub(now) > expiryWarning {
 		return Problem{}
 	}
-	renew := c.Command("rotate certificates", "")
 	return Problem{
 		What:    fmt.Sprintf("the certificate of slot %d expires on %s", p.Slot, p.status.Credentials.Expires.Format(time.DateOnly)),
-		Command: renew, many: remedy{what: "certificates are about to expire", command: renew},
-	}
+		Command: c.Command("rotate certificates", ""),
+	}.orMany("certificates are about to expire")
 }
 
 // merge tells like problems as one, so that a dead host is a line and not a page.

@@ -68,6 +68,9 @@ type Process struct {
 
 func (p Process) is(state voter.State) bool { return p.Condition == Condition(state) }
 
+func (p Process) runs() bool   { return p.Condition != Down }
+func (p Process) serves() bool { return p.Condition.Serving() }
+
 // A Group is one group as its processes describe it. It is unconfirmed, and gathered
 // over a moment: only /readyz is confirmed by a quorum.
 type Group struct {
@@ -175,7 +178,7 @@ func (g *Group) takeOccupant(slot int, home string, answers []answer) Process {
 }
 
 func (g *Group) health() Health {
-	serving := g.count(func(p Process) bool { return p.Condition.Serving() })
+	serving := g.count(Process.serves)
 	led := g.count(func(p Process) bool { return p.Condition == Leader }) > 0
 	switch {
 	case serving == fleet.Slots && led:
@@ -202,9 +205,7 @@ func (g *Group) count(test func(Process) bool) (n int) {
 	return n
 }
 
-func (g *Group) hasSlotDown() bool {
-	return g.count(func(p Process) bool { return p.Condition == Down }) > 0
-}
+func (g *Group) hasSlotDown() bool { return g.count(Process.runs) < fleet.Slots }
 
 // leader returns the process that says that it leads, in the latest term, or nil.
 func (g *Group) leader() (leader *Process) {

@@ -108,7 +108,7 @@ func (c *Client) runsAt(ctx context.Context, group int, p roster.Process, addr s
 // routedDeeds returns the deeds that the voters of a few groups have seen in routes, those that serve first.
 // It asks all their voters, since a deed that no route shows any more is not passed on to one with a new disk.
 func (c *Client) routedDeeds(ctx context.Context, groups []*Group) []*keyspace.Deed {
-	groups = slices.DeleteFunc(slices.Clone(groups), func(g *Group) bool { return len(g.running()) == 0 })
+	groups = slices.DeleteFunc(slices.Clone(groups), func(g *Group) bool { return !g.answers() })
 	slices.SortStableFunc(groups, func(a, b *Group) int { return b.Health.severity() - a.Health.severity() })
 	var addrs []string
 	for _, g := range groups[:min(len(groups), routingMapsAsked)] {

@@ -57,11 +57,11 @@ func holderProblem(g *Group) Problem {
 	if len(g.Holders) == 0 || g.countHolders(silent) < len(g.Holders) {
 		return Problem{}
 	}
-	const advice = "Start the other groups' voters, and let UDP through between peer ports. They also need this build and the same routes.pub."
 	return Problem{
-		What: "none of its holders answers, so a rollback of its disks would not be noticed", Advice: advice,
-		many: remedy{what: "groups have no holder that answers, so a rollback of their disks would not be noticed", advice: advice},
-	}
+		What: "none of its holders answers, so a rollback of its disks would not be noticed",
+		Advice: "Start the other groups' voters, and let UDP through between peer ports. " +
+			"They also need this build and the same routes.pub.",
+	}.orMany("groups have no holder that answers, so a rollback of their disks would not be noticed")
 }
 
 // holders lists one group's holders, or sums up those of several if anything is amiss.

@@ -26,8 +26,7 @@ func (c *Client) latchProblem(g *Group) Problem {
 		p.Advice = "Every slot has a process now, so it should restart by itself. " +
 			"If it does not, let the voters reach each other's peer ports. To wait for it:"
 		p.Command = c.Command("status", "--wait 1m")
-		p.many = remedy{"groups are about to restart", p.Advice, p.Command}
-		return p
+		return p.orMany("groups are about to restart")
 	default:
 		p.Advice = "Waiting will not help. If the evidence names a slot's storage, start that slot on its own latest disk. Otherwise see what a recovery would lose:"
 	}

@@ -30,14 +30,14 @@ func (p Printer) Recovery(r *Recovery) {
 		}
 		for _, alive := range g.Plan.Alive {
 			p.printf("  %s a voter of slot %d runs at %s, but does not answer the survey. Stop it first, if you can.\n",
-				p.paint("1;31", "Still alive:"), alive.Slot, alive.DirectAddr())
+				p.alarm("Still alive:"), alive.Slot, alive.DirectAddr())
 		}
 		risk := g.Plan.Risk
 		p.hashSlots(g, r.record)
 		if !g.None() {
 			risk = "what those hash slots held. Apart from that, " + risk
 		}
-		p.printf("  %s %s.\n", p.paint("1;31", "Could be lost:"), risk)
+		p.printf("  %s %s.\n", p.alarm("Could be lost:"), risk)
 	}
 	if r.record != nil {
 		p.otherGroups(r)
@@ -54,7 +54,7 @@ func (p Printer) otherGroups(r *Recovery) {
 		if h := r.record.Holdings[g.Number]; h != nil && !inPlan(g.Number) && len(r.record.Losses(h).Deleted) > 0 {
 			p.printf("%s group %d still has hash slots that have moved away, and must be recovered too, "+
 				"or stopped if it is retired.\n",
-				p.paint("1;31", "Second owner:"), g.Number)
+				p.alarm("Second owner:"), g.Number)
 		}
 	}
 	silent := slices.DeleteFunc(slices.Clone(r.Silent), inPlan)
@@ -62,11 +62,11 @@ func (p Printer) otherGroups(r *Recovery) {
 		p.printf("%s %s %v could not be asked. If hash slots have moved there without this folder's "+
 			"knowledge, they would have two owners, and sessions that are there may be left behind. "+
 			"Bring those groups back first, if you can.\n",
-			p.paint("1;31", "Possible second owners:"), Count(len(silent), "group"), silent)
+			p.alarm("Possible second owners:"), Count(len(silent), "group"), silent)
 	}
 	if r.Outdated != nil {
 		p.printf("%s groups that this folder does not list have not been asked, and %v\n",
-			p.paint("1;31", "Other files:"), r.Outdated)
+			p.alarm("Other files:"), r.Outdated)
 	}
 }
 
@@ -75,7 +75,7 @@ func (p Printer) hashSlots(g GroupRecovery, r *record) {
 	own := r.Holdings[g.Group]
 	if own == nil && len(r.Ordered().Moved()) > 0 {
 		p.printf("  %s its build cannot list its hash slots. Any that are behind a move would be emptied.\n",
-			p.paint("1;31", "Not known:"))
+			p.alarm("Not known:"))
 	}
 	for _, m := range g.Moves {
 		p.printf("  Goes on with the move of %v", m)
@@ -89,11 +89,11 @@ func (p Printer) hashSlots(g GroupRecovery, r *record) {
 	}
 	for _, gone := range g.Deleted {
 		p.printf("  %s hash slots %d-%d, with %s from before they last moved. Group %d owns them.\n",
-			p.paint("1;31", "Deleted:"), gone.First, gone.Last, Count(own.SessionsIn(gone), "session"), gone.Group)
+			p.alarm("Deleted:"), gone.First, gone.Last, Count(own.SessionsIn(gone), "session"), gone.Group)
 	}
 	for _, missing := range g.Missing {
 		p.printf("  %s hash slots %d-%d, which moved here. Whatever they held is lost.\n",
-			p.paint("1;31", "Start empty:"), missing.First, missing.Last)
+			p.alarm("Start empty:"), missing.First, missing.Last)
 	}
 }
 

@@ -108,11 +108,11 @@ func total(groups []*Group) Totals {
 		if g.Health.Serving() {
 			t.GroupsServing++
 		}
-		t.VotersRunning += g.count(func(p Process) bool { return p.Condition != Down })
-		t.VotersServing += g.count(func(p Process) bool { return p.Condition.Serving() })
+		t.VotersServing += g.count(Process.serves)
 		t.Sessions += g.Sessions
 		for _, p := range g.Slots {
-			if p.Condition != Down {
+			if p.runs() {
+				t.VotersRunning++
 				t.Builds[cmp.Or(p.Build, unknownBuild)]++
 			}
 		}

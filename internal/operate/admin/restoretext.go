@@ -63,7 +63,7 @@ func (p Printer) RestorePlan(plan *RestorePlan) {
 		}
 	}
 	if len(unseen) > 0 {
-		p.printf("  %s (%s): make sure that no old voters run where this command cannot reach them.\n", p.paint("1;31", "Not serving"), groupsOf(unseen))
+		p.printf("  %s (%s): make sure that no old voters run where this command cannot reach them.\n", p.alarm("Not serving"), groupsOf(unseen))
 	}
-	p.printf("  %s %s.\n\n", p.paint("1;31", "Would be lost:"), lost)
+	p.printf("  %s %s.\n\n", p.alarm("Would be lost:"), lost)
 }

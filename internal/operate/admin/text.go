@@ -53,6 +53,8 @@ func (p Printer) paint(colour, text string) string {
 	return "\x1b[" + colour + "m" + text + "\x1b[m"
 }
 
+func (p Printer) alarm(text string) string { return p.paint("1;31", text) }
+
 // Report writes a report: in full for one group, and ever more briefly for more.
 func (p Printer) Report(r *Report) {
 	p.totals(r.Fleet, r.Totals, r.Groups)
@@ -109,7 +111,7 @@ func (p Printer) paintHealth(h Health, text string) string {
 	case Degraded:
 		return p.paint("1;33", text)
 	}
-	return p.paint("1;31", text)
+	return p.alarm(text)
 }
 
 func (p Printer) group(g *Group) {
@@ -178,11 +180,9 @@ func (p Printer) slots(g *Group) (letters string) {
 func (p Printer) legend(groups []*Group) {
 	var entries []string
 	for _, m := range symbols {
-		for _, g := range groups {
-			if g.count(func(process Process) bool { return process.Condition == m.condition }) > 0 {
-				entries = append(entries, p.paint(m.colour, m.letter)+" "+string(m.condition))
-				break
-			}
+		has := func(process Process) bool { return process.Condition == m.condition }
+		if slices.ContainsFunc(groups, func(g *Group) bool { return g.count(has) > 0 }) {
+			entries = append(entries, p.paint(m.colour, m.letter)+" "+string(m.condition))
 		}
 	}
 	p.printf("\n%s\n", strings.Join(entries, "   "))
