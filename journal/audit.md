@@ -100,6 +100,6 @@ Seed 20 failed on the same lock. A `move` to a latched group waited 5 s for it t
 a third time to another group's `recover`. On the overloaded cores each of its plans also took 6 to 15 s. That first check of a move now ends as soon as the lock is wanted.
 When a fleet's run is given up, its other waits and its writes in flight are counted as breaches too, which accounts for the other broken rows of seeds 19 and 20.
 The same seed then failed in two other fleets, since a seed does not fix the timing. After a storm, the process with the best log shared its name with a copy, and `recover` looked for it by name alone.
-The plan gives its bound address, so `recover` now asks there too. A look at a group still misses such a process, so `status` does not list it.
+The plan gives its bound address, so `recover` now asks there too.
 
 One thing is left. A resize of 9 MiB took 135 s on eight overloaded cores, with its groups under faults, where its plan said "at least 3s".

@@ -31,7 +31,8 @@ The first three were rejected by argument, and not built.
 | A voter's credentials are encrypted to its host and to the authority | `TestAHostGetsOnlyItsOwnSecrets` |
 | A certificate carries the generation of its host's key, so one line revokes all that a host ever had | `TestNothingNewIsEncryptedToARevokedHostAndAllItsCertificatesAreRefused` |
 | It has the formed groups, and the map of the last resize | `TestAFolderIsRebuiltFromItsKeysWithTheMapAndTheFormedGroups` |
-| Every file is written before any is replaced | `TestAFullDiskLeavesAFolderAsItWas` |
+| Every file is written before any is replaced, and a host keeps room for that | `TestAFullDiskLeavesAFolderAsItWas`, `TestAHostWithAFullDiskStillTakesChanges` |
+| A host that has lost its bundle still knows which it had | `TestAHostThatHasLostItsBundleTakesNoOlderOne` |
 
 ## What changed from the first design
 
@@ -58,6 +59,6 @@ which left it below where it began. A voter does one more `stat` a second. On th
 
 - A host that has no `muster up`, only `muster serve`, takes what commands push and fetches nothing.
 - A revoked host still knows its groups' keys and the key for hints, until those are rotated, as `host remove` does. Clients trust its certificates until the authority is ([more](stolen-keys.md)).
-- Two operators who begin to rotate the authority in the same instant make two successions, which no `apply` can join. The hosts that took the wrong one must lose their `bundle` file, and join again.
+- Two operators who begin to rotate the authority in the same instant make two successions, which no `apply` can join. The hosts that took the wrong one must lose all but `data/`, and join again.
 - The history grows by a line with each change, and is never cut.
 - A command that reaches no host signs on what its folder knows. That is a split if the folder was old.

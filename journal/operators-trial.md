@@ -62,6 +62,5 @@ Not replayed: systemd, containers, Kubernetes, the pages for Kamailio, rtpengine
 ## Left as it is
 
 - Two operators who run `rebalance` at once must choose a side, though both had the same plan.
-- `apply` offers a bundle at the addresses in it. So an edit of every voter's port reaches no host.
 - A folder that is given new keys after its own were all replaced keeps three unedited files as `*.old`.
 - `muster restart` does not say that `fleet.toml` has an edit that was never applied, though `status` does.

@@ -131,6 +131,20 @@ func TestTheKeysForRoutesAreNotRotatedWhileAGroupIsLatched(t *testing.T) {
 	p.AwaitReady(p.groups[0]...)
 }
 
+func TestANewKeyForOneGroupVoidsNoOthersMarks(t *testing.T) {
+	p := newMarkedFleet(t)
+	backups := p.backUp(0)
+	p.create("new")
+	time.Sleep(markTime)
+	rig.Kill(p.groups[0]...)
+	p.MustRun("rotate", "routes", "--group", "1", "--unchecked")
+	p.MustRun("status") // at which the holders read their files
+	p.start(0, backups...)
+	p.expectRollbackLatch()
+	p.MustRun("rotate", "routes", "--group", "0", "--unchecked")
+	p.AwaitReady(p.groups[0]...)
+}
+
 func TestARollbackWhileTheHoldersAreDownLatchesWhenTheyReturn(t *testing.T) {
 	p := newMarkedFleet(t)
 	backups := p.backUp(0)

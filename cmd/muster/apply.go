@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -38,7 +39,7 @@ func (c *applyCmd) Run(ctx context.Context, f *fleet.Config) error {
 	if err != nil {
 		return err
 	}
-	before := f.Bundle()
+	before, published := f.Bundle(), cmp.Or(f.Published(), f)
 	if before == nil {
 		fmt.Println("This fleet has no bundle yet. Its first has the files as they are in this folder.")
 	}
@@ -58,7 +59,7 @@ func (c *applyCmd) Run(ctx context.Context, f *fleet.Config) error {
 		fmt.Println("Nothing has been changed.")
 		return nil
 	}
-	if err := spread(ctx, f); err != nil {
+	if err := spread(ctx, published); err != nil {
 		return err
 	}
 	if before != nil && before.ID() != f.Bundle().ID() {

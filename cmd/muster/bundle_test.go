@@ -247,3 +247,79 @@ func TestAJoinFileForAnotherMachineOrFolderIsRefused(t *testing.T) {
 	mustFail(t, f, "cut short", "up", "--dir", empty, "--join", join)
 	mustFail(t, f, "--join", "up", "--dir", empty)
 }
+
+func TestAHostWhoseBundleIsDeletedDoesNotGoBackToItsJoinFile(t *testing.T) {
+	t.Parallel()
+	h := startHosts(t)
+	h.user("add", "dismissed", "--role", "write")
+	h.MustRun("host", "add", "127.0.0.2") // which writes a join file that has the user
+	h.user("remove", "dismissed")
+	for _, up := range h.ups {
+		up.stop(syscall.SIGTERM)
+	}
+	must(t, os.Remove(filepath.Join(h.dirs[0], "bundle")))
+	startDaemon(t, h.Fleet, "up", "--dir", h.dirs[0], "--join", h.Config.JoinPath("127.0.0.2")).await("Ctrl-C")
+	list, err := fleet.Folder(h.dirs[0]).Users()
+	if must(t, err); len(list.Users) > 0 {
+		t.Error("the removed user is back")
+	}
+	for i := 1; i < len(h.dirs); i++ {
+		h.start(i)
+	}
+	h.awaitHealth()
+	h.Await("another host supplies the bundle", func() error {
+		_, err := os.Stat(filepath.Join(h.dirs[0], "bundle"))
+		return err
+	})
+}
+
+func TestAHostWithAFullDiskStillTakesChanges(t *testing.T) {
+	t.Parallel()
+	const name = "127.0.0.2"
+	h := startHosts(t)
+	small, dir := *h.Fleet, h.EmptyDir()
+	small.Binary = rigtest.Need(t, "unshare", "util-linux")
+	mount := "mount -t tmpfs -o size=64m small " + dir
+	if out, err := exec.Command(small.Binary, "-Urm", "sh", "-c", mount).CombinedOutput(); err != nil {
+		rigtest.Skip(t, fmt.Errorf("cannot mount a small disk (%w %s): allow unprivileged user namespaces", err, out))
+	}
+	h.ups[0].stop(syscall.SIGTERM)
+	up := startDaemon(t, &small, "-Urm", "sh", "-c", mount+` && exec "$@"`, "sh",
+		h.Binary, "up", "--dir", dir, "--join", h.Config.JoinPath(name))
+	h.awaitHealth()
+	for i, change := range []string{"user add smf --role write", "rotate certificates", "user remove smf"} {
+		filler := fmt.Sprintf("/proc/%d/root%s/filler%d", up.Process.Pid, dir, i)
+		if err := os.WriteFile(filler, make([]byte, 64<<20), 0o600); !errors.Is(err, syscall.ENOSPC) {
+			t.Fatalf("filling the disk: %v", err)
+		}
+		words := strings.Fields(change)
+		wantText(t, h.MustRun(words[0], words[1:]...), "5 of 5 hosts")
+	}
+	h.MustRun("user", "list") // which fails unless every voter has the same users
+}
+
+func TestAnEditOfEveryPortMustBeForcedAndThenReachesEveryHost(t *testing.T) {
+	t.Parallel()
+	h := startHosts(t)
+	load := &counter{options: h.clientOptions(), patience: h.Patience}
+	load.use(t, load.options)
+	text, write := fleetFile(t, h.Fleet)
+	port := h.Elsewhere(h.Home(0, 0)).Port
+	for _, addr := range h.Config.Voters[0] {
+		text = strings.Replace(text, addr, fleet.JoinAddr(fleet.HostOf(addr), port), 1)
+	}
+	write(text)
+	wantText(t, h.MustRun("rotate", "hints"), "5 of 5 hosts") // which publishes no edit
+	mustFail(t, h.Fleet, "5 voters of group 0 would change addresses", "apply")
+	wantText(t, h.MustRun("apply", "--force"), "5 of 5 hosts")
+	for i, up := range h.ups {
+		up.stop(syscall.SIGTERM)
+		h.start(i)
+	}
+	h.awaitHealth()
+	var err error
+	h.Config, err = fleet.Load(h.Config.Dir)
+	must(t, err)
+	load.options = h.clientOptions()
+	load.use(t, load.options)
+}

@@ -95,9 +95,9 @@ func tellKept(kept []string) {
 }
 
 // spread offers the folder's bundle to every host, and names those that it missed. Only a split
-// is an error, and hosts that all refuse the folder's keys.
-func spread(ctx context.Context, f *fleet.Config) error {
-	f, err := fleet.Load(f.Dir)
+// is an error, and hosts that all refuse the folder's keys. It tries the addresses from before the change too.
+func spread(ctx context.Context, before *fleet.Config) error {
+	f, err := fleet.Load(before.Dir)
 	if err != nil {
 		return err
 	}
@@ -112,7 +112,7 @@ func spread(ctx context.Context, f *fleet.Config) error {
 		return nil
 	}
 	exchange := admin.NewExchange(f, "")
-	hosts, missed := exchange.Spread(ctx)
+	hosts, missed := exchange.Spread(ctx, before)
 	if _, err := exchange.Answered(); err != nil {
 		renewJoins(f)
 		return fmt.Errorf("the change is not in force, since %w", err)

@@ -162,9 +162,6 @@ func publishHomes(ctx context.Context, note string, from, to *fleet.Config) erro
 	if err := latest.Publish(ctx, note, &next); err != nil {
 		return err
 	}
-	if len(next.AddrsByHost()) < len(latest.AddrsByHost()) {
-		admin.NewExchange(latest, "").Spread(ctx) // the new file has no address for a host whose last voter has left
-	}
 	return spread(ctx, latest)
 }
 

@@ -13,6 +13,7 @@ type rotateCmd struct {
 	fleetFlag
 	What      string `arg:"" enum:"certificates,authority,password,routes,hints,operator" help:"One of: ${enum}."`
 	Step      string `arg:"" optional:"" help:"For the authority: begin, switch or finish. For the password: begin or finish."`
+	Group     []int  `placeholder:"G" help:"For routes: only these groups' keys, so that the other groups' marks stand."`
 	Unchecked bool   `help:"Skip the check that every voter has the last step or, for routes, that every group serves."`
 }
 
@@ -62,6 +63,10 @@ func renewHintKey(f *fleet.Config, ctx context.Context) error {
 }
 
 func (c *rotateCmd) step() (rotationStep, error) {
+	if len(c.Group) > 0 && c.What != "routes" {
+		return rotationStep{}, errors.New("--group is only for `rotate routes`")
+	}
+	renewRoutes := func(f *fleet.Config, ctx context.Context) error { return f.RenewRouteKeys(ctx, c.Group...) }
 	step, ok := map[[2]string]rotationStep{
 		{"certificates", ""}:    {(*fleet.Config).RenewCertificates, "Every voter has a new certificate.", ""},
 		{"authority", "begin"}:  {(*fleet.Config).BeginAuthority, "ca.pem now trusts a second authority. Give it to your clients too.", "switch"},
@@ -69,7 +74,7 @@ func (c *rotateCmd) step() (rotationStep, error) {
 		{"authority", "finish"}: {(*fleet.Config).FinishAuthority, "ca.pem trusts only the new authority.", ""},
 		{"password", "begin"}:   {(*fleet.Config).BeginPassword, "The last line of passwords is a second password. Move your clients to it.", "finish"},
 		{"password", "finish"}:  {(*fleet.Config).FinishPassword, "Only the new password is accepted.", ""},
-		{"routes", ""}:          {(*fleet.Config).RenewRouteKeys, "Every group has a new key. Old marks are void.", ""},
+		{"routes", ""}:          {renewRoutes, "The keys for routes are new, and the marks that the old ones signed are void.", ""},
 		{"hints", ""}:           {renewHintKey, "There is a new key for hints.", ""},
 		{"operator", ""}: {renewOperator, "operator/operator.key is new, and the only key that the fleet obeys. " +
 			"If hash slots have ever moved, run `muster move --finish` now.", ""},
@@ -129,7 +134,7 @@ func (c *rotateCmd) check(ctx context.Context, f *fleet.Config, client *admin.Cl
 			return nil // a fleet that has no such keys has no marks
 		} else if err := client.CheckServing(ctx); err != nil {
 			return fmt.Errorf("%w\nNew keys void the marks, so a group that has been rolled back would serve its old "+
-				"data. Mend the group first. Only if a thief has made a false mark, pass --unchecked", err)
+				"data. Mend the group first. Only if a thief has made a false mark, pass --group G --unchecked", err)
 		}
 	}
 	return nil

@@ -8,6 +8,8 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
+	"math"
+	"net"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -21,6 +23,7 @@ import (
 	"example.com/muster/internal/operate/admin"
 	"example.com/muster/internal/operate/adminapi"
 	"example.com/muster/internal/operate/fleet"
+	"example.com/muster/internal/serve/routes"
 )
 
 // stealOperatorKey returns a copy of the operator's folder without the authority's key.
@@ -233,4 +236,25 @@ func TestStatusTellsOfACertificateFromAClockThatWasAhead(t *testing.T) {
 	awaitStatus(h.Fleet, "could not start again", "clock", "muster rotate certificates --unchecked")
 	h.MustRun("rotate", "certificates", "--unchecked")
 	h.restart(slot)
+}
+
+// The route has the highest stamp, so the leader cannot overrule it.
+func TestStatusTellsOfAForgedRouteUntilItsGroupHasANewKey(t *testing.T) {
+	t.Parallel()
+	h := startHosts(t)
+	credentials, err := h.Config.Credentials(0, 0)
+	must(t, err)
+	loot, route := credentials.Layout(), routes.Route{Members: h.Config.Peers(0)}
+	conn, err := net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	must(t, err)
+	thief, err := routes.New(routes.Config{Operators: credentials.Operators, Layout: routes.Layout{
+		Defaults: []routes.Route{route}, GroupKeys: loot.GroupKeys, GroupKey: loot.GroupKey, Key: loot.HintKey,
+	}}, conn)
+	must(t, err)
+	go thief.Run(t.Context())
+	route.Stamp, route.Members[0] = routes.Stamp{Era: math.MaxUint64, Term: math.MaxUint64}, "127.0.0.9:1"
+	thief.Publish(route)
+	awaitStatus(h.Fleet, "failed: routes", "127.0.0.9:1", "muster rotate routes")
+	h.MustRun("rotate", "routes", "--group", "0")
+	h.awaitHealth()
 }

@@ -52,6 +52,19 @@ func NewExchange(folder *fleet.Config, host string) *Exchange {
 	return &Exchange{folder: folder, host: host, skews: map[string]time.Duration{}}
 }
 
+// addrsByHost returns where to ask for each host. A voter keeps its port until it restarts,
+// so that includes the addresses of the bundle's fleet.toml, and of any earlier ones.
+func (e *Exchange) addrsByHost(earlier ...*fleet.Config) map[string][]string {
+	all := map[string][]string{}
+	for _, f := range append(earlier, cmp.Or(e.folder.Published(), e.folder), e.folder) {
+		for host, addrs := range f.AddrsByHost() {
+			isListed := func(addr string) bool { return slices.Contains(all[host], addr) }
+			all[host] = append(all[host], slices.DeleteFunc(addrs, isListed)...)
+		}
+	}
+	return all
+}
+
 func (e *Exchange) request(
 	ctx context.Context, method, addr, path, unless string, body []byte,
 ) (*http.Response, error) {
@@ -204,7 +217,7 @@ func (e *Exchange) askAll(ctx context.Context, hosts map[string][]string, own *b
 func (e *Exchange) FindNewer(ctx context.Context, quick bool) (found []*bundle.Bundle) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	hosts, own := e.folder.AddrsByHost(), e.folder.Bundle()
+	hosts, own := e.addrsByHost(), e.folder.Bundle()
 	sightings := e.askAll(ctx, hosts, own)
 	answered := 0
 	var enough <-chan time.Time
@@ -261,7 +274,7 @@ func SomeoneHas(ctx context.Context, f *fleet.Config, host, id string) bool {
 // CatchUp has a host's folder ask a few other hosts, until one is not behind it, and take what that one has.
 // It returns the bundle, if it is new. With whole it fetches even its own, for the packets that it lacks.
 func (e *Exchange) CatchUp(ctx context.Context, whole bool) (b *bundle.Bundle, err error) {
-	hosts, own := e.folder.AddrsByHost(), e.folder.Bundle()
+	hosts, own := e.addrsByHost(), e.folder.Bundle()
 	delete(hosts, e.host)
 	names := slices.Collect(maps.Keys(hosts))
 	rand.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
@@ -292,7 +305,7 @@ func (e *Exchange) CatchUp(ctx context.Context, whole bool) (b *bundle.Bundle, e
 
 // Describe says, of each host that has voters, which bundle it has.
 func (e *Exchange) Describe(ctx context.Context) map[string]string {
-	hosts, own := e.folder.AddrsByHost(), e.folder.Bundle()
+	hosts, own := e.addrsByHost(), e.folder.Bundle()
 	states, sightings := map[string]string{}, e.askAll(ctx, hosts, own)
 	words := map[bundle.Relation]string{
 		bundle.Older: ", behind", bundle.Newer: ", ahead of this folder", bundle.Split: ", split from this folder's",
@@ -319,7 +332,7 @@ var ErrSplit = errors.New("it has a change that another operator made at the sam
 
 // Spread offers the folder's bundle to every host. It returns how many have a key and run
 // voters, and for each of those that does not now have it or a later one, why.
-func (e *Exchange) Spread(ctx context.Context) (hosts int, missed map[string]error) {
+func (e *Exchange) Spread(ctx context.Context, earlier ...*fleet.Config) (hosts int, missed map[string]error) {
 	own := e.folder.WholeBundle()
 	if own == nil {
 		return 0, nil
@@ -329,7 +342,7 @@ func (e *Exchange) Spread(ctx context.Context) (hosts int, missed map[string]err
 	var offers sync.WaitGroup
 	missed = map[string]error{}
 	serving := e.folder.Hosts()
-	for host, addrs := range e.folder.AddrsByHost() {
+	for host, addrs := range e.addrsByHost(earlier...) {
 		if own.Trust.Hosts[host] == nil {
 			continue // it has been revoked, so it could not take the bundle, and may be a thief who stalls
 		}

@@ -194,9 +194,24 @@ func (g *Group) servedHashSlots(first keyspace.Map) (hashSlots []int) {
 	return hashSlots
 }
 
-// routes compares each voter's map with what the groups serve. Older builds do not report theirs.
+// routes compares each voter's map with what the groups serve, and asks each leader whether
+// its group's route is right. Routes reach every voter. Older builds report neither.
 func (in *inspection) routes() (Result, []Problem) {
-	if in.served == nil {
+	var problems []Problem
+	for _, g := range in.Groups {
+		if leader := g.leader(); leader != nil && leader.status.Misdirection != "" {
+			const advice = "A leader overrules that within five seconds. If it lasts, the group's key has been stolen: " +
+				`see "After a theft" in SECURITY.md, and run:`
+			problems = append(problems, Problem{
+				Group: g.Number, Health: Degraded, Advice: advice, Command: in.Command("rotate routes", "--group %d", g.Number),
+				What: fmt.Sprintf("the routing map has a false route for it, with the leader %q", leader.status.Misdirection),
+				many: remedy{"groups have false routes in the routing map", advice, in.Command("rotate routes", "")},
+			})
+		}
+	}
+	if len(problems) > 0 {
+		return Failed, problems
+	} else if in.served == nil {
 		return Unknown, nil
 	}
 	want := keyspace.OwnersDigest(in.served)

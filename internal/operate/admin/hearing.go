@@ -82,7 +82,7 @@ func (c *Client) hearWinner(ctx context.Context, coordinated orders.Plan) (*keys
 	for {
 		g := c.Look(ctx, coordinated.Group)[0]
 		i := slices.IndexFunc(g.running(), func(p Process) bool { return p.status.Self.Boot == winner.Boot })
-		addr := winner.DirectAddr() // a look misses a process whose name leads to another of its slot
+		addr := winner.DirectAddr() // a look can miss a process whose name leads to its slot's incumbent
 		if i >= 0 {
 			addr = g.running()[i].Addr
 		} else if !c.runsAt(ctx, g.Number, winner, addr) {

@@ -11,6 +11,7 @@ import (
 	"example.com/muster/internal/operate/adminapi"
 	"example.com/muster/internal/operate/fleet"
 	"example.com/muster/internal/protocol/roster"
+	"example.com/muster/internal/protocol/voter"
 )
 
 const (
@@ -146,10 +147,16 @@ func (c *Client) search(ctx context.Context, group int) []answer {
 }
 
 // missing returns the bound addresses of the processes that matter and have not
-// answered: members, refused copies, and anyone in a slot that has shown nobody.
+// answered: members, refused copies, and anyone in a slot that has shown no incumbent, or a latched one.
 // The rest of what voters know is mostly of pods that are long gone.
 func missing(answers []answer) (addrs []string) {
 	answers = slices.DeleteFunc(slices.Clone(answers), func(a answer) bool { return a.err != nil })
+	held := map[int]bool{} // by slot
+	for _, a := range answers {
+		if s := a.status; s.Roster != nil && s.Roster.Seats[s.Slot].Voter.Boot == s.Self.Boot {
+			held[s.Slot] = held[s.Slot] || s.State != voter.RecoveryRequired
+		}
+	}
 	for _, a := range answers {
 		var wanted []roster.Process
 		if a.status.Roster != nil {
@@ -159,7 +166,7 @@ func missing(answers []answer) (addrs []string) {
 			wanted = append(wanted, refused.Process)
 		}
 		for _, known := range a.status.Known {
-			if !slices.ContainsFunc(answers, func(b answer) bool { return b.status.Slot == known.Slot }) {
+			if !held[known.Slot] {
 				wanted = append(wanted, known)
 			}
 		}

@@ -153,7 +153,7 @@ func (p *RestorePlan) check(ctx context.Context, c *Client, g *Group) error {
 	defer cancel()
 	if plan, _, _ := c.survey(ctx, g); plan.MarkedEra > max(plan.Term, uint64(max(time.Now().UnixMilli(), 0))) {
 		return fmt.Errorf("group %d has a mark of era %d, which is ahead of this machine's clock: correct the clock, "+
-			"or if the group's key may have been stolen, run `muster rotate routes --unchecked`",
+			"or if the group's key may have been stolen, run `muster rotate routes --group %[1]d --unchecked`",
 			g.Number, plan.MarkedEra)
 	}
 	return nil

@@ -34,6 +34,8 @@ type Status struct {
 	AwaitingRestart []string `json:"awaiting_restart,omitempty"`
 	// Owners is the keyspace.Map.OwnersDigest of the map by which it redirects clients.
 	Owners uint64 `json:"owners,omitzero"`
+	// Misdirection is from a leader whose group's route is wrong in the routing map. It is that route's leader.
+	Misdirection string `json:"misdirection,omitzero"`
 	// HoldsMarks lists the groups whose marks it keeps.
 	HoldsMarks []int `json:"holds_marks,omitempty"`
 	// Supervised means that it can have its host restarted, and Outdated that another binary would then run.

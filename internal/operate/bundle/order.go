@@ -20,6 +20,9 @@ const (
 	Split
 )
 
+// IsCurrent reports whether a bundle is the trusted one, or replaces it.
+func (r Relation) IsCurrent() bool { return r == Same || r == Newer }
+
 // Compare says how b stands to a trusted bundle.
 //
 // A bundle replaces only its ancestors, so that no change is lost unseen. The exception is one

@@ -166,7 +166,7 @@ func TestAHostGetsOnlyItsOwnSecrets(t *testing.T) {
 	host := joined(t, c, "h1")
 	offer(t, c, host, bundle.Same) // which brings the others' packets
 	own := certificatePath(c.VotersOn("h1")[0])
-	want := []string{bundleFile, packetsFile, configFile, routeKeysFile, hostKeyFile, trustPath, operatorsPath, membersPath,
+	want := []string{bundleFile, headFile, reserveFile, packetsFile, configFile, routeKeysFile, hostKeyFile, trustPath, operatorsPath, membersPath,
 		usersPath, hintKeyPath, routeKeyPath(0), own}
 	if got := slices.Sorted(maps.Keys(contentsOf(host))); !slices.Equal(got, slices.Sorted(slices.Values(want))) {
 		t.Errorf("it has %v", got)
@@ -387,7 +387,9 @@ func TestAnOperatorCannotStandInForTheAuthority(t *testing.T) {
 		contents.Public[name], contents.Shared[name] = []byte("{}"), []byte("{}")
 	}
 	offerBundle(t, must(operator.Sign(contents, bundle.Change{}, c.WholeBundle())), host, bundle.Newer)
-	before[bundleFile], before[packetsFile] = contentsOf(host)[bundleFile], contentsOf(host)[packetsFile]
+	for _, name := range []string{bundleFile, headFile, packetsFile, reserveFile} {
+		before[name] = contentsOf(host)[name]
+	}
 	if !maps.Equal(before, contentsOf(host)) {
 		t.Error("it replaced one of the authority's files")
 	}
@@ -476,7 +478,7 @@ func TestAHostFromBeforeBundlesAdoptsOnlyItsAuthoritys(t *testing.T) {
 	}
 	must(host.Take(t.Context(), c.WholeBundle(), "h2"))
 	after := contentsOf(host)
-	for _, name := range []string{bundleFile, packetsFile, hostKeyFile, membersPath} {
+	for _, name := range []string{bundleFile, headFile, reserveFile, packetsFile, hostKeyFile, membersPath} {
 		delete(after, name)
 	}
 	for _, v := range slices.Concat(c.VotersOn("h0"), c.VotersOn("h1"), c.VotersOn("h3"), c.VotersOn("h4")) {
@@ -624,5 +626,25 @@ func TestAChangeOfUsersLeavesAHostsPacketsAloneAndTheHostStillPassesThemOn(t *te
 	offer(t, c, host, bundle.Same)
 	if host.WholeBundle().Missing() > 0 {
 		t.Error("damaged packets were not replaced")
+	}
+}
+
+func TestAHostThatHasLostItsBundleTakesNoOlderOne(t *testing.T) {
+	c := onHosts(t)
+	ok(t, addUser(t, c, "smf", "write"))
+	host, old := joined(t, c, "h0"), copyOf(t, c)
+	ok(t, removeUser(t, c, "smf"))
+	offer(t, c, host, bundle.Newer)
+	want := contentsOf(host)
+	ok(t, os.Remove(host.BundlePath()))
+	offer(t, old, host, bundle.Older)
+	_, err := host.Join(t.Context(), old.JoinPath("h0"), anyHost)
+	wantError(t, err, "Another host will supply one")
+	wantUsers(t, host)
+
+	ok(t, c.WriteJoin("h0"))
+	must(host.Join(t.Context(), c.JoinPath("h0"), anyHost))
+	if !maps.Equal(contentsOf(host), want) {
+		t.Error("a join file that is not old did not put the bundle back")
 	}
 }

@@ -79,17 +79,14 @@ func (c *Config) lock(ctx context.Context, name, command string) (unlock func(),
 			return nil, fmt.Errorf("another command is at work on this fleet, and has locked %s: %s. Wait for it, or stop it", c.Dir, bytes.TrimSpace(holder))
 		}
 	}
-	if err == nil {
-		err = f.Truncate(0)
-	}
-	if err == nil {
-		host, _ := os.Hostname()
-		_, err = fmt.Fprintf(f, "muster %s, process %d on %s, since %s\n", command, os.Getpid(), host, time.Now().Format(time.DateTime))
-	}
 	if err != nil {
 		f.Close()
 		return nil, fmt.Errorf("locking the fleet's folder: %w", err)
 	}
+	// This is only for others' error messages, so a full disk may lose it.
+	host, _ := os.Hostname()
+	_ = f.Truncate(0)
+	fmt.Fprintf(f, "muster %s, process %d on %s, since %s\n", command, os.Getpid(), host, time.Now().Format(time.DateTime))
 	return func() { f.Close() }, nil
 }
 

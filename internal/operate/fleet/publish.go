@@ -83,8 +83,8 @@ func (c *Config) Unpublished() (names []string) {
 
 // LowersStoreLimit reports whether max_store_mib is lower than in the folder's bundle.
 func (c *Config) LowersStoreLimit() bool {
-	published, err := parseConfig(c.Dir, c.published(configFile))
-	return err == nil && c.MaxStoreBytes() < published.MaxStoreBytes()
+	published := c.Published()
+	return published != nil && c.MaxStoreBytes() < published.MaxStoreBytes()
 }
 
 // ApplyOptions say how to publish an operator's edits.
@@ -171,8 +171,11 @@ func (d *draft) applyEdits(o ApplyOptions) error {
 func (d *draft) checkHosts(published, edited *Config, force bool) error {
 	members, err := d.members()
 	for group := range min(published.Groups, edited.Groups) {
-		moved := 0
+		moved, readdressed := 0, 0
 		for slot, addr := range edited.Voters[group] {
+			if addr != published.Addr(group, slot) {
+				readdressed++
+			}
 			if host := HostOf(addr); host != HostOf(published.Addr(group, slot)) {
 				moved++
 				if members[host].Key == nil {
@@ -187,6 +190,9 @@ func (d *draft) checkHosts(published, edited *Config, force bool) error {
 		case moved > 1:
 			return fmt.Errorf("%d voters of group %d would change hosts at once, and each starts empty: "+
 				"move one at a time, or pass --force", moved, group)
+		case readdressed > Spare:
+			return fmt.Errorf("%d voters of group %d would change addresses at once, and commands could not find them: "+
+				"change one host's and restart it, or pass --force and restart each `muster up` by hand", readdressed, group)
 		case host > hostBefore || zone > max(zoneBefore, Slots-roster.Quorum):
 			return fmt.Errorf("group %d would have %d voters on one host, and %d in one zone: "+
 				"choose another host, or pass --force", group, host, zone)

@@ -22,22 +22,38 @@ import (
 // routeKeysFile is beside fleet.toml, since it too grows with the fleet and is no secret.
 const routeKeysFile = "routes.pub"
 
-// RenewRouteKeys gives every group a new key.
-func (c *Config) RenewRouteKeys(ctx context.Context) error {
+// RenewRouteKeys gives some groups new keys, or with none every group.
+func (c *Config) RenewRouteKeys(ctx context.Context, groups ...int) error {
 	return c.amend(ctx, "rotate routes", func(d *draft) error {
 		published, err := d.config()
-		if err == nil {
-			d.extendRouteKeys(nil, len(published.Voters))
+		if err != nil {
+			return err
 		}
-		return err
+		var kept []ed25519.PublicKey
+		if len(groups) > 0 {
+			kept, err = published.parseRouteKeys(d.files[routeKeysFile])
+		}
+		for _, group := range groups {
+			if err := cmp.Or(err, published.Has(group, 0)); err != nil {
+				return err
+			}
+			kept[group] = d.newRouteKey(group)
+		}
+		d.extendRouteKeys(kept, len(published.Voters))
+		return nil
 	})
+}
+
+func (d *draft) newRouteKey(group int) ed25519.PublicKey {
+	key := newKey()
+	d.files[routeKeyPath(group)] = fmt.Appendf(nil, "%x\n", key.Seed())
+	return bundle.Public(key)
 }
 
 // extendRouteKeys makes a key for each of so many groups, after those whose public keys are given.
 func (d *draft) extendRouteKeys(all []ed25519.PublicKey, groups int) {
 	for group := len(all); group < groups; group++ {
-		key := newKey()
-		d.files[routeKeyPath(group)], all = fmt.Appendf(nil, "%x\n", key.Seed()), append(all, bundle.Public(key))
+		all = append(all, d.newRouteKey(group))
 	}
 	var list []byte
 	for _, key := range all {

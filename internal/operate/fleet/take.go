@@ -12,7 +12,9 @@ import (
 	"io/fs"
 	"maps"
 	"os"
+	"path/filepath"
 	"slices"
+	"syscall"
 
 	"example.com/muster/internal/operate/bundle"
 )
@@ -25,6 +27,10 @@ const (
 	// A host's bundleFile has only that host's packet. It keeps the others', to pass them on, in packetsFile: the
 	// last whole bundle that changed any. They are nearly all of a bundle's size, and most changes leave them alone.
 	packetsFile = "bundle.packets"
+	// headFile is a host's second copy of its bundle's head. If the bundle is lost, it tells which are older.
+	headFile = credentialsDir + "/bundle.head"
+	// reserveFile keeps room on a host's disk.
+	reserveFile = "bundle.reserve"
 	// oldSuffix marks an operator's edit that was kept when its file was replaced.
 	oldSuffix = ".old"
 )
@@ -35,6 +41,12 @@ func (c *Config) BundlePath() string { return c.path(bundleFile) }
 // Bundle returns the folder's bundle without its packets, or nil if it has no sound one.
 func (c *Config) Bundle() *bundle.Bundle {
 	b, _ := c.readBundle(bundleFile, bundle.ParseHead)
+	return b
+}
+
+// lastHead is like Bundle, but only a host has it, and it outlasts the loss of that file.
+func (c *Config) lastHead() *bundle.Bundle {
+	b, _ := c.readBundle(headFile, bundle.ParseHead)
 	return b
 }
 
@@ -90,6 +102,15 @@ func (c *Config) readBundle(name string, parse func(io.Reader) (*bundle.Bundle, 
 	return b, nil
 }
 
+// Published returns fleet.toml as the folder's bundle has it, or nil.
+func (c *Config) Published() *Config {
+	published, err := parseConfig(c.Dir, c.published(configFile))
+	if err != nil {
+		return nil
+	}
+	return published
+}
+
 // published returns a file as the folder's bundle has it, or nil.
 func (c *Config) published(name string) []byte {
 	if b := c.Bundle(); b != nil {
@@ -142,11 +163,15 @@ func (c *Config) BundleLogin(host string, binding []byte) string {
 	return bundle.Login(binding, keys...)
 }
 
-// Compare says how a bundle stands to the folder's. A folder that has none believes its
+// Compare says how a bundle stands to the folder's. A folder that knows of none believes its
 // fleet.toml and ca.pem, or if it has lost those too, its operator's keys.
 func (c *Config) Compare(b *bundle.Bundle) bundle.Relation {
 	if own := c.Bundle(); own != nil {
 		return b.Compare(own)
+	} else if lost := c.lastHead(); lost != nil && lost.ID() == b.ID() {
+		return bundle.Newer // than none
+	} else if lost != nil {
+		return b.Compare(lost)
 	}
 	trust, _ := os.ReadFile(c.TrustPath())
 	authorities := c.authorities()
@@ -185,7 +210,7 @@ func (c *Config) Take(ctx context.Context, b *bundle.Bundle, host string) (t Tak
 	}
 	defer unlock()
 	t.Relation = c.Compare(b)
-	if t.Relation != bundle.Newer && t.Relation != bundle.Same {
+	if !t.Relation.IsCurrent() {
 		return t, nil
 	}
 	keys, host := c.keys(host)
@@ -258,14 +283,15 @@ func (c *Config) Join(ctx context.Context, path string, check func(host string) 
 	}
 	defer unlock()
 	own, err := c.readWhole()
-	if head := c.Bundle(); err != nil && (head == nil || !b.Includes(head.ID())) {
-		// The join file is often still there from the host's first day, with users and keys that are long gone.
-		return "", fmt.Errorf("%w. Another host will supply one. To go back to %s, delete the bundle", err, path)
-	} else if own != nil {
+	if own != nil {
 		b.Borrow(own)
 		if b.Compare(own) != bundle.Newer {
 			b = own
 		}
+	} else if c.JoinedAs() != "" && (cmp.Or(c.Bundle(), c.lastHead()) == nil || !c.Compare(b).IsCurrent()) {
+		// The join file is often still there from the host's first day, with users and keys that are long gone.
+		return "", fmt.Errorf("%w. Another host will supply one. To go back to %s, delete all here but that and data/",
+			cmp.Or(err, fmt.Errorf("%s is missing", c.BundlePath())), path)
 	}
 	keys, _ := c.keys("")
 	_, err = c.unpackAndInstall(b, append(keys, key.Key), nil, key.Host)
@@ -313,10 +339,11 @@ func (c *Config) install(b *bundle.Bundle, files, had bundle.Files, host string)
 	case host == "":
 		want[bundleFile], names = b.Encode(), slices.Insert(names, 0, bundleFile)
 	case b.Missing() > 0:
-		want[bundleFile], names = b.EncodeFor(host), slices.Insert(names, 0, bundleFile)
+		want[bundleFile], want[headFile] = b.EncodeFor(host), b.EncodeFor()
+		names = slices.Insert(names, 0, bundleFile, headFile)
 	default:
-		want[bundleFile], want[packetsFile] = b.EncodeFor(host), b.Encode()
-		names = slices.Insert(names, 0, bundleFile, packetsFile)
+		want[bundleFile], want[headFile], want[packetsFile] = b.EncodeFor(host), b.EncodeFor(), b.Encode()
+		names = slices.Insert(names, 0, bundleFile, headFile, packetsFile)
 	}
 	// A running `up` starts voters when it sees fleet.toml change.
 	names = append(slices.DeleteFunc(names, func(name string) bool { return name == configFile }), configFile)
@@ -335,13 +362,36 @@ func (c *Config) install(b *bundle.Bundle, files, had bundle.Files, host string)
 		}
 		writes = append(writes, file{name, want[name], modeOf(name)})
 	}
-	if err := writeFiles(c.Dir, writes...); err != nil {
+	write := writeFiles
+	if host != "" {
+		write = writeWithReserve
+	}
+	if err := write(c.Dir, writes...); err != nil {
 		return nil, fmt.Errorf("writing to %s: %w", c.Dir, err)
 	}
 	if host != "" {
 		c.removeOthersSecrets(want)
 	}
 	return kept, nil
+}
+
+// writeWithReserve is writeFiles for a host, which must be able to remove a user or a key though its disk is full.
+// It keeps a file of zeros with room for any change, and gives that up for as long as it needs to.
+func writeWithReserve(dir string, files ...file) error {
+	path, size := filepath.Join(dir, reserveFile), int64(1<<20)
+	err := writeFiles(dir, files...)
+	if (errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)) && os.Remove(path) == nil {
+		err = writeFiles(dir, files...)
+	}
+	if packets, err := os.Stat(filepath.Join(dir, packetsFile)); err == nil {
+		size += 2 * packets.Size()
+	}
+	if f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, secret); err == nil {
+		have, _ := f.Seek(0, io.SeekEnd)
+		_, _ = f.Write(make([]byte, max(size-have, 0))) // as much as fits
+		f.Close()
+	}
+	return err
 }
 
 // removeOthersSecrets deletes what a host was once given by hand, and has no use for. Passwords would overrule

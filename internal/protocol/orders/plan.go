@@ -132,7 +132,7 @@ func (p Plan) Order(kind Kind, wall time.Time) (Order, error) {
 	if p.MarkedEra >= o.Ballot.Term {
 		return Order{}, fmt.Errorf("group %d has a mark of era %d, which term %d would not write off: "+
 			"correct this machine's clock, or if the group's key may have been stolen, "+
-			"run `muster rotate routes --unchecked`", p.Group, p.MarkedEra, o.Ballot.Term)
+			"run `muster rotate routes --group %[1]d --unchecked`", p.Group, p.MarkedEra, o.Ballot.Term)
 	}
 	return o, nil
 }

@@ -92,6 +92,18 @@ func (g *Gossip) Publish(r Route) {
 	}
 }
 
+// Misdirection returns where the map sends this group's clients, if this process leads
+// the group and the map has another leader or other members. Otherwise it returns "".
+func (g *Gossip) Misdirection() string {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	own, listed := &g.node.own, g.node.current.listed[g.node.Group]
+	if !g.node.leads() || own.Leader == listed.Leader && own.Members == listed.Members {
+		return ""
+	}
+	return listed.LeaderAddr()
+}
+
 // Remember adds to the map hash slots that this process knows their groups to serve, without
 // waiting for those groups' routes. So a client that it redirects finds them there.
 func (g *Gossip) Remember(served []keyspace.Range) {

@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
+	"os"
 	"strings"
 	"testing"
 
@@ -126,4 +127,29 @@ func sweepsWhileItLeads(g *group, alias string) (swept bool) {
 	}
 	return whileItLeads("a reservation", "ALIAS.RESERVE "+alias+" never-created", "$32") &&
 		whileItLeads("it to be swept", "ALIAS.GET "+alias, "-1\r\n")
+}
+
+// No roster names either process, and no leader has refused one, since the group waits for `recover`.
+func TestStatusListsAProcessWhoseNameLeadsToItsCopyInALatchedGroup(t *testing.T) {
+	g := newGroup(t, fleet.Settings{RollCall: "manual"})
+	g.form()
+	for _, stop := range g.stops {
+		stop()
+	}
+	original, namesake := g.config(0), g.config(0)
+	original.Host, original.Bind = "localhost", netip.MustParseAddr("127.0.0.2")
+	namesake.Host, namesake.Bind, namesake.Data = "localhost", netip.MustParseAddr("127.0.0.1"), t.TempDir()
+	g.must(os.CopyFS(namesake.Data, os.DirFS(g.fleet.DataDir(0, 0))))
+	ctx, cancel := context.WithCancel(context.Background())
+	stopped := make(chan error)
+	go func() { stopped <- Run(ctx, original) }()
+	defer func() { cancel(); g.must(<-stopped) }()
+	g.start(namesake)
+	for slot := 1; slot < fleet.Slots; slot++ {
+		g.start(g.config(slot))
+	}
+	g.await("the latch", func() bool { return g.status(1).State == voter.RecoveryRequired })
+	operator := admin.NewClient(g.fleet)
+	defer operator.Close()
+	g.await("status to show both", func() bool { return len(operator.Look(ctx, 0)[0].Others) == 1 })
 }
