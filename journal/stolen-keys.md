@@ -47,12 +47,29 @@ The fixed code then went through the cases in bold again. The offers and the ope
 
 A check of the clock in `form` was the other way to keep eras from the future. It was not built, since it must allow some error, and an error of any size blocks `recover` for as long.
 
+## Limits that were closed later
+
+Each was first reproduced on running voters. [bugs.md](bugs.md) names the tests.
+
+| limit | the rule now | the other way |
+|---|---|---|
+| A host whose `bundle` was deleted took its old join file, or an old bundle from another host | It keeps a second copy of the bundle's head among its credentials, and compares with that | Deleting the join file does nothing about another host that is behind |
+| A host with a full disk kept a removed user | It keeps a file of 1 MiB, plus twice its bundle, and gives that up for a change that does not fit | Users held in memory are lost in a restart, and reach one voter of the host. Stopping such a host would let `user add` cause an outage |
+| `status` passed a forged route | A leader reports when the map has another leader or other members for its group | Comparing maps fails, since every voter has the same forgery |
+| `status` missed a process whose name led to its copy | A look asks the bound address of every known process of a slot, unless the slot's incumbent answers and is not latched | Asking them always would wait two seconds for pods that are long gone |
+| An edit of every port reached no host, nor did any other change until the edit was undone | Bundles are offered at the addresses before a change too. `apply` refuses to change three of a group's addresses without `--force` | |
+| The remedy for a false mark voided every group's marks | `rotate routes --group G` | |
+
+The reserve was tried on a full 64 MiB `tmpfs` that a host's folder shared with its voter, while one client wrote, with 20 changes of users in each run. The host took all 20, and all 20 again
+beside a program that tried to append 4 KiB ten times a second. **Beside one that retried writes of 1 MiB with no pause it took one,** since that program got the room. The command then names the host, as before.
+
 ## What cannot be fixed here
 
 - **Clients know nothing of revocations.** A stock Redis client checks only `ca.pem`. Short-lived certificates would bound the harm, but a fleet must restart with the operator's machine off.
   So the steps for a stolen host now rotate the authority before the passwords, and after that `redis-cli` refused the thief.
 - **An earlier copy of a host that had every certificate** still yields the keys. Sending each host a fresh key would not help, since it would be encrypted to the old one. Only a new join file does.
-- **A thief of the operator's key can sign a bundle that operators cannot decrypt.** A folder that has the authority's last change replaces it. One that must `pull` first cannot. This was not reproduced.
-- **A false mark cannot be told from a true one,** so its remedy voids the true marks of every group too.
+- **A thief of the operator's key can sign a bundle that operators cannot decrypt.** A folder that has the authority's last change replaces it. One that must `pull` first cannot. Both were reproduced.
+  Passing over the unreadable part would leave a folder with no users or passwords to go on from.
+- **A false mark cannot be told from a true one,** so its remedy voids the true marks of that group too.
 - **With five empty disks,** `recover` still refuses the marks of a group that was formed by a clock that was ahead, since it has no term to compare them with. This was not tried.
 - **A host that a thief runs** sees the login with which commands read status, which lasts until `rotate operator`. It gives no order.
