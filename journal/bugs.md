@@ -292,3 +292,9 @@ Each has a regression test.
 - `host remove` or `rebalance` waited in vain if it moved a slot back to a host whose `up` had yet to stop that slot's last process. Found by [moving voters without a rest](relocation.md#what-went-wrong); `muster.TestAVoterMovesBackToAHostThatHasYetToStopItsLastProcess`.
 - **A write was applied twice** if its repeat waited for a group whose voters all stood still for longer than the window of IDs, or was held up that long on its way. Found by [an audit](late-repeats.md); `sim.TestARepeatThatWaitedForAFrozenGroupTakesEffectOnce`, `client.TestARepeatThatIsHeldUpUntilItsIDIsForgottenIsRefused`.
 - In a group that was formed by a clock that was ahead, `recover` on old disks chose a term below that of a later era which it could not see. It now leaves a margin of 65,536 terms. Found by review; `sim.TestRecoverOutranksAHiddenEraOfAGroupThatWasFormedByAClockFarAhead`.
+- A host whose `bundle` was deleted went back to its join file, or took an older bundle, and admitted a removed user; `muster.TestAHostWhoseBundleIsDeletedDoesNotGoBackToItsJoinFile`, `fleet.TestAHostThatHasLostItsBundleTakesNoOlderOne`.
+- A host with a full disk could take no change, and so kept a removed user; `muster.TestAHostWithAFullDiskStillTakesChanges`.
+- `status` called a fleet healthy while a forged route misdirected its clients; `muster.TestStatusTellsOfAForgedRouteUntilItsGroupHasANewKey`.
+- `status` did not list a process of a latched group whose name led to its copy; `server.TestStatusListsAProcessWhoseNameLeadsToItsCopyInALatchedGroup`.
+- Once every port in `fleet.toml` had been edited, no change reached any host; `muster.TestAnEditOfEveryPortMustBeForcedAndThenReachesEveryHost`.
+- The remedy for one group's false mark voided the true marks of all the others; `test.TestANewKeyForOneGroupVoidsNoOthersMarks`.

@@ -348,3 +348,8 @@ Every other named scenario passed on seeds 4 to 33.
 Many tests now use [shared helpers](harnesses.md#the-helpers-inside-the-tests). No limit, workload or seed changed. Three things differ:
 the waits for `muster status` in `test` also require it to exit with zero, `fleet`'s `wantError` ends a test that it fails,
 and Go clients and the load of the rotation tests end in the test's clean-up, in place of a `defer`.
+
+## A host's two new files
+
+A host now keeps `credentials/bundle.head` and `bundle.reserve`. `fleet.TestAHostGetsOnlyItsOwnSecrets` expects them, and `TestAnOperatorCannotStandInForTheAuthority` and
+`TestAHostFromBeforeBundlesAdoptsOnlyItsAuthoritys` let them change with the bundle. `status.golden` has the new field `misdirection`, which older builds ignore.
