@@ -295,6 +295,6 @@ Each has a regression test.
 - A host whose `bundle` was deleted went back to its join file, or took an older bundle, and admitted a removed user; `muster.TestAHostWhoseBundleIsDeletedDoesNotGoBackToItsJoinFile`, `fleet.TestAHostThatHasLostItsBundleTakesNoOlderOne`.
 - A host with a full disk could take no change, and so kept a removed user; `muster.TestAHostWithAFullDiskStillTakesChanges`.
 - `status` called a fleet healthy while a forged route misdirected its clients; `muster.TestStatusTellsOfAForgedRouteUntilItsGroupHasANewKey`.
-- `status` did not list a process of a latched group whose name led to its copy; `server.TestStatusListsAProcessWhoseNameLeadsToItsCopyInALatchedGroup`.
+- `status` did not list a process of a latched group whose name led to its copy, and `recover` would fork a group whose live voters were all hidden so; `server.TestStatusListsAProcessWhoseNameLeadsToItsCopyInALatchedGroup`.
 - Once every port in `fleet.toml` had been edited, no change reached any host; `muster.TestAnEditOfEveryPortMustBeForcedAndThenReachesEveryHost`.
 - The remedy for one group's false mark voided the true marks of all the others; `test.TestANewKeyForOneGroupVoidsNoOthersMarks`.

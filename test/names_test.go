@@ -119,6 +119,13 @@ func TestRecoveringBesideLiveVotersUnderTheSameNamesFencesThem(t *testing.T) {
 			g.start(g.Elsewhere(p.Place).On(p.Backup()))
 		}
 		g.AwaitState(rig.RecoveryRequired, g.voters...)
+		g.Await("status finds the originals", func() error {
+			return rig.Says(g.MustRun("status"), "0 of 1 group serving", "every voter's name leads to another process")
+		})
+		refusal, _ := g.Run("recover", "--group", "0")
+		expectText(t, refusal, "needs no recovery")
+
+		g.must(g.Network.Drop([]string{rig.Router}, old))
 		g.Await("the plan is confirmed", func() error { return g.Recover(0) })
 		g.AwaitReady(g.voters...)
 

@@ -133,6 +133,9 @@ func (n *Network) Duplicate(ip string) (restore func() error, err error) {
 	}, n.attach(ip, original.gateway)
 }
 
+// Router, in the from of Drop, stands for the clients and commands that run on it.
+const Router = "all iif lo"
+
 // Drop silently loses every packet from one of the hosts in from to one of
 // those in to. The other direction is left alone.
 func (n *Network) Drop(from, to []string) error {

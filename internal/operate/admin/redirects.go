@@ -8,6 +8,7 @@ import (
 // followRedirects does what a client would do from each voter that serves. It
 // returns a description of the first dead end, or "" if there is none.
 func (g *Group) followRedirects(answers []answer) string {
+	named := false // whether any voter's name may lead a new client to the group
 	for _, p := range g.Slots {
 		if !p.Condition.Serving() {
 			continue
@@ -15,6 +16,12 @@ func (g *Group) followRedirects(answers []answer) string {
 		if end := follow(p.status.Redirect, answers); end != "" {
 			return fmt.Sprintf("slot %d sends them to %s, and %s", p.Slot, p.status.Redirect, end)
 		}
+		name := p.status.Self.Addr
+		answered := slices.ContainsFunc(answers, func(a answer) bool { return a.addr == name && a.err == nil })
+		named = named || !answered || follow(name, answers) == ""
+	}
+	if !named {
+		return "every voter's name leads to another process, which turns them away"
 	}
 	return ""
 }
