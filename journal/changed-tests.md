@@ -357,3 +357,7 @@ A host now keeps `credentials/bundle.head` and `bundle.reserve`. `fleet.TestAHos
 `test.TestRecoveringBesideLiveVotersUnderTheSameNamesFencesThem` forked a group with a `recover` that could reach the five live voters, and overlooked them since their names led to copies.
 A look now finds them, so `recover` refused and the test failed. It now requires that refusal, and that `status` does not call the group serving. Then it cuts the operator off
 from the live voters, and goes on as before.
+
+## With unfinished moves in `status`
+
+- `cmd/muster.TestAMoveThatIsKilledAtAnyStepIsFinishedByRunningItAgain` also demands that `status` names the move that has begun. Its other checks are unchanged.

@@ -12,3 +12,7 @@ A new binary or setting takes effect only when a voter restarts. Hosts must rest
 
 There is no record here either. A voter reports whether another file has taken its binary's place, so `upgrade` skips the hosts that are done. `restart` takes the hosts that have run longest first, so a wrong clock can only change the order.
 The old binary does not try the new one before it stops. If that is broken, one host is down until a good one is installed, which is the fault that every group is placed to survive.
+
+**Two operators.** The folder's lock does not reach a second folder, and in a trial two commands both ran to the end, taking two hosts down at a time. A lock in the fleet would need a lease, and so a clock.
+Instead a command remembers when each voter started, and stops if one in the groups at hand has started without it. That also notices a voter that crashes on the new build after the first host's watch.
+Two commands that begin in the same instant can still each restart one host before they stop.

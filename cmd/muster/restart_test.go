@@ -11,6 +11,7 @@ import (
 	"example.com/muster/internal/lab/require"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
+	"example.com/muster/internal/operate/admin"
 	"example.com/muster/internal/operate/fleet"
 )
 
@@ -91,4 +92,19 @@ func TestARestartRefusesVotersThatNothingWouldStartAgain(t *testing.T) {
 	f := rigtest.New(t, rig.Options{})
 	f.Boot()
 	mustFail(t, f, "not started by `muster up`", "restart")
+}
+
+func TestARestartStopsIfAnotherOperatorRestartsAHost(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, 1, 5)
+	first := &admin.Mover{Client: admin.NewClient(s.Config), Patience: s.Patience}
+	plan, err := first.PlanRestart(t.Context())
+	must(t, err)
+	s.MustRun("restart", plan[1].Host)
+	before := s.started()
+	_, err = first.Restart(t.Context(), plan[0], 0)
+	wantText(t, fmt.Sprint(err), plan[1].Host, "another operator")
+	if n := s.restartedSince(before); n != 0 {
+		t.Errorf("%d more hosts have been restarted", n)
+	}
 }

@@ -178,7 +178,7 @@ func (c *userListCmd) Run(ctx context.Context, f *fleet.Config) error {
 	table.Flush()
 	fmt.Println()
 	if !tellRollout(ctx, f, list.Digest()) {
-		return errors.New("these users are not known to be in force at every voter")
+		return errors.New("these users are not known to be in force at every voter: `muster status` says why")
 	}
 	return nil
 }

@@ -33,6 +33,7 @@ func (in *inspection) bundles() (Result, []Problem) {
 		in.byHost(that(bundle.Newer), "ahead of this folder", "Bring it up to date:"),
 		in.byHost(that(bundle.Foreign), "using a bundle that this folder cannot check", "Try:"),
 	), in.Command("pull", ""))...)
+	advice = append(advice, in.relocating()...)
 	for i := range failures {
 		failures[i].Command = in.Command("apply", "")
 	}
@@ -87,6 +88,20 @@ func (in *inspection) unpublished() []Problem {
 			What: "This folder's " + strings.Join(edited, " and ") + " has been edited since it was published"}}
 	}
 	return nil
+}
+
+// relocating names the voters that have a second home, since a command that was killed leaves no other sign of them.
+func (in *inspection) relocating() []Problem {
+	moves := in.fleet.Relocations()
+	if len(moves) == 0 {
+		return nil
+	}
+	what := fmt.Sprintf("The move of %v to %s has begun", moves[0].Voter, moves[0].To)
+	if len(moves) > 1 {
+		what += ", with " + Count(len(moves)-1, "other")
+	}
+	return []Problem{{Group: WholeFleet, Health: Healthy, What: what,
+		Advice: "If the `muster rebalance` or `muster host remove` has stopped, run it again."}}
 }
 
 func (in *inspection) awaitingRestart() []Problem {

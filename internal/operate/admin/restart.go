@@ -22,21 +22,25 @@ type HostRestart struct {
 
 	groups []int
 	since  time.Time // when its oldest voter started
+	// started is when each voter of the fleet should have started, by address. A plan's hosts share it.
+	started map[string]time.Time
 }
 
 // PlanRestart returns every host that has a voter. The one that has run longest comes
 // first, so that a command which is run again begins with those that it had not reached.
 func (c *Client) PlanRestart(ctx context.Context) (hosts []HostRestart, err error) {
+	started := map[string]time.Time{}
 	for _, g := range c.lookAtAll(ctx) {
 		onHost := map[string]int{}
 		for _, p := range g.Slots {
 			name := fleet.HostOf(p.Addr)
 			i := slices.IndexFunc(hosts, func(h HostRestart) bool { return h.Host == name })
 			if i < 0 {
-				i, hosts = len(hosts), append(hosts, HostRestart{Host: name, since: p.Started})
+				i, hosts = len(hosts), append(hosts, HostRestart{Host: name, since: p.Started, started: started})
 			}
 			h := &hosts[i]
 			onHost[name]++
+			started[p.Addr] = p.Started
 			switch {
 			case !p.Condition.Serving():
 				return nil, fmt.Errorf("%w. See `%s`", notServing(g, p), c.Command("status", ""))
@@ -58,20 +62,20 @@ func (c *Client) PlanRestart(ctx context.Context) (hosts []HostRestart, err erro
 	return hosts, ctx.Err()
 }
 
-// Restart has a host's `muster up` start afresh, provided that the host's groups are whole. It waits until they are
-// whole again, and have stayed so for the time given. It returns the build that the host runs now.
+// Restart has a host's `muster up` start afresh, provided that the host's groups are whole, and that nothing else has
+// restarted one of their voters since the plan was made. It waits until they are whole again, and have stayed so for
+// the time given. It returns the build that the host runs now.
 func (m *Mover) Restart(ctx context.Context, h HostRestart, watch time.Duration) (build string, err error) {
-	before, err := m.votersOn(ctx, h)
+	voters, err := m.votersOn(ctx, h, h.started)
 	if err != nil {
 		return "", err
 	}
-	if err := m.orderRestart(ctx, before[0]); err != nil {
+	if err := m.orderRestart(ctx, voters[0]); err != nil {
 		return "", err
 	}
-	var after []Process
 	err = m.until(ctx, h.Host, func(ctx context.Context) (err error) {
-		after, err = m.votersOn(ctx, h)
-		if err == nil && survivors(before, after) > 0 {
+		voters, err = m.votersOn(ctx, h, nil)
+		if slices.ContainsFunc(voters, func(p Process) bool { return p.Started.Equal(h.started[p.Addr]) }) {
 			return errors.New("its voters have not restarted: see the output of its `muster up`")
 		}
 		return err
@@ -79,26 +83,31 @@ func (m *Mover) Restart(ctx context.Context, h HostRestart, watch time.Duration)
 	if err != nil {
 		return "", err
 	}
+	for _, p := range voters {
+		h.started[p.Addr] = p.Started
+	}
 	for began := time.Now(); time.Since(began) < watch && pause(ctx, min(watch, time.Second)); {
-		now, err := m.votersOn(ctx, h)
-		if err == nil && survivors(after, now) < len(after) {
-			err = fmt.Errorf("a voter on %s has ended since its restart: see the logs there", h.Host)
-		}
-		if err != nil {
+		if _, err := m.votersOn(ctx, h, h.started); err != nil {
 			return "", err
 		}
 	}
-	return after[0].Build, ctx.Err()
+	return voters[0].Build, ctx.Err()
 }
 
 // votersOn returns a host's voters, or an error unless all their groups are whole.
-func (c *Client) votersOn(ctx context.Context, h HostRestart) (voters []Process, err error) {
+// If started is not nil, each voter of those groups must also have run since the time that it gives.
+func (c *Client) votersOn(
+	ctx context.Context, h HostRestart, started map[string]time.Time,
+) (voters []Process, err error) {
 	for _, g := range c.Look(ctx, h.groups...) {
 		for _, p := range g.Slots {
-			if !p.Condition.Serving() {
+			switch {
+			case !p.Condition.Serving():
 				return nil, cmp.Or(ctx.Err(), notServing(g, p))
-			}
-			if fleet.HostOf(p.Addr) == h.Host {
+			case started != nil && !p.Started.Equal(started[p.Addr]):
+				return nil, fmt.Errorf("the voter at %s has started meanwhile, and not by this command: "+
+					"another operator is restarting or moving voters, or it has crashed, as its log would say", p.Addr)
+			case fleet.HostOf(p.Addr) == h.Host:
 				voters = append(voters, p)
 			}
 		}
@@ -107,16 +116,6 @@ func (c *Client) votersOn(ctx context.Context, h HostRestart) (voters []Process,
 		return nil, fmt.Errorf("%s has no voter any more", h.Host)
 	}
 	return voters, nil
-}
-
-// survivors counts the processes that are in both lists.
-func survivors(before, after []Process) (n int) {
-	for _, p := range after {
-		if slices.ContainsFunc(before, func(q Process) bool { return p.Addr == q.Addr && p.Started.Equal(q.Started) }) {
-			n++
-		}
-	}
-	return n
 }
 
 func (c *Client) orderRestart(ctx context.Context, p Process) error {

@@ -338,6 +338,20 @@ func TestASplitInFleetTomlIsMergedBySettingAndOnlyAddressesNeedAChoice(t *testin
 	ok(t, apply(t, a, o))
 }
 
+func TestAMergeShowsOnlyWhatItChangesForTheFleet(t *testing.T) {
+	mine := onHosts(t)
+	theirs := copyOf(t, mine)
+	editConfig(t, theirs, `roll_call = "auto"`, `roll_call = "manual"`)
+	ok(t, addUser(t, mine, "smf", "write"), apply(t, theirs, ApplyOptions{}))
+	o := splitFrom(must(Load(theirs.Dir)))
+	o.Show = func(d Difference) {
+		if !strings.Contains(d.Before, `roll_call = "manual"`) || d.After != d.Before {
+			t.Errorf("the fleet is said to go from\n%s\nto\n%s", d.Before, d.After)
+		}
+	}
+	ok(t, must(Load(mine.Dir)).Apply(t.Context(), o))
+}
+
 func TestAThiefOfTheOperatorsKeyCannotKeepTheFleet(t *testing.T) {
 	c := onHosts(t)
 	ok(t, addUser(t, c, "dismissed", "write"), addUser(t, c, "smf", "write"))

@@ -1,7 +1,6 @@
 package fleet
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -158,9 +157,7 @@ func (d *draft) applyEdits(o ApplyOptions) error {
 	for _, other := range o.Splits {
 		both, mergeErr := d.merge(other, o.Keep)
 		conflicts, err = append(conflicts, both...), cmp.Or(err, mergeErr)
-		if !bytes.Equal(other.File(configFile), d.files[configFile]) {
-			before = other.File(configFile)
-		}
+		before = other.File(configFile)
 	}
 	delete(edits, configFile)
 	o.Show(Difference{string(before), string(d.files[configFile]), slices.Sorted(maps.Keys(edits)), conflicts})
