@@ -292,15 +292,13 @@ Each has a regression test.
 - `host remove` or `rebalance` waited in vain if it moved a slot back to a host whose `up` had yet to stop that slot's last process. Found by [moving voters without a rest](relocation.md#what-went-wrong); `muster.TestAVoterMovesBackToAHostThatHasYetToStopItsLastProcess`.
 - **A write was applied twice** if its repeat waited for a group whose voters all stood still for longer than the window of IDs, or was held up that long on its way. Found by [an audit](late-repeats.md); `sim.TestARepeatThatWaitedForAFrozenGroupTakesEffectOnce`, `client.TestARepeatThatIsHeldUpUntilItsIDIsForgottenIsRefused`.
 - In a group that was formed by a clock that was ahead, `recover` on old disks chose a term below that of a later era which it could not see. It now leaves a margin of 65,536 terms. Found by review; `sim.TestRecoverOutranksAHiddenEraOfAGroupThatWasFormedByAClockFarAhead`.
-<<<<<<< HEAD
 - A host whose `bundle` was deleted went back to its join file, or took an older bundle, and admitted a removed user; `muster.TestAHostWhoseBundleIsDeletedDoesNotGoBackToItsJoinFile`, `fleet.TestAHostThatHasLostItsBundleTakesNoOlderOne`.
 - A host with a full disk could take no change, and so kept a removed user; `muster.TestAHostWithAFullDiskStillTakesChanges`.
 - `status` called a fleet healthy while a forged route misdirected its clients; `muster.TestStatusTellsOfAForgedRouteUntilItsGroupHasANewKey`.
 - `status` did not list a process of a latched group whose name led to its copy, and `recover` would fork a group whose live voters were all hidden so; `server.TestStatusListsAProcessWhoseNameLeadsToItsCopyInALatchedGroup`.
 - Once every port in `fleet.toml` had been edited, no change reached any host; `muster.TestAnEditOfEveryPortMustBeForcedAndThenReachesEveryHost`.
 - The remedy for one group's false mark voided the true marks of all the others; `test.TestANewKeyForOneGroupVoidsNoOthersMarks`.
-=======
 - Two operators' `muster restart` both ran to the end, and took two hosts down at a time. Found by running them from two folders; `cmd/muster.TestARestartStopsIfAnotherOperatorRestartsAHost`.
 - When it ended a split, `apply` could show the folder's old `fleet.toml` as the fleet's, and the other operator's changes as this folder's. Found in the same trial; `fleet.TestAMergeShowsOnlyWhatItChangesForTheFleet`.
 - `status` said nothing of the moves that a killed `rebalance` had begun, until a slot had changed hands. Found in the same trial; `cmd/muster.TestAMoveThatIsKilledAtAnyStepIsFinishedByRunningItAgain`.
->>>>>>> f0d9ebb (A rolling restart stops if something else restarts a voter, status names moves that have begun, and a merge's diff has the fleet's real file)
+- If `replace --all` gave a slot back to its old host while the rest of a round of moves went on, `rebalance` dropped that home all the same. The voter there got no more files, so `resize` waited for ever, and advised `apply`. The round now ends by asking the rosters. Found by the audit's secured fleet; `muster.TestASlotThatIsGivenBackDuringARoundKeepsItsOldHome`.

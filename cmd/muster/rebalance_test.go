@@ -453,3 +453,25 @@ func TestAVoterMovesBackToAHostThatHasYetToStopItsLastProcess(t *testing.T) {
 	back.await("Done.")
 	s.settle()
 }
+
+func TestASlotThatIsGivenBackDuringARoundKeepsItsOldHome(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, 2, 5)
+	early, late := s.add(5), s.add(6)
+	s.join(early)
+	command := startDaemon(t, s.Fleet, "rebalance", "--dir", s.Config.Dir)
+	command.await("is on " + early)
+	moves := s.reload().Relocations()
+	if len(moves) != 2 {
+		t.Fatalf("the round is %v", moves)
+	}
+	m := moves[slices.IndexFunc(moves, func(m fleet.Relocation) bool { return m.To == early })]
+	s.MustRun("replace", "--group", fmt.Sprint(m.Group), "--slot", fmt.Sprint(m.Slot), "--with", s.Config.HomeOn(m.Voter, m.From))
+	s.join(late)
+	_ = command.Wait()
+	if f := s.reload(); f.HomeOn(m.Voter, m.From) == "" {
+		t.Fatalf("%v serves on %s, but its homes are %v", m.Voter, m.From, f.Homes(m.Voter))
+	}
+	s.MustRun("rebalance")
+	s.settle()
+}

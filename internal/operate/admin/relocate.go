@@ -137,10 +137,25 @@ func (r *Relocator) moveRound(ctx context.Context, round []fleet.Relocation) err
 		return err
 	}
 	arrived, failure := r.handOverAll(ctx, round)
+	var settled []fleet.Voter
+	for _, v := range arrived {
+		if r.wentBack(ctx, v) {
+			failure = errors.Join(failure, fmt.Errorf("%v has been given back to its old host: run this again", v))
+		} else {
+			settled = append(settled, v)
+		}
+	}
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
-	return errors.Join(failure, r.become(ctx, "move "+Count(len(arrived), "slot"), r.fleet.Arrived(arrived...)))
+	return errors.Join(failure, r.become(ctx, "move "+Count(len(settled), "slot"), r.fleet.Arrived(settled...)))
+}
+
+// wentBack reports whether a slot that was handed over is at its first home again, or on its way there. The process
+// there runs until the round ends, so `muster replace` or a rebuild can seat it. It must then keep its credentials.
+func (r *Relocator) wentBack(ctx context.Context, v fleet.Voter) bool {
+	first, seat := r.fleet.Homes(v)[0], r.Look(ctx, v.Group)[0].roster.Seats[v.Slot]
+	return !r.isGone(first) && (seat.Voter.Addr == first || seat.Learner.Addr == first)
 }
 
 // handOverAll moves the slots of many groups at once. A move costs the host of its group's leader a snapshot,
