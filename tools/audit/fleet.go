@@ -28,6 +28,7 @@ type fleet struct {
 	plan
 	*ledger
 	*history
+	security
 	groups   [maxGroups]*group
 	allHosts []*host
 	byAddr   map[string]*host // by IP address and port
@@ -105,15 +106,23 @@ func (g *group) lacks(level int) bool {
 	return g.upgrades() && !g.upgraded.Load() && first < level
 }
 
-// addresses returns those in fleet.toml of each group in service.
-func (f *fleet) addresses() [][]string {
-	var config struct {
-		Groups int
-		Voters [][]string
-	}
+// config is what the audit reads of fleet.toml.
+type config struct {
+	Name   string
+	Groups int
+	Voters [][]string
+}
+
+func (f *fleet) config() (c config) {
 	text, err := os.ReadFile(filepath.Join(f.Dir, "fleet.toml"))
 	must(err)
-	must(toml.Unmarshal(text, &config))
+	must(toml.Unmarshal(text, &c))
+	return c
+}
+
+// addresses returns those in fleet.toml of each group in service.
+func (f *fleet) addresses() [][]string {
+	config := f.config()
 	return config.Voters[:config.Groups]
 }
 

@@ -10,6 +10,7 @@ import (
 	"net"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"example.com/muster/client"
@@ -30,6 +31,9 @@ const (
 func (f *fleet) dial(ctx context.Context) *client.Client {
 	dialer := &net.Dialer{LocalAddr: &net.TCPAddr{IP: net.ParseIP(goClients.ip())}}
 	o := client.Options{MaxCalls: maxCalls, Dialer: dialer.DialContext}
+	if f.Secured {
+		o.TLS, o.Credentials = f.tls, f.credentials
+	}
 	o.Logger = slog.New(slog.NewJSONHandler(detourLog{f}, nil))
 	for ; ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
 		o.Addrs = slices.Concat(f.addresses()[:groups]...)
@@ -221,6 +225,10 @@ var meanings = []struct {
 // translate counts a call's result, and turns it into a reply.
 func (f *fleet) translate(result []reply, err error) reply {
 	f.judge(noAlarm, !errors.Is(err, client.ErrLost) || f.lossy.Load(), "at %v: %v", now(), err)
+	if f.Secured && errors.Is(err, client.ErrRejected) && strings.Contains(err.Error(), "WRONGPASS") {
+		f.add(f.Counts, "Go client: a refused login", 1) // by a host that has yet to hear of the password
+		return reply{neverSent}
+	}
 	for _, m := range meanings {
 		if errors.Is(err, m.err) {
 			if f.add(f.Counts, "Go client: "+m.name, 1); err == nil {

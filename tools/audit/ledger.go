@@ -45,6 +45,7 @@ const (
 	consumed     rule = "consumers that wait get every event"
 	spliced      rule = "a frozen splice repeats no write"
 	travels      rule = "a rolled-back move keeps older sessions"
+	merged       rule = "merging a split bundle keeps both changes"
 	counted      rule = "INCR counts every success"
 	bounded      rule = "the size limits are as stated"
 	answered     rule = "every reply is a documented one"
@@ -61,7 +62,7 @@ const (
 )
 
 var rules = []rule{saved, majority, linear, oneHolder, noCopy, reachable, rejoins, latches, mends, noticed, told, noAlarm,
-	certain, once, growth, whole, gated, finishes, backedUp, wrapped, unswept, consumed, spliced, travels,
+	certain, once, growth, whole, gated, finishes, backedUp, wrapped, unswept, consumed, spliced, travels, merged,
 	inOrder, notEarly, notEarlyIdle, reported, oneAlias, findable, listed, counted, bounded, answered, noCrash,
 	proxyOnce, proxyFinishes, proxyShutsDown, proxyLists, proxyScans, proxyBarrier, proxyTells, proxyStays}
 

@@ -36,6 +36,11 @@ type machine struct {
 
 // foundMachines starts the fleet. With an old binary it is laid out as before there were bundles.
 func (f *fleet) foundMachines() {
+	must(os.Mkdir(filepath.Join(f.Dir, "disks"), 0o700))
+	if f.Secured {
+		f.built, f.Muster, f.Old = f.Muster, filepath.Join(f.Dir, "disks", "muster"), ""
+		f.install()
+	}
 	program := f.Muster
 	if f.Old != "" {
 		program = f.Old
@@ -49,9 +54,12 @@ func (f *fleet) foundMachines() {
 			f.endpoints, f.byAddr[e.addr()] = append(f.endpoints, e), e
 		}
 	}
+	need := map[bool]string{false: "off", true: "required"}[f.Secured]
 	run("", program, "init", "--dir", f.Dir, "--groups", fmt.Sprint(groups),
-		"--hosts", strings.Join(names[:firstMachines], ","), "--client-tls", "off", "--client-password", "off")
-	must(os.Mkdir(filepath.Join(f.Dir, "disks"), 0o700))
+		"--hosts", strings.Join(names[:firstMachines], ","), "--client-tls", need, "--client-password", need)
+	if f.Secured {
+		f.secure()
+	}
 	for _, m := range f.machines[:firstMachines] {
 		m.join()
 	}
@@ -255,6 +263,9 @@ func (f *fleet) auditMachines() *ledger {
 	}
 	operators.repeat(2*time.Second, func() { watchers.run(f.awaitLossInSilence) })
 	f.upgradeMachines()
+	if f.Secured {
+		f.operateSecurely(operators)
+	}
 	operators.repeat(time.Second, f.changeMachines)
 	second := f.copyFolder(filepath.Join(f.Dir, "disks", "second"), "operator", "bundle") // so that it needs no lock
 	operators.repeat(3*time.Second, func() {

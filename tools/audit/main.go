@@ -55,6 +55,8 @@ type plan struct {
 	Spliced bool
 	// Hosted marks a resizing fleet on machines that run `muster up`, and that come and go.
 	Hosted bool
+	// Secured marks a hosted fleet that has TLS, users and encrypted backups, and whose keys and binary keep changing.
+	Secured bool
 	// Beyond marks a fleet that suffers one fault outside the stated limits.
 	Beyond bool
 }
@@ -74,7 +76,7 @@ func main() {
 	flag.StringVar(&p.Muster, "muster", "", "the binary to audit (default: build ./cmd/muster)")
 	flag.StringVar(&p.Old, "old", "", "an earlier binary, on which two fleets begin (default: use --feature-level)")
 	flag.StringVar(&p.Only, "only", "", "use only the faults whose names match this regular expression")
-	fleets := flag.String("fleets", "", "run only the fleets whose names match this regular expression: auto, manual, resizing, sparse, proxy, spliced, hosted, beyond")
+	fleets := flag.String("fleets", "", "run only the fleets whose names match this regular expression: auto, manual, resizing, sparse, proxy, spliced, hosted, secured, beyond")
 	keepLogs := flag.Bool("keep", false, "keep the logs even if every promise held")
 	flag.Parse()
 
@@ -116,7 +118,7 @@ func auditAll(base plan, wanted *regexp.Regexp) (within, beyond []*ledger, err e
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	var all errgroup.Group
-	names := []string{"auto", "manual", "resizing", "sparse", "proxy", "spliced", "hosted"}
+	names := []string{"auto", "manual", "resizing", "sparse", "proxy", "spliced", "hosted", "secured"}
 	within = make([]*ledger, len(names))
 	for i, name := range names {
 		if !wanted.MatchString(name) {
@@ -124,7 +126,7 @@ func auditAll(base plan, wanted *regexp.Regexp) (within, beyond []*ledger, err e
 		}
 		p := base
 		p.Name, p.Manual, p.Resizing, p.Seed = name, name == "manual", name == "resizing", 3*base.Seed+uint64(i)
-		p.Spliced, p.Hosted = name == "spliced", name == "hosted"
+		p.Spliced, p.Secured, p.Hosted = name == "spliced", name == "secured", name == "hosted" || name == "secured"
 		if p.Resizing = p.Resizing || p.Hosted; p.Resizing {
 			p.Rate /= 2
 		}

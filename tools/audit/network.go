@@ -71,7 +71,7 @@ func newHost(number int) *host {
 
 func (h *host) ip() string     { return fmt.Sprintf("10.0.%d.2", h.machine) }
 func (h *host) addr() string   { return fmt.Sprint(h.ip(), ":", h.port) }
-func (h *host) url() string    { return fmt.Sprint("http://", h.ip(), ":", h.port+2) }
+func (h *host) url() string    { return fmt.Sprint(webPrefix, h.ip(), ":", h.port+2) }
 func (h *host) String() string { return h.ip() }
 
 // inside runs call on the host's thread, so that any process that it starts is on the host.

@@ -55,6 +55,9 @@ func (f *fleet) insist(args ...string) {
 		if plan := planIn(words[:max(0, slices.Index(words, "muster:"))]); plan != "" { // a restore that was killed as it ended needs a new plan
 			args[len(args)-1] = plan
 		}
+		if f.Secured && slices.Contains(words, "merges") { // it advises this after a split of the bundle
+			_, _ = g.command(patience, "apply")
+		}
 		time.Sleep(rand.N(time.Second))
 	}
 }
@@ -118,7 +121,7 @@ type backup struct {
 // takeBackup may fail, since a group may be down, but a backup that succeeds must be whole.
 func (f *fleet) takeBackup(flags ...string) {
 	g, b := f.groups[groups], backup{span{from: now()}, filepath.Join(f.Dir, "disks", fmt.Sprint("backup", serials.Add(1)))}
-	args := append([]string{"backup", "--to", b.dir, "--max-rate", "4", "--timeout", "10s"}, flags...)
+	args := slices.Concat([]string{"backup", "--to", b.dir, "--max-rate", "4", "--timeout", "10s"}, flags, f.backupFlags)
 	if _, err := g.command(patience, args...); err != nil {
 		f.add(f.Counts, "operator: backup, failed", 1)
 		return
@@ -137,7 +140,7 @@ func (f *fleet) restoreBackup(harm, settle func(*group)) {
 		return
 	}
 	b := f.backups[rand.N(len(f.backups))]
-	args := []string{"restore", "--from", b.dir}
+	args := append([]string{"restore", "--from", b.dir}, f.restoreFlags...)
 	words, _ := f.groups[groups].command(patience, args...)
 	if !f.judge(finishes, planIn(words) != "", "%v made no plan: %v", args, words) {
 		return

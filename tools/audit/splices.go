@@ -13,6 +13,7 @@ var goClients = &host{machine: 99}
 var splicedFaults = []fault{
 	{"freeze a splice's follower until IDs are forgotten", nothing, freezeSplice(false)},
 	{"freeze a splice's leader until IDs are forgotten", nothing, freezeSplice(true)},
+	{"freeze all five for longer than the window of IDs", nothing, freezeWithRepeat},
 }
 
 func hideFromGoClients(p *process) (heal func()) {
@@ -74,6 +75,25 @@ func freezeSplice(atLeader bool) func(*group, []*process) {
 			g.judge(spliced, got.text() == "1", "at %v, one increment had made %s %v", now(), key, got.value)
 		}
 	}
+}
+
+// freezeWithRepeat leaves a repeat, sent in good time, with a leader that may still lead when it wakes.
+// The Go clients only read meanwhile: they would rightly give up on a write, and the record needs every outcome.
+func freezeWithRepeat(g *group, v []*process) {
+	g.readOnly.Add(1)
+	defer g.readOnly.Add(-1)
+	time.Sleep(2 * time.Second)
+	l, key := g.newLink(), fmt.Sprint(g.hashTag(), "frozen", serials.Add(1))
+	l.call("ONCE", "1", "INCR", key)
+	thaw := frozen(g, v)
+	time.Sleep(100 * time.Millisecond)
+	l.post("ONCE 1 INCR " + key)
+	time.Sleep(shortWindow + 8*time.Second)
+	thaw()
+	time.Sleep(2 * time.Second)
+	got := g.newLink().call("GET", key)
+	g.judge(once, got.text() == "1", "at %v, one increment had made %s %v", now(), key, got.value)
+	l.close()
 }
 
 // spliceAt returns a link that has sent these forms of CLIENT. It is closed if one was refused.

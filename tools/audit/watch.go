@@ -40,7 +40,7 @@ func (g *group) watchHost(watchers *crew, h *host, slot int) {
 	})
 }
 
-var web = &http.Client{Timeout: 1500 * time.Millisecond, Transport: &http.Transport{}}
+var web, webPrefix = &http.Client{Timeout: 1500 * time.Millisecond, Transport: &http.Transport{}}, "http://"
 
 // probe asks /readyz. Without an answer, the probe's span has no end.
 func (h *host) probe() probe {

@@ -74,9 +74,11 @@ func readReply(in *bufio.Reader) (reply, error) {
 		return reply{refusal(rest)}, nil
 	case kind == ':':
 		return reply{n}, nil
-	case kind != '$' && kind != '*':
+	case kind == '%': // a map of RESP3 is read as its keys and values in turn
+		n *= 2
+	case kind != '$' && kind != '*' && kind != '_':
 		return reply{rest}, nil
-	case n < 0:
+	case n < 0 || kind == '_':
 		return reply{}, nil
 	case kind == '$':
 		body := make([]byte, n+2)
@@ -120,18 +122,29 @@ func (l *link) connect() bool {
 	if !l.pinned && l.to.shunned.Load() {
 		return false
 	}
-	if l.conn == nil {
-		l.conn, _ = net.DialTimeout("tcp", l.to.addr(), time.Second)
-		l.in, l.next = bufio.NewReaderSize(l.conn, 16<<10), place{conn: connections.Add(1)}
-		if l.conn != nil && l.unordered {
-			_ = l.conn.SetDeadline(time.Now().Add(time.Second))
-			fmt.Fprint(l.conn, "CLIENT UNORDERED\r\n")
-			if _, err := readReply(l.in); err != nil {
-				l.close()
-			}
+	if l.conn == nil && l.open() {
+		if l.Secured && l.logIn(auditUser, l.password.Load().(string)).word() != "" ||
+			l.unordered && l.greet("CLIENT UNORDERED\r\n").value == lost {
+			l.close()
 		}
 	}
 	return l.conn != nil
+}
+
+func (l *link) open() bool {
+	l.conn, _ = net.DialTimeout("tcp", l.to.addr(), time.Second)
+	l.in, l.next = bufio.NewReaderSize(l.conn, 16<<10), place{conn: connections.Add(1)}
+	return l.conn != nil
+}
+
+// greet sends a line that is no part of the record.
+func (l *link) greet(line string) reply {
+	_ = l.conn.SetDeadline(time.Now().Add(time.Second))
+	fmt.Fprint(l.conn, line)
+	if r, err := readReply(l.in); err == nil {
+		return r
+	}
+	return reply{lost}
 }
 
 func (l *link) close() {
