@@ -475,3 +475,32 @@ func TestASlotThatIsGivenBackDuringARoundKeepsItsOldHome(t *testing.T) {
 	s.MustRun("rebalance")
 	s.settle()
 }
+
+// The old host has yet to stop a slot's last process when the new one dies.
+func TestASlotReturnsToAHostThatItHasLeftOnlyByName(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, 2, 5)
+	from, to := hostName(2), s.add(5)
+	s.join(to)
+	v, up := s.reload().VotersOn(from)[0], s.ups[from].Process
+	old := s.Config.HomeOn(v, from)
+	must(t, up.Signal(syscall.SIGSTOP))
+	defer up.Signal(syscall.SIGCONT)
+	s.MustRun("rebalance", "--move", v.String(), "--to", to)
+	s.Await("the old process is seen to be refused", func() error {
+		if !slices.ContainsFunc(status(t, s.Fleet).Groups[v.Group].Others, func(p admin.Process) bool { return p.Addr == old }) {
+			return errors.New("it is not listed")
+		}
+		return nil
+	})
+	s.ups[to].stop(syscall.SIGTERM)
+	must(t, up.Signal(syscall.SIGCONT))
+	wantText(t, s.MustRun("replace", "--all"), "Replaced 0 refused voters")
+
+	s.MustRun("replace", "--group", fmt.Sprint(v.Group), "--slot", fmt.Sprint(v.Slot), "--with", old)
+	s.host("remove", to, "--gone")
+	s.settle()
+	if home := s.reload().Addr(v.Group, v.Slot); home != old {
+		t.Errorf("%v serves at %s, but its home is %s", v, old, home)
+	}
+}

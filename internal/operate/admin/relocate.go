@@ -11,6 +11,7 @@ import (
 
 	"example.com/muster/internal/operate/adminapi"
 	"example.com/muster/internal/operate/fleet"
+	"example.com/muster/internal/protocol/roster"
 )
 
 const (
@@ -129,7 +130,7 @@ func (r *Relocator) moveRound(ctx context.Context, round []fleet.Relocation) err
 	if err := r.AwaitMarks(ctx); err != nil {
 		return err
 	}
-	next, err := r.fleet.WithSecondHomes(round...)
+	next, err := r.keepSeated(ctx, round).WithSecondHomes(round...)
 	if err != nil {
 		return err
 	}
@@ -137,24 +138,43 @@ func (r *Relocator) moveRound(ctx context.Context, round []fleet.Relocation) err
 		return err
 	}
 	arrived, failure := r.handOverAll(ctx, round)
-	var settled []fleet.Voter
-	for _, v := range arrived {
-		if r.wentBack(ctx, v) {
+	for i, g := range r.lookAtRound(ctx, round) {
+		if v := round[i].Voter; slices.Contains(arrived, v) && r.wentBack(v, g.roster.Seats[v.Slot]) {
+			arrived = slices.DeleteFunc(arrived, func(other fleet.Voter) bool { return other == v })
 			failure = errors.Join(failure, fmt.Errorf("%v has been given back to its old host: run this again", v))
-		} else {
-			settled = append(settled, v)
 		}
 	}
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
-	return errors.Join(failure, r.become(ctx, "move "+Count(len(settled), "slot"), r.fleet.Arrived(settled...)))
+	return errors.Join(failure, r.become(ctx, "move "+Count(len(arrived), "slot"), r.fleet.Arrived(arrived...)))
+}
+
+// lookAtRound returns the group of each move.
+func (r *Relocator) lookAtRound(ctx context.Context, round []fleet.Relocation) []*Group {
+	var numbers []int
+	for _, m := range round {
+		numbers = append(numbers, m.Group)
+	}
+	return r.lookGently(ctx, numbers)
+}
+
+// keepSeated returns the configuration in which a slot whose voter is on its new host already has that voter's address
+// as its second home. The host runs one process for a slot, and would never stop this one to start another.
+func (r *Relocator) keepSeated(ctx context.Context, round []fleet.Relocation) *fleet.Config {
+	next := r.fleet
+	for i, g := range r.lookAtRound(ctx, round) {
+		if m, p := round[i], g.Slots[round[i].Slot]; p.Condition.Serving() && fleet.HostOf(p.Addr) == m.To {
+			next = next.WithSecondHomeAt(m.Voter, p.Addr)
+		}
+	}
+	return next
 }
 
 // wentBack reports whether a slot that was handed over is at its first home again, or on its way there. The process
 // there runs until the round ends, so `muster replace` or a rebuild can seat it. It must then keep its credentials.
-func (r *Relocator) wentBack(ctx context.Context, v fleet.Voter) bool {
-	first, seat := r.fleet.Homes(v)[0], r.Look(ctx, v.Group)[0].roster.Seats[v.Slot]
+func (r *Relocator) wentBack(v fleet.Voter, seat roster.Seat) bool {
+	first := r.fleet.Homes(v)[0]
 	return !r.isGone(first) && (seat.Voter.Addr == first || seat.Learner.Addr == first)
 }
 

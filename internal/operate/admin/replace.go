@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -117,7 +118,11 @@ func (c *Client) ReplaceStranded(ctx context.Context, seated func(Seating)) erro
 	var mu sync.Mutex
 	return forEach(c.Look(ctx, c.everyGroup()...), func(g *Group) error {
 		for _, p := range g.stranded() {
-			seating, err := c.Replace(ctx, fleet.Voter{Group: g.Number, Slot: p.Slot}, p.Addr)
+			v, last := fleet.Voter{Group: g.Number, Slot: p.Slot}, g.roster.Seats[p.Slot].Voter.Addr
+			if slices.Contains(c.fleet.Homes(v), last) && fleet.HostOf(p.status.Self.Addr) != fleet.HostOf(last) {
+				continue // the slot has moved to another host, and this one is to lose its credentials
+			}
+			seating, err := c.Replace(ctx, v, p.Addr)
 			if err != nil {
 				return err
 			}

@@ -58,6 +58,13 @@ func (c *Config) WithSecondHomes(moves ...Relocation) (*Config, error) {
 	return next, next.check()
 }
 
+// WithSecondHomeAt returns the configuration in which a slot is moving to this address.
+func (c *Config) WithSecondHomeAt(v Voter, addr string) *Config {
+	next := c.clone()
+	next.SecondHomes[v.String()] = addr
+	return next
+}
+
 // Arrived returns the configuration in which these slots have only their second homes.
 func (c *Config) Arrived(voters ...Voter) *Config {
 	next := c.Stayed(voters...)
