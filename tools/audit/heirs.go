@@ -16,7 +16,9 @@ func (g *group) newCarrier(alias string) carrier {
 	return carrier{tenure: tenure{alias: alias, key: key, maybe: span{now(), forever}}}
 }
 
-func cannotInherit(g *group) bool { return g.lacks(3) }
+func cannotInherit(g *group) bool {
+	return g.lacks(3) || g.Hosted && g.Old != "" && !g.allUpgraded.Load()
+}
 
 // inherit deletes a session, and gives its alias to a new one, whose fence it returns.
 func (l *link) inherit(alias, key string, fence int64, heir string) (int64, reply) {

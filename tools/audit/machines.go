@@ -221,6 +221,7 @@ func (f *fleet) upgradeMachines() {
 			f.harmMachine()
 		}
 	}
+	f.allUpgraded.Store(true)
 	f.insist("apply")
 }
 
