@@ -192,6 +192,9 @@ func (c *conn) match(arrivals []arrival) {
 		case g.conn != c:
 		case verdict == answered || verdict == refused || isMoving(a.err):
 			g.served()
+			if c.inFlight.len > 0 && i == len(arrivals)-1 {
+				g.lateness.lastCallTook = clock() - a.call.began
+			}
 		case isLate(a.err): // perhaps because this machine's clock has stood still
 			c.deadline.at = 0
 		case turnsAway(a.err.(errorReply)):

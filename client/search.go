@@ -57,7 +57,7 @@ func (g *group) askRoute(ctx context.Context, s *socket, options ...any) (r rout
 
 // suspect sees that a search is running. g.mu must be held.
 func (g *group) suspect() {
-	g.lateness.waited = max(g.lateness.waited, lateAfter)
+	g.lateness.waited, g.lateness.suspected = max(g.lateness.waited, lateAfter), true
 	if !g.searching && !g.closed {
 		g.searching = true
 		g.client.workers.Go(g.search)
@@ -69,7 +69,7 @@ type inquiry int
 
 const (
 	over      inquiry = iota
-	calling           // it has not answered yet
+	calling           // it has not answered yet, or its answer is overdue
 	listening         // it is alive, and holds the question
 	resting           // it did not help
 )
@@ -90,12 +90,12 @@ func (g *group) search() {
 		go g.inquire(addr, min(max((clock()-began)/4, shortestRest), longestRest), news)
 	}
 	for first := true; ; first = false {
-		wanted, recent := true, g.client.watchTime()-lastBegun < askNextAfter
+		g.mu.Lock()
+		wanted, recent := true, g.client.watchTime()-lastBegun < g.unhurried(askNextAfter)
 		for _, state := range inquiries {
 			wanted = wanted && state != listening && (state != calling || !recent)
 		}
-		g.mu.Lock()
-		late, spare := g.lateness.late() && g.share.calls.Load() > 0 && !g.closed, g.sparedFollower()
+		late, spare := g.lateness.suspected && g.share.calls.Load() > 0 && !g.closed, g.sparedFollower()
 		switch {
 		case !late && len(inquiries) == 0:
 			g.searching = false
@@ -105,7 +105,7 @@ func (g *group) search() {
 		case wanted && (first || g.outage.long()) && spare != "" && inquiries[spare] == over:
 			turn++
 			begin(spare) // which takes no dial
-		case (wanted || g.outage.long() && clock()-g.outage.search.at >= questionWait) && g.dialDue(g.outage.search):
+		case (wanted || g.outage.long() && clock()-g.outage.search.at >= g.unhurried(questionWait)) && g.dialDue(g.outage.search):
 			addr := g.whomToAsk(turn)
 			turn++
 			if inquiries[addr] != over {
@@ -131,6 +131,15 @@ func (g *group) search() {
 	}
 }
 
+// unhurried lengthens a wait to a quarter of the delay so far, once a follower has answered that no other voter leads.
+// The group is then probably short of CPU, and every question and handshake takes more from it. g.mu must be held.
+func (g *group) unhurried(wait time.Duration) time.Duration {
+	if !g.lateness.stillFollowed {
+		return wait
+	}
+	return min(max(wait, g.lateness.waited/4), longestRest)
+}
+
 // payToAsk charges the budget for a dial if the leader may only be slow, and reports whether the voter may be asked.
 // Longer outages are paced by outage.go. g.mu must be held.
 func (g *group) payToAsk(addr string) bool {
@@ -140,10 +149,14 @@ func (g *group) payToAsk(addr string) bool {
 	return g.client.optionalDials.spend(0)
 }
 
-// whomToAsk goes round the followers, and then picks a voter from elsewhere in the fleet,
-// which knows where the group is even if all its voters have moved. g.mu must be held.
+// whomToAsk goes round the followers, and then picks a voter from elsewhere in the fleet, which knows where the
+// group is even if all its voters have moved. That takes a handshake each time, so it waits until a follower
+// has failed, or until a failover would be over. g.mu must be held.
 func (g *group) whomToAsk(turn int) string {
 	followers := g.route.followers()
+	if len(followers) > 0 && g.outage.misses == 0 && g.lateness.waited < detourAfter {
+		return followers[turn%len(followers)]
+	}
 	turn %= len(followers) + 1
 	if turn < len(followers) {
 		return followers[turn]
@@ -156,7 +169,7 @@ func (g *group) whomToAsk(turn int) string {
 }
 
 func (g *group) inquire(addr string, rest time.Duration, news chan<- progress) {
-	if !g.ask(addr, func() { news <- progress{addr, listening} }) {
+	if !g.ask(addr, func(i inquiry) { news <- progress{addr, i} }) {
 		g.mu.Lock()
 		g.outage.misses++
 		g.mu.Unlock()
@@ -168,7 +181,7 @@ func (g *group) inquire(addr string, rest time.Duration, news chan<- progress) {
 
 // ask asks a voter who leads, and if that is no news, to tell us when it changes.
 // It reports whether the voter was of use: it had news, or is a follower that is not behind us.
-func (g *group) ask(addr string, listening func()) bool {
+func (g *group) ask(addr string, tell func(inquiry)) bool {
 	ctx, cancel := context.WithTimeout(g.client.ctx, g.client.dialTimeout())
 	defer cancel()
 	over := make(chan struct{})
@@ -199,10 +212,7 @@ func (g *group) ask(addr string, listening func()) bool {
 			}
 			return false
 		}
-		listening()
-		ctx, cancel := context.WithTimeout(ctx, questionWait+askNextAfter+2*(clock()-began))
-		defer cancel()
-		r, err = g.askRoute(ctx, s, "UNLESS", r.leader, "WAIT", questionWait.Milliseconds())
+		r, err = g.holdQuestion(ctx, s, r.leader, clock()-began, tell)
 	}
 	if err != nil {
 		s.Close()
@@ -217,6 +227,28 @@ func (g *group) ask(addr string, listening func()) bool {
 	g.lateness.witness = addr
 	g.keepSpare(s)
 	return news != outdated
+}
+
+// holdQuestion has a follower wait for another leader. If its answer is overdue, another voter is asked as well,
+// but this connection stays open: a follower that is only short of CPU would be made slower by a new handshake.
+func (g *group) holdQuestion(ctx context.Context, s *socket, leader string, roundTrip time.Duration,
+	tell func(inquiry),
+) (route, error) {
+	tell(listening)
+	g.mu.Lock()
+	wait := g.unhurried(questionWait)
+	g.mu.Unlock()
+	told := make(chan struct{})
+	overdue := time.AfterFunc(wait+askNextAfter+2*roundTrip, func() {
+		tell(calling)
+		close(told)
+	})
+	r, err := g.askRoute(ctx, s, "UNLESS", leader, "WAIT", wait.Milliseconds())
+	stopped := overdue.Stop()
+	if !stopped {
+		<-told
+	}
+	return r, err
 }
 
 func (g *group) socketTo(ctx context.Context, addr string) (*socket, error) {

@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -55,6 +56,37 @@ func TestAnotherGroupSaysWhereTheFollowersAre(t *testing.T) {
 	if _, err := client.Bytes(c).Create(ctx, "{b}", "smf", nil); err != nil {
 		t.Error(err)
 	}
+}
+
+// Voters that are short of CPU answer calls and questions late. Handshakes would make them slower still.
+func TestASlowGroupIsNotDialledAgainAndAgain(t *testing.T) {
+	t.Parallel()
+	c := rigtest.Dial(t, client.Options{
+		Addrs: []string{voterAddr()}, AttemptTimeout: time.Hour,
+		Dialer: func(ctx context.Context, network, addr string) (net.Conn, error) {
+			conn, err := new(net.Dialer).DialContext(ctx, network, addr)
+			return sluggish{conn}, err
+		},
+	})
+	for range 15 {
+		if _, err := client.Bytes(c).Get(t.Context(), "sluggish"); !errors.Is(err, client.ErrNotFound) {
+			t.Fatal(err)
+		}
+	}
+	// One for the map and one for each voter, and a few in case this machine is slow too.
+	if dials := c.Stats().Dials; dials > 12 {
+		t.Errorf("the client dialled %d times", dials)
+	}
+}
+
+// sluggish delays that test's calls, and the questions that a follower is to hold.
+type sluggish struct{ net.Conn }
+
+func (s sluggish) Write(p []byte) (int, error) {
+	if bytes.Contains(p, []byte("sluggish")) || bytes.Contains(p, []byte("UNLESS")) {
+		time.Sleep(300 * time.Millisecond)
+	}
+	return s.Conn.Write(p)
 }
 
 // A name can lead to a refused copy at one moment, and to the leader at the next.

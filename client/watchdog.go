@@ -16,6 +16,8 @@ const (
 	lateAfter = 30 * time.Millisecond
 	// With a spare connection the question takes no time to ask, and no election ends this soon.
 	lateWithSpare = 80 * time.Millisecond
+	// longestAllowance bounds how much longer than that a group may take because its calls are slow.
+	longestAllowance = 400 * time.Millisecond
 	// expireEvery is how often queues are searched for calls that are out of time.
 	expireEvery = time.Second
 
@@ -31,6 +33,8 @@ var errStalled = errors.New("the connection stalled")
 // lateness is what the watchdog remembers of a group. The group's mutex guards it.
 type lateness struct {
 	waited        time.Duration // by calls, since one was last decided or the leader changed
+	lastCallTook  time.Duration // if others were in flight behind it
+	suspected     bool          // the search should go on
 	stillFollowed bool          // a follower has heard of no other leader for a whole questionWait of that time
 	witness       string        // that follower
 	stalls        int
@@ -39,7 +43,19 @@ type lateness struct {
 
 func (l *lateness) late() bool { return l.waited >= lateAfter }
 
-func (l *lateness) forgive() { l.waited, l.stillFollowed = 0, false }
+func (l *lateness) forgive() {
+	l.waited, l.lastCallTook, l.suspected, l.stillFollowed = 0, 0, false, false
+}
+
+// overdue reports whether it is time to ask who leads. Calls that were sent behind a slow one will be as slow.
+// Without that allowance a slow group would be asked between any two replies, which costs it more than the calls do.
+func (l *lateness) overdue(hasSpare bool) bool {
+	wait := lateAfter
+	if hasSpare {
+		wait = lateWithSpare
+	}
+	return l.waited >= wait+min(l.lastCallTook, longestAllowance)
+}
 
 // watchTime advances by watchEvery with each of the watchdog's rounds.
 func (c *Client) watchTime() time.Duration { return time.Duration(c.watched.Load()) }
@@ -83,7 +99,7 @@ func (g *group) inspect(expire bool) (down bool) {
 	l, now := &g.lateness, clock()
 	l.waited += watchEvery
 	g.prolongOutage(now)
-	if l.late() && (len(g.spares.idle) == 0 || l.waited >= lateWithSpare) {
+	if l.overdue(len(g.spares.idle) > 0) {
 		g.suspect()
 	}
 	g.considerDetour()
