@@ -1,15 +1,19 @@
 package memory
 
 import (
-	"fmt"
+	"bytes"
 	"log/slog"
 	"os"
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
 )
 
 const (
@@ -117,18 +121,24 @@ func goMemory() (held, live int64) {
 	return held, held - value(2) - value(3) + value(4)
 }
 
-// statm stays open, since a governor reads it many times a second. It is nil if there is none.
-var statm = sync.OnceValue(func() *os.File {
-	file, _ := os.Open("/proc/self/statm")
-	return file
+// statm stays open, since a governor reads it many times a second. It is -1 if there is none.
+var statm = sync.OnceValue(func() int {
+	fd, _ := unix.Open("/proc/self/statm", unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	return fd
 })
 
 // Private returns the process's resident memory, less the pages of files, which the kernel
 // can take back and a machine's voters share. It returns zero if /proc cannot be read.
 func Private() int64 {
+	// The read cannot block, so the runtime is not told of it. That would wake its monitor thread in an idle voter.
 	var buf [128]byte
-	n, _ := statm().ReadAt(buf[:], 0) // reading a nil file fails too
-	var size, resident, files int64
-	fmt.Sscan(string(buf[:n]), &size, &resident, &files)
-	return (resident - files) * int64(os.Getpagesize())
+	unix.RawSyscall6(unix.SYS_PREAD64, uintptr(statm()), uintptr(unsafe.Pointer(&buf)), uintptr(len(buf)), 0, 0, 0)
+	var pages [3]int64 // in all, resident, and of files
+	rest := buf[:]
+	for i := range pages {
+		var field []byte
+		field, rest, _ = bytes.Cut(rest, []byte(" "))
+		pages[i], _ = strconv.ParseInt(string(field), 10, 64)
+	}
+	return (pages[1] - pages[2]) * int64(os.Getpagesize())
 }
