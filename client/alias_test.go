@@ -74,7 +74,7 @@ func TestALookupDoesNotWaitForTheGroupOfAWrongGuess(t *testing.T) {
 	reader, writer := scripted(t, down), scripted(t, &script{})
 	created := must(reader.Create(ctx, old, "owner", nil, client.Alias(alias)))
 	must(writer.Delete(ctx, old, created.Fence))
-	ctx, cancel := context.WithTimeout(ctx, calmFleet().Patience)
+	ctx, cancel := context.WithTimeout(ctx, 30*time.Second) // after 90 s, a client gives up any call by itself
 	defer cancel()
 	must(writer.Create(ctx, next, "owner", nil, client.Alias(alias)))
 	if found, err := reader.Lookup(ctx, alias); found.Key != next || ctx.Err() != nil {

@@ -361,3 +361,7 @@ from the live voters, and goes on as before.
 ## With unfinished moves in `status`
 
 - `cmd/muster.TestAMoveThatIsKilledAtAnyStepIsFinishedByRunningItAgain` also demands that `status` names the move that has begun. Its other checks are unchanged.
+
+## A test that passed with its bug
+
+`client.TestALookupDoesNotWaitForTheGroupOfAWrongGuess` allowed 90.5 s, and a client gives up on the wrong guess after 90, so it also passed at 2d2e0b2. It now allows 30 s, and fails there.
