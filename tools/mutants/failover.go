@@ -67,6 +67,12 @@ var failoverMutants = []mutant{
 	{"no warning of a heavy request", "TestALeaderIsNotReplacedWhileItAnswersAHeavyRequest", []edit{
 		{"protocol/voter/propose.go", "heavy || request.Heavy", "false"},
 	}},
+	{"two members that support each other both go on", "TestAnElectionOnASlowNetworkTakesTwoRoundTrips", []edit{
+		{"tuning/timers/election.go", "{ return e.yielded }", "{ return false }"},
+	}},
+	{"a candidate does not wait for slow votes", "TestAnElectionOnASlowNetworkTakesTwoRoundTrips", []edit{
+		{"tuning/timers/election.go", "+2*min(e.Now-e.askedAt, e.Timing.Election)", ""},
+	}},
 	{"the short wait gates a roll call", "TestALateBusyLeaderLetsNoRollCallBegin", []edit{
 		{"tuning/timers/election.go", "e.startedAt && !e.Leaderless()", "e.startedAt && !e.TimedOut()"},
 	}},

@@ -321,6 +321,22 @@ func TestAnElectionThatFailsIsSoonRepeated(t *testing.T) {
 	})
 }
 
+// The round trip is longer than the followers' turns, and all three that are left must vote alike.
+func TestAnElectionOnASlowNetworkTakesTwoRoundTrips(t *testing.T) {
+	t.Parallel()
+	play(t, 6*scriptSeeds(), func(w *World) {
+		const roundTrip = 70 * ms
+		a, b, c, d, e := busy(w, 2*second)
+		term := a.Status().Term
+		w.Isolate(a, b)
+		c.lag, d.lag, e.lag = roundTrip/4, roundTrip/4, roundTrip/4
+		elected := w.Within(w.Timing.Suspect+2*roundTrip+60*ms, func() bool { return leaderAmong(c, d, e) != nil })
+		w.Require("another leads", elected)
+		w.Require("no vote was split", leaderAmong(c, d, e).Status().Term == term+1)
+		w.Heal()
+	})
+}
+
 // The candidate's term deposes the leader, but the others have heard the leader again, and give it no vote.
 // In about one seed in eight it is paused during a sync, and so takes its disk to be slow.
 func TestALeaderThatRunsAgainInTheMiddleOfAnElectionSoonLeadsAgain(t *testing.T) {

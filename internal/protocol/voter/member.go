@@ -115,10 +115,9 @@ func (m *member) follow() {
 		must(m.raft.ForgetLeader()) // or it would ignore every candidate
 		m.election.GaveUp(m.term)
 	}
-	m.election.SeeTerm(m.term)
+	m.election.SeeTerm(m.term, func() bool { return m.raft.BasicStatus().RaftState == raft.StateCandidate })
 	if m.standing() == roster.Seated && !m.writer.installing() && !m.resigning {
-		awaitsVotes := func() bool { return m.raft.BasicStatus().RaftState == raft.StateCandidate }
-		m.election.Campaign(awaitsVotes, func() { must(m.raft.Campaign()) })
+		m.election.Campaign(func() { must(m.raft.Campaign()) })
 	}
 	// A node without a leader may have been retired, and greets everyone in order to be told.
 	if m.election.Leaderless() && m.nextHello.Over() {
@@ -152,6 +151,9 @@ func (m *member) step(sender roster.Incarnation, body *message.Raft) {
 	msg, kind := body.Message, body.Message.GetType()
 	// Raft trusts From, and would accept a snapshot that has no sessions behind it.
 	if msg.GetFrom() != sender.RaftID() || kind == pb.MsgSnap || kind == pb.MsgProp {
+		return
+	}
+	if kind == pb.MsgPreVoteResp && !msg.GetReject() && m.election.Yielded() {
 		return
 	}
 	m.hear(sender, body)

@@ -81,7 +81,7 @@ func (m *member) route(msg *pb.Message) {
 		m.transfers.begin(m.incarnation(msg.GetTo()))
 		return
 	case (kind == pb.MsgPreVoteResp || kind == pb.MsgVoteResp) && !msg.GetReject():
-		m.election.Voted()
+		m.election.Voted(m.incarnation(msg.GetTo()).Slot)
 	}
 	if m.leader != nil {
 		m.leader.route(msg)

@@ -1,6 +1,7 @@
 package timers
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -27,7 +28,8 @@ type Election struct {
 	lostTerm uint64
 
 	campaignAt time.Duration
-	askedAt    time.Duration // when it last asked for pre-votes after losing a busy leader
+	askedAt    time.Duration // when it first asked for pre-votes in this term, or 0
+	yielded    bool          // since it last asked, it has supported a candidate that is preferred to it
 	// campaigns and terms count those since the last leader. lastTerm is the latest term.
 	campaigns, terms int
 	lastTerm         uint64
@@ -89,7 +91,7 @@ func (e *Election) HeardLeader() bool {
 
 // Leads records that there is a leader, which may be this member.
 func (e *Election) Leads() {
-	e.campaigns, e.terms, e.turn = 0, 0, 0
+	e.campaigns, e.terms, e.turn, e.askedAt = 0, 0, 0, 0
 	e.sawLeader(e.silenceLimit())
 }
 
@@ -138,17 +140,24 @@ func (e *Election) campaignAfter(wait time.Duration) {
 		e.campaignAt = e.Now + wait + e.Timing.Stagger/8 + time.Duration(e.turn-1)*e.Timing.Stagger/2
 		return
 	}
-	rank := slices.Index(e.preference[:], e.slot)
-	if e.Leader != NoLeader && slices.Index(e.preference[:], e.Leader) < rank {
+	rank := e.rank(e.slot)
+	if e.Leader != NoLeader && e.rank(e.Leader) < rank {
 		rank-- // the lost leader takes no turn
 	}
 	e.campaignAt = e.Now + wait + e.Timing.Stagger/4 + time.Duration(rank)*e.Timing.Stagger
 }
 
 // Voted gives a candidate that this member supports the time to win.
-func (e *Election) Voted() {
+func (e *Election) Voted(slot int) {
 	e.campaignAt = max(e.campaignAt, e.Now+e.timeToWin()+e.jitter(e.Timing.Stagger))
+	e.yielded = e.yielded || e.rank(slot) < e.rank(e.slot)
 }
+
+// Yielded reports whether to ignore the pre-votes that this member has asked for. On a network that is slower
+// than the turns, two members support each other, and would then split the vote. So only the preferred one goes on.
+func (e *Election) Yielded() bool { return e.yielded }
+
+func (e *Election) rank(slot int) int { return slices.Index(e.preference[:], slot) }
 
 // timeToWin is how long a candidate may need to collect its votes, each of which waits for a sync.
 func (e *Election) timeToWin() time.Duration {
@@ -164,31 +173,31 @@ func (e *Election) hurries() bool { return e.turn > 0 && !e.Leaderless() }
 // SeeTerm gives each term after the first few twice as long as the last to elect a leader. A vote waits for the
 // voter's sync, which may be far slower than this member's, and the next term makes it void. So this wait has no
 // ceiling. A term begins only when a quorum has granted a pre-vote, so a member that is cut off never lengthens it.
-func (e *Election) SeeTerm(term uint64) {
+// The member that began the term also allows its votes twice the time that its pre-votes took.
+func (e *Election) SeeTerm(term uint64, isCandidate func() bool) {
 	const quickTerms = 3
 	if term == e.lastTerm {
 		return
 	}
-	e.lastTerm, e.terms = term, e.terms+1
+	if e.askedAt != 0 && isCandidate() {
+		e.campaignAt = max(e.campaignAt, e.Now+e.timeToWin()+2*min(e.Now-e.askedAt, e.Timing.Election))
+	}
+	e.lastTerm, e.terms, e.askedAt = term, e.terms+1, 0
 	if e.terms > quickTerms {
 		wait := doubled(roster.Slots*e.Timing.Stagger, e.terms-quickTerms)
 		e.campaignAt = max(e.campaignAt, e.Now+wait+e.jitter(wait))
 	}
 }
 
-// Campaign calls campaign if that is due. awaitsVotes reports whether this member has won a pre-vote.
-func (e *Election) Campaign(awaitsVotes func() bool, campaign func()) {
-	switch {
-	case e.Now < e.campaignAt:
-	case e.hurries():
-		// The others may have longer timeouts, and ignore this member until those end. So it soon asks again,
-		// unless votes are on their way. With two voters lost, any two candidates split the vote.
+// Campaign calls campaign if that is due.
+func (e *Election) Campaign(campaign func()) {
+	if e.Now < e.campaignAt {
+		return
+	}
+	if e.hurries() {
+		// The others may have longer timeouts, and ignore this member until those end. So it soon asks again.
 		e.campaignAt = e.Now + e.Timing.Stagger
-		if !awaitsVotes() || e.Now >= e.askedAt+e.timeToWin() {
-			e.askedAt = e.Now
-			campaign()
-		}
-	default:
+	} else {
 		retry := roster.Slots*e.Timing.Stagger<<min(e.campaigns/2, 3) + 2*e.Disk.Sync
 		e.campaignAt, e.campaigns = e.Now+retry+e.jitter(retry), e.campaigns+1
 		// However far it has backed off, it tries once more before a roll call would stop it.
@@ -196,8 +205,9 @@ func (e *Election) Campaign(awaitsVotes func() bool, campaign func()) {
 		if e.Now+e.timeToWin() < last {
 			e.campaignAt = min(e.campaignAt, last)
 		}
-		campaign()
 	}
+	e.askedAt, e.yielded = cmp.Or(e.askedAt, e.Now), false
+	campaign()
 }
 
 // SetAlarm asks for the turns that a follower needs.
