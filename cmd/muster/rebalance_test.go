@@ -477,7 +477,11 @@ func TestASlotThatIsGivenBackDuringARoundKeepsItsOldHome(t *testing.T) {
 }
 
 // The old host has yet to stop a slot's last process when the new one dies.
-func TestASlotReturnsToAHostThatItHasLeftOnlyByName(t *testing.T) {
+func TestASlotReturnsToAHostThatItHasLeftOnlyByName(t *testing.T) { loseNewHost(t, true) }
+
+func TestASlotWhoseNewHostIsGoneReturnsToItsRefusedProcess(t *testing.T) { loseNewHost(t, false) }
+
+func loseNewHost(t *testing.T, giveBack bool) {
 	t.Parallel()
 	s := startSite(t, 2, 5)
 	from, to := hostName(2), s.add(5)
@@ -497,7 +501,9 @@ func TestASlotReturnsToAHostThatItHasLeftOnlyByName(t *testing.T) {
 	must(t, up.Signal(syscall.SIGCONT))
 	wantText(t, s.MustRun("replace", "--all"), "Replaced 0 refused voters")
 
-	s.MustRun("replace", "--group", fmt.Sprint(v.Group), "--slot", fmt.Sprint(v.Slot), "--with", old)
+	if giveBack {
+		s.MustRun("replace", "--group", fmt.Sprint(v.Group), "--slot", fmt.Sprint(v.Slot), "--with", old)
+	}
 	s.host("remove", to, "--gone")
 	s.settle()
 	if home := s.reload().Addr(v.Group, v.Slot); home != old {

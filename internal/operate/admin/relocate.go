@@ -130,7 +130,7 @@ func (r *Relocator) moveRound(ctx context.Context, round []fleet.Relocation) err
 	if err := r.AwaitMarks(ctx); err != nil {
 		return err
 	}
-	next, err := r.keepSeated(ctx, round).WithSecondHomes(round...)
+	next, err := r.keepRunning(ctx, round).WithSecondHomes(round...)
 	if err != nil {
 		return err
 	}
@@ -159,12 +159,12 @@ func (r *Relocator) lookAtRound(ctx context.Context, round []fleet.Relocation) [
 	return r.lookGently(ctx, numbers)
 }
 
-// keepSeated returns the configuration in which a slot whose voter is on its new host already has that voter's address
-// as its second home. The host runs one process for a slot, and would never stop this one to start another.
-func (r *Relocator) keepSeated(ctx context.Context, round []fleet.Relocation) *fleet.Config {
+// keepRunning returns the configuration in which a slot whose voter, or only process, is on its new host already has
+// that address as its second home. A host runs one process for a slot, and stops it only while another serves.
+func (r *Relocator) keepRunning(ctx context.Context, round []fleet.Relocation) *fleet.Config {
 	next := r.fleet
 	for i, g := range r.lookAtRound(ctx, round) {
-		if m, p := round[i], g.Slots[round[i].Slot]; p.Condition.Serving() && fleet.HostOf(p.Addr) == m.To {
+		if m, p := round[i], g.Slots[round[i].Slot]; p.Condition != Down && fleet.HostOf(p.Addr) == m.To {
 			next = next.WithSecondHomeAt(m.Voter, p.Addr)
 		}
 	}
