@@ -168,6 +168,30 @@ The sixth auditor read the last three changes to the product, and found no fault
 
 That auditor also [checked the two tests](../changed-tests.md#the-last-two-changes) that were changed with them.
 
+## TLS, clocks and frozen groups
+
+These runs were of some fleets only, with `-rate` from 1,000 to 3,000, on an overloaded 32-vCPU virtual machine. They used work in progress between `04603b3` and `99af4da`, with the fixes as they were made.
+
+| fleets, seed | faults | operations | result |
+|---|--:|--:|---|
+| secured, 1 | 12 | | **stopped by hand:** `resize` waited for a voter whose slot had been given back during a round of moves. Fixed |
+| secured, 1 | 16 | 415,395 | held, but every `muster upgrade` was refused, so the audit now insists on one |
+| secured, 2 | 25 | 697,043 | **failed:** the audit's operator did not run the `muster apply` that a split advised. It now does |
+| secured, 2, 3 and 4 | 72 | 2,603,384 | held |
+| spliced, only the freeze of all five, before and after [the fix](../late-repeats.md) | 2 | 16,438 | **before, an increment counted twice.** Both also failed since Go clients rightly gave up on writes, so they now only read meanwhile |
+| spliced, 1 | 28 | 187,983 | held |
+| auto and resizing, 31, with wrong clocks | 78 | 2,315,213 | held |
+| resizing and secured, 33, with restless leaders | 43 | 751,597 | resizing held, through 1,212 handovers. **Secured failed:** a learner had no snapshot after a minute, probably since each new leader begins it again. Not changed |
+| proxy and hosted, 32, with `-old` | 70 | 2,532,687 | proxy held. **Hosted failed:** `host remove --gone` waited for ever, and the audit sent `INHERIT` to old voters |
+| auto, hosted and secured, 32, with `-old` | 75 | 2,390,163 | **failed:** the first fix of that wait was too narrow, and auto sent `INHERIT` to its last old voter |
+| the same, after the second fix of the wait | 75 | 2,812,909 | held. The audit's own mistake in auto was mended only afterwards |
+
+Two binaries were made with `go build -overlay`, and not kept. In one, each process's wall clock changed every two seconds, to as much as ten minutes behind or 30 days ahead.
+In the other, a leader handed over at one heartbeat in eight.
+
+Two scripts, also not kept, found nothing. One kept groups of 8 MiB full through 35 faults and a resize: 22,502 writes got `OOM` and left no trace, and the 10,395 that succeeded were kept.
+The other followed 150 inherited aliases through a growth, a sweep, a shrink, a restore, and a rollback of both groups across moves with `moves.json` lost.
+
 ## Power cuts
 
 Someone who had written none of Muster cut the power of its machines at 13e50c6. **No saved write was lost, no answer was wrong, and every group came back with no operator.**

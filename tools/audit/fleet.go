@@ -44,8 +44,6 @@ type fleet struct {
 	turns sync.RWMutex
 	// subscribed is set once expiries would be reported. Until then no session has a TTL.
 	subscribed atomic.Bool
-	// allUpgraded is set once every machine of a hosted fleet runs the binary under audit.
-	allUpgraded atomic.Bool
 	// lossy is set before saved writes are lost on purpose.
 	lossy atomic.Bool
 	// readOnly counts the faults during which the Go client must not write.

@@ -29,8 +29,8 @@ type group struct {
 	known      [keysPerGroup]belief
 	// outdated says which slots are to be started at feature level 1.
 	outdated [slots]bool
-	// upgraded is set just before the last voter of level 1 is stopped.
-	upgraded atomic.Bool
+	// upgraded is set just before the last voter of level 1 is stopped, and oldGone after it.
+	upgraded, oldGone atomic.Bool
 }
 
 type process struct {

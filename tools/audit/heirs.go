@@ -16,8 +16,9 @@ func (g *group) newCarrier(alias string) carrier {
 	return carrier{tenure: tenure{alias: alias, key: key, maybe: span{now(), forever}}}
 }
 
+// cannotInherit reports whether a voter may not know INHERIT. An old binary would refuse it for good.
 func cannotInherit(g *group) bool {
-	return g.lacks(3) || g.Hosted && g.Old != "" && !g.allUpgraded.Load()
+	return g.lacks(3) || g.Old != "" && (g.Hosted || g.upgrades()) && !g.oldGone.Load()
 }
 
 // inherit deletes a session, and gives its alias to a new one, whose fence it returns.

@@ -221,7 +221,7 @@ func (f *fleet) upgradeMachines() {
 			f.harmMachine()
 		}
 	}
-	f.allUpgraded.Store(true)
+	f.eachGroup(func(g *group) { g.oldGone.Store(true) })
 	f.insist("apply")
 }
 

@@ -34,6 +34,7 @@ var rollingUpgrade = fault{"upgrade three, roll back, upgrade five", nothing, fu
 	g.restart(g.running)
 	g.settle(g.Manual)
 	reinstall(false, v[4:])
+	g.oldGone.Store(true)
 }}
 
 // insist kills a command twice at random, and then repeats it until it succeeds.
