@@ -1,7 +1,7 @@
 package loop
 
 import (
-	"hash/maphash"
+	"maps"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -32,8 +32,8 @@ const (
 	loginTime      = 100 * time.Millisecond
 
 	tokenPatience = 2 * time.Second
-	// sources is how many addresses are told apart. Those that hash alike count as one.
-	sources = 4096
+	// At mostSources, addresses that neither wait nor hold a spare token are forgotten. Far fewer can do either.
+	mostSources = 4096
 )
 
 // A pool is a semaphore: it has an element for each token that is out.
@@ -46,9 +46,7 @@ type handshakeLimiter struct {
 	maxWaiting    int32
 	waiting       atomic.Int32
 
-	// Only the accepting goroutine uses these.
-	seed    maphash.Seed
-	sources map[uint64]*source
+	sources map[string]*source // only the accepting goroutine uses it
 }
 
 // A source is the address from which connections come.
@@ -70,7 +68,7 @@ func newHandshakeLimiter(maxPending int) *handshakeLimiter {
 	return &handshakeLimiter{
 		shared: make(pool, max(2*maxPending, 512)), spare: make(pool, spareTokens),
 		pace: rate.NewLimiter(pacedPerSecond, 1), maxWaiting: int32(maxPending),
-		seed: maphash.MakeSeed(), sources: map[uint64]*source{},
+		sources: map[string]*source{},
 	}
 }
 
@@ -105,11 +103,15 @@ func (l *handshakeLimiter) sourceOf(ip net.IP) *source {
 	if ip.To4() == nil {
 		ip = ip[:8] // one IPv6 host may hold a whole /64
 	}
-	i := maphash.Bytes(l.seed, ip) % sources
-	if l.sources[i] == nil {
-		l.sources[i] = &source{spare: make(pool, sparePerAddress), first: make(pool, 1), passed: make(chan token)}
+	from := l.sources[string(ip)]
+	if from == nil {
+		if len(l.sources) >= mostSources {
+			maps.DeleteFunc(l.sources, func(_ string, s *source) bool { return s.waiting.Load() == 0 && len(s.spare) == 0 })
+		}
+		from = &source{spare: make(pool, sparePerAddress), first: make(pool, 1), passed: make(chan token)}
+		l.sources[string(ip)] = from
 	}
-	return l.sources[i]
+	return from
 }
 
 func (t *ticket) countWaiting(n int32) {

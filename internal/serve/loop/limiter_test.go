@@ -68,12 +68,28 @@ func TestAFloodIsTurnedAwayAndNobodyElse(t *testing.T) {
 				time.Sleep(time.Second / 10_000)
 			}
 		})
-		// A probe loses its place if it hashes like a flooder, as one in 400 does with ten of those.
-		if most := int32(512 + 100 + seconds*150); admitted.Load() > most || addresses <= 10 && probes.Load() < 16 {
+		if most := int32(512 + 100 + seconds*150); admitted.Load() > most || addresses <= 10 && probes.Load() < 20 {
 			t.Errorf("from %d addresses: %d of the flood got in, and %d of 20 probes",
 				addresses, admitted.Load(), probes.Load())
 		}
 	}
+}
+
+func TestNoOtherAddressIsTakenForAFlooders(t *testing.T) {
+	withPort(t, 256, func(p *port) {
+		l := p.limiter
+		for range cap(l.shared) + sparePerAddress {
+			p.connect(flooder(0), func(*ticket) {})
+		}
+		for i := 1; i < 1<<16; i++ {
+			if !p.connect(flooder(i), (*ticket).trust) {
+				t.Errorf("%v was turned away", flooder(i))
+			}
+		}
+		if p.connect(flooder(0), (*ticket).trust) || len(l.sources) > mostSources {
+			t.Errorf("the flooder has been forgotten, or too many are remembered: %d", len(l.sources))
+		}
+	})
 }
 
 func TestThoseWhoShowACredentialAreNeverTurnedAway(t *testing.T) {
