@@ -7,7 +7,7 @@ cd "$(dirname "$0")/.."
 bin=$(mktemp -d)
 trap 'rm -rf "$bin"' EXIT
 go build -o "$bin" ./cmd/muster ./tools/measure
-go build -C tools/compare -mod=mod -o "$bin" .
+go build -C tools/compare -o "$bin" .
 
 search() {
 	local name=$1
