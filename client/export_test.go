@@ -27,12 +27,12 @@ func (c *Client) FindLoss(key string) {
 	c.groupOf([]byte(key)).lose(hashSlot, w, unique.Make("another continuity"), "lost")
 }
 
-// Spares returns how many spare connections the group of this key has.
-func (c *Client) Spares(key string) int {
+// Spares returns the voters to which the group of this key has spare connections, in the order in which it asks them.
+func (c *Client) Spares(key string) []string {
 	g := c.groupOf([]byte(key))
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return len(g.route.followers()) - len(slices.DeleteFunc(g.route.followers(), g.hasSpare))
+	return slices.DeleteFunc(g.route.followers(), func(addr string) bool { return !g.hasSpare(addr) })
 }
 
 // Reload fetches the map as if the leader of this key's group had shown it to be out of date.

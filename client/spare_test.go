@@ -39,27 +39,34 @@ func TestAFailoverNeedsNoNewConnectionToTheNewLeader(t *testing.T) {
 	t.Parallel()
 	f := rigtest.New(t, rig.Options{Groups: 1})
 	voters := f.Boot()[0]
-	dials := &dialLog{to: map[string]int{}}
-	c := rigtest.Dial(t, client.Options{Addrs: []string{f.Config.Addr(0, 0)}, Dialer: dials.dial})
-	read := func() {
-		if _, err := client.Bytes(c).Get(t.Context(), "absent"); !errors.Is(err, client.ErrNotFound) {
-			t.Fatal(err)
-		}
-	}
 	// On a crowded machine a spare may be given up as silent. So one clean failover is enough.
+	// Each attempt has a new client, which has no connections left from its search in the last one.
 	f.Await("a failover takes no connection to its winner", func() error {
 		f.AwaitReady(voters...)
-		for c.Spares("absent") < len(voters)-1 {
+		dials := &dialLog{to: map[string]int{}}
+		c := must(client.Dial(t.Context(), client.Options{Addrs: []string{f.Config.Addr(0, 0)}, Dialer: dials.dial}))
+		defer c.Close()
+		read := func() {
+			if _, err := client.Bytes(c).Get(t.Context(), "absent"); !errors.Is(err, client.ErrNotFound) {
+				t.Fatal(err)
+			}
+		}
+		var spares []string
+		for ; len(spares) < len(voters)-1; spares = c.Spares("absent") {
 			read()
 		}
 		leader, before := f.Leader(voters...), dials.counts()
-		others := slices.DeleteFunc(slices.Clone(voters), func(p *rig.Process) bool { return p == leader })
-		for _, p := range []*rig.Process{others[0], leader} { // the follower that is asked first fails too
+		if slices.Contains(spares, leader.Addr()) {
+			return errors.New("the leader has just changed")
+		}
+		asked := voters[slices.IndexFunc(voters, func(p *rig.Process) bool { return p.Addr() == spares[0] })]
+		others := slices.DeleteFunc(slices.Clone(voters), func(p *rig.Process) bool { return p == leader || p == asked })
+		for _, p := range []*rig.Process{asked, leader} { // the follower that is asked first fails too
 			p.Pause()
 			defer p.Resume()
 		}
 		read()
-		if winner := f.Leader(others[1:]...).Addr(); dials.counts()[winner] > before[winner] {
+		if winner := f.Leader(others...).Addr(); dials.counts()[winner] > before[winner] {
 			return errors.New("this one did")
 		}
 		return nil

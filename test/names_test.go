@@ -122,8 +122,7 @@ func TestRecoveringBesideLiveVotersUnderTheSameNamesFencesThem(t *testing.T) {
 		g.Await("status finds the originals", func() error {
 			return rig.Says(g.MustRun("status"), "0 of 1 group serving", "every voter's name leads to another process")
 		})
-		refusal, _ := g.Run("recover", "--group", "0")
-		expectText(t, refusal, "needs no recovery")
+		g.MustFail("needs no recovery", "recover", "--group", "0")
 
 		g.must(g.Network.Drop([]string{rig.Router}, old))
 		g.Await("the plan is confirmed", func() error { return g.Recover(0) })

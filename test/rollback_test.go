@@ -124,8 +124,7 @@ func TestTheKeysForRoutesAreNotRotatedWhileAGroupIsLatched(t *testing.T) {
 	rig.Kill(p.groups[0]...)
 	p.start(0, backups...)
 	p.expectRollbackLatch()
-	refusal, _ := p.Run("rotate", "routes")
-	expectText(t, refusal, "would serve its old data")
+	p.MustFail("would serve its old data", "rotate", "routes")
 	p.expectRollbackLatch()
 	p.MustRun("rotate", "routes", "--unchecked") // which is the remedy for a false mark, and needs no restart
 	p.AwaitReady(p.groups[0]...)

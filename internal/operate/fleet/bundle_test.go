@@ -662,3 +662,33 @@ func TestAHostThatHasLostItsBundleTakesNoOlderOne(t *testing.T) {
 		t.Error("a join file that is not old did not put the bundle back")
 	}
 }
+
+// Renames in two directories need not reach the disk in order, so any of a change's files may be the old one.
+func TestAHostStartsOnWholeFilesAfterAPowerCutDuringAChange(t *testing.T) {
+	c := onHosts(t)
+	host, first := joined(t, c, "h0"), copyOf(t, c)
+	before := contentsOf(host)
+	ok(t, addUser(t, c, "smf", "write"), c.RenewRouteKeys(t.Context()))
+	offer(t, c, host, bundle.Newer)
+	after := contentsOf(host)
+	delete(before, reserveFile)
+	changed := slices.DeleteFunc(slices.Sorted(maps.Keys(before)), func(n string) bool { return before[n] == after[n] })
+	for lost := range 1 << len(changed) {
+		for i, name := range changed {
+			if lost>>i&1 == 1 {
+				ok(t, os.WriteFile(host.path(name), []byte(before[name]), secret))
+			}
+		}
+		must(host.Join(t.Context(), first.JoinPath("h0"), anyHost))
+		want, got := after, contentsOf(host)
+		if got[bundleFile] == before[bundleFile] {
+			want = before
+		}
+		for _, name := range changed {
+			if name != packetsFile && got[name] != want[name] {
+				t.Fatalf("after losing %b of %q, %s is not the bundle's", lost, changed, name)
+			}
+		}
+		offer(t, c, host, host.Compare(c.Bundle()))
+	}
+}
