@@ -70,6 +70,7 @@ One file for each key decision: the problem, the options with their numbers, the
 | [client-queue](client-queue.md) | the garbage collector in an overload, and how many calls may wait |
 | [client-failover](client-failover.md) | finding a new leader without polling |
 | [spare-connections](spare-connections.md) | why a client keeps an idle connection to every follower, and what that costs |
+| [slow-groups](slow-groups.md) | why the Go client searches less eagerly for a new leader when a group is only slow |
 | [client-backoff](client-backoff.md) | how the Go client backs off without slowing a failover |
 | [client-delay](client-delay.md) | where the Go client added a millisecond to every call |
 | [client-batches](client-batches.md) | what a round costs a machine, why a client sends one batch for each round, and a dozen things that gained nothing |
@@ -135,6 +136,7 @@ One file for each key decision: the problem, the options with their numbers, the
 | [rounds](rounds.md) | when a round begins, and why only two followers get it at once |
 | [round-costs](round-costs.md) | counting a round's wake-ups, packets and syncs, and what could be avoided |
 | [many-clients](many-clients.md) | costs that grow with groups times clients: consumers, the sweeper, and what breaks at 4,000 groups |
+| [stretching](stretching.md) | why rounds do not slow down by themselves on a saturated machine |
 | [peak](peak.md) | the last milliseconds at the peak, and why not 850,000 on one disk |
 | [snapshot-interval](snapshot-interval.md) | why fewer snapshots made the disk slower |
 | [large-values](large-values.md) | why 4 KiB values seemed slow, and how fast a checkpoint is written |
@@ -173,7 +175,7 @@ One file for each key decision: the problem, the options with their numbers, the
 | [scale-plain-load](runs/scale-plain-load.md) | a tenth of the fleet and the whole, through faults and power cuts, with one client to each group |
 | [first-use](runs/first-use.md) | what confused a new user, and what changed |
 | [first-benchmarks](runs/first-benchmarks.md) | the first release's figures on one machine |
-| [earlier-benchmarks](runs/earlier-benchmarks.md), [one-machine](runs/one-machine.md), [against-2d2e0b2](runs/against-2d2e0b2.md) | later runs on one machine |
+| [earlier-benchmarks](runs/earlier-benchmarks.md), [one-machine](runs/one-machine.md), [against-2d2e0b2](runs/against-2d2e0b2.md), [one-machine-4e8ea2e](runs/one-machine-4e8ea2e.md) | later runs on one machine |
 | [scale-first-release](runs/scale-first-release.md) | the first release on several machines, and with 2,000 voters on one |
 | [proxy](runs/proxy.md) | the delay that the proxy adds, its throughput, and real programs on it |
 | [data](runs/data) | the files that those runs produced |

@@ -45,10 +45,11 @@ A sweep of 400 groups has not been measured on real machines.
 ## Clients do not dial in a hurry
 
 A client keeps [spare connections](spare-connections.md) to a group's followers, and dials that no call needs have a budget. The map is fetched on a group's own connection, one fetch at a time.
+That was not enough for [a group that is short of CPU](slow-groups.md).
 
 ## An idle fleet
 
-`go run ./tools/measure --secure --fleet 400 idle` measures it. In the one run that ended, the voters took 5.4, then 4.7, then 3.9 cores, against an aim of 5.
+`go run ./tools/measure --secure --fleet 400 idle` measures it. The voters took [4.9, 5.1 and 5.1 cores](runs/one-machine-4e8ea2e.md#an-idle-fleet) in three runs, against an aim of 5.
 Earlier attempts never became idle, because of the way that the tool loaded them ([the runs](runs/against-2d2e0b2.md#idle-fleets-and-a-change-of-users)).
 
 ## Looked at, and left
