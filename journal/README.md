@@ -18,6 +18,7 @@ One file for each key decision: the problem, the options with their numbers, the
 |---|---|
 | [fast-failover](fast-failover.md) | replacing a frozen leader quickly |
 | [slow-leaders](slow-leaders.md) | replacing a slow leader, by measurement |
+| [split-votes](split-votes.md) | why an election could take seconds on a slow network, and now takes two round trips |
 | [leader-margin](leader-margin.md) | how much slower than another voter a leader may be, when busy hosts make the p99 |
 | [starved-leaders](starved-leaders.md) | why starved machines held needless elections, the wait that grows with a leader's lateness, and what a deposed leader answers |
 | [timers](timers.md) | which adaptive timeouts beat a constant, and which were deleted |

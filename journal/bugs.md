@@ -304,3 +304,5 @@ Each has a regression test.
 - If `replace --all` gave a slot back to its old host while the rest of a round of moves went on, `rebalance` dropped that home all the same. The voter there got no more files, so `resize` waited for ever, and advised `apply`. The round now ends by asking the rosters. Found by the audit's secured fleet; `muster.TestASlotThatIsGivenBackDuringARoundKeepsItsOldHome`.
 - If a slot's new host died just after its move, `replace --all` seated the old process, which `fleet.toml` no longer listed. `host remove --gone` then waited for ever for a second process on that host. `--all` now leaves such a process alone, and a move uses the process that is already where it is going. A first fix did that only for a seated one, and the audit failed again. Found by its hosted fleet; `muster.TestASlotReturnsToAHostThatItHasLeftOnlyByName`, `muster.TestASlotWhoseNewHostIsGoneReturnsToItsRefusedProcess`.
 - The limiter of handshakes told addresses apart by a hash of 12 bits, so during a flood one honest address in 4,096 was turned away with the flooder. It now uses the address. Found when `server.TestAFloodOfHandshakesIsTurnedAwayAndAProbeIsNot` failed once, as it does with a forced collision; `loop.TestNoOtherAddressIsTakenForAFlooders`.
+- A promiser that took 16 s to read its log then waited two minutes for a founding, though two others had left the roll call meanwhile. Their notices had waited while it read, so it took them to be later than its report. Found by seed 13073293 of `TestRandomWithTightLimits` at 99af4da; `sim.TestAPromiserGivesUpIfOthersLeftWhileItReadItsLog`.
+- With two voters cut off and a round trip of 40 ms or more, [an election could take five seconds](split-votes.md), and calls failed. Found by a run of the whole fleet; `sim.TestAnElectionOnASlowNetworkTakesTwoRoundTrips`.

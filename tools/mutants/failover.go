@@ -33,6 +33,9 @@ var failoverMutants = []mutant{
 	{"a founder drops the founding when it stops leading", "TestAFounderThatStopsLeadingStillSendsTheFounding", []edit{
 		{"protocol/voter/transfer.go", "return !t.founding", "return true"},
 	}},
+	{"a promiser waits though others left while it read", "TestAPromiserGivesUpIfOthersLeftWhileItReadItsLog", []edit{
+		{"protocol/voter/promiser.go", " || !p.backlog.Over()", ""},
+	}},
 	{"a promiser waits though three have given up", "TestAPromiserThatHasReportedGivesUpOnceThreeOthersHave", []edit{
 		{"protocol/voter/promiser.go", " || remaining < roster.Quorum", ""},
 	}},

@@ -511,6 +511,24 @@ func TestAPromiserGivesUpOnceAnotherHasLeftTheRollCall(t *testing.T) {
 	})
 }
 
+// Their notices wait while it reads, and so reach it just after its report. Its own wait would last two minutes.
+func TestAPromiserGivesUpIfOthersLeftWhileItReadItsLog(t *testing.T) {
+	scenario(t, func(w *World) {
+		a, b, c, d, e := serving(w)
+		onlyCoordinator(w, a.Slot)
+		rechecks := w.Catch(func(p Packet) bool { return is[message.Recheck](p) && p.To == e })
+		restart(&a, &b, &c, &d, &e)
+		w.Await("it is asked for its report", func() bool { return len(rechecks.Caught) > 0 })
+		rechecks.Lift()
+		e.Dir.Slow(Slowness{Log: 16 * second})
+		rechecks.Release(e)
+		w.Run(100 * ms)
+		e.Dir.Slow(Slowness{})
+		restart(&a, &b) // which leaves no notice
+		w.Require("the group soon restarts", w.Within(30*second, func() bool { return w.Leader() != nil }))
+	})
+}
+
 // Each process counts its own failures, so one's timeout can be minutes when the others' are seconds.
 func TestAPromiserThatHasReportedGivesUpOnceThreeOthersHave(t *testing.T) {
 	scenario(t, func(w *World) {

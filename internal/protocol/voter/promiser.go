@@ -23,6 +23,7 @@ type promiser struct {
 	order    *orders.Order // nil in an automatic roll call
 	damaged  bool          // see start
 	reported bool
+	backlog  timers.Timer       // until it is over, a claim may have been sent before the report
 	left     [roster.Slots]bool // the slots whose promisers are known to have left the roll call
 	heardAt  time.Duration
 	founding replica.Inbound
@@ -55,7 +56,7 @@ func (p *promiser) noteClaim(slot int, c *message.Claim) {
 			remaining++
 		}
 	}
-	if shutDown && !p.reported || remaining < roster.Quorum {
+	if shutDown && (!p.reported || !p.backlog.Over()) || remaining < roster.Quorum {
 		p.giveUp()
 	}
 }
@@ -83,7 +84,7 @@ func (p *promiser) recheck(coordinator roster.Process, r *message.Recheck) error
 	}
 	found, err := p.dir.CheckAndScan()
 	if err == nil && found.Term == r.Term {
-		p.heardAt, p.reported = p.clock.Now, true
+		p.heardAt, p.reported, p.backlog = p.clock.Now, true, p.clock.BacklogOfScan()
 		end := evidence.Summary{Last: found.Last}
 		p.tell(coordinator, &message.Answer{Nonce: r.Nonce, Seal: p.dir.Seal(), Level: p.cfg.Level, Storage: end})
 	}
