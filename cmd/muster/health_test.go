@@ -220,6 +220,7 @@ func TestAUsersRotationIsNotFinishedBeforeItHasArrived(t *testing.T) {
 	h.user("add", "smf", "--role", "write")
 	release := withhold(t, h.dirs[0])
 	wantText(t, h.MustRun("user", "rotate", "smf", "begin"), "4 of 5 hosts", "not 127.0.0.2")
+	mustFail(t, h.Fleet, "Move its clients to the second, and only then", "user", "rotate", "smf", "begin")
 	mustFail(t, h.Fleet, "Nothing has been changed", "user", "rotate", "smf", "finish")
 	mustFail(t, h.Fleet, "In force at 4 of 5", "user", "list")
 	mustFail(t, h.Fleet, "1 voter, on 127.0.0.2, is behind version", "status", "--wait", "100ms")

@@ -128,7 +128,8 @@ func (c *userRotateCmd) Run(ctx context.Context, parent *userCmd) error {
 	done := fmt.Sprintf("%s has a second password. Move its clients to that, and then run `muster user rotate %[1]s finish`.", c.Name)
 	return parent.change(ctx, "rotate "+c.Name+" begin", done, password, ofUser(c.Name, func(u *users.User) error {
 		if len(u.Hashes) > 1 {
-			return fmt.Errorf("%s has two passwords already: run `muster user rotate %[1]s finish` first", c.Name)
+			return fmt.Errorf("%s has two passwords already. Move its clients to the second, and only then run "+
+				"`muster user rotate %[1]s finish`. If that password is lost, move them to a new user", c.Name)
 		}
 		u.Hashes = append(u.Hashes, users.HashOf(password))
 		return nil

@@ -92,9 +92,13 @@ func (f *fleet) operateSecurely(operators *crew) {
 		return words, err
 	}
 	operators.repeat(5*time.Second, func() {
-		if password := lastWord(try("user", "rotate", auditUser, "begin")); password != "" {
+		words, err := try("user", "rotate", auditUser, "begin")
+		if shown := slices.Index(words, "again:"); shown >= 0 {
+			if err != nil { // the bundle has split, but the change is kept
+				f.insist("apply")
+			}
 			time.Sleep(2 * time.Second)
-			f.password.Store(password)
+			f.password.Store(words[shown+1])
 			time.Sleep(2 * time.Second)
 		}
 		_, _ = try("user", "rotate", auditUser, "finish")
