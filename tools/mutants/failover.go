@@ -36,6 +36,9 @@ var failoverMutants = []mutant{
 	{"a promiser waits though others left while it read", "TestAPromiserGivesUpIfOthersLeftWhileItReadItsLog", []edit{
 		{"protocol/voter/promiser.go", " || !p.backlog.Over()", ""},
 	}},
+	{"a learner's copy is never refused", "TestACopyOfAWaitingLearnerIsRefusedUntilThatDies", []edit{
+		{"tuning/timers/handoff.go", "heirAt != 0 && heardAt > heirAt", "heirAt < 0"},
+	}},
 	{"a promiser waits though three have given up", "TestAPromiserThatHasReportedGivesUpOnceThreeOthersHave", []edit{
 		{"protocol/voter/promiser.go", " || remaining < roster.Quorum", ""},
 	}},

@@ -53,6 +53,23 @@ func TestACopyIsRefusedWhileAHandoffOfItsSlotWaits(t *testing.T) {
 	})
 }
 
+func TestACopyOfAWaitingLearnerIsRefusedUntilThatDies(t *testing.T) {
+	scenario(t, func(w *World) {
+		_, b, _, d, e := serving(w)
+		kill(d, e)
+		named := b.Twin(w.NewDirectory())
+		w.Replace(named)
+		w.Await("the named process is admitted", named.Is(voter.Joining))
+		clone := named.Twin(named.Dir.Copy())
+		refused(w, clone, evidence.IncumbentAnswers)
+		w.Throughout(5*second, "it stays refused", clone.Is(voter.Refused))
+		named.Vanish()
+		abandoned := w.Within(6*second, func() bool { return !w.Roster().Seats[b.Slot].Learner.Exists() })
+		w.Require("the learner is soon given up, since the copy may be its restart", abandoned)
+		restart(&d, &e)
+	})
+}
+
 func TestTwoSlowProcessesAtOneAddressDoNotTakeTheSlotInTurn(t *testing.T) {
 	scenario(t, func(w *World) {
 		_, b, _, _, _ := serving(w)

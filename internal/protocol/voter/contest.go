@@ -24,6 +24,7 @@ func (l *leader) answerClaim(from roster.Process, c *message.Claim) {
 	})
 	claimant := roster.Occupant{Process: from, Generation: seat.Issued + 1, Seal: c.Seal, Level: c.Level}
 	ruling := &message.Ruling{Claimant: from.Boot}
+	awaitsLearner := false
 	switch {
 	case from.Boot == seat.Voter.Boot:
 		return // a late copy of a claim that was granted
@@ -41,6 +42,7 @@ func (l *leader) answerClaim(from roster.Process, c *message.Claim) {
 	default:
 		var basis roster.Basis
 		basis, ruling.Refusal = evidence.JudgeClaim(&l.Roster, from.Slot, &c.Storage, l.cfg.RebuildSuperseded)
+		awaitsLearner = basis == ""
 		if ruling.Refusal == "" {
 			l.enterContest(claimant, basis, c.Storage.Holds(seat.Voter.Seal) && !l.waits.ResealedLately(from.Boot))
 		}
@@ -50,9 +52,13 @@ func (l *leader) answerClaim(from roster.Process, c *message.Claim) {
 		open.behind = directory.AppendBounded(others, message.Message{From: from, Body: c})
 	}
 	// A claimant with the learner's seal or address is most likely its restart, so the learner gets less time.
+	// If the learner goes on speaking, a claimant with its seal is a copy.
 	learner := seat.Learner
 	restarted := from.Boot != learner.Boot && c.Storage.Holds(learner.Seal) || from.Displaces(learner.Process)
 	if learner.Exists() && restarted && ruling.Refusal == "" {
+		if awaitsLearner && l.waits.OutlivesHeir(from.Slot, l.heardAt(l.Roster.Incarnation(learner))) {
+			ruling.Refusal = evidence.IncumbentAnswers
+		}
 		l.waits.HeardHeir(from.Slot)
 	}
 	l.rule(from, ruling)

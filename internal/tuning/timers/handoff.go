@@ -201,6 +201,12 @@ func (h *Handoffs) HeardRival(slot int) { h.Learners[slot].rivalAt = h.Now }
 // The group is a voter short meanwhile, so the timeout then begins as short as an incumbent's.
 func (h *Handoffs) HeardHeir(slot int) { h.Learners[slot].heirAt = h.Now }
 
+// OutlivesHeir reports whether a learner that was last heard at some time has spoken since such a claimant did.
+func (h *Handoffs) OutlivesHeir(slot int, heardAt time.Duration) bool {
+	heirAt := h.Learners[slot].heirAt
+	return heirAt != 0 && heardAt > heirAt
+}
+
 // Progressed records that the learner has stored more, or all that there is.
 func (l *Learner) Progressed() { l.progressAt = l.h.Now }
 
