@@ -57,6 +57,14 @@ func keyOf(encoded []byte) []byte {
 	return d.Bytes()
 }
 
+func labelsOf(encoded []byte) Labels {
+	d := newDecoder(encoded)
+	d.Bytes()      // key
+	d.Fixed(3 * 8) // version, fence and deadline
+	d.Bytes()      // owner
+	return d.Bytes()
+}
+
 func (r *record) expired(now time.Duration) bool { return r.deadline != 0 && r.deadline <= now }
 
 // setTTL gives ttl its meaning in an Op.

@@ -33,10 +33,7 @@ func (t *tally) add(encoded []byte, delta int32) {
 }
 
 func (t *tally) replace(old, encoded []byte) {
-	var before, after record
-	before.parse(old)
-	after.parse(encoded)
-	if t.ofReservations || !bytes.Equal(before.labels, after.labels) {
+	if t.ofReservations || !bytes.Equal(labelsOf(old), labelsOf(encoded)) {
 		t.add(old, -1)
 		t.add(encoded, +1)
 	}
