@@ -36,7 +36,36 @@ No answer was wrong, and no call failed. `BUILD` is a build of `muster`.
 | the same, with twice the `inFlightBudget` | 240,000 | **21, 86, 1,335, 2,130, 21, 20** | 2.60, 2.80, 2.92, 2.97, 2.75, 2.76 |
 
 At 180,000 there is no difference. **At 240,000 the newer code is worse** in eight pairs of nine, with 2 to 6% more CPU. So its limit is a few percent lower.
-The bound on a connection's work in flight is not the cause. One pair of profiles, on a busy machine, spread the extra time over reading commands and writing records, with no large item. Nothing was changed for it.
+The bound on a connection's work in flight is not the cause. One pair of profiles, on a busy machine, spread the extra time over reading commands and writing records, with no large item.
+
+### Where the extra work is
+
+Instruction counts found one item. To keep its count of aliases, the table parsed both the old and the new record on every rewrite, on all five voters. Since e4881ab it reads only as far as their labels.
+These are instructions for each command, from the difference between 1,000 and 2,000 iterations of a test binary. The second benchmark varies by about 20 between runs, with the seeds of Go's maps.
+
+    GOMAXPROCS=1 GOGC=off GODEBUG=asyncpreemptoff=1 valgrind --tool=cachegrind --cache-sim=no BINARY -test.run - -test.bench NAME -test.benchtime 1000x
+
+| benchmark | 2d2e0b2 | before | e4881ab |
+|---|--:|--:|--:|
+| `Store/sessions=22500$` of package `session`: the store alone | 3,442 | 3,724 | 3,614 |
+| `SteadyLoad$` of package `frontend`: parsing, the store and the reply | 6,793 | 7,294 | 7,120 |
+
+**That removes a little over a third of the extra instructions, and 5% remain.** They are spread over fair shares (about 70 a command), the remaining look at the labels, and checks of types and levels.
+
+Four builds then took turns at 240,000, on an EPYC that ran nothing else. No answer was wrong, and no call failed.
+
+| | write p99, ms | median | voters' cores | median |
+|---|---|--:|---|--:|
+| 2d2e0b2 | **541, 21.0**, 14.6, **19.1, 18.9, 22.1** | 20 | 3.71, 2.81, 2.70, 2.65, 2.73, 2.63 | 2.72 |
+| 575c445 | **23.6, 20.0, 18.9, 22.3, 31.5, 414** | 23 | 2.77, 2.78, 2.66, 2.87, 2.81, 2.95 | 2.80 |
+| with the change of e4881ab | **16.6, 88, 21.8, 15.4, 53, 22.7** | 22 | 2.65, 3.05, 2.72, 2.62, 2.81, 2.65 | 2.69 |
+| with that, and values prefetched | **26.9, 18.2, 19.7, 18.6, 72, 83** | 23 | 2.96, 2.71, 2.63, 2.75, 2.85, 2.80 | 2.78 |
+
+The builds differ by less than their runs do, so **this shows neither a gain nor that the peak is back to that of 2d2e0b2.** Three other changes were tried and dropped:
+
+- **Prefetching the whole record of each read.** In profiles, writing replies fell by about 540 samples of the loop's 12,500 and prefetching rose by 390. The last row shows no gain.
+- **Writing a reply's digits in place,** without `strconv`. It took 623 and 574 samples against 657 and 610, and the whole loop's count fell as much between those runs.
+- **Reading a record's three numbers with one check of length** saved about 40 instructions of 7,120, for less plain code.
 
 ## Failovers
 
