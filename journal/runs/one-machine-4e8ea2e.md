@@ -41,7 +41,7 @@ The bound on a connection's work in flight is not the cause. One pair of profile
 ### Where the extra work is
 
 Instruction counts found one item. To keep its count of aliases, the table parsed both the old and the new record on every rewrite, on all five voters. Since e4881ab it reads only as far as their labels.
-These are instructions for each command, from the difference between 1,000 and 2,000 iterations of a test binary. The second benchmark varies by about 20 between runs, with the seeds of Go's maps.
+These are instructions for each command, from the difference between 1,000 and 2,000 iterations of a test binary. Each is one count, and look-ups in Go's maps alone differed by 20 between two of them.
 
     GOMAXPROCS=1 GOGC=off GODEBUG=asyncpreemptoff=1 valgrind --tool=cachegrind --cache-sim=no BINARY -test.run - -test.bench NAME -test.benchtime 1000x
 
@@ -63,9 +63,9 @@ Four builds then took turns at 240,000, on an EPYC that ran nothing else. No ans
 
 The builds differ by less than their runs do, so **this shows neither a gain nor that the peak is back to that of 2d2e0b2.** Three other changes were tried and dropped:
 
-- **Prefetching the whole record of each read.** In profiles, writing replies fell by about 540 samples of the loop's 12,500 and prefetching rose by 390. The last row shows no gain.
+- **Prefetching the whole record of each read.** In profiles, writing replies fell by about 560 samples of the loop's 12,500 and prefetching rose by 390. The last row shows no gain.
 - **Writing a reply's digits in place,** without `strconv`. It took 623 and 574 samples against 657 and 610, and the whole loop's count fell as much between those runs.
-- **Reading a record's three numbers with one check of length** saved about 40 instructions of 7,120, for less plain code.
+- **Reading a record's three numbers with one check of length** saved at most 45 instructions of 7,120, for less plain code.
 
 ## Failovers
 
