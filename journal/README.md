@@ -174,6 +174,7 @@ One file for each key decision: the problem, the options with their numbers, the
 | [whole-fleet](runs/whole-fleet.md) | why 400 groups missed 15 ms through the shipped client, and how much of that is the machines |
 | [scale-slack](runs/scale-slack.md) | the faults of scale-faults again, once those batches had freed some CPU, and catching up from the log |
 | [scale-plain-load](runs/scale-plain-load.md) | a tenth of the fleet and the whole, through faults and power cuts, with one client to each group |
+| [scale-standard-load](runs/scale-standard-load.md) | the first run of the whole fleet with many clients, and the runs of a tenth that the results leave out |
 | [first-use](runs/first-use.md) | what confused a new user, and what changed |
 | [first-benchmarks](runs/first-benchmarks.md) | the first release's figures on one machine |
 | [earlier-benchmarks](runs/earlier-benchmarks.md), [one-machine](runs/one-machine.md), [against-2d2e0b2](runs/against-2d2e0b2.md), [one-machine-4e8ea2e](runs/one-machine-4e8ea2e.md) | later runs on one machine |

@@ -42,13 +42,13 @@ Stretching was made for crowded machines, so this is the same load on ten four-c
 
 - **Late acknowledgements, kept.** A connection that carries ten calls a second looks idle to Linux, which then acknowledges each reply at once. The Go client now clears `TCP_QUICKACK` before each write, so that a request within 40 ms carries the
   acknowledgement. That saves 3 to 7% of all packets. We had expected 10%. The rest cannot be saved on such a connection, since the kernel waits no longer. Fewer groups, or [affinity](../docs/reference/go-client.md#calling-few-groups), do save it.
-- **Stretching, deleted.** It saved at most 2% of the CPU, even on the crowded servers, and added a little to the median. It was not tried again on saturated ones, where it had [saved a tenth](round-costs.md) with no better tail. Those need a longer `round_interval_ms`.
+- **Stretching, deleted.** It saved at most 2% of the CPU, even on the crowded servers, and added a little to the median. On saturated ones, [a longer `round_interval_ms` does as well](stretching.md).
 - **Rounds of 3 ms are the best setting for latency here,** at 7 to 13% more CPU. Shorter ones lose in queues what they save in waiting. The default stays at 4, and [the sizing table](../docs/operate/sizing.md) says when to change it.
 - **A third prompt follower costs 12% more CPU,** and gains less than a shorter round does for the same. It had taken 1.5 ms off p99 over a delay line, where CPU was free.
 - **Reads that do not wait cost a fifth more packets,** since each needs a quorum of its own. A lease would avoid that, but reads would then depend on clocks.
 - **Leaders that move more readily gained nothing.** A leader hands over if another voter would be three times as fast. The trial did so for 1 ms, and measured far more often. Two fleets of 20 groups ran side by side on the same machines
   for 50 s: p99 was 11.0 ms with the old rule and 11.7 with the trial. The trial made nine handovers, seven of them while the sessions were being loaded. A busy host holds a machine back in bursts of seconds, which probably end before a leader has measured twice.
-  Those machines were fairly quiet then, and it might do better on worse ones.
+  Those machines were fairly quiet then, and [on worse ones it did help](leader-margin.md).
 
 ## Where nothing was found
 
@@ -74,7 +74,7 @@ A slow server can be left by its leaders, but a slow client machine cannot, and 
 
 Most of that comes from the consumers and the sweeper.
 
-**One group's peak is unchanged,** as far as three noisy pairs show. This is `measure --secure ladder 150000 220000 --plain --duration 6s`, in the same way. Neither build holds 220,000.
+**One group's peak looked unchanged** in three noisy pairs. [Later runs](runs/one-machine-4e8ea2e.md) put it a few percent lower. This is `measure --secure ladder 150000 220000 --plain --duration 6s`, in the same way. Neither build holds 220,000.
 
 | | write p99 at 150,000 | voters' cores | write p99 at 220,000 |
 |---|---|---|---|
@@ -83,8 +83,18 @@ Most of that comes from the consumers and the sweeper.
 
 ## The whole fleet
 
-[Its one run](../docs/evidence/scale.md#the-whole-fleet) had a calm p99 of 56 to 73 ms. We had put the clients on the servers' machines, since at a tenth that was about as good as ten client machines, and it spreads their packets and their collections.
-That was with six cores, though. The whole fleet had five, after a larger set could not be had, and its voters needed 168 cores, where a tenth had needed 12. So the guess was wrong, or the machines were slower, and one run cannot tell which.
-Without stretching, rounds do not slow down on such machines. Whether it would have helped there is not known.
+[It ran on two sets of machines.](../docs/evidence/scale.md#the-whole-fleet) On the first, calm p99 was 56 to 73 ms. We had put the clients on the servers' machines, since at a tenth that was about as good as separate ones.
+That guess was wrong, or the machines were slower. The second set had clients on machines of their own, [spare connections](spare-connections.md) and [a smaller margin for slow leaders](leader-margin.md). It had 32 to 38 ms, over a floor of 16.
 
-What to try next: clients on machines of their own; 200 groups, which saved a third of the CPU at a tenth; and fewer connections at once after a fault, since the bursts of 25,000 to 40,000 made the worst seconds.
+- **The limit is each server's tunnel,** which is one thread. The median server was busy for 2.6 of its four cores, and yet an echo from it had a p99 of 18 ms. A tenth of the fleet has the same calls for each server,
+  but sent 40,000 packets a second where the whole sent 52,000. The floor's rose likewise, from 26,000 to 34,000, so the tunnel probably gathers fewer packets into one when it has more peers.
+- **Every other second was bad:** about 38 ms, against 23. The floor showed the same rhythm, more weakly, and no tenth did. [An earlier run](runs/whole-fleet.md) traced it to the tunnel and the machines' management process.
+  We looked again in our own code, and 1,000 voters on one machine showed no such period in their packets or their CPU.
+- **Fewer groups help.** With one leader to each server, and so 156 groups, the median server sent 38,000 packets, the voters used 109 cores in place of 143, and p99 was 27 ms. At a tenth that saved as much CPU, but no time.
+- **Few clients to each group help most.** The plain load held 14.7 ms on the same machines, with 28,000 packets. It also has no aliases, so this is the most that [affinity](../docs/reference/go-client.md#calling-few-groups) could give.
+- **The cut left too little slack.** 18 servers then led five to seven groups, where the mean is 2.6, and their rounds took up to 50 ms. That exposed [split votes](split-votes.md).
+  `init` gives a group neighbouring hosts in each zone, so the loss of 30 neighbours falls on about 60 others. By our estimate a random placement would overload nearly as many, and we did not try it.
+- **The drain's worst seconds came before it,** apart from the first, while 300 volumes were copied through the same tunnels.
+- Leadership changed hands about 700 times in 170 s, half of them away from a slow machine. Each took a few milliseconds.
+
+What to try next: a real network, where a packet costs a fraction of this; the standard load with affinity; and a limit on the leaders that one machine inherits.
