@@ -94,7 +94,7 @@ That guess was wrong, or the machines were slower. The second set had clients on
 - **Few clients to each group help most.** The plain load held 14.7 ms on the same machines, with 28,000 packets. It also has no aliases, so this is the most that [affinity](../docs/reference/go-client.md#calling-few-groups) could give.
 - **The cut left too little slack.** 18 servers then led five to seven groups, where the mean is 2.6, and their rounds took up to 50 ms. That exposed [split votes](split-votes.md).
   `init` gives a group neighbouring hosts in each zone, so the loss of 30 neighbours falls on about 60 others. By our estimate a random placement would overload nearly as many, and we did not try it.
-- **The drain's worst seconds came before it,** apart from the first, while 300 volumes were copied through the same tunnels.
-- Leadership changed hands about 700 times in 170 s, half of them away from a slow machine. Each took a few milliseconds.
+- **The drain's first second had a p99 of 115 ms.** Copying its 300 volumes beforehand, through the same tunnels, gave seven seconds of 49 to 74.
+- Leadership changed hands about 700 times in 170 s, half of them away from a slow machine. Those left a group without a leader for under 50 ms.
 
 What to try next: a real network, where a packet costs a fraction of this; the standard load with affinity; and a limit on the leaders that one machine inherits.

@@ -46,7 +46,7 @@ The last resize at this size was [before the client's latest changes](../standar
 |---|---|---|---|
 | 10 of eight cores; 6 of eight | 12ce355 | one fleet, four times in a few minutes. In the first, hosts held servers back by up to 3.3 cores. The second had its data on a loop device | 43, 27.5, 16.0, 16.1 |
 | the same | | with a busy loop on every core, so that no virtual processor sleeps | 37.6 |
-| 21 of four, five or six cores | 7d609e9 | 42 groups. The size of a group's servers made no difference | 20.6 |
+| 21 of four, five or six cores | about 7d609e9 | 42 groups. The size of a group's servers made no difference | 20.6 |
 | 16 of four cores; 10 of four | 6737967 | each client process held to two threads: Muster; the floor | 33.5; 52.2 |
 | the same | | a minute later, with four threads | 20.2; 12.4 |
 
