@@ -84,13 +84,13 @@ Most of that comes from the consumers and the sweeper.
 ## The whole fleet
 
 [It ran on two sets of machines.](../docs/evidence/scale.md#the-whole-fleet) On the first, calm p99 was 56 to 73 ms. We had put the clients on the servers' machines, since at a tenth that was about as good as separate ones.
-That guess was wrong, or the machines were slower. The second set had clients on machines of their own, [spare connections](spare-connections.md) and [a smaller margin for slow leaders](leader-margin.md). It had 32 to 38 ms, over a floor of 16.
+That guess was wrong, or the machines were slower. The second set had clients on machines of their own, [spare connections](spare-connections.md) and [a smaller margin for slow leaders](leader-margin.md). It had 38 ms in its first half minute, and 32 in the next with a leader frozen, over a floor of 16.
 
 - **The limit is each server's tunnel,** which is one thread. The median server was busy for 2.6 of its four cores, and yet an echo from it had a p99 of 18 ms. A tenth of the fleet has the same calls for each server,
   but sent 40,000 packets a second where the whole sent 52,000. The floor's rose likewise, from 26,000 to 34,000, so the tunnel probably gathers fewer packets into one when it has more peers.
 - **Every other second was bad:** about 38 ms, against 23. The floor showed the same rhythm, more weakly, and no tenth did. [An earlier run](runs/whole-fleet.md) traced it to the tunnel and the machines' management process.
   We looked again in our own code, and 1,000 voters on one machine showed no such period in their packets or their CPU.
-- **Fewer groups help.** With one leader to each server, and so 156 groups, the median server sent 38,000 packets, the voters used 109 cores in place of 143, and p99 was 27 ms. At a tenth that saved as much CPU, but no time.
+- **Fewer groups help.** With one leader to each server, and so 156 groups, the median server sent 38,000 packets, the voters used 109 cores in place of 143, and p99 was 27 ms. At a tenth that cut the CPU as much, but not p99.
 - **Few clients to each group help most.** The plain load held 14.7 ms on the same machines, with 28,000 packets. It also has no aliases, so this is the most that [affinity](../docs/reference/go-client.md#calling-few-groups) could give.
 - **The cut left too little slack.** 18 servers then led five to seven groups, where the mean is 2.6, and their rounds took up to 50 ms. That exposed [split votes](split-votes.md).
   `init` gives a group neighbouring hosts in each zone, so the loss of 30 neighbours falls on about 60 others. By our estimate a random placement would overload nearly as many, and we did not try it.

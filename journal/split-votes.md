@@ -1,6 +1,6 @@
 # Elections on a slow network
 
-**Chosen:** of two members that support each other, only the preferred one goes on, and a candidate gives its votes twice the time that its pre-votes took. With two voters cut off and a round trip of 70 ms,
+**Chosen:** of two members that support each other, only the preferred one goes on, and a candidate waits for its votes twice as long as its pre-votes took. With two voters cut off and a round trip of 70 ms,
 the longest election fell from 3.9 s to 0.35.
 
 ## The problem
