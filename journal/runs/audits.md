@@ -168,6 +168,28 @@ The sixth auditor read the last three changes to the product, and found no fault
 
 That auditor also [checked the two tests](../changed-tests.md#the-last-two-changes) that were changed with them.
 
+## Seeds 14 to 20
+
+They were on eight cores of a busy 32-vCPU Xeon virtual machine, on ext4, with `-rate 3000` or less. From seed 16 on, `-old` began two fleets on `2d2e0b2`. The counts leave out the runs beyond the limits.
+
+| commit | seed, fleets | faults | operations | result |
+|---|---|--:|--:|---|
+| `d6f7495` | 14, the first four, before the newer clients were added | 105 | 6,082,650 | held |
+| between that and the next | 15 to 17, some fleets, as they were added | 66 | 2,527,158 | held; one other attempt ended when the audit itself crashed |
+| `f1f59f3` | 19, all | 218 | 8,214,506 | **failed:** a slot stayed vacant for a minute, behind the lock of a resize. No answer was wrong |
+| about `fa50b47`, which fixes that | 19, hosted | 27 | 1,024,354 | held |
+| `efb9e87` | 20, all | 267 | 9,060,459 | **failed:** one group took 72 s to recover, since `recover` could not get that lock. No answer was wrong |
+| `042cd5c`, which fixes that | 20, all, but no damaged files of replies | 204 | 5,292,041 | **failed:** two groups stayed latched, since `recover` could make no plan. No answer was wrong |
+| about `bb1be20`, which fixes that | 20, only storms, in two fleets | 24 | 297,114 | held |
+| `d999194` | 20, all | 261 | 9,014,467 | held |
+
+These were of the proxy's fleet alone:
+
+| commit | seed, duration | faults | operations | errors; no reply | result |
+|---|---|--:|--:|--:|---|
+| `a4e73ac` | 2, 280 s | 117 | 1,648,523 | 11,882; 98,771 | held |
+| `7715163` | 3, 160 s | 74 | 2,132,002 | 7,002; 45,836 | held |
+
 ## TLS, clocks and frozen groups
 
 These runs were of some fleets only, with `-rate` from 1,000 to 3,000, on an overloaded 32-vCPU virtual machine. They used work in progress between `04603b3` and `99af4da`, with the fixes as they were made.
@@ -191,6 +213,18 @@ In the other, a leader handed over at one heartbeat in eight.
 
 Two scripts, also not kept, found nothing. One kept groups of 8 MiB full through 35 faults and a resize: 22,502 writes got `OOM` and left no trace, and the 10,395 that succeeded were kept.
 The other followed 150 inherited aliases through a growth, a sweep, a shrink, a restore, and a rollback of both groups across moves with `moves.json` lost.
+
+## The last three whole runs
+
+[The audit's page](../../docs/evidence/audit.md#runs) has their counts. Both failures were in the secured fleet, and neither gave a wrong answer.
+
+**Seed 20 at `575c445`.** `user rotate begin` met a split bundle, so it printed the new password and exited with an error. The audit's operator dropped that password. The next `begin` said to run `finish` first, which locked
+the clients out for about 21 s: 846 calls of `Consume` were refused, and 24 writes had no known outcome. `c49e39c` corrects that advice and [the operator](../changed-tests.md#a-password-that-met-a-split). There is still no command that takes back a `begin`.
+Seed 20 then held, but met no such split. So the secured fleet was run alone with more frequent splits and rotations. It met two, and held through 17 faults and 273,322 operations.
+
+**Seed 47 at `1df5d6f`.** One folder removed a user while cut off, and then merged a voter's move from the usual folder. That folder began a resize at the same moment, and its `apply` said that both operators had changed the voters' addresses,
+though only it had. Probably a merge counts what it took in as its own change. The audit's operator never passes `--keep`, so the resize was refused for three minutes. This is not fixed.
+A first start of seed 47, at `c49e39c`, was stopped after 30 s with no verdict, in order to audit the newer commit.
 
 ## Power cuts
 
