@@ -307,3 +307,4 @@ Each has a regression test.
 - A promiser that took 16 s to read its log then waited two minutes for a founding, though two others had left the roll call meanwhile. Their notices had waited while it read, so it took them to be later than its report. Found by seed 13073293 of `TestRandomWithTightLimits` at 99af4da; `sim.TestAPromiserGivesUpIfOthersLeftWhileItReadItsLog`.
 - With two voters cut off and a round trip of 40 ms or more, [an election could take five seconds](split-votes.md), and calls failed. Found by a run of the whole fleet; `sim.TestAnElectionOnASlowNetworkTakesTwoRoundTrips`.
 - A copy of a learner's disk was never told that it was refused while the handoff waited for a third voter. It had no vote and was never ready, but `status` did not list it. It is now refused if the learner goes on speaking. Found by seed 14086890 of `TestRandomMoves` at 575c445; `sim.TestACopyOfAWaitingLearnerIsRefusedUntilThatDies`.
+- A merge of a split bundle listed what it took in as its own change, so the other side's next change to the same thing was a false conflict. Found by the audit's secured fleet; `fleet.TestAddressesThatAMergeOnlyTookInConflictWithNoLaterChange`.

@@ -223,7 +223,7 @@ the clients out for about 21 s: 846 calls of `Consume` were refused, and 24 writ
 Seed 20 then held, but met no such split. So the secured fleet was run alone with more frequent splits and rotations. It met two, and held through 17 faults and 273,322 operations.
 
 **Seed 47 at `1df5d6f`.** One folder removed a user while cut off, and then merged a voter's move from the usual folder. That folder began a resize at the same moment, and its `apply` said that both operators had changed the voters' addresses,
-though only it had. Probably a merge counts what it took in as its own change. The audit's operator never passes `--keep`, so the resize was refused for three minutes. This is not fixed.
+though only it had. The first merge had listed what it took in as its own change. The audit's operator never passes `--keep`, so the resize was refused for three minutes. A merge now lists only what differs from every parent.
 A first start of seed 47, at `c49e39c`, was stopped after 30 s with no verdict, in order to audit the newer commit.
 
 ## Power cuts

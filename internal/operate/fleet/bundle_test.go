@@ -692,3 +692,20 @@ func TestAHostStartsOnWholeFilesAfterAPowerCutDuringAChange(t *testing.T) {
 		offer(t, c, host, host.Compare(c.Bundle()))
 	}
 }
+
+func TestAddressesThatAMergeOnlyTookInConflictWithNoLaterChange(t *testing.T) {
+	a := must(Init(t.TempDir(), Options{Groups: 1, Hosts: zonedHosts(6, 3)}))
+	b := copyOf(t, a)
+	ok(t, addUser(t, b, "smf", "read"))
+	a = resized(t, a, 2)
+	ok(t, apply(t, b, splitFrom(a)))
+	a, b = resized(t, must(Load(a.Dir)), 3), must(Load(b.Dir))
+	for _, sides := range [][2]*Config{{a, b}, {b, a}} {
+		c := copyOf(t, sides[0])
+		ok(t, apply(t, c, splitFrom(sides[1])))
+		if wantUsers(t, c, "smf"); must(Load(c.Dir)).Groups != 3 {
+			t.Error("the later resize is lost")
+		}
+	}
+	wantError(t, apply(t, a, splitFrom(resized(t, b, 4))), "--keep mine or --keep theirs")
+}

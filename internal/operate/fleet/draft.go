@@ -26,6 +26,8 @@ type draft struct {
 	published bundle.Files
 	// inPlaceOfAll has every file written, and not just those that have changed.
 	inPlaceOfAll bool
+	// merged has the files of each parent but the first.
+	merged []bundle.Files
 	// authority issues certificates, and signer signs the trust. They differ only during a
 	// rotation, which begins with a successor. Each is nil if the folder lacks the key.
 	authority, signer, successor *tls.Certificate
@@ -143,6 +145,11 @@ func (d *draft) sign(note string) (*bundle.Bundle, error) {
 	} else if !bundle.HasKey(contents.Operators, bundle.Public(signer.Operator)) {
 		return nil, fmt.Errorf("the fleet does not list the key in %s: `muster apply` publishes an edit of "+
 			"operators.pem, and `muster rotate operator` makes a new key", d.folder.path(operatorDir, operatorKeyFile))
+	}
+	// What a merge only took in is listed by an ancestor. Listed again, it would conflict with that side's next change.
+	for _, theirs := range d.merged {
+		differing := changedItems(theirs, d.files)
+		items = slices.DeleteFunc(items, func(item string) bool { return !slices.Contains(differing, item) })
 	}
 	return signer.Sign(contents, bundle.Change{Note: note, Items: items}, d.parents...)
 }

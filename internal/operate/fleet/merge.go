@@ -59,7 +59,7 @@ func (d *draft) merge(other *bundle.Bundle, keep Side) (conflicts []string, err 
 	if err := d.mergeConfig(&m, theirs[configFile]); err != nil {
 		return nil, err
 	}
-	d.parents = append(d.parents, other)
+	d.parents, d.merged = append(d.parents, other), append(d.merged, theirs)
 	return slices.Sorted(maps.Keys(m.both)), nil
 }
 
