@@ -308,3 +308,4 @@ Each has a regression test.
 - With two voters cut off and a round trip of 40 ms or more, [an election could take five seconds](split-votes.md), and calls failed. Found by a run of the whole fleet; `sim.TestAnElectionOnASlowNetworkTakesTwoRoundTrips`.
 - A copy of a learner's disk was never told that it was refused while the handoff waited for a third voter. It had no vote and was never ready, but `status` did not list it. It is now refused if the learner goes on speaking. Found by seed 14086890 of `TestRandomMoves` at 575c445; `sim.TestACopyOfAWaitingLearnerIsRefusedUntilThatDies`.
 - A merge of a split bundle listed what it took in as its own change, so the other side's next change to the same thing was a false conflict. Found by the audit's secured fleet; `fleet.TestAddressesThatAMergeOnlyTookInConflictWithNoLaterChange`.
+- Beyond the limit of the promises, two sets of copies of a group's disks could each found an era with the same number. Each then took the other's voters for impostors and ignored them, so both served on after they had met. Their foundings' IDs differ, and that now counts as a fork. Found by seed 15060603 of `TestRandomWithTightLimits` at dedba9d; `sim.TestWhenTwoErasWithOneNumberMeetBothLatch`.

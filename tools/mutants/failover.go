@@ -39,6 +39,9 @@ var failoverMutants = []mutant{
 	{"a learner's copy is never refused", "TestACopyOfAWaitingLearnerIsRefusedUntilThatDies", []edit{
 		{"tuning/timers/handoff.go", "heirAt != 0 && heardAt > heirAt", "heirAt < 0"},
 	}},
+	{"two eras with one number ignore each other", "TestWhenTwoErasWithOneNumberMeetBothLatch", []edit{
+		{"protocol/roster/era.go", "own.ID != older.ID &&", "false &&"},
+	}},
 	{"a promiser waits though three have given up", "TestAPromiserThatHasReportedGivesUpOnceThreeOthersHave", []edit{
 		{"protocol/voter/promiser.go", " || remaining < roster.Quorum", ""},
 	}},

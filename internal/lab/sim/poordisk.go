@@ -92,7 +92,12 @@ func (w *World) allowanceForDisks() (most time.Duration) {
 
 func (w *World) mendDisks() {
 	for _, p := range w.processes {
-		p.Dir.slowness, p.Dir.tight = Slowness{}, false
-		p.Dir.Limit(memfs.NoLimit)
+		p.Dir.Slow(Slowness{})
+		p.Dir.makeRoom()
 	}
+}
+
+func (d *Directory) makeRoom() {
+	d.tight = false
+	d.Limit(memfs.NoLimit)
 }

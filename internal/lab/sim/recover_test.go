@@ -77,6 +77,30 @@ func TestWhenForkedErasMeetBothLatchUntilRecover(t *testing.T) {
 	})
 }
 
+// Two sets of copies of the same five disks each hold a roll call, and choose the same term.
+func TestWhenTwoErasWithOneNumberMeetBothLatch(t *testing.T) {
+	scenario(t, func(w *World) {
+		w.Excuse()
+		a, b, c, d, e := serving(w)
+		onlyCoordinator(w, a.Slot)
+		kill(a, b, c, d, e)
+		var copies []*Process
+		for _, p := range []*Process{a, b, c, d, e} {
+			copies = append(copies, p.Twin(p.Dir.Copy()))
+		}
+		restart(&a, &b, &c, &d, &e)
+		w.Isolate(copies...)
+		w.Rejecting = true
+		w.Await("both serve", func() bool { return a.Is(voter.Serving)() && copies[0].Is(voter.Serving)() })
+		w.Require("their eras have one number", a.Status().Era == copies[0].Status().Era)
+		w.Heal()
+		w.traps = nil
+		latched(w, a, "the group has forked")
+		latched(w, copies[0], "the group has forked")
+		recoverGroup(w, a)
+	})
+}
+
 func TestOneSurvivorThatMeetsOneVoterLatchesBothEras(t *testing.T) {
 	scenario(t, func(w *World) {
 		w.Excuse()

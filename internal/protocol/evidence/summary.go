@@ -88,6 +88,9 @@ type Fork struct {
 }
 
 func (f Fork) String() string {
+	if f.Older == f.Newer {
+		return fmt.Sprintf("the group has forked: two roll calls each founded era %d", f.Older)
+	}
 	return fmt.Sprintf("the group has forked: era %d committed entries that era %d lacks", f.Older, f.Newer)
 }
 

@@ -76,7 +76,11 @@ func (r *Roster) WritesOff(era uint64) bool {
 // Lacks reports whether this roster's log is missing an entry (term, index) that an earlier era has
 // committed. That era began with the founding older. The entry is missing if the next founding continued
 // a log which did not reach it. The group has then forked, since more than two slots were unsound.
+// It has also forked if this era has that one's number and another founding, as when one backup is restored twice.
 func (r *Roster) Lacks(older Founding, term, index uint64) bool {
+	if own := r.Founding(); own.Era == older.Era {
+		return own.ID != older.ID && own.ID != FoundingID{} && older.ID != FoundingID{}
+	}
 	if r.WritesOff(older.Era) || index <= older.Index {
 		return false // a founding alone commits nothing, since it may never have taken effect
 	}

@@ -49,7 +49,7 @@ func (m *member) gate(msg message.Message) bool {
 	switch standing := m.Roster.JudgeSender(msg.From, msg.Sender); {
 	case standing.Refused():
 		m.counters.GateRefusals[standing]++
-		if standing != roster.Impostor && m.hasRoster() {
+		if m.hasRoster() {
 			m.tell(msg.From, &message.Rejected{Target: msg.Sender, Roster: m.Roster})
 		}
 		return false
@@ -118,7 +118,7 @@ func (m *member) compareRoster(from roster.Process, r *roster.Roster) {
 // on until an operator has chosen between them. One slot's word is enough here,
 // since nobody may be left to confirm it, and a false alarm costs only a recover.
 func (m *member) receiveFork(f *message.Fork) {
-	if f.Older >= f.Newer {
+	if f.Older > f.Newer {
 		return // a recover might be unable to write that off
 	}
 	inOlder := m.me.Era == f.Older
