@@ -265,6 +265,9 @@ The control file was empty after all 54 cuts of a machine.
 Nine cuts took one machine, four took two, four took three and five took all five. Some came while a machine was catching up after 43 s without power, or was being seated again, or during a roll call.
 Machines were cut about half a second apart, so in six of the larger cuts their voters were first stopped at one instant with `SIGSTOP`. Calls failed only while a majority was down.
 
+At `7a68233` there were 22 more cuts, while the fleet was resized 16 times between four groups and five. The checks traced 148,147 saved writes, found 453,290 operations linearizable, and checked 4,098,455 answers.
+Nothing was lost or wrong. 153,226 calls failed, and the longest gap was 7.8 s.
+
 ## Security
 
 There have been two audits, each by someone who wrote none of the code. [SECURITY.md](../../SECURITY.md) has the threat model.
