@@ -404,5 +404,6 @@ The others change no check, though with `-old` no alias is passed on while a gro
 
 In `TestRandomMoves`, an operator who needs a silent group brings it back, and that also made its slow disks quick. The referee then withdrew its allowance for slow disks, while a process still went by the 9 s that its disk had last taken.
 So seed 15090007 failed at dedba9d: after 100 s that process was still between two surveys. A slow disk now stays slow there, as it does at the end of every other run, and the group must recover on it. No limit changed.
+A second person found that this is **not as strict**: the allowance now stays, so that seed passes in 183 s where its limit was 100 s (with quick disks it needs 143 s). And seeds 47000361 and 47000397 fail only with the change, since a group with no allowance waits for another's slow disks.
 
 The change of the audit's operator in c49e39c was read by a second person. It follows the password that the command printed, and changes no check.

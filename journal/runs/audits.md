@@ -214,9 +214,9 @@ In the other, a leader handed over at one heartbeat in eight.
 Two scripts, also not kept, found nothing. One kept groups of 8 MiB full through 35 faults and a resize: 22,502 writes got `OOM` and left no trace, and the 10,395 that succeeded were kept.
 The other followed 150 inherited aliases through a growth, a sweep, a shrink, a restore, and a rollback of both groups across moves with `moves.json` lost.
 
-## The last three whole runs
+## The last whole runs
 
-[The audit's page](../../docs/evidence/audit.md#runs) has their counts. Both failures were in the secured fleet, and neither gave a wrong answer.
+[The audit's page](../../docs/evidence/audit.md#runs) has their counts. All three failures were in the secured fleet, and none gave a wrong answer.
 
 **Seed 20 at `575c445`.** `user rotate begin` met a split bundle, so it printed the new password and exited with an error. The audit's operator dropped that password. The next `begin` said to run `finish` first, which locked
 the clients out for about 21 s: 846 calls of `Consume` were refused, and 24 writes had no known outcome. `c49e39c` corrects that advice and [the operator](../changed-tests.md#a-password-that-met-a-split). There is still no command that takes back a `begin`.
@@ -225,6 +225,9 @@ Seed 20 then held, but met no such split. So the secured fleet was run alone wit
 **Seed 47 at `1df5d6f`.** One folder removed a user while cut off, and then merged a voter's move from the usual folder. That folder began a resize at the same moment, and its `apply` said that both operators had changed the voters' addresses,
 though only it had. The first merge had listed what it took in as its own change. The audit's operator never passes `--keep`, so the resize was refused for three minutes. A merge now lists only what differs from every parent.
 A first start of seed 47, at `c49e39c`, was stopped after 30 s with no verdict, in order to audit the newer commit.
+
+**Seed 47 at `88fa8d1`.** The resize now finished. But `Consume` ended with `WRONGPASS` 16 times, first nine seconds after the final restart of all machines, and 33 other calls were refused too. The password had been in force at all ten voters since 203 s.
+Two removed hosts were running again from their old folders, and at least one had been revoked before that password was made. Probably a client that sought a leader asked one of them, and took its refusal as final. The record does not say which address refused. This is not fixed.
 
 ## Power cuts
 
