@@ -260,7 +260,7 @@ func (g *group) cannotUse(c *conn, err error) {
 		return // it was given up for another voter
 	}
 	c.reset(err)
-	if reply, bad := badLogin(err); bad {
+	if reply, bad := badLogin(err); bad && g.client.refused.byMost(g.route.members) {
 		g.queue.fail(reply)
 		g.outage.lasted, g.outage.misses = 0, 0 // the voter is there, and login.go paces the dials
 	}

@@ -23,6 +23,8 @@ type login struct{ addr, username, password string }
 type refusedLogins struct {
 	mu   sync.Mutex
 	last map[login]refusedLogin
+	// newest is the login that was refused last.
+	newest login
 }
 
 type refusedLogin struct {
@@ -54,7 +56,21 @@ func (c *Client) noteRefusal(l login, err error) {
 	defer r.mu.Unlock()
 	maps.DeleteFunc(r.last, func(_ login, old refusedLogin) bool { return now > old.until+2*longestLoginPause })
 	pause := min(max(2*r.last[l].pause, firstLoginPause), longestLoginPause)
-	r.last[l] = refusedLogin{err, pause, now + pause/2 + rand.N(pause/2)}
+	r.last[l], r.newest = refusedLogin{err, pause, now + pause/2 + rand.N(pause/2)}, l
+}
+
+// byMost reports whether most of some voters have refused the newest login, or none is known. One refusal
+// proves little: it may come from a host that has been removed, and so never hears of new passwords.
+func (r *refusedLogins) byMost(voters []string) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	refusals := 0
+	for _, addr := range voters {
+		if r.last[login{addr, r.newest.username, r.newest.password}].err != nil {
+			refusals++
+		}
+	}
+	return len(voters) == 0 || 2*refusals > len(voters)
 }
 
 // badLogin returns the reply with which a voter refused a login, if that is what an error is about.

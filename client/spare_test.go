@@ -2,7 +2,9 @@ package client_test
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
+	"io"
 	"maps"
 	"net"
 	"slices"
@@ -11,6 +13,7 @@ import (
 	"testing"
 
 	"example.com/muster/client"
+	"example.com/muster/internal/lab/require"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
 )
@@ -110,4 +113,29 @@ func TestALoginThatARotationOvertakesFailsNoCall(t *testing.T) {
 	if _, err := client.Bytes(c).Create(t.Context(), unique("pdu"), "smf", nil); err != nil {
 		t.Error(err)
 	}
+}
+
+// A host that has been removed may go on running where the leader was, with the users of that time.
+func TestOneProcessThatRefusesTheLoginFailsNoCall(t *testing.T) {
+	f := newStormy(t)
+	c := rigtest.Dial(t, client.Options{
+		Addrs: []string{f.Config.Addr(0, 0)}, TLS: must(f.Config.DialTLS()), Password: must(f.Config.Password()),
+	})
+	require.NoError(t, c.Ping(t.Context()))
+	leader := f.Leader(f.voters[0]...)
+	others := slices.DeleteFunc(slices.Clone(f.voters[0]), func(p *rig.Process) bool { return p == leader })
+	rig.Pause(others...)
+	rig.Kill(leader)
+	removed := must(tls.Listen("tcp", leader.Addr(), must(f.Config.Credentials(0, leader.Slot)).ServerTLS()))
+	defer removed.Close()
+	resume := sync.OnceFunc(func() { rig.Resume(others...) })
+	defer resume()
+	go func() {
+		for conn, err := removed.Accept(); err == nil; conn, err = removed.Accept() {
+			_, _ = conn.Write([]byte("-WRONGPASS invalid password\r\n"))
+			go io.Copy(io.Discard, conn)
+			resume()
+		}
+	}()
+	require.NoError(t, c.Ping(t.Context()))
 }
