@@ -709,3 +709,27 @@ func TestAddressesThatAMergeOnlyTookInConflictWithNoLaterChange(t *testing.T) {
 	}
 	wantError(t, apply(t, a, splitFrom(resized(t, b, 4))), "--keep mine or --keep theirs")
 }
+
+func TestAKeyThatIsRemovedDuringAMergeStaysRemoved(t *testing.T) {
+	a := must(Init(t.TempDir(), Options{Groups: 1, Hosts: zonedHosts(6, 3)}))
+	other := must(Init(t.TempDir(), Options{Groups: 1, Hosts: zonedHosts(6, 3)}))
+	b := copyOf(t, a)
+	ok(t, addUser(t, b, "smf", "read"))
+	was, extra := must(os.ReadFile(a.path(operatorsPath))), must(os.ReadFile(other.path(operatorsPath)))
+	ok(t, os.WriteFile(a.path(operatorsPath), []byte(string(was)+string(extra)), 0o644))
+	ok(t, apply(t, a, ApplyOptions{}))
+	c := copyOf(t, a)
+	ok(t, addUser(t, c, "amf", "read"))
+	ok(t, os.WriteFile(a.path(operatorsPath), was, 0o644))
+	ok(t, apply(t, a, splitFrom(must(Load(b.Dir)))))
+	has := func(c *Config) bool {
+		return strings.Contains(string(must(os.ReadFile(c.path(operatorsPath)))), string(extra))
+	}
+	if has(a) || !has(c) {
+		t.Fatal("only the third folder should still have the key")
+	}
+	ok(t, apply(t, c, splitFrom(must(Load(a.Dir)))))
+	if has(c) {
+		t.Error("the removed key is back")
+	}
+}

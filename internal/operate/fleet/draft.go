@@ -26,8 +26,9 @@ type draft struct {
 	published bundle.Files
 	// inPlaceOfAll has every file written, and not just those that have changed.
 	inPlaceOfAll bool
-	// merged has the files of each parent but the first.
+	// merged has the files of each parent but the first, and own the items that were changed before those were merged.
 	merged []bundle.Files
+	own    []string
 	// authority issues certificates, and signer signs the trust. They differ only during a
 	// rotation, which begins with a successor. Each is nil if the folder lacks the key.
 	authority, signer, successor *tls.Certificate
@@ -148,8 +149,8 @@ func (d *draft) sign(note string) (*bundle.Bundle, error) {
 	}
 	// What a merge only took in is listed by an ancestor. Listed again, it would conflict with that side's next change.
 	for _, theirs := range d.merged {
-		differing := changedItems(theirs, d.files)
-		items = slices.DeleteFunc(items, func(item string) bool { return !slices.Contains(differing, item) })
+		kept := slices.Concat(d.own, changedItems(theirs, d.files))
+		items = slices.DeleteFunc(items, func(item string) bool { return !slices.Contains(kept, item) })
 	}
 	return signer.Sign(contents, bundle.Change{Note: note, Items: items}, d.parents...)
 }

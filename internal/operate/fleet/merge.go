@@ -36,6 +36,9 @@ func (d *draft) merge(other *bundle.Bundle, keep Side) (conflicts []string, err 
 	if err != nil {
 		return nil, err
 	}
+	if len(d.merged) == 0 {
+		d.own = changedItems(d.before, d.files)
+	}
 	m := merger{keep: keep, mine: map[string]bool{}, both: map[string]bool{}}
 	m.theirs = itemsOf(other.Beyond(d.parents[0]))
 	for _, parent := range d.parents {
