@@ -400,10 +400,9 @@ No check, limit or seed has changed. `muster.TestAUsersRotationIsNotFinishedBefo
 Someone who wrote none of them read the changes of 1b4d8b9 to `client.TestAFailoverNeedsNoNewConnectionToTheNewLeader`, and of bd169ae and 962f290 to the audit. The first is stricter, and fails with a client that never uses its spares.
 The others change no check, though with `-old` no alias is passed on while a group's last voter is upgraded, even in the manual fleet, which has no old binary.
 
-## A slow disk that the simulator mended too early
+## A change to the simulator that was taken back
 
-In `TestRandomMoves`, an operator who needs a silent group brings it back, and that also made its slow disks quick. The referee then withdrew its allowance for slow disks, while a process still went by the 9 s that its disk had last taken.
-So seed 15090007 failed at dedba9d: after 100 s that process was still between two surveys. A slow disk now stays slow there, as it does at the end of every other run, and the group must recover on it. No limit changed.
-A second person found that this is **not as strict**: the allowance now stays, so that seed passes in 183 s where its limit was 100 s (with quick disks it needs 143 s). And seeds 47000361 and 47000397 fail only with the change, since a group with no allowance waits for another's slow disks.
+Seed 15090007 of `TestRandomMoves` failed at dedba9d, where a process went on timing its surveys by a slow disk that the run had since mended. We judged the test wrong, and in cb3416b left such disks slow.
+A reviewer showed that this had eased it, since the referee allows more time while a disk is slow: that seed passed in 183 s, where its limit had been 100. It also failed 22 of 7,000 other seeds. The next commit to the simulator took it back, and [fixed the system](bugs.md).
 
 The change of the audit's operator in c49e39c was read by a second person. It follows the password that the command printed, and changes no check.

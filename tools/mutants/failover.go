@@ -40,7 +40,10 @@ var failoverMutants = []mutant{
 		{"tuning/timers/handoff.go", "heirAt != 0 && heardAt > heirAt", "heirAt < 0"},
 	}},
 	{"two eras with one number ignore each other", "TestWhenTwoErasWithOneNumberMeetBothLatch", []edit{
-		{"protocol/roster/era.go", "own.ID != older.ID &&", "false &&"},
+		{"protocol/roster/era.go", "f.ID != other.ID &&", "false &&"},
+	}},
+	{"a claimant never measures its disk again", "TestAClaimantNoticesThatItsDiskIsQuickAgain", []edit{
+		{"protocol/voter/claimant.go", "c.dir.Resample()", ""},
 	}},
 	{"a promiser waits though three have given up", "TestAPromiserThatHasReportedGivesUpOnceThreeOthersHave", []edit{
 		{"protocol/voter/promiser.go", " || remaining < roster.Quorum", ""},

@@ -253,8 +253,8 @@ func (f *Fleet) bringBack(e *keyspace.Evidence) {
 			w.Heal()
 			for _, p := range w.Processes() {
 				p.mend()
-				p.Dir.makeRoom() // a slow disk stays slow, as in Settle
 			}
+			w.mendDisks()
 		}
 	}
 }

@@ -92,12 +92,7 @@ func (w *World) allowanceForDisks() (most time.Duration) {
 
 func (w *World) mendDisks() {
 	for _, p := range w.processes {
-		p.Dir.Slow(Slowness{})
-		p.Dir.makeRoom()
+		p.Dir.slowness, p.Dir.tight = Slowness{}, false
+		p.Dir.Limit(memfs.NoLimit)
 	}
-}
-
-func (d *Directory) makeRoom() {
-	d.tight = false
-	d.Limit(memfs.NoLimit)
 }

@@ -77,27 +77,31 @@ func TestWhenForkedErasMeetBothLatchUntilRecover(t *testing.T) {
 	})
 }
 
-// Two sets of copies of the same five disks each hold a roll call, and choose the same term.
+// twoErasWithOneNumber has five disks and their copies each hold a roll call, out of each other's sight.
+func twoErasWithOneNumber(w *World) (originals, copies []*Process) {
+	w.Excuse()
+	a, b, c, d, e := serving(w)
+	sameTerm := onlyCoordinator(w, a.Slot)
+	kill(a, b, c, d, e)
+	for _, p := range []*Process{a, b, c, d, e} {
+		copies = append(copies, p.Twin(p.Dir.Copy()))
+	}
+	restart(&a, &b, &c, &d, &e)
+	w.Isolate(copies...)
+	w.Rejecting = true
+	w.Await("both serve", func() bool { return a.Is(voter.Serving)() && copies[0].Is(voter.Serving)() })
+	w.Require("their eras have one number", a.Status().Era == copies[0].Status().Era)
+	sameTerm.Lift()
+	return []*Process{a, b, c, d, e}, copies
+}
+
 func TestWhenTwoErasWithOneNumberMeetBothLatch(t *testing.T) {
 	scenario(t, func(w *World) {
-		w.Excuse()
-		a, b, c, d, e := serving(w)
-		onlyCoordinator(w, a.Slot)
-		kill(a, b, c, d, e)
-		var copies []*Process
-		for _, p := range []*Process{a, b, c, d, e} {
-			copies = append(copies, p.Twin(p.Dir.Copy()))
-		}
-		restart(&a, &b, &c, &d, &e)
-		w.Isolate(copies...)
-		w.Rejecting = true
-		w.Await("both serve", func() bool { return a.Is(voter.Serving)() && copies[0].Is(voter.Serving)() })
-		w.Require("their eras have one number", a.Status().Era == copies[0].Status().Era)
+		originals, copies := twoErasWithOneNumber(w)
 		w.Heal()
-		w.traps = nil
-		latched(w, a, "the group has forked")
+		latched(w, originals[0], "the group has forked")
 		latched(w, copies[0], "the group has forked")
-		recoverGroup(w, a)
+		recoverGroup(w, originals[0])
 	})
 }
 

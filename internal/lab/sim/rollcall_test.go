@@ -529,6 +529,27 @@ func TestAPromiserGivesUpIfOthersLeftWhileItReadItsLog(t *testing.T) {
 	})
 }
 
+// A claimant writes nothing after its seal, so it used to go by that one measurement for the whole outage.
+func TestAClaimantNoticesThatItsDiskIsQuickAgain(t *testing.T) {
+	scenario(t, func(w *World) {
+		a, b, c, d, e := serving(w)
+		kill(a, b, c)
+		e.Dir.Slow(Slowness{Sync: 2 * second})
+		restart(&e)
+		var reported time.Duration
+		w.Catch(func(p Packet) bool {
+			if claim, ok := p.Body.(*message.Claim); ok && p.From == e && p.To == d {
+				reported = claim.WriteTime
+			}
+			return false
+		})
+		w.Await("it reports a slow disk", func() bool { return reported > 5*second })
+		w.mendDisks()
+		w.Require("it reports a quick one", w.Within(45*second, func() bool { return reported < second }))
+		restart(&a, &b, &c)
+	})
+}
+
 // Each process counts its own failures, so one's timeout can be minutes when the others' are seconds.
 func TestAPromiserThatHasReportedGivesUpOnceThreeOthersHave(t *testing.T) {
 	scenario(t, func(w *World) {

@@ -114,6 +114,10 @@ func (d *Dir) Amend(edit func(*Manifest)) error {
 	return d.Own.ReplaceManifest(binfmt.JSON(d.Manifest))
 }
 
+// Resample writes the manifest again, if the disk's speed is due to be measured.
+// Its content stays the same, so a failure loses nothing.
+func (d *Dir) Resample() { d.Timer.Resample(func() { _ = d.Amend(func(*Manifest) {}) }) }
+
 // SetAsideIf makes sure that the older subdirectories will be kept, if there is a reason.
 func (d *Dir) SetAsideIf(reason bool) error {
 	if !reason || d.Manifest.SetAside {

@@ -26,6 +26,11 @@ type Founding struct {
 	ID FoundingID `json:"id,omitzero"`
 }
 
+// isRival reports whether another roll call has begun an era with the same number, on copies of the same disks.
+func (f Founding) isRival(other Founding) bool {
+	return f.Era == other.Era && f.ID != other.ID && f.ID != FoundingID{} && other.ID != FoundingID{}
+}
+
 const (
 	// MaxFoundings bounds Roster.Foundings, and Roster.Earlier.
 	MaxFoundings = 32
@@ -76,10 +81,10 @@ func (r *Roster) WritesOff(era uint64) bool {
 // Lacks reports whether this roster's log is missing an entry (term, index) that an earlier era has
 // committed. That era began with the founding older. The entry is missing if the next founding continued
 // a log which did not reach it. The group has then forked, since more than two slots were unsound.
-// It has also forked if this era has that one's number and another founding, as when one backup is restored twice.
+// It has also forked if that era has a rival among this roster's.
 func (r *Roster) Lacks(older Founding, term, index uint64) bool {
-	if own := r.Founding(); own.Era == older.Era {
-		return own.ID != older.ID && own.ID != FoundingID{} && older.ID != FoundingID{}
+	if slices.ContainsFunc(r.Foundings, older.isRival) {
+		return true
 	}
 	if r.WritesOff(older.Era) || index <= older.Index {
 		return false // a founding alone commits nothing, since it may never have taken effect

@@ -74,6 +74,7 @@ func (c *claimant) work() {
 		c.claims.Began()
 		c.log.Info("claiming the slot", "boot", c.self.Boot.String())
 	}
+	c.dir.Resample()
 	found, err := c.dir.ReadManifests()
 	if err != nil {
 		c.voter.diskFailed(err)
