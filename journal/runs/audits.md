@@ -227,7 +227,16 @@ though only it had. The first merge had listed what it took in as its own change
 A first start of seed 47, at `c49e39c`, was stopped after 30 s with no verdict, in order to audit the newer commit.
 
 **Seed 47 at `88fa8d1`.** The resize now finished. But `Consume` ended with `WRONGPASS` 16 times, first nine seconds after the final restart of all machines, and 33 other calls were refused too. The password had been in force at all ten voters since 203 s.
-Two removed hosts were running again from their old folders, and at least one had been revoked before that password was made. Probably a client that sought a leader asked one of them, and took its refusal as final. The record does not say which address refused. This is not fixed.
+Two removed hosts were running again from their old folders, and at least one had been revoked before that password was made. Probably a client that sought a leader asked one of them, and took its refusal as final. The record does not say which address refused. Since `9b27d7d`, a client believes a refusal only from most of a group's voters.
+
+**Seed 47 at `a3dff32`.** It was run once, from a clean clone and with the same load, by someone who had written none of the code. Every promise held, through 305 faults and 10,136,736 operations.
+The secured fleet removed six machines and ran `user rotate` 30 times, and no Go client's call failed on a refused login. A seed does not fix the timing, so this supports that cause without proving it.
+
+The three commits up to `a3dff32` were also read, and nothing in them was found to endanger a promise. The simulator mends disks exactly as it did before `cb3416b`, and seeds 15090007, 47000361 and 47000397 of `TestRandomMoves` pass. Three small things remain:
+
+- A claimant ignores an error when it rewrites its manifest to time its disk. Later rewrites then fail at once, so it reports a quick disk until a survey or a join gives it a new subdirectory.
+- A client does not forget a voter's refusal when that voter later accepts the same login, so refusals that are up to a minute or so old can count toward the majority.
+- No test in the repository has rival eras meet after one has held another roll call. A reviewer's scenario for it passes.
 
 ## Power cuts
 
