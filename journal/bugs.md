@@ -308,7 +308,7 @@ Each has a regression test.
 - With two voters cut off and a round trip of 40 ms or more, [an election could take five seconds](split-votes.md), and calls failed. Found by a run of the whole fleet; `sim.TestAnElectionOnASlowNetworkTakesTwoRoundTrips`.
 - A copy of a learner's disk was never told that it was refused while the handoff waited for a third voter. It had no vote and was never ready, but `status` did not list it. It is now refused if the learner goes on speaking. Found by seed 14086890 of `TestRandomMoves` at 575c445; `sim.TestACopyOfAWaitingLearnerIsRefusedUntilThatDies`.
 - A merge of a split bundle listed what it took in as its own change, so the other side's next change to the same thing was a false conflict. Found by the audit's secured fleet; `fleet.TestAddressesThatAMergeOnlyTookInConflictWithNoLaterChange`.
-- Beyond the limit of the promises, two sets of copies of a group's disks could each found an era with the same number. Each then took the other's voters for impostors and ignored them, so both served on after they had met. Their foundings' IDs differ, and that now counts as a fork, also after one of them has held another roll call. Found by seed 15060603 of `TestRandomWithTightLimits` at dedba9d; `sim.TestWhenTwoErasWithOneNumberMeetBothLatch`.
-- A claimant measured its disk once, so its own timeouts and the others' stayed long after a slow disk had recovered, and it reported a latch two minutes late. It now measures a slow disk again after 15 syncs' time. A shorter pause between surveys, tried first, was not enough. Found by seed 15090007 of `TestRandomMoves` at dedba9d; `sim.TestAClaimantNoticesThatItsDiskIsQuickAgain`.
+- Beyond the limit of the promises, two sets of copies of a group's disks could each found an era with the same number. Each then took the other's voters for impostors and ignored them, so both served on after they had met. Their foundings' IDs differ, and that now counts as a fork, also after one of them has held another roll call. Found by seed 15060603 of `TestRandomWithTightLimits` at dedba9d; `sim.TestWhenTwoErasWithOneNumberMeetBothLatch` and `sim.TestAnEraMeetsItsRivalAfterAnotherRollCall`.
+- A claimant measured its disk once, so its own timeouts and the others' stayed long after a slow disk had recovered, and it reported a latch two minutes late. It now measures a slow disk again after 15 syncs' time. A shorter pause between surveys, tried first, was not enough. Found by seed 15090007 of `TestRandomMoves` at dedba9d; `sim.TestAClaimantNoticesThatItsDiskIsQuickAgain`. A promiser did the same, as seed 17085783 showed at a3dff32; `sim.TestAPromiserNoticesThatItsDiskIsQuickAgain`.
 - After 4ffc84c, an `apply` that both merged a split and undid an earlier change did not list the undoing, so a later merge brought the change back, even a removed operator's key. Found by a review; `fleet.TestAKeyThatIsRemovedDuringAMergeStaysRemoved`.
 - One process that refused the Go client's login failed every waiting call with `ErrRejected`, though it might be on a removed host with old users. It now takes three of the group's voters. The audit met such refusals, and this is their probable cause; `client.TestOneProcessThatRefusesTheLoginFailsNoCall`.

@@ -235,8 +235,7 @@ The secured fleet removed six machines and ran `user rotate` 30 times, and no Go
 The three commits up to `a3dff32` were also read, and nothing in them was found to endanger a promise. The simulator mends disks exactly as it did before `cb3416b`, and seeds 15090007, 47000361 and 47000397 of `TestRandomMoves` pass. Three small things remain:
 
 - A claimant ignores an error when it rewrites its manifest to time its disk. Later rewrites then fail at once, so it reports a quick disk until a survey or a join gives it a new subdirectory.
-- A client does not forget a voter's refusal when that voter later accepts the same login, so refusals that are up to a minute or so old can count toward the majority.
-- No test in the repository has rival eras meet after one has held another roll call. A reviewer's scenario for it passes.
+- A client does not forget a voter's refusal when that voter later accepts the same login, so refusals that are up to about 90 s old can count toward the majority.
 
 ## Power cuts
 

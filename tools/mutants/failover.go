@@ -45,6 +45,9 @@ var failoverMutants = []mutant{
 	{"a claimant never measures its disk again", "TestAClaimantNoticesThatItsDiskIsQuickAgain", []edit{
 		{"protocol/voter/claimant.go", "c.dir.Resample()", ""},
 	}},
+	{"a promiser never measures its disk again", "TestAPromiserNoticesThatItsDiskIsQuickAgain", []edit{
+		{"protocol/voter/promiser.go", "p.dir.Resample()", ""},
+	}},
 	{"a promiser waits though three have given up", "TestAPromiserThatHasReportedGivesUpOnceThreeOthersHave", []edit{
 		{"protocol/voter/promiser.go", " || remaining < roster.Quorum", ""},
 	}},

@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -101,6 +102,28 @@ func TestWhenTwoErasWithOneNumberMeetBothLatch(t *testing.T) {
 		w.Heal()
 		latched(w, originals[0], "the group has forked")
 		latched(w, copies[0], "the group has forked")
+		recoverGroup(w, originals[0])
+	})
+}
+
+// The originals' log is the longer, so only the foundings' IDs show that it lacks the copies' entries.
+func TestAnEraMeetsItsRivalAfterAnotherRollCall(t *testing.T) {
+	scenario(t, func(w *World) {
+		originals, copies := twoErasWithOneNumber(w)
+		w.Idle(time.Hour)
+		writeSteadily(w, 3*second, originals...)
+		w.Run(4 * second)
+		for i := range originals {
+			restart(&originals[i])
+		}
+		w.Isolate(copies...)
+		w.Rejecting = true
+		w.Await("the originals serve again", originals[0].Is(voter.Serving))
+		w.Require("in a later era", originals[0].Status().Era > copies[0].Status().Era)
+		followers := slices.DeleteFunc(copies, (*Process).leads)
+		kill(followers[:2]...)
+		w.Heal()
+		latched(w, originals[0], "the group has forked")
 		recoverGroup(w, originals[0])
 	})
 }

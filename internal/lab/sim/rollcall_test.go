@@ -550,6 +550,23 @@ func TestAClaimantNoticesThatItsDiskIsQuickAgain(t *testing.T) {
 	})
 }
 
+func TestAPromiserNoticesThatItsDiskIsQuickAgain(t *testing.T) {
+	scenario(t, func(w *World) {
+		a, b, c, d, e := serving(w)
+		onlyCoordinator(w, a.Slot)
+		call := w.Catch(func(p Packet) bool { return is[message.Prepare](p) && p.To == e })
+		restart(&a, &b, &c, &d, &e)
+		w.Await("it is called", func() bool { return len(call.Caught) > 0 })
+		call.Lift()
+		e.Dir.Slow(Slowness{Sync: 2 * second})
+		call.Release(e)
+		restart(&a, &b, &c, &d) // which leaves no notice
+		w.Run(15 * second)
+		w.mendDisks()
+		w.Require("the group soon restarts", w.Within(time.Minute, func() bool { return w.Leader() != nil }))
+	})
+}
+
 // Each process counts its own failures, so one's timeout can be minutes when the others' are seconds.
 func TestAPromiserThatHasReportedGivesUpOnceThreeOthersHave(t *testing.T) {
 	scenario(t, func(w *World) {

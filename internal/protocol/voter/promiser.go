@@ -31,6 +31,7 @@ type promiser struct {
 
 // work makes a claimant of a promiser whose founding does not come.
 func (p *promiser) work() {
+	p.dir.Resample()
 	if p.outage.PromiseIsOver(p.term, p.heardAt) {
 		p.giveUp()
 	}

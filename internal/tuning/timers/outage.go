@@ -12,7 +12,7 @@ type Outage struct {
 	*Clock
 	leaderAt   time.Duration // when this process last heard from a leader, or was one
 	nextSurvey time.Duration
-	sampledAt  time.Duration // when a claimant last timed its syncs
+	sampledAt  time.Duration // when a claimant or a promiser last timed its syncs
 	attempts
 	expired    bool   // from when a survey times out until a late answer is counted
 	failedTerm uint64 // of the last roll call counted in wasted
@@ -76,8 +76,8 @@ func (o *Outage) MakeSubdirectory(call func()) {
 	o.nextSurvey = max(o.nextSurvey, o.Now+o.jitter(o.Disk.slack()/2))
 }
 
-// Resample now and then times a call that syncs twice, if the disk was slow. A claimant writes nothing else,
-// so its own timeouts and the others' would stay long after the disk had recovered.
+// Resample now and then times a call that syncs twice, if the disk was slow. A claimant or a promiser
+// writes nothing else, so its own timeouts and the others' would stay long after the disk had recovered.
 func (o *Outage) Resample(call func()) {
 	if o.Disk.Sync > o.Timing.Election && o.Now >= o.sampledAt+o.Disk.slack() {
 		o.Disk.synced(o.Block(call) / 2)
