@@ -42,7 +42,7 @@ func (f *fleet) secure() {
 	web.Transport = &http.Transport{TLSClientConfig: f.tls}
 	webPrefix = "https://monitor:" + f.offline(f.Dir, "user", "add", "monitor", "--role", "monitor") + "@"
 
-	identity, err := age.GenerateX25519Identity()
+	identity, err := age.GenerateHybridIdentity()
 	must(err)
 	keyFile := filepath.Join(f.Dir, "backup.key")
 	must(os.WriteFile(keyFile, []byte(identity.String()), 0o600))
