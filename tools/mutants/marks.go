@@ -69,7 +69,7 @@ var markMutants = []mutant{
 	{"marks: not written off by a recovery", "TestARollbackThatSlipsThroughLatchesWhenAHolderReturns", []edit{
 		{"protocol/marks/history.go", "h.Judge(m.Position()) != Lost", "h.Judge(m.Position()) == Held"},
 	}},
-	{"marks: only a clock outranks a mark", "TestAGroupThatWasFormedByAClockFarAheadCanBeRecoveredFromARollback", []edit{
+	{"marks: only a clock outranks a mark", "TestRecoverOutranksTheMarkOfAnEraThatAClockAnHourAheadBegan", []edit{
 		{"protocol/orders/plan.go", "p.MarkedEra-p.Term < nearbyTerms", "false"},
 	}},
 	{"marks: a recovery below a mark's era", "TestRecoverRefusesAMarkFromTheFutureAndNewKeysVoidIt", []edit{

@@ -426,6 +426,22 @@ func TestAGroupThatWasFormedByAClockFarAheadCanBeRecoveredFromARollback(t *testi
 	})
 }
 
+// That era is further from the backups' terms than the margin of an order reaches.
+func TestRecoverOutranksTheMarkOfAnEraThatAClockAnHourAheadBegan(t *testing.T) {
+	scenario(t, func(w *World) {
+		five, _, backups := markedPastBackups(w)
+		w.Excuse()
+		for _, ahead := range []time.Duration{time.Hour, 0} {
+			w.OperatorAhead = ahead
+			restartAllOn(five, backups)
+			allLatched(w, five)
+			recoverExcused(w, five)
+			saveAndMark(w, fmt.Sprint("saved at ", w.now))
+		}
+		staysServing(w, five...)
+	})
+}
+
 func TestAnIdleLeaderRepeatsItsMarkToAHolderThatHasLostIt(t *testing.T) {
 	scenario(t, func(w *World) {
 		five, holders := marked(w)
