@@ -69,5 +69,7 @@ So an idle fleet takes about 7% more than at 2d2e0b2, where the aim was no more.
 On the fleet of c081e32, three runs of `muster user add` returned after 6.7, 6.1 and 6.4 s. Logging in to all 2,000 voters, then one after another, had succeeded by 8.7, 7.5 and **13.8** s, against an aim of 10.
 Those times include the logins, and all 200 hosts shared 32 cores.
 
+At 261cd67, on an otherwise nearly idle 32-vCPU Xeon, `hosts.sh` gave 3.3, 3.2 and 3.8 s for a new user, and 2.42, 1.99 and 2.44 idle cores in a row. 2d2e0b2 was not run beside it, so that does not show the 7% to be gone.
+
 The first attempts at the fleet with aliases never became idle. The tool created its 400,000 sessions in all groups at once, which kept every core busy until calls timed out. Filling a group at a time takes 11 to 14 s.
 One more attempt was stopped while the consumers connected. Their 80,000 connections took 83 s in the run that ended.
