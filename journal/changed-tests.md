@@ -408,3 +408,8 @@ A reviewer showed that this had eased it, since the referee allows more time whi
 The change of the audit's operator in c49e39c was read by a second person. It follows the password that the command printed, and changes no check.
 
 The margin that 04603b3 gave `recover` let the mutant "only a clock outranks a mark" survive its test. That test stays, and a new one with an era further ahead catches the mutant.
+
+## A search for an order that did not end
+
+On seeds 17018412 and 17045391 of `TestRandom` at a3dff32, the simulator's check of linearizability took tens of gigabytes. It now tries answered calls first, and skips an unanswered one that would change nothing.
+Both histories then proved to be linearizable. A second person read the change, and found that it gives the same verdict wherever only writes go unanswered. An unanswered read, which proves nothing, is now ignored.

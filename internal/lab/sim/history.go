@@ -159,17 +159,22 @@ func (m model) explains(open, later []*Call, tried map[deadEnd]bool) bool {
 			return m.explains(without(i), later, tried)
 		}
 	}
+	if !slices.ContainsFunc(open, func(c *Call) bool { return c.Answered }) {
+		return true // none is later, and the rest may never have taken effect
+	}
 	here := newDeadEnd(m, open, later)
 	if tried[here] {
 		return false
 	}
-	for i, c := range open {
-		if ok, next := m.step(c); ok && next.explains(without(i), later, tried) {
-			return true
+	for _, answered := range []bool{true, false} { // most calls that got no answer had no effect
+		for i, c := range open {
+			if ok, next := m.step(c); c.Answered == answered && ok && next != m && next.explains(without(i), later, tried) {
+				return true
+			}
 		}
 	}
 	tried[here] = true
-	return len(open) == 0
+	return false
 }
 
 func describe(calls []*Call) string {
