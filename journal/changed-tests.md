@@ -413,3 +413,8 @@ The margin that 04603b3 gave `recover` let the mutant "only a clock outranks a m
 
 On seeds 17018412 and 17045391 of `TestRandom` at a3dff32, the simulator's check of linearizability took tens of gigabytes. It now tries answered calls first, and skips an unanswered one that would change nothing.
 Both histories then proved to be linearizable. A second person read the change, and found that it gives the same verdict wherever only writes go unanswered. An unanswered read, which proves nothing, is now ignored.
+
+## Feature level 4
+
+A resize needs every voter at the highest level that any offers, and says which that is. The test in `test/collections_test.go` therefore expects
+"needs feature level 4" where it expected 3. `TestARollingUpgradeAndARollbackUnderLoad` names level 3 for `HSET`, where it named the newest level.

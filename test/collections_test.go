@@ -62,5 +62,5 @@ func TestHashesAndListsOutlastAMoveARestartAndARestore(t *testing.T) {
 	f.Env = nil
 	older.restart(older.voters[0][4])
 	older.AwaitReady(older.all()...)
-	older.MustFail("needs feature level 3", "resize", "--groups", "2", "--hosts", "127.0.0.2", "--allow-crowding")
+	older.MustFail("needs feature level 4", "resize", "--groups", "2", "--hosts", "127.0.0.2", "--allow-crowding")
 }

@@ -17,8 +17,8 @@ import (
 func TestARollingUpgradeAndARollbackUnderLoad(t *testing.T) {
 	t.Parallel()
 	for level, command := range map[int][]any{
-		2:                   {"MSET", "{u}a", 1, "{u}b", 2},
-		session.NewestLevel: {"HSET", "{u}a", "field", 1},
+		2: {"MSET", "{u}a", 1, "{u}b", 2},
+		3: {"HSET", "{u}a", "field", 1},
 	} {
 		t.Run(fmt.Sprint("to level ", level), func(t *testing.T) { upgradeAndRollBack(t, level, command) })
 	}

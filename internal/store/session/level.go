@@ -10,7 +10,8 @@ import "fmt"
 const (
 	FirstLevel = 1 // the first release, which does not state its level
 	// Level 2 added more string commands, transactions, versioned consumers, moves, restores, and secure reply IDs.
-	NewestLevel = 3 // hashes, lists, an ID on any write, and inherited aliases
+	// Level 3 added hashes, lists, an ID on any write, and inherited aliases.
+	NewestLevel = 4 // fixes that change what a log or a snapshot holds; CHANGELOG.md lists them
 )
 
 // Level returns the feature level that every voter needs before op may be logged.
