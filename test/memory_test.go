@@ -1,6 +1,7 @@
 package test
 
 import (
+	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -32,12 +33,35 @@ func TestVotersUnderACgroupLimitAnswerOOMAndLive(t *testing.T) {
 	strainMemory(t, rig.Options{Wrapper: inOwnCgroup(t, limitMiB)}, limitMiB)
 }
 
-// strainMemory fills a group in every way that takes memory, and checks each voter's peak
-// after each. The rig fails the test if a voter is killed.
-func strainMemory(t *testing.T, o rig.Options, limitMiB int64) {
+// Followers must store whatever their leader accepts, and the leader used to go by its own limit alone.
+func TestAFollowerWithLessMemoryThanItsLeaderIsNotKilled(t *testing.T) {
+	skipUnderRace(t)
+	t.Parallel()
+	wrapper := inOwnCgroup(t, 256)
+	f := rigtest.New(t, rig.Options{})
+	g := bootGroup(t, f)
+	small := g.Followers(g.voters...)[0]
+	f.Wrapper = wrapper
+	g.restart(small)
+	g.AwaitReady(g.voters...)
+	g.Await("the leader knows the follower's limit", func() error { return rig.Says(fmt.Sprint(g.info("maxmemory")>>20, " MiB"), "32 MiB") })
+	value := strings.Repeat("v", 100_000)
+	if sent := g.pipeline(3000, func(i int) []any { return []any{"SET", i, value} }); sent == 3000 {
+		t.Error("the group took 300 MB, and answered no OOM")
+	}
+	g.AwaitReady(g.voters...)
+}
+
+func skipUnderRace(t *testing.T) {
 	if info, ok := debug.ReadBuildInfo(); ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
 		t.Skip("the race detector multiplies memory")
 	}
+}
+
+// strainMemory fills a group in every way that takes memory, and checks each voter's peak
+// after each. The rig fails the test if a voter is killed.
+func strainMemory(t *testing.T, o rig.Options, limitMiB int64) {
+	skipUnderRace(t)
 	t.Parallel()
 	g := bootGroup(t, rigtest.New(t, o))
 	for _, stage := range []struct {
@@ -228,9 +252,9 @@ func inOwnCgroup(t *testing.T, limitMiB int) []string {
 	} else if v2 := regexp.MustCompile(`(?m)^0::(.*)$`).FindSubmatch(self); v2 != nil {
 		parent = "/sys/fs/cgroup" + string(v2[1])
 	} else {
-		t.Skip("this machine has no cgroups")
+		rigtest.Skip(t, errors.New("this machine has no cgroups"))
 	}
-	prefix := filepath.Join(parent, fmt.Sprint("muster-", os.Getpid(), "-"))
+	prefix := filepath.Join(parent, fmt.Sprint("muster-", os.Getpid(), "-", t.Name(), "-"))
 	t.Cleanup(func() { // runs after the rig has killed the voters
 		made, _ := filepath.Glob(prefix + "*")
 		for _, dir := range made {
@@ -238,10 +262,10 @@ func inOwnCgroup(t *testing.T, limitMiB int) []string {
 		}
 	})
 	if err := os.Mkdir(prefix+"probe", 0o755); err != nil {
-		t.Skip("cannot make a cgroup:", err)
+		rigtest.Skip(t, fmt.Errorf("cannot make a cgroup: %w", err))
 	}
 	if _, err := os.Stat(filepath.Join(prefix+"probe", limitFile)); err != nil {
-		t.Skip("cannot limit a cgroup's memory:", err)
+		rigtest.Skip(t, fmt.Errorf("cannot limit a cgroup's memory: %w", err))
 	}
 	script := fmt.Sprintf(`g=%q$$; mkdir "$g" && echo %d > "$g/%s" && echo $$ > "$g/cgroup.procs" && exec "$@"`,
 		prefix, limitMiB<<20, limitFile)

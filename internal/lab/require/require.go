@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"testing"
 	"time"
 )
 
@@ -39,6 +40,15 @@ func Eventually(t T, patience time.Duration, what string, condition func() bool)
 			t.Fatalf("gave up waiting: %s", what)
 		}
 	}
+}
+
+// Skip skips a test that lacks an outside program or a feature of the kernel. With MUSTER_NO_SKIP=1, as in CI, it fails the test.
+func Skip(t testing.TB, why error) {
+	t.Helper()
+	if os.Getenv("MUSTER_NO_SKIP") == "1" {
+		t.Fatal(why)
+	}
+	t.Skip(why)
 }
 
 // File returns the content of a file, given the parts of its path.

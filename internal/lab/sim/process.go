@@ -114,8 +114,8 @@ func (p *Process) boot() {
 	cfg := voter.Config{
 		Fleet: fleetName, Group: w.group, Slot: p.Slot, Addr: p.addr, Bound: p.bound,
 		ManualRollCall: p.ManualRollCall, RebuildSuperseded: p.RebuildSuperseded, Level: p.Level, IDWindow: p.IDWindow,
-		Operators: operators,
-		Disk:      dir, Random: random, Log: p.logger(), Timing: p.Timing, Limits: p.Limits,
+		Operators: operators, StoreLimit: p.StoreLimit,
+		Disk: dir, Random: random, Log: p.logger(), Timing: p.Timing, Limits: p.Limits,
 		GroupKey: p.GroupKey, Holders: w.holderPlaces(), Standby: p.Standby,
 		Clock:      p.now,
 		Overworked: func() bool { return p.overworked },

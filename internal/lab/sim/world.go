@@ -43,6 +43,8 @@ type Settings struct {
 	// Level is the feature level of the build; the newest if zero.
 	Level    int
 	IDWindow time.Duration
+	// StoreLimit is set for a process whose memory limit is too low for max_store_mib.
+	StoreLimit int64
 	// MissedGroups is how many of a fleet's last groups its files lack.
 	MissedGroups int
 

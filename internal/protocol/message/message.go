@@ -52,7 +52,7 @@ type (
 	}
 
 	// Hello is sent so that the receiver's gate judges the sender: by a node without a leader, and by
-	// a leader to processes outside its roster. It may also carry one of three hints, which older builds ignore.
+	// a leader to processes outside its roster. It may also carry one of four hints, which older builds ignore.
 	Hello struct {
 		// Reach is from a follower, while its leader's name leads elsewhere and once that has ended.
 		Reach directory.Reach `json:",omitzero"`
@@ -60,6 +60,8 @@ type (
 		Ping *succession.Ping `json:",omitempty"`
 		// Level is the sender's feature level. See announceLevel.
 		Level int `json:",omitzero"`
+		// StoreLimit is the size of store that the sender can hold. See announceStoreLimit.
+		StoreLimit int64 `json:",omitzero"`
 	}
 
 	// Challenge asks an incumbent whose slot is claimed whether it is alive.

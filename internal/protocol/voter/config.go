@@ -35,6 +35,8 @@ type Config struct {
 	Level int
 	// IDWindow is how long the writes that this voter proposes have their IDs remembered. Zero is the default.
 	IDWindow time.Duration
+	// StoreLimit is the size of store that this process can hold, if its memory limit makes that less than max_store_mib.
+	StoreLimit int64
 	// Operators returns the keys that may sign an Order now.
 	Operators func() []ed25519.PublicKey
 	// GroupKey signs this group's marks, and Holders returns who keeps them. Holders

@@ -34,6 +34,10 @@ func (m *member) receiveHello(sender roster.Incarnation, h *message.Hello) {
 		if m.Roster.Judge(sender) == roster.Seated {
 			m.pinger.Receive(sender, sender.RaftID() == m.leaderID, h.Ping)
 		}
+	case h.StoreLimit != 0:
+		if m.Roster.Judge(sender) == roster.Seated {
+			m.storeLimits[sender.Slot] = storeLimit{sender, h.StoreLimit}
+		}
 	case m.leader == nil:
 	case h.Level != 0:
 		m.leader.recordLevel(sender, h.Level)

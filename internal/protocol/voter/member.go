@@ -30,11 +30,14 @@ type member struct {
 	leader     *leader
 	beganEmpty bool // as a learner that waits for a snapshot
 
+	storeLimits [roster.Slots]storeLimit
+
 	// These only decide when.
 	election                          *timers.Election
 	pinger                            *succession.Pinger
 	steppedDownAt                     time.Duration
 	nextHello, nextAnnouncement, rest timers.Timer
+	nextLimitNotice                   timers.Timer
 
 	inbound  replica.Inbound
 	received *replica.Replica // a snapshot, while it is being offered to Raft
@@ -88,6 +91,7 @@ func (m *member) work() {
 		m.transfers.work(nil, m.outage.Slack) // a founder's
 	}
 	m.announceLevel()
+	m.announceStoreLimit()
 	m.pinger.Work(m.lacksAnOwner())
 	m.rounds.expire()
 	m.readiness.work()

@@ -44,7 +44,7 @@ func (c *Conn) info(call *resp.Call) {
 		fmt.Sprint("muster_group:", s.cfg.Group))
 	if c.user.May(users.Observe) || c.user.May(users.Read) && !c.user.Limited() { // these count what others do
 		section("Clients", fmt.Sprint("connected_clients:", len(s.conns)))
-		section("Memory", fmt.Sprint("used_memory:", s.cfg.Backend.StoreBytes()), fmt.Sprint("maxmemory:", s.cfg.MaxBytes))
+		section("Memory", fmt.Sprint("used_memory:", s.cfg.Backend.StoreBytes()), fmt.Sprint("maxmemory:", s.maxBytes()))
 	}
 	section("Persistence", "loading:0")
 	section("Replication", "role:"+s.role("slave"))
@@ -58,7 +58,7 @@ func lines(each ...string) string { return strings.Join(each, "\r\n") + "\r\n" }
 func (s *Service) settings() [][2]string {
 	return [][2]string{
 		{"appendfsync", "always"}, {"appendonly", "yes"}, {"databases", "1"},
-		{"maxmemory", fmt.Sprint(s.cfg.MaxBytes)}, {"maxmemory-policy", "noeviction"}, {"save", ""},
+		{"maxmemory", fmt.Sprint(s.maxBytes())}, {"maxmemory-policy", "noeviction"}, {"save", ""},
 	}
 }
 

@@ -11,10 +11,18 @@ const storeFull = resp.Failure("OOM this group is full: delete sessions, or rais
 // Remembered replies may take it as far again. Package memory's formula allows for both.
 func overdraft(limit int64) int64 { return max(min(limit, 4<<20), limit/16) }
 
+// maxBytes returns the size of store at which writes that grow it get OOM.
+func (s *Service) maxBytes() int64 {
+	if s.cfg.GroupMaxBytes != nil {
+		return s.cfg.GroupMaxBytes()
+	}
+	return s.cfg.MaxBytes
+}
+
 // hasRoom reports whether a write may be let in. A full store's sessions can still be
 // handed over, extended and deleted, until that too has used up its overdraft.
 func (s *Service) hasRoom(write *session.Op) bool {
-	used, limit := s.cfg.Backend.StoreBytes(), s.cfg.MaxBytes
+	used, limit := s.cfg.Backend.StoreBytes(), s.maxBytes()
 	switch kind := write.Kind; {
 	case s.cfg.MemoryShort != nil && s.cfg.MemoryShort() && !freesMemory(kind):
 		return false

@@ -75,6 +75,8 @@ type Config struct {
 	// MaxBytes is the size of store at which writes that grow it get OOM.
 	// Zero means no limit.
 	MaxBytes int64
+	// GroupMaxBytes, if set, returns a size that is less while another voter of the group has less memory.
+	GroupMaxBytes func() int64
 	// IDWindow is the voter's, for telling clients.
 	IDWindow time.Duration
 	// MaxBuffered bounds the unread output and unfinished input of all connections

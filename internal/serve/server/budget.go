@@ -23,12 +23,23 @@ func (s *server) newBudget() memory.Budget {
 		s.log.Error("the memory limit is so low that clients which do not read their replies could get this voter killed: raise it",
 			"limit_mib", budget.Total>>20, "least_mib", memory.LeastTotal>>20, "store_mib", budget.Store>>20)
 	case budget != wanted:
-		s.log.Warn("the memory limit is too low for max_store_mib, so this voter answers OOM sooner when it leads: "+
+		s.log.Warn("the memory limit is too low for max_store_mib, so this voter's group answers OOM sooner: "+
 			"raise the limit, or lower max_store_mib",
 			"limit_mib", budget.Total>>20, "needed_mib", wanted.Total>>20, "store_mib", budget.Store>>20)
 	}
 	return budget
 }
+
+// loweredStoreLimit returns the size of store that fits this process's memory limit, or 0 if max_store_mib does.
+func (s *server) loweredStoreLimit() int64 {
+	if s.budget.Store < s.cfg.Fleet.MaxStoreBytes() {
+		return s.budget.Store
+	}
+	return 0
+}
+
+// storeLimit returns the size of store that every voter of the group can hold. It runs on the loop.
+func (s *server) storeLimit() int64 { return s.voter.LeastStoreLimit(s.budget.Store) }
 
 // limitsWithin returns the voter's limits, with those on memory lowered to fit a budget.
 func limitsWithin(b memory.Budget) flow.Limits {

@@ -34,7 +34,7 @@ func (s *server) newClients() *frontend.Service {
 	return frontend.NewService(frontend.Config{
 		Backend: inputs{s}, Positions: inputs{s}, Routes: s.gossip.Map, Hears: s.hears,
 		Group: s.cfg.Group, Slot: s.cfg.Slot, Preference: s.cfg.Fleet.Preference, Addr: s.cfg.addr(),
-		MaxBytes: s.budget.Store, MaxBuffered: int(s.budget.Clients()), MemoryShort: s.governor.Short,
+		MaxBytes: s.budget.Store, GroupMaxBytes: s.storeLimit, MaxBuffered: int(s.budget.Clients()), MemoryShort: s.governor.Short,
 		IDWindow: s.cfg.Fleet.IDWindow(), Observe: s.timings.observeRequest, Log: s.log,
 		Users: s.credentials.Users, NeedPassword: s.needPassword, MaxClients: s.cfg.MaxClients,
 	})

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"example.com/muster/internal/lab/failsync"
+	"example.com/muster/internal/lab/require"
 	"example.com/muster/internal/operate/fleet"
 )
 
@@ -23,7 +24,7 @@ func TestNoWriteIsAcknowledgedUnlessTheKernelHasSyncedIt(t *testing.T) {
 		if out, err := child.CombinedOutput(); err != nil {
 			t.Fatalf("%v\n%s", err, out)
 		} else if strings.Contains(string(out), "--- SKIP") {
-			t.Skipf("%s", out)
+			require.Skip(t, fmt.Errorf("%s", out))
 		}
 		return
 	}
@@ -36,7 +37,7 @@ func TestNoWriteIsAcknowledgedUnlessTheKernelHasSyncedIt(t *testing.T) {
 		writers[i] = g.dial(leader, false)
 	}
 	if err := failsync.InProcess(failsync.Fdatasync); err != nil {
-		t.Skipf("this kernel takes no seccomp filter: %v", err)
+		require.Skip(t, fmt.Errorf("this kernel takes no seccomp filter: %w", err))
 	}
 	for i, c := range writers {
 		fmt.Fprintf(c, "SET after%d v\r\n", i)

@@ -242,7 +242,7 @@ func (s *server) newVoter() *voter.Voter {
 		Groups: func() int { return s.gossip.Map().Groups() },
 		Disk:   disk, Random: rand.Reader, Clock: s.loop.Now, Wall: time.Now, Log: s.log, Observe: s.timings.observeEvent,
 		Timing: s.timing, Limits: limitsWithin(s.budget), Level: cfg.FeatureLevel, Standby: standby,
-		Overworked: s.loop.Overworked,
+		Overworked: s.loop.Overworked, StoreLimit: s.loweredStoreLimit(),
 	}, s.loop.Now())
 }
 

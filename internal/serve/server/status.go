@@ -39,7 +39,7 @@ func (s *server) look() *view {
 		Status: s.voter.Status(), Fleet: s.cfg.Fleet.Name, PID: os.Getpid(),
 		Build: build.Version(), FeatureLevel: cmp.Or(s.cfg.FeatureLevel, session.NewestLevel),
 		Started: s.started, Machine: s.cfg.Machine, Zone: s.cfg.Zone,
-		StoreBytes: store.Memory(), StoreLimit: s.budget.Store, ReplyBytes: store.ReplyMemory(),
+		StoreBytes: store.Memory(), StoreLimit: s.storeLimit(), ReplyBytes: store.ReplyMemory(),
 		Counters:     adminapi.Counters{Reads: v.clients.Reads, Writes: v.clients.Writes},
 		WriteLatency: v.timings.writes, ReadLatency: v.timings.reads, SyncLatency: v.timings.syncs,
 	}

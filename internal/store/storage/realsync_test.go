@@ -3,10 +3,12 @@ package storage_test
 import (
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"syscall"
 	"testing"
 
 	"example.com/muster/internal/lab/failsync"
+	"example.com/muster/internal/lab/require"
 	"example.com/muster/internal/store/storage"
 )
 
@@ -39,7 +41,7 @@ func TestNothingIsDurableUnlessTheKernelHasSyncedIt(t *testing.T) {
 				defer own.Close()
 				check(t, own.Reset(snapshot, storage.Record{Term: 1, Commit: 1}))
 				if err := failsync.OnThread(call); err != nil {
-					t.Skipf("this kernel takes no seccomp filter: %v", err)
+					require.Skip(t, fmt.Errorf("this kernel takes no seccomp filter: %w", err))
 				}
 				if err := c.do(dir, own); !errors.Is(err, syscall.EIO) {
 					t.Errorf("[unsynced] it returned %v, though the sync could only fail", err)

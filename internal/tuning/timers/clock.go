@@ -58,6 +58,7 @@ func (c *Clock) NextNameReview() Timer    { return c.after(c.Timing.Heartbeat / 
 func (c *Clock) NextGreeting() Timer      { return c.after(c.Timing.Greet) }
 func (c *Clock) NextReprobe() Timer       { return c.after(c.Timing.Reprobe) }
 func (c *Clock) NextPathCheck() Timer     { return c.after(c.Timing.PathCheck) }
+func (c *Clock) NextLimitNotice() Timer   { return c.after(c.Timing.Mark) }
 func (c *Clock) NextMark() Timer          { return c.after(c.Timing.Mark) }
 
 // NextMarkRefresh is when every holder gets a mark even if there is no news, in case one has lost the last.

@@ -78,9 +78,13 @@ func (o *Outage) MakeSubdirectory(call func()) {
 
 // Resample now and then times a call that syncs twice, if the disk was slow. A claimant or a promiser
 // writes nothing else, so its own timeouts and the others' would stay long after the disk had recovered.
-func (o *Outage) Resample(call func()) {
+// A call that fails has not synced, so its time says nothing about the disk.
+func (o *Outage) Resample(call func() error) {
 	if o.Disk.Sync > o.Timing.Election && o.Now >= o.sampledAt+o.Disk.slack() {
-		o.Disk.synced(o.Block(call) / 2)
+		var err error
+		if took := o.Block(func() { err = call() }); err == nil {
+			o.Disk.synced(took / 2)
+		}
 		o.sampledAt = o.Now
 	}
 }

@@ -106,10 +106,7 @@ func Need(t testing.TB, program, debianPackage string) string {
 // Skip skips a test that this machine cannot run, or fails it if MUSTER_NO_SKIP=1.
 func Skip(t testing.TB, why error) {
 	t.Helper()
-	if os.Getenv("MUSTER_NO_SKIP") == "1" {
-		t.Fatal(why)
-	}
-	t.Skip(why)
+	require.Skip(t, why)
 }
 
 // Binary returns the muster program, built once from this tree. It has the race

@@ -1,0 +1,28 @@
+package sim
+
+import "testing"
+
+func TestEveryVoterKnowsTheLeastStoreLimitUntilItsVoterIsReplaced(t *testing.T) {
+	scenario(t, func(w *World) {
+		const own, lowered = 100, 10
+		a, b, c, d, e := serving(w)
+		allKeepTo := func(limit int64) bool {
+			for _, p := range []*Process{a, b, c, d} {
+				if p.voter.LeastStoreLimit(own) != limit {
+					return false
+				}
+			}
+			return true
+		}
+		w.StoreLimit = lowered
+		e = e.Restart()
+		seated(w, e)
+		w.Await("the others keep to its limit", func() bool { return allKeepTo(lowered) })
+		e.Kill()
+		w.Run(10 * second)
+		w.Require("also while it is down", allKeepTo(lowered))
+		w.StoreLimit = 0
+		seated(w, e.Restart())
+		w.Await("but not once it has more memory", func() bool { return allKeepTo(own) })
+	})
+}

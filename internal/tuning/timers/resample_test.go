@@ -1,0 +1,18 @@
+package timers
+
+import (
+	"errors"
+	"testing"
+	"time"
+)
+
+func TestAWriteThatFailsAtOnceIsNotTakenForAFastDisk(t *testing.T) {
+	const slow = 5 * time.Second
+	c := &Clock{Timing: Default(), Now: time.Hour, Read: func() time.Duration { return time.Hour }}
+	c.Disk.Sync = slow
+	tried := false
+	c.NewOutage().Resample(func() error { tried = true; return errors.New("no space left on device") })
+	if !tried || c.Disk.Sync != slow {
+		t.Errorf("the write was tried: %v. A sync is now thought to take %v, and took %v", tried, c.Disk.Sync, slow)
+	}
+}

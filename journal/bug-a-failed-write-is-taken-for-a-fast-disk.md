@@ -1,0 +1,12 @@
+# A write that failed was taken for a fast disk
+
+**How it showed.** It was found by reading. A claimant or a promiser on a slow disk rewrites its manifest now and then, to learn whether the disk has recovered.
+If that write failed at once, as on a full disk, the process took its syncs to be instant, and shortened its own timeouts and the others'.
+
+**Cause.** `Dir.Resample` dropped the error, and the timer recorded the call's duration whatever had happened.
+
+**Fix.** A call that fails is no measurement. The process keeps its earlier estimate, and tries again later.
+
+**Cost.** None. The error is still not fatal, since the manifest's content has not changed.
+
+**Test.** `timers.TestAWriteThatFailsAtOnceIsNotTakenForAFastDisk`.

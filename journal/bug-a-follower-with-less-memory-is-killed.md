@@ -1,0 +1,16 @@
+# A follower with less memory than its leader was killed
+
+**How it showed.** One voter ran under a cgroup limit of 256 MiB, and the other four under none. The group took 300 MB with no `OOM`, and the kernel killed that voter.
+
+**Cause.** Each voter lowers its own `max_store_mib` to fit its limit, but only a leader refuses writes, and it went by its own figure alone.
+
+**Fix.** A voter whose limit is too low tells the other four, once a second, how large a store it can hold. Each keeps the figure until that incarnation loses its slot,
+and a leader answers `OOM` at the least of them. `INFO` and `muster status` show that figure.
+
+**Cost.** One voter with too little memory now makes its whole group full sooner, as it did before whenever it led. Such a voter sends four small messages a second.
+The greeting between voters has one more field, which older builds ignore.
+
+**Considered.** The roster could hold the figure, so that a leader which starts while that voter is down would know it too. That needs an entry that all five builds apply alike.
+It would still not help a voter that returns with less memory than the store already takes, so the documents ask for equal limits in either case.
+
+**Tests.** `test.TestAFollowerWithLessMemoryThanItsLeaderIsNotKilled`, in which the follower is killed without the fix, and `sim.TestEveryVoterKnowsTheLeastStoreLimitUntilItsVoterIsReplaced`.
