@@ -267,6 +267,9 @@ func (c *Conn) decrypt(data []byte) {
 		plain = slices.Grow(plain, 1)
 		n, err = c.tls.Read(plain[len(plain):cap(plain)])
 		plain = plain[:len(plain)+n]
+		if n > 0 {
+			c.socket.undigested = 0
+		}
 		if n > 0 && c.socket.limited.Load() {
 			c.offer(plain) // the password may be in it
 			plain = plain[:0]

@@ -21,6 +21,8 @@ type Socket struct {
 	adopted  bool
 	received []byte // for Read to hand over
 	unsent   buffer // what Write was given
+	// undigested is what Read has handed over since TLS last yielded data.
+	undigested int
 
 	// These bound what an unauthenticated connection can cost.
 	limited     atomic.Bool
@@ -63,7 +65,13 @@ const maxHandshakeBytes = 12 << 10
 
 var errLongHandshake = errors.New("its handshake is too long")
 
-// LimitUntilTrusted bounds the TLS that the other side may send until it is trusted.
+// maxUndigested is a little more than the longest TLS record. After its handshake, too, crypto/tls would
+// hold a quarter of a megabyte for a message that never ends, and no user is charged for that.
+const maxUndigested = 20 << 10
+
+var errNoData = errors.New("it sends TLS records that hold no data")
+
+// LimitUntilTrusted bounds the bytes that the other side may send until it is trusted.
 func (s *Socket) LimitUntilTrusted() {
 	s.bytesLeft = maxHandshakeBytes
 	s.limited.Store(true)
@@ -117,6 +125,14 @@ func (s *Socket) readInHandshake(p []byte) (int, error) {
 	return n, err
 }
 
+// writeInHandshake lets others compute too, since a client can make even a short write block.
+func (s *Socket) writeInHandshake(p []byte) (int, error) {
+	s.wastedHandshake = true
+	<-s.turn
+	defer s.awaitTurn()
+	return s.TCPConn.Write(p)
+}
+
 func (s *Socket) hungUp() (yes bool) {
 	if raw, err := s.SyscallConn(); err == nil {
 		_ = raw.Control(func(fd uintptr) {
@@ -151,8 +167,11 @@ func (s *Socket) Read(p []byte) (int, error) {
 	if len(s.received) == 0 {
 		return 0, unix.EAGAIN
 	}
-	n := copy(p, s.received)
-	s.received = s.received[n:]
+	if s.undigested >= maxUndigested {
+		return 0, errNoData
+	}
+	n := copy(p[:min(len(p), maxUndigested-s.undigested)], s.received)
+	s.received, s.undigested = s.received[n:], s.undigested+n
 	return n, nil
 }
 
@@ -160,10 +179,10 @@ func (s *Socket) Read(p []byte) (int, error) {
 // cannot carry on after a short write.
 func (s *Socket) Write(p []byte) (int, error) {
 	if s.inHandshake {
-		s.wastedHandshake = true
+		return s.writeInHandshake(p)
 	}
 	if !s.adopted {
-		return s.TCPConn.Write(p) // a handshake's messages are too small to block
+		return s.TCPConn.Write(p)
 	}
 	s.unsent.data = append(s.unsent.data, p...)
 	return len(p), nil

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"example.com/muster/internal/operate/users"
 	"example.com/muster/internal/serve/loop"
 )
 
@@ -39,6 +40,8 @@ func (s *server) serveHTTP(ln net.Listener) {
 		IdleTimeout:    httpIdleTimeout,
 		MaxHeaderBytes: maxHeaderBytes,
 		ErrorLog:       slog.NewLogLogger(s.log.Handler(), slog.LevelDebug), // unauthenticated clients must not fill the log
+
+		DisableGeneralOptionsHandler: true, // or net/http would answer "OPTIONS *" without identify
 	}
 	defer web.SetKeepAlivesEnabled(false)
 	go web.Serve(sniffed)
@@ -55,11 +58,12 @@ func rememberConn(ctx context.Context, conn net.Conn) context.Context {
 	return context.WithValue(ctx, connKey{}, conn)
 }
 
-// identify attaches its user to each request. A connection without a valid login gets only one request.
+// identify attaches its user to each request. A connection gets only one request, and few bytes, unless its user
+// has business on this port. Work here is charged to nobody, so a password for sessions must buy none.
 func (s *server) identify(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		r = s.authenticate(r)
-		if userOf(r) == nil {
+		if user := userOf(r); user == nil || !user.May(users.Observe) {
 			w.Header().Set("Connection", "close")
 		} else {
 			r.Context().Value(connKey{}).(*peekedConn).Trust()
@@ -96,12 +100,12 @@ func (l *sniffedListener) Accept() (net.Conn, error) {
 func (l *sniffedListener) sniff(nc *loop.Socket, config *tls.Config) {
 	done := make(chan struct{})
 	peeked := &peekedConn{nc, bufio.NewReaderSize(nc, 1), sync.OnceFunc(func() { close(done) })}
+	nc.LimitUntilTrusted()
 	nc.SetDeadline(time.Now().Add(httpReadTimeout))
 	first, err := peeked.reader.Peek(1)
 	conn := net.Conn(peeked)
 	if err == nil && first[0] == tlsHandshakeRecord {
 		secure := tls.Server(conn, config)
-		nc.LimitUntilTrusted()
 		conn, err = secure, nc.Handshake(secure)
 	}
 	if err != nil {

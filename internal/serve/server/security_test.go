@@ -189,3 +189,28 @@ func TestACrowdThatStartsTogetherConnectsAfterManyFailedLogins(t *testing.T) {
 		}
 	}
 }
+
+func TestAnHTTPConnectionWithoutALoginGetsOneRequestAndFewBytes(t *testing.T) {
+	g := newGroup(t, secured)
+	g.start(g.config(0))
+	exchange := func(requests string) string {
+		conn, err := net.Dial("tcp", fleet.HTTPAddr(g.fleet.Addr(0, 0)))
+		g.must(err)
+		defer conn.Close()
+		conn.SetDeadline(time.Now().Add(time.Minute))
+		io.WriteString(conn, requests)
+		conn.(*net.TCPConn).CloseWrite()
+		got, _ := io.ReadAll(conn)
+		return string(got)
+	}
+	for _, line := range []string{"GET /livez", "OPTIONS *"} {
+		answers := exchange(strings.Repeat(line+" HTTP/1.1\r\nHost: x\r\n\r\n", 20))
+		if n := strings.Count(answers, "HTTP/1.1 "); n > 1 {
+			t.Errorf("%s was answered %d times", line, n)
+		}
+	}
+	long := "GET /livez HTTP/1.1\r\nHost: x\r\nPadding: " + strings.Repeat("x", 15<<10) + "\r\n\r\n"
+	if answers := exchange(long); strings.Contains(answers, "200 OK") {
+		t.Error("a plain connection was read beyond the limit that TLS has")
+	}
+}

@@ -1,0 +1,12 @@
+# HTTP requests without a login take all of a leader's threads
+
+**How it showed.** A review pipelined `OPTIONS *` on 100 plain connections to a voter that required TLS and passwords. The leader answered over a million of them, used five cores, and was deposed.
+A body in chunks of one byte was read for megabytes.
+
+**Cause.** net/http answers that request itself, so our handler never closed the connection. Only connections with TLS had a limit on bytes.
+
+**Fix.** Every request reaches the handler, and every connection is limited to 12 KiB until it is trusted. Only a user who may read the status is trusted on this port, since work there is charged to nobody.
+
+**Cost.** A probe's headers may have 12 KiB, and not 16. A `monitor` user can still flood the port.
+
+**Test.** `TestAnHTTPConnectionWithoutALoginGetsOneRequestAndFewBytes`.
