@@ -24,6 +24,8 @@ type burst struct {
 	// those that are not, both in order. Replying merges the two.
 	pending []pending
 	ready   []byte
+	// kept is the memory of pending's transactions. It is part of Conn.held until the burst is recycled.
+	kept int
 
 	replied   int // how many of pending
 	readySent int // bytes of ready
@@ -58,6 +60,11 @@ func (b *burst) recycle() {
 
 func (b *burst) full() bool {
 	return b.weight >= burstWeight || b.request.Size()+len(b.ready) >= burstBytes
+}
+
+func (b *burst) keep(bytes int) {
+	b.kept += bytes
+	b.conn.held += bytes
 }
 
 // add puts a command's ops in the request, and counts them in a. A write that is not to be performed

@@ -20,7 +20,7 @@ type Conn struct {
 	bursts  []*burst
 	filling *burst
 
-	held     int  // bytes of replies in bursts, awaiting their turn
+	held     int  // bytes of replies and transactions in bursts, awaiting their turn
 	unparsed int  // bytes that Received last left with the wire
 	ending   bool // no more input counts; close after the last reply
 	closed   bool
@@ -203,6 +203,7 @@ func (c *Conn) release() {
 		if !b.finished {
 			break
 		}
+		c.held -= b.kept
 		b.recycle()
 		n++
 	}

@@ -3,6 +3,7 @@ package frontend
 import (
 	"fmt"
 	"strings"
+	"unsafe"
 
 	"example.com/muster/internal/serve/frontend/resp"
 	"example.com/muster/internal/store/session"
@@ -219,9 +220,19 @@ func (c *Conn) submitTransaction(exec *command, call *resp.Call) outcome {
 			q.call = nil
 		}
 	}
+	b.keep(t.bytesAfterExec())
 	a := b.await(exec, t.hashSlot)
 	a.transaction, a.ops, a.writes = t, int32(b.request.Len()-before), writes > 0
 	return forwarded
+}
+
+// bytesAfterExec is the memory that the transaction holds once its commands are in a request.
+func (t *transaction) bytesAfterExec() int {
+	bytes := cap(t.queue) * int(unsafe.Sizeof(queued{}))
+	for i := range t.queue {
+		bytes += cap(t.queue[i].reply)
+	}
+	return bytes
 }
 
 // weigh returns zero if the transaction has nothing for the voter. A record

@@ -11,6 +11,14 @@ type decodedOp struct {
 	recall  bool
 }
 
+// reset keeps the room for keys, and drops every slice, since each would keep a whole entry alive.
+func (d *decodedOp) reset() {
+	keys := d.op.Keys
+	clear(keys)
+	*d = decodedOp{}
+	d.op.Keys = keys[:0]
+}
+
 // appendDecoded decodes the next op onto the end of ops, which must have spare capacity.
 func (d *decoder) appendDecoded(ops []decodedOp) []decodedOp {
 	ops = ops[:len(ops)+1]

@@ -137,12 +137,14 @@ func (s *Store) performAll(ops []decodedOp, answer func(*Result)) {
 	s.prefetch(ops)
 	for i := range ops {
 		answer(s.perform(&ops[i]))
+		ops[i].reset()
 	}
 	runtime.KeepAlive(s) // results point into slabs, which are unmapped once s is unreachable
 }
 
 func (s *Store) perform(next *decodedOp) *Result {
 	op, res := &next.op, &s.result
+	clear(res.Page) // or a long page would keep deleted records alive behind shorter ones
 	*res = Result{Page: res.Page[:0]}
 	if op.Kind.Writes() {
 		s.compact(len(next.encoded) + (1+len(op.Keys))*writeOverhead)
