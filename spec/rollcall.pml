@@ -229,6 +229,24 @@ inline found() {
 	best[t] = 0
 }
 
+/* The order to begin an era goes by address when its link is broken, so it may reach any promiser
+ * of that term, late or again. The one that it names has obeyed it above, and is a promiser no
+ * more. Any other must ignore it, even if its log is as long. */
+#ifdef FOUNDER_NOT_NAMED
+#define OBEYS_A_STRAY true
+#else
+#define OBEYS_A_STRAY false
+#endif
+#define CAN_HEAR_A_STRAY (WAITS(me) && log[t] && era[t] == t && !HAS_PROMISED(s))
+
+inline hear_a_stray() {
+	printf("a promiser gets a stray order to begin era %d\n", t);
+	if
+	:: OBEYS_A_STRAY -> write_entry(0, t)
+	:: else
+	fi
+}
+
 #define CAN_INSTALL (WAITS(me) && log[t] && era[t] == t && !HAS_PROMISED(s))
 
 inline install() {
@@ -258,6 +276,7 @@ inline step() {
 	:: d_step { CAN_APPEND -> append() }
 	:: d_step { CAN_SEAT -> seat() }
 	:: d_step { CAN_FOUND -> found() }
+	:: d_step { CAN_HEAR_A_STRAY -> hear_a_stray() }
 	:: d_step { CAN_INSTALL -> install() }
 	:: CAN_STAND ->
 		select (a : 0 .. 3);

@@ -69,6 +69,7 @@ var mutants = []struct {
 	{"a roll call of four slots", check{"rollcall", "ROLL=4 LOSS_ONLY"}, "no_saved_write_is_lost"},
 	{"no recheck", check{"rollcall", "NO_RECHECK TERMS=3 UNSOUND=1 LOSS_ONLY"}, "no_saved_write_is_lost"},
 	{"the promised term is not inherited", check{"rollcall", "TERM_NOT_INHERITED TERMS=4 UNSOUND=0 LOSS_ONLY"}, "no_saved_write_is_lost"},
+	{"the founder is not named", check{"rollcall", "FOUNDER_NOT_NAMED"}, "one_author_a_term"},
 	{"any log may win", check{"rollcall", "ANY_LOG_WINS LOSS_ONLY"}, "no_saved_write_is_lost"},
 
 	{"a frozen hash slot thaws on a timer", check{"move", "THAW_ON_A_TIMER DISASTERS=0"}, "one_group_serves"},

@@ -24,6 +24,8 @@ type adversary struct {
 	aimed, midCall float64
 	// These are chances for each packet.
 	loss, repeat, late, lateCall float64
+	// strays is the chance that a copy of a packet also reaches some other process of the group.
+	strays float64
 	// lies is the chance that a timer, a seal or a probe is simply wrong.
 	lies float64
 	// reckless makes a third slot unsound though a roll call may come, and harmless makes none unsound.
@@ -46,8 +48,10 @@ type adversary struct {
 
 // Random is the script of a random run: a new group under load, some seconds of
 // faults, and then the demand that it recover.
-func Random(w *World) {
-	m := newAdversary(w)
+func Random(w *World) { newAdversary(w).run() }
+
+func (m *adversary) run() {
+	w := m.World
 	w.referee.promises = map[uint64]int{}
 	w.AddHolders(pick(w.rng, 0, 1, 2, 5, 5))
 	w.Form()
@@ -106,6 +110,7 @@ func newAdversary(w *World) *adversary {
 			}
 		}
 	}
+	m.strays = pick(r, 0, 0, 0.1, 1)
 	w.tally["run: seeds"]++
 	for kind, is := range map[string]bool{"manual roll calls": w.ManualRollCall, "wrong timers, seals and probes": m.lies > 0, "no unsound slot": m.harmless} {
 		if is {

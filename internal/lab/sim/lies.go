@@ -9,7 +9,7 @@ import (
 )
 
 // This is the part of the adversary that misleads the voters: with packets
-// that are lost, late or repeated, with false seals, and with wrong timers.
+// that are lost, late, repeated or astray, with false seals, and with wrong timers.
 
 // carry loses, repeats, delays or falsifies a packet.
 func (m *adversary) carry(p Packet) {
@@ -28,6 +28,7 @@ func (m *adversary) carry(p Packet) {
 		m.forgeSeals(p.From.Slot, &answer.Storage)
 		p.Body = &answer
 	}
+	m.stray(p)
 	if m.rng.chance(m.loss) || isRaft && m.now < m.blackoutUntil {
 		m.tally["network: lost"]++
 		return
@@ -45,6 +46,28 @@ func (m *adversary) carry(p Packet) {
 		again.Message.From = p.Message.From
 		m.After(m.rng.span(ms, 100*ms, 4*second), again.deliver)
 	}
+}
+
+// stray may hand a copy of a packet to any process of the group, as a stale name or a reused address would.
+func (m *adversary) stray(p Packet) {
+	chance := m.strays
+	switch p.Body.(type) {
+	case *message.Raft, *message.Hello, *message.Claim, *message.Survey:
+		chance /= 100 // these are most of the traffic
+	}
+	if chance == 0 || !m.rng.chance(chance) {
+		return
+	}
+	sender := p.Message.From
+	p.Message = m.overWire(p.Message)
+	p.Message.From = sender
+	m.later(pick(m.rng, 0, m.rng.upTo(5*ms), m.rng.upTo(300*ms), m.rng.upTo(10*second)), func() {
+		p.To = pick(m.rng, pick(m.rng, m.inSlot(p.To.Slot), m.processes)...)
+		if p.To != p.From {
+			m.tally["network: astray"]++
+			p.deliver()
+		}
+	})
 }
 
 // forgeSeals makes storage look current, or empty, whatever it is.

@@ -18,6 +18,9 @@ import (
 // An Envelope is a message on its way out. It goes over a link on which
 // To.Boot was proved if there is one, and otherwise to whoever is at To's bound
 // address and whoever is at its name. It never comes back to its sender.
+//
+// So any message may reach any process of the group, late or more than once. One that is meant for a
+// single process must name it, by boot key or incarnation, or else be harmless to all the others.
 type Envelope struct {
 	To roster.Process
 	// ToAll, if set, is used instead of To. A process that several entries lead to gets one copy.
@@ -201,6 +204,8 @@ type (
 		Voters [roster.Slots]roster.Occupant
 		// Last is where the receiver reported that its log ends.
 		Last storage.EntryID
+		// Founder is the one process that may obey. A coordinator of feature level 3 or less leaves it out.
+		Founder roster.BootKey `json:",omitzero"`
 	}
 
 	// Receipt acknowledges the chunks of a transfer up to Sequence.

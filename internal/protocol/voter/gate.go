@@ -95,7 +95,7 @@ func (m *member) receive(from roster.Process, body message.Body) {
 	case *message.Fork:
 		m.receiveFork(body)
 	case *message.Receipt:
-		m.transfers.acknowledge(body)
+		m.transfers.acknowledge(from, body)
 	}
 }
 

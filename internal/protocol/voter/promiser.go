@@ -98,10 +98,21 @@ func (p *promiser) mayFound(term uint64) bool {
 	return term == p.term && (p.order != nil || p.witnesses.Promised(term))
 }
 
+// isFounder reports whether b is meant for this process, and seats the five to which it made its promise.
+// Two ballots can have one term, if their coordinator died in between.
+func (p *promiser) isFounder(b *message.BeginEra) bool {
+	for slot, promised := range p.dir.Manifest.Ballot.Promisers {
+		if b.Voters[slot].Boot != promised.Boot {
+			return false
+		}
+	}
+	return b.Founder == p.self.Boot || b.Founder == roster.BootKey{}
+}
+
 // beginEra runs on the promiser that reported the best log. It makes the
 // founding, installs it, and sends it to the other four.
 func (p *promiser) beginEra(b *message.BeginEra) error {
-	if !p.mayFound(b.Term) {
+	if !p.mayFound(b.Term) || !p.isFounder(b) {
 		return nil
 	}
 	found, err := p.scanAsPromised()
@@ -151,7 +162,7 @@ func (p *promiser) loadReported(found *datadir.Contents, reported storage.EntryI
 func (p *promiser) receiveFromIncarnation(m message.Message) {
 	p.known.Meet(m.From)
 	chunk, ok := m.Body.(*message.Chunk)
-	if !ok || !p.mayFound(m.Sender.Era) {
+	if !ok || m.Receiver.Slot != p.cfg.Slot || !p.mayFound(m.Sender.Era) {
 		return
 	}
 	p.heardAt = p.clock.Now

@@ -86,5 +86,6 @@ func (rc *rollCall) chooseFounder() {
 			begin.Last, winner = a.Storage.Last, slot
 		}
 	}
+	begin.Founder = rc.ballot.Promisers[winner].Boot
 	rc.tell(rc.ballot.Promisers[winner], begin)
 }

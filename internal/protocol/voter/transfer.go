@@ -90,8 +90,13 @@ func (ts *transfers) drive(t *transfer, budget *flow.CatchUp, slack func(roster.
 	return false
 }
 
-func (ts *transfers) acknowledge(r *message.Receipt) {
+// acknowledge takes a receipt only from the transfer's receiver. A promiser has no incarnation yet,
+// so it cannot tell whether a chunk was meant for another process of its slot.
+func (ts *transfers) acknowledge(from roster.Process, r *message.Receipt) {
 	for _, t := range ts.active {
+		if receiver, _ := ts.locate(t.to); receiver.Boot != from.Boot {
+			continue
+		}
 		if t.id == r.Transfer && len(t.unacked) > 0 && r.Sequence >= t.unacked[0].Sequence {
 			t.unacked = slices.DeleteFunc(t.unacked, func(c *message.Chunk) bool { return c.Sequence <= r.Sequence })
 			t.heardAt, t.nextResend = ts.clock.Now, ts.clock.NextReminder()
