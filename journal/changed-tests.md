@@ -418,3 +418,8 @@ Both histories then proved to be linearizable. A second person read the change, 
 
 A resize needs every voter at the highest level that any offers, and says which that is. The test in `test/collections_test.go` therefore expects
 "needs feature level 4" where it expected 3. `TestARollingUpgradeAndARollbackUnderLoad` names level 3 for `HSET`, where it named the newest level.
+
+## A plan that named a standby
+
+The test of `recover` beside a standby required that a mere plan restart the group, which [was the bug](bug-a-plan-of-recover-restarts-the-group.md).
+`TestAPlanOfRecoverLeavesAStandbyAlone` has the same faults, requires that the standby still stands by, and then that the group is whole once the slot's own host is back.

@@ -122,11 +122,9 @@ func (c *moveFlags) open(ctx context.Context, folder fleetFlag, command string) 
 	if err != nil {
 		return nil, err
 	}
-	restoring, err := f.Restoring()
+	err = admin.NewClient(f).CheckNoRestore(ctx)
 	_, keyErr := f.OperatorKey()
 	switch {
-	case restoring != nil:
-		return nil, errors.New("a restore has not finished: run the same `muster restore` again first")
 	case err != nil || keyErr != nil:
 		return nil, cmp.Or(err, keyErr)
 	case overtaken(f, before):

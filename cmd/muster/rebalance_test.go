@@ -35,6 +35,14 @@ func hostName(n int) string { return fmt.Sprint("127.0.0.", 10+n) }
 func withZone(n int) string { return fmt.Sprintf("%s@z%d", hostName(n), n%3) }
 
 func startSite(t *testing.T, groups, hosts int) *site {
+	s := joinSite(t, groups, hosts)
+	s.MustRun("form")
+	s.settle()
+	return s
+}
+
+// joinSite starts the hosts of a fleet that has yet to be formed.
+func joinSite(t *testing.T, groups, hosts int) *site {
 	s := &site{Fleet: rigtest.New(t, rig.Options{Groups: groups}), t: t, ups: map[string]*daemon{}}
 	var names []string
 	for n := range hosts {
@@ -44,8 +52,6 @@ func startSite(t *testing.T, groups, hosts int) *site {
 	for n := range hosts {
 		s.join(hostName(n))
 	}
-	s.MustRun("form")
-	s.settle()
 	return s
 }
 
@@ -380,7 +386,7 @@ func TestNoSlotMovesWhileItsGroupLacksAnotherVoter(t *testing.T) {
 	s.ups[m.To].await("no longer needed")
 }
 
-func TestRecoverNamesAStandbyWhoseSlotHasNoOtherProcess(t *testing.T) {
+func TestAPlanOfRecoverLeavesAStandbyAlone(t *testing.T) {
 	t.Parallel()
 	s := startSite(t, 2, 5)
 	m := s.beginMove(5)
@@ -394,8 +400,14 @@ func TestRecoverNamesAStandbyWhoseSlotHasNoOtherProcess(t *testing.T) {
 		}
 	}
 	awaitStatus(s.Fleet, fmt.Sprintf("slot %d has no process that answers", m.Slot))
-	// With the standby as its one empty slot, the group may restart by itself before the plan is made.
-	_, _ = s.Run("recover", "--group", group)
+	s.Await("recover says what the slot needs", func() error {
+		out, _ := s.Run("recover", "--group", group)
+		return rig.Says(out, "only an empty process that stands by", m.From+" --gone")
+	})
+	if g := status(t, s.Fleet).Groups[m.Group]; g.Health.Serving() || !slices.ContainsFunc(g.Others, standsBy) {
+		t.Fatalf("with nothing confirmed, the standby has been named, and the group is %s", g.Health)
+	}
+	s.start(m.From)
 	s.MustRun("status", "--group", group, "--wait", s.Patience.String(), "--only", "voters")
 }
 

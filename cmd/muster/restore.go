@@ -48,7 +48,7 @@ func (c *restoreCmd) Run(ctx context.Context) error {
 		}
 		return nil
 	}
-	losses, err := client.Restore(ctx, plan, meter)
+	losses, err := client.Restore(ctx, plan, meter, func() { publishRecords(ctx, f, "restore") })
 	if err != nil {
 		return fmt.Errorf("%w\nThe restore is unfinished, and the groups that it has closed stay closed. To finish it:\n  %s", err, command)
 	}

@@ -27,6 +27,11 @@ const (
 // also return deeds, which are worth having even from a group that has not been heard in full.
 type hearing func(*Client, context.Context, *Group) (*keyspace.Holding, []*keyspace.Deed)
 
+// hearNothing leaves a record to the folder, and to the deeds that voters have seen in routes.
+func (*Client) hearNothing(context.Context, *Group) (*keyspace.Holding, []*keyspace.Deed) {
+	return nil, nil
+}
+
 // hearQuorum is the hearing of a group that has a leader.
 func (c *Client) hearQuorum(ctx context.Context, g *Group) (*keyspace.Holding, []*keyspace.Deed) {
 	h := new(keyspace.Holding)

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/muster/internal/operate/fleet"
 	"example.com/muster/internal/protocol/orders"
 	"example.com/muster/internal/protocol/voter"
 	"example.com/muster/internal/store/keyspace"
@@ -101,6 +102,9 @@ func (c *Client) PlanRecovery(ctx context.Context, numbers ...int) (*Recovery, e
 	fmt.Fprintln(digest, r.Silent)
 	for _, g := range r.Feasible() {
 		fmt.Fprintln(digest, g.Group, g.Plan.ID, g.Losses, g.Moves)
+		if g.Plan.Serving { // it has no survey, and a later rollback to the same disks would list the same losses
+			fmt.Fprintln(digest, r.record.groups[g.Group].stamp())
+		}
 	}
 	r.ID = hex.EncodeToString(digest.Sum(nil)[:6])
 	return r, nil
@@ -137,14 +141,14 @@ func (c *Client) planOne(ctx context.Context, number int) (plan orders.Plan, coo
 	}
 	for again := true; again; {
 		g := c.Look(ctx, number)[0]
-		err = c.wakeStandbys(ctx, g)
-		if err == nil {
-			plan, coordinator, err = c.survey(ctx, g)
+		plan, coordinator, err = c.survey(ctx, g)
+		if err == nil && !plan.Serving {
+			err = c.checkStandbys(g, plan)
 		}
 		if slot, ok := stalledAndMissing(g, plan); ok && err == nil {
 			err = fmt.Errorf("slot %d of group %d %w", slot, number, errStalled)
 		}
-		again = (busy(err) || errors.Is(err, errStalled) || errors.Is(err, errWaking)) && pause(ctx, pollEvery)
+		again = (busy(err) || errors.Is(err, errStalled)) && pause(ctx, pollEvery)
 	}
 	if err != nil && ctx.Err() != nil {
 		err = fmt.Errorf("%w; if a disk is slow, run this again with a longer --timeout", err)
@@ -153,6 +157,19 @@ func (c *Client) planOne(ctx context.Context, number int) (plan orders.Plan, coo
 		_, err = plan.Order(orders.Recover, time.Now())
 	}
 	return plan, coordinator, err
+}
+
+// checkStandbys returns an error if a slot has only a process that stands by. A plan must not name that: the
+// group could then restart by itself, with an empty disk in place of one that may have the only copy of a write.
+func (c *Client) checkStandbys(g *Group, plan orders.Plan) error {
+	for _, p := range g.Others {
+		if p.status.Standby && !plan.Slots[p.Slot].Present && g.Slots[p.Slot].Condition == Down {
+			return fmt.Errorf("slot %d of group %d has only an empty process that stands by, and its voter's disk may have "+
+				"writes that no other has. Start the voter at %s. If its host is dead for good, run `%s`",
+				p.Slot, g.Number, g.Slots[p.Slot].Addr, c.Command("host remove", "%s --gone", fleet.HostOf(g.Slots[p.Slot].Addr)))
+		}
+	}
+	return nil
 }
 
 var errStalled = errors.New("is running, but is too busy with its disk to answer")

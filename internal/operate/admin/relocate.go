@@ -321,15 +321,3 @@ func (c *Client) CheckServing(ctx context.Context) error {
 	}
 	return nil
 }
-
-// wakeStandbys names the processes that stand by for slots which have no other, as a recovery needs one in each.
-func (c *Client) wakeStandbys(ctx context.Context, g *Group) error {
-	for _, p := range g.Others {
-		if p.status.Standby && g.Slots[p.Slot].Condition == Down && !g.Health.Serving() {
-			return cmp.Or(c.nominate(ctx, p), errWaking)
-		}
-	}
-	return nil
-}
-
-var errWaking = errors.New("a process that stood by for a slot has yet to answer")

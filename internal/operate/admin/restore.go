@@ -2,7 +2,6 @@ package admin
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"net/http"
@@ -46,10 +45,10 @@ type restoringGroup struct {
 }
 
 // Restore carries out a confirmed plan, and returns the aliases that sessions have lost.
-// The caller holds the folder's lock.
-func (c *Client) Restore(ctx context.Context, plan *RestorePlan, meter Meter) ([]backup.Loss, error) {
+// The caller holds the folder's lock. It is called back once the folder lists every group as formed, to publish that.
+func (c *Client) Restore(ctx context.Context, plan *RestorePlan, meter Meter, recorded func()) ([]backup.Loss, error) {
 	r := &restoreRun{RestorePlan: plan, Client: c, meter: meter}
-	r.record = fleet.Restoring{ID: rand.Text(), Plan: plan.ID, Backup: plan.Split.ID}
+	r.record = *plan.newRecord(plan.ID)
 	if plan.Resumes != nil {
 		r.record = *plan.Resumes
 	}
@@ -66,7 +65,11 @@ func (c *Client) Restore(ctx context.Context, plan *RestorePlan, meter Meter) ([
 	if err := c.fleet.RecordFormed(c.everyGroup()...); err != nil {
 		return nil, err
 	}
+	recorded()
 	if err := r.eachGroup(ctx, "emptying", r.empty); err != nil {
+		return nil, err
+	}
+	if err := r.checkClosedFleet(ctx); err != nil {
 		return nil, err
 	}
 	if err := r.chooseFloor(); err != nil {
@@ -114,6 +117,9 @@ func (r *restoreRun) empty(ctx context.Context, rg *restoringGroup) error {
 		if r.record.Floor != 0 {
 			return errors.New("it has no leader that knows of this restore")
 		}
+		if r.isOvertaken(g) {
+			return permanentError{errors.New("another command has recovered or restored it since this plan was made")}
+		}
 		// Another order would undo a roll call that is only slow, so each gets longer than the last.
 		underWay := g.count(func(p Process) bool { return p.is(voter.Joining) || p.Stalled }) > 0
 		if orders > 0 && (underWay || time.Since(orderedAt) < rollCallPatience<<min(orders-1, 5)) {
@@ -125,6 +131,28 @@ func (r *restoreRun) empty(ctx context.Context, rg *restoringGroup) error {
 		orders, orderedAt = orders+1, time.Now()
 		return errNoFounding
 	})
+}
+
+// isOvertaken reports whether an operator has founded the group anew since the plan, and not for this restore.
+func (r *restoreRun) isOvertaken(g *Group) bool {
+	since := r.Groups[g.Number].Era
+	if since == 0 {
+		since = uint64(max(r.madeAt.UnixMilli(), 0)) // the era of an order is no less than its operator's clock
+	}
+	return g.restore.ID != r.record.ID && g.roster.WritesOff(since)
+}
+
+// checkClosedFleet runs once no group can give hash slots away. One that had done so just before it was
+// emptied may have left sessions in a group that this folder does not list, which would go on serving them.
+func (r *restoreRun) checkClosedFleet(ctx context.Context) error {
+	if r.record.Opening {
+		return nil
+	}
+	now, err := r.rebuildForRestore(ctx, (*Client).hearNothing) // an emptied group knows only what it was told
+	if err != nil {
+		return err
+	}
+	return r.checkUnchanged(now, r.rebuilt.Finished)
 }
 
 func (r *restoreRun) orderRollCall(ctx context.Context, g *Group, earlier int) error {

@@ -13,6 +13,7 @@ import (
 	"example.com/muster/internal/operate/adminapi"
 	"example.com/muster/internal/operate/backup"
 	"example.com/muster/internal/operate/fleet"
+	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/store/binfmt"
 	"example.com/muster/internal/store/keyspace"
 	"example.com/muster/internal/store/session"
@@ -20,8 +21,8 @@ import (
 
 // A RestorePlan is a verified backup, and the fleet that has been found able to take it.
 type RestorePlan struct {
-	// ID depends on the backup, the fleet, its map, and when each group was last formed, recovered
-	// or restored. So it outlasts writes and restarts, and a confirmation cannot be used twice.
+	// ID depends on the backup, the fleet, its map, and each group's [Group.stamp]. So it outlasts writes
+	// and the restart of a minority, and a confirmation is good neither twice nor after an outage.
 	ID     string
 	Fleet  string
 	Split  *backup.Split
@@ -32,30 +33,34 @@ type RestorePlan struct {
 	// patience bounds the wait for one step in one group. The whole takes as long as its size needs.
 	patience time.Duration
 	rebuilt  *record
+	madeAt   time.Time
 }
 
 // PlanRestore reads all of a backup, and checks that the fleet can take it. It changes nothing.
 func (c *Client) PlanRestore(ctx context.Context, b *backup.Backup, patience time.Duration, meter Meter) (*RestorePlan, error) {
 	p := &RestorePlan{Fleet: c.fleet.Name, patience: patience}
 	var err error
-	p.rebuilt, err = c.rebuild(ctx, c.lookTwice(ctx), (*Client).hearAnyhow)
+	p.rebuilt, err = c.rebuildForRestore(ctx, (*Client).hearAnyhow)
 	if err != nil {
 		return nil, err
 	}
-	if err := c.checkWhole(p.rebuilt); err != nil {
-		return nil, err
-	}
-	// A move cannot be cancelled, and its hash slots are about to be filled afresh, so it counts as made.
-	owners := p.rebuilt.Ordered()
-	p.rebuilt.Ledger = keyspace.Ledger{Finished: owners}
+	owners := p.rebuilt.Finished
 	sessions, _, _ := b.Totals()
 	meter.Begin("verifying", sessions, "session")
 	p.Split, err = b.Split(ctx, owners, meter.Advance)
 	if err != nil {
 		return nil, err
 	}
-	p.Groups = c.lookTwice(ctx)
+	// Reading a backup can take minutes, and the folder's lock does not hold up other folders.
+	p.rebuilt, err = c.rebuildForRestore(ctx, (*Client).hearAnyhow)
+	if err != nil {
+		return nil, err
+	}
+	p.Groups, p.madeAt = p.rebuilt.groups[:c.fleet.Groups], time.Now()
 	if err := checkUpgraded(p.Groups, p.Split.Level); err != nil {
+		return nil, err
+	}
+	if err := c.checkUnchanged(p.rebuilt, owners); err != nil {
 		return nil, err
 	}
 	for _, g := range p.Groups {
@@ -71,8 +76,35 @@ func (c *Client) PlanRestore(ctx context.Context, b *backup.Backup, patience tim
 	if err := forEach(p.Groups, func(g *Group) error { return p.check(ctx, c, g) }); err != nil {
 		return nil, err
 	}
-	p.ID = p.name()
+	p.ID = p.name(unfinished)
 	return p, nil
+}
+
+// rebuildForRestore returns the record of moves by which a restore would fill the groups.
+func (c *Client) rebuildForRestore(ctx context.Context, hear hearing) (*record, error) {
+	r, err := c.rebuild(ctx, c.lookTwice(ctx), hear)
+	if err != nil {
+		return nil, err
+	}
+	if err := c.checkWhole(r); err != nil {
+		return nil, err
+	}
+	// A move cannot be cancelled, and its hash slots are about to be filled afresh, so it counts as made.
+	r.Ledger = keyspace.Ledger{Finished: r.Ordered()}
+	return r, nil
+}
+
+// checkUnchanged returns an error if the fleet has other owners of hash slots than a restore has planned for.
+// A voter gets the files that list a new group before it gives that group anything, so it checks those too.
+func (c *Client) checkUnchanged(r *record, planned keyspace.Map) error {
+	if !slices.Equal(r.Finished.Ranges(), planned.Ranges()) {
+		return errors.New("another command has moved hash slots since this one began: let it finish, and plan the restore again")
+	}
+	layout, err := c.fleet.Layout()
+	if err != nil {
+		return nil // a fleet without keys for routes has never been resized
+	}
+	return checkLayouts(r.groups[:c.fleet.Groups], layout)
 }
 
 // lookTwice looks at every group, and again at those with a silent slot, since
@@ -91,34 +123,88 @@ func (c *Client) lookTwice(ctx context.Context) []*Group {
 	return groups
 }
 
-// resumable returns the record from which to go on with the folder's unfinished restore, or nil if this is a new one.
-func (p *RestorePlan) resumable(r *fleet.Restoring) *fleet.Restoring {
-	switch {
-	case r == nil || r.Backup != p.Split.ID:
-		return nil
-	case r.Opening && slices.ContainsFunc(p.Groups, func(g *Group) bool { return g.Era != 0 && g.restore.ID != r.ID }):
-		return nil // a recover or another restore has since given a group other contents
-	case !r.Opening && slices.ContainsFunc(p.Groups, func(g *Group) bool { return !g.ledFor(r) }):
-		// That group may have given out numbers above the floor. Nothing has been opened, so begin again.
-		return &fleet.Restoring{ID: rand.Text(), Plan: r.Plan, Backup: r.Backup}
+// stamp names the state that a confirmation is for. A group never has one stamp again once a roll call
+// has ended it. It is the founding of the group's era, and if no quorum runs in that, the five boot keys too.
+func (g *Group) stamp() string {
+	founding := g.roster.Founding()
+	stamp := fmt.Sprintf("%d %x", founding.Era, founding.ID)
+	if g.count(func(p Process) bool { return p.runs() && p.status.Roster != nil && p.status.Era == g.Era }) >= roster.Quorum {
+		return stamp
+	}
+	for _, p := range g.Slots {
+		if p.runs() {
+			stamp += fmt.Sprintf(" %x", p.status.Self.Boot[:8])
+		}
+	}
+	return stamp
+}
+
+// newRecord returns the record of a restore that begins now, under a name that the operator has confirmed.
+func (p *RestorePlan) newRecord(name string) *fleet.Restoring {
+	r := &fleet.Restoring{ID: rand.Text(), Plan: name, Backup: p.Split.ID, Map: p.mapDigest()}
+	for _, g := range p.Groups {
+		r.Stamps = append(r.Stamps, g.stamp())
 	}
 	return r
+}
+
+func (p *RestorePlan) mapDigest() string {
+	return fmt.Sprintf("%x", sha256.Sum256(binfmt.JSON(p.rebuilt.Finished)))
+}
+
+// resumable returns the record from which to go on with the folder's unfinished restore, or nil if this is a new one.
+// Going on needs no new confirmation, so it must empty nothing but what the operator agreed to lose.
+func (p *RestorePlan) resumable(r *fleet.Restoring) *fleet.Restoring {
+	if r == nil || r.Backup != p.Split.ID {
+		return nil
+	}
+	some := func(test func(*Group) bool) bool { return slices.ContainsFunc(p.Groups, test) }
+	ours := func(g *Group) bool { return g.restore.ID == r.ID }
+	if i := slices.IndexFunc(p.Groups, func(g *Group) bool { return ours(g) && !g.restore.Closed }); i >= 0 {
+		r.Opening, r.Floor = true, p.Groups[i].restore.Floor // this folder may be a copy from before that step
+	}
+	asConfirmed := func(g *Group) bool { return g.Number < len(r.Stamps) && r.Stamps[g.Number] == g.stamp() }
+	switch {
+	case r.Opening && some(func(g *Group) bool { return g.Era != 0 && !ours(g) }):
+		return nil // a recover or another restore has since given a group other contents
+	case r.Opening:
+		return r
+	case !some(ours), some(func(g *Group) bool { return !ours(g) && !asConfirmed(g) }), r.Map != "" && r.Map != p.mapDigest():
+		return nil // the fleet has gone on without it
+	case some(func(g *Group) bool { return !g.ledFor(r) }):
+		// That group may have given out numbers above the floor. Nothing has been opened, so begin again.
+		return p.newRecord(r.Plan)
+	}
+	return r
+}
+
+// CheckNoRestore returns an error if the folder's restore may have left a group closed. If every group
+// serves, that restore has been finished or overtaken, and its record is deleted. The caller holds the folder's lock.
+func (c *Client) CheckNoRestore(ctx context.Context) error {
+	if r, err := c.fleet.Restoring(); r == nil {
+		return err
+	}
+	if slices.ContainsFunc(c.lookTwice(ctx), func(g *Group) bool { return !g.Health.Serving() || g.restore.Closed }) {
+		return errors.New("a restore has not finished: run the same `muster restore` again first")
+	}
+	return c.fleet.RecordRestored()
 }
 
 // ledFor reports whether the group seems to have been emptied for a restore, and to have a leader.
 func (g *Group) ledFor(r *fleet.Restoring) bool { return g.restore.ID == r.ID && g.leader() != nil }
 
-func (p *RestorePlan) name() string {
+// name returns the plan's ID. A record that cannot be resumed shows that a name has been used, so it changes the next.
+func (p *RestorePlan) name(unfinished *fleet.Restoring) string {
 	if p.Resumes != nil {
 		return p.Resumes.Plan
 	}
 	digest := sha256.New()
-	fmt.Fprintf(digest, "%s %s %s\n", p.Fleet, p.Split.ID, binfmt.JSON(p.rebuilt.Finished))
+	fmt.Fprintln(digest, p.Fleet, p.Split.ID, p.mapDigest())
+	if unfinished != nil {
+		fmt.Fprintln(digest, unfinished.ID)
+	}
 	for _, g := range p.Groups {
-		fmt.Fprintln(digest, g.Number)
-		if len(g.roster.Foundings) > 0 {
-			fmt.Fprintln(digest, g.roster.Foundings[0].Era)
-		}
+		fmt.Fprintln(digest, g.Number, g.stamp())
 	}
 	return hex.EncodeToString(digest.Sum(nil)[:6])
 }

@@ -20,6 +20,9 @@ type Restoring struct {
 	// Plan is the name under which it was confirmed, and Backup is the backup's ID.
 	Plan   string `json:"plan"`
 	Backup string `json:"backup"`
+	// Map and Stamps say which map of hash slots, and which state of each group, the confirmation was for.
+	Map    string   `json:"map,omitzero"`
+	Stamps []string `json:"stamps,omitempty"`
 	// Floor is set once every group has been emptied. For one ID it never changes.
 	Floor uint64 `json:"floor,omitzero"`
 	// Opening is set once every group is loaded. From then on any of them may have

@@ -6,7 +6,7 @@ import "time"
 // until a replace order names it. Otherwise a short silence of the incumbent would give it the slot
 // unasked, or a roll call would take it for the one empty slot that it may have.
 
-const standbyReason = "it stands by, until `muster replace` or `muster recover` names it"
+const standbyReason = "it stands by, until `muster replace` names it"
 
 // Activate ends the standing by, as when this process's address has become its slot's only home.
 func (v *Voter) Activate(now time.Duration) {
