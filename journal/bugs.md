@@ -117,7 +117,7 @@ Each has a regression test.
 - Each move of a hash slot back to a group that it had just left doubled its remembered replies, and after twenty moves one entry took nearly a second. Found by `session.BenchmarkMove`; `session.TestMovingBackAndForthDoesNotMultiplyReplies`.
 - A group that had given away all its hash slots kept its consumers, who could never unsubscribe there, and would have kept events for them when it was used again. Found by reading; `session.TestAnEmptiedGroupForgetsItsConsumers`.
 - A restore of three or more of a group's disks rolled it back, while `status` said that all was well. A stated limit until there were [marks](marks.md); `test.TestARestoredGroupLatchesAndItsClientIsToldOfTheLoss`.
-- A copy with the leader's name and IP address, which a third process had taken the name from, could not reach the leader and said `waiting` for ever. Found by `sim.TestRandom`; `sim.TestACopyThatCannotReachTheLeaderItCopiesSaysThatItIsRefused`.
+- A copy with the leader's name and IP address, which a third process had taken the name from, could not reach the leader and said `waiting` for ever. Found by `sim.TestRandom`; `sim.TestACopyThatCannotReachTheLeaderItCopiesSaysWhyItWaits`.
 - A learner waited for ever if its incumbent came back and was one of only three live voters. Found by reading a failed seed of `sim.TestRandom`; `sim.TestALearnerIsAbandonedIfTheGroupCannotDoWithoutItsIncumbent`.
 - Two processes with one address and one slow disk each took the other for dead, and took the slot in turn. Found by `sim.TestRandom`; `sim.TestTwoSlowProcessesAtOneAddressDoNotTakeTheSlotInTurn`.
 - A group stayed latched although a second process of one slot had the evidence to restart it. Found by `sim.TestRandomWithTightLimits`; `sim.TestTheOnlyProcessThatSawTheDeathsCallsTheRollThoughItIsNotChosen`.
@@ -306,7 +306,7 @@ Each has a regression test.
 - The limiter of handshakes told addresses apart by a hash of 12 bits, so during a flood one honest address in 4,096 was turned away with the flooder. It now uses the address. Found when `server.TestAFloodOfHandshakesIsTurnedAwayAndAProbeIsNot` failed once, as it does with a forced collision; `loop.TestNoOtherAddressIsTakenForAFlooders`.
 - A promiser that took 16 s to read its log then waited two minutes for a founding, though two others had left the roll call meanwhile. Their notices had waited while it read, so it took them to be later than its report. Found by seed 13073293 of `TestRandomWithTightLimits` at 99af4da; `sim.TestAPromiserGivesUpIfOthersLeftWhileItReadItsLog`.
 - With two voters cut off and a round trip of 40 ms or more, [an election could take five seconds](split-votes.md), and calls failed. Found by a run of the whole fleet; `sim.TestAnElectionOnASlowNetworkTakesTwoRoundTrips`.
-- A copy of a learner's disk was never told that it was refused while the handoff waited for a third voter. It had no vote and was never ready, but `status` did not list it. It is now refused if the learner goes on speaking. Found by seed 14086890 of `TestRandomMoves` at 575c445; `sim.TestACopyOfAWaitingLearnerIsRefusedUntilThatDies`.
+- A copy of a learner's disk was never told that it was refused while the handoff waited for a third voter. It had no vote and was never ready, but `status` did not list it. It is now refused if the learner goes on speaking. Found by seed 14086890 of `TestRandomMoves` at 575c445; `sim.TestACopyOfAWaitingLearnerIsHeldOffUntilThatDies`.
 - A merge of a split bundle listed what it took in as its own change, so the other side's next change to the same thing was a false conflict. Found by the audit's secured fleet; `fleet.TestAddressesThatAMergeOnlyTookInConflictWithNoLaterChange`.
 - Beyond the limit of the promises, two sets of copies of a group's disks could each found an era with the same number. Each then took the other's voters for impostors and ignored them, so both served on after they had met. Their foundings' IDs differ, and that now counts as a fork, also after one of them has held another roll call. Found by seed 15060603 of `TestRandomWithTightLimits` at dedba9d; `sim.TestWhenTwoErasWithOneNumberMeetBothLatch` and `sim.TestAnEraMeetsItsRivalAfterAnotherRollCall`.
 - A claimant measured its disk once, so its own timeouts and the others' stayed long after a slow disk had recovered, and it reported a latch two minutes late. It now measures a slow disk again after 15 syncs' time. A shorter pause between surveys, tried first, was not enough. Found by seed 15090007 of `TestRandomMoves` at dedba9d; `sim.TestAClaimantNoticesThatItsDiskIsQuickAgain`. A promiser did the same, as seed 17085783 showed at a3dff32; `sim.TestAPromiserNoticesThatItsDiskIsQuickAgain`.

@@ -423,3 +423,6 @@ A resize needs every voter at the highest level that any offers, and says which 
 
 The test of `recover` beside a standby required that a mere plan restart the group, which [was the bug](bug-a-plan-of-recover-restarts-the-group.md).
 `TestAPlanOfRecoverLeavesAStandbyAlone` has the same faults, requires that the standby still stands by, and then that the group is whole once the slot's own host is back.
+Two scenarios required the state `refused` of a copy that could still be seated later, which [was the bug](bug-a-refused-copy-is-seated-later.md). They are now
+`TestACopyThatCannotReachTheLeaderItCopiesSaysWhyItWaits` and `TestACopyOfAWaitingLearnerIsHeldOffUntilThatDies`, and require `waiting` with the same grounds, and that the copy is not ready.
+The simulator's demand that a group come to rest accepts that state where it accepted `refused`. It still rejects `waiting` with no grounds.

@@ -36,7 +36,7 @@ var failoverMutants = []mutant{
 	{"a promiser waits though others left while it read", "TestAPromiserGivesUpIfOthersLeftWhileItReadItsLog", []edit{
 		{"protocol/voter/promiser.go", " || !p.backlog.Over()", ""},
 	}},
-	{"a learner's copy is never refused", "TestACopyOfAWaitingLearnerIsRefusedUntilThatDies", []edit{
+	{"a learner's copy is never refused", "TestACopyOfAWaitingLearnerIsHeldOffUntilThatDies", []edit{
 		{"tuning/timers/handoff.go", "heirAt != 0 && heardAt > heirAt", "heirAt < 0"},
 	}},
 	{"two eras with one number ignore each other", "TestWhenTwoErasWithOneNumberMeetBothLatch", []edit{

@@ -59,7 +59,7 @@ var coreMutants = []mutant{
 		{"protocol/voter/contest.go", "!refutable || seat.Retired", "!refutable || true"},
 	}},
 	{"no new seal for a copied voter", "TestACopyOfALiveVoterIsRefusedForGood", []edit{
-		{"protocol/voter/contest.go", "c.Copied == m.dir.Seal()", "false"},
+		{"protocol/voter/contest.go", "c.Nonce != m.resealedFor", "false"},
 	}},
 
 	{"one slot's word fences", "TestOneCertificateFencesNobody", anyWordIsSeconded},
@@ -198,7 +198,7 @@ var coreMutants = []mutant{
 	{"a slow reader scans for every survey", "TestASlowReaderInALiveVotersDirectoryHasTimeToBeRefused", []edit{
 		{"protocol/voter/promise.go", "!v.dir.Busy.Over()", "false"},
 	}},
-	{"an unreachable copy waits for ever", "TestACopyThatCannotReachTheLeaderItCopiesSaysThatItIsRefused", []edit{
+	{"an unreachable copy waits for ever", "TestACopyThatCannotReachTheLeaderItCopiesSaysWhyItWaits", []edit{
 		{"protocol/voter/claimant.go", "c.claims.GoUnanswered()", "false"},
 	}},
 	{"a learner waits for ever for a third voter", "TestALearnerIsAbandonedIfTheGroupCannotDoWithoutItsIncumbent", []edit{

@@ -19,6 +19,9 @@ type Directory struct {
 	// harmed is set once it, or what it was copied from, has been disturbed.
 	harmed bool
 
+	// refused is its lineage when a leader refused it for good, until an operator names it.
+	refused int
+
 	// These last through restarts, and through the demand that the group recover. See poordisk.go.
 	slowness Slowness
 	tight    bool

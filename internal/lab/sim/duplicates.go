@@ -63,12 +63,15 @@ func (w *World) atRest() bool {
 		return w.mayLatch() != "" && all(func(p *Process) bool { return p.Is(voter.RecoveryRequired)() || p.Is(voter.Unformed)() })
 	}
 	return all(func(p *Process) bool {
-		if p.Is(voter.Refused)() {
+		if p.keptOut() {
 			return !w.hasAVotersName(p) || w.Follow(p) == leader
 		}
 		return (p.Is(voter.Serving)() || w.awaitsThirdVoter(p)) && w.Follow(p) == leader
-	}) && all(func(p *Process) bool { return p.Is(voter.Refused)() || w.awaitsThirdVoter(p) || p.Ready() })
+	}) && all(func(p *Process) bool { return p.keptOut() || w.awaitsThirdVoter(p) || p.Ready() })
 }
+
+// keptOut reports whether p has been refused, or says on what grounds it waits because it cannot be refused for good.
+func (p *Process) keptOut() bool { return p.Status().Grounds != "" }
 
 // awaitsThirdVoter reports whether p is a learner that an operator has named, and whose
 // incumbent may not be retired because fewer than three other slots have a live voter.

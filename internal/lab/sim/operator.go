@@ -87,6 +87,7 @@ func (w *World) Replace(p *Process) {
 
 func (w *World) give(p *Process, order orders.Order) {
 	order.Sign(operatorKey)
+	w.referee.ordered[order.Ballot.Term] = true
 	p.input(func(now time.Duration) {
 		if p.voter.Obey(now, order) == nil {
 			w.note(p, "operator: "+string(order.Kind))

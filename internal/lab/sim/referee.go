@@ -19,6 +19,8 @@ type referee struct {
 	excused bool
 	// promises counts them by term. It is nil in a script, which must excuse itself.
 	promises map[uint64]int
+	// ordered are the terms of operators' roll calls.
+	ordered map[uint64]bool
 	rollbacks
 
 	// history is every entry that anyone has applied, by index, over all eras.
@@ -67,8 +69,8 @@ func (k *bootKey) alive() bool { return !k.process.dead && k.process.self.Boot =
 
 func newReferee(w *World) referee {
 	return referee{
-		rollbacks: newRollbacks(),
-		world:     w, history: []committed{{}}, lastAcks: map[home]lastAck{}, inheritances: map[uint64]map[uint64]*pb.Entry{},
+		rollbacks: newRollbacks(), ordered: map[uint64]bool{},
+		world: w, history: []committed{{}}, lastAcks: map[home]lastAck{}, inheritances: map[uint64]map[uint64]*pb.Entry{},
 		keys: map[roster.BootKey]*bootKey{}, started: map[roster.Incarnation]roster.BootKey{}, foundings: map[uint64]roster.Roster{},
 		leaders: map[uint64]roster.Incarnation{}, votes: map[ballot][]roster.Incarnation{}, replaced: map[roster.Incarnation]uint64{},
 	}
@@ -105,6 +107,7 @@ func (r *referee) observe(p *Process, e voter.Event) {
 	case voter.Installed:
 		w.milestone(p, "raft: snapshot installed")
 	case voter.Promised:
+		r.takesPart(p, r.ordered[e.Term])
 		r.promised(e.Term)
 		w.milestone(p, "roll call: promise made")
 	case voter.Founded:
@@ -135,6 +138,8 @@ func (r *referee) sent(p *Process, m message.Message) {
 		// Judged here, since the roll call itself would excuse a run with three unsound slots.
 		r.require(!p.ManualRollCall || body.Order != nil, "unordered", "%v calls the roll, which only an operator may", p)
 		r.calledRoll(p, body)
+	case *message.Claim:
+		r.claimed(p, &body.Storage)
 	case *message.Rollback:
 		r.require(false, "false-alarm", "%v says that era %d has been rolled back", p, body.Era)
 		w.tally["marks: rollback reported by a member"]++
@@ -156,6 +161,7 @@ func (r *referee) sent(p *Process, m message.Message) {
 func (r *referee) start(p *Process, who roster.Incarnation) {
 	_, again := r.started[who]
 	r.require(!again, "id-reused", "%v started %v, which has run before", p, who)
+	r.takesPart(p, r.roster.Seats[p.Slot].Basis == roster.Replacement || r.roster.Judge(who).Refused())
 	key := r.keyOf(p)
 	r.started[who], key.incarnation, p.live = key.boot, who, who
 	r.unretired, p.Dir.misleading = append(r.unretired, key), true

@@ -11,12 +11,12 @@ import (
 
 // These states used to last for ever. Random runs found each of them.
 
-func TestACopyThatCannotReachTheLeaderItCopiesSaysThatItIsRefused(t *testing.T) {
+func TestACopyThatCannotReachTheLeaderItCopiesSaysWhyItWaits(t *testing.T) {
 	scenario(t, func(w *World) {
 		a, _, _, _, _ := serving(w)
 		clone := w.Start(a.Namesake(a.Dir.Copy()).Binding(a.bound))
 		apart := w.Catch(func(p Packet) bool { return p.From == a && p.To == clone || p.From == clone && p.To == a })
-		refused(w, clone, evidence.IncumbentAnswers)
+		heldOff(w, clone)
 		apart.Lift()
 	})
 }
@@ -53,7 +53,7 @@ func TestACopyIsRefusedWhileAHandoffOfItsSlotWaits(t *testing.T) {
 	})
 }
 
-func TestACopyOfAWaitingLearnerIsRefusedUntilThatDies(t *testing.T) {
+func TestACopyOfAWaitingLearnerIsHeldOffUntilThatDies(t *testing.T) {
 	scenario(t, func(w *World) {
 		_, b, _, d, e := serving(w)
 		kill(d, e)
@@ -61,8 +61,8 @@ func TestACopyOfAWaitingLearnerIsRefusedUntilThatDies(t *testing.T) {
 		w.Replace(named)
 		w.Await("the named process is admitted", named.Is(voter.Joining))
 		clone := named.Twin(named.Dir.Copy())
-		refused(w, clone, evidence.IncumbentAnswers)
-		w.Throughout(5*second, "it stays refused", clone.Is(voter.Refused))
+		heldOff(w, clone)
+		w.Throughout(5*second, "it stays out", clone.keptOut)
 		named.Vanish()
 		abandoned := w.Within(6*second, func() bool { return !w.Roster().Seats[b.Slot].Learner.Exists() })
 		w.Require("the learner is soon given up, since the copy may be its restart", abandoned)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"example.com/muster/internal/protocol/evidence"
 	"example.com/muster/internal/protocol/roster"
 )
 
@@ -15,8 +16,9 @@ const maxUnsound = 2
 // all that the slot has acknowledged. It goes by what was done to the disks,
 // not by what the voters make of them. A copied, restored or rebuilt directory
 // becomes sound at the instant at which its incarnation's seat is committed.
+// A process that has been refused for good does not count.
 func (w *World) Sound(slot int) bool {
-	r, processes := &w.referee, w.inSlot(slot)
+	r, processes := &w.referee, slices.DeleteFunc(w.inSlot(slot), (*Process).refusedForGood)
 	if len(processes) != 1 {
 		return false
 	}
@@ -26,6 +28,28 @@ func (w *World) Sound(slot int) bool {
 	return !slices.ContainsFunc(append(speakers, r.unretired...), func(k *bootKey) bool {
 		return k != nil && k.process.Slot == slot && k.lineage != processes[0].Dir.lineage
 	})
+}
+
+// refusedForGood reports whether only an operator can give the process a part in anything.
+func (p *Process) refusedForGood() bool {
+	return p.Dir.refused == p.Dir.lineage && p.live.Generation == 0
+}
+
+// claimed notes a claim from storage that has been refused by the slot's latest revision, and lacks its seals.
+func (r *referee) claimed(p *Process, s *evidence.Summary) {
+	seat := r.roster.Seats[p.Slot]
+	superseded := s.Condition(seat.Voter.Seal, p.world.RebuildSuperseded) == evidence.Superseded && !s.Holds(seat.Learner.Seal)
+	if superseded && s.Refused == r.roster.Revision(p.Slot) && r.keyOf(p).lineage == p.Dir.lineage && p.Dir.refused != p.Dir.lineage {
+		p.Dir.refused = p.Dir.lineage
+		p.world.note(p, "claim refused for good")
+	}
+}
+
+// takesPart requires that storage which was refused for good promises or joins only on an operator's order.
+func (r *referee) takesPart(p *Process, ordered bool) {
+	r.require(ordered || !p.refusedForGood() || r.world.tally["lie: seals"] > 0, "refused-counts",
+		"%v takes part on storage that was refused, and no operator has named it", p)
+	p.Dir.refused = 0
 }
 
 // Unsound counts the slots that are not sound, or that are among also.

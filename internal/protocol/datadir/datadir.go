@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"example.com/muster/internal/protocol/evidence"
 	"example.com/muster/internal/protocol/marks"
@@ -50,7 +51,7 @@ type Dir struct {
 type Manifest struct {
 	// Term has been promised to a roll call, or salvaged. Other terms are in the log.
 	Term uint64 `json:"term,omitzero"`
-	// Seals are oldest first. After a reseal there are two, since the group may
+	// Seals are oldest first. After a reseal there are two or more, since the group may
 	// or may not commit the new one.
 	Seals []roster.Seal `json:"seals"`
 	// Seated is set once the writer has been seated. Without it, storage that
@@ -63,6 +64,8 @@ type Manifest struct {
 	Shutdown *evidence.ShutdownNotice `json:"farewell,omitempty"`
 	Fork     *evidence.Fork           `json:"fork,omitempty"`
 	Marks    marks.Set                `json:"marks,omitempty"`
+	// Refused is the revision of the slot by which a leader last refused the writer.
+	Refused roster.Revision `json:"refused,omitzero"`
 }
 
 // Seal returns the hash of the seal that was written last.
@@ -126,9 +129,14 @@ func (d *Dir) SetAsideIf(reason bool) error {
 	return d.Amend(func(m *Manifest) { m.SetAside = true })
 }
 
-// Reseal adds a new seal, and keeps the last one.
-func (d *Dir) Reseal() error {
-	return d.Amend(func(m *Manifest) { m.Seals = []roster.Seal{m.Seals[len(m.Seals)-1], d.NewSeal()} })
+// Reseal adds a new seal. It keeps one that the group has committed, and all since, any of which
+// it may yet commit. If that one has been dropped already, the request is an old one, and it does nothing.
+func (d *Dir) Reseal(committed roster.SealHash) error {
+	i := slices.IndexFunc(d.Manifest.Seals, func(s roster.Seal) bool { return s.Hash() == committed })
+	if i < 0 {
+		return nil
+	}
+	return d.Amend(func(m *Manifest) { m.Seals = append(slices.Clone(m.Seals[i:]), d.NewSeal()) })
 }
 
 // Close leaves the subdirectory as it is.
@@ -233,6 +241,9 @@ func (c *Contents) add(m *Manifest) {
 	c.Term, c.Seated, c.SetAside = max(c.Term, m.Term), c.Seated || m.Seated, c.SetAside || m.SetAside
 	for _, seal := range m.Seals {
 		c.Seals = append(c.Seals, seal.Hash())
+	}
+	if m.Refused.After(c.Refused) {
+		c.Refused = m.Refused
 	}
 	if m.Ballot != nil {
 		c.Ballots = append(c.Ballots, *m.Ballot)

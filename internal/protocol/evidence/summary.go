@@ -28,6 +28,8 @@ type Summary struct {
 	Ballots   []Ballot         `json:"Pledges,omitempty"`
 	Shutdowns []ShutdownNotice `json:"Farewells,omitempty"`
 	Forks     []Fork           `json:",omitempty"`
+	// Refused is the latest revision of the slot by which a leader has refused a process on this storage.
+	Refused roster.Revision `json:",omitzero"`
 	// Marks are those that a survey or a member has found uncovered. Each survey judges them afresh.
 	Marks marks.Set `json:",omitempty"`
 	// Last is where the best log ends, and Roster is the roster there,

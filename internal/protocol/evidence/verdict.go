@@ -132,6 +132,11 @@ func (v *Verdict) choose(s *Survey, best *roster.Roster, rebuildSuperseded bool)
 		}
 		seated := best.Judge(r.Live) == roster.Seated
 		c := &Candidate{Respondent: r, Condition: r.Storage.Condition(seal, rebuildSuperseded), seated: seated}
+		// A roster from before a refusal cannot vouch for the seal that was refused. A later one can,
+		// as when the original shares the directory, or the leader that refused it had been deposed.
+		if r.Storage.Holds(seal) && r.Storage.Refused.After(best.Revision(r.Slot)) {
+			c.Condition = Superseded
+		}
 		if c.better(v.Chosen[r.Slot]) {
 			v.Chosen[r.Slot] = c
 		}
@@ -229,6 +234,14 @@ func (v *Verdict) doubtForks(s *Survey, best *roster.Roster) {
 
 // Complete reports whether every slot has a process.
 func (v *Verdict) Complete() bool { return !slices.Contains(v.Chosen[:], nil) }
+
+// Outdated reports whether some chosen storage was refused by a later roster than any that the chosen logs hold.
+func (v *Verdict) Outdated() bool {
+	best := v.bestChosen().Roster
+	return best != nil && slices.ContainsFunc(v.Chosen[:], func(c *Candidate) bool {
+		return c != nil && c.Storage.Refused.After(best.Revision(c.Slot))
+	})
+}
 
 // Quorate reports whether the live incarnations can be left to elect a leader.
 func (v *Verdict) Quorate() bool { return v.live >= roster.Quorum && !v.deadlocked }

@@ -102,6 +102,9 @@ func risk(best storage.EntryID, current int, verdict *evidence.Verdict) string {
 			verdict.Missing, after)
 	case verdict.Forked:
 		return "every write since the fork that only the losing era holds"
+	case verdict.Outdated():
+		return "for certain, entries that the group committed after these disks were copied, " +
+			"since a leader has refused one of them; and " + after
 	case current < roster.Quorum:
 		return fmt.Sprintf("%s, since only %d of the five slots have current storage", after, current)
 	case len(verdict.Unaccounted) >= roster.Quorum:

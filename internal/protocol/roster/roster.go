@@ -41,6 +41,20 @@ type Seat struct {
 	Version uint64 `json:"version"`
 }
 
+// A Revision says how far one slot's seat has come. Along any history it only grows.
+type Revision struct {
+	Era     uint64 `json:"era"`
+	Version uint64 `json:"version"`
+}
+
+// After reports whether r is later than other.
+func (r Revision) After(other Revision) bool {
+	return r.Era > other.Era || r.Era == other.Era && r.Version > other.Version
+}
+
+// Revision returns that of a slot.
+func (r *Roster) Revision(slot int) Revision { return Revision{r.Era, r.Seats[slot].Version} }
+
 // A Basis is the ground on which a claimant is admitted.
 type Basis string
 

@@ -39,6 +39,8 @@ type claimant struct {
 	namesake bool             // it had a voter's name when it was refused
 	order    *orders.Order    // an operator's replace, to send with its claims
 	standby  bool             // it waits for one; see standby.go
+	// provisional means that no new seal stands behind the refusal, so it may yet be given the slot.
+	provisional bool
 }
 
 func (c *claimant) afterDiskFailure(err error, memory *datadir.Salvage) {
@@ -130,8 +132,8 @@ func (c *claimant) receive(from roster.Process, body message.Body) {
 	case *message.Answer:
 		// A copy of the leader that has both its name and its IP address may have no way to reach it.
 		if body.Leader != nil && body.Leader.Slot == c.cfg.Slot && c.refusal == "" && c.claims.GoUnanswered() {
-			c.refusal = evidence.IncumbentAnswers
-			c.log.Warn("refused: the other voters follow another process of this slot, which this one cannot reach")
+			c.refusal, c.provisional = evidence.IncumbentAnswers, true
+			c.log.Warn("not admitted: the other voters follow another process of this slot, which this one cannot reach")
 		}
 	case *message.RosterReply:
 		seat := &body.Roster.Seats[c.cfg.Slot]
@@ -156,11 +158,26 @@ func (c *claimant) receiveRuling(leader roster.Process, r *message.Ruling) {
 	case r.Admitted.Generation != 0:
 		c.witnesses.request() // it joins once two slots' rosters say the same
 	case r.Refusal != "":
-		news := r.Refusal != c.refusal
-		c.refusal, c.namesake = r.Refusal, r.Namesake
-		if news {
-			c.log.Warn("refused: "+r.Refusal.Reason(), "grounds", string(r.Refusal), "next", c.replaceCommand())
+		c.acceptRefusal(r)
+	}
+}
+
+// acceptRefusal stores a refusal before the status shows it. Copies that had
+// all been refused would otherwise find each other's seals current in a survey.
+func (c *claimant) acceptRefusal(r *message.Ruling) {
+	if r.Seat.After(c.dir.Manifest.Refused) {
+		if err := c.dir.Amend(func(m *datadir.Manifest) { m.Refused = r.Seat }); err != nil {
+			c.voter.diskFailed(err)
+			return
 		}
+	}
+	news := r.Refusal != c.refusal || r.Provisional != c.provisional
+	c.refusal, c.namesake, c.provisional = r.Refusal, r.Namesake, r.Provisional
+	switch {
+	case news && r.Provisional:
+		c.log.Warn("not admitted: "+r.Refusal.Reason(), "grounds", string(r.Refusal))
+	case news:
+		c.log.Warn("refused: "+r.Refusal.Reason(), "grounds", string(r.Refusal), "next", c.replaceCommand())
 	}
 }
 

@@ -57,7 +57,7 @@ func (l *leader) answerClaim(from roster.Process, c *message.Claim) {
 	restarted := from.Boot != learner.Boot && c.Storage.Holds(learner.Seal) || from.Displaces(learner.Process)
 	if learner.Exists() && restarted && ruling.Refusal == "" {
 		if awaitsLearner && l.waits.OutlivesHeir(from.Slot, l.heardAt(l.Roster.Incarnation(learner))) {
-			ruling.Refusal = evidence.IncumbentAnswers
+			ruling.Refusal, ruling.Provisional = evidence.IncumbentAnswers, true // only a voter can be given a new seal
 		}
 		l.waits.HeardHeir(from.Slot)
 	}
@@ -71,7 +71,7 @@ func (l *leader) rule(claimant roster.Process, r *message.Ruling) {
 		samePlace := func(c RefusedCopy) bool { return c.Addr == claimant.Addr && c.Bound == claimant.Bound }
 		others := slices.DeleteFunc(l.refused, samePlace)
 		l.refused = directory.AppendBounded(others, RefusedCopy{claimant, r.Refusal, l.clock.Now})
-		r.Namesake = l.isNamesake(claimant)
+		r.Namesake, r.Seat = l.isNamesake(claimant), l.Roster.Revision(claimant.Slot)
 	}
 	l.tell(claimant, r)
 }
@@ -188,13 +188,15 @@ func (l *leader) decideContest(c *contest, seat *roster.Seat) *contest {
 }
 
 // answerChallenge is the incumbent's side. If its seal has been copied, it
-// first writes a new one, to a new file that no copy shares.
+// first writes a new one, to a new file that no copy shares. It does so for each
+// contest, since the copy may also have a seal from an earlier one that was never committed.
 func (m *member) answerChallenge(leader roster.Incarnation, c *message.Challenge) {
-	if c.Copied == m.dir.Seal() {
-		if err := m.dir.Reseal(); err != nil {
+	if c.Copied != (roster.SealHash{}) && c.Nonce != m.resealedFor {
+		if err := m.dir.Reseal(c.Copied); err != nil {
 			m.voter.diskFailed(err)
 			return
 		}
+		m.resealedFor = c.Nonce
 	}
 	m.sendTo(leader, &message.Alive{Nonce: c.Nonce, Seal: m.dir.Seal()})
 }

@@ -123,6 +123,10 @@ func (v *Voter) Status() Status {
 		if s.Grounds != evidence.OlderBuild {
 			s.Advice = v.claimant().replaceCommand()
 		}
+	case Waiting:
+		if c := v.claimant(); c != nil && c.provisional {
+			s.Grounds = c.refusal
+		}
 	case RecoveryRequired:
 		s.Advice = v.coordinator.recoverCommand()
 	case Unformed:
@@ -198,6 +202,8 @@ func (v *Voter) state() (State, string) {
 	case found.state == RecoveryRequired: // before any refusal, since replace needs a leader
 		return RecoveryRequired, "the group has lost its majority, and may not restart by itself: " +
 			found.doubts[0].Text
+	case c != nil && c.provisional:
+		return Waiting, c.refusal.Reason() + "; this one cannot be refused for good yet, and may succeed it if it dies"
 	case c != nil && c.refusal != "":
 		return Refused, c.refusal.Reason()
 	case found.state == Unformed:

@@ -1,0 +1,95 @@
+package sim
+
+import (
+	"strings"
+	"testing"
+
+	"example.com/muster/internal/protocol/evidence"
+	"example.com/muster/internal/protocol/message"
+	"example.com/muster/internal/protocol/voter"
+)
+
+// By the roster in their own logs, the seals of copies that were made together are all current.
+func TestRefusedCopiesDoNotRestartTheGroupAmongThemselves(t *testing.T) {
+	script := func(copied int, rebuild, restarted bool) func(*World) {
+		return func(w *World) {
+			w.RebuildSuperseded = rebuild
+			serving(w)
+			originals := w.Processes()
+			var dirs []*Directory
+			for _, p := range originals[:copied] {
+				dirs = append(dirs, p.Dir.Copy())
+			}
+			kill(originals[copied:]...)
+			var copies []*Process
+			for slot, dir := range dirs {
+				copies = append(copies, originals[slot].Twin(dir))
+			}
+			for _, p := range copies {
+				w.Await("a copy is refused", p.Is(voter.Refused))
+			}
+			kept := save(w, "after the copies")
+			kill(originals...)
+			for i := range copies {
+				if restarted {
+					restart(&copies[i])
+				}
+			}
+			for slot := copied; slot < len(originals); slot++ {
+				restart(&originals[slot])
+			}
+			noRollCall(w, 20*second)
+			latched(w, copies[0], "slot 0 has only superseded storage")
+			w.Require("a plan says that the copies lack entries", strings.HasPrefix(plan(w, copies[0]).Risk, "for certain"))
+
+			for slot := range copied {
+				restart(&originals[slot])
+			}
+			seated(w, originals...)
+			kept()
+			kill(copies...)
+		}
+	}
+	variant(t, "five copies", script(5, false, false))
+	variant(t, "five copies that have restarted since", script(5, false, true))
+	variant(t, "three copies, and two voters that were down", script(3, false, true))
+	variant(t, "where superseded storage is rebuilt", script(5, true, true))
+}
+
+func TestARefusalInASharedDirectoryDoesNotCondemnTheOriginal(t *testing.T) {
+	scenario(t, func(w *World) {
+		a, b, c, d, e := serving(w)
+		intruder := b.Twin(b.Dir)
+		refused(w, intruder, evidence.IncumbentAnswers)
+		kill(intruder, a, b, c, d, e)
+		restart(&a, &b, &c, &d, &e)
+		seated(w, a, b, c, d, e)
+	})
+}
+
+// An earlier copy made the voter write a new seal, and was stopped before the leader had heard of that seal.
+func TestACopyOfAnUncommittedSealStaysRefused(t *testing.T) {
+	scenario(t, func(w *World) {
+		_, b, _, _, _ := serving(w)
+		current := w.Roster().Seats[b.Slot].Voter.Seal
+		resealed := w.Catch(func(p Packet) bool {
+			alive, ok := p.Body.(*message.Alive)
+			return ok && alive.Seal != current
+		})
+		first := b.Twin(b.Dir.Copy())
+		w.Await("the voter has a new seal", func() bool { return len(resealed.Caught) > 0 })
+		first.Kill()
+		w.Run(10 * second)
+		resealed.Lift()
+		clone := b.Twin(b.Dir.Copy())
+		w.Await("the copy is refused", clone.Is(voter.Refused))
+		b.Kill()
+		w.Throughout(20*second, "it stays refused", clone.Is(voter.Refused))
+	})
+}
+
+// heldOff waits until p says that another process has its slot, and checks that it does not call that a refusal.
+func heldOff(w *World, p *Process) {
+	w.Await(p.String()+" is held off", func() bool { return p.Status().Grounds == evidence.IncumbentAnswers })
+	w.Require("it waits, and is not ready", p.Is(voter.Waiting)() && !p.Ready())
+}

@@ -1,0 +1,15 @@
+# A copy is refused, and is then seated when its original dies
+
+**How it showed.** A copy's status was `refused`. Its original was killed, and the copy became ready. No write was lost.
+
+**Cause.** There were three ways to be refused with no new seal behind the refusal.
+1. An earlier contest had ended after the voter wrote a seal and before that was committed. A later copy had both seals, and the voter wrote no third.
+2. A copy of the leader that could not reach it refused itself, on the followers' word.
+3. A copy of a learner was refused, though only a voter can be given a new seal.
+
+**Fix.** The voter writes a seal for each contest, and keeps the committed one and all since. In the other two cases nothing can tell the copy from a restart if the original dies,
+so the copy no longer says that it is refused. It says `waiting`, with the grounds.
+
+**Cost.** One field in rulings, which older builds ignore.
+
+**Tests.** `TestACopyOfAnUncommittedSealStaysRefused`, `TestACopyThatCannotReachTheLeaderItCopiesSaysWhyItWaits` and `TestACopyOfAWaitingLearnerIsHeldOffUntilThatDies`.
