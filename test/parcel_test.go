@@ -64,7 +64,7 @@ func TestASourceHoldsItsParcelUntilAHolderHasStoredTheTargetsMark(t *testing.T) 
 		_, err := p.Run("move", "--key", p.key(""), "--to", "1")
 		moved <- err
 	}()
-	p.AwaitStatus("to group 1: held", "though its target serves them", "none of group 1's holders")
+	p.AwaitStatus("to group 1: held", "though its target serves them", "too few of group 1's holders")
 	p.expectGet("old", nil)
 	if len(moved) > 0 {
 		t.Fatal("the command has ended:", <-moved)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -92,9 +93,11 @@ func TestARestoredGroupLatchesAndItsClientIsToldOfTheLoss(t *testing.T) {
 	time.Sleep(markTime)
 
 	// The holders restart too, twice, so the marks must have been copied to their new subdirectories.
+	// They cannot hear from their own holders meanwhile, so an operator lets them go on.
 	for range 2 {
 		p.killAll()
 		p.start(1)
+		p.Await("a plan is confirmed", func() error { return p.Recover(1) })
 		p.AwaitReady(p.groups[1]...)
 		time.Sleep(markTime)
 	}
@@ -151,10 +154,39 @@ func TestARollbackWhileTheHoldersAreDownLatchesWhenTheyReturn(t *testing.T) {
 	time.Sleep(markTime)
 	p.killAll()
 	p.start(0, backups...)
-	p.AwaitReady(p.groups[0]...)
-	p.AwaitStatus("none of its holders")
+	p.expectWaitForHolders()
 	p.start(1)
 	p.expectRollbackLatch()
+}
+
+func (p *markedFleet) expectWaitForHolders() {
+	p.t.Helper()
+	p.AwaitStatus("waiting for the holders of its marks", "g1-s0")
+	p.Throughout(aWhile, "none is ready", rig.NoneReady(p.groups[0]...))
+	if status, _ := p.Run("status"); strings.Contains(status, "recover") {
+		p.t.Fatalf("status advises a recovery:\n%s", status)
+	}
+}
+
+// Neither group has a leader to say where its voters are, and each needs to hear from four of the other's.
+func TestAWholeFleetRestartsUnaidedThoughVotersHaveLeftTheirHomes(t *testing.T) {
+	p := newMarkedFleet(t)
+	p.create("kept")
+	p.killAll()
+	for group, voters := range p.groups {
+		for slot, voter := range voters {
+			place := voter.Place
+			if slot > 1 {
+				place = p.Elsewhere(place)
+			}
+			voters[slot] = p.Start(place)
+		}
+		if group == 0 {
+			p.expectWaitForHolders()
+		}
+	}
+	p.AwaitReady(slices.Concat(p.groups...)...)
+	p.expectGet("kept", nil)
 }
 
 func TestFiveEmptiedDisksLatchAndCannotBeFormed(t *testing.T) {

@@ -45,11 +45,22 @@ func tryBackups(n int) func(*group, []*process) {
 
 func (g *group) other() *group { return g.groups[1-g.number] }
 
-// restartWithoutHolders is an honest restart, which must not need the holders.
+// restartWithoutHolders is an honest restart, which must wait for the holders, and then need no operator.
 func restartWithoutHolders(g *group, v []*process) {
-	defer frozen(g, g.other().running)()
-	g.restart(v)
+	g.kill(v...)
+	g.reviveWithoutHolders(v)
 	g.settle(false)
+}
+
+// reviveWithoutHolders starts a dead group while the other is paused, and requires that it serves nothing until then.
+func (g *group) reviveWithoutHolders(ps []*process) {
+	thaw := frozen(g, g.other().running)
+	lift := g.forbid(noticed, g.hosts()...)
+	g.revive(ps...)
+	g.expect(noticed, "no-quorum", g.running...)
+	time.Sleep(2 * time.Second)
+	lift()
+	thaw()
 }
 
 // The rest lose saved writes, and so are beyond the limits.
@@ -59,16 +70,10 @@ func recoverFromBackups(g *group, v []*process) {
 	g.expectLatch(noticed, func() { g.revive(old...) })
 }
 
-// slipPastHolders lets the group serve its old data, which it must stop once it hears from a holder.
+// slipPastHolders requires that the old data is never served, neither before the holders answer nor after.
 func slipPastHolders(g *group, v []*process) {
 	old := g.rewind(v, slots)
-	thaw := frozen(g, g.other().running)
-	g.revive(old...)
-	g.settle(false)
-	time.Sleep(2 * time.Second)
-	thaw()
-	g.expect(noticed, "recovery-required", g.running...)
-	g.expectLatch(noticed, func() {})
+	g.expectLatch(noticed, func() { g.reviveWithoutHolders(old) })
 }
 
 // rollBackFleet restores the holders too, so that only a client can notice.

@@ -16,16 +16,46 @@ var markMutants = []mutant{
 		{"protocol/marks/check.go", "len(suspects) > 0", "false"},
 	}},
 	{"marks: holders that a resize can all replace", "TestARollbackIsNoticedThoughAResizeHasBroughtHoldersThatAreDown", []edit{
-		{"operate/fleet/holders.go", "len(candidates) > Slots-roster.Quorum", "len(candidates) > Slots+roster.Quorum"},
+		{"operate/fleet/holders.go", "slices.Contains(neighbours[:], rest.Group)", "slices.Contains(neighbours[:0], rest.Group)"},
 	}},
-	{"marks: no wait for holders", "TestARollCallWaitsForAHolderThatIsSlowToStart", []edit{
-		{"protocol/marks/check.go", "if c.wait.Over() {", "if true {"},
+	{"marks: no wait for a holder that is not needed", "TestARollCallWaitsForTheLastHolderThoughFourHaveAnswered", []edit{
+		{"protocol/marks/check.go", "case !unheard && c.wait.Over():", "case !unheard:"},
 	}},
 	{"marks: the first holder's answer ends the wait", "TestARollCallWaitsForAHolderThatIsSlowToStart", []edit{
 		{"protocol/marks/check.go", "len(c.query.silent()) == 0", "len(c.query.silent()) < 5"},
 	}},
-	{"marks: a wait for holders without end", "TestAnHonestRestartNeedsNoOperatorWhateverHappenedToTheHolders", []edit{
-		{"protocol/marks/check.go", "if c.wait.Over() {", "if false {"},
+	{"marks: a wait for every holder without end", "TestAnHonestRestartNeedsNoOperatorWhateverHappenedToTheHolders", []edit{
+		{"protocol/marks/check.go", "case !unheard && c.wait.Over():", "case false:"},
+	}},
+	{"marks: a wait for slow fixed holders that never grows", "TestAnHonestRestartNeedsNoOperatorWhateverHappenedToTheHolders", []edit{
+		{"protocol/marks/check.go", "c.Timer.HolderAnsweredLate()", ""},
+	}},
+	{"marks: a roll call without the fixed holders", "TestARolledBackGroupWaitsForTheFixedHoldersThatMayHaveItsMark", []edit{
+		{"protocol/marks/check.go", "need == Restarting && len", "false && len"},
+	}},
+	{"marks: three fixed holders are enough to hear", "TestARolledBackGroupWaitsForTheFixedHoldersThatMayHaveItsMark", []edit{
+		{"protocol/marks/fixed.go", "all-showed >= min", "all-showed > min"},
+	}},
+	{"marks: an emptied fixed holder is one of the four", "TestARolledBackGroupWaitsForTheFixedHoldersThatMayHaveItsMark", []edit{
+		{"protocol/marks/fixed.go", "q.holders, q.Showed)", "q.holders, q.Answered)"},
+	}},
+	{"marks: only one neighbour is heard", "TestARolledBackGroupWaitsForTheFixedHoldersThatMayHaveItsMark", []edit{
+		{"protocol/marks/fixed.go", "h.Group == neighbour &&", "h.Group == neighbour && neighbour == Neighbours(q.link.Group)[0] &&"},
+	}},
+	{"marks: a wait for fixed holders is a latch", "TestAnHonestRestartGoesOnByItselfWhenTheFixedHoldersReturn", []edit{
+		{"protocol/voter/diagnosis.go", "case verdict.Doubts.AwaitHolders():", "case false:"},
+	}},
+	{"marks: one that does not verify is an answer", "TestAMarkUnderAnotherKeyIsNoAnswer", []edit{
+		{"protocol/marks/check.go", "if !c.IsGenuine(*reply.Mark) {", "if false {"},
+	}},
+	{"marks: a coordinator that knows of fewer fixed holders", "TestAProcessThatKnowsOfFewerFixedHoldersCallsNoRoll", []edit{
+		{"protocol/evidence/marks.go", "c.FixedHolders > asked", "c.FixedHolders < 0"},
+	}},
+	{"marks: stored by one fixed holder", "TestAParcelIsKeptUntilTwoFixedHoldersHaveTheMark", []edit{
+		{"protocol/marks/fixed.go", "having >= min(storers, all)", "having > 0"},
+	}},
+	{"marks: a receipt from a holder that has no disk", "serve/server.TestAHolderWithNoSubdirectoryAcknowledgesNoMark", []edit{
+		{"store/storage/memo.go", "return ErrNoSubdirectory", "return nil"},
 	}},
 	{"marks: a serving group ignores them", "TestARollbackThatSlipsThroughLatchesWhenAHolderReturns", []edit{
 		{"protocol/voter/marks.go", "k.reading != m &&", "false &&"},
@@ -65,6 +95,7 @@ var markMutants = []mutant{
 	}},
 	{"marks: not verified", "TestAMarkThatDoesNotVerifyIsIgnored", []edit{
 		{"protocol/marks/check.go", " && l.IsGenuine(m)", ""},
+		{"protocol/marks/check.go", "if !c.IsGenuine(*reply.Mark) {", "if false {"},
 	}},
 	{"marks: not written off by a recovery", "TestARollbackThatSlipsThroughLatchesWhenAHolderReturns", []edit{
 		{"protocol/marks/history.go", "h.Judge(m.Position()) != Lost", "h.Judge(m.Position()) == Held"},

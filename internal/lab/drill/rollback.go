@@ -28,7 +28,11 @@ func rollbackScenes() []scene {
 	}
 	return append(scenes,
 		scene{title: "all five start on backups, and the holders lose power with them", play: func(s *stage, g group) {
-			s.rollBack(g, fleet.Slots, 0, func() { s.crashAndRejoin(s.others(g)...) })
+			s.rollBack(g, fleet.Slots, 0, func() {
+				others := s.others(g)
+				s.kill(others...)
+				s.restart(others...) // they rejoin once their own holders run
+			})
 		}},
 		scene{title: "an honest restart while the holders are frozen", play: (*stage).restartWithoutHolders},
 		scene{title: "an honest restart of the whole fleet", play: func(s *stage, _ group) {
@@ -111,7 +115,10 @@ func (s *stage) freezeOthers(g group) (thaw func()) {
 
 func (s *stage) restartWithoutHolders(g group) {
 	thaw := s.freezeOthers(g)
-	s.crashAndRejoin(slices.Clone(g)...)
+	all := slices.Clone(g)
+	s.kill(all...)
+	s.restartInDoubt(all...)
+	s.expect(record.NeverGuesses, "the group waits for its holders", rig.AreIn(rig.NoQuorum, g...))
 	thaw()
 	s.sleep(markTime)
 	s.expectRejoin(slices.Concat(s.groups...)...)

@@ -53,7 +53,7 @@ func Random(w *World) { newAdversary(w).run() }
 func (m *adversary) run() {
 	w := m.World
 	w.referee.promises = map[uint64]int{}
-	w.AddHolders(pick(w.rng, 0, 1, 2, 5, 5))
+	w.AddHolders(pick(w.rng, 0, 1, 2, 5, 10))
 	w.Form()
 	w.clients.passAliases = true
 	w.StartLoad(pick(w.rng, 100*ms, 300*ms, second))

@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"crypto/ed25519"
+	"slices"
 	"time"
 
 	"example.com/muster/internal/protocol/marks"
@@ -42,6 +43,7 @@ func (h *Holder) Restore(backup []byte) {
 	key := h.world.GroupKey.Public().(ed25519.PublicKey)
 	h.marks = marks.NewHolder(fleetName, func(int) ed25519.PublicKey { return key })
 	h.marks.Load(backup)
+	h.world.referee.holderLostMarks()
 }
 
 // Marks returns those that it holds.
@@ -49,7 +51,7 @@ func (h *Holder) Marks() marks.Set { return h.marks.Marks(h.world.group) }
 
 func (h *Holder) prompt() bool { return !h.Down && h.Delay == 0 && h.Loss == 0 }
 
-// holderPlaces is a voter's Config.Holders. The holders are the voters of group 1 and on, in order.
+// holderPlaces is a voter's Config.Holders. The holders are the voters of the group's neighbours, in order.
 func (w *World) holderPlaces() func() []marks.Place {
 	if len(w.holders) == 0 {
 		return nil
@@ -59,16 +61,25 @@ func (w *World) holderPlaces() func() []marks.Place {
 			return w.chosen
 		}
 		for i := range w.holders {
-			places = append(places, marks.Place{Group: 1 + i/roster.Slots, Slot: i % roster.Slots})
+			places = append(places, w.placeOf(i))
 		}
 		return places
 	}
 }
 
+func (w *World) placeOf(holder int) marks.Place {
+	return marks.Place{Group: marks.Neighbours(w.group)[holder/roster.Slots], Slot: holder % roster.Slots}
+}
+
+func (w *World) holderAt(p marks.Place) *Holder {
+	neighbours := marks.Neighbours(w.group)
+	return w.holders[slices.Index(neighbours[:], p.Group)*roster.Slots+p.Slot]
+}
+
 // askHolder carries a query to its holder, and the reply back.
 func (w *World) askHolder(p *Process, query marks.Message) {
 	p.record("ask", query.Append(nil))
-	h := w.holders[(query.Holder.Group-1)*roster.Slots+query.Holder.Slot]
+	h := w.holderAt(query.Holder)
 	w.referee.asked(p, h, query)
 	if h.Down {
 		return

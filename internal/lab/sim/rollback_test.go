@@ -67,13 +67,23 @@ func setDown(holders []*Holder, down bool) {
 	}
 }
 
-// slipThrough rolls a group back while its holders are down, so that it serves the old data.
+// slipThrough rolls a group back while all its holders run on empty disks, so that it
+// serves the old data. It leaves the holders down, with their own disks back.
 func slipThrough(w *World, five []*Process, holders []*Holder, backups []*Directory) {
-	setDown(holders, true)
 	w.Excuse()
 	restartAllOn(five, backups)
+	var disks [][]byte
+	for _, h := range holders {
+		disks, h.Down = append(disks, h.Backup()), false
+		h.Restore(nil)
+	}
 	for _, p := range five {
 		w.Await("the old data is served", p.Is(voter.Serving))
+	}
+	setDown(holders, true)
+	w.Run(50 * ms) // for the datagrams that are on their way
+	for i, h := range holders {
+		h.Restore(disks[i])
 	}
 }
 
@@ -151,7 +161,8 @@ func TestARecordedMarkIsJudgedAfreshWhenABetterLogAnswers(t *testing.T) {
 func TestAnHonestRestartNeedsNoOperatorWhateverHappenedToTheHolders(t *testing.T) {
 	for name, trouble := range map[string]func(h *Holder, old []byte){
 		"nothing":  func(*Holder, []byte) {},
-		"down":     func(h *Holder, _ []byte) { h.Down = true },
+		"one down": func(h *Holder, _ []byte) { h.Down = h == h.world.holders[0] },
+		"one slow": func(h *Holder, _ []byte) { h.world.holders[0].Delay = 3 * second },
 		"slow":     func(h *Holder, _ []byte) { h.Delay = 3 * second },
 		"emptied":  func(h *Holder, _ []byte) { h.Restore(nil) },
 		"restored": (*Holder).Restore,
@@ -165,8 +176,10 @@ func TestAnHonestRestartNeedsNoOperatorWhateverHappenedToTheHolders(t *testing.T
 			}
 			// Without holders the first survey begins within 300 ms, and the roll call takes a few.
 			limit := 400 * ms
-			if name == "down" || name == "slow" {
+			if name == "one down" || name == "one slow" {
 				limit += 2 * second
+			} else if name == "slow" {
+				limit += 40 * second // until a survey waits for longer than their round trip
 			}
 			for range 3 {
 				restartAll(five)
@@ -345,21 +358,18 @@ func TestTwoLaggardsAloneAreNoEvidenceOfLoss(t *testing.T) {
 func TestAMarkThatIsNewerThanASurveysAnswersRaisesNoAlarm(t *testing.T) {
 	scenario(t, func(w *World) {
 		five, holders := marked(w)
-		setDown(holders, true)
+		holders[0].Down = true
 		restartAll(five)
-		// This process is still waiting for the holders when the others have restarted the group.
+		// This process is still waiting for that holder when the others have restarted the group.
 		usual := w.Timing
 		w.Timing.Holders = time.Minute
 		patient := five[4].Twin(w.NewDirectory())
 		w.Timing = usual
 		defer w.Catch(func(p Packet) bool { return p.From == patient && is[message.Claim](p) }).Lift()
 		seated(w, five...)
+		w.Run(2 * w.Timing.Mark) // until the others have a mark of the new era
+		holders[0].Restore(holders[1].Backup())
 		holders[0].Down = false
-		w.Run(2 * w.Timing.Mark) // until it has a mark of the new era
-		for _, h := range holders[1:] {
-			h.Restore(holders[0].Backup())
-			h.Down = false
-		}
 		w.Throughout(3*second, "it sees no rollback", func() bool { return patient.Status().MissingEntries == 0 })
 		patient.Kill()
 	})
@@ -378,7 +388,7 @@ func forge(holders []*Holder, key ed25519.PrivateKey) {
 func TestAMarkThatDoesNotVerifyIsIgnored(t *testing.T) {
 	scenario(t, func(w *World) {
 		five, holders := marked(w)
-		forge(holders, operatorKey)
+		forge(holders[:1], operatorKey)
 		staysServing(w, five...)
 		restartAll(five)
 		seated(w, five...)

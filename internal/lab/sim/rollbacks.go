@@ -6,13 +6,14 @@ import (
 	"example.com/muster/internal/protocol/marks"
 	"example.com/muster/internal/protocol/message"
 	"example.com/muster/internal/protocol/roster"
+	"example.com/muster/internal/protocol/voter"
 )
 
 // The guarantee of marks holds however many slots are unsound, so these checks go on
 // after a run has been excused from the five promises:
 //
-//   - An automatic roll call never loses a marked entry, if a holder of the mark
-//     answered its coordinator's survey in time.
+//   - An automatic roll call never loses a marked entry, if two fixed holders of one neighbour had the mark when its
+//     coordinator's survey began, whether or not they answer. Nor does it if any holder of the mark answered in time.
 //   - Once the holders are back, no era that has lost a marked entry goes on serving.
 //
 // The other half, that there is no false alarm, is in referee.sent and mayLatch.
@@ -35,6 +36,8 @@ type surveyedMarks struct {
 	asked []*Holder
 	// told have reached the process, and owed are on their way from a prompt holder.
 	told, owed []marks.Mark
+	// stored were on two fixed holders' disks when the survey began.
+	stored []marks.Mark
 }
 
 func newRollbacks() rollbacks {
@@ -68,13 +71,28 @@ func (r *referee) asked(p *Process, h *Holder, query marks.Message) {
 	}
 	s := r.surveyed[p]
 	if s == nil || s.nonce != query.Nonce {
-		s = &surveyedMarks{nonce: query.Nonce}
+		s = &surveyedMarks{nonce: query.Nonce, stored: r.world.storedMarks()}
 		r.surveyed[p] = s
 	}
 	if h.prompt() && !slices.Contains(s.asked, h) {
 		s.owed = append(s.owed, h.Marks()...)
 	}
 	s.asked = append(s.asked, h)
+}
+
+// storedMarks returns those that two holders of one group have, or the only one.
+func (w *World) storedMarks() (stored []marks.Mark) {
+	for fixed := range slices.Chunk(w.holders, roster.Slots) {
+		for i, h := range fixed {
+			for _, m := range h.Marks() {
+				has := func(other *Holder) bool { return other.Marks().Covers(m) }
+				if len(fixed) == 1 || slices.ContainsFunc(slices.Concat(fixed[:i], fixed[i+1:]), has) {
+					stored = append(stored, m)
+				}
+			}
+		}
+	}
+	return stored
 }
 
 // checkMark requires that a mark ends at a committed entry of its signer's term.
@@ -89,10 +107,17 @@ func (r *referee) told(p *Process, reply marks.Message) {
 	}
 }
 
-// forgive forgets what holders owe, when a fault may have overtaken their replies.
+// forgive forgets what prompt holders owe, when a fault may have overtaken their replies.
 func (r *referee) forgive() {
 	for _, s := range r.surveyed {
 		s.owed = nil
+	}
+}
+
+// holderLostMarks forgets what was stored, since the surveys under way can no longer hear of it.
+func (r *referee) holderLostMarks() {
+	for _, s := range r.surveyed {
+		s.stored = nil
 	}
 }
 
@@ -100,6 +125,10 @@ func (r *referee) forgive() {
 func (r *referee) calledRoll(p *Process, prepare *message.Prepare) {
 	if s := r.surveyed[p]; s != nil && prepare.Order == nil {
 		r.binding[prepare.Term] = slices.Concat(s.told, s.owed)
+		live := slices.DeleteFunc(r.world.Processes(), func(p *Process) bool { return p.Status().Role == voter.NoRole })
+		if len(live) < roster.Quorum { // three live voters need no fixed holders
+			r.binding[prepare.Term] = append(r.binding[prepare.Term], s.stored...)
+		}
 	}
 }
 
@@ -111,7 +140,7 @@ func (r *referee) checkFounding(p *Process, founded *roster.Roster) {
 	r.descent[f.ID] = f
 	for _, m := range r.binding[f.Era] {
 		if !f.ByOperator && r.loses(f.ID, m) && r.world.genuine(m) {
-			r.world.Fail("rolled-back", "%v founds era %d without the marked entry %v, though a holder answered in time", p, f.Era, m.End)
+			r.world.Fail("rolled-back", "%v founds era %d without the marked entry %v, of which it could have heard", p, f.Era, m.End)
 		}
 	}
 }

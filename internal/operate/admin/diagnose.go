@@ -105,6 +105,8 @@ func (c *Client) groupProblem(g *Group) Problem {
 		p.What = "its clients are not served: " + g.deadEnd
 		p.Advice, p.Command = "The voters mend that within seconds. If it lasts, check where that name leads from here and from their hosts.", ""
 		p.many = remedy{"groups send their clients where they are not served", "If it lasts, check where the voters' names lead. For one group's details:", c.Command("status", "--group G")}
+	case g.Health == Unavailable && g.awaitsHolders():
+		return awaitingHoldersProblem(g)
 	case g.Health == Unavailable && g.answers():
 		p.What = "it has no leader"
 		p.Advice, p.Command = "It goes on by itself when three live voters can reach each other, or all five slots have a process.", ""

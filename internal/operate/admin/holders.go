@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"example.com/muster/internal/operate/fleet"
+	"example.com/muster/internal/protocol/evidence"
 )
 
 // A Holder is a voter of another group that keeps a group's marks, as the group's leader sees it.
@@ -62,6 +63,23 @@ func holderProblem(g *Group) Problem {
 		Advice: "Start the other groups' voters, and let UDP through between peer ports. " +
 			"They also need this build and the same routes.pub.",
 	}.orMany("groups have no holder that answers, so a rollback of their disks would not be noticed")
+}
+
+// awaitsHolders reports whether a group would restart if the holders of its marks answered.
+func (g *Group) awaitsHolders() bool {
+	return slices.ContainsFunc(g.running(), func(p Process) bool {
+		return slices.Contains(p.status.Doubts, evidence.HoldersSilent)
+	})
+}
+
+// awaitingHoldersProblem advises no recovery, which would write off the very evidence that the group waits for.
+func awaitingHoldersProblem(g *Group) Problem {
+	return Problem{
+		Health: Unavailable, Evidence: g.evidence(),
+		What: "it is waiting for the holders of its marks, and will restart by itself when they answer",
+		Advice: "Start the other groups' voters, on empty disks if theirs are lost, and let UDP through between peer ports. " +
+			"They need the same fleet.toml, routes.pub and hints.key.",
+	}.orMany("groups are waiting for the holders of their marks, and will restart by themselves when those answer")
 }
 
 // holders lists one group's holders, or sums up those of several if anything is amiss.

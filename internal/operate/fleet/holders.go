@@ -6,7 +6,7 @@ import (
 	"slices"
 	"strings"
 
-	"example.com/muster/internal/protocol/roster"
+	"example.com/muster/internal/protocol/marks"
 )
 
 // spreadHolders is how many of a group's holders are chosen from the whole fleet.
@@ -19,29 +19,23 @@ const spreadHolders = 5
 // They follow from the voters' home addresses, so every fleet has them with no setting.
 // Ties go by rendezvous hashing, which spreads the work.
 //
-// A resize may replace all five of those. So a majority of the preceding group, which no resize retires
-// before this one, are holders too; for group 0 it is group 1. Any two majorities meet, so a process
-// asks a holder that has the latest mark whichever fleet.toml it has, and whichever the leader had.
+// A resize may replace all five of those. So the group's fixed holders, which are the same in every
+// fleet.toml, are holders too. See [marks.Neighbours].
 func (c *Config) Holders(group int) (holders []Voter) {
 	candidates := c.candidates(group)
 	if len(candidates) == 0 {
 		return nil
 	}
-	choose := func() {
+	for range spreadHolders {
 		var best Voter
 		best, candidates = takeBest(candidates)
 		holders = append(holders, best)
 	}
-	for range spreadHolders {
-		choose()
-	}
-	neighbour := group - 1
-	if group == 0 {
-		neighbour = 1
-	}
-	candidates = slices.DeleteFunc(candidates, func(c candidate) bool { return c.Group != neighbour })
-	for len(candidates) > Slots-roster.Quorum {
-		choose()
+	neighbours := marks.Neighbours(group)
+	for _, rest := range candidates {
+		if slices.Contains(neighbours[:], rest.Group) {
+			holders = append(holders, rest.Voter)
+		}
 	}
 	return holders
 }

@@ -15,6 +15,8 @@ const (
 	Forked       DoubtKind = "forked"
 	RolledBack   DoubtKind = "rolled-back"
 	Manual       DoubtKind = "manual" // the fleet allows no automatic roll call
+	// HoldersSilent means that a rollback cannot be ruled out yet. It needs no operator, and ends when they answer.
+	HoldersSilent DoubtKind = "holders-silent"
 )
 
 // A Doubt is one reason why only an operator may start a roll call.
@@ -40,6 +42,11 @@ func (ds Doubts) Kinds() (kinds []DoubtKind) {
 		kinds = append(kinds, d.Kind)
 	}
 	return kinds
+}
+
+// AwaitHolders reports whether there are doubts, and nothing but an answer from the holders is needed to end them.
+func (ds Doubts) AwaitHolders() bool {
+	return len(ds) > 0 && !slices.ContainsFunc(ds, func(d Doubt) bool { return d.Kind != HoldersSilent })
 }
 
 func (v *Verdict) doubt(kind DoubtKind, format string, args ...any) {

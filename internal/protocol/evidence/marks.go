@@ -28,6 +28,21 @@ func (v *Verdict) doubtMarks(heard marks.Set) {
 	}
 }
 
+// DoubtSilence records that some fixed holders, which may hold a later mark, have not answered.
+func (v *Verdict) DoubtSilence(silent []marks.Place) {
+	v.doubt(HoldersSilent, "voters %v hold its marks and do not answer, so its disks may have been rolled back", silent)
+}
+
+// DoubtFixedHolders requires that the coordinator has asked as many fixed holders as any of the five knows of.
+// A host that was restored with its fleet.toml may be from before the fleet had those groups.
+func (v *Verdict) DoubtFixedHolders(asked int) {
+	for slot, c := range v.Chosen {
+		if c.FixedHolders > asked {
+			v.doubt(HoldersSilent, "slot %d has a fleet.toml with more groups, which may hold its marks", slot)
+		}
+	}
+}
+
 // A Rollback is the marks that a log does not cover, and the most entries that it is known to lack of any one.
 type Rollback struct {
 	Uncovered marks.Set

@@ -29,6 +29,8 @@ type Respondent struct {
 	Live roster.Incarnation
 	// Leaderless is how long it has been without a leader.
 	Leaderless time.Duration
+	// FixedHolders is how many fixed holders of marks it knows the group to have.
+	FixedHolders int
 }
 
 // Answered reports whether a boot key has answered.
@@ -246,10 +248,13 @@ func (v *Verdict) Outdated() bool {
 // Quorate reports whether the live incarnations can be left to elect a leader.
 func (v *Verdict) Quorate() bool { return v.live >= roster.Quorum && !v.deadlocked }
 
+// Deadlocked reports whether three incarnations are alive, and have long failed to elect a leader.
+func (v *Verdict) Deadlocked() bool { return v.live >= roster.Quorum && v.deadlocked }
+
 // NeedsRollCall reports whether waiting cannot help: three incumbents are lost,
 // or three are alive and deadlocked.
 func (v *Verdict) NeedsRollCall() bool {
-	return v.lost >= roster.Quorum || v.live >= roster.Quorum && v.deadlocked
+	return v.lost >= roster.Quorum || v.Deadlocked()
 }
 
 // Term returns the highest term among the chosen.

@@ -46,11 +46,14 @@ type query struct {
 }
 
 func (l *Link) newQuery(nonce uint64, offer *Mark) *query {
-	q := &query{Poll: NewPoll(nonce), link: l, offer: offer}
-	if l.Holders != nil {
-		q.holders = l.Holders()
+	return &query{Poll: NewPoll(nonce), link: l, holders: l.holders(), offer: offer}
+}
+
+func (l *Link) holders() []Place {
+	if l.Holders == nil {
+		return nil
 	}
-	return q
+	return l.Holders()
 }
 
 // silent returns the holders that have not answered.
@@ -68,6 +71,8 @@ type Check struct {
 	// Heard are the genuine marks that this process has been told of. Only a member with a
 	// leader drops those that it covers, so a holder that falls silent clears no latch.
 	Heard Set
+	// abandoned is the last query that ended with fixed holders unheard. An answer to it shows that the wait is too short.
+	abandoned *query
 	survey
 }
 
@@ -78,7 +83,10 @@ type survey struct {
 	// earlier were heard of before the survey began. Only they are evidence: one of
 	// the later ones may be of an entry that was committed after a respondent had answered.
 	earlier, later Set
-	wait           *timers.Timer // for silent holders; nil until nothing else keeps the survey from its conclusion
+	// waiting is set once nothing else keeps the survey from its conclusion. It then waits
+	// for any silent holder until wait is over, and for those that it needs until patience is.
+	waiting        bool
+	wait, patience timers.Timer
 }
 
 // BeginSurvey asks the holders, and returns the marks that are evidence in this survey.
@@ -112,10 +120,18 @@ func (c *Check) Hear(some ...Mark) {
 	}
 }
 
-// Receive takes a part of a holder's reply.
+// Receive takes a part of a holder's reply. One whose mark does not verify is no answer,
+// since this process may be the one whose key is out of date.
 func (c *Check) Receive(reply Message) {
 	if reply.Mark != nil {
+		if !c.IsGenuine(*reply.Mark) {
+			return
+		}
 		c.Hear(*reply.Mark)
+	}
+	if q := c.abandoned; q != nil && q.Nonce == reply.Nonce && !q.Answered(reply.Holder) {
+		c.abandoned = nil
+		c.Timer.HolderAnsweredLate()
 	}
 	if c.InSurvey() {
 		c.query.Receive(reply)
@@ -132,23 +148,40 @@ const (
 	Conclude    Outcome = iota
 	Wait                // for silent holders
 	SurveyAgain         // with a mark that arrived too late to be evidence in this one
+	Unheard             // too few fixed holders have answered to rule out a rollback
+)
+
+// A Need is how much a survey's conclusion depends on the holders.
+type Need int
+
+const (
+	NoRollCall Need = iota // none can follow, so the survey waits for no holder
+	Forming                // all five disks are blank, and the holders of a new group may not be running yet
+	Deadlocked             // three voters are alive, and they have all that was committed
+	Restarting             // the disks alone say what was committed, so the fixed holders must be heard
 )
 
 // Review is given the best log of a survey, which covers all of its evidence.
-// It waits for holders only if a roll call may follow, and less long if all five disks are blank.
-func (c *Check) Review(best History, mayCallRoll, blank bool) Outcome {
+func (c *Check) Review(best History, need Need) Outcome {
 	if suspects := c.later.NotCoveredBy(best); len(suspects) > 0 {
 		c.Prefer(suspects)
 		return SurveyAgain
 	}
-	if !mayCallRoll || len(c.query.silent()) == 0 {
+	if need == NoRollCall || len(c.query.silent()) == 0 {
 		return Conclude
 	}
-	if c.wait == nil {
-		c.wait = new(c.Timer.WaitForHolders(blank))
+	if !c.waiting {
+		c.waiting, c.wait, c.patience = true, c.Timer.WaitForHolders(need == Forming), c.Timer.WaitForFixedHolders()
 	}
-	if c.wait.Over() {
+	switch unheard := need == Restarting && len(c.query.unheard()) > 0; {
+	case unheard && c.patience.Over():
+		c.abandoned = c.query
+		return Unheard
+	case !unheard && c.wait.Over():
 		return Conclude
 	}
 	return Wait
 }
+
+// Awaited returns the fixed holders for want of which the survey's outcome is Unheard.
+func (c *Check) Awaited() []Place { return c.query.unheard() }

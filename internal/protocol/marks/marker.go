@@ -19,10 +19,15 @@ type Marker struct {
 	marked  State
 	applied uint64
 	// offered is the group's map of hash slots as of every mark from entry
-	// offeredSince on. held is its map as of a mark that a holder has stored.
+	// offeredSince on. held is its map as of a mark that is stored.
 	offered, held keyspace.Map
 	offeredSince  uint64
+	// receipts has the index of the latest mark that each holder has stored.
+	receipts map[Place]uint64
 }
+
+// NewMarker returns the marker of a leader that has just committed in its own term.
+func NewMarker(l *Link) *Marker { return &Marker{Link: l, receipts: map[Place]uint64{}} }
 
 // A State is what a leader has applied. It must end at an entry of the leader's own term. A mark of an
 // inherited entry could not be judged by its term, since a log with a later term may lack that entry.
@@ -72,12 +77,21 @@ func (k *Marker) Receive(reply Message) {
 		k.silent = slices.DeleteFunc(k.silent, k.query.Answered)
 	}
 	// A holder that replies with another mark may have had no room for this one.
-	if reply.Mark == nil && k.offeredSince <= reply.Nonce && reply.Nonce <= k.applied {
+	if k.query == nil || reply.Mark != nil || reply.Nonce > k.applied || !slices.Contains(k.query.holders, reply.Holder) {
+		return
+	}
+	k.receipts[reply.Holder] = max(k.receipts[reply.Holder], reply.Nonce)
+	if k.hasStored(k.offeredSince) {
 		k.held = k.offered
 	}
 }
 
-// HasMarked reports whether a holder has stored a mark from after this group's part in a move.
+// hasStored reports whether enough fixed holders have a mark of this leader's that reaches an index.
+func (k *Marker) hasStored(index uint64) bool {
+	return IsStored(k.Group, k.query.holders, func(h Place) bool { return k.receipts[h] >= max(index, 1) })
+}
+
+// HasMarked reports whether a mark is stored from after this group's part in a move.
 func (k *Marker) HasMarked(m *keyspace.Move) bool {
 	return k != nil && k.held.Groups() > 0 && !k.held.IsBehind(m.HashSlots...)
 }

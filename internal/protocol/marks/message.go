@@ -2,6 +2,7 @@ package marks
 
 import (
 	"errors"
+	"fmt"
 
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/store/binfmt"
@@ -12,6 +13,8 @@ type Place struct {
 	Group int `json:"group"`
 	Slot  int `json:"slot"`
 }
+
+func (p Place) String() string { return fmt.Sprintf("g%d-s%d", p.Group, p.Slot) }
 
 // A Message is a voter's query to a holder, or one part of the holder's reply.
 // Each is one datagram, and may be lost, repeated or late.
@@ -69,15 +72,22 @@ type Poll struct {
 	Nonce uint64
 	// missing has, for each holder that has replied, a bit for each part that has yet to arrive.
 	missing map[Place]uint
+	// showed are those that have replied with a mark.
+	showed map[Place]bool
 }
 
 // NewPoll returns a poll that nobody has answered.
-func NewPoll(nonce uint64) *Poll { return &Poll{Nonce: nonce, missing: map[Place]uint{}} }
+func NewPoll(nonce uint64) *Poll {
+	return &Poll{Nonce: nonce, missing: map[Place]uint{}, showed: map[Place]bool{}}
+}
 
 // Receive records a part of a reply, if it belongs to this poll.
 func (p *Poll) Receive(reply Message) {
 	if reply.Nonce != p.Nonce {
 		return
+	}
+	if reply.Mark != nil {
+		p.showed[reply.Holder] = true
 	}
 	missing, replied := p.missing[reply.Holder]
 	if !replied {
@@ -92,3 +102,6 @@ func (p *Poll) Answered(holder Place) bool {
 	missing, replied := p.missing[holder]
 	return replied && missing == 0
 }
+
+// Showed reports whether a holder has answered, and with a mark.
+func (p *Poll) Showed(holder Place) bool { return p.showed[holder] && p.Answered(holder) }

@@ -200,6 +200,8 @@ type (
 		Level int `json:",omitzero"`
 		// DiskTime is as in a Claim, in the answer to a survey that made it scan its logs.
 		DiskTime time.Duration `json:",omitzero"`
+		// FixedHolders is how many its fleet.toml gives the group. See package marks.
+		FixedHolders int `json:",omitzero"`
 	}
 
 	// BeginEra tells the holder of the best log to begin the era.

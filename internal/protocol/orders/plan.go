@@ -107,6 +107,9 @@ func risk(best storage.EntryID, current int, verdict *evidence.Verdict) string {
 			"since a leader has refused one of them; and " + after
 	case current < roster.Quorum:
 		return fmt.Sprintf("%s, since only %d of the five slots have current storage", after, current)
+	case len(verdict.Unaccounted) < roster.Quorum && slices.Contains(verdict.Doubts.Kinds(), evidence.HoldersSilent):
+		return after + ", if the disks have been rolled back. The holders of its marks could tell, " +
+			"and a recovery writes their evidence off unseen"
 	case len(verdict.Unaccounted) >= roster.Quorum:
 		return after + " that the voters which do not answer have saved, " +
 			"or go on to save before they hear of this recovery"

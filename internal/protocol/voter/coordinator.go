@@ -177,7 +177,7 @@ func (c *coordinator) conclude(verdict evidence.Verdict) {
 	case marks.SurveyAgain:
 		c.survey = newSurvey(c.env, s.timer.Again(), c.marks)
 		c.survey.operators = s.operators
-	case marks.Conclude:
+	case marks.Conclude, marks.Unheard:
 		c.endSurvey(orders.NewPlan(c.cfg.Fleet, c.cfg.Group, c.cfg.Slot, &verdict))
 		callRoll := c.record(&verdict)
 		if callRoll && !forOperator && c.mayCallRoll(&verdict) {

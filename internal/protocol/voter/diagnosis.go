@@ -47,6 +47,8 @@ func (d *diagnosis) record(verdict *evidence.Verdict) (callRoll bool) {
 		d.finding = finding{}
 	case len(verdict.Doubts) == 0:
 		d.finding, callRoll = finding{}, true
+	case verdict.Doubts.AwaitHolders():
+		d.awaitHolders(verdict.Doubts)
 	case !verdict.NeedsRollCall() && !d.latched():
 		d.finding = finding{state: NoQuorum, doubts: verdict.Doubts}
 	case verdict.Complete():
@@ -75,6 +77,16 @@ func (d *diagnosis) latchUntilComplete(doubts evidence.Doubts) {
 			"evidence", doubts.Texts(),
 			"next", "start the missing voters; the group will then restart by itself, or log that it cannot")
 	}
+}
+
+// awaitHolders records that only the holders' answers are missing. That is no latch, and no call for `recover`.
+func (d *diagnosis) awaitHolders(doubts evidence.Doubts) {
+	if !d.finding.doubts.AwaitHolders() {
+		d.log.Warn("the group has lost its majority, and is waiting for the holders of its marks",
+			"evidence", doubts.Texts(),
+			"next", "start those voters, and let UDP through between peer ports; the group will then restart by itself")
+	}
+	d.finding = finding{state: NoQuorum, doubts: doubts}
 }
 
 // recordLatch reports whether the latch, or its evidence, is new.

@@ -42,7 +42,22 @@ func (k *markKeeper) review(v *evidence.Verdict, forOperator bool) marks.Outcome
 	if !v.Complete() || len(v.Uncovered) > 0 {
 		return marks.Conclude
 	}
-	return k.Review(v.Best, (forOperator || len(v.Doubts) == 0) && !v.Quorate(), v.Blank)
+	need := marks.Restarting
+	switch {
+	case v.Quorate() || !forOperator && len(v.Doubts) > 0:
+		need = marks.NoRollCall
+	case v.Blank:
+		need = marks.Forming
+	case v.Deadlocked():
+		need = marks.Deadlocked
+	}
+	outcome := k.Review(v.Best, need)
+	if outcome == marks.Unheard {
+		v.DoubtSilence(k.Awaited())
+	} else if outcome == marks.Conclude && need == marks.Restarting {
+		v.DoubtFixedHolders(k.FixedHolders())
+	}
+	return outcome
 }
 
 // watchMarks ends each turn of a role.
@@ -58,7 +73,7 @@ func (v *Voter) watchMarks() {
 	k.rollback = nil
 	if l := m.leader; l != nil && l.ready {
 		if k.markerOf != l {
-			k.marker, k.markerOf = &marks.Marker{Link: k.Link}, l
+			k.marker, k.markerOf = marks.NewMarker(k.Link), l
 		}
 		written := l.retention.Applied - int64(l.Applied.Index)*replica.HeaderSize
 		state := marks.State{History: l.History(), Sessions: l.Sessions.Len(), Written: written}
@@ -73,7 +88,7 @@ func (v *Voter) watchMarks() {
 }
 
 // checkEra notices that the era which a member serves has been rolled back.
-// That happens when no holder answered in time to stop its roll call.
+// That happens when its roll call heard of no later mark, as when the fixed holders had lost theirs.
 //
 // A mark that the member does not cover proves nothing yet: the member may lag, or
 // be a leader that has slept through an honest roll call. So it first completes a

@@ -206,6 +206,8 @@ func (v *Voter) state() (State, string) {
 		return Waiting, c.refusal.Reason() + "; this one cannot be refused for good yet, and may succeed it if it dies"
 	case c != nil && c.refusal != "":
 		return Refused, c.refusal.Reason()
+	case found.doubts.AwaitHolders():
+		return NoQuorum, "the group will restart once it has heard from other groups: " + found.doubts[0].Text
 	case found.state == Unformed:
 		return Unformed, "all five slots are empty; " +
 			"if this is not a new group, restore their disks instead of forming it"

@@ -56,8 +56,9 @@ func (s *survey) add(from roster.Process, a *message.Answer) {
 	if a.Storage.Roster != nil {
 		s.known.Learn(a.Storage.Roster.Processes()...)
 	}
-	s.Respondents = append(s.Respondents,
-		evidence.Respondent{Process: from, Storage: a.Storage, Live: a.Live, Leaderless: a.Leaderless})
+	s.Respondents = append(s.Respondents, evidence.Respondent{
+		Process: from, Storage: a.Storage, Live: a.Live, Leaderless: a.Leaderless, FixedHolders: a.FixedHolders,
+	})
 	s.askEveryone()
 }
 
@@ -90,6 +91,6 @@ type markCheck interface {
 	EndSurvey()
 	// hear takes the marks that another process has recorded.
 	hear(*evidence.Summary)
-	// review decides whether the marks let a survey conclude.
+	// review decides whether the marks let a survey conclude. It adds a doubt to the verdict if too few are known.
 	review(verdict *evidence.Verdict, forOperator bool) marks.Outcome
 }

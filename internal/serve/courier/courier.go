@@ -161,7 +161,7 @@ func (c *Courier) send(d *delivery) {
 }
 
 func unmarked(group int) error {
-	return fmt.Errorf("the parcel is installed, but none of group %d's holders has stored a mark of the move", group)
+	return fmt.Errorf("the parcel is installed, but too few of group %d's holders have stored a mark of the move", group)
 }
 
 func (c *Courier) drop(d *delivery) {

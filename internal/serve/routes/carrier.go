@@ -5,6 +5,7 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"net/netip"
+	"time"
 )
 
 // The gossip's socket is the only way from one group to another, so it also carries
@@ -16,12 +17,19 @@ import (
 const carriedFormat = 77
 
 // Carry sends a payload to one slot of a group: to where the map has it, and to its home
-// address too, since after an outage either may be stale. It never waits for the network.
+// address too, since after an outage either may be stale. A group that has no leader publishes no
+// route, so it also goes to those of its processes that have said where they are. It never waits for the network.
 func (g *Gossip) Carry(ctx context.Context, group, slot int, home string, payload []byte) {
 	datagram := [][]byte{g.withMAC(payload)}
 	g.sender.send(ctx, home, datagram)
 	if m := g.Map(); group < m.Groups() && m.Route(group).Members[slot] != home {
 		g.sender.send(ctx, m.Route(group).Members[slot], datagram)
+	}
+	g.mu.Lock()
+	visitors := g.node.strays(time.Since(g.started), group)
+	g.mu.Unlock()
+	for _, addr := range visitors {
+		g.sender.send(ctx, addr, datagram)
 	}
 }
 

@@ -46,6 +46,13 @@ func (n *node) visit() envelope {
 	for i := range min(rendezvousSize, voters) {
 		to = append(to, (slots*(n.Group+1)+i)%voters)
 	}
+	// A group asks its neighbours for marks before it restarts, so it must be able to find those that have
+	// moved. As a rule they are the two groups before it, but groups 0, 1 and 2 are each other's neighbours.
+	for voter := 0; n.moved() && n.Group <= 2 && voter < slots*n.Group; voter++ {
+		if !slices.Contains(to, voter) {
+			to = append(to, voter)
+		}
+	}
 	return envelope{to: n.addrsOf(to...), message: message{seeking: []groupAddr{{n.Group, n.Addr}}}}
 }
 
@@ -74,6 +81,17 @@ func (n *node) introduce(now time.Duration, sender groupAddr) []groupAddr {
 		mention(groupAddr{sender.group, addr})
 	}
 	return seen
+}
+
+// strays returns where a group's visitors are, leaving out the places that fleet.toml or the map has.
+func (n *node) strays(now time.Duration, group int) (addrs []string) {
+	for _, v := range n.visitors {
+		if v.group == group && now-v.heard <= visitorLife && !slices.Contains(n.Defaults[group].Members[:], v.addr) &&
+			!slices.Contains(n.current.listed[group].Members[:], v.addr) {
+			addrs = append(addrs, v.addr)
+		}
+	}
+	return addrs
 }
 
 // discover passes on addresses of this process's group, if it wants them.

@@ -93,8 +93,12 @@ func TestAFloodOfHoldersRepliesDoesNotPileUpForTheLoop(t *testing.T) {
 	g.must(err)
 	s := &server{cfg: g.config(0), credentials: credentials, loop: stalled, replies: make(chan struct{}, maxHolderReplies)}
 	forged := marks.Mark{History: marks.History{Foundings: []roster.Founding{{Era: 9}}}}
+	s.receiveMarks(marks.Message{Parts: 1, Mark: &forged}.Append(nil), nil)
+	if len(s.replies) != 0 {
+		t.Error("a reply whose mark does not verify was passed on as an answer")
+	}
 	for range 2 * maxHolderReplies {
-		s.receiveMarks(marks.Message{Parts: 1, Mark: &forged}.Append(nil), nil)
+		s.receiveMarks(marks.Message{Parts: 1}.Append(nil), nil)
 	}
 	if len(s.replies) != maxHolderReplies {
 		t.Errorf("%d replies await the loop", len(s.replies))

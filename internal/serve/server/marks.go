@@ -110,14 +110,14 @@ func (s *server) receiveMarks(payload []byte, answer func([]byte)) {
 	}
 }
 
-// maxHolderReplies bounds the replies that await the loop. A poll has at most 32 parts, and is repeated if one is lost.
+// maxHolderReplies bounds the replies that await the loop. A poll has at most 60 parts, and is repeated if one is lost.
 const maxHolderReplies = 64
 
 // postHolderReply keeps a flood of replies from holding up the loop, since any voter of the fleet can
 // make them. The voter would ignore a forged mark, but only after checking its signature.
 func (s *server) postHolderReply(m marks.Message) {
 	if m.Mark != nil && !m.Mark.Verify(s.cfg.Fleet.Name, s.credentials.GroupKey().Public().(ed25519.PublicKey)) {
-		m.Mark = nil
+		return // it is no answer, since this voter's key may be the one that is out of date
 	}
 	select {
 	case s.replies <- struct{}{}:

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"example.com/muster/internal/store/storage"
@@ -57,6 +58,9 @@ func (s *server) keepSaved(ctx context.Context, m *memo, save func() error) {
 			}
 		}
 		err := save()
+		if errors.Is(err, storage.ErrNoSubdirectory) {
+			continue // the first subdirectory calls for another save
+		}
 		if err != nil && !failing {
 			s.log.Warn("cannot store other groups' "+m.name+"; they are kept in memory meanwhile", "error", err)
 		}

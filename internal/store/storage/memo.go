@@ -29,12 +29,14 @@ func (d *Dir) Memo(name string) *Memo {
 	return &Memo{dir: d, names: [2]string{name + ".0", name + ".1"}}
 }
 
-// Write durably stores data in the subdirectory that was begun last. It does
-// nothing if there is none yet. Calls must not overlap.
+// ErrNoSubdirectory means that a memo has nowhere to be written yet.
+var ErrNoSubdirectory = errors.New("no subdirectory has been begun")
+
+// Write durably stores data in the subdirectory that was begun last. Calls must not overlap.
 func (m *Memo) Write(data []byte) error {
 	subdir := m.dir.newest.Load()
 	if subdir == nil {
-		return nil
+		return ErrNoSubdirectory
 	}
 	path, name := filepath.Join(m.dir.path, *subdir), m.names[m.turn]
 	if err := m.dir.overwrite(path, name, data); err != nil {

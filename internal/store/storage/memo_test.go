@@ -2,6 +2,7 @@ package storage_test
 
 import (
 	"crypto/rand"
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -25,7 +26,9 @@ func TestMarksAreWrittenInTurnAndDisturbNothingElse(t *testing.T) {
 			t.Fatalf("read %q, want %q", got, want)
 		}
 	}
-	check(t, memo.Write([]byte("too early")))
+	if err := memo.Write([]byte("too early")); !errors.Is(err, storage.ErrNoSubdirectory) {
+		t.Fatalf("a write with nowhere to go returned %v", err)
+	}
 	expect()
 
 	writer, err := dir.Begin([]byte("manifest"))

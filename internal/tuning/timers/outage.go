@@ -21,6 +21,7 @@ type Outage struct {
 // attempts covers the time since the group last had a leader.
 type attempts struct {
 	surveys, lateSurveys int
+	lateHolders          int
 	disks                diskTimes
 	wasted               time.Duration // the sum of the timeouts that roll calls have run out of
 	holdersUntil         time.Duration // when the one long wait for silent holders ends, or 0 if it has not begun
@@ -120,6 +121,15 @@ func (o *Outage) WaitForHolders(blank bool) Timer {
 	}
 	return Timer{o.Clock, max(o.holdersUntil, o.Now+o.Timing.Retry)}
 }
+
+// WaitForFixedHolders returns how long a survey waits for the holders that it cannot do without. The next
+// survey asks them again, and waits longer if an answer has come too late.
+func (o *Outage) WaitForFixedHolders() Timer {
+	return Timer{o.Clock, o.Now + doubled(o.Timing.Holders, o.lateHolders)}
+}
+
+// HolderAnsweredLate counts an answer to a survey that had given up waiting for it.
+func (o *Outage) HolderAnsweredLate() { o.lateHolders++ }
 
 // A Survey times one survey. It ends at the deadline if every slot has answered, and
 // otherwise at the limit plus the time for slow disks. An operator may bring the deadline forward.

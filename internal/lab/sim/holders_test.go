@@ -1,0 +1,146 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+
+	"example.com/muster/internal/protocol/evidence"
+	"example.com/muster/internal/protocol/orders"
+	"example.com/muster/internal/protocol/voter"
+	"example.com/muster/internal/store/keyspace"
+)
+
+// These scenarios are of the holders on which a group relies: those that must store a mark, and those that must be heard.
+
+// awaitsHolders requires that no roll call begins, and that each process says why without calling for an operator.
+func awaitsHolders(w *World, five []*Process) {
+	noRollCall(w, 20*second)
+	for _, p := range five {
+		s := p.Status()
+		w.Require("it says that it waits for the holders", s.State == voter.NoQuorum && s.Advice == "" &&
+			slices.Contains(s.Doubts, evidence.HoldersSilent))
+	}
+}
+
+// Each letter of a mix is a fixed holder: d is down, e has an empty disk, and b is on a backup
+// as old as the group's. Only those that are down have the mark of the lost write.
+func TestARolledBackGroupWaitsForTheFixedHoldersThatMayHaveItsMark(t *testing.T) {
+	for _, mix := range []string{"ddddd", "eeedd", "bbbdd", "bbbed", "bbbbbddddd", "eeeeebbbdd"} {
+		variant(t, mix, func(w *World) {
+			holders := w.AddHolders(len(mix))
+			a, b, c, d, e := serving(w)
+			five := []*Process{a, b, c, d, e}
+			saveAndMark(w, "old")
+			backups, old := backUpAll(five), holders[0].Backup()
+			saveAndMark(w, "lost")
+			restartAllOn(five, backups)
+			for i, h := range holders {
+				h.Down = mix[i] == 'd'
+				if disk, spoiled := map[byte][]byte{'e': nil, 'b': old}[mix[i]]; spoiled {
+					h.Restore(disk)
+				}
+			}
+			awaitsHolders(w, five)
+			setDown(holders, false)
+			allLatched(w, five)
+			recoverExcused(w, five)
+		})
+	}
+}
+
+func TestARollCallWaitsForTheLastHolderThoughFourHaveAnswered(t *testing.T) {
+	scenario(t, func(w *World) {
+		five, holders := marked(w)
+		saveAndMark(w, "old")
+		backups, old := backUpAll(five), holders[0].Backup()
+		saveAndMark(w, "lost")
+		restartAllOn(five, backups)
+		for _, h := range holders[1:] {
+			h.Restore(old)
+		}
+		holders[0].Down = true
+		noRollCall(w, second)
+		holders[0].Down = false
+		allLatched(w, five)
+		recoverExcused(w, five)
+	})
+}
+
+func TestAnHonestRestartGoesOnByItselfWhenTheFixedHoldersReturn(t *testing.T) {
+	scenario(t, func(w *World) {
+		five, holders := marked(w)
+		kept := saveAndMark(w, "kept")
+		setDown(holders, true)
+		kill(five[2:]...)
+		w.Await("it latches for want of three slots", five[0].Is(voter.RecoveryRequired))
+		restartAll(five[2:])
+		awaitsHolders(w, five)
+		setDown(holders[1:], false)
+		w.Require("it restarts soon", w.Within(6*second, five[0].Is(voter.Serving)))
+		seated(w, five...)
+		kept()
+	})
+}
+
+func TestRecoverGoesOnWithoutTheFixedHoldersAndItsPlanSaysSo(t *testing.T) {
+	scenario(t, func(w *World) {
+		five, holders := marked(w)
+		kept := saveAndMark(w, "kept")
+		setDown(holders, true)
+		restartAll(five)
+		awaitsHolders(w, five)
+		var plan *orders.Plan
+		w.Survey(five[0], func(p orders.Plan) { plan = &p })
+		w.Await("there is a plan", func() bool { return plan != nil })
+		w.Require("it shows the doubt", len(plan.Doubts) == 1)
+		w.Require("it is confirmed", w.Confirm(orders.Recover, five[0], *plan) == nil)
+		seated(w, five...)
+		kept()
+	})
+}
+
+// The group's hosts have been restored with the key that they had then, and the holders have marks under a later one.
+func TestAMarkUnderAnotherKeyIsNoAnswer(t *testing.T) {
+	scenario(t, func(w *World) {
+		five, holders := marked(w)
+		restartAll(five)
+		forge(holders, operatorKey)
+		awaitsHolders(w, five)
+		for _, h := range holders {
+			h.Restore(nil)
+		}
+		seated(w, five...)
+	})
+}
+
+// Its host has been restored with a fleet.toml from when the fleet had one group.
+func TestAProcessThatKnowsOfFewerFixedHoldersCallsNoRoll(t *testing.T) {
+	scenario(t, func(w *World) {
+		five, holders, backups := markedPastBackups(w)
+		setDown(holders, true)
+		restartAllOn(five[1:], backups[1:])
+		w.holders = nil
+		restartAllOn(five[:1], backups)
+		w.Run(ms) // in which it reads its settings
+		w.holders = holders
+		awaitsHolders(w, five)
+		setDown(holders, false)
+		allLatched(w, five[1:])
+		recoverExcused(w, five)
+	})
+}
+
+// A roll call may go on without any one fixed holder, so one fixed holder's receipt is not enough.
+func TestAParcelIsKeptUntilTwoFixedHoldersHaveTheMark(t *testing.T) {
+	markedFleetScenario(t, func(f *Fleet) {
+		save(f.World, "ue")
+		holder := f.Groups[1].holders[0]
+		holder.Down = true
+		m := record(f, "ue")
+		stepper(f, m)(slices.Index(steps, stepInstalled))
+		f.Run(5 * second)
+		f.Require("the source has not dropped it", instruct(f, m) == keyspace.Frozen)
+		holder.Down = false
+		f.Finish(m)
+	})
+}

@@ -1,0 +1,31 @@
+package server
+
+import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"testing"
+
+	"example.com/muster/internal/protocol/marks"
+	"example.com/muster/internal/protocol/roster"
+	"example.com/muster/internal/store/storage"
+)
+
+// A voter whose disk is full or read-only when it starts never gets a subdirectory. It must not tell a leader that its
+// mark is stored, since on that word the source of a move drops the only other copy of the sessions.
+func TestAHolderWithNoSubdirectoryAcknowledgesNoMark(t *testing.T) {
+	public, key, _ := ed25519.GenerateKey(nil)
+	disk := storage.Open(storage.OS, t.TempDir(), storage.Identity{Fleet: "f"}, rand.Reader) // Begin has not succeeded
+	h := &holder{
+		memo: newMemo(disk, "marks", marksGap), receipts: map[int]func(){},
+		marks: marks.NewHolder("f", func(int) ed25519.PublicKey { return public }),
+	}
+	history := marks.History{Foundings: []roster.Founding{{Era: 9, Index: 1}}, End: storage.EntryID{Term: 10, Index: 5}}
+	mark := marks.Mark{Group: 1, History: history}.Sign("f", key)
+
+	acknowledged := false
+	h.answer(marks.Message{Group: 1, Nonce: 5, Mark: &mark}, func([]byte) { acknowledged = true })
+	_ = h.save()
+	if acknowledged && len(h.Read()) == 0 {
+		t.Fatal("the holder acknowledged a mark, and has nothing on its disk")
+	}
+}
