@@ -24,10 +24,10 @@ var moveMutants = []mutant{
 		{"serve/courier/courier.go", "case d.installed && !c.cfg.HasMarked(d.move):", "case false:"},
 	}},
 	{"a parcel dropped on the reply to an earlier mark", "TestARollbackAcrossAFinishedMoveLatchesEitherSide", []edit{
-		{"protocol/marks/marker.go", "k.offeredSince <= reply.Nonce && ", ""},
+		{"protocol/marks/marker.go", "k.hasStored(k.offeredSince)", "k.hasStored(1)"},
 	}},
 	{"a parcel that waits for the reply to the latest mark", "TestAMoveFinishesThoughLaterMarksOvertakeEveryReply", []edit{
-		{"protocol/marks/marker.go", "k.offeredSince <= reply.Nonce", "k.query != nil && k.query.Nonce == reply.Nonce"},
+		{"protocol/marks/marker.go", "k.hasStored(k.offeredSince)", "k.hasStored(k.query.Nonce)"},
 	}},
 	{"an install marked only in the next period", "TestAMoveDoesNotWaitForTheNextPeriodsMark", []edit{
 		{"protocol/marks/marker.go", "case s.Owners != nil && ", "case k.next.Over() && s.Owners != nil && "},
