@@ -25,10 +25,10 @@ var failoverMutants = []mutant{
 		{"protocol/voter/promise.go", "v.prepare = pendingPrepare{from, p}", "v.promise(from, p)"},
 	}},
 	{"rebuilding deletes superseded storage", "TestRebuildingSetsSupersededStorageAside", []edit{
-		{"protocol/voter/claimant.go", "found.SetAside || superseded ||", "found.SetAside || superseded && false ||"},
+		{"protocol/voter/claimant.go", "found.SetAllAside || superseded ||", "found.SetAllAside || superseded && false ||"},
 	}},
 	{"a successor forgets to set superseded storage aside", "TestRebuildingSetsSupersededStorageAside", []edit{
-		{"protocol/voter/claimant.go", "found.SetAside || superseded", "superseded"},
+		{"protocol/voter/claimant.go", "found.SetAllAside || superseded", "superseded"},
 	}},
 	{"a founder drops the founding when it stops leading", "TestAFounderThatStopsLeadingStillSendsTheFounding", []edit{
 		{"protocol/voter/transfer.go", "return !t.founding", "return true"},

@@ -24,7 +24,7 @@ const askAllFive = "func (rc *rollCall) askAllFive(question message.Body) {"
 
 var mutants = slices.Concat(coreMutants, forkMutants,
 	addressMutants, failoverMutants, levelMutants, markMutants, restoreMutants,
-	moveMutants, recordMutants, resizeMutants, bundleMutants, aliasMutants)
+	moveMutants, recordMutants, resizeMutants, bundleMutants, outageMutants, aliasMutants)
 
 var coreMutants = []mutant{
 	{"a reused Raft id", "TestCurrentSealAndSilentIncumbentIsSeated", []edit{

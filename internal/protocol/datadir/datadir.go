@@ -25,6 +25,7 @@ type Disk interface {
 	ScanLogs() (storage.Contents, error)
 	Read(log *storage.LogInfo, chunk func([]byte) error, record func(storage.Record) error) error
 	Begin(manifest []byte) (*storage.Writer, error)
+	Reclaim(storage.Covers) error
 }
 
 // A Dir is a process's access to its data directory. The process writes only in a subdirectory of its own. It
@@ -59,7 +60,12 @@ type Manifest struct {
 	Seated bool `json:"seated,omitzero"`
 	// SetAside means that the older subdirectories may hold writes that the group lacks. Whoever
 	// is seated next keeps them for an operator, instead of deleting them.
-	SetAside bool                     `json:"set_aside,omitzero"`
+	SetAside bool `json:"set_aside,omitzero"`
+	// UnlessContinued narrows SetAside to the logs that the group's own does not continue.
+	UnlessContinued bool `json:"unless_continued,omitzero"`
+	// Trial means that the writer may yet discard this subdirectory, so no other log may be deleted in its favour.
+	Trial bool `json:"trial,omitzero"`
+
 	Ballot   *evidence.Ballot         `json:"pledge,omitempty"`
 	Shutdown *evidence.ShutdownNotice `json:"farewell,omitempty"`
 	Fork     *evidence.Fork           `json:"fork,omitempty"`
@@ -76,6 +82,8 @@ type Contents struct {
 	evidence.Summary
 	Log      *storage.LogInfo // the best one, if the logs were scanned and there is one
 	SetAside bool             // in any manifest
+	// SetAllAside means that some manifest has SetAside without UnlessContinued.
+	SetAllAside bool
 }
 
 // Seal returns the hash of this process's newest seal.
@@ -123,11 +131,21 @@ func (d *Dir) Resample() { d.Timer.Resample(func() error { return d.Amend(func(*
 
 // SetAsideIf makes sure that the older subdirectories will be kept, if there is a reason.
 func (d *Dir) SetAsideIf(reason bool) error {
+	if !reason || d.Manifest.setsAllAside() {
+		return nil
+	}
+	return d.Amend(func(m *Manifest) { m.SetAside, m.UnlessContinued = true, false })
+}
+
+// SetAsideUnlessContinuedIf is SetAsideIf for just the logs that the group's own does not continue.
+func (d *Dir) SetAsideUnlessContinuedIf(reason bool) error {
 	if !reason || d.Manifest.SetAside {
 		return nil
 	}
-	return d.Amend(func(m *Manifest) { m.SetAside = true })
+	return d.Amend(func(m *Manifest) { m.SetAside, m.UnlessContinued = true, true })
 }
+
+func (m *Manifest) setsAllAside() bool { return m.SetAside && !m.UnlessContinued }
 
 // Reseal adds a new seal. It keeps one that the group has committed, and all since, any of which
 // it may yet commit. If that one has been dropped already, the request is an old one, and it does nothing.
@@ -239,6 +257,7 @@ func (d *Dir) summarize(found storage.Contents, err error) (Contents, error) {
 
 func (c *Contents) add(m *Manifest) {
 	c.Term, c.Seated, c.SetAside = max(c.Term, m.Term), c.Seated || m.Seated, c.SetAside || m.SetAside
+	c.SetAllAside = c.SetAllAside || m.setsAllAside()
 	for _, seal := range m.Seals {
 		c.Seals = append(c.Seals, seal.Hash())
 	}

@@ -33,7 +33,7 @@ func (s *Salvage) intactIn(c *Contents) bool {
 // is deleted again. It has shown that there is room for the one that joining
 // will make, and keeping it would take that room.
 func (d *Dir) WriteSalvage(s *Salvage, segmentReplies uint64) error {
-	if err := d.Begin(Manifest{Term: s.Manifest.Term, Seals: []roster.Seal{d.NewSeal()}}); err != nil {
+	if err := d.Begin(Manifest{Term: s.Manifest.Term, Seals: []roster.Seal{d.NewSeal()}, Trial: true}); err != nil {
 		return err
 	}
 	found, err := d.ScanLogs()

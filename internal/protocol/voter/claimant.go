@@ -28,6 +28,9 @@ type claimant struct {
 	// salvage and diskError are set only while it has no subdirectory.
 	salvage   *datadir.Salvage
 	diskError error
+	// reclaimed is set once it has freed what it can of a full disk. If it did so
+	// before every attempt, it might keep another process there from finishing any.
+	reclaimed bool
 	// damage is what the last scan of the logs found.
 	damage string
 	// retired means that it has just lost the slot on this storage. It expects to be
@@ -94,6 +97,9 @@ func (c *claimant) work() {
 
 // makeSubdirectory writes out any salvage, and then a new seal.
 func (c *claimant) makeSubdirectory() error {
+	if c.dir.WasFull && !c.reclaimed {
+		c.reclaimed = c.dir.Reclaim() == nil
+	}
 	if c.dir.WasFull {
 		if err := c.dir.CheckRoom(); err != nil {
 			return err
@@ -190,7 +196,10 @@ func (c *claimant) join(me roster.Incarnation, seat *roster.Seat) {
 	found, err := c.dir.BeginAndScan(datadir.Manifest{Seals: c.dir.Manifest.Seals})
 	if err == nil {
 		superseded := seat.Basis == roster.Rebuild && found.Condition(seat.Voter.Seal, false) == evidence.Superseded
-		err = c.dir.SetAsideIf(found.SetAside || superseded || seat.Basis == roster.Replacement || len(found.Forks) > 0)
+		err = c.dir.SetAsideIf(found.SetAllAside || superseded || seat.Basis == roster.Replacement || len(found.Forks) > 0)
+	}
+	if err == nil {
+		err = c.dir.SetAsideUnlessContinuedIf(found.SetAside)
 	}
 	if err != nil {
 		c.voter.diskFailed(err)

@@ -33,8 +33,10 @@ func (l *leader) answerClaim(from roster.Process, c *message.Claim) {
 	case max(c.Level, session.FirstLevel) < l.usedLevel():
 		ruling.Refusal = evidence.OlderBuild
 	case from.Boot == seat.Replacement:
+		l.waits.HeardNamed(from)
 		l.enterContest(claimant, roster.Replacement, false)
 	case c.Order.Replaces(from) && l.verify(c.Order) == nil:
+		l.waits.HeardNamed(from)
 		nominee := l.waits.Nominate(from)
 		if nominee == from.Boot {
 			l.propose(roster.Replace, roster.Occupant{Process: from}, "")
@@ -173,6 +175,8 @@ func (l *leader) decideContest(c *contest, seat *roster.Seat) *contest {
 		l.propose(roster.Reseal, resealed, "")
 	case c.timer.ClaimantLeft():
 		return nil
+	case c.basis != roster.Replacement && !seat.Learner.Exists() && l.waits.NamedIsAsking(c.claimant.Slot):
+		return nil // or a process that keeps retaking the slot would void the operator's order each time
 	case !seat.Learner.Exists() && (c.basis == roster.Replacement || l.departed(seat.Voter) ||
 		c.timer.IncumbentIsSilent(c.basis, c.stage == resealing)):
 		l.propose(roster.Admit, c.claimant, c.basis)

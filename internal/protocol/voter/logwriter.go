@@ -31,6 +31,8 @@ type logWriter struct {
 	*node
 	own  *storage.Writer
 	send func(*pb.Message) // for acknowledgements to peers
+	// reclaim frees what it can in the older subdirectories, before a snapshot is written beside them.
+	reclaim func() error
 	// hardTerm and commit go in every record, so that a log never disagrees with them.
 	hardTerm, commit uint64
 
@@ -155,6 +157,9 @@ func (w *logWriter) flush(maintaining bool) {
 			return own.Append(record)
 		}
 		defer batch.release()
+		if err := w.reclaim(); err != nil {
+			w.log.Warn("cannot free the room that older files take", "error", err)
+		}
 		return own.Reset(*batch.snapshot, record)
 	}
 	job.then = func() {

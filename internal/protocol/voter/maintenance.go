@@ -29,7 +29,7 @@ func (m *maintenance) plan() {
 	case !m.markedSeated && m.standing() == roster.Seated:
 		m.schedule(m.markSeated)
 	case m.markedSeated && m.dir.Manifest.SetAside: // that has been done, and a successor must not do it again
-		if err := m.dir.Amend(func(own *datadir.Manifest) { own.SetAside = false }); err != nil {
+		if err := m.dir.Amend(func(own *datadir.Manifest) { own.SetAside, own.UnlessContinued = false, false }); err != nil {
 			m.voter.diskFailed(err)
 		}
 	case m.Applied.Index > 0 && !m.writer.installing() && m.writer.checkpointDue():
@@ -64,8 +64,14 @@ func (m *maintenance) markSeated() task {
 	}
 	m.markedSeated, m.dir.WasFull = true, false
 	m.log.Info("seated", "incarnation", m.me)
-	own, setAside := m.writer.own, m.dir.Manifest.SetAside
-	return func() error { return own.Prune(setAside) }
+	own, prune, log := m.writer.own, m.dir.Pruner(m.Roster, m.Applied), m.log
+	return func() error {
+		err := prune()
+		if left := own.Undeleted(); left != nil {
+			log.Warn("some old files cannot be deleted, and take room; delete them by hand", "error", left)
+		}
+		return err
+	}
 }
 
 func (m *maintenance) planCheckpoint() {

@@ -58,6 +58,7 @@ func newMember(e *env, s shared, from start) *member {
 		n.sendTo(n.Roster.VoterOf(slot), &message.Hello{Ping: p})
 	}}
 	m.writer = newLogWriter(n, s.dir.Own, from.found, tail, m.route)
+	m.writer.reclaim = s.dir.Reclaimer()
 	m.maintenance = &maintenance{node: n, shared: s, writer: m.writer, damaged: from.damaged}
 	return m
 }

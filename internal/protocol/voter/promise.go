@@ -131,6 +131,7 @@ func (v *Voter) promise(coordinator roster.Process, p *message.Prepare) {
 	v.coordinator.yieldTo(p)
 	promised := datadir.Manifest{Term: p.Term, Seals: []roster.Seal{v.dir.NewSeal()}, Ballot: &p.Ballot}
 	promised.SetAside = found.SetAside || p.Order != nil && !found.Blank() // a recover keeps what it may give up
+	promised.UnlessContinued = promised.SetAside && !found.SetAllAside && !p.Order.Restores()
 	if err := v.dir.Begin(promised); err != nil {
 		v.diskFailed(err)
 		return

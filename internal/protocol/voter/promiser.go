@@ -135,8 +135,14 @@ func (p *promiser) beginEra(b *message.BeginEra) error {
 		state.Sessions.RenumberEvents()
 	}
 	if p.order != nil && p.order.Ledger != nil {
+		state.Sessions.FinishPacking()
+		held := state.Sessions.Memory()
 		state.Sessions.Reconcile(p.cfg.Group, p.order.Ledger)
 		state.RecordLevel()
+		// The founding continues this log, but may have given up sessions that it holds.
+		if err := p.dir.SetAsideIf(state.Sessions.Memory() < held); err != nil {
+			return err
+		}
 	}
 	p.observe(Event{Kind: Founded, Term: b.Term, Roster: &state.Roster})
 	m := p.install(state, &found)

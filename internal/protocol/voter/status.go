@@ -195,7 +195,7 @@ func (v *Voter) state() (State, string) {
 		return Waiting, c.diskError.Error()
 	case c != nil && c.diskError != nil:
 		return Waiting, fmt.Sprintf("its data directory cannot be used (%v); "+
-			"free some space or mend the disk, and it will rejoin", c.diskError)
+			"free some space (any *.aside folders there are old data, kept for you) or mend the disk, and it will rejoin", c.diskError)
 	case found.state == RecoveryRequired && found.rollback.Missing > 0:
 		return RecoveryRequired, "the group has been rolled back, and will not serve its old data: " +
 			found.doubts[0].Text

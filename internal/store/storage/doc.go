@@ -18,6 +18,7 @@
 //	    0001-00000008.open          the log segment that takes new records
 //	    marks.0, marks.1            what the process remembers for other groups (see memo.go)
 //	    deeds.0, deeds.1            likewise
+//	  000000006b1f04c9/             fenced: still read, but its owner can confirm no write
 //	  93aa04f6e1b87d25.new/         being made
 //	  0c41d7e95f2ab360-*.gone/      being removed
 //	  71f2e8b04a6c59d3-*.aside/     kept for an operator, and never read again
@@ -31,7 +32,8 @@
 //   - A file or subdirectory gets its name by a rename, once it is complete and synced. So one
 //     that has its name and is incomplete has been damaged.
 //   - Another process's subdirectory is renamed before any of its files is deleted, even if it is
-//     still being made. So its owner can never give a name to one that has lost files.
+//     still being made. So its owner can never give a name to one that has lost files. The
+//     exception is files that no scan reads, such as drafts and spares (see reclaim.go).
 //   - Records are appended to the open segment, possibly over zeros or stale bytes. No other byte
 //     of a log ever changes. A file is reused only once no log contains it (see spare.go).
 //   - A segment's name, not its contents, says whether it has a successor. So the loss of the

@@ -135,7 +135,7 @@ func (s *logScan) openSnapshot(name fileName, listed []string) error {
 	s.snapshot, s.term = r, max(s.head.term, at.Term)
 	s.found = &LogInfo{
 		Base: at, Last: at, Commit: at.Index, Meta: s.head.meta, Bytes: r.size,
-		subdir: s.sub.name, snapshot: name,
+		synced: at, subdir: s.sub.name, snapshot: name,
 	}
 	for i := range s.head.replySegments {
 		replySegment := fileName{name.series, s.head.firstReplySegment + i, replySegmentSuffix}
@@ -244,6 +244,7 @@ func (s *logScan) take(seg segment, offset int64, body []byte) {
 	if f == nil || s.damage != nil {
 		return
 	}
+	f.synced = f.Last
 	if len(r.entries) > 0 {
 		first := r.entries[0].Index
 		if first-1 > f.Last.Index {
@@ -256,6 +257,10 @@ func (s *logScan) take(seg segment, offset int64, body []byte) {
 			f.spans = nil
 		}
 		f.overwrite(r.entries)
+	}
+	// A segment's first record was synced before the file got its name.
+	if s.reached.offset == 0 || s.reached.segment != seg.name.number || f.Last.Compare(f.synced) < 0 {
+		f.synced = f.Last
 	}
 	f.Commit = min(max(f.Commit, r.commit), f.Last.Index)
 	s.reached = logOffset{seg.name.number, seg.offset}

@@ -86,7 +86,7 @@ func (m *Memo) Read() (files [][]byte) {
 			continue
 		}
 		for _, name := range m.names {
-			if data := readUpTo(folder, name, maxMemoBytes); len(data) > 0 {
+			if data, _ := readUpTo(folder, name, maxMemoBytes); len(data) > 0 {
 				files = append(files, data)
 			}
 		}
@@ -95,14 +95,45 @@ func (m *Memo) Read() (files [][]byte) {
 	return files
 }
 
-func readUpTo(folder Folder, name string, limit int64) []byte {
+// copyMemos durably copies the files of every memo to another subdirectory.
+func copyMemos(from, to Folder) error {
+	names, err := from.List()
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		if ext := filepath.Ext(name); ext != ".0" && ext != ".1" {
+			continue
+		}
+		data, err := readUpTo(from, name, maxMemoBytes)
+		if err != nil {
+			return err
+		}
+		file, err := to.Create(name)
+		if err != nil {
+			return err
+		}
+		_, err = file.Write(data)
+		err = errors.Join(err, file.Sync(), to.Sync())
+		file.Close()
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func readUpTo(folder Folder, name string, limit int64) ([]byte, error) {
 	file, err := folder.Open(name)
 	if err != nil {
-		return nil
+		return nil, err
 	}
 	defer file.Close()
-	info, _ := file.Stat()
+	info, err := file.Stat()
+	if err != nil || info.Size == 0 {
+		return nil, err
+	}
 	data := make([]byte, min(info.Size, limit))
-	n, _ := file.ReadAt(data, 0)
-	return data[:n]
+	n, err := file.ReadAt(data, 0)
+	return data[:n], err
 }

@@ -2,7 +2,9 @@ package storage
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
+	"path/filepath"
 	"strings"
 	"syscall"
 )
@@ -16,7 +18,13 @@ import (
 func (o *Writer) Prune(setAside bool) error {
 	return o.do("removing older subdirectories", func() error {
 		for _, name := range o.earlier {
-			if err := o.prune(name, setAside); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			err := o.prune(name, setAside)
+			if errors.Is(err, fs.ErrNotExist) && isSubdir(name) {
+				err = o.prune(fencedName(name), setAside)
+			}
+			if errors.Is(err, fs.ErrPermission) {
+				o.leave(name, err)
+			} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
 				return err
 			}
 		}
@@ -25,12 +33,41 @@ func (o *Writer) Prune(setAside bool) error {
 	})
 }
 
+// DeleteSetAside removes those of the subdirectories just set aside that are
+// undamaged, and have either no log or a needless one. It must follow Prune.
+func (o *Writer) DeleteSetAside(needless func(*LogInfo) bool) error {
+	return o.do("removing older subdirectories", func() error {
+		for _, name := range o.setAside {
+			a, err := o.readAttempt(name)
+			if err == nil && !a.damaged && (a.log == nil || needless(a.log)) {
+				if err := o.checkLog(); err != nil {
+					return err
+				}
+				err = o.removeSubdir(name)
+			}
+			o.leave(name, err)
+		}
+		o.setAside = nil
+		return nil
+	})
+}
+
+// Undeleted returns why Prune has left some files behind, if it has. They only take room, so that is no failure.
+func (o *Writer) Undeleted() error { return o.undeleted }
+
+func (o *Writer) leave(name string, err error) {
+	if o.undeleted == nil && err != nil && !errors.Is(err, fs.ErrNotExist) {
+		o.undeleted = fmt.Errorf("removing %s: %w", filepath.Join(o.dir.path, name), err)
+	}
+}
+
 func (o *Writer) prune(name string, setAside bool) error {
 	if isLeftover(name) && strings.HasSuffix(name, newSuffix) {
-		return o.hideSubdir(name, false) // its owner may be about to rename it into place
+		return o.removeSubdir(name) // its owner may be about to rename it into place
 	}
 	if isLeftover(name) {
-		return o.removeFolder(name)
+		o.leave(name, o.removeFolder(name))
+		return nil
 	}
 	if !isSubdir(name) {
 		return nil
@@ -54,34 +91,48 @@ func (o *Writer) prune(name string, setAside bool) error {
 	if err := o.checkLog(); err != nil {
 		return err
 	}
-	return o.hideSubdir(name, setAside)
+	if !setAside {
+		return o.removeSubdir(name)
+	}
+	aside, err := o.hideSubdir(name, asideSuffix)
+	if err == nil {
+		o.setAside = append(o.setAside, aside)
+	}
+	return err
 }
 
 // Discard closes the subdirectory and tries to remove it, even after an error. Use it only if
 // nothing depends on what was written. It lets a caller retry on a full disk without leaving a
 // subdirectory behind each time. No other call may be running.
 func (o *Writer) Discard() {
-	_ = o.hideSubdir(o.name, false) // or else the next Prune will
+	o.discard()
 	o.Close()
 }
 
-// hideSubdir durably renames a subdirectory so that readers ignore it. Unless it is
-// being set aside, its files are then removed.
-func (o *Writer) hideSubdir(name string, setAside bool) error {
+func (o *Writer) discard() {
+	if gone, err := o.hideSubdir(o.name, goneSuffix); err == nil {
+		_ = o.removeFolder(gone) // or else the next Prune will
+	}
+}
+
+// removeSubdir hides a subdirectory, and then removes what it can of it.
+func (o *Writer) removeSubdir(name string) error {
+	gone, err := o.hideSubdir(name, goneSuffix)
+	if err == nil {
+		o.leave(gone, o.removeFolder(gone))
+	}
+	return err
+}
+
+// hideSubdir durably renames a subdirectory so that readers ignore it, and returns its new name.
+func (o *Writer) hideSubdir(name, suffix string) (string, error) {
 	// Restoring a backup can bring back a subdirectory that was hidden before. Adding our
 	// own name keeps the new name unique.
-	suffix := goneSuffix
-	if setAside {
-		suffix = asideSuffix
-	}
-	moved := strings.TrimSuffix(name, newSuffix) + "-" + o.name + suffix
+	moved := name[:subdirDigits] + "-" + o.name + suffix
 	if err := o.root.Rename(name, moved); err != nil {
-		return err
+		return "", err
 	}
-	if err := o.root.Sync(); err != nil || setAside {
-		return err
-	}
-	return o.removeFolder(moved)
+	return moved, o.root.Sync()
 }
 
 // removeFolder removes a subdirectory that readers already ignore. If its owner is alive and
@@ -97,9 +148,12 @@ func (o *Writer) removeFolder(name string) error {
 		return err
 	}
 	for _, file := range names {
-		if err := o.dir.remove(folder, file, false); !goneOrInUse(err) {
-			return err
+		if failed := o.dir.remove(folder, file, false); !goneOrInUse(failed) {
+			err = failed
 		}
+	}
+	if err != nil {
+		return err
 	}
 	if err := o.root.Remove(name); !goneOrInUse(err) {
 		return err

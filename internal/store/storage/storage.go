@@ -87,6 +87,7 @@ type LogInfo struct {
 	Bytes      int64           // the size of its files
 	Damaged    bool
 
+	synced        EntryID // Last, but for a final record that may not be durable
 	subdir        string
 	snapshot      fileName
 	replySegments []fileName

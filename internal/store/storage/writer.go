@@ -27,6 +27,9 @@ type Writer struct {
 	secret  uint64
 	earlier []string // what root held before this subdirectory existed
 
+	setAside  []string // by Prune, under their new names
+	undeleted error    // see Undeleted
+
 	manifest   writtenFile  // used only by ReplaceManifest and Check
 	out        *frameWriter // the open segment; used only by Append and Reset
 	logBytes   atomic.Int64
@@ -42,11 +45,10 @@ type Writer struct {
 
 // Begin lists what is in the directory, and then durably makes a new subdirectory with this manifest.
 func (d *Dir) Begin(manifest []byte) (*Writer, error) {
-	random := make([]byte, 8+subdirDigits/2)
-	if _, err := io.ReadFull(d.random, random); err != nil {
-		return nil, fmt.Errorf("naming a subdirectory of %s: %w", d.path, err)
+	o, err := d.newWriter()
+	if err != nil {
+		return nil, err
 	}
-	o := &Writer{dir: d, secret: le.Uint64(random), name: hex.EncodeToString(random[8:])}
 	if err := o.begin(manifest); err != nil {
 		o.release()
 		return nil, fmt.Errorf("making a subdirectory of %s: %w", d.path, err)
@@ -58,31 +60,49 @@ func (d *Dir) Begin(manifest []byte) (*Writer, error) {
 	return o, nil
 }
 
-func (o *Writer) begin(manifest []byte) (err error) {
-	o.root, err = o.dir.fs.Make(o.dir.path)
-	if err != nil {
+// newWriter chooses the name and the secret of a subdirectory.
+func (d *Dir) newWriter() (*Writer, error) {
+	random := make([]byte, 8+subdirDigits/2)
+	if _, err := io.ReadFull(d.random, random); err != nil {
+		return nil, fmt.Errorf("naming a subdirectory of %s: %w", d.path, err)
+	}
+	return &Writer{dir: d, secret: le.Uint64(random), name: hex.EncodeToString(random[8:])}, nil
+}
+
+func (o *Writer) begin(manifest []byte) error {
+	if err := o.list(); err != nil {
 		return err
 	}
-	o.earlier, err = o.root.List()
-	if err != nil {
-		return err
-	}
-	draft := o.name + newSuffix
-	if err := o.root.Mkdir(draft); err != nil {
-		return err
-	}
-	if err := o.populate(draft, manifest); err != nil {
-		_ = o.removeFolder(draft) // or else the next Prune will
-		return err
-	}
-	if err := o.root.Sync(); err != nil {
+	if err := o.makeSubdir(manifest, Record{}); err != nil {
 		return err
 	}
 	return o.verify(o.manifest)
 }
 
+// list opens the data directory, and notes what it holds.
+func (o *Writer) list() (err error) {
+	o.root, err = o.dir.fs.Make(o.dir.path)
+	if err != nil {
+		return err
+	}
+	o.earlier, err = o.root.List()
+	return err
+}
+
+func (o *Writer) makeSubdir(manifest []byte, first Record) error {
+	draft := o.name + newSuffix
+	if err := o.root.Mkdir(draft); err != nil {
+		return err
+	}
+	if err := o.populate(draft, manifest, first); err != nil {
+		_ = o.removeFolder(draft) // or else the next Prune will
+		return err
+	}
+	return o.root.Sync()
+}
+
 // populate writes the first files of the new subdirectory, and then renames it to its real name.
-func (o *Writer) populate(draft string, manifest []byte) (err error) {
+func (o *Writer) populate(draft string, manifest []byte, first Record) (err error) {
 	o.folder, err = o.root.Folder(draft)
 	if err != nil {
 		return err
@@ -90,7 +110,7 @@ func (o *Writer) populate(draft string, manifest []byte) (err error) {
 	if err := o.writeManifest(manifest); err != nil {
 		return err
 	}
-	o.out, o.log.open, err = o.writeSegment(fileName{suffix: openSuffix}, 0, Record{})
+	o.out, o.log.open, err = o.writeSegment(fileName{suffix: openSuffix}, 0, first)
 	if err != nil {
 		return err
 	}

@@ -81,6 +81,7 @@ type Handoffs struct {
 
 	disks      diskTimes
 	nominees   [roster.Slots]nominee
+	namedUntil [roster.Slots]time.Duration
 	resealedAt map[roster.BootKey]time.Duration // by claimant
 }
 
@@ -133,6 +134,14 @@ func (h *Handoffs) Nominate(claimant roster.Process) roster.BootKey {
 	}
 	return current.boot
 }
+
+// HeardNamed records a claim from a process that an operator has named.
+func (h *Handoffs) HeardNamed(claimant roster.Process) {
+	h.namedUntil[claimant.Slot] = h.Now + h.Timing.Refused + h.disks.writeSlack(claimant.Boot)
+}
+
+// NamedIsAsking reports whether such a process is likely to claim a slot again.
+func (h *Handoffs) NamedIsAsking(slot int) bool { return h.Now < h.namedUntil[slot] }
 
 // A Contest times a claim that waits for the incumbent's answer.
 type Contest struct {

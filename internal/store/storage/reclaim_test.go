@@ -1,0 +1,155 @@
+package storage_test
+
+import (
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"example.com/muster/internal/lab/memfs"
+	"example.com/muster/internal/store/storage"
+)
+
+func anyLogCovers(_, _ storage.Copy) bool { return true }
+
+func filesEndingIn(disk *memfs.Disk, suffix string) []string {
+	return slices.DeleteFunc(disk.Files("data"), func(file string) bool { return !strings.HasSuffix(file, suffix) })
+}
+
+// threeAttempts leaves three logs. The worst has the highest term, and a memo.
+func threeAttempts(t *testing.T, disk *memfs.Disk) (want model, manifests []string) {
+	w := populate(t, open(disk, "data", 1))
+	check(t, w.own.Append(storage.Record{Term: 1000}))
+	check(t, w.dir.Memo("marks").Write([]byte("remembered")))
+	manifests = append(manifests, w.saved.manifest)
+	for range 2 {
+		check(t, w.run(w.begin, w.reset))
+		manifests = append(manifests, w.saved.manifest)
+	}
+	w.close()
+	w.saved.term = 1000
+	return w.saved, manifests
+}
+
+func TestReclaimingKeepsAllEvidenceThroughAPowerCutAtEveryOperation(t *testing.T) {
+	for seed := range crashSeeds() {
+		for chosen, reached := 1, true; reached; chosen++ {
+			disk, op := memfs.New(), 0
+			want, manifests := threeAttempts(t, disk)
+			_ = open(disk.Mount(func(memfs.Op, string) error {
+				if op++; op == chosen || op > chosen && seed%2 == 0 {
+					return syscall.EIO
+				}
+				return nil
+			}), "data", 2).Reclaim(anyLogCovers)
+			reached = op >= chosen
+			disk.PowerCut("data", rand.New(rand.NewPCG(seed, uint64(chosen))))
+
+			d := open(disk, "data", 3)
+			for range 2 {
+				for _, want.manifest = range manifests {
+					expect(t, d, want)
+				}
+				if memos := d.Memo("marks").Read(); !slices.ContainsFunc(memos, func(m []byte) bool { return string(m) == "remembered" }) {
+					t.Fatalf("seed %d, operation %d: the memos are %q", seed, chosen, memos)
+				}
+				check(t, d.Reclaim(anyLogCovers))
+			}
+			if left := slices.Concat(filesEndingIn(disk, ".snapshot"), filesEndingIn(disk, ".spare")); len(left) != 1 || disk.Handles() != 0 {
+				t.Fatalf("seed %d, operation %d: %q are left, and %d handles", seed, chosen, left, disk.Handles())
+			}
+		}
+	}
+}
+
+// Two owners go on appending to logs that begin equal, while two other processes reclaim.
+func TestProcessesThatReclaimAtOnceLoseNothingThatALiveOwnerConfirms(t *testing.T) {
+	for seed := range uint64(1000) {
+		disk, random := memfs.New(), rand.New(rand.NewPCG(seed, 2))
+		at := storage.EntryID{Term: 1, Index: 3}
+		confirmed := at
+		var steps []func() bool
+		for i := range uint64(2) {
+			own := must(open(disk, "data", i).Begin([]byte("owner")))
+			check(t, own.Reset(snapshot(at), storage.Record{Term: 1}))
+			last, appends := at.Index, random.IntN(3)
+			steps = append(steps, func() bool {
+				if appends == 0 || random.IntN(10) > 0 {
+					return false
+				}
+				appends, last = appends-1, last+1
+				if own.Append(storage.Record{Term: 1, Entries: entries(1, last, last)}) == nil {
+					confirmed.Index = max(confirmed.Index, last)
+				}
+				return false
+			})
+			resume, stop := coroutine(func(yield func()) {
+				d := open(disk.Mount(func(memfs.Op, string) error { yield(); return nil }), "data", 10+i)
+				for range 2 {
+					_ = d.Reclaim(anyLogCovers)
+				}
+			})
+			defer stop()
+			steps = append(steps, resume)
+		}
+		for running := true; running; {
+			running = false
+			for _, step := range steps {
+				for range 1 + random.IntN(1<<random.IntN(7)) {
+					running = step() || running
+				}
+			}
+		}
+		disk.PowerCut("data", random)
+		if expectNoOlder(t, open(disk, "data", 20), model{term: 1, hasLog: true, base: confirmed}); t.Failed() {
+			t.Fatalf("seed %d", seed)
+		}
+	}
+}
+
+func TestALogIsNotReclaimedForARecordThatWasNeverSynced(t *testing.T) {
+	for seed := range uint64(20) {
+		disk, failing := memfs.New(), false
+		at, next := storage.EntryID{Term: 1, Index: 3}, storage.Record{Term: 1, Entries: entries(1, 4, 4)}
+		first := must(open(disk, "data", 1).Begin(nil))
+		check(t, first.Reset(snapshot(at), next))
+		second := must(open(disk.Mount(func(op memfs.Op, _ string) error {
+			if failing && op == memfs.Sync {
+				return syscall.EIO
+			}
+			return nil
+		}), "data", 2).Begin(nil))
+		check(t, second.Reset(snapshot(at), storage.Record{Term: 1}))
+		failing = true
+		if err := second.Append(storage.Record{Term: 1, Entries: entries(1, 4, 5)}); !errors.Is(err, syscall.EIO) {
+			t.Fatal(err)
+		}
+		d := open(disk, "data", 3)
+		check(t, d.Reclaim(anyLogCovers))
+		disk.PowerCut("data", rand.New(rand.NewPCG(seed, 3)))
+		expectNoOlder(t, d, model{term: 1, hasLog: true, base: storage.EntryID{Term: 1, Index: 4}})
+	}
+}
+
+func TestAFileThatCannotBeDeletedDoesNotFailTheWriter(t *testing.T) {
+	for _, refused := range []memfs.Op{memfs.Remove, memfs.Rename} {
+		disk, refusing := memfs.New(), false
+		w := populate(t, open(disk.Mount(func(op memfs.Op, _ string) error {
+			if refusing && op == refused {
+				return syscall.EACCES
+			}
+			return nil
+		}), "data", 1))
+		check(t, w.run(w.begin, w.reset))
+		refusing = true
+		check(t, w.own.Prune(false))
+		refusing = false
+		if !errors.Is(w.own.Undeleted(), syscall.EACCES) {
+			t.Errorf("it reports %v", w.own.Undeleted())
+		}
+		check(t, w.run(w.append))
+		expect(t, w.dir, w.saved)
+	}
+}

@@ -1,0 +1,13 @@
+# After a recover that loses nothing, ordinary load fills all five disks
+
+**How it showed.** After a power cut and a `recover`, the group served until its new logs had grown, and then every voter ran out of room.
+
+**Cause.** A `recover` set every voter's old log aside, and nothing deleted it.
+
+**Fix.** The promise now says to set aside only what the new era does not continue. Once it is seated, the voter sets the old subdirectories aside as before, reads them, and
+deletes those whose log is undamaged, is of one of the group's own eras, and ends no later than the group came in that era. A founder that gives up sessions because of the record of moves keeps its log.
+
+**Cost.** One more read of the old log, in the background. Manifests gain the field `unless_continued`; an older build ignores it, and keeps everything.
+What a `replace`, a `restore` or a lossy `recover` sets aside still takes room until an operator deletes it, which the status of a full voter now says.
+
+**Tests.** `sim.TestARecoverSetsAsideNoLogThatItContinues` and `sim.TestALogThatARecoverDoesNotContinueIsKeptThroughInterruptedRejoins`.

@@ -1,0 +1,17 @@
+# Restarts fill a disk of the documented size for good
+
+**How it showed.** A voter with 120 MiB of data on 1 GiB was restarted once, needed a snapshot, and said "no space left on device" for ever.
+A few power cuts during a restart did that to all five.
+
+**Cause.** Every join and founding wrote a whole copy, and only a seated voter deleted anything. Spares, drafts and the copies of earlier attempts took the room that being seated needs.
+
+**Fix.** Before each snapshot that begins a log, and once when a claimant's disk is full, a process deletes the drafts and spares of earlier subdirectories, and each log that another there continues.
+[storage.md](../docs/internals/storage.md#the-data-directory) has the rule, and `internal/store/storage/reclaim.go` the argument for shared directories.
+Deleting a log's files in place was rejected: a live owner could then publish a snapshot whose segments were gone, which reads as damage. So the subdirectory is replaced by a stub.
+
+**Cost.** A restart deletes the old spares before its copy, and no longer after. After an interrupted attempt the logs are read once or twice more, in the background.
+A silent process in a shared directory may lose its incarnation sooner. Manifests gain the field `trial`, which older builds ignore.
+Each start that is never seated still leaves its manifests, of a few kilobytes.
+
+**Tests.** `sim.TestInterruptedRejoinsDoNotFillTheDisk`, `sim.TestPowerCutsDuringFoundingsDoNotFillTheDisks`, `sim.TestAVoterWithRoomForOneCopyRejoinsThoughItNeedsASnapshot`,
+`storage.TestReclaimingKeepsAllEvidenceThroughAPowerCutAtEveryOperation` and `storage.TestProcessesThatReclaimAtOnceLoseNothingThatALiveOwnerConfirms`.
