@@ -151,13 +151,31 @@ func TestReplaceTakesASlotFromAProcessThatKeepsRetakingIt(t *testing.T) {
 		_, b, _, _, _ := serving(w)
 		heir := b.Twin(w.NewDirectory())
 		w.Await("it is refused", heir.Is(voter.Refused))
+		// Each of b's handoffs is slow, and it asks again as soon as it is seated.
 		b = b.Restart()
-		w.Replace(heir)
-		w.Await("the named claimant is seated", func() bool {
-			if b.Seated() && b.Is(voter.Serving)() {
-				b = b.Restart()
+		b.drive.before = func(op memfs.Op, path string) {
+			if op == memfs.Sync && strings.HasSuffix(path, ".snapshot.new") {
+				w.sleep(300 * ms)
+			} else if op == memfs.Create && b.Seated() {
+				b.FailNext(op)
 			}
-			return heir.Seated()
+		}
+		// The heir is unlucky: its claims arrive only while the slot has a learner, or has long had none.
+		busyAt := w.now
+		w.Catch(func(p Packet) bool {
+			if w.Roster().Seats[b.Slot].Learner.Exists() {
+				busyAt = w.now
+				return false
+			}
+			if is[message.Claim](p) && p.From == heir && w.now < busyAt+second {
+				w.After(20*ms, func() { w.post(p.From, p.To, p.Message) })
+				return true
+			}
+			return false
 		})
+		w.Await("it has a learner", func() bool { return w.Roster().Seats[b.Slot].Learner.Exists() })
+		w.Replace(heir)
+		w.Await("the named claimant is seated", heir.Seated)
+		b.Kill()
 	})
 }

@@ -49,6 +49,9 @@ func TestReclaimingKeepsAllEvidenceThroughAPowerCutAtEveryOperation(t *testing.T
 
 			d := open(disk, "data", 3)
 			for range 2 {
+				if term := must(d.ScanLogs()).Term; term != want.term {
+					t.Fatalf("[lost-term] seed %d, operation %d: the highest term is %d", seed, chosen, term)
+				}
 				for _, want.manifest = range manifests {
 					expect(t, d, want)
 				}
@@ -104,7 +107,7 @@ func TestProcessesThatReclaimAtOnceLoseNothingThatALiveOwnerConfirms(t *testing.
 		}
 		disk.PowerCut("data", random)
 		if expectNoOlder(t, open(disk, "data", 20), model{term: 1, hasLog: true, base: confirmed}); t.Failed() {
-			t.Fatalf("seed %d", seed)
+			t.Fatalf("[lost-write] seed %d", seed)
 		}
 	}
 }
@@ -129,7 +132,9 @@ func TestALogIsNotReclaimedForARecordThatWasNeverSynced(t *testing.T) {
 		d := open(disk, "data", 3)
 		check(t, d.Reclaim(anyLogCovers))
 		disk.PowerCut("data", rand.New(rand.NewPCG(seed, 3)))
-		expectNoOlder(t, d, model{term: 1, hasLog: true, base: storage.EntryID{Term: 1, Index: 4}})
+		if expectNoOlder(t, d, model{term: 1, hasLog: true, base: storage.EntryID{Term: 1, Index: 4}}); t.Failed() {
+			t.Fatalf("[lost-write] seed %d", seed)
+		}
 	}
 }
 
