@@ -441,3 +441,8 @@ These tests required a roll call to go on while its holders were silent, which i
 - The audit's `restartWithoutHolders` and `slipPastHolders`, and the drill's restart beside frozen holders, require that nothing is served while the holders are paused. After that they require what they did before.
   The drill's holders that lose power are no longer awaited while their own holders are down.
 - The random runs draw ten holders in one seed of five, where they drew five, and their referee now binds a roll call to every stored mark, whether or not its holders answer.
+
+## Naming the dead
+
+`recover` now [refuses some plans without `--dead`](bug-recover-goes-on-beside-silent-voters.md). The operators of the rig, the drills and the audit pass the flag when the command asks for it, so they confirm the same plans as before.
+`TestOnePlanRecoversEveryLatchedGroup`, `TestARetiredGroupThatIsRolledBackSendsItsSessionsAgain` and the test with containers pass it by name. No check has changed.

@@ -81,12 +81,12 @@ func TestTheRecordOfAnOvertakenRestoreConfirmsNothing(t *testing.T) {
 func TestTheConfirmationForAServingGroupIsNoGoodAfterTheNextRollback(t *testing.T) {
 	f := newMovingFleet(t, rig.Options{Groups: 2})
 	rollBack := f.snapshot(0, 1)
-	f.MustRun("resize", "--groups", "1", "--linger", "0s")
-	rig.Kill(f.voters[1]...)
+	f.MustRun("move", "--hash-slots", "0-4095", "--to", "1")
+	f.MustRun("move", "--hash-slots", "0-4095", "--to", "0")
 	var names []string
 	for range 2 {
 		rollBack()
-		rig.Kill(f.voters[1]...)
+		f.awaitAll()
 		f.Await("there is a plan for a group that serves", func() error {
 			plan, err := f.Plan(0)
 			if err == nil {

@@ -75,9 +75,9 @@ func (f *movingFleet) latch(group, emptied int) {
 func (f *movingFleet) recover(group int, flags ...string) (plan string) {
 	flags = append(flags, "--group", fmt.Sprint(group))
 	f.Await("a plan is confirmed", func() (err error) {
-		if plan, err = f.Run("recover", flags...); err == nil {
+		if plan, err = f.RunNamingTheDead("recover", flags...); err == nil {
 			words := strings.Fields(plan)
-			_, err = f.Run("recover", append(flags, "--confirm", words[len(words)-1])...)
+			_, err = f.RunNamingTheDead("recover", append(flags, "--confirm", words[len(words)-1])...)
 		}
 		return err
 	})
@@ -299,7 +299,7 @@ func TestARetiredGroupThatIsRolledBackSendsItsSessionsAgain(t *testing.T) {
 	f.awaitAll()
 
 	rig.Kill(f.voters[1]...)
-	wantText(t, f.MustRun("recover", "--dir", after, "--group", "0"), "Start empty", "second owners: 1 group [1]")
+	wantText(t, f.MustRun("recover", "--dir", after, "--group", "0", "--dead", "g1"), "Start empty", "second owners: 1 group [1]")
 	f.restart(func(*rig.Process) {}, 1)
 	f.awaitAll()
 	mustFail(t, f.Fleet, "needs no recovery", "recover", "--dir", after, "--group", "0")

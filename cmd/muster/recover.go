@@ -18,10 +18,14 @@ type recoverCmd struct {
 	Group   int    `xor:"which" required:"" placeholder:"G" help:"The group to recover."`
 	All     bool   `xor:"which" required:"" help:"Recover every latched group, in one plan."`
 	Confirm string `placeholder:"PLAN" help:"Carry out the plan with this name, if the evidence is still the same. Without it nothing changes."`
+	deadFlag
 	timeoutFlag
 }
 
 func (c *recoverCmd) Run(ctx context.Context) error {
+	if err := c.Dead.Check(); err != nil {
+		return err
+	}
 	f, err := c.load()
 	if c.Confirm != "" && err == nil {
 		f, err = c.loadLocked(ctx, (*fleet.Config).LockForRecover, "recover")
@@ -42,7 +46,7 @@ func (c *recoverCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if c.Confirm != plan.ID {
+	if c.Confirm != plan.ID || !c.Dead.Covers(plan.MustBeDead()) {
 		return c.propose(client, plan)
 	}
 	if err := client.Recover(ctx, plan); err != nil {
@@ -93,6 +97,10 @@ func (c *recoverCmd) propose(client *admin.Client, plan *admin.Recovery) error {
 		which = "--all"
 	}
 	printer().Recovery(plan)
+	which += plan.MustBeDead().Flag()
+	if !c.Dead.Covers(plan.MustBeDead()) {
+		return refuseUnlessDead(client.Command("recover", "%s", which))
+	}
 	fmt.Printf("Nothing has been changed. To carry out plan %s:\n  %s\n", plan.ID, client.Command("recover", "%s --confirm %s", which, plan.ID))
 	if c.Confirm != "" {
 		return admin.ErrEvidenceChanged

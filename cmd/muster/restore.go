@@ -13,11 +13,15 @@ import (
 type restoreCmd struct {
 	fleetFlag
 	backupFlags
+	deadFlag
 	Confirm string        `placeholder:"PLAN" help:"Carry out the plan with this name. Without it nothing changes."`
 	Timeout time.Duration `default:"2m" help:"How long to wait for a group that does not answer (default: ${default})."`
 }
 
 func (c *restoreCmd) Run(ctx context.Context) error {
+	if err := c.Dead.Check(); err != nil {
+		return err
+	}
 	// This comes before the lock, which a backup that feeds the stream may be holding.
 	b, err := c.open(ctx)
 	if err != nil {
@@ -36,7 +40,12 @@ func (c *restoreCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("%w\nNothing has been changed", err)
 	}
-	command := client.Command("restore", "%s --confirm %s", c.backupFlags, plan.ID)
+	flags := c.backupFlags.String() + plan.MustBeDead().Flag()
+	if !c.Dead.Covers(plan.MustBeDead()) {
+		printer().RestorePlan(plan)
+		return refuseUnlessDead(client.Command("restore", "%s", flags))
+	}
+	command := client.Command("restore", "%s --confirm %s", flags, plan.ID)
 	if c.From == stream {
 		command += "   # with the same stream as its input"
 	}

@@ -74,11 +74,11 @@ func TestAFleetInContainers(t *testing.T) {
 		d.startVoter(slot)
 	}
 	d.await(`docker run --rm %s muster status | grep 'Group 0 is latched'`, operatorFlags)
-	_, confirm, found := strings.Cut(d.muster("recover --group 0"), "--confirm ")
+	_, confirm, found := strings.Cut(d.muster("recover --group 0 --dead g0"), "--confirm ")
 	if !found {
 		t.Fatal("recover offered no plan")
 	}
-	d.muster("recover --group 0 --confirm %s", strings.Fields(confirm)[0])
+	d.muster("recover --group 0 --dead g0 --confirm %s", strings.Fields(confirm)[0])
 	settled()
 }
 

@@ -280,6 +280,14 @@ func (g *group) command(limit time.Duration, args ...string) (words []string, er
 	return strings.Fields(string(out)), err
 }
 
+// deadIn returns the flag that a command's output ends with, if it asks for some groups or voters to be named as dead.
+func deadIn(words []string) []string {
+	if n := len(words); n > 2 && words[n-2] == "--dead" {
+		return words[n-2:]
+	}
+	return nil
+}
+
 // planIn returns the name of the plan that a command's output ends with, or "".
 func planIn(words []string) string {
 	if n := len(words); n > 2 && words[n-2] == "--confirm" {

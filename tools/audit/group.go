@@ -238,9 +238,14 @@ func (g *group) aid(ready []*process) {
 	for _, p := range g.running {
 		switch state := p.host.status().State; {
 		case (state == "recovery-required" || state == "unformed") && len(ready) == 0:
-			if plan := planIn(g.operator("recover")); plan != "" {
+			words := g.operator("recover")
+			dead := deadIn(words)
+			if len(dead) > 0 {
+				words = g.operator(append([]string{"recover"}, dead...)...)
+			}
+			if plan := planIn(words); plan != "" {
 				g.add(g.Counts, "operator: recover", 1)
-				g.operator("recover", "--confirm", plan)
+				g.operator(append([]string{"recover", "--confirm", plan}, dead...)...)
 			}
 			return
 		case state == "refused" && len(ready) > 0 && !slices.ContainsFunc(ready, func(r *process) bool { return r.slot == p.slot }):

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os/exec"
 	"regexp"
+	"slices"
 	"strconv"
 )
 
@@ -57,9 +58,20 @@ func (f *Fleet) Replace(with *Process) error {
 
 var planID = regexp.MustCompile(`--confirm (\w+)`)
 
+var deadFlag = regexp.MustCompile(`--dead (\S+)`)
+
+// RunNamingTheDead is Run for an operator who, if the subcommand asks, declares dead whoever does not answer.
+func (f *Fleet) RunNamingTheDead(subcommand string, args ...string) (string, error) {
+	out, err := f.Run(subcommand, args...)
+	if match := deadFlag.FindStringSubmatch(out); err != nil && match != nil {
+		return f.Run(subcommand, slices.Concat(args, []string{"--dead", match[1]})...)
+	}
+	return out, err
+}
+
 // Plan asks what recovering a group would do, and returns the plan's name.
 func (f *Fleet) Plan(group int) (string, error) {
-	out, err := f.Run("recover", "--group", strconv.Itoa(group))
+	out, err := f.RunNamingTheDead("recover", "--group", strconv.Itoa(group))
 	if match := planID.FindStringSubmatch(out); match != nil {
 		return match[1], nil
 	}
@@ -71,7 +83,7 @@ func (f *Fleet) Plan(group int) (string, error) {
 
 // Confirm carries out a plan.
 func (f *Fleet) Confirm(group int, plan string) error {
-	_, err := f.Run("recover", "--group", strconv.Itoa(group), "--confirm", plan)
+	_, err := f.RunNamingTheDead("recover", "--group", strconv.Itoa(group), "--confirm", plan)
 	return err
 }
 

@@ -201,8 +201,8 @@ type recovery struct {
 	ledger *keyspace.Ledger
 }
 
-// planRecovery calls confirm with the ledger for a founding from the winner's log. An operator whose
-// folder may be behind heeds the plan's warning, and confirms none that names a group which may yet answer.
+// planRecovery calls confirm with the ledger for a founding from the winner's log. The command refuses a plan
+// beside a silent group unless that is named as dead. An operator whose folder may be behind names only the unheard ones.
 func (f *Fleet) planRecovery(plan string, winner *Process, confirm func(*keyspace.Ledger)) {
 	w := winner.world
 	if r := w.recovery; r != nil && r.plan == plan {

@@ -249,7 +249,7 @@ func (c *Client) recoverOne(ctx context.Context, confirmed orders.Plan, coordina
 			return nil
 		} else if err != nil {
 			return err
-		} else if plan.ID != confirmed.ID {
+		} else if plan.ID != confirmed.ID || !unseenQuorum(confirmed).Covers(unseenQuorum(plan)) {
 			return ErrEvidenceChanged
 		}
 	}

@@ -69,6 +69,9 @@ func (m *Mover) recoverIdle(ctx context.Context, groups []*Group) error {
 	var obstacles []error
 	for _, g := range plan.Groups {
 		obstacles = append(obstacles, g.Obstacle)
+		if g.Obstacle == nil && len(unseenQuorum(g.Plan)) > 0 { // a parcel could go to them
+			return fmt.Errorf("three earlier voters of group %d may still be running: see `%s`", g.Group, m.recoverCommand(g.Group))
+		}
 		if g.Sessions > 0 {
 			return permanentError{fmt.Errorf("the disks of group %d date from before it was emptied: `%s` shows "+
 				"what they hold", g.Group, m.recoverCommand(g.Group))}

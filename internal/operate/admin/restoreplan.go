@@ -34,6 +34,7 @@ type RestorePlan struct {
 	patience time.Duration
 	rebuilt  *record
 	madeAt   time.Time
+	unseen   []Dead // by group
 }
 
 // PlanRestore reads all of a backup, and checks that the fleet can take it. It changes nothing.
@@ -72,7 +73,7 @@ func (c *Client) PlanRestore(ctx context.Context, b *backup.Backup, patience tim
 	if err != nil {
 		return nil, err
 	}
-	p.Resumes = p.resumable(unfinished)
+	p.Resumes, p.unseen = p.resumable(unfinished), make([]Dead, len(p.Groups))
 	if err := forEach(p.Groups, func(g *Group) error { return p.check(ctx, c, g) }); err != nil {
 		return nil, err
 	}
@@ -231,13 +232,21 @@ func (p *RestorePlan) check(ctx context.Context, c *Client, g *Group) error {
 			return fmt.Errorf("group %d: %w", g.Number, err)
 		}
 	}
-	if g.Health != Latched {
+	if g.Health != Latched && g.Health != Unavailable {
 		return nil
 	}
-	// A mark that the new era's term did not write off would latch the group again. If the survey fails, none is known.
-	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	ctx, cancel := context.WithTimeout(ctx, max(p.patience, askTimeout))
 	defer cancel()
-	if plan, _, _ := c.survey(ctx, g); plan.MarkedEra > max(plan.Term, uint64(max(time.Now().UnixMilli(), 0))) {
+	plan, _, err := c.survey(ctx, g)
+	for busy(err) && pause(ctx, pollEvery) {
+		plan, _, err = c.survey(ctx, g)
+	}
+	if err != nil {
+		return fmt.Errorf("group %d cannot tell whether its earlier voters may still be running: %w", g.Number, err)
+	}
+	p.unseen[g.Number] = unseenQuorum(plan)
+	// A mark that the new era's term did not write off would latch the group again.
+	if plan.MarkedEra > max(plan.Term, uint64(max(time.Now().UnixMilli(), 0))) {
 		return fmt.Errorf("group %d has a mark of era %d, which is ahead of this machine's clock: correct the clock, "+
 			"or if the group's key may have been stolen, run `muster rotate routes --group %[1]d --unchecked`",
 			g.Number, plan.MarkedEra)

@@ -34,6 +34,8 @@ type Plan struct {
 	// Alive are the incumbents and promisers that a probe has reached, but that
 	// did not answer the survey. The plan would write them off while they run.
 	Alive []roster.Process `json:"alive,omitempty"`
+	// Unseen are the slots whose earlier processes are not accounted for, if those could be a quorum.
+	Unseen []int `json:"unseen,omitempty"`
 	// Doubts are why no roll call goes ahead by itself.
 	Doubts []string `json:"doubts,omitempty"`
 	// MarkedEra is the latest era of which a mark is uncovered, if any is. Only a later term writes that off.
@@ -61,6 +63,13 @@ func NewPlan(fleet string, group, slot int, verdict *evidence.Verdict) Plan {
 		Fleet: fleet, Group: group, Coordinator: slot, Term: verdict.Term(),
 		Formed: !verdict.Blank, Serving: verdict.Quorate() && !verdict.Forked, Doubts: verdict.Doubts.Texts(),
 		Alive: slices.SortedFunc(slices.Values(verdict.Alive), byBoot),
+	}
+	if slices.Contains(verdict.Doubts.Kinds(), evidence.UnseenQuorum) {
+		for _, absent := range verdict.Unaccounted {
+			p.Unseen = append(p.Unseen, absent.Slot)
+		}
+		slices.Sort(p.Unseen)
+		p.Unseen = slices.Compact(p.Unseen)
 	}
 	current := 0
 	for slot, c := range verdict.Chosen {

@@ -1,0 +1,48 @@
+package main_test
+
+import (
+	"strings"
+	"testing"
+
+	"example.com/muster/internal/lab/rig"
+)
+
+// refusedUntilNamed waits until a subcommand asks for a flag, and requires that it offers no plan without all of that.
+func (f *movingFleet) refusedUntilNamed(names, fewer, subcommand string, args ...string) {
+	f.t.Helper()
+	f.Await("the plan is refused", func() error {
+		out, _ := f.Run(subcommand, args...)
+		if strings.Contains(out, "--confirm") {
+			f.t.Fatalf("there is a plan, though %s may be alive:\n%s", names, out)
+		}
+		return rig.Says(out, "may be alive", "--dead "+names+"\n")
+	})
+	words := strings.Fields(f.MustRun(subcommand, append(args, "--dead", names)...))
+	f.MustFail("may be alive", subcommand, append(args, "--dead", fewer, "--confirm", words[len(words)-1])...)
+}
+
+func TestRecoverBesideASilentGroupIsRefusedUntilThatIsNamedAsDead(t *testing.T) {
+	f := newMovingFleet(t, rig.Options{Groups: 2})
+	rig.Kill(f.voters[1]...)
+	f.latch(0, 2)
+	f.AwaitState(rig.RecoveryRequired, f.voters[0]...)
+	f.refusedUntilNamed("g1", "g1-s0", "recover", "--group", "0")
+	f.MustFail("is neither", "recover", "--group", "0", "--dead", "1")
+	wantText(t, follow(t, f.Fleet, f.MustRun("recover", "--group", "0", "--dead", "g1")), "recovered and serving")
+}
+
+func TestAPlanBesideThreeSilentVotersIsRefusedUntilTheyAreNamedAsDead(t *testing.T) {
+	f := newMovingFleet(t, rig.Options{})
+	from, three := f.backUp(), f.voters[0][:3]
+	rig.Pause(three...)
+	var copies []*rig.Process
+	for _, p := range three {
+		copies = append(copies, f.Start(f.Elsewhere(p.Place).On(f.Copy(p.Data))))
+	}
+	f.AwaitState(rig.RecoveryRequired, copies...)
+	const names = "g0-s0,g0-s1,g0-s2"
+	f.refusedUntilNamed(names, "g0-s0,g0-s1", "restore", "--from", from)
+	f.refusedUntilNamed(names, "g0-s0,g0-s1", "recover", "--group", "0")
+	f.recover(0)
+	f.AwaitReady(copies...)
+}

@@ -1,0 +1,77 @@
+package admin
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+
+	"example.com/muster/internal/operate/fleet"
+	"example.com/muster/internal/protocol/orders"
+)
+
+// Dead names groups, as in g1, and voters, as in g0-s2. A group's name also stands for all its voters.
+//
+// Silence is not evidence of death, and only an operator can know better. So a plan that is right only
+// if some processes are dead is not offered until the operator has named them.
+type Dead []string
+
+var deadName = regexp.MustCompile(`^g(0|[1-9][0-9]*)(-s[0-4])?$`)
+
+// Check verifies that the names are well formed.
+func (d Dead) Check() error {
+	for _, name := range d {
+		if !deadName.MatchString(name) {
+			return fmt.Errorf("--dead takes groups and voters, as in g1,g0-s2, and %q is neither", name)
+		}
+	}
+	return nil
+}
+
+// Covers reports whether d names all that others does.
+func (d Dead) Covers(others Dead) bool {
+	return !slices.ContainsFunc(others, func(name string) bool {
+		group, _, _ := strings.Cut(name, "-")
+		return !slices.Contains(d, name) && !slices.Contains(d, group)
+	})
+}
+
+// Flag returns the names as the end of a command line, which is empty if there are none.
+func (d Dead) Flag() string {
+	if len(d) == 0 {
+		return ""
+	}
+	return " --dead " + strings.Join(d, ",")
+}
+
+func groupName(number int) string { return fmt.Sprint("g", number) }
+
+// unseenQuorum names the voters that a plan writes off though they could still be a quorum.
+func unseenQuorum(plan orders.Plan) (names Dead) {
+	// A build below feature level 4 gives that doubt only in words.
+	doubted := slices.ContainsFunc(plan.Doubts, func(text string) bool { return strings.Contains(text, "still be a quorum") })
+	if len(plan.Unseen) == fleet.Slots || len(plan.Unseen) == 0 && doubted {
+		return Dead{groupName(plan.Group)}
+	}
+	for _, slot := range plan.Unseen {
+		names = append(names, fleet.Voter{Group: plan.Group, Slot: slot}.String())
+	}
+	return names
+}
+
+// MustBeDead names the voters that could go on beside the recovered groups, and the groups that could not be asked
+// whether they have been given their hash slots.
+func (r *Recovery) MustBeDead() (names Dead) {
+	silent := slices.Clone(r.Silent)
+	for _, g := range r.Feasible() {
+		names = append(names, unseenQuorum(g.Plan)...)
+		silent = slices.DeleteFunc(silent, func(number int) bool { return number == g.Group })
+	}
+	for _, number := range silent {
+		names = append(names, groupName(number))
+	}
+	return names
+}
+
+// MustBeDead names the voters that could go on serving the old sessions.
+func (p *RestorePlan) MustBeDead() Dead { return slices.Concat(p.unseen...) }
