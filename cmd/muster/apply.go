@@ -28,7 +28,8 @@ func (c *applyCmd) Run(ctx context.Context, f *fleet.Config) error {
 	} else if err != nil {
 		return err
 	}
-	splits, kept, err := takeFromFleet(ctx, f, false)
+	exchange := admin.NewExchange(f, "")
+	splits, kept, err := takeFromFleet(ctx, f, exchange, false)
 	if err != nil {
 		return err
 	} else if len(kept) > 0 {

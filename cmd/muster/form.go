@@ -18,10 +18,16 @@ func (c *formCmd) Run(ctx context.Context, f *fleet.Config) error {
 	if _, err := f.OperatorKey(); err != nil {
 		return err
 	}
+	f, err := consult(ctx, f, false)
+	if err != nil {
+		return err
+	}
+	// Even if some groups are not formed in time, other folders must learn of those that are.
+	defer publishRecords(ctx, f, "form")
 	ctx, cancel := c.bound(ctx)
 	defer cancel()
 	progress := newProgress()
-	err := admin.NewClient(f).Form(ctx, func(r *admin.Report) error {
+	err = admin.NewClient(f).Form(ctx, func(r *admin.Report) error {
 		emptied := 0
 		for _, g := range r.Groups {
 			if g.Health == admin.Emptied || g.RolledBack() {
@@ -39,7 +45,6 @@ func (c *formCmd) Run(ctx context.Context, f *fleet.Config) error {
 		return errors.New("not every group is serving yet; it is safe to run this again")
 	}
 	if err == nil {
-		publishRecords(ctx, f, "form")
 		fmt.Printf("%s formed and serving.\n", admin.Count(f.Groups, "group"))
 	}
 	return err

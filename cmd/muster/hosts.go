@@ -22,13 +22,15 @@ type hostCmd struct {
 	Revoke hostRevokeCmd `cmd:"" help:"Take a stolen host's key and certificates away at once, without moving its voters."`
 }
 
+var errNoHosts = errors.New("on Kubernetes the scheduler chooses the machines, so the fleet has no hosts of its own")
+
 // loadForHosts reads the folder for a change of hosts, once it has caught up with the fleet.
 func (c fleetFlag) loadForHosts(ctx context.Context) (*fleet.Config, error) {
 	f, err := c.load()
 	if err != nil {
 		return nil, err
 	} else if onKubernetes(f) {
-		return nil, errors.New("on Kubernetes the scheduler chooses the machines, so the fleet has no hosts of its own")
+		return nil, errNoHosts
 	}
 	return catchUp(ctx, f)
 }
@@ -104,6 +106,9 @@ type hostRevokeCmd struct {
 func (c *hostRevokeCmd) Run(ctx context.Context, parent *hostCmd) error {
 	f, err := parent.loadForHosts(ctx)
 	if err != nil {
+		return err
+	}
+	if err := admin.NewClient(cmp.Or(f.Published(), f)).CheckRevocation(ctx, c.Name); err != nil {
 		return err
 	}
 	if err := f.RevokeHost(ctx, c.Name); err != nil {

@@ -31,6 +31,9 @@ func (c *moveCmd) Run(ctx context.Context) error {
 		return err
 	}
 	f, err := c.open(ctx, c.fleetFlag, "move")
+	if err == nil {
+		f, err = consult(ctx, f, c.DryRun)
+	}
 	if err != nil {
 		return err
 	}

@@ -16,6 +16,28 @@ import (
 )
 
 // A command that changes the fleet's files calls catchUp, makes its change, and calls spread.
+// One that acts on voters or groups begins with consult instead.
+
+// consult makes a folder fit to plan from, or says why it is not. The folder must have the hosts' latest files, and no
+// edit that `muster apply` has not checked. Unless this is a dry run, it also offers the folder's files to hosts that
+// lack them, since the last command may have died between signing and sending.
+//
+// The hosts that know better may be silent now, so the plan must still be checked against the voters that it
+// concerns, and those must be heard. internal/operate/admin/consult.go has those checks.
+func consult(ctx context.Context, f *fleet.Config, dryRun bool) (*fleet.Config, error) {
+	exchange := admin.NewExchange(f, "")
+	f, err := catchUpBy(ctx, f, exchange)
+	if err == nil {
+		err = f.CheckUnedited()
+	}
+	if err != nil {
+		return nil, err
+	}
+	if exchange.FoundBehind() && !dryRun {
+		admin.NewExchange(f, "").Spread(ctx) // the command's own waits say which voters still lack them
+	}
+	return f, nil
+}
 
 // onKubernetes reports whether the manifests are the one source of a fleet's files.
 func onKubernetes(f *fleet.Config) bool {
@@ -25,10 +47,14 @@ func onKubernetes(f *fleet.Config) bool {
 
 // catchUp brings an operator's folder up to the fleet's latest bundle, and reads it again.
 func catchUp(ctx context.Context, f *fleet.Config) (*fleet.Config, error) {
+	return catchUpBy(ctx, f, admin.NewExchange(f, ""))
+}
+
+func catchUpBy(ctx context.Context, f *fleet.Config, exchange *admin.Exchange) (*fleet.Config, error) {
 	if onKubernetes(f) {
 		return f, nil
 	}
-	splits, _, err := takeFromFleet(ctx, f, true)
+	splits, _, err := takeFromFleet(ctx, f, exchange, true)
 	if err != nil {
 		return nil, err
 	} else if len(splits) > 0 {
@@ -43,8 +69,9 @@ func errSplit(f *fleet.Config) error {
 }
 
 // takeFromFleet is takeNewer of what the hosts have, for a command that is about to sign. See FindNewer for quick.
-func takeFromFleet(ctx context.Context, f *fleet.Config, quick bool) ([]*bundle.Bundle, []string, error) {
-	exchange := admin.NewExchange(f, "")
+func takeFromFleet(
+	ctx context.Context, f *fleet.Config, exchange *admin.Exchange, quick bool,
+) ([]*bundle.Bundle, []string, error) {
 	found := exchange.FindNewer(ctx, quick)
 	if err := exchange.CheckClock(); err != nil {
 		return nil, nil, err

@@ -101,7 +101,14 @@ func (c *hostRemoveCmd) Run(ctx context.Context, parent *hostCmd) error {
 // shutOut makes useless all that the hosts know: their keys, their voters' certificates, the groups' keys and
 // hints.key. Every group gets a new key, since nothing records which groups a host has had in its time.
 func (c *hostRemoveCmd) shutOut(ctx context.Context, r *admin.Relocator, f *fleet.Config) error {
-	f, err := catchUp(ctx, f)
+	f, err := consult(ctx, f, false)
+	if err != nil {
+		return err
+	}
+	// Revoked voters that are still seated could go on saving writes among themselves, on disks that are to be wiped.
+	if err := admin.NewClient(f).CheckVacant(ctx, c.Names...); err != nil {
+		return fmt.Errorf("no host has been revoked yet, since %w", err)
+	}
 	for _, name := range c.Names {
 		if err == nil {
 			err = f.RevokeHost(ctx, name) // first, or the new keys would be encrypted to it too
@@ -136,10 +143,13 @@ func (c *hostRemoveCmd) shutOut(ctx context.Context, r *admin.Relocator, f *flee
 func (c *relocateFlags) open(
 	ctx context.Context, folder fleetFlag, command string, leaving ...string,
 ) (*admin.Relocator, error) {
-	if _, err := folder.loadLocked(ctx, (*fleet.Config).Lock, command); err != nil {
+	f, err := folder.loadLocked(ctx, (*fleet.Config).Lock, command)
+	if err != nil {
 		return nil, err
+	} else if onKubernetes(f) {
+		return nil, errNoHosts
 	}
-	f, err := folder.loadForHosts(ctx)
+	f, err = consult(ctx, f, c.DryRun)
 	if err != nil {
 		return nil, err
 	}

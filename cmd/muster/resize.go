@@ -38,7 +38,7 @@ func (c *resizeCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	f, err = catchUp(ctx, f)
+	f, err = consult(ctx, f, c.DryRun)
 	if err != nil {
 		return err
 	}
@@ -52,6 +52,11 @@ func (c *resizeCmd) Run(ctx context.Context) error {
 	client := admin.NewClient(f)
 	if err := c.recall(ctx, client, f); err != nil {
 		return err
+	}
+	if c.Groups > len(f.Voters) {
+		if err := client.CheckNoLeftovers(ctx, c.Groups); err != nil {
+			return err
+		}
 	}
 	plan, err := client.PlanMoves(ctx, func(m keyspace.Map) []keyspace.Transfer { return m.Balance(c.Groups) })
 	if err != nil {

@@ -62,6 +62,9 @@ func (c *rollFlags) roll(
 	ctx context.Context, command string, choose func([]admin.HostRestart) ([]admin.HostRestart, error),
 ) error {
 	f, err := c.loadLocked(ctx, (*fleet.Config).LockForBackup, command) // a recover need not wait for it
+	if err == nil {
+		f, err = consult(ctx, f, c.DryRun)
+	}
 	if err != nil {
 		return err
 	}

@@ -32,6 +32,9 @@ func (c *restoreCmd) Run(ctx context.Context) error {
 		lock = (*fleet.Config).LockForBackup // making a plan reads the whole backup, and changes nothing
 	}
 	f, err := c.loadLocked(ctx, lock, "restore")
+	if err == nil {
+		f, err = consult(ctx, f, c.Confirm == "")
+	}
 	if err != nil {
 		return err
 	}

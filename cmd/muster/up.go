@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
-	"path/filepath"
 	"slices"
 	"time"
 
@@ -128,16 +127,11 @@ func (c *upCmd) initOnFreePorts() (*fleet.Config, error) {
 	return fleet.Init(c.Dir, options)
 }
 
-// warnOfUnlistedData notices a fleet.toml from before a resize. Even a retired group keeps its row there.
+// warnOfUnlistedData notices a fleet.toml from before a resize.
 func warnOfUnlistedData(f *fleet.Config) {
-	dirs, _ := os.ReadDir(filepath.Dir(f.DataDir(0, 0)))
-	for _, dir := range dirs {
-		var v fleet.Voter
-		if n, _ := fmt.Sscanf(dir.Name(), "g%d-s%d", &v.Group, &v.Slot); n == 2 && v.Group >= len(f.Voters) {
-			fmt.Printf("%v has data here, and cannot be started: fleet.toml is from before its group was added. "+
-				"Put the latest one back, as `muster pull` does.\n", v)
-			return
-		}
+	if voters := f.UnlistedData(); len(voters) > 0 {
+		fmt.Printf("%v has data here, and cannot be started: fleet.toml is from before its group was added. "+
+			"Put the latest one back, as `muster pull` does.\n", voters[0])
 	}
 }
 

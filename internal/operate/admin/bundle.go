@@ -45,6 +45,11 @@ type Exchange struct {
 	skews map[string]time.Duration
 	// admitted and refused say whether any voter has accepted the folder's keys, and whether any has not.
 	admitted, refused bool
+	// These are what FindNewer has seen: how many hosts it heard, whether one is behind
+	// the folder, and why a bundle that is not behind it could not be fetched.
+	heard     int
+	behind    bool
+	unfetched error
 }
 
 // NewExchange is for an operator's folder or, with its name, a host's.
@@ -219,7 +224,15 @@ func (e *Exchange) FindNewer(ctx context.Context, quick bool) (found []*bundle.B
 	defer cancel()
 	hosts, own := e.addrsByHost(), e.folder.Bundle()
 	sightings := e.askAll(ctx, hosts, own)
-	answered := 0
+	e.heard = 0
+	var unfetched []sighting
+	defer func() {
+		for _, s := range unfetched {
+			if !slices.ContainsFunc(found, func(b *bundle.Bundle) bool { return s.head.Compare(b) == bundle.Older || b.Includes(s.head.ID()) }) {
+				e.unfetched = fmt.Errorf("%s has a change of the fleet's files that this folder lacks: %w", s.host, s.err)
+			}
+		}
+	}()
 	var enough <-chan time.Time
 	for range hosts {
 		var s sighting
@@ -231,20 +244,29 @@ func (e *Exchange) FindNewer(ctx context.Context, quick bool) (found []*bundle.B
 		if s.err != nil {
 			continue
 		}
-		answered++
+		e.heard++
+		e.behind = e.behind || own != nil && s.head != own && own.Includes(s.head.ID())
 		known := slices.ContainsFunc(found, func(b *bundle.Bundle) bool { return b.Includes(s.head.ID()) })
 		if !known && s.head != own && e.isNews(s.head) {
-			if b, err := e.Fetch(ctx, s.addr); err == nil && e.isNews(b) {
+			if b, err := e.Fetch(ctx, s.addr); err != nil {
+				unfetched = append(unfetched, sighting{s.host, s.addr, s.head, err})
+			} else if e.isNews(b) {
 				found = slices.DeleteFunc(found, func(old *bundle.Bundle) bool { return b.Compare(old) == bundle.Newer })
 				found = append(found, b)
 			}
 		}
-		if quick && answered == len(hosts)/2+1 {
+		if quick && e.heard == len(hosts)/2+1 {
 			enough = time.After(namePatience)
 		}
 	}
 	return found
 }
+
+// Unfetched returns an error if FindNewer has seen a bundle that it should have returned, and could not fetch it.
+func (e *Exchange) Unfetched() error { return e.unfetched }
+
+// FoundBehind reports whether FindNewer has seen a host that lacks some of the folder's changes.
+func (e *Exchange) FoundBehind() bool { return e.behind }
 
 func (e *Exchange) isNews(b *bundle.Bundle) bool {
 	relation := e.folder.Compare(b)

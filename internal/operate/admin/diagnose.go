@@ -65,6 +65,13 @@ func (c *Client) diagnose(g *Group, now time.Time, lost map[string]bool) (proble
 		add(problem)
 		add(c.certificateProblem(p, now))
 	}
+	for _, addr := range g.revoked {
+		host := fleet.HostOf(addr)
+		add(Problem{
+			Health: Healthy, What: fmt.Sprintf("a process runs at %s, though its host has been removed or revoked", addr),
+			Advice: "The voters refuse it. Switch " + host + " off.",
+		}.orMany("processes run on " + host + ", though it has been removed or revoked"))
+	}
 	for _, p := range g.Others {
 		if v := (fleet.Voter{Group: g.Number, Slot: p.Slot}); c.fleet.SecondHome(v) == g.Slots[p.Slot].Addr {
 			add(Problem{

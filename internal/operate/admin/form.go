@@ -45,6 +45,9 @@ func (c *Client) formNew(ctx context.Context, groups []*Group) error {
 	if err := c.fleet.RecordFormed(found...); err != nil || len(candidates) == 0 {
 		return err
 	}
+	if err := c.checkCurrent(groups); err != nil { // a later bundle may list them as formed
+		return err
+	}
 	r, err := c.rebuild(ctx, groups, (*Client).hearQuorum)
 	if err != nil {
 		return err

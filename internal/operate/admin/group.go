@@ -2,6 +2,7 @@ package admin
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"time"
 
@@ -91,6 +92,8 @@ type Group struct {
 	latest  *adminapi.Status    // the status that those came from
 	// deadEnd says how redirects fail, in a group that would otherwise be serving.
 	deadEnd string
+	// revoked are the addresses of the processes that run on revoked hosts. They are in neither Slots nor Others.
+	revoked []string
 }
 
 // groupFromAnswers puts a group's answers together.
@@ -99,6 +102,9 @@ func groupFromAnswers(number int, homes [fleet.Slots]string, answers []answer) *
 	slices.SortFunc(answers, func(a, b answer) int { return cmp.Or(a.detour()-b.detour(), cmp.Compare(a.addr, b.addr)) })
 	var freshest *adminapi.Status
 	for _, a := range answers {
+		if errors.Is(a.err, errRevoked) {
+			g.revoked = append(g.revoked, a.addr)
+		}
 		if a.err != nil || slices.ContainsFunc(g.Others, func(p Process) bool { return p.status.Self.Boot == a.status.Self.Boot }) {
 			continue
 		}

@@ -17,7 +17,7 @@ import (
 // a later reading of that file leaves out. It returns why each must go on running, and omits those that may stop.
 //
 // A file can be old or wrong, so it is never reason enough. A voter may stop only if another process serves in
-// its slot, or if its group is retired and holds neither a hash slot nor a parcel.
+// its slot, if it only stands by, or if its group is retired and holds neither a hash slot nor a parcel.
 func (c *Client) StillNeeded(
 	ctx context.Context, latest *fleet.Config, host string, voters ...fleet.Voter,
 ) map[fleet.Voter]error {
@@ -36,7 +36,8 @@ func (c *Client) StillNeeded(
 		home, occupant := cmp.Or(c.fleet.HomeOn(v, host), c.fleet.Addr(v.Group, v.Slot)), g.Slots[v.Slot]
 		superseded := occupant.Condition.Serving() && fleet.HostOf(occupant.status.Self.Addr) != fleet.HostOf(home)
 		stopped := occupant.Addr == home && errors.Is(occupant.err, syscall.ECONNREFUSED)
-		if why != nil && !superseded && !stopped {
+		standsBy := slices.ContainsFunc(g.Others, func(p Process) bool { return p.Addr == home && p.status.Standby })
+		if why != nil && !superseded && !stopped && !standsBy {
 			needed[v] = why
 		}
 	}

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -63,17 +64,32 @@ func (c *Client) lookGently(ctx context.Context, numbers []int) []*Group {
 // lookInTurn starts on each group a gap after the one before, without waiting for its answers.
 func (c *Client) lookInTurn(ctx context.Context, gap time.Duration, numbers []int) []*Group {
 	groups := make([]*Group, len(numbers))
+	revoked := c.fleet.RevokedHosts()
 	var looks sync.WaitGroup
 	for i, number := range numbers {
 		looks.Go(func() {
 			pause(ctx, time.Duration(i)*gap)
 			groups[i] = outlastElection(ctx, func(ctx context.Context) *Group {
-				return groupFromAnswers(number, c.fleet.Peers(number), c.search(ctx, number))
+				return groupFromAnswers(number, c.fleet.Peers(number), withoutRevoked(c.search(ctx, number), revoked))
 			})
 		})
 	}
 	looks.Wait()
 	return groups
+}
+
+// errRevoked stands in for the answer of a process on a revoked host.
+var errRevoked = errors.New("its host has been revoked")
+
+// withoutRevoked refuses the answers of revoked hosts, as TLS does in a fleet that requires it.
+// The voters refuse such a process, so it must not stand for a slot.
+func withoutRevoked(answers []answer, revoked []string) []answer {
+	for i, a := range answers {
+		if a.err == nil && slices.Contains(revoked, fleet.HostOf(a.status.Self.Addr)) {
+			answers[i] = answer{addr: a.addr, err: errRevoked}
+		}
+	}
+	return answers
 }
 
 // outlastElection looks at a group, and again for a while if it is between two leaders.

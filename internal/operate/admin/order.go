@@ -41,12 +41,30 @@ func (c *Client) survey(ctx context.Context, g *Group) (plan orders.Plan, coordi
 		if err != nil {
 			break
 		}
-		err = c.call(ctx, http.MethodPost, p.Addr, adminapi.SurveyPath, binfmt.JSON(permit), &plan)
-		if err == nil {
-			return plan, p.Addr, nil
+		var made orders.Plan
+		err = c.call(ctx, http.MethodPost, p.Addr, adminapi.SurveyPath, binfmt.JSON(permit), &made)
+		if err != nil {
+			continue
 		}
+		// A process that the others refuse, or cannot reach, finds nobody but itself.
+		if made.Serving || slotsIn(made) > 1 || g.count(Process.runs) == 1 {
+			return made, p.Addr, nil
+		}
+		plan, coordinator = made, p.Addr
+	}
+	if coordinator != "" {
+		return plan, coordinator, nil
 	}
 	return plan, "", err
+}
+
+func slotsIn(plan orders.Plan) (n int) {
+	for _, s := range plan.Slots {
+		if s.Present {
+			n++
+		}
+	}
+	return n
 }
 
 // deliver signs an order and hands it over. Success means only that the process

@@ -5,12 +5,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"time"
 
 	"example.com/muster/internal/operate/adminapi"
 	"example.com/muster/internal/operate/fleet"
+	"example.com/muster/internal/protocol/evidence"
 	"example.com/muster/internal/protocol/roster"
 )
 
@@ -35,6 +37,9 @@ type Relocator struct {
 	Gone    bool
 	// Moved is told of each slot that has changed hands, one call at a time.
 	Moved func(fleet.Relocation)
+
+	// inUse are the addresses at which Assess found that a process may run, even if fleet.toml leaves it out.
+	inUse []string
 }
 
 func (r *Relocator) isGone(addr string) bool {
@@ -45,9 +50,9 @@ func (r *Relocator) isGone(addr string) bool {
 // now. It changes nothing. The moves that an earlier command began are complete in that configuration if they
 // have happened, and dropped if they are in the way.
 func (r *Relocator) Assess(ctx context.Context) (from *fleet.Config, unfit map[string]bool, err error) {
-	groups := r.lookAtAll(ctx)
+	groups, err := r.lookForLife(ctx)
 	from, unfit = r.fleet, map[string]bool{}
-	if err := checkUpgraded(groups, secondHomeLevel); err != nil {
+	if err := cmp.Or(err, r.checkCurrent(groups), checkUpgraded(groups, secondHomeLevel)); err != nil {
 		return nil, nil, err
 	}
 	for _, m := range from.Relocations() {
@@ -57,16 +62,25 @@ func (r *Relocator) Assess(ctx context.Context) (from *fleet.Config, unfit map[s
 		switch {
 		case seat.Voter.Addr == second:
 			from = from.Arrived(m.Voter)
-		case slices.Contains(r.Leaving, m.To) || mendFirst && seat.Learner.Addr != second:
+		case slices.Contains(r.Leaving, m.To):
+			from = from.Stayed(m.Voter)
+		case mendFirst && !g.Health.Serving():
+			from, err = r.settleByDisks(ctx, from, g, m)
+			if err != nil {
+				return nil, nil, err
+			}
+		case mendFirst && seat.Learner.Addr != second:
 			from = from.Stayed(m.Voter)
 		}
 	}
+	r.inUse = slices.Collect(maps.Values(r.fleet.SecondHomes))
 	for _, g := range groups {
+		for _, p := range g.running() {
+			r.inUse = append(r.inUse, p.Addr)
+		}
 		for _, p := range g.Slots {
 			v := fleet.Voter{Group: g.Number, Slot: p.Slot}
 			switch {
-			case r.isGone(p.Addr) && p.Condition.Serving():
-				return nil, nil, fmt.Errorf("%s is not gone: %v serves there. Leave out --gone", fleet.HostOf(p.Addr), v)
 			case !r.Gone && !p.Condition.Serving() && from.SecondHome(v) == "":
 				return nil, nil, fmt.Errorf("%w. Mend that first; or if that host is gone for good, run `%s`",
 					notServing(g, p), r.Command("host remove", "%s --gone", fleet.HostOf(p.Addr)))
@@ -76,6 +90,37 @@ func (r *Relocator) Assess(ctx context.Context) (from *fleet.Config, unfit map[s
 		}
 	}
 	return from, unfit, ctx.Err()
+}
+
+// settleByDisks ends a move in a group that is down. No process shows a roster after a power cut, and that
+// does not mean that the move has not happened. So the slot keeps the home whose disk a roll call would choose.
+func (r *Relocator) settleByDisks(ctx context.Context, from *fleet.Config, g *Group, m fleet.Relocation) (*fleet.Config, error) {
+	second, running := r.fleet.SecondHome(m.Voter), g.running()
+	i := slices.IndexFunc(running, func(p Process) bool { return p.Addr == second })
+	if i >= 0 && running[i].status.Standby {
+		return from.Stayed(m.Voter), nil
+	}
+	plan, _, err := r.survey(ctx, g)
+	switch chosen := plan.Slots[m.Slot]; {
+	case err != nil:
+	case chosen.Process.Addr == second:
+		return from.Arrived(m.Voter), nil
+	case chosen.Present && (i >= 0 || chosen.Condition == evidence.Current):
+		return from.Stayed(m.Voter), nil
+	default:
+		err = fmt.Errorf("start `muster up` on %s and %s, or name as gone the one that is, and run this again", m.From, m.To)
+	}
+	return nil, fmt.Errorf("%v was moving to %s, and it is unknown whether it has arrived: %w", m.Voter, m.To, err)
+}
+
+// lookForLife looks at every group, and returns an error if a host that is said to be gone shows a sign of life.
+// It gives the followers of a leader that has just died the time to notice.
+func (r *Relocator) lookForLife(ctx context.Context) ([]*Group, error) {
+	groups := make([]*Group, r.fleet.Groups)
+	return groups, r.checkEvery(ctx, func(g *Group) error {
+		groups[g.Number] = g
+		return g.checkDead(r.isGone)
+	})
 }
 
 func notServing(g *Group, p Process) error {
@@ -130,7 +175,7 @@ func (r *Relocator) moveRound(ctx context.Context, round []fleet.Relocation) err
 	if err := r.AwaitMarks(ctx); err != nil {
 		return err
 	}
-	next, err := r.keepRunning(ctx, round).WithSecondHomes(round...)
+	next, err := r.keepRunning(ctx, round).WithSecondHomesBeside(r.inUse, round...)
 	if err != nil {
 		return err
 	}
@@ -223,6 +268,9 @@ func (r *Relocator) handOver(ctx context.Context, m fleet.Relocation) error {
 	addr, byOrder := r.fleet.SecondHome(m.Voter), true
 	err := r.until(ctx, fmt.Sprint("the move of ", m.Voter), func(ctx context.Context) error {
 		g := r.Look(ctx, m.Group)[0]
+		if err := g.checkDead(r.isGone); err != nil {
+			return err
+		}
 		byOrder = g.Health.Serving() || !r.isGone(r.fleet.Homes(m.Voter)[0])
 		if !byOrder {
 			return r.checkHeir(g, m, addr)

@@ -29,8 +29,8 @@ type HostRestart struct {
 // PlanRestart returns every host that has a voter. The one that has run longest comes
 // first, so that a command which is run again begins with those that it had not reached.
 func (c *Client) PlanRestart(ctx context.Context) (hosts []HostRestart, err error) {
-	started := map[string]time.Time{}
-	for _, g := range c.lookAtAll(ctx) {
+	started, groups := map[string]time.Time{}, c.lookAtAll(ctx)
+	for _, g := range groups {
 		onHost := map[string]int{}
 		for _, p := range g.Slots {
 			name := fleet.HostOf(p.Addr)
@@ -59,13 +59,16 @@ func (c *Client) PlanRestart(ctx context.Context) (hosts []HostRestart, err erro
 		}
 	}
 	slices.SortStableFunc(hosts, func(a, b HostRestart) int { return a.since.Compare(b.since) })
-	return hosts, ctx.Err()
+	return hosts, cmp.Or(ctx.Err(), c.checkKnowsGroups(groups))
 }
 
 // Restart has a host's `muster up` start afresh, provided that the host's groups are whole, and that nothing else has
 // restarted one of their voters since the plan was made. It waits until they are whole again, and have stayed so for
 // the time given. It returns the build that the host runs now.
 func (m *Mover) Restart(ctx context.Context, h HostRestart, watch time.Duration) (build string, err error) {
+	if err := m.checkKnowsGroups(m.Look(ctx, h.groups...)); err != nil {
+		return "", err
+	}
 	voters, err := m.votersOn(ctx, h, h.started)
 	if err != nil {
 		return "", err

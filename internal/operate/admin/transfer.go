@@ -38,6 +38,9 @@ func (m *Mover) Transfer(ctx context.Context, p *MovePlan) (failure error) {
 	if err := m.awaitLayouts(ctx); err != nil {
 		return err
 	}
+	if err := m.hearTargets(ctx, p); err != nil {
+		return err
+	}
 	type outcome struct {
 		*transfer
 		hashSlots int

@@ -7,6 +7,7 @@ import (
 	"math"
 	"net"
 	"net/netip"
+	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -104,6 +105,26 @@ func (c *Config) DataDir(group, slot int) string {
 	return filepath.Join(c.Dir, "data", Voter{group, slot}.String())
 }
 
+// UnlistedData returns the voters that have storage in the folder, though the file has no row for their groups.
+// Even a retired group keeps its row, so the file is from before those groups were added.
+func (c *Config) UnlistedData() (voters []Voter) {
+	dirs, _ := os.ReadDir(filepath.Dir(c.DataDir(0, 0)))
+	for _, dir := range dirs {
+		var v Voter
+		_, _ = fmt.Sscanf(dir.Name(), "g%d-s%d", &v.Group, &v.Slot)
+		if v.String() == dir.Name() && v.Group >= len(c.Voters) && c.HasData(v) {
+			voters = append(voters, v)
+		}
+	}
+	return voters
+}
+
+// HasData reports whether there is anything in a voter's default data directory.
+func (c *Config) HasData(v Voter) bool {
+	entries, _ := os.ReadDir(c.DataDir(v.Group, v.Slot))
+	return slices.ContainsFunc(entries, func(e os.DirEntry) bool { return e.Name() != "lost+found" })
+}
+
 // LogPath returns where `muster up` keeps a voter's output.
 func (c *Config) LogPath(v Voter) string { return filepath.Join(c.Dir, "logs", v.String()+".log") }
 
@@ -153,6 +174,12 @@ func offset(addr string, by int) string {
 		return ""
 	}
 	return JoinAddr(host, port+by)
+}
+
+// SameHost reports whether two names are one to a certificate, which knows no case, and has an IP address as bytes.
+func SameHost(a, b string) bool {
+	ipA, ipB := net.ParseIP(a), net.ParseIP(b)
+	return strings.EqualFold(a, b) || ipA != nil && ipA.Equal(ipB)
 }
 
 func isHost(host string) bool {

@@ -206,6 +206,9 @@ func (d *draft) issueMissing() error {
 			}
 		}
 		if !known && d.bundled {
+			if err := members.checkSpelling(c, host); err != nil {
+				return err
+			}
 			key, err := firstHostKey(d.files[onHost(host, certificatePath(voters[0]))])
 			if err != nil {
 				return fmt.Errorf("the certificate of %v: %w", voters[0], err)

@@ -49,10 +49,16 @@ func (c *Config) Relocations() (moves []Relocation) {
 
 // WithSecondHomes returns the configuration in which some moves have begun. It writes nothing.
 func (c *Config) WithSecondHomes(moves ...Relocation) (*Config, error) {
+	return c.WithSecondHomesBeside(nil, moves...)
+}
+
+// WithSecondHomesBeside is WithSecondHomes that avoids some more addresses.
+// A host keeps a process that the file has left out, and so its ports, until another serves in its slot.
+func (c *Config) WithSecondHomesBeside(inUse []string, moves ...Relocation) (*Config, error) {
 	next := c.clone()
 	for _, m := range moves {
 		if next.HomeOn(m.Voter, m.To) == "" {
-			next.SecondHomes[m.Voter.String()] = JoinAddr(m.To, next.freePort(m.To))
+			next.SecondHomes[m.Voter.String()] = JoinAddr(m.To, next.freePort(m.To, inUse))
 		}
 	}
 	return next, next.check()
@@ -91,14 +97,21 @@ func (c *Config) clone() *Config {
 	return &next
 }
 
-// freePort returns the port after all those of a host's voters, retired ones included.
-func (c *Config) freePort(host string) int {
+// freePort returns the port after all those of a host's voters, retired ones included, that is not in use.
+func (c *Config) freePort(host string, inUse []string) int {
 	free := c.BasePort()
 	for _, addr := range slices.AppendSeq(slices.Concat(c.Voters...), maps.Values(c.SecondHomes)) {
 		if hostPart(addr) == hostPart(JoinAddr(host, 0)) {
 			_, port, _ := SplitAddr(addr)
 			free = max(free, port+PortsPerVoter)
 		}
+	}
+	overlaps := func(addr string) bool {
+		on, port, _ := SplitAddr(addr)
+		return on == host && free < port+PortsPerVoter && port < free+PortsPerVoter
+	}
+	for slices.ContainsFunc(inUse, overlaps) {
+		free += PortsPerVoter
 	}
 	return free
 }

@@ -22,7 +22,7 @@ func ParseHosts(specs []string) ([]Host, error) {
 		switch {
 		case !isHost(name):
 			return nil, fmt.Errorf("%q is not a host: write a name or IP address without a port, as in db1 or db1@east", spec)
-		case slices.ContainsFunc(hosts, func(h Host) bool { return h.Name == name }):
+		case slices.ContainsFunc(hosts, func(h Host) bool { return SameHost(h.Name, name) }):
 			return nil, fmt.Errorf("host %s is listed twice: list each once", name)
 		case len(hosts) > 0 && (zone == "") != (hosts[0].Zone == ""):
 			return nil, fmt.Errorf("only one of %s and %s has a zone: give every host one, or none", hosts[0].Name, name)

@@ -55,6 +55,31 @@ func (m members) revoked(cert *x509.Certificate) string {
 	return ""
 }
 
+// checkSpelling returns an error if a host shares its certificates' name with another host, past or present,
+// or with the whole fleet. Revoking the one would cut off the other.
+func (m members) checkSpelling(c *Config, host string) error {
+	if SameHost(host, c.ServerName()) {
+		return fmt.Errorf("%s is the name that every voter's certificate has: give the host another", host)
+	}
+	for _, other := range slices.Sorted(maps.Keys(m)) {
+		if other != host && SameHost(other, host) {
+			return fmt.Errorf("%s and %s are one host to a certificate: write it as %[2]s", host, other)
+		}
+	}
+	return nil
+}
+
+// RevokedHosts returns the hosts that have had a key, and have none now.
+func (c *Config) RevokedHosts() (hosts []string) {
+	m, _ := readParsed(c.path(membersPath), parseMembers) // a fleet with no bundle has no such file
+	for host, member := range m {
+		if member.Key == nil {
+			hosts = append(hosts, host)
+		}
+	}
+	return hosts
+}
+
 // Revocations is how a running voter learns that connections which it has accepted must end. The zero value is ready.
 type Revocations struct{ seen fs.FileInfo }
 
@@ -161,6 +186,11 @@ func (d *draft) membersToChange() (members, error) {
 // AddHost gives a host a key, unless it has one, and puts it in its zone.
 func (c *Config) AddHost(ctx context.Context, h Host) error {
 	return c.amendMembers(ctx, "host add "+h.Name, func(d *draft, m members) error {
+		if _, known := m[h.Name]; !known {
+			if err := m.checkSpelling(c, h.Name); err != nil {
+				return err
+			}
+		}
 		if h.Zone != c.ZoneOf(h.Name) {
 			next, err := c.withZones(h)
 			if err == nil {
@@ -185,8 +215,17 @@ func (c *Config) RevokeHost(ctx context.Context, host string) error {
 		} else if old := m[host]; old.Key != nil {
 			m[host] = member{Generation: old.Generation + 1}
 		}
-		for _, v := range c.VotersOn(host) {
-			left := slices.DeleteFunc(slices.Clone(c.Voters[v.Group]), func(addr string) bool {
+		published, err := d.config()
+		if err != nil {
+			return err
+		}
+		for other := range published.votersByHost() {
+			if other != host && (SameHost(other, host) || SameHost(host, c.ServerName())) {
+				return fmt.Errorf("that would revoke the certificates of %s too, which have the same name", other)
+			}
+		}
+		for _, v := range published.VotersOn(host) {
+			left := slices.DeleteFunc(slices.Clone(published.Voters[v.Group]), func(addr string) bool {
 				return m[HostOf(addr)].Key == nil
 			})
 			if len(left) < roster.Quorum {

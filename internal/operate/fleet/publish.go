@@ -43,18 +43,37 @@ func (d *draft) addMap() error {
 	return err
 }
 
-// setConfig edits the folder's fleet.toml, so any edits of the operator's are published with it.
+// setConfig edits the folder's fleet.toml, so the operator's comments are published with it.
 func (d *draft) setConfig(next *Config) error {
-	published, err := d.config()
-	if err == nil {
-		err = published.checkEdit(d.folder)
-	}
+	err := d.folder.CheckUnedited()
 	if err != nil {
 		return err
 	}
 	d.published = pick(d.edited(), []string{configFile})
 	d.files[configFile], err = d.folder.rewrite(next)
 	return err
+}
+
+// CheckUnedited returns an error if the folder's fleet.toml differs from the published one in more than comments.
+// Only Apply checks an edit, so no other command may plan from one, or publish it.
+func (c *Config) CheckUnedited() error {
+	published := c.Published()
+	if published == nil {
+		return nil
+	}
+	edited, err := Load(c.Dir)
+	if err == nil {
+		err = published.checkEdit(edited)
+	}
+	if err != nil {
+		return err
+	}
+	sameZones := maps.EqualFunc(edited.Zones, published.Zones, slices.Equal)
+	if !edited.HasHomesOf(published) || !sameZones || edited.Settings != published.Settings {
+		return fmt.Errorf("%s has an edit that the fleet lacks, so nothing has been changed: "+
+			"`muster apply` checks and publishes it, and `muster pull` puts the fleet's file back", c.path(configFile))
+	}
+	return nil
 }
 
 // checkEdit returns an error if an edit of c changes what only a resize may, as putting an old file back does.

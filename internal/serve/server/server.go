@@ -67,6 +67,7 @@ type server struct {
 	needTLS, needPassword bool
 	budget                memory.Budget
 	timing                timers.Timing
+	unlisted              []fleet.Voter // see stillUnlisted
 
 	loop      *loop.Loop
 	gossip    *routes.Gossip
@@ -130,6 +131,7 @@ func Run(ctx context.Context, cfg Config) error {
 		needTLS:      cfg.Fleet.NeedsTLS(cfg.Host, cfg.Bind.String()),
 		needPassword: cfg.Fleet.NeedsPassword(cfg.Host, cfg.Bind.String()),
 		started:      time.Now(),
+		unlisted:     cfg.Fleet.UnlistedData(),
 		timings:      newTimings(),
 		elected:      make(chan struct{}, 1),
 		active:       make(chan struct{}, 1),

@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"context"
 	"os"
+	"slices"
 	"time"
 
 	"example.com/muster/internal/operate/adminapi"
 	"example.com/muster/internal/operate/build"
+	"example.com/muster/internal/operate/fleet"
 	"example.com/muster/internal/protocol/voter"
 	"example.com/muster/internal/serve/frontend"
 	"example.com/muster/internal/serve/peer"
@@ -69,6 +71,7 @@ func (s *server) view(ctx context.Context) *view {
 	own.status.Stalled, own.status.Usage = err != nil, s.usage()
 	own.status.Credentials, own.status.Layout = credentials, s.layoutInUse()
 	own.status.AwaitingRestart = s.credentials.AwaitingRestart()
+	own.status.UnlistedData = s.stillUnlisted()
 	if b := s.credentials.Bundle(); b != nil {
 		own.status.Bundle = b.ID()
 	}
@@ -77,4 +80,19 @@ func (s *server) view(ctx context.Context) *view {
 	own.status.HoldsMarks = s.holder.groups()
 	own.status.Supervised, own.status.Outdated = s.cfg.RestartHost != nil, s.cfg.RestartHost != nil && outdated()
 	return &own
+}
+
+// stillUnlisted returns those of the directories of unknown groups, as found at the start, that have not been removed.
+// There are hardly ever any, so a status need not touch a disk that may hang.
+func (s *server) stillUnlisted() []fleet.Voter {
+	if len(s.unlisted) == 0 {
+		return nil
+	}
+	latest, err := fleet.Load(s.cfg.Fleet.Dir)
+	if err != nil {
+		return s.unlisted
+	}
+	return slices.DeleteFunc(slices.Clone(s.unlisted), func(v fleet.Voter) bool {
+		return v.Group < len(latest.Voters) || !latest.HasData(v)
+	})
 }

@@ -1,0 +1,303 @@
+package main_test
+
+import (
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+
+	"example.com/muster/internal/lab/require"
+	"example.com/muster/internal/lab/rig"
+	"example.com/muster/internal/lab/rig/rigtest"
+	"example.com/muster/internal/operate/fleet"
+)
+
+// These tests run commands from a folder that does not match the fleet, or on a fleet that is not as the operator thinks.
+
+// startOpenSite is like startSite for five hosts in no zones, with no TLS or password. It forms nothing.
+func startOpenSite(t *testing.T, groups int) *site {
+	if testing.Short() {
+		t.Skip("it runs several hosts")
+	}
+	t.Parallel()
+	s := &site{Fleet: rigtest.New(t, rig.Options{Groups: groups}), t: t, ups: map[string]*daemon{}}
+	initOnHosts(t, s.Fleet, firstHosts(5))
+	for _, host := range firstHosts(5) {
+		s.join(host)
+	}
+	return s
+}
+
+func formOpenSite(t *testing.T, groups int) *site {
+	s := startOpenSite(t, groups)
+	s.MustRun("form")
+	s.settle()
+	return s
+}
+
+func firstHosts(n int) (names []string) {
+	for i := range n {
+		names = append(names, hostName(i))
+	}
+	return names
+}
+
+// addOpen adds a host that is in no zone, and starts it.
+func (s *site) addOpen(n int) string {
+	s.host("add", hostName(n))
+	s.join(hostName(n))
+	return hostName(n)
+}
+
+// colleague returns a copy of the operator's folder as it is now.
+func (s *site) colleague() string {
+	dir := filepath.Join(s.EmptyDir(), "colleague")
+	must(s.t, os.CopyFS(dir, os.DirFS(s.Config.Dir)))
+	return dir
+}
+
+// cutPower kills every host, and waits until no voter is left.
+func (s *site) cutPower() {
+	for _, up := range s.ups {
+		if up.ProcessState == nil {
+			up.stop(syscall.SIGKILL)
+		}
+	}
+	s.Await("every voter has ended", func() error {
+		for _, addrs := range s.reload().AddrsByHost() {
+			for _, addr := range addrs {
+				if listens(addr) {
+					return fmt.Errorf("%s still runs", addr)
+				}
+			}
+		}
+		return nil
+	})
+}
+
+func (s *site) wantKey(host string) {
+	s.t.Helper()
+	if slices.Contains(s.reload().RevokedHosts(), host) {
+		s.t.Fatalf("%s has been revoked", host)
+	}
+}
+
+func TestNoCommandPlansFromOrPublishesAnEditThatWasNotApplied(t *testing.T) {
+	s := formOpenSite(t, 1)
+	earlier, write := fleetFile(t, s.Fleet)
+	added := s.addOpen(5)
+	s.MustRun("rebalance", "--move", "g0-s0", "--to", added)
+	latest, _ := fleetFile(t, s.Fleet)
+	write(earlier)
+	for _, command := range []string{"host remove " + added, "resize --groups 2", "rebalance", "restart"} {
+		words := strings.Fields(command)
+		mustFail(t, s.Fleet, "has an edit that the fleet lacks", words[0], words[1:]...)
+	}
+	s.wantKey(added)
+	write("# A comment is no edit.\n" + latest)
+	s.MustRun("resize", "--groups", "2")
+}
+
+func TestAHostIsNotRevokedWhileAVoterIsSeatedOnIt(t *testing.T) {
+	s := formOpenSite(t, 1)
+	// A second process for slot 0 runs on the host of slot 1, where fleet.toml does not put it.
+	home, host := s.Config.Addr(0, 0), fleet.HostOf(s.Config.Addr(0, 1))
+	s.addOpen(5)
+	port := s.Beside(s.Home(0, 0)).Port
+	startDaemon(t, s.Fleet, "serve", "--dir", s.Config.Dir, "--group", "0", "--slot", "0",
+		"--host", host, "--port", strconv.Itoa(port), "--data", s.EmptyDir())
+	s.Await("the replacement", func() error {
+		_, err := s.Run("replace", "--group", "0", "--slot", "0", "--with", fleet.JoinAddr(host, port))
+		return err
+	})
+	s.MustRun("status", "--wait", s.Patience.String(), "--only", "voters")
+	mustFail(t, s.Fleet, "g0-s0 is seated at "+host, "host", "remove", host)
+	s.wantKey(host)
+	s.MustRun("replace", "--group", "0", "--slot", "0", "--with", home)
+	s.MustRun("status", "--wait", s.Patience.String(), "--only", "voters")
+	s.host("remove", host)
+}
+
+func TestAHostThatAnswersIsNotGoneThoughItsGroupIsDown(t *testing.T) {
+	s := formOpenSite(t, 1)
+	s.addOpen(5)
+	s.cutPower()
+	for _, host := range firstHosts(6)[1:] {
+		s.start(host)
+	}
+	s.Await("the other hosts are back", func() error {
+		if running := status(t, s.Fleet).Totals.VotersRunning; running < 4 {
+			return fmt.Errorf("%d voters run", running)
+		}
+		return nil
+	})
+	mustFail(t, s.Fleet, hostName(1)+" is not gone", "host", "remove", hostName(1), "--gone")
+	s.wantKey(hostName(1))
+}
+
+func TestFormFromAnOldFolderDoesNotStartAFormedFleetAfresh(t *testing.T) {
+	s := startOpenSite(t, 2)
+	old := s.colleague()
+	s.MustRun("form")
+	s.cutPower()
+	for _, host := range firstHosts(5) {
+		must(t, os.RemoveAll(filepath.Join(s.dir(host), "data")))
+	}
+	// The command finds no host to catch up with, and meets the voters only later.
+	form := startDaemon(t, s.Fleet, "form", "--dir", old)
+	form.await("0 of 10")
+	for _, host := range firstHosts(5) {
+		s.start(host)
+	}
+	if err := form.Wait(); err == nil {
+		t.Fatalf("form succeeded:\n%s", form.await(""))
+	}
+	mustFail(t, s.Fleet, "a group is formed only once", "form", "--dir", old)
+}
+
+func TestResizeGivesNoSessionsToAGroupThatIsAheadOfTheFleet(t *testing.T) {
+	s := formOpenSite(t, 1)
+	writeCanaries(t, s.Fleet)
+	s.cutPower()
+	snapshot, aside := s.EmptyDir(), s.EmptyDir()
+	folders := []string{s.Config.Dir}
+	for _, host := range firstHosts(5) {
+		folders = append(folders, s.dir(host))
+	}
+	startAll := func() {
+		for _, host := range firstHosts(5) {
+			s.start(host)
+		}
+		s.settle()
+	}
+	for _, dir := range folders {
+		must(t, os.CopyFS(filepath.Join(snapshot, filepath.Base(dir)), os.DirFS(dir)))
+	}
+	startAll()
+	s.MustRun("resize", "--groups", "2")
+	s.cutPower()
+
+	// Everything goes back to the snapshot, but for the directories of group 1.
+	grown := s.reload()
+	dataOf := func(slot int) string {
+		return fleet.Folder(s.dir(fleet.HostOf(grown.Addr(1, slot)))).DataDir(1, slot)
+	}
+	moveData := func(away bool) {
+		for slot := range fleet.Slots {
+			from, to := filepath.Join(aside, fmt.Sprint(slot)), dataOf(slot)
+			if away {
+				from, to = to, from
+			}
+			must(t, os.Rename(from, to))
+		}
+	}
+	moveData(true)
+	for _, dir := range folders {
+		must(t, os.RemoveAll(dir), os.Rename(filepath.Join(snapshot, filepath.Base(dir)), dir))
+	}
+	moveData(false)
+	s.reload()
+	startAll()
+	s.MustRun("rotate", "routes") // so that no mark of the lost time latches group 0
+	mustFail(t, s.Fleet, "has never had group 1", "resize", "--groups", "2")
+	readCanaries(t, s.Fleet)
+
+	// If the directories appear only after the voters have looked, the group itself is heard before any order.
+	moveData(true)
+	s.MustRun("restart", "--watch", "0s")
+	moveData(false)
+	mustFail(t, s.Fleet, "that the plan does not know of", "resize", "--groups", "2")
+	if held := status(t, s.Fleet).Groups[0].Sessions; held != canaries {
+		t.Errorf("group 0 has %d sessions of %d", held, canaries)
+	}
+}
+
+func TestRestartFromAFolderThatHasMissedAResizeSeesTheNewGroup(t *testing.T) {
+	s := formOpenSite(t, 1)
+	old := s.colleague()
+	added := s.addOpen(5)
+	s.MustRun("resize", "--groups", "2", "--hosts", strings.Join(append(firstHosts(4), added), ","))
+	s.ups[added].stop(syscall.SIGTERM)
+	mustFail(t, s.Fleet, "group 1 is not whole", "restart", "--dir", old, "--watch", "0s")
+}
+
+func TestAResizeThatDiedBeforeItSentItsFilesIsFinishedByRunningItAgain(t *testing.T) {
+	s := formOpenSite(t, 1)
+	next, err := s.reload().Resized(s.Config.Extend(2, s.Config.Hosts()), nil)
+	must(t, err)
+	must(t, s.Config.Become(next))
+	s.MustRun("resize", "--groups", "2", "--timeout", s.Patience.String())
+}
+
+func TestADeadHostIsRemovedAfterAPowerCutInTheMiddleOfAMove(t *testing.T) {
+	for _, seated := range []bool{true, false} {
+		t.Run(fmt.Sprint("seated=", seated), func(t *testing.T) {
+			s := formOpenSite(t, 1)
+			writeCanaries(t, s.Fleet)
+			dead, to := fleet.HostOf(s.Config.Addr(0, 1)), hostName(5)
+			s.host("add", to)
+			move := startDaemon(t, s.Fleet, "rebalance", "--dir", s.Config.Dir, "--move", "g0-s0", "--to", to)
+			move.await("nothing answers at " + to)
+			move.stop(syscall.SIGKILL)
+			s.join(to)
+			home, second := s.Config.Addr(0, 0), s.reload().SecondHome(fleet.Voter{})
+			s.Await("the standby", func() error { return rig.Says(s.MustRun("status", "--json"), "stands by") })
+			if seated {
+				s.MustRun("replace", "--group", "0", "--slot", "0", "--with", second)
+				s.MustRun("status", "--wait", s.Patience.String(), "--only", "voters")
+				home = second
+			}
+			s.cutPower()
+			for _, host := range firstHosts(6) {
+				if host != dead {
+					s.start(host)
+				}
+			}
+			s.Await("the hosts are back", func() error {
+				if g := status(t, s.Fleet).Groups[0]; g.Health != "latched" || len(g.Others) == 0 {
+					return fmt.Errorf("the group is %s, with %d other processes", g.Health, len(g.Others))
+				}
+				return nil
+			})
+			s.Await("the removal", func() error { // which says to run it again if the group is slow to restart
+				_, err := s.Run("host", "remove", dead, "--gone", "--timeout", s.Patience.String())
+				return err
+			})
+			s.settle()
+			readCanaries(t, s.Fleet)
+			if now := s.reload().Addr(0, 0); now != home {
+				t.Errorf("slot 0 was seated at %s, and its home is now %s", home, now)
+			}
+		})
+	}
+}
+
+func TestARemovedHostThatBootsAgainStandsForNoSlot(t *testing.T) {
+	s := formOpenSite(t, 1)
+	removed, spare := fleet.HostOf(s.Config.Addr(0, 0)), s.addOpen(5)
+	old := s.colleague()
+	s.ups[removed].stop(syscall.SIGTERM)
+	s.host("remove", removed, "--gone")
+	s.cutPower()
+	s.start(removed)
+	// A voter on an old snapshot would lead a command to that address. Here an old fleet.toml does.
+	_, write := fleetFile(t, s.Fleet)
+	write(string(require.File(t, old, "fleet.toml")))
+	awaitStatus(s.Fleet, "its host has been removed or revoked", "Switch "+removed+" off")
+	if p := status(t, s.Fleet).Groups[0].Slots[0]; p.Condition != "down" {
+		t.Errorf("slot 0 has moved to %s, and the process at %s stands for it", spare, p.Addr)
+	}
+}
+
+func listens(addr string) bool {
+	conn, err := net.Dial("tcp", fleet.HTTPAddr(addr))
+	if err == nil {
+		conn.Close()
+	}
+	return err == nil
+}

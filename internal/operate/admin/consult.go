@@ -1,0 +1,186 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"example.com/muster/internal/operate/bundle"
+	"example.com/muster/internal/operate/fleet"
+	"example.com/muster/internal/protocol/roster"
+	"example.com/muster/internal/store/keyspace"
+)
+
+// An operator's folder may be old, copied or edited, so it is never reason enough for a change. This file
+// has the checks by which a command compares what it is about to do with what the voters themselves say.
+
+// checkCurrent returns an error if a process of these groups has files that the folder lacks. It may
+// know of groups, voters or foundings that the folder does not, so no plan from the folder can be trusted.
+func (c *Client) checkCurrent(groups []*Group) error {
+	relations := c.relationsOf(groups)
+	for _, g := range groups {
+		for _, p := range g.running() {
+			if r := relations[p.status.Bundle]; r == bundle.Newer || r == bundle.Split {
+				return permanentError{fmt.Errorf("the voter at %s has a change of the fleet's files that this folder "+
+					"lacks: run `%s`, and then this again", p.Addr, c.Command("pull", "--from %s", p.Addr))}
+			}
+		}
+	}
+	return nil
+}
+
+// checkKnowsGroups returns an error if the voters may know of groups that the folder lacks, or lacked when this
+// client was made. Only the layout can tell that in a fleet with no bundle.
+func (c *Client) checkKnowsGroups(groups []*Group) error {
+	if published := c.fleet.Published(); published != nil && published.Groups != c.fleet.Groups {
+		return errors.New("the fleet has been resized meanwhile")
+	} else if published != nil {
+		return c.checkCurrent(groups)
+	}
+	want, err := c.fleet.Layout()
+	if err != nil {
+		return nil // a fleet that has no keys for routes has never been resized
+	}
+	return checkLayouts(groups, want)
+}
+
+// checkDead returns an error if a group shows a sign of life from a host that is said to be gone: a process that
+// answers there, whatever its state, or a leader there that others follow. A look leaves out revoked hosts.
+func (g *Group) checkDead(isGone func(addr string) bool) error {
+	for _, p := range g.running() {
+		v := fleet.Voter{Group: g.Number, Slot: p.Slot}
+		if isGone(p.Addr) {
+			return permanentError{fmt.Errorf("%s is not gone: %v answers there. Check the name, or leave out --gone",
+				fleet.HostOf(p.Addr), v)}
+		}
+	}
+	for _, p := range g.Slots {
+		if p.serves() && p.status.Leader != nil && isGone(p.status.Leader.Addr) && g.leader() == nil {
+			return fmt.Errorf("%s is not gone, though this command cannot reach it: the voter at %s follows a leader there",
+				fleet.HostOf(p.status.Leader.Addr), p.Addr)
+		}
+	}
+	return nil
+}
+
+// checkHeard returns an error unless a leader and a majority answer. With fewer, the group's roster may be old.
+func (c *Client) checkHeard(g *Group) error {
+	if g.leader() == nil || g.count(Process.serves) < roster.Quorum {
+		return fmt.Errorf("group %d is not serving: see `%s`", g.Number, c.Command("status", ""))
+	}
+	return nil
+}
+
+// CheckVacant returns an error unless every group is heard to have no voter and no learner on these hosts.
+func (c *Client) CheckVacant(ctx context.Context, hosts ...string) error {
+	isLeaving := func(addr string) bool {
+		return slices.ContainsFunc(hosts, func(host string) bool { return fleet.SameHost(host, fleet.HostOf(addr)) })
+	}
+	return c.checkEvery(ctx, func(g *Group) error {
+		if err := c.checkHeard(g); err != nil {
+			return err
+		}
+		for slot, seat := range g.roster.Seats {
+			for _, addr := range []string{seat.Voter.Addr, seat.Learner.Addr} {
+				if isLeaving(addr) {
+					return fmt.Errorf("%v is seated at %s, whatever fleet.toml says: give the slot back with `%s`",
+						fleet.Voter{Group: g.Number, Slot: slot}, addr,
+						c.Command("replace", "--group %d --slot %d --with %s", g.Number, slot, c.fleet.Addr(g.Number, slot)))
+				}
+			}
+		}
+		return nil
+	})
+}
+
+// CheckRevocation returns an error if, by a roster, revoking a host would leave a group without a majority on hosts
+// that have keys. It passes a group that shows no roster, since a theft must be answered during an outage too.
+func (c *Client) CheckRevocation(ctx context.Context, host string) error {
+	revoked := c.fleet.RevokedHosts()
+	for _, g := range c.lookAtAll(ctx) {
+		left, hit := 0, false
+		for _, seat := range g.roster.Seats {
+			if on := fleet.HostOf(seat.Voter.Addr); fleet.SameHost(on, host) {
+				hit = true
+			} else if !slices.Contains(revoked, on) {
+				left++
+			}
+		}
+		if hit && left < roster.Quorum {
+			return fmt.Errorf("that would leave group %d with %d voters: first move its others to hosts that have keys",
+				g.Number, left)
+		}
+	}
+	return ctx.Err()
+}
+
+// checkEvery returns an error unless every group passes a check. An election or a roll call does not fail it.
+func (c *Client) checkEvery(ctx context.Context, check func(*Group) error) error {
+	pending := c.everyGroup()
+	for began := time.Now(); ; {
+		var first error
+		groups := c.lookGently(ctx, pending)
+		pending = nil
+		for _, g := range groups {
+			if err := check(g); err != nil {
+				first, pending = cmp.Or(first, err), append(pending, g.Number)
+			}
+		}
+		if _, final := errors.AsType[permanentError](first); first == nil || final ||
+			time.Since(began) > checkPatience || !pause(ctx, checkPatience/20) {
+			return cmp.Or(ctx.Err(), first)
+		}
+	}
+}
+
+// hearTargets returns an error if a target's map is ahead of the plan's, for hash slots that it is to be given.
+// It would take their parcel for one that it has installed already, and the source would drop the sessions.
+// A plan is made before new groups run, so this is the first time that they are heard.
+func (m *Mover) hearTargets(ctx context.Context, p *MovePlan) error {
+	incoming := map[int][]keyspace.Range{}
+	for _, t := range p.Transfers {
+		incoming[t.Target] = append(incoming[t.Target], t.HashSlots...)
+	}
+	return forEach(slices.Sorted(maps.Keys(incoming)), func(target int) error {
+		return m.until(ctx, fmt.Sprint("group ", target), func(ctx context.Context) error {
+			groups := m.Look(ctx, target)
+			if err := m.checkLatches(groups); err != nil {
+				return err
+			}
+			h, _ := m.hearQuorum(ctx, groups[0])
+			if h == nil || h.Check() != nil {
+				return errors.New("no leader of it says which hash slots it has")
+			}
+			known := h.Map(p.Before.FirstGroups())
+			for _, r := range incoming[target] {
+				if p.Before.IsBehind(known.Within(r)...) {
+					return permanentError{fmt.Errorf("group %d has seen a move of hash slots %d-%d that the plan does not "+
+						"know of, so nothing has been sent to it. Another operator has moved them, or its disks are from "+
+						"before the rest of the fleet was rolled back: see `%s`", target, r.First, r.Last, m.Command("status", ""))}
+				}
+			}
+			return nil
+		})
+	})
+}
+
+// CheckNoLeftovers returns an error if a host has storage of a group that is to be added for the first time.
+// It is from before the fleet was rolled back, and the group would start by serving the sessions of that time.
+func (c *Client) CheckNoLeftovers(ctx context.Context, groups int) error {
+	for _, g := range c.lookAtAll(ctx) {
+		for _, p := range g.running() {
+			for _, v := range p.status.UnlistedData {
+				if v.Group >= len(c.fleet.Voters) && v.Group < groups {
+					return fmt.Errorf("%s has a data directory %v, though this fleet has never had group %d. It is from before "+
+						"the fleet was rolled back, and has old sessions. Move such directories out of data/ on every host, "+
+						"and run this again. Nothing has been changed", p.Machine, v, v.Group)
+				}
+			}
+		}
+	}
+	return ctx.Err()
+}

@@ -1,0 +1,11 @@
+# Removing the host `DB1` revoked the certificates of `db1`
+
+**How it showed.** `host add DB1` made a second host. Removing it cut off every voter of `db1`.
+
+**Cause.** Names were compared exactly, but a certificate is matched without case, and an IP address by its bytes.
+
+**Fix.** No host is admitted under another spelling of a past or present host's name, or under the name that all the fleet's certificates share. In a fleet that has such a pair already, one is not revoked while the other has voters.
+
+**Cost.** In such a fleet, the slip can be removed only once its twin's voters have moved.
+
+**Test.** `TestTwoHostsCannotShareTheNameInTheirCertificates`.

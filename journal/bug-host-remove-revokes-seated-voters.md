@@ -1,0 +1,11 @@
+# `host remove` revoked hosts on which voters were seated
+
+**How it showed.** With an earlier `fleet.toml` put back, the command said that no voter needed to move, revoked three hosts that held a group's majority, and said to wipe them. They went on saving writes among themselves, and the wipe lost those.
+
+**Cause.** The plan and the check of quorums went by the folder's unsigned `fleet.toml`. Nothing asked the rosters.
+
+**Fix.** The command refuses an edit that was not applied. Just before it revokes, it must hear a leader and a majority of every group, and no roster may have a voter or a learner on a leaving host. `host revoke` checks the rosters that it can hear, and the published file.
+
+**Cost.** `host remove --gone` revokes nothing while any group is down. It could not finish then before either, and `host revoke` still works for a theft.
+
+**Test.** `TestAHostIsNotRevokedWhileAVoterIsSeatedOnIt` and `TestNoCommandPlansFromOrPublishesAnEditThatWasNotApplied`.
