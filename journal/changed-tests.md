@@ -446,3 +446,8 @@ These tests required a roll call to go on while its holders were silent, which i
 
 `recover` now [refuses some plans without `--dead`](bug-recover-goes-on-beside-silent-voters.md). The operators of the rig, the drills and the audit pass the flag when the command asks for it, so they confirm the same plans as before.
 `TestOnePlanRecoversEveryLatchedGroup`, `TestARetiredGroupThatIsRolledBackSendsItsSessionsAgain` and the test with containers pass it by name. No check has changed.
+
+## Folders that stay old
+
+`recover` and `restore` now bring their folder up to date. `muster.TestAFolderFromBeforeAGrowNamesTheGroupThatItCannotAsk` and `muster.TestRestoreReadsTheLogsOfALatchedFleet`
+are about folders that are behind, so they now split those from the fleet's bundle first, which keeps them from catching up. No assertion has changed.

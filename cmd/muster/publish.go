@@ -50,6 +50,17 @@ func catchUp(ctx context.Context, f *fleet.Config) (*fleet.Config, error) {
 	return catchUpBy(ctx, f, admin.NewExchange(f, ""))
 }
 
+// catchUpIfPossible is for a recovery or a restore, which neither a split nor an edit may hold up.
+// Their plans ask the groups what a folder that is still old would lack.
+func catchUpIfPossible(ctx context.Context, f *fleet.Config) *fleet.Config {
+	latest, err := catchUp(ctx, f)
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "This folder may be out of date:", err)
+		return f
+	}
+	return latest
+}
+
 func catchUpBy(ctx context.Context, f *fleet.Config, exchange *admin.Exchange) (*fleet.Config, error) {
 	if onKubernetes(f) {
 		return f, nil

@@ -247,6 +247,9 @@ func TestRestoreReadsTheLogsOfALatchedFleet(t *testing.T) {
 	f.MustRun("resize", "--groups", "3")
 	f.restart(func(*rig.Process) {}, 0, 1, 2)
 	f.AwaitState(rig.RecoveryRequired, slices.Concat(f.voters...)...)
+	for _, old := range []string{twoGroups, unmoved} {
+		signUser(t, fleet.Folder(old), "split") // so that the folder cannot catch up
+	}
 
 	mustFail(t, f.Fleet, "group 2 owns hash slots", "restore", "--dir", twoGroups, "--from", backup)
 	plan := f.MustRun("restore", "--dir", unmoved, "--from", backup)
@@ -331,6 +334,7 @@ func TestAFolderFromBeforeAGrowNamesTheGroupThatItCannotAsk(t *testing.T) {
 	f.MustRun("resize", "--groups", "3")
 	f.awaitHealth()
 	f.latch(0, fleet.Slots)
+	signUser(t, fleet.Folder(old), "split") // so that the folder cannot catch up
 	wantText(t, f.recover(0, "--dir", old), "Possible second owners: 1 group [2]", "Other files:", "muster pull")
 }
 

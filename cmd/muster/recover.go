@@ -36,10 +36,7 @@ func (c *recoverCmd) Run(ctx context.Context) error {
 	if _, err := f.OperatorKey(); err != nil {
 		return err
 	}
-	// A split or an edit must not hold up a recovery, whose plan says so itself if the voters have other files.
-	if latest, err := catchUp(ctx, f); err == nil {
-		f = latest
-	}
+	f = catchUpIfPossible(ctx, f)
 	if err := f.Has(c.Group, 0); err != nil {
 		return err
 	}

@@ -32,12 +32,10 @@ func (c *restoreCmd) Run(ctx context.Context) error {
 		lock = (*fleet.Config).LockForBackup // making a plan reads the whole backup, and changes nothing
 	}
 	f, err := c.loadLocked(ctx, lock, "restore")
-	if err == nil {
-		f, err = consult(ctx, f, c.Confirm == "")
-	}
 	if err != nil {
 		return err
 	}
+	f = catchUpIfPossible(ctx, f)
 	client, meter := admin.NewClient(f), newMeter()
 	plan, err := client.PlanRestore(ctx, b, c.Timeout, meter)
 	if err != nil {

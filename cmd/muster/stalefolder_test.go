@@ -51,6 +51,7 @@ func firstHosts(n int) (names []string) {
 func (s *site) addOpen(n int) string {
 	s.host("add", hostName(n))
 	s.join(hostName(n))
+	s.ups[hostName(n)].await("Ctrl-C")
 	return hostName(n)
 }
 
