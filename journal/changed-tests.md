@@ -449,5 +449,6 @@ These tests required a roll call to go on while its holders were silent, which i
 
 ## Folders that stay old
 
-`recover` and `restore` now bring their folder up to date. `muster.TestAFolderFromBeforeAGrowNamesTheGroupThatItCannotAsk` and `muster.TestRestoreReadsTheLogsOfALatchedFleet`
+`recover` and `restore` now bring their folder up to date. `muster.TestAFolderFromBeforeAGrowNamesTheGroupThatItCannotAsk`, `muster.TestAnOldFolderGivesNothingBackToAGroupThatHasLostItsDisks` and `muster.TestRestoreReadsTheLogsOfALatchedFleet`
 are about folders that are behind, so they now split those from the fleet's bundle first, which keeps them from catching up. No assertion has changed.
+`status.golden` has the new field `unlisted_data`, which older builds ignore.

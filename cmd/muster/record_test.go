@@ -206,6 +206,7 @@ func TestAnOldFolderGivesNothingBackToAGroupThatHasLostItsDisks(t *testing.T) {
 	f.awaitHealth()
 	rig.Kill(f.voters[1]...)
 	f.latch(0, fleet.Slots)
+	signUser(t, fleet.Folder(old), "split") // so that the folder cannot catch up
 	wantText(t, f.recover(0, "--dir", old), "Possible second owners: 1 group [1]", "0-4095 from group 0 to group 1")
 	f.restart(func(*rig.Process) {}, 1)
 	f.awaitHealth()
