@@ -25,12 +25,12 @@ func (c *Client) List(ctx context.Context, filter Filter) iter.Seq2[Info, error]
 	return func(yield func(Info, error) bool) {
 		listing, stop := context.WithCancel(ctx)
 		defer stop()
-		more := true
+		more, places := true, new(sync.Map)
 		err := c.inAllGroups(listing, 1, func(ctx context.Context, a anchor) error {
 			if !more {
 				return nil
 			}
-			err := c.eachPage(ctx, a, filter, func(page []Info) bool {
+			err := c.eachPage(ctx, a, places, filter, func(page []Info) bool {
 				for i := 0; more && i < len(page); i++ {
 					more = yield(page[i], nil)
 				}
@@ -51,10 +51,12 @@ func (c *Client) List(ctx context.Context, filter Filter) iter.Seq2[Info, error]
 	}
 }
 
-// eachPage lists one group, for as long as take returns true.
-func (c *Client) eachPage(ctx context.Context, a anchor, filter Filter, take func([]Info) bool) error {
+// eachPage lists one group, for as long as take returns true. A group with a frozen hash slot gives the rest,
+// and then says that the anchor is stale. So places has each anchor's cursor, from which the next try goes on.
+func (c *Client) eachPage(ctx context.Context, a anchor, places *sync.Map, filter Filter, take func([]Info) bool) error {
 	const start, end = "0", "0"
-	args := []any{"SESSION.LIST", a.key, start}
+	cursor, _ := places.LoadOrStore(a, start)
+	args := []any{"SESSION.LIST", a.key, cursor}
 	if filter.Owner != "" {
 		args = append(args, "OWNER", filter.Owner)
 	}
@@ -74,6 +76,7 @@ func (c *Client) eachPage(ctx context.Context, a anchor, filter Filter, take fun
 		if err != nil || !take(page) || args[2] == end {
 			return err
 		}
+		places.Store(a, args[2])
 	}
 }
 
@@ -116,13 +119,17 @@ func (s *Store[T]) TakeOver(ctx context.Context, filter Filter, heir func(Info) 
 	}
 	groups := s.client.atOnce(min(takeOverGroups, len(*s.client.fleet.anchors.Load())))
 	handovers := s.client.atOnce(groups*takeOverHandovers) / groups
+	places := new(sync.Map)
 	err := s.client.inAllGroups(ctx, groups, func(ctx context.Context, a anchor) (failure error) {
-		err := s.client.eachPage(ctx, a, filter, func(page []Info) bool {
+		err := s.client.eachPage(ctx, a, places, filter, func(page []Info) bool {
 			failure = firstError(failure, each(page, handovers, func(info Info) error { return take(ctx, info) }))
 			return true
 		})
 		if errors.Is(err, errStale) {
 			// Its hash slots will be listed again. That cures a failed handover, but not a loss or an unknown one.
+			if failure != nil {
+				places.Delete(a)
+			}
 			return firstError(err, failure)
 		}
 		return firstError(failure, err)

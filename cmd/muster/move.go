@@ -61,6 +61,11 @@ func (c *moveCmd) Run(ctx context.Context) error {
 	if err := c.mover(f).Transfer(ctx, plan); err != nil {
 		return resumable(err, "the same command")
 	}
+	if c.Finish {
+		if err := mover.DeliverEvents(ctx); err != nil {
+			return resumable(err, "the same command")
+		}
+	}
 	if err := mover.RenewDeeds(ctx); c.Finish && err != nil {
 		return err
 	} else if err != nil {

@@ -180,6 +180,11 @@ func (c *resizeCmd) resize(ctx context.Context, f, next *fleet.Config, plan *adm
 	if err := mover.Transfer(ctx, plan); err != nil {
 		return err
 	}
+	if next.Groups < f.Groups {
+		if err := mover.DeliverEvents(ctx); err != nil {
+			return err
+		}
+	}
 	if err := mover.RenewDeeds(ctx); err != nil {
 		warnOfDeeds(mover, err)
 	}

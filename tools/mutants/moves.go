@@ -68,6 +68,12 @@ var moveMutants = []mutant{
 	{"consumers left behind", "TestAGroupKeepsItsLastHashSlotsUntilItsEventsAreAcknowledged", []edit{
 		{"store/session/parcel.go", "s.feed.adopt(it.bytes, s.now+time.Duration(it.number))", ""},
 	}},
+	{"expiry goes on while a group drains", "TestAGroupGivesAwayItsLastHashSlotsThoughSessionsKeepExpiring", []edit{
+		{"protocol/voter/propose.go", "l.helpDrain()", ""},
+	}},
+	{"expiry stops for an absent consumer", "TestAMoveThatWaitsForAnAbsentConsumerDelaysNoExpiry", []edit{
+		{"protocol/voter/logtime.go", "case first >= d.owed:", "case first <= d.owed:"},
+	}},
 	{"a deadline in the source's log time", "TestNoSessionExpiresEarlyOrNeverByAMove", []edit{
 		{"store/session/parcel.go", "r.deadline += s.now", ""},
 	}},

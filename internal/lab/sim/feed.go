@@ -98,10 +98,6 @@ func (w *World) balance(key int) {
 		}
 	}
 	want := map[session.Status]int{session.OK: 1}[before]
-	if w.fleet != nil && w.fleet.strandsEvents() && left > want {
-		w.tally["client: keys whose expiry events may be stranded"]++
-		left = want
-	}
 	for _, c := range w.clients.calls[key] {
 		outlived := !c.Answered && c.ended > 0
 		if change := map[session.Kind]int{session.Create: 1, session.Delete: -1}[c.Op.Kind]; outlived && change*(want-left) > 0 {

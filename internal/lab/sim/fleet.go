@@ -226,6 +226,7 @@ func (f *Fleet) Settle() {
 		f.Await("the late orders are answered", func() bool { return f.lateOrders == 0 })
 		f.alignAll()
 	}
+	f.deliverEvents()
 	for _, w := range f.Groups {
 		w.Await("a group serves what the folder gives it", func() bool {
 			leader := w.Leader()

@@ -183,3 +183,29 @@ func (f *Fleet) Deliver(b *courier.Batch, done func(courier.Receipt, error)) {
 		f.After(f.delay(w), func() { done(receipt, err) })
 	})
 }
+
+// deliverEvents lends a hash slot to each group that a recover has left with events and without one, as a resize does.
+func (f *Fleet) deliverEvents() {
+	for _, w := range f.Groups {
+		if f.referee.excused || len(f.ledger.Finished.RangesOf(w.group)) > 0 {
+			continue
+		}
+		var first, end uint64
+		w.Await("an emptied group has a leader", func() bool {
+			leader := w.Leader()
+			if leader == nil || leader.voter.LeaderSessions() == nil {
+				return false
+			}
+			first, end = leader.voter.Sessions().Events()
+			return true
+		})
+		if lender := f.ledger.Finished.Owner(0); first < end {
+			f.note("operator", "move: a hash slot is lent, for events")
+			f.Finish(f.Record(w.group, keyspace.Range{}))
+			f.hints = f.ledger.Finished
+			f.drainEvents()
+			f.Finish(f.Record(lender, keyspace.Range{}))
+			f.hints = f.ledger.Finished
+		}
+	}
+}

@@ -48,13 +48,6 @@ type records struct {
 	listed map[int]bool
 	// operating keeps a random run's operators at work.
 	operating bool
-	// emptied has each group whose last hash slots a recover has frozen, perhaps while it had events.
-	emptied []int
-}
-
-// strandsEvents reports whether such a group still has no hash slot, by which its events could be read.
-func (r *records) strandsEvents() bool {
-	return slices.ContainsFunc(r.emptied, func(group int) bool { return len(r.ledger.Finished.RangesOf(group)) == 0 })
 }
 
 // CopyFolder returns a second operator's folder.
@@ -231,11 +224,6 @@ func (f *Fleet) planRecovery(plan string, winner *Process, confirm func(*keyspac
 		folder.locks++
 		f.list(&folder.ledger, h)
 		l := folder.ledger
-		frozen := keyspace.Ledger{Finished: l.Finished, Unfinished: slices.DeleteFunc(slices.Clone(l.Unfinished),
-			func(m keyspace.Move) bool { return m.Source != group })} // what is on its way to it may never come
-		if len(frozen.Unfinished) > 0 && len(frozen.Ordered().RangesOf(group)) == 0 {
-			f.emptied = append(f.emptied, group)
-		}
 		if len(l.Ordered().Moved()) > 0 || group >= l.Finished.FirstGroups() {
 			r.ledger = l.SignedFor(group, operatorKey, true)
 		}

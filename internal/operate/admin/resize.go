@@ -90,6 +90,8 @@ func (m *Mover) AwaitUnused(ctx context.Context, first int) error {
 		return err
 	} else if len(record.Unfinished) > 0 || slices.ContainsFunc(record.Finished.Ranges(), unused) {
 		return fmt.Errorf("the groups from %d on cannot be retired, since they have not been emptied", first)
+	} else if owing := record.withUnreadableEvents(); len(owing) > 0 && slices.Max(owing) >= first && slices.Max(owing) < m.fleet.Groups {
+		return fmt.Errorf("group %d cannot be retired, since it has expiry events that are not acknowledged", slices.Max(owing))
 	}
 	return m.until(ctx, "the routing map", func(ctx context.Context) error {
 		for group, hint := range m.maps(ctx, m.lookGently(ctx, m.everyGroup()[:first])) {

@@ -42,6 +42,7 @@ type leader struct {
 	waits        *timers.Handoffs
 	pacing       timers.Pacing
 	nextGreeting timers.Timer
+	drain        drain
 	dispatcher   *flow.Dispatcher
 	catchUp      *flow.CatchUp
 	succession   *succession.Succession
@@ -64,6 +65,7 @@ func newLeader(n *node, q *queue, r *rounds, w *logWriter, pinger *succession.Pi
 func (l *leader) enterTerm() {
 	l.ready, l.first = true, l.Applied.Term == l.me.Era
 	l.resumeLogTime()
+	l.drain.orders = l.Sessions.Drainings()
 }
 
 func (l *leader) work() {

@@ -1,6 +1,10 @@
 package voter
 
-import "time"
+import (
+	"time"
+
+	"example.com/muster/internal/tuning/timers"
+)
 
 // Log time is the one use of a clock on which a promise rests, so this is the one file that calculates with it.
 
@@ -34,10 +38,39 @@ func (l *leader) skipStall() {
 // holdLogTime keeps log time where the last entry has left it.
 func (l *leader) holdLogTime() { l.epoch = l.clock.Now - l.Sessions.Now() }
 
+// A group gives away its last hash slots only at an instant when every expiry event is acknowledged, and steady
+// expiry leaves no such instant. So its leader holds log time for a while, which only makes sessions expire late.
+// It does so when the consumers have acknowledged all that they owed at an earlier order, and so never for one that is gone.
+type drain struct {
+	orders uint64 // the store's Drainings, as last seen
+	// While watching is set, the consumers have yet to be seen to reach the event numbered owed.
+	watching bool
+	owed     uint64
+	pause    timers.Timer
+}
+
+func (l *leader) helpDrain() {
+	d, orders := &l.drain, l.Sessions.Drainings()
+	switch first, end := l.Sessions.Events(); {
+	case orders == d.orders || !d.pause.Over():
+	case !d.watching:
+		d.watching, d.owed = true, end
+	case first >= d.owed:
+		d.watching, d.pause = false, l.clock.WaitForConsumers()
+	}
+	d.orders = orders
+	if !d.pause.Over() {
+		l.holdLogTime()
+	}
+}
+
 func (l *leader) logTime() time.Duration { return l.clock.Now - l.epoch }
 
 // nextExpiry returns when on this process's clock the next session expires, or an earlier time if that is far off.
 func (l *leader) nextExpiry() (at time.Duration, expires bool) {
 	expiry, expires := l.Sessions.NextExpiry()
+	if !l.drain.pause.Over() && expiry > l.Sessions.Now() {
+		return 0, false // log time stands still, so nothing more comes due
+	}
 	return l.epoch + min(expiry, l.Sessions.Now()+l.clock.LongestUnstamped()), expires
 }

@@ -15,6 +15,7 @@ func (l *leader) beginRounds() {
 	if l.Sessions.Restoration().Closed {
 		l.holdLogTime() // no session may run out of time while nobody can touch it
 	}
+	l.helpDrain()
 	if slices.ContainsFunc(l.queue.requests, func(r *Request) bool { return !r.Chore }) {
 		l.beat.Worked()
 	}

@@ -162,8 +162,8 @@ func (b *burst) Answer(res *session.Result) {
 	if a.command.Kind == session.Watch && res.Status == session.OK {
 		c.watches.record(res)
 	}
-	if a.command.Kind.Anchored() && res.Status == session.OK {
-		res = c.noteConsumer(a.command, res)
+	if cmd := a.answering(&b.progress); cmd.Kind.ByConsumer() {
+		res = c.noteConsumer(cmd, res)
 	}
 	if c.user.Limited() {
 		res = c.withoutForeignAliases(res)

@@ -29,15 +29,18 @@ func (s *Service) findFeedWait(consumer []byte) *feedWait {
 	return nil
 }
 
-// noteConsumer acts on a command that has found its consumer. It returns the result to reply with.
+// noteConsumer acts on the result of a consumer's command. It returns the result to reply with.
 func (c *Conn) noteConsumer(cmd *command, res *session.Result) *session.Result {
 	s := c.service
 	notifies := cmd.Traits&resp.Notifies != 0
-	if cmd.Kind != session.Expired && !notifies {
+	if cmd.Kind == session.Subscription && !notifies || len(res.Key) == 0 {
 		return res
 	}
 	if resp.NeedsRenewal(res) {
 		s.keepActive(res.Key)
+	}
+	if res.Status != session.OK {
+		return res
 	}
 	w := s.findFeedWait(res.Key)
 	if !notifies {

@@ -75,6 +75,10 @@ func (c *Conn) forward(cmd *command, call *resp.Call) outcome {
 		c.redirect(c.reply(), hashSlot)
 		return answered
 	}
+	s.weighAnchor(cmd, call, hashSlot)
+	if call.Failure != "" {
+		return answered
+	}
 	if cmd.Traits&resp.Notifies != 0 && c.mayWaitAtOnce() {
 		if res := s.cfg.Backend.Sessions().Peek(&call.Op); res.Status == session.OK {
 			cmd.Reply(c.reply(), c.noteConsumer(cmd, &res), nil)

@@ -27,6 +27,19 @@ func (a *pending) begin(e resp.Encoder, p *resp.Progress) {
 	}
 }
 
+// answering returns the command to which the next result belongs. For an EXEC that is one of those queued.
+func (a *pending) answering(p *resp.Progress) *command {
+	t := a.transaction
+	if t == nil || p.Answered == 0 && t.guarded || p.Answered > 0 && p.GivenUp {
+		return a.command
+	}
+	next := t.replied
+	for t.queue[next].reply != nil {
+		next++
+	}
+	return t.queue[next].pending.command
+}
+
 // answer adds the result of the command's next op to the reply that begin has started,
 // and reports whether that was the last.
 func (a *pending) answer(s *Service, e resp.Encoder, res *session.Result, p *resp.Progress) (last bool) {

@@ -24,6 +24,12 @@ const (
 // Unmoved is the digest of a group that has just what it was first given, and of a bare key.
 const Unmoved = 0
 
+// WasFirstGiven reports whether a group had a hash slot at epoch 0.
+func (m Map) WasFirstGiven(group, hashSlot int) bool {
+	first := m.firstRange(group)
+	return first.First <= hashSlot && hashSlot <= first.Last
+}
+
 // Digest identifies a group with its hash slots and their epochs. It is below 1<<63.
 func (m Map) Digest(group int) uint64 { return m.digest(group, m.RangesOf(group)) }
 

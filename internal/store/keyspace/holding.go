@@ -17,6 +17,8 @@ type Holding struct {
 	Moves []Move `json:"moves,omitempty"`
 	// Sessions counts them by hash slot, with those in the parcels that it is sending.
 	Sessions map[int]int `json:"sessions,omitempty"`
+	// Events counts the expiry events that some consumer has yet to acknowledge.
+	Events int `json:"events,omitzero"`
 }
 
 // Check verifies that a holding from outside is well formed.

@@ -159,6 +159,7 @@ func (s *Store) freeze(m *keyspace.Move, force bool) keyspace.Stage {
 
 	case all(known, m, ownedJustBefore):
 		if !force && len(next.RangesOf(m.Source)) == 0 && s.owesEvents() {
+			s.drainings++
 			return keyspace.Draining // without a hash slot it would have no anchor to read them by
 		}
 		// These hash slots have come back, so any earlier move of theirs is over.
@@ -184,6 +185,12 @@ func (s *Store) freeze(m *keyspace.Move, force bool) keyspace.Stage {
 func (s *Store) owesEvents() bool {
 	return len(s.feed.events) > 0 || len(s.feed.consumers) > 0 && s.deadlines.anyDue(s.now)
 }
+
+// Drainings counts the orders that this store has put off because of its events. It is not replicated.
+func (s *Store) Drainings() uint64 { return s.drainings }
+
+// Events returns the numbers of the first event that some consumer has not acknowledged, and of the next to come.
+func (s *Store) Events() (first, end uint64) { return s.feed.first, s.feed.end() }
 
 // dropParcel must be logged only once the target has said that it has installed the move.
 func (s *Store) dropParcel(m *keyspace.Move) keyspace.Stage {

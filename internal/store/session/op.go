@@ -129,6 +129,10 @@ const Versioned Flags = 1 << 7
 // WrongType unless its Key is a string or absent. A build that ignores it never holds any other type.
 const OfType Flags = 1 << 8
 
+// Partial lets a Scan whose digest is not the group's list what the group does serve.
+// Such a scan never ends: its status is Stale where its cursor would have been zero.
+const Partial Flags = 1 << 9
+
 // Op is one read or write. A Batch copies it, so its slices may point into
 // a buffer that is about to be reused.
 type Op struct {

@@ -76,13 +76,14 @@ func (s *Store) scan(t *table, op *Op, res *Result) Status {
 	// A record is compared with each label, and each byte of the pattern.
 	labels, pattern := op.Labels.Count(Tag)+op.Labels.Count(Alias), len(op.Value)
 	p, more := t.used.next(row(min(op.Cursor, maxRows)))
+	last := p
 	for seen := 0; more; p, more = t.used.next(p + 1) {
 		spent := seen == MaxPage || size > maxPageBytes || effort > maxPageEffort
 		if spent || len(res.Page) >= max(op.Limit, 1) {
 			res.Cursor = uint64(p)
 			break
 		}
-		seen++
+		seen, last = seen+1, p
 		r.parse(t.at(p))
 		if !op.sees(r.key) || op.Kind == ScanReservations && !op.sees(r.value) {
 			continue // before the filters, or the cursor would tell whether it matches them
@@ -92,6 +93,12 @@ func (s *Store) scan(t *table, op *Op, res *Result) Status {
 			size += len(r.key) + len(r.owner) + len(r.labels)
 		}
 		effort += labels*len(r.labels) + pattern*len(r.key)
+	}
+	if res.Cursor == 0 && op.Flags&Partial != 0 && op.Fence != s.moves.digest {
+		if len(res.Page) == 0 {
+			return Stale
+		}
+		res.Cursor = uint64(last) + 1
 	}
 	return OK
 }

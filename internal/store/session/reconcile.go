@@ -12,7 +12,7 @@ import (
 // Holding returns the group's account of its hash slots. It looks at every session.
 func (s *Store) Holding(group int) *keyspace.Holding {
 	ms := &s.moves
-	h := &keyspace.Holding{Group: group, Deed: ms.deed, Proofs: ms.proofs, Sessions: map[int]int{}}
+	h := &keyspace.Holding{Group: group, Deed: ms.deed, Proofs: ms.proofs, Sessions: map[int]int{}, Events: len(s.feed.events)}
 	if ms.ownership != nil {
 		h.Moved, h.Moves = ms.ownership.Map.Moved(), slices.Clone(ms.ownership.Frozen)
 	}

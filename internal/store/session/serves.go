@@ -15,6 +15,9 @@ func (k Kind) Anchored() bool {
 	return false
 }
 
+// ByConsumer reports whether ops of this kind are those that a consumer sends to follow the feed.
+func (k Kind) ByConsumer() bool { return k == Expired || k == Acknowledge || k == Subscription }
+
 // judge returns OK if an op is this group's to answer, and otherwise NotServed or Stale.
 // It comes before IDs and expiry: another group may hold the op's reply, or a later
 // version of its session.
@@ -35,7 +38,7 @@ func (ms *moves) judge(op *Op) Status {
 		switch {
 		case !op.Kind.Anchored() && !ms.serves(op.Key):
 			return NotServed
-		case op.Kind.Anchored() && op.Fence != ms.digest && op.Fence != AnyAnchor:
+		case op.Kind.Anchored() && op.Fence != ms.digest && op.Fence != AnyAnchor && op.Flags&Partial == 0:
 			return Stale
 		}
 	}

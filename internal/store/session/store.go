@@ -45,8 +45,9 @@ type Store struct {
 	// passing has the aliases that the Atomic op in progress passes on. It is nil between ops.
 	passing map[localAlias]bool
 
-	hiddenWork     int64 // not replicated; see HiddenWork
-	compactionOwed int   // bytes written or expired since the last step of compaction
+	hiddenWork     int64  // not replicated; see HiddenWork
+	drainings      uint64 // not replicated; see Drainings
+	compactionOwed int    // bytes written or expired since the last step of compaction
 
 	// Memory that ops reuse, so that they allocate nothing.
 	decoded    [lookahead]decodedOp
@@ -155,6 +156,9 @@ func (s *Store) perform(next *decodedOp) *Result {
 		res.Status = Skipped
 	case refusal != OK:
 		res.Status = refusal
+		if op.Kind.ByConsumer() {
+			s.feed.consumerVersion(op, s.now, res) // so that the leader can keep it active
+		}
 	case !op.Kind.Writes():
 		res.Status = s.read(op, res)
 	case len(op.ID) > 0:

@@ -49,6 +49,9 @@ func (c *Clock) RestAfterScan() Timer   { return c.after(c.Disk.Scan) }
 func (c *Clock) BacklogOfScan() Timer   { return c.after(min(c.Disk.Scan, c.Timing.Retry)) }
 func (c *Clock) ScanDelaysVoting() bool { return c.Disk.Scan > c.Timing.Election }
 
+// WaitForConsumers is how long a leader stops expiry so that they can catch up. Each such wait brings a slow one that much closer.
+func (c *Clock) WaitForConsumers() Timer { return c.after(c.Timing.LogTime / 2) }
+
 // These say when to do something again.
 
 func (c *Clock) NextRetry() Timer         { return c.after(c.Timing.Retry) }

@@ -109,11 +109,14 @@ func replyFeed(e Encoder, res *session.Result, _ *Progress) {
 // and they do not see reads. So the leader logs one read in every renewAfter.
 const (
 	// ActiveFor is how long an acknowledgement keeps its consumer active.
-	ActiveFor  = time.Minute + renewAfter
+	ActiveFor  = time.Minute + logTimeLag + renewAfter
 	renewAfter = 20 * time.Second
+	// logTimeLag is how old the log time by which a read is judged may be, in an idle group.
+	logTimeLag = 10 * time.Second
 )
 
 // NeedsRenewal reports whether a read of the feed found that its consumer's activity is due to be logged.
+// A consumer whose anchor is out of date is at work too, and may have to wait long for another.
 func NeedsRenewal(res *session.Result) bool {
-	return res.Status == session.OK && res.TTL < ActiveFor-renewAfter
+	return (res.Status == session.OK || res.Status == session.Stale) && res.TTL < ActiveFor-renewAfter
 }

@@ -1,0 +1,49 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"example.com/muster/internal/store/keyspace"
+	"example.com/muster/internal/store/session"
+)
+
+func TestAGroupGivesAwayItsLastHashSlotsThoughSessionsKeepExpiring(t *testing.T) {
+	fleetScenario(t, 1, func(f *Fleet) {
+		f.subscribe()
+		const sessions = 300
+		for i := range sessions {
+			f.Do(expiring(fmt.Sprint("ue", i), 5*second+time.Duration(i)*50*ms))
+		}
+		f.Run(5 * second)
+		m := f.Record(1, keyspace.Range{Last: keyspace.HashSlots - 1})
+		for orders := 0; instruct(f, m) == keyspace.Draining; orders++ {
+			f.Require("a consumer that keeps up is not waited for again and again", orders < 5)
+			f.drainEvents()
+			f.Run(200 * ms)
+		}
+		f.Finish(m)
+		f.hints = f.ledger.Finished
+		f.Run(30 * second)
+		f.drainEvents()
+		f.Require("every session has its event", len(f.clients.feed.events) == sessions)
+	})
+}
+
+func TestAMoveThatWaitsForAnAbsentConsumerDelaysNoExpiry(t *testing.T) {
+	fleetScenario(t, 1, func(f *Fleet) {
+		f.subscribe()
+		f.Do(expiring("unread", ms))
+		f.Do(expiring("ue", 3*second))
+		f.Run(second)
+		m := f.Record(1, keyspace.Range{Last: keyspace.HashSlots - 1})
+		for range 12 {
+			f.Require("it waits", instruct(f, m) == keyspace.Draining)
+			f.Run(200 * ms)
+		}
+		f.Require("the session has expired", f.Do(get("ue")).Status == session.NotFound)
+		f.drainEvents()
+		f.Finish(m)
+	})
+}

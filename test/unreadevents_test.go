@@ -1,0 +1,59 @@
+package test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"example.com/muster/client"
+	"example.com/muster/internal/lab/rig"
+	"example.com/muster/internal/lab/rig/rigtest"
+	"example.com/muster/internal/operate/fleet"
+	"example.com/muster/internal/store/keyspace"
+)
+
+// A shrink waits for a consumer that is away, and a recover then freezes the group's last hash slots.
+func TestAShrinkDeliversTheEventsOfAGroupThatARecoverHasEmptied(t *testing.T) {
+	t.Parallel()
+	f := rigtest.New(t, rig.Options{Groups: 2, Settings: fleet.Settings{RollCall: "manual"}})
+	voters := f.Boot()
+	c := rigtest.Dial(t, client.Options{Addrs: []string{voters[0][0].Addr()}})
+	sessions := client.Bytes(c)
+	must(t, c.Subscribe(t.Context(), "billing"))
+	const n = 10
+	for i := range n + 1 { // the last write moves log time past the others' deadlines
+		time.Sleep(2 * time.Millisecond)
+		_, err := sessions.Create(t.Context(), fmt.Sprintf("{%s}%d", keyspace.Even(2).Tags()[1], i), "smf", nil, client.TTL(time.Millisecond))
+		must(t, err)
+	}
+	f.Await("the shrink has ordered the last move", func() error {
+		out, _ := f.Run("resize", "--groups", "1", "--timeout", "2s")
+		if !strings.Contains(out, "draining") {
+			return errors.New(out)
+		}
+		return nil
+	})
+
+	rig.Kill(voters[1]...)
+	rig.RestartAll(voters[1])
+	f.Await("the group is recovered", func() error { return f.Recover(1) })
+	f.AwaitReady(voters[1]...)
+
+	var delivered sync.Map
+	go sessions.Consume(t.Context(), client.Consumer[[]byte]{
+		Name:    "billing",
+		Expired: func(_ context.Context, s client.Session[[]byte]) error { delivered.Store(s.Key, true); return nil },
+	})
+	f.MustRun("resize", "--groups", "1", "--linger", "0s")
+	count := 0
+	for range delivered.Range {
+		count++
+	}
+	if count < n {
+		t.Errorf("the group was retired when the consumer had %d of its %d events", count, n)
+	}
+}
