@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -12,7 +13,16 @@ import (
 // The error is ErrNotFound if, at some instant during the call, none did.
 //
 // As a rule it waits for only one of the fleet's rounds, and two if there is no such session.
+// That session may have been lost in any group, so in place of ErrNotFound it returns any loss that it can find.
 func (s *Store[T]) Lookup(ctx context.Context, alias string) (Session[T], error) {
+	found, err := s.lookUp(ctx, alias)
+	if errors.Is(err, ErrNotFound) {
+		err = cmp.Or(s.client.lossAnywhere(ctx), err)
+	}
+	return found, err
+}
+
+func (s *Store[T]) lookUp(ctx context.Context, alias string) (Session[T], error) {
 	c := s.client
 	var key string
 	var err error

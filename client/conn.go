@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"runtime"
 	"strings"
+	"sync/atomic"
 	"time"
 )
 
@@ -36,6 +37,8 @@ type conn struct {
 	// See position.go. The continuity is set while connecting.
 	number     uint64
 	continuity continuity
+	// plainVerdicts is set if the voter gives no position with a verdict, and forgetful if it had no record of a write.
+	plainVerdicts, forgetful atomic.Bool
 
 	// The group's mutex guards these.
 	socket   *socket // nil until it is connected
@@ -172,6 +175,7 @@ func (c *conn) match(arrivals []arrival) {
 		signal(g.wake)
 	}
 	c.silence = 0
+	heard := false
 	for i := range arrivals {
 		a := &arrivals[i]
 		if first := c.inFlight.first; first.followsDeadline {
@@ -185,6 +189,7 @@ func (c *conn) match(arrivals []arrival) {
 		}
 		a.call = c.inFlight.remove(c.inFlight.first)
 		verdict := judge(true, a.err)
+		heard = heard || verdict == answered && a.call.effect != judging
 		if verdict == answered && a.call.effect.writes() && a.written != nil {
 			g.client.writes.note(a.call.hashSlot, a.written)
 		}
@@ -202,6 +207,9 @@ func (c *conn) match(arrivals []arrival) {
 				c.leave(a.err)
 			}
 		}
+	}
+	if heard {
+		g.hearing.at.Store(int64(clock()))
 	}
 	if g.conn != c && c.inFlight.len == 0 {
 		c.reset(errSuperseded)

@@ -24,7 +24,7 @@ func (c *Client) ForgetFollowers() {
 func (c *Client) FindLoss(key string) {
 	hashSlot, w := keyspace.HashSlot([]byte(key)), &written{position: "lost"}
 	c.writes[hashSlot].Store(w)
-	c.groupOf([]byte(key)).lose(hashSlot, w, unique.Make("another continuity"), "lost")
+	c.groupOf([]byte(key)).lose(hashSlot, w, unique.Make("another continuity"), "lost", "")
 }
 
 // Spares returns the voters to which the group of this key has spare connections, in the order in which it asks them.

@@ -29,6 +29,7 @@ type group struct {
 	// lastLeader is route.leader, for other groups' searches, which do not hold mu.
 	lastLeader atomic.Pointer[string]
 	listeners  listeners // notice.go
+	hearing    hearing   // silence.go
 
 	mu     sync.Mutex
 	queue  callList

@@ -33,7 +33,7 @@ func TestAnAnchorThatHasChangedHasTheMapFetchedAgain(t *testing.T) {
 		near, far := net.Pipe()
 		go io.Copy(io.Discard, far)
 		go io.WriteString(far, "*5\r\n:1\r\n:1\r\n$3\r\na:1\r\n*0\r\n$3\r\n"+anchor+"\r\n")
-		_, err := first.askRoute(t.Context(), &socket{Conn: near, addr: "a:1", in: make([]byte, 0, minRead)})
+		_, err := first.askRoute(t.Context(), &socket{Conn: near, addr: "a:1", loggedIn: true, in: make([]byte, 0, minRead)})
 		if near.Close(); err != nil || len(c.fleet.outdated) != want {
 			t.Errorf("[map] with the anchor %s, %d fetches are due (%v)", anchor, len(c.fleet.outdated), err)
 		}

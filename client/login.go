@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 )
@@ -30,6 +31,8 @@ type refusedLogins struct {
 type refusedLogin struct {
 	err          error
 	pause, until time.Duration
+	// outweighed means that some voter has accepted the same user and password since.
+	outweighed bool
 }
 
 // loginFor returns what to show a voter, or the voter's refusal if it is too soon to try that again.
@@ -56,21 +59,42 @@ func (c *Client) noteRefusal(l login, err error) {
 	defer r.mu.Unlock()
 	maps.DeleteFunc(r.last, func(_ login, old refusedLogin) bool { return now > old.until+2*longestLoginPause })
 	pause := min(max(2*r.last[l].pause, firstLoginPause), longestLoginPause)
-	r.last[l], r.newest = refusedLogin{err, pause, now + pause/2 + rand.N(pause/2)}, l
+	r.last[l], r.newest = refusedLogin{err: err, pause: pause, until: now + pause/2 + rand.N(pause/2)}, l
 }
 
-// byMost reports whether most of some voters have refused the newest login, or none is known. One refusal
-// proves little: it may come from a host that has been removed, and so never hears of new passwords.
+// noteAcceptance keeps earlier refusals of a password from counting. They may date from before the voters had it.
+func (c *Client) noteAcceptance(l login) {
+	r := &c.refused
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for other, refusal := range r.last {
+		if other.sameUserAndPassword(l) {
+			refusal.outweighed = true
+			r.last[other] = refusal
+		}
+	}
+}
+
+func (l login) sameUserAndPassword(other login) bool {
+	return l.username == other.username && l.password == other.password
+}
+
+// majority is that of a group's five voters.
+const majority = 3
+
+// byMost reports whether most of a group's voters have refused the newest login. One refusal proves little:
+// it may come from a host that has been removed, and so never hears of new passwords. In a large fleet a
+// client learns a group's voters only by logging in, so until then the refusals of any voters count.
 func (r *refusedLogins) byMost(voters []string) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	refusals := 0
-	for _, addr := range voters {
-		if r.last[login{addr, r.newest.username, r.newest.password}].err != nil {
+	for l, refusal := range r.last {
+		if l.sameUserAndPassword(r.newest) && !refusal.outweighed && (len(voters) < majority || slices.Contains(voters, l.addr)) {
 			refusals++
 		}
 	}
-	return len(voters) == 0 || 2*refusals > len(voters)
+	return refusals >= majority
 }
 
 // badLogin returns the reply with which a voter refused a login, if that is what an error is about.

@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -22,7 +23,11 @@ import (
 
 // A written is the latest write to a hash slot. It never changes, and the writes of one entry share it.
 type written struct {
+	// position is empty after a loss, when the client cannot tell which of its writes have survived.
 	position string
+	// later is where the group's log was at the last verdict, if the voter said so. While that is held, so is all that
+	// was held then. It stands in for a position that is empty, or older than the group's record of its eras.
+	later string
 	// heldIn is the continuity in which it is known to be held, if any.
 	heldIn continuity
 	// conn numbers the connection that acknowledged or judged it, and newestConn the client's newest at that time.
@@ -40,13 +45,13 @@ func (c *conn) written(position string, also *written) *written {
 // precedes reports whether w is certainly earlier in the log than a write whose reply came after its own.
 // One connection acknowledges writes in the order of the log, and so does any that was opened after w was acknowledged.
 func (w *written) precedes(next *written) bool {
-	return w.heldIn == next.heldIn && (next.conn == w.conn || next.conn > max(w.conn, w.newestConn))
+	return w.heldIn == next.heldIn && (w.position == "" || next.conn == w.conn || next.conn > max(w.conn, w.newestConn))
 }
 
 // A continuity is opaque. It is zero on a connection to a build without positions, which is used unchecked.
 type continuity = unique.Handle[string]
 
-// writes has a written for each hash slot, or nil if there has been none since its last loss.
+// writes has a written for each hash slot, or nil if there has been none.
 type writes [keyspace.HashSlots]atomic.Pointer[written]
 
 // note records an acknowledged write.
@@ -186,30 +191,81 @@ var errReconnected = errors.New("the connection was replaced")
 // askAbout has the write to a hash slot judged for a call, unless that has been done.
 func (g *group) askAbout(ctx context.Context, hashSlot int, c *call) error {
 	first := g.client.writes.unjudged(hashSlot, c.via.continuity)
+	var later, present string
 	for w := first; w != nil; w = w.also {
-		question := newCall([]any{"SESSION.POSITION", w.position, hashSlot})
-		question.hashSlot, question.effect, question.began, question.expires = hashSlot, judging, c.began, c.expires
-		reply, _, err := g.send(ctx, question)
-		verdict, err := textOf(reply, err)
-		switch {
-		case err != nil: // it may still be in flight
+		later = cmp.Or(w.later, later)
+		verdict, now, err := g.verdictOn(ctx, hashSlot, c, w.position, later)
+		if err != nil {
 			return err
-		case question.via != c.via:
-			return errReconnected
-		case verdict != "held":
-			g.lose(hashSlot, first, c.via.continuity, verdict)
+		}
+		present = now
+		if verdict != "held" {
+			g.lose(hashSlot, first, c.via.continuity, verdict, present)
 			return nil
 		}
-		question.recycle()
 	}
 	if first != nil {
-		g.client.writes[hashSlot].CompareAndSwap(first, c.via.written(first.position, first.also))
+		held := c.via.written(first.position, first.also)
+		held.later = cmp.Or(present, first.later)
+		g.client.writes[hashSlot].CompareAndSwap(first, held)
 	}
 	return nil
 }
 
+// verdictOn judges a write, which is held if its own position is or a later one is. Only its own can show that it is lost.
+// Any verdict but "held" takes a round, so once a group has forgotten one position, the later ones go first.
+func (g *group) verdictOn(ctx context.Context, hashSlot int, c *call, own, later string) (verdict, present string, _ error) {
+	positions := []string{own, later}
+	if c.via.forgetful.Load() {
+		positions = []string{later, own}
+	}
+	verdict = "unknown"
+	for _, position := range positions {
+		if position == "" {
+			continue
+		}
+		said, now, err := g.askVerdict(ctx, hashSlot, c, position)
+		present = now
+		if err != nil || said == "held" || said == "lost" && position == own {
+			return said, present, err
+		}
+		c.via.forgetful.Store(position == own)
+	}
+	return verdict, present, nil
+}
+
+// askVerdict also returns the group's present position, unless its voter is too old to give that.
+func (g *group) askVerdict(ctx context.Context, hashSlot int, c *call, position string) (verdict, present string, _ error) {
+	words, plain := []any{"SESSION.POSITION", position, hashSlot}, c.via.plainVerdicts.Load()
+	if !plain {
+		words = append(words, "WITHPOSITION")
+	}
+	question := newCall(words)
+	question.hashSlot, question.effect, question.began, question.expires = hashSlot, judging, c.began, c.expires
+	reply, _, err := g.send(ctx, question)
+	if _, isReply := err.(errorReply); isReply && !plain && firstWord(err) == "ERR" && question.via == c.via {
+		c.via.plainVerdicts.Store(true)
+		return g.askVerdict(ctx, hashSlot, c, position)
+	}
+	if plain {
+		verdict, err = textOf(reply, err)
+	} else {
+		f := fieldsOf(reply, &err)
+		verdict, present = f.text(), f.text()
+	}
+	switch {
+	case err != nil: // it may still be in flight
+		return "", "", err
+	case question.via != c.via:
+		return "", "", errReconnected
+	}
+	question.recycle()
+	return verdict, present, nil
+}
+
 // lose records a loss. It speaks for the whole group, so the writes to its other hash slots need no verdict any more.
-func (g *group) lose(hashSlot int, w *written, in continuity, verdict string) {
+// Some writes may have survived, and may yet be lost. The group's present position stands for those.
+func (g *group) lose(hashSlot int, w *written, in continuity, verdict, present string) {
 	c := g.client
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -225,8 +281,14 @@ func (g *group) lose(hashSlot int, w *written, in continuity, verdict string) {
 		}
 	}
 	c.addLoss(loss)
+	var survivors *written
+	if present != "" {
+		survivors = &written{later: present, heldIn: in}
+	}
 	for other, w := range covered {
-		c.writes[other].CompareAndSwap(w, nil)
+		if w != nil {
+			c.writes[other].CompareAndSwap(w, survivors)
+		}
 	}
 }
 

@@ -25,8 +25,9 @@ type socket struct {
 	addr     string
 	login    login
 	in       []byte
-	taken    int         // bytes at the start of in
-	refused  func(error) // is told if the voter refuses the login
+	taken    int     // bytes at the start of in
+	client   *Client // is told what the voter says of the login
+	loggedIn bool
 
 	posted  []byte                                // commands for the next exchange
 	awaited []func(reply []byte, err error) error // one for each: what to do with its reply
@@ -82,8 +83,7 @@ func (c *Client) greet(ctx context.Context, conn net.Conn, login login) (*socket
 		}
 		conn = secure
 	}
-	s := &socket{Conn: conn, addr: addr, login: login, in: make([]byte, 0, minRead)}
-	s.refused = func(err error) { c.noteRefusal(login, err) }
+	s := &socket{Conn: conn, addr: addr, login: login, client: c, in: make([]byte, 0, minRead)}
 	if login.username != "" {
 		s.post("AUTH", login.username, login.password)
 	} else if login.password != "" {
@@ -136,11 +136,15 @@ func (s *socket) exchange(ctx context.Context, words ...any) (reply []byte, err 
 		err = ctx.Err()
 	}
 	if err == nil {
+		if !s.loggedIn {
+			s.loggedIn = true
+			s.client.noteAcceptance(s.login)
+		}
 		return reply, nil
 	}
 	err = fmt.Errorf("%s: %w", s.addr, err)
 	if _, bad := badLogin(err); bad {
-		s.refused(err)
+		s.client.noteRefusal(s.login, err)
 	}
 	return nil, err
 }

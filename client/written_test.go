@@ -43,7 +43,7 @@ func TestALossFoundJustAfterAMoveStillStopsTheNewOwnersCalls(t *testing.T) {
 	in := unique.Make("target")
 	target.audit.begunIn = in
 
-	source.lose(7, w, unique.Make("source"), "lost")
+	source.lose(7, w, unique.Make("source"), "lost", "")
 	if err := (&conn{group: target, continuity: in}).withhold(&call{hashSlot: 7}); !errors.Is(err, ErrLost) {
 		t.Errorf("a call to the new owner meets %v", err)
 	}

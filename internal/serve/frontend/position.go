@@ -54,10 +54,14 @@ func (c *Conn) outlivedContinuity() bool {
 func (c *Conn) tellPosition(e resp.Encoder) {
 	if p := c.service.cfg.Positions.Position(); p != c.positions.told {
 		c.positions.told = p
-		var text [96]byte
 		e.Raw([]byte("*3\r\n+POSITION\r\n"))
-		e.Bulk(p.Append(append(strconv.AppendInt(text[:0], int64(c.service.cfg.Group), 10), ':')))
+		c.service.encodePosition(e, p)
 	}
+}
+
+func (s *Service) encodePosition(e resp.Encoder, p marks.Position) {
+	var text [96]byte
+	e.Bulk(p.Append(append(strconv.AppendInt(text[:0], int64(s.cfg.Group), 10), ':')))
 }
 
 // judgePosition answers SESSION.POSITION. The connection is not read until it has, which bounds the verdicts awaited.
@@ -65,12 +69,13 @@ func (c *Conn) judgePosition(call *resp.Call) {
 	s := c.service
 	number, text, _ := strings.Cut(string(call.Word()), ":")
 	hashSlot := int(call.Integer("a hash slot", 0, keyspace.HashSlots-1))
+	withPosition := call.Option("WITHPOSITION")
 	group, err := strconv.ParseUint(number, 10, 16)
 	position, ok := marks.ParsePosition(text)
 	if !ok || err != nil || s.cfg.Positions == nil {
 		call.Misuse("that is not a position that a group has given")
 	}
-	if call.Failure != "" {
+	if !call.Ended() {
 		return
 	}
 	if s.isElsewhere(hashSlot) { // a store that has never heard of a move cannot tell that itself
@@ -85,6 +90,10 @@ func (c *Conn) judgePosition(call *resp.Call) {
 			askToResend(reply.Encoder, hashSlot, refusal)
 		case verdict == voter.NotServed:
 			c.redirect(reply.Encoder, hashSlot)
+		case withPosition:
+			reply.Array(2)
+			reply.Text(string(verdict))
+			s.encodePosition(reply.Encoder, s.cfg.Positions.Position())
 		default:
 			reply.Text(string(verdict))
 		}

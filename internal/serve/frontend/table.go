@@ -71,7 +71,7 @@ func commandsByName() map[string]*command {
 	local("ALIAS.CARRIED", 2, "group", (*Conn).carriedAliases)
 
 	// position.go
-	local("SESSION.POSITION", 3, "position hash-slot", (*Conn).judgePosition)
+	local("SESSION.POSITION", -3, "position hash-slot [WITHPOSITION]", (*Conn).judgePosition)
 
 	for _, cmd := range byName {
 		cmd.permission = undecided
