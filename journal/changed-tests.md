@@ -456,3 +456,8 @@ are about folders that are behind, so they now split those from the fleet's bund
 
 The simulator excused missing expiry events whenever a `recover` had frozen a group's last hash slots. That excuse is gone. `Fleet.Settle` now lends such a group a hash slot,
 as `resize` does, and every event is then required.
+
+## Tokens of the first release
+
+The test that such a token still adds its alias pinned [a bug](bug-computed-token-shares-an-alias.md). `frontend.TestAWriteThatIsRepeatedWithATokenFromBeforeAnUpgradeGetsItsFirstReply` replaces it.
+It sends the same two writes in the other order, and so still requires that both forms of a token count as the same arguments.

@@ -87,12 +87,15 @@ func (b *burst) add(a *pending, call *resp.Call, perform bool) {
 		for _, key := range op.Keys {
 			b.request.Add(&session.Op{Kind: op.Kind, Key: key})
 		}
-	case op.Kind.Writes() && !perform:
+	case op.Kind.Writes() && (!perform || call.Unproven != ""):
 		b.request.AddRecall(op)
 	default:
 		b.request.Add(op)
 	}
 	a.ops, a.readsFirst = int32(b.request.Len()-before), call.ReadsFirst
+	if call.Unproven != "" {
+		a.unproven = new(call.Unproven)
+	}
 	a.writes = op.Kind.Writes() && op.Kind != session.Watch // which is as safe to repeat as a read
 }
 

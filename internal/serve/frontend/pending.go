@@ -9,7 +9,8 @@ import (
 // A pending is a command that awaits the voter.
 type pending struct {
 	command     *command
-	transaction *transaction // if the command is EXEC
+	transaction *transaction  // if the command is EXEC
+	unproven    *resp.Failure // see [resp.Call.Unproven]
 	ops         int32
 	weight      int32 // the burst's weight so far, which bounds the length of this reply
 	after       int32 // the length of the burst's ready when it arrived
@@ -58,6 +59,8 @@ func (a *pending) answer(s *Service, e resp.Encoder, res *session.Result, p *res
 		a.transaction.answer(s, e, res, p)
 	case res.Status == session.Stale:
 		giveUp(staleAnchor)
+	case res.Status == session.NotPerformed && a.unproven != nil:
+		giveUp(*a.unproven)
 	case res.Status == session.NotPerformed && a.heavy:
 		giveUp("ERR " + tooHeavy)
 	case res.Status == session.NotPerformed:

@@ -50,11 +50,24 @@ func TestOnlyThisFleetsTokensCanBeRevoked(t *testing.T) {
 	ask("[", "SESSION.CREATE", "k", "smf", "v", "ALIAS", "ip", genuine)
 }
 
-func TestATokenFromBeforeAnUpgradeStillAddsItsAlias(t *testing.T) {
+func TestAWriteThatIsRepeatedWithATokenFromBeforeAnUpgradeGetsItsFirstReply(t *testing.T) {
 	ask, _ := asker(t, Config{}, []byte("production"))
 	token := ask(`"`, "ALIAS.RESERVE", "ip", "k")
-	first := ask("[", "SESSION.CREATE", "k", "smf", "v", "ALIAS", "ip", unkeyedToken(1, "ip", "k"), "ID", "x")
-	ask(first, "SESSION.CREATE", "k", "smf", "v", "ALIAS", "ip", token, "ID", "x")
+	first := ask("[", "SESSION.CREATE", "k", "smf", "v", "ALIAS", "ip", token, "ID", "x")
+	ask(first, "SESSION.CREATE", "k", "smf", "v", "ALIAS", "ip", unkeyedToken(1, "ip", "k"), "ID", "x")
+}
+
+func TestATokenThatAnyoneCanComputeAddsNoAlias(t *testing.T) {
+	ask, _ := asker(t, Config{}, []byte("production"))
+	ask("[", "SESSION.CREATE", "first", "smf", "v", "ALIAS", "ip", ask(`"`, "ALIAS.RESERVE", "ip", "first"))
+	create := []string{"SESSION.CREATE", "k", "smf", "v", "ALIAS", "ip", unkeyedToken(1<<62, "ip", "k")}
+	ask("-REVOKED", create...)
+	ask("-REVOKED", append(create, "ID", "x")...)
+	ask("-REVOKED", append([]string{"SESSION.ATOMIC", "k", "7"}, create...)...)
+	ask("+OK", "MULTI")
+	ask("+QUEUED", create...)
+	ask("[-REVOKED", "EXEC")
+	ask("0", "SESSION.CARRIES", "k", "ip")
 }
 
 func TestATokenOfTheLastKeyWorksUntilThatIsDropped(t *testing.T) {

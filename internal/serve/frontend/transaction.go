@@ -200,10 +200,13 @@ func (c *Conn) submitTransaction(exec *command, call *resp.Call) outcome {
 	}
 
 	// If one write has no room, none is performed: each gets OOM, or its ID's first reply.
-	perform, writes := true, 0
+	perform, writes, recalls := true, 0, 0
 	for _, q := range t.queue {
 		if q.call != nil && q.call.Op.Kind.Writes() {
 			perform, writes = perform && s.mayPerform(&q.call.Op), writes+1
+			if q.call.Unproven != "" {
+				recalls++
+			}
 		}
 	}
 	b := c.fill()
@@ -211,7 +214,7 @@ func (c *Conn) submitTransaction(exec *command, call *resp.Call) outcome {
 	before := b.request.Len()
 	if t.guarded {
 		if perform {
-			guard.Limit = writes
+			guard.Limit = writes - recalls
 		}
 		b.request.Add(&guard)
 	}

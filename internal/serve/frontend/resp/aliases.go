@@ -33,6 +33,7 @@ func (c *Call) reservedAlias(key []byte) {
 	var token uint64
 	if c.Op.Kind != session.Revoke && c.More() && isUnkeyedToken(c.Args[0], alias, key, &token) {
 		c.Word()
+		c.Unproven = failures[session.Revoked]
 	} else {
 		token = c.ticket(tokenFor(alias, key), notAToken)
 	}

@@ -39,6 +39,9 @@ func parseAtomic(commands map[string]*Command) func(*Call, *session.Op) {
 				c.Fail(part.Failure + inWrite(len(op.Keys)))
 				return
 			}
+			if part.Unproven != "" {
+				c.Unproven = part.Unproven + inWrite(len(op.Keys))
+			}
 			op.AddPart(&part.Op)
 		}
 	}

@@ -25,7 +25,9 @@ type Call struct {
 	Misused bool // the failure should be followed by the command's usage
 	// ReadsFirst means that the reply is the key's value from just before the op.
 	ReadsFirst bool
-	folded     [24]byte
+	// Unproven, if set, is the reply to a write that may only be recalled, should its ID have no remembered reply.
+	Unproven Failure
+	folded   [24]byte
 }
 
 // Reset starts on a command's arguments, and reuses the memory of the last op.

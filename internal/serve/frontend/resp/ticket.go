@@ -82,8 +82,8 @@ func (t *tickets) verify(text []byte, s subject) (number uint64, ok bool) {
 }
 
 // isUnkeyedToken recognizes the tokens of early versions, whose checksum anyone can
-// compute. They may still add an alias, so that a write which is repeated across an
-// upgrade gets its first reply. They may not revoke one.
+// compute. They add no alias and revoke none, but a write which is repeated across an
+// upgrade must still get its first reply.
 func isUnkeyedToken(text, alias, key []byte, number *uint64) bool {
 	var token [numberBytes + 4]byte
 	if !decodeHex(token[:], text) {
