@@ -461,3 +461,5 @@ as `resize` does, and every event is then required.
 
 The test that such a token still adds its alias pinned [a bug](bug-computed-token-shares-an-alias.md). `frontend.TestAWriteThatIsRepeatedWithATokenFromBeforeAnUpgradeGetsItsFirstReply` replaces it.
 It sends the same two writes in the other order, and so still requires that both forms of a token count as the same arguments.
+
+`frontend.TestAnotherGroupsVoterCannotStoreAReplyWithOnce` now proves its group before it revokes, as a sweeper must. Its assertions are the same.

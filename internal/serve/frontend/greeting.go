@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"example.com/muster/internal/operate/users"
 	"example.com/muster/internal/serve/frontend/resp"
 )
 
@@ -131,6 +132,8 @@ func (c *Conn) client(call *resp.Call) {
 	case call.Option("GUESSES"):
 		c.guesses = call.Ended()
 		c.replyOK(call)
+	case c.user.May(users.CheckAliases) && call.Option("SWEEPER"):
+		c.proveSweeper(call)
 	case call.Option("SPLICE"):
 		c.splice(call)
 	case call.Option("SPLICED"):

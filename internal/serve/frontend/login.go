@@ -21,6 +21,8 @@ type login struct {
 	password users.Hash
 	// prefixes are the user's, in the form that ops take.
 	prefixes [][]byte
+	// sweepsFor is the group whose key it has proved to hold, if any. See sweeper.go.
+	sweepsFor *int
 
 	// These bound a connection that has not authenticated. Even an empty command counts.
 	opened             time.Duration

@@ -76,8 +76,12 @@ func (c *Conn) lacksRole(cmd *command) resp.Failure {
 // confine applies the user's prefixes to a command that has been parsed. It either fails
 // the call, and returns false, or leaves an op that touches and shows nothing beyond them.
 func (c *Conn) confine(cmd *command, call *resp.Call) bool {
-	if !c.user.Limited() || call.Failure != "" {
+	if call.Failure != "" {
 		return true
+	}
+	c.confineSweeper(call)
+	if !c.user.Limited() {
+		return call.Failure == ""
 	}
 	op := &call.Op
 	if cmd.scope&oneKey != 0 {

@@ -86,6 +86,8 @@ type Config struct {
 	MemoryShort func() bool
 	// Users returns the latest users. If it is nil, there is only the default user.
 	Users func() *users.Table
+	// GroupOfProof returns the group that has signed a sweeper's proof.
+	GroupOfProof func(proof string) (group int, _ error)
 	// NeedPassword says that a client must log in. Otherwise it begins as the default user.
 	NeedPassword bool
 	// Observe, if set, is told of each request that the voter answered.

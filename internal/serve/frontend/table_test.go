@@ -2,6 +2,7 @@ package frontend
 
 import (
 	"os"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -78,7 +79,10 @@ func TestAnotherGroupsVoterCannotStoreAReplyWithOnce(t *testing.T) {
 		users.BuiltIn("voter", users.Connect|users.CheckAliases, users.HashOf("voter")))
 	root := f.logIn("default")
 	token := f.expect(root, "ALIAS.RESERVE ip k", `^"`)
-	f.expect(f.logIn("voter"), "ONCE 7 SESSION.REVOKE k ip "+token, `^"`)
+	f.service.cfg.GroupOfProof = strconv.Atoi
+	voter := f.logIn("voter")
+	f.expect(voter, "CLIENT SWEEPER 0", `^\+OK`)
+	f.expect(voter, "ONCE 7 SESSION.REVOKE k ip "+token, `^"`)
 	f.expect(root, "SESSION.CREATE k smf v ID 7", `^\[`)
 }
 

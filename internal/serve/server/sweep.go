@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 
 	"example.com/muster/internal/operate/fleet"
+	"example.com/muster/internal/serve/courier"
 	"example.com/muster/internal/serve/sweeper"
 )
 
@@ -13,7 +14,13 @@ func (s *server) sweep(ctx context.Context) {
 	sweeper.Run(ctx, sweeper.Config{
 		Group: s.cfg.Group, Routes: s.gossip.Map, Credentials: s.sweeperCredentials, Log: s.log,
 		Reservations: func() ([]int, uint64) { return s.reservations(ctx) }, Leads: s.elected,
+		Proof: func(group int) string { return courier.Sender(s.cfg.Group, group, s.credentials.GroupKey()) },
 	})
+}
+
+// groupOfProof checks what a sweeper shows. It is what a courier shows, and is good in one group only.
+func (s *server) groupOfProof(proof string) (int, error) {
+	return courier.ParseSender(proof, s.cfg.Group, s.groupKey)
 }
 
 // reservations is [sweeper.Config.Reservations].

@@ -2,6 +2,7 @@ package sweeper
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -66,5 +67,15 @@ func (s *sweeper) dial(group int) (*redis.Client, error) {
 		Addr: addr, TLSConfig: config, Username: login.User, Password: login.Password, Protocol: 2, DisableIdentity: true,
 		PoolSize: maxConnections, MaxRetries: -1, DialerRetries: 1, DialTimeout: timeout, ReadTimeout: timeout,
 		ReadBufferSize: bufferBytes, WriteBufferSize: bufferBytes,
+		OnConnect: func(ctx context.Context, conn *redis.Conn) error {
+			if s.Proof == nil || login.User == "" {
+				return nil
+			}
+			err := conn.Do(ctx, "CLIENT", "SWEEPER", s.Proof(group)).Err()
+			if _, refused := errors.AsType[redis.Error](err); refused {
+				return nil // an older leader needs no proof, and a newer one will refuse the revocations
+			}
+			return err
+		},
 	}), nil
 }

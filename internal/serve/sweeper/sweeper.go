@@ -55,7 +55,9 @@ type Config struct {
 	Leads <-chan struct{}
 	// Credentials returns what the sweeper needs at a group's leader on a host; either may be empty.
 	Credentials func(group int, host string) (*tls.Config, fleet.Login, error)
-	Log         *slog.Logger
+	// Proof, if it is not nil, returns what shows a group that the sweeper is of this one.
+	Proof func(group int) string
+	Log   *slog.Logger
 }
 
 type sweeper struct {

@@ -1,0 +1,50 @@
+package frontend
+
+import (
+	"strconv"
+	"strings"
+	"testing"
+
+	"example.com/muster/internal/lab/openbug"
+	"example.com/muster/internal/operate/users"
+)
+
+// sweptVoter leads group 0 of two, and takes a group's number for its proof. It returns a
+// writer and a voter's login, and a token with a made-up number for the alias c of the key b. Both are group 0's.
+func sweptVoter(t *testing.T) (writer, sweeper anchoredVoter, forged string) {
+	table := users.NewTable(users.List{}, users.BuiltIn("voter", users.Connect|users.CheckAliases, users.HashOf("voter")))
+	s, b := newService(2, Config{GroupOfProof: strconv.Atoi, Users: func() *users.Table { return table }})
+	writer, sweeper = anchoredVoter{t, b, dial(s)}, anchoredVoter{t, b, dial(s)}
+	sweeper.expect("+OK", strings.Fields("AUTH voter voter"))
+	forge, other := asker(t, Config{})
+	other.store.RaiseCounter(1 << 60)
+	return writer, sweeper, forge(`"`, "ALIAS.RESERVE", "c", "b")
+}
+
+// addAlias returns the reply to a write with a fresh token.
+func (v anchoredVoter) addAlias() string {
+	token := strings.Trim(v.expect(`"`, strings.Fields("ALIAS.RESERVE c b")), `"`)
+	return v.expect("", strings.Fields("SESSION.CREATE b smf v ALIAS c "+token))
+}
+
+func TestASweeperRevokesOnlyTheTokensOfTheGroupThatItProves(t *testing.T) {
+	writer, sweeper, forged := sweptVoter(t)
+	revoke := []string{"SESSION.REVOKE", "b", "c", forged}
+	sweeper.expect("-NOPERM", revoke)
+	sweeper.expect("-NOPERM", strings.Fields("CLIENT SWEEPER unsigned"))
+	sweeper.expect("+OK", strings.Fields("CLIENT SWEEPER 1"))
+	sweeper.expect("-NOPERM", revoke)
+	if got := writer.addAlias(); !strings.HasPrefix(got, "[") {
+		t.Errorf("a fresh token got %s", got)
+	}
+	sweeper.expect("+OK", strings.Fields("CLIENT SWEEPER 0"))
+	sweeper.expect("-EXISTS", revoke)
+}
+
+func TestOpenBugAGroupsOwnKeyBlocksItsAliasesForGood(t *testing.T) {
+	writer, sweeper, forged := sweptVoter(t)
+	sweeper.expect("+OK", strings.Fields("CLIENT SWEEPER 0"))
+	sweeper.expect("", []string{"SESSION.REVOKE", "b", "c", forged})
+	got := writer.addAlias()
+	openbug.Shows(t, strings.HasPrefix(got, "-REVOKED"), "a fresh token got %s", got)
+}

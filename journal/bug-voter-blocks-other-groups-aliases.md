@@ -1,0 +1,15 @@
+# One voter's credentials could block the aliases of every group
+
+**How it showed.** With the folder of a voter of group 1, a thief revoked a token with a huge number for an alias of group 0. Every later token of that hash slot got `REVOKED`, whatever was rotated or restarted.
+
+**Cause.** Every voter has the key of tokens, and the sweepers' login, which could revoke any token anywhere. A group keeps the greatest revoked number of each hash slot for ever.
+
+**Fix.** A sweeper proves its group with `CLIENT SWEEPER`, by a signature with that group's key which names the group that it is shown to. It may revoke only the tokens of aliases that the routing map gives to its group.
+
+**Cost.** One signature and its check for each of a sweeper's connections. In a mixed fleet an old leader's sweeper is refused by new leaders, so unused reservations wait for the upgrade. Clients still remove those that are in their way.
+
+**What is still open.** The thief can do the same to the aliases of its own group, and that too outlasts a rotation. So can someone who has both `hints.key` and a writer's password.
+We weighed refusing numbers above the wall clock. But a counter may honestly be above it, after a restore or a clock that was ahead, and a number just below it blocks as well, since most counters are small.
+A cure needs the issuer to raise its counter past a floor that it is shown, which is a new operation in the log. It was not built.
+
+**Tests.** `frontend.TestASweeperRevokesOnlyTheTokensOfTheGroupThatItProves`, `test.TestSweepersFreeAliasesAcrossGroupsThatNeedPasswords`, `frontend.TestOpenBugAGroupsOwnKeyBlocksItsAliasesForGood`
